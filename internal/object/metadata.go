@@ -1,0 +1,74 @@
+package object
+
+import (
+	"context"
+
+	"tierstore.example/tierstore/internal/codec"
+)
+
+// Tier is a source of bytes, ordered from nearest to farthest.
+type Tier uint8
+
+// The tiers.
+const (
+	TierMemory Tier = iota
+	TierDisk
+	TierNeighbor
+	TierRemote
+	TierDurable
+	TierCount
+)
+
+// String returns the name that metrics and reports use.
+func (t Tier) String() string {
+	return [TierCount]string{"memory", "disk", "neighbor", "remote", "durable"}[t]
+}
+
+// Usage is the amount of data in one partition.
+type Usage struct {
+	ObjectCount, ObjectBytes, InlineBytes int64
+}
+
+// Code implements codec.Message.
+func (u *Usage) Code(c *codec.Coder) {
+	codec.Int(c, &u.ObjectCount)
+	codec.Int(c, &u.ObjectBytes)
+	codec.Int(c, &u.InlineBytes)
+}
+
+// Metadata is the metadata service as any node sees it. Its methods route,
+// retry and fail over internally, and are safe for concurrent use.
+type Metadata interface {
+	// Lookup returns the record of key, or nil, with its inline bytes and the
+	// tier that they came from. With at zero it is linearizable; otherwise it
+	// reads that snapshot or fails with ErrExpired.
+	Lookup(ctx context.Context, key string, at Timestamp) (*Record, Tier, error)
+	// TryLookup is a linearizable Lookup that returns false instead of sending
+	// a message or waiting.
+	TryLookup(key string) (*Record, bool)
+	// Peek returns a recent record without waiting for writes in flight. The
+	// record may prepare a transaction but must never reach a client.
+	Peek(ctx context.Context, key string) (*Record, error)
+	// GetSnapshot returns a timestamp that covers every result seen so far. It
+	// stays readable for a few seconds.
+	GetSnapshot(ctx context.Context) (Timestamp, error)
+	// List returns one page.
+	List(ctx context.Context, request ListRequest) (ListPage, error)
+	// Submit returns the stable outcome of transaction. After any error but
+	// ErrUnknownOutcome this call has not put the transaction into the log,
+	// which says nothing about other submissions of the same ID.
+	Submit(ctx context.Context, transaction *Transaction) (Outcome, error)
+	// GetLogTime estimates the current log time. It is zero until the node has
+	// reached the metadata service.
+	GetLogTime() Timestamp
+	// Scan visits every record under prefix at one stable timestamp, which it
+	// returns, in no particular order and for as long as that takes. Records
+	// have at most one visitor at a time.
+	Scan(ctx context.Context, prefix string, visit func([]KeyedRecord) error) (Timestamp, error)
+	// ScanInline returns, in key order after the key after, records of partition
+	// that have inline bytes, up to about maxBytes. An empty page ends the pass.
+	// Keys that became inline in the last few seconds may be missing.
+	ScanInline(ctx context.Context, partition int, after string, maxBytes int) ([]KeyedRecord, error)
+	// GetUsage returns the recent usage of partition.
+	GetUsage(ctx context.Context, partition int) (Usage, error)
+}
