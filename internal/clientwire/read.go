@@ -1,0 +1,85 @@
+package clientwire
+
+import (
+	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/object"
+)
+
+// Read asks for one key's description and a range of its content.
+type Read struct {
+	Key            string
+	Offset, Length int64
+	// KnownVersion suppresses the content if it is the version found.
+	KnownVersion object.Timestamp
+	// NeedsLayout asks for Result.Layout unless Result.Data is the whole object.
+	NeedsLayout bool
+}
+
+// Code implements codec.Message.
+func (r *Read) Code(c *codec.Coder) {
+	codec.String(c, &r.Key)
+	codec.Int(c, &r.Offset)
+	codec.Int(c, &r.Length)
+	codec.Uint(c, &r.KnownVersion)
+	codec.Bool(c, &r.NeedsLayout)
+}
+
+// ReadRequest holds independent reads, or reads of the snapshot At if not zero.
+type ReadRequest struct {
+	At    object.Timestamp
+	Reads []Read
+}
+
+// Code implements codec.Message.
+func (r *ReadRequest) Code(c *codec.Coder) {
+	codec.Uint(c, &r.At)
+	codec.Messages(c, &r.Reads)
+}
+
+// Result answers a Read. Info is zero for an absent key.
+type Result struct {
+	Info object.Info
+	Tier object.Tier
+	// Data starts at Read.Offset. It is cut short where the reply would exceed
+	// MaxReadSize; the result then has a Layout or IsDeferred.
+	Data []byte
+	// Layout is the whole content of this version.
+	Layout Value
+	// IsDeferred says that the reply was full. The client repeats this read.
+	IsDeferred bool
+}
+
+// Code implements codec.Message.
+func (r *Result) Code(c *codec.Coder) {
+	r.Info.Code(c)
+	codeTier(c, &r.Tier)
+	codec.Bytes(c, &r.Data)
+	r.Layout.Code(c)
+	codec.Bool(c, &r.IsDeferred)
+}
+
+func codeTier(c *codec.Coder, tier *object.Tier) {
+	if codec.Uint(c, tier); c.IsDecoding() && *tier >= object.TierCount {
+		c.Fail("unknown tier")
+	}
+}
+
+// ReadReply has one result for each read.
+type ReadReply struct {
+	Results []Result
+}
+
+// Code implements codec.Message.
+func (r *ReadReply) Code(c *codec.Coder) { codec.Messages(c, &r.Results) }
+
+// DataReply holds the bytes of a Value.
+type DataReply struct {
+	Tier object.Tier
+	Data []byte
+}
+
+// Code implements codec.Message.
+func (r *DataReply) Code(c *codec.Coder) {
+	codeTier(c, &r.Tier)
+	codec.Bytes(c, &r.Data)
+}
