@@ -1,0 +1,114 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/object"
+)
+
+// protocolName is negotiated by ALPN. Its number is the wire format's version.
+const protocolName = "tierstore/1"
+
+// MaxPayloadBytes limits one encoded message.
+const MaxPayloadBytes = 32 << 20
+
+type frameKind uint8
+
+const (
+	frameOneWay frameKind = iota
+	frameCall
+	frameReply
+	frameError
+	// frameReplyDropped replaces a reply that did not fit in the send queue.
+	frameReplyDropped
+	framePing
+	framePong
+	frameKindCount
+)
+
+const headerBytes = 14
+
+type frameHeader struct {
+	payloadBytes uint32
+	kind         frameKind
+	method       Method
+	callID       uint32
+	// timeoutMicroseconds is the caller's remaining time, or zero for no limit.
+	timeoutMicroseconds uint32
+}
+
+func toTimeoutMicroseconds(timeout time.Duration) uint32 {
+	if timeout == 0 || timeout.Microseconds() > math.MaxUint32 {
+		return 0
+	}
+	return uint32(max(timeout.Microseconds(), 1))
+}
+
+// appendFrame leaves buffer's content unchanged if message is too large.
+func appendFrame(buffer []byte, header frameHeader, message codec.Message) ([]byte, error) {
+	start := len(buffer)
+	extended := append(buffer, 0, 0, 0, 0, byte(header.kind), byte(header.method))
+	extended = binary.LittleEndian.AppendUint32(extended, header.callID)
+	extended = binary.LittleEndian.AppendUint32(extended, header.timeoutMicroseconds)
+	if message != nil {
+		extended = codec.Append(extended, message)
+	}
+	payloadBytes := len(extended) - start - headerBytes
+	if payloadBytes > MaxPayloadBytes {
+		return buffer, fmt.Errorf("message of %d bytes exceeds the limit of %d: %w", payloadBytes, MaxPayloadBytes, object.ErrTooLarge)
+	}
+	binary.LittleEndian.PutUint32(extended[start:], uint32(payloadBytes))
+	return extended, nil
+}
+
+func parseHeader(data []byte) (frameHeader, error) {
+	header := frameHeader{
+		payloadBytes:        binary.LittleEndian.Uint32(data),
+		kind:                frameKind(data[4]),
+		method:              Method(data[5]),
+		callID:              binary.LittleEndian.Uint32(data[6:]),
+		timeoutMicroseconds: binary.LittleEndian.Uint32(data[10:]),
+	}
+	if header.payloadBytes > MaxPayloadBytes || header.kind >= frameKindCount {
+		return header, fmt.Errorf("frame of kind %d with %d bytes: %w", header.kind, header.payloadBytes, codec.ErrMalformed)
+	}
+	return header, nil
+}
+
+// remoteError is an error that a handler passed to Request.Fail.
+type remoteError struct {
+	// sentinelBits has bit i set if the error matches object.SentinelErrors[i].
+	sentinelBits uint64
+	text         string
+}
+
+func newRemoteError(err error) *remoteError {
+	remote := &remoteError{text: err.Error()}
+	for index, sentinel := range object.SentinelErrors {
+		if errors.Is(err, sentinel) {
+			remote.sentinelBits |= 1 << index
+		}
+	}
+	return remote
+}
+
+func (e *remoteError) Code(coder *codec.Coder) {
+	codec.Uint(coder, &e.sentinelBits)
+	codec.String(coder, &e.text)
+}
+
+func (e *remoteError) Error() string { return e.text }
+
+func (e *remoteError) Is(target error) bool {
+	for index, sentinel := range object.SentinelErrors {
+		if target == sentinel {
+			return e.sentinelBits&(1<<index) != 0
+		}
+	}
+	return false
+}

@@ -1,0 +1,208 @@
+package transport
+
+import (
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/object"
+)
+
+const (
+	// maxQueuedBytes is where a connection refuses requests and stops reading them.
+	maxQueuedBytes = 64 << 20
+	// maxQueuedReplyBytes is higher, because a reply's work is already done.
+	maxQueuedReplyBytes = 256 << 20
+	// maxInlineBytes limits the encryption that a sender performs itself.
+	maxInlineBytes = 64 << 10
+	// writeChunkBytes is the plaintext per system call, and the size at which the
+	// queue starts another buffer instead of growing the last one.
+	writeChunkBytes = 256 << 10
+	// burstInterval separates an isolated message, which its sender writes, from
+	// a burst, which the writer goroutine coalesces.
+	burstInterval = 30 * time.Microsecond
+)
+
+var errQueueFull = fmt.Errorf("send queue is full: %w", object.ErrOverloaded)
+
+// frameBuffer holds whole frames.
+type frameBuffer struct {
+	data []byte
+	// releaseTime is when an injected delay ends.
+	releaseTime time.Duration
+}
+
+// Buffers are pooled in two sizes so that an idle connection holds none, and a
+// small message does not pin a bulk buffer.
+var smallBufferPool, largeBufferPool sync.Pool
+
+func (c *connection) acquireBuffer() *frameBuffer {
+	pool := &smallBufferPool
+	if c.wasLastBufferLarge.Load() {
+		pool = &largeBufferPool
+	}
+	if buffer, ok := pool.Get().(*frameBuffer); ok {
+		return buffer
+	}
+	return &frameBuffer{data: make([]byte, 0, 1<<10)}
+}
+
+func (c *connection) releaseBuffer(buffer *frameBuffer) {
+	c.queuedBytes.Add(-int64(len(buffer.data)))
+	c.wasLastBufferLarge.Store(len(buffer.data) > maxInlineBytes)
+	if buffer.data = buffer.data[:0]; cap(buffer.data) > 2*maxInlineBytes {
+		largeBufferPool.Put(buffer)
+	} else {
+		smallBufferPool.Put(buffer)
+	}
+}
+
+// sendQueue is the sending half of a connection, guarded by its mutex.
+//
+// Invariant: if pending is not empty, then isFlushing or isCorked holds, and the
+// goroutine that set the flag examines pending when it clears the flag.
+type sendQueue struct {
+	pending []*frameBuffer
+	// delayed holds frames until their injected delay or link cut ends.
+	delayed            []*frameBuffer
+	queuedBytes        atomic.Int64
+	wasLastBufferLarge atomic.Bool
+	// isFlushing gives one goroutine the use of the TLS writer and of flushing.
+	isFlushing bool
+	flushing   []*frameBuffer
+	// isCorked holds while the reader dispatches buffered frames, so that their
+	// replies share a write.
+	isCorked      bool
+	lastFlushTime time.Duration
+	wakeWriter    chan struct{}
+}
+
+// enqueue encodes a frame unless limitBytes are queued. It never blocks.
+func (c *connection) enqueue(header frameHeader, message codec.Message, limitBytes int64) error {
+	if c.queuedBytes.Load() >= limitBytes {
+		return errQueueFull
+	}
+	c.mutex.Lock()
+	if c.closeErr != nil {
+		c.mutex.Unlock()
+		return c.closeErr
+	}
+	var buffer *frameBuffer
+	if c.link != nil {
+		buffer = c.getDelayedBuffer()
+	}
+	if buffer == nil {
+		if len(c.pending) == 0 || len(c.pending[len(c.pending)-1].data) >= writeChunkBytes {
+			c.pending = append(c.pending, c.acquireBuffer())
+		}
+		buffer = c.pending[len(c.pending)-1]
+	}
+	previousBytes := len(buffer.data)
+	var err error
+	buffer.data, err = appendFrame(buffer.data, header, message)
+	c.queuedBytes.Add(int64(len(buffer.data) - previousBytes))
+	c.startProbing()
+	c.flushAndUnlock(false)
+	return err
+}
+
+func (c *connection) cork() {
+	c.mutex.Lock()
+	c.isCorked = true
+	c.mutex.Unlock()
+}
+
+// uncork also applies back pressure: a peer that does not read its replies
+// cannot submit more requests.
+func (c *connection) uncork() {
+	c.mutex.Lock()
+	c.isCorked = false
+	c.flushAndUnlock(true)
+	for c.peer == nil && c.queuedBytes.Load() >= maxQueuedBytes {
+		select {
+		case <-c.closed:
+			return
+		case <-time.After(time.Millisecond):
+		}
+	}
+}
+
+// flushAndUnlock starts writing pending and releases c.mutex without blocking.
+// isBatchComplete says that no further frame is expected at once.
+func (c *connection) flushAndUnlock(isBatchComplete bool) {
+	if len(c.pending) == 0 || c.isFlushing {
+		c.mutex.Unlock()
+		return
+	}
+	isSmall := len(c.pending) == 1 && len(c.pending[0].data) <= maxInlineBytes
+	if c.isCorked && isSmall {
+		c.mutex.Unlock()
+		return
+	}
+	c.isFlushing = true
+	if isSmall && (isBatchComplete || readClock()-c.lastFlushTime > burstInterval) {
+		if isComplete := c.writePending(false); isComplete && len(c.pending) == 0 {
+			c.isFlushing = false
+			c.mutex.Unlock()
+			return
+		}
+	}
+	if c.wakeWriter == nil {
+		c.wakeWriter = make(chan struct{}, 1)
+		go c.runWriter()
+	}
+	c.mutex.Unlock()
+	c.wakeWriter <- struct{}{} // isFlushing guarantees that the channel is empty.
+}
+
+// writePending releases c.mutex while it writes. On a failure it returns false
+// and leaves the socket to report the error again to the writer goroutine.
+func (c *connection) writePending(mayBlock bool) (isComplete bool) {
+	c.pending, c.flushing = c.flushing[:0], c.pending
+	c.mutex.Unlock()
+	isComplete = true
+	for index, buffer := range c.flushing {
+		for data := buffer.data; len(data) > 0 && isComplete; {
+			chunk := data[:min(len(data), writeChunkBytes)]
+			data = data[len(chunk):]
+			if _, err := c.tls.Write(chunk); err != nil {
+				c.socket.Close()
+			}
+			isComplete, _ = c.socket.flush(mayBlock)
+			if c.sentCounters != nil {
+				c.sentCounters.recordWrite(len(chunk))
+			}
+		}
+		c.releaseBuffer(buffer)
+		c.flushing[index] = nil
+	}
+	c.mutex.Lock()
+	c.lastFlushTime = readClock()
+	return isComplete
+}
+
+func (c *connection) runWriter() {
+	for {
+		select {
+		case <-c.wakeWriter:
+		case <-c.closed:
+			return
+		}
+		// Let the goroutines that are already runnable add to the batch.
+		runtime.Gosched()
+		for isIdle := false; !isIdle; {
+			if _, err := c.socket.flush(true); err != nil {
+				c.close(err)
+				return
+			}
+			c.mutex.Lock()
+			if isIdle = len(c.pending) == 0 || c.writePending(true) && len(c.pending) == 0; isIdle {
+				c.isFlushing = false
+			}
+			c.mutex.Unlock()
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/security"
+)
+
+const (
+	maxConcurrentHandshakes = 1024
+	// maxClientConnections does not apply to nodes, so clients cannot exclude them.
+	maxClientConnections = 8192
+)
+
+func (n *Network) acceptConnections() {
+	config := addProtocol(n.config.Identity.NewServerConfig())
+	handshakeSlots := make(chan struct{}, maxConcurrentHandshakes)
+	logLimiter := rate.Sometimes{Interval: time.Second}
+	for {
+		tcp, err := n.config.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			logLimiter.Do(func() { n.config.Logger.Warn("accept failed", "error", err) })
+			time.Sleep(minRedialInterval)
+			continue
+		}
+		handshakeSlots <- struct{}{}
+		go func() {
+			established, err := runHandshake(n.ctx, tcp, config, false)
+			<-handshakeSlots
+			if err == nil {
+				err = n.serveSession(established)
+			}
+			if err != nil && n.ctx.Err() == nil {
+				logLimiter.Do(func() { n.config.Logger.Warn("connection refused", "remote", tcp.RemoteAddr(), "error", err) })
+			}
+		}()
+	}
+}
+
+func (n *Network) serveSession(established *session) error {
+	remote := established.credential
+	c := newConnection(n, nil)
+	n.configureConnection(c, remote)
+	n.mutex.Lock()
+	if count := len(n.accepted); n.ctx.Err() != nil || remote.Node == 0 && count >= maxClientConnections {
+		n.mutex.Unlock()
+		established.socket.Close()
+		return fmt.Errorf("%d connections are open: %w", count, object.ErrOverloaded)
+	}
+	n.accepted[c] = remote
+	n.mutex.Unlock()
+	// A node that dials has returned, so there is no need to wait for a redial interval.
+	for class := range classCount {
+		if peer := n.findPeer(remote.Node, class); peer != nil && peer.current.Load() == nil {
+			select {
+			case peer.redialNow <- struct{}{}:
+			default:
+			}
+		}
+	}
+	if c.attach(established) {
+		c.readFrames()
+	}
+	n.mutex.Lock()
+	delete(n.accepted, c)
+	n.mutex.Unlock()
+	return nil
+}
+
+// CloseUnauthorized closes the accepted connections whose credentials have
+// expired or been revoked since their handshake.
+func (n *Network) CloseUnauthorized() {
+	n.mutex.Lock()
+	accepted := maps.Clone(n.accepted)
+	n.mutex.Unlock()
+	for c, credential := range accepted {
+		if err := n.config.Identity.Check(credential); err != nil {
+			n.config.Logger.Warn("closing connection", "error", err)
+			c.close(err)
+		}
+	}
+}
+
+func (n *Network) dispatch(header frameHeader, payload []byte, sender *security.Credential, replier replier) {
+	request := &Request{Payload: payload, From: sender.Node, Credential: sender, callID: header.callID}
+	if header.kind == frameCall {
+		request.replier = replier
+	}
+	if header.timeoutMicroseconds != 0 {
+		request.Deadline = processStart.Add(readClock() + time.Duration(header.timeoutMicroseconds)*time.Microsecond)
+	}
+	switch registered := n.handlers[header.method].Load(); {
+	case registered == nil:
+		request.Fail(fmt.Errorf("node %s does not serve method %d: %w", n.self.Name, header.method, object.ErrUnavailable))
+	case sender.Node != 0 || registered.access == AccessClient || registered.access == AccessAdmin && sender.Admin:
+		registered.handler(request)
+	default:
+		request.Fail(fmt.Errorf("credential %q may not call method %d: %w", sender.Name, header.method, object.ErrPermission))
+	}
+}

@@ -1,0 +1,94 @@
+// Package transport carries pipelined messages and calls over mutual TLS,
+// between nodes (Network) and from clients to nodes (Peer).
+//
+// Messages of one class to one peer arrive in order. A message is lost only if
+// it was refused or its connection broke.
+package transport
+
+import (
+	"fmt"
+	"time"
+
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/security"
+)
+
+// Class selects one of the connections to a peer, so that consensus and leases
+// are never queued behind client or bulk traffic (I8).
+type Class uint8
+
+// The traffic classes.
+const (
+	ClassControl Class = iota
+	ClassLog
+	ClassRequest
+	ClassBulk
+	classCount
+)
+
+// Method identifies a handler. The metadata service uses 1-39, storage 40-69,
+// the client protocol 70-109 and administration 110-139.
+type Method uint8
+
+// Access is the least privilege that may call a method. Nodes may call all.
+type Access uint8
+
+// The access levels.
+const (
+	AccessNode Access = iota
+	AccessClient
+	AccessAdmin
+)
+
+// Both errors also match object.ErrUnavailable.
+var (
+	// ErrNotSent means that the request was certainly never delivered.
+	ErrNotSent = fmt.Errorf("request not sent: %w", object.ErrUnavailable)
+	// ErrNoReply means that the request may have been delivered.
+	ErrNoReply = fmt.Errorf("no reply: %w", object.ErrUnavailable)
+)
+
+// Handler serves a request on the connection's reader goroutine and must not
+// block. It may keep request and its Payload, which is never reused.
+type Handler func(request *Request)
+
+// Request is one received message or call.
+type Request struct {
+	Payload []byte
+	// From is the authenticated sender, or zero for a client.
+	From cluster.NodeID
+	// Credential is the sender's identity and is never nil. Do not modify it.
+	Credential *security.Credential
+	// Deadline is when the caller stops waiting, or zero if it has no limit.
+	Deadline time.Time
+
+	// replier is nil for a one-way message.
+	replier replier
+	callID  uint32
+}
+
+type replier interface {
+	sendReply(kind frameKind, callID uint32, message codec.Message)
+}
+
+// Reply completes the call with message, which may be nil. It encodes before
+// returning, never blocks, and does nothing for a one-way message.
+func (r *Request) Reply(message codec.Message) {
+	if r.replier != nil {
+		r.replier.sendReply(frameReply, r.callID, message)
+	}
+}
+
+// Fail completes the call with the text of err and the object.SentinelErrors that it matches.
+func (r *Request) Fail(err error) {
+	if r.replier != nil {
+		r.replier.sendReply(frameError, r.callID, newRemoteError(err))
+	}
+}
+
+var processStart = time.Now()
+
+// readClock returns monotonic time, at half the cost of time.Now.
+func readClock() time.Duration { return time.Since(processStart) }
