@@ -18,6 +18,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
+	root.AddCommand(newDevCommand(), newInitCommand())
 	return root
 }
 

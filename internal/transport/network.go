@@ -46,7 +46,8 @@ type Network struct {
 	// peers is indexed by the high and the low byte of a node ID.
 	peers [256]atomic.Pointer[[256][classCount]atomic.Pointer[Peer]]
 	// sentCounters is indexed by site, and its last element counts clients.
-	sentCounters [cluster.SiteCount + 1]trafficCounters
+	sentCounters        [cluster.SiteCount + 1]trafficCounters
+	areClientsSuspended atomic.Bool
 
 	mutex    sync.Mutex
 	dialled  []*Peer

@@ -40,7 +40,23 @@ const (
 	AccessNode Access = iota
 	AccessClient
 	AccessAdmin
+	// AccessObserver admits any credential that is not limited to a prefix.
+	AccessObserver
 )
+
+// Admits reports whether credential has at least this access.
+func (a Access) Admits(credential *security.Credential) bool {
+	switch a {
+	case AccessClient:
+		return true
+	case AccessObserver:
+		return credential.Prefix == ""
+	case AccessAdmin:
+		return credential.Admin
+	default:
+		return credential.Node != 0
+	}
+}
 
 // Both errors also match object.ErrUnavailable.
 var (

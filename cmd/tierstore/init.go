@@ -1,0 +1,56 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"tierstore.example/tierstore/internal/topology"
+)
+
+func newInitCommand() *cobra.Command {
+	var directory string
+	command := &cobra.Command{
+		Use:   "init TOPOLOGY.yaml",
+		Short: "Generate each node's configuration and certificates",
+		Long: `Writes a deployment directory from a topology file, and refuses a topology that
+cannot survive the loss of a site plus a node. To add nodes or change settings,
+edit the file and run the command again on the same directory: existing nodes
+keep their identity, and a new node joins the cluster when it first starts.
+
+The directory holds the key of the cluster's certificate authority. Keep it
+private, and copy only nodes/NAME to each host.`,
+		Example: `  cat > topology.yaml <<END
+  name: bookings
+  sites:
+    - nodes: [{host: 10.0.0.1}, {host: 10.0.0.2}, {host: 10.0.0.3}]
+    - nodes: [{host: 10.1.0.1}, {host: 10.1.0.2}, {host: 10.1.0.3}]
+    - nodes: [{host: 10.2.0.1}, {host: 10.2.0.2}, {host: 10.2.0.3}]
+  END
+  tierstore init topology.yaml --dir deployment`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			description, err := topology.Load(arguments[0])
+			if err != nil {
+				return err
+			}
+			deployment, err := topology.Generate(description, directory)
+			if err != nil {
+				return err
+			}
+			output := command.OutOrStdout()
+			for _, node := range deployment.GetNodes() {
+				fmt.Fprintf(output, "site %d, %s: tierstore node --config %s\n", node.Site, node.Address, deployment.GetNodeConfigPath(node.Name))
+			}
+			fmt.Fprintf(output, "Copy each node's directory to its host and start it, then run: tierstore status --config %s\n", deployment.GetAdminConfigPath())
+			return nil
+		},
+	}
+	addDeploymentFlag(command, &directory)
+	return command
+}
+
+func addDeploymentFlag(command *cobra.Command, directory *string) {
+	command.PersistentFlags().StringVar(directory, "dir", "deployment", "deployment directory, written by init or dev up")
+	cobra.CheckErr(command.MarkPersistentFlagDirname("dir"))
+}

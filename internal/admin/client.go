@@ -1,0 +1,73 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tierstore.example/tierstore/internal/clientconfig"
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/security"
+	"tierstore.example/tierstore/internal/transport"
+)
+
+const connectTimeout = 2 * time.Second
+
+// Client is a connection to one node, for Procedure.Call.
+type Client struct{ peer *transport.Peer }
+
+// NewClient returns a client of the node at address.
+func NewClient(identity *security.Identity, address string) *Client {
+	return &Client{peer: transport.NewPeer(identity, address)}
+}
+
+// Close closes the connection.
+func (c *Client) Close() { c.peer.Close() }
+
+// Connect returns a client of a node in the client configuration at path: one
+// that serves if there is any, and otherwise one that answers.
+func Connect(ctx context.Context, path string) (*Client, error) {
+	file, err := clientconfig.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	identity, err := security.LoadIdentity(file.CredentialFile)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	type probe struct {
+		address string
+		err     error
+	}
+	probes := make(chan probe, len(file.Nodes))
+	var countsBySite [cluster.SiteCount]int
+	probeCount := 0
+	for _, node := range file.Nodes {
+		if countsBySite[node.Site]++; countsBySite[node.Site] > 8 {
+			continue
+		}
+		probeCount++
+		go func() {
+			client := NewClient(identity, node.Address)
+			defer client.Close()
+			_, err := CheckReady.Call(ctx, client, None{})
+			probes <- probe{node.Address, err}
+		}()
+	}
+	var fallback, last probe
+	for range probeCount {
+		switch last = <-probes; {
+		case last.err == nil:
+			return NewClient(identity, last.address), nil
+		case !errors.Is(last.err, transport.ErrNotSent) && !errors.Is(last.err, transport.ErrNoReply):
+			fallback = last
+		}
+	}
+	if fallback.address == "" {
+		return nil, fmt.Errorf("none of %d nodes answered: %w", probeCount, last.err)
+	}
+	return NewClient(identity, fallback.address), nil
+}

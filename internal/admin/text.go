@@ -1,0 +1,60 @@
+package admin
+
+import (
+	"fmt"
+	"io"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+// maxListedNodes is the cluster size above which healthy nodes are listed only on request.
+const maxListedNodes = 30
+
+func formatBytes(byteCount int64) string { return humanize.IBytes(uint64(byteCount)) }
+
+func formatAnswer(isTrue bool) string {
+	if isTrue {
+		return "yes"
+	}
+	return "NO"
+}
+
+func formatSeconds(seconds float64) string { return (time.Duration(seconds) * time.Second).String() }
+
+// WriteText writes the status for a terminal.
+func (s *ClusterStatus) WriteText(output io.Writer, listsAllNodes bool) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Serving:\t%s\nSurvives a site plus a node:\t%s\n", formatAnswer(s.IsServing), formatAnswer(s.SurvivesSitePlusNode))
+	for _, risk := range s.Risks {
+		fmt.Fprintln(table, "  risk:", risk)
+	}
+	for _, warning := range s.Warnings {
+		fmt.Fprintln(table, "  warning:", warning)
+	}
+	fmt.Fprintf(table, "\nRepair: %d blocks under-replicated, %d repaired. Map version %d, as seen by %s.\n",
+		s.UnderReplicatedBlocks, s.RepairedBlocks, s.MapVersion, s.ReportedBy)
+	fmt.Fprintln(table, "\nSITE\tSERVING\tVOTERS\tMEMORY CACHE\tDISK CACHE\tBLOCKS")
+	for index, site := range s.Sites {
+		fmt.Fprintf(table, "%d\t%d/%d\t%d/3\t%s\t%s\t%s\n", index, site.ServingNodeCount, site.NodeCount, site.VoterCount,
+			formatBytes(site.MemoryCacheBytes), formatBytes(site.DiskCacheBytes), formatBytes(site.BlockBytes))
+	}
+	fmt.Fprintln(table, "\nNODE\tSITE\tADDRESS\tROLE\tSTATE\tPARTITIONS\tUPTIME\tBLOCKS\tDISK FREE")
+	omittedCount := 0
+	for _, node := range s.Nodes {
+		if !listsAllNodes && len(s.Nodes) > maxListedNodes && node.GetCondition() == "serving" {
+			omittedCount++
+			continue
+		}
+		usage := "-\t-\t-"
+		if status := node.Status; status != nil {
+			usage = formatSeconds(status.UptimeSeconds) + "\t" + formatBytes(status.BlockBytes) + "\t" + formatBytes(status.DiskFreeBytes)
+		}
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%d\t%s\n", node.Name, node.Site, node.Address, node.GetRole(), node.GetCondition(), node.PartitionCount, usage)
+	}
+	if omittedCount > 0 {
+		fmt.Fprintf(table, "%d serving nodes are not listed; pass --all to list them.\n", omittedCount)
+	}
+	return table.Flush()
+}

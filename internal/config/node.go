@@ -1,0 +1,110 @@
+// Package config is the configuration of one node.
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/yamlfile"
+)
+
+// Node is the content of node.yaml. Relative paths start at that file's directory.
+type Node struct {
+	// Listen is the address for nodes and clients.
+	Listen string `yaml:"listen"`
+	// HTTPListen is the HTTPS address for metrics, health and the status page.
+	HTTPListen    string `yaml:"http_listen,omitempty"`
+	DataDirectory string `yaml:"data_directory"`
+	// CredentialFile holds the certificate, which determines the node's ID and site.
+	CredentialFile string `yaml:"credential_file"`
+	// SecretFile holds the key, equal on all nodes, that signs the extents given to clients.
+	SecretFile string `yaml:"secret_file"`
+	// MembersFile holds Members.
+	MembersFile string `yaml:"members_file"`
+	// FaultTable enables fault injection. Only development clusters set it.
+	FaultTable string `yaml:"fault_table,omitempty"`
+	Settings   `yaml:",inline"`
+}
+
+// Settings are the options that nodes usually share. Zero values select defaults.
+type Settings struct {
+	// MemoryLimit is the memory that the process aims to stay under.
+	MemoryLimit yamlfile.Size `yaml:"memory_limit,omitempty"`
+	// MemoryCache and DiskCache are per node. An explicit zero disables the tier.
+	MemoryCache *yamlfile.Size `yaml:"memory_cache,omitempty"`
+	DiskCache   *yamlfile.Size `yaml:"disk_cache,omitempty"`
+	// InlineBudget limits the bytes of small values that the metadata service holds.
+	InlineBudget yamlfile.Size `yaml:"inline_budget,omitempty"`
+	LogLevel     slog.Level    `yaml:"log_level,omitempty"`
+}
+
+const (
+	defaultMemoryLimit = 4 << 30
+	// MinMemoryLimit is the smallest accepted memory_limit.
+	MinMemoryLimit   = 64 << 20
+	defaultDiskCache = 4 << 30
+)
+
+// GetMemoryLimit returns MemoryLimit or its default.
+func (s *Settings) GetMemoryLimit() int64 { return int64(cmp.Or(s.MemoryLimit, defaultMemoryLimit)) }
+
+// GetMemoryCache returns MemoryCache, by default a quarter of the memory limit.
+func (s *Settings) GetMemoryCache() int64 {
+	if s.MemoryCache == nil {
+		return s.GetMemoryLimit() / 4
+	}
+	return int64(*s.MemoryCache)
+}
+
+// GetDiskCache returns DiskCache or its default.
+func (s *Settings) GetDiskCache() int64 {
+	if s.DiskCache == nil {
+		return defaultDiskCache
+	}
+	return int64(*s.DiskCache)
+}
+
+// Validate rejects settings that contradict each other.
+func (s *Settings) Validate() error {
+	limit := yamlfile.Size(s.GetMemoryLimit())
+	if limit < MinMemoryLimit {
+		return fmt.Errorf("memory_limit is %v, expected at least %v: %w", limit, yamlfile.Size(MinMemoryLimit), object.ErrInvalid)
+	}
+	if cache := yamlfile.Size(s.GetMemoryCache()); cache > limit/2 {
+		return fmt.Errorf("memory_cache is %v, expected at most half of memory_limit=%v: %w", cache, limit, object.ErrInvalid)
+	}
+	return nil
+}
+
+// LoadNode reads and validates the file at path.
+func LoadNode(path string) (*Node, error) {
+	node := new(Node)
+	if err := yamlfile.Load(path, node); err != nil {
+		return nil, fmt.Errorf("load node configuration: %w", err)
+	}
+	problems := []error{node.Validate()}
+	if _, _, err := net.SplitHostPort(node.Listen); err != nil {
+		problems = append(problems, fmt.Errorf("listen is %q, expected HOST:PORT: %w", node.Listen, object.ErrInvalid))
+	}
+	for _, field := range []struct {
+		key  string
+		path *string
+	}{
+		{"data_directory", &node.DataDirectory}, {"credential_file", &node.CredentialFile},
+		{"secret_file", &node.SecretFile}, {"members_file", &node.MembersFile},
+	} {
+		if *field.path == "" {
+			problems = append(problems, fmt.Errorf("%s is missing: %w", field.key, object.ErrInvalid))
+		}
+		*field.path = yamlfile.ResolvePath(path, *field.path)
+	}
+	node.FaultTable = yamlfile.ResolvePath(path, node.FaultTable)
+	if err := errors.Join(problems...); err != nil {
+		return nil, fmt.Errorf("load node configuration: %s: %w", path, err)
+	}
+	return node, nil
+}

@@ -1,0 +1,95 @@
+// Package localclustertest starts clusters of real processes for tests.
+package localclustertest
+
+import (
+	"fmt"
+	"hash/fnv"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"tierstore.example/tierstore/internal/localcluster"
+)
+
+const mainPackage = "tierstore.example/tierstore/cmd/tierstore"
+
+// buildBinary builds into the module's ignored bin directory, where the go
+// command skips linking if the binary is current.
+var buildBinary = sync.OnceValues(func() (string, error) {
+	if binary := os.Getenv("TIERSTORE_TEST_BINARY"); binary != "" {
+		return binary, nil
+	}
+	moduleFile, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", fmt.Errorf("go env GOMOD: %w", err)
+	}
+	directory := filepath.Join(filepath.Dir(strings.TrimSpace(string(moduleFile))), "bin", "test")
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return "", err
+	}
+	binary := filepath.Join(directory, "tierstore")
+	// The lock serializes the test binaries of different packages.
+	if output, err := exec.Command("flock", directory, "go", "build", "-buildvcs=false", "-o", binary, mainPackage).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build %s: %w\n%s", mainPackage, err, output)
+	}
+	return binary, nil
+})
+
+// GetBinary returns the path of the tierstore executable, which it builds once
+// unless TIERSTORE_TEST_BINARY names one.
+func GetBinary(t testing.TB) string {
+	t.Helper()
+	binary, err := buildBinary()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return binary
+}
+
+// Start returns a serving cluster that the test's cleanup stops and removes. It
+// skips the test if options.Mount is set and FUSE is unavailable.
+func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
+	t.Helper()
+	if options.Mount {
+		device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
+		if err != nil {
+			t.Skipf("FUSE is unavailable: %v", err)
+		}
+		device.Close()
+	}
+	c, err := localcluster.Create(t.TempDir(), GetBinary(t), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	seed := fnv.New64a()
+	seed.Write([]byte(t.Name()))
+	c.Random = rand.New(rand.NewPCG(seed.Sum64(), 0))
+	t.Cleanup(func() {
+		if t.Failed() {
+			for _, node := range c.Nodes[:min(len(c.Nodes), 15)] {
+				t.Log(c.GetLogTail(node.Name))
+			}
+		}
+		if err := c.Down(t.Context()); err != nil {
+			t.Error(err)
+		}
+	})
+	if err := c.Up(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+// InjectFault is Cluster.InjectFault that fails the test on an error.
+func InjectFault(t testing.TB, c *localcluster.Cluster, action, target string) localcluster.Fault {
+	t.Helper()
+	fault, err := c.InjectFault(t.Context(), action, target)
+	if err != nil {
+		t.Fatalf("InjectFault(%s, %s) = %v", action, target, err)
+	}
+	return fault
+}
