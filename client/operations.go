@@ -121,6 +121,9 @@ func (m Mutation) GetKey() string { return m.wire.Key }
 type Transaction struct {
 	Conditions []Condition
 	Mutations  []Mutation
+	// WallTime, in nanoseconds since 1970, becomes the keys' ChangeTime. Zero
+	// means the client's current time.
+	WallTime int64
 }
 
 // CommitResult describes an applied transaction.

@@ -6,6 +6,7 @@
 package client
 
 import (
+	"tierstore.example/tierstore/internal/clientwire"
 	"tierstore.example/tierstore/internal/object"
 )
 
@@ -92,4 +93,4 @@ const (
 // ReservedPrefix starts the keys of internal objects, which adapters hide from
 // listings. Such a key has the form ReservedPrefix + AREA + "/" + name, and a
 // credential that is limited to a prefix may use it if name has that prefix.
-const ReservedPrefix = ".tierstore/"
+const ReservedPrefix = clientwire.ReservedPrefix

@@ -1,6 +1,8 @@
 package clientwire
 
 import (
+	"slices"
+
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
 )
@@ -55,21 +57,75 @@ func (r *CommitRequest) Code(c *codec.Coder) {
 	codec.Messages(c, &r.Mutations)
 }
 
-// CommitReply is the outcome of one submission. The node appends one condition
-// for each distinct Source to those of the request, and reports the key of the
-// operation that failed.
+// GetSources returns the distinct sources of the mutations, in order of use.
+func (r *CommitRequest) GetSources() (sources []Source) {
+	var seen map[Source]bool
+	for index := range r.Mutations {
+		for _, segment := range r.Mutations[index].Value {
+			if segment.Source == nil || seen[*segment.Source] {
+				continue
+			}
+			if seen == nil {
+				seen = make(map[Source]bool)
+			}
+			seen[*segment.Source], sources = true, append(sources, *segment.Source)
+		}
+	}
+	return sources
+}
+
+// GetConditions returns the conditions of the request, followed by a version
+// condition for each of sources that has none yet.
+func (r *CommitRequest) GetConditions(sources []Source) []object.Condition {
+	conditions := slices.Clone(r.Conditions)
+	isRequired := make(map[Source]bool)
+	for _, condition := range conditions {
+		if condition.Kind == object.IfVersion {
+			isRequired[Source{condition.Key, condition.Version}] = true
+		}
+	}
+	for _, source := range sources {
+		if !isRequired[source] {
+			conditions = append(conditions, object.Condition{Kind: object.IfVersion, Key: source.Key, Version: source.Version})
+		}
+	}
+	return conditions
+}
+
+// CommitReply is the outcome of a transaction.
 //
-// A node that fails the request with any error but object.ErrUnknownOutcome
-// guarantees that this request will never cause the transaction to apply.
+// A node that fails the request with any error but object.ErrUnknownOutcome, or
+// refuses its deadline, guarantees that this request never applies.
 type CommitReply struct {
-	Outcome   object.Outcome
+	Outcome object.Outcome
+	// FailedKey is the key of the operation at Outcome.Index, which may be a
+	// condition that the node appended.
 	FailedKey string
+	// IsDeadlineRefused says that the deadline is past or too far ahead.
+	IsDeadlineRefused bool
+	// MayRetry says that the node has removed, or is removing, the cause of the
+	// failure, so the transaction may succeed under a new ID.
+	MayRetry bool
 }
 
 // Code implements codec.Message.
 func (r *CommitReply) Code(c *codec.Coder) {
 	r.Outcome.Code(c)
 	codec.String(c, &r.FailedKey)
+	codec.Bool(c, &r.IsDeadlineRefused)
+	codec.Bool(c, &r.MayRetry)
+}
+
+// GetError returns nil if the transaction id was applied, and otherwise the cause.
+func (r *CommitReply) GetError(id object.TransactionID) error {
+	if r.Outcome.Status == object.StatusConflict {
+		return &object.ConflictError{ConditionIndex: r.Outcome.Index, Key: r.FailedKey}
+	}
+	if r.Outcome.Status == object.StatusApplied {
+		return nil
+	}
+	outcome := object.Outcome{Status: r.Outcome.Status}
+	return outcome.GetError(&object.Transaction{ID: id, Mutations: []object.Mutation{{Key: r.FailedKey}}})
 }
 
 // UploadRequest stores one block.

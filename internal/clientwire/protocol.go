@@ -2,6 +2,7 @@
 package clientwire
 
 import (
+	"context"
 	"time"
 
 	"tierstore.example/tierstore/internal/codec"
@@ -20,9 +21,9 @@ const (
 	MethodSnapshot                // codec.Empty, SnapshotReply
 	MethodCommit                  // CommitRequest, CommitReply
 	MethodUpload                  // UploadRequest, Segment
-	MethodAcquireTurn             // TurnRequest, codec.Empty
+	MethodAcquireTurn             // TurnRequest, TurnReply
 	MethodReleaseTurn             // TurnRequest, codec.Empty
-	MethodLocate                  // LocateRequest, LocateReply
+	MethodLocate                  // Read, DataReply with Locations as JSON
 	MethodScan                    // ScanRequest, ScanReply
 	MethodUsage                   // codec.Empty, object.Usage
 )
@@ -37,7 +38,36 @@ const (
 	MaxReadCount = 256
 	// TransactionLifetime is the log time during which a commit may be retried.
 	TransactionLifetime = 15 * time.Second
+	// MaxClockError is how far a client's estimate of log time may be ahead.
+	MaxClockError = 5 * time.Second
+	// MaxCommitInlineSize bounds the bytes that a client puts into one log entry,
+	// and likewise the bytes that a node copies into it. The rest goes to blocks.
+	MaxCommitInlineSize = 1 << 20
+	// UploadLifetime is the log time within which an uploaded block must be committed.
+	UploadLifetime = 5 * time.Minute
+	// StagingLifetime is the log time after which an unchanged staging object is deleted.
+	StagingLifetime = time.Hour
 )
+
+const (
+	// ReservedPrefix starts the keys of internal objects.
+	ReservedPrefix = ".tierstore/"
+	// StagingPrefix starts the keys that keep the blocks of long uploads alive.
+	StagingPrefix = ReservedPrefix + "uploads/"
+)
+
+// Sleep waits for duration or returns the error of ctx.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	if duration <= 0 {
+		return ctx.Err()
+	}
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
 
 // HelloRequest opens a conversation and probes a node's health.
 type HelloRequest struct {

@@ -40,8 +40,7 @@ func (r *ReadRequest) Code(c *codec.Coder) {
 type Result struct {
 	Info object.Info
 	Tier object.Tier
-	// Data starts at Read.Offset. It is cut short where the reply would exceed
-	// MaxReadSize; the result then has a Layout or IsDeferred.
+	// Data is the requested range. A range above MaxReadSize yields Layout instead.
 	Data []byte
 	// Layout is the whole content of this version.
 	Layout Value

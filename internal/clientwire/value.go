@@ -114,3 +114,16 @@ func (v Value) GetExtents() object.Value {
 	}
 	return extents
 }
+
+// AppendMerged appends segments, and joins adjacent ranges of one ticket.
+func (v Value) AppendMerged(segments Value) Value {
+	for _, segment := range segments {
+		last := len(v) - 1
+		if last >= 0 && segment.Ticket != nil && v[last].Ticket == segment.Ticket && v[last].Offset+v[last].Length == segment.Offset {
+			v[last].Length += segment.Length
+		} else {
+			v = append(v, segment)
+		}
+	}
+	return v
+}

@@ -1,0 +1,144 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"tierstore.example/tierstore/internal/clientconfig"
+	"tierstore.example/tierstore/internal/clientwire"
+	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/security"
+)
+
+// DefaultTimeout is the default of Config.Timeout.
+const DefaultTimeout = 10 * time.Second
+
+// Node is one node of the cluster.
+type Node struct {
+	Name    string
+	Site    int
+	Address string
+}
+
+// Config says how to reach a cluster.
+type Config struct {
+	// Site is the client's own site. Other sites are used only while it cannot serve.
+	Site  int
+	Nodes []Node
+	// CredentialFile is the path of the client's certificate bundle. New
+	// connections pick up a rotated file.
+	CredentialFile string
+	// Credential is the content of such a file, and takes precedence.
+	Credential []byte
+	// PreferredNode, if set, names the node that gets every request while it serves.
+	PreferredNode string
+	// PinnedNodes, if set, names the only nodes to use. The client sends them
+	// every request whatever their health, and returns their refusals at once.
+	PinnedNodes []string
+	// Timeout bounds one request with its retries if the context has no earlier
+	// deadline. Streams apply it to each block.
+	Timeout time.Duration
+}
+
+// LoadConfig reads a client configuration file. An empty path means the file
+// that the environment variable TIERSTORE_CONFIG names.
+func LoadConfig(path string) (Config, error) {
+	file, err := clientconfig.Load(path)
+	if err != nil {
+		return Config{}, err
+	}
+	config := Config{Site: file.Site, CredentialFile: file.CredentialFile}
+	for _, node := range file.Nodes {
+		config.Nodes = append(config.Nodes, Node{Name: node.Name, Site: node.Site, Address: node.Address})
+	}
+	return config, nil
+}
+
+// Client is a connection pool to a cluster.
+type Client struct {
+	view
+	pool *pool
+	// updatedKeys holds the keys that this client's transactions have recently
+	// read and written. Only those are worth a turn.
+	updatedKeys *clientwire.RecentKeys
+	// transferSlots bounds the blocks in flight over all streams.
+	transferSlots chan struct{}
+	blockBuffers  sync.Pool
+}
+
+const maxTransferCount = 24
+
+// New returns a client. It connects lazily.
+func New(config Config) (*Client, error) {
+	if config.Timeout < 0 {
+		return nil, fmt.Errorf("timeout %v is negative: %w", config.Timeout, ErrInvalid)
+	}
+	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
+	identity, err := loadIdentity(&config)
+	if err != nil {
+		return nil, fmt.Errorf("load the client credential: %w", err)
+	}
+	nodePool, err := newPool(&config, identity)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{pool: nodePool, updatedKeys: clientwire.NewRecentKeys(2 * time.Second), transferSlots: make(chan struct{}, maxTransferCount)}
+	c.client = c
+	return c, nil
+}
+
+func loadIdentity(config *Config) (*security.Identity, error) {
+	if config.Credential != nil {
+		return security.ParseIdentity(config.Credential)
+	}
+	return security.LoadIdentity(config.CredentialFile)
+}
+
+// Open is LoadConfig followed by New.
+func Open(path string) (*Client, error) {
+	config, err := LoadConfig(path)
+	if err != nil {
+		return nil, err
+	}
+	return New(config)
+}
+
+// Close releases the connections. Requests in flight fail.
+func (c *Client) Close() error {
+	c.pool.close()
+	return nil
+}
+
+// Access is the restrictions of a credential.
+type Access struct {
+	Prefix     string
+	IsReadOnly bool
+}
+
+// GetAccess waits for a serving node and returns the client's restrictions.
+func (c *Client) GetAccess(ctx context.Context) (Access, error) {
+	hello, err := c.pool.sendHello(ctx)
+	return Access{Prefix: hello.Prefix, IsReadOnly: hello.IsReadOnly}, err
+}
+
+// GetUsage returns the recent size of the whole store. It needs a credential
+// that is not limited to a prefix.
+func (c *Client) GetUsage(ctx context.Context) (usage Usage, err error) {
+	err = c.pool.invoke(ctx, &call{method: clientwire.MethodUsage, request: new(codec.Empty), reply: &usage})
+	return usage, err
+}
+
+// acquireTransferSlot waits until another block may be in flight.
+func (c *Client) acquireTransferSlot(ctx context.Context) error {
+	select {
+	case c.transferSlots <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("wait to transfer a block: %w: %w", ctx.Err(), ErrUnavailable)
+	}
+}
+
+func (c *Client) releaseTransferSlot() { <-c.transferSlots }

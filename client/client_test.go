@@ -1,0 +1,193 @@
+package client_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/client/clienttest"
+)
+
+func newRandomBytes(seed byte, size int) []byte {
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(data)
+	return data
+}
+
+func requireError(t *testing.T, operation string, actual, expected error) {
+	t.Helper()
+	if !errors.Is(actual, expected) {
+		t.Fatalf("%s = %v, expected %v", operation, actual, expected)
+	}
+}
+
+func putObject(t *testing.T, c *client.Client, key string, data []byte) client.Info {
+	t.Helper()
+	_, err := c.PutBytes(t.Context(), key, data)
+	requireError(t, "PutBytes "+key, err, nil)
+	info, err := c.Stat(t.Context(), key)
+	requireError(t, "Stat "+key, err, nil)
+	return info
+}
+
+func requireContent(t *testing.T, c *client.Client, key string, expected []byte) {
+	t.Helper()
+	actual, err := c.Get(t.Context(), key)
+	if err != nil || !bytes.Equal(actual.Data, expected) {
+		t.Fatalf("Get(%q) = %d bytes %.20q, %v; expected %d bytes %.20q", key, len(actual.Data), actual.Data, err, len(expected), expected)
+	}
+}
+
+func collectGarbage(t *testing.T, cluster *clienttest.Cluster, logTime time.Duration) {
+	t.Helper()
+	cluster.Metadata.AdvanceLogTime(logTime)
+	if err := cluster.Storage.CollectGarbage(t.Context()); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestEverySizeSurvivesEveryPath(t *testing.T) {
+	c, ctx := clienttest.New(t), t.Context()
+	for _, size := range []int{0, 1, 64 << 10, 64<<10 + 1, 256<<10 + 1, 4 << 20, 4<<20 + 1, 21<<20 + 7} {
+		expected, streamed, buffered := newRandomBytes(1, size), fmt.Sprint("a/", size), fmt.Sprint("ab/", size)
+		_, err := c.Put(ctx, streamed, iotest.HalfReader(bytes.NewReader(expected)))
+		requireError(t, "Put", err, nil)
+		putObject(t, c, buffered, expected)
+		for _, key := range []string{streamed, buffered} {
+			requireContent(t, c, key, expected)
+			part, err := c.GetRange(ctx, key, int64(size/3), int64(size))
+			if err != nil || !bytes.Equal(part.Data, expected[size/3:]) {
+				t.Errorf("GetRange(%q) = %d bytes, %v", key, len(part.Data), err)
+			}
+			reader, err := c.OpenReader(ctx, key)
+			requireError(t, "OpenReader", err, nil)
+			var written bytes.Buffer
+			if _, err := reader.WriteTo(&written); err != nil || !bytes.Equal(written.Bytes(), expected) {
+				t.Errorf("WriteTo(%q) = %d bytes, %v", key, written.Len(), err)
+			}
+			if _, _ = reader.Seek(0, io.SeekStart); size < 1<<20 {
+				requireError(t, "iotest.TestReader "+key, iotest.TestReader(reader, expected), nil)
+			}
+			reader.Close()
+		}
+	}
+}
+
+func TestReaderServesRandomAndSequentialRanges(t *testing.T) {
+	c, expected, random := clienttest.New(t), newRandomBytes(2, 11<<20), rand.New(rand.NewPCG(1, 2))
+	putObject(t, c, "large", expected)
+	reader, err := c.OpenReader(t.Context(), "large")
+	requireError(t, "OpenReader", err, nil)
+	defer reader.Close()
+	for offset, step := 0, 0; step < 300; step++ {
+		if random.IntN(8) == 0 || offset >= len(expected) {
+			offset = random.IntN(len(expected))
+		}
+		buffer := make([]byte, 1+random.IntN(1<<random.IntN(22)))
+		count, err := reader.ReadAt(buffer, int64(offset))
+		if end := min(offset+len(buffer), len(expected)); !bytes.Equal(buffer[:count], expected[offset:end]) || (err == io.EOF) != (count < len(buffer)) {
+			t.Fatalf("step %d: ReadAt(%d bytes, %d) = %d, %v", step, len(buffer), offset, count, err)
+		}
+		offset += count
+	}
+}
+
+func TestReaderKeepsItsVersion(t *testing.T) {
+	cluster := clienttest.Start(t, clienttest.Options{})
+	c, expected, buffer := cluster.NewClient(t, 0), newRandomBytes(3, 9<<20), make([]byte, 100)
+	putObject(t, c, "key", expected)
+	reader, err := c.OpenReader(t.Context(), "key")
+	requireError(t, "OpenReader", err, nil)
+	defer reader.Close()
+	requireRange := func(event string, offset int64) {
+		t.Helper()
+		if _, err := reader.ReadAt(buffer, offset); err != nil || !bytes.Equal(buffer, expected[offset:][:len(buffer)]) {
+			t.Fatalf("after %s: ReadAt(offset=%d) = %v, or wrong bytes", event, offset, err)
+		}
+	}
+	requireError(t, "DestageKey", cluster.Storage.DestageKey(t.Context(), "key"), nil)
+	collectGarbage(t, cluster, time.Hour)
+	requireRange("compaction", 1<<20)
+	putObject(t, c, "key", []byte("replacement"))
+	cluster.Kill(0)
+	requireRange("replacement and failover", 5<<20)
+	collectGarbage(t, cluster, time.Hour)
+	_, err = reader.ReadAt(buffer, 8<<20)
+	requireError(t, "ReadAt after collection", err, client.ErrExpired)
+}
+
+func TestReadManyAndConditionalRead(t *testing.T) {
+	c, large := clienttest.New(t), newRandomBytes(4, 3<<20)
+	info := putObject(t, c, "a/b", []byte("content"))
+	putObject(t, c, "large", large)
+	requests := []client.ReadRequest{{Key: "a"}, {Key: "a/"}, {Key: "a/b", Length: 4}, {Key: "a/b", Length: 4, KnownVersion: info.Version}}
+	requests = append(requests, slices.Repeat([]client.ReadRequest{{Key: "large", Length: client.ToEnd}}, 3)...)
+	requests = append(requests, slices.Repeat([]client.ReadRequest{{Key: "a/b", Offset: 3, Length: 100}}, 600)...)
+	objects, err := c.ReadMany(t.Context(), requests...)
+	requireError(t, "ReadMany", err, nil)
+	if objects[0].Exists() || !objects[1].Exists() || string(objects[2].Data) != "cont" || objects[2].IsUnchanged || !objects[3].IsUnchanged || objects[3].Data != nil {
+		t.Errorf("ReadMany = %+v", objects[:4])
+	}
+	for index, object := range objects[4:] {
+		if index < 3 && (!bytes.Equal(object.Data, large) || object.Tier != client.TierDurable) || index >= 3 && string(object.Data) != "tent" {
+			t.Errorf("result %d has %d bytes from tier %v", index+4, len(object.Data), object.Tier)
+		}
+	}
+}
+
+func TestViewAndListing(t *testing.T) {
+	c, ctx := clienttest.New(t), t.Context()
+	for _, key := range []string{"d/1", "d/2", "d/sub/3", "d/sub/4", "e"} {
+		putObject(t, c, key, []byte("old"))
+	}
+	err := c.View(ctx, func(snapshot *client.Snapshot) error {
+		if _, err := c.Apply(ctx, client.Delete("d/1"), client.Put("d/0", client.Value{}), client.Put("e", client.Bytes([]byte("new")))); err != nil {
+			return err
+		}
+		var keys []string
+		for entry, err := range snapshot.ListAll(ctx, client.ListRequest{Prefix: "d/", Delimiter: "/", Limit: 1}) {
+			requireError(t, "ListAll", err, nil)
+			keys = append(keys, entry.Key)
+		}
+		object, err := snapshot.Get(ctx, "e")
+		if actual := strings.Join(keys, " ") + " " + string(object.Data); actual != "d/ d/1 d/2 d/sub/ old" {
+			t.Errorf("snapshot shows %q", actual)
+		}
+		return err
+	})
+	requireError(t, "View", err, nil)
+	_, err = c.Get(ctx, "d/1")
+	requireError(t, "Get of a deleted key", err, client.ErrNotFound)
+}
+
+func TestInvalidInputIsRefused(t *testing.T) {
+	c, ctx := clienttest.New(t), t.Context()
+	_, err := c.Get(ctx, "")
+	requireError(t, "Get of an empty key", err, client.ErrInvalid)
+	_, err = c.PutBytes(ctx, strings.Repeat("k", client.MaxKeyLength+1), nil)
+	requireError(t, "Put of a long key", err, client.ErrTooLarge)
+	_, err = c.GetRange(ctx, "key", -1, 1)
+	requireError(t, "GetRange at a negative offset", err, client.ErrInvalid)
+	_, err = c.List(ctx, client.ListRequest{Limit: client.MaxListLimit + 1})
+	requireError(t, "List above the limit", err, client.ErrInvalid)
+	_, err = c.Apply(ctx)
+	requireError(t, "empty transaction", err, client.ErrInvalid)
+	_, err = c.Apply(ctx, client.Patch("absent", 0, client.Zeros(1)))
+	requireError(t, "Patch of an absent key", err, client.ErrNotFound)
+	_, err = c.Put(ctx, "key", iotest.ErrReader(io.ErrUnexpectedEOF))
+	requireError(t, "Put from a failing reader", err, io.ErrUnexpectedEOF)
+	_, err = c.Apply(ctx, client.Put("sparse", client.Zeros(client.MaxObjectSize)))
+	requireError(t, "Put of a hole", err, nil)
+	_, err = c.Get(ctx, "sparse")
+	requireError(t, "Get of a terabyte", err, client.ErrTooLarge)
+	_, err = c.Apply(ctx, client.Append("sparse", client.Zeros(1)), client.Delete("sparse"), client.Patch("x", -1, client.Zeros(1)))
+	requireError(t, "Patch at a negative offset", err, client.ErrInvalid)
+}

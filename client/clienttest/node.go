@@ -1,0 +1,64 @@
+package clienttest
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"tierstore.example/tierstore/internal/clientwire"
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/objectserver"
+)
+
+// node is one server with its view of the metadata service.
+type node struct {
+	object.Metadata
+	server       *objectserver.Server
+	commitDelay  time.Duration
+	isCutOff     atomic.Bool
+	requestCount atomic.Int64
+	// resumed is nil unless the node is paused.
+	resumed atomic.Pointer[chan struct{}]
+}
+
+func (n *node) setPaused(isPaused bool) {
+	if resumed := make(chan struct{}); isPaused {
+		n.resumed.CompareAndSwap(nil, &resumed)
+	} else if previous := n.resumed.Swap(nil); previous != nil {
+		close(*previous)
+	}
+}
+
+// isServing blocks while the node is paused. Every request passes through it or
+// through TryLookup on its connection's reader goroutine.
+func (n *node) isServing() bool {
+	if resumed := n.resumed.Load(); resumed != nil {
+		<-*resumed
+	}
+	return !n.isCutOff.Load()
+}
+
+func (n *node) TryLookup(key string) (record *object.Record, isKnown bool) {
+	if n.isServing() {
+		if record, isKnown = n.Metadata.TryLookup(key); isKnown {
+			n.requestCount.Add(1)
+		}
+	}
+	return record, isKnown
+}
+
+func (n *node) Lookup(ctx context.Context, key string, at object.Timestamp) (*object.Record, object.Tier, error) {
+	n.requestCount.Add(1)
+	return n.Metadata.Lookup(ctx, key, at)
+}
+
+func (n *node) Submit(ctx context.Context, transaction *object.Transaction) (object.Outcome, error) {
+	n.requestCount.Add(1)
+	outcome, err := n.Metadata.Submit(ctx, transaction)
+	if err == nil && clientwire.Sleep(ctx, n.commitDelay) != nil {
+		return object.Outcome{}, fmt.Errorf("submit transaction %x: %w", transaction.ID, object.ErrUnknownOutcome)
+	}
+	n.isServing()
+	return outcome, err
+}

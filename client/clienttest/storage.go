@@ -1,0 +1,99 @@
+package clienttest
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"tierstore.example/tierstore/internal/object"
+)
+
+// Storage is an in-memory block store. Stored bytes count as TierDurable.
+type Storage struct {
+	metadata object.Metadata
+	mutex    sync.RWMutex
+	blocks   map[object.BlockID][]byte
+}
+
+// WriteBlock implements objectserver.Storage.
+func (s *Storage) WriteBlock(_ context.Context, data []byte, deadline object.Timestamp) (object.Extent, error) {
+	id, stored := object.BlockID{Deadline: deadline, Random: rand.Uint64()}, slices.Clone(data)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.blocks[id] = stored
+	return object.Extent{Length: int64(len(data)), Block: id}, nil
+}
+
+// Read implements objectserver.Storage.
+func (s *Storage) Read(_ context.Context, value object.Value, offset, length int64) ([]byte, object.Tier, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	value, tier := value.Slice(offset, length), object.TierMemory
+	for index, extent := range value {
+		if !extent.IsStored() {
+			continue
+		}
+		block, exists := s.blocks[extent.Block]
+		if !exists {
+			return nil, 0, fmt.Errorf("block %v: %w", extent.Block, object.ErrExpired)
+		}
+		value[index], tier = object.NewInlineValue(block[extent.Offset:][:extent.Length])[0], object.TierDurable
+	}
+	data, _ := value.GetBytes()
+	return data, tier, nil
+}
+
+// TryRead implements objectserver.Storage.
+func (s *Storage) TryRead(value object.Value, offset, length int64) ([]byte, bool) {
+	return value.Slice(offset, length).GetBytes()
+}
+
+// NoteGrowth implements objectserver.Storage.
+func (s *Storage) NoteGrowth(string, int) {}
+
+// DestageKey moves the content of key to a new block and keeps its version, as
+// destaging and compaction do.
+func (s *Storage) DestageKey(ctx context.Context, key string) error {
+	record, err := s.metadata.Peek(ctx, key)
+	if err != nil || record == nil || record.Size == 0 {
+		return err
+	}
+	data, _, err := s.Read(ctx, record.Value, 0, record.Size)
+	if err != nil {
+		return err
+	}
+	deadline := s.metadata.GetLogTime().Add(time.Second)
+	extent, _ := s.WriteBlock(ctx, data, deadline)
+	relayout := object.Mutation{Kind: object.Relayout, Key: key, Value: object.Value{extent}, Digest: record.Value.GetDigest()}
+	_, err = s.metadata.Submit(ctx, &object.Transaction{ID: object.NewTransactionID(), Deadline: deadline, Mutations: []object.Mutation{relayout}})
+	return err
+}
+
+// CollectGarbage deletes the blocks that are past their deadline and that no
+// object refers to. See objecttest.Metadata.AdvanceLogTime.
+func (s *Storage) CollectGarbage(ctx context.Context) error {
+	isLive := make(map[object.BlockID]bool)
+	at, err := s.metadata.Scan(ctx, "", func(records []object.KeyedRecord) error {
+		for _, keyed := range records {
+			for _, extent := range keyed.Record.Value {
+				isLive[extent.Block] = true
+			}
+		}
+		return nil
+	})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.blocks, func(id object.BlockID, _ []byte) bool { return !isLive[id] && id.Deadline < at })
+	return err
+}
+
+// GetBlockCount returns the number of stored blocks.
+func (s *Storage) GetBlockCount() int {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return len(s.blocks)
+}

@@ -1,0 +1,158 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"tierstore.example/tierstore/internal/clientwire"
+	"tierstore.example/tierstore/internal/object"
+)
+
+var errDeadlineRefused = fmt.Errorf("the transaction's deadline is out of range: %w", ErrUnavailable)
+
+// Commit applies transaction exactly once or not at all. After a failed
+// condition the error is a *ConflictError; a ConditionIndex past the end of
+// transaction.Conditions means that the source of a CopyOf has changed.
+func (c *Client) Commit(ctx context.Context, transaction Transaction) (CommitResult, error) {
+	request := clientwire.CommitRequest{WallTime: transaction.WallTime, Conditions: transaction.Conditions}
+	if request.WallTime == 0 {
+		request.WallTime = time.Now().UnixNano()
+	}
+	request.Mutations = make([]clientwire.Mutation, len(transaction.Mutations))
+	for index := range transaction.Mutations {
+		request.Mutations[index] = transaction.Mutations[index].wire
+	}
+	if err := checkCommitSize(&request); err != nil {
+		return CommitResult{}, fmt.Errorf("commit: %w", err)
+	}
+	if err := c.uploadLargeData(ctx, request.Mutations); err != nil {
+		return CommitResult{}, fmt.Errorf("commit: %w", err)
+	}
+	deadline := c.pool.getDeadline(ctx)
+	for retryCount := 1; ; retryCount++ {
+		outcome, mayRetry, err := c.submitTransaction(ctx, &request, deadline)
+		if err == nil {
+			return CommitResult{Version: outcome.Version, WallTime: request.WallTime, results: outcome.Results}, nil
+		}
+		mayRetry = mayRetry && (retryCount == 1 || !errors.Is(err, ErrTooLarge))
+		if delay := getBackoffDelay(retryCount); !mayRetry || delay > time.Until(deadline) || clientwire.Sleep(ctx, delay) != nil {
+			return CommitResult{}, fmt.Errorf("commit: %w", err)
+		}
+	}
+}
+
+// checkCommitSize refuses early what no node would accept.
+func checkCommitSize(request *clientwire.CommitRequest) error {
+	if count := len(request.Conditions) + len(request.Mutations); count > MaxOperationCount {
+		return fmt.Errorf("transaction has %d operations, limit %d: %w", count, MaxOperationCount, ErrTooLarge)
+	}
+	size := 0
+	for index := range request.Conditions {
+		size += len(request.Conditions[index].Key) + len(request.Conditions[index].Data)
+	}
+	for index := range request.Mutations {
+		mutation := &request.Mutations[index]
+		if err := object.ValidateKey(mutation.Key); err != nil {
+			return fmt.Errorf("mutation %d: %w", index, err)
+		}
+		size += len(mutation.Key)
+		for _, attribute := range mutation.Attributes.Extended {
+			size += len(attribute.Name) + len(attribute.Value)
+		}
+	}
+	if size > object.MaxTransactionSize {
+		return fmt.Errorf("keys, conditions and attributes have %d bytes, limit %d: %w", size, object.MaxTransactionSize, ErrTooLarge)
+	}
+	return nil
+}
+
+// submitTransaction gives request an ID and a deadline, and learns its outcome.
+// mayRetry says that this ID can never apply and that a new one may succeed.
+func (c *Client) submitTransaction(ctx context.Context, request *clientwire.CommitRequest, deadline time.Time) (_ object.Outcome, mayRetry bool, _ error) {
+	now, err := c.pool.getLogTime(ctx)
+	if err != nil {
+		return object.Outcome{}, false, err
+	}
+	request.ID, request.Deadline = object.NewTransactionID(), now.Add(clientwire.TransactionLifetime)
+	var reply clientwire.CommitReply
+	commit := call{method: clientwire.MethodCommit, traffic: trafficCommit, request: request, reply: &reply, deadline: deadline, isCommit: true}
+	switch err := c.pool.invoke(ctx, &commit); {
+	case err != nil:
+		return object.Outcome{}, false, err
+	case !reply.IsDeadlineRefused:
+		return reply.Outcome, reply.MayRetry, reply.GetError(request.ID)
+	case commit.mayBeSubmitted:
+		return object.Outcome{}, false, newUnknownOutcomeError(ctx, "the transaction's deadline passed before any node reported its outcome")
+	}
+	c.pool.clock.Store(nil)
+	return object.Outcome{}, true, errDeadlineRefused
+}
+
+// Apply commits mutations without conditions.
+func (c *Client) Apply(ctx context.Context, mutations ...Mutation) (CommitResult, error) {
+	return c.Commit(ctx, Transaction{Mutations: mutations})
+}
+
+// Put replaces key by the content of reader, with bounded memory.
+func (c *Client) Put(ctx context.Context, key string, reader io.Reader) (Version, error) {
+	if err := object.ValidateKey(key); err != nil {
+		return 0, err
+	}
+	uploader := c.NewUploader(ctx)
+	defer uploader.Close()
+	if _, err := uploader.ReadFrom(reader); err != nil {
+		return 0, fmt.Errorf("put key %q: %w", key, err)
+	}
+	value, err := uploader.Flush()
+	if err != nil {
+		return 0, fmt.Errorf("put key %q: %w", key, err)
+	}
+	result, err := c.Apply(ctx, Put(key, value))
+	return result.Version, err
+}
+
+// PutBytes replaces key by data.
+func (c *Client) PutBytes(ctx context.Context, key string, data []byte) (Version, error) {
+	if len(data) > maxTransferCount*clientwire.BlockSize {
+		return c.Put(ctx, key, bytes.NewReader(data))
+	}
+	result, err := c.Apply(ctx, Put(key, Bytes(data)))
+	return result.Version, err
+}
+
+// Delete removes key. An absent key is not an error.
+func (c *Client) Delete(ctx context.Context, key string) (Version, error) {
+	result, err := c.Apply(ctx, Delete(key))
+	return result.Version, err
+}
+
+// Copy replaces destination by a copy of source without moving bytes.
+func (c *Client) Copy(ctx context.Context, source, destination string) (Version, error) {
+	return c.deriveObject(ctx, source, func(info Info) []Mutation {
+		return []Mutation{Put(destination, CopyOf(source, info)).WithAttributes(info.Attributes, 0)}
+	})
+}
+
+// Rename atomically moves source to destination, which it replaces.
+func (c *Client) Rename(ctx context.Context, source, destination string) (Version, error) {
+	return c.deriveObject(ctx, source, func(info Info) []Mutation { return Move(source, destination, info) })
+}
+
+func (c *Client) deriveObject(ctx context.Context, source string, getMutations func(Info) []Mutation) (Version, error) {
+	result, err := c.Update(ctx, func(tx *Tx) error {
+		info, err := tx.Stat(ctx, source)
+		if err == nil {
+			tx.Apply(getMutations(info)...)
+		}
+		return err
+	})
+	return result.Version, err
+}
+
+func isConflict(err error) bool {
+	return errors.Is(err, ErrConflict) && !errors.Is(err, ErrUnknownOutcome)
+}

@@ -1,0 +1,191 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"tierstore.example/tierstore/internal/clientwire"
+	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/transport"
+)
+
+// Health is judged per node rather than per request: a request moves on when
+// its node falls silent, not when it is slow. So an overloaded node, which keeps
+// answering, attracts no duplicate requests.
+//
+// Durations are counted in ticks, so that a pause of the client's own process is
+// not mistaken for the silence of a node.
+const (
+	monitorInterval = 25 * time.Millisecond
+	probeTicks      = 4
+	// A node is suspected after this many ticks without a reply to anything.
+	localSilenceTicks  = 6
+	remoteSilenceTicks = 16
+	// The monitor stops after this many ticks without a request.
+	idleTicks    = 80
+	probeTimeout = time.Second
+)
+
+// healthState is immutable.
+type healthState struct {
+	// cause is nil for a healthy node.
+	cause error
+	// failed is closed when a healthy state ends.
+	failed chan struct{}
+}
+
+func newHealthyState() *healthState { return &healthState{failed: make(chan struct{})} }
+
+type health struct {
+	state atomic.Pointer[healthState]
+	// hasReplied and wasUsed are set by requests and cleared by the monitor.
+	hasReplied, wasUsed, isProbing atomic.Bool
+	// The monitor owns these.
+	silentTicks, ticksSinceProbe int
+}
+
+func (h *health) isHealthy() bool { return h.state.Load().cause == nil }
+
+// setFlag avoids writing to a cache line that every request reads.
+func setFlag(flag *atomic.Bool) {
+	if !flag.Load() {
+		flag.Store(true)
+	}
+}
+
+// setHealth records that e is healthy if cause is nil, and unusable otherwise.
+func (p *pool) setHealth(e *endpoint, cause error) {
+	if cause == nil && e.isHealthy() {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	next := newHealthyState()
+	if cause != nil {
+		next = &healthState{cause: fmt.Errorf("node %s: %w", e.Name, cause)}
+	}
+	previous := e.state.Swap(next)
+	if previous.cause == nil {
+		close(previous.failed)
+	}
+	if (previous.cause == nil) != (cause == nil) {
+		p.updateRoute()
+	}
+	if previous.cause == nil && cause != nil && !p.isPinned {
+		// The whole site may be gone. Probing the others now avoids finding out one by one.
+		for _, other := range p.candidates {
+			p.startProbe(other)
+		}
+	}
+}
+
+func (p *pool) startProbe(e *endpoint) {
+	if !e.isProbing.CompareAndSwap(false, true) {
+		return
+	}
+	request := clientwire.HelloRequest{ProtocolVersion: clientwire.ProtocolVersion}
+	e.requests.Go(clientwire.MethodHello, &request, probeTimeout, func(payload []byte, err error) {
+		defer e.isProbing.Store(false)
+		var hello clientwire.HelloReply
+		if err == nil {
+			err = codec.Decode(payload, &hello)
+		}
+		if err == nil {
+			setFlag(&e.hasReplied)
+			p.setLogTime(hello.LogTime)
+		}
+		// A late probe proves nothing while other replies arrive; the monitor judges silence.
+		if !errors.Is(err, ErrOverloaded) && !errors.Is(err, transport.ErrNoReply) {
+			p.setHealth(e, err)
+		}
+	})
+}
+
+// monitor probes nodes while the client is in use.
+type monitor struct {
+	isRunning, wasUsed atomic.Bool
+}
+
+func (p *pool) ensureMonitor() {
+	setFlag(&p.monitor.wasUsed)
+	if !p.monitor.isRunning.Load() && p.monitor.isRunning.CompareAndSwap(false, true) {
+		go p.runMonitor()
+	}
+}
+
+func (p *pool) runMonitor() {
+	for quietTicks := 0; clientwire.Sleep(p.ctx, monitorInterval) == nil; quietTicks++ {
+		for _, e := range p.endpoints {
+			if p.checkEndpoint(e) {
+				quietTicks = 0
+			}
+		}
+		if p.monitor.wasUsed.Swap(false) {
+			quietTicks = 0
+		}
+		if quietTicks > idleTicks {
+			if p.monitor.isRunning.Store(false); p.monitor.wasUsed.Load() {
+				p.ensureMonitor()
+			}
+			return
+		}
+	}
+}
+
+var errSilent = fmt.Errorf("no reply to any request or probe: %w", ErrUnavailable)
+
+// checkEndpoint runs one tick for e and reports whether it has requests in flight.
+func (p *pool) checkEndpoint(e *endpoint) (isBusy bool) {
+	for _, window := range e.windows {
+		isBusy = isBusy || window.GetInFlight() > 0
+	}
+	if e.silentTicks++; e.hasReplied.Swap(false) || !isBusy && !e.isProbing.Load() {
+		e.silentTicks = 0
+	}
+	limit := remoteSilenceTicks
+	if e.Site == p.site {
+		limit = localSilenceTicks
+	}
+	if e.silentTicks >= limit && e.isHealthy() {
+		p.setHealth(e, errSilent)
+	}
+	e.ticksSinceProbe++
+	isDue := e.ticksSinceProbe >= probeTicks && (e.wasUsed.Swap(false) || isBusy || !e.isHealthy())
+	if isDue || e.silentTicks == 2 {
+		e.ticksSinceProbe = 0
+		p.startProbe(e)
+	}
+	return isBusy
+}
+
+// logClock is one observation of log time.
+type logClock struct {
+	logTime    object.Timestamp
+	observedAt time.Time
+}
+
+func (p *pool) setLogTime(logTime object.Timestamp) { p.clock.Store(&logClock{logTime, time.Now()}) }
+
+func (p *pool) sendHello(ctx context.Context) (hello clientwire.HelloReply, err error) {
+	request := clientwire.HelloRequest{ProtocolVersion: clientwire.ProtocolVersion}
+	if err = p.invoke(ctx, &call{method: clientwire.MethodHello, request: &request, reply: &hello}); err == nil {
+		p.setLogTime(hello.LogTime)
+	}
+	return hello, err
+}
+
+// getLogTime estimates the current log time. A wrong estimate is harmless,
+// because a node refuses a deadline that is out of range.
+func (p *pool) getLogTime(ctx context.Context) (object.Timestamp, error) {
+	if clock := p.clock.Load(); clock != nil {
+		if age := time.Since(clock.observedAt); age < clientwire.MaxClockError/2 {
+			return clock.logTime.Add(age), nil
+		}
+	}
+	hello, err := p.sendHello(ctx)
+	return hello.LogTime, err
+}

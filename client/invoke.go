@@ -1,0 +1,274 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"tierstore.example/tierstore/internal/clientwire"
+	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/transport"
+)
+
+const (
+	// maxPendingAttempts bounds the nodes that hold one request at the same time.
+	maxPendingAttempts = 8
+	// maxAttemptTime moves a request off a node that answers probes but not it.
+	maxAttemptTime = 4 * time.Second
+	// maxOverloadRetries bounds the retries of one request after rejections.
+	maxOverloadRetries = 3
+	minBackoff         = 4 * time.Millisecond
+	maxBackoff         = 250 * time.Millisecond
+)
+
+var (
+	errWindowFull = fmt.Errorf("too many requests in flight to every node of the site: %w", ErrOverloaded)
+	errClosed     = fmt.Errorf("client is closed: %w", ErrUnavailable)
+	errTimeout    = fmt.Errorf("%w: %w", context.DeadlineExceeded, ErrUnavailable)
+)
+
+// call is one idempotent request with its retries.
+type call struct {
+	method         transport.Method
+	traffic        traffic
+	request, reply codec.Message
+	// target, if set, gets a single attempt. invoke sets it to the node that replied.
+	target *endpoint
+	// deadline is zero for the pool's default.
+	deadline time.Time
+	// isCommit makes the call return no definite error once an attempt may have
+	// reached the log (H1). It then reports that in mayBeSubmitted.
+	isCommit, mayBeSubmitted bool
+}
+
+type attemptResult struct {
+	endpoint *endpoint
+	payload  []byte
+	err      error
+}
+
+// invocation is the progress of a call.
+type invocation struct {
+	call
+	pool    *pool
+	results chan attemptResult
+	// tried lists the nodes used since the last backoff, and waiting those that
+	// have an attempt pending.
+	tried, waiting []*endpoint
+	// awaited is the newest pending attempt's node, unless that has failed since.
+	awaited       *endpoint
+	awaitedFailed chan struct{}
+	lastErr       error
+	backoffCount  int
+	rejectCount   int
+}
+
+var invocationPool = sync.Pool{New: func() any { return &invocation{results: make(chan attemptResult, maxPendingAttempts)} }}
+
+// invoke sends the call to one node after another until one answers it.
+func (p *pool) invoke(ctx context.Context, c *call) error {
+	v, _ := invocationPool.Get().(*invocation)
+	v.call, v.pool = *c, p
+	if v.deadline.IsZero() {
+		v.deadline = p.getDeadline(ctx)
+	}
+	err := v.run(ctx)
+	c.target, c.mayBeSubmitted = v.target, v.isCommit && (v.mayBeSubmitted || len(v.waiting) > 0)
+	if len(v.waiting) == 0 {
+		*v = invocation{results: v.results, tried: v.tried[:0], waiting: v.waiting}
+		invocationPool.Put(v)
+	}
+	if err != nil && c.mayBeSubmitted {
+		return newUnknownOutcomeError(ctx, err.Error())
+	}
+	return err
+}
+
+// newUnknownOutcomeError matches no sentinel that implies that nothing was applied.
+func newUnknownOutcomeError(ctx context.Context, cause string) error {
+	if ctx.Err() != nil {
+		return fmt.Errorf("%w (%w): %s", ErrUnknownOutcome, ctx.Err(), cause)
+	}
+	return fmt.Errorf("%w: %s", ErrUnknownOutcome, cause)
+}
+
+func (v *invocation) run(ctx context.Context) error {
+	for {
+		var backoff <-chan time.Time
+		var routeReplaced chan struct{}
+		if v.awaited == nil {
+			if err := v.checkAlive(ctx); err != nil {
+				return err
+			}
+			routeReplaced = v.pool.route.Load().replaced
+			if v.startAttempt() {
+				routeReplaced = nil
+			} else if delay, shouldRetry := v.getBackoff(); shouldRetry {
+				backoff = time.After(min(delay, time.Until(v.deadline)))
+			} else {
+				return v.lastErr
+			}
+		}
+		select {
+		case result := <-v.results:
+			if isFinal, err := v.handleResult(result); isFinal {
+				return err
+			}
+		case <-v.awaitedFailed:
+			if v.lastErr = cmp.Or(v.awaited.state.Load().cause, errSilent); v.target != nil {
+				return v.lastErr
+			}
+			v.awaited, v.awaitedFailed = nil, nil
+		case <-backoff:
+			v.tried = append(v.tried[:0], v.waiting...)
+		case <-routeReplaced:
+		case <-ctx.Done():
+			return v.checkAlive(ctx)
+		}
+	}
+}
+
+// checkAlive returns an error once the call must give up.
+func (v *invocation) checkAlive(ctx context.Context) error {
+	err := ctx.Err()
+	if err == nil && time.Until(v.deadline) <= 0 {
+		err = context.DeadlineExceeded
+	}
+	switch {
+	case v.pool.ctx.Err() != nil:
+		return errClosed
+	case err == nil:
+		return nil
+	case v.lastErr != nil:
+		return fmt.Errorf("%w after: %w", err, v.lastErr)
+	case errors.Is(err, context.DeadlineExceeded):
+		return errTimeout
+	}
+	return fmt.Errorf("%w: %w", err, ErrUnavailable)
+}
+
+// startAttempt sends the request to a node not yet tried, if there is one.
+func (v *invocation) startAttempt() bool {
+	v.pool.ensureMonitor()
+	for len(v.waiting) < maxPendingAttempts {
+		e := v.target
+		if e == nil {
+			// Overload stays inside its site; spilling it would overload the others.
+			e = v.pool.chooseEndpoint(v.tried, !errors.Is(v.lastErr, ErrOverloaded))
+		} else if len(v.tried) > 0 {
+			e = nil
+		}
+		if e == nil {
+			break
+		}
+		if v.tried = append(v.tried, e); e.windows[v.traffic].TryAcquire() {
+			v.sendRequest(e)
+			return true
+		}
+		v.lastErr = errWindowFull
+	}
+	return false
+}
+
+func (v *invocation) sendRequest(e *endpoint) {
+	v.waiting, v.awaited = append(v.waiting, e), e
+	timeout := max(time.Until(v.deadline), time.Millisecond)
+	if !v.pool.isPinned || v.traffic == trafficTurn {
+		if v.awaitedFailed = e.state.Load().failed; v.awaitedFailed == nil && v.target == nil {
+			v.awaited = nil
+		}
+	}
+	if v.traffic != trafficBulk && v.target == nil && !v.pool.isPinned {
+		timeout = min(timeout, maxAttemptTime)
+	}
+	setFlag(&e.wasUsed)
+	results, window := v.results, e.windows[v.traffic]
+	e.getPeer(v.traffic).Go(v.method, v.request, timeout, func(payload []byte, err error) {
+		if err == nil || !errors.Is(err, transport.ErrNotSent) && !errors.Is(err, transport.ErrNoReply) {
+			setFlag(&e.hasReplied)
+		}
+		window.Release(err != nil && errors.Is(err, ErrOverloaded))
+		results <- attemptResult{e, payload, err}
+	})
+}
+
+// getBackoff returns the delay before the nodes are tried again, or false if the
+// call ends with lastErr.
+func (v *invocation) getBackoff() (time.Duration, bool) {
+	if v.lastErr == nil {
+		v.lastErr = cmp.Or(v.pool.candidates[0].state.Load().cause, errSilent)
+	}
+	isUndecided := len(v.waiting) > 0 || v.mayBeSubmitted
+	switch {
+	case isUndecided && v.target == nil:
+	case v.target != nil || errors.Is(v.lastErr, ErrPermission) || errors.Is(v.lastErr, ErrInvalid):
+		return 0, false
+	case errors.Is(v.lastErr, ErrOverloaded):
+		if !v.spendRetry() {
+			return 0, false
+		}
+	case v.pool.isPinned:
+		return 0, false
+	}
+	v.backoffCount++
+	return getBackoffDelay(v.backoffCount), true
+}
+
+func getBackoffDelay(retryCount int) time.Duration {
+	limit := min(minBackoff<<min(retryCount, 10), maxBackoff)
+	return limit/2 + rand.N(limit/2)
+}
+
+// spendRetry reports whether a rejected request may be sent again. A stream's
+// blocks are already bounded by the transfer slots, and retry until the timeout.
+func (v *invocation) spendRetry() bool {
+	v.rejectCount++
+	return v.traffic == trafficBulk || v.rejectCount <= maxOverloadRetries && v.pool.budget.TrySpend()
+}
+
+// handleResult reports whether the call ends, and how.
+func (v *invocation) handleResult(result attemptResult) (isFinal bool, _ error) {
+	e, err := result.endpoint, result.err
+	for index := range v.waiting {
+		if last := len(v.waiting) - 1; v.waiting[index] == e {
+			v.waiting[index], v.waiting = v.waiting[last], v.waiting[:last]
+			break
+		}
+	}
+	if e == v.awaited {
+		v.awaited, v.awaitedFailed = nil, nil
+	}
+	if err == nil {
+		v.pool.budget.RecordSuccess()
+		if err = codec.Decode(result.payload, v.reply); err != nil {
+			v.mayBeSubmitted = true
+			return true, fmt.Errorf("reply of node %s: %w", e.Name, err)
+		}
+		if reply, isCommit := v.reply.(*clientwire.CommitReply); !isCommit || !reply.IsDeadlineRefused || len(v.waiting) == 0 {
+			v.target = e
+			return true, nil
+		}
+		err = errDeadlineRefused
+	}
+	v.lastErr = fmt.Errorf("node %s: %w", e.Name, err)
+	switch {
+	case errors.Is(err, transport.ErrNoReply) || errors.Is(err, ErrUnknownOutcome):
+		v.mayBeSubmitted = v.isCommit
+		v.pool.startProbe(e)
+	case errors.Is(err, ErrOverloaded):
+		isUndecided := len(v.waiting) > 0 || v.mayBeSubmitted
+		return !isUndecided && !v.spendRetry(), v.lastErr
+	case errors.Is(err, transport.ErrNotSent):
+		v.pool.setHealth(e, err)
+	case errors.Is(err, ErrUnavailable):
+		v.pool.startProbe(e)
+	default:
+		// A pending attempt of a commit may still report the outcome.
+		return !v.isCommit || len(v.waiting) == 0, err
+	}
+	return false, nil
+}

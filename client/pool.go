@@ -1,0 +1,197 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"tierstore.example/tierstore/internal/admission"
+	"tierstore.example/tierstore/internal/security"
+	"tierstore.example/tierstore/internal/transport"
+)
+
+const (
+	// maxCandidatesPerSite bounds the nodes of a site that one client uses, and
+	// thus its connections in a large cluster.
+	maxCandidatesPerSite = 8
+	// A window never closes below minWindow, so a light client is not starved.
+	minWindow = 32
+	maxWindow = 4096
+)
+
+// traffic selects a node's connection and window.
+type traffic uint8
+
+const (
+	trafficRead traffic = iota
+	trafficCommit
+	trafficBulk
+	trafficTurn
+	trafficCount
+)
+
+// endpoint is the client's state for one node.
+type endpoint struct {
+	Node
+	requests, bulk *transport.Peer
+	windows        [trafficCount]*admission.Window
+	health
+}
+
+func (e *endpoint) getPeer(kind traffic) *transport.Peer {
+	if kind == trafficBulk {
+		return e.bulk
+	}
+	return e.requests
+}
+
+// pool chooses the node for each request.
+type pool struct {
+	timeout   time.Duration
+	site      int
+	isPinned  bool
+	preferred *endpoint
+	endpoints []*endpoint
+	// candidates is the endpoints in use, in order of preference.
+	candidates []*endpoint
+	// route is the healthy candidates of the most preferred site that has any.
+	route   atomic.Pointer[route]
+	counter atomic.Uint64
+	budget  admission.RetryBudget
+	clock   atomic.Pointer[logClock]
+
+	// mutex serializes changes of health and of route.
+	mutex   sync.Mutex
+	monitor monitor
+	ctx     context.Context
+	cancel  context.CancelFunc
+}
+
+type route struct {
+	endpoints []*endpoint
+	// replaced is closed when any node's health changes.
+	replaced chan struct{}
+}
+
+func newPool(config *Config, identity *security.Identity) (*pool, error) {
+	for _, name := range append(slices.Clip(config.PinnedNodes), config.PreferredNode) {
+		if name != "" && !slices.ContainsFunc(config.Nodes, func(node Node) bool { return node.Name == name }) {
+			return nil, fmt.Errorf("node %q is not among the %d configured nodes: %w", name, len(config.Nodes), ErrInvalid)
+		}
+	}
+	p := &pool{timeout: config.Timeout, site: config.Site, isPinned: len(config.PinnedNodes) > 0}
+	for _, node := range config.Nodes {
+		e := &endpoint{Node: node, requests: transport.NewPeer(identity, node.Address), bulk: transport.NewPeer(identity, node.Address)}
+		for kind := range e.windows {
+			e.windows[kind] = admission.NewWindow(minWindow, maxWindow)
+		}
+		e.state.Store(newHealthyState())
+		if p.endpoints = append(p.endpoints, e); config.PreferredNode != "" && node.Name == config.PreferredNode {
+			p.preferred = e
+		}
+	}
+	if p.chooseCandidates(config.PinnedNodes); len(p.candidates) == 0 {
+		return nil, fmt.Errorf("the client configuration has no usable node: %w", ErrInvalid)
+	}
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.updateRoute()
+	return p, nil
+}
+
+// chooseCandidates orders the nodes: the preferred one, the client's site, then
+// the other sites, at random so that clients spread evenly.
+func (p *pool) chooseCandidates(pinnedNames []string) {
+	shuffled, siteSeed := slices.Clone(p.endpoints), rand.Uint64()
+	rand.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
+	getRank := func(e *endpoint) uint64 {
+		if e == p.preferred {
+			return 0
+		} else if e.Site == p.site {
+			return 1
+		}
+		return 2 + xxh3.HashSeed([]byte{byte(e.Site)}, siteSeed)>>1
+	}
+	slices.SortStableFunc(shuffled, func(a, b *endpoint) int { return cmp.Compare(getRank(a), getRank(b)) })
+	countsBySite := make(map[int]int)
+	for _, e := range shuffled {
+		countsBySite[e.Site]++
+		if slices.Contains(pinnedNames, e.Name) || !p.isPinned && countsBySite[e.Site] <= maxCandidatesPerSite {
+			p.candidates = append(p.candidates, e)
+		}
+	}
+}
+
+// updateRoute follows a change of health. The caller holds p.mutex.
+func (p *pool) updateRoute() {
+	next := &route{replaced: make(chan struct{})}
+	for _, e := range p.candidates {
+		if p.isPinned || e.isHealthy() && (len(next.endpoints) == 0 || e.Site == next.endpoints[0].Site) {
+			next.endpoints = append(next.endpoints, e)
+		}
+	}
+	if previous := p.route.Swap(next); previous != nil {
+		close(previous.replaced)
+	}
+}
+
+// chooseEndpoint returns a healthy node that is not in tried, or nil. It leaves
+// the current site only if mayLeaveSite is set.
+func (p *pool) chooseEndpoint(tried []*endpoint, mayLeaveSite bool) *endpoint {
+	endpoints := p.route.Load().endpoints
+	if len(endpoints) > 0 && endpoints[0] == p.preferred && !slices.Contains(tried, p.preferred) {
+		return p.preferred
+	}
+	start := p.counter.Add(1)
+	for index := range uint64(len(endpoints)) {
+		if e := endpoints[(start+index)%uint64(len(endpoints))]; !slices.Contains(tried, e) {
+			return e
+		}
+	}
+	for _, e := range p.candidates {
+		if mayLeaveSite && e.isHealthy() && !slices.Contains(tried, e) {
+			return e
+		}
+	}
+	return nil
+}
+
+// chooseTurnEndpoint returns the node that all clients of the current site use
+// for the turns of key, or nil.
+func (p *pool) chooseTurnEndpoint(key string) (best *endpoint) {
+	current := p.route.Load().endpoints
+	var bestScore uint64
+	keyHash := xxh3.HashString(key)
+	for _, e := range p.endpoints {
+		if len(current) == 0 || e.Site != current[0].Site || !e.isHealthy() {
+			continue
+		}
+		if score := xxh3.HashStringSeed(e.Address, keyHash); score >= bestScore {
+			best, bestScore = e, score
+		}
+	}
+	return best
+}
+
+// getDeadline returns the time at which a request that starts now gives up.
+func (p *pool) getDeadline(ctx context.Context) time.Time {
+	deadline := time.Now().Add(p.timeout)
+	if callerDeadline, exists := ctx.Deadline(); exists && callerDeadline.Before(deadline) {
+		return callerDeadline
+	}
+	return deadline
+}
+
+func (p *pool) close() {
+	p.cancel()
+	for _, e := range p.endpoints {
+		e.requests.Close()
+		e.bulk.Close()
+	}
+}

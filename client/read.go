@@ -1,0 +1,238 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+
+	"tierstore.example/tierstore/internal/clientwire"
+	"tierstore.example/tierstore/internal/codec"
+)
+
+// ToEnd is a ReadRequest.Length that reads to the end of the object.
+const ToEnd = MaxObjectSize
+
+// MaxGetSize bounds the range that one read returns in memory. Use a Reader for more.
+const MaxGetSize = 2 << 30
+
+// ReadRequest asks for one key's description and a range of its content.
+type ReadRequest struct {
+	Key string
+	// Offset and Length select the content; a zero Length reads none.
+	Offset, Length int64
+	// KnownVersion makes the read conditional: if it is the current version,
+	// the result has IsUnchanged and no content.
+	KnownVersion Version
+	// Pin makes the result usable with NewReader without another lookup.
+	Pin bool
+}
+
+func (r *ReadRequest) getWireRead() clientwire.Read {
+	return clientwire.Read{Key: r.Key, Offset: r.Offset, Length: r.Length, KnownVersion: r.KnownVersion, NeedsLayout: r.Pin}
+}
+
+// Object is one version of an object with a range of its content.
+type Object struct {
+	Key string
+	// Info is zero if the key is absent.
+	Info
+	// Data is the part of the requested range that lies inside the object.
+	Data        []byte
+	Tier        Tier
+	IsUnchanged bool
+
+	offset int64
+	layout clientwire.Value
+}
+
+// Exists reports whether the key was found.
+func (o *Object) Exists() bool { return o.Version != 0 }
+
+// view has the read methods. It reads the snapshot at, or the current state if
+// that is zero.
+type view struct {
+	client *Client
+	at     Version
+}
+
+// readCall holds a request with a single read in one allocation.
+type readCall struct {
+	request clientwire.ReadRequest
+	reply   clientwire.ReadReply
+	reads   [1]clientwire.Read
+}
+
+func (v *view) sendReads(ctx context.Context, r *readCall) error {
+	kind := trafficRead
+	if read := &r.request.Reads[0]; read.Length > maxPromptReadSize && read.Length < ToEnd {
+		kind = trafficBulk
+	}
+	r.request.At = v.at
+	err := v.client.pool.invoke(ctx, &call{method: clientwire.MethodRead, traffic: kind, request: &r.request, reply: &r.reply})
+	if err == nil && len(r.reply.Results) != len(r.request.Reads) {
+		err = fmt.Errorf("reply has %d results for %d reads: %w", len(r.reply.Results), len(r.request.Reads), codec.ErrMalformed)
+	}
+	return err
+}
+
+// maxPromptReadSize is the longest explicit range that shares the connection of
+// small requests.
+const maxPromptReadSize = 1 << 20
+
+// newObject converts result, and fetches a range that was too long for the reply.
+func (v *view) newObject(ctx context.Context, request *ReadRequest, result *clientwire.Result) (Object, error) {
+	object := Object{Key: request.Key, Info: result.Info, Data: result.Data, Tier: result.Tier, offset: request.Offset, layout: result.Layout}
+	object.IsUnchanged = object.Exists() && object.Version == request.KnownVersion
+	length := min(request.Length, object.Size-request.Offset)
+	if object.IsUnchanged || length <= int64(len(object.Data)) {
+		return object, nil
+	}
+	if length > MaxGetSize {
+		return Object{}, fmt.Errorf("range has %d bytes, limit %d without a Reader: %w", length, int64(MaxGetSize), ErrTooLarge)
+	}
+	object.Data = make([]byte, length)
+	tier, err := v.client.fetchInto(ctx, object.Data, result.Layout.Slice(request.Offset, length))
+	object.Tier = max(object.Tier, tier)
+	return object, err
+}
+
+// readOne returns an absent key as an Object that does not exist.
+func (v *view) readOne(ctx context.Context, request *ReadRequest) (Object, error) {
+	const maxAttempts = 3
+	for attempt := 1; ; attempt++ {
+		r := &readCall{reads: [1]clientwire.Read{request.getWireRead()}}
+		r.request.Reads = r.reads[:]
+		if err := v.sendReads(ctx, r); err != nil {
+			return Object{}, err
+		}
+		object, err := v.newObject(ctx, request, &r.reply.Results[0])
+		if err == nil {
+			return object, nil
+		}
+		if !errors.Is(err, ErrExpired) || attempt == maxAttempts {
+			return Object{}, fmt.Errorf("read key %q: %w", request.Key, err)
+		}
+	}
+}
+
+// notFoundError defers formatting, because absent keys are common.
+type notFoundError string
+
+func (e notFoundError) Error() string { return fmt.Sprintf("key %q: %v", string(e), ErrNotFound) }
+
+func (notFoundError) Unwrap() error { return ErrNotFound }
+
+func requireObject(object Object, err error) (Object, error) {
+	if err == nil && !object.Exists() {
+		err = notFoundError(object.Key)
+	}
+	return object, err
+}
+
+// Read returns one object, or ErrNotFound.
+func (v *view) Read(ctx context.Context, request ReadRequest) (Object, error) {
+	return requireObject(v.readOne(ctx, &request))
+}
+
+// ReadMany performs several reads in one round trip. An absent key is not an
+// error; see Object.Exists. Outside a snapshot the reads are independent.
+func (v *view) ReadMany(ctx context.Context, requests ...ReadRequest) ([]Object, error) {
+	objects, pending := make([]Object, len(requests)), make([]int, len(requests))
+	for index := range pending {
+		pending[index] = index
+	}
+	for len(pending) > 0 {
+		batch := pending[:min(len(pending), clientwire.MaxReadCount)]
+		r := &readCall{request: clientwire.ReadRequest{Reads: make([]clientwire.Read, len(batch))}}
+		for position, index := range batch {
+			r.request.Reads[position] = requests[index].getWireRead()
+		}
+		if err := v.sendReads(ctx, r); err != nil {
+			return nil, err
+		}
+		pending = pending[len(batch):]
+		for position, index := range batch {
+			var err error
+			if result := &r.reply.Results[position]; result.IsDeferred && len(batch) > 1 {
+				pending = append(pending, index)
+			} else if objects[index], err = v.newObject(ctx, &requests[index], result); errors.Is(err, ErrExpired) {
+				objects[index], err = v.readOne(ctx, &requests[index])
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
+	return objects, nil
+}
+
+// Get returns the whole object, or ErrNotFound.
+func (v *view) Get(ctx context.Context, key string) (Object, error) {
+	return v.Read(ctx, ReadRequest{Key: key, Length: ToEnd})
+}
+
+// GetRange returns up to length bytes at offset, or ErrNotFound.
+func (v *view) GetRange(ctx context.Context, key string, offset, length int64) (Object, error) {
+	return v.Read(ctx, ReadRequest{Key: key, Offset: offset, Length: length})
+}
+
+// Stat returns the description of key, or ErrNotFound.
+func (v *view) Stat(ctx context.Context, key string) (Info, error) {
+	object, err := v.Read(ctx, ReadRequest{Key: key})
+	return object.Info, err
+}
+
+// OpenReader returns a reader of key, or ErrNotFound. An object of up to 256 KiB
+// takes one round trip.
+func (v *view) OpenReader(ctx context.Context, key string) (*Reader, error) {
+	object, err := v.Read(ctx, ReadRequest{Key: key, Length: minFetchSize, Pin: true})
+	if err != nil {
+		return nil, err
+	}
+	return v.client.NewReader(ctx, object), nil
+}
+
+// List returns one page of keys in byte order.
+func (v *view) List(ctx context.Context, request ListRequest) (page ListPage, err error) {
+	request.Limit, request.At = cmp.Or(request.Limit, DefaultListLimit), cmp.Or(v.at, request.At)
+	err = v.client.pool.invoke(ctx, &call{method: clientwire.MethodList, request: &request, reply: &page})
+	return page, err
+}
+
+// ListAll yields the entries of all pages, and stops after an error. Outside a
+// snapshot each page is consistent only by itself.
+func (v *view) ListAll(ctx context.Context, request ListRequest) iter.Seq2[ListEntry, error] {
+	return func(yield func(ListEntry, error) bool) {
+		for next, hasMore := request, true; hasMore; {
+			page, err := v.List(ctx, next)
+			if err != nil {
+				yield(ListEntry{}, err)
+				return
+			}
+			for _, entry := range page.Entries {
+				if next.After = entry.Key; !yield(entry, nil) {
+					return
+				}
+			}
+			hasMore = page.HasMore && len(page.Entries) > 0
+		}
+	}
+}
+
+// Snapshot reads one consistent state, for a few seconds; then it fails with
+// ErrExpired. It has the read methods of Client.
+type Snapshot struct{ view }
+
+// GetVersion returns the position that the snapshot reads at.
+func (s *Snapshot) GetVersion() Version { return s.at }
+
+// View calls read with a snapshot that covers every commit acknowledged so far.
+func (c *Client) View(ctx context.Context, read func(*Snapshot) error) error {
+	var reply clientwire.SnapshotReply
+	if err := c.pool.invoke(ctx, &call{method: clientwire.MethodSnapshot, request: new(codec.Empty), reply: &reply}); err != nil {
+		return fmt.Errorf("take a snapshot: %w", err)
+	}
+	return read(&Snapshot{view{client: c, at: reply.At}})
+}

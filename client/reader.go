@@ -1,0 +1,234 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"tierstore.example/tierstore/internal/clientwire"
+)
+
+// maxReadAhead bounds the bytes that a reader fetches past the last read.
+const maxReadAhead = maxParallelFetches * maxFetchSize
+
+// chunk is a range of the object that has been fetched or is being fetched.
+type chunk struct {
+	offset, length int64
+	// data and err are set before done is closed.
+	data []byte
+	err  error
+	done chan struct{}
+}
+
+// Reader reads one version, even after the key is replaced or a node fails. It
+// fails with ErrExpired once that version's blocks have been collected. It is an
+// io.ReadSeekCloser, io.ReaderAt and io.WriterTo, and reads ahead when sequential.
+type Reader struct {
+	Info
+	client *Client
+	key    string
+	// ctx governs the methods without a context. fetchCtx governs fetches, which
+	// may serve several calls, and ends with Close.
+	ctx, fetchCtx context.Context
+	cancel        context.CancelFunc
+	position      int64
+
+	mutex  sync.Mutex
+	layout clientwire.Value
+	// chunks is contiguous and ordered by offset.
+	chunks []*chunk
+	// runStart is where the current run of sequential reads began.
+	runStart int64
+	tier     Tier
+}
+
+var closedChannel = func() chan struct{} {
+	channel := make(chan struct{})
+	close(channel)
+	return channel
+}()
+
+// NewReader returns a reader of the version in object, without any request. It
+// reuses object.Data. If object was not read with Pin and lacks part of the
+// content, the reader fails with ErrExpired if the key is replaced before its
+// first fetch. ctx governs every method but ReadAtContext.
+func (c *Client) NewReader(ctx context.Context, object Object) *Reader {
+	r := &Reader{Info: object.Info, client: c, key: object.Key, ctx: ctx, layout: object.layout, tier: object.Tier, runStart: object.offset}
+	r.fetchCtx, r.cancel = context.WithCancel(context.Background())
+	if length := int64(len(object.Data)); length == object.Size {
+		r.layout = Bytes(object.Data).segments
+	} else if length > 0 {
+		r.chunks = []*chunk{{offset: object.offset, length: length, data: object.Data, done: closedChannel}}
+	}
+	return r
+}
+
+// refreshLayout looks the version up again, because compaction moves its bytes.
+func (r *Reader) refreshLayout() (clientwire.Value, error) {
+	object, err := r.client.readOne(r.fetchCtx, &ReadRequest{Key: r.key, Pin: true})
+	if err != nil {
+		return nil, err
+	}
+	if object.Version != r.Version {
+		return nil, fmt.Errorf("version %d has been replaced and is no longer retained: %w", r.Version, ErrExpired)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.layout = object.layout
+	return r.layout, nil
+}
+
+func (r *Reader) fetchChunk(c *chunk, layout clientwire.Value) {
+	const maxAttempts = 3
+	defer close(c.done)
+	for range maxAttempts {
+		if layout == nil {
+			if layout, c.err = r.refreshLayout(); c.err != nil {
+				return
+			}
+		}
+		var tier Tier
+		if c.data, tier, c.err = r.client.fetchSegments(r.fetchCtx, layout.Slice(c.offset, c.length)); !errors.Is(c.err, ErrExpired) {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			r.tier = max(r.tier, tier)
+			return
+		}
+		layout = nil
+	}
+}
+
+// getChunk returns the chunk that holds offset, and starts the fetches for
+// length bytes and for a read-ahead that grows with the sequential run.
+func (r *Reader) getChunk(offset, length int64) *chunk {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// The chunk before the current one stays, for reads that arrive out of order.
+	for len(r.chunks) > 1 && r.chunks[1].offset+r.chunks[1].length <= offset {
+		r.chunks = slices.Delete(r.chunks, 0, 1)
+	}
+	end := offset
+	if last := len(r.chunks) - 1; last >= 0 && r.chunks[0].offset <= offset && offset <= r.chunks[last].offset+r.chunks[last].length {
+		end = r.chunks[last].offset + r.chunks[last].length
+	} else {
+		r.chunks, r.runStart = nil, offset
+	}
+	runLength := max(0, offset-r.runStart)
+	target := min(r.Size, offset+min(length+2*runLength, maxReadAhead))
+	for end < target {
+		size := target - end
+		if runLength > 0 {
+			size = max(size, minFetchSize, runLength/2)
+		}
+		c := &chunk{offset: end, length: min(size, maxFetchSize-end%maxFetchSize, r.Size-end), done: make(chan struct{})}
+		r.chunks, end = append(r.chunks, c), end+c.length
+		go r.fetchChunk(c, r.layout)
+	}
+	return r.chunks[slices.IndexFunc(r.chunks, func(c *chunk) bool { return offset < c.offset+c.length })]
+}
+
+// getBytes returns some bytes at offset, which lies inside the object, for a
+// caller that needs length of them.
+func (r *Reader) getBytes(ctx context.Context, offset, length int64) ([]byte, error) {
+	r.mutex.Lock()
+	layout := r.layout
+	r.mutex.Unlock()
+	if len(layout) == 1 && layout[0].Data != nil {
+		return layout[0].Data[offset:], nil
+	}
+	c := r.getChunk(offset, length)
+	select {
+	case <-c.done:
+	case <-ctx.Done():
+		return nil, fmt.Errorf("read key %q at offset %d: %w: %w", r.key, offset, ctx.Err(), ErrUnavailable)
+	}
+	if c.err != nil {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.chunks = nil
+		return nil, fmt.Errorf("read key %q at offset %d: %w", r.key, offset, c.err)
+	}
+	return c.data[offset-c.offset:], nil
+}
+
+// ReadAtContext is ReadAt under ctx. It is safe for concurrent use.
+func (r *Reader) ReadAtContext(ctx context.Context, buffer []byte, offset int64) (count int, _ error) {
+	if offset < 0 {
+		return 0, fmt.Errorf("read key %q: offset %d is negative: %w", r.key, offset, ErrInvalid)
+	}
+	for count < len(buffer) {
+		if offset >= r.Size {
+			return count, io.EOF
+		}
+		data, err := r.getBytes(ctx, offset, int64(len(buffer)-count))
+		if err != nil {
+			return count, err
+		}
+		copied := copy(buffer[count:], data)
+		count, offset = count+copied, offset+int64(copied)
+	}
+	return count, nil
+}
+
+// ReadAt implements io.ReaderAt.
+func (r *Reader) ReadAt(buffer []byte, offset int64) (int, error) {
+	return r.ReadAtContext(r.ctx, buffer, offset)
+}
+
+// Read implements io.Reader.
+func (r *Reader) Read(buffer []byte) (int, error) {
+	count, err := r.ReadAt(buffer, r.position)
+	if r.position += int64(count); count > 0 && errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return count, err
+}
+
+// Seek implements io.Seeker.
+func (r *Reader) Seek(offset int64, whence int) (int64, error) {
+	switch whence {
+	case io.SeekCurrent:
+		offset += r.position
+	case io.SeekEnd:
+		offset += r.Size
+	}
+	if offset < 0 || whence < io.SeekStart || whence > io.SeekEnd {
+		return 0, fmt.Errorf("seek key %q to offset %d with whence %d: %w", r.key, offset, whence, ErrInvalid)
+	}
+	r.position = offset
+	return offset, nil
+}
+
+// WriteTo implements io.WriterTo.
+func (r *Reader) WriteTo(writer io.Writer) (total int64, _ error) {
+	for r.position < r.Size {
+		data, err := r.getBytes(r.ctx, r.position, r.Size-r.position)
+		if err != nil {
+			return total, err
+		}
+		count, err := writer.Write(data)
+		if r.position, total = r.position+int64(count), total+int64(count); err != nil {
+			return total, err
+		}
+	}
+	return total, nil
+}
+
+// GetTier returns the farthest tier that has served the reader.
+func (r *Reader) GetTier() Tier {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.tier
+}
+
+// Close stops reading ahead.
+func (r *Reader) Close() error {
+	r.cancel()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.chunks = nil
+	return nil
+}

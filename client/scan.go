@@ -1,0 +1,49 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+
+	"tierstore.example/tierstore/internal/clientwire"
+)
+
+// Scan visits every object under prefix as of one snapshot, which it returns, in
+// no particular order and for as long as that takes. NewReader gives an object's
+// content. A scan runs on one node, and fails if that node does.
+func (c *Client) Scan(ctx context.Context, prefix string, visit func(Object) error) (Version, error) {
+	// Hello chooses the node, because no request of a scan may be retried on another.
+	hello := call{method: clientwire.MethodHello, request: &clientwire.HelloRequest{ProtocolVersion: clientwire.ProtocolVersion}, reply: new(clientwire.HelloReply)}
+	if err := c.pool.invoke(ctx, &hello); err != nil {
+		return 0, fmt.Errorf("scan prefix %q: %w", prefix, err)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	id, peer := rand.Uint64(), hello.target.bulk
+	newRequest := func(action clientwire.ScanAction) *clientwire.ScanRequest {
+		return &clientwire.ScanRequest{ID: id, Prefix: prefix, Action: action}
+	}
+	defer peer.Send(clientwire.MethodScan, newRequest(clientwire.ScanStop))
+	go func() {
+		for clientwire.Sleep(ctx, clientwire.ScanIdleTimeout/4) == nil {
+			peer.Send(clientwire.MethodScan, newRequest(clientwire.ScanKeepAlive))
+		}
+	}()
+	for action := clientwire.ScanStart; ; action = clientwire.ScanNext {
+		var page clientwire.ScanReply
+		callCtx, cancelCall := context.WithTimeout(ctx, max(c.pool.timeout, DefaultTimeout))
+		err := peer.Call(callCtx, clientwire.MethodScan, newRequest(action), &page)
+		cancelCall()
+		if err != nil {
+			return 0, fmt.Errorf("scan prefix %q on node %s: %w", prefix, hello.target.Name, err)
+		}
+		for _, entry := range page.Entries {
+			if err := visit(Object{Key: entry.Key, Info: entry.Info, layout: entry.Layout}); err != nil {
+				return 0, err
+			}
+		}
+		if page.IsComplete {
+			return page.At, nil
+		}
+	}
+}

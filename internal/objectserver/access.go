@@ -1,0 +1,88 @@
+package objectserver
+
+import (
+	"fmt"
+	"strings"
+
+	"tierstore.example/tierstore/internal/clientwire"
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/security"
+	"tierstore.example/tierstore/internal/transport"
+)
+
+// adminPrefix starts the keys of secrets and of the revocation list.
+const adminPrefix = clientwire.ReservedPrefix + "admin/"
+
+func isHidden(credential *security.Credential, key string) bool {
+	return !credential.Admin && strings.HasPrefix(key, adminPrefix)
+}
+
+// checkReadable returns an error unless the caller may read key, or list it as a
+// prefix. An internal key counts as the name that follows its area.
+func checkReadable(request *transport.Request, key string) error {
+	if isHidden(request.Credential, key) {
+		return fmt.Errorf("key %q needs an administrator's credential: %w", key, object.ErrPermission)
+	}
+	prefix := request.Credential.Prefix
+	if prefix == "" {
+		return nil
+	}
+	name, isComplete := key, !strings.HasPrefix(clientwire.ReservedPrefix, key)
+	if area, isReserved := strings.CutPrefix(key, clientwire.ReservedPrefix); isReserved {
+		_, name, isComplete = strings.Cut(area, "/")
+	}
+	if !isComplete || !strings.HasPrefix(name, prefix) {
+		return fmt.Errorf("key %q is outside the credential's prefix %q: %w", key, prefix, object.ErrPermission)
+	}
+	return nil
+}
+
+func checkWritable(request *transport.Request) error {
+	if request.Credential.ReadOnly {
+		return fmt.Errorf("the credential is read-only: %w", object.ErrPermission)
+	}
+	return nil
+}
+
+// checkKey returns an error unless key is valid and the caller may read it.
+func checkKey(request *transport.Request, key string) error {
+	if err := object.ValidateKey(key); err != nil {
+		return err
+	}
+	return checkReadable(request, key)
+}
+
+// checkCommit returns an error unless the caller may run commit. Conditions and
+// copies reveal content, so they need the same access as reads.
+func checkCommit(request *transport.Request, commit *clientwire.CommitRequest) error {
+	for index := range commit.Conditions {
+		condition := &commit.Conditions[index]
+		if condition.Kind == object.IfRevision {
+			return fmt.Errorf("condition %d: kind %d is reserved for nodes: %w", index, condition.Kind, object.ErrInvalid)
+		}
+		if err := checkReadable(request, condition.Key); err != nil {
+			return err
+		}
+	}
+	for index := range commit.Mutations {
+		mutation := &commit.Mutations[index]
+		if mutation.Kind == object.Relayout {
+			return fmt.Errorf("mutation %d: kind %d is reserved for nodes: %w", index, mutation.Kind, object.ErrInvalid)
+		}
+		if err := checkWritable(request); err != nil {
+			return err
+		}
+		if err := checkReadable(request, mutation.Key); err != nil {
+			return err
+		}
+		for _, segment := range mutation.Value {
+			if segment.Source == nil {
+				continue
+			}
+			if err := checkKey(request, segment.Source.Key); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,115 @@
+package objectserver
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tierstore.example/tierstore/internal/clientwire"
+	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/transport"
+)
+
+const maxScanCount = 4
+
+// scanSession runs one Metadata.Scan and hands its pages to a client.
+type scanSession struct {
+	prefix    string
+	pages     chan *clientwire.ScanReply
+	idleTimer *time.Timer
+	cancel    context.CancelFunc
+	// at and err are set before pages is closed.
+	at  object.Timestamp
+	err error
+}
+
+type scanTable struct {
+	mutex    sync.Mutex
+	sessions map[uint64]*scanSession
+}
+
+func (t *scanTable) removeSession(id uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if session := t.sessions[id]; session != nil {
+		session.idleTimer.Stop()
+		session.cancel()
+		delete(t.sessions, id)
+	}
+}
+
+func (s *Server) getScanSession(scan *clientwire.ScanRequest) (*scanSession, error) {
+	s.scans.mutex.Lock()
+	defer s.scans.mutex.Unlock()
+	if session := s.scans.sessions[scan.ID]; session != nil && session.prefix == scan.Prefix {
+		session.idleTimer.Reset(clientwire.ScanIdleTimeout)
+		return session, nil
+	} else if session != nil || scan.Action != clientwire.ScanStart {
+		return nil, fmt.Errorf("scan %x of prefix %q is not running on this node: %w", scan.ID, scan.Prefix, object.ErrExpired)
+	}
+	if len(s.scans.sessions) == maxScanCount {
+		return nil, fmt.Errorf("node already runs %d scans: %w", maxScanCount, object.ErrOverloaded)
+	}
+	ctx, cancel := context.WithCancel(s.ctx)
+	session := &scanSession{prefix: scan.Prefix, pages: make(chan *clientwire.ScanReply, 1), cancel: cancel}
+	if !s.workers.run(func() { s.runScan(ctx, session) }) {
+		cancel()
+		return nil, errDraining
+	}
+	session.idleTimer = time.AfterFunc(clientwire.ScanIdleTimeout, func() { s.scans.removeSession(scan.ID) })
+	s.scans.sessions[scan.ID] = session
+	return session, nil
+}
+
+func (s *Server) runScan(ctx context.Context, session *scanSession) {
+	defer close(session.pages)
+	session.at, session.err = s.config.Metadata.Scan(ctx, session.prefix, func(records []object.KeyedRecord) error {
+		for len(records) > 0 {
+			page := new(clientwire.ScanReply)
+			for size := 0; len(records) > 0 && size < clientwire.MaxReadSize; records = records[1:] {
+				if key, record := records[0].Key, records[0].Record; record != nil {
+					size += len(key) + record.GetMemorySize()
+					page.Entries = append(page.Entries, clientwire.ScanEntry{Key: key, Info: record.Info, Layout: s.signer.exportValue(record.Value)})
+				}
+			}
+			select {
+			case session.pages <- page:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return nil
+	})
+}
+
+func (s *Server) continueScan(ctx context.Context, request *transport.Request, scan *clientwire.ScanRequest) (codec.Message, error) {
+	const pollTimeout = time.Second
+	if err := checkReadable(request, scan.Prefix); err != nil {
+		return nil, err
+	}
+	session, err := s.getScanSession(scan)
+	if err != nil {
+		return nil, err
+	}
+	if scan.Action == clientwire.ScanStop {
+		s.scans.removeSession(scan.ID)
+	}
+	if scan.Action != clientwire.ScanNext {
+		return new(clientwire.ScanReply), nil
+	}
+	select {
+	case page, isOpen := <-session.pages:
+		if isOpen {
+			page.Entries = slices.DeleteFunc(page.Entries, func(entry clientwire.ScanEntry) bool { return isHidden(request.Credential, entry.Key) })
+			return page, nil
+		}
+		return &clientwire.ScanReply{IsComplete: true, At: session.at}, session.err
+	case <-time.After(pollTimeout):
+		return new(clientwire.ScanReply), nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

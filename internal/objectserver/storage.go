@@ -1,0 +1,16 @@
+package objectserver
+
+import (
+	"context"
+
+	"tierstore.example/tierstore/internal/object"
+)
+
+// Storage is the part of a node's storage.Store that serves clients.
+type Storage interface {
+	WriteBlock(ctx context.Context, data []byte, deadline object.Timestamp) (object.Extent, error)
+	Read(ctx context.Context, value object.Value, offset, length int64) ([]byte, object.Tier, error)
+	TryRead(value object.Value, offset, length int64) ([]byte, bool)
+	NoteGrowth(key string, inlineBytes int)
+	DestageKey(ctx context.Context, key string) error
+}
