@@ -1,0 +1,313 @@
+package blockstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tierstore.example/tierstore/internal/object"
+)
+
+const (
+	// A block's file name holds its ID, its length and the format version, so the
+	// index is rebuilt from one directory listing.
+	fileNameFormat  = "%016x%016x-%d.v%d"
+	formatVersion   = 1
+	temporarySuffix = ".tmp"
+	maxOpenBlocks   = 1024
+	// MinFreeDiskBytes is the space that blocks and cached bytes leave to the log
+	// and the metadata, which share their file system.
+	MinFreeDiskBytes = 256 << 20
+)
+
+// localBlock is the index entry of a block that is fsynced on this node.
+type localBlock struct {
+	BlockInfo
+	// isDamaged marks a copy that failed a read. It is kept until it is replaced,
+	// because its other chunks may be the last intact ones.
+	isDamaged bool
+	// settledLayout is the layout hash under which every target confirmed a copy.
+	settledLayout uint64
+	storedAt      time.Time
+}
+
+// disk is this node's directory of blocks.
+type disk struct {
+	fs        vfs.FS
+	directory string
+	files     *FileCache[BlockInfo]
+	// nameMutexes make a rename or an unlink atomic with its index update.
+	nameMutexes [64]sync.Mutex
+
+	mutex        sync.RWMutex
+	blocks       map[object.BlockID]localBlock
+	byteCount    int64
+	damagedCount int
+	// changeCount rises whenever a block is stored or found damaged.
+	changeCount uint64
+}
+
+func openDisk(fileSystem vfs.FS, directory string) (*disk, error) {
+	d := &disk{fs: fileSystem, directory: directory, blocks: make(map[object.BlockID]localBlock)}
+	d.files = NewFileCache(fileSystem, maxOpenBlocks, d.getPath)
+	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	names, err := fileSystem.List(directory)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		if strings.HasSuffix(name, temporarySuffix) {
+			if err := fileSystem.Remove(fileSystem.PathJoin(directory, name)); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		info, version, isBlock := parseFileName(name)
+		if !isBlock {
+			continue
+		}
+		if version != formatVersion {
+			return nil, fmt.Errorf("file %q has block format %d, this build reads format %d: %w", name, version, formatVersion, object.ErrInvalid)
+		}
+		d.setEntry(localBlock{BlockInfo: info})
+	}
+	// The previous process may have died between a rename and the directory sync,
+	// and MkdirAll may have created the directory and its parent.
+	parent := fileSystem.PathDir(directory)
+	return d, errors.Join(d.syncDirectory(directory), d.syncDirectory(parent), d.syncDirectory(fileSystem.PathDir(parent)))
+}
+
+func parseFileName(name string) (info BlockInfo, version int, isBlock bool) {
+	_, err := fmt.Sscanf(name, fileNameFormat, &info.ID.Deadline, &info.ID.Random, &info.Length, &version)
+	return info, version, err == nil && info.Length <= MaxBlockSize && name == formatFileName(info, version)
+}
+
+func formatFileName(info BlockInfo, version int) string {
+	return fmt.Sprintf(fileNameFormat, uint64(info.ID.Deadline), info.ID.Random, info.Length, version)
+}
+
+func (d *disk) getPath(info BlockInfo) string {
+	return d.fs.PathJoin(d.directory, formatFileName(info, formatVersion))
+}
+
+func (d *disk) syncDirectory(path string) error {
+	directory, err := d.fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// setEntry and deleteEntry need d.mutex.
+func (d *disk) setEntry(block localBlock) {
+	d.deleteEntry(block.ID)
+	d.blocks[block.ID] = block
+	d.byteCount += int64(block.Length)
+	d.changeCount++
+	if block.isDamaged {
+		d.damagedCount++
+	}
+}
+
+func (d *disk) deleteEntry(id object.BlockID) {
+	block := d.blocks[id]
+	delete(d.blocks, id)
+	d.byteCount -= int64(block.Length)
+	if block.isDamaged {
+		d.damagedCount--
+	}
+}
+
+func (d *disk) getBlock(id object.BlockID) (localBlock, bool) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	block, found := d.blocks[id]
+	return block, found
+}
+
+func (d *disk) hasIntactBlock(id object.BlockID) bool {
+	block, found := d.getBlock(id)
+	return found && !block.isDamaged
+}
+
+// listBlocks returns, in random order, the blocks that isSelected accepts.
+func (d *disk) listBlocks(isSelected func(*localBlock) bool) (blocks []localBlock) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	var block localBlock
+	for _, block = range d.blocks {
+		if isSelected(&block) {
+			blocks = append(blocks, block)
+		}
+	}
+	return blocks
+}
+
+// HasFreeSpace reports whether byteCount more bytes leave MinFreeDiskBytes free
+// in the file system of directory. It is true if the file system cannot tell.
+func HasFreeSpace(fileSystem vfs.FS, directory string, byteCount int) bool {
+	usage, err := fileSystem.GetDiskUsage(directory)
+	return err != nil || usage.AvailBytes >= MinFreeDiskBytes+uint64(byteCount)
+}
+
+// storeBlock verifies frames and makes them durable, replacing a damaged copy.
+func (d *disk) storeBlock(info BlockInfo, frames []byte) error {
+	if err := verifyFrames(info.getRange(), frames); err != nil {
+		return err
+	}
+	if d.hasIntactBlock(info.ID) {
+		return nil
+	}
+	if !HasFreeSpace(d.fs, d.directory, len(frames)) {
+		return fmt.Errorf("store block %v: less than %d bytes would stay free in %q: %w", info.ID, MinFreeDiskBytes, d.directory, object.ErrUnavailable)
+	}
+	temporaryPath := fmt.Sprintf("%s.%x%s", d.getPath(info), rand.Uint64(), temporarySuffix)
+	err := d.writeFile(temporaryPath, frames)
+	if err == nil {
+		err = d.publishFile(temporaryPath, info)
+	}
+	if err != nil {
+		_ = d.fs.Remove(temporaryPath) // The next start removes it otherwise.
+		return fmt.Errorf("store block %v: %w: %w", info.ID, err, object.ErrUnavailable)
+	}
+	return nil
+}
+
+func (d *disk) writeFile(path string, frames []byte) error {
+	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(frames); err == nil {
+		err = file.SyncData()
+	}
+	return errors.Join(err, file.Close())
+}
+
+func (d *disk) lockName(id object.BlockID) *sync.Mutex {
+	mutex := &d.nameMutexes[id.Random%uint64(len(d.nameMutexes))]
+	mutex.Lock()
+	return mutex
+}
+
+func (d *disk) publishFile(temporaryPath string, info BlockInfo) error {
+	defer d.lockName(info.ID).Unlock()
+	if err := d.fs.Rename(temporaryPath, d.getPath(info)); err != nil {
+		return err
+	}
+	if err := d.syncDirectory(d.directory); err != nil {
+		return err
+	}
+	d.files.Forget(info)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.setEntry(localBlock{BlockInfo: info, storedAt: time.Now()})
+	return nil
+}
+
+// deleteBlock removes a copy. The unlink is not synced: a copy that returns
+// after a power loss is surplus or garbage again, and is deleted again.
+func (d *disk) deleteBlock(id object.BlockID) error {
+	defer d.lockName(id).Unlock()
+	block, found := d.getBlock(id)
+	if !found {
+		return nil
+	}
+	d.mutex.Lock()
+	d.deleteEntry(id)
+	d.mutex.Unlock()
+	err := d.fs.Remove(d.getPath(block.BlockInfo))
+	d.files.Forget(block.BlockInfo)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("delete block %v: %w", id, err)
+	}
+	return nil
+}
+
+// readFrames returns the verified frames of r, in buffer if it is large enough.
+// It fails with ErrNotFound without a copy, and marks the copy if it is corrupt.
+func (d *disk) readFrames(r Range, buffer []byte) ([]byte, error) {
+	block, found := d.getBlock(r.Block)
+	if !found {
+		return nil, object.ErrNotFound
+	}
+	if r.Offset+r.Length > block.Length {
+		return nil, fmt.Errorf("read %v: the block has %d bytes: %w", r, block.Length, object.ErrInvalid)
+	}
+	first, count := r.getFrameSpan()
+	frames := slices.Grow(buffer[:0], count*frameSize)[:count*frameSize]
+	err := d.files.ReadAt(block.BlockInfo, frames, int64(first*frameSize))
+	switch {
+	case err == nil:
+		if err = verifyFrames(r, frames); err == nil {
+			return frames, nil
+		}
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, io.EOF), errors.Is(err, syscall.EIO):
+		err = fmt.Errorf("read %v: %w: %w", r, err, object.ErrCorrupt)
+	default:
+		return nil, fmt.Errorf("read %v: %w: %w", r, err, object.ErrUnavailable)
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	current, found := d.blocks[r.Block]
+	if !found {
+		return nil, object.ErrNotFound
+	}
+	if current.storedAt.Equal(block.storedAt) && !current.isDamaged {
+		d.setEntry(localBlock{BlockInfo: block.BlockInfo, isDamaged: true, storedAt: block.storedAt})
+	}
+	return nil, err
+}
+
+// verifyBlock reads the whole copy of block id and reports whether it is intact.
+func (d *disk) verifyBlock(id object.BlockID) bool {
+	block, found := d.getBlock(id)
+	if !found || block.isDamaged {
+		return false
+	}
+	// An open descriptor would hide that the file was deleted or replaced.
+	d.files.Forget(block.BlockInfo)
+	buffer := getBuffer()
+	defer putBuffer(buffer)
+	for offset := uint32(0); offset < block.Length; offset += bufferContentSize {
+		r := Range{Block: id, Offset: offset, Length: min(bufferContentSize, block.Length-offset)}
+		if _, err := d.readFrames(r, buffer[:]); err != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (d *disk) markSettled(id object.BlockID, layout uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if block, found := d.blocks[id]; found && !block.isDamaged {
+		block.settledLayout = layout
+		d.blocks[id] = block
+	}
+}
+
+// bufferContentSize is the longest range whose frames fit a pooled buffer at any offset.
+const bufferContentSize = 128 << 10
+
+type frameBuffer [(bufferContentSize/chunkSize + 1) * frameSize]byte
+
+var bufferPool = sync.Pool{New: func() any { return new(frameBuffer) }}
+
+func getBuffer() *frameBuffer {
+	buffer, _ := bufferPool.Get().(*frameBuffer)
+	return buffer
+}
+
+func putBuffer(buffer *frameBuffer) { bufferPool.Put(buffer) }

@@ -1,0 +1,113 @@
+package blockstore
+
+import (
+	"io/fs"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// FileCache reads files through a bounded set of open descriptors.
+type FileCache[K comparable] struct {
+	fs       vfs.FS
+	getPath  func(K) string
+	capacity int
+
+	mutex sync.Mutex
+	files map[K]*sharedFile
+	// forgetCount lets an open that raced with Forget discard its descriptor,
+	// which may refer to a replaced or deleted file.
+	forgetCount uint64
+	isClosed    bool
+}
+
+type sharedFile struct {
+	vfs.File
+	// referenceCount counts running reads, plus one while the file is in the map.
+	referenceCount int
+}
+
+// NewFileCache returns a cache that keeps at most capacity idle files open.
+func NewFileCache[K comparable](fs vfs.FS, capacity int, getPath func(K) string) *FileCache[K] {
+	return &FileCache[K]{fs: fs, getPath: getPath, capacity: capacity, files: make(map[K]*sharedFile)}
+}
+
+// ReadAt fills buffer from offset of the file with key.
+func (c *FileCache[K]) ReadAt(key K, buffer []byte, offset int64) error {
+	file, err := c.acquire(key)
+	if err != nil {
+		return err
+	}
+	count, err := file.ReadAt(buffer, offset)
+	c.mutex.Lock()
+	file.release()
+	c.mutex.Unlock()
+	if count == len(buffer) {
+		return nil
+	}
+	return err
+}
+
+func (f *sharedFile) release() {
+	if f.referenceCount--; f.referenceCount == 0 {
+		_ = f.Close() // The file is read-only, so closing it cannot lose data.
+	}
+}
+
+func (c *FileCache[K]) acquire(key K) (*sharedFile, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed {
+		return nil, fs.ErrClosed
+	}
+	if file := c.files[key]; file != nil {
+		file.referenceCount++
+		return file, nil
+	}
+	forgetCount := c.forgetCount
+	c.mutex.Unlock()
+	opened, err := c.fs.Open(c.getPath(key))
+	c.mutex.Lock()
+	if err != nil {
+		return nil, err
+	}
+	file := &sharedFile{File: opened, referenceCount: 1}
+	if c.isClosed || c.forgetCount != forgetCount || c.files[key] != nil {
+		return file, nil
+	}
+	// Map iteration starts at a random entry, which makes the eviction random.
+	for victim := range c.files {
+		if len(c.files) < c.capacity {
+			break
+		}
+		c.remove(victim)
+	}
+	file.referenceCount++
+	c.files[key] = file
+	return file, nil
+}
+
+func (c *FileCache[K]) remove(key K) {
+	if file := c.files[key]; file != nil {
+		delete(c.files, key)
+		file.release()
+	}
+}
+
+// Forget closes the file with key. Call it after deleting or replacing the file.
+func (c *FileCache[K]) Forget(key K) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.forgetCount++
+	c.remove(key)
+}
+
+// Close closes every file once its reads end. Later reads fail with fs.ErrClosed.
+func (c *FileCache[K]) Close() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isClosed = true
+	for key := range c.files {
+		c.remove(key)
+	}
+}

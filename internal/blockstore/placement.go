@@ -1,0 +1,105 @@
+package blockstore
+
+import (
+	"cmp"
+	"slices"
+
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/object"
+)
+
+// groupCount is the number of placement groups. With 300 nodes in a site, each
+// holds about 220 groups, which keeps their shares within about 20%.
+const groupCount = 1 << 16
+
+func getGroup(id object.BlockID) uint64 { return id.Random % groupCount }
+
+func computeScore(hash uint64, id cluster.NodeID) uint64 {
+	return mixBits(hash + uint64(id)*0x9e3779b97f4a7c15)
+}
+
+// SelectNode returns the first node of site in the rendezvous order of hash that
+// isEligible accepts, or nil. Adding or removing a node does not change the
+// relative order of the others, so only that node's share moves.
+func SelectNode(m *cluster.Map, site int, hash uint64, isEligible func(*cluster.Node) bool) *cluster.Node {
+	var best *cluster.Node
+	var bestScore uint64
+	for index := range m.Nodes {
+		node := &m.Nodes[index]
+		if node.Site != site {
+			continue
+		}
+		if score := computeScore(hash, node.ID); (best == nil || score > bestScore) && isEligible(node) {
+			best, bestScore = node, score
+		}
+	}
+	return best
+}
+
+// RankNodes returns the nodes of site that isEligible accepts, in the order that
+// SelectNode uses.
+func RankNodes(m *cluster.Map, site int, hash uint64, isEligible func(*cluster.Node) bool) []*cluster.Node {
+	var nodes []*cluster.Node
+	for index := range m.Nodes {
+		if node := &m.Nodes[index]; node.Site == site && isEligible(node) {
+			nodes = append(nodes, node)
+		}
+	}
+	slices.SortFunc(nodes, func(a, b *cluster.Node) int {
+		return cmp.Compare(computeScore(hash, b.ID), computeScore(hash, a.ID))
+	})
+	return nodes
+}
+
+func getGroupHash(id object.BlockID) uint64 { return mixBits(getGroup(id)) }
+
+func isPlaceable(node *cluster.Node) bool { return node.State != cluster.NodeOut && !node.Draining }
+
+// GetTargets returns the nodes that should hold block id under m: one in each
+// site, or two in each remaining site while a site has no node to offer.
+func GetTargets(m *cluster.Map, id object.BlockID) []*cluster.Node {
+	hash := getGroupHash(id)
+	targets := make([]*cluster.Node, 0, cluster.SiteCount+1)
+	for site := range cluster.SiteCount {
+		if node := SelectNode(m, site, hash, isPlaceable); node != nil {
+			targets = append(targets, node)
+		}
+	}
+	if len(targets) == cluster.SiteCount {
+		return targets
+	}
+	for _, first := range targets {
+		isSecond := func(node *cluster.Node) bool { return node != first && isPlaceable(node) }
+		if node := SelectNode(m, first.Site, hash, isSecond); node != nil {
+			targets = append(targets, node)
+		}
+	}
+	return targets
+}
+
+// IsDurable reports whether copies on the distinct nodes holders satisfy I1.
+func IsDurable(holders []*cluster.Node) bool {
+	var copyCounts [cluster.SiteCount]int
+	for _, node := range holders {
+		copyCounts[node.Site]++
+	}
+	return cluster.IsDurable(copyCounts)
+}
+
+func containsNode(nodes []*cluster.Node, id cluster.NodeID) bool {
+	return slices.ContainsFunc(nodes, func(node *cluster.Node) bool { return node.ID == id })
+}
+
+// computeLayoutHash changes whenever the targets of a block may have changed or
+// a node may have lost copies. It is never zero.
+func computeLayoutHash(m *cluster.Map) (hash uint64) {
+	for index := range m.Nodes {
+		node := &m.Nodes[index]
+		fields := uint64(node.ID)<<16 | uint64(node.State)<<8
+		if node.Draining {
+			fields |= 1
+		}
+		hash = mixBits(mixBits(hash^fields) ^ node.Incarnation)
+	}
+	return hash | 1
+}

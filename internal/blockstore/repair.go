@@ -1,0 +1,137 @@
+package blockstore
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"tierstore.example/tierstore/internal/object"
+)
+
+const (
+	repairWorkerCount = 8
+	// maxPendingRepairs bounds the queue. Holders offer a dropped entry again.
+	maxPendingRepairs = 1 << 14
+	// repairPieceSize keeps a reply short enough not to delay others for long.
+	repairPieceSize = 1 << 20
+)
+
+// repairQueue holds, without duplicates, the blocks that this node will fetch.
+type repairQueue struct {
+	blocks  chan BlockInfo
+	limiter *rate.Limiter
+
+	mutex sync.Mutex
+	// pending holds the blocks that are queued or being fetched.
+	pending map[object.BlockID]struct{}
+}
+
+func newRepairQueue(bytesPerSecond int) *repairQueue {
+	return &repairQueue{
+		blocks:  make(chan BlockInfo, maxPendingRepairs),
+		limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), MaxBlockSize),
+		pending: make(map[object.BlockID]struct{}),
+	}
+}
+
+func (q *repairQueue) add(block BlockInfo) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if _, found := q.pending[block.ID]; !found && len(q.pending) < maxPendingRepairs {
+		q.pending[block.ID] = struct{}{}
+		q.blocks <- block
+	}
+}
+
+func (q *repairQueue) finish(id object.BlockID) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	delete(q.pending, id)
+}
+
+func (q *repairQueue) getLength() int64 {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return int64(len(q.pending))
+}
+
+func (s *Store) runRepairWorker(ctx context.Context) {
+	for {
+		select {
+		case block := <-s.repairs.blocks:
+			// ErrExpired means that the block was collected after it was offered.
+			if err := s.repairBlock(ctx, block); err != nil && ctx.Err() == nil && !errors.Is(err, object.ErrExpired) {
+				s.config.Logger.Warn("repairing a block failed", "block", block.ID, "error", err)
+				Sleep(ctx, s.config.Tuning.ReconcileInterval)
+			}
+			s.repairs.finish(block.ID)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *Store) repairBlock(ctx context.Context, block BlockInfo) error {
+	if s.disk.hasIntactBlock(block.ID) {
+		return nil
+	}
+	if err := s.repairs.limiter.WaitN(ctx, int(block.Length)); err != nil {
+		return err
+	}
+	data, err := s.ReadInBackground(ctx, block.getRange())
+	if err != nil {
+		return err
+	}
+	if err := s.disk.storeBlock(block, encodeFrames(block.ID, data)); err != nil {
+		return err
+	}
+	s.repairedCount.Add(1)
+	s.repairedBytes.Add(int64(block.Length))
+	return nil
+}
+
+// ReadInBackground reads r at the lowest priority. Where every copy of a part is
+// damaged, it combines the intact chunks of different copies.
+func (s *Store) ReadInBackground(ctx context.Context, r Range) ([]byte, error) {
+	return s.appendRange(ctx, make([]byte, 0, r.Length), r)
+}
+
+func (s *Store) appendRange(ctx context.Context, destination []byte, r Range) ([]byte, error) {
+	first, count := r.getFrameSpan()
+	if r.Length <= repairPieceSize {
+		data, _, err := s.Read(ctx, r, ReadOptions{Priority: PriorityBackground})
+		if count == 1 || !errors.Is(err, object.ErrCorrupt) {
+			return append(destination, data...), err
+		}
+	}
+	middle := uint32(first+count/2) * chunkSize
+	destination, err := s.appendRange(ctx, destination, Range{r.Block, r.Offset, middle - r.Offset})
+	if err != nil {
+		return nil, err
+	}
+	return s.appendRange(ctx, destination, Range{r.Block, middle, r.Offset + r.Length - middle})
+}
+
+// runScrubber verifies every local copy once per ScrubInterval, evenly paced. The
+// order is random, so a node that restarts often does not recheck the same blocks.
+func (s *Store) runScrubber(ctx context.Context) {
+	interval := s.config.Tuning.ScrubInterval
+	for Sleep(ctx, min(interval, time.Minute)) {
+		blocks := s.disk.listBlocks(func(block *localBlock) bool { return !block.isDamaged })
+		for _, block := range blocks {
+			// The cap keeps a pass over few blocks from hiding those stored after it began.
+			if !Sleep(ctx, min(interval/time.Duration(len(blocks)), time.Minute)) {
+				return
+			}
+			if !s.disk.verifyBlock(block.ID) {
+				if current, _ := s.disk.getBlock(block.ID); current.isDamaged {
+					s.config.Logger.Warn("scrub found a damaged block", "block", block.ID)
+				}
+			}
+			s.scrubCount.Add(1)
+		}
+	}
+}

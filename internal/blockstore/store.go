@@ -1,0 +1,182 @@
+// Package blockstore is the durable tier: immutable, checksummed blocks that are
+// replicated across sites, repaired and scrubbed. Placement is computed from the
+// cluster map, so no service records where a copy is.
+package blockstore
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/transport"
+)
+
+// Tuning holds the settings of the block store. Zero values are defaults.
+type Tuning struct {
+	// MaxRunningReads bounds the reads that use this node's disk at once.
+	MaxRunningReads int `yaml:"max_running_reads,omitempty"`
+	// MaxQueuedReads bounds the reads of each priority that wait for the disk.
+	MaxQueuedReads int `yaml:"max_queued_reads,omitempty"`
+	// RepairMiBPerSecond bounds the rate at which this node fetches missing copies.
+	RepairMiBPerSecond int `yaml:"repair_mib_per_second,omitempty"`
+	// ScrubInterval is the time over which every local copy is verified once.
+	ScrubInterval time.Duration `yaml:"scrub_interval,omitempty"`
+	// ReconcileInterval is the delay before a node checks the other copies of its
+	// blocks after a write or a change of the cluster map.
+	ReconcileInterval time.Duration `yaml:"reconcile_interval,omitempty"`
+}
+
+func (t Tuning) applyDefaults() Tuning {
+	t.MaxRunningReads = cmp.Or(t.MaxRunningReads, 48)
+	t.MaxQueuedReads = cmp.Or(t.MaxQueuedReads, 1024)
+	t.RepairMiBPerSecond = cmp.Or(t.RepairMiBPerSecond, 64)
+	t.ScrubInterval = cmp.Or(t.ScrubInterval, 7*24*time.Hour)
+	t.ReconcileInterval = cmp.Or(t.ReconcileInterval, time.Second)
+	return t
+}
+
+// Config holds what a Store needs from its node.
+type Config struct {
+	Self cluster.NodeID
+	// Directory holds only this store's files.
+	Directory string
+	FS        vfs.FS
+	Network   *transport.Network
+	Cluster   cluster.Source
+	Logger    *slog.Logger
+	Tuning    Tuning
+}
+
+// Store is one node's share of the durable tier, and its client of the others.
+type Store struct {
+	config Config
+	disk   *disk
+	peers  *Peers
+	// The admissions bound the requests that this node serves.
+	reads, writes, checks *Admission
+	// writeSlots bounds the blocks that this node is replicating.
+	writeSlots chan struct{}
+	// copyLatency is a moving average, in nanoseconds, of the time to store a copy.
+	copyLatency atomic.Int64
+	hedgeBudget hedgeBudget
+	repairs     *repairQueue
+	// dropMutex orders the dropping of surplus copies with confirmations to other
+	// nodes; see dropSurplusCopy.
+	dropMutex sync.Mutex
+	lastPass  atomic.Pointer[passResult]
+
+	servedReadCount, hedgedReadCount, fallbackWriteCount   atomic.Int64
+	repairedCount, repairedBytes, droppedCount, scrubCount atomic.Int64
+
+	stop       context.CancelFunc
+	background sync.WaitGroup
+}
+
+// Open loads the local blocks, registers the handlers and starts repair and scrub.
+func Open(config Config) (*Store, error) {
+	config.Tuning = config.Tuning.applyDefaults()
+	disk, err := openDisk(config.FS, config.Directory)
+	if err != nil {
+		return nil, fmt.Errorf("open block directory %q: %w", config.Directory, err)
+	}
+	s := &Store{
+		config: config, disk: disk,
+		peers:      &Peers{self: config.Self, network: config.Network, source: config.Cluster},
+		reads:      NewAdmission("read block", config.Tuning.MaxRunningReads, config.Tuning.MaxQueuedReads),
+		writes:     NewAdmission("write block", 16, 64),
+		checks:     NewAdmission("check blocks", 6, 1024),
+		writeSlots: make(chan struct{}, maxRunningWrites),
+		repairs:    newRepairQueue(config.Tuning.RepairMiBPerSecond << 20),
+	}
+	s.lastPass.Store(&passResult{})
+	s.registerHandlers()
+	ctx, stop := context.WithCancel(context.Background())
+	s.stop = stop
+	s.background.Go(func() { s.runReconciler(ctx) })
+	s.background.Go(func() { s.runScrubber(ctx) })
+	for range repairWorkerCount {
+		s.background.Go(func() { s.runRepairWorker(ctx) })
+	}
+	return s, nil
+}
+
+// Close stops the background work and waits for the requests being served.
+func (s *Store) Close() {
+	s.stop()
+	s.peers.isClosed.Store(true)
+	s.background.Wait()
+	s.reads.Close()
+	s.writes.Close()
+	s.checks.Close()
+	s.disk.files.Close()
+}
+
+// GetPeers returns the store's failure detector.
+func (s *Store) GetPeers() *Peers { return s.peers }
+
+// getSite returns this node's site, or 0 if m does not list the node.
+func (s *Store) getSite(m *cluster.Map) int {
+	if node := m.GetNode(s.config.Self); node != nil {
+		return node.Site
+	}
+	return 0
+}
+
+// Status describes one node's blocks. Its counters start at zero with the process.
+type Status struct {
+	BlockCount int64 `json:"block_count"`
+	BlockBytes int64 `json:"block_bytes"`
+	// IsRedundancyFull says that every block on this node has enough intact copies
+	// on live nodes to survive a site plus a node.
+	IsRedundancyFull      bool  `json:"is_redundancy_full"`
+	UnderReplicatedBlocks int64 `json:"under_replicated_blocks"`
+	// MisplacedBlocks counts the copies that are waiting to move to other nodes.
+	MisplacedBlocks int64 `json:"misplaced_blocks"`
+	DamagedBlocks   int64 `json:"damaged_blocks"`
+	PendingRepairs  int64 `json:"pending_repairs"`
+	RepairedBlocks  int64 `json:"repaired_blocks"`
+	RepairedBytes   int64 `json:"repaired_bytes"`
+	DroppedCopies   int64 `json:"dropped_copies"`
+	ScrubbedBlocks  int64 `json:"scrubbed_blocks"`
+	// ServedReads counts the ranges that this node's disk supplied to clients.
+	ServedReads    int64 `json:"served_reads"`
+	RejectedReads  int64 `json:"rejected_reads"`
+	HedgedReads    int64 `json:"hedged_reads"`
+	FallbackWrites int64 `json:"fallback_writes"`
+}
+
+// GetStatus returns the current status.
+func (s *Store) GetStatus() Status {
+	pass := s.lastPass.Load()
+	status := Status{
+		UnderReplicatedBlocks: pass.underReplicatedCount, MisplacedBlocks: pass.misplacedCount,
+		PendingRepairs: s.repairs.getLength(), RepairedBlocks: s.repairedCount.Load(), RepairedBytes: s.repairedBytes.Load(),
+		DroppedCopies: s.droppedCount.Load(), ScrubbedBlocks: s.scrubCount.Load(),
+		ServedReads: s.servedReadCount.Load(), RejectedReads: s.reads.GetRejectedCount(),
+		HedgedReads: s.hedgedReadCount.Load(), FallbackWrites: s.fallbackWriteCount.Load(),
+	}
+	s.disk.mutex.RLock()
+	status.BlockCount, status.BlockBytes = int64(len(s.disk.blocks)), s.disk.byteCount
+	status.DamagedBlocks = int64(s.disk.damagedCount)
+	s.disk.mutex.RUnlock()
+	isCurrent := status.BlockCount == 0 || pass.layout == computeLayoutHash(s.config.Cluster.GetMap())
+	status.IsRedundancyFull = isCurrent && status.UnderReplicatedBlocks == 0 && status.DamagedBlocks == 0
+	return status
+}
+
+// Sleep waits for duration and reports whether ctx is still active.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}

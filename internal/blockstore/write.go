@@ -1,0 +1,167 @@
+package blockstore
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/transport"
+)
+
+const (
+	maxRunningWrites = 12
+	writeTimeout     = 30 * time.Second
+	// A copy is late after minLateCopyDelay, or lateCopyFactor times the average.
+	minLateCopyDelay = 200 * time.Millisecond
+	lateCopyFactor   = 4
+	// maxCopyAttempts bounds the nodes of one site that a write tries.
+	maxCopyAttempts = 5
+)
+
+// Write stores data as a new block and returns once it is fsynced on a set of
+// nodes that satisfies I1. No transaction may introduce the block after deadline.
+// A failed write may leave copies, which garbage collection deletes.
+func (s *Store) Write(ctx context.Context, data []byte, deadline object.Timestamp) (object.Extent, error) {
+	if len(data) == 0 || len(data) > MaxBlockSize || deadline == 0 {
+		return object.Extent{}, fmt.Errorf("write block of %d bytes with deadline %d: expected 1 to %d bytes and a deadline: %w",
+			len(data), deadline, MaxBlockSize, object.ErrInvalid)
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, writeTimeout, fmt.Errorf("no result within %v: %w", writeTimeout, object.ErrOverloaded))
+	defer cancel()
+	select {
+	case s.writeSlots <- struct{}{}:
+		defer func() { <-s.writeSlots }()
+	case <-ctx.Done():
+		return object.Extent{}, fmt.Errorf("write block: wait for one of %d running writes: %w", maxRunningWrites, context.Cause(ctx))
+	}
+	id := object.BlockID{Deadline: deadline, Random: rand.Uint64()}
+	write := replication{store: s, request: writeRequest{BlockInfo{id, uint32(len(data))}, encodeFrames(id, data)}}
+	if err := write.run(ctx); err != nil {
+		return object.Extent{}, fmt.Errorf("write block %v of %d bytes: %w", id, len(data), err)
+	}
+	return object.Extent{Block: id, Length: int64(len(data))}, nil
+}
+
+// replication is the state of one Write.
+type replication struct {
+	store   *Store
+	request writeRequest
+	// candidates holds the nodes of each site that were not tried, best first.
+	candidates [cluster.SiteCount][]*cluster.Node
+	pending    map[*cluster.Node]time.Time
+	copyCounts [cluster.SiteCount]int
+	sentCount  int
+	replies    chan reply
+}
+
+func (w *replication) run(ctx context.Context) error {
+	w.rankCandidates()
+	w.pending = make(map[*cluster.Node]time.Time)
+	w.replies = make(chan reply, cluster.SiteCount*maxCopyAttempts)
+	ticker := time.NewTicker(2 * ProbeDelay)
+	defer ticker.Stop()
+	lastErr := object.ErrUnavailable
+	for !cluster.IsDurable(w.copyCounts) {
+		if w.sendCopies(); len(w.pending) == 0 {
+			return fmt.Errorf("copies per site are %v and no node is left to try: %w", w.copyCounts, lastErr)
+		}
+		select {
+		case reply := <-w.replies:
+			if reply.err != nil {
+				w.store.peers.observeError(reply.node.ID, reply.err)
+				lastErr = fmt.Errorf("node %s: %w", reply.node.Name, reply.err)
+			} else {
+				w.copyCounts[reply.node.Site]++
+				average := w.store.copyLatency.Load()
+				w.store.copyLatency.Store(average + (int64(time.Since(w.pending[reply.node]))-average)/16)
+			}
+			delete(w.pending, reply.node)
+		case <-ticker.C:
+			for node := range w.pending {
+				w.store.peers.Probe(node.ID)
+			}
+		case <-ctx.Done():
+			return fmt.Errorf("copies per site are %v: %w", w.copyCounts, context.Cause(ctx))
+		}
+	}
+	if w.sentCount > cluster.SiteCount {
+		w.store.fallbackWriteCount.Add(1)
+	}
+	return nil
+}
+
+// rankCandidates orders each site's nodes by placement, live ones first.
+func (w *replication) rankCandidates() {
+	m, hash := w.store.config.Cluster.GetMap(), getGroupHash(w.request.ID)
+	for site := range w.candidates {
+		var live, silent []*cluster.Node
+		for _, node := range RankNodes(m, site, hash, isPlaceable) {
+			if w.store.peers.IsLive(node) {
+				live = append(live, node)
+			} else {
+				silent = append(silent, node)
+			}
+		}
+		nodes := slices.Concat(live, silent)
+		w.candidates[site] = nodes[:min(len(nodes), maxCopyAttempts)]
+	}
+}
+
+// sendCopies aims for one copy in every site. While a site is late or has no
+// live node to try, it also aims for two in each of the others.
+func (w *replication) sendCopies() {
+	peers := w.store.peers
+	lateDelay := max(minLateCopyDelay, lateCopyFactor*time.Duration(w.store.copyLatency.Load()))
+	// expectedCounts counts the stored copies and those that are not late.
+	expectedCounts := w.copyCounts
+	var isLate [cluster.SiteCount]bool
+	for node, sentAt := range w.pending {
+		if peers.IsLive(node) && time.Since(sentAt) < lateDelay {
+			expectedCounts[node.Site]++
+		} else {
+			isLate[node.Site] = true
+		}
+	}
+	fill := func(site, goal int) {
+		for expectedCounts[site] < goal && len(w.candidates[site]) > 0 && peers.IsLive(w.candidates[site][0]) {
+			w.sendCopy(site)
+			expectedCounts[site]++
+		}
+	}
+	for site := range w.candidates {
+		if !isLate[site] {
+			fill(site, 1)
+		}
+	}
+	// Sites without a late copy go first, as a late node's neighbors may be late too.
+	for _, includesLate := range []bool{false, true} {
+		for site := range w.candidates {
+			if isLate[site] == includesLate && !cluster.IsDurable(expectedCounts) {
+				fill(site, 2)
+			}
+		}
+	}
+	if len(w.pending) > 0 {
+		return
+	}
+	// Only nodes that seem to be down are left, and that view may be outdated.
+	for site := range w.candidates {
+		if w.copyCounts[site] < 2 && len(w.candidates[site]) > 0 {
+			w.sendCopy(site)
+		}
+	}
+}
+
+func (w *replication) sendCopy(site int) {
+	node, replies := w.candidates[site][0], w.replies
+	w.candidates[site] = w.candidates[site][1:]
+	w.pending[node] = time.Now()
+	w.sentCount++
+	w.store.config.Network.Go(node.ID, transport.ClassBulk, methodWrite, &w.request, writeTimeout, func(_ []byte, err error) {
+		replies <- reply{node: node, err: err}
+	})
+}

@@ -1,0 +1,224 @@
+package cache
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tierstore.example/tierstore/internal/blockstore"
+)
+
+// diskClass says why a segment is on this node's disk. Each class is a FIFO of
+// files, and eviction takes from the class that is furthest above its share. Any
+// class may fill an otherwise empty cache, but neither a scan nor copies of other
+// homes' segments can displace what this node is the home of.
+type diskClass uint8
+
+const (
+	classHome diskClass = iota
+	// classReusedBulk holds the bulk segments that were read more than once.
+	classReusedBulk
+	// classMirror holds the segments of other homes that this node's clients read.
+	classMirror
+	// classScan holds the bulk segments that were read once.
+	classScan
+	diskClassCount
+)
+
+var classShares = [diskClassCount]int64{classHome: 10, classReusedBulk: 3, classMirror: 2, classScan: 1}
+
+const (
+	maxOpenCacheFiles = 256
+	// Segments are written in batches, once flushSize bytes wait or after flushDelay.
+	flushSize  = 512 << 10
+	flushDelay = 200 * time.Millisecond
+	// maxPendingSize bounds the bytes that wait for the disk; more are not cached.
+	maxPendingSize = 16 << 20
+	// After slowReadCount consecutive reads slower than slowReadLatency, the disk is
+	// bypassed, because a neighbor or the durable tier answers sooner.
+	slowReadLatency   = 20 * time.Millisecond
+	slowReadCount     = 4
+	slowProbeInterval = 250 * time.Millisecond
+)
+
+// fileID names a cache file. Sequences rise and are unique across classes.
+type fileID struct {
+	sequence uint32
+	class    diskClass
+}
+
+// location holds no pointer, so the garbage collector skips the index.
+type location struct {
+	file             fileID
+	offset, checksum uint32
+}
+
+type pendingSegment struct {
+	segment
+	class diskClass
+}
+
+// diskCache is the local disk tier: append-only files and an index in memory. It
+// holds only immutable bytes, so it has no say in freshness. Nothing is fsynced;
+// a torn or damaged entry fails its checksum and is a miss.
+type diskCache struct {
+	fs        vfs.FS
+	directory string
+	limit     int64
+	logger    *slog.Logger
+	files     *blockstore.FileCache[fileID]
+	log       diskLog
+
+	byteCount, corruptCount atomic.Int64
+	// refreshBelow holds, per class, the sequence below which a file is about to be
+	// evicted. A segment read from such a file is written again, which gives the
+	// FIFO the effect of an LRU.
+	refreshBelow  [diskClassCount]atomic.Uint32
+	slowReadCount atomic.Int32
+	isProbing     atomic.Bool
+
+	mutex       sync.RWMutex
+	index       map[blockstore.Range]location
+	pending     map[blockstore.Range]pendingSegment
+	pendingSize int
+
+	wake       chan struct{}
+	stop       context.CancelFunc
+	background sync.WaitGroup
+}
+
+// openDiskCache returns at once and loads the index in the background.
+func openDiskCache(fs vfs.FS, directory string, limit int64, logger *slog.Logger) *diskCache {
+	d := &diskCache{
+		fs: fs, directory: directory, limit: limit, logger: logger, wake: make(chan struct{}, 1),
+		index: make(map[blockstore.Range]location), pending: make(map[blockstore.Range]pendingSegment),
+	}
+	d.files = blockstore.NewFileCache(fs, maxOpenCacheFiles, d.getPath)
+	ctx, stop := context.WithCancel(context.Background())
+	d.stop = stop
+	d.log.mutex.Lock()
+	d.background.Go(func() {
+		d.loadFiles(ctx)
+		d.log.mutex.Unlock()
+		d.runWriter(ctx)
+	})
+	return d
+}
+
+func (d *diskCache) close() {
+	d.stop()
+	d.background.Wait()
+	d.files.Close()
+}
+
+func (d *diskCache) get(r blockstore.Range) (segment, bool) {
+	d.mutex.RLock()
+	where, isWritten := d.index[r]
+	pending, isPending := d.pending[r]
+	d.mutex.RUnlock()
+	if isPending || !isWritten {
+		return pending.segment, isPending
+	}
+	if d.slowReadCount.Load() >= slowReadCount {
+		if d.isProbing.CompareAndSwap(false, true) {
+			go func() {
+				d.readSegment(r, where)
+				time.AfterFunc(slowProbeInterval, func() { d.isProbing.Store(false) })
+			}()
+		}
+		return segment{}, false
+	}
+	content, found := d.readSegment(r, where)
+	if class := where.file.class; found && class == classScan {
+		d.enqueue(r, content, classReusedBulk, true)
+	} else if found && where.file.sequence < d.refreshBelow[class].Load() {
+		d.enqueue(r, content, class, true)
+	}
+	return content, found
+}
+
+func (d *diskCache) readSegment(r blockstore.Range, where location) (segment, bool) {
+	content := segment{data: make([]byte, r.Length), checksum: where.checksum}
+	start := time.Now()
+	err := d.files.ReadAt(where.file, content.data, int64(where.offset))
+	if time.Since(start) > slowReadLatency {
+		d.slowReadCount.Add(1)
+	} else if d.slowReadCount.Load() > 0 {
+		d.slowReadCount.Store(0)
+	}
+	if err == nil && content.verify(r) == nil {
+		return content, true
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.index[r] == where {
+		delete(d.index, r)
+		d.corruptCount.Add(1)
+	}
+	return segment{}, false
+}
+
+func (d *diskCache) contains(r blockstore.Range) bool {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	_, isWritten := d.index[r]
+	_, isPending := d.pending[r]
+	return isWritten || isPending
+}
+
+// put queues a segment for writing unless the cache has it. It never blocks.
+func (d *diskCache) put(r blockstore.Range, content segment, class diskClass) {
+	if d.limit > 0 {
+		d.enqueue(r, content, class, false)
+	}
+}
+
+func (d *diskCache) enqueue(r blockstore.Range, content segment, class diskClass, isRewrite bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	_, isWritten := d.index[r]
+	if _, isPending := d.pending[r]; isPending || isWritten && !isRewrite || d.pendingSize >= maxPendingSize {
+		return
+	}
+	d.pending[r] = pendingSegment{content, class}
+	if d.pendingSize += len(content.data); len(d.pending) == 1 || d.pendingSize >= flushSize {
+		d.wakeWriter()
+	}
+}
+
+func (d *diskCache) wakeWriter() {
+	select {
+	case d.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (d *diskCache) runWriter(ctx context.Context) {
+	for ctx.Err() == nil {
+		select {
+		case <-d.wake:
+		case <-ctx.Done():
+		}
+		d.mutex.RLock()
+		isFull := d.pendingSize >= flushSize
+		d.mutex.RUnlock()
+		if !isFull {
+			select {
+			case <-time.After(flushDelay):
+			case <-d.wake:
+			case <-ctx.Done():
+			}
+		}
+		d.flush()
+	}
+	d.flush()
+	d.log.mutex.Lock()
+	defer d.log.mutex.Unlock()
+	for class := range diskClassCount {
+		d.closeWriter(class)
+	}
+}

@@ -1,0 +1,194 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"tierstore.example/tierstore/internal/blockstore"
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/object"
+)
+
+// role is the capacity in which a node looks for a segment. Every role tries
+// memory and disk first, and then differs in where it goes next.
+type role uint8
+
+const (
+	// roleReader serves this node's clients. It asks the home, or a relay if the
+	// home says that the segment is hot.
+	roleReader role = iota
+	// roleRelay is an extra home of a hot segment. It asks the home.
+	roleRelay
+	// roleHome is the only role that goes to the durable tier or to another site.
+	roleHome
+	// roleRemoteHome serves the home of another site, from this site's copies only.
+	roleRemoteHome
+	roleCount
+)
+
+const (
+	fetchTimeout = 2 * blockstore.ReadTimeout
+	// maxHomeAttempts is the number of homes, in hash order, that a miss tries.
+	maxHomeAttempts = 4
+)
+
+func (c *Cache) getSegment(ctx context.Context, key segmentKey, as role) (fill, error) {
+	if content, found := c.memory.get(key); found {
+		return fill{content, object.TierMemory}, nil
+	}
+	return c.fillSegment(ctx, key, as)
+}
+
+// fillSegment gets a segment that is not in memory, and caches it.
+func (c *Cache) fillSegment(ctx context.Context, key segmentKey, as role) (fill, error) {
+	if c.config.Tuning.DisableStampedeControl {
+		return c.fetchSegment(ctx, key, roleHome)
+	}
+	return c.flights[as].run(ctx, key.Range, func() (fill, error) {
+		// A flight may have ended between the caller's miss and this flight's start.
+		if c.memory.contains(key.Range) {
+			if content, found := c.memory.get(key); found {
+				return fill{content, object.TierMemory}, nil
+			}
+		}
+		return c.fetchSegment(ctx, key, as)
+	})
+}
+
+func (c *Cache) fetchSegment(ctx context.Context, key segmentKey, as role) (fill, error) {
+	if content, found := c.disk.get(key.Range); found {
+		c.memory.put(key, content, true)
+		return fill{content, object.TierDisk}, nil
+	}
+	if as < roleHome {
+		return c.fetchFromHome(ctx, key, as)
+	}
+	result, err := c.fetchFromDurableTier(ctx, key, as)
+	if err != nil {
+		return fill{}, err
+	}
+	class := classHome
+	if key.isBulk {
+		class = classScan
+	}
+	c.memory.put(key, result.segment, false)
+	c.disk.put(key.Range, result.segment, class)
+	return result, nil
+}
+
+func (c *Cache) getSite(m *cluster.Map) int {
+	if node := m.GetNode(c.config.Self); node != nil {
+		return node.Site
+	}
+	return 0
+}
+
+func (c *Cache) canBeHome(node *cluster.Node) bool { return !node.Draining && c.peers.IsLive(node) }
+
+// fetchFromHome asks the segment's home in this site. All nodes replace a silent
+// home by the same next one, so its failure costs one more fetch and not one per
+// node. A home that answers pings is waited for, however slow its fetch.
+func (c *Cache) fetchFromHome(ctx context.Context, key segmentKey, as role) (result fill, err error) {
+	m := c.config.Cluster.GetMap()
+	site := c.getSite(m)
+	var failed []cluster.NodeID
+	isEligible := func(node *cluster.Node) bool { return !slices.Contains(failed, node.ID) && c.canBeHome(node) }
+	for range maxHomeAttempts {
+		home := blockstore.SelectNode(m, site, key.GetHash(), isEligible)
+		if home == nil || home.ID == c.config.Self {
+			return c.fillSegment(ctx, key, roleHome)
+		}
+		result, err = c.askNode(ctx, home.ID, fetchRequest{key: key, role: roleHome, acceptsRedirect: as == roleReader})
+		if errors.Is(err, errRedirected) {
+			result, err = c.fetchFromRelay(ctx, key, home, blockstore.RankNodes(m, site, key.GetHash(), isEligible))
+		}
+		if err == nil {
+			result.tier = max(result.tier, object.TierNeighbor)
+			isReused := result.tier == object.TierNeighbor
+			if c.memory.put(key, result.segment, isReused); !key.isBulk || isReused {
+				c.disk.put(key.Range, result.segment, classMirror)
+			}
+			return result, nil
+		}
+		if !errors.Is(err, object.ErrUnavailable) {
+			break
+		}
+		failed = append(failed, home.ID)
+	}
+	return fill{}, err
+}
+
+// fetchFromRelay asks one of the nodes that follow home in ranking. With √n relays
+// for n nodes, neither the home nor a relay sends more than about √n copies.
+func (c *Cache) fetchFromRelay(ctx context.Context, key segmentKey, home *cluster.Node, ranking []*cluster.Node) (fill, error) {
+	if relayCount := int(math.Sqrt(float64(len(ranking)))); relayCount > 1 {
+		relays := ranking[1 : 1+relayCount]
+		relay := relays[int(c.config.Self)%relayCount].ID
+		if slices.ContainsFunc(relays, func(node *cluster.Node) bool { return node.ID == c.config.Self }) {
+			relay = c.config.Self
+		}
+		if result, err := c.askNode(ctx, relay, fetchRequest{key: key, role: roleRelay}); !errors.Is(err, object.ErrUnavailable) {
+			return result, err
+		}
+	}
+	return c.askNode(ctx, home.ID, fetchRequest{key: key, role: roleHome})
+}
+
+var errRedirected = errors.New("the segment is hot and is served by relays")
+
+func (c *Cache) askNode(ctx context.Context, node cluster.NodeID, request fetchRequest) (fill, error) {
+	payload, err := c.peers.Call(ctx, node, request.key.getPriority().GetClass(), methodFetch, &request, fetchTimeout)
+	if err != nil {
+		return fill{}, err
+	}
+	var reply fetchReply
+	if err = codec.Decode(payload, &reply); err == nil {
+		if reply.isRedirected && request.acceptsRedirect {
+			return fill{}, errRedirected
+		}
+		err = reply.verify(request.key.Range)
+	}
+	if err != nil {
+		return fill{}, fmt.Errorf("reply of node %d: %s: %w", node, err.Error(), object.ErrUnavailable)
+	}
+	return reply.fill, nil
+}
+
+// fetchFromDurableTier reads this site's replica. Without one, or if it is slow, a
+// home asks the home in another site before it reads that site's replica itself.
+func (c *Cache) fetchFromDurableTier(ctx context.Context, key segmentKey, as role) (fill, error) {
+	options := blockstore.ReadOptions{Priority: key.getPriority(), InSiteOnly: as == roleRemoteHome}
+	// remote is read only if the alternate won, which is after it was written.
+	var remote fill
+	if !c.config.Tuning.DisableStampedeControl {
+		options.Alternate = func() (data []byte, err error) {
+			remote, err = c.fetchFromRemoteHome(ctx, key)
+			return remote.data, err
+		}
+	}
+	data, isAlternate, err := c.config.Blocks.Read(ctx, key.Range, options)
+	if err != nil {
+		return fill{}, err
+	}
+	if isAlternate {
+		c.remoteFetchCount.Add(1)
+		return fill{remote.segment, max(remote.tier, object.TierRemote)}, nil
+	}
+	c.durableFetchCount.Add(1)
+	return fill{segment{data, key.ComputeChecksum(data)}, object.TierDurable}, nil
+}
+
+// fetchFromRemoteHome asks the segment's home in the nearest other site.
+func (c *Cache) fetchFromRemoteHome(ctx context.Context, key segmentKey) (fill, error) {
+	m := c.config.Cluster.GetMap()
+	for _, site := range c.peers.RankRemoteSites(c.getSite(m)) {
+		if home := blockstore.SelectNode(m, site, key.GetHash(), c.canBeHome); home != nil {
+			return c.askNode(ctx, home.ID, fetchRequest{key: key, role: roleRemoteHome})
+		}
+	}
+	return fill{}, fmt.Errorf("fetch %v: no other site has a live node: %w", key.Range, object.ErrUnavailable)
+}

@@ -1,0 +1,76 @@
+package cache
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"tierstore.example/tierstore/internal/blockstore"
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/transport"
+)
+
+const inspectTimeout = 10 * time.Second
+
+// Residency is the number of a value's stored bytes in one node's cache tiers.
+type Residency struct {
+	MemoryBytes int64 `json:"memory_bytes"`
+	DiskBytes   int64 `json:"disk_bytes"`
+	// HomeBytes counts the bytes that the node is the home of, cached or not.
+	HomeBytes int64 `json:"home_bytes"`
+}
+
+// Code implements codec.Message.
+func (r *Residency) Code(c *codec.Coder) {
+	codec.Int(c, &r.MemoryBytes)
+	codec.Int(c, &r.DiskBytes)
+	codec.Int(c, &r.HomeBytes)
+}
+
+// Inspect asks node how much of value it caches, without affecting eviction.
+func (c *Cache) Inspect(ctx context.Context, node cluster.NodeID, value object.Value) (Residency, error) {
+	var stored object.Value
+	for _, extent := range value {
+		if extent.IsStored() {
+			stored = append(stored, extent)
+		}
+	}
+	var residency Residency
+	payload, err := c.peers.Call(ctx, node, transport.ClassBulk, methodInspect, &stored, inspectTimeout)
+	if err == nil {
+		err = codec.Decode(payload, &residency)
+	}
+	if err != nil {
+		return Residency{}, fmt.Errorf("inspect the cache of node %d: %w", node, err)
+	}
+	return residency, nil
+}
+
+func (c *Cache) handleInspect(request *transport.Request) {
+	var value object.Value
+	if !blockstore.DecodeRequest(request, &value) {
+		return
+	}
+	c.admissions[roleReader].Submit(blockstore.PriorityBackground, request, func() {
+		m := c.config.Cluster.GetMap()
+		var residency Residency
+		length, err := clampRange(value, 0, object.MaxObjectSize)
+		for next := range iteratePieces(value, 0, length) {
+			if !next.isStored() {
+				continue
+			}
+			if c.memory.contains(next.key.Range) {
+				residency.MemoryBytes += int64(next.length)
+			}
+			if c.disk.contains(next.key.Range) {
+				residency.DiskBytes += int64(next.length)
+			}
+			if home := blockstore.SelectNode(m, c.getSite(m), next.key.GetHash(), c.canBeHome); home != nil && home.ID == c.config.Self {
+				residency.HomeBytes += int64(next.length)
+			}
+		}
+		blockstore.Respond(request, &residency, err)
+	})
+}

@@ -1,0 +1,215 @@
+package cache
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"tierstore.example/tierstore/internal/blockstore"
+	"tierstore.example/tierstore/internal/object"
+)
+
+const (
+	// MaxReadLength is the most bytes that one read returns.
+	MaxReadLength = 16 << 20
+	// maxParallelFills bounds the segments that one read fetches at once.
+	maxParallelFills     = 16
+	maxRunningPrefetches = 16
+	// The prefetch window is twice the read's length, within these bounds.
+	minPrefetchWindow = 512 << 10
+	maxPrefetchWindow = 8 << 20
+)
+
+// Read returns the part of [offset, offset+length) that lies inside value, and
+// the farthest tier that supplied any of it. The result must not be modified.
+func (c *Cache) Read(ctx context.Context, value object.Value, offset, length int64) ([]byte, object.Tier, error) {
+	length, err := clampRange(value, offset, length)
+	if err != nil {
+		return nil, 0, err
+	}
+	if length > MaxReadLength {
+		return nil, 0, fmt.Errorf("read of %d bytes, limit %d: %w", length, MaxReadLength, object.ErrTooLarge)
+	}
+	c.prefetchAfter(value, offset, length)
+	var result []byte
+	var stored []piece
+	for next := range iteratePieces(value, offset, length) {
+		if int64(next.length) == length {
+			return c.readPiece(ctx, next)
+		}
+		if result == nil {
+			result = make([]byte, length)
+		}
+		if next.isStored() {
+			stored = append(stored, next)
+		} else {
+			copy(result[next.position:], next.slice(next.inline))
+		}
+	}
+	if result == nil {
+		return make([]byte, length), object.TierMemory, nil
+	}
+	var isUsed [object.TierCount]atomic.Bool
+	err = runInParallel(ctx, stored, func(ctx context.Context, next piece) error {
+		data, tier, err := c.readPiece(ctx, next)
+		copy(result[next.position:], data)
+		isUsed[tier].Store(true)
+		return err
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	farthest := object.TierMemory
+	for tier := range object.TierCount {
+		if isUsed[tier].Load() {
+			farthest = tier
+		}
+	}
+	return result, farthest, nil
+}
+
+// runInParallel visits pieces in order on up to maxParallelFills goroutines.
+func runInParallel(ctx context.Context, pieces []piece, visit func(context.Context, piece) error) error {
+	if len(pieces) == 1 {
+		return visit(ctx, pieces[0])
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	var takenCount atomic.Int64
+	for range min(len(pieces), maxParallelFills) {
+		group.Go(func() error {
+			for index := takenCount.Add(1) - 1; index < int64(len(pieces)); index = takenCount.Add(1) - 1 {
+				if err := visit(ctx, pieces[index]); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (c *Cache) readPiece(ctx context.Context, next piece) ([]byte, object.Tier, error) {
+	if !next.isStored() {
+		return next.slice(next.inline), object.TierMemory, nil
+	}
+	result, err := c.getSegment(ctx, next.key, roleReader)
+	if err != nil {
+		return nil, 0, err
+	}
+	c.segmentReadCounts[result.tier].Add(1)
+	return next.slice(result.data), result.tier, nil
+}
+
+// TryRead is Read from memory alone. It never blocks.
+func (c *Cache) TryRead(value object.Value, offset, length int64) ([]byte, bool) {
+	length, err := clampRange(value, offset, length)
+	if err != nil || length > MaxReadLength {
+		return nil, false
+	}
+	// The sources are collected first, so that a miss allocates no result.
+	var buffer [4]piece
+	pieces, storedCount := buffer[:0], int64(0)
+	for next := range iteratePieces(value, offset, length) {
+		if next.isStored() {
+			content, found := c.memory.get(next.key)
+			if !found {
+				return nil, false
+			}
+			next.inline = content.data
+			storedCount++
+		}
+		pieces = append(pieces, next)
+	}
+	if storedCount > 0 {
+		c.segmentReadCounts[object.TierMemory].Add(storedCount)
+		c.prefetchAfter(value, offset, length)
+	}
+	if len(pieces) == 1 && int64(pieces[0].length) == length {
+		return pieces[0].slice(pieces[0].inline), true
+	}
+	result := make([]byte, length)
+	for _, next := range pieces {
+		copy(result[next.position:], next.slice(next.inline))
+	}
+	return result, true
+}
+
+// prefetcher recognizes sequential reads without per-reader state: a read is
+// sequential if it starts at a block position where a recent read ended.
+type prefetcher struct {
+	recentEnds [1024]atomic.Uint64
+
+	// mutex also orders the start of a prefetch with Close.
+	mutex        sync.Mutex
+	runningCount int
+}
+
+// getPositionHash identifies the stored byte at offset of value, or is zero.
+func getPositionHash(value object.Value, offset int64) uint64 {
+	for index := range value {
+		if extent := &value[index]; offset >= extent.Length {
+			offset -= extent.Length
+		} else if extent.IsStored() {
+			return blockstore.Range{Block: extent.Block, Offset: uint32(extent.Offset + offset)}.GetHash()
+		} else {
+			break
+		}
+	}
+	return 0
+}
+
+// isSequential records a read and reports whether it continues an earlier one.
+func (p *prefetcher) isSequential(value object.Value, offset, length int64) bool {
+	end := getPositionHash(value, offset+length)
+	if end == 0 {
+		return false
+	}
+	start := getPositionHash(value, offset)
+	isContinued := start != 0 && p.recentEnds[start%uint64(len(p.recentEnds))].Load() == start
+	p.recentEnds[end%uint64(len(p.recentEnds))].Store(end)
+	return isContinued
+}
+
+// prefetchAfter starts fetching the bytes that follow a sequential read.
+func (c *Cache) prefetchAfter(value object.Value, offset, length int64) {
+	if !c.prefetcher.isSequential(value, offset, length) {
+		return
+	}
+	// A window that the stream buffer cannot hold would be evicted before its use.
+	window := min(max(2*length, minPrefetchWindow), maxPrefetchWindow, c.memory.streamLimit/4)
+	window, err := clampRange(value, offset+length, window)
+	if err != nil {
+		return
+	}
+	var missing []piece
+	for next := range iteratePieces(value, offset+length, window) {
+		if next.isStored() && !c.memory.contains(next.key.Range) && !c.flights[roleReader].contains(next.key.Range) {
+			missing = append(missing, next)
+		}
+	}
+	if len(missing) == 0 {
+		return
+	}
+	c.prefetcher.mutex.Lock()
+	defer c.prefetcher.mutex.Unlock()
+	if c.prefetcher.runningCount == maxRunningPrefetches || c.lifetime.Err() != nil {
+		return
+	}
+	c.prefetcher.runningCount++
+	c.background.Go(func() {
+		// The read that needs these bytes fetches them again and reports the error.
+		_ = runInParallel(c.lifetime, missing, func(ctx context.Context, next piece) error {
+			result, err := c.getSegment(ctx, next.key, roleReader)
+			if err == nil && result.tier != object.TierMemory {
+				c.prefetchedCount.Add(1)
+			}
+			return err
+		})
+		c.prefetcher.mutex.Lock()
+		defer c.prefetcher.mutex.Unlock()
+		c.prefetcher.runningCount--
+	})
+}

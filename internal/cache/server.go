@@ -1,0 +1,108 @@
+package cache
+
+import (
+	"sync"
+	"time"
+
+	"tierstore.example/tierstore/internal/blockstore"
+	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/transport"
+)
+
+const (
+	methodFetch transport.Method = 50 + iota
+	methodInspect
+)
+
+type fetchRequest struct {
+	key             segmentKey
+	role            role
+	acceptsRedirect bool
+}
+
+func (r *fetchRequest) Code(c *codec.Coder) {
+	r.key.Range.Code(c)
+	codec.Bool(c, &r.key.isBulk)
+	codec.Uint(c, &r.role)
+	codec.Bool(c, &r.acceptsRedirect)
+	if r.role >= roleCount || r.key.Length > SegmentSize {
+		c.Fail("role or segment length is out of range")
+	}
+}
+
+type fetchReply struct {
+	fill
+	isRedirected bool
+}
+
+func (r *fetchReply) Code(c *codec.Coder) {
+	codec.Bool(c, &r.isRedirected)
+	codec.Uint(c, &r.tier)
+	codec.Uint(c, &r.checksum)
+	codec.Bytes(c, &r.data)
+	if r.tier >= object.TierCount {
+		c.Fail("unknown tier")
+	}
+}
+
+func (c *Cache) handleFetch(request *transport.Request) {
+	var fetch fetchRequest
+	if !blockstore.DecodeRequest(request, &fetch) {
+		return
+	}
+	if fetch.acceptsRedirect && fetch.key.Length >= minRedirectedLength && c.heat.recordRequest(fetch.key.GetHash()) {
+		c.redirectCount.Add(1)
+		request.Reply(&fetchReply{isRedirected: true})
+		return
+	}
+	if content, found := c.memory.get(fetch.key); found {
+		c.servedCount.Add(1)
+		request.Reply(&fetchReply{fill: fill{content, object.TierMemory}})
+		return
+	}
+	c.admissions[fetch.role].Submit(fetch.key.getPriority(), request, func() {
+		result, err := c.fillSegment(c.lifetime, fetch.key, fetch.role)
+		if err == nil {
+			c.servedCount.Add(1)
+		} else if c.lifetime.Err() != nil {
+			err = object.ErrUnavailable
+		}
+		blockstore.Respond(request, &fetchReply{fill: result}, err)
+	})
+}
+
+const (
+	// A segment is hot after hotRequestCount requests within hotWindow.
+	hotRequestCount = 8
+	hotWindow       = time.Second
+	// minRedirectedLength is the length below which a segment costs its home about
+	// as little to send as a redirect does.
+	minRedirectedLength = 8 << 10
+)
+
+// heatTable counts recent requests per segment in fixed space. A collision resets
+// a count, which at worst delays a redirect.
+type heatTable struct {
+	mutex sync.Mutex
+	slots [1024]heatSlot
+}
+
+type heatSlot struct {
+	hash        uint64
+	count       int
+	windowStart time.Time
+}
+
+// recordRequest reports whether the segment with hash is hot.
+func (t *heatTable) recordRequest(hash uint64) bool {
+	now := time.Now()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	slot := &t.slots[hash%uint64(len(t.slots))]
+	if slot.hash != hash || now.Sub(slot.windowStart) > hotWindow {
+		*slot = heatSlot{hash: hash, windowStart: now}
+	}
+	slot.count++
+	return slot.count > hotRequestCount
+}

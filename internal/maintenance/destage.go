@@ -1,0 +1,145 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"tierstore.example/tierstore/internal/blockstore"
+	"tierstore.example/tierstore/internal/object"
+)
+
+const (
+	destagePollInterval = 100 * time.Millisecond
+	destageRetryDelay   = 500 * time.Millisecond
+	inlinePageSize      = 1 << 20
+	// Destaging by pressure starts above highWatermark percent of the budget and
+	// aims for lowWatermark percent.
+	highWatermark, lowWatermark = 90, 75
+	// minDestageSize is the size below which a value takes about as much space as a
+	// reference to it. It is destaged only when its partition is over budget.
+	minDestageSize = 64
+)
+
+// runDestagers starts one destager for each partition that appears in the map.
+func (s *Service) runDestagers(ctx context.Context) {
+	for startedCount := 0; blockstore.Sleep(ctx, destagePollInterval); {
+		m := s.config.Cluster.GetMap()
+		if node := m.GetNode(s.config.Self); node != nil && !node.Metadata {
+			return
+		}
+		for ; startedCount < len(m.Partitions); startedCount++ {
+			d := &destager{service: s, partition: startedCount, lastAgePass: time.Now()}
+			s.background.Go(func() { d.run(ctx) })
+		}
+	}
+}
+
+// destager moves the inline bytes of one partition to the block store.
+type destager struct {
+	service   *Service
+	partition int
+	// cursor is the key after which the next scan continues, like a clock hand.
+	cursor      string
+	lastAgePass time.Time
+}
+
+func (d *destager) run(ctx context.Context) {
+	s := d.service
+	for delay := destagePollInterval; blockstore.Sleep(ctx, delay); {
+		m := s.config.Cluster.GetMap()
+		if d.partition >= len(m.Partitions) || !s.isResponsible(m, m.Partitions[d.partition], d.partition) {
+			delay = destageRetryDelay
+			continue
+		}
+		hasProgressed, err := d.runRound(ctx)
+		switch {
+		case err != nil && ctx.Err() == nil:
+			s.config.Logger.Warn("destaging failed and will be retried", "partition", d.partition, "error", err)
+			delay = destageRetryDelay
+		case hasProgressed:
+			delay = 0
+		default:
+			delay = destagePollInterval
+		}
+	}
+}
+
+// runRound destages by pressure or by age, and reports whether the next round
+// should start at once.
+func (d *destager) runRound(ctx context.Context) (bool, error) {
+	config := &d.service.config
+	usage, err := config.Metadata.GetUsage(ctx, d.partition)
+	if err != nil || usage.InlineBytes == 0 {
+		return false, err
+	}
+	if budget := config.PartitionInlineBudget(); usage.InlineBytes > budget/100*highWatermark {
+		isOverBudget, isFromStart := usage.InlineBytes > budget, d.cursor == ""
+		byteCount, err := d.destage(ctx, usage.InlineBytes-budget/100*lowWatermark, func(page []object.KeyedRecord) []object.KeyedRecord {
+			return selectOldest(page, isOverBudget)
+		})
+		// Without a bound, a few hot keys over a tiny budget would be packed in a loop.
+		return byteCount >= packSize || !isFromStart && d.cursor == "", err
+	}
+	if time.Since(d.lastAgePass) < config.Tuning.DestageAge/2 {
+		return false, nil
+	}
+	d.lastAgePass, d.cursor = time.Now(), ""
+	cutoff := config.Metadata.GetLogTime().Add(-config.Tuning.DestageAge)
+	_, err = d.destage(ctx, usage.InlineBytes, func(page []object.KeyedRecord) []object.KeyedRecord {
+		return selectRecords(page, cutoff, minDestageSize)
+	})
+	return false, err
+}
+
+// selectOldest returns the older half of page, or seven eighths of it in a
+// partition that is over budget. The rest is the most likely to be overwritten.
+func selectOldest(page []object.KeyedRecord, isOverBudget bool) []object.KeyedRecord {
+	versions := make([]object.Timestamp, len(page))
+	for index := range page {
+		versions[index] = page[index].Record.GetVersion()
+	}
+	slices.Sort(versions)
+	if isOverBudget {
+		return selectRecords(page, versions[len(versions)*7/8], 1)
+	}
+	return selectRecords(page, versions[len(versions)/2], minDestageSize)
+}
+
+func selectRecords(page []object.KeyedRecord, maxVersion object.Timestamp, minInlineSize int64) (selected []object.KeyedRecord) {
+	for _, entry := range page {
+		if entry.Record.GetVersion() <= maxVersion && entry.Record.GetInlineSize() >= minInlineSize {
+			selected = append(selected, entry)
+		}
+	}
+	return selected
+}
+
+// destage packs the records that selectPage picks, from the cursor on, until it
+// has goal bytes or the pass ends. It returns the inline bytes that it packed.
+func (d *destager) destage(ctx context.Context, goal int64, selectPage func([]object.KeyedRecord) []object.KeyedRecord) (byteCount int64, err error) {
+	packer := d.service.newPacker(ctx)
+	for byteCount < goal && !packer.hasFailed() {
+		var page []object.KeyedRecord
+		if page, err = d.service.config.Metadata.ScanInline(ctx, d.partition, d.cursor, inlinePageSize); err != nil {
+			break
+		}
+		if len(page) == 0 {
+			// Wrapping with packs in flight would pack their keys a second time.
+			d.cursor = ""
+			break
+		}
+		d.cursor = page[len(page)-1].Key
+		for _, entry := range selectPage(page) {
+			for _, next := range planDestage(entry.Key, entry.Record.Value) {
+				packer.add(next, nil)
+			}
+			if byteCount += entry.Record.GetInlineSize(); byteCount >= goal {
+				d.cursor = entry.Key
+				break
+			}
+		}
+	}
+	return byteCount, errors.Join(err, packer.finish())
+}

@@ -1,0 +1,129 @@
+// Package maintenance moves bytes between the metadata service and the block
+// store and reclaims space: destaging, defragmentation, garbage collection,
+// compaction and consistency checks.
+//
+// Bytes move by writing a new block under I1 and then submitting Relayout
+// mutations, each of which applies only if its range still has the same digest.
+// No step keeps state on disk, so a node may die at any point, or two nodes may do
+// the same work, and the worst result is an unreferenced block.
+package maintenance
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"tierstore.example/tierstore/internal/blockstore"
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/object"
+)
+
+// Tuning holds the settings of background work. Zero values are defaults.
+type Tuning struct {
+	// DestageAge is the time without a change after which inline bytes are destaged
+	// even though their partition is within its budget.
+	DestageAge time.Duration `yaml:"destage_age,omitempty"`
+	// CollectInterval is the period at which the amount of garbage is estimated.
+	CollectInterval time.Duration `yaml:"collect_interval,omitempty"`
+	// CollectGrace is how long an unreferenced block stays for running readers.
+	CollectGrace time.Duration `yaml:"collect_grace,omitempty"`
+	// CompactMiBPerSecond bounds the rate at which compaction reads sparse blocks.
+	CompactMiBPerSecond int `yaml:"compact_mib_per_second,omitempty"`
+	// DisableDestage stops all destaging by age and by pressure, so that writers are
+	// refused once the inline budget is used up. It gains nothing in service. Turn
+	// it on only to measure that; see journal/destage.md.
+	DisableDestage bool `yaml:"disable_destage,omitempty"`
+}
+
+func (t Tuning) applyDefaults() Tuning {
+	t.DestageAge = cmp.Or(t.DestageAge, 10*time.Minute)
+	t.CollectInterval = cmp.Or(t.CollectInterval, 30*time.Second)
+	t.CollectGrace = cmp.Or(t.CollectGrace, time.Minute)
+	t.CompactMiBPerSecond = cmp.Or(t.CompactMiBPerSecond, 32)
+	return t
+}
+
+// Config holds what a Service needs from its node.
+type Config struct {
+	Self     cluster.NodeID
+	Cluster  cluster.Source
+	Metadata object.Metadata
+	Blocks   *blockstore.Store
+	Logger   *slog.Logger
+	// PartitionInlineBudget returns the inline bytes that one partition may hold.
+	PartitionInlineBudget func() int64
+	Tuning                Tuning
+}
+
+// Service runs one node's share of the background work.
+type Service struct {
+	config Config
+	growth growthTracker
+	// keyFlights coalesces the calls of DestageKey, and keySlots bounds them.
+	keyFlights singleflight.Group
+	keySlots   chan struct{}
+	// collectMutex admits one collection at a time.
+	collectMutex sync.Mutex
+
+	packCount, destagedBytes, compactedBytes, collectedCount atomic.Int64
+
+	lifetime   context.Context
+	stop       context.CancelFunc
+	background sync.WaitGroup
+}
+
+// Start starts the destager and the collector. They work only while the cluster
+// map assigns them to this node.
+func Start(config Config) *Service {
+	config.Tuning = config.Tuning.applyDefaults()
+	s := &Service{config: config, keySlots: make(chan struct{}, maxRunningKeyDestages)}
+	s.growth.grownKeys = make(chan string, maxQueuedGrownKeys)
+	s.lifetime, s.stop = context.WithCancel(context.Background())
+	if !config.Tuning.DisableDestage {
+		s.background.Go(func() { s.runDestagers(s.lifetime) })
+	}
+	for range maxRunningKeyDestages / 2 {
+		s.background.Go(func() { s.runGrowthWorker(s.lifetime) })
+	}
+	s.background.Go(func() { s.runCollector(s.lifetime) })
+	return s
+}
+
+// Close stops the background work.
+func (s *Service) Close() {
+	s.stop()
+	s.background.Wait()
+}
+
+// Status counts one node's background work since its process started.
+type Status struct {
+	WrittenPacks    int64 `json:"written_packs"`
+	DestagedBytes   int64 `json:"destaged_bytes"`
+	CompactedBytes  int64 `json:"compacted_bytes"`
+	CollectedBlocks int64 `json:"collected_blocks"`
+}
+
+// GetStatus returns the current status.
+func (s *Service) GetStatus() Status {
+	return Status{
+		WrittenPacks: s.packCount.Load(), DestagedBytes: s.destagedBytes.Load(),
+		CompactedBytes: s.compactedBytes.Load(), CollectedBlocks: s.collectedCount.Load(),
+	}
+}
+
+// isResponsible reports whether this node is the first available one of nodes,
+// counting from index preferred.
+func (s *Service) isResponsible(m *cluster.Map, nodes []cluster.NodeID, preferred int) bool {
+	for step := range nodes {
+		id := nodes[(preferred+step)%len(nodes)]
+		if node := m.GetNode(id); node != nil && node.State == cluster.NodeUp && m.IsActive(id) {
+			return id == s.config.Self
+		}
+	}
+	return false
+}

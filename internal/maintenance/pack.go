@@ -1,0 +1,136 @@
+package maintenance
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tierstore.example/tierstore/internal/blockstore"
+	"tierstore.example/tierstore/internal/object"
+)
+
+const (
+	// A pack is closed at packSize bytes or maxPackRewrites rewrites. Executors apply
+	// its transaction in one step while every commit waits, so it is kept well below
+	// the block size limit. The longest keys still fit MaxTransactionSize.
+	packSize        = 1 << 20
+	maxPackRewrites = 512
+	maxRunningPacks = 8
+	// packLifetime is the log time from the start of a pack's upload to its deadline.
+	packLifetime     = 30 * time.Second
+	relayoutLifetime = 10 * time.Second
+)
+
+// packer groups rewrites into packs, and commits several packs at once. After the
+// first failure it discards further rewrites.
+type packer struct {
+	service  *Service
+	ctx      context.Context
+	group    *errgroup.Group
+	rewrites []rewrite
+	// contents holds the bytes of the rewrites for which the caller supplied them.
+	contents [][]byte
+	size     int64
+}
+
+func (s *Service) newPacker(ctx context.Context) *packer {
+	p := &packer{service: s}
+	p.group, p.ctx = errgroup.WithContext(ctx)
+	p.group.SetLimit(maxRunningPacks)
+	return p
+}
+
+// add queues next. content is its bytes, or nil to have them read. It blocks while
+// maxRunningPacks packs are being committed.
+func (p *packer) add(next rewrite, content []byte) {
+	length := next.source.GetSize()
+	if p.size+length > blockstore.MaxBlockSize {
+		p.flush()
+	}
+	p.rewrites, p.contents, p.size = append(p.rewrites, next), append(p.contents, content), p.size+length
+	if p.size >= packSize || len(p.rewrites) == maxPackRewrites {
+		p.flush()
+	}
+}
+
+func (p *packer) hasFailed() bool { return p.ctx.Err() != nil }
+
+func (p *packer) flush() {
+	rewrites, contents, size := p.rewrites, p.contents, p.size
+	p.rewrites, p.contents, p.size = nil, nil, 0
+	if len(rewrites) > 0 {
+		p.group.Go(func() error { return p.service.commitPack(p.ctx, rewrites, contents, size) })
+	}
+}
+
+// finish commits the last pack, waits for all, and returns the first error.
+func (p *packer) finish() error {
+	p.flush()
+	return p.group.Wait()
+}
+
+func (s *Service) commitPack(ctx context.Context, rewrites []rewrite, contents [][]byte, size int64) (err error) {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	pack := make([]byte, 0, size)
+	for index, next := range rewrites {
+		if contents[index] != nil {
+			pack = append(pack, contents[index]...)
+		} else if pack, err = s.appendContent(ctx, pack, next.source); err != nil {
+			return fmt.Errorf("read key %q at offset %d: %w", next.key, next.offset, err)
+		}
+	}
+	now := s.config.Metadata.GetLogTime()
+	if now == 0 {
+		return fmt.Errorf("write pack: the log time is not known yet: %w", object.ErrUnavailable)
+	}
+	block, err := s.config.Blocks.Write(ctx, pack, now.Add(packLifetime))
+	if err != nil {
+		return err
+	}
+	transaction := &object.Transaction{ID: object.NewTransactionID(), Mutations: make([]object.Mutation, len(rewrites))}
+	var packOffset, inlineBytes int64
+	for index, next := range rewrites {
+		extent := object.Extent{Block: block.Block, Offset: packOffset, Length: next.source.GetSize()}
+		transaction.Mutations[index] = object.Mutation{
+			Kind: object.Relayout, Key: next.key, Number: next.offset, Digest: next.source.GetDigest(), Value: object.Value{extent},
+		}
+		packOffset, inlineBytes = packOffset+extent.Length, inlineBytes+next.source.GetInlineSize()
+	}
+	transaction.Deadline = s.config.Metadata.GetLogTime().Add(relayoutLifetime)
+	outcome, err := s.config.Metadata.Submit(ctx, transaction)
+	if err == nil {
+		err = outcome.GetError(transaction)
+	}
+	if err != nil {
+		return fmt.Errorf("commit pack %v with %d ranges: %w", block.Block, len(rewrites), err)
+	}
+	s.packCount.Add(1)
+	s.destagedBytes.Add(inlineBytes)
+	return nil
+}
+
+func (s *Service) appendContent(ctx context.Context, destination []byte, value object.Value) ([]byte, error) {
+	for index := range value {
+		switch extent := &value[index]; {
+		case extent.IsInline():
+			destination = append(destination, extent.Data...)
+		case extent.IsStored():
+			r, err := blockstore.NewRange(extent)
+			if err != nil {
+				return nil, err
+			}
+			data, err := s.config.Blocks.ReadInBackground(ctx, r)
+			if err != nil {
+				return nil, err
+			}
+			destination = append(destination, data...)
+		default:
+			destination = append(destination, make([]byte, extent.Length)...)
+		}
+	}
+	return destination, nil
+}
