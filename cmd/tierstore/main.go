@@ -19,6 +19,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	root.AddCommand(newDevCommand(), newInitCommand())
+	root.AddCommand(newStatusCommand(), newTopCommand(), newCredentialCommand(), newClusterCommand())
 	return root
 }
 

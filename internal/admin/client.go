@@ -71,3 +71,13 @@ func Connect(ctx context.Context, path string) (*Client, error) {
 	}
 	return NewClient(identity, fallback.address), nil
 }
+
+// FetchStatus connects with the client configuration at path and returns the cluster's status.
+func FetchStatus(ctx context.Context, path string, request StatusRequest) (*ClusterStatus, error) {
+	client, err := Connect(ctx, path)
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	return GetClusterStatus.Call(ctx, client, request)
+}

@@ -11,7 +11,9 @@ import (
 
 // NodeStatus is what a node reports about itself.
 type NodeStatus struct {
-	IsServing         bool      `json:"serving"`
+	IsServing bool `json:"serving"`
+	// IsReady says that the node serves and its metadata replicas have caught up.
+	IsReady           bool      `json:"ready"`
 	UptimeSeconds     float64   `json:"uptime_seconds"`
 	CertificateSerial string    `json:"certificate_serial"`
 	CertificateExpiry time.Time `json:"certificate_expiry"`
@@ -45,6 +47,8 @@ type NodeReport struct {
 // IsServing reports whether the node answered that it serves.
 func (r *NodeReport) IsServing() bool { return r.Status != nil && r.Status.IsServing }
 
+func (r *NodeReport) isReady() bool { return r.Status != nil && r.Status.IsReady }
+
 // GetRole returns the node's most important role.
 func (r *NodeReport) GetRole() string {
 	switch {
@@ -67,7 +71,7 @@ func (r *NodeReport) GetCondition() string {
 		return "draining"
 	case !r.IsServing():
 		return "not serving"
-	case r.Metadata && !r.IsInRoster:
+	case !r.isReady():
 		return "catching up"
 	}
 	return "serving"
@@ -146,7 +150,7 @@ func (s *ClusterStatus) addNode(report *NodeReport) {
 	if report.IsServing() {
 		s.IsServing = true
 		site.ServingNodeCount++
-		if report.IsVoter && report.IsInRoster {
+		if report.IsVoter && report.isReady() {
 			site.VoterCount++
 		}
 	}
@@ -171,7 +175,7 @@ func (s *ClusterStatus) assessPartitions(clusterMap *cluster.Map, reportsByID ma
 		var copyCounts [cluster.SiteCount]int
 		for _, id := range executors {
 			if report := reportsByID[id]; report != nil {
-				if report.PartitionCount++; report.IsServing() && report.IsInRoster {
+				if report.PartitionCount++; report.isReady() && report.IsInRoster {
 					copyCounts[report.Site]++
 				}
 			}

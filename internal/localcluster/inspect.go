@@ -28,12 +28,7 @@ func (c *Cluster) useNode(name string, action func(*admin.Client) error) error {
 
 // GetStatus returns the state of the cluster, as a serving node sees it if there is one.
 func (c *Cluster) GetStatus(ctx context.Context) (*admin.ClusterStatus, error) {
-	client, err := admin.Connect(ctx, c.GetAdminConfigPath())
-	if err != nil {
-		return nil, err
-	}
-	defer client.Close()
-	return admin.GetClusterStatus.Call(ctx, client, admin.StatusRequest{})
+	return admin.FetchStatus(ctx, c.GetAdminConfigPath(), admin.StatusRequest{})
 }
 
 // GetCounters returns a node's Prometheus samples, keyed as name{label="value"}.

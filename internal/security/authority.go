@@ -32,6 +32,9 @@ type Authority struct {
 	key         crypto.PrivateKey
 	// Bundle is the PEM encoding of the certificate and the private key.
 	Bundle []byte
+	// Trusted is the PEM encoding of the authorities that issued identities trust.
+	// It is this one alone, except while one authority replaces another.
+	Trusted []byte
 }
 
 // NewAuthority creates the certificate authority of a new cluster.
@@ -70,7 +73,9 @@ func parseAuthority(bundle []byte) (*Authority, error) {
 	if !pair.Leaf.IsCA {
 		return nil, fmt.Errorf("certificate %q is not a certificate authority: %w", pair.Leaf.Subject.CommonName, object.ErrInvalid)
 	}
-	return &Authority{certificate: pair.Leaf, key: pair.PrivateKey, Bundle: bundle}, nil
+	authority := &Authority{certificate: pair.Leaf, key: pair.PrivateKey, Bundle: bundle}
+	authority.Trusted = authority.GetCertificatePEM()
+	return authority, nil
 }
 
 // GetCertificatePEM returns the authority's public certificate.
@@ -79,7 +84,7 @@ func (a *Authority) GetCertificatePEM() []byte {
 }
 
 // Issue returns a PEM bundle for ParseIdentity: a certificate for credential,
-// its private key and the authority's certificate. hosts are the names and IP
+// its private key and the trusted certificates. hosts are the names and IP
 // addresses that browsers and Prometheus use for a node.
 func (a *Authority) Issue(credential Credential, validity time.Duration, hosts ...string) ([]byte, error) {
 	template := &x509.Certificate{
@@ -102,7 +107,7 @@ func (a *Authority) Issue(credential Credential, validity time.Duration, hosts .
 	if err != nil {
 		return nil, err
 	}
-	return slices.Concat(bundle, a.GetCertificatePEM()), nil
+	return slices.Concat(bundle, a.Trusted), nil
 }
 
 // IssueIdentity is Issue followed by ParseIdentity, for an identity that is never stored.

@@ -27,9 +27,10 @@ type Credential struct {
 	Prefix string `json:"prefix,omitempty"`
 	// Admin allows administration and profiling.
 	Admin bool `json:"admin,omitempty"`
-	// Serial and NotAfter come from the certificate, and are ignored when issuing one.
-	Serial   string    `json:"serial"`
-	NotAfter time.Time `json:"not_after"`
+	// Serial, NotAfter and Validity come from the certificate, and are ignored when issuing one.
+	Serial   string        `json:"serial"`
+	NotAfter time.Time     `json:"not_after"`
+	Validity time.Duration `json:"-"`
 }
 
 // CanRead reports whether the holder may read key, or list the prefix key.
@@ -75,5 +76,6 @@ func ParseCredential(certificate *x509.Certificate) (*Credential, error) {
 		Admin:    query.Get("admin") == "true" || node != 0,
 		Serial:   certificate.SerialNumber.Text(16),
 		NotAfter: certificate.NotAfter,
+		Validity: certificate.NotAfter.Sub(certificate.NotBefore) - backdate,
 	}, nil
 }

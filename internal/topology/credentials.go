@@ -6,17 +6,37 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/config"
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/security"
 	"tierstore.example/tierstore/internal/yamlfile"
 )
 
+const (
+	// issuedDirectoryName holds an empty file NAME/SERIAL for each certificate ever issued.
+	issuedDirectoryName   = "issued"
+	nextAuthorityFileName = "ca-next.pem"
+)
+
 func (d *Deployment) writeCredential(path string, credential security.Credential, validity time.Duration, hosts ...string) error {
 	bundle, err := d.authority.Issue(credential, validity, hosts...)
 	if err != nil {
+		return err
+	}
+	identity, err := security.ParseIdentity(bundle)
+	if err != nil {
+		return err
+	}
+	// The serial is recorded first, so that every certificate in use can be revoked.
+	ledger := d.getPath(issuedDirectoryName, credential.Name)
+	if err := os.MkdirAll(ledger, 0o700); err != nil {
+		return err
+	}
+	if err := writePrivateFile(filepath.Join(ledger, identity.GetCredential().Serial), nil); err != nil {
 		return err
 	}
 	return writePrivateFile(path, bundle)
@@ -45,8 +65,8 @@ func (d *Deployment) CreateCredential(credential security.Credential, site int, 
 		return "", fmt.Errorf("validity is %v, expected a positive duration: %w", validity, object.ErrInvalid)
 	case credential.Admin && (credential.ReadOnly || credential.Prefix != ""):
 		return "", fmt.Errorf("an administrator's credential cannot be read-only or limited to a prefix: %w", object.ErrInvalid)
-	case !isMissing(credentialPath):
-		return "", fmt.Errorf("credential %s already exists: %w", credentialPath, object.ErrConflict)
+	case !isMissing(credentialPath) || d.getCredentialPath(credential.Name) != credentialPath:
+		return "", fmt.Errorf("name %q is taken by %s: %w", credential.Name, d.getCredentialPath(credential.Name), object.ErrConflict)
 	}
 	if err := os.MkdirAll(filepath.Dir(credentialPath), 0o700); err != nil {
 		return "", err
@@ -55,4 +75,131 @@ func (d *Deployment) CreateCredential(credential security.Credential, site int, 
 		d.writeCredential(credentialPath, credential, validity),
 		yamlfile.Save(configPath, d.BuildClientConfig(site, filepath.Base(credentialPath))),
 	)
+}
+
+func (d *Deployment) getCredentialPath(name string) string {
+	switch {
+	case name == clientName || name == adminName:
+		return d.getPath(name + ".pem")
+	case slices.ContainsFunc(d.Members.Nodes, func(member config.Member) bool { return member.Name == name }):
+		return filepath.Join(d.GetNodeDirectory(name), nodeCredentialFileName)
+	}
+	return d.getPath("credentials", name+".pem")
+}
+
+// IssuedCredential is a name and the certificates issued to it.
+type IssuedCredential struct {
+	Name string
+	// Current is the certificate in the credential's file, or nil if it was deleted.
+	Current *security.Credential
+	// Serials includes that of Current.
+	Serials []string
+}
+
+// GetCredential returns what has been issued to name, a client or a node.
+func (d *Deployment) GetCredential(name string) (IssuedCredential, error) {
+	issued := IssuedCredential{Name: name}
+	if ValidateName(name) != nil || isMissing(d.getPath(issuedDirectoryName, name)) {
+		return issued, fmt.Errorf("credential %q in %s: %w", name, d.Directory, object.ErrNotFound)
+	}
+	entries, err := os.ReadDir(d.getPath(issuedDirectoryName, name))
+	for _, entry := range entries {
+		issued.Serials = append(issued.Serials, entry.Name())
+	}
+	if path := d.getCredentialPath(name); err == nil && !isMissing(path) {
+		identity, err := security.LoadIdentity(path)
+		if err != nil {
+			return issued, err
+		}
+		issued.Current = identity.GetCredential()
+	}
+	return issued, err
+}
+
+// ListCredentials returns every credential ever issued, by name.
+func (d *Deployment) ListCredentials() ([]IssuedCredential, error) {
+	entries, err := os.ReadDir(d.getPath(issuedDirectoryName))
+	credentials := make([]IssuedCredential, len(entries))
+	for index := 0; err == nil && index < len(entries); index++ {
+		credentials[index], err = d.GetCredential(entries[index].Name())
+	}
+	return credentials, err
+}
+
+// DeleteCredential removes the file of a revoked credential, so that Rotate does not reissue it.
+func (d *Deployment) DeleteCredential(name string) error {
+	return os.RemoveAll(d.getCredentialPath(name))
+}
+
+// The steps that replace the certificate authority. The files of one step must
+// reach every node and client before the next step.
+const (
+	// AuthorityAdd makes every credential trust a new authority too.
+	AuthorityAdd = "add"
+	// AuthoritySwitch issues every credential from the new authority.
+	AuthoritySwitch = "switch"
+	// AuthorityRetire ends the trust in the previous authority.
+	AuthorityRetire = "retire"
+)
+
+// Rotate gives every credential a new key and certificate with its previous
+// permissions and lifetime, after authorityStep unless that is empty. It returns
+// the rewritten files.
+func (d *Deployment) Rotate(authorityStep string) ([]string, error) {
+	credentials, err := d.ListCredentials()
+	if err != nil {
+		return nil, err
+	}
+	if err := d.advanceAuthority(authorityStep); err != nil {
+		return nil, err
+	}
+	var paths []string
+	for _, issued := range credentials {
+		switch path, current := d.getCredentialPath(issued.Name), issued.Current; {
+		case current == nil || current.Node != 0 && d.Members.Nodes[current.Node-1].Removed:
+		case current.Node != 0:
+			paths, err = append(paths, path), d.issueNodeCredential(d.Members.Nodes[current.Node-1].GetNode())
+		default:
+			paths, err = append(paths, path), d.writeCredential(path, *current, current.Validity)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return paths, nil
+}
+
+func (d *Deployment) advanceAuthority(step string) error {
+	nextPath := d.getPath(nextAuthorityFileName)
+	trusted := d.authority.Trusted
+	isAdded := !isMissing(nextPath)
+	isSwitched := !isAdded && !slices.Equal(trusted, d.authority.GetCertificatePEM())
+	switch {
+	case step == "":
+		return nil
+	case step == AuthorityAdd && !isAdded && !isSwitched:
+		next, err := security.NewAuthority(d.Members.ClusterID + " " + time.Now().UTC().Format(time.DateOnly))
+		if err != nil {
+			return err
+		}
+		if err := writePrivateFile(nextPath, next.Bundle); err != nil {
+			return err
+		}
+		trusted = slices.Concat(trusted, next.GetCertificatePEM())
+	case step == AuthoritySwitch && isAdded:
+		next, err := security.LoadAuthority(nextPath)
+		if err != nil {
+			return err
+		}
+		if err := os.Rename(nextPath, d.getPath(authorityFileName)); err != nil {
+			return err
+		}
+		d.authority = next
+	case step == AuthorityRetire && isSwitched:
+		trusted = d.authority.GetCertificatePEM()
+	default:
+		return fmt.Errorf("authority step %q is not the next of %s, %s, %s: %w", step, AuthorityAdd, AuthoritySwitch, AuthorityRetire, object.ErrInvalid)
+	}
+	d.authority.Trusted = trusted
+	return writePrivateFile(d.getPath(trustFileName), trusted)
 }

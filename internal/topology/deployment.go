@@ -47,6 +47,10 @@ func Open(directory string) (*Deployment, error) {
 		return nil, fmt.Errorf("open deployment directory: %w", err)
 	}
 	authority, err := security.LoadAuthority(filepath.Join(directory, authorityFileName))
+	if err != nil {
+		return nil, err
+	}
+	authority.Trusted, err = os.ReadFile(filepath.Join(directory, trustFileName))
 	return &Deployment{Directory: directory, Members: members, authority: authority}, err
 }
 
@@ -147,6 +151,8 @@ func (d *Deployment) assignIDs(nodes []resolvedNode) error {
 		switch {
 		case !isKnown && len(d.Members.Nodes) == math.MaxUint16:
 			return fmt.Errorf("node %s: all %d node IDs are used: %w", node.Name, math.MaxUint16, object.ErrTooLarge)
+		case !isKnown && (node.Name == clientName || node.Name == adminName || !isMissing(d.getPath(issuedDirectoryName, node.Name))):
+			return fmt.Errorf("node %s has the name of a credential: %w", node.Name, object.ErrInvalid)
 		case !isKnown:
 			node.ID, node.Joined = cluster.NodeID(len(d.Members.Nodes)+1), isFounded
 			d.Members.Nodes = append(d.Members.Nodes, node.Member)

@@ -51,7 +51,7 @@ type Network struct {
 
 	mutex    sync.Mutex
 	dialled  []*Peer
-	accepted map[*connection]*security.Credential
+	accepted map[*connection]struct{}
 }
 
 type registeredHandler struct {
@@ -65,7 +65,7 @@ func New(config Config) (*Network, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	n := &Network{config: config, self: config.Identity.GetCredential(), accepted: make(map[*connection]*security.Credential)}
+	n := &Network{config: config, self: config.Identity.GetCredential(), accepted: make(map[*connection]struct{})}
 	if n.self.Node == 0 {
 		return nil, fmt.Errorf("credential %q belongs to a client, expected a node: %w", n.self.Name, object.ErrPermission)
 	}

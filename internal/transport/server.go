@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -57,7 +58,7 @@ func (n *Network) serveSession(established *session) error {
 		established.socket.Close()
 		return fmt.Errorf("%d connections are open: %w", count, object.ErrOverloaded)
 	}
-	n.accepted[c] = remote
+	n.accepted[c] = struct{}{}
 	n.mutex.Unlock()
 	// A node that dials has returned, so there is no need to wait for a redial interval.
 	for class := range classCount {
@@ -77,13 +78,24 @@ func (n *Network) serveSession(established *session) error {
 	return nil
 }
 
-// CloseUnauthorized closes the accepted connections whose credentials have
+// CloseUnauthorized closes the connections whose peers' credentials have
 // expired or been revoked since their handshake.
 func (n *Network) CloseUnauthorized() {
 	n.mutex.Lock()
-	accepted := maps.Clone(n.accepted)
+	connections := slices.Collect(maps.Keys(n.accepted))
+	for _, peer := range n.dialled {
+		if c := peer.current.Load(); c != nil {
+			connections = append(connections, c)
+		}
+	}
 	n.mutex.Unlock()
-	for c, credential := range accepted {
+	for _, c := range connections {
+		c.mutex.Lock()
+		credential := c.credential
+		c.mutex.Unlock()
+		if credential == nil {
+			continue
+		}
 		if err := n.config.Identity.Check(credential); err != nil {
 			n.config.Logger.Warn("closing connection", "error", err)
 			c.close(err)

@@ -1,0 +1,129 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tierstore.example/tierstore/internal/admin"
+	"tierstore.example/tierstore/internal/topology"
+)
+
+const drainPollInterval = time.Second
+
+func newClusterCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "cluster",
+		Short: "Drain and remove nodes",
+		Long: `A target is the name of a node, or a shell-style pattern such as '10.1.0.*'.
+
+To replace a node or a site, add the new nodes to the topology file, run init
+again and start them. Then drain and remove the old ones.`,
+		Example: `  tierstore cluster drain 10.0.0.4
+  tierstore cluster remove 10.0.0.4`,
+	}
+	addDeploymentFlag(command, new(string))
+	command.AddCommand(newDrainCommand(), &cobra.Command{
+		Use:   "remove TARGET...",
+		Short: "Take drained or lost nodes out of the cluster for good",
+		Long: `Removes the nodes from the cluster map and revokes their certificates. A node
+that still answers must have been drained. Afterwards, stop the nodes and delete
+them from the topology file.`,
+		Example: "  tierstore cluster remove 10.0.0.4 --dir deployment",
+		Args:    cobra.MinimumNArgs(1),
+		RunE:    withDeployment(removeNodes),
+	})
+	return command
+}
+
+func selectNodes(command *cobra.Command, deployment *topology.Deployment, targets []string) (*admin.ClusterStatus, []*admin.NodeReport, error) {
+	status, err := admin.FetchStatus(command.Context(), deployment.GetAdminConfigPath(), admin.StatusRequest{})
+	if err != nil {
+		return nil, nil, err
+	}
+	nodes, err := status.SelectNodes(targets)
+	return status, nodes, err
+}
+
+func newDrainCommand() *cobra.Command {
+	var cancels, returnsAtOnce bool
+	command := &cobra.Command{
+		Use:   "drain TARGET...",
+		Short: "Move every replica and vote off nodes, and wait until they are empty",
+		Example: `  tierstore cluster drain 10.0.0.4 10.0.0.5
+  tierstore cluster drain 10.0.0.4 --cancel`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: withDeployment(func(command *cobra.Command, deployment *topology.Deployment, targets []string) error {
+			status, nodes, err := selectNodes(command, deployment, targets)
+			if err == nil && !cancels {
+				err = status.CheckCanSpare(nodes)
+			}
+			for index := 0; err == nil && index < len(nodes); index++ {
+				_, err = callAsAdministrator(command.Context(), deployment, admin.SetDraining, admin.DrainRequest{Node: nodes[index].ID, IsDraining: !cancels})
+			}
+			if err != nil || cancels || returnsAtOnce {
+				return err
+			}
+			return waitUntilDrained(command, deployment, targets)
+		}),
+	}
+	command.Flags().BoolVar(&cancels, "cancel", false, "return the nodes to service")
+	command.Flags().BoolVar(&returnsAtOnce, "no-wait", false, "return once draining has begun")
+	return command
+}
+
+func waitUntilDrained(command *cobra.Command, deployment *topology.Deployment, targets []string) error {
+	lastReported := make(map[string]string)
+	for sleepUnlessInterrupted(command.Context(), drainPollInterval) {
+		_, nodes, err := selectNodes(command, deployment, targets)
+		if err != nil {
+			return err
+		}
+		isFinished := true
+		for _, node := range nodes {
+			progress := "drained"
+			if err := node.CheckDrained(); err != nil {
+				progress, isFinished = err.Error(), false
+			}
+			if lastReported[node.Name] != progress {
+				lastReported[node.Name] = progress
+				fmt.Fprintf(command.OutOrStdout(), "%s: %s\n", node.Name, progress)
+			}
+		}
+		if isFinished {
+			return nil
+		}
+	}
+	return fmt.Errorf("stopped waiting, and draining continues: %w", command.Context().Err())
+}
+
+func removeNodes(command *cobra.Command, deployment *topology.Deployment, targets []string) error {
+	status, nodes, err := selectNodes(command, deployment, targets)
+	if err != nil {
+		return err
+	}
+	if err := status.CheckCanSpare(nodes); err != nil {
+		return err
+	}
+	for _, node := range nodes {
+		if err := node.CheckDrained(); err != nil {
+			return fmt.Errorf("run `tierstore cluster drain %s` first: %w", node.Name, err)
+		}
+	}
+	for _, node := range nodes {
+		issued, err := deployment.GetCredential(node.Name)
+		if err != nil {
+			return err
+		}
+		// Revoking first lets the command be repeated if the removal fails.
+		if err := revokeCredential(command, deployment, issued); err != nil {
+			return err
+		}
+		if _, err := callAsAdministrator(command.Context(), deployment, admin.RemoveNode, node.ID); err != nil {
+			return fmt.Errorf("remove node %s: %w", node.Name, err)
+		}
+		fmt.Fprintf(command.OutOrStdout(), "%s: removed\n", node.Name)
+	}
+	return nil
+}

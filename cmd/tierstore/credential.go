@@ -1,0 +1,179 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tierstore.example/tierstore/internal/admin"
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/security"
+	"tierstore.example/tierstore/internal/topology"
+)
+
+type deploymentAction func(command *cobra.Command, deployment *topology.Deployment, arguments []string) error
+
+// withDeployment adapts action to a command whose parent called addDeploymentFlag.
+func withDeployment(action deploymentAction) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		deployment, err := topology.Open(command.Flag("dir").Value.String())
+		if err != nil {
+			return err
+		}
+		return action(command, deployment, arguments)
+	}
+}
+
+// callAsAdministrator runs procedure on a serving node.
+func callAsAdministrator[Request, Response any](ctx context.Context, deployment *topology.Deployment, procedure admin.Procedure[Request, Response], request Request) (response Response, err error) {
+	client, err := admin.Connect(ctx, deployment.GetAdminConfigPath())
+	if err != nil {
+		return response, err
+	}
+	defer client.Close()
+	return procedure.Call(ctx, client, request)
+}
+
+func newCredentialCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "credential",
+		Short: "Create, list, revoke and rotate certificates",
+		Example: `  tierstore credential create reports --read-only --prefix reports/
+  tierstore credential revoke reports`,
+	}
+	addDeploymentFlag(command, new(string))
+	command.AddCommand(newCredentialCreateCommand(), newCredentialRevokeCommand(), newCredentialRotateCommand(), &cobra.Command{
+		Use:     "list",
+		Short:   "List the credentials that the deployment has issued",
+		Example: "  tierstore credential list --dir deployment",
+		Args:    cobra.NoArgs,
+		RunE:    withDeployment(listCredentials),
+	})
+	return command
+}
+
+func newCredentialCreateCommand() *cobra.Command {
+	var credential security.Credential
+	var site int
+	var validity time.Duration
+	command := &cobra.Command{
+		Use:   "create NAME",
+		Short: "Write a client credential and a configuration that uses it",
+		Example: `  tierstore credential create bookings --prefix bookings/ --site 1
+  tierstore credential create prometheus --read-only --validity 2160h`,
+		Args: cobra.ExactArgs(1),
+		RunE: withDeployment(func(command *cobra.Command, deployment *topology.Deployment, arguments []string) error {
+			credential.Name = arguments[0]
+			path, err := deployment.CreateCredential(credential, site, validity)
+			if err == nil {
+				fmt.Fprintln(command.OutOrStdout(), path)
+			}
+			return err
+		}),
+	}
+	flags := command.Flags()
+	flags.BoolVar(&credential.ReadOnly, "read-only", false, "forbid writes")
+	flags.StringVar(&credential.Prefix, "prefix", "", "limit access to keys with this prefix")
+	flags.BoolVar(&credential.Admin, "admin", false, "allow administration and profiling")
+	flags.IntVar(&site, "site", 0, "site that the client runs in")
+	flags.DurationVar(&validity, "validity", security.DefaultValidity, "lifetime of the certificate")
+	return command
+}
+
+func listCredentials(command *cobra.Command, deployment *topology.Deployment, _ []string) error {
+	credentials, err := deployment.ListCredentials()
+	if err != nil {
+		return err
+	}
+	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NAME\tACCESS\tPREFIX\tEXPIRES\tSERIAL")
+	for _, issued := range credentials {
+		current, access := issued.Current, "read-write"
+		switch {
+		case current == nil:
+			fmt.Fprintf(table, "%s\tno file (revoked or moved)\t-\t-\t-\n", issued.Name)
+			continue
+		case current.Node != 0:
+			access = "node"
+		case current.Admin:
+			access = "admin"
+		case current.ReadOnly:
+			access = "read-only"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%q\t%s\t%s\n", issued.Name, access, current.Prefix, current.NotAfter.Format(time.DateOnly), current.Serial)
+	}
+	return table.Flush()
+}
+
+func newCredentialRevokeCommand() *cobra.Command {
+	var keepsCurrent bool
+	command := &cobra.Command{
+		Use:   "revoke NAME...",
+		Short: "Revoke the certificates issued to a name",
+		Long:  "Nodes close the credential's connections and refuse new ones within a few seconds.",
+		Example: `  tierstore credential revoke reports
+  tierstore credential revoke admin 10.0.0.1 --superseded`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: withDeployment(func(command *cobra.Command, deployment *topology.Deployment, names []string) error {
+			for _, name := range names {
+				issued, err := deployment.GetCredential(name)
+				if err != nil {
+					return err
+				}
+				if current := issued.Current; current != nil && keepsCurrent {
+					issued.Serials = slices.DeleteFunc(issued.Serials, func(serial string) bool { return serial == current.Serial })
+				} else if current != nil && (current.Node != 0 || name == "admin") {
+					return fmt.Errorf("the cluster needs credential %q: rotate it and pass --superseded, or for a node use `cluster remove`: %w", name, object.ErrInvalid)
+				}
+				if err := revokeCredential(command, deployment, issued); err != nil {
+					return err
+				}
+			}
+			return nil
+		}),
+	}
+	command.Flags().BoolVar(&keepsCurrent, "superseded", false, "revoke only the certificates that a rotation has replaced")
+	return command
+}
+
+// revokeCredential revokes issued.Serials, and deletes the file if they include its certificate.
+func revokeCredential(command *cobra.Command, deployment *topology.Deployment, issued topology.IssuedCredential) error {
+	if _, err := callAsAdministrator(command.Context(), deployment, admin.Revoke, issued.Serials); err != nil {
+		return fmt.Errorf("revoke %s: %w", issued.Name, err)
+	}
+	fmt.Fprintf(command.OutOrStdout(), "%s: revoked %d certificates\n", issued.Name, len(issued.Serials))
+	if issued.Current != nil && slices.Contains(issued.Serials, issued.Current.Serial) {
+		return deployment.DeleteCredential(issued.Name)
+	}
+	return nil
+}
+
+func newCredentialRotateCommand() *cobra.Command {
+	var authorityStep string
+	command := &cobra.Command{
+		Use:   "rotate",
+		Short: "Give every node and client a new key and certificate",
+		Long: `Rewrites the credential files and prints their paths. Copy each over the old one:
+nodes and clients pick it up without a restart, and the old certificate stays
+valid until it expires or is revoked.
+
+To replace the certificate authority as well, run this three times, with
+--authority add, switch and retire, and distribute the files after each.`,
+		Example: `  tierstore credential rotate --dir deployment
+  tierstore credential rotate --authority add`,
+		Args: cobra.NoArgs,
+		RunE: withDeployment(func(command *cobra.Command, deployment *topology.Deployment, _ []string) error {
+			paths, err := deployment.Rotate(authorityStep)
+			for _, path := range paths {
+				fmt.Fprintln(command.OutOrStdout(), path)
+			}
+			return err
+		}),
+	}
+	command.Flags().StringVar(&authorityStep, "authority", "", "step in replacing the certificate authority: add, switch or retire")
+	return command
+}

@@ -1,0 +1,63 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"tierstore.example/tierstore/internal/admin"
+	"tierstore.example/tierstore/internal/object"
+)
+
+// sleepUnlessInterrupted reports whether duration elapsed before ctx ended.
+func sleepUnlessInterrupted(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+func newTopCommand() *cobra.Command {
+	const clearScreen = "\x1b[H\x1b[2J"
+	var configPath string
+	var interval time.Duration
+	var reportCount uint
+	var listsNodes bool
+	command := &cobra.Command{
+		Use:   "top",
+		Short: "Show live rates, latency and reads per tier",
+		Example: `  tierstore top --config deployment/admin.yaml
+  tierstore top --nodes --interval 10s --count 1`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if interval <= 0 {
+				return fmt.Errorf("--interval is %v, expected a positive duration: %w", interval, object.ErrInvalid)
+			}
+			ctx, output := command.Context(), command.OutOrStdout()
+			previous, err := admin.FetchStatus(ctx, configPath, admin.ActivityRequest)
+			for index := uint(0); err == nil && (reportCount == 0 || index < reportCount) && sleepUnlessInterrupted(ctx, interval); index++ {
+				current, fetchErr := admin.FetchStatus(ctx, configPath, admin.ActivityRequest)
+				if reportCount == 0 && term.IsTerminal(int(os.Stdout.Fd())) {
+					fmt.Fprint(output, clearScreen)
+				}
+				if fetchErr != nil {
+					fmt.Fprintln(output, "no status:", fetchErr)
+					continue
+				}
+				previous, err = current, admin.WriteActivity(output, previous, current, listsNodes)
+			}
+			return err
+		},
+	}
+	addObserverConfigFlag(command, &configPath)
+	command.Flags().DurationVar(&interval, "interval", 2*time.Second, "time between reports")
+	command.Flags().UintVar(&reportCount, "count", 0, "exit after this many reports (default: run until interrupted)")
+	command.Flags().BoolVar(&listsNodes, "nodes", false, "show a row for each node")
+	return command
+}

@@ -1,0 +1,67 @@
+package admin
+
+import (
+	"fmt"
+	"path"
+	"slices"
+
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/object"
+)
+
+const votersPerSite = 3
+
+// SelectNodes returns the nodes whose names match one of patterns. Each pattern must match.
+func (s *ClusterStatus) SelectNodes(patterns []string) ([]*NodeReport, error) {
+	var selected []*NodeReport
+	for _, pattern := range patterns {
+		hasMatched := false
+		for index := range s.Nodes {
+			if isMatch, _ := path.Match(pattern, s.Nodes[index].Name); isMatch {
+				if hasMatched = true; !slices.Contains(selected, &s.Nodes[index]) {
+					selected = append(selected, &s.Nodes[index])
+				}
+			}
+		}
+		if !hasMatched {
+			return nil, fmt.Errorf("no node of the cluster matches %q: %w", pattern, object.ErrNotFound)
+		}
+	}
+	return selected, nil
+}
+
+// CheckCanSpare returns an error if, without nodes, a site that loses a metadata
+// node would have too few left to fill its votes.
+func (s *ClusterStatus) CheckCanSpare(nodes []*NodeReport) error {
+	var remainingCounts [cluster.SiteCount]int
+	for index := range s.Nodes {
+		if node := &s.Nodes[index]; node.Metadata && !node.Draining && node.Status != nil && !slices.Contains(nodes, node) {
+			remainingCounts[node.Site]++
+		}
+	}
+	for _, node := range nodes {
+		if count := remainingCounts[node.Site]; node.Metadata && count < votersPerSite {
+			return fmt.Errorf("without node %s, site %d has %d running metadata nodes, expected at least %d; add one first: %w",
+				node.Name, node.Site, count, votersPerSite, object.ErrInvalid)
+		}
+	}
+	return nil
+}
+
+// CheckDrained returns an error that names what still depends on the node. The
+// blocks of a node that does not answer are rebuilt from their other replicas.
+func (r *NodeReport) CheckDrained() error {
+	switch {
+	case r.IsVoter:
+		return fmt.Errorf("the node still votes, and runs %d partitions", r.PartitionCount)
+	case r.PartitionCount > 0:
+		return fmt.Errorf("the node still runs %d partitions", r.PartitionCount)
+	case r.Status == nil && r.State == cluster.NodeUp:
+		return fmt.Errorf("the node is up but did not answer: %s", r.Error)
+	case r.Status != nil && !r.Draining:
+		return fmt.Errorf("the node is in service, and holds %d blocks", r.Status.BlockCount)
+	case r.Status != nil && r.Status.BlockCount > 0:
+		return fmt.Errorf("the node still holds %d blocks", r.Status.BlockCount)
+	}
+	return nil
+}
