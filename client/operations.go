@@ -88,8 +88,7 @@ func SetAttributes(key string, attributes Attributes, mask AttributeMask) Mutati
 // describes, keeping its FileID and attributes. No bytes move. The transaction
 // needs the condition IfVersion(source, info.Version).
 func Move(source, destination string, info Info) []Mutation {
-	const allAttributes = SetMode | SetUID | SetGID | SetAccessTime | SetModifyTime
-	put := Put(destination, CopyOf(source, info)).WithAttributes(info.Attributes, allAttributes).WithFileID(info.FileID)
+	put := Put(destination, CopyOf(source, info)).WithAttributes(info.Attributes, SetAll).WithFileID(info.FileID)
 	return []Mutation{Delete(source), put}
 }
 

@@ -68,6 +68,7 @@ const (
 	SetGID        = object.SetGID
 	SetAccessTime = object.SetAccessTime
 	SetModifyTime = object.SetModifyTime
+	SetAll        = SetMode | SetUID | SetGID | SetAccessTime | SetModifyTime
 )
 
 // The tiers, from nearest to farthest.

@@ -1,0 +1,50 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/treecopy"
+)
+
+func newCopyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "cp SOURCE DESTINATION",
+		Short: "Copy files into, out of or within the store",
+		Long: `Copy files into, out of or within the store. An argument that starts with ts:// is a key.
+With -r, the entries of the directory SOURCE are copied into the directory DESTINATION.
+A copy within the store moves no bytes.`,
+		Example: `  tierstore cp -r ./fares ts://fares/
+  tierstore cp -r ts://fares/ ./fares
+  tierstore cp ts://seatmaps/LH400 ts://archive/`,
+		Args: cobra.ExactArgs(2),
+	}
+	isRecursive := command.Flags().BoolP("recursive", "r", false, "copy a directory")
+	showsProgress := command.Flags().Bool("progress", term.IsTerminal(int(os.Stderr.Fd())), "show a progress bar; on by default on a terminal")
+	return attachClient(command, func(command *cobra.Command, store *client.Client, arguments []string) error {
+		// The total grows as files are found. One extra byte keeps the bar unfinished until the end.
+		bar := progressbar.NewOptions64(1, progressbar.OptionSetWriter(command.ErrOrStderr()), progressbar.OptionSetVisibility(*showsProgress),
+			progressbar.OptionShowBytes(true), progressbar.OptionShowCount(), progressbar.OptionUseIECUnits(true), progressbar.OptionThrottle(100*time.Millisecond))
+		job := treecopy.Job{Client: store, Source: arguments[0], Destination: arguments[1], IsRecursive: *isRecursive, Progress: copyProgress{bar}}
+		err := job.Run(command.Context())
+		if err == nil {
+			_ = bar.Finish()
+		}
+		if *showsProgress {
+			fmt.Fprintln(command.ErrOrStderr())
+		}
+		return err
+	})
+}
+
+// copyProgress keeps a failure to draw the bar, or a file that grows, from failing the copy.
+type copyProgress struct{ bar *progressbar.ProgressBar }
+
+func (p copyProgress) AddTotal(size int64)  { p.bar.AddMax64(size) }
+func (p copyProgress) AddCopied(size int64) { _ = p.bar.Add64(size) }

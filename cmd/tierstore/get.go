@@ -1,0 +1,49 @@
+package main
+
+import (
+	"cmp"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/yamlfile"
+)
+
+func newGetCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "get KEY [FILE]",
+		Short: "Write one version of an object to a file or to standard output",
+		Example: `  tierstore get seatmaps/LH400 seats.bin
+  tierstore get videos/safety.mp4 --offset 1MiB --length 64KiB | sha256sum`,
+		Args: cobra.RangeArgs(1, 2),
+	}
+	var offset, length yamlfile.Size
+	command.Flags().Var(&offset, "offset", "first byte to write")
+	command.Flags().Var(&length, "length", "number of bytes to write (default: to the end)")
+	return attachClient(command, func(command *cobra.Command, store *client.Client, arguments []string) error {
+		reader, err := store.OpenReader(command.Context(), arguments[0])
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		if _, err := reader.Seek(int64(offset), io.SeekStart); err != nil {
+			return err
+		}
+		var content io.Reader = reader
+		if command.Flags().Changed("length") {
+			content = io.LimitReader(reader, int64(length))
+		}
+		if len(arguments) == 1 || arguments[1] == "-" {
+			_, err = io.Copy(command.OutOrStdout(), content)
+			return err
+		}
+		file, err := os.Create(arguments[1])
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(file, content)
+		return cmp.Or(err, file.Close())
+	})
+}

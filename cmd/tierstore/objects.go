@@ -1,0 +1,50 @@
+package main
+
+import (
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+
+	"tierstore.example/tierstore/client"
+)
+
+// attachClient gives command the flags of a client, and makes it call run with one.
+func attachClient(command *cobra.Command, run func(command *cobra.Command, store *client.Client, arguments []string) error) *cobra.Command {
+	configPath := command.Flags().String("config", "", "client configuration file (default $TIERSTORE_CONFIG)")
+	timeout := command.Flags().Duration("timeout", client.DefaultTimeout, "limit for each request, with its retries")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		config, err := client.LoadConfig(*configPath)
+		if err != nil {
+			return err
+		}
+		config.Timeout = *timeout
+		store, err := client.New(config)
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		return run(command, store, arguments)
+	}
+	return command
+}
+
+// openInputFile opens path, or standard input if path is "-".
+func openInputFile(command *cobra.Command, path string) (io.ReadCloser, error) {
+	if path == "-" {
+		return io.NopCloser(command.InOrStdin()), nil
+	}
+	return os.Open(path)
+}
+
+// formatKey quotes a key that a terminal or a line-based script would misread.
+func formatKey(key string) string {
+	if !utf8.ValidString(key) || strings.HasPrefix(key, `"`) || strings.ContainsFunc(key, func(r rune) bool { return !unicode.IsPrint(r) }) {
+		return strconv.Quote(key)
+	}
+	return key
+}

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/client/clienttest"
+)
+
+// objectShell runs object commands against an in-process cluster.
+type objectShell struct {
+	t          *testing.T
+	configPath string
+}
+
+func newObjectShell(t *testing.T) objectShell {
+	return objectShell{t, clienttest.Start(t, clienttest.Options{}).WriteConfig(0)}
+}
+
+func (s objectShell) runCommand(expectedErr error, input string, arguments ...string) string {
+	s.t.Helper()
+	var output bytes.Buffer
+	root := newRootCommand()
+	root.SetArgs(append(arguments, "--config", s.configPath))
+	root.SetIn(strings.NewReader(input))
+	root.SetOut(&output)
+	root.SetErr(&output)
+	if err := root.ExecuteContext(s.t.Context()); !errors.Is(err, expectedErr) {
+		s.t.Fatalf("tierstore %q = %v, expected %v", arguments, err, expectedErr)
+	}
+	return output.String()
+}
+
+func (s objectShell) requireOutput(expected string, arguments ...string) {
+	s.t.Helper()
+	if actual := s.runCommand(nil, "", arguments...); actual != expected {
+		s.t.Errorf("tierstore %q printed %q, expected %q", arguments, actual, expected)
+	}
+}
+
+func TestObjectCommands(t *testing.T) {
+	s := newObjectShell(t)
+	version := strings.TrimSpace(s.runCommand(nil, "0123456789", "put", "a/b/c"))
+	s.runCommand(nil, "", "put", "a/line\nbreak")
+	s.runCommand(client.ErrConflict, "other", "put", "a/b/c", "--if-version", "0")
+	s.requireOutput("0123456789", "get", "a/b/c")
+	s.requireOutput("234", "get", "a/b/c", "--offset", "2", "--length", "3")
+	s.requireOutput("a/b/\n\"a/line\\nbreak\"\n", "ls", "a/")
+	s.requireOutput("a/b/\na/b/c\n", "ls", "-r", "a/b")
+	if report := s.runCommand(nil, "", "stat", "a/b/c", "--json", "--locations"); !strings.Contains(report, `"size":10,"version":"`+version) || !strings.Contains(report, "s0n0") {
+		t.Errorf("stat printed %s", report)
+	}
+	s.runCommand(client.ErrInvalid, "", "rm", "a/b")
+	s.runCommand(client.ErrNotFound, "", "rm", "absent", "a/b/c")
+	s.runCommand(client.ErrNotFound, "", "get", "a/b/c")
+	s.requireOutput("", "rm", "-rf", "absent", "a")
+	s.requireOutput("", "ls", "-r")
+}
+
+func TestCopyBackupAndRestoreKeepATree(t *testing.T) {
+	s, source, destination := newObjectShell(t), t.TempDir(), filepath.Join(t.TempDir(), "copy")
+	if err := errors.Join(
+		os.MkdirAll(source+"/sub/empty", 0o755), os.WriteFile(source+"/sub/run", []byte("script"), 0o700), os.WriteFile(source+"/zero", nil, 0o644),
+		os.WriteFile(source+"/large", bytes.Repeat([]byte("0123456"), 1<<20), 0o644), os.Symlink("sub/run", source+"/link"),
+	); err != nil {
+		t.Fatal(err)
+	}
+	s.runCommand(client.ErrInvalid, "", "cp", source, "ts://tree")
+	if bar := s.runCommand(nil, "", "cp", "-r", "--progress", source, "ts://tree"); !strings.Contains(bar, "100%") {
+		t.Errorf("progress bar is %q, expected 100%%", bar)
+	}
+	s.runCommand(client.ErrInvalid, "", "cp", "-r", "ts://tree", "ts://tree/inner")
+	s.runCommand(nil, "", "cp", "-r", "ts://tree", "ts://second")
+	archive := filepath.Join(t.TempDir(), "backup")
+	s.runCommand(nil, "", "backup", "--prefix", "second/", archive)
+	s.runCommand(nil, "", "restore", "--verify-only", archive)
+	s.runCommand(client.ErrConflict, "", "restore", archive)
+	restored := newObjectShell(t)
+	restored.runCommand(nil, "", "restore", archive)
+	restored.runCommand(nil, "", "cp", "-r", "ts://second/", destination)
+	if output, err := exec.Command("diff", "-r", "--no-dereference", source, destination).CombinedOutput(); err != nil {
+		t.Errorf("diff = %v: %s", err, output)
+	}
+	original, _ := os.Stat(source + "/sub/run")
+	if copied, err := os.Stat(destination + "/sub/run"); err != nil || copied.Mode() != original.Mode() || !copied.ModTime().Equal(original.ModTime()) {
+		t.Errorf("copied file is %+v, %v; expected %+v", copied, err, original)
+	}
+}
+
+func TestCopyRefusesKeysOutsideTheDestination(t *testing.T) {
+	s, parent := newObjectShell(t), t.TempDir()
+	s.runCommand(nil, "content", "put", "tree/../outside")
+	s.runCommand(client.ErrInvalid, "", "cp", "-r", "ts://tree", parent+"/copy")
+	if _, err := os.Stat(parent + "/outside"); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("Stat of a file outside the destination = %v, expected it to be absent", err)
+	}
+}

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"tierstore.example/tierstore/client"
+)
+
+func newPutCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "put KEY [FILE]",
+		Short: "Store a file, or standard input, under a key, and print the new version",
+		Example: `  tierstore put seatmaps/LH400 seats.bin
+  echo open | tierstore put flights/LH400 --if-version 0`,
+		Args: cobra.RangeArgs(1, 2),
+	}
+	version := command.Flags().Uint64("if-version", 0, "store only if the key has this version; 0 means absent")
+	return attachClient(command, func(command *cobra.Command, store *client.Client, arguments []string) error {
+		key, path := arguments[0], append(arguments, "-")[1]
+		input, err := openInputFile(command, path)
+		if err != nil {
+			return err
+		}
+		defer input.Close()
+		uploader := store.NewUploader(command.Context())
+		defer uploader.Close()
+		if _, err := uploader.ReadFrom(input); err != nil {
+			return err
+		}
+		value, err := uploader.Flush()
+		if err != nil {
+			return err
+		}
+		transaction := client.Transaction{Mutations: []client.Mutation{client.Put(key, value)}}
+		if command.Flags().Changed("if-version") {
+			transaction.Conditions = []client.Condition{client.IfVersion(key, client.Version(*version))}
+		}
+		result, err := store.Commit(command.Context(), transaction)
+		if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintln(command.OutOrStdout(), result.Version)
+		return err
+	})
+}

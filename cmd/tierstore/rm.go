@@ -1,0 +1,87 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"tierstore.example/tierstore/client"
+)
+
+func newRemoveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "rm KEY...",
+		Short: "Delete objects",
+		Example: `  tierstore rm carts/42 carts/43
+  tierstore rm -r carts/`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	isRecursive := command.Flags().BoolP("recursive", "r", false, "delete directories with their entries; not atomic")
+	isForced := command.Flags().BoolP("force", "f", false, "ignore absent keys")
+	return attachClient(command, func(command *cobra.Command, store *client.Client, keys []string) (failures error) {
+		for _, key := range keys {
+			if err := removeKey(command.Context(), store, key, *isRecursive); !*isForced || !errors.Is(err, client.ErrNotFound) {
+				failures = errors.Join(failures, err)
+			}
+		}
+		return failures
+	})
+}
+
+// removeKey deletes the object key or, if there is none, the directory of that name.
+func removeKey(ctx context.Context, store *client.Client, key string, isRecursive bool) error {
+	if !strings.HasSuffix(key, "/") {
+		transaction := client.Transaction{Conditions: []client.Condition{client.IfExists(key)}, Mutations: []client.Mutation{client.Delete(key)}}
+		if _, err := store.Commit(ctx, transaction); !errors.Is(err, client.ErrConflict) {
+			return err
+		}
+	}
+	directory := strings.TrimSuffix(key, "/") + "/"
+	if isRecursive {
+		if err := removeEntries(ctx, store, directory); err != nil {
+			return err
+		}
+	}
+	_, err := store.Update(ctx, func(tx *client.Tx) error {
+		page, err := tx.List(ctx, client.ListRequest{Prefix: directory, Limit: 2})
+		switch {
+		case err != nil:
+			return err
+		case len(page.Entries) == 0:
+			return fmt.Errorf("key %q: %w", key, client.ErrNotFound)
+		case len(page.Entries) > 1 || page.Entries[0].Key != directory:
+			return fmt.Errorf("directory %q is not empty; -r deletes its entries: %w", directory, client.ErrInvalid)
+		}
+		tx.Delete(directory)
+		return nil
+	})
+	return err
+}
+
+func removeEntries(ctx context.Context, store *client.Client, directory string) error {
+	const maxParallelCommits = 8
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelCommits)
+	for request, hasMore := (client.ListRequest{Prefix: directory, After: directory}), true; hasMore; {
+		page, err := store.List(ctx, request)
+		if err != nil || len(page.Entries) == 0 {
+			return cmp.Or(group.Wait(), err)
+		}
+		mutations := make([]client.Mutation, len(page.Entries))
+		for index, entry := range page.Entries {
+			mutations[index], request.After, hasMore = client.Delete(entry.Key), entry.Key, page.HasMore
+		}
+		group.Go(func() error {
+			return client.RetryOverloaded(ctx, func() error {
+				_, err := store.Apply(ctx, mutations...)
+				return err
+			})
+		})
+	}
+	return group.Wait()
+}

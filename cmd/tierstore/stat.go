@@ -1,0 +1,75 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tierstore.example/tierstore/client"
+)
+
+// objectReport is the output of stat.
+type objectReport struct {
+	Key  string `json:"key"`
+	Size int64  `json:"size"`
+	// The version is a JSON string because it may exceed 53 bits.
+	Version    client.Version    `json:"version,string"`
+	Mode       uint32            `json:"mode"`
+	UID        uint32            `json:"uid"`
+	GID        uint32            `json:"gid"`
+	Modified   string            `json:"modified"`
+	Attributes map[string]string `json:"attributes,omitempty"`
+	Locations  *client.Locations `json:"locations,omitempty"`
+}
+
+func newStatCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "stat KEY",
+		Short: "Describe an object",
+		Example: `  tierstore stat seatmaps/LH400
+  tierstore stat --locations --json videos/safety.mp4`,
+		Args: cobra.ExactArgs(1),
+	}
+	showsLocations := command.Flags().Bool("locations", false, "show the nodes that store and cache the object")
+	isJSON := command.Flags().Bool("json", false, "print one JSON object")
+	return attachClient(command, func(command *cobra.Command, store *client.Client, arguments []string) error {
+		info, err := store.Stat(command.Context(), arguments[0])
+		if err != nil {
+			return err
+		}
+		report := objectReport{
+			Key: arguments[0], Size: info.Size, Version: info.Version, Mode: info.Mode, UID: info.UID, GID: info.GID,
+			Modified: formatWallTime(info.ModifyTime), Attributes: make(map[string]string),
+		}
+		for _, attribute := range info.Extended {
+			report.Attributes[attribute.Name] = attribute.Value
+		}
+		if *showsLocations {
+			locations, err := store.Locate(command.Context(), report.Key)
+			if err != nil {
+				return err
+			}
+			report.Locations = &locations
+		}
+		if *isJSON {
+			return json.NewEncoder(command.OutOrStdout()).Encode(report)
+		}
+		_, err = io.WriteString(command.OutOrStdout(), formatObjectReport(&report, info.Extended))
+		return err
+	})
+}
+
+func formatObjectReport(report *objectReport, attributes []client.ExtendedAttribute) string {
+	text := fmt.Sprintf("key:       %s\nsize:      %d\nversion:   %d\nmodified:  %s\nmode:      %#o\nowner:     %d:%d\n",
+		formatKey(report.Key), report.Size, report.Version, report.Modified, report.Mode, report.UID, report.GID)
+	for _, attribute := range attributes {
+		text += fmt.Sprintf("attribute: %s=%q\n", formatKey(attribute.Name), attribute.Value)
+	}
+	if locations := report.Locations; locations != nil {
+		text += strings.TrimSpace(fmt.Sprintf("executors: %s\n%s", strings.Join(locations.Executors, " "), locations.Description)) + "\n"
+	}
+	return text
+}

@@ -1,0 +1,123 @@
+// Package treecopy copies files and directory trees into, out of and within a store.
+package treecopy
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"tierstore.example/tierstore/client"
+)
+
+// Scheme marks an argument as a key rather than a local path.
+const Scheme = "ts://"
+
+// maxParallelFiles hides the commit latency of small files.
+const maxParallelFiles = 128
+
+// Progress receives the size of the job as it is discovered, and the bytes copied.
+type Progress interface {
+	AddTotal(size int64)
+	AddCopied(size int64)
+}
+
+// Job is one copy.
+type Job struct {
+	Client              *client.Client
+	Source, Destination string
+	// IsRecursive copies the entries of the directory Source into the directory Destination.
+	IsRecursive bool
+	Progress    Progress
+
+	group *errgroup.Group
+}
+
+// Run performs the copy and stops at the first error.
+func (j *Job) Run(ctx context.Context) error {
+	source, isSourceKey := strings.CutPrefix(j.Source, Scheme)
+	destination, isDestinationKey := strings.CutPrefix(j.Destination, Scheme)
+	j.group, ctx = errgroup.WithContext(ctx)
+	j.group.SetLimit(maxParallelFiles)
+	var err error
+	switch {
+	case isSourceKey && isDestinationKey:
+		err = j.copyKeys(ctx, source, destination)
+	case isSourceKey:
+		err = j.download(ctx, source, destination)
+	case isDestinationKey:
+		err = j.upload(ctx, source, destination)
+	default:
+		err = fmt.Errorf("neither %q nor %q starts with %s: %w", j.Source, j.Destination, Scheme, client.ErrInvalid)
+	}
+	return cmp.Or(j.group.Wait(), err)
+}
+
+// getDirectoryPrefix returns the prefix of the entries of the directory key.
+func getDirectoryPrefix(key string) string {
+	if key == "" || strings.HasSuffix(key, "/") {
+		return key
+	}
+	return key + "/"
+}
+
+// getFileKey resolves a destination that names a directory.
+func getFileKey(destination, sourceName string) string {
+	if destination == getDirectoryPrefix(destination) {
+		return destination + path.Base(sourceName)
+	}
+	return destination
+}
+
+// visitKeys calls visit for each object under prefix, with its relative name.
+func (j *Job) visitKeys(ctx context.Context, prefix string, visit func(name string, entry client.ListEntry) error) error {
+	count := 0
+	for entry, err := range j.Client.ListAll(ctx, client.ListRequest{Prefix: prefix}) {
+		if count++; err == nil && !strings.HasPrefix(entry.Key, client.ReservedPrefix) {
+			j.Progress.AddTotal(entry.Size)
+			err = visit(entry.Key[len(prefix):], entry)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if count == 0 && prefix != "" {
+		return fmt.Errorf("directory %q: %w", prefix, client.ErrNotFound)
+	}
+	return nil
+}
+
+func (j *Job) copyKeys(ctx context.Context, source, destination string) error {
+	if !j.IsRecursive {
+		_, err := j.Client.Copy(ctx, source, getFileKey(destination, source))
+		return err
+	}
+	source, destination = getDirectoryPrefix(source), getDirectoryPrefix(destination)
+	if strings.HasPrefix(destination, source) {
+		return fmt.Errorf("destination %q is inside the source %q: %w", destination, source, client.ErrInvalid)
+	}
+	return j.visitKeys(ctx, source, func(name string, entry client.ListEntry) error {
+		if destination+name == "" {
+			return nil
+		}
+		j.group.Go(func() error {
+			defer j.Progress.AddCopied(entry.Size)
+			return client.RetryOverloaded(ctx, func() error {
+				_, err := j.Client.Copy(ctx, entry.Key, destination+name)
+				return err
+			})
+		})
+		return nil
+	})
+}
+
+// progressWriter counts the bytes written to it.
+type progressWriter struct{ Progress }
+
+func (w progressWriter) Write(data []byte) (int, error) {
+	w.AddCopied(int64(len(data)))
+	return len(data), nil
+}
