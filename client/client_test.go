@@ -93,7 +93,7 @@ func TestReaderServesRandomAndSequentialRanges(t *testing.T) {
 		}
 		buffer := make([]byte, 1+random.IntN(1<<random.IntN(22)))
 		count, err := reader.ReadAt(buffer, int64(offset))
-		if end := min(offset+len(buffer), len(expected)); !bytes.Equal(buffer[:count], expected[offset:end]) || (err == io.EOF) != (count < len(buffer)) {
+		if end := min(offset+len(buffer), len(expected)); !bytes.Equal(buffer[:count], expected[offset:end]) || errors.Is(err, io.EOF) != (count < len(buffer)) {
 			t.Fatalf("step %d: ReadAt(%d bytes, %d) = %d, %v", step, len(buffer), offset, count, err)
 		}
 		offset += count

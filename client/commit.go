@@ -130,10 +130,10 @@ func (c *Client) Delete(ctx context.Context, key string) (Version, error) {
 	return result.Version, err
 }
 
-// Copy replaces destination by a copy of source without moving bytes.
+// Copy replaces destination by a copy of source and its attributes. No bytes move.
 func (c *Client) Copy(ctx context.Context, source, destination string) (Version, error) {
 	return c.deriveObject(ctx, source, func(info Info) []Mutation {
-		return []Mutation{Put(destination, CopyOf(source, info)).WithAttributes(info.Attributes, 0)}
+		return []Mutation{Put(destination, CopyOf(source, info)).WithAttributes(info.Attributes, SetAll)}
 	})
 }
 

@@ -94,7 +94,8 @@ func (u *Uploader) ReadFrom(reader io.Reader) (total int64, _ error) {
 			return total, err
 		}
 		count, err := reader.Read(space)
-		if u.buffer, total = u.buffer[:len(u.buffer)+count], total+int64(count); err == io.EOF {
+		u.buffer, total = u.buffer[:len(u.buffer)+count], total+int64(count)
+		if err == io.EOF { //nolint:errorlint // A wrapped io.EOF is a failure, such as a broken connection.
 			return total, nil
 		} else if err != nil {
 			return total, fmt.Errorf("read the content at offset %d: %w", total, err)

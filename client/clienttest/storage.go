@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/storage"
 )
 
 // Storage is an in-memory block store. Stored bytes count as TierDurable.
@@ -50,6 +51,11 @@ func (s *Storage) Read(_ context.Context, value object.Value, offset, length int
 // TryRead implements objectserver.Storage.
 func (s *Storage) TryRead(value object.Value, offset, length int64) ([]byte, bool) {
 	return value.Slice(offset, length).GetBytes()
+}
+
+// Locate implements objectserver.Storage. No node holds a block.
+func (s *Storage) Locate(context.Context, object.Value) (locations storage.Locations, _ error) {
+	return locations, nil
 }
 
 // NoteGrowth implements objectserver.Storage.

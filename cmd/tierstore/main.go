@@ -20,6 +20,8 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newDevCommand(), newInitCommand())
 	root.AddCommand(newStatusCommand(), newTopCommand(), newCredentialCommand(), newClusterCommand())
+	root.AddCommand(newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newRemoveCommand())
+	root.AddCommand(newCopyCommand(), newBackupCommand(), newRestoreCommand())
 	return root
 }
 

@@ -27,7 +27,8 @@ func checkReadable(request *transport.Request, key string) error {
 	if prefix == "" {
 		return nil
 	}
-	name, isComplete := key, !strings.HasPrefix(clientwire.ReservedPrefix, key)
+	// A key that stops short of an internal key's name would list other callers' keys.
+	name, isComplete := key, key != clientwire.ReservedPrefix[:min(len(key), len(clientwire.ReservedPrefix))]
 	if area, isReserved := strings.CutPrefix(key, clientwire.ReservedPrefix); isReserved {
 		_, name, isComplete = strings.Cut(area, "/")
 	}

@@ -86,7 +86,14 @@ func (s *Server) locateObject(ctx context.Context, request *transport.Request, r
 	if err != nil {
 		return nil, fmt.Errorf("locate key %q: %w", read.Key, err)
 	}
-	var locations clientwire.Locations
+	content, err := s.config.Storage.Locate(ctx, record.Value)
+	if err != nil {
+		return nil, fmt.Errorf("locate key %q: %w", read.Key, err)
+	}
+	locations := clientwire.Locations{Description: content.String()}
+	if locations.Content, err = json.Marshal(content); err != nil {
+		return nil, err
+	}
 	if clusterMap := s.config.Cluster.GetMap(); len(clusterMap.Partitions) > 0 {
 		for _, id := range clusterMap.Partitions[cluster.GetPartition(read.Key, len(clusterMap.Partitions))] {
 			if node := clusterMap.GetNode(id); node != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/storage"
 )
 
 // Storage is the part of a node's storage.Store that serves clients.
@@ -11,6 +12,7 @@ type Storage interface {
 	WriteBlock(ctx context.Context, data []byte, deadline object.Timestamp) (object.Extent, error)
 	Read(ctx context.Context, value object.Value, offset, length int64) ([]byte, object.Tier, error)
 	TryRead(value object.Value, offset, length int64) ([]byte, bool)
+	Locate(ctx context.Context, value object.Value) (storage.Locations, error)
 	NoteGrowth(key string, inlineBytes int)
 	DestageKey(ctx context.Context, key string) error
 }
