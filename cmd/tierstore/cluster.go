@@ -106,24 +106,25 @@ func removeNodes(command *cobra.Command, deployment *topology.Deployment, target
 	if err := status.CheckCanSpare(nodes); err != nil {
 		return err
 	}
+	var names []string
 	for _, node := range nodes {
 		if err := node.CheckDrained(); err != nil {
 			return fmt.Errorf("run `tierstore cluster drain %s` first: %w", node.Name, err)
 		}
+		names = append(names, node.Name)
 	}
 	for _, node := range nodes {
 		issued, err := deployment.GetCredential(node.Name)
 		if err != nil {
 			return err
 		}
-		// Revoking first lets the command be repeated if the removal fails.
-		if err := revokeCredential(command, deployment, issued); err != nil {
-			return err
-		}
-		if _, err := callAsAdministrator(command.Context(), deployment, admin.RemoveNode, node.ID); err != nil {
+		if _, err := callAsAdministrator(command.Context(), deployment, admin.RemoveNode, node.ID, names...); err != nil {
 			return fmt.Errorf("remove node %s: %w", node.Name, err)
 		}
 		fmt.Fprintf(command.OutOrStdout(), "%s: removed\n", node.Name)
+		if err := revokeCredential(command, deployment, issued, names...); err != nil {
+			return fmt.Errorf("finish with `tierstore credential revoke %s`: %w", node.Name, err)
+		}
 	}
 	return nil
 }

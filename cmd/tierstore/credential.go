@@ -28,9 +28,9 @@ func withDeployment(action deploymentAction) func(*cobra.Command, []string) erro
 	}
 }
 
-// callAsAdministrator runs procedure on a serving node.
-func callAsAdministrator[Request, Response any](ctx context.Context, deployment *topology.Deployment, procedure admin.Procedure[Request, Response], request Request) (response Response, err error) {
-	client, err := admin.Connect(ctx, deployment.GetAdminConfigPath())
+// callAsAdministrator runs procedure on a serving node other than excludedNames.
+func callAsAdministrator[Request, Response any](ctx context.Context, deployment *topology.Deployment, procedure admin.Procedure[Request, Response], request Request, excludedNames ...string) (response Response, err error) {
+	client, err := admin.Connect(ctx, deployment.GetAdminConfigPath(), excludedNames...)
 	if err != nil {
 		return response, err
 	}
@@ -126,10 +126,10 @@ func newCredentialRevokeCommand() *cobra.Command {
 				}
 				if current := issued.Current; current != nil && keepsCurrent {
 					issued.Serials = slices.DeleteFunc(issued.Serials, func(serial string) bool { return serial == current.Serial })
-				} else if current != nil && (current.Node != 0 || name == "admin") {
+				} else if name == "admin" || current != nil && current.Node != 0 && isInCluster(command, deployment, name) {
 					return fmt.Errorf("the cluster needs credential %q: rotate it and pass --superseded, or for a node use `cluster remove`: %w", name, object.ErrInvalid)
 				}
-				if err := revokeCredential(command, deployment, issued); err != nil {
+				if err := revokeCredential(command, deployment, issued, name); err != nil {
 					return err
 				}
 			}
@@ -140,9 +140,15 @@ func newCredentialRevokeCommand() *cobra.Command {
 	return command
 }
 
+// isInCluster is also true if the cluster does not answer.
+func isInCluster(command *cobra.Command, deployment *topology.Deployment, name string) bool {
+	status, err := callAsAdministrator(command.Context(), deployment, admin.GetClusterStatus, admin.StatusRequest{}, name)
+	return err != nil || status.FindNode(name) != nil
+}
+
 // revokeCredential revokes issued.Serials, and deletes the file if they include its certificate.
-func revokeCredential(command *cobra.Command, deployment *topology.Deployment, issued topology.IssuedCredential) error {
-	if _, err := callAsAdministrator(command.Context(), deployment, admin.Revoke, issued.Serials); err != nil {
+func revokeCredential(command *cobra.Command, deployment *topology.Deployment, issued topology.IssuedCredential, excludedNames ...string) error {
+	if _, err := callAsAdministrator(command.Context(), deployment, admin.Revoke, issued.Serials, excludedNames...); err != nil {
 		return fmt.Errorf("revoke %s: %w", issued.Name, err)
 	}
 	fmt.Fprintf(command.OutOrStdout(), "%s: revoked %d certificates\n", issued.Name, len(issued.Serials))

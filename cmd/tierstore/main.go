@@ -15,6 +15,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "tierstore",
 		Short:         "A three-site object store that containers mount as a volume",
+		Version:       getVersion(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}

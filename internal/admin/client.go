@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tierstore.example/tierstore/internal/clientconfig"
@@ -12,7 +13,10 @@ import (
 	"tierstore.example/tierstore/internal/transport"
 )
 
-const connectTimeout = 2 * time.Second
+const (
+	connectTimeout   = 2 * time.Second
+	maxProbesPerSite = 8
+)
 
 // Client is a connection to one node, for Procedure.Call.
 type Client struct{ peer *transport.Peer }
@@ -27,7 +31,7 @@ func (c *Client) Close() { c.peer.Close() }
 
 // Connect returns a client of a node in the client configuration at path: one
 // that serves if there is any, and otherwise one that answers.
-func Connect(ctx context.Context, path string) (*Client, error) {
+func Connect(ctx context.Context, path string, excludedNames ...string) (*Client, error) {
 	file, err := clientconfig.Load(path)
 	if err != nil {
 		return nil, err
@@ -46,9 +50,10 @@ func Connect(ctx context.Context, path string) (*Client, error) {
 	var countsBySite [cluster.SiteCount]int
 	probeCount := 0
 	for _, node := range file.Nodes {
-		if countsBySite[node.Site]++; countsBySite[node.Site] > 8 {
+		if countsBySite[node.Site] == maxProbesPerSite || slices.Contains(excludedNames, node.Name) {
 			continue
 		}
+		countsBySite[node.Site]++
 		probeCount++
 		go func() {
 			client := NewClient(identity, node.Address)

@@ -9,6 +9,8 @@ import (
 	"net"
 
 	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/objectserver"
+	"tierstore.example/tierstore/internal/storage"
 	"tierstore.example/tierstore/internal/yamlfile"
 )
 
@@ -38,8 +40,10 @@ type Settings struct {
 	MemoryCache *yamlfile.Size `yaml:"memory_cache,omitempty"`
 	DiskCache   *yamlfile.Size `yaml:"disk_cache,omitempty"`
 	// InlineBudget limits the bytes of small values that the metadata service holds.
-	InlineBudget yamlfile.Size `yaml:"inline_budget,omitempty"`
-	LogLevel     slog.Level    `yaml:"log_level,omitempty"`
+	InlineBudget yamlfile.Size       `yaml:"inline_budget,omitempty"`
+	LogLevel     slog.Level          `yaml:"log_level,omitempty"`
+	Storage      storage.Tuning      `yaml:"storage,omitempty"`
+	Limits       objectserver.Limits `yaml:"limits,omitempty"`
 }
 
 const (
@@ -68,7 +72,15 @@ func (s *Settings) GetDiskCache() int64 {
 	return int64(*s.DiskCache)
 }
 
-// Validate rejects settings that contradict each other.
+// GetLimits returns Limits, with buffers that by default scale with the memory limit.
+func (s *Settings) GetLimits() objectserver.Limits {
+	const minBufferMiB = 32
+	limits := s.Limits
+	limits.MaxBufferMiB = cmp.Or(limits.MaxBufferMiB, max(s.GetMemoryLimit()>>20/32, minBufferMiB))
+	return limits
+}
+
+// Validate rejects settings that are out of range or contradict each other.
 func (s *Settings) Validate() error {
 	limit := yamlfile.Size(s.GetMemoryLimit())
 	if limit < MinMemoryLimit {
@@ -77,7 +89,10 @@ func (s *Settings) Validate() error {
 	if cache := yamlfile.Size(s.GetMemoryCache()); cache > limit/2 {
 		return fmt.Errorf("memory_cache is %v, expected at most half of memory_limit=%v: %w", cache, limit, object.ErrInvalid)
 	}
-	return nil
+	if min(s.Limits.MaxReads, s.Limits.MaxCommits, s.Limits.MaxBufferMiB) < 0 {
+		return fmt.Errorf("limits are %+v, expected none to be negative: %w", s.Limits, object.ErrInvalid)
+	}
+	return s.Storage.Validate()
 }
 
 // LoadNode reads and validates the file at path.

@@ -3,9 +3,11 @@ package transport
 import (
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"net"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -41,7 +43,8 @@ func (n *Network) acceptConnections() {
 			if err == nil {
 				err = n.serveSession(established)
 			}
-			if err != nil && n.ctx.Err() == nil {
+			// A peer that gives up during the handshake is not worth a log line.
+			if err != nil && n.ctx.Err() == nil && !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, syscall.EPIPE) {
 				logLimiter.Do(func() { n.config.Logger.Warn("connection refused", "remote", tcp.RemoteAddr(), "error", err) })
 			}
 		}()

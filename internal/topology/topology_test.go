@@ -1,0 +1,140 @@
+package topology
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"tierstore.example/tierstore/internal/clientconfig"
+	"tierstore.example/tierstore/internal/config"
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/security"
+	"tierstore.example/tierstore/internal/yamlfile"
+)
+
+const sample = `name: test
+settings: {memory_limit: 2 GiB, disk_cache: 0}
+sites:
+  - nodes: [{host: a1}, {host: a2}, {host: a3}]
+  - nodes: [{host: b1}, {host: b2}, {host: b3}]
+  - nodes: [{host: c1}, {host: c2}, {host: c3}, {host: c4}]
+`
+
+func generateText(text, directory string) (*Deployment, error) {
+	topology := new(Topology)
+	if err := yamlfile.Decode([]byte(text), topology); err != nil {
+		return nil, err
+	}
+	return Generate(topology, directory)
+}
+
+// must returns value, and fails the test with a panic if err is not nil.
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func TestGeneratedFilesLoadAndArePrivate(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "deployment")
+	d := must(generateText(sample, directory))
+	node := must(config.LoadNode(d.GetNodeConfigPath("c4")))
+	credential := must(security.LoadIdentity(node.CredentialFile)).GetCredential()
+	member := must(config.LoadMembers(node.MembersFile)).Nodes[9]
+	if node.Listen != "c4:7400" || node.GetMemoryLimit() != 2<<30 || node.GetDiskCache() != 0 || credential.Node != 10 || credential.Site != 2 || member.Metadata {
+		t.Errorf("node c4 has configuration %+v, credential %+v and entry %+v", node, credential, member)
+	}
+	client := must(clientconfig.Load(d.GetClientConfigPath(1)))
+	if client.Site != 1 || len(client.Nodes) != 10 || must(security.LoadIdentity(client.CredentialFile)).GetCredential().Admin {
+		t.Errorf("client configuration = %+v, expected site 1, 10 nodes and no administration", client)
+	}
+	authorityKey := strings.Split(string(d.authority.Bundle), "BEGIN PRIVATE KEY")[1]
+	err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if mode := must(entry.Info()).Mode(); mode&0o077 != 0 {
+			t.Errorf("%s has mode %v, expected access for its owner only", path, mode)
+		}
+		if !entry.IsDir() && entry.Name() != authorityFileName && strings.Contains(string(must(os.ReadFile(path))), authorityKey) {
+			t.Errorf("%s contains the authority's key", path)
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestUnsafeTopologiesAreRefused(t *testing.T) {
+	for _, testCase := range []struct{ old, replacement, expected string }{
+		{"  - nodes: [{host: b1}, {host: b2}, {host: b3}]\n", "", "has 2 sites"},
+		{", {host: b3}", "", "site 1 has 2 metadata nodes"},
+		{"host: b3", "host: b3, metadata: false", "site 1 has 2 metadata nodes"},
+		{"host: b3", "host: A1, port: 8000", "share host a1"},
+		{"host: b3", "host: b3, name: a1", "share name a1"},
+		{"host: b3", "host: b3, name: ../x", `name "../x"`},
+		{"host: b3", "host: 'b3:7400'", "not a host name"},
+		{"host: b3", "host: b3, port: 70000", "port is 70000"},
+		{"host: b3", "hots: b3", "hots"},
+		{"disk_cache: 0", "memory_cache: 2GiB", "memory_cache is 2GiB"},
+	} {
+		directory := filepath.Join(t.TempDir(), "deployment")
+		_, err := generateText(strings.Replace(sample, testCase.old, testCase.replacement, 1), directory)
+		if !errors.Is(err, object.ErrInvalid) || !strings.Contains(err.Error(), testCase.expected) || !isMissing(directory) {
+			t.Errorf("with %q: Generate = %v, expected ErrInvalid with %q and no files", testCase.replacement, err, testCase.expected)
+		}
+	}
+}
+
+func TestSecondRunKeepsIdentitiesAndNeverReusesAnID(t *testing.T) {
+	directory := t.TempDir()
+	serial := must(must(generateText(sample, directory)).GetCredential("b1")).Current.Serial
+	changed := strings.NewReplacer("{host: a3}", "{host: a3}, {host: a4, metadata: true}", ", {host: c4}", "").Replace(sample)
+	d := must(generateText(changed, directory))
+	if added := d.Members.Nodes[10]; added.Name != "a4" || added.ID != 11 || !added.Joined || !d.Members.Nodes[9].Removed || d.Members.Nodes[3].Joined {
+		t.Errorf("members = %+v, expected a4 to join as 11 and c4 to be removed", d.Members.Nodes)
+	}
+	if actual := must(d.GetCredential("b1")).Current.Serial; actual != serial {
+		t.Errorf("serial of b1 = %s, expected %s", actual, serial)
+	}
+	for _, text := range []string{sample, strings.Replace(changed, "host: b1", "host: b9, name: b1", 1)} {
+		if _, err := generateText(text, directory); !errors.Is(err, object.ErrInvalid) {
+			t.Errorf("Generate(%s) = %v, expected ErrInvalid", text, err)
+		}
+	}
+}
+
+func TestAdjacentStepsOfAnAuthorityRotationTrustEachOther(t *testing.T) {
+	directory := t.TempDir()
+	d := must(generateText(sample, directory))
+	must(d.CreateCredential(security.Credential{Name: "reader", ReadOnly: true, Prefix: "r/"}, 0, time.Hour))
+	verify := func(verifier, presented []byte) error {
+		block, _ := pem.Decode(presented)
+		_, err := must(security.ParseIdentity(verifier)).Verify([]*x509.Certificate{must(x509.ParseCertificate(block.Bytes))}, x509.ExtKeyUsageClientAuth)
+		return err
+	}
+	original := must(os.ReadFile(d.getCredentialPath("a1")))
+	previous := original
+	for _, step := range []string{"", AuthorityAdd, AuthoritySwitch, AuthorityRetire} {
+		must(must(Open(directory)).Rotate(step))
+		current := must(os.ReadFile(d.getCredentialPath("a1")))
+		if err := errors.Join(verify(previous, current), verify(current, previous)); err != nil {
+			t.Errorf("after step %q: %v", step, err)
+		}
+		if _, err := must(Open(directory)).Rotate(step); step != "" && !errors.Is(err, object.ErrInvalid) {
+			t.Errorf("repeating step %q = %v, expected ErrInvalid", step, err)
+		}
+		previous = current
+	}
+	if err := verify(previous, original); !errors.Is(err, object.ErrPermission) {
+		t.Errorf("certificate of the retired authority: %v, expected ErrPermission", err)
+	}
+	if reader := must(d.GetCredential("reader")); !reader.Current.ReadOnly || reader.Current.Prefix != "r/" || time.Until(reader.Current.NotAfter) > 2*time.Hour || len(reader.Serials) != 6 {
+		t.Errorf("rotated credential = %+v with %d serials, expected the same permissions and lifetime, and 6 serials", reader.Current, len(reader.Serials))
+	}
+}

@@ -1,0 +1,62 @@
+package transport
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
+	"net"
+	"strings"
+	"testing"
+
+	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/codec/codectest"
+	"tierstore.example/tierstore/internal/security"
+)
+
+func FuzzRemoteError(f *testing.F) {
+	codectest.FuzzMessage(f, remoteError{sentinelBits: 5, text: "failed"})
+}
+
+func FuzzReadFrame(f *testing.F) {
+	seed, _ := appendFrame(nil, frameHeader{kind: frameCall, method: 7, callID: 9, timeoutMicroseconds: 11}, &remoteError{text: "a"})
+	f.Add(seed)
+	f.Add(bytes.Repeat([]byte{0xff}, headerBytes))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		header, payload, err := readFrame(bufio.NewReader(bytes.NewReader(data)))
+		if err != nil {
+			return
+		}
+		encoded, _ := appendFrame(nil, header, &codec.Empty{})
+		if !bytes.Equal(encoded[4:], data[4:headerBytes]) || !bytes.HasPrefix(data[headerBytes:], payload) || len(payload) != int(header.payloadBytes) {
+			t.Fatalf("readFrame(%x) = %+v, %x", data, header, payload)
+		}
+	})
+}
+
+func TestUnknownProtocolVersionIsRefused(t *testing.T) {
+	authority, err := security.NewAuthority("test")
+	if err != nil {
+		t.Fatal(err)
+	}
+	identity, err := authority.IssueIdentity(security.Credential{Name: "node", Node: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	newerConfig := identity.NewServerConfig()
+	newerConfig.NextProtos = []string{"tierstore/2"}
+	go func() {
+		if tcp, err := listener.Accept(); err == nil {
+			_ = tls.Server(tcp, newerConfig).Handshake() // The client's error is what the test checks.
+			tcp.Close()
+		}
+	}()
+	_, err = dialSession(t.Context(), listener.Addr().String(), addProtocol(identity.NewClientConfig(1)))
+	if err == nil || !strings.Contains(err.Error(), "rejected protocol "+protocolName) {
+		t.Errorf("dialSession(newer server) = %v, expected an error that names the protocol", err)
+	}
+}
