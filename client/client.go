@@ -64,12 +64,15 @@ type Client struct {
 	// updatedKeys holds the keys that this client's transactions have recently
 	// read and written. Only those are worth a turn.
 	updatedKeys *clientwire.RecentKeys
-	// transferSlots bounds the blocks in flight over all streams.
-	transferSlots chan struct{}
-	blockBuffers  sync.Pool
+	// uploadSlots and fetchSlots bound the blocks in flight over all streams.
+	uploadSlots, fetchSlots transferSlots
+	blockBuffers            sync.Pool
 }
 
-const maxTransferCount = 24
+const (
+	maxUploadCount = 16
+	maxFetchCount  = 48
+)
 
 // New returns a client. It connects lazily.
 func New(config Config) (*Client, error) {
@@ -85,7 +88,8 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{pool: nodePool, updatedKeys: clientwire.NewRecentKeys(2 * time.Second), transferSlots: make(chan struct{}, maxTransferCount)}
+	c := &Client{pool: nodePool, updatedKeys: clientwire.NewRecentKeys(2 * time.Second)}
+	c.uploadSlots, c.fetchSlots = make(transferSlots, maxUploadCount), make(transferSlots, maxFetchCount)
 	c.client = c
 	return c, nil
 }
@@ -131,14 +135,16 @@ func (c *Client) GetUsage(ctx context.Context) (usage Usage, err error) {
 	return usage, err
 }
 
-// acquireTransferSlot waits until another block may be in flight.
-func (c *Client) acquireTransferSlot(ctx context.Context) error {
+// transferSlots is a counting semaphore.
+type transferSlots chan struct{}
+
+func (s transferSlots) acquire(ctx context.Context) error {
 	select {
-	case c.transferSlots <- struct{}{}:
+	case s <- struct{}{}:
 		return nil
 	case <-ctx.Done():
 		return fmt.Errorf("wait to transfer a block: %w: %w", ctx.Err(), ErrUnavailable)
 	}
 }
 
-func (c *Client) releaseTransferSlot() { <-c.transferSlots }
+func (s transferSlots) release() { <-s }

@@ -117,7 +117,8 @@ func (c *Client) Put(ctx context.Context, key string, reader io.Reader) (Version
 
 // PutBytes replaces key by data.
 func (c *Client) PutBytes(ctx context.Context, key string, data []byte) (Version, error) {
-	if len(data) > maxTransferCount*clientwire.BlockSize {
+	// A stream keeps its blocks alive however long the upload takes.
+	if len(data) > maxUploadCount*clientwire.BlockSize {
 		return c.Put(ctx, key, bytes.NewReader(data))
 	}
 	result, err := c.Apply(ctx, Put(key, Bytes(data)))

@@ -26,11 +26,18 @@ func (c *Client) fetchSegments(ctx context.Context, segments clientwire.Value) (
 		data, _ := segments.GetExtents().GetBytes()
 		return data, TierMemory, nil
 	}
+	size := segments.GetSize()
+	if size >= minFetchSize {
+		if err := c.fetchSlots.acquire(ctx); err != nil {
+			return nil, 0, err
+		}
+		defer c.fetchSlots.release()
+	}
 	var reply clientwire.DataReply
 	if err := c.pool.invoke(ctx, &call{method: clientwire.MethodReadValue, traffic: trafficBulk, request: &segments, reply: &reply}); err != nil {
 		return nil, 0, err
 	}
-	if size := segments.GetSize(); int64(len(reply.Data)) != size {
+	if int64(len(reply.Data)) != size {
 		return nil, 0, fmt.Errorf("reply has %d bytes, expected %d: %w", len(reply.Data), size, codec.ErrMalformed)
 	}
 	return reply.Data, reply.Tier, nil

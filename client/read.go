@@ -65,21 +65,13 @@ type readCall struct {
 }
 
 func (v *view) sendReads(ctx context.Context, r *readCall) error {
-	kind := trafficRead
-	if read := &r.request.Reads[0]; read.Length > maxPromptReadSize && read.Length < ToEnd {
-		kind = trafficBulk
-	}
 	r.request.At = v.at
-	err := v.client.pool.invoke(ctx, &call{method: clientwire.MethodRead, traffic: kind, request: &r.request, reply: &r.reply})
+	err := v.client.pool.invoke(ctx, &call{method: clientwire.MethodRead, request: &r.request, reply: &r.reply})
 	if err == nil && len(r.reply.Results) != len(r.request.Reads) {
 		err = fmt.Errorf("reply has %d results for %d reads: %w", len(r.reply.Results), len(r.request.Reads), codec.ErrMalformed)
 	}
 	return err
 }
-
-// maxPromptReadSize is the longest explicit range that shares the connection of
-// small requests.
-const maxPromptReadSize = 1 << 20
 
 // newObject converts result, and fetches a range that was too long for the reply.
 func (v *view) newObject(ctx context.Context, request *ReadRequest, result *clientwire.Result) (Object, error) {

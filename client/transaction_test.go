@@ -167,6 +167,39 @@ func TestContendedUpdatesAllApply(t *testing.T) {
 	requireContent(t, cluster.NewClient(t, 0), "bookings", bytes.Repeat([]byte("x"), 3*writersPerSite*updatesPerWriter))
 }
 
+func TestReadersOfAnUpdatedKeyDoNotQueueBehindCommits(t *testing.T) {
+	const transactionCount = 200
+	var waitingCount atomic.Int64
+	release := make(chan struct{})
+	c := clienttest.Start(t, clienttest.Options{WrapMetadata: wrapSubmit(
+		func(ctx context.Context, next object.Metadata, transaction *object.Transaction) (object.Outcome, error) {
+			if transaction.Mutations[0].Key != "bookings" {
+				if waitingCount.Add(1) == transactionCount {
+					close(release)
+				}
+				select {
+				case <-release:
+				case <-ctx.Done():
+					return object.Outcome{}, object.ErrUnknownOutcome
+				}
+			}
+			return next.Submit(ctx, transaction)
+		})}).NewClient(t, 0)
+	requireError(t, "Update", incrementBookings(t.Context(), c, new(int)), nil)
+	var transactions sync.WaitGroup
+	for index := range transactionCount {
+		transactions.Go(func() {
+			if _, err := c.Update(t.Context(), func(tx *client.Tx) error {
+				tx.Put(fmt.Sprint("report/", index), nil)
+				return getError(tx.Get(t.Context(), "bookings"))
+			}); err != nil {
+				t.Errorf("Update %d = %v", index, err)
+			}
+		})
+	}
+	transactions.Wait()
+}
+
 func TestUpdateHidesErrorsFromInconsistentReads(t *testing.T) {
 	c, ctx, runCount := clienttest.New(t), t.Context(), 0
 	errInvariant, errDecision := errors.New("a differs from b"), errors.New("decision")

@@ -32,9 +32,9 @@ func (c *Client) Update(ctx context.Context, update func(*Tx) error) (CommitResu
 			return result, err
 		}
 		lastConflict = err
-		// A turn is backoff enough, and the first retry is about to ask for one.
+		// The queue for a turn is backoff enough, and the first retry is about to ask for one.
 		var delay time.Duration
-		if !tx.turn.wasGranted && attempt > 1 {
+		if tx.turn.result != clientwire.TurnLost && attempt > 1 {
 			delay = getBackoffDelay(attempt)
 		}
 		// An attempt that the deadline interrupts would end with an unknown outcome.
@@ -49,10 +49,6 @@ func (t *Tx) runAttempt(ctx context.Context, update func(*Tx) error) (CommitResu
 	err := update(t)
 	if err == nil {
 		return t.Commit(ctx)
-	}
-	var conflict *ConflictError
-	if errors.As(err, &conflict) {
-		t.client.updatedKeys.Add(conflict.Key)
 	}
 	isFailure := isConflict(err) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrUnknownOutcome)
 	if !isFailure && len(t.transaction.Conditions) > 1 {
@@ -96,6 +92,10 @@ func (t *Tx) Commit(ctx context.Context) (result CommitResult, err error) {
 		return result, fmt.Errorf("commit: the transaction has already ended: %w", ErrInvalid)
 	}
 	defer t.Rollback()
+	if t.turn.endpoint != nil && t.getMutationIndexes(t.turn.key) == nil {
+		// Transactions that only read a key do not conflict with each other.
+		t.releaseTurn()
+	}
 	if len(t.transaction.Mutations) == 0 {
 		return t.validateReads(ctx)
 	}
@@ -106,7 +106,7 @@ func (t *Tx) Commit(ctx context.Context) (result CommitResult, err error) {
 	result, err = t.client.Commit(ctx, t.transaction)
 	t.turn.commitTime = time.Since(start)
 	var conflict *ConflictError
-	if errors.As(err, &conflict) {
+	if errors.As(err, &conflict) && t.getMutationIndexes(conflict.Key) != nil {
 		if t.client.updatedKeys.Add(conflict.Key); conflict.Key == t.turn.key {
 			t.turn.result = clientwire.TurnLost
 		}
@@ -129,7 +129,7 @@ func (t *Tx) Rollback() {
 	}
 }
 
-// turn is a transaction's place in its site's queue of contenders for one key.
+// turn is a transaction's entry in its site's queue of contenders for one key.
 // A transaction asks for at most one, so turns cannot deadlock.
 type turn struct {
 	key      string
@@ -137,7 +137,6 @@ type turn struct {
 	endpoint *endpoint
 	// deadline is when the whole update gives up, or zero.
 	deadline                time.Time
-	wasGranted              bool
 	commitDelay, commitTime time.Duration
 	result                  clientwire.TurnResult
 }
@@ -168,7 +167,10 @@ func (t *Tx) awaitTurn(ctx context.Context, key string) error {
 		return fmt.Errorf("key %q has too many contenders: %w", key, &ConflictError{Key: key, ConditionIndex: len(t.transaction.Conditions)})
 	}
 	// After any other failure the attempt proceeds without a turn.
-	t.turn.wasGranted, t.turn.commitDelay = err == nil, min(reply.CommitDelay, turnReserve)
+	if t.turn.commitDelay = min(reply.CommitDelay, turnReserve); err != nil {
+		t.releaseTurn()
+		t.turn.key = ""
+	}
 	return nil
 }
 
@@ -176,5 +178,6 @@ func (t *Tx) releaseTurn() {
 	if t.turn.endpoint != nil {
 		release := clientwire.TurnRequest{Key: t.turn.key, Owner: t.turn.owner, Result: t.turn.result, CommitTime: t.turn.commitTime}
 		t.turn.endpoint.requests.Send(clientwire.MethodReleaseTurn, &release)
+		t.turn.endpoint, t.turn.commitDelay = nil, 0
 	}
 }

@@ -75,13 +75,13 @@ func (c *Client) uploadLargeData(ctx context.Context, mutations []clientwire.Mut
 func (c *Client) uploadSegments(ctx context.Context, segments clientwire.Value) (clientwire.Value, error) {
 	uploaded := make(clientwire.Value, (segments.GetSize()+clientwire.BlockSize-1)/clientwire.BlockSize)
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxTransferCount)
+	group.SetLimit(maxUploadCount)
 	for index := range uploaded {
 		group.Go(func() (err error) {
-			if err := c.acquireTransferSlot(ctx); err != nil {
+			if err := c.uploadSlots.acquire(ctx); err != nil {
 				return err
 			}
-			defer c.releaseTransferSlot()
+			defer c.uploadSlots.release()
 			data, _ := segments.Slice(int64(index)*clientwire.BlockSize, clientwire.BlockSize).GetExtents().GetBytes()
 			uploaded[index], err = c.uploadBlock(ctx, data)
 			return err

@@ -105,7 +105,7 @@ func (u *Uploader) ReadFrom(reader io.Reader) (total int64, _ error) {
 
 // sendBuffer starts uploading the buffer as one block.
 func (u *Uploader) sendBuffer() error {
-	if u.client.acquireTransferSlot(u.ctx) != nil {
+	if u.client.uploadSlots.acquire(u.ctx) != nil {
 		return u.getError()
 	}
 	data, block := u.buffer, new(clientwire.Segment)
@@ -117,7 +117,7 @@ func (u *Uploader) sendBuffer() error {
 	}
 	u.mutex.Unlock()
 	u.inFlight.Go(func() {
-		defer u.client.releaseTransferSlot()
+		defer u.client.uploadSlots.release()
 		segment, err := u.client.uploadBlock(u.ctx, data)
 		if cap(data) == clientwire.BlockSize {
 			u.client.blockBuffers.Put((*[clientwire.BlockSize]byte)(data[:clientwire.BlockSize]))

@@ -34,6 +34,9 @@ const (
 	BlockSize = 4 << 20
 	// MaxReadSize bounds the content in one reply.
 	MaxReadSize = 4 << 20
+	// MaxDirectReadSize bounds the range that a Read returns directly. A longer
+	// one would delay the small requests that share its connection.
+	MaxDirectReadSize = 1 << 20
 	// MaxReadCount bounds the keys in one ReadRequest.
 	MaxReadCount = 256
 	// TransactionLifetime is the log time during which a commit may be retried.

@@ -40,7 +40,7 @@ func (r *ReadRequest) Code(c *codec.Coder) {
 type Result struct {
 	Info object.Info
 	Tier object.Tier
-	// Data is the requested range. A range above MaxReadSize yields Layout instead.
+	// Data is the requested range. A range above MaxDirectReadSize yields Layout instead.
 	Data []byte
 	// Layout is the whole content of this version.
 	Layout Value

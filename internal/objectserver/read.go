@@ -113,13 +113,13 @@ func (s *Server) finishRead(call *readCall, start time.Time) codec.Message {
 
 // planRead returns the number of content bytes that answer read, and whether
 // the layout must accompany them. The client fetches a range that exceeds
-// MaxReadSize through the layout, in parallel and on bulk connections.
+// MaxDirectReadSize through the layout, in parallel and on bulk connections.
 func planRead(read *clientwire.Read, record *object.Record) (length int64, needsLayout bool) {
 	if record == nil || record.Version == read.KnownVersion {
 		return 0, false
 	}
 	length = max(0, min(read.Length, record.Size-read.Offset))
-	if length > clientwire.MaxReadSize {
+	if length > clientwire.MaxDirectReadSize {
 		return 0, true
 	}
 	return length, read.NeedsLayout && length < record.Size
