@@ -142,7 +142,10 @@ Without --detach, the cluster runs until this command is interrupted.`,
 			}
 			ctx := command.Context()
 			c.Detach = f.detach
-			if err := c.Up(ctx); err != nil {
+			if err = c.Up(ctx); err == nil {
+				err = c.WriteS3Environments(ctx)
+			}
+			if err != nil {
 				return errors.Join(err, c.Down(ctx))
 			}
 			printDevCluster(command.OutOrStdout(), c)
@@ -171,6 +174,7 @@ func printDevCluster(output io.Writer, c *localcluster.Cluster) {
 	fmt.Fprintf(output, "%d nodes are serving, with round trips of %v between sites.\n", len(c.Nodes), c.Options.RoundTrips)
 	for site := range cluster.SiteCount {
 		fmt.Fprintf(output, "site %d: --config %s", site, c.GetClientConfigPath(site))
+		fmt.Fprintf(output, ", S3 settings in %s", c.GetS3EnvironmentPath(site))
 		if c.Options.Mount {
 			fmt.Fprintf(output, ", mounted at %s", c.GetMountPath(site))
 		}

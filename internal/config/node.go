@@ -44,6 +44,8 @@ type Settings struct {
 	LogLevel     slog.Level          `yaml:"log_level,omitempty"`
 	Storage      storage.Tuning      `yaml:"storage,omitempty"`
 	Limits       objectserver.Limits `yaml:"limits,omitempty"`
+	// S3, if set, starts an S3 endpoint.
+	S3 *S3 `yaml:"s3,omitempty"`
 }
 
 const (
@@ -118,6 +120,9 @@ func LoadNode(path string) (*Node, error) {
 		*field.path = yamlfile.ResolvePath(path, *field.path)
 	}
 	node.FaultTable = yamlfile.ResolvePath(path, node.FaultTable)
+	if s3 := node.S3; s3 != nil {
+		s3.TLSCertificateFile, s3.TLSKeyFile = yamlfile.ResolvePath(path, s3.TLSCertificateFile), yamlfile.ResolvePath(path, s3.TLSKeyFile)
+	}
 	if err := errors.Join(problems...); err != nil {
 		return nil, fmt.Errorf("load node configuration: %s: %w", path, err)
 	}

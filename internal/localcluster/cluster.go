@@ -179,7 +179,7 @@ func (c *Cluster) buildTopology() *topology.Topology {
 		for index, port := range ports {
 			isMetadata := index < c.Options.MetadataNodesPerSite
 			result.Sites[site].Nodes = append(result.Sites[site].Nodes, topology.Node{
-				Host: loopbackHost, Name: fmt.Sprintf("s%dn%d", site, index), Port: port, Metadata: &isMetadata, Settings: c.buildSettings(isMetadata),
+				Host: loopbackHost, Name: fmt.Sprintf("s%dn%d", site, index), Port: port, Metadata: &isMetadata, Settings: c.buildSettings(isMetadata, port),
 			})
 		}
 	}
@@ -195,8 +195,10 @@ func (c *Cluster) countSharers(isMetadata bool) int {
 	return cluster.SiteCount * c.Options.NodesPerSite
 }
 
-func (c *Cluster) buildSettings(isMetadata bool) *config.Settings {
+func (c *Cluster) buildSettings(isMetadata bool, port int) *config.Settings {
 	settings := c.Options.Settings
+	settings.S3 = new(*cmp.Or(settings.S3, &config.S3{}))
+	settings.S3.Listen = getS3Address(port)
 	var machine unix.Sysinfo_t
 	if settings.MemoryLimit == 0 && unix.Sysinfo(&machine) == nil {
 		share := int64(machine.Totalram) * int64(machine.Unit) / 2 / int64(c.countSharers(isMetadata))

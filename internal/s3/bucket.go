@@ -1,0 +1,161 @@
+package s3
+
+import (
+	"errors"
+	"net/http"
+	"net/netip"
+	"regexp"
+	"strings"
+
+	"tierstore.example/tierstore/client"
+)
+
+const maxBucketsPerPage = 10000
+
+var bucketNamePattern = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]*[a-z0-9])?(\.[a-z0-9]([a-z0-9-]*[a-z0-9])?)*$`)
+
+// owner is the only owner: access keys restrict prefixes and own nothing.
+type owner struct{ ID, DisplayName string }
+
+var clusterOwner = &owner{ID: "tierstore", DisplayName: "tierstore"}
+
+func newMissingBucketError(bucket string) error {
+	return newError(codeNoSuchBucket, "bucket %q does not exist", bucket)
+}
+
+func (r *request) checkBucketExists(bucket string) error {
+	_, err := r.store.Stat(r.Context(), bucket+"/")
+	if errors.Is(err, client.ErrNotFound) {
+		return newMissingBucketError(bucket)
+	}
+	return err
+}
+
+// explainMissingObject returns NoSuchBucket or NoSuchKey.
+func (r *request) explainMissingObject(bucket, key string) error {
+	if err := r.checkBucketExists(bucket); err != nil {
+		return err
+	}
+	return newError(codeNoSuchKey, "key %q does not exist in bucket %q", key, bucket)
+}
+
+func (r *request) listBuckets() error {
+	limit, err := r.parseCount("max-buckets", maxBucketsPerPage, maxBucketsPerPage)
+	if err != nil {
+		return err
+	}
+	listRequest := client.ListRequest{Prefix: r.query.Get("prefix"), Delimiter: "/", Limit: limit}
+	if token := r.query.Get("continuation-token"); token != "" {
+		listRequest.After = token + "/"
+	}
+	var entries []client.ListEntry
+	var isTruncated bool
+	if !strings.Contains(listRequest.Prefix, "/") {
+		entries, isTruncated, err = r.listVisibleEntries(listRequest, func(entry *client.ListEntry) bool {
+			return entry.IsPrefix && isBucketKey(entry.Key) && r.isBucketVisible(entry.Key)
+		})
+	}
+	if err != nil {
+		return err
+	}
+	type bucketElement struct{ Name, CreationDate string }
+	result := struct {
+		Owner             *owner
+		Buckets           struct{ Bucket []bucketElement }
+		ContinuationToken string `xml:",omitempty"`
+		Prefix            string `xml:",omitempty"`
+	}{Owner: clusterOwner, Prefix: listRequest.Prefix}
+	for _, entry := range entries {
+		name := strings.TrimSuffix(entry.Key, "/")
+		result.Buckets.Bucket = append(result.Buckets.Bucket, bucketElement{name, formatXMLTime(entry.ModifyTime)})
+		if isTruncated {
+			result.ContinuationToken = name
+		}
+	}
+	return r.writeResult("ListAllMyBucketsResult", result)
+}
+
+// createBucket succeeds without a change if the bucket exists, as in us-east-1.
+// Tools such as rclone call it before they upload, even with a restricted key.
+func (r *request) createBucket() error {
+	err := r.checkBucketExists(r.bucket)
+	if hasCode(err, codeNoSuchBucket) {
+		err = r.commitBucket()
+	}
+	if err != nil {
+		return err
+	}
+	r.writer.Header().Set("Location", "/"+escapePath(r.bucket))
+	r.writeHeader(http.StatusOK)
+	return nil
+}
+
+func (r *request) commitBucket() error {
+	if _, err := netip.ParseAddr(r.bucket); err == nil || len(r.bucket) < 3 || len(r.bucket) > 63 || !bucketNamePattern.MatchString(r.bucket) {
+		return newError(codeInvalidBucketName, "bucket name %q must be a DNS name of 3 to 63 lower-case characters", r.bucket)
+	}
+	bucketKey := r.getBucketKey()
+	if err := r.authorize(bucketKey, true); err != nil {
+		return err
+	}
+	_, err := r.store.Commit(r.Context(), client.Transaction{
+		Conditions: []client.Condition{client.IfAbsent(bucketKey)},
+		Mutations:  []client.Mutation{client.Put(bucketKey, client.Value{}).WithAttributes(client.Attributes{Mode: explicitDirectoryMode}, 0)},
+	})
+	if errors.Is(err, client.ErrConflict) {
+		return nil
+	}
+	return err
+}
+
+func (r *request) headBucket() error {
+	if err := r.checkBucketExists(r.bucket); err != nil {
+		return err
+	}
+	r.writeHeader(http.StatusOK)
+	return nil
+}
+
+func (r *request) writeEmptyBucketSetting(name string) error {
+	if err := r.checkBucketExists(r.bucket); err != nil {
+		return err
+	}
+	return r.writeResult(name, struct{}{})
+}
+
+func (r *request) getBucketLocation() error { return r.writeEmptyBucketSetting("LocationConstraint") }
+
+func (r *request) getBucketVersioning() error {
+	return r.writeEmptyBucketSetting("VersioningConfiguration")
+}
+
+// deleteBucket removes a bucket that has nothing but implicit directories, and
+// aborts its multipart uploads.
+func (r *request) deleteBucket() error {
+	bucketKey := r.getBucketKey()
+	if err := r.authorize(bucketKey, true); err != nil {
+		return err
+	}
+	var result client.CommitResult
+	err := retryOnConflict(func() error {
+		removal, err := r.planTreeRemoval(bucketKey)
+		switch {
+		case err != nil:
+			return err
+		case removal.blockingKey != "":
+			return newError(codeBucketNotEmpty, "bucket %q contains %q", r.bucket, strings.TrimPrefix(removal.blockingKey, bucketKey))
+		case len(removal.Mutations) == 0:
+			return newMissingBucketError(r.bucket)
+		}
+		result, err = r.store.Commit(r.Context(), removal.Transaction)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := r.abortBucketUploads(result.Version); err != nil {
+		r.logger.Warn("S3 multipart uploads outlive their deleted bucket", "bucket", r.bucket, "error", err)
+	}
+	r.writeHeader(http.StatusNoContent)
+	return nil
+}

@@ -1,0 +1,137 @@
+package s3
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"strconv"
+	"time"
+
+	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/object"
+)
+
+const maxDeleteCount = 1000
+
+// deletion is one key to delete, with optional preconditions.
+type deletion struct {
+	Key                          string
+	VersionID                    string `xml:"VersionId"`
+	ETag, Size, LastModifiedTime string
+	// err is why the key is not deleted.
+	err error
+}
+
+func (d *deletion) hasPreconditions() bool {
+	return d.ETag != "" || d.Size != "" || d.LastModifiedTime != ""
+}
+
+func (d *deletion) checkPreconditions(info *client.Info) error {
+	modifyTime, err := http.ParseTime(d.LastModifiedTime)
+	if err != nil {
+		modifyTime, _ = time.Parse(time.RFC3339, d.LastModifiedTime) // An invalid time matches nothing.
+	}
+	if etag := getContentRecord(info).etag; d.ETag != "" && !matchETag(d.ETag, etag) ||
+		d.Size != "" && d.Size != strconv.FormatInt(info.Size, 10) ||
+		d.LastModifiedTime != "" && modifyTime.Unix() != time.Unix(0, info.ModifyTime).Unix() {
+		return newError(codePreconditionFailed, "the object has ETag %q, size %d and time %s", etag, info.Size, formatXMLTime(info.ModifyTime))
+	}
+	return nil
+}
+
+func (r *request) deleteObject() error {
+	deletions := []deletion{{
+		Key: r.key, ETag: r.Header.Get("If-Match"), Size: r.Header.Get("X-Amz-If-Match-Size"),
+		LastModifiedTime: r.Header.Get("X-Amz-If-Match-Last-Modified-Time"),
+	}}
+	if err := cmp.Or(r.applyDeletions(deletions), deletions[0].err); err != nil {
+		return err
+	}
+	r.writeHeader(http.StatusNoContent)
+	return nil
+}
+
+func (r *request) deleteObjects() error {
+	var input struct {
+		Quiet  bool
+		Object []deletion
+	}
+	if err := r.readXML(&input, true); err != nil {
+		return err
+	}
+	if len(input.Object) == 0 || len(input.Object) > maxDeleteCount {
+		return newError(codeMalformedXML, "the request names %d objects, expected 1 to %d", len(input.Object), maxDeleteCount)
+	}
+	if err := r.applyDeletions(input.Object); err != nil {
+		return err
+	}
+	type resultElement struct {
+		Key           string
+		VersionID     string `xml:"VersionId,omitempty"`
+		Code, Message string `xml:",omitempty"`
+	}
+	var result struct{ Deleted, Error []resultElement }
+	for _, deleted := range input.Object {
+		if deleted.err != nil {
+			converted := convertError(deleted.err)
+			result.Error = append(result.Error, resultElement{deleted.Key, deleted.VersionID, converted.code.name, converted.message})
+		} else if !input.Quiet {
+			result.Deleted = append(result.Deleted, resultElement{Key: deleted.Key, VersionID: deleted.VersionID})
+		}
+	}
+	return r.writeResult("DeleteResult", result)
+}
+
+// applyDeletions deletes in one commit the keys whose err it leaves nil.
+func (r *request) applyDeletions(deletions []deletion) error {
+	var transaction client.Transaction
+	err := retryOnConflict(func() error {
+		transaction = client.Transaction{}
+		for index := range deletions {
+			if err := r.planDeletion(&deletions[index], &transaction); err != nil {
+				return err
+			}
+		}
+		if len(transaction.Mutations) == 0 {
+			return r.checkBucketExists(r.bucket)
+		}
+		return r.commitInBucket(transaction)
+	})
+	if err != nil {
+		return err
+	}
+	// The deletion has committed. A failure here leaves only an empty directory.
+	if err := r.pruneDirectories(transaction.Mutations); err != nil {
+		r.logger.Debug("S3 delete left empty directories", "bucket", r.bucket, "error", err)
+	}
+	return nil
+}
+
+// planDeletion adds d to transaction or sets d.err.
+func (r *request) planDeletion(d *deletion, transaction *client.Transaction) error {
+	storeKey := r.getBucketKey() + d.Key
+	if d.err = cmp.Or(object.ValidateKey(d.Key), object.ValidateKey(storeKey), validateVersionID(d.VersionID), r.authorize(storeKey, true)); d.err != nil {
+		return nil //nolint:nilerr // The error belongs to this key alone.
+	}
+	mutation := client.Delete(storeKey)
+	if d.hasPreconditions() || object.IsDirectory(storeKey) {
+		info, err := r.store.Stat(r.Context(), storeKey)
+		if errors.Is(err, client.ErrNotFound) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if isVisibleObject(storeKey, &info) {
+			if d.err = d.checkPreconditions(&info); d.err != nil {
+				return nil //nolint:nilerr // The error belongs to this key alone.
+			}
+		}
+		transaction.Conditions = append(transaction.Conditions, client.IfVersion(storeKey, info.Version))
+		if object.IsDirectory(storeKey) {
+			// The marker may still be the parent of other keys, so it becomes implicit.
+			mutation = client.Put(storeKey, client.Value{}).WithFileID(info.FileID).WithAttributes(client.Attributes{UID: info.UID, GID: info.GID}, 0)
+		}
+	}
+	transaction.Mutations = append(transaction.Mutations, mutation)
+	return nil
+}

@@ -1,0 +1,148 @@
+// Package s3 serves the Amazon S3 REST API on top of the client package. A
+// bucket is a top-level directory, and an endpoint keeps no state of its own.
+package s3
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/config"
+)
+
+// The defaults of config.S3.
+const (
+	DefaultMaxRequests  = 1024
+	DefaultMaxTransfers = 64
+)
+
+const (
+	// maxBufferedSize is the largest body that needs no transfer slot.
+	maxBufferedSize = 1 << 20
+	// transferQueueTimeout bounds the wait for a transfer slot.
+	transferQueueTimeout = 2 * time.Second
+	// stallTimeout bounds each read from and write to an S3 client.
+	stallTimeout    = time.Minute
+	shutdownTimeout = 5 * time.Second
+	maxHeaderBytes  = 64 << 10
+)
+
+// Server is a running endpoint.
+type Server struct {
+	store    *client.Client
+	settings config.S3
+	logger   *slog.Logger
+	// requestSlots and transferSlots are semaphores.
+	requestSlots, transferSlots chan struct{}
+	requestSeconds              *prometheus.HistogramVec
+	httpServer                  *http.Server
+	url                         string
+}
+
+// Start listens and serves until Close. store needs a node's or an
+// administrator's credential, and registerer may be nil.
+func Start(store *client.Client, settings config.S3, logger *slog.Logger, registerer prometheus.Registerer) (*Server, error) {
+	if settings.MaxRequests < 0 || settings.MaxTransfers < 0 {
+		return nil, fmt.Errorf("start S3 endpoint: max_requests=%d and max_transfers=%d must not be negative: %w",
+			settings.MaxRequests, settings.MaxTransfers, client.ErrInvalid)
+	}
+	listener, scheme, err := openListener(settings)
+	if err != nil {
+		return nil, fmt.Errorf("start S3 endpoint on %q: %w", settings.Listen, err)
+	}
+	s := &Server{
+		store: store, settings: settings, logger: logger, url: scheme + "://" + listener.Addr().String(),
+		requestSlots:  make(chan struct{}, cmp.Or(settings.MaxRequests, DefaultMaxRequests)),
+		transferSlots: make(chan struct{}, cmp.Or(settings.MaxTransfers, DefaultMaxTransfers)),
+		requestSeconds: promauto.With(registerer).NewHistogramVec(prometheus.HistogramOpts{
+			Name: "tierstore_s3_request_seconds", Help: "Duration of S3 requests by operation and HTTP status.",
+			Buckets: prometheus.ExponentialBuckets(0.00025, 4, 9),
+		}, []string{"operation", "status"}),
+	}
+	s.httpServer = &http.Server{
+		Handler: http.HandlerFunc(s.serveHTTP), ReadTimeout: stallTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+	}
+	go func() {
+		if err := s.httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			logger.Error("S3 endpoint stopped", "url", s.url, "error", err)
+		}
+	}()
+	return s, nil
+}
+
+func openListener(settings config.S3) (listener net.Listener, scheme string, err error) {
+	if _, _, err := net.SplitHostPort(settings.Listen); err != nil {
+		return nil, "", fmt.Errorf("listen is %q, expected HOST:PORT: %w", settings.Listen, client.ErrInvalid)
+	}
+	if settings.TLSCertificateFile == "" && settings.TLSKeyFile == "" {
+		listener, err = net.Listen("tcp", settings.Listen)
+		return listener, "http", err
+	}
+	// Each handshake reads the files, so that a certificate rotates without a restart.
+	loadCertificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		certificate, err := tls.LoadX509KeyPair(settings.TLSCertificateFile, settings.TLSKeyFile)
+		return &certificate, err
+	}
+	if _, err := loadCertificate(nil); err != nil {
+		return nil, "", fmt.Errorf("load tls_certificate_file=%q and tls_key_file=%q: %w", settings.TLSCertificateFile, settings.TLSKeyFile, err)
+	}
+	listener, err = tls.Listen("tcp", settings.Listen, &tls.Config{GetCertificate: loadCertificate})
+	return listener, "https", err
+}
+
+// GetURL returns the scheme and address that the server listens on.
+func (s *Server) GetURL() string { return s.url }
+
+// Close waits briefly for requests in progress and closes every connection.
+func (s *Server) Close() error {
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	if s.httpServer.Shutdown(ctx) == nil {
+		return nil
+	}
+	return s.httpServer.Close()
+}
+
+func (s *Server) serveHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
+	startTime := time.Now()
+	r := &request{Request: httpRequest, Server: s, writer: writer, operationName: "Unknown"}
+	defer func() {
+		if r.uploader != nil {
+			r.uploader.Close()
+		}
+		s.requestSeconds.WithLabelValues(r.operationName, strconv.Itoa(r.status)).Observe(time.Since(startTime).Seconds())
+	}()
+	select {
+	case s.requestSlots <- struct{}{}:
+		defer func() { <-s.requestSlots }()
+	default:
+		r.writeError(newError(codeSlowDown, "requests in progress reached max_requests=%d", cap(s.requestSlots)))
+		return
+	}
+	if err := r.dispatch(startTime); err != nil {
+		r.writeError(err)
+	}
+}
+
+// acquireTransferSlot bounds the memory of streamed bodies. The caller must
+// call release unless err is set.
+func (r *request) acquireTransferSlot() (release func(), err error) {
+	select {
+	case r.transferSlots <- struct{}{}:
+		return func() { <-r.transferSlots }, nil
+	case <-time.After(transferQueueTimeout):
+		return nil, newError(codeSlowDown, "transfers in progress reached max_transfers=%d", cap(r.transferSlots))
+	}
+}

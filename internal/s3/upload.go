@@ -1,0 +1,276 @@
+package s3
+
+import (
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/codec"
+)
+
+// A multipart upload is the object uploadPrefix + hex(BUCKET/KEY) + "." + ID,
+// with the metadata as its attributes, and each part is the object
+// partPrefix + ID + "." + NUMBER. Hexadecimal keeps order and prefixes, and
+// creates no parent directories. Any endpoint can therefore continue an upload.
+const (
+	uploadPrefix = internalPrefix + "uploads/"
+	partPrefix   = internalPrefix + "parts/"
+
+	uploadFormatVersion = 1
+	uploadIDLength      = 32
+	maxPartNumber       = 10000
+)
+
+// upload is a multipart upload in progress.
+type upload struct {
+	checksumAlgorithmName, checksumType string
+	// The other fields are not encoded.
+	id, storeKey string
+	metadata     []client.ExtendedAttribute
+}
+
+func (u *upload) Code(c *codec.Coder) {
+	codeFormatVersion(c, "multipart upload", uploadFormatVersion)
+	codec.String(c, &u.checksumAlgorithmName)
+	codec.String(c, &u.checksumType)
+}
+
+func getUploadPrefix(storeKeyPrefix string) string {
+	return uploadPrefix + hex.EncodeToString([]byte(storeKeyPrefix))
+}
+
+func getUploadKey(storeKey, uploadID string) string {
+	return getUploadPrefix(storeKey) + "." + uploadID
+}
+
+// parseUploadKey is the inverse of getUploadKey.
+func parseUploadKey(uploadKey string) (storeKey, uploadID string, err error) {
+	encoded, uploadID, _ := strings.Cut(strings.TrimPrefix(uploadKey, uploadPrefix), ".")
+	decoded, err := hex.DecodeString(encoded)
+	return string(decoded), uploadID, err
+}
+
+func getPartPrefix(uploadID string) string { return partPrefix + uploadID + "." }
+
+func getPartKey(uploadID string, partNumber int) string {
+	return fmt.Sprintf("%s%05d", getPartPrefix(uploadID), partNumber)
+}
+
+// storedPart is an uploaded part.
+type storedPart struct {
+	number int
+	size   int64
+	contentRecord
+	entry *client.ListEntry
+}
+
+func newStoredPart(entry *client.ListEntry) storedPart {
+	number, _ := strconv.Atoi(entry.Key[strings.LastIndexByte(entry.Key, '.')+1:]) // getPartKey wrote it.
+	return storedPart{number: number, size: entry.Size, contentRecord: getContentRecord(&entry.Info), entry: entry}
+}
+
+func (r *request) parsePartNumber() (int, error) {
+	partNumber, err := strconv.Atoi(r.query.Get("partNumber"))
+	if err != nil || partNumber < 1 || partNumber > maxPartNumber {
+		return 0, newError(codeInvalidArgument, "partNumber is %q, expected 1 to %d", r.query.Get("partNumber"), maxPartNumber)
+	}
+	return partNumber, nil
+}
+
+// readUpload returns the upload that the request names.
+func (r *request) readUpload() (*upload, error) {
+	u := &upload{id: r.query.Get("uploadId")}
+	u.storeKey = getUploadKey(r.getStoreKey(), u.id)
+	stored, err := client.Object{}, client.ErrNotFound
+	if len(u.id) == uploadIDLength && len(u.storeKey) <= client.MaxKeyLength {
+		stored, err = r.store.Get(r.Context(), u.storeKey)
+	}
+	if errors.Is(err, client.ErrNotFound) {
+		if err := r.checkBucketExists(r.bucket); err != nil {
+			return nil, err
+		}
+		return nil, newError(codeNoSuchUpload, "upload %q of key %q does not exist", u.id, r.key)
+	} else if err != nil {
+		return nil, err
+	}
+	u.metadata = stored.Extended
+	return u, codec.Decode(stored.Data, u)
+}
+
+// parseUploadChecksum returns an upload with the requested algorithm and type.
+func parseUploadChecksum(header http.Header) (*upload, error) {
+	u := &upload{checksumType: header.Get("X-Amz-Checksum-Type")}
+	name := header.Get("X-Amz-Checksum-Algorithm")
+	if name == "" {
+		return &upload{}, nil
+	}
+	algorithm, err := findChecksumAlgorithm(name)
+	if err != nil {
+		return nil, err
+	}
+	u.checksumAlgorithmName = algorithm.name
+	switch {
+	case u.checksumType == "" && algorithm.name == "CRC64NVME":
+		u.checksumType = checksumTypeFullObject
+	case u.checksumType == "":
+		u.checksumType = checksumTypeComposite
+	case u.checksumType != checksumTypeComposite && (u.checksumType != checksumTypeFullObject || algorithm.polynomial == 0):
+		return nil, newError(codeInvalidRequest, "checksum type %q cannot be used with %s", u.checksumType, algorithm.name)
+	}
+	return u, nil
+}
+
+func (r *request) createMultipartUpload() error {
+	metadata, err := r.parseNewObject()
+	if err != nil {
+		return err
+	}
+	u, err := parseUploadChecksum(r.Header)
+	if err != nil {
+		return err
+	}
+	// The time orders the uploads of one key in listings.
+	u.id = fmt.Sprintf("%016x%s", time.Now().UnixNano(), rand.Text())[:uploadIDLength]
+	mutation := client.Put(getUploadKey(r.getStoreKey(), u.id), client.Bytes(codec.Append(nil, u)))
+	if err := r.commitInBucket(client.Transaction{Mutations: []client.Mutation{mutation.WithAttributes(client.Attributes{Extended: metadata}, 0)}}); err != nil {
+		return err
+	}
+	if u.checksumAlgorithmName != "" {
+		r.writer.Header().Set("X-Amz-Checksum-Algorithm", u.checksumAlgorithmName)
+		r.writer.Header().Set("X-Amz-Checksum-Type", u.checksumType)
+	}
+	return r.writeResult("InitiateMultipartUploadResult", struct {
+		Bucket, Key string
+		UploadID    string `xml:"UploadId"`
+	}{r.bucket, r.key, u.id})
+}
+
+func (r *request) uploadPart() error {
+	partNumber, err := r.parsePartNumber()
+	if err != nil {
+		return err
+	}
+	if r.Header[copySourceHeader] != nil {
+		r.operationName = "UploadPartCopy"
+		return retryOnConflict(func() error { return r.copyPart(partNumber) })
+	}
+	u, err := r.readUpload()
+	if err != nil {
+		return err
+	}
+	value, record, err := r.receiveContent(u.checksumAlgorithmName, func() error { return nil })
+	if err != nil {
+		return err
+	}
+	if u.checksumAlgorithmName != "" && record.checksum.algorithmName != u.checksumAlgorithmName {
+		return newError(codeInvalidRequest, "the part has a %s checksum, expected the upload's %s", record.checksum.algorithmName, u.checksumAlgorithmName)
+	}
+	if err := r.commitPart(u, newPutTransaction(getPartKey(u.id, partNumber), value, nil, record)); err != nil {
+		return err
+	}
+	r.writeContentHeaders(&record)
+	return nil
+}
+
+// commitPart never leaves a part behind an upload that has ended.
+func (r *request) commitPart(u *upload, transaction client.Transaction) error {
+	transaction.Conditions = append(transaction.Conditions, client.IfExists(u.storeKey))
+	_, err := r.store.Commit(r.Context(), transaction)
+	if conflict, ok := errors.AsType[*client.ConflictError](err); ok && conflict.Key == u.storeKey {
+		return newError(codeNoSuchUpload, "upload %q of key %q has ended", u.id, r.key)
+	}
+	return err
+}
+
+func (r *request) copyPart(partNumber int) error {
+	u, err := r.readUpload()
+	if err != nil {
+		return err
+	}
+	source, err := r.readCopySource()
+	if err != nil {
+		return err
+	}
+	offset, length := int64(0), source.Size
+	if text := r.Header.Get(copySourceHeader + "-Range"); text != "" {
+		requested, isValid := parseByteRange(text)
+		if !isValid || requested.first < 0 || requested.last < 0 {
+			return newError(codeInvalidArgument, "x-amz-copy-source-range is %q, expected bytes=FIRST-LAST", text)
+		}
+		if requested.last >= source.Size {
+			return newError(codeInvalidRange, "range %q is outside the source's %d bytes", text, source.Size)
+		}
+		offset, length = requested.resolve(source.Size)
+	}
+	// The bytes are not read, so the ETag identifies them instead of digesting them.
+	record := contentRecord{etag: computeETag(fmt.Appendf(nil, "%s %d %d", getContentRecord(&source.Info).etag, offset, length))}
+	transaction := newPutTransaction(getPartKey(u.id, partNumber), client.CopyOf(source.Key, source.Info).Slice(offset, length), nil, record)
+	transaction.Conditions = []client.Condition{client.IfVersion(source.Key, source.Version)}
+	if err := r.commitPart(u, transaction); err != nil {
+		return err
+	}
+	return r.writeCopyResult("CopyPartResult", &record, transaction.WallTime)
+}
+
+// planUploadRemoval returns the parts of u in order, and a transaction that
+// deletes them and u unless one of them changes first.
+func (r *request) planUploadRemoval(u *upload) (parts []storedPart, removal client.Transaction, err error) {
+	removal.Mutations = []client.Mutation{client.Delete(u.storeKey)}
+	timestamp, err := r.scanSnapshot(client.ListRequest{Prefix: getPartPrefix(u.id), Limit: maxPartNumber}, func(entry *client.ListEntry) bool {
+		parts = append(parts, newStoredPart(entry))
+		removal.Mutations = append(removal.Mutations, client.Delete(entry.Key))
+		return true
+	})
+	removal.Conditions = []client.Condition{client.IfExists(u.storeKey), client.IfPrefixUnchanged(getPartPrefix(u.id), timestamp)}
+	return parts, removal, err
+}
+
+func (r *request) removeUpload(u *upload) error {
+	_, removal, err := r.planUploadRemoval(u)
+	if err == nil {
+		_, err = r.store.Commit(r.Context(), removal)
+	}
+	return err
+}
+
+func (r *request) abortMultipartUpload() error {
+	err := retryOnConflict(func() error {
+		u, err := r.readUpload()
+		if err != nil {
+			return err
+		}
+		return r.removeUpload(u)
+	})
+	if err != nil {
+		return err
+	}
+	r.writeHeader(http.StatusNoContent)
+	return nil
+}
+
+// abortBucketUploads removes the uploads that started before deletedAt. Later
+// ones belong to a new bucket of the same name.
+func (r *request) abortBucketUploads(deletedAt client.Version) error {
+	for entry, err := range r.store.ListAll(r.Context(), client.ListRequest{Prefix: getUploadPrefix(r.getBucketKey())}) {
+		if err != nil {
+			return err
+		}
+		if entry.Version > deletedAt {
+			continue
+		}
+		_, uploadID, err := parseUploadKey(entry.Key)
+		if err == nil {
+			err = retryOnConflict(func() error { return r.removeUpload(&upload{id: uploadID, storeKey: entry.Key}) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
