@@ -1,0 +1,101 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/config"
+	"tierstore.example/tierstore/internal/s3"
+)
+
+func newS3Command() *cobra.Command {
+	var settings config.S3
+	command := attachClient(&cobra.Command{
+		Use:   "s3",
+		Short: "Serve the S3 API, and manage its access keys",
+		Long: `Runs an S3 endpoint outside the nodes; the node setting s3 runs one inside.
+Every s3 command needs an administrator's credential.`,
+		Example: `  tierstore s3 --config admin.yaml --listen 127.0.0.1:9000
+  tierstore s3 key create --config admin.yaml reports --prefix bookings/2027/ --read-only`,
+		Args: cobra.NoArgs,
+	}, func(command *cobra.Command, store *client.Client, _ []string) error {
+		if _, err := s3.ListAccessKeys(command.Context(), store); err != nil {
+			return err
+		}
+		server, err := s3.Start(store, settings, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)), nil)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintln(command.OutOrStdout(), "serving S3 at", server.GetURL())
+		<-command.Context().Done()
+		return server.Close()
+	})
+	flags := command.Flags()
+	flags.StringVar(&settings.Listen, "listen", "127.0.0.1:9000", "HOST:PORT to serve on")
+	flags.StringVar(&settings.Domain, "domain", "", "also serve virtual-hosted requests to BUCKET.DOMAIN")
+	flags.StringVar(&settings.TLSCertificateFile, "tls-certificate-file", "", "PEM certificate chain that enables HTTPS")
+	flags.StringVar(&settings.TLSKeyFile, "tls-key-file", "", "PEM private key of the certificate")
+	flags.IntVar(&settings.MaxRequests, "max-requests", s3.DefaultMaxRequests, "requests in progress before 503 SlowDown")
+	flags.IntVar(&settings.MaxTransfers, "max-transfers", s3.DefaultMaxTransfers, "bodies over 1 MiB in progress before 503 SlowDown")
+
+	keyCommand := &cobra.Command{Use: "key", Short: "Manage S3 access keys", Example: "  tierstore s3 key list --config admin.yaml"}
+	keyCommand.AddCommand(newS3KeyCreateCommand(), newS3KeyListCommand(), newS3KeyRevokeCommand())
+	command.AddCommand(keyCommand)
+	return command
+}
+
+func newS3KeyCreateCommand() *cobra.Command {
+	var access client.Access
+	command := attachClient(&cobra.Command{
+		Use:   "create NAME",
+		Short: "Create an access key and print it as shell commands",
+		Example: `  eval "$(tierstore s3 key create --config admin.yaml uploader)"
+  tierstore s3 key create --config admin.yaml reports --prefix bookings/2027/ --read-only`,
+		Args: cobra.ExactArgs(1),
+	}, func(command *cobra.Command, store *client.Client, arguments []string) error {
+		key, err := s3.CreateAccessKey(command.Context(), store, arguments[0], access)
+		if err == nil {
+			_, err = fmt.Fprint(command.OutOrStdout(), key.FormatEnvironment())
+		}
+		return err
+	})
+	command.Flags().StringVar(&access.Prefix, "prefix", "", "limit the key to BUCKET/ or BUCKET/PREFIX")
+	command.Flags().BoolVar(&access.IsReadOnly, "read-only", false, "refuse writes")
+	return command
+}
+
+func newS3KeyListCommand() *cobra.Command {
+	return attachClient(&cobra.Command{
+		Use:     "list",
+		Short:   "List the access keys, without their secrets",
+		Example: "  tierstore s3 key list --config admin.yaml",
+		Args:    cobra.NoArgs,
+	}, func(command *cobra.Command, store *client.Client, _ []string) error {
+		keys, err := s3.ListAccessKeys(command.Context(), store)
+		if err != nil {
+			return err
+		}
+		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "ID\tNAME\tCREATED\tREAD-ONLY\tPREFIX")
+		for _, key := range keys {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%t\t%s\n", key.ID, formatKey(key.Name), key.CreatedAt.UTC().Format(time.RFC3339), key.IsReadOnly, formatKey(key.Prefix))
+		}
+		return table.Flush()
+	})
+}
+
+func newS3KeyRevokeCommand() *cobra.Command {
+	return attachClient(&cobra.Command{
+		Use:     "revoke ID",
+		Short:   "Revoke an access key and the URLs that it presigned, at every endpoint",
+		Example: "  tierstore s3 key revoke --config admin.yaml TSK7QHD2M4XWB5ZRNC3F",
+		Args:    cobra.ExactArgs(1),
+	}, func(command *cobra.Command, store *client.Client, arguments []string) error {
+		return s3.RevokeAccessKey(command.Context(), store, arguments[0])
+	})
+}

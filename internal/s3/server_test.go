@@ -1,0 +1,95 @@
+package s3
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"tierstore.example/tierstore/client/clienttest"
+	"tierstore.example/tierstore/internal/config"
+	"tierstore.example/tierstore/internal/object"
+)
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !condition(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout waiting until %s", description)
+		}
+	}
+}
+
+func TestFullSlotsReturnSlowDownAndAbortedUploadStoresNothing(t *testing.T) {
+	for limitName, settings := range map[string]config.S3{"max_requests": {MaxRequests: 1}, "max_transfers": {MaxTransfers: 1}} {
+		t.Run(limitName, func(t *testing.T) {
+			t.Parallel()
+			e := startEndpointWith(t, clienttest.Options{}, settings)
+			waitUntil(t, "the endpoint is idle", func() bool { return len(e.server.requestSlots) == 0 })
+			reader, writer := io.Pipe()
+			stalled := e.newSignedRequest(http.MethodPut, "/bucket/stalled", payloadUnsigned, reader)
+			go func() {
+				if response, err := new(http.Transport).RoundTrip(stalled); err == nil {
+					response.Body.Close()
+				}
+			}()
+			_, err := writer.Write([]byte("partial"))
+			requireNoError(t, err)
+			waitUntil(t, "the upload holds its slots", func() bool { return len(e.server.transferSlots) == 1 })
+			unsizedBody := io.MultiReader(strings.NewReader("content"))
+			requireResponse(t, e.newSignedRequest(http.MethodPut, "/bucket/rejected", payloadUnsigned, unsizedBody), http.StatusServiceUnavailable, "<Code>SlowDown")
+			writer.CloseWithError(io.ErrUnexpectedEOF)
+			waitUntil(t, "the slots are free", func() bool { return len(e.server.requestSlots) == 0 })
+			e.putObjects("accepted")
+			e.requireStoreKeys("bucket/", "accepted")
+		})
+	}
+}
+
+// failingMetadata fails every submission with err once that is set.
+type failingMetadata struct {
+	object.Metadata
+	err *atomic.Pointer[error]
+}
+
+func (m failingMetadata) Submit(ctx context.Context, transaction *object.Transaction) (object.Outcome, error) {
+	if err := m.err.Load(); err != nil {
+		return object.Outcome{}, *err
+	}
+	return m.Metadata.Submit(ctx, transaction)
+}
+
+func TestStoreFailuresBecomeServerErrors(t *testing.T) {
+	t.Parallel()
+	var failure atomic.Pointer[error]
+	e := startEndpointWith(t, clienttest.Options{WrapMetadata: func(_ int, metadata object.Metadata) object.Metadata {
+		return failingMetadata{metadata, &failure}
+	}}, config.S3{})
+	e.putObjects("key")
+	for sentinel, expectedCode := range map[error]string{object.ErrOverloaded: "SlowDown", object.ErrUnknownOutcome: "InternalError"} {
+		failure.Store(new(fmt.Errorf("injected: %w", sentinel)))
+		_, err := e.PutObject(t.Context(), newPutInput("key", "new"))
+		requireErrorCode(t, err, expectedCode)
+	}
+	e.cluster.SetServing(0, false)
+	_, err := e.GetObject(t.Context(), &awss3.GetObjectInput{Bucket: testBucket, Key: aws.String("key")})
+	requireErrorCode(t, err, "ServiceUnavailable")
+}
+
+func TestVirtualHostedRequest(t *testing.T) {
+	t.Parallel()
+	e := startEndpointWith(t, clienttest.Options{}, config.S3{Domain: "s3.test"})
+	e.putObjects("directory/key")
+	request := e.newSignedRequest(http.MethodGet, "/directory/key", emptySHA256, nil)
+	request.Host = "bucket.s3.test:9000"
+	requireNoError(t, v4.NewSigner().SignHTTP(t.Context(), getCredentials(e.key), request, emptySHA256, "s3", "us-east-1", time.Now()))
+	requireResponse(t, request, http.StatusOK, "directory/key")
+}
