@@ -26,7 +26,8 @@ const (
 
 // Topology is the file that `tierstore init` reads.
 type Topology struct {
-	Name string `yaml:"name"`
+	// Name labels the cluster's certificate authority.
+	Name string `yaml:"name,omitempty"`
 	// DataDirectory and Port are defaults for the nodes.
 	DataDirectory string `yaml:"data_directory,omitempty"`
 	Port          int    `yaml:"port,omitempty"`
@@ -100,7 +101,7 @@ func (t *Topology) resolveNode(site, index int) resolvedNode {
 // namePattern keeps a name usable as a file name and a metric label.
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9._-]{0,127}$`)
 
-// ValidateName checks the name of a cluster, a node or a credential.
+// ValidateName checks the name of a node or a credential.
 func ValidateName(name string) error {
 	if !namePattern.MatchString(name) {
 		return fmt.Errorf("name %q must be 1 to 128 letters, digits, '.', '_' or '-', and not start with '.' or '-': %w", name, object.ErrInvalid)
@@ -125,7 +126,7 @@ func (t *Topology) resolve() ([]resolvedNode, error) {
 		return nil, fmt.Errorf("topology has %d sites, expected exactly %d: %w", len(t.Sites), cluster.SiteCount, object.ErrInvalid)
 	}
 	var nodes []resolvedNode
-	problems := []error{ValidateName(t.Name)}
+	var problems []error
 	owners := make(map[string]string)
 	claim := func(location, resource, consequence string) {
 		if owner, isClaimed := owners[resource]; isClaimed {

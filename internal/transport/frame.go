@@ -52,7 +52,8 @@ func toTimeoutMicroseconds(timeout time.Duration) uint32 {
 // appendFrame leaves buffer's content unchanged if message is too large.
 func appendFrame(buffer []byte, header frameHeader, message codec.Message) ([]byte, error) {
 	start := len(buffer)
-	extended := append(buffer, 0, 0, 0, 0, byte(header.kind), byte(header.method))
+	extended := binary.LittleEndian.AppendUint32(buffer, 0)
+	extended = append(extended, byte(header.kind), byte(header.method))
 	extended = binary.LittleEndian.AppendUint32(extended, header.callID)
 	extended = binary.LittleEndian.AppendUint32(extended, header.timeoutMicroseconds)
 	if message != nil {

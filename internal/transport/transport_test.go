@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -237,7 +239,17 @@ func TestAccessLevels(t *testing.T) {
 	}
 }
 
+func getCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		b.Fatal(err)
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkEcho counts the CPU time of both ends, with a heap target like a node's.
 func BenchmarkEcho(b *testing.B) {
+	defer runtime.KeepAlive(make([]byte, 128<<20))
 	for _, load := range []struct{ inFlight, payloadBytes int }{{1, 1 << 10}, {16, 1 << 10}, {256, 1 << 10}, {4, 4 << 20}} {
 		b.Run(fmt.Sprintf("in_flight=%d/bytes=%d", load.inFlight, load.payloadBytes), func(b *testing.B) {
 			network, request := startCluster(b).GetNetwork(1), &blob{make([]byte, load.payloadBytes)}
@@ -250,6 +262,7 @@ func BenchmarkEcho(b *testing.B) {
 			}
 			b.SetBytes(int64(load.payloadBytes))
 			b.ReportAllocs()
+			startCPUTime := getCPUTime(b)
 			for b.Loop() {
 				slots <- struct{}{}
 				network.Go(2, transport.ClassRequest, methodEcho, request, time.Minute, done)
@@ -257,6 +270,7 @@ func BenchmarkEcho(b *testing.B) {
 			for range load.inFlight {
 				slots <- struct{}{}
 			}
+			b.ReportMetric(float64(getCPUTime(b)-startCPUTime)/float64(b.N), "cpu-ns/op")
 		})
 	}
 }
