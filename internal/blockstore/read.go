@@ -116,6 +116,9 @@ func (q *search) run(ctx context.Context) ([]byte, bool, error) {
 			if err == nil {
 				return data, reply.node == nil, nil
 			}
+			if errors.Is(err, object.ErrInvalid) {
+				return nil, false, err
+			}
 			q.recordFailure(reply.node, err)
 			// Once the likely holders have failed, the search widens.
 			for range 1 + q.failureCount/(2*nearbyCandidateCount) {

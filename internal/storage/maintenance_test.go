@@ -1,0 +1,374 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tierstore.example/tierstore/internal/blockstore"
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/codec/codectest"
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/security"
+	"tierstore.example/tierstore/internal/transport"
+)
+
+func FuzzCheckRequest(f *testing.F) { codectest.FuzzMessage(f, CheckRequest{Collect: true}) }
+
+// deleteObjects deletes all but every keepEvery-th object, and notes that in contents.
+func (c *testCluster) deleteObjects(contents map[string][]byte, keepEvery int) {
+	for index, key := range slices.Sorted(maps.Keys(contents)) {
+		if index%keepEvery != 0 {
+			c.submit(object.Mutation{Kind: object.Delete, Key: key})
+			contents[key] = nil
+		}
+	}
+}
+
+func TestDestageKeepsInlineBytesWithinTheBudget(t *testing.T) {
+	c := startCluster(t, 3, nil)
+	contents := c.putObjects("key", 3000, 2000)
+	version := c.getRecord("key00000").Version
+	c.budget.Store(1 << 20)
+	c.waitUntil("the inline bytes are within the budget", func() bool { return c.getInlineBytes() <= 1<<20 })
+	if record := c.getRecord("key00000"); record.Version != version || record.GetInlineSize() != 0 {
+		t.Errorf("the oldest record has version %d and %d inline bytes, expected version %d and none", record.Version, record.GetInlineSize(), version)
+	}
+	if c.getRecord("key02999").GetInlineSize() == 0 {
+		t.Error("the newest record was destaged")
+	}
+	if packCount := c.sumStatus(c.nodes, func(s Status) int64 { return s.WrittenPacks }); packCount > 20 {
+		t.Errorf("6 MB were destaged in %d packs, expected at most 20", packCount)
+	}
+	c.checkObjects(c.nodes[5], contents)
+}
+
+func TestDestageByAgeSkipsRecentAndTinyValues(t *testing.T) {
+	c := startCluster(t, 3, func(config *Config) { config.Tuning.Maintenance.DestageAge = 200 * time.Millisecond })
+	contents := c.putObjects("old", 10, 2000)
+	c.putObjects("tiny", 1, 8)
+	c.waitUntil("only the tiny value is inline", func() bool { return c.getInlineBytes() == 8 })
+	c.checkObjects(c.nodes[5], contents)
+}
+
+func TestAnotherReplicaTakesOverDestaging(t *testing.T) {
+	c := startCluster(t, 3, nil)
+	c.crash(c.getSiteNodes(0)...)
+	c.setState(cluster.NodeDown, c.getSiteNodes(0)...)
+	contents := c.putObjects("key", 100, 2000)
+	c.destageAll()
+	c.checkObjects(c.nodes[5], contents)
+}
+
+// Two nodes destage at once, while writers overwrite, patch and delete the keys.
+func TestRacingDestagersNeverUndoAWrite(t *testing.T) {
+	c := startCluster(t, 3, nil)
+	other := *c.sharedMap.Load()
+	other.Partitions = [][]cluster.NodeID{{c.nodes[4].id}}
+	c.nodes[4].frozenMap.Store(&other)
+	contents, random := c.putObjects("key", 50, 2000), newRandom(4)
+	var mutex sync.Mutex
+	remainingCount := 10
+	writeDuringDestage := func(run func()) error {
+		mutex.Lock()
+		for count := 0; count < 20 && remainingCount > 0; count++ {
+			key := fmt.Sprintf("key%05d", random.IntN(50))
+			switch data := c.generateBytes(2000); {
+			case count%3 == 0:
+				c.submit(object.Mutation{Kind: object.Delete, Key: key})
+				contents[key] = nil
+			case count%3 == 1 && contents[key] != nil:
+				c.submit(object.Mutation{Kind: object.Patch, Key: key, Number: 100, Value: object.NewInlineValue(data[:4])})
+				contents[key] = slices.Concat(contents[key][:100], data[:4], contents[key][104:])
+			default:
+				c.submit(object.Mutation{Kind: object.Put, Key: key, Value: object.NewInlineValue(data)})
+				contents[key] = data
+			}
+		}
+		remainingCount--
+		mutex.Unlock()
+		run()
+		return nil
+	}
+	c.metadata.aroundSubmit.Store(&writeDuringDestage)
+	c.destageAll()
+	mutex.Lock()
+	remainingCount = 0
+	mutex.Unlock()
+	c.collectAfterDeadlines()
+	c.checkObjects(c.nodes[8], contents)
+}
+
+func TestAppendsAndPatchesStayBelowTheRecordLimits(t *testing.T) {
+	c := startCluster(t, 3, nil)
+	node, random := c.nodes[0], newRandom(5)
+	write := func(mutation object.Mutation) {
+		if c.trySubmit(object.Transaction{Mutations: []object.Mutation{mutation}}) == object.StatusBusy {
+			if err := node.DestageKey(t.Context(), mutation.Key); err != nil {
+				t.Fatalf("DestageKey(%q) = %v", mutation.Key, err)
+			}
+			c.submit(mutation)
+		}
+		node.NoteGrowth(mutation.Key, int(mutation.Value.GetSize()))
+	}
+	var log []byte
+	for range 400 {
+		data := c.generateBytes(30000)
+		write(object.Mutation{Kind: object.Append, Key: "log", Value: object.NewInlineValue(data)})
+		log = append(log, data...)
+	}
+	table := c.writeLargeObject(1)
+	c.submit(object.Mutation{Kind: object.Put, Key: "table", Value: table.value})
+	for range 2000 {
+		offset, data := random.IntN(MaxBlockSize-16), c.generateBytes(16)
+		write(object.Mutation{Kind: object.Patch, Key: "table", Number: int64(offset), Value: object.NewInlineValue(data)})
+		copy(table.data[offset:], data)
+	}
+	c.waitUntil("the patched object is defragmented", func() bool {
+		node.NoteGrowth("table", 1<<20)
+		return len(c.getRecord("table").Value) <= 96
+	})
+	c.checkObjects(c.nodes[5], map[string][]byte{"log": log, "table": table.data})
+}
+
+func TestDiskUseReturnsToThreeTimesTheLiveBytes(t *testing.T) {
+	c := startCluster(t, 3, func(config *Config) { config.Tuning.Maintenance.CollectInterval = 20 * time.Millisecond })
+	var contents map[string][]byte
+	for range 4 {
+		contents = c.putObjects("key", 1000, 2000)
+		c.destageAll()
+	}
+	c.deleteObjects(contents, 4)
+	const liveBytes = 250 * 2000
+	c.metadata.AdvanceLogTime(2 * time.Minute)
+	c.waitUntil("the nodes hold at most 3.4 times the live bytes", func() bool {
+		var fileBytes int64
+		for _, node := range c.nodes {
+			fileBytes += sumFileSizes(node.fs, blockDirectory)
+		}
+		c.metadata.AdvanceLogTime(100 * time.Millisecond)
+		return fileBytes <= liveBytes*34/10
+	})
+	c.checkObjects(c.nodes[5], contents)
+}
+
+func TestH23CopiedExtentsCannotCommitAfterCompaction(t *testing.T) {
+	c := startCluster(t, 3, nil)
+	contents := c.putObjects("key", 100, 2000)
+	c.destageAll()
+	c.deleteObjects(contents, 10)
+	source := c.getRecord("key00000")
+	c.collectAfterDeadlines()
+	c.collectAfterDeadlines()
+	if _, _, err := c.nodes[0].Read(t.Context(), source.Value, 0, source.Size); !errors.Is(err, object.ErrExpired) {
+		t.Fatalf("Read of the compacted block = %v, expected ErrExpired", err)
+	}
+	if version := c.getRecord("key00000").Version; version != source.Version {
+		t.Errorf("compaction changed the version from %d to %d", source.Version, version)
+	}
+	rename := object.Transaction{
+		Conditions: []object.Condition{{Kind: object.IfRevision, Key: "key00000", Version: source.Revision}},
+		Mutations:  []object.Mutation{{Kind: object.Put, Key: "renamed", Value: source.Value, ReusesBlocks: true}},
+	}
+	if status := c.trySubmit(rename); status != object.StatusStale {
+		t.Errorf("a rename of collected extents has status %d, expected StatusStale", status)
+	}
+	c.checkObjects(c.nodes[5], contents)
+}
+
+// The upload commits after the mark's timestamp, and its deadline passes before the
+// sweep. Comparing deadlines with the current time would delete it.
+func TestH24CollectionUsesTheTimestampOfItsScan(t *testing.T) {
+	c := startCluster(t, 3, nil)
+	moved, abandoned := c.writeBlock(c.nodes[0], 2000), c.writeBlock(c.nodes[0], 2000)
+	c.submit(object.Mutation{Kind: object.Put, Key: "a", Value: moved.value})
+	c.metadata.AdvanceLogTime(2 * time.Minute)
+	uploaded := c.writeBlock(c.nodes[0], 2000)
+	commitAfterScan := func(run func()) error {
+		run()
+		c.metadata.aroundScan.Store(nil)
+		c.submit(object.Mutation{Kind: object.Put, Key: "upload", Value: uploaded.value})
+		c.submit(object.Mutation{Kind: object.Delete, Key: "a"}, object.Mutation{Kind: object.Put, Key: "z", Value: moved.value, ReusesBlocks: true})
+		c.metadata.AdvanceLogTime(2 * time.Minute)
+		return nil
+	}
+	c.metadata.aroundScan.Store(&commitAfterScan)
+	if result := c.check(CheckRequest{Collect: true}); result.Collection.DeletedBlocks != 1 || len(c.findHolders(abandoned.getID())) != 0 {
+		t.Errorf("collection = %+v, expected it to delete only the abandoned upload", result.Collection)
+	}
+	c.checkObjects(c.nodes[5], map[string][]byte{"upload": uploaded.data, "z": moved.data})
+	late := object.Transaction{Mutations: []object.Mutation{{Kind: object.Put, Key: "late", Value: abandoned.value}}}
+	if status := c.trySubmit(late); status != object.StatusUploadExpired {
+		t.Errorf("the commit of a collected upload has status %d, expected StatusUploadExpired", status)
+	}
+}
+
+func TestFailedScanDeletesNothing(t *testing.T) {
+	c := startCluster(t, 3, nil)
+	contents := c.putObjects("key", 10, 2000)
+	c.destageAll()
+	c.metadata.AdvanceLogTime(2 * time.Minute)
+	failScan := func(func()) error { return object.ErrUnavailable }
+	c.metadata.aroundScan.Store(&failScan)
+	if _, err := c.nodes[0].Check(t.Context(), CheckRequest{Collect: true}); !errors.Is(err, object.ErrUnavailable) {
+		t.Errorf("Check with a failing scan = %v, expected ErrUnavailable", err)
+	}
+	c.checkObjects(c.nodes[5], contents)
+}
+
+func TestRunningReaderKeepsItsBlocksDuringTheGracePeriod(t *testing.T) {
+	c := startCluster(t, 3, func(config *Config) {
+		config.Tuning.Maintenance.CollectInterval, config.Tuning.Maintenance.CollectGrace = 10*time.Millisecond, time.Hour
+	})
+	block := c.writeBlock(c.nodes[0], 2000)
+	scanned := make(chan struct{}, 1)
+	signalScan := func(run func()) error { run(); scanned <- struct{}{}; return nil }
+	c.metadata.aroundScan.Store(&signalScan)
+	c.metadata.AdvanceLogTime(2 * time.Minute)
+	<-scanned
+	time.Sleep(100 * time.Millisecond)
+	c.checkRead(c.nodes[5], block)
+}
+
+// stepTrigger stops all background work at its stopStep-th step: a file operation
+// that changes a block directory, or the start or end of a metadata call.
+type stepTrigger struct {
+	stepCount atomic.Int64
+	stopStep  int64
+}
+
+func (s *stepTrigger) countStep() error {
+	if s.stepCount.Add(1) > s.stopStep {
+		return object.ErrUnknownOutcome
+	}
+	return nil
+}
+
+func (s *stepTrigger) install(c *testCluster) {
+	around := func(run func()) error {
+		if err := s.countStep(); err != nil {
+			return err
+		}
+		run()
+		return s.countStep()
+	}
+	c.metadata.aroundSubmit.Store(&around)
+	c.metadata.aroundScan.Store(&around)
+	for _, node := range c.nodes {
+		node.setDiskHook(func(op errorfs.Op) error {
+			isStep := slices.Contains([]errorfs.OpKind{errorfs.OpFileSyncData, errorfs.OpRename, errorfs.OpFileSync, errorfs.OpRemove}, op.Kind)
+			if isStep {
+				return s.countStep()
+			}
+			return nil
+		})
+	}
+}
+
+// At each step of destaging, compaction and collection the whole cluster loses
+// power, and a site plus a node come back with empty disks.
+func TestPowerLossAtEachStepOfMaintenance(t *testing.T) {
+	const minStepCount = 30
+	stepCount := runMaintenanceUntilPowerLoss(t, math.MaxInt)
+	if stepCount < minStepCount {
+		t.Fatalf("maintenance has %d steps, expected at least %d", stepCount, minStepCount)
+	}
+	for stopStep := range stepCount {
+		t.Run(fmt.Sprint("step ", stopStep), func(t *testing.T) {
+			t.Parallel()
+			runMaintenanceUntilPowerLoss(t, stopStep)
+		})
+	}
+}
+
+// runMaintenanceUntilPowerLoss returns the number of steps that were attempted.
+func runMaintenanceUntilPowerLoss(t *testing.T, stopStep int) int {
+	c := startCluster(t, 3, disableReconciliation)
+	contents := c.putObjects("old", 30, 2000)
+	c.destageAll()
+	c.deleteObjects(contents, 5)
+	maps.Copy(contents, c.putObjects("new", 1, 2000))
+	trigger := &stepTrigger{stopStep: int64(stopStep)}
+	trigger.install(c)
+	_ = c.nodes[0].DestageKey(t.Context(), "new00000")
+	for range 2 {
+		c.metadata.AdvanceLogTime(2 * time.Minute)
+		_, _ = c.nodes[0].maintenance.Collect(t.Context())
+	}
+	c.crash(c.nodes...)
+	c.metadata.aroundSubmit.Store(nil)
+	c.metadata.aroundScan.Store(nil)
+	for _, node := range c.nodes {
+		node.setDiskHook(nil)
+	}
+	lostSite := stopStep % cluster.SiteCount
+	c.wipe(c.getSiteNodes(lostSite)...)
+	c.wipe(c.getSiteNodes((lostSite + 1) % cluster.SiteCount)[stopStep/3%3])
+	c.restart(c.nodes...)
+	c.checkObjects(c.nodes[4], contents)
+	c.collectAfterDeadlines()
+	if result := c.collectAfterDeadlines(); result.UnreferencedBlocks != 0 || result.MissingBlocks != 0 {
+		t.Errorf("after recovery the check found %+v, expected no unreferenced and no missing block", result.CheckReport)
+	}
+	c.checkObjects(c.nodes[4], contents)
+	return int(trigger.stepCount.Load())
+}
+
+func TestCheckFindsAndRepairsProblems(t *testing.T) {
+	c := startCluster(t, 3, disableReconciliation)
+	blocks := c.writeBlocks(c.nodes[0], 4, 5000)
+	for index, key := range []string{"intact", "damaged", "lost"} {
+		c.submit(object.Mutation{Kind: object.Put, Key: key, Value: blocks[index].value})
+	}
+	if result := c.check(CheckRequest{}); !result.IsHealthy() || result.ReferencedBlocks != 3 || result.UnreferencedBlocks != 1 || result.LiveBytes != 15000 {
+		t.Errorf("check of a healthy cluster = %+v", result.CheckReport)
+	}
+	for _, holder := range c.findHolders(blocks[1].getID())[2:] {
+		c.flipByte(holder, findBlockFile(holder, blocks[1].getID()), 0)
+	}
+	for _, holder := range c.findHolders(blocks[2].getID()) {
+		_ = holder.fs.Remove(findBlockFile(holder, blocks[2].getID()))
+	}
+	request := CheckRequest{CheckOptions: blockstore.CheckOptions{Verify: true, Repair: true}}
+	address := c.sharedMap.Load().Nodes[0].Address
+	peer := transport.NewPeer(c.network.IssueIdentity(security.Credential{Name: "user"}), address)
+	defer peer.Close()
+	if _, err := RequestCheck(t.Context(), peer, request); !errors.Is(err, object.ErrPermission) {
+		t.Errorf("RequestCheck without an admin credential = %v, expected ErrPermission", err)
+	}
+	admin := transport.NewPeer(c.network.IssueIdentity(security.Credential{Name: "admin", Admin: true}), address)
+	defer admin.Close()
+	result, err := RequestCheck(t.Context(), admin, request)
+	if err != nil || result.MissingBlocks != 1 || result.UnderReplicatedBlocks != 1 || len(result.Problems) != 2 ||
+		result.Problems[0].Key != "lost" || result.Problems[1].Key != "damaged" {
+		t.Fatalf("RequestCheck = %+v, %v; expected keys lost and damaged", result.CheckReport, err)
+	}
+	c.submit(object.Mutation{Kind: object.Delete, Key: "lost"})
+	c.waitUntil("the check passes", func() bool {
+		result := c.check(request)
+		return result.IsHealthy()
+	})
+}
+
+func TestMetricsFollowTheStatus(t *testing.T) {
+	c := startCluster(t, 1, nil)
+	c.writeBlock(c.nodes[0], 1234)
+	registry := prometheus.NewPedanticRegistry()
+	registry.MustRegister(statusCollector{c.nodes[0].Store})
+	families, err := registry.Gather()
+	for _, family := range families {
+		if family.GetName() == "tierstore_storage_block_bytes" && family.GetMetric()[0].GetGauge().GetValue() == 1234 {
+			return
+		}
+	}
+	t.Errorf("Gather = %v, %v; expected tierstore_storage_block_bytes 1234", families, err)
+}
