@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -146,7 +147,11 @@ func TestAdmissionKeepsASlotForClients(t *testing.T) {
 		admission.Submit(PriorityBulk, new(transport.Request), func() { <-clientServed })
 	}
 	admission.Submit(PriorityClient, new(transport.Request), func() { close(clientServed) })
-	<-clientServed
+	select {
+	case <-clientServed:
+	case <-time.After(30 * time.Second):
+		t.Fatal("a client request waits behind blocked bulk and background requests")
+	}
 }
 
 // nearlyFullFS reports a fixed amount of free space.
@@ -160,11 +165,10 @@ func (f nearlyFullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestBlocksLeaveFreeSpaceForTheLog(t *testing.T) {
-	frames := encodeFrames(testBlock.ID, make([]byte, testBlock.Length))
 	for freeBytes, expected := range map[uint64]error{MinFreeDiskBytes + 100: object.ErrUnavailable, MinFreeDiskBytes + 10000: nil} {
 		d, err := openDisk(nearlyFullFS{vfs.NewMem(), freeBytes}, "/data/blocks")
 		if err == nil {
-			err = d.storeBlock(testBlock, frames)
+			err = d.storeBlock(testBlock, encodeFrames(testBlock.ID, make([]byte, testBlock.Length)))
 		}
 		if !errors.Is(err, expected) {
 			t.Errorf("storeBlock with %d free bytes = %v, expected %v", freeBytes, err, expected)

@@ -20,13 +20,11 @@ const (
 	maxDiskBatchLength = 32
 )
 
-// callNode is a call that also ends when node stops answering pings.
 func (s *Store) callNode(ctx context.Context, node cluster.NodeID, method transport.Method, request, response codec.Message) error {
-	payload, err := s.peers.Call(ctx, node, transport.ClassBulk, method, request, inventoryTimeout)
-	if err != nil {
-		return err
-	}
-	return codec.Decode(payload, response)
+	return s.peers.Call(ctx, Call{
+		Node: node, Class: transport.ClassBulk, Method: method, Request: request,
+		Timeout: inventoryTimeout, SuspectedTimeout: inventoryTimeout / 6,
+	}, response)
 }
 
 // ListBlocks returns every block that node has a file for, in ID order.

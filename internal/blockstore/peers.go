@@ -14,11 +14,17 @@ import (
 )
 
 const (
-	// ProbeDelay is how long a request waits before its peer is probed.
-	ProbeDelay         = 10 * time.Millisecond
-	inSitePingTimeout  = 50 * time.Millisecond
-	remotePingTimeout  = 200 * time.Millisecond
-	suspectedPingDelay = 50 * time.Millisecond
+	// probeDelay is how long a request waits before its peer is probed.
+	probeDelay = 10 * time.Millisecond
+	// A peer is suspected once its ping has taken suspicionFactor times the average
+	// of its site, within these bounds. The average rises on a busy machine, where a
+	// fixed limit would have every node suspect every other.
+	suspicionFactor         = 4
+	minInSiteSuspicionDelay = 50 * time.Millisecond
+	minRemoteSuspicionDelay = 200 * time.Millisecond
+	maxSuspicionDelay       = time.Second
+	pingTimeout             = 2 * time.Second
+	pingRetryDelay          = 50 * time.Millisecond
 )
 
 // Peers detects paused and dead nodes seconds before the cluster map does. A
@@ -33,21 +39,23 @@ type Peers struct {
 	isClosed atomic.Bool
 	// suspectedCount spares IsLive the map lookup while every peer answers.
 	suspectedCount atomic.Int32
-	// siteLatencies holds a low estimate, in nanoseconds, of the round trip to each
-	// site, or zero before the first measurement.
-	siteLatencies [cluster.SiteCount]atomic.Int64
+	// pingLatencies holds a moving average, in nanoseconds, of the pings to each
+	// site, or zero before the first.
+	pingLatencies [cluster.SiteCount]atomic.Int64
 }
 
 type peerState struct {
 	isProbing, isSuspected atomic.Bool
+	// mutex orders a ping's reply with its suspicion timer.
+	mutex sync.Mutex
 }
 
-// IsLive reports whether node is up in the map and answered its latest ping.
+// IsLive reports whether node is up in the map and is not suspected.
 func (p *Peers) IsLive(node *cluster.Node) bool {
 	return node.ID == p.self || node.State == cluster.NodeUp && !p.IsSuspected(node.ID)
 }
 
-// IsSuspected reports whether node id missed its latest ping.
+// IsSuspected reports whether the latest ping of node id failed or is overdue.
 func (p *Peers) IsSuspected(id cluster.NodeID) bool {
 	return p.suspectedCount.Load() > 0 && p.getState(id).isSuspected.Load()
 }
@@ -61,8 +69,18 @@ func (p *Peers) getState(id cluster.NodeID) *peerState {
 	return state
 }
 
-// Probe pings node id, and repeats until it answers. It never blocks.
-func (p *Peers) Probe(id cluster.NodeID) {
+func (p *Peers) setSuspected(state *peerState, isSuspected bool) {
+	switch {
+	case state.isSuspected.Swap(isSuspected) == isSuspected:
+	case isSuspected:
+		p.suspectedCount.Add(1)
+	default:
+		p.suspectedCount.Add(-1)
+	}
+}
+
+// probe pings node id, and repeats until it answers. It never blocks.
+func (p *Peers) probe(id cluster.NodeID) {
 	if state := p.getState(id); id != p.self && state.isProbing.CompareAndSwap(false, true) {
 		p.sendPing(id, state)
 	}
@@ -72,89 +90,90 @@ func (p *Peers) sendPing(id cluster.NodeID, state *peerState) {
 	m := p.source.GetMap()
 	node, self := m.GetNode(id), m.GetNode(p.self)
 	if p.isClosed.Load() || node == nil || self == nil || node.State == cluster.NodeOut {
-		p.endProbe(state)
+		p.setSuspected(state, false)
+		state.isProbing.Store(false)
 		return
 	}
-	timeout := remotePingTimeout
+	minDelay, latency := minRemoteSuspicionDelay, &p.pingLatencies[node.Site]
 	if node.Site == self.Site {
-		timeout = inSitePingTimeout
+		minDelay = minInSiteSuspicionDelay
 	}
-	if state.isSuspected.Load() {
-		// Any answer clears the suspicion, so a distant or busy peer is not shunned.
-		timeout = time.Second
-	}
-	start := time.Now()
-	p.network.Go(id, transport.ClassRequest, methodPing, &codec.Empty{}, timeout, func(_ []byte, err error) {
-		if err == nil {
-			p.recordLatency(node.Site, time.Since(start))
-			p.endProbe(state)
+	start, isPending := time.Now(), true
+	timer := time.AfterFunc(min(max(minDelay, suspicionFactor*time.Duration(latency.Load())), maxSuspicionDelay), func() {
+		state.mutex.Lock()
+		defer state.mutex.Unlock()
+		if isPending {
+			p.setSuspected(state, true)
+		}
+	})
+	p.network.Go(id, transport.ClassRequest, methodPing, nil, pingTimeout, func(_ []byte, err error) {
+		timer.Stop()
+		state.mutex.Lock()
+		defer state.mutex.Unlock()
+		isPending = false
+		if p.setSuspected(state, err != nil); err != nil {
+			time.AfterFunc(pingRetryDelay, func() { p.sendPing(id, state) })
 			return
 		}
-		if state.isSuspected.CompareAndSwap(false, true) {
-			p.suspectedCount.Add(1)
-		}
-		time.AfterFunc(suspectedPingDelay, func() { p.sendPing(id, state) })
+		average := latency.Load()
+		latency.Store(average + (int64(min(time.Since(start), maxSuspicionDelay/2))-average)/8)
+		state.isProbing.Store(false)
 	})
-}
-
-// recordLatency follows a lower sample at once and a higher one slowly.
-func (p *Peers) recordLatency(site int, sample time.Duration) {
-	estimate := p.siteLatencies[site].Load()
-	if estimate == 0 || int64(sample) < estimate {
-		estimate = int64(sample)
-	}
-	p.siteLatencies[site].Store(estimate + (min(int64(sample), 2*estimate)-estimate)/32)
 }
 
 // RankRemoteSites returns the sites other than site, nearest first. A site that
 // has not been measured comes first, so that it will be.
 func (p *Peers) RankRemoteSites(site int) [cluster.SiteCount - 1]int {
 	first, second := (site+1)%cluster.SiteCount, (site+2)%cluster.SiteCount
-	if p.siteLatencies[second].Load() < p.siteLatencies[first].Load() {
+	if p.pingLatencies[second].Load() < p.pingLatencies[first].Load() {
 		first, second = second, first
 	}
 	return [...]int{first, second}
 }
 
-func (p *Peers) endProbe(state *peerState) {
-	if state.isSuspected.CompareAndSwap(true, false) {
-		p.suspectedCount.Add(-1)
-	}
-	state.isProbing.Store(false)
+// Call describes a request to a peer.
+type Call struct {
+	Node    cluster.NodeID
+	Class   transport.Class
+	Method  transport.Method
+	Request codec.Message
+	// The call fails with ErrUnavailable after Timeout, or after SuspectedTimeout if
+	// the peer is suspected. Suspicion can be wrong, so a caller that has no other
+	// node to turn to sets a long SuspectedTimeout.
+	Timeout, SuspectedTimeout time.Duration
 }
 
-// Call sends a request and returns the payload of its reply. It fails with
-// ErrUnavailable as soon as node id is suspected, without waiting for timeout.
-func (p *Peers) Call(ctx context.Context, id cluster.NodeID, class transport.Class, method transport.Method, request codec.Message, timeout time.Duration) ([]byte, error) {
+// Call sends a request and decodes its reply into response.
+func (p *Peers) Call(ctx context.Context, call Call, response codec.Message) error {
 	replies := make(chan reply, 1)
-	p.network.Go(id, class, method, request, timeout, func(payload []byte, err error) { replies <- reply{payload: payload, err: err} })
-	timer := startTimer(ProbeDelay)
+	p.network.Go(call.Node, call.Class, call.Method, call.Request, call.Timeout, func(payload []byte, err error) {
+		replies <- reply{payload: payload, err: err}
+	})
+	timer := startTimer(probeDelay)
 	defer stopTimer(timer)
-	for {
+	for elapsed := probeDelay; ; elapsed += probeDelay {
 		select {
 		case reply := <-replies:
-			p.observeError(id, reply.err)
-			return reply.payload, reply.err
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-timer.C:
-			if p.IsSuspected(id) {
-				return nil, fmt.Errorf("node %d does not answer pings: %w", id, transport.ErrNoReply)
+			if reply.err != nil {
+				p.observeError(call.Node, reply.err)
+				return reply.err
 			}
-			p.Probe(id)
-			timer.Reset(ProbeDelay)
+			return codec.Decode(reply.payload, response)
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-timer.C:
+			if elapsed >= call.SuspectedTimeout && p.IsSuspected(call.Node) && len(replies) == 0 {
+				return fmt.Errorf("node %d does not answer pings: %w", call.Node, transport.ErrNoReply)
+			}
+			p.probe(call.Node)
+			timer.Reset(probeDelay)
 		}
 	}
 }
 
-// IsTransportError reports whether err means that no reply arrived.
-func IsTransportError(err error) bool {
-	return errors.Is(err, transport.ErrNotSent) || errors.Is(err, transport.ErrNoReply)
-}
-
 func (p *Peers) observeError(id cluster.NodeID, err error) {
-	if err != nil && IsTransportError(err) {
-		p.Probe(id)
+	if errors.Is(err, transport.ErrNotSent) || errors.Is(err, transport.ErrNoReply) {
+		p.probe(id)
 	}
 }
 

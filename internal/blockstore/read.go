@@ -130,7 +130,7 @@ func (q *search) run(ctx context.Context) ([]byte, bool, error) {
 				q.store.hedgedReadCount.Add(1)
 				lastSend = time.Now()
 			}
-			timer.Reset(ProbeDelay)
+			timer.Reset(probeDelay)
 		case <-ctx.Done():
 			return nil, false, fmt.Errorf("read %v: %w", q.request.Range, ctx.Err())
 		}
@@ -146,7 +146,7 @@ func (q *search) shouldHedge(elapsed time.Duration) bool {
 			delay = remoteHedgeDelay
 		}
 		if node != nil {
-			q.store.peers.Probe(node.ID)
+			q.store.peers.probe(node.ID)
 		}
 		isAnyLive = isAnyLive || node == nil || q.store.peers.IsLive(node)
 	}

@@ -62,7 +62,7 @@ func (w *replication) run(ctx context.Context) error {
 	w.rankCandidates()
 	w.pending = make(map[*cluster.Node]time.Time)
 	w.replies = make(chan reply, cluster.SiteCount*maxCopyAttempts)
-	ticker := time.NewTicker(2 * ProbeDelay)
+	ticker := time.NewTicker(2 * probeDelay)
 	defer ticker.Stop()
 	lastErr := object.ErrUnavailable
 	for !cluster.IsDurable(w.copyCounts) {
@@ -82,7 +82,7 @@ func (w *replication) run(ctx context.Context) error {
 			delete(w.pending, reply.node)
 		case <-ticker.C:
 			for node := range w.pending {
-				w.store.peers.Probe(node.ID)
+				w.store.peers.probe(node.ID)
 			}
 		case <-ctx.Done():
 			return fmt.Errorf("copies per site are %v: %w", w.copyCounts, context.Cause(ctx))

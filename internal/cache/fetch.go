@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"tierstore.example/tierstore/internal/blockstore"
 	"tierstore.example/tierstore/internal/cluster"
-	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
 )
 
@@ -30,11 +30,12 @@ const (
 	roleCount
 )
 
-const (
-	fetchTimeout = 2 * blockstore.ReadTimeout
-	// maxHomeAttempts is the number of homes, in hash order, that a miss tries.
-	maxHomeAttempts = 4
-)
+const fetchTimeout = 2 * blockstore.ReadTimeout
+
+// suspectedTimeouts holds, for each home that a miss tries in hash order, how long
+// it waits if that home is suspected. When several seem silent at once, this node
+// is the likelier cause, so a wrong suspicion costs fetches and never fails a read.
+var suspectedTimeouts = [...]time.Duration{0, 100 * time.Millisecond, time.Second, fetchTimeout}
 
 func (c *Cache) getSegment(ctx context.Context, key segmentKey, as role) (fill, error) {
 	if content, found := c.memory.get(key); found {
@@ -97,14 +98,17 @@ func (c *Cache) fetchFromHome(ctx context.Context, key segmentKey, as role) (res
 	site := c.getSite(m)
 	var failed []cluster.NodeID
 	isEligible := func(node *cluster.Node) bool { return !slices.Contains(failed, node.ID) && c.canBeHome(node) }
-	for range maxHomeAttempts {
+	for _, suspectedTimeout := range suspectedTimeouts {
 		home := blockstore.SelectNode(m, site, key.GetHash(), isEligible)
 		if home == nil || home.ID == c.config.Self {
 			return c.fillSegment(ctx, key, roleHome)
 		}
-		result, err = c.askNode(ctx, home.ID, fetchRequest{key: key, role: roleHome, acceptsRedirect: as == roleReader})
+		result, err = c.askNode(ctx, home.ID, fetchRequest{key: key, role: roleHome, acceptsRedirect: as == roleReader}, suspectedTimeout)
 		if errors.Is(err, errRedirected) {
-			result, err = c.fetchFromRelay(ctx, key, home, blockstore.RankNodes(m, site, key.GetHash(), isEligible))
+			result, err = c.fetchFromRelay(ctx, key, blockstore.RankNodes(m, site, key.GetHash(), isEligible))
+			if errors.Is(err, object.ErrUnavailable) {
+				result, err = c.askNode(ctx, home.ID, fetchRequest{key: key, role: roleHome}, suspectedTimeout)
+			}
 		}
 		if err == nil {
 			result.tier = max(result.tier, object.TierNeighbor)
@@ -122,37 +126,36 @@ func (c *Cache) fetchFromHome(ctx context.Context, key segmentKey, as role) (res
 	return fill{}, err
 }
 
-// fetchFromRelay asks one of the nodes that follow home in ranking. With √n relays
-// for n nodes, neither the home nor a relay sends more than about √n copies.
-func (c *Cache) fetchFromRelay(ctx context.Context, key segmentKey, home *cluster.Node, ranking []*cluster.Node) (fill, error) {
-	if relayCount := int(math.Sqrt(float64(len(ranking)))); relayCount > 1 {
-		relays := ranking[1 : 1+relayCount]
-		relay := relays[int(c.config.Self)%relayCount].ID
-		if slices.ContainsFunc(relays, func(node *cluster.Node) bool { return node.ID == c.config.Self }) {
-			relay = c.config.Self
-		}
-		if result, err := c.askNode(ctx, relay, fetchRequest{key: key, role: roleRelay}); !errors.Is(err, object.ErrUnavailable) {
-			return result, err
-		}
+// fetchFromRelay asks one of the nodes that follow the home in ranking. With √n
+// relays for n nodes, neither the home nor a relay sends more than about √n copies.
+func (c *Cache) fetchFromRelay(ctx context.Context, key segmentKey, ranking []*cluster.Node) (fill, error) {
+	relayCount := int(math.Sqrt(float64(len(ranking))))
+	if relayCount < 2 {
+		return fill{}, object.ErrUnavailable
 	}
-	return c.askNode(ctx, home.ID, fetchRequest{key: key, role: roleHome})
+	relays := ranking[1 : 1+relayCount]
+	if slices.ContainsFunc(relays, func(node *cluster.Node) bool { return node.ID == c.config.Self }) {
+		return c.fillSegment(ctx, key, roleRelay)
+	}
+	return c.askNode(ctx, relays[int(c.config.Self)%relayCount].ID, fetchRequest{key: key, role: roleRelay}, 0)
 }
 
 var errRedirected = errors.New("the segment is hot and is served by relays")
 
-func (c *Cache) askNode(ctx context.Context, node cluster.NodeID, request fetchRequest) (fill, error) {
-	payload, err := c.peers.Call(ctx, node, request.key.getPriority().GetClass(), methodFetch, &request, fetchTimeout)
+func (c *Cache) askNode(ctx context.Context, node cluster.NodeID, request fetchRequest, suspectedTimeout time.Duration) (fill, error) {
+	var reply fetchReply
+	err := c.peers.Call(ctx, blockstore.Call{
+		Node: node, Class: request.key.getPriority().GetClass(), Method: methodFetch, Request: &request,
+		Timeout: fetchTimeout, SuspectedTimeout: suspectedTimeout,
+	}, &reply)
 	if err != nil {
 		return fill{}, err
 	}
-	var reply fetchReply
-	if err = codec.Decode(payload, &reply); err == nil {
-		if reply.isRedirected && request.acceptsRedirect {
-			return fill{}, errRedirected
-		}
-		err = reply.verify(request.key.Range)
+	if reply.isRedirected && request.acceptsRedirect {
+		return fill{}, errRedirected
 	}
-	if err != nil {
+	if err := reply.verify(request.key.Range); err != nil {
+		// The next home may have an intact copy.
 		return fill{}, fmt.Errorf("reply of node %d: %s: %w", node, err.Error(), object.ErrUnavailable)
 	}
 	return reply.fill, nil
@@ -187,7 +190,7 @@ func (c *Cache) fetchFromRemoteHome(ctx context.Context, key segmentKey) (fill, 
 	m := c.config.Cluster.GetMap()
 	for _, site := range c.peers.RankRemoteSites(c.getSite(m)) {
 		if home := blockstore.SelectNode(m, site, key.GetHash(), c.canBeHome); home != nil {
-			return c.askNode(ctx, home.ID, fetchRequest{key: key, role: roleRemoteHome})
+			return c.askNode(ctx, home.ID, fetchRequest{key: key, role: roleRemoteHome}, 0)
 		}
 	}
 	return fill{}, fmt.Errorf("fetch %v: no other site has a live node: %w", key.Range, object.ErrUnavailable)

@@ -38,11 +38,11 @@ func (c *Cache) Inspect(ctx context.Context, node cluster.NodeID, value object.V
 		}
 	}
 	var residency Residency
-	payload, err := c.peers.Call(ctx, node, transport.ClassBulk, methodInspect, &stored, inspectTimeout)
-	if err == nil {
-		err = codec.Decode(payload, &residency)
+	call := blockstore.Call{
+		Node: node, Class: transport.ClassBulk, Method: methodInspect, Request: &stored,
+		Timeout: inspectTimeout, SuspectedTimeout: inspectTimeout / 5,
 	}
-	if err != nil {
+	if err := c.peers.Call(ctx, call, &residency); err != nil {
 		return Residency{}, fmt.Errorf("inspect the cache of node %d: %w", node, err)
 	}
 	return residency, nil

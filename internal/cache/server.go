@@ -22,7 +22,7 @@ type fetchRequest struct {
 }
 
 func (r *fetchRequest) Code(c *codec.Coder) {
-	r.key.Range.Code(c)
+	r.key.Code(c)
 	codec.Bool(c, &r.key.isBulk)
 	codec.Uint(c, &r.role)
 	codec.Bool(c, &r.acceptsRedirect)

@@ -62,11 +62,13 @@ func (n *testNode) setDiskHook(hook func(errorfs.Op) error) {
 // hookedMetadata lets a test act around the steps of background work.
 type hookedMetadata struct {
 	*objecttest.Metadata
-	// aroundSubmit and aroundScan, if set, must call their argument at most once.
-	aroundSubmit, aroundScan atomic.Pointer[func(run func()) error]
+	aroundSubmit, aroundScan atomic.Pointer[aroundHook]
 }
 
-func runAround(hook *func(run func()) error, run func()) error {
+// aroundHook replaces a call. It calls run at most once, and its error is the call's.
+type aroundHook func(run func()) error
+
+func runAround(hook *aroundHook, run func()) error {
 	if hook == nil {
 		run()
 		return nil

@@ -78,7 +78,7 @@ func TestRacingDestagersNeverUndoAWrite(t *testing.T) {
 	contents, random := c.putObjects("key", 50, 2000), newRandom(4)
 	var mutex sync.Mutex
 	remainingCount := 10
-	writeDuringDestage := func(run func()) error {
+	var writeDuringDestage aroundHook = func(run func()) error {
 		mutex.Lock()
 		for count := 0; count < 20 && remainingCount > 0; count++ {
 			key := fmt.Sprintf("key%05d", random.IntN(50))
@@ -193,7 +193,7 @@ func TestH24CollectionUsesTheTimestampOfItsScan(t *testing.T) {
 	c.submit(object.Mutation{Kind: object.Put, Key: "a", Value: moved.value})
 	c.metadata.AdvanceLogTime(2 * time.Minute)
 	uploaded := c.writeBlock(c.nodes[0], 2000)
-	commitAfterScan := func(run func()) error {
+	var commitAfterScan aroundHook = func(run func()) error {
 		run()
 		c.metadata.aroundScan.Store(nil)
 		c.submit(object.Mutation{Kind: object.Put, Key: "upload", Value: uploaded.value})
@@ -217,7 +217,7 @@ func TestFailedScanDeletesNothing(t *testing.T) {
 	contents := c.putObjects("key", 10, 2000)
 	c.destageAll()
 	c.metadata.AdvanceLogTime(2 * time.Minute)
-	failScan := func(func()) error { return object.ErrUnavailable }
+	var failScan aroundHook = func(func()) error { return object.ErrUnavailable }
 	c.metadata.aroundScan.Store(&failScan)
 	if _, err := c.nodes[0].Check(t.Context(), CheckRequest{Collect: true}); !errors.Is(err, object.ErrUnavailable) {
 		t.Errorf("Check with a failing scan = %v, expected ErrUnavailable", err)
@@ -231,7 +231,7 @@ func TestRunningReaderKeepsItsBlocksDuringTheGracePeriod(t *testing.T) {
 	})
 	block := c.writeBlock(c.nodes[0], 2000)
 	scanned := make(chan struct{}, 1)
-	signalScan := func(run func()) error { run(); scanned <- struct{}{}; return nil }
+	var signalScan aroundHook = func(run func()) error { run(); scanned <- struct{}{}; return nil }
 	c.metadata.aroundScan.Store(&signalScan)
 	c.metadata.AdvanceLogTime(2 * time.Minute)
 	<-scanned
@@ -254,7 +254,7 @@ func (s *stepTrigger) countStep() error {
 }
 
 func (s *stepTrigger) install(c *testCluster) {
-	around := func(run func()) error {
+	var around aroundHook = func(run func()) error {
 		if err := s.countStep(); err != nil {
 			return err
 		}

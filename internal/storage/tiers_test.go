@@ -303,7 +303,8 @@ func (c *testCluster) writeLargeObject(blockCount int) (large testBlock) {
 	return large
 }
 
-func (c *testCluster) checkRange(node *testNode, block testBlock, offset, length int) {
+func (c *testCluster) checkPage(node *testNode, block testBlock, offset int) {
+	const length = 4096
 	c.t.Helper()
 	if data, _, err := node.Read(c.t.Context(), block.value, int64(offset), int64(length)); err != nil || !bytes.Equal(data, block.data[offset:offset+length]) {
 		c.t.Fatalf("Read(offset %d, length %d) = %d bytes, %v; expected the bytes written", offset, length, len(data), err)
@@ -314,13 +315,13 @@ func TestOnlySequentialReadsPrefetch(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	large := c.writeLargeObject(2)
 	for index := range 20 {
-		c.checkRange(c.nodes[3], large, index*300000, 4096)
+		c.checkPage(c.nodes[3], large, index*300000)
 	}
 	if count := c.nodes[3].GetStatus().PrefetchedSegments; count != 0 {
 		t.Errorf("random reads prefetched %d segments, expected 0", count)
 	}
-	c.checkRange(c.nodes[0], large, MaxBlockSize-8192, 4096)
-	c.checkRange(c.nodes[0], large, MaxBlockSize-4096, 4096)
+	c.checkPage(c.nodes[0], large, MaxBlockSize-8192)
+	c.checkPage(c.nodes[0], large, MaxBlockSize-4096)
 	c.waitUntil("the start of the next block is in memory", func() bool {
 		_, found := c.nodes[0].TryRead(large.value, MaxBlockSize, 256<<10)
 		return found
@@ -343,7 +344,7 @@ func TestScanCostsTheHotSetFewHits(t *testing.T) {
 				site += 100.0 / readCount
 			}
 			if isScanning {
-				c.checkRange(c.nodes[0], large, index*4096, 4096)
+				c.checkPage(c.nodes[0], large, index*4096)
 			}
 		}
 		return memory, site
