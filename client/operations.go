@@ -41,6 +41,11 @@ func IfFileID(key string, fileID uint64) Condition {
 	return Condition{Kind: object.IfFileID, Key: key, Number: int64(fileID)}
 }
 
+// IfSize holds if key exists and has size bytes.
+func IfSize(key string, size int64) Condition {
+	return Condition{Kind: object.IfSize, Key: key, Number: size}
+}
+
 // IfGeneration holds if key exists and has generation.
 func IfGeneration(key string, generation Version) Condition {
 	return Condition{Kind: object.IfGeneration, Key: key, Version: generation}

@@ -24,6 +24,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newRemoveCommand())
 	root.AddCommand(newCopyCommand(), newBackupCommand(), newRestoreCommand())
 	root.AddCommand(newS3Command(), newCSICommand())
+	root.AddCommand(newMountCommand())
 	return root
 }
 

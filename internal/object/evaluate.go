@@ -118,6 +118,8 @@ func (e *evaluation) checkCondition(condition *Condition) Status {
 		return requireTrue(record.GetRevision() == condition.Version, StatusStale)
 	case IfFileID:
 		return requireTrue(record != nil && record.FileID == uint64(condition.Number), StatusConflict)
+	case IfSize:
+		return requireTrue(record != nil && record.Size == condition.Number, StatusConflict)
 	case IfGeneration:
 		return requireTrue(record != nil && record.Generation == condition.Version, StatusConflict)
 	case IfCounterAtLeast:
@@ -204,7 +206,7 @@ func (e *evaluation) applyMutation(index int) Status {
 	if status := e.changeContent(index, record); status != StatusApplied {
 		return status
 	}
-	record.merge(&mutation.Attributes, mutation.Mask)
+	record.Merge(&mutation.Attributes, mutation.Mask)
 	record.Size = record.Value.GetSize()
 	if record.Size > MaxObjectSize || len(record.Value) > MaxExtentCount || record.getExtendedSize() > MaxAttributesSize {
 		return StatusTooLarge

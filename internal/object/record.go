@@ -82,8 +82,8 @@ const (
 	SetModifyTime
 )
 
-// merge copies the fields in mask and applies the extended attributes of changes.
-func (a *Attributes) merge(changes *Attributes, mask AttributeMask) {
+// Merge copies the fields in mask and applies the extended attributes of changes.
+func (a *Attributes) Merge(changes *Attributes, mask AttributeMask) {
 	if mask&SetMode != 0 {
 		a.Mode = changes.Mode
 	}

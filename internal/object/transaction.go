@@ -42,6 +42,8 @@ const (
 	// IfRevision guards a record that a node copied into the transaction. If
 	// the revision differs from Version, the status is StatusStale.
 	IfRevision
+	// IfSize holds if the key exists and its size equals Number.
+	IfSize
 	conditionKindCount
 )
 

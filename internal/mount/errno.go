@@ -1,0 +1,65 @@
+package mount
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/client"
+)
+
+// errnoTable maps the client's errors; the first match applies. Every errno but
+// EIO tells the caller that nothing was applied.
+var errnoTable = []struct {
+	err   error
+	errno unix.Errno
+}{
+	{client.ErrUnknownOutcome, unix.EIO},
+	{client.ErrNotFound, unix.ENOENT},
+	{client.ErrConflict, unix.EAGAIN},
+	{client.ErrOverloaded, unix.EBUSY},
+	{client.ErrUnavailable, unix.EHOSTUNREACH},
+	{context.DeadlineExceeded, unix.EHOSTUNREACH},
+	{context.Canceled, unix.EHOSTUNREACH},
+	{client.ErrInvalid, unix.EINVAL},
+	{client.ErrTooLarge, unix.EFBIG},
+	{client.ErrExpired, unix.ESTALE},
+	{client.ErrPermission, unix.EACCES},
+}
+
+// toErrno converts err. The table takes precedence over a wrapped errno, which
+// may come from a socket.
+func toErrno(err error) unix.Errno {
+	if err == nil {
+		return 0
+	}
+	if errno, isErrno := err.(unix.Errno); isErrno { //nolint:errorlint // Only an unwrapped errno is meant for the caller.
+		if errno == unix.ETIMEDOUT {
+			return unix.EHOSTUNREACH
+		}
+		return errno
+	}
+	for _, row := range errnoTable {
+		if errors.Is(err, row.err) {
+			return row.errno
+		}
+	}
+	return unix.EIO
+}
+
+// isTransient reports whether err means that nothing was applied and that the
+// same request may succeed later.
+func isTransient(err error) bool {
+	errno := toErrno(err)
+	return errno == unix.EBUSY || errno == unix.EHOSTUNREACH || errno == unix.EINTR
+}
+
+// staleIfAbsent is for a node whose name the kernel has cached: ESTALE makes it
+// resolve the whole path again.
+func staleIfAbsent(err error) error {
+	if errors.Is(err, unix.ENOENT) {
+		return unix.ESTALE
+	}
+	return err
+}

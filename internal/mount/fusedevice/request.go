@@ -1,0 +1,170 @@
+package fusedevice
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// The opcodes of linux/fuse.h that are served.
+const (
+	OpLookup      = 1
+	OpForget      = 2
+	OpGetAttr     = 3
+	OpSetAttr     = 4
+	OpReadlink    = 5
+	OpSymlink     = 6
+	OpMknod       = 8
+	OpMkdir       = 9
+	OpUnlink      = 10
+	OpRmdir       = 11
+	OpRename      = 12
+	OpLink        = 13
+	OpOpen        = 14
+	OpRead        = 15
+	OpWrite       = 16
+	OpStatfs      = 17
+	OpRelease     = 18
+	OpFsync       = 20
+	OpSetXattr    = 21
+	OpGetXattr    = 22
+	OpListXattr   = 23
+	OpRemoveXattr = 24
+	OpFlush       = 25
+	OpInit        = 26
+	OpOpenDir     = 27
+	OpReadDir     = 28
+	OpReleaseDir  = 29
+	OpGetLock     = 31
+	OpSetLock     = 32
+	OpSetLockWait = 33
+	OpAccess      = 34
+	OpCreate      = 35
+	OpInterrupt   = 36
+	OpIoctl       = 39
+	OpBatchForget = 42
+	OpRename2     = 45
+	OpcodeCount   = 64
+)
+
+const (
+	outputHeaderSize = int(unsafe.Sizeof(fuse.OutHeader{}))
+	inputBufferSize  = MaxTransferSize + 4096
+	// maxSmallTransferSize is the largest message that the reading goroutine
+	// copies by itself.
+	maxSmallTransferSize = 64 << 10
+)
+
+type transferBuffer [inputBufferSize]byte
+
+var transferBuffers = sync.Pool{New: func() any { return new(transferBuffer) }}
+
+// Request is one message from the kernel and its reply. It and every slice that
+// it returns are valid until the handler returns.
+type Request struct {
+	*fuse.InHeader
+	// Data is sent after the outputs.
+	Data []byte
+
+	server          *Server
+	message, output []byte
+	// messageCopy backs message if it is small; otherwise inputBuffer does.
+	messageCopy               []byte
+	inputBuffer, outputBuffer *transferBuffer
+	// readBuffer is not nil while this request's goroutine reads the device.
+	readBuffer *transferBuffer
+	blocked    *blockedCall
+}
+
+// GetInput returns the message as T, which starts with fuse.InHeader.
+func GetInput[T any](r *Request) *T {
+	_ = r.message[unsafe.Sizeof(*new(T))-1]
+	return (*T)(unsafe.Pointer(&r.message[0]))
+}
+
+// GetPayload returns the bytes that follow the input of type T.
+func GetPayload[T any](r *Request) []byte { return r.message[unsafe.Sizeof(*new(T)):] }
+
+// AddOutput appends a zero T to the reply. The next call invalidates the result.
+func AddOutput[T any](r *Request) *T {
+	start, size := len(r.output), int(unsafe.Sizeof(*new(T)))
+	r.output = slices.Grow(r.output, size)[:start+size]
+	clear(r.output[start:])
+	return (*T)(unsafe.Pointer(&r.output[start]))
+}
+
+// GetBuffer returns uninitialized space for Data, at most MaxTransferSize bytes.
+func (r *Request) GetBuffer(size int) []byte {
+	if r.outputBuffer == nil {
+		r.outputBuffer = transferBuffers.Get().(*transferBuffer)
+	}
+	return r.outputBuffer[:size]
+}
+
+// GetContext passes the reading of the device to another goroutine, so a handler
+// must call it before it blocks. The context ends at the server's timeout,
+// shortly after a signal to the caller, or at once if too many requests are
+// blocked; context.Cause then is ETIMEDOUT, EINTR or EBUSY.
+func (r *Request) GetContext() context.Context {
+	if r.blocked == nil {
+		r.server.blockRequest(r)
+	}
+	return r.blocked.ctx
+}
+
+// GetAbortCause returns the cause that ended the request's context, or nil.
+func (r *Request) GetAbortCause() error {
+	if r.blocked == nil {
+		return nil
+	}
+	return context.Cause(r.blocked.ctx)
+}
+
+// Sleep waits for duration or for wake, and then restarts the request's timeout.
+// A signal to the caller ends it at once with EINTR.
+func (r *Request) Sleep(duration time.Duration, wake <-chan struct{}) error {
+	if ctx := r.GetContext(); ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-r.blocked.interrupted:
+		return unix.EINTR
+	case <-r.blocked.ctx.Done():
+		return context.Cause(r.blocked.ctx)
+	case <-timer.C:
+	case <-wake:
+	}
+	r.blocked.timer.Reset(r.server.timeout)
+	return nil
+}
+
+func (r *Request) writeReply(descriptor uintptr, status unix.Errno) unix.Errno {
+	if status != 0 {
+		r.output, r.Data = r.output[:outputHeaderSize], nil
+	}
+	*(*fuse.OutHeader)(unsafe.Pointer(&r.output[0])) = fuse.OutHeader{
+		Length: uint32(len(r.output) + len(r.Data)), Status: -int32(status), Unique: r.Unique,
+	}
+	vectors := [2]unix.Iovec{{Base: &r.output[0]}, {Base: unsafe.SliceData(r.Data)}}
+	vectors[0].SetLen(len(r.output))
+	vectors[1].SetLen(len(r.Data))
+	_, _, errno := unix.RawSyscall(unix.SYS_WRITEV, descriptor, uintptr(unsafe.Pointer(&vectors)), uintptr(len(vectors)))
+	return errno
+}
+
+func (r *Request) releaseBuffers() {
+	if r.inputBuffer != nil {
+		transferBuffers.Put(r.inputBuffer)
+	}
+	if r.outputBuffer != nil {
+		transferBuffers.Put(r.outputBuffer)
+	}
+	r.InHeader, r.message, r.Data, r.inputBuffer, r.outputBuffer = nil, nil, nil, nil, nil
+}

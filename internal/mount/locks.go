@@ -1,0 +1,372 @@
+package mount
+
+import (
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/codec"
+)
+
+const (
+	// delegationTime is how long a mount grants a file's locks without commits.
+	// Other mounts wait for that long at most.
+	delegationTime = 500 * time.Millisecond
+	// delegationIdleTime is how long a delegation outlives the last lock.
+	delegationIdleTime = 25 * time.Millisecond
+	// contentionTime is how long a mount does without delegations after it has
+	// met another mount at a file.
+	contentionTime = 2 * time.Second
+	// lockPollInterval is the mean period at which a waiter reads the lock table.
+	lockPollInterval = 10 * time.Millisecond
+	// maxLockedFiles bounds the files that one mount holds locks in.
+	maxLockedFiles = 65536
+)
+
+// lockHolder is the local origin of a lock.
+type lockHolder struct {
+	handle    *handle
+	processID uint32
+	groupID   int
+	fence     *fence
+}
+
+// lockedFile is this mount's locks in one file.
+type lockedFile struct {
+	id  uint64
+	key string
+	// userCount counts calls and timers. lockManager.mutex guards it.
+	userCount int
+
+	mutex   waitMutex
+	session *session
+	locks   []lockRange
+	// changed is closed when locks changes.
+	changed chan struct{}
+	// isInTable says that the table may name session. isPublished says that it has
+	// exactly locks; otherwise isDelegated holds or a publication is due.
+	isInTable, isPublished, isDelegated bool
+	// The times are readClock times.
+	delegatedAt, changedAt, contendedAt time.Duration
+	isMaintained                        bool
+}
+
+// lockManager implements cluster-wide flock and fcntl locks with one table
+// object per locked file and one session object per mount.
+type lockManager struct {
+	volume       *volume
+	sessionMutex waitMutex
+	session      atomic.Pointer[session]
+	lastUsedAt   atomic.Int64
+	// fileCount is len(files).
+	fileCount atomic.Int32
+
+	mutex sync.Mutex
+	files map[uint64]*lockedFile
+	// fences holds, by process group, the oldest fence that still has locks.
+	fences       map[int][]*fence
+	observations map[uint64]observation
+}
+
+func newLockManager(v *volume) *lockManager {
+	return &lockManager{
+		volume: v, sessionMutex: newWaitMutex(), files: make(map[uint64]*lockedFile),
+		fences: make(map[int][]*fence), observations: make(map[uint64]observation),
+	}
+}
+
+func getProcessGroup(threadID uint32) int {
+	if threadID == 0 {
+		return 0
+	}
+	groupID, _ := unix.Getpgid(int(threadID))
+	return groupID
+}
+
+// getFence returns the fence of the thread's process group, or nil. The group
+// stands for the holder, because a script takes a lock in one process and writes
+// in another.
+func (m *lockManager) getFence(threadID uint32) *fence {
+	if m.fileCount.Load() == 0 {
+		return nil
+	}
+	groupID := getProcessGroup(threadID)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if fences := m.fences[groupID]; len(fences) > 0 {
+		return fences[0]
+	}
+	return nil
+}
+
+func (m *lockManager) hasLocks(fileID uint64) bool {
+	if m.fileCount.Load() == 0 {
+		return false
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.files[fileID] != nil
+}
+
+// acquireFile returns the locked state of a file, for releaseFile.
+func (m *lockManager) acquireFile(w waiter, fileID uint64) (*lockedFile, error) {
+	m.mutex.Lock()
+	f := m.files[fileID]
+	if f == nil {
+		if len(m.files) >= maxLockedFiles {
+			m.mutex.Unlock()
+			return nil, unix.ENOLCK
+		}
+		key := m.volume.getInternalKey("locks", strconv.FormatUint(fileID, 16))
+		f = &lockedFile{id: fileID, key: key, mutex: newWaitMutex(), changed: make(chan struct{}), contendedAt: -contentionTime}
+		m.files[fileID] = f
+		m.fileCount.Add(1)
+	}
+	f.userCount++
+	m.mutex.Unlock()
+	if err := f.mutex.lock(w); err != nil {
+		// The maintainer, which holds the state of a busy file, drops it later.
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		f.userCount--
+		return nil, err
+	}
+	return f, nil
+}
+
+// releaseFile unlocks f, and leaves what remains to be done to a maintainer.
+func (m *lockManager) releaseFile(f *lockedFile) {
+	defer f.mutex.unlock()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	isContended := readClock()-f.contendedAt < contentionTime
+	if !f.isMaintained && (f.isInTable && !f.isPublished || isContended) && m.volume.ctx.Err() == nil {
+		f.isMaintained = true
+		go m.maintainFile(f)
+		return
+	}
+	if f.userCount--; f.userCount == 0 && len(f.locks) == 0 {
+		delete(m.files, f.id)
+		m.fileCount.Add(-1)
+	}
+}
+
+// maintainFile ends a delegation, and repeats a publication that failed.
+func (m *lockManager) maintainFile(f *lockedFile) {
+	v := m.volume
+	for sleep(v.ctx, delegationIdleTime/2, nil) == nil && f.mutex.lock(backgroundTask{v.ctx}) == nil {
+		now := readClock()
+		isIdle := len(f.locks) == 0 && now-f.changedAt > delegationIdleTime
+		if f.isInTable && !f.isPublished && (!f.isDelegated || isIdle || now-f.delegatedAt > delegationTime) {
+			v.runInBackground("publish locks", func(w waiter) error { return m.publishLocks(w, f) })
+		}
+		if (f.isPublished || !f.isInTable) && now-f.contendedAt >= contentionTime {
+			f.isMaintained = false
+			m.releaseFile(f)
+			return
+		}
+		f.mutex.unlock()
+	}
+}
+
+// setLocks replaces the local locks of f and updates the fences.
+func (m *lockManager) setLocks(f *lockedFile, locks []lockRange) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, held := range locks {
+		holder := held.holder
+		if holder.fence == nil {
+			fences := m.fences[holder.groupID]
+			if len(fences) == 0 || fences[len(fences)-1].session != f.session {
+				fences = append(fences, &fence{session: f.session})
+			}
+			m.fences[holder.groupID], holder.fence = fences, fences[len(fences)-1]
+		}
+		holder.fence.lockCount.Add(1)
+	}
+	for _, held := range f.locks {
+		holder := held.holder
+		if holder.fence.session.isLost.Load() {
+			holder.fence.isBroken.Store(true)
+		}
+		if holder.fence.lockCount.Add(-1) == 0 {
+			m.fences[holder.groupID] = slices.DeleteFunc(m.fences[holder.groupID], func(other *fence) bool { return other == holder.fence })
+			if len(m.fences[holder.groupID]) == 0 {
+				delete(m.fences, holder.groupID)
+			}
+		}
+	}
+	close(f.changed)
+	f.locks, f.changed, f.changedAt, f.isPublished = locks, make(chan struct{}), readClock(), false
+}
+
+// getLiveLocks returns the locks of f's session. Those of a lost session stay in
+// f.locks until their holders unlock, so that their writes stay fenced.
+func (f *lockedFile) getLiveLocks(locks []lockRange) []lockRange {
+	return slices.DeleteFunc(slices.Clone(locks), func(held lockRange) bool { return held.sessionID != f.session.id })
+}
+
+// readTable returns the locks of the other sessions.
+func (m *lockManager) readTable(w waiter, f *lockedFile) (table lockTable, version client.Version, err error) {
+	result, err := m.volume.client.Get(w.GetContext(), f.key)
+	if errors.Is(err, client.ErrNotFound) {
+		return table, 0, nil
+	} else if err == nil {
+		err = codec.Decode(result.Data, &table)
+	}
+	if f.session != nil {
+		table.removeSession(f.session.id)
+	}
+	if table.delegateID != 0 || len(table.locks) > 0 {
+		f.contendedAt = readClock()
+	}
+	return table, result.Version, err
+}
+
+// writeTable returns client.ErrConflict if the table no longer has version.
+func (m *lockManager) writeTable(w waiter, f *lockedFile, table *lockTable, version client.Version) error {
+	mutation := client.Delete(f.key)
+	if table.delegateID != 0 || len(table.locks) > 0 {
+		mutation = client.Put(f.key, client.Bytes(codec.Append(nil, table)))
+	}
+	_, err := m.volume.commit(w, client.Transaction{
+		Conditions: []client.Condition{client.IfExists(f.session.key), client.IfVersion(f.key, version)},
+		Mutations:  []client.Mutation{mutation},
+	})
+	// After an unknown outcome the table may name locks that nobody holds.
+	if getConflictKey(err) == f.session.key || errors.Is(err, client.ErrUnknownOutcome) {
+		f.session.isLost.Store(true)
+	} else if errors.Is(err, client.ErrConflict) {
+		f.contendedAt = readClock()
+	}
+	return err
+}
+
+// publishLocks writes the local locks to the table and ends a delegation.
+func (m *lockManager) publishLocks(w waiter, f *lockedFile) error {
+	f.isDelegated = false
+	for f.isInTable && !f.isPublished && !f.session.isLost.Load() {
+		table, version, err := m.readTable(w, f)
+		if err != nil {
+			return err
+		}
+		live := f.getLiveLocks(f.locks)
+		table.locks = append(table.locks, live...)
+		if err := m.writeTable(w, f, &table, version); err == nil {
+			f.isPublished, f.isInTable = true, len(live) > 0
+		} else if !errors.Is(err, client.ErrConflict) {
+			return err
+		}
+	}
+	f.isInTable = f.isInTable && !f.session.isLost.Load()
+	return nil
+}
+
+// obstacle is what keeps a lock from being granted.
+type obstacle struct {
+	// lock is nil if the outcome is not known yet.
+	lock *lockRange
+	// changed is closed when a local lock changes.
+	changed <-chan struct{}
+}
+
+// findObstacle returns nil if requested is compatible with every live lock. It
+// returns the other sessions' table unless f is delegated.
+func (m *lockManager) findObstacle(w waiter, f *lockedFile, requested *lockRange) (*obstacle, *lockTable, client.Version, error) {
+	if f.session != nil && !f.session.isLost.Load() {
+		if held := findConflict(f.getLiveLocks(f.locks), requested); held != nil || f.isDelegated {
+			if held == nil {
+				return nil, nil, 0, nil
+			}
+			return &obstacle{held, f.changed}, nil, 0, nil
+		}
+	}
+	table, version, err := m.readTable(w, f)
+	for err == nil {
+		held, sessionID := findConflict(table.locks, requested), table.delegateID
+		if held != nil {
+			sessionID = held.sessionID
+		} else if sessionID == 0 {
+			return nil, &table, version, nil
+		}
+		var state sessionState
+		if state, err = m.checkSession(w, sessionID); err == nil && state != sessionDead {
+			if state == sessionOverdue {
+				held = nil
+			}
+			return &obstacle{lock: held}, nil, 0, nil
+		}
+		table.removeSession(sessionID)
+	}
+	return nil, nil, 0, err
+}
+
+// tryLock grants requested or returns its obstacle.
+func (m *lockManager) tryLock(w waiter, f *lockedFile, requested lockRange) (*obstacle, error) {
+	for {
+		s, err := m.getSession(w)
+		if err != nil {
+			return nil, err
+		}
+		if f.session != s {
+			f.session, f.isInTable, f.isDelegated = s, false, false
+		}
+		requested.sessionID = s.id
+		blocking, table, version, err := m.findObstacle(w, f, &requested)
+		if blocking != nil || err != nil {
+			return blocking, err
+		}
+		locks := addRange(f.locks, requested)
+		if len(locks) > maxLocksPerFile {
+			return nil, unix.ENOLCK
+		}
+		if table != nil {
+			isDelegated := readClock()-f.contendedAt >= contentionTime
+			if table.locks = append(table.locks, f.getLiveLocks(locks)...); isDelegated {
+				*table = lockTable{delegateID: s.id}
+			}
+			if err := m.writeTable(w, f, table, version); errors.Is(err, client.ErrConflict) {
+				continue
+			} else if err != nil {
+				return nil, toLockError(err)
+			}
+			f.isInTable, f.isDelegated, f.delegatedAt = true, isDelegated, readClock()
+		}
+		m.setLocks(f, locks)
+		f.isPublished = !f.isDelegated
+		return nil, nil
+	}
+}
+
+// removeLocks frees the local locks that filter removes. A publication that
+// fails is repeated in the background.
+func (m *lockManager) removeLocks(w waiter, f *lockedFile, filter func([]lockRange) []lockRange) {
+	locks := filter(slices.Clone(f.locks))
+	if slices.Equal(locks, f.locks) {
+		return
+	}
+	if m.setLocks(f, locks); !f.isDelegated {
+		_ = m.publishLocks(w, f)
+	}
+}
+
+// unlockRange removes a range of its owner, whichever session it was taken in.
+func unlockRange(locks []lockRange, removed lockRange) []lockRange {
+	for _, held := range locks {
+		removed.sessionID = held.sessionID
+		locks = removeRange(locks, &removed)
+	}
+	return locks
+}
+
+func getWholeFile(owner uint64) lockRange { return lockRange{owner: owner, end: math.MaxInt64} }
+
+func getPollDelay() time.Duration { return lockPollInterval/2 + rand.N(lockPollInterval) }

@@ -1,0 +1,225 @@
+package mount
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/client"
+)
+
+// maxPassIdleTime is the pause after which reads no longer continue a pass.
+const maxPassIdleTime = time.Second
+
+// readPass is a run of contiguous reads. It stays on its file when that is
+// replaced, like the body of a streamed GET.
+type readPass struct {
+	// version was current at the latest read, or at open before the first.
+	version *snapshot
+	// reader serves a large readerVersion.
+	reader        *client.Reader
+	readerVersion *snapshot
+	// end is the offset after the latest read, or zero.
+	end        int64
+	lastReadAt time.Duration
+	isActive   bool
+	hasRead    bool
+	// reportedSize is the size that the caller has seen, and reportedGeneration
+	// the content that it belongs to.
+	reportedSize       int64
+	reportedGeneration client.Version
+	// outdatedSize is an offset at which no read of this pass may end, or zero.
+	outdatedSize int64
+}
+
+func (p *readPass) start(version *snapshot) {
+	p.version, p.reportedSize, p.reportedGeneration = version, version.Size, version.Generation
+}
+
+// choose returns the version that serves a read, given the current one.
+func (p *readPass) choose(current *snapshot, offset, length int64) (*snapshot, error) {
+	isContinuing := offset > 0 && offset == p.end
+	if p.version != nil && isContinuing && current.Generation != p.version.Generation {
+		switch {
+		case p.isActive && readClock()-p.lastReadAt < maxPassIdleTime:
+			current = p.version
+		case p.isActive || offset < current.Size:
+			return nil, unix.ESTALE
+		}
+	}
+	if !current.Exists() {
+		return nil, unix.ESTALE
+	}
+	if !isContinuing {
+		p.outdatedSize = 0
+		if offset == 0 && current.Generation != p.reportedGeneration && current.Size > p.reportedSize && !p.hasRead {
+			p.outdatedSize = p.reportedSize
+		}
+	}
+	p.hasRead = true
+	// H28: a caller that stops at the old size would take a part for the whole.
+	if offset+length == p.outdatedSize {
+		return nil, unix.ESTALE
+	}
+	return current, nil
+}
+
+func (p *readPass) advance(version *snapshot, offset int64, length int) {
+	if length > 0 || offset == 0 || p.version == nil {
+		p.version = version
+	}
+	p.end, p.isActive = offset+int64(length), length > 0
+	if p.isActive {
+		p.lastReadAt = readClock()
+	}
+}
+
+// endPass lets the next read see the current version at any offset.
+func (h *handle) endPass() {
+	h.passMutex.Lock()
+	defer h.passMutex.Unlock()
+	h.pass.end, h.pass.isActive, h.pass.hasRead = 0, false, true
+}
+
+// interruptPass ends the pass at a lock call, and still refuses to mix two files.
+func (h *handle) interruptPass() {
+	h.passMutex.Lock()
+	defer h.passMutex.Unlock()
+	h.pass.isActive = false
+}
+
+// noteStat records a size that the caller may read exactly.
+func (h *handle) noteStat(info *client.Info) {
+	h.passMutex.Lock()
+	defer h.passMutex.Unlock()
+	h.pass.reportedSize, h.pass.reportedGeneration, h.pass.hasRead = info.Size, info.Generation, false
+}
+
+func (h *handle) closeReader() {
+	h.passMutex.Lock()
+	defer h.passMutex.Unlock()
+	if h.pass.reader != nil {
+		_ = h.pass.reader.Close()
+	}
+}
+
+func (h *handle) fetchCurrent(r *request, f *file) (*snapshot, error) {
+	h.passMutex.Lock()
+	known := h.pass.version
+	h.passMutex.Unlock()
+	current, _, err := f.resolve(r, func(key string) (*snapshot, error) { return f.volume.fetchContent(r, key, known) })
+	return current, err
+}
+
+func (h *handle) read(r *request, input *fuse.ReadIn) error {
+	offset, length := int64(input.Offset), int64(input.Size)
+	isPageRead := input.ReadFlags&fuse.READ_LOCKOWNER == 0
+	if isPageRead {
+		h.isMapped.Store(true)
+	}
+	f := h.file.Load()
+	if f.isDirty.Load() {
+		if isDone, err := h.readDraft(r, f, offset, length); isDone || err != nil {
+			return err
+		}
+		f = h.file.Load()
+	}
+	current, err := h.fetchCurrent(r, f)
+	if err != nil {
+		return err
+	}
+	h.passMutex.Lock()
+	if mapped := h.pass.version; !isPageRead {
+		current, err = h.pass.choose(current, offset, length)
+	} else if mapped != nil && mapped.hasContent() && current.Generation != mapped.Generation &&
+		current.Generation != h.pass.reportedGeneration || !current.Exists() && mapped != nil {
+		// A mapping stays on the file that it was made from.
+		current = mapped
+	} else {
+		h.pass.version = current
+	}
+	h.passMutex.Unlock()
+	if err != nil {
+		return err
+	}
+	if current.isComplete() {
+		r.Data = getRange(current.Data, offset, length)
+	} else {
+		r.Data = r.GetBuffer(int(max(0, min(length, current.Size-offset))))
+		if err := h.readVersion(r, current, r.Data, offset); err != nil {
+			return err
+		}
+	}
+	if !isPageRead {
+		h.passMutex.Lock()
+		defer h.passMutex.Unlock()
+		h.pass.advance(current, offset, len(r.Data))
+	}
+	return nil
+}
+
+// readVersion fills buffer, which lies inside version.
+func (h *handle) readVersion(r *request, version *snapshot, buffer []byte, offset int64) error {
+	if offset+int64(len(buffer)) <= int64(len(version.Data)) || len(buffer) == 0 {
+		copy(buffer, getRange(version.Data, offset, int64(len(buffer))))
+		return nil
+	}
+	v, ctx := h.file.Load().volume, r.GetContext()
+	h.passMutex.Lock()
+	if h.pass.readerVersion == nil || h.pass.readerVersion.Version != version.Version {
+		// Concurrent reads may still use the previous reader, whose read-ahead is bounded.
+		h.pass.reader, h.pass.readerVersion = v.client.NewReader(v.ctx, version.Object), version
+	}
+	reader := h.pass.reader
+	h.passMutex.Unlock()
+	length, err := reader.ReadAtContext(ctx, buffer, offset)
+	if errors.Is(err, io.EOF) && length == len(buffer) {
+		return nil
+	}
+	return err
+}
+
+// readDraft returns false if the file has no uncommitted changes after all.
+func (h *handle) readDraft(r *request, f *file, offset, length int64) (bool, error) {
+	f, err := f.lock(r)
+	if err != nil {
+		return false, err
+	}
+	defer f.mutex.unlock()
+	if f.isPending && f.failure != nil {
+		return false, f.failure
+	}
+	if f.draft == nil {
+		return false, nil
+	}
+	if err := f.joinExisting(r); err != nil {
+		return false, err
+	}
+	base := &snapshot{}
+	if !f.isPending {
+		if base, err = h.fetchCurrent(r, f); err != nil {
+			return false, err
+		}
+		if _, id := f.getLocation(); base.FileID != id {
+			// The draft belongs to a file that is gone, and its commit will fail.
+			return false, nil
+		}
+		h.passMutex.Lock()
+		// A descriptor that has not written is not torn by a local ftruncate to zero.
+		isTorn := f.draft.isReplacement() && h.pass.isActive && offset == h.pass.end
+		if !isTorn {
+			h.pass.version, h.pass.end, h.pass.isActive = base, 0, false
+		}
+		h.passMutex.Unlock()
+		if isTorn {
+			return false, nil
+		}
+	}
+	r.Data, err = f.draft.read(r, offset, length, base.Size, func(buffer []byte) error {
+		return h.readVersion(r, base, buffer, offset)
+	})
+	return true, err
+}

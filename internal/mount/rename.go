@@ -1,0 +1,304 @@
+package mount
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/codec"
+)
+
+const (
+	// MaxRenameEntries is the largest number of objects that the rename of a
+	// directory moves. Above it the result is EXDEV, and mv copies.
+	MaxRenameEntries = 8000
+	// moveSlotCount bounds the move records, so that they need no collection.
+	moveSlotCount = 1 << 14
+	// maxMoveCount is the number of successive renames that a descriptor follows.
+	maxMoveCount      = 8
+	moveFormatVersion = 1
+	temporaryArea     = "unlinked"
+)
+
+// moveRecord lets descriptors on other mounts find a renamed file. It is a hint:
+// the FileID at the target decides.
+type moveRecord struct {
+	source, target string
+}
+
+// Code implements codec.Message.
+func (m *moveRecord) Code(c *codec.Coder) {
+	codeFormatVersion(c, moveFormatVersion)
+	codec.String(c, &m.source)
+	codec.String(c, &m.target)
+}
+
+func codeFormatVersion(c *codec.Coder, expected uint8) {
+	actual := expected
+	if codec.Uint(c, &actual); actual != expected {
+		c.Fail(fmt.Sprintf("format version is %d, expected %d", actual, expected))
+	}
+}
+
+func (v *volume) getMoveKey(source string) string {
+	return v.getInternalKey("moves", strconv.FormatUint(xxh3.HashString(source)%moveSlotCount, 16))
+}
+
+func (v *volume) recordMove(source, target string) client.Mutation {
+	return client.Put(v.getMoveKey(source), client.Bytes(codec.Append(nil, &moveRecord{source, target})))
+}
+
+func (v *volume) newTemporaryKey() string {
+	return v.getInternalKey(temporaryArea, strconv.FormatUint(rand.Uint64(), 16))
+}
+
+func (v *volume) isTemporaryKey(key string) bool {
+	return strings.HasPrefix(key, client.ReservedPrefix+temporaryArea+"/")
+}
+
+// findMovedFile returns the key that the file with fileID has moved to from key,
+// or "".
+func (v *volume) findMovedFile(w waiter, key string, fileID uint64) (string, error) {
+	candidates, isVisited := []string{key}, map[string]bool{key: true}
+	for index := 0; index < len(candidates) && index <= maxMoveCount; index++ {
+		candidate := candidates[index]
+		reads := []client.ReadRequest{{Key: candidate}}
+		for source := candidate; len(source) > len(v.prefix); source = getParentKey(source) {
+			reads = append(reads, client.ReadRequest{Key: v.getMoveKey(source), Length: 3 * client.MaxKeyLength})
+		}
+		results, err := v.client.ReadMany(w.GetContext(), reads...)
+		if err != nil {
+			return "", err
+		}
+		if results[0].FileID == fileID {
+			return candidate, nil
+		}
+		for _, result := range results[1:] {
+			var move moveRecord
+			if !result.Exists() || codec.Decode(result.Data, &move) != nil || !isAtOrUnder(candidate, move.source) {
+				continue
+			}
+			target := move.target + candidate[len(move.source):]
+			if !isVisited[target] && (strings.HasPrefix(target, v.prefix) || v.isTemporaryKey(target)) {
+				candidates, isVisited[target] = append(candidates, target), true
+			}
+		}
+	}
+	return "", nil
+}
+
+// requireEmpty returns the condition that the directory at key has no children.
+func (v *volume) requireEmpty(r *request, key string) (client.Condition, error) {
+	if len(v.findPendingFilesUnder(key)) > 0 {
+		return client.Condition{}, unix.ENOTEMPTY
+	}
+	page, err := v.client.List(r.GetContext(), client.ListRequest{Prefix: key, After: key, Limit: 1})
+	if err == nil && len(page.Entries) > 0 {
+		err = unix.ENOTEMPTY
+	}
+	return client.IfPrefixUnchanged(key, page.Timestamp), err
+}
+
+func (v *volume) remove(r *request, target *entry) error {
+	transaction := client.Transaction{
+		Conditions: []client.Condition{client.IfExists(target.key)},
+		Mutations:  []client.Mutation{client.Delete(target.key)},
+	}
+	defer v.forget(target.key)
+	if isDirectoryKey(target.key) {
+		isEmpty, err := v.requireEmpty(r, target.key)
+		if err != nil {
+			return err
+		}
+		transaction.Conditions = append(transaction.Conditions, isEmpty)
+		_, err = v.commitForCaller(r, transaction)
+		return err
+	}
+	pendingFiles := v.findPendingFilesUnder(target.key)
+	if target.Version == 0 {
+		if !v.unlinkPendingFiles(pendingFiles) {
+			return v.waitForCommits(r, pendingFiles)
+		}
+		return nil
+	}
+	// An open file lives on under a temporary key until its last release.
+	v.mutex.Lock()
+	open := v.files[target.FileID]
+	v.mutex.Unlock()
+	var temporaryKey string
+	if open != nil {
+		temporaryKey = v.newTemporaryKey()
+		transaction.Conditions[0] = client.IfVersion(target.key, target.Version)
+		transaction.Mutations = append(client.Move(target.key, temporaryKey, target.Info), v.recordMove(target.key, temporaryKey))
+	}
+	if _, err := v.commitForCaller(r, transaction); err != nil {
+		return err
+	}
+	v.unlinkPendingFiles(pendingFiles)
+	if open != nil {
+		v.markUnlinked(target.FileID, temporaryKey)
+	}
+	return nil
+}
+
+// waitForCommits returns client.ErrConflict once files have no commit in flight.
+func (v *volume) waitForCommits(r *request, files []*file) error {
+	for _, open := range files {
+		if err := open.mutex.lock(r); err != nil {
+			return err
+		}
+		open.mutex.unlock()
+	}
+	return client.ErrConflict
+}
+
+// unlinkPendingFiles keeps files from being committed under their name. It
+// returns false if that is too late for one of them, or if there is none.
+func (v *volume) unlinkPendingFiles(files []*file) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	isComplete := len(files) > 0
+	for _, pending := range files {
+		if pending.isSealed || pending.isTemporary {
+			isComplete = false
+			continue
+		}
+		v.removePendingFile(pending)
+		pending.key, pending.isTemporary = v.newTemporaryKey(), true
+		pending.seal()
+	}
+	return isComplete
+}
+
+func (v *volume) markUnlinked(fileID uint64, temporaryKey string) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if open := v.files[fileID]; open != nil {
+		open.key, open.isTemporary = temporaryKey, true
+	} else {
+		go v.deleteTemporary(temporaryKey)
+	}
+}
+
+func (v *volume) deleteTemporary(key string) {
+	v.runInBackground("delete unlinked file", func(w waiter) error {
+		_, err := v.commit(w, client.Transaction{Mutations: []client.Mutation{client.Delete(key)}})
+		return err
+	})
+}
+
+// commitOpenFiles commits what a rename of source must carry along. It returns
+// client.ErrConflict if that made source outdated.
+func (v *volume) commitOpenFiles(r *request, source *entry) error {
+	files := v.findPendingFilesUnder(source.key)
+	v.mutex.Lock()
+	if open := v.files[source.FileID]; open != nil && open.isDirty.Load() {
+		files = append(files, open)
+	}
+	v.mutex.Unlock()
+	for _, open := range files {
+		if err := open.mutex.lock(r); err != nil {
+			return err
+		}
+		err := open.commit(r)
+		open.mutex.unlock()
+		if err != nil {
+			return err
+		}
+	}
+	if len(files) == 0 || isDirectoryKey(source.key) {
+		return nil
+	}
+	current, err := v.fetch(r, source.key, 0)
+	if err != nil {
+		return err
+	}
+	if source.Version != 0 && current.FileID != source.FileID {
+		return client.ErrConflict
+	}
+	source.Info = current.Info
+	return nil
+}
+
+func (v *volume) rename(r *request, source, target *entry, isExclusive bool) error {
+	if err := v.commitOpenFiles(r, source); err != nil {
+		return err
+	}
+	if source.Version == 0 {
+		return client.ErrConflict
+	}
+	replacedFiles := v.findPendingFilesUnder(target.key)
+	transaction := client.Transaction{Conditions: v.requireFreeName(target.key)}
+	if isExclusive {
+		transaction.Conditions = append(transaction.Conditions, client.IfAbsent(target.key))
+	}
+	if isDirectoryKey(source.key) {
+		if err := v.addDirectoryMove(r, &transaction, source.key, target.key); err != nil {
+			return err
+		}
+	} else {
+		transaction.Conditions = append(transaction.Conditions, client.IfVersion(source.key, source.Version))
+		transaction.Mutations = client.Move(source.key, target.key, source.Info)
+	}
+	transaction.Mutations = append(transaction.Mutations, v.recordMove(source.key, target.key))
+	_, err := v.commitForCaller(r, transaction)
+	v.forget(source.key)
+	v.forget(target.key)
+	if errors.Is(err, client.ErrTooLarge) {
+		return unix.EXDEV
+	} else if err != nil {
+		return err
+	}
+	v.unlinkPendingFiles(replacedFiles)
+	v.moveOpenFiles(source, target.key)
+	return nil
+}
+
+func (v *volume) addDirectoryMove(r *request, transaction *client.Transaction, source, target string) error {
+	isEmpty, err := v.requireEmpty(r, target)
+	if err != nil {
+		return err
+	}
+	var timestamp client.Version
+	for after, hasMore := "", true; hasMore; {
+		page, err := v.client.List(r.GetContext(), client.ListRequest{Prefix: source, After: after, Limit: MaxRenameEntries + 1})
+		if err != nil {
+			return err
+		}
+		if timestamp == 0 {
+			timestamp = page.Timestamp
+		}
+		for _, child := range page.Entries {
+			transaction.Mutations = append(transaction.Mutations, client.Move(child.Key, target+child.Key[len(source):], child.Info)...)
+			after = child.Key
+		}
+		if len(transaction.Mutations) > 2*MaxRenameEntries {
+			return unix.EXDEV
+		}
+		hasMore = page.HasMore
+	}
+	transaction.Conditions = append(transaction.Conditions, isEmpty, client.IfExists(source), client.IfPrefixUnchanged(source, timestamp))
+	return nil
+}
+
+func (v *volume) moveOpenFiles(source *entry, target string) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if !isDirectoryKey(source.key) {
+		if open := v.files[source.FileID]; open != nil {
+			open.key = target
+		}
+		return
+	}
+	for _, open := range v.files {
+		if name, isInside := strings.CutPrefix(open.key, source.key); isInside {
+			open.key = target + name
+		}
+	}
+}

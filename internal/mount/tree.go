@@ -1,0 +1,145 @@
+package mount
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/client"
+)
+
+// entry is a file or directory. The key of a directory ends in a slash, except
+// that the root of the whole store has the empty key.
+type entry struct {
+	tree tree
+	key  string
+	client.Info
+	isUnlinked bool
+}
+
+// change is an update of attributes or size.
+type change struct {
+	attributes client.Attributes
+	mask       client.AttributeMask
+	isResize   bool
+	size       int64
+	// isConditional says that the change is valid only for the version that it
+	// was computed from.
+	isConditional bool
+}
+
+// editor checks permissions against the current state and returns the change.
+type editor func(*entry) (change, error)
+
+// lookupHint lets a tree choose the cheapest requests. It changes no result.
+type lookupHint struct {
+	isProbablyFile, isProbablyRead bool
+}
+
+// listing is one page of a directory's children in key order.
+type listing struct {
+	entries []client.ListEntry
+	// next is the position after which the next page starts; it is empty on the last page.
+	next string
+}
+
+// tree is a namespace: the volume, one transaction's view of it, or the
+// directory of the views. Methods return ENOENT for an absent key.
+type tree interface {
+	// lookup returns the file at path, or else the directory.
+	lookup(r *request, path string, hint lookupHint) (entry, error)
+	// getInfo is for permission checks and may be up to maxAge old.
+	getInfo(r *request, key string, maxAge time.Duration) (entry, error)
+	// stat returns attributes that the caller will see.
+	stat(r *request, key string) (entry, error)
+	list(r *request, key, after string, limit int) (listing, error)
+	open(r *request, key string, flags uint32) (descriptor, entry, error)
+	// create opens a file that was absent at its lookup.
+	create(r *request, key string, attributes client.Attributes, flags uint32) (descriptor, entry, error)
+	// add creates an object, or returns EEXIST.
+	add(r *request, key string, attributes client.Attributes, content []byte) (entry, error)
+	readLink(r *request, key string) ([]byte, error)
+	update(r *request, key string, edit editor) (entry, error)
+	// remove and rename return client.ErrConflict if the entries are outdated.
+	remove(r *request, target *entry) error
+	// rename moves source to target, whose Info is zero if it is absent.
+	rename(r *request, source, target *entry, isExclusive bool) error
+}
+
+// descriptor is an open file of a tree.
+type descriptor interface {
+	// read sets r.Data.
+	read(r *request, input *fuse.ReadIn) error
+	write(r *request, input *fuse.WriteIn, data []byte) error
+	stat(r *request) (entry, error)
+	update(r *request, edit editor) (entry, error)
+	// flush is called on every close of a writable descriptor.
+	flush(r *request, lockOwner uint64) error
+	sync(r *request) error
+	release(r *request)
+}
+
+func (e *entry) exists() bool { return e.FileID != 0 }
+
+func (e *entry) getMode() uint32 { return getMode(e.key, &e.Info) }
+
+// newInfo describes an object that has not been committed.
+func newInfo(attributes client.Attributes) client.Info {
+	now := time.Now().UnixNano()
+	attributes.AccessTime, attributes.ModifyTime, attributes.ChangeTime = now, now, now
+	return client.Info{FileID: rand.Uint64() | 1, Attributes: attributes}
+}
+
+// getParentKey returns the key of the directory that contains key.
+func getParentKey(key string) string {
+	return key[:strings.LastIndexByte(strings.TrimSuffix(key, "/"), '/')+1]
+}
+
+// getOtherTypeKey returns the directory key for a file key and the reverse.
+func getOtherTypeKey(key string) string {
+	if path, isDirectory := strings.CutSuffix(key, "/"); isDirectory {
+		return path
+	}
+	return key + "/"
+}
+
+// newListing converts a page of the directory at key, and merges the uncommitted
+// entries that fall inside it. An uncommitted entry without a FileID is a deletion.
+func newListing(key, after string, page client.ListPage, uncommitted []client.ListEntry) listing {
+	result := listing{entries: page.Entries}
+	if page.HasMore && len(page.Entries) > 0 {
+		result.next = page.Entries[len(page.Entries)-1].Key
+	}
+	for _, local := range uncommitted {
+		if getParentKey(local.Key) != key || local.Key <= after || result.next != "" && local.Key > result.next {
+			continue
+		}
+		index, found := slices.BinarySearchFunc(result.entries, local.Key, func(entry client.ListEntry, key string) int {
+			return strings.Compare(entry.Key, key)
+		})
+		if found {
+			result.entries = slices.Delete(result.entries, index, index+1)
+		}
+		if local.FileID != 0 {
+			result.entries = slices.Insert(result.entries, index, local)
+		}
+	}
+	return result
+}
+
+// getRange returns the part of [offset, offset+length) that lies inside data.
+func getRange(data []byte, offset, length int64) []byte {
+	size := int64(len(data))
+	return data[min(offset, size):min(offset+length, size)]
+}
+
+func checkFileSize(size uint64) error {
+	if size > client.MaxObjectSize {
+		return unix.EFBIG
+	}
+	return nil
+}

@@ -1,0 +1,71 @@
+package mount
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/mount/fusedevice"
+)
+
+type request = fusedevice.Request
+
+// waiter is a request or a background task. GetContext must be called before
+// blocking and only then, because it costs a request a goroutine handoff.
+type waiter interface {
+	GetContext() context.Context
+}
+
+type backgroundTask struct{ ctx context.Context }
+
+func (t backgroundTask) GetContext() context.Context { return t.ctx }
+
+// waitMutex is a mutex that may be held across requests to the store. Waiting
+// for it ends with the waiter's context.
+type waitMutex chan struct{}
+
+func newWaitMutex() waitMutex { return make(waitMutex, 1) }
+
+func (m waitMutex) tryLock() bool {
+	select {
+	case m <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+func (m waitMutex) lock(w waiter) error {
+	if m.tryLock() {
+		return nil
+	}
+	ctx := w.GetContext()
+	select {
+	case m <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (m waitMutex) unlock() { <-m }
+
+// sleep waits for duration, for wake or for the end of ctx, whose error it returns.
+func sleep(ctx context.Context, duration time.Duration, wake <-chan struct{}) error {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-wake:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+// readClock returns a monotonic time that includes suspension (I5).
+func readClock() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now)
+	return time.Duration(now.Nano())
+}
