@@ -11,7 +11,7 @@ import (
 func (fs *fileSystem) replyWithHandle(r *request, n *node, opened descriptor, found *entry, flags uint32) error {
 	id, err := fs.nodes.addFile(n, opened, found, flags)
 	if err != nil {
-		opened.release(r)
+		opened.release()
 		return err
 	}
 	output := fusedevice.AddOutput[fuse.OpenOut](r)
@@ -106,7 +106,7 @@ func (fs *fileSystem) releaseFile(r *request) error {
 		if h, isHandle := open.descriptor.(*handle); isHandle {
 			fs.volume.locks.releaseHandle(h)
 		}
-		open.release(r)
+		open.release()
 	}
 	return nil
 }

@@ -109,7 +109,7 @@ func (d *draft) applyChange(w waiter, c *change) error {
 		return slices.ContainsFunc(c.attributes.Extended, func(later client.ExtendedAttribute) bool { return later.Name == earlier.Name })
 	})
 	d.attributes.Merge(&c.attributes, c.mask)
-	d.attributes.Extended = append(extended, c.attributes.Extended...)
+	d.attributes.Extended = slices.Concat(extended, c.attributes.Extended)
 	d.mask |= c.mask
 	d.attributes.ChangeTime = time.Now().UnixNano()
 	return nil

@@ -278,7 +278,7 @@ func (h *handle) flush(r *request, lockOwner uint64) error {
 	return h.commitLocked(r, f)
 }
 
-func (h *handle) release(r *request) {
+func (h *handle) release() {
 	h.closeReader()
 	f := h.file.Load()
 	v := f.volume

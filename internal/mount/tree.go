@@ -80,10 +80,8 @@ type descriptor interface {
 	// flush is called on every close of a writable descriptor.
 	flush(r *request, lockOwner uint64) error
 	sync(r *request) error
-	release(r *request)
+	release()
 }
-
-func (e *entry) exists() bool { return e.FileID != 0 }
 
 func (e *entry) getMode() uint32 { return getMode(e.key, &e.Info) }
 

@@ -31,7 +31,7 @@ func (d *bufferedDescriptor) update(r *request, edit editor) (entry, error) {
 }
 func (*bufferedDescriptor) flush(*request, uint64) error { return nil }
 func (*bufferedDescriptor) sync(*request) error          { return nil }
-func (*bufferedDescriptor) release(*request)             {}
+func (*bufferedDescriptor) release()                     {}
 
 // viewFile is a file in a transaction. It is stale once its name is removed.
 type viewFile struct {
