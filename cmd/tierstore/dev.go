@@ -65,6 +65,18 @@ type devUpFlags struct {
 	memoryLimit, memoryCache, diskCache, inlineBudget yamlfile.Size
 }
 
+// register adds the flags that describe a cluster, which bench shares.
+func (f *devUpFlags) register(flags *pflag.FlagSet) {
+	flags.IntVar(&f.nodesPerSite, "nodes-per-site", 3, "nodes in each site; can grow on a later run")
+	flags.IntVar(&f.metadataNodesPerSite, "metadata-nodes-per-site", 3, "how many of them may run the metadata service")
+	flags.DurationSliceVar(&f.roundTrips, "rtt", localcluster.DefaultRoundTrips[:], "round trips between sites 0-1, 0-2 and 1-2")
+	flags.StringVar(&f.settingsFile, "settings", "", "YAML file of node settings, as under the key settings of a topology")
+	flags.Var(&f.memoryLimit, "memory-limit", "memory of each node (default: a share of this machine)")
+	flags.Var(&f.memoryCache, "memory-cache", "memory cache of each node (default: a quarter of its memory)")
+	flags.Var(&f.diskCache, "disk-cache", "disk cache of each node (default 512MiB)")
+	flags.Var(&f.inlineBudget, "inline-budget", "bytes of small values that the metadata service may hold")
+}
+
 func (f *devUpFlags) apply(flags *pflag.FlagSet, options *localcluster.Options) error {
 	if len(f.roundTrips) == 1 {
 		f.roundTrips = []time.Duration{f.roundTrips[0], f.roundTrips[0], f.roundTrips[0]}
@@ -157,16 +169,9 @@ Without --detach, the cluster runs until this command is interrupted.`,
 		},
 	}
 	flags := command.Flags()
-	flags.IntVar(&f.nodesPerSite, "nodes-per-site", 3, "nodes in each site; can grow on a later run")
-	flags.IntVar(&f.metadataNodesPerSite, "metadata-nodes-per-site", 3, "how many of them may run the metadata service")
-	flags.DurationSliceVar(&f.roundTrips, "rtt", localcluster.DefaultRoundTrips[:], "round trips between sites 0-1, 0-2 and 1-2")
+	f.register(flags)
 	flags.BoolVar(&f.mount, "mount", false, "mount DIR/mnt/0, 1 and 2, one per site")
 	flags.BoolVar(&f.detach, "detach", false, "return when every site serves")
-	flags.StringVar(&f.settingsFile, "settings", "", "YAML file of node settings, as under the key settings of a topology")
-	flags.Var(&f.memoryLimit, "memory-limit", "memory of each node (default: a share of this machine)")
-	flags.Var(&f.memoryCache, "memory-cache", "memory cache of each node (default: a quarter of its memory)")
-	flags.Var(&f.diskCache, "disk-cache", "disk cache of each node (default 512MiB)")
-	flags.Var(&f.inlineBudget, "inline-budget", "bytes of small values that the metadata service may hold")
 	return command
 }
 

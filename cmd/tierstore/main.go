@@ -25,6 +25,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newCopyCommand(), newBackupCommand(), newRestoreCommand())
 	root.AddCommand(newS3Command(), newCSICommand())
 	root.AddCommand(newMountCommand())
+	root.AddCommand(newBenchCommand())
 	return root
 }
 

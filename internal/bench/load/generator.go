@@ -1,0 +1,237 @@
+// Package load is the open-loop load generator. It preloads, offers and audits
+// its share of a workload, and records a history and timing samples. A
+// coordinator calls the methods of Generator through net/rpc, in this process
+// or in another.
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/bench/driver"
+	"tierstore.example/tierstore/internal/bench/report"
+	"tierstore.example/tierstore/internal/history"
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/workload"
+)
+
+// ProtocolVersion changes with any type that crosses between processes.
+const ProtocolVersion = 1
+
+// AllSites is the site of a generator that drives every site.
+const AllSites = -1
+
+// None is an empty argument or result.
+type None = bool
+
+// Connect returns the stores of site for one of workload's interfaces.
+type Connect func(interfaceName string, site int) (driver.Site, error)
+
+// Config is a generator's part in a run.
+type Config struct {
+	ProtocolVersion int
+	WorkloadText    []byte
+	Overrides       workload.Overrides
+	// KeyRoot precedes every key.
+	KeyRoot string
+	// Index numbers the generator among all Count.
+	Index, Count int
+	// SiteIndex numbers it among the SiteCount generators with the same site.
+	SiteIndex, SiteCount int
+}
+
+// Generator offers one share of one run. Its exported methods have the form
+// that net/rpc requires, and are called in the order of their declaration.
+type Generator struct {
+	ctx     context.Context
+	connect Connect
+	site    int
+	// origin is the zero of the generator's clock.
+	origin time.Time
+
+	config   Config
+	workload *workload.Workload
+	datasets []*dataset
+	sites    [workload.SiteCount]driver.Site
+	weights  []float64
+	// retryTimeout bounds the retries of a transaction, and timeout an operation.
+	retryTimeout, timeout time.Duration
+
+	// measureStart is the end of the warmup. Recorded times count from it.
+	measureStart time.Time
+	routings     atomic.Pointer[[]Routing]
+	writerCount  atomic.Uint64
+	recording    *Recording
+	// mutex guards recording.Summary.
+	mutex sync.Mutex
+}
+
+// dataset is a workload.Dataset with the state of one generator.
+type dataset struct {
+	*workload.Dataset
+	keyPrefix string
+	// createdCount counts the keys that this generator began to create.
+	createdCount atomic.Int64
+}
+
+// keyIndexBits splits a history.Key into a dataset and an index.
+const keyIndexBits = 44
+
+// GetHistoryKey returns the number of key index of dataset in a history.
+func GetHistoryKey(dataset *workload.Dataset, index int64) history.Key {
+	return history.Key(dataset.Index)<<keyIndexBits | history.Key(index)
+}
+
+// SplitHistoryKey is the inverse of GetHistoryKey. The dataset index is out of
+// range for the seats of a replaced seat map.
+func SplitHistoryKey(key history.Key) (datasetIndex int, index int64) {
+	return int(key >> keyIndexBits), int64(key & (1<<keyIndexBits - 1))
+}
+
+// Recording is what a generator observed.
+type Recording struct {
+	History history.History
+	Samples report.Samples
+	Summary
+	// pendingParts is what TakePart has yet to return.
+	pendingParts []Part
+}
+
+// Summary is the part of a Recording that does not grow with the run.
+type Summary struct {
+	Lag            *hdrhistogram.Snapshot
+	Errors         map[string]report.ErrorCount
+	ConflictCount  int64
+	AuditReadCount int64
+}
+
+// NewGenerator returns a generator for site, or AllSites. ctx governs its work.
+func NewGenerator(ctx context.Context, site int, connect Connect) *Generator {
+	return &Generator{ctx: ctx, site: site, connect: connect, origin: time.Now(), recording: &Recording{Summary: Summary{Errors: map[string]report.ErrorCount{}}}}
+}
+
+// GetSite returns the generator's site, or AllSites.
+func (g *Generator) GetSite(_ None, site *int) error {
+	*site = g.site
+	return nil
+}
+
+// ReadClock returns the time on the generator's clock.
+func (g *Generator) ReadClock(_ None, now *time.Duration) error {
+	*now = time.Since(g.origin)
+	return nil
+}
+
+// GetCPUSeconds returns the CPU time of the generator's process.
+func (g *Generator) GetCPUSeconds(_ None, seconds *float64) error {
+	var usage unix.Rusage
+	err := unix.Getrusage(unix.RUSAGE_SELF, &usage)
+	*seconds = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+	return err
+}
+
+// Configure parses the workload and connects to the store.
+func (g *Generator) Configure(config Config, _ *None) (err error) {
+	if config.ProtocolVersion != ProtocolVersion {
+		return fmt.Errorf("the coordinator has protocol version %d, expected %d: %w", config.ProtocolVersion, ProtocolVersion, object.ErrInvalid)
+	}
+	if g.workload, err = workload.Parse(config.WorkloadText, config.Overrides); err != nil {
+		return err
+	}
+	g.config, g.retryTimeout = config, smallRetryTimeout
+	for _, definition := range g.workload.Datasets {
+		g.datasets = append(g.datasets, &dataset{Dataset: definition, keyPrefix: config.KeyRoot + definition.GetKeyPrefix()})
+		if definition.Size.Max > maxSmallRetrySize {
+			g.retryTimeout = max(g.retryTimeout, largeRetryTimeout, time.Duration(definition.Size.Max/minBytesPerSecond)*time.Second)
+		}
+	}
+	g.timeout = 2 * g.retryTimeout
+	for _, operation := range g.workload.Operations {
+		g.weights = append(g.weights, *operation.Weight)
+	}
+	g.routings.Store(&[]Routing{{From: -workload.MaxDuration}})
+	debug.SetMaxThreads(10_000 + workload.SiteCount*driver.MaxMountCallCount)
+	for site := range g.sites {
+		if g.drivesSite(site) {
+			if g.sites[site], err = g.connect(g.workload.Interface, site); err != nil {
+				return fmt.Errorf("connect to site %d: %w", site, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (g *Generator) drivesSite(site int) bool { return g.site == AllSites || g.site == site }
+
+// getTime returns the time since the end of the warmup.
+func (g *Generator) getTime() time.Duration { return time.Since(g.measureStart) }
+
+// countError adds err to the summary, under the name of its sentinel.
+func (g *Generator) countError(err error) {
+	kind := "other"
+	for _, sentinel := range append(object.SentinelErrors[:len(object.SentinelErrors):len(object.SentinelErrors)], errRetryTimeout, context.DeadlineExceeded) {
+		if errors.Is(err, sentinel) {
+			kind = sentinel.Error()
+			break
+		}
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	count := g.recording.Errors[kind]
+	if count.Count++; count.Example == "" {
+		count.Example = err.Error()
+	}
+	g.recording.Errors[kind] = count
+}
+
+// Part is a piece of a Recording that is small enough for one message.
+type Part struct {
+	History history.Export
+	Samples []report.Sample
+	// Summary is set in the last part only.
+	Summary *Summary
+}
+
+// TakePart returns the next part of the recording.
+func (g *Generator) TakePart(_ None, part *Part) error {
+	recording := g.recording
+	if recording.pendingParts == nil {
+		export := recording.History.Export()
+		for _, chunk := range export.Entries {
+			recording.pendingParts = append(recording.pendingParts, Part{History: history.Export{Entries: [][]history.Entry{chunk}}})
+		}
+		for _, chunk := range recording.Samples.TakeChunks() {
+			recording.pendingParts = append(recording.pendingParts, Part{Samples: chunk})
+		}
+		export.Entries = nil
+		recording.pendingParts = append(recording.pendingParts, Part{History: export, Summary: &recording.Summary})
+	}
+	const chunksPerPart = 256
+	for index := 0; index < chunksPerPart && len(recording.pendingParts) > 0; index++ {
+		next := recording.pendingParts[0]
+		recording.pendingParts[0], recording.pendingParts = Part{}, recording.pendingParts[1:]
+		next.History.Entries = append(next.History.Entries, part.History.Entries...)
+		*part = Part{History: next.History, Samples: append(part.Samples, next.Samples...), Summary: next.Summary}
+	}
+	return nil
+}
+
+// GetRecording returns the recording of a generator in this process.
+func GetRecording(generator *Generator) *Recording { return generator.recording }
+
+// Close releases the connections of generator.
+func Close(generator *Generator) {
+	for _, site := range generator.sites {
+		if site.Close != nil {
+			site.Close()
+		}
+	}
+}

@@ -1,0 +1,240 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/bench/driver"
+	"tierstore.example/tierstore/internal/bench/report"
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/workload"
+)
+
+const (
+	// sendInterval is the grid of send times, which bounds a lane's wakeups.
+	sendInterval = 100 * time.Microsecond
+	// ratePerLane is the rate that one dispatching thread keeps with ease.
+	ratePerLane = 150_000
+	// maxInFlightCount bounds a generator's operations in progress, and again its
+	// isolated ones. Beyond it an operation fails without being sent.
+	maxInFlightCount = 1 << 17
+	// contextInterval is the span of send times that share one context, which
+	// saves a timer per operation.
+	contextInterval = 5 * time.Millisecond
+	// drainMargin is how long after its timeout an operation counts as stuck.
+	drainMargin = time.Minute
+	// ballastSize is never touched. It spaces out garbage collections while
+	// the recording is small.
+	ballastSize = 512 << 20
+)
+
+// Routing says where operations go from time From, as faults come and go.
+type Routing struct {
+	From  time.Duration
+	Sites [workload.SiteCount]SiteRouting
+}
+
+// SiteRouting is the state of one site.
+type SiteRouting struct {
+	// IsDown moves the site's clients to the other sites.
+	IsDown bool
+	// IsIsolated says that the site is cut off or paused. It keeps its clients.
+	IsIsolated bool
+	// IsolatedNodes are cut off or paused. Each keeps a 1/NodeCount share.
+	IsolatedNodes []string
+	NodeCount     int
+}
+
+// AddRouting applies routing to the operations scheduled from routing.From.
+func (g *Generator) AddRouting(routing Routing, _ *None) error {
+	g.routings.Store(new(append(slices.Clone(*g.routings.Load()), routing)))
+	return nil
+}
+
+// job is one operation on its way to a worker.
+type job struct {
+	ctx        context.Context
+	client     workload.Client
+	site       int
+	store      driver.Store
+	isIsolated bool
+}
+
+// route draws the job of operation index. The site is a function of the index
+// and the routing alone, so generators of different sites agree on it.
+func (g *Generator) route(index uint64, scheduled time.Duration) (next job) {
+	next.client = workload.Client{Random: workload.NewRandom(g.workload.Seed, index), Elapsed: scheduled}
+	random := &next.client.Random
+	next.client.HomeSite = random.DrawWeighted(g.workload.SiteWeights)
+	routings := *g.routings.Load()
+	for routings[len(routings)-1].From > scheduled {
+		routings = routings[:len(routings)-1]
+	}
+	sites := &routings[len(routings)-1].Sites
+	next.site = next.client.HomeSite
+	// The draw is made even if it is not needed, so that faults change no key.
+	draw := random.DrawFraction()
+	if sites[next.site].IsDown {
+		step := 1 + int(2*draw)
+		for _, offset := range []int{step, workload.SiteCount - step} {
+			if other := (next.client.HomeSite + offset) % workload.SiteCount; !sites[other].IsDown && (sites[next.site].IsDown || sites[next.site].IsIsolated) {
+				next.site = other
+			}
+		}
+		draw = math.Mod(2*draw, 1)
+	}
+	routing, stores := &sites[next.site], &g.sites[next.site]
+	if nodeIndex := int(draw * float64(routing.NodeCount)); routing.IsIsolated {
+		next.store, next.isIsolated = stores.Isolated, true
+	} else if nodeIndex < len(routing.IsolatedNodes) && stores.Nodes[routing.IsolatedNodes[nodeIndex]] != nil {
+		next.store, next.isIsolated = stores.Nodes[routing.IsolatedNodes[nodeIndex]], true
+	} else {
+		next.store = stores.Load
+	}
+	return next
+}
+
+// Offer runs the warmup, which ends at measureStart on the generator's clock,
+// and the measured interval. It returns when every operation has ended.
+func (g *Generator) Offer(measureStart time.Duration, _ *None) error {
+	ballast := make([]byte, ballastSize)
+	defer runtime.KeepAlive(ballast)
+	g.measureStart = g.origin.Add(measureStart)
+	schedule := g.workload.GetSchedule()
+	laneCount := int(min(math.Ceil(schedule.GetPeakRate()/float64(g.config.Count)/ratePerLane), float64(runtime.GOMAXPROCS(0))))
+	lag := report.NewHistogram(2)
+	var lanes, workers sync.WaitGroup
+	for laneIndex := range laneCount {
+		lanes.Go(func() {
+			lane := &lane{generator: g, workers: &workers, maxWorkerCount: maxInFlightCount / laneCount, lag: report.NewHistogram(2)}
+			lane.dispatch(schedule, uint64(laneIndex*g.config.SiteCount+g.config.SiteIndex), uint64(laneCount*g.config.SiteCount))
+			g.mutex.Lock()
+			defer g.mutex.Unlock()
+			lag.Merge(lane.lag)
+		})
+	}
+	lanes.Wait()
+	g.recording.Lag = lag.Export()
+	drained := make(chan struct{})
+	go func() {
+		workers.Wait()
+		close(drained)
+	}()
+	select {
+	case <-drained:
+		return g.ctx.Err()
+	case <-g.ctx.Done():
+		return g.ctx.Err()
+	case <-time.After(g.timeout + drainMargin):
+		return fmt.Errorf("operations are unaccounted for: they did not return within %v of the last send time", g.timeout+drainMargin)
+	}
+}
+
+// lane dispatches a share of the schedule to its own workers.
+type lane struct {
+	generator      *Generator
+	workers        *sync.WaitGroup
+	maxWorkerCount int
+	lag            *hdrhistogram.Histogram
+
+	mutex sync.Mutex
+	// idleWorkers is a stack, so that the same few workers stay in the CPU cache.
+	idleWorkers []*worker
+	// inFlightCounts has the jobs in progress by whether they are isolated.
+	inFlightCounts map[bool]int
+	isClosed       bool
+}
+
+// dispatch starts operations first, first+stride, ... at their send times.
+func (l *lane) dispatch(schedule workload.Schedule, first, stride uint64) {
+	g := l.generator
+	// The runtime's timers are a millisecond coarse, so the lane sleeps in the
+	// kernel. The thread ends with the goroutine, and its timer slack with it.
+	runtime.LockOSThread()
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)
+	l.inFlightCounts = map[bool]int{}
+	defer l.close()
+	var ctx context.Context
+	contextEnd := time.Duration(math.MinInt64)
+	rejecter := newWorker(g)
+	for index, count := first, schedule.GetCount(); index < count && g.ctx.Err() == nil; index += stride {
+		scheduled := schedule.GetSendTime(index).Truncate(sendInterval) - g.workload.Warmup.Duration
+		now := g.getTime()
+		for ; now < scheduled && g.ctx.Err() == nil; now = g.getTime() {
+			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(min(scheduled-now, 100*time.Millisecond)))), nil)
+		}
+		next := g.route(index, scheduled)
+		if !g.drivesSite(next.site) {
+			continue
+		}
+		if scheduled >= 0 {
+			report.RecordDuration(l.lag, now-scheduled)
+		}
+		if scheduled >= contextEnd {
+			contextEnd = scheduled + contextInterval
+			ctx = newExpiringContext(g.ctx, g.measureStart.Add(contextEnd+g.timeout))
+		}
+		if next.ctx = ctx; !l.start(next) {
+			rejecter.reject(next, fmt.Errorf("the generator has %d operations in progress: %w", l.maxWorkerCount, object.ErrOverloaded))
+		}
+	}
+}
+
+// newExpiringContext returns a context that only its deadline or parent ends.
+func newExpiringContext(parent context.Context, deadline time.Time) context.Context {
+	ctx, cancel := context.WithDeadline(parent, deadline)
+	context.AfterFunc(ctx, cancel)
+	return ctx
+}
+
+// start gives next to a worker, unless too many jobs are in progress.
+func (l *lane) start(next job) bool {
+	l.mutex.Lock()
+	if l.inFlightCounts[next.isIsolated] >= l.maxWorkerCount {
+		l.mutex.Unlock()
+		return false
+	}
+	l.inFlightCounts[next.isIsolated]++
+	var idle *worker
+	if last := len(l.idleWorkers) - 1; last >= 0 {
+		idle, l.idleWorkers = l.idleWorkers[last], l.idleWorkers[:last]
+	}
+	l.mutex.Unlock()
+	if idle == nil {
+		idle = newWorker(l.generator)
+		l.workers.Go(func() { l.serve(idle) })
+	}
+	idle.jobs <- next
+	return true
+}
+
+func (l *lane) serve(w *worker) {
+	for next := range w.jobs {
+		w.execute(next)
+		l.mutex.Lock()
+		l.inFlightCounts[next.isIsolated]--
+		if l.isClosed {
+			close(w.jobs)
+		} else {
+			l.idleWorkers = append(l.idleWorkers, w)
+		}
+		l.mutex.Unlock()
+	}
+}
+
+func (l *lane) close() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isClosed = true
+	for _, idle := range l.idleWorkers {
+		close(idle.jobs)
+	}
+}
