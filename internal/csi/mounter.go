@@ -71,9 +71,7 @@ func waitForMount(ctx context.Context, command *exec.Cmd, mountPoint string) err
 		case err := <-exited:
 			return errors.Join(errors.New("the mount process exited"), err)
 		case <-ctx.Done():
-			killErr := syscall.Kill(-command.Process.Pid, syscall.SIGKILL)
-			<-exited
-			return errors.Join(ctx.Err(), killErr)
+			return errors.Join(ctx.Err(), syscall.Kill(-command.Process.Pid, syscall.SIGKILL), <-exited)
 		case <-time.After(mountPollInterval):
 			if isMounted, err := isMountPoint(mountPoint); err == nil && isMounted {
 				return nil
