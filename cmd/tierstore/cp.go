@@ -28,19 +28,28 @@ A copy within the store moves no bytes.`,
 	isRecursive := command.Flags().BoolP("recursive", "r", false, "copy a directory")
 	showsProgress := command.Flags().Bool("progress", term.IsTerminal(int(os.Stderr.Fd())), "show a progress bar; on by default on a terminal")
 	return attachClient(command, func(command *cobra.Command, store *client.Client, arguments []string) error {
-		// The total grows as files are found. One extra byte keeps the bar unfinished until the end.
-		bar := progressbar.NewOptions64(1, progressbar.OptionSetWriter(command.ErrOrStderr()), progressbar.OptionSetVisibility(*showsProgress),
-			progressbar.OptionShowBytes(true), progressbar.OptionShowCount(), progressbar.OptionUseIECUnits(true), progressbar.OptionThrottle(100*time.Millisecond))
+		bar := newByteProgressBar(command, *showsProgress)
 		job := treecopy.Job{Client: store, Source: arguments[0], Destination: arguments[1], IsRecursive: *isRecursive, Progress: copyProgress{bar}}
 		err := job.Run(command.Context())
-		if err == nil {
-			_ = bar.Finish()
-		}
-		if *showsProgress {
-			fmt.Fprintln(command.ErrOrStderr())
-		}
+		endProgressBar(command, bar, *showsProgress, err)
 		return err
 	})
+}
+
+// newByteProgressBar returns a bar whose total grows through AddMax64. One extra
+// byte keeps it unfinished until endProgressBar.
+func newByteProgressBar(command *cobra.Command, isVisible bool) *progressbar.ProgressBar {
+	return progressbar.NewOptions64(1, progressbar.OptionSetWriter(command.ErrOrStderr()), progressbar.OptionSetVisibility(isVisible),
+		progressbar.OptionShowBytes(true), progressbar.OptionShowCount(), progressbar.OptionUseIECUnits(true), progressbar.OptionThrottle(100*time.Millisecond))
+}
+
+func endProgressBar(command *cobra.Command, bar *progressbar.ProgressBar, isVisible bool, err error) {
+	if err == nil {
+		_ = bar.Finish()
+	}
+	if isVisible {
+		fmt.Fprintln(command.ErrOrStderr())
+	}
 }
 
 // copyProgress keeps a failure to draw the bar, or a file that grows, from failing the copy.

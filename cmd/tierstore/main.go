@@ -23,6 +23,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newStatusCommand(), newTopCommand(), newCredentialCommand(), newClusterCommand())
 	root.AddCommand(newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newRemoveCommand())
 	root.AddCommand(newCopyCommand(), newBackupCommand(), newRestoreCommand())
+	root.AddCommand(newWarmupCommand(), newFsckCommand())
 	root.AddCommand(newS3Command(), newCSICommand())
 	root.AddCommand(newMountCommand())
 	root.AddCommand(newBenchCommand())

@@ -20,6 +20,11 @@ type Procedure[Request, Response any] struct {
 	access transport.Access
 }
 
+// NewProcedure declares a procedure of another package.
+func NewProcedure[Request, Response any](method transport.Method, access transport.Access) Procedure[Request, Response] {
+	return Procedure[Request, Response]{method, access}
+}
+
 // None is an empty request or response.
 type None struct{}
 
@@ -106,8 +111,11 @@ func (p Procedure[Request, Response]) serve(request *transport.Request, handler 
 
 // Call runs p on the node that client is connected to.
 func (p Procedure[Request, Response]) Call(ctx context.Context, client *Client, request Request) (Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
-	defer cancel()
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, defaultTimeout)
+		defer cancel()
+	}
 	return p.exchange(request, func(request, response codec.Message) error {
 		return client.peer.Call(ctx, p.method, request, response)
 	})

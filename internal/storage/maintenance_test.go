@@ -14,15 +14,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tierstore.example/tierstore/internal/admin"
 	"tierstore.example/tierstore/internal/blockstore"
 	"tierstore.example/tierstore/internal/cluster"
-	"tierstore.example/tierstore/internal/codec/codectest"
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/security"
-	"tierstore.example/tierstore/internal/transport"
 )
-
-func FuzzCheckRequest(f *testing.F) { codectest.FuzzMessage(f, CheckRequest{Collect: true}) }
 
 // deleteObjects deletes all but every keepEvery-th object, and notes that in contents.
 func (c *testCluster) deleteObjects(contents map[string][]byte, keepEvery int) {
@@ -340,17 +337,17 @@ func TestCheckFindsAndRepairsProblems(t *testing.T) {
 	}
 	request := CheckRequest{CheckOptions: blockstore.CheckOptions{Verify: true, Repair: true}}
 	address := c.sharedMap.Load().Nodes[0].Address
-	peer := transport.NewPeer(c.network.IssueIdentity(security.Credential{Name: "user"}), address)
-	defer peer.Close()
-	if _, err := RequestCheck(t.Context(), peer, request); !errors.Is(err, object.ErrPermission) {
-		t.Errorf("RequestCheck without an admin credential = %v, expected ErrPermission", err)
+	user := admin.NewClient(c.network.IssueIdentity(security.Credential{Name: "user"}), address)
+	defer user.Close()
+	if _, err := CheckProcedure.Call(t.Context(), user, request); !errors.Is(err, object.ErrPermission) {
+		t.Errorf("Check without an admin credential = %v, expected ErrPermission", err)
 	}
-	admin := transport.NewPeer(c.network.IssueIdentity(security.Credential{Name: "admin", Admin: true}), address)
-	defer admin.Close()
-	result, err := RequestCheck(t.Context(), admin, request)
+	administrator := admin.NewClient(c.network.IssueIdentity(security.Credential{Name: "admin", Admin: true}), address)
+	defer administrator.Close()
+	result, err := CheckProcedure.Call(t.Context(), administrator, request)
 	if err != nil || result.MissingBlocks != 1 || result.UnderReplicatedBlocks != 1 || len(result.Problems) != 2 ||
 		result.Problems[0].Key != "lost" || result.Problems[1].Key != "damaged" {
-		t.Fatalf("RequestCheck = %+v, %v; expected keys lost and damaged", result.CheckReport, err)
+		t.Fatalf("Check = %+v, %v; expected keys lost and damaged", result.CheckReport, err)
 	}
 	c.submit(object.Mutation{Kind: object.Delete, Key: "lost"})
 	c.waitUntil("the check passes", func() bool {

@@ -83,10 +83,11 @@ type Store struct {
 	blocks      *blockstore.Store
 	cache       *cache.Cache
 	maintenance *maintenance.Service
-	checks      *blockstore.Admission
-	lifetime    context.Context
-	stop        context.CancelFunc
-	closeOnce   sync.Once
+	// checkMutex admits one check at a time, as each holds every block ID in memory.
+	checkMutex sync.Mutex
+	lifetime   context.Context
+	stop       context.CancelFunc
+	closeOnce  sync.Once
 }
 
 // Open loads the node's blocks, registers its handlers and starts its background work.
@@ -101,7 +102,7 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{config: config, blocks: blocks, checks: blockstore.NewAdmission("check storage", 1, 4)}
+	s := &Store{config: config, blocks: blocks}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.cache = cache.Open(cache.Config{
 		Self: config.Self, Directory: config.FS.PathJoin(config.Directory, "cache"), FS: config.FS,
@@ -112,7 +113,7 @@ func Open(config Config) (*Store, error) {
 		Self: config.Self, Cluster: config.Cluster, Metadata: config.Metadata, Blocks: blocks, Logger: config.Logger,
 		PartitionInlineBudget: config.PartitionInlineBudget, Tuning: config.Tuning.Maintenance,
 	})
-	config.Network.Handle(methodCheck, transport.AccessAdmin, s.handleCheck)
+	CheckProcedure.Handle(config.Network, s.Check)
 	if config.Registerer != nil {
 		if err := config.Registerer.Register(statusCollector{s}); err != nil {
 			_ = s.Close() // Close always returns nil.
@@ -127,7 +128,6 @@ func Open(config Config) (*Store, error) {
 func (s *Store) Close() error {
 	s.closeOnce.Do(func() {
 		s.stop()
-		s.checks.Close()
 		s.maintenance.Close()
 		s.cache.Close()
 		s.blocks.Close()

@@ -1,0 +1,101 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/term"
+
+	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/object"
+)
+
+// warmupRangeSize is the most bytes that one request of a warmup reads.
+const warmupRangeSize = 1 << 20
+
+func newWarmupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "warmup PREFIX",
+		Short: "Load the objects under a prefix into the caches of the client's site",
+		Long: `Reads every object whose key starts with PREFIX, which leaves its bytes at their
+homes in the site that the configuration names. What exceeds the site's cache
+limits is evicted again.`,
+		Example: `  tierstore warmup seatmaps/ --config deployment/client-2.yaml
+  tierstore warmup '' --parallel 16`,
+		Args: cobra.ExactArgs(1),
+	}
+	showsProgress := command.Flags().Bool("progress", term.IsTerminal(int(os.Stderr.Fd())), "show a progress bar; on by default on a terminal")
+	parallelCount := command.Flags().Int("parallel", 64, "reads in flight")
+	return attachClient(command, func(command *cobra.Command, store *client.Client, arguments []string) error {
+		if *parallelCount < 1 {
+			return fmt.Errorf("--parallel is %d, expected at least 1: %w", *parallelCount, client.ErrInvalid)
+		}
+		start := time.Now()
+		job := warmup{store: store, prefix: arguments[0], bar: newByteProgressBar(command, *showsProgress)}
+		err := job.run(command.Context(), *parallelCount)
+		endProgressBar(command, job.bar, *showsProgress, err)
+		if err != nil {
+			return err
+		}
+		cachedBytes := job.tierBytes[object.TierMemory].Load() + job.tierBytes[object.TierDisk].Load() + job.tierBytes[object.TierNeighbor].Load()
+		fetchedBytes := job.tierBytes[object.TierRemote].Load() + job.tierBytes[object.TierDurable].Load()
+		_, err = fmt.Fprintf(command.OutOrStdout(), "%d objects in %v: %s fetched, %s already cached, prefetched or inline\n",
+			job.objectCount, time.Since(start).Round(time.Millisecond), formatByteCount(fetchedBytes), formatByteCount(cachedBytes))
+		return err
+	})
+}
+
+// warmup reads the objects under a prefix and discards their bytes.
+type warmup struct {
+	store       *client.Client
+	prefix      string
+	bar         *progressbar.ProgressBar
+	objectCount int
+	tierBytes   [object.TierCount]atomic.Int64
+}
+
+// run lists twice, first for the total, so that its memory does not grow with the keys.
+func (w *warmup) run(ctx context.Context, parallelCount int) error {
+	var totalBytes int64
+	for entry, err := range w.store.ListAll(ctx, client.ListRequest{Prefix: w.prefix}) {
+		if err != nil {
+			return err
+		}
+		totalBytes += entry.Size
+	}
+	w.bar.AddMax64(totalBytes)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelCount)
+	for entry, err := range w.store.ListAll(ctx, client.ListRequest{Prefix: w.prefix}) {
+		if err != nil {
+			return cmp.Or(group.Wait(), err)
+		}
+		if !object.IsDirectory(entry.Key) {
+			w.objectCount++
+		}
+		for offset := int64(0); offset < entry.Size && ctx.Err() == nil; offset += warmupRangeSize {
+			group.Go(func() error { return w.readRange(ctx, entry.Key, offset) })
+		}
+	}
+	return group.Wait()
+}
+
+func (w *warmup) readRange(ctx context.Context, key string, offset int64) error {
+	return client.RetryOverloaded(ctx, func() error {
+		result, err := w.store.GetRange(ctx, key, offset, warmupRangeSize)
+		if errors.Is(err, client.ErrNotFound) {
+			return nil // The object was deleted after it was listed.
+		}
+		w.tierBytes[result.Tier].Add(int64(len(result.Data)))
+		_ = w.bar.Add(len(result.Data)) // An object that grew only overfills the bar.
+		return err
+	})
+}
