@@ -59,18 +59,23 @@ func (q *repairQueue) getLength() int64 {
 }
 
 func (s *Store) runRepairWorker(ctx context.Context) {
-	for {
+	for backoff := time.Duration(1); ; {
+		var block BlockInfo
 		select {
-		case block := <-s.repairs.blocks:
-			// ErrExpired means that the block was collected after it was offered.
-			if err := s.repairBlock(ctx, block); err != nil && ctx.Err() == nil && !errors.Is(err, object.ErrExpired) {
-				s.config.Logger.Warn("repairing a block failed", "block", block.ID, "error", err)
-				Sleep(ctx, s.config.Tuning.ReconcileInterval)
-			}
-			s.repairs.finish(block.ID)
+		case block = <-s.repairs.blocks:
 		case <-ctx.Done():
 			return
 		}
+		// ErrExpired means that the block was collected after it was offered.
+		if err := s.repairBlock(ctx, block); err == nil || ctx.Err() != nil || errors.Is(err, object.ErrExpired) {
+			backoff = 1
+		} else {
+			// A full or broken disk would otherwise fetch blocks for ever at the full rate.
+			s.config.Logger.Warn("repairing a block failed", "block", block.ID, "error", err)
+			Sleep(ctx, backoff*s.config.Tuning.ReconcileInterval)
+			backoff = min(2*backoff, maxReconcileBackoff)
+		}
+		s.repairs.finish(block.ID)
 	}
 }
 
