@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -247,10 +248,17 @@ func TestPrivateMappingIsSnapshotAndSharedIsRefused(t *testing.T) {
 	expectErrno(t, "shared mmap", getError(unix.Mmap(int(reader.Fd()), 0, 4096, unix.PROT_READ, unix.MAP_SHARED)), unix.ENODEV)
 	mapping := must(unix.Mmap(int(reader.Fd()), 0, len(first), unix.PROT_READ, unix.MAP_PRIVATE))
 	defer unix.Munmap(mapping) //nolint:errcheck
-	firstByte := mapping[0]
+	// A page fault in Go code would block the garbage collector, and with it the
+	// store that runs in this process. A system call does not.
+	copyMapping := func(length int) []byte {
+		path := filepath.Join(t.TempDir(), "copy")
+		check(t, os.WriteFile(path, mapping[:length], 0o600))
+		return must(os.ReadFile(path))
+	}
+	firstByte := copyMapping(1)[0]
 	a.write("f", string(second))
 	b.expectContent("f", string(second))
-	if firstByte != first[0] || !bytes.Equal(mapping, first) {
+	if firstByte != first[0] || !bytes.Equal(copyMapping(len(first)), first) {
 		t.Error("the mapping changed when the file was replaced")
 	}
 }

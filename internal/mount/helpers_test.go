@@ -25,7 +25,8 @@ import (
 )
 
 // A process must not serve a mount that it uses, so the tests run their own
-// binary as the mount command.
+// binary as the mount command. They are not parallel, because a fork flushes the
+// descriptors of every test.
 const mountArgument = "serve-mount"
 
 func TestMain(m *testing.M) {
@@ -82,7 +83,7 @@ func startMount(t testing.TB, configPath string, flags ...string) *testMount {
 	// Unlike t.TempDir, this directory is searchable by other users.
 	directory := must(os.MkdirTemp("", "tierstore-mount-"))
 	command := exec.Command("/proc/self/exe", append(append([]string{mountArgument, "-config", configPath}, flags...), directory)...)
-	command.Stderr = os.Stderr
+	command.Stderr, command.SysProcAttr = os.Stderr, &unix.SysProcAttr{Pdeathsig: unix.SIGTERM}
 	output := must(command.StdoutPipe())
 	check(t, command.Start())
 	t.Cleanup(func() {
@@ -102,7 +103,6 @@ func startMount(t testing.TB, configPath string, flags ...string) *testMount {
 
 // startMounts mounts one store in two sites.
 func startMounts(t *testing.T) (first, second *testMount, store *client.Client) {
-	t.Parallel()
 	cluster := clienttest.Start(t, clienttest.Options{})
 	return startMount(t, cluster.WriteConfig(0)), startMount(t, cluster.WriteConfig(1)), cluster.NewClient(t, 2)
 }

@@ -1,0 +1,150 @@
+package mount
+
+import (
+	"errors"
+	"io"
+	"math"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/codec/codectest"
+)
+
+func flock(opened *os.File, operation int) error {
+	for {
+		if err := unix.Flock(int(opened.Fd()), operation); !errors.Is(err, unix.EINTR) {
+			return err
+		}
+	}
+}
+
+func lockBytes(opened *os.File, lockType int16, start, length int64) error {
+	return unix.FcntlFlock(opened.Fd(), unix.F_SETLK, &unix.Flock_t{Type: lockType, Whence: io.SeekStart, Start: start, Len: length})
+}
+
+func TestFlockIsClusterWide(t *testing.T) {
+	a, b, _ := startMounts(t)
+	first, local, remote := a.open("f", unix.O_RDWR|unix.O_CREAT), a.open("f", unix.O_RDWR), b.open("f", unix.O_RDWR|unix.O_CREAT)
+	check(t, flock(first, unix.LOCK_EX))
+	expectErrno(t, "lock on the same mount", flock(local, unix.LOCK_SH|unix.LOCK_NB), unix.EAGAIN)
+	expectErrno(t, "lock on another mount", flock(remote, unix.LOCK_SH|unix.LOCK_NB), unix.EAGAIN)
+	check(t, flock(first, unix.LOCK_SH))
+	check(t, flock(remote, unix.LOCK_SH|unix.LOCK_NB))
+	check(t, first.Close())
+	expectErrno(t, "exclusive lock beside a shared one", flock(local, unix.LOCK_EX|unix.LOCK_NB), unix.EAGAIN)
+	check(t, flock(remote, unix.LOCK_UN))
+	check(t, flock(local, unix.LOCK_EX|unix.LOCK_NB))
+}
+
+func TestByteRangeLocksAreClusterWide(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("f", "content")
+	first, second := a.open("f", unix.O_RDWR), b.open("f", unix.O_RDWR)
+	check(t, lockBytes(first, unix.F_WRLCK, 0, 30))
+	check(t, lockBytes(first, unix.F_UNLCK, 10, 10))
+	check(t, lockBytes(second, unix.F_WRLCK, 10, 10))
+	expectErrno(t, "overlapping lock", lockBytes(second, unix.F_RDLCK, 19, 2), unix.EAGAIN)
+	query := unix.Flock_t{Type: unix.F_RDLCK, Start: 15}
+	if check(t, unix.FcntlFlock(second.Fd(), unix.F_GETLK, &query)); query.Type != unix.F_WRLCK || query.Start != 20 || query.Len != 10 {
+		t.Errorf("F_GETLK = %+v, expected a write lock on 10 bytes at 20", query)
+	}
+	writeAt(t, first, 0, "C")
+	check(t, a.open("f", unix.O_RDONLY).Close())
+	check(t, lockBytes(second, unix.F_WRLCK, 0, 0))
+	expectRead(t, second, 0, 100, "Content")
+}
+
+func TestLockedIncrementsFromTwoSites(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("counter", "0\n")
+	var group sync.WaitGroup
+	for _, m := range []*testMount{a, a, b, b} {
+		group.Go(func() {
+			const script = `for i in $(seq 15); do flock lock sh -c 'n=$(cat counter); echo $((n+1)) > counter'; done`
+			if output, err := m.newShell(script).CombinedOutput(); err != nil {
+				t.Errorf("%v: %s", err, output)
+			}
+		})
+	}
+	group.Wait()
+	b.expectContent("counter", "60\n")
+}
+
+func TestPausedHolderLosesLockAndItsWritesAreRefused(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("f", "initial")
+	paused, successor := a.open("f", unix.O_RDWR), b.open("f", unix.O_RDWR)
+	check(t, flock(paused, unix.LOCK_EX))
+	check(t, a.process.Signal(unix.SIGSTOP))
+	check(t, flock(successor, unix.LOCK_EX))
+	writeAt(t, successor, 0, "current")
+	check(t, successor.Close())
+	check(t, a.process.Signal(unix.SIGCONT))
+	writeAt(t, paused, 0, "expired")
+	expectErrno(t, "late write", paused.Sync(), unix.ENOLCK)
+	expectErrno(t, "late write to another file", os.WriteFile(a.getPath("g"), []byte("x"), 0o644), unix.ENOLCK)
+	a.runShell("echo another process group > h")
+	b.expectContent("f", "current")
+	b.expectAbsent("g")
+	check(t, errors.Join(flock(paused, unix.LOCK_UN), flock(paused, unix.LOCK_EX)))
+	writeAt(t, paused, 0, "renewed")
+	check(t, paused.Sync())
+}
+
+func TestDeadHoldersLocksAreFreed(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("f", "")
+	check(t, lockBytes(a.open("f", unix.O_RDWR), unix.F_WRLCK, 0, 0))
+	check(t, a.process.Kill())
+	waiting := b.open("f", unix.O_RDWR)
+	waitUntil(t, "the lock is free", func() bool { return lockBytes(waiting, unix.F_WRLCK, 0, 0) == nil })
+}
+
+func TestSignalEndsLockWait(t *testing.T) {
+	a, b, _ := startMounts(t)
+	check(t, flock(a.open("f", unix.O_RDWR|unix.O_CREAT), unix.LOCK_EX))
+	if status := b.runShell("flock -w 0.3 -E 7 f true || echo $?"); status != "7" {
+		t.Errorf("flock with an alarm printed %q, expected status 7", status)
+	}
+}
+
+func TestLockRangesMatchModel(t *testing.T) {
+	const size = 24
+	random := rand.New(rand.NewPCG(1, 2))
+	var locks []lockRange
+	// The model holds 0 for no lock, 1 for a shared one and 2 for an exclusive one.
+	var model [2][size]int
+	for step := range 5000 {
+		owner, start, level := random.IntN(2), random.IntN(size), random.IntN(3)
+		end := start + random.IntN(size-start)
+		requested := lockRange{owner: uint64(owner), start: uint64(start), end: uint64(end), isExclusive: level == 2}
+		isConflict := false
+		for _, other := range model[1-owner][start : end+1] {
+			isConflict = isConflict || other+level > 2
+		}
+		if level == 0 {
+			locks = removeRange(locks, &requested)
+		} else if actual := findConflict(locks, &requested) != nil; actual != isConflict {
+			t.Fatalf("step %d: conflict of %+v with %+v = %t, expected %t", step, requested, locks, actual, isConflict)
+		} else if isConflict {
+			continue
+		} else {
+			locks = addRange(locks, requested)
+		}
+		for index := start; index <= end; index++ {
+			model[owner][index] = level
+		}
+	}
+}
+
+func FuzzLockTable(f *testing.F) {
+	codectest.FuzzMessage(f, lockTable{delegateID: 1, locks: []lockRange{{sessionID: 2, end: math.MaxInt64, isFlock: true}}})
+}
+
+func FuzzMoveRecord(f *testing.F) { codectest.FuzzMessage(f, moveRecord{"a/", "b/"}) }
+
+func FuzzJournalRecord(f *testing.F) { codectest.FuzzMessage(f, journalRecord{2, 1, "a/"}) }
