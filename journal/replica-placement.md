@@ -50,10 +50,12 @@ cluster map never learned of the fault.
 | Dead site | 35, 37 | 90, 40 | 4.00 |
 | Cut-off site | 35, 38 | 259, 236 | 4.00 |
 | Paused node | 34, 35 | 256, 236 | 3.02 |
-| One disk takes 50 ms per operation | 37, 37 | 258, 259 | 3.7 |
+| One disk takes 50 ms per operation, first version | 37, 37 | 258, 259 | 3.7 |
+| The same, late nodes remembered | 37, 37 | 238, 239 | 3.03 |
 
-A paused node costs one late write, as it is then suspected. A slow disk answers pings, so each write that targets it
-(a third here) is late again. Remembering late nodes would remove that, and was not built.
+A paused node costs one late write, as it is then suspected. A slow disk answers pings, so at first each write that
+targeted it (a third here) was late again and the mean was 107-112 ms. Passing over a node for 5 s after a late copy
+brought the mean to 40 ms.
 
 ## Repair and rebalancing are one loop
 

@@ -27,7 +27,7 @@ func FuzzCheckRequest(f *testing.F) {
 	codectest.FuzzMessage(f, checkRequest{blocks: []BlockInfo{testBlock}})
 }
 func FuzzCheckReply(f *testing.F)  { codectest.FuzzMessage(f, checkReply{3, []bool{true}}) }
-func FuzzListRequest(f *testing.F) { codectest.FuzzMessage(f, listRequest{testBlock.ID}) }
+func FuzzListRequest(f *testing.F) { codectest.FuzzMessage(f, listRequest{Shard{1, 2}, testBlock.ID}) }
 func FuzzBlockList(f *testing.F)   { codectest.FuzzMessage(f, blockList{[]BlockInfo{testBlock}}) }
 
 func FuzzFileName(f *testing.F) {

@@ -27,10 +27,10 @@ func (s *Store) callNode(ctx context.Context, node cluster.NodeID, method transp
 	}, response)
 }
 
-// ListBlocks returns every block that node has a file for, in ID order.
-func (s *Store) ListBlocks(ctx context.Context, node cluster.NodeID) ([]BlockInfo, error) {
+// ListBlocks returns every block of shard that node has a file for, in ID order.
+func (s *Store) ListBlocks(ctx context.Context, node cluster.NodeID, shard Shard) ([]BlockInfo, error) {
 	var blocks []BlockInfo
-	var request listRequest
+	request := listRequest{shard: shard}
 	for {
 		var page blockList
 		if err := s.callNode(ctx, node, methodList, &request, &page); err != nil {

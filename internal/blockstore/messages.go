@@ -78,10 +78,17 @@ func (r *checkReply) Code(c *codec.Coder) {
 	codec.Slice(c, &r.isHeld, codec.Bool)
 }
 
-// listRequest asks for the next maxListLength blocks in ID order.
-type listRequest struct{ after object.BlockID }
+// listRequest asks for the next maxListLength blocks of shard in ID order.
+type listRequest struct {
+	shard Shard
+	after object.BlockID
+}
 
-func (r *listRequest) Code(c *codec.Coder) { r.after.Code(c) }
+func (r *listRequest) Code(c *codec.Coder) {
+	codec.Uint(c, &r.shard.Index)
+	codec.Uint(c, &r.shard.Count)
+	r.after.Code(c)
+}
 
 // blockList is the reply to methodList and the request of methodDelete.
 type blockList struct{ blocks []BlockInfo }

@@ -46,6 +46,8 @@ type Peers struct {
 
 type peerState struct {
 	isProbing, isSuspected atomic.Bool
+	// lateAt is when a block copy sent to the peer was last late, or nil.
+	lateAt atomic.Pointer[time.Time]
 	// mutex orders a ping's reply with its suspicion timer.
 	mutex sync.Mutex
 }

@@ -14,6 +14,15 @@ const groupCount = 1 << 16
 
 func getGroup(id object.BlockID) uint64 { return id.Random % groupCount }
 
+// Shard is one of Count equal sets of placement groups. Work that holds a table of
+// blocks in memory takes one shard at a time.
+type Shard struct{ Index, Count uint32 }
+
+// Contains reports whether block id belongs to the shard.
+func (s Shard) Contains(id object.BlockID) bool {
+	return s.Count <= 1 || uint32(getGroup(id))%s.Count == s.Index
+}
+
 func computeScore(hash uint64, id cluster.NodeID) uint64 {
 	return mixBits(hash + uint64(id)*0x9e3779b97f4a7c15)
 }

@@ -102,7 +102,9 @@ func (s *Store) handleList(request *transport.Request) {
 		return
 	}
 	s.checks.Submit(PriorityBulk, request, func() {
-		blocks := s.disk.listBlocks(func(block *localBlock) bool { return CompareBlockIDs(block.ID, list.after) > 0 })
+		blocks := s.disk.listBlocks(func(block *localBlock) bool {
+			return list.shard.Contains(block.ID) && CompareBlockIDs(block.ID, list.after) > 0
+		})
 		slices.SortFunc(blocks, func(a, b localBlock) int { return CompareBlockIDs(a.ID, b.ID) })
 		reply := blockList{blocks: make([]BlockInfo, min(len(blocks), maxListLength))}
 		for index := range reply.blocks {

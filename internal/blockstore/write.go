@@ -18,6 +18,9 @@ const (
 	// A copy is late after minLateCopyDelay, or lateCopyFactor times the average.
 	minLateCopyDelay = 200 * time.Millisecond
 	lateCopyFactor   = 4
+	// A node with a slow disk answers pings, so after a late copy it is passed over
+	// for latePenalty. Reconciliation later moves its blocks to it.
+	latePenalty = 5 * time.Second
 	// maxCopyAttempts bounds the nodes of one site that a write tries.
 	maxCopyAttempts = 5
 )
@@ -91,22 +94,36 @@ func (w *replication) run(ctx context.Context) error {
 	if w.sentCount > cluster.SiteCount {
 		w.store.fallbackWriteCount.Add(1)
 	}
+	now := time.Now()
+	for node, sentAt := range w.pending {
+		if now.Sub(sentAt) >= w.getLateDelay() {
+			w.store.peers.getState(node.ID).lateAt.Store(&now)
+		}
+	}
 	return nil
 }
 
-// rankCandidates orders each site's nodes by placement, live ones first.
+func (w *replication) getLateDelay() time.Duration {
+	return max(minLateCopyDelay, lateCopyFactor*time.Duration(w.store.copyLatency.Load()))
+}
+
+// rankCandidates orders each site's nodes by placement, prompt ones first and
+// silent ones last.
 func (w *replication) rankCandidates() {
 	m, hash := w.store.config.Cluster.GetMap(), getGroupHash(w.request.ID)
 	for site := range w.candidates {
-		var live, silent []*cluster.Node
+		var prompt, late, silent []*cluster.Node
 		for _, node := range RankNodes(m, site, hash, isPlaceable) {
-			if w.store.peers.IsLive(node) {
-				live = append(live, node)
-			} else {
+			switch lateAt := w.store.peers.getState(node.ID).lateAt.Load(); {
+			case !w.store.peers.IsLive(node):
 				silent = append(silent, node)
+			case lateAt != nil && time.Since(*lateAt) < latePenalty:
+				late = append(late, node)
+			default:
+				prompt = append(prompt, node)
 			}
 		}
-		nodes := slices.Concat(live, silent)
+		nodes := slices.Concat(prompt, late, silent)
 		w.candidates[site] = nodes[:min(len(nodes), maxCopyAttempts)]
 	}
 }
@@ -114,8 +131,7 @@ func (w *replication) rankCandidates() {
 // sendCopies aims for one copy in every site. While a site is late or has no
 // live node to try, it also aims for two in each of the others.
 func (w *replication) sendCopies() {
-	peers := w.store.peers
-	lateDelay := max(minLateCopyDelay, lateCopyFactor*time.Duration(w.store.copyLatency.Load()))
+	peers, lateDelay := w.store.peers, w.getLateDelay()
 	// expectedCounts counts the stored copies and those that are not late.
 	expectedCounts := w.copyCounts
 	var isLate [cluster.SiteCount]bool

@@ -54,21 +54,31 @@ type checkedBlock struct {
 }
 
 // Check verifies that every block that a record refers to satisfies I1.
-func (s *Service) Check(ctx context.Context, options blockstore.CheckOptions) (CheckReport, error) {
+func (s *Service) Check(ctx context.Context, options blockstore.CheckOptions) (report CheckReport, err error) {
+	_, shardCount, err := s.measureStoredBytes(ctx, s.config.Cluster.GetMap())
+	for index := uint32(0); index < shardCount && err == nil; index++ {
+		err = s.checkShard(ctx, blockstore.Shard{Index: index, Count: shardCount}, options, &report)
+	}
+	slices.Sort(report.UnreachableNodes)
+	report.UnreachableNodes = slices.Compact(report.UnreachableNodes)
+	return report, err
+}
+
+func (s *Service) checkShard(ctx context.Context, shard blockstore.Shard, options blockstore.CheckOptions, report *CheckReport) error {
 	// The scan comes first: what it finds was durable before the nodes are listed.
 	referenced := make(map[object.BlockID]*checkedBlock)
-	_, err := s.scanExtents(ctx, func(key string, _ int64, extent *object.Extent) {
+	_, err := s.scanExtents(ctx, shard, func(key string, _ int64, extent *object.Extent) {
 		if referenced[extent.Block] == nil {
 			referenced[extent.Block] = &checkedBlock{id: extent.Block, key: key}
 		}
 		referenced[extent.Block].liveBytes += extent.Length
 	})
 	if err != nil {
-		return CheckReport{}, err
+		return err
 	}
 	m := s.config.Cluster.GetMap()
-	blocks := s.loadInventory(ctx, m)
-	report := s.checkCopies(ctx, m, blocks, referenced, options.Verify)
+	blocks := s.loadInventory(ctx, m, shard)
+	s.checkCopies(ctx, m, blocks, referenced, options.Verify, report)
 	for id := range blocks.lengths {
 		if referenced[id] == nil {
 			report.UnreferencedBlocks++
@@ -82,18 +92,17 @@ func (s *Service) Check(ctx context.Context, options blockstore.CheckOptions) (C
 			degraded = append(degraded, block)
 		}
 	}
-	slices.SortFunc(degraded, func(a, b *checkedBlock) int { return len(a.holders) - len(b.holders) })
-	if err := s.reportProblems(ctx, degraded, &report); err != nil {
-		return CheckReport{}, err
+	if err := s.reportProblems(ctx, degraded, report); err != nil {
+		return err
 	}
 	if options.Repair {
 		s.requestRepairs(ctx, m, blocks, degraded)
 	}
-	return report, ctx.Err()
+	return ctx.Err()
 }
 
 // checkCopies fills in the holders of the referenced blocks.
-func (s *Service) checkCopies(ctx context.Context, m *cluster.Map, blocks *inventory, referenced map[object.BlockID]*checkedBlock, verify bool) (report CheckReport) {
+func (s *Service) checkCopies(ctx context.Context, m *cluster.Map, blocks *inventory, referenced map[object.BlockID]*checkedBlock, verify bool, report *CheckReport) {
 	for _, node := range blocks.unreachable {
 		report.UnreachableNodes = append(report.UnreachableNodes, node.Name)
 	}
@@ -116,8 +125,6 @@ func (s *Service) checkCopies(ctx context.Context, m *cluster.Map, blocks *inven
 			}
 		}
 	})
-	slices.Sort(report.UnreachableNodes)
-	return report
 }
 
 func (s *Service) reportProblems(ctx context.Context, degraded []*checkedBlock, report *CheckReport) error {
@@ -135,14 +142,14 @@ func (s *Service) reportProblems(ctx context.Context, degraded []*checkedBlock, 
 			}
 			report.MissingBlocks++
 		}
-		if len(report.Problems) < maxReportedProblems {
-			problem := Problem{Block: block.id.String(), Key: block.key}
-			for _, node := range block.holders {
-				problem.Holders = append(problem.Holders, node.Name)
-			}
-			slices.Sort(problem.Holders)
-			report.Problems = append(report.Problems, problem)
+		problem := Problem{Block: block.id.String(), Key: block.key}
+		for _, node := range block.holders {
+			problem.Holders = append(problem.Holders, node.Name)
 		}
+		slices.Sort(problem.Holders)
+		index, _ := slices.BinarySearchFunc(report.Problems, problem, func(a, b Problem) int { return len(a.Holders) - len(b.Holders) })
+		report.Problems = slices.Insert(report.Problems, index, problem)
+		report.Problems = report.Problems[:min(len(report.Problems), maxReportedProblems)]
 	}
 	return nil
 }

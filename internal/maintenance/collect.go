@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -33,27 +34,42 @@ type CollectReport struct {
 	scanDuration time.Duration
 }
 
+// shardHistory is what the collector remembers of a shard between its visits.
+type shardHistory struct {
+	wastedBytes  int64
+	skippedCount int
+}
+
+// runCollector visits one shard per interval. A voter that takes over starts at a
+// random one, so that frequent changes of the voter starve none.
 func (s *Service) runCollector(ctx context.Context) {
 	interval := s.config.Tuning.CollectInterval
-	var wastedBytes int64
-	skippedCount := 0
-	for delay := interval; blockstore.Sleep(ctx, delay); {
+	var histories []shardHistory
+	for delay, visitIndex := interval, rand.Uint32(); blockstore.Sleep(ctx, delay); visitIndex++ {
 		m := s.config.Cluster.GetMap()
 		if delay = interval; !s.isResponsible(m, m.Voters, 0) {
 			continue
 		}
+		storedBytes, shardCount, err := s.measureStoredBytes(ctx, m)
+		if err != nil {
+			continue
+		}
+		if len(histories) != int(shardCount) {
+			histories = make([]shardHistory, shardCount)
+		}
 		start := time.Now()
-		blocks := s.loadInventory(ctx, m)
+		blocks := s.loadInventory(ctx, m, blockstore.Shard{Index: visitIndex % shardCount, Count: shardCount})
 		delay = max(interval, restFactor*time.Since(start))
-		skippedCount++
-		if !s.hasExpiredBlock(blocks) || skippedCount < forcedScanFactor && !s.hasGarbage(ctx, m, blocks, wastedBytes) {
+		history := &histories[blocks.shard.Index]
+		history.skippedCount++
+		if !s.hasExpiredBlock(blocks) || history.skippedCount < forcedScanFactor && !hasGarbage(blocks, storedBytes/int64(shardCount), history.wastedBytes) {
 			continue
 		}
 		report, err := s.collect(ctx, m, blocks)
 		if err != nil && ctx.Err() == nil {
 			s.config.Logger.Warn("garbage collection failed and will be retried", "error", err)
 		}
-		wastedBytes, skippedCount, delay = report.wastedBytes, 0, max(delay, restFactor*report.scanDuration)
+		*history, delay = shardHistory{wastedBytes: report.wastedBytes}, max(delay, restFactor*report.scanDuration)
 	}
 }
 
@@ -67,16 +83,9 @@ func (s *Service) hasExpiredBlock(blocks *inventory) bool {
 	return false
 }
 
-// hasGarbage compares the size of the blocks with the partitions' usage counters.
-func (s *Service) hasGarbage(ctx context.Context, m *cluster.Map, blocks *inventory, wastedBytes int64) bool {
-	var liveBytes, blockBytes int64
-	for partition := range m.Partitions {
-		usage, err := s.config.Metadata.GetUsage(ctx, partition)
-		if err != nil {
-			return false
-		}
-		liveBytes += usage.ObjectBytes - usage.InlineBytes
-	}
+// hasGarbage compares the size of blocks with the usage counters' liveBytes.
+func hasGarbage(blocks *inventory, liveBytes, wastedBytes int64) bool {
+	var blockBytes int64
 	for _, length := range blocks.lengths {
 		blockBytes += int64(length)
 	}
@@ -85,9 +94,16 @@ func (s *Service) hasGarbage(ctx context.Context, m *cluster.Map, blocks *invent
 
 // Collect compacts sparse blocks and, after the grace period, deletes the blocks
 // that no version refers to. The blocks that it compacts go in the next collection.
-func (s *Service) Collect(ctx context.Context) (CollectReport, error) {
+func (s *Service) Collect(ctx context.Context) (total CollectReport, err error) {
 	m := s.config.Cluster.GetMap()
-	return s.collect(ctx, m, s.loadInventory(ctx, m))
+	_, shardCount, err := s.measureStoredBytes(ctx, m)
+	for index := uint32(0); index < shardCount && err == nil; index++ {
+		var report CollectReport
+		report, err = s.collect(ctx, m, s.loadInventory(ctx, m, blockstore.Shard{Index: index, Count: shardCount}))
+		total.DeletedBlocks, total.DeletedBytes = total.DeletedBlocks+report.DeletedBlocks, total.DeletedBytes+report.DeletedBytes
+		total.CompactedBlocks, total.CompactedBytes = total.CompactedBlocks+report.CompactedBlocks, total.CompactedBytes+report.CompactedBytes
+	}
+	return total, err
 }
 
 func (s *Service) collect(ctx context.Context, m *cluster.Map, blocks *inventory) (report CollectReport, err error) {
@@ -95,7 +111,9 @@ func (s *Service) collect(ctx context.Context, m *cluster.Map, blocks *inventory
 	defer s.collectMutex.Unlock()
 	start := time.Now()
 	liveBytes := make(map[object.BlockID]int64)
-	timestamp, err := s.scanExtents(ctx, func(_ string, _ int64, extent *object.Extent) { liveBytes[extent.Block] += extent.Length })
+	timestamp, err := s.scanExtents(ctx, blocks.shard, func(_ string, _ int64, extent *object.Extent) {
+		liveBytes[extent.Block] += extent.Length
+	})
 	if err != nil {
 		return report, err
 	}
@@ -109,7 +127,9 @@ func (s *Service) collect(ctx context.Context, m *cluster.Map, blocks *inventory
 	sparse, report.wastedBytes = selectSparseBlocks(blocks.lengths, liveBytes, timestamp)
 	var compactErr error
 	var compaction sync.WaitGroup
-	compaction.Go(func() { report.CompactedBlocks, report.CompactedBytes, compactErr = s.compact(ctx, sparse) })
+	compaction.Go(func() {
+		report.CompactedBlocks, report.CompactedBytes, compactErr = s.compact(ctx, blocks.shard, sparse)
+	})
 	report.DeletedBlocks, report.DeletedBytes, err = s.deleteGarbage(ctx, m, blocks, isGarbage)
 	compaction.Wait()
 	return report, errors.Join(err, compactErr)

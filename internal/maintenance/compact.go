@@ -48,7 +48,7 @@ func selectSparseBlocks(lengths map[object.BlockID]uint32, liveBytes map[object.
 
 // compact copies the referenced ranges of blocks into new packs. It returns the
 // number of blocks that it read and of bytes that it copied.
-func (s *Service) compact(ctx context.Context, blocks []blockstore.BlockInfo) (blockCount, byteCount int64, err error) {
+func (s *Service) compact(ctx context.Context, shard blockstore.Shard, blocks []blockstore.BlockInfo) (blockCount, byteCount int64, err error) {
 	if len(blocks) == 0 {
 		return 0, 0, nil
 	}
@@ -57,7 +57,7 @@ func (s *Service) compact(ctx context.Context, blocks []blockstore.BlockInfo) (b
 		references[block.ID] = nil
 	}
 	extentCount := 0
-	_, err = s.scanExtents(ctx, func(key string, offset int64, extent *object.Extent) {
+	_, err = s.scanExtents(ctx, shard, func(key string, offset int64, extent *object.Extent) {
 		if rewrites, isSparse := references[extent.Block]; isSparse && extentCount < maxCompactedExtents {
 			references[extent.Block] = append(rewrites, rewrite{key, offset, object.Value{*extent}})
 			extentCount++

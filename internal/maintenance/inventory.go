@@ -12,10 +12,11 @@ import (
 	"tierstore.example/tierstore/internal/object"
 )
 
-const maxParallelNodes = 16
+const maxParallelNodes, maxShardCount = 16, 4096
 
-// inventory lists the block files of the nodes that answered.
+// inventory lists the block files of one shard on the nodes that answered.
 type inventory struct {
+	shard        blockstore.Shard
 	blocksByNode map[*cluster.Node][]blockstore.BlockInfo
 	lengths      map[object.BlockID]uint32
 	// unreachable holds the nodes that are not out and did not answer.
@@ -35,14 +36,27 @@ func VisitNodes(m *cluster.Map, visit func(*cluster.Node)) {
 	_ = group.Wait() // No function returns an error.
 }
 
-func (s *Service) loadInventory(ctx context.Context, m *cluster.Map) *inventory {
-	result := &inventory{blocksByNode: make(map[*cluster.Node][]blockstore.BlockInfo), lengths: make(map[object.BlockID]uint32)}
+// measureStoredBytes returns the objects' bytes that are not inline, and the number
+// of shards to divide their blocks into.
+func (s *Service) measureStoredBytes(ctx context.Context, m *cluster.Map) (byteCount int64, shardCount uint32, err error) {
+	for partition := range m.Partitions {
+		usage, err := s.config.Metadata.GetUsage(ctx, partition)
+		if err != nil {
+			return 0, 0, fmt.Errorf("get usage of partition %d: %w", partition, err)
+		}
+		byteCount += usage.ObjectBytes - usage.InlineBytes
+	}
+	return byteCount, uint32(min(1+byteCount>>20/s.config.Tuning.CollectShardMiB, maxShardCount)), nil
+}
+
+func (s *Service) loadInventory(ctx context.Context, m *cluster.Map, shard blockstore.Shard) *inventory {
+	result := &inventory{shard: shard, blocksByNode: make(map[*cluster.Node][]blockstore.BlockInfo), lengths: make(map[object.BlockID]uint32)}
 	var mutex sync.Mutex
 	VisitNodes(m, func(node *cluster.Node) {
 		if node.State == cluster.NodeOut {
 			return
 		}
-		blocks, err := s.config.Blocks.ListBlocks(ctx, node.ID)
+		blocks, err := s.config.Blocks.ListBlocks(ctx, node.ID, shard)
 		mutex.Lock()
 		defer mutex.Unlock()
 		if err != nil {
@@ -57,9 +71,9 @@ func (s *Service) loadInventory(ctx context.Context, m *cluster.Map) *inventory 
 	return result
 }
 
-// scanExtents visits every stored extent at one stable timestamp, which it returns
-// (H24). offset is the extent's position in its object.
-func (s *Service) scanExtents(ctx context.Context, visit func(key string, offset int64, extent *object.Extent)) (object.Timestamp, error) {
+// scanExtents visits every extent stored in shard at one stable timestamp, which it
+// returns (H24). offset is the extent's position in its object.
+func (s *Service) scanExtents(ctx context.Context, shard blockstore.Shard, visit func(key string, offset int64, extent *object.Extent)) (object.Timestamp, error) {
 	timestamp, err := s.config.Metadata.Scan(ctx, "", func(page []object.KeyedRecord) error {
 		for _, entry := range page {
 			if entry.Record == nil {
@@ -68,7 +82,7 @@ func (s *Service) scanExtents(ctx context.Context, visit func(key string, offset
 			var offset int64
 			for index := range entry.Record.Value {
 				extent := &entry.Record.Value[index]
-				if extent.IsStored() {
+				if extent.IsStored() && shard.Contains(extent.Block) {
 					visit(entry.Key, offset, extent)
 				}
 				offset += extent.Length

@@ -32,6 +32,9 @@ type Tuning struct {
 	CollectInterval time.Duration `yaml:"collect_interval,omitempty"`
 	// CollectGrace is how long an unreferenced block stays for running readers.
 	CollectGrace time.Duration `yaml:"collect_grace,omitempty"`
+	// CollectShardMiB is the amount of stored bytes that one pass of the collector or
+	// of a check covers. A pass takes about 200 bytes of memory per block.
+	CollectShardMiB int64 `yaml:"collect_shard_mib,omitempty"`
 	// CompactMiBPerSecond bounds the rate at which compaction reads sparse blocks.
 	CompactMiBPerSecond int `yaml:"compact_mib_per_second,omitempty"`
 	// DisableDestage stops all destaging by age and by pressure, so that writers are
@@ -44,6 +47,7 @@ func (t Tuning) applyDefaults() Tuning {
 	t.DestageAge = cmp.Or(t.DestageAge, 10*time.Minute)
 	t.CollectInterval = cmp.Or(t.CollectInterval, 30*time.Second)
 	t.CollectGrace = cmp.Or(t.CollectGrace, time.Minute)
+	t.CollectShardMiB = cmp.Or(t.CollectShardMiB, 1<<20)
 	t.CompactMiBPerSecond = cmp.Or(t.CompactMiBPerSecond, 32)
 	return t
 }

@@ -54,9 +54,10 @@ func BenchmarkRead(b *testing.B) {
 			b.Run(fmt.Sprintf("%v/%dKiB", tier, length>>10), func(b *testing.B) {
 				c := startCluster(b, 3, func(config *Config) {
 					config.MemoryCacheBytes, config.DiskCacheBytes = 0, 0
-					if tier == object.TierMemory || tier == object.TierNeighbor {
+					switch tier {
+					case object.TierMemory, object.TierNeighbor:
 						config.MemoryCacheBytes = 64 << 20
-					} else if tier == object.TierDisk {
+					case object.TierDisk:
 						config.DiskCacheBytes = 64 << 20
 					}
 				})
@@ -65,7 +66,7 @@ func BenchmarkRead(b *testing.B) {
 					c.config.MemoryCacheBytes = 0
 					c.restartKeepingUnsyncedFiles(reader)
 				}
-				objects := slices.DeleteFunc(c.writeBlock(reader, MaxBlockSize).split(length), func(small testBlock) bool { return c.getHome(0, small) == reader })
+				objects := slices.DeleteFunc(c.writeBlock(reader, MaxBlockSize).split(length), func(small testBlock) bool { return c.getHome(small) == reader })
 				c.checkReads(reader, objects)
 				time.Sleep(time.Second) // The disk cache writes its last batch.
 				b.ReportAllocs()

@@ -212,7 +212,7 @@ func (c *testCluster) waitUntilConnected() {
 				continue
 			}
 			c.waitUntil(fmt.Sprintf("node %d reaches node %d", from.id, to.id), func() bool {
-				_, err := from.blocks.ListBlocks(c.t.Context(), to.id)
+				_, err := from.blocks.ListBlocks(c.t.Context(), to.id, blockstore.Shard{})
 				return err == nil && !from.blocks.GetPeers().IsSuspected(to.id)
 			})
 		}
@@ -358,9 +358,10 @@ func (c *testCluster) getTargets(id object.BlockID) (targets []*testNode) {
 	return targets
 }
 
-func (c *testCluster) getHome(site int, block testBlock) *testNode {
+// getHome returns the home of block in site 0.
+func (c *testCluster) getHome(block testBlock) *testNode {
 	r, _ := blockstore.NewRange(&block.value[0])
-	return c.nodes[blockstore.SelectNode(c.sharedMap.Load(), site, r.GetHash(), func(*cluster.Node) bool { return true }).ID-1]
+	return c.nodes[blockstore.SelectNode(c.sharedMap.Load(), 0, r.GetHash(), func(*cluster.Node) bool { return true }).ID-1]
 }
 
 // waitUntilSettled waits until exactly the targets hold blocks and say so.

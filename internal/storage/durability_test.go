@@ -321,7 +321,7 @@ func TestPowerLossAtEachStepOfAWrite(t *testing.T) {
 	for index, image := range images {
 		node.fs = image
 		c.restart(node)
-		listed, err := node.blocks.ListBlocks(t.Context(), node.id)
+		listed, err := node.blocks.ListBlocks(t.Context(), node.id, blockstore.Shard{})
 		isHeld, _ := node.blocks.CheckBlocks(t.Context(), node.id, listed, blockstore.CheckOptions{Verify: true})
 		names, _ := node.fs.List(blockDirectory)
 		if err != nil || slices.Contains(isHeld, false) || len(names) != len(listed) {

@@ -49,6 +49,7 @@ func (t *Tuning) Validate() error {
 		{"destage_age", t.Maintenance.DestageAge, t.Maintenance.DestageAge < 0},
 		{"collect_interval", t.Maintenance.CollectInterval, t.Maintenance.CollectInterval < 0},
 		{"collect_grace", t.Maintenance.CollectGrace, t.Maintenance.CollectGrace < 0},
+		{"collect_shard_mib", t.Maintenance.CollectShardMiB, t.Maintenance.CollectShardMiB < 0},
 		{"compact_mib_per_second", t.Maintenance.CompactMiBPerSecond, t.Maintenance.CompactMiBPerSecond < 0},
 	} {
 		if setting.isNegative {

@@ -45,7 +45,7 @@ func (c *testCluster) waitUntilOnDisk(node *testNode, block testBlock) {
 func TestEachTierServes(t *testing.T) {
 	c := startCluster(t, 3, disableReconciliation)
 	small := c.writeBlock(c.nodes[0], 100000).split(2000)[7]
-	home := c.getHome(0, small)
+	home := c.getHome(small)
 	others := slices.DeleteFunc(slices.Clone(c.getSiteNodes(0)), func(node *testNode) bool { return node == home })
 	expectTier := func(node *testNode, expected object.Tier) {
 		t.Helper()
@@ -201,7 +201,7 @@ func TestStampedeFetchesEachSegmentAboutOnce(t *testing.T) {
 func TestHotSegmentIsServedByRelays(t *testing.T) {
 	c := startCluster(t, 16, func(config *Config) { disableReconciliation(config); config.DiskCacheBytes = 0 })
 	hot := c.writeBlock(c.nodes[0], cache.SegmentSize)
-	home, site := c.getHome(0, hot), c.getSiteNodes(0)
+	home, site := c.getHome(hot), c.getSiteNodes(0)
 	const roundCount = 20
 	for range roundCount {
 		for _, node := range site {
@@ -362,7 +362,7 @@ func TestScanCostsTheHotSetFewHits(t *testing.T) {
 func TestLocateNamesEveryHolder(t *testing.T) {
 	c := startCluster(t, 3, disableReconciliation)
 	block := c.writeBlock(c.nodes[0], 5000)
-	home := c.getHome(0, block)
+	home := c.getHome(block)
 	c.checkRead(home, block)
 	holders := c.findHolders(block.getID())
 	stopped := c.getSiteNodes(2)[slices.IndexFunc(c.getSiteNodes(2), func(node *testNode) bool { return !slices.Contains(holders, node) })]
