@@ -14,6 +14,7 @@ import (
 
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/client/clienttest"
+	"tierstore.example/tierstore/internal/maintenance"
 )
 
 func newRandomBytes(seed byte, size int) []byte {
@@ -190,4 +191,23 @@ func TestInvalidInputIsRefused(t *testing.T) {
 	requireError(t, "Get of a terabyte", err, client.ErrTooLarge)
 	_, err = c.Apply(ctx, client.Append("sparse", client.Zeros(1)), client.Delete("sparse"), client.Patch("x", -1, client.Zeros(1)))
 	requireError(t, "Patch at a negative offset", err, client.ErrInvalid)
+}
+
+func TestScanHoldsGarbageCollectionWhileItRuns(t *testing.T) {
+	c := clienttest.New(t)
+	putObject(t, c, "key", nil)
+	countHolds := func() int {
+		page, err := c.List(t.Context(), client.ListRequest{Prefix: maintenance.HoldPrefix, After: maintenance.HoldPrefix})
+		requireError(t, "List", err, nil)
+		return len(page.Entries)
+	}
+	holdCount := 0
+	_, err := c.Scan(t.Context(), "key", func(client.Object) error {
+		holdCount = countHolds()
+		return nil
+	})
+	if err != nil || holdCount != 1 {
+		t.Errorf("Scan = %v with %d holds, expected 1", err, holdCount)
+	}
+	waitUntil(t, "the hold is released", func() bool { return countHolds() == 0 })
 }

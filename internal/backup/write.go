@@ -36,7 +36,12 @@ func Write(ctx context.Context, store *client.Client, prefix string, output io.W
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelReads)
 	snapshot, err := store.Scan(ctx, prefix, func(object client.Object) error {
-		if !strings.HasPrefix(object.Key, client.ReservedPrefix) {
+		switch {
+		case strings.HasPrefix(object.Key, client.ReservedPrefix):
+		case object.Size > maxBufferedSize:
+			// Blocks are certain to be retained only while the scan runs.
+			return w.writeObject(ctx, object)
+		default:
 			group.Go(func() error { return w.writeObject(ctx, object) })
 		}
 		return ctx.Err()

@@ -144,6 +144,9 @@ func (s *Service) deleteGarbage(ctx context.Context, m *cluster.Map, blocks *inv
 	if blockCount == 0 || !blockstore.Sleep(ctx, s.config.Tuning.CollectGrace) {
 		return 0, 0, ctx.Err()
 	}
+	if isHeld, err := s.isHeld(ctx); isHeld || err != nil {
+		return 0, 0, err
+	}
 	var mutex sync.Mutex
 	VisitNodes(m, func(node *cluster.Node) {
 		var garbage []blockstore.BlockInfo

@@ -19,7 +19,7 @@ func TestJanitorDeletesOnlyAbandonedUploads(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if err := (&Server{config: Config{Metadata: metadata}}).deleteAbandonedUploads(t.Context()); err != nil {
+	if err := (&Server{config: Config{Metadata: metadata}}).deleteAbandonedObjects(t.Context(), clientwire.StagingPrefix); err != nil {
 		t.Fatal(err)
 	}
 	for index, expected := range []bool{true, false, true} {

@@ -3,12 +3,14 @@ package objectserver
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"tierstore.example/tierstore/internal/clientwire"
 	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/maintenance"
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/transport"
 )
@@ -65,6 +67,13 @@ func (s *Server) getScanSession(scan *clientwire.ScanRequest) (*scanSession, err
 }
 
 func (s *Server) runScan(ctx context.Context, session *scanSession) {
+	holdKey := fmt.Sprintf("%s%016x", maintenance.HoldPrefix, rand.Uint64())
+	if session.err = s.applyMutation(ctx, object.Put, holdKey); session.err != nil {
+		session.err = fmt.Errorf("suspend garbage collection: %s: %w", session.err.Error(), object.ErrUnavailable)
+		close(session.pages)
+		return
+	}
+	s.workers.run(func() { s.renewHold(ctx, holdKey) })
 	defer close(session.pages)
 	session.at, session.err = s.config.Metadata.Scan(ctx, session.prefix, func(records []object.KeyedRecord) error {
 		for len(records) > 0 {
@@ -83,6 +92,31 @@ func (s *Server) runScan(ctx context.Context, session *scanSession) {
 		}
 		return nil
 	})
+}
+
+// renewHold keeps the blocks of a scan's snapshot until ctx ends. If the hold
+// lapses, reading a collected block fails explicitly; if it stays, it expires.
+func (s *Server) renewHold(ctx context.Context, key string) {
+	for kind := object.Put; kind == object.Put; {
+		if clientwire.Sleep(ctx, maintenance.HoldLifetime/5) != nil {
+			kind = object.Delete
+		}
+		if err := s.applyMutation(s.ctx, kind, key); err != nil && s.ctx.Err() == nil {
+			s.config.Logger.Warn("cannot update a scan's hold on garbage collection", "key", key, "error", err)
+		}
+	}
+}
+
+func (s *Server) applyMutation(ctx context.Context, kind object.MutationKind, key string) error {
+	ctx, cancel := context.WithTimeout(ctx, clientwire.TransactionLifetime)
+	defer cancel()
+	transaction := s.newTransaction()
+	transaction.Mutations = []object.Mutation{{Kind: kind, Key: key}}
+	outcome, err := s.config.Metadata.Submit(ctx, transaction)
+	if err != nil {
+		return err
+	}
+	return outcome.GetError(transaction)
 }
 
 func (s *Server) continueScan(ctx context.Context, request *transport.Request, scan *clientwire.ScanRequest) (codec.Message, error) {

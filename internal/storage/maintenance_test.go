@@ -17,6 +17,7 @@ import (
 	"tierstore.example/tierstore/internal/admin"
 	"tierstore.example/tierstore/internal/blockstore"
 	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/maintenance"
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/security"
 )
@@ -221,6 +222,18 @@ func TestH24CollectionUsesTheTimestampOfItsScan(t *testing.T) {
 	late := object.Transaction{Mutations: []object.Mutation{{Kind: object.Put, Key: "late", Value: abandoned.value}}}
 	if status := c.trySubmit(late); status != object.StatusUploadExpired {
 		t.Errorf("the commit of a collected upload has status %d, expected StatusUploadExpired", status)
+	}
+}
+
+func TestHoldSuspendsCollectionUntilItExpires(t *testing.T) {
+	c := startCluster(t, 3, nil)
+	c.writeBlock(c.nodes[0], 2000)
+	c.submit(object.Mutation{Kind: object.Put, Key: maintenance.HoldPrefix + "backup"})
+	for expected, logTime := range []time.Duration{2 * time.Minute, maintenance.HoldLifetime} {
+		c.metadata.AdvanceLogTime(logTime)
+		if actual := c.check(CheckRequest{Collect: true}).Collection.DeletedBlocks; actual != int64(expected) {
+			t.Errorf("after another %v: deleted %d blocks, expected %d", logTime, actual, expected)
+		}
 	}
 }
 
