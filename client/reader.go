@@ -102,8 +102,9 @@ func (r *Reader) fetchChunk(c *chunk, layout clientwire.Value) {
 }
 
 // getChunk returns the chunk that holds offset, and starts the fetches for
-// length bytes and for a read-ahead that grows with the sequential run.
-func (r *Reader) getChunk(offset, length int64) *chunk {
+// length bytes and for a read-ahead that grows with the sequential run and ends
+// at limit.
+func (r *Reader) getChunk(offset, length, limit int64) *chunk {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	// The chunk before the current one stays, for reads that arrive out of order.
@@ -117,13 +118,13 @@ func (r *Reader) getChunk(offset, length int64) *chunk {
 		r.chunks, r.runStart = nil, offset
 	}
 	runLength := max(0, offset-r.runStart)
-	target := min(r.Size, offset+min(length+2*runLength, maxReadAhead))
+	target := min(limit, offset+min(length+2*runLength, maxReadAhead))
 	for end < target {
 		size := target - end
 		if runLength > 0 {
 			size = max(size, minFetchSize, runLength/2)
 		}
-		c := &chunk{offset: end, length: min(size, maxFetchSize-end%maxFetchSize, r.Size-end), done: make(chan struct{})}
+		c := &chunk{offset: end, length: min(size, maxFetchSize-end%maxFetchSize, limit-end), done: make(chan struct{})}
 		r.chunks, end = append(r.chunks, c), end+c.length
 		go r.fetchChunk(c, r.layout)
 	}
@@ -131,15 +132,15 @@ func (r *Reader) getChunk(offset, length int64) *chunk {
 }
 
 // getBytes returns some bytes at offset, which lies inside the object, for a
-// caller that needs length of them.
-func (r *Reader) getBytes(ctx context.Context, offset, length int64) ([]byte, error) {
+// caller that needs length of them and none from limit on.
+func (r *Reader) getBytes(ctx context.Context, offset, length, limit int64) ([]byte, error) {
 	r.mutex.Lock()
 	layout := r.layout
 	r.mutex.Unlock()
 	if len(layout) == 1 && layout[0].Data != nil {
 		return layout[0].Data[offset:], nil
 	}
-	c := r.getChunk(offset, length)
+	c := r.getChunk(offset, length, limit)
 	select {
 	case <-c.done:
 	case <-ctx.Done():
@@ -163,7 +164,7 @@ func (r *Reader) ReadAtContext(ctx context.Context, buffer []byte, offset int64)
 		if offset >= r.Size {
 			return count, io.EOF
 		}
-		data, err := r.getBytes(ctx, offset, int64(len(buffer)-count))
+		data, err := r.getBytes(ctx, offset, int64(len(buffer)-count), r.Size)
 		if err != nil {
 			return count, err
 		}
@@ -203,14 +204,25 @@ func (r *Reader) Seek(offset int64, whence int) (int64, error) {
 }
 
 // WriteTo implements io.WriterTo.
-func (r *Reader) WriteTo(writer io.Writer) (total int64, _ error) {
-	for r.position < r.Size {
-		data, err := r.getBytes(r.ctx, r.position, r.Size-r.position)
+func (r *Reader) WriteTo(writer io.Writer) (int64, error) {
+	total, err := r.WriteRangeTo(writer, r.position, ToEnd)
+	r.position += total
+	return total, err
+}
+
+// WriteRangeTo writes the part of [offset, offset+length) that lies inside the
+// object, and fetches nothing beyond it. It leaves the position unchanged.
+func (r *Reader) WriteRangeTo(writer io.Writer, offset, length int64) (total int64, _ error) {
+	if offset < 0 {
+		return 0, fmt.Errorf("read key %q: offset %d is negative: %w", r.key, offset, ErrInvalid)
+	}
+	for length = min(length, r.Size-offset); total < length; {
+		data, err := r.getBytes(r.ctx, offset+total, length-total, offset+length)
 		if err != nil {
 			return total, err
 		}
-		count, err := writer.Write(data)
-		if r.position, total = r.position+int64(count), total+int64(count); err != nil {
+		count, err := writer.Write(data[:min(int64(len(data)), length-total)])
+		if total += int64(count); err != nil {
 			return total, err
 		}
 	}
