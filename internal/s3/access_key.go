@@ -30,9 +30,10 @@ type AccessKey struct {
 	Secret string
 	client.Access
 	CreatedAt time.Time
+	version   client.Version
 }
 
-// Code implements codec.Message. ID and CreatedAt come from the stored object.
+// Code implements codec.Message. The other fields come from the stored object.
 func (k *AccessKey) Code(c *codec.Coder) {
 	codeFormatVersion(c, "access key", accessKeyFormatVersion)
 	codec.String(c, &k.Name)
@@ -74,7 +75,7 @@ func getAccessKey(ctx context.Context, store *client.Client, id string) (AccessK
 		return AccessKey{}, fmt.Errorf("access key ID has %d bytes, expected %d: %w", len(id), accessKeyIDLength, client.ErrNotFound)
 	}
 	stored, err := store.Get(ctx, accessKeyPrefix+id)
-	key := AccessKey{ID: id, CreatedAt: time.Unix(0, stored.ModifyTime)}
+	key := AccessKey{ID: id, CreatedAt: time.Unix(0, stored.ModifyTime), version: stored.Version}
 	if err == nil {
 		err = codec.Decode(stored.Data, &key)
 	}

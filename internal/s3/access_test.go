@@ -28,10 +28,14 @@ func requireResponse(t *testing.T, request *http.Request, expectedStatus int, ex
 	}
 }
 
+func getRoutePath(route route) string {
+	return [...]string{"/", "/bucket", "/bucket/key"}[route.level] + "?" + route.subresource
+}
+
 func TestEveryOperationNeedsASignature(t *testing.T) {
 	e := startEndpoint(t)
 	for route := range operations {
-		path := [...]string{"/", "/bucket", "/bucket/key"}[route.level] + "?" + route.subresource
+		path := getRoutePath(route)
 		requireResponse(t, newHTTPRequest(t, route.method, e.server.GetURL()+path, nil), http.StatusForbidden, "")
 	}
 	_, err := e.newSDKClient(AccessKey{ID: e.key.ID, Secret: "wrong"}).ListBuckets(t.Context(), &awss3.ListBucketsInput{})
@@ -39,6 +43,17 @@ func TestEveryOperationNeedsASignature(t *testing.T) {
 	request := e.newSignedRequest(http.MethodGet, "/", emptySHA256, nil)
 	requireNoError(t, v4.NewSigner().SignHTTP(t.Context(), getCredentials(e.key), request, emptySHA256, "s3", "us-east-1", time.Now().Add(-time.Hour)))
 	requireResponse(t, request, http.StatusForbidden, "RequestTimeTooSkewed")
+}
+
+func TestRevocationAppliesToEveryOperationOfACachedKey(t *testing.T) {
+	e := startEndpoint(t)
+	e.putObjects("key")
+	for route := range operations {
+		e.key, _ = e.createKey(client.Access{})
+		requireResponse(t, e.newSignedRequest(http.MethodGet, "/bucket/key", emptySHA256, nil), http.StatusOK, "key")
+		requireNoError(t, RevokeAccessKey(t.Context(), e.store, e.key.ID))
+		requireResponse(t, e.newSignedRequest(route.method, getRoutePath(route), emptySHA256, nil), http.StatusForbidden, "")
+	}
 }
 
 func TestReadOnlyKeyChangesNothing(t *testing.T) {
@@ -49,7 +64,7 @@ func TestReadOnlyKeyChangesNothing(t *testing.T) {
 		if route.method == http.MethodGet || route.method == http.MethodHead {
 			continue
 		}
-		path := [...]string{"/", "/bucket", "/bucket/key"}[route.level] + "?" + route.subresource
+		path := getRoutePath(route)
 		if route.method == http.MethodPut && route.level == levelBucket {
 			path = "/new-bucket"
 		}

@@ -10,14 +10,39 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"tierstore.example/tierstore/client"
 )
 
+const maxCachedAccessKeys = 4096
+
+var errInvalidAccessKey = newError(codeInvalidAccessKeyID, "the access key does not exist or is revoked")
+
+// cachedAccessKey is a key that existed at some time, with its last signing key.
+type cachedAccessKey struct {
+	AccessKey
+	signingKey atomic.Pointer[scopedSigningKey]
+}
+
+type scopedSigningKey struct {
+	scope string
+	key   []byte
+}
+
+func (k *cachedAccessKey) getSigningKey(scope string) []byte {
+	cached := k.signingKey.Load()
+	if cached == nil || cached.scope != scope {
+		cached = &scopedSigningKey{scope: scope, key: deriveSigningKey(k.Secret, scope)}
+		k.signingKey.Store(cached)
+	}
+	return cached.key
+}
+
 // authenticate verifies the signature and sets r.access and r.signature. The
-// access key is read linearizably, so a revocation applies to the next request
-// at every endpoint.
+// key may come from the cache, so the caller must then use confirmAccessKey or
+// readWithAccessKey before it touches an object.
 func (r *request) authenticate(now time.Time) (err error) {
 	isV2 := r.query.Has("AWSAccessKeyId")
 	if isV2 {
@@ -25,21 +50,66 @@ func (r *request) authenticate(now time.Time) (err error) {
 	} else if r.signature, err = parseSignature(r.Request, r.query, now); err != nil {
 		return err
 	}
-	accessKey, err := getAccessKey(r.Context(), r.store, r.signature.accessKeyID)
-	if errors.Is(err, client.ErrNotFound) {
-		return newError(codeInvalidAccessKeyID, "the access key does not exist or is revoked")
-	} else if err != nil {
-		return err
+	accessKey, isCached := r.accessKeys.GetIfPresent(r.signature.accessKeyID)
+	if !isCached {
+		stored, err := getAccessKey(r.Context(), r.store, r.signature.accessKeyID)
+		if errors.Is(err, client.ErrNotFound) {
+			return errInvalidAccessKey
+		} else if err != nil {
+			return err
+		}
+		accessKey = &cachedAccessKey{AccessKey: stored}
+		r.accessKeys.Set(strings.Clone(stored.ID), accessKey)
 	}
 	if isV2 {
 		err = r.verifyPresignedV2(accessKey.Secret, now)
 	} else {
-		err = r.signature.verify(r.Request, r.query, accessKey.Secret)
+		err = r.signature.verify(r.Request, r.query, accessKey.getSigningKey(r.signature.scope))
 	}
-	if err == nil {
-		r.access = accessKey.Access
+	if err != nil {
+		return err
 	}
+	if r.access = accessKey.Access; isCached {
+		r.unconfirmedKey = accessKey
+	}
+	return nil
+}
+
+// confirmAccessKey reads the key linearizably unless this request has done so.
+// A revocation therefore applies to the next request at every endpoint.
+func (r *request) confirmAccessKey() error {
+	_, err := r.readAndConfirm()
 	return err
+}
+
+// readWithAccessKey reads an object, which may be absent, in the round trip
+// that confirms the access key.
+func (r *request) readWithAccessKey(readRequest client.ReadRequest) (client.Object, error) {
+	objects, err := r.readAndConfirm(readRequest)
+	if err != nil {
+		return client.Object{}, err
+	}
+	return objects[0], nil
+}
+
+func (r *request) readAndConfirm(readRequests ...client.ReadRequest) ([]client.Object, error) {
+	accessKey := r.unconfirmedKey
+	if accessKey == nil {
+		return r.store.ReadMany(r.Context(), readRequests...)
+	}
+	objects, err := r.store.ReadMany(r.Context(), append(readRequests, client.ReadRequest{Key: accessKeyPrefix + accessKey.ID})...)
+	if err != nil {
+		return nil, err
+	}
+	if version := objects[len(readRequests)].Version; version != accessKey.version {
+		r.accessKeys.Invalidate(accessKey.ID)
+		if version != 0 {
+			return nil, newError(codeServiceUnavailable, "the access key has just been restored; repeat the request")
+		}
+		return nil, errInvalidAccessKey
+	}
+	r.unconfirmedKey = nil
+	return objects, nil
 }
 
 // verifyPresignedV2 checks a URL presigned with Signature V2, which boto3

@@ -17,7 +17,9 @@ var bucketNamePattern = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]*[a-z0-9])?(\.[a-
 // owner is the only owner: access keys restrict prefixes and own nothing.
 type owner struct{ ID, DisplayName string }
 
-var clusterOwner = &owner{ID: "tierstore", DisplayName: "tierstore"}
+const ownerName = "tierstore"
+
+var clusterOwner = &owner{ID: ownerName, DisplayName: ownerName}
 
 func newMissingBucketError(bucket string) error {
 	return newError(codeNoSuchBucket, "bucket %q does not exist", bucket)

@@ -34,7 +34,7 @@ func TestSignedChunksFromTheSpecification(t *testing.T) {
 		}, "x-amz-checksum-crc32c:sOO8/Q==\r\nx-amz-trailer-signature:d81f82fc3505edab99d459891051a732e8730629a2e4a59689829ca17fe2e435\r\n"},
 	} {
 		s := &signature{scope: "20130524/us-east-1/s3/aws4_request", timestamp: "20130524T000000Z", payloadHash: testCase.payloadHash, value: testCase.signatures[0]}
-		s.deriveSigningKey("wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY")
+		s.signingKey = deriveSigningKey("wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY", s.scope)
 		encoded := "10000;chunk-signature=" + testCase.signatures[1] + "\r\n" + strings.Repeat("a", 65536) + "\r\n" +
 			"400;chunk-signature=" + testCase.signatures[2] + "\r\n" + strings.Repeat("a", 1024) + "\r\n" +
 			"0;chunk-signature=" + testCase.signatures[3] + "\r\n" + testCase.trailer + "\r\n"
@@ -110,7 +110,7 @@ func FuzzSignature(f *testing.F) {
 			"Authorization": {authorization}, "X-Amz-Date": {timestamp}, "X-Amz-Content-Sha256": {payloadUnsigned},
 		}}
 		query, _ := url.ParseQuery(rawQuery)
-		if s, err := parseSignature(request, query, time.Date(2013, 5, 24, 0, 0, 0, 0, time.UTC)); err == nil && s.verify(request, query, "secret") == nil {
+		if s, err := parseSignature(request, query, time.Date(2013, 5, 24, 0, 0, 0, 0, time.UTC)); err == nil && s.verify(request, query, []byte("secret")) == nil {
 			t.Error("accepted a signature that was made without the secret")
 		}
 	})

@@ -1,9 +1,7 @@
 package s3
 
 import (
-	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -23,8 +21,8 @@ type selection struct {
 // readObject is Client.Read of an S3 object, with S3's errors.
 func (r *request) readObject(bucket, key string, readRequest client.ReadRequest) (client.Object, error) {
 	readRequest.Key = bucket + "/" + key
-	stored, err := r.store.Read(r.Context(), readRequest)
-	if errors.Is(err, client.ErrNotFound) || err == nil && isImplicitDirectory(readRequest.Key, &stored.Info) {
+	stored, err := r.readWithAccessKey(readRequest)
+	if err == nil && !isVisibleObject(readRequest.Key, &stored.Info) {
 		err = r.explainMissingObject(bucket, key)
 	}
 	return stored, err
@@ -169,14 +167,7 @@ func (o *objectResponse) streamContent() error {
 	}
 	reader := o.store.NewReader(o.Context(), *o.stored)
 	defer reader.Close()
-	if o.offset+o.length < o.stored.Size {
-		_, err := io.CopyBuffer(o, io.NewSectionReader(reader, o.offset, o.length), make([]byte, min(o.length, maxBufferedSize)))
-		return err
-	}
-	if _, err := reader.Seek(o.offset, io.SeekStart); err != nil {
-		return err
-	}
-	_, err := reader.WriteTo(o)
+	_, err := reader.WriteRangeTo(o, o.offset, o.length)
 	return err
 }
 

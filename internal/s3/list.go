@@ -1,7 +1,10 @@
 package s3
 
 import (
+	"bytes"
 	"encoding/base64"
+	"encoding/xml"
+	"strconv"
 
 	"tierstore.example/tierstore/client"
 )
@@ -9,17 +12,8 @@ import (
 const (
 	maxKeysPerPage = 1000
 	storageClass   = "STANDARD"
+	ownerElement   = "<Owner><ID>" + ownerName + "</ID><DisplayName>" + ownerName + "</DisplayName></Owner>"
 )
-
-type objectElement struct {
-	Key                string
-	VersionID          string `xml:"VersionId,omitempty"`
-	IsLatest           bool   `xml:",omitempty"`
-	LastModified, ETag string
-	Size               int64
-	Owner              *owner
-	StorageClass       string
-}
 
 type prefixElement struct{ Prefix string }
 
@@ -56,12 +50,15 @@ type objectPage struct {
 	Name    string
 	MaxKeys int
 	listingElements
-	objects []objectElement
+	// Objects holds encoded elements, because encoding/xml takes 7 µs for each.
+	Objects     []byte `xml:",innerxml"`
+	objectCount int
 	// nextMarker is the last key or common prefix of a truncated page, unencoded.
 	nextMarker string
 }
 
-func (r *request) readObjectPage(marker string, objectOwner *owner) (page objectPage, err error) {
+// readObjectPage encodes each object as elementName, ending with constantElements.
+func (r *request) readObjectPage(marker, elementName, constantElements string) (page objectPage, err error) {
 	page.Name = r.bucket
 	if page.listingElements, err = r.parseListing(); err != nil {
 		return page, err
@@ -78,7 +75,8 @@ func (r *request) readObjectPage(marker string, objectOwner *owner) (page object
 	if err == nil && len(entries) == 0 {
 		err = r.checkBucketExists(r.bucket)
 	}
-	page.IsTruncated, page.objects = isTruncated, make([]objectElement, 0, len(entries))
+	const typicalElementSize = 256
+	objects := bytes.NewBuffer(make([]byte, 0, len(entries)*typicalElementSize))
 	for index := range entries {
 		entry := &entries[index]
 		key := entry.Key[len(bucketKey):]
@@ -89,16 +87,30 @@ func (r *request) readObjectPage(marker string, objectOwner *owner) (page object
 			page.CommonPrefixes = append(page.CommonPrefixes, prefixElement{r.encodeKey(key)})
 			continue
 		}
-		page.objects = append(page.objects, objectElement{
-			Key: r.encodeKey(key), LastModified: formatXMLTime(entry.ModifyTime), ETag: quoteETag(getContentRecord(&entry.Info).etag),
-			Size: entry.Size, Owner: objectOwner, StorageClass: storageClass,
-		})
+		page.objectCount++
+		writeObjectElement(objects, elementName, r.encodeKey(key), &entry.Info, constantElements)
 	}
+	page.IsTruncated, page.Objects = isTruncated, objects.Bytes()
 	return page, err
 }
 
+func writeObjectElement(buffer *bytes.Buffer, name, key string, info *client.Info, constantElements string) {
+	writeAll := func(texts ...string) {
+		for _, text := range texts {
+			buffer.WriteString(text)
+		}
+	}
+	// A bytes.Buffer never fails. Any writer can set the attribute that holds the ETag.
+	writeAll("<", name, "><Key>")
+	_ = xml.EscapeText(buffer, []byte(key))
+	writeAll("</Key><ETag>")
+	_ = xml.EscapeText(buffer, []byte(quoteETag(getContentRecord(info).etag)))
+	writeAll("</ETag><LastModified>", formatXMLTime(info.ModifyTime), "</LastModified><Size>", strconv.FormatInt(info.Size, 10),
+		"</Size><StorageClass>", storageClass, "</StorageClass>", constantElements, "</", name, ">")
+}
+
 func (r *request) listObjects() error {
-	page, err := r.readObjectPage(r.query.Get("marker"), clusterOwner)
+	page, err := r.readObjectPage(r.query.Get("marker"), "Contents", ownerElement)
 	if err != nil {
 		return err
 	}
@@ -108,8 +120,7 @@ func (r *request) listObjects() error {
 		objectPage
 		Marker     string
 		NextMarker string `xml:",omitempty"`
-		Contents   []objectElement
-	}{page, r.encodeKey(r.query.Get("marker")), r.encodeKey(page.nextMarker), page.objects})
+	}{page, r.encodeKey(r.query.Get("marker")), r.encodeKey(page.nextMarker)})
 }
 
 func (r *request) listObjectsV2() error {
@@ -121,11 +132,11 @@ func (r *request) listObjectsV2() error {
 		}
 		marker = string(decoded)
 	}
-	var objectOwner *owner
+	constantElements := ""
 	if r.query.Get("fetch-owner") == "true" {
-		objectOwner = clusterOwner
+		constantElements = ownerElement
 	}
-	page, err := r.readObjectPage(marker, objectOwner)
+	page, err := r.readObjectPage(marker, "Contents", constantElements)
 	if err != nil {
 		return err
 	}
@@ -135,29 +146,24 @@ func (r *request) listObjectsV2() error {
 		ContinuationToken     []string
 		NextContinuationToken string `xml:",omitempty"`
 		StartAfter            string `xml:",omitempty"`
-		Contents              []objectElement
 	}{
-		page, len(page.objects) + len(page.CommonPrefixes), r.query["continuation-token"],
-		base64.RawURLEncoding.EncodeToString([]byte(page.nextMarker)), r.encodeKey(r.query.Get("start-after")), page.objects,
+		page, page.objectCount + len(page.CommonPrefixes), r.query["continuation-token"],
+		base64.RawURLEncoding.EncodeToString([]byte(page.nextMarker)), r.encodeKey(r.query.Get("start-after")),
 	})
 }
 
 // listObjectVersions reports each object as its only version, "null".
 func (r *request) listObjectVersions() error {
-	page, err := r.readObjectPage(r.query.Get("key-marker"), clusterOwner)
+	page, err := r.readObjectPage(r.query.Get("key-marker"), "Version", "<VersionId>null</VersionId><IsLatest>true</IsLatest>"+ownerElement)
 	if err != nil {
 		return err
-	}
-	for index := range page.objects {
-		page.objects[index].VersionID, page.objects[index].IsLatest = "null", true
 	}
 	result := struct {
 		objectPage
 		KeyMarker           string
 		NextKeyMarker       string `xml:",omitempty"`
 		NextVersionIDMarker string `xml:"NextVersionIdMarker,omitempty"`
-		Version             []objectElement
-	}{objectPage: page, KeyMarker: r.encodeKey(r.query.Get("key-marker")), NextKeyMarker: r.encodeKey(page.nextMarker), Version: page.objects}
+	}{objectPage: page, KeyMarker: r.encodeKey(r.query.Get("key-marker")), NextKeyMarker: r.encodeKey(page.nextMarker)}
 	if page.IsTruncated {
 		result.NextVersionIDMarker = "null"
 	}

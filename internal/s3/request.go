@@ -26,6 +26,8 @@ type request struct {
 	operationName string
 	signature     *signature
 	access        client.Access
+	// unconfirmedKey is set while the access key may have been revoked.
+	unconfirmedKey *cachedAccessKey
 	// uploader, if set, must stay open until the commit.
 	uploader *client.Uploader
 	// status is zero until the response has started.
@@ -112,7 +114,7 @@ func quoteETag(etag string) string { return `"` + etag + `"` }
 
 func formatXMLTime(unixNanoseconds int64) string {
 	// Last-Modified has whole seconds, and clients compare the two.
-	return time.Unix(0, unixNanoseconds).UTC().Format("2006-01-02T15:04:05") + ".000Z"
+	return strings.TrimSuffix(time.Unix(0, unixNanoseconds).UTC().Format(time.RFC3339), "Z") + ".000Z"
 }
 
 // writeResult sends document as the root element name with status 200.

@@ -124,6 +124,13 @@ func (r *request) dispatch(now time.Time) error {
 	if err := r.authenticate(now); err != nil {
 		return err
 	}
+	// Every GET and HEAD of an object itself starts with readWithAccessKey.
+	isWrite := r.Method != http.MethodGet && r.Method != http.MethodHead
+	if isWrite || route.level != levelObject || route.subresource != "" {
+		if err := r.confirmAccessKey(); err != nil {
+			return err
+		}
+	}
 	if !isSupported {
 		return newError(codeNotImplemented, "%s with subresource %q is not supported on %q", r.Method, route.subresource, r.URL.Path)
 	}
@@ -132,7 +139,7 @@ func (r *request) dispatch(now time.Time) error {
 		return err
 	}
 	if route.level == levelObject {
-		if err := r.authorize(r.getStoreKey(), r.Method != http.MethodGet && r.Method != http.MethodHead); err != nil {
+		if err := r.authorize(r.getStoreKey(), isWrite); err != nil {
 			return err
 		}
 	} else if route.level == levelBucket && !r.isBucketVisible(r.getBucketKey()) {

@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/maypok86/otter/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -40,9 +41,10 @@ const (
 
 // Server is a running endpoint.
 type Server struct {
-	store    *client.Client
-	settings config.S3
-	logger   *slog.Logger
+	store      *client.Client
+	settings   config.S3
+	logger     *slog.Logger
+	accessKeys *otter.Cache[string, *cachedAccessKey]
 	// requestSlots and transferSlots are semaphores.
 	requestSlots, transferSlots chan struct{}
 	requestSeconds              *prometheus.HistogramVec
@@ -63,6 +65,7 @@ func Start(store *client.Client, settings config.S3, logger *slog.Logger, regist
 	}
 	s := &Server{
 		store: store, settings: settings, logger: logger, url: scheme + "://" + listener.Addr().String(),
+		accessKeys:    otter.Must(&otter.Options[string, *cachedAccessKey]{MaximumSize: maxCachedAccessKeys}),
 		requestSlots:  make(chan struct{}, cmp.Or(settings.MaxRequests, DefaultMaxRequests)),
 		transferSlots: make(chan struct{}, cmp.Or(settings.MaxTransfers, DefaultMaxTransfers)),
 		requestSeconds: promauto.With(registerer).NewHistogramVec(prometheus.HistogramOpts{

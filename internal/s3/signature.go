@@ -127,8 +127,8 @@ func (s *signature) validateFields(code errorCode) (time.Time, error) {
 	return signedAt, nil
 }
 
-// verify returns an error unless the holder of secret signed request.
-func (s *signature) verify(request *http.Request, query url.Values, secret string) error {
+// verify returns an error unless request was signed with signingKey.
+func (s *signature) verify(request *http.Request, query url.Values, signingKey []byte) error {
 	signedHeaders := strings.Split(s.signedHeaders, ";")
 	if !slices.Contains(signedHeaders, "host") {
 		return newError(codeAccessDenied, "the header host is not signed")
@@ -139,7 +139,7 @@ func (s *signature) verify(request *http.Request, query url.Values, secret strin
 			return newError(codeAccessDenied, "the header %s is not signed", strings.ToLower(name))
 		}
 	}
-	s.deriveSigningKey(secret)
+	s.signingKey = signingKey
 	digest := sha256.Sum256(s.buildCanonicalRequest(request, query, signedHeaders))
 	if !s.isValid(s.value, "", hex.EncodeToString(digest[:])) {
 		return newError(codeSignatureDoesNotMatch, "the signature does not match the request and the secret of access key %s", s.accessKeyID)
@@ -147,11 +147,12 @@ func (s *signature) verify(request *http.Request, query url.Values, secret strin
 	return nil
 }
 
-func (s *signature) deriveSigningKey(secret string) {
-	s.signingKey = []byte("AWS4" + secret)
-	for element := range strings.SplitSeq(s.scope, "/") {
-		s.signingKey = computeHMAC(s.signingKey, element)
+func deriveSigningKey(secret, scope string) []byte {
+	key := []byte("AWS4" + secret)
+	for element := range strings.SplitSeq(scope, "/") {
+		key = computeHMAC(key, element)
 	}
+	return key
 }
 
 // isValid reports whether value signs content, the last lines of a string to
