@@ -212,7 +212,7 @@ func (l *Link) mergeRecording(ctx context.Context, measureStart time.Time, merge
 			return load.Summary{}, err
 		}
 		for _, sample := range part.Samples {
-			merged.Samples.Append(uint64(sample.Key), sample)
+			merged.Samples.Append(sample)
 		}
 		if entries = append(entries, part.History.Entries...); part.Summary != nil {
 			part.History.Entries = entries

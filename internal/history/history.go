@@ -92,6 +92,9 @@ type Entry struct {
 	IsMultiKey bool
 }
 
+// GetShardKey implements Keyed.
+func (e Entry) GetShardKey() uint64 { return uint64(e.Key) + uint64(e.Seat)<<32 }
+
 // History is a record of operations. The zero History is empty. Its Record
 // methods are safe for concurrent use, but not during Export or Check.
 type History struct {
@@ -121,12 +124,8 @@ func (h *History) Record(operation Operation) {
 			continue
 		}
 		entry.Key, entry.Seat, entry.Kind, entry.Value = access.Key, access.Seat, access.Kind, access.Value
-		h.addEntry(entry)
+		h.entries.Append(entry)
 	}
-}
-
-func (h *History) addEntry(entry Entry) {
-	h.entries.Append(uint64(entry.Key)+uint64(entry.Seat)<<32, entry)
 }
 
 // RecordViolation adds a violation that the client saw for itself, such as a
@@ -169,7 +168,7 @@ func (h *History) Merge(export Export, clockOffset, clockError time.Duration) {
 			if convert(&entry.Call, &entry.Return); entry.Group != 0 {
 				entry.Group += groupOffset
 			}
-			h.addEntry(entry)
+			h.entries.Append(entry)
 		}
 	}
 	h.mutex.Lock()

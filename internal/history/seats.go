@@ -106,7 +106,7 @@ func (p *seatPage) getToken(slot int) Value {
 func getSeatNumber(pageIndex, slot int) uint32 { return uint32(pageIndex*seatsPerPage + slot + 1) }
 
 func (h *History) recordSeatRead(viewKey seatViewKey, view *seatView, pageIndex, slot int, read seatRead) {
-	h.addEntry(Entry{
+	h.entries.Append(Entry{
 		Call: read.callTime, Return: read.returnTime, Site: uint8(viewKey.site), Kind: Read,
 		Key: viewKey.key, Seat: getSeatNumber(pageIndex, slot), Value: view.pages[pageIndex].getToken(slot),
 	})

@@ -70,6 +70,7 @@ type Generator struct {
 	routings     atomic.Pointer[[]Routing]
 	writerCount  atomic.Uint64
 	recording    *Recording
+	ballast      []byte
 	// mutex guards recording.Summary.
 	mutex sync.Mutex
 }
@@ -157,6 +158,7 @@ func (g *Generator) Configure(config Config, _ *None) (err error) {
 	for _, operation := range g.workload.Operations {
 		g.weights = append(g.weights, *operation.Weight)
 	}
+	g.ballast = make([]byte, ballastSize)
 	g.routings.Store(&[]Routing{{From: -workload.MaxDuration}})
 	debug.SetMaxThreads(10_000 + workload.SiteCount*driver.MaxMountCallCount)
 	for site := range g.sites {
@@ -214,7 +216,7 @@ func (g *Generator) TakePart(_ None, part *Part) error {
 		export.Entries = nil
 		recording.pendingParts = append(recording.pendingParts, Part{History: export, Summary: &recording.Summary})
 	}
-	const chunksPerPart = 256
+	const chunksPerPart = 512
 	for index := 0; index < chunksPerPart && len(recording.pendingParts) > 0; index++ {
 		next := recording.pendingParts[0]
 		recording.pendingParts[0], recording.pendingParts = Part{}, recording.pendingParts[1:]

@@ -6,10 +6,11 @@ import (
 	"math"
 	"runtime"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/bench/driver"
@@ -19,8 +20,10 @@ import (
 )
 
 const (
-	// sendInterval is the grid of send times, which bounds a lane's wakeups.
-	sendInterval = 100 * time.Microsecond
+	// Send times lie on a grid with about burstLength operations per point, as
+	// waking a thread costs far more than an operation.
+	burstLength                      = 8
+	minSendInterval, maxSendInterval = 100 * time.Microsecond, time.Millisecond
 	// ratePerLane is the rate that one dispatching thread keeps with ease.
 	ratePerLane = 150_000
 	// maxInFlightCount bounds a generator's operations in progress, and again its
@@ -105,52 +108,39 @@ func (g *Generator) route(index uint64, scheduled time.Duration) (next job) {
 // Offer runs the warmup, which ends at measureStart on the generator's clock,
 // and the measured interval. It returns when every operation has ended.
 func (g *Generator) Offer(measureStart time.Duration, _ *None) error {
-	ballast := make([]byte, ballastSize)
-	defer runtime.KeepAlive(ballast)
+	defer func() { g.ballast = nil }()
 	g.measureStart = g.origin.Add(measureStart)
 	schedule := g.workload.GetSchedule()
 	laneCount := int(min(math.Ceil(schedule.GetPeakRate()/float64(g.config.Count)/ratePerLane), float64(runtime.GOMAXPROCS(0))))
 	lag := report.NewHistogram(2)
-	var lanes, workers sync.WaitGroup
+	var lanes errgroup.Group
 	for laneIndex := range laneCount {
-		lanes.Go(func() {
-			lane := &lane{generator: g, workers: &workers, maxWorkerCount: maxInFlightCount / laneCount, lag: report.NewHistogram(2)}
+		lanes.Go(func() error {
+			lane := &lane{generator: g, maxJobCount: maxInFlightCount / int64(laneCount), lag: report.NewHistogram(2)}
 			lane.dispatch(schedule, uint64(laneIndex*g.config.SiteCount+g.config.SiteIndex), uint64(laneCount*g.config.SiteCount))
 			g.mutex.Lock()
-			defer g.mutex.Unlock()
 			lag.Merge(lane.lag)
+			g.mutex.Unlock()
+			return lane.drain()
 		})
 	}
-	lanes.Wait()
+	err := lanes.Wait()
 	g.recording.Lag = lag.Export()
-	drained := make(chan struct{})
-	go func() {
-		workers.Wait()
-		close(drained)
-	}()
-	select {
-	case <-drained:
-		return g.ctx.Err()
-	case <-g.ctx.Done():
-		return g.ctx.Err()
-	case <-time.After(g.timeout + drainMargin):
-		return fmt.Errorf("operations are unaccounted for: they did not return within %v of the last send time", g.timeout+drainMargin)
-	}
+	return err
 }
 
 // lane dispatches a share of the schedule to its own workers.
 type lane struct {
-	generator      *Generator
-	workers        *sync.WaitGroup
-	maxWorkerCount int
-	lag            *hdrhistogram.Histogram
+	generator   *Generator
+	maxJobCount int64
+	lag         *hdrhistogram.Histogram
+	workers     []*worker
 
-	mutex sync.Mutex
-	// idleWorkers is a stack, so that the same few workers stay in the CPU cache.
-	idleWorkers []*worker
-	// inFlightCounts has the jobs in progress by whether they are isolated.
-	inFlightCounts map[bool]int
-	isClosed       bool
+	// idleWorkers is a stack, so that the same few workers stay in the CPU
+	// cache. Only the lane pops, so compare-and-swap is safe from ABA.
+	idleWorkers atomic.Pointer[worker]
+	// jobCount and isolatedJobCount are the jobs in progress.
+	jobCount, isolatedJobCount atomic.Int64
 }
 
 // dispatch starts operations first, first+stride, ... at their send times.
@@ -160,13 +150,13 @@ func (l *lane) dispatch(schedule workload.Schedule, first, stride uint64) {
 	// kernel. The thread ends with the goroutine, and its timer slack with it.
 	runtime.LockOSThread()
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)
-	l.inFlightCounts = map[bool]int{}
-	defer l.close()
+	sendInterval := min(max(time.Duration(burstLength/g.workload.Rate*float64(time.Second)), minSendInterval), maxSendInterval)
 	var ctx context.Context
 	contextEnd := time.Duration(math.MinInt64)
 	rejecter := newWorker(g)
 	for index, count := first, schedule.GetCount(); index < count && g.ctx.Err() == nil; index += stride {
-		scheduled := schedule.GetSendTime(index).Truncate(sendInterval) - g.workload.Warmup.Duration
+		scheduled := schedule.GetSendTime(index) - g.workload.Warmup.Duration
+		scheduled -= (scheduled%sendInterval + sendInterval) % sendInterval
 		now := g.getTime()
 		for ; now < scheduled && g.ctx.Err() == nil; now = g.getTime() {
 			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(min(scheduled-now, 100*time.Millisecond)))), nil)
@@ -183,7 +173,7 @@ func (l *lane) dispatch(schedule workload.Schedule, first, stride uint64) {
 			ctx = newExpiringContext(g.ctx, g.measureStart.Add(contextEnd+g.timeout))
 		}
 		if next.ctx = ctx; !l.start(next) {
-			rejecter.reject(next, fmt.Errorf("the generator has %d operations in progress: %w", l.maxWorkerCount, object.ErrOverloaded))
+			rejecter.reject(next, fmt.Errorf("the generator has %d operations in progress: %w", l.maxJobCount, object.ErrOverloaded))
 		}
 	}
 }
@@ -195,22 +185,27 @@ func newExpiringContext(parent context.Context, deadline time.Time) context.Cont
 	return ctx
 }
 
+func (l *lane) getJobCount(next *job) *atomic.Int64 {
+	if next.isIsolated {
+		return &l.isolatedJobCount
+	}
+	return &l.jobCount
+}
+
 // start gives next to a worker, unless too many jobs are in progress.
 func (l *lane) start(next job) bool {
-	l.mutex.Lock()
-	if l.inFlightCounts[next.isIsolated] >= l.maxWorkerCount {
-		l.mutex.Unlock()
+	if count := l.getJobCount(&next); count.Add(1) > l.maxJobCount {
+		count.Add(-1)
 		return false
 	}
-	l.inFlightCounts[next.isIsolated]++
-	var idle *worker
-	if last := len(l.idleWorkers) - 1; last >= 0 {
-		idle, l.idleWorkers = l.idleWorkers[last], l.idleWorkers[:last]
+	idle := l.idleWorkers.Load()
+	for idle != nil && !l.idleWorkers.CompareAndSwap(idle, idle.nextIdle) {
+		idle = l.idleWorkers.Load()
 	}
-	l.mutex.Unlock()
 	if idle == nil {
 		idle = newWorker(l.generator)
-		l.workers.Go(func() { l.serve(idle) })
+		l.workers = append(l.workers, idle)
+		go l.serve(idle)
 	}
 	idle.jobs <- next
 	return true
@@ -219,22 +214,27 @@ func (l *lane) start(next job) bool {
 func (l *lane) serve(w *worker) {
 	for next := range w.jobs {
 		w.execute(next)
-		l.mutex.Lock()
-		l.inFlightCounts[next.isIsolated]--
-		if l.isClosed {
-			close(w.jobs)
-		} else {
-			l.idleWorkers = append(l.idleWorkers, w)
+		for w.nextIdle = l.idleWorkers.Load(); !l.idleWorkers.CompareAndSwap(w.nextIdle, w); {
+			w.nextIdle = l.idleWorkers.Load()
 		}
-		l.mutex.Unlock()
+		l.getJobCount(&next).Add(-1)
 	}
 }
 
-func (l *lane) close() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.isClosed = true
-	for _, idle := range l.idleWorkers {
-		close(idle.jobs)
+// drain ends the workers, and waits for their last jobs.
+func (l *lane) drain() error {
+	for _, w := range l.workers {
+		close(w.jobs)
 	}
+	timeout := l.generator.timeout + drainMargin
+	for deadline := time.Now().Add(timeout); l.generator.ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		count := l.jobCount.Load() + l.isolatedJobCount.Load()
+		if count == 0 {
+			break
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%d operations are unaccounted for: they did not return within %v of the last send time", count, timeout)
+		}
+	}
+	return l.generator.ctx.Err()
 }

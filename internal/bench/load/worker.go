@@ -16,6 +16,8 @@ type worker struct {
 	generator *Generator
 	recording *Recording
 	jobs      chan job
+	// nextIdle links the idle workers of a lane.
+	nextIdle *worker
 
 	job
 	// flags are those that all samples of the operation have.
@@ -89,7 +91,7 @@ func getOutcome(err error) history.Outcome {
 
 func (w *worker) addSample(sample report.Sample) {
 	sample.Flags, sample.Site = sample.Flags|w.flags, uint8(w.site)
-	w.recording.Samples.Append(uint64(sample.Key), sample)
+	w.recording.Samples.Append(sample)
 }
 
 // finish records the one sample that accounts for the operation.

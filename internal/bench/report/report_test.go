@@ -42,9 +42,9 @@ func analyzeSiteLoss(slowUntil time.Duration) *Report {
 		if sample.End > 5*time.Second && start < slowUntil {
 			sample.End = max(start+150*millisecond, 6200*millisecond)
 		}
-		samples.Append(uint64(index), sample)
+		samples.Append(sample)
 	}
-	samples.Append(0, Sample{Start: 15 * time.Second, End: 16 * time.Second, Site: 1, Outcome: history.Failed, Flags: IsOperation | IsIsolated})
+	samples.Append(Sample{Start: 15 * time.Second, End: 16 * time.Second, Site: 1, Outcome: history.Failed, Flags: IsOperation | IsIsolated})
 	report := &Report{Workload: "<loss>", DurationSeconds: 20, Faults: []Fault{{Action: "kill", Target: "site:1", AtSeconds: 5, LostSites: []int{1}}}}
 	report.Analyze(samples)
 	report.Judge()

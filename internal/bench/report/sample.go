@@ -44,6 +44,9 @@ type Sample struct {
 	class   class
 }
 
+// GetShardKey implements history.Keyed.
+func (s Sample) GetShardKey() uint64 { return uint64(s.Key) }
+
 // Samples is the samples of a run, sharded by key.
 type Samples = history.Log[Sample]
 
