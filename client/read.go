@@ -27,10 +27,13 @@ type ReadRequest struct {
 	KnownVersion Version
 	// Pin makes the result usable with NewReader without another lookup.
 	Pin bool
+	// IsOptional makes the content a prefetch: the result has it only if the range
+	// reaches the end of the object and the node has it in memory.
+	IsOptional bool
 }
 
 func (r *ReadRequest) getWireRead() clientwire.Read {
-	return clientwire.Read{Key: r.Key, Offset: r.Offset, Length: r.Length, KnownVersion: r.KnownVersion, NeedsLayout: r.Pin}
+	return clientwire.Read{Key: r.Key, Offset: r.Offset, Length: r.Length, KnownVersion: r.KnownVersion, NeedsLayout: r.Pin, IsOptional: r.IsOptional}
 }
 
 // Object is one version of an object with a range of its content.
@@ -78,7 +81,7 @@ func (v *view) newObject(ctx context.Context, request *ReadRequest, result *clie
 	object := Object{Key: request.Key, Info: result.Info, Data: result.Data, Tier: result.Tier, offset: request.Offset, layout: result.Layout}
 	object.IsUnchanged = object.Exists() && object.Version == request.KnownVersion
 	length := min(request.Length, object.Size-request.Offset)
-	if object.IsUnchanged || length <= int64(len(object.Data)) {
+	if object.IsUnchanged || request.IsOptional || length <= int64(len(object.Data)) {
 		return object, nil
 	}
 	if length > MaxGetSize {

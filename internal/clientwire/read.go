@@ -13,6 +13,9 @@ type Read struct {
 	KnownVersion object.Timestamp
 	// NeedsLayout asks for Result.Layout unless Result.Data is the whole object.
 	NeedsLayout bool
+	// IsOptional asks for content only if the range reaches the end of the object
+	// and is in the node's memory.
+	IsOptional bool
 }
 
 // Code implements codec.Message.
@@ -22,6 +25,7 @@ func (r *Read) Code(c *codec.Coder) {
 	codec.Int(c, &r.Length)
 	codec.Uint(c, &r.KnownVersion)
 	codec.Bool(c, &r.NeedsLayout)
+	codec.Bool(c, &r.IsOptional)
 }
 
 // ReadRequest holds independent reads, or reads of the snapshot At if not zero.

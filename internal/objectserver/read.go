@@ -115,7 +115,7 @@ func (s *Server) finishRead(call *readCall, start time.Time) codec.Message {
 // the layout must accompany them. The client fetches a range that exceeds
 // MaxDirectReadSize through the layout, in parallel and on bulk connections.
 func planRead(read *clientwire.Read, record *object.Record) (length int64, needsLayout bool) {
-	if record == nil || record.Version == read.KnownVersion {
+	if record == nil || record.Version == read.KnownVersion || read.IsOptional && record.Size-read.Offset > read.Length {
 		return 0, false
 	}
 	length = max(0, min(read.Length, record.Size-read.Offset))
@@ -137,7 +137,7 @@ func (s *Server) tryRead(call *readCall, index int) bool {
 		return false
 	}
 	if length > 0 {
-		if result.Data, isKnown = s.config.Storage.TryRead(record.Value, read.Offset, length); !isKnown {
+		if result.Data, isKnown = s.config.Storage.TryRead(record.Value, read.Offset, length); !isKnown && !read.IsOptional {
 			return false
 		}
 	}
@@ -180,6 +180,10 @@ func (s *Server) fillResult(ctx context.Context, call *readCall, index int, reco
 	}
 	if needsLayout {
 		result.Layout = s.signer.exportValue(record.Value)
+	}
+	if read.IsOptional && length > 0 {
+		result.Data, _ = s.config.Storage.TryRead(record.Value, read.Offset, length)
+		return nil
 	}
 	data, tier, err := s.readRange(ctx, record.Value, read.Offset, length)
 	result.Data, result.Tier = data, max(result.Tier, tier)
