@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"hash/maphash"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 const (
 	// smallFileSize is the largest file that is fetched whole.
 	smallFileSize = 64 << 10
+	// maxPrefetchSize is the largest file whose content accompanies its lookup.
+	maxPrefetchSize = 32 << 10
 	// snapshotSlotCount bounds the table of recent results to 256 MiB.
 	snapshotSlotCount = 4096
 )
@@ -117,23 +120,28 @@ func (v *volume) read(w waiter, key string, read client.ReadRequest, recent *sna
 	read.Key = v.getStoredKey(key)
 	v.readCount.Add(1)
 	sentAt := readClock()
-	results, err := v.client.ReadMany(ctx, read)
-	if err != nil {
+	result, err := v.client.Read(ctx, read)
+	if errors.Is(err, client.ErrNotFound) {
+		result = client.Object{}
+	} else if err != nil {
 		return nil, err
 	}
-	return v.remember(key, results[0], recent, sentAt, read.Pin && !results[0].IsUnchanged), nil
+	return v.remember(key, result, recent, sentAt, read.Pin && !result.IsUnchanged), nil
 }
 
 // fetchPath returns the file at path, or else the directory, or ENOENT. A file
 // hides a directory of the same name. A directory may be up to maxDirectoryAge old.
-func (v *volume) fetchPath(r *request, path string, hint lookupHint, maxDirectoryAge time.Duration) (*snapshot, error) {
+func (v *volume) fetchPath(r *request, path string, isProbablyFile bool, maxDirectoryAge time.Duration) (*snapshot, error) {
 	recent := v.getRecent(path)
-	if hint.isProbablyFile || v.isFresh(recent, 0) {
+	// The content saves the open that usually follows a round trip.
+	read := client.ReadRequest{Key: path, Length: maxPrefetchSize, IsOptional: true}
+	if recent != nil && recent.isComplete() {
+		read.KnownVersion = recent.Version
+	}
+	if isFresh := v.isFresh(recent, 0); isFresh || isProbablyFile {
 		var err error
-		if hint.isProbablyRead {
-			recent, err = v.fetchContent(r, path, nil)
-		} else {
-			recent, err = v.fetch(r, path, 0)
+		if !isFresh {
+			recent, err = v.read(r, path, read, recent)
 		}
 		if err != nil || recent.Exists() {
 			return recent, err
@@ -147,7 +155,7 @@ func (v *volume) fetchPath(r *request, path string, hint lookupHint, maxDirector
 	ctx := r.GetContext()
 	v.readCount.Add(1)
 	sentAt := readClock()
-	results, err := v.client.ReadMany(ctx, client.ReadRequest{Key: path}, client.ReadRequest{Key: directoryKey})
+	results, err := v.client.ReadMany(ctx, read, client.ReadRequest{Key: directoryKey})
 	if err != nil {
 		return nil, err
 	}

@@ -83,9 +83,9 @@ func (fs *fileSystem) locate(r *request, parentID uint64, name string, access ui
 	return location{parent, directory, name, path}, err
 }
 
-func (fs *fileSystem) find(r *request, at *location, hint lookupHint) (entry, error) {
+func (fs *fileSystem) find(r *request, at *location, isProbablyFile bool) (entry, error) {
 	if !fs.isReserved(at.parent.tree, at.path) {
-		return at.parent.tree.lookup(r, at.path, hint)
+		return at.parent.tree.lookup(r, at.path, isProbablyFile)
 	}
 	if at.parent.id == rootNodeID && at.name == transactionDirectoryName {
 		return fs.transactions.stat(r, "")
@@ -99,8 +99,8 @@ func (fs *fileSystem) lookup(r *request) error {
 	if err != nil {
 		return err
 	}
-	found, err := fs.find(r, &at, fs.nodes.getLookupHint(at.parent, name))
-	at.parent.wasLookupMissed.Store(err != nil || isDirectoryKey(found.key))
+	found, err := fs.find(r, &at, fs.nodes.predictFile(at.parent, name))
+	at.parent.didLookupFindFile.Store(err == nil && !isDirectoryKey(found.key))
 	if err == nil {
 		fs.addEntry(r, &at, &found)
 	} else if errors.Is(err, unix.ENOENT) {
@@ -228,7 +228,7 @@ func (fs *fileSystem) removeName(r *request) error {
 		if err != nil {
 			return err
 		}
-		target, err := fs.find(r, &at, lookupHint{isProbablyFile: !isDirectory})
+		target, err := fs.find(r, &at, !isDirectory)
 		if err != nil {
 			return err
 		}
@@ -283,7 +283,7 @@ func (fs *fileSystem) rename(r *request) error {
 }
 
 func (fs *fileSystem) moveEntry(r *request, from, to *location, isExclusive bool) error {
-	source, err := fs.find(r, from, fs.nodes.getLookupHint(from.parent, from.name))
+	source, err := fs.find(r, from, fs.nodes.predictFile(from.parent, from.name))
 	if err != nil {
 		return err
 	}
@@ -291,7 +291,7 @@ func (fs *fileSystem) moveEntry(r *request, from, to *location, isExclusive bool
 	if err := checkRemoval(&r.Caller, &from.directory, &source); err != nil {
 		return err
 	}
-	target, err := fs.find(r, to, lookupHint{})
+	target, err := fs.find(r, to, false)
 	switch {
 	case errors.Is(err, unix.ENOENT):
 		if target, err = (entry{tree: source.tree, key: to.path}), nil; isDirectory {

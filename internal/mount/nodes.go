@@ -20,9 +20,8 @@ type node struct {
 	id       uint64
 	tree     tree
 	fileType uint32
-	// The hints of a directory, from the latest requests on its children.
-	wasLookupMissed atomic.Bool
-	readScore       atomic.Int32
+	// didLookupFindFile describes the latest lookup in a directory.
+	didLookupFindFile atomic.Bool
 
 	// nodeTable.mutex guards these fields.
 	key string
@@ -80,14 +79,14 @@ func (t *nodeTable) getNode(id uint64) (*node, string, error) {
 	return nil, "", unix.ESTALE
 }
 
-func (t *nodeTable) getLookupHint(parent *node, name string) lookupHint {
+// predictFile guesses whether name is an existing file.
+func (t *nodeTable) predictFile(parent *node, name string) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	hint := lookupHint{isProbablyFile: !parent.wasLookupMissed.Load(), isProbablyRead: parent.readScore.Load() > 0}
 	if child := parent.children[name]; child != nil {
-		hint.isProbablyFile = child.fileType != unix.S_IFDIR
+		return child.fileType != unix.S_IFDIR
 	}
-	return hint
+	return parent.didLookupFindFile.Load()
 }
 
 func (n *node) attach(parent *node, name string) {

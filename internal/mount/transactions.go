@@ -32,7 +32,7 @@ func newTransactionDirectory(v *volume) *transactionDirectory {
 	return &transactionDirectory{volume: v, info: newInfo(client.Attributes{Mode: unix.S_IFDIR | 0o1777}), views: make(map[string]*view)}
 }
 
-func (d *transactionDirectory) lookup(r *request, name string, _ lookupHint) (entry, error) {
+func (d *transactionDirectory) lookup(r *request, name string, _ bool) (entry, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if t := d.views[name]; t != nil {

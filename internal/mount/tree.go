@@ -35,11 +35,6 @@ type change struct {
 // editor checks permissions against the current state and returns the change.
 type editor func(*entry) (change, error)
 
-// lookupHint lets a tree choose the cheapest requests. It changes no result.
-type lookupHint struct {
-	isProbablyFile, isProbablyRead bool
-}
-
 // listing is one page of a directory's children in key order.
 type listing struct {
 	entries []client.ListEntry
@@ -50,8 +45,9 @@ type listing struct {
 // tree is a namespace: the volume, one transaction's view of it, or the
 // directory of the views. Methods return ENOENT for an absent key.
 type tree interface {
-	// lookup returns the file at path, or else the directory.
-	lookup(r *request, path string, hint lookupHint) (entry, error)
+	// lookup returns the file at path, or else the directory. isProbablyFile
+	// selects the cheapest requests and changes no result.
+	lookup(r *request, path string, isProbablyFile bool) (entry, error)
 	// getInfo is for permission checks and may be up to maxAge old.
 	getInfo(r *request, key string, maxAge time.Duration) (entry, error)
 	// stat returns attributes that the caller will see.

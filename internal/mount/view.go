@@ -145,7 +145,7 @@ func (t *view) newEntry(observed *viewObject) entry {
 	return entry{tree: t, key: observed.key, Info: info}
 }
 
-func (t *view) lookup(r *request, path string, hint lookupHint) (entry, error) {
+func (t *view) lookup(r *request, path string, isProbablyFile bool) (entry, error) {
 	if t.isControlKey(path) {
 		return t.getControlEntry(), nil
 	}
@@ -160,8 +160,7 @@ func (t *view) lookup(r *request, path string, hint lookupHint) (entry, error) {
 	}
 	if t.objects[path] == nil && t.objects[path+"/"] == nil {
 		// The commit validates the result, so a directory need not be fresh.
-		hint.isProbablyRead = false
-		current, err := t.volume.fetchPath(r, path, hint, entryTimeout)
+		current, err := t.volume.fetchPath(r, path, isProbablyFile, entryTimeout)
 		if err == nil {
 			_, err = t.observe(current.Key, current.Info)
 		} else if errors.Is(err, unix.ENOENT) {

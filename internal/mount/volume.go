@@ -65,10 +65,10 @@ func (v *volume) newEntry(key string, info client.Info) entry {
 	return entry{tree: v, key: key, Info: info}
 }
 
-func (v *volume) lookup(r *request, path string, hint lookupHint) (entry, error) {
+func (v *volume) lookup(r *request, path string, isProbablyFile bool) (entry, error) {
 	// A pending file is looked for first, because it may commit during the fetch.
 	pending := v.findPendingFile(path)
-	result, err := v.fetchPath(r, path, hint, 0)
+	result, err := v.fetchPath(r, path, isProbablyFile, 0)
 	if errors.Is(err, unix.ENOENT) && pending != nil && pending.isNew {
 		return v.newEntry(path, pending.getPublishedInfo()), nil
 	} else if err != nil {
