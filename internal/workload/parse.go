@@ -85,7 +85,7 @@ func decodeWorkload(text []byte) (*Workload, error) {
 	if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
 		return nil, errors.New("the file is empty")
 	} else if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w (YAML takes no tabs, no-break spaces or Markdown fences as layout)", err)
 	}
 	if err := decoder.Decode(&extra); !errors.Is(err, io.EOF) && (err != nil || extra.Content[0].ShortTag() != "!!null") {
 		return nil, errors.New("the file has more than one YAML document")

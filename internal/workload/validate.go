@@ -28,7 +28,7 @@ const (
 	defaultRangeLength = 64 << 10
 )
 
-var faultTargetPattern = regexp.MustCompile(`^(site:[0-2]|link:[0-2][->][0-2]|node:any(@[0-2])?|node:[^@]+)$`)
+var faultTargetPattern = regexp.MustCompile(`^(site:[0-2]|link:[0-2]-[0-2]|node:any(@[0-2])?|node:[^@]+)$`)
 
 // normalizeChoice lowers the case of value and checks that it is one of choices.
 func normalizeChoice[T ~string](name string, value *T, choices ...T) error {
@@ -172,6 +172,9 @@ func (w *Workload) validateOperation(operation *Operation) (err error) {
 
 func (w *Workload) validateKeySet(keySet *KeySet, operation *Operation) (err error) {
 	setDefault(&keySet.Count, 1)
+	if operation.Type == Transaction {
+		keySet.Keys = cmp.Or(keySet.Keys, operation.Keys)
+	}
 	if keySet.Dataset, err = w.findDataset(cmp.Or(keySet.DatasetName, operation.DatasetName)); err != nil {
 		return err
 	}

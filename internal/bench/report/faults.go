@@ -40,12 +40,12 @@ func (c *sloCounts) add(sample *Sample) {
 	}
 }
 
-// meetsSLO reports whether the operations of ticks meet the SLO at each site
-// outside lostSites. With few samples one slow operation is not yet a miss.
-func meetsSLO(ticks []tick, lostSites []int) bool {
+// meetsSLO reports whether the operations of ticks meet the SLO at each site.
+// With few samples one slow operation is not yet a miss.
+func meetsSLO(ticks []tick) bool {
 	for site := range workload.SiteCount {
 		var total sloCounts
-		for index := 0; index < len(ticks) && !slices.Contains(lostSites, site); index++ {
+		for index := range ticks {
 			counts := &ticks[index].sites[site]
 			total.operationCount, total.failureCount = total.operationCount+counts.operationCount, total.failureCount+counts.failureCount
 			for class := range allReads {
@@ -106,7 +106,7 @@ func (a *analysis) measureTransition(start time.Duration, lostSites []int) Trans
 			stall = max(stall, findLongestStall(writes, start, windowEnd))
 		}
 	}
-	recoveredAt, isRecovered := a.findRecovery(start, start+stall, lostSites)
+	recoveredAt, isRecovered := a.findRecovery(start, start+stall)
 	return Transition{ToMilliseconds(stall), ToMilliseconds(max(recoveredAt-start, 0)), isRecovered}
 }
 
@@ -136,11 +136,11 @@ func findLongestStall(writes []Sample, start, end time.Duration) (longest time.D
 
 // findRecovery returns the first time from which a second of operations meets
 // the SLO. If the second at start does not, it is no earlier than stallEnd.
-func (a *analysis) findRecovery(start, stallEnd time.Duration, lostSites []int) (time.Duration, bool) {
+func (a *analysis) findRecovery(start, stallEnd time.Duration) (time.Duration, bool) {
 	first := int(start / tickLength)
 	for index := first; index < len(a.ticks) && time.Duration(index)*tickLength < a.duration; index++ {
 		moment := time.Duration(index) * tickLength
-		if (index == first || moment+tickLength > stallEnd) && meetsSLO(a.ticks[index:min(index+ticksPerSecond, len(a.ticks))], lostSites) {
+		if (index == first || moment+tickLength > stallEnd) && meetsSLO(a.ticks[index:min(index+ticksPerSecond, len(a.ticks))]) {
 			if index > first {
 				moment = max(moment, stallEnd)
 			}

@@ -1,0 +1,32 @@
+# The load generator
+
+## Problem
+
+Latency counts from the scheduled send time and the target for a warm read is 0.2 ms, so the generator's own delay and CPU time are part of every figure.
+`go test ./internal/bench -run XXX -bench Generator -benchtime 1x` measures both against a store that answers at once. Single runs, on a shared
+32-core virtual machine:
+
+| Step | 10,000 ops/s: CPU per operation, p50, p99 | 500,000 ops/s |
+| --- | --- | --- |
+| First version: 100 µs grid, records appended to their key's shard, idle workers under a mutex | 101 µs, 0.10 ms, 0.78 ms | 18 µs, 0.44 ms, 453 ms |
+| Grid of about 8 operations; lock-free idle stack; records staged, then moved to shards in batches | 29 µs, 0.14 ms, 0.29 ms | 8.7 µs, 0.13 ms, 1,339 ms |
+| Records move to shards only after the run; the heap ballast is allocated before it | 28 µs, 0.13 ms, 0.97 ms | 8.3 µs, 0.11 ms, 0.25 ms |
+
+The changes within a row were not measured apart. The grid explains the left column, since it is unchanged at 500,000.
+
+- Sharding by key looked free, but a hot key is one shard: a quarter of the first profile was its mutex.
+- The second row's 1.3 s came with 4.6 s of `memclr` in the profile. The ballast was being cleared after the start time had been fixed.
+- About 0.1 ms remains in every latency: two thread wakeups on this virtual machine. Spinning would hide it, at a core per lane, and was not tried.
+- Go's timers were not used for pacing, because the runtime sleeps in whole milliseconds when idle. A lane sleeps with `nanosleep`.
+
+## A mount run needs its own process
+
+Undoing a fault starts nodes. A child process inherits every open descriptor until `exec`, and closing a FUSE descriptor sends FLUSH, which commits. A
+`put` between `open(O_TRUNC)` and `write` would commit an empty file, and the checker would report a torn value that the benchmark itself caused. We
+reasoned this out before it happened. Holding `syscall.ForkLock` across each write would have stalled all writers behind one slow commit. So the coordinator
+reaches generators through `net/rpc`, and a mount run uses a child process. Several machines then cost only TLS and a clock comparison.
+
+## etcd's delays
+
+etcd advertises one peer address to all members, so a proxy in front of it cannot give 20, 30 and 40 ms to different pairs. Each member instead gets its own
+HTTP CONNECT proxy through `HTTPS_PROXY`, which TLS passes through. Measured round trips were 20.6, 30.9 and 40.8 ms.
