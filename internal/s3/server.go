@@ -17,6 +17,7 @@ import (
 	"github.com/maypok86/otter/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/net/netutil"
 
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/internal/config"
@@ -36,7 +37,9 @@ const (
 	// stallTimeout bounds each read from and write to an S3 client.
 	stallTimeout    = time.Minute
 	shutdownTimeout = 5 * time.Second
-	maxHeaderBytes  = 64 << 10
+	// maxConnections keeps S3 clients from exhausting a node's file descriptors.
+	maxConnections = 16384
+	maxHeaderBytes = 64 << 10
 )
 
 // Server is a running endpoint.
@@ -78,7 +81,7 @@ func Start(store *client.Client, settings config.S3, logger *slog.Logger, regist
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 	go func() {
-		if err := s.httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		if err := s.httpServer.Serve(netutil.LimitListener(listener, max(maxConnections, 2*cap(s.requestSlots)))); !errors.Is(err, http.ErrServerClosed) {
 			logger.Error("S3 endpoint stopped", "url", s.url, "error", err)
 		}
 	}()

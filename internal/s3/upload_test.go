@@ -9,6 +9,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"tierstore.example/tierstore/client"
 )
 
 type testUpload = awss3.CreateMultipartUploadOutput
@@ -135,4 +137,25 @@ func TestListMultipartUploadsPages(t *testing.T) {
 	if expected := []string{"a", "a", "ab", "b", "dir/", "z"}; !slices.Equal(actual, expected) {
 		t.Fatalf("uploads = %q, expected %q", actual, expected)
 	}
+}
+
+func TestCompletionOfTheLargestPartCount(t *testing.T) {
+	e := startEndpoint(t)
+	u := e.createUpload("key", "", "")
+	first := e.uploadPart(u, 1, generateContent(6, minPartSize))
+	info, err := e.store.Stat(t.Context(), getPartKey(*u.UploadId, 1))
+	requireNoError(t, err)
+	// The other parts share the blocks of the first, and are stored in one commit.
+	parts, transaction := []types.CompletedPart{first}, client.Transaction{WallTime: info.ChangeTime}
+	for number := 2; number <= maxPartNumber; number++ {
+		value := client.CopyOf(getPartKey(*u.UploadId, 1), info)
+		transaction.Mutations = append(transaction.Mutations, client.Put(getPartKey(*u.UploadId, number), value).WithAttributes(info.Attributes, 0))
+		parts = append(parts, types.CompletedPart{PartNumber: aws.Int32(int32(number)), ETag: first.ETag})
+	}
+	_, err = e.store.Commit(t.Context(), transaction)
+	requireNoError(t, err)
+	_, err = e.CompleteMultipartUpload(t.Context(), newCompleteInput(u, parts...))
+	requireNoError(t, err)
+	e.requireContent(&awss3.GetObjectInput{Key: u.Key, PartNumber: aws.Int32(maxPartNumber)}, generateContent(6, minPartSize))
+	e.requireStoreKeys(partPrefix)
 }
