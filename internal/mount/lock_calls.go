@@ -10,10 +10,20 @@ import (
 	"tierstore.example/tierstore/internal/mount/fusedevice"
 )
 
-// flockReleaseDelay is how long a non-blocking flock waits for a lock of another
-// mount. The kernel reports a close only after it has returned, so the release
-// may still be in flight.
-const flockReleaseDelay = 150 * time.Millisecond
+// The kernel reports the last close of a descriptor only after it has returned.
+// A non-blocking call waits this long for a lock that such a close may have freed.
+const localReleaseDelay, remoteReleaseDelay = 20 * time.Millisecond, 150 * time.Millisecond
+
+// getReleaseDelay is zero for a lock that its holder's close frees synchronously.
+func getReleaseDelay(held *lockRange) time.Duration {
+	switch {
+	case held.holder != nil && (held.isFlock || !canChangeFile(held.holder.handle.flags)):
+		return localReleaseDelay
+	case held.isFlock:
+		return remoteReleaseDelay
+	}
+	return 0
+}
 
 // prepareLockCall returns the descriptor's handle and the ID of its file, which
 // it commits first: a new file needs a cluster-wide identity, and writes must
@@ -104,8 +114,7 @@ func (fs *fileSystem) setLock(r *request) error {
 			return err
 		}
 		elapsed := readClock() - start
-		isReleasePossible := requested.isFlock && blocking.changed == nil && elapsed < flockReleaseDelay
-		if !isBlocking && (blocking.lock != nil && !isReleasePossible || elapsed > fs.volume.timeout) {
+		if !isBlocking && (blocking.lock != nil && elapsed >= getReleaseDelay(blocking.lock) || elapsed > fs.volume.timeout) {
 			return unix.EAGAIN
 		}
 		if err := waitForObstacle(r, blocking, isBlocking); err != nil {
@@ -116,7 +125,7 @@ func (fs *fileSystem) setLock(r *request) error {
 
 func waitForObstacle(r *request, blocking *obstacle, isBlocking bool) error {
 	delay := getPollDelay()
-	if blocking.changed != nil {
+	if blocking.changed != nil && isBlocking {
 		delay = sessionRenewalInterval
 	}
 	if isBlocking {
@@ -179,8 +188,8 @@ func (m *lockManager) releaseOwner(r *request, h *handle, owner uint64) {
 	}
 }
 
-// releaseHandle frees the locks that were taken through h. It does so before the
-// next request if that needs no commit.
+// releaseHandle frees the locks that were taken through h. The maintainer
+// publishes the change.
 func (m *lockManager) releaseHandle(h *handle) {
 	fileID := h.lockedFileID.Load()
 	if fileID == 0 {

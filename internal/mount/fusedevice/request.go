@@ -76,9 +76,17 @@ type Request struct {
 	// messageCopy backs message if it is small; otherwise inputBuffer does.
 	messageCopy               []byte
 	inputBuffer, outputBuffer *transferBuffer
-	// readBuffer is not nil while this request's goroutine reads the device.
-	readBuffer *transferBuffer
-	blocked    *blockedCall
+	blocked                   *blockedCall
+
+	// The remaining fields belong to the worker that reuses this value.
+	role              readerRole
+	length            uintptr
+	errno             unix.Errno
+	backlogCount      int
+	wasAnsweredInline bool
+	// These are allocated once, for the methods of syscall.RawConn.
+	tryRead             func(uintptr) bool
+	readOnce, sendReply func(uintptr)
 }
 
 // GetInput returns the message as T, which starts with fuse.InHeader.

@@ -1,0 +1,168 @@
+// Command fusebench compares a mounted volume with an in-memory FUSE file system,
+// alternately and with the same system calls.
+//
+//	go run ./tools/fusebench cluster/mnt/0
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/mount/fusedevice"
+)
+
+const (
+	smallFileSize, largeFileSize = 4 << 10, 256 << 20
+	transferSize                 = 1 << 20
+)
+
+var (
+	fileCount   = flag.Int("files", 1, "number of hot files")
+	duration    = flag.Duration("duration", time.Second, "length of one run of small reads")
+	repeatCount = flag.Int("repeats", 3, "runs of each measurement")
+	isLarge     = flag.Bool("large", true, "also measure a file of 256 MiB")
+	isReference = flag.Bool("serve-reference", false, "serve the in-memory file system on the directory")
+)
+
+func main() {
+	if flag.Parse(); flag.NArg() != 1 || *fileCount < 1 {
+		log.Fatal("usage: fusebench [flags] DIR")
+	}
+	run := compare
+	if *isReference {
+		run = serveReference
+	}
+	if err := run(flag.Arg(0)); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func compare(volume string) error {
+	reference, err := os.MkdirTemp("", "fusebench-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(reference)
+	server := exec.Command("/proc/self/exe", "-serve-reference", reference)
+	server.Stderr = os.Stderr
+	output, err := server.StdoutPipe()
+	if err = errors.Join(err, server.Start()); err != nil {
+		return err
+	}
+	if _, err := bufio.NewReader(output).ReadString('\n'); err != nil {
+		return fmt.Errorf("start the reference: %w", err)
+	}
+	defer func() { _ = errors.Join(fusedevice.Unmount(reference), server.Wait()) }()
+	directory, err := os.MkdirTemp(volume, "fusebench-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	var group errgroup.Group
+	group.SetLimit(64)
+	for index := range *fileCount {
+		group.Go(func() error { return writeFile(filepath.Join(directory, strconv.Itoa(index)), make([]byte, smallFileSize)) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return runMeasurements(directory, reference)
+}
+
+func runMeasurements(directory, reference string) error {
+	type measurement struct {
+		name string
+		run  func(directory string) (float64, error)
+	}
+	measurements := []measurement{
+		{"open+read+close/s, 1 thread", func(directory string) (float64, error) { return measureSmallReads(directory, 1) }},
+		{"open+read+close/s, 16 threads", func(directory string) (float64, error) { return measureSmallReads(directory, 16) }},
+	}
+	if *isLarge {
+		content, buffer := make([]byte, largeFileSize), make([]byte, largeFileSize)
+		_, _ = rand.Read(content)
+		measurements = append(measurements, measurement{"write+close MB/s", func(directory string) (float64, error) {
+			return measureBandwidth(func() error { return writeFile(filepath.Join(directory, "large"), content) })
+		}}, measurement{"read MB/s", func(directory string) (float64, error) {
+			rate, err := measureBandwidth(func() error { return readFile(filepath.Join(directory, "large"), buffer) })
+			if err == nil && !bytes.Equal(buffer, content) {
+				err = fmt.Errorf("%s/large differs from what was written", directory)
+			}
+			return rate, err
+		}})
+	}
+	for _, current := range measurements {
+		fmt.Printf("%-30s", current.name)
+		for range *repeatCount {
+			limit, referenceErr := current.run(reference)
+			rate, err := current.run(directory)
+			if err = errors.Join(referenceErr, err); err != nil {
+				return err
+			}
+			fmt.Printf("  %6.0f of %6.0f (%3.0f%%)", rate, limit, 100*rate/limit)
+		}
+		fmt.Println()
+	}
+	return nil
+}
+
+// transferFile opens path and moves all of data in calls of at most transferSize.
+func transferFile(path string, flags int, data []byte, transfer func(int, []byte) (int, error)) error {
+	descriptor, err := unix.Open(path, flags|unix.O_CLOEXEC, 0o644)
+	if err != nil {
+		return fmt.Errorf("open %s: %w", path, err)
+	}
+	for len(data) > 0 && err == nil {
+		var length int
+		if length, err = transfer(descriptor, data[:min(len(data), transferSize)]); err == nil && length == 0 {
+			err = fmt.Errorf("%s ended %d bytes early", path, len(data))
+		}
+		data = data[max(length, 0):]
+	}
+	return errors.Join(err, unix.Close(descriptor))
+}
+
+func writeFile(path string, content []byte) error {
+	return transferFile(path, unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC, content, unix.Write)
+}
+
+func readFile(path string, buffer []byte) error {
+	return transferFile(path, unix.O_RDONLY, buffer, unix.Read)
+}
+
+func measureBandwidth(transfer func() error) (float64, error) {
+	start := time.Now()
+	err := transfer()
+	return largeFileSize / 1e6 / time.Since(start).Seconds(), err
+}
+
+func measureSmallReads(directory string, threadCount int) (float64, error) {
+	var group errgroup.Group
+	var count atomic.Int64
+	start := time.Now()
+	for range threadCount {
+		group.Go(func() (err error) {
+			buffer := make([]byte, smallFileSize)
+			for err == nil && time.Since(start) < *duration {
+				err = readFile(directory+"/"+strconv.FormatInt(count.Add(1)%int64(*fileCount), 10), buffer)
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	return float64(count.Load()) / time.Since(start).Seconds(), err
+}

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"fmt"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// referenceFileSystem is the roofline: an in-memory file system on go-fuse with
+// direct I/O, long entry timeouts, no attribute caching and no flush messages.
+// Every name that is a number is a small file, and any other name is a large one.
+type referenceFileSystem struct {
+	fuse.RawFileSystem
+	content []byte
+}
+
+const largeNodeID, firstSmallNodeID = 2, 3
+
+func getReferenceAttributes(nodeID uint64) fuse.Attr {
+	switch nodeID {
+	case fuse.FUSE_ROOT_ID:
+		return fuse.Attr{Ino: nodeID, Mode: syscall.S_IFDIR | 0o777}
+	case largeNodeID:
+		return fuse.Attr{Ino: nodeID, Mode: syscall.S_IFREG | 0o666, Size: largeFileSize}
+	}
+	return fuse.Attr{Ino: nodeID, Mode: syscall.S_IFREG | 0o666, Size: smallFileSize}
+}
+
+func (*referenceFileSystem) Lookup(_ <-chan struct{}, _ *fuse.InHeader, name string, output *fuse.EntryOut) fuse.Status {
+	output.NodeId = largeNodeID
+	if index, err := strconv.ParseUint(name, 10, 32); err == nil {
+		output.NodeId = firstSmallNodeID + index
+	}
+	output.Attr = getReferenceAttributes(output.NodeId)
+	output.SetEntryTimeout(time.Hour)
+	return fuse.OK
+}
+
+func (*referenceFileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, output *fuse.AttrOut) fuse.Status {
+	output.Attr = getReferenceAttributes(input.NodeId)
+	return fuse.OK
+}
+
+func (*referenceFileSystem) Open(_ <-chan struct{}, _ *fuse.OpenIn, output *fuse.OpenOut) fuse.Status {
+	output.OpenFlags = fuse.FOPEN_DIRECT_IO | fuse.FOPEN_NOFLUSH
+	return fuse.OK
+}
+
+func (fs *referenceFileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, _ []byte) (fuse.ReadResult, fuse.Status) {
+	size := getReferenceAttributes(input.NodeId).Size
+	return fuse.ReadResultData(fs.content[min(input.Offset, size):min(input.Offset+uint64(input.Size), size)]), fuse.OK
+}
+
+func (fs *referenceFileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	return uint32(copy(fs.content[input.Offset:], data)), fuse.OK
+}
+
+func serveReference(directory string) error {
+	fs := &referenceFileSystem{fuse.NewDefaultRawFileSystem(), make([]byte, largeFileSize)}
+	server, err := fuse.NewServer(fs, directory, &fuse.MountOptions{
+		DirectMount: true, MaxWrite: transferSize, MaxBackground: 1024, DisableSplice: true, ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC,
+	})
+	if err != nil {
+		return err
+	}
+	fmt.Println("mounted")
+	server.Serve()
+	return nil
+}
