@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"math"
 	"strconv"
 	"time"
@@ -221,6 +222,10 @@ func (fs *fileSystem) testAccess(r *request) error {
 
 func (fs *fileSystem) getStatistics(r *request) error {
 	usage, err := fs.volume.client.GetUsage(r.GetContext())
+	if errors.Is(err, client.ErrPermission) {
+		// The usage of the whole store is hidden from a restricted credential.
+		err = nil
+	}
 	const freeBlocks = reportedFreeBytes / statisticsBlockSize
 	*fusedevice.AddOutput[fuse.StatfsOut](r) = fuse.StatfsOut{
 		Blocks: freeBlocks + uint64(usage.ObjectBytes+statisticsBlockSize-1)/statisticsBlockSize, Bfree: freeBlocks, Bavail: freeBlocks,

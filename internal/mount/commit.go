@@ -133,7 +133,7 @@ func (f *file) submitPendingDraft(w waiter) error {
 	v.mutex.Lock()
 	v.removePendingFile(f)
 	f.isPending, f.committedGeneration, f.lastInfo = false, result.Version, info
-	v.changeFileID(f, info.FileID)
+	v.relocateFile(f, f.key, info.FileID)
 	v.mutex.Unlock()
 	f.clearDraft()
 	return nil
@@ -144,7 +144,7 @@ func (f *file) handOverHandles() {
 	v := f.volume
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if other := v.files[f.id]; other != nil && other != f && !other.isTemporary && !f.isTemporary {
+	if other := v.files[f.fileLocation]; other != nil && other != f && !other.isTemporary && !f.isTemporary {
 		for _, h := range f.handles {
 			h.file.Store(other)
 		}

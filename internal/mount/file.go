@@ -36,8 +36,7 @@ type file struct {
 	isDirty atomic.Bool
 
 	// volume.mutex guards these fields.
-	key     string
-	id      uint64
+	fileLocation
 	handles []*handle
 	// lastInfo is the most recent state, or a pending file's state at open.
 	lastInfo client.Info
@@ -149,7 +148,7 @@ func (f *file) resolve(w waiter, fetch func(key string) (*snapshot, error)) (*sn
 		}
 		v.mutex.Lock()
 		if current.Exists() && current.Generation == f.committedGeneration && current.FileID != f.id {
-			v.changeFileID(f, current.FileID)
+			v.relocateFile(f, f.key, current.FileID)
 		}
 		isSameFile := current.FileID == f.id
 		if isSameFile {
@@ -164,7 +163,7 @@ func (f *file) resolve(w waiter, fetch func(key string) (*snapshot, error)) (*sn
 			return current, false, err
 		}
 		v.mutex.Lock()
-		f.key = target
+		v.relocateFile(f, target, f.id)
 		v.mutex.Unlock()
 	}
 }
@@ -173,13 +172,13 @@ func (f *file) resolveInfo(w waiter) (*snapshot, bool, error) {
 	return f.resolve(w, func(key string) (*snapshot, error) { return f.volume.fetch(w, key, 0) })
 }
 
-// changeFileID requires v.mutex.
-func (v *volume) changeFileID(f *file, id uint64) {
-	if v.files[f.id] == f {
-		delete(v.files, f.id)
+// relocateFile enters f in v.files, unless another file is there. It requires v.mutex.
+func (v *volume) relocateFile(f *file, key string, id uint64) {
+	if v.files[f.fileLocation] == f {
+		delete(v.files, f.fileLocation)
 	}
-	if f.id = id; v.files[id] == nil && len(f.handles) > 0 {
-		v.files[id] = f
+	if f.fileLocation = (fileLocation{key, id}); v.files[f.fileLocation] == nil && len(f.handles) > 0 {
+		v.files[f.fileLocation] = f
 	}
 }
 
@@ -211,7 +210,7 @@ func (f *file) joinExisting(w waiter) error {
 	f.volume.removePendingFile(f)
 	f.seal()
 	f.isPending, f.lastInfo = false, current.Info
-	f.volume.changeFileID(f, current.FileID)
+	f.volume.relocateFile(f, key, current.FileID)
 	return nil
 }
 

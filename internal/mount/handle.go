@@ -47,10 +47,10 @@ func (v *volume) attachHandle(r *request, f *file, flags uint32) *handle {
 func (v *volume) openCommitted(r *request, current *snapshot, flags uint32) (descriptor, entry, error) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	f := v.files[current.FileID]
+	f := v.files[fileLocation{current.Key, current.FileID}]
 	if f == nil {
-		f = &file{volume: v, key: current.Key, id: current.FileID, lastInfo: current.Info, mutex: newWaitMutex()}
-		v.files[f.id] = f
+		f = &file{volume: v, fileLocation: fileLocation{current.Key, current.FileID}, lastInfo: current.Info, mutex: newWaitMutex()}
+		v.files[f.fileLocation] = f
 	}
 	h := v.attachHandle(r, f, flags)
 	h.pass.start(current)
@@ -60,7 +60,7 @@ func (v *volume) openCommitted(r *request, current *snapshot, flags uint32) (des
 func (v *volume) openPending(r *request, key string, info client.Info, flags uint32) (descriptor, entry, error) {
 	f := &file{
 		volume: v, opener: r.Caller, isNew: info.Version == 0, sealed: make(chan struct{}),
-		key: key, id: info.FileID, mutex: newWaitMutex(), draft: newDraft(v), isPending: true,
+		fileLocation: fileLocation{key, info.FileID}, mutex: newWaitMutex(), draft: newDraft(v), isPending: true,
 	}
 	f.isDirty.Store(true)
 	if flags&unix.O_TRUNC != 0 {
@@ -121,7 +121,7 @@ func (v *volume) open(r *request, key string, flags uint32) (descriptor, entry, 
 		return v.openCommitted(r, current, flags)
 	}
 	// Earlier in-place writes must not land on top of the replacement.
-	if err := v.commitFile(r, info.FileID); err != nil {
+	if err := v.findOpenFile(key, info.FileID).lockAndCommit(r); err != nil {
 		return nil, entry{}, err
 	}
 	return v.openPending(r, key, info, flags)
@@ -150,12 +150,9 @@ func (v *volume) joinPendingFile(r *request, key string, pending *file, flags ui
 	return v.attachHandle(r, f, flags), nil
 }
 
-// commitFile commits the in-place writes to the open file with fileID. A failure
-// is also reported to the descriptors that wrote.
-func (v *volume) commitFile(w waiter, fileID uint64) error {
-	v.mutex.Lock()
-	f := v.files[fileID]
-	v.mutex.Unlock()
+// lockAndCommit commits the draft of f, which may be nil. A failure is also
+// reported to the descriptors that wrote.
+func (f *file) lockAndCommit(w waiter) error {
 	if f == nil || !f.isDirty.Load() {
 		return nil
 	}
@@ -316,10 +313,10 @@ func (h *handle) release() {
 func (v *volume) detachHandle(h *handle) {
 	f := h.file.Load()
 	index := slices.Index(f.handles, h)
-	if f.handles = slices.Delete(f.handles, index, index+1); len(f.handles) > 0 || v.files[f.id] != f {
+	if f.handles = slices.Delete(f.handles, index, index+1); len(f.handles) > 0 || v.files[f.fileLocation] != f {
 		return
 	}
-	delete(v.files, f.id)
+	delete(v.files, f.fileLocation)
 	if f.isTemporary {
 		go v.deleteTemporary(f.key)
 	}

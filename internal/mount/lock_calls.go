@@ -181,9 +181,9 @@ func (m *lockManager) releaseOwner(r *request, h *handle, owner uint64) {
 	if m.fileCount.Load() == 0 {
 		return
 	}
-	_, fileID := h.file.Load().getLocation()
+	key, fileID := h.file.Load().getLocation()
 	if m.hasLocks(fileID) {
-		_ = m.volume.commitFile(r, fileID)
+		_ = m.volume.findOpenFile(key, fileID).lockAndCommit(r)
 		_ = m.unlock(r, fileID, func(locks []lockRange) []lockRange { return unlockRange(locks, getWholeFile(owner)) })
 	}
 }

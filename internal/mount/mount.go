@@ -113,7 +113,7 @@ func serve(config Config, device, journal *os.File) (*mounted, error) {
 		ctx: ctx, client: config.Client, logger: config.Logger,
 		prefix: string(config.scope.Prefix), accessPrefix: string(config.scope.AccessPrefix),
 		timeout: config.Timeout, readLease: object.ReadLease, hashSeed: maphash.MakeSeed(),
-		files: make(map[uint64]*file), pendingFiles: make(map[string][]*file),
+		files: make(map[fileLocation]*file), pendingFiles: make(map[string][]*file),
 	}
 	v.locks = newLockManager(v)
 	fs := &fileSystem{volume: v, transactions: newTransactionDirectory(v), nodes: newNodeTable(v), isReadOnly: config.scope.IsReadOnly}

@@ -128,9 +128,7 @@ func (v *volume) remove(r *request, target *entry) error {
 		return nil
 	}
 	// An open file lives on under a temporary key until its last release.
-	v.mutex.Lock()
-	open := v.files[target.FileID]
-	v.mutex.Unlock()
+	open := v.findOpenFile(target.key, target.FileID)
 	var temporaryKey string
 	if open != nil {
 		temporaryKey = v.newTemporaryKey()
@@ -142,7 +140,7 @@ func (v *volume) remove(r *request, target *entry) error {
 	}
 	v.unlinkPendingFiles(pendingFiles)
 	if open != nil {
-		v.markUnlinked(target.FileID, temporaryKey)
+		v.markUnlinked(open, temporaryKey)
 	}
 	return nil
 }
@@ -176,11 +174,11 @@ func (v *volume) unlinkPendingFiles(files []*file) bool {
 	return isComplete
 }
 
-func (v *volume) markUnlinked(fileID uint64, temporaryKey string) {
+func (v *volume) markUnlinked(open *file, temporaryKey string) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if open := v.files[fileID]; open != nil {
-		open.key, open.isTemporary = temporaryKey, true
+	if open.isTemporary = true; len(open.handles) > 0 {
+		v.relocateFile(open, temporaryKey, open.id)
 	} else {
 		go v.deleteTemporary(temporaryKey)
 	}
@@ -197,18 +195,11 @@ func (v *volume) deleteTemporary(key string) {
 // client.ErrConflict if that made source outdated.
 func (v *volume) commitOpenFiles(r *request, source *entry) error {
 	files := v.findPendingFilesUnder(source.key)
-	v.mutex.Lock()
-	if open := v.files[source.FileID]; open != nil && open.isDirty.Load() {
+	if open := v.findOpenFile(source.key, source.FileID); open != nil && open.isDirty.Load() {
 		files = append(files, open)
 	}
-	v.mutex.Unlock()
 	for _, open := range files {
-		if err := open.mutex.lock(r); err != nil {
-			return err
-		}
-		err := open.commit(r)
-		open.mutex.unlock()
-		if err != nil {
+		if err := open.lockAndCommit(r); err != nil {
 			return err
 		}
 	}
@@ -288,17 +279,15 @@ func (v *volume) addDirectoryMove(r *request, transaction *client.Transaction, s
 }
 
 func (v *volume) moveOpenFiles(source *entry, target string) {
+	files := []*file{v.findOpenFile(source.key, source.FileID)}
+	if isDirectoryKey(source.key) {
+		files = v.getOpenFiles()
+	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if !isDirectoryKey(source.key) {
-		if open := v.files[source.FileID]; open != nil {
-			open.key = target
-		}
-		return
-	}
-	for _, open := range v.files {
-		if name, isInside := strings.CutPrefix(open.key, source.key); isInside {
-			open.key = target + name
+	for _, open := range files {
+		if open != nil && isAtOrUnder(open.key, source.key) {
+			v.relocateFile(open, target+open.key[len(source.key):], open.id)
 		}
 	}
 }

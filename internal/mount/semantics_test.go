@@ -124,6 +124,17 @@ func TestDescriptorFollowsRenameInAnotherSite(t *testing.T) {
 	}
 }
 
+func TestFilesWithOneFileIDStayApart(t *testing.T) {
+	a, b, store := startMounts(t)
+	must(store.Apply(t.Context(), client.Put("original", client.Value{}).WithFileID(7), client.Put("restored", client.Value{}).WithFileID(7)))
+	original, restored := a.open("original", unix.O_RDWR), a.open("restored", unix.O_RDWR)
+	writeAt(t, restored, 0, "x")
+	expectRead(t, original, 0, 10, "")
+	check(t, restored.Close())
+	b.expectContent("original", "")
+	b.expectContent("restored", "x")
+}
+
 func TestUnlinkedFileLivesUntilClose(t *testing.T) {
 	a, b, store := startMounts(t)
 	countTemporaries := func() int {

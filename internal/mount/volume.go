@@ -15,6 +15,13 @@ import (
 	"tierstore.example/tierstore/client"
 )
 
+// fileLocation identifies an open file. The FileID alone does not, because a
+// restored backup repeats it.
+type fileLocation struct {
+	key string
+	id  uint64
+}
+
 // volume is the tree of committed objects under a prefix, with the files that
 // are open on this mount.
 type volume struct {
@@ -33,8 +40,8 @@ type volume struct {
 	readCount, commitCount atomic.Uint64
 
 	mutex sync.Mutex
-	// files holds the open files by FileID, except those in pendingFiles.
-	files map[uint64]*file
+	// files holds the open files, except those in pendingFiles.
+	files map[fileLocation]*file
 	// pendingFiles holds, by key and in order of opening, the files that were
 	// created or truncated at open and have not been committed since.
 	pendingFiles map[string][]*file
@@ -105,9 +112,13 @@ func (v *volume) findFile(r *request, key string) (*snapshot, *file, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	return result, v.findOpenFile(key, result.FileID), nil
+}
+
+func (v *volume) findOpenFile(key string, fileID uint64) *file {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return result, v.files[result.FileID], nil
+	return v.files[fileLocation{key, fileID}]
 }
 
 func (v *volume) stat(r *request, key string) (entry, error) {
