@@ -19,15 +19,34 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.AddCommand(newDevCommand(), newInitCommand())
-	root.AddCommand(newStatusCommand(), newTopCommand(), newCredentialCommand(), newClusterCommand())
-	root.AddCommand(newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newRemoveCommand())
-	root.AddCommand(newCopyCommand(), newBackupCommand(), newRestoreCommand())
-	root.AddCommand(newWarmupCommand(), newFsckCommand())
-	root.AddCommand(newS3Command(), newCSICommand())
-	root.AddCommand(newMountCommand())
-	root.AddCommand(newBenchCommand())
+	addGroup(root, "Run a cluster:", newDevCommand(), newInitCommand())
+	addGroup(root, "Serve the volume:", newMountCommand(), newS3Command(), newCSICommand())
+	addGroup(root, "Work with objects:", newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newRemoveCommand(), newCopyCommand(), newWarmupCommand())
+	addGroup(root, "Inspect:", newStatusCommand(), newTopCommand(), newFsckCommand(), newBenchCommand())
+	addGroup(root, "Administer:", newCredentialCommand(), newClusterCommand(), newBackupCommand(), newRestoreCommand())
 	return root
+}
+
+// addGroup adds commands under one heading of the help.
+func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+		rejectUnknownSubcommands(command)
+	}
+	root.AddCommand(commands...)
+}
+
+// rejectUnknownSubcommands makes a mistyped subcommand fail. By default cobra
+// prints the help and exits with status 0.
+func rejectUnknownSubcommands(command *cobra.Command) {
+	if !command.Runnable() {
+		command.Args = cobra.NoArgs
+		command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
+	}
+	for _, subcommand := range command.Commands() {
+		rejectUnknownSubcommands(subcommand)
+	}
 }
 
 func main() {

@@ -13,12 +13,17 @@ import (
 	"tierstore.example/tierstore/client"
 )
 
+func addConfigFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "config", "", "client configuration file (default $TIERSTORE_CONFIG)")
+}
+
 // attachClient gives command the flags of a client, and makes it call run with one.
 func attachClient(command *cobra.Command, run func(command *cobra.Command, store *client.Client, arguments []string) error) *cobra.Command {
-	configPath := command.Flags().String("config", "", "client configuration file (default $TIERSTORE_CONFIG)")
+	var configPath string
+	addConfigFlag(command, &configPath)
 	timeout := command.Flags().Duration("timeout", client.DefaultTimeout, "limit for each request, with its retries")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		config, err := client.LoadConfig(*configPath)
+		config, err := client.LoadConfig(configPath)
 		if err != nil {
 			return err
 		}

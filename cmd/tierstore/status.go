@@ -14,12 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tierstore.example/tierstore/internal/admin"
-	"tierstore.example/tierstore/internal/clientconfig"
 )
-
-func addObserverConfigFlag(command *cobra.Command, path *string) {
-	command.Flags().StringVar(path, "config", "", "client configuration file (default $"+clientconfig.EnvironmentVariable+")")
-}
 
 func newStatusCommand() *cobra.Command {
 	var configPath string
@@ -55,7 +50,7 @@ func newStatusCommand() *cobra.Command {
 			return err
 		},
 	}
-	addObserverConfigFlag(command, &configPath)
+	addConfigFlag(command, &configPath)
 	command.Flags().BoolVar(&printsJSON, "json", false, "print JSON")
 	command.Flags().BoolVar(&listsAllNodes, "all", false, "list every node of a large cluster")
 	command.Flags().BoolVar(&checksSafety, "check", false, "also fail if the cluster would not survive a site plus a node")

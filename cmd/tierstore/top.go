@@ -55,7 +55,7 @@ func newTopCommand() *cobra.Command {
 			return err
 		},
 	}
-	addObserverConfigFlag(command, &configPath)
+	addConfigFlag(command, &configPath)
 	command.Flags().DurationVar(&interval, "interval", 2*time.Second, "time between reports")
 	command.Flags().UintVar(&reportCount, "count", 0, "exit after this many reports (default: run until interrupted)")
 	command.Flags().BoolVar(&listsNodes, "nodes", false, "show a row for each node")
