@@ -55,7 +55,7 @@ or would not survive the loss of a site plus a node.`,
 			return err
 		},
 	}
-	addObserverConfigFlag(command, &configPath)
+	addConfigFlag(command, &configPath)
 	command.Flags().BoolVar(&request.Verify, "verify", false, "read every copy and check its checksums; slow on a large cluster")
 	command.Flags().BoolVar(&request.Repair, "repair", false, "start repairing what is found now, in the background")
 	command.Flags().BoolVar(&request.Collect, "collect", false, "collect garbage and compact packs first; waits for the readers' grace period")
