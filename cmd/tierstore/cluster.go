@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -122,7 +123,7 @@ func removeNodes(command *cobra.Command, deployment *topology.Deployment, target
 			return fmt.Errorf("remove node %s: %w", node.Name, err)
 		}
 		fmt.Fprintf(command.OutOrStdout(), "%s: removed\n", node.Name)
-		if err := revokeCredential(command, deployment, issued, names...); err != nil {
+		if err := errors.Join(deployment.MarkRemoved(node.ID), revokeCredential(command, deployment, issued, names...)); err != nil {
 			return fmt.Errorf("finish with `tierstore credential revoke %s`: %w", node.Name, err)
 		}
 	}

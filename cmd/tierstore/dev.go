@@ -164,7 +164,9 @@ Without --detach, the cluster runs until this command is interrupted.`,
 			if f.detach {
 				return nil
 			}
-			<-ctx.Done()
+			if c.WaitUntilDown(ctx); ctx.Err() == nil {
+				return nil
+			}
 			return c.Down(ctx)
 		},
 	}

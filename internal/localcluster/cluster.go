@@ -177,9 +177,12 @@ func (c *Cluster) buildTopology() *topology.Topology {
 	}
 	for site, ports := range c.ports {
 		for index, port := range ports {
-			isMetadata := index < c.Options.MetadataNodesPerSite
+			name, isMetadata := fmt.Sprintf("s%dn%d", site, index), index < c.Options.MetadataNodesPerSite
+			if c.IsRemoved(name) {
+				continue
+			}
 			result.Sites[site].Nodes = append(result.Sites[site].Nodes, topology.Node{
-				Host: loopbackHost, Name: fmt.Sprintf("s%dn%d", site, index), Port: port, Metadata: &isMetadata, Settings: c.buildSettings(isMetadata, port),
+				Host: loopbackHost, Name: name, Port: port, Metadata: &isMetadata, Settings: c.buildSettings(isMetadata, port),
 			})
 		}
 	}

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -30,6 +32,7 @@ const (
 func (c *Cluster) Up(ctx context.Context) error {
 	err := c.updateState(func(s *state) error {
 		c.removeFaults(s, func(Fault) bool { return true })
+		s.IsDown = false
 		return c.startNodes(s, c.Nodes)
 	})
 	if err != nil {
@@ -49,6 +52,7 @@ func (c *Cluster) Down(ctx context.Context) error {
 	ctx = context.WithoutCancel(ctx)
 	return c.updateState(func(s *state) error {
 		c.removeFaults(s, func(Fault) bool { return true })
+		s.IsDown = true
 		var mountNames []string
 		for site := range cluster.SiteCount {
 			mountNames = append(mountNames, getMountName(site))
@@ -58,7 +62,16 @@ func (c *Cluster) Down(ctx context.Context) error {
 			problems = append(problems, detachMount(c.GetMountPath(site)))
 		}
 		// SIGINT skips the handover, which is pointless when every node stops.
-		return errors.Join(append(problems, s.stopProcesses(ctx, getNames(c.Nodes), syscall.SIGINT))...)
+		return errors.Join(append(problems, s.stopProcesses(ctx, slices.Collect(maps.Keys(s.Processes)), syscall.SIGINT))...)
+	})
+}
+
+// WaitUntilDown returns when ctx ends, another program calls Down, or the
+// cluster's directory disappears.
+func (c *Cluster) WaitUntilDown(ctx context.Context) {
+	_ = waitUntil(ctx, time.Second/2, func() bool { // Both outcomes end the wait.
+		s, err := c.readState()
+		return err != nil || s.IsDown || len(s.Processes) == 0
 	})
 }
 
@@ -108,8 +121,8 @@ func (c *Cluster) WaitUntilServing(ctx context.Context, names ...string) error {
 	if len(names) == 0 {
 		names = getNames(c.Nodes)
 	}
-	var processes map[string]*process
-	if err := c.updateState(func(s *state) error { processes = s.Processes; return nil }); err != nil {
+	s, err := c.readState()
+	if err != nil {
 		return err
 	}
 	for _, name := range names {
@@ -117,7 +130,7 @@ func (c *Cluster) WaitUntilServing(ctx context.Context, names ...string) error {
 			var exitErr, statusErr error
 			waitErr := waitUntil(ctx, readinessPollInterval, func() bool {
 				if _, statusErr = admin.CheckReady.Call(ctx, client, admin.None{}); statusErr != nil {
-					exitErr = c.findExit(processes, names)
+					exitErr = c.findExit(s.Processes, names)
 				}
 				return statusErr == nil || exitErr != nil
 			})

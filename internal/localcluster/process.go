@@ -23,6 +23,8 @@ const pollInterval = 2 * time.Millisecond
 type state struct {
 	Processes map[string]*process `json:"processes"`
 	Faults    []Fault             `json:"faults"`
+	// IsDown holds from Down until the next Up.
+	IsDown bool `json:"down"`
 	// LastFaultID numbers the faults.
 	LastFaultID int `json:"last_fault_id"`
 	// ExitedCPUSeconds sums the processes that have been replaced in Processes.
@@ -40,6 +42,21 @@ type process struct {
 	CPUSeconds float64 `json:"cpu_seconds"`
 }
 
+func (c *Cluster) getStatePath() string { return filepath.Join(c.Directory, "state.json") }
+
+// readState needs no lock, because the file is replaced atomically.
+func (c *Cluster) readState() (*state, error) {
+	current := &state{Processes: make(map[string]*process)}
+	data, err := os.ReadFile(c.getStatePath())
+	if len(data) > 0 {
+		err = json.Unmarshal(data, current)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("read %s: %w", c.getStatePath(), err)
+	}
+	return current, nil
+}
+
 // updateState runs update with the state locked against other programs and
 // goroutines, and saves the state even if update fails.
 func (c *Cluster) updateState(update func(*state) error) error {
@@ -51,19 +68,16 @@ func (c *Cluster) updateState(update func(*state) error) error {
 	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX); err != nil {
 		return fmt.Errorf("lock %s: %w", c.Directory, err)
 	}
-	path := filepath.Join(c.Directory, "state.json")
-	current := &state{Processes: make(map[string]*process)}
-	data, err := os.ReadFile(path)
-	if len(data) > 0 {
-		err = json.Unmarshal(data, current)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("read %s: %w", path, err)
-	}
-	updateErr := update(current)
-	if data, err = json.Marshal(current); err != nil {
+	current, err := c.readState()
+	if err != nil {
 		return err
 	}
+	updateErr := update(current)
+	data, err := json.Marshal(current)
+	if err != nil {
+		return err
+	}
+	path := c.getStatePath()
 	// The file describes running processes, so it needs no fsync.
 	return errors.Join(updateErr, os.WriteFile(path+".new", data, 0o600), os.Rename(path+".new", path))
 }

@@ -157,7 +157,7 @@ func (d *Deployment) assignIDs(nodes []resolvedNode) error {
 			node.ID, node.Joined = cluster.NodeID(len(d.Members.Nodes)+1), isFounded
 			d.Members.Nodes = append(d.Members.Nodes, node.Member)
 		case member.Removed:
-			return fmt.Errorf("node %s was removed from the topology earlier; give its successor another name: %w", node.Name, object.ErrInvalid)
+			return fmt.Errorf("node %s has been removed; delete it from the topology, or give its successor another name: %w", node.Name, object.ErrInvalid)
 		case member.Site != node.Site || member.Address != node.Address || member.Metadata != node.Metadata:
 			return fmt.Errorf("node %s has site %d, address %s and metadata %t, which cannot change to site %d, address %s and metadata %t: %w",
 				node.Name, member.Site, member.Address, member.Metadata, node.Site, node.Address, node.Metadata, object.ErrInvalid)
@@ -166,6 +166,21 @@ func (d *Deployment) assignIDs(nodes []resolvedNode) error {
 		}
 	}
 	return nil
+}
+
+// MarkRemoved records that node id has left the cluster, so that it is never
+// given another certificate, and drops it from the client configurations.
+func (d *Deployment) MarkRemoved(id cluster.NodeID) error {
+	if id == 0 || int(id) > len(d.Members.Nodes) {
+		return fmt.Errorf("node %d in %s: %w", id, d.getPath(membersFileName), object.ErrNotFound)
+	}
+	d.Members.Nodes[id-1].Removed = true
+	return errors.Join(yamlfile.Save(d.getPath(membersFileName), d.Members), d.writeClientFiles())
+}
+
+// IsRemoved reports whether the node called name has been removed.
+func (d *Deployment) IsRemoved(name string) bool {
+	return d.Members != nil && slices.ContainsFunc(d.Members.Nodes, func(member config.Member) bool { return member.Name == name && member.Removed })
 }
 
 func (d *Deployment) writeNodeFiles(node resolvedNode, faultTable string) error {

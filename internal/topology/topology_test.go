@@ -138,3 +138,16 @@ func TestAdjacentStepsOfAnAuthorityRotationTrustEachOther(t *testing.T) {
 		t.Errorf("rotated credential = %+v with %d serials, expected the same permissions and lifetime, and 6 serials", reader.Current, len(reader.Serials))
 	}
 }
+
+func TestRemovedNodeGetsNoNewCertificate(t *testing.T) {
+	directory := t.TempDir()
+	d := must(generateText(sample, directory))
+	if err := errors.Join(d.MarkRemoved(10), d.DeleteCredential("c4")); err != nil {
+		t.Fatal(err)
+	}
+	_, err := generateText(sample, directory)
+	must(d.Rotate(""))
+	if nodeCount := len(must(clientconfig.Load(d.GetClientConfigPath(0))).Nodes); !errors.Is(err, object.ErrInvalid) || !isMissing(d.getCredentialPath("c4")) || nodeCount != 9 {
+		t.Errorf("Generate = %v and clients list %d nodes, expected ErrInvalid, 9 nodes and no certificate for c4", err, nodeCount)
+	}
+}
