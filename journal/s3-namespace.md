@@ -1,0 +1,39 @@
+# S3 on a namespace that is also a file system
+
+## ETags
+
+**Problem.** Clients treat a 32-digit ETag as the MD5, and `If-Match` must never pass on changed bytes. The MD5 is an
+extended attribute, and a write through the mount keeps attributes.
+
+| The stored MD5 is valid while | Result |
+| --- | --- |
+| always | wrong after any in-place write |
+| version equals generation | wrong after truncate and rewrite, which keeps attributes and starts a generation |
+| size and modification time are unchanged | wrong after `cp -p` or `touch -r` restores the time |
+| the change time is the one stored with it | chosen: no file call can set a change time |
+
+These were reasoned, not built; `TestWriteThroughAnotherInterfaceChangesETag` covers the counterexamples. The choice
+needed `Transaction.WallTime` in the client. The cost is that a rename or `chmod` also replaces the MD5 by an ETag derived
+from the version. Hashing on every write through every interface would avoid that, and makes a patch cost the whole object.
+
+## Directories
+
+**Problem.** A put creates its parents' markers, and they outlast the key. S3 users expect no `a/` object after putting
+`a/b`, and no `a/` prefix after deleting it.
+
+- Showing every marker changes the result of every recursive listing.
+- Hiding empty prefixes while listing needs one more listing per common prefix.
+- Removing the parent in the delete's own transaction fails under concurrency: of ten parallel deletes, each sees the
+  others' keys, and nobody removes it.
+- **Chosen:** a marker with mode 0 is implicit and hidden. After its commit, a delete lists the directory and removes it
+  if it is empty, conditioned on the prefix. The last delete to commit always sees it empty. A first draft removed
+  several levels in one commit and had the same race one level up, so the next ancestor is examined again afterwards.
+
+Every delete below the bucket's top level pays one listing of one key, and the last in a directory pays a second commit.
+A crash between the two commits leaves an empty directory. A seeded test compares listings with a flat map.
+
+## Access keys
+
+Signature V4 needs a shared secret, so certificates cannot serve. A key is an object under `.tierstore/admin/`, and
+revocation is its deletion. Reading it on every request is linearizable and needs no expiry time; see `s3-speed.md` for
+what that cost.
