@@ -10,8 +10,8 @@ import (
 // earliest submission after a commit wins, and the site with the shortest round
 // trips is always earliest. So a site that has just won delays its submission.
 type fairness struct {
-	// winCount and lossCount are the lengths of the current streak; one is zero.
-	winCount, lossCount int
+	// winCount is the number of wins since the last loss.
+	winCount int
 	// isShared says that another site has competed recently.
 	isShared   bool
 	commitTime time.Duration
@@ -28,10 +28,10 @@ const (
 func (f *fairness) recordResult(result clientwire.TurnResult, commitTime time.Duration) {
 	switch result {
 	case clientwire.TurnWon:
-		f.winCount, f.lossCount = f.winCount+1, 0
+		f.winCount++
 		f.isShared = f.isShared && f.winCount < 3
 	case clientwire.TurnLost:
-		f.winCount, f.lossCount, f.isShared = 0, f.lossCount+1, true
+		f.winCount, f.isShared = 0, true
 	default:
 		return
 	}
@@ -40,12 +40,8 @@ func (f *fairness) recordResult(result clientwire.TurnResult, commitTime time.Du
 
 // getCommitDelay returns the time between the next holder's reads and its commit.
 func (f *fairness) getCommitDelay() time.Duration {
-	switch {
-	case f.winCount > 0 && (f.isShared || f.winCount%probePeriod == 0):
-		return f.commitTime * 2 / 3
-	case f.lossCount == 1:
-		return f.commitTime / 3
-	default:
-		return 0
+	if f.winCount > 0 && (f.isShared || f.winCount%probePeriod == 0) {
+		return f.commitTime * 3 / 4
 	}
+	return 0
 }
