@@ -159,11 +159,26 @@ func (r *run) runFaults(ctx context.Context) error {
 func (r *run) injectFault(ctx context.Context, definition workload.Fault, background *errgroup.Group) (func() error, error) {
 	index := len(r.report.Faults)
 	result := report.Fault{Action: definition.Action, Target: definition.Target, AtSeconds: time.Since(r.measureStart).Seconds()}
+	// The clients of a site move as it is killed, not once its processes have
+	// been reaped and its disks emptied, which can take seconds.
+	fault := &activeFault{Fault: definition}
+	for _, node := range r.target.GetNodes() {
+		if fault.isKill() && definition.Target == fmt.Sprint("site:", node.Site) {
+			fault.injected.Nodes = append(fault.injected.Nodes, node.Name)
+		}
+	}
+	var announcement errgroup.Group
+	announcement.Go(func() error {
+		_, err := r.setActive(ctx, fault, true)
+		return err
+	})
 	injected, err := r.target.InjectFault(ctx, definition.Action, definition.Target)
-	if err != nil {
+	if err = cmp.Or(err, announcement.Wait()); err != nil {
 		return nil, fmt.Errorf("inject %s %s: %w", definition.Action, definition.Target, err)
 	}
-	fault := &activeFault{definition, injected}
+	r.faults.mutex.Lock()
+	fault.injected = injected
+	r.faults.mutex.Unlock()
 	result.Nodes = injected.Nodes
 	result.LostSites, err = r.setActive(ctx, fault, true)
 	r.report.Faults = append(r.report.Faults, result)

@@ -14,7 +14,7 @@ import (
 
 const (
 	plotWidth, panelHeight  = 860, 300
-	marginLeft, marginRight = 70, 210
+	marginLeft, marginRight = 84, 210
 	marginTop, marginBottom = 40, 50
 )
 
@@ -174,11 +174,11 @@ func (p panel) write(svg *bytes.Buffer) {
 	writeLabel(svg, -(top+bottom)/2, 14, `text-anchor="middle" transform="rotate(-90)"`, p.yLabel)
 	for _, tick := range yTicks {
 		writeLine(svg, point{left, toY(tick)}, point{right, toY(tick)}, `stroke="#ddd"`)
-		writeLabel(svg, left-6, toY(tick)+4, `text-anchor="end"`, humanize.CommafWithDigits(tick, 3))
+		writeLabel(svg, left-6, toY(tick)+4, `text-anchor="end"`, humanize.Commaf(math.Round(tick*1000)/1000))
 	}
 	for _, tick := range xTicks {
 		writeLine(svg, point{toX(tick), bottom}, point{toX(tick), bottom + 4}, `stroke="#888"`)
-		writeLabel(svg, toX(tick), bottom+18, `text-anchor="middle"`, humanize.CommafWithDigits(tick, 3))
+		writeLabel(svg, toX(tick), bottom+18, `text-anchor="middle"`, humanize.Commaf(math.Round(tick*1000)/1000))
 	}
 	for index, mark := range p.markers {
 		writeLine(svg, point{toX(mark.x), top - 12}, point{toX(mark.x), bottom}, `stroke="#555" stroke-dasharray="4 3"`)
