@@ -90,10 +90,11 @@ func SetAttributes(key string, attributes Attributes, mask AttributeMask) Mutati
 }
 
 // Move returns the mutations that rename the version of source that info
-// describes, keeping its FileID and attributes. No bytes move. The transaction
-// needs the condition IfVersion(source, info.Version).
+// describes, keeping its FileID, Generation and attributes. No bytes move. The
+// transaction needs the condition IfVersion(source, info.Version).
 func Move(source, destination string, info Info) []Mutation {
 	put := Put(destination, CopyOf(source, info)).WithAttributes(info.Attributes, SetAll).WithFileID(info.FileID)
+	put.wire.Generation = info.Generation
 	return []Mutation{Delete(source), put}
 }
 

@@ -16,6 +16,7 @@ type Mutation struct {
 	Attributes   object.Attributes
 	Mask         object.AttributeMask
 	FileID       uint64
+	Generation   object.Timestamp
 	KeepIdentity bool
 }
 
@@ -28,6 +29,7 @@ func (m *Mutation) Code(c *codec.Coder) {
 	m.Attributes.Code(c)
 	codec.Uint(c, &m.Mask)
 	codec.Uint(c, &m.FileID)
+	codec.Uint(c, &m.Generation)
 	codec.Bool(c, &m.KeepIdentity)
 }
 
@@ -35,7 +37,7 @@ func (m *Mutation) Code(c *codec.Coder) {
 func (m *Mutation) Resolve(value object.Value) object.Mutation {
 	return object.Mutation{
 		Kind: m.Kind, Key: m.Key, Number: m.Number, Value: value,
-		Attributes: m.Attributes, Mask: m.Mask, FileID: m.FileID, KeepIdentity: m.KeepIdentity,
+		Attributes: m.Attributes, Mask: m.Mask, FileID: m.FileID, Generation: m.Generation, KeepIdentity: m.KeepIdentity,
 	}
 }
 

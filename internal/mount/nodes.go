@@ -212,7 +212,8 @@ func (t *nodeTable) noteAttributes(n *node, found *entry, isByPath bool, threadI
 
 // isMappedTo reports whether the pages of n hold a file that found has replaced.
 func (n *node) isMappedTo(found *entry) bool {
-	return n.generation != found.Generation && n.generation != 0 && n.parent != nil && slices.ContainsFunc(n.openFiles, func(open *openFile) bool {
+	isReplaced := n.generation != 0 && (n.generation != found.Generation || n.fileID != found.FileID)
+	return isReplaced && n.parent != nil && slices.ContainsFunc(n.openFiles, func(open *openFile) bool {
 		h, isHandle := open.descriptor.(*handle)
 		return isHandle && h.isMapped.Load()
 	})

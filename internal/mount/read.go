@@ -14,6 +14,19 @@ import (
 // maxPassIdleTime is the pause after which reads no longer continue a pass.
 const maxPassIdleTime = time.Second
 
+// contentID changes when a file is replaced, and not when it is written in place.
+type contentID struct {
+	fileID     uint64
+	generation client.Version
+}
+
+func getContentID(info *client.Info) contentID { return contentID{info.FileID, info.Generation} }
+
+// isReplacedBy reports whether current is another file or replaced the whole content.
+func (s *snapshot) isReplacedBy(current *snapshot) bool {
+	return getContentID(&s.Info) != getContentID(&current.Info)
+}
+
 // readPass is a run of contiguous reads. It stays on its file when that is
 // replaced, like the body of a streamed GET.
 type readPass struct {
@@ -27,22 +40,22 @@ type readPass struct {
 	lastReadAt time.Duration
 	isActive   bool
 	hasRead    bool
-	// reportedSize is the size that the caller has seen, and reportedGeneration
-	// the content that it belongs to.
-	reportedSize       int64
-	reportedGeneration client.Version
+	// reportedSize is the size that the caller has seen, and reportedContent the
+	// content that it belongs to.
+	reportedSize    int64
+	reportedContent contentID
 	// outdatedSize is an offset at which no read of this pass may end, or zero.
 	outdatedSize int64
 }
 
 func (p *readPass) start(version *snapshot) {
-	p.version, p.reportedSize, p.reportedGeneration = version, version.Size, version.Generation
+	p.version, p.reportedSize, p.reportedContent = version, version.Size, getContentID(&version.Info)
 }
 
 // choose returns the version that serves a read, given the current one.
 func (p *readPass) choose(current *snapshot, offset, length int64) (*snapshot, error) {
 	isContinuing := offset > 0 && offset == p.end
-	if p.version != nil && isContinuing && current.Generation != p.version.Generation {
+	if p.version != nil && isContinuing && p.version.isReplacedBy(current) {
 		switch {
 		case p.isActive && readClock()-p.lastReadAt < maxPassIdleTime:
 			current = p.version
@@ -55,7 +68,7 @@ func (p *readPass) choose(current *snapshot, offset, length int64) (*snapshot, e
 	}
 	if !isContinuing {
 		p.outdatedSize = 0
-		if offset == 0 && current.Generation != p.reportedGeneration && current.Size > p.reportedSize && !p.hasRead {
+		if offset == 0 && getContentID(&current.Info) != p.reportedContent && current.Size > p.reportedSize && !p.hasRead {
 			p.outdatedSize = p.reportedSize
 		}
 	}
@@ -64,6 +77,21 @@ func (p *readPass) choose(current *snapshot, offset, length int64) (*snapshot, e
 	if offset+length == p.outdatedSize {
 		return nil, unix.ESTALE
 	}
+	return current, nil
+}
+
+// chooseForMapping keeps a mapping on the file that it was made from: the one
+// that the descriptor last read, unless fstat has shown the current one since.
+func (p *readPass) chooseForMapping(current *snapshot) (*snapshot, error) {
+	if mapped := p.version; mapped != nil && mapped.hasContent() && mapped.isReplacedBy(current) {
+		if p.reportedContent == getContentID(&mapped.Info) || p.reportedContent.generation != current.Generation {
+			return mapped, nil
+		}
+	}
+	if !current.Exists() {
+		return nil, unix.ESTALE
+	}
+	p.version = current
 	return current, nil
 }
 
@@ -95,7 +123,7 @@ func (h *handle) interruptPass() {
 func (h *handle) noteStat(info *client.Info) {
 	h.passMutex.Lock()
 	defer h.passMutex.Unlock()
-	h.pass.reportedSize, h.pass.reportedGeneration, h.pass.hasRead = info.Size, info.Generation, false
+	h.pass.reportedSize, h.pass.reportedContent, h.pass.hasRead = info.Size, getContentID(info), false
 }
 
 func (h *handle) closeReader() {
@@ -132,14 +160,10 @@ func (h *handle) read(r *request, input *fuse.ReadIn) error {
 		return err
 	}
 	h.passMutex.Lock()
-	if mapped := h.pass.version; !isPageRead {
-		current, err = h.pass.choose(current, offset, length)
-	} else if mapped != nil && mapped.hasContent() && current.Generation != mapped.Generation &&
-		current.Generation != h.pass.reportedGeneration || !current.Exists() && mapped != nil {
-		// A mapping stays on the file that it was made from.
-		current = mapped
+	if isPageRead {
+		current, err = h.pass.chooseForMapping(current)
 	} else {
-		h.pass.version = current
+		current, err = h.pass.choose(current, offset, length)
 	}
 	h.passMutex.Unlock()
 	if err != nil {

@@ -112,11 +112,14 @@ func TestDescriptorFollowsRenameInAnotherSite(t *testing.T) {
 	a.runShell("mkdir -p d/e; printf content > d/e/f")
 	opened := b.open("d/e/f", unix.O_RDWR)
 	inode := must(opened.Stat()).Sys().(*syscall.Stat_t).Ino
-	a.runShell("mv d/e/f d/e/g; echo other > d/e/f; mv d moved; mv moved/e/g moved/h")
+	expectRead(t, opened, 0, 100, "content")
+	expectRead(t, opened, 7, 100, "")
+	a.runShell("mv d/e/f d/e/g; echo other > d/e/f; mv d moved; mv moved/e/g moved/h; printf + >> moved/h")
+	expectRead(t, opened, 7, 100, "+")
 	writeAt(t, opened, 0, "C")
 	check(t, opened.Sync())
-	expectRead(t, opened, 0, 100, "Content")
-	a.expectContent("moved/h", "Content")
+	expectRead(t, opened, 0, 100, "Content+")
+	a.expectContent("moved/h", "Content+")
 	a.expectContent("moved/e/f", "other\n")
 	b.expectAbsent("d")
 	if actual := must(opened.Stat()).Sys().(*syscall.Stat_t); actual.Ino != inode || actual.Nlink != 1 {

@@ -2,6 +2,7 @@ package object
 
 import (
 	"bytes"
+	"cmp"
 	"strconv"
 
 	"github.com/zeebo/xxh3"
@@ -232,7 +233,7 @@ func (e *evaluation) changeContent(index int, record *Record) Status {
 	mutation := &e.transaction.Mutations[index]
 	switch mutation.Kind {
 	case Put:
-		record.Value, record.Generation = mutation.Value, e.version
+		record.Value, record.Generation = mutation.Value, cmp.Or(mutation.Generation, e.version)
 	case Patch:
 		record.Value = record.Value.Splice(mutation.Number, mutation.Value)
 	case Truncate:

@@ -118,7 +118,7 @@ type Info struct {
 	// Version is the log position of the last change to content or attributes.
 	Version Timestamp
 	// Generation is the version that created the object or last replaced its
-	// whole content. In-place writes keep it.
+	// whole content. In-place writes and renames keep it.
 	Generation Timestamp
 	// FileID identifies the file across in-place writes and renames.
 	FileID uint64

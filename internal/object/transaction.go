@@ -107,6 +107,8 @@ type Mutation struct {
 	// FileID is the identity of an object that the mutation creates; zero
 	// derives one from the key and the version.
 	FileID uint64
+	// Generation, if not zero, is the generation that a Put keeps for a moved file.
+	Generation Timestamp
 	// KeepIdentity makes a Put on an existing key keep its FileID and attributes.
 	KeepIdentity bool
 	// ReusesBlocks says that Value was copied from a record that an IfRevision
@@ -124,6 +126,7 @@ func (m *Mutation) Code(c *codec.Coder) {
 	m.Attributes.Code(c)
 	codec.Uint(c, &m.Mask)
 	codec.Uint(c, &m.FileID)
+	codec.Uint(c, &m.Generation)
 	codec.Bool(c, &m.KeepIdentity)
 	codec.Bool(c, &m.ReusesBlocks)
 	codec.Bytes(c, &m.Digest)
