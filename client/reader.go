@@ -155,6 +155,19 @@ func (r *Reader) getBytes(ctx context.Context, offset, length, limit int64) ([]b
 	return c.data[offset-c.offset:], nil
 }
 
+// PeekAt returns between one and length bytes at offset without copying them, or
+// io.EOF. The caller must not modify them. It is safe for concurrent use.
+func (r *Reader) PeekAt(ctx context.Context, offset, length int64) ([]byte, error) {
+	if offset < 0 || length <= 0 {
+		return nil, fmt.Errorf("read key %q: offset %d is negative or length %d is not positive: %w", r.key, offset, length, ErrInvalid)
+	}
+	if offset >= r.Size {
+		return nil, io.EOF
+	}
+	data, err := r.getBytes(ctx, offset, length, r.Size)
+	return data[:min(int64(len(data)), length)], err
+}
+
 // ReadAtContext is ReadAt under ctx. It is safe for concurrent use.
 func (r *Reader) ReadAtContext(ctx context.Context, buffer []byte, offset int64) (count int, _ error) {
 	if offset < 0 {

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -22,6 +23,10 @@ import (
 	"tierstore.example/tierstore/internal/mount/fusedevice"
 	"tierstore.example/tierstore/internal/object"
 )
+
+// heapBallastSize bytes are allocated and never touched. The live heap is small,
+// and without them the garbage collector would run every few large reads.
+const heapBallastSize = 64 << 20
 
 // Config describes a mount.
 type Config struct {
@@ -132,7 +137,9 @@ func serve(config Config, device, journal *os.File) (*mounted, error) {
 	go fs.runCleanup()
 	go func() {
 		defer cancel()
+		ballast := make([]byte, heapBallastSize)
 		err := m.server.Serve()
+		runtime.KeepAlive(ballast)
 		v.runInBackground("shut down", v.shutDown)
 		m.done <- err
 	}()

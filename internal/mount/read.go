@@ -1,8 +1,6 @@
 package mount
 
 import (
-	"errors"
-	"io"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -169,13 +167,8 @@ func (h *handle) read(r *request, input *fuse.ReadIn) error {
 	if err != nil {
 		return err
 	}
-	if current.isComplete() {
-		r.Data = getRange(current.Data, offset, length)
-	} else {
-		r.Data = r.GetBuffer(int(max(0, min(length, current.Size-offset))))
-		if err := h.readVersion(r, current, r.Data, offset); err != nil {
-			return err
-		}
+	if r.Data, err = h.readVersion(r, current, offset, length); err != nil {
+		return err
 	}
 	if !isPageRead {
 		h.passMutex.Lock()
@@ -185,11 +178,11 @@ func (h *handle) read(r *request, input *fuse.ReadIn) error {
 	return nil
 }
 
-// readVersion fills buffer, which lies inside version.
-func (h *handle) readVersion(r *request, version *snapshot, buffer []byte, offset int64) error {
-	if offset+int64(len(buffer)) <= int64(len(version.Data)) || len(buffer) == 0 {
-		copy(buffer, getRange(version.Data, offset, int64(len(buffer))))
-		return nil
+// readVersion returns the part of a range that lies inside version. It copies
+// only a range that spans two of the reader's fetches.
+func (h *handle) readVersion(r *request, version *snapshot, offset, length int64) ([]byte, error) {
+	if length = min(length, version.Size-offset); length <= 0 || offset+length <= int64(len(version.Data)) {
+		return getRange(version.Data, offset, max(length, 0)), nil
 	}
 	v, ctx := h.file.Load().volume, r.GetContext()
 	h.passMutex.Lock()
@@ -199,11 +192,12 @@ func (h *handle) readVersion(r *request, version *snapshot, buffer []byte, offse
 	}
 	reader := h.pass.reader
 	h.passMutex.Unlock()
-	length, err := reader.ReadAtContext(ctx, buffer, offset)
-	if errors.Is(err, io.EOF) && length == len(buffer) {
-		return nil
+	data, err := reader.PeekAt(ctx, offset, length)
+	if err == nil && int64(len(data)) < length {
+		data = make([]byte, length)
+		_, err = reader.ReadAtContext(ctx, data, offset)
 	}
-	return err
+	return data, err
 }
 
 // readDraft returns false if the file has no uncommitted changes after all.
@@ -243,7 +237,9 @@ func (h *handle) readDraft(r *request, f *file, offset, length int64) (bool, err
 		}
 	}
 	r.Data, err = f.draft.read(r, offset, length, base.Size, func(buffer []byte) error {
-		return h.readVersion(r, base, buffer, offset)
+		data, err := h.readVersion(r, base, offset, int64(len(buffer)))
+		copy(buffer, data)
+		return err
 	})
 	return true, err
 }

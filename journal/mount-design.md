@@ -1,0 +1,52 @@
+# The mount: what the kernel may cache, and who owns uncommitted data
+
+Measurements marked "in-memory" used the real client and object servers over an in-memory metadata service, on a shared 32-core VM.
+
+## Kernel caching
+
+The kernel keeps answering while the mount is paused, so content and attributes are never cached (direct I/O, attribute timeout 0). Permissions are checked in the mount, because `default_permissions` with timeout 0 costs one GETATTR per path component.
+
+Names were the hard choice. A node ID stands for a path, and every request reads the key again, so a cached name cannot give stale content: a vanished name returns `ESTALE` and the kernel walks the path again.
+
+| Entry timeout | Messages per open, read, close | What the kernel answers alone |
+| --- | --- | --- |
+| 0 | 3 + one per component | nothing |
+| long | 3 | `ENOTDIR`, `EISDIR`, `EINVAL` from `readlink`, and search permission, for as long as the timeout |
+| **8 ms** | 3 for a hot file, else 4; directories amortize | the same, but calls that change a type or close a directory wait 20 ms, which a cross-site commit mostly covers |
+
+The short timeout also settles `stat` against `fstat`, which arrive as the same GETATTR: once the entry has expired, only a descriptor can reach the node. The first design was a long timeout with invalidation notices for long-lived descriptors; it was dropped before being built, since it left the type errors.
+
+Known residue: the timeout starts when the reply arrives, so a mount paused between computing a lookup and sending it can give those type errors for 8 ms after it resumes.
+
+## Uncommitted data
+
+In-place writes are shared by a mount's descriptors, as on a local disk. A created or truncated file is private to its descriptor until the first commit; otherwise two threads that put one key would mix, and a third would read half a value. Programs that reopen their own unclosed file still work: that open waits a second for the close and then shares the buffer.
+
+`fork` plus `exec` closes the child's copy of every descriptor, which looks like the flush of H27 and would commit half a replacement. A flush from a process that neither opened nor wrote the file is therefore skipped.
+
+Attribute changes on a file that the caller has open for writing join its commit: `cp -a` of 10 files went from 34 to 24 commits. The two commits per file that remain are H25's.
+
+## Locks
+
+A file's locks are one object, changed by compare-and-swap; a mount's lease is another. That costs SQLite nine commits of locking per transaction. A mount that finds the table empty now records a delegation instead and grants locally for 0.5 s. Other mounts wait for it to end rather than fail, so no lock is refused wrongly.
+
+| 20 SQLite inserts, 40 ms per commit (in-memory) | Commits | Time |
+| --- | --- | --- |
+| Every lock change committed | 284 | 11.9 s |
+| + `fchown` of the journal joins its first commit | 264 | 11.2 s |
+| + delegation | 93 | 4.0 s |
+
+Four of the remaining 4.65 per insert are SQLite's three `fsync` calls and its `unlink`.
+
+## Crash recovery
+
+go-fuse's server must see the INIT message, so it cannot take over a connection. The request loop is our own, on go-fuse's message types. The worker reads a clone of the device (`FUSE_DEV_IOC_CLONE`), so the kernel fails its in-flight requests when it dies; resending them would repeat mutations.
+
+## What was wrong
+
+- A rename gave the file a new generation, so a reader took it for a replacement and `tail -f` ended with `ESTALE` after a log rotation. A move now keeps the generation.
+- Open files were indexed by FileID alone. A backup restored beside its original repeats FileIDs, so writes would have gone to the other file. Found by reading; the index is now key and FileID.
+- Go's `os.File` polls FUSE files, and waits for readiness after `EAGAIN`. A conflict on a non-blocking descriptor is `ECANCELED`.
+- The first tests hung: a page fault on a mapping blocks Go's garbage collector, and the store ran in the same process.
+
+Each of the tests for H25 to H28 was run with its rule removed, and failed.
