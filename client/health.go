@@ -28,6 +28,9 @@ const (
 	// The monitor stops after this many ticks without a request.
 	idleTicks    = 80
 	probeTimeout = time.Second
+	// A probe that takes longer than this narrows the node's windows.
+	localProbeTarget  = 40 * time.Millisecond
+	remoteProbeTarget = 120 * time.Millisecond
 )
 
 // healthState is immutable.
@@ -45,7 +48,7 @@ type health struct {
 	// hasReplied and wasUsed are set by requests and cleared by the monitor.
 	hasReplied, wasUsed, isProbing atomic.Bool
 	// The monitor owns these.
-	silentTicks, ticksSinceProbe int
+	silentTicks, ticksSinceProbe, probeAgeTicks int
 }
 
 func (h *health) isHealthy() bool { return h.state.Load().cause == nil }
@@ -88,6 +91,7 @@ func (p *pool) startProbe(e *endpoint) {
 		return
 	}
 	request := clientwire.HelloRequest{ProtocolVersion: clientwire.ProtocolVersion}
+	start := time.Now()
 	e.requests.Go(clientwire.MethodHello, &request, probeTimeout, func(payload []byte, err error) {
 		defer e.isProbing.Store(false)
 		var hello clientwire.HelloReply
@@ -98,6 +102,9 @@ func (p *pool) startProbe(e *endpoint) {
 			setFlag(&e.hasReplied)
 			p.setLogTime(hello.LogTime)
 		}
+		if e.isHealthy() {
+			p.adjustWindows(e, time.Since(start))
+		}
 		// A late probe proves nothing while other replies arrive; the monitor judges silence.
 		if !errors.Is(err, ErrOverloaded) && !errors.Is(err, transport.ErrNoReply) {
 			p.setHealth(e, err)
@@ -105,9 +112,25 @@ func (p *pool) startProbe(e *endpoint) {
 	})
 }
 
+// adjustWindows applies the round trip of a probe. A probe waits behind the
+// requests on its connection and needs no work, so it measures their queue, which
+// the node cannot see and which their own latency mixes with commit waits.
+func (p *pool) adjustWindows(e *endpoint, roundTrip time.Duration) {
+	target := remoteProbeTarget
+	if e.Site == p.site {
+		target = localProbeTarget
+	}
+	e.queueWindow.Adjust(roundTrip, target)
+	for _, window := range e.windows {
+		window.Adjust(0, target)
+	}
+}
+
 // monitor probes nodes while the client is in use.
 type monitor struct {
 	isRunning, wasUsed atomic.Bool
+	// sheddingTicks counts down from the last call that a full window failed.
+	sheddingTicks atomic.Int64
 }
 
 func (p *pool) ensureMonitor() {
@@ -124,6 +147,7 @@ func (p *pool) runMonitor() {
 				quietTicks = 0
 			}
 		}
+		p.monitor.sheddingTicks.Store(max(0, p.monitor.sheddingTicks.Load()-1))
 		if p.monitor.wasUsed.Swap(false) {
 			quietTicks = 0
 		}
@@ -153,10 +177,16 @@ func (p *pool) checkEndpoint(e *endpoint) (isBusy bool) {
 	if e.silentTicks >= limit && e.isHealthy() {
 		p.setHealth(e, errSilent)
 	}
+	if !e.isProbing.Load() {
+		e.probeAgeTicks = 0
+	} else if e.probeAgeTicks++; e.probeAgeTicks == probeTicks {
+		// The backlog must stop growing before the probe has waited through it.
+		p.adjustWindows(e, probeTicks*monitorInterval)
+	}
 	e.ticksSinceProbe++
 	isDue := e.ticksSinceProbe >= probeTicks && (e.wasUsed.Swap(false) || isBusy || !e.isHealthy())
-	if isDue || e.silentTicks == 2 {
-		e.ticksSinceProbe = 0
+	if (isDue || e.silentTicks == 2) && !e.isProbing.Load() {
+		e.ticksSinceProbe, e.probeAgeTicks = 0, 0
 		p.startProbe(e)
 	}
 	return isBusy

@@ -21,8 +21,10 @@ const (
 	maxAttemptTime = 4 * time.Second
 	// maxOverloadRetries bounds the retries of one request after rejections.
 	maxOverloadRetries = 3
-	minBackoff         = 4 * time.Millisecond
-	maxBackoff         = 250 * time.Millisecond
+	// maxWaitingCount bounds the calls of one client that wait out an outage.
+	maxWaitingCount = 8192
+	minBackoff      = 4 * time.Millisecond
+	maxBackoff      = 250 * time.Millisecond
 )
 
 var (
@@ -65,6 +67,8 @@ type invocation struct {
 	lastErr       error
 	backoffCount  int
 	rejectCount   int
+	// isWaiting says that the call counts in pool.waitingCount.
+	isWaiting bool
 }
 
 var invocationPool = sync.Pool{New: func() any { return &invocation{results: make(chan attemptResult, maxPendingAttempts)} }}
@@ -77,6 +81,9 @@ func (p *pool) invoke(ctx context.Context, c *call) error {
 		v.deadline = p.getDeadline(ctx)
 	}
 	err := v.run(ctx)
+	if v.isWaiting {
+		p.waitingCount.Add(-1)
+	}
 	c.target, c.mayBeSubmitted = v.target, v.isCommit && (v.mayBeSubmitted || len(v.waiting) > 0)
 	if len(v.waiting) == 0 {
 		*v = invocation{results: v.results, tried: v.tried[:0], waiting: v.waiting}
@@ -109,6 +116,10 @@ func (v *invocation) run(ctx context.Context) error {
 				routeReplaced = nil
 			} else if delay, shouldRetry := v.getBackoff(); shouldRetry {
 				backoff = time.After(min(delay, time.Until(v.deadline)))
+				if !v.isWaiting {
+					v.isWaiting = true
+					v.pool.waitingCount.Add(1)
+				}
 			} else {
 				return v.lastErr
 			}
@@ -165,7 +176,7 @@ func (v *invocation) startAttempt() bool {
 		if e == nil {
 			break
 		}
-		if v.tried = append(v.tried, e); e.windows[v.traffic].TryAcquire() {
+		if v.tried = append(v.tried, e); e.tryAcquire(v.traffic) {
 			v.sendRequest(e)
 			return true
 		}
@@ -186,12 +197,12 @@ func (v *invocation) sendRequest(e *endpoint) {
 		timeout = min(timeout, maxAttemptTime)
 	}
 	setFlag(&e.wasUsed)
-	results, window := v.results, e.windows[v.traffic]
+	results, kind := v.results, v.traffic
 	e.getPeer(v.traffic).Go(v.method, v.request, timeout, func(payload []byte, err error) {
 		if err == nil || !errors.Is(err, transport.ErrNotSent) && !errors.Is(err, transport.ErrNoReply) {
 			setFlag(&e.hasReplied)
 		}
-		window.Release(err != nil && errors.Is(err, ErrOverloaded))
+		e.release(kind, err != nil && errors.Is(err, ErrOverloaded))
 		results <- attemptResult{e, payload, err}
 	})
 }
@@ -207,6 +218,9 @@ func (v *invocation) getBackoff() (time.Duration, bool) {
 	case isUndecided && v.target == nil:
 	case v.target != nil || errors.Is(v.lastErr, ErrPermission) || errors.Is(v.lastErr, ErrInvalid):
 		return 0, false
+	case !v.isWaiting && v.pool.waitingCount.Load() >= maxWaitingCount:
+		return 0, false
+	case v.mayAwaitWindow():
 	case errors.Is(v.lastErr, ErrOverloaded):
 		if !v.spendRetry() {
 			return 0, false
@@ -216,6 +230,24 @@ func (v *invocation) getBackoff() (time.Duration, bool) {
 	}
 	v.backoffCount++
 	return getBackoffDelay(v.backoffCount), true
+}
+
+// mayAwaitWindow lets a burst of calls wait about a second for a full window,
+// which costs the nodes nothing. Once one of them has had to give up, the
+// overload is sustained, waiting would only add latency, and calls fail at once.
+func (v *invocation) mayAwaitWindow() bool {
+	const maxWindowWaiters, maxWindowBackoffs, sheddingTicks = 1024, 10, 20
+	if !errors.Is(v.lastErr, errWindowFull) {
+		return false
+	}
+	ticks := v.pool.monitor.sheddingTicks.Load()
+	if ticks == 0 && v.backoffCount < maxWindowBackoffs && (v.isWaiting || v.pool.waitingCount.Load() < maxWindowWaiters) {
+		return true
+	}
+	if ticks != sheddingTicks {
+		v.pool.monitor.sheddingTicks.Store(sheddingTicks)
+	}
+	return false
 }
 
 func getBackoffDelay(retryCount int) time.Duration {

@@ -22,7 +22,7 @@ const (
 	// thus its connections in a large cluster.
 	maxCandidatesPerSite = 8
 	// A window never closes below minWindow, so a light client is not starved.
-	minWindow = 32
+	minWindow = 64
 	maxWindow = 4096
 )
 
@@ -41,7 +41,11 @@ const (
 type endpoint struct {
 	Node
 	requests, bulk *transport.Peer
-	windows        [trafficCount]*admission.Window
+	// windows follow the node's rejections, separately so that stalled commits
+	// cannot crowd out reads. queueWindow follows the delay on the requests
+	// connection, and sheds reads and commits alike.
+	windows     [trafficCount]*admission.Window
+	queueWindow *admission.Window
 	health
 }
 
@@ -50,6 +54,26 @@ func (e *endpoint) getPeer(kind traffic) *transport.Peer {
 		return e.bulk
 	}
 	return e.requests
+}
+
+func (e *endpoint) tryAcquire(kind traffic) bool {
+	if kind > trafficCommit {
+		return e.windows[kind].TryAcquire()
+	}
+	if !e.queueWindow.TryAcquire() {
+		return false
+	}
+	isAcquired := e.windows[kind].TryAcquire()
+	if !isAcquired {
+		e.queueWindow.Release(false)
+	}
+	return isAcquired
+}
+
+func (e *endpoint) release(kind traffic, isRejected bool) {
+	if e.windows[kind].Release(isRejected); kind <= trafficCommit {
+		e.queueWindow.Release(false)
+	}
 }
 
 // pool chooses the node for each request.
@@ -64,8 +88,10 @@ type pool struct {
 	// route is the healthy candidates of the most preferred site that has any.
 	route   atomic.Pointer[route]
 	counter atomic.Uint64
-	budget  admission.RetryBudget
-	clock   atomic.Pointer[logClock]
+	// waitingCount is the number of calls that wait for a node to try.
+	waitingCount atomic.Int64
+	budget       admission.RetryBudget
+	clock        atomic.Pointer[logClock]
 
 	// mutex serializes changes of health and of route.
 	mutex   sync.Mutex
@@ -92,6 +118,7 @@ func newPool(config *Config, identity *security.Identity) (*pool, error) {
 		for kind := range e.windows {
 			e.windows[kind] = admission.NewWindow(minWindow, maxWindow)
 		}
+		e.queueWindow = admission.NewWindow(minWindow, 2*maxWindow)
 		e.state.Store(newHealthyState())
 		if p.endpoints = append(p.endpoints, e); config.PreferredNode != "" && node.Name == config.PreferredNode {
 			p.preferred = e

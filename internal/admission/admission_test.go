@@ -3,6 +3,7 @@ package admission
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"tierstore.example/tierstore/internal/object"
 )
@@ -44,9 +45,27 @@ func TestWindowKeepsRejectionsRareAndTheReceiverBusy(t *testing.T) {
 				rejectedCount++
 			}
 		}
+		window.Adjust(0, time.Millisecond)
 	}
-	if servedCount != capacity*roundCount || rejectedCount > servedCount/20 {
-		t.Errorf("served %d and rejected %d, expected %d and at most 5%%", servedCount, rejectedCount, capacity*roundCount)
+	if servedCount != capacity*roundCount || rejectedCount > servedCount/7 {
+		t.Errorf("served %d and rejected %d, expected %d and at most one step of widening a round", servedCount, rejectedCount, capacity*roundCount)
+	}
+}
+
+func TestWindowConvergesOnTheTargetDelay(t *testing.T) {
+	const serviceTime, target = 100 * time.Microsecond, 40 * time.Millisecond
+	window := NewWindow(4, 4096)
+	for round := range 50 {
+		for window.TryAcquire() {
+			continue
+		}
+		delay := time.Duration(window.GetInFlight()) * serviceTime
+		if window.Adjust(delay, target); round > 5 && (delay < target/2 || delay > 2*target) {
+			t.Fatalf("round %d: queue delay = %v, expected about %v", round, delay, target)
+		}
+		for window.GetInFlight() > 0 {
+			window.Release(false)
+		}
 	}
 }
 

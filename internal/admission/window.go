@@ -1,31 +1,34 @@
 package admission
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // Window is a sender's adaptive bound on its requests in flight to one
 // receiver. A rejection costs the receiver a part of what a request costs, so a
 // sender at many times its capacity must drop the excess itself.
+//
+// Concurrent adjustments may overwrite each other, which only delays adaptation.
 type Window struct {
 	minimum, maximum int64
-	inFlight         atomic.Int64
-	// scaledLimit is the limit in units of 1/windowScale request.
-	scaledLimit atomic.Int64
+	inFlight, limit  atomic.Int64
 }
-
-// windowScale is the number of successes that widen a window by one request.
-// It makes about one request in windowScale a rejection at the receiver.
-const windowScale = 32
 
 // NewWindow returns a window that is open to maximum.
 func NewWindow(minimum, maximum int64) *Window {
 	window := &Window{minimum: minimum, maximum: maximum}
-	window.scaledLimit.Store(maximum * windowScale)
+	window.limit.Store(maximum)
 	return window
 }
 
 // TryAcquire reports whether one more request may be sent.
 func (w *Window) TryAcquire() bool {
-	if w.inFlight.Add(1)*windowScale > w.scaledLimit.Load() {
+	limit := w.limit.Load()
+	if w.inFlight.Load() >= limit {
+		return false
+	}
+	if w.inFlight.Add(1) > limit {
 		w.inFlight.Add(-1)
 		return false
 	}
@@ -33,14 +36,21 @@ func (w *Window) TryAcquire() bool {
 }
 
 // Release ends a request. isRejected says that the receiver was overloaded,
-// which narrows the window to the requests that remain in flight. Concurrent
-// updates may overwrite each other, which only delays the adaptation.
+// which narrows the window to the requests that remain in flight.
 func (w *Window) Release(isRejected bool) {
-	inFlight, scaledLimit := w.inFlight.Add(-1), w.scaledLimit.Load()
-	if isRejected {
-		w.scaledLimit.Store(max(w.minimum*windowScale, min(scaledLimit, inFlight*windowScale)))
-	} else if scaledLimit < w.maximum*windowScale {
-		w.scaledLimit.Add(1)
+	if inFlight := w.inFlight.Add(-1); isRejected {
+		w.limit.Store(max(w.minimum, min(w.limit.Load(), inFlight)))
+	}
+}
+
+// Adjust steers the time that requests spend queued toward target. The caller
+// measures queueDelay periodically, with a request that needs no work.
+func (w *Window) Adjust(queueDelay, target time.Duration) {
+	limit, inFlight := w.limit.Load(), w.inFlight.Load()
+	if queueDelay <= target {
+		w.limit.Store(min(w.maximum, limit+limit/8+1))
+	} else if inFlight > w.minimum {
+		w.limit.Store(max(w.minimum, min(limit, inFlight*2*int64(target)/int64(target+queueDelay))))
 	}
 }
 

@@ -67,11 +67,12 @@ type Server struct {
 	// replyBuffers bounds the content that reads are assembling.
 	replyBuffers *semaphore.Weighted
 
-	ctx        context.Context
-	cancel     context.CancelFunc
-	deadlines  deadlineContexts
-	workers    workerPool
-	isDraining atomic.Bool
+	ctx          context.Context
+	cancel       context.CancelFunc
+	deadlines    deadlineContexts
+	workers      workerPool
+	isDraining   atomic.Bool
+	requestCount atomic.Uint32
 
 	inlineKeys *clientwire.RecentKeys
 	turns      turnTable
@@ -119,10 +120,24 @@ func New(config Config) (*Server, error) {
 		clientwire.MethodScan:        newHandler(s, s.reads, s.continueScan),
 		clientwire.MethodUsage:       newHandler(s, s.reads, s.getUsage),
 	} {
-		config.Network.Handle(method, transport.AccessClient, handler)
+		config.Network.Handle(method, transport.AccessClient, func(request *transport.Request) {
+			handler(request)
+			s.yieldIfDue(request)
+		})
 	}
 	s.workers.run(s.runJanitor)
 	return s, nil
+}
+
+// yieldIfDue keeps the Go scheduler's queues short under overload, so that leases
+// and elections run on time. A reader goroutine with a backlog would otherwise
+// run for 10 ms at a time and make thousands of workers runnable. The backlog
+// stays in the socket, where the client's probes measure it.
+func (s *Server) yieldIfDue(request *transport.Request) {
+	const requestsPerYield, maxUnstartedTasks = 32, 32
+	if s.requestCount.Add(1)%requestsPerYield == 0 || s.workers.unstartedCount.Load() > maxUnstartedTasks {
+		request.Yield()
+	}
 }
 
 // Drain makes clients move to other nodes, and returns once the requests in

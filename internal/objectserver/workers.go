@@ -3,6 +3,7 @@ package objectserver
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,6 +17,8 @@ type workerPool struct {
 	idle     []chan func()
 	isClosed bool
 	running  sync.WaitGroup
+	// unstartedCount is the number of tasks that wait for a processor.
+	unstartedCount atomic.Int64
 }
 
 // run reports false if the pool is closed.
@@ -25,6 +28,7 @@ func (p *workerPool) run(task func()) bool {
 	if p.isClosed {
 		return false
 	}
+	p.unstartedCount.Add(1)
 	if last := len(p.idle) - 1; last >= 0 {
 		p.idle[last] <- task
 		p.idle = p.idle[:last]
@@ -37,6 +41,7 @@ func (p *workerPool) run(task func()) bool {
 func (p *workerPool) runWorker(task func()) {
 	tasks := make(chan func(), 1)
 	for task != nil {
+		p.unstartedCount.Add(-1)
 		task()
 		p.mutex.Lock()
 		isKept := !p.isClosed && len(p.idle) < maxIdleWorkers

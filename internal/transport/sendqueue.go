@@ -130,6 +130,17 @@ func (c *connection) uncork() {
 	}
 }
 
+// yield runs on the reader goroutine.
+func (c *connection) yield() {
+	c.mutex.Lock()
+	wasCorked := c.isCorked
+	c.isCorked = false
+	c.flushAndUnlock(true)
+	if runtime.Gosched(); wasCorked {
+		c.cork()
+	}
+}
+
 // flushAndUnlock starts writing pending and releases c.mutex without blocking.
 // isBatchComplete says that no further frame is expected at once.
 func (c *connection) flushAndUnlock(isBatchComplete bool) {

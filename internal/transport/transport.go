@@ -97,6 +97,14 @@ func (r *Request) Reply(message codec.Message) {
 	}
 }
 
+// Yield lets other goroutines run, after sending the replies that the connection
+// has held back to share a write. Only the handler itself may call it.
+func (r *Request) Yield() {
+	if c, isRemote := r.replier.(*connection); isRemote {
+		c.yield()
+	}
+}
+
 // Fail completes the call with the text of err and the object.SentinelErrors that it matches.
 func (r *Request) Fail(err error) {
 	if r.replier != nil {
