@@ -54,6 +54,7 @@ type Cache struct {
 	// so fetches cannot wait for each other in a cycle.
 	flights    [roleCount]flightGroup
 	admissions [roleCount]*blockstore.Admission
+	bulkSlots  chan struct{}
 	heat       heatTable
 	prefetcher prefetcher
 
@@ -71,7 +72,8 @@ type Cache struct {
 func Open(config Config) *Cache {
 	c := &Cache{
 		config: config, peers: config.Blocks.GetPeers(), memory: newMemoryCache(config.MemoryBytes),
-		disk: openDiskCache(config.FS, config.Directory, config.DiskBytes, config.Logger),
+		disk:      openDiskCache(config.FS, config.Directory, config.DiskBytes, config.Logger),
+		bulkSlots: make(chan struct{}, maxFreshBulkFills),
 	}
 	c.lifetime, c.stop = context.WithCancel(context.Background())
 	for role := range c.admissions {

@@ -51,7 +51,7 @@ func (c *Cache) fillSegment(ctx context.Context, key segmentKey, as role) (fill,
 	}
 	return c.flights[as].run(ctx, key.Range, func() (fill, error) {
 		// A flight may have ended between the caller's miss and this flight's start.
-		if c.memory.contains(key.Range) {
+		if c.memory.contains(key) {
 			if content, found := c.memory.get(key); found {
 				return fill{content, object.TierMemory}, nil
 			}
@@ -61,6 +61,13 @@ func (c *Cache) fillSegment(ctx context.Context, key segmentKey, as role) (fill,
 }
 
 func (c *Cache) fetchSegment(ctx context.Context, key segmentKey, as role) (fill, error) {
+	if key.isBulk && as == roleReader {
+		release, err := c.acquireBulkSlot(ctx)
+		if err != nil {
+			return fill{}, err
+		}
+		defer release()
+	}
 	if content, found := c.disk.get(key.Range); found {
 		c.memory.put(key, content, true)
 		return fill{content, object.TierDisk}, nil

@@ -61,7 +61,7 @@ func (c *Cache) handleInspect(request *transport.Request) {
 			if !next.isStored() {
 				continue
 			}
-			if c.memory.contains(next.key.Range) {
+			if c.memory.contains(next.key) {
 				residency.MemoryBytes += int64(next.length)
 			}
 			if c.disk.contains(next.key.Range) {

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/maypok86/otter/v2"
 
@@ -11,21 +12,26 @@ import (
 const (
 	// entryOverhead estimates the heap bytes of an entry apart from its data.
 	entryOverhead = 160
-	// The stream buffer takes 1/streamBufferShare of the memory limit.
-	streamBufferShare   = 8
-	maxStreamBufferSize = 256 << 20
+	// From the first bulk segment on, the stream buffer has 1/streamBufferShare of
+	// the limit, and reused bulk segments at least 1/minBulkShare.
+	streamBufferShare, minBulkShare = 8, 32
+	maxStreamBufferSize             = 256 << 20
 )
 
-// memoryCache is the memory tier. Its main part admits by frequency (W-TinyLFU).
-// Bulk segments pass through a small FIFO stream buffer instead: a scan in small
-// reads touches each segment many times in a row, which would look like
-// popularity, and a prefetched segment must stay although nobody has read it yet.
+// memoryCache is the memory tier. Small segments are admitted by frequency
+// (W-TinyLFU). Bulk segments are kept apart, because frequency alone lets one of
+// them displace dozens of small ones. They pass through a FIFO stream buffer, where
+// a prefetched segment stays although nobody has read it yet, and where the
+// consecutive small reads of a scan do not count as popularity. Those that are read
+// again compete by frequency for the space that small segments leave.
 type memoryCache struct {
-	// main is nil if the tier is disabled.
-	main        *otter.Cache[blockstore.Range, segment]
-	streamLimit int64
+	limit, streamLimit int64
+	// small and bulk are nil if the tier is disabled.
+	small, bulk *otter.Cache[blockstore.Range, segment]
+	hasBulk     atomic.Bool
 
 	mutex       sync.RWMutex
+	bulkLimit   int64
 	stream      map[blockstore.Range]segment
 	streamOrder []blockstore.Range
 	streamBytes int64
@@ -34,14 +40,15 @@ type memoryCache struct {
 func getWeight(r blockstore.Range) int64 { return int64(r.Length) + entryOverhead }
 
 func newMemoryCache(limit int64) *memoryCache {
-	m := &memoryCache{stream: make(map[blockstore.Range]segment), streamLimit: min(limit/streamBufferShare, maxStreamBufferSize)}
+	m := &memoryCache{limit: limit, streamLimit: min(limit/streamBufferShare, maxStreamBufferSize), stream: make(map[blockstore.Range]segment)}
 	if limit > 0 {
-		m.main = otter.Must(&otter.Options[blockstore.Range, segment]{
-			MaximumWeight: uint64(limit - m.streamLimit),
+		options := &otter.Options[blockstore.Range, segment]{
+			MaximumWeight: uint64(limit),
 			Weigher:       func(r blockstore.Range, _ segment) uint32 { return uint32(getWeight(r)) },
 			// Eviction on the inserting goroutine keeps the limit, and saves a handoff.
 			Executor: func(task func()) { task() },
-		})
+		}
+		m.small, m.bulk, m.bulkLimit = otter.Must(options), otter.Must(options), limit
 	}
 	return m
 }
@@ -54,41 +61,49 @@ func (m *memoryCache) getStreamed(r blockstore.Range) (segment, bool) {
 }
 
 func (m *memoryCache) get(key segmentKey) (segment, bool) {
-	if m.main == nil {
+	if m.limit <= 0 {
 		return segment{}, false
 	}
-	if key.isBulk {
-		if content, found := m.getStreamed(key.Range); found {
-			return content, true
-		}
+	if !key.isBulk {
+		return m.small.GetIfPresent(key.Range)
 	}
-	return m.main.GetIfPresent(key.Range)
+	if content, found := m.getStreamed(key.Range); found {
+		return content, true
+	}
+	return m.bulk.GetIfPresent(key.Range)
 }
 
 // contains does not count as a use.
-func (m *memoryCache) contains(r blockstore.Range) bool {
-	_, found := m.getStreamed(r)
-	if !found && m.main != nil {
-		_, found = m.main.GetEntryQuietly(r)
+func (m *memoryCache) contains(key segmentKey) (found bool) {
+	if m.limit <= 0 {
+		return false
+	}
+	if !key.isBulk {
+		_, found = m.small.GetEntryQuietly(key.Range)
+	} else if _, found = m.getStreamed(key.Range); !found {
+		_, found = m.bulk.GetEntryQuietly(key.Range)
 	}
 	return found
 }
 
 // put adds a segment. isReused says that this site has read it before.
 func (m *memoryCache) put(key segmentKey, content segment, isReused bool) {
-	if m.main == nil {
+	if m.limit <= 0 {
 		return
-	}
-	if !key.isBulk || isReused {
-		m.main.SetIfAbsent(key.Range, content)
 	}
 	if !key.isBulk {
-		return
+		if m.small.SetIfAbsent(key.Range, content); !m.hasBulk.Load() {
+			return
+		}
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if _, found := m.stream[key.Range]; found {
+	m.divideLimit()
+	if _, found := m.stream[key.Range]; found || !key.isBulk {
 		return
+	}
+	if isReused {
+		m.bulk.SetIfAbsent(key.Range, content)
 	}
 	m.stream[key.Range], m.streamOrder = content, append(m.streamOrder, key.Range)
 	for m.streamBytes += getWeight(key.Range); m.streamBytes > m.streamLimit; m.streamOrder = m.streamOrder[1:] {
@@ -97,22 +112,40 @@ func (m *memoryCache) put(key segmentKey, content segment, isReused bool) {
 	}
 }
 
-func (m *memoryCache) getSize() int64 {
-	if m.main == nil {
-		return 0
+// divideLimit gives bulk segments what small ones leave. The bulk limit moves in
+// steps, because each change restarts otter's tuning of its admission window.
+func (m *memoryCache) divideLimit() {
+	step := max(1, m.limit/minBulkShare)
+	if !m.hasBulk.Swap(true) {
+		m.small.SetMaximum(uint64(m.limit - m.streamLimit - step))
 	}
-	m.main.CleanUp()
-	m.mutex.RLock()
-	defer m.mutex.RUnlock()
-	return int64(m.main.WeightedSize()) + m.streamBytes
+	if bulkLimit := max(0, m.limit-m.streamLimit-int64(m.small.WeightedSize())) / step * step; bulkLimit != m.bulkLimit {
+		m.bulkLimit = bulkLimit
+		m.bulk.SetMaximum(uint64(bulkLimit))
+	}
 }
 
-func (m *memoryCache) clear() {
-	if m.main != nil {
-		m.main.InvalidateAll()
+func (m *memoryCache) getSize() int64 {
+	if m.limit <= 0 {
+		return 0
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.small.CleanUp()
+	m.bulk.CleanUp()
+	return int64(m.small.WeightedSize()+m.bulk.WeightedSize()) + m.streamBytes
+}
+
+func (m *memoryCache) clear() {
+	if m.limit <= 0 {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.small.InvalidateAll()
+	m.bulk.InvalidateAll()
 	clear(m.stream)
 	m.streamOrder, m.streamBytes = nil, 0
+	m.hasBulk.Store(false)
+	m.small.SetMaximum(uint64(m.limit))
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,9 +19,15 @@ const (
 	// maxParallelFills bounds the segments that one read fetches at once.
 	maxParallelFills     = 16
 	maxRunningPrefetches = 16
-	// The prefetch window is twice the read's length, within these bounds.
-	minPrefetchWindow = 512 << 10
-	maxPrefetchWindow = 8 << 20
+	// The prefetch window is twice the read's length, and at least minPrefetchWindow.
+	// Reads of pipelinedReadLength come from clients that read ahead themselves.
+	minPrefetchWindow   = 512 << 10
+	pipelinedReadLength = 1 << 20
+	// A node starts a bulk fill only while fewer than maxFreshBulkFills began in the
+	// last bulkSlotTimeout. That bounds the bulk work that a small read can queue
+	// behind in the site, and a fill that waits for a disk or the WAN frees its slot.
+	maxFreshBulkFills = 8
+	bulkSlotTimeout   = 5 * time.Millisecond
 )
 
 // Read returns the part of [offset, offset+length) that lies inside value, and
@@ -103,6 +110,21 @@ func (c *Cache) readPiece(ctx context.Context, next piece) ([]byte, object.Tier,
 	return next.slice(result.data), result.tier, nil
 }
 
+// acquireBulkSlot waits for a slot and returns the function that frees it.
+func (c *Cache) acquireBulkSlot(ctx context.Context) (release func(), err error) {
+	select {
+	case c.bulkSlots <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	timer := time.AfterFunc(bulkSlotTimeout, func() { <-c.bulkSlots })
+	return func() {
+		if timer.Stop() {
+			<-c.bulkSlots
+		}
+	}, nil
+}
+
 // TryRead is Read from memory alone. It never blocks.
 func (c *Cache) TryRead(value object.Value, offset, length int64) ([]byte, bool) {
 	length, err := clampRange(value, offset, length)
@@ -175,18 +197,18 @@ func (p *prefetcher) isSequential(value object.Value, offset, length int64) bool
 
 // prefetchAfter starts fetching the bytes that follow a sequential read.
 func (c *Cache) prefetchAfter(value object.Value, offset, length int64) {
-	if !c.prefetcher.isSequential(value, offset, length) {
+	if length >= pipelinedReadLength || !c.prefetcher.isSequential(value, offset, length) {
 		return
 	}
 	// A window that the stream buffer cannot hold would be evicted before its use.
-	window := min(max(2*length, minPrefetchWindow), maxPrefetchWindow, c.memory.streamLimit/4)
+	window := min(max(2*length, minPrefetchWindow), c.memory.streamLimit/4)
 	window, err := clampRange(value, offset+length, window)
 	if err != nil {
 		return
 	}
 	var missing []piece
 	for next := range iteratePieces(value, offset+length, window) {
-		if next.isStored() && !c.memory.contains(next.key.Range) && !c.flights[roleReader].contains(next.key.Range) {
+		if next.isStored() && !c.memory.contains(next.key) && !c.flights[roleReader].contains(next.key.Range) {
 			missing = append(missing, next)
 		}
 	}
