@@ -1,0 +1,69 @@
+# Stampede control, and keeping bulk reads away from small ones
+
+All figures are from one shared 32-core machine whose disks were served from the page cache. Those marked "stand-in"
+ran real node processes against a throwaway single-node metadata service, because the real one was not ready; the block
+store and the cache were the real ones.
+
+## The problem
+
+When a site dies, its clients move to nodes that never cached their keys. If every node fetches for itself, the durable
+tier's load is multiplied by the number of nodes, at the moment when a third of it is gone.
+
+## One fetch per site
+
+`BenchmarkStampede`: 90 processes; 29 nodes of one site read the same 3,000 uncached objects of 16 KiB at once, and the
+30th node fails 300 ms in. Two rounds each, stand-in.
+
+| Variant | Durable reads per object |
+| --- | --- |
+| Homes and coalescing | 1.000 |
+| The same, a home killed | 1.000 |
+| The same, a home paused | 1.000 |
+| `disable_stampede_control` | 29.0 |
+
+The run without homes finished sooner (4.0 s against 6.5 s a round): with replicas in the page cache, a home is only an
+extra hop. The defence buys a bound on durable load, not latency. In `workloads/stampede.yaml` at 90 nodes and 3,000
+operations/s (stand-in, no injected delay), 7,003 of 73,130 reads reached the durable tier with it and 39,563 without.
+
+**When to give up on a home.** The obvious rule, to ask the next home after a fixed delay, was rejected on paper: a home
+that is slow because the durable tier is slow would be doubled exactly then, giving 2 fetches per block. A late request
+triggers a ping instead, and only a home that misses the ping is replaced. The first version of that had a fixed ping
+limit and failed reads under CPU starvation; see [replica-placement.md](replica-placement.md).
+
+**Cycles.** With one coalescing table per node, the homes of two sites, or two relays, can each wait for the other's
+fetch. Each role (reader, relay, home, home for another site) has its own table and admission, and waits only for later
+roles.
+
+**Hot segments.** Every reader keeps its own copy, so a home sees one request per node, not one per read. That is still
+300 copies of 64 KiB, so past 8 requests a second it redirects to √n relays. A fixed two-level tree would do the same
+without redirects, at the price of a hop on every cold read.
+
+## What a hop costs
+
+`BenchmarkRead`, all nodes on one core, in-memory disks:
+
+| Tier | 2 KiB | 64 KiB |
+| --- | --- | --- |
+| Memory | 0.12 µs, no allocation | 0.15 µs |
+| Disk | 2.2 µs | 15 µs |
+| Neighbor | 34-37 µs | 161-164 µs |
+| Durable, through a home | 62-70 µs | 242-307 µs |
+
+System calls were 38% of the profile, TLS 18% and copying 10%; no function of the cache reached 1%. The only large gain
+left is to remove a hop by making the replica's node the home. That was not done: one failure would then take both the
+cached and the durable copy of the site, and the first touch of each object is all it saves.
+
+## Scans
+
+A wrong guess: that W-TinyLFU alone protects the hot set if first-time bulk segments stay out of it. It did for a single
+pass (77.5% memory hits before, 75.6% during). In `workloads/scan.yaml`, where large objects are read repeatedly, small
+reads fell from about 73% to 64% memory hits (stand-in). Admission compares one candidate's frequency with one victim's,
+so a 64 KiB segment read twice evicts some 25 small objects read once. Bulk segments now have their own cache, sized to
+what small ones leave, and the same run gave 73%. The stream buffer is also no longer reserved until a bulk segment
+appears, which raised the hit ratio without a scan from 77.5% to 79.4% in `TestScanCostsTheHotSetFewHits` (78.2% during
+its scan).
+
+Pacing bulk fills (8 fresh ones per node), together with not prefetching for reads of 1 MiB, was meant to cut the tail
+of small reads beside 200 MB/s of bulk reads. Warm-read p99 in alternating runs was 3.0, 5.6, 3.7 and 4.5 ms with it,
+and 4.9, 6.5 and 2.5 ms without. Other load on the machine moved the figure more than the change did, so the gain is
+unproven. It was kept because it bounds the work that can queue ahead of a small read.
