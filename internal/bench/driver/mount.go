@@ -173,7 +173,9 @@ func (s *mountStore) Read(ctx context.Context, read *Read) error {
 }
 
 func (s *mountStore) Write(ctx context.Context, write Write) error {
-	return s.useSlot(ctx, func() error { return replaceFile(s.root, write, object.ErrUnknownOutcome) })
+	return s.useSlot(ctx, func() error {
+		return RetryConflicts(ctx, func() error { return replaceFile(s.root, write, object.ErrUnknownOutcome) })
+	})
 }
 
 // Delete unlinks in a transaction. A plain unlink holds the kernel's lock on

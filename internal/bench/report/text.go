@@ -62,7 +62,10 @@ func (r *Report) WriteText(output io.Writer) error {
 	addLine("Send delay", "p50 %.2f ms, p99 %.2f ms, max %.1f ms", r.GeneratorLagMs.P50, r.GeneratorLagMs.P99, r.GeneratorLagMs.Max)
 	r.writeLatencyTable(&text)
 	for _, fault := range r.Faults {
-		addLine("Fault", "%s %s at %.1f s: %v; then %.0f ops/s", fault.Action, fault.Target, fault.AtSeconds, fault.Transition, fault.OpsPerSecond)
+		addLine("Fault", "%s %s at %.1f s: %v", fault.Action, fault.Target, fault.AtSeconds, fault.Transition)
+		if fault.OpsPerSecond > 0 {
+			addLine("", "%.0f ops/s from %v after it", fault.OpsPerSecond, FaultWindow)
+		}
 		if fault.Heal != nil {
 			addLine("", "undone at %.1f s: %v", fault.Heal.AtSeconds, fault.Heal.Transition)
 		}

@@ -6,14 +6,18 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
 	"github.com/prometheus/procfs"
 
 	"tierstore.example/tierstore/internal/bench/driver"
+	"tierstore.example/tierstore/internal/clientconfig"
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/localcluster"
+	"tierstore.example/tierstore/internal/yamlfile"
 )
 
 // gateways is one S3 process per site. Like a mount, each uses only its site.
@@ -27,7 +31,13 @@ func (g *gateways) start(ctx context.Context, c *localcluster.Cluster, binary st
 	}
 	endpoints.S3AccessKeyID, endpoints.S3SecretAccessKey = key.ID, key.Secret
 	for site := range cluster.SiteCount {
-		command := exec.Command(binary, "s3", "--config", c.GetSiteOnlyConfigPath(site), "--listen", "127.0.0.1:0")
+		// A gateway reads the access keys, which takes an administrator's credential.
+		config, configPath := c.BuildClientConfig(site, c.GetAdminCredentialPath()), filepath.Join(c.Directory, fmt.Sprintf("bench-s3-%d.yaml", site))
+		config.Nodes = slices.DeleteFunc(config.Nodes, func(node clientconfig.Node) bool { return node.Site != site })
+		if err := yamlfile.Save(configPath, config); err != nil {
+			return err
+		}
+		command := exec.Command(binary, "s3", "--config", configPath, "--listen", "127.0.0.1:0")
 		command.Stderr, command.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		stdout, err := command.StdoutPipe()
 		if err == nil {
