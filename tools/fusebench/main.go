@@ -75,7 +75,9 @@ func compare(volume string) error {
 	var group errgroup.Group
 	group.SetLimit(64)
 	for index := range *fileCount {
-		group.Go(func() error { return writeFile(filepath.Join(directory, strconv.Itoa(index)), make([]byte, smallFileSize)) })
+		group.Go(func() error {
+			return writeFile(filepath.Join(directory, strconv.Itoa(index)), make([]byte, smallFileSize))
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
