@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -43,6 +44,25 @@ func TestOpenStatAndReadAreFresh(t *testing.T) {
 	expectErrno(t, "read of a removed file", getError(readAt(old, 0, 100)), unix.ESTALE)
 }
 
+func TestOpenSharesRoundTripOfItsLookup(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("f", "content\n")
+	// The minimum excludes the rounds in which the directory's mode is read again.
+	requestCount, readCount := math.MaxInt, math.MaxInt
+	for range 20 {
+		time.Sleep(2 * entryTimeout)
+		before := b.getStatistics()
+		opened := b.open("f", unix.O_RDONLY)
+		expectRead(t, opened, 0, 100, "content\n")
+		check(t, opened.Close())
+		after := b.getStatistics()
+		requestCount, readCount = min(requestCount, after.Requests-before.Requests-1), min(readCount, after.Reads-before.Reads)
+	}
+	if requestCount > 4 || readCount > 2 {
+		t.Errorf("open, read and close took %d kernel requests and %d round trips, expected at most 4 and 2", requestCount, readCount)
+	}
+}
+
 func TestChangeOfTypeIsSeenAtOnce(t *testing.T) {
 	a, b, _ := startMounts(t)
 	for range 5 {
@@ -73,6 +93,7 @@ func TestPassFinishesOnReplacedFile(t *testing.T) {
 		time.Sleep(maxPassIdleTime)
 		expectRead(t, finishing, 0, half, first[:half])
 		expectRead(t, seeking, 0, half, first[:half])
+		check(t, os.Chmod(b.getPath("f"), 0o600))
 		a.write("f", second)
 		expectRead(t, finishing, int64(half), size, first[half:])
 		expectRead(t, finishing, int64(size), 10, "")

@@ -5,11 +5,13 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/mount/fusedevice"
 )
 
 // handle is a descriptor of the volume.
@@ -90,18 +92,20 @@ func (v *volume) create(r *request, key string, attributes client.Attributes, fl
 	return v.openCommitted(r, &snapshot{Object: client.Object{Key: key, Info: created.Info}}, flags)
 }
 
-func (v *volume) open(r *request, key string, flags uint32) (descriptor, entry, error) {
+func (v *volume) open(r *request, key string, flags uint32, calledAt time.Duration) (descriptor, entry, error) {
 	pending, isTruncating := v.findPendingFile(key), flags&unix.O_TRUNC != 0
 	if pending != nil && !isTruncating && pending.isVisibleTo(r.Pid) {
 		if h, err := v.joinPendingFile(r, key, pending, flags); h != nil || err != nil {
 			return h, v.newEntry(key, pending.getPublishedInfo()), err
 		}
 	}
-	var current *snapshot
 	var err error
-	if isReadable(flags) && !isTruncating {
+	current, needsContent := v.getRecent(key), isReadable(flags) && !isTruncating
+	switch {
+	case calledAt != 0 && current != nil && current.sentAt >= calledAt && current.Exists() && (current.isComplete() || !needsContent):
+	case needsContent:
 		current, err = v.fetchContent(r, key, nil)
-	} else {
+	default:
 		current, err = v.fetch(r, key, 0)
 	}
 	if err != nil {
@@ -223,7 +227,10 @@ func (h *handle) update(r *request, edit editor) (entry, error) {
 	}
 	h.watchFailures(f)
 	f.mutex.unlock()
-	h.endPass()
+	if r.Opcode == fusedevice.OpSetAttr && fusedevice.GetInput[fuse.SetAttrIn](r).Valid&fuse.FATTR_FH != 0 {
+		// Only ftruncate names its descriptor. Other changes may come from any process.
+		h.endPass()
+	}
 	return f.update(r, edit)
 }
 

@@ -50,6 +50,8 @@ type location struct {
 	name      string
 	// path is the key that a file of this name has.
 	path string
+	// arrivedAt is a readClock time before the name is read.
+	arrivedAt time.Duration
 }
 
 // isReserved reports whether path is in the root and stands for no object.
@@ -80,7 +82,7 @@ func (fs *fileSystem) locate(r *request, parentID uint64, name string, access ui
 	case access&unix.W_OK != 0 && fs.isReserved(parent.tree, path):
 		err = unix.EPERM
 	}
-	return location{parent, directory, name, path}, err
+	return location{parent, directory, name, path, readClock()}, err
 }
 
 func (fs *fileSystem) find(r *request, at *location, isProbablyFile bool) (entry, error) {
@@ -121,7 +123,7 @@ func (fs *fileSystem) addEntry(r *request, at *location, found *entry) *node {
 	case fileType == unix.S_IFREG || fileType == unix.S_IFDIR:
 		timeout = entryTimeout
 	}
-	n := fs.nodes.addLookup(at.parent, at.name, found, timeout)
+	n, timeout := fs.nodes.addLookup(at, found, timeout, r.Pid)
 	output := fusedevice.AddOutput[fuse.EntryOut](r)
 	output.NodeId = n.id
 	output.SetEntryTimeout(timeout)

@@ -34,6 +34,10 @@ type node struct {
 	// cachedUntil is the readClock time after which a path cannot reach the node
 	// without a new lookup.
 	cachedUntil time.Duration
+	// lookedUpAt is when the latest lookup arrived. lookupThreadID is its caller
+	// if the kernel did not cache the name, and otherwise zero.
+	lookedUpAt     time.Duration
+	lookupThreadID uint32
 	// The identity and size that the kernel was last told.
 	fileID     uint64
 	generation client.Version
@@ -118,9 +122,11 @@ func (n *node) isReusableFor(found *entry) bool {
 	return !slices.ContainsFunc(n.openFiles, func(open *openFile) bool { return n.fileID != found.FileID || isReadable(open.flags) })
 }
 
-// addLookup counts one reference of the kernel to found, under name in parent.
-func (t *nodeTable) addLookup(parent *node, name string, found *entry, timeout time.Duration) *node {
-	cachedUntil := readClock() + timeout + kernelTickAllowance
+// addLookup counts one reference of the kernel to found, and returns the node and
+// its entry timeout. Only a hot file of the volume gets one: for the others it is
+// cheaper that each open has its own lookup, whose result it can use.
+func (t *nodeTable) addLookup(at *location, found *entry, timeout time.Duration, threadID uint32) (*node, time.Duration) {
+	parent, name, now := at.parent, at.name, readClock()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	n := parent.children[name]
@@ -134,8 +140,27 @@ func (t *nodeTable) addLookup(parent *node, name string, found *entry, timeout t
 		t.journal.recordNode(t, n)
 	}
 	n.lookupCount++
-	n.cachedUntil, n.fileID, n.generation, n.size = cachedUntil, found.FileID, found.Generation, found.Size
-	return n
+	n.lookupThreadID = 0
+	if n.fileType == unix.S_IFREG && timeout <= entryTimeout && now > n.cachedUntil && now > n.lookedUpAt+entryTimeout {
+		timeout, n.lookupThreadID = 0, threadID
+	}
+	if timeout > 0 {
+		n.cachedUntil = now + timeout + kernelTickAllowance
+	}
+	n.lookedUpAt, n.fileID, n.generation, n.size = at.arrivedAt, found.FileID, found.Generation, found.Size
+	return n, timeout
+}
+
+// takeLookupTime returns the arrival of the lookup that began the thread's open, or
+// zero. A name that the kernel has not cached is looked up by every open.
+func (t *nodeTable) takeLookupTime(n *node, threadID uint32) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if threadID == 0 || threadID != n.lookupThreadID {
+		return 0
+	}
+	n.lookupThreadID = 0
+	return n.lookedUpAt
 }
 
 func (t *nodeTable) forget(id, count uint64) {
@@ -228,6 +253,7 @@ func (t *nodeTable) addFile(n *node, opened descriptor, found *entry, flags uint
 		return 0, unix.ESTALE
 	}
 	t.lastID++
+	n.lookupThreadID = 0
 	open := &openFile{descriptor: opened, id: t.lastID, node: n, flags: flags}
 	if len(n.openFiles) == 0 {
 		n.fileID, n.generation = found.FileID, found.Generation

@@ -102,7 +102,7 @@ func (d *transactionDirectory) removeIdleViews() {
 	}
 }
 
-func (*transactionDirectory) open(*request, string, uint32) (descriptor, entry, error) {
+func (*transactionDirectory) open(*request, string, uint32, time.Duration) (descriptor, entry, error) {
 	return nil, entry{}, unix.EPERM
 }
 

@@ -53,7 +53,9 @@ type tree interface {
 	// stat returns attributes that the caller will see.
 	stat(r *request, key string) (entry, error)
 	list(r *request, key, after string, limit int) (listing, error)
-	open(r *request, key string, flags uint32) (descriptor, entry, error)
+	// open may use a result that was requested after calledAt, a readClock time
+	// inside the caller's system call. Zero means unknown.
+	open(r *request, key string, flags uint32, calledAt time.Duration) (descriptor, entry, error)
 	// create opens a file that was absent at its lookup.
 	create(r *request, key string, attributes client.Attributes, flags uint32) (descriptor, entry, error)
 	// add creates an object, or returns EEXIST.
