@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -136,6 +137,11 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, httpRequest *http.Request
 	default:
 		r.writeError(newError(codeSlowDown, "requests in progress reached max_requests=%d", cap(s.requestSlots)))
 		return
+	}
+	// net/http omits 100 Continue for an empty body. Older versions of botocore then
+	// misread the next response on the connection, and wait for their timeout.
+	if httpRequest.ContentLength == 0 && strings.EqualFold(httpRequest.Header.Get("Expect"), "100-continue") {
+		writer.WriteHeader(http.StatusContinue)
 	}
 	if err := r.dispatch(startTime); err != nil {
 		r.writeError(err)

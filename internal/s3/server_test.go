@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -82,6 +84,19 @@ func TestStoreFailuresBecomeServerErrors(t *testing.T) {
 	e.cluster.SetServing(0, false)
 	_, err := e.GetObject(t.Context(), &awss3.GetObjectInput{Bucket: testBucket, Key: aws.String("key")})
 	requireErrorCode(t, err, "ServiceUnavailable")
+}
+
+func TestEmptyBodyGetsContinue(t *testing.T) {
+	e := startEndpoint(t)
+	var isContinued atomic.Bool
+	request := e.newSignedRequest(http.MethodPut, "/bucket/empty", emptySHA256, nil, "Expect", "100-continue")
+	request = request.WithContext(httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{Got1xxResponse: func(status int, _ textproto.MIMEHeader) error {
+		isContinued.Store(status == http.StatusContinue)
+		return nil
+	}}))
+	if requireResponse(t, request, http.StatusOK, ""); !isContinued.Load() {
+		t.Error("the response was not preceded by 100 Continue")
+	}
 }
 
 func TestVirtualHostedRequest(t *testing.T) {

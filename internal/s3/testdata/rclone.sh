@@ -1,0 +1,15 @@
+#!/bin/bash
+# Exercises rclone with its default settings, in the current directory.
+set -euo pipefail
+export RCLONE_CONFIG_STORE_TYPE=s3 RCLONE_CONFIG_STORE_PROVIDER=Other RCLONE_CONFIG_STORE_ENDPOINT=$AWS_ENDPOINT_URL
+export RCLONE_CONFIG_STORE_ACCESS_KEY_ID=$AWS_ACCESS_KEY_ID RCLONE_CONFIG_STORE_SECRET_ACCESS_KEY=$AWS_SECRET_ACCESS_KEY
+# A retry would hide a failure.
+export RCLONE_RETRIES=1 RCLONE_LOW_LEVEL_RETRIES=1
+
+rclone sync --s3-upload-cutoff 8M tree store:rclone/tree
+rclone check tree store:rclone/tree
+rclone move store:rclone/tree store:rclone/moved
+rclone copy store:rclone/moved downloaded
+diff -r tree downloaded
+test "$(rclone lsf store:rclone)" = moved/
+rclone purge store:rclone
