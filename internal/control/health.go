@@ -1,0 +1,97 @@
+package control
+
+import (
+	"time"
+
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/object"
+)
+
+// Silence is the time since a process last heard from a node.
+type Silence struct {
+	Node     cluster.NodeID
+	Duration time.Duration
+}
+
+// Code implements codec.Message.
+func (s *Silence) Code(c *codec.Coder) {
+	codec.Uint(c, &s.Node)
+	codec.Int(c, &s.Duration)
+}
+
+// ExecutorHealth is the progress of one executor.
+type ExecutorHealth struct {
+	Partition int `json:"partition"`
+	// IsReady says that the executor keeps up with the log.
+	IsReady bool `json:"ready"`
+	// Durable is the timestamp through which its state survives a power loss.
+	Durable object.Timestamp `json:"durable"`
+	// Needed is the timestamp after which it needs the log.
+	Needed object.Timestamp `json:"needed"`
+	Usage  object.Usage     `json:"usage"`
+	// Hash summarizes the executor's writes through HashedThrough.
+	Hash          uint64           `json:"hash"`
+	HashedThrough object.Timestamp `json:"hashed_through"`
+}
+
+// Code implements codec.Message.
+func (e *ExecutorHealth) Code(c *codec.Coder) {
+	codec.Int(c, &e.Partition)
+	codec.Bool(c, &e.IsReady)
+	codec.Uint(c, &e.Durable)
+	codec.Uint(c, &e.Needed)
+	e.Usage.Code(c)
+	codec.Fixed64(c, &e.Hash)
+	codec.Uint(c, &e.HashedThrough)
+}
+
+// Health is what a metadata process reports about itself at each heartbeat.
+type Health struct {
+	// ExpiredThrough is the result of roster.Grantor.GetExpiredThrough.
+	ExpiredThrough uint64
+	// Lag is the time for which the process has been missing committed entries.
+	Lag time.Duration
+	// IsLeaving says that the process is about to stop.
+	IsLeaving bool
+	// Silences lists the metadata nodes that have missed a heartbeat.
+	Silences  []Silence
+	Executors []ExecutorHealth
+}
+
+// Code implements codec.Message.
+func (h *Health) Code(c *codec.Coder) {
+	codec.Uint(c, &h.ExpiredThrough)
+	codec.Int(c, &h.Lag)
+	codec.Bool(c, &h.IsLeaving)
+	codec.Messages(c, &h.Silences)
+	codec.Messages(c, &h.Executors)
+}
+
+// GetExecutor returns the health of the executor of partition, or nil.
+func (h *Health) GetExecutor(partition int) *ExecutorHealth {
+	for index := range h.Executors {
+		if h.Executors[index].Partition == partition {
+			return &h.Executors[index]
+		}
+	}
+	return nil
+}
+
+func (h *Health) getSilence(node cluster.NodeID) time.Duration {
+	for _, silence := range h.Silences {
+		if silence.Node == node {
+			return silence.Duration
+		}
+	}
+	return 0
+}
+
+// Observation is what the control leader knows about a node.
+type Observation struct {
+	// HeardAt is the time of the node's last message, or zero.
+	HeardAt             time.Duration
+	Incarnation, RaftID uint64
+	// Health is nil for a node without a metadata role, and before its first report.
+	Health *Health
+}

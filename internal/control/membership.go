@@ -1,0 +1,156 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tierstore.example/tierstore/internal/cluster"
+)
+
+const (
+	// SuspicionTimeout is the silence after which a link counts as doubtful.
+	SuspicionTimeout = 250 * time.Millisecond
+	// evictionTimeout is the silence after which one end of a link is evicted.
+	evictionTimeout = 500 * time.Millisecond
+	// evictionLag and joinLag are the lags above which a member is evicted and
+	// below which a process may join.
+	evictionLag = time.Second
+	joinLag     = 200 * time.Millisecond
+	// An evicted process must stay healthy for a probation before it joins
+	// again. The probation doubles with each eviction in a probationMemory.
+	minProbation    = time.Second
+	maxProbation    = 8 * time.Second
+	probationMemory = time.Minute
+)
+
+// candidacy is the history that keeps one process from flapping.
+type candidacy struct {
+	incarnation            uint64
+	unhealthyAt, evictedAt time.Duration
+	probation              time.Duration
+}
+
+func (p *Planner) getCandidacy(node cluster.NodeID) *candidacy {
+	if p.candidacies == nil {
+		p.candidacies = make(map[cluster.NodeID]*candidacy)
+	}
+	incarnation := p.Observe(node).Incarnation
+	if existing := p.candidacies[node]; existing == nil || existing.incarnation != incarnation {
+		p.candidacies[node] = &candidacy{incarnation: incarnation}
+	}
+	return p.candidacies[node]
+}
+
+// getSilence returns the longer silence of the two directions between a and b.
+func (p *Planner) getSilence(a, b cluster.NodeID) (silence time.Duration) {
+	for _, link := range [][2]cluster.NodeID{{a, b}, {b, a}} {
+		if health := p.getHealth(link[0]); health != nil {
+			silence = max(silence, health.getSilence(link[1]))
+		}
+	}
+	return silence
+}
+
+func getActiveNodes(state *State) (nodes []cluster.NodeID) {
+	for _, member := range state.Roster {
+		if member.RevokedAt == 0 {
+			nodes = append(nodes, member.Node)
+		}
+	}
+	return nodes
+}
+
+func (p *Planner) evictMember(state *State, node cluster.NodeID) {
+	state.GetMember(node).RevokedAt = state.Version
+	history := p.getCandidacy(node)
+	if p.now-history.evictedAt > probationMemory {
+		history.probation = 0
+	}
+	history.evictedAt, history.unhealthyAt = p.now, p.now
+	history.probation = min(max(2*history.probation, minProbation), maxProbation)
+}
+
+func (p *Planner) planRevocations(state *State) {
+	var lagging []cluster.NodeID
+	for _, node := range getActiveNodes(state) {
+		member, health := state.GetMember(node), p.getHealth(node)
+		switch {
+		case health == nil:
+		case p.Observe(node).Incarnation != member.Incarnation || health.IsLeaving || !canServe(state, node):
+			member.RevokedAt = state.Version
+		case health.Lag >= evictionLag:
+			lagging = append(lagging, node)
+		}
+	}
+	// If most members lag, the cause is load and evicting them would add to it.
+	if 2*len(lagging) < len(getActiveNodes(state)) {
+		for _, node := range lagging {
+			p.evictMember(state, node)
+		}
+	}
+	for node := p.findDisconnected(state); node != 0; node = p.findDisconnected(state) {
+		p.evictMember(state, node)
+	}
+}
+
+// findDisconnected returns the member to evict next, or zero if all members
+// hear each other. Stability needs every link between members, so one end of a
+// silent link must go (H11): the end with the most doubtful links.
+func (p *Planner) findDisconnected(state *State) cluster.NodeID {
+	active := getActiveNodes(state)
+	var candidates []cluster.NodeID
+	doubtfulCounts := make(map[cluster.NodeID]int)
+	for _, node := range active {
+		longest := time.Duration(0)
+		for _, other := range active {
+			silence := p.getSilence(node, other)
+			if longest = max(longest, silence); silence >= SuspicionTimeout {
+				doubtfulCounts[node]++
+			}
+		}
+		// Nobody reports on a node if every member is dead, as after a power loss.
+		if unheard := p.now - max(p.Observe(node).HeardAt, p.startedAt); unheard >= evictionTimeout {
+			longest = unheard
+			doubtfulCounts[node]++
+		}
+		if longest >= evictionTimeout {
+			candidates = append(candidates, node)
+		}
+	}
+	if len(candidates) == 0 {
+		return 0
+	}
+	getDistance := func(node cluster.NodeID) int {
+		if node == p.Self {
+			return -1
+		}
+		return (state.GetNode(node).Site - state.GetNode(p.Self).Site + cluster.SiteCount) % cluster.SiteCount
+	}
+	return slices.MaxFunc(candidates, func(a, b cluster.NodeID) int {
+		return cmp.Or(cmp.Compare(doubtfulCounts[a], doubtfulCounts[b]), cmp.Compare(getDistance(a), getDistance(b)))
+	})
+}
+
+// canServe reports whether node has a use for a roster membership.
+func canServe(state *State, node cluster.NodeID) bool {
+	return !state.GetNode(node).Draining || slices.Contains(slices.Concat(state.Partitions...), node)
+}
+
+func (p *Planner) planJoins(state *State) {
+	for _, node := range state.Nodes {
+		if !node.Metadata || state.IsActive(node.ID) {
+			continue
+		}
+		health, history := p.getHealth(node.ID), p.getCandidacy(node.ID)
+		isHealthy := health != nil && !health.IsLeaving && health.Lag < joinLag && canServe(state, node.ID) &&
+			!slices.ContainsFunc(getActiveNodes(state), func(other cluster.NodeID) bool {
+				return p.getSilence(node.ID, other) >= SuspicionTimeout
+			})
+		if !isHealthy {
+			history.unhealthyAt = p.now
+		} else if p.now-history.unhealthyAt >= history.probation && state.GetMember(node.ID) == nil {
+			state.Roster = append(state.Roster, cluster.Member{Node: node.ID, Incarnation: history.incarnation, JoinedAt: state.Version})
+		}
+	}
+}

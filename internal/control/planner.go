@@ -1,0 +1,132 @@
+package control
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/stream"
+)
+
+// downTimeout is the silence after which a node is marked down.
+const downTimeout = 2 * time.Second
+
+// Planner computes the control leader's next state.
+type Planner struct {
+	// Self is the node that runs the planner.
+	Self cluster.NodeID
+	// ReplaceAfter is the silence after which a node's roles move elsewhere.
+	ReplaceAfter time.Duration
+	// Observe returns what Self knows about a node.
+	Observe func(cluster.NodeID) Observation
+
+	now time.Duration
+	// plannedAt is the previous call of Plan, and startedAt the first of an
+	// unbroken series of calls. Silence before startedAt may be Self's own.
+	plannedAt, startedAt time.Duration
+	candidacies          map[cluster.NodeID]*candidacy
+}
+
+// Plan returns the state that should follow current, or nil if it is the same.
+func (p *Planner) Plan(now time.Duration, current *State, commands []Command) *State {
+	if now-p.plannedAt > downTimeout/2 {
+		p.startedAt = now
+	}
+	p.now, p.plannedAt = now, now
+	next := current.clone()
+	next.Version++
+	for _, command := range commands {
+		command.apply(next)
+	}
+	p.planNodeStates(next)
+	p.planRemovals(next)
+	p.planRevocations(next)
+	p.planJoins(next)
+	p.planVoters(next)
+	for site := range cluster.SiteCount {
+		p.planExecutors(next, site)
+	}
+	if len(next.Roster) == 0 {
+		next.Roster = nil
+	}
+	previous := *current
+	if previous.Version++; reflect.DeepEqual(next, &previous) {
+		return nil
+	}
+	return next
+}
+
+// getHealth returns node's report if it is recent, and otherwise nil.
+func (p *Planner) getHealth(node cluster.NodeID) *Health {
+	if observation := p.Observe(node); p.now-observation.HeardAt < SuspicionTimeout {
+		return observation.Health
+	}
+	return nil
+}
+
+func (p *Planner) planNodeStates(state *State) {
+	for index := range state.Nodes {
+		node := &state.Nodes[index]
+		observation := p.Observe(node.ID)
+		silence := p.now - max(observation.HeardAt, p.startedAt)
+		switch {
+		case observation.HeardAt != 0 && p.now-observation.HeardAt < downTimeout/2:
+			node.State, node.Incarnation = cluster.NodeUp, observation.Incarnation
+		case silence >= p.ReplaceAfter:
+			node.State = cluster.NodeOut
+		case silence >= downTimeout && node.State == cluster.NodeUp:
+			node.State = cluster.NodeDown
+		}
+	}
+}
+
+// hasExpired reports whether a quorum of voterIDs has no live grant that
+// disobeys version.
+func (p *Planner) hasExpired(voterIDs []uint64, version uint64) bool {
+	count := 0
+	for _, id := range voterIDs {
+		observation := p.Observe(GetNodeID(id))
+		if observation.RaftID == id && observation.Health != nil && observation.Health.ExpiredThrough >= version {
+			count++
+		}
+	}
+	return count >= stream.Quorum
+}
+
+// planRemovals ends the memberships that can hold no lease in any voter
+// configuration (H10).
+func (p *Planner) planRemovals(state *State) {
+	if len(state.PreviousVoterIDs) > 0 && p.hasExpired(state.PreviousVoterIDs, state.Epoch) {
+		state.PreviousVoterIDs = nil
+	}
+	state.Roster = slices.DeleteFunc(state.Roster, func(member cluster.Member) bool {
+		return member.RevokedAt != 0 && p.hasExpired(state.VoterIDs, member.RevokedAt) &&
+			(len(state.PreviousVoterIDs) == 0 || p.hasExpired(state.PreviousVoterIDs, member.RevokedAt))
+	})
+}
+
+// planVoters replaces each lost voter by its node's new disk or by a spare in
+// the same site, so that the voters stay 3+3+3 (H22).
+func (p *Planner) planVoters(state *State) {
+	if len(state.PreviousVoterIDs) > 0 {
+		return
+	}
+	previous := slices.Clone(state.VoterIDs)
+	for index, id := range state.Voters {
+		if node := state.GetNode(id); !isEligible(node) {
+			for _, spare := range state.getCandidates(node.Site) {
+				if !slices.Contains(state.Voters, spare) && p.getHealth(spare) != nil {
+					id = spare
+					break
+				}
+			}
+		}
+		if p.getHealth(id) != nil {
+			state.Voters[index], state.VoterIDs[index] = id, p.Observe(id).RaftID
+		}
+	}
+	if !slices.Equal(previous, state.VoterIDs) {
+		state.PreviousVoterIDs, state.Epoch = previous, state.Version
+	}
+}

@@ -1,0 +1,170 @@
+package executor
+
+import (
+	"slices"
+
+	"tierstore.example/tierstore/internal/object"
+)
+
+const (
+	// maxWindowLength bounds the transactions between the oldest unfinished one
+	// and the newest admitted one.
+	maxWindowLength = 1 << 14
+	// maxEarlyVerdictCount bounds the verdicts that precede their transactions.
+	maxEarlyVerdictCount = 1 << 18
+	// maxPulledVerdictCount bounds the result of GetVerdicts.
+	maxPulledVerdictCount = 1 << 14
+)
+
+type verdictDelivery struct {
+	partition int
+	verdicts  []Verdict
+}
+
+// inbox is the input that Run has not taken yet.
+type inbox struct {
+	transactions []*Ordered
+	// through is the timestamp up to which the log has been enqueued.
+	through      object.Timestamp
+	deliveries   []verdictDelivery
+	verdictCount int
+}
+
+// Enqueue hands over the committed batches after GetEnqueued, in merge order,
+// through timestamp through.
+func (e *Executor) Enqueue(batches [][]Ordered, through object.Timestamp) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, batch := range batches {
+		for index := range batch {
+			if batch[index].Participants.Contains(e.config.Partition) {
+				e.inbox.transactions = append(e.inbox.transactions, &batch[index])
+				e.progress.Backlog++
+			}
+		}
+	}
+	e.inbox.through = through
+}
+
+// GetEnqueued returns the timestamp through which the executor has the log.
+func (e *Executor) GetEnqueued() object.Timestamp {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.inbox.through
+}
+
+// DeliverVerdicts hands over verdicts from any replica of partition. Verdicts
+// that it drops are pulled again when they block.
+func (e *Executor) DeliverVerdicts(partition int, verdicts []Verdict) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.inbox.verdictCount < maxEarlyVerdictCount {
+		e.inbox.deliveries = append(e.inbox.deliveries, verdictDelivery{partition, verdicts})
+		e.inbox.verdictCount += len(verdicts)
+	}
+}
+
+// GetVerdicts returns the verdicts for recipient from position first onward.
+// isPruned says that the one at first is no longer kept.
+func (e *Executor) GetVerdicts(recipient int, first object.Timestamp) (verdicts []Verdict, isPruned bool) {
+	e.executionMutex.Lock()
+	defer e.executionMutex.Unlock()
+	x := &e.execution
+	collect := func(verdict *Verdict) bool {
+		if verdict.Version >= first && verdict.Recipients.Contains(recipient) {
+			verdicts = append(verdicts, *verdict)
+		}
+		return len(verdicts) < maxPulledVerdictCount
+	}
+	index := countThrough(x.journal.Verdicts, first-1, getVerdictVersion)
+	for index < len(x.journal.Verdicts) && collect(&x.journal.Verdicts[index]) {
+		index++
+	}
+	for _, task := range x.window {
+		if !collect(&task.verdict) {
+			break
+		}
+	}
+	return verdicts, first <= x.verdictsAfter
+}
+
+// Completion is the outcome of the submission at Version.
+type Completion struct {
+	Version object.Timestamp
+	ID      object.TransactionID
+	Outcome object.Outcome
+}
+
+// Output is the result of one Run.
+type Output struct {
+	// Verdicts must reach the executors of their recipients.
+	Verdicts []Verdict
+	// Completions may reach clients once their versions are stable.
+	Completions []Completion
+	// HasMore says that another Run can make progress without new input.
+	HasMore bool
+}
+
+// runLength is the number of transactions after which Run returns its verdicts.
+const runLength = 1024
+
+// Run executes what its input allows. After an error the executor is unusable.
+func (e *Executor) Run() (Output, error) {
+	output, applied, err := e.execute()
+	if err == nil {
+		e.applied.Advance(applied)
+		e.mutex.Lock()
+		e.pending.release(applied)
+		e.mutex.Unlock()
+	}
+	return output, err
+}
+
+func (e *Executor) execute() (Output, object.Timestamp, error) {
+	e.executionMutex.Lock()
+	defer e.executionMutex.Unlock()
+	x := &e.execution
+
+	e.mutex.Lock()
+	count := min(len(e.inbox.transactions), runLength, maxWindowLength-len(x.window))
+	transactions, deliveries, through := slices.Clone(e.inbox.transactions[:count]), e.inbox.deliveries, e.inbox.through
+	e.inbox.transactions, e.inbox.deliveries, e.inbox.verdictCount = dropFirst(e.inbox.transactions, count), nil, 0
+	hasQueued := len(e.inbox.transactions) > 0
+	if hasQueued {
+		through = getTimestampBefore(e.inbox.transactions[0].Version)
+	}
+	e.mutex.Unlock()
+
+	x.output = Output{}
+	for _, delivery := range deliveries {
+		for index := range delivery.verdicts {
+			e.acceptVerdict(delivery.partition, &delivery.verdicts[index])
+		}
+	}
+	for _, transaction := range transactions {
+		e.admitTransaction(transaction)
+	}
+	x.admittedThrough = max(x.admittedThrough, through)
+	e.retireTasks()
+	if x.err != nil {
+		return Output{}, 0, x.err
+	}
+
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.progress.Usage, e.progress.Hashes, e.progress.Backlog = x.usage, x.hashes, len(e.inbox.transactions)+len(x.window)
+	e.progress.Missing, e.progress.BlockedAt = 0, 0
+	applied := x.admittedThrough
+	if len(x.window) > 0 {
+		head := x.window[0]
+		applied = getTimestampBefore(head.Version)
+		e.progress.Missing, e.progress.BlockedAt = head.Voters&^head.tally.voters, head.Version
+	}
+	x.output.HasMore = hasQueued && len(x.window) < maxWindowLength
+	return x.output, applied, nil
+}
+
+// getTimestampBefore returns the last batch timestamp before version's batch.
+func getTimestampBefore(version object.Timestamp) object.Timestamp {
+	return version.GetPosition(0, 0) - 1
+}

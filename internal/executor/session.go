@@ -1,0 +1,151 @@
+package executor
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/object"
+)
+
+const (
+	maxSessionCount = 64
+	// sessionTimeout is the idle time after which a session ends.
+	sessionTimeout = 2 * time.Minute
+	// pageSize is the approximate size in bytes of a page of a session.
+	pageSize = 2 << 20
+)
+
+// session keeps a view open between the pages of a scan or an export.
+type session struct {
+	*view
+	usedAt time.Duration
+}
+
+// Cursor selects a page of a session.
+type Cursor struct {
+	// Session is a random number that the reader chooses.
+	Session uint64
+	// After is the last key of the previous page. If empty, it opens the session.
+	After string
+}
+
+// Code implements codec.Message.
+func (u *Cursor) Code(c *codec.Coder) {
+	codec.Fixed64(c, &u.Session)
+	codec.String(c, &u.After)
+}
+
+func (e *Executor) getSession(now time.Duration, cursor Cursor, at object.Timestamp) (*view, error) {
+	e.mutex.Lock()
+	existing, count := e.sessions[cursor.Session], len(e.sessions)
+	if existing != nil {
+		existing.usedAt = now
+	}
+	e.mutex.Unlock()
+	switch {
+	case existing != nil:
+		return existing.view, nil
+	case cursor.After != "":
+		return nil, fmt.Errorf("scan session %x has ended: %w", cursor.Session, object.ErrExpired)
+	case count >= maxSessionCount:
+		return nil, fmt.Errorf("partition %d has %d open scans: %w", e.config.Partition, count, object.ErrOverloaded)
+	}
+	v, err := e.openView(at)
+	if err != nil {
+		return nil, err
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if existing = e.sessions[cursor.Session]; existing != nil {
+		v.snapshot.Close()
+		return existing.view, nil
+	}
+	e.sessions[cursor.Session] = &session{view: v, usedAt: now}
+	return v, nil
+}
+
+// EndSession lets the next Maintain release a session.
+func (e *Executor) EndSession(id uint64) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if existing := e.sessions[id]; existing != nil {
+		// The last page may be requested again, so the session lingers.
+		existing.usedAt -= sessionTimeout - time.Second
+	}
+}
+
+func (e *Executor) expireSessions(now time.Duration) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for id, existing := range e.sessions {
+		if now-existing.usedAt >= sessionTimeout {
+			delete(e.sessions, id)
+			existing.snapshot.Close()
+		}
+	}
+}
+
+// WaitApplied calls done once timestamp is applied.
+func (e *Executor) WaitApplied(timestamp object.Timestamp, done func(error)) {
+	e.applied.Wait(timestamp, done)
+}
+
+// Scan returns a page of the records under prefix at the applied timestamp at.
+// An empty page is the last.
+func (e *Executor) Scan(now time.Duration, cursor Cursor, prefix string, at object.Timestamp) (records []object.KeyedRecord, err error) {
+	v, err := e.getSession(now, cursor, at)
+	if err != nil {
+		return nil, err
+	}
+	size := 0
+	_, err = v.walk(prefix, cursor.After+"\x00", true, func(key string, record *object.Record) string {
+		records = append(records, object.KeyedRecord{Key: key, Record: record})
+		if size += len(key) + record.GetMemorySize(); size >= pageSize {
+			return ""
+		}
+		return key + "\x00"
+	})
+	if err != nil {
+		return nil, e.wrapReadError(err)
+	}
+	if len(records) == 0 {
+		e.EndSession(cursor.Session)
+	}
+	return records, nil
+}
+
+// Export returns a page of the store's checkpoint for Import at another
+// replica. An empty page is the last.
+func (e *Executor) Export(now time.Duration, cursor Cursor) (pairs []Pair, err error) {
+	v, err := e.getSession(now, cursor, Latest)
+	if err != nil {
+		return nil, err
+	}
+	size := 0
+	err = readPrefix(v.snapshot, "", cursor.After+"\x00", func(key, value []byte) (bool, error) {
+		pairs = append(pairs, Pair{bytes.Clone(key), bytes.Clone(value)})
+		size += len(key) + len(value)
+		return size < pageSize, nil
+	})
+	if err != nil {
+		return nil, e.wrapReadError(err)
+	}
+	if len(pairs) == 0 {
+		e.EndSession(cursor.Session)
+	}
+	return pairs, nil
+}
+
+// Import writes a page of Export to a store that was empty before the first.
+// Open refuses the store until the empty last page is imported.
+func Import(store Store, pairs []Pair) error {
+	if len(pairs) > 0 {
+		return store.Write(append(pairs, Pair{[]byte(importKey), []byte{1}}))
+	}
+	if err := store.Write([]Pair{{Key: []byte(importKey)}}); err != nil {
+		return err
+	}
+	return store.Flush()
+}

@@ -1,0 +1,99 @@
+// Package replica is the state machine of one metadata process: its Raft voters,
+// feeds, executors, roster lease and share of the control group. It starts no
+// goroutine and reads no clock, so a simulator can drive it through Environment.
+package replica
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/executor"
+)
+
+// Lane selects the connection that carries a message (I8).
+type Lane uint8
+
+// The lanes.
+const (
+	LaneControl Lane = iota
+	LaneLog
+	LaneBulk
+)
+
+// Environment is everything outside a replica. No method may block or call
+// back into the replica before it returns.
+type Environment interface {
+	// Now returns a positive monotonic time that includes suspension (I5).
+	Now() time.Duration
+	// Send encodes message and delivers it to Replica.Receive of another node,
+	// or loses it.
+	Send(to cluster.NodeID, lane Lane, message codec.Message)
+	// Spawn runs work, which may block on the disk, concurrently.
+	Spawn(work func())
+	// Wake asks for a call of Replica.Tick as soon as possible.
+	Wake()
+}
+
+// Stores holds the executors' stores on the node's disk.
+type Stores interface {
+	// Open opens or creates a store. A damaged one matches object.ErrCorrupt.
+	Open(partition int) (executor.Store, error)
+	// Remove deletes a closed or missing store.
+	Remove(partition int) error
+	List() ([]int, error)
+}
+
+// CommitMode selects how much of the commit protocol overlaps. See
+// journal/commit-protocol.md.
+type CommitMode uint8
+
+// The commit modes, by round trips to the farthest site.
+const (
+	// CommitOnReceipt reports a batch when it arrives: one round trip.
+	CommitOnReceipt CommitMode = iota
+	// CommitOnNotices reports a batch when durability notices commit it: 1.5.
+	CommitOnNotices
+	// CommitOnRaft reports a batch when its leader announces the commit: two.
+	CommitOnRaft
+)
+
+// Config configures a replica. No field has a default.
+type Config struct {
+	Self cluster.NodeID
+	// Nodes and PartitionCount describe the cluster until a replicated map is known.
+	Nodes          []cluster.Node
+	PartitionCount int
+	Environment    Environment
+	Stores         Stores
+	// FS and LogDirectory locate the write-ahead log.
+	FS           vfs.FS
+	LogDirectory string
+	Logger       *slog.Logger
+	Random       *rand.Rand
+	CommitMode   CommitMode
+	// BatchInterval is the time between batches on an unloaded processor.
+	BatchInterval time.Duration
+	// ReplaceAfter is the silence after which a node's roles move elsewhere.
+	ReplaceAfter time.Duration
+	// History and FlushInterval are those of executor.Config.
+	History, FlushInterval time.Duration
+	// RecordCacheSize bounds each executor's cache in bytes; zero disables it.
+	RecordCacheSize int64
+	// InlineBudget is the inline bytes of all partitions that destaging aims for.
+	InlineBudget int64
+	// LogRetention is the bytes of log that are kept for lagging executors.
+	// Writes are refused at four times as much.
+	LogRetention int64
+	// SegmentSize is the size in bytes of a write-ahead log segment.
+	SegmentSize int
+}
+
+// ErrRolledBack means that a peer remembers writes that the write-ahead log
+// lacks. The process must discard the log and start again as a new voter (H21).
+var ErrRolledBack = errors.New("disk is older than its peers remember")

@@ -1,0 +1,96 @@
+// Package stream holds the Raft groups, the batches that they order, and the
+// feeds from which a process merges them. It performs no I/O.
+package stream
+
+import (
+	"encoding/binary"
+
+	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/object"
+)
+
+// HeaderSize is the length of an encoded Header.
+const HeaderSize = 16
+
+// Header starts every batch. Neither field decreases along a stream.
+type Header struct {
+	// Timestamp closes the stream: every later batch has a higher one.
+	Timestamp object.Timestamp
+	// MapVersion is the cluster map that the leader knew. It is the command by
+	// which that map's new members join the roster in the merged log (H9).
+	MapVersion uint64
+}
+
+// Code implements codec.Message.
+func (h *Header) Code(c *codec.Coder) {
+	codec.Fixed64(c, &h.Timestamp)
+	codec.Fixed64(c, &h.MapVersion)
+}
+
+// ReadHeader returns the header of a batch or of a log's summary, or zero if data is empty.
+func ReadHeader(data []byte) Header {
+	if len(data) < HeaderSize {
+		return Header{}
+	}
+	return Header{object.Timestamp(binary.LittleEndian.Uint64(data)), binary.LittleEndian.Uint64(data[8:])}
+}
+
+// Batch is the data of one log entry.
+type Batch struct {
+	Header
+	// Transactions holds at most object.MaxBatchLength encoded transactions.
+	Transactions [][]byte
+}
+
+// Code implements codec.Message.
+func (b *Batch) Code(c *codec.Coder) {
+	b.Header.Code(c)
+	codec.Slice(c, &b.Transactions, codec.Bytes)
+}
+
+const (
+	// targetBatchSize is the size in bytes at which a batch is split.
+	targetBatchSize = 1 << 20
+	// maxQueueSize bounds the bytes that await a batch (I8).
+	maxQueueSize = 64 << 20
+)
+
+// Queue holds the transactions that a leader has yet to put into a batch.
+type Queue struct {
+	transactions [][]byte
+	size         int
+}
+
+// Add queues transaction, or drops it if the queue is full. Its coordinator
+// then sends it again.
+func (q *Queue) Add(transaction []byte) {
+	if q.size < maxQueueSize {
+		q.transactions = append(q.transactions, transaction)
+		q.size += len(transaction)
+	}
+}
+
+// IsEmpty reports whether no transaction is queued.
+func (q *Queue) IsEmpty() bool { return len(q.transactions) == 0 }
+
+// IsOverfull reports whether the queue may need more than one batch.
+func (q *Queue) IsOverfull() bool {
+	return len(q.transactions) > object.MaxBatchLength || q.size > targetBatchSize
+}
+
+// Cut passes one batch of the oldest transactions, possibly none, to propose,
+// and removes them if it returns true.
+func (q *Queue) Cut(header Header, propose func([]byte) bool) bool {
+	count, size := 0, 0
+	for count < min(len(q.transactions), object.MaxBatchLength) && size < targetBatchSize {
+		size += len(q.transactions[count])
+		count++
+	}
+	buffer := make([]byte, 0, HeaderSize+size+(count+1)*binary.MaxVarintLen32)
+	if !propose(codec.Append(buffer, &Batch{Header: header, Transactions: q.transactions[:count]})) {
+		return false
+	}
+	clear(q.transactions[:count])
+	q.transactions, q.size = q.transactions[count:], q.size-size
+	return true
+}

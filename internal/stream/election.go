@@ -1,0 +1,198 @@
+package stream
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"tierstore.example/tierstore/internal/wal"
+)
+
+// Elections are timed here, not by the Raft library: its timeouts come from an
+// unseeded generator, and nine random timers split the vote too often.
+const (
+	// electionTimeout is the silence after which the first candidate campaigns.
+	electionTimeout = 500 * time.Millisecond
+	// leaderTimeout is the silence after which a voter supports other candidates.
+	leaderTimeout = 350 * time.Millisecond
+	// candidateSpacing separates candidates of successive ranks.
+	candidateSpacing = 150 * time.Millisecond
+	// campaignTimeout is the least time between two campaigns of one voter.
+	campaignTimeout = 300 * time.Millisecond
+	// snapshotTimeout is the time after which a snapshot is presumed lost.
+	snapshotTimeout = 300 * time.Millisecond
+	// A restarted voter of a leaderless group votes after shortGracePeriod if
+	// six voters answer, and after longGracePeriod if five do (H21).
+	shortGracePeriod = time.Second
+	longGracePeriod  = 3 * time.Second
+)
+
+// Peer is another voter that answers and has accepted this voter's disk.
+type Peer struct {
+	Last wal.Position
+	// IsPreferred says that the peer should lead rather than this voter.
+	IsPreferred bool
+}
+
+type election struct {
+	// isTrusted is false from a restart until readIndex is applied (H20).
+	isTrusted bool
+	// hasReadIndex says that a read index requested since the start has arrived.
+	hasReadIndex bool
+	readIndex    uint64
+	// contactAt is the last message from a leader, or the last vote request.
+	contactAt, campaignAt, startedAt time.Duration
+	leaderlessAt                     time.Duration
+	peers                            []Peer
+}
+
+// IsCaughtUp reports whether the voter has applied everything that was
+// committed when its process started.
+func (g *Group) IsCaughtUp() bool {
+	return g.election.hasReadIndex && g.appliedIndex >= g.election.readIndex
+}
+
+// HasLeaderContact reports whether the voter leads or hears its leader.
+func (g *Group) HasLeaderContact(now time.Duration) bool {
+	return g.leader != 0 && now-g.election.contactAt < 2*HeartbeatInterval
+}
+
+func (g *Group) getReadContext() []byte {
+	return binary.LittleEndian.AppendUint64(nil, g.config.Incarnation)
+}
+
+func (g *Group) handleReadState(state raft.ReadState) {
+	if !g.election.hasReadIndex && bytes.Equal(state.RequestCtx, g.getReadContext()) {
+		g.election.hasReadIndex, g.election.readIndex = true, state.Index
+	}
+}
+
+// canSupport reports whether the voter may vote for a log that ends at last.
+// A restarted voter may have lost entries, so it votes only to end a leaderless
+// period, and only for the best log among all voters that answer.
+func (g *Group) canSupport(now time.Duration, last wal.Position) bool {
+	e := &g.election
+	if e.isTrusted || g.IsCaughtUp() {
+		return true
+	}
+	if g.leader != 0 || slices.ContainsFunc(e.peers, func(peer Peer) bool { return last.IsBehind(peer.Last) }) {
+		return false
+	}
+	answerCount, waited := len(e.peers)+1, now-max(e.leaderlessAt, e.startedAt)
+	return answerCount >= VoterCount || answerCount > Quorum && waited >= shortGracePeriod || answerCount >= Quorum && waited >= longGracePeriod
+}
+
+// Step passes the group a message from another voter.
+func (g *Group) Step(now time.Duration, message *raftpb.Message) {
+	if message.GetTo() != g.config.ID {
+		return
+	}
+	switch message.GetType() {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		last := wal.Position{Index: message.GetIndex(), Term: message.GetLogTerm()}
+		if !g.canSupport(now, last) {
+			return
+		}
+		if message.GetType() == raftpb.MsgVote && message.GetTerm() > g.hardState.Term && !last.IsBehind(g.GetLast()) {
+			g.election.campaignAt = now
+		}
+	case raftpb.MsgTimeoutNow:
+		if !g.IsCaughtUp() {
+			return
+		}
+		g.election.campaignAt = now
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		if message.GetTerm() >= g.hardState.Term {
+			g.election.contactAt, g.election.leaderlessAt = now, now
+		}
+	default:
+	}
+	// Step rejects only local message types and responses from unknown voters.
+	_ = g.node.Step(message)
+}
+
+// Tick runs the group's timers. peers must stay unchanged until the next call.
+func (g *Group) Tick(now time.Duration, peers []Peer) {
+	e := &g.election
+	e.peers = peers
+	if g.leader != 0 && !e.hasReadIndex {
+		g.node.ReadIndex(g.getReadContext())
+	}
+	if g.IsLeader() {
+		e.contactAt, e.leaderlessAt = now, now
+		g.node.Tick()
+		for _, id := range slices.Sorted(maps.Keys(g.snapshotsSentAt)) {
+			if now-g.snapshotsSentAt[id] >= snapshotTimeout {
+				delete(g.snapshotsSentAt, id)
+				g.node.ReportSnapshot(id, raft.SnapshotFailure)
+			}
+		}
+		return
+	}
+	if now-e.contactAt < leaderTimeout {
+		return
+	}
+	if g.leader != 0 {
+		_ = g.node.ForgetLeader()
+	}
+	// Voters campaign one after another: best log first, then by preference.
+	last, delay := g.GetLast(), time.Duration(0)
+	for _, peer := range peers {
+		if last.IsBehind(peer.Last) || last == peer.Last && peer.IsPreferred {
+			delay += candidateSpacing
+		}
+	}
+	jitter := time.Duration(g.config.Random.Int64N(int64(HeartbeatInterval)))
+	if g.IsVoter() && now >= max(e.contactAt+electionTimeout, e.campaignAt+campaignTimeout+jitter)+delay && g.canSupport(now, last) {
+		e.campaignAt = now
+		_ = g.node.Campaign()
+	}
+}
+
+// Campaign starts an election at once, for the founder of a new group.
+func (g *Group) Campaign() {
+	g.election.isTrusted = true
+	_ = g.node.Campaign()
+}
+
+// TransferLeadership hands the group to voter id if its log is nearly complete.
+func (g *Group) TransferLeadership(id uint64) (isStarted bool) {
+	g.node.WithProgress(func(voter uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if voter == id && progress.State == tracker.StateReplicate && progress.Next > g.GetLast().Index {
+			isStarted = true
+		}
+	})
+	if isStarted {
+		g.node.TransferLeader(id)
+	}
+	return isStarted
+}
+
+// Reconfigure proposes a joint change to voters if the leader has another set.
+// Both sets have VoterCount members, so voters are replaced one for one (H22).
+func (g *Group) Reconfigure(voters []uint64) {
+	base := &g.storage.base
+	if !g.IsLeader() || len(base.OutgoingVoters) > 0 || g.lastConfigurationIndex > g.appliedIndex || !g.IsCaughtUp() {
+		return
+	}
+	change := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointImplicit.Enum()}
+	addChanges := func(changeType raftpb.ConfChangeType, ids, excluded []uint64) {
+		for _, id := range ids {
+			if !slices.Contains(excluded, id) {
+				change.Changes = append(change.Changes, &raftpb.ConfChangeSingle{Type: changeType.Enum(), NodeId: new(id)})
+			}
+		}
+	}
+	addChanges(raftpb.ConfChangeAddNode, voters, base.Voters)
+	addChanges(raftpb.ConfChangeRemoveNode, base.Voters, voters)
+	if len(change.Changes) > 0 {
+		// A dropped proposal is repeated at the next call.
+		_ = g.node.ProposeConfChange(change)
+	}
+}

@@ -1,0 +1,204 @@
+package stream
+
+import (
+	"sort"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/wal"
+)
+
+// Entry is a log entry in a feed.
+type Entry struct {
+	wal.Position
+	// Header is the effective header, computed from the entries before it (H2).
+	// An entry without a batch repeats the previous header.
+	Header
+	// Raft is the entry as the group stores it. It is nil in a feed's base.
+	Raft *raftpb.Entry
+	// endOffset is the running total of bytes through this entry.
+	endOffset int64
+}
+
+// GetBatch returns the encoded batch, or nil if the entry holds none.
+func (e *Entry) GetBatch() []byte {
+	if e.Raft.GetType() != raftpb.EntryNormal || len(e.Raft.GetData()) < HeaderSize {
+		return nil
+	}
+	return e.Raft.GetData()
+}
+
+// HasTransactions reports whether the entry is a non-empty batch.
+func (e *Entry) HasTransactions() bool { return len(e.GetBatch()) > HeaderSize+1 }
+
+// Feed is a process's in-memory copy of one stream. It is filled from the local
+// voter or from any peer (H11), and its uncommitted suffix may be replaced.
+//
+// Invariant: base index <= commit index <= last index.
+type Feed struct {
+	// entries[0] is the base: the last truncated entry.
+	entries     []Entry
+	commitIndex uint64
+	// knownCommit is the highest entry known to be committed, here or not.
+	knownCommit wal.Position
+}
+
+// Reset empties the feed and restarts it after a committed entry.
+func (f *Feed) Reset(base wal.Position, header Header) {
+	f.entries, f.commitIndex = []Entry{{Position: base, Header: header}}, base.Index
+	f.Commit(base)
+}
+
+// GetBase returns the last truncated entry.
+func (f *Feed) GetBase() *Entry { return &f.entries[0] }
+
+// GetLast returns the last entry.
+func (f *Feed) GetLast() *Entry { return &f.entries[len(f.entries)-1] }
+
+// GetCommitted returns the last committed entry.
+func (f *Feed) GetCommitted() *Entry { return f.GetEntry(f.commitIndex) }
+
+// GetKnownCommit returns the highest entry that is committed anywhere.
+func (f *Feed) GetKnownCommit() wal.Position { return f.knownCommit }
+
+// GetEntry returns the entry at index, or nil. It is valid until the feed changes.
+func (f *Feed) GetEntry(index uint64) *Entry {
+	if index < f.GetBase().Index || index > f.GetLast().Index {
+		return nil
+	}
+	return &f.entries[index-f.GetBase().Index]
+}
+
+// GetSize returns the bytes of the entries after index after through index through.
+func (f *Feed) GetSize(after, through uint64) int64 {
+	clamp := func(index uint64) *Entry { return f.GetEntry(min(max(index, f.GetBase().Index), f.GetLast().Index)) }
+	return clamp(through).endOffset - clamp(after).endOffset
+}
+
+// Contains reports whether the feed has the entry at position.
+func (f *Feed) Contains(position wal.Position) bool {
+	entry := f.GetEntry(position.Index)
+	return entry != nil && entry.Term == position.Term
+}
+
+// entryOverhead approximates the memory of an entry apart from its data.
+const entryOverhead = 256
+
+// Append adds the entries that follow previous in some replica's log, and calls
+// receive for each one that is new. It returns false if previous is missing.
+func (f *Feed) Append(previous wal.Position, entries []*raftpb.Entry, receive func(*Entry)) bool {
+	if previous.Index > f.commitIndex && !f.Contains(previous) {
+		return false
+	}
+	for _, source := range entries {
+		position := wal.Position{Index: source.GetIndex(), Term: source.GetTerm()}
+		// A source that disagrees with a committed entry holds a dead branch.
+		if previous.Index == f.commitIndex && !f.Contains(previous) || position.Index != previous.Index+1 {
+			return false
+		}
+		if previous = position; position.Index <= f.commitIndex || f.Contains(position) {
+			continue
+		}
+		f.entries = f.entries[:position.Index-f.GetBase().Index]
+		last := f.GetLast()
+		entry := Entry{position, last.Header, source, last.endOffset + int64(len(source.GetData())+entryOverhead)}
+		if batch := entry.GetBatch(); batch != nil {
+			header := ReadHeader(batch)
+			entry.Timestamp = max(header.Timestamp.Add(0), last.Timestamp.Add(time.Microsecond))
+			entry.MapVersion = max(header.MapVersion, last.MapVersion)
+		}
+		f.entries = append(f.entries, entry)
+		receive(f.GetLast())
+	}
+	f.Commit(f.knownCommit)
+	return true
+}
+
+// findShared returns the highest index up to limit at which the feed certainly
+// equals a log that contains position, or zero. Two logs with entries of one
+// term both follow that term's leader up to the lower of those entries.
+func (f *Feed) findShared(position wal.Position, limit uint64) uint64 {
+	position.Index = min(position.Index, limit)
+	if !f.Contains(position) {
+		return 0
+	}
+	return position.Index
+}
+
+// Commit records that the entry at position is committed. It affects the feed
+// only where the terms agree (H3).
+func (f *Feed) Commit(position wal.Position) {
+	if position.Index > f.knownCommit.Index {
+		f.knownCommit = position
+	}
+	f.commitIndex = max(f.commitIndex, f.findShared(position, f.GetLast().Index))
+}
+
+// MatchReceipt returns the highest committed index that a process has received
+// if its log contained receipt, or zero if that is unknown (H12).
+func (f *Feed) MatchReceipt(receipt wal.Position) uint64 { return f.findShared(receipt, f.commitIndex) }
+
+// FindLast returns the last committed entry that satisfies isCovered, or the
+// base. isCovered must hold for a prefix of the feed.
+func (f *Feed) FindLast(isCovered func(*Entry) bool) *Entry {
+	count := int(f.commitIndex - f.GetBase().Index)
+	return &f.entries[sort.Search(count, func(index int) bool { return !isCovered(&f.entries[index+1]) })]
+}
+
+// FindThrough returns the last committed entry at or before timestamp, or the base.
+func (f *Feed) FindThrough(timestamp object.Timestamp) *Entry {
+	return f.FindLast(func(entry *Entry) bool { return entry.Timestamp <= timestamp })
+}
+
+// Truncate drops the committed entries at or before timestamp.
+func (f *Feed) Truncate(timestamp object.Timestamp) {
+	count := f.FindThrough(timestamp).Index - f.GetBase().Index
+	clear(f.entries[:count])
+	f.entries = f.entries[count:]
+	f.GetBase().Raft = nil
+}
+
+// GetClosed returns the timestamp through which all feeds are committed.
+func GetClosed(feeds []*Feed) object.Timestamp {
+	closed := feeds[0].GetCommitted().Timestamp
+	for _, feed := range feeds[1:] {
+		closed = min(closed, feed.GetCommitted().Timestamp)
+	}
+	return closed
+}
+
+// Merge visits the committed batches after timestamp after, in (timestamp,
+// stream) order, and returns the timestamp through which it visited them all.
+// It stops at the end of the first timestamp in which visit returned false.
+// No feed may be truncated beyond after.
+func Merge(feeds []*Feed, after object.Timestamp, visit func(stream int, entry *Entry) bool) object.Timestamp {
+	through := GetClosed(feeds)
+	if through <= after {
+		return after
+	}
+	var cursors [object.MaxStreamCount]uint64
+	for stream, feed := range feeds {
+		cursors[stream] = feed.FindThrough(after).Index + 1
+	}
+	for {
+		var next *Entry
+		nextStream := 0
+		for stream, feed := range feeds {
+			if cursors[stream] > feed.commitIndex {
+				continue
+			}
+			if entry := feed.GetEntry(cursors[stream]); next == nil || entry.Timestamp < next.Timestamp {
+				next, nextStream = entry, stream
+			}
+		}
+		if next == nil || next.Timestamp > through {
+			return through
+		}
+		cursors[nextStream]++
+		if next.HasTransactions() && !visit(nextStream, next) {
+			through = next.Timestamp
+		}
+	}
+}

@@ -1,0 +1,240 @@
+// Package wal is a process's write-ahead log, shared by all its Raft groups.
+//
+// A segment file is a sequence of frames, one per sync: a 4-byte length, an
+// 8-byte XXH3 checksum, a format version byte and an Update. The first frame of
+// a segment repeats all state except entries, so older segments can be deleted.
+package wal
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+
+	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/object"
+)
+
+const (
+	formatVersion   = 1
+	frameHeaderSize = 12
+	segmentFormat   = "%016x.log"
+)
+
+type segment struct {
+	number uint64
+	// lastIndexes holds, by group, the highest entry index in the segment.
+	lastIndexes map[int]uint64
+}
+
+func (s *segment) recordEntries(update *Update) {
+	for _, group := range update.Groups {
+		if count := len(group.Entries); count > 0 {
+			s.lastIndexes[group.Group] = max(s.lastIndexes[group.Group], group.Entries[count-1].GetIndex())
+		}
+	}
+}
+
+// Log is an open write-ahead log. It is not safe for concurrent use.
+type Log struct {
+	fs          vfs.FS
+	directory   string
+	segmentSize int
+	segments    []segment
+	file        vfs.File
+	fileSize    int
+	// summary is the durable state without entries.
+	summary Update
+	buffer  []byte
+}
+
+// Open recovers the log in directory, which it creates if necessary, and
+// returns its state. The error matches object.ErrCorrupt if synced data is
+// damaged. A damaged last frame is taken for an interrupted write.
+func Open(fs vfs.FS, directory string, segmentSize int) (*Log, *Update, error) {
+	if err := fs.MkdirAll(directory, 0o700); err != nil {
+		return nil, nil, fmt.Errorf("create log directory: %w", err)
+	}
+	if err := SyncDirectory(fs, fs.PathDir(directory)); err != nil {
+		return nil, nil, err
+	}
+	names, err := fs.List(directory)
+	if err != nil {
+		return nil, nil, fmt.Errorf("list log segments: %w", err)
+	}
+	slices.Sort(names)
+	log := &Log{fs: fs, directory: directory, segmentSize: segmentSize}
+	state := new(Update)
+	for _, name := range names {
+		var number uint64
+		if _, err := fmt.Sscanf(name, segmentFormat, &number); err != nil {
+			continue
+		}
+		if err := log.replaySegment(number, state); err != nil {
+			return nil, nil, fmt.Errorf("replay log segment %s: %w", log.getPath(number), err)
+		}
+	}
+	for index := range state.Groups {
+		if err := state.Groups[index].trim(); err != nil {
+			return nil, nil, fmt.Errorf("recover log %s: %w", directory, err)
+		}
+	}
+	log.summary.merge(state, false)
+	return log, state, nil
+}
+
+func (l *Log) getPath(number uint64) string {
+	return l.fs.PathJoin(l.directory, fmt.Sprintf(segmentFormat, number))
+}
+
+// readFrame returns the first frame's payload if it is intact, and the bytes
+// after the frame if its length is plausible.
+func readFrame(data []byte) (payload, remainder []byte) {
+	if len(data) <= frameHeaderSize {
+		return nil, nil
+	}
+	length := int(binary.LittleEndian.Uint32(data))
+	if length == 0 || length > len(data)-frameHeaderSize {
+		return nil, nil
+	}
+	payload, remainder = data[frameHeaderSize:frameHeaderSize+length], data[frameHeaderSize+length:]
+	if xxh3.Hash(payload) != binary.LittleEndian.Uint64(data[4:]) {
+		return nil, remainder
+	}
+	return payload, remainder
+}
+
+func (l *Log) replaySegment(number uint64, state *Update) error {
+	file, err := l.fs.Open(l.getPath(number))
+	if err != nil {
+		return err
+	}
+	data, err := io.ReadAll(file)
+	// A killed process may have left frames that were written and never synced.
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	current := segment{number: number, lastIndexes: make(map[int]uint64)}
+	for isFirst := true; len(data) > 0; isFirst = false {
+		payload, remainder := readFrame(data)
+		if payload == nil {
+			if next, _ := readFrame(remainder); next != nil {
+				return fmt.Errorf("frame %d bytes before the end fails its checksum: %w", len(data), object.ErrCorrupt)
+			}
+			break
+		}
+		if payload[0] != formatVersion {
+			return fmt.Errorf("log has format version %d, and this release reads version %d", payload[0], formatVersion)
+		}
+		var update Update
+		if err := codec.Decode(payload[1:], &update); err != nil {
+			return errors.Join(err, object.ErrCorrupt)
+		}
+		if isFirst && state.Self.ID != 0 && update.Self != state.Self {
+			return fmt.Errorf("segment continues write %d, but the one before ends at write %d: %w",
+				update.Self.Sequence, state.Self.Sequence, object.ErrCorrupt)
+		}
+		current.recordEntries(&update)
+		state.merge(&update, true)
+		data = remainder
+	}
+	l.segments = append(l.segments, current)
+	return nil
+}
+
+// SyncDirectory makes the entries of directory durable.
+func SyncDirectory(fs vfs.FS, directory string) error {
+	file, err := fs.OpenDir(directory)
+	if err == nil {
+		err = errors.Join(file.Sync(), file.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("sync directory %s: %w", directory, err)
+	}
+	return nil
+}
+
+func (l *Log) writeFrame(update *Update) error {
+	frame := append(l.buffer[:0], make([]byte, frameHeaderSize)...)
+	frame = codec.Append(append(frame, formatVersion), update)
+	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeaderSize))
+	binary.LittleEndian.PutUint64(frame[4:], xxh3.Hash(frame[frameHeaderSize:]))
+	l.buffer = frame
+	l.fileSize += len(frame)
+	if _, err := l.file.Write(frame); err != nil {
+		return err
+	}
+	return l.file.SyncData()
+}
+
+func (l *Log) startSegment() error {
+	if err := l.Close(); err != nil {
+		return err
+	}
+	next := segment{number: 1, lastIndexes: make(map[int]uint64)}
+	if len(l.segments) > 0 {
+		next.number = l.segments[len(l.segments)-1].number + 1
+	}
+	file, err := l.fs.Create(l.getPath(next.number), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	l.file, l.fileSize, l.segments = file, 0, append(l.segments, next)
+	if err := l.writeFrame(&l.summary); err != nil {
+		return err
+	}
+	return SyncDirectory(l.fs, l.directory)
+}
+
+// removeSegments deletes the oldest segments whose entries are all truncated.
+func (l *Log) removeSegments() error {
+	for len(l.segments) > 1 {
+		for group, lastIndex := range l.segments[0].lastIndexes {
+			if base := l.summary.GetGroup(group).Base; base == nil || base.Index < lastIndex {
+				return nil
+			}
+		}
+		if err := l.fs.Remove(l.getPath(l.segments[0].number)); err != nil {
+			return err
+		}
+		// Recovery requires that the remaining segments have no gap.
+		if err := SyncDirectory(l.fs, l.directory); err != nil {
+			return err
+		}
+		l.segments = l.segments[1:]
+	}
+	return nil
+}
+
+// Write makes update durable. After an error the log must be reopened.
+func (l *Log) Write(update *Update) (err error) {
+	if l.file == nil || l.fileSize >= l.segmentSize {
+		err = l.startSegment()
+	}
+	if err == nil {
+		err = l.writeFrame(update)
+	}
+	if err == nil {
+		l.segments[len(l.segments)-1].recordEntries(update)
+		l.summary.merge(update, false)
+		err = l.removeSegments()
+	}
+	if err != nil {
+		return fmt.Errorf("write log %s: %w", l.directory, err)
+	}
+	return nil
+}
+
+// Close releases the open segment.
+func (l *Log) Close() error {
+	if l.file == nil {
+		return nil
+	}
+	file := l.file
+	l.file = nil
+	return file.Close()
+}
