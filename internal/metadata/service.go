@@ -1,0 +1,251 @@
+// Package metadata runs a replica.Replica in a real process: it supplies the
+// clock, the network, the goroutines and the Pebble stores.
+package metadata
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/replica"
+	"tierstore.example/tierstore/internal/transport"
+)
+
+const (
+	methodReplicaMessage transport.Method = 1
+
+	restartDelay      = time.Second
+	leavePollInterval = 10 * time.Millisecond
+)
+
+// Config configures a Service.
+type Config struct {
+	Self cluster.NodeID
+	// Initial lists the founding nodes.
+	Initial   *cluster.Map
+	Directory string
+	FS        vfs.FS
+	Network   *transport.Network
+	// Logger and Registerer may be nil.
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+	Tuning     Tuning
+	// InlineBudget is that of replica.Config. Zero selects DefaultInlineBudget.
+	InlineBudget int64
+	// MemoryLimit is the process's, and scales the caches. Zero selects 4 GiB.
+	MemoryLimit int64
+}
+
+// Service is the metadata role of one node. It is safe for concurrent use.
+type Service struct {
+	config       Config
+	environment  *environment
+	stores       *pebbleStores
+	current      atomic.Pointer[replica.Replica]
+	restartCount prometheus.Counter
+	stop         func()
+}
+
+// Start opens the replica in config.Directory and runs it until Close.
+func Start(config Config) (*Service, error) {
+	if err := config.Tuning.Validate(); err != nil {
+		return nil, err
+	}
+	config.Tuning = config.Tuning.applyDefaults()
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	memoryLimit := cmp.Or(config.MemoryLimit, defaultMemoryLimit)
+	if err := config.FS.MkdirAll(config.Directory, 0o700); err != nil {
+		return nil, err
+	}
+	if err := syncDirectory(config.FS, config.FS.PathDir(config.Directory)); err != nil {
+		return nil, err
+	}
+	s := &Service{
+		config:      config,
+		environment: &environment{network: config.Network, wakeups: make(chan struct{}, 1)},
+		stores: &pebbleStores{
+			fs: config.FS, directory: config.Directory, logger: config.Logger,
+			// Pebble subtracts the memtables from the block cache.
+			cache: pebble.NewCache(memoryLimit / 8), memtableSize: min(memoryLimit/64, maxPartitionBufferSize),
+		},
+		restartCount: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "tierstore_metadata_restarts_total", Help: "Restarts of the metadata replica after a log error.",
+		}),
+	}
+	if config.Registerer != nil {
+		config.Registerer.MustRegister(s.restartCount)
+	}
+	if err := s.openReplica(); err != nil {
+		s.stores.cache.Unref()
+		return nil, fmt.Errorf("open metadata replica in %s: %w", config.Directory, err)
+	}
+	config.Network.Handle(methodReplicaMessage, transport.AccessNode, func(request *transport.Request) {
+		if current := s.GetReplica(); current != nil {
+			current.Receive(request.From, request.Payload)
+		}
+	})
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() { s.superviseReplica(ctx) })
+	s.stop = sync.OnceFunc(func() {
+		cancel()
+		group.Wait()
+		s.stores.cache.Unref()
+	})
+	return s, nil
+}
+
+// GetReplica returns the running replica, or nil during a restart and after Close.
+func (s *Service) GetReplica() *replica.Replica { return s.current.Load() }
+
+// GetStatus returns the replica's status, which is zero during a restart.
+func (s *Service) GetStatus() (status replica.Status) {
+	if current := s.GetReplica(); current != nil {
+		status = current.GetStatus()
+	}
+	return status
+}
+
+// IsReady reports whether the replica serves and has caught up in all its roles.
+func (s *Service) IsReady() bool { return s.GetStatus().IsReady }
+
+// Leave prepares a planned stop. It returns once the node is out of the roster
+// and leads no group.
+func (s *Service) Leave(ctx context.Context) error {
+	for {
+		if current := s.GetReplica(); current == nil || current.Leave() {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("leave the metadata roster: %w", ctx.Err())
+		case <-time.After(leavePollInterval):
+		}
+	}
+}
+
+// Close stops the replica and closes its files.
+func (s *Service) Close() { s.stop() }
+
+func (s *Service) getLogDirectory() string { return s.config.FS.PathJoin(s.config.Directory, "log") }
+
+// openReplica sets current. It discards a corrupt log, which makes the node a new voter.
+func (s *Service) openReplica() error {
+	config := replica.Config{
+		Self: s.config.Self, Nodes: s.config.Initial.Nodes, PartitionCount: s.config.Tuning.Partitions,
+		Environment: s.environment, Stores: s.stores, FS: s.config.FS, LogDirectory: s.getLogDirectory(),
+		Logger: s.config.Logger, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		CommitMode: commitModes[s.config.Tuning.CommitMode], BatchInterval: s.config.Tuning.BatchInterval,
+		ReplaceAfter: s.config.Tuning.ReplaceAfter, History: historyDuration, FlushInterval: flushInterval,
+		RecordCacheSize: s.stores.memtableSize, InlineBudget: cmp.Or(s.config.InlineBudget, DefaultInlineBudget),
+		LogRetention: logRetention, SegmentSize: segmentSize,
+	}
+	opened, err := replica.New(config)
+	if errors.Is(err, object.ErrCorrupt) {
+		if err = s.discardLog(err); err == nil {
+			opened, err = replica.New(config)
+		}
+	}
+	if err == nil {
+		s.current.Store(opened)
+	}
+	return err
+}
+
+func (s *Service) discardLog(cause error) error {
+	s.config.Logger.Error("discarding the metadata log and rejoining as a new voter", "cause", cause, "copy", s.getLogDirectory()+discardedSuffix)
+	return discardDirectory(s.config.FS, s.getLogDirectory())
+}
+
+// superviseReplica runs the replica, and reopens it after an error, until ctx ends.
+func (s *Service) superviseReplica(ctx context.Context) {
+	for {
+		current := s.GetReplica()
+		err := s.runTicks(ctx, current)
+		s.current.Store(nil)
+		current.Close()
+		if err == nil {
+			return
+		}
+		s.restartCount.Inc()
+		if errors.Is(err, replica.ErrRolledBack) || errors.Is(err, object.ErrCorrupt) {
+			if err = s.discardLog(err); err == nil {
+				err = s.openReplica()
+			}
+		}
+		for ; err != nil; err = s.openReplica() {
+			s.config.Logger.Error("metadata replica stopped", "error", err, "restart_delay", restartDelay)
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(restartDelay):
+			}
+		}
+	}
+}
+
+// runTicks returns the error that stopped current, or nil when ctx ends.
+func (s *Service) runTicks(ctx context.Context, current *replica.Replica) error {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		next := current.Tick()
+		if err := current.GetError(); err != nil {
+			return err
+		}
+		timer.Reset(next - s.environment.Now())
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-timer.C:
+		case <-s.environment.wakeups:
+		}
+	}
+}
+
+// environment implements replica.Environment.
+type environment struct {
+	network *transport.Network
+	wakeups chan struct{}
+}
+
+var laneClasses = [...]transport.Class{
+	replica.LaneControl: transport.ClassControl,
+	replica.LaneLog:     transport.ClassLog,
+	replica.LaneBulk:    transport.ClassBulk,
+}
+
+func (*environment) Now() time.Duration {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
+		panic(fmt.Sprintf("read CLOCK_BOOTTIME, which leases depend on: %v", err))
+	}
+	return time.Duration(now.Nano())
+}
+
+func (e *environment) Send(to cluster.NodeID, lane replica.Lane, message codec.Message) {
+	e.network.Send(to, laneClasses[lane], methodReplicaMessage, message)
+}
+
+func (*environment) Spawn(work func()) { go work() }
+
+func (e *environment) Wake() {
+	select {
+	case e.wakeups <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,307 @@
+package metadata
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tierstore.example/tierstore/internal/executor"
+	"tierstore.example/tierstore/internal/object"
+)
+
+const (
+	storeDirectoryPrefix = "partition-"
+	// discardedSuffix marks a directory that is no longer read.
+	discardedSuffix = ".discarded"
+	bloomBitsPerKey = 10
+)
+
+var errClosed = fmt.Errorf("store or snapshot is closed: %w", object.ErrUnavailable)
+
+// pebbleStores implements replica.Stores with one Pebble database per partition.
+type pebbleStores struct {
+	fs           vfs.FS
+	directory    string
+	cache        *pebble.Cache
+	memtableSize int64
+	logger       *slog.Logger
+}
+
+func (s *pebbleStores) getPath(partition int) string {
+	return s.fs.PathJoin(s.directory, storeDirectoryPrefix+strconv.Itoa(partition))
+}
+
+func (s *pebbleStores) Open(partition int) (executor.Store, error) {
+	logger := s.logger.With("partition", partition)
+	options := &pebble.Options{
+		FS: s.fs, Cache: s.cache, Logger: pebbleLogger{logger},
+		// The replica's own log replays whatever was not flushed.
+		DisableWAL:                  true,
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		MemTableSize:                uint64(s.memtableSize),
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       64,
+		EventListener: &pebble.EventListener{
+			// The default handler exits the process.
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				logger.Error("store is corrupt", "path", info.Path, "error", info.Details.Error())
+			},
+		},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	database, err := pebble.Open(s.getPath(partition), options)
+	if err != nil {
+		return nil, fmt.Errorf("open store of partition %d: %w", partition, translateError(err))
+	}
+	return &pebbleStore{database: database, closed: make(chan struct{}), snapshots: map[*pebbleSnapshot]struct{}{}}, nil
+}
+
+// Remove renames before it deletes, so that a crash leaves no partial store.
+func (s *pebbleStores) Remove(partition int) error {
+	path := s.getPath(partition)
+	if err := discardDirectory(s.fs, path); err != nil {
+		return err
+	}
+	return s.fs.RemoveAll(path + discardedSuffix)
+}
+
+func (s *pebbleStores) List() ([]int, error) {
+	names, err := s.fs.List(s.directory)
+	var partitions []int
+	for _, name := range names {
+		number, hasPrefix := strings.CutPrefix(name, storeDirectoryPrefix)
+		if partition, err := strconv.Atoi(number); hasPrefix && err == nil {
+			partitions = append(partitions, partition)
+		}
+	}
+	slices.Sort(partitions)
+	return partitions, err
+}
+
+// discardDirectory durably renames path, replacing the previously discarded copy.
+func discardDirectory(fileSystem vfs.FS, path string) error {
+	if _, err := fileSystem.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := fileSystem.RemoveAll(path + discardedSuffix); err != nil {
+		return err
+	}
+	if err := fileSystem.Rename(path, path+discardedSuffix); err != nil {
+		return err
+	}
+	return syncDirectory(fileSystem, fileSystem.PathDir(path))
+}
+
+func syncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// translateError makes a damaged or missing file match object.ErrCorrupt.
+func translateError(err error) error {
+	if err != nil && (pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist)) {
+		return fmt.Errorf("%w: %w", err, object.ErrCorrupt)
+	}
+	return err
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (pebbleLogger) Infof(string, ...any) {}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("store error", "error", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return: Pebble's state is undefined afterwards.
+func (pebbleLogger) Fatalf(format string, arguments ...any) {
+	panic("fatal store error: " + fmt.Sprintf(format, arguments...))
+}
+
+// pebbleStore implements executor.Store. Pebble panics on use after Close, so
+// operations are counted and Close waits for them.
+type pebbleStore struct {
+	database   *pebble.DB
+	operations sync.WaitGroup
+	closed     chan struct{}
+
+	mutex     sync.Mutex
+	isClosed  bool
+	snapshots map[*pebbleSnapshot]struct{}
+}
+
+// beginOperation reports whether the store is open. If so, the caller must call operations.Done.
+func (s *pebbleStore) beginOperation() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isClosed {
+		s.operations.Add(1)
+	}
+	return !s.isClosed
+}
+
+func (s *pebbleStore) Get(key []byte) ([]byte, error) {
+	if !s.beginOperation() {
+		return nil, errClosed
+	}
+	defer s.operations.Done()
+	value, closer, err := s.database.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, translateError(err)
+	}
+	value = bytes.Clone(value)
+	return value, translateError(closer.Close())
+}
+
+func (s *pebbleStore) Write(pairs []executor.Pair) error {
+	if !s.beginOperation() {
+		return errClosed
+	}
+	defer s.operations.Done()
+	batch := s.database.NewBatch()
+	for _, pair := range pairs {
+		var err error
+		if len(pair.Value) == 0 {
+			err = batch.Delete(pair.Key, nil)
+		} else {
+			err = batch.Set(pair.Key, pair.Value, nil)
+		}
+		if err != nil {
+			return errors.Join(err, batch.Close())
+		}
+	}
+	return errors.Join(translateError(batch.Commit(pebble.NoSync)), batch.Close())
+}
+
+// Flush also returns on Close, because Pebble retries a failing flush indefinitely.
+func (s *pebbleStore) Flush() error {
+	if !s.beginOperation() {
+		return errClosed
+	}
+	defer s.operations.Done()
+	flushed, err := s.database.AsyncFlush()
+	if err != nil {
+		return translateError(err)
+	}
+	select {
+	case <-flushed:
+		return nil
+	case <-s.closed:
+		return errClosed
+	}
+}
+
+func (s *pebbleStore) NewSnapshot() (executor.Snapshot, error) {
+	if !s.beginOperation() {
+		return nil, errClosed
+	}
+	defer s.operations.Done()
+	snapshot := &pebbleSnapshot{store: s, snapshot: s.database.NewSnapshot()}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.snapshots[snapshot] = struct{}{}
+	return snapshot, nil
+}
+
+func (s *pebbleStore) Close() error {
+	s.mutex.Lock()
+	wasClosed := s.isClosed
+	s.isClosed = true
+	s.mutex.Unlock()
+	if wasClosed {
+		return errClosed
+	}
+	close(s.closed)
+	s.operations.Wait()
+	s.mutex.Lock()
+	snapshots := slices.Collect(maps.Keys(s.snapshots))
+	s.mutex.Unlock()
+	for _, snapshot := range snapshots {
+		snapshot.Close()
+	}
+	return s.database.Close()
+}
+
+type pebbleSnapshot struct {
+	store *pebbleStore
+	mutex sync.RWMutex
+	// snapshot is nil after Close. An open iterator does not depend on it.
+	snapshot *pebble.Snapshot
+}
+
+func (s *pebbleSnapshot) newIterator(lower, upper []byte) (*pebble.Iterator, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.snapshot == nil {
+		return nil, errClosed
+	}
+	return s.snapshot.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+}
+
+func (s *pebbleSnapshot) Read(lower, upper []byte, read func(executor.Iterator) error) error {
+	if !s.store.beginOperation() {
+		return errClosed
+	}
+	defer s.store.operations.Done()
+	iterator, err := s.newIterator(lower, upper)
+	if err != nil {
+		return translateError(err)
+	}
+	checked := &checkedIterator{Iterator: iterator}
+	err = read(checked)
+	checked.recordError()
+	if closeErr := iterator.Close(); checked.err == nil {
+		checked.err = closeErr
+	}
+	if checked.err != nil {
+		return translateError(checked.err)
+	}
+	return err
+}
+
+func (s *pebbleSnapshot) Close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.snapshot == nil {
+		return
+	}
+	_ = s.snapshot.Close() // It always returns nil.
+	s.snapshot = nil
+	s.store.mutex.Lock()
+	defer s.store.mutex.Unlock()
+	delete(s.store.snapshots, s)
+}
+
+// checkedIterator keeps the first read error, which Pebble clears on each seek.
+type checkedIterator struct {
+	*pebble.Iterator
+	err error
+}
+
+func (i *checkedIterator) recordError() {
+	if i.err == nil {
+		i.err = i.Error()
+	}
+}
+
+func (i *checkedIterator) SeekGE(key []byte) bool {
+	i.recordError()
+	return i.err == nil && i.Iterator.SeekGE(key)
+}

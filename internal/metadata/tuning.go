@@ -1,0 +1,75 @@
+package metadata
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"tierstore.example/tierstore/internal/control"
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/replica"
+)
+
+// Tuning holds the service's settings. Zero values select defaults.
+type Tuning struct {
+	// Partitions is the partition count of a new cluster.
+	Partitions int `yaml:"partitions,omitempty"`
+	// CommitMode is receipt, notices or raft. See replica.CommitMode.
+	CommitMode string `yaml:"commit_mode,omitempty"`
+	// BatchInterval is the time between batches on an unloaded processor.
+	BatchInterval time.Duration `yaml:"batch_interval,omitempty"`
+	// ReplaceAfter is the silence after which a node's roles move elsewhere.
+	ReplaceAfter time.Duration `yaml:"replace_after,omitempty"`
+}
+
+// DefaultInlineBudget is the default of Config.InlineBudget.
+const DefaultInlineBudget = 1 << 30
+
+const (
+	defaultPartitionCount = 3
+	defaultBatchInterval  = 3 * time.Millisecond
+	defaultReplaceAfter   = 30 * time.Second
+	defaultMemoryLimit    = 4 << 30
+
+	minBatchInterval = 100 * time.Microsecond
+	maxBatchInterval = 100 * time.Millisecond
+
+	historyDuration = 5 * time.Second
+	flushInterval   = 5 * time.Second
+	logRetention    = 256 << 20
+	segmentSize     = 32 << 20
+	// maxPartitionBufferSize bounds a partition's memtable, and its record cache.
+	maxPartitionBufferSize = 64 << 20
+)
+
+var commitModes = map[string]replica.CommitMode{
+	"receipt": replica.CommitOnReceipt,
+	"notices": replica.CommitOnNotices,
+	"raft":    replica.CommitOnRaft,
+}
+
+func (t Tuning) applyDefaults() Tuning {
+	return Tuning{
+		Partitions:    cmp.Or(t.Partitions, defaultPartitionCount),
+		CommitMode:    cmp.Or(t.CommitMode, "receipt"),
+		BatchInterval: cmp.Or(t.BatchInterval, defaultBatchInterval),
+		ReplaceAfter:  cmp.Or(t.ReplaceAfter, defaultReplaceAfter),
+	}
+}
+
+// Validate rejects settings that are out of range.
+func (t Tuning) Validate() error {
+	t = t.applyDefaults()
+	_, isKnownMode := commitModes[t.CommitMode]
+	switch {
+	case t.Partitions < 1 || t.Partitions > control.MaxPartitionCount:
+		return fmt.Errorf("metadata.partitions is %d, expected 1 to %d: %w", t.Partitions, control.MaxPartitionCount, object.ErrInvalid)
+	case !isKnownMode:
+		return fmt.Errorf("metadata.commit_mode is %q, expected receipt, notices or raft: %w", t.CommitMode, object.ErrInvalid)
+	case t.BatchInterval < minBatchInterval || t.BatchInterval > maxBatchInterval:
+		return fmt.Errorf("metadata.batch_interval is %v, expected %v to %v: %w", t.BatchInterval, minBatchInterval, maxBatchInterval, object.ErrInvalid)
+	case t.ReplaceAfter < time.Second:
+		return fmt.Errorf("metadata.replace_after is %v, expected at least 1s: %w", t.ReplaceAfter, object.ErrInvalid)
+	}
+	return nil
+}
