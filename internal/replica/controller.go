@@ -1,0 +1,135 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/control"
+	"tierstore.example/tierstore/internal/stream"
+)
+
+// maxCommandCount bounds the commands that await the next plan.
+const maxCommandCount = 1024
+
+// controller is this process's part in the control group.
+type controller struct {
+	planner      control.Planner
+	encodedState []byte
+	commands     []control.Command
+	// sightings holds the last heartbeat of each node without the metadata role.
+	sightings  map[cluster.NodeID]control.Observation
+	isFounding bool
+}
+
+// adoptState installs a committed control state if it is newer.
+func (r *Replica) adoptState(data []byte) {
+	state, err := control.DecodeState(data)
+	if err != nil {
+		r.stop(err)
+		return
+	}
+	if state.Version <= r.state.Version {
+		return
+	}
+	for _, member := range state.Roster {
+		if member.RevokedAt > r.state.Version {
+			r.config.Logger.Info("roster member is revoked", "member", member.Node, "map_version", member.RevokedAt)
+		}
+	}
+	r.state, r.self.mapVersion, r.controller.encodedState = state, state.Version, slices.Clone(data)
+	r.addPeers()
+	r.trackMembership()
+	r.publishServing()
+	r.requestTick()
+}
+
+func (r *Replica) observe(node cluster.NodeID) control.Observation {
+	index, found := r.findPeer(node)
+	if !found {
+		return r.controller.sightings[node]
+	}
+	p := r.peers[index]
+	observation := control.Observation{HeardAt: p.heardAt, Incarnation: p.disk.Incarnation, RaftID: p.disk.ID}
+	if p.report != nil {
+		observation.Health = &p.report.Health
+	}
+	return observation
+}
+
+// planState proposes the next control state. With one proposal at a time, each
+// committed state follows from the one before.
+func (r *Replica) planState() {
+	group := r.groups[controlGroup]
+	var output stream.Output
+	group.Truncate(group.GetCommitIndex(), &output)
+	r.queueUpdates(output.Updates)
+	if !group.IsSettled() {
+		return
+	}
+	if next := r.controller.planner.Plan(r.now, r.state, r.controller.commands); next != nil {
+		group.Propose(next.Encode())
+	}
+	r.controller.commands = nil
+}
+
+func (r *Replica) queueCommand(command *control.Command) {
+	if r.groups[controlGroup].IsLeader() && len(r.controller.commands) < maxCommandCount {
+		r.controller.commands = append(r.controller.commands, *command)
+	}
+}
+
+// Propose sends command to the control leader unless the map already reflects
+// it. The caller repeats the call until it is done or fails.
+func (r *Replica) Propose(command control.Command) (isDone bool, err error) {
+	defer r.unlock()
+	if !r.lock() || r.state.Version == 0 {
+		return false, nil
+	}
+	isDone, err = command.Check(r.state)
+	if leader, _ := r.findLeader(controlGroup); leader != nil && !isDone && err == nil {
+		r.sendLater(leader.id, LaneControl, &message{Command: &command})
+	}
+	return isDone, err
+}
+
+// ObserveNode records a heartbeat of a node without the metadata role.
+func (r *Replica) ObserveNode(node cluster.NodeID, incarnation uint64) {
+	defer r.unlock()
+	r.lock()
+	r.recordSightings([]sighting{{control.Silence{Node: node}, incarnation}})
+}
+
+func (r *Replica) recordSightings(sightings []sighting) {
+	for _, seen := range sightings {
+		if heardAt := r.now - seen.Duration; heardAt > r.controller.sightings[seen.Node].HeardAt {
+			r.controller.sightings[seen.Node] = control.Observation{HeardAt: heardAt, Incarnation: seen.Incarnation}
+		}
+	}
+}
+
+// addSightings returns heartbeat with the recent sightings if p leads the control group.
+func (r *Replica) addSightings(p *peer, heartbeat *report) *report {
+	if p.report == nil || !p.report.Groups[controlGroup].IsLeader {
+		return heartbeat
+	}
+	extended := *heartbeat
+	for _, node := range slices.Sorted(maps.Keys(r.controller.sightings)) {
+		if seen := r.controller.sightings[node]; r.now-seen.HeardAt < time.Second/4 {
+			extended.Sightings = append(extended.Sightings, sighting{control.Silence{Node: node, Duration: r.now - seen.HeardAt}, seen.Incarnation})
+		}
+	}
+	return &extended
+}
+
+// Leave starts a planned stop. It reports whether the process has left the
+// roster and leads no group.
+func (r *Replica) Leave() (isDone bool) {
+	defer r.unlock()
+	if !r.lock() {
+		return true
+	}
+	r.isLeaving = true
+	return r.state.GetMember(r.config.Self) == nil && !slices.ContainsFunc(r.groups[:], (*stream.Group).IsLeader)
+}

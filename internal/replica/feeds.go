@@ -1,0 +1,237 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/executor"
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/roster"
+	"tierstore.example/tierstore/internal/stream"
+	"tierstore.example/tierstore/internal/wal"
+)
+
+// streamState is the state of one stream besides its group and its feed.
+type streamState struct {
+	// stamped is the header of the last batch that this process cut in stampedTerm.
+	stamped     stream.Header
+	stampedTerm uint64
+	// highestReceipt is the highest timestamp whose receipt was ever reported.
+	highestReceipt object.Timestamp
+	// lagTarget is the committed index that feedLag waits for.
+	lagTarget uint64
+	// source is the peer that fills the feed, or nil if the local voter does.
+	source                        *peer
+	subscription, subscribedAfter uint64
+	// checkedCommit and checkedKnown are the feed's indexes at the last heartbeat.
+	checkedCommit, checkedKnown uint64
+}
+
+// decodedBatch is a batch that the executors of this process share.
+type decodedBatch struct {
+	timestamp    object.Timestamp
+	transactions []executor.Ordered
+}
+
+func (r *Replica) decodeBatch(index int, entry *stream.Entry) []executor.Ordered {
+	batches := r.decoded[entry.Position]
+	if batches == nil {
+		batches = new([streamCount]decodedBatch)
+		r.decoded[entry.Position] = batches
+	}
+	if batches[index].timestamp == 0 {
+		batches[index] = decodedBatch{entry.Timestamp, executor.DecodeBatch(entry, index, len(r.state.Partitions))}
+	}
+	return batches[index].transactions
+}
+
+// getReceiver returns the function that handles each new entry of a feed.
+func (r *Replica) getReceiver(index int) func(*stream.Entry) {
+	return func(entry *stream.Entry) {
+		r.highest = max(r.highest, entry.Timestamp)
+		r.advanceLogClock(entry.Timestamp.GetLogTime())
+		r.requestTick()
+		if !entry.HasTransactions() {
+			return
+		}
+		r.demand = max(r.demand, entry.Timestamp)
+		for _, h := range r.hosts {
+			if h.executor != nil {
+				h.executor.Receive(entry.Timestamp, r.decodeBatch(index, entry))
+			}
+		}
+	}
+}
+
+// resetFeed skips a feed forward. Executors that needed the skipped entries stop
+// serving before any receipt covers those entries.
+func (r *Replica) resetFeed(index int, base wal.Position, header stream.Header) {
+	r.feeds[index].Reset(base, header)
+	r.highest = max(r.highest, header.Timestamp)
+	r.advanceLogClock(header.Timestamp.GetLogTime())
+	r.detachStaleExecutors()
+}
+
+// refillFeed copies the local voter's new entries and commit index to the feed.
+func (r *Replica) refillFeed(index int) {
+	group, feed := r.groups[index], r.feeds[index]
+	if last := group.GetLast(); last.Index > feed.GetCommitted().Index && !feed.Contains(last) &&
+		(r.streams[index].source == nil || feed.GetLast().IsBehind(last)) {
+		previous, found := group.GetPosition(feed.GetLast().Index)
+		if !found || !feed.Contains(previous) {
+			previous, found = group.GetPosition(feed.GetCommitted().Index)
+		}
+		if found {
+			feed.Append(previous, group.GetEntries(previous.Index), r.getReceiver(index))
+		}
+	}
+	if committed, found := group.GetPosition(group.GetCommitIndex()); found {
+		feed.Commit(committed)
+	}
+}
+
+func (r *Replica) recordDurable(index int, durable wal.Position) {
+	if notice, isValid := r.groups[index].GetNotice(durable); isValid && r.config.CommitMode != CommitOnRaft {
+		r.self.streams[index].Notice = notice
+		r.countNotices(index)
+	}
+	r.requestTick()
+}
+
+func (r *Replica) countNotices(index int) {
+	notices := make([]stream.Notice, 0, 2*stream.VoterCount)
+	for _, p := range r.peers {
+		if notice := p.streams[index].Notice; notice.Index > r.feeds[index].GetKnownCommit().Index {
+			notices = append(notices, notice)
+		}
+	}
+	r.feeds[index].Commit(stream.FindCommitted(notices))
+}
+
+func (r *Replica) handleStatus(p *peer, statuses *[streamCount]streamStatus) {
+	for index, status := range statuses {
+		hasNotice := status.Notice != p.streams[index].Notice
+		p.streams[index] = status
+		p.receipts.Record(p.disk.Incarnation, index, status.Receipt)
+		r.feeds[index].Commit(status.Commit)
+		if hasNotice {
+			r.countNotices(index)
+		}
+		if transfer := &p.transfers[index]; status.Subscription != transfer.subscription {
+			transfer.subscription, transfer.next = status.Subscription, status.After+1
+		}
+		if status.Subscription != 0 && p.transfers[index].next <= r.feeds[index].GetLast().Index {
+			r.requestTick()
+		}
+	}
+}
+
+// reportStreams returns the statuses to send. It raises the reported watermark
+// first, so that reads honor every receipt that a peer can have seen.
+func (r *Replica) reportStreams() [streamCount]streamStatus {
+	reported := object.Timestamp(math.MaxUint64)
+	for index, feed := range r.feeds {
+		receipt, s, status := feed.GetCommitted(), &r.streams[index], &r.self.streams[index]
+		if r.config.CommitMode == CommitOnReceipt {
+			receipt = feed.GetLast()
+		}
+		s.highestReceipt = max(s.highestReceipt, receipt.Timestamp)
+		reported = min(reported, s.highestReceipt)
+		status.Receipt, status.Commit, status.LastIndex = receipt.Position, feed.GetCommitted().Position, feed.GetLast().Index
+	}
+	r.reported.Advance(reported)
+	for index, status := range r.self.streams {
+		r.self.receipts.Record(r.self.disk.Incarnation, index, status.Receipt)
+	}
+	r.computeStable()
+	return r.self.streams
+}
+
+func (r *Replica) computeStable() {
+	if r.state.Version > 0 {
+		r.raiseStable(roster.GetStable(&r.state.Map, r.feeds, func(id cluster.NodeID) *roster.Receipts { return &r.getPeer(id).receipts }))
+	}
+}
+
+// advance draws the consequences of an event: Raft output, feeds, execution and stability.
+func (r *Replica) advance() {
+	for index := range r.groups {
+		r.processGroup(index)
+	}
+	isTargetReached := true
+	for index, feed := range r.feeds {
+		r.refillFeed(index)
+		isTargetReached = isTargetReached && feed.GetCommitted().Index >= r.streams[index].lagTarget
+		if feed.GetCommitted().Position != r.self.streams[index].Commit {
+			r.requestTick()
+		}
+	}
+	if isTargetReached {
+		r.feedLag.reach(r.now)
+	}
+	r.findJoin()
+	r.feedExecutors()
+	r.computeStable()
+	if r.isActive() || r.isIdle.Load() && slices.ContainsFunc([]int{0, 1, 2}, r.mustClose) {
+		r.requestTick()
+	}
+}
+
+// getLastHeader returns the header that the next batch of a stream must exceed.
+func (r *Replica) getLastHeader(index int) stream.Header {
+	s, header := &r.streams[index], r.feeds[index].GetLast().Header
+	if _, term := r.groups[index].GetLeader(); term == s.stampedTerm && s.stamped.Timestamp > header.Timestamp {
+		return s.stamped
+	}
+	return header
+}
+
+// mustClose reports whether this process leads a stream that holds back the
+// merge or a member's join (H2).
+func (r *Replica) mustClose(index int) bool {
+	last := r.getLastHeader(index)
+	return r.groups[index].IsLeader() && (last.Timestamp < r.highest ||
+		slices.ContainsFunc(r.state.Roster, func(member cluster.Member) bool { return member.JoinedAt > last.MapVersion }))
+}
+
+// cutBatches proposes the queued transactions of the streams that this process
+// leads. All leaders stamp multiples of the interval, so none waits for another.
+func (r *Replica) cutBatches() {
+	const splitRange = 200 * time.Microsecond
+	logTime := r.getLogTime(r.now)
+	grid := object.NewTimestamp(logTime - logTime%r.schedule.interval)
+	if r.intake.hasDemand.Swap(false) {
+		r.demand = max(r.demand, grid)
+	}
+	r.intake.queueMutex.Lock()
+	defer r.intake.queueMutex.Unlock()
+	for index := range r.streams {
+		group, queue, s := r.groups[index], &r.intake.queues[index], &r.streams[index]
+		if !group.IsLeader() {
+			*queue = stream.Queue{}
+			continue
+		}
+		next := r.getLastHeader(index).Timestamp.Add(time.Microsecond)
+		cut := func(timestamp object.Timestamp) bool {
+			header := stream.Header{Timestamp: timestamp, MapVersion: r.state.Version}
+			if !queue.Cut(header, group.Propose) {
+				return false
+			}
+			_, s.stampedTerm = group.GetLeader()
+			s.stamped = header
+			return true
+		}
+		switch {
+		case (r.isActive() || !queue.IsEmpty()) && grid >= next:
+			next = max(next, grid.Add(-splitRange))
+			for next < grid && queue.IsOverfull() && cut(next) {
+				next = next.Add(time.Microsecond)
+			}
+			cut(grid)
+		case !r.isActive() && r.mustClose(index):
+			cut(max(r.highest, next))
+		}
+	}
+}

@@ -1,0 +1,189 @@
+package replica
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tierstore.example/tierstore/internal/control"
+	"tierstore.example/tierstore/internal/stream"
+	"tierstore.example/tierstore/internal/wal"
+)
+
+// genesis is the base of every group's first log.
+var genesis = wal.Position{Index: 1, Term: 1}
+
+// transferProbation is how long a voter must be eligible before a healthy
+// leader hands a group to it.
+const transferProbation = 500 * time.Millisecond
+
+func (r *Replica) startGroup(recovered *wal.GroupUpdate) (err error) {
+	config := stream.GroupConfig{
+		ID: r.self.disk.ID, Incarnation: r.self.disk.Incarnation, SummarySize: stream.HeaderSize, Random: r.config.Random,
+		Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(r.config.Logger.With("group", recovered.Group).Handler(), slog.LevelDebug)},
+	}
+	if recovered.Group == controlGroup {
+		config.SummarySize, config.Apply = 0, r.adoptState
+	} else if base := recovered.Base; base != nil {
+		r.resetFeed(recovered.Group, base.Position, stream.ReadHeader(base.Summary))
+	}
+	r.groups[recovered.Group], err = stream.NewGroup(config, recovered, r.now)
+	return cmp.Or(err, r.err)
+}
+
+// foundCluster creates the groups once all nine founding voters have empty logs.
+// The first founder does it, and the others receive them as snapshots.
+func (r *Replica) foundCluster() {
+	if r.state.Version > 0 || r.state.Voters[0] != r.config.Self || r.controller.isFounding {
+		return
+	}
+	state := *r.state
+	state.Version, state.Epoch = 1, 1
+	for _, id := range state.Voters {
+		p := r.getPeer(id)
+		if !r.isLive(p) || p.mapVersion > 0 || slices.ContainsFunc(p.report.Groups[:], func(g groupReport) bool { return g.Last.Index > 0 }) {
+			return
+		}
+		state.VoterIDs = append(state.VoterIDs, p.disk.ID)
+	}
+	r.config.Logger.Info("founding the cluster", "partitions", len(state.Partitions))
+	r.controller.isFounding = true
+	var updates []wal.GroupUpdate
+	for group := range groupCount {
+		base := &wal.Base{Position: genesis, Voters: state.VoterIDs}
+		if group == controlGroup {
+			base.Summary = state.Encode()
+		}
+		updates = append(updates, wal.GroupUpdate{Group: group, Term: genesis.Term, Commit: genesis.Index, Base: base})
+	}
+	r.disk.queued = append(r.disk.queued, updates...)
+	r.runWhenDurable(func() {
+		for group := range updates {
+			if err := r.startGroup(&updates[group]); err != nil {
+				r.stop(err)
+				return
+			}
+			r.groups[group].Campaign()
+		}
+	})
+}
+
+// processGroup carries out a group's pending work.
+func (r *Replica) processGroup(index int) {
+	group := r.groups[index]
+	for hasWork := true; hasWork; {
+		var output stream.Output
+		leader, term := group.GetLeader()
+		group.Process(r.now, &output)
+		for _, m := range output.Messages {
+			r.queueMessage(index, m)
+		}
+		r.queueUpdates(output.Updates)
+		if hasWork = len(output.Responses) > 0; hasWork {
+			r.runWhenDurable(func() {
+				for _, response := range output.Responses {
+					if response.GetTo() == r.self.disk.ID {
+						group.Deliver(response)
+					} else {
+						r.queueMessage(index, response)
+					}
+				}
+			})
+		}
+		if newLeader, newTerm := group.GetLeader(); newLeader != leader || newTerm != term {
+			if group.IsLeader() {
+				r.config.Logger.Info("elected leader", "group", index, "term", newTerm)
+			}
+			r.publishRoute()
+		}
+	}
+}
+
+// queueUpdates schedules a write. Empty batches wait for the tick, so that the
+// three streams share one sync.
+func (r *Replica) queueUpdates(updates []wal.GroupUpdate) {
+	r.disk.queued = append(r.disk.queued, updates...)
+	for _, update := range updates {
+		r.requestTick()
+		if slices.ContainsFunc(update.Entries, func(entry *raftpb.Entry) bool { return len(entry.GetData()) > stream.HeaderSize+1 }) {
+			r.startWrite()
+			return
+		}
+	}
+}
+
+// comparePreference orders voters by their claim to lead a group: roster
+// members first (H11), then the stream's own site.
+func (r *Replica) comparePreference(group int, a, b *peer) int {
+	return cmp.Or(cmp.Compare(r.getPenalty(group, a), r.getPenalty(group, b)),
+		cmp.Compare((int(a.id)+group)%control.VotersPerSite, (int(b.id)+group)%control.VotersPerSite), cmp.Compare(a.id, b.id))
+}
+
+const (
+	penaltyOtherSite = 1
+	penaltyInactive  = 2
+)
+
+func (r *Replica) getPenalty(group int, p *peer) int {
+	switch {
+	case !r.state.IsActive(p.id) || p.report != nil && p.report.Health.IsLeaving || !slices.Contains(r.state.VoterIDs, p.disk.ID):
+		return penaltyInactive
+	case group < streamCount && r.getSite(p.id) != group:
+		return penaltyOtherSite
+	}
+	return 0
+}
+
+func (r *Replica) getVoterPeers(group int) (peers []stream.Peer) {
+	for _, p := range r.peers {
+		if p != r.self && r.isLive(p) && (p.report.Groups[group].IsVoter || slices.Contains(r.groups[group].GetBase().Voters, p.disk.ID)) {
+			peers = append(peers, stream.Peer{Last: p.report.Groups[group].Last, IsPreferred: r.comparePreference(group, p, r.self) < 0})
+		}
+	}
+	return peers
+}
+
+// manageLeadership makes the groups that this process leads follow the map's
+// voters, and hands each to a voter with a better claim.
+func (r *Replica) manageLeadership() {
+	for _, p := range r.peers {
+		if !r.isLive(p) || r.getPenalty(controlGroup, p) == penaltyInactive {
+			p.eligibleAt = r.now
+		}
+	}
+	for index, group := range r.groups {
+		if !group.IsLeader() || r.state.Version == 0 {
+			continue
+		}
+		// A map from before the restart may name voters that were replaced since.
+		if !slices.ContainsFunc(r.peers, func(p *peer) bool { return p.mapVersion > r.state.Version }) {
+			group.Reconfigure(r.state.VoterIDs)
+		}
+		candidates := r.findNearest(func(p *peer) bool {
+			return r.getPenalty(index, p) < r.getPenalty(index, r.self) && p.report.Groups[index].IsCaughtUp && r.now-p.eligibleAt >= transferProbation
+		})
+		slices.SortFunc(candidates, func(a, b *peer) int { return r.comparePreference(index, a, b) })
+		for _, p := range candidates {
+			if group.TransferLeadership(p.disk.ID) {
+				break
+			}
+		}
+	}
+}
+
+// findLeader returns the process that leads a group, or nil, and its term.
+func (r *Replica) findLeader(group int) (leader *peer, term uint64) {
+	if id, localTerm := r.groups[group].GetLeader(); r.groups[group].IsLeader() || r.groups[group].HasLeaderContact(r.now) {
+		leader, term = r.getPeer(control.GetNodeID(id)), localTerm
+	}
+	for _, p := range r.peers {
+		if p != r.self && r.isLive(p) && p.report.Groups[group].IsLeader && p.report.Groups[group].Term > term {
+			leader, term = p, p.report.Groups[group].Term
+		}
+	}
+	return leader, term
+}

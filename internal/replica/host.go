@@ -1,0 +1,329 @@
+package replica
+
+import (
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"tierstore.example/tierstore/internal/control"
+	"tierstore.example/tierstore/internal/executor"
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/stream"
+	"tierstore.example/tierstore/internal/wal"
+)
+
+const (
+	// maxBacklog bounds the transactions that are enqueued at one executor.
+	maxBacklog = 1 << 16
+	// maxReadyLag is the lag above which an executor sends reads elsewhere.
+	maxReadyLag = 2 * time.Second
+)
+
+// host is the life cycle of one partition's store on this node.
+type host struct {
+	partition int
+
+	// storeMutex guards the open store, which only work outside the replica's lock uses.
+	storeMutex sync.Mutex
+	store      io.Closer
+	isClosed   bool
+
+	// executor is nil while the store is closed, being opened or being copied.
+	executor *executor.Executor
+	// isBusy says that work on the store is in progress.
+	isBusy, isMaintaining bool
+	isRunning, needsRun   bool
+	isReady               bool
+	// attachedThrough covers the batches received before the executor was
+	// opened. They carry no pending marks, so it must apply them before it serves.
+	attachedThrough object.Timestamp
+	lag             lagTracker
+	lagTarget       object.Timestamp
+	// copyAfter, if not zero, says that the store must be replaced by a copy at
+	// or after that timestamp.
+	copyAfter object.Timestamp
+	transfer  *transfer
+	retryAt   time.Duration
+	// releaseAfter is what others must protect before an unassigned store is deleted.
+	releaseAfter object.Timestamp
+	pull         pullState
+}
+
+// replaceStore closes the open store and keeps the one that open returns, if any.
+func (h *host) replaceStore(open func() (io.Closer, error)) error {
+	h.storeMutex.Lock()
+	defer h.storeMutex.Unlock()
+	if h.store != nil {
+		// Nothing depends on writes since the last flush.
+		_ = h.store.Close()
+		h.store = nil
+	}
+	if h.isClosed || open == nil {
+		return nil
+	}
+	store, err := open()
+	if err == nil {
+		h.store = store
+	}
+	return err
+}
+
+func (h *host) close() {
+	h.storeMutex.Lock()
+	h.isClosed = true
+	h.storeMutex.Unlock()
+	_ = h.replaceStore(nil)
+}
+
+func (r *Replica) getHost(partition int) *host {
+	for _, h := range r.hosts {
+		if h.partition == partition {
+			return h
+		}
+	}
+	return nil
+}
+
+func (r *Replica) recoverHosts() error {
+	partitions, err := r.config.Stores.List()
+	for _, partition := range slices.Sorted(slices.Values(partitions)) {
+		r.hosts = append(r.hosts, &host{partition: partition})
+	}
+	return err
+}
+
+// runStoreWork runs work on h's store outside the lock, and then finish.
+func (r *Replica) runStoreWork(h *host, work func() error, finish func(error)) {
+	h.isBusy = true
+	var err error
+	r.spawn(func() { err = work() }, func() {
+		h.isBusy = false
+		finish(err)
+	})
+}
+
+func (r *Replica) openExecutor(h *host) {
+	var opened *executor.Executor
+	config := executor.Config{
+		Partition: h.partition, PartitionCount: len(r.state.Partitions), Stable: &r.stable,
+		History: r.config.History, FlushInterval: r.config.FlushInterval, CacheSize: r.config.RecordCacheSize,
+	}
+	r.runStoreWork(h, func() error {
+		return h.replaceStore(func() (_ io.Closer, err error) {
+			if config.Store, err = r.config.Stores.Open(h.partition); err != nil {
+				return nil, err
+			}
+			if opened, err = executor.Open(config); err != nil {
+				return nil, errors.Join(err, config.Store.Close())
+			}
+			return opened, nil
+		})
+	}, func(err error) {
+		if err != nil {
+			r.failExecutor(h, err)
+			return
+		}
+		h.executor, h.attachedThrough, h.lag, h.pull = opened, r.highest, lagTracker{}, pullState{}
+		r.detachStaleExecutors()
+		r.publishServing()
+		r.advance()
+	})
+}
+
+// detachExecutor stops h's executor from serving. Its store closes with the next work on it.
+func (r *Replica) detachExecutor(h *host) {
+	if detached := h.executor; detached != nil {
+		r.deferred = append(r.deferred, func() { detached.CancelReads(r.newLeaseError()) })
+	}
+	h.executor, h.isReady, h.isRunning, h.isMaintaining = nil, false, false, false
+	r.publishServing()
+}
+
+// failExecutor reopens a failed store later, or replaces a damaged one.
+func (r *Replica) failExecutor(h *host, err error) {
+	r.config.Logger.Error("executor failed", "partition", h.partition, "error", err)
+	r.detachExecutor(h)
+	h.retryAt, h.transfer = r.now+time.Second, nil
+	if errors.Is(err, object.ErrCorrupt) || errors.Is(err, executor.ErrIncomplete) {
+		r.removeStore(h, func() {})
+	}
+}
+
+func (r *Replica) removeStore(h *host, done func()) {
+	r.runStoreWork(h, func() error {
+		return h.replaceStore(func() (io.Closer, error) { return nil, r.config.Stores.Remove(h.partition) })
+	}, func(err error) {
+		if err != nil {
+			r.config.Logger.Error("cannot remove a partition's store", "partition", h.partition, "error", err)
+			return
+		}
+		done()
+	})
+}
+
+// detachStaleExecutors schedules a copy for each executor that the log has passed.
+func (r *Replica) detachStaleExecutors() {
+	for _, h := range r.hosts {
+		if base := r.getLogBase(); h.executor != nil && h.executor.GetEnqueued() < base {
+			r.detachExecutor(h)
+			h.copyAfter = base
+		}
+	}
+}
+
+func (r *Replica) manageHosts() {
+	if r.state.Version == 0 {
+		return
+	}
+	for partition, nodes := range r.state.Partitions {
+		if slices.Contains(nodes, r.config.Self) && r.getHost(partition) == nil {
+			r.hosts = append(r.hosts, &host{partition: partition})
+		}
+	}
+	enqueued := r.highest
+	for _, h := range r.hosts {
+		if h.partition >= len(r.state.Partitions) {
+			continue
+		}
+		isAssigned := slices.Contains(r.state.Partitions[h.partition], r.config.Self)
+		if isAssigned {
+			h.releaseAfter = 0
+		}
+		switch {
+		case h.isBusy || r.now < h.retryAt:
+		case !isAssigned:
+			r.releaseHost(h)
+		case h.executor != nil:
+			enqueued = min(enqueued, h.executor.GetEnqueued())
+			r.maintainExecutor(h)
+		case h.copyAfter != 0:
+			r.manageTransfer(h)
+		default:
+			r.openExecutor(h)
+		}
+	}
+	maps.DeleteFunc(r.decoded, func(_ wal.Position, batches *[streamCount]decodedBatch) bool {
+		return max(batches[0].timestamp, batches[1].timestamp, batches[2].timestamp) <= enqueued
+	})
+}
+
+// releaseHost deletes an unassigned store once others protect its state (I1).
+func (r *Replica) releaseHost(h *host) {
+	if h.releaseAfter == 0 {
+		r.detachExecutor(h)
+		h.releaseAfter, h.transfer, h.copyAfter = max(r.highest, 1), nil, 0
+	}
+	if protected, _ := r.getProtected(h.partition); protected >= h.releaseAfter && r.IsServing() {
+		r.removeStore(h, func() {
+			r.hosts = slices.DeleteFunc(slices.Clone(r.hosts), func(other *host) bool { return other == h })
+		})
+	}
+}
+
+func (r *Replica) maintainExecutor(h *host) {
+	e := h.executor
+	if e.GetApplied() >= h.lagTarget {
+		h.lag, h.lagTarget = lagTracker{setAt: r.now}, stream.GetClosed(r.feeds)
+	}
+	h.isReady = e.GetApplied() >= h.attachedThrough && h.lag.getLag(r.now) < maxReadyLag
+	r.compareHashes(h)
+	if h.isMaintaining {
+		return
+	}
+	h.isMaintaining = true
+	now, logBase := r.now, r.getLogBase()
+	var err error
+	r.spawn(func() { err = e.Maintain(now, logBase) }, func() {
+		if h.executor != e {
+			return
+		}
+		if h.isMaintaining = false; err != nil {
+			r.failExecutor(h, err)
+		}
+	})
+}
+
+// compareHashes logs each peer whose writes differ from this executor's (I2).
+func (r *Replica) compareHashes(h *host) {
+	samples := h.executor.GetProgress().Hashes
+	for _, p := range r.findNearest(func(p *peer) bool { return p.report.Health.GetExecutor(h.partition) != nil }) {
+		other := p.report.Health.GetExecutor(h.partition)
+		if slices.ContainsFunc(samples, func(s executor.HashSample) bool { return s.Timestamp == other.HashedThrough && s.Hash != other.Hash }) {
+			r.config.Logger.Error("replicas have diverged", "partition", h.partition, "peer", p.id, "timestamp", other.HashedThrough)
+		}
+	}
+}
+
+func (r *Replica) getExecutorHealth() (healths []control.ExecutorHealth) {
+	for _, h := range r.hosts {
+		health := control.ExecutorHealth{Partition: h.partition, IsReady: h.isReady, Needed: h.copyAfter}
+		if h.executor != nil {
+			progress := h.executor.GetProgress()
+			health.Durable, health.Needed, health.Usage = progress.Durable, progress.Durable, progress.Usage
+			if count := len(progress.Hashes); count > 0 {
+				health.Hash, health.HashedThrough = progress.Hashes[count-1].Hash, progress.Hashes[count-1].Timestamp
+			}
+		}
+		if h.releaseAfter == 0 {
+			healths = append(healths, health)
+		}
+	}
+	return healths
+}
+
+// feedExecutors hands each executor the merged log that it lacks.
+func (r *Replica) feedExecutors() {
+	closed := stream.GetClosed(r.feeds)
+	for _, h := range r.hosts {
+		if h.executor == nil || h.executor.GetEnqueued() >= closed {
+			continue
+		}
+		// The step is bounded too, because batches are decoded under the lock.
+		room := min(maxBacklog-h.executor.GetProgress().Backlog, maxBacklog/16)
+		if room <= 0 {
+			continue
+		}
+		var batches [][]executor.Ordered
+		through := stream.Merge(r.feeds, h.executor.GetEnqueued(), func(index int, entry *stream.Entry) bool {
+			batches = append(batches, r.decodeBatch(index, entry))
+			room -= len(batches[len(batches)-1])
+			return room > 0
+		})
+		h.executor.Enqueue(batches, through)
+		r.runExecutor(h)
+	}
+}
+
+func (r *Replica) runExecutor(h *host) {
+	if h.needsRun = h.isRunning; h.isRunning {
+		return
+	}
+	h.isRunning = true
+	e := h.executor
+	var output executor.Output
+	var err error
+	r.spawn(func() {
+		if output, err = e.Run(); err == nil {
+			r.distributeVerdicts(h.partition, output.Verdicts)
+			r.completeSubmissions(output.Completions)
+		}
+	}, func() {
+		if h.executor != e {
+			return
+		}
+		h.isRunning = false
+		if err != nil {
+			r.failExecutor(h, err)
+			return
+		}
+		if h.needsRun || output.HasMore {
+			r.runExecutor(h)
+		}
+		if r.feedExecutors(); e.GetProgress().Missing != 0 {
+			r.requestTick()
+		}
+	})
+}

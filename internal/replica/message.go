@@ -1,0 +1,211 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/control"
+	"tierstore.example/tierstore/internal/executor"
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/roster"
+	"tierstore.example/tierstore/internal/stream"
+	"tierstore.example/tierstore/internal/wal"
+)
+
+// message is what replicas exchange. One field is set. The transport's
+// handshake carries the version of this format.
+type message struct {
+	Packet   *packet
+	Forward  *forward
+	Verdicts *verdictBatch
+	Pull     *verdictPull
+	Page     *page
+	Command  *control.Command
+}
+
+func (m *message) Code(c *codec.Coder) {
+	codec.Optional(c, &m.Packet)
+	codec.Optional(c, &m.Forward)
+	codec.Optional(c, &m.Verdicts)
+	codec.Optional(c, &m.Pull)
+	codec.Optional(c, &m.Page)
+	codec.Optional(c, &m.Command)
+}
+
+// streamStatus is the sender's progress in one stream.
+type streamStatus struct {
+	Receipt, Commit wal.Position
+	Notice          stream.Notice
+	// Subscription, if not zero, asks the receiver for the entries after index
+	// After. A new number restarts the transfer. LastIndex acknowledges it.
+	Subscription, After, LastIndex uint64
+}
+
+func (s *streamStatus) Code(c *codec.Coder) {
+	s.Receipt.Code(c)
+	s.Commit.Code(c)
+	s.Notice.Code(c)
+	codec.Uint(c, &s.Subscription)
+	codec.Uint(c, &s.After)
+	codec.Uint(c, &s.LastIndex)
+}
+
+// groupReport is the sender's state in one group.
+type groupReport struct {
+	Last                          wal.Position
+	Term                          uint64
+	IsVoter, IsLeader, IsCaughtUp bool
+	// Base and Header describe the base of the sender's feed.
+	Base   wal.Position
+	Header stream.Header
+}
+
+func (g *groupReport) Code(c *codec.Coder) {
+	g.Last.Code(c)
+	codec.Uint(c, &g.Term)
+	codec.Bool(c, &g.IsVoter)
+	codec.Bool(c, &g.IsLeader)
+	codec.Bool(c, &g.IsCaughtUp)
+	g.Base.Code(c)
+	g.Header.Code(c)
+}
+
+// sighting is a recent heartbeat of a node without the metadata role.
+type sighting struct {
+	control.Silence
+	Incarnation uint64
+}
+
+func (s *sighting) Code(c *codec.Coder) {
+	s.Silence.Code(c)
+	codec.Fixed64(c, &s.Incarnation)
+}
+
+// report is the part of a packet that is sent once per heartbeat.
+type report struct {
+	Health  control.Health
+	Request roster.Grant
+	Groups  [groupCount]groupReport
+	// Sightings goes to the control leader only.
+	Sightings []sighting
+}
+
+func (r *report) Code(c *codec.Coder) {
+	r.Health.Code(c)
+	r.Request.Code(c)
+	for index := range r.Groups {
+		r.Groups[index].Code(c)
+	}
+	codec.Messages(c, &r.Sightings)
+}
+
+// chunk is a run of one stream's entries for a subscriber.
+type chunk struct {
+	Stream           uint8
+	Previous, Commit wal.Position
+	Entries          []*raftpb.Entry
+}
+
+func (k *chunk) Code(c *codec.Coder) {
+	codec.Uint(c, &k.Stream)
+	k.Previous.Code(c)
+	k.Commit.Code(c)
+	codec.Slice(c, &k.Entries, wal.CodeEntry)
+}
+
+// packet carries everything that one process has for another at one tick.
+type packet struct {
+	// Disk is the sender's durable progress, and BootSequence that at its start.
+	Disk         wal.Disk
+	BootSequence uint64
+	// ToIncarnation is the receiver's process whose disk the sender has checked.
+	ToIncarnation uint64
+	IsRolledBack  bool
+	// Echo is the SentAt of the receiver's last packet, which came EchoDelay ago.
+	SentAt, Echo, EchoDelay, LogTime time.Duration
+	MapVersion                       uint64
+	Grant                            roster.Grant
+	Stable, Demand, Highest          object.Timestamp
+	Streams                          [streamCount]streamStatus
+	Report                           *report
+	State                            []byte
+	Raft                             []stream.Message
+	Chunks                           []chunk
+}
+
+func (p *packet) Code(c *codec.Coder) {
+	p.Disk.Code(c)
+	codec.Uint(c, &p.BootSequence)
+	codec.Fixed64(c, &p.ToIncarnation)
+	codec.Bool(c, &p.IsRolledBack)
+	codec.Int(c, &p.SentAt)
+	codec.Int(c, &p.Echo)
+	codec.Int(c, &p.EchoDelay)
+	codec.Int(c, &p.LogTime)
+	codec.Uint(c, &p.MapVersion)
+	p.Grant.Code(c)
+	codec.Uint(c, &p.Stable)
+	codec.Uint(c, &p.Demand)
+	codec.Uint(c, &p.Highest)
+	for index := range p.Streams {
+		p.Streams[index].Code(c)
+	}
+	codec.Optional(c, &p.Report)
+	codec.Bytes(c, &p.State)
+	codec.Messages(c, &p.Raft)
+	codec.Messages(c, &p.Chunks)
+}
+
+// forward takes a transaction to a stream's leader.
+type forward struct {
+	Stream      uint8
+	Transaction []byte
+}
+
+func (f *forward) Code(c *codec.Coder) {
+	codec.Uint(c, &f.Stream)
+	codec.Bytes(c, &f.Transaction)
+}
+
+// verdictBatch carries the verdicts of Partition.
+type verdictBatch struct {
+	Partition uint8
+	Verdicts  []executor.Verdict
+	// Pruned holds the recipient whose pull began before the kept verdicts.
+	Pruned executor.PartitionSet
+}
+
+func (v *verdictBatch) Code(c *codec.Coder) {
+	codec.Uint(c, &v.Partition)
+	codec.Messages(c, &v.Verdicts)
+	codec.Uint(c, &v.Pruned)
+}
+
+// verdictPull asks for the verdicts of Partition for Recipient from First on.
+type verdictPull struct {
+	Partition, Recipient uint8
+	First                object.Timestamp
+}
+
+func (v *verdictPull) Code(c *codec.Coder) {
+	codec.Uint(c, &v.Partition)
+	codec.Uint(c, &v.Recipient)
+	codec.Uint(c, &v.First)
+}
+
+// page requests or carries a part of an executor's checkpoint.
+type page struct {
+	Partition uint8
+	Cursor    executor.Cursor
+	IsReply   bool
+	Pairs     []executor.Pair
+}
+
+func (p *page) Code(c *codec.Coder) {
+	codec.Uint(c, &p.Partition)
+	p.Cursor.Code(c)
+	codec.Bool(c, &p.IsReply)
+	codec.Messages(c, &p.Pairs)
+}

@@ -1,0 +1,231 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/control"
+	"tierstore.example/tierstore/internal/roster"
+	"tierstore.example/tierstore/internal/stream"
+	"tierstore.example/tierstore/internal/wal"
+)
+
+// peer is what this process knows about a metadata process.
+type peer struct {
+	id   cluster.NodeID
+	disk wal.Disk
+	// previousIncarnation identifies late packets, and rejectedIncarnation a
+	// process on a rolled-back disk.
+	previousIncarnation, rejectedIncarnation uint64
+	// heardAt is the arrival of the last packet addressed to this incarnation.
+	heardAt time.Duration
+	// echo is the SentAt of the newest packet, which arrived at echoedAt.
+	echo, echoedAt time.Duration
+	// roundTrip is the lowest sample since roundTripAt.
+	roundTrip, roundTripAt time.Duration
+	mapVersion             uint64
+	report                 *report
+	reportSentAt           time.Duration
+	streams                [streamCount]streamStatus
+	receipts               roster.Receipts
+	granted, received      roster.Grant
+	// transfers holds the peer's subscriptions and the next index of each.
+	transfers [streamCount]struct{ subscription, next uint64 }
+	outbox    [LaneBulk][]stream.Message
+	// eligibleAt is the last heartbeat at which the peer could not take over a group.
+	eligibleAt time.Duration
+}
+
+func (r *Replica) findPeer(id cluster.NodeID) (int, bool) {
+	return slices.BinarySearchFunc(r.peers, id, func(p *peer, id cluster.NodeID) int { return int(p.id) - int(id) })
+}
+
+func (r *Replica) getPeer(id cluster.NodeID) *peer {
+	index, found := r.findPeer(id)
+	if !found {
+		// The first silence counts from now, and exceeds no timeout yet.
+		r.peers = slices.Insert(slices.Clone(r.peers), index, &peer{id: id, echoedAt: r.now})
+	}
+	return r.peers[index]
+}
+
+// addPeers makes peers match the metadata nodes of the map.
+func (r *Replica) addPeers() {
+	for _, node := range r.state.Nodes {
+		if node.Metadata {
+			r.getPeer(node.ID)
+		}
+	}
+	r.peers = slices.DeleteFunc(slices.Clone(r.peers), func(p *peer) bool {
+		return p != r.self && slices.Contains(r.state.RemovedNodes, p.id)
+	})
+}
+
+func (r *Replica) isLive(p *peer) bool {
+	return p.report != nil && r.now-p.heardAt < control.SuspicionTimeout
+}
+
+// getSite returns the site of node, or -1 if the map lacks it.
+func (r *Replica) getSite(id cluster.NodeID) int {
+	if node := r.state.GetNode(id); node != nil {
+		return node.Site
+	}
+	return -1
+}
+
+// findNearest returns the live peers that satisfy isSuitable, nearest first.
+func (r *Replica) findNearest(isSuitable func(*peer) bool) (found []*peer) {
+	for _, p := range r.peers {
+		if r.isLive(p) && isSuitable(p) {
+			found = append(found, p)
+		}
+	}
+	slices.SortStableFunc(found, func(a, b *peer) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
+	return found
+}
+
+// acceptSender checks the sender's disk and tracks its incarnation.
+func (r *Replica) acceptSender(p *peer, received *packet) bool {
+	if received.Disk.Incarnation == p.previousIncarnation || control.GetNodeID(received.Disk.ID) != p.id {
+		return false
+	}
+	if !r.checkDisk(received.Disk, received.BootSequence) {
+		p.rejectedIncarnation = received.Disk.Incarnation
+		return false
+	}
+	if p.disk.Incarnation != received.Disk.Incarnation {
+		*p = peer{id: p.id, previousIncarnation: p.disk.Incarnation, heardAt: p.heardAt, roundTrip: p.roundTrip, eligibleAt: r.now}
+	}
+	p.disk = received.Disk
+	return true
+}
+
+// alignLogClock estimates the peer's log time, so that leaders stamp alike.
+func (r *Replica) alignLogClock(p *peer, received *packet) {
+	const window, maxDelay, margin = 10 * time.Second, 50 * time.Millisecond, 200 * time.Microsecond
+	if sample := r.now - received.Echo - received.EchoDelay; received.Echo != 0 && (p.roundTripAt == 0 || sample < p.roundTrip || r.now-p.roundTripAt > window) {
+		p.roundTrip, p.roundTripAt = max(sample, 1), r.now
+	}
+	r.advanceLogClock(received.LogTime + min(p.roundTrip/2, maxDelay) - margin)
+}
+
+func (r *Replica) handlePacket(p *peer, received *packet) {
+	isAddressed := received.ToIncarnation == r.self.disk.Incarnation
+	if isAddressed && received.IsRolledBack {
+		r.stop(fmt.Errorf("node %d remembers more than the %d writes in %s: %w", p.id, r.disk.bootSequence, r.config.LogDirectory, ErrRolledBack))
+		return
+	}
+	if !r.acceptSender(p, received) {
+		return
+	}
+	isNewest := received.SentAt > p.echo
+	if isNewest {
+		p.echo, p.echoedAt = received.SentAt, r.now
+	}
+	// Until the sender has checked this disk, it may assume entries that are lost.
+	if !isAddressed {
+		return
+	}
+	p.heardAt = r.now
+	r.alignLogClock(p, received)
+	if len(received.State) > 0 {
+		r.adoptState(received.State)
+	}
+	r.demand, r.highest = max(r.demand, received.Demand), max(r.highest, received.Highest)
+	r.advanceLogClock(r.highest.GetLogTime())
+	r.raiseStable(received.Stable)
+	if isNewest {
+		p.mapVersion = received.MapVersion
+		r.handleStatus(p, &received.Streams)
+	}
+	if received.Grant.RequestedAt > p.received.RequestedAt {
+		p.received = received.Grant
+		r.renewLease()
+	}
+	if received.Report != nil && received.SentAt > p.reportSentAt {
+		p.reportSentAt = received.SentAt
+		r.handleReport(p, received.Report)
+	}
+	for _, m := range received.Raft {
+		if m.Group >= 0 && m.Group < groupCount && m.Raft.GetFrom() == p.disk.ID {
+			r.groups[m.Group].Step(r.now, m.Raft)
+		}
+	}
+	for index := range received.Chunks {
+		r.handleChunk(&received.Chunks[index])
+	}
+	r.advance()
+}
+
+func (r *Replica) handleReport(p *peer, received *report) {
+	p.report = received
+	r.grantLease(p, received.Request)
+	r.recordSightings(received.Sightings)
+	r.publishRoute()
+}
+
+// queueMessage holds a Raft message for the next tick.
+func (r *Replica) queueMessage(group int, m *raftpb.Message) {
+	p, lane := r.getPeer(control.GetNodeID(m.GetTo())), LaneControl
+	if p == r.self {
+		return
+	}
+	if group < streamCount && (m.GetType() == raftpb.MsgApp || m.GetType() == raftpb.MsgSnap) {
+		lane = LaneLog
+		// An empty append only announces a commit, which the next one repeats.
+		p.outbox[lane] = slices.DeleteFunc(p.outbox[lane], func(old stream.Message) bool {
+			return old.Group == group && old.Raft.GetType() == raftpb.MsgApp && len(old.Raft.GetEntries()) == 0
+		})
+	}
+	p.outbox[lane] = append(p.outbox[lane], stream.Message{Group: group, Raft: m})
+	if m.GetType() != raftpb.MsgHeartbeatResp {
+		r.requestTick()
+	}
+}
+
+// sendPackets sends each peer what it is owed. heartbeat is nil between heartbeats.
+func (r *Replica) sendPackets(heartbeat *report) {
+	template := packet{
+		Disk: r.self.disk, BootSequence: r.disk.bootSequence, SentAt: r.now, LogTime: r.getLogTime(r.now), MapVersion: r.state.Version,
+		Stable: r.stable.Get(), Demand: r.demand, Highest: r.highest, Streams: r.reportStreams(),
+	}
+	hasNews := template.Streams != r.schedule.sentStreams || template.Demand > r.schedule.sentDemand
+	r.schedule.sentStreams, r.schedule.sentDemand = template.Streams, template.Demand
+	for _, p := range r.peers {
+		if p == r.self {
+			continue
+		}
+		out := template
+		out.ToIncarnation, out.Echo, out.EchoDelay, out.Grant = p.disk.Incarnation, p.echo, r.now-p.echoedAt, p.granted
+		if p.rejectedIncarnation != 0 {
+			out.ToIncarnation, out.IsRolledBack = p.rejectedIncarnation, true
+			p.rejectedIncarnation = 0
+		}
+		isOwed := hasNews && r.now-p.heardAt < time.Second
+		for index := range r.streams {
+			if s := &r.streams[index]; s.source == p {
+				out.Streams[index].Subscription, out.Streams[index].After = s.subscription, s.subscribedAfter
+			}
+		}
+		if chunks := r.cutChunks(p); len(chunks) > 0 || len(p.outbox[LaneLog]) > 0 {
+			out.Raft, out.Chunks, isOwed = p.outbox[LaneLog], chunks, false
+			r.environment.Send(p.id, LaneLog, &message{Packet: &out})
+		}
+		if isOwed || heartbeat != nil || len(p.outbox[LaneControl]) > 0 {
+			out.Raft, out.Chunks = p.outbox[LaneControl], nil
+			if heartbeat != nil {
+				out.Report = r.addSightings(p, heartbeat)
+				if r.isLive(p) && p.mapVersion < r.state.Version {
+					out.State = r.controller.encodedState
+				}
+			}
+			r.environment.Send(p.id, LaneControl, &message{Packet: &out})
+		}
+		p.outbox = [LaneBulk][]stream.Message{}
+	}
+}

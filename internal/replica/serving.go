@@ -1,0 +1,208 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tierstore.example/tierstore/internal/control"
+	"tierstore.example/tierstore/internal/executor"
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/roster"
+	"tierstore.example/tierstore/internal/stream"
+)
+
+// lease is this incarnation's membership of the roster.
+type lease struct {
+	// request has a zero JoinedAt while the process is no member.
+	request roster.Grant
+	expiry  time.Duration
+	// joinedThrough is a committed batch that was cut after the join, or zero.
+	// Every later timestamp needs this member's receipt to become stable (H9).
+	joinedThrough object.Timestamp
+}
+
+// servingState is what reads and submissions need, published as one value.
+type servingState struct {
+	state *control.State
+	lease lease
+	// hosted holds the open executors by partition, and isReady those that keep up.
+	hosted  [control.MaxPartitionCount]*executor.Executor
+	isReady executor.PartitionSet
+	// isInlineFull holds the partitions that are far above their inline budget.
+	isInlineFull executor.PartitionSet
+	isLogFull    bool
+}
+
+func (r *Replica) trackMembership() {
+	var joinedAt uint64
+	if member := r.state.GetMember(r.config.Self); member != nil && member.Incarnation == r.self.disk.Incarnation {
+		joinedAt = member.JoinedAt
+	}
+	if joinedAt != r.lease.request.JoinedAt {
+		r.config.Logger.Info("roster membership changed", "joined_at", joinedAt, "map_version", r.state.Version)
+		r.lease = lease{}
+	}
+	r.lease.request = roster.Grant{JoinedAt: joinedAt, Epoch: r.state.Epoch}
+}
+
+// findJoin looks for the batch that makes this process a member in the merged log.
+func (r *Replica) findJoin() {
+	joinedAt := r.lease.request.JoinedAt
+	for _, feed := range r.feeds {
+		if entry := feed.GetCommitted(); joinedAt != 0 && r.lease.joinedThrough == 0 && entry.MapVersion >= joinedAt {
+			before := feed.FindLast(func(entry *stream.Entry) bool { return entry.MapVersion < joinedAt })
+			if before.MapVersion < joinedAt {
+				before = feed.GetEntry(before.Index + 1)
+			}
+			r.lease.joinedThrough = before.Timestamp
+			r.publishServing()
+		}
+	}
+}
+
+// grantLease answers a request. A restarted voter grants nothing until it has
+// every revocation that it may have reported on (H20).
+func (r *Replica) grantLease(p *peer, request roster.Grant) {
+	mayGrant := request.Epoch == r.state.Epoch && r.groups[controlGroup].IsCaughtUp() && slices.Contains(r.state.VoterIDs, r.self.disk.ID)
+	if !mayGrant || !r.grantor.Grant(r.now, &r.state.Map, p.id, request) {
+		return
+	}
+	if p.granted = request; p == r.self {
+		p.received = request
+		r.renewLease()
+	}
+}
+
+func (r *Replica) renewLease() {
+	var grants []roster.Grant
+	for _, p := range r.peers {
+		grants = append(grants, p.received)
+	}
+	request := r.lease.request
+	if expiry := roster.GetLeaseExpiry(grants, request.JoinedAt, request.Epoch); request.JoinedAt != 0 && expiry > r.lease.expiry {
+		r.lease.expiry = expiry
+		r.publishServing()
+	}
+}
+
+func (r *Replica) publishServing() {
+	next := &servingState{state: r.state}
+	if r.err == nil {
+		next.lease, next.isLogFull = r.lease, r.getLogSize() > 4*r.config.LogRetention
+	}
+	for _, h := range r.hosts {
+		if next.hosted[h.partition] = h.executor; h.isReady {
+			next.isReady |= executor.NewPartitionSet(h.partition)
+		}
+	}
+	// The margin covers the seconds for which new values are hidden from destaging.
+	const inlineMargin = 128 << 20
+	limit := r.config.InlineBudget/int64(len(r.state.Partitions)) + inlineMargin
+	for _, p := range r.peers {
+		for index := 0; r.isLive(p) && index < len(p.report.Health.Executors); index++ {
+			if health := &p.report.Health.Executors[index]; health.IsReady && health.Usage.InlineBytes > limit {
+				next.isInlineFull |= executor.NewPartitionSet(health.Partition)
+			}
+		}
+	}
+	r.serving.Store(next)
+}
+
+func (s *servingState) hasLease(now time.Duration) bool {
+	return now < s.lease.expiry && s.lease.joinedThrough != 0
+}
+
+// IsServing reports whether the process holds its roster lease.
+func (r *Replica) IsServing() bool { return r.serving.Load().hasLease(r.environment.Now()) }
+
+func (r *Replica) newLeaseError() error {
+	return fmt.Errorf("node %d holds no roster lease: %w", r.config.Self, object.ErrUnavailable)
+}
+
+// GetExecutor returns the executor that may answer a read which has already
+// arrived (I4), and the watermark to pass to it.
+func (r *Replica) GetExecutor(partition int) (*executor.Executor, object.Timestamp, error) {
+	s := r.serving.Load()
+	if !s.hasLease(r.environment.Now()) {
+		return nil, 0, r.newLeaseError()
+	}
+	if partition < 0 || !s.isReady.Contains(partition) || s.hosted[partition].GetApplied() < s.lease.joinedThrough {
+		return nil, 0, fmt.Errorf("node %d has no current executor of partition %d: %w", r.config.Self, partition, object.ErrUnavailable)
+	}
+	return s.hosted[partition], r.reported.Get(), nil
+}
+
+// GetSnapshot returns a timestamp that covers every stable transaction (H13).
+func (r *Replica) GetSnapshot() (object.Timestamp, error) {
+	s := r.serving.Load()
+	if !s.hasLease(r.environment.Now()) {
+		return 0, r.newLeaseError()
+	}
+	return max(r.reported.Get(), s.lease.joinedThrough), nil
+}
+
+// WaitStable calls done once timestamp is stable or the lease is lost.
+func (r *Replica) WaitStable(timestamp object.Timestamp, done func(error)) {
+	r.stable.Wait(timestamp, done)
+}
+
+func (r *Replica) raiseStable(timestamp object.Timestamp) {
+	if timestamp > r.stable.Get() {
+		r.deferred = append(r.deferred, func() { r.stable.Advance(timestamp) })
+	}
+}
+
+// cancelReads makes a cut-off process refuse its waiting requests.
+func (r *Replica) cancelReads() {
+	hosted, err := r.serving.Load().hosted, r.newLeaseError()
+	r.deferred = append(r.deferred, func() {
+		r.stable.Cancel(err)
+		for _, e := range hosted {
+			if e != nil {
+				e.CancelReads(err)
+			}
+		}
+	})
+}
+
+// GroupStatus describes this process in one Raft group.
+type GroupStatus struct {
+	Leader     uint16 `json:"leader"`
+	Term       uint64 `json:"term"`
+	IsVoter    bool   `json:"voter"`
+	IsCaughtUp bool   `json:"caught_up"`
+}
+
+// Status describes a replica.
+type Status struct {
+	IsServing bool `json:"serving"`
+	// IsReady adds that all of its executors and voters have caught up.
+	IsReady    bool                     `json:"ready"`
+	MapVersion uint64                   `json:"map_version"`
+	Stable     object.Timestamp         `json:"stable"`
+	LogBytes   int64                    `json:"log_bytes"`
+	Groups     []GroupStatus            `json:"groups"`
+	Executors  []control.ExecutorHealth `json:"executors"`
+}
+
+// GetStatus returns the replica's status.
+func (r *Replica) GetStatus() Status {
+	defer r.unlock()
+	r.lock()
+	status := Status{IsServing: r.IsServing(), MapVersion: r.state.Version, Stable: r.stable.Get(), LogBytes: r.getLogSize(), Executors: r.getExecutorHealth()}
+	status.IsReady = status.IsServing && r.state.IsActive(r.config.Self)
+	for partition, nodes := range r.state.Partitions {
+		if _, _, err := r.GetExecutor(partition); err != nil && slices.Contains(nodes, r.config.Self) {
+			status.IsReady = false
+		}
+	}
+	for _, group := range r.groups {
+		leader, term := group.GetLeader()
+		status.Groups = append(status.Groups, GroupStatus{uint16(control.GetNodeID(leader)), term, group.IsVoter(), group.IsCaughtUp()})
+		if slices.Contains(r.state.Voters, r.config.Self) && !group.IsCaughtUp() {
+			status.IsReady = false
+		}
+	}
+	return status
+}

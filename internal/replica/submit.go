@@ -1,0 +1,221 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/executor"
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/stream"
+)
+
+const (
+	// The submissions of one process are bounded in count and bytes (I8).
+	maxSubmissionCount = 1 << 14
+	maxSubmissionSize  = 64 << 20
+	// resendAfter is how far the log may pass a submission before it is presumed lost.
+	resendAfter = 300 * time.Millisecond
+)
+
+// route is the leader that this process sends transactions to.
+type route struct {
+	stream int
+	leader cluster.NodeID
+	term   uint64
+}
+
+// submission is a transaction whose outcome a caller awaits here.
+type submission struct {
+	number    uint64
+	encoded   []byte
+	partition int
+	deadline  object.Timestamp
+	sentAt    object.Timestamp
+	route     route
+	callbacks []func(object.Outcome, error)
+}
+
+// intake holds transactions on their way into the log. Its locks are taken
+// after the replica's, so that submitting never waits for consensus work.
+type intake struct {
+	hasDemand atomic.Bool
+
+	queueMutex sync.Mutex
+	queues     [streamCount]stream.Queue
+
+	mutex       sync.Mutex
+	route       route
+	submissions map[object.TransactionID]*submission
+	size        int
+	lastNumber  uint64
+}
+
+// publishRoute picks the stream with the nearest leader.
+func (r *Replica) publishRoute() {
+	var best route
+	var bestDistance time.Duration
+	for index := 0; index < streamCount && r.groups[controlGroup] != nil; index++ {
+		leader, term := r.findLeader(index)
+		if leader == nil {
+			continue
+		}
+		// The distance is coarse, so that the choice does not follow jitter.
+		distance := time.Duration(index)
+		if r.getSite(leader.id) != r.getSite(r.config.Self) {
+			distance += time.Second + leader.roundTrip.Round(10*time.Millisecond)
+		}
+		if best.leader == 0 || distance < bestDistance {
+			best, bestDistance = route{index, leader.id, term}, distance
+		}
+	}
+	r.intake.mutex.Lock()
+	defer r.intake.mutex.Unlock()
+	if best != r.intake.route {
+		r.intake.route = best
+		r.deferred = append(r.deferred, r.reviewSubmissions)
+	}
+}
+
+func (r *Replica) signalDemand() {
+	r.intake.hasDemand.Store(true)
+	r.wake()
+}
+
+func (r *Replica) enqueueTransaction(received *forward) {
+	if int(received.Stream) < streamCount {
+		r.intake.queueMutex.Lock()
+		r.intake.queues[received.Stream].Add(received.Transaction)
+		r.intake.queueMutex.Unlock()
+		r.signalDemand()
+	}
+}
+
+func (r *Replica) forwardTransaction(to route, encoded []byte) {
+	if r.signalDemand(); to.leader != 0 {
+		r.send(to.leader, LaneLog, &message{Forward: &forward{Stream: uint8(to.stream), Transaction: encoded}})
+	}
+}
+
+// admitTransaction returns the local partition that will report the outcome.
+func (r *Replica) admitTransaction(transaction *object.Transaction) (partition int, err error) {
+	s := r.serving.Load()
+	count := len(s.state.Partitions)
+	voters := executor.GetRoute(transaction, count).Voters
+	for partition < count-1 && !(voters & s.isReady).Contains(partition) {
+		partition++
+	}
+	e, _, err := r.GetExecutor(partition)
+	switch {
+	case err != nil:
+		return 0, err
+	case !voters.Contains(partition):
+		return 0, fmt.Errorf("node %d runs no partition of the transaction: %w", r.config.Self, object.ErrUnavailable)
+	case transaction.Deadline > r.GetLogTime().Add(object.MaxTransactionLifetime):
+		return 0, fmt.Errorf("deadline at log time %v is more than %v ahead: %w", transaction.Deadline.GetLogTime(), object.MaxTransactionLifetime, object.ErrUnavailable)
+	case s.isLogFull || e.GetProgress().Backlog > maxBacklog/4:
+		return 0, fmt.Errorf("the log is ahead of the executors of partition %d: %w", partition, object.ErrOverloaded)
+	}
+	for index := 0; s.isInlineFull != 0 && index < len(transaction.Mutations); index++ {
+		mutation := &transaction.Mutations[index]
+		if target := cluster.GetPartition(mutation.Key, count); s.isInlineFull.Contains(target) && mutation.Value.GetInlineSize() > 0 && mutation.Kind != object.Relayout {
+			return 0, fmt.Errorf("partition %d exceeds its share of inline_budget=%d until destaging catches up: %w", target, r.config.InlineBudget, object.ErrOverloaded)
+		}
+	}
+	return partition, nil
+}
+
+// Submit orders a valid transaction and calls done once with its stable outcome.
+// After an error other than object.ErrUnknownOutcome this call has sent nothing.
+func (r *Replica) Submit(transaction *object.Transaction, encoded []byte, done func(object.Outcome, error)) {
+	partition, err := r.admitTransaction(transaction)
+	in := &r.intake
+	in.mutex.Lock()
+	if err == nil && (len(in.submissions) >= maxSubmissionCount || in.size >= maxSubmissionSize) {
+		err = fmt.Errorf("%d transactions of %d bytes are in flight: %w", len(in.submissions), in.size, object.ErrOverloaded)
+	}
+	if err != nil {
+		in.mutex.Unlock()
+		done(object.Outcome{}, err)
+		return
+	}
+	in.lastNumber++
+	s := &submission{number: in.lastNumber, encoded: encoded, partition: partition, deadline: transaction.Deadline, sentAt: r.GetLogTime(), route: in.route}
+	if previous := in.removeSubmission(transaction.ID); previous != nil {
+		s.callbacks = previous.callbacks
+	}
+	s.callbacks = append(s.callbacks, done)
+	in.submissions[transaction.ID], in.size = s, in.size+len(encoded)
+	to := in.route
+	in.mutex.Unlock()
+	r.forwardTransaction(to, encoded)
+}
+
+func (in *intake) removeSubmission(id object.TransactionID) *submission {
+	s := in.submissions[id]
+	if s != nil {
+		delete(in.submissions, id)
+		in.size -= len(s.encoded)
+	}
+	return s
+}
+
+func (s *submission) finish(outcome object.Outcome, cause error) {
+	var err error
+	if cause != nil {
+		outcome, err = object.Outcome{}, fmt.Errorf("transaction was submitted, then: %s: %w", cause.Error(), object.ErrUnknownOutcome)
+	}
+	for _, callback := range s.callbacks {
+		callback(outcome, err)
+	}
+}
+
+// completeSubmissions answers each caller once its outcome is stable (I3).
+func (r *Replica) completeSubmissions(completions []executor.Completion) {
+	for _, completion := range completions {
+		r.intake.mutex.Lock()
+		s := r.intake.removeSubmission(completion.ID)
+		r.intake.mutex.Unlock()
+		if s != nil {
+			r.stable.Wait(completion.Version, func(err error) { s.finish(completion.Outcome, err) })
+		}
+	}
+}
+
+// reviewSubmissions sends lost submissions again, which their IDs make safe
+// (I7), and gives up on those that this process cannot see through.
+func (r *Replica) reviewSubmissions() {
+	in, logTime := &r.intake, r.GetLogTime()
+	var actions []func()
+	in.mutex.Lock()
+	for _, id := range slices.SortedFunc(maps.Keys(in.submissions), func(a, b object.TransactionID) int {
+		return cmp.Compare(in.submissions[a].number, in.submissions[b].number)
+	}) {
+		s := in.submissions[id]
+		e, _, err := r.GetExecutor(s.partition)
+		if err == nil && logTime > max(s.deadline, s.sentAt).Add(time.Second) {
+			err = fmt.Errorf("its deadline at log time %v passed", s.deadline.GetLogTime())
+		}
+		if err != nil {
+			in.removeSubmission(id)
+			actions = append(actions, func() { s.finish(object.Outcome{}, err) })
+		} else if s.route != in.route || e.GetApplied() > s.sentAt.Add(resendAfter) {
+			to := in.route
+			s.route, s.sentAt = to, logTime
+			actions = append(actions, func() { r.forwardTransaction(to, s.encoded) })
+		}
+	}
+	hasSubmissions := len(in.submissions) > 0
+	in.mutex.Unlock()
+	for _, action := range actions {
+		action()
+	}
+	if hasSubmissions {
+		r.signalDemand()
+	}
+}
