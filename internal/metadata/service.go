@@ -229,7 +229,10 @@ var laneClasses = [...]transport.Class{
 	replica.LaneBulk:    transport.ClassBulk,
 }
 
-func (*environment) Now() time.Duration {
+func (*environment) Now() time.Duration { return GetTime() }
+
+// GetTime returns the clock that drives the replica and expires its scan sessions.
+func GetTime() time.Duration {
 	var now unix.Timespec
 	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
 		panic(fmt.Sprintf("read CLOCK_BOOTTIME, which leases depend on: %v", err))

@@ -1,0 +1,138 @@
+package router
+
+import (
+	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/executor"
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/transport"
+)
+
+// Method 1 carries the messages between replicas.
+const (
+	methodHeartbeat transport.Method = iota + 2
+	methodLookup
+	methodPeek
+	methodGetSnapshot
+	methodList
+	methodSubmit
+	methodScan
+	methodEndScan
+	methodScanInline
+	methodGetUsage
+	methodPropose
+)
+
+type heartbeatRequest struct {
+	Incarnation, MapVersion uint64
+}
+
+func (m *heartbeatRequest) Code(c *codec.Coder) {
+	codec.Fixed64(c, &m.Incarnation)
+	codec.Uint(c, &m.MapVersion)
+}
+
+type heartbeatResponse struct {
+	LogTime   object.Timestamp
+	IsServing bool
+	// State is the encoded control.State, if it is newer than MapVersion.
+	State []byte
+}
+
+func (m *heartbeatResponse) Code(c *codec.Coder) {
+	codec.Uint(c, &m.LogTime)
+	codec.Bool(c, &m.IsServing)
+	codec.Bytes(c, &m.State)
+}
+
+type lookupRequest struct {
+	Key string
+	// At is zero for the latest record.
+	At object.Timestamp
+	// CachedRevision is the revision of the caller's copy, or zero.
+	CachedRevision object.Timestamp
+}
+
+func (m *lookupRequest) Code(c *codec.Coder) {
+	codec.String(c, &m.Key)
+	codec.Uint(c, &m.At)
+	codec.Uint(c, &m.CachedRevision)
+}
+
+type lookupResponse struct {
+	// IsUnchanged says that the record has CachedRevision. Record is then omitted.
+	IsUnchanged bool
+	Record      *object.Record
+}
+
+func (m *lookupResponse) Code(c *codec.Coder) {
+	codec.Bool(c, &m.IsUnchanged)
+	codec.Optional(c, &m.Record)
+}
+
+func newLookupResponse(request *lookupRequest, record *object.Record) *lookupResponse {
+	if request.CachedRevision != 0 && record.GetRevision() == request.CachedRevision {
+		return &lookupResponse{IsUnchanged: true}
+	}
+	return &lookupResponse{Record: record}
+}
+
+type snapshotResponse struct {
+	Timestamp object.Timestamp
+}
+
+func (m *snapshotResponse) Code(c *codec.Coder) { codec.Uint(c, &m.Timestamp) }
+
+type listRequest struct {
+	Partition int
+	object.ListRequest
+}
+
+func (m *listRequest) Code(c *codec.Coder) {
+	codec.Int(c, &m.Partition)
+	m.ListRequest.Code(c)
+}
+
+type submitRequest struct {
+	// Transaction is an encoded object.Transaction.
+	Transaction []byte
+}
+
+func (m *submitRequest) Code(c *codec.Coder) { codec.Bytes(c, &m.Transaction) }
+
+type scanRequest struct {
+	Partition int
+	Cursor    executor.Cursor
+	Prefix    string
+	At        object.Timestamp
+}
+
+func (m *scanRequest) Code(c *codec.Coder) {
+	codec.Int(c, &m.Partition)
+	m.Cursor.Code(c)
+	codec.String(c, &m.Prefix)
+	codec.Uint(c, &m.At)
+}
+
+type scanInlineRequest struct {
+	Partition int
+	After     string
+	MaxBytes  int
+}
+
+func (m *scanInlineRequest) Code(c *codec.Coder) {
+	codec.Int(c, &m.Partition)
+	codec.String(c, &m.After)
+	codec.Int(c, &m.MaxBytes)
+}
+
+type recordsResponse struct {
+	Records []object.KeyedRecord
+}
+
+func (m *recordsResponse) Code(c *codec.Coder) { codec.Messages(c, &m.Records) }
+
+type usageRequest struct {
+	Partition int
+}
+
+func (m *usageRequest) Code(c *codec.Coder) { codec.Int(c, &m.Partition) }

@@ -1,0 +1,206 @@
+package router
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/executor"
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/transport"
+)
+
+func newReadCall(method transport.Method, partition int, request, response codec.Message) *call {
+	return &call{
+		method: method, class: transport.ClassRequest, partitions: executor.NewPartitionSet(partition),
+		hedgeDelay: readHedgeDelay, timeout: requestTimeout, request: request, accept: decodeInto(response),
+	}
+}
+
+// TryLookup implements object.Metadata.
+func (r *Router) TryLookup(key string) (*object.Record, bool) {
+	local := r.getReplica()
+	if local == nil {
+		return nil, false
+	}
+	partitions := local.GetState().Partitions
+	if len(partitions) == 0 {
+		return nil, false
+	}
+	partition := cluster.GetPartition(key, len(partitions))
+	if !slices.Contains(partitions[partition], r.config.Self) {
+		return nil, false
+	}
+	e, reported, err := local.GetExecutor(partition)
+	if err != nil {
+		return nil, false
+	}
+	record, _, ok := e.TryLookup(key, reported)
+	return record, ok
+}
+
+// Lookup implements object.Metadata. Each call sends its own request, because a
+// request that is already in flight may predate a completed write (H14).
+func (r *Router) Lookup(ctx context.Context, key string, at object.Timestamp) (*object.Record, object.Tier, error) {
+	if at == 0 {
+		if record, ok := r.TryLookup(key); ok {
+			return record, object.TierMemory, nil
+		}
+	}
+	return r.fetchRecord(ctx, methodLookup, key, at)
+}
+
+// Peek implements object.Metadata.
+func (r *Router) Peek(ctx context.Context, key string) (*object.Record, error) {
+	if record, ok := r.TryLookup(key); ok {
+		return record, nil
+	}
+	record, _, err := r.fetchRecord(ctx, methodPeek, key, 0)
+	return record, err
+}
+
+func (r *Router) fetchRecord(ctx context.Context, method transport.Method, key string, at object.Timestamp) (*object.Record, object.Tier, error) {
+	partitionCount, err := r.getPartitionCount()
+	if err != nil {
+		return nil, 0, err
+	}
+	var cached *object.Record
+	if r.cache != nil {
+		cached, _ = r.cache.GetIfPresent(key)
+	}
+	var response lookupResponse
+	request := &lookupRequest{Key: key, At: at, CachedRevision: cached.GetRevision()}
+	node, err := r.route(ctx, newReadCall(method, cluster.GetPartition(key, partitionCount), request, &response))
+	switch {
+	case err != nil:
+		return nil, 0, err
+	case response.IsUnchanged:
+		return cached, object.TierMemory, nil
+	case node == r.config.Self:
+		return response.Record, object.TierMemory, nil
+	}
+	// A peeked record may not be stable, so it is never cached.
+	if r.cache != nil && method == methodLookup {
+		if response.Record.GetRevision() > cached.GetRevision() {
+			r.cache.Set(key, response.Record)
+		} else if cached != nil && at == 0 {
+			r.cache.Invalidate(key)
+		}
+	}
+	clusterMap := r.GetMap()
+	if source := clusterMap.GetNode(node); source != nil && source.Site == r.getSite(clusterMap) {
+		return response.Record, object.TierNeighbor, nil
+	}
+	return response.Record, object.TierRemote, nil
+}
+
+// GetSnapshot implements object.Metadata.
+func (r *Router) GetSnapshot(ctx context.Context) (object.Timestamp, error) {
+	if local := r.getReplica(); local != nil {
+		if timestamp, err := local.GetSnapshot(); err == nil {
+			return timestamp, nil
+		}
+	}
+	var response snapshotResponse
+	_, err := r.route(ctx, &call{
+		method: methodGetSnapshot, class: transport.ClassRequest, hedgeDelay: readHedgeDelay, timeout: requestTimeout,
+		request: &codec.Empty{}, accept: decodeInto(&response),
+	})
+	return response.Timestamp, err
+}
+
+// GetUsage implements object.Metadata.
+func (r *Router) GetUsage(ctx context.Context, partition int) (usage object.Usage, err error) {
+	if err = r.checkPartition(partition); err == nil {
+		_, err = r.route(ctx, newReadCall(methodGetUsage, partition, &usageRequest{Partition: partition}, &usage))
+	}
+	return usage, err
+}
+
+func (r *Router) checkPartition(partition int) error {
+	count, err := r.getPartitionCount()
+	if err == nil && (partition < 0 || partition >= count) {
+		return fmt.Errorf("partition %d is not in [0, %d): %w", partition, count, object.ErrInvalid)
+	}
+	return err
+}
+
+// List implements object.Metadata.
+func (r *Router) List(ctx context.Context, request object.ListRequest) (object.ListPage, error) {
+	if request.Limit < 1 || request.Limit > object.MaxListLimit {
+		return object.ListPage{}, fmt.Errorf("list limit %d is not in [1, %d]: %w", request.Limit, object.MaxListLimit, object.ErrInvalid)
+	}
+	pages, err := r.listPartitions(ctx, request)
+	if err == nil && request.At == 0 {
+		var isConsistent bool
+		if request.At, isConsistent = selectSnapshot(pages); !isConsistent {
+			pages, err = r.listPartitions(ctx, request)
+		}
+	}
+	if err != nil {
+		return object.ListPage{}, err
+	}
+	return mergePages(pages, request.Limit, request.At), nil
+}
+
+func (r *Router) listPartitions(ctx context.Context, request object.ListRequest) ([]executor.PartialPage, error) {
+	partitionCount, err := r.getPartitionCount()
+	if err != nil {
+		return nil, err
+	}
+	pages := make([]executor.PartialPage, partitionCount)
+	group, ctx := errgroup.WithContext(ctx)
+	for partition := range pages {
+		group.Go(func() error {
+			_, err := r.route(ctx, newReadCall(methodList, partition, &listRequest{partition, request}, &pages[partition]))
+			return err
+		})
+	}
+	return pages, group.Wait()
+}
+
+// selectSnapshot returns a timestamp at which every page is valid or, with
+// isConsistent false, the timestamp at which to read them again.
+func selectSnapshot(pages []executor.PartialPage) (timestamp object.Timestamp, isConsistent bool) {
+	oldest, newest, unchangedSince := executor.Latest, object.Timestamp(0), object.Timestamp(0)
+	for index := range pages {
+		page := &pages[index]
+		oldest, newest, unchangedSince = min(oldest, page.Timestamp), max(newest, page.Timestamp), max(unchangedSince, page.UnchangedSince)
+	}
+	if unchangedSince <= oldest {
+		return oldest, true
+	}
+	return newest, false
+}
+
+// mergePages returns the first limit entries of pages, with each common prefix once.
+func mergePages(pages []executor.PartialPage, limit int, timestamp object.Timestamp) object.ListPage {
+	merged := object.ListPage{Timestamp: timestamp}
+	var entries []*object.ListEntry
+	for index := range pages {
+		merged.HasMore = merged.HasMore || pages[index].HasMore
+		for entryIndex := range pages[index].Entries {
+			entries = append(entries, &pages[index].Entries[entryIndex])
+		}
+	}
+	slices.SortFunc(entries, func(a, b *object.ListEntry) int { return strings.Compare(a.Key, b.Key) })
+	for _, entry := range entries {
+		switch count := len(merged.Entries); {
+		case count > 0 && merged.Entries[count-1].Key == entry.Key:
+			if entry.Version != 0 {
+				merged.Entries[count-1] = *entry
+			}
+		case count == limit:
+			merged.HasMore = true
+			return merged
+		default:
+			merged.Entries = append(merged.Entries, *entry)
+		}
+	}
+	return merged
+}

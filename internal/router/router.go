@@ -1,0 +1,238 @@
+// Package router implements object.Metadata on every node. It sends each call to
+// the nearest replica that can answer, fails over to the others, and serves the
+// calls that other routers send to this node's replica.
+package router
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/control"
+	"tierstore.example/tierstore/internal/metadata"
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/replica"
+	"tierstore.example/tierstore/internal/transport"
+)
+
+const (
+	heartbeatInterval = 300 * time.Millisecond
+	// heartbeatRetryInterval follows a heartbeat that failed or was not needed.
+	heartbeatRetryInterval = 50 * time.Millisecond
+	// heartbeatValidity is how long a successful heartbeat keeps IsServing true.
+	heartbeatValidity = 1500 * time.Millisecond
+	commandTimeout    = 10 * time.Second
+)
+
+// Config configures a Router.
+type Config struct {
+	Self cluster.NodeID
+	// Initial lists the nodes to contact until the cluster map is known.
+	Initial *cluster.Map
+	Network *transport.Network
+	// Service is nil on a node without the metadata role.
+	Service *metadata.Service
+	// CacheBytes limits the cache of records read from other nodes. Zero disables it.
+	CacheBytes int64
+	// Logger and Registerer may be nil.
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Router implements object.Metadata and cluster.Source.
+type Router struct {
+	config      Config
+	incarnation uint64
+	// cache holds records that a replica must confirm before each use (H14).
+	cache *otter.Cache[string, *object.Record]
+
+	clusterMap    atomic.Pointer[cluster.Map]
+	lastHeartbeat atomic.Pointer[heartbeatSample]
+	// avoidedUntil maps a cluster.NodeID to the time.Time until which it is tried last.
+	avoidedUntil sync.Map
+
+	hedgeCount, failoverCount prometheus.Counter
+
+	cancel context.CancelFunc
+	group  sync.WaitGroup
+}
+
+var _ object.Metadata = (*Router)(nil)
+
+// heartbeatSample is the log time that a serving replica reported.
+type heartbeatSample struct {
+	logTime    object.Timestamp
+	receivedAt time.Time
+}
+
+// New starts a Router and, on a metadata node, registers its handlers.
+func New(config Config) *Router {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	newCounter := func(name, help string) prometheus.Counter {
+		return promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{Namespace: "tierstore", Subsystem: "router", Name: name, Help: help})
+	}
+	r := &Router{
+		config: config, incarnation: rand.Uint64() | 1,
+		hedgeCount:    newCounter("hedges_total", "Requests also sent to another replica because the first had not replied."),
+		failoverCount: newCounter("failovers_total", "Attempts that failed with a retryable error."),
+	}
+	r.clusterMap.Store(config.Initial)
+	if config.CacheBytes > 0 {
+		r.cache = otter.Must(&otter.Options[string, *object.Record]{
+			MaximumWeight: uint64(config.CacheBytes),
+			Weigher:       func(key string, record *object.Record) uint32 { return uint32(len(key) + record.GetMemorySize()) },
+		})
+	}
+	if config.Service != nil {
+		r.registerHandlers()
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	r.cancel = cancel
+	r.group.Go(func() { r.runHeartbeats(ctx) })
+	return r
+}
+
+// Close stops the heartbeats.
+func (r *Router) Close() {
+	r.cancel()
+	r.group.Wait()
+}
+
+// ClearCache drops every cached record.
+func (r *Router) ClearCache() {
+	if r.cache != nil {
+		r.cache.InvalidateAll()
+	}
+}
+
+// getReplica returns the local replica, or nil if there is none or it is restarting.
+func (r *Router) getReplica() *replica.Replica {
+	if r.config.Service == nil {
+		return nil
+	}
+	return r.config.Service.GetReplica()
+}
+
+func (r *Router) isReplicaServing() bool {
+	local := r.getReplica()
+	return local != nil && local.IsServing()
+}
+
+// IsServing reports whether the local replica serves, or another did recently.
+func (r *Router) IsServing() bool {
+	if r.isReplicaServing() {
+		return true
+	}
+	sample := r.lastHeartbeat.Load()
+	return sample != nil && time.Since(sample.receivedAt) < heartbeatValidity
+}
+
+// GetLogTime implements object.Metadata.
+func (r *Router) GetLogTime() object.Timestamp {
+	local, sample := r.getReplica(), r.lastHeartbeat.Load()
+	switch {
+	case local != nil && (sample == nil || local.IsServing()):
+		return local.GetLogTime()
+	case sample != nil:
+		return sample.logTime.Add(time.Since(sample.receivedAt))
+	}
+	return 0
+}
+
+// GetMap implements cluster.Source.
+func (r *Router) GetMap() *cluster.Map {
+	if local := r.getReplica(); local != nil {
+		return r.adoptMap(&local.GetState().Map)
+	}
+	return r.clusterMap.Load()
+}
+
+// adoptMap keeps and returns the newer of candidate and the known map.
+func (r *Router) adoptMap(candidate *cluster.Map) *cluster.Map {
+	for {
+		known := r.clusterMap.Load()
+		if candidate.Version <= known.Version {
+			return known
+		}
+		if r.clusterMap.CompareAndSwap(known, candidate) {
+			return candidate
+		}
+	}
+}
+
+func (r *Router) runHeartbeats(ctx context.Context) {
+	for ctx.Err() == nil {
+		interval := heartbeatRetryInterval
+		if !r.isReplicaServing() && r.sendHeartbeat(ctx) == nil {
+			interval = heartbeatInterval
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(interval):
+		}
+	}
+}
+
+func (r *Router) sendHeartbeat(ctx context.Context) error {
+	_, err := r.route(ctx, &call{
+		method: methodHeartbeat, class: transport.ClassControl, hedgeDelay: readHedgeDelay, timeout: heartbeatValidity,
+		request: &heartbeatRequest{Incarnation: r.incarnation, MapVersion: r.GetMap().Version},
+		accept:  r.acceptHeartbeat,
+	})
+	return err
+}
+
+func (r *Router) acceptHeartbeat(payload []byte) error {
+	var response heartbeatResponse
+	if err := codec.Decode(payload, &response); err != nil {
+		return err
+	}
+	if len(response.State) > 0 {
+		state, err := control.DecodeState(response.State)
+		if err != nil {
+			r.config.Logger.Warn("heartbeat response has an invalid cluster state", "error", err)
+			return err
+		}
+		r.adoptMap(&state.Map)
+	}
+	if !response.IsServing {
+		return fmt.Errorf("replica has no roster lease: %w", object.ErrUnavailable)
+	}
+	r.lastHeartbeat.Store(&heartbeatSample{logTime: response.LogTime, receivedAt: time.Now()})
+	return nil
+}
+
+// AddNode adds node to the cluster map.
+func (r *Router) AddNode(ctx context.Context, node cluster.Node) error {
+	return r.proposeCommand(ctx, control.Command{Kind: control.AddNode, Node: node})
+}
+
+// SetDraining starts or cancels moving every replica off node id.
+func (r *Router) SetDraining(ctx context.Context, id cluster.NodeID, isDraining bool) error {
+	return r.proposeCommand(ctx, control.Command{Kind: control.SetDraining, Node: cluster.Node{ID: id, Draining: isDraining}})
+}
+
+// RemoveNode removes node id from the cluster map.
+func (r *Router) RemoveNode(ctx context.Context, id cluster.NodeID) error {
+	return r.proposeCommand(ctx, control.Command{Kind: control.RemoveNode, Node: cluster.Node{ID: id}})
+}
+
+func (r *Router) proposeCommand(ctx context.Context, command control.Command) error {
+	_, err := r.route(ctx, &call{
+		method: methodPropose, class: transport.ClassRequest, hedgeDelay: slowHedgeDelay, timeout: commandTimeout,
+		request: &command, accept: decodeInto(&codec.Empty{}),
+	})
+	return err
+}

@@ -1,0 +1,116 @@
+package router
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/executor"
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/transport"
+)
+
+const (
+	// barrierKey is named by the transaction that advances log time before a scan.
+	barrierKey      = ".tierstore/barrier"
+	barrierLifetime = 10 * time.Second
+	pageTimeout     = 20 * time.Second
+	pageHedgeDelay  = 2 * time.Second
+)
+
+// scanSession is the scan of one partition, which stays on the node that opened it.
+type scanSession struct {
+	node    cluster.NodeID
+	request scanRequest
+	page    recordsResponse
+}
+
+func newPageCall(method transport.Method, partition int, request codec.Message, response *recordsResponse) *call {
+	c := newReadCall(method, partition, request, response)
+	c.class, c.hedgeDelay, c.timeout = transport.ClassBulk, pageHedgeDelay, pageTimeout
+	return c
+}
+
+// Scan implements object.Metadata.
+func (r *Router) Scan(ctx context.Context, prefix string, visit func([]object.KeyedRecord) error) (object.Timestamp, error) {
+	at, err := r.advanceSnapshot(ctx)
+	if err != nil {
+		return 0, err
+	}
+	sessions := make([]scanSession, len(r.GetMap().Partitions))
+	defer r.endSessions(sessions)
+	group, groupCtx := errgroup.WithContext(ctx)
+	for partition := range sessions {
+		session := &sessions[partition]
+		session.request = scanRequest{Partition: partition, Cursor: executor.Cursor{Session: rand.Uint64()}, Prefix: prefix, At: at}
+		group.Go(func() (err error) {
+			session.node, err = r.route(groupCtx, newPageCall(methodScan, partition, &session.request, &session.page))
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return 0, err
+	}
+	// The partitions alternate, so that no session reaches its idle timeout.
+	for hasMore := true; hasMore; {
+		hasMore = false
+		for index := range sessions {
+			if session := &sessions[index]; len(session.page.Records) > 0 {
+				hasMore = true
+				if err := r.visitPage(ctx, session, visit); err != nil {
+					return 0, err
+				}
+			}
+		}
+	}
+	return at, nil
+}
+
+// advanceSnapshot returns a snapshot at about the current log time, even if the log is idle.
+func (r *Router) advanceSnapshot(ctx context.Context) (object.Timestamp, error) {
+	_, err := r.Submit(ctx, &object.Transaction{
+		ID: object.NewTransactionID(), Deadline: r.GetLogTime().Add(barrierLifetime),
+		Conditions: []object.Condition{{Kind: object.IfVersion, Key: barrierKey}},
+	})
+	if err != nil {
+		return 0, fmt.Errorf("scan barrier failed (%s): %w", err.Error(), object.ErrUnavailable)
+	}
+	return r.GetSnapshot(ctx)
+}
+
+// visitPage passes the session's page to visit and fetches the next.
+func (r *Router) visitPage(ctx context.Context, session *scanSession, visit func([]object.KeyedRecord) error) error {
+	records := session.page.Records
+	session.request.Cursor.After = records[len(records)-1].Key
+	if err := visit(records); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
+	return r.config.Network.Call(ctx, session.node, transport.ClassBulk, methodScan, &session.request, &session.page)
+}
+
+// endSessions releases the sessions that have not returned their last page.
+func (r *Router) endSessions(sessions []scanSession) {
+	for index := range sessions {
+		if session := &sessions[index]; len(session.page.Records) > 0 {
+			r.config.Network.Send(session.node, transport.ClassBulk, methodEndScan, &session.request)
+		}
+	}
+}
+
+// ScanInline implements object.Metadata.
+func (r *Router) ScanInline(ctx context.Context, partition int, after string, maxBytes int) ([]object.KeyedRecord, error) {
+	if err := r.checkPartition(partition); err != nil {
+		return nil, err
+	}
+	var response recordsResponse
+	request := &scanInlineRequest{Partition: partition, After: after, MaxBytes: min(maxBytes, transport.MaxPayloadBytes/2)}
+	_, err := r.route(ctx, newPageCall(methodScanInline, partition, request, &response))
+	return response.Records, err
+}
