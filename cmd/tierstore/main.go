@@ -19,7 +19,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	addGroup(root, "Run a cluster:", newDevCommand(), newInitCommand())
+	addGroup(root, "Run a cluster:", newDevCommand(), newInitCommand(), newNodeCommand())
 	addGroup(root, "Serve the volume:", newMountCommand(), newS3Command(), newCSICommand())
 	addGroup(root, "Work with objects:", newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newRemoveCommand(), newCopyCommand(), newWarmupCommand())
 	addGroup(root, "Inspect:", newStatusCommand(), newTopCommand(), newFsckCommand(), newBenchCommand())

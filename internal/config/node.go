@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 
+	"tierstore.example/tierstore/internal/metadata"
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/objectserver"
 	"tierstore.example/tierstore/internal/storage"
@@ -42,6 +43,7 @@ type Settings struct {
 	// InlineBudget limits the bytes of small values that the metadata service holds.
 	InlineBudget yamlfile.Size       `yaml:"inline_budget,omitempty"`
 	LogLevel     slog.Level          `yaml:"log_level,omitempty"`
+	Metadata     metadata.Tuning     `yaml:"metadata,omitempty"`
 	Storage      storage.Tuning      `yaml:"storage,omitempty"`
 	Limits       objectserver.Limits `yaml:"limits,omitempty"`
 	// S3, if set, starts an S3 endpoint.
@@ -74,6 +76,11 @@ func (s *Settings) GetDiskCache() int64 {
 	return int64(*s.DiskCache)
 }
 
+// GetInlineBudget returns InlineBudget or its default.
+func (s *Settings) GetInlineBudget() int64 {
+	return int64(cmp.Or(s.InlineBudget, metadata.DefaultInlineBudget))
+}
+
 // GetLimits returns Limits, with buffers that by default scale with the memory limit.
 func (s *Settings) GetLimits() objectserver.Limits {
 	const minBufferMiB = 32
@@ -94,7 +101,7 @@ func (s *Settings) Validate() error {
 	if min(s.Limits.MaxReads, s.Limits.MaxCommits, s.Limits.MaxBufferMiB) < 0 {
 		return fmt.Errorf("limits are %+v, expected none to be negative: %w", s.Limits, object.ErrInvalid)
 	}
-	return s.Storage.Validate()
+	return errors.Join(s.Metadata.Validate(), s.Storage.Validate())
 }
 
 // LoadNode reads and validates the file at path.

@@ -1,0 +1,102 @@
+package metadata
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tierstore.example/tierstore/internal/executor"
+	"tierstore.example/tierstore/internal/object"
+)
+
+func requireSuccess(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// createStore returns partition 0 with the flushed pair key=value.
+func createStore(t *testing.T) (*pebbleStores, executor.Store) {
+	t.Helper()
+	stores := &pebbleStores{
+		fs: vfs.Default, directory: t.TempDir(), cache: pebble.NewCache(1 << 20), memtableSize: 1 << 20, logger: slog.New(slog.DiscardHandler),
+	}
+	t.Cleanup(stores.cache.Unref)
+	store, err := stores.Open(0)
+	requireSuccess(t, err)
+	requireSuccess(t, store.Write([]executor.Pair{{Key: []byte("key"), Value: []byte("value")}}))
+	requireSuccess(t, store.Flush())
+	return stores, store
+}
+
+func TestFlushedWriteSurvivesReopen(t *testing.T) {
+	stores, store := createStore(t)
+	requireSuccess(t, store.Close())
+	store, err := stores.Open(0)
+	requireSuccess(t, err)
+	if value, err := store.Get([]byte("key")); string(value) != "value" {
+		t.Errorf("Get returned %q, %v, expected value", value, err)
+	}
+	requireSuccess(t, store.Close())
+	if partitions, err := stores.List(); !slices.Equal(partitions, []int{0}) {
+		t.Errorf("List returned %v, %v, expected [0]", partitions, err)
+	}
+	requireSuccess(t, errors.Join(stores.Remove(0), stores.Remove(0)))
+	if partitions, err := stores.List(); len(partitions) != 0 || err != nil {
+		t.Errorf("List after Remove returned %v, %v, expected no partition", partitions, err)
+	}
+}
+
+func TestCloseWithOpenSnapshots(t *testing.T) {
+	_, store := createStore(t)
+	closedSnapshot, err := store.NewSnapshot()
+	requireSuccess(t, err)
+	openSnapshot, err := store.NewSnapshot()
+	requireSuccess(t, err)
+	requireSuccess(t, store.Write([]executor.Pair{{Key: []byte("key")}}))
+	requireSuccess(t, closedSnapshot.Read(nil, nil, func(iterator executor.Iterator) error {
+		closedSnapshot.Close()
+		if !iterator.SeekGE([]byte("key")) || string(iterator.Value()) != "value" {
+			t.Error("snapshot lacks the value that was deleted after it")
+		}
+		return nil
+	}))
+	requireSuccess(t, store.Close())
+	_, getErr := store.Get([]byte("key"))
+	for index, err := range []error{getErr, store.Write(nil), store.Flush(), openSnapshot.Read(nil, nil, nil)} {
+		if !errors.Is(err, errClosed) {
+			t.Errorf("operation %d after Close returned %v, expected %v", index, err, errClosed)
+		}
+	}
+	openSnapshot.Close()
+}
+
+func TestDamagedFileIsReportedAsCorrupt(t *testing.T) {
+	for _, pattern := range []string{".sst", "MANIFEST-"} {
+		t.Run(pattern, func(t *testing.T) {
+			stores, store := createStore(t)
+			requireSuccess(t, store.Close())
+			names, err := stores.fs.List(stores.getPath(0))
+			requireSuccess(t, err)
+			for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, pattern) }) {
+				file, err := stores.fs.OpenReadWrite(stores.fs.PathJoin(stores.getPath(0), name), vfs.WriteCategoryUnspecified)
+				requireSuccess(t, err)
+				_, err = file.WriteAt([]byte("damage"), 10)
+				requireSuccess(t, errors.Join(err, file.Close()))
+			}
+			if store, err = stores.Open(0); err == nil {
+				_, err = store.Get([]byte("key"))
+				requireSuccess(t, store.Close())
+			}
+			if !errors.Is(err, object.ErrCorrupt) {
+				t.Errorf("error is %v, expected %v", err, object.ErrCorrupt)
+			}
+		})
+	}
+}

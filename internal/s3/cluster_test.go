@@ -1,0 +1,127 @@
+package s3_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"tierstore.example/tierstore/internal/localcluster"
+	"tierstore.example/tierstore/internal/localcluster/localclustertest"
+	"tierstore.example/tierstore/internal/s3"
+)
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func generateContent(size int) []byte {
+	content := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content) // It never fails.
+	return content
+}
+
+func startCluster(t testing.TB, options localcluster.Options) (*localcluster.Cluster, s3.AccessKey) {
+	c := localclustertest.Start(t, options)
+	key, err := c.GetS3AccessKey(t.Context())
+	requireNoError(t, err)
+	return c, key
+}
+
+// connectSite returns the SDK, with its default retries, at a node of site.
+func connectSite(c *localcluster.Cluster, key s3.AccessKey, site int) *awss3.Client {
+	return awss3.New(awss3.Options{
+		BaseEndpoint: &c.GetS3URLs(site)[0], Region: "us-east-1", UsePathStyle: true, HTTPClient: &http.Client{Transport: &http.Transport{}},
+		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
+			return aws.Credentials{AccessKeyID: key.ID, SecretAccessKey: key.Secret}, nil
+		}),
+	})
+}
+
+func readObject(ctx context.Context, sdk *awss3.Client, key string, options ...func(*awss3.Options)) ([]byte, error) {
+	output, err := sdk.GetObject(ctx, &awss3.GetObjectInput{Bucket: aws.String("bucket"), Key: &key}, options...)
+	if err != nil {
+		return nil, err
+	}
+	defer output.Body.Close()
+	return io.ReadAll(output.Body)
+}
+
+func TestMountAndS3ShowTheSameObjects(t *testing.T) {
+	c, key := startCluster(t, localcluster.Options{Mount: true})
+	sdk, bucket, directory := connectSite(c, key, 0), aws.String("bucket"), filepath.Join(c.GetMountPath(1), "bucket")
+	requireNoError(t, os.Mkdir(directory, 0o755))
+	put, err := sdk.PutObject(t.Context(), &awss3.PutObjectInput{Bucket: bucket, Key: aws.String("a/b"), Body: strings.NewReader("from S3")})
+	requireNoError(t, err)
+	file, err := os.OpenFile(directory+"/a/b", os.O_RDWR, 0)
+	requireNoError(t, err)
+	_, err = file.WriteAt([]byte("FROM"), 0)
+	requireNoError(t, errors.Join(err, file.Close()))
+	if actual, err := readObject(t.Context(), sdk, "a/b"); err != nil || string(actual) != "FROM S3" {
+		t.Fatalf("GetObject after a write through the mount = %q, %v, expected \"FROM S3\"", actual, err)
+	}
+	if _, err := sdk.PutObject(t.Context(), &awss3.PutObjectInput{Bucket: bucket, Key: aws.String("a/b"), IfMatch: put.ETag}); getStatus(err) != http.StatusPreconditionFailed {
+		t.Fatalf("PutObject with the ETag from before that write: %v, expected status 412", err)
+	}
+	requireNoError(t, os.Mkdir(directory+"/empty", 0o755))
+	_, err = sdk.DeleteObject(t.Context(), &awss3.DeleteObjectInput{Bucket: bucket, Key: aws.String("a/b")})
+	requireNoError(t, err)
+	listed, err := sdk.ListObjectsV2(t.Context(), &awss3.ListObjectsV2Input{Bucket: bucket})
+	requireNoError(t, err)
+	if entries, err := os.ReadDir(directory); err != nil || len(entries) != 1 || len(listed.Contents) != 1 || *listed.Contents[0].Key != "empty/" {
+		t.Fatalf("the mount lists %v, %v, and S3 lists %d keys, expected the directory empty in both", entries, err, len(listed.Contents))
+	}
+}
+
+func getStatus(err error) int {
+	if responseErr, ok := errors.AsType[*awshttp.ResponseError](err); ok {
+		return responseErr.HTTPStatusCode()
+	}
+	return 0
+}
+
+func TestUploadContinuesInAnotherSiteAndCutOffSiteRefuses(t *testing.T) {
+	c, key := startCluster(t, localcluster.Options{RoundTrips: localcluster.DefaultRoundTrips})
+	lost, surviving := connectSite(c, key, 0), connectSite(c, key, 1)
+	bucket, objectKey, content := aws.String("bucket"), aws.String("key"), generateContent(6<<20)
+	_, err := lost.CreateBucket(t.Context(), &awss3.CreateBucketInput{Bucket: bucket})
+	requireNoError(t, err)
+	_, err = lost.PutObject(t.Context(), &awss3.PutObjectInput{Bucket: bucket, Key: objectKey, Body: strings.NewReader("old")})
+	requireNoError(t, err)
+	u, err := lost.CreateMultipartUpload(t.Context(), &awss3.CreateMultipartUploadInput{Bucket: bucket, Key: objectKey})
+	requireNoError(t, err)
+	uploadPart := func(sdk *awss3.Client, number int32, data []byte) types.CompletedPart {
+		output, err := sdk.UploadPart(t.Context(), &awss3.UploadPartInput{Bucket: bucket, Key: objectKey, UploadId: u.UploadId, PartNumber: &number, Body: bytes.NewReader(data)})
+		requireNoError(t, err)
+		return types.CompletedPart{PartNumber: &number, ETag: output.ETag}
+	}
+	first := uploadPart(lost, 1, content[:5<<20])
+
+	localclustertest.InjectFault(t, c, localcluster.ActionPartition, "site:0")
+	localclustertest.InjectFault(t, c, localcluster.ActionKill, "node:s2n1")
+	_, err = surviving.CompleteMultipartUpload(t.Context(), &awss3.CompleteMultipartUploadInput{
+		Bucket: bucket, Key: objectKey, UploadId: u.UploadId,
+		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{first, uploadPart(surviving, 2, content[5<<20:])}},
+	})
+	requireNoError(t, err)
+	if actual, err := readObject(t.Context(), lost, "key", func(options *awss3.Options) { options.Retryer = aws.NopRetryer{} }); getStatus(err) != http.StatusServiceUnavailable {
+		t.Errorf("GetObject in the cut-off site = %.20q, %v, expected status 503", actual, err)
+	}
+	if actual, err := readObject(t.Context(), connectSite(c, key, 2), "key"); err != nil || !bytes.Equal(actual, content) {
+		t.Errorf("GetObject in the third site = %d bytes, %v, expected both parts", len(actual), err)
+	}
+}
