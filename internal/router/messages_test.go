@@ -1,0 +1,47 @@
+package router
+
+import (
+	"testing"
+
+	"tierstore.example/tierstore/internal/codec/codectest"
+	"tierstore.example/tierstore/internal/executor"
+	"tierstore.example/tierstore/internal/object"
+)
+
+func FuzzHeartbeatRequest(f *testing.F) {
+	codectest.FuzzMessage(f, heartbeatRequest{Incarnation: 1, MapVersion: 2})
+}
+
+func FuzzHeartbeatResponse(f *testing.F) {
+	codectest.FuzzMessage(f, heartbeatResponse{LogTime: 1, IsServing: true, State: []byte("{}")})
+}
+
+func FuzzLookupRequest(f *testing.F) {
+	codectest.FuzzMessage(f, lookupRequest{Key: "a", At: 1, CachedRevision: 2})
+}
+
+func FuzzLookupResponse(f *testing.F) {
+	codectest.FuzzMessage(f, lookupResponse{IsUnchanged: true}, lookupResponse{Record: newRecord(1)})
+}
+
+func FuzzSnapshotResponse(f *testing.F) { codectest.FuzzMessage(f, snapshotResponse{Timestamp: 1}) }
+
+func FuzzListRequest(f *testing.F) {
+	codectest.FuzzMessage(f, listRequest{1, object.ListRequest{Prefix: "a/", After: "a/b", Delimiter: "/", Limit: 2, At: 3}})
+}
+
+func FuzzSubmitRequest(f *testing.F) { codectest.FuzzMessage(f, submitRequest{Transaction: []byte{1}}) }
+
+func FuzzScanRequest(f *testing.F) {
+	codectest.FuzzMessage(f, scanRequest{Partition: 1, Cursor: executor.Cursor{Session: 2, After: "a"}, Prefix: "a", At: 3})
+}
+
+func FuzzScanInlineRequest(f *testing.F) {
+	codectest.FuzzMessage(f, scanInlineRequest{Partition: 1, After: "a", MaxBytes: 2})
+}
+
+func FuzzRecordsResponse(f *testing.F) {
+	codectest.FuzzMessage(f, recordsResponse{Records: []object.KeyedRecord{{Key: "a", Record: newRecord(1)}}})
+}
+
+func FuzzUsageRequest(f *testing.F) { codectest.FuzzMessage(f, usageRequest{Partition: 1}) }
