@@ -1,0 +1,219 @@
+package simulation
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/control"
+	"tierstore.example/tierstore/internal/history"
+	"tierstore.example/tierstore/internal/object"
+)
+
+const (
+	// healTimeout exceeds the longest probation plus the longest grace period.
+	healTimeout = 30 * time.Second
+	// healedDuration is the time for which a healed cluster stays ready.
+	healedDuration = time.Second
+	// requestTimeout bounds a request to a healed cluster.
+	requestTimeout = 3 * time.Second
+)
+
+type hashKey struct {
+	partition int
+	timestamp object.Timestamp
+}
+
+// agreement holds the first observation of each fact that all replicas must share.
+type agreement struct {
+	states   map[uint64]*control.State
+	hashes   map[hashKey]uint64
+	versions map[history.Value]object.Timestamp
+}
+
+func (s *simulator) watchAgreement() {
+	s.agreement = agreement{make(map[uint64]*control.State), make(map[hashKey]uint64), make(map[history.Value]object.Timestamp)}
+	var check func()
+	check = func() {
+		s.schedule(100*time.Millisecond, check)
+		for _, n := range s.nodes {
+			if n.process != nil {
+				s.checkState(n)
+				s.checkHashes(n)
+			}
+		}
+	}
+	check()
+}
+
+func (s *simulator) checkState(n *node) {
+	state := n.process.replica.GetState()
+	if first := s.agreement.states[state.Version]; first == nil {
+		s.agreement.states[state.Version] = state
+		s.logf("map %d: roster %v, voters %x, previous %x, partitions %v", state.Version, getRosterSummary(state), state.VoterIDs, state.PreviousVoterIDs, state.Partitions)
+	} else if state.Version > 0 && !reflect.DeepEqual(first, state) {
+		s.fail("%s has the cluster map %s, and another node had %s", n.Name, state.Encode(), first.Encode())
+	}
+}
+
+// getRosterSummary returns the members' node IDs, negated for revoked members.
+func getRosterSummary(state *control.State) (ids []int) {
+	for _, member := range state.Roster {
+		if member.RevokedAt == 0 {
+			ids = append(ids, int(member.Node))
+		} else {
+			ids = append(ids, -int(member.Node))
+		}
+	}
+	return ids
+}
+
+func (s *simulator) checkHashes(n *node) {
+	for partition := range s.config.PartitionCount {
+		e, _, err := n.process.replica.GetExecutor(partition)
+		if err != nil {
+			continue
+		}
+		for _, sample := range e.GetProgress().Hashes {
+			key := hashKey{partition, sample.Timestamp}
+			if first, found := s.agreement.hashes[key]; found && first != sample.Hash {
+				s.fail("partition %d has hash %x at timestamp %d on %s, and %x elsewhere", partition, sample.Hash, sample.Timestamp, n.Name, first)
+			}
+			s.agreement.hashes[key] = sample.Hash
+		}
+	}
+}
+
+// checkVersion requires that the writer and all readers of value see one version.
+func (s *simulator) checkVersion(value history.Value, version object.Timestamp) {
+	if first, found := s.agreement.versions[value]; found && first != version {
+		s.fail("value %d has the versions %d and %d", value, first, version)
+	}
+	s.agreement.versions[value] = version
+}
+
+func (s *simulator) traceStatus() {
+	for _, n := range s.nodes {
+		if n.process != nil && s.trace != nil {
+			status, _ := json.Marshal(n.process.replica.GetStatus())
+			s.logf("%s status %s", n.Name, status)
+		}
+	}
+}
+
+// getUnhealedReason returns "" if every node is ready and no role is moving.
+func (s *simulator) getUnhealedReason() string {
+	for _, n := range s.nodes {
+		if n.process == nil {
+			return n.Name + " is down"
+		}
+		if !n.process.replica.GetStatus().IsReady {
+			return n.Name + " is not ready"
+		}
+		state := n.process.replica.GetState()
+		if len(state.PreviousVoterIDs) > 0 {
+			return n.Name + " sees a change of voters"
+		}
+		for partition, replicas := range state.Partitions {
+			if len(replicas) != 2*cluster.SiteCount {
+				return fmt.Sprintf("%s sees partition %d on nodes %v", n.Name, partition, replicas)
+			}
+		}
+	}
+	return ""
+}
+
+func (s *simulator) waitUntilHealed() {
+	unhealedAt, reason := s.now, "the cluster has not been observed"
+	s.runUntil(healTimeout, func() string {
+		if current := s.getUnhealedReason(); current != "" {
+			unhealedAt, reason = s.now, current
+		}
+		if s.now-unhealedAt < healedDuration {
+			return reason
+		}
+		return ""
+	})
+	s.logf("healed")
+}
+
+func (s *simulator) runsKey(n *node, key int) bool {
+	return slices.Contains(n.process.replica.GetState().Partitions[s.getPartition(key)], n.ID)
+}
+
+// checkCommits requires that one submission commits at each node with an executor.
+func (s *simulator) checkCommits() {
+	if s.err != nil {
+		return
+	}
+	transactions := make([]*transaction, len(s.nodes))
+	for index, n := range s.nodes {
+		keys := slices.DeleteFunc(s.chooseKeys(keyCount), func(key int) bool { return !s.runsKey(n, key) })
+		if len(keys) > 0 {
+			transactions[index] = s.newTransaction(n.process, keys[:1], nil)
+			s.submitTransaction(n.process, transactions[index])
+		}
+	}
+	s.runUntil(requestTimeout, func() string {
+		if index := slices.IndexFunc(transactions, func(t *transaction) bool { return t != nil && t.outcome == nil }); index >= 0 {
+			return s.nodes[index].Name + " does not commit"
+		}
+		return ""
+	})
+}
+
+// auditKeys reads every key at every replica, both the latest record, for the
+// history, and the record at one snapshot, which all replicas must agree on.
+func (s *simulator) auditKeys() {
+	if s.err != nil {
+		return
+	}
+	snapshot, err := s.nodes[0].process.replica.GetSnapshot()
+	if err != nil {
+		s.fail("take a snapshot of the healed cluster: %v", err)
+		return
+	}
+	pendingCount := 0
+	versions := make(map[int]object.Timestamp)
+	for _, n := range s.nodes {
+		for key := range keyCount {
+			if !s.runsKey(n, key) {
+				continue
+			}
+			pendingCount += 2
+			s.startLookup(n.process, key, func(*object.Record) { pendingCount-- })
+			s.readKey(n.process, key, snapshot, func(record *object.Record) {
+				pendingCount--
+				if first, found := versions[key]; found && first != record.GetVersion() {
+					s.fail("key %d has version %d on %s, and %d elsewhere", key, record.GetVersion(), n.Name, first)
+				}
+				versions[key] = record.GetVersion()
+			})
+		}
+	}
+	s.runUntil(requestTimeout, func() string {
+		if pendingCount > 0 {
+			return fmt.Sprintf("%d reads of the audit have no result", pendingCount)
+		}
+		return ""
+	})
+}
+
+// checkHistory also runs after another check has failed, and adds its findings.
+func (s *simulator) checkHistory() {
+	for _, t := range s.clients.transactions {
+		if t.outcome == nil {
+			t.operation.Return, t.operation.Outcome = s.now, history.Failed
+			if t.undecidedCount > 0 {
+				s.counts["undecided"]++
+				t.operation.Outcome = history.Unknown
+			}
+		}
+		s.clients.history.Record(t.operation)
+	}
+	s.err = errors.Join(s.err, s.clients.history.Check(history.Options{FormatKey: formatKey}).Err())
+}

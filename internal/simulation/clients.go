@@ -1,0 +1,274 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/executor"
+	"tierstore.example/tierstore/internal/history"
+	"tierstore.example/tierstore/internal/object"
+)
+
+const (
+	keyCount = 24
+	// transactionLifetime is the time for which a client retries a transaction.
+	transactionLifetime = 4 * time.Second
+)
+
+type clientState struct {
+	isStopped    bool
+	history      history.History
+	lastValue    history.Value
+	transactions []*transaction
+}
+
+// transaction is one ID, with all its submissions.
+type transaction struct {
+	object.Transaction
+	operation history.Operation
+	// outcome is the first outcome that any submission returned.
+	outcome *object.Outcome
+	// undecidedCount counts the submissions that may be in the log.
+	undecidedCount int
+}
+
+func formatKey(key history.Key) string { return fmt.Sprintf("directory%d/key%d", key%3, key) }
+
+func (s *simulator) getPartition(key int) int {
+	return cluster.GetPartition(formatKey(history.Key(key)), s.config.PartitionCount)
+}
+
+func (s *simulator) startClients() {
+	if s.clients.isStopped {
+		return
+	}
+	s.schedule(s.drawDuration(0, 4*time.Millisecond), s.startClients)
+	p := chooseOne(s, s.nodes...).process
+	if p == nil {
+		return
+	}
+	switch choice := s.random.IntN(100); {
+	case choice < 75:
+		s.startLookup(p, s.chooseKeys(1)[0], nil)
+	case choice < 85:
+		s.startSnapshotRead(p, s.chooseKeys(2+s.random.IntN(3)), nil)
+	case choice < 96:
+		keys := s.chooseKeys(1 + s.random.IntN(3))
+		s.startSnapshotRead(p, keys, func(records []*object.Record) { s.startUpdate(p, keys, records) })
+	default:
+		s.startUpdate(p, s.chooseKeys(1+s.random.IntN(2)), nil)
+	}
+}
+
+// stopClients starts no more operations and lets the retries end.
+func (s *simulator) stopClients() {
+	s.clients.isStopped = true
+	s.runFor(500 * time.Millisecond)
+}
+
+func (s *simulator) chooseKeys(count int) []int { return s.random.Perm(keyCount)[:count] }
+
+// chooseProcess returns preferred if by its own map it runs one of partitions,
+// and otherwise a random process that does, or nil.
+func (s *simulator) chooseProcess(preferred *process, partitions executor.PartitionSet) *process {
+	var candidates []*process
+	for _, n := range s.nodes {
+		if n.process == nil {
+			continue
+		}
+		for partition, replicas := range n.process.replica.GetState().Partitions {
+			if partitions.Contains(partition) && slices.Contains(replicas, n.ID) {
+				candidates = append(candidates, n.process)
+			}
+		}
+	}
+	switch {
+	case slices.Contains(candidates, preferred):
+		return preferred
+	case len(candidates) == 0:
+		return nil
+	}
+	return chooseOne(s, candidates...)
+}
+
+// checkError counts the errors that a client may get, and fails on any other.
+func (s *simulator) checkError(operation string, err error) {
+	for _, expected := range []error{object.ErrUnknownOutcome, object.ErrUnavailable, object.ErrOverloaded, object.ErrExpired} {
+		if errors.Is(err, expected) {
+			s.counts[operation+" "+expected.Error()]++
+			return
+		}
+	}
+	s.fail("%s returned an unexpected error: %v", operation, err)
+}
+
+// readKey reads key at p, as the object server does. It calls done on success.
+func (s *simulator) readKey(p *process, key int, at object.Timestamp, done func(*object.Record)) {
+	name := formatKey(history.Key(key))
+	s.scheduleOn(p, s.drawDuration(0, 200*time.Microsecond), func() {
+		e, reported, err := p.replica.GetExecutor(s.getPartition(key))
+		if err != nil {
+			s.checkError("read", err)
+			return
+		}
+		// A pause or a new batch may come between the lease check and the read.
+		s.scheduleOn(p, s.drawDuration(0, 200*time.Microsecond), func() {
+			if at == executor.Latest {
+				if record, _, ok := e.TryLookup(name, reported); ok {
+					done(record)
+					return
+				}
+			}
+			e.Lookup(name, at, reported, func(record *object.Record, err error) {
+				if err != nil {
+					s.checkError("read", err)
+					return
+				}
+				done(record)
+			})
+		})
+	})
+}
+
+func (s *simulator) newReadAccess(key int, record *object.Record) history.Access {
+	access := history.Access{Key: history.Key(key), Kind: history.Read}
+	if record == nil {
+		return access
+	}
+	if data, _ := record.Value.GetBytes(); len(data) >= 8 {
+		access.Value = history.Value(binary.LittleEndian.Uint64(data))
+		s.checkVersion(access.Value, record.Version)
+	} else {
+		s.fail("key %d has the value %x, which no client wrote", key, data)
+	}
+	return access
+}
+
+// startLookup reads the latest record of key. done may be nil.
+func (s *simulator) startLookup(p *process, key int, done func(*object.Record)) {
+	calledAt := s.now
+	s.readKey(p, key, executor.Latest, func(record *object.Record) {
+		s.counts["lookup"]++
+		access := s.newReadAccess(key, record)
+		s.clients.history.Record(history.Operation{Site: p.node.Site, Call: calledAt, Return: s.now, Accesses: []history.Access{access}})
+		if done != nil {
+			done(record)
+		}
+	})
+}
+
+// startSnapshotRead takes a snapshot at p and reads keys at any nodes. done may be nil.
+func (s *simulator) startSnapshotRead(p *process, keys []int, done func([]*object.Record)) {
+	operation := history.Operation{Site: p.node.Site, Call: s.now}
+	s.scheduleOn(p, s.drawDuration(0, 200*time.Microsecond), func() {
+		snapshot, err := p.replica.GetSnapshot()
+		if err != nil {
+			s.checkError("snapshot", err)
+			return
+		}
+		records := make([]*object.Record, len(keys))
+		for index, key := range keys {
+			reader := s.chooseProcess(chooseOne(s, p, p, nil), executor.NewPartitionSet(s.getPartition(key)))
+			if reader == nil {
+				return
+			}
+			s.readKey(reader, key, snapshot, func(record *object.Record) {
+				records[index] = record
+				if operation.Accesses = append(operation.Accesses, s.newReadAccess(key, record)); len(operation.Accesses) < len(keys) {
+					return
+				}
+				s.counts["snapshot read"]++
+				operation.Return = s.now
+				s.clients.history.Record(operation)
+				if done != nil {
+					s.schedule(0, func() { done(records) })
+				}
+			})
+		}
+	})
+}
+
+// newTransaction writes keys. If records is not nil, it requires that the keys
+// still have those versions, and may leave all keys but the first unwritten.
+func (s *simulator) newTransaction(p *process, keys []int, records []*object.Record) *transaction {
+	t := &transaction{operation: history.Operation{Site: p.node.Site, Call: s.now}}
+	t.ID = object.TransactionID{s.random.Uint64(), s.random.Uint64()}
+	t.Deadline = p.replica.GetLogTime().Add(transactionLifetime)
+	for index, record := range records {
+		t.Conditions = append(t.Conditions, object.Condition{Key: formatKey(history.Key(keys[index])), Version: record.GetVersion()})
+		t.operation.Accesses = append(t.operation.Accesses, s.newReadAccess(keys[index], record))
+	}
+	s.clients.lastValue++
+	data := make([]byte, chooseOne(s, 8, 64, 2048))
+	binary.LittleEndian.PutUint64(data, uint64(s.clients.lastValue))
+	for index, key := range keys {
+		if index == 0 || records == nil || s.drawBool(0.7) {
+			t.Mutations = append(t.Mutations, object.Mutation{Kind: object.Put, Key: formatKey(history.Key(key)), Value: object.NewInlineValue(data)})
+			t.operation.Accesses = append(t.operation.Accesses, history.Access{Key: history.Key(key), Kind: history.Write, Value: s.clients.lastValue})
+		}
+	}
+	s.clients.transactions = append(s.clients.transactions, t)
+	return t
+}
+
+func (s *simulator) startUpdate(p *process, keys []int, records []*object.Record) {
+	s.retryTransaction(p, s.newTransaction(p, keys, records))
+}
+
+// retryTransaction submits t at preferred and then elsewhere until it is decided.
+func (s *simulator) retryTransaction(preferred *process, t *transaction) {
+	if t.outcome != nil && s.drawBool(0.9) || s.clients.isStopped || s.now-t.operation.Call > transactionLifetime+time.Second {
+		return
+	}
+	if p := s.chooseProcess(preferred, executor.GetRoute(&t.Transaction, s.config.PartitionCount).Voters); p != nil {
+		s.submitTransaction(p, t)
+	}
+	s.schedule(s.drawDuration(20*time.Millisecond, time.Second), func() { s.retryTransaction(nil, t) })
+}
+
+func (s *simulator) submitTransaction(p *process, t *transaction) {
+	s.scheduleOn(p, s.drawDuration(0, 200*time.Microsecond), func() {
+		t.undecidedCount++
+		isAnswered := false
+		p.replica.Submit(&t.Transaction, codec.Append(nil, &t.Transaction), func(outcome object.Outcome, err error) {
+			if isAnswered {
+				s.fail("%s answered one submission of transaction %x twice", p.node.Name, t.ID)
+			}
+			isAnswered = true
+			if err == nil {
+				s.recordOutcome(t, outcome)
+				return
+			}
+			s.checkError("submit", err)
+			if !errors.Is(err, object.ErrUnknownOutcome) {
+				t.undecidedCount--
+			}
+		})
+	})
+}
+
+func (s *simulator) recordOutcome(t *transaction, outcome object.Outcome) {
+	switch {
+	case outcome.Status == object.StatusExpired:
+		s.counts["submit after deadline"]++
+	case t.outcome != nil:
+		s.counts["repeated outcome"]++
+		if outcome.Status != t.outcome.Status || outcome.Version != t.outcome.Version {
+			s.fail("transaction %x has the outcomes %+v and %+v", t.ID, *t.outcome, outcome)
+		}
+	case outcome.Status == object.StatusApplied:
+		s.counts["commit"]++
+		t.outcome, t.operation.Return, t.operation.Outcome = &outcome, s.now, history.Succeeded
+		s.checkVersion(t.operation.Accesses[len(t.operation.Accesses)-1].Value, outcome.Version)
+	case outcome.Status == object.StatusConflict && len(t.Conditions) > 0:
+		s.counts["conflict"]++
+		t.outcome, t.operation.Return, t.operation.Outcome = &outcome, s.now, history.Failed
+	default:
+		s.fail("transaction %x has the unexpected outcome %+v", t.ID, outcome)
+	}
+}

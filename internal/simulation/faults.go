@@ -1,0 +1,247 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"tierstore.example/tierstore/internal/cluster"
+)
+
+// faultState describes the current round.
+type faultState struct {
+	// endsAt is the time by which every fault is removed.
+	endsAt time.Duration
+	// expendable is one site and one more node. Only they may lose data.
+	expendable []*node
+	// allowsRollback confines outages to expendable, because an undetected
+	// rollback and an unreachable node both count against the fault model (H21).
+	allowsRollback bool
+}
+
+type fault struct {
+	name   string
+	inject func(s *simulator, targets []*node, duration time.Duration)
+	// losesData restricts the targets to the expendable nodes.
+	losesData bool
+}
+
+var (
+	commonFaults = []fault{
+		{name: "delay", inject: (*simulator).delayLinks},
+		{name: "stall", inject: (*simulator).stallLinks},
+		{name: "loss", inject: (*simulator).loseMessages},
+		{name: "reordering", inject: (*simulator).reorderMessages},
+		{name: "partition", inject: (*simulator).isolateNodes},
+		{name: "one-way partition", inject: (*simulator).cutOneWay},
+		{name: "link cut", inject: (*simulator).cutSingleLinks},
+		{name: "pause", inject: (*simulator).pauseNodes},
+		{name: "crash", inject: (*simulator).crashNodes},
+		{name: "cluster crash", inject: (*simulator).crashCluster},
+		{name: "slow disk", inject: (*simulator).slowDisks},
+		{name: "sync failure", inject: (*simulator).failSyncs},
+		{name: "wipe", inject: (*simulator).wipeDisks, losesData: true},
+	}
+	rollbackFault = fault{name: "rollback", inject: (*simulator).rollBackDisks, losesData: true}
+)
+
+// injectFaults runs a round of faults, and returns when all are removed.
+func (s *simulator) injectFaults(duration time.Duration) {
+	site := s.random.IntN(cluster.SiteCount)
+	s.faults = faultState{
+		endsAt:         s.now + duration,
+		expendable:     append(s.getSiteNodes(site), chooseOne(s, s.getOtherNodes(s.getSiteNodes(site))...)),
+		allowsRollback: s.drawBool(0.3),
+	}
+	// A random subset of the kinds reaches states that the full mix would not.
+	enabled := []fault{chooseOne(s, commonFaults...)}
+	for _, candidate := range commonFaults {
+		if s.drawBool(0.5) {
+			enabled = append(enabled, candidate)
+		}
+	}
+	if s.faults.allowsRollback {
+		enabled = append(enabled, rollbackFault, rollbackFault, rollbackFault)
+	}
+	s.logf("round of %v, expendable %v, rollback %t", duration, getNodeIDs(s.faults.expendable), s.faults.allowsRollback)
+	maxGap := chooseOne(s, 400*time.Millisecond, 1200*time.Millisecond, 2500*time.Millisecond)
+	for s.err == nil && s.now < s.faults.endsAt {
+		if s.faults.allowsRollback {
+			s.backUpDisks()
+		}
+		s.injectFault(chooseOne(s, enabled...))
+		s.runFor(min(s.drawDuration(0, maxGap), s.faults.endsAt-s.now))
+	}
+	for _, n := range s.nodes {
+		n.disk.failsNextSync = false
+	}
+	s.logf("faults end")
+}
+
+func (s *simulator) injectFault(f fault) {
+	targets := s.chooseTargets(f.losesData || s.faults.allowsRollback)
+	limit := chooseOne(s, 300*time.Millisecond, time.Second, 2*time.Second, 8*time.Second)
+	duration := min(s.drawDuration(limit/8, limit), s.faults.endsAt-s.now)
+	s.counts[f.name]++
+	s.logf("fault: %s of %v for %v", f.name, getNodeIDs(targets), duration)
+	f.inject(s, targets, duration)
+}
+
+// chooseTargets returns one node, a site, a site plus a node, or any subset.
+func (s *simulator) chooseTargets(isConfined bool) []*node {
+	candidates, site := s.nodes, s.random.IntN(cluster.SiteCount)
+	if isConfined {
+		candidates, site = s.faults.expendable, s.faults.expendable[0].Site
+	}
+	switch s.random.IntN(6) {
+	case 0, 1:
+		return []*node{chooseOne(s, candidates...)}
+	case 2, 3:
+		return s.getSiteNodes(site)
+	case 4:
+		return s.faults.expendable
+	default:
+		return slices.DeleteFunc(slices.Clone(candidates), func(*node) bool { return s.drawBool(0.5) })
+	}
+}
+
+func (s *simulator) getSiteNodes(site int) []*node {
+	return slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n.Site != site })
+}
+
+func (s *simulator) getOtherNodes(excluded []*node) []*node {
+	return slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(excluded, n) })
+}
+
+func getNodeIDs(nodes []*node) (ids []cluster.NodeID) {
+	for _, n := range nodes {
+		ids = append(ids, n.ID)
+	}
+	return ids
+}
+
+// changeLinks calls change with 1 for each link from sources to destinations,
+// and with -1 after duration.
+func (s *simulator) changeLinks(sources, destinations []*node, duration time.Duration, change func(l *link, sign int)) {
+	for _, from := range sources {
+		for _, to := range destinations {
+			change(s.getLink(from, to), 1)
+			s.schedule(duration, func() { change(s.getLink(from, to), -1) })
+		}
+	}
+}
+
+func (s *simulator) changeBothWays(targets, peers []*node, duration time.Duration, change func(l *link, sign int)) {
+	s.changeLinks(targets, peers, duration, change)
+	s.changeLinks(peers, targets, duration, change)
+}
+
+func (s *simulator) changeOneWay(targets, peers []*node, duration time.Duration, change func(l *link, sign int)) {
+	if s.drawBool(0.5) {
+		targets, peers = peers, targets
+	}
+	s.changeLinks(targets, peers, duration, change)
+}
+
+func cutLink(l *link, sign int) { l.cutCount += sign }
+
+func (s *simulator) delayLinks(targets []*node, duration time.Duration) {
+	delay := s.drawDuration(10*time.Millisecond, 400*time.Millisecond)
+	s.changeOneWay(targets, s.getOtherNodes(targets), duration, func(l *link, sign int) { l.extraDelay += time.Duration(sign) * delay })
+}
+
+func (s *simulator) stallLinks(targets []*node, duration time.Duration) {
+	end := s.now + duration
+	s.changeOneWay(targets, s.getOtherNodes(targets), duration, func(l *link, _ int) { l.stalledUntil = max(l.stalledUntil, end) })
+}
+
+func (s *simulator) loseMessages(targets []*node, duration time.Duration) {
+	s.changeBothWays(targets, s.nodes, duration, func(l *link, sign int) { l.lossCount += sign })
+}
+
+func (s *simulator) reorderMessages(targets []*node, duration time.Duration) {
+	s.changeBothWays(targets, s.nodes, duration, func(l *link, sign int) { l.reorderCount += sign })
+}
+
+func (s *simulator) isolateNodes(targets []*node, duration time.Duration) {
+	s.changeBothWays(targets, s.getOtherNodes(targets), duration, cutLink)
+}
+
+func (s *simulator) cutOneWay(targets []*node, duration time.Duration) {
+	s.changeOneWay(targets, s.getOtherNodes(targets), duration, cutLink)
+}
+
+// cutSingleLinks cuts the targets from one node or one site, and from no other.
+func (s *simulator) cutSingleLinks(targets []*node, duration time.Duration) {
+	peer := chooseOne(s, s.nodes...)
+	peers := chooseOne(s, []*node{peer}, s.getSiteNodes(peer.Site))
+	chooseOne(s, s.changeOneWay, s.changeBothWays)(targets, peers, duration, cutLink)
+}
+
+func (s *simulator) pauseNodes(targets []*node, duration time.Duration) {
+	for _, n := range targets {
+		if p := n.process; p != nil {
+			p.pauseCount++
+			s.schedule(duration, func() { s.resumeProcess(p) })
+		}
+	}
+}
+
+// crashNodes kills the targets' processes or cuts their power.
+func (s *simulator) crashNodes(targets []*node, duration time.Duration) {
+	isPowerLoss := s.drawBool(0.7)
+	for _, n := range targets {
+		n.process = nil
+		if isPowerLoss {
+			n.disk.losePower(s.random)
+		}
+		n.downCount++
+		s.schedule(duration-s.drawDuration(0, min(duration, 300*time.Millisecond)), func() {
+			n.downCount--
+			s.startNode(n)
+		})
+	}
+}
+
+func (s *simulator) crashCluster(_ []*node, duration time.Duration) {
+	s.crashNodes(s.nodes, min(duration, time.Second))
+}
+
+func (s *simulator) slowDisks(targets []*node, duration time.Duration) {
+	delay := chooseOne(s, 20*time.Millisecond, 200*time.Millisecond, time.Second)
+	for _, n := range targets {
+		n.diskDelay += delay
+		s.schedule(duration, func() { n.diskDelay -= delay })
+	}
+}
+
+func (s *simulator) failSyncs(targets []*node, _ time.Duration) {
+	for _, n := range targets {
+		n.disk.failsNextSync = true
+	}
+}
+
+func (s *simulator) wipeDisks(targets []*node, duration time.Duration) {
+	s.crashNodes(targets, duration)
+	for _, n := range targets {
+		n.disk, n.isRolledBack = newDisk(), false
+	}
+}
+
+func (s *simulator) backUpDisks() {
+	for _, n := range s.faults.expendable {
+		n.backups = append(n.backups, n.disk.clone())
+	}
+}
+
+// rollBackDisks restores old copies, perhaps while the whole cluster is down.
+func (s *simulator) rollBackDisks(targets []*node, duration time.Duration) {
+	if s.drawBool(0.3) {
+		s.logf("the whole cluster is down for the rollback")
+		s.crashCluster(nil, duration)
+	} else {
+		s.crashNodes(targets, duration)
+	}
+	for _, n := range targets {
+		n.disk, n.isRolledBack = chooseOne(s, n.backups...).clone(), true
+	}
+}

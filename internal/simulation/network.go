@@ -1,0 +1,77 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"time"
+
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/replica"
+)
+
+// link is one direction between two nodes.
+type link struct {
+	// Each count is the number of active faults of its kind. A cut loses
+	// messages, and a stall holds them, as TCP does during a short outage.
+	cutCount, lossCount, reorderCount int
+	stalledUntil                      time.Duration
+	extraDelay                        time.Duration
+	// arrivals holds the latest arrival in each lane, which keeps the lane in order.
+	arrivals [replica.LaneBulk + 1]time.Duration
+}
+
+type network struct {
+	// latencies holds the one-way delay between sites.
+	latencies [cluster.SiteCount][cluster.SiteCount]time.Duration
+	links     []link
+}
+
+const (
+	lossProbability    = 0.15
+	reorderProbability = 0.2
+	maxReorderDelay    = 150 * time.Millisecond
+)
+
+func (s *simulator) createNetwork() {
+	s.network.links = make([]link, len(s.nodes)*len(s.nodes))
+	limit := chooseOne(s, 2*time.Millisecond, 15*time.Millisecond, 40*time.Millisecond)
+	for from := range cluster.SiteCount {
+		s.network.latencies[from][from] = 200 * time.Microsecond
+		for to := range from {
+			latency := s.drawDuration(limit/2, limit)
+			s.network.latencies[from][to], s.network.latencies[to][from] = latency, latency
+		}
+	}
+}
+
+func (s *simulator) getLink(from, to *node) *link {
+	return &s.network.links[int(from.ID-1)*len(s.nodes)+int(to.ID-1)]
+}
+
+// sendMessage delivers payload to whichever process runs on to at its arrival.
+func (s *simulator) sendMessage(from, to *node, lane replica.Lane, payload []byte) {
+	var timeBytes [8]byte
+	binary.LittleEndian.PutUint64(timeBytes[:], uint64(s.now))
+	_, _ = s.digest.Write(timeBytes[:])
+	_, _ = s.digest.Write(payload)
+	l := s.getLink(from, to)
+	if l.cutCount > 0 || l.lossCount > 0 && s.drawBool(lossProbability) {
+		return
+	}
+	latency := s.network.latencies[from.Site][to.Site]
+	arrival := max(s.now, l.stalledUntil) + s.drawDuration(latency, latency+latency/10) + l.extraDelay
+	if l.reorderCount > 0 && s.drawBool(reorderProbability) {
+		arrival += s.drawDuration(0, maxReorderDelay)
+	} else {
+		arrival = max(arrival, l.arrivals[lane])
+		l.arrivals[lane] = arrival
+	}
+	s.schedule(arrival-s.now, func() {
+		switch p := to.process; {
+		case p == nil || l.cutCount > 0:
+		case p.pauseCount > 0:
+			p.deferred = append(p.deferred, func() { p.replica.Receive(from.ID, payload) })
+		default:
+			p.replica.Receive(from.ID, payload)
+		}
+	})
+}

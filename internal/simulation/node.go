@@ -1,0 +1,171 @@
+package simulation
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/replica"
+)
+
+// maxDrift is just under the clock rate error that leases allow (I5).
+const maxDrift = 0.0095
+
+type node struct {
+	cluster.Node
+	disk *disk
+	// backups holds old copies of disk.
+	backups []*disk
+	// drift is the error of the clock's rate.
+	drift float64
+	// process is nil while the node is down, and downCount counts the faults that keep it so.
+	process   *process
+	downCount int
+	// diskDelay bounds the extra time that spawned work takes.
+	diskDelay time.Duration
+	// isRolledBack says that the log has been restored from a backup since it was created.
+	isRolledBack bool
+}
+
+// process is one start of a replica. It implements replica.Environment.
+type process struct {
+	simulator *simulator
+	node      *node
+	replica   *replica.Replica
+	// The clock reads clockOrigin at simulated time startedAt.
+	clockOrigin, startedAt time.Duration
+	// tickAt is the time of the only valid tick event, if hasTick.
+	tickAt     time.Duration
+	hasTick    bool
+	pauseCount int
+	// deferred holds the events that fell due during a pause.
+	deferred []func()
+}
+
+func (s *simulator) drawDrift() float64 {
+	return chooseOne(s, -maxDrift, maxDrift, (2*s.random.Float64()-1)*maxDrift)
+}
+
+// Now implements replica.Environment.
+func (p *process) Now() time.Duration {
+	elapsed := p.simulator.now - p.startedAt
+	return p.clockOrigin + elapsed + time.Duration(float64(elapsed)*p.node.drift)
+}
+
+// Send implements replica.Environment.
+func (p *process) Send(to cluster.NodeID, lane replica.Lane, message codec.Message) {
+	p.simulator.sendMessage(p.node, p.simulator.nodes[to-1], lane, codec.Append(nil, message))
+}
+
+// Spawn implements replica.Environment.
+func (p *process) Spawn(work func()) {
+	s := p.simulator
+	s.scheduleOn(p, s.drawDuration(50*time.Microsecond, 2*time.Millisecond+p.node.diskDelay), work)
+}
+
+// Wake implements replica.Environment.
+func (p *process) Wake() {
+	p.scheduleTick(p.simulator.drawDuration(10*time.Microsecond, 500*time.Microsecond))
+}
+
+func (p *process) scheduleTick(delay time.Duration) {
+	s := p.simulator
+	dueAt := s.now + delay
+	if p.hasTick && p.tickAt <= dueAt {
+		return
+	}
+	p.hasTick, p.tickAt = true, dueAt
+	s.scheduleOn(p, delay, func() {
+		if !p.hasTick || p.tickAt != dueAt {
+			return
+		}
+		p.hasTick = false
+		next := p.replica.Tick()
+		if err := p.replica.GetError(); err != nil {
+			s.restartFailedProcess(p, err)
+			return
+		}
+		p.scheduleTick(max(0, time.Duration(float64(next-p.Now())/(1+p.node.drift))) + time.Microsecond)
+	})
+}
+
+// Write copies a line of the replica's log to the trace.
+func (p *process) Write(line []byte) (int, error) {
+	p.simulator.logf("%s %s", p.node.Name, bytes.TrimSpace(line))
+	return len(line), nil
+}
+
+func (p *process) newLogger() *slog.Logger {
+	if p.simulator.trace == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	omitTime := func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.TimeKey {
+			return slog.Attr{}
+		}
+		return attribute
+	}
+	return slog.New(slog.NewTextHandler(p, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: omitTime}))
+}
+
+// startNode starts a process unless one runs or a fault keeps the node down.
+func (s *simulator) startNode(n *node) {
+	if n.process != nil || n.downCount > 0 {
+		return
+	}
+	s.logf("%s starts", n.Name)
+	p := &process{simulator: s, node: n, startedAt: s.now, clockOrigin: s.drawDuration(10*time.Second, 1000*time.Second)}
+	config := s.config
+	config.Self, config.Environment, config.Logger = n.ID, p, p.newLogger()
+	config.Stores, config.FS = n.disk, n.disk.getFS()
+	config.Random = rand.New(rand.NewPCG(s.random.Uint64(), s.random.Uint64()))
+	var err error
+	if p.replica, err = replica.New(config); errors.Is(err, errSyncFailed) {
+		s.schedule(time.Second, func() { s.startNode(n) })
+		return
+	} else if err != nil {
+		s.fail("start %s: %v", n.Name, err)
+		return
+	}
+	n.process = p
+	p.Wake()
+}
+
+// restartFailedProcess does what a node does when its replica stops.
+func (s *simulator) restartFailedProcess(p *process, err error) {
+	n := p.node
+	s.logf("%s stops: %v", n.Name, err)
+	p.replica.Close()
+	n.process = nil
+	switch {
+	case errors.Is(err, replica.ErrRolledBack) && n.isRolledBack:
+		s.counts["rollback detected"]++
+		n.isRolledBack = false
+		n.disk.discardLog()
+		s.startNode(n)
+	case errors.Is(err, errSyncFailed):
+		s.schedule(time.Second, func() { s.startNode(n) })
+	default:
+		s.fail("%s stopped although its disk is intact: %v", n.Name, err)
+	}
+}
+
+// resumeProcess ends one pause. The deferred events keep their order, but
+// requests may overtake them, as they do when all threads wake at once.
+func (s *simulator) resumeProcess(p *process) {
+	if p.pauseCount--; p.pauseCount > 0 {
+		return
+	}
+	for range 4 {
+		s.startLookup(p, s.random.IntN(keyCount), nil)
+	}
+	delay := s.drawDuration(0, 2*time.Millisecond)
+	for _, action := range p.deferred {
+		s.scheduleOn(p, delay, action)
+	}
+	p.deferred = nil
+}
