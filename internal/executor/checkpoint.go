@@ -1,8 +1,10 @@
 package executor
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -94,15 +96,19 @@ func getRevisionTimestamp(item **revision) object.Timestamp { return (*item).tim
 
 // getRecordWrites returns the store writes for revisions, one per key.
 func getRecordWrites(revisions []*revision) (pairs []Pair) {
-	// Sorted keys are also the cheapest to insert.
-	sorted := slices.Clone(revisions)
-	slices.SortFunc(sorted, compareRevisions)
+	// Sorted keys are also the cheapest to insert. Log order breaks ties: a
+	// transaction can delete a directory marker and then create it as a parent.
+	sorted := make([]int, len(revisions))
+	for index := range sorted {
+		sorted[index] = index
+	}
+	slices.SortFunc(sorted, func(a, b int) int { return cmp.Or(strings.Compare(revisions[a].key, revisions[b].key), b-a) })
 	for len(sorted) > 0 {
 		count := 1
-		for count < len(sorted) && sorted[count].key == sorted[0].key {
+		for count < len(sorted) && revisions[sorted[count]].key == revisions[sorted[0]].key {
 			count++
 		}
-		newest, oldest := sorted[0], sorted[count-1]
+		newest, oldest := revisions[sorted[0]], revisions[sorted[count-1]]
 		sorted = sorted[count:]
 		pair := Pair{Key: getStoreKey(recordPrefix, newest.key)}
 		if newest.record != nil {

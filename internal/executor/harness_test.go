@@ -1,0 +1,201 @@
+package executor_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/executor"
+	"tierstore.example/tierstore/internal/executor/executortest"
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/watermark"
+)
+
+// harness runs one executor per partition on a shared log. Verdicts move only
+// through pullVerdicts, so a test chooses how long they are delayed.
+type harness struct {
+	*testing.T
+	executors []*executor.Executor
+	stores    []*executortest.Store
+	stable    watermark.Watermark
+	log       [][]executor.Ordered
+	// closed is the timestamp of the last batch.
+	closed   object.Timestamp
+	now      time.Duration
+	lastID   uint64
+	outcomes map[object.Timestamp]object.Outcome
+}
+
+func newHarness(t *testing.T, partitionCount int) *harness {
+	h := &harness{T: t, executors: make([]*executor.Executor, partitionCount), outcomes: make(map[object.Timestamp]object.Outcome)}
+	h.closed = object.NewTimestamp(time.Second)
+	for partition := range partitionCount {
+		h.stores = append(h.stores, executortest.NewStore())
+		h.openExecutor(partition)
+	}
+	return h
+}
+
+func (h *harness) requireNoError(err error) {
+	h.Helper()
+	if err != nil {
+		h.Fatal(err)
+	}
+}
+
+func (h *harness) requireEqual(name string, actual, expected any) {
+	h.Helper()
+	if fmt.Sprint(actual) != fmt.Sprint(expected) {
+		h.Fatalf("%s = %+v, expected %+v", name, actual, expected)
+	}
+}
+
+// openExecutor enables the record cache in odd partitions.
+func (h *harness) openExecutor(partition int) {
+	var err error
+	h.executors[partition], err = executor.Open(executor.Config{
+		Partition: partition, PartitionCount: len(h.executors), Store: h.stores[partition], Stable: &h.stable,
+		FlushInterval: time.Minute, CacheSize: int64(partition%2) << 20,
+	})
+	h.requireNoError(err)
+}
+
+func (h *harness) restartExecutor(partition int) {
+	h.stores[partition].Crash()
+	h.stores[partition].Reopen()
+	h.openExecutor(partition)
+}
+
+// checkpoint writes all that is applied and stable, and flushes it if isFlushed.
+func (h *harness) checkpoint(partition int, isFlushed bool, logBase object.Timestamp) {
+	if h.now += time.Millisecond; isFlushed {
+		h.now += time.Minute
+	}
+	h.requireNoError(h.executors[partition].Maintain(h.now, logBase))
+}
+
+// findKey returns a key under prefix that partition owns.
+func (h *harness) findKey(prefix string, partition int) string {
+	for index := 0; ; index++ {
+		if key := fmt.Sprint(prefix, index); h.executors[partition].OwnsKey(key) {
+			return key
+		}
+	}
+}
+
+func (h *harness) getOwner(key string) *executor.Executor {
+	return h.executors[cluster.GetPartition(key, len(h.executors))]
+}
+
+func (h *harness) newTransaction(conditions []object.Condition, mutations ...object.Mutation) object.Transaction {
+	h.lastID++
+	return object.Transaction{ID: object.TransactionID{h.lastID}, Deadline: h.closed.Add(10 * time.Second), Conditions: conditions, Mutations: mutations}
+}
+
+func newPut(key, content string) object.Mutation {
+	return object.Mutation{Kind: object.Put, Key: key, Value: object.NewInlineValue([]byte(content))}
+}
+
+// appendBatch commits a batch and returns the version of its first transaction.
+func (h *harness) appendBatch(transactions ...object.Transaction) object.Timestamp {
+	h.closed = h.closed.Add(time.Millisecond)
+	var batch []executor.Ordered
+	for index, transaction := range transactions {
+		h.requireNoError(transaction.Validate())
+		batch = append(batch, executor.Ordered{
+			Transaction: transaction, Route: executor.GetRoute(&transaction, len(h.executors)), Version: h.closed.GetPosition(0, index),
+		})
+	}
+	h.log = append(h.log, batch)
+	return batch[0].Version
+}
+
+// runExecutor feeds partition the rest of the log. All completions of one
+// submission, replays included, must agree.
+func (h *harness) runExecutor(partition int) {
+	h.Helper()
+	e, first := h.executors[partition], len(h.log)
+	for first > 0 && h.log[first-1][0].Version > e.GetEnqueued() {
+		first--
+	}
+	e.Enqueue(h.log[first:], h.closed)
+	for hasMore := true; hasMore; {
+		output, err := e.Run()
+		h.requireNoError(err)
+		for _, completion := range output.Completions {
+			if expected, found := h.outcomes[completion.Version]; found {
+				h.requireEqual(fmt.Sprint("outcome in partition ", partition), completion.Outcome, expected)
+			}
+			h.outcomes[completion.Version] = completion.Outcome
+		}
+		hasMore = output.HasMore
+	}
+}
+
+func (h *harness) pullVerdicts(recipient, source int) {
+	h.Helper()
+	verdicts, _ := h.executors[source].GetVerdicts(recipient, h.executors[recipient].GetApplied()+1)
+	h.executors[recipient].DeliverVerdicts(source, verdicts)
+	h.runExecutor(recipient)
+}
+
+// applyLog exchanges verdicts until the whole log is applied, and makes it stable.
+func (h *harness) applyLog() {
+	h.Helper()
+	for range 1000 {
+		applied := h.closed
+		for recipient, e := range h.executors {
+			for source := range h.executors {
+				h.pullVerdicts(recipient, source)
+			}
+			applied = min(applied, e.GetApplied())
+		}
+		if applied == h.closed {
+			h.stable.Advance(h.closed)
+			return
+		}
+	}
+	h.Fatalf("executors did not apply timestamp %d", h.closed)
+}
+
+func (h *harness) commitTransaction(transaction object.Transaction) object.Outcome {
+	h.Helper()
+	version := h.appendBatch(transaction)
+	h.applyLog()
+	return h.outcomes[version]
+}
+
+const absent, waiting = "<absent>", "<waiting>"
+
+func formatContent(record *object.Record) string {
+	if record == nil {
+		return absent
+	}
+	data, _ := record.Value.GetBytes()
+	return string(data)
+}
+
+// startLookup returns a string that changes from waiting to the content of key.
+func (h *harness) startLookup(key string, at, reported object.Timestamp) *string {
+	content := new(waiting)
+	h.getOwner(key).Lookup(key, at, reported, func(record *object.Record, err error) {
+		h.requireNoError(err)
+		*content = formatContent(record)
+	})
+	return content
+}
+
+func (h *harness) requireContent(key, expected string) {
+	h.Helper()
+	h.requireEqual("content of "+key, *h.startLookup(key, executor.Latest, h.closed), expected)
+}
+
+var errWaiting = errors.New("listing is waiting")
+
+func (h *harness) listPage(partition int, request object.ListRequest) (page executor.PartialPage, err error) {
+	err = errWaiting
+	h.executors[partition].List(request, h.closed, func(run func()) { run() }, func(result executor.PartialPage, cause error) { page, err = result, cause })
+	return page, err
+}
