@@ -91,7 +91,10 @@ func (r *Replica) findNearest(isSuitable func(*peer) bool) (found []*peer) {
 
 // acceptSender checks the sender's disk and tracks its incarnation.
 func (r *Replica) acceptSender(p *peer, received *packet) bool {
-	if received.Disk.Incarnation == p.previousIncarnation || control.GetNodeID(received.Disk.ID) != p.id {
+	// Incarnations have no order, so a late packet may have displaced the running
+	// process. Its packets count again once the supposed successor is silent.
+	isLate := received.Disk.Incarnation == p.previousIncarnation && r.now-p.echoedAt < control.SuspicionTimeout
+	if isLate || control.GetNodeID(received.Disk.ID) != p.id {
 		return false
 	}
 	if !r.checkDisk(received.Disk, received.BootSequence) {

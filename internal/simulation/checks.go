@@ -138,7 +138,9 @@ func (s *simulator) waitUntilHealed() {
 		}
 		return ""
 	})
-	s.logf("healed")
+	if s.err == nil {
+		s.logf("healed")
+	}
 }
 
 func (s *simulator) runsKey(n *node, key int) bool {
