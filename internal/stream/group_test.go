@@ -1,0 +1,238 @@
+package stream
+
+import (
+	"io"
+	"log"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tierstore.example/tierstore/internal/wal"
+)
+
+// network connects the running voters of one group without delay.
+type network struct {
+	*testing.T
+	groups  map[uint64]*Group
+	applied map[uint64][]string
+	now     time.Duration
+	// isDropped, if not nil, selects the messages that are lost.
+	isDropped   func(*raftpb.Message) bool
+	incarnation uint64
+}
+
+var allVoters = []uint64{1, 2, 3, 4, 5, 6, 7, 8, 9}
+
+func newInitialDisk() *wal.GroupUpdate {
+	return &wal.GroupUpdate{Term: 1, Commit: 1, Base: &wal.Base{Position: newPosition(1, 1), Voters: allVoters}}
+}
+
+// newNetwork returns nine caught-up voters that voter 1 leads.
+func newNetwork(t *testing.T) *network {
+	n := &network{T: t, groups: make(map[uint64]*Group), applied: make(map[uint64][]string), now: time.Hour}
+	for _, id := range allVoters {
+		n.startVoter(id, newInitialDisk())
+	}
+	n.advanceTime(time.Second)
+	requireEqual(t, "initial leader", n.findLeader(), 1)
+	return n
+}
+
+func (n *network) startVoter(id uint64, disk *wal.GroupUpdate) {
+	n.incarnation++
+	group, err := NewGroup(GroupConfig{
+		ID: id, Incarnation: n.incarnation, Random: rand.New(rand.NewPCG(id, 0)), Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+		Apply: func(data []byte) { n.applied[id] = append(n.applied[id], string(data)) },
+	}, disk, n.now)
+	requireEqual(n.T, "NewGroup error", err, nil)
+	n.groups[id], n.applied[id] = group, nil
+}
+
+func (n *network) copyDisk(id uint64) *wal.GroupUpdate {
+	group := n.groups[id]
+	disk := group.hardState
+	disk.Base, disk.Entries = new(*group.GetBase()), group.GetEntries(group.GetBase().Index)
+	return &disk
+}
+
+func (n *network) stopVoters(ids ...uint64) {
+	for _, id := range ids {
+		delete(n.groups, id)
+	}
+}
+
+func (n *network) getRunning() []uint64 { return slices.Sorted(maps.Keys(n.groups)) }
+
+func (n *network) deliverMessages() {
+	for isActive := true; isActive; {
+		isActive = false
+		for _, id := range n.getRunning() {
+			var output Output
+			n.groups[id].Process(n.now, &output)
+			for _, message := range slices.Concat(output.Messages, output.Responses) {
+				isActive = true
+				if target := n.groups[message.GetTo()]; message.GetTo() == id {
+					target.Deliver(message)
+				} else if target != nil && (n.isDropped == nil || !n.isDropped(message)) {
+					target.Step(n.now, message)
+				}
+			}
+		}
+	}
+}
+
+func (n *network) advanceTime(duration time.Duration) {
+	for range duration / HeartbeatInterval {
+		n.now += HeartbeatInterval
+		for _, id := range n.getRunning() {
+			var peers []Peer
+			for _, other := range n.getRunning() {
+				if other != id {
+					peers = append(peers, Peer{Last: n.groups[other].GetLast(), IsPreferred: other < id})
+				}
+			}
+			n.groups[id].Tick(n.now, peers)
+		}
+		n.deliverMessages()
+	}
+}
+
+func (n *network) findLeader() uint64 {
+	for _, id := range n.getRunning() {
+		if n.groups[id].IsLeader() {
+			return id
+		}
+	}
+	return 0
+}
+
+func (n *network) commitEntry(data string) {
+	n.Helper()
+	leader := n.findLeader()
+	requireEqual(n.T, "Propose at a leader", leader != 0 && n.groups[leader].Propose([]byte(data)), true)
+	n.deliverMessages()
+	n.requireApplied(leader, data)
+}
+
+func (n *network) requireApplied(id uint64, data string) {
+	n.Helper()
+	if !slices.Contains(n.applied[id], data) {
+		n.Fatalf("voter %d applied %q, expected it to include %q", id, n.applied[id], data)
+	}
+}
+
+func TestH2FollowerDoesNotForwardProposals(t *testing.T) {
+	n := newNetwork(t)
+	requireEqual(t, "Propose at a follower", n.groups[2].Propose([]byte("late")), false)
+}
+
+func TestH3NoticeRequiresCurrentTerm(t *testing.T) {
+	n := newNetwork(t)
+	previous := n.groups[3].GetLast()
+	n.stopVoters(1)
+	n.advanceTime(time.Second)
+	_, ok := n.groups[3].GetNotice(previous)
+	requireEqual(t, "notice for an entry of the previous term", ok, false)
+	_, ok = n.groups[3].GetNotice(n.groups[3].GetLast())
+	requireEqual(t, "notice for an entry of the current term", ok, true)
+}
+
+func TestH3NoNoticeDuringReconfiguration(t *testing.T) {
+	n := newNetwork(t)
+	n.isDropped = func(message *raftpb.Message) bool { return message.GetType() == raftpb.MsgAppResp }
+	n.groups[1].Reconfigure([]uint64{1, 2, 3, 4, 5, 6, 7, 8, 10})
+	n.deliverMessages()
+	_, ok := n.groups[2].GetNotice(n.groups[2].GetLast())
+	requireEqual(t, "notice with an unapplied configuration change", ok, false)
+}
+
+func TestH20RestoredSiteCannotElectLeaderWithoutCommittedEntry(t *testing.T) {
+	n := newNetwork(t)
+	disks := make(map[uint64]*wal.GroupUpdate)
+	for _, id := range allVoters {
+		disks[id] = n.copyDisk(id)
+	}
+	n.stopVoters(6, 7, 8, 9)
+	n.commitEntry("acknowledged")
+	disks[4], disks[5] = n.copyDisk(4), n.copyDisk(5)
+	for _, id := range allVoters {
+		n.startVoter(id, disks[id])
+	}
+	// The voters with the entry report their logs but cannot campaign yet.
+	n.isDropped = func(message *raftpb.Message) bool { return message.GetFrom() == 4 || message.GetFrom() == 5 }
+	n.advanceTime(2 * longGracePeriod)
+	requireEqual(t, "leader without the entry", n.findLeader(), 0)
+	n.isDropped = nil
+	n.advanceTime(2 * time.Second)
+	for _, id := range allVoters {
+		n.requireApplied(id, "acknowledged")
+	}
+}
+
+func TestH20RestartedVoterWithholdsVoteUntilReadIndex(t *testing.T) {
+	n := newNetwork(t)
+	isVoteGranted := false
+	requestVote := func() bool {
+		last := n.groups[9].GetLast()
+		n.groups[9].Step(n.now, &raftpb.Message{
+			Type: raftpb.MsgPreVote.Enum(), From: new(uint64(2)), To: new(uint64(9)), Term: new(last.Term + 1),
+			Index: &last.Index, LogTerm: &last.Term, Context: []byte("CampaignTransfer"),
+		})
+		n.deliverMessages()
+		return isVoteGranted
+	}
+	dropsReadIndex := true
+	n.isDropped = func(message *raftpb.Message) bool {
+		isVoteGranted = isVoteGranted || message.GetType() == raftpb.MsgPreVoteResp && !message.GetReject()
+		return dropsReadIndex && message.GetType() == raftpb.MsgReadIndexResp
+	}
+	n.startVoter(9, n.copyDisk(9))
+	n.advanceTime(2 * longGracePeriod)
+	requireEqual(t, "IsCaughtUp or vote before the read index", n.groups[9].IsCaughtUp() || requestVote(), false)
+	dropsReadIndex = false
+	n.advanceTime(time.Second)
+	requireEqual(t, "IsCaughtUp and vote after the read index", n.groups[9].IsCaughtUp() && requestVote(), true)
+}
+
+func TestH21RestartedVotersElectAfterGracePeriod(t *testing.T) {
+	for _, test := range []struct {
+		runningCount, restartedCount int
+		gracePeriod                  time.Duration
+	}{{9, 9, electionTimeout}, {6, 6, shortGracePeriod}, {6, 2, shortGracePeriod}, {5, 5, longGracePeriod}} {
+		n := newNetwork(t)
+		n.commitEntry("before")
+		n.stopVoters(allVoters[test.runningCount:]...)
+		for _, id := range allVoters[:test.restartedCount] {
+			n.startVoter(id, n.copyDisk(id))
+		}
+		n.advanceTime(test.gracePeriod - HeartbeatInterval)
+		if leader := n.findLeader(); leader != 0 {
+			t.Fatalf("%+v: voter %d leads before the grace period ends", test, leader)
+		}
+		if n.advanceTime(4 * HeartbeatInterval); n.findLeader() == 0 {
+			t.Fatalf("%+v: no leader after the grace period", test)
+		}
+		n.requireApplied(n.findLeader(), "before")
+	}
+}
+
+func TestH22ReplacementVoterReceivesRetainedLog(t *testing.T) {
+	n := newNetwork(t)
+	n.commitEntry("truncated")
+	n.groups[1].Truncate(n.groups[1].GetLast().Index, new(Output))
+	n.commitEntry("retained")
+	n.stopVoters(9)
+	n.startVoter(10, new(wal.GroupUpdate))
+	n.groups[1].Reconfigure([]uint64{1, 2, 3, 4, 5, 6, 7, 8, 10})
+	n.advanceTime(time.Second)
+	n.requireApplied(10, "truncated")
+	n.requireApplied(10, "retained")
+	n.startVoter(10, n.copyDisk(10))
+	n.stopVoters(5, 6, 7, 8)
+	n.commitEntry("after")
+}
