@@ -27,6 +27,8 @@ type streamState struct {
 	subscription, subscribedAfter uint64
 	// checkedCommit and checkedKnown are the feed's indexes at the last heartbeat.
 	checkedCommit, checkedKnown uint64
+	// stuckCount counts the heartbeats since the feed last kept up or advanced.
+	stuckCount int
 }
 
 // decodedBatch is a batch that the executors of this process share.

@@ -18,9 +18,11 @@ import (
 const (
 	// The submissions of one process are bounded in count and bytes (I8).
 	maxSubmissionCount = 1 << 14
-	maxSubmissionSize  = 64 << 20
-	// resendAfter is how far the log may pass a submission before it is presumed lost.
-	resendAfter = 300 * time.Millisecond
+	maxSubmissionSize  = 4 << 20
+	// resendAfter is how far the log may pass a submission before it is presumed
+	// lost. It doubles each time, or copies would feed the congestion that delays them.
+	resendAfter        = 300 * time.Millisecond
+	maxResendDoublings = 4
 )
 
 // route is the leader that this process sends transactions to.
@@ -32,13 +34,14 @@ type route struct {
 
 // submission is a transaction whose outcome a caller awaits here.
 type submission struct {
-	number    uint64
-	encoded   []byte
-	partition int
-	deadline  object.Timestamp
-	sentAt    object.Timestamp
-	route     route
-	callbacks []func(object.Outcome, error)
+	number      uint64
+	encoded     []byte
+	partition   int
+	deadline    object.Timestamp
+	sentAt      object.Timestamp
+	resendCount int
+	route       route
+	callbacks   []func(object.Outcome, error)
 }
 
 // intake holds transactions on their way into the log. Its locks are taken
@@ -49,8 +52,10 @@ type intake struct {
 	queueMutex sync.Mutex
 	queues     [streamCount]stream.Queue
 
-	mutex       sync.Mutex
-	route       route
+	mutex sync.Mutex
+	route route
+	// terms holds the highest term in which each stream is known to have had a leader.
+	terms       [streamCount]uint64
 	submissions map[object.TransactionID]*submission
 	size        int
 	lastNumber  uint64
@@ -60,11 +65,14 @@ type intake struct {
 func (r *Replica) publishRoute() {
 	var best route
 	var bestDistance time.Duration
+	r.intake.mutex.Lock()
+	defer r.intake.mutex.Unlock()
 	for index := 0; index < streamCount && r.groups[controlGroup] != nil; index++ {
 		leader, term := r.findLeader(index)
 		if leader == nil {
 			continue
 		}
+		r.intake.terms[index] = max(r.intake.terms[index], term)
 		// The distance is coarse, so that the choice does not follow jitter.
 		distance := time.Duration(index)
 		if r.getSite(leader.id) != r.getSite(r.config.Self) {
@@ -74,8 +82,6 @@ func (r *Replica) publishRoute() {
 			best, bestDistance = route{index, leader.id, term}, distance
 		}
 	}
-	r.intake.mutex.Lock()
-	defer r.intake.mutex.Unlock()
 	if best != r.intake.route {
 		r.intake.route = best
 		r.deferred = append(r.deferred, r.reviewSubmissions)
@@ -145,9 +151,13 @@ func (r *Replica) Submit(transaction *object.Transaction, encoded []byte, done f
 		return
 	}
 	in.lastNumber++
-	s := &submission{number: in.lastNumber, encoded: encoded, partition: partition, deadline: transaction.Deadline, sentAt: r.GetLogTime(), route: in.route}
-	if previous := in.removeSubmission(transaction.ID); previous != nil {
-		s.callbacks = previous.callbacks
+	logTime := r.GetLogTime()
+	s := &submission{number: in.lastNumber, encoded: encoded, partition: partition, deadline: max(transaction.Deadline, logTime), sentAt: logTime, route: in.route}
+	if previous := in.submissions[transaction.ID]; previous != nil {
+		// If this one is better prepared, the caller learns so from StatusStale.
+		previous.callbacks = append(previous.callbacks, done)
+		in.mutex.Unlock()
+		return
 	}
 	s.callbacks = append(s.callbacks, done)
 	in.submissions[transaction.ID], in.size = s, in.size+len(encoded)
@@ -198,15 +208,19 @@ func (r *Replica) reviewSubmissions() {
 	}) {
 		s := in.submissions[id]
 		e, _, err := r.GetExecutor(s.partition)
-		if err == nil && logTime > max(s.deadline, s.sentAt).Add(time.Second) {
+		if err == nil && logTime > s.deadline.Add(time.Second) {
 			err = fmt.Errorf("its deadline at log time %v passed", s.deadline.GetLogTime())
 		}
 		if err != nil {
 			in.removeSubmission(id)
 			actions = append(actions, func() { s.finish(object.Outcome{}, err) })
-		} else if s.route != in.route || e.GetApplied() > s.sentAt.Add(resendAfter) {
+		} else if isOrphaned := s.route.leader == 0 || s.route.term < in.terms[s.route.stream]; in.route.leader != 0 &&
+			(isOrphaned || e.GetApplied() > s.sentAt.Add(resendAfter<<s.resendCount)) {
 			to := in.route
 			s.route, s.sentAt = to, logTime
+			if !isOrphaned {
+				s.resendCount = min(s.resendCount+1, maxResendDoublings)
+			}
 			actions = append(actions, func() { r.forwardTransaction(to, s.encoded) })
 		}
 	}

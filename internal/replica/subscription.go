@@ -11,8 +11,12 @@ import (
 	"tierstore.example/tierstore/internal/stream"
 )
 
-// subscriptionWindow bounds the unacknowledged bytes of one subscription.
-const subscriptionWindow = 4 << 20
+const (
+	// subscriptionWindow bounds the unacknowledged bytes of one subscription.
+	subscriptionWindow = 2 << 20
+	// stuckHeartbeatCount is the period at which a feed without progress subscribes.
+	stuckHeartbeatCount = 4
+)
 
 // manageSubscriptions finds a peer for each feed that the local voter does not
 // fill: this process is no voter, is cut off from the leader (H11), or needs
@@ -21,11 +25,15 @@ func (r *Replica) manageSubscriptions() {
 	for index, feed := range r.feeds {
 		group, s := r.groups[index], &r.streams[index]
 		commit := feed.GetCommitted().Index
-		isStuck := commit == s.checkedCommit && commit < s.checkedKnown
+		if s.stuckCount++; commit != s.checkedCommit || commit >= s.checkedKnown {
+			s.stuckCount = 0
+		}
+		// Each restart of a transfer repeats a window, so restarts are spaced out.
+		isStuck := s.stuckCount%stuckHeartbeatCount == stuckHeartbeatCount-1
 		s.checkedCommit, s.checkedKnown = commit, feed.GetKnownCommit().Index
 		_, hasCommit := group.GetPosition(commit)
 		switch {
-		case hasCommit && (group.IsLeader() || group.HasLeaderContact(r.now) && !isStuck):
+		case hasCommit && (group.IsLeader() || group.HasLeaderContact(r.now) && s.stuckCount < stuckHeartbeatCount-1):
 			s.source = nil
 		case isStuck || s.source == nil && !group.IsVoter() || s.source != nil && !r.isLive(s.source):
 			r.subscribe(index, isStuck)
@@ -59,7 +67,7 @@ func (r *Replica) subscribe(index int, isStuck bool) {
 	s.subscription++
 	s.source, s.subscribedAfter = sources[0], commit
 	if isStuck {
-		s.source = sources[int(s.subscription/4)%min(len(sources), control.VotersPerSite)]
+		s.source = sources[s.stuckCount/stuckHeartbeatCount%len(sources)]
 	}
 }
 
