@@ -1,8 +1,9 @@
 // Package wal is a process's write-ahead log, shared by all its Raft groups.
 //
-// A segment file is a sequence of frames, one per sync: a 4-byte length, an
-// 8-byte XXH3 checksum, a format version byte and an Update. The first frame of
-// a segment repeats all state except entries, so older segments can be deleted.
+// A segment file is a sequence of frames, one per sync: a 4-byte length, the
+// frame's 4-byte file offset, an 8-byte XXH3 checksum, a format version byte and
+// an Update. The first frame of a segment repeats all state except entries, so
+// older segments can be deleted.
 package wal
 
 import (
@@ -21,7 +22,7 @@ import (
 
 const (
 	formatVersion   = 1
-	frameHeaderSize = 12
+	frameHeaderSize = 16
 	segmentFormat   = "%016x.log"
 )
 
@@ -91,21 +92,32 @@ func (l *Log) getPath(number uint64) string {
 	return l.fs.PathJoin(l.directory, fmt.Sprintf(segmentFormat, number))
 }
 
-// readFrame returns the first frame's payload if it is intact, and the bytes
-// after the frame if its length is plausible.
-func readFrame(data []byte) (payload, remainder []byte) {
-	if len(data) <= frameHeaderSize {
-		return nil, nil
+// readFrame returns the payload of the frame at offset, or nil unless it is intact.
+func readFrame(data []byte, offset int) []byte {
+	if data = data[offset:]; len(data) <= frameHeaderSize || binary.LittleEndian.Uint32(data[4:]) != uint32(offset) {
+		return nil
 	}
 	length := int(binary.LittleEndian.Uint32(data))
 	if length == 0 || length > len(data)-frameHeaderSize {
-		return nil, nil
+		return nil
 	}
-	payload, remainder = data[frameHeaderSize:frameHeaderSize+length], data[frameHeaderSize+length:]
-	if xxh3.Hash(payload) != binary.LittleEndian.Uint64(data[4:]) {
-		return nil, remainder
+	payload := data[frameHeaderSize : frameHeaderSize+length]
+	if xxh3.Hash(payload) != binary.LittleEndian.Uint64(data[8:]) {
+		return nil
 	}
-	return payload, remainder
+	return payload
+}
+
+// hasFrameAfter reports whether an intact frame starts after offset. It tries
+// every offset, because the length of a damaged frame is unreliable. A frame
+// that is embedded in an entry's data records another offset and is ignored.
+func hasFrameAfter(data []byte, offset int) bool {
+	for offset++; offset < len(data); offset++ {
+		if readFrame(data, offset) != nil {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *Log) replaySegment(number uint64, state *Update) error {
@@ -119,11 +131,11 @@ func (l *Log) replaySegment(number uint64, state *Update) error {
 		return err
 	}
 	current := segment{number: number, lastIndexes: make(map[int]uint64)}
-	for isFirst := true; len(data) > 0; isFirst = false {
-		payload, remainder := readFrame(data)
+	for offset := 0; offset < len(data); {
+		payload := readFrame(data, offset)
 		if payload == nil {
-			if next, _ := readFrame(remainder); next != nil {
-				return fmt.Errorf("frame %d bytes before the end fails its checksum: %w", len(data), object.ErrCorrupt)
+			if hasFrameAfter(data, offset) {
+				return fmt.Errorf("frame at offset %d is damaged and is not the last: %w", offset, object.ErrCorrupt)
 			}
 			break
 		}
@@ -134,13 +146,13 @@ func (l *Log) replaySegment(number uint64, state *Update) error {
 		if err := codec.Decode(payload[1:], &update); err != nil {
 			return errors.Join(err, object.ErrCorrupt)
 		}
-		if isFirst && state.Self.ID != 0 && update.Self != state.Self {
+		if offset == 0 && state.Self.ID != 0 && update.Self != state.Self {
 			return fmt.Errorf("segment continues write %d, but the one before ends at write %d: %w",
 				update.Self.Sequence, state.Self.Sequence, object.ErrCorrupt)
 		}
 		current.recordEntries(&update)
 		state.merge(&update, true)
-		data = remainder
+		offset += frameHeaderSize + len(payload)
 	}
 	l.segments = append(l.segments, current)
 	return nil
@@ -162,7 +174,8 @@ func (l *Log) writeFrame(update *Update) error {
 	frame := append(l.buffer[:0], make([]byte, frameHeaderSize)...)
 	frame = codec.Append(append(frame, formatVersion), update)
 	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeaderSize))
-	binary.LittleEndian.PutUint64(frame[4:], xxh3.Hash(frame[frameHeaderSize:]))
+	binary.LittleEndian.PutUint32(frame[4:], uint32(l.fileSize))
+	binary.LittleEndian.PutUint64(frame[8:], xxh3.Hash(frame[frameHeaderSize:]))
 	l.buffer = frame
 	l.fileSize += len(frame)
 	if _, err := l.file.Write(frame); err != nil {
