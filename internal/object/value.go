@@ -54,7 +54,7 @@ func (e *Extent) Code(c *codec.Coder) {
 	codec.Int(c, &e.Length)
 	e.Block.Code(c)
 	codec.Int(c, &e.Offset)
-	if c.IsDecoding() && (e.Length <= 0 || e.Length > MaxObjectSize || e.Offset < 0 || e.Offset > MaxObjectSize) {
+	if c.IsDecoding() && (e.Length <= 0 || e.Length > MaxObjectSize || e.Offset < 0 || e.Offset > MaxObjectSize-e.Length) {
 		c.Fail("extent length or offset is out of range")
 	}
 }
