@@ -115,6 +115,9 @@ func (s *simulator) getUnhealedReason() string {
 			return n.Name + " is not ready"
 		}
 		state := n.process.replica.GetState()
+		if state.GetNode(n.ID).Draining {
+			return n.Name + " is draining"
+		}
 		if len(state.PreviousVoterIDs) > 0 {
 			return n.Name + " sees a change of voters"
 		}

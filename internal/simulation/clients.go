@@ -21,7 +21,9 @@ const (
 )
 
 type clientState struct {
-	isStopped    bool
+	isStopped bool
+	// writeShare is the fraction of operations that write.
+	writeShare   float64
 	history      history.History
 	lastValue    history.Value
 	transactions []*transaction
@@ -52,16 +54,30 @@ func (s *simulator) startClients() {
 	if p == nil {
 		return
 	}
-	switch choice := s.random.IntN(100); {
-	case choice < 75:
-		s.startLookup(p, s.chooseKeys(1)[0], nil)
-	case choice < 85:
-		s.startSnapshotRead(p, s.chooseKeys(2+s.random.IntN(3)), nil)
-	case choice < 96:
+	switch isWrite := s.drawBool(s.clients.writeShare); {
+	case isWrite && s.drawBool(0.7):
 		keys := s.chooseKeys(1 + s.random.IntN(3))
 		s.startSnapshotRead(p, keys, func(records []*object.Record) { s.startUpdate(p, keys, records) })
-	default:
+	case isWrite:
 		s.startUpdate(p, s.chooseKeys(1+s.random.IntN(2)), nil)
+	case s.drawBool(0.85):
+		s.startLookup(p, s.chooseKeys(1)[0], nil)
+	default:
+		s.startSnapshotRead(p, s.chooseKeys(2+s.random.IntN(3)), nil)
+	}
+}
+
+// probeKey reads key at every node, just after a client has learned of a write.
+// A replica that lags is most likely to be caught then.
+func (s *simulator) probeKey(key int) {
+	for _, n := range s.nodes {
+		switch {
+		case n.process == nil:
+		case s.drawBool(0.2):
+			s.startSnapshotRead(n.process, []int{key}, nil)
+		case s.runsKey(n, key):
+			s.startLookup(n.process, key, nil)
+		}
 	}
 }
 
@@ -264,7 +280,9 @@ func (s *simulator) recordOutcome(t *transaction, outcome object.Outcome) {
 	case outcome.Status == object.StatusApplied:
 		s.counts["commit"]++
 		t.outcome, t.operation.Return, t.operation.Outcome = &outcome, s.now, history.Succeeded
-		s.checkVersion(t.operation.Accesses[len(t.operation.Accesses)-1].Value, outcome.Version)
+		write := t.operation.Accesses[len(t.operation.Accesses)-1]
+		s.checkVersion(write.Value, outcome.Version)
+		s.schedule(time.Nanosecond, func() { s.probeKey(int(write.Key)) })
 	case outcome.Status == object.StatusConflict && len(t.Conditions) > 0:
 		s.counts["conflict"]++
 		t.outcome, t.operation.Return, t.operation.Outcome = &outcome, s.now, history.Failed

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/control"
+	"tierstore.example/tierstore/internal/replica"
 )
 
 // faultState describes the current round.
@@ -39,6 +41,8 @@ var (
 		{name: "cluster crash", inject: (*simulator).crashCluster},
 		{name: "slow disk", inject: (*simulator).slowDisks},
 		{name: "sync failure", inject: (*simulator).failSyncs},
+		{name: "planned stop", inject: (*simulator).stopNodes},
+		{name: "drain", inject: (*simulator).drainNodes},
 		{name: "wipe", inject: (*simulator).wipeDisks, losesData: true},
 	}
 	rollbackFault = fault{name: "rollback", inject: (*simulator).rollBackDisks, losesData: true}
@@ -63,7 +67,9 @@ func (s *simulator) injectFaults(duration time.Duration) {
 		enabled = append(enabled, rollbackFault, rollbackFault, rollbackFault)
 	}
 	s.logf("round of %v, expendable %v, rollback %t", duration, getNodeIDs(s.faults.expendable), s.faults.allowsRollback)
-	maxGap := chooseOne(s, 400*time.Millisecond, 1200*time.Millisecond, 2500*time.Millisecond)
+	maxGap := chooseOne(s, 400*time.Millisecond, 1200*time.Millisecond, 2*time.Second, 3*time.Second)
+	// Rare writes let the streams go idle between transactions.
+	s.clients.writeShare = chooseOne(s, 0.15, 0.15, 0.15, 0.02, 0.002)
 	for s.err == nil && s.now < s.faults.endsAt {
 		if s.faults.allowsRollback {
 			s.backUpDisks()
@@ -86,13 +92,18 @@ func (s *simulator) injectFault(f fault) {
 	f.inject(s, targets, duration)
 }
 
-// chooseTargets returns one node, a site, a site plus a node, or any subset.
+// chooseTargets returns one node, a leader, a site, a site plus a node, or any subset.
 func (s *simulator) chooseTargets(isConfined bool) []*node {
 	candidates, site := s.nodes, s.random.IntN(cluster.SiteCount)
 	if isConfined {
 		candidates, site = s.faults.expendable, s.faults.expendable[0].Site
 	}
-	switch s.random.IntN(6) {
+	switch s.random.IntN(8) {
+	case 6, 7:
+		if leaders := slices.DeleteFunc(slices.Clone(candidates), func(n *node) bool { return !n.isLeader() }); len(leaders) > 0 {
+			return []*node{chooseOne(s, leaders...)}
+		}
+		fallthrough
 	case 0, 1:
 		return []*node{chooseOne(s, candidates...)}
 	case 2, 3:
@@ -102,6 +113,12 @@ func (s *simulator) chooseTargets(isConfined bool) []*node {
 	default:
 		return slices.DeleteFunc(slices.Clone(candidates), func(*node) bool { return s.drawBool(0.5) })
 	}
+}
+
+func (n *node) isLeader() bool {
+	return n.process != nil && slices.ContainsFunc(n.process.replica.GetStatus().Groups, func(group replica.GroupStatus) bool {
+		return cluster.NodeID(group.Leader) == n.ID
+	})
 }
 
 func (s *simulator) getSiteNodes(site int) []*node {
@@ -204,6 +221,50 @@ func (s *simulator) crashNodes(targets []*node, duration time.Duration) {
 
 func (s *simulator) crashCluster(_ []*node, duration time.Duration) {
 	s.crashNodes(s.nodes, min(duration, time.Second))
+}
+
+// stopNodes asks the targets to leave, and restarts them after duration.
+func (s *simulator) stopNodes(targets []*node, duration time.Duration) {
+	for _, n := range targets {
+		p := n.process
+		if p == nil {
+			continue
+		}
+		var poll func()
+		poll = func() {
+			if p.replica.Leave() {
+				p.replica.Close()
+				n.process = nil
+			}
+			s.scheduleOn(p, 20*time.Millisecond, poll)
+		}
+		s.scheduleOn(p, 0, poll)
+		s.schedule(duration, func() {
+			if n.process == p {
+				n.process = nil
+			}
+			s.startNode(n)
+		})
+	}
+}
+
+// drainNodes moves the roles off the targets whose site has a spare.
+func (s *simulator) drainNodes(targets []*node, duration time.Duration) {
+	for _, n := range targets {
+		n.drainCount++
+		s.schedule(duration, func() { n.drainCount-- })
+	}
+}
+
+// reconcileDraining acts as an operator who repeats commands until the map has them.
+func (s *simulator) reconcileDraining() {
+	s.schedule(50*time.Millisecond, s.reconcileDraining)
+	if p := chooseOne(s, s.nodes...).process; p != nil && p.pauseCount == 0 {
+		for _, n := range s.nodes {
+			// The command is refused if the site has no spare.
+			_, _ = p.replica.Propose(control.Command{Kind: control.SetDraining, Node: cluster.Node{ID: n.ID, Draining: n.drainCount > 0}})
+		}
+	}
 }
 
 func (s *simulator) slowDisks(targets []*node, duration time.Duration) {

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"bytes"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -29,6 +28,8 @@ type node struct {
 	diskDelay time.Duration
 	// isRolledBack says that the log has been restored from a backup since it was created.
 	isRolledBack bool
+	// drainCount counts the faults that ask for the node to be drained.
+	drainCount int
 }
 
 // process is one start of a replica. It implements replica.Environment.
@@ -93,25 +94,6 @@ func (p *process) scheduleTick(delay time.Duration) {
 	})
 }
 
-// Write copies a line of the replica's log to the trace.
-func (p *process) Write(line []byte) (int, error) {
-	p.simulator.logf("%s %s", p.node.Name, bytes.TrimSpace(line))
-	return len(line), nil
-}
-
-func (p *process) newLogger() *slog.Logger {
-	if p.simulator.trace == nil {
-		return slog.New(slog.DiscardHandler)
-	}
-	omitTime := func(_ []string, attribute slog.Attr) slog.Attr {
-		if attribute.Key == slog.TimeKey {
-			return slog.Attr{}
-		}
-		return attribute
-	}
-	return slog.New(slog.NewTextHandler(p, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: omitTime}))
-}
-
 // startNode starts a process unless one runs or a fault keeps the node down.
 func (s *simulator) startNode(n *node) {
 	if n.process != nil || n.downCount > 0 {
@@ -120,7 +102,7 @@ func (s *simulator) startNode(n *node) {
 	s.logf("%s starts", n.Name)
 	p := &process{simulator: s, node: n, startedAt: s.now, clockOrigin: s.drawDuration(10*time.Second, 1000*time.Second)}
 	config := s.config
-	config.Self, config.Environment, config.Logger = n.ID, p, p.newLogger()
+	config.Self, config.Environment, config.Logger = n.ID, p, slog.New(&logHandler{simulator: s, prefix: n.Name})
 	config.Stores, config.FS = n.disk, n.disk.getFS()
 	config.Random = rand.New(rand.NewPCG(s.random.Uint64(), s.random.Uint64()))
 	var err error

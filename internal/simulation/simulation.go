@@ -99,6 +99,7 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	s.watchAgreement()
 	s.waitUntilHealed()
 	s.startClients()
+	s.reconcileDraining()
 	for round := 0; round < roundCount && s.err == nil; round++ {
 		s.injectFaults(s.drawDuration(3*time.Second, 9*time.Second))
 		s.waitUntilHealed()
