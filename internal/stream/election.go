@@ -25,6 +25,8 @@ const (
 	candidateSpacing = 150 * time.Millisecond
 	// campaignTimeout is the least time between two campaigns of one voter.
 	campaignTimeout = 300 * time.Millisecond
+	// maxBackoffCount limits how often campaignTimeout doubles.
+	maxBackoffCount = 4
 	// snapshotTimeout is the time after which a snapshot is presumed lost.
 	snapshotTimeout = 300 * time.Millisecond
 	// A restarted voter of a leaderless group votes after shortGracePeriod if
@@ -49,7 +51,18 @@ type election struct {
 	// contactAt is the last message from a leader, or the last vote request.
 	contactAt, campaignAt, startedAt time.Duration
 	leaderlessAt                     time.Duration
-	peers                            []Peer
+	// contactTerm is the term of the last leader heard, or the term at the start.
+	contactTerm uint64
+	peers       []Peer
+}
+
+// getCampaignTimeout doubles campaignTimeout for each term that ended without a
+// leader. Votes wait for syncs, and with a fixed timeout slow disks would make
+// every campaign interrupt the one before. A failed pre-vote starts no term, so
+// a voter that was merely cut off does not back off.
+func (g *Group) getCampaignTimeout() time.Duration {
+	failedTermCount := g.hardState.Term - min(g.election.contactTerm+1, g.hardState.Term)
+	return campaignTimeout << min(failedTermCount, maxBackoffCount)
 }
 
 // IsCaughtUp reports whether the voter has applied everything that was
@@ -109,7 +122,7 @@ func (g *Group) Step(now time.Duration, message *raftpb.Message) {
 		g.election.campaignAt = now
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if message.GetTerm() >= g.hardState.Term {
-			g.election.contactAt, g.election.leaderlessAt = now, now
+			g.election.contactAt, g.election.leaderlessAt, g.election.contactTerm = now, now, message.GetTerm()
 		}
 	default:
 	}
@@ -125,7 +138,7 @@ func (g *Group) Tick(now time.Duration, peers []Peer) {
 		g.node.ReadIndex(g.getReadContext())
 	}
 	if g.IsLeader() {
-		e.contactAt, e.leaderlessAt = now, now
+		e.contactAt, e.leaderlessAt, e.contactTerm = now, now, g.hardState.Term
 		g.node.Tick()
 		for _, id := range slices.Sorted(maps.Keys(g.snapshotsSentAt)) {
 			if now-g.snapshotsSentAt[id] >= snapshotTimeout {
@@ -149,7 +162,7 @@ func (g *Group) Tick(now time.Duration, peers []Peer) {
 		}
 	}
 	jitter := time.Duration(g.config.Random.Int64N(int64(HeartbeatInterval)))
-	if g.IsVoter() && now >= max(e.contactAt+electionTimeout, e.campaignAt+campaignTimeout+jitter)+delay && g.canSupport(now, last) {
+	if g.IsVoter() && now >= max(e.contactAt+electionTimeout, e.campaignAt+g.getCampaignTimeout()+jitter)+delay && g.canSupport(now, last) {
 		e.campaignAt = now
 		_ = g.node.Campaign()
 	}

@@ -79,7 +79,7 @@ func NewGroup(config GroupConfig, recovered *wal.GroupUpdate, now time.Duration)
 		hardState:       wal.GroupUpdate{Group: recovered.Group, Term: recovered.Term, Vote: recovered.Vote, Commit: recovered.Commit},
 		snapshotsSentAt: make(map[uint64]time.Duration),
 	}
-	g.election = election{isTrusted: recovered.Base == nil, contactAt: now, startedAt: now}
+	g.election = election{isTrusted: recovered.Base == nil, contactAt: now, startedAt: now, contactTerm: recovered.Term}
 	if recovered.Base != nil {
 		g.restoreBase(*recovered.Base)
 	}
