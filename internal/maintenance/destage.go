@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"tierstore.example/tierstore/internal/blockstore"
 	"tierstore.example/tierstore/internal/object"
 )
@@ -47,6 +49,8 @@ type destager struct {
 
 func (d *destager) run(ctx context.Context) {
 	s := d.service
+	// A cut-off node fails in every round, and would otherwise flood its log.
+	warnings := rate.Sometimes{Interval: time.Minute}
 	for delay := destagePollInterval; blockstore.Sleep(ctx, delay); {
 		m := s.config.Cluster.GetMap()
 		if d.partition >= len(m.Partitions) || !s.isResponsible(m, m.Partitions[d.partition], d.partition) {
@@ -56,7 +60,9 @@ func (d *destager) run(ctx context.Context) {
 		hasProgressed, err := d.runRound(ctx)
 		switch {
 		case err != nil && ctx.Err() == nil:
-			s.config.Logger.Warn("destaging failed and will be retried", "partition", d.partition, "error", err)
+			warnings.Do(func() {
+				s.config.Logger.Warn("destaging failed and will be retried", "partition", d.partition, "error", err)
+			})
 			delay = destageRetryDelay
 		case hasProgressed:
 			delay = 0
