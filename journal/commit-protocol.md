@@ -1,0 +1,52 @@
+# Commit protocol
+
+## Problem
+
+A read must be linearizable without leaving its site. A commit therefore cannot be acknowledged until every site that
+may answer reads knows of it, which costs at least one round trip to the farthest site: 30, 40 and 40 ms from sites 0, 1
+and 2 at round trips of 20, 30 and 40 ms. The question is how close to that a protocol on ordinary Raft can get.
+
+## Options
+
+| Option | Round trips | Status |
+| --- | --- | --- |
+| A Raft group per shard, with two-phase commit | 2 from most sites, and a key stays locked across the WAN | Not built |
+| Merged streams; a member reports a batch when the leader announces its commit | 2 | `commit_mode: raft` |
+| The same; voters tell each other what is durable and learn commits themselves | 1.5 | `commit_mode: notices` |
+| The same; a member marks a batch's keys pending on receipt, and reports that | 1 | `commit_mode: receipt`, the default |
+
+The three built modes differ in two lines: whether a voter sends durability notices, and whether a receipt names a feed's
+last entry or its last committed entry. The simulator runs all three. The slower two remain so that each step can be
+measured alone; no traffic is known on which they win.
+
+## Decisions inside the chosen protocol
+
+- **A roster member is a process, not an executor.** One lease and one receipt per stream cover all of its partitions.
+- **Joining needs no command of its own.** Each batch carries the map version that its leader knew. A process calls a
+  batch stable only if it has that map, and a new member answers only after applying a batch that was cut after its join.
+- **A pending mark outlives its batch.** Removing the mark when a new leader overwrites the entry looks right and is not:
+  a third leader can restore the entry, and the old receipt then counts. Marks go when the log is applied past them.
+- **Executors read a feed, not the Raft log.** A feed fills from the local voter or from any peer. One mechanism serves
+  nodes that do not vote, a cut link to a leader, and catching up.
+- **The Raft ID is the disk's ID.** An empty disk is a new voter without any special case. A rolled-back disk is found
+  because every packet carries the sender's count of log writes, and peers store the highest that they have seen.
+- **Elections are timed outside the library.** Its timeouts come from an unseeded generator, which a simulator cannot
+  replay. Voters campaign in rank order, best log first.
+- **The overlay is both write buffer and history.** Pebble lags five seconds behind, so a snapshot needs no undo log and a
+  hot key is written once per checkpoint. The cost is that the log is kept that much longer.
+- **A lookup returns inline bytes** unless the asking node has that revision. Fetching them through a home would add two
+  hops to every read of a recently written object. This was reasoned, not measured.
+- **Creating a parent directory needs no verdict.** It cannot fail, so the marker's partition only waits for the outcome
+  when the marker is absent. Creates in one directory do not wait for each other.
+
+## What failed
+
+The first 810 MiB preload, on a host that was stealing about half of the CPU, never finished: the control group reached
+term 20 within 20 s and members were evicted in turn. Reading the code showed three ways in which delay added load:
+
+- a feed without progress for one heartbeat asked for a new 4 MiB window, per stream, ten times a second;
+- any change of the nearest leader sent every waiting transaction again, up to 64 MiB per node;
+- a transaction that waited 300 ms in a leader's queue was sent again every 300 ms.
+
+Subscriptions now restart every fourth heartbeat with 2 MiB, a transaction is sent again only on a new term or with
+exponential backoff, and a node admits 4 MiB. The three changes were made together, so their separate effects are unknown.
