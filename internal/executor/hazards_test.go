@@ -10,15 +10,16 @@ import (
 	"tierstore.example/tierstore/internal/object"
 )
 
-func newPrefixCondition(prefix string, since object.Timestamp) []object.Condition {
-	return []object.Condition{{Kind: object.IfPrefixUnchanged, Key: prefix, Version: since}}
+// newPrefixCondition requires that prefix "p" is unchanged.
+func newPrefixCondition(since object.Timestamp) []object.Condition {
+	return []object.Condition{{Kind: object.IfPrefixUnchanged, Key: "p", Version: since}}
 }
 
 func TestH4PrefixConditionWaitsForUndecidedInsert(t *testing.T) {
 	h := newHarness(t, 3)
 	since, output := h.closed, h.findKey("output", 2)
 	h.appendBatch(h.newTransaction(nil, newPut(h.findKey("p", 0), "x"), newPut(h.findKey("q", 1), "y")))
-	version := h.appendBatch(h.newTransaction(newPrefixCondition("p", since), newPut(output, "z")))
+	version := h.appendBatch(h.newTransaction(newPrefixCondition(since), newPut(output, "z")))
 	h.runExecutor(0)
 	h.applyLog()
 	h.requireEqual("status", h.outcomes[version].Status, object.StatusConflict)
@@ -32,13 +33,13 @@ func TestH4PrefixConditionSeesCheckpointedDeletion(t *testing.T) {
 	h.commitTransaction(h.newTransaction(nil, object.Mutation{Kind: object.Delete, Key: "p"}))
 	h.checkpoint(0, true, h.closed)
 	h.restartExecutor(0)
-	h.requireEqual("status before the deletion", h.commitTransaction(h.newTransaction(newPrefixCondition("p", since))).Status, object.StatusConflict)
-	h.requireEqual("status after the deletion", h.commitTransaction(h.newTransaction(newPrefixCondition("p", h.closed))).Status, object.StatusApplied)
+	h.requireEqual("status before the deletion", h.commitTransaction(h.newTransaction(newPrefixCondition(since))).Status, object.StatusConflict)
+	h.requireEqual("status after the deletion", h.commitTransaction(h.newTransaction(newPrefixCondition(h.closed))).Status, object.StatusApplied)
 
 	h.closed = h.closed.Add(2 * object.MaxTransactionLifetime)
 	h.applyLog()
 	h.checkpoint(0, true, h.closed)
-	h.requireEqual("status below the horizon", h.commitTransaction(h.newTransaction(newPrefixCondition("p", since))).Status, object.StatusConflict)
+	h.requireEqual("status below the horizon", h.commitTransaction(h.newTransaction(newPrefixCondition(since))).Status, object.StatusConflict)
 }
 
 func TestH5FailedMutationAbortsAllPartitions(t *testing.T) {

@@ -171,8 +171,8 @@ func SyncDirectory(fs vfs.FS, directory string) error {
 }
 
 func (l *Log) writeFrame(update *Update) error {
-	frame := append(l.buffer[:0], make([]byte, frameHeaderSize)...)
-	frame = codec.Append(append(frame, formatVersion), update)
+	header := [frameHeaderSize + 1]byte{frameHeaderSize: formatVersion}
+	frame := codec.Append(append(l.buffer[:0], header[:]...), update)
 	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeaderSize))
 	binary.LittleEndian.PutUint32(frame[4:], uint32(l.fileSize))
 	binary.LittleEndian.PutUint64(frame[8:], xxh3.Hash(frame[frameHeaderSize:]))
