@@ -102,7 +102,7 @@ func (r *request) applyDeletions(deletions []deletion) error {
 	}
 	// The deletion has committed. A failure here leaves only an empty directory.
 	if err := r.pruneDirectories(transaction.Mutations); err != nil {
-		r.logger.Debug("S3 delete left empty directories", "bucket", r.bucket, "error", err)
+		r.logger.Warn("S3 delete left empty directories", "bucket", r.bucket, "error", err)
 	}
 	return nil
 }
