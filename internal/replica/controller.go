@@ -74,7 +74,21 @@ func (r *Replica) planState() {
 	r.controller.commands = nil
 }
 
+// mayVote reports whether some group's applied configuration, which lags the
+// map's voters, is unknown or includes node.
+func (r *Replica) mayVote(node cluster.NodeID) bool {
+	return slices.ContainsFunc(r.groups[:], func(group *stream.Group) bool {
+		base := group.GetBase()
+		return len(base.Voters) == 0 ||
+			slices.ContainsFunc(slices.Concat(base.Voters, base.OutgoingVoters), func(id uint64) bool { return control.GetNodeID(id) == node })
+	})
+}
+
 func (r *Replica) queueCommand(command *control.Command) {
+	// Removal revokes the node's certificate, and with it a vote that a quorum may need.
+	if command.Kind == control.RemoveNode && r.mayVote(command.Node.ID) {
+		return
+	}
 	if r.groups[controlGroup].IsLeader() && len(r.controller.commands) < maxCommandCount {
 		r.controller.commands = append(r.controller.commands, *command)
 	}
