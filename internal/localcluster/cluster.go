@@ -74,6 +74,8 @@ type Cluster struct {
 	binary string
 	ports  [cluster.SiteCount][]int
 	faults *faulttable.Table
+	// portReservations stay open until this value is collected or the program exits.
+	portReservations []net.Listener
 }
 
 // Exists reports whether directory holds a cluster.
@@ -227,8 +229,8 @@ func (c *Cluster) assignPorts() error {
 	addedCount := c.Options.NodesPerSite - len(c.ports[0])
 	portCount := addedCount * cluster.SiteCount * portsPerNode
 	for range 1000 {
-		port := lowestPort + rand.IntN(highestPort-lowestPort-portCount)
-		if !arePortsFree(port, portCount) {
+		port := (lowestPort + rand.IntN(highestPort-lowestPort-portCount)) / portsPerReservation * portsPerReservation
+		if !arePortsFree(port, portCount) || !c.reservePorts(port, portCount) {
 			continue
 		}
 		for site := range c.ports {
@@ -240,6 +242,28 @@ func (c *Cluster) assignPorts() error {
 		return nil
 	}
 	return fmt.Errorf("found no %d consecutive free ports between %d and %d: %w", portCount, lowestPort, highestPort, object.ErrUnavailable)
+}
+
+// portsPerReservation is the size and the alignment of a reserved range.
+const portsPerReservation = 16
+
+// reservePorts keeps other local clusters from choosing ports that are unbound
+// while their nodes start or are down. A reservation is an abstract Unix socket,
+// which has the scope of a port and leaves nothing behind.
+func (c *Cluster) reservePorts(firstPort, portCount int) bool {
+	var reservations []net.Listener
+	for port := firstPort; port < firstPort+portCount; port += portsPerReservation {
+		reservation, err := net.Listen("unix", fmt.Sprint("@tierstore-ports-", port))
+		if err != nil {
+			for _, reservation := range reservations {
+				reservation.Close()
+			}
+			return false
+		}
+		reservations = append(reservations, reservation)
+	}
+	c.portReservations = append(c.portReservations, reservations...)
+	return true
 }
 
 func arePortsFree(firstPort, portCount int) bool {
