@@ -105,15 +105,25 @@ func (s *simulator) traceStatus() {
 	}
 }
 
-// getUnhealedReason returns "" if every node is ready and no role is moving.
-func (s *simulator) getUnhealedReason() string {
-	for _, n := range s.nodes {
+// getUnreadyReason returns "" if all of nodes are ready.
+func getUnreadyReason(nodes []*node) string {
+	for _, n := range nodes {
 		if n.process == nil {
 			return n.Name + " is down"
 		}
 		if !n.process.replica.GetStatus().IsReady {
 			return n.Name + " is not ready"
 		}
+	}
+	return ""
+}
+
+// getUnhealedReason returns "" if every node is ready and no role is moving.
+func (s *simulator) getUnhealedReason() string {
+	if reason := getUnreadyReason(s.nodes); reason != "" {
+		return reason
+	}
+	for _, n := range s.nodes {
 		state := n.process.replica.GetState()
 		if state.GetNode(n.ID).Draining {
 			return n.Name + " is draining"
@@ -130,10 +140,13 @@ func (s *simulator) getUnhealedReason() string {
 	return ""
 }
 
-func (s *simulator) waitUntilHealed() {
+func (s *simulator) waitUntilHealed() { s.waitUntilSteady(s.getUnhealedReason) }
+
+// waitUntilSteady runs until getReason has returned "" for healedDuration.
+func (s *simulator) waitUntilSteady(getReason func() string) {
 	unhealedAt, reason := s.now, "the cluster has not been observed"
 	s.runUntil(healTimeout, func() string {
-		if current := s.getUnhealedReason(); current != "" {
+		if current := getReason(); current != "" {
 			unhealedAt, reason = s.now, current
 		}
 		if s.now-unhealedAt < healedDuration {
@@ -142,7 +155,7 @@ func (s *simulator) waitUntilHealed() {
 		return ""
 	})
 	if s.err == nil {
-		s.logf("healed")
+		s.logf("steady")
 	}
 }
 
@@ -150,13 +163,13 @@ func (s *simulator) runsKey(n *node, key int) bool {
 	return slices.Contains(n.process.replica.GetState().Partitions[s.getPartition(key)], n.ID)
 }
 
-// checkCommits requires that one submission commits at each node with an executor.
-func (s *simulator) checkCommits() {
+// checkCommits requires that one submission commits at each of nodes that has an executor.
+func (s *simulator) checkCommits(nodes []*node) {
 	if s.err != nil {
 		return
 	}
-	transactions := make([]*transaction, len(s.nodes))
-	for index, n := range s.nodes {
+	transactions := make([]*transaction, len(nodes))
+	for index, n := range nodes {
 		keys := slices.DeleteFunc(s.chooseKeys(keyCount), func(key int) bool { return !s.runsKey(n, key) })
 		if len(keys) > 0 {
 			transactions[index] = s.newTransaction(n.process, keys[:1], nil)
@@ -165,7 +178,7 @@ func (s *simulator) checkCommits() {
 	}
 	s.runUntil(requestTimeout, func() string {
 		if index := slices.IndexFunc(transactions, func(t *transaction) bool { return t != nil && t.outcome == nil }); index >= 0 {
-			return s.nodes[index].Name + " does not commit"
+			return nodes[index].Name + " does not commit"
 		}
 		return ""
 	})

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -18,7 +19,12 @@ type faultState struct {
 	// allowsRollback confines outages to expendable, because an undetected
 	// rollback and an unreachable node both count against the fault model (H21).
 	allowsRollback bool
+	// removals ends the faults whose duration is untilRemoved.
+	removals []func()
 }
+
+// untilRemoved is the duration of a fault that lasts until removeOutage.
+const untilRemoved = time.Duration(math.MaxInt64)
 
 type fault struct {
 	name   string
@@ -92,6 +98,42 @@ func (s *simulator) injectFault(f fault) {
 	f.inject(s, targets, duration)
 }
 
+func (s *simulator) scheduleRemoval(duration time.Duration, remove func()) {
+	if duration == untilRemoved {
+		s.faults.removals = append(s.faults.removals, remove)
+	} else {
+		s.schedule(duration, remove)
+	}
+}
+
+// injectOutage starts a lasting fault within the fault model, and returns the
+// nodes that must serve in spite of it.
+func (s *simulator) injectOutage() (survivors []*node) {
+	// A process that a removed fault has kept down starts first.
+	s.runFor(time.Millisecond)
+	targets := s.faults.expendable
+	site, extra := targets[:len(targets)-1], targets[len(targets)-1:]
+	outage := chooseOne(s,
+		fault{name: "lasting crash", inject: (*simulator).crashNodes},
+		fault{name: "lasting pause", inject: (*simulator).pauseNodes},
+		fault{name: "lasting partition", inject: (*simulator).isolateNodes},
+		fault{name: "lasting one-way partition", inject: (*simulator).cutOneWay},
+		fault{name: "lasting link cut", inject: func(s *simulator, _ []*node, duration time.Duration) {
+			chooseOne(s, s.changeOneWay, s.changeBothWays)(extra, site[:1+s.random.IntN(len(site))], duration, cutLink)
+		}})
+	s.counts[outage.name]++
+	s.logf("fault: %s of %v", outage.name, getNodeIDs(targets))
+	outage.inject(s, targets, untilRemoved)
+	return s.getOtherNodes(targets)
+}
+
+func (s *simulator) removeOutage() {
+	s.logf("the lasting fault ends")
+	for _, remove := range s.faults.removals {
+		remove()
+	}
+}
+
 // chooseTargets returns one node, a leader, a site, a site plus a node, or any subset.
 func (s *simulator) chooseTargets(isConfined bool) []*node {
 	candidates, site := s.nodes, s.random.IntN(cluster.SiteCount)
@@ -142,7 +184,7 @@ func (s *simulator) changeLinks(sources, destinations []*node, duration time.Dur
 	for _, from := range sources {
 		for _, to := range destinations {
 			change(s.getLink(from, to), 1)
-			s.schedule(duration, func() { change(s.getLink(from, to), -1) })
+			s.scheduleRemoval(duration, func() { change(s.getLink(from, to), -1) })
 		}
 	}
 }
@@ -168,7 +210,13 @@ func (s *simulator) delayLinks(targets []*node, duration time.Duration) {
 
 func (s *simulator) stallLinks(targets []*node, duration time.Duration) {
 	end := s.now + duration
-	s.changeOneWay(targets, s.getOtherNodes(targets), duration, func(l *link, _ int) { l.stalledUntil = max(l.stalledUntil, end) })
+	// Each lane is a connection of its own, so one can stall while the others flow.
+	lanes := chooseOne(s, []replica.Lane{replica.LaneControl}, []replica.Lane{replica.LaneLog}, []replica.Lane{replica.LaneControl, replica.LaneLog, replica.LaneBulk})
+	s.changeOneWay(targets, s.getOtherNodes(targets), duration, func(l *link, _ int) {
+		for _, lane := range lanes {
+			l.stalledUntil[lane] = max(l.stalledUntil[lane], end)
+		}
+	})
 }
 
 func (s *simulator) loseMessages(targets []*node, duration time.Duration) {
@@ -198,7 +246,7 @@ func (s *simulator) pauseNodes(targets []*node, duration time.Duration) {
 	for _, n := range targets {
 		if p := n.process; p != nil {
 			p.pauseCount++
-			s.schedule(duration, func() { s.resumeProcess(p) })
+			s.scheduleRemoval(duration, func() { s.resumeProcess(p) })
 		}
 	}
 }
@@ -212,7 +260,11 @@ func (s *simulator) crashNodes(targets []*node, duration time.Duration) {
 			n.disk.losePower(s.random)
 		}
 		n.downCount++
-		s.schedule(duration-s.drawDuration(0, min(duration, 300*time.Millisecond)), func() {
+		downtime := duration
+		if duration != untilRemoved {
+			downtime -= s.drawDuration(0, min(duration, 300*time.Millisecond))
+		}
+		s.scheduleRemoval(downtime, func() {
 			n.downCount--
 			s.startNode(n)
 		})

@@ -8,15 +8,17 @@ import (
 	"tierstore.example/tierstore/internal/replica"
 )
 
+const laneCount = replica.LaneBulk + 1
+
 // link is one direction between two nodes.
 type link struct {
 	// Each count is the number of active faults of its kind. A cut loses
 	// messages, and a stall holds them, as TCP does during a short outage.
 	cutCount, lossCount, reorderCount int
-	stalledUntil                      time.Duration
+	stalledUntil                      [laneCount]time.Duration
 	extraDelay                        time.Duration
 	// arrivals holds the latest arrival in each lane, which keeps the lane in order.
-	arrivals [replica.LaneBulk + 1]time.Duration
+	arrivals [laneCount]time.Duration
 }
 
 type network struct {
@@ -58,7 +60,7 @@ func (s *simulator) sendMessage(from, to *node, lane replica.Lane, payload []byt
 		return
 	}
 	latency := s.network.latencies[from.Site][to.Site]
-	arrival := max(s.now, l.stalledUntil) + s.drawDuration(latency, latency+latency/10) + l.extraDelay
+	arrival := max(s.now, l.stalledUntil[lane]) + s.drawDuration(latency, latency+latency/10) + l.extraDelay
 	if l.reorderCount > 0 && s.drawBool(reorderProbability) {
 		arrival += s.drawDuration(0, maxReorderDelay)
 	} else {

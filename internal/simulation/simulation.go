@@ -2,8 +2,9 @@
 // and links. A run uses one goroutine and is a function of its seed.
 //
 // A run has a few rounds. Each injects faults under client load, removes them,
-// and requires every node to become ready and to commit. To replay a seed with
-// its log:
+// and requires every node to become ready and to commit. In some rounds a site
+// and one more node first stay faulty until the others have done so. To replay a
+// seed with its log:
 //
 //	go test ./internal/simulation -run TestSeeds -seeds 17 -trace
 package simulation
@@ -102,8 +103,14 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	s.reconcileDraining()
 	for round := 0; round < roundCount && s.err == nil; round++ {
 		s.injectFaults(s.drawDuration(3*time.Second, 9*time.Second))
+		if s.drawBool(0.4) {
+			survivors := s.injectOutage()
+			s.waitUntilSteady(func() string { return getUnreadyReason(survivors) })
+			s.checkCommits(survivors)
+			s.removeOutage()
+		}
 		s.waitUntilHealed()
-		s.checkCommits()
+		s.checkCommits(s.nodes)
 	}
 	s.stopClients()
 	s.auditKeys()
@@ -180,7 +187,7 @@ func (s *simulator) runUntil(timeout time.Duration, getObstacle func() string) {
 		}
 		if s.now >= deadline {
 			s.traceStatus()
-			s.fail("no progress for %v without faults: %s", timeout, obstacle)
+			s.fail("no progress for %v: %s", timeout, obstacle)
 		}
 	}
 }
