@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/stream"
 )
 
 const (
@@ -52,6 +53,18 @@ func (p *Planner) getSilence(a, b cluster.NodeID) (silence time.Duration) {
 	return silence
 }
 
+// hearsQuorum reports whether a quorum of the voters is less than timeout silent
+// to the process that reported health. Without one it can hold no lease.
+func hearsQuorum(state *State, health *Health, timeout time.Duration) bool {
+	count := 0
+	for _, voter := range state.Voters {
+		if health.getSilence(voter) < timeout {
+			count++
+		}
+	}
+	return count >= stream.Quorum
+}
+
 func getActiveNodes(state *State) (nodes []cluster.NodeID) {
 	for _, member := range state.Roster {
 		if member.RevokedAt == 0 {
@@ -79,6 +92,9 @@ func (p *Planner) planRevocations(state *State) {
 		case health == nil:
 		case p.Observe(node).Incarnation != member.Incarnation || health.IsLeaving || !canServe(state, node):
 			member.RevokedAt = state.Version
+		case !hearsQuorum(state, health, evictionTimeout):
+			// Such members may all hear each other, and would then keep the rest from joining.
+			p.evictMember(state, node)
 		case health.Lag >= evictionLag:
 			lagging = append(lagging, node)
 		}
@@ -144,6 +160,7 @@ func (p *Planner) planJoins(state *State) {
 		}
 		health, history := p.getHealth(node.ID), p.getCandidacy(node.ID)
 		isHealthy := health != nil && !health.IsLeaving && health.Lag < joinLag && canServe(state, node.ID) &&
+			hearsQuorum(state, health, SuspicionTimeout) &&
 			!slices.ContainsFunc(getActiveNodes(state), func(other cluster.NodeID) bool {
 				return p.getSilence(node.ID, other) >= SuspicionTimeout
 			})

@@ -30,6 +30,11 @@ type Planner struct {
 
 // Plan returns the state that should follow current, or nil if it is the same.
 func (p *Planner) Plan(now time.Duration, current *State, commands []Command) *State {
+	// A leader that can send but not receive would evict the majority, and its
+	// successor would commit that proposal.
+	if health := p.Observe(p.Self).Health; health != nil && !hearsQuorum(current, health, SuspicionTimeout) {
+		return nil
+	}
 	if now-p.plannedAt > downTimeout/2 {
 		p.startedAt = now
 	}
