@@ -78,7 +78,8 @@ func (h *Health) GetExecutor(partition int) *ExecutorHealth {
 	return nil
 }
 
-func (h *Health) getSilence(node cluster.NodeID) time.Duration {
+// GetSilence returns the time since the process heard node, or zero if it is below SuspicionTimeout.
+func (h *Health) GetSilence(node cluster.NodeID) time.Duration {
 	for _, silence := range h.Silences {
 		if silence.Node == node {
 			return silence.Duration

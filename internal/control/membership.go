@@ -47,7 +47,7 @@ func (p *Planner) getCandidacy(node cluster.NodeID) *candidacy {
 func (p *Planner) getSilence(a, b cluster.NodeID) (silence time.Duration) {
 	for _, link := range [][2]cluster.NodeID{{a, b}, {b, a}} {
 		if health := p.getHealth(link[0]); health != nil {
-			silence = max(silence, health.getSilence(link[1]))
+			silence = max(silence, health.GetSilence(link[1]))
 		}
 	}
 	return silence
@@ -58,7 +58,7 @@ func (p *Planner) getSilence(a, b cluster.NodeID) (silence time.Duration) {
 func hearsQuorum(state *State, health *Health, timeout time.Duration) bool {
 	count := 0
 	for _, voter := range state.Voters {
-		if health.getSilence(voter) < timeout {
+		if health.GetSilence(voter) < timeout {
 			count++
 		}
 	}
