@@ -165,6 +165,10 @@ func (r *Replica) manageLeadership() {
 		if !slices.ContainsFunc(r.peers, func(p *peer) bool { return p.mapVersion > r.state.Version }) {
 			group.Reconfigure(r.state.VoterIDs)
 		}
+		// A transfer is an election, and restarted voters withhold their votes (H20).
+		if len(r.findNearest(func(p *peer) bool { return p.report.Groups[index].IsVoter && p.report.Groups[index].IsCaughtUp })) < stream.Quorum {
+			continue
+		}
 		candidates := r.findNearest(func(p *peer) bool {
 			return r.getPenalty(index, p) < r.getPenalty(index, r.self) && p.report.Groups[index].IsCaughtUp && r.now-p.eligibleAt >= transferProbation
 		})
