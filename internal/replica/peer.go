@@ -209,7 +209,7 @@ func (r *Replica) sendPackets(heartbeat *report) {
 			out.ToIncarnation, out.IsRolledBack = p.rejectedIncarnation, true
 			p.rejectedIncarnation = 0
 		}
-		isOwed := hasNews && r.now-p.heardAt < time.Second
+		isOwed := out.IsRolledBack || hasNews && r.now-p.heardAt < time.Second
 		for index := range r.streams {
 			if s := &r.streams[index]; s.source == p {
 				out.Streams[index].Subscription, out.Streams[index].After = s.subscription, s.subscribedAfter
