@@ -125,3 +125,24 @@ func TestOverloadRejectsExplicitly(t *testing.T) {
 	s.waitForService()
 	s.auditKeys()
 }
+
+func TestSiteLossOnSlowDisksKeepsMajorityServing(t *testing.T) {
+	s := startScenario(t, localcluster.Options{})
+	slowDisks := s.injectFault(localcluster.ActionSlowDisk, "all")
+	site := s.injectFault(localcluster.ActionKill, "site:0")
+	s.waitForService(site)
+	s.healFault(slowDisks)
+	s.auditKeys(site)
+}
+
+// A node without the metadata role caches records and holds no lease of its own.
+func TestCacheNodesNeverAnswerStale(t *testing.T) {
+	s := startScenario(t, localcluster.Options{NodesPerSite: 4})
+	paused := s.injectFault(localcluster.ActionPause, "node:s0n3")
+	cutOff := s.injectFault(localcluster.ActionPartition, "node:s1n3")
+	s.waitForService(paused, cutOff)
+	s.healFault(paused)
+	s.healFault(cutOff)
+	s.waitForService()
+	s.auditKeys()
+}

@@ -112,3 +112,25 @@ func TestFullDiskLosesNothing(t *testing.T) {
 	s.waitForService()
 	s.auditKeys()
 }
+
+func TestCorruptDiskServesNoWrongBytes(t *testing.T) {
+	s := startScenario(t, localcluster.Options{})
+	s.waitUntilLogIsTruncated()
+	s.healFault(s.injectFault(localcluster.ActionCorrupt, "node:s0n0"))
+	s.waitForService()
+	s.auditKeys()
+}
+
+// The other tests are so short that the log still holds their writes. Here the
+// only copies of the first ones are the executors' stores and the block store.
+func TestTruncatedWritesSurviveLossOfSiteAndNode(t *testing.T) {
+	s := startScenario(t, localcluster.Options{})
+	s.waitUntilLogIsTruncated()
+	site := s.injectFault(localcluster.ActionWipe, "site:0")
+	node := s.injectFault(localcluster.ActionWipe, "node:s2n1")
+	s.waitForService(site, node)
+	s.healFault(site)
+	s.healFault(node)
+	s.waitForService()
+	s.auditKeys()
+}

@@ -2,6 +2,7 @@ package faulttest
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -16,11 +17,13 @@ import (
 	"tierstore.example/tierstore/internal/history"
 	"tierstore.example/tierstore/internal/localcluster"
 	"tierstore.example/tierstore/internal/localcluster/localclustertest"
+	"tierstore.example/tierstore/internal/replica"
+	"tierstore.example/tierstore/internal/stream"
 )
 
 const (
 	loadSeed = 1
-	// requestInterval is the open-loop period of each of the 12 sessions.
+	// requestInterval is the open-loop period of each session.
 	requestInterval = 25 * time.Millisecond
 	requestTimeout  = 4 * time.Second
 	// recoveryTimeout bounds each wait for service. It detects a cluster that
@@ -34,7 +37,7 @@ const (
 // explicitErrors are the only errors that a fault may cause.
 var explicitErrors = []error{client.ErrConflict, client.ErrUnavailable, client.ErrOverloaded, client.ErrUnknownOutcome, client.ErrExpired}
 
-// scenario is a cluster of 3 x 3 nodes under load.
+// scenario is a cluster under load.
 type scenario struct {
 	recorder
 	t       *testing.T
@@ -212,4 +215,45 @@ func (s *scenario) reportResponses(responses []response, description string) {
 		s.t.Errorf("%d requests got %s; for example session=%s is_write=%t call=%v return=%v error=%v",
 			len(responses), description, r.session.name, r.isWrite, r.callTime, r.returnTime, r.err)
 	}
+}
+
+// waitUntilLogIsTruncated returns when every executor has flushed the writes so
+// far, and the nodes have had several heartbeats to drop them from their logs.
+func (s *scenario) waitUntilLogIsTruncated() {
+	s.t.Helper()
+	version, err := s.failover[0].PutBytes(s.t.Context(), "marker", nil)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	for deadline := time.Now().Add(recoveryTimeout); s.getFlushedVersion() < version; time.Sleep(10 * pollInterval) {
+		if time.Now().After(deadline) {
+			s.t.Fatalf("executors have flushed version %d after %v, expected %d", s.getFlushedVersion(), recoveryTimeout, version)
+		}
+	}
+	time.Sleep(5 * stream.HeartbeatInterval)
+	s.logEvent("the log is truncated")
+}
+
+// getFlushedVersion returns the lowest version that any executor holds durably,
+// or zero if a node does not answer.
+func (s *scenario) getFlushedVersion() client.Version {
+	status, err := s.cluster.GetStatus(s.t.Context())
+	if err != nil {
+		return 0
+	}
+	lowest := client.UncommittedVersion
+	for _, node := range status.Nodes {
+		if node.Status == nil {
+			return 0
+		}
+		var metadata replica.Status
+		data, err := json.Marshal(node.Status.Details["metadata"])
+		if err = errors.Join(err, json.Unmarshal(data, &metadata)); err != nil || len(metadata.Executors) == 0 {
+			s.t.Fatalf("metadata status of %s is %s with error %v, expected executors", node.Name, data, err)
+		}
+		for _, executor := range metadata.Executors {
+			lowest = min(lowest, executor.Durable)
+		}
+	}
+	return lowest
 }
