@@ -141,8 +141,7 @@ func (r *Replica) getPenalty(group int, p *peer) int {
 func (r *Replica) getVoterPeers(group int) (peers []stream.Peer) {
 	for _, p := range r.peers {
 		// A peer that cannot hear this voter gets no vote from it, however good its log.
-		isConnected := r.isLive(p) && p.report.Health.GetSilence(r.config.Self) == 0
-		if p != r.self && isConnected && (p.report.Groups[group].IsVoter || slices.Contains(r.groups[group].GetBase().Voters, p.disk.ID)) {
+		if p != r.self && r.isConnected(p) && (p.report.Groups[group].IsVoter || slices.Contains(r.groups[group].GetBase().Voters, p.disk.ID)) {
 			peers = append(peers, stream.Peer{Last: p.report.Groups[group].Last, IsPreferred: r.comparePreference(group, p, r.self) < 0})
 		}
 	}

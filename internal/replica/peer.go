@@ -70,6 +70,11 @@ func (r *Replica) isLive(p *peer) bool {
 	return p.report != nil && r.now-p.heardAt < control.SuspicionTimeout
 }
 
+// isConnected adds to isLive that p hears this process, and so can answer it.
+func (r *Replica) isConnected(p *peer) bool {
+	return r.isLive(p) && p.report.Health.GetSilence(r.config.Self) == 0
+}
+
 // getSite returns the site of node, or -1 if the map lacks it.
 func (r *Replica) getSite(id cluster.NodeID) int {
 	if node := r.state.GetNode(id); node != nil {
@@ -78,10 +83,10 @@ func (r *Replica) getSite(id cluster.NodeID) int {
 	return -1
 }
 
-// findNearest returns the live peers that satisfy isSuitable, nearest first.
+// findNearest returns the connected peers that satisfy isSuitable, nearest first.
 func (r *Replica) findNearest(isSuitable func(*peer) bool) (found []*peer) {
 	for _, p := range r.peers {
-		if r.isLive(p) && isSuitable(p) {
+		if r.isConnected(p) && isSuitable(p) {
 			found = append(found, p)
 		}
 	}
