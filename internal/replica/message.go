@@ -106,6 +106,9 @@ type chunk struct {
 	Stream           uint8
 	Previous, Commit wal.Position
 	Entries          []*raftpb.Entry
+	// BaseHeader, if not nil, says that Previous is the sender's base. A receiver
+	// that lacks Previous skips to it.
+	BaseHeader *stream.Header
 }
 
 func (k *chunk) Code(c *codec.Coder) {
@@ -113,6 +116,7 @@ func (k *chunk) Code(c *codec.Coder) {
 	k.Previous.Code(c)
 	k.Commit.Code(c)
 	codec.Slice(c, &k.Entries, wal.CodeEntry)
+	codec.Optional(c, &k.BaseHeader)
 }
 
 // packet carries everything that one process has for another at one tick.

@@ -75,6 +75,8 @@ func (r *Replica) subscribe(index int, isStuck bool) {
 func (r *Replica) cutChunks(p *peer) (chunks []chunk) {
 	for index, feed := range r.feeds {
 		transfer := &p.transfers[index]
+		// A request for the reported base can arrive after each next truncation.
+		transfer.next = max(transfer.next, feed.GetBase().Index+1)
 		previous := feed.GetEntry(transfer.next - 1)
 		if transfer.subscription == 0 || previous == nil || !r.isLive(p) {
 			continue
@@ -87,6 +89,9 @@ func (r *Replica) cutChunks(p *peer) (chunks []chunk) {
 		if len(entries) > 0 {
 			commit := feed.GetEntry(min(feed.GetCommitted().Index, transfer.next-1)).Position
 			chunks = append(chunks, chunk{Stream: uint8(index), Previous: previous.Position, Commit: commit, Entries: entries})
+			if previous == feed.GetBase() {
+				chunks[len(chunks)-1].BaseHeader = new(previous.Header)
+			}
 		}
 	}
 	return chunks
@@ -94,6 +99,9 @@ func (r *Replica) cutChunks(p *peer) (chunks []chunk) {
 
 func (r *Replica) handleChunk(received *chunk) {
 	if index := int(received.Stream); index < streamCount && r.streams[index].source != nil {
+		if feed := r.feeds[index]; received.BaseHeader != nil && received.Previous.Index > feed.GetCommitted().Index && !feed.Contains(received.Previous) {
+			r.resetFeed(index, received.Previous, *received.BaseHeader)
+		}
 		r.feeds[index].Append(received.Previous, received.Entries, r.getReceiver(index))
 		r.feeds[index].Commit(received.Commit)
 	}
