@@ -10,13 +10,13 @@ Names were the hard choice. A node ID stands for a path, and every request reads
 
 | Entry timeout | Messages per open, read, close | What the kernel answers alone |
 | --- | --- | --- |
-| 0 | 3 + one per component | nothing |
+| **0** | 3 + one per component | nothing |
 | long | 3 | `ENOTDIR`, `EISDIR`, `EINVAL` from `readlink`, and search permission, for as long as the timeout |
-| **8 ms** | 3 for a hot file, else 4; directories amortize | the same, but calls that change a type or close a directory wait 20 ms, which a cross-site commit mostly covers |
+| 8 ms | 3 for a hot file, else 4; directories amortize | the same, but calls that change a type or close a directory wait 20 ms, which a cross-site commit mostly covers |
 
 The short timeout also settles `stat` against `fstat`, which arrive as the same GETATTR: once the entry has expired, only a descriptor can reach the node. The first design was a long timeout with invalidation notices for long-lived descriptors; it was dropped before being built, since it left the type errors.
 
-Known residue: the timeout starts when the reply arrives, so a mount paused between computing a lookup and sending it can give those type errors for 8 ms after it resumes.
+The 8 ms timeout was built and then removed. It starts when the reply arrives, so a mount paused between computing a lookup and sending it could give those type errors for 8 ms after it resumed, which is a stale answer. With timeout 0 every path component costs a message; that cost has not been measured, and the figures in mount-speed.md are from the 8 ms design.
 
 ## Uncommitted data
 

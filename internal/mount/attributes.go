@@ -135,9 +135,9 @@ func (fs *fileSystem) setAttributes(r *request) error {
 	if err != nil {
 		return err
 	}
-	if wasSearchable && found.getMode()&0o111 != 0o111 {
-		// Other mounts may grant entries from the old mode for one entryTimeout.
-		fs.waitForEntryExpiry(r, subject.node.tree, readClock()+entryTimeout)
+	if wasSearchable && found.getMode()&0o111 != 0o111 && subject.node.tree == tree(fs.volume) {
+		// Other mounts may use the old mode for one directoryMaxAge; the rest is slack.
+		_ = sleep(r.GetContext(), 2*directoryMaxAge, nil)
 	}
 	fillAttributes(&fusedevice.AddOutput[fuse.AttrOut](r).Attr, &found)
 	return nil

@@ -44,7 +44,7 @@ func TestUnavailableStoreGivesErrorsAndNoCachedAnswers(t *testing.T) {
 	for node := range 3 {
 		cluster.SetServing(node, false)
 	}
-	time.Sleep(entryTimeout)
+	time.Sleep(directoryMaxAge)
 	expectErrno(t, "read", getError(readAt(reader, 0, 100)), unix.EHOSTUNREACH)
 	expectErrno(t, "stat", getError(os.Stat(m.getPath("f"))), unix.EHOSTUNREACH)
 	expectErrno(t, "fsync", writer.Sync(), unix.EHOSTUNREACH)

@@ -50,7 +50,7 @@ func TestOpenSharesRoundTripOfItsLookup(t *testing.T) {
 	// The minimum excludes the rounds in which the directory's mode is read again.
 	requestCount, readCount := math.MaxInt, math.MaxInt
 	for range 20 {
-		time.Sleep(2 * entryTimeout)
+		time.Sleep(2 * directoryMaxAge)
 		before := b.getStatistics()
 		opened := b.open("f", unix.O_RDONLY)
 		expectRead(t, opened, 0, 100, "content\n")

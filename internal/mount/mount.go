@@ -1,8 +1,8 @@
 // Package mount serves a prefix of the store as a FUSE file system.
 //
-// The kernel caches no content and no attributes, so every open, stat and read
-// reaches this process, which answers from a linearizable read. The kernel keeps
-// only the type of a name, for entryTimeout. docs/filesystem.md has the semantics.
+// The kernel caches no content, attributes or names of the volume, so every open,
+// stat and read reaches this process, which answers from a linearizable read.
+// docs/filesystem.md has the semantics.
 package mount
 
 import (

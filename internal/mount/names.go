@@ -16,10 +16,9 @@ import (
 )
 
 const (
-	// entryTimeout is how long the kernel may remember that a name is a file or a
-	// directory. It answers only ENOTDIR, EISDIR and the like from that, and a
-	// call that changes the type of a name outlasts it (waitForEntryExpiry).
-	entryTimeout = 8 * time.Millisecond
+	// directoryMaxAge is how long this process reuses a directory's mode. A call
+	// that withdraws search permission outlasts it.
+	directoryMaxAge = 8 * time.Millisecond
 	// kernelTickAllowance covers the rounding of a timeout to timer ticks.
 	kernelTickAllowance = 12 * time.Millisecond
 	// localEntryTimeout is for /.txn and the names in a transaction, which only
@@ -66,7 +65,7 @@ func (fs *fileSystem) locate(r *request, parentID uint64, name string, access ui
 	if err != nil {
 		return location{}, err
 	}
-	maxAge := entryTimeout
+	maxAge := directoryMaxAge
 	if r.Uid == 0 && access == unix.X_OK {
 		maxAge = superuserModeAge
 	}
@@ -111,32 +110,22 @@ func (fs *fileSystem) lookup(r *request) error {
 	return err
 }
 
-// addEntry replies with found.
+// addEntry replies with found. A name in the volume gets no timeout: one would
+// start when the reply arrives, so a paused mount could extend it at will.
 func (fs *fileSystem) addEntry(r *request, at *location, found *entry) *node {
 	var timeout time.Duration
-	fileType := found.getMode() & unix.S_IFMT
 	switch {
 	case at.directory.getMode()&0o111 != 0o111:
 		// A cached name would bypass the check of search permission.
 	case found.tree != tree(fs.volume) && at.parent.id != rootNodeID:
 		timeout = localEntryTimeout
-	case fileType == unix.S_IFREG || fileType == unix.S_IFDIR:
-		timeout = entryTimeout
 	}
-	n, timeout := fs.nodes.addLookup(at, found, timeout, r.Pid)
+	n := fs.nodes.addLookup(at, found, timeout, r.Pid)
 	output := fusedevice.AddOutput[fuse.EntryOut](r)
 	output.NodeId = n.id
 	output.SetEntryTimeout(timeout)
 	fillAttributes(&output.Attr, found)
 	return n
-}
-
-// waitForEntryExpiry returns when no kernel has an entry that was granted before
-// the readClock time since.
-func (fs *fileSystem) waitForEntryExpiry(r *request, changed tree, since time.Duration) {
-	if remaining := since + entryTimeout + kernelTickAllowance - readClock(); remaining > 0 && changed == tree(fs.volume) {
-		_ = sleep(r.GetContext(), remaining, nil)
-	}
 }
 
 // getNewAttributes returns the owner and mode of an object that the caller creates.
@@ -154,7 +143,6 @@ func getNewAttributes(r *request, at *location, mode uint32) client.Attributes {
 }
 
 func (fs *fileSystem) addObject(r *request, name string, mode uint32, content []byte, extended ...client.ExtendedAttribute) error {
-	start := readClock()
 	at, err := fs.locate(r, r.NodeId, name, unix.W_OK|unix.X_OK)
 	if err != nil {
 		return err
@@ -165,8 +153,6 @@ func (fs *fileSystem) addObject(r *request, name string, mode uint32, content []
 	}
 	created, err := at.parent.tree.add(r, key, attributes, content)
 	if err == nil {
-		// A file of this name was removed before start, if at all.
-		fs.waitForEntryExpiry(r, at.parent.tree, start)
 		fs.addEntry(r, &at, &created)
 	}
 	return err
@@ -243,9 +229,7 @@ func (fs *fileSystem) removeName(r *request) error {
 		if err := at.parent.tree.remove(r, &target); err != nil {
 			return err
 		}
-		if fs.nodes.removeName(at.parent, name); isDirectory {
-			fs.waitForEntryExpiry(r, at.parent.tree, readClock())
-		}
+		fs.nodes.removeName(at.parent, name)
 		return nil
 	})
 }
@@ -320,8 +304,5 @@ func (fs *fileSystem) moveEntry(r *request, from, to *location, isExclusive bool
 		return err
 	}
 	fs.nodes.moveName(from.parent, from.name, to.parent, to.name)
-	if source.getMode()&unix.S_IFMT != unix.S_IFREG {
-		fs.waitForEntryExpiry(r, from.parent.tree, readClock())
-	}
 	return nil
 }

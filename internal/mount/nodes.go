@@ -122,10 +122,9 @@ func (n *node) isReusableFor(found *entry) bool {
 	return !slices.ContainsFunc(n.openFiles, func(open *openFile) bool { return n.fileID != found.FileID || isReadable(open.flags) })
 }
 
-// addLookup counts one reference of the kernel to found, and returns the node and
-// its entry timeout. Only a hot file of the volume gets one: for the others it is
-// cheaper that each open has its own lookup, whose result it can use.
-func (t *nodeTable) addLookup(at *location, found *entry, timeout time.Duration, threadID uint32) (*node, time.Duration) {
+// addLookup counts one reference of the kernel to found, and returns the node.
+// If the name has no timeout, the thread's next open can use this lookup's result.
+func (t *nodeTable) addLookup(at *location, found *entry, timeout time.Duration, threadID uint32) *node {
 	parent, name, now := at.parent, at.name, readClock()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -141,14 +140,14 @@ func (t *nodeTable) addLookup(at *location, found *entry, timeout time.Duration,
 	}
 	n.lookupCount++
 	n.lookupThreadID = 0
-	if n.fileType == unix.S_IFREG && timeout <= entryTimeout && now > n.cachedUntil && now > n.lookedUpAt+entryTimeout {
-		timeout, n.lookupThreadID = 0, threadID
+	if n.fileType == unix.S_IFREG && timeout == 0 && now > n.cachedUntil {
+		n.lookupThreadID = threadID
 	}
 	if timeout > 0 {
 		n.cachedUntil = now + timeout + kernelTickAllowance
 	}
 	n.lookedUpAt, n.fileID, n.generation, n.size = at.arrivedAt, found.FileID, found.Generation, found.Size
-	return n, timeout
+	return n
 }
 
 // takeLookupTime returns the arrival of the lookup that began the thread's open, or

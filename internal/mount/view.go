@@ -160,7 +160,7 @@ func (t *view) lookup(r *request, path string, isProbablyFile bool) (entry, erro
 	}
 	if t.objects[path] == nil && t.objects[path+"/"] == nil {
 		// The commit validates the result, so a directory need not be fresh.
-		current, err := t.volume.fetchPath(r, path, isProbablyFile, entryTimeout)
+		current, err := t.volume.fetchPath(r, path, isProbablyFile, directoryMaxAge)
 		if err == nil {
 			_, err = t.observe(current.Key, current.Info)
 		} else if errors.Is(err, unix.ENOENT) {
@@ -187,7 +187,7 @@ func (t *view) lookup(r *request, path string, isProbablyFile bool) (entry, erro
 
 func (t *view) getInfo(r *request, key string, maxAge time.Duration) (entry, error) {
 	if key == t.volume.prefix {
-		root, err := t.volume.getInfo(r, key, max(maxAge, entryTimeout))
+		root, err := t.volume.getInfo(r, key, max(maxAge, directoryMaxAge))
 		root.tree = t
 		return root, err
 	}
