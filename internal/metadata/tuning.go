@@ -27,7 +27,7 @@ const DefaultInlineBudget = 1 << 30
 
 const (
 	defaultPartitionCount = 3
-	defaultBatchInterval  = 3 * time.Millisecond
+	defaultBatchInterval  = 4 * time.Millisecond
 	defaultReplaceAfter   = 30 * time.Second
 	defaultMemoryLimit    = 4 << 30
 
