@@ -26,6 +26,8 @@ type Planner struct {
 	// unbroken series of calls. Silence before startedAt may be Self's own.
 	plannedAt, startedAt time.Duration
 	candidacies          map[cluster.NodeID]*candidacy
+	// connectedAt holds the last time at which each node was heard and could hear.
+	connectedAt map[cluster.NodeID]time.Duration
 }
 
 // Plan returns the state that should follow current, or nil if it is the same.
@@ -71,9 +73,17 @@ func (p *Planner) getHealth(node cluster.NodeID) *Health {
 }
 
 func (p *Planner) planNodeStates(state *State) {
+	if p.connectedAt == nil {
+		p.connectedAt = make(map[cluster.NodeID]time.Duration)
+	}
 	for index := range state.Nodes {
 		node := &state.Nodes[index]
 		observation := p.Observe(node.ID)
+		// A node that only sends applies nothing, so its executors must move too (H7).
+		if observation.Health != nil && !hearsQuorum(state, observation.Health, downTimeout/2) {
+			observation.HeardAt = p.connectedAt[node.ID]
+		}
+		p.connectedAt[node.ID] = observation.HeardAt
 		silence := p.now - max(observation.HeardAt, p.startedAt)
 		switch {
 		case observation.HeardAt != 0 && p.now-observation.HeardAt < downTimeout/2:
