@@ -27,7 +27,8 @@ func newWarmupCommand() *cobra.Command {
 		Short: "Load the objects under a prefix into the caches of the client's site",
 		Long: `Reads every object whose key starts with PREFIX, which leaves its bytes at their
 homes in the site that the configuration names. What exceeds the site's cache
-limits is evicted again.`,
+limits is evicted again. If anything was fetched, it reads the objects again to
+load the bytes whose home was briefly unresponsive.`,
 		Example: `  tierstore warmup seatmaps/ --config deployment/client-2.yaml
   tierstore warmup '' --parallel 16`,
 		Args: cobra.ExactArgs(1),
@@ -42,13 +43,15 @@ limits is evicted again.`,
 		job := warmup{store: store, prefix: arguments[0], bar: newByteProgressBar(command, *showsProgress)}
 		err := job.run(command.Context(), *parallelCount)
 		endProgressBar(command, job.bar, *showsProgress, err)
+		if err == nil {
+			err = job.repeatUntilCached(command.Context(), *parallelCount, newByteProgressBar(command, false))
+		}
 		if err != nil {
 			return err
 		}
 		cachedBytes := job.tierBytes[object.TierMemory].Load() + job.tierBytes[object.TierDisk].Load() + job.tierBytes[object.TierNeighbor].Load()
-		fetchedBytes := job.tierBytes[object.TierRemote].Load() + job.tierBytes[object.TierDurable].Load()
 		_, err = fmt.Fprintf(command.OutOrStdout(), "%d objects in %v: %s fetched, %s already cached, prefetched or inline\n",
-			job.objectCount, time.Since(start).Round(time.Millisecond), formatByteCount(fetchedBytes), formatByteCount(cachedBytes))
+			job.objectCount, time.Since(start).Round(time.Millisecond), formatByteCount(job.getFetchedBytes()), formatByteCount(cachedBytes))
 		return err
 	})
 }
@@ -60,6 +63,26 @@ type warmup struct {
 	bar         *progressbar.ProgressBar
 	objectCount int
 	tierBytes   [object.TierCount]atomic.Int64
+}
+
+func (w *warmup) getFetchedBytes() int64 {
+	return w.tierBytes[object.TierRemote].Load() + w.tierBytes[object.TierDurable].Load()
+}
+
+// repeatUntilCached reads the objects again, because a segment whose home was
+// suspected was cached on another node. A pass that does not halve the fetched
+// bytes is the last: the objects exceed the caches.
+func (w *warmup) repeatUntilCached(ctx context.Context, parallelCount int, bar *progressbar.ProgressBar) error {
+	const maxRepeatCount = 3
+	fetchedBytes := w.getFetchedBytes()
+	for count := 0; count < maxRepeatCount && fetchedBytes > 0; count++ {
+		pass := warmup{store: w.store, prefix: w.prefix, bar: bar}
+		if err := pass.run(ctx, parallelCount); err != nil || pass.getFetchedBytes() > fetchedBytes/2 {
+			return err
+		}
+		fetchedBytes = pass.getFetchedBytes()
+	}
+	return nil
 }
 
 // run lists twice, first for the total, so that its memory does not grow with the keys.
