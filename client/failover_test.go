@@ -231,3 +231,35 @@ func TestOverloadRejectsExplicitlyWithinTheRetryBudget(t *testing.T) {
 	requireContent(t, c, "count", fmt.Append(nil, maxCommits))
 	putObject(t, c, "after", nil)
 }
+
+func TestSuccessiveCallsShareOneTimeoutDuringAnOutage(t *testing.T) {
+	const callCount, callTimeout = 200, 2 * time.Second
+	cluster := clienttest.Start(t, clienttest.Options{})
+	c := cluster.NewClient(t, 0)
+	put := func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
+		defer cancel()
+		_, err := c.PutBytes(ctx, "key", []byte("value"))
+		return err
+	}
+	for node := range 3 {
+		cluster.Kill(node)
+	}
+	timeoutCount := 0
+	for range callCount {
+		err := put()
+		if !errors.Is(err, client.ErrUnavailable) {
+			t.Fatalf("PutBytes during the outage = %v, expected ErrUnavailable", err)
+		}
+		if errors.Is(err, context.DeadlineExceeded) {
+			timeoutCount++
+		}
+		if timeoutCount > 5 {
+			t.Fatalf("%d calls each waited for the timeout of %v, expected later calls to fail at once", timeoutCount, callTimeout)
+		}
+	}
+	for node := range 3 {
+		cluster.Restart(node)
+	}
+	waitUntil(t, "a commit after the outage", func() bool { return put() == nil })
+}

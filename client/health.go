@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -131,6 +132,16 @@ type monitor struct {
 	isRunning, wasUsed atomic.Bool
 	// sheddingTicks counts down from the last call that a full window failed.
 	sheddingTicks atomic.Int64
+	// outageTicks counts the consecutive ticks at which no node was healthy.
+	outageTicks atomic.Int64
+}
+
+// hasOutageOutlasted reports whether no node has served for longer than timeout.
+// A new call then fails without waiting. Callers that run one after another, as
+// the kernel makes creates in one directory do, would otherwise each wait in full.
+func (p *pool) hasOutageOutlasted(timeout time.Duration) bool {
+	const minOutage = 2 * time.Second
+	return time.Duration(p.monitor.outageTicks.Load())*monitorInterval >= max(timeout, minOutage)
 }
 
 func (p *pool) ensureMonitor() {
@@ -146,6 +157,9 @@ func (p *pool) runMonitor() {
 			if p.checkEndpoint(e) {
 				quietTicks = 0
 			}
+		}
+		if p.monitor.outageTicks.Add(1); quietTicks >= idleTicks || slices.ContainsFunc(p.endpoints, (*endpoint).isHealthy) {
+			p.monitor.outageTicks.Store(0)
 		}
 		p.monitor.sheddingTicks.Store(max(0, p.monitor.sheddingTicks.Load()-1))
 		if p.monitor.wasUsed.Swap(false) {

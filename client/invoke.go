@@ -225,7 +225,7 @@ func (v *invocation) getBackoff() (time.Duration, bool) {
 		if !v.spendRetry() {
 			return 0, false
 		}
-	case v.pool.isPinned:
+	case v.pool.isPinned || v.backoffCount == 0 && v.pool.hasOutageOutlasted(time.Until(v.deadline)):
 		return 0, false
 	}
 	v.backoffCount++
