@@ -21,6 +21,8 @@ const (
 	electionTimeout = 500 * time.Millisecond
 	// leaderTimeout is the silence after which a voter supports other candidates.
 	leaderTimeout = 350 * time.Millisecond
+	// quorumTickCount is the number of ticks for which a leader may lack a quorum.
+	quorumTickCount = int(electionTimeout/HeartbeatInterval) + 1
 	// candidateSpacing separates candidates of successive ranks.
 	candidateSpacing = 150 * time.Millisecond
 	// campaignTimeout is the least time between two campaigns of one voter.
@@ -54,6 +56,8 @@ type election struct {
 	// contactTerm is the term of the last leader heard, or the term at the start.
 	contactTerm uint64
 	peers       []Peer
+	// responseTicks holds the ticks that remain until each voter counts as silent.
+	responseTicks map[uint64]int
 }
 
 // getCampaignTimeout doubles campaignTimeout for each term that ended without a
@@ -107,6 +111,8 @@ func (g *Group) Step(now time.Duration, message *raftpb.Message) {
 		return
 	}
 	switch message.GetType() {
+	case raftpb.MsgVoteResp, raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		g.election.responseTicks[message.GetFrom()] = quorumTickCount
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		last := wal.Position{Index: message.GetIndex(), Term: message.GetLogTerm()}
 		if !g.canSupport(now, last) {
@@ -140,6 +146,7 @@ func (g *Group) Tick(now time.Duration, peers []Peer) {
 	if g.IsLeader() {
 		e.contactAt, e.leaderlessAt, e.contactTerm = now, now, g.hardState.Term
 		g.node.Tick()
+		g.checkQuorum()
 		for _, id := range slices.Sorted(maps.Keys(g.snapshotsSentAt)) {
 			if now-g.snapshotsSentAt[id] >= snapshotTimeout {
 				delete(g.snapshotsSentAt, id)
@@ -165,6 +172,22 @@ func (g *Group) Tick(now time.Duration, peers []Peer) {
 	if g.IsVoter() && now >= max(e.contactAt+electionTimeout, e.campaignAt+g.getCampaignTimeout()+jitter)+delay && g.canSupport(now, last) {
 		e.campaignAt = now
 		_ = g.node.Campaign()
+	}
+}
+
+// checkQuorum makes a leader step down after quorumTickCount ticks without
+// responses from a quorum. The library's own check samples at that period, so it
+// takes up to twice as long, while a leader that can only send blocks elections.
+func (g *Group) checkQuorum() {
+	remaining := g.election.responseTicks
+	for id := range remaining {
+		if remaining[id]--; remaining[id] < 0 {
+			delete(remaining, id)
+		}
+	}
+	// The first check marks all voters inactive, so the second one fails.
+	for count := 0; count < 2 && len(remaining)+1 < Quorum; count++ {
+		_ = g.node.Step(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
 	}
 }
 

@@ -80,6 +80,7 @@ func NewGroup(config GroupConfig, recovered *wal.GroupUpdate, now time.Duration)
 		snapshotsSentAt: make(map[uint64]time.Duration),
 	}
 	g.election = election{isTrusted: recovered.Base == nil, contactAt: now, startedAt: now, contactTerm: recovered.Term}
+	g.election.responseTicks = make(map[uint64]int)
 	if recovered.Base != nil {
 		g.restoreBase(*recovered.Base)
 	}
@@ -88,7 +89,7 @@ func NewGroup(config GroupConfig, recovered *wal.GroupUpdate, now time.Duration)
 	var err error
 	g.node, err = raft.NewRawNode(&raft.Config{
 		ID: config.ID, Storage: g.storage, Applied: g.appliedIndex, Logger: config.Logger,
-		ElectionTick: int(electionTimeout/HeartbeatInterval) + 1, HeartbeatTick: 1,
+		ElectionTick: quorumTickCount, HeartbeatTick: 1,
 		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, StepDownOnRemoval: true,
 		DisableProposalForwarding: true, // H2
 		MaxSizePerMsg:             1 << 20, MaxCommittedSizePerReady: 64 << 20, MaxUncommittedEntriesSize: 64 << 20,
