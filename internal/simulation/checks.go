@@ -105,14 +105,25 @@ func (s *simulator) traceStatus() {
 	}
 }
 
-// getUnreadyReason returns "" if all of nodes are ready.
-func getUnreadyReason(nodes []*node) string {
+func (n *node) leadsGroup(index int) bool {
+	return n.process != nil && n.process.pauseCount == 0 && cluster.NodeID(n.process.replica.GetStatus().Groups[index].Leader) == n.ID
+}
+
+// getUnreadyReason returns "" if all of nodes are ready and their voters have leaders.
+func (s *simulator) getUnreadyReason(nodes []*node) string {
 	for _, n := range nodes {
 		if n.process == nil {
 			return n.Name + " is down"
 		}
-		if !n.process.replica.GetStatus().IsReady {
+		status := n.process.replica.GetStatus()
+		if !status.IsReady {
 			return n.Name + " is not ready"
+		}
+		isVoter := slices.Contains(n.process.replica.GetState().Voters, n.ID)
+		for index, group := range status.Groups {
+			if isVoter && (group.Leader == 0 || !s.nodes[group.Leader-1].leadsGroup(index)) {
+				return fmt.Sprintf("%s follows node %d, which does not lead group %d", n.Name, group.Leader, index)
+			}
 		}
 	}
 	return ""
@@ -120,7 +131,7 @@ func getUnreadyReason(nodes []*node) string {
 
 // getUnhealedReason returns "" if every node is ready and no role is moving.
 func (s *simulator) getUnhealedReason() string {
-	if reason := getUnreadyReason(s.nodes); reason != "" {
+	if reason := s.getUnreadyReason(s.nodes); reason != "" {
 		return reason
 	}
 	for _, n := range s.nodes {
@@ -170,18 +181,54 @@ func (s *simulator) checkCommits(nodes []*node) {
 	}
 	transactions := make([]*transaction, len(nodes))
 	for index, n := range nodes {
-		keys := slices.DeleteFunc(s.chooseKeys(keyCount), func(key int) bool { return !s.runsKey(n, key) })
-		if len(keys) > 0 {
-			transactions[index] = s.newTransaction(n.process, keys[:1], nil)
-			s.submitTransaction(n.process, transactions[index])
-		}
+		transactions[index] = s.submitLocalWrite(n)
 	}
+	var isRefused bool
 	s.runUntil(requestTimeout, func() string {
-		if index := slices.IndexFunc(transactions, func(t *transaction) bool { return t != nil && t.outcome == nil }); index >= 0 {
-			return nodes[index].Name + " does not commit"
+		for index, t := range transactions {
+			switch {
+			case t == nil || t.outcome != nil:
+			case len(nodes) < len(s.nodes) && errors.Is(t.lastError, object.ErrOverloaded):
+				isRefused = true
+			default:
+				return fmt.Sprintf("%s does not commit, error: %v", nodes[index].Name, t.lastError)
+			}
 		}
 		return ""
 	})
+	if !isRefused {
+		return
+	}
+	// An outage can leave too few executors to truncate the log. A full log
+	// refuses writes until the executors are rebuilt, which must then happen (H7).
+	s.counts["full log in an outage"]++
+	s.runUntil(s.config.ReplaceAfter+requestTimeout, func() string {
+		for index, t := range transactions {
+			if t != nil && t.outcome == nil {
+				if errors.Is(t.lastError, object.ErrOverloaded) {
+					transactions[index] = s.submitLocalWrite(nodes[index])
+				}
+				return fmt.Sprintf("%s does not commit after a full log, error: %v", nodes[index].Name, t.lastError)
+			}
+		}
+		return ""
+	})
+}
+
+// submitLocalWrite submits a write once at n, or returns nil if n has no executor.
+func (s *simulator) submitLocalWrite(n *node) *transaction {
+	keys := slices.DeleteFunc(s.chooseKeys(keyCount), func(key int) bool { return !s.runsKey(n, key) })
+	if len(keys) == 0 {
+		return nil
+	}
+	// An executor that was assigned a moment ago is still being copied.
+	index := max(0, slices.IndexFunc(keys, func(key int) bool {
+		_, _, err := n.process.replica.GetExecutor(s.getPartition(key))
+		return err == nil
+	}))
+	t := s.newTransaction(n.process, keys[index:index+1], nil)
+	s.submitTransaction(n.process, t)
+	return t
 }
 
 // auditKeys reads every key at every replica, both the latest record, for the

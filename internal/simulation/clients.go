@@ -37,6 +37,7 @@ type transaction struct {
 	outcome *object.Outcome
 	// undecidedCount counts the submissions that may be in the log.
 	undecidedCount int
+	lastError      error
 }
 
 func formatKey(key history.Key) string { return fmt.Sprintf("directory%d/key%d", key%3, key) }
@@ -260,6 +261,7 @@ func (s *simulator) submitTransaction(p *process, t *transaction) {
 				s.recordOutcome(t, outcome)
 				return
 			}
+			t.lastError = err
 			s.checkError("submit", err)
 			if !errors.Is(err, object.ErrUnknownOutcome) {
 				t.undecidedCount--

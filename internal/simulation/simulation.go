@@ -105,7 +105,7 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 		s.injectFaults(s.drawDuration(3*time.Second, 9*time.Second))
 		if s.drawBool(0.4) {
 			survivors := s.injectOutage()
-			s.waitUntilSteady(func() string { return getUnreadyReason(survivors) })
+			s.waitUntilSteady(func() string { return s.getUnreadyReason(survivors) })
 			s.checkCommits(survivors)
 			s.removeOutage()
 		}

@@ -16,8 +16,8 @@ var (
 	traceFlag = flag.Bool("trace", false, "print the faults and the replicas' logs")
 )
 
-// fixedSeeds is the set that runs without -seeds.
-var fixedSeeds = []uint64{1, 2, 3, 4, 5, 6, 7, 8}
+// fixedSeeds is the set that runs without -seeds. Those above 1000 once failed.
+var fixedSeeds = []uint64{1, 2, 3, 4, 2037, 3047, 3056, 3257, 4059, 4208, 5076, 5214, 7161, 8206}
 
 func getSeeds(t *testing.T) (seeds []uint64) {
 	if *seedsFlag == "" {
