@@ -50,3 +50,30 @@ term 20 within 20 s and members were evicted in turn. Reading the code showed th
 
 Subscriptions now restart every fourth heartbeat with 2 MiB, a transaction is sent again only on a new term or with
 exponential backoff, and a node admits 4 MiB. The three changes were made together, so their separate effects are unknown.
+
+## Measurements
+
+Nine nodes and the generator on one 8-vCPU AMD EPYC virtual machine, 300 puts and 300 gets of 1 KiB a second on 3,000
+keys, 8 s a run, modes alternating. Cells are commit p50 over all sites in ms, one per run, at a 3 ms batch interval.
+
+| Mode | Machine 1 | Machine 2 | Gain of the step, median |
+| --- | --- | --- | --- |
+| `raft` | 73.7, 89.1, 79.4 | 86.5, 84.0, 79.1 | |
+| `notices` | 57.1, 63.1, 60.0 | 59.1, 61.4, 58.4 | 22 ms |
+| `receipt` | 43.7, 48.5, 45.1 | 51.7, 45.5, 48.9 | 13 ms |
+
+The batch interval, in `receipt` mode on machine 1. The 4 ms runs came later and did not alternate with the others.
+
+| Interval | Commit p50, ms | Cluster CPU, s in 8 s |
+| --- | --- | --- |
+| 3 ms | 44.1, 44.1 | 38.8, 40.4 |
+| **4 ms** | 46.8 to 47.2 (five runs) | 30.7 to 36.1 |
+| 5 ms | 48.6, 48.4, with sites 1 and 2 at 50.0 to 50.2 | 23.4, 27.5 |
+| 8 ms | 48.4, 48.4 | 23.7, 25.4 |
+
+4 ms is the longest interval tried that keeps every site under 50 ms. That 8 ms equals 5 ms in both columns is
+unexplained.
+
+A wrong guess: the fixed cost of 72 packets and 9 syncs per interval was estimated at under one core, and it is three to
+five. A third of a profile is system calls. It is the first thing to remove for work per core: fewer packets per tick,
+and a longer interval where latency allows.
