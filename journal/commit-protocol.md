@@ -77,3 +77,10 @@ unexplained.
 A wrong guess: the fixed cost of 72 packets and 9 syncs per interval was estimated at under one core, and it is three to
 five. A third of a profile is system calls. It is the first thing to remove for work per core: fewer packets per tick,
 and a longer interval where latency allows.
+
+## What many seeds found
+
+About 7,000 simulator seeds beyond the fixed set gave two runs in which no replica of a partition could ever catch up.
+Both had a kill of every process followed by a power loss. After the kill an executor reported its recovered checkpoint
+as durable without flushing it, the log was truncated on that report, and the power loss then took the checkpoint. An
+executor now flushes its store when it opens it. Fewer than one seed in 3,000 showed this.

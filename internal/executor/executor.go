@@ -119,6 +119,11 @@ func decodeStored(data []byte, message codec.Message) error {
 
 func (e *Executor) loadCheckpoint() error {
 	store := e.config.Store
+	// What a killed process left may be readable and not durable, yet it is
+	// reported as durable and lets the log be truncated (I1).
+	if err := store.Flush(); err != nil {
+		return err
+	}
 	if marker, err := store.Get([]byte(importKey)); err != nil || marker != nil {
 		return errors.Join(err, ErrIncomplete)
 	}

@@ -117,9 +117,9 @@ func TestH13ReadsWaitForReportedWrites(t *testing.T) {
 	h.appendBatch(h.newTransaction(nil, newPut("key", "new"), newPut("parent/child", "x")))
 	e.Receive(h.closed, h.log[1])
 
-	record, isSettled, ok := e.TryLookup("key", before)
-	h.requireEqual("TryLookup before the report", []any{formatContent(record), isSettled, ok}, []any{"old", false, true})
-	_, _, ok = e.TryLookup("key", h.closed)
+	record, ok := e.TryLookup("key", before)
+	h.requireEqual("TryLookup before the report", []any{formatContent(record), ok}, []any{"old", true})
+	_, ok = e.TryLookup("key", h.closed)
 	h.requireEqual("TryLookup succeeds after the report", ok, false)
 	_, err := h.listPage(0, object.ListRequest{Prefix: "parent/", Limit: 1})
 	h.requireEqual("listing error", err, errWaiting)
@@ -130,8 +130,8 @@ func TestH13ReadsWaitForReportedWrites(t *testing.T) {
 	h.requireEqual("lookups before stability (I3)", []string{*latest, *snapshot, *parent}, []string{waiting, waiting, waiting})
 	h.stable.Advance(h.closed)
 	h.requireEqual("lookups", []string{*latest, *snapshot, *parent}, []string{"new", "new", ""})
-	_, isSettled, ok = e.TryLookup("key", h.closed)
-	h.requireEqual("TryLookup is settled", isSettled && ok, true)
+	_, ok = e.TryLookup("key", h.closed)
+	h.requireEqual("TryLookup succeeds after stability", ok, true)
 }
 
 func TestI3UnstableDeletionIsInvisible(t *testing.T) {
@@ -197,4 +197,16 @@ func TestSnapshotBelowCheckpointExpires(t *testing.T) {
 	if !errors.Is(listError, object.ErrExpired) || !errors.Is(lookupError, object.ErrExpired) {
 		t.Fatalf("List = %v and Lookup = %v, expected ErrExpired", listError, lookupError)
 	}
+}
+
+func TestI1RecoveredCheckpointSurvivesPowerLoss(t *testing.T) {
+	h := newHarness(t, 1)
+	h.commitTransaction(h.newTransaction(nil, newPut("key", "x")))
+	h.checkpoint(0, false, 0)
+	// The process is killed, and the store keeps its unflushed checkpoint.
+	h.openExecutor(0)
+	durable := h.executors[0].GetProgress().Durable
+	h.requireEqual("durable timestamp after the kill", durable, h.closed)
+	h.restartExecutor(0)
+	h.requireEqual("applied timestamp after the power loss", h.executors[0].GetApplied(), durable)
 }

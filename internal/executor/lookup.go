@@ -15,8 +15,8 @@ const Latest = object.Timestamp(math.MaxUint64)
 // and check the lease after the request has arrived (I4).
 
 // TryLookup is a Lookup of the latest record that returns false instead of
-// waiting for the log or the disk. isSettled says that no later write is received.
-func (e *Executor) TryLookup(key string, reported object.Timestamp) (record *object.Record, isSettled, ok bool) {
+// waiting for the log or the disk.
+func (e *Executor) TryLookup(key string, reported object.Timestamp) (record *object.Record, ok bool) {
 	e.mutex.Lock()
 	mark, applied, item := e.pending.marks[key], e.applied.Get(), e.overlay.latest[key]
 	e.mutex.Unlock()
@@ -29,7 +29,7 @@ func (e *Executor) TryLookup(key string, reported object.Timestamp) (record *obj
 		mark.writes.include(mark.parents.first)
 		mark.writes.include(mark.parents.last)
 	}
-	return record, mark.writes.last <= applied, ok && mark.writes.getBarrier(reported) <= applied
+	return record, ok && mark.writes.getBarrier(reported) <= applied
 }
 
 // readRecord returns the record of key at timestamp at, and the position that

@@ -225,7 +225,8 @@ const portsPerNode = 3
 // assignPorts gives new nodes a block of free ports below the ephemeral range,
 // so that no outgoing connection takes the port of a stopped node.
 func (c *Cluster) assignPorts() error {
-	const lowestPort, highestPort = 10000, 32000
+	// Linux starts the range at 32768 by default, and some hosts at 16384.
+	const lowestPort, highestPort = 10000, 16384
 	addedCount := c.Options.NodesPerSite - len(c.ports[0])
 	portCount := addedCount * cluster.SiteCount * portsPerNode
 	for range 1000 {

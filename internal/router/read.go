@@ -40,7 +40,7 @@ func (r *Router) TryLookup(key string) (*object.Record, bool) {
 	if err != nil {
 		return nil, false
 	}
-	record, _, ok := e.TryLookup(key, reported)
+	record, ok := e.TryLookup(key, reported)
 	return record, ok
 }
 

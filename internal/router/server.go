@@ -95,7 +95,7 @@ func serveLookup(local *replica.Replica, request *transport.Request, message *lo
 	}
 	at := message.At
 	if at == 0 {
-		if record, _, ok := e.TryLookup(message.Key, reported); ok {
+		if record, ok := e.TryLookup(message.Key, reported); ok {
 			request.Reply(newLookupResponse(message, record))
 			return nil
 		}

@@ -136,7 +136,7 @@ func (s *simulator) readKey(p *process, key int, at object.Timestamp, done func(
 		// A pause or a new batch may come between the lease check and the read.
 		s.scheduleOn(p, s.drawDuration(0, 200*time.Microsecond), func() {
 			if at == executor.Latest {
-				if record, _, ok := e.TryLookup(name, reported); ok {
+				if record, ok := e.TryLookup(name, reported); ok {
 					done(record)
 					return
 				}
