@@ -129,13 +129,17 @@ func (s *simulator) getUnreadyReason(nodes []*node) string {
 	return ""
 }
 
-// getUnhealedReason returns "" if every node is ready and no role is moving.
+// getUnhealedReason returns "" if every node is ready, no log is full and no role is moving.
 func (s *simulator) getUnhealedReason() string {
 	if reason := s.getUnreadyReason(s.nodes); reason != "" {
 		return reason
 	}
 	for _, n := range s.nodes {
 		state := n.process.replica.GetState()
+		// Restarted executors protect nothing new until their first checkpoint is flushed.
+		if size := n.process.replica.GetStatus().LogBytes; size > 4*s.config.LogRetention {
+			return fmt.Sprintf("%s has a full log of %d bytes", n.Name, size)
+		}
 		if state.GetNode(n.ID).Draining {
 			return n.Name + " is draining"
 		}
