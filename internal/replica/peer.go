@@ -161,6 +161,10 @@ func (r *Replica) handlePacket(p *peer, received *packet) {
 	}
 	for _, m := range received.Raft {
 		if m.Group >= 0 && m.Group < groupCount && m.Raft.GetFrom() == p.disk.ID {
+			if r.groups[m.Group].HasLostEntries(m.Raft) {
+				r.stop(fmt.Errorf("node %d has an acknowledgement of entry %d of group %d: %w", p.id, m.Raft.GetCommit(), m.Group, ErrRolledBack))
+				return
+			}
 			r.groups[m.Group].Step(r.now, m.Raft)
 		}
 	}

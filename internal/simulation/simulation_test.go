@@ -17,7 +17,7 @@ var (
 )
 
 // fixedSeeds is the set that runs without -seeds. Those above 1000 once failed.
-var fixedSeeds = []uint64{1, 2, 3, 4, 2037, 3047, 3056, 3257, 4059, 4208, 5076, 5214, 7161, 8206, 20236}
+var fixedSeeds = []uint64{1, 2, 3, 4, 2037, 3047, 3056, 3257, 4059, 4208, 5076, 5214, 7161, 8206, 20236, 171066, 175080, 229035, 313017}
 
 func getSeeds(t *testing.T) (seeds []uint64) {
 	if *seedsFlag == "" {

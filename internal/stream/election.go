@@ -105,6 +105,13 @@ func (g *Group) canSupport(now time.Duration, last wal.Position) bool {
 	return answerCount >= VoterCount || answerCount > Quorum && waited >= shortGracePeriod || answerCount >= Quorum && waited >= longGracePeriod
 }
 
+// HasLostEntries reports whether message proves that this voter acknowledged
+// entries that it lacks (H22). Counts of writes miss that when a disk is restored
+// twice and the second copy is from the longer, abandoned history.
+func (g *Group) HasLostEntries(message *raftpb.Message) bool {
+	return message.GetTo() == g.config.ID && message.GetType() == raftpb.MsgHeartbeat && message.GetCommit() > g.GetLast().Index
+}
+
 // Step passes the group a message from another voter.
 func (g *Group) Step(now time.Duration, message *raftpb.Message) {
 	if message.GetTo() != g.config.ID {
@@ -127,6 +134,11 @@ func (g *Group) Step(now time.Duration, message *raftpb.Message) {
 		}
 		g.election.campaignAt = now
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		// A heartbeat commits without matching logs, which is safe on such a disk
+		// only if the log ends in the leader's own entries.
+		if message.GetType() == raftpb.MsgHeartbeat && g.GetLast().Term != message.GetTerm() {
+			message.Commit = nil
+		}
 		if message.GetTerm() >= g.hardState.Term {
 			g.election.contactAt, g.election.leaderlessAt, g.election.contactTerm = now, now, message.GetTerm()
 		}
