@@ -84,3 +84,12 @@ About 7,000 simulator seeds beyond the fixed set gave two runs in which no repli
 Both had a kill of every process followed by a power loss. After the kill an executor reported its recovered checkpoint
 as durable without flushing it, the log was truncated on that report, and the power loss then took the checkpoint. An
 executor now flushes its store when it opens it. Fewer than one seed in 3,000 showed this.
+
+Three of about 31,000 further seeds made Raft panic. A disk was restored twice, and the second copy came from the abandoned
+history, with a higher write count than its peers remembered. A count does not identify a history. A heartbeat that
+commits beyond a voter's log now counts as proof of a rollback, and a heartbeat commits only a log that ends in its term.
+
+With a site plus a node down the log could fill before the lost executors were replaced. The first response was to let the
+simulator's commit check retry on `ErrOverloaded`; review found that this only hid a write outage, and the check was
+restored. Copying once a node is marked down, after 2 s, was still too late for seed 7161. Copying once it is silent and
+revoked passes.

@@ -38,7 +38,7 @@ func (p *Planner) planExecutors(state *State, site int) {
 		kept, leaving := splitReplicas(state, partition, site)
 		areReady := !slices.ContainsFunc(kept, func(node cluster.NodeID) bool { return !p.isReady(state, node, partition) })
 		switch target := findTarget(partition); {
-		case len(kept) < replicasPerSite && target != 0:
+		case target != 0 && (len(kept) < replicasPerSite || p.needsCopy(state, partition, site)):
 			addExecutor(partition, target)
 		case len(kept) < replicasPerSite || !areReady:
 		case len(leaving) > 0:
@@ -57,6 +57,19 @@ func (p *Planner) planExecutors(state *State, site int) {
 			return
 		}
 	}
+}
+
+// needsCopy reports whether too few executors of partition answer to truncate
+// the log, and site has fewer than its share. Waiting until the others are out
+// would let the log fill and refuse all writes (H7).
+func (p *Planner) needsCopy(state *State, partition, site int) bool {
+	var counts [cluster.SiteCount]int
+	for _, id := range state.Partitions[partition] {
+		if node := state.GetNode(id); node.State == cluster.NodeUp && (state.IsActive(id) || p.getHealth(id) != nil) {
+			counts[node.Site]++
+		}
+	}
+	return !cluster.IsDurable(counts) && counts[site] < replicasPerSite
 }
 
 // splitReplicas returns the executors of partition in site that may stay, and the others.

@@ -187,32 +187,10 @@ func (s *simulator) checkCommits(nodes []*node) {
 	for index, n := range nodes {
 		transactions[index] = s.submitLocalWrite(n)
 	}
-	var isRefused bool
 	s.runUntil(requestTimeout, func() string {
 		for index, t := range transactions {
-			switch {
-			case t == nil || t.outcome != nil:
-			case len(nodes) < len(s.nodes) && errors.Is(t.lastError, object.ErrOverloaded):
-				isRefused = true
-			default:
-				return fmt.Sprintf("%s does not commit, error: %v", nodes[index].Name, t.lastError)
-			}
-		}
-		return ""
-	})
-	if !isRefused {
-		return
-	}
-	// An outage can leave too few executors to truncate the log. A full log
-	// refuses writes until the executors are rebuilt, which must then happen (H7).
-	s.counts["full log in an outage"]++
-	s.runUntil(s.config.ReplaceAfter+requestTimeout, func() string {
-		for index, t := range transactions {
 			if t != nil && t.outcome == nil {
-				if errors.Is(t.lastError, object.ErrOverloaded) {
-					transactions[index] = s.submitLocalWrite(nodes[index])
-				}
-				return fmt.Sprintf("%s does not commit after a full log, error: %v", nodes[index].Name, t.lastError)
+				return fmt.Sprintf("%s does not commit, error: %v", nodes[index].Name, t.lastError)
 			}
 		}
 		return ""
