@@ -233,7 +233,7 @@ func TestOverloadRejectsExplicitlyWithinTheRetryBudget(t *testing.T) {
 }
 
 func TestSuccessiveCallsShareOneTimeoutDuringAnOutage(t *testing.T) {
-	const callCount, callTimeout = 200, 2 * time.Second
+	const callCount, callTimeout = 200, client.DefaultTimeout / 2
 	cluster := clienttest.Start(t, clienttest.Options{})
 	c := cluster.NewClient(t, 0)
 	put := func() error {
@@ -254,7 +254,7 @@ func TestSuccessiveCallsShareOneTimeoutDuringAnOutage(t *testing.T) {
 		if errors.Is(err, context.DeadlineExceeded) {
 			timeoutCount++
 		}
-		if timeoutCount > 5 {
+		if timeoutCount > 3 {
 			t.Fatalf("%d calls each waited for the timeout of %v, expected later calls to fail at once", timeoutCount, callTimeout)
 		}
 	}

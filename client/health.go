@@ -140,8 +140,9 @@ type monitor struct {
 // A new call then fails without waiting. Callers that run one after another, as
 // the kernel makes creates in one directory do, would otherwise each wait in full.
 func (p *pool) hasOutageOutlasted(timeout time.Duration) bool {
-	const minOutage = 2 * time.Second
-	return time.Duration(p.monitor.outageTicks.Load())*monitorInterval >= max(timeout, minOutage)
+	// Failing at once also refuses calls until a probe has seen the outage end,
+	// so shorter outages are always waited out.
+	return time.Duration(p.monitor.outageTicks.Load())*monitorInterval >= max(timeout, DefaultTimeout)
 }
 
 func (p *pool) ensureMonitor() {

@@ -93,3 +93,6 @@ With a site plus a node down the log could fill before the lost executors were r
 simulator's commit check retry on `ErrOverloaded`; review found that this only hid a write outage, and the check was
 restored. Copying once a node is marked down, after 2 s, was still too late for seed 7161. Copying once it is silent and
 revoked passes.
+
+With the strict check, 5 of about 10,000 seeds still see a write refused because the log is full: 172032, 232042, 310004,
+313019 and 338014. They have not been analyzed.
