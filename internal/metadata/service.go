@@ -23,6 +23,7 @@ import (
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/replica"
 	"tierstore.example/tierstore/internal/transport"
+	"tierstore.example/tierstore/internal/wal"
 )
 
 const (
@@ -71,7 +72,7 @@ func Start(config Config) (*Service, error) {
 	if err := config.FS.MkdirAll(config.Directory, 0o700); err != nil {
 		return nil, err
 	}
-	if err := syncDirectory(config.FS, config.FS.PathDir(config.Directory)); err != nil {
+	if err := wal.SyncDirectory(config.FS, config.FS.PathDir(config.Directory)); err != nil {
 		return nil, err
 	}
 	s := &Service{

@@ -18,6 +18,7 @@ import (
 
 	"tierstore.example/tierstore/internal/executor"
 	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/wal"
 )
 
 const (
@@ -101,15 +102,7 @@ func discardDirectory(fileSystem vfs.FS, path string) error {
 	if err := fileSystem.Rename(path, path+discardedSuffix); err != nil {
 		return err
 	}
-	return syncDirectory(fileSystem, fileSystem.PathDir(path))
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return wal.SyncDirectory(fileSystem, fileSystem.PathDir(path))
 }
 
 // translateError makes a damaged or missing file match object.ErrCorrupt.
