@@ -38,6 +38,14 @@ type maintenance struct {
 	unflushedSize             int
 	// failure is the first error of a read from the store.
 	failure atomic.Pointer[error]
+	// required is the argument of RequireDurable.
+	required atomic.Uint64
+}
+
+// RequireDurable makes the next Maintain checkpoint and flush through timestamp,
+// as far as it is applied and stable, whatever History and FlushInterval allow.
+func (e *Executor) RequireDurable(timestamp object.Timestamp) {
+	e.maintenance.required.Store(uint64(timestamp))
 }
 
 // Maintain checkpoints old history, flushes the store and ends idle sessions.
@@ -49,13 +57,14 @@ func (e *Executor) Maintain(now time.Duration, logBase object.Timestamp) error {
 		return *failure
 	}
 	e.expireSessions(now)
-	if target := e.chooseCheckpoint(now); target > m.header.Timestamp {
+	required := min(object.Timestamp(m.required.Load()), e.applied.Get(), e.config.Stable.Get())
+	if target := max(e.chooseCheckpoint(now), required); target > m.header.Timestamp {
 		m.checkpointedAt = now
 		if err := e.writeCheckpoint(target, logBase); err != nil {
 			return fmt.Errorf("checkpoint partition %d: %w", e.config.Partition, err)
 		}
 	}
-	if m.unflushedSize < maxUnflushedSize && (m.unflushedSize == 0 || now-m.flushedAt < e.config.FlushInterval) {
+	if required <= e.GetProgress().Durable && m.unflushedSize < maxUnflushedSize && (m.unflushedSize == 0 || now-m.flushedAt < e.config.FlushInterval) {
 		return nil
 	}
 	if err := e.config.Store.Flush(); err != nil {

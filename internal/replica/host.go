@@ -50,6 +50,8 @@ type host struct {
 	// releaseAfter is what others must protect before an unassigned store is deleted.
 	releaseAfter object.Timestamp
 	pull         pullState
+	// divergedAt is the last hash sample for which a disagreement was logged.
+	divergedAt object.Timestamp
 }
 
 // replaceStore closes the open store and keeps the one that open returns, if any.
@@ -229,7 +231,11 @@ func (r *Replica) maintainExecutor(h *host) {
 		h.lag, h.lagTarget = lagTracker{setAt: r.now}, stream.GetClosed(r.feeds)
 	}
 	h.isReady = e.GetApplied() >= h.attachedThrough && h.lag.getLag(r.now) < maxReadyLag
-	r.compareHashes(h)
+	if err := r.checkDivergence(h); err != nil {
+		r.failExecutor(h, err)
+		return
+	}
+	e.RequireDurable(r.getRequiredDurable(e.GetProgress().Durable))
 	if h.isMaintaining {
 		return
 	}
@@ -244,17 +250,6 @@ func (r *Replica) maintainExecutor(h *host) {
 			r.failExecutor(h, err)
 		}
 	})
-}
-
-// compareHashes logs each peer whose writes differ from this executor's (I2).
-func (r *Replica) compareHashes(h *host) {
-	samples := h.executor.GetProgress().Hashes
-	for _, p := range r.findNearest(func(p *peer) bool { return p.report.Health.GetExecutor(h.partition) != nil }) {
-		other := p.report.Health.GetExecutor(h.partition)
-		if slices.ContainsFunc(samples, func(s executor.HashSample) bool { return s.Timestamp == other.HashedThrough && s.Hash != other.Hash }) {
-			r.config.Logger.Error("replicas have diverged", "partition", h.partition, "peer", p.id, "timestamp", other.HashedThrough)
-		}
-	}
 }
 
 func (r *Replica) getExecutorHealth() (healths []control.ExecutorHealth) {

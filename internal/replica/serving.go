@@ -89,7 +89,7 @@ func (r *Replica) renewLease() {
 func (r *Replica) publishServing() {
 	next := &servingState{state: r.state}
 	if r.err == nil {
-		next.lease, next.isLogFull = r.lease, r.getLogSize() > 4*r.config.LogRetention
+		next.lease, next.isLogFull = r.lease, r.getLogSize() > r.config.GetLogLimit()
 	}
 	for _, h := range r.hosts {
 		if next.hosted[h.partition] = h.executor; h.isReady {

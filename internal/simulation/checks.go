@@ -137,7 +137,7 @@ func (s *simulator) getUnhealedReason() string {
 	for _, n := range s.nodes {
 		state := n.process.replica.GetState()
 		// Restarted executors protect nothing new until their first checkpoint is flushed.
-		if size := n.process.replica.GetStatus().LogBytes; size > 4*s.config.LogRetention {
+		if size := n.process.replica.GetStatus().LogBytes; size > s.config.GetLogLimit() {
 			return fmt.Sprintf("%s has a full log of %d bytes", n.Name, size)
 		}
 		if state.GetNode(n.ID).Draining {

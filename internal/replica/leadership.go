@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tierstore.example/tierstore/internal/control"
+	"tierstore.example/tierstore/internal/stream"
+)
+
+// transferProbation is how long a voter must be eligible before a healthy
+// leader hands a group to it.
+const transferProbation = 500 * time.Millisecond
+
+// comparePreference orders voters by their claim to lead a group: roster
+// members first (H11), then the stream's own site.
+func (r *Replica) comparePreference(group int, a, b *peer) int {
+	return cmp.Or(cmp.Compare(r.getPenalty(group, a), r.getPenalty(group, b)),
+		cmp.Compare((int(a.id)+group)%control.VotersPerSite, (int(b.id)+group)%control.VotersPerSite), cmp.Compare(a.id, b.id))
+}
+
+const (
+	penaltyOtherSite = 1
+	penaltyInactive  = 2
+)
+
+func (r *Replica) getPenalty(group int, p *peer) int {
+	switch {
+	case !r.state.IsActive(p.id) || p.report != nil && p.report.Health.IsLeaving || !slices.Contains(r.state.VoterIDs, p.disk.ID):
+		return penaltyInactive
+	case group < streamCount && r.getSite(p.id) != group:
+		return penaltyOtherSite
+	}
+	return 0
+}
+
+func (r *Replica) getVoterPeers(group int) (peers []stream.Peer) {
+	for _, p := range r.peers {
+		// A peer that cannot hear this voter gets no vote from it, however good its log.
+		if p != r.self && r.isConnected(p) && (p.report.Groups[group].IsVoter || slices.Contains(r.groups[group].GetBase().Voters, p.disk.ID)) {
+			peers = append(peers, stream.Peer{Last: p.report.Groups[group].Last, IsPreferred: r.comparePreference(group, p, r.self) < 0})
+		}
+	}
+	return peers
+}
+
+// manageLeadership makes the groups that this process leads follow the map's
+// voters, and hands each to a voter with a better claim.
+func (r *Replica) manageLeadership() {
+	for _, p := range r.peers {
+		if !r.isLive(p) || r.getPenalty(controlGroup, p) == penaltyInactive {
+			p.eligibleAt = r.now
+		}
+	}
+	for index, group := range r.groups {
+		if !group.IsLeader() || r.state.Version == 0 {
+			continue
+		}
+		// A map from before the restart may name voters that were replaced since.
+		if !slices.ContainsFunc(r.peers, func(p *peer) bool { return p.mapVersion > r.state.Version }) {
+			group.Reconfigure(r.state.VoterIDs)
+		}
+		// A transfer is an election, and restarted voters withhold their votes (H20).
+		if len(r.findNearest(func(p *peer) bool { return p.report.Groups[index].IsVoter && p.report.Groups[index].IsCaughtUp })) < stream.Quorum {
+			continue
+		}
+		candidates := r.findNearest(func(p *peer) bool {
+			return r.getPenalty(index, p) < r.getPenalty(index, r.self) && p.report.Groups[index].IsCaughtUp && r.now-p.eligibleAt >= transferProbation
+		})
+		slices.SortFunc(candidates, func(a, b *peer) int { return r.comparePreference(index, a, b) })
+		for _, p := range candidates {
+			if group.TransferLeadership(p.disk.ID) {
+				break
+			}
+		}
+	}
+}
