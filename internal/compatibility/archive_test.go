@@ -1,0 +1,130 @@
+// Package compatibility opens the data directories that a released version wrote.
+//
+// To record a release, run its binary on the test's contents and keep both archives:
+//
+//	TIERSTORE_TEST_BINARY=/path/to/tierstore go test ./internal/compatibility -run TestRecordRelease -record NAME
+package compatibility
+
+import (
+	"archive/tar"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/localcluster"
+	"tierstore.example/tierstore/internal/localcluster/localclustertest"
+)
+
+const (
+	archiveSuffix = ".tar.zst"
+	// The stored cluster map holds the addresses, so the ports are fixed. They are
+	// below the range from which other local clusters choose.
+	definitionFile = "ports: [[9700, 9703, 9706], [9709, 9712, 9715], [9718, 9721, 9724]]\n"
+	firstPort      = 9700
+	waitTimeout    = 3 * time.Minute
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func waitUntil(t *testing.T, description string, isDone func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !isDone(); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout of %v while waiting until %s", waitTimeout, description)
+		}
+	}
+}
+
+// formatMembersFile returns the member list of the recorded clusters.
+func formatMembersFile() string {
+	text := "version: 1\ncluster_id: COMPATIBILITY\nnodes:\n"
+	for index := range 3 * cluster.SiteCount {
+		text += fmt.Sprintf("  - {id: %d, name: s%dn%d, site: %d, address: '127.0.0.1:%d', metadata: true}\n",
+			index+1, index/3, index%3, index/3, firstPort+3*index)
+	}
+	return text
+}
+
+// createCluster returns a stopped cluster with new certificates, and with the
+// cluster ID and the addresses of the recorded ones.
+func createCluster(t *testing.T, options localcluster.Options) *localcluster.Cluster {
+	t.Helper()
+	// The socket excludes other runs of this package from the fixed ports.
+	waitUntil(t, "no other test uses the ports", func() bool {
+		reservation, err := net.Listen("unix", fmt.Sprint("@tierstore-ports-", firstPort))
+		if err == nil {
+			t.Cleanup(func() { reservation.Close() })
+		}
+		return err == nil
+	})
+	directory, binary := t.TempDir(), localclustertest.GetBinary(t)
+	_, err := localcluster.Create(directory, binary, options)
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(filepath.Join(directory, "members.yaml"), []byte(formatMembersFile()), 0o600))
+	requireNoError(t, os.WriteFile(filepath.Join(directory, "dev.yaml"), []byte(definitionFile), 0o600))
+	c, err := localcluster.Open(directory)
+	requireNoError(t, err)
+	requireNoError(t, c.Reconfigure(binary, options))
+	t.Cleanup(func() {
+		for _, node := range c.Nodes {
+			if _, err := os.Stat(c.GetLogPath(node.Name)); err == nil && t.Failed() {
+				t.Log(c.GetLogTail(node.Name))
+			}
+		}
+		requireNoError(t, c.Down(t.Context()))
+	})
+	return c
+}
+
+// writeArchive stores the files of the nodes' data directories, and no credential.
+func writeArchive(t *testing.T, c *localcluster.Cluster, archivePath string) {
+	var output bytes.Buffer
+	compressor, err := zstd.NewWriter(&output, zstd.WithEncoderLevel(zstd.SpeedBestCompression), zstd.WithWindowSize(64<<20))
+	requireNoError(t, err)
+	archive := tar.NewWriter(compressor)
+	requireNoError(t, fs.WalkDir(os.DirFS(c.Directory), "nodes", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() || !strings.Contains(path, "/data/") {
+			return err
+		}
+		data, err := os.ReadFile(filepath.Join(c.Directory, path))
+		requireNoError(t, errors.Join(err, archive.WriteHeader(&tar.Header{Name: path, Mode: 0o600, Size: int64(len(data))})))
+		_, err = archive.Write(data)
+		return err
+	}))
+	requireNoError(t, errors.Join(archive.Close(), compressor.Close(), os.WriteFile(archivePath, output.Bytes(), 0o644)))
+}
+
+func extractArchive(t *testing.T, c *localcluster.Cluster, archivePath string) {
+	t.Helper()
+	input, err := os.ReadFile(archivePath)
+	requireNoError(t, err)
+	decompressor, err := zstd.NewReader(bytes.NewReader(input))
+	requireNoError(t, err)
+	defer decompressor.Close()
+	for archive := tar.NewReader(decompressor); ; {
+		header, err := archive.Next()
+		if errors.Is(err, io.EOF) {
+			return
+		}
+		requireNoError(t, err)
+		data, err := io.ReadAll(archive)
+		path := filepath.Join(c.Directory, header.Name)
+		requireNoError(t, errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, data, 0o600)))
+	}
+}

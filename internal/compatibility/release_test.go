@@ -1,0 +1,103 @@
+package compatibility
+
+import (
+	"flag"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/localcluster"
+	"tierstore.example/tierstore/internal/localcluster/localclustertest"
+)
+
+var recordedName = flag.String("record", "", "write testdata/NAME"+archiveSuffix+" with the binary under test")
+
+func connect(t *testing.T, c *localcluster.Cluster, site int) *client.Client {
+	t.Helper()
+	store, err := client.Open(c.GetClientConfigPath(site))
+	requireNoError(t, err)
+	t.Cleanup(func() { store.Close() })
+	return store
+}
+
+func getEagerDestageOptions() (options localcluster.Options) {
+	options.Settings.Storage.Maintenance.DestageAge = time.Second
+	options.Settings.Storage.Maintenance.CollectInterval = time.Second
+	options.Settings.Storage.Maintenance.CollectGrace = time.Second
+	return options
+}
+
+func waitUntilDestaged(t *testing.T, store *client.Client) {
+	t.Helper()
+	// Values under 64 bytes stay inline.
+	const maxInlineBytes = 100
+	waitUntil(t, "the values are destaged", func() bool {
+		usage, err := store.GetUsage(t.Context())
+		return err == nil && usage.InlineBytes < maxInlineBytes
+	})
+}
+
+func restartCluster(t *testing.T, c *localcluster.Cluster, options localcluster.Options) {
+	t.Helper()
+	requireNoError(t, c.Down(t.Context()))
+	requireNoError(t, c.Reconfigure(localclustertest.GetBinary(t), options))
+	requireNoError(t, c.Up(t.Context()))
+}
+
+func TestRecordRelease(t *testing.T) {
+	if *recordedName == "" {
+		t.Skip("needs -record NAME")
+	}
+	c := createCluster(t, getEagerDestageOptions())
+	requireNoError(t, c.Up(t.Context()))
+	store := connect(t, c, 0)
+	writeContents(t, store, destagedPrefix)
+	waitUntilDestaged(t, store)
+	restartCluster(t, c, localcluster.Options{})
+	writeContents(t, store, checkpointedPrefix)
+	// Reading fills the disk caches of site 0, and executors flush every 5 s.
+	verifyContents(t, store, destagedPrefix)
+	time.Sleep(15 * time.Second)
+	writeContents(t, store, loggedPrefix)
+	for _, site := range []string{"site:0", "site:1", "site:2"} {
+		localclustertest.InjectFault(t, c, "kill", site)
+	}
+	writeArchive(t, c, filepath.Join("testdata", *recordedName+archiveSuffix))
+}
+
+func TestReleasedDataOpensWhole(t *testing.T) {
+	archivePaths, _ := filepath.Glob(filepath.Join("testdata", "*"+archiveSuffix))
+	if len(archivePaths) == 0 {
+		t.Fatal("testdata holds no archive")
+	}
+	for _, archivePath := range archivePaths {
+		t.Run(filepath.Base(archivePath), func(t *testing.T) {
+			c := createCluster(t, localcluster.Options{})
+			extractArchive(t, c, archivePath)
+			requireNoError(t, c.Up(t.Context()))
+			stores := []*client.Client{connect(t, c, 0), connect(t, c, 1), connect(t, c, 2)}
+			verifyAll := func(prefixes ...string) {
+				t.Helper()
+				for _, store := range stores {
+					for _, prefix := range prefixes {
+						verifyContents(t, store, prefix)
+					}
+				}
+			}
+			verifyAll(recordedPrefixes...)
+			writeContents(t, stores[1], "new/")
+
+			// The current code now destages the old records and reopens what it wrote.
+			restartCluster(t, c, getEagerDestageOptions())
+			waitUntilDestaged(t, stores[0])
+			command := exec.CommandContext(t.Context(), localclustertest.GetBinary(t), "fsck", "--verify", "--collect", "--config", c.GetAdminConfigPath())
+			if output, err := command.CombinedOutput(); err != nil {
+				t.Errorf("fsck: %v\n%s", err, output)
+			}
+			requireNoError(t, c.ClearCaches(t.Context()))
+			verifyAll(append([]string{"new/"}, recordedPrefixes...)...)
+		})
+	}
+}
