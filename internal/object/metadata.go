@@ -2,6 +2,7 @@ package object
 
 import (
 	"context"
+	"time"
 
 	"tierstore.example/tierstore/internal/codec"
 )
@@ -36,6 +37,20 @@ func (u *Usage) Code(c *codec.Coder) {
 	codec.Int(c, &u.InlineBytes)
 }
 
+// MaxValidity is the longest LookupResult.Validity.
+const MaxValidity = 3 * time.Millisecond
+
+// LookupResult is the answer to a lookup.
+type LookupResult struct {
+	// Record is nil for an absent key.
+	Record *Record
+	Tier   Tier
+	// Validity is the time for which no later version of the key becomes visible
+	// anywhere. Any process may count it on its own clock, from before it sent
+	// the request that led to the lookup. It cannot be revoked, and may be zero.
+	Validity time.Duration
+}
+
 // Metadata is the metadata service as any node sees it. Its methods route,
 // retry and fail over internally, and are safe for concurrent use.
 type Metadata interface {
@@ -46,6 +61,12 @@ type Metadata interface {
 	// TryLookup is a linearizable Lookup that returns false instead of sending
 	// a message or waiting.
 	TryLookup(key string) (*Record, bool)
+	// TryLookupLeased is TryLookup that also asks for a LookupResult.Validity,
+	// which can delay a write of key by as much.
+	TryLookupLeased(key string) (record *Record, validity time.Duration, ok bool)
+	// StartLookup is Lookup that never blocks. It calls done once, within a few
+	// seconds and possibly before it returns. done must not block.
+	StartLookup(key string, at Timestamp, needsValidity bool, done func(LookupResult, error))
 	// Peek returns a recent record without waiting for writes in flight. The
 	// record may prepare a transaction but must never reach a client.
 	Peek(ctx context.Context, key string) (*Record, error)
@@ -58,6 +79,8 @@ type Metadata interface {
 	// ErrUnknownOutcome this call has not put the transaction into the log,
 	// which says nothing about other submissions of the same ID.
 	Submit(ctx context.Context, transaction *Transaction) (Outcome, error)
+	// StartSubmit is Submit that never blocks. It calls done as StartLookup does.
+	StartSubmit(transaction *Transaction, done func(Outcome, error))
 	// GetLogTime estimates the current log time. It is zero until the node has
 	// reached the metadata service.
 	GetLogTime() Timestamp
