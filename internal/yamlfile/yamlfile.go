@@ -1,5 +1,5 @@
-// Package yamlfile reads and writes configuration files. Reading accepts CRLF
-// and a byte-order mark, and rejects unknown keys.
+// Package yamlfile reads and writes configuration files. Reading accepts CRLF,
+// a byte-order mark and keys in any letter case, and rejects unknown keys.
 package yamlfile
 
 import (
@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"reflect"
 
 	"github.com/google/renameio/v2"
 	"go.yaml.in/yaml/v3"
@@ -18,18 +19,27 @@ import (
 
 // Decode fills destination from the one YAML document in data.
 func Decode(data []byte, destination any) error {
-	decoder := yaml.NewDecoder(bytes.NewReader(data))
-	decoder.KnownFields(true)
-	if err := decoder.Decode(destination); errors.Is(err, io.EOF) {
-		return fmt.Errorf("the file is empty: %w", object.ErrInvalid)
-	} else if err != nil {
+	if err := decodeDocument(data, destination); err != nil {
 		return fmt.Errorf("%w: %w", err, object.ErrInvalid)
 	}
-	var extra any
-	if err := decoder.Decode(&extra); extra != nil || err != nil && !errors.Is(err, io.EOF) {
-		return fmt.Errorf("the file has content after its first YAML document: %w", object.ErrInvalid)
-	}
 	return nil
+}
+
+func decodeDocument(data []byte, destination any) error {
+	decoder := yaml.NewDecoder(bytes.NewReader(data))
+	var document, extra yaml.Node
+	if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
+		return errors.New("the file is empty")
+	} else if err != nil {
+		return fmt.Errorf("%w (YAML takes no tabs, no-break spaces or Markdown fences as layout)", err)
+	}
+	if err := decoder.Decode(&extra); !errors.Is(err, io.EOF) && (err != nil || extra.Content[0].ShortTag() != "!!null") {
+		return errors.New("the file has more than one YAML document, or other content after its first")
+	}
+	if err := (schemaWalk{}).checkNode(document.Content[0], reflect.TypeOf(destination), "the file"); err != nil {
+		return err
+	}
+	return document.Decode(destination)
 }
 
 // Load fills destination from the file at path.

@@ -9,7 +9,21 @@ import (
 )
 
 type document struct {
-	Size Size `yaml:"size"`
+	Size   Size `yaml:"size"`
+	counts `yaml:",inline"`
+}
+
+type counts struct {
+	Count uint16 `yaml:"count,omitempty"`
+}
+
+func TestDecodeReadsIntegersAsDecimal(t *testing.T) {
+	for _, text := range []string{"count: 10", "count: 010", "count: '10'", "Count: 10.0"} {
+		var actual document
+		if err := Decode([]byte(text), &actual); err != nil || actual.Count != 10 {
+			t.Errorf("Decode(%q) = %d, %v, expected 10", text, actual.Count, err)
+		}
+	}
 }
 
 func TestDecodeAcceptsFilesAsPeopleSaveThem(t *testing.T) {
@@ -30,6 +44,8 @@ func TestDecodeNamesTheCauseOfAnError(t *testing.T) {
 		"sise: 1":                  "sise",
 		"size: 1\nsize: 2":         "already defined",
 		"size: 1,5GiB":             "comma",
+		"count: 1.5":               "expected an integer",
+		"size: 1\nSIZE: 2":         "already defined",
 		"size: -1":                 `"-1"`,
 		"size: 4 bananas":          "4 bananas",
 		"size: 9EiB":               "9EiB",
