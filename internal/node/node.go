@@ -125,6 +125,7 @@ func (n *Node) startNetwork() (err error) {
 	if err != nil {
 		return err
 	}
+	n.warnIfUnreachable(listener.Addr())
 	n.network, err = transport.New(transport.Config{
 		Identity: n.identity, Listener: listener, Faults: faults, Logger: n.logger, Registerer: n.registry,
 		Initial: n.members.BuildMap(func(*config.Member) bool { return true }),
@@ -135,6 +136,15 @@ func (n *Node) startNetwork() (err error) {
 	n.network.SuspendClients(true)
 	n.addCloser(n.network.Close)
 	return nil
+}
+
+// warnIfUnreachable reports a host name that resolves to loopback on its own
+// host, as it does with the default /etc/hosts of Debian.
+func (n *Node) warnIfUnreachable(bound net.Addr) {
+	host, _, _ := net.SplitHostPort(n.self.Address)
+	if address, isTCP := bound.(*net.TCPAddr); isTCP && address.IP.IsLoopback() && host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		n.logger.Warn("listening on loopback, which other hosts cannot reach; set listen_host in the topology", "host", host, "bound", bound)
+	}
 }
 
 // IsServing reports whether the node accepts reads and writes.

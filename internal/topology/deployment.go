@@ -203,7 +203,7 @@ func (d *Deployment) writeNodeFiles(node resolvedNode, faultTable string) error 
 		}
 	}
 	return yamlfile.Save(d.GetNodeConfigPath(node.Name), &config.Node{
-		Listen: node.Address, HTTPListen: formatAddress(node.host, node.port+1), DataDirectory: node.dataDirectory,
+		Listen: formatAddress(node.listenHost, node.port), HTTPListen: formatAddress(node.listenHost, node.port+1), DataDirectory: node.dataDirectory,
 		CredentialFile: nodeCredentialFileName, SecretFile: secretFileName, MembersFile: membersFileName,
 		FaultTable: faultTable, Settings: node.settings,
 	})

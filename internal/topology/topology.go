@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"path"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -22,15 +24,17 @@ const (
 	VotersPerSite        = 3
 	defaultPort          = 7400
 	defaultDataDirectory = "/var/lib/tierstore"
+	maxReportedProblems  = 20
 )
 
 // Topology is the file that `tierstore init` reads.
 type Topology struct {
 	// Name labels the cluster's certificate authority.
 	Name string `yaml:"name,omitempty"`
-	// DataDirectory and Port are defaults for the nodes.
+	// DataDirectory, Port and ListenHost are defaults for the nodes.
 	DataDirectory string `yaml:"data_directory,omitempty"`
 	Port          int    `yaml:"port,omitempty"`
+	ListenHost    string `yaml:"listen_host,omitempty"`
 	// AllowSharedHosts accepts several nodes on one host. The loss of that host
 	// is then the loss of several nodes, so it is for tests only.
 	AllowSharedHosts bool            `yaml:"allow_shared_hosts,omitempty"`
@@ -45,15 +49,21 @@ type Site struct {
 	Nodes []Node `yaml:"nodes"`
 }
 
-// Node describes one node. Only Host is required.
+// Node describes one node, or several if Host has a range or Processes is set.
+// Only Host is required.
 type Node struct {
 	Host string `yaml:"host"`
+	// ListenHost is the address to bind, if that differs from Host.
+	ListenHost string `yaml:"listen_host,omitempty"`
+	// Processes is the number of nodes on each host. They take consecutive
+	// pairs of ports, and subdirectories of DataDirectory named after the port.
+	Processes int `yaml:"processes,omitempty"`
 	// Name defaults to the host, followed by the port if the node sets one.
 	Name string `yaml:"name,omitempty"`
 	// Port serves nodes and clients, and the next port serves HTTPS.
 	Port          int    `yaml:"port,omitempty"`
 	DataDirectory string `yaml:"data_directory,omitempty"`
-	// Metadata defaults to true for the first three nodes of a site.
+	// Metadata defaults to true for the first process on a site's first three hosts.
 	Metadata *bool `yaml:"metadata,omitempty"`
 	// Settings replaces the topology's settings for this node.
 	Settings *config.Settings `yaml:"settings,omitempty"`
@@ -71,31 +81,59 @@ func Load(path string) (*Topology, error) {
 // resolvedNode is a Node with its defaults applied.
 type resolvedNode struct {
 	config.Member
-	host          string
-	port          int
-	dataDirectory string
-	settings      config.Settings
+	host, listenHost string
+	port             int
+	dataDirectory    string
+	settings         config.Settings
+	// location names the node's entry in the file.
+	location string
 }
 
 func formatAddress(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
 
-func (t *Topology) resolveNode(site, index int) resolvedNode {
-	node := t.Sites[site].Nodes[index]
+// resolveNode returns the node with processIndex on host, which is one of those of entry.
+func (t *Topology) resolveNode(entry *Node, host string, processIndex int, isDefaultVoter bool) resolvedNode {
 	resolved := resolvedNode{
-		host:          strings.ToLower(strings.TrimSpace(node.Host)),
-		port:          cmp.Or(node.Port, t.Port, defaultPort),
-		dataDirectory: cmp.Or(node.DataDirectory, t.DataDirectory, defaultDataDirectory),
-		settings:      *cmp.Or(node.Settings, &t.Settings),
+		host: host, listenHost: cmp.Or(entry.ListenHost, t.ListenHost, host),
+		port:          cmp.Or(entry.Port, t.Port, defaultPort) + portsPerProcess*processIndex,
+		dataDirectory: path.Clean(cmp.Or(entry.DataDirectory, t.DataDirectory, defaultDataDirectory)),
+		settings:      *cmp.Or(entry.Settings, &t.Settings),
 	}
-	defaultName := strings.ReplaceAll(resolved.host, ":", "_")
-	if node.Port != 0 {
-		defaultName += "-" + strconv.Itoa(node.Port)
+	defaultName := strings.ReplaceAll(host, ":", "_")
+	if entry.Port != 0 || entry.Processes != 0 {
+		defaultName += "-" + strconv.Itoa(resolved.port)
+	}
+	if entry.Processes != 0 {
+		resolved.dataDirectory = path.Join(resolved.dataDirectory, strconv.Itoa(resolved.port))
 	}
 	resolved.Member = config.Member{
-		Name: cmp.Or(node.Name, defaultName), Site: site, Address: formatAddress(resolved.host, resolved.port),
-		Metadata: *cmp.Or(node.Metadata, new(index < VotersPerSite)),
+		Name: cmp.Or(entry.Name, defaultName), Address: formatAddress(host, resolved.port), Metadata: *cmp.Or(entry.Metadata, &isDefaultVoter),
 	}
 	return resolved
+}
+
+// resolveSite returns the nodes of site in file order.
+func (t *Topology) resolveSite(site int) (nodes []resolvedNode, _ error) {
+	hostCount := 0
+	for index := range t.Sites[site].Nodes {
+		entry, location := &t.Sites[site].Nodes[index], fmt.Sprintf("sites[%d].nodes[%d]", site, index)
+		hosts, err := expandHosts(entry.Host)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", location, err)
+		}
+		if maxProcesses := maxNodesPerEntry / len(hosts); entry.Processes < 0 || entry.Processes > maxProcesses {
+			return nil, fmt.Errorf("%s: processes is %d, expected 1 to %d", location, entry.Processes, maxProcesses)
+		}
+		for _, host := range hosts {
+			for processIndex := range max(entry.Processes, 1) {
+				node := t.resolveNode(entry, host, processIndex, hostCount < VotersPerSite && processIndex == 0)
+				node.Site, node.location = site, location
+				nodes = append(nodes, node)
+			}
+			hostCount++
+		}
+	}
+	return nodes, nil
 }
 
 // namePattern keeps a name usable as a file name and a metric label.
@@ -110,8 +148,13 @@ func ValidateName(name string) error {
 }
 
 func (n *resolvedNode) validate() error {
-	if net.ParseIP(n.host) == nil && !namePattern.MatchString(n.host) {
-		return fmt.Errorf("host %q is not a host name or an IP address; set a port with the key port", n.host)
+	for _, host := range []string{n.host, n.listenHost} {
+		if net.ParseIP(host) == nil && (!namePattern.MatchString(host) || strings.Trim(host, "0123456789.") == "") {
+			return fmt.Errorf("host %q is not a host name or an IP address; set a port with the key port", host)
+		}
+	}
+	if net.ParseIP(n.host).IsUnspecified() {
+		return fmt.Errorf("host is %s, which other nodes cannot dial; to bind every interface set listen_host", n.host)
 	}
 	if n.port < 1 || n.port > 65534 {
 		return fmt.Errorf("port is %d, expected 1 to 65534", n.port)
@@ -119,45 +162,81 @@ func (n *resolvedNode) validate() error {
 	return errors.Join(ValidateName(n.Name), n.settings.Validate())
 }
 
-// resolve returns the nodes in file order, or every reason why the topology
+// findDisagreement compares the settings that all metadata nodes must share. A
+// node's own settings replace the topology's, so one is easily left out.
+func findDisagreement(nodes []resolvedNode) error {
+	describe := func(node resolvedNode) string {
+		tuning := node.settings.Metadata
+		return fmt.Sprintf("metadata.partitions=%d and metadata.commit_mode=%q", tuning.Partitions, tuning.CommitMode)
+	}
+	for _, node := range nodes {
+		if first := nodes[0]; describe(node) != describe(first) {
+			return fmt.Errorf("%s has %s, but %s has %s; metadata nodes must agree, and a node's settings replace all of the topology's",
+				first.location, describe(first), node.location, describe(node))
+		}
+	}
+	return nil
+}
+
+// findCollisions returns an error for each resource that two nodes share.
+func (t *Topology) findCollisions(nodes []resolvedNode) (problems []error) {
+	owners := make(map[string]string)
+	for _, node := range nodes {
+		claim := func(resource, consequence string) {
+			if owner, isClaimed := owners[resource]; isClaimed && owner == node.location {
+				problems = append(problems, fmt.Errorf("the nodes of %s share %s%s", owner, resource, consequence))
+			} else if isClaimed {
+				problems = append(problems, fmt.Errorf("%s and %s share %s%s", owner, node.location, resource, consequence))
+			}
+			owners[resource] = node.location
+		}
+		if !t.AllowSharedHosts {
+			claim("host "+node.host, ", so one failure would stop both (tests can set allow_shared_hosts)")
+		}
+		claim("name "+node.Name, "")
+		claim("address "+node.Address, "")
+		claim("address "+formatAddress(node.host, node.port+1), " (a node uses two consecutive ports)")
+		if path.IsAbs(node.dataDirectory) {
+			claim(fmt.Sprintf("data_directory %s on %s", node.dataDirectory, node.host), "")
+		}
+	}
+	return problems
+}
+
+// resolve returns the nodes in file order, or the reasons why the topology
 // cannot survive the loss of a site plus a node.
 func (t *Topology) resolve() ([]resolvedNode, error) {
 	if len(t.Sites) != cluster.SiteCount {
 		return nil, fmt.Errorf("topology has %d sites, expected exactly %d: %w", len(t.Sites), cluster.SiteCount, object.ErrInvalid)
 	}
-	var nodes []resolvedNode
+	var nodes, metadataNodes []resolvedNode
 	var problems []error
-	owners := make(map[string]string)
-	claim := func(location, resource, consequence string) {
-		if owner, isClaimed := owners[resource]; isClaimed {
-			problems = append(problems, fmt.Errorf("%s and %s share %s%s", owner, location, resource, consequence))
-		}
-		owners[resource] = location
-	}
 	for site := range t.Sites {
-		metadataCount := 0
-		for index := range t.Sites[site].Nodes {
-			node, location := t.resolveNode(site, index), fmt.Sprintf("sites[%d].nodes[%d]", site, index)
+		siteNodes, err := t.resolveSite(site)
+		if err != nil {
+			problems = append(problems, err)
+			continue
+		}
+		previousCount := len(metadataNodes)
+		for _, node := range siteNodes {
 			if err := node.validate(); err != nil {
-				problems = append(problems, fmt.Errorf("%s: %w", location, err))
+				problems = append(problems, fmt.Errorf("%s: %w", node.location, err))
 			}
-			if !t.AllowSharedHosts {
-				claim(location, "host "+node.host, ", so one failure would stop both (tests can set allow_shared_hosts)")
+			if nodes = append(nodes, node); node.Metadata {
+				metadataNodes = append(metadataNodes, node)
 			}
-			claim(location, "name "+node.Name, "")
-			claim(location, "address "+node.Address, "")
-			claim(location, "address "+formatAddress(node.host, node.port+1), " (a node uses two consecutive ports)")
-			if strings.HasPrefix(node.dataDirectory, "/") {
-				claim(location, fmt.Sprintf("data_directory %s on %s", node.dataDirectory, node.host), "")
-			}
-			if node.Metadata {
-				metadataCount++
-			}
-			nodes = append(nodes, node)
 		}
-		if metadataCount < VotersPerSite {
-			problems = append(problems, fmt.Errorf("site %d has %d metadata nodes, expected at least %d to survive the loss of a site plus a node", site, metadataCount, VotersPerSite))
+		if count := len(metadataNodes) - previousCount; count < VotersPerSite {
+			problems = append(problems, fmt.Errorf("site %d has %d metadata nodes, expected at least %d to survive the loss of a site plus a node", site, count, VotersPerSite))
 		}
+	}
+	if err := findDisagreement(metadataNodes); err != nil {
+		problems = append(problems, err)
+	}
+	// The nodes of one entry usually have the same problem.
+	problems = slices.CompactFunc(append(problems, t.findCollisions(nodes)...), func(a, b error) bool { return a.Error() == b.Error() })
+	if omittedCount := len(problems) - maxReportedProblems; omittedCount > 0 {
+		problems = append(problems[:maxReportedProblems], fmt.Errorf("%d more problems are not shown", omittedCount))
 	}
 	if err := errors.Join(problems...); err != nil {
 		return nil, fmt.Errorf("topology refused: %w:\n%w", object.ErrInvalid, err)

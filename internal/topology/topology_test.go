@@ -4,9 +4,11 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -81,6 +83,15 @@ func TestUnsafeTopologiesAreRefused(t *testing.T) {
 		{"host: b3", "host: 'b3:7400'", "not a host name"},
 		{"host: b3", "host: b3, port: 70000", "port is 70000"},
 		{"host: b3", "hots: b3", "hots"},
+		{"host: b3", "host: 0.0.0.0", "set listen_host"},
+		{"host: b3", "host: '10.0.0.[255-256]'", `host "10.0.0.256"`},
+		{"host: b3", "host: 'b[9-3]'", "range 9 to 3"},
+		{"host: b3", "host: 'b[3-99999]'", "range 3 to 99999"},
+		{"host: b3", "host: 'b[2-3]'", "share host b2"},
+		{"host: b3", "host: 'b[3-4]', name: x", "share name x"},
+		{"host: b3", "host: b3, processes: 2", "the nodes of sites[1].nodes[2] share host b3"},
+		{"host: b3", "host: b3, processes: -1", "processes is -1"},
+		{"host: b3", "host: b3, settings: {metadata: {partitions: 7}}", "sites[1].nodes[2] has metadata.partitions=7"},
 		{"disk_cache: 0", "memory_cache: 2GiB", "memory_cache is 2GiB"},
 	} {
 		directory := filepath.Join(t.TempDir(), "deployment")
@@ -88,6 +99,32 @@ func TestUnsafeTopologiesAreRefused(t *testing.T) {
 		if !errors.Is(err, object.ErrInvalid) || !strings.Contains(err.Error(), testCase.expected) || !isMissing(directory) {
 			t.Errorf("with %q: Generate = %v, expected ErrInvalid with %q and no files", testCase.replacement, err, testCase.expected)
 		}
+	}
+}
+
+func TestRangesAndProcessesExpandToNodes(t *testing.T) {
+	d := must(generateText(`allow_shared_hosts: true
+listen_host: 0.0.0.0
+sites:
+  - nodes: [{host: "A[08-11].east"}]
+  - nodes: [{host: "10.1.0.[9-11]"}]
+  - nodes: [{host: "c[1-3]", processes: 2}]
+`, t.TempDir()))
+	var actual []string
+	for _, node := range d.GetNodes() {
+		actual = append(actual, fmt.Sprint(node.Site, " ", node.Address, " ", node.Metadata))
+	}
+	expected := []string{
+		"0 a08.east:7400 true", "0 a09.east:7400 true", "0 a10.east:7400 true", "0 a11.east:7400 false",
+		"1 10.1.0.9:7400 true", "1 10.1.0.10:7400 true", "1 10.1.0.11:7400 true",
+		"2 c1:7400 true", "2 c1:7402 false", "2 c2:7400 true", "2 c2:7402 false", "2 c3:7400 true", "2 c3:7402 false",
+	}
+	if !slices.Equal(actual, expected) {
+		t.Errorf("nodes = %q, expected %q", actual, expected)
+	}
+	node := must(config.LoadNode(d.GetNodeConfigPath("c2-7402")))
+	if node.Listen != "0.0.0.0:7402" || node.HTTPListen != "0.0.0.0:7403" || node.DataDirectory != "/var/lib/tierstore/7402" {
+		t.Errorf("node c2-7402 has configuration %+v, expected port 7402 on all interfaces and its own directory", node)
 	}
 }
 
