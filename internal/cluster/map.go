@@ -2,12 +2,7 @@
 // and the rules for placing replicas on it.
 package cluster
 
-import (
-	"slices"
-	"strings"
-
-	"github.com/zeebo/xxh3"
-)
+import "slices"
 
 // SiteCount is the number of sites in every cluster.
 const SiteCount = 3
@@ -57,6 +52,9 @@ type Map struct {
 	Voters []NodeID `json:"voters"`
 	// Partitions lists the nodes that run an executor for each partition.
 	Partitions [][]NodeID `json:"partitions"`
+	// NextPartitions is the layout that replaces Partitions once its executors
+	// are ready. Its length is zero or a multiple of that of Partitions.
+	NextPartitions [][]NodeID `json:"next_partitions,omitempty"`
 	// Roster lists the metadata nodes that may answer reads.
 	Roster []Member `json:"roster"`
 }
@@ -94,16 +92,6 @@ func (m *Map) GetMember(id NodeID) *Member {
 func (m *Map) IsActive(id NodeID) bool {
 	member := m.GetMember(id)
 	return member != nil && member.RevokedAt == 0
-}
-
-// SlotCount is the number of hash slots that keys map to.
-const SlotCount = 1 << 14
-
-// GetPartition returns the partition of key among partitionCount. A directory
-// marker is in the same partition as the file of the same name.
-func GetPartition(key string, partitionCount int) int {
-	slot := xxh3.HashString(strings.TrimSuffix(key, "/")) % SlotCount
-	return int(slot) % partitionCount
 }
 
 // IsDurable reports whether copyCounts, indexed by site, keeps two copies after

@@ -68,7 +68,7 @@ func (m *Command) Check(state *State) (isDone bool, err error) {
 		return node.Draining == m.Node.Draining, nil
 	}
 	hasRole := slices.Contains(state.Voters, node.ID) || state.GetMember(node.ID) != nil || len(state.PreviousVoterIDs) > 0
-	if hasRole || slices.Contains(slices.Concat(state.Partitions...), node.ID) {
+	if hasRole || state.hasExecutor(node.ID) {
 		return false, fmt.Errorf("node %q may still vote or run executors; drain it first: %w", node.Name, object.ErrConflict)
 	}
 	return false, nil

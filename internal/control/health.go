@@ -22,7 +22,8 @@ func (s *Silence) Code(c *codec.Coder) {
 
 // ExecutorHealth is the progress of one executor.
 type ExecutorHealth struct {
-	Partition int `json:"partition"`
+	Partition      int `json:"partition"`
+	PartitionCount int `json:"partition_count"`
 	// IsReady says that the executor keeps up with the log.
 	IsReady bool `json:"ready"`
 	// Durable is the timestamp through which its state survives a power loss.
@@ -35,9 +36,17 @@ type ExecutorHealth struct {
 	HashedThrough object.Timestamp `json:"hashed_through"`
 }
 
+// GetPartition returns the executor's partition.
+func (e *ExecutorHealth) GetPartition() cluster.Partition {
+	return cluster.Partition{Index: e.Partition, Count: e.PartitionCount}
+}
+
 // Code implements codec.Message.
 func (e *ExecutorHealth) Code(c *codec.Coder) {
-	codec.Int(c, &e.Partition)
+	partition := e.GetPartition()
+	if partition.Code(c); c.IsDecoding() {
+		e.Partition, e.PartitionCount = partition.Index, partition.Count
+	}
 	codec.Bool(c, &e.IsReady)
 	codec.Uint(c, &e.Durable)
 	codec.Uint(c, &e.Needed)
@@ -69,9 +78,9 @@ func (h *Health) Code(c *codec.Coder) {
 }
 
 // GetExecutor returns the health of the executor of partition, or nil.
-func (h *Health) GetExecutor(partition int) *ExecutorHealth {
+func (h *Health) GetExecutor(partition cluster.Partition) *ExecutorHealth {
 	for index := range h.Executors {
-		if h.Executors[index].Partition == partition {
+		if h.Executors[index].GetPartition() == partition {
 			return &h.Executors[index]
 		}
 	}

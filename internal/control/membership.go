@@ -150,7 +150,7 @@ func (p *Planner) findDisconnected(state *State) cluster.NodeID {
 
 // canServe reports whether node has a use for a roster membership.
 func canServe(state *State, node cluster.NodeID) bool {
-	return !state.GetNode(node).Draining || slices.Contains(slices.Concat(state.Partitions...), node)
+	return !state.GetNode(node).Draining || state.hasExecutor(node)
 }
 
 func (p *Planner) planJoins(state *State) {

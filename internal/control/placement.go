@@ -36,7 +36,7 @@ func (p *Planner) planExecutors(state *State, site int) {
 	isSettled := true
 	for partition := range state.Partitions {
 		kept, leaving := splitReplicas(state, partition, site)
-		areReady := !slices.ContainsFunc(kept, func(node cluster.NodeID) bool { return !p.isReady(state, node, partition) })
+		areReady := !slices.ContainsFunc(kept, func(node cluster.NodeID) bool { return !p.isReady(state, node, state.GetPartition(partition)) })
 		switch target := findTarget(partition); {
 		case target != 0 && (len(kept) < replicasPerSite || p.needsCopy(state, partition, site)):
 			addExecutor(partition, target)
@@ -84,7 +84,7 @@ func splitReplicas(state *State, partition, site int) (kept, leaving []cluster.N
 	return kept, leaving
 }
 
-func (p *Planner) isReady(state *State, node cluster.NodeID, partition int) bool {
+func (p *Planner) isReady(state *State, node cluster.NodeID, partition cluster.Partition) bool {
 	health := p.getHealth(node)
 	if health == nil || !state.IsActive(node) {
 		return false

@@ -76,7 +76,7 @@ func (f *fixture) advanceTime(duration time.Duration, commands ...Command) {
 				observation.Health.ExpiredThrough = f.state.Version
 			}
 			for partition := range f.state.Partitions {
-				observation.Health.Executors = append(observation.Health.Executors, ExecutorHealth{Partition: partition, IsReady: !f.isRebuilding})
+				observation.Health.Executors = append(observation.Health.Executors, ExecutorHealth{Partition: partition, PartitionCount: len(f.state.Partitions), IsReady: !f.isRebuilding})
 			}
 		}
 		before := string(f.state.Encode())
@@ -204,7 +204,7 @@ func TestNodeIsRemovedOnlyAfterDraining(t *testing.T) {
 }
 
 func FuzzHealth(f *testing.F) {
-	codectest.FuzzMessage(f, Health{Silences: []Silence{{1, 2}}, Executors: []ExecutorHealth{{Partition: 1}}})
+	codectest.FuzzMessage(f, Health{Silences: []Silence{{1, 2}}, Executors: []ExecutorHealth{{Partition: 1, PartitionCount: 3}}})
 }
 
 func FuzzCommand(f *testing.F) {

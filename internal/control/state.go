@@ -18,7 +18,7 @@ const (
 	// replicasPerSite is the number of executors of a partition in each site.
 	replicasPerSite = 2
 	// MaxPartitionCount is the largest number of partitions.
-	MaxPartitionCount = 64
+	MaxPartitionCount = cluster.MaxSlotGroupCount
 )
 
 // State is one entry of the control group's log. Each entry is the whole state,
@@ -32,6 +32,8 @@ type State struct {
 	Epoch uint64 `json:"epoch"`
 	// PreviousVoterIDs holds the voters before Epoch while their grants may be live.
 	PreviousVoterIDs []uint64 `json:"previous_voter_ids,omitempty"`
+	// FoundingPartitionCount is the partition count before the first split, and zero until then.
+	FoundingPartitionCount int `json:"founding_partition_count,omitempty"`
 	// RemovedNodes lists IDs that must not be used again.
 	RemovedNodes []cluster.NodeID `json:"removed_nodes,omitempty"`
 }
@@ -103,10 +105,26 @@ func DecodeState(data []byte) (*State, error) {
 
 func (s *State) clone() *State {
 	next := *s
-	next.Nodes, next.Roster, next.Partitions = slices.Clone(s.Nodes), slices.Clone(s.Roster), slices.Clone(s.Partitions)
+	next.Nodes, next.Roster = slices.Clone(s.Nodes), slices.Clone(s.Roster)
+	next.Partitions, next.NextPartitions = cloneLayout(s.Partitions), cloneLayout(s.NextPartitions)
 	next.Voters, next.VoterIDs, next.RemovedNodes = slices.Clone(s.Voters), slices.Clone(s.VoterIDs), slices.Clone(s.RemovedNodes)
-	for index := range next.Partitions {
-		next.Partitions[index] = slices.Clone(next.Partitions[index])
-	}
 	return &next
+}
+
+func cloneLayout(layout [][]cluster.NodeID) [][]cluster.NodeID {
+	layout = slices.Clone(layout)
+	for index := range layout {
+		layout[index] = slices.Clone(layout[index])
+	}
+	return layout
+}
+
+// hasExecutor reports whether node is assigned a current or next partition.
+func (s *State) hasExecutor(node cluster.NodeID) bool {
+	for _, nodes := range s.IteratePartitions() {
+		if slices.Contains(nodes, node) {
+			return true
+		}
+	}
+	return false
 }

@@ -61,14 +61,14 @@ func (e *Executor) Maintain(now time.Duration, logBase object.Timestamp) error {
 	if target := max(e.chooseCheckpoint(now), required); target > m.header.Timestamp {
 		m.checkpointedAt = now
 		if err := e.writeCheckpoint(target, logBase); err != nil {
-			return fmt.Errorf("checkpoint partition %d: %w", e.config.Partition, err)
+			return fmt.Errorf("checkpoint partition %v: %w", e.config.Partition, err)
 		}
 	}
 	if required <= e.GetProgress().Durable && m.unflushedSize < maxUnflushedSize && (m.unflushedSize == 0 || now-m.flushedAt < e.config.FlushInterval) {
 		return nil
 	}
 	if err := e.config.Store.Flush(); err != nil {
-		return fmt.Errorf("flush partition %d: %w", e.config.Partition, err)
+		return fmt.Errorf("flush partition %v: %w", e.config.Partition, err)
 	}
 	m.flushedAt, m.unflushedSize = now, 0
 	e.mutex.Lock()

@@ -8,17 +8,18 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/object"
 )
 
 // tally combines the verdicts on one submission, whatever their order.
 type tally struct {
-	voters  PartitionSet
+	voters  cluster.SlotSet
 	outcome object.Outcome
 }
 
-func (t *tally) add(partition int, verdict *Verdict) {
-	if t.voters.Contains(partition) {
+func (t *tally) add(source cluster.SlotSet, verdict *Verdict) {
+	if t.voters.Covers(source) {
 		return
 	}
 	share, total := &verdict.Outcome, &t.outcome
@@ -34,7 +35,7 @@ func (t *tally) add(partition int, verdict *Verdict) {
 		total.Results = slices.Concat(total.Results, share.Results)
 		slices.SortFunc(total.Results, func(a, b object.Result) int { return cmp.Compare(a.MutationIndex, b.MutationIndex) })
 	}
-	t.voters |= NewPartitionSet(partition)
+	t.voters |= source
 }
 
 // task is a submission in progress. It is evaluated once the earlier tasks that
@@ -156,7 +157,7 @@ func (t *task) isDirectorySettled(marker string) bool {
 // findDependencies orders the task after the tasks that it overlaps (H4).
 func (t *task) findDependencies() {
 	x := &t.executor.execution
-	if t.Voters.Contains(t.executor.config.Partition) {
+	if t.Voters.Overlaps(t.executor.slots) {
 		t.waitFor(x.idHolders[t.ID])
 		x.idHolders[t.ID] = t
 	}
@@ -197,21 +198,21 @@ func (e *Executor) admitTransaction(transaction *Ordered) {
 	t := &task{Ordered: transaction, executor: e, tally: x.earlyTallies[transaction.Version]}
 	delete(x.earlyTallies, t.Version)
 	t.findDependencies()
-	if !t.Voters.Contains(e.config.Partition) && len(t.heldKeys) == 0 {
+	if !t.Voters.Overlaps(e.slots) && len(t.heldKeys) == 0 {
 		return
 	}
 	x.window = append(x.window, t)
 	e.runTasks(t)
 }
 
-func (e *Executor) acceptVerdict(partition int, verdict *Verdict) {
+func (e *Executor) acceptVerdict(source cluster.SlotSet, verdict *Verdict) {
 	x := &e.execution
-	if !verdict.Recipients.Contains(e.config.Partition) {
+	if !verdict.Recipients.Overlaps(e.slots) {
 		return
 	}
 	if verdict.Version > max(x.lastAdmitted, x.admittedThrough) {
 		if early, found := x.earlyTallies[verdict.Version]; found || len(x.earlyTallies) < maxEarlyVerdictCount {
-			early.add(partition, verdict)
+			early.add(source, verdict)
 			x.earlyTallies[verdict.Version] = early
 		}
 		return
@@ -220,7 +221,7 @@ func (e *Executor) acceptVerdict(partition int, verdict *Verdict) {
 		return cmp.Compare(t.Version, version)
 	})
 	if found {
-		x.window[index].tally.add(partition, verdict)
+		x.window[index].tally.add(source, verdict)
 		e.runTasks(x.window[index])
 	}
 }
@@ -234,10 +235,10 @@ func (e *Executor) runTasks(first *task) {
 		if t.dependencyCount > 0 || t.isFinished {
 			continue
 		}
-		if !t.isEvaluated && t.Voters.Contains(e.config.Partition) {
+		if !t.isEvaluated && t.Voters.Overlaps(e.slots) {
 			e.evaluateTask(t)
 		}
-		if t.tally.voters == t.Voters && x.err == nil {
+		if t.tally.voters.Covers(t.Voters) && x.err == nil {
 			e.finishTask(t)
 		}
 	}
@@ -246,7 +247,7 @@ func (e *Executor) runTasks(first *task) {
 
 func (e *Executor) evaluateTask(t *task) {
 	x := &e.execution
-	verdict := Verdict{Version: t.Version, Recipients: t.Participants &^ NewPartitionSet(e.config.Partition)}
+	verdict := Verdict{Version: t.Version, Recipients: t.Participants &^ e.slots, Voters: t.Voters &^ e.slots}
 	decision, isDecided := x.decisions[t.ID]
 	switch {
 	case t.Version > t.Deadline || t.Deadline > t.Version.Add(object.MaxTransactionLifetime):
@@ -260,7 +261,7 @@ func (e *Executor) evaluateTask(t *task) {
 		return
 	}
 	t.verdict, t.isEvaluated = verdict, true
-	t.tally.add(e.config.Partition, &verdict)
+	t.tally.add(e.slots, &verdict)
 	if verdict.Recipients != 0 {
 		x.output.Verdicts = append(x.output.Verdicts, verdict)
 	}

@@ -24,8 +24,8 @@ import (
 
 // Config configures an executor.
 type Config struct {
-	Partition, PartitionCount int
-	Store                     Store
+	Partition cluster.Partition
+	Store     Store
 	// Stable is the process's stable timestamp, which reads wait for (I3).
 	Stable *watermark.Watermark
 	// History is how long a snapshot stays readable, memory permitting.
@@ -41,7 +41,9 @@ type Config struct {
 //
 // Invariant: durable <= header.Timestamp <= floor <= min(applied, stable).
 type Executor struct {
-	config  Config
+	config Config
+	// slots are the groups that the partition owns.
+	slots   cluster.SlotSet
 	applied watermark.Watermark
 
 	// executionMutex guards execution. It is taken before mutex.
@@ -71,9 +73,11 @@ type Progress struct {
 	Usage   object.Usage
 	// Backlog is the number of transactions that are enqueued and not finished.
 	Backlog int
-	// Missing holds the partitions whose verdicts block the submission at BlockedAt.
-	Missing   PartitionSet
+	// Missing holds the slots whose verdicts block the submission at BlockedAt.
+	Missing   cluster.SlotSet
 	BlockedAt object.Timestamp
+	// IsCreatingParent says that the partition has no vote on that submission.
+	IsCreatingParent bool
 	// Hashes holds recent samples of the running hash, oldest first.
 	Hashes []HashSample
 }
@@ -90,7 +94,7 @@ var ErrIncomplete = errors.New("store holds an incomplete copy")
 // Open starts an executor from the checkpoint in config.Store.
 func Open(config Config) (*Executor, error) {
 	e := &Executor{
-		config: config, overlay: newOverlay(), pending: pendingSet{marks: make(map[string]pendingMark)},
+		config: config, slots: config.Partition.GetSlots(), overlay: newOverlay(), pending: pendingSet{marks: make(map[string]pendingMark)},
 		sessions: make(map[uint64]*session), execution: newExecution(),
 	}
 	if config.CacheSize > 0 {
@@ -100,7 +104,7 @@ func Open(config Config) (*Executor, error) {
 		})
 	}
 	if err := e.loadCheckpoint(); err != nil {
-		return nil, fmt.Errorf("open partition %d: %w", config.Partition, err)
+		return nil, fmt.Errorf("open partition %v: %w", config.Partition, err)
 	}
 	header := e.maintenance.header
 	e.applied.Advance(header.Timestamp)
@@ -155,8 +159,11 @@ func (e *Executor) loadCheckpoint() error {
 
 // OwnsKey reports whether key belongs to the partition.
 func (e *Executor) OwnsKey(key string) bool {
-	return cluster.GetPartition(key, e.config.PartitionCount) == e.config.Partition
+	return cluster.GetPartition(key, e.config.Partition.Count) == e.config.Partition.Index
 }
+
+// GetPartition returns the executor's partition.
+func (e *Executor) GetPartition() cluster.Partition { return e.config.Partition }
 
 // GetApplied returns the timestamp through which every transaction is finished.
 func (e *Executor) GetApplied() object.Timestamp { return e.applied.Get() }
@@ -205,7 +212,7 @@ func (e *Executor) loadRecord(key string) (*object.Record, error) {
 // Maintain reports it, so that the process rebuilds the executor.
 func (e *Executor) wrapReadError(err error) error {
 	e.maintenance.failure.CompareAndSwap(nil, &err)
-	return fmt.Errorf("read partition %d: %v: %w", e.config.Partition, err, object.ErrUnavailable) //nolint:errorlint // The cause's identity must not reach the client.
+	return fmt.Errorf("read partition %v: %v: %w", e.config.Partition, err, object.ErrUnavailable) //nolint:errorlint // The cause's identity must not reach the client.
 }
 
 func decodeRecord(data []byte, withValue bool) (*object.Record, error) {
@@ -225,6 +232,6 @@ func (e *Executor) CancelReads(err error) { e.applied.Cancel(err) }
 
 // Close fails waiting reads and closes the store.
 func (e *Executor) Close() error {
-	e.applied.Close(fmt.Errorf("executor of partition %d has stopped: %w", e.config.Partition, object.ErrUnavailable))
+	e.applied.Close(fmt.Errorf("executor of partition %v has stopped: %w", e.config.Partition, object.ErrUnavailable))
 	return e.config.Store.Close()
 }

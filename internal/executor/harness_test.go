@@ -56,7 +56,7 @@ func (h *harness) requireEqual(name string, actual, expected any) {
 func (h *harness) openExecutor(partition int) {
 	var err error
 	h.executors[partition], err = executor.Open(executor.Config{
-		Partition: partition, PartitionCount: len(h.executors), Store: h.stores[partition], Stable: &h.stable,
+		Partition: cluster.Partition{Index: partition, Count: len(h.executors)}, Store: h.stores[partition], Stable: &h.stable,
 		FlushInterval: time.Minute, CacheSize: int64(partition%2) << 20,
 	})
 	h.requireNoError(err)
@@ -134,10 +134,14 @@ func (h *harness) runExecutor(partition int) {
 	}
 }
 
+func (h *harness) getSlots(partition int) cluster.SlotSet {
+	return h.executors[partition].GetPartition().GetSlots()
+}
+
 func (h *harness) pullVerdicts(recipient, source int) {
 	h.Helper()
-	verdicts, _ := h.executors[source].GetVerdicts(recipient, h.executors[recipient].GetApplied()+1)
-	h.executors[recipient].DeliverVerdicts(source, verdicts)
+	verdicts, _ := h.executors[source].GetVerdicts(h.getSlots(recipient), h.executors[recipient].GetApplied()+1)
+	h.executors[recipient].DeliverVerdicts(h.getSlots(source), verdicts)
 	h.runExecutor(recipient)
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/executor"
 	"tierstore.example/tierstore/internal/executor/executortest"
 	"tierstore.example/tierstore/internal/object"
@@ -98,7 +99,7 @@ func TestH6VerdictsSurviveRestartAndImport(t *testing.T) {
 	h.restartExecutor(1)
 	h.requireEqual("applied timestamps", []any{h.executors[0].GetApplied(), h.executors[1].GetApplied()}, []any{h.closed, 0})
 	h.runExecutor(1)
-	h.requireEqual("missing partitions", h.executors[1].GetProgress().Missing, executor.NewPartitionSet(0))
+	h.requireEqual("missing partitions", h.executors[1].GetProgress().Missing, cluster.GetKeySlots(first, 2))
 	h.applyLog()
 	h.requireContent(second, "y")
 
@@ -106,7 +107,7 @@ func TestH6VerdictsSurviveRestartAndImport(t *testing.T) {
 	h.applyLog()
 	h.checkpoint(0, true, h.closed)
 	h.restartExecutor(0)
-	verdicts, isPruned := h.executors[0].GetVerdicts(1, version)
+	verdicts, isPruned := h.executors[0].GetVerdicts(h.getSlots(1), version)
 	h.requireEqual("verdict count and isPruned after log truncation", []any{len(verdicts), isPruned}, []any{0, true})
 }
 

@@ -107,7 +107,7 @@ func (e *Executor) Receive(timestamp object.Timestamp, transactions []Ordered) {
 		}
 	}
 	for index := range transactions {
-		if !transactions[index].Participants.Contains(e.config.Partition) {
+		if !transactions[index].Participants.Overlaps(e.slots) {
 			continue
 		}
 		for mutationIndex := range transactions[index].Mutations {

@@ -7,38 +7,30 @@ import (
 	"tierstore.example/tierstore/internal/stream"
 )
 
-// PartitionSet is a bit mask of partitions.
-type PartitionSet uint64
-
-// NewPartitionSet returns the set that holds only partition.
-func NewPartitionSet(partition int) PartitionSet { return 1 << partition }
-
-// Contains reports whether partition is in the set.
-func (s PartitionSet) Contains(partition int) bool { return s&NewPartitionSet(partition) != 0 }
-
-// Route lists the partitions that take part in a transaction.
+// Route lists the slot groups that take part in a transaction. A split of the
+// partitions does not change it.
 type Route struct {
 	// Voters evaluate a condition or a mutation, and so give a verdict.
-	Voters PartitionSet
-	// Participants adds the partitions that may have to create a parent directory.
-	Participants PartitionSet
+	Voters cluster.SlotSet
+	// Participants adds the groups that may have to create a parent directory.
+	Participants cluster.SlotSet
 }
 
 // GetRoute returns the route of transaction.
 func GetRoute(transaction *object.Transaction, partitionCount int) (route Route) {
 	for index := range transaction.Conditions {
 		if condition := &transaction.Conditions[index]; condition.Kind == object.IfPrefixUnchanged {
-			route.Voters |= NewPartitionSet(partitionCount) - 1 // H4
+			route.Voters |= cluster.AllSlots >> (cluster.MaxSlotGroupCount - cluster.GetSlotGroupCount(partitionCount)) // H4
 		} else {
-			route.Voters |= NewPartitionSet(cluster.GetPartition(condition.Key, partitionCount))
+			route.Voters |= cluster.GetKeySlots(condition.Key, partitionCount)
 		}
 	}
 	for index := range transaction.Mutations {
 		mutation := &transaction.Mutations[index]
-		route.Voters |= NewPartitionSet(cluster.GetPartition(mutation.Key, partitionCount))
+		route.Voters |= cluster.GetKeySlots(mutation.Key, partitionCount)
 		if mutation.Kind.IsCreating() {
 			for parent := range object.IterateParents(mutation.Key) {
-				route.Participants |= NewPartitionSet(cluster.GetPartition(parent, partitionCount))
+				route.Participants |= cluster.GetKeySlots(parent, partitionCount)
 			}
 		}
 	}
@@ -78,9 +70,11 @@ func DecodeBatch(entry *stream.Entry, streamIndex, partitionCount int) []Ordered
 // If Outcome.Version differs, it is the whole outcome of an earlier submission.
 type Verdict struct {
 	Version object.Timestamp
-	// Recipients are the other participants.
-	Recipients PartitionSet
-	Outcome    object.Outcome
+	// Recipients are all participants, because a partition may be split later.
+	Recipients cluster.SlotSet
+	// Voters are the voters outside the partition. Only Run sets them, and they are not encoded.
+	Voters  cluster.SlotSet
+	Outcome object.Outcome
 }
 
 // Code implements codec.Message.

@@ -3,6 +3,7 @@ package executor
 import (
 	"slices"
 
+	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/object"
 )
 
@@ -17,8 +18,8 @@ const (
 )
 
 type verdictDelivery struct {
-	partition int
-	verdicts  []Verdict
+	source   cluster.SlotSet
+	verdicts []Verdict
 }
 
 // inbox is the input that Run has not taken yet.
@@ -37,7 +38,7 @@ func (e *Executor) Enqueue(batches [][]Ordered, through object.Timestamp) {
 	defer e.mutex.Unlock()
 	for _, batch := range batches {
 		for index := range batch {
-			if batch[index].Participants.Contains(e.config.Partition) {
+			if batch[index].Participants.Overlaps(e.slots) {
 				e.inbox.transactions = append(e.inbox.transactions, &batch[index])
 				e.progress.Backlog++
 			}
@@ -53,25 +54,25 @@ func (e *Executor) GetEnqueued() object.Timestamp {
 	return e.inbox.through
 }
 
-// DeliverVerdicts hands over verdicts from any replica of partition. Verdicts
+// DeliverVerdicts hands over verdicts from any executor of source. Verdicts
 // that it drops are pulled again when they block.
-func (e *Executor) DeliverVerdicts(partition int, verdicts []Verdict) {
+func (e *Executor) DeliverVerdicts(source cluster.SlotSet, verdicts []Verdict) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.inbox.verdictCount < maxEarlyVerdictCount {
-		e.inbox.deliveries = append(e.inbox.deliveries, verdictDelivery{partition, verdicts})
+		e.inbox.deliveries = append(e.inbox.deliveries, verdictDelivery{source, verdicts})
 		e.inbox.verdictCount += len(verdicts)
 	}
 }
 
 // GetVerdicts returns the verdicts for recipient from position first onward.
 // isPruned says that the one at first is no longer kept.
-func (e *Executor) GetVerdicts(recipient int, first object.Timestamp) (verdicts []Verdict, isPruned bool) {
+func (e *Executor) GetVerdicts(recipient cluster.SlotSet, first object.Timestamp) (verdicts []Verdict, isPruned bool) {
 	e.executionMutex.Lock()
 	defer e.executionMutex.Unlock()
 	x := &e.execution
 	collect := func(verdict *Verdict) bool {
-		if verdict.Version >= first && verdict.Recipients.Contains(recipient) {
+		if verdict.Version >= first && verdict.Recipients.Overlaps(recipient) {
 			verdicts = append(verdicts, *verdict)
 		}
 		return len(verdicts) < maxPulledVerdictCount
@@ -138,7 +139,7 @@ func (e *Executor) execute() (Output, object.Timestamp, error) {
 	x.output = Output{}
 	for _, delivery := range deliveries {
 		for index := range delivery.verdicts {
-			e.acceptVerdict(delivery.partition, &delivery.verdicts[index])
+			e.acceptVerdict(delivery.source, &delivery.verdicts[index])
 		}
 	}
 	for _, transaction := range transactions {
@@ -153,12 +154,13 @@ func (e *Executor) execute() (Output, object.Timestamp, error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.progress.Usage, e.progress.Hashes, e.progress.Backlog = x.usage, x.hashes, len(e.inbox.transactions)+len(x.window)
-	e.progress.Missing, e.progress.BlockedAt = 0, 0
+	e.progress.Missing, e.progress.BlockedAt, e.progress.IsCreatingParent = 0, 0, false
 	applied := x.admittedThrough
 	if len(x.window) > 0 {
 		head := x.window[0]
 		applied = getTimestampBefore(head.Version)
 		e.progress.Missing, e.progress.BlockedAt = head.Voters&^head.tally.voters, head.Version
+		e.progress.IsCreatingParent = !head.Voters.Overlaps(e.slots)
 	}
 	x.output.HasMore = hasQueued && len(x.window) < maxWindowLength
 	return x.output, applied, nil

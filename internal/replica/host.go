@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/control"
 	"tierstore.example/tierstore/internal/executor"
 	"tierstore.example/tierstore/internal/object"
@@ -24,7 +26,9 @@ const (
 
 // host is the life cycle of one partition's store on this node.
 type host struct {
-	partition int
+	partition cluster.Partition
+	// storeNumber names the store in Stores.
+	storeNumber int
 
 	// storeMutex guards the open store, which only work outside the replica's lock uses.
 	storeMutex sync.Mutex
@@ -48,8 +52,9 @@ type host struct {
 	transfer  *transfer
 	retryAt   time.Duration
 	// releaseAfter is what others must protect before an unassigned store is deleted.
-	releaseAfter object.Timestamp
-	pull         pullState
+	releaseAfter  object.Timestamp
+	pull          pullState
+	resubscribeAt time.Duration
 	// divergedAt is the last hash sample for which a disagreement was logged.
 	divergedAt object.Timestamp
 }
@@ -80,7 +85,7 @@ func (h *host) close() {
 	_ = h.replaceStore(nil)
 }
 
-func (r *Replica) getHost(partition int) *host {
+func (r *Replica) getHost(partition cluster.Partition) *host {
 	for _, h := range r.hosts {
 		if h.partition == partition {
 			return h
@@ -89,12 +94,34 @@ func (r *Replica) getHost(partition int) *host {
 	return nil
 }
 
-func (r *Replica) recoverHosts() error {
-	partitions, err := r.config.Stores.List()
-	for _, partition := range slices.Sorted(slices.Values(partitions)) {
-		r.hosts = append(r.hosts, &host{partition: partition})
-	}
+func (r *Replica) recoverHosts() (err error) {
+	r.storeNumbers, err = r.config.Stores.List()
 	return err
+}
+
+// storeNumberBase separates a partition's count from its index in the number of
+// its store. A partition that the cluster was founded with is numbered by its index.
+const storeNumberBase = 100
+
+// addHosts adds a host for each store on the disk and each assigned partition.
+func (r *Replica) addHosts() {
+	foundingCount := cmp.Or(r.state.FoundingPartitionCount, len(r.state.Partitions))
+	for _, number := range r.storeNumbers {
+		partition := cluster.Partition{Index: number % storeNumberBase, Count: cmp.Or(number/storeNumberBase, foundingCount)}
+		if partition.Index >= 0 && partition.Index < partition.Count && partition.Count <= control.MaxPartitionCount {
+			r.hosts = append(r.hosts, &host{partition: partition, storeNumber: number})
+		}
+	}
+	r.storeNumbers = nil
+	for partition, nodes := range r.state.IteratePartitions() {
+		if slices.Contains(nodes, r.config.Self) && r.getHost(partition) == nil {
+			h := &host{partition: partition, storeNumber: partition.Index}
+			if partition.Count != foundingCount {
+				h.storeNumber += partition.Count * storeNumberBase
+			}
+			r.hosts = append(r.hosts, h)
+		}
+	}
 }
 
 // runStoreWork runs work on h's store outside the lock, and then finish.
@@ -110,12 +137,12 @@ func (r *Replica) runStoreWork(h *host, work func() error, finish func(error)) {
 func (r *Replica) openExecutor(h *host) {
 	var opened *executor.Executor
 	config := executor.Config{
-		Partition: h.partition, PartitionCount: len(r.state.Partitions), Stable: &r.stable,
+		Partition: h.partition, Stable: &r.stable,
 		History: r.config.History, FlushInterval: r.config.FlushInterval, CacheSize: r.config.RecordCacheSize,
 	}
 	r.runStoreWork(h, func() error {
 		return h.replaceStore(func() (_ io.Closer, err error) {
-			if config.Store, err = r.config.Stores.Open(h.partition); err != nil {
+			if config.Store, err = r.config.Stores.Open(h.storeNumber); err != nil {
 				return nil, err
 			}
 			if opened, err = executor.Open(config); err != nil {
@@ -156,7 +183,7 @@ func (r *Replica) failExecutor(h *host, err error) {
 
 func (r *Replica) removeStore(h *host, done func()) {
 	r.runStoreWork(h, func() error {
-		return h.replaceStore(func() (io.Closer, error) { return nil, r.config.Stores.Remove(h.partition) })
+		return h.replaceStore(func() (io.Closer, error) { return nil, r.config.Stores.Remove(h.storeNumber) })
 	}, func(err error) {
 		if err != nil {
 			r.config.Logger.Error("cannot remove a partition's store", "partition", h.partition, "error", err)
@@ -180,17 +207,10 @@ func (r *Replica) manageHosts() {
 	if r.state.Version == 0 {
 		return
 	}
-	for partition, nodes := range r.state.Partitions {
-		if slices.Contains(nodes, r.config.Self) && r.getHost(partition) == nil {
-			r.hosts = append(r.hosts, &host{partition: partition})
-		}
-	}
+	r.addHosts()
 	enqueued := r.highest
 	for _, h := range r.hosts {
-		if h.partition >= len(r.state.Partitions) {
-			continue
-		}
-		isAssigned := slices.Contains(r.state.Partitions[h.partition], r.config.Self)
+		isAssigned := slices.Contains(r.state.GetExecutors(h.partition), r.config.Self)
 		if isAssigned {
 			h.releaseAfter = 0
 		}
@@ -254,7 +274,7 @@ func (r *Replica) maintainExecutor(h *host) {
 
 func (r *Replica) getExecutorHealth() (healths []control.ExecutorHealth) {
 	for _, h := range r.hosts {
-		health := control.ExecutorHealth{Partition: h.partition, IsReady: h.isReady, Needed: h.copyAfter}
+		health := control.ExecutorHealth{Partition: h.partition.Index, PartitionCount: h.partition.Count, IsReady: h.isReady, Needed: h.copyAfter}
 		if h.executor != nil {
 			progress := h.executor.GetProgress()
 			health.Durable, health.Needed, health.Usage = progress.Durable, progress.Durable, progress.Usage
@@ -317,7 +337,9 @@ func (r *Replica) runExecutor(h *host) {
 		if h.needsRun || output.HasMore {
 			r.runExecutor(h)
 		}
-		if r.feedExecutors(); e.GetProgress().Missing != 0 {
+		r.feedExecutors()
+		if progress := e.GetProgress(); progress.Missing != 0 {
+			r.subscribeToVerdicts(h, &progress)
 			r.requestTick()
 		}
 	})

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/control"
 	"tierstore.example/tierstore/internal/executor"
@@ -173,43 +174,28 @@ func (f *forward) Code(c *codec.Coder) {
 	codec.Bytes(c, &f.Transaction)
 }
 
-// verdictBatch carries the verdicts of Partition.
+// verdictBatch carries the verdicts of the executor of Source.
 type verdictBatch struct {
-	Partition uint8
-	Verdicts  []executor.Verdict
+	Source   cluster.SlotSet
+	Verdicts []executor.Verdict
 	// Pruned holds the recipient whose pull began before the kept verdicts.
-	Pruned executor.PartitionSet
+	Pruned cluster.SlotSet
 }
 
 func (v *verdictBatch) Code(c *codec.Coder) {
-	codec.Uint(c, &v.Partition)
+	codec.Uint(c, &v.Source)
 	codec.Messages(c, &v.Verdicts)
 	codec.Uint(c, &v.Pruned)
 }
 
-// verdictPull asks for the verdicts of Partition for Recipient from First on.
+// verdictPull asks for the verdicts of Source for Recipient from First on.
 type verdictPull struct {
-	Partition, Recipient uint8
-	First                object.Timestamp
+	Source, Recipient cluster.SlotSet
+	First             object.Timestamp
 }
 
 func (v *verdictPull) Code(c *codec.Coder) {
-	codec.Uint(c, &v.Partition)
+	codec.Uint(c, &v.Source)
 	codec.Uint(c, &v.Recipient)
 	codec.Uint(c, &v.First)
-}
-
-// page requests or carries a part of an executor's checkpoint.
-type page struct {
-	Partition uint8
-	Cursor    executor.Cursor
-	IsReply   bool
-	Pairs     []executor.Pair
-}
-
-func (p *page) Code(c *codec.Coder) {
-	codec.Uint(c, &p.Partition)
-	p.Cursor.Code(c)
-	codec.Bool(c, &p.IsReply)
-	codec.Messages(c, &p.Pairs)
 }

@@ -29,12 +29,13 @@ type Replica struct {
 	environment Environment
 
 	// These fields are read without a lock.
-	serving   atomic.Pointer[servingState]
-	stable    watermark.Watermark
-	reported  watermark.Watermark
-	logOffset atomic.Int64
-	isIdle    atomic.Bool
-	intake    intake
+	serving              atomic.Pointer[servingState]
+	stable               watermark.Watermark
+	reported             watermark.Watermark
+	logOffset            atomic.Int64
+	isIdle               atomic.Bool
+	intake               intake
+	verdictSubscriptions verdictSubscriptions
 
 	// mutex guards the fields below and is never held during disk I/O.
 	mutex sync.Mutex
@@ -56,12 +57,14 @@ type Replica struct {
 	demand, highest object.Timestamp
 	feedLag         lagTracker
 	hosts           []*host
-	decoded         map[wal.Position]*[streamCount]decodedBatch
-	grantor         *roster.Grantor
-	lease           lease
-	controller      controller
-	schedule        schedule
-	isLeaving       bool
+	// storeNumbers lists the stores that were found on the disk and have no host yet.
+	storeNumbers []int
+	decoded      map[wal.Position]*[streamCount]decodedBatch
+	grantor      *roster.Grantor
+	lease        lease
+	controller   controller
+	schedule     schedule
+	isLeaving    bool
 }
 
 // New recovers a replica from its disk. The caller must then call Tick.

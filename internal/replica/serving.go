@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/control"
 	"tierstore.example/tierstore/internal/executor"
 	"tierstore.example/tierstore/internal/object"
@@ -26,11 +27,11 @@ type lease struct {
 type servingState struct {
 	state *control.State
 	lease lease
-	// hosted holds the open executors by partition, and isReady those that keep up.
-	hosted  [control.MaxPartitionCount]*executor.Executor
-	isReady executor.PartitionSet
-	// isInlineFull holds the partitions that are far above their inline budget.
-	isInlineFull executor.PartitionSet
+	// hosted holds the open executors, and ready those that keep up. During a
+	// split their slots overlap, and those of the current partitions come first.
+	hosted, ready []*executor.Executor
+	// isInlineFull holds the slots of the partitions that are far above their inline budget.
+	isInlineFull cluster.SlotSet
 	isLogFull    bool
 }
 
@@ -92,17 +93,22 @@ func (r *Replica) publishServing() {
 		next.lease, next.isLogFull = r.lease, r.getLogSize() > r.config.GetLogLimit()
 	}
 	for _, h := range r.hosts {
-		if next.hosted[h.partition] = h.executor; h.isReady {
-			next.isReady |= executor.NewPartitionSet(h.partition)
+		if h.executor != nil {
+			next.hosted = append(next.hosted, h.executor)
+		}
+		if h.isReady && h.partition.Count == len(r.state.Partitions) {
+			next.ready = slices.Insert(next.ready, 0, h.executor)
+		} else if h.isReady {
+			next.ready = append(next.ready, h.executor)
 		}
 	}
 	// The margin covers the seconds for which new values are hidden from destaging.
 	const inlineMargin = 128 << 20
-	limit := r.config.InlineBudget/int64(len(r.state.Partitions)) + inlineMargin
 	for _, p := range r.peers {
 		for index := 0; r.isLive(p) && index < len(p.report.Health.Executors); index++ {
-			if health := &p.report.Health.Executors[index]; health.IsReady && health.Usage.InlineBytes > limit {
-				next.isInlineFull |= executor.NewPartitionSet(health.Partition)
+			health := &p.report.Health.Executors[index]
+			if health.IsReady && health.Usage.InlineBytes > r.config.InlineBudget/int64(max(1, health.PartitionCount))+inlineMargin {
+				next.isInlineFull |= health.GetPartition().GetSlots()
 			}
 		}
 	}
@@ -120,17 +126,30 @@ func (r *Replica) newLeaseError() error {
 	return fmt.Errorf("node %d holds no roster lease: %w", r.config.Self, object.ErrUnavailable)
 }
 
-// GetExecutor returns the executor that may answer a read which has already
-// arrived (I4), and the watermark to pass to it.
-func (r *Replica) GetExecutor(partition int) (*executor.Executor, object.Timestamp, error) {
+// GetExecutor returns an executor that owns one of slots and may answer a read
+// which has already arrived (I4), and the watermark to pass to it.
+func (r *Replica) GetExecutor(slots cluster.SlotSet) (*executor.Executor, object.Timestamp, error) {
+	return r.findExecutor(func(partition cluster.Partition) bool { return partition.GetSlots().Overlaps(slots) })
+}
+
+// GetPartitionExecutor is GetExecutor for a read of exactly the keys of partition.
+func (r *Replica) GetPartitionExecutor(partition cluster.Partition) (*executor.Executor, object.Timestamp, error) {
+	return r.findExecutor(func(other cluster.Partition) bool { return other == partition })
+}
+
+var errNoExecutor = fmt.Errorf("node has no current executor of the requested slots: %w", object.ErrUnavailable)
+
+func (r *Replica) findExecutor(isSuitable func(cluster.Partition) bool) (*executor.Executor, object.Timestamp, error) {
 	s := r.serving.Load()
 	if !s.hasLease(r.environment.Now()) {
 		return nil, 0, r.newLeaseError()
 	}
-	if partition < 0 || !s.isReady.Contains(partition) || s.hosted[partition].GetApplied() < s.lease.joinedThrough {
-		return nil, 0, fmt.Errorf("node %d has no current executor of partition %d: %w", r.config.Self, partition, object.ErrUnavailable)
+	for _, e := range s.ready {
+		if isSuitable(e.GetPartition()) && e.GetApplied() >= s.lease.joinedThrough {
+			return e, r.reported.Get(), nil
+		}
 	}
-	return s.hosted[partition], r.reported.Get(), nil
+	return nil, 0, errNoExecutor
 }
 
 // GetSnapshot returns a timestamp that covers every stable transaction (H13).
@@ -159,9 +178,7 @@ func (r *Replica) cancelReads() {
 	r.deferred = append(r.deferred, func() {
 		r.stable.Cancel(err)
 		for _, e := range hosted {
-			if e != nil {
-				e.CancelReads(err)
-			}
+			e.CancelReads(err)
 		}
 	})
 }
@@ -192,8 +209,8 @@ func (r *Replica) GetStatus() Status {
 	r.lock()
 	status := Status{IsServing: r.IsServing(), MapVersion: r.state.Version, Stable: r.stable.Get(), LogBytes: r.getLogSize(), Executors: r.getExecutorHealth()}
 	status.IsReady = status.IsServing && r.state.IsActive(r.config.Self)
-	for partition, nodes := range r.state.Partitions {
-		if _, _, err := r.GetExecutor(partition); err != nil && slices.Contains(nodes, r.config.Self) {
+	for index, nodes := range r.state.Partitions {
+		if _, _, err := r.GetPartitionExecutor(r.state.GetPartition(index)); err != nil && slices.Contains(nodes, r.config.Self) {
 			status.IsReady = false
 		}
 	}

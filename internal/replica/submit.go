@@ -36,7 +36,7 @@ type route struct {
 type submission struct {
 	number      uint64
 	encoded     []byte
-	partition   int
+	voters      cluster.SlotSet
 	deadline    object.Timestamp
 	sentAt      object.Timestamp
 	resendCount int
@@ -108,38 +108,34 @@ func (r *Replica) forwardTransaction(to route, encoded []byte) {
 	}
 }
 
-// admitTransaction returns the local partition that will report the outcome.
-func (r *Replica) admitTransaction(transaction *object.Transaction) (partition int, err error) {
+// admitTransaction returns the voters of transaction. A local executor of one of
+// them will report the outcome.
+func (r *Replica) admitTransaction(transaction *object.Transaction) (voters cluster.SlotSet, err error) {
 	s := r.serving.Load()
 	count := len(s.state.Partitions)
-	voters := executor.GetRoute(transaction, count).Voters
-	for partition < count-1 && !(voters & s.isReady).Contains(partition) {
-		partition++
-	}
-	e, _, err := r.GetExecutor(partition)
+	voters = executor.GetRoute(transaction, count).Voters
+	e, _, err := r.GetExecutor(voters)
 	switch {
 	case err != nil:
 		return 0, err
-	case !voters.Contains(partition):
-		return 0, fmt.Errorf("node %d runs no partition of the transaction: %w", r.config.Self, object.ErrUnavailable)
 	case transaction.Deadline > r.GetLogTime().Add(object.MaxTransactionLifetime):
 		return 0, fmt.Errorf("deadline at log time %v is more than %v ahead: %w", transaction.Deadline.GetLogTime(), object.MaxTransactionLifetime, object.ErrUnavailable)
 	case s.isLogFull || e.GetProgress().Backlog > maxBacklog/4:
-		return 0, fmt.Errorf("the log is ahead of the executors of partition %d: %w", partition, object.ErrOverloaded)
+		return 0, fmt.Errorf("the log is ahead of the executors of partition %v: %w", e.GetPartition(), object.ErrOverloaded)
 	}
 	for index := 0; s.isInlineFull != 0 && index < len(transaction.Mutations); index++ {
 		mutation := &transaction.Mutations[index]
-		if target := cluster.GetPartition(mutation.Key, count); s.isInlineFull.Contains(target) && mutation.Value.GetInlineSize() > 0 && mutation.Kind != object.Relayout {
+		if target := cluster.GetPartition(mutation.Key, count); s.isInlineFull.Overlaps(cluster.GetKeySlots(mutation.Key, count)) && mutation.Value.GetInlineSize() > 0 && mutation.Kind != object.Relayout {
 			return 0, fmt.Errorf("partition %d exceeds its share of inline_budget=%d until destaging catches up: %w", target, r.config.InlineBudget, object.ErrOverloaded)
 		}
 	}
-	return partition, nil
+	return voters, nil
 }
 
 // Submit orders a valid transaction and calls done once with its stable outcome.
 // After an error other than object.ErrUnknownOutcome this call has sent nothing.
 func (r *Replica) Submit(transaction *object.Transaction, encoded []byte, done func(object.Outcome, error)) {
-	partition, err := r.admitTransaction(transaction)
+	voters, err := r.admitTransaction(transaction)
 	in := &r.intake
 	in.mutex.Lock()
 	if err == nil && (len(in.submissions) >= maxSubmissionCount || in.size >= maxSubmissionSize) {
@@ -152,7 +148,7 @@ func (r *Replica) Submit(transaction *object.Transaction, encoded []byte, done f
 	}
 	in.lastNumber++
 	logTime := r.GetLogTime()
-	s := &submission{number: in.lastNumber, encoded: encoded, partition: partition, deadline: max(transaction.Deadline, logTime), sentAt: logTime, route: in.route}
+	s := &submission{number: in.lastNumber, encoded: encoded, voters: voters, deadline: max(transaction.Deadline, logTime), sentAt: logTime, route: in.route}
 	if previous := in.submissions[transaction.ID]; previous != nil {
 		// If this one is better prepared, the caller learns so from StatusStale.
 		previous.callbacks = append(previous.callbacks, done)
@@ -207,7 +203,7 @@ func (r *Replica) reviewSubmissions() {
 		return cmp.Compare(in.submissions[a].number, in.submissions[b].number)
 	}) {
 		s := in.submissions[id]
-		e, _, err := r.GetExecutor(s.partition)
+		e, _, err := r.GetExecutor(s.voters)
 		if err == nil && logTime > s.deadline.Add(time.Second) {
 			err = fmt.Errorf("its deadline at log time %v passed", s.deadline.GetLogTime())
 		}

@@ -125,14 +125,14 @@ func (r *Replica) getLogBase() (base object.Timestamp) {
 // getProtected returns the timestamp through which live executors of partition
 // hold its state durably on a set that satisfies I1, and the lowest timestamp
 // after which one of its executors still needs the log.
-func (r *Replica) getProtected(partition int) (protected, needed object.Timestamp) {
+func (r *Replica) getProtected(partition cluster.Partition) (protected, needed object.Timestamp) {
 	type replica struct {
 		site    int
 		durable object.Timestamp
 	}
 	var replicas []replica
 	needed = r.highest
-	for _, id := range r.state.Partitions[partition] {
+	for _, id := range r.state.GetExecutors(partition) {
 		var health *control.ExecutorHealth
 		p := r.getPeer(id)
 		if p.report != nil {
@@ -163,9 +163,13 @@ func (r *Replica) getProtected(partition int) (protected, needed object.Timestam
 // lagging executors until the log exceeds its retention.
 func (r *Replica) truncateLogs() {
 	through := r.stable.Get()
-	for partition := range r.state.Partitions {
+	for partition := range r.state.IteratePartitions() {
 		protected, needed := r.getProtected(partition)
-		if through = min(through, protected); r.getLogSize() < r.config.LogRetention {
+		// Until a split is complete, the current partitions protect the state.
+		if partition.Count == len(r.state.Partitions) {
+			through = min(through, protected)
+		}
+		if r.getLogSize() < r.config.LogRetention {
 			through = min(through, needed)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/executor"
 )
 
@@ -43,11 +44,11 @@ func (r *Replica) manageTransfer(h *host) {
 
 func (r *Replica) requestPage(h *host) {
 	h.transfer.requestedAt = r.now
-	r.sendLater(h.transfer.source, LaneBulk, &message{Page: &page{Partition: uint8(h.partition), Cursor: h.transfer.cursor}})
+	r.sendLater(h.transfer.source, LaneBulk, &message{Page: &page{Partition: h.partition, Cursor: h.transfer.cursor}})
 }
 
 func (r *Replica) handlePage(from cluster.NodeID, received *page) {
-	h := r.getHost(int(received.Partition))
+	h := r.getHost(received.Partition)
 	switch {
 	case h == nil:
 	case !received.IsReply && h.executor != nil:
@@ -68,8 +69,8 @@ func (r *Replica) importPage(h *host, t *transfer, pairs []executor.Pair) {
 	r.runStoreWork(h, func() error {
 		if t.store == nil {
 			err := h.replaceStore(func() (_ io.Closer, err error) {
-				if err = r.config.Stores.Remove(h.partition); err == nil {
-					t.store, err = r.config.Stores.Open(h.partition)
+				if err = r.config.Stores.Remove(h.storeNumber); err == nil {
+					t.store, err = r.config.Stores.Open(h.storeNumber)
 				}
 				return t.store, err
 			})
@@ -91,4 +92,19 @@ func (r *Replica) importPage(h *host, t *transfer, pairs []executor.Pair) {
 			r.requestPage(h)
 		}
 	})
+}
+
+// page requests or carries a part of an executor's checkpoint.
+type page struct {
+	Partition cluster.Partition
+	Cursor    executor.Cursor
+	IsReply   bool
+	Pairs     []executor.Pair
+}
+
+func (p *page) Code(c *codec.Coder) {
+	p.Partition.Code(c)
+	p.Cursor.Code(c)
+	codec.Bool(c, &p.IsReply)
+	codec.Messages(c, &p.Pairs)
 }

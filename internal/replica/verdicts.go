@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"tierstore.example/tierstore/internal/cluster"
@@ -17,6 +18,8 @@ const (
 	// maxPrunedCount is the number of refusals after which a blocked executor
 	// takes a copy instead.
 	maxPrunedCount = 12
+	// subscriptionDuration is how long a pull also asks for new verdicts.
+	subscriptionDuration = 2 * time.Second
 )
 
 // pullState tracks the submission that blocks an executor.
@@ -26,50 +29,103 @@ type pullState struct {
 	attemptCount, prunedCount int
 }
 
-// distributeVerdicts sends each node in this site the verdicts that its
-// executors need and that it does not compute itself.
-func (r *Replica) distributeVerdicts(partition int, verdicts []executor.Verdict) {
+// verdictSubscription is a recent pull by the executor of slots on node.
+type verdictSubscription struct {
+	node   cluster.NodeID
+	slots  cluster.SlotSet
+	expiry time.Duration
+}
+
+// verdictSubscriptions is read without the replica's lock. It has at most one
+// entry for each executor in the cluster.
+type verdictSubscriptions struct {
+	mutex sync.Mutex
+	// entries is replaced and never modified.
+	entries []verdictSubscription
+}
+
+func (s *verdictSubscriptions) addEntry(entry verdictSubscription, now time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.entries = append(slices.DeleteFunc(slices.Clone(s.entries), func(old verdictSubscription) bool {
+		return old.expiry <= now || old.node == entry.node && old.slots == entry.slots
+	}), entry)
+}
+
+func (s *verdictSubscriptions) getEntries() []verdictSubscription {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.entries
+}
+
+// verdictTarget selects the verdicts for one node.
+type verdictTarget struct {
+	node cluster.NodeID
+	// voters and participants hold the slots that need a verdict in that role.
+	voters, participants cluster.SlotSet
+}
+
+// getVerdictTargets returns the nodes that need verdicts of source and do not
+// compute them: the other partitions' executors in this site, and subscribers.
+func (r *Replica) getVerdictTargets(source cluster.Partition) (targets []verdictTarget) {
 	state := r.GetState()
-	self := state.GetNode(r.config.Self)
-	if len(verdicts) == 0 || self == nil {
+	self, sourceSlots, sourceNodes := state.GetNode(r.config.Self), source.GetSlots(), state.GetExecutors(source)
+	getTarget := func(node cluster.NodeID) *verdictTarget {
+		index := slices.IndexFunc(targets, func(target verdictTarget) bool { return target.node == node })
+		if index < 0 {
+			index, targets = len(targets), append(targets, verdictTarget{node: node})
+		}
+		return &targets[index]
+	}
+	for partition, nodes := range state.IteratePartitions() {
+		for _, node := range nodes {
+			if slots := partition.GetSlots(); self != nil && !slots.Covers(sourceSlots) && state.GetNode(node).Site == self.Site &&
+				(node == self.ID || !slices.Contains(sourceNodes, node)) {
+				getTarget(node).voters |= slots
+			}
+		}
+	}
+	for _, entry := range r.verdictSubscriptions.getEntries() {
+		if !entry.slots.Covers(sourceSlots) && entry.expiry > r.environment.Now() {
+			getTarget(entry.node).participants |= entry.slots
+		}
+	}
+	return targets
+}
+
+// distributeVerdicts sends verdicts of source to the other voters. A partition
+// that only holds a parent directory needs them only while that directory is
+// missing, so it gets them by subscription. The caller holds no lock.
+func (r *Replica) distributeVerdicts(source cluster.Partition, verdicts []executor.Verdict) {
+	isSubscribed := slices.ContainsFunc(r.verdictSubscriptions.getEntries(), func(entry verdictSubscription) bool { return entry.expiry > r.environment.Now() })
+	if !slices.ContainsFunc(verdicts, func(verdict executor.Verdict) bool { return isSubscribed || verdict.Voters != 0 }) {
 		return
 	}
-	for _, node := range state.Nodes {
-		if !node.Metadata || node.Site != self.Site {
-			continue
-		}
-		var hosted executor.PartitionSet
-		for index, nodes := range state.Partitions {
-			if slices.Contains(nodes, node.ID) {
-				hosted |= executor.NewPartitionSet(index)
-			}
-		}
-		if node.ID != self.ID && hosted.Contains(partition) {
-			continue
-		}
-		batch := &verdictBatch{Partition: uint8(partition)}
+	for _, target := range r.getVerdictTargets(source) {
+		var selected []executor.Verdict
 		for _, verdict := range verdicts {
-			if verdict.Recipients&hosted != 0 {
-				batch.Verdicts = append(batch.Verdicts, verdict)
+			if verdict.Voters.Overlaps(target.voters) || verdict.Recipients.Overlaps(target.participants) {
+				selected = append(selected, verdict)
 			}
 		}
-		if len(batch.Verdicts) > 0 {
-			r.send(node.ID, LaneLog, &message{Verdicts: batch})
+		if len(selected) > 0 {
+			r.send(target.node, LaneLog, &message{Verdicts: &verdictBatch{Source: source.GetSlots(), Verdicts: selected}})
 		}
 	}
 }
 
 func (r *Replica) deliverVerdicts(batch *verdictBatch) {
-	var recipients executor.PartitionSet
+	var recipients cluster.SlotSet
 	for _, verdict := range batch.Verdicts {
 		recipients |= verdict.Recipients
 	}
 	for _, h := range r.hosts {
-		if h.executor != nil && recipients.Contains(h.partition) {
-			h.executor.DeliverVerdicts(int(batch.Partition), batch.Verdicts)
+		slots := h.partition.GetSlots()
+		if h.executor != nil && slots.Overlaps(recipients) && !slots.Covers(batch.Source) {
+			h.executor.DeliverVerdicts(batch.Source, batch.Verdicts)
 			r.runExecutor(h)
 		}
-		if batch.Pruned.Contains(h.partition) {
+		if batch.Pruned == slots {
 			h.pull.prunedCount++
 		}
 	}
@@ -94,12 +150,14 @@ func (r *Replica) pullVerdicts() {
 			h.copyAfter = progress.BlockedAt
 			continue
 		}
-		for partition := range r.state.Partitions {
-			if !progress.Missing.Contains(partition) {
+		for index := range r.state.Partitions {
+			partition := r.state.GetPartition(index)
+			missing := progress.Missing & partition.GetSlots()
+			if missing == 0 {
 				continue
 			}
 			if sources := r.findNearest(func(p *peer) bool { return p.report.Health.GetExecutor(partition) != nil }); len(sources) > 0 {
-				request := &verdictPull{Partition: uint8(partition), Recipient: uint8(h.partition), First: progress.BlockedAt}
+				request := &verdictPull{Source: missing, Recipient: h.partition.GetSlots(), First: progress.BlockedAt}
 				r.sendLater(sources[pull.attemptCount%len(sources)].id, LaneLog, &message{Pull: request})
 			}
 		}
@@ -108,18 +166,33 @@ func (r *Replica) pullVerdicts() {
 	}
 }
 
-func (r *Replica) handlePull(from cluster.NodeID, request *verdictPull) {
-	h := r.getHost(int(request.Partition))
-	if h == nil || h.executor == nil {
+// subscribeToVerdicts asks the whole site for the verdicts that h needs to create
+// a parent directory. Such needs come in bursts, so it renews the subscription early.
+func (r *Replica) subscribeToVerdicts(h *host, progress *executor.Progress) {
+	if !progress.IsCreatingParent || r.now < h.resubscribeAt {
 		return
 	}
-	e := h.executor
-	r.environment.Spawn(func() {
-		batch := &verdictBatch{Partition: request.Partition}
-		var isPruned bool
-		if batch.Verdicts, isPruned = e.GetVerdicts(int(request.Recipient), request.First); isPruned {
-			batch.Verdicts, batch.Pruned = nil, executor.NewPartitionSet(int(request.Recipient))
+	h.resubscribeAt = r.now + subscriptionDuration/2
+	for _, p := range r.findNearest(func(p *peer) bool { return r.getSite(p.id) == r.getSite(r.config.Self) }) {
+		r.sendLater(p.id, LaneLog, &message{Pull: &verdictPull{Source: cluster.AllSlots, Recipient: h.partition.GetSlots(), First: progress.BlockedAt}})
+	}
+}
+
+func (r *Replica) handlePull(from cluster.NodeID, request *verdictPull) {
+	r.verdictSubscriptions.addEntry(verdictSubscription{from, request.Recipient, r.now + subscriptionDuration}, r.now)
+	for _, h := range r.hosts {
+		e, slots := h.executor, h.partition.GetSlots()
+		if e == nil || !slots.Overlaps(request.Source) || request.Recipient.Covers(slots) {
+			continue
 		}
-		r.send(from, LaneLog, &message{Verdicts: batch})
-	})
+		r.environment.Spawn(func() {
+			verdicts, isPruned := e.GetVerdicts(request.Recipient, request.First)
+			// A subscription also asks partitions that the blocked submission does not need.
+			if isPruned && request.Source != cluster.AllSlots {
+				r.send(from, LaneLog, &message{Verdicts: &verdictBatch{Source: slots, Pruned: request.Recipient}})
+			} else if len(verdicts) > 0 {
+				r.send(from, LaneLog, &message{Verdicts: &verdictBatch{Source: slots, Verdicts: verdicts}})
+			}
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/executor"
 	"tierstore.example/tierstore/internal/object"
@@ -83,12 +84,12 @@ type snapshotResponse struct {
 func (m *snapshotResponse) Code(c *codec.Coder) { codec.Uint(c, &m.Timestamp) }
 
 type listRequest struct {
-	Partition int
+	Partition cluster.Partition
 	object.ListRequest
 }
 
 func (m *listRequest) Code(c *codec.Coder) {
-	codec.Int(c, &m.Partition)
+	m.Partition.Code(c)
 	m.ListRequest.Code(c)
 }
 
@@ -100,27 +101,27 @@ type submitRequest struct {
 func (m *submitRequest) Code(c *codec.Coder) { codec.Bytes(c, &m.Transaction) }
 
 type scanRequest struct {
-	Partition int
+	Partition cluster.Partition
 	Cursor    executor.Cursor
 	Prefix    string
 	At        object.Timestamp
 }
 
 func (m *scanRequest) Code(c *codec.Coder) {
-	codec.Int(c, &m.Partition)
+	m.Partition.Code(c)
 	m.Cursor.Code(c)
 	codec.String(c, &m.Prefix)
 	codec.Uint(c, &m.At)
 }
 
 type scanInlineRequest struct {
-	Partition int
+	Partition cluster.Partition
 	After     string
 	MaxBytes  int
 }
 
 func (m *scanInlineRequest) Code(c *codec.Coder) {
-	codec.Int(c, &m.Partition)
+	m.Partition.Code(c)
 	codec.String(c, &m.After)
 	codec.Int(c, &m.MaxBytes)
 }
@@ -132,7 +133,7 @@ type recordsResponse struct {
 func (m *recordsResponse) Code(c *codec.Coder) { codec.Messages(c, &m.Records) }
 
 type usageRequest struct {
-	Partition int
+	Partition cluster.Partition
 }
 
-func (m *usageRequest) Code(c *codec.Coder) { codec.Int(c, &m.Partition) }
+func (m *usageRequest) Code(c *codec.Coder) { m.Partition.Code(c) }

@@ -3,6 +3,7 @@ package router
 import (
 	"testing"
 
+	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/codec/codectest"
 	"tierstore.example/tierstore/internal/executor"
 	"tierstore.example/tierstore/internal/object"
@@ -27,21 +28,23 @@ func FuzzLookupResponse(f *testing.F) {
 func FuzzSnapshotResponse(f *testing.F) { codectest.FuzzMessage(f, snapshotResponse{Timestamp: 1}) }
 
 func FuzzListRequest(f *testing.F) {
-	codectest.FuzzMessage(f, listRequest{1, object.ListRequest{Prefix: "a/", After: "a/b", Delimiter: "/", Limit: 2, At: 3}})
+	codectest.FuzzMessage(f, listRequest{cluster.Partition{Index: 1, Count: 3}, object.ListRequest{Prefix: "a/", After: "a/b", Delimiter: "/", Limit: 2, At: 3}})
 }
 
 func FuzzSubmitRequest(f *testing.F) { codectest.FuzzMessage(f, submitRequest{Transaction: []byte{1}}) }
 
 func FuzzScanRequest(f *testing.F) {
-	codectest.FuzzMessage(f, scanRequest{Partition: 1, Cursor: executor.Cursor{Session: 2, After: "a"}, Prefix: "a", At: 3})
+	codectest.FuzzMessage(f, scanRequest{Partition: cluster.Partition{Index: 1, Count: 3}, Cursor: executor.Cursor{Session: 2, After: "a"}, Prefix: "a", At: 3})
 }
 
 func FuzzScanInlineRequest(f *testing.F) {
-	codectest.FuzzMessage(f, scanInlineRequest{Partition: 1, After: "a", MaxBytes: 2})
+	codectest.FuzzMessage(f, scanInlineRequest{Partition: cluster.Partition{Index: 1, Count: 3}, After: "a", MaxBytes: 2})
 }
 
 func FuzzRecordsResponse(f *testing.F) {
 	codectest.FuzzMessage(f, recordsResponse{Records: []object.KeyedRecord{{Key: "a", Record: newRecord(1)}}})
 }
 
-func FuzzUsageRequest(f *testing.F) { codectest.FuzzMessage(f, usageRequest{Partition: 1}) }
+func FuzzUsageRequest(f *testing.F) {
+	codectest.FuzzMessage(f, usageRequest{Partition: cluster.Partition{Index: 1, Count: 3}})
+}

@@ -15,9 +15,9 @@ import (
 	"tierstore.example/tierstore/internal/transport"
 )
 
-func newReadCall(method transport.Method, partition int, request, response codec.Message) *call {
+func newReadCall(method transport.Method, slots cluster.SlotSet, request, response codec.Message) *call {
 	return &call{
-		method: method, class: transport.ClassRequest, partitions: executor.NewPartitionSet(partition),
+		method: method, class: transport.ClassRequest, slots: slots,
 		hedgeDelay: readHedgeDelay, timeout: requestTimeout, request: request, accept: decodeInto(response),
 	}
 }
@@ -28,15 +28,7 @@ func (r *Router) TryLookup(key string) (*object.Record, bool) {
 	if local == nil {
 		return nil, false
 	}
-	partitions := local.GetState().Partitions
-	if len(partitions) == 0 {
-		return nil, false
-	}
-	partition := cluster.GetPartition(key, len(partitions))
-	if !slices.Contains(partitions[partition], r.config.Self) {
-		return nil, false
-	}
-	e, reported, err := local.GetExecutor(partition)
+	e, reported, err := getKeyExecutor(local, key)
 	if err != nil {
 		return nil, false
 	}
@@ -75,7 +67,7 @@ func (r *Router) fetchRecord(ctx context.Context, method transport.Method, key s
 	}
 	var response lookupResponse
 	request := &lookupRequest{Key: key, At: at, CachedRevision: cached.GetRevision()}
-	node, err := r.route(ctx, newReadCall(method, cluster.GetPartition(key, partitionCount), request, &response))
+	node, err := r.route(ctx, newReadCall(method, cluster.GetKeySlots(key, partitionCount), request, &response))
 	switch {
 	case err != nil:
 		return nil, 0, err
@@ -115,19 +107,20 @@ func (r *Router) GetSnapshot(ctx context.Context) (object.Timestamp, error) {
 }
 
 // GetUsage implements object.Metadata.
-func (r *Router) GetUsage(ctx context.Context, partition int) (usage object.Usage, err error) {
-	if err = r.checkPartition(partition); err == nil {
-		_, err = r.route(ctx, newReadCall(methodGetUsage, partition, &usageRequest{Partition: partition}, &usage))
+func (r *Router) GetUsage(ctx context.Context, index int) (usage object.Usage, err error) {
+	partition, err := r.getPartition(index)
+	if err == nil {
+		_, err = r.route(ctx, newReadCall(methodGetUsage, partition.GetSlots(), &usageRequest{Partition: partition}, &usage))
 	}
 	return usage, err
 }
 
-func (r *Router) checkPartition(partition int) error {
+func (r *Router) getPartition(index int) (cluster.Partition, error) {
 	count, err := r.getPartitionCount()
-	if err == nil && (partition < 0 || partition >= count) {
-		return fmt.Errorf("partition %d is not in [0, %d): %w", partition, count, object.ErrInvalid)
+	if err == nil && (index < 0 || index >= count) {
+		err = fmt.Errorf("partition %d is not in [0, %d): %w", index, count, object.ErrInvalid)
 	}
-	return err
+	return cluster.Partition{Index: index, Count: count}, err
 }
 
 // List implements object.Metadata.
@@ -155,9 +148,10 @@ func (r *Router) listPartitions(ctx context.Context, request object.ListRequest)
 	}
 	pages := make([]executor.PartialPage, partitionCount)
 	group, ctx := errgroup.WithContext(ctx)
-	for partition := range pages {
+	for index := range pages {
 		group.Go(func() error {
-			_, err := r.route(ctx, newReadCall(methodList, partition, &listRequest{partition, request}, &pages[partition]))
+			partition := cluster.Partition{Index: index, Count: partitionCount}
+			_, err := r.route(ctx, newReadCall(methodList, partition.GetSlots(), &listRequest{partition, request}, &pages[index]))
 			return err
 		})
 	}

@@ -10,7 +10,6 @@ import (
 
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/codec"
-	"tierstore.example/tierstore/internal/executor"
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/transport"
 )
@@ -33,8 +32,8 @@ type call struct {
 	method  transport.Method
 	class   transport.Class
 	request codec.Message
-	// partitions selects the nodes that run one of them; zero selects all metadata nodes.
-	partitions executor.PartitionSet
+	// slots selects the nodes that own one of them; zero selects all metadata nodes.
+	slots cluster.SlotSet
 	// hedgeDelay is the wait before the next candidate is also tried. It doubles each time.
 	hedgeDelay, timeout time.Duration
 	// accept handles a reply on the caller's goroutine. Its error counts as the attempt's.
@@ -82,7 +81,7 @@ func (r *Router) route(ctx context.Context, c *call) (cluster.NodeID, error) {
 			return 0, errNotServing
 		}
 		if canSend && len(pending) < maxPendingAttempts {
-			if node := r.selectNode(c.partitions, tried); node != 0 {
+			if node := r.selectNode(c.slots, tried); node != 0 {
 				if len(pending) > 0 {
 					r.hedgeCount.Inc()
 					hedgeDelay *= 2
@@ -149,8 +148,8 @@ func (r *Router) isAvoided(node cluster.NodeID) bool {
 	return isPresent && time.Now().Before(until)
 }
 
-// selectNode returns the best node for partitions that is not excluded, or zero.
-func (r *Router) selectNode(partitions executor.PartitionSet, excluded []cluster.NodeID) (best cluster.NodeID) {
+// selectNode returns the best node for slots that is not excluded, or zero.
+func (r *Router) selectNode(slots cluster.SlotSet, excluded []cluster.NodeID) (best cluster.NodeID) {
 	clusterMap := r.GetMap()
 	site := r.getSite(clusterMap)
 	var bestRank int
@@ -165,15 +164,15 @@ func (r *Router) selectNode(partitions executor.PartitionSet, excluded []cluster
 			best, bestRank, bestOrder = node.ID, rank, order
 		}
 	}
-	if partitions == 0 {
+	if slots == 0 {
 		for index := range clusterMap.Nodes {
 			if clusterMap.Nodes[index].Metadata {
 				consider(&clusterMap.Nodes[index])
 			}
 		}
 	}
-	for partition, nodes := range clusterMap.Partitions {
-		if partitions.Contains(partition) {
+	for index, nodes := range clusterMap.Partitions {
+		if slots.Overlaps(clusterMap.GetPartition(index).GetSlots()) {
 			for _, id := range nodes {
 				consider(clusterMap.GetNode(id))
 			}

@@ -30,8 +30,8 @@ type scanSession struct {
 	page    recordsResponse
 }
 
-func newPageCall(method transport.Method, partition int, request codec.Message, response *recordsResponse) *call {
-	c := newReadCall(method, partition, request, response)
+func newPageCall(method transport.Method, partition cluster.Partition, request codec.Message, response *recordsResponse) *call {
+	c := newReadCall(method, partition.GetSlots(), request, response)
 	c.class, c.hedgeDelay, c.timeout = transport.ClassBulk, pageHedgeDelay, pageTimeout
 	return c
 }
@@ -45,8 +45,8 @@ func (r *Router) Scan(ctx context.Context, prefix string, visit func([]object.Ke
 	sessions := make([]scanSession, len(r.GetMap().Partitions))
 	defer r.endSessions(sessions)
 	group, groupCtx := errgroup.WithContext(ctx)
-	for partition := range sessions {
-		session := &sessions[partition]
+	for index := range sessions {
+		session, partition := &sessions[index], cluster.Partition{Index: index, Count: len(sessions)}
 		session.request = scanRequest{Partition: partition, Cursor: executor.Cursor{Session: rand.Uint64()}, Prefix: prefix, At: at}
 		group.Go(func() (err error) {
 			session.node, err = r.route(groupCtx, newPageCall(methodScan, partition, &session.request, &session.page))
@@ -105,12 +105,13 @@ func (r *Router) endSessions(sessions []scanSession) {
 }
 
 // ScanInline implements object.Metadata.
-func (r *Router) ScanInline(ctx context.Context, partition int, after string, maxBytes int) ([]object.KeyedRecord, error) {
-	if err := r.checkPartition(partition); err != nil {
+func (r *Router) ScanInline(ctx context.Context, index int, after string, maxBytes int) ([]object.KeyedRecord, error) {
+	partition, err := r.getPartition(index)
+	if err != nil {
 		return nil, err
 	}
 	var response recordsResponse
 	request := &scanInlineRequest{Partition: partition, After: after, MaxBytes: min(maxBytes, transport.MaxPayloadBytes/2)}
-	_, err := r.route(ctx, newPageCall(methodScanInline, partition, request, &response))
+	_, err = r.route(ctx, newPageCall(methodScanInline, partition, request, &response))
 	return response.Records, err
 }

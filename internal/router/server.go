@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/control"
 	"tierstore.example/tierstore/internal/executor"
@@ -60,15 +59,8 @@ func completeRequest(request *transport.Request, response codec.Message, err err
 	}
 }
 
-func getExecutor(local *replica.Replica, partition int) (*executor.Executor, object.Timestamp, error) {
-	if count := len(local.GetState().Partitions); partition < 0 || partition >= count {
-		return nil, 0, fmt.Errorf("partition %d is not among the %d known partitions: %w", partition, count, object.ErrUnavailable)
-	}
-	return local.GetExecutor(partition)
-}
-
 func getKeyExecutor(local *replica.Replica, key string) (*executor.Executor, object.Timestamp, error) {
-	return getExecutor(local, cluster.GetPartition(key, max(1, len(local.GetState().Partitions))))
+	return local.GetExecutor(local.GetState().GetKeySlots(key))
 }
 
 func serveHeartbeat(local *replica.Replica, request *transport.Request, message *heartbeatRequest) error {
@@ -126,7 +118,7 @@ func serveGetSnapshot(local *replica.Replica, request *transport.Request, _ *cod
 }
 
 func serveList(local *replica.Replica, request *transport.Request, message *listRequest) error {
-	e, reported, err := getExecutor(local, message.Partition)
+	e, reported, err := local.GetPartitionExecutor(message.Partition)
 	if err != nil {
 		return err
 	}
@@ -146,7 +138,7 @@ func serveSubmit(local *replica.Replica, request *transport.Request, message *su
 }
 
 func serveScan(local *replica.Replica, request *transport.Request, message *scanRequest) error {
-	e, _, err := getExecutor(local, message.Partition)
+	e, _, err := local.GetPartitionExecutor(message.Partition)
 	if err != nil {
 		return err
 	}
@@ -171,7 +163,7 @@ func serveScan(local *replica.Replica, request *transport.Request, message *scan
 }
 
 func serveEndScan(local *replica.Replica, _ *transport.Request, message *scanRequest) error {
-	e, _, err := getExecutor(local, message.Partition)
+	e, _, err := local.GetPartitionExecutor(message.Partition)
 	if err == nil {
 		e.EndSession(message.Cursor.Session)
 	}
@@ -179,7 +171,7 @@ func serveEndScan(local *replica.Replica, _ *transport.Request, message *scanReq
 }
 
 func serveScanInline(local *replica.Replica, request *transport.Request, message *scanInlineRequest) error {
-	e, _, err := getExecutor(local, message.Partition)
+	e, _, err := local.GetPartitionExecutor(message.Partition)
 	if err != nil {
 		return err
 	}
@@ -191,7 +183,7 @@ func serveScanInline(local *replica.Replica, request *transport.Request, message
 }
 
 func serveGetUsage(local *replica.Replica, request *transport.Request, message *usageRequest) error {
-	e, _, err := getExecutor(local, message.Partition)
+	e, _, err := local.GetPartitionExecutor(message.Partition)
 	if err != nil {
 		return err
 	}

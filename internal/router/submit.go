@@ -26,7 +26,7 @@ func (r *Router) Submit(ctx context.Context, transaction *object.Transaction) (o
 	}
 	var outcome object.Outcome
 	submission := &call{
-		method: methodSubmit, class: transport.ClassRequest, partitions: executor.GetRoute(transaction, partitionCount).Voters,
+		method: methodSubmit, class: transport.ClassRequest, slots: executor.GetRoute(transaction, partitionCount).Voters,
 		hedgeDelay: slowHedgeDelay, timeout: requestTimeout, request: &submitRequest{Transaction: encoded}, accept: decodeInto(&outcome),
 	}
 	if _, err = r.route(ctx, submission); err == nil {

@@ -24,7 +24,7 @@ const (
 )
 
 type hashKey struct {
-	partition int
+	partition cluster.Partition
 	timestamp object.Timestamp
 }
 
@@ -73,15 +73,15 @@ func getRosterSummary(state *control.State) (ids []int) {
 }
 
 func (s *simulator) checkHashes(n *node) {
-	for partition := range s.config.PartitionCount {
-		e, _, err := n.process.replica.GetExecutor(partition)
+	for partition := range n.process.replica.GetState().IteratePartitions() {
+		e, _, err := n.process.replica.GetPartitionExecutor(partition)
 		if err != nil {
 			continue
 		}
 		for _, sample := range e.GetProgress().Hashes {
 			key := hashKey{partition, sample.Timestamp}
 			if first, found := s.agreement.hashes[key]; found && first != sample.Hash {
-				s.fail("partition %d has hash %x at timestamp %d on %s, and %x elsewhere", partition, sample.Hash, sample.Timestamp, n.Name, first)
+				s.fail("partition %v has hash %x at timestamp %d on %s, and %x elsewhere", partition, sample.Hash, sample.Timestamp, n.Name, first)
 			}
 			s.agreement.hashes[key] = sample.Hash
 		}
@@ -175,7 +175,7 @@ func (s *simulator) waitUntilSteady(getReason func() string) {
 }
 
 func (s *simulator) runsKey(n *node, key int) bool {
-	return slices.Contains(n.process.replica.GetState().Partitions[s.getPartition(key)], n.ID)
+	return runsSlots(n, s.getSlots(key))
 }
 
 // checkCommits requires that one submission commits at each of nodes that has an executor.
@@ -205,7 +205,7 @@ func (s *simulator) submitLocalWrite(n *node) *transaction {
 	}
 	// An executor that was assigned a moment ago is still being copied.
 	index := max(0, slices.IndexFunc(keys, func(key int) bool {
-		_, _, err := n.process.replica.GetExecutor(s.getPartition(key))
+		_, _, err := n.process.replica.GetExecutor(s.getSlots(key))
 		return err == nil
 	}))
 	t := s.newTransaction(n.process, keys[index:index+1], nil)

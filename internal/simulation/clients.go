@@ -42,8 +42,8 @@ type transaction struct {
 
 func formatKey(key history.Key) string { return fmt.Sprintf("directory%d/key%d", key%3, key) }
 
-func (s *simulator) getPartition(key int) int {
-	return cluster.GetPartition(formatKey(history.Key(key)), s.config.PartitionCount)
+func (s *simulator) getSlots(key int) cluster.SlotSet {
+	return cluster.GetKeySlots(formatKey(history.Key(key)), s.config.PartitionCount)
 }
 
 func (s *simulator) startClients() {
@@ -90,18 +90,13 @@ func (s *simulator) stopClients() {
 
 func (s *simulator) chooseKeys(count int) []int { return s.random.Perm(keyCount)[:count] }
 
-// chooseProcess returns preferred if by its own map it runs one of partitions,
+// chooseProcess returns preferred if by its own map it runs one of slots,
 // and otherwise a random process that does, or nil.
-func (s *simulator) chooseProcess(preferred *process, partitions executor.PartitionSet) *process {
+func (s *simulator) chooseProcess(preferred *process, slots cluster.SlotSet) *process {
 	var candidates []*process
 	for _, n := range s.nodes {
-		if n.process == nil {
-			continue
-		}
-		for partition, replicas := range n.process.replica.GetState().Partitions {
-			if partitions.Contains(partition) && slices.Contains(replicas, n.ID) {
-				candidates = append(candidates, n.process)
-			}
+		if n.process != nil && runsSlots(n, slots) {
+			candidates = append(candidates, n.process)
 		}
 	}
 	switch {
@@ -128,7 +123,7 @@ func (s *simulator) checkError(operation string, err error) {
 func (s *simulator) readKey(p *process, key int, at object.Timestamp, done func(*object.Record)) {
 	name := formatKey(history.Key(key))
 	s.scheduleOn(p, s.drawDuration(0, 200*time.Microsecond), func() {
-		e, reported, err := p.replica.GetExecutor(s.getPartition(key))
+		e, reported, err := p.replica.GetExecutor(s.getSlots(key))
 		if err != nil {
 			s.checkError("read", err)
 			return
@@ -190,7 +185,7 @@ func (s *simulator) startSnapshotRead(p *process, keys []int, done func([]*objec
 		}
 		records := make([]*object.Record, len(keys))
 		for index, key := range keys {
-			reader := s.chooseProcess(chooseOne(s, p, p, nil), executor.NewPartitionSet(s.getPartition(key)))
+			reader := s.chooseProcess(chooseOne(s, p, p, nil), s.getSlots(key))
 			if reader == nil {
 				return
 			}
