@@ -131,14 +131,14 @@ func (r *Router) List(ctx context.Context, request object.ListRequest) (object.L
 	pages, err := r.listPartitions(ctx, request)
 	if err == nil && request.At == 0 {
 		var isConsistent bool
-		if request.At, isConsistent = selectSnapshot(pages); !isConsistent {
+		if request.At, isConsistent = SelectSnapshot(pages); !isConsistent {
 			pages, err = r.listPartitions(ctx, request)
 		}
 	}
 	if err != nil {
 		return object.ListPage{}, err
 	}
-	return mergePages(pages, request.Limit, request.At), nil
+	return MergePages(pages, request.Limit, request.At), nil
 }
 
 func (r *Router) listPartitions(ctx context.Context, request object.ListRequest) ([]executor.PartialPage, error) {
@@ -158,9 +158,9 @@ func (r *Router) listPartitions(ctx context.Context, request object.ListRequest)
 	return pages, group.Wait()
 }
 
-// selectSnapshot returns a timestamp at which every page is valid or, with
+// SelectSnapshot returns a timestamp at which every page is valid or, with
 // isConsistent false, the timestamp at which to read them again.
-func selectSnapshot(pages []executor.PartialPage) (timestamp object.Timestamp, isConsistent bool) {
+func SelectSnapshot(pages []executor.PartialPage) (timestamp object.Timestamp, isConsistent bool) {
 	oldest, newest, unchangedSince := executor.Latest, object.Timestamp(0), object.Timestamp(0)
 	for index := range pages {
 		page := &pages[index]
@@ -172,8 +172,8 @@ func selectSnapshot(pages []executor.PartialPage) (timestamp object.Timestamp, i
 	return newest, false
 }
 
-// mergePages returns the first limit entries of pages, with each common prefix once.
-func mergePages(pages []executor.PartialPage, limit int, timestamp object.Timestamp) object.ListPage {
+// MergePages returns the first limit entries of pages, with each common prefix once.
+func MergePages(pages []executor.PartialPage, limit int, timestamp object.Timestamp) object.ListPage {
 	merged := object.ListPage{Timestamp: timestamp}
 	var entries []*object.ListEntry
 	for index := range pages {

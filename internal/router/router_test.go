@@ -189,23 +189,23 @@ func TestMergePages(t *testing.T) {
 	entries := []object.ListEntry{a, marker, c}
 	for limit := 1; limit <= len(entries); limit++ {
 		expected := object.ListPage{Entries: entries[:limit], HasMore: limit < len(entries), Timestamp: 9}
-		if page := mergePages(pages, limit, 9); !reflect.DeepEqual(page, expected) {
+		if page := MergePages(pages, limit, 9); !reflect.DeepEqual(page, expected) {
 			t.Errorf("limit %d: got %+v, expected %+v", limit, page, expected)
 		}
 	}
 	pages[0].HasMore = true
-	if !mergePages(pages, len(entries), 9).HasMore {
+	if !MergePages(pages, len(entries), 9).HasMore {
 		t.Error("HasMore is false although partition 0 has more entries")
 	}
 }
 
 func TestSelectSnapshot(t *testing.T) {
 	pages := []executor.PartialPage{{ListPage: object.ListPage{Timestamp: 5}}, {ListPage: object.ListPage{Timestamp: 8}, UnchangedSince: 5}}
-	if timestamp, isConsistent := selectSnapshot(pages); timestamp != 5 || !isConsistent {
+	if timestamp, isConsistent := SelectSnapshot(pages); timestamp != 5 || !isConsistent {
 		t.Errorf("overlapping intervals: got %d, %t, expected 5, true", timestamp, isConsistent)
 	}
 	pages[1].UnchangedSince = 6
-	if timestamp, isConsistent := selectSnapshot(pages); timestamp != 8 || isConsistent {
+	if timestamp, isConsistent := SelectSnapshot(pages); timestamp != 8 || isConsistent {
 		t.Errorf("disjoint intervals: got %d, %t, expected 8, false", timestamp, isConsistent)
 	}
 }

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"reflect"
@@ -14,15 +13,6 @@ import (
 	"tierstore.example/tierstore/internal/object"
 )
 
-const (
-	// healTimeout exceeds the longest probation plus the longest grace period.
-	healTimeout = 30 * time.Second
-	// healedDuration is the time for which a healed cluster stays ready.
-	healedDuration = time.Second
-	// requestTimeout bounds a request to a healed cluster.
-	requestTimeout = 3 * time.Second
-)
-
 type hashKey struct {
 	partition cluster.Partition
 	timestamp object.Timestamp
@@ -30,13 +20,14 @@ type hashKey struct {
 
 // agreement holds the first observation of each fact that all replicas must share.
 type agreement struct {
-	states   map[uint64]*control.State
-	hashes   map[hashKey]uint64
-	versions map[history.Value]object.Timestamp
+	states        map[uint64]*control.State
+	newestVersion uint64
+	hashes        map[hashKey]uint64
+	versions      map[history.Value]object.Timestamp
 }
 
 func (s *simulator) watchAgreement() {
-	s.agreement = agreement{make(map[uint64]*control.State), make(map[hashKey]uint64), make(map[history.Value]object.Timestamp)}
+	s.agreement = agreement{states: make(map[uint64]*control.State), hashes: make(map[hashKey]uint64), versions: make(map[history.Value]object.Timestamp)}
 	var check func()
 	check = func() {
 		s.schedule(100*time.Millisecond, check)
@@ -46,6 +37,7 @@ func (s *simulator) watchAgreement() {
 				s.checkHashes(n)
 			}
 		}
+		s.checkLeases()
 	}
 	check()
 }
@@ -53,10 +45,23 @@ func (s *simulator) watchAgreement() {
 func (s *simulator) checkState(n *node) {
 	state := n.process.replica.GetState()
 	if first := s.agreement.states[state.Version]; first == nil {
-		s.agreement.states[state.Version] = state
+		s.agreement.states[state.Version], s.agreement.newestVersion = state, max(s.agreement.newestVersion, state.Version)
 		s.logf("map %d: roster %v, voters %x, previous %x, partitions %v", state.Version, getRosterSummary(state), state.VoterIDs, state.PreviousVoterIDs, state.Partitions)
 	} else if state.Version > 0 && !reflect.DeepEqual(first, state) {
 		s.fail("%s has the cluster map %s, and another node had %s", n.Name, state.Encode(), first.Encode())
+	}
+}
+
+// checkLeases requires that no process holds a lease after its removal from the roster (H10).
+func (s *simulator) checkLeases() {
+	for _, n := range s.nodes {
+		if n.process == nil || !n.process.replica.IsServing() {
+			continue
+		}
+		own, newest := n.process.replica.GetState().GetMember(n.ID), s.agreement.states[s.agreement.newestVersion].GetMember(n.ID)
+		if newest == nil || own == nil || newest.JoinedAt != own.JoinedAt {
+			s.fail("%s holds a lease as %+v, and map %d has it as %+v", n.Name, own, s.agreement.newestVersion, newest)
+		}
 	}
 }
 
@@ -94,123 +99,6 @@ func (s *simulator) checkVersion(value history.Value, version object.Timestamp) 
 		s.fail("value %d has the versions %d and %d", value, first, version)
 	}
 	s.agreement.versions[value] = version
-}
-
-func (s *simulator) traceStatus() {
-	for _, n := range s.nodes {
-		if n.process != nil && s.trace != nil {
-			status, _ := json.Marshal(n.process.replica.GetStatus())
-			s.logf("%s status %s", n.Name, status)
-		}
-	}
-}
-
-func (n *node) leadsGroup(index int) bool {
-	return n.process != nil && n.process.pauseCount == 0 && cluster.NodeID(n.process.replica.GetStatus().Groups[index].Leader) == n.ID
-}
-
-// getUnreadyReason returns "" if all of nodes are ready and their voters have leaders.
-func (s *simulator) getUnreadyReason(nodes []*node) string {
-	for _, n := range nodes {
-		if n.process == nil {
-			return n.Name + " is down"
-		}
-		status := n.process.replica.GetStatus()
-		if !status.IsReady {
-			return n.Name + " is not ready"
-		}
-		isVoter := slices.Contains(n.process.replica.GetState().Voters, n.ID)
-		for index, group := range status.Groups {
-			if isVoter && (group.Leader == 0 || !s.nodes[group.Leader-1].leadsGroup(index)) {
-				return fmt.Sprintf("%s follows node %d, which does not lead group %d", n.Name, group.Leader, index)
-			}
-		}
-	}
-	return ""
-}
-
-// getUnhealedReason returns "" if every node is ready, no log is full and no role is moving.
-func (s *simulator) getUnhealedReason() string {
-	if reason := s.getUnreadyReason(s.nodes); reason != "" {
-		return reason
-	}
-	for _, n := range s.nodes {
-		state := n.process.replica.GetState()
-		// Restarted executors protect nothing new until their first checkpoint is flushed.
-		if size := n.process.replica.GetStatus().LogBytes; size > s.config.GetLogLimit() {
-			return fmt.Sprintf("%s has a full log of %d bytes", n.Name, size)
-		}
-		if state.GetNode(n.ID).Draining {
-			return n.Name + " is draining"
-		}
-		if len(state.PreviousVoterIDs) > 0 {
-			return n.Name + " sees a change of voters"
-		}
-		for partition, replicas := range state.Partitions {
-			if len(replicas) != 2*cluster.SiteCount {
-				return fmt.Sprintf("%s sees partition %d on nodes %v", n.Name, partition, replicas)
-			}
-		}
-	}
-	return ""
-}
-
-func (s *simulator) waitUntilHealed() { s.waitUntilSteady(s.getUnhealedReason) }
-
-// waitUntilSteady runs until getReason has returned "" for healedDuration.
-func (s *simulator) waitUntilSteady(getReason func() string) {
-	unhealedAt, reason := s.now, "the cluster has not been observed"
-	s.runUntil(healTimeout, func() string {
-		if current := getReason(); current != "" {
-			unhealedAt, reason = s.now, current
-		}
-		if s.now-unhealedAt < healedDuration {
-			return reason
-		}
-		return ""
-	})
-	if s.err == nil {
-		s.logf("steady")
-	}
-}
-
-func (s *simulator) runsKey(n *node, key int) bool {
-	return runsSlots(n, s.getSlots(key))
-}
-
-// checkCommits requires that one submission commits at each of nodes that has an executor.
-func (s *simulator) checkCommits(nodes []*node) {
-	if s.err != nil {
-		return
-	}
-	transactions := make([]*transaction, len(nodes))
-	for index, n := range nodes {
-		transactions[index] = s.submitLocalWrite(n)
-	}
-	s.runUntil(requestTimeout, func() string {
-		for index, t := range transactions {
-			if t != nil && t.outcome == nil {
-				return fmt.Sprintf("%s does not commit, error: %v", nodes[index].Name, t.lastError)
-			}
-		}
-		return ""
-	})
-}
-
-// submitLocalWrite submits a write once at n, or returns nil if n has no executor.
-func (s *simulator) submitLocalWrite(n *node) *transaction {
-	keys := slices.DeleteFunc(s.chooseKeys(keyCount), func(key int) bool { return !s.runsKey(n, key) })
-	if len(keys) == 0 {
-		return nil
-	}
-	// An executor that was assigned a moment ago is still being copied.
-	index := max(0, slices.IndexFunc(keys, func(key int) bool {
-		_, _, err := n.process.replica.GetExecutor(s.getSlots(key))
-		return err == nil
-	}))
-	t := s.newTransaction(n.process, keys[index:index+1], nil)
-	s.submitTransaction(n.process, t)
-	return t
 }
 
 // auditKeys reads every key at every replica, both the latest record, for the
@@ -252,6 +140,7 @@ func (s *simulator) auditKeys() {
 
 // checkHistory also runs after another check has failed, and adds its findings.
 func (s *simulator) checkHistory() {
+	s.recordListingReads()
 	for _, t := range s.clients.transactions {
 		if t.outcome == nil {
 			t.operation.Return, t.operation.Outcome = s.now, history.Failed
@@ -260,7 +149,12 @@ func (s *simulator) checkHistory() {
 				t.operation.Outcome = history.Unknown
 			}
 		}
-		s.clients.history.Record(t.operation)
+		// The checker takes every delete for blind, so the read before it would form a cycle. checkVersionOrder covers that read.
+		operation := t.operation
+		operation.Accesses = slices.DeleteFunc(slices.Clone(operation.Accesses), func(access history.Access) bool {
+			return access.Kind == history.Read && slices.Contains(t.operation.Accesses, history.Access{Key: access.Key, Kind: history.Write})
+		})
+		s.clients.history.Record(operation)
 	}
 	s.err = errors.Join(s.err, s.clients.history.Check(history.Options{FormatKey: formatKey}).Err())
 }

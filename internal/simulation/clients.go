@@ -16,6 +16,9 @@ import (
 
 const (
 	keyCount = 24
+	// firstDeletedKey is the lowest key that clients delete. The history check is
+	// sharper on the others, whose every read names its write.
+	firstDeletedKey = 16
 	// transactionLifetime is the time for which a client retries a transaction.
 	transactionLifetime = 4 * time.Second
 )
@@ -27,17 +30,23 @@ type clientState struct {
 	history      history.History
 	lastValue    history.Value
 	transactions []*transaction
+	listings     []*listing
+	observations []observation
 }
 
 // transaction is one ID, with all its submissions.
 type transaction struct {
 	object.Transaction
 	operation history.Operation
+	// value is what each of its puts writes.
+	value history.Value
 	// outcome is the first outcome that any submission returned.
 	outcome *object.Outcome
 	// undecidedCount counts the submissions that may be in the log.
 	undecidedCount int
 	lastError      error
+	// listing is the source of the transaction's prefix condition, or nil.
+	listing *listing
 }
 
 func formatKey(key history.Key) string { return fmt.Sprintf("directory%d/key%d", key%3, key) }
@@ -56,6 +65,8 @@ func (s *simulator) startClients() {
 		return
 	}
 	switch isWrite := s.drawBool(s.clients.writeShare); {
+	case isWrite && s.drawBool(0.1):
+		s.startListing(p, s.chooseKeys(1)[0], func(source *listing) { s.startPrefixUpdate(p, s.chooseKeys(1)[0], source) })
 	case isWrite && s.drawBool(0.7):
 		keys := s.chooseKeys(1 + s.random.IntN(3))
 		s.startSnapshotRead(p, keys, func(records []*object.Record) { s.startUpdate(p, keys, records) })
@@ -63,6 +74,8 @@ func (s *simulator) startClients() {
 		s.startUpdate(p, s.chooseKeys(1+s.random.IntN(2)), nil)
 	case s.drawBool(0.85):
 		s.startLookup(p, s.chooseKeys(1)[0], nil)
+	case s.drawBool(0.15):
+		s.startListing(p, s.chooseKeys(1)[0], nil)
 	default:
 		s.startSnapshotRead(p, s.chooseKeys(2+s.random.IntN(3)), nil)
 	}
@@ -74,6 +87,8 @@ func (s *simulator) probeKey(key int) {
 	for _, n := range s.nodes {
 		switch {
 		case n.process == nil:
+		case s.drawBool(0.02):
+			s.startListing(n.process, key, nil)
 		case s.drawBool(0.2):
 			s.startSnapshotRead(n.process, []int{key}, nil)
 		case s.runsKey(n, key):
@@ -191,6 +206,7 @@ func (s *simulator) startSnapshotRead(p *process, keys []int, done func([]*objec
 			}
 			s.readKey(reader, key, snapshot, func(record *object.Record) {
 				records[index] = record
+				s.observeVersion("a snapshot", key, record.GetVersion(), snapshot)
 				if operation.Accesses = append(operation.Accesses, s.newReadAccess(key, record)); len(operation.Accesses) < len(keys) {
 					return
 				}
@@ -205,7 +221,7 @@ func (s *simulator) startSnapshotRead(p *process, keys []int, done func([]*objec
 	})
 }
 
-// newTransaction writes keys. If records is not nil, it requires that the keys
+// newTransaction puts or deletes keys. If records is not nil, it requires that the keys
 // still have those versions, and may leave all keys but the first unwritten.
 func (s *simulator) newTransaction(p *process, keys []int, records []*object.Record) *transaction {
 	t := &transaction{operation: history.Operation{Site: p.node.Site, Call: s.now}}
@@ -216,10 +232,16 @@ func (s *simulator) newTransaction(p *process, keys []int, records []*object.Rec
 		t.operation.Accesses = append(t.operation.Accesses, s.newReadAccess(keys[index], record))
 	}
 	s.clients.lastValue++
+	t.value = s.clients.lastValue
 	data := make([]byte, chooseOne(s, 8, 64, 2048))
 	binary.LittleEndian.PutUint64(data, uint64(s.clients.lastValue))
 	for index, key := range keys {
-		if index == 0 || records == nil || s.drawBool(0.7) {
+		switch {
+		case index > 0 && records != nil && s.drawBool(0.3):
+		case key >= firstDeletedKey && s.drawBool(0.4):
+			t.Mutations = append(t.Mutations, object.Mutation{Kind: object.Delete, Key: formatKey(history.Key(key))})
+			t.operation.Accesses = append(t.operation.Accesses, history.Access{Key: history.Key(key), Kind: history.Write})
+		default:
 			t.Mutations = append(t.Mutations, object.Mutation{Kind: object.Put, Key: formatKey(history.Key(key)), Value: object.NewInlineValue(data)})
 			t.operation.Accesses = append(t.operation.Accesses, history.Access{Key: history.Key(key), Kind: history.Write, Value: s.clients.lastValue})
 		}
@@ -238,30 +260,29 @@ func (s *simulator) retryTransaction(preferred *process, t *transaction) {
 		return
 	}
 	if p := s.chooseProcess(preferred, executor.GetRoute(&t.Transaction, s.config.PartitionCount).Voters); p != nil {
-		s.submitTransaction(p, t)
+		s.scheduleOn(p, s.drawDuration(0, 200*time.Microsecond), func() { s.submitTransaction(p, t) })
 	}
 	s.schedule(s.drawDuration(20*time.Millisecond, time.Second), func() { s.retryTransaction(nil, t) })
 }
 
+// submitTransaction submits t once at p, which must be running.
 func (s *simulator) submitTransaction(p *process, t *transaction) {
-	s.scheduleOn(p, s.drawDuration(0, 200*time.Microsecond), func() {
-		t.undecidedCount++
-		isAnswered := false
-		p.replica.Submit(&t.Transaction, codec.Append(nil, &t.Transaction), func(outcome object.Outcome, err error) {
-			if isAnswered {
-				s.fail("%s answered one submission of transaction %x twice", p.node.Name, t.ID)
-			}
-			isAnswered = true
-			if err == nil {
-				s.recordOutcome(t, outcome)
-				return
-			}
-			t.lastError = err
-			s.checkError("submit", err)
-			if !errors.Is(err, object.ErrUnknownOutcome) {
-				t.undecidedCount--
-			}
-		})
+	t.undecidedCount++
+	isAnswered := false
+	p.replica.Submit(&t.Transaction, codec.Append(nil, &t.Transaction), func(outcome object.Outcome, err error) {
+		if isAnswered {
+			s.fail("%s answered one submission of transaction %x twice", p.node.Name, t.ID)
+		}
+		isAnswered = true
+		if err == nil {
+			s.recordOutcome(t, outcome)
+			return
+		}
+		t.lastError = err
+		s.checkError("submit", err)
+		if !errors.Is(err, object.ErrUnknownOutcome) {
+			t.undecidedCount--
+		}
 	})
 }
 
@@ -278,7 +299,9 @@ func (s *simulator) recordOutcome(t *transaction, outcome object.Outcome) {
 		s.counts["commit"]++
 		t.outcome, t.operation.Return, t.operation.Outcome = &outcome, s.now, history.Succeeded
 		write := t.operation.Accesses[len(t.operation.Accesses)-1]
-		s.checkVersion(write.Value, outcome.Version)
+		if slices.ContainsFunc(t.Mutations, func(mutation object.Mutation) bool { return mutation.Kind == object.Put }) {
+			s.checkVersion(t.value, outcome.Version)
+		}
 		s.schedule(time.Nanosecond, func() { s.probeKey(int(write.Key)) })
 	case outcome.Status == object.StatusConflict && len(t.Conditions) > 0:
 		s.counts["conflict"]++

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -11,20 +12,76 @@ import (
 
 	"tierstore.example/tierstore/internal/executor"
 	"tierstore.example/tierstore/internal/executor/executortest"
+	"tierstore.example/tierstore/internal/object"
 )
 
-var errSyncFailed = errors.New("injected sync failure")
+var (
+	errSyncFailed  = errors.New("injected sync failure")
+	errStoreFailed = errors.New("injected store failure")
+)
+
+// store is an executor's store that can fail.
+type store struct {
+	*executortest.Store
+	disk *disk
+	// isCorrupt fails every access until the store is removed.
+	isCorrupt bool
+}
+
+func (s *store) getError() error {
+	switch {
+	case s.isCorrupt:
+		return fmt.Errorf("injected checksum mismatch: %w", object.ErrCorrupt)
+	case s.disk.storeFailureCount > 0:
+		return errStoreFailed
+	}
+	return nil
+}
+
+// Get implements executor.Store.
+func (s *store) Get(key []byte) ([]byte, error) {
+	if err := s.getError(); err != nil {
+		return nil, err
+	}
+	return s.Store.Get(key)
+}
+
+// Write implements executor.Store.
+func (s *store) Write(pairs []executor.Pair) error {
+	if err := s.getError(); err != nil {
+		return err
+	}
+	return s.Store.Write(pairs)
+}
+
+// Flush implements executor.Store.
+func (s *store) Flush() error {
+	if err := s.getError(); err != nil {
+		return err
+	}
+	return s.Store.Flush()
+}
+
+// NewSnapshot implements executor.Store.
+func (s *store) NewSnapshot() (executor.Snapshot, error) {
+	if err := s.getError(); err != nil {
+		return nil, err
+	}
+	return s.Store.NewSnapshot()
+}
 
 // disk holds a node's write-ahead log and stores. It implements replica.Stores.
 type disk struct {
 	log    *vfs.MemFS
-	stores map[int]*executortest.Store
+	stores map[int]*store
 	// failsNextSync leaves the next frame of the log written but not durable.
 	failsNextSync bool
+	// storeFailureCount counts the faults that fail every access to a store.
+	storeFailureCount int
 }
 
 func newDisk() *disk {
-	d := &disk{stores: make(map[int]*executortest.Store)}
+	d := &disk{stores: make(map[int]*store)}
 	d.discardLog()
 	return d
 }
@@ -44,9 +101,10 @@ func (d *disk) getFS() vfs.FS {
 // Open implements replica.Stores.
 func (d *disk) Open(partition int) (executor.Store, error) {
 	if d.stores[partition] == nil {
-		d.stores[partition] = executortest.NewStore()
+		d.stores[partition] = &store{Store: executortest.NewStore(), disk: d}
 	}
-	return d.stores[partition].Reopen(), nil
+	d.stores[partition].Reopen()
+	return d.stores[partition], nil
 }
 
 // Remove implements replica.Stores.
@@ -70,9 +128,9 @@ func (d *disk) losePower(random *rand.Rand) {
 }
 
 func (d *disk) clone() *disk {
-	copied := &disk{log: d.log.CrashClone(vfs.CrashCloneCfg{}), stores: make(map[int]*executortest.Store)}
-	for partition, store := range d.stores {
-		copied.stores[partition] = store.Clone()
+	copied := &disk{log: d.log.CrashClone(vfs.CrashCloneCfg{}), stores: make(map[int]*store)}
+	for partition, original := range d.stores {
+		copied.stores[partition] = &store{Store: original.Clone(), disk: copied, isCorrupt: original.isCorrupt}
 	}
 	return copied
 }

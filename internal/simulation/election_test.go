@@ -3,12 +3,12 @@ package simulation
 import (
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"testing"
 	"time"
 
+	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/replica"
 )
 
@@ -24,8 +24,8 @@ func TestLostSiteIsReplacedOnSlowDisks(t *testing.T) {
 		for seed := range uint64(4) {
 			t.Run(fmt.Sprintf("disk_delay=%v,seed=%d", diskDelay, seed), func(t *testing.T) {
 				t.Parallel()
-				s := &simulator{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: make(map[string]int)}
-				s.createCluster()
+				s := newSimulator(seed, trace)
+				s.createCluster(3)
 				s.waitUntilHealed()
 				for _, n := range s.nodes {
 					n.diskDelay = diskDelay
@@ -34,7 +34,9 @@ func TestLostSiteIsReplacedOnSlowDisks(t *testing.T) {
 				survivor, start := s.getSiteNodes(1)[0], s.now
 				s.runUntil(timeout, func() string {
 					groups := survivor.process.replica.GetStatus().Groups
-					if slices.ContainsFunc(groups, func(group replica.GroupStatus) bool { return group.Leader == 0 || s.nodes[group.Leader-1].Site == 0 }) {
+					if slices.ContainsFunc(groups, func(group replica.GroupStatus) bool {
+						return group.Leader == 0 || s.getNode(cluster.NodeID(group.Leader)).Site == 0
+					}) {
 						return fmt.Sprintf("%s sees groups %+v, expected a live leader in each", survivor.Name, groups)
 					}
 					return ""

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/cluster"
-	"tierstore.example/tierstore/internal/control"
 	"tierstore.example/tierstore/internal/replica"
 )
 
@@ -21,6 +20,8 @@ type faultState struct {
 	allowsRollback bool
 	// removals ends the faults whose duration is untilRemoved.
 	removals []func()
+	// commandCount counts the additions and removals of nodes that are in progress.
+	commandCount int
 }
 
 // untilRemoved is the duration of a fault that lasts until removeOutage.
@@ -49,9 +50,16 @@ var (
 		{name: "sync failure", inject: (*simulator).failSyncs},
 		{name: "planned stop", inject: (*simulator).stopNodes},
 		{name: "drain", inject: (*simulator).drainNodes},
+		{name: "flapping", inject: (*simulator).flapNodes},
+		{name: "starvation", inject: func(s *simulator, _ []*node, duration time.Duration) {
+			s.starveNodes(s.getFaultableNodes(), duration, chooseOne(s, 100*time.Millisecond, 400*time.Millisecond, 800*time.Millisecond))
+		}},
+		{name: "store failure", inject: (*simulator).failStores},
+		{name: "store corruption", inject: (*simulator).corruptStores, losesData: true},
 		{name: "wipe", inject: (*simulator).wipeDisks, losesData: true},
 	}
-	rollbackFault = fault{name: "rollback", inject: (*simulator).rollBackDisks, losesData: true}
+	rollbackFault      = fault{name: "rollback", inject: (*simulator).rollBackDisks, losesData: true}
+	logCorruptionFault = fault{name: "log corruption", inject: (*simulator).corruptLogs, losesData: true}
 )
 
 // injectFaults runs a round of faults, and returns when all are removed.
@@ -70,9 +78,14 @@ func (s *simulator) injectFaults(duration time.Duration) {
 		}
 	}
 	if s.faults.allowsRollback {
-		enabled = append(enabled, rollbackFault, rollbackFault, rollbackFault)
+		enabled = append(enabled, rollbackFault, rollbackFault, rollbackFault, logCorruptionFault, logCorruptionFault)
 	}
 	s.logf("round of %v, expendable %v, rollback %t", duration, getNodeIDs(s.faults.expendable), s.faults.allowsRollback)
+	if s.drawBool(0.15) {
+		s.replaceNode(chooseOne(s, s.nodes...))
+	} else if s.drawBool(0.05) {
+		s.addNode(s.random.IntN(cluster.SiteCount), func() {})
+	}
 	maxGap := chooseOne(s, 400*time.Millisecond, 1200*time.Millisecond, 2*time.Second, 3*time.Second)
 	// Rare writes let the streams go idle between transactions.
 	s.clients.writeShare = chooseOne(s, 0.15, 0.15, 0.15, 0.02, 0.002)
@@ -124,7 +137,7 @@ func (s *simulator) injectOutage() (survivors []*node) {
 	s.counts[outage.name]++
 	s.logf("fault: %s of %v", outage.name, getNodeIDs(targets))
 	outage.inject(s, targets, untilRemoved)
-	return s.getOtherNodes(targets)
+	return slices.DeleteFunc(s.getOtherNodes(targets), func(n *node) bool { return n.isRetiring })
 }
 
 func (s *simulator) removeOutage() {
@@ -132,6 +145,14 @@ func (s *simulator) removeOutage() {
 	for _, remove := range s.faults.removals {
 		remove()
 	}
+}
+
+// getFaultableNodes returns the nodes that any fault of this round may hit.
+func (s *simulator) getFaultableNodes() []*node {
+	if s.faults.allowsRollback {
+		return s.faults.expendable
+	}
+	return s.nodes
 }
 
 // chooseTargets returns one node, a leader, a site, a site plus a node, or any subset.
@@ -149,7 +170,7 @@ func (s *simulator) chooseTargets(isConfined bool) []*node {
 	case 0, 1:
 		return []*node{chooseOne(s, candidates...)}
 	case 2, 3:
-		return s.getSiteNodes(site)
+		return slices.DeleteFunc(slices.Clone(candidates), func(n *node) bool { return n.Site != site })
 	case 4:
 		return s.faults.expendable
 	default:
@@ -251,6 +272,35 @@ func (s *simulator) pauseNodes(targets []*node, duration time.Duration) {
 	}
 }
 
+// repeatUntil calls step, and again after each delay that it returns, until end.
+func (s *simulator) repeatUntil(end time.Duration, step func() time.Duration) {
+	if s.now < end {
+		s.schedule(step(), func() { s.repeatUntil(end, step) })
+	}
+}
+
+// flapNodes injects and removes one fault again and again, at a period near the timeouts.
+func (s *simulator) flapNodes(targets []*node, duration time.Duration) {
+	inject := chooseOne(s, s.isolateNodes, s.cutOneWay, s.cutSingleLinks, s.pauseNodes, s.crashNodes)
+	end, period := s.now+duration, s.drawDuration(100*time.Millisecond, 1500*time.Millisecond)
+	s.repeatUntil(end, func() time.Duration {
+		inject(targets, min(s.drawDuration(period/4, 3*period/4), end-s.now))
+		return period
+	})
+}
+
+// starveNodes lets each target run only in short slices, between pauses of up to maxPause.
+func (s *simulator) starveNodes(targets []*node, duration, maxPause time.Duration) {
+	end := s.now + duration
+	for _, n := range targets {
+		s.repeatUntil(end, func() time.Duration {
+			pause := min(s.drawDuration(0, maxPause), end-s.now)
+			s.pauseNodes([]*node{n}, pause)
+			return pause + s.drawDuration(5*time.Millisecond, maxPause/4)
+		})
+	}
+}
+
 // crashNodes kills the targets' processes or cuts their power.
 func (s *simulator) crashNodes(targets []*node, duration time.Duration) {
 	isPowerLoss := s.drawBool(0.7)
@@ -297,64 +347,5 @@ func (s *simulator) stopNodes(targets []*node, duration time.Duration) {
 			}
 			s.startNode(n)
 		})
-	}
-}
-
-// drainNodes moves the roles off the targets whose site has a spare.
-func (s *simulator) drainNodes(targets []*node, duration time.Duration) {
-	for _, n := range targets {
-		n.drainCount++
-		s.schedule(duration, func() { n.drainCount-- })
-	}
-}
-
-// reconcileDraining acts as an operator who repeats commands until the map has them.
-func (s *simulator) reconcileDraining() {
-	s.schedule(50*time.Millisecond, s.reconcileDraining)
-	if p := chooseOne(s, s.nodes...).process; p != nil && p.pauseCount == 0 {
-		for _, n := range s.nodes {
-			// The command is refused if the site has no spare.
-			_, _ = p.replica.Propose(control.Command{Kind: control.SetDraining, Node: cluster.Node{ID: n.ID, Draining: n.drainCount > 0}})
-		}
-	}
-}
-
-func (s *simulator) slowDisks(targets []*node, duration time.Duration) {
-	delay := chooseOne(s, 20*time.Millisecond, 200*time.Millisecond, time.Second)
-	for _, n := range targets {
-		n.diskDelay += delay
-		s.schedule(duration, func() { n.diskDelay -= delay })
-	}
-}
-
-func (s *simulator) failSyncs(targets []*node, _ time.Duration) {
-	for _, n := range targets {
-		n.disk.failsNextSync = true
-	}
-}
-
-func (s *simulator) wipeDisks(targets []*node, duration time.Duration) {
-	s.crashNodes(targets, duration)
-	for _, n := range targets {
-		n.disk, n.isRolledBack = newDisk(), false
-	}
-}
-
-func (s *simulator) backUpDisks() {
-	for _, n := range s.faults.expendable {
-		n.backups = append(n.backups, n.disk.clone())
-	}
-}
-
-// rollBackDisks restores old copies, perhaps while the whole cluster is down.
-func (s *simulator) rollBackDisks(targets []*node, duration time.Duration) {
-	if s.drawBool(0.3) {
-		s.logf("the whole cluster is down for the rollback")
-		s.crashCluster(nil, duration)
-	} else {
-		s.crashNodes(targets, duration)
-	}
-	for _, n := range targets {
-		n.disk, n.isRolledBack = chooseOne(s, n.backups...).clone(), true
 	}
 }

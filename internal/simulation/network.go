@@ -24,17 +24,21 @@ type link struct {
 type network struct {
 	// latencies holds the one-way delay between sites.
 	latencies [cluster.SiteCount][cluster.SiteCount]time.Duration
+	// links has room for node IDs up to nodeLimit.
 	links     []link
+	nodeLimit int
 }
 
 const (
 	lossProbability    = 0.15
 	reorderProbability = 0.2
+	maxAddedNodeCount  = 4
 	maxReorderDelay    = 150 * time.Millisecond
 )
 
 func (s *simulator) createNetwork() {
-	s.network.links = make([]link, len(s.nodes)*len(s.nodes))
+	s.network.nodeLimit = len(s.nodes) + maxAddedNodeCount
+	s.network.links = make([]link, s.network.nodeLimit*s.network.nodeLimit)
 	limit := chooseOne(s, 2*time.Millisecond, 15*time.Millisecond, 40*time.Millisecond)
 	for from := range cluster.SiteCount {
 		s.network.latencies[from][from] = 200 * time.Microsecond
@@ -46,7 +50,7 @@ func (s *simulator) createNetwork() {
 }
 
 func (s *simulator) getLink(from, to *node) *link {
-	return &s.network.links[int(from.ID-1)*len(s.nodes)+int(to.ID-1)]
+	return &s.network.links[int(from.ID-1)*s.network.nodeLimit+int(to.ID-1)]
 }
 
 // sendMessage delivers payload to whichever process runs on to at its arrival.

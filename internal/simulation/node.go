@@ -2,12 +2,14 @@ package simulation
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"time"
 
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/replica"
 )
 
@@ -26,10 +28,12 @@ type node struct {
 	downCount int
 	// diskDelay bounds the extra time that spawned work takes.
 	diskDelay time.Duration
-	// isRolledBack says that the log has been restored from a backup since it was created.
+	// isRolledBack says that the log has been damaged or restored from a backup since it was created.
 	isRolledBack bool
 	// drainCount counts the faults that ask for the node to be drained.
 	drainCount int
+	// isRetiring says that the node is being replaced, and so need not serve.
+	isRetiring bool
 }
 
 // process is one start of a replica. It implements replica.Environment.
@@ -47,6 +51,17 @@ type process struct {
 	deferred []func()
 }
 
+// createNode returns a metadata node with the next ID, which is not in the cluster yet.
+func (s *simulator) createNode(site int) *node {
+	id := len(s.nodesByID) + 1
+	name := fmt.Sprintf("node%d", id)
+	created := &node{Node: cluster.Node{ID: cluster.NodeID(id), Name: name, Address: name, Site: site, Metadata: true}, disk: newDisk(), drift: s.drawDrift()}
+	s.nodesByID = append(s.nodesByID, created)
+	return created
+}
+
+func (s *simulator) getNode(id cluster.NodeID) *node { return s.nodesByID[id-1] }
+
 func (s *simulator) drawDrift() float64 {
 	return chooseOne(s, -maxDrift, maxDrift, (2*s.random.Float64()-1)*maxDrift)
 }
@@ -59,7 +74,7 @@ func (p *process) Now() time.Duration {
 
 // Send implements replica.Environment.
 func (p *process) Send(to cluster.NodeID, lane replica.Lane, message codec.Message) {
-	p.simulator.sendMessage(p.node, p.simulator.nodes[to-1], lane, codec.Append(nil, message))
+	p.simulator.sendMessage(p.node, p.simulator.getNode(to), lane, codec.Append(nil, message))
 }
 
 // Spawn implements replica.Environment.
@@ -109,12 +124,22 @@ func (s *simulator) startNode(n *node) {
 	if p.replica, err = replica.New(config); errors.Is(err, errSyncFailed) {
 		s.schedule(time.Second, func() { s.startNode(n) })
 		return
+	} else if errors.Is(err, object.ErrCorrupt) && n.isRolledBack {
+		s.counts["corrupt log detected"]++
+		s.restartWithEmptyLog(n)
+		return
 	} else if err != nil {
 		s.fail("start %s: %v", n.Name, err)
 		return
 	}
 	n.process = p
 	p.Wake()
+}
+
+func (s *simulator) restartWithEmptyLog(n *node) {
+	n.isRolledBack = false
+	n.disk.discardLog()
+	s.startNode(n)
 }
 
 // restartFailedProcess does what a node does when its replica stops.
@@ -126,9 +151,7 @@ func (s *simulator) restartFailedProcess(p *process, err error) {
 	switch {
 	case errors.Is(err, replica.ErrRolledBack) && n.isRolledBack:
 		s.counts["rollback detected"]++
-		n.isRolledBack = false
-		n.disk.discardLog()
-		s.startNode(n)
+		s.restartWithEmptyLog(n)
 	case errors.Is(err, errSyncFailed):
 		s.schedule(time.Second, func() { s.startNode(n) })
 	default:

@@ -75,18 +75,19 @@ type simulator struct {
 	err error
 
 	// config holds the fields that all replicas share.
-	config    replica.Config
-	nodes     []*node
-	network   network
-	faults    faultState
-	clients   clientState
-	agreement agreement
+	config replica.Config
+	// nodes holds the nodes of the cluster, and nodesByID all that ever were.
+	nodes, nodesByID []*node
+	network          network
+	faults           faultState
+	clients          clientState
+	agreement        agreement
 }
 
 // Run simulates seed and returns the first failed check or panic. If trace is
 // not nil, it receives the faults and the replicas' logs.
 func Run(seed uint64, trace io.Writer) (result Result, err error) {
-	s := &simulator{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: make(map[string]int)}
+	s := newSimulator(seed, trace)
 	defer func() {
 		if cause := recover(); cause != nil {
 			s.fail("panic: %v\n%s", cause, debug.Stack())
@@ -96,29 +97,26 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 			err = fmt.Errorf("seed %d: %w", seed, s.err)
 		}
 	}()
-	s.createCluster()
-	s.watchAgreement()
+	// Packets grow with the square of the node count, so large clusters are rare.
+	s.createCluster(chooseOne(s, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 4, 5, chooseOne(s, 5, 6, 7)))
 	s.waitUntilHealed()
 	s.startClients()
-	s.reconcileDraining()
 	for round := 0; round < roundCount && s.err == nil; round++ {
 		s.injectFaults(s.drawDuration(3*time.Second, 9*time.Second))
 		if s.drawBool(0.4) {
-			survivors := s.injectOutage()
-			s.waitUntilSteady(func() string { return s.getUnreadyReason(survivors) })
-			s.checkCommits(survivors)
+			s.checkOutage(s.injectOutage())
 			s.removeOutage()
 		}
 		s.waitUntilHealed()
 		s.checkCommits(s.nodes)
 	}
-	s.stopClients()
-	s.auditKeys()
-	s.checkHistory()
+	s.finishRun()
 	return result, nil
 }
 
-func (s *simulator) createCluster() {
+// newSimulator returns a simulator with a random configuration and no nodes.
+func newSimulator(seed uint64, trace io.Writer) *simulator {
+	s := &simulator{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: make(map[string]int)}
 	s.config = replica.Config{
 		PartitionCount: 1 + s.random.IntN(4),
 		LogDirectory:   "/log",
@@ -131,18 +129,30 @@ func (s *simulator) createCluster() {
 		LogRetention:   chooseOne[int64](s, 256<<10, 512<<10, 2<<20),
 		SegmentSize:    chooseOne(s, 4<<10, 16<<10, 64<<10),
 	}
-	nodesPerSite := chooseOne(s, 3, 3, 4)
+	return s
+}
+
+// createCluster starts the nodes, the operator and the checks that run throughout.
+func (s *simulator) createCluster(nodesPerSite int) {
 	for index := range cluster.SiteCount * nodesPerSite {
-		name := fmt.Sprintf("node%d", index+1)
-		description := cluster.Node{ID: cluster.NodeID(index + 1), Name: name, Address: name, Site: index / nodesPerSite, Metadata: true}
-		s.config.Nodes = append(s.config.Nodes, description)
-		s.nodes = append(s.nodes, &node{Node: description, disk: newDisk(), drift: s.drawDrift()})
+		created := s.createNode(index / nodesPerSite)
+		s.nodes, s.config.Nodes = append(s.nodes, created), append(s.config.Nodes, created.Node)
 	}
 	s.createNetwork()
 	s.logf("%d nodes, latencies %v, config %+v", len(s.nodes), s.network.latencies, s.config)
 	for _, n := range s.nodes {
 		s.schedule(s.drawDuration(0, 500*time.Millisecond), func() { s.startNode(n) })
 	}
+	s.watchAgreement()
+	s.reconcileDraining()
+}
+
+// finishRun stops the clients of a healed cluster and checks all that they saw.
+func (s *simulator) finishRun() {
+	s.stopClients()
+	s.auditKeys()
+	s.checkVersionOrder()
+	s.checkHistory()
 }
 
 func (s *simulator) schedule(delay time.Duration, action func()) { s.scheduleOn(nil, delay, action) }
