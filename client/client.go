@@ -64,6 +64,7 @@ type Client struct {
 	// updatedKeys holds the keys that this client's transactions have recently
 	// read and written. Only those are worth a turn.
 	updatedKeys *clientwire.RecentKeys
+	readCache   readCache
 	// uploadSlots and fetchSlots bound the blocks in flight over all streams.
 	uploadSlots, fetchSlots transferSlots
 	blockBuffers            sync.Pool

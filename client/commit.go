@@ -80,6 +80,9 @@ func (c *Client) submitTransaction(ctx context.Context, request *clientwire.Comm
 	request.ID, request.Deadline = object.NewTransactionID(), now.Add(clientwire.TransactionLifetime)
 	var reply clientwire.CommitReply
 	commit := call{method: clientwire.MethodCommit, traffic: trafficCommit, request: request, reply: &reply, deadline: deadline, isCommit: true}
+	if len(request.Mutations) > 0 {
+		commit.key = request.Mutations[0].Key
+	}
 	switch err := c.pool.invoke(ctx, &commit); {
 	case err != nil:
 		return object.Outcome{}, false, err

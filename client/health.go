@@ -101,6 +101,7 @@ func (p *pool) startProbe(e *endpoint) {
 		}
 		if err == nil {
 			setFlag(&e.hasReplied)
+			e.localPartitions.Store(&hello.LocalPartitions)
 			p.setLogTime(hello.LogTime)
 		}
 		if e.isHealthy() {

@@ -38,6 +38,8 @@ type call struct {
 	method         transport.Method
 	traffic        traffic
 	request, reply codec.Message
+	// key, if set, selects the node.
+	key string
 	// target, if set, gets a single attempt. invoke sets it to the node that replied.
 	target *endpoint
 	// deadline is zero for the pool's default.
@@ -169,7 +171,7 @@ func (v *invocation) startAttempt() bool {
 		e := v.target
 		if e == nil {
 			// Overload stays inside its site; spilling it would overload the others.
-			e = v.pool.chooseEndpoint(v.tried, !errors.Is(v.lastErr, ErrOverloaded))
+			e = v.pool.chooseEndpoint(v.key, v.tried, !errors.Is(v.lastErr, ErrOverloaded))
 		} else if len(v.tried) > 0 {
 			e = nil
 		}

@@ -59,7 +59,7 @@ type Mutation struct {
 }
 
 func newMutation(kind object.MutationKind, key string, number int64, value Value) Mutation {
-	return Mutation{clientwire.Mutation{Kind: kind, Key: key, Number: number, Value: value.segments}}
+	return Mutation{clientwire.Mutation{Mutation: object.Mutation{Kind: kind, Key: key, Number: number}, Value: value.segments}}
 }
 
 // Put replaces key by a new object with content value.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tierstore.example/tierstore/internal/admission"
+	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/security"
 	"tierstore.example/tierstore/internal/transport"
 )
@@ -46,7 +48,21 @@ type endpoint struct {
 	// connection, and sheds reads and commits alike.
 	windows     [trafficCount]*admission.Window
 	queueWindow *admission.Window
+	addressHash uint64
+	// localPartitions is that of the node's last HelloReply.
+	localPartitions atomic.Pointer[[]bool]
 	health
+}
+
+// getScore ranks the node for rendezvous hashing. All clients agree on it.
+func (e *endpoint) getScore(keyHash uint64) uint64 {
+	high, low := bits.Mul64(keyHash^e.addressHash, 0x9e3779b97f4a7c15)
+	return (high ^ low) * 0xd6e8feb86659fd93
+}
+
+func (e *endpoint) runsExecutor(key string) bool {
+	isLocal := e.localPartitions.Load()
+	return isLocal != nil && len(*isLocal) > 0 && (*isLocal)[cluster.GetPartition(key, len(*isLocal))]
 }
 
 func (e *endpoint) getPeer(kind traffic) *transport.Peer {
@@ -86,8 +102,7 @@ type pool struct {
 	// candidates is the endpoints in use, in order of preference.
 	candidates []*endpoint
 	// route is the healthy candidates of the most preferred site that has any.
-	route   atomic.Pointer[route]
-	counter atomic.Uint64
+	route atomic.Pointer[route]
 	// waitingCount is the number of calls that wait for a node to try.
 	waitingCount atomic.Int64
 	budget       admission.RetryBudget
@@ -114,7 +129,8 @@ func newPool(config *Config, identity *security.Identity) (*pool, error) {
 	}
 	p := &pool{timeout: config.Timeout, site: config.Site, isPinned: len(config.PinnedNodes) > 0}
 	for _, node := range config.Nodes {
-		e := &endpoint{Node: node, requests: transport.NewPeer(identity, node.Address), bulk: transport.NewPeer(identity, node.Address)}
+		e := &endpoint{Node: node, addressHash: xxh3.HashString(node.Address)}
+		e.requests, e.bulk = transport.NewPeer(identity, node.Address), transport.NewPeer(identity, node.Address)
 		for kind := range e.windows {
 			e.windows[kind] = admission.NewWindow(minWindow, maxWindow)
 		}
@@ -169,17 +185,31 @@ func (p *pool) updateRoute() {
 }
 
 // chooseEndpoint returns a healthy node that is not in tried, or nil. It leaves
-// the current site only if mayLeaveSite is set.
-func (p *pool) chooseEndpoint(tried []*endpoint, mayLeaveSite bool) *endpoint {
+// the current site only if mayLeaveSite is set. Requests for one key go to the same
+// node, so that its caches hold the key, and if possible to one that runs the key's
+// executor, which saves a hop. Other requests spread at random.
+func (p *pool) chooseEndpoint(key string, tried []*endpoint, mayLeaveSite bool) (best *endpoint) {
 	endpoints := p.route.Load().endpoints
 	if len(endpoints) > 0 && endpoints[0] == p.preferred && !slices.Contains(tried, p.preferred) {
 		return p.preferred
 	}
-	start := p.counter.Add(1)
-	for index := range uint64(len(endpoints)) {
-		if e := endpoints[(start+index)%uint64(len(endpoints))]; !slices.Contains(tried, e) {
-			return e
+	var hash, bestScore uint64
+	if key == "" || p.isPinned {
+		key, hash = "", rand.Uint64()
+	} else {
+		hash = xxh3.HashString(key)
+	}
+	for _, e := range endpoints {
+		score := e.getScore(hash) >> 1
+		if key != "" && e.runsExecutor(key) {
+			score |= 1 << 63
 		}
+		if score >= bestScore && !slices.Contains(tried, e) {
+			best, bestScore = e, score
+		}
+	}
+	if best != nil {
+		return best
 	}
 	for _, e := range p.candidates {
 		if mayLeaveSite && e.isHealthy() && !slices.Contains(tried, e) {
@@ -199,7 +229,7 @@ func (p *pool) chooseTurnEndpoint(key string) (best *endpoint) {
 		if len(current) == 0 || e.Site != current[0].Site || !e.isHealthy() {
 			continue
 		}
-		if score := xxh3.HashStringSeed(e.Address, keyHash); score >= bestScore {
+		if score := e.getScore(keyHash); score >= bestScore {
 			best, bestScore = e, score
 		}
 	}

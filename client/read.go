@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"sync"
+	"time"
 
 	"tierstore.example/tierstore/internal/clientwire"
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/codec"
 )
 
@@ -30,10 +33,16 @@ type ReadRequest struct {
 	// IsOptional makes the content a prefetch: the result has it only if the range
 	// reaches the end of the object and the node has it in memory.
 	IsOptional bool
+	// NeedsValidity asks for Object.ValidUntil. A write of Key may then take a few
+	// milliseconds longer.
+	NeedsValidity bool
 }
 
 func (r *ReadRequest) getWireRead() clientwire.Read {
-	return clientwire.Read{Key: r.Key, Offset: r.Offset, Length: r.Length, KnownVersion: r.KnownVersion, NeedsLayout: r.Pin, IsOptional: r.IsOptional}
+	return clientwire.Read{
+		Key: r.Key, Offset: r.Offset, Length: r.Length, KnownVersion: r.KnownVersion,
+		NeedsLayout: r.Pin, IsOptional: r.IsOptional, NeedsValidity: r.NeedsValidity,
+	}
 }
 
 // Object is one version of an object with a range of its content.
@@ -45,6 +54,9 @@ type Object struct {
 	Data        []byte
 	Tier        Tier
 	IsUnchanged bool
+	// ValidUntil, unless zero, is the CLOCK_BOOTTIME before which no later version
+	// of the key becomes visible anywhere. See ReadRequest.NeedsValidity.
+	ValidUntil time.Duration
 
 	offset int64
 	layout clientwire.Value
@@ -53,6 +65,10 @@ type Object struct {
 // Exists reports whether the key was found.
 func (o *Object) Exists() bool { return o.Version != 0 }
 
+// IsFresh reports whether the object, or its absence, is certainly still current,
+// so that it answers a read that began before this call.
+func (o *Object) IsFresh() bool { return clock.Now() < o.ValidUntil }
+
 // view has the read methods. It reads the snapshot at, or the current state if
 // that is zero.
 type view struct {
@@ -60,16 +76,22 @@ type view struct {
 	at     Version
 }
 
-// readCall holds a request with a single read in one allocation.
+// readCall backs a request with a single read without further allocations.
 type readCall struct {
 	request clientwire.ReadRequest
 	reply   clientwire.ReadReply
-	reads   [1]clientwire.Read
+	// startTime is a reading of clock.Now from before the first attempt.
+	startTime time.Duration
+	reads     [1]clientwire.Read
+	results   [1]clientwire.Result
 }
+
+var readCallPool = sync.Pool{New: func() any { return new(readCall) }}
 
 func (v *view) sendReads(ctx context.Context, r *readCall) error {
 	r.request.At = v.at
-	err := v.client.pool.invoke(ctx, &call{method: clientwire.MethodRead, request: &r.request, reply: &r.reply})
+	lastKey := r.request.Reads[len(r.request.Reads)-1].Key
+	err := v.client.pool.invoke(ctx, &call{method: clientwire.MethodRead, key: lastKey, request: &r.request, reply: &r.reply})
 	if err == nil && len(r.reply.Results) != len(r.request.Reads) {
 		err = fmt.Errorf("reply has %d results for %d reads: %w", len(r.reply.Results), len(r.request.Reads), codec.ErrMalformed)
 	}
@@ -77,8 +99,11 @@ func (v *view) sendReads(ctx context.Context, r *readCall) error {
 }
 
 // newObject converts result, and fetches a range that was too long for the reply.
-func (v *view) newObject(ctx context.Context, request *ReadRequest, result *clientwire.Result) (Object, error) {
+func (v *view) newObject(ctx context.Context, request *ReadRequest, result *clientwire.Result, startTime time.Duration) (Object, error) {
 	object := Object{Key: request.Key, Info: result.Info, Data: result.Data, Tier: result.Tier, offset: request.Offset, layout: result.Layout}
+	if result.Validity > 0 {
+		object.ValidUntil = startTime + result.Validity
+	}
 	object.IsUnchanged = object.Exists() && object.Version == request.KnownVersion
 	length := min(request.Length, object.Size-request.Offset)
 	if object.IsUnchanged || request.IsOptional || length <= int64(len(object.Data)) {
@@ -96,14 +121,33 @@ func (v *view) newObject(ctx context.Context, request *ReadRequest, result *clie
 // readOne returns an absent key as an Object that does not exist.
 func (v *view) readOne(ctx context.Context, request *ReadRequest) (Object, error) {
 	const maxAttempts = 3
+	now := clock.Now()
+	var slot *readCacheSlot
+	if v.at == 0 && !request.NeedsValidity {
+		slot = v.client.readCache.getSlot(request.Key)
+		if object, isHit := slot.tryRead(request, now); isHit {
+			return object, nil
+		}
+	}
+	r, _ := readCallPool.Get().(*readCall)
+	defer func() {
+		*r = readCall{}
+		readCallPool.Put(r)
+	}()
+	r.startTime, r.reads[0], r.request.Reads = now, request.getWireRead(), r.reads[:]
+	if slot != nil {
+		r.reads[0].NeedsValidity = slot.recordMiss(request.Key, now)
+	}
 	for attempt := 1; ; attempt++ {
-		r := &readCall{reads: [1]clientwire.Read{request.getWireRead()}}
-		r.request.Reads = r.reads[:]
+		r.reply.Results = r.results[:0]
 		if err := v.sendReads(ctx, r); err != nil {
 			return Object{}, err
 		}
-		object, err := v.newObject(ctx, request, &r.reply.Results[0])
+		object, err := v.newObject(ctx, request, &r.reply.Results[0], r.startTime)
 		if err == nil {
+			if slot != nil {
+				slot.store(&object)
+			}
 			return object, nil
 		}
 		if !errors.Is(err, ErrExpired) || attempt == maxAttempts {
@@ -140,7 +184,7 @@ func (v *view) ReadMany(ctx context.Context, requests ...ReadRequest) ([]Object,
 	}
 	for len(pending) > 0 {
 		batch := pending[:min(len(pending), clientwire.MaxReadCount)]
-		r := &readCall{request: clientwire.ReadRequest{Reads: make([]clientwire.Read, len(batch))}}
+		r := &readCall{startTime: clock.Now(), request: clientwire.ReadRequest{Reads: make([]clientwire.Read, len(batch))}}
 		for position, index := range batch {
 			r.request.Reads[position] = requests[index].getWireRead()
 		}
@@ -152,7 +196,7 @@ func (v *view) ReadMany(ctx context.Context, requests ...ReadRequest) ([]Object,
 			var err error
 			if result := &r.reply.Results[position]; result.IsDeferred && len(batch) > 1 {
 				pending = append(pending, index)
-			} else if objects[index], err = v.newObject(ctx, &requests[index], result); errors.Is(err, ErrExpired) {
+			} else if objects[index], err = v.newObject(ctx, &requests[index], result, r.startTime); errors.Is(err, ErrExpired) {
 				objects[index], err = v.readOne(ctx, &requests[index])
 			}
 			if err != nil {

@@ -68,7 +68,7 @@ func (c *Cluster) startServer(index int) {
 	}
 	var err error
 	n.server, err = objectserver.New(objectserver.Config{
-		Self: id, Network: c.network.GetNetwork(id), Metadata: metadata, Cluster: c.network, IsServing: n.isServing,
+		Self: id, Network: c.network.GetNetwork(id), Metadata: blockingSubmitter{metadata}, Cluster: c.network, IsServing: n.isServing,
 		Storage: c.Storage, Secret: []byte("the secret of a test cluster"), Limits: c.options.Limits,
 	})
 	if err != nil {

@@ -62,3 +62,26 @@ func (n *node) Submit(ctx context.Context, transaction *object.Transaction) (obj
 	n.isServing()
 	return outcome, err
 }
+
+func (n *node) TryLookupLeased(key string) (*object.Record, time.Duration, bool) {
+	record, isKnown := n.TryLookup(key)
+	return record, 0, isKnown
+}
+
+func (n *node) StartLookup(key string, at object.Timestamp, needsValidity bool, done func(object.LookupResult, error)) {
+	n.requestCount.Add(1)
+	n.Metadata.StartLookup(key, at, needsValidity, done)
+}
+
+// blockingSubmitter derives StartSubmit from Submit, so that a wrapper of the
+// metadata service has one method to override.
+type blockingSubmitter struct{ object.Metadata }
+
+func (b blockingSubmitter) StartSubmit(transaction *object.Transaction, done func(object.Outcome, error)) {
+	const timeout = 3 * time.Second
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), timeout)
+		defer cancel()
+		done(b.Submit(ctx, transaction))
+	}()
+}

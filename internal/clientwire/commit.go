@@ -9,36 +9,23 @@ import (
 
 // Mutation is an object.Mutation whose content a node has yet to resolve.
 type Mutation struct {
-	Kind         object.MutationKind
-	Key          string
-	Number       int64
-	Value        Value
-	Attributes   object.Attributes
-	Mask         object.AttributeMask
-	FileID       uint64
-	Generation   object.Timestamp
-	KeepIdentity bool
+	object.Mutation
+	// Value hides the embedded one, which Resolve sets.
+	Value Value
 }
 
 // Code implements codec.Message.
 func (m *Mutation) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Kind)
-	codec.String(c, &m.Key)
-	codec.Int(c, &m.Number)
+	m.Mutation.Code(c)
 	m.Value.Code(c)
-	m.Attributes.Code(c)
-	codec.Uint(c, &m.Mask)
-	codec.Uint(c, &m.FileID)
-	codec.Uint(c, &m.Generation)
-	codec.Bool(c, &m.KeepIdentity)
 }
 
-// Resolve returns the mutation with value as its content.
+// Resolve returns the mutation with value as its content, and without the
+// fields that only a node may set.
 func (m *Mutation) Resolve(value object.Value) object.Mutation {
-	return object.Mutation{
-		Kind: m.Kind, Key: m.Key, Number: m.Number, Value: value,
-		Attributes: m.Attributes, Mask: m.Mask, FileID: m.FileID, Generation: m.Generation, KeepIdentity: m.KeepIdentity,
-	}
+	resolved := m.Mutation
+	resolved.Value, resolved.ReusesBlocks, resolved.Digest = value, false, nil
+	return resolved
 }
 
 // CommitRequest is a transaction. Every retry sends the same request.

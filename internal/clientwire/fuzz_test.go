@@ -36,5 +36,5 @@ func FuzzScanReply(f *testing.F) {
 }
 
 func FuzzCommitRequest(f *testing.F) {
-	codectest.FuzzMessage(f, CommitRequest{Conditions: []object.Condition{{Key: "key"}}, Mutations: []Mutation{{Key: "key", Value: sampleValue}}})
+	codectest.FuzzMessage(f, CommitRequest{Conditions: []object.Condition{{Key: "key"}}, Mutations: []Mutation{{Mutation: object.Mutation{Key: "key"}, Value: sampleValue}}})
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // ProtocolVersion is the version of the messages in this package.
-const ProtocolVersion = 1
+const ProtocolVersion = 2
 
 // The transport methods, each with its request and reply.
 const (
@@ -86,6 +86,9 @@ type HelloReply struct {
 	// Prefix and IsReadOnly are the restrictions of the caller's credential.
 	Prefix     string
 	IsReadOnly bool
+	// LocalPartitions has an element for each partition, which says whether the
+	// node runs its executor. It is empty if clients should not prefer such nodes.
+	LocalPartitions []bool
 }
 
 // Code implements codec.Message.
@@ -93,6 +96,7 @@ func (r *HelloReply) Code(c *codec.Coder) {
 	codec.Uint(c, &r.LogTime)
 	codec.String(c, &r.Prefix)
 	codec.Bool(c, &r.IsReadOnly)
+	codec.Slice(c, &r.LocalPartitions, codec.Bool)
 }
 
 // SnapshotReply names a snapshot that covers every result seen so far.

@@ -1,6 +1,8 @@
 package clientwire
 
 import (
+	"time"
+
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
 )
@@ -16,6 +18,8 @@ type Read struct {
 	// IsOptional asks for content only if the range reaches the end of the object
 	// and is in the node's memory.
 	IsOptional bool
+	// NeedsValidity asks for Result.Validity, which delays writes of Key.
+	NeedsValidity bool
 }
 
 // Code implements codec.Message.
@@ -26,6 +30,7 @@ func (r *Read) Code(c *codec.Coder) {
 	codec.Uint(c, &r.KnownVersion)
 	codec.Bool(c, &r.NeedsLayout)
 	codec.Bool(c, &r.IsOptional)
+	codec.Bool(c, &r.NeedsValidity)
 }
 
 // ReadRequest holds independent reads, or reads of the snapshot At if not zero.
@@ -50,6 +55,9 @@ type Result struct {
 	Layout Value
 	// IsDeferred says that the reply was full. The client repeats this read.
 	IsDeferred bool
+	// Validity is how long, from before the request was sent, no later version
+	// becomes visible.
+	Validity time.Duration
 }
 
 // Code implements codec.Message.
@@ -59,6 +67,7 @@ func (r *Result) Code(c *codec.Coder) {
 	codec.Bytes(c, &r.Data)
 	r.Layout.Code(c)
 	codec.Bool(c, &r.IsDeferred)
+	codec.Int(c, &r.Validity)
 }
 
 func codeTier(c *codec.Coder, tier *object.Tier) {

@@ -155,7 +155,8 @@ func String(c *Coder, value *string) {
 // maxPreallocatedElements limits the memory that a forged length can claim.
 const maxPreallocatedElements = 1024
 
-// Slice codes a slice with codeElement, which must use at least one byte.
+// Slice codes a slice with codeElement, which must use at least one byte. An
+// empty slice with enough capacity is decoded in place.
 func Slice[S ~[]T, T any](c *Coder, values *S, codeElement func(*Coder, *T)) {
 	if !c.decoding {
 		c.buffer = binary.AppendUvarint(c.buffer, uint64(len(*values)))
@@ -164,9 +165,10 @@ func Slice[S ~[]T, T any](c *Coder, values *S, codeElement func(*Coder, *T)) {
 		}
 		return
 	}
-	*values = nil
 	count := c.readUvarint()
-	if count > 0 {
+	if count == 0 {
+		*values = nil
+	} else if len(*values) > 0 || uint64(cap(*values)) < count {
 		*values = make(S, 0, min(count, maxPreallocatedElements))
 	}
 	for index := uint64(0); index < count && c.err == nil; index++ {

@@ -12,50 +12,126 @@ import (
 	"tierstore.example/tierstore/internal/transport"
 )
 
-// commitTransaction submits until the transaction is decided. The node never
-// evaluates a condition itself: another submission of the same ID may already
-// have applied, and only the log knows (H1).
-func (s *Server) commitTransaction(ctx context.Context, request *transport.Request, commit *clientwire.CommitRequest) (codec.Message, error) {
-	const maxStaleBackoff = 50 * time.Millisecond
-	start := time.Now()
-	if err := checkCommit(request, commit); err != nil {
+// maxImmediateCommitSize bounds the requests that a connection's reader
+// goroutine decodes and submits itself.
+const maxImmediateCommitSize = 80 << 10
+
+// commitCall is the state of one CommitRequest. The node never evaluates a
+// condition itself: another submission of the same ID may already have applied,
+// and only the log knows (H1).
+type commitCall struct {
+	task
+	start   time.Duration
+	request clientwire.CommitRequest
+}
+
+// handleCommit submits without a worker unless the transaction is large or needs a read.
+func (s *Server) handleCommit(request *transport.Request) {
+	call := &commitCall{start: readClock()}
+	if !call.admit(s, request, s.commits) {
+		return
+	}
+	if len(request.Payload) > maxImmediateCommitSize {
+		call.finishOnWorker(errDraining, func(ctx context.Context) (codec.Message, error) {
+			if refusal, err := call.decode(request); refusal != nil || err != nil {
+				return refusal, err
+			}
+			return call.submitUntilDecided(ctx, 0)
+		})
+		return
+	}
+	if refusal, err := call.decode(request); refusal != nil || err != nil {
+		call.finish(refusal, err)
+		return
+	}
+	if len(call.request.GetSources()) == 0 {
+		transaction, err := s.prepareTransaction(s.ctx, &call.request)
+		if err != nil {
+			call.finish(nil, err)
+			return
+		}
+		if len(s.getMissingBytes(transaction, false)) == 0 {
+			s.config.Metadata.StartSubmit(transaction, func(outcome object.Outcome, err error) { call.finishSubmission(transaction, outcome, err) })
+			return
+		}
+	}
+	call.finishOnWorker(errDraining, func(ctx context.Context) (codec.Message, error) { return call.submitUntilDecided(ctx, 0) })
+}
+
+// decode returns a reply or an error if request must not be submitted.
+func (c *commitCall) decode(request *transport.Request) (refusal codec.Message, _ error) {
+	if err := decodePayload(request, &c.request); err != nil {
 		return nil, err
 	}
-	if now := s.config.Metadata.GetLogTime(); now == 0 {
+	if err := checkCommit(request, &c.request); err != nil {
+		return nil, err
+	}
+	if now, deadline := c.server.config.Metadata.GetLogTime(), c.request.Deadline; now == 0 {
 		return nil, errNotServing
-	} else if commit.Deadline <= now || commit.Deadline > now.Add(clientwire.TransactionLifetime+clientwire.MaxClockError) {
+	} else if deadline <= now || deadline > now.Add(clientwire.TransactionLifetime+clientwire.MaxClockError) {
 		return &clientwire.CommitReply{IsDeadlineRefused: true}, nil
 	}
-	for staleCount := 0; ; staleCount++ {
-		transaction, outcome, err := s.submitOnce(ctx, commit, staleCount > 0)
-		if err == nil && outcome.Status != object.StatusStale {
-			return s.finishCommit(ctx, transaction, outcome, start), nil
-		}
-		if err == nil {
-			s.metrics.resubmitted.Inc()
-			err = clientwire.Sleep(ctx, min(time.Duration(staleCount)*time.Millisecond, maxStaleBackoff))
-			if err == nil {
-				continue
+	return nil, nil
+}
+
+var errClosedAfterSubmission = fmt.Errorf("node stopped after it had submitted the transaction: %w", object.ErrUnknownOutcome)
+
+// finishSubmission handles the outcome of the first submission without blocking.
+func (c *commitCall) finishSubmission(transaction *object.Transaction, outcome object.Outcome, err error) {
+	switch {
+	case err != nil:
+		c.finish(nil, err)
+	case outcome.Status == object.StatusApplied || outcome.Status == object.StatusConflict:
+		c.finish(c.newReply(c.server.ctx, transaction, outcome), nil)
+	default:
+		c.finishOnWorker(errClosedAfterSubmission, func(ctx context.Context) (codec.Message, error) {
+			if outcome.Status == object.StatusStale {
+				return c.submitUntilDecided(ctx, 1)
 			}
-		} else if staleCount == 0 {
-			return nil, err
-		}
-		// A stale submission is not recorded, so a duplicate of it may still apply.
-		return nil, fmt.Errorf("transaction %x after a stale submission: %s: %w", commit.ID, err.Error(), object.ErrUnknownOutcome)
+			return c.newReply(ctx, transaction, outcome), nil
+		})
 	}
 }
 
-func (s *Server) submitOnce(ctx context.Context, commit *clientwire.CommitRequest, wasStale bool) (*object.Transaction, object.Outcome, error) {
-	transaction, err := s.prepareTransaction(ctx, commit, wasStale)
-	if err != nil {
-		return nil, object.Outcome{}, err
+// submitUntilDecided continues after staleCount submissions that were stale.
+func (c *commitCall) submitUntilDecided(ctx context.Context, staleCount int) (codec.Message, error) {
+	for ; ; staleCount++ {
+		transaction, outcome, err := c.submitOnce(ctx, staleCount)
+		switch {
+		case err == nil && outcome.Status != object.StatusStale:
+			return c.newReply(ctx, transaction, outcome), nil
+		case err != nil && staleCount == 0:
+			return nil, err
+		case err != nil:
+			// A stale submission is not recorded, so a duplicate of it may still apply.
+			return nil, fmt.Errorf("transaction %x after a stale submission: %s: %w", c.request.ID, err.Error(), object.ErrUnknownOutcome)
+		}
 	}
-	outcome, err := s.config.Metadata.Submit(ctx, transaction)
+}
+
+func (c *commitCall) submitOnce(ctx context.Context, staleCount int) (transaction *object.Transaction, outcome object.Outcome, err error) {
+	const maxStaleBackoff = 50 * time.Millisecond
+	s := c.server
+	if staleCount > 0 {
+		s.metrics.resubmitted.Inc()
+		err = clientwire.Sleep(ctx, min(time.Duration(staleCount-1)*time.Millisecond, maxStaleBackoff))
+	}
+	if err == nil {
+		transaction, err = s.prepareTransaction(ctx, &c.request)
+	}
+	if err == nil {
+		err = s.attachHints(ctx, transaction, staleCount > 0)
+	}
+	if err == nil {
+		outcome, err = s.config.Metadata.Submit(ctx, transaction)
+	}
 	return transaction, outcome, err
 }
 
-func (s *Server) finishCommit(ctx context.Context, transaction *object.Transaction, outcome object.Outcome, start time.Time) codec.Message {
-	s.metrics.commitSeconds.Observe(time.Since(start).Seconds())
+// newReply does not block if the transaction was applied or had a conflict.
+func (c *commitCall) newReply(ctx context.Context, transaction *object.Transaction, outcome object.Outcome) codec.Message {
+	s := c.server
+	s.metrics.commitSeconds.Observe((readClock() - c.start).Seconds())
 	reply := &clientwire.CommitReply{Outcome: outcome}
 	if outcome.Status != object.StatusApplied {
 		s.metrics.conflicts.Inc()

@@ -60,14 +60,16 @@ func mergeRanges(ranges []byteRange) (merged []byteRange) {
 	return merged
 }
 
-// attachHints supplies the stored bytes that conditions and counters read. It
-// skips keys that were inline a moment ago, which spares a hot key a lookup per
-// commit, unless a submission has proved that guess wrong.
+// getMissingBytes returns the bytes that may need a hint. It skips keys that were
+// inline a moment ago, which spares a hot key a lookup per commit, unless a
+// submission has proved that guess wrong.
+func (s *Server) getMissingBytes(transaction *object.Transaction, wasStale bool) []neededBytes {
+	return slices.DeleteFunc(getNeededBytes(transaction), func(need neededBytes) bool { return !wasStale && s.inlineKeys.Contains(need.key) })
+}
+
+// attachHints supplies the stored bytes that conditions and counters read.
 func (s *Server) attachHints(ctx context.Context, transaction *object.Transaction, wasStale bool) error {
-	needs := getNeededBytes(transaction)
-	if !wasStale {
-		needs = slices.DeleteFunc(needs, func(need neededBytes) bool { return s.inlineKeys.Contains(need.key) })
-	}
+	needs := s.getMissingBytes(transaction, wasStale)
 	if len(needs) == 0 {
 		return nil
 	}

@@ -9,9 +9,9 @@ import (
 	"tierstore.example/tierstore/internal/object"
 )
 
-// prepareTransaction resolves the tickets and sources of commit and attaches
-// hints. It has no effect on any object.
-func (s *Server) prepareTransaction(ctx context.Context, commit *clientwire.CommitRequest, wasStale bool) (*object.Transaction, error) {
+// prepareTransaction resolves the tickets and sources of commit. It has no effect
+// on any object, and blocks only if there are sources.
+func (s *Server) prepareTransaction(ctx context.Context, commit *clientwire.CommitRequest) (*object.Transaction, error) {
 	transaction := &object.Transaction{
 		ID: commit.ID, Deadline: commit.Deadline, WallTime: commit.WallTime,
 		Conditions: slices.Clip(commit.Conditions), Mutations: make([]object.Mutation, len(commit.Mutations)),
@@ -40,7 +40,7 @@ func (s *Server) prepareTransaction(ctx context.Context, commit *clientwire.Comm
 			return nil, err
 		}
 	}
-	return transaction, s.attachHints(ctx, transaction, wasStale)
+	return transaction, nil
 }
 
 // maxTransactionExtents is about what fits object.MaxTransactionSize. It stops a

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,12 +22,44 @@ const maxImmediateReadSize = 128 << 10
 
 // readCall is the state of one ReadRequest.
 type readCall struct {
+	task
+	start   time.Duration
 	request clientwire.ReadRequest
 	reply   clientwire.ReadReply
+	lookups []lookup
+	// pendingCount is the number of lookups that have not ended.
+	pendingCount atomic.Int64
 	// replySize counts the content and layout bytes claimed by the results.
 	replySize atomic.Int64
-	// single backs reply.Results for the usual request with one read.
-	single [1]clientwire.Result
+
+	// These back the slices of the usual request, which has one read.
+	singleRead   [1]clientwire.Read
+	singleResult [1]clientwire.Result
+	singleLookup [1]lookup
+	// finishFirstLookup is bound once, so that a reused call allocates nothing.
+	finishFirstLookup func(object.LookupResult, error)
+}
+
+type lookup struct {
+	object.LookupResult
+	err error
+}
+
+var readCallPool sync.Pool
+
+func newReadCall() *readCall {
+	call, isReused := readCallPool.Get().(*readCall)
+	if !isReused {
+		call = new(readCall)
+		call.finishFirstLookup = func(result object.LookupResult, err error) { call.finishLookup(0, result, err) }
+	}
+	call.start, call.request.Reads = readClock(), call.singleRead[:0]
+	return call
+}
+
+func (c *readCall) release() {
+	*c = readCall{finishFirstLookup: c.finishFirstLookup}
+	readCallPool.Put(c)
 }
 
 func checkReads(request *transport.Request, reads []clientwire.Read) error {
@@ -45,10 +78,10 @@ func checkReads(request *transport.Request, reads []clientwire.Read) error {
 	return nil
 }
 
-// handleRead answers on the reader goroutine if memory holds everything, and
-// otherwise hands the remaining reads to a worker.
+// handleRead answers on the reader goroutine if memory holds everything. Otherwise
+// the last lookup to end answers, or hands the reads that need I/O to a worker.
 func (s *Server) handleRead(request *transport.Request) {
-	start, call := time.Now(), new(readCall)
+	call := newReadCall()
 	if !s.decodeRequest(request, &call.request) {
 		return
 	}
@@ -57,25 +90,77 @@ func (s *Server) handleRead(request *transport.Request) {
 		s.failRequest(request, err)
 		return
 	}
-	if call.reply.Results = call.single[:]; len(reads) != 1 {
-		call.reply.Results = make([]clientwire.Result, len(reads))
+	if call.server, call.reply.Results, call.lookups = s, call.singleResult[:], call.singleLookup[:]; len(reads) != 1 {
+		call.reply.Results, call.lookups = make([]clientwire.Result, len(reads)), make([]lookup, len(reads))
 	}
-	doneCount := 0
+	knownCount := 0
 	if call.request.At == 0 && !s.isDraining.Load() {
-		for doneCount < len(reads) && s.tryRead(call, doneCount) {
-			doneCount++
+		for knownCount < len(reads) && call.tryLookup(knownCount) {
+			knownCount++
 		}
 	}
-	if doneCount == len(reads) {
-		request.Reply(s.finishRead(call, start))
+	if knownCount == len(reads) {
+		if filledCount := call.fillFromMemory(); filledCount == len(reads) {
+			request.Reply(call.finishReply())
+			call.release()
+		} else if call.admit(s, request, s.reads) {
+			call.fillOnWorker(filledCount)
+		}
+	} else if call.admit(s, request, s.reads) {
+		call.startLookups(knownCount)
+	}
+}
+
+func (c *readCall) tryLookup(index int) (isKnown bool) {
+	read, result := &c.request.Reads[index], &c.lookups[index]
+	if read.NeedsValidity {
+		result.Record, result.Validity, isKnown = c.server.config.Metadata.TryLookupLeased(read.Key)
+	} else {
+		result.Record, isKnown = c.server.config.Metadata.TryLookup(read.Key)
+	}
+	return isKnown
+}
+
+// startLookups starts those from index first. The call may be reused as soon as
+// the last one has started.
+func (c *readCall) startLookups(first int) {
+	metadata, reads, at := c.server.config.Metadata, c.request.Reads, c.request.At
+	c.pendingCount.Store(int64(len(reads) - first))
+	for index := first; index < len(reads); index++ {
+		done := c.finishFirstLookup
+		if index := index; index > 0 { //nolint:copyloopvar // The closure would move the loop variable to the heap.
+			done = func(result object.LookupResult, err error) { c.finishLookup(index, result, err) }
+		}
+		metadata.StartLookup(reads[index].Key, at, reads[index].NeedsValidity, done)
+	}
+}
+
+func (c *readCall) finishLookup(index int, result object.LookupResult, err error) {
+	if c.lookups[index] = (lookup{result, err}); c.pendingCount.Add(-1) > 0 {
 		return
 	}
-	first := doneCount
-	s.startTask(request, s.reads, func(ctx context.Context) (codec.Message, error) {
-		if err := runParallel(len(reads)-first, func(index int) error { return s.performRead(ctx, call, first+index) }); err != nil {
+	if filledCount := c.fillFromMemory(); filledCount < len(c.lookups) {
+		c.fillOnWorker(filledCount)
+		return
+	}
+	c.finish(c.finishReply(), nil)
+	c.release()
+}
+
+// fillFromMemory sets results until one would block, and returns their number.
+func (c *readCall) fillFromMemory() (count int) {
+	for count < len(c.lookups) && c.tryFillResult(count) {
+		count++
+	}
+	return count
+}
+
+func (c *readCall) fillOnWorker(first int) {
+	c.finishOnWorker(errDraining, func(ctx context.Context) (codec.Message, error) {
+		if err := runParallel(len(c.lookups)-first, func(index int) error { return c.performRead(ctx, first+index) }); err != nil {
 			return nil, err
 		}
-		return s.finishRead(call, start), nil
+		return c.finishReply(), nil
 	})
 }
 
@@ -101,14 +186,14 @@ func runParallel(count int, task func(index int) error) error {
 	return group.Wait()
 }
 
-func (s *Server) finishRead(call *readCall, start time.Time) codec.Message {
-	for index := range call.reply.Results {
-		if result := &call.reply.Results[index]; !result.IsDeferred {
-			s.metrics.countRead(result.Tier, len(result.Data))
+func (c *readCall) finishReply() codec.Message {
+	for index := range c.reply.Results {
+		if result := &c.reply.Results[index]; !result.IsDeferred {
+			c.server.metrics.countRead(result.Tier, len(result.Data))
 		}
 	}
-	s.metrics.readSeconds.Observe(time.Since(start).Seconds())
-	return &call.reply
+	c.server.metrics.readSeconds.Observe((readClock() - c.start).Seconds())
+	return &c.reply
 }
 
 // planRead returns the number of content bytes that answer read, and whether
@@ -125,38 +210,40 @@ func planRead(read *clientwire.Read, record *object.Record) (length int64, needs
 	return length, read.NeedsLayout && length < record.Size
 }
 
-// tryRead performs one read without blocking, or returns false.
-func (s *Server) tryRead(call *readCall, index int) bool {
-	read, result := &call.request.Reads[index], &call.reply.Results[index]
-	record, isKnown := s.config.Metadata.TryLookup(read.Key)
-	if !isKnown || record == nil {
-		return isKnown
+// resetResult sets the result at index to what its lookup says, without content.
+func (c *readCall) resetResult(index int) *clientwire.Result {
+	found, result := &c.lookups[index], &c.reply.Results[index]
+	if *result = (clientwire.Result{Validity: found.Validity}); found.Record != nil {
+		result.Info, result.Tier = found.Record.Info, found.Tier
 	}
-	length, needsLayout := planRead(read, record)
-	if needsLayout || call.replySize.Load()+length > maxImmediateReadSize {
+	return result
+}
+
+// tryFillResult completes one read without blocking, or returns false.
+func (c *readCall) tryFillResult(index int) bool {
+	read, found, result := &c.request.Reads[index], &c.lookups[index], c.resetResult(index)
+	length, needsLayout := planRead(read, found.Record)
+	if found.err != nil || needsLayout || c.replySize.Load()+length > maxImmediateReadSize {
 		return false
 	}
 	if length > 0 {
-		if result.Data, isKnown = s.config.Storage.TryRead(record.Value, read.Offset, length); !isKnown && !read.IsOptional {
+		var isInMemory bool
+		if result.Data, isInMemory = c.server.config.Storage.TryRead(found.Record.Value, read.Offset, length); !isInMemory && !read.IsOptional {
 			return false
 		}
 	}
-	result.Info = record.Info
-	call.replySize.Add(length)
+	c.replySize.Add(length)
 	return true
 }
 
 // performRead repeats a read whose blocks were collected after its lookup.
-func (s *Server) performRead(ctx context.Context, call *readCall, index int) error {
+func (c *readCall) performRead(ctx context.Context, index int) error {
 	const maxAttempts = 3
-	read := &call.request.Reads[index]
+	read, found := &c.request.Reads[index], &c.lookups[index]
 	for attempt := 1; ; attempt++ {
-		record, tier, err := s.config.Metadata.Lookup(ctx, read.Key, call.request.At)
-		if err == nil && record != nil {
-			call.reply.Results[index] = clientwire.Result{Info: record.Info, Tier: tier}
-			err = s.fillResult(ctx, call, index, record)
-		} else {
-			call.reply.Results[index] = clientwire.Result{}
+		err := found.err
+		if c.resetResult(index); err == nil && found.Record != nil {
+			err = c.server.fillResult(ctx, c, index, found.Record)
 		}
 		if err == nil {
 			return nil
@@ -164,6 +251,8 @@ func (s *Server) performRead(ctx context.Context, call *readCall, index int) err
 		if !errors.Is(err, object.ErrExpired) || attempt == maxAttempts {
 			return fmt.Errorf("read key %q: %w", read.Key, err)
 		}
+		found.Validity = 0
+		found.Record, found.Tier, found.err = c.server.config.Metadata.Lookup(ctx, read.Key, c.request.At)
 	}
 }
 
@@ -188,50 +277,4 @@ func (s *Server) fillResult(ctx context.Context, call *readCall, index int, reco
 	data, tier, err := s.readRange(ctx, record.Value, read.Offset, length)
 	result.Data, result.Tier = data, max(result.Tier, tier)
 	return err
-}
-
-// readRange reads a range that lies inside value and is at most MaxReadSize long.
-func (s *Server) readRange(ctx context.Context, value object.Value, offset, length int64) ([]byte, object.Tier, error) {
-	if length == 0 {
-		return nil, object.TierMemory, nil
-	}
-	if length > maxImmediateReadSize {
-		if err := s.replyBuffers.Acquire(ctx, length); err != nil {
-			return nil, 0, fmt.Errorf("wait for a buffer of %d bytes: %w", length, object.ErrOverloaded)
-		}
-		defer s.replyBuffers.Release(length)
-	}
-	return s.config.Storage.Read(ctx, value, offset, length)
-}
-
-func (s *Server) readValue(ctx context.Context, _ *transport.Request, segments *clientwire.Value) (codec.Message, error) {
-	var size int64
-	value := make(object.Value, len(*segments))
-	for index := range value {
-		var err error
-		segment := &(*segments)[index]
-		if size += segment.Length; size > clientwire.MaxReadSize || segment.Source != nil {
-			return nil, fmt.Errorf("value exceeds %d bytes or names a source key: %w", clientwire.MaxReadSize, object.ErrInvalid)
-		}
-		if value[index], err = s.signer.importSegment(segment); err != nil {
-			return nil, err
-		}
-	}
-	// Cache units follow extent boundaries, so the outer extents regain their full ranges.
-	var offset int64
-	if last := len(value) - 1; last >= 0 {
-		if segment := &(*segments)[last]; segment.Ticket != nil {
-			value[last].Length = segment.Ticket.Length - segment.Offset
-		}
-		if segment := &(*segments)[0]; segment.Ticket != nil {
-			offset = segment.Offset
-			value[0].Offset, value[0].Length = value[0].Offset-offset, value[0].Length+offset
-		}
-	}
-	data, tier, err := s.readRange(ctx, value, offset, size)
-	if err != nil {
-		return nil, err
-	}
-	s.metrics.countRead(tier, len(data))
-	return &clientwire.DataReply{Tier: tier, Data: data}, nil
 }

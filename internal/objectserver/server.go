@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -67,12 +68,11 @@ type Server struct {
 	// replyBuffers bounds the content that reads are assembling.
 	replyBuffers *semaphore.Weighted
 
-	ctx          context.Context
-	cancel       context.CancelFunc
-	deadlines    deadlineContexts
-	workers      workerPool
-	isDraining   atomic.Bool
-	requestCount atomic.Uint32
+	ctx        context.Context
+	cancel     context.CancelFunc
+	deadlines  deadlineContexts
+	workers    workerPool
+	isDraining atomic.Bool
 
 	inlineKeys *clientwire.RecentKeys
 	turns      turnTable
@@ -108,11 +108,10 @@ func New(config Config) (*Server, error) {
 	s.deadlines = deadlineContexts{parent: s.ctx, origin: time.Now(), contexts: make(map[time.Duration]context.Context)}
 	for method, handler := range map[transport.Method]transport.Handler{
 		clientwire.MethodHello:       s.handleHello,
-		clientwire.MethodRead:        s.handleRead,
 		clientwire.MethodReadValue:   newHandler(s, s.downloads, s.readValue),
 		clientwire.MethodList:        newHandler(s, s.reads, s.listKeys),
 		clientwire.MethodSnapshot:    newHandler(s, s.reads, s.getSnapshot),
-		clientwire.MethodCommit:      newHandler(s, s.commits, s.commitTransaction),
+		clientwire.MethodCommit:      s.handleCommit,
 		clientwire.MethodUpload:      newHandler(s, s.uploads, s.uploadBlock),
 		clientwire.MethodAcquireTurn: s.handleAcquireTurn,
 		clientwire.MethodReleaseTurn: s.handleReleaseTurn,
@@ -120,24 +119,11 @@ func New(config Config) (*Server, error) {
 		clientwire.MethodScan:        newHandler(s, s.reads, s.continueScan),
 		clientwire.MethodUsage:       newHandler(s, s.reads, s.getUsage),
 	} {
-		config.Network.Handle(method, transport.AccessClient, func(request *transport.Request) {
-			handler(request)
-			s.yieldIfDue(request)
-		})
+		config.Network.Handle(method, transport.AccessClient, s.withYield(handler))
 	}
+	config.Network.HandleTransient(clientwire.MethodRead, transport.AccessClient, s.withYield(s.handleRead))
 	s.workers.run(s.runJanitor)
 	return s, nil
-}
-
-// yieldIfDue keeps the Go scheduler's queues short under overload, so that leases
-// and elections run on time. A reader goroutine with a backlog would otherwise
-// run for 10 ms at a time and make thousands of workers runnable. The backlog
-// stays in the socket, where the client's probes measure it.
-func (s *Server) yieldIfDue(request *transport.Request) {
-	const requestsPerYield, maxUnstartedTasks = 32, 32
-	if s.requestCount.Add(1)%requestsPerYield == 0 || s.workers.unstartedCount.Load() > maxUnstartedTasks {
-		request.Yield()
-	}
 }
 
 // Drain makes clients move to other nodes, and returns once the requests in
@@ -191,49 +177,11 @@ func (s *Server) failRequest(request *transport.Request, err error) {
 
 // decodeRequest fails request and returns false if its payload is malformed.
 func (s *Server) decodeRequest(request *transport.Request, message codec.Message) bool {
-	err := codec.Decode(request.Payload, message)
+	err := decodePayload(request, message)
 	if err != nil {
-		s.failRequest(request, fmt.Errorf("%w: %w", err, object.ErrInvalid))
+		s.failRequest(request, err)
 	}
 	return err == nil
-}
-
-// startTask answers request by running serve on a worker, if limiter admits it.
-func (s *Server) startTask(request *transport.Request, limiter *admission.Limiter, serve func(context.Context) (codec.Message, error)) {
-	size := int64(len(request.Payload))
-	if err := limiter.Acquire(size); err != nil {
-		s.failRequest(request, err)
-		return
-	}
-	// The check follows Acquire, so that Drain misses no request.
-	err := s.checkServing()
-	if err == nil && s.workers.run(func() {
-		defer limiter.Release(size)
-		if reply, err := serve(s.deadlines.getContext(request.Deadline)); err != nil {
-			s.failRequest(request, err)
-		} else {
-			request.Reply(reply)
-		}
-	}) {
-		return
-	}
-	limiter.Release(size)
-	s.failRequest(request, cmp.Or(err, errDraining))
-}
-
-// newHandler returns a handler that decodes a T and serves it on a worker.
-func newHandler[T any, P codec.MessagePointer[T]](
-	s *Server, limiter *admission.Limiter, serve func(context.Context, *transport.Request, P) (codec.Message, error),
-) transport.Handler {
-	return func(request *transport.Request) {
-		s.startTask(request, limiter, func(ctx context.Context) (codec.Message, error) {
-			message := P(new(T))
-			if err := codec.Decode(request.Payload, message); err != nil {
-				return nil, fmt.Errorf("%w: %w", err, object.ErrInvalid)
-			}
-			return serve(ctx, request, message)
-		})
-	}
 }
 
 func (s *Server) handleHello(request *transport.Request) {
@@ -249,6 +197,31 @@ func (s *Server) handleHello(request *transport.Request) {
 	case err != nil || reply.LogTime == 0:
 		request.Fail(cmp.Or(err, errNotServing))
 	default:
+		reply.LocalPartitions = getLocalPartitions(s.config.Cluster.GetMap(), s.config.Self)
 		request.Reply(&reply)
 	}
+}
+
+// getLocalPartitions returns clientwire.HelloReply.LocalPartitions. Where most of
+// a site's nodes run no executor, it is nil, so that they share the site's load.
+func getLocalPartitions(clusterMap *cluster.Map, id cluster.NodeID) []bool {
+	self, majority := clusterMap.GetNode(id), 0
+	if self == nil || !self.Metadata || !clusterMap.IsActive(id) {
+		return nil
+	}
+	for index := range clusterMap.Nodes {
+		if node := &clusterMap.Nodes[index]; node.Site == self.Site && node.Metadata {
+			majority++
+		} else if node.Site == self.Site {
+			majority--
+		}
+	}
+	if majority < 0 {
+		return nil
+	}
+	isLocal := make([]bool, len(clusterMap.Partitions))
+	for partition, nodes := range clusterMap.Partitions {
+		isLocal[partition] = slices.Contains(nodes, id)
+	}
+	return isLocal
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tierstore.example/tierstore/internal/codec"
@@ -26,8 +27,10 @@ var (
 
 // callTable holds the calls that await a reply. One timer serves all deadlines.
 type callTable struct {
-	mutex  sync.Mutex
-	calls  map[uint32]pendingCall
+	mutex sync.Mutex
+	calls map[uint32]pendingCall
+	// count is len(calls), for readers without the mutex.
+	count  atomic.Int64
 	lastID uint32
 	timer  *time.Timer
 	// timerDeadline is when timer fires, or zero if it is not running.
@@ -57,6 +60,7 @@ func (t *callTable) add(timeout time.Duration, done func([]byte, error)) (uint32
 	}
 	t.lastID++
 	t.calls[t.lastID] = call
+	t.count.Store(int64(len(t.calls)))
 	t.scheduleExpiry(call.deadline)
 	return t.lastID, nil
 }
@@ -86,6 +90,7 @@ func (t *callTable) expireCalls() {
 			earliest = min(earliest, call.deadline)
 		}
 	}
+	t.count.Store(int64(len(t.calls)))
 	t.timerDeadline = 0
 	t.scheduleExpiry(max(earliest, now+minExpiryInterval))
 	t.mutex.Unlock()
@@ -94,17 +99,12 @@ func (t *callTable) expireCalls() {
 	}
 }
 
-func (t *callTable) hasPending() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return len(t.calls) > 0
-}
-
 // remove returns the callback of call id, or nil if the call has completed.
 func (t *callTable) remove(id uint32) func([]byte, error) {
 	t.mutex.Lock()
 	done := t.calls[id].done
 	delete(t.calls, id)
+	t.count.Store(int64(len(t.calls)))
 	t.mutex.Unlock()
 	return done
 }
@@ -134,6 +134,7 @@ func (t *callTable) close(outcome, cause error) {
 	t.mutex.Lock()
 	calls := t.calls
 	t.calls, t.closeErr = nil, cause
+	t.count.Store(0)
 	if t.timer != nil {
 		t.timer.Stop()
 	}

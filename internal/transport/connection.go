@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tierstore.example/tierstore/internal/codec"
@@ -18,6 +19,9 @@ const (
 	// pause of this process does not close healthy connections.
 	probeInterval       = 250 * time.Millisecond
 	maxUnansweredProbes = 8
+	// framesPerYield keeps the reader of a client with a backlog from running for
+	// the scheduler's whole 10 ms, which would delay leases and elections.
+	framesPerYield = 64
 )
 
 var errPeerSilent = fmt.Errorf("peer was silent for %v", maxUnansweredProbes*probeInterval)
@@ -35,7 +39,9 @@ type connection struct {
 	// sentCounters is nil in a client.
 	sentCounters *trafficCounters
 	calls        callTable
-	closed       chan struct{}
+	// unansweredCount is the calls that the accepting side has yet to reply to.
+	unansweredCount atomic.Int64
+	closed          chan struct{}
 
 	// attach sets these fields before the reader starts.
 	socket     *socket
@@ -69,7 +75,7 @@ func (c *connection) attach(established *session) bool {
 	}
 	c.socket, c.tls, c.credential, c.isFlushing = socket, established.tls, established.credential, false
 	c.startProbing()
-	c.flushAndUnlock(true)
+	c.flushAndUnlock(flushNow)
 	return true
 }
 
@@ -108,6 +114,7 @@ func (c *connection) startCall(method Method, request codec.Message, timeout tim
 }
 
 func (c *connection) sendReply(kind frameKind, callID uint32, message codec.Message) {
+	c.unansweredCount.Add(-1)
 	if c.enqueue(frameHeader{kind: kind, callID: callID}, message, maxQueuedReplyBytes) != nil {
 		// An error such as ErrOverloaded would claim that the handler did nothing.
 		_ = c.enqueue(frameHeader{kind: frameReplyDropped, callID: callID}, nil, 2*maxQueuedReplyBytes)
@@ -116,38 +123,71 @@ func (c *connection) sendReply(kind frameKind, callID uint32, message codec.Mess
 
 // readFrames dispatches frames until the connection fails, then closes it.
 func (c *connection) readFrames() {
-	reader := bufio.NewReaderSize(c.tls, 1<<10)
+	reader, transient := bufio.NewReaderSize(c.tls, 1<<10), new(Request)
 	for {
-		header, payload, err := readFrame(reader)
-		if err != nil {
+		if err := c.readFrame(reader, transient); err != nil {
 			c.close(err)
 			return
-		}
-		switch {
-		case header.kind == framePing:
-			_ = c.enqueue(frameHeader{kind: framePong}, nil, 2*maxQueuedReplyBytes)
-		case header.kind == framePong:
-		case header.kind > frameCall:
-			c.calls.complete(header.kind, header.callID, payload)
-		case c.peer == nil:
-			c.network.dispatch(header, payload, c.credential, c)
 		}
 	}
 }
 
-func readFrame(reader *bufio.Reader) (frameHeader, []byte, error) {
-	data, err := reader.Peek(headerBytes)
+// readFrame handles one frame. A transient handler gets it in transient.
+func (c *connection) readFrame(reader *bufio.Reader, transient *Request) error {
+	header, err := readHeader(reader)
 	if err != nil {
-		return frameHeader{}, nil, err
+		return err
 	}
-	header, err := parseHeader(data)
+	isRequest := header.kind <= frameCall && c.peer == nil
+	var registered *registeredHandler
+	if isRequest {
+		registered = c.network.handlers[header.method].Load()
+	}
+	isTransient := registered != nil && registered.isTransient
+	payload, err := readPayload(reader, int(header.payloadBytes), isTransient)
+	switch {
+	case err != nil:
+		return err
+	case isRequest:
+		request := transient
+		if !isTransient {
+			request = new(Request)
+		}
+		if *request = (Request{Payload: payload, Credential: c.credential}); header.kind == frameCall {
+			c.unansweredCount.Add(1)
+		}
+		c.network.dispatch(registered, header, request, c)
+		if c.socket.framesSinceWait++; c.socket.framesSinceWait%framesPerYield == 0 && c.credential.Node == 0 {
+			c.yield()
+		}
+	case header.kind == framePing:
+		_ = c.enqueue(frameHeader{kind: framePong}, nil, 2*maxQueuedReplyBytes)
+	case header.kind > frameCall && header.kind != framePong:
+		c.calls.complete(header.kind, header.callID, payload)
+	}
+	return nil
+}
+
+func readHeader(reader *bufio.Reader) (frameHeader, error) {
+	data, err := readPayload(reader, headerBytes, true)
 	if err != nil {
-		return header, nil, err
+		return frameHeader{}, err
 	}
-	_, _ = reader.Discard(headerBytes) // Peek has buffered these bytes.
-	payload := make([]byte, header.payloadBytes)
+	return parseHeader(data)
+}
+
+// readPayload returns the next size bytes. If mayAlias is set, they are valid
+// only until the next read.
+func readPayload(reader *bufio.Reader, size int, mayAlias bool) (payload []byte, err error) {
+	if mayAlias && size <= reader.Size() {
+		if payload, err = reader.Peek(size); err == nil {
+			_, err = reader.Discard(size)
+		}
+		return payload, err
+	}
+	payload = make([]byte, size)
 	_, err = io.ReadFull(reader, payload)
-	return header, payload, err
+	return payload, err
 }
 
 // startProbing arms dead-connection detection. The caller holds c.mutex.
@@ -165,7 +205,7 @@ func (c *connection) startProbing() {
 }
 
 func (c *connection) probe() {
-	hasCalls := c.calls.hasPending()
+	hasCalls := c.calls.count.Load() > 0
 	c.mutex.Lock()
 	if c.closeErr != nil || c.socket.hasProgressed.Load() {
 		if c.isProbing = false; hasCalls && c.closeErr == nil {

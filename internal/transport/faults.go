@@ -1,16 +1,8 @@
 package transport
 
 import (
-	"fmt"
-	"os"
 	"slices"
-	"sort"
-	"sync"
-	"syscall"
 	"time"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/faulttable"
 	"tierstore.example/tierstore/internal/security"
@@ -28,9 +20,8 @@ const (
 // holds frames back, as TCP does: they arrive late unless the connection is
 // declared dead first.
 type faultyLink struct {
-	table     *faulttable.Table
-	scheduler *delayScheduler
-	from, to  *security.Credential
+	table    *faulttable.Table
+	from, to *security.Credential
 }
 
 func (l *faultyLink) isCut() bool { return l.table.IsCut(l.from.Node, l.to.Node) }
@@ -44,7 +35,7 @@ func (c *connection) getDelayedBuffer() *frameBuffer {
 	}
 	releaseTime := (readClock() + delay).Round(delayResolution)
 	if len(c.delayed) == 0 {
-		c.link.scheduler.schedule(c, releaseTime)
+		scheduler.schedule(c, releaseTime, (*connection).releaseDelayed)
 	} else if last := c.delayed[len(c.delayed)-1]; last.releaseTime >= releaseTime {
 		return last
 	}
@@ -58,14 +49,14 @@ func (c *connection) getDelayedBuffer() *frameBuffer {
 func (c *connection) releaseDelayed(now time.Duration) {
 	c.mutex.Lock()
 	if len(c.delayed) > 0 && c.link.isCut() {
-		c.link.scheduler.schedule(c, (now + cutPollInterval).Truncate(cutPollInterval))
+		scheduler.schedule(c, (now + cutPollInterval).Truncate(cutPollInterval), (*connection).releaseDelayed)
 		c.mutex.Unlock()
 		return
 	}
 	releasedCount := 0
 	for _, buffer := range c.delayed {
 		if buffer.releaseTime > now {
-			c.link.scheduler.schedule(c, buffer.releaseTime)
+			scheduler.schedule(c, buffer.releaseTime, (*connection).releaseDelayed)
 			break
 		}
 		releasedCount++
@@ -78,81 +69,5 @@ func (c *connection) releaseDelayed(now time.Duration) {
 		}
 	}
 	c.delayed = slices.Delete(c.delayed, 0, releasedCount)
-	c.flushAndUnlock(true)
-}
-
-// delayScheduler calls releaseDelayed on time. It uses a timerfd, because a
-// runtime timer in an idle process is up to a millisecond late.
-type delayScheduler struct {
-	timer *os.File
-	// descriptor is that of timer, and is valid until isClosed.
-	descriptor uintptr
-
-	mutex    sync.Mutex
-	isClosed bool
-	// entries is sorted by time and holds each connection at most once.
-	entries []scheduledRelease
-	// isReleasing says that releaseDue will set the timer before it waits.
-	isReleasing bool
-}
-
-type scheduledRelease struct {
-	time       time.Duration
-	connection *connection
-}
-
-func newDelayScheduler() (*delayScheduler, error) {
-	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
-	if err != nil {
-		return nil, fmt.Errorf("create delay timer: %w", err)
-	}
-	s := &delayScheduler{timer: os.NewFile(uintptr(descriptor), "delay timer"), descriptor: uintptr(descriptor)}
-	raw, err := s.timer.SyscallConn()
-	if err != nil {
-		return nil, fmt.Errorf("create delay timer: %w", err)
-	}
-	// Setting a timerfd clears its readiness, so the callback never has to read it.
-	go raw.Read(s.releaseDue) //nolint:errcheck // It returns when close closes the timer.
-	return s, nil
-}
-
-func (s *delayScheduler) schedule(c *connection, releaseTime time.Duration) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	index := sort.Search(len(s.entries), func(index int) bool { return s.entries[index].time > releaseTime })
-	s.entries = slices.Insert(s.entries, index, scheduledRelease{releaseTime, c})
-	if index == 0 && !s.isReleasing {
-		s.setTimer()
-	}
-}
-
-// setTimer arms the timer for the first entry. The caller holds s.mutex.
-func (s *delayScheduler) setTimer() {
-	if len(s.entries) > 0 && !s.isClosed {
-		setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(s.entries[0].time-readClock(), 1)))}
-		_, _, _ = syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, s.descriptor, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
-	}
-}
-
-func (s *delayScheduler) releaseDue(uintptr) (isDone bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.isReleasing = true
-	for now := readClock(); len(s.entries) > 0 && s.entries[0].time <= now; {
-		due := s.entries[0].connection
-		s.entries = slices.Delete(s.entries, 0, 1)
-		s.mutex.Unlock()
-		due.releaseDelayed(now)
-		s.mutex.Lock()
-	}
-	s.isReleasing = false
-	s.setTimer()
-	return false
-}
-
-func (s *delayScheduler) close() {
-	s.mutex.Lock()
-	s.isClosed = true
-	s.mutex.Unlock()
-	s.timer.Close()
+	c.flushAndUnlock(flushNow)
 }

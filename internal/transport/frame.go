@@ -12,7 +12,7 @@ import (
 )
 
 // protocolName is negotiated by ALPN. Its number is the wire format's version.
-const protocolName = "tierstore/1"
+const protocolName = "tierstore/2"
 
 // MaxPayloadBytes limits one encoded message.
 const MaxPayloadBytes = 32 << 20

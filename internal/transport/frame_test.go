@@ -22,7 +22,12 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add(seed)
 	f.Add(bytes.Repeat([]byte{0xff}, headerBytes))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		header, payload, err := readFrame(bufio.NewReader(bytes.NewReader(data)))
+		reader := bufio.NewReader(bytes.NewReader(data))
+		header, err := readHeader(reader)
+		if err != nil {
+			return
+		}
+		payload, err := readPayload(reader, int(header.payloadBytes), header.method%2 == 0)
 		if err != nil {
 			return
 		}
@@ -48,7 +53,7 @@ func TestUnknownProtocolVersionIsRefused(t *testing.T) {
 	}
 	defer listener.Close()
 	newerConfig := identity.NewServerConfig()
-	newerConfig.NextProtos = []string{"tierstore/2"}
+	newerConfig.NextProtos = []string{protocolName + "0"}
 	go func() {
 		if tcp, err := listener.Accept(); err == nil {
 			_ = tls.Server(tcp, newerConfig).Handshake() // The client's error is what the test checks.

@@ -60,6 +60,9 @@ func runHandshake(ctx context.Context, tcp net.Conn, config *tls.Config, isClien
 			tcp.Close()
 		}
 	}()
+	if err = scheduler.start(); err != nil {
+		return nil, err
+	}
 	s := new(session)
 	if s.socket, err = newSocket(tcp); err != nil {
 		return nil, err

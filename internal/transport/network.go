@@ -39,7 +39,6 @@ type Network struct {
 	self      *security.Credential
 	ctx       context.Context
 	cancel    context.CancelFunc
-	scheduler *delayScheduler
 	mapSource atomic.Pointer[cluster.Source]
 	handlers  [256]atomic.Pointer[registeredHandler]
 	local     localPeer
@@ -57,6 +56,8 @@ type Network struct {
 type registeredHandler struct {
 	access  Access
 	handler Handler
+	// isTransient says that handler keeps neither the request nor its payload.
+	isTransient bool
 }
 
 // New starts accepting connections. A call to a method that has no handler yet
@@ -68,12 +69,6 @@ func New(config Config) (*Network, error) {
 	n := &Network{config: config, self: config.Identity.GetCredential(), accepted: make(map[*connection]struct{})}
 	if n.self.Node == 0 {
 		return nil, fmt.Errorf("credential %q belongs to a client, expected a node: %w", n.self.Name, object.ErrPermission)
-	}
-	if config.Faults != nil {
-		var err error
-		if n.scheduler, err = newDelayScheduler(); err != nil {
-			return nil, err
-		}
 	}
 	n.local.network = n
 	n.ctx, n.cancel = context.WithCancel(context.Background())
@@ -92,7 +87,14 @@ func (n *Network) SetMapSource(source cluster.Source) { n.mapSource.Store(&sourc
 
 // Handle sets the handler of method.
 func (n *Network) Handle(method Method, access Access, handler Handler) {
-	n.handlers[method].Store(&registeredHandler{access, handler})
+	n.handlers[method].Store(&registeredHandler{access: access, handler: handler})
+}
+
+// HandleTransient is Handle without an allocation for each message. The request
+// and its Payload are reused once handler returns, so a handler that replies later
+// keeps a copy of the Request.
+func (n *Network) HandleTransient(method Method, access Access, handler Handler) {
+	n.handlers[method].Store(&registeredHandler{access: access, handler: handler, isTransient: true})
 }
 
 // Send queues a one-way message and reports whether it was accepted. It encodes
@@ -142,9 +144,6 @@ func (n *Network) Close() {
 		c.close(net.ErrClosed)
 	}
 	n.local.calls.close(ErrNoReply, net.ErrClosed)
-	if n.scheduler != nil {
-		n.scheduler.close()
-	}
 }
 
 func (n *Network) getCallStarter(to cluster.NodeID, class Class) callStarter {
@@ -220,7 +219,7 @@ func (n *Network) configureConnection(c *connection, remote *security.Credential
 	}
 	c.sentCounters = &n.sentCounters[remote.Site]
 	if n.config.Faults != nil {
-		c.link = &faultyLink{table: n.config.Faults, scheduler: n.scheduler, from: n.self, to: remote}
+		c.link = &faultyLink{table: n.config.Faults, from: n.self, to: remote}
 	}
 }
 
@@ -237,10 +236,15 @@ func encodePayload(message codec.Message) []byte {
 	return codec.Append(nil, message)
 }
 
+func (l *localPeer) dispatch(header frameHeader, message codec.Message) {
+	n := l.network
+	n.dispatch(n.handlers[header.method].Load(), header, &Request{Payload: encodePayload(message), Credential: n.self}, l)
+}
+
 func (l *localPeer) send(method Method, message codec.Message) bool {
 	isOpen := l.network.ctx.Err() == nil
 	if isOpen {
-		l.network.dispatch(frameHeader{kind: frameOneWay, method: method}, encodePayload(message), l.network.self, l)
+		l.dispatch(frameHeader{kind: frameOneWay, method: method}, message)
 	}
 	return isOpen
 }
@@ -249,7 +253,7 @@ func (l *localPeer) startCall(method Method, request codec.Message, timeout time
 	id, err := l.calls.add(timeout, done)
 	if err == nil {
 		header := frameHeader{kind: frameCall, method: method, callID: id, timeoutMicroseconds: toTimeoutMicroseconds(timeout)}
-		l.network.dispatch(header, encodePayload(request), l.network.self, l)
+		l.dispatch(header, request)
 	}
 	return &l.calls, id, err
 }

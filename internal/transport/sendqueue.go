@@ -62,8 +62,8 @@ func (c *connection) releaseBuffer(buffer *frameBuffer) {
 
 // sendQueue is the sending half of a connection, guarded by its mutex.
 //
-// Invariant: if pending is not empty, then isFlushing or isCorked holds, and the
-// goroutine that set the flag examines pending when it clears the flag.
+// Invariant: if pending is not empty, then isFlushing, isCorked or isHeld holds,
+// and the goroutine that clears the flag examines pending.
 type sendQueue struct {
 	pending []*frameBuffer
 	// delayed holds frames until their injected delay or link cut ends.
@@ -75,7 +75,9 @@ type sendQueue struct {
 	flushing   []*frameBuffer
 	// isCorked holds while the reader dispatches buffered frames, so that their
 	// replies share a write.
-	isCorked      bool
+	isCorked bool
+	// isHeld holds while the scheduler has a call of releaseHeld.
+	isHeld        bool
 	lastFlushTime time.Duration
 	wakeWriter    chan struct{}
 }
@@ -105,7 +107,7 @@ func (c *connection) enqueue(header frameHeader, message codec.Message, limitByt
 	buffer.data, err = appendFrame(buffer.data, header, message)
 	c.queuedBytes.Add(int64(len(buffer.data) - previousBytes))
 	c.startProbing()
-	c.flushAndUnlock(false)
+	c.flushAndUnlock(flushFrame)
 	return err
 }
 
@@ -120,7 +122,7 @@ func (c *connection) cork() {
 func (c *connection) uncork() {
 	c.mutex.Lock()
 	c.isCorked = false
-	c.flushAndUnlock(true)
+	c.flushAndUnlock(flushBatch)
 	for c.peer == nil && c.queuedBytes.Load() >= maxQueuedBytes {
 		select {
 		case <-c.closed:
@@ -135,26 +137,37 @@ func (c *connection) yield() {
 	c.mutex.Lock()
 	wasCorked := c.isCorked
 	c.isCorked = false
-	c.flushAndUnlock(true)
+	c.flushAndUnlock(flushNow)
 	if runtime.Gosched(); wasCorked {
 		c.cork()
 	}
 }
 
+// flushReason says why pending may be ready to be written.
+type flushReason uint8
+
+const (
+	// flushFrame follows one frame, which may be the first of a burst.
+	flushFrame flushReason = iota
+	// flushBatch follows the dispatch of all buffered input.
+	flushBatch
+	// flushNow is never held.
+	flushNow
+)
+
 // flushAndUnlock starts writing pending and releases c.mutex without blocking.
-// isBatchComplete says that no further frame is expected at once.
-func (c *connection) flushAndUnlock(isBatchComplete bool) {
+func (c *connection) flushAndUnlock(reason flushReason) {
 	if len(c.pending) == 0 || c.isFlushing {
 		c.mutex.Unlock()
 		return
 	}
 	isSmall := len(c.pending) == 1 && len(c.pending[0].data) <= maxInlineBytes
-	if c.isCorked && isSmall {
+	if isSmall && (c.isCorked || c.holdPending(reason)) {
 		c.mutex.Unlock()
 		return
 	}
 	c.isFlushing = true
-	if isSmall && (isBatchComplete || readClock()-c.lastFlushTime > burstInterval) {
+	if isSmall && (reason != flushFrame || readClock()-c.lastFlushTime > burstInterval) {
 		if isComplete := c.writePending(false); isComplete && len(c.pending) == 0 {
 			c.isFlushing = false
 			c.mutex.Unlock()

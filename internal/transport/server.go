@@ -13,7 +13,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"tierstore.example/tierstore/internal/object"
-	"tierstore.example/tierstore/internal/security"
 )
 
 const (
@@ -106,15 +105,18 @@ func (n *Network) CloseUnauthorized() {
 	}
 }
 
-func (n *Network) dispatch(header frameHeader, payload []byte, sender *security.Credential, replier replier) {
-	request := &Request{Payload: payload, From: sender.Node, Credential: sender, callID: header.callID}
+// dispatch completes request, which has its Payload and Credential, and passes
+// it to registered, which may be nil.
+func (n *Network) dispatch(registered *registeredHandler, header frameHeader, request *Request, replier replier) {
+	sender := request.Credential
+	request.From, request.callID = sender.Node, header.callID
 	if header.kind == frameCall {
 		request.replier = replier
 	}
 	if header.timeoutMicroseconds != 0 {
 		request.Deadline = processStart.Add(readClock() + time.Duration(header.timeoutMicroseconds)*time.Microsecond)
 	}
-	switch registered := n.handlers[header.method].Load(); {
+	switch {
 	case registered == nil:
 		request.Fail(fmt.Errorf("node %s does not serve method %d: %w", n.self.Name, header.method, object.ErrUnavailable))
 	case !registered.access.Admits(sender):

@@ -31,6 +31,7 @@ type socket struct {
 	// buffered input is exhausted.
 	beforeRead, afterRead func()
 	readBuffer, unread    []byte
+	framesSinceWait       int
 	readErrno             syscall.Errno
 	readCallback          func(descriptor uintptr) bool
 
@@ -59,6 +60,8 @@ func (s *socket) readDescriptor(descriptor uintptr) bool {
 	count, _, errno := syscall.RawSyscall6(syscall.SYS_RECVFROM, descriptor, uintptr(unsafe.Pointer(&s.readBuffer[0])), uintptr(len(s.readBuffer)), 0, 0, 0)
 	if s.readErrno = errno; errno == 0 {
 		s.unread = s.readBuffer[:count]
+	} else {
+		s.framesSinceWait = 0
 	}
 	return errno != syscall.EAGAIN
 }
