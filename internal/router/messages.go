@@ -37,12 +37,15 @@ type heartbeatResponse struct {
 	IsServing bool
 	// State is the encoded control.State, if it is newer than MapVersion.
 	State []byte
+	// IsDelta says that State lists only the nodes that differ from MapVersion.
+	IsDelta bool
 }
 
 func (m *heartbeatResponse) Code(c *codec.Coder) {
 	codec.Uint(c, &m.LogTime)
 	codec.Bool(c, &m.IsServing)
 	codec.Bytes(c, &m.State)
+	codec.Bool(c, &m.IsDelta)
 }
 
 type lookupRequest struct {

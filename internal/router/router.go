@@ -5,7 +5,6 @@ package router
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -25,14 +24,7 @@ import (
 	"tierstore.example/tierstore/internal/transport"
 )
 
-const (
-	heartbeatInterval = 300 * time.Millisecond
-	// heartbeatRetryInterval follows a heartbeat that failed or was not needed.
-	heartbeatRetryInterval = 50 * time.Millisecond
-	// heartbeatValidity is how long a successful heartbeat keeps IsServing true.
-	heartbeatValidity = 1500 * time.Millisecond
-	commandTimeout    = 10 * time.Second
-)
+const commandTimeout = 10 * time.Second
 
 // Config configures a Router.
 type Config struct {
@@ -58,6 +50,7 @@ type Router struct {
 
 	clusterMap    atomic.Pointer[cluster.Map]
 	lastHeartbeat atomic.Pointer[heartbeatSample]
+	mapUpdates    mapUpdates
 	// avoidedUntil maps a cluster.NodeID to the time.Time until which it is tried last.
 	avoidedUntil sync.Map
 
@@ -170,48 +163,6 @@ func (r *Router) adoptMap(candidate *cluster.Map) *cluster.Map {
 			return candidate
 		}
 	}
-}
-
-func (r *Router) runHeartbeats(ctx context.Context) {
-	for ctx.Err() == nil {
-		interval := heartbeatRetryInterval
-		if !r.isReplicaServing() && r.sendHeartbeat(ctx) == nil {
-			interval = heartbeatInterval
-		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(interval):
-		}
-	}
-}
-
-func (r *Router) sendHeartbeat(ctx context.Context) error {
-	_, err := r.route(ctx, &call{
-		method: methodHeartbeat, class: transport.ClassControl, hedgeDelay: readHedgeDelay, timeout: heartbeatValidity,
-		request: &heartbeatRequest{Incarnation: r.incarnation, MapVersion: r.GetMap().Version},
-		accept:  r.acceptHeartbeat,
-	})
-	return err
-}
-
-func (r *Router) acceptHeartbeat(payload []byte) error {
-	var response heartbeatResponse
-	if err := codec.Decode(payload, &response); err != nil {
-		return err
-	}
-	if len(response.State) > 0 {
-		state, err := control.DecodeState(response.State)
-		if err != nil {
-			r.config.Logger.Warn("heartbeat response has an invalid cluster state", "error", err)
-			return err
-		}
-		r.adoptMap(&state.Map)
-	}
-	if !response.IsServing {
-		return fmt.Errorf("replica has no roster lease: %w", object.ErrUnavailable)
-	}
-	r.lastHeartbeat.Store(&heartbeatSample{logTime: response.LogTime, receivedAt: time.Now()})
-	return nil
 }
 
 // AddNode adds node to the cluster map.

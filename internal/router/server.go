@@ -18,7 +18,7 @@ const proposalPollInterval = 50 * time.Millisecond
 var errRestarting = fmt.Errorf("metadata replica is restarting: %w", object.ErrUnavailable)
 
 func (r *Router) registerHandlers() {
-	registerHandler(r, methodHeartbeat, serveHeartbeat)
+	registerHandler(r, methodHeartbeat, r.serveHeartbeat)
 	registerHandler(r, methodLookup, serveLookup)
 	registerHandler(r, methodPeek, servePeek)
 	registerHandler(r, methodGetSnapshot, serveGetSnapshot)
@@ -61,23 +61,6 @@ func completeRequest(request *transport.Request, response codec.Message, err err
 
 func getKeyExecutor(local *replica.Replica, key string) (*executor.Executor, object.Timestamp, error) {
 	return local.GetExecutor(local.GetState().GetKeySlots(key))
-}
-
-func serveHeartbeat(local *replica.Replica, request *transport.Request, message *heartbeatRequest) error {
-	state := local.GetState()
-	if node := state.GetNode(request.From); node != nil && !node.Metadata {
-		local.ObserveNode(request.From, message.Incarnation)
-	}
-	response := &heartbeatResponse{IsServing: local.IsServing(), LogTime: local.GetLogTime()}
-	if state.Version <= message.MapVersion {
-		request.Reply(response)
-		return nil
-	}
-	go func() {
-		response.State = state.Encode()
-		request.Reply(response)
-	}()
-	return nil
 }
 
 func serveLookup(local *replica.Replica, request *transport.Request, message *lookupRequest) error {

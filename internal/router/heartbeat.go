@@ -1,0 +1,160 @@
+package router
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/replica"
+	"tierstore.example/tierstore/internal/transport"
+)
+
+const (
+	heartbeatInterval = 300 * time.Millisecond
+	// heartbeatRetryInterval follows a heartbeat that failed or was not needed.
+	heartbeatRetryInterval = 50 * time.Millisecond
+	// heartbeatValidity is how long a successful heartbeat keeps IsServing true.
+	heartbeatValidity = 1500 * time.Millisecond
+	// Nodes that do not serve send one heartbeat per probeIntervalPerNode between
+	// them. Each may cost a handshake and a whole map, and an unpaced burst from
+	// 900 nodes kept the metadata nodes from forming a roster (journal/node-count.md).
+	probeIntervalPerNode = time.Millisecond
+	minProbeInterval     = 20 * time.Millisecond
+)
+
+func (r *Router) runHeartbeats(ctx context.Context) {
+	for ctx.Err() == nil {
+		interval := heartbeatRetryInterval
+		switch {
+		case r.isReplicaServing():
+		case !r.IsServing():
+			r.probeUntilServing(ctx)
+			// The jitter spreads nodes that started together over the interval.
+			interval = rand.N(heartbeatInterval)
+		case r.sendHeartbeat(ctx) == nil:
+			interval = heartbeatInterval
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(interval):
+		}
+	}
+}
+
+func (r *Router) newHeartbeat(known *cluster.Map) *heartbeatRequest {
+	return &heartbeatRequest{Incarnation: r.incarnation, MapVersion: known.Version}
+}
+
+func (r *Router) sendHeartbeat(ctx context.Context) error {
+	known := r.GetMap()
+	_, err := r.route(ctx, &call{
+		method: methodHeartbeat, class: transport.ClassControl, hedgeDelay: readHedgeDelay, timeout: heartbeatValidity,
+		request: r.newHeartbeat(known), accept: func(payload []byte) error { return r.acceptHeartbeat(known, payload) },
+	})
+	return err
+}
+
+// probeUntilServing sends paced heartbeats to one metadata node after another.
+func (r *Router) probeUntilServing(ctx context.Context) {
+	type probeResult struct {
+		known   *cluster.Map
+		payload []byte
+	}
+	results := make(chan probeResult, maxPendingAttempts)
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var order probeOrder
+	for !r.IsServing() {
+		select {
+		case <-ctx.Done():
+			return
+		case result := <-results:
+			// The next probe follows a refusal.
+			_ = r.acceptHeartbeat(result.known, result.payload)
+		case <-timer.C:
+			known := r.GetMap()
+			if node := order.selectNext(known, func(excluded []cluster.NodeID) cluster.NodeID { return r.selectNode(0, excluded) }); node != 0 {
+				r.config.Network.Go(node, transport.ClassControl, methodHeartbeat, r.newHeartbeat(known), heartbeatValidity, func(payload []byte, err error) {
+					if err == nil {
+						select {
+						case results <- probeResult{known, slices.Clone(payload)}:
+						default:
+						}
+					}
+				})
+			}
+			interval := max(minProbeInterval, time.Duration(len(known.Nodes))*probeIntervalPerNode)
+			timer.Reset(interval/2 + rand.N(interval))
+		}
+	}
+}
+
+// probeOrder visits every metadata node, and each site before any site again,
+// so that a lost site delays a node by one probe however many nodes it had.
+type probeOrder struct {
+	probedNodes  []cluster.NodeID
+	isSiteProbed [cluster.SiteCount]bool
+}
+
+// selectNext returns the node that selectBest prefers among those that are due, or zero.
+func (o *probeOrder) selectNext(m *cluster.Map, selectBest func(excluded []cluster.NodeID) cluster.NodeID) cluster.NodeID {
+	for _, reset := range []func(){func() {}, func() { clear(o.isSiteProbed[:]) }, func() { o.probedNodes = nil }} {
+		reset()
+		excluded := slices.Clone(o.probedNodes)
+		for index := range m.Nodes {
+			if node := &m.Nodes[index]; node.Metadata && o.isSiteProbed[node.Site] {
+				excluded = append(excluded, node.ID)
+			}
+		}
+		if node := m.GetNode(selectBest(excluded)); node != nil {
+			o.probedNodes, o.isSiteProbed[node.Site] = append(o.probedNodes, node.ID), true
+			return node.ID
+		}
+	}
+	return 0
+}
+
+// acceptHeartbeat handles the response to a heartbeat that named the version of known.
+func (r *Router) acceptHeartbeat(known *cluster.Map, payload []byte) error {
+	var response heartbeatResponse
+	if err := codec.Decode(payload, &response); err != nil {
+		return err
+	}
+	if len(response.State) > 0 {
+		updated, err := applyMapUpdate(known, mapUpdate{response.State, response.IsDelta})
+		if err != nil {
+			r.config.Logger.Warn("heartbeat response has an invalid cluster state", "error", err)
+			return err
+		}
+		r.adoptMap(updated)
+	}
+	if !response.IsServing {
+		return fmt.Errorf("replica has no roster lease: %w", object.ErrUnavailable)
+	}
+	r.lastHeartbeat.Store(&heartbeatSample{logTime: response.LogTime, receivedAt: time.Now()})
+	return nil
+}
+
+func (r *Router) serveHeartbeat(local *replica.Replica, request *transport.Request, message *heartbeatRequest) error {
+	state := local.GetState()
+	if node := state.GetNode(request.From); node != nil && !node.Metadata {
+		local.ObserveNode(request.From, message.Incarnation)
+	}
+	response := &heartbeatResponse{IsServing: local.IsServing(), LogTime: local.GetLogTime()}
+	if state.Version <= message.MapVersion {
+		request.Reply(response)
+		return nil
+	}
+	knownVersion := message.MapVersion
+	go func() {
+		update := r.mapUpdates.getUpdate(state, knownVersion)
+		response.State, response.IsDelta = update.state, update.isDelta
+		request.Reply(response)
+	}()
+	return nil
+}
