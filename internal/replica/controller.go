@@ -42,7 +42,7 @@ func (r *Replica) adoptState(data []byte) {
 	r.addPeers()
 	r.trackMembership()
 	r.publishServing()
-	r.requestTick()
+	r.wake()
 }
 
 func (r *Replica) observe(node cluster.NodeID) control.Observation {

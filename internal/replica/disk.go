@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"tierstore.example/tierstore/internal/control"
 	"tierstore.example/tierstore/internal/wal"
@@ -24,7 +25,12 @@ type diskState struct {
 	known        []wal.Disk
 	isKnownDirty bool
 	queued       []wal.GroupUpdate
-	isWriting    bool
+	// queuedSize is the bytes of the entries in queued.
+	queuedSize int
+	// isWriteDue says that queued must be written as soon as no write is in progress.
+	isWriting, isWriteDue bool
+	// writeDuration is the time that the last write took.
+	writeDuration time.Duration
 	// afterQueued and afterWriting run once those updates are durable.
 	afterQueued, afterWriting []func()
 }
@@ -117,12 +123,14 @@ func (r *Replica) runWhenDurable(work func()) {
 	}
 }
 
-// startWrite syncs the queued updates, unless a write is in progress.
+// startWrite syncs the queued updates if that is due and no write is in progress.
 func (r *Replica) startWrite() {
 	d := &r.disk
-	if d.isWriting {
+	if d.isWriting || !d.isWriteDue {
 		return
 	}
+	d.isWriteDue, d.queuedSize = false, 0
+	startedAt := r.now
 	update := &wal.Update{Self: r.self.disk, Groups: d.queued}
 	// Remembering peers is no progress, or two idle disks would write for ever.
 	if len(update.Groups) > 0 {
@@ -138,7 +146,7 @@ func (r *Replica) startWrite() {
 			r.stop(err)
 			return
 		}
-		r.self.disk.Sequence = update.Self.Sequence
+		r.self.disk.Sequence, d.writeDuration = update.Self.Sequence, r.now-startedAt
 		for _, change := range update.Groups {
 			if count := len(change.Entries); count > 0 && change.Group < streamCount {
 				r.recordDurable(change.Group, wal.Position{Index: change.Entries[count-1].GetIndex(), Term: change.Entries[count-1].GetTerm()})

@@ -23,8 +23,14 @@ type streamState struct {
 	// lagTarget is the committed index that feedLag waits for.
 	lagTarget uint64
 	// source is the peer that fills the feed, or nil if the local voter does.
-	source                        *peer
-	subscription, subscribedAfter uint64
+	source       *peer
+	subscription uint64
+	// hasRestarted says that a gap restarted the subscription since the last heartbeat.
+	hasRestarted bool
+	// releasedIndex is the last entry that subscribers are due.
+	releasedIndex uint64
+	// responded is the last successful append response that was sent at once.
+	responded wal.Position
 	// checkedCommit and checkedKnown are the feed's indexes at the last heartbeat.
 	checkedCommit, checkedKnown uint64
 	// stuckCount counts the heartbeats since the feed last kept up or advanced.
@@ -54,7 +60,7 @@ func (r *Replica) getReceiver(index int) func(*stream.Entry) {
 	return func(entry *stream.Entry) {
 		r.highest = max(r.highest, entry.Timestamp)
 		r.advanceLogClock(entry.Timestamp.GetLogTime())
-		r.requestTick()
+		r.rewindSubscribers(index, entry.Index)
 		if !entry.HasTransactions() {
 			return
 		}
@@ -96,59 +102,58 @@ func (r *Replica) refillFeed(index int) {
 
 func (r *Replica) recordDurable(index int, durable wal.Position) {
 	if notice, isValid := r.groups[index].GetNotice(durable); isValid && r.config.CommitMode != CommitOnRaft {
-		r.self.streams[index].Notice = notice
+		r.self.status.Streams[index].Notice = notice
 		r.countNotices(index)
 	}
-	r.requestTick()
 }
 
 func (r *Replica) countNotices(index int) {
 	notices := make([]stream.Notice, 0, 2*stream.VoterCount)
 	for _, p := range r.peers {
-		if notice := p.streams[index].Notice; notice.Index > r.feeds[index].GetKnownCommit().Index {
+		if notice := p.status.Streams[index].Notice; notice.Index > r.feeds[index].GetKnownCommit().Index {
 			notices = append(notices, notice)
 		}
 	}
 	r.feeds[index].Commit(stream.FindCommitted(notices))
 }
 
-func (r *Replica) handleStatus(p *peer, statuses *[streamCount]streamStatus) {
-	for index, status := range statuses {
-		hasNotice := status.Notice != p.streams[index].Notice
-		p.streams[index] = status
-		p.receipts.Record(p.disk.Incarnation, index, status.Receipt)
-		r.feeds[index].Commit(status.Commit)
-		if hasNotice {
+// handleStatus records the progress of p's current incarnation.
+func (r *Replica) handleStatus(p *peer, received *status) {
+	if received.SentAt <= p.status.SentAt {
+		return
+	}
+	previous := p.status
+	p.status = *received
+	for index := range received.Streams {
+		progress := &received.Streams[index]
+		p.receipts.Record(p.disk.Incarnation, index, progress.Receipt)
+		r.feeds[index].Commit(progress.Commit)
+		if progress.Notice != previous.Streams[index].Notice && progress.Notice.Index > r.feeds[index].GetKnownCommit().Index {
 			r.countNotices(index)
 		}
-		if transfer := &p.transfers[index]; status.Subscription != transfer.subscription {
-			transfer.subscription, transfer.next = status.Subscription, status.After+1
-		}
-		if status.Subscription != 0 && p.transfers[index].next <= r.feeds[index].GetLast().Index {
-			r.requestTick()
-		}
+	}
+	if received.Parent != previous.Parent {
+		r.chooseParent()
 	}
 }
 
-// reportStreams returns the statuses to send. It raises the reported watermark
+// updateReceipts sets the receipts to send. It raises the reported watermark
 // first, so that reads honor every receipt that a peer can have seen.
-func (r *Replica) reportStreams() [streamCount]streamStatus {
+func (r *Replica) updateReceipts() {
 	reported := object.Timestamp(math.MaxUint64)
 	for index, feed := range r.feeds {
-		receipt, s, status := feed.GetCommitted(), &r.streams[index], &r.self.streams[index]
+		receipt, s, progress := feed.GetCommitted(), &r.streams[index], &r.self.status.Streams[index]
 		if r.config.CommitMode == CommitOnReceipt {
 			receipt = feed.GetLast()
 		}
 		s.highestReceipt = max(s.highestReceipt, receipt.Timestamp)
 		reported = min(reported, s.highestReceipt)
-		status.Receipt, status.Commit, status.LastIndex = receipt.Position, feed.GetCommitted().Position, feed.GetLast().Index
+		progress.Receipt, progress.Commit = receipt.Position, feed.GetCommitted().Position
 	}
 	r.reported.Advance(reported)
-	for index, status := range r.self.streams {
-		r.self.receipts.Record(r.self.disk.Incarnation, index, status.Receipt)
+	for index := range r.self.status.Streams {
+		r.self.receipts.Record(r.self.disk.Incarnation, index, r.self.status.Streams[index].Receipt)
 	}
-	r.computeStable()
-	return r.self.streams
 }
 
 func (r *Replica) computeStable() {
@@ -157,27 +162,33 @@ func (r *Replica) computeStable() {
 	}
 }
 
-// advance draws the consequences of an event: Raft output, feeds, execution and stability.
+// advance draws the consequences of an event and sends the packets that are due.
 func (r *Replica) advance() {
+	r.processEvent()
+	r.sendPackets(nil)
+}
+
+// processEvent carries out Raft's work and advances feeds, execution and stability.
+func (r *Replica) processEvent() {
 	for index := range r.groups {
 		r.processGroup(index)
 	}
 	isTargetReached := true
 	for index, feed := range r.feeds {
 		r.refillFeed(index)
+		r.refillVoter(index)
 		isTargetReached = isTargetReached && feed.GetCommitted().Index >= r.streams[index].lagTarget
-		if feed.GetCommitted().Position != r.self.streams[index].Commit {
-			r.requestTick()
-		}
 	}
 	if isTargetReached {
 		r.feedLag.reach(r.now)
 	}
 	r.findJoin()
 	r.feedExecutors()
+	r.updateReceipts()
 	r.computeStable()
-	if r.isActive() || r.isIdle.Load() && slices.ContainsFunc([]int{0, 1, 2}, r.mustClose) {
-		r.requestTick()
+	r.advanceRound()
+	if r.isIdle.Load() && (r.needsTicks() || slices.ContainsFunc([]int{0, 1, 2}, r.mustClose)) {
+		r.wake()
 	}
 }
 

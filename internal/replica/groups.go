@@ -55,7 +55,7 @@ func (r *Replica) foundCluster() {
 		}
 		updates = append(updates, wal.GroupUpdate{Group: group, Term: genesis.Term, Commit: genesis.Index, Base: base})
 	}
-	r.disk.queued = append(r.disk.queued, updates...)
+	r.disk.queued, r.disk.isWriteDue = append(r.disk.queued, updates...), true
 	r.runWhenDurable(func() {
 		for group := range updates {
 			if err := r.startGroup(&updates[group]); err != nil {
@@ -79,6 +79,10 @@ func (r *Replica) processGroup(index int) {
 		}
 		r.queueUpdates(output.Updates)
 		if hasWork = len(output.Responses) > 0; hasWork {
+			// Only the acknowledgement of a batch may wait for the end of a round.
+			r.disk.isWriteDue = r.disk.isWriteDue || len(r.disk.queued) > 0 && slices.ContainsFunc(output.Responses, func(m *raftpb.Message) bool {
+				return index == controlGroup || m.GetReject() || m.GetType() != raftpb.MsgAppResp && m.GetType() != raftpb.MsgStorageAppendResp
+			})
 			r.runWhenDurable(func() {
 				for _, response := range output.Responses {
 					if response.GetTo() == r.self.disk.ID {
@@ -94,20 +98,24 @@ func (r *Replica) processGroup(index int) {
 				r.config.Logger.Info("elected leader", "group", index, "term", newTerm)
 			}
 			r.publishRoute()
+			r.chooseParent()
 		}
 	}
 }
 
-// queueUpdates schedules a write. Empty batches wait for the tick, so that the
-// three streams share one sync.
+// queueUpdates schedules a write. Batches wait for the end of their round, so
+// that the three streams share one sync, and truncations for any later write.
 func (r *Replica) queueUpdates(updates []wal.GroupUpdate) {
-	r.disk.queued = append(r.disk.queued, updates...)
+	const maxWaitingSize = 1 << 20
+	d := &r.disk
+	d.queued = append(d.queued, updates...)
 	for _, update := range updates {
-		r.requestTick()
-		if slices.ContainsFunc(update.Entries, func(entry *raftpb.Entry) bool { return len(entry.GetData()) > stream.HeaderSize+1 }) {
-			r.startWrite()
-			return
+		isUrgent := len(update.Entries) == 0 && (update.Base == nil || update.DiscardsLog)
+		for _, entry := range update.Entries {
+			d.queuedSize += len(entry.GetData())
+			isUrgent = isUrgent || update.Group == controlGroup || !stream.IsBatch(entry)
 		}
+		d.isWriteDue = d.isWriteDue || isUrgent || d.queuedSize > maxWaitingSize
 	}
 }
 

@@ -340,7 +340,9 @@ func (r *Replica) runExecutor(h *host) {
 		r.feedExecutors()
 		if progress := e.GetProgress(); progress.Missing != 0 {
 			r.subscribeToVerdicts(h, &progress)
-			r.requestTick()
+			if !r.isActive() {
+				r.wake()
+			}
 		}
 	})
 }

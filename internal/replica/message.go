@@ -35,20 +35,53 @@ func (m *message) Code(c *codec.Coder) {
 	codec.Optional(c, &m.Command)
 }
 
-// streamStatus is the sender's progress in one stream.
+// streamStatus is a process's progress in one stream.
 type streamStatus struct {
 	Receipt, Commit wal.Position
 	Notice          stream.Notice
-	// Subscription, if not zero, asks the receiver for the entries after index
-	// After. A new number restarts the transfer. LastIndex acknowledges it.
-	Subscription, After, LastIndex uint64
+	// RelayedIndex is the last entry of a voter that takes its entries from its
+	// parent, or zero if it needs them from the leader.
+	RelayedIndex uint64
 }
 
 func (s *streamStatus) Code(c *codec.Coder) {
 	s.Receipt.Code(c)
 	s.Commit.Code(c)
 	s.Notice.Code(c)
-	codec.Uint(c, &s.Subscription)
+	codec.Uint(c, &s.RelayedIndex)
+}
+
+// status is a process's progress at its own time SentAt. It is a statement of
+// fact, so any process may forward it.
+type status struct {
+	Disk   wal.Disk
+	SentAt time.Duration
+	// Parent is zero for a root of the relay tree.
+	Parent cluster.NodeID
+	// Round is the timestamp through which the process and its descendants have
+	// received and synced every stream. It only times packets.
+	Round   object.Timestamp
+	Streams [streamCount]streamStatus
+}
+
+func (s *status) Code(c *codec.Coder) {
+	s.Disk.Code(c)
+	codec.Int(c, &s.SentAt)
+	codec.Uint(c, &s.Parent)
+	codec.Uint(c, &s.Round)
+	for index := range s.Streams {
+		s.Streams[index].Code(c)
+	}
+}
+
+// subscription asks the receiver for a stream's entries, unless Number is zero.
+type subscription struct {
+	// A new Number restarts the transfer after index After. LastIndex acknowledges it.
+	Number, After, LastIndex uint64
+}
+
+func (s *subscription) Code(c *codec.Coder) {
+	codec.Uint(c, &s.Number)
 	codec.Uint(c, &s.After)
 	codec.Uint(c, &s.LastIndex)
 }
@@ -105,6 +138,7 @@ func (r *report) Code(c *codec.Coder) {
 // chunk is a run of one stream's entries for a subscriber.
 type chunk struct {
 	Stream           uint8
+	Subscription     uint64
 	Previous, Commit wal.Position
 	Entries          []*raftpb.Entry
 	// BaseHeader, if not nil, says that Previous is the sender's base. A receiver
@@ -114,38 +148,39 @@ type chunk struct {
 
 func (k *chunk) Code(c *codec.Coder) {
 	codec.Uint(c, &k.Stream)
+	codec.Uint(c, &k.Subscription)
 	k.Previous.Code(c)
 	k.Commit.Code(c)
 	codec.Slice(c, &k.Entries, wal.CodeEntry)
 	codec.Optional(c, &k.BaseHeader)
 }
 
-// packet carries everything that one process has for another at one tick.
+// packet carries everything that one process has for another.
 type packet struct {
-	// Disk is the sender's durable progress, and BootSequence that at its start.
-	Disk         wal.Disk
+	status
+	// BootSequence is the sender's Disk.Sequence at its start.
 	BootSequence uint64
 	// ToIncarnation is the receiver's process whose disk the sender has checked.
 	ToIncarnation uint64
 	IsRolledBack  bool
 	// Echo is the SentAt of the receiver's last packet, which came EchoDelay ago.
-	SentAt, Echo, EchoDelay, LogTime time.Duration
-	MapVersion                       uint64
-	Grant                            roster.Grant
-	Stable, Demand, Highest          object.Timestamp
-	Streams                          [streamCount]streamStatus
-	Report                           *report
-	State                            []byte
-	Raft                             []stream.Message
-	Chunks                           []chunk
+	Echo, EchoDelay, LogTime time.Duration
+	MapVersion               uint64
+	Grant                    roster.Grant
+	Stable, Demand, Highest  object.Timestamp
+	Subscriptions            [streamCount]subscription
+	Descendants              []status
+	Report                   *report
+	State                    []byte
+	Raft                     []stream.Message
+	Chunks                   []chunk
 }
 
 func (p *packet) Code(c *codec.Coder) {
-	p.Disk.Code(c)
+	p.status.Code(c)
 	codec.Uint(c, &p.BootSequence)
 	codec.Fixed64(c, &p.ToIncarnation)
 	codec.Bool(c, &p.IsRolledBack)
-	codec.Int(c, &p.SentAt)
 	codec.Int(c, &p.Echo)
 	codec.Int(c, &p.EchoDelay)
 	codec.Int(c, &p.LogTime)
@@ -154,9 +189,10 @@ func (p *packet) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Stable)
 	codec.Uint(c, &p.Demand)
 	codec.Uint(c, &p.Highest)
-	for index := range p.Streams {
-		p.Streams[index].Code(c)
+	for index := range p.Subscriptions {
+		p.Subscriptions[index].Code(c)
 	}
+	codec.Messages(c, &p.Descendants)
 	codec.Optional(c, &p.Report)
 	codec.Bytes(c, &p.State)
 	codec.Messages(c, &p.Raft)

@@ -6,12 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/control"
 	"tierstore.example/tierstore/internal/roster"
-	"tierstore.example/tierstore/internal/stream"
 	"tierstore.example/tierstore/internal/wal"
 )
 
@@ -31,12 +28,12 @@ type peer struct {
 	mapVersion             uint64
 	report                 *report
 	reportSentAt           time.Duration
-	streams                [streamCount]streamStatus
+	status                 status
 	receipts               roster.Receipts
 	granted, received      roster.Grant
-	// transfers holds the peer's subscriptions and the next index of each.
-	transfers [streamCount]struct{ subscription, next uint64 }
-	outbox    [LaneBulk][]stream.Message
+	// subscribers holds the peer's subscriptions to this process's feeds.
+	subscribers [streamCount]subscriber
+	outbox      outbox
 	// eligibleAt is the last heartbeat at which the peer could not take over a group.
 	eligibleAt time.Duration
 }
@@ -149,8 +146,10 @@ func (r *Replica) handlePacket(p *peer, received *packet) {
 	r.raiseStable(received.Stable)
 	if isNewest {
 		p.mapVersion = received.MapVersion
-		r.handleStatus(p, &received.Streams)
+		p.updateSubscribers(&received.Subscriptions)
 	}
+	r.handleStatus(p, &received.status)
+	r.handleDescendants(received.Descendants)
 	if received.Grant.RequestedAt > p.received.RequestedAt {
 		p.received = received.Grant
 		r.renewLease()
@@ -169,7 +168,7 @@ func (r *Replica) handlePacket(p *peer, received *packet) {
 		}
 	}
 	for index := range received.Chunks {
-		r.handleChunk(&received.Chunks[index])
+		r.handleChunk(p, &received.Chunks[index])
 	}
 	r.advance()
 }
@@ -179,65 +178,4 @@ func (r *Replica) handleReport(p *peer, received *report) {
 	r.grantLease(p, received.Request)
 	r.recordSightings(received.Sightings)
 	r.publishRoute()
-}
-
-// queueMessage holds a Raft message for the next tick.
-func (r *Replica) queueMessage(group int, m *raftpb.Message) {
-	p, lane := r.getPeer(control.GetNodeID(m.GetTo())), LaneControl
-	if p == r.self {
-		return
-	}
-	if group < streamCount && (m.GetType() == raftpb.MsgApp || m.GetType() == raftpb.MsgSnap) {
-		lane = LaneLog
-		// An empty append only announces a commit, which the next one repeats.
-		p.outbox[lane] = slices.DeleteFunc(p.outbox[lane], func(old stream.Message) bool {
-			return old.Group == group && old.Raft.GetType() == raftpb.MsgApp && len(old.Raft.GetEntries()) == 0
-		})
-	}
-	p.outbox[lane] = append(p.outbox[lane], stream.Message{Group: group, Raft: m})
-	if m.GetType() != raftpb.MsgHeartbeatResp {
-		r.requestTick()
-	}
-}
-
-// sendPackets sends each peer what it is owed. heartbeat is nil between heartbeats.
-func (r *Replica) sendPackets(heartbeat *report) {
-	template := packet{
-		Disk: r.self.disk, BootSequence: r.disk.bootSequence, SentAt: r.now, LogTime: r.getLogTime(r.now), MapVersion: r.state.Version,
-		Stable: r.stable.Get(), Demand: r.demand, Highest: r.highest, Streams: r.reportStreams(),
-	}
-	hasNews := template.Streams != r.schedule.sentStreams || template.Demand > r.schedule.sentDemand
-	r.schedule.sentStreams, r.schedule.sentDemand = template.Streams, template.Demand
-	for _, p := range r.peers {
-		if p == r.self {
-			continue
-		}
-		out := template
-		out.ToIncarnation, out.Echo, out.EchoDelay, out.Grant = p.disk.Incarnation, p.echo, r.now-p.echoedAt, p.granted
-		if p.rejectedIncarnation != 0 {
-			out.ToIncarnation, out.IsRolledBack = p.rejectedIncarnation, true
-			p.rejectedIncarnation = 0
-		}
-		isOwed := out.IsRolledBack || hasNews && r.now-p.heardAt < time.Second
-		for index := range r.streams {
-			if s := &r.streams[index]; s.source == p {
-				out.Streams[index].Subscription, out.Streams[index].After = s.subscription, s.subscribedAfter
-			}
-		}
-		if chunks := r.cutChunks(p); len(chunks) > 0 || len(p.outbox[LaneLog]) > 0 {
-			out.Raft, out.Chunks, isOwed = p.outbox[LaneLog], chunks, false
-			r.environment.Send(p.id, LaneLog, &message{Packet: &out})
-		}
-		if isOwed || heartbeat != nil || len(p.outbox[LaneControl]) > 0 {
-			out.Raft, out.Chunks = p.outbox[LaneControl], nil
-			if heartbeat != nil {
-				out.Report = r.addSightings(p, heartbeat)
-				if r.isLive(p) && p.mapVersion < r.state.Version {
-					out.State = r.controller.encodedState
-				}
-			}
-			r.environment.Send(p.id, LaneControl, &message{Packet: &out})
-		}
-		p.outbox = [LaneBulk][]stream.Message{}
-	}
 }

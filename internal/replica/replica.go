@@ -55,8 +55,13 @@ type Replica struct {
 	// demand is the last log time at which a transaction was seen, and highest
 	// the last timestamp of any batch.
 	demand, highest object.Timestamp
-	feedLag         lagTracker
-	hosts           []*host
+	// knownStable is the value that stable takes when the current event ends.
+	knownStable object.Timestamp
+	// parent is the process that relays the streams to this one, or nil.
+	parent  *peer
+	round   round
+	feedLag lagTracker
+	hosts   []*host
 	// storeNumbers lists the stores that were found on the disk and have no host yet.
 	storeNumbers []int
 	decoded      map[wal.Position]*[streamCount]decodedBatch

@@ -167,7 +167,9 @@ func (r *Replica) WaitStable(timestamp object.Timestamp, done func(error)) {
 }
 
 func (r *Replica) raiseStable(timestamp object.Timestamp) {
-	if timestamp > r.stable.Get() {
+	if timestamp > r.knownStable {
+		r.announceStable(r.knownStable, timestamp)
+		r.knownStable = timestamp
 		r.deferred = append(r.deferred, func() { r.stable.Advance(timestamp) })
 	}
 }

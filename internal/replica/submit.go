@@ -103,7 +103,9 @@ func (r *Replica) enqueueTransaction(received *forward) {
 }
 
 func (r *Replica) forwardTransaction(to route, encoded []byte) {
-	if r.signalDemand(); to.leader != 0 {
+	if to.leader == 0 {
+		r.signalDemand()
+	} else {
 		r.send(to.leader, LaneLog, &message{Forward: &forward{Stream: uint8(to.stream), Transaction: encoded}})
 	}
 }

@@ -18,9 +18,54 @@ const (
 	stuckHeartbeatCount = 4
 )
 
-// manageSubscriptions finds a peer for each feed that the local voter does not
-// fill: this process is no voter, is cut off from the leader (H11), or needs
-// entries that its own log has dropped.
+// subscriber is a peer's subscription to one feed.
+type subscriber struct {
+	subscription
+	// next is the index of the first entry that was not sent.
+	next uint64
+}
+
+func (p *peer) updateSubscribers(subscriptions *[streamCount]subscription) {
+	for index, received := range subscriptions {
+		s := &p.subscribers[index]
+		if received.Number != s.Number {
+			s.next = received.After + 1
+		}
+		s.subscription = received
+	}
+}
+
+// rewindSubscribers makes subscribers get the entry at entryIndex, which may
+// have replaced one that they were sent.
+func (r *Replica) rewindSubscribers(index int, entryIndex uint64) {
+	for _, p := range r.peers {
+		p.subscribers[index].next = min(p.subscribers[index].next, entryIndex)
+	}
+}
+
+// setSource starts a new subscription to a feed of source.
+func (r *Replica) setSource(index int, source *peer) {
+	r.streams[index].source = source
+	r.streams[index].subscription++
+	source.outbox.isDue = true
+}
+
+// followParent makes the parent the source of a feed, and reports whether it can be.
+func (r *Replica) followParent(index int) bool {
+	s := &r.streams[index]
+	if r.parent == nil || r.parent.report == nil || s.stuckCount >= stuckHeartbeatCount-1 ||
+		r.parent.report.Groups[index].Base.Index > r.feeds[index].GetCommitted().Index {
+		return false
+	}
+	if s.source != r.parent {
+		r.setSource(index, r.parent)
+	}
+	return true
+}
+
+// manageSubscriptions chooses what fills each feed: the parent, the local voter,
+// or else any peer, because this process is no voter, is cut off from the leader
+// (H11), or needs entries that its own log has dropped.
 func (r *Replica) manageSubscriptions() {
 	for index, feed := range r.feeds {
 		group, s := r.groups[index], &r.streams[index]
@@ -30,9 +75,10 @@ func (r *Replica) manageSubscriptions() {
 		}
 		// Each restart of a transfer repeats a window, so restarts are spaced out.
 		isStuck := s.stuckCount%stuckHeartbeatCount == stuckHeartbeatCount-1
-		s.checkedCommit, s.checkedKnown = commit, feed.GetKnownCommit().Index
+		s.checkedCommit, s.checkedKnown, s.hasRestarted = commit, feed.GetKnownCommit().Index, false
 		_, hasCommit := group.GetPosition(commit)
 		switch {
+		case r.followParent(index):
 		case hasCommit && (group.IsLeader() || group.HasLeaderContact(r.now) && s.stuckCount < stuckHeartbeatCount-1):
 			s.source = nil
 		case isStuck || s.source == nil && !group.IsVoter() || s.source != nil && !r.isLive(s.source):
@@ -51,7 +97,7 @@ func (r *Replica) subscribe(index int, isStuck bool) {
 	feed, s := r.feeds[index], &r.streams[index]
 	commit := feed.GetCommitted().Index
 	sources := r.findNearest(func(p *peer) bool {
-		return p != r.self && (p.streams[index].Commit.Index > commit || !isStuck && p.report.Groups[index].IsVoter)
+		return p != r.self && (p.status.Streams[index].Commit.Index > commit || !isStuck && p.report.Groups[index].IsVoter)
 	})
 	if s.source = nil; len(sources) == 0 {
 		return
@@ -64,31 +110,34 @@ func (r *Replica) subscribe(index int, isStuck bool) {
 		commit = oldest.Base.Index
 	}
 	sources = slices.DeleteFunc(sources, func(p *peer) bool { return p.report.Groups[index].Base.Index > commit })
-	s.subscription++
-	s.source, s.subscribedAfter = sources[0], commit
 	if isStuck {
-		s.source = sources[s.stuckCount/stuckHeartbeatCount%len(sources)]
+		sources = sources[s.stuckCount/stuckHeartbeatCount%len(sources):]
 	}
+	r.setSource(index, sources[0])
 }
 
-// cutChunks returns the entries that p has subscribed to and has room for.
+// cutChunks returns the entries that p has subscribed to and has room for, once
+// some of them are released.
 func (r *Replica) cutChunks(p *peer) (chunks []chunk) {
 	for index, feed := range r.feeds {
-		transfer := &p.transfers[index]
+		s := &p.subscribers[index]
+		if s.Number == 0 {
+			continue
+		}
 		// A request for the reported base can arrive after each next truncation.
-		transfer.next = max(transfer.next, feed.GetBase().Index+1)
-		previous := feed.GetEntry(transfer.next - 1)
-		if transfer.subscription == 0 || previous == nil || !r.isLive(p) {
+		s.next = max(s.next, feed.GetBase().Index+1)
+		previous := feed.GetEntry(s.next - 1)
+		if s.next > r.streams[index].releasedIndex || previous == nil || !r.isLive(p) {
 			continue
 		}
 		var entries []*raftpb.Entry
-		for ; transfer.next <= feed.GetLast().Index && feed.GetSize(p.streams[index].LastIndex, transfer.next-1) < subscriptionWindow &&
-			feed.GetSize(previous.Index, transfer.next-1) < subscriptionWindow; transfer.next++ {
-			entries = append(entries, feed.GetEntry(transfer.next).Raft)
+		for ; s.next <= feed.GetLast().Index && feed.GetSize(s.LastIndex, s.next-1) < subscriptionWindow &&
+			feed.GetSize(previous.Index, s.next-1) < subscriptionWindow; s.next++ {
+			entries = append(entries, feed.GetEntry(s.next).Raft)
 		}
 		if len(entries) > 0 {
-			commit := feed.GetEntry(min(feed.GetCommitted().Index, transfer.next-1)).Position
-			chunks = append(chunks, chunk{Stream: uint8(index), Previous: previous.Position, Commit: commit, Entries: entries})
+			commit := feed.GetEntry(min(feed.GetCommitted().Index, s.next-1)).Position
+			chunks = append(chunks, chunk{Stream: uint8(index), Subscription: s.Number, Previous: previous.Position, Commit: commit, Entries: entries})
 			if previous == feed.GetBase() {
 				chunks[len(chunks)-1].BaseHeader = new(previous.Header)
 			}
@@ -97,14 +146,21 @@ func (r *Replica) cutChunks(p *peer) (chunks []chunk) {
 	return chunks
 }
 
-func (r *Replica) handleChunk(received *chunk) {
-	if index := int(received.Stream); index < streamCount && r.streams[index].source != nil {
-		if feed := r.feeds[index]; received.BaseHeader != nil && received.Previous.Index > feed.GetCommitted().Index && !feed.Contains(received.Previous) {
-			r.resetFeed(index, received.Previous, *received.BaseHeader)
-		}
-		r.feeds[index].Append(received.Previous, received.Entries, r.getReceiver(index))
-		r.feeds[index].Commit(received.Commit)
+func (r *Replica) handleChunk(p *peer, received *chunk) {
+	index := int(received.Stream)
+	if index >= streamCount || r.streams[index].source != p || r.streams[index].subscription != received.Subscription {
+		return
 	}
+	feed, s := r.feeds[index], &r.streams[index]
+	if received.BaseHeader != nil && received.Previous.Index > feed.GetCommitted().Index && !feed.Contains(received.Previous) {
+		r.resetFeed(index, received.Previous, *received.BaseHeader)
+	}
+	if !feed.Append(received.Previous, received.Entries, r.getReceiver(index)) && !s.hasRestarted {
+		s.hasRestarted = true
+		r.setSource(index, p)
+	}
+	feed.Commit(received.Commit)
+	r.round.chunkSource = p
 }
 
 func (r *Replica) getLogSize() (size int64) {

@@ -1,10 +1,10 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"tierstore.example/tierstore/internal/control"
-	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/stream"
 )
 
@@ -20,18 +20,30 @@ const (
 type schedule struct {
 	interval, dueAt, heartbeatAt time.Duration
 	// lateness is a moving average of how late ticks run.
-	lateness    time.Duration
-	isRequested bool
+	lateness time.Duration
+	// sentStreams is the status that markNews last saw.
 	sentStreams [streamCount]streamStatus
-	sentDemand  object.Timestamp
+	// requestedAt is the earliest time for which a tick was requested, or zero.
+	requestedAt time.Duration
 }
 
-// requestTick asks for a tick within one batch interval.
-func (r *Replica) requestTick() {
-	r.schedule.isRequested = true
-	r.wake()
+// requestTickAt asks for a tick no later than at.
+func (r *Replica) requestTickAt(at time.Duration) {
+	if s := &r.schedule; s.requestedAt == 0 || at < s.requestedAt {
+		s.requestedAt = at
+		if at < s.dueAt {
+			r.environment.Wake()
+		}
+	}
 }
 
+// needsTicks reports whether the process must tick at every batch interval.
+// Apart from leaders, processes are driven by the packets that they receive.
+func (r *Replica) needsTicks() bool {
+	return r.isActive() && (r.leadsStream() || r.config.CommitMode != CommitOnReceipt)
+}
+
+// wake asks for a tick within one batch interval.
 func (r *Replica) wake() {
 	if r.isIdle.CompareAndSwap(true, false) {
 		r.environment.Wake()
@@ -62,27 +74,36 @@ func (r *Replica) Tick() time.Duration {
 	}
 	s := &r.schedule
 	r.isIdle.Store(false)
-	r.adaptInterval()
+	if r.now >= s.dueAt {
+		r.adaptInterval()
+	}
+	if s.dueAt = r.now; s.requestedAt <= r.now {
+		s.requestedAt = 0
+	}
 	var heartbeat *report
 	if r.now >= s.heartbeatAt {
 		s.heartbeatAt = r.now + stream.HeartbeatInterval
 		heartbeat = r.runHeartbeat()
 	}
 	r.cutBatches()
-	r.advance()
+	r.round.isForced = heartbeat != nil || r.config.CommitMode != CommitOnReceipt
+	r.processEvent()
 	r.pullVerdicts()
-	if len(r.disk.queued) > 0 || heartbeat != nil && r.disk.isKnownDirty {
-		r.startWrite()
+	if r.config.CommitMode != CommitOnReceipt {
+		r.markNews()
 	}
-	s.isRequested = len(r.disk.queued) > 0
 	r.sendPackets(heartbeat)
 
 	// Ticks fall on multiples of the interval in log time, as the stamps do.
 	s.dueAt = r.now + s.interval - r.getLogTime(r.now)%s.interval
-	if !s.isRequested && !r.isActive() {
+	isBlocked := !r.isActive() && slices.ContainsFunc(r.hosts, func(h *host) bool { return h.executor != nil && h.executor.GetProgress().Missing != 0 })
+	if !r.needsTicks() && !isBlocked {
 		if r.isIdle.Store(true); !r.intake.hasDemand.Load() {
 			s.dueAt = s.heartbeatAt
 		}
+	}
+	if s.requestedAt != 0 {
+		s.dueAt = min(s.dueAt, s.requestedAt)
 	}
 	return s.dueAt
 }
@@ -96,10 +117,12 @@ func (r *Replica) runHeartbeat() *report {
 	}
 	r.manageLeadership()
 	r.planState()
+	r.chooseParent()
 	r.manageSubscriptions()
 	r.truncateLogs()
 	r.manageHosts()
 	r.publishServing()
+	r.disk.isWriteDue = r.disk.isWriteDue || r.disk.isKnownDirty
 	if !r.IsServing() {
 		r.cancelReads()
 	}

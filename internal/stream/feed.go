@@ -24,10 +24,15 @@ type Entry struct {
 
 // GetBatch returns the encoded batch, or nil if the entry holds none.
 func (e *Entry) GetBatch() []byte {
-	if e.Raft.GetType() != raftpb.EntryNormal || len(e.Raft.GetData()) < HeaderSize {
+	if !IsBatch(e.Raft) {
 		return nil
 	}
 	return e.Raft.GetData()
+}
+
+// IsBatch reports whether a stream's entry holds a batch.
+func IsBatch(entry *raftpb.Entry) bool {
+	return entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) >= HeaderSize
 }
 
 // HasTransactions reports whether the entry is a non-empty batch.
@@ -69,6 +74,26 @@ func (f *Feed) GetEntry(index uint64) *Entry {
 		return nil
 	}
 	return &f.entries[index-f.GetBase().Index]
+}
+
+// GetEntries returns the entries after index, which the feed must contain.
+func (f *Feed) GetEntries(index uint64) []*raftpb.Entry {
+	entries := make([]*raftpb.Entry, f.GetLast().Index-index)
+	for offset := range entries {
+		entries[offset] = f.GetEntry(index + 1 + uint64(offset)).Raft
+	}
+	return entries
+}
+
+// HasTransactions reports whether a committed batch after timestamp after and
+// through timestamp through is not empty.
+func (f *Feed) HasTransactions(after, through object.Timestamp) bool {
+	for entry := f.FindThrough(through); entry != nil && entry.Timestamp > after; entry = f.GetEntry(entry.Index - 1) {
+		if entry.HasTransactions() {
+			return true
+		}
+	}
+	return false
 }
 
 // GetSize returns the bytes of the entries after index after through index through.
@@ -167,6 +192,15 @@ func GetClosed(feeds []*Feed) object.Timestamp {
 		closed = min(closed, feed.GetCommitted().Timestamp)
 	}
 	return closed
+}
+
+// GetArrived returns the timestamp through which all feeds have entries, committed or not.
+func GetArrived(feeds []*Feed) object.Timestamp {
+	arrived := feeds[0].GetLast().Timestamp
+	for _, feed := range feeds[1:] {
+		arrived = min(arrived, feed.GetLast().Timestamp)
+	}
+	return arrived
 }
 
 // Merge visits the committed batches after timestamp after, in (timestamp,

@@ -93,7 +93,7 @@ func NewGroup(config GroupConfig, recovered *wal.GroupUpdate, now time.Duration)
 		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, StepDownOnRemoval: true,
 		DisableProposalForwarding: true, // H2
 		MaxSizePerMsg:             1 << 20, MaxCommittedSizePerReady: 64 << 20, MaxUncommittedEntriesSize: 64 << 20,
-		MaxInflightMsgs: 1024, MaxInflightBytes: 8 << 20,
+		MaxInflightMsgs: 1024, MaxInflightBytes: 16 << 20,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("start Raft group %d: %w", recovered.Group, err)
@@ -173,6 +173,17 @@ func (g *Group) IsSettled() bool {
 
 // Propose appends data if this voter leads and has room.
 func (g *Group) Propose(data []byte) bool { return g.node.Propose(data) == nil }
+
+// AppendRelayed passes a follower the entries after its last one, which reached
+// it through another process. The last of them must be of the current term. The
+// leader's log then contains them all, so the leader could have sent this message.
+func (g *Group) AppendRelayed(entries []*raftpb.Entry) {
+	last := g.GetLast()
+	g.Deliver(&raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), From: new(g.leader), To: new(g.config.ID), Term: new(g.hardState.Term),
+		Index: new(last.Index), LogTerm: new(last.Term), Entries: entries,
+	})
+}
 
 // Output is what a group asks of its caller.
 type Output struct {
