@@ -1,11 +1,9 @@
 package mount
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"testing"
 	"time"
@@ -59,27 +57,8 @@ func TestUnavailableStoreGivesErrorsAndNoCachedAnswers(t *testing.T) {
 	m.expectAbsent("g")
 }
 
-func TestSignalEndsCallOnUnresponsiveStore(t *testing.T) {
-	cluster := clienttest.Start(t, clienttest.Options{})
-	// The test would time out if only the deadline ended the call.
-	m := startMount(t, cluster.WriteConfig(0), "-timeout", "1h")
-	command := m.newShell(`cd /; echo ready; read; timeout 0.2 cat "$0/f" || echo $?`)
-	input, output := must(command.StdinPipe()), bufio.NewReader(must(command.StdoutPipe()))
-	check(t, command.Start())
-	must(output.ReadString('\n'))
-	for node := range 3 {
-		cluster.SetPaused(node, true)
-		defer cluster.SetPaused(node, false)
-	}
-	must(input.Write([]byte("\n")))
-	if status := string(must(io.ReadAll(output))); command.Wait() != nil || status != "124\n" {
-		t.Errorf("the interrupted script printed %q, expected status 124", status)
-	}
-}
-
 func TestWorkingDirectorySurvivesWorkerCrashes(t *testing.T) {
-	cluster := clienttest.Start(t, clienttest.Options{})
-	m := startMount(t, cluster.WriteConfig(0), "-supervise")
+	m := startSiteMounts(t, 1, "-supervise")[0]
 	m.runShell("mkdir -p a/b; echo kept > a/b/f")
 	directory := m.open("a/b", unix.O_PATH)
 	check(t, os.Rename(m.getPath("a"), m.getPath("c")))

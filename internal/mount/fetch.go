@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/clock"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 // snapshot is the immutable result of reading one key.
 type snapshot struct {
 	client.Object
-	// sentAt is a readClock time before the request was sent.
+	// sentAt is a clock time before the request was sent.
 	sentAt time.Duration
 	// isPinned says that Object can back a client.Reader.
 	isPinned bool
@@ -49,7 +50,7 @@ func (v *volume) getRecent(key string) *snapshot {
 // than a maxAge that the caller accepts.
 func (v *volume) isFresh(recent *snapshot, maxAge time.Duration) bool {
 	maxAge = max(maxAge, v.readLease)
-	return recent != nil && maxAge > 0 && readClock()-recent.sentAt < maxAge
+	return recent != nil && maxAge > 0 && clock.Now()-recent.sentAt < maxAge
 }
 
 // remember stores a result. It keeps the content that recent has of that version.
@@ -119,7 +120,7 @@ func (v *volume) read(w waiter, key string, read client.ReadRequest, recent *sna
 	ctx := w.GetContext()
 	read.Key = v.getStoredKey(key)
 	v.readCount.Add(1)
-	sentAt := readClock()
+	sentAt := clock.Now()
 	result, err := v.client.Read(ctx, read)
 	if errors.Is(err, client.ErrNotFound) {
 		result = client.Object{}
@@ -154,7 +155,7 @@ func (v *volume) fetchPath(r *request, path string, isProbablyFile bool, maxDire
 	}
 	ctx := r.GetContext()
 	v.readCount.Add(1)
-	sentAt := readClock()
+	sentAt := clock.Now()
 	results, err := v.client.ReadMany(ctx, read, client.ReadRequest{Key: directoryKey})
 	if err != nil {
 		return nil, err

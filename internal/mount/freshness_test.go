@@ -20,7 +20,7 @@ import (
 func TestOpenStatAndReadAreFresh(t *testing.T) {
 	a, b, store := startMounts(t)
 	b.expectAbsent("d/f")
-	must(store.PutBytes(t.Context(), "d/f", []byte("first")))
+	must(store.PutBytes(t.Context(), a.prefix+"d/f", []byte("first")))
 	old := b.open("d/f", unix.O_RDONLY)
 	for round := range 50 {
 		content := strings.Repeat(fmt.Sprint(round), 1+round%7)
@@ -28,7 +28,7 @@ func TestOpenStatAndReadAreFresh(t *testing.T) {
 		case 0:
 			a.write("d/f", content)
 		case 1:
-			must(store.PutBytes(t.Context(), "d/f", []byte(content)))
+			must(store.PutBytes(t.Context(), a.prefix+"d/f", []byte(content)))
 		default:
 			a.write("d/new", content)
 			check(t, os.Rename(a.getPath("d/new"), a.getPath("d/f")))

@@ -21,7 +21,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/client"
-	"tierstore.example/tierstore/client/clienttest"
 )
 
 // A process must not serve a mount that it uses, so the tests run their own
@@ -31,7 +30,12 @@ const mountArgument = "serve-mount"
 
 func TestMain(m *testing.M) {
 	if len(os.Args) < 2 || os.Args[1] != mountArgument {
-		os.Exit(m.Run())
+		status := m.Run()
+		if err := stopSharedCluster(); err != nil {
+			fmt.Fprintln(os.Stderr, err)
+			status = 1
+		}
+		os.Exit(status)
 	}
 	if err := runMountCommand(os.Args[2:]); err != nil {
 		fmt.Fprintln(os.Stderr, err)
@@ -76,6 +80,8 @@ type testMount struct {
 	t         testing.TB
 	directory string
 	process   *os.Process
+	// prefix is the key of the root, if startSiteMounts chose it.
+	prefix string
 }
 
 func startMount(t testing.TB, configPath string, flags ...string) *testMount {
@@ -98,13 +104,7 @@ func startMount(t testing.TB, configPath string, flags ...string) *testMount {
 	if _, err := bufio.NewReader(output).ReadString('\n'); err != nil {
 		t.Fatalf("mount did not start: %v", err)
 	}
-	return &testMount{t, directory, command.Process}
-}
-
-// startMounts mounts one store in two sites.
-func startMounts(t *testing.T) (first, second *testMount, store *client.Client) {
-	cluster := clienttest.Start(t, clienttest.Options{})
-	return startMount(t, cluster.WriteConfig(0)), startMount(t, cluster.WriteConfig(1)), cluster.NewClient(t, 2)
+	return &testMount{t: t, directory: directory, process: command.Process}
 }
 
 // must is for calls whose failure leaves nothing to test.

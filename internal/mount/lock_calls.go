@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/mount/fusedevice"
 )
 
@@ -101,7 +102,7 @@ func (fs *fileSystem) setLock(r *request) error {
 	}
 	requested.holder = &lockHolder{handle: h, processID: input.Lk.Pid, groupID: getProcessGroup(r.Pid)}
 	isBlocking := r.Opcode == fusedevice.OpSetLockWait
-	for start := readClock(); ; {
+	for start := clock.Now(); ; {
 		var blocking *obstacle
 		err := m.withLockedFile(r, fileID, func(f *lockedFile) (err error) {
 			if blocking, err = m.tryLock(r, f, requested); blocking != nil && isBlocking && requested.isFlock {
@@ -113,7 +114,7 @@ func (fs *fileSystem) setLock(r *request) error {
 		if blocking == nil || err != nil {
 			return err
 		}
-		elapsed := readClock() - start
+		elapsed := clock.Now() - start
 		if !isBlocking && (blocking.lock != nil && elapsed >= getReleaseDelay(blocking.lock) || elapsed > fs.volume.timeout) {
 			return unix.EAGAIN
 		}

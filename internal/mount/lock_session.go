@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/clock"
 )
 
 const (
@@ -29,7 +30,7 @@ const (
 type session struct {
 	id  uint64
 	key string
-	// validUntil is the readClock time before which no other mount deletes the object.
+	// validUntil is the clock time before which no other mount deletes the object.
 	validUntil atomic.Int64
 	isLost     atomic.Bool
 }
@@ -40,7 +41,7 @@ func (v *volume) getSessionKey(id uint64) string {
 
 // renew creates or rewrites the object. The lease counts from before the request (I5).
 func (s *session) renew(w waiter, v *volume, conditions ...client.Condition) error {
-	sentAt := readClock()
+	sentAt := clock.Now()
 	_, err := v.client.Commit(w.GetContext(), client.Transaction{Conditions: conditions, Mutations: []client.Mutation{client.Put(s.key, client.Value{})}})
 	if err == nil {
 		s.validUntil.Store(int64(sentAt + LockLease*99/100))
@@ -52,8 +53,8 @@ func (s *session) renew(w waiter, v *volume, conditions ...client.Condition) err
 
 // getSession returns a session under a valid lease.
 func (m *lockManager) getSession(w waiter) (*session, error) {
-	isValid := func(s *session) bool { return s != nil && !s.isLost.Load() && int64(readClock()) < s.validUntil.Load() }
-	m.lastUsedAt.Store(int64(readClock()))
+	isValid := func(s *session) bool { return s != nil && !s.isLost.Load() && int64(clock.Now()) < s.validUntil.Load() }
+	m.lastUsedAt.Store(int64(clock.Now()))
 	if s := m.session.Load(); isValid(s) {
 		return s, nil
 	}
@@ -92,7 +93,7 @@ func (m *lockManager) maintainSession(s *session) {
 	v := m.volume
 	for sleep(v.ctx, sessionRenewalInterval, nil) == nil {
 		m.mutex.Lock()
-		if len(m.files) == 0 && readClock()-time.Duration(m.lastUsedAt.Load()) > sessionIdleTime {
+		if len(m.files) == 0 && clock.Now()-time.Duration(m.lastUsedAt.Load()) > sessionIdleTime {
 			s.isLost.Store(true)
 		}
 		m.mutex.Unlock()
@@ -126,7 +127,7 @@ const (
 	sessionDead
 )
 
-// observation is the readClock time after which a session had version.
+// observation is the clock time after which a session had version.
 type observation struct {
 	version client.Version
 	since   time.Duration
@@ -143,7 +144,7 @@ func (m *lockManager) checkSession(w waiter, id uint64) (sessionState, error) {
 	} else if err != nil {
 		return sessionAlive, err
 	}
-	now := readClock()
+	now := clock.Now()
 	m.mutex.Lock()
 	if m.observations[id].version != info.Version {
 		if len(m.observations) >= maxObservedSessions {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/codec"
 )
 
@@ -54,7 +55,7 @@ type lockedFile struct {
 	// isInTable says that the table may name session. isPublished says that it has
 	// exactly locks; otherwise isDelegated holds or a publication is due.
 	isInTable, isPublished, isDelegated bool
-	// The times are readClock times.
+	// The times are clock times.
 	delegatedAt, changedAt, contendedAt time.Duration
 	isMaintained                        bool
 }
@@ -147,7 +148,7 @@ func (m *lockManager) releaseFile(f *lockedFile) {
 	defer f.mutex.unlock()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	isContended := readClock()-f.contendedAt < contentionTime
+	isContended := clock.Now()-f.contendedAt < contentionTime
 	if !f.isMaintained && (f.isInTable && !f.isPublished || isContended) && m.volume.ctx.Err() == nil {
 		f.isMaintained = true
 		go m.maintainFile(f)
@@ -163,7 +164,7 @@ func (m *lockManager) releaseFile(f *lockedFile) {
 func (m *lockManager) maintainFile(f *lockedFile) {
 	v := m.volume
 	for sleep(v.ctx, delegationIdleTime/2, nil) == nil && f.mutex.lock(backgroundTask{v.ctx}) == nil {
-		now := readClock()
+		now := clock.Now()
 		isIdle := len(f.locks) == 0 && now-f.changedAt > delegationIdleTime
 		if f.isInTable && !f.isPublished && (!f.isDelegated || isIdle || now-f.delegatedAt > delegationTime) {
 			v.runInBackground("publish locks", func(w waiter) error { return m.publishLocks(w, f) })
@@ -205,7 +206,7 @@ func (m *lockManager) setLocks(f *lockedFile, locks []lockRange) {
 		}
 	}
 	close(f.changed)
-	f.locks, f.changed, f.changedAt, f.isPublished = locks, make(chan struct{}), readClock(), false
+	f.locks, f.changed, f.changedAt, f.isPublished = locks, make(chan struct{}), clock.Now(), false
 }
 
 // getLiveLocks returns the locks of f's session. Those of a lost session stay in
@@ -226,7 +227,7 @@ func (m *lockManager) readTable(w waiter, f *lockedFile) (table lockTable, versi
 		table.removeSession(f.session.id)
 	}
 	if table.delegateID != 0 || len(table.locks) > 0 {
-		f.contendedAt = readClock()
+		f.contendedAt = clock.Now()
 	}
 	return table, result.Version, err
 }
@@ -245,7 +246,7 @@ func (m *lockManager) writeTable(w waiter, f *lockedFile, table *lockTable, vers
 	if getConflictKey(err) == f.session.key || errors.Is(err, client.ErrUnknownOutcome) {
 		f.session.isLost.Store(true)
 	} else if errors.Is(err, client.ErrConflict) {
-		f.contendedAt = readClock()
+		f.contendedAt = clock.Now()
 	}
 	return err
 }
@@ -329,7 +330,7 @@ func (m *lockManager) tryLock(w waiter, f *lockedFile, requested lockRange) (*ob
 			return nil, unix.ENOLCK
 		}
 		if table != nil {
-			isDelegated := readClock()-f.contendedAt >= contentionTime
+			isDelegated := clock.Now()-f.contendedAt >= contentionTime
 			if table.locks = append(table.locks, f.getLiveLocks(locks)...); isDelegated {
 				*table = lockTable{delegateID: s.id}
 			}
@@ -338,7 +339,7 @@ func (m *lockManager) tryLock(w waiter, f *lockedFile, requested lockRange) (*ob
 			} else if err != nil {
 				return nil, toLockError(err)
 			}
-			f.isInTable, f.isDelegated, f.delegatedAt = true, isDelegated, readClock()
+			f.isInTable, f.isDelegated, f.delegatedAt = true, isDelegated, clock.Now()
 		}
 		m.setLocks(f, locks)
 		f.isPublished = !f.isDelegated

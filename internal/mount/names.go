@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/mount/fusedevice"
 	"tierstore.example/tierstore/internal/object"
 )
@@ -49,7 +50,7 @@ type location struct {
 	name      string
 	// path is the key that a file of this name has.
 	path string
-	// arrivedAt is a readClock time before the name is read.
+	// arrivedAt is a clock time before the name is read.
 	arrivedAt time.Duration
 }
 
@@ -81,7 +82,7 @@ func (fs *fileSystem) locate(r *request, parentID uint64, name string, access ui
 	case access&unix.W_OK != 0 && fs.isReserved(parent.tree, path):
 		err = unix.EPERM
 	}
-	return location{parent, directory, name, path, readClock()}, err
+	return location{parent, directory, name, path, clock.Now()}, err
 }
 
 func (fs *fileSystem) find(r *request, at *location, isProbablyFile bool) (entry, error) {
@@ -235,11 +236,7 @@ func (fs *fileSystem) removeName(r *request) error {
 }
 
 func (fs *fileSystem) rename(r *request) error {
-	type plainRenameInput struct {
-		fuse.InHeader
-		newDirectory uint64
-	}
-	payload, flags := fusedevice.GetPayload[plainRenameInput](r), uint32(0)
+	payload, flags := fusedevice.GetPayload[fusedevice.RenameInput](r), uint32(0)
 	if r.Opcode == fusedevice.OpRename2 {
 		payload, flags = fusedevice.GetPayload[fuse.RenameIn](r), fusedevice.GetInput[fuse.RenameIn](r).Flags
 	}
@@ -253,7 +250,7 @@ func (fs *fileSystem) rename(r *request) error {
 		if err != nil {
 			return err
 		}
-		to, err := fs.locate(r, fusedevice.GetInput[plainRenameInput](r).newDirectory, newName, unix.W_OK|unix.X_OK)
+		to, err := fs.locate(r, fusedevice.GetInput[fusedevice.RenameInput](r).NewDirectory, newName, unix.W_OK|unix.X_OK)
 		if err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/clock"
 )
 
 const rootNodeID = fuse.FUSE_ROOT_ID
@@ -31,7 +32,7 @@ type node struct {
 	children    map[string]*node
 	lookupCount uint64
 	openFiles   []*openFile
-	// cachedUntil is the readClock time after which a path cannot reach the node
+	// cachedUntil is the clock time after which a path cannot reach the node
 	// without a new lookup.
 	cachedUntil time.Duration
 	// lookedUpAt is when the latest lookup arrived. lookupThreadID is its caller
@@ -125,7 +126,7 @@ func (n *node) isReusableFor(found *entry) bool {
 // addLookup counts one reference of the kernel to found, and returns the node.
 // If the name has no timeout, the thread's next open can use this lookup's result.
 func (t *nodeTable) addLookup(at *location, found *entry, timeout time.Duration, threadID uint32) *node {
-	parent, name, now := at.parent, at.name, readClock()
+	parent, name, now := at.parent, at.name, clock.Now()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	n := parent.children[name]
@@ -206,7 +207,7 @@ func (t *nodeTable) updateKeys(n *node) {
 func (t *nodeTable) findDescriptor(n *node, threadID uint32) *openFile {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if len(n.openFiles) == 0 || n.parent != nil && readClock() < n.cachedUntil {
+	if len(n.openFiles) == 0 || n.parent != nil && clock.Now() < n.cachedUntil {
 		return nil
 	}
 	for _, open := range slices.Backward(n.openFiles) {

@@ -6,9 +6,6 @@ import (
 	"os/exec"
 	"sync"
 	"testing"
-
-	"tierstore.example/tierstore/internal/localcluster"
-	"tierstore.example/tierstore/internal/localcluster/localclustertest"
 )
 
 // makeTree creates $SOURCE with 3 directories, 10 files and 1 symbolic link.
@@ -27,14 +24,6 @@ func skipWithoutProgram(t *testing.T, name string) {
 // TestProgramsAcrossSites runs unmodified programs in one site of a cluster of
 // real processes, and verifies their output in another.
 func TestProgramsAcrossSites(t *testing.T) {
-	skipWithoutFUSE(t)
-	cluster := localclustertest.Start(t, localcluster.Options{})
-	startSiteMounts := func(t *testing.T) (mounts [3]*testMount) {
-		for site := range mounts {
-			mounts[site] = startMount(t, cluster.GetSiteOnlyConfigPath(site), "-prefix", t.Name())
-		}
-		return mounts
-	}
 	t.Setenv("SOURCE", t.TempDir()+"/tree")
 	t.Setenv("GIT_CONFIG_GLOBAL", "/dev/null")
 	check(t, exec.Command("bash", "-c", makeTree).Run())
@@ -60,7 +49,7 @@ func TestProgramsAcrossSites(t *testing.T) {
 	} {
 		t.Run(testCase.program, func(t *testing.T) {
 			skipWithoutProgram(t, testCase.program)
-			mounts := startSiteMounts(t)
+			mounts := startSiteMounts(t, 3)
 			mounts[0].runShell(testCase.write)
 			mounts[1].runShell(testCase.verify)
 			commitCount := mounts[0].getStatistics().Commits
@@ -69,18 +58,18 @@ func TestProgramsAcrossSites(t *testing.T) {
 			}
 		})
 	}
-	t.Run("sqlite3", func(t *testing.T) { testConcurrentSQLiteWriters(t, startSiteMounts(t)) })
-	t.Run("tail", func(t *testing.T) { testTailFollowsAppends(t, startSiteMounts(t)) })
+	t.Run("sqlite3", func(t *testing.T) { testConcurrentSQLiteWriters(t, startSiteMounts(t, 3)) })
+	t.Run("tail", func(t *testing.T) { testTailFollowsAppends(t, startSiteMounts(t, 3)) })
 }
 
-func testConcurrentSQLiteWriters(t *testing.T, mounts [3]*testMount) {
+func testConcurrentSQLiteWriters(t *testing.T, mounts []*testMount) {
 	skipWithoutProgram(t, "sqlite3")
 	mounts[0].runShell(`sqlite3 db 'create table counter(n); create table log(n unique); insert into counter values (0)'`)
 	const script = `for i in $(seq 10); do
 		echo 'begin immediate; update counter set n = n + 1; insert into log select n from counter; commit;'
 	done | sqlite3 -bail -cmd '.timeout 60000' db`
 	var group sync.WaitGroup
-	for _, m := range append(mounts[:], mounts[0]) {
+	for _, m := range append(mounts, mounts[0]) {
 		group.Go(func() {
 			if output, err := m.newShell(script).CombinedOutput(); err != nil {
 				t.Errorf("%v: %s", err, output)
@@ -93,7 +82,7 @@ func testConcurrentSQLiteWriters(t *testing.T, mounts [3]*testMount) {
 	}
 }
 
-func testTailFollowsAppends(t *testing.T, mounts [3]*testMount) {
+func testTailFollowsAppends(t *testing.T, mounts []*testMount) {
 	mounts[0].write("log", "")
 	command := mounts[1].newShell("exec tail -n +1 -s 0.05 -f log")
 	output := bufio.NewReader(must(command.StdoutPipe()))

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/clock"
 )
 
 // maxPassIdleTime is the pause after which reads no longer continue a pass.
@@ -55,7 +56,7 @@ func (p *readPass) choose(current *snapshot, offset, length int64) (*snapshot, e
 	isContinuing := offset > 0 && offset == p.end
 	if p.version != nil && isContinuing && p.version.isReplacedBy(current) {
 		switch {
-		case p.isActive && readClock()-p.lastReadAt < maxPassIdleTime:
+		case p.isActive && clock.Now()-p.lastReadAt < maxPassIdleTime:
 			current = p.version
 		case p.isActive || offset < current.Size:
 			return nil, unix.ESTALE
@@ -99,7 +100,7 @@ func (p *readPass) advance(version *snapshot, offset int64, length int) {
 	}
 	p.end, p.isActive = offset+int64(length), length > 0
 	if p.isActive {
-		p.lastReadAt = readClock()
+		p.lastReadAt = clock.Now()
 	}
 }
 

@@ -129,7 +129,7 @@ func TestDescriptorFollowsRenameInAnotherSite(t *testing.T) {
 
 func TestFilesWithOneFileIDStayApart(t *testing.T) {
 	a, b, store := startMounts(t)
-	must(store.Apply(t.Context(), client.Put("original", client.Value{}).WithFileID(7), client.Put("restored", client.Value{}).WithFileID(7)))
+	must(store.Apply(t.Context(), client.Put(a.prefix+"original", client.Value{}).WithFileID(7), client.Put(a.prefix+"restored", client.Value{}).WithFileID(7)))
 	original, restored := a.open("original", unix.O_RDWR), a.open("restored", unix.O_RDWR)
 	writeAt(t, restored, 0, "x")
 	expectRead(t, original, 0, 10, "")
@@ -169,16 +169,16 @@ func TestDirectoryOperations(t *testing.T) {
 	expectErrno(t, "rename over a full directory", unix.Rename(b.getPath("source"), b.getPath("full")), unix.ENOTEMPTY)
 	expectErrno(t, "hard link", os.Link(b.getPath("file"), b.getPath("link")), unix.EPERM)
 	expectErrno(t, "long name", os.Mkdir(b.getPath(strings.Repeat("n", 256)), 0o755), unix.ENAMETOOLONG)
-	expectErrno(t, "reserved name", os.Mkdir(b.getPath(".tierstore"), 0o755), unix.EPERM)
+	expectErrno(t, "reserved name", os.Mkdir(startMount(t, sharedCluster.cluster.GetSiteOnlyConfigPath(0)).getPath(".tierstore"), 0o755), unix.EPERM)
 	check(t, unix.Rename(b.getPath("source"), b.getPath("empty")))
 	a.expectNames("empty", "f")
 
 	var mutations []client.Mutation
 	for index := range MaxRenameEntries {
-		mutations = append(mutations, client.Put(fmt.Sprintf("big/%05d", index), client.Value{}))
+		mutations = append(mutations, client.Put(a.prefix+fmt.Sprintf("big/%05d", index), client.Value{}))
 	}
 	for _, key := range []string{"odd/a", "odd/a.b", "odd/a/hidden", "odd//empty", "odd/../up", "odd/z/visible"} {
-		mutations = append(mutations, client.Put(key, client.Value{}))
+		mutations = append(mutations, client.Put(a.prefix+key, client.Value{}))
 	}
 	must(store.Apply(t.Context(), mutations...))
 	b.expectNames("odd", "a a.b z")

@@ -14,7 +14,7 @@ import (
 
 // begin returns the view of a new transaction.
 func (m *testMount) begin(name string) *testMount {
-	view := &testMount{m.t, m.getPath(".txn/" + name), m.process}
+	view := &testMount{t: m.t, directory: m.getPath(".txn/" + name), process: m.process}
 	check(m.t, os.Mkdir(view.directory, 0o700))
 	return view
 }

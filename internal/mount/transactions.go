@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/clock"
 )
 
 const (
@@ -94,7 +95,7 @@ func (d *transactionDirectory) removeIdleViews() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for name, t := range d.views {
-		if readClock()-time.Duration(t.lastUsedAt.Load()) > maxViewIdleTime && t.mutex.tryLock() {
+		if clock.Now()-time.Duration(t.lastUsedAt.Load()) > maxViewIdleTime && t.mutex.tryLock() {
 			t.finish(unix.ECANCELED)
 			t.mutex.unlock()
 			delete(d.views, name)

@@ -53,7 +53,7 @@ type tree interface {
 	// stat returns attributes that the caller will see.
 	stat(r *request, key string) (entry, error)
 	list(r *request, key, after string, limit int) (listing, error)
-	// open may use a result that was requested after calledAt, a readClock time
+	// open may use a result that was requested after calledAt, a clock time
 	// inside the caller's system call. Zero means unknown.
 	open(r *request, key string, flags uint32, calledAt time.Duration) (descriptor, entry, error)
 	// create opens a file that was absent at its lookup.

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/object"
 )
 
@@ -54,7 +55,7 @@ type view struct {
 	volume *volume
 	name   string
 	root   client.Info
-	// lastUsedAt is a readClock time.
+	// lastUsedAt is a clock time.
 	lastUsedAt atomic.Int64
 
 	mutex   waitMutex
@@ -70,7 +71,7 @@ type view struct {
 
 func newView(v *volume, name string, owner client.Attributes) *view {
 	t := &view{volume: v, name: name, root: newInfo(owner), mutex: newWaitMutex(), tx: v.client.Begin(), objects: make(map[string]*viewObject)}
-	t.lastUsedAt.Store(int64(readClock()))
+	t.lastUsedAt.Store(int64(clock.Now()))
 	return t
 }
 
@@ -79,7 +80,7 @@ func (t *view) lock(r *request) error {
 	if !isOwner(&r.Caller, &t.root) {
 		return unix.EACCES
 	}
-	t.lastUsedAt.Store(int64(readClock()))
+	t.lastUsedAt.Store(int64(clock.Now()))
 	return t.mutex.lock(r)
 }
 

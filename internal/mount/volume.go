@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/clock"
 )
 
 // fileLocation identifies an open file. The FileID alone does not, because a
@@ -212,7 +213,7 @@ func (v *volume) add(r *request, key string, attributes client.Attributes, conte
 	info.Version, info.Generation, info.Size = result.Version, result.Version, int64(len(content))
 	if isDirectoryKey(key) {
 		// This serves permission checks only: it is already past any read lease.
-		v.remember(key, client.Object{Info: info}, nil, readClock()-v.readLease, false)
+		v.remember(key, client.Object{Info: info}, nil, clock.Now()-v.readLease, false)
 	}
 	return v.newEntry(key, info), nil
 }

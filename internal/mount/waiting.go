@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"tierstore.example/tierstore/internal/mount/fusedevice"
 )
 
@@ -61,11 +59,4 @@ func sleep(ctx context.Context, duration time.Duration, wake <-chan struct{}) er
 	case <-ctx.Done():
 	}
 	return ctx.Err()
-}
-
-// readClock returns a monotonic time that includes suspension (I5).
-func readClock() time.Duration {
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now)
-	return time.Duration(now.Nano())
 }

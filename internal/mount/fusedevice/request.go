@@ -89,6 +89,12 @@ type Request struct {
 	readOnce, sendReply func(uintptr)
 }
 
+// RenameInput is the input of RENAME, and the start of that of RENAME2.
+type RenameInput struct {
+	fuse.InHeader
+	NewDirectory uint64
+}
+
 // GetInput returns the message as T, which starts with fuse.InHeader.
 func GetInput[T any](r *Request) *T {
 	_ = r.message[unsafe.Sizeof(*new(T))-1]
@@ -106,6 +112,12 @@ func AddOutput[T any](r *Request) *T {
 	return (*T)(unsafe.Pointer(&r.output[start]))
 }
 
+// getOutput returns the first output, which has type T.
+func getOutput[T any](r *Request) *T {
+	_ = r.output[outputHeaderSize+int(unsafe.Sizeof(*new(T)))-1]
+	return (*T)(unsafe.Pointer(&r.output[outputHeaderSize]))
+}
+
 // GetBuffer returns uninitialized space for Data, at most MaxTransferSize bytes.
 func (r *Request) GetBuffer(size int) []byte {
 	if r.outputBuffer == nil {
@@ -117,7 +129,8 @@ func (r *Request) GetBuffer(size int) []byte {
 // GetContext passes the reading of the device to another goroutine, so a handler
 // must call it before it blocks. The context ends at the server's timeout,
 // shortly after a signal to the caller, or at once if too many requests are
-// blocked; context.Cause then is ETIMEDOUT, EINTR or EBUSY.
+// blocked or the call has used its timeout in the kernel; context.Cause then is
+// ETIMEDOUT, EINTR or EBUSY.
 func (r *Request) GetContext() context.Context {
 	if r.blocked == nil {
 		r.server.blockRequest(r)

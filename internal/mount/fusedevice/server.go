@@ -14,6 +14,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/clock"
 )
 
 const (
@@ -45,7 +47,12 @@ type blockedCall struct {
 	timer         *time.Timer
 	interrupted   chan struct{}
 	isInterrupted bool
+	// deadline is the clock time of the timeout.
+	deadline time.Duration
 }
+
+// hasUsedTimeout allows for a handler that gives up shortly before the deadline.
+func (c *blockedCall) hasUsedTimeout(now time.Duration) bool { return now > c.deadline-handoverTime }
 
 // readerRole is the duty to read the device.
 type readerRole struct {
@@ -71,6 +78,7 @@ type Server struct {
 	workers                        sync.WaitGroup
 	requestCount                   atomic.Uint64
 	readError                      error
+	queues                         queueEstimator
 
 	mutex        sync.Mutex
 	blockedCalls map[uint64]*blockedCall
@@ -213,6 +221,7 @@ func (s *Server) answerRequest(request *Request) {
 		_ = s.handler(request)
 	default:
 		request.errno = s.handler(request)
+		s.queues.recordReply(request, clock.Now())
 		// A reply fails only if the connection has ended, which the next read reports.
 		_ = s.connection.Control(request.sendReply)
 	}
@@ -260,15 +269,20 @@ func (s *Server) waitForRole() (role readerRole) {
 }
 
 func (s *Server) blockRequest(request *Request) {
-	call := &blockedCall{interrupted: make(chan struct{})}
+	now := clock.Now()
+	call := &blockedCall{interrupted: make(chan struct{}), deadline: now + s.timeout}
 	call.ctx, call.cancel = context.WithCancelCause(context.Background())
 	call.timer = time.AfterFunc(s.timeout, func() { call.cancel(unix.ETIMEDOUT) })
 	request.blocked = call
 	s.mutex.Lock()
 	s.blockedCalls[request.Unique] = call
 	s.mutex.Unlock()
+	errno := s.queues.checkWait(request, now, s.timeout)
 	if s.blockedCount.Add(1) > MaxBlockedRequests {
-		call.cancel(unix.EBUSY)
+		errno = unix.EBUSY
+	}
+	if errno != 0 {
+		call.cancel(errno)
 		return
 	}
 	if s.leaveRole(request); s.isStopped() {

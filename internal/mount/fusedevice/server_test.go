@@ -7,9 +7,11 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
 
@@ -97,5 +99,62 @@ func TestHelperAttachesAndMountDetachesDeadMount(t *testing.T) {
 	}
 	if _, err := os.Stat(directory); err != nil {
 		t.Errorf("the dead mount is still in place: %v", err)
+	}
+}
+
+// startDirectoryServer mounts the directory "d", which is returned. Its MKDIR
+// requests call handler, and its other names are absent.
+func startDirectoryServer(t *testing.T, timeout time.Duration, handler Handler) string {
+	return filepath.Join(startServer(t, timeout, func(r *Request) unix.Errno {
+		switch {
+		case r.Opcode == OpMkdir:
+			return handler(r)
+		case r.Opcode != OpLookup || r.NodeId != fuse.FUSE_ROOT_ID:
+			return unix.ENOENT
+		}
+		*AddOutput[fuse.EntryOut](r) = fuse.EntryOut{NodeId: 2, Attr: fuse.Attr{Ino: 2, Mode: unix.S_IFDIR | 0o777}}
+		return 0
+	}), "d")
+}
+
+// countErrnos makes callCount directories at once, which the kernel serializes.
+func countErrnos(directory string, callCount int) map[error]int {
+	results, counts := make(chan error), make(map[error]int)
+	for index := range callCount {
+		go func() { results <- unix.Mkdir(filepath.Join(directory, strconv.Itoa(index)), 0o755) }()
+	}
+	for range callCount {
+		counts[<-results]++
+	}
+	return counts
+}
+
+func TestCallsBehindTimedOutRequestFailAtOnce(t *testing.T) {
+	const callCount = 50
+	var waitCount atomic.Int32
+	directory := startDirectoryServer(t, 200*time.Millisecond, func(r *Request) unix.Errno {
+		if r.GetContext().Err() == nil {
+			waitCount.Add(1)
+		}
+		<-r.GetContext().Done()
+		return unix.EHOSTUNREACH
+	})
+	if counts := countErrnos(directory, callCount); counts[unix.EHOSTUNREACH] != callCount || waitCount.Load() > callCount/5 {
+		t.Errorf("errors = %v and %d of %d requests waited for a timeout, expected few", counts, waitCount.Load(), callCount)
+	}
+}
+
+func TestCallThatWaitedForTimeoutInKernelIsRejected(t *testing.T) {
+	const timeout, serviceTime, callCount = time.Second, 50 * time.Millisecond, 100
+	directory := startDirectoryServer(t, timeout, func(r *Request) unix.Errno {
+		if r.GetContext().Err() != nil {
+			errno, _ := errors.AsType[unix.Errno](r.GetAbortCause())
+			return errno
+		}
+		time.Sleep(serviceTime)
+		return unix.EEXIST
+	})
+	if counts := countErrnos(directory, callCount); counts[unix.EEXIST] == 0 || counts[unix.EBUSY] == 0 || len(counts) != 2 {
+		t.Errorf("errors = %v, expected EEXIST for the served calls and EBUSY for the others", counts)
 	}
 }
