@@ -1,9 +1,10 @@
 package executor
 
 import (
-	"cmp"
+	"bytes"
 	"fmt"
 	"slices"
+	"sort"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -13,14 +14,18 @@ import (
 )
 
 const (
-	// maxOverlaySize is the size in bytes above which the history is shortened.
-	maxOverlaySize = 96 << 20
+	// maxHistorySize is the size in bytes above which the history is shortened.
+	maxHistorySize = 96 << 20
 	// minHistory is the history that is kept under memory pressure.
 	minHistory = 200 * time.Millisecond
-	// maxUnflushedSize is the size in bytes of the checkpoints that force a flush.
-	maxUnflushedSize = 48 << 20
-	// checkpointsPerHistory sets the interval between checkpoints.
-	checkpointsPerHistory = 8
+	// maxDirtySize is the size in bytes of the records that force a checkpoint.
+	maxDirtySize = 32 << 20
+	// trimsPerHistory sets the interval at which the floor rises.
+	trimsPerHistory = 8
+	// stepLength bounds the entries that are handled while readers wait for the mutex.
+	stepLength = 128
+	// idleMaintenanceInterval is the time between calls of Maintain that have nothing to write.
+	idleMaintenanceInterval = time.Second
 )
 
 type progressSample struct {
@@ -31,67 +36,87 @@ type progressSample struct {
 // maintenance is the state that only Maintain changes.
 type maintenance struct {
 	header storeHeader
-	// chunks lists the timestamps of the journal chunks in the store.
-	chunks                    []object.Timestamp
-	samples                   []progressSample
-	checkpointedAt, flushedAt time.Duration
-	unflushedSize             int
+	// floor is a copy of Executor.floor, and summary describes the records there.
+	floor   object.Timestamp
+	summary summary
+	// storedSegments lists, for each log, the last versions of its segments in the store.
+	storedSegments                          [logCount][]object.Timestamp
+	samples                                 []progressSample
+	maintainedAt, trimmedAt, checkpointedAt time.Duration
+	// dirtySize estimates the bytes of the next checkpoint.
+	dirtySize int
 	// failure is the first error of a read from the store.
 	failure atomic.Pointer[error]
 	// required is the argument of RequireDurable.
 	required atomic.Uint64
 }
 
-// RequireDurable makes the next Maintain checkpoint and flush through timestamp,
-// as far as it is applied and stable, whatever History and FlushInterval allow.
+// RequireDurable makes the next Maintain checkpoint through timestamp, as far as
+// it is applied and stable, whatever History and FlushInterval allow.
 func (e *Executor) RequireDurable(timestamp object.Timestamp) {
 	e.maintenance.required.Store(uint64(timestamp))
 }
 
-// Maintain checkpoints old history, flushes the store and ends idle sessions.
-// No partition needs verdicts through logBase from this replica. After an error
-// the executor is unusable.
+// getSettled returns the timestamp through which a checkpoint is possible.
+func (e *Executor) getSettled() object.Timestamp { return min(e.applied.Get(), e.config.Stable.Get()) }
+
+// NeedsMaintenance reports whether a call of Maintain is due. It does no I/O, and
+// must not run concurrently with Maintain.
+func (e *Executor) NeedsMaintenance(now time.Duration) bool {
+	m, settled := &e.maintenance, e.getSettled()
+	if settled <= m.header.Timestamp {
+		return m.failure.Load() != nil || now-m.maintainedAt >= idleMaintenanceInterval
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return m.failure.Load() != nil || object.Timestamp(m.required.Load()) > m.header.Timestamp || e.table.historySize > maxHistorySize/2 ||
+		now-m.maintainedAt >= min(e.config.History/trimsPerHistory, e.config.FlushInterval)
+}
+
+// Maintain shortens the history, checkpoints, and ends idle sessions. No partition
+// needs verdicts through logBase from this replica. After an error the executor is unusable.
 func (e *Executor) Maintain(now time.Duration, logBase object.Timestamp) error {
 	m := &e.maintenance
 	if failure := m.failure.Load(); failure != nil {
 		return *failure
 	}
+	m.maintainedAt = now
 	e.expireSessions(now)
-	required := min(object.Timestamp(m.required.Load()), e.applied.Get(), e.config.Stable.Get())
-	if target := max(e.chooseCheckpoint(now), required); target > m.header.Timestamp {
+	e.exports.expireSessions(now)
+	required := min(object.Timestamp(m.required.Load()), e.getSettled())
+	if target := max(e.chooseFloor(now), required); target > m.floor {
+		m.trimmedAt = now
+		e.raiseFloor(target)
+	}
+	isDue := required > m.header.Timestamp || m.dirtySize >= maxDirtySize || now-m.checkpointedAt >= e.config.FlushInterval
+	if isDue && m.floor > m.header.Timestamp {
 		m.checkpointedAt = now
-		if err := e.writeCheckpoint(target, logBase); err != nil {
+		if err := e.writeCheckpoint(logBase); err != nil {
 			return fmt.Errorf("checkpoint partition %v: %w", e.config.Partition, err)
 		}
 	}
-	if required <= e.GetProgress().Durable && m.unflushedSize < maxUnflushedSize && (m.unflushedSize == 0 || now-m.flushedAt < e.config.FlushInterval) {
-		return nil
+	for isDone := false; !isDone; {
+		e.mutex.Lock()
+		isDone = e.table.evictEntries()
+		e.mutex.Unlock()
 	}
-	if err := e.config.Store.Flush(); err != nil {
-		return fmt.Errorf("flush partition %v: %w", e.config.Partition, err)
-	}
-	m.flushedAt, m.unflushedSize = now, 0
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.progress.Durable = m.header.Timestamp
 	return nil
 }
 
-// chooseCheckpoint returns the newest timestamp that has been applied and
-// stable for the length of the history, or zero.
-func (e *Executor) chooseCheckpoint(now time.Duration) object.Timestamp {
-	m := &e.maintenance
-	current := min(e.applied.Get(), e.config.Stable.Get())
-	if count := len(m.samples); current > m.header.Timestamp && (count == 0 || current > m.samples[count-1].timestamp) {
+// chooseFloor returns the newest timestamp that has been applied and stable for
+// the length of the history, or zero.
+func (e *Executor) chooseFloor(now time.Duration) object.Timestamp {
+	m, current := &e.maintenance, e.getSettled()
+	if count := len(m.samples); current > m.floor && (count == 0 || current > m.samples[count-1].timestamp) {
 		m.samples = append(m.samples, progressSample{now, current})
 	}
 	e.mutex.Lock()
-	overlaySize := e.overlay.size
+	historySize := e.table.historySize
 	e.mutex.Unlock()
 	history := e.config.History
-	if overlaySize > maxOverlaySize && len(m.samples) > 0 {
-		history = max(min(history, now-m.samples[0].takenAt)*2/3*maxOverlaySize/time.Duration(overlaySize), minHistory)
-	} else if now-m.checkpointedAt < history/checkpointsPerHistory {
+	if historySize > maxHistorySize && len(m.samples) > 0 {
+		history = max(min(history, now-m.samples[0].takenAt)*2/3*maxHistorySize/time.Duration(historySize), minHistory)
+	} else if now-m.trimmedAt < history/trimsPerHistory {
 		return 0
 	}
 	var target object.Timestamp
@@ -101,112 +126,168 @@ func (e *Executor) chooseCheckpoint(now time.Duration) object.Timestamp {
 	return target
 }
 
-func getRevisionTimestamp(item **revision) object.Timestamp { return (*item).timestamp }
+// raiseFloor folds the revisions through target into their entries' bases.
+func (e *Executor) raiseFloor(target object.Timestamp) {
+	m, x := &e.maintenance, &e.execution
+	// Run only appends to the history, so these items can be used without the lock.
+	e.executionMutex.Lock()
+	count := sort.Search(len(x.history), func(index int) bool { return x.history[index].timestamp > target })
+	items := x.history[:count]
+	x.history = x.history[count:]
+	x.decisions.dropExpired(e.applied.Get())
+	e.executionMutex.Unlock()
 
-// getRecordWrites returns the store writes for revisions, one per key.
-func getRecordWrites(revisions []*revision) (pairs []Pair) {
-	// Sorted keys are also the cheapest to insert. Log order breaks ties: a
-	// transaction can delete a directory marker and then create it as a parent.
-	sorted := make([]int, len(revisions))
-	for index := range sorted {
-		sorted[index] = index
-	}
-	slices.SortFunc(sorted, func(a, b int) int { return cmp.Or(strings.Compare(revisions[a].key, revisions[b].key), b-a) })
-	for len(sorted) > 0 {
-		count := 1
-		for count < len(sorted) && revisions[sorted[count]].key == revisions[sorted[0]].key {
-			count++
+	e.mutex.Lock()
+	e.floor, m.floor = target, target
+	e.mutex.Unlock()
+	for step := range slices.Chunk(items, stepLength) {
+		e.mutex.Lock()
+		for _, item := range step {
+			if item.entry.isDirty {
+				m.dirtySize -= item.entry.base.GetMemorySize()
+			}
+			e.table.dropRevision(item.entry)
+			m.dirtySize += item.entry.base.GetMemorySize()
 		}
-		newest, oldest := revisions[sorted[0]], revisions[sorted[count-1]]
-		sorted = sorted[count:]
-		pair := Pair{Key: getStoreKey(recordPrefix, newest.key)}
-		if newest.record != nil {
-			const headerEstimate = 80
-			pair.Value = codec.Append(make([]byte, 0, headerEstimate+newest.record.GetInlineSize()), newest.record)
+		e.mutex.Unlock()
+		m.summary = step[len(step)-1].summary
+	}
+	clear(items)
+}
+
+// dirtyRecord is an entry's part of a checkpoint.
+type dirtyRecord struct {
+	key   string
+	entry *entry
+	// record equals the entry's base, but keeps no batch of the log alive.
+	record *object.Record
+}
+
+// appendRecordWrites appends the writes of records in key order, which is the
+// cheapest for the store, and sets each record field.
+func appendRecordWrites(pairs []Pair, records []dirtyRecord) ([]Pair, error) {
+	slices.SortFunc(records, func(a, b dirtyRecord) int { return strings.Compare(a.key, b.key) })
+	for _, dirty := range records {
+		if isInline := dirty.entry.base.GetInlineSize() > 0; isInline != dirty.entry.isStoredInline {
+			pairs = append(pairs, Pair{Key: getStoreKey(inlinePrefix, dirty.key)})
+			if dirty.entry.isStoredInline = isInline; isInline {
+				pairs[len(pairs)-1].Value = inlineMarker
+			}
+		}
+	}
+	var buffer []byte
+	for index := range records {
+		dirty := &records[index]
+		pair := Pair{Key: getStoreKey(recordPrefix, dirty.key)}
+		if dirty.record = dirty.entry.base; dirty.record != nil {
+			buffer = codec.Append(buffer[:0], dirty.record)
+			pair.Value = bytes.Clone(buffer)
+		}
+		if dirty.entry.isStoredInline {
+			dirty.record = new(object.Record)
+			if err := decodeStored(pair.Value, dirty.record); err != nil {
+				return nil, err
+			}
 		}
 		pairs = append(pairs, pair)
-		if isInline := newest.record.GetInlineSize() > 0; isInline && !oldest.wasInline {
-			pairs = append(pairs, Pair{Key: getStoreKey(inlinePrefix, newest.key), Value: []byte{1}})
-		} else if !isInline && oldest.wasInline {
-			pairs = append(pairs, Pair{Key: getStoreKey(inlinePrefix, newest.key)})
-		}
 	}
+	return pairs, nil
+}
+
+var inlineMarker = []byte{1}
+
+// appendJournalWrites appends the writes that bring the stored journal to header.
+func (e *Executor) appendJournalWrites(pairs []Pair, header *storeHeader) []Pair {
+	m, x := &e.maintenance, &e.execution
+	horizon := header.Timestamp.Add(-object.MaxTransactionLifetime - time.Millisecond)
+	horizons := [logCount]object.Timestamp{changeLog: horizon, decisionLog: horizon, verdictLog: header.VerdictsAfter}
+	e.executionMutex.Lock()
+	defer e.executionMutex.Unlock()
+	for log := range x.journal {
+		stored := m.storedSegments[log]
+		for ; len(stored) > 0 && stored[0] <= horizons[log]; stored = stored[1:] {
+			pairs = append(pairs, Pair{Key: getJournalKey(log, stored[0])})
+		}
+		for _, added := range x.journal[log].getRange(max(m.header.Timestamp, horizons[log]), header.Timestamp) {
+			pairs, stored = append(pairs, Pair{getJournalKey(log, added.last), added.data}), append(stored, added.last)
+		}
+		m.storedSegments[log] = stored
+		x.journal[log].dropThrough(horizons[log])
+	}
+	// Execution finds decisions in its table, and their log only feeds checkpoints.
+	x.journal[decisionLog].dropThrough(header.Timestamp)
+	x.verdictsAfter = header.VerdictsAfter
 	return pairs
 }
 
-func (e *Executor) writeCheckpoint(target, logBase object.Timestamp) error {
-	m, x := &e.maintenance, &e.execution
-	// Run only appends to these slices, so they can be read without the lock.
-	e.executionMutex.Lock()
-	revisions := x.revisions[:countThrough(x.revisions, target, getRevisionTimestamp)]
-	chunk := x.journal.getChunk(m.header.Timestamp, target)
-	e.executionMutex.Unlock()
-
-	header := m.header
-	header.Format, header.Timestamp, header.VerdictsAfter = formatVersion, target, max(header.VerdictsAfter, min(logBase, target))
-	for _, item := range revisions {
-		addUsage(&header.Usage, item.delta, 1)
-		header.Hash = item.hash
-	}
-	pairs := append(getRecordWrites(revisions), Pair{[]byte(headerKey), codec.Append(nil, &header)})
-	if len(chunk.Changes)+len(chunk.Decisions)+len(chunk.Verdicts) > 0 {
-		pairs = append(pairs, Pair{getJournalKey(target), codec.Append(nil, &chunk)})
-		m.chunks = append(m.chunks, target)
-	}
-	horizon := target.Add(-object.MaxTransactionLifetime - time.Millisecond)
-	for ; len(m.chunks) > 0 && m.chunks[0] <= min(horizon, header.VerdictsAfter); m.chunks = m.chunks[1:] {
-		pairs = append(pairs, Pair{Key: getJournalKey(m.chunks[0])})
-	}
-
+// writeCheckpoint makes the state at the floor durable.
+func (e *Executor) writeCheckpoint(logBase object.Timestamp) error {
+	m := &e.maintenance
+	// Run only appends to this slice, and only Maintain changes a base.
 	e.mutex.Lock()
-	e.floor = target
+	modified := e.table.modified
 	e.mutex.Unlock()
-	if err := e.config.Store.Write(pairs); err != nil {
-		return err
-	}
-	m.header = header
-	for _, pair := range pairs {
-		m.unflushedSize += len(pair.Key) + len(pair.Value)
-	}
-	if e.cache != nil {
-		// Once the fills that began before the write have ended, none can add an old record.
-		e.fillMutex.Lock()
-		e.fillMutex.Unlock() //nolint:staticcheck // The lock is a barrier.
-		for _, item := range revisions {
-			e.cache.Invalidate(item.key)
+	records := make([]dirtyRecord, 0, len(modified))
+	for _, n := range modified {
+		if n.isDirty {
+			records = append(records, dirtyRecord{key: n.key, entry: n})
 		}
 	}
-	e.pruneHistory(len(revisions), horizon)
+	header := m.header
+	header.Timestamp, header.VerdictsAfter, header.summary = m.floor, max(header.VerdictsAfter, min(logBase, m.floor)), m.summary
+	pairs := e.appendJournalWrites(make([]Pair, 0, len(records)*3/2), &header)
+	pairs, err := appendRecordWrites(append(pairs, Pair{[]byte(headerKey), codec.Append(nil, &header)}), records)
+	if err != nil {
+		return err
+	}
+	if err := e.writeAndForward(pairs, header.Timestamp); err != nil {
+		return err
+	}
+	if err := e.config.Store.Flush(); err != nil {
+		return err
+	}
+	m.header, m.dirtySize = header, 0
+	e.mutex.Lock()
+	e.progress.Durable = header.Timestamp
+	e.table.checkpointCount++
+	e.mutex.Unlock()
+	for step := range slices.Chunk(records, stepLength) {
+		e.mutex.Lock()
+		for _, written := range step {
+			written.entry.base, written.entry.isDirty = written.record, false
+		}
+		e.mutex.Unlock()
+	}
+	e.releaseEntries(modified)
 	return nil
 }
 
-// pruneHistory drops revisionCount checkpointed revisions and the old journal.
-// It works in short steps, so that reads and execution go on.
-func (e *Executor) pruneHistory(revisionCount int, horizon object.Timestamp) {
-	const stepLength = 128
-	header, x := &e.maintenance.header, &e.execution
-	for isDone := false; !isDone; {
-		e.executionMutex.Lock()
-		count := min(revisionCount, stepLength)
+// releaseEntries lets the cache evict those of modified, a prefix of
+// table.modified whose bases are in the store, that have no revision.
+func (e *Executor) releaseEntries(modified []*entry) {
+	e.index.mutex.Lock()
+	defer e.index.mutex.Unlock()
+	var kept, unindexed []*entry
+	for start := 0; start < len(modified); start += stepLength {
 		e.mutex.Lock()
-		for _, item := range x.revisions[:count] {
-			e.overlay.remove(item)
-		}
-		e.mutex.Unlock()
-		x.revisions, revisionCount = dropFirst(x.revisions, count), revisionCount-count
-
-		decisions := x.journal.Decisions
-		for count = 0; count < min(len(decisions), stepLength) && decisions[count].Deadline < header.Timestamp; count++ {
-			if x.decisions[decisions[count].ID].Deadline == decisions[count].Deadline {
-				delete(x.decisions, decisions[count].ID)
+		for index := start; index < min(start+stepLength, len(modified)); index++ {
+			n := modified[index]
+			if len(n.revisions) > 0 {
+				kept = append(kept, n)
+				continue
+			}
+			n.isModified = false
+			if e.table.queueEntry(n); index < e.index.count {
+				unindexed = append(unindexed, n)
 			}
 		}
-		x.journal.Decisions = dropFirst(decisions, count)
-		if isDone = revisionCount == 0 && count < stepLength; isDone {
-			x.journal.Changes = dropFirst(x.journal.Changes, countThrough(x.journal.Changes, horizon, getChangeVersion))
-			x.journal.Verdicts = dropFirst(x.journal.Verdicts, countThrough(x.journal.Verdicts, header.VerdictsAfter, getVerdictVersion))
-			x.verdictsAfter = header.VerdictsAfter
-		}
-		e.executionMutex.Unlock()
+		e.mutex.Unlock()
 	}
+	for _, n := range unindexed {
+		e.index.tree.Delete(n)
+	}
+	e.index.count -= len(unindexed)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.table.modified = append(kept, e.table.modified[len(modified):]...)
 }

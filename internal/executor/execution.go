@@ -2,64 +2,32 @@ package executor
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
 )
 
-// tally combines the verdicts on one submission, whatever their order.
-type tally struct {
-	voters  cluster.SlotSet
-	outcome object.Outcome
-}
-
-func (t *tally) add(source cluster.SlotSet, verdict *Verdict) {
-	if t.voters.Covers(source) {
-		return
-	}
-	share, total := &verdict.Outcome, &t.outcome
-	switch {
-	case t.voters == 0 || share.Version < total.Version:
-		*total = *share
-	case total.Version != verdict.Version:
-	case share.Status != object.StatusApplied:
-		if total.Status == object.StatusApplied || share.Index < total.Index {
-			*total = *share
-		}
-	case total.Status == object.StatusApplied && len(share.Results) > 0:
-		total.Results = slices.Concat(total.Results, share.Results)
-		slices.SortFunc(total.Results, func(a, b object.Result) int { return cmp.Compare(a.MutationIndex, b.MutationIndex) })
-	}
-	t.voters |= source
-}
-
-// task is a submission in progress. It is evaluated once the earlier tasks that
-// may write what it reads are finished, and finished once it has all verdicts.
-// Later writes need not wait for it, because it reads at its own version.
-type task struct {
-	*Ordered
-	executor        *Executor
-	dependencyCount int
-	dependents      []*task
-	// heldKeys are the keys that the task may write.
-	heldKeys                []string
-	isEvaluated, isFinished bool
-	// verdict has no recipients until the task is evaluated.
-	verdict   Verdict
-	tally     tally
-	writes    []object.KeyedRecord
-	revisions []*revision
+// historyItem stands for the oldest revision of entry that earlier items do not.
+type historyItem struct {
+	entry     *entry
+	timestamp object.Timestamp
+	// summary covers all writes through timestamp.
+	summary summary
 }
 
 // execution is the state that only Run changes.
 type execution struct {
 	// window holds the admitted tasks from the oldest unfinished one, in order.
-	window          []*task
+	window               []*task
+	windowOperationCount int
+	// admitting holds the transactions that Run has taken from the inbox.
+	admitting       []*Ordered
 	admittedThrough object.Timestamp
 	lastAdmitted    object.Timestamp
 	// keyHolders and idHolders hold the last unfinished task of each key and ID.
@@ -69,140 +37,69 @@ type execution struct {
 	idHolders     map[object.TransactionID]*task
 	earlyTallies  map[object.Timestamp]tally
 	runnable      []*task
-	decisions     map[object.TransactionID]Decision
+	// freeTasks holds retired tasks for reuse.
+	freeTasks     []*task
+	decisions     decisionTable
 	journal       journal
 	verdictsAfter object.Timestamp
-	// revisions holds the overlay's revisions of retired tasks, in order.
-	revisions []*revision
-	usage     object.Usage
-	hash      uint64
-	hashes    []HashSample
-	output    Output
-	err       error
+	// history lists the revisions of retired tasks that are above the floor, in order.
+	history []historyItem
+	summary summary
+	// decision and buffer are scratch space for encoding.
+	decision decision
+	buffer   []byte
+	hashes   []HashSample
+	output   Output
+	err      error
 }
 
 func newExecution() execution {
 	return execution{
 		keyHolders: make(map[string]*task), markerWriters: make(map[string]*task), idHolders: make(map[object.TransactionID]*task),
-		earlyTallies: make(map[object.Timestamp]tally), decisions: make(map[object.TransactionID]Decision),
-	}
-}
-
-func (x *execution) restoreChunk(chunk *journal) {
-	x.journal.Changes = append(x.journal.Changes, chunk.Changes...)
-	x.journal.Decisions = append(x.journal.Decisions, chunk.Decisions...)
-	x.journal.Verdicts = append(x.journal.Verdicts, chunk.Verdicts...)
-	for _, decision := range chunk.Decisions {
-		x.decisions[decision.ID] = decision
-	}
-}
-
-// OwnsKey implements object.State.
-func (t *task) OwnsKey(key string) bool { return t.executor.OwnsKey(key) }
-
-// GetRecord implements object.State.
-func (t *task) GetRecord(key string) *object.Record {
-	e := t.executor
-	// Every change of the overlay holds executionMutex as well, so reading needs no other lock.
-	if found := e.overlay.find(key, t.Version); found != nil {
-		return found.record
-	}
-	record, err := e.getStored(key)
-	if err != nil {
-		e.execution.err = err
-	}
-	return record
-}
-
-// IsPrefixChanged implements object.State.
-func (t *task) IsPrefixChanged(prefix string, since object.Timestamp) bool {
-	x := &t.executor.execution
-	for _, other := range x.window {
-		if other.Version >= t.Version {
-			break
-		}
-		for _, item := range other.revisions {
-			if other.Version > since && item.getVersion() == other.Version && strings.HasPrefix(item.key, prefix) {
-				return true
-			}
-		}
-	}
-	return x.journal.findLastChange(prefix, since, t.Version) != 0
-}
-
-func (t *task) waitFor(other *task) {
-	if other == nil || other == t || other.isFinished {
-		return
-	}
-	if count := len(other.dependents); count == 0 || other.dependents[count-1] != t {
-		other.dependents = append(other.dependents, t)
-		t.dependencyCount++
-	}
-}
-
-func (t *task) holdKey(key string) {
-	holders := t.executor.execution.keyHolders
-	if holder := holders[key]; holder != t {
-		t.waitFor(holder)
-		holders[key], t.heldKeys = t, append(t.heldKeys, key)
-	}
-}
-
-// isDirectorySettled reports whether marker exists and no unfinished task may
-// remove it. Creates in such a directory do not wait for each other.
-func (t *task) isDirectorySettled(marker string) bool {
-	return t.executor.execution.markerWriters[marker] == nil && t.GetRecord(marker) != nil
-}
-
-// findDependencies orders the task after the tasks that it overlaps (H4).
-func (t *task) findDependencies() {
-	x := &t.executor.execution
-	if t.Voters.Overlaps(t.executor.slots) {
-		t.waitFor(x.idHolders[t.ID])
-		x.idHolders[t.ID] = t
-	}
-	for index := range t.Conditions {
-		condition := &t.Conditions[index]
-		if condition.Kind != object.IfPrefixUnchanged {
-			t.waitFor(x.keyHolders[condition.Key])
-			continue
-		}
-		for _, other := range x.window {
-			if !other.isFinished && slices.ContainsFunc(other.heldKeys, func(key string) bool { return strings.HasPrefix(key, condition.Key) }) {
-				t.waitFor(other)
-			}
-		}
-	}
-	for index := range t.Mutations {
-		mutation := &t.Mutations[index]
-		if t.OwnsKey(mutation.Key) {
-			t.holdKey(mutation.Key)
-			if object.IsDirectory(mutation.Key) {
-				x.markerWriters[mutation.Key] = t
-			}
-		}
-		if !mutation.Kind.IsCreating() {
-			continue
-		}
-		for parent := range object.IterateParents(mutation.Key) {
-			if t.OwnsKey(parent) && !t.isDirectorySettled(parent) {
-				t.holdKey(parent)
-			}
-		}
+		earlyTallies: make(map[object.Timestamp]tally), decisions: decisionTable{buckets: make(map[time.Duration]*decisionBucket)},
 	}
 }
 
 func (e *Executor) admitTransaction(transaction *Ordered) {
 	x := &e.execution
 	x.lastAdmitted = transaction.Version
-	t := &task{Ordered: transaction, executor: e, tally: x.earlyTallies[transaction.Version]}
-	delete(x.earlyTallies, t.Version)
+	t := x.allocateTask()
+	t.Ordered, t.executor, t.tally = transaction, e, x.earlyTallies[transaction.Version]
+	if t.tally.voters != 0 {
+		delete(x.earlyTallies, t.Version)
+	}
 	t.findDependencies()
 	if !t.Voters.Overlaps(e.slots) && len(t.heldKeys) == 0 {
+		x.freeTask(t)
 		return
 	}
-	x.window = append(x.window, t)
-	e.runTasks(t)
+	x.window, x.windowOperationCount = append(x.window, t), x.windowOperationCount+t.countOperations()
+	if e.runTasks(t); t.isFinished {
+		e.retireTasks()
+	} else {
+		t.registerHolds()
+	}
+}
+
+func (x *execution) allocateTask() *task {
+	count := len(x.freeTasks)
+	if count == 0 {
+		return new(task)
+	}
+	t := x.freeTasks[count-1]
+	x.freeTasks = x.freeTasks[:count-1]
+	return t
+}
+
+func (x *execution) freeTask(t *task) {
+	const maxFreeTaskCount, maxKeptLength = 256, 16
+	if len(x.freeTasks) < maxFreeTaskCount && max(len(t.heldKeys), len(t.installed), len(t.dependents)) <= maxKeptLength {
+		clear(t.heldKeys)
+		clear(t.installed)
+		clear(t.dependents)
+		*t = task{heldKeys: t.heldKeys[:0], installed: t.installed[:0], dependents: t.dependents[:0]}
+		x.freeTasks = append(x.freeTasks, t)
+	}
 }
 
 func (e *Executor) acceptVerdict(source cluster.SlotSet, verdict *Verdict) {
@@ -247,13 +144,16 @@ func (e *Executor) runTasks(first *task) {
 
 func (e *Executor) evaluateTask(t *task) {
 	x := &e.execution
-	verdict := Verdict{Version: t.Version, Recipients: t.Participants &^ e.slots, Voters: t.Voters &^ e.slots}
-	decision, isDecided := x.decisions[t.ID]
+	verdict := Verdict{Version: t.Version, Voters: t.Voters &^ e.slots}
+	if bits.OnesCount64(uint64(t.Participants)) > 1 {
+		verdict.Recipients = t.Participants
+	}
+	decided, isDecided := x.decisions.findOutcome(t.Ordered)
 	switch {
 	case t.Version > t.Deadline || t.Deadline > t.Version.Add(object.MaxTransactionLifetime):
 		verdict.Outcome = object.Outcome{Version: t.Version, Status: object.StatusExpired}
-	case isDecided && decision.Deadline >= t.Version: // I7
-		verdict.Outcome = decision.Outcome
+	case isDecided: // I7
+		verdict.Outcome = decided
 	default:
 		verdict.Outcome, t.writes = object.Evaluate(&t.Transaction, t.Version, t)
 	}
@@ -273,6 +173,13 @@ func (t *task) isDeciding() bool {
 	return t.isEvaluated && outcome.Version == t.Version && outcome.Status != object.StatusStale && outcome.Status != object.StatusExpired
 }
 
+// getDecision returns the decision of a deciding task, which is valid until the next call.
+func (t *task) getDecision() *decision {
+	x := &t.executor.execution
+	x.decision = decision{ID: t.ID, Deadline: t.Deadline, Voters: t.Voters, Outcome: t.tally.outcome}
+	return &x.decision
+}
+
 func (e *Executor) finishTask(t *task) {
 	x := &e.execution
 	outcome := t.tally.outcome
@@ -283,61 +190,48 @@ func (e *Executor) finishTask(t *task) {
 		}
 	}
 	if t.isDeciding() {
-		x.decisions[t.ID] = Decision{ID: t.ID, Deadline: t.Deadline, Outcome: outcome}
+		x.decisions.addDecision(t.getDecision())
 	}
 	if t.isEvaluated {
 		x.output.Completions = append(x.output.Completions, Completion{Version: t.Version, ID: t.ID, Outcome: outcome})
 	}
-	t.isFinished = true
-	for _, key := range t.heldKeys {
-		if x.keyHolders[key] == t {
-			delete(x.keyHolders, key)
-		}
-		if x.markerWriters[key] == t {
-			delete(x.markerWriters, key)
-		}
-	}
-	if x.idHolders[t.ID] == t {
-		delete(x.idHolders, t.ID)
+	if t.isFinished = true; t.isRegistered {
+		t.releaseHolds()
 	}
 	for _, dependent := range t.dependents {
 		if dependent.dependencyCount--; dependent.dependencyCount == 0 {
 			x.runnable = append(x.runnable, dependent)
 		}
 	}
-	t.dependents, t.writes = nil, nil
-}
-
-func getUsage(record *object.Record) object.Usage {
-	if record == nil {
-		return object.Usage{}
-	}
-	return object.Usage{ObjectCount: 1, ObjectBytes: record.Size, InlineBytes: record.GetInlineSize()}
-}
-
-func addUsage(total *object.Usage, delta object.Usage, sign int64) {
-	total.ObjectCount += sign * delta.ObjectCount
-	total.ObjectBytes += sign * delta.ObjectBytes
-	total.InlineBytes += sign * delta.InlineBytes
 }
 
 func (e *Executor) installWrites(t *task, writes []object.KeyedRecord) {
 	for _, write := range writes {
-		before := getUsage(t.GetRecord(write.Key))
-		if e.execution.err != nil {
+		e.mutex.Lock()
+		found, err := e.loadEntry(write.Key)
+		if err != nil {
+			e.mutex.Unlock()
+			e.execution.err = err
 			return
 		}
-		item := &revision{key: write.Key, timestamp: t.Version, record: write.Record, delta: getUsage(write.Record), wasInline: before.InlineBytes > 0}
-		addUsage(&item.delta, before, -1)
-		t.revisions = append(t.revisions, item)
-		e.mutex.Lock()
-		e.overlay.insert(item)
+		before, _ := found.findRecord(Latest)
+		written := revision{t.Version, write.Record}
+		e.table.addRevision(found, written)
 		e.mutex.Unlock()
+		keyHash := xxh3.HashString(write.Key)
+		t.delta.addRecord(keyHash, before, -1)
+		t.delta.addRecord(keyHash, write.Record, 1)
+		t.installed = append(t.installed, installation{found, written.getVersion() == t.Version})
 	}
 }
 
 // maxHashSampleCount is the number of one-second samples that replicas compare.
 const maxHashSampleCount = 32
+
+func (x *execution) appendToJournal(log int, version object.Timestamp, message codec.Message) {
+	x.buffer = codec.Append(x.buffer[:0], message)
+	appendItem(&x.journal[log], version, x.buffer)
+}
 
 // retireTasks moves the finished tasks at the head of the window to the journal.
 func (e *Executor) retireTasks() {
@@ -346,24 +240,23 @@ func (e *Executor) retireTasks() {
 	for ; count < len(x.window) && x.window[count].isFinished; count++ {
 		t := x.window[count]
 		if t.verdict.Recipients != 0 {
-			x.journal.Verdicts = append(x.journal.Verdicts, t.verdict)
+			x.appendToJournal(verdictLog, t.Version, &t.verdict)
 		}
 		if t.isDeciding() {
-			x.journal.Decisions = append(x.journal.Decisions, Decision{ID: t.ID, Deadline: t.Deadline, Outcome: t.tally.outcome})
+			x.appendToJournal(decisionLog, t.Version, t.getDecision())
 		}
-		for _, item := range t.revisions {
-			if item.getVersion() == t.Version {
-				x.journal.Changes = append(x.journal.Changes, change{t.Version, item.key})
+		x.summary.add(&t.delta)
+		x.windowOperationCount -= t.countOperations()
+		for _, item := range t.installed {
+			if x.history = append(x.history, historyItem{item.entry, t.Version, x.summary}); item.isNewVersion {
+				appendItem(&x.journal[changeLog], t.Version, item.entry.key)
 			}
-			x.hash = xxh3.HashStringSeed(item.key, x.hash+uint64(t.Version)+uint64(item.delta.ObjectBytes))
-			item.hash = x.hash
-			addUsage(&x.usage, item.delta, 1)
 		}
-		x.revisions = append(x.revisions, t.revisions...)
-		if last := len(x.hashes) - 1; len(t.revisions) > 0 &&
+		if last := len(x.hashes) - 1; len(t.installed) > 0 &&
 			(last < 0 || x.hashes[last].Timestamp.GetLogTime()/time.Second != t.Version.GetLogTime()/time.Second) {
-			x.hashes = append(x.hashes[max(0, len(x.hashes)-maxHashSampleCount):], HashSample{t.Version, x.hash})
+			x.hashes = append(x.hashes[max(0, len(x.hashes)-maxHashSampleCount):], HashSample{t.Version, x.summary.Hash})
 		}
+		x.freeTask(t)
 	}
 	x.window = dropFirst(x.window, count)
 }

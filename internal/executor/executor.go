@@ -1,23 +1,18 @@
 // Package executor applies the merged log to one partition and reads from it.
 //
-// Recent writes live in a multi-version overlay in memory. Checkpoints move them
-// to the Store a few seconds later, so the overlay is at once the write buffer
-// and the history that snapshots read. The state is a function of the log (I2).
-// The package starts no goroutine and reads no clock.
+// One table in memory holds the recently read records, the recent writes that
+// snapshots read, and the older writes that await a checkpoint. A checkpoint
+// writes each changed key to the Store once. The state is a function of the log
+// (I2). The package starts no goroutine and reads no clock.
 package executor
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
 	"time"
 
-	"github.com/maypok86/otter/v2"
-
 	"tierstore.example/tierstore/internal/cluster"
-	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/watermark"
 )
@@ -30,16 +25,16 @@ type Config struct {
 	Stable *watermark.Watermark
 	// History is how long a snapshot stays readable, memory permitting.
 	History time.Duration
-	// FlushInterval is the longest time for which a checkpoint stays volatile.
+	// FlushInterval is the longest time between checkpoints.
 	FlushInterval time.Duration
-	// CacheSize bounds the decoded records in bytes. Zero disables the cache.
+	// CacheSize bounds the unmodified records in memory, in bytes, until SetCacheSize.
 	CacheSize int64
 }
 
 // Executor is one replica of one partition. Its methods are safe for concurrent
-// use, except that at most one Run and one Maintain may be in progress.
+// use, except that at most one Run or TryRun and one Maintain may be in progress.
 //
-// Invariant: durable <= header.Timestamp <= floor <= min(applied, stable).
+// Invariant: header.Timestamp <= floor <= min(applied, stable).
 type Executor struct {
 	config Config
 	// slots are the groups that the partition owns.
@@ -52,7 +47,7 @@ type Executor struct {
 
 	// mutex guards the fields below, and is never held during I/O.
 	mutex   sync.Mutex
-	overlay overlay
+	table   table
 	pending pendingSet
 	inbox   inbox
 	// floor is the oldest timestamp that can be read.
@@ -60,10 +55,8 @@ type Executor struct {
 	progress Progress
 	sessions map[uint64]*session
 
-	// fillMutex orders cache fills before a checkpoint's invalidations.
-	fillMutex sync.RWMutex
-	cache     *otter.Cache[string, *object.Record]
-
+	index       keyIndex
+	exports     exportSet
 	maintenance maintenance
 }
 
@@ -78,11 +71,11 @@ type Progress struct {
 	BlockedAt object.Timestamp
 	// IsCreatingParent says that the partition has no vote on that submission.
 	IsCreatingParent bool
-	// Hashes holds recent samples of the running hash, oldest first.
+	// Hashes holds recent samples of the hash, oldest first.
 	Hashes []HashSample
 }
 
-// HashSample is the running hash of the writes through Timestamp.
+// HashSample is the hash of the records at Timestamp.
 type HashSample struct {
 	Timestamp object.Timestamp
 	Hash      uint64
@@ -94,67 +87,19 @@ var ErrIncomplete = errors.New("store holds an incomplete copy")
 // Open starts an executor from the checkpoint in config.Store.
 func Open(config Config) (*Executor, error) {
 	e := &Executor{
-		config: config, slots: config.Partition.GetSlots(), overlay: newOverlay(), pending: pendingSet{marks: make(map[string]pendingMark)},
-		sessions: make(map[uint64]*session), execution: newExecution(),
-	}
-	if config.CacheSize > 0 {
-		e.cache = otter.Must(&otter.Options[string, *object.Record]{
-			MaximumWeight: uint64(config.CacheSize),
-			Weigher:       func(key string, record *object.Record) uint32 { return uint32(len(key) + record.GetMemorySize()) },
-		})
+		config: config, slots: config.Partition.GetSlots(), table: table{entries: make(map[string]*entry), cacheLimit: config.CacheSize}, pending: pendingSet{marks: make(map[string]pendingMark)},
+		sessions: make(map[uint64]*session), execution: newExecution(), index: keyIndex{tree: newEntryTree()},
 	}
 	if err := e.loadCheckpoint(); err != nil {
 		return nil, fmt.Errorf("open partition %v: %w", config.Partition, err)
 	}
 	header := e.maintenance.header
 	e.applied.Advance(header.Timestamp)
+	e.exports.sessions, e.exports.timestamp, e.maintenance.floor = make(map[uint64]*export), header.Timestamp, header.Timestamp
 	e.floor, e.inbox.through, e.execution.admittedThrough = header.Timestamp, header.Timestamp, header.Timestamp
-	e.execution.usage, e.execution.hash, e.execution.verdictsAfter = header.Usage, header.Hash, header.VerdictsAfter
+	e.maintenance.summary, e.execution.summary, e.execution.verdictsAfter = header.summary, header.summary, header.VerdictsAfter
 	e.progress = Progress{Durable: header.Timestamp, Usage: header.Usage}
 	return e, nil
-}
-
-func decodeStored(data []byte, message codec.Message) error {
-	if err := codec.Decode(data, message); err != nil {
-		return errors.Join(err, object.ErrCorrupt)
-	}
-	return nil
-}
-
-func (e *Executor) loadCheckpoint() error {
-	store := e.config.Store
-	// What a killed process left may be readable and not durable, yet it is
-	// reported as durable and lets the log be truncated (I1).
-	if err := store.Flush(); err != nil {
-		return err
-	}
-	if marker, err := store.Get([]byte(importKey)); err != nil || marker != nil {
-		return errors.Join(err, ErrIncomplete)
-	}
-	data, err := store.Get([]byte(headerKey))
-	if err != nil || data == nil {
-		return err
-	}
-	if format, _ := binary.Uvarint(data); format != formatVersion {
-		return fmt.Errorf("store has format version %d, and this release reads version %d", format, formatVersion)
-	}
-	if err := decodeStored(data, &e.maintenance.header); err != nil {
-		return err
-	}
-	snapshot, err := store.NewSnapshot()
-	if err != nil {
-		return err
-	}
-	defer snapshot.Close()
-	return readPrefix(snapshot, journalPrefix, "", func(key, value []byte) (bool, error) {
-		var chunk journal
-		if err := decodeStored(value, &chunk); err != nil {
-			return false, err
-		}
-		e.maintenance.chunks = append(e.maintenance.chunks, object.Timestamp(binary.BigEndian.Uint64(key)))
-		e.execution.restoreChunk(&chunk)
-		return true, nil
-	})
 }
 
 // OwnsKey reports whether key belongs to the partition.
@@ -175,56 +120,11 @@ func (e *Executor) GetProgress() Progress {
 	return e.progress
 }
 
-// getCached returns the stored record of key if it is in the cache.
-func (e *Executor) getCached(key string) (*object.Record, bool) {
-	if e.cache == nil {
-		return nil, false
-	}
-	return e.cache.GetIfPresent(key)
-}
-
-// getStored returns the record of key in the store.
-func (e *Executor) getStored(key string) (record *object.Record, err error) {
-	if record, found := e.getCached(key); found {
-		return record, nil
-	}
-	e.fillMutex.RLock()
-	defer e.fillMutex.RUnlock()
-	if record, err = e.loadRecord(key); err != nil {
-		return nil, e.wrapReadError(err)
-	}
-	if e.cache != nil {
-		e.cache.Set(key, record)
-	}
-	return record, nil
-}
-
-func (e *Executor) loadRecord(key string) (*object.Record, error) {
-	data, err := e.config.Store.Get(getStoreKey(recordPrefix, key))
-	if err != nil || data == nil {
-		return nil, err
-	}
-	record := new(object.Record)
-	return record, decodeStored(data, record)
-}
-
-// wrapReadError makes a store failure retryable at another replica. The next
-// Maintain reports it, so that the process rebuilds the executor.
-func (e *Executor) wrapReadError(err error) error {
-	e.maintenance.failure.CompareAndSwap(nil, &err)
-	return fmt.Errorf("read partition %v: %v: %w", e.config.Partition, err, object.ErrUnavailable) //nolint:errorlint // The cause's identity must not reach the client.
-}
-
-func decodeRecord(data []byte, withValue bool) (*object.Record, error) {
-	if withValue {
-		data = bytes.Clone(data)
-	}
-	record := new(object.Record)
-	err := decodeStored(data, record)
-	if !withValue {
-		record.Value = nil
-	}
-	return record, err
+// SetCacheSize replaces Config.CacheSize.
+func (e *Executor) SetCacheSize(size int64) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.table.cacheLimit = size
 }
 
 // CancelReads fails the reads that are waiting for the log.

@@ -68,7 +68,7 @@ func (h *harness) restartExecutor(partition int) {
 	h.openExecutor(partition)
 }
 
-// checkpoint writes all that is applied and stable, and flushes it if isFlushed.
+// checkpoint raises the floor to what is applied and stable, and stores that if isFlushed.
 func (h *harness) checkpoint(partition int, isFlushed bool, logBase object.Timestamp) {
 	if h.now += time.Millisecond; isFlushed {
 		h.now += time.Minute

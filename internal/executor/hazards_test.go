@@ -72,16 +72,15 @@ func TestH5FailedMutationAbortsAllPartitions(t *testing.T) {
 
 // importExecutor replaces the executor of partition by a copy of its checkpoint.
 func (h *harness) importExecutor(partition int) {
-	store, cursor := executortest.NewStore(), executor.Cursor{Session: 1}
-	for {
-		pairs, err := h.executors[partition].Export(h.now, cursor)
-		h.requireNoError(errors.Join(err, executor.Import(store, pairs)))
-		if len(pairs) == 0 {
-			break
-		}
-		cursor.After = string(pairs[len(pairs)-1].Key)
-		_, err = executor.Open(executor.Config{Store: store})
-		h.requireEqual("Open refuses an incomplete import", errors.Is(err, executor.ErrIncomplete), true)
+	store, request := executortest.NewStore(), executor.PageRequest{Session: 1, Partition: h.executors[partition].GetPartition()}
+	h.requireNoError(executor.Import(store, &executor.Page{}))
+	_, err := executor.Open(executor.Config{Store: store})
+	h.requireEqual("Open refuses an incomplete import", errors.Is(err, executor.ErrIncomplete), true)
+	for isLast := false; !isLast; request.Number++ {
+		page, err := h.executors[partition].Export(h.now, request)
+		h.requireNoError(err)
+		h.requireNoError(executor.Import(store, page))
+		isLast = page.IsLast
 	}
 	h.stores[partition] = store
 	h.restartExecutor(partition)
@@ -203,8 +202,13 @@ func TestSnapshotBelowCheckpointExpires(t *testing.T) {
 func TestI1RecoveredCheckpointSurvivesPowerLoss(t *testing.T) {
 	h := newHarness(t, 1)
 	h.commitTransaction(h.newTransaction(nil, newPut("key", "x")))
-	h.checkpoint(0, false, 0)
-	// The process is killed, and the store keeps its unflushed checkpoint.
+	// The process is killed between writing a checkpoint and flushing it.
+	unflushed := executortest.NewStore()
+	h.checkpoint(0, true, 0)
+	page, err := h.executors[0].Export(h.now, executor.PageRequest{Partition: h.executors[0].GetPartition()})
+	h.requireNoError(err)
+	h.requireNoError(unflushed.Write(page.Pairs))
+	h.stores[0] = unflushed
 	h.openExecutor(0)
 	durable := h.executors[0].GetProgress().Durable
 	h.requireEqual("durable timestamp after the kill", durable, h.closed)

@@ -131,7 +131,7 @@ func compareRecords(h *harness, model *serialModel) {
 			}
 		}
 		h.requireEqual("usage", e.GetProgress().Usage, usage)
-		h.checkpoint(partition, false, 0)
+		h.checkpoint(partition, true, 0)
 		records, err := e.ScanInline("", 1<<20)
 		h.requireNoError(err)
 		for _, record := range records {

@@ -2,6 +2,7 @@ package executor
 
 import (
 	"fmt"
+	"strings"
 
 	"tierstore.example/tierstore/internal/object"
 )
@@ -9,29 +10,64 @@ import (
 // findRecord is readRecord without I/O and without the check of at against the
 // history. isResident is false if the store must be read. The caller holds mutex.
 func (e *Executor) findRecord(key string, at object.Timestamp) (record *object.Record, version object.Timestamp, isResident bool) {
-	if item := e.overlay.find(key, at); item != nil {
-		return item.record, item.getVersion(), true
+	if found := e.table.getEntry(key); found != nil {
+		record, version = found.findRecord(at)
+		return record, version, true
 	}
-	record, isResident = e.getCached(key)
-	return record, 0, isResident
+	return nil, 0, false
 }
 
 // readRecord returns the record of key at timestamp at, and the position that
-// must be stable before a client sees it. Everything in the store is stable.
+// must be stable before a client sees it.
 func (e *Executor) readRecord(key string, at object.Timestamp) (*object.Record, object.Timestamp, error) {
 	e.mutex.Lock()
-	item := e.overlay.find(key, at)
-	e.mutex.Unlock()
-	if item != nil {
-		return item.record, item.getVersion(), nil
-	}
-	record, err := e.getStored(key)
-	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	found, err := e.loadEntry(key)
 	if err == nil {
 		err = e.checkRetained(at)
 	}
-	return record, 0, err
+	if err != nil {
+		return nil, 0, err
+	}
+	record, version := found.findRecord(at)
+	return record, version, nil
+}
+
+// loadEntry returns the entry of key. The caller holds mutex, which is released
+// while the store is read.
+func (e *Executor) loadEntry(key string) (*entry, error) {
+	found := e.table.getEntry(key)
+	for found == nil {
+		checkpointCount := e.table.checkpointCount
+		e.mutex.Unlock()
+		record, err := e.loadRecord(key)
+		e.mutex.Lock()
+		if err != nil {
+			return nil, e.wrapReadError(err)
+		}
+		// During the read, the key may have been written, checkpointed and evicted.
+		if found = e.table.getEntry(key); found == nil && checkpointCount == e.table.checkpointCount {
+			// A key may be a part of a longer string, which must not stay alive.
+			found = e.table.addEntry(strings.Clone(key), record)
+		}
+	}
+	return found, nil
+}
+
+func (e *Executor) loadRecord(key string) (*object.Record, error) {
+	data, err := e.config.Store.Get(getStoreKey(recordPrefix, key))
+	if err != nil || data == nil {
+		return nil, err
+	}
+	record := new(object.Record)
+	return record, decodeStored(data, record)
+}
+
+// wrapReadError makes a store failure retryable at another replica. The next
+// Maintain reports it, so that the process rebuilds the executor.
+func (e *Executor) wrapReadError(err error) error {
+	e.maintenance.failure.CompareAndSwap(nil, &err)
+	return fmt.Errorf("read partition %v: %v: %w", e.config.Partition, err, object.ErrUnavailable) //nolint:errorlint // The cause's identity must not reach the client.
 }
 
 func (e *Executor) checkRetained(at object.Timestamp) error {
@@ -57,17 +93,20 @@ func (e *Executor) ScanInline(after string, maxSize int) (records []object.Keyed
 	defer snapshot.Close()
 	// Reading the store directly keeps these records out of the cache.
 	err = readPrefix(snapshot, inlinePrefix, after+"\x00", func(key, _ []byte) (bool, error) {
-		entry := object.KeyedRecord{Key: string(key)}
+		keyed := object.KeyedRecord{Key: string(key)}
 		e.mutex.Lock()
-		item := e.overlay.latest[entry.Key]
-		e.mutex.Unlock()
-		if item != nil {
-			entry.Record = item.record
-		} else if entry.Record, err = e.loadRecord(entry.Key); err != nil {
-			return false, err
+		found := e.table.entries[keyed.Key]
+		if found != nil {
+			keyed.Record, _ = found.findRecord(Latest)
 		}
-		if entry.Record.GetInlineSize() > 0 {
-			records, maxSize = append(records, entry), maxSize-entry.Record.GetMemorySize()
+		e.mutex.Unlock()
+		if found == nil {
+			if keyed.Record, err = e.loadRecord(keyed.Key); err != nil {
+				return false, err
+			}
+		}
+		if keyed.Record.GetInlineSize() > 0 {
+			records, maxSize = append(records, keyed), maxSize-keyed.Record.GetMemorySize()
 		}
 		return maxSize > 0, nil
 	})

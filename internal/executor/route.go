@@ -46,6 +46,8 @@ type Ordered struct {
 	Version object.Timestamp
 }
 
+func (o *Ordered) countOperations() int { return len(o.Conditions) + len(o.Mutations) }
+
 // DecodeBatch returns the transactions of entry. Every replica skips the same
 // invalid ones, which no coordinator submits.
 func DecodeBatch(entry *stream.Entry, streamIndex, partitionCount int) []Ordered {

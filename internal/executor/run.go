@@ -1,9 +1,8 @@
 package executor
 
 import (
-	"slices"
-
 	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
 )
 
@@ -29,6 +28,8 @@ type inbox struct {
 	through      object.Timestamp
 	deliveries   []verdictDelivery
 	verdictCount int
+	// isFresh says that something was added since the last Run.
+	isFresh bool
 }
 
 // Enqueue hands over the committed batches after GetEnqueued, in merge order,
@@ -44,7 +45,7 @@ func (e *Executor) Enqueue(batches [][]Ordered, through object.Timestamp) {
 			}
 		}
 	}
-	e.inbox.through = through
+	e.inbox.through, e.inbox.isFresh = through, true
 }
 
 // GetEnqueued returns the timestamp through which the executor has the log.
@@ -61,7 +62,7 @@ func (e *Executor) DeliverVerdicts(source cluster.SlotSet, verdicts []Verdict) {
 	defer e.mutex.Unlock()
 	if e.inbox.verdictCount < maxEarlyVerdictCount {
 		e.inbox.deliveries = append(e.inbox.deliveries, verdictDelivery{source, verdicts})
-		e.inbox.verdictCount += len(verdicts)
+		e.inbox.verdictCount, e.inbox.isFresh = e.inbox.verdictCount+len(verdicts), true
 	}
 }
 
@@ -71,20 +72,21 @@ func (e *Executor) GetVerdicts(recipient cluster.SlotSet, first object.Timestamp
 	e.executionMutex.Lock()
 	defer e.executionMutex.Unlock()
 	x := &e.execution
-	collect := func(verdict *Verdict) bool {
-		if verdict.Version >= first && verdict.Recipients.Overlaps(recipient) {
+	collect := func(verdict *Verdict) {
+		if verdict.Version >= first && verdict.Recipients.Overlaps(recipient) && len(verdicts) < maxPulledVerdictCount {
 			verdicts = append(verdicts, *verdict)
 		}
-		return len(verdicts) < maxPulledVerdictCount
 	}
-	index := countThrough(x.journal.Verdicts, first-1, getVerdictVersion)
-	for index < len(x.journal.Verdicts) && collect(&x.journal.Verdicts[index]) {
-		index++
-	}
-	for _, task := range x.window {
-		if !collect(&task.verdict) {
+	var stored Verdict
+	for _, data := range x.journal[verdictLog].iterateAfter(max(first, 1) - 1) {
+		// Open has checked the segments that came from the store.
+		if codec.Decode(data, &stored) != nil || len(verdicts) == maxPulledVerdictCount {
 			break
 		}
+		collect(&stored)
+	}
+	for _, task := range x.window {
+		collect(&task.verdict)
 	}
 	return verdicts, first <= x.verdictsAfter
 }
@@ -96,7 +98,7 @@ type Completion struct {
 	Outcome object.Outcome
 }
 
-// Output is the result of one Run.
+// Output is the result of one Run. Its slices are valid until the next.
 type Output struct {
 	// Verdicts must reach the executors of their recipients.
 	Verdicts []Verdict
@@ -106,12 +108,80 @@ type Output struct {
 	HasMore bool
 }
 
-// runLength is the number of transactions after which Run returns its verdicts.
-const runLength = 1024
+const (
+	// runLength is the number of transactions after which Run returns its verdicts.
+	runLength = 1024
+	// maxQuickOperationCount bounds the work of TryRun. It takes about as long as a few
+	// hand-offs to another thread.
+	maxQuickOperationCount = 64
+)
+
+// HasInput reports whether Enqueue or DeliverVerdicts has given Run something to do.
+func (e *Executor) HasInput() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.inbox.isFresh
+}
+
+// isResident reports whether all records that transaction may read are in memory.
+// The caller holds mutex.
+func (e *Executor) isResident(transaction *Ordered) bool {
+	isMissing := func(key string) bool { return e.OwnsKey(key) && e.table.entries[key] == nil }
+	for index := range transaction.Conditions {
+		if condition := &transaction.Conditions[index]; condition.Kind == object.IfPrefixUnchanged || isMissing(condition.Key) {
+			return false
+		}
+	}
+	for index := range transaction.Mutations {
+		key := transaction.Mutations[index].Key
+		for parent := range object.IterateParents(key) {
+			if transaction.Mutations[index].Kind.IsCreating() && isMissing(parent) {
+				return false
+			}
+		}
+		if isMissing(key) {
+			return false
+		}
+	}
+	return true
+}
+
+// isInputQuick reports whether the input is small and needs no read of the store.
+func (e *Executor) isInputQuick() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	count := e.execution.windowOperationCount
+	for _, transaction := range e.inbox.transactions {
+		if count += transaction.countOperations(); count > maxQuickOperationCount || !e.isResident(transaction) {
+			return false
+		}
+	}
+	return count <= maxQuickOperationCount && e.inbox.verdictCount <= maxQuickOperationCount
+}
+
+// TryRun is Run for a caller that should not wait. It returns false, and does
+// nothing, if the work may be long or is likely to read the disk.
+func (e *Executor) TryRun() (output Output, ok bool, err error) {
+	if !e.executionMutex.TryLock() {
+		return Output{}, false, nil
+	}
+	if !e.isInputQuick() {
+		e.executionMutex.Unlock()
+		return Output{}, false, nil
+	}
+	output, err = e.runAndUnlock()
+	return output, true, err
+}
 
 // Run executes what its input allows. After an error the executor is unusable.
 func (e *Executor) Run() (Output, error) {
+	e.executionMutex.Lock()
+	return e.runAndUnlock()
+}
+
+func (e *Executor) runAndUnlock() (Output, error) {
 	output, applied, err := e.execute()
+	e.executionMutex.Unlock()
 	if err == nil {
 		e.applied.Advance(applied)
 		e.mutex.Lock()
@@ -122,30 +192,29 @@ func (e *Executor) Run() (Output, error) {
 }
 
 func (e *Executor) execute() (Output, object.Timestamp, error) {
-	e.executionMutex.Lock()
-	defer e.executionMutex.Unlock()
 	x := &e.execution
 
 	e.mutex.Lock()
 	count := min(len(e.inbox.transactions), runLength, maxWindowLength-len(x.window))
-	transactions, deliveries, through := slices.Clone(e.inbox.transactions[:count]), e.inbox.deliveries, e.inbox.through
-	e.inbox.transactions, e.inbox.deliveries, e.inbox.verdictCount = dropFirst(e.inbox.transactions, count), nil, 0
+	x.admitting = append(x.admitting, e.inbox.transactions[:count]...)
+	deliveries, through := e.inbox.deliveries, e.inbox.through
+	e.inbox = inbox{transactions: dropFirst(e.inbox.transactions, count), through: through}
 	hasQueued := len(e.inbox.transactions) > 0
 	if hasQueued {
 		through = getTimestampBefore(e.inbox.transactions[0].Version)
 	}
 	e.mutex.Unlock()
 
-	x.output = Output{}
+	x.output = Output{Verdicts: x.output.Verdicts[:0], Completions: x.output.Completions[:0]}
 	for _, delivery := range deliveries {
 		for index := range delivery.verdicts {
 			e.acceptVerdict(delivery.source, &delivery.verdicts[index])
 		}
 	}
-	for _, transaction := range transactions {
+	for _, transaction := range x.admitting {
 		e.admitTransaction(transaction)
 	}
-	x.admittedThrough = max(x.admittedThrough, through)
+	x.admitting, x.admittedThrough = dropFirst(x.admitting, count), max(x.admittedThrough, through)
 	e.retireTasks()
 	if x.err != nil {
 		return Output{}, 0, x.err
@@ -153,7 +222,7 @@ func (e *Executor) execute() (Output, object.Timestamp, error) {
 
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.progress.Usage, e.progress.Hashes, e.progress.Backlog = x.usage, x.hashes, len(e.inbox.transactions)+len(x.window)
+	e.progress.Usage, e.progress.Hashes, e.progress.Backlog = x.summary.Usage, x.hashes, len(e.inbox.transactions)+len(x.window)
 	e.progress.Missing, e.progress.BlockedAt, e.progress.IsCreatingParent = 0, 0, false
 	applied := x.admittedThrough
 	if len(x.window) > 0 {

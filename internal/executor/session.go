@@ -16,7 +16,7 @@ const (
 	pageSize = 2 << 20
 )
 
-// session keeps a view open between the pages of a scan or an export.
+// session keeps a view open between the pages of a scan.
 type session struct {
 	*view
 	usedAt time.Duration
@@ -51,7 +51,7 @@ func (e *Executor) getSession(now time.Duration, cursor Cursor, at object.Timest
 	case count >= maxSessionCount:
 		return nil, fmt.Errorf("partition %v has %d open scans: %w", e.config.Partition, count, object.ErrOverloaded)
 	}
-	v, err := e.openView(at)
+	v, err := e.openFrozenView(at)
 	if err != nil {
 		return nil, err
 	}

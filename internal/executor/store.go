@@ -2,7 +2,11 @@ package executor
 
 import (
 	"encoding/binary"
+	"errors"
 
+	"github.com/zeebo/xxh3"
+
+	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
 )
@@ -23,7 +27,7 @@ func (p *Pair) Code(c *codec.Coder) {
 type Store interface {
 	// Get returns a copy of the value of key, or nil.
 	Get(key []byte) ([]byte, error)
-	// Write applies pairs atomically. A crash keeps a prefix of the writes.
+	// Write applies pairs atomically and in order. A crash keeps a prefix of the writes.
 	Write(pairs []Pair) error
 	// Flush makes all writes durable.
 	Flush() error
@@ -48,26 +52,27 @@ type Iterator interface {
 
 // The first byte of a store key says what it holds.
 const (
+	// journalPrefixes holds a prefix for each log of the journal. Followed by a
+	// big-endian timestamp, it holds the segment that ends there.
+	journalPrefixes = "cdv"
 	// headerKey holds the storeHeader.
 	headerKey = "h"
 	// inlinePrefix, followed by a key, marks a record that has inline bytes.
 	inlinePrefix = "i"
-	// journalPrefix, followed by a big-endian timestamp, holds a journal chunk.
-	journalPrefix = "j"
 	// recordPrefix, followed by a key, holds an object.Record.
 	recordPrefix = "r"
 	// importKey exists while a copy from another replica is incomplete.
 	importKey = "x"
 
-	formatVersion = 1
+	formatVersion = 2
 )
 
 func getStoreKey(prefix, key string) []byte {
 	return append(append(make([]byte, 0, len(prefix)+len(key)), prefix...), key...)
 }
 
-func getJournalKey(timestamp object.Timestamp) []byte {
-	return binary.BigEndian.AppendUint64([]byte(journalPrefix), uint64(timestamp))
+func getJournalKey(log int, timestamp object.Timestamp) []byte {
+	return binary.BigEndian.AppendUint64([]byte{journalPrefixes[log]}, uint64(timestamp))
 }
 
 // readPrefix visits the pairs under prefix from start until visit returns false.
@@ -86,6 +91,41 @@ func readPrefix(snapshot Snapshot, prefix, start string, visit func(key, value [
 	})
 }
 
+func decodeStored(data []byte, message codec.Message) error {
+	if err := codec.Decode(data, message); err != nil {
+		return errors.Join(err, object.ErrCorrupt)
+	}
+	return nil
+}
+
+// summary is a sum over records, so replicas agree on it however they were built.
+type summary struct {
+	Usage object.Usage
+	Hash  uint64
+}
+
+// addRecord adds (sign 1) or removes (sign -1) the record of a key with keyHash.
+func (s *summary) addRecord(keyHash uint64, record *object.Record, sign int64) {
+	if record == nil {
+		return
+	}
+	s.Usage.ObjectCount += sign
+	s.Usage.ObjectBytes += sign * record.Size
+	s.Usage.InlineBytes += sign * record.GetInlineSize()
+	var fields [24]byte
+	binary.LittleEndian.PutUint64(fields[:], keyHash)
+	binary.LittleEndian.PutUint64(fields[8:], uint64(record.Revision))
+	binary.LittleEndian.PutUint64(fields[16:], uint64(record.Size))
+	s.Hash += uint64(sign) * xxh3.Hash(fields[:])
+}
+
+func (s *summary) add(other *summary) {
+	s.Usage.ObjectCount += other.Usage.ObjectCount
+	s.Usage.ObjectBytes += other.Usage.ObjectBytes
+	s.Usage.InlineBytes += other.Usage.InlineBytes
+	s.Hash += other.Hash
+}
+
 // storeHeader describes the state in a Store.
 type storeHeader struct {
 	Format uint64
@@ -93,9 +133,10 @@ type storeHeader struct {
 	Timestamp object.Timestamp
 	// VerdictsAfter is the position after which the journal has every verdict.
 	VerdictsAfter object.Timestamp
-	Usage         object.Usage
-	// Hash is a running hash of all writes.
-	Hash uint64
+	summary
+	// Slots are the groups that summary covers. After a copy from the partition
+	// that is being split they exceed the store's, and in format 1 they are zero.
+	Slots cluster.SlotSet
 }
 
 func (h *storeHeader) Code(c *codec.Coder) {
@@ -103,5 +144,7 @@ func (h *storeHeader) Code(c *codec.Coder) {
 	codec.Uint(c, &h.Timestamp)
 	codec.Uint(c, &h.VerdictsAfter)
 	h.Usage.Code(c)
-	codec.Fixed64(c, &h.Hash)
+	if codec.Fixed64(c, &h.Hash); h.Format != legacyFormatVersion {
+		codec.Uint(c, &h.Slots)
+	}
 }

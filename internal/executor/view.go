@@ -1,6 +1,9 @@
 package executor
 
 import (
+	"bytes"
+	"errors"
+	"sync"
 	"time"
 
 	"github.com/google/btree"
@@ -9,48 +12,120 @@ import (
 	"tierstore.example/tierstore/internal/object"
 )
 
-// view is the partition at one applied timestamp, for as long as it is open.
+// keyIndex orders the modified entries by key. Opening a view brings it up to
+// date, so a partition that nobody lists does not pay for it.
+type keyIndex struct {
+	// mutex is taken before Executor.mutex.
+	mutex sync.Mutex
+	// tree holds the first count entries of table.modified.
+	tree  *btree.BTreeG[*entry]
+	count int
+}
+
+func newEntryTree() *btree.BTreeG[*entry] {
+	const degree = 16
+	return btree.NewG(degree, func(a, b *entry) bool { return a.key < b.key })
+}
+
+// view is the partition at one applied timestamp: a snapshot of the store, and
+// the entries that may differ from it. The entries keep changing, so a walk is
+// valid only if timestamp is still retained at its end, or after freezeView.
 type view struct {
+	executor  *Executor
 	timestamp object.Timestamp
-	overlay   *btree.BTreeG[*revision]
+	entries   *btree.BTreeG[*entry]
 	snapshot  Snapshot
 }
 
 // openView opens the view at timestamp at, or at the applied one for Latest.
 func (e *Executor) openView(at object.Timestamp) (*view, error) {
+	e.index.mutex.Lock()
 	e.mutex.Lock()
-	v := &view{timestamp: min(at, e.applied.Get()), overlay: e.overlay.tree.Clone()}
+	v, modified := &view{executor: e, timestamp: min(at, e.applied.Get())}, e.table.modified
 	e.mutex.Unlock()
+	for _, added := range modified[e.index.count:] {
+		e.index.tree.ReplaceOrInsert(added)
+	}
+	v.entries, e.index.count = e.index.tree.Clone(), len(modified)
+	e.index.mutex.Unlock()
 	var err error
 	if v.snapshot, err = e.config.Store.NewSnapshot(); err != nil {
 		return nil, e.wrapReadError(err)
 	}
-	e.mutex.Lock()
-	err = e.checkRetained(v.timestamp)
-	e.mutex.Unlock()
-	if err != nil {
-		v.snapshot.Close()
-		return nil, err
-	}
 	return v, nil
 }
 
+func (v *view) checkRetained() error {
+	v.executor.mutex.Lock()
+	defer v.executor.mutex.Unlock()
+	return v.executor.checkRetained(v.timestamp)
+}
+
+func (v *view) readEntry(n *entry) (*object.Record, object.Timestamp) {
+	v.executor.mutex.Lock()
+	defer v.executor.mutex.Unlock()
+	return n.findRecord(v.timestamp)
+}
+
+// openFrozenView opens a view that stays valid for as long as it is open.
+func (e *Executor) openFrozenView(at object.Timestamp) (*view, error) {
+	v, err := e.openView(at)
+	if err != nil {
+		return nil, err
+	}
+	frozen := newEntryTree()
+	v.entries.Ascend(func(n *entry) bool {
+		record, _ := v.readEntry(n)
+		frozen.ReplaceOrInsert(&entry{key: n.key, base: record})
+		return true
+	})
+	if err := v.checkRetained(); err != nil {
+		v.snapshot.Close()
+		return nil, err
+	}
+	v.entries = frozen
+	return v, nil
+}
+
+// seekEntry returns the first entry from key start, or nil.
+func (v *view) seekEntry(start string) (found *entry) {
+	v.entries.AscendGreaterOrEqual(&entry{key: start}, func(n *entry) bool {
+		found = n
+		return false
+	})
+	return found
+}
+
+func decodeRecord(data []byte, withValue bool) (*object.Record, error) {
+	if withValue {
+		data = bytes.Clone(data)
+	}
+	record := new(object.Record)
+	err := decodeStored(data, record)
+	if !withValue {
+		record.Value = nil
+	}
+	return record, err
+}
+
 // walk visits the objects under prefix from key start. visit returns the key
-// from which to go on, or "" to stop. walk returns the highest version that it
-// saw in the overlay, deletions included.
+// from which to go on, or "" to stop. walk returns the highest version that may
+// not be stable among those that it saw, deletions included.
 func (v *view) walk(prefix, start string, withValues bool, visit func(string, *object.Record) string) (seen object.Timestamp, err error) {
 	end := object.GetPrefixEnd(prefix)
 	upper := []byte(object.GetPrefixEnd(recordPrefix + prefix))
 	err = v.snapshot.Read(getStoreKey(recordPrefix, prefix), upper, func(iterator Iterator) error {
 		next := max(start, prefix)
-		item, isValid := seekRevision(v.overlay, next, v.timestamp), iterator.SeekGE(getStoreKey(recordPrefix, next))
+		item, isValid := v.seekEntry(next), iterator.SeekGE(getStoreKey(recordPrefix, next))
 		getStoredKey := func() []byte { return iterator.Key()[len(recordPrefix):] }
 		for {
 			var key string
 			var record *object.Record
 			switch {
 			case item != nil && (end == "" || item.key < end) && (!isValid || item.key <= string(getStoredKey())):
-				key, record, seen = item.key, item.record, max(seen, item.getVersion())
+				var version object.Timestamp
+				record, version = v.readEntry(item)
+				key, seen = item.key, max(seen, version)
 			case isValid:
 				key = string(getStoredKey())
 				if record, err = decodeRecord(iterator.Value(), withValues); err != nil {
@@ -65,7 +140,7 @@ func (v *view) walk(prefix, start string, withValues bool, visit func(string, *o
 				return nil
 			}
 			if item != nil && item.key < next {
-				item = seekRevision(v.overlay, next, v.timestamp)
+				item = v.seekEntry(next)
 			}
 			if isValid && string(getStoredKey()) < next {
 				if isValid = iterator.Next(); isValid && string(getStoredKey()) < next {
@@ -91,8 +166,11 @@ func (p *PartialPage) Code(c *codec.Coder) {
 	codec.Uint(c, &p.UnchangedSince)
 }
 
-// changeLookback bounds the search for a prefix's last change.
-const changeLookback = 200 * time.Millisecond
+const (
+	// changeLookback bounds the search for a prefix's last change.
+	changeLookback      = 200 * time.Millisecond
+	maxListAttemptCount = 3
+)
 
 // List calls done with the partition's first entries for request. spawn runs
 // the part that may read many records.
@@ -110,6 +188,10 @@ func (e *Executor) List(request object.ListRequest, reported object.Timestamp, s
 		}
 		spawn(func() {
 			page, seen, err := e.readPage(&request, at)
+			// Under pressure the history can be shorter than one read.
+			for count := 1; at == Latest && errors.Is(err, object.ErrExpired) && count < maxListAttemptCount; count++ {
+				page, seen, err = e.readPage(&request, at)
+			}
 			if err != nil {
 				done(PartialPage{}, err)
 				return
@@ -135,7 +217,7 @@ func (e *Executor) readPage(request *object.ListRequest, at object.Timestamp) (p
 	start := request.After + "\x00"
 	if prefix, isFolded := request.GetCommonPrefix(request.After); isFolded {
 		if start = object.GetPrefixEnd(prefix); start == "" {
-			return page, 0, nil
+			return page, 0, v.checkRetained()
 		}
 	}
 	seen, err = v.walk(request.Prefix, start, false, func(key string, record *object.Record) string {
@@ -154,5 +236,5 @@ func (e *Executor) readPage(request *object.ListRequest, at object.Timestamp) (p
 	if err != nil {
 		return page, 0, e.wrapReadError(err)
 	}
-	return page, seen, nil
+	return page, seen, v.checkRetained()
 }

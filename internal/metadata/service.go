@@ -80,8 +80,7 @@ func Start(config Config) (*Service, error) {
 		environment: &environment{network: config.Network, wakeups: make(chan struct{}, 1)},
 		stores: &pebbleStores{
 			fs: config.FS, directory: config.Directory, logger: config.Logger,
-			// Pebble subtracts the memtables from the block cache.
-			cache: pebble.NewCache(memoryLimit / 8), memtableSize: min(memoryLimit/64, maxPartitionBufferSize),
+			cache: pebble.NewCache(memoryLimit / 8),
 		},
 		restartCount: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "tierstore_metadata_restarts_total", Help: "Restarts of the metadata replica after a log error.",
@@ -152,7 +151,7 @@ func (s *Service) openReplica() error {
 		Logger: s.config.Logger, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		CommitMode: commitModes[s.config.Tuning.CommitMode], BatchInterval: s.config.Tuning.BatchInterval,
 		ReplaceAfter: s.config.Tuning.ReplaceAfter, History: historyDuration, FlushInterval: flushInterval,
-		RecordCacheSize: s.stores.memtableSize, InlineBudget: cmp.Or(s.config.InlineBudget, DefaultInlineBudget),
+		RecordCacheSize: cmp.Or(s.config.MemoryLimit, defaultMemoryLimit) / 8, InlineBudget: cmp.Or(s.config.InlineBudget, DefaultInlineBudget),
 		LogRetention: logRetention, SegmentSize: segmentSize,
 	}
 	opened, err := replica.New(config)

@@ -26,17 +26,19 @@ const (
 	// discardedSuffix marks a directory that is no longer read.
 	discardedSuffix = ".discarded"
 	bloomBitsPerKey = 10
+	// memtableSize is small because executors buffer and sort their own writes. Pebble
+	// flushes a batch of more than half this size as it is, without a skiplist.
+	memtableSize = 256 << 10
 )
 
 var errClosed = fmt.Errorf("store or snapshot is closed: %w", object.ErrUnavailable)
 
 // pebbleStores implements replica.Stores with one Pebble database per partition.
 type pebbleStores struct {
-	fs           vfs.FS
-	directory    string
-	cache        *pebble.Cache
-	memtableSize int64
-	logger       *slog.Logger
+	fs        vfs.FS
+	directory string
+	cache     *pebble.Cache
+	logger    *slog.Logger
 }
 
 func (s *pebbleStores) getPath(partition int) string {
@@ -50,7 +52,7 @@ func (s *pebbleStores) Open(partition int) (executor.Store, error) {
 		// The replica's own log replays whatever was not flushed.
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
-		MemTableSize:                uint64(s.memtableSize),
+		MemTableSize:                memtableSize,
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       64,
 		EventListener: &pebble.EventListener{
@@ -168,7 +170,13 @@ func (s *pebbleStore) Write(pairs []executor.Pair) error {
 		return errClosed
 	}
 	defer s.operations.Done()
-	batch := s.database.NewBatch()
+	// pairOverhead covers a pair's kind and lengths in the batch.
+	const pairOverhead = 12
+	size := pairOverhead
+	for _, pair := range pairs {
+		size += len(pair.Key) + len(pair.Value) + pairOverhead
+	}
+	batch := s.database.NewBatchWithSize(size)
 	for _, pair := range pairs {
 		var err error
 		if len(pair.Value) == 0 {

@@ -14,9 +14,9 @@ import (
 	"tierstore.example/tierstore/internal/object"
 )
 
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
+func requireSuccess(t testing.TB, err error) {
 	if err != nil {
+		t.Helper()
 		t.Fatal(err)
 	}
 }
@@ -25,7 +25,7 @@ func requireSuccess(t *testing.T, err error) {
 func createStore(t *testing.T) (*pebbleStores, executor.Store) {
 	t.Helper()
 	stores := &pebbleStores{
-		fs: vfs.Default, directory: t.TempDir(), cache: pebble.NewCache(1 << 20), memtableSize: 1 << 20, logger: slog.New(slog.DiscardHandler),
+		fs: vfs.Default, directory: t.TempDir(), cache: pebble.NewCache(1 << 20), logger: slog.New(slog.DiscardHandler),
 	}
 	t.Cleanup(stores.cache.Unref)
 	store, err := stores.Open(0)

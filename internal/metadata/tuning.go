@@ -38,8 +38,6 @@ const (
 	flushInterval   = 5 * time.Second
 	logRetention    = 256 << 20
 	segmentSize     = 32 << 20
-	// maxPartitionBufferSize bounds a partition's memtable, and its record cache.
-	maxPartitionBufferSize = 64 << 20
 )
 
 var commitModes = map[string]replica.CommitMode{

@@ -3,6 +3,7 @@ package object
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"strconv"
 
 	"github.com/zeebo/xxh3"
@@ -28,7 +29,7 @@ type evaluation struct {
 	state       State
 	outcome     Outcome
 	writes      []KeyedRecord
-	// writeIndexes is nil for a transaction with a single mutation.
+	// writeIndexes is nil for a transaction with few mutations, whose writes are searched.
 	writeIndexes map[string]int
 }
 
@@ -43,8 +44,9 @@ func Evaluate(transaction *Transaction, version Timestamp, state State) (Outcome
 			return Outcome{Version: version, Status: status, Index: index}, nil
 		}
 	}
-	if len(transaction.Mutations) > 1 {
-		e.writeIndexes = make(map[string]int)
+	const maxSearchedCount = 8
+	if len(transaction.Mutations) > maxSearchedCount {
+		e.writeIndexes = make(map[string]int, len(transaction.Mutations))
 	}
 	for index := range transaction.Mutations {
 		if status := e.applyMutation(index); status != StatusApplied {
@@ -144,15 +146,24 @@ func (e *evaluation) checkCondition(condition *Condition) Status {
 	}
 }
 
+func (e *evaluation) findWrite(key string) (index int, found bool) {
+	if e.writeIndexes != nil {
+		index, found = e.writeIndexes[key]
+		return index, found
+	}
+	index = slices.IndexFunc(e.writes, func(write KeyedRecord) bool { return write.Key == key })
+	return index, index >= 0
+}
+
 func (e *evaluation) getRecord(key string) *Record {
-	if index, found := e.writeIndexes[key]; found {
+	if index, found := e.findWrite(key); found {
 		return e.writes[index].Record
 	}
 	return e.state.GetRecord(key)
 }
 
 func (e *evaluation) setRecord(key string, record *Record) {
-	if index, found := e.writeIndexes[key]; found {
+	if index, found := e.findWrite(key); found {
 		e.writes[index].Record = record
 		return
 	}

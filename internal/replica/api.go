@@ -83,7 +83,7 @@ type Config struct {
 	ReplaceAfter time.Duration
 	// History and FlushInterval are those of executor.Config.
 	History, FlushInterval time.Duration
-	// RecordCacheSize bounds each executor's cache in bytes; zero disables it.
+	// RecordCacheSize bounds the cached records of all executors in bytes.
 	RecordCacheSize int64
 	// InlineBudget is the inline bytes of all partitions that destaging aims for.
 	InlineBudget int64

@@ -22,6 +22,8 @@ const (
 	maxBacklog = 1 << 16
 	// maxReadyLag is the lag above which an executor sends reads elsewhere.
 	maxReadyLag = 2 * time.Second
+	// splitLinger is how long a partition that has been split still serves nodes with an older map.
+	splitLinger = 2 * time.Second
 )
 
 // host is the life cycle of one partition's store on this node.
@@ -39,8 +41,7 @@ type host struct {
 	executor *executor.Executor
 	// isBusy says that work on the store is in progress.
 	isBusy, isMaintaining bool
-	isRunning, needsRun   bool
-	isReady               bool
+	isRunning, isReady    bool
 	// attachedThrough covers the batches received before the executor was
 	// opened. They carry no pending marks, so it must apply them before it serves.
 	attachedThrough object.Timestamp
@@ -50,9 +51,12 @@ type host struct {
 	// or after that timestamp.
 	copyAfter object.Timestamp
 	transfer  *transfer
-	retryAt   time.Duration
+	// copiedThrough is the timestamp of the last complete copy.
+	copiedThrough object.Timestamp
+	retryAt       time.Duration
 	// releaseAfter is what others must protect before an unassigned store is deleted.
 	releaseAfter  object.Timestamp
+	unassignedAt  time.Duration
 	pull          pullState
 	resubscribeAt time.Duration
 	// divergedAt is the last hash sample for which a disagreement was logged.
@@ -138,7 +142,7 @@ func (r *Replica) openExecutor(h *host) {
 	var opened *executor.Executor
 	config := executor.Config{
 		Partition: h.partition, Stable: &r.stable,
-		History: r.config.History, FlushInterval: r.config.FlushInterval, CacheSize: r.config.RecordCacheSize,
+		History: r.config.History, FlushInterval: r.config.FlushInterval, CacheSize: r.getCacheShare(),
 	}
 	r.runStoreWork(h, func() error {
 		return h.replaceStore(func() (_ io.Closer, err error) {
@@ -216,8 +220,7 @@ func (r *Replica) manageHosts() {
 		}
 		switch {
 		case h.isBusy || r.now < h.retryAt:
-		case !isAssigned:
-			r.releaseHost(h)
+		case !isAssigned && r.releaseHost(h):
 		case h.executor != nil:
 			enqueued = min(enqueued, h.executor.GetEnqueued())
 			r.maintainExecutor(h)
@@ -232,17 +235,36 @@ func (r *Replica) manageHosts() {
 	})
 }
 
-// releaseHost deletes an unassigned store once others protect its state (I1).
-func (r *Replica) releaseHost(h *host) {
+// releaseHost deletes an unassigned store once others protect its state (I1). It
+// returns false for a partition that has been split and must run until then,
+// because its parts may need another copy from it.
+func (r *Replica) releaseHost(h *host) (isStopped bool) {
 	if h.releaseAfter == 0 {
-		r.detachExecutor(h)
-		h.releaseAfter, h.transfer, h.copyAfter = max(r.highest, 1), nil, 0
+		h.releaseAfter, h.unassignedAt, h.transfer = max(r.highest, 1), r.now, nil
 	}
-	if protected, _ := r.getProtected(h.partition); protected >= h.releaseAfter && r.IsServing() {
+	isSplit, isProtected := h.partition.Count < len(r.state.Partitions), r.IsServing()
+	for index := range r.state.Partitions {
+		if partition := r.state.GetPartition(index); partition.GetSlots().Overlaps(h.partition.GetSlots()) {
+			protected, _ := r.getProtected(partition)
+			isProtected = isProtected && protected >= h.releaseAfter
+		}
+	}
+	if isSplit && h.copyAfter == 0 && (!isProtected || h.executor != nil && r.now-h.unassignedAt < splitLinger) {
+		return false
+	}
+	if h.executor != nil {
+		r.detachExecutor(h)
+	}
+	if isProtected {
 		r.removeStore(h, func() {
 			r.hosts = slices.DeleteFunc(slices.Clone(r.hosts), func(other *host) bool { return other == h })
 		})
 	}
+	return true
+}
+
+func (r *Replica) getCacheShare() int64 {
+	return r.config.RecordCacheSize / int64(max(1, len(r.hosts)))
 }
 
 func (r *Replica) maintainExecutor(h *host) {
@@ -256,7 +278,8 @@ func (r *Replica) maintainExecutor(h *host) {
 		return
 	}
 	e.RequireDurable(r.getRequiredDurable(e.GetProgress().Durable))
-	if h.isMaintaining {
+	e.SetCacheSize(r.getCacheShare())
+	if h.isMaintaining || !e.NeedsMaintenance(r.now) {
 		return
 	}
 	h.isMaintaining = true
@@ -274,7 +297,10 @@ func (r *Replica) maintainExecutor(h *host) {
 
 func (r *Replica) getExecutorHealth() (healths []control.ExecutorHealth) {
 	for _, h := range r.hosts {
-		health := control.ExecutorHealth{Partition: h.partition.Index, PartitionCount: h.partition.Count, IsReady: h.isReady, Needed: h.copyAfter}
+		health := control.ExecutorHealth{Partition: h.partition.Index, PartitionCount: h.partition.Count, IsReady: h.isReady, Needed: max(h.copyAfter, h.copiedThrough)}
+		if h.transfer != nil {
+			health.Needed = max(health.Needed, h.transfer.timestamp)
+		}
 		if h.executor != nil {
 			progress := h.executor.GetProgress()
 			health.Durable, health.Needed, health.Usage = progress.Durable, progress.Durable, progress.Usage
@@ -282,7 +308,7 @@ func (r *Replica) getExecutorHealth() (healths []control.ExecutorHealth) {
 				health.Hash, health.HashedThrough = progress.Hashes[count-1].Hash, progress.Hashes[count-1].Timestamp
 			}
 		}
-		if h.releaseAfter == 0 {
+		if h.releaseAfter == 0 || h.executor != nil {
 			healths = append(healths, health)
 		}
 	}
@@ -310,39 +336,4 @@ func (r *Replica) feedExecutors() {
 		h.executor.Enqueue(batches, through)
 		r.runExecutor(h)
 	}
-}
-
-func (r *Replica) runExecutor(h *host) {
-	if h.needsRun = h.isRunning; h.isRunning {
-		return
-	}
-	h.isRunning = true
-	e := h.executor
-	var output executor.Output
-	var err error
-	r.spawn(func() {
-		if output, err = e.Run(); err == nil {
-			r.distributeVerdicts(h.partition, output.Verdicts)
-			r.completeSubmissions(output.Completions)
-		}
-	}, func() {
-		if h.executor != e {
-			return
-		}
-		h.isRunning = false
-		if err != nil {
-			r.failExecutor(h, err)
-			return
-		}
-		if h.needsRun || output.HasMore {
-			r.runExecutor(h)
-		}
-		r.feedExecutors()
-		if progress := e.GetProgress(); progress.Missing != 0 {
-			r.subscribeToVerdicts(h, &progress)
-			if !r.isActive() {
-				r.wake()
-			}
-		}
-	})
 }

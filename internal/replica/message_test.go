@@ -20,6 +20,6 @@ func FuzzMessage(f *testing.F) {
 		}},
 		message{Forward: &forward{Stream: 1, Transaction: []byte("transaction")}},
 		message{Verdicts: &verdictBatch{Verdicts: []executor.Verdict{{Version: 7, Recipients: 2}}}},
-		message{Page: &page{IsReply: true, Pairs: []executor.Pair{{Key: []byte("k"), Value: []byte("v")}}}},
+		message{Page: &page{IsReply: true, Page: executor.Page{Pairs: []executor.Pair{{Key: []byte("k"), Value: []byte("v")}}}}},
 	)
 }

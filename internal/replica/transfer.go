@@ -2,11 +2,14 @@ package replica
 
 import (
 	"io"
+	"slices"
 	"time"
 
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/control"
 	"tierstore.example/tierstore/internal/executor"
+	"tierstore.example/tierstore/internal/object"
 )
 
 const (
@@ -16,56 +19,105 @@ const (
 	pageTimeout       = 5 * time.Second
 )
 
-// transfer is a copy of another replica's checkpoint in progress.
+// page requests or carries a part of the store of the sender's partition Source.
+type page struct {
+	Source  cluster.Partition
+	IsReply bool
+	executor.Page
+}
+
+func (p *page) Code(c *codec.Coder) {
+	p.Source.Code(c)
+	codec.Bool(c, &p.IsReply)
+	p.Page.Code(c)
+}
+
+// transfer is a copy of another executor's state in progress. One page travels
+// while the one before is written.
 type transfer struct {
-	source                  cluster.NodeID
-	cursor                  executor.Cursor
-	store                   executor.Store
-	requestedAt, progressAt time.Duration
+	node   cluster.NodeID
+	source cluster.Partition
+	// request names the next page to write, and received holds it once it has arrived.
+	request  executor.PageRequest
+	received *executor.Page
+	// timestamp is the source's checkpoint. The copy will not need the log before it.
+	timestamp                          object.Timestamp
+	store                              executor.Store
+	startedAt, requestedAt, progressAt time.Duration
+}
+
+// findSource returns an executor of p that has h's slots at a recent enough
+// timestamp, or nil. It prefers h's own partition to the one that is being split.
+func findSource(p *peer, h *host) (source *control.ExecutorHealth) {
+	for index := range p.report.Health.Executors {
+		health := &p.report.Health.Executors[index]
+		if health.GetPartition().GetSlots().Covers(h.partition.GetSlots()) && health.Durable >= h.copyAfter &&
+			(source == nil || health.PartitionCount > source.PartitionCount) {
+			source = health
+		}
+	}
+	return source
 }
 
 func (r *Replica) manageTransfer(h *host) {
 	if h.transfer == nil || r.now-h.transfer.progressAt > pageTimeout {
 		h.copyAfter = max(h.copyAfter, r.getLogBase())
 		sources := r.findNearest(func(p *peer) bool {
-			health := p.report.Health.GetExecutor(h.partition)
-			return p != r.self && health != nil && health.Durable >= h.copyAfter
+			// This node's report may still show the executor that the copy replaces.
+			source := findSource(p, h)
+			return source != nil && (p != r.self || source.GetPartition() != h.partition)
 		})
 		if h.transfer = nil; len(sources) == 0 {
 			return
 		}
-		r.config.Logger.Info("copying a partition that the log has passed", "partition", h.partition, "source", sources[0].id)
-		h.transfer = &transfer{source: sources[0].id, cursor: executor.Cursor{Session: r.config.Random.Uint64()}, progressAt: r.now}
+		// The copies of a split spread over the sources in the nearest site.
+		site := r.getSite(sources[0].id)
+		sources = slices.DeleteFunc(sources, func(p *peer) bool { return r.getSite(p.id) != site })
+		chosen := sources[r.config.Random.IntN(len(sources))]
+		h.transfer = &transfer{
+			node: chosen.id, source: findSource(chosen, h).GetPartition(), startedAt: r.now, progressAt: r.now,
+			request: executor.PageRequest{Session: r.config.Random.Uint64(), Partition: h.partition},
+		}
+		r.config.Logger.Info("copying a partition that the log has passed", "partition", h.partition, "source", chosen.id, "source_partition", h.transfer.source)
 	}
 	if r.now-h.transfer.requestedAt >= pageRetryInterval {
-		r.requestPage(h)
+		r.requestPage(h.transfer)
 	}
 }
 
-func (r *Replica) requestPage(h *host) {
-	h.transfer.requestedAt = r.now
-	r.sendLater(h.transfer.source, LaneBulk, &message{Page: &page{Partition: h.partition, Cursor: h.transfer.cursor}})
+func (r *Replica) requestPage(t *transfer) {
+	t.requestedAt = r.now
+	r.sendLater(t.node, LaneBulk, &message{Page: &page{Source: t.source, Page: executor.Page{PageRequest: t.request}}})
 }
 
 func (r *Replica) handlePage(from cluster.NodeID, received *page) {
-	h := r.getHost(received.Partition)
-	switch {
-	case h == nil:
-	case !received.IsReply && h.executor != nil:
+	if received.IsReply {
+		if h := r.getHost(received.Partition); h != nil && h.transfer != nil && h.transfer.request == received.PageRequest {
+			h.transfer.received = &received.Page
+			r.importPage(h)
+		}
+	} else if h := r.getHost(received.Source); h != nil && h.executor != nil {
 		e, now := h.executor, r.now
 		r.environment.Spawn(func() {
 			// After an error the requester times out and picks a source again.
-			if pairs, err := e.Export(now, received.Cursor); err == nil {
-				r.send(from, LaneBulk, &message{Page: &page{Partition: received.Partition, Cursor: received.Cursor, IsReply: true, Pairs: pairs}})
+			if exported, err := e.Export(now, received.PageRequest); err == nil {
+				r.send(from, LaneBulk, &message{Page: &page{Source: received.Source, IsReply: true, Page: *exported}})
 			}
 		})
-	case received.IsReply && h.transfer != nil && h.transfer.cursor == received.Cursor && !h.isBusy:
-		r.importPage(h, h.transfer, received.Pairs)
 	}
 }
 
-// importPage stores a page. The old state is deleted only when the first arrives.
-func (r *Replica) importPage(h *host, t *transfer, pairs []executor.Pair) {
+// importPage stores the received page, if any. The old state is deleted only when the first arrives.
+func (r *Replica) importPage(h *host) {
+	t := h.transfer
+	if t.received == nil || h.isBusy {
+		return
+	}
+	received := t.received
+	t.received, t.timestamp, t.progressAt = nil, received.Timestamp, r.now
+	if t.request.Number++; !received.IsLast {
+		r.requestPage(t)
+	}
 	r.runStoreWork(h, func() error {
 		if t.store == nil {
 			err := h.replaceStore(func() (_ io.Closer, err error) {
@@ -78,33 +130,19 @@ func (r *Replica) importPage(h *host, t *transfer, pairs []executor.Pair) {
 				return err
 			}
 		}
-		return executor.Import(t.store, pairs)
+		return executor.Import(t.store, received)
 	}, func(err error) {
 		switch {
 		case err != nil:
 			r.failExecutor(h, err)
 		case h.transfer != t:
-		case len(pairs) == 0:
-			h.transfer, h.copyAfter = nil, 0
+		case received.IsLast:
+			r.config.Logger.Info("copied a partition", "partition", h.partition, "pages", t.request.Number, "duration", r.now-t.startedAt)
+			h.transfer, h.copyAfter, h.copiedThrough = nil, 0, t.timestamp
 			r.openExecutor(h)
 		default:
-			t.cursor.After, t.progressAt = string(pairs[len(pairs)-1].Key), r.now
-			r.requestPage(h)
+			t.progressAt = r.now
+			r.importPage(h)
 		}
 	})
-}
-
-// page requests or carries a part of an executor's checkpoint.
-type page struct {
-	Partition cluster.Partition
-	Cursor    executor.Cursor
-	IsReply   bool
-	Pairs     []executor.Pair
-}
-
-func (p *page) Code(c *codec.Coder) {
-	p.Partition.Code(c)
-	p.Cursor.Code(c)
-	codec.Bool(c, &p.IsReply)
-	codec.Messages(c, &p.Pairs)
 }

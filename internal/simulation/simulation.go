@@ -118,16 +118,17 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 func newSimulator(seed uint64, trace io.Writer) *simulator {
 	s := &simulator{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: make(map[string]int)}
 	s.config = replica.Config{
-		PartitionCount: 1 + s.random.IntN(4),
-		LogDirectory:   "/log",
-		CommitMode:     chooseOne(s, replica.CommitOnReceipt, replica.CommitOnReceipt, replica.CommitOnNotices, replica.CommitOnRaft),
-		BatchInterval:  s.drawDuration(10*time.Millisecond, 20*time.Millisecond),
-		ReplaceAfter:   s.drawDuration(2500*time.Millisecond, 6*time.Second),
-		History:        s.drawDuration(300*time.Millisecond, time.Second),
-		FlushInterval:  s.drawDuration(100*time.Millisecond, time.Second),
-		InlineBudget:   1 << 30,
-		LogRetention:   chooseOne[int64](s, 256<<10, 512<<10, 2<<20),
-		SegmentSize:    chooseOne(s, 4<<10, 16<<10, 64<<10),
+		PartitionCount:  1 + s.random.IntN(4),
+		LogDirectory:    "/log",
+		CommitMode:      chooseOne(s, replica.CommitOnReceipt, replica.CommitOnReceipt, replica.CommitOnNotices, replica.CommitOnRaft),
+		BatchInterval:   s.drawDuration(10*time.Millisecond, 20*time.Millisecond),
+		ReplaceAfter:    s.drawDuration(2500*time.Millisecond, 6*time.Second),
+		History:         s.drawDuration(300*time.Millisecond, time.Second),
+		FlushInterval:   s.drawDuration(100*time.Millisecond, time.Second),
+		InlineBudget:    1 << 30,
+		RecordCacheSize: chooseOne[int64](s, 0, 8<<10, 1<<20),
+		LogRetention:    chooseOne[int64](s, 256<<10, 512<<10, 2<<20),
+		SegmentSize:     chooseOne(s, 4<<10, 16<<10, 64<<10),
 	}
 	return s
 }
