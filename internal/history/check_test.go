@@ -54,6 +54,13 @@ func TestCheckVerdicts(t *testing.T) {
 	}{
 		{"concurrent reads see either value", "", []Operation{op(0, 10, write(0, 2)), op(1, 4, read(0, 2)), op(3, 6, read(0, initial))}},
 		{"touching operations are concurrent", "", []Operation{op(0, 5, write(0, 2)), op(5, 6, read(0, initial))}},
+		{"rename", "", []Operation{op(0, 5, read(0, initial), write(0, Absent), write(20, 2)), op(1, 2, read(0, initial), read(1, initial)), op(6, 7, read(0, Absent))}},
+		{"file is renamed twice", DependencyCycle, []Operation{
+			op(0, 5, read(0, initial), write(0, Absent), write(20, 2)), op(0, 5, read(0, initial), write(0, Absent), write(21, 3)),
+		}},
+		{"snapshot sees both names of a rename", DependencyCycle, []Operation{
+			op(0, 5, read(0, initial), write(0, Absent), write(20, 2)), op(1, 4, read(0, initial), read(20, 2)),
+		}},
 		{"stale read", NotLinearizable, []Operation{op(0, 5, write(0, 2)), op(6, 7, read(0, initial))}},
 		{"read goes back during a write", NotLinearizable, []Operation{op(0, 10, write(0, 2)), op(1, 2, read(0, 2)), op(3, 4, read(0, initial))}},
 		{"lost create", NotLinearizable, []Operation{op(0, 5, write(20, 2)), op(100, 101, read(20, Absent))}},

@@ -114,6 +114,11 @@ func (g *dependencyGraph) addChain(head *version) (first, last int32) {
 		g.realTime.entries = append(g.realTime.entries, timedVertex{version.lastCall.getCall(), end})
 		for _, read := range version.transactionReads {
 			reader := g.getVertex(read)
+			if read == version.deletingRead && version.next == nil {
+				// The reader is the write that ends the version.
+				g.addEdge(end, reader)
+				continue
+			}
 			g.addEdge(writer, reader)
 			g.addEdge(reader, end)
 		}

@@ -27,6 +27,8 @@ type version struct {
 	isChained bool
 	// transactionReads are the reads by operations on several registers.
 	transactionReads []*Entry
+	// deletingRead is one of them whose operation also deletes the register.
+	deletingRead *Entry
 }
 
 // stepKind is the effect of a step on a register.
@@ -137,11 +139,16 @@ func (r *register) collectVersions(initial *Entry) (versions []*version, _ *Viol
 // isModifiedRead reports whether entry index is the read of a read-modify-write
 // that stores a value. A delete counts as blind, and its read as a plain read.
 func (r *register) isModifiedRead(index int) bool {
+	return r.isFollowedByWrite(index) && r.entries[index+1].Value != Absent
+}
+
+// isFollowedByWrite reports whether entry index is a read whose operation also writes the register.
+func (r *register) isFollowedByWrite(index int) bool {
 	if index < 0 || index+1 >= len(r.entries) {
 		return false
 	}
 	read, write := &r.entries[index], &r.entries[index+1]
-	return read.Group != 0 && read.Group == write.Group && read.Kind == Read && write.Kind == Write && write.Value != Absent
+	return read.Group != 0 && read.Group == write.Group && read.Kind == Read && write.Kind == Write
 }
 
 func (r *register) attachReads(versions map[Value]*version) *Violation {
@@ -168,6 +175,9 @@ func (r *register) attachReads(versions map[Value]*version) *Violation {
 			}
 			if read.IsMultiKey {
 				version.transactionReads = append(version.transactionReads, read)
+				if r.isFollowedByWrite(index) {
+					version.deletingRead = read
+				}
 			}
 		}
 	}
