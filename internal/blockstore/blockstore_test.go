@@ -26,9 +26,9 @@ func FuzzFramesReply(f *testing.F) { codectest.FuzzMessage(f, framesReply{[]byte
 func FuzzCheckRequest(f *testing.F) {
 	codectest.FuzzMessage(f, checkRequest{blocks: []BlockInfo{testBlock}})
 }
-func FuzzCheckReply(f *testing.F)  { codectest.FuzzMessage(f, checkReply{3, []bool{true}}) }
-func FuzzListRequest(f *testing.F) { codectest.FuzzMessage(f, listRequest{Shard{1, 2}, testBlock.ID}) }
-func FuzzBlockList(f *testing.F)   { codectest.FuzzMessage(f, blockList{[]BlockInfo{testBlock}}) }
+func FuzzCheckReply(f *testing.F) { codectest.FuzzMessage(f, checkReply{3, []bool{true}}) }
+func FuzzSizeReply(f *testing.F)  { codectest.FuzzMessage(f, sizeReply{1, 2}) }
+func FuzzBlockList(f *testing.F)  { codectest.FuzzMessage(f, blockList{[]BlockInfo{testBlock}}) }
 
 func FuzzFileName(f *testing.F) {
 	f.Add(formatFileName(testBlock, formatVersion))

@@ -1,7 +1,6 @@
 package blockstore
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -85,11 +84,6 @@ func (b *BlockInfo) Code(c *codec.Coder) {
 }
 
 func (b BlockInfo) getRange() Range { return Range{Block: b.ID, Length: b.Length} }
-
-// CompareBlockIDs orders IDs by deadline.
-func CompareBlockIDs(a, b object.BlockID) int {
-	return cmp.Or(cmp.Compare(a.Deadline, b.Deadline), cmp.Compare(a.Random, b.Random))
-}
 
 // mixBits is the finalizer of SplitMix64.
 func mixBits(value uint64) uint64 {

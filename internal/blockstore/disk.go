@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/wal"
 )
 
 const (
@@ -85,7 +86,7 @@ func openDisk(fileSystem vfs.FS, directory string) (*disk, error) {
 	// The previous process may have died between a rename and the directory sync,
 	// and MkdirAll may have created the directory and its parent.
 	parent := fileSystem.PathDir(directory)
-	return d, errors.Join(d.syncDirectory(directory), d.syncDirectory(parent), d.syncDirectory(fileSystem.PathDir(parent)))
+	return d, errors.Join(wal.SyncDirectory(fileSystem, directory), wal.SyncDirectory(fileSystem, parent), wal.SyncDirectory(fileSystem, fileSystem.PathDir(parent)))
 }
 
 func parseFileName(name string) (info BlockInfo, version int, isBlock bool) {
@@ -99,14 +100,6 @@ func formatFileName(info BlockInfo, version int) string {
 
 func (d *disk) getPath(info BlockInfo) string {
 	return d.fs.PathJoin(d.directory, formatFileName(info, formatVersion))
-}
-
-func (d *disk) syncDirectory(path string) error {
-	directory, err := d.fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // setEntry and deleteEntry need d.mutex.
@@ -141,16 +134,29 @@ func (d *disk) hasIntactBlock(id object.BlockID) bool {
 	return found && !block.isDamaged
 }
 
-// listBlocks returns, in random order, the blocks that isSelected accepts.
-func (d *disk) listBlocks(isSelected func(*localBlock) bool) (blocks []localBlock) {
+// visitBlocks visits the index in random order. visit must not block.
+func (d *disk) visitBlocks(visit func(*localBlock)) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	var block localBlock
+	visitedCount := 0
 	for _, block = range d.blocks {
-		if isSelected(&block) {
-			blocks = append(blocks, block)
+		visit(&block)
+		// A waiting writer would otherwise hold up every read until the pass ends.
+		if visitedCount++; visitedCount%1024 == 0 {
+			d.mutex.RUnlock()
+			d.mutex.RLock()
 		}
 	}
+}
+
+// listBlocks returns, in random order, the blocks that isSelected accepts.
+func (d *disk) listBlocks(isSelected func(*localBlock) bool) (blocks []localBlock) {
+	d.visitBlocks(func(block *localBlock) {
+		if isSelected(block) {
+			blocks = append(blocks, *block)
+		}
+	})
 	return blocks
 }
 
@@ -206,7 +212,7 @@ func (d *disk) publishFile(temporaryPath string, info BlockInfo) error {
 	if err := d.fs.Rename(temporaryPath, d.getPath(info)); err != nil {
 		return err
 	}
-	if err := d.syncDirectory(d.directory); err != nil {
+	if err := wal.SyncDirectory(d.fs, d.directory); err != nil {
 		return err
 	}
 	d.files.Forget(info)

@@ -3,7 +3,10 @@ package blockstore
 import (
 	"context"
 	"fmt"
+	"iter"
+	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"tierstore.example/tierstore/internal/cluster"
@@ -18,6 +21,8 @@ const (
 	maxCheckLength = 4096
 	// maxDiskBatchLength bounds the blocks of a request that touches each file.
 	maxDiskBatchLength = 32
+	// maxSampledNodes gives an estimate of the stored bytes within about 1%.
+	maxSampledNodes = 48
 )
 
 func (s *Store) callNode(ctx context.Context, node cluster.NodeID, method transport.Method, request, response codec.Message) error {
@@ -27,20 +32,44 @@ func (s *Store) callNode(ctx context.Context, node cluster.NodeID, method transp
 	}, response)
 }
 
-// ListBlocks returns every block of shard that node has a file for, in ID order.
-func (s *Store) ListBlocks(ctx context.Context, node cluster.NodeID, shard Shard) ([]BlockInfo, error) {
-	var blocks []BlockInfo
-	request := listRequest{shard: shard}
-	for {
-		var page blockList
-		if err := s.callNode(ctx, node, methodList, &request, &page); err != nil {
-			return nil, fmt.Errorf("list blocks of node %d: %w", node, err)
+// IterateCopies yields this node's blocks of shard, each with whether its copy is
+// intact. With verify, it reads each copy first.
+func (s *Store) IterateCopies(shard Shard, verify bool) iter.Seq2[BlockInfo, bool] {
+	return func(yield func(BlockInfo, bool) bool) {
+		for _, listed := range s.disk.listBlocks(func(block *localBlock) bool { return shard.Contains(block.ID) }) {
+			isReadable := !verify || s.disk.verifyBlock(listed.ID)
+			if block, found := s.disk.getBlock(listed.ID); found && !yield(block.BlockInfo, isReadable && !block.isDamaged) {
+				return
+			}
 		}
-		if blocks = append(blocks, page.blocks...); len(page.blocks) < maxListLength {
-			return blocks, nil
-		}
-		request.after = blocks[len(blocks)-1].ID
 	}
+}
+
+// EstimateSize returns the bytes of one copy of every block, and the lowest deadline
+// of a block, from a sample of the nodes. Without a block the deadline is the maximum.
+func (s *Store) EstimateSize(ctx context.Context, m *cluster.Map) (byteCount int64, firstDeadline object.Timestamp) {
+	var nodes []cluster.NodeID
+	for site := range cluster.SiteCount {
+		for _, node := range RankNodes(m, site, 0, isPlaceable) {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	firstDeadline, replyCount := math.MaxUint64, int64(0)
+	for index := 0; index < len(nodes); index += 1 + len(nodes)/maxSampledNodes {
+		calls.Go(func() {
+			var reply sizeReply
+			if s.callNode(ctx, nodes[index], methodGetSize, &codec.Empty{}, &reply) == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				byteCount, firstDeadline, replyCount = byteCount+reply.byteCount, min(firstDeadline, reply.firstDeadline), replyCount+1
+			}
+		})
+	}
+	calls.Wait()
+	copyCount := int64(len(GetTargets(m, object.BlockID{})))
+	return byteCount * int64(len(nodes)) / max(1, replyCount*copyCount), firstDeadline
 }
 
 // DeleteBlocks deletes the copies on node of blocks that no version refers to.

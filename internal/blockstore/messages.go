@@ -13,7 +13,7 @@ const (
 	methodWrite
 	methodRead
 	methodCheck
-	methodList
+	methodGetSize
 	methodDelete
 )
 
@@ -78,19 +78,18 @@ func (r *checkReply) Code(c *codec.Coder) {
 	codec.Slice(c, &r.isHeld, codec.Bool)
 }
 
-// listRequest asks for the next maxListLength blocks of shard in ID order.
-type listRequest struct {
-	shard Shard
-	after object.BlockID
+// sizeReply is the reply to methodGetSize.
+type sizeReply struct {
+	byteCount     int64
+	firstDeadline object.Timestamp
 }
 
-func (r *listRequest) Code(c *codec.Coder) {
-	codec.Uint(c, &r.shard.Index)
-	codec.Uint(c, &r.shard.Count)
-	r.after.Code(c)
+func (r *sizeReply) Code(c *codec.Coder) {
+	codec.Int(c, &r.byteCount)
+	codec.Uint(c, &r.firstDeadline)
 }
 
-// blockList is the reply to methodList and the request of methodDelete.
+// blockList is the request of methodDelete.
 type blockList struct{ blocks []BlockInfo }
 
 func (l *blockList) Code(c *codec.Coder) { codec.Messages(c, &l.blocks) }

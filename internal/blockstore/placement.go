@@ -95,6 +95,35 @@ func IsDurable(holders []*cluster.Node) bool {
 	return cluster.IsDurable(copyCounts)
 }
 
+// OwnerTable assigns each block to one of a list of nodes: its target in one site,
+// if the list has that node. It is not safe for concurrent use.
+type OwnerTable struct {
+	m      cluster.Map
+	owners [groupCount]cluster.NodeID
+}
+
+// NewOwnerTable returns the table for nodes, which are indexed by site.
+func NewOwnerTable(nodes [cluster.SiteCount][]cluster.NodeID) *OwnerTable {
+	table := new(OwnerTable)
+	for site, ids := range nodes {
+		for _, id := range ids {
+			table.m.Nodes = append(table.m.Nodes, cluster.Node{ID: id, Site: site})
+		}
+	}
+	return table
+}
+
+// GetOwner returns the owner of block id, or zero if the list is empty.
+func (t *OwnerTable) GetOwner(id object.BlockID) cluster.NodeID {
+	owner, hash := &t.owners[getGroup(id)], getGroupHash(id)
+	for step := uint64(0); *owner == 0 && step < cluster.SiteCount; step++ {
+		if node := SelectNode(&t.m, int((hash%cluster.SiteCount+step)%cluster.SiteCount), hash, isPlaceable); node != nil {
+			*owner = node.ID
+		}
+	}
+	return *owner
+}
+
 func containsNode(nodes []*cluster.Node, id cluster.NodeID) bool {
 	return slices.ContainsFunc(nodes, func(node *cluster.Node) bool { return node.ID == id })
 }

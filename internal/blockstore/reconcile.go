@@ -84,14 +84,14 @@ func (s *Store) reconcileBlocks(ctx context.Context, m *cluster.Map, isFull bool
 	}
 	var droppable []BlockInfo
 	for batch := range slices.Chunk(slices.Concat(placed, misplaced), maxCheckLength) {
-		for index, holders := range s.findHolders(ctx, m, batch, CheckOptions{Repair: true}) {
+		for index, holders := range s.FindHolders(ctx, m, batch, CheckOptions{Repair: true}) {
 			if s.assessBlock(m, batch[index], holders, result) {
 				droppable = append(droppable, batch[index])
 			}
 		}
 	}
 	for batch := range slices.Chunk(droppable, maxDiskBatchLength) {
-		for index, holders := range s.findHolders(ctx, m, batch, CheckOptions{Repair: true, Verify: true}) {
+		for index, holders := range s.FindHolders(ctx, m, batch, CheckOptions{Repair: true, Verify: true}) {
 			if s.dropSurplusCopy(m, batch[index], holders) {
 				result.unsettledCount--
 				result.misplacedCount--
@@ -132,9 +132,9 @@ func (s *Store) assessBlock(m *cluster.Map, block BlockInfo, holders []*cluster.
 	return !isTarget && isComplete
 }
 
-// findHolders returns, for each of blocks, the targets under m that confirm an
+// FindHolders returns, for each of blocks, the targets under m that confirm an
 // intact copy. With options.Verify, only nodes that are at version m count.
-func (s *Store) findHolders(ctx context.Context, m *cluster.Map, blocks []BlockInfo, options CheckOptions) [][]*cluster.Node {
+func (s *Store) FindHolders(ctx context.Context, m *cluster.Map, blocks []BlockInfo, options CheckOptions) [][]*cluster.Node {
 	indexesByNode := make(map[*cluster.Node][]int)
 	for index, block := range blocks {
 		for _, target := range GetTargets(m, block.ID) {

@@ -3,15 +3,12 @@ package blockstore
 import (
 	"errors"
 	"fmt"
-	"slices"
+	"math"
 
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/transport"
 )
-
-// maxListLength is the number of blocks in a full reply to methodList.
-const maxListLength = 1 << 17
 
 // DecodeRequest fills message from request, or fails the request.
 func DecodeRequest(request *transport.Request, message codec.Message) bool {
@@ -35,7 +32,7 @@ func (s *Store) registerHandlers() {
 	for method, handler := range map[transport.Method]transport.Handler{
 		methodPing:  func(request *transport.Request) { request.Reply(&codec.Empty{}) },
 		methodWrite: s.handleWrite, methodRead: s.handleRead, methodCheck: s.handleCheck,
-		methodList: s.handleList, methodDelete: s.handleDelete,
+		methodGetSize: s.handleGetSize, methodDelete: s.handleDelete,
 	} {
 		s.config.Network.Handle(method, transport.AccessNode, handler)
 	}
@@ -87,7 +84,7 @@ func (s *Store) handleCheck(request *transport.Request) {
 		reply := checkReply{mapVersion: m.Version, isHeld: make([]bool, len(check.blocks))}
 		for index, block := range check.blocks {
 			isHeld := s.disk.hasIntactBlock(block.ID) && (!check.Verify || s.disk.verifyBlock(block.ID))
-			if !isHeld && check.Repair && containsNode(GetTargets(m, block.ID), s.config.Self) {
+			if !isHeld && check.Repair && block.Length > 0 && containsNode(GetTargets(m, block.ID), s.config.Self) {
 				s.repairs.add(block)
 			}
 			reply.isHeld[index] = isHeld
@@ -96,20 +93,12 @@ func (s *Store) handleCheck(request *transport.Request) {
 	})
 }
 
-func (s *Store) handleList(request *transport.Request) {
-	var list listRequest
-	if !DecodeRequest(request, &list) {
-		return
-	}
+func (s *Store) handleGetSize(request *transport.Request) {
 	s.checks.Submit(PriorityBulk, request, func() {
-		blocks := s.disk.listBlocks(func(block *localBlock) bool {
-			return list.shard.Contains(block.ID) && CompareBlockIDs(block.ID, list.after) > 0
+		reply := sizeReply{firstDeadline: math.MaxUint64}
+		s.disk.visitBlocks(func(block *localBlock) {
+			reply.byteCount, reply.firstDeadline = reply.byteCount+int64(block.Length), min(reply.firstDeadline, block.ID.Deadline)
 		})
-		slices.SortFunc(blocks, func(a, b localBlock) int { return CompareBlockIDs(a.ID, b.ID) })
-		reply := blockList{blocks: make([]BlockInfo, min(len(blocks), maxListLength))}
-		for index := range reply.blocks {
-			reply.blocks[index] = blocks[index].BlockInfo
-		}
 		request.Reply(&reply)
 	})
 }

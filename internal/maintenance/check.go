@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 
 	"tierstore.example/tierstore/internal/blockstore"
 	"tierstore.example/tierstore/internal/cluster"
@@ -46,127 +45,120 @@ func (r *CheckReport) IsHealthy() bool {
 	return r.DamagedCopies == 0 && r.UnderReplicatedBlocks == 0 && r.MissingBlocks == 0
 }
 
-type checkedBlock struct {
-	id        object.BlockID
-	key       string
-	liveBytes int64
-	holders   []*cluster.Node
+func (r *CheckReport) merge(reply *stepReply) {
+	other := &reply.Check
+	r.ReferencedBlocks += other.ReferencedBlocks
+	r.LiveBytes += other.LiveBytes
+	r.DiskBytes += other.DiskBytes
+	r.UnreferencedBlocks += other.UnreferencedBlocks
+	r.DamagedCopies += other.DamagedCopies
+	r.UnderReplicatedBlocks += other.UnderReplicatedBlocks
+	r.MissingBlocks += other.MissingBlocks
+	for _, problem := range other.Problems {
+		r.addProblem(problem)
+	}
 }
 
-// Check verifies that every block that a record refers to satisfies I1.
+func (r *CheckReport) addProblem(problem Problem) {
+	index, _ := slices.BinarySearchFunc(r.Problems, problem, func(a, b Problem) int { return len(a.Holders) - len(b.Holders) })
+	r.Problems = slices.Insert(r.Problems, index, problem)
+	r.Problems = r.Problems[:min(len(r.Problems), maxReportedProblems)]
+}
+
+// Check verifies that every block that a record refers to satisfies I1. It fails
+// if a node stops answering while it runs.
 func (s *Service) Check(ctx context.Context, options blockstore.CheckOptions) (report CheckReport, err error) {
-	_, shardCount, err := s.measureStoredBytes(ctx, s.config.Cluster.GetMap())
-	for index := uint32(0); index < shardCount && err == nil; index++ {
-		err = s.checkShard(ctx, blockstore.Shard{Index: index, Count: shardCount}, options, &report)
-	}
+	err = s.runRounds(ctx, true, options, func(c *coordinator) error {
+		c.runOnOwners(ctx, stepCheck, report.merge)
+		for node := range c.failures {
+			report.UnreachableNodes = append(report.UnreachableNodes, c.m.GetNode(node).Name)
+		}
+		return c.getOwnerError()
+	})
 	slices.Sort(report.UnreachableNodes)
 	report.UnreachableNodes = slices.Compact(report.UnreachableNodes)
 	return report, err
 }
 
-func (s *Service) checkShard(ctx context.Context, shard blockstore.Shard, options blockstore.CheckOptions, report *CheckReport) error {
-	// The scan comes first: what it finds was durable before the nodes are listed.
-	referenced := make(map[object.BlockID]*checkedBlock)
-	_, err := s.scanExtents(ctx, shard, func(key string, _ int64, extent *object.Extent) {
-		if referenced[extent.Block] == nil {
-			referenced[extent.Block] = &checkedBlock{id: extent.Block, key: key}
-		}
-		referenced[extent.Block].liveBytes += extent.Length
-	})
-	if err != nil {
-		return err
-	}
-	m := s.config.Cluster.GetMap()
-	blocks := s.loadInventory(ctx, m, shard)
-	s.checkCopies(ctx, m, blocks, referenced, options.Verify, report)
-	for id := range blocks.lengths {
-		if referenced[id] == nil {
-			report.UnreferencedBlocks++
-		}
-	}
-	var degraded []*checkedBlock
-	for id, block := range referenced {
-		report.ReferencedBlocks++
-		report.LiveBytes += min(block.liveBytes, int64(blocks.lengths[id]))
-		if !blockstore.IsDurable(block.holders) {
-			degraded = append(degraded, block)
-		}
-	}
-	if err := s.reportProblems(ctx, degraded, report); err != nil {
-		return err
-	}
-	if options.Repair {
-		s.requestRepairs(ctx, m, blocks, degraded)
-	}
-	return ctx.Err()
+// degradedBlock is a referenced block whose reported copies do not satisfy I1.
+type degradedBlock struct {
+	blockstore.BlockInfo
+	key     string
+	holders []*cluster.Node
 }
 
-// checkCopies fills in the holders of the referenced blocks.
-func (s *Service) checkCopies(ctx context.Context, m *cluster.Map, blocks *inventory, referenced map[object.BlockID]*checkedBlock, verify bool, report *CheckReport) {
-	for _, node := range blocks.unreachable {
-		report.UnreachableNodes = append(report.UnreachableNodes, node.Name)
-	}
-	var mutex sync.Mutex
-	VisitNodes(m, func(node *cluster.Node) {
-		listed := blocks.blocksByNode[node]
-		isHeld, err := s.config.Blocks.CheckBlocks(ctx, node.ID, listed, blockstore.CheckOptions{Verify: verify})
-		mutex.Lock()
-		defer mutex.Unlock()
-		if err != nil {
-			report.UnreachableNodes = append(report.UnreachableNodes, node.Name)
+func (s *Service) checkOwnedBlocks(r *round, options blockstore.CheckOptions) (report CheckReport, err error) {
+	m := s.config.Cluster.GetMap()
+	var degraded []*degradedBlock
+	r.visitBlocks(func(id object.BlockID, block *ownedBlock) {
+		report.DiskBytes += int64(block.length) * int64(len(block.holders)+len(block.damagedHolders))
+		if block.liveBytes == 0 {
+			report.UnreferencedBlocks++
 			return
 		}
-		for index, info := range listed {
-			report.DiskBytes += int64(info.Length)
-			if block := referenced[info.ID]; block != nil && isHeld[index] {
+		report.ReferencedBlocks++
+		report.LiveBytes += min(block.liveBytes, int64(block.length))
+		report.DamagedCopies += int64(len(block.damagedHolders))
+		var holders []*cluster.Node
+		for _, holder := range block.holders {
+			if node := m.GetNode(holder); node != nil {
+				holders = append(holders, node)
+			}
+		}
+		if !blockstore.IsDurable(holders) {
+			degraded = append(degraded, &degradedBlock{blockstore.BlockInfo{ID: id, Length: block.length}, block.key, holders})
+		}
+	})
+	for batch := range slices.Chunk(degraded, maxDeliveryLength) {
+		s.recheckTargets(r.ctx, m, batch, options)
+		for _, block := range batch {
+			if err := s.reportProblem(r.ctx, block, &report); err != nil {
+				return report, err
+			}
+		}
+	}
+	return report, r.ctx.Err()
+}
+
+// recheckTargets adds the targets that hold the blocks by now: a copy that moved
+// while the nodes reported may have been missed at both ends. With options.Repair
+// the other targets fetch the blocks.
+func (s *Service) recheckTargets(ctx context.Context, m *cluster.Map, blocks []*degradedBlock, options blockstore.CheckOptions) {
+	infos := make([]blockstore.BlockInfo, len(blocks))
+	for index, block := range blocks {
+		infos[index] = block.BlockInfo
+	}
+	for index, holders := range s.config.Blocks.FindHolders(ctx, m, infos, blockstore.CheckOptions{Repair: options.Repair}) {
+		for _, node := range holders {
+			if block := blocks[index]; !slices.Contains(block.holders, node) {
 				block.holders = append(block.holders, node)
-			} else if block != nil {
-				report.DamagedCopies++
 			}
 		}
-	})
+	}
 }
 
-func (s *Service) reportProblems(ctx context.Context, degraded []*checkedBlock, report *CheckReport) error {
-	for _, block := range degraded {
-		if len(block.holders) > 0 {
-			report.UnderReplicatedBlocks++
-		} else {
-			// The block may have been compacted and collected during a long check.
-			record, _, err := s.config.Metadata.Lookup(ctx, block.key, 0)
-			if err != nil {
-				return fmt.Errorf("recheck key %q: %w", block.key, err)
-			}
-			if record == nil || !slices.ContainsFunc(record.Value, func(extent object.Extent) bool { return extent.Block == block.id }) {
-				continue
-			}
-			report.MissingBlocks++
+func (s *Service) reportProblem(ctx context.Context, block *degradedBlock, report *CheckReport) error {
+	switch {
+	case blockstore.IsDurable(block.holders):
+		return nil
+	case len(block.holders) > 0:
+		report.UnderReplicatedBlocks++
+	default:
+		// The block may have been compacted and collected during a long check.
+		record, _, err := s.config.Metadata.Lookup(ctx, block.key, 0)
+		if err != nil {
+			return fmt.Errorf("recheck key %q: %w", block.key, err)
 		}
-		problem := Problem{Block: block.id.String(), Key: block.key}
-		for _, node := range block.holders {
-			problem.Holders = append(problem.Holders, node.Name)
+		if record == nil || !slices.ContainsFunc(record.Value, func(extent object.Extent) bool { return extent.Block == block.ID }) {
+			return nil
 		}
-		slices.Sort(problem.Holders)
-		index, _ := slices.BinarySearchFunc(report.Problems, problem, func(a, b Problem) int { return len(a.Holders) - len(b.Holders) })
-		report.Problems = slices.Insert(report.Problems, index, problem)
-		report.Problems = report.Problems[:min(len(report.Problems), maxReportedProblems)]
+		report.MissingBlocks++
 	}
+	problem := Problem{Block: block.ID.String(), Key: block.key}
+	for _, node := range block.holders {
+		problem.Holders = append(problem.Holders, node.Name)
+	}
+	slices.Sort(problem.Holders)
+	report.addProblem(problem)
 	return nil
-}
-
-// requestRepairs asks the targets of the degraded blocks to fetch them now.
-func (s *Service) requestRepairs(ctx context.Context, m *cluster.Map, blocks *inventory, degraded []*checkedBlock) {
-	offers := make(map[*cluster.Node][]blockstore.BlockInfo)
-	for _, block := range degraded {
-		for _, target := range blockstore.GetTargets(m, block.id) {
-			if length := blocks.lengths[block.id]; length > 0 {
-				offers[target] = append(offers[target], blockstore.BlockInfo{ID: block.id, Length: length})
-			}
-		}
-	}
-	VisitNodes(m, func(node *cluster.Node) {
-		if _, err := s.config.Blocks.CheckBlocks(ctx, node.ID, offers[node], blockstore.CheckOptions{Repair: true}); err != nil {
-			s.config.Logger.Warn("requesting repairs failed", "error", err)
-		}
-	})
 }

@@ -1,9 +1,12 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
+	"maps"
+	"math/bits"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,12 +16,12 @@ import (
 )
 
 const (
-	// A scan of all records starts when the estimated garbage has grown by
-	// garbagePercent of the live bytes. Holes and shared extents make the estimate
-	// too low, so one also starts after forcedScanFactor intervals.
+	// A collection starts when the estimated garbage has grown by garbagePercent of
+	// the live bytes. Holes and shared extents make the estimate too low, so one
+	// also starts after forcedScanFactor intervals.
 	garbagePercent   = 10
 	forcedScanFactor = 30
-	// The collector rests restFactor times as long as its listings and scans took.
+	// The collector rests restFactor times as long as its scans took.
 	restFactor = 10
 )
 
@@ -34,132 +37,124 @@ type CollectReport struct {
 	scanDuration time.Duration
 }
 
-// shardHistory is what the collector remembers of a shard between its visits.
-type shardHistory struct {
-	wastedBytes  int64
-	skippedCount int
+func (r *CollectReport) merge(reply *stepReply) {
+	r.DeletedBlocks += reply.Collection.DeletedBlocks
+	r.DeletedBytes += reply.Collection.DeletedBytes
+	r.CompactedBlocks += reply.Collection.CompactedBlocks
+	r.CompactedBytes += reply.Collection.CompactedBytes
 }
 
-// runCollector visits one shard per interval. A voter that takes over starts at a
-// random one, so that frequent changes of the voter starve none.
+// runCollector estimates the garbage once per interval, on one voter.
 func (s *Service) runCollector(ctx context.Context) {
 	interval := s.config.Tuning.CollectInterval
-	var histories []shardHistory
-	for delay, visitIndex := interval, rand.Uint32(); blockstore.Sleep(ctx, delay); visitIndex++ {
+	var wastedBytes int64
+	for delay, skippedCount := interval, 0; blockstore.Sleep(ctx, delay); {
 		m := s.config.Cluster.GetMap()
-		if delay = interval; !s.isResponsible(m, m.Voters, 0) {
+		if delay = interval; selectAvailable(m, m.Voters, 0) != s.config.Self {
 			continue
 		}
-		storedBytes, shardCount, err := s.measureStoredBytes(ctx, m)
+		liveBytes, _, err := s.measureStoredBytes(ctx, m)
 		if err != nil {
 			continue
 		}
-		if len(histories) != int(shardCount) {
-			histories = make([]shardHistory, shardCount)
-		}
-		start := time.Now()
-		blocks := s.loadInventory(ctx, m, blockstore.Shard{Index: visitIndex % shardCount, Count: shardCount})
-		delay = max(interval, restFactor*time.Since(start))
-		history := &histories[blocks.shard.Index]
-		history.skippedCount++
-		if !s.hasExpiredBlock(blocks) || history.skippedCount < forcedScanFactor && !hasGarbage(blocks, storedBytes/int64(shardCount), history.wastedBytes) {
+		blockBytes, firstDeadline := s.config.Blocks.EstimateSize(ctx, m)
+		hasGarbage := blockBytes-liveBytes-wastedBytes > liveBytes*garbagePercent/100 && firstDeadline < s.config.Metadata.GetLogTime()
+		if skippedCount++; !hasGarbage && skippedCount < forcedScanFactor {
 			continue
 		}
-		report, err := s.collect(ctx, m, blocks)
+		report, err := s.Collect(ctx)
 		if err != nil && ctx.Err() == nil {
 			s.config.Logger.Warn("garbage collection failed and will be retried", "error", err)
 		}
-		*history, delay = shardHistory{wastedBytes: report.wastedBytes}, max(delay, restFactor*report.scanDuration)
+		wastedBytes, skippedCount, delay = report.wastedBytes, 0, max(interval, restFactor*report.scanDuration)
 	}
-}
-
-func (s *Service) hasExpiredBlock(blocks *inventory) bool {
-	now := s.config.Metadata.GetLogTime()
-	for id := range blocks.lengths {
-		if id.Deadline < now {
-			return true
-		}
-	}
-	return false
-}
-
-// hasGarbage compares the size of blocks with the usage counters' liveBytes.
-func hasGarbage(blocks *inventory, liveBytes, wastedBytes int64) bool {
-	var blockBytes int64
-	for _, length := range blocks.lengths {
-		blockBytes += int64(length)
-	}
-	return blockBytes-liveBytes-wastedBytes > liveBytes*garbagePercent/100
 }
 
 // Collect compacts sparse blocks and, after the grace period, deletes the blocks
 // that no version refers to. The blocks that it compacts go in the next collection.
-func (s *Service) Collect(ctx context.Context) (total CollectReport, err error) {
-	m := s.config.Cluster.GetMap()
-	_, shardCount, err := s.measureStoredBytes(ctx, m)
-	for index := uint32(0); index < shardCount && err == nil; index++ {
-		var report CollectReport
-		report, err = s.collect(ctx, m, s.loadInventory(ctx, m, blockstore.Shard{Index: index, Count: shardCount}))
-		total.DeletedBlocks, total.DeletedBytes = total.DeletedBlocks+report.DeletedBlocks, total.DeletedBytes+report.DeletedBytes
-		total.CompactedBlocks, total.CompactedBytes = total.CompactedBlocks+report.CompactedBlocks, total.CompactedBytes+report.CompactedBytes
-	}
-	return total, err
-}
-
-func (s *Service) collect(ctx context.Context, m *cluster.Map, blocks *inventory) (report CollectReport, err error) {
+func (s *Service) Collect(ctx context.Context) (report CollectReport, err error) {
 	s.collectMutex.Lock()
 	defer s.collectMutex.Unlock()
 	start := time.Now()
-	liveBytes := make(map[object.BlockID]int64)
-	timestamp, err := s.scanExtents(ctx, blocks.shard, func(_ string, _ int64, extent *object.Extent) {
-		liveBytes[extent.Block] += extent.Length
+	err = s.runRounds(ctx, false, blockstore.CheckOptions{}, func(c *coordinator) error {
+		report.scanDuration += time.Since(start)
+		defer func() { start = time.Now() }()
+		return c.collect(ctx, &report)
 	})
-	if err != nil {
-		return report, err
-	}
-	report.scanDuration = time.Since(start)
-	// A block that is unreferenced at a timestamp past its deadline stays so for
-	// ever: its upload can no longer commit, and a transaction that copies extents
-	// is conditioned on the revision that held them (H23, H24).
-	isGarbage := func(id object.BlockID) bool { return id.Deadline < timestamp && liveBytes[id] == 0 }
-
-	var sparse []blockstore.BlockInfo
-	sparse, report.wastedBytes = selectSparseBlocks(blocks.lengths, liveBytes, timestamp)
-	var compactErr error
-	var compaction sync.WaitGroup
-	compaction.Go(func() {
-		report.CompactedBlocks, report.CompactedBytes, compactErr = s.compact(ctx, blocks.shard, sparse)
-	})
-	report.DeletedBlocks, report.DeletedBytes, err = s.deleteGarbage(ctx, m, blocks, isGarbage)
-	compaction.Wait()
-	return report, errors.Join(err, compactErr)
+	return report, err
 }
 
-func (s *Service) deleteGarbage(ctx context.Context, m *cluster.Map, blocks *inventory, isGarbage func(object.BlockID) bool) (blockCount, byteCount int64, err error) {
-	for id, length := range blocks.lengths {
-		if isGarbage(id) {
-			blockCount, byteCount = blockCount+1, byteCount+int64(length)
+func (c *coordinator) collect(ctx context.Context, report *CollectReport) error {
+	var planned CollectReport
+	c.runOnOwners(ctx, stepPlan, func(reply *stepReply) {
+		planned.merge(reply)
+		report.wastedBytes += reply.WastedBytes
+	})
+	var compactErr, sweepErr error
+	var compaction sync.WaitGroup
+	if planned.CompactedBlocks > 0 {
+		compaction.Go(func() { compactErr = c.runOnMarkers(ctx, stepCompact, report.merge) })
+	}
+	if planned.DeletedBlocks > 0 && blockstore.Sleep(ctx, c.service.config.Tuning.CollectGrace) {
+		var isHeld bool
+		if isHeld, sweepErr = c.service.isHeld(ctx); !isHeld && sweepErr == nil {
+			c.runOnOwners(ctx, stepSweep, report.merge)
 		}
 	}
-	if blockCount == 0 || !blockstore.Sleep(ctx, s.config.Tuning.CollectGrace) {
-		return 0, 0, ctx.Err()
+	compaction.Wait()
+	return cmp.Or(ctx.Err(), errors.Join(sweepErr, compactErr, c.getOwnerError()))
+}
+
+// isGarbage reports whether a block was unreferenced at a timestamp past its
+// deadline. It then stays so for ever: its upload can no longer commit, and a
+// transaction that copies extents is conditioned on the revision that held them
+// (H23, H24).
+func isGarbage(id object.BlockID, block *ownedBlock, timestamp object.Timestamp) bool {
+	return id.Deadline < timestamp && block.liveBytes == 0
+}
+
+// planCollection returns what the round is going to delete and compact of the
+// owned blocks, and tells the markers the latter.
+func (s *Service) planCollection(r *round, request *stepRequest) (reply stepReply) {
+	var partlyLive []sparseBlock
+	var liveBytes int64
+	r.visitBlocks(func(id object.BlockID, block *ownedBlock) {
+		liveBytes += min(block.liveBytes, int64(block.length))
+		if isGarbage(id, block, request.Timestamp) {
+			reply.Collection.DeletedBlocks++
+		} else if block.liveBytes < int64(block.length) && id.Deadline < request.Timestamp {
+			partlyLive = append(partlyLive, sparseBlock{blockstore.BlockInfo{ID: id, Length: block.length}, block.liveBytes, block.partitions})
+		}
+	})
+	sparse, wastedBytes := selectSparseBlocks(partlyLive, liveBytes)
+	reply.Collection.CompactedBlocks, reply.WastedBytes = int64(len(sparse)), wastedBytes
+	entries := make(map[int][]blockEntry)
+	for _, block := range sparse {
+		for remaining := block.partitions; remaining != 0; remaining &= remaining - 1 {
+			index := bits.TrailingZeros64(remaining)
+			entries[index] = append(entries[index], blockEntry{id: block.ID, byteCount: int64(block.Length)})
+		}
 	}
-	if isHeld, err := s.isHeld(ctx); isHeld || err != nil {
-		return 0, 0, err
-	}
-	var mutex sync.Mutex
-	VisitNodes(m, func(node *cluster.Node) {
-		var garbage []blockstore.BlockInfo
-		for _, block := range blocks.blocksByNode[node] {
-			if isGarbage(block.ID) {
-				garbage = append(garbage, block)
+	VisitNodes(slices.Collect(maps.Keys(entries)), func(index int) {
+		// Blocks that a marker does not learn of stay sparse until the next collection.
+		_ = s.deliverEntries(r.ctx, request.Markers[index], delivery{round: r.id, step: stepPlan, partitions: 1 << index}, entries[index])
+	})
+	return reply
+}
+
+func (s *Service) sweepGarbage(r *round, timestamp object.Timestamp) (report CollectReport, err error) {
+	garbage := make(map[cluster.NodeID][]blockstore.BlockInfo)
+	r.visitBlocks(func(id object.BlockID, block *ownedBlock) {
+		if isGarbage(id, block, timestamp) {
+			report.DeletedBlocks, report.DeletedBytes = report.DeletedBlocks+1, report.DeletedBytes+int64(block.length)
+			for _, holder := range slices.Concat(block.holders, block.damagedHolders) {
+				garbage[holder] = append(garbage[holder], blockstore.BlockInfo{ID: id, Length: block.length})
 			}
 		}
-		nodeErr := s.config.Blocks.DeleteBlocks(ctx, node.ID, garbage)
-		mutex.Lock()
-		defer mutex.Unlock()
-		err = errors.Join(err, nodeErr)
 	})
-	s.collectedCount.Add(blockCount)
-	return blockCount, byteCount, err
+	failures := sendToEach(garbage, func(holder cluster.NodeID, blocks []blockstore.BlockInfo) error {
+		return s.config.Blocks.DeleteBlocks(r.ctx, holder, blocks)
+	})
+	s.collectedCount.Add(report.DeletedBlocks)
+	return report, errors.Join(slices.Collect(maps.Values(failures))...)
 }

@@ -2,7 +2,6 @@ package maintenance
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tierstore.example/tierstore/internal/blockstore"
+	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/object"
 )
 
@@ -17,54 +17,81 @@ const (
 	// Compaction takes the sparsest blocks until the unreferenced bytes in the others
 	// are at most maxWastePercent of the live bytes.
 	maxWastePercent = 10
-	// One collection rewrites at most this much, which bounds its memory and keeps
-	// it from delaying the next.
+	// One collection rewrites at most this much of a partition, which bounds its
+	// memory and keeps it from delaying the next.
 	maxCompactedBytes   = 4 << 30
 	maxCompactedExtents = 1 << 20
 )
 
-// selectSparseBlocks returns the blocks to compact, sparsest first, and the
-// unreferenced bytes that are tolerated in the others.
-func selectSparseBlocks(lengths map[object.BlockID]uint32, liveBytes map[object.BlockID]int64, now object.Timestamp) (sparse []blockstore.BlockInfo, wastedBytes int64) {
-	var totalLiveBytes int64
-	for id, length := range lengths {
-		totalLiveBytes += min(liveBytes[id], int64(length))
-		if live := liveBytes[id]; live > 0 && live < int64(length) && id.Deadline < now {
-			sparse = append(sparse, blockstore.BlockInfo{ID: id, Length: length})
-			wastedBytes += int64(length) - live
-		}
-	}
-	slices.SortFunc(sparse, func(a, b blockstore.BlockInfo) int {
-		return cmp.Compare(liveBytes[a.ID]*int64(b.Length), liveBytes[b.ID]*int64(a.Length))
-	})
-	toleratedBytes := totalLiveBytes * maxWastePercent / 100
-	count := 0
-	for byteCount := int64(0); count < len(sparse) && wastedBytes > toleratedBytes && byteCount < maxCompactedBytes; count++ {
-		byteCount += int64(sparse[count].Length)
-		wastedBytes -= int64(sparse[count].Length) - liveBytes[sparse[count].ID]
-	}
-	return sparse[:count], min(wastedBytes, toleratedBytes)
+// sparseBlock is a block of which only liveBytes are referenced, by partitions.
+type sparseBlock struct {
+	blockstore.BlockInfo
+	liveBytes  int64
+	partitions uint64
 }
 
-// compact copies the referenced ranges of blocks into new packs. It returns the
-// number of blocks that it read and of bytes that it copied.
-func (s *Service) compact(ctx context.Context, shard blockstore.Shard, blocks []blockstore.BlockInfo) (blockCount, byteCount int64, err error) {
+// selectSparseBlocks returns the candidates to compact, sparsest first, and the
+// unreferenced bytes that are tolerated in the others. liveBytes covers full blocks too.
+func selectSparseBlocks(candidates []sparseBlock, liveBytes int64) (sparse []sparseBlock, wastedBytes int64) {
+	for _, block := range candidates {
+		wastedBytes += int64(block.Length) - block.liveBytes
+	}
+	slices.SortFunc(candidates, func(a, b sparseBlock) int {
+		return cmp.Compare(a.liveBytes*int64(b.Length), b.liveBytes*int64(a.Length))
+	})
+	toleratedBytes := liveBytes * maxWastePercent / 100
+	count := 0
+	for byteCount := int64(0); count < len(candidates) && wastedBytes > toleratedBytes && byteCount < maxCompactedBytes; count++ {
+		byteCount += int64(candidates[count].Length)
+		wastedBytes -= int64(candidates[count].Length) - candidates[count].liveBytes
+	}
+	return candidates[:count], min(wastedBytes, toleratedBytes)
+}
+
+// compactionQueue holds the sparse blocks that one partition refers to.
+type compactionQueue struct {
+	blocks    []blockstore.BlockInfo
+	byteCount int64
+}
+
+// add leaves the blocks beyond the limits to the next collection.
+func (q *compactionQueue) add(block blockstore.BlockInfo) {
+	if q.byteCount < maxCompactedBytes && len(q.blocks) < maxCompactedExtents {
+		q.blocks, q.byteCount = append(q.blocks, block), q.byteCount+int64(block.Length)
+	}
+}
+
+// compactPartition copies the ranges of the sparse blocks that partition refers to
+// into new packs.
+func (s *Service) compactPartition(r *round, partition cluster.Partition) (report CollectReport, err error) {
+	r.mutex.Lock()
+	ctx, blocks := r.ctx, r.getCompactionQueue(partition.Index).blocks
+	r.mutex.Unlock()
 	if len(blocks) == 0 {
-		return 0, 0, nil
+		return report, nil
+	}
+	timestamp, err := s.config.Metadata.AdvanceSnapshot(ctx)
+	if err != nil {
+		return report, err
 	}
 	references := make(map[object.BlockID][]rewrite, len(blocks))
 	for _, block := range blocks {
 		references[block.ID] = nil
 	}
 	extentCount := 0
-	_, err = s.scanExtents(ctx, shard, func(key string, offset int64, extent *object.Extent) {
-		if rewrites, isSparse := references[extent.Block]; isSparse && extentCount < maxCompactedExtents {
+	err = s.scanExtents(ctx, partition, timestamp, func(key string, offset int64, extent *object.Extent) {
+		if rewrites, isSparse := references[extent.Block]; isSparse && len(rewrites) < maxCompactedExtents {
 			references[extent.Block] = append(rewrites, rewrite{key, offset, object.Value{*extent}})
 			extentCount++
 		}
+		// Only a block whose extents all move is freed, so whole blocks are given up.
+		for ; extentCount > maxCompactedExtents && len(blocks) > 1; blocks = blocks[:len(blocks)-1] {
+			extentCount -= len(references[blocks[len(blocks)-1].ID])
+			delete(references, blocks[len(blocks)-1].ID)
+		}
 	})
 	if err != nil {
-		return 0, 0, err
+		return report, err
 	}
 	limiter := rate.NewLimiter(rate.Limit(s.config.Tuning.CompactMiBPerSecond<<20), blockstore.MaxBlockSize)
 	packer := s.newPacker(ctx)
@@ -82,11 +109,11 @@ func (s *Service) compact(ctx context.Context, shard blockstore.Shard, blocks []
 			if extent := next.source[0]; extent.Offset+extent.Length <= int64(len(data)) {
 				// The copy lets the rest of data be freed while the pack fills.
 				packer.add(next, slices.Clone(data[extent.Offset:extent.Offset+extent.Length]))
-				byteCount += extent.Length
+				report.CompactedBytes += extent.Length
 			}
 		}
-		blockCount++
+		report.CompactedBlocks++
 	}
-	s.compactedBytes.Add(byteCount)
-	return blockCount, byteCount, errors.Join(err, packer.finish())
+	s.compactedBytes.Add(report.CompactedBytes)
+	return report, errors.Join(err, packer.finish())
 }

@@ -53,7 +53,7 @@ func (d *destager) run(ctx context.Context) {
 	warnings := rate.Sometimes{Interval: time.Minute}
 	for delay := destagePollInterval; blockstore.Sleep(ctx, delay); {
 		m := s.config.Cluster.GetMap()
-		if d.partition >= len(m.Partitions) || !s.isResponsible(m, m.Partitions[d.partition], d.partition) {
+		if d.partition >= len(m.Partitions) || selectAvailable(m, m.Partitions[d.partition], d.partition) != s.config.Self {
 			delay = destageRetryDelay
 			continue
 		}

@@ -6,6 +6,10 @@
 // mutations, each of which applies only if its range still has the same digest.
 // No step keeps state on disk, so a node may die at any point, or two nodes may do
 // the same work, and the worst result is an unreferenced block.
+//
+// A collection or a check is a round in which every node does its share: an
+// executor of each partition scans it, and the references meet the nodes' lists of
+// copies at each block's owner.
 package maintenance
 
 import (
@@ -21,6 +25,7 @@ import (
 	"tierstore.example/tierstore/internal/blockstore"
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/transport"
 )
 
 // Tuning holds the settings of background work. Zero values are defaults.
@@ -32,8 +37,8 @@ type Tuning struct {
 	CollectInterval time.Duration `yaml:"collect_interval,omitempty"`
 	// CollectGrace is how long an unreferenced block stays for running readers.
 	CollectGrace time.Duration `yaml:"collect_grace,omitempty"`
-	// CollectShardMiB is the amount of stored bytes that one pass of the collector or
-	// of a check covers. A pass takes about 200 bytes of memory per block.
+	// CollectShardMiB is the amount of stored bytes per node that one round of the
+	// collector or of a check covers. A round takes about 200 bytes of memory per block.
 	CollectShardMiB int64 `yaml:"collect_shard_mib,omitempty"`
 	// CompactMiBPerSecond bounds the rate at which compaction reads sparse blocks.
 	CompactMiBPerSecond int `yaml:"compact_mib_per_second,omitempty"`
@@ -52,11 +57,22 @@ func (t Tuning) applyDefaults() Tuning {
 	return t
 }
 
+// Metadata is the metadata service, with scans that several nodes can share.
+type Metadata interface {
+	object.Metadata
+	// AdvanceSnapshot returns a snapshot at about the current log time, even if the
+	// log is idle. It stays readable for a few seconds.
+	AdvanceSnapshot(ctx context.Context) (object.Timestamp, error)
+	// ScanPartition visits every record of partition at the snapshot at, or fails.
+	ScanPartition(ctx context.Context, partition cluster.Partition, at object.Timestamp, visit func([]object.KeyedRecord) error) error
+}
+
 // Config holds what a Service needs from its node.
 type Config struct {
 	Self     cluster.NodeID
 	Cluster  cluster.Source
-	Metadata object.Metadata
+	Metadata Metadata
+	Network  *transport.Network
 	Blocks   *blockstore.Store
 	Logger   *slog.Logger
 	// PartitionInlineBudget returns the inline bytes that one partition may hold.
@@ -73,6 +89,7 @@ type Service struct {
 	keySlots   chan struct{}
 	// collectMutex admits one collection at a time.
 	collectMutex sync.Mutex
+	rounds       roundTable
 
 	packCount, destagedBytes, compactedBytes, collectedCount atomic.Int64
 
@@ -88,6 +105,9 @@ func Start(config Config) *Service {
 	s := &Service{config: config, keySlots: make(chan struct{}, maxRunningKeyDestages)}
 	s.growth.grownKeys = make(chan string, maxQueuedGrownKeys)
 	s.lifetime, s.stop = context.WithCancel(context.Background())
+	s.rounds.rounds = make(map[roundID]*round)
+	config.Network.Handle(methodStep, transport.AccessNode, s.handleStep)
+	config.Network.Handle(methodDeliver, transport.AccessNode, s.handleDelivery)
 	if !config.Tuning.DisableDestage {
 		s.background.Go(func() { s.runDestagers(s.lifetime) })
 	}
@@ -100,7 +120,10 @@ func Start(config Config) *Service {
 
 // Close stops the background work.
 func (s *Service) Close() {
+	// The mutex orders the start of a round's work with the wait below.
+	s.rounds.mutex.Lock()
 	s.stop()
+	s.rounds.mutex.Unlock()
 	s.background.Wait()
 }
 
@@ -120,14 +143,14 @@ func (s *Service) GetStatus() Status {
 	}
 }
 
-// isResponsible reports whether this node is the first available one of nodes,
-// counting from index preferred.
-func (s *Service) isResponsible(m *cluster.Map, nodes []cluster.NodeID, preferred int) bool {
+// selectAvailable returns the first of nodes, counting from index preferred, that
+// is up and in the roster, or zero.
+func selectAvailable(m *cluster.Map, nodes []cluster.NodeID, preferred int) cluster.NodeID {
 	for step := range nodes {
 		id := nodes[(preferred+step)%len(nodes)]
 		if node := m.GetNode(id); node != nil && node.State == cluster.NodeUp && m.IsActive(id) {
-			return id == s.config.Self
+			return id
 		}
 	}
-	return false
+	return 0
 }

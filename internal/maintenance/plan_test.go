@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tierstore.example/tierstore/internal/blockstore"
+	"tierstore.example/tierstore/internal/codec/codectest"
 	"tierstore.example/tierstore/internal/object"
 )
 
@@ -51,15 +52,16 @@ func TestDestagingAnAppendRewritesOnlyTheTail(t *testing.T) {
 }
 
 func TestCompactionTakesTheSparsestBlocksUntilLittleIsWasted(t *testing.T) {
-	lengths, liveBytes := make(map[object.BlockID]uint32), make(map[object.BlockID]int64)
-	for _, live := range []int64{0, 100, 500, 900, 950, 1000, 3000} {
-		id := object.BlockID{Deadline: 1, Random: uint64(live)}
-		lengths[id], liveBytes[id] = 1000, live
+	var candidates []sparseBlock
+	for _, live := range []int64{900, 100, 950, 500} {
+		candidates = append(candidates, sparseBlock{BlockInfo: blockstore.BlockInfo{ID: object.BlockID{Random: uint64(live)}, Length: 1000}, liveBytes: live})
 	}
-	uploading := object.BlockID{Deadline: 3}
-	lengths[uploading], liveBytes[uploading] = 1000, 1
-	sparse, wastedBytes := selectSparseBlocks(lengths, liveBytes, 2)
+	sparse, wastedBytes := selectSparseBlocks(candidates, 4450)
 	if len(sparse) != 2 || sparse[0].ID.Random != 100 || sparse[1].ID.Random != 500 || wastedBytes != 150 {
 		t.Errorf("selectSparseBlocks = %v, %d; expected the blocks with 100 and 500 live bytes, and 150", sparse, wastedBytes)
 	}
+}
+
+func FuzzDelivery(f *testing.F) {
+	codectest.FuzzMessage(f, delivery{roundID{1, true, 2}, stepMark, 4, []blockEntry{{object.BlockID{Deadline: 1, Random: 2}, 3, "key", true}}})
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/wal"
 )
 
 // The identity of a data directory is the name of an empty file, which neither a
@@ -47,13 +48,5 @@ func (n *Node) openDataDirectory() error {
 		return err
 	}
 	// The services sync their own directories, but not the path that leads to them.
-	return errors.Join(syncDirectory(directory), syncDirectory(filepath.Dir(directory)))
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return errors.Join(wal.SyncDirectory(n.fs, directory), wal.SyncDirectory(n.fs, filepath.Dir(directory)))
 }

@@ -38,15 +38,28 @@ func newPageCall(method transport.Method, partition cluster.Partition, request c
 
 // Scan implements object.Metadata.
 func (r *Router) Scan(ctx context.Context, prefix string, visit func([]object.KeyedRecord) error) (object.Timestamp, error) {
-	at, err := r.advanceSnapshot(ctx)
+	at, err := r.AdvanceSnapshot(ctx)
 	if err != nil {
 		return 0, err
 	}
-	sessions := make([]scanSession, len(r.GetMap().Partitions))
+	partitions := make([]cluster.Partition, len(r.GetMap().Partitions))
+	for index := range partitions {
+		partitions[index] = cluster.Partition{Index: index, Count: len(partitions)}
+	}
+	return at, r.scanPartitions(ctx, partitions, prefix, at, visit)
+}
+
+// ScanPartition visits every record of partition at the snapshot at, or fails.
+func (r *Router) ScanPartition(ctx context.Context, partition cluster.Partition, at object.Timestamp, visit func([]object.KeyedRecord) error) error {
+	return r.scanPartitions(ctx, []cluster.Partition{partition}, "", at, visit)
+}
+
+func (r *Router) scanPartitions(ctx context.Context, partitions []cluster.Partition, prefix string, at object.Timestamp, visit func([]object.KeyedRecord) error) error {
+	sessions := make([]scanSession, len(partitions))
 	defer r.endSessions(sessions)
 	group, groupCtx := errgroup.WithContext(ctx)
-	for index := range sessions {
-		session, partition := &sessions[index], cluster.Partition{Index: index, Count: len(sessions)}
+	for index, partition := range partitions {
+		session := &sessions[index]
 		session.request = scanRequest{Partition: partition, Cursor: executor.Cursor{Session: rand.Uint64()}, Prefix: prefix, At: at}
 		group.Go(func() (err error) {
 			session.node, err = r.route(groupCtx, newPageCall(methodScan, partition, &session.request, &session.page))
@@ -54,7 +67,7 @@ func (r *Router) Scan(ctx context.Context, prefix string, visit func([]object.Ke
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return 0, err
+		return err
 	}
 	// The partitions alternate, so that no session reaches its idle timeout.
 	for hasMore := true; hasMore; {
@@ -63,16 +76,16 @@ func (r *Router) Scan(ctx context.Context, prefix string, visit func([]object.Ke
 			if session := &sessions[index]; len(session.page.Records) > 0 {
 				hasMore = true
 				if err := r.visitPage(ctx, session, visit); err != nil {
-					return 0, err
+					return err
 				}
 			}
 		}
 	}
-	return at, nil
+	return nil
 }
 
-// advanceSnapshot returns a snapshot at about the current log time, even if the log is idle.
-func (r *Router) advanceSnapshot(ctx context.Context) (object.Timestamp, error) {
+// AdvanceSnapshot returns a snapshot at about the current log time, even if the log is idle.
+func (r *Router) AdvanceSnapshot(ctx context.Context) (object.Timestamp, error) {
 	_, err := r.Submit(ctx, &object.Transaction{
 		ID: object.NewTransactionID(), Deadline: r.GetLogTime().Add(barrierLifetime),
 		Conditions: []object.Condition{{Kind: object.IfVersion, Key: barrierKey}},

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -83,11 +84,9 @@ func (m *hookedMetadata) Submit(ctx context.Context, transaction *object.Transac
 	return outcome, err
 }
 
-func (m *hookedMetadata) Scan(ctx context.Context, prefix string, visit func([]object.KeyedRecord) error) (timestamp object.Timestamp, err error) {
-	if hookErr := runAround(m.aroundScan.Load(), func() { timestamp, err = m.Metadata.Scan(ctx, prefix, visit) }); hookErr != nil {
-		return 0, hookErr
-	}
-	return timestamp, err
+func (m *hookedMetadata) ScanPartition(ctx context.Context, partition cluster.Partition, at object.Timestamp, visit func([]object.KeyedRecord) error) (err error) {
+	hookErr := runAround(m.aroundScan.Load(), func() { err = m.Metadata.ScanPartition(ctx, partition, at, visit) })
+	return cmp.Or(hookErr, err)
 }
 
 // testCluster runs every node in one process over real sockets, with an in-memory
@@ -212,7 +211,7 @@ func (c *testCluster) waitUntilConnected() {
 				continue
 			}
 			c.waitUntil(fmt.Sprintf("node %d reaches node %d", from.id, to.id), func() bool {
-				_, err := from.blocks.ListBlocks(c.t.Context(), to.id, blockstore.Shard{})
+				_, err := from.blocks.CheckBlocks(c.t.Context(), to.id, make([]blockstore.BlockInfo, 1), blockstore.CheckOptions{})
 				return err == nil && !from.blocks.GetPeers().IsSuspected(to.id)
 			})
 		}

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -321,11 +322,11 @@ func TestPowerLossAtEachStepOfAWrite(t *testing.T) {
 	for index, image := range images {
 		node.fs = image
 		c.restart(node)
-		listed, err := node.blocks.ListBlocks(t.Context(), node.id, blockstore.Shard{})
-		isHeld, _ := node.blocks.CheckBlocks(t.Context(), node.id, listed, blockstore.CheckOptions{Verify: true})
+		isIntact := maps.Collect(node.blocks.IterateCopies(blockstore.Shard{}, true))
+		listed := slices.Collect(maps.Keys(isIntact))
 		names, _ := node.fs.List(blockDirectory)
-		if err != nil || slices.Contains(isHeld, false) || len(names) != len(listed) {
-			t.Errorf("image %d: files %v, intact %v, error %v; expected only intact blocks", index, names, isHeld, err)
+		if slices.Contains(slices.Collect(maps.Values(isIntact)), false) || len(names) != len(listed) {
+			t.Errorf("image %d: files %v, intact %v; expected only intact blocks", index, names, isIntact)
 		}
 		if index == len(images)-1 && (len(listed) != 1 || listed[0].ID != block.getID()) {
 			t.Errorf("after the acknowledgement the blocks are %v, expected %v", listed, block.getID())

@@ -76,7 +76,7 @@ func (s *Store) Locate(ctx context.Context, value object.Value) (Locations, erro
 	for _, node := range m.Nodes {
 		results[node.ID] = &NodeLocation{Node: node.Name, Site: node.Site}
 	}
-	maintenance.VisitNodes(m, func(node *cluster.Node) {
+	maintenance.VisitNodes(m.Nodes, func(node cluster.Node) {
 		result := results[node.ID]
 		isHeld, err := s.blocks.CheckBlocks(ctx, node.ID, blocks, blockstore.CheckOptions{})
 		if err == nil {

@@ -162,14 +162,14 @@ func TestDiskUseReturnsToThreeTimesTheLiveBytes(t *testing.T) {
 func TestShardedCollectionAndCheckCoverEveryBlock(t *testing.T) {
 	c := startCluster(t, 3, func(config *Config) { config.Tuning.Maintenance.CollectShardMiB = 1 })
 	contents := make(map[string][]byte)
-	for index, block := range c.writeBlocks(c.nodes[0], 80, 100000) {
+	for index, block := range c.writeBlocks(c.nodes[0], 80, 500000) {
 		if key := fmt.Sprint("key", index); index%2 == 0 {
 			contents[key] = block.data
 			c.submit(object.Mutation{Kind: object.Put, Key: key, Value: block.value})
 		}
 	}
 	if result := c.collectAfterDeadlines(); result.Collection.DeletedBlocks != 40 || result.ReferencedBlocks != 40 || result.UnreferencedBlocks != 0 {
-		t.Errorf("4 shards gave %+v and %+v, expected 40 deleted and 40 referenced blocks", result.Collection, result.CheckReport)
+		t.Errorf("3 shards gave %+v and %+v, expected 40 deleted and 40 referenced blocks", result.Collection, result.CheckReport)
 	}
 	c.checkObjects(c.nodes[5], contents)
 }

@@ -67,7 +67,7 @@ type Config struct {
 	FS        vfs.FS
 	Network   *transport.Network
 	Cluster   cluster.Source
-	Metadata  object.Metadata
+	Metadata  maintenance.Metadata
 	Logger    *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
@@ -84,7 +84,7 @@ type Store struct {
 	blocks      *blockstore.Store
 	cache       *cache.Cache
 	maintenance *maintenance.Service
-	// checkMutex admits one check at a time, as each holds every block ID in memory.
+	// checkMutex admits one check at a time.
 	checkMutex sync.Mutex
 	lifetime   context.Context
 	stop       context.CancelFunc
@@ -111,7 +111,7 @@ func Open(config Config) (*Store, error) {
 		MemoryBytes: config.MemoryCacheBytes, DiskBytes: config.DiskCacheBytes, Tuning: config.Tuning.Cache,
 	})
 	s.maintenance = maintenance.Start(maintenance.Config{
-		Self: config.Self, Cluster: config.Cluster, Metadata: config.Metadata, Blocks: blocks, Logger: config.Logger,
+		Self: config.Self, Cluster: config.Cluster, Metadata: config.Metadata, Network: config.Network, Blocks: blocks, Logger: config.Logger,
 		PartitionInlineBudget: config.PartitionInlineBudget, Tuning: config.Tuning.Maintenance,
 	})
 	CheckProcedure.Handle(config.Network, s.Check)
