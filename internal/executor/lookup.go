@@ -28,6 +28,27 @@ func (e *Executor) TryLookup(key string, reported object.Timestamp) (record *obj
 	return record, ok && mark.writes.getBarrier(reported) <= applied
 }
 
+// IsSettled reports whether record is the stable record of key and no later one
+// is applied or pending, reported or not (H13, H19).
+func (e *Executor) IsSettled(key string, record *object.Record) bool {
+	e.mutex.Lock()
+	mark, applied := e.pending.marks[key], e.applied.Get()
+	latest, version, isResident := e.findRecord(key, Latest)
+	e.mutex.Unlock()
+	if record != nil {
+		mark.parents = span{}
+	}
+	return isResident && mark.getLast() <= applied && latest.GetRevision() == record.GetRevision() && version <= e.config.Stable.Get()
+}
+
+// IsResident reports whether a Lookup of key is unlikely to read the disk.
+func (e *Executor) IsResident(key string, at object.Timestamp) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	_, _, isResident := e.findRecord(key, at)
+	return isResident
+}
+
 // Lookup calls done with the record of key at snapshot at, or at Latest with a
 // record that is at least as new as any that is stable now. Writes that arrive
 // later do not extend the wait. It may read the disk.

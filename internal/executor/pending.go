@@ -3,6 +3,7 @@ package executor
 import (
 	"strings"
 
+	"tierstore.example/tierstore/internal/binding"
 	"tierstore.example/tierstore/internal/object"
 )
 
@@ -31,11 +32,17 @@ type pendingMark struct {
 	writes span
 	// parents covers batches that create the key only if it is a missing directory.
 	parents span
+	// layouts covers batches that keep the key's version. No read waits for them.
+	layouts span
+}
+
+func (m *pendingMark) getLast() object.Timestamp {
+	return max(m.writes.last, m.parents.last, m.layouts.last)
 }
 
 type pendingBatch struct {
 	timestamp object.Timestamp
-	keys      []string
+	changes   []binding.Change
 }
 
 // pendingSet holds the keys of batches that are received and not applied. A mark
@@ -54,9 +61,9 @@ func (p *pendingSet) release(applied object.Timestamp) {
 			kept = append(kept, batch)
 			continue
 		}
-		for _, key := range batch.keys {
-			if mark := p.marks[key]; max(mark.writes.last, mark.parents.last) <= applied {
-				delete(p.marks, key)
+		for _, change := range batch.changes {
+			if mark := p.marks[change.Key]; mark.getLast() <= applied {
+				delete(p.marks, change.Key)
 			}
 		}
 	}
@@ -70,8 +77,8 @@ func (p *pendingSet) getPrefixBarrier(prefix string, reported object.Timestamp) 
 		if batch.timestamp <= barrier || batch.timestamp > reported {
 			continue
 		}
-		for _, key := range batch.keys {
-			if strings.HasPrefix(key, prefix) {
+		for _, change := range batch.changes {
+			if change.Kind != binding.ChangeLayout && strings.HasPrefix(change.Key, prefix) {
 				barrier = batch.timestamp
 				break
 			}
@@ -81,29 +88,33 @@ func (p *pendingSet) getPrefixBarrier(prefix string, reported object.Timestamp) 
 }
 
 // Receive marks the keys of a batch as pending, committed or not. The process
-// must call it before it reports the batch's receipt (H13).
-func (e *Executor) Receive(timestamp object.Timestamp, transactions []Ordered) {
+// must call it, and invalidate the bindings of the keys that it returns, before
+// it reports the batch's receipt (H13).
+func (e *Executor) Receive(timestamp object.Timestamp, transactions []Ordered) []binding.Change {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if timestamp <= e.applied.Get() {
-		return
+		return nil
 	}
 	batch := pendingBatch{timestamp: timestamp}
-	addMark := func(key string, isParent bool) {
+	addMark := func(key string, kind binding.ChangeKind) {
 		if !e.OwnsKey(key) {
 			return
 		}
 		mark := e.pending.marks[key]
 		before := mark
-		if isParent {
-			mark.parents.include(timestamp)
-		} else {
+		switch kind {
+		case binding.ChangeVersion:
 			mark.writes.include(timestamp)
+		case binding.ChangeParent:
+			mark.parents.include(timestamp)
+		case binding.ChangeLayout:
+			mark.layouts.include(timestamp)
 		}
 		// A mark that ends at timestamp is already listed under that timestamp.
-		if mark != before || max(mark.writes.last, mark.parents.last) != timestamp {
+		if mark != before || mark.getLast() != timestamp {
 			e.pending.marks[key] = mark
-			batch.keys = append(batch.keys, key)
+			batch.changes = append(batch.changes, binding.Change{Key: key, Kind: kind})
 		}
 	}
 	for index := range transactions {
@@ -112,17 +123,20 @@ func (e *Executor) Receive(timestamp object.Timestamp, transactions []Ordered) {
 		}
 		for mutationIndex := range transactions[index].Mutations {
 			mutation := &transactions[index].Mutations[mutationIndex]
-			if mutation.Kind != object.Relayout {
-				addMark(mutation.Key, false)
+			if mutation.Kind == object.Relayout {
+				addMark(mutation.Key, binding.ChangeLayout)
+			} else {
+				addMark(mutation.Key, binding.ChangeVersion)
 			}
 			if mutation.Kind.IsCreating() {
 				for parent := range object.IterateParents(mutation.Key) {
-					addMark(parent, true)
+					addMark(parent, binding.ChangeParent)
 				}
 			}
 		}
 	}
-	if len(batch.keys) > 0 {
+	if len(batch.changes) > 0 {
 		e.pending.batches = append(e.pending.batches, batch)
 	}
+	return batch.changes
 }

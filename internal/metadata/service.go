@@ -16,8 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sys/unix"
 
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
@@ -152,6 +152,7 @@ func (s *Service) openReplica() error {
 		CommitMode: commitModes[s.config.Tuning.CommitMode], BatchInterval: s.config.Tuning.BatchInterval,
 		ReplaceAfter: s.config.Tuning.ReplaceAfter, History: historyDuration, FlushInterval: flushInterval,
 		RecordCacheSize: cmp.Or(s.config.MemoryLimit, defaultMemoryLimit) / 8, InlineBudget: cmp.Or(s.config.InlineBudget, DefaultInlineBudget),
+		Bindings:     getBindingConfig(s.config.Tuning.CacheCoherence, cmp.Or(s.config.MemoryLimit, defaultMemoryLimit)/64),
 		LogRetention: logRetention, SegmentSize: segmentSize,
 	}
 	opened, err := replica.New(config)
@@ -229,16 +230,7 @@ var laneClasses = [...]transport.Class{
 	replica.LaneBulk:    transport.ClassBulk,
 }
 
-func (*environment) Now() time.Duration { return GetTime() }
-
-// GetTime returns the clock that drives the replica and expires its scan sessions.
-func GetTime() time.Duration {
-	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
-		panic(fmt.Sprintf("read CLOCK_BOOTTIME, which leases depend on: %v", err))
-	}
-	return time.Duration(now.Nano())
-}
+func (*environment) Now() time.Duration { return clock.Now() }
 
 func (e *environment) Send(to cluster.NodeID, lane replica.Lane, message codec.Message) {
 	e.network.Send(to, laneClasses[lane], methodReplicaMessage, message)

@@ -16,6 +16,8 @@ type Tuning struct {
 	Partitions int `yaml:"partitions,omitempty"`
 	// CommitMode is receipt, notices or raft. See replica.CommitMode.
 	CommitMode string `yaml:"commit_mode,omitempty"`
+	// CacheCoherence is pull, push or validate. See coherenceModes.
+	CacheCoherence string `yaml:"cache_coherence,omitempty"`
 	// BatchInterval is the time between batches on an unloaded processor.
 	BatchInterval time.Duration `yaml:"batch_interval,omitempty"`
 	// ReplaceAfter is the silence after which a node's roles move elsewhere.
@@ -48,10 +50,11 @@ var commitModes = map[string]replica.CommitMode{
 
 func (t Tuning) applyDefaults() Tuning {
 	return Tuning{
-		Partitions:    cmp.Or(t.Partitions, defaultPartitionCount),
-		CommitMode:    cmp.Or(t.CommitMode, "receipt"),
-		BatchInterval: cmp.Or(t.BatchInterval, defaultBatchInterval),
-		ReplaceAfter:  cmp.Or(t.ReplaceAfter, defaultReplaceAfter),
+		Partitions:     cmp.Or(t.Partitions, defaultPartitionCount),
+		CommitMode:     cmp.Or(t.CommitMode, "receipt"),
+		CacheCoherence: cmp.Or(t.CacheCoherence, "pull"),
+		BatchInterval:  cmp.Or(t.BatchInterval, defaultBatchInterval),
+		ReplaceAfter:   cmp.Or(t.ReplaceAfter, defaultReplaceAfter),
 	}
 }
 
@@ -59,11 +62,14 @@ func (t Tuning) applyDefaults() Tuning {
 func (t Tuning) Validate() error {
 	t = t.applyDefaults()
 	_, isKnownMode := commitModes[t.CommitMode]
+	_, isKnownCoherence := coherenceModes[t.CacheCoherence]
 	switch {
 	case t.Partitions < 1 || t.Partitions > control.MaxPartitionCount:
 		return fmt.Errorf("metadata.partitions is %d, expected 1 to %d: %w", t.Partitions, control.MaxPartitionCount, object.ErrInvalid)
 	case !isKnownMode:
 		return fmt.Errorf("metadata.commit_mode is %q, expected receipt, notices or raft: %w", t.CommitMode, object.ErrInvalid)
+	case !isKnownCoherence:
+		return fmt.Errorf("metadata.cache_coherence is %q, expected pull, push or validate: %w", t.CacheCoherence, object.ErrInvalid)
 	case t.BatchInterval < minBatchInterval || t.BatchInterval > maxBatchInterval:
 		return fmt.Errorf("metadata.batch_interval is %v, expected %v to %v: %w", t.BatchInterval, minBatchInterval, maxBatchInterval, object.ErrInvalid)
 	case t.ReplaceAfter < time.Second:

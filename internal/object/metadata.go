@@ -37,7 +37,7 @@ func (u *Usage) Code(c *codec.Coder) {
 	codec.Int(c, &u.InlineBytes)
 }
 
-// MaxValidity is the longest LookupResult.Validity.
+// MaxValidity is the longest time after a lookup that its Validity can cover.
 const MaxValidity = 3 * time.Millisecond
 
 // LookupResult is the answer to a lookup.

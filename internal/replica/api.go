@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tierstore.example/tierstore/internal/binding"
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/executor"
@@ -85,6 +86,8 @@ type Config struct {
 	History, FlushInterval time.Duration
 	// RecordCacheSize bounds the cached records of all executors in bytes.
 	RecordCacheSize int64
+	// Bindings configures the cache directory.
+	Bindings binding.Config
 	// InlineBudget is the inline bytes of all partitions that destaging aims for.
 	InlineBudget int64
 	// LogRetention is the bytes of log that are kept for lagging executors.

@@ -67,7 +67,7 @@ func (r *Replica) getReceiver(index int) func(*stream.Entry) {
 		r.demand = max(r.demand, entry.Timestamp)
 		for _, h := range r.hosts {
 			if h.executor != nil {
-				h.executor.Receive(entry.Timestamp, r.decodeBatch(index, entry))
+				r.receiveBatch(h.executor, entry.Timestamp, r.decodeBatch(index, entry))
 			}
 		}
 	}
@@ -140,15 +140,16 @@ func (r *Replica) handleStatus(p *peer, received *status) {
 // updateReceipts sets the receipts to send. It raises the reported watermark
 // first, so that reads honor every receipt that a peer can have seen.
 func (r *Replica) updateReceipts() {
-	reported := object.Timestamp(math.MaxUint64)
+	reported, limit := object.Timestamp(math.MaxUint64), r.getReceiptLimit()
 	for index, feed := range r.feeds {
 		receipt, s, progress := feed.GetCommitted(), &r.streams[index], &r.self.status.Streams[index]
 		if r.config.CommitMode == CommitOnReceipt {
 			receipt = feed.GetLast()
 		}
-		s.highestReceipt = max(s.highestReceipt, receipt.Timestamp)
-		reported = min(reported, s.highestReceipt)
-		progress.Receipt, progress.Commit = receipt.Position, feed.GetCommitted().Position
+		if receipt = findReceipt(feed, receipt, progress.Receipt, limit); receipt != nil {
+			s.highestReceipt, progress.Receipt = max(s.highestReceipt, receipt.Timestamp), receipt.Position
+		}
+		reported, progress.Commit = min(reported, s.highestReceipt), feed.GetCommitted().Position
 	}
 	r.reported.Advance(reported)
 	for index := range r.self.status.Streams {

@@ -33,6 +33,7 @@ type Replica struct {
 	stable               watermark.Watermark
 	reported             watermark.Watermark
 	logOffset            atomic.Int64
+	bindings             bindingState
 	isIdle               atomic.Bool
 	intake               intake
 	verdictSubscriptions verdictSubscriptions
@@ -94,6 +95,7 @@ func New(config Config) (*Replica, error) {
 		feed.Reset(genesis, stream.Header{})
 		r.feeds = append(r.feeds, feed)
 	}
+	r.startBindings()
 	r.addPeers()
 	if err := r.recoverDisk(); err != nil {
 		return nil, err

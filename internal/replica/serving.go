@@ -113,6 +113,7 @@ func (r *Replica) publishServing() {
 		}
 	}
 	r.serving.Store(next)
+	r.trackServing(next)
 }
 
 func (s *servingState) hasLease(now time.Duration) bool {

@@ -29,6 +29,7 @@ const (
 
 func (r *Router) runHeartbeats(ctx context.Context) {
 	for ctx.Err() == nil {
+		r.expireAvoidance()
 		interval := heartbeatRetryInterval
 		switch {
 		case r.isReplicaServing():

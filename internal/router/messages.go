@@ -1,10 +1,12 @@
 package router
 
 import (
+	"tierstore.example/tierstore/internal/binding"
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/executor"
 	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/replica"
 	"tierstore.example/tierstore/internal/transport"
 )
 
@@ -21,6 +23,9 @@ const (
 	methodScanInline
 	methodGetUsage
 	methodPropose
+	methodRenew
+	methodWatch
+	methodGetHolders
 )
 
 type heartbeatRequest struct {
@@ -49,9 +54,8 @@ func (m *heartbeatResponse) Code(c *codec.Coder) {
 }
 
 type lookupRequest struct {
-	Key string
-	// At is zero for the latest record.
-	At object.Timestamp
+	// Lookup.From is not encoded.
+	replica.Lookup
 	// CachedRevision is the revision of the caller's copy, or zero.
 	CachedRevision object.Timestamp
 }
@@ -59,6 +63,7 @@ type lookupRequest struct {
 func (m *lookupRequest) Code(c *codec.Coder) {
 	codec.String(c, &m.Key)
 	codec.Uint(c, &m.At)
+	m.Request.Code(c)
 	codec.Uint(c, &m.CachedRevision)
 }
 
@@ -66,19 +71,27 @@ type lookupResponse struct {
 	// IsUnchanged says that the record has CachedRevision. Record is then omitted.
 	IsUnchanged bool
 	Record      *object.Record
+	binding.Reply
 }
 
 func (m *lookupResponse) Code(c *codec.Coder) {
 	codec.Bool(c, &m.IsUnchanged)
 	codec.Optional(c, &m.Record)
+	m.Reply.Code(c)
 }
 
-func newLookupResponse(request *lookupRequest, record *object.Record) *lookupResponse {
+func newLookupResponse(request *lookupRequest, record *object.Record, reply binding.Reply) *lookupResponse {
 	if request.CachedRevision != 0 && record.GetRevision() == request.CachedRevision {
-		return &lookupResponse{IsUnchanged: true}
+		return &lookupResponse{IsUnchanged: true, Reply: reply}
 	}
-	return &lookupResponse{Record: record}
+	return &lookupResponse{Record: record, Reply: reply}
 }
+
+type holdersResponse struct {
+	Nodes []cluster.NodeID
+}
+
+func (m *holdersResponse) Code(c *codec.Coder) { codec.Slice(c, &m.Nodes, codec.Uint) }
 
 type snapshotResponse struct {
 	Timestamp object.Timestamp

@@ -7,6 +7,7 @@ import (
 	"tierstore.example/tierstore/internal/codec/codectest"
 	"tierstore.example/tierstore/internal/executor"
 	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/replica"
 )
 
 func FuzzHeartbeatRequest(f *testing.F) {
@@ -18,11 +19,15 @@ func FuzzHeartbeatResponse(f *testing.F) {
 }
 
 func FuzzLookupRequest(f *testing.F) {
-	codectest.FuzzMessage(f, lookupRequest{Key: "a", At: 1, CachedRevision: 2})
+	codectest.FuzzMessage(f, lookupRequest{Lookup: replica.Lookup{Key: "a", At: 1}, CachedRevision: 2})
 }
 
 func FuzzLookupResponse(f *testing.F) {
 	codectest.FuzzMessage(f, lookupResponse{IsUnchanged: true}, lookupResponse{Record: newRecord(1)})
+}
+
+func FuzzHoldersResponse(f *testing.F) {
+	codectest.FuzzMessage(f, holdersResponse{Nodes: []cluster.NodeID{1}})
 }
 
 func FuzzSnapshotResponse(f *testing.F) { codectest.FuzzMessage(f, snapshotResponse{Timestamp: 1}) }

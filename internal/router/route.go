@@ -39,6 +39,9 @@ type call struct {
 	// accept handles a reply on the caller's goroutine. Its error counts as the attempt's.
 	accept func(payload []byte) error
 
+	// tried, if not zero, has had the first attempt, and is skipped in the first pass.
+	tried cluster.NodeID
+
 	// mayHaveExecuted is set by route if an attempt has an unknown result (H1).
 	mayHaveExecuted bool
 }
@@ -67,7 +70,7 @@ func (r *Router) route(ctx context.Context, c *call) (cluster.NodeID, error) {
 	results := make(chan attemptResult, maxPendingAttempts)
 	timer := time.NewTimer(c.timeout)
 	defer timer.Stop()
-	var tried, pending []cluster.NodeID
+	tried, pending := []cluster.NodeID{c.tried}, []cluster.NodeID(nil)
 	defer func() { c.mayHaveExecuted = c.mayHaveExecuted || len(pending) > 0 }()
 	lastError := errors.New("no replica replied")
 	for hedgeDelay := c.hedgeDelay; ; {
@@ -139,13 +142,37 @@ func (c *call) recordResult(err error, pendingCount int) (shouldRetry bool) {
 func (r *Router) avoidNodes(nodes ...cluster.NodeID) {
 	for _, node := range nodes {
 		r.avoidedUntil.Store(node, time.Now().Add(avoidanceDuration))
+		r.isAnyAvoided.Store(true)
 	}
 }
 
 func (r *Router) isAvoided(node cluster.NodeID) bool {
+	if !r.isAnyAvoided.Load() {
+		return false
+	}
 	value, _ := r.avoidedUntil.Load(node)
 	until, isPresent := value.(time.Time)
 	return isPresent && time.Now().Before(until)
+}
+
+// expireAvoidance lets isAvoided skip the table while it is empty.
+func (r *Router) expireAvoidance() {
+	r.isAnyAvoided.Store(false)
+	for node, value := range r.avoidedUntil.Range {
+		if until, _ := value.(time.Time); time.Now().Before(until) {
+			r.isAnyAvoided.Store(true)
+		} else {
+			r.avoidedUntil.CompareAndDelete(node, value)
+		}
+	}
+}
+
+// selectPeer returns the other node that a first attempt goes to, or zero.
+func (r *Router) selectPeer(slots cluster.SlotSet) cluster.NodeID {
+	if !r.IsServing() {
+		return 0
+	}
+	return r.selectNode(slots, []cluster.NodeID{r.config.Self})
 }
 
 // selectNode returns the best node for slots that is not excluded, or zero.

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"tierstore.example/tierstore/internal/binding"
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/control"
@@ -45,17 +46,23 @@ type Config struct {
 type Router struct {
 	config      Config
 	incarnation uint64
-	// cache holds records that a replica must confirm before each use (H14).
-	cache *otter.Cache[string, *object.Record]
+	// cache is the table of holder. Both are nil if Config.CacheBytes is zero.
+	cache  *otter.Cache[string, binding.Entry]
+	holder *binding.Holder
+	// watchedGrantors has a cluster.NodeID key for each open watch.
+	watchedGrantors sync.Map
+	firstAttempts   attemptList
 
 	clusterMap    atomic.Pointer[cluster.Map]
 	lastHeartbeat atomic.Pointer[heartbeatSample]
 	mapUpdates    mapUpdates
 	// avoidedUntil maps a cluster.NodeID to the time.Time until which it is tried last.
 	avoidedUntil sync.Map
+	isAnyAvoided atomic.Bool
 
-	hedgeCount, failoverCount prometheus.Counter
+	hedgeCount, failoverCount, hitCount, lookupCount, renewalCount, watchCount prometheus.Counter
 
+	ctx    context.Context
 	cancel context.CancelFunc
 	group  sync.WaitGroup
 }
@@ -80,20 +87,27 @@ func New(config Config) *Router {
 		config: config, incarnation: rand.Uint64() | 1,
 		hedgeCount:    newCounter("hedges_total", "Requests also sent to another replica because the first had not replied."),
 		failoverCount: newCounter("failovers_total", "Attempts that failed with a retryable error."),
+		hitCount:      newCounter("binding_hits_total", "Lookups answered from a binding, without a message."),
+		lookupCount:   newCounter("lookups_total", "Lookups sent to another node."),
+		renewalCount:  newCounter("renewals_total", "Cache lease renewals that did not ride on a lookup."),
+		watchCount:    newCounter("watches_total", "Requests for pushed invalidations, each acknowledging the last."),
 	}
 	r.clusterMap.Store(config.Initial)
 	if config.CacheBytes > 0 {
-		r.cache = otter.Must(&otter.Options[string, *object.Record]{
+		r.cache = otter.Must(&otter.Options[string, binding.Entry]{
 			MaximumWeight: uint64(config.CacheBytes),
-			Weigher:       func(key string, record *object.Record) uint32 { return uint32(len(key) + record.GetMemorySize()) },
+			Weigher:       func(key string, entry binding.Entry) uint32 { return uint32(len(key) + entry.Record.GetMemorySize()) },
 		})
+		r.holder = binding.NewHolder(r.incarnation, r.cache)
 	}
 	if config.Service != nil {
 		r.registerHandlers()
+		r.registerDirectoryMetrics()
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	r.cancel = cancel
-	r.group.Go(func() { r.runHeartbeats(ctx) })
+	r.firstAttempts.wakeups = make(chan struct{}, 1)
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.group.Go(func() { r.runHeartbeats(r.ctx) })
+	r.group.Go(func() { r.hedgeAttempts(r.ctx) })
 	return r
 }
 

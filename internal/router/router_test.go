@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tierstore.example/tierstore/internal/binding"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/control"
 	"tierstore.example/tierstore/internal/executor"
@@ -56,7 +57,7 @@ func waitUntil(t *testing.T, condition func() bool) {
 func replyToLookup(request *transport.Request, record *object.Record) {
 	var message lookupRequest
 	err := codec.Decode(request.Payload, &message)
-	completeRequest(request, newLookupResponse(&message, record), err)
+	completeRequest(request, newLookupResponse(&message, record, binding.Reply{}), err)
 }
 
 func checkLookup(t *testing.T, r *Router, expectedRevision object.Timestamp) object.Tier {

@@ -4,10 +4,11 @@ import (
 	"fmt"
 	"time"
 
+	"tierstore.example/tierstore/internal/binding"
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/control"
 	"tierstore.example/tierstore/internal/executor"
-	"tierstore.example/tierstore/internal/metadata"
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/replica"
 	"tierstore.example/tierstore/internal/transport"
@@ -29,6 +30,9 @@ func (r *Router) registerHandlers() {
 	registerHandler(r, methodScanInline, serveScanInline)
 	registerHandler(r, methodGetUsage, serveGetUsage)
 	registerHandler(r, methodPropose, servePropose)
+	registerHandler(r, methodRenew, serveRenew)
+	registerHandler(r, methodWatch, serveWatch)
+	registerHandler(r, methodGetHolders, serveGetHolders)
 }
 
 // registerHandler decodes the requests of method for serve, which must not block
@@ -59,37 +63,25 @@ func completeRequest(request *transport.Request, response codec.Message, err err
 	}
 }
 
-func getKeyExecutor(local *replica.Replica, key string) (*executor.Executor, object.Timestamp, error) {
-	return local.GetExecutor(local.GetState().GetKeySlots(key))
-}
-
 func serveLookup(local *replica.Replica, request *transport.Request, message *lookupRequest) error {
-	e, reported, err := getKeyExecutor(local, message.Key)
-	if err != nil {
-		return err
+	message.From = request.From
+	if record, reply, ok := local.TryLookup(&message.Lookup); ok {
+		request.Reply(newLookupResponse(message, record, reply))
+		return nil
 	}
-	at := message.At
-	if at == 0 {
-		if record, ok := e.TryLookup(message.Key, reported); ok {
-			request.Reply(newLookupResponse(message, record))
-			return nil
-		}
-		at = executor.Latest
-	}
-	go e.Lookup(message.Key, at, reported, func(record *object.Record, err error) {
-		completeRequest(request, newLookupResponse(message, record), err)
+	return local.StartLookup(&message.Lookup, func(record *object.Record, reply binding.Reply, err error) {
+		completeRequest(request, newLookupResponse(message, record, reply), err)
 	})
-	return nil
 }
 
 func servePeek(local *replica.Replica, request *transport.Request, message *lookupRequest) error {
-	e, _, err := getKeyExecutor(local, message.Key)
+	e, _, err := local.GetKeyExecutor(message.Key)
 	if err != nil {
 		return err
 	}
 	go func() {
 		record, err := e.Peek(message.Key)
-		completeRequest(request, newLookupResponse(message, record), err)
+		completeRequest(request, newLookupResponse(message, record, binding.Reply{}), err)
 	}()
 	return nil
 }
@@ -126,7 +118,7 @@ func serveScan(local *replica.Replica, request *transport.Request, message *scan
 		return err
 	}
 	readPage := func() {
-		records, err := e.Scan(metadata.GetTime(), message.Cursor, message.Prefix, message.At)
+		records, err := e.Scan(clock.Now(), message.Cursor, message.Prefix, message.At)
 		completeRequest(request, &recordsResponse{Records: records}, err)
 	}
 	e.WaitApplied(message.At, func(err error) {

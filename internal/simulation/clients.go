@@ -84,6 +84,7 @@ func (s *simulator) startClients() {
 // probeKey reads key at every node, just after a client has learned of a write.
 // A replica that lags is most likely to be caught then.
 func (s *simulator) probeKey(key int) {
+	s.probeHolders(key)
 	for _, n := range s.nodes {
 		switch {
 		case n.process == nil:

@@ -81,6 +81,7 @@ type simulator struct {
 	network          network
 	faults           faultState
 	clients          clientState
+	holders          []*holder
 	agreement        agreement
 }
 
@@ -101,6 +102,7 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	s.createCluster(chooseOne(s, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 4, 5, chooseOne(s, 5, 6, 7)))
 	s.waitUntilHealed()
 	s.startClients()
+	s.startHolders()
 	for round := 0; round < roundCount && s.err == nil; round++ {
 		s.injectFaults(s.drawDuration(3*time.Second, 9*time.Second))
 		if s.drawBool(0.4) {
@@ -125,6 +127,7 @@ func newSimulator(seed uint64, trace io.Writer) *simulator {
 		ReplaceAfter:    s.drawDuration(2500*time.Millisecond, 6*time.Second),
 		History:         s.drawDuration(300*time.Millisecond, time.Second),
 		FlushInterval:   s.drawDuration(100*time.Millisecond, time.Second),
+		Bindings:        s.drawBindingConfig(),
 		InlineBudget:    1 << 30,
 		RecordCacheSize: chooseOne[int64](s, 0, 8<<10, 1<<20),
 		LogRetention:    chooseOne[int64](s, 256<<10, 512<<10, 2<<20),

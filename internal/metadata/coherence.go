@@ -1,0 +1,32 @@
+package metadata
+
+import (
+	"time"
+
+	"tierstore.example/tierstore/internal/binding"
+	"tierstore.example/tierstore/internal/object"
+)
+
+// coherenceModes holds the values of Tuning.CacheCoherence. journal/cache-leases.md
+// has their measurements.
+var coherenceModes = map[string]binding.Config{
+	// The default: short leases, with invalidations pulled by their renewals.
+	"pull": {LeaseDuration: 4 * time.Millisecond, Validity: object.MaxValidity},
+	// Long leases with pushed invalidations save nearly all renewals, and serve
+	// nodes that read too rarely to keep a short lease. This is off because one
+	// paused holder then stalls every write for up to a second, and a write costs
+	// two messages per holder. It suits a few reliable nodes with rare writes.
+	"push": {LeaseDuration: time.Second, IsPushed: true, Validity: object.MaxValidity},
+	// No leases: no write ever waits for a reader. This is off because every read
+	// of a hot key then reaches its executor. It suits keys that are all write-hot.
+	"validate": {},
+}
+
+func getBindingConfig(coherence string, maxSize int64) binding.Config {
+	// With 100,000 leased reads a second, 0.2% of writes wait for another key's slot.
+	const slotCount = 1 << 17
+	const maxPenalty = 1 << 13
+	config := coherenceModes[coherence]
+	config.MaxSize, config.SlotCount, config.MaxPenalty = int(maxSize), slotCount, maxPenalty
+	return config
+}

@@ -1,0 +1,218 @@
+package simulation
+
+import (
+	"time"
+
+	"tierstore.example/tierstore/internal/binding"
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/history"
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/replica"
+)
+
+// holder is a node that only caches. It runs a binding.Holder as the router does,
+// and has its own faults: pauses, crashes, evictions, and lost or late messages.
+// Every answer that depends on a lease goes into the history.
+type holder struct {
+	id    cluster.NodeID
+	site  int
+	drift float64
+	cache *binding.Holder
+	table entryTable
+	// grantors holds the node that the holder asks for each key.
+	grantors    [keyCount]*node
+	isWatching  map[cluster.NodeID]bool
+	pausedUntil time.Duration
+}
+
+// entryTable implements binding.Table.
+type entryTable map[string]binding.Entry
+
+func (t entryTable) GetIfPresent(key string) (binding.Entry, bool) {
+	entry, found := t[key]
+	return entry, found
+}
+
+func (t entryTable) Set(key string, entry binding.Entry) (binding.Entry, bool) {
+	t[key] = entry
+	return entry, true
+}
+
+func (t entryTable) Invalidate(key string) (binding.Entry, bool) {
+	delete(t, key)
+	return binding.Entry{}, true
+}
+
+// drawBindingConfig makes leases long compared with a commit, so that a write
+// which does not wait for one is seen.
+func (s *simulator) drawBindingConfig() binding.Config {
+	return binding.Config{
+		LeaseDuration: chooseOne(s, 4*time.Millisecond, 40*time.Millisecond, 40*time.Millisecond, 100*time.Millisecond),
+		IsPushed:      s.drawBool(0.25),
+		Validity:      chooseOne(s, 0, object.MaxValidity, 30*time.Millisecond),
+		MaxSize:       chooseOne(s, 1<<10, 1<<20),
+		SlotCount:     chooseOne(s, 4, 1024),
+		MaxPenalty:    chooseOne[int32](s, 0, 0, 0, 16),
+	}
+}
+
+func (s *simulator) startHolders() {
+	const firstHolderID = 1000
+	for index := range cluster.SiteCount + s.random.IntN(3) {
+		h := &holder{id: cluster.NodeID(firstHolderID + index), site: index % cluster.SiteCount, drift: s.drawDrift()}
+		s.holders = append(s.holders, h)
+		s.restartHolder(h)
+	}
+	s.runHolders()
+}
+
+func (s *simulator) restartHolder(h *holder) {
+	h.table, h.isWatching = make(entryTable), make(map[cluster.NodeID]bool)
+	h.cache = binding.NewHolder(s.random.Uint64()|1, h.table)
+}
+
+func (s *simulator) getHolderTime(h *holder) time.Duration {
+	return time.Hour + s.now + time.Duration(float64(s.now)*h.drift)
+}
+
+// runHolders makes one holder read or fail, and schedules the next.
+func (s *simulator) runHolders() {
+	if s.clients.isStopped {
+		return
+	}
+	s.schedule(s.drawDuration(0, 6*time.Millisecond), s.runHolders)
+	// Every fourth key is held, some of which are deleted too.
+	h, key := chooseOne(s, s.holders...), 4*s.random.IntN(keyCount/4)
+	switch {
+	case s.drawBool(0.01):
+		s.counts["holder pause"]++
+		h.pausedUntil = max(h.pausedUntil, s.now+s.drawDuration(0, 300*time.Millisecond))
+		// A read is the first thing that the woken holder does.
+		s.schedule(h.pausedUntil-s.now, func() { s.readAtHolder(h, key) })
+	case s.drawBool(0.002):
+		s.counts["holder crash"]++
+		s.restartHolder(h)
+	case s.drawBool(0.01):
+		h.table.Invalidate(formatKey(history.Key(key)))
+	default:
+		s.readAtHolder(h, key)
+	}
+}
+
+// probeHolders reads key from every binding just after a write is acknowledged.
+// A paused holder takes part, because it could wake at this moment.
+func (s *simulator) probeHolders(key int) {
+	for _, h := range s.holders {
+		s.readBinding(h, key, false)
+	}
+}
+
+func (s *simulator) readBinding(h *holder, key int, needsValidity bool) binding.Hit {
+	hit := h.cache.Get(s.getHolderTime(h), formatKey(history.Key(key)), needsValidity)
+	if hit.IsFresh {
+		s.recordLeasedRead("binding hit", h, key, hit.Record)
+		s.useValidity(h, key, hit.Record, s.now, hit.Validity)
+	}
+	if hit.RenewFrom != 0 {
+		s.callGrantor(h, s.getNode(hit.RenewFrom), func(p *process, call *binding.Call, reply func(func())) {
+			grant := p.replica.GetDirectory().Renew(p.Now(), h.id, &call.Renewal)
+			reply(func() { h.cache.AcceptGrant(call, &grant) })
+		})
+	}
+	return hit
+}
+
+func (s *simulator) recordLeasedRead(source string, h *holder, key int, record *object.Record) {
+	s.counts[source]++
+	s.clients.history.Record(history.Operation{Site: h.site, Call: s.now, Return: s.now, Accesses: []history.Access{s.newReadAccess(key, record)}})
+}
+
+// useValidity reads record at the last moment that a client with the slowest clock may.
+func (s *simulator) useValidity(h *holder, key int, record *object.Record, sentAt, validity time.Duration) {
+	if delay := sentAt + time.Duration(float64(validity)/(1-maxDrift)) - s.now; delay > 0 {
+		s.schedule(delay, func() { s.recordLeasedRead("read under validity", h, key, record) })
+	}
+}
+
+func (s *simulator) readAtHolder(h *holder, key int) {
+	if s.now < h.pausedUntil {
+		return
+	}
+	needsValidity, sentAt := s.drawBool(0.3), s.now
+	hit := s.readBinding(h, key, needsValidity)
+	if hit.IsFresh {
+		return
+	}
+	if grantor := h.grantors[key]; grantor == nil || grantor.process == nil || !s.runsKey(grantor, key) || s.drawBool(0.02) {
+		h.grantors[key] = chooseOne(s, s.nodes...)
+	}
+	grantor := h.grantors[key]
+	s.callGrantor(h, grantor, func(p *process, call *binding.Call, reply func(func())) {
+		lookup := &replica.Lookup{From: h.id, Key: formatKey(history.Key(key)), Request: call.Request}
+		lookup.NeedsValidity = needsValidity
+		finish := func(record *object.Record, granted binding.Reply, err error) {
+			if err != nil {
+				s.checkError("holder lookup", err)
+				return
+			}
+			reply(func() {
+				h.cache.AcceptLookup(call, &granted.Grant, lookup.Key, hit.Record, record)
+				s.useValidity(h, key, record, sentAt, granted.Validity)
+				if granted.IsPushed && !h.isWatching[grantor.ID] {
+					s.watchGrantor(h, grantor)
+				}
+			})
+		}
+		if record, granted, ok := p.replica.TryLookup(lookup); ok {
+			finish(record, granted, nil)
+		} else if err := p.replica.StartLookup(lookup, finish); err != nil {
+			finish(nil, granted, err)
+		}
+	})
+}
+
+// watchGrantor asks for pushed invalidations. After a lost message a lookup starts it again.
+func (s *simulator) watchGrantor(h *holder, grantor *node) {
+	isWatching := h.isWatching
+	isWatching[grantor.ID] = true
+	s.schedule(time.Second, func() { isWatching[grantor.ID] = false })
+	s.callGrantor(h, grantor, func(p *process, call *binding.Call, reply func(func())) {
+		p.replica.GetDirectory().Watch(p.Now(), h.id, &call.Renewal, func(grant binding.Grant) {
+			reply(func() {
+				s.counts["pushed invalidation"] += len(grant.Invalidated)
+				if h.cache.AcceptGrant(call, &grant); grant.Epoch != 0 {
+					s.schedule(chooseOne(s, 0, object.MaxValidity), func() { s.watchGrantor(h, grantor) })
+				}
+			})
+		})
+	})
+}
+
+// callGrantor runs serve on grantor's process. The function that serve passes to
+// reply runs on the holder, unless that has crashed since the call.
+func (s *simulator) callGrantor(h *holder, grantor *node, serve func(p *process, call *binding.Call, reply func(func()))) {
+	cache, p := h.cache, grantor.process
+	call := cache.NewCall(s.getHolderTime(h), grantor.ID)
+	reply := func(accept func()) {
+		s.sendHolderMessage(nil, func() {
+			s.schedule(max(0, h.pausedUntil-s.now), func() {
+				if h.cache == cache {
+					accept()
+				}
+			})
+		})
+	}
+	if p != nil {
+		s.sendHolderMessage(p, func() { serve(p, &call, reply) })
+	}
+}
+
+func (s *simulator) sendHolderMessage(to *process, deliver func()) {
+	switch {
+	case s.drawBool(0.03):
+	case s.drawBool(0.05):
+		s.scheduleOn(to, s.drawDuration(0, maxReorderDelay), deliver)
+	default:
+		s.scheduleOn(to, s.drawDuration(50*time.Microsecond, 400*time.Microsecond), deliver)
+	}
+}
