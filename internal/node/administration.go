@@ -62,17 +62,14 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 }
 
 func (n *Node) checkCredentials(ctx context.Context) {
-	var lastReloadTime time.Time
-	for interval := startupPollInterval; sleep(ctx, interval); {
+	// Nodes that share a machine would otherwise keep it busy while they wait.
+	for interval := max(startupPollInterval, time.Duration(len(n.members.Nodes))*time.Millisecond/2); sleep(ctx, interval); {
 		if _, err := n.revocations.refresh(ctx, n.router); err == nil {
 			n.network.SuspendClients(false)
 			n.revocations.isLoaded.Store(true)
 			interval = credentialCheckInterval
 		}
-		if time.Since(lastReloadTime) >= credentialCheckInterval {
-			lastReloadTime = time.Now()
-			n.Reload()
-		}
+		n.Reload()
 		n.network.CloseUnauthorized()
 	}
 }

@@ -1,6 +1,7 @@
 package security
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -24,6 +25,8 @@ type keyMaterial struct {
 	certificate tls.Certificate
 	authorities *x509.CertPool
 	credential  *Credential
+	// bundle is the text that the other fields were parsed from.
+	bundle []byte
 }
 
 // parseBundle reads a leaf certificate, its key and one or more trusted authorities.
@@ -35,7 +38,7 @@ func parseBundle(bundle []byte) (*keyMaterial, error) {
 	if len(pair.Certificate) < 2 {
 		return nil, fmt.Errorf("credential %q lacks the cluster's CA certificate: %w", pair.Leaf.Subject.CommonName, object.ErrInvalid)
 	}
-	material := &keyMaterial{authorities: x509.NewCertPool()}
+	material := &keyMaterial{authorities: x509.NewCertPool(), bundle: bundle}
 	for _, encoded := range pair.Certificate[1:] {
 		authority, err := x509.ParseCertificate(encoded)
 		if err != nil {
@@ -78,6 +81,9 @@ func (i *Identity) Reload() error {
 	bundle, err := os.ReadFile(i.path)
 	if err != nil {
 		return fmt.Errorf("read credential: %w", err)
+	}
+	if previous := i.material.Load(); previous != nil && bytes.Equal(previous.bundle, bundle) {
+		return nil
 	}
 	material, err := parseBundle(bundle)
 	if err != nil {

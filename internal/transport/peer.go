@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,9 @@ const (
 	// Control and log connections are few, and recovery waits for them.
 	maxUrgentRedialInterval = 100 * time.Millisecond
 	maxRedialInterval       = 500 * time.Millisecond
+	// redialIntervalPerNode sets a floor under the interval in a large cluster,
+	// so that all nodes together dial a slow node about 500 times a second.
+	redialIntervalPerNode = 2 * time.Millisecond
 	// redialIdleTimeout ends background dialling when nothing uses the peer.
 	redialIdleTimeout = 10 * time.Second
 )
@@ -179,13 +183,27 @@ func (p *Peer) setDown(cause error) {
 	p.downErr = fmt.Errorf("%w: connect to %s: %w", ErrNotSent, p.name, cause)
 }
 
+// drawMinInterval returns a random floor for the time between attempts. It is
+// zero between metadata nodes, which are few and which recovery waits for.
+func (p *Peer) drawMinInterval() time.Duration {
+	if p.network == nil {
+		return 0
+	}
+	self, remote := p.network.findNode(p.network.self.Node), p.network.findNode(p.id)
+	if self != nil && remote != nil && self.Metadata && remote.Metadata {
+		return 0
+	}
+	mean := time.Duration(len(p.network.config.Initial.Nodes)) * redialIntervalPerNode
+	return mean/2 + rand.N(mean+1)
+}
+
 func (p *Peer) redial() {
 	for interval := minRedialInterval; ; {
 		select {
 		case <-p.ctx.Done():
 			return
 		case <-p.redialNow:
-		case <-time.After(interval):
+		case <-time.After(max(interval, p.drawMinInterval())):
 		}
 		established, err := p.dial()
 		if interval = min(interval*5/4, p.maxInterval); errors.Is(err, errLinkCut) {
