@@ -36,9 +36,10 @@ type localBlock struct {
 	// isDamaged marks a copy that failed a read. It is kept until it is replaced,
 	// because its other chunks may be the last intact ones.
 	isDamaged bool
-	// settledLayout is the layout hash under which every target confirmed a copy.
-	settledLayout uint64
-	storedAt      time.Time
+	// settledHash is the groupPlacement.hash under which every target confirmed a
+	// copy, or zero.
+	settledHash uint64
+	storedAt    time.Time
 }
 
 // disk is this node's directory of blocks.
@@ -49,8 +50,10 @@ type disk struct {
 	// nameMutexes make a rename or an unlink atomic with its index update.
 	nameMutexes [64]sync.Mutex
 
-	mutex        sync.RWMutex
-	blocks       map[object.BlockID]localBlock
+	mutex  sync.RWMutex
+	blocks map[object.BlockID]localBlock
+	// unsettled holds the blocks whose settledHash is zero.
+	unsettled    map[object.BlockID]struct{}
 	byteCount    int64
 	damagedCount int
 	// changeCount rises whenever a block is stored or found damaged.
@@ -58,7 +61,7 @@ type disk struct {
 }
 
 func openDisk(fileSystem vfs.FS, directory string) (*disk, error) {
-	d := &disk{fs: fileSystem, directory: directory, blocks: make(map[object.BlockID]localBlock)}
+	d := &disk{fs: fileSystem, directory: directory, blocks: make(map[object.BlockID]localBlock), unsettled: make(map[object.BlockID]struct{})}
 	d.files = NewFileCache(fileSystem, maxOpenBlocks, d.getPath)
 	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
@@ -105,7 +108,7 @@ func (d *disk) getPath(info BlockInfo) string {
 // setEntry and deleteEntry need d.mutex.
 func (d *disk) setEntry(block localBlock) {
 	d.deleteEntry(block.ID)
-	d.blocks[block.ID] = block
+	d.blocks[block.ID], d.unsettled[block.ID] = block, struct{}{}
 	d.byteCount += int64(block.Length)
 	d.changeCount++
 	if block.isDamaged {
@@ -116,6 +119,7 @@ func (d *disk) setEntry(block localBlock) {
 func (d *disk) deleteEntry(id object.BlockID) {
 	block := d.blocks[id]
 	delete(d.blocks, id)
+	delete(d.unsettled, id)
 	d.byteCount -= int64(block.Length)
 	if block.isDamaged {
 		d.damagedCount--
@@ -295,13 +299,30 @@ func (d *disk) verifyBlock(id object.BlockID) bool {
 	return true
 }
 
-func (d *disk) markSettled(id object.BlockID, layout uint64) {
+// setSettledHash records that every target holds block id, or with zero that it must be checked.
+func (d *disk) setSettledHash(id object.BlockID, hash uint64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if block, found := d.blocks[id]; found && !block.isDamaged {
-		block.settledLayout = layout
-		d.blocks[id] = block
+	block, found := d.blocks[id]
+	if !found || block.isDamaged {
+		return
 	}
+	block.settledHash = hash
+	if d.blocks[id] = block; hash == 0 {
+		d.unsettled[id] = struct{}{}
+	} else {
+		delete(d.unsettled, id)
+	}
+}
+
+func (d *disk) listUnsettledBlocks() []localBlock {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	blocks := make([]localBlock, 0, len(d.unsettled))
+	for id := range d.unsettled {
+		blocks = append(blocks, d.blocks[id])
+	}
+	return blocks
 }
 
 // bufferContentSize is the longest range whose frames fit a pooled buffer at any offset.

@@ -128,16 +128,49 @@ func containsNode(nodes []*cluster.Node, id cluster.NodeID) bool {
 	return slices.ContainsFunc(nodes, func(node *cluster.Node) bool { return node.ID == id })
 }
 
+func mixNode(hash uint64, node *cluster.Node) uint64 {
+	fields := uint64(node.ID)<<16 | uint64(node.State)<<8
+	if node.Draining {
+		fields |= 1
+	}
+	return mixBits(mixBits(hash^fields)^node.Incarnation) | 1
+}
+
 // computeLayoutHash changes whenever the targets of a block may have changed or
-// a node may have lost copies. It is never zero.
+// a node may have lost copies.
 func computeLayoutHash(m *cluster.Map) (hash uint64) {
 	for index := range m.Nodes {
-		node := &m.Nodes[index]
-		fields := uint64(node.ID)<<16 | uint64(node.State)<<8
-		if node.Draining {
-			fields |= 1
-		}
-		hash = mixBits(mixBits(hash^fields) ^ node.Incarnation)
+		hash = mixNode(hash, &m.Nodes[index])
 	}
-	return hash | 1
+	return hash
 }
+
+// groupPlacement is where the blocks of one group belong.
+type groupPlacement struct {
+	targets []*cluster.Node
+	// hash changes when the targets do, or one may have lost copies. It is never zero.
+	hash uint64
+}
+
+// placement caches GetTargets under one map, whose cost grows with the cluster.
+// It is not safe for concurrent use.
+type placement struct {
+	m      *cluster.Map
+	groups map[uint64]groupPlacement
+}
+
+func newPlacement(m *cluster.Map) placement { return placement{m, make(map[uint64]groupPlacement)} }
+
+func (p placement) getGroup(id object.BlockID) groupPlacement {
+	group, found := p.groups[getGroup(id)]
+	if !found {
+		group = groupPlacement{targets: GetTargets(p.m, id), hash: 1}
+		for _, target := range group.targets {
+			group.hash = mixNode(group.hash, target)
+		}
+		p.groups[getGroup(id)] = group
+	}
+	return group
+}
+
+func (p placement) getTargets(id object.BlockID) []*cluster.Node { return p.getGroup(id).targets }

@@ -65,9 +65,18 @@ func (s *Store) runReconciler(ctx context.Context) {
 
 func (s *Store) reconcileBlocks(ctx context.Context, m *cluster.Map, isFull bool) *passResult {
 	result := &passResult{layout: computeLayoutHash(m)}
+	current := newPlacement(m)
+	if isFull || result.layout != s.lastPass.Load().layout {
+		// Only the blocks that share a target with a changed node are checked again.
+		for _, block := range s.disk.listBlocks(func(block *localBlock) bool {
+			return block.settledHash != 0 && (isFull || block.settledHash != current.getGroup(block.ID).hash)
+		}) {
+			s.disk.setSettledHash(block.ID, 0)
+		}
+	}
 	var placed, misplaced []BlockInfo
-	for _, block := range s.disk.listBlocks(func(block *localBlock) bool { return isFull || block.settledLayout != result.layout }) {
-		isTarget := containsNode(GetTargets(m, block.ID), s.config.Self)
+	for _, block := range s.disk.listUnsettledBlocks() {
+		isTarget := containsNode(current.getTargets(block.ID), s.config.Self)
 		if block.isDamaged {
 			s.repairs.add(block.BlockInfo)
 		}
@@ -84,14 +93,14 @@ func (s *Store) reconcileBlocks(ctx context.Context, m *cluster.Map, isFull bool
 	}
 	var droppable []BlockInfo
 	for batch := range slices.Chunk(slices.Concat(placed, misplaced), maxCheckLength) {
-		for index, holders := range s.FindHolders(ctx, m, batch, CheckOptions{Repair: true}) {
-			if s.assessBlock(m, batch[index], holders, result) {
+		for index, holders := range s.findHolders(ctx, current, batch, CheckOptions{Repair: true}) {
+			if s.assessBlock(current, batch[index], holders, result) {
 				droppable = append(droppable, batch[index])
 			}
 		}
 	}
 	for batch := range slices.Chunk(droppable, maxDiskBatchLength) {
-		for index, holders := range s.FindHolders(ctx, m, batch, CheckOptions{Repair: true, Verify: true}) {
+		for index, holders := range s.findHolders(ctx, current, batch, CheckOptions{Repair: true, Verify: true}) {
 			if s.dropSurplusCopy(m, batch[index], holders) {
 				result.unsettledCount--
 				result.misplacedCount--
@@ -105,24 +114,23 @@ func (s *Store) reconcileBlocks(ctx context.Context, m *cluster.Map, isFull bool
 
 // assessBlock adds a block to result, given the targets that hold it, and
 // reports whether the local copy is surplus.
-func (s *Store) assessBlock(m *cluster.Map, block BlockInfo, holders []*cluster.Node, result *passResult) bool {
-	targets := GetTargets(m, block.ID)
+func (s *Store) assessBlock(current placement, block BlockInfo, holders []*cluster.Node, result *passResult) bool {
+	targets := current.getTargets(block.ID)
 	isTarget, isComplete := containsNode(targets, s.config.Self), len(holders) == len(targets) && IsDurable(holders)
 	if isTarget && isComplete {
-		s.disk.markSettled(block.ID, result.layout)
+		s.disk.setSettledHash(block.ID, current.getGroup(block.ID).hash)
 		return false
 	}
 	if _, found := s.disk.getBlock(block.ID); !found {
 		return false
 	}
-	s.disk.markSettled(block.ID, 0)
 	result.unsettledCount++
 	for _, target := range targets {
 		result.isWaitingForLive = result.isWaitingForLive || s.peers.IsLive(target) && !slices.Contains(holders, target)
 	}
 	if !isTarget {
 		result.misplacedCount++
-		if self := m.GetNode(s.config.Self); self != nil {
+		if self := current.m.GetNode(s.config.Self); self != nil {
 			holders = append(holders, self)
 		}
 	}
@@ -135,9 +143,13 @@ func (s *Store) assessBlock(m *cluster.Map, block BlockInfo, holders []*cluster.
 // FindHolders returns, for each of blocks, the targets under m that confirm an
 // intact copy. With options.Verify, only nodes that are at version m count.
 func (s *Store) FindHolders(ctx context.Context, m *cluster.Map, blocks []BlockInfo, options CheckOptions) [][]*cluster.Node {
+	return s.findHolders(ctx, newPlacement(m), blocks, options)
+}
+
+func (s *Store) findHolders(ctx context.Context, current placement, blocks []BlockInfo, options CheckOptions) [][]*cluster.Node {
 	indexesByNode := make(map[*cluster.Node][]int)
 	for index, block := range blocks {
-		for _, target := range GetTargets(m, block.ID) {
+		for _, target := range current.getTargets(block.ID) {
 			if s.peers.IsLive(target) {
 				indexesByNode[target] = append(indexesByNode[target], index)
 			}
@@ -153,7 +165,7 @@ func (s *Store) FindHolders(ctx context.Context, m *cluster.Map, blocks []BlockI
 				batch[position] = blocks[index]
 			}
 			reply, err := s.checkBatch(ctx, node.ID, batch, options)
-			if err != nil || options.Verify && reply.mapVersion != m.Version {
+			if err != nil || options.Verify && reply.mapVersion != current.m.Version {
 				return
 			}
 			mutex.Lock()

@@ -81,10 +81,11 @@ func (s *Store) handleCheck(request *transport.Request) {
 		s.dropMutex.Lock()
 		m := s.config.Cluster.GetMap()
 		s.dropMutex.Unlock()
+		current := newPlacement(m)
 		reply := checkReply{mapVersion: m.Version, isHeld: make([]bool, len(check.blocks))}
 		for index, block := range check.blocks {
 			isHeld := s.disk.hasIntactBlock(block.ID) && (!check.Verify || s.disk.verifyBlock(block.ID))
-			if !isHeld && check.Repair && block.Length > 0 && containsNode(GetTargets(m, block.ID), s.config.Self) {
+			if !isHeld && check.Repair && block.Length > 0 && containsNode(current.getTargets(block.ID), s.config.Self) {
 				s.repairs.add(block)
 			}
 			reply.isHeld[index] = isHeld

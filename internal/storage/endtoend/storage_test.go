@@ -32,6 +32,13 @@ func startCluster(t testing.TB, options localcluster.Options) testCluster {
 	return testCluster{localclustertest.Start(t, options), t}
 }
 
+func (c testCluster) requireNoError(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
 // connect returns a client in site that uses only pinnedNodes, if any are given.
 func (c testCluster) connect(site int, pinnedNodes ...string) *client.Client {
 	config, err := client.LoadConfig(c.GetClientConfigPath(site))
