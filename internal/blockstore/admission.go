@@ -8,6 +8,7 @@ import (
 
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/transport"
+	"tierstore.example/tierstore/internal/workerpool"
 )
 
 // Priority orders the requests that wait for a node's disk.
@@ -43,7 +44,7 @@ type Admission struct {
 	name                  string
 	maxRunning, maxQueued int
 	rejectedCount         atomic.Int64
-	workers               sync.WaitGroup
+	workers               workerpool.Pool
 
 	mutex sync.Mutex
 	// runningCounts is indexed by priority. Each priority below PriorityClient is
@@ -67,8 +68,7 @@ func (a *Admission) Submit(priority Priority, request *transport.Request, serve 
 		err = fmt.Errorf("%s: the node is stopping: %w", a.name, object.ErrUnavailable)
 	case a.hasSlot(priority):
 		a.runningCounts[priority]++
-		a.workers.Add(1)
-		go a.runWorker(priority, serve)
+		a.workers.Run(func() { a.runWorker(priority, serve) })
 	case len(a.queues[priority]) < a.maxQueued:
 		a.queues[priority] = append(a.queues[priority], queuedRequest{request, serve})
 	default:
@@ -90,7 +90,6 @@ func (a *Admission) hasSlot(priority Priority) bool {
 }
 
 func (a *Admission) runWorker(priority Priority, serve func()) {
-	defer a.workers.Done()
 	for serve != nil {
 		serve()
 		priority, serve = a.takeNext(priority)
@@ -129,5 +128,5 @@ func (a *Admission) Close() {
 	a.mutex.Lock()
 	a.isClosed = true
 	a.mutex.Unlock()
-	a.workers.Wait()
+	a.workers.Close()
 }

@@ -57,7 +57,7 @@ func (s *Server) getScanSession(scan *clientwire.ScanRequest) (*scanSession, err
 	}
 	ctx, cancel := context.WithCancel(s.ctx)
 	session := &scanSession{prefix: scan.Prefix, pages: make(chan *clientwire.ScanReply, 1), cancel: cancel}
-	if !s.workers.run(func() { s.runScan(ctx, session) }) {
+	if !s.workers.Run(func() { s.runScan(ctx, session) }) {
 		cancel()
 		return nil, errDraining
 	}
@@ -73,7 +73,7 @@ func (s *Server) runScan(ctx context.Context, session *scanSession) {
 		close(session.pages)
 		return
 	}
-	s.workers.run(func() { s.renewHold(ctx, holdKey) })
+	s.workers.Run(func() { s.renewHold(ctx, holdKey) })
 	defer close(session.pages)
 	session.at, session.err = s.config.Metadata.Scan(ctx, session.prefix, func(records []object.KeyedRecord) error {
 		for len(records) > 0 {

@@ -22,6 +22,7 @@ import (
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/transport"
+	"tierstore.example/tierstore/internal/workerpool"
 )
 
 // Limits bounds the work that one node accepts. Zero values are defaults.
@@ -71,7 +72,7 @@ type Server struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	deadlines  deadlineContexts
-	workers    workerPool
+	workers    workerpool.Pool
 	isDraining atomic.Bool
 
 	inlineKeys *clientwire.RecentKeys
@@ -122,7 +123,7 @@ func New(config Config) (*Server, error) {
 		config.Network.Handle(method, transport.AccessClient, s.withYield(handler))
 	}
 	config.Network.HandleTransient(clientwire.MethodRead, transport.AccessClient, s.withYield(s.handleRead))
-	s.workers.run(s.runJanitor)
+	s.workers.Run(s.runJanitor)
 	return s, nil
 }
 
@@ -148,7 +149,7 @@ func (s *Server) Close() {
 	s.isDraining.Store(true)
 	s.turns.grantAll()
 	s.cancel()
-	s.workers.close()
+	s.workers.Close()
 }
 
 var (

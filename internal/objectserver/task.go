@@ -47,7 +47,7 @@ func (t *task) finish(reply codec.Message, err error) {
 
 // finishOnWorker finishes with the result of serve, or with closedErr if the server is closed.
 func (t *task) finishOnWorker(closedErr error, serve func(context.Context) (codec.Message, error)) {
-	if !t.server.workers.run(func() { t.finish(serve(t.server.deadlines.getContext(t.origin.Deadline))) }) {
+	if !t.server.workers.Run(func() { t.finish(serve(t.server.deadlines.getContext(t.origin.Deadline))) }) {
 		t.finish(nil, closedErr)
 	}
 }
@@ -83,7 +83,7 @@ func decodePayload(request *transport.Request, message codec.Message) error {
 func (s *Server) withYield(handler transport.Handler) transport.Handler {
 	const maxUnstartedTasks = 32
 	return func(request *transport.Request) {
-		if handler(request); s.workers.unstartedCount.Load() > maxUnstartedTasks {
+		if handler(request); s.workers.GetUnstartedCount() > maxUnstartedTasks {
 			request.Yield()
 		}
 	}
