@@ -6,19 +6,41 @@ import (
 	"tierstore.example/tierstore/internal/cluster"
 )
 
-// planExecutors keeps two executors of each partition in site (H7) and evens
-// out the load. An executor moves by adding its successor first.
+// dedicatedVoterNodeCount is the number of metadata nodes in a site from which its
+// voters, which carry the whole log, run no executors.
+const dedicatedVoterNodeCount = 9
+
+// getVoterLoad returns the number of executors that being a voter counts as in a
+// site with nodeCount metadata nodes.
+func getVoterLoad(nodeCount int) int {
+	if nodeCount >= dedicatedVoterNodeCount {
+		return 2 * MaxPartitionCount
+	}
+	return 1
+}
+
+// planExecutors places the current partitions and those that they split into.
 func (p *Planner) planExecutors(state *State, site int) {
+	p.planLayout(state, state.Partitions, site)
+	p.planLayout(state, state.NextPartitions, site)
+}
+
+// planLayout keeps two executors of each partition of layout in site (H7) and evens
+// out the load. An executor moves by adding its successor first.
+func (p *Planner) planLayout(state *State, layout [][]cluster.NodeID, site int) {
 	candidates := slices.DeleteFunc(state.getCandidates(site), func(node cluster.NodeID) bool { return p.getHealth(node) == nil })
 	loads := make(map[cluster.NodeID]int)
-	for _, node := range slices.Concat(state.Partitions...) {
+	for _, node := range state.Voters {
+		loads[node] = getVoterLoad(state.countMetadataNodes(site))
+	}
+	for _, node := range slices.Concat(layout...) {
 		loads[node]++
 	}
 	compareLoads := func(a, b cluster.NodeID) int { return loads[a] - loads[b] }
 	// findTarget returns the least loaded node without an executor of partition.
 	findTarget := func(partition int) cluster.NodeID {
 		free := slices.DeleteFunc(slices.Clone(candidates), func(node cluster.NodeID) bool {
-			return slices.Contains(state.Partitions[partition], node)
+			return slices.Contains(layout[partition], node)
 		})
 		if len(free) == 0 {
 			return 0
@@ -26,19 +48,22 @@ func (p *Planner) planExecutors(state *State, site int) {
 		return slices.MinFunc(free, compareLoads)
 	}
 	addExecutor := func(partition int, node cluster.NodeID) {
-		state.Partitions[partition] = append(state.Partitions[partition], node)
+		layout[partition] = append(layout[partition], node)
 		loads[node]++
 	}
 	removeExecutor := func(partition int, node cluster.NodeID) {
-		state.Partitions[partition] = slices.DeleteFunc(state.Partitions[partition], func(other cluster.NodeID) bool { return other == node })
+		layout[partition] = slices.DeleteFunc(layout[partition], func(other cluster.NodeID) bool { return other == node })
 		loads[node]--
 	}
-	isSettled := true
-	for partition := range state.Partitions {
-		kept, leaving := splitReplicas(state, partition, site)
-		areReady := !slices.ContainsFunc(kept, func(node cluster.NodeID) bool { return !p.isReady(state, node, state.GetPartition(partition)) })
+	// A split places every executor anew, so moving one before it is wasted.
+	isSettled := !state.IsSplitting()
+	for partition := range layout {
+		kept, leaving := splitReplicas(state, layout[partition], site)
+		areReady := !slices.ContainsFunc(kept, func(node cluster.NodeID) bool {
+			return !p.isReady(state, node, cluster.Partition{Index: partition, Count: len(layout)})
+		})
 		switch target := findTarget(partition); {
-		case target != 0 && (len(kept) < replicasPerSite || p.needsCopy(state, partition, site)):
+		case target != 0 && (len(kept) < replicasPerSite || len(layout) == len(state.Partitions) && p.needsCopy(state, layout[partition], site)):
 			addExecutor(partition, target)
 		case len(kept) < replicasPerSite || !areReady:
 		case len(leaving) > 0:
@@ -50,8 +75,8 @@ func (p *Planner) planExecutors(state *State, site int) {
 		}
 		isSettled = false
 	}
-	for partition := 0; isSettled && partition < len(state.Partitions); partition++ {
-		kept, _ := splitReplicas(state, partition, site)
+	for partition := 0; isSettled && partition < len(layout); partition++ {
+		kept, _ := splitReplicas(state, layout[partition], site)
 		if target := findTarget(partition); target != 0 && state.IsActive(target) && loads[slices.MaxFunc(kept, compareLoads)]-loads[target] >= 2 {
 			addExecutor(partition, target)
 			return
@@ -59,12 +84,12 @@ func (p *Planner) planExecutors(state *State, site int) {
 	}
 }
 
-// needsCopy reports whether too few executors of partition answer to truncate
+// needsCopy reports whether too few of the executors on nodes answer to truncate
 // the log, and site has fewer than its share. Waiting until the others are out
 // would let the log fill and refuse all writes (H7).
-func (p *Planner) needsCopy(state *State, partition, site int) bool {
+func (p *Planner) needsCopy(state *State, nodes []cluster.NodeID, site int) bool {
 	var counts [cluster.SiteCount]int
-	for _, id := range state.Partitions[partition] {
+	for _, id := range nodes {
 		if node := state.GetNode(id); node.State == cluster.NodeUp && (state.IsActive(id) || p.getHealth(id) != nil) {
 			counts[node.Site]++
 		}
@@ -72,9 +97,9 @@ func (p *Planner) needsCopy(state *State, partition, site int) bool {
 	return !cluster.IsDurable(counts) && counts[site] < replicasPerSite
 }
 
-// splitReplicas returns the executors of partition in site that may stay, and the others.
-func splitReplicas(state *State, partition, site int) (kept, leaving []cluster.NodeID) {
-	for _, id := range state.Partitions[partition] {
+// splitReplicas returns those of nodes in site that may stay, and the others.
+func splitReplicas(state *State, nodes []cluster.NodeID, site int) (kept, leaving []cluster.NodeID) {
+	for _, id := range nodes {
 		if node := state.GetNode(id); node.Site == site && isEligible(node) {
 			kept = append(kept, id)
 		} else if node.Site == site {

@@ -28,6 +28,7 @@ type Planner struct {
 	candidacies          map[cluster.NodeID]*candidacy
 	// connectedAt holds the last time at which each node was heard and could hear.
 	connectedAt map[cluster.NodeID]time.Duration
+	splitTimer  splitTimer
 }
 
 // Plan returns the state that should follow current, or nil if it is the same.
@@ -51,6 +52,7 @@ func (p *Planner) Plan(now time.Duration, current *State, commands []Command) *S
 	p.planRevocations(next)
 	p.planJoins(next)
 	p.planVoters(next)
+	p.planSplit(next)
 	for site := range cluster.SiteCount {
 		p.planExecutors(next, site)
 	}

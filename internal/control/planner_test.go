@@ -75,8 +75,8 @@ func (f *fixture) advanceTime(duration time.Duration, commands ...Command) {
 			if !slices.Contains(f.frozen, id) {
 				observation.Health.ExpiredThrough = f.state.Version
 			}
-			for partition := range f.state.Partitions {
-				observation.Health.Executors = append(observation.Health.Executors, ExecutorHealth{Partition: partition, PartitionCount: len(f.state.Partitions), IsReady: !f.isRebuilding})
+			for partition := range f.state.IteratePartitions() {
+				observation.Health.Executors = append(observation.Health.Executors, ExecutorHealth{Partition: partition.Index, PartitionCount: partition.Count, IsReady: !f.isRebuilding})
 			}
 		}
 		before := string(f.state.Encode())

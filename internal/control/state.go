@@ -13,6 +13,8 @@ import (
 
 const (
 	formatVersion = 1
+	// splitFormatVersion marks a cluster that has begun a split of its partitions.
+	splitFormatVersion = 2
 	// VotersPerSite is the number of voters in each site.
 	VotersPerSite = 3
 	// replicasPerSite is the number of executors of a partition in each site.
@@ -60,6 +62,9 @@ func NewInitialState(nodes []cluster.Node, partitionCount int) (*State, error) {
 			return nil, fmt.Errorf("site %d has %d metadata nodes, minimum %d: %w", site, len(candidates), VotersPerSite, object.ErrInvalid)
 		}
 		state.Voters = append(state.Voters, candidates[:VotersPerSite]...)
+		if len(candidates) >= dedicatedVoterNodeCount {
+			candidates = candidates[VotersPerSite:]
+		}
 		for index := range partitionCount * replicasPerSite {
 			replicas := &state.Partitions[index/replicasPerSite]
 			*replicas = append(*replicas, candidates[index%len(candidates)])
@@ -97,8 +102,8 @@ func DecodeState(data []byte) (*State, error) {
 	if err := json.Unmarshal(data, state); err != nil {
 		return nil, fmt.Errorf("decode cluster map: %w", err)
 	}
-	if state.Format != formatVersion {
-		return nil, fmt.Errorf("cluster map has format version %d, and this release reads version %d", state.Format, formatVersion)
+	if state.Format != formatVersion && state.Format != splitFormatVersion {
+		return nil, fmt.Errorf("cluster map has format version %d, and this release reads versions %d and %d", state.Format, formatVersion, splitFormatVersion)
 	}
 	return state, nil
 }

@@ -29,6 +29,8 @@ type Config struct {
 	FlushInterval time.Duration
 	// CacheSize bounds the unmodified records in memory, in bytes, until SetCacheSize.
 	CacheSize int64
+	// PageSize is the approximate size in bytes of a page of Scan or Export.
+	PageSize int
 }
 
 // Executor is one replica of one partition. Its methods are safe for concurrent

@@ -18,8 +18,8 @@ const (
 	exportTimeout = 15 * time.Second
 	// maxForwardedSize bounds the bytes of the checkpoints that one export has yet to send.
 	maxForwardedSize = 256 << 20
-	// maxScannedSize bounds the bytes that one page reads, most of which a split may skip.
-	maxScannedSize = 4 * pageSize
+	// maxScannedPageCount bounds what one page reads, most of which a split may skip.
+	maxScannedPageCount = 4
 )
 
 // PageRequest asks for a page of a copy.
@@ -64,6 +64,8 @@ type export struct {
 	passed        []byte
 	forwarded     []Pair
 	forwardedSize int
+	// wasDrained says that the last page emptied forwarded and had no new keys.
+	wasDrained bool
 	// last is sent again if its request is repeated.
 	last   *Page
 	usedAt time.Duration
@@ -142,6 +144,7 @@ func (e *Executor) Export(now time.Duration, request PageRequest) (*Page, error)
 	if x.usedAt = now; x.last != nil && (x.last.Number == request.Number || x.last.IsLast) {
 		return x.last, nil
 	}
+	pageSize := e.config.PageSize
 	page, count, size := &Page{PageRequest: request, Timestamp: e.exports.timestamp}, 0, 0
 	for ; count < len(x.forwarded) && size < pageSize; count++ {
 		size += len(x.forwarded[count].Key) + len(x.forwarded[count].Value)
@@ -149,8 +152,9 @@ func (e *Executor) Export(now time.Duration, request PageRequest) (*Page, error)
 	page.Pairs = slices.Clone(x.forwarded[:count])
 	x.forwarded, x.forwardedSize = dropFirst(x.forwarded, count), x.forwardedSize-size
 	// A page of new keys alone covers a narrow range, and needs no compaction at the receiver.
-	if len(x.forwarded) == 0 && size < pageSize/16 {
-		if err := readSnapshot(e.config.Store, func(snapshot Snapshot) error { return x.readPairs(snapshot, page) }); err != nil {
+	isWalking := len(x.forwarded) == 0 && (size < pageSize/16 || x.wasDrained)
+	if x.wasDrained = len(x.forwarded) == 0 && !isWalking; isWalking {
+		if err := readSnapshot(e.config.Store, func(snapshot Snapshot) error { return x.readPairs(snapshot, page, pageSize) }); err != nil {
 			delete(e.exports.sessions, request.Session)
 			return nil, e.wrapReadError(err)
 		}
@@ -160,7 +164,7 @@ func (e *Executor) Export(now time.Duration, request PageRequest) (*Page, error)
 }
 
 // readPairs adds the pairs after x.passed to page.
-func (x *export) readPairs(snapshot Snapshot, page *Page) error {
+func (x *export) readPairs(snapshot Snapshot, page *Page, pageSize int) error {
 	return snapshot.Read(nil, nil, func(iterator Iterator) error {
 		// skippedCost stands for the time that a skipped key takes, in bytes.
 		const skippedCost = 64
@@ -173,7 +177,7 @@ func (x *export) readPairs(snapshot Snapshot, page *Page) error {
 			return buffer[len(buffer)-len(data):]
 		}
 		isValid := iterator.SeekGE(append(slices.Clip(x.passed), 0))
-		for size, skippedSize := 0, 0; isValid && size < pageSize && size+skippedSize < maxScannedSize; isValid = iterator.Next() {
+		for size, skippedSize := 0, 0; isValid && size < pageSize && size+skippedSize < maxScannedPageCount*pageSize; isValid = iterator.Next() {
 			if x.passed = append(x.passed[:0], iterator.Key()...); !x.isIncluded(x.passed) {
 				skippedSize += skippedCost
 				continue

@@ -17,10 +17,11 @@ import (
 // through pullVerdicts, so a test chooses how long they are delayed.
 type harness struct {
 	*testing.T
-	executors []*executor.Executor
-	stores    []*executortest.Store
-	stable    watermark.Watermark
-	log       [][]executor.Ordered
+	executors  []*executor.Executor
+	stores     []*executortest.Store
+	partitions []cluster.Partition
+	stable     watermark.Watermark
+	log        [][]executor.Ordered
 	// closed is the timestamp of the last batch.
 	closed   object.Timestamp
 	now      time.Duration
@@ -29,13 +30,17 @@ type harness struct {
 }
 
 func newHarness(t *testing.T, partitionCount int) *harness {
-	h := &harness{T: t, executors: make([]*executor.Executor, partitionCount), outcomes: make(map[object.Timestamp]object.Outcome)}
+	h := &harness{T: t, outcomes: make(map[object.Timestamp]object.Outcome)}
 	h.closed = object.NewTimestamp(time.Second)
 	for partition := range partitionCount {
-		h.stores = append(h.stores, executortest.NewStore())
-		h.openExecutor(partition)
+		h.addExecutor(cluster.Partition{Index: partition, Count: partitionCount}, executortest.NewStore())
 	}
 	return h
+}
+
+func (h *harness) addExecutor(partition cluster.Partition, store *executortest.Store) {
+	h.executors, h.stores, h.partitions = append(h.executors, nil), append(h.stores, store), append(h.partitions, partition)
+	h.openExecutor(len(h.executors) - 1)
 }
 
 func (h *harness) requireNoError(err error) {
@@ -56,8 +61,8 @@ func (h *harness) requireEqual(name string, actual, expected any) {
 func (h *harness) openExecutor(partition int) {
 	var err error
 	h.executors[partition], err = executor.Open(executor.Config{
-		Partition: cluster.Partition{Index: partition, Count: len(h.executors)}, Store: h.stores[partition], Stable: &h.stable,
-		FlushInterval: time.Minute, CacheSize: int64(partition%2) << 20,
+		Partition: h.partitions[partition], Store: h.stores[partition], Stable: &h.stable,
+		FlushInterval: time.Minute, PageSize: 64, CacheSize: int64(partition%2) << 20,
 	})
 	h.requireNoError(err)
 }
@@ -86,7 +91,7 @@ func (h *harness) findKey(prefix string, partition int) string {
 }
 
 func (h *harness) getOwner(key string) *executor.Executor {
-	return h.executors[cluster.GetPartition(key, len(h.executors))]
+	return h.executors[cluster.GetPartition(key, h.partitions[0].Count)]
 }
 
 func (h *harness) newTransaction(conditions []object.Condition, mutations ...object.Mutation) object.Transaction {
@@ -105,7 +110,7 @@ func (h *harness) appendBatch(transactions ...object.Transaction) object.Timesta
 	for index, transaction := range transactions {
 		h.requireNoError(transaction.Validate())
 		batch = append(batch, executor.Ordered{
-			Transaction: transaction, Route: executor.GetRoute(&transaction, len(h.executors)), Version: h.closed.GetPosition(0, index),
+			Transaction: transaction, Route: executor.GetRoute(&transaction, h.partitions[0].Count), Version: h.closed.GetPosition(0, index),
 		})
 	}
 	h.log = append(h.log, batch)

@@ -205,9 +205,11 @@ func TestI1RecoveredCheckpointSurvivesPowerLoss(t *testing.T) {
 	// The process is killed between writing a checkpoint and flushing it.
 	unflushed := executortest.NewStore()
 	h.checkpoint(0, true, 0)
-	page, err := h.executors[0].Export(h.now, executor.PageRequest{Partition: h.executors[0].GetPartition()})
-	h.requireNoError(err)
-	h.requireNoError(unflushed.Write(page.Pairs))
+	for request, isLast := (executor.PageRequest{Partition: h.executors[0].GetPartition()}), false; !isLast; request.Number++ {
+		page, err := h.executors[0].Export(h.now, request)
+		h.requireNoError(errors.Join(err, unflushed.Write(page.Pairs)))
+		isLast = page.IsLast
+	}
 	h.stores[0] = unflushed
 	h.openExecutor(0)
 	durable := h.executors[0].GetProgress().Durable

@@ -12,8 +12,6 @@ const (
 	maxSessionCount = 64
 	// sessionTimeout is the idle time after which a session ends.
 	sessionTimeout = 2 * time.Minute
-	// pageSize is the approximate size in bytes of a page of a session.
-	pageSize = 2 << 20
 )
 
 // session keeps a view open between the pages of a scan.
@@ -101,7 +99,7 @@ func (e *Executor) Scan(now time.Duration, cursor Cursor, prefix string, at obje
 	size := 0
 	_, err = v.walk(prefix, cursor.After+"\x00", true, func(key string, record *object.Record) string {
 		records = append(records, object.KeyedRecord{Key: key, Record: record})
-		if size += len(key) + record.GetMemorySize(); size >= pageSize {
+		if size += len(key) + record.GetMemorySize(); size >= e.config.PageSize {
 			return ""
 		}
 		return key + "\x00"

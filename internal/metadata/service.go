@@ -153,7 +153,7 @@ func (s *Service) openReplica() error {
 		ReplaceAfter: s.config.Tuning.ReplaceAfter, History: historyDuration, FlushInterval: flushInterval,
 		RecordCacheSize: cmp.Or(s.config.MemoryLimit, defaultMemoryLimit) / 8, InlineBudget: cmp.Or(s.config.InlineBudget, DefaultInlineBudget),
 		Bindings:     getBindingConfig(s.config.Tuning.CacheCoherence, cmp.Or(s.config.MemoryLimit, defaultMemoryLimit)/64),
-		LogRetention: logRetention, SegmentSize: segmentSize,
+		LogRetention: logRetention, SegmentSize: segmentSize, PageSize: pageSize,
 	}
 	opened, err := replica.New(config)
 	if errors.Is(err, object.ErrCorrupt) {

@@ -39,6 +39,7 @@ const (
 	historyDuration = 5 * time.Second
 	flushInterval   = 5 * time.Second
 	logRetention    = 256 << 20
+	pageSize        = 2 << 20
 	segmentSize     = 32 << 20
 )
 

@@ -88,6 +88,8 @@ type Config struct {
 	RecordCacheSize int64
 	// Bindings configures the cache directory.
 	Bindings binding.Config
+	// PageSize is that of executor.Config.
+	PageSize int
 	// InlineBudget is the inline bytes of all partitions that destaging aims for.
 	InlineBudget int64
 	// LogRetention is the bytes of log that are kept for lagging executors.

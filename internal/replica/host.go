@@ -142,7 +142,7 @@ func (r *Replica) openExecutor(h *host) {
 	var opened *executor.Executor
 	config := executor.Config{
 		Partition: h.partition, Stable: &r.stable,
-		History: r.config.History, FlushInterval: r.config.FlushInterval, CacheSize: r.getCacheShare(),
+		History: r.config.History, FlushInterval: r.config.FlushInterval, CacheSize: r.getCacheShare(), PageSize: r.config.PageSize,
 	}
 	r.runStoreWork(h, func() error {
 		return h.replaceStore(func() (_ io.Closer, err error) {

@@ -85,6 +85,8 @@ func (s *simulator) injectFaults(duration time.Duration) {
 		s.replaceNode(chooseOne(s, s.nodes...))
 	} else if s.drawBool(0.05) {
 		s.addNode(s.random.IntN(cluster.SiteCount), func() {})
+	} else if len(s.nodes) <= 4*cluster.SiteCount && s.drawBool(0.15) {
+		s.growCluster()
 	}
 	maxGap := chooseOne(s, 400*time.Millisecond, 1200*time.Millisecond, 2*time.Second, 3*time.Second)
 	// Rare writes let the streams go idle between transactions.

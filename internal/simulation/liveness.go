@@ -106,6 +106,9 @@ func (s *simulator) getUnhealedReason() string {
 		if len(state.PreviousVoterIDs) > 0 {
 			return n.Name + " sees a change of voters"
 		}
+		if state.IsSplitting() {
+			return n.Name + " sees a split"
+		}
 		for partition, replicas := range state.Partitions {
 			if len(replicas) != 2*cluster.SiteCount {
 				return fmt.Sprintf("%s sees partition %d on nodes %v", n.Name, partition, replicas)

@@ -32,7 +32,7 @@ type network struct {
 const (
 	lossProbability    = 0.15
 	reorderProbability = 0.2
-	maxAddedNodeCount  = 4
+	maxAddedNodeCount  = 24
 	maxReorderDelay    = 150 * time.Millisecond
 )
 

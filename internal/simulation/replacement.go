@@ -62,6 +62,7 @@ func (s *simulator) addNode(site int, done func()) {
 		s.counts["node added"]++
 		s.faults.commandCount--
 		s.nodes, s.config.Nodes = append(slices.Clone(s.nodes), added), append(slices.Clone(s.config.Nodes), added.Node)
+		slices.SortFunc(s.config.Nodes, func(a, b cluster.Node) int { return int(a.ID) - int(b.ID) })
 		s.startNode(added)
 		done()
 	})

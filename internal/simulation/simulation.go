@@ -129,6 +129,7 @@ func newSimulator(seed uint64, trace io.Writer) *simulator {
 		FlushInterval:   s.drawDuration(100*time.Millisecond, time.Second),
 		Bindings:        s.drawBindingConfig(),
 		InlineBudget:    1 << 30,
+		PageSize:        chooseOne(s, 8<<10, 2<<20),
 		RecordCacheSize: chooseOne[int64](s, 0, 8<<10, 1<<20),
 		LogRetention:    chooseOne[int64](s, 256<<10, 512<<10, 2<<20),
 		SegmentSize:     chooseOne(s, 4<<10, 16<<10, 64<<10),

@@ -35,12 +35,16 @@ func getSeeds(t *testing.T) (seeds []uint64) {
 	return seeds
 }
 
+func getTrace() io.Writer {
+	if *traceFlag {
+		return os.Stdout
+	}
+	return nil
+}
+
 func TestSeeds(t *testing.T) {
 	t.Parallel()
-	var trace io.Writer
-	if *traceFlag {
-		trace = os.Stdout
-	}
+	trace := getTrace()
 	var mutex sync.Mutex
 	totals := make(map[string]int)
 	t.Cleanup(func() { t.Logf("totals: %v", totals) })

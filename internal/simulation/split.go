@@ -16,3 +16,11 @@ func runsSlots(n *node, slots cluster.SlotSet) bool {
 	}
 	return false
 }
+
+// growCluster adds a metadata node to every site, which splits most layouts.
+func (s *simulator) growCluster() {
+	s.counts["growth"]++
+	for site := range cluster.SiteCount {
+		s.addNode(site, func() {})
+	}
+}
