@@ -38,11 +38,20 @@ const (
 type healthState struct {
 	// cause is nil for a healthy node.
 	cause error
-	// failed is closed when a healthy state ends.
-	failed chan struct{}
+	// failed is closed when a healthy state ends. Every call waits on one element,
+	// and would contend for the lock of a single channel.
+	failed [failureShardCount]chan struct{}
 }
 
-func newHealthyState() *healthState { return &healthState{failed: make(chan struct{})} }
+const failureShardCount = 32
+
+func newHealthyState() *healthState {
+	state := new(healthState)
+	for index := range state.failed {
+		state.failed[index] = make(chan struct{})
+	}
+	return state
+}
 
 type health struct {
 	state atomic.Pointer[healthState]
@@ -74,7 +83,9 @@ func (p *pool) setHealth(e *endpoint, cause error) {
 	}
 	previous := e.state.Swap(next)
 	if previous.cause == nil {
-		close(previous.failed)
+		for _, failed := range previous.failed {
+			close(failed)
+		}
 	}
 	if (previous.cause == nil) != (cause == nil) {
 		p.updateRoute()

@@ -191,7 +191,7 @@ func (v *invocation) sendRequest(e *endpoint) {
 	v.waiting, v.awaited = append(v.waiting, e), e
 	timeout := max(time.Until(v.deadline), time.Millisecond)
 	if !v.pool.isPinned || v.traffic == trafficTurn {
-		if v.awaitedFailed = e.state.Load().failed; v.awaitedFailed == nil && v.target == nil {
+		if v.awaitedFailed = e.state.Load().failed[rand.N(failureShardCount)]; v.awaitedFailed == nil && v.target == nil {
 			v.awaited = nil
 		}
 	}

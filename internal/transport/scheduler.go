@@ -1,26 +1,19 @@
 package transport
 
 import (
-	"fmt"
-	"os"
 	"slices"
 	"sort"
 	"sync"
-	"syscall"
 	"time"
-	"unsafe"
 
-	"golang.org/x/sys/unix"
+	"tierstore.example/tierstore/internal/timerfd"
 )
 
 // writeScheduler runs the deferred writes of every connection in the process, so
-// that those due at the same time share one wakeup. It uses a timerfd, because a
-// runtime timer in an idle process is up to a millisecond late.
+// that those due at the same time share one wakeup.
 type writeScheduler struct {
-	descriptor uintptr
-
-	mutex     sync.Mutex
-	isStarted bool
+	mutex sync.Mutex
+	timer *timerfd.Timer
 	// entries is sorted by time, and holds each action of a connection at most once.
 	entries []scheduledWrite
 	// isRunning says that runDue will set the timer before it waits.
@@ -37,25 +30,16 @@ type scheduledWrite struct {
 var scheduler writeScheduler
 
 // start is idempotent.
-func (s *writeScheduler) start() error {
+func (s *writeScheduler) start() (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isStarted {
+	if s.timer != nil {
 		return nil
 	}
-	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
-	if err != nil {
-		return fmt.Errorf("create the write timer: %w", err)
+	if s.timer, err = timerfd.New(); err == nil {
+		go s.timer.Run(s.runDue) //nolint:errcheck // It never returns.
 	}
-	raw, err := os.NewFile(uintptr(descriptor), "write timer").SyscallConn()
-	if err != nil {
-		return fmt.Errorf("create the write timer: %w", err)
-	}
-	s.descriptor, s.isStarted = uintptr(descriptor), true
-	s.setTimer()
-	// Setting a timerfd clears its readiness, so the callback never has to read it.
-	go raw.Read(s.runDue) //nolint:errcheck // It never returns.
-	return nil
+	return err
 }
 
 func (s *writeScheduler) schedule(c *connection, dueTime time.Duration, action func(*connection, time.Duration)) {
@@ -70,13 +54,12 @@ func (s *writeScheduler) schedule(c *connection, dueTime time.Duration, action f
 
 // setTimer arms the timer for the first entry. The caller holds s.mutex.
 func (s *writeScheduler) setTimer() {
-	if len(s.entries) > 0 && s.isStarted {
-		setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(s.entries[0].time-readClock(), 1)))}
-		_, _, _ = syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, s.descriptor, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+	if len(s.entries) > 0 && s.timer != nil {
+		s.timer.Set(s.entries[0].time - readClock())
 	}
 }
 
-func (s *writeScheduler) runDue(uintptr) (isDone bool) {
+func (s *writeScheduler) runDue() (isDone bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isRunning = true

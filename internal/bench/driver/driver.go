@@ -97,6 +97,9 @@ const (
 
 // Site is the stores of one site.
 type Site struct {
+	// RatePerProcessor is the small operations per second that one processor of
+	// the generator keeps with ease, or zero if that is unknown.
+	RatePerProcessor float64
 	// Load takes the measured operations, and may fail over to other sites.
 	Load Store
 	// Isolated takes them while the site is cut off or paused, and must not.

@@ -57,6 +57,6 @@ func (e Endpoints) Connect(interfaceName string, site int) (stores Site, err err
 		closeSDK := stores.Close
 		stores.Close = func() { closeS3(); closeSDK() }
 	}
-	stores.Isolated = stores.Load
+	stores.Isolated, stores.RatePerProcessor = stores.Load, 0
 	return stores, nil
 }

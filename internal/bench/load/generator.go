@@ -6,7 +6,6 @@ package load
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"runtime/debug"
 	"sync"
@@ -71,6 +70,7 @@ type Generator struct {
 	writerCount  atomic.Uint64
 	recording    *Recording
 	ballast      []byte
+	errors       errorCounter
 	// mutex guards recording.Summary.
 	mutex sync.Mutex
 }
@@ -116,7 +116,7 @@ type Summary struct {
 
 // NewGenerator returns a generator for site, or AllSites. ctx governs its work.
 func NewGenerator(ctx context.Context, site int, connect Connect) *Generator {
-	return &Generator{ctx: ctx, site: site, connect: connect, origin: time.Now(), recording: &Recording{Summary: Summary{Errors: map[string]report.ErrorCount{}}}}
+	return &Generator{ctx: ctx, site: site, connect: connect, origin: time.Now(), recording: new(Recording), errors: make(errorCounter, len(errorKinds)+1)}
 }
 
 // GetSite returns the generator's site, or AllSites.
@@ -175,24 +175,6 @@ func (g *Generator) drivesSite(site int) bool { return g.site == AllSites || g.s
 
 // getTime returns the time since the end of the warmup.
 func (g *Generator) getTime() time.Duration { return time.Since(g.measureStart) }
-
-// countError adds err to the summary, under the name of its sentinel.
-func (g *Generator) countError(err error) {
-	kind := "other"
-	for _, sentinel := range append(object.SentinelErrors[:len(object.SentinelErrors):len(object.SentinelErrors)], errRetryTimeout, context.DeadlineExceeded) {
-		if errors.Is(err, sentinel) {
-			kind = sentinel.Error()
-			break
-		}
-	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	count := g.recording.Errors[kind]
-	if count.Count++; count.Example == "" {
-		count.Example = err.Error()
-	}
-	g.recording.Errors[kind] = count
-}
 
 // Part is a piece of a Recording that is small enough for one message.
 type Part struct {

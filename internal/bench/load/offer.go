@@ -2,8 +2,10 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
+	"os"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -11,11 +13,11 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/bench/driver"
 	"tierstore.example/tierstore/internal/bench/report"
 	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/timerfd"
 	"tierstore.example/tierstore/internal/workload"
 )
 
@@ -28,10 +30,11 @@ const (
 	ratePerLane = 150_000
 	// maxInFlightCount bounds a generator's operations in progress, and again its
 	// isolated ones. Beyond it an operation fails without being sent.
-	maxInFlightCount = 1 << 17
-	// contextInterval is the span of send times that share one context, which
-	// saves a timer per operation.
-	contextInterval = 5 * time.Millisecond
+	maxInFlightCount  = 1 << 17
+	minProcessorCount = 3
+	// The operations sent within contextInterval share contextCount contexts, which
+	// saves a timer per operation. They would contend for the lock of a single one.
+	contextInterval, contextCount = 20 * time.Millisecond, 16
 	// drainMargin is how long after its timeout an operation counts as stuck.
 	drainMargin = time.Minute
 	// ballastSize is never touched. It spaces out garbage collections while
@@ -111,22 +114,35 @@ func (g *Generator) Offer(measureStart time.Duration, _ *None) error {
 	defer func() { g.ballast = nil }()
 	g.measureStart = g.origin.Add(measureStart)
 	schedule := g.workload.GetSchedule()
-	laneCount := int(min(math.Ceil(schedule.GetPeakRate()/float64(g.config.Count)/ratePerLane), float64(runtime.GOMAXPROCS(0))))
+	peakRate := schedule.GetPeakRate() / float64(g.config.Count)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(g.getProcessorCount(peakRate)))
+	laneCount := int(min(math.Ceil(peakRate/ratePerLane), float64(runtime.GOMAXPROCS(0))))
 	lag := report.NewHistogram(2)
 	var lanes errgroup.Group
 	for laneIndex := range laneCount {
 		lanes.Go(func() error {
 			lane := &lane{generator: g, maxJobCount: maxInFlightCount / int64(laneCount), lag: report.NewHistogram(2)}
-			lane.dispatch(schedule, uint64(laneIndex*g.config.SiteCount+g.config.SiteIndex), uint64(laneCount*g.config.SiteCount))
+			err := lane.dispatch(schedule, uint64(laneIndex*g.config.SiteCount+g.config.SiteIndex), uint64(laneCount*g.config.SiteCount))
 			g.mutex.Lock()
 			lag.Merge(lane.lag)
 			g.mutex.Unlock()
-			return lane.drain()
+			return errors.Join(err, lane.drain())
 		})
 	}
 	err := lanes.Wait()
-	g.recording.Lag = lag.Export()
+	g.recording.Lag, g.recording.Errors = lag.Export(), g.errors.export()
 	return err
+}
+
+// getProcessorCount returns no more processors than rate needs. Idle ones wake
+// each other for every burst, which doubles the generator's CPU time.
+func (g *Generator) getProcessorCount(rate float64) int {
+	ratePerProcessor := g.sites[max(g.site, 0)].RatePerProcessor
+	hasLargeObjects := slices.ContainsFunc(g.datasets, func(d *dataset) bool { return d.Size.Max > report.MaxSLOObjectSize })
+	if ratePerProcessor == 0 || hasLargeObjects || os.Getenv("GOMAXPROCS") != "" {
+		return runtime.GOMAXPROCS(0)
+	}
+	return min(runtime.GOMAXPROCS(0), minProcessorCount+int(rate/ratePerProcessor))
 }
 
 // lane dispatches a share of the schedule to its own workers.
@@ -135,6 +151,8 @@ type lane struct {
 	maxJobCount int64
 	lag         *hdrhistogram.Histogram
 	workers     []*worker
+	contexts    [contextCount]context.Context
+	contextEnd  time.Duration
 
 	// idleWorkers is a stack, so that the same few workers stay in the CPU
 	// cache. Only the lane pops, so compare-and-swap is safe from ABA.
@@ -144,38 +162,51 @@ type lane struct {
 }
 
 // dispatch starts operations first, first+stride, ... at their send times.
-func (l *lane) dispatch(schedule workload.Schedule, first, stride uint64) {
+func (l *lane) dispatch(schedule workload.Schedule, first, stride uint64) error {
 	g := l.generator
-	// The runtime's timers are a millisecond coarse, so the lane sleeps in the
-	// kernel. The thread ends with the goroutine, and its timer slack with it.
-	runtime.LockOSThread()
-	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)
-	sendInterval := min(max(time.Duration(burstLength/g.workload.Rate*float64(time.Second)), minSendInterval), maxSendInterval)
-	var ctx context.Context
-	contextEnd := time.Duration(math.MinInt64)
-	rejecter := newWorker(g)
-	for index, count := first, schedule.GetCount(); index < count && g.ctx.Err() == nil; index += stride {
-		scheduled := schedule.GetSendTime(index) - g.workload.Warmup.Duration
-		scheduled -= (scheduled%sendInterval + sendInterval) % sendInterval
-		now := g.getTime()
-		for ; now < scheduled && g.ctx.Err() == nil; now = g.getTime() {
-			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(min(scheduled-now, 100*time.Millisecond)))), nil)
-		}
-		next := g.route(index, scheduled)
-		if !g.drivesSite(next.site) {
-			continue
-		}
-		if scheduled >= 0 {
-			report.RecordDuration(l.lag, now-scheduled)
-		}
-		if scheduled >= contextEnd {
-			contextEnd = scheduled + contextInterval
-			ctx = newExpiringContext(g.ctx, g.measureStart.Add(contextEnd+g.timeout))
-		}
-		if next.ctx = ctx; !l.start(next) {
-			rejecter.reject(next, fmt.Errorf("the generator has %d operations in progress: %w", l.maxJobCount, object.ErrOverloaded))
-		}
+	timer, err := timerfd.New()
+	if err != nil {
+		return err
 	}
+	defer timer.Close()
+	sendInterval := min(max(time.Duration(burstLength/g.workload.Rate*float64(time.Second)), minSendInterval), maxSendInterval)
+	index, count, rejecter := first, schedule.GetCount(), newWorker(g)
+	errFull := fmt.Errorf("the generator has %d operations in progress: %w", l.maxJobCount, object.ErrOverloaded)
+	l.contextEnd = math.MinInt64
+	return timer.Run(func() (isDone bool) {
+		for ; index < count && g.ctx.Err() == nil; index += stride {
+			scheduled := schedule.GetSendTime(index) - g.workload.Warmup.Duration
+			scheduled -= (scheduled%sendInterval + sendInterval) % sendInterval
+			now := g.getTime()
+			if now < scheduled {
+				timer.Set(min(scheduled-now, 100*time.Millisecond))
+				return false
+			}
+			next := g.route(index, scheduled)
+			if !g.drivesSite(next.site) {
+				continue
+			}
+			if scheduled >= 0 {
+				report.RecordDuration(l.lag, now-scheduled)
+			}
+			if next.ctx = l.getContext(index/stride, scheduled); !l.start(next) {
+				rejecter.reject(next, errFull)
+			}
+		}
+		return true
+	})
+}
+
+// getContext returns a context that ends no earlier than the operation's timeout.
+func (l *lane) getContext(sequence uint64, scheduled time.Duration) context.Context {
+	if scheduled >= l.contextEnd {
+		l.contextEnd, l.contexts = scheduled+contextInterval, [contextCount]context.Context{}
+	}
+	ctx := &l.contexts[sequence%contextCount]
+	if *ctx == nil {
+		*ctx = newExpiringContext(l.generator.ctx, l.generator.measureStart.Add(l.contextEnd+l.generator.timeout))
+	}
+	return *ctx
 }
 
 // newExpiringContext returns a context that only its deadline or parent ends.

@@ -98,7 +98,7 @@ func (w *worker) addSample(sample report.Sample) {
 func (w *worker) finish(sample report.Sample, err error) {
 	sample.Start, sample.Flags, sample.Outcome = w.client.Elapsed, sample.Flags|report.IsOperation, getOutcome(err)
 	if w.addSample(sample); err != nil {
-		w.generator.countError(err)
+		w.generator.errors.add(err)
 	}
 }
 
