@@ -33,6 +33,7 @@ func (r *Router) runHeartbeats(ctx context.Context) {
 		interval := heartbeatRetryInterval
 		switch {
 		case r.isReplicaServing():
+			interval = heartbeatInterval / 2
 		case !r.IsServing():
 			r.probeUntilServing(ctx)
 			// The jitter spreads nodes that started together over the interval.

@@ -198,9 +198,9 @@ func (c *connection) startProbing() {
 	c.isProbing, c.unansweredProbeCount = true, 0
 	c.socket.hasProgressed.Store(false)
 	if c.probeTimer == nil {
-		c.probeTimer = time.AfterFunc(probeInterval, c.probe)
+		c.probeTimer = time.AfterFunc(getProbeDelay(), c.probe)
 	} else {
-		c.probeTimer.Reset(probeInterval)
+		c.probeTimer.Reset(getProbeDelay())
 	}
 }
 
@@ -216,11 +216,18 @@ func (c *connection) probe() {
 	}
 	c.unansweredProbeCount++
 	isDead := c.unansweredProbeCount >= maxUnansweredProbes
-	c.probeTimer.Reset(probeInterval)
+	c.probeTimer.Reset(getProbeDelay())
 	c.mutex.Unlock()
 	if isDead {
 		c.close(errPeerSilent)
 	} else {
 		_ = c.enqueue(frameHeader{kind: framePing}, nil, maxQueuedReplyBytes)
 	}
+}
+
+// getProbeDelay returns about probeInterval, ending on a multiple of it, so that
+// one wakeup of an idle process serves all its connections.
+func getProbeDelay() time.Duration {
+	now := readClock()
+	return (now + probeInterval).Round(probeInterval) - now
 }
