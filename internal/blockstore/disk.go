@@ -36,6 +36,8 @@ type localBlock struct {
 	// isDamaged marks a copy that failed a read. It is kept until it is replaced,
 	// because its other chunks may be the last intact ones.
 	isDamaged bool
+	// isUnrepairable marks a damaged copy whose repair found no intact one.
+	isUnrepairable bool
 	// settledHash is the groupPlacement.hash under which every target confirmed a
 	// copy, or zero.
 	settledHash uint64
@@ -313,6 +315,19 @@ func (d *disk) setSettledHash(id object.BlockID, hash uint64) {
 	} else {
 		delete(d.unsettled, id)
 	}
+}
+
+// markUnrepairable reports whether block id has a damaged copy that was not yet marked.
+func (d *disk) markUnrepairable(id object.BlockID) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	block := d.blocks[id]
+	if !block.isDamaged || block.isUnrepairable {
+		return false
+	}
+	block.isUnrepairable = true
+	d.blocks[id] = block
+	return true
 }
 
 func (d *disk) listUnsettledBlocks() []localBlock {

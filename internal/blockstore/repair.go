@@ -21,8 +21,9 @@ const (
 
 // repairQueue holds, without duplicates, the blocks that this node will fetch.
 type repairQueue struct {
-	blocks  chan BlockInfo
-	limiter *rate.Limiter
+	blocks       chan BlockInfo
+	limiter      *rate.Limiter
+	unrepairable chan struct{}
 
 	mutex sync.Mutex
 	// pending holds the blocks that are queued or being fetched.
@@ -31,9 +32,10 @@ type repairQueue struct {
 
 func newRepairQueue(bytesPerSecond int) *repairQueue {
 	return &repairQueue{
-		blocks:  make(chan BlockInfo, maxPendingRepairs),
-		limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), MaxBlockSize),
-		pending: make(map[object.BlockID]struct{}),
+		blocks:       make(chan BlockInfo, maxPendingRepairs),
+		limiter:      rate.NewLimiter(rate.Limit(bytesPerSecond), MaxBlockSize),
+		unrepairable: make(chan struct{}, 1),
+		pending:      make(map[object.BlockID]struct{}),
 	}
 }
 
@@ -87,6 +89,12 @@ func (s *Store) repairBlock(ctx context.Context, block BlockInfo) error {
 		return err
 	}
 	data, err := s.ReadInBackground(ctx, block.getRange())
+	if errors.Is(err, object.ErrCorrupt) && s.disk.markUnrepairable(block.ID) {
+		select {
+		case s.repairs.unrepairable <- struct{}{}:
+		default:
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -97,6 +105,10 @@ func (s *Store) repairBlock(ctx context.Context, block BlockInfo) error {
 	s.repairedBytes.Add(int64(block.Length))
 	return nil
 }
+
+// GetUnrepairableSignal returns a channel that is ready after a repair of a damaged
+// local copy has failed for the first time.
+func (s *Store) GetUnrepairableSignal() <-chan struct{} { return s.repairs.unrepairable }
 
 // ReadInBackground reads r at the lowest priority. Where every copy of a part is
 // damaged, it combines the intact chunks of different copies.

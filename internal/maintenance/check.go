@@ -68,7 +68,7 @@ func (r *CheckReport) addProblem(problem Problem) {
 // Check verifies that every block that a record refers to satisfies I1. It fails
 // if a node stops answering while it runs.
 func (s *Service) Check(ctx context.Context, options blockstore.CheckOptions) (report CheckReport, err error) {
-	err = s.runRounds(ctx, true, options, func(c *coordinator) error {
+	err = s.runRounds(ctx, purposeCheck, options, func(c *coordinator) error {
 		c.runOnOwners(ctx, stepCheck, report.merge)
 		for node := range c.failures {
 			report.UnreachableNodes = append(report.UnreachableNodes, c.m.GetNode(node).Name)

@@ -76,7 +76,7 @@ func (s *Service) Collect(ctx context.Context) (report CollectReport, err error)
 	s.collectMutex.Lock()
 	defer s.collectMutex.Unlock()
 	start := time.Now()
-	err = s.runRounds(ctx, false, blockstore.CheckOptions{}, func(c *coordinator) error {
+	err = s.runRounds(ctx, purposeCollect, blockstore.CheckOptions{}, func(c *coordinator) error {
 		report.scanDuration += time.Since(start)
 		defer func() { start = time.Now() }()
 		return c.collect(ctx, &report)
@@ -142,10 +142,10 @@ func (s *Service) planCollection(r *round, request *stepRequest) (reply stepRepl
 	return reply
 }
 
-func (s *Service) sweepGarbage(r *round, timestamp object.Timestamp) (report CollectReport, err error) {
+func (s *Service) deleteBlocks(r *round, isSelected func(object.BlockID, *ownedBlock) bool) (report CollectReport, err error) {
 	garbage := make(map[cluster.NodeID][]blockstore.BlockInfo)
 	r.visitBlocks(func(id object.BlockID, block *ownedBlock) {
-		if isGarbage(id, block, timestamp) {
+		if isSelected(id, block) {
 			report.DeletedBlocks, report.DeletedBytes = report.DeletedBlocks+1, report.DeletedBytes+int64(block.length)
 			for _, holder := range slices.Concat(block.holders, block.damagedHolders) {
 				garbage[holder] = append(garbage[holder], blockstore.BlockInfo{ID: id, Length: block.length})

@@ -115,6 +115,7 @@ func Start(config Config) *Service {
 		s.background.Go(func() { s.runGrowthWorker(s.lifetime) })
 	}
 	s.background.Go(func() { s.runCollector(s.lifetime) })
+	s.background.Go(func() { s.runDiscarder(s.lifetime) })
 	return s
 }
 

@@ -131,7 +131,7 @@ func (s *Service) scanExtents(ctx context.Context, partition cluster.Partition, 
 func (s *Service) markPartition(ctx context.Context, request *stepRequest) (failedOwners []cluster.NodeID, err error) {
 	references := s.newShuffle(request)
 	err = s.scanExtents(ctx, request.Partition, request.Timestamp, func(key string, _ int64, extent *object.Extent) {
-		if !request.Round.IsCheck {
+		if request.Round.Purpose != purposeCheck {
 			key = ""
 		}
 		if request.Shard.Contains(extent.Block) {

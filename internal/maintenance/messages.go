@@ -36,20 +36,31 @@ const (
 	stepCompact
 	// stepSweep deletes an owner's garbage.
 	stepSweep
+	// stepDiscard deletes those of an owner's blocks that are unreferenced and unreadable.
+	stepDiscard
 	// stepEnd frees the node's state.
 	stepEnd
 )
 
-// roundID names a round. A coordinator runs at most one check and one collection.
+// purpose says why a round runs.
+type purpose uint8
+
+const (
+	purposeCollect purpose = iota
+	purposeCheck
+	purposeDiscard
+)
+
+// roundID names a round. A coordinator runs at most one for each purpose.
 type roundID struct {
 	Coordinator cluster.NodeID
-	IsCheck     bool
+	Purpose     purpose
 	Random      uint64
 }
 
 func (r *roundID) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Coordinator)
-	codec.Bool(c, &r.IsCheck)
+	codec.Uint(c, &r.Purpose)
 	codec.Fixed64(c, &r.Random)
 }
 

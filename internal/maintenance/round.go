@@ -57,7 +57,7 @@ func (s *Service) beginRound(id roundID) error {
 	defer s.rounds.mutex.Unlock()
 	for otherID, other := range s.rounds.rounds {
 		// The coordinator has given up the other round, and its stepEnd was lost.
-		if otherID.Coordinator == id.Coordinator && otherID.IsCheck == id.IsCheck {
+		if otherID.Coordinator == id.Coordinator && otherID.Purpose == id.Purpose {
 			other.cancel()
 			delete(s.rounds.rounds, otherID)
 		}
@@ -136,7 +136,9 @@ func (s *Service) runStep(r *round, next *stepRequest) (reply stepReply, err err
 	case stepCompact:
 		reply.Collection, err = s.compactPartition(r, next.Partition)
 	case stepSweep:
-		reply.Collection, err = s.sweepGarbage(r, next.Timestamp)
+		reply.Collection, err = s.deleteBlocks(r, func(id object.BlockID, block *ownedBlock) bool { return isGarbage(id, block, next.Timestamp) })
+	case stepDiscard:
+		reply.Collection, err = s.deleteBlocks(r, isFailedUpload)
 	case stepEnd:
 		r.cancel()
 	default:

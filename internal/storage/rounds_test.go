@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tierstore.example/tierstore/internal/blockstore"
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/object"
 )
@@ -106,5 +107,37 @@ func TestCheckCountsMoreBlocksThanAMarkerBuffers(t *testing.T) {
 	}
 	if result := c.check(CheckRequest{}); result.MissingBlocks != keyCount*extentCount || len(result.Problems) != 100 {
 		t.Errorf("Check found %d missing blocks and named %d, expected %d and 100", result.MissingBlocks, len(result.Problems), keyCount*extentCount)
+	}
+}
+
+func TestOnlyUnreferencedBlocksWithoutAnIntactCopyAreDiscarded(t *testing.T) {
+	c := startCluster(t, 3, func(config *Config) { config.Tuning.Maintenance.CollectInterval = time.Minute })
+	damageLastCopy := func(block testBlock) {
+		holders := c.findHolders(block.getID())
+		for _, holder := range holders {
+			_ = holder.Close()
+		}
+		c.flipByte(holders[0], findBlockFile(holders[0], block.getID()), 0)
+		for _, holder := range holders[1:] {
+			_ = holder.fs.Remove(findBlockFile(holder, block.getID()))
+		}
+		c.restart(holders...)
+	}
+	blocks := c.writeBlocks(c.nodes[0], 4, 5000)
+	c.waitUntilSettled(blocks)
+	failedUpload := blocks[0]
+	damageLastCopy(failedUpload)
+	c.waitUntil("the failed upload is deleted", func() bool { return len(c.findHolders(failedUpload.getID())) == 0 })
+	c.waitUntilSettled(blocks[1:])
+
+	referenced, failedUpload := blocks[1], blocks[2]
+	c.submit(object.Mutation{Kind: object.Put, Key: "key", Value: referenced.value})
+	damageLastCopy(referenced)
+	c.check(CheckRequest{CheckOptions: blockstore.CheckOptions{Verify: true}})
+	damageLastCopy(failedUpload)
+	c.waitUntil("the second failed upload is deleted", func() bool { return len(c.findHolders(failedUpload.getID())) == 0 })
+	c.waitUntil("the referenced block counts against redundancy", func() bool { return !c.isRedundancyFull() })
+	if holders := c.findHolders(referenced.getID()); len(holders) != 1 {
+		t.Errorf("the referenced block has %d copies, expected its damaged one", len(holders))
 	}
 }
