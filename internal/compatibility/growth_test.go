@@ -1,0 +1,26 @@
+package compatibility
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tierstore.example/tierstore/internal/localcluster"
+	"tierstore.example/tierstore/internal/localcluster/localclustertest"
+)
+
+func TestReleasedDataSurvivesSplit(t *testing.T) {
+	archivePaths, _ := filepath.Glob(filepath.Join("testdata", "*"+archiveSuffix))
+	var options localcluster.Options
+	options.Settings.Metadata.ReplaceAfter = 6 * time.Second
+	c := createCluster(t, options)
+	extractArchive(t, c, archivePaths[0])
+	requireNoError(t, c.Up(t.Context()))
+	localclustertest.AddMetadataNodes(t, c, 4)
+	localclustertest.WaitUntilSplit(t, c, 6)
+	restartCluster(t, c, c.Options)
+	store := connect(t, c, 1)
+	for _, prefix := range recordedPrefixes {
+		verifyContents(t, store, prefix)
+	}
+}
