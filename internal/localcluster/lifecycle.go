@@ -25,6 +25,8 @@ const (
 	// stopTimeout is how long a process may take to exit before it is killed.
 	stopTimeout           = 10 * time.Second
 	readinessPollInterval = 25 * time.Millisecond
+	// crowdedNodesPerCore is the density above which metadata nodes get priority.
+	crowdedNodesPerCore = 8
 )
 
 // Up undoes all faults, starts whatever is not running, and returns when every
@@ -105,8 +107,12 @@ func (c *Cluster) startNodes(s *state, nodes []cluster.Node) error {
 		if s.Processes[node.Name].isAlive() || s.hasFault(node.Name, stoppingActions...) {
 			continue
 		}
-		maxProcs := getMaxProcs(c.countSharers(node.Metadata))
-		if err := c.startProcess(s, node.Name, fmt.Sprint("site-", node.Site), maxProcs, "node", "--config", c.GetNodeConfigPath(node.Name)); err != nil {
+		share := cpuShare{maxProcs: getMaxProcs(c.countSharers(node.Metadata))}
+		// Hundreds of processes that start together would starve the metadata nodes until their leases end.
+		if !node.Metadata && len(c.Nodes) > crowdedNodesPerCore*runtime.NumCPU() {
+			share = cpuShare{maxProcs: 1, niceness: 19}
+		}
+		if err := c.startProcess(s, node.Name, fmt.Sprint("site-", node.Site), share, "node", "--config", c.GetNodeConfigPath(node.Name)); err != nil {
 			return err
 		}
 	}
@@ -184,7 +190,7 @@ func (c *Cluster) startMounts(ctx context.Context, s *state) error {
 		if err := errors.Join(detachMount(path), os.MkdirAll(path, 0o755)); err != nil {
 			return err
 		}
-		if err := c.startProcess(s, name, name, getMaxProcs(2*cluster.SiteCount), "mount", "--supervise=false", "--config", c.GetSiteOnlyConfigPath(site), path); err != nil {
+		if err := c.startProcess(s, name, name, cpuShare{maxProcs: getMaxProcs(2 * cluster.SiteCount)}, "mount", "--supervise=false", "--config", c.GetSiteOnlyConfigPath(site), path); err != nil {
 			return err
 		}
 		if err := waitUntil(ctx, pollInterval, func() bool { return isMounted(path) || !s.Processes[name].isAlive() }); err != nil {

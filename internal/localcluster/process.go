@@ -172,8 +172,15 @@ func (s *state) findGroup(group string) int {
 	return 0
 }
 
+// cpuShare limits the processor time that a process takes from the others.
+type cpuShare struct {
+	maxProcs int
+	// niceness is the scheduling priority, or zero to inherit this program's.
+	niceness int
+}
+
 // startProcess runs the tierstore binary with its output appended to the log of name.
-func (c *Cluster) startProcess(s *state, name, group string, maxProcs int, arguments ...string) error {
+func (c *Cluster) startProcess(s *state, name, group string, share cpuShare, arguments ...string) error {
 	if err := os.MkdirAll(filepath.Dir(c.GetLogPath(name)), 0o700); err != nil {
 		return err
 	}
@@ -185,7 +192,7 @@ func (c *Cluster) startProcess(s *state, name, group string, maxProcs int, argum
 	command := exec.Command(c.binary, arguments...)
 	command.Dir, command.Stdout, command.Stderr = c.Directory, log, log
 	// A later duplicate wins, so the user's own GOMAXPROCS takes precedence.
-	command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", maxProcs)}, os.Environ()...)
+	command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", share.maxProcs)}, os.Environ()...)
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: s.findGroup(group)}
 	if !c.Detach {
 		command.SysProcAttr.Pdeathsig = syscall.SIGKILL
@@ -194,8 +201,11 @@ func (c *Cluster) startProcess(s *state, name, group string, maxProcs int, argum
 	results := make(chan error)
 	go func() {
 		// Pdeathsig fires when the parent thread exits, so keep it until the child has.
+		// The thread then ends with the goroutine, and its priority with it.
 		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
+		if share.niceness != 0 {
+			_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), share.niceness) // It fails if the priority is already lower.
+		}
 		if err := command.Start(); err != nil {
 			results <- err
 			return

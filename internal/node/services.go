@@ -29,7 +29,7 @@ func (n *Node) startServices() error {
 	if n.self.Metadata {
 		n.service, err = metadata.Start(metadata.Config{
 			Self: n.self.ID, Initial: founders, Directory: filepath.Join(n.config.DataDirectory, "metadata"), FS: n.fs,
-			Network: n.network, Logger: n.logger, Registerer: n.registry, Tuning: n.config.Metadata,
+			Network: n.network, Logger: n.logger, Registerer: n.registry, Tuning: n.config.Metadata.FitPartitions(founders),
 			InlineBudget: n.config.GetInlineBudget(), MemoryLimit: n.config.GetMemoryLimit(),
 		})
 		if err != nil {

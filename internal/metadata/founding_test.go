@@ -1,0 +1,24 @@
+package metadata
+
+import (
+	"testing"
+
+	"tierstore.example/tierstore/internal/cluster"
+)
+
+func TestFitPartitionsFollowsTheMedianSite(t *testing.T) {
+	for _, testCase := range []struct {
+		nodeCounts           [cluster.SiteCount]int
+		configured, expected int
+	}{{[3]int{3, 3, 3}, 0, 3}, {[3]int{15, 3, 3}, 0, 3}, {[3]int{15, 3, 15}, 0, 12}, {[3]int{15, 15, 15}, 5, 5}} {
+		founders := &cluster.Map{Nodes: []cluster.Node{{Site: 1}}}
+		for site, count := range testCase.nodeCounts {
+			for range count {
+				founders.Nodes = append(founders.Nodes, cluster.Node{Site: site, Metadata: true})
+			}
+		}
+		if actual := (Tuning{Partitions: testCase.configured}).FitPartitions(founders).Partitions; actual != testCase.expected {
+			t.Errorf("partitions for %v nodes with %d configured = %d, expected %d", testCase.nodeCounts, testCase.configured, actual, testCase.expected)
+		}
+	}
+}
