@@ -40,7 +40,7 @@ const (
 	flushInterval   = 5 * time.Second
 	logRetention    = 256 << 20
 	pageSize        = 2 << 20
-	segmentSize     = 32 << 20
+	segmentSize     = 16 << 20
 )
 
 var commitModes = map[string]replica.CommitMode{

@@ -3,7 +3,8 @@
 // A segment file is a sequence of frames, one per sync: a 4-byte length, the
 // frame's 4-byte file offset, an 8-byte XXH3 checksum, a format version byte and
 // an Update. The first frame of a segment repeats all state except entries, so
-// older segments can be deleted.
+// older segments can be dropped. Their files are reused, so the checksum has a
+// seed from the file's name, which no frame of an earlier use satisfies.
 package wal
 
 import (
@@ -12,6 +13,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
@@ -21,15 +24,29 @@ import (
 )
 
 const (
-	formatVersion   = 1
-	frameHeaderSize = 16
-	segmentFormat   = "%016x.log"
+	// Version 1 differs only in that its names have no seed, which makes it zero.
+	formatVersion, oldestFormatVersion = 2, 1
+	frameHeaderSize                    = 16
+	segmentSuffix                      = ".log"
+	spareSuffix                        = ".spare"
 )
 
 type segment struct {
-	number uint64
+	// name is the number and the seed in hexadecimal digits, with a hyphen between.
+	name         string
+	number, seed uint64
 	// lastIndexes holds, by group, the highest entry index in the segment.
 	lastIndexes map[int]uint64
+}
+
+// parseSegment returns the empty segment that name stands for.
+func parseSegment(name string) (parsed segment, err error) {
+	parsed = segment{name: name, lastIndexes: make(map[int]uint64)}
+	number, seed, hasSeed := strings.Cut(name, "-")
+	if parsed.number, err = strconv.ParseUint(number, 16, 64); err == nil && hasSeed {
+		parsed.seed, err = strconv.ParseUint(seed, 16, 64)
+	}
+	return parsed, err
 }
 
 func (s *segment) recordEntries(update *Update) {
@@ -46,8 +63,11 @@ type Log struct {
 	directory   string
 	segmentSize int
 	segments    []segment
-	file        vfs.File
-	fileSize    int
+	// spares holds the paths of dropped segments. Overwriting such a file changes
+	// no file system metadata, which halves the time of a sync.
+	spares   []string
+	file     vfs.File
+	fileSize int
 	// summary is the durable state without entries.
 	summary Update
 	buffer  []byte
@@ -71,12 +91,16 @@ func Open(fs vfs.FS, directory string, segmentSize int) (*Log, *Update, error) {
 	log := &Log{fs: fs, directory: directory, segmentSize: segmentSize}
 	state := new(Update)
 	for _, name := range names {
-		var number uint64
-		if _, err := fmt.Sscanf(name, segmentFormat, &number); err != nil {
+		if strings.HasSuffix(name, spareSuffix) {
+			log.spares = append(log.spares, fs.PathJoin(directory, name))
+		}
+		stem, isSegment := strings.CutSuffix(name, segmentSuffix)
+		current, err := parseSegment(stem)
+		if !isSegment || err != nil {
 			continue
 		}
-		if err := log.replaySegment(number, state); err != nil {
-			return nil, nil, fmt.Errorf("replay log segment %s: %w", log.getPath(number), err)
+		if err := log.replaySegment(current, state); err != nil {
+			return nil, nil, fmt.Errorf("replay log segment %s: %w", log.getPath(&current), err)
 		}
 	}
 	for index := range state.Groups {
@@ -88,12 +112,10 @@ func Open(fs vfs.FS, directory string, segmentSize int) (*Log, *Update, error) {
 	return log, state, nil
 }
 
-func (l *Log) getPath(number uint64) string {
-	return l.fs.PathJoin(l.directory, fmt.Sprintf(segmentFormat, number))
-}
+func (l *Log) getPath(s *segment) string { return l.fs.PathJoin(l.directory, s.name+segmentSuffix) }
 
 // readFrame returns the payload of the frame at offset, or nil unless it is intact.
-func readFrame(data []byte, offset int) []byte {
+func readFrame(data []byte, offset int, seed uint64) []byte {
 	if data = data[offset:]; len(data) <= frameHeaderSize || binary.LittleEndian.Uint32(data[4:]) != uint32(offset) {
 		return nil
 	}
@@ -102,7 +124,7 @@ func readFrame(data []byte, offset int) []byte {
 		return nil
 	}
 	payload := data[frameHeaderSize : frameHeaderSize+length]
-	if xxh3.Hash(payload) != binary.LittleEndian.Uint64(data[8:]) {
+	if xxh3.HashSeed(payload, seed) != binary.LittleEndian.Uint64(data[8:]) {
 		return nil
 	}
 	return payload
@@ -111,17 +133,17 @@ func readFrame(data []byte, offset int) []byte {
 // hasFrameAfter reports whether an intact frame starts after offset. It tries
 // every offset, because the length of a damaged frame is unreliable. A frame
 // that is embedded in an entry's data records another offset and is ignored.
-func hasFrameAfter(data []byte, offset int) bool {
+func hasFrameAfter(data []byte, offset int, seed uint64) bool {
 	for offset++; offset < len(data); offset++ {
-		if readFrame(data, offset) != nil {
+		if readFrame(data, offset, seed) != nil {
 			return true
 		}
 	}
 	return false
 }
 
-func (l *Log) replaySegment(number uint64, state *Update) error {
-	file, err := l.fs.Open(l.getPath(number))
+func (l *Log) replaySegment(current segment, state *Update) error {
+	file, err := l.fs.Open(l.getPath(&current))
 	if err != nil {
 		return err
 	}
@@ -130,17 +152,16 @@ func (l *Log) replaySegment(number uint64, state *Update) error {
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	current := segment{number: number, lastIndexes: make(map[int]uint64)}
 	for offset := 0; offset < len(data); {
-		payload := readFrame(data, offset)
+		payload := readFrame(data, offset, current.seed)
 		if payload == nil {
-			if hasFrameAfter(data, offset) {
+			if hasFrameAfter(data, offset, current.seed) {
 				return fmt.Errorf("frame at offset %d is damaged and is not the last: %w", offset, object.ErrCorrupt)
 			}
 			break
 		}
-		if payload[0] != formatVersion {
-			return fmt.Errorf("log has format version %d, and this release reads version %d", payload[0], formatVersion)
+		if payload[0] < oldestFormatVersion || payload[0] > formatVersion {
+			return fmt.Errorf("log has format version %d, and this release reads versions %d to %d", payload[0], oldestFormatVersion, formatVersion)
 		}
 		var update Update
 		if err := codec.Decode(payload[1:], &update); err != nil {
@@ -175,7 +196,7 @@ func (l *Log) writeFrame(update *Update) error {
 	frame := codec.Append(append(l.buffer[:0], header[:]...), update)
 	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeaderSize))
 	binary.LittleEndian.PutUint32(frame[4:], uint32(l.fileSize))
-	binary.LittleEndian.PutUint64(frame[8:], xxh3.Hash(frame[frameHeaderSize:]))
+	binary.LittleEndian.PutUint64(frame[8:], xxh3.HashSeed(frame[frameHeaderSize:], l.segments[len(l.segments)-1].seed))
 	l.buffer = frame
 	l.fileSize += len(frame)
 	if _, err := l.file.Write(frame); err != nil {
@@ -184,7 +205,8 @@ func (l *Log) writeFrame(update *Update) error {
 	return l.file.SyncData()
 }
 
-func (l *Log) startSegment() error {
+// startSegment starts the segment whose first update is by the process incarnation.
+func (l *Log) startSegment(incarnation uint64) (err error) {
 	if err := l.Close(); err != nil {
 		return err
 	}
@@ -192,33 +214,55 @@ func (l *Log) startSegment() error {
 	if len(l.segments) > 0 {
 		next.number = l.segments[len(l.segments)-1].number + 1
 	}
-	file, err := l.fs.Create(l.getPath(next.number), vfs.WriteCategoryUnspecified)
+	// The incarnation is random, so a stored value cannot imitate a frame.
+	next.seed = xxh3.HashSeed(binary.LittleEndian.AppendUint64(nil, next.number), incarnation)
+	next.name = fmt.Sprintf("%016x-%016x", next.number, next.seed)
+	var file vfs.File
+	if last := len(l.spares) - 1; last >= 0 {
+		file, err = l.fs.ReuseForWrite(l.spares[last], l.getPath(&next), vfs.WriteCategoryUnspecified)
+		l.spares = l.spares[:last]
+	} else {
+		file, err = l.fs.Create(l.getPath(&next), vfs.WriteCategoryUnspecified)
+	}
 	if err != nil {
 		return err
 	}
 	l.file, l.fileSize, l.segments = file, 0, append(l.segments, next)
-	if err := l.writeFrame(&l.summary); err != nil {
+	// Under its old name a reused file would be taken for a spare.
+	if err := SyncDirectory(l.fs, l.directory); err != nil {
 		return err
 	}
-	return SyncDirectory(l.fs, l.directory)
+	return l.writeFrame(&l.summary)
 }
 
-// removeSegments deletes the oldest segments whose entries are all truncated.
-func (l *Log) removeSegments() error {
-	for len(l.segments) > 1 {
-		for group, lastIndex := range l.segments[0].lastIndexes {
-			if base := l.summary.GetGroup(group).Base; base == nil || base.Index < lastIndex {
-				return nil
-			}
+func (l *Log) isTruncated(s *segment) bool {
+	for group, lastIndex := range s.lastIndexes {
+		if base := l.summary.GetGroup(group).Base; base == nil || base.Index < lastIndex {
+			return false
 		}
-		if err := l.fs.Remove(l.getPath(l.segments[0].number)); err != nil {
+	}
+	return true
+}
+
+// dropSegments turns the oldest segments whose entries are all truncated into
+// spares. It keeps no more spares than twice the segments, so an idle log is small.
+func (l *Log) dropSegments() error {
+	for len(l.segments) > 1 && l.isTruncated(&l.segments[0]) {
+		spare := l.fs.PathJoin(l.directory, l.segments[0].name+spareSuffix)
+		if err := l.fs.Rename(l.getPath(&l.segments[0]), spare); err != nil {
 			return err
 		}
 		// Recovery requires that the remaining segments have no gap.
 		if err := SyncDirectory(l.fs, l.directory); err != nil {
 			return err
 		}
-		l.segments = l.segments[1:]
+		l.segments, l.spares = l.segments[1:], append(l.spares, spare)
+	}
+	for len(l.spares) > 2*len(l.segments) {
+		if err := l.fs.Remove(l.spares[0]); err != nil {
+			return err
+		}
+		l.spares = l.spares[1:]
 	}
 	return nil
 }
@@ -226,7 +270,7 @@ func (l *Log) removeSegments() error {
 // Write makes update durable. After an error the log must be reopened.
 func (l *Log) Write(update *Update) (err error) {
 	if l.file == nil || l.fileSize >= l.segmentSize {
-		err = l.startSegment()
+		err = l.startSegment(update.Self.Incarnation)
 	}
 	if err == nil {
 		err = l.writeFrame(update)
@@ -234,7 +278,7 @@ func (l *Log) Write(update *Update) (err error) {
 	if err == nil {
 		l.segments[len(l.segments)-1].recordEntries(update)
 		l.summary.merge(update, false)
-		err = l.removeSegments()
+		err = l.dropSegments()
 	}
 	if err != nil {
 		return fmt.Errorf("write log %s: %w", l.directory, err)

@@ -46,7 +46,7 @@ func openLog(t testing.TB, fs vfs.FS, segmentSize int) (*Log, *Update) {
 }
 
 func readSegment(t testing.TB, log *Log) []byte {
-	file, err := log.fs.Open(log.getPath(1))
+	file, err := log.fs.Open(log.getPath(&log.segments[0]))
 	requireNoError(t, err)
 	data, err := io.ReadAll(file)
 	requireNoError(t, errors.Join(err, file.Close()))
@@ -66,7 +66,8 @@ func newSegment(t testing.TB, lastData []byte) (data []byte, lastOffset int) {
 // openSegment recovers a log whose only segment holds data.
 func openSegment(t testing.TB, data []byte) (*Log, *Update, error) {
 	empty, _ := openLog(t, vfs.NewMem(), 1<<20)
-	file, err := empty.fs.Create(empty.getPath(1), vfs.WriteCategoryUnspecified)
+	writeEntry(t, empty, 1, nil)
+	file, err := empty.fs.Create(empty.getPath(&empty.segments[0]), vfs.WriteCategoryUnspecified)
 	requireNoError(t, err)
 	_, err = file.Write(slices.Clone(data))
 	requireNoError(t, errors.Join(err, file.Close()))
@@ -109,12 +110,12 @@ func TestDamageBeforeLastFrameIsCorruption(t *testing.T) {
 }
 
 func TestMissingSegmentIsCorruption(t *testing.T) {
-	for number := range uint64(2) {
+	for number := range 2 {
 		log, _ := openLog(t, vfs.NewMem(), 1)
 		for index := range uint64(3) {
 			writeEntry(t, log, index+1, nil)
 		}
-		requireNoError(t, log.fs.Remove(log.getPath(number+1)))
+		requireNoError(t, log.fs.Remove(log.getPath(&log.segments[number])))
 		if _, _, err := Open(log.fs, testDirectory, 1); !errors.Is(err, object.ErrCorrupt) {
 			t.Fatalf("Open without segment %d = %v, expected ErrCorrupt", number+1, err)
 		}
@@ -125,9 +126,31 @@ func TestUnknownFormatIsRefusedAndIsNotCorruption(t *testing.T) {
 	data, lastOffset := newSegment(t, nil)
 	payloadOffset := lastOffset + frameHeaderSize
 	data[payloadOffset] = formatVersion + 1
-	binary.LittleEndian.PutUint64(data[payloadOffset-8:], xxh3.Hash(data[payloadOffset:]))
+	log, _, _ := openSegment(t, nil)
+	binary.LittleEndian.PutUint64(data[payloadOffset-8:], xxh3.HashSeed(data[payloadOffset:], log.segments[0].seed))
 	if _, _, err := openSegment(t, data); err == nil || errors.Is(err, object.ErrCorrupt) || !strings.Contains(err.Error(), "format version") {
 		t.Fatalf("Open = %v, expected a format version error", err)
+	}
+}
+
+func TestReusedSegmentHidesItsOldFrames(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	log, _ := openLog(t, fs, 400)
+	reusedCount := 0
+	// Frames of one size put an old frame exactly where the next one is expected.
+	for index := uint64(200); index < 300; index++ {
+		requireNoError(t, log.Write(&Update{Self: Disk{ID: 1, Sequence: index}, Groups: []GroupUpdate{{
+			Commit: index - 1, Base: &Base{Position: Position{Index: index - 1}}, Entries: []*raftpb.Entry{newEntry(index, 1, []byte("data"))},
+		}}}))
+		if info, err := log.file.Stat(); err == nil && info.Size() > int64(log.fileSize) {
+			reusedCount++
+		}
+		if _, state := openLog(t, fs.CrashClone(vfs.CrashCloneCfg{}), 400); state.Self.Sequence != index {
+			t.Fatalf("Open after write %d recovered write %d", index, state.Self.Sequence)
+		}
+	}
+	if reusedCount < 5 {
+		t.Fatalf("%d writes left old frames behind them, expected at least 5", reusedCount)
 	}
 }
 
