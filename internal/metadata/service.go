@@ -29,8 +29,9 @@ import (
 const (
 	methodReplicaMessage transport.Method = 1
 
-	restartDelay      = time.Second
-	leavePollInterval = 10 * time.Millisecond
+	restartDelay       = time.Second
+	leavePollInterval  = 10 * time.Millisecond
+	maxIdleWorkerCount = 8
 )
 
 // Config configures a Service.
@@ -75,9 +76,10 @@ func Start(config Config) (*Service, error) {
 	if err := wal.SyncDirectory(config.FS, config.FS.PathDir(config.Directory)); err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithCancel(context.Background())
 	s := &Service{
 		config:      config,
-		environment: &environment{network: config.Network, wakeups: make(chan struct{}, 1)},
+		environment: &environment{network: config.Network, wakeups: make(chan struct{}, 1), idleWorkers: make(chan func()), stopped: ctx.Done()},
 		stores: &pebbleStores{
 			fs: config.FS, directory: config.Directory, logger: config.Logger,
 			cache: pebble.NewCache(memoryLimit / 8),
@@ -90,6 +92,7 @@ func Start(config Config) (*Service, error) {
 		config.Registerer.MustRegister(s.restartCount)
 	}
 	if err := s.openReplica(); err != nil {
+		cancel()
 		s.stores.cache.Unref()
 		return nil, fmt.Errorf("open metadata replica in %s: %w", config.Directory, err)
 	}
@@ -98,7 +101,6 @@ func Start(config Config) (*Service, error) {
 			current.Receive(request.From, request.Payload)
 		}
 	})
-	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() { s.superviseReplica(ctx) })
 	s.stop = sync.OnceFunc(func() {
@@ -222,6 +224,10 @@ func (s *Service) runTicks(ctx context.Context, current *replica.Replica) error 
 type environment struct {
 	network *transport.Network
 	wakeups chan struct{}
+	// idleWorkers hands work to a goroutine whose stack has already grown.
+	idleWorkers     chan func()
+	idleWorkerCount atomic.Int32
+	stopped         <-chan struct{}
 }
 
 var laneClasses = [...]transport.Class{
@@ -236,7 +242,26 @@ func (e *environment) Send(to cluster.NodeID, lane replica.Lane, message codec.M
 	e.network.Send(to, laneClasses[lane], methodReplicaMessage, message)
 }
 
-func (*environment) Spawn(work func()) { go work() }
+func (e *environment) Spawn(work func()) {
+	select {
+	case e.idleWorkers <- work:
+	default:
+		go e.runWorker(work)
+	}
+}
+
+func (e *environment) runWorker(work func()) {
+	for work != nil {
+		work()
+		if work = nil; e.idleWorkerCount.Add(1) <= maxIdleWorkerCount {
+			select {
+			case work = <-e.idleWorkers:
+			case <-e.stopped:
+			}
+		}
+		e.idleWorkerCount.Add(-1)
+	}
+}
 
 func (e *environment) Wake() {
 	select {
