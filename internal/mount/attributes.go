@@ -127,17 +127,11 @@ func (fs *fileSystem) setAttributes(r *request) error {
 	if err != nil {
 		return err
 	}
-	var wasSearchable bool
 	found, err := subject.update(r, func(current *entry) (change, error) {
-		wasSearchable = isDirectoryKey(current.key) && current.getMode()&0o111 == 0o111
 		return getRequestedChange(&r.Caller, input, current)
 	})
 	if err != nil {
 		return err
-	}
-	if wasSearchable && found.getMode()&0o111 != 0o111 && subject.node.tree == tree(fs.volume) {
-		// Other mounts may use the old mode for one directoryMaxAge; the rest is slack.
-		_ = sleep(r.GetContext(), 2*directoryMaxAge, nil)
 	}
 	fillAttributes(&fusedevice.AddOutput[fuse.AttrOut](r).Attr, &found)
 	return nil

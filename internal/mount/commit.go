@@ -116,7 +116,7 @@ func (f *file) submitPendingDraft(w waiter) error {
 			return err
 		}
 		if f.draft.isReplacement() {
-			current, err := v.fetch(w, key, 0)
+			current, err := v.fetch(w, key)
 			if err == nil && current.Exists() {
 				err, info.FileID = checkOpen(&f.opener, key, &current.Info, unix.O_WRONLY), current.FileID
 			}

@@ -37,7 +37,7 @@ func (fs *fileSystem) openFile(r *request) error {
 	if err != nil {
 		return err
 	}
-	opened, found, err := n.tree.open(r, key, flags, fs.nodes.takeLookupTime(n, r.Pid))
+	opened, found, err := n.tree.open(r, key, flags)
 	if err != nil {
 		return staleIfAbsent(err)
 	}

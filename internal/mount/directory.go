@@ -32,7 +32,7 @@ func (fs *fileSystem) openDirectory(r *request) error {
 	if err != nil {
 		return err
 	}
-	found, err := n.tree.getInfo(r, key, 0)
+	found, err := n.tree.getDirectory(r, key)
 	if err == nil {
 		err = checkAccess(&r.Caller, key, &found.Info, unix.R_OK)
 	}

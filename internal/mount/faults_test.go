@@ -12,6 +12,7 @@ import (
 
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/client/clienttest"
+	"tierstore.example/tierstore/internal/object"
 )
 
 func TestErrnoTable(t *testing.T) {
@@ -42,7 +43,7 @@ func TestUnavailableStoreGivesErrorsAndNoCachedAnswers(t *testing.T) {
 	for node := range 3 {
 		cluster.SetServing(node, false)
 	}
-	time.Sleep(directoryMaxAge)
+	time.Sleep(object.MaxValidity)
 	expectErrno(t, "read", getError(readAt(reader, 0, 100)), unix.EHOSTUNREACH)
 	expectErrno(t, "stat", getError(os.Stat(m.getPath("f"))), unix.EHOSTUNREACH)
 	expectErrno(t, "fsync", writer.Sync(), unix.EHOSTUNREACH)

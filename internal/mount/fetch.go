@@ -3,6 +3,7 @@ package mount
 import (
 	"errors"
 	"hash/maphash"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,13 +21,16 @@ const (
 	snapshotSlotCount = 4096
 )
 
-// snapshot is the immutable result of reading one key.
+// snapshot is the result of reading one key. Object does not change.
 type snapshot struct {
 	client.Object
-	// sentAt is a clock time before the request was sent.
-	sentAt time.Duration
+	// receivedAt is a clock time.
+	receivedAt time.Duration
 	// isPinned says that Object can back a client.Reader.
 	isPinned bool
+	// These belong to the refresher.
+	lookupCount  atomic.Int32
+	isRefreshing atomic.Bool
 }
 
 // hasContent reports whether the bytes are readable without another lookup.
@@ -46,18 +50,19 @@ func (v *volume) getRecent(key string) *snapshot {
 	return nil
 }
 
-// isFresh reports whether recent is under its read lease (I4), or is younger
-// than a maxAge that the caller accepts.
-func (v *volume) isFresh(recent *snapshot, maxAge time.Duration) bool {
-	maxAge = max(maxAge, v.readLease)
-	return recent != nil && maxAge > 0 && clock.Now()-recent.sentAt < maxAge
+// isFresh reports whether s, which may be nil, is still the current version (I4).
+func (s *snapshot) isFresh() bool { return s != nil && s.IsFresh() }
+
+// isYoungerThan is for callers whose commit validates the result.
+func (s *snapshot) isYoungerThan(maxAge time.Duration) bool {
+	return s != nil && maxAge > 0 && clock.Now()-s.receivedAt < maxAge
 }
 
 // remember stores a result. It keeps the content that recent has of that version.
-func (v *volume) remember(key string, result client.Object, recent *snapshot, sentAt time.Duration, isPinned bool) *snapshot {
-	current := &snapshot{Object: result, sentAt: sentAt, isPinned: isPinned}
+func (v *volume) remember(key string, result *client.Object, recent *snapshot, isPinned bool) *snapshot {
+	current := &snapshot{Object: *result, receivedAt: clock.Now(), isPinned: isPinned}
 	if recent != nil && recent.Version == result.Version && recent.isComplete() {
-		current.Object, current.isPinned = recent.Object, recent.isPinned
+		current.Object, current.isPinned, current.ValidUntil = recent.Object, recent.isPinned, result.ValidUntil
 	}
 	current.Key = key
 	v.snapshots[v.getSlotIndex(key)].Store(current)
@@ -76,11 +81,10 @@ func (v *volume) getStoredKey(key string) string {
 	return key
 }
 
-// fetch returns the state of key, which may be absent. With maxAge zero it is
-// linearizable.
-func (v *volume) fetch(w waiter, key string, maxAge time.Duration) (*snapshot, error) {
+// fetch returns the current state of key, which may be absent.
+func (v *volume) fetch(w waiter, key string) (*snapshot, error) {
 	recent := v.getRecent(key)
-	if v.isFresh(recent, maxAge) {
+	if recent.isFresh() {
 		return recent, nil
 	}
 	return v.read(w, key, client.ReadRequest{}, recent)
@@ -90,7 +94,7 @@ func (v *volume) fetch(w waiter, key string, maxAge time.Duration) (*snapshot, e
 // the layout of a large one. known is a version that the caller holds, or nil.
 func (v *volume) fetchContent(w waiter, key string, known *snapshot) (*snapshot, error) {
 	recent := v.getRecent(key)
-	if v.isFresh(recent, 0) {
+	if recent.isFresh() {
 		if known != nil && known.Version == recent.Version && known.Key == key && known.hasContent() {
 			return known, nil
 		}
@@ -117,53 +121,76 @@ func (v *volume) fetchContent(w waiter, key string, known *snapshot) (*snapshot,
 }
 
 func (v *volume) read(w waiter, key string, read client.ReadRequest, recent *snapshot) (*snapshot, error) {
-	ctx := w.GetContext()
-	read.Key = v.getStoredKey(key)
+	read.Key, read.NeedsValidity = v.getStoredKey(key), true
 	v.readCount.Add(1)
-	sentAt := clock.Now()
-	result, err := v.client.Read(ctx, read)
-	if errors.Is(err, client.ErrNotFound) {
-		result = client.Object{}
-	} else if err != nil {
+	result, err := v.client.Read(w.GetContext(), read)
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return nil, err
 	}
-	return v.remember(key, result, recent, sentAt, read.Pin && !result.IsUnchanged), nil
+	return v.remember(key, &result, recent, read.Pin && !result.IsUnchanged), nil
+}
+
+// newPrefetch returns the read of a lookup. The content saves the open that
+// usually follows a round trip.
+func (v *volume) newPrefetch(key string, recent *snapshot) client.ReadRequest {
+	read := client.ReadRequest{Key: v.getStoredKey(key), NeedsValidity: true}
+	if !isDirectoryKey(key) {
+		read.Length, read.IsOptional = maxPrefetchSize, true
+	}
+	if recent != nil && recent.isComplete() {
+		read.KnownVersion = recent.Version
+	}
+	return read
+}
+
+// prefetchAll reads keys in one round trip.
+func (v *volume) prefetchAll(w waiter, keys ...string) ([]*snapshot, error) {
+	snapshots, reads := make([]*snapshot, len(keys)), make([]client.ReadRequest, len(keys))
+	for index, key := range keys {
+		snapshots[index] = v.getRecent(key)
+		reads[index] = v.newPrefetch(key, snapshots[index])
+	}
+	v.readCount.Add(1)
+	results, err := v.client.ReadMany(w.GetContext(), reads...)
+	for index := range results {
+		snapshots[index] = v.remember(keys[index], &results[index], snapshots[index], false)
+	}
+	return snapshots, err
 }
 
 // fetchPath returns the file at path, or else the directory, or ENOENT. A file
 // hides a directory of the same name. A directory may be up to maxDirectoryAge old.
 func (v *volume) fetchPath(r *request, path string, isProbablyFile bool, maxDirectoryAge time.Duration) (*snapshot, error) {
-	recent := v.getRecent(path)
-	// The content saves the open that usually follows a round trip.
-	read := client.ReadRequest{Key: path, Length: maxPrefetchSize, IsOptional: true}
-	if recent != nil && recent.isComplete() {
-		read.KnownVersion = recent.Version
-	}
-	if isFresh := v.isFresh(recent, 0); isFresh || isProbablyFile {
-		var err error
-		if !isFresh {
-			recent, err = v.read(r, path, read, recent)
-		}
-		if err != nil || recent.Exists() {
-			return recent, err
-		}
-		return requireExisting(v.fetch(r, path+"/", 0))
-	}
-	directoryKey := path + "/"
-	if directory := v.getRecent(directoryKey); maxDirectoryAge > 0 && v.isFresh(directory, maxDirectoryAge) && directory.Exists() {
-		return directory, nil
-	}
-	ctx := r.GetContext()
-	v.readCount.Add(1)
-	sentAt := clock.Now()
-	results, err := v.client.ReadMany(ctx, read, client.ReadRequest{Key: directoryKey})
-	if err != nil {
-		return nil, err
-	}
-	if file := v.remember(path, results[0], recent, sentAt, false); file.Exists() {
+	file := v.getRecent(path)
+	isFileKnown := file.isFresh()
+	if isFileKnown && file.Exists() {
+		v.fileRefresher.noteLookup(file)
 		return file, nil
 	}
-	return requireExisting(v.remember(directoryKey, results[1], nil, sentAt, false), nil)
+	if isProbablyFile && !isFileKnown {
+		var err error
+		if file, err = v.read(r, path, v.newPrefetch(path, file), file); err != nil || file.Exists() {
+			return file, err
+		}
+		return requireExisting(v.fetch(r, path+"/"))
+	}
+	directory := v.getRecent(path + "/")
+	if isFileKnown && directory.isFresh() {
+		if directory.Exists() {
+			v.directoryRefresher.noteLookup(file)
+			v.directoryRefresher.noteLookup(directory)
+		}
+		return requireExisting(directory, nil)
+	} else if directory.isYoungerThan(maxDirectoryAge) && directory.Exists() {
+		return directory, nil
+	}
+	results, err := v.prefetchAll(r, path+"/", path)
+	if err != nil {
+		return nil, err
+	} else if results[1].Exists() {
+		return results[1], nil
+	}
+	return requireExisting(results[0], nil)
 }
 
 func requireExisting(result *snapshot, err error) (*snapshot, error) {

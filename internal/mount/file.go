@@ -169,7 +169,7 @@ func (f *file) resolve(w waiter, fetch func(key string) (*snapshot, error)) (*sn
 }
 
 func (f *file) resolveInfo(w waiter) (*snapshot, bool, error) {
-	return f.resolve(w, func(key string) (*snapshot, error) { return f.volume.fetch(w, key, 0) })
+	return f.resolve(w, func(key string) (*snapshot, error) { return f.volume.fetch(w, key) })
 }
 
 // relocateFile enters f in v.files, unless another file is there. It requires v.mutex.
@@ -198,7 +198,7 @@ func (f *file) joinExisting(w waiter) error {
 		return nil
 	}
 	key, _ := f.getLocation()
-	current, err := f.volume.fetch(w, key, 0)
+	current, err := f.volume.fetch(w, key)
 	if err != nil || !current.Exists() {
 		return err
 	}

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/object"
 )
 
 func TestOpenStatAndReadAreFresh(t *testing.T) {
@@ -50,7 +52,7 @@ func TestOpenSharesRoundTripOfItsLookup(t *testing.T) {
 	// The minimum excludes the rounds in which the directory's mode is read again.
 	requestCount, readCount := math.MaxInt, math.MaxInt
 	for range 20 {
-		time.Sleep(2 * directoryMaxAge)
+		time.Sleep(object.MaxValidity)
 		before := b.getStatistics()
 		opened := b.open("f", unix.O_RDONLY)
 		expectRead(t, opened, 0, 100, "content\n")

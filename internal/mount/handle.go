@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -92,21 +91,19 @@ func (v *volume) create(r *request, key string, attributes client.Attributes, fl
 	return v.openCommitted(r, &snapshot{Object: client.Object{Key: key, Info: created.Info}}, flags)
 }
 
-func (v *volume) open(r *request, key string, flags uint32, calledAt time.Duration) (descriptor, entry, error) {
+func (v *volume) open(r *request, key string, flags uint32) (descriptor, entry, error) {
 	pending, isTruncating := v.findPendingFile(key), flags&unix.O_TRUNC != 0
 	if pending != nil && !isTruncating && pending.isVisibleTo(r.Pid) {
 		if h, err := v.joinPendingFile(r, key, pending, flags); h != nil || err != nil {
 			return h, v.newEntry(key, pending.getPublishedInfo()), err
 		}
 	}
+	var current *snapshot
 	var err error
-	current, needsContent := v.getRecent(key), isReadable(flags) && !isTruncating
-	switch {
-	case calledAt != 0 && current != nil && current.sentAt >= calledAt && current.Exists() && (current.isComplete() || !needsContent):
-	case needsContent:
+	if isReadable(flags) && !isTruncating {
 		current, err = v.fetchContent(r, key, nil)
-	default:
-		current, err = v.fetch(r, key, 0)
+	} else {
+		current, err = v.fetch(r, key)
 	}
 	if err != nil {
 		return nil, entry{}, err

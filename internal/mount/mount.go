@@ -117,10 +117,11 @@ func serve(config Config, device, journal *os.File) (*mounted, error) {
 	v := &volume{
 		ctx: ctx, client: config.Client, logger: config.Logger,
 		prefix: string(config.scope.Prefix), accessPrefix: string(config.scope.AccessPrefix),
-		timeout: config.Timeout, readLease: object.ReadLease, hashSeed: maphash.MakeSeed(),
+		timeout: config.Timeout, hashSeed: maphash.MakeSeed(),
 		files: make(map[fileLocation]*file), pendingFiles: make(map[string][]*file),
 	}
 	v.locks = newLockManager(v)
+	v.fileRefresher, v.directoryRefresher = startRefresher(v, minFileLookupCount), startRefresher(v, minDirectoryLookupCount)
 	fs := &fileSystem{volume: v, transactions: newTransactionDirectory(v), nodes: newNodeTable(v), isReadOnly: config.scope.IsReadOnly}
 	var err error
 	if journal != nil {

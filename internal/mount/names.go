@@ -11,24 +11,15 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/client"
-	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/mount/fusedevice"
 	"tierstore.example/tierstore/internal/object"
 )
 
 const (
-	// directoryMaxAge is how long this process reuses a directory's mode. A call
-	// that withdraws search permission outlasts it.
-	directoryMaxAge = 8 * time.Millisecond
-	// kernelTickAllowance covers the rounding of a timeout to timer ticks.
-	kernelTickAllowance = 12 * time.Millisecond
 	// localEntryTimeout is for /.txn and the names in a transaction, which only
 	// this mount changes.
 	localEntryTimeout = time.Minute
-	// superuserModeAge is the accepted age of a directory's mode when the caller
-	// is exempt from it.
-	superuserModeAge = time.Second
-	maxNameLength    = 255
+	maxNameLength     = 255
 	// deviceAttribute holds the device number of a device file.
 	deviceAttribute = "tierstore.device"
 )
@@ -45,13 +36,12 @@ func cutName(payload []byte) (string, []byte) {
 
 // location is a name in a directory that the caller may search.
 type location struct {
-	parent    *node
+	parent *node
+	// directory is zero if no permission depends on it.
 	directory entry
 	name      string
 	// path is the key that a file of this name has.
 	path string
-	// arrivedAt is a clock time before the name is read.
-	arrivedAt time.Duration
 }
 
 // isReserved reports whether path is in the root and stands for no object.
@@ -66,13 +56,12 @@ func (fs *fileSystem) locate(r *request, parentID uint64, name string, access ui
 	if err != nil {
 		return location{}, err
 	}
-	maxAge := directoryMaxAge
-	if r.Uid == 0 && access == unix.X_OK {
-		maxAge = superuserModeAge
-	}
-	directory, err := parent.tree.getInfo(r, key, maxAge)
-	if err == nil {
-		err = checkAccess(&r.Caller, key, &directory.Info, access)
+	var directory entry
+	// The superuser may search any directory, and one that is gone has no entries.
+	if r.Uid != 0 || access != unix.X_OK || parent.tree != tree(fs.volume) {
+		if directory, err = parent.tree.getDirectory(r, key); err == nil {
+			err = checkAccess(&r.Caller, key, &directory.Info, access)
+		}
 	}
 	path := key + name
 	switch {
@@ -82,7 +71,7 @@ func (fs *fileSystem) locate(r *request, parentID uint64, name string, access ui
 	case access&unix.W_OK != 0 && fs.isReserved(parent.tree, path):
 		err = unix.EPERM
 	}
-	return location{parent, directory, name, path, clock.Now()}, err
+	return location{parent, directory, name, path}, err
 }
 
 func (fs *fileSystem) find(r *request, at *location, isProbablyFile bool) (entry, error) {
@@ -114,17 +103,15 @@ func (fs *fileSystem) lookup(r *request) error {
 // addEntry replies with found. A name in the volume gets no timeout: one would
 // start when the reply arrives, so a paused mount could extend it at will.
 func (fs *fileSystem) addEntry(r *request, at *location, found *entry) *node {
-	var timeout time.Duration
-	switch {
-	case at.directory.getMode()&0o111 != 0o111:
-		// A cached name would bypass the check of search permission.
-	case found.tree != tree(fs.volume) && at.parent.id != rootNodeID:
-		timeout = localEntryTimeout
-	}
-	n := fs.nodes.addLookup(at, found, timeout, r.Pid)
+	// A cached name in a view would bypass the check of search permission. The
+	// view's root repeats the check of the volume's root, which .txn bypasses.
+	isCached := found.tree == tree(fs.transactions) || found.tree != tree(fs.volume) && at.directory.getMode()&0o111 == 0o111
+	n := fs.nodes.addLookup(at, found, isCached)
 	output := fusedevice.AddOutput[fuse.EntryOut](r)
 	output.NodeId = n.id
-	output.SetEntryTimeout(timeout)
+	if isCached {
+		output.SetEntryTimeout(localEntryTimeout)
+	}
 	fillAttributes(&output.Attr, found)
 	return n
 }
@@ -257,11 +244,7 @@ func (fs *fileSystem) rename(r *request) error {
 		if from.parent.tree != to.parent.tree {
 			return unix.EXDEV
 		}
-		err = fs.moveEntry(r, &from, &to, flags != 0)
-		if errors.Is(err, client.ErrConflict) {
-			fs.volume.forget(to.directory.key)
-		}
-		return err
+		return fs.moveEntry(r, &from, &to, flags != 0)
 	})
 }
 

@@ -5,13 +5,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/client"
-	"tierstore.example/tierstore/internal/clock"
 )
 
 const rootNodeID = fuse.FUSE_ROOT_ID
@@ -32,13 +30,8 @@ type node struct {
 	children    map[string]*node
 	lookupCount uint64
 	openFiles   []*openFile
-	// cachedUntil is the clock time after which a path cannot reach the node
-	// without a new lookup.
-	cachedUntil time.Duration
-	// lookedUpAt is when the latest lookup arrived. lookupThreadID is its caller
-	// if the kernel did not cache the name, and otherwise zero.
-	lookedUpAt     time.Duration
-	lookupThreadID uint32
+	// isCached says that a path can reach the node without a new lookup.
+	isCached bool
 	// The identity and size that the kernel was last told.
 	fileID     uint64
 	generation client.Version
@@ -124,9 +117,8 @@ func (n *node) isReusableFor(found *entry) bool {
 }
 
 // addLookup counts one reference of the kernel to found, and returns the node.
-// If the name has no timeout, the thread's next open can use this lookup's result.
-func (t *nodeTable) addLookup(at *location, found *entry, timeout time.Duration, threadID uint32) *node {
-	parent, name, now := at.parent, at.name, clock.Now()
+func (t *nodeTable) addLookup(at *location, found *entry, isCached bool) *node {
+	parent, name := at.parent, at.name
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	n := parent.children[name]
@@ -140,27 +132,8 @@ func (t *nodeTable) addLookup(at *location, found *entry, timeout time.Duration,
 		t.journal.recordNode(t, n)
 	}
 	n.lookupCount++
-	n.lookupThreadID = 0
-	if n.fileType == unix.S_IFREG && timeout == 0 && now > n.cachedUntil {
-		n.lookupThreadID = threadID
-	}
-	if timeout > 0 {
-		n.cachedUntil = now + timeout + kernelTickAllowance
-	}
-	n.lookedUpAt, n.fileID, n.generation, n.size = at.arrivedAt, found.FileID, found.Generation, found.Size
+	n.isCached, n.fileID, n.generation, n.size = n.isCached || isCached, found.FileID, found.Generation, found.Size
 	return n
-}
-
-// takeLookupTime returns the arrival of the lookup that began the thread's open, or
-// zero. A name that the kernel has not cached is looked up by every open.
-func (t *nodeTable) takeLookupTime(n *node, threadID uint32) time.Duration {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if threadID == 0 || threadID != n.lookupThreadID {
-		return 0
-	}
-	n.lookupThreadID = 0
-	return n.lookedUpAt
 }
 
 func (t *nodeTable) forget(id, count uint64) {
@@ -207,7 +180,7 @@ func (t *nodeTable) updateKeys(n *node) {
 func (t *nodeTable) findDescriptor(n *node, threadID uint32) *openFile {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if len(n.openFiles) == 0 || n.parent != nil && clock.Now() < n.cachedUntil {
+	if len(n.openFiles) == 0 || n.parent != nil && n.isCached {
 		return nil
 	}
 	for _, open := range slices.Backward(n.openFiles) {
@@ -253,7 +226,6 @@ func (t *nodeTable) addFile(n *node, opened descriptor, found *entry, flags uint
 		return 0, unix.ESTALE
 	}
 	t.lastID++
-	n.lookupThreadID = 0
 	open := &openFile{descriptor: opened, id: t.lastID, node: n, flags: flags}
 	if len(n.openFiles) == 0 {
 		n.fileID, n.generation = found.FileID, found.Generation

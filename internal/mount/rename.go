@@ -206,7 +206,7 @@ func (v *volume) commitOpenFiles(r *request, source *entry) error {
 	if len(files) == 0 || isDirectoryKey(source.key) {
 		return nil
 	}
-	current, err := v.fetch(r, source.key, 0)
+	current, err := v.fetch(r, source.key)
 	if err != nil {
 		return err
 	}

@@ -42,12 +42,12 @@ func (d *transactionDirectory) lookup(r *request, name string, _ bool) (entry, e
 	return entry{}, unix.ENOENT
 }
 
-func (d *transactionDirectory) getInfo(*request, string, time.Duration) (entry, error) {
+func (d *transactionDirectory) getDirectory(*request, string) (entry, error) {
 	return entry{tree: d, Info: d.info}, nil
 }
 
 func (d *transactionDirectory) stat(r *request, key string) (entry, error) {
-	return d.getInfo(r, key, 0)
+	return d.getDirectory(r, key)
 }
 
 func (d *transactionDirectory) list(*request, string, string, int) (result listing, _ error) {
@@ -103,7 +103,7 @@ func (d *transactionDirectory) removeIdleViews() {
 	}
 }
 
-func (*transactionDirectory) open(*request, string, uint32, time.Duration) (descriptor, entry, error) {
+func (*transactionDirectory) open(*request, string, uint32) (descriptor, entry, error) {
 	return nil, entry{}, unix.EPERM
 }
 

@@ -48,14 +48,12 @@ type tree interface {
 	// lookup returns the file at path, or else the directory. isProbablyFile
 	// selects the cheapest requests and changes no result.
 	lookup(r *request, path string, isProbablyFile bool) (entry, error)
-	// getInfo is for permission checks and may be up to maxAge old.
-	getInfo(r *request, key string, maxAge time.Duration) (entry, error)
+	// getDirectory is for permission checks.
+	getDirectory(r *request, key string) (entry, error)
 	// stat returns attributes that the caller will see.
 	stat(r *request, key string) (entry, error)
 	list(r *request, key, after string, limit int) (listing, error)
-	// open may use a result that was requested after calledAt, a clock time
-	// inside the caller's system call. Zero means unknown.
-	open(r *request, key string, flags uint32, calledAt time.Duration) (descriptor, entry, error)
+	open(r *request, key string, flags uint32) (descriptor, entry, error)
 	// create opens a file that was absent at its lookup.
 	create(r *request, key string, attributes client.Attributes, flags uint32) (descriptor, entry, error)
 	// add creates an object, or returns EEXIST.

@@ -14,8 +14,13 @@ import (
 	"tierstore.example/tierstore/internal/object"
 )
 
-// maxViewObjects bounds the keys that one transaction touches.
-const maxViewObjects = client.MaxOperationCount / 2
+const (
+	// maxViewObjects bounds the keys that one transaction touches.
+	maxViewObjects = client.MaxOperationCount / 2
+	// maxViewDirectoryAge is the age of a result from which a view may take that
+	// a directory exists. The commit validates it.
+	maxViewDirectoryAge = 8 * time.Millisecond
+)
 
 // viewObject is what a transaction has observed of one key and done to it.
 type viewObject struct {
@@ -123,7 +128,7 @@ func (t *view) getObject(r *request, key string) (*viewObject, error) {
 	if observed := t.objects[key]; observed != nil {
 		return observed, nil
 	}
-	current, err := t.volume.fetch(r, key, 0)
+	current, err := t.volume.fetch(r, key)
 	if err != nil {
 		return nil, err
 	}
@@ -160,8 +165,7 @@ func (t *view) lookup(r *request, path string, isProbablyFile bool) (entry, erro
 		}
 	}
 	if t.objects[path] == nil && t.objects[path+"/"] == nil {
-		// The commit validates the result, so a directory need not be fresh.
-		current, err := t.volume.fetchPath(r, path, isProbablyFile, directoryMaxAge)
+		current, err := t.volume.fetchPath(r, path, isProbablyFile, maxViewDirectoryAge)
 		if err == nil {
 			_, err = t.observe(current.Key, current.Info)
 		} else if errors.Is(err, unix.ENOENT) {
@@ -186,9 +190,9 @@ func (t *view) lookup(r *request, path string, isProbablyFile bool) (entry, erro
 	return t.newEntry(observed), nil
 }
 
-func (t *view) getInfo(r *request, key string, maxAge time.Duration) (entry, error) {
+func (t *view) getDirectory(r *request, key string) (entry, error) {
 	if key == t.volume.prefix {
-		root, err := t.volume.getInfo(r, key, max(maxAge, directoryMaxAge))
+		root, err := t.volume.getDirectory(r, key)
 		root.tree = t
 		return root, err
 	}

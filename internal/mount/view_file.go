@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -42,7 +41,7 @@ type viewFile struct {
 	created *client.Info
 }
 
-func (t *view) open(r *request, key string, flags uint32, _ time.Duration) (descriptor, entry, error) {
+func (t *view) open(r *request, key string, flags uint32) (descriptor, entry, error) {
 	if t.isControlKey(key) {
 		return &controlFile{bufferedDescriptor{t, key}}, t.getControlEntry(), nil
 	}

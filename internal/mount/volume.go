@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/client"
-	"tierstore.example/tierstore/internal/clock"
 )
 
 // fileLocation identifies an open file. The FileID alone does not, because a
@@ -32,11 +31,13 @@ type volume struct {
 	logger *slog.Logger
 	// prefix confines the volume; accessPrefix confines the credential.
 	prefix, accessPrefix string
-	timeout, readLease   time.Duration
+	timeout              time.Duration
 	locks                *lockManager
 	hashSeed             maphash.Seed
 	snapshots            [snapshotSlotCount]atomic.Pointer[snapshot]
-	dirtyMemory          atomic.Int64
+	// A file that is being written delays its batch, so directories have their own.
+	fileRefresher, directoryRefresher *refresher
+	dirtyMemory                       atomic.Int64
 	// readCount counts the round trips of lookups and small reads.
 	readCount, commitCount atomic.Uint64
 
@@ -85,16 +86,15 @@ func (v *volume) lookup(r *request, path string, isProbablyFile bool) (entry, er
 	return v.newEntry(result.Key, result.Info), nil
 }
 
-func (v *volume) getInfo(r *request, key string, maxAge time.Duration) (entry, error) {
-	if !isDirectoryKey(key) {
-		return v.stat(r, key)
-	}
-	result, err := v.fetch(r, key, maxAge)
-	if err == nil && !result.Exists() && key != v.prefix && maxAge > 0 {
-		result, err = v.fetch(r, key, 0)
-	}
-	if err != nil {
-		return entry{}, err
+func (v *volume) getDirectory(r *request, key string) (entry, error) {
+	result := v.getRecent(key)
+	if result.isFresh() {
+		v.directoryRefresher.noteLookup(result)
+	} else {
+		var err error
+		if result, err = v.fetch(r, key); err != nil {
+			return entry{}, err
+		}
 	}
 	if !result.Exists() && key != v.prefix {
 		return entry{}, unix.ENOENT
@@ -109,7 +109,7 @@ func (v *volume) findFile(r *request, key string) (*snapshot, *file, error) {
 	if pending != nil && pending.isVisibleTo(r.Pid) {
 		return nil, pending, nil
 	}
-	result, err := requireExisting(v.fetch(r, key, 0))
+	result, err := requireExisting(v.fetch(r, key))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -124,7 +124,7 @@ func (v *volume) findOpenFile(key string, fileID uint64) *file {
 
 func (v *volume) stat(r *request, key string) (entry, error) {
 	if isDirectoryKey(key) {
-		return v.getInfo(r, key, 0)
+		return v.getDirectory(r, key)
 	}
 	result, open, err := v.findFile(r, key)
 	if err != nil {
@@ -211,10 +211,6 @@ func (v *volume) add(r *request, key string, attributes client.Attributes, conte
 		return entry{}, err
 	}
 	info.Version, info.Generation, info.Size = result.Version, result.Version, int64(len(content))
-	if isDirectoryKey(key) {
-		// This serves permission checks only: it is already past any read lease.
-		v.remember(key, client.Object{Info: info}, nil, clock.Now()-v.readLease, false)
-	}
 	return v.newEntry(key, info), nil
 }
 
@@ -238,7 +234,7 @@ func (v *volume) update(r *request, key string, edit editor) (entry, error) {
 
 // updateClosed commits a change of an object that is not open on this mount.
 func (v *volume) updateClosed(r *request, key string, edit editor) (entry, error) {
-	current, err := v.getInfo(r, key, 0)
+	current, err := v.stat(r, key)
 	if err != nil {
 		return entry{}, err
 	}
