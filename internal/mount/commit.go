@@ -99,7 +99,7 @@ func (f *file) submitPendingDraft(w waiter) error {
 	f.draft.attributes.Mode, f.draft.attributes.UID, f.draft.attributes.GID = owner.Mode, owner.UID, owner.GID
 	var result client.CommitResult
 	var err error
-	isAbsent := f.isNew || v.isTemporaryKey(key)
+	isAbsent := f.isNew || isTemporaryKey(key)
 	for {
 		if isAbsent {
 			result, err = f.submit(w, key, &info, client.IfAbsent(key+"/"), client.IfAbsent(key))

@@ -47,8 +47,11 @@ type file struct {
 	// isShared says that other descriptors may use a pending file without waiting,
 	// and isInherited that another process has had its descriptor.
 	isShared, isInherited bool
-	// isTemporary says that the file was unlinked on this mount.
+	// isTemporary says that the file was unlinked before its first commit.
 	isTemporary bool
+	// isHeld says that the file is in the removed area with this mount's hold, and
+	// isGone that it cannot get one.
+	isHeld, isGone bool
 
 	mutex     waitMutex
 	draft     *draft
@@ -248,7 +251,7 @@ func (f *file) getCommittedEntry(w waiter) (entry, error) {
 		}
 		result.FileID, result.Mode = last.FileID, last.Mode
 	}
-	result.isUnlinked = !isSameFile || f.volume.isTemporaryKey(current.Key)
+	result.isUnlinked = !isSameFile || isTemporaryKey(current.Key) || isRemovedKey(current.Key)
 	return result, nil
 }
 

@@ -41,9 +41,9 @@ func TestOpenStatAndReadAreFresh(t *testing.T) {
 		b.expectContent("d/f", content)
 		expectRead(t, old, 0, 100, content)
 	}
-	check(t, os.Remove(a.getPath("d/f")))
+	must(store.Delete(t.Context(), a.prefix+"d/f"))
 	b.expectAbsent("d/f")
-	expectErrno(t, "read of a removed file", getError(readAt(old, 0, 100)), unix.ESTALE)
+	expectErrno(t, "read of an object that the client has deleted", getError(readAt(old, 0, 100)), unix.ESTALE)
 }
 
 func TestOpenSharesRoundTripOfItsLookup(t *testing.T) {

@@ -323,5 +323,7 @@ func (v *volume) detachHandle(h *handle) {
 	delete(v.files, f.fileLocation)
 	if f.isTemporary {
 		go v.deleteTemporary(f.key)
+	} else if f.isHeld {
+		go v.releaseHold(f.key)
 	}
 }

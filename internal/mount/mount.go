@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"runtime"
@@ -118,6 +119,7 @@ func serve(config Config, device, journal *os.File) (*mounted, error) {
 		ctx: ctx, client: config.Client, logger: config.Logger,
 		prefix: string(config.scope.Prefix), accessPrefix: string(config.scope.AccessPrefix),
 		timeout: config.Timeout, hashSeed: maphash.MakeSeed(),
+		holdAttribute: holdAttributePrefix + strconv.FormatUint(rand.Uint64(), 16),
 		files: make(map[fileLocation]*file), pendingFiles: make(map[string][]*file),
 	}
 	v.locks = newLockManager(v)

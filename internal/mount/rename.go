@@ -23,6 +23,7 @@ const (
 	// maxMoveCount is the number of successive renames that a descriptor follows.
 	maxMoveCount      = 8
 	moveFormatVersion = 1
+	// temporaryArea holds the large files that were unlinked before their first commit.
 	temporaryArea     = "unlinked"
 )
 
@@ -58,7 +59,7 @@ func (v *volume) newTemporaryKey() string {
 	return v.getInternalKey(temporaryArea, strconv.FormatUint(rand.Uint64(), 16))
 }
 
-func (v *volume) isTemporaryKey(key string) bool {
+func isTemporaryKey(key string) bool {
 	return strings.HasPrefix(key, client.ReservedPrefix+temporaryArea+"/")
 }
 
@@ -68,7 +69,7 @@ func (v *volume) findMovedFile(w waiter, key string, fileID uint64) (string, err
 	candidates, isVisited := []string{key}, map[string]bool{key: true}
 	for index := 0; index < len(candidates) && index <= maxMoveCount; index++ {
 		candidate := candidates[index]
-		reads := []client.ReadRequest{{Key: candidate}}
+		reads := []client.ReadRequest{{Key: candidate}, {Key: v.getRemovedKey(candidate, fileID)}}
 		for source := candidate; len(source) > len(v.prefix); source = getParentKey(source) {
 			reads = append(reads, client.ReadRequest{Key: v.getMoveKey(source), Length: 3 * client.MaxKeyLength})
 		}
@@ -76,16 +77,18 @@ func (v *volume) findMovedFile(w waiter, key string, fileID uint64) (string, err
 		if err != nil {
 			return "", err
 		}
-		if results[0].FileID == fileID {
-			return candidate, nil
+		for _, result := range results[:2] {
+			if result.FileID == fileID {
+				return result.Key, nil
+			}
 		}
-		for _, result := range results[1:] {
+		for _, result := range results[2:] {
 			var move moveRecord
 			if !result.Exists() || codec.Decode(result.Data, &move) != nil || !isAtOrUnder(candidate, move.source) {
 				continue
 			}
 			target := move.target + candidate[len(move.source):]
-			if !isVisited[target] && (strings.HasPrefix(target, v.prefix) || v.isTemporaryKey(target)) {
+			if !isVisited[target] && strings.HasPrefix(target, v.prefix) {
 				candidates, isVisited[target] = append(candidates, target), true
 			}
 		}
@@ -106,18 +109,15 @@ func (v *volume) requireEmpty(r *request, key string) (client.Condition, error) 
 }
 
 func (v *volume) remove(r *request, target *entry) error {
-	transaction := client.Transaction{
-		Conditions: []client.Condition{client.IfExists(target.key)},
-		Mutations:  []client.Mutation{client.Delete(target.key)},
-	}
-	defer v.forget(target.key)
 	if isDirectoryKey(target.key) {
 		isEmpty, err := v.requireEmpty(r, target.key)
 		if err != nil {
 			return err
 		}
-		transaction.Conditions = append(transaction.Conditions, isEmpty)
-		_, err = v.commitForCaller(r, transaction)
+		defer v.forget(target.key)
+		_, err = v.commitForCaller(r, client.Transaction{
+			Conditions: []client.Condition{client.IfExists(target.key), isEmpty}, Mutations: []client.Mutation{client.Delete(target.key)},
+		})
 		return err
 	}
 	pendingFiles := v.findPendingFilesUnder(target.key)
@@ -127,21 +127,10 @@ func (v *volume) remove(r *request, target *entry) error {
 		}
 		return nil
 	}
-	// An open file lives on under a temporary key until its last release.
-	open := v.findOpenFile(target.key, target.FileID)
-	var temporaryKey string
-	if open != nil {
-		temporaryKey = v.newTemporaryKey()
-		transaction.Conditions[0] = client.IfVersion(target.key, target.Version)
-		transaction.Mutations = append(client.Move(target.key, temporaryKey, target.Info), v.recordMove(target.key, temporaryKey))
-	}
-	if _, err := v.commitForCaller(r, transaction); err != nil {
+	if err := v.removeFile(r, target); err != nil {
 		return err
 	}
 	v.unlinkPendingFiles(pendingFiles)
-	if open != nil {
-		v.markUnlinked(open, temporaryKey)
-	}
 	return nil
 }
 
@@ -172,16 +161,6 @@ func (v *volume) unlinkPendingFiles(files []*file) bool {
 		pending.seal()
 	}
 	return isComplete
-}
-
-func (v *volume) markUnlinked(open *file, temporaryKey string) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	if open.isTemporary = true; len(open.handles) > 0 {
-		v.relocateFile(open, temporaryKey, open.id)
-	} else {
-		go v.deleteTemporary(temporaryKey)
-	}
 }
 
 func (v *volume) deleteTemporary(key string) {

@@ -139,11 +139,7 @@ func TestFilesWithOneFileIDStayApart(t *testing.T) {
 }
 
 func TestUnlinkedFileLivesUntilClose(t *testing.T) {
-	a, b, store := startMounts(t)
-	countTemporaries := func() int {
-		prefix := client.ReservedPrefix + temporaryArea + "/"
-		return len(must(store.List(t.Context(), client.ListRequest{Prefix: prefix, After: prefix})).Entries)
-	}
+	a, b, _ := startMounts(t)
 	for _, flags := range []int{unix.O_EXCL, unix.O_TRUNC} {
 		opened := a.open("f", unix.O_RDWR|unix.O_CREAT|flags)
 		writeAt(t, opened, 0, "before")
@@ -157,8 +153,36 @@ func TestUnlinkedFileLivesUntilClose(t *testing.T) {
 		a.expectAbsent("f")
 		check(t, opened.Close())
 		b.expectNames("", "")
-		waitUntil(t, "the temporary object is deleted", func() bool { return countTemporaries() == 0 })
 	}
+}
+
+func TestFileUnlinkedInAnotherSiteLivesUntilClose(t *testing.T) {
+	a, b, store := startMounts(t)
+	isRetained := func(name string, fileID uint64) bool {
+		_, err := store.Stat(t.Context(), new(volume).getRemovedKey(a.prefix+name, fileID))
+		return !errors.Is(err, client.ErrNotFound)
+	}
+	large := string(newRandomBytes(1, 3<<20))
+	a.runShell("mkdir d; printf first > d/f; printf x > closed")
+	a.write("large", large)
+	local, remote, idle := a.open("d/f", unix.O_RDWR), b.open("d/f", unix.O_RDWR), b.open("large", unix.O_RDONLY)
+	closedID, largeID := must(store.Stat(t.Context(), a.prefix+"closed")).FileID, must(store.Stat(t.Context(), a.prefix+"large")).FileID
+	a.runShell("printf ' last' >> d/f; mv d e; rm e/f large closed; mkdir d; echo other > d/f")
+	expectRead(t, remote, 0, 100, "first last")
+	writeAt(t, remote, 0, "F")
+	check(t, remote.Sync())
+	writeAt(t, local, 6, "L")
+	expectRead(t, local, 0, 100, "First Last")
+	check(t, local.Close())
+	if links := must(remote.Stat()).Sys().(*syscall.Stat_t).Nlink; links != 0 {
+		t.Errorf("an unlinked file has %d links", links)
+	}
+	waitUntil(t, "the file that nobody has open is deleted", func() bool { return !isRetained("closed", closedID) })
+	expectRead(t, remote, 0, 100, "First Last")
+	expectRead(t, idle, 2<<20, 100, large[2<<20:][:100])
+	a.expectContent("d/f", "other\n")
+	check(t, b.process.Signal(unix.SIGTERM))
+	waitUntil(t, "the holder's unmount has deleted its file", func() bool { return !isRetained("large", largeID) })
 }
 
 func TestDirectoryOperations(t *testing.T) {

@@ -31,6 +31,8 @@ type volume struct {
 	logger *slog.Logger
 	// prefix confines the volume; accessPrefix confines the credential.
 	prefix, accessPrefix string
+	// holdAttribute names this mount in the files that it holds.
+	holdAttribute string
 	timeout              time.Duration
 	locks                *lockManager
 	hashSeed             maphash.Seed
@@ -47,6 +49,9 @@ type volume struct {
 	// pendingFiles holds, by key and in order of opening, the files that were
 	// created or truncated at open and have not been committed since.
 	pendingFiles map[string][]*file
+	// removalVersions holds, by age in check intervals, the latest commit that
+	// left a file in the removed area without a hold.
+	removalVersions [graceCheckCount + 1]client.Version
 }
 
 func (v *volume) getInternalKey(area, name string) string {
@@ -261,7 +266,6 @@ func (v *volume) updateClosed(r *request, key string, edit editor) (entry, error
 	_, err = v.commitForCaller(r, client.Transaction{
 		Conditions: []client.Condition{condition}, Mutations: mutations, WallTime: changes.attributes.ChangeTime,
 	})
-	v.forget(key)
 	return v.newEntry(key, changes.getInfo(current.Info)), err
 }
 
