@@ -2,6 +2,7 @@ package mount
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"tierstore.example/tierstore/client"

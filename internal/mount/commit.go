@@ -42,13 +42,14 @@ func (f *file) clearDraft() {
 	}
 	f.draft, f.writeBackTimer = nil, nil
 	f.isDirty.Store(f.isPending)
+	f.recordHandles()
 }
 
 // failDraft drops the draft, so that it cannot apply after its error was reported.
 func (f *file) failDraft(err error) error {
-	f.clearDraft()
 	f.failure = err
 	f.failureCount++
+	f.clearDraft()
 	f.volume.mutex.Lock()
 	defer f.volume.mutex.Unlock()
 	f.volume.removePendingFile(f)

@@ -17,7 +17,10 @@ func (fs *fileSystem) replyWithHandle(r *request, n *node, opened descriptor, fo
 	output := fusedevice.AddOutput[fuse.OpenOut](r)
 	output.Fh, output.OpenFlags = id, fuse.FOPEN_DIRECT_IO|fuse.FOPEN_PARALLEL_DIRECT_WRITES
 	// A close needs no message unless it commits or frees the process's locks.
-	_, isHandle := opened.(*handle)
+	h, isHandle := opened.(*handle)
+	if isHandle {
+		fs.volume.recordHandle(h, id, n.id)
+	}
 	if !isHandle || !canChangeFile(flags) && !fs.volume.locks.hasLocks(found.FileID) {
 		output.OpenFlags |= fuse.FOPEN_NOFLUSH
 	}

@@ -58,6 +58,11 @@ func (fs *fileSystem) readDirectory(r *request) error {
 	input := fusedevice.GetInput[fuse.ReadIn](r)
 	fs.nodes.mutex.Lock()
 	d := fs.nodes.directories[input.Fh]
+	if d == nil && input.Offset == 0 {
+		// The descriptor is from before a crash, and has no position to lose.
+		d = &openDirectory{mutex: newWaitMutex()}
+		fs.nodes.directories[input.Fh] = d
+	}
 	fs.nodes.mutex.Unlock()
 	if d == nil {
 		return unix.ESTALE

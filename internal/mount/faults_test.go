@@ -66,13 +66,61 @@ func TestWorkingDirectorySurvivesWorkerCrashes(t *testing.T) {
 	for range 2 {
 		writer := m.open("unacknowledged", unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC)
 		writeAt(t, writer, 0, "x")
-		worker := m.getStatistics().PID
-		check(t, unix.Kill(worker, unix.SIGKILL))
-		waitUntil(t, "the worker has exited", func() bool { return unix.Kill(worker, 0) != nil })
+		m.crashWorker()
 		expectErrno(t, "close of a descriptor from before the crash", writer.Close(), unix.ESTALE)
 		relative := os.NewFile(uintptr(must(unix.Openat(int(directory.Fd()), "f", unix.O_RDONLY|unix.O_CLOEXEC, 0))), "f")
 		expectRead(t, relative, 0, 100, "kept\n")
 		check(t, relative.Close())
 		m.expectNames("", "c")
 	}
+}
+
+func (m *testMount) crashWorker() {
+	worker := m.getStatistics().PID
+	check(m.t, unix.Kill(worker, unix.SIGKILL))
+	waitUntil(m.t, "the worker has exited", func() bool { return unix.Kill(worker, 0) != nil })
+}
+
+func TestCleanDescriptorsSurviveWorkerCrashes(t *testing.T) {
+	mounts := startSiteMounts(t, 2, "-supervise")
+	a, b := mounts[0], mounts[1]
+	a.runShell("printf abcdef | tee f replaced unlinked dirty > moved")
+	reader, unlinked, moved := a.open("f", unix.O_RDONLY), a.open("unlinked", unix.O_RDWR), a.open("moved", unix.O_RDONLY)
+	log, directory := a.open("log", unix.O_WRONLY|unix.O_CREAT|unix.O_APPEND), a.open("", unix.O_RDONLY)
+	replaced, dirty, dirtyReader := a.open("replaced", unix.O_RDONLY), a.open("dirty", unix.O_RDWR), a.open("dirty", unix.O_RDONLY)
+	check(t, errors.Join(os.Remove(a.getPath("unlinked")), os.Rename(a.getPath("moved"), a.getPath("target"))))
+	expectRead(t, replaced, 0, 3, "abc")
+	b.write("replaced", "UVWXYZ")
+	for round := range 2 {
+		check(t, errors.Join(getError(log.WriteString("line\n")), log.Sync()))
+		if round == 0 {
+			check(t, dirty.Truncate(0))
+		}
+		a.crashWorker()
+		for _, opened := range []*os.File{reader, unlinked, moved, dirtyReader} {
+			expectRead(t, opened, 3, 10, "def")
+		}
+		expectErrno(t, "continuing on a replaced file", getError(readAt(replaced, 3, 10)), unix.ESTALE)
+		expectErrno(t, "fsync of a lost change", dirty.Sync(), unix.ESTALE)
+	}
+	expectRead(t, replaced, 0, 10, "UVWXYZ")
+	check(t, errors.Join(getError(log.WriteString("last\n")), log.Close()))
+	b.expectContent("log", "line\nline\nlast\n")
+	if size, names := must(reader.Stat()).Size(), must(directory.Readdirnames(0)); size != 6 || len(names) != 5 {
+		t.Errorf("fstat size = %d and the directory lists %q, expected 6 and five names", size, names)
+	}
+}
+
+func TestLockHolderIsFencedAfterWorkerCrash(t *testing.T) {
+	m := startSiteMounts(t, 1, "-supervise")[0]
+	m.runShell("touch held released data")
+	held, released, data := m.open("held", unix.O_RDONLY), m.open("released", unix.O_RDONLY), m.open("data", unix.O_WRONLY)
+	check(t, errors.Join(flock(held, unix.LOCK_EX), flock(released, unix.LOCK_EX), flock(released, unix.LOCK_UN)))
+	m.crashWorker()
+	writeAt(t, data, 0, "late")
+	expectErrno(t, "write under a lost lock", data.Sync(), unix.ENOLCK)
+	m.runShell("echo another process group > other")
+	expectRead(t, released, 0, 10, "")
+	_ = held.Close()
+	waitUntil(t, "the close has removed the fence", func() bool { return os.WriteFile(m.getPath("data"), nil, 0) == nil })
 }

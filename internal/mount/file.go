@@ -321,6 +321,7 @@ func (f *file) prepareDraft(r *request, isPositional bool) error {
 	if f.draft == nil {
 		f.draft = newDraft(f.volume)
 		f.isDirty.Store(true)
+		f.recordHandles()
 	}
 	if fence != nil {
 		f.draft.fence = fence

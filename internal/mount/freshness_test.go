@@ -49,9 +49,9 @@ func TestOpenStatAndReadAreFresh(t *testing.T) {
 func TestOpenSharesRoundTripOfItsLookup(t *testing.T) {
 	a, b, _ := startMounts(t)
 	a.write("f", "content\n")
-	// The minimum excludes the rounds in which the directory's mode is read again.
+	// The minimum excludes the rounds that outlast the validity of the lookup's result.
 	requestCount, readCount := math.MaxInt, math.MaxInt
-	for range 20 {
+	for round := 0; round < 1000 && (requestCount > 4 || readCount > 1); round++ {
 		time.Sleep(object.MaxValidity)
 		before := b.getStatistics()
 		opened := b.open("f", unix.O_RDONLY)
@@ -60,8 +60,8 @@ func TestOpenSharesRoundTripOfItsLookup(t *testing.T) {
 		after := b.getStatistics()
 		requestCount, readCount = min(requestCount, after.Requests-before.Requests-1), min(readCount, after.Reads-before.Reads)
 	}
-	if requestCount > 4 || readCount > 2 {
-		t.Errorf("open, read and close took %d kernel requests and %d round trips, expected at most 4 and 2", requestCount, readCount)
+	if requestCount > 4 || readCount > 1 {
+		t.Errorf("open, read and close took %d kernel requests and %d round trips, expected at most 4 and 1", requestCount, readCount)
 	}
 }
 

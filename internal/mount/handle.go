@@ -25,6 +25,12 @@ type handle struct {
 	// lockedFileID is the file that lock calls have used, or zero.
 	lockedFileID atomic.Uint64
 
+	// record is nil if the descriptor cannot outlive a crash. It changes only
+	// before the kernel knows the descriptor and at its release, under volume.mutex.
+	record *descriptorRecord
+	// lockManager.mutex guards lockCount.
+	lockCount int
+
 	// file.mutex guards these fields.
 	// failureFile and failureCount identify the failures that need no report.
 	failureFile  *file
@@ -38,22 +44,29 @@ type handle struct {
 }
 
 // attachHandle requires v.mutex.
-func (v *volume) attachHandle(r *request, f *file, flags uint32) *handle {
-	h := &handle{flags: flags, openerThreadID: r.Pid}
+func (v *volume) attachHandle(threadID uint32, f *file, flags uint32) *handle {
+	h := &handle{flags: flags, openerThreadID: threadID}
 	h.file.Store(f)
 	f.handles = append(f.handles, h)
 	return h
 }
 
+// getOpenFile returns the shared state of a committed file, which it may add. It
+// requires v.mutex.
+func (v *volume) getOpenFile(key string, info *client.Info) *file {
+	location := fileLocation{key, info.FileID}
+	f := v.files[location]
+	if f == nil {
+		f = &file{volume: v, fileLocation: location, lastInfo: *info, mutex: newWaitMutex()}
+		v.files[location] = f
+	}
+	return f
+}
+
 func (v *volume) openCommitted(r *request, current *snapshot, flags uint32) (descriptor, entry, error) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	f := v.files[fileLocation{current.Key, current.FileID}]
-	if f == nil {
-		f = &file{volume: v, fileLocation: fileLocation{current.Key, current.FileID}, lastInfo: current.Info, mutex: newWaitMutex()}
-		v.files[f.fileLocation] = f
-	}
-	h := v.attachHandle(r, f, flags)
+	h := v.attachHandle(r.Pid, v.getOpenFile(current.Key, &current.Info), flags)
 	h.pass.start(current)
 	return h, v.newEntry(current.Key, current.Info), nil
 }
@@ -76,7 +89,7 @@ func (v *volume) openPending(r *request, key string, info client.Info, flags uin
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.pendingFiles[key] = append(v.pendingFiles[key], f)
-	return v.attachHandle(r, f, flags), v.newEntry(key, f.lastInfo), nil
+	return v.attachHandle(r.Pid, f, flags), v.newEntry(key, f.lastInfo), nil
 }
 
 func (v *volume) create(r *request, key string, attributes client.Attributes, flags uint32) (descriptor, entry, error) {
@@ -148,7 +161,7 @@ func (v *volume) joinPendingFile(r *request, key string, pending *file, flags ui
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return v.attachHandle(r, f, flags), nil
+	return v.attachHandle(r.Pid, f, flags), nil
 }
 
 // lockAndCommit commits the draft of f, which may be nil. A failure is also
@@ -195,6 +208,10 @@ func (h *handle) write(r *request, input *fuse.WriteIn, data []byte) error {
 	isAppend := input.Flags&unix.O_APPEND != 0
 	if err := f.prepareDraft(r, !isAppend); err != nil {
 		return err
+	}
+	if h.record != nil {
+		// The descriptor may have joined f after its draft began.
+		h.record.isDirty.Store(true)
 	}
 	if isAppend {
 		err = f.draft.append(r, data)
@@ -283,6 +300,7 @@ func (h *handle) release() {
 	h.closeReader()
 	f := h.file.Load()
 	v := f.volume
+	v.releaseRecord(h)
 	v.mutex.Lock()
 	f = h.file.Load()
 	needsCommit := f.isDirty.Load() && len(f.handles) == 1

@@ -74,6 +74,13 @@ func (j *nodeJournal) recordNode(table *nodeTable, n *node) {
 	j.size += int64(length)
 }
 
+// restoreNode adds a node of the previous worker. The kernel's reference count is
+// unknown, so the node is never forgotten.
+func (t *nodeTable) restoreNode(id uint64, fileType uint32, key string) *node {
+	t.nodes[id] = &node{id: id, tree: t.nodes[rootNodeID].tree, fileType: fileType, key: key, lookupCount: math.MaxInt64}
+	return t.nodes[id]
+}
+
 // restoreNodes adds the directories of the previous worker, and continues file.
 func (t *nodeTable) restoreNodes(file *os.File) error {
 	data, err := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
@@ -81,7 +88,7 @@ func (t *nodeTable) restoreNodes(file *os.File) error {
 		return fmt.Errorf("read the directory journal: %w", err)
 	}
 	t.journal = &nodeJournal{file: file}
-	root, records := t.nodes[rootNodeID], make(map[uint64]journalRecord)
+	records := make(map[uint64]journalRecord)
 	for len(data) >= 4 {
 		end := 4 + int(binary.LittleEndian.Uint32(data))
 		if end > len(data) {
@@ -92,8 +99,7 @@ func (t *nodeTable) restoreNodes(file *os.File) error {
 			return fmt.Errorf("decode the directory journal: %w", err)
 		}
 		records[record.id], data = record, data[end:]
-		// The kernel's reference count is unknown, so the node is never forgotten.
-		t.nodes[record.id] = &node{id: record.id, tree: root.tree, fileType: unix.S_IFDIR, key: record.key, lookupCount: math.MaxInt64}
+		t.restoreNode(record.id, unix.S_IFDIR, record.key)
 	}
 	for id, record := range records {
 		if parent := t.nodes[record.parentID]; parent != nil && parent.key == getParentKey(record.key) {

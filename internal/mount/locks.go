@@ -67,7 +67,7 @@ type lockManager struct {
 	sessionMutex waitMutex
 	session      atomic.Pointer[session]
 	lastUsedAt   atomic.Int64
-	// fileCount is len(files).
+	// fileCount is len(files) plus the number of lost fences.
 	fileCount atomic.Int32
 
 	mutex sync.Mutex
@@ -192,21 +192,45 @@ func (m *lockManager) setLocks(f *lockedFile, locks []lockRange) {
 			m.fences[holder.groupID], holder.fence = fences, fences[len(fences)-1]
 		}
 		holder.fence.lockCount.Add(1)
+		holder.handle.addLockCount(1, holder.groupID)
 	}
 	for _, held := range f.locks {
 		holder := held.holder
 		if holder.fence.session.isLost.Load() {
 			holder.fence.isBroken.Store(true)
 		}
-		if holder.fence.lockCount.Add(-1) == 0 {
-			m.fences[holder.groupID] = slices.DeleteFunc(m.fences[holder.groupID], func(other *fence) bool { return other == holder.fence })
-			if len(m.fences[holder.groupID]) == 0 {
-				delete(m.fences, holder.groupID)
-			}
-		}
+		m.releaseFence(holder.fence, holder.groupID)
+		holder.handle.addLockCount(-1, holder.groupID)
 	}
 	close(f.changed)
 	f.locks, f.changed, f.changedAt, f.isPublished = locks, make(chan struct{}), clock.Now(), false
+}
+
+// releaseFence removes one lock from a fence. It requires m.mutex.
+func (m *lockManager) releaseFence(released *fence, groupID int) {
+	if released.lockCount.Add(-1) == 0 {
+		m.fences[groupID] = slices.DeleteFunc(m.fences[groupID], func(other *fence) bool { return other == released })
+		if len(m.fences[groupID]) == 0 {
+			delete(m.fences, groupID)
+		}
+	}
+}
+
+// addLostFence refuses the commits of a process group whose locks were lost in a
+// crash, until remove is called.
+func (m *lockManager) addLostFence(groupID int) (remove func()) {
+	lost := &fence{session: new(session)}
+	lost.session.isLost.Store(true)
+	lost.isBroken.Store(true)
+	lost.lockCount.Store(1)
+	m.fences[groupID] = append(m.fences[groupID], lost)
+	m.fileCount.Add(1)
+	return func() {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.releaseFence(lost, groupID)
+		m.fileCount.Add(-1)
+	}
 }
 
 // getLiveLocks returns the locks of f's session. Those of a lost session stay in

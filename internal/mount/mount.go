@@ -17,6 +17,7 @@ import (
 	"os/exec"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -47,6 +48,8 @@ type Config struct {
 type scope struct {
 	Prefix, AccessPrefix []byte
 	IsReadOnly           bool
+	// MountID is the same in all workers of a mount.
+	MountID uint64
 }
 
 // CheckAvailable returns an error that says why this process cannot mount.
@@ -80,7 +83,7 @@ func Run(ctx context.Context, config Config, directory string, newWorker func() 
 	if err != nil {
 		return err
 	}
-	m, err := serve(config, device, nil)
+	m, err := serve(config, device, nil, nil)
 	if err != nil {
 		return errors.Join(err, fusedevice.Unmount(directory))
 	}
@@ -103,7 +106,7 @@ func resolveScope(ctx context.Context, config *Config) (scope, error) {
 	if !strings.HasPrefix(prefix, access.Prefix) {
 		return scope{}, fmt.Errorf("prefix %q is outside the credential's prefix %q: %w", prefix, access.Prefix, client.ErrPermission)
 	}
-	return scope{[]byte(prefix), []byte(access.Prefix), config.IsReadOnly || access.IsReadOnly}, nil
+	return scope{[]byte(prefix), []byte(access.Prefix), config.IsReadOnly || access.IsReadOnly, rand.Uint64()}, nil
 }
 
 // mounted is a file system that this process serves.
@@ -112,22 +115,22 @@ type mounted struct {
 	done   chan error
 }
 
-// serve takes an initialized device. journal may be nil.
-func serve(config Config, device, journal *os.File) (*mounted, error) {
+// serve takes an initialized device. journal and records are nil without a supervisor.
+func serve(config Config, device, journal, records *os.File) (*mounted, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	v := &volume{
 		ctx: ctx, client: config.Client, logger: config.Logger,
 		prefix: string(config.scope.Prefix), accessPrefix: string(config.scope.AccessPrefix),
 		timeout: config.Timeout, hashSeed: maphash.MakeSeed(),
-		holdAttribute: holdAttributePrefix + strconv.FormatUint(rand.Uint64(), 16),
-		files: make(map[fileLocation]*file), pendingFiles: make(map[string][]*file),
+		holdAttribute: holdAttributePrefix + strconv.FormatUint(config.scope.MountID, 16),
+		files:         make(map[fileLocation]*file), pendingFiles: make(map[string][]*file),
 	}
 	v.locks = newLockManager(v)
 	v.fileRefresher, v.directoryRefresher = startRefresher(v, minFileLookupCount), startRefresher(v, minDirectoryLookupCount)
 	fs := &fileSystem{volume: v, transactions: newTransactionDirectory(v), nodes: newNodeTable(v), isReadOnly: config.scope.IsReadOnly}
 	var err error
 	if journal != nil {
-		err = fs.nodes.restoreNodes(journal)
+		err = errors.Join(fs.nodes.restoreNodes(journal), fs.restoreDescriptors(records))
 	}
 	if err == nil {
 		fs.server, err = fusedevice.NewServer(device, config.Timeout, fs.handleRequest)

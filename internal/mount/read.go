@@ -10,8 +10,12 @@ import (
 	"tierstore.example/tierstore/internal/clock"
 )
 
-// maxPassIdleTime is the pause after which reads no longer continue a pass.
-const maxPassIdleTime = time.Second
+const (
+	// maxPassIdleTime is the pause after which reads no longer continue a pass.
+	maxPassIdleTime = time.Second
+	// unknownPassEnd makes a read at any offset but zero continue the pass.
+	unknownPassEnd = -1
+)
 
 // contentID changes when a file is replaced, and not when it is written in place.
 type contentID struct {
@@ -53,7 +57,7 @@ func (p *readPass) start(version *snapshot) {
 
 // choose returns the version that serves a read, given the current one.
 func (p *readPass) choose(current *snapshot, offset, length int64) (*snapshot, error) {
-	isContinuing := offset > 0 && offset == p.end
+	isContinuing := offset > 0 && (offset == p.end || p.end == unknownPassEnd)
 	if p.version != nil && isContinuing && p.version.isReplacedBy(current) {
 		switch {
 		case p.isActive && clock.Now()-p.lastReadAt < maxPassIdleTime:
@@ -82,8 +86,11 @@ func (p *readPass) choose(current *snapshot, offset, length int64) (*snapshot, e
 // chooseForMapping keeps a mapping on the file that it was made from: the one
 // that the descriptor last read, unless fstat has shown the current one since.
 func (p *readPass) chooseForMapping(current *snapshot) (*snapshot, error) {
-	if mapped := p.version; mapped != nil && mapped.hasContent() && mapped.isReplacedBy(current) {
-		if p.reportedContent == getContentID(&mapped.Info) || p.reportedContent.generation != current.Generation {
+	if mapped := p.version; mapped != nil && mapped.isReplacedBy(current) {
+		if !mapped.hasContent() && p.end == unknownPassEnd {
+			return nil, unix.ESTALE
+		}
+		if mapped.hasContent() && (p.reportedContent == getContentID(&mapped.Info) || p.reportedContent.generation != current.Generation) {
 			return mapped, nil
 		}
 	}
@@ -123,6 +130,7 @@ func (h *handle) noteStat(info *client.Info) {
 	h.passMutex.Lock()
 	defer h.passMutex.Unlock()
 	h.pass.reportedSize, h.pass.reportedContent, h.pass.hasRead = info.Size, getContentID(info), false
+	h.recordPass()
 }
 
 func (h *handle) closeReader() {
@@ -161,6 +169,7 @@ func (h *handle) read(r *request, input *fuse.ReadIn) error {
 	h.passMutex.Lock()
 	if isPageRead {
 		current, err = h.pass.chooseForMapping(current)
+		h.recordPass()
 	} else {
 		current, err = h.pass.choose(current, offset, length)
 	}
@@ -175,6 +184,7 @@ func (h *handle) read(r *request, input *fuse.ReadIn) error {
 		h.passMutex.Lock()
 		defer h.passMutex.Unlock()
 		h.pass.advance(current, offset, len(r.Data))
+		h.recordPass()
 	}
 	return nil
 }
@@ -231,6 +241,7 @@ func (h *handle) readDraft(r *request, f *file, offset, length int64) (bool, err
 		isTorn := f.draft.isReplacement() && h.pass.isActive && offset == h.pass.end
 		if !isTorn {
 			h.pass.version, h.pass.end, h.pass.isActive = base, 0, false
+			h.recordPass()
 		}
 		h.passMutex.Unlock()
 		if isTorn {

@@ -24,7 +24,7 @@ const (
 	maxMoveCount      = 8
 	moveFormatVersion = 1
 	// temporaryArea holds the large files that were unlinked before their first commit.
-	temporaryArea     = "unlinked"
+	temporaryArea = "unlinked"
 )
 
 // moveRecord lets descriptors on other mounts find a renamed file. It is a hint:

@@ -17,8 +17,8 @@ import (
 const (
 	// workerVariable marks a worker and holds its scope.
 	workerVariable = "TIERSTORE_MOUNT_WORKER"
-	// A worker inherits the device and the directory journal as these descriptors.
-	workerDeviceDescriptor, workerJournalDescriptor = 3, 4
+	// A worker inherits the device, the directory journal and the descriptor records.
+	workerDeviceDescriptor, workerJournalDescriptor, workerRecordsDescriptor = 3, 4, 5
 	// The supervisor gives up after maxWorkerFailures workers in a row have lasted
 	// less than stableWorkerTime, so that callers get an error instead of waiting.
 	maxWorkerFailures = 20
@@ -34,12 +34,16 @@ func supervise(ctx context.Context, config Config, directory string, newWorker f
 	if err != nil {
 		return err
 	}
-	journalDescriptor, err := unix.MemfdCreate("tierstore-directories", unix.MFD_CLOEXEC)
-	if err != nil {
-		return fmt.Errorf("create the directory journal: %w", err)
+	var memoryFiles []*os.File
+	for _, name := range []string{"tierstore-directories", "tierstore-descriptors"} {
+		descriptor, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC)
+		if err != nil {
+			return fmt.Errorf("create the memory file %s: %w", name, err)
+		}
+		memory := os.NewFile(uintptr(descriptor), name)
+		defer memory.Close()
+		memoryFiles = append(memoryFiles, memory)
 	}
-	journal := os.NewFile(uintptr(journalDescriptor), "directory journal")
-	defer journal.Close()
 	device, err := fusedevice.Mount(directory, config.scope.IsReadOnly)
 	if err != nil {
 		return err
@@ -50,7 +54,7 @@ func supervise(ctx context.Context, config Config, directory string, newWorker f
 		start := time.Now()
 		worker := newWorker()
 		worker.Env = append(worker.Environ(), workerVariable+"="+string(encodedScope))
-		err := runWorker(ctx, worker, device, journal)
+		err := runWorker(ctx, worker, device, memoryFiles)
 		if time.Since(start) > stableWorkerTime {
 			failureCount = 1
 		}
@@ -74,12 +78,12 @@ func isDisconnected(device *os.File) bool {
 	return descriptors[0].Revents&unix.POLLERR != 0
 }
 
-func runWorker(ctx context.Context, worker *exec.Cmd, device, journal *os.File) error {
+func runWorker(ctx context.Context, worker *exec.Cmd, device *os.File, memoryFiles []*os.File) error {
 	clone, err := fusedevice.Clone(device)
 	if err != nil {
 		return err
 	}
-	worker.ExtraFiles = []*os.File{clone, journal}
+	worker.ExtraFiles = append([]*os.File{clone}, memoryFiles...)
 	if err := errors.Join(worker.Start(), clone.Close()); err != nil {
 		return err
 	}
@@ -93,5 +97,6 @@ func startWorker(config Config, encodedScope string) (*mounted, error) {
 	if err := json.Unmarshal([]byte(encodedScope), &config.scope); err != nil {
 		return nil, fmt.Errorf("decode $%s: %w", workerVariable, err)
 	}
-	return serve(config, os.NewFile(workerDeviceDescriptor, "FUSE device"), os.NewFile(workerJournalDescriptor, "directory journal"))
+	return serve(config, os.NewFile(workerDeviceDescriptor, "FUSE device"),
+		os.NewFile(workerJournalDescriptor, "directory journal"), os.NewFile(workerRecordsDescriptor, "descriptor records"))
 }

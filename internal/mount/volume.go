@@ -33,10 +33,10 @@ type volume struct {
 	prefix, accessPrefix string
 	// holdAttribute names this mount in the files that it holds.
 	holdAttribute string
-	timeout              time.Duration
-	locks                *lockManager
-	hashSeed             maphash.Seed
-	snapshots            [snapshotSlotCount]atomic.Pointer[snapshot]
+	timeout       time.Duration
+	locks         *lockManager
+	hashSeed      maphash.Seed
+	snapshots     [snapshotSlotCount]atomic.Pointer[snapshot]
 	// A file that is being written delays its batch, so directories have their own.
 	fileRefresher, directoryRefresher *refresher
 	dirtyMemory                       atomic.Int64
@@ -52,6 +52,7 @@ type volume struct {
 	// removalVersions holds, by age in check intervals, the latest commit that
 	// left a file in the removed area without a hold.
 	removalVersions [graceCheckCount + 1]client.Version
+	records         descriptorRecords
 }
 
 func (v *volume) getInternalKey(area, name string) string {
