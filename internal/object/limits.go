@@ -32,9 +32,6 @@ const (
 	// MaxTransactionLifetime bounds a transaction's deadline and the age of a
 	// prefix condition, in log time.
 	MaxTransactionLifetime = 30 * time.Second
-	// ReadLease is how long, from before its request was sent, the result of a
-	// linearizable read is certain to remain the latest visible version.
-	ReadLease time.Duration = 0
 )
 
 // ValidateKey returns an error unless key can name an object.
