@@ -1,6 +1,7 @@
 package faulttest
 
 import (
+	"syscall"
 	"testing"
 	"time"
 
@@ -81,8 +82,13 @@ func TestRestoredDiskServesNoOldState(t *testing.T) {
 			s := startScenario(t, localcluster.Options{})
 			s.injectFault(localcluster.ActionCopyDisk, target)
 			s.waitForService()
-			s.healFault(s.injectFault(localcluster.ActionRestoreDisk, target))
+			restored := s.injectFault(localcluster.ActionRestoreDisk, target)
+			s.healFault(restored)
 			s.waitForService()
+			for _, name := range restored.Nodes {
+				s.waitForLogLine(name, "discarding the metadata log.*cause=")
+			}
+			s.waitUntilRedundant()
 			s.auditKeys()
 		})
 	}
@@ -131,6 +137,20 @@ func TestTruncatedWritesSurviveLossOfSiteAndNode(t *testing.T) {
 	s.waitForService(site, node)
 	s.healFault(site)
 	s.healFault(node)
+	s.waitForService()
+	s.auditKeys()
+}
+
+// A mount that dies must keep what it acknowledged, and commit no part of the rest.
+func TestKillOfMountsLosesNothing(t *testing.T) {
+	s := startScenario(t, localcluster.Options{})
+	for _, mount := range s.selectSessions((*session).isMount) {
+		_ = syscall.Kill(s.getPID(mount.name), syscall.SIGKILL)
+	}
+	s.waitForProgress(s.failover...)
+	if err := s.cluster.Up(t.Context()); err != nil {
+		t.Fatal(err)
+	}
 	s.waitForService()
 	s.auditKeys()
 }

@@ -1,20 +1,19 @@
 package faulttest
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"os"
+	"regexp"
+	"runtime"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
 	"tierstore.example/tierstore/client"
-	"tierstore.example/tierstore/client/clienttest"
+	"tierstore.example/tierstore/internal/admin"
 	"tierstore.example/tierstore/internal/cluster"
-	"tierstore.example/tierstore/internal/history"
 	"tierstore.example/tierstore/internal/localcluster"
 	"tierstore.example/tierstore/internal/localcluster/localclustertest"
 	"tierstore.example/tierstore/internal/replica"
@@ -22,83 +21,102 @@ import (
 )
 
 const (
-	loadSeed = 1
-	// requestInterval is the open-loop period of each session.
-	requestInterval = 25 * time.Millisecond
-	requestTimeout  = 4 * time.Second
-	// recoveryTimeout bounds each wait for service. It detects a cluster that
-	// does not recover; the benchmark measures how long recovery takes.
-	recoveryTimeout = 20 * time.Second
-	// progressCount is the reads and the writes that show a session to be served.
-	progressCount = 10
-	pollInterval  = 50 * time.Millisecond
+	coresPerScenario = 16
+	// rebuildTimeout bounds the return to full redundancy.
+	rebuildTimeout = time.Minute
 )
 
-// explicitErrors are the only errors that a fault may cause.
-var explicitErrors = []error{client.ErrConflict, client.ErrUnavailable, client.ErrOverloaded, client.ErrUnknownOutcome, client.ErrExpired}
+// scenarioSlots limits the clusters that run at the same time.
+var scenarioSlots = make(chan struct{}, max(1, runtime.NumCPU()/coresPerScenario))
 
-// scenario is a cluster under load.
+// fatalLogPattern matches what no fault may make a process log.
+var fatalLogPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: ).*|.*replicas have diverged.*`)
+
+// scenario is a local cluster under load.
 type scenario struct {
-	recorder
-	t       *testing.T
+	*observer
 	cluster *localcluster.Cluster
-	// pinned holds one session for each node, which keeps sending to that node
-	// during a fault. failover holds one for each site, which may use any node.
-	pinned, failover []*session
-	// stopLoad returns when every request of the load has ended.
-	stopLoad func()
 }
 
-// startScenario returns once every node has served reads and writes.
+// startScenario returns once every node has served reads and writes. Without
+// FUSE the load lacks the mounts.
 func startScenario(t *testing.T, options localcluster.Options) *scenario {
+	t.Parallel()
+	scenarioSlots <- struct{}{}
+	t.Cleanup(func() { <-scenarioSlots })
 	options.RoundTrips = localcluster.DefaultRoundTrips
-	s := &scenario{t: t, cluster: localclustertest.Start(t, options)}
-	s.startTime = time.Now()
-	for _, node := range s.cluster.Nodes {
-		s.pinned = append(s.pinned, s.openSession(node.Name, node.Site, node.Name))
+	if device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0); err != nil {
+		t.Logf("running without mounts: %v", err)
+	} else {
+		options.Mount = true
+		device.Close()
 	}
+	c := localclustertest.Start(t, options)
+	key, err := c.GetS3AccessKey(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	e := endpoints{configPath: c.GetAdminConfigPath(), s3URLs: map[string]string{}, s3AccessKey: key}
 	for site := range cluster.SiteCount {
-		s.failover = append(s.failover, s.openSession(fmt.Sprint("failover-", site), site))
+		e.s3URLs[fmt.Sprintf("s%dn0", site)] = c.GetS3URLs(site)[0]
+		if options.Mount {
+			e.mountPaths = append(e.mountPaths, c.GetMountPath(site))
+		}
 	}
-	ctx, cancel := context.WithCancel(t.Context())
-	var requests sync.WaitGroup
-	s.stopLoad = func() {
-		cancel()
-		requests.Wait()
-	}
-	t.Cleanup(s.checkHistory)
-	for index, target := range slices.Concat(s.pinned, s.failover) {
-		requests.Go(func() { s.offerLoad(ctx, &requests, target, rand.New(rand.NewPCG(loadSeed, uint64(index)))) })
-	}
-	s.waitForProgress(s.pinned...)
+	s := &scenario{cluster: c}
+	t.Cleanup(func() {
+		for _, name := range s.getProcessNames() {
+			if line := fatalLogPattern.FindString(s.readLog(name)); line != "" {
+				t.Errorf("%s logged %q\n%s", name, line, c.GetLogTail(name))
+			}
+		}
+	})
+	s.observer = startObserver(t, e)
 	return s
 }
 
-func (s *scenario) openSession(name string, site int, pinnedNodes ...string) *session {
-	config, err := client.LoadConfig(s.cluster.GetClientConfigPath(site))
-	if err != nil {
-		s.t.Fatal(err)
+func (s *scenario) getProcessNames() (names []string) {
+	for _, node := range s.cluster.Nodes {
+		names = append(names, node.Name)
 	}
-	config.PinnedNodes, config.Timeout = pinnedNodes, requestTimeout
-	return &session{Client: clienttest.Connect(s.t, config), name: name, site: site}
+	for site := 0; site < cluster.SiteCount && s.cluster.Options.Mount; site++ {
+		names = append(names, getMountName(site))
+	}
+	return names
 }
 
-func (s *scenario) offerLoad(ctx context.Context, requests *sync.WaitGroup, target *session, random *rand.Rand) {
-	for ticks := time.Tick(requestInterval); ctx.Err() == nil; <-ticks {
-		operation := s.drawOperation(random, target)
-		requests.Go(func() { operation(ctx) })
-	}
-}
-
-func (s *scenario) logEvent(format string, arguments ...any) {
+func (s *scenario) getPID(name string) int {
 	s.t.Helper()
-	s.t.Logf("%6.2fs %s", s.getTime().Seconds(), fmt.Sprintf(format, arguments...))
+	pids, err := s.cluster.GetPIDs()
+	if err != nil || pids[name] == 0 {
+		s.t.Fatalf("GetPIDs() = %v, %v, expected a process called %s", pids, err, name)
+	}
+	return pids[name]
+}
+
+func (s *scenario) readLog(name string) string {
+	data, _ := os.ReadFile(s.cluster.GetLogPath(name))
+	return string(data)
+}
+
+// waitForLogLine returns when the process called name has logged a match of pattern.
+func (s *scenario) waitForLogLine(name, pattern string) {
+	s.t.Helper()
+	expression := regexp.MustCompile(".*(" + pattern + ").*")
+	s.waitUntil(time.Now().Add(recoveryTimeout), func() error {
+		line := expression.FindString(s.readLog(name))
+		if line == "" {
+			return fmt.Errorf("the log of %s has no match of %q", name, pattern)
+		}
+		s.logEvent("%s logged: %s", name, line)
+		return nil
+	})
 }
 
 func (s *scenario) injectFault(action, target string) localcluster.Fault {
 	s.t.Helper()
 	fault := localclustertest.InjectFault(s.t, s.cluster, action, target)
-	s.logEvent("%s %s", action, target)
+	s.logEvent("%s %s %v", action, target, fault.Nodes)
 	return fault
 }
 
@@ -111,149 +129,101 @@ func (s *scenario) healFault(fault localcluster.Fault) {
 	s.logEvent("healed %s %s", fault.Action, fault.Target)
 }
 
-// splitSessions divides the pinned sessions by whether one of faults targets their node.
+// splitSessions divides the pinned sessions by whether faults target all their nodes.
 func (s *scenario) splitSessions(faults ...localcluster.Fault) (affected, unaffected []*session) {
+	var faultyNodes []string
+	for _, fault := range faults {
+		faultyNodes = append(faultyNodes, fault.Nodes...)
+	}
 	for _, pinned := range s.pinned {
-		if slices.ContainsFunc(faults, func(fault localcluster.Fault) bool { return slices.Contains(fault.Nodes, pinned.name) }) {
-			affected = append(affected, pinned)
-		} else {
+		if slices.ContainsFunc(pinned.nodes, func(name string) bool { return !slices.Contains(faultyNodes, name) }) {
 			unaffected = append(unaffected, pinned)
+		} else {
+			affected = append(affected, pinned)
 		}
 	}
 	return affected, unaffected
 }
 
-// waitForService waits for progress on the nodes that faults do not target, and
-// on the failover session of every site.
+// waitForService waits for progress on the sessions that faults leave a node,
+// and on the failover session of every site.
 func (s *scenario) waitForService(faults ...localcluster.Fault) {
 	s.t.Helper()
 	_, unaffected := s.splitSessions(faults...)
 	s.waitForProgress(append(unaffected, s.failover...)...)
 }
 
-// waitForProgress returns when each session has completed new reads and writes.
-func (s *scenario) waitForProgress(sessions ...*session) {
-	s.t.Helper()
-	start := s.getTime()
-	for _, target := range sessions {
-		for ; ; time.Sleep(pollInterval) {
-			successCounts, lastErr := map[bool]int{}, error(nil)
-			for _, r := range s.selectResponses(func(r response) bool { return r.session == target && r.callTime >= start }) {
-				if r.err == nil {
-					successCounts[r.isWrite]++
-				} else {
-					lastErr = r.err
-				}
-			}
-			if min(successCounts[false], successCounts[true]) >= progressCount {
-				break
-			}
-			if s.getTime()-start > recoveryTimeout {
-				s.t.Fatalf("%s completed %d reads and %d writes in %v, expected %d of each; last error: %v",
-					target.name, successCounts[false], successCounts[true], recoveryTimeout, progressCount, lastErr)
-			}
-		}
-	}
-	s.logEvent("%d sessions completed reads and writes", len(sessions))
-}
-
-// auditKeys stops the load and reads every key through each node that faults do
-// not target. checkHistory then finds any acknowledged write that is missing.
+// auditKeys audits through every session that faults leave a node.
 func (s *scenario) auditKeys(faults ...localcluster.Fault) {
-	const batchLength = 32
 	s.t.Helper()
-	s.stopLoad()
-	keys := make([]history.Key, s.getKeyCount())
-	for index := range keys {
-		keys[index] = history.Key(index)
-	}
-	ctx, cancel := context.WithTimeout(s.t.Context(), recoveryTimeout)
-	defer cancel()
-	var audits sync.WaitGroup
 	_, unaffected := s.splitSessions(faults...)
-	for _, target := range unaffected {
-		audits.Go(func() {
-			for batch := range slices.Chunk(keys, batchLength) {
-				for err := s.readKeys(ctx, target, batch...); err != nil; err = s.readKeys(ctx, target, batch...) {
-					if time.Sleep(pollInterval); ctx.Err() != nil {
-						s.t.Errorf("audit of %d keys from %s through %s: %v", len(batch), formatKey(batch[0]), target.name, err)
-						return
-					}
-				}
-			}
-		})
-	}
-	audits.Wait()
-	s.logEvent("audited %d keys through %d nodes", len(keys), len(unaffected))
+	s.auditSessions(unaffected)
 }
 
-// checkHistory runs at the end of every test, whether or not it has failed.
-func (s *scenario) checkHistory() {
-	s.stopLoad()
-	unexpected := s.selectResponses(func(r response) bool {
-		return r.err != nil && !slices.ContainsFunc(explicitErrors, func(expected error) bool { return errors.Is(r.err, expected) })
-	})
-	s.reportResponses(unexpected, "an error other than "+fmt.Sprint(explicitErrors))
-	result := s.history.Check(history.Options{FormatKey: formatKey, Timeout: time.Minute})
-	if err := result.Err(); err != nil {
-		s.t.Errorf("history with seed %d: %v", loadSeed, err)
-	}
-	writes := s.selectResponses(func(r response) bool { return r.isWrite && r.err == nil })
-	var longestGap time.Duration
-	for index := 1; index < len(writes); index++ {
-		longestGap = max(longestGap, writes[index].returnTime-writes[index-1].returnTime)
-	}
-	s.t.Logf("checked %d accesses to %d keys; %d writes were acknowledged, at most %v apart",
-		result.AccessCount, result.RegisterCount, len(writes), longestGap.Round(time.Millisecond))
-}
-
-// reportResponses fails the test unless responses is empty.
-func (s *scenario) reportResponses(responses []response, description string) {
-	const exampleCount = 5
+// waitForStatus returns when check accepts the cluster's status.
+func (s *scenario) waitForStatus(timeout time.Duration, check func(*admin.ClusterStatus) error) {
 	s.t.Helper()
-	for _, r := range responses[:min(len(responses), exampleCount)] {
-		s.t.Errorf("%d requests got %s; for example session=%s is_write=%t call=%v return=%v error=%v",
-			len(responses), description, r.session.name, r.isWrite, r.callTime, r.returnTime, r.err)
-	}
+	s.waitUntil(time.Now().Add(timeout), func() error {
+		status, err := s.cluster.GetStatus(s.t.Context())
+		if err == nil {
+			err = check(status)
+		}
+		if err != nil {
+			time.Sleep(4 * pollInterval)
+		}
+		return err
+	})
+}
+
+// waitUntilRedundant returns when the cluster says that it would survive the
+// loss of a site plus a node.
+func (s *scenario) waitUntilRedundant() {
+	s.t.Helper()
+	s.waitForStatus(rebuildTimeout, func(status *admin.ClusterStatus) error {
+		if !status.SurvivesSitePlusNode {
+			return fmt.Errorf("status has the risks %q, expected none", status.Risks)
+		}
+		return nil
+	})
+	s.logEvent("status reports full redundancy")
 }
 
 // waitUntilLogIsTruncated returns when every executor has flushed the writes so
 // far, and the nodes have had several heartbeats to drop them from their logs.
 func (s *scenario) waitUntilLogIsTruncated() {
 	s.t.Helper()
-	version, err := s.failover[0].PutBytes(s.t.Context(), "marker", nil)
+	version, err := s.failover[0].driver.(clientDriver).PutBytes(s.t.Context(), "marker", nil)
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	for deadline := time.Now().Add(recoveryTimeout); s.getFlushedVersion() < version; time.Sleep(10 * pollInterval) {
-		if time.Now().After(deadline) {
-			s.t.Fatalf("executors have flushed version %d after %v, expected %d", s.getFlushedVersion(), recoveryTimeout, version)
-		}
-	}
+	s.waitForStatus(recoveryTimeout, func(status *admin.ClusterStatus) error { return checkFlushed(status, version) })
 	time.Sleep(5 * stream.HeartbeatInterval)
 	s.logEvent("the log is truncated")
 }
 
-// getFlushedVersion returns the lowest version that any executor holds durably,
-// or zero if a node does not answer.
-func (s *scenario) getFlushedVersion() client.Version {
-	status, err := s.cluster.GetStatus(s.t.Context())
-	if err != nil {
-		return 0
+func decodeReplicaStatus(node admin.NodeReport) (status replica.Status, err error) {
+	if node.Status == nil {
+		return status, fmt.Errorf("%s does not answer: %s", node.Name, node.Error)
 	}
-	lowest := client.UncommittedVersion
+	data, err := json.Marshal(node.Status.Details["metadata"])
+	return status, errors.Join(err, json.Unmarshal(data, &status))
+}
+
+// checkFlushed returns nil if every executor holds version durably.
+func checkFlushed(status *admin.ClusterStatus, version client.Version) error {
 	for _, node := range status.Nodes {
-		if node.Status == nil {
-			return 0
+		metadata, err := decodeReplicaStatus(node)
+		if err != nil {
+			return err
 		}
-		var metadata replica.Status
-		data, err := json.Marshal(node.Status.Details["metadata"])
-		if err = errors.Join(err, json.Unmarshal(data, &metadata)); err != nil || len(metadata.Executors) == 0 {
-			s.t.Fatalf("metadata status of %s is %s with error %v, expected executors", node.Name, data, err)
+		if len(metadata.Executors) == 0 {
+			return fmt.Errorf("%s reports no executor", node.Name)
 		}
 		for _, executor := range metadata.Executors {
-			lowest = min(lowest, executor.Durable)
+			if executor.Durable < version {
+				return fmt.Errorf("an executor of %s has flushed version %d, expected %d", node.Name, executor.Durable, version)
+			}
 		}
 	}
-	return lowest
+	return nil
 }

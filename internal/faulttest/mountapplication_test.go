@@ -1,0 +1,260 @@
+package faulttest
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxMountRequestCount bounds the threads that a stalled mount blocks.
+	maxMountRequestCount = 512
+	maxDirectoryEntries  = 1000
+)
+
+// MountRequest is a request, exported for package rpc.
+type MountRequest request
+
+// MountResult is a reply with its error, whose Message is empty on success.
+type MountResult struct {
+	Reply     reply
+	Message   string
+	Errno     syscall.Errno
+	IsSkipped bool
+}
+
+// MountApplication turns requests into file calls.
+type MountApplication struct {
+	mountPath string
+	// root names the mount through a descriptor, so that no call reaches the
+	// directory under it while it is unmounted.
+	root                    atomic.Pointer[string]
+	files                   sync.Map // key to *fileState
+	requestCount, viewCount atomic.Int64
+}
+
+type fileState struct {
+	// mutex keeps other calls on this mount away from a file with unacknowledged
+	// writes, which they could see, as on a local disk.
+	mutex      sync.RWMutex
+	descriptor atomic.Pointer[os.File]
+}
+
+// Execute is safe for concurrent use.
+func (a *MountApplication) Execute(r MountRequest, result *MountResult) error {
+	err := errSkipped
+	if a.requestCount.Add(1) <= maxMountRequestCount {
+		result.Reply, err = a.execute(request(r))
+	}
+	if a.requestCount.Add(-1); err != nil {
+		result.Message, result.IsSkipped = err.Error(), errors.Is(err, errSkipped)
+		result.Errno, _ = errors.AsType[syscall.Errno](err)
+	}
+	if result.Errno == syscall.ENOTCONN {
+		_ = a.openRoot() // It fails until the volume is mounted again.
+	}
+	return nil
+}
+
+func (a *MountApplication) openRoot() error {
+	descriptor, err := syscall.Open(a.mountPath, unix.O_PATH, 0)
+	if err != nil {
+		return err
+	}
+	root := fmt.Sprint("/proc/self/fd/", descriptor)
+	if _, err := os.Stat(root + "/.txn"); err != nil {
+		return errors.Join(err, syscall.Close(descriptor))
+	}
+	a.root.Store(&root)
+	return nil
+}
+
+func (a *MountApplication) execute(r request) (result reply, err error) {
+	switch r.Kind {
+	case kindList:
+		return a.listDirectory()
+	case kindSnapshot, kindTransaction:
+		return a.runTransaction(r)
+	case kindRead, kindDescriptorRead:
+		for _, key := range r.ReadKeys {
+			read, err := a.readKey(r.Kind, key)
+			if err != nil {
+				return result, err
+			}
+			result.Reads = append(result.Reads, read)
+		}
+		return result, nil
+	}
+	write := r.Writes[0]
+	state, path := a.getFileState(write.Key), filepath.Join(*a.root.Load(), write.Key)
+	if !state.mutex.TryLock() {
+		return result, errSkipped
+	}
+	defer state.mutex.Unlock()
+	switch r.Kind {
+	case kindPut:
+		err = os.WriteFile(path, write.Data, 0o666)
+	case kindDelete:
+		// A descriptor on this mount would go on reading the unlinked file.
+		state.closeDescriptor(state.descriptor.Load())
+		if err = syscall.Unlink(path); errors.Is(err, fs.ErrNotExist) {
+			err = nil
+		}
+	case kindDescriptorWrite:
+		err = state.useDescriptor(path, func(descriptor int) error { return overwriteFile(descriptor, write.Data) })
+	case kindLockedUpdate:
+		err = state.useDescriptor(path, func(descriptor int) error {
+			if err := syscall.Flock(descriptor, syscall.LOCK_EX); err != nil {
+				return fmt.Errorf("flock: %w", err)
+			}
+			defer func() { _ = syscall.Flock(descriptor, syscall.LOCK_UN) }()
+			data, err := readDescriptor(descriptor)
+			if err != nil {
+				return err
+			}
+			result.Reads = []item{{write.Key, data, true}}
+			return overwriteFile(descriptor, write.Data)
+		})
+	}
+	return result, err
+}
+
+func (a *MountApplication) getFileState(key string) *fileState {
+	state, _ := a.files.LoadOrStore(key, &fileState{})
+	return state.(*fileState)
+}
+
+// newItem takes ENOENT to mean that key is absent.
+func newItem(key string, data []byte, err error) (item, error) {
+	if errors.Is(err, fs.ErrNotExist) {
+		return item{Key: key}, nil
+	}
+	return item{key, data, true}, err
+}
+
+func (a *MountApplication) readKey(kind requestKind, key string) (item, error) {
+	state, path := a.getFileState(key), filepath.Join(*a.root.Load(), key)
+	if !state.mutex.TryRLock() {
+		return item{}, errSkipped
+	}
+	defer state.mutex.RUnlock()
+	if kind == kindRead {
+		return readFile(*a.root.Load(), key)
+	}
+	var data []byte
+	err := state.useDescriptor(path, func(descriptor int) (err error) {
+		data, err = readDescriptor(descriptor)
+		return err
+	})
+	return newItem(key, data, err)
+}
+
+// readFile uses a buffer that grows, so that a replacement can fall between its reads.
+func readFile(root, key string) (item, error) {
+	file, err := os.Open(filepath.Join(root, key))
+	var content bytes.Buffer
+	if err == nil {
+		defer file.Close()
+		content.Grow(4 * smallValueSize)
+		_, err = content.ReadFrom(file)
+	}
+	return newItem(key, content.Bytes(), err)
+}
+
+// useDescriptor keeps the file open until it is stale or its mount has stopped.
+func (s *fileState) useDescriptor(path string, use func(descriptor int) error) error {
+	file := s.descriptor.Load()
+	if file == nil {
+		var err error
+		if file, err = os.OpenFile(path, os.O_RDWR, 0); err != nil {
+			return err
+		}
+		if !s.descriptor.CompareAndSwap(nil, file) {
+			defer file.Close()
+		}
+	}
+	connection, err := file.SyscallConn()
+	if err != nil || connection.Control(func(descriptor uintptr) { err = use(int(descriptor)) }) != nil {
+		return errSkipped // A concurrent read has closed the file.
+	}
+	if errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.ENOTCONN) {
+		s.closeDescriptor(file)
+	}
+	return err
+}
+
+func (s *fileState) closeDescriptor(file *os.File) {
+	if file != nil && s.descriptor.CompareAndSwap(file, nil) {
+		file.Close()
+	}
+}
+
+// readDescriptor makes one call at offset 0, which must get the current version.
+func readDescriptor(descriptor int) ([]byte, error) {
+	data := make([]byte, largeValueSize+1)
+	count, err := syscall.Pread(descriptor, data, 0)
+	if err != nil {
+		return nil, fmt.Errorf("pread: %w", err)
+	}
+	return data[:count], nil
+}
+
+func overwriteFile(descriptor int, data []byte) error {
+	if _, err := syscall.Pwrite(descriptor, data, 0); err != nil {
+		return fmt.Errorf("pwrite: %w", err)
+	}
+	return os.NewSyscallError("fsync", syscall.Fsync(descriptor))
+}
+
+func (a *MountApplication) listDirectory() (result reply, err error) {
+	directory, err := os.Open(filepath.Join(*a.root.Load(), bucketName))
+	if err != nil {
+		return result, err
+	}
+	defer directory.Close()
+	names, err := directory.Readdirnames(maxDirectoryEntries)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return result, err
+	}
+	for _, name := range names {
+		result.ListedKeys = append(result.ListedKeys, bucketName+"/"+name)
+	}
+	result.IsTruncated = len(names) == maxDirectoryEntries
+	return result, nil
+}
+
+func (a *MountApplication) runTransaction(r request) (result reply, err error) {
+	view := filepath.Join(*a.root.Load(), ".txn", fmt.Sprint(a.viewCount.Add(1)))
+	if err := os.Mkdir(view, 0o700); err != nil {
+		return result, err
+	}
+	defer func() { _ = syscall.Rmdir(view) }()
+	for _, key := range r.ReadKeys {
+		read, err := readFile(view, key)
+		if err != nil {
+			return result, err
+		}
+		result.Reads = append(result.Reads, read)
+	}
+	for _, write := range r.Writes {
+		if err := os.WriteFile(filepath.Join(view, write.Key), write.Data, 0o666); err != nil {
+			return result, err
+		}
+	}
+	control, err := os.OpenFile(filepath.Join(view, ".ctl"), os.O_WRONLY, 0)
+	if err != nil {
+		return result, err
+	}
+	defer control.Close()
+	_, err = control.WriteString("commit")
+	return result, err
+}

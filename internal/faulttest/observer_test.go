@@ -1,0 +1,229 @@
+package faulttest
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/client/clienttest"
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/history"
+	"tierstore.example/tierstore/internal/s3"
+)
+
+var seedFlag = flag.Uint64("seed", 1, "seed of the load and of random faults")
+
+const (
+	requestTimeout = 4 * time.Second
+	// recoveryTimeout bounds each wait for service. It detects a cluster that
+	// does not recover; the benchmark measures how long recovery takes.
+	recoveryTimeout = 20 * time.Second
+	// progressCount is the reads and the writes that show a session to be served.
+	progressCount = 10
+	pollInterval  = 50 * time.Millisecond
+)
+
+var (
+	errInterrupted = errors.New("file call was interrupted by a signal")
+	errClockSkew   = errors.New("S3 signature is outside the endpoint's time window")
+	errHung        = errors.New("file call has not returned")
+)
+
+// explicitErrors are the only errors that a fault may cause.
+var explicitErrors = []error{client.ErrConflict, client.ErrUnavailable, client.ErrOverloaded, client.ErrUnknownOutcome, client.ErrExpired, errInterrupted}
+
+// endpoints says how applications reach a cluster.
+type endpoints struct {
+	// configPath is a client configuration that lists every node.
+	configPath string
+	// mountPaths is indexed by site. Each mount uses only the nodes of its site.
+	mountPaths []string
+	// s3URLs is indexed by node name.
+	s3URLs      map[string]string
+	s3AccessKey s3.AccessKey
+}
+
+// observer offers load to a cluster through every interface, and checks the answers.
+type observer struct {
+	*load
+	t      *testing.T
+	config client.Config
+	// pinned holds a client for each node, and a mount and an S3 client for each
+	// site. They keep sending to their nodes during a fault. failover holds a
+	// client for each site, which may use any node.
+	pinned, failover []*session
+	expectedErrors   []error
+}
+
+// startObserver returns once every session has completed reads and writes.
+func startObserver(t *testing.T, e endpoints) *observer {
+	config, err := client.LoadConfig(e.configPath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	o := &observer{load: newLoad(t.Context(), &recorder{startTime: time.Now()}), t: t, config: config, expectedErrors: slices.Clip(explicitErrors)}
+	var siteNodes [cluster.SiteCount][]string
+	for _, node := range config.Nodes {
+		siteNodes[node.Site] = append(siteNodes[node.Site], node.Name)
+		o.pinned = append(o.pinned, o.openClient(node.Name, node.Site, node.Name))
+		if url, hasS3 := e.s3URLs[node.Name]; hasS3 {
+			o.pinned = append(o.pinned, &session{newS3Driver(t, url, e.s3AccessKey), "s3-" + node.Name, node.Site, []string{node.Name}})
+		}
+	}
+	for site, path := range e.mountPaths {
+		o.pinned = append(o.pinned, &session{startMountDriver(t, path), getMountName(site), site, siteNodes[site]})
+	}
+	for site := range cluster.SiteCount {
+		o.failover = append(o.failover, o.openClient(fmt.Sprint("failover-", site), site))
+	}
+	t.Cleanup(o.checkHistory)
+	for key := history.Key(sharedKeyCount); key < fixedKeyCount; key++ {
+		if err := o.putKey(t.Context(), o.failover[0], key); err != nil {
+			t.Fatalf("create %s: %v", formatKey(key), err)
+		}
+	}
+	sessions := slices.Concat(o.pinned, o.failover)
+	for index, target := range sessions {
+		o.offerMix(target, requestInterval, rand.New(rand.NewPCG(*seedFlag, uint64(index))))
+	}
+	o.offerProbes(o.failover, sessions)
+	o.waitForProgress(o.pinned...)
+	return o
+}
+
+func getMountName(site int) string { return fmt.Sprint("mount-", site) }
+
+func (o *observer) openClient(name string, site int, pinnedNodes ...string) *session {
+	config := o.config
+	config.Site, config.PinnedNodes, config.Timeout = site, pinnedNodes, requestTimeout
+	return &session{clientDriver{clienttest.Connect(o.t, config)}, name, site, pinnedNodes}
+}
+
+// selectSessions returns the pinned sessions for which isSelected holds.
+func (o *observer) selectSessions(isSelected func(*session) bool) []*session {
+	return slices.DeleteFunc(slices.Clone(o.pinned), func(candidate *session) bool { return !isSelected(candidate) })
+}
+
+func (o *observer) getSessions(names ...string) []*session {
+	return o.selectSessions(func(pinned *session) bool { return slices.Contains(names, pinned.name) })
+}
+
+func (o *observer) logEvent(format string, arguments ...any) {
+	o.t.Helper()
+	o.t.Logf("%6.2fs %s", o.getTime().Seconds(), fmt.Sprintf(format, arguments...))
+}
+
+// waitUntil fails the test unless check returns nil before deadline.
+func (o *observer) waitUntil(deadline time.Time, check func() error) {
+	o.t.Helper()
+	for err := check(); err != nil; err = check() {
+		if time.Now().After(deadline) {
+			o.t.Fatalf("%6.2fs timeout: %v", o.getTime().Seconds(), err)
+		}
+		time.Sleep(pollInterval)
+	}
+}
+
+// waitForProgress returns when each session has completed new reads and writes.
+func (o *observer) waitForProgress(sessions ...*session) {
+	o.t.Helper()
+	start, deadline := o.getTime(), time.Now().Add(recoveryTimeout)
+	for _, target := range sessions {
+		o.waitUntil(deadline, func() error {
+			successCounts, lastErr := map[bool]int{}, errors.New("none")
+			for _, r := range o.selectResponses(func(r response) bool { return r.session == target && r.callTime >= start }) {
+				if r.err == nil {
+					successCounts[r.isWrite]++
+				} else {
+					lastErr = r.err
+				}
+			}
+			if min(successCounts[false], successCounts[true]) >= progressCount {
+				return nil
+			}
+			return fmt.Errorf("%s completed %d reads and %d writes in %v, expected %d of each; last error: %w",
+				target.name, successCounts[false], successCounts[true], recoveryTimeout, progressCount, lastErr)
+		})
+	}
+	o.logEvent("%d sessions completed reads and writes", len(sessions))
+}
+
+// auditSessions stops the load and reads every key through each of sessions.
+// checkHistory then finds any acknowledged write that is missing.
+func (o *observer) auditSessions(sessions []*session) {
+	const batchLength, batchesPerSession, keysPerTimeout = 32, 2, 5000
+	o.t.Helper()
+	o.stop()
+	keys := make([]history.Key, o.getKeyCount())
+	for index := range keys {
+		keys[index] = history.Key(index)
+	}
+	ctx, cancel := context.WithTimeout(o.t.Context(), recoveryTimeout*time.Duration(1+len(keys)/keysPerTimeout))
+	defer cancel()
+	var audits errgroup.Group
+	audits.SetLimit(batchesPerSession * len(sessions))
+	for batch := range slices.Chunk(keys, batchLength) {
+		for _, target := range sessions {
+			audits.Go(func() error {
+				for err := o.readKeys(ctx, target, batch...); err != nil; err = o.readKeys(ctx, target, batch...) {
+					if time.Sleep(pollInterval); ctx.Err() != nil {
+						return fmt.Errorf("audit of %d keys from %s through %s: %w", len(batch), formatKey(batch[0]), target.name, err)
+					}
+				}
+				return nil
+			})
+		}
+	}
+	if err := audits.Wait(); err != nil {
+		o.t.Error(err)
+	}
+	o.logEvent("audited %d keys through %d sessions", len(keys), len(sessions))
+}
+
+// checkHistory runs at the end of every test, whether or not it has failed.
+func (o *observer) checkHistory() {
+	o.stop()
+	o.reportResponses("an error other than "+fmt.Sprint(o.expectedErrors), func(r response) bool {
+		return errors.Is(r.err, errHung) || r.err != nil && !slices.ContainsFunc(o.expectedErrors, func(expected error) bool { return errors.Is(r.err, expected) })
+	})
+	result := o.history.Check(history.Options{FormatKey: formatKey, Timeout: time.Minute})
+	if err := result.Err(); err != nil {
+		o.t.Errorf("history with seed %d: %v", *seedFlag, err)
+	}
+	writes := o.selectResponses(func(r response) bool { return r.isWrite && r.err == nil })
+	var longestGap time.Duration
+	for index := 1; index < len(writes); index++ {
+		longestGap = max(longestGap, writes[index].returnTime-writes[index-1].returnTime)
+	}
+	o.t.Logf("checked %d accesses to %d keys; %d writes were acknowledged, at most %v apart",
+		result.AccessCount, result.RegisterCount, len(writes), longestGap.Round(time.Millisecond))
+}
+
+// reportResponses fails the test if isWrong holds for any response.
+func (o *observer) reportResponses(description string, isWrong func(response) bool) {
+	const exampleCount = 5
+	o.t.Helper()
+	responses := o.selectResponses(isWrong)
+	for _, r := range responses[:min(len(responses), exampleCount)] {
+		o.t.Errorf("%d requests got %s; for example session=%s kind=%d call=%v return=%v error=%v",
+			len(responses), description, r.session.name, r.kind, r.callTime, r.returnTime, r.err)
+	}
+}
+
+// reportFailures fails the test if a request of sessions that was sent after
+// start has failed for any reason but a concurrent write.
+func (o *observer) reportFailures(start time.Duration, sessions []*session) {
+	o.t.Helper()
+	o.reportResponses("an error although their nodes had no fault", func(r response) bool {
+		isRace := errors.Is(r.err, client.ErrConflict) || r.session.isMount() && errors.Is(r.err, client.ErrExpired)
+		return r.err != nil && r.callTime > start && slices.Contains(sessions, r.session) && !isRace
+	})
+}

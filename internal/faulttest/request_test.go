@@ -1,0 +1,118 @@
+package faulttest
+
+import (
+	"context"
+	"errors"
+
+	"tierstore.example/tierstore/client"
+)
+
+// requestKind is an operation that a driver maps to the calls of its interface.
+type requestKind int
+
+const (
+	// kindRead reads each key independently of the others.
+	kindRead requestKind = iota
+	kindSnapshot
+	kindList
+	kindPut
+	kindDelete
+	// kindTransaction reads and then writes atomically, in one attempt.
+	kindTransaction
+	// kindDescriptorRead and kindDescriptorWrite use a descriptor that stays open.
+	kindDescriptorRead
+	kindDescriptorWrite
+	// kindLockedUpdate reads a file and overwrites it in place under flock.
+	kindLockedUpdate
+)
+
+// item is a key with its content.
+type item struct {
+	Key    string
+	Data   []byte
+	Exists bool
+}
+
+type request struct {
+	Kind     requestKind
+	ReadKeys []string
+	Writes   []item
+}
+
+type reply struct {
+	// Reads is parallel to request.ReadKeys. After an error it may be shorter.
+	Reads []item
+	// ListedKeys is the first page of the keys with keyPrefix.
+	ListedKeys            []string
+	IsTruncated, IsAtomic bool
+}
+
+// driver is one interface of the store. Its errors wrap the sentinel of package
+// client that the interface's documentation gives the same meaning.
+type driver interface {
+	execute(context.Context, request) (reply, error)
+}
+
+// errSkipped is the result of a request that the driver did not send.
+var errSkipped = errors.New("request was not sent")
+
+// clientDriver uses the Go client.
+type clientDriver struct{ *client.Client }
+
+// manyReader is a client, a snapshot or a transaction.
+type manyReader interface {
+	ReadMany(context.Context, ...client.ReadRequest) ([]client.Object, error)
+}
+
+func readItems(ctx context.Context, reader manyReader, keys []string) (items []item, err error) {
+	requests := make([]client.ReadRequest, len(keys))
+	for index, key := range keys {
+		requests[index] = client.ReadRequest{Key: key, Length: client.ToEnd}
+	}
+	objects, err := reader.ReadMany(ctx, requests...)
+	if err != nil {
+		return nil, err
+	}
+	for index, object := range objects {
+		items = append(items, item{keys[index], object.Data, object.Exists()})
+	}
+	return items, nil
+}
+
+func (d clientDriver) execute(ctx context.Context, r request) (result reply, err error) {
+	switch r.Kind {
+	case kindRead:
+		result.Reads, err = readItems(ctx, d, r.ReadKeys)
+	case kindSnapshot:
+		err = d.View(ctx, func(snapshot *client.Snapshot) (err error) {
+			result.Reads, err = readItems(ctx, snapshot, r.ReadKeys)
+			return err
+		})
+	case kindList:
+		page, err := d.List(ctx, client.ListRequest{Prefix: keyPrefix, Limit: client.MaxListLimit})
+		if err != nil {
+			return result, err
+		}
+		for _, entry := range page.Entries {
+			result.ListedKeys = append(result.ListedKeys, entry.Key)
+		}
+		result.IsTruncated, result.IsAtomic = len(page.Entries) == client.MaxListLimit, true
+	case kindPut:
+		_, err = d.PutBytes(ctx, r.Writes[0].Key, r.Writes[0].Data)
+	case kindDelete:
+		_, err = d.Commit(ctx, client.Transaction{Mutations: []client.Mutation{client.Delete(r.Writes[0].Key)}})
+	case kindTransaction:
+		tx := d.Begin()
+		defer tx.Rollback()
+		if result.Reads, err = readItems(ctx, tx, r.ReadKeys); err != nil {
+			return result, err
+		}
+		for _, write := range r.Writes {
+			tx.Put(write.Key, write.Data)
+		}
+		_, err = tx.Commit(ctx)
+	default:
+		err = errors.ErrUnsupported
+	}
+	return result, err
+}
