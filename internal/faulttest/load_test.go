@@ -13,8 +13,6 @@ const (
 	// requestInterval is the open-loop period of each session.
 	requestInterval = 25 * time.Millisecond
 	probeInterval   = 300 * time.Millisecond
-	// One shared key in deletedKeyPeriod is also deleted.
-	deletedKeyPeriod = 8
 )
 
 var lockedUpdate = operation{kindLockedUpdate, []history.Key{lockedKey}, []history.Key{lockedKey}}

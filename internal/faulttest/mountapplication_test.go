@@ -86,7 +86,7 @@ func (a *MountApplication) execute(r request) (result reply, err error) {
 		return a.runTransaction(r)
 	case kindRead, kindDescriptorRead:
 		for _, key := range r.ReadKeys {
-			read, err := a.readKey(r.Kind, key)
+			read, err := a.readKey(r, key)
 			if err != nil {
 				return result, err
 			}
@@ -104,8 +104,6 @@ func (a *MountApplication) execute(r request) (result reply, err error) {
 	case kindPut:
 		err = os.WriteFile(path, write.Data, 0o666)
 	case kindDelete:
-		// A descriptor on this mount would go on reading the unlinked file.
-		state.closeDescriptor(state.descriptor.Load())
 		if err = syscall.Unlink(path); errors.Is(err, fs.ErrNotExist) {
 			err = nil
 		}
@@ -141,21 +139,34 @@ func newItem(key string, data []byte, err error) (item, error) {
 	return item{key, data, true}, err
 }
 
-func (a *MountApplication) readKey(kind requestKind, key string) (item, error) {
+func (a *MountApplication) readKey(r request, key string) (item, error) {
 	state, path := a.getFileState(key), filepath.Join(*a.root.Load(), key)
 	if !state.mutex.TryRLock() {
 		return item{}, errSkipped
 	}
 	defer state.mutex.RUnlock()
-	if kind == kindRead {
+	if r.Kind == kindRead {
 		return readFile(*a.root.Load(), key)
 	}
 	var data []byte
 	err := state.useDescriptor(path, func(descriptor int) (err error) {
-		data, err = readDescriptor(descriptor)
+		if data, err = readDescriptor(descriptor); err == nil && r.MayBeUnlinked {
+			err = checkLinked(descriptor)
+		}
 		return err
 	})
 	return newItem(key, data, err)
+}
+
+// checkLinked returns ESTALE for an unlinked file, which stays readable but is
+// no longer the object of its key.
+func checkLinked(descriptor int) error {
+	var stat syscall.Stat_t
+	err := syscall.Fstat(descriptor, &stat)
+	if err == nil && stat.Nlink == 0 {
+		err = syscall.ESTALE
+	}
+	return os.NewSyscallError("fstat", err)
 }
 
 // readFile uses a buffer that grows, so that a replacement can fall between its reads.
@@ -186,16 +197,10 @@ func (s *fileState) useDescriptor(path string, use func(descriptor int) error) e
 	if err != nil || connection.Control(func(descriptor uintptr) { err = use(int(descriptor)) }) != nil {
 		return errSkipped // A concurrent read has closed the file.
 	}
-	if errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.ENOTCONN) {
-		s.closeDescriptor(file)
-	}
-	return err
-}
-
-func (s *fileState) closeDescriptor(file *os.File) {
-	if file != nil && s.descriptor.CompareAndSwap(file, nil) {
+	if (errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.ENOTCONN)) && s.descriptor.CompareAndSwap(file, nil) {
 		file.Close()
 	}
+	return err
 }
 
 // readDescriptor makes one call at offset 0, which must get the current version.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -190,6 +191,7 @@ func (o *observer) auditSessions(sessions []*session) {
 
 // checkHistory runs at the end of every test, whether or not it has failed.
 func (o *observer) checkHistory() {
+	const minLoggedStall = 400 * time.Millisecond
 	o.stop()
 	o.reportResponses("an error other than "+fmt.Sprint(o.expectedErrors), func(r response) bool {
 		return errors.Is(r.err, errHung) || r.err != nil && !slices.ContainsFunc(o.expectedErrors, func(expected error) bool { return errors.Is(r.err, expected) })
@@ -199,12 +201,14 @@ func (o *observer) checkHistory() {
 		o.t.Errorf("history with seed %d: %v", *seedFlag, err)
 	}
 	writes := o.selectResponses(func(r response) bool { return r.isWrite && r.err == nil })
-	var longestGap time.Duration
+	var stalls []string
 	for index := 1; index < len(writes); index++ {
-		longestGap = max(longestGap, writes[index].returnTime-writes[index-1].returnTime)
+		if start := writes[index-1].returnTime; writes[index].returnTime-start > minLoggedStall {
+			stalls = append(stalls, fmt.Sprintf("%d ms at %.1fs", (writes[index].returnTime-start).Milliseconds(), start.Seconds()))
+		}
 	}
-	o.t.Logf("checked %d accesses to %d keys; %d writes were acknowledged, at most %v apart",
-		result.AccessCount, result.RegisterCount, len(writes), longestGap.Round(time.Millisecond))
+	o.t.Logf("checked %d accesses to %d keys; %d writes were acknowledged, with stalls of [%s]",
+		result.AccessCount, result.RegisterCount, len(writes), strings.Join(stalls, ", "))
 }
 
 // reportResponses fails the test if isWrong holds for any response.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,8 @@ const (
 const (
 	// Keys below sharedKeyCount are replaced through every interface.
 	sharedKeyCount = 32
+	// One shared key in deletedKeyPeriod is also deleted.
+	deletedKeyPeriod = 8
 	// The next inPlaceKeyCount keys are overwritten through open descriptors.
 	inPlaceKeyCount = 4
 	// lockedKey is written only under flock.
@@ -45,6 +48,10 @@ const (
 )
 
 func formatKey(key history.Key) string { return fmt.Sprintf("%s%08d", keyPrefix, key) }
+
+func isDeletedKey(key history.Key) bool {
+	return key < sharedKeyCount && key%deletedKeyPeriod == deletedKeyPeriod-1
+}
 
 // encodeValue returns content that names its write and is unique to it.
 func encodeValue(key history.Key, value history.Value) []byte {
@@ -124,7 +131,7 @@ func (r *recorder) putKey(ctx context.Context, s *session, key history.Key) erro
 // runOperation takes every error but ErrUnknownOutcome to mean that nothing was
 // applied, so the check fails if such a write becomes visible.
 func (r *recorder) runOperation(ctx context.Context, s *session, o operation) error {
-	message := request{Kind: o.kind}
+	message := request{Kind: o.kind, MayBeUnlinked: slices.ContainsFunc(o.readKeys, isDeletedKey)}
 	for _, key := range o.readKeys {
 		message.ReadKeys = append(message.ReadKeys, formatKey(key))
 	}

@@ -37,6 +37,8 @@ type request struct {
 	Kind     requestKind
 	ReadKeys []string
 	Writes   []item
+	// MayBeUnlinked says that the load deletes one of ReadKeys.
+	MayBeUnlinked bool
 }
 
 type reply struct {
