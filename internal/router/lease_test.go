@@ -1,0 +1,92 @@
+package router
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tierstore.example/tierstore/internal/binding"
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/transport"
+)
+
+// newBindingHandler binds every lookup that can hold a binding for an hour.
+func newBindingHandler(lookupCount *atomic.Int32) transport.Handler {
+	return func(request *transport.Request) {
+		var message lookupRequest
+		var reply binding.Reply
+		err := codec.Decode(request.Payload, &message)
+		if lookupCount.Add(1); message.Holder != 0 {
+			reply.Grant = binding.Grant{Epoch: 1, Duration: time.Hour, IsBound: true}
+		}
+		completeRequest(request, newLookupResponse(&message, newRecord(1), reply), err)
+	}
+}
+
+// bindKey repeats the lookup, because one that was hedged asks for no binding.
+func bindKey(t *testing.T, r *Router) {
+	waitUntil(t, func() bool {
+		checkLookup(t, r, 1)
+		_, isBound := r.TryLookup("key")
+		return isBound
+	})
+}
+
+func TestBoundKeyIsReadWithoutMessageOrAllocation(t *testing.T) {
+	var lookupCount atomic.Int32
+	r, _ := startRouter(t, methodLookup, newBindingHandler(&lookupCount))
+	bindKey(t, r)
+	sentCount := lookupCount.Load()
+	done := func(result object.LookupResult, err error) {
+		if err != nil || result.Record.GetRevision() != 1 || result.Validity <= 0 || result.Validity > object.MaxValidity {
+			t.Errorf("StartLookup returned %+v, error %v; expected revision 1 with a validity", result, err)
+		}
+	}
+	if allocationCount := testing.AllocsPerRun(1000, func() { r.StartLookup("key", 0, true, done) }); allocationCount != 0 {
+		t.Errorf("a hit makes %v allocations, expected none", allocationCount)
+	}
+	if count := lookupCount.Load() - sentCount; count != 0 {
+		t.Errorf("hits sent %d lookups, expected none", count)
+	}
+}
+
+func TestSnapshotReadIgnoresBinding(t *testing.T) {
+	var lookupCount atomic.Int32
+	r, _ := startRouter(t, methodLookup, newBindingHandler(&lookupCount))
+	bindKey(t, r)
+	sentCount := lookupCount.Load()
+	if _, _, err := r.Lookup(t.Context(), "key", 5); err != nil || lookupCount.Load() == sentCount {
+		t.Fatalf("snapshot read returned error %v after %d lookups, expected at least one", err, lookupCount.Load()-sentCount)
+	}
+}
+
+func TestH11KeyOfAnotherSiteIsNotBound(t *testing.T) {
+	var lookupCount atomic.Int32
+	r, _ := startRouter(t, methodLookup, newBindingHandler(&lookupCount))
+	clusterMap := *r.GetMap()
+	clusterMap.Version++
+	clusterMap.Partitions = [][]cluster.NodeID{{routerNode + 1}}
+	r.adoptMap(&clusterMap)
+	checkLookup(t, r, 1)
+	if _, isBound := r.TryLookup("key"); isBound {
+		t.Fatal("key is bound by an executor in another site")
+	}
+}
+
+func TestGetHoldersMergesTheExecutorsThatAnswer(t *testing.T) {
+	var callCount atomic.Int32
+	r, _ := startRouter(t, methodGetHolders, func(request *transport.Request) {
+		if count := callCount.Add(1); count > 2 {
+			request.Fail(object.ErrUnavailable)
+		} else {
+			request.Reply(&holdersResponse{Nodes: []cluster.NodeID{9, cluster.NodeID(count)}})
+		}
+	})
+	holders, err := r.GetHolders(t.Context(), "key")
+	if expected := []cluster.NodeID{1, 2, 9}; err != nil || !slices.Equal(holders, expected) {
+		t.Fatalf("GetHolders returned %v, error %v; expected %v", holders, err, expected)
+	}
+}
