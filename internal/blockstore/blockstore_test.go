@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -48,7 +49,7 @@ func FuzzFrames(f *testing.F) {
 			return
 		}
 		first, count := r.getFrameSpan()
-		frames := encodeFrames(r.Block, data)[first*frameSize : (first+count)*frameSize]
+		frames := encodeFrames(nil, r.Block, data)[first*frameSize : (first+count)*frameSize]
 		if len(frames) > int(r.Length)*frameSize/chunkSize+2*frameSize {
 			t.Errorf("%v needs %d encoded bytes, expected at most two frames more than its length", r, len(frames))
 		}
@@ -102,7 +103,7 @@ func TestPlacementIsBalancedAndAnAddedNodeTakesOnlyItsShare(t *testing.T) {
 		groupCounts := make(map[cluster.NodeID]int)
 		movedCount := 0
 		for group := range uint64(groupCount) {
-			hash := getGroupHash(object.BlockID{Random: group})
+			hash := GetGroupHash(object.BlockID{Random: group})
 			previous, current := SelectNode(before, 0, hash, isPlaceable), SelectNode(after, 0, hash, isPlaceable)
 			if groupCounts[previous.ID]++; current.ID != previous.ID {
 				if movedCount++; before.GetNode(current.ID) != nil {
@@ -168,7 +169,7 @@ func TestBlocksLeaveFreeSpaceForTheLog(t *testing.T) {
 	for freeBytes, expected := range map[uint64]error{MinFreeDiskBytes + 100: object.ErrUnavailable, MinFreeDiskBytes + 10000: nil} {
 		d, err := openDisk(nearlyFullFS{vfs.NewMem(), freeBytes}, "/data/blocks")
 		if err == nil {
-			err = d.storeBlock(testBlock, encodeFrames(testBlock.ID, make([]byte, testBlock.Length)))
+			err = d.storeBlock(testBlock, encodeFrames(nil, testBlock.ID, make([]byte, testBlock.Length)))
 		}
 		if !errors.Is(err, expected) {
 			t.Errorf("storeBlock with %d free bytes = %v, expected %v", freeBytes, err, expected)
@@ -178,7 +179,7 @@ func TestBlocksLeaveFreeSpaceForTheLog(t *testing.T) {
 
 func TestFileCacheBoundsItsDescriptors(t *testing.T) {
 	fs := vfs.NewMem()
-	files := NewFileCache(fs, 2, func(name string) string { return name })
+	files := NewFileCache(2, func(name string) (vfs.File, error) { return fs.Open(name) })
 	defer files.Close()
 	for _, name := range []string{"a", "b", "c", "d"} {
 		file, _ := fs.Create(name, vfs.WriteCategoryUnspecified)
@@ -187,6 +188,35 @@ func TestFileCacheBoundsItsDescriptors(t *testing.T) {
 		buffer := make([]byte, 1)
 		if err := files.ReadAt(name, buffer, 0); err != nil || string(buffer) != name || len(files.files) > 2 {
 			t.Errorf("ReadAt(%q) = %q, %v with %d open files, limit 2", name, buffer, err, len(files.files))
+		}
+	}
+}
+
+// The released version wrote files without padding.
+func TestLargeBlocksAreReadFromPaddedAndUnpaddedFiles(t *testing.T) {
+	d, err := openDisk(vfs.Default, t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer d.files.Close()
+	random := rand.NewChaCha8([32]byte{})
+	for index, length := range []uint32{minDirectLength - 1, minDirectLength + 1, MaxBlockSize - 1500, MaxBlockSize} {
+		block, data := BlockInfo{object.BlockID{Deadline: 1, Random: uint64(index)}, length}, make([]byte, length)
+		_, _ = random.Read(data)
+		frames := encodeFrames(nil, block.ID, data)
+		err := d.storeBlock(block, frames)
+		for range 2 {
+			for _, r := range []Range{block.getRange(), {block.ID, 1, length - 1}, {block.ID, 70001, 65536}, {block.ID, length - 1, 1}} {
+				var actual []byte
+				err = errors.Join(err, d.readFrames(r, func(frames []byte) { actual, _ = decodeFrames(r, frames) }))
+				if err != nil || !bytes.Equal(actual, data[r.Offset:][:r.Length]) {
+					t.Fatalf("read of %v = %d bytes, %v; expected the bytes written", r, len(actual), err)
+				}
+			}
+			err = os.Truncate(d.getPath(block), int64(len(frames)))
+		}
+		if err := os.Truncate(d.getPath(block), int64(len(frames)-1)); err != nil || d.verifyBlock(block.ID) || d.hasIntactBlock(block.ID) {
+			t.Errorf("a block of %d bytes counts as intact after Truncate = %v removed a byte", length, err)
 		}
 	}
 }

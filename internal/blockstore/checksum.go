@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
@@ -98,13 +99,13 @@ func computeChunkChecksum(id object.BlockID, frameIndex int, chunk []byte) uint3
 	return Range{Block: id, Offset: uint32(frameIndex * chunkSize), Length: chunkSize}.ComputeChecksum(chunk)
 }
 
-// encodeFrames returns the frames of block id with content data.
-func encodeFrames(id object.BlockID, data []byte) []byte {
+// encodeFrames returns the frames of block id with content data, in destination if they fit.
+func encodeFrames(destination []byte, id object.BlockID, data []byte) []byte {
 	frameCount := countFrames(len(data))
-	frames := make([]byte, frameCount*frameSize)
+	frames := slices.Grow(destination[:0], frameCount*frameSize)[:frameCount*frameSize]
 	for index := range frameCount {
 		frame := frames[index*frameSize:]
-		copy(frame[:chunkSize], data[index*chunkSize:])
+		clear(frame[copy(frame[:chunkSize], data[index*chunkSize:]):chunkSize])
 		binary.LittleEndian.PutUint32(frame[chunkSize:], computeChunkChecksum(id, index, frame[:chunkSize]))
 	}
 	return frames

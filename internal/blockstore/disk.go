@@ -6,7 +6,6 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -64,7 +63,7 @@ type disk struct {
 
 func openDisk(fileSystem vfs.FS, directory string) (*disk, error) {
 	d := &disk{fs: fileSystem, directory: directory, blocks: make(map[object.BlockID]localBlock), unsettled: make(map[object.BlockID]struct{})}
-	d.files = NewFileCache(fileSystem, maxOpenBlocks, d.getPath)
+	d.files = NewFileCache(maxOpenBlocks, d.openFile)
 	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -105,6 +104,14 @@ func formatFileName(info BlockInfo, version int) string {
 
 func (d *disk) getPath(info BlockInfo) string {
 	return d.fs.PathJoin(d.directory, formatFileName(info, formatVersion))
+}
+
+func (d *disk) openFile(info BlockInfo) (vfs.File, error) {
+	file, err := d.fs.Open(d.getPath(info))
+	if err == nil && info.isDirect() {
+		bypassPageCache(file)
+	}
+	return file, err
 }
 
 // setEntry and deleteEntry need d.mutex.
@@ -185,7 +192,7 @@ func (d *disk) storeBlock(info BlockInfo, frames []byte) error {
 		return fmt.Errorf("store block %v: less than %d bytes would stay free in %q: %w", info.ID, MinFreeDiskBytes, d.directory, object.ErrUnavailable)
 	}
 	temporaryPath := fmt.Sprintf("%s.%x%s", d.getPath(info), rand.Uint64(), temporarySuffix)
-	err := d.writeFile(temporaryPath, frames)
+	err := d.writeFile(temporaryPath, info, frames)
 	if err == nil {
 		err = d.publishFile(temporaryPath, info)
 	}
@@ -196,10 +203,19 @@ func (d *disk) storeBlock(info BlockInfo, frames []byte) error {
 	return nil
 }
 
-func (d *disk) writeFile(path string, frames []byte) error {
+func (d *disk) writeFile(path string, info BlockInfo, frames []byte) error {
 	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
+	}
+	if info.isDirect() {
+		// Readers ignore the zeros that pad the file.
+		aligned := acquireBuffer(len(frames))
+		defer aligned.release()
+		padded := aligned.data[:alignUp(len(frames))]
+		clear(padded[copy(padded, frames):])
+		frames = padded
+		bypassPageCache(file)
 	}
 	if _, err = file.Write(frames); err == nil {
 		err = file.SyncData()
@@ -247,39 +263,47 @@ func (d *disk) deleteBlock(id object.BlockID) error {
 	return nil
 }
 
-// readFrames returns the verified frames of r, in buffer if it is large enough.
+// readFrames passes the verified frames of r to use, which must not retain them.
 // It fails with ErrNotFound without a copy, and marks the copy if it is corrupt.
-func (d *disk) readFrames(r Range, buffer []byte) ([]byte, error) {
+func (d *disk) readFrames(r Range, use func(frames []byte)) error {
 	block, found := d.getBlock(r.Block)
 	if !found {
-		return nil, object.ErrNotFound
+		return object.ErrNotFound
 	}
 	if r.Offset+r.Length > block.Length {
-		return nil, fmt.Errorf("read %v: the block has %d bytes: %w", r, block.Length, object.ErrInvalid)
+		return fmt.Errorf("read %v: the block has %d bytes: %w", r, block.Length, object.ErrInvalid)
 	}
 	first, count := r.getFrameSpan()
-	frames := slices.Grow(buffer[:0], count*frameSize)[:count*frameSize]
-	err := d.files.ReadAt(block.BlockInfo, frames, int64(first*frameSize))
+	offset, skip, length := first*frameSize, 0, count*frameSize
+	if block.isDirect() {
+		skip = offset % directAlignment
+		length = alignUp(skip + length)
+	}
+	content := acquireBuffer(length)
+	defer content.release()
+	frames := content.data[skip:][:count*frameSize]
+	err := d.files.ReadAtLeast(block.BlockInfo, content.data[:length], int64(offset-skip), skip+len(frames))
 	switch {
 	case err == nil:
 		if err = verifyFrames(r, frames); err == nil {
-			return frames, nil
+			use(frames)
+			return nil
 		}
 	case errors.Is(err, fs.ErrNotExist), errors.Is(err, io.EOF), errors.Is(err, syscall.EIO):
 		err = fmt.Errorf("read %v: %w: %w", r, err, object.ErrCorrupt)
 	default:
-		return nil, fmt.Errorf("read %v: %w: %w", r, err, object.ErrUnavailable)
+		return fmt.Errorf("read %v: %w: %w", r, err, object.ErrUnavailable)
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	current, found := d.blocks[r.Block]
 	if !found {
-		return nil, object.ErrNotFound
+		return object.ErrNotFound
 	}
 	if current.storedAt.Equal(block.storedAt) && !current.isDamaged {
 		d.setEntry(localBlock{BlockInfo: block.BlockInfo, isDamaged: true, storedAt: block.storedAt})
 	}
-	return nil, err
+	return err
 }
 
 // verifyBlock reads the whole copy of block id and reports whether it is intact.
@@ -290,15 +314,7 @@ func (d *disk) verifyBlock(id object.BlockID) bool {
 	}
 	// An open descriptor would hide that the file was deleted or replaced.
 	d.files.Forget(block.BlockInfo)
-	buffer := getBuffer()
-	defer putBuffer(buffer)
-	for offset := uint32(0); offset < block.Length; offset += bufferContentSize {
-		r := Range{Block: id, Offset: offset, Length: min(bufferContentSize, block.Length-offset)}
-		if _, err := d.readFrames(r, buffer[:]); err != nil {
-			return false
-		}
-	}
-	return true
+	return d.readFrames(block.getRange(), func([]byte) {}) == nil
 }
 
 // setSettledHash records that every target holds block id, or with zero that it must be checked.
@@ -339,17 +355,3 @@ func (d *disk) listUnsettledBlocks() []localBlock {
 	}
 	return blocks
 }
-
-// bufferContentSize is the longest range whose frames fit a pooled buffer at any offset.
-const bufferContentSize = 128 << 10
-
-type frameBuffer [(bufferContentSize/chunkSize + 1) * frameSize]byte
-
-var bufferPool = sync.Pool{New: func() any { return new(frameBuffer) }}
-
-func getBuffer() *frameBuffer {
-	buffer, _ := bufferPool.Get().(*frameBuffer)
-	return buffer
-}
-
-func putBuffer(buffer *frameBuffer) { bufferPool.Put(buffer) }

@@ -9,8 +9,7 @@ import (
 
 // FileCache reads files through a bounded set of open descriptors.
 type FileCache[K comparable] struct {
-	fs       vfs.FS
-	getPath  func(K) string
+	open     func(K) (vfs.File, error)
 	capacity int
 
 	mutex sync.Mutex
@@ -28,12 +27,17 @@ type sharedFile struct {
 }
 
 // NewFileCache returns a cache that keeps at most capacity idle files open.
-func NewFileCache[K comparable](fs vfs.FS, capacity int, getPath func(K) string) *FileCache[K] {
-	return &FileCache[K]{fs: fs, getPath: getPath, capacity: capacity, files: make(map[K]*sharedFile)}
+func NewFileCache[K comparable](capacity int, open func(K) (vfs.File, error)) *FileCache[K] {
+	return &FileCache[K]{open: open, capacity: capacity, files: make(map[K]*sharedFile)}
 }
 
 // ReadAt fills buffer from offset of the file with key.
 func (c *FileCache[K]) ReadAt(key K, buffer []byte, offset int64) error {
+	return c.ReadAtLeast(key, buffer, offset, len(buffer))
+}
+
+// ReadAtLeast is ReadAt of a file that may end after minLength bytes of buffer.
+func (c *FileCache[K]) ReadAtLeast(key K, buffer []byte, offset int64, minLength int) error {
 	file, err := c.acquire(key)
 	if err != nil {
 		return err
@@ -42,7 +46,7 @@ func (c *FileCache[K]) ReadAt(key K, buffer []byte, offset int64) error {
 	c.mutex.Lock()
 	file.release()
 	c.mutex.Unlock()
-	if count == len(buffer) {
+	if count >= minLength {
 		return nil
 	}
 	return err
@@ -66,7 +70,7 @@ func (c *FileCache[K]) acquire(key K) (*sharedFile, error) {
 	}
 	forgetCount := c.forgetCount
 	c.mutex.Unlock()
-	opened, err := c.fs.Open(c.getPath(key))
+	opened, err := c.open(key)
 	c.mutex.Lock()
 	if err != nil {
 		return nil, err

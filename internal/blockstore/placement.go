@@ -60,14 +60,15 @@ func RankNodes(m *cluster.Map, site int, hash uint64, isEligible func(*cluster.N
 	return nodes
 }
 
-func getGroupHash(id object.BlockID) uint64 { return mixBits(getGroup(id)) }
+// GetGroupHash returns the hash by which nodes are ranked for block id.
+func GetGroupHash(id object.BlockID) uint64 { return mixBits(getGroup(id)) }
 
 func isPlaceable(node *cluster.Node) bool { return node.State != cluster.NodeOut && !node.Draining }
 
 // GetTargets returns the nodes that should hold block id under m: one in each
 // site, or two in each remaining site while a site has no node to offer.
 func GetTargets(m *cluster.Map, id object.BlockID) []*cluster.Node {
-	hash := getGroupHash(id)
+	hash := GetGroupHash(id)
 	targets := make([]*cluster.Node, 0, cluster.SiteCount+1)
 	for site := range cluster.SiteCount {
 		if node := SelectNode(m, site, hash, isPlaceable); node != nil {
@@ -115,7 +116,7 @@ func NewOwnerTable(nodes [cluster.SiteCount][]cluster.NodeID) *OwnerTable {
 
 // GetOwner returns the owner of block id, or zero if the list is empty.
 func (t *OwnerTable) GetOwner(id object.BlockID) cluster.NodeID {
-	owner, hash := &t.owners[getGroup(id)], getGroupHash(id)
+	owner, hash := &t.owners[getGroup(id)], GetGroupHash(id)
 	for step := uint64(0); *owner == 0 && step < cluster.SiteCount; step++ {
 		if node := SelectNode(&t.m, int((hash%cluster.SiteCount+step)%cluster.SiteCount), hash, isPlaceable); node != nil {
 			*owner = node.ID

@@ -100,7 +100,7 @@ type search struct {
 func (q *search) run(ctx context.Context) ([]byte, bool, error) {
 	peers := q.store.peers
 	q.site, q.replies = q.store.getSite(q.m), make(chan reply, maxPendingReads)
-	if q.first = SelectNode(q.m, q.site, getGroupHash(q.request.Block), peers.IsLive); q.first != nil {
+	if q.first = SelectNode(q.m, q.site, GetGroupHash(q.request.Block), peers.IsLive); q.first != nil {
 		q.send(q.first)
 	} else {
 		q.sendNext()
@@ -193,7 +193,7 @@ func (q *search) sendNext() bool {
 func (q *search) listCandidates() (candidates []*cluster.Node) {
 	var live [cluster.SiteCount][]*cluster.Node
 	var silent []*cluster.Node
-	hash := getGroupHash(q.request.Block)
+	hash := GetGroupHash(q.request.Block)
 	remoteSites := q.store.peers.RankRemoteSites(q.site)
 	for distance, site := range append([]int{q.site}, remoteSites[:]...) {
 		for _, node := range RankNodes(q.m, site, hash, func(node *cluster.Node) bool { return node != q.first }) {

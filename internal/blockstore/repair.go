@@ -98,7 +98,7 @@ func (s *Store) repairBlock(ctx context.Context, block BlockInfo) error {
 	if err != nil {
 		return err
 	}
-	if err := s.disk.storeBlock(block, encodeFrames(block.ID, data)); err != nil {
+	if err := s.disk.storeBlock(block, encodeFrames(nil, block.ID, data)); err != nil {
 		return err
 	}
 	s.repairedCount.Add(1)

@@ -58,13 +58,15 @@ func (s *Store) handleRead(request *transport.Request) {
 		return
 	}
 	s.reads.Submit(read.priority, request, func() {
-		buffer := getBuffer()
-		defer putBuffer(buffer)
-		frames, err := s.disk.readFrames(read.Range, buffer[:])
-		if err == nil && read.priority != PriorityBackground {
-			s.servedReadCount.Add(1)
+		err := s.disk.readFrames(read.Range, func(frames []byte) {
+			if read.priority != PriorityBackground {
+				s.servedReadCount.Add(1)
+			}
+			request.Reply(&framesReply{frames})
+		})
+		if err != nil {
+			request.Fail(err)
 		}
-		Respond(request, &framesReply{frames}, err)
 	})
 }
 

@@ -42,7 +42,10 @@ func (s *Store) Write(ctx context.Context, data []byte, deadline object.Timestam
 		return object.Extent{}, fmt.Errorf("write block: wait for one of %d running writes: %w", maxRunningWrites, context.Cause(ctx))
 	}
 	id := object.BlockID{Deadline: deadline, Random: rand.Uint64()}
-	write := replication{store: s, request: writeRequest{BlockInfo{id, uint32(len(data))}, encodeFrames(id, data)}}
+	// The network copies a request before Go returns.
+	frames := acquireBuffer(countFrames(len(data)) * frameSize)
+	defer frames.release()
+	write := replication{store: s, request: writeRequest{BlockInfo{id, uint32(len(data))}, encodeFrames(frames.data, id, data)}}
 	if err := write.run(ctx); err != nil {
 		return object.Extent{}, fmt.Errorf("write block %v of %d bytes: %w", id, len(data), err)
 	}
@@ -110,7 +113,7 @@ func (w *replication) getLateDelay() time.Duration {
 // rankCandidates orders each site's nodes by placement, prompt ones first and
 // silent ones last.
 func (w *replication) rankCandidates() {
-	m, hash := w.store.config.Cluster.GetMap(), getGroupHash(w.request.ID)
+	m, hash := w.store.config.Cluster.GetMap(), GetGroupHash(w.request.ID)
 	for site := range w.candidates {
 		var prompt, late, silent []*cluster.Node
 		for _, node := range RankNodes(m, site, hash, isPlaceable) {

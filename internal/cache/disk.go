@@ -97,7 +97,7 @@ func openDiskCache(fs vfs.FS, directory string, limit int64, logger *slog.Logger
 		fs: fs, directory: directory, limit: limit, logger: logger, wake: make(chan struct{}, 1),
 		index: make(map[blockstore.Range]location), pending: make(map[blockstore.Range]pendingSegment),
 	}
-	d.files = blockstore.NewFileCache(fs, maxOpenCacheFiles, d.getPath)
+	d.files = blockstore.NewFileCache(maxOpenCacheFiles, func(id fileID) (vfs.File, error) { return fs.Open(d.getPath(id)) })
 	ctx, stop := context.WithCancel(context.Background())
 	d.stop = stop
 	d.log.mutex.Lock()

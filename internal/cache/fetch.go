@@ -106,13 +106,13 @@ func (c *Cache) fetchFromHome(ctx context.Context, key segmentKey, as role) (res
 	var failed []cluster.NodeID
 	isEligible := func(node *cluster.Node) bool { return !slices.Contains(failed, node.ID) && c.canBeHome(node) }
 	for _, suspectedTimeout := range suspectedTimeouts {
-		home := blockstore.SelectNode(m, site, key.GetHash(), isEligible)
+		home := blockstore.SelectNode(m, site, key.getHomeHash(), isEligible)
 		if home == nil || home.ID == c.config.Self {
 			return c.fillSegment(ctx, key, roleHome)
 		}
 		result, err = c.askNode(ctx, home.ID, fetchRequest{key: key, role: roleHome, acceptsRedirect: as == roleReader}, suspectedTimeout)
 		if errors.Is(err, errRedirected) {
-			result, err = c.fetchFromRelay(ctx, key, blockstore.RankNodes(m, site, key.GetHash(), isEligible))
+			result, err = c.fetchFromRelay(ctx, key, blockstore.RankNodes(m, site, key.getHomeHash(), isEligible))
 			if errors.Is(err, object.ErrUnavailable) {
 				result, err = c.askNode(ctx, home.ID, fetchRequest{key: key, role: roleHome}, suspectedTimeout)
 			}
@@ -196,7 +196,7 @@ func (c *Cache) fetchFromDurableTier(ctx context.Context, key segmentKey, as rol
 func (c *Cache) fetchFromRemoteHome(ctx context.Context, key segmentKey) (fill, error) {
 	m := c.config.Cluster.GetMap()
 	for _, site := range c.peers.RankRemoteSites(c.getSite(m)) {
-		if home := blockstore.SelectNode(m, site, key.GetHash(), c.canBeHome); home != nil {
+		if home := blockstore.SelectNode(m, site, key.getHomeHash(), c.canBeHome); home != nil {
 			return c.askNode(ctx, home.ID, fetchRequest{key: key, role: roleRemoteHome}, 0)
 		}
 	}

@@ -67,7 +67,7 @@ func (c *Cache) handleInspect(request *transport.Request) {
 			if c.disk.contains(next.key.Range) {
 				residency.DiskBytes += int64(next.length)
 			}
-			if home := blockstore.SelectNode(m, c.getSite(m), next.key.GetHash(), c.canBeHome); home != nil && home.ID == c.config.Self {
+			if home := blockstore.SelectNode(m, c.getSite(m), next.key.getHomeHash(), c.canBeHome); home != nil && home.ID == c.config.Self {
 				residency.HomeBytes += int64(next.length)
 			}
 		}

@@ -16,9 +16,20 @@ const SegmentSize = 64 << 10
 // segmentKey names a segment.
 type segmentKey struct {
 	blockstore.Range
-	// isBulk marks a part of a long extent. It selects the eviction policy and the
-	// connection, and never affects the bytes.
+	// isBulk marks a part of a long extent. It selects the home, the eviction policy
+	// and the connection, and never affects the bytes.
 	isBulk bool
+}
+
+// getHomeHash returns the hash by which nodes are ranked as homes. The home of a
+// bulk segment is the node with the site's replica, which saves a stream one of its
+// two hops. Small segments stay apart from it, so that one failure leaves the site
+// either the cached or the durable copy.
+func (k segmentKey) getHomeHash() uint64 {
+	if k.isBulk {
+		return blockstore.GetGroupHash(k.Block)
+	}
+	return k.GetHash()
 }
 
 func (k segmentKey) getPriority() blockstore.Priority {
