@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -50,6 +51,10 @@ type disk struct {
 	files     *FileCache[BlockInfo]
 	// nameMutexes make a rename or an unlink atomic with its index update.
 	nameMutexes [64]sync.Mutex
+	// isSuspect says that copies which have not been read may be damaged, and damage
+	// is ready when one has been found since the verifier last looked.
+	isSuspect atomic.Bool
+	damage    chan struct{}
 
 	mutex  sync.RWMutex
 	blocks map[object.BlockID]localBlock
@@ -62,7 +67,7 @@ type disk struct {
 }
 
 func openDisk(fileSystem vfs.FS, directory string) (*disk, error) {
-	d := &disk{fs: fileSystem, directory: directory, blocks: make(map[object.BlockID]localBlock), unsettled: make(map[object.BlockID]struct{})}
+	d := &disk{fs: fileSystem, directory: directory, damage: make(chan struct{}, 1), blocks: make(map[object.BlockID]localBlock), unsettled: make(map[object.BlockID]struct{})}
 	d.files = NewFileCache(maxOpenBlocks, d.openFile)
 	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
@@ -302,6 +307,7 @@ func (d *disk) readFrames(r Range, use func(frames []byte)) error {
 	}
 	if current.storedAt.Equal(block.storedAt) && !current.isDamaged {
 		d.setEntry(localBlock{BlockInfo: block.BlockInfo, isDamaged: true, storedAt: block.storedAt})
+		d.suspect()
 	}
 	return err
 }

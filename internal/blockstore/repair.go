@@ -90,10 +90,7 @@ func (s *Store) repairBlock(ctx context.Context, block BlockInfo) error {
 	}
 	data, err := s.ReadInBackground(ctx, block.getRange())
 	if errors.Is(err, object.ErrCorrupt) && s.disk.markUnrepairable(block.ID) {
-		select {
-		case s.repairs.unrepairable <- struct{}{}:
-		default:
-		}
+		signal(s.repairs.unrepairable)
 	}
 	if err != nil {
 		return err
@@ -130,25 +127,4 @@ func (s *Store) appendRange(ctx context.Context, destination []byte, r Range) ([
 		return nil, err
 	}
 	return s.appendRange(ctx, destination, Range{r.Block, middle, r.Offset + r.Length - middle})
-}
-
-// runScrubber verifies every local copy once per ScrubInterval, evenly paced. The
-// order is random, so a node that restarts often does not recheck the same blocks.
-func (s *Store) runScrubber(ctx context.Context) {
-	interval := s.config.Tuning.ScrubInterval
-	for Sleep(ctx, min(interval, time.Minute)) {
-		blocks := s.disk.listBlocks(func(block *localBlock) bool { return !block.isDamaged })
-		for _, block := range blocks {
-			// The cap keeps a pass over few blocks from hiding those stored after it began.
-			if !Sleep(ctx, min(interval/time.Duration(len(blocks)), time.Minute)) {
-				return
-			}
-			if !s.disk.verifyBlock(block.ID) {
-				if current, _ := s.disk.getBlock(block.ID); current.isDamaged {
-					s.config.Logger.Warn("scrub found a damaged block", "block", block.ID)
-				}
-			}
-			s.scrubCount.Add(1)
-		}
-	}
 }

@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,6 +53,8 @@ type Config struct {
 	Cluster   cluster.Source
 	Logger    *slog.Logger
 	Tuning    Tuning
+	// DiskDamage, which may be nil, is ready when other files on the disk were found damaged.
+	DiskDamage <-chan struct{}
 }
 
 // Store is one node's share of the durable tier, and its client of the others.
@@ -96,11 +99,15 @@ func Open(config Config) (*Store, error) {
 		repairs:    newRepairQueue(config.Tuning.RepairMiBPerSecond << 20),
 	}
 	s.lastPass.Store(&passResult{})
+	sample := disk.listBlocks(isIntact)
+	sample = slices.Clone(sample[:min(len(sample), startupSampleCount)])
+	disk.isSuspect.Store(len(sample) > 0)
 	s.registerHandlers()
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
 	s.background.Go(func() { s.runReconciler(ctx) })
 	s.background.Go(func() { s.runScrubber(ctx) })
+	s.background.Go(func() { s.runVerifier(ctx, sample) })
 	for range repairWorkerCount {
 		s.background.Go(func() { s.runRepairWorker(ctx) })
 	}
@@ -135,7 +142,9 @@ type Status struct {
 	BlockBytes int64 `json:"block_bytes"`
 	// IsRedundancyFull says that every block on this node has enough intact copies
 	// on live nodes to survive a site plus a node.
-	IsRedundancyFull      bool  `json:"is_redundancy_full"`
+	IsRedundancyFull bool `json:"is_redundancy_full"`
+	// IsDiskSuspect says that the node is verifying its blocks, at its start or after damage.
+	IsDiskSuspect         bool  `json:"is_disk_suspect"`
 	UnderReplicatedBlocks int64 `json:"under_replicated_blocks"`
 	// MisplacedBlocks counts the copies that are waiting to move to other nodes.
 	MisplacedBlocks int64 `json:"misplaced_blocks"`
@@ -162,12 +171,14 @@ func (s *Store) GetStatus() Status {
 		ServedReads: s.servedReadCount.Load(), RejectedReads: s.reads.GetRejectedCount(),
 		HedgedReads: s.hedgedReadCount.Load(), FallbackWrites: s.fallbackWriteCount.Load(),
 	}
+	// A damaged copy is counted before the suspicion ends, so the suspicion is read first.
+	status.IsDiskSuspect = s.disk.isSuspect.Load()
 	s.disk.mutex.RLock()
 	status.BlockCount, status.BlockBytes = int64(len(s.disk.blocks)), s.disk.byteCount
 	status.DamagedBlocks = int64(s.disk.damagedCount)
 	s.disk.mutex.RUnlock()
 	isCurrent := status.BlockCount == 0 || pass.layout == computeLayoutHash(s.config.Cluster.GetMap())
-	status.IsRedundancyFull = isCurrent && status.UnderReplicatedBlocks == 0 && status.DamagedBlocks == 0
+	status.IsRedundancyFull = isCurrent && !status.IsDiskSuspect && status.UnderReplicatedBlocks == 0 && status.DamagedBlocks == 0
 	return status
 }
 

@@ -353,3 +353,48 @@ func TestOpenRefusesAnUnknownBlockFormatAndNegativeSettings(t *testing.T) {
 		t.Errorf("Open with a negative grace = %v, expected ErrInvalid that names the setting", err)
 	}
 }
+
+func TestDamageOnADiskGetsAllItsBlocksVerified(t *testing.T) {
+	signals := make(chan struct{}, 1)
+	for name, revealDamage := range map[string]func(*testCluster, *testNode, testBlock){
+		"restart":  func(c *testCluster, node *testNode, _ testBlock) { c.restartKeepingUnsyncedFiles(node) },
+		"one read": func(c *testCluster, node *testNode, block testBlock) { c.checkRead(node, block) },
+		"other files": func(c *testCluster, node *testNode, _ testBlock) {
+			signals <- struct{}{}
+			c.waitUntil("a block is scrubbed", func() bool { return node.GetStatus().ScrubbedBlocks > 0 })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1, nil)
+			node := c.nodes[0]
+			c.config.DiskDamage = signals
+			c.restartKeepingUnsyncedFiles(node)
+			blocks := c.writeBlocks(node, 100, 3000)
+			c.waitUntilSettled(blocks)
+			for _, block := range blocks {
+				c.flipByte(node, findBlockFile(node, block.getID()), 0)
+			}
+			revealDamage(c, node, blocks[0])
+			c.waitUntil("redundancy is full", c.isRedundancyFull)
+			c.wipe(c.nodes[1:]...)
+			c.clearCaches()
+			c.checkReads(node, blocks)
+		})
+	}
+}
+
+func TestVerificationOfADamagedDiskContinuesAfterARestart(t *testing.T) {
+	c := startCluster(t, 1, func(config *Config) { config.Tuning.Blocks.RepairMiBPerSecond = 4 })
+	node := c.nodes[0]
+	blocks := c.writeBlocks(node, 100, 100000)
+	c.waitUntilSettled(blocks)
+	c.flipByte(node, findBlockFile(node, blocks[0].getID()), 0)
+	c.checkRead(node, blocks[0])
+	c.waitUntil("the copy is repaired", func() bool { return node.GetStatus().RepairedBlocks == 1 && node.GetStatus().ScrubbedBlocks > 0 })
+	c.crash(node)
+	c.restart(node)
+	c.waitUntil("redundancy is full", c.isRedundancyFull)
+	if count := node.GetStatus().ScrubbedBlocks; count < int64(len(blocks)) {
+		t.Errorf("redundancy is full after %d blocks were verified, expected all %d", count, len(blocks))
+	}
+}

@@ -76,6 +76,8 @@ type Config struct {
 	// PartitionInlineBudget returns the inline bytes that one partition may hold.
 	PartitionInlineBudget func() int64
 	Tuning                Tuning
+	// DiskDamage, which may be nil, is ready when other files on the disk were found damaged.
+	DiskDamage <-chan struct{}
 }
 
 // Store is one node's storage. It is safe for concurrent use.
@@ -98,7 +100,7 @@ func Open(config Config) (*Store, error) {
 	}
 	blocks, err := blockstore.Open(blockstore.Config{
 		Self: config.Self, Directory: config.FS.PathJoin(config.Directory, "blocks"), FS: config.FS,
-		Network: config.Network, Cluster: config.Cluster, Logger: config.Logger, Tuning: config.Tuning.Blocks,
+		Network: config.Network, Cluster: config.Cluster, Logger: config.Logger, Tuning: config.Tuning.Blocks, DiskDamage: config.DiskDamage,
 	})
 	if err != nil {
 		return nil, err
