@@ -54,7 +54,7 @@ func (s *Storage) TryRead(value object.Value, offset, length int64) ([]byte, boo
 }
 
 // Locate implements objectserver.Storage. No node holds a block.
-func (s *Storage) Locate(context.Context, object.Value) (locations storage.Locations, _ error) {
+func (s *Storage) Locate(context.Context, string, object.Value) (locations storage.Locations, _ error) {
 	return locations, nil
 }
 

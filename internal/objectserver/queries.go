@@ -86,7 +86,7 @@ func (s *Server) locateObject(ctx context.Context, request *transport.Request, r
 	if err != nil {
 		return nil, fmt.Errorf("locate key %q: %w", read.Key, err)
 	}
-	content, err := s.config.Storage.Locate(ctx, record.Value)
+	content, err := s.config.Storage.Locate(ctx, read.Key, record.Value)
 	if err != nil {
 		return nil, fmt.Errorf("locate key %q: %w", read.Key, err)
 	}

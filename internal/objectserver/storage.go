@@ -12,7 +12,7 @@ type Storage interface {
 	WriteBlock(ctx context.Context, data []byte, deadline object.Timestamp) (object.Extent, error)
 	Read(ctx context.Context, value object.Value, offset, length int64) ([]byte, object.Tier, error)
 	TryRead(value object.Value, offset, length int64) ([]byte, bool)
-	Locate(ctx context.Context, value object.Value) (storage.Locations, error)
+	Locate(ctx context.Context, key string, value object.Value) (storage.Locations, error)
 	NoteGrowth(key string, inlineBytes int)
 	DestageKey(ctx context.Context, key string) error
 }

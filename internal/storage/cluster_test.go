@@ -89,6 +89,10 @@ func (m *hookedMetadata) ScanPartition(ctx context.Context, partition cluster.Pa
 	return cmp.Or(hookErr, err)
 }
 
+func (m *hookedMetadata) GetHolders(context.Context, string) ([]cluster.NodeID, error) {
+	return []cluster.NodeID{2}, nil
+}
+
 // testCluster runs every node in one process over real sockets, with an in-memory
 // metadata service and a cluster map that the test edits.
 type testCluster struct {

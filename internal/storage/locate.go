@@ -31,12 +31,17 @@ type Locations struct {
 	BlockCount  int   `json:"block_count"`
 	// Nodes lists the nodes that hold any stored byte, are its home, or did not answer.
 	Nodes []NodeLocation `json:"nodes"`
+	// BindingHolders names the nodes that cache the key's record, with any inline bytes.
+	BindingHolders []string `json:"binding_holders"`
 }
 
 // String returns a table for a terminal.
 func (l Locations) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d bytes inline in the executors, %d bytes in %d blocks\n", l.InlineBytes, l.StoredBytes, l.BlockCount)
+	if len(l.BindingHolders) > 0 {
+		fmt.Fprintf(&text, "record cached by %s\n", strings.Join(l.BindingHolders, " "))
+	}
 	if len(l.Nodes) == 0 {
 		return text.String()
 	}
@@ -53,9 +58,18 @@ func (l Locations) String() string {
 	return text.String()
 }
 
-// Locate asks every node how much of value it holds.
-func (s *Store) Locate(ctx context.Context, value object.Value) (Locations, error) {
-	locations := Locations{InlineBytes: value.GetInlineSize()}
+// Locate asks every node how much of value, the content of key, it holds.
+func (s *Store) Locate(ctx context.Context, key string, value object.Value) (Locations, error) {
+	locations, m := Locations{InlineBytes: value.GetInlineSize()}, s.config.Cluster.GetMap()
+	holders, err := s.config.Metadata.GetHolders(ctx, key)
+	if err != nil {
+		return locations, err
+	}
+	for _, id := range holders {
+		if node := m.GetNode(id); node != nil {
+			locations.BindingHolders = append(locations.BindingHolders, node.Name)
+		}
+	}
 	var blocks []blockstore.BlockInfo
 	bytesByBlock := make(map[object.BlockID]int64)
 	for _, extent := range value {
@@ -71,7 +85,6 @@ func (s *Store) Locate(ctx context.Context, value object.Value) (Locations, erro
 	if locations.BlockCount = len(blocks); len(blocks) == 0 {
 		return locations, nil
 	}
-	m := s.config.Cluster.GetMap()
 	results := make(map[cluster.NodeID]*NodeLocation, len(m.Nodes))
 	for _, node := range m.Nodes {
 		results[node.ID] = &NodeLocation{Node: node.Name, Site: node.Site}

@@ -59,6 +59,13 @@ func (t *Tuning) Validate() error {
 	return nil
 }
 
+// Metadata is what a Store needs of the metadata service.
+type Metadata interface {
+	maintenance.Metadata
+	// GetHolders returns the nodes that have a binding of key.
+	GetHolders(ctx context.Context, key string) ([]cluster.NodeID, error)
+}
+
 // Config holds what a Store needs from its node.
 type Config struct {
 	Self cluster.NodeID
@@ -67,7 +74,7 @@ type Config struct {
 	FS        vfs.FS
 	Network   *transport.Network
 	Cluster   cluster.Source
-	Metadata  maintenance.Metadata
+	Metadata  Metadata
 	Logger    *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer

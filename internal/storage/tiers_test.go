@@ -368,8 +368,8 @@ func TestLocateNamesEveryHolder(t *testing.T) {
 	stopped := c.getSiteNodes(2)[slices.IndexFunc(c.getSiteNodes(2), func(node *testNode) bool { return !slices.Contains(holders, node) })]
 	c.crash(stopped)
 	c.setState(cluster.NodeDown, stopped)
-	locations, err := c.nodes[0].Locate(t.Context(), append(block.value, object.NewInlineValue([]byte("abc"))...))
-	if err != nil || locations.InlineBytes != 3 || locations.StoredBytes != 5000 || locations.BlockCount != 1 {
+	locations, err := c.nodes[0].Locate(t.Context(), "key", append(block.value, object.NewInlineValue([]byte("abc"))...))
+	if err != nil || locations.InlineBytes != 3 || locations.StoredBytes != 5000 || locations.BlockCount != 1 || len(locations.BindingHolders) != 1 {
 		t.Fatalf("Locate = %+v, %v", locations, err)
 	}
 	for _, node := range c.nodes {
