@@ -12,8 +12,6 @@ import (
 	"tierstore.example/tierstore/internal/localcluster/localclustertest"
 )
 
-const runDuration = 10 * time.Second
-
 // traffic has rates per second. Reads and writes draw keys from one Zipf distribution.
 type traffic struct {
 	holders             []holder
@@ -75,14 +73,14 @@ func (c *testCluster) pauseRepeatedly(ctx context.Context, h holder) {
 }
 
 // measureTraffic runs offered after a warmup, and takes the counters of the selected nodes.
-func (c *testCluster) measureTraffic(offered traffic, isSelected func(cluster.Node) bool) *measurement {
+func (c *testCluster) measureTraffic(offered traffic, duration time.Duration, isSelected func(cluster.Node) bool) *measurement {
 	warmup, m := offered, new(measurement)
 	warmup.pausedCount = 0
-	c.runTraffic(warmup, 2*time.Second, new(measurement))
+	c.runTraffic(warmup, time.Second, new(measurement))
 	before := c.sumCounters(isSelected)
 	cpuBefore, _ := c.GetCPUSeconds()
 	start := time.Now()
-	c.runTraffic(offered, runDuration, m)
+	c.runTraffic(offered, duration, m)
 	cpuAfter, _ := c.GetCPUSeconds()
 	m.seconds, m.cpuSeconds, m.counters = time.Since(start).Seconds(), cpuAfter-cpuBefore, c.sumCounters(isSelected)
 	for name, value := range before {
@@ -124,7 +122,7 @@ func BenchmarkCoherence(b *testing.B) {
 			} {
 				b.Run(testCase.name, func(b *testing.B) {
 					testCase.holders, testCase.unreadWriteRate = c.holders, 60
-					m := c.measureTraffic(testCase.traffic, func(cluster.Node) bool { return true })
+					m := c.measureTraffic(testCase.traffic, 10*time.Second, func(cluster.Node) bool { return true })
 					m.reportCommits(b)
 					b.ReportMetric(m.unreadCommits.getMilliseconds(0.5), "unread-p50-ms")
 					b.ReportMetric(m.unreadCommits.getMilliseconds(0.99), "unread-p99-ms")
@@ -150,17 +148,17 @@ func (m *measurement) getMessageRate() (count float64) {
 // BenchmarkFanOut starts 609 processes, of which 6 or 600 read one object. The
 // messages of a write are what the metadata nodes send beyond a run without writes.
 func BenchmarkFanOut(b *testing.B) {
-	const readRate, writeRate = 6000, 5
+	const readRate, writeRate = 6000, 3
 	for _, coherence := range []string{"pull", "push"} {
 		b.Run(coherence, func(b *testing.B) {
 			c := startCluster(b, coherence, 200)
 			c.preloadKeys(1)
-			for _, holderCount := range []int{6, 600, 6, 600, 6, 600} {
+			for _, holderCount := range []int{6, 600} {
 				b.Run(fmt.Sprint(holderCount, "-holders"), func(b *testing.B) {
 					offered := traffic{holders: c.holders[:holderCount], keyCount: 1, readRate: readRate}
-					readOnly := c.measureTraffic(offered, isMetadataNode)
+					readOnly := c.measureTraffic(offered, 5*time.Second, isMetadataNode)
 					offered.writeRate = writeRate
-					m := c.measureTraffic(offered, isMetadataNode)
+					m := c.measureTraffic(offered, 15*time.Second, isMetadataNode)
 					m.reportCommits(b)
 					writeCount := float64(len(m.commits.samples))
 					b.ReportMetric((m.getMessageRate()-readOnly.getMessageRate())/writeRate, "messages/write")
