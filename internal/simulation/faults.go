@@ -147,6 +147,7 @@ func (s *simulator) removeOutage() {
 	for _, remove := range s.faults.removals {
 		remove()
 	}
+	s.faults.removals = nil
 }
 
 // getFaultableNodes returns the nodes that any fault of this round may hit.

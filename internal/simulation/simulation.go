@@ -99,7 +99,7 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 		}
 	}()
 	// Packets grow with the square of the node count, so large clusters are rare.
-	s.createCluster(chooseOne(s, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 4, 5, chooseOne(s, 5, 6, 7)))
+	s.createCluster(chooseOne(s, 3, 3, 3, 3, 4, 4, 4, 5, 5, chooseOne(s, 6, 6, 6, 9)))
 	s.waitUntilHealed()
 	s.startClients()
 	s.startHolders()

@@ -3,8 +3,6 @@ package simulation
 import (
 	"flag"
 	"fmt"
-	"io"
-	"os"
 	"strconv"
 	"strings"
 	"sync"
@@ -16,8 +14,9 @@ var (
 	traceFlag = flag.Bool("trace", false, "print the faults and the replicas' logs")
 )
 
-// fixedSeeds is the set that runs without -seeds. Those above 1000 once failed.
-var fixedSeeds = []uint64{1, 2, 3, 4, 2037, 3047, 3056, 3257, 4059, 4208, 5076, 5214, 7161, 8206, 20236, 171066, 175080, 229035, 313017}
+// fixedSeeds is the set that runs without -seeds. Any change of the protocol gives
+// a seed another run, so a failure that a seed finds becomes a scenario test.
+var fixedSeeds = []uint64{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24}
 
 func getSeeds(t *testing.T) (seeds []uint64) {
 	if *seedsFlag == "" {
@@ -35,23 +34,15 @@ func getSeeds(t *testing.T) (seeds []uint64) {
 	return seeds
 }
 
-func getTrace() io.Writer {
-	if *traceFlag {
-		return os.Stdout
-	}
-	return nil
-}
-
 func TestSeeds(t *testing.T) {
 	t.Parallel()
-	trace := getTrace()
 	var mutex sync.Mutex
 	totals := make(map[string]int)
 	t.Cleanup(func() { t.Logf("totals: %v", totals) })
 	for _, seed := range getSeeds(t) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			result, err := Run(seed, trace)
+			result, err := Run(seed, getTrace())
 			if err != nil {
 				t.Errorf("%v\nreplay: go test ./internal/simulation -run TestSeeds -seeds %d -trace", err, seed)
 			}

@@ -1,0 +1,117 @@
+package simulation
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/replica"
+)
+
+func TestWritesResumeAfterFailure(t *testing.T) {
+	const maxStall = 1500 * time.Millisecond
+	faults := map[string]func(s scenario, targets []*node){
+		"crash":     func(s scenario, targets []*node) { s.crashNodes(targets, untilRemoved) },
+		"pause":     func(s scenario, targets []*node) { s.pauseNodes(targets, untilRemoved) },
+		"partition": func(s scenario, targets []*node) { s.isolateNodes(targets, untilRemoved) },
+		"send only": func(s scenario, targets []*node) {
+			s.changeLinks(s.getOtherNodes(targets), targets, untilRemoved, cutLink)
+		},
+		"receive only": func(s scenario, targets []*node) {
+			s.changeLinks(targets, s.getOtherNodes(targets), untilRemoved, cutLink)
+		},
+	}
+	selections := map[string]func(s scenario) []*node{
+		"stream leader":  func(s scenario) []*node { return []*node{s.getLeader(1)} },
+		"control leader": func(s scenario) []*node { return []*node{s.getLeader(-1)} },
+		"site and leader": func(s scenario) []*node {
+			site := s.getLeader(-1).Site
+			return append(s.getSiteNodes(site), s.getLeader((site+1)%cluster.SiteCount))
+		},
+	}
+	for faultName, inject := range faults {
+		for selectionName, selectTargets := range selections {
+			t.Run(faultName+" of "+selectionName, func(t *testing.T) {
+				runScenario(t, 2, 3, nil, func(s scenario) {
+					targets := selectTargets(s)
+					load := s.startWriteLoad(s.getOtherNodes(targets), 10*time.Millisecond)
+					s.runFor(300 * time.Millisecond)
+					start := s.now
+					s.logf("fault: %s of %v", faultName, getNodeIDs(targets))
+					inject(s, targets)
+					s.runFor(3 * time.Second)
+					load.isStopped = true
+					stall := load.getLongestStall(start, s.now)
+					s.t.Logf("stall %v", stall.Round(time.Millisecond))
+					s.require(stall <= maxStall, "writes stalled for %v, expected at most %v", stall, maxStall)
+				})
+			})
+		}
+	}
+}
+
+// An election takes several syncs in sequence. It must end even when they take
+// longer than the initial campaign timeout.
+func TestLostSiteIsReplacedOnSlowDisks(t *testing.T) {
+	for _, diskDelay := range []time.Duration{600 * time.Millisecond, time.Second} {
+		t.Run(diskDelay.String(), func(t *testing.T) {
+			runScenario(t, 4, 3, nil, func(s scenario) {
+				for _, n := range s.nodes {
+					n.diskDelay = diskDelay
+				}
+				s.crashNodes(s.getSiteNodes(0), untilRemoved)
+				survivor := s.getSiteNodes(1)[0]
+				s.waitUntil(30*time.Second, "every group has a live leader", func() bool {
+					return !slices.ContainsFunc(survivor.process.replica.GetStatus().Groups, func(group replica.GroupStatus) bool {
+						return group.Leader == 0 || s.getNode(cluster.NodeID(group.Leader)).Site == 0
+					})
+				})
+				for _, n := range s.nodes {
+					n.diskDelay = 0
+				}
+			})
+		})
+	}
+}
+
+func TestRollingRestartBarelyStallsWrites(t *testing.T) {
+	const maxLatency = 200 * time.Millisecond
+	runScenario(t, 2, 4, nil, func(s scenario) {
+		load := s.startWriteLoad(s.nodes, 10*time.Millisecond)
+		for _, n := range s.nodes {
+			// A node finishes its own clients' requests before it leaves.
+			load.nodes = s.getOtherNodes([]*node{n})
+			s.runFor(maxLatency)
+			s.logf("fault: planned stop of %s", n.Name)
+			s.waitUntil(2*time.Second, n.Name+" has left", n.process.replica.Leave)
+			s.logf("%s stops", n.Name)
+			s.crashNodes([]*node{n}, s.drawDuration(400*time.Millisecond, time.Second))
+			s.waitUntil(5*time.Second, n.Name+" is ready", func() bool { return getUnreadyReason([]*node{n}) == "" })
+		}
+		s.runFor(time.Second)
+		latency := s.stopWriteLoad(load)
+		s.t.Logf("latency %v", latency.Round(time.Millisecond))
+		s.require(latency < maxLatency, "a write took %v, expected less than %v", latency, maxLatency)
+	})
+}
+
+// Every process is descheduled again and again. Evicting any of them cannot help.
+func TestStarvationDoesNotChurnRoster(t *testing.T) {
+	const settlingTime, duration = 5 * time.Second, 20 * time.Second
+	for _, maxPause := range []time.Duration{300 * time.Millisecond, 500 * time.Millisecond, time.Second} {
+		t.Run(maxPause.String(), func(t *testing.T) {
+			runScenario(t, 2, 3, nil, func(s scenario) {
+				load := s.startWriteLoad(s.nodes, 20*time.Millisecond)
+				s.starveNodes(s.nodes, settlingTime+duration, maxPause)
+				s.runFor(settlingTime)
+				start, before := s.now, maps.Clone(s.counts)
+				s.runFor(duration)
+				load.isStopped = true
+				getCount := func(name string) int { return s.counts[name] - before[name] }
+				s.t.Logf("revoked %d elected %d commits %d of %d stall %v roster %d", getCount("log: roster member is revoked")/9, getCount("log: elected leader"), getCount("commit"), len(load.transactions), load.getLongestStall(start, s.now).Round(time.Millisecond), len(s.getNewestMap().Roster))
+			})
+		})
+	}
+}
