@@ -61,6 +61,8 @@ type Health struct {
 	ExpiredThrough uint64
 	// Lag is the time for which the process has been missing committed entries.
 	Lag time.Duration
+	// Stall is the process's StallMeter.Longest.
+	Stall time.Duration
 	// IsLeaving says that the process is about to stop.
 	IsLeaving bool
 	// Silences lists the metadata nodes that have missed a heartbeat.
@@ -72,6 +74,7 @@ type Health struct {
 func (h *Health) Code(c *codec.Coder) {
 	codec.Uint(c, &h.ExpiredThrough)
 	codec.Int(c, &h.Lag)
+	codec.Int(c, &h.Stall)
 	codec.Bool(c, &h.IsLeaving)
 	codec.Messages(c, &h.Silences)
 	codec.Messages(c, &h.Executors)

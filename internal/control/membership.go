@@ -84,8 +84,20 @@ func (p *Planner) evictMember(state *State, node cluster.NodeID) {
 	history.probation = min(max(2*history.probation, minProbation), maxProbation)
 }
 
+// getMedianLag returns the usual lag among the members. If it is high, the cause
+// is load, so only a lag well above it counts against a process.
+func (p *Planner) getMedianLag(state *State) time.Duration {
+	var lags []time.Duration
+	for _, node := range getActiveNodes(state) {
+		if health := p.getHealth(node); health != nil {
+			lags = append(lags, health.Lag)
+		}
+	}
+	return getMedian(lags)
+}
+
 func (p *Planner) planRevocations(state *State) {
-	var lagging []cluster.NodeID
+	maxLag := max(evictionLag, 3*p.getMedianLag(state))
 	for _, node := range getActiveNodes(state) {
 		member, health := state.GetMember(node), p.getHealth(node)
 		switch {
@@ -95,13 +107,7 @@ func (p *Planner) planRevocations(state *State) {
 		case !hearsQuorum(state, health, evictionTimeout):
 			// Such members may all hear each other, and would then keep the rest from joining.
 			p.evictMember(state, node)
-		case health.Lag >= evictionLag:
-			lagging = append(lagging, node)
-		}
-	}
-	// If most members lag, the cause is load and evicting them would add to it.
-	if 2*len(lagging) < len(getActiveNodes(state)) {
-		for _, node := range lagging {
+		case health.Lag >= maxLag:
 			p.evictMember(state, node)
 		}
 	}
@@ -154,12 +160,13 @@ func canServe(state *State, node cluster.NodeID) bool {
 }
 
 func (p *Planner) planJoins(state *State) {
+	maxLag := max(joinLag, 3*p.getMedianLag(state)/2)
 	for _, node := range state.Nodes {
 		if !node.Metadata || state.IsActive(node.ID) {
 			continue
 		}
 		health, history := p.getHealth(node.ID), p.getCandidacy(node.ID)
-		isHealthy := health != nil && !health.IsLeaving && health.Lag < joinLag && canServe(state, node.ID) &&
+		isHealthy := health != nil && !health.IsLeaving && health.Lag < maxLag && canServe(state, node.ID) &&
 			hearsQuorum(state, health, SuspicionTimeout) &&
 			!slices.ContainsFunc(getActiveNodes(state), func(other cluster.NodeID) bool {
 				return p.getSilence(node.ID, other) >= SuspicionTimeout

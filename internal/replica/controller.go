@@ -21,6 +21,9 @@ type controller struct {
 	// sightings holds the last heartbeat of each node without the metadata role.
 	sightings  map[cluster.NodeID]control.Observation
 	isFounding bool
+	stalls     control.StallMeter
+	// tolerance is added to every timeout while the cluster is starved of CPU.
+	tolerance time.Duration
 }
 
 // adoptState installs a committed control state if it is newer.
@@ -48,10 +51,12 @@ func (r *Replica) adoptState(data []byte) {
 func (r *Replica) observe(node cluster.NodeID) control.Observation {
 	index, found := r.findPeer(node)
 	if !found {
-		return r.controller.sightings[node]
+		seen := r.controller.sightings[node]
+		seen.HeardAt = r.now - r.getSilence(seen.HeardAt)
+		return seen
 	}
 	p := r.peers[index]
-	observation := control.Observation{HeardAt: p.heardAt, Incarnation: p.disk.Incarnation, RaftID: p.disk.ID}
+	observation := control.Observation{HeardAt: r.now - r.getSilence(p.heardAt), Incarnation: p.disk.Incarnation, RaftID: p.disk.ID}
 	if p.report != nil {
 		observation.Health = &p.report.Health
 	}

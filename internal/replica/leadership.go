@@ -39,10 +39,23 @@ func (r *Replica) getVoterPeers(group int) (peers []stream.Peer) {
 	for _, p := range r.peers {
 		// A peer that cannot hear this voter gets no vote from it, however good its log.
 		if p != r.self && r.isConnected(p) && (p.report.Groups[group].IsVoter || slices.Contains(r.groups[group].GetBase().Voters, p.disk.ID)) {
-			peers = append(peers, stream.Peer{Last: p.report.Groups[group].Last, IsPreferred: r.comparePreference(group, p, r.self) < 0})
+			peers = append(peers, stream.Peer{ID: p.disk.ID, Last: p.report.Groups[group].Last, IsPreferred: r.comparePreference(group, p, r.self) < 0})
 		}
 	}
 	return peers
+}
+
+// tickGroups runs the groups' timers.
+func (r *Replica) tickGroups() {
+	for index, group := range r.groups {
+		surroundings := stream.Surroundings{Peers: r.getVoterPeers(index), Tolerance: r.controller.tolerance}
+		for _, p := range r.peers {
+			if p != r.self && r.isLive(p) && p.report.Groups[index].IsLeader && r.getDeafness(p) > surroundings.Deafness {
+				surroundings.DeafLeader, surroundings.Deafness = p.disk.ID, r.getDeafness(p)
+			}
+		}
+		group.Tick(r.now, surroundings)
+	}
 }
 
 // manageLeadership makes the groups that this process leads follow the map's

@@ -64,7 +64,7 @@ func (r *Replica) addPeers() {
 }
 
 func (r *Replica) isLive(p *peer) bool {
-	return p.report != nil && r.now-p.heardAt < control.SuspicionTimeout
+	return p.report != nil && r.getSilence(p.heardAt) < control.SuspicionTimeout
 }
 
 // isConnected adds to isLive that p hears this process, and so can answer it.

@@ -66,7 +66,8 @@ func (r *Replica) findJoin() {
 // every revocation that it may have reported on (H20).
 func (r *Replica) grantLease(p *peer, request roster.Grant) {
 	mayGrant := request.Epoch == r.state.Epoch && r.groups[controlGroup].IsCaughtUp() && slices.Contains(r.state.VoterIDs, r.self.disk.ID)
-	if !mayGrant || !r.grantor.Grant(r.now, &r.state.Map, p.id, request) {
+	// A grant that p cannot hear would only delay its removal.
+	if !mayGrant || p.report.Health.GetSilence(r.config.Self) != 0 || !r.grantor.Grant(r.now, &r.state.Map, p.id, request) {
 		return
 	}
 	if p.granted = request; p == r.self {

@@ -110,11 +110,10 @@ func (r *Replica) Tick() time.Duration {
 
 func (r *Replica) runHeartbeat() *report {
 	r.self.heardAt = r.now
+	r.measureStarvation()
 	r.handleReport(r.self, r.buildReport())
 	r.foundCluster()
-	for index, group := range r.groups {
-		group.Tick(r.now, r.getVoterPeers(index))
-	}
+	r.tickGroups()
 	r.manageLeadership()
 	r.planState()
 	r.chooseParent()
@@ -135,10 +134,10 @@ func (r *Replica) buildReport() *report {
 	built.Request.RequestedAt = r.now
 	built.Health = control.Health{
 		ExpiredThrough: r.grantor.GetExpiredThrough(r.now, &r.state.Map, r.state.Epoch),
-		Lag:            r.feedLag.getLag(r.now), IsLeaving: r.isLeaving, Executors: r.getExecutorHealth(),
+		Lag:            max(0, r.feedLag.getLag(r.now)-2*r.controller.tolerance), Stall: r.controller.stalls.Longest, IsLeaving: r.isLeaving, Executors: r.getExecutorHealth(),
 	}
 	for _, p := range r.peers {
-		if silence := r.now - p.heardAt; p != r.self && silence >= control.SuspicionTimeout {
+		if silence := r.getSilence(p.heardAt); p != r.self && silence >= control.SuspicionTimeout {
 			built.Health.Silences = append(built.Health.Silences, control.Silence{Node: p.id, Duration: silence})
 		}
 	}

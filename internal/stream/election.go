@@ -39,12 +39,31 @@ const (
 
 // Peer is another voter that answers and has accepted this voter's disk.
 type Peer struct {
+	ID   uint64
 	Last wal.Position
 	// IsPreferred says that the peer should lead rather than this voter.
 	IsPreferred bool
 }
 
+// outranks reports whether the peer campaigns before a voter whose log ends at last.
+func (p *Peer) outranks(last wal.Position) bool {
+	return last.IsBehind(p.Last) || last == p.Last && p.IsPreferred
+}
+
+// Surroundings is what the process knows about the other voters from outside the group.
+type Surroundings struct {
+	Peers []Peer
+	// Tolerance is added to each timeout.
+	Tolerance time.Duration
+	// DeafLeader, if not zero, is a leader that by its own report has heard no
+	// quorum for Deafness. Its heartbeats would prevent an election until it steps
+	// down, so it counts as silent for that long.
+	DeafLeader uint64
+	Deafness   time.Duration
+}
+
 type election struct {
+	Surroundings
 	// isTrusted is false from a restart until readIndex is applied (H20).
 	isTrusted bool
 	// hasReadIndex says that a read index requested since the start has arrived.
@@ -53,9 +72,10 @@ type election struct {
 	// contactAt is the last message from a leader, or the last vote request.
 	contactAt, campaignAt, startedAt time.Duration
 	leaderlessAt                     time.Duration
+	// yieldedAt is the last time at which the voter gave way to another candidate.
+	yieldedAt time.Duration
 	// contactTerm is the term of the last leader heard, or the term at the start.
 	contactTerm uint64
-	peers       []Peer
 	// responseTicks holds the ticks that remain until each voter counts as silent.
 	responseTicks map[uint64]int
 }
@@ -77,7 +97,7 @@ func (g *Group) IsCaughtUp() bool {
 
 // HasLeaderContact reports whether the voter leads or hears its leader.
 func (g *Group) HasLeaderContact(now time.Duration) bool {
-	return g.leader != 0 && now-g.election.contactAt < 2*HeartbeatInterval
+	return g.leader != 0 && now-g.election.contactAt < 2*HeartbeatInterval+g.election.Tolerance
 }
 
 func (g *Group) getReadContext() []byte {
@@ -98,10 +118,10 @@ func (g *Group) canSupport(now time.Duration, last wal.Position) bool {
 	if e.isTrusted || g.IsCaughtUp() {
 		return true
 	}
-	if g.leader != 0 || slices.ContainsFunc(e.peers, func(peer Peer) bool { return last.IsBehind(peer.Last) }) {
+	if g.leader != 0 || slices.ContainsFunc(e.Peers, func(peer Peer) bool { return last.IsBehind(peer.Last) }) {
 		return false
 	}
-	answerCount, waited := len(e.peers)+1, now-max(e.leaderlessAt, e.startedAt)
+	answerCount, waited := len(e.Peers)+1, now-max(e.leaderlessAt, e.startedAt)
 	return answerCount >= VoterCount || answerCount > Quorum && waited >= shortGracePeriod || answerCount >= Quorum && waited >= longGracePeriod
 }
 
@@ -112,6 +132,16 @@ func (g *Group) HasLostEntries(message *raftpb.Message) bool {
 	return message.GetTo() == g.config.ID && message.GetType() == raftpb.MsgHeartbeat && message.GetCommit() > g.GetLast().Index
 }
 
+// yieldToCandidate postpones or abandons this voter's campaign for one that
+// outranks it, since with five voters left any split vote fails. It does so once
+// in a leaderless period, so that a candidate that cannot win blocks nobody.
+func (g *Group) yieldToCandidate(now time.Duration, candidate uint64) {
+	e := &g.election
+	if g.leader == 0 && e.yieldedAt <= e.leaderlessAt && slices.ContainsFunc(e.Peers, func(peer Peer) bool { return peer.ID == candidate && peer.outranks(g.GetLast()) }) {
+		e.yieldedAt, e.campaignAt = now, now
+	}
+}
+
 // Step passes the group a message from another voter.
 func (g *Group) Step(now time.Duration, message *raftpb.Message) {
 	if message.GetTo() != g.config.ID {
@@ -119,7 +149,7 @@ func (g *Group) Step(now time.Duration, message *raftpb.Message) {
 	}
 	switch message.GetType() {
 	case raftpb.MsgVoteResp, raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		g.election.responseTicks[message.GetFrom()] = quorumTickCount
+		g.election.responseTicks[message.GetFrom()] = quorumTickCount + int(g.election.Tolerance/HeartbeatInterval)
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		last := wal.Position{Index: message.GetIndex(), Term: message.GetLogTerm()}
 		if !g.canSupport(now, last) {
@@ -128,12 +158,22 @@ func (g *Group) Step(now time.Duration, message *raftpb.Message) {
 		if message.GetType() == raftpb.MsgVote && message.GetTerm() > g.hardState.Term && !last.IsBehind(g.GetLast()) {
 			g.election.campaignAt = now
 		}
+		if message.GetType() == raftpb.MsgPreVote {
+			g.yieldToCandidate(now, message.GetFrom())
+		}
+	case raftpb.MsgPreVoteResp:
+		if e := &g.election; e.yieldedAt != 0 && e.yieldedAt == e.campaignAt && !message.GetReject() {
+			return
+		}
 	case raftpb.MsgTimeoutNow:
 		if !g.IsCaughtUp() {
 			return
 		}
 		g.election.campaignAt = now
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		if message.GetFrom() == g.election.DeafLeader {
+			return
+		}
 		// A heartbeat commits without matching logs, which is safe on such a disk
 		// only if the log ends in the leader's own entries.
 		if message.GetType() == raftpb.MsgHeartbeat && g.GetLast().Term != message.GetTerm() {
@@ -148,10 +188,10 @@ func (g *Group) Step(now time.Duration, message *raftpb.Message) {
 	_ = g.node.Step(message)
 }
 
-// Tick runs the group's timers. peers must stay unchanged until the next call.
-func (g *Group) Tick(now time.Duration, peers []Peer) {
+// Tick runs the group's timers. surroundings must stay unchanged until the next call.
+func (g *Group) Tick(now time.Duration, surroundings Surroundings) {
 	e := &g.election
-	e.peers = peers
+	e.Surroundings = surroundings
 	if g.leader != 0 && !e.hasReadIndex {
 		g.node.ReadIndex(g.getReadContext())
 	}
@@ -160,24 +200,27 @@ func (g *Group) Tick(now time.Duration, peers []Peer) {
 		g.node.Tick()
 		g.checkQuorum()
 		for _, id := range slices.Sorted(maps.Keys(g.snapshotsSentAt)) {
-			if now-g.snapshotsSentAt[id] >= snapshotTimeout {
+			if now-g.snapshotsSentAt[id] >= snapshotTimeout+e.Tolerance {
 				delete(g.snapshotsSentAt, id)
 				g.node.ReportSnapshot(id, raft.SnapshotFailure)
 			}
 		}
 		return
 	}
-	if now-e.contactAt < leaderTimeout {
+	if e.DeafLeader != 0 && e.DeafLeader == g.leader {
+		e.contactAt = min(e.contactAt, now-e.Deafness-e.Tolerance)
+	}
+	if now-e.contactAt < leaderTimeout+e.Tolerance {
 		return
 	}
 	if g.leader != 0 {
 		_ = g.node.ForgetLeader()
 	}
 	// Voters campaign one after another: best log first, then by preference.
-	last, delay := g.GetLast(), time.Duration(0)
-	for _, peer := range peers {
-		if last.IsBehind(peer.Last) || last == peer.Last && peer.IsPreferred {
-			delay += candidateSpacing
+	last, delay := g.GetLast(), e.Tolerance
+	for _, peer := range e.Peers {
+		if peer.outranks(last) {
+			delay += candidateSpacing + e.Tolerance/2
 		}
 	}
 	jitter := time.Duration(g.config.Random.Int64N(int64(HeartbeatInterval)))

@@ -93,10 +93,10 @@ func (n *network) advanceTime(duration time.Duration) {
 			var peers []Peer
 			for _, other := range n.getRunning() {
 				if other != id {
-					peers = append(peers, Peer{Last: n.groups[other].GetLast(), IsPreferred: other < id})
+					peers = append(peers, Peer{ID: other, Last: n.groups[other].GetLast(), IsPreferred: other < id})
 				}
 			}
-			n.groups[id].Tick(n.now, peers)
+			n.groups[id].Tick(n.now, Surroundings{Peers: peers})
 		}
 		n.deliverMessages()
 	}

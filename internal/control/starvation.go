@@ -1,0 +1,51 @@
+package control
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// When most processes are starved of CPU, silence and lag say nothing about any
+// one of them, and evictions and elections only add load. So each process reports
+// how late its heartbeats run, and all timeouts stretch with the median. A lost
+// or paused site plus a node cannot move the median. See journal/simulator.md.
+const (
+	// stallHalfLife is the time in which a process's longest stall loses half its weight.
+	stallHalfLife = 5 * time.Second
+	// harmlessStall is the stall that the unstretched timeouts allow for.
+	harmlessStall = 100 * time.Millisecond
+	// maxStall bounds the stall that is reported, and with it the tolerance.
+	maxStall = 1600 * time.Millisecond
+)
+
+// StallMeter measures how late one process's heartbeats run.
+type StallMeter struct {
+	heartbeatAt time.Duration
+	// Last is the lateness of the latest heartbeat, and Longest a decaying maximum.
+	Last, Longest time.Duration
+}
+
+// Record notes a heartbeat at now that was due interval after the previous one.
+func (m *StallMeter) Record(now, interval time.Duration) {
+	if m.heartbeatAt != 0 {
+		decay := math.Exp2(-float64(now-m.heartbeatAt) / float64(stallHalfLife))
+		m.Last = max(0, now-m.heartbeatAt-interval)
+		m.Longest = max(time.Duration(decay*float64(m.Longest)), min(m.Last, maxStall))
+	}
+	m.heartbeatAt = now
+}
+
+// GetTolerance returns the time to add to each timeout, given the voters' Health.Stall.
+func GetTolerance(stalls []time.Duration) time.Duration {
+	return 2 * max(0, getMedian(stalls)-harmlessStall)
+}
+
+// getMedian returns the upper median of durations, or zero. It sorts them.
+func getMedian(durations []time.Duration) time.Duration {
+	if len(durations) == 0 {
+		return 0
+	}
+	slices.Sort(durations)
+	return durations[len(durations)/2]
+}

@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"tierstore.example/tierstore/internal/control"
+	"tierstore.example/tierstore/internal/stream"
+)
+
+// stallReportLifetime is the silence after which a voter's reported stall is ignored.
+const stallReportLifetime = 5 * time.Second
+
+// measureStarvation sets the tolerance at a heartbeat. It covers the process's own
+// last stall, since the packets of that time may not have been read yet.
+func (r *Replica) measureStarvation() {
+	c := &r.controller
+	c.stalls.Record(r.now, stream.HeartbeatInterval)
+	stalls := make([]time.Duration, len(r.state.Voters))
+	for index, id := range r.state.Voters {
+		if p := r.getPeer(id); p.report != nil && r.now-p.heardAt < stallReportLifetime+c.stalls.Last {
+			stalls[index] = p.report.Health.Stall
+		}
+	}
+	c.tolerance = max(control.GetTolerance(stalls), c.stalls.Last)
+}
+
+// getSilence returns the part of the time since heardAt that starvation does not explain.
+func (r *Replica) getSilence(heardAt time.Duration) time.Duration {
+	if heardAt == 0 {
+		return r.now
+	}
+	return max(0, r.now-heardAt-r.controller.tolerance)
+}
+
+// getDeafness returns the time for which p, by its own report, has heard no quorum, or zero.
+func (r *Replica) getDeafness(p *peer) time.Duration {
+	if p.report == nil || len(p.report.Health.Silences) <= stream.VoterCount-stream.Quorum {
+		return 0
+	}
+	silences := make([]time.Duration, len(r.state.Voters))
+	for index, id := range r.state.Voters {
+		silences[index] = p.report.Health.GetSilence(id)
+	}
+	slices.Sort(silences)
+	return silences[stream.Quorum-1]
+}
