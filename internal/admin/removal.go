@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -54,6 +55,8 @@ func (r *NodeReport) CheckDrained() error {
 	switch {
 	case r.IsVoter:
 		return fmt.Errorf("the node still votes, and runs %d partitions", r.PartitionCount)
+	case r.IsOutgoingVoter:
+		return errors.New("the Raft groups are still handing the node's vote to its successor")
 	case r.PartitionCount > 0:
 		return fmt.Errorf("the node still runs %d partitions", r.PartitionCount)
 	case r.Status == nil && r.State == cluster.NodeUp:

@@ -36,6 +36,8 @@ type NodeStatus struct {
 type NodeReport struct {
 	cluster.Node
 	IsVoter bool `json:"voter"`
+	// IsOutgoingVoter says that a Raft group may still count the node's vote.
+	IsOutgoingVoter bool `json:"outgoing_voter,omitempty"`
 	// IsInRoster says that the node's executors may answer reads.
 	IsInRoster     bool `json:"in_roster"`
 	PartitionCount int  `json:"partition_count"`
@@ -120,6 +122,7 @@ func Assess(clusterMap *cluster.Map, reports []NodeReport, now time.Time) *Clust
 	for index, node := range clusterMap.Nodes {
 		report := &reports[index]
 		report.Node, report.IsVoter, report.IsInRoster = node, slices.Contains(clusterMap.Voters, node.ID), clusterMap.IsActive(node.ID)
+		report.IsOutgoingVoter = slices.Contains(clusterMap.OutgoingVoters, node.ID)
 		reportsByID[node.ID] = report
 		status.addNode(report)
 	}

@@ -50,6 +50,8 @@ type Map struct {
 	Nodes []Node `json:"nodes"`
 	// Voters lists the nodes that vote in every Raft group, three per site.
 	Voters []NodeID `json:"voters"`
+	// OutgoingVoters lists the nodes that have left Voters, until every group has followed.
+	OutgoingVoters []NodeID `json:"outgoing_voters,omitempty"`
 	// Partitions lists the nodes that run an executor for each partition.
 	Partitions [][]NodeID `json:"partitions"`
 	// NextPartitions is the layout that replaces Partitions once its executors

@@ -67,7 +67,8 @@ func (m *Command) Check(state *State) (isDone bool, err error) {
 		}
 		return node.Draining == m.Node.Draining, nil
 	}
-	hasRole := slices.Contains(state.Voters, node.ID) || state.GetMember(node.ID) != nil || len(state.PreviousVoterIDs) > 0
+	// Removal revokes the node's certificate, and with it a vote that a quorum may need.
+	hasRole := slices.Contains(slices.Concat(state.Voters, state.OutgoingVoters), node.ID) || state.GetMember(node.ID) != nil || len(state.PreviousVoterIDs) > 0
 	if hasRole || state.hasExecutor(node.ID) {
 		return false, fmt.Errorf("node %q may still vote or run executors; drain it first: %w", node.Name, object.ErrConflict)
 	}

@@ -20,6 +20,8 @@ type Planner struct {
 	ReplaceAfter time.Duration
 	// Observe returns what Self knows about a node.
 	Observe func(cluster.NodeID) Observation
+	// IsReconfigured reports whether every Raft group has exactly the voters of the current state.
+	IsReconfigured func() bool
 
 	now time.Duration
 	// plannedAt is the previous call of Plan, and startedAt the first of an
@@ -126,6 +128,9 @@ func (p *Planner) planRemovals(state *State) {
 // planVoters replaces each lost voter by its node's new disk or by a spare in
 // the same site, so that the voters stay 3+3+3 (H22).
 func (p *Planner) planVoters(state *State) {
+	if len(state.OutgoingVoters) > 0 && p.IsReconfigured() {
+		state.OutgoingVoters = nil
+	}
 	if len(state.PreviousVoterIDs) > 0 {
 		return
 	}
@@ -134,6 +139,9 @@ func (p *Planner) planVoters(state *State) {
 		if node := state.GetNode(id); !isEligible(node) {
 			for _, spare := range state.getCandidates(node.Site) {
 				if !slices.Contains(state.Voters, spare) && p.getHealth(spare) != nil {
+					if !slices.Contains(state.OutgoingVoters, id) {
+						state.OutgoingVoters = append(slices.Clip(state.OutgoingVoters), id)
+					}
 					id = spare
 					break
 				}

@@ -27,6 +27,8 @@ type fixture struct {
 	frozen []cluster.NodeID
 	// isRebuilding makes every executor report that it is not ready.
 	isRebuilding bool
+	// isReconfiguring keeps the Raft groups from following the voters.
+	isReconfiguring bool
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -44,6 +46,7 @@ func newFixture(t *testing.T) *fixture {
 		f.state.VoterIDs = append(f.state.VoterIDs, f.observations[id].RaftID)
 	}
 	f.planner = Planner{Self: 1, ReplaceAfter: replaceAfter, Observe: func(id cluster.NodeID) Observation { return *f.observations[id] }}
+	f.planner.IsReconfigured = func() bool { return !f.isReconfiguring }
 	f.advanceTime(time.Second)
 	f.requireEqual("member count", len(f.state.Roster), 12)
 	return f
@@ -195,7 +198,12 @@ func TestNodeIsRemovedOnlyAfterDraining(t *testing.T) {
 	}
 	node := *f.state.GetNode(6)
 	requireRefused(Command{RemoveNode, node}, object.ErrConflict)
+	f.isReconfiguring = true
 	f.advanceTime(2*time.Second, Command{SetDraining, cluster.Node{ID: 6, Draining: true}}, Command{RemoveNode, node})
+	f.requireEqual("outgoing voters", f.state.OutgoingVoters, []int{6})
+	requireRefused(Command{RemoveNode, node}, object.ErrConflict)
+	f.isReconfiguring = false
+	f.advanceTime(time.Second, Command{RemoveNode, node})
 	f.requireEqual("node 6", f.state.GetNode(6), nil)
 	node.Address = "unused"
 	requireRefused(Command{AddNode, node}, object.ErrInvalid)

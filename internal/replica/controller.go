@@ -79,21 +79,23 @@ func (r *Replica) planState() {
 	r.controller.commands = nil
 }
 
-// mayVote reports whether some group's applied configuration, which lags the
-// map's voters, is unknown or includes node.
-func (r *Replica) mayVote(node cluster.NodeID) bool {
-	return slices.ContainsFunc(r.groups[:], func(group *stream.Group) bool {
+// isReconfigured reports whether every group has applied the map's voters, and
+// those of them that answer have caught up.
+func (r *Replica) isReconfigured() bool {
+	expected := slices.Sorted(slices.Values(r.state.VoterIDs))
+	for index, group := range r.groups {
 		base := group.GetBase()
-		return len(base.Voters) == 0 ||
-			slices.ContainsFunc(slices.Concat(base.Voters, base.OutgoingVoters), func(id uint64) bool { return control.GetNodeID(id) == node })
-	})
+		if len(base.OutgoingVoters) > 0 || !slices.Equal(slices.Sorted(slices.Values(base.Voters)), expected) {
+			return false
+		}
+		if len(r.findNearest(func(p *peer) bool { return slices.Contains(expected, p.disk.ID) && !p.report.Groups[index].IsCaughtUp })) > 0 {
+			return false
+		}
+	}
+	return true
 }
 
 func (r *Replica) queueCommand(command *control.Command) {
-	// Removal revokes the node's certificate, and with it a vote that a quorum may need.
-	if command.Kind == control.RemoveNode && r.mayVote(command.Node.ID) {
-		return
-	}
 	if r.groups[controlGroup].IsLeader() && len(r.controller.commands) < maxCommandCount {
 		r.controller.commands = append(r.controller.commands, *command)
 	}

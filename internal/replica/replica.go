@@ -86,7 +86,7 @@ func New(config Config) (*Replica, error) {
 	r.schedule.interval = config.BatchInterval
 	r.controller = controller{
 		sightings: make(map[cluster.NodeID]control.Observation),
-		planner:   control.Planner{Self: config.Self, ReplaceAfter: config.ReplaceAfter, Observe: r.observe},
+		planner:   control.Planner{Self: config.Self, ReplaceAfter: config.ReplaceAfter, Observe: r.observe, IsReconfigured: r.isReconfigured},
 	}
 	r.logOffset.Store(-int64(r.now))
 	r.self = r.getPeer(config.Self)

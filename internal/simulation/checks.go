@@ -78,6 +78,9 @@ func getRosterSummary(state *control.State) (ids []int) {
 }
 
 func (s *simulator) checkHashes(n *node) {
+	if n.mayDiverge {
+		return
+	}
 	for partition := range n.process.replica.GetState().IteratePartitions() {
 		e, _, err := n.process.replica.GetPartitionExecutor(partition)
 		if err != nil {

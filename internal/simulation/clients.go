@@ -87,7 +87,7 @@ func (s *simulator) probeKey(key int) {
 	s.probeHolders(key)
 	for _, n := range s.nodes {
 		switch {
-		case n.process == nil:
+		case n.process == nil || n.mayDiverge:
 		case s.drawBool(0.02):
 			s.startListing(n.process, key, nil)
 		case s.drawBool(0.2):

@@ -32,8 +32,8 @@ func (s *simulator) wipeDisks(targets []*node, duration time.Duration) {
 	}
 }
 
-func (s *simulator) backUpDisks() {
-	for _, n := range s.faults.expendable {
+func (s *simulator) backUpDisks(targets []*node) {
+	for _, n := range targets {
 		n.backups = append(n.backups, n.disk.clone())
 	}
 }
@@ -43,9 +43,12 @@ func (s *simulator) rollBackDisks(targets []*node, duration time.Duration) {
 	if s.drawBool(0.3) {
 		s.logf("the whole cluster is down for the rollback")
 		s.crashCluster(nil, duration)
-	} else {
-		s.crashNodes(targets, duration)
 	}
+	s.restoreBackups(targets, duration)
+}
+
+func (s *simulator) restoreBackups(targets []*node, duration time.Duration) {
+	s.crashNodes(targets, duration)
 	for _, n := range targets {
 		if len(n.backups) > 0 {
 			n.disk, n.isRolledBack = chooseOne(s, n.backups...).clone(), true

@@ -93,7 +93,7 @@ func (s *simulator) injectFaults(duration time.Duration) {
 	s.clients.writeShare = chooseOne(s, 0.15, 0.15, 0.15, 0.02, 0.002)
 	for s.err == nil && s.now < s.faults.endsAt {
 		if s.faults.allowsRollback {
-			s.backUpDisks()
+			s.backUpDisks(s.faults.expendable)
 		}
 		s.injectFault(chooseOne(s, enabled...))
 		s.runFor(min(s.drawDuration(0, maxGap), s.faults.endsAt-s.now))
@@ -233,14 +233,24 @@ func (s *simulator) delayLinks(targets []*node, duration time.Duration) {
 }
 
 func (s *simulator) stallLinks(targets []*node, duration time.Duration) {
-	end := s.now + duration
 	// Each lane is a connection of its own, so one can stall while the others flow.
 	lanes := chooseOne(s, []replica.Lane{replica.LaneControl}, []replica.Lane{replica.LaneLog}, []replica.Lane{replica.LaneControl, replica.LaneLog, replica.LaneBulk})
-	s.changeOneWay(targets, s.getOtherNodes(targets), duration, func(l *link, _ int) {
-		for _, lane := range lanes {
-			l.stalledUntil[lane] = max(l.stalledUntil[lane], end)
+	if s.drawBool(0.5) {
+		s.stallLanes(targets, s.getOtherNodes(targets), duration, lanes...)
+	} else {
+		s.stallLanes(s.getOtherNodes(targets), targets, duration, lanes...)
+	}
+}
+
+func (s *simulator) stallLanes(sources, destinations []*node, duration time.Duration, lanes ...replica.Lane) {
+	for _, from := range sources {
+		for _, to := range destinations {
+			for _, lane := range lanes {
+				l := s.getLink(from, to)
+				l.stalledUntil[lane] = max(l.stalledUntil[lane], s.now+duration)
+			}
 		}
-	})
+	}
 }
 
 func (s *simulator) loseMessages(targets []*node, duration time.Duration) {

@@ -103,7 +103,7 @@ func (s *simulator) getUnhealedReason() string {
 		if state.GetNode(n.ID).Draining {
 			return n.Name + " is draining"
 		}
-		if len(state.PreviousVoterIDs) > 0 {
+		if len(state.PreviousVoterIDs)+len(state.OutgoingVoters) > 0 {
 			return n.Name + " sees a change of voters"
 		}
 		if state.IsSplitting() {
@@ -181,13 +181,22 @@ func (s *simulator) checkCommits(nodes []*node) {
 	})
 }
 
+// chooseLocalKey returns a key of any partition that n is assigned, or -1.
+func (s *simulator) chooseLocalKey(n *node) int {
+	keys := s.chooseKeys(keyCount)
+	if index := slices.IndexFunc(keys, func(key int) bool { return s.runsKey(n, key) }); index >= 0 {
+		return keys[index]
+	}
+	return -1
+}
+
 // submitLocalWrite submits a write once at n, or returns nil if n has no executor.
 func (s *simulator) submitLocalWrite(n *node) *transaction {
-	keys := slices.DeleteFunc(s.chooseKeys(keyCount), func(key int) bool { return !s.runsKey(n, key) })
-	if len(keys) == 0 {
+	key := s.chooseLocalKey(n)
+	if key < 0 {
 		return nil
 	}
-	t := s.newTransaction(n.process, keys[:1], nil)
+	t := s.newTransaction(n.process, []int{key}, nil)
 	s.submitTransaction(n.process, t)
 	return t
 }

@@ -32,6 +32,8 @@ type node struct {
 	isRolledBack bool
 	// drainCount counts the faults that ask for the node to be drained.
 	drainCount int
+	// mayDiverge says that a test has altered one of the node's stores.
+	mayDiverge bool
 	// isRetiring says that the node is being replaced, and so need not serve.
 	isRetiring bool
 }
