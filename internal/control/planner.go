@@ -128,7 +128,7 @@ func (p *Planner) planRemovals(state *State) {
 // planVoters replaces each lost voter by its node's new disk or by a spare in
 // the same site, so that the voters stay 3+3+3 (H22).
 func (p *Planner) planVoters(state *State) {
-	if len(state.OutgoingVoters) > 0 && p.IsReconfigured() {
+	if len(state.OutgoingVoters) > 0 && len(state.PreviousVoterIDs) == 0 && p.IsReconfigured() {
 		state.OutgoingVoters = nil
 	}
 	if len(state.PreviousVoterIDs) > 0 {
