@@ -3,6 +3,7 @@ package replica
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tierstore.example/tierstore/internal/cluster"
@@ -24,6 +25,8 @@ type controller struct {
 	stalls     control.StallMeter
 	// tolerance is added to every timeout while the cluster is starved of CPU.
 	tolerance time.Duration
+	// leaseGrace is the duration for which a lapsed lease cancels nothing. It is read without a lock.
+	leaseGrace atomic.Int64
 }
 
 // adoptState installs a committed control state if it is newer.

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/control"
+	"tierstore.example/tierstore/internal/executor"
 	"tierstore.example/tierstore/internal/stream"
 )
 
@@ -22,7 +24,29 @@ func (r *Replica) measureStarvation() {
 			stalls[index] = p.report.Health.Stall
 		}
 	}
-	c.tolerance = max(control.GetTolerance(stalls), c.stalls.Last)
+	shared := control.GetTolerance(stalls)
+	c.tolerance = shared + c.stalls.Last
+	c.leaseGrace.Store(int64(2 * shared))
+}
+
+// isCutOff reports whether the lease has lapsed for longer than starvation explains.
+// Until then waiting requests go on: only the start of a read needs the lease.
+func (r *Replica) isCutOff() bool {
+	return !r.serving.Load().hasLease(max(0, r.environment.Now()-time.Duration(r.controller.leaseGrace.Load())))
+}
+
+// getSubmissionExecutor returns an executor that will report the outcome of a
+// transaction on slots. Outcomes wait until they are stable, and so need no lease.
+func (r *Replica) getSubmissionExecutor(slots cluster.SlotSet) (*executor.Executor, error) {
+	if r.isCutOff() {
+		return nil, r.newLeaseError()
+	}
+	for _, e := range r.serving.Load().ready {
+		if e.GetPartition().GetSlots().Overlaps(slots) {
+			return e, nil
+		}
+	}
+	return nil, errNoExecutor
 }
 
 // getSilence returns the part of the time since heardAt that starvation does not explain.

@@ -116,7 +116,7 @@ func (r *Replica) admitTransaction(transaction *object.Transaction) (voters clus
 	s := r.serving.Load()
 	count := len(s.state.Partitions)
 	voters = executor.GetRoute(transaction, count).Voters
-	e, _, err := r.GetExecutor(voters)
+	e, err := r.getSubmissionExecutor(voters)
 	switch {
 	case err != nil:
 		return 0, err
@@ -205,7 +205,7 @@ func (r *Replica) reviewSubmissions() {
 		return cmp.Compare(in.submissions[a].number, in.submissions[b].number)
 	}) {
 		s := in.submissions[id]
-		e, _, err := r.GetExecutor(s.voters)
+		e, err := r.getSubmissionExecutor(s.voters)
 		if err == nil && logTime > s.deadline.Add(time.Second) {
 			err = fmt.Errorf("its deadline at log time %v passed", s.deadline.GetLogTime())
 		}

@@ -122,7 +122,7 @@ func (r *Replica) runHeartbeat() *report {
 	r.manageHosts()
 	r.publishServing()
 	r.disk.isWriteDue = r.disk.isWriteDue || r.disk.isKnownDirty
-	if !r.IsServing() {
+	if r.isCutOff() {
 		r.cancelReads()
 	}
 	r.deferred = append(r.deferred, r.reviewSubmissions)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
-	"slices"
 	"time"
 
 	"tierstore.example/tierstore/internal/cluster"
@@ -152,12 +151,7 @@ func (s *simulator) checkHistory() {
 				t.operation.Outcome = history.Unknown
 			}
 		}
-		// The checker takes every delete for blind, so the read before it would form a cycle. checkVersionOrder covers that read.
-		operation := t.operation
-		operation.Accesses = slices.DeleteFunc(slices.Clone(operation.Accesses), func(access history.Access) bool {
-			return access.Kind == history.Read && slices.Contains(t.operation.Accesses, history.Access{Key: access.Key, Kind: history.Write})
-		})
-		s.clients.history.Record(operation)
+		s.clients.history.Record(t.operation)
 	}
 	s.err = errors.Join(s.err, s.clients.history.Check(history.Options{FormatKey: formatKey}).Err())
 }

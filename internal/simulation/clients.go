@@ -111,7 +111,7 @@ func (s *simulator) chooseKeys(count int) []int { return s.random.Perm(keyCount)
 func (s *simulator) chooseProcess(preferred *process, slots cluster.SlotSet) *process {
 	var candidates []*process
 	for _, n := range s.nodes {
-		if n.process != nil && runsSlots(n, slots) {
+		if n.process != nil && !n.mayDiverge && runsSlots(n, slots) {
 			candidates = append(candidates, n.process)
 		}
 	}

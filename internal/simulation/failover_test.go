@@ -99,19 +99,41 @@ func TestRollingRestartBarelyStallsWrites(t *testing.T) {
 
 // Every process is descheduled again and again. Evicting any of them cannot help.
 func TestStarvationDoesNotChurnRoster(t *testing.T) {
-	const settlingTime, duration = 5 * time.Second, 20 * time.Second
+	const settlingTime, duration, evictionTime = 10 * time.Second, 20 * time.Second, 15 * time.Second
 	for _, maxPause := range []time.Duration{300 * time.Millisecond, 500 * time.Millisecond, time.Second} {
 		t.Run(maxPause.String(), func(t *testing.T) {
 			runScenario(t, 2, 3, nil, func(s scenario) {
-				load := s.startWriteLoad(s.nodes, 20*time.Millisecond)
-				s.starveNodes(s.nodes, settlingTime+duration, maxPause)
+				s.starveNodes(s.nodes, settlingTime+duration+evictionTime, maxPause)
 				s.runFor(settlingTime)
-				start, before := s.now, maps.Clone(s.counts)
+				load, before := s.startWriteLoad(s.nodes, 20*time.Millisecond), maps.Clone(s.counts)
 				s.runFor(duration)
 				load.isStopped = true
 				getCount := func(name string) int { return s.counts[name] - before[name] }
-				s.t.Logf("revoked %d elected %d commits %d of %d stall %v roster %d", getCount("log: roster member is revoked")/9, getCount("log: elected leader"), getCount("commit"), len(load.transactions), load.getLongestStall(start, s.now).Round(time.Millisecond), len(s.getNewestMap().Roster))
+				s.require(getCount("log: roster member is revoked") == 0 && len(s.getNewestMap().Roster) == len(s.nodes),
+					"the roster is %+v after %d reports of a revocation, expected none", s.getNewestMap().Roster, getCount("log: roster member is revoked"))
+				s.require(getCount("log: elected leader") <= 2, "%d elections, expected at most 2", getCount("log: elected leader"))
+				s.require(2*getCount("commit") > len(load.transactions), "%d of %d writes committed, expected most", getCount("commit"), len(load.transactions))
+				s.crashNodes(s.nodes[:1], untilRemoved)
+				s.waitUntil(evictionTime, "a dead node is still removed", func() bool { return s.getNewestMap().GetMember(1) == nil })
 			})
 		})
 	}
+}
+
+// A node that fails every two seconds stalls writes each time that it is a member.
+func TestFlappingNodeStaysOutOfRoster(t *testing.T) {
+	runScenario(t, 2, 3, nil, func(s scenario) {
+		flapping, joins := s.getLeader(1), make(map[uint64]bool)
+		s.repeatUntil(s.now+30*time.Second, func() time.Duration {
+			s.isolateNodes([]*node{flapping}, 800*time.Millisecond)
+			return 2400 * time.Millisecond
+		})
+		for end := s.now + 30*time.Second; s.now < end; s.runFor(100 * time.Millisecond) {
+			if member := s.getNewestMap().GetMember(flapping.ID); member != nil {
+				joins[member.JoinedAt] = true
+			}
+			s.requireNoFailure()
+		}
+		s.require(len(joins) <= 2, "%s had %d memberships, expected at most 2", flapping.Name, len(joins))
+	})
 }

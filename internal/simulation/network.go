@@ -27,13 +27,18 @@ type network struct {
 	// links has room for node IDs up to nodeLimit.
 	links     []link
 	nodeLimit int
+	// byteCount is the size of all messages since countedFrom.
+	byteCount   int
+	countedFrom time.Duration
 }
 
 const (
 	lossProbability    = 0.15
 	reorderProbability = 0.2
-	maxAddedNodeCount  = 24
-	maxReorderDelay    = 150 * time.Millisecond
+	// maxBytesPerSecond is far above what every node needs to copy the whole log.
+	maxBytesPerSecond = 1 << 30
+	maxAddedNodeCount = 24
+	maxReorderDelay   = 150 * time.Millisecond
 )
 
 func (s *simulator) createNetwork() {
@@ -59,6 +64,12 @@ func (s *simulator) sendMessage(from, to *node, lane replica.Lane, payload []byt
 	binary.LittleEndian.PutUint64(timeBytes[:], uint64(s.now))
 	_, _ = s.digest.Write(timeBytes[:])
 	_, _ = s.digest.Write(payload)
+	if s.now-s.network.countedFrom > time.Second {
+		s.network.countedFrom, s.network.byteCount = s.now, 0
+	}
+	if s.network.byteCount += len(payload); s.network.byteCount > maxBytesPerSecond {
+		s.fail("message storm: %d bytes in one second, the last %d from %s to %s", s.network.byteCount, len(payload), from.Name, to.Name)
+	}
 	l := s.getLink(from, to)
 	if l.cutCount > 0 || l.lossCount > 0 && s.drawBool(lossProbability) {
 		return
