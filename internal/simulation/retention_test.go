@@ -83,12 +83,14 @@ func TestI1UnassignedStoreOutlivesTwoPlusOneExecutors(t *testing.T) {
 	runScenario(t, 1, 4, func(config *replica.Config) {
 		config.PartitionCount, config.History, config.FlushInterval = 1, 4*time.Second, 100*time.Millisecond
 	}, func(s scenario) {
+		s.runFor(10 * time.Second)
 		old := s.getNode(s.getNewestMap().Partitions[0][0])
-		s.commitWrite(old, 0)
+		s.commitWrite(old, s.chooseLocalKey(old))
+		expected := len(old.disk.stores)
 		s.drainNodes([]*node{old}, 8*time.Second)
 		s.waitUntil(2*time.Second, "the executor has moved", func() bool { return !runsSlots(old, cluster.AllSlots) })
 		s.runFor(300 * time.Millisecond)
-		s.require(len(old.disk.stores) == 1, "%s deleted its store before any successor had a checkpoint of its writes", old.Name)
+		s.require(len(old.disk.stores) == expected, "%s deleted its store before any successor had a checkpoint of its writes", old.Name)
 	})
 }
 
