@@ -36,6 +36,7 @@ Every s3 command needs an administrator's credential.`,
 		return server.Close()
 	})
 	flags := command.Flags()
+	flags.DurationVar(&settings.UploadLifetime, "upload-lifetime", s3.DefaultUploadLifetime, "time without a new part after which a multipart upload is aborted")
 	flags.StringVar(&settings.Listen, "listen", "127.0.0.1:9000", "HOST:PORT to serve on")
 	flags.StringVar(&settings.Domain, "domain", "", "also serve virtual-hosted requests to BUCKET.DOMAIN")
 	flags.StringVar(&settings.TLSCertificateFile, "tls-certificate-file", "", "PEM certificate chain that enables HTTPS")

@@ -1,5 +1,7 @@
 package config
 
+import "time"
+
 // S3 configures an S3 endpoint. Zero limits select the defaults.
 type S3 struct {
 	// Listen is the HOST:PORT to serve on.
@@ -13,4 +15,6 @@ type S3 struct {
 	MaxRequests int `yaml:"max_requests,omitempty"`
 	// MaxTransfers bounds the requests that stream a body of over 1 MiB.
 	MaxTransfers int `yaml:"max_transfers,omitempty"`
+	// UploadLifetime is the time without a new part after which a multipart upload is aborted.
+	UploadLifetime time.Duration `yaml:"upload_lifetime,omitempty"`
 }

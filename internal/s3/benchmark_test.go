@@ -24,7 +24,7 @@ func BenchmarkOperations(b *testing.B) {
 	defer store.Close()
 	var mutations []client.Mutation
 	for index := range 1000 {
-		mutations = append(mutations, client.Put(fmt.Sprintf("bucket/listed/%04d", index), client.Value{}))
+		mutations = append(mutations, client.Put(fmt.Sprintf("bucket/listed/%04d", index), client.Value{}), client.Put(fmt.Sprintf("bucket/nested/%04d/key", index), client.Value{}))
 	}
 	_, err = store.Apply(b.Context(), mutations...)
 	requireNoError(b, err)
@@ -87,4 +87,7 @@ func BenchmarkOperations(b *testing.B) {
 		return err
 	})
 	measure("list/s3/1000", 0, func() error { return sendRequest(http.MethodGet, "/bucket?list-type=2&prefix=listed%2F", nil) })
+	measure("list/s3/1000-prefixes", 0, func() error {
+		return sendRequest(http.MethodGet, "/bucket?delimiter=%2F&list-type=2&prefix=nested%2F", nil)
+	})
 }

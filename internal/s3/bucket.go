@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/netip"
 	"regexp"
+	"slices"
 	"strings"
 
 	"tierstore.example/tierstore/client"
@@ -53,8 +54,10 @@ func (r *request) listBuckets() error {
 	var entries []client.ListEntry
 	var isTruncated bool
 	if !strings.Contains(listRequest.Prefix, "/") {
-		entries, isTruncated, err = r.listVisibleEntries(listRequest, func(entry *client.ListEntry) bool {
-			return entry.IsPrefix && isBucketKey(entry.Key) && r.isBucketVisible(entry.Key)
+		entries, isTruncated, err = r.listVisibleEntries(listRequest, func(page *client.ListPage) ([]client.ListEntry, error) {
+			return slices.DeleteFunc(page.Entries, func(entry client.ListEntry) bool {
+				return !entry.IsPrefix || !isBucketKey(entry.Key) || !r.isBucketVisible(entry.Key)
+			}), nil
 		})
 	}
 	if err != nil {
@@ -155,7 +158,8 @@ func (r *request) deleteBucket() error {
 	if err != nil {
 		return err
 	}
-	if err := r.abortBucketUploads(result.Version); err != nil {
+	// A later upload belongs to a new bucket of the same name.
+	if err := r.removeUploads(r.Context(), getUploadPrefix(bucketKey), func(start, _ client.Version) bool { return start <= result.Version }); err != nil {
 		r.logger.Warn("S3 multipart uploads outlive their deleted bucket", "bucket", r.bucket, "error", err)
 	}
 	r.writeHeader(http.StatusNoContent)

@@ -100,7 +100,8 @@ func (r *request) applyDeletions(deletions []deletion) error {
 	if err != nil {
 		return err
 	}
-	// The deletion has committed. A failure here leaves only an empty directory.
+	// The deletion has committed. A failure here leaves only an empty directory,
+	// which S3 listings omit.
 	if err := r.pruneDirectories(transaction.Mutations); err != nil {
 		r.logger.Warn("S3 delete left empty directories", "bucket", r.bucket, "error", err)
 	}

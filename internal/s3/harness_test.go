@@ -50,7 +50,7 @@ func startEndpointWith(t *testing.T, options clienttest.Options, settings config
 	var err error
 	e.server, err = Start(e.store, settings, slog.New(slog.DiscardHandler), nil)
 	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, e.server.httpServer.Close()) })
+	t.Cleanup(func() { requireNoError(t, errors.Join(e.server.httpServer.Close(), e.server.Close())) })
 	e.key, e.Client = e.createKey(client.Access{})
 	_, err = e.CreateBucket(t.Context(), &awss3.CreateBucketInput{Bucket: testBucket})
 	requireNoError(t, err)

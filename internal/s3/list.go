@@ -69,9 +69,7 @@ func (r *request) readObjectPage(marker, elementName, constantElements string) (
 	bucketKey := r.getBucketKey()
 	entries, isTruncated, err := r.listVisibleEntries(client.ListRequest{
 		Prefix: bucketKey + r.query.Get("prefix"), After: bucketKey + marker, Delimiter: r.query.Get("delimiter"), Limit: page.MaxKeys,
-	}, func(entry *client.ListEntry) bool {
-		return entry.IsPrefix || !isImplicitDirectory(entry.Key, &entry.Info)
-	})
+	}, r.selectObjectsAndPrefixes)
 	if err == nil && len(entries) == 0 {
 		err = r.checkBucketExists(r.bucket)
 	}

@@ -11,6 +11,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"tierstore.example/tierstore/client"
 )
 
 // listNames returns the keys and common prefixes of all pages, sorted.
@@ -131,4 +133,31 @@ func TestBucketLifecycle(t *testing.T) {
 	e.requireStoreKeys(partPrefix)
 	_, err = e.ListObjectsV2(t.Context(), &awss3.ListObjectsV2Input{Bucket: testBucket})
 	requireErrorCode(t, err, "NoSuchBucket")
+}
+
+// Another interface, or an endpoint that dies between its two commits, leaves the markers.
+func TestPrefixEndsWithItsLastObjectEvenIfItsDirectoryStays(t *testing.T) {
+	e := startEndpoint(t)
+	e.putObjects("a-/b/c/d/e/f/key", "b-/c/key", "c-/", "d-/e/", "e-/f/key", "e-/g/h/i/key")
+	for index := range 40 {
+		_, err := e.store.Apply(t.Context(), client.Put(fmt.Sprintf("bucket/b-%d/", index), client.Value{}))
+		requireNoError(t, err)
+	}
+	_, err := e.store.Apply(t.Context(), client.Delete("bucket/a-/b/c/d/e/f/key"), client.Delete("bucket/e-/f/key"))
+	requireNoError(t, err)
+	for delimiter, expected := range map[string][]string{"/": {"b-/", "c-/", "d-/", "e-/"}, "-": {"b-", "c-", "d-", "e-"}} {
+		var actual []string
+		input := &awss3.ListObjectsV2Input{Bucket: testBucket, Delimiter: &delimiter, MaxKeys: aws.Int32(1)}
+		for pages := awss3.NewListObjectsV2Paginator(e, input); pages.HasMorePages(); {
+			page, err := pages.NextPage(t.Context())
+			requireNoError(t, err)
+			if len(page.CommonPrefixes) != 1 {
+				t.Fatalf("after %q a page has %d prefixes, expected 1", actual, len(page.CommonPrefixes))
+			}
+			actual = append(actual, *page.CommonPrefixes[0].Prefix)
+		}
+		if !slices.Equal(actual, expected) {
+			t.Errorf("prefixes with delimiter %q are %q, expected %q", delimiter, actual, expected)
+		}
+	}
 }

@@ -19,7 +19,7 @@ type treeRemoval struct {
 }
 
 func (r *request) planTreeRemoval(directory string) (removal treeRemoval, err error) {
-	timestamp, err := r.scanSnapshot(client.ListRequest{Prefix: directory, Limit: 4}, func(entry *client.ListEntry) bool {
+	timestamp, err := r.scanSnapshot(r.Context(), client.ListRequest{Prefix: directory, Limit: 4}, func(entry *client.ListEntry) bool {
 		if entry.Key != r.getBucketKey() && !isImplicitDirectory(entry.Key, &entry.Info) || len(removal.Mutations) == client.MaxOperationCount-1 {
 			removal.blockingKey = entry.Key
 			return false
@@ -37,7 +37,8 @@ func getDirectory(key string) string { return key[:strings.LastIndexByte(key, '/
 func getParentDirectory(directory string) string { return getDirectory(directory[:len(directory)-1]) }
 
 // pruneDirectories removes the implicit directories that committed deletions
-// left empty, because an S3 prefix ends with its last object. Of concurrent
+// left empty, so that the mount does not show them and listings need not skip
+// them. Of concurrent
 // deletions in one directory, the last to commit finds it empty.
 func (r *request) pruneDirectories(deletions []client.Mutation) error {
 	lastKeys := make(map[string]string)

@@ -1,44 +1,89 @@
 package s3
 
-import "tierstore.example/tierstore/client"
+import (
+	"context"
 
-// scanSnapshot passes the entries of listRequest, all from the snapshot that it
-// returns, to visit until visit returns false.
-func (r *request) scanSnapshot(listRequest client.ListRequest, visit func(*client.ListEntry) bool) (client.Version, error) {
+	"golang.org/x/sync/errgroup"
+
+	"tierstore.example/tierstore/client"
+)
+
+// probeConcurrency bounds the listings that one request has in flight.
+const probeConcurrency = 32
+
+// scanPages passes the pages of listRequest, all from the snapshot that it returns,
+// to visit until visit returns false.
+func (s *Server) scanPages(ctx context.Context, listRequest client.ListRequest, visit func(*client.ListPage) (bool, error)) (client.Version, error) {
 	for {
-		page, err := r.store.List(r.Context(), listRequest)
+		page, err := s.store.List(ctx, listRequest)
 		if err != nil {
 			return 0, err
 		}
-		for index := range page.Entries {
-			if !visit(&page.Entries[index]) {
-				return page.Timestamp, nil
-			}
-			listRequest.After = page.Entries[index].Key
+		if len(page.Entries) > 0 {
+			listRequest.After = page.Entries[len(page.Entries)-1].Key
 		}
-		if !page.HasMore {
-			return page.Timestamp, nil
+		if continues, err := visit(&page); err != nil || !continues || !page.HasMore {
+			return page.Timestamp, err
 		}
 		listRequest.At, listRequest.Limit = page.Timestamp, min(2*listRequest.Limit, client.MaxListLimit)
 	}
 }
 
-// listVisibleEntries returns the first listRequest.Limit entries that satisfy
-// isVisible, and whether another one follows.
-func (r *request) listVisibleEntries(listRequest client.ListRequest, isVisible func(*client.ListEntry) bool) (entries []client.ListEntry, isTruncated bool, err error) {
+// scanSnapshot is scanPages for one entry at a time.
+func (s *Server) scanSnapshot(ctx context.Context, listRequest client.ListRequest, visit func(*client.ListEntry) bool) (client.Version, error) {
+	return s.scanPages(ctx, listRequest, func(page *client.ListPage) (bool, error) {
+		for index := range page.Entries {
+			if !visit(&page.Entries[index]) {
+				return false, nil
+			}
+		}
+		return true, nil
+	})
+}
+
+// listVisibleEntries returns the first listRequest.Limit entries that
+// selectVisible, if it is not nil, returns of their page, and whether another follows.
+func (r *request) listVisibleEntries(listRequest client.ListRequest, selectVisible func(*client.ListPage) ([]client.ListEntry, error)) (entries []client.ListEntry, isTruncated bool, err error) {
 	limit := listRequest.Limit
 	// The margin usually covers the hidden entries and the one that proves truncation.
 	listRequest.Limit = min(limit+limit/16+2, client.MaxListLimit)
-	_, err = r.scanSnapshot(listRequest, func(entry *client.ListEntry) bool {
-		if !isVisible(entry) {
-			return true
+	_, err = r.scanPages(r.Context(), listRequest, func(page *client.ListPage) (_ bool, err error) {
+		if selectVisible != nil {
+			page.Entries, err = selectVisible(page)
 		}
-		if len(entries) == limit {
-			isTruncated = limit > 0
-			return false
-		}
-		entries = append(entries, *entry)
-		return true
+		entries = append(entries, page.Entries...)
+		return len(entries) <= limit, err
 	})
-	return entries, isTruncated, err
+	return entries[:min(len(entries), limit)], limit > 0 && len(entries) > limit, err
+}
+
+// selectObjectsAndPrefixes returns the S3 objects of page, and the common prefixes
+// that have one at the page's snapshot. An implicit directory can outlast its last
+// key, so its marker alone proves nothing.
+func (r *request) selectObjectsAndPrefixes(page *client.ListPage) ([]client.ListEntry, error) {
+	isVisible := make([]bool, len(page.Entries))
+	group, ctx := errgroup.WithContext(r.Context())
+	group.SetLimit(probeConcurrency)
+	for index := range page.Entries {
+		entry := &page.Entries[index]
+		if isVisible[index] = isVisibleObject(entry.Key, &entry.Info); isVisible[index] || !entry.IsPrefix {
+			continue
+		}
+		group.Go(func() error {
+			probe := client.ListRequest{Prefix: entry.Key, After: entry.Key, Limit: 2, At: page.Timestamp}
+			_, err := r.scanSnapshot(ctx, probe, func(below *client.ListEntry) bool {
+				isVisible[index] = isVisibleObject(below.Key, &below.Info)
+				return !isVisible[index]
+			})
+			return err
+		})
+	}
+	err := group.Wait()
+	visible := page.Entries[:0]
+	for index, entry := range page.Entries {
+		if isVisible[index] {
+			visible = append(visible, entry)
+		}
+	}
+	return visible, err
 }

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -54,14 +55,16 @@ type Server struct {
 	requestSeconds              *prometheus.HistogramVec
 	httpServer                  *http.Server
 	url                         string
+	stopExpiry                  context.CancelFunc
+	expiry                      sync.WaitGroup
 }
 
 // Start listens and serves until Close. store needs a node's or an
 // administrator's credential, and registerer may be nil.
 func Start(store *client.Client, settings config.S3, logger *slog.Logger, registerer prometheus.Registerer) (*Server, error) {
-	if settings.MaxRequests < 0 || settings.MaxTransfers < 0 {
-		return nil, fmt.Errorf("start S3 endpoint: max_requests=%d and max_transfers=%d must not be negative: %w",
-			settings.MaxRequests, settings.MaxTransfers, client.ErrInvalid)
+	if settings.MaxRequests < 0 || settings.MaxTransfers < 0 || settings.UploadLifetime < 0 {
+		return nil, fmt.Errorf("start S3 endpoint: max_requests=%d, max_transfers=%d and upload_lifetime=%v must not be negative: %w",
+			settings.MaxRequests, settings.MaxTransfers, settings.UploadLifetime, client.ErrInvalid)
 	}
 	listener, scheme, err := openListener(settings)
 	if err != nil {
@@ -86,6 +89,9 @@ func Start(store *client.Client, settings config.S3, logger *slog.Logger, regist
 			logger.Error("S3 endpoint stopped", "url", s.url, "error", err)
 		}
 	}()
+	ctx, stop := context.WithCancel(context.Background())
+	s.stopExpiry = stop
+	s.expiry.Go(func() { s.runUploadExpiry(ctx) })
 	return s, nil
 }
 
@@ -114,6 +120,8 @@ func (s *Server) GetURL() string { return s.url }
 
 // Close waits briefly for requests in progress and closes every connection.
 func (s *Server) Close() error {
+	s.stopExpiry()
+	s.expiry.Wait()
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
 	if s.httpServer.Shutdown(ctx) == nil {

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/hex"
 	"errors"
@@ -220,9 +221,9 @@ func (r *request) copyPart(partNumber int) error {
 
 // planUploadRemoval returns the parts of u in order, and a transaction that
 // deletes them and u unless one of them changes first.
-func (r *request) planUploadRemoval(u *upload) (parts []storedPart, removal client.Transaction, err error) {
+func (s *Server) planUploadRemoval(ctx context.Context, u *upload) (parts []storedPart, removal client.Transaction, err error) {
 	removal.Mutations = []client.Mutation{client.Delete(u.storeKey)}
-	timestamp, err := r.scanSnapshot(client.ListRequest{Prefix: getPartPrefix(u.id), Limit: maxPartNumber}, func(entry *client.ListEntry) bool {
+	timestamp, err := s.scanSnapshot(ctx, client.ListRequest{Prefix: getPartPrefix(u.id), Limit: maxPartNumber}, func(entry *client.ListEntry) bool {
 		parts = append(parts, newStoredPart(entry))
 		removal.Mutations = append(removal.Mutations, client.Delete(entry.Key))
 		return true
@@ -231,46 +232,21 @@ func (r *request) planUploadRemoval(u *upload) (parts []storedPart, removal clie
 	return parts, removal, err
 }
 
-func (r *request) removeUpload(u *upload) error {
-	_, removal, err := r.planUploadRemoval(u)
-	if err == nil {
-		_, err = r.store.Commit(r.Context(), removal)
-	}
-	return err
-}
-
 func (r *request) abortMultipartUpload() error {
 	err := retryOnConflict(func() error {
 		u, err := r.readUpload()
 		if err != nil {
 			return err
 		}
-		return r.removeUpload(u)
+		_, removal, err := r.planUploadRemoval(r.Context(), u)
+		if err == nil {
+			_, err = r.store.Commit(r.Context(), removal)
+		}
+		return err
 	})
 	if err != nil {
 		return err
 	}
 	r.writeHeader(http.StatusNoContent)
-	return nil
-}
-
-// abortBucketUploads removes the uploads that started before deletedAt. Later
-// ones belong to a new bucket of the same name.
-func (r *request) abortBucketUploads(deletedAt client.Version) error {
-	for entry, err := range r.store.ListAll(r.Context(), client.ListRequest{Prefix: getUploadPrefix(r.getBucketKey())}) {
-		if err != nil {
-			return err
-		}
-		if entry.Version > deletedAt {
-			continue
-		}
-		_, uploadID, err := parseUploadKey(entry.Key)
-		if err == nil {
-			err = retryOnConflict(func() error { return r.removeUpload(&upload{id: uploadID, storeKey: entry.Key}) })
-		}
-		if err != nil {
-			return err
-		}
-	}
 	return nil
 }

@@ -75,7 +75,7 @@ func (r *request) concatenateParts(requested []completedPart) (record contentRec
 	if err != nil {
 		return record, err
 	}
-	storedParts, removal, err := r.planUploadRemoval(u)
+	storedParts, removal, err := r.planUploadRemoval(r.Context(), u)
 	if err != nil {
 		return record, err
 	}

@@ -53,8 +53,7 @@ func (r *request) listPartEntries(marker, limit int) ([]client.ListEntry, bool, 
 	if len(uploadID) != uploadIDLength {
 		return nil, false, nil
 	}
-	return r.listVisibleEntries(client.ListRequest{Prefix: getPartPrefix(uploadID), After: getPartKey(uploadID, marker), Limit: limit},
-		func(*client.ListEntry) bool { return true })
+	return r.listVisibleEntries(client.ListRequest{Prefix: getPartPrefix(uploadID), After: getPartKey(uploadID, marker), Limit: limit}, nil)
 }
 
 type uploadElement struct {
@@ -94,7 +93,7 @@ func (r *request) listMultipartUploads() (err error) {
 		listRequest.After = getUploadKey(bucketKey+keyMarker, cmp.Or(result.UploadIDMarker, "~"))
 	}
 	previousPrefix := keyMarker
-	_, err = r.scanSnapshot(listRequest, func(entry *client.ListEntry) bool {
+	_, err = r.scanSnapshot(r.Context(), listRequest, func(entry *client.ListEntry) bool {
 		storeKey, uploadID, err := parseUploadKey(entry.Key)
 		key := strings.TrimPrefix(storeKey, bucketKey)
 		prefix, isGrouped := grouping.GetCommonPrefix(key)

@@ -5,12 +5,15 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/client/clienttest"
+	"tierstore.example/tierstore/internal/config"
 )
 
 type testUpload = awss3.CreateMultipartUploadOutput
@@ -158,4 +161,32 @@ func TestCompletionOfTheLargestPartCount(t *testing.T) {
 	requireNoError(t, err)
 	e.requireContent(&awss3.GetObjectInput{Key: u.Key, PartNumber: aws.Int32(maxPartNumber)}, generateContent(6, minPartSize))
 	e.requireStoreKeys(partPrefix)
+}
+
+func TestOnlyIdleUploadsExpire(t *testing.T) {
+	t.Parallel()
+	e := startEndpointWith(t, clienttest.Options{}, config.S3{UploadLifetime: 2 * time.Second})
+	uploadIDs := make(map[string]*string)
+	uploadPart := func(key string) error {
+		_, err := e.UploadPart(t.Context(), &awss3.UploadPartInput{Bucket: testBucket, Key: &key, UploadId: uploadIDs[key], PartNumber: aws.Int32(1), Body: strings.NewReader(key)})
+		return err
+	}
+	for _, key := range []string{"active", "abandoned"} {
+		created, err := e.CreateMultipartUpload(t.Context(), &awss3.CreateMultipartUploadInput{Bucket: testBucket, Key: &key})
+		requireNoError(t, err)
+		uploadIDs[key] = created.UploadId
+		requireNoError(t, uploadPart(key))
+	}
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+		requireNoError(t, uploadPart("active"))
+		listed, err := e.ListMultipartUploads(t.Context(), &awss3.ListMultipartUploadsInput{Bucket: testBucket})
+		requireNoError(t, err)
+		if len(listed.Uploads) == 1 {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatalf("%d uploads are left after a minute, expected 1", len(listed.Uploads))
+		}
+	}
+	requireErrorCode(t, uploadPart("abandoned"), "NoSuchUpload")
+	e.requireStoreKeys(partPrefix, *uploadIDs["active"]+".00001")
 }
