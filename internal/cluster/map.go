@@ -69,6 +69,9 @@ type Member struct {
 	JoinedAt uint64 `json:"joined_at"`
 	// RevokedAt is the map version that began its removal, or zero.
 	RevokedAt uint64 `json:"revoked_at,omitempty"`
+	// IsGated says that the member does not count for stability, and instead needs
+	// a short lease from a member that does.
+	IsGated bool `json:"gated,omitempty"`
 }
 
 // GetNode returns the node with id, or nil.

@@ -102,7 +102,7 @@ func (p *Planner) planRevocations(state *State) {
 		member, health := state.GetMember(node), p.getHealth(node)
 		switch {
 		case health == nil:
-		case p.Observe(node).Incarnation != member.Incarnation || health.IsLeaving || !canServe(state, node):
+		case p.Observe(node).Incarnation != member.Incarnation || health.IsLeaving || !canServe(state, node) || member.IsGated != p.mustBeGated(state, node):
 			member.RevokedAt = state.Version
 		case !hearsQuorum(state, health, evictionTimeout):
 			// Such members may all hear each other, and would then keep the rest from joining.
@@ -154,6 +154,12 @@ func (p *Planner) findDisconnected(state *State) cluster.NodeID {
 	})
 }
 
+// mustBeGated reports whether node joins as a gated member. That is fixed for one
+// membership, so a node that starts or stops voting joins again.
+func (p *Planner) mustBeGated(state *State, node cluster.NodeID) bool {
+	return p.UsesGates && !slices.Contains(state.Voters, node)
+}
+
 // canServe reports whether node has a use for a roster membership.
 func canServe(state *State, node cluster.NodeID) bool {
 	return !state.GetNode(node).Draining || state.hasExecutor(node)
@@ -174,7 +180,7 @@ func (p *Planner) planJoins(state *State) {
 		if !isHealthy {
 			history.unhealthyAt = p.now
 		} else if p.now-history.unhealthyAt >= history.probation && state.GetMember(node.ID) == nil {
-			state.Roster = append(state.Roster, cluster.Member{Node: node.ID, Incarnation: history.incarnation, JoinedAt: state.Version})
+			state.Roster = append(state.Roster, cluster.Member{Node: node.ID, Incarnation: history.incarnation, JoinedAt: state.Version, IsGated: p.mustBeGated(state, node.ID)})
 		}
 	}
 }

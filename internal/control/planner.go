@@ -18,6 +18,8 @@ type Planner struct {
 	Self cluster.NodeID
 	// ReplaceAfter is the silence after which a node's roles move elsewhere.
 	ReplaceAfter time.Duration
+	// UsesGates makes the members that do not vote gated.
+	UsesGates bool
 	// Observe returns what Self knows about a node.
 	Observe func(cluster.NodeID) Observation
 	// IsReconfigured reports whether every Raft group has exactly the voters of the current state.

@@ -57,6 +57,10 @@ func DecodeBatch(entry *stream.Entry, streamIndex, partitionCount int) []Ordered
 	}
 	transactions := make([]Ordered, 0, len(batch.Transactions))
 	for index, data := range batch.Transactions {
+		// FilterBatch has removed it.
+		if len(data) == 0 {
+			continue
+		}
 		transactions = append(transactions, Ordered{Version: entry.Timestamp.GetPosition(streamIndex, index)})
 		ordered := &transactions[len(transactions)-1]
 		if codec.Decode(data, &ordered.Transaction) != nil || ordered.Validate() != nil {

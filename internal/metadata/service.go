@@ -152,7 +152,7 @@ func (s *Service) openReplica() error {
 		Environment: s.environment, Stores: s.stores, FS: s.config.FS, LogDirectory: s.getLogDirectory(),
 		Logger: s.config.Logger, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		CommitMode: commitModes[s.config.Tuning.CommitMode], BatchInterval: s.config.Tuning.BatchInterval,
-		ReplaceAfter: s.config.Tuning.ReplaceAfter, History: historyDuration, FlushInterval: flushInterval,
+		UsesGates: !s.config.Tuning.DisablesGates, ReplaceAfter: s.config.Tuning.ReplaceAfter, History: historyDuration, FlushInterval: flushInterval,
 		RecordCacheSize: cmp.Or(s.config.MemoryLimit, defaultMemoryLimit) / 8, InlineBudget: cmp.Or(s.config.InlineBudget, DefaultInlineBudget),
 		Bindings:     getBindingConfig(s.config.Tuning.CacheCoherence, cmp.Or(s.config.MemoryLimit, defaultMemoryLimit)/64),
 		LogRetention: logRetention, SegmentSize: segmentSize, PageSize: pageSize,

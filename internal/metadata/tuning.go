@@ -18,6 +18,10 @@ type Tuning struct {
 	CommitMode string `yaml:"commit_mode,omitempty"`
 	// CacheCoherence is pull, push or validate. See coherenceModes.
 	CacheCoherence string `yaml:"cache_coherence,omitempty"`
+	// DisablesGates makes every metadata node count for stability. Reads then need
+	// no short lease, but any node's pause delays all commits. Use it only where
+	// round trips inside a site exceed 10 ms. See journal/site-gates.md.
+	DisablesGates bool `yaml:"disable_gates,omitempty"`
 	// BatchInterval is the time between batches on an unloaded processor.
 	BatchInterval time.Duration `yaml:"batch_interval,omitempty"`
 	// ReplaceAfter is the silence after which a node's roles move elsewhere.
@@ -54,6 +58,7 @@ func (t Tuning) applyDefaults() Tuning {
 		Partitions:     cmp.Or(t.Partitions, defaultPartitionCount),
 		CommitMode:     cmp.Or(t.CommitMode, "receipt"),
 		CacheCoherence: cmp.Or(t.CacheCoherence, "pull"),
+		DisablesGates:  t.DisablesGates,
 		BatchInterval:  cmp.Or(t.BatchInterval, defaultBatchInterval),
 		ReplaceAfter:   cmp.Or(t.ReplaceAfter, defaultReplaceAfter),
 	}

@@ -33,6 +33,9 @@ func (t Timestamp) Add(duration time.Duration) Timestamp {
 	return NewTimestamp(max(0, t.GetLogTime()+duration))
 }
 
+// GetBatchIndex returns the index within its batch of the transaction at t.
+func (t Timestamp) GetBatchIndex() int { return int(t % MaxBatchLength) }
+
 // GetPosition returns the position of transaction index in the batch that
 // stream stamped with t.
 func (t Timestamp) GetPosition(stream, index int) Timestamp {

@@ -78,6 +78,8 @@ type Config struct {
 	Logger       *slog.Logger
 	Random       *rand.Rand
 	CommitMode   CommitMode
+	// UsesGates is that of control.Planner.
+	UsesGates bool
 	// BatchInterval is the time between batches on an unloaded processor.
 	BatchInterval time.Duration
 	// ReplaceAfter is the silence after which a node's roles move elsewhere.

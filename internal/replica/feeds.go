@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/executor"
 	"tierstore.example/tierstore/internal/object"
@@ -25,6 +27,8 @@ type streamState struct {
 	// source is the peer that fills the feed, or nil if the local voter does.
 	source       *peer
 	subscription uint64
+	// slots is what the subscription asks for.
+	slots cluster.SlotSet
 	// hasRestarted says that a gap restarted the subscription since the last heartbeat.
 	hasRestarted bool
 	// releasedIndex is the last entry that subscribers are due.
@@ -39,6 +43,8 @@ type streamState struct {
 
 // decodedBatch is a batch that the executors of this process share.
 type decodedBatch struct {
+	// source tells a filtered entry from the whole one at the same position.
+	source       *raftpb.Entry
 	timestamp    object.Timestamp
 	transactions []executor.Ordered
 }
@@ -49,8 +55,8 @@ func (r *Replica) decodeBatch(index int, entry *stream.Entry) []executor.Ordered
 		batches = new([streamCount]decodedBatch)
 		r.decoded[entry.Position] = batches
 	}
-	if batches[index].timestamp == 0 {
-		batches[index] = decodedBatch{entry.Timestamp, executor.DecodeBatch(entry, index, len(r.state.Partitions))}
+	if batches[index].source != entry.Raft {
+		batches[index] = decodedBatch{entry.Raft, entry.Timestamp, executor.DecodeBatch(entry, index, len(r.state.Partitions))}
 	}
 	return batches[index].transactions
 }
@@ -61,6 +67,9 @@ func (r *Replica) getReceiver(index int) func(*stream.Entry) {
 		r.highest = max(r.highest, entry.Timestamp)
 		r.advanceLogClock(entry.Timestamp.GetLogTime())
 		r.rewindSubscribers(index, entry.Index)
+		if entry.IsFiltered {
+			r.recordOmission(entry.Timestamp, r.streams[index].slots)
+		}
 		if !entry.HasTransactions() {
 			return
 		}
@@ -124,6 +133,7 @@ func (r *Replica) handleStatus(p *peer, received *status) {
 	}
 	previous := p.status
 	p.status = *received
+	r.gate.Record(p.disk.Incarnation, received.getReceipts())
 	for index := range received.Streams {
 		progress := &received.Streams[index]
 		p.receipts.Record(p.disk.Incarnation, index, progress.Receipt)
@@ -146,7 +156,7 @@ func (r *Replica) updateReceipts() {
 		if r.config.CommitMode == CommitOnReceipt {
 			receipt = feed.GetLast()
 		}
-		if receipt = findReceipt(feed, receipt, progress.Receipt, limit); receipt != nil {
+		if receipt = r.gate.LimitReceipt(r.now, index, feed, findReceipt(feed, receipt, progress.Receipt, limit)); receipt != nil {
 			s.highestReceipt, progress.Receipt = max(s.highestReceipt, receipt.Timestamp), receipt.Position
 		}
 		reported, progress.Commit = min(reported, s.highestReceipt), feed.GetCommitted().Position
@@ -188,6 +198,7 @@ func (r *Replica) processEvent() {
 	r.updateReceipts()
 	r.computeStable()
 	r.advanceRound()
+	r.renewGateLease()
 	if r.isIdle.Load() && (r.needsTicks() || slices.ContainsFunc([]int{0, 1, 2}, r.mustClose)) {
 		r.wake()
 	}

@@ -200,7 +200,7 @@ func (r *Replica) removeStore(h *host, done func()) {
 // detachStaleExecutors schedules a copy for each executor that the log has passed.
 func (r *Replica) detachStaleExecutors() {
 	for _, h := range r.hosts {
-		if base := r.getLogBase(); h.executor != nil && h.executor.GetEnqueued() < base {
+		if base := r.getSlotsBase(h.partition.GetSlots()); h.executor != nil && h.executor.GetEnqueued() < base {
 			r.detachExecutor(h)
 			h.copyAfter = base
 		}

@@ -78,12 +78,15 @@ func (s *status) Code(c *codec.Coder) {
 type subscription struct {
 	// A new Number restarts the transfer after index After. LastIndex acknowledges it.
 	Number, After, LastIndex uint64
+	// Slots selects the transactions, and is fixed for one Number.
+	Slots cluster.SlotSet
 }
 
 func (s *subscription) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Number)
 	codec.Uint(c, &s.After)
 	codec.Uint(c, &s.LastIndex)
+	codec.Uint(c, &s.Slots)
 }
 
 // groupReport is the sender's state in one group.
@@ -94,6 +97,8 @@ type groupReport struct {
 	// Base and Header describe the base of the sender's feed.
 	Base   wal.Position
 	Header stream.Header
+	// IsComplete says that no entry of that feed is filtered.
+	IsComplete bool
 }
 
 func (g *groupReport) Code(c *codec.Coder) {
@@ -104,6 +109,7 @@ func (g *groupReport) Code(c *codec.Coder) {
 	codec.Bool(c, &g.IsCaughtUp)
 	g.Base.Code(c)
 	g.Header.Code(c)
+	codec.Bool(c, &g.IsComplete)
 }
 
 // sighting is a recent heartbeat of a node without the metadata role.
@@ -141,6 +147,8 @@ type chunk struct {
 	Subscription     uint64
 	Previous, Commit wal.Position
 	Entries          []*raftpb.Entry
+	// Sizes holds the length of each entry's data before filtering, or is empty.
+	Sizes []int
 	// BaseHeader, if not nil, says that Previous is the sender's base. A receiver
 	// that lacks Previous skips to it.
 	BaseHeader *stream.Header
@@ -152,6 +160,7 @@ func (k *chunk) Code(c *codec.Coder) {
 	k.Previous.Code(c)
 	k.Commit.Code(c)
 	codec.Slice(c, &k.Entries, wal.CodeEntry)
+	codec.Slice(c, &k.Sizes, codec.Int)
 	codec.Optional(c, &k.BaseHeader)
 }
 
@@ -167,6 +176,8 @@ type packet struct {
 	Echo, EchoDelay, LogTime time.Duration
 	MapVersion               uint64
 	Grant                    roster.Grant
+	GateRequest              gateRequest
+	GateGrant                roster.GateGrant
 	Stable, Demand, Highest  object.Timestamp
 	Subscriptions            [streamCount]subscription
 	Descendants              []status
@@ -186,6 +197,9 @@ func (p *packet) Code(c *codec.Coder) {
 	codec.Int(c, &p.LogTime)
 	codec.Uint(c, &p.MapVersion)
 	p.Grant.Code(c)
+	codec.Int(c, &p.GateRequest.Duration)
+	codec.Bool(c, &p.GateRequest.IsUrgent)
+	p.GateGrant.Code(c)
 	codec.Uint(c, &p.Stable)
 	codec.Uint(c, &p.Demand)
 	codec.Uint(c, &p.Highest)

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tierstore.example/tierstore/internal/control"
+	"tierstore.example/tierstore/internal/roster"
 	"tierstore.example/tierstore/internal/stream"
 	"tierstore.example/tierstore/internal/wal"
 )
@@ -22,6 +23,7 @@ type outbox struct {
 	// urgent goes on the control lane at once, appends on the log lane, and
 	// responses with any packet.
 	urgent, appends, responses []stream.Message
+	gateGrant                  roster.GateGrant
 }
 
 // queueMessage holds a Raft message for the next packet to its recipient.
@@ -106,14 +108,26 @@ func (r *Replica) sendPackets(heartbeat *report) {
 			out.Raft, out.Chunks = append(box.responses, box.urgent...), nil
 			if heartbeat != nil {
 				out.Report = r.addSightings(p, heartbeat)
-				if r.isLive(p) && p.mapVersion < r.state.Version {
-					out.State = r.controller.encodedState
-				}
+				out.State = r.getStateFor(p)
 			}
 			r.environment.Send(p.id, LaneControl, &message{Packet: out})
 		}
 		*box = outbox{}
 	}
+}
+
+// getStateFor returns the control state for a heartbeat to p, or nil. A large
+// cluster's is 100 KB, so only p's parent sends it at first.
+func (r *Replica) getStateFor(p *peer) []byte {
+	const orphanHeartbeatCount = 3
+	if !r.isLive(p) || p.mapVersion >= r.state.Version {
+		p.outdatedCount = 0
+		return nil
+	}
+	if p.outdatedCount++; r.isChild(p) || p.status.Parent == 0 || p.outdatedCount > orphanHeartbeatCount {
+		return r.controller.encodedState
+	}
+	return nil
 }
 
 // newPacket returns the part of a packet to p that every packet has.
@@ -123,7 +137,8 @@ func (r *Replica) newPacket(p *peer) *packet {
 	out := &packet{
 		status: r.self.status, BootSequence: r.disk.bootSequence, ToIncarnation: p.disk.Incarnation,
 		Echo: p.echo, EchoDelay: r.now - p.echoedAt, LogTime: r.getLogTime(r.now), MapVersion: r.state.Version,
-		Grant: p.granted, Stable: r.knownStable, Demand: r.demand, Highest: r.highest,
+		Grant: p.granted, GateRequest: r.getGateRequest(p), GateGrant: p.outbox.gateGrant,
+		Stable: r.knownStable, Demand: r.demand, Highest: r.highest,
 	}
 	if p.rejectedIncarnation != 0 {
 		out.ToIncarnation, out.IsRolledBack = p.rejectedIncarnation, true
@@ -131,7 +146,7 @@ func (r *Replica) newPacket(p *peer) *packet {
 	}
 	for index, feed := range r.feeds {
 		if s := &r.streams[index]; s.source == p {
-			out.Subscriptions[index] = subscription{Number: s.subscription, After: feed.GetCommitted().Index, LastIndex: feed.GetLast().Index}
+			out.Subscriptions[index] = subscription{Number: s.subscription, After: feed.GetCommitted().Index, LastIndex: feed.GetLast().Index, Slots: s.slots}
 		}
 	}
 	return out

@@ -34,6 +34,10 @@ type peer struct {
 	// subscribers holds the peer's subscriptions to this process's feeds.
 	subscribers [streamCount]subscriber
 	outbox      outbox
+	// holdsUntil is the time until which the peer, as a gate, may await this process's receipts.
+	holdsUntil time.Duration
+	// outdatedCount counts the heartbeats for which the peer has had an older map.
+	outdatedCount int
 	// eligibleAt is the last heartbeat at which the peer could not take over a group.
 	eligibleAt time.Duration
 }
@@ -138,7 +142,7 @@ func (r *Replica) handlePacket(p *peer, received *packet) {
 	}
 	p.heardAt = r.now
 	r.alignLogClock(p, received)
-	if len(received.State) > 0 {
+	if len(received.State) > 0 && received.MapVersion > r.state.Version {
 		r.adoptState(received.State)
 	}
 	r.demand, r.highest = max(r.demand, received.Demand), max(r.highest, received.Highest)
@@ -169,6 +173,10 @@ func (r *Replica) handlePacket(p *peer, received *packet) {
 	}
 	for index := range received.Chunks {
 		r.handleChunk(p, &received.Chunks[index])
+	}
+	r.handleGateGrant(received.GateGrant)
+	if isNewest {
+		r.handleGateRequest(p, received)
 	}
 	r.advance()
 }

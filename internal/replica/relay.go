@@ -39,9 +39,9 @@ func (r *Replica) isChild(p *peer) bool { return p.status.Parent == r.config.Sel
 // isUpstream reports whether p gets this process's status at each round.
 func (r *Replica) isUpstream(p *peer) bool {
 	if r.parent != nil {
-		return p == r.parent
+		return p == r.parent || r.now < p.holdsUntil
 	}
-	return p.status.Parent == 0 && r.now-p.heardAt < time.Second
+	return p.status.Parent == 0 && r.now-p.heardAt < time.Second || r.now < p.holdsUntil
 }
 
 // findParent returns the process that should relay to this one, or nil.
@@ -70,8 +70,12 @@ func (r *Replica) findVoterParent() *peer {
 			candidates = append(candidates, p)
 		}
 	}
-	if inner := slices.DeleteFunc(slices.Clone(candidates), func(p *peer) bool { return p.status.Parent == 0 }); len(inner) > 0 {
-		candidates = inner
+	isRoot := func(p *peer) bool { return p.status.Parent == 0 }
+	isNoGate := func(p *peer) bool { return r.state.GetMember(p.id).IsGated }
+	for _, isUnsuitable := range []func(*peer) bool{isNoGate, r.isAvoided, isRoot} {
+		if suitable := slices.DeleteFunc(slices.Clone(candidates), isUnsuitable); len(suitable) > 0 {
+			candidates = suitable
+		}
 	}
 	if len(candidates) == 0 {
 		return nil
@@ -148,7 +152,7 @@ func (r *Replica) refillVoter(index int) {
 		return
 	}
 	last, end := group.GetLast(), feed.GetLast().Position
-	if leader, term := group.GetLeader(); leader == 0 || end.Term != term || !feed.Contains(last) ||
+	if leader, term := group.GetLeader(); leader == 0 || end.Term != term || !feed.Contains(last) || !feed.IsCompleteAfter(last.Index) ||
 		int64(r.disk.queuedSize)+feed.GetSize(last.Index, end.Index) > maxRelayedSize {
 		return
 	}

@@ -66,11 +66,15 @@ type Replica struct {
 	// storeNumbers lists the stores that were found on the disk and have no host yet.
 	storeNumbers []int
 	decoded      map[wal.Position]*[streamCount]decodedBatch
-	grantor      *roster.Grantor
-	lease        lease
-	controller   controller
-	schedule     schedule
-	isLeaving    bool
+	// omittedThrough holds, by slot group, the last batch that came without that group's transactions.
+	omittedThrough [cluster.MaxSlotGroupCount]object.Timestamp
+	gate           roster.Gate
+	gateHolder     gateHolder
+	grantor        *roster.Grantor
+	lease          lease
+	controller     controller
+	schedule       schedule
+	isLeaving      bool
 }
 
 // New recovers a replica from its disk. The caller must then call Tick.
@@ -86,7 +90,7 @@ func New(config Config) (*Replica, error) {
 	r.schedule.interval = config.BatchInterval
 	r.controller = controller{
 		sightings: make(map[cluster.NodeID]control.Observation),
-		planner:   control.Planner{Self: config.Self, ReplaceAfter: config.ReplaceAfter, Observe: r.observe, IsReconfigured: r.isReconfigured},
+		planner:   control.Planner{Self: config.Self, ReplaceAfter: config.ReplaceAfter, UsesGates: config.UsesGates, Observe: r.observe, IsReconfigured: r.isReconfigured},
 	}
 	r.logOffset.Store(-int64(r.now))
 	r.self = r.getPeer(config.Self)

@@ -21,12 +21,32 @@ type lease struct {
 	// joinedThrough is a committed batch that was cut after the join, or zero.
 	// Every later timestamp needs this member's receipt to become stable (H9).
 	joinedThrough object.Timestamp
+	// A gated member also needs a gate's lease, which ends at gateExpiry, and
+	// must have applied gateFloor.
+	isGated    bool
+	gateExpiry time.Duration
+	gateFloor  object.Timestamp
 }
+
+// getReadable returns the lease under which reads are answered.
+func (l lease) getReadable() lease {
+	if l.isGated {
+		l.expiry = min(l.expiry, l.gateExpiry)
+		if l.joinedThrough != 0 {
+			l.joinedThrough = max(l.joinedThrough, l.gateFloor)
+		}
+	}
+	return l
+}
+
+func (l *lease) isLive(now time.Duration) bool { return now < l.expiry && l.joinedThrough != 0 }
 
 // servingState is what reads and submissions need, published as one value.
 type servingState struct {
 	state *control.State
-	lease lease
+	// lease covers reads. membership is the roster lease alone, which a gate's
+	// lease can lapse within.
+	lease, membership lease
 	// hosted holds the open executors, and ready those that keep up. During a
 	// split their slots overlap, and those of the current partitions come first.
 	hosted, ready []*executor.Executor
@@ -37,12 +57,13 @@ type servingState struct {
 
 func (r *Replica) trackMembership() {
 	var joinedAt uint64
+	var isGated bool
 	if member := r.state.GetMember(r.config.Self); member != nil && member.Incarnation == r.self.disk.Incarnation {
-		joinedAt = member.JoinedAt
+		joinedAt, isGated = member.JoinedAt, member.IsGated
 	}
 	if joinedAt != r.lease.request.JoinedAt {
 		r.config.Logger.Info("roster membership changed", "joined_at", joinedAt, "map_version", r.state.Version)
-		r.lease = lease{}
+		r.lease = lease{isGated: isGated}
 	}
 	r.lease.request = roster.Grant{JoinedAt: joinedAt, Epoch: r.state.Epoch}
 }
@@ -91,7 +112,7 @@ func (r *Replica) renewLease() {
 func (r *Replica) publishServing() {
 	next := &servingState{state: r.state}
 	if r.err == nil {
-		next.lease, next.isLogFull = r.lease, r.getLogSize() > r.config.GetLogLimit()
+		next.lease, next.membership, next.isLogFull = r.lease.getReadable(), r.lease, r.getLogSize() > r.config.GetLogLimit()
 	}
 	for _, h := range r.hosts {
 		if h.executor != nil {
@@ -117,12 +138,18 @@ func (r *Replica) publishServing() {
 	r.trackServing(next)
 }
 
-func (s *servingState) hasLease(now time.Duration) bool {
-	return now < s.lease.expiry && s.lease.joinedThrough != 0
+// publishLease is publishServing for a change of the lease alone.
+func (r *Replica) publishLease() {
+	next := *r.serving.Load()
+	next.lease, next.membership = r.lease.getReadable(), r.lease
+	r.serving.Store(&next)
+	r.trackServing(&next)
 }
 
+func (s *servingState) hasLease(now time.Duration) bool { return s.lease.isLive(now) }
+
 // IsServing reports whether the process holds its roster lease.
-func (r *Replica) IsServing() bool { return r.serving.Load().hasLease(r.environment.Now()) }
+func (r *Replica) IsServing() bool { return r.serving.Load().membership.isLive(r.environment.Now()) }
 
 func (r *Replica) newLeaseError() error {
 	return fmt.Errorf("node %d holds no roster lease: %w", r.config.Self, object.ErrUnavailable)

@@ -32,7 +32,7 @@ func (r *Replica) measureStarvation() {
 // isCutOff reports whether the lease has lapsed for longer than starvation explains.
 // Until then waiting requests go on: only the start of a read needs the lease.
 func (r *Replica) isCutOff() bool {
-	return !r.serving.Load().hasLease(max(0, r.environment.Now()-time.Duration(r.controller.leaseGrace.Load())))
+	return !r.serving.Load().membership.isLive(max(0, r.environment.Now()-time.Duration(r.controller.leaseGrace.Load())))
 }
 
 // getSubmissionExecutor returns an executor that will report the outcome of a

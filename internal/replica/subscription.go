@@ -13,7 +13,7 @@ import (
 
 const (
 	// subscriptionWindow bounds the unacknowledged bytes of one subscription.
-	subscriptionWindow = 2 << 20
+	subscriptionWindow = 4 << 20
 	// stuckHeartbeatCount is the period at which a feed without progress subscribes.
 	stuckHeartbeatCount = 4
 )
@@ -45,7 +45,7 @@ func (r *Replica) rewindSubscribers(index int, entryIndex uint64) {
 
 // setSource starts a new subscription to a feed of source.
 func (r *Replica) setSource(index int, source *peer) {
-	r.streams[index].source = source
+	r.streams[index].source, r.streams[index].slots = source, r.getNeededSlots()
 	r.streams[index].subscription++
 	source.outbox.isDue = true
 }
@@ -54,7 +54,7 @@ func (r *Replica) setSource(index int, source *peer) {
 func (r *Replica) followParent(index int) bool {
 	s := &r.streams[index]
 	if r.parent == nil || r.parent.report == nil || s.stuckCount >= stuckHeartbeatCount-1 ||
-		r.parent.report.Groups[index].Base.Index > r.feeds[index].GetCommitted().Index {
+		!r.parent.report.Groups[index].IsComplete || r.parent.report.Groups[index].Base.Index > r.feeds[index].GetCommitted().Index {
 		return false
 	}
 	if s.source != r.parent {
@@ -76,11 +76,17 @@ func (r *Replica) manageSubscriptions() {
 		// Each restart of a transfer repeats a window, so restarts are spaced out.
 		isStuck := s.stuckCount%stuckHeartbeatCount == stuckHeartbeatCount-1
 		s.checkedCommit, s.checkedKnown, s.hasRestarted = commit, feed.GetKnownCommit().Index, false
+		if feed.Complete(group); s.source != nil && s.slots != r.getNeededSlots() {
+			r.setSource(index, s.source)
+		}
 		_, hasCommit := group.GetPosition(commit)
 		switch {
 		case r.followParent(index):
 		case hasCommit && (group.IsLeader() || group.HasLeaderContact(r.now) && s.stuckCount < stuckHeartbeatCount-1):
 			s.source = nil
+		case s.source == nil && group.GetBase().Index > commit, s.source != nil && r.isLive(s.source) && s.source.report.Groups[index].Base.Index > commit:
+			// What fills the feed has dropped the next entry, so waiting cannot help.
+			r.subscribe(index, true)
 		case isStuck || s.source == nil && !group.IsVoter() || s.source != nil && !r.isLive(s.source):
 			r.subscribe(index, isStuck)
 		}
@@ -97,7 +103,7 @@ func (r *Replica) subscribe(index int, isStuck bool) {
 	feed, s := r.feeds[index], &r.streams[index]
 	commit := feed.GetCommitted().Index
 	sources := r.findNearest(func(p *peer) bool {
-		return p != r.self && (p.status.Streams[index].Commit.Index > commit || !isStuck && p.report.Groups[index].IsVoter)
+		return p != r.self && p.report.Groups[index].IsComplete && (p.status.Streams[index].Commit.Index > commit || !isStuck && p.report.Groups[index].IsVoter)
 	})
 	if s.source = nil; len(sources) == 0 {
 		return
@@ -127,17 +133,21 @@ func (r *Replica) cutChunks(p *peer) (chunks []chunk) {
 		// A request for the reported base can arrive after each next truncation.
 		s.next = max(s.next, feed.GetBase().Index+1)
 		previous := feed.GetEntry(s.next - 1)
-		if s.next > r.streams[index].releasedIndex || previous == nil || !r.isLive(p) {
+		if s.next > r.streams[index].releasedIndex || previous == nil || !r.isLive(p) || !feed.IsCompleteAfter(previous.Index) {
 			continue
 		}
 		var entries []*raftpb.Entry
+		var sizes []int
 		for ; s.next <= feed.GetLast().Index && feed.GetSize(s.LastIndex, s.next-1) < subscriptionWindow &&
 			feed.GetSize(previous.Index, s.next-1) < subscriptionWindow; s.next++ {
-			entries = append(entries, feed.GetEntry(s.next).Raft)
+			entry := feed.GetEntry(s.next)
+			if entries = append(entries, r.filterEntry(index, entry, s.Slots)); s.Slots != cluster.AllSlots {
+				sizes = append(sizes, len(entry.Raft.GetData()))
+			}
 		}
 		if len(entries) > 0 {
 			commit := feed.GetEntry(min(feed.GetCommitted().Index, s.next-1)).Position
-			chunks = append(chunks, chunk{Stream: uint8(index), Subscription: s.Number, Previous: previous.Position, Commit: commit, Entries: entries})
+			chunks = append(chunks, chunk{Stream: uint8(index), Subscription: s.Number, Previous: previous.Position, Commit: commit, Entries: entries, Sizes: sizes})
 			if previous == feed.GetBase() {
 				chunks[len(chunks)-1].BaseHeader = new(previous.Header)
 			}
@@ -152,10 +162,15 @@ func (r *Replica) handleChunk(p *peer, received *chunk) {
 		return
 	}
 	feed, s := r.feeds[index], &r.streams[index]
+	// An executor that was added since the subscription must miss no transaction.
+	if !s.slots.Covers(r.getHostedSlots()) {
+		r.setSource(index, p)
+		return
+	}
 	if received.BaseHeader != nil && received.Previous.Index > feed.GetCommitted().Index && !feed.Contains(received.Previous) {
 		r.resetFeed(index, received.Previous, *received.BaseHeader)
 	}
-	if !feed.Append(received.Previous, received.Entries, r.getReceiver(index)) && !s.hasRestarted {
+	if !feed.AppendFiltered(received.Previous, received.Entries, received.Sizes, r.getReceiver(index)) && !s.hasRestarted {
 		s.hasRestarted = true
 		r.setSource(index, p)
 	}

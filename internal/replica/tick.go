@@ -146,7 +146,8 @@ func (r *Replica) buildReport() *report {
 		g := &built.Groups[index]
 		*g = groupReport{Last: group.GetLast(), Term: term, IsVoter: group.IsVoter(), IsLeader: group.IsLeader(), IsCaughtUp: group.IsCaughtUp()}
 		if index < streamCount {
-			g.Base, g.Header = r.feeds[index].GetBase().Position, r.feeds[index].GetBase().Header
+			base := r.feeds[index].GetBase()
+			g.Base, g.Header, g.IsComplete = base.Position, base.Header, r.feeds[index].IsCompleteAfter(base.Index)
 		}
 	}
 	return built

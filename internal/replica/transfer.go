@@ -61,7 +61,7 @@ func findSource(p *peer, h *host) (source *control.ExecutorHealth) {
 
 func (r *Replica) manageTransfer(h *host) {
 	if h.transfer == nil || r.now-h.transfer.progressAt > pageTimeout {
-		h.copyAfter = max(h.copyAfter, r.getLogBase())
+		h.copyAfter = max(h.copyAfter, r.getSlotsBase(h.partition.GetSlots()))
 		sources := r.findNearest(func(p *peer) bool {
 			// This node's report may still show the executor that the copy replaces.
 			source := findSource(p, h)

@@ -28,6 +28,7 @@ func (r *Receipts) Record(incarnation uint64, stream int, receipt wal.Position) 
 
 // GetStable returns a timestamp that every member of the roster has reached,
 // including members that are being removed and members unknown to clusterMap.
+// Gates answer for the gated members.
 func GetStable(clusterMap *cluster.Map, feeds []*stream.Feed, getReceipts func(cluster.NodeID) *Receipts) object.Timestamp {
 	var indexes [object.MaxStreamCount]uint64
 	for index, feed := range feeds {
@@ -42,6 +43,9 @@ func GetStable(clusterMap *cluster.Map, feeds []*stream.Feed, getReceipts func(c
 		indexes[index] = entry.Index
 	}
 	for _, member := range clusterMap.Roster {
+		if member.IsGated {
+			continue
+		}
 		receipts := getReceipts(member.Node)
 		// H8: another incarnation's receipts say nothing about this one.
 		if receipts == nil || receipts.incarnation != member.Incarnation {

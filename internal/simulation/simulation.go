@@ -124,6 +124,7 @@ func newSimulator(seed uint64, trace io.Writer) *simulator {
 		LogDirectory:    "/log",
 		CommitMode:      chooseOne(s, replica.CommitOnReceipt, replica.CommitOnReceipt, replica.CommitOnNotices, replica.CommitOnRaft),
 		BatchInterval:   s.drawDuration(10*time.Millisecond, 20*time.Millisecond),
+		UsesGates:       seed%7 != 0,
 		ReplaceAfter:    s.drawDuration(2500*time.Millisecond, 6*time.Second),
 		History:         s.drawDuration(300*time.Millisecond, time.Second),
 		FlushInterval:   s.drawDuration(100*time.Millisecond, time.Second),

@@ -18,7 +18,9 @@ type Entry struct {
 	Header
 	// Raft is the entry as the group stores it. It is nil in a feed's base.
 	Raft *raftpb.Entry
-	// endOffset is the running total of bytes through this entry.
+	// IsFiltered says that Raft lacks transactions that this process does not need.
+	IsFiltered bool
+	// endOffset is the running total of bytes through this entry, before filtering.
 	endOffset int64
 }
 
@@ -48,12 +50,42 @@ type Feed struct {
 	commitIndex uint64
 	// knownCommit is the highest entry known to be committed, here or not.
 	knownCommit wal.Position
+	// filteredIndex is the highest index of a filtered entry.
+	filteredIndex uint64
+	// replacedThrough is the highest timestamp of any entry that was discarded
+	// before it was known to be committed.
+	replacedThrough object.Timestamp
 }
 
 // Reset empties the feed and restarts it after a committed entry.
 func (f *Feed) Reset(base wal.Position, header Header) {
-	f.entries, f.commitIndex = []Entry{{Position: base, Header: header}}, base.Index
+	if len(f.entries) > 0 {
+		f.replacedThrough = max(f.replacedThrough, f.GetLast().Timestamp)
+	}
+	f.entries, f.commitIndex, f.filteredIndex = []Entry{{Position: base, Header: header}}, base.Index, 0
 	f.Commit(base)
+}
+
+// GetReplacedThrough returns the highest timestamp of any discarded entry.
+func (f *Feed) GetReplacedThrough() object.Timestamp { return f.replacedThrough }
+
+// IsCompleteAfter reports whether no entry after index is filtered. Only such
+// entries may be passed on.
+func (f *Feed) IsCompleteAfter(index uint64) bool { return f.filteredIndex <= index }
+
+// Complete replaces the filtered entries by those of a voter's log, as far as it has them.
+func (f *Feed) Complete(group *Group) {
+	for f.filteredIndex = min(f.filteredIndex, f.GetLast().Index); f.filteredIndex > f.GetBase().Index; f.filteredIndex-- {
+		entry := f.GetEntry(f.filteredIndex)
+		if !entry.IsFiltered {
+			continue
+		}
+		source := group.GetEntry(entry.Index)
+		if source.GetTerm() != entry.Term {
+			return
+		}
+		entry.Raft, entry.IsFiltered = source, false
+	}
 }
 
 // GetBase returns the last truncated entry.
@@ -114,10 +146,16 @@ const entryOverhead = 256
 // Append adds the entries that follow previous in some replica's log, and calls
 // receive for each one that is new. It returns false if previous is missing.
 func (f *Feed) Append(previous wal.Position, entries []*raftpb.Entry, receive func(*Entry)) bool {
+	return f.AppendFiltered(previous, entries, nil, receive)
+}
+
+// AppendFiltered is Append for entries whose data had the lengths in sizes before
+// it was filtered. Every process thereby computes the same size of the log.
+func (f *Feed) AppendFiltered(previous wal.Position, entries []*raftpb.Entry, sizes []int, receive func(*Entry)) bool {
 	if previous.Index > f.commitIndex && !f.Contains(previous) {
 		return false
 	}
-	for _, source := range entries {
+	for offset, source := range entries {
 		position := wal.Position{Index: source.GetIndex(), Term: source.GetTerm()}
 		// A source that disagrees with a committed entry holds a dead branch.
 		if previous.Index == f.commitIndex && !f.Contains(previous) || position.Index != previous.Index+1 {
@@ -126,9 +164,16 @@ func (f *Feed) Append(previous wal.Position, entries []*raftpb.Entry, receive fu
 		if previous = position; position.Index <= f.commitIndex || f.Contains(position) {
 			continue
 		}
+		if position.Index <= f.GetLast().Index {
+			f.replacedThrough = max(f.replacedThrough, f.GetLast().Timestamp)
+		}
 		f.entries = f.entries[:position.Index-f.GetBase().Index]
-		last := f.GetLast()
-		entry := Entry{position, last.Header, source, last.endOffset + int64(len(source.GetData())+entryOverhead)}
+		last, size := f.GetLast(), len(source.GetData())
+		isFiltered := offset < len(sizes) && sizes[offset] > size
+		if isFiltered {
+			size, f.filteredIndex = sizes[offset], position.Index
+		}
+		entry := Entry{position, last.Header, source, isFiltered, last.endOffset + int64(size+entryOverhead)}
 		if batch := entry.GetBatch(); batch != nil {
 			header := ReadHeader(batch)
 			entry.Timestamp = max(header.Timestamp.Add(0), last.Timestamp.Add(time.Microsecond))
@@ -152,13 +197,19 @@ func (f *Feed) findShared(position wal.Position, limit uint64) uint64 {
 	return position.Index
 }
 
+// FindShared returns the highest index through which the feed equals a log that
+// contains position, or zero if that is unknown.
+func (f *Feed) FindShared(position wal.Position) uint64 {
+	return f.findShared(position, f.GetLast().Index)
+}
+
 // Commit records that the entry at position is committed. It affects the feed
 // only where the terms agree (H3).
 func (f *Feed) Commit(position wal.Position) {
 	if position.Index > f.knownCommit.Index {
 		f.knownCommit = position
 	}
-	f.commitIndex = max(f.commitIndex, f.findShared(position, f.GetLast().Index))
+	f.commitIndex = max(f.commitIndex, f.FindShared(position))
 }
 
 // MatchReceipt returns the highest committed index that a process has received

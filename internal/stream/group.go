@@ -144,6 +144,16 @@ func (g *Group) GetLast() wal.Position {
 // GetCommitIndex returns the highest index that Raft knows to be committed.
 func (g *Group) GetCommitIndex() uint64 { return g.hardState.Commit }
 
+// GetEntry returns the entry at index, or nil if the log lacks it.
+func (g *Group) GetEntry(index uint64) *raftpb.Entry {
+	if index <= g.storage.base.Index || index > g.GetLast().Index {
+		return nil
+	}
+	entries, err := g.storage.Entries(index, index+1, math.MaxUint64)
+	mustSucceed(err)
+	return entries[0]
+}
+
 // GetEntries returns the entries after index, which the log must contain.
 func (g *Group) GetEntries(index uint64) []*raftpb.Entry {
 	last := g.GetLast().Index

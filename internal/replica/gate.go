@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"time"
+
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/roster"
+)
+
+const (
+	// gateIntervalCount is the length of a gate's lease in batch intervals while
+	// writes flow. It bounds the delay that a paused holder adds to a commit.
+	gateIntervalCount = 6
+	// idleGateDuration is its length otherwise, which heartbeats suffice to renew.
+	idleGateDuration = 500 * time.Millisecond
+	// avoidanceDuration is how long a gate that did not answer is no parent.
+	avoidanceDuration = time.Second
+)
+
+// gateHolder is a gated member's side of its lease. Its gate is its parent, and
+// every packet to the parent is a request. See journal/site-gates.md.
+type gateHolder struct {
+	// askedAt is the time of the last request that wanted an immediate answer, or zero.
+	askedAt time.Duration
+	// mustAsk makes the next request such a one.
+	mustAsk      bool
+	avoided      cluster.NodeID
+	avoidedUntil time.Duration
+}
+
+// gateRequest asks the receiver for a gate's lease, unless Duration is zero.
+type gateRequest struct {
+	Duration time.Duration
+	IsUrgent bool
+}
+
+func (s *status) getReceipts() (receipts roster.Positions) {
+	for index := range s.Streams {
+		receipts[index] = s.Streams[index].Receipt
+	}
+	return receipts
+}
+
+func (r *Replica) getGateDuration() time.Duration {
+	duration := gateIntervalCount*r.schedule.interval + 4*r.parent.roundTrip + r.controller.tolerance
+	if !r.isActive() {
+		return max(duration, idleGateDuration)
+	}
+	return duration
+}
+
+// getGateRequest returns the request for a packet to p.
+func (r *Replica) getGateRequest(p *peer) (request gateRequest) {
+	if r.lease.isGated && p == r.parent {
+		request = gateRequest{Duration: r.getGateDuration(), IsUrgent: r.gateHolder.mustAsk}
+		// The gate holds its receipts for this process even if its grant is lost.
+		p.holdsUntil, r.gateHolder.mustAsk = r.now+max(roster.LeaseDuration, 2*request.Duration), false
+	}
+	return request
+}
+
+// handleGateRequest grants p a lease if this process counts for stability.
+func (r *Replica) handleGateRequest(p *peer, received *packet) {
+	if received.GateRequest.Duration <= 0 || r.lease.isGated || r.lease.joinedThrough == 0 {
+		return
+	}
+	request := roster.GateGrant{RequestedAt: received.SentAt, Duration: received.GateRequest.Duration, Floor: r.lease.joinedThrough}
+	if grant := r.gate.Grant(r.now, r.lease.expiry, r.feeds, p.disk.Incarnation, received.getReceipts(), request); grant.Duration > 0 {
+		p.outbox.isDue = p.outbox.isDue || received.GateRequest.IsUrgent
+		p.outbox.gateGrant = grant
+	}
+}
+
+func (r *Replica) handleGateGrant(grant roster.GateGrant) {
+	if !r.lease.isGated || grant.Duration <= 0 {
+		return
+	}
+	r.gateHolder.askedAt = 0
+	if expiry := roster.GetHolderExpiry(grant.RequestedAt, grant.Duration); expiry > r.lease.gateExpiry {
+		r.lease.gateExpiry, r.lease.gateFloor = expiry, max(r.lease.gateFloor, grant.Floor)
+		r.publishLease()
+	}
+}
+
+// renewGateLease asks for an immediate grant when rounds have not renewed the
+// lease, and moves to another gate if none comes, so that reads outlive a gate.
+func (r *Replica) renewGateLease() {
+	holder := &r.gateHolder
+	if !r.lease.isGated || r.parent == nil || r.now >= r.lease.expiry {
+		holder.askedAt = 0
+		return
+	}
+	duration := r.getGateDuration()
+	if renewAt := r.lease.gateExpiry - duration*2/5; r.now < renewAt {
+		r.requestTickAt(renewAt)
+		return
+	}
+	// Once the lease is lost the cause may be this process's own lag, which a new
+	// subscription at each timeout would only add to.
+	timeout := duration / 5
+	if r.now > r.lease.gateExpiry+duration {
+		timeout = max(timeout, avoidanceDuration/4)
+	}
+	if holder.askedAt != 0 && r.now >= holder.askedAt+timeout {
+		holder.avoided, holder.avoidedUntil, holder.askedAt = r.parent.id, r.now+avoidanceDuration, 0
+		if r.chooseParent(); r.parent == nil {
+			return
+		}
+	}
+	if holder.askedAt == 0 {
+		holder.askedAt, holder.mustAsk, r.parent.outbox.isDue = r.now, true, true
+	}
+	r.requestTickAt(holder.askedAt + timeout)
+}
+
+// isAvoided reports whether p recently left a request for a lease unanswered.
+func (r *Replica) isAvoided(p *peer) bool {
+	return p.id == r.gateHolder.avoided && r.now < r.gateHolder.avoidedUntil
+}

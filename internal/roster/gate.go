@@ -1,0 +1,116 @@
+package roster
+
+import (
+	"slices"
+	"time"
+
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/stream"
+	"tierstore.example/tierstore/internal/wal"
+)
+
+// A gated member does not count for stability. It answers reads only under a short
+// lease from a gate, which is any member that does count. While that lease runs
+// the gate sends no receipt that the holder has not sent it, so a pause of the
+// holder delays writes by one short lease instead of a roster lease.
+
+// GateGrant is a gate's lease to a gated member. A zero Duration is no grant.
+type GateGrant struct {
+	// RequestedAt is the holder's clock when it asked.
+	RequestedAt, Duration time.Duration
+	// Floor is the timestamp that the holder must apply before it answers. It
+	// covers what the gate has reported and the holder may never have received.
+	Floor object.Timestamp
+}
+
+// Code implements codec.Message.
+func (g *GateGrant) Code(c *codec.Coder) {
+	codec.Int(c, &g.RequestedAt)
+	codec.Int(c, &g.Duration)
+	codec.Uint(c, &g.Floor)
+}
+
+// Positions holds one position per stream.
+type Positions [cluster.SiteCount]wal.Position
+
+// hold is the gate's side of the leases of one process.
+type hold struct {
+	incarnation uint64
+	expiry      time.Duration
+	receipts    Positions
+	// isLevel says that the holder has reached every receipt of the gate. It stays
+	// so, because the gate's receipts follow the holder's from then on.
+	isLevel bool
+	floor   object.Timestamp
+}
+
+// Gate is one process's record of the short leases that may be live. The zero
+// value has none.
+type Gate struct {
+	holds []hold
+	// highestIndexes holds the highest index of any receipt of this process.
+	highestIndexes [cluster.SiteCount]uint64
+}
+
+func (g *Gate) findHold(incarnation uint64) int {
+	return slices.IndexFunc(g.holds, func(h hold) bool { return h.incarnation == incarnation })
+}
+
+// Record notes the newest receipts of incarnation.
+func (g *Gate) Record(incarnation uint64, receipts Positions) {
+	if index := g.findHold(incarnation); index >= 0 {
+		g.holds[index].receipts = receipts
+	}
+}
+
+// Grant answers a request for request.Duration that came with receipts. The
+// gate's own lease ends at leaseExpiry, and request.Floor is its own floor. The
+// result is no grant for a process that lags or is not yet level.
+func (g *Gate) Grant(now, leaseExpiry time.Duration, feeds []*stream.Feed, incarnation uint64, receipts Positions, request GateGrant) GateGrant {
+	// The hold, with its margin for clock rates, must end before the gate's lease.
+	request.Duration = min(request.Duration, (leaseExpiry-now)*100/102)
+	if request.Duration <= 0 {
+		return GateGrant{}
+	}
+	isLevel, oldest := true, stream.GetArrived(feeds).Add(-request.Duration)
+	for index, feed := range feeds {
+		shared := feed.GetEntry(feed.FindShared(receipts[index]))
+		if shared == nil || shared.Index < feed.GetLast().Index && feed.GetEntry(shared.Index+1).Timestamp < oldest {
+			return GateGrant{}
+		}
+		isLevel = isLevel && shared.Index >= min(g.highestIndexes[index], feed.GetLast().Index)
+	}
+	index := g.findHold(incarnation)
+	if index < 0 {
+		index, g.holds = len(g.holds), append(g.holds, hold{incarnation: incarnation})
+	}
+	h := &g.holds[index]
+	h.receipts, h.expiry = receipts, max(h.expiry, GetGrantorExpiry(now, request.Duration))
+	if !h.isLevel && isLevel {
+		// H12: a replaced entry can be restored, and the gate's old receipt then counts.
+		for _, feed := range feeds {
+			h.floor = max(h.floor, feed.GetReplacedThrough())
+		}
+		h.isLevel = true
+	}
+	if !h.isLevel {
+		return GateGrant{}
+	}
+	request.Floor = max(request.Floor, h.floor)
+	return request
+}
+
+// LimitReceipt returns the entry that the gate may report for a stream, given
+// that it could report candidate. It returns nil if the last receipt must stay.
+func (g *Gate) LimitReceipt(now time.Duration, index int, feed *stream.Feed, candidate *stream.Entry) *stream.Entry {
+	g.holds = slices.DeleteFunc(g.holds, func(h hold) bool { return now >= h.expiry })
+	for offset := 0; offset < len(g.holds) && candidate != nil; offset++ {
+		candidate = feed.GetEntry(min(candidate.Index, feed.FindShared(g.holds[offset].receipts[index])))
+	}
+	if candidate != nil {
+		g.highestIndexes[index] = max(g.highestIndexes[index], candidate.Index)
+	}
+	return candidate
+}
