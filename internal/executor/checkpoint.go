@@ -3,6 +3,7 @@ package executor
 import (
 	"bytes"
 	"fmt"
+	"runtime"
 	"slices"
 	"sort"
 	"strings"
@@ -88,7 +89,8 @@ func (e *Executor) Maintain(now time.Duration, logBase object.Timestamp) error {
 		m.trimmedAt = now
 		e.raiseFloor(target)
 	}
-	isDue := required > m.header.Timestamp || m.dirtySize >= maxDirtySize || now-m.checkpointedAt >= e.config.FlushInterval
+	isDue := required > m.header.Timestamp || m.dirtySize >= maxDirtySize ||
+		(now+e.config.FlushPhase).Truncate(e.config.FlushInterval) > m.checkpointedAt+e.config.FlushPhase
 	if isDue && m.floor > m.header.Timestamp {
 		m.checkpointedAt = now
 		if err := e.writeCheckpoint(logBase); err != nil {
@@ -126,6 +128,12 @@ func (e *Executor) chooseFloor(now time.Duration) object.Timestamp {
 	return target
 }
 
+// unlockAndYield ends a step of background work, and lets waiting requests run first.
+func (e *Executor) unlockAndYield() {
+	e.mutex.Unlock()
+	runtime.Gosched()
+}
+
 // raiseFloor folds the revisions through target into their entries' bases.
 func (e *Executor) raiseFloor(target object.Timestamp) {
 	m, x := &e.maintenance, &e.execution
@@ -149,7 +157,7 @@ func (e *Executor) raiseFloor(target object.Timestamp) {
 			e.table.dropRevision(item.entry)
 			m.dirtySize += item.entry.base.GetMemorySize()
 		}
-		e.mutex.Unlock()
+		e.unlockAndYield()
 		m.summary = step[len(step)-1].summary
 	}
 	clear(items)
@@ -184,12 +192,14 @@ func appendRecordWrites(pairs []Pair, records []dirtyRecord) ([]Pair, error) {
 			pair.Value = bytes.Clone(buffer)
 		}
 		if dirty.entry.isStoredInline {
-			dirty.record = new(object.Record)
-			if err := decodeStored(pair.Value, dirty.record); err != nil {
+			var err error
+			if dirty.record, err = decodeRecord(pair.Value); err != nil {
 				return nil, err
 			}
 		}
-		pairs = append(pairs, pair)
+		if pairs = append(pairs, pair); index%stepLength == stepLength-1 {
+			runtime.Gosched()
+		}
 	}
 	return pairs, nil
 }
@@ -256,7 +266,7 @@ func (e *Executor) writeCheckpoint(logBase object.Timestamp) error {
 		for _, written := range step {
 			written.entry.base, written.entry.isDirty = written.record, false
 		}
-		e.mutex.Unlock()
+		e.unlockAndYield()
 	}
 	e.releaseEntries(modified)
 	return nil
@@ -281,7 +291,7 @@ func (e *Executor) releaseEntries(modified []*entry) {
 				unindexed = append(unindexed, n)
 			}
 		}
-		e.mutex.Unlock()
+		e.unlockAndYield()
 	}
 	for _, n := range unindexed {
 		e.index.tree.Delete(n)

@@ -27,6 +27,8 @@ type Config struct {
 	History time.Duration
 	// FlushInterval is the longest time between checkpoints.
 	FlushInterval time.Duration
+	// FlushPhase shifts the times of checkpoints, so that executors do not all write at once.
+	FlushPhase time.Duration
 	// CacheSize bounds the unmodified records in memory, in bytes, until SetCacheSize.
 	CacheSize int64
 	// PageSize is the approximate size in bytes of a page of Scan or Export.

@@ -2,7 +2,6 @@ package executor
 
 import (
 	"fmt"
-	"strings"
 
 	"tierstore.example/tierstore/internal/object"
 )
@@ -39,6 +38,7 @@ func (e *Executor) loadEntry(key string) (*entry, error) {
 	found := e.table.getEntry(key)
 	for found == nil {
 		checkpointCount := e.table.checkpointCount
+		e.table.missedAt = e.applied.Get()
 		e.mutex.Unlock()
 		record, err := e.loadRecord(key)
 		e.mutex.Lock()
@@ -47,8 +47,7 @@ func (e *Executor) loadEntry(key string) (*entry, error) {
 		}
 		// During the read, the key may have been written, checkpointed and evicted.
 		if found = e.table.getEntry(key); found == nil && checkpointCount == e.table.checkpointCount {
-			// A key may be a part of a longer string, which must not stay alive.
-			found = e.table.addEntry(strings.Clone(key), record)
+			found = e.table.addEntry(key, record)
 		}
 	}
 	return found, nil
@@ -59,8 +58,7 @@ func (e *Executor) loadRecord(key string) (*object.Record, error) {
 	if err != nil || data == nil {
 		return nil, err
 	}
-	record := new(object.Record)
-	return record, decodeStored(data, record)
+	return decodeRecord(data)
 }
 
 // wrapReadError makes a store failure retryable at another replica. The next

@@ -1,6 +1,8 @@
 package executor
 
 import (
+	"slices"
+
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
@@ -123,27 +125,8 @@ func (e *Executor) HasInput() bool {
 	return e.inbox.isFresh
 }
 
-// isResident reports whether all records that transaction may read are in memory.
-// The caller holds mutex.
-func (e *Executor) isResident(transaction *Ordered) bool {
-	isMissing := func(key string) bool { return e.OwnsKey(key) && e.table.entries[key] == nil }
-	for index := range transaction.Conditions {
-		if condition := &transaction.Conditions[index]; condition.Kind == object.IfPrefixUnchanged || isMissing(condition.Key) {
-			return false
-		}
-	}
-	for index := range transaction.Mutations {
-		key := transaction.Mutations[index].Key
-		for parent := range object.IterateParents(key) {
-			if transaction.Mutations[index].Kind.IsCreating() && isMissing(parent) {
-				return false
-			}
-		}
-		if isMissing(key) {
-			return false
-		}
-	}
-	return true
+func isPrefixCondition(condition object.Condition) bool {
+	return condition.Kind == object.IfPrefixUnchanged
 }
 
 // isInputQuick reports whether the input is small and needs no read of the store.
@@ -152,8 +135,13 @@ func (e *Executor) isInputQuick() bool {
 	defer e.mutex.Unlock()
 	count := e.execution.windowOperationCount
 	for _, transaction := range e.inbox.transactions {
-		if count += transaction.countOperations(); count > maxQuickOperationCount || !e.isResident(transaction) {
+		if count += transaction.countOperations(); count > maxQuickOperationCount || slices.ContainsFunc(transaction.Conditions, isPrefixCondition) {
 			return false
+		}
+		for key := range transaction.iterateKeys() {
+			if e.isCold(key) {
+				return false
+			}
 		}
 	}
 	return count <= maxQuickOperationCount && e.inbox.verdictCount <= maxQuickOperationCount

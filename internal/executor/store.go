@@ -98,6 +98,21 @@ func decodeStored(data []byte, message codec.Message) error {
 	return nil
 }
 
+// decodeRecord returns a record that aliases data. The usual single extent shares
+// the record's allocation, which saves a cache miss for each lookup and an object
+// for each garbage collection.
+func decodeRecord(data []byte) (*object.Record, error) {
+	packed := new(struct {
+		record  object.Record
+		extents [1]object.Extent
+	})
+	err := decodeStored(data, &packed.record)
+	if len(packed.record.Value) == 1 {
+		packed.extents[0], packed.record.Value = packed.record.Value[0], packed.extents[:]
+	}
+	return &packed.record, err
+}
+
 // summary is a sum over records, so replicas agree on it however they were built.
 type summary struct {
 	Usage object.Usage

@@ -2,6 +2,8 @@ package executor
 
 import (
 	"sort"
+	"strings"
+	"unsafe"
 
 	"tierstore.example/tierstore/internal/object"
 )
@@ -37,6 +39,8 @@ type entry struct {
 	// in the store has inline bytes. Only Maintain uses them once the entry exists.
 	isDirty, isStoredInline bool
 	isReferenced            bool
+	// keyData holds a short key, which saves each lookup a cache miss.
+	keyData [40]byte
 }
 
 // findRecord returns the record at timestamp at, which is not below the floor,
@@ -66,6 +70,8 @@ type table struct {
 	historySize int64
 	// checkpointCount detects a read of the store that a checkpoint has overtaken.
 	checkpointCount uint64
+	// missedAt is the applied timestamp at the last read of the store.
+	missedAt object.Timestamp
 }
 
 // getEntry returns the entry of key, or nil, and marks it as recently used.
@@ -80,8 +86,14 @@ func (t *table) getEntry(key string) *entry {
 // addEntry adds the record that the store holds for key. The entry stays until the next eviction.
 func (t *table) addEntry(key string, record *object.Record) *entry {
 	t.evictEntries()
-	added := &entry{key: key, base: record, isStoredInline: record.GetInlineSize() > 0}
-	t.entries[key] = added
+	added := &entry{base: record, isStoredInline: record.GetInlineSize() > 0}
+	// The key is copied, because it may be a part of a longer string.
+	if copy(added.keyData[:], key) == len(key) {
+		added.key = unsafe.String(&added.keyData[0], len(key))
+	} else {
+		added.key = strings.Clone(key)
+	}
+	t.entries[added.key] = added
 	t.queueEntry(added)
 	return added
 }
@@ -89,7 +101,7 @@ func (t *table) addEntry(key string, record *object.Record) *entry {
 // queueEntry makes an unmodified entry a candidate for eviction.
 func (t *table) queueEntry(n *entry) {
 	// entryOverhead covers the entry and its slots in entries and queue.
-	const entryOverhead = 112
+	const entryOverhead = 144
 	if n.charge == 0 {
 		t.queue = append(t.queue, n)
 	}

@@ -96,15 +96,14 @@ func (v *view) seekEntry(start string) (found *entry) {
 	return found
 }
 
-func decodeRecord(data []byte, withValue bool) (*object.Record, error) {
+// decodeTransientRecord decodes data that the caller is about to reuse.
+func decodeTransientRecord(data []byte, withValue bool) (*object.Record, error) {
 	if withValue {
-		data = bytes.Clone(data)
+		return decodeRecord(bytes.Clone(data))
 	}
 	record := new(object.Record)
 	err := decodeStored(data, record)
-	if !withValue {
-		record.Value = nil
-	}
+	record.Value = nil
 	return record, err
 }
 
@@ -128,7 +127,7 @@ func (v *view) walk(prefix, start string, withValues bool, visit func(string, *o
 				key, seen = item.key, max(seen, version)
 			case isValid:
 				key = string(getStoredKey())
-				if record, err = decodeRecord(iterator.Value(), withValues); err != nil {
+				if record, err = decodeTransientRecord(iterator.Value(), withValues); err != nil {
 					return err
 				}
 			default:

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -29,7 +30,19 @@ const (
 	// memtableSize is small because executors buffer and sort their own writes. Pebble
 	// flushes a batch of more than half this size as it is, without a skiplist.
 	memtableSize = 256 << 10
+	// Each checkpoint spans the whole key range, so a compaction of level 0 rewrites
+	// all of the next level. It therefore waits for levelZeroDepth checkpoints. The
+	// gain of each of these settings is in journal/executor-speed.md.
+	levelZeroDepth    = 12
+	levelZeroFileSize = 16 << 20
+	blockSize         = 16 << 10
 )
+
+// valueSeparation keeps inline values out of compactions. Most are overwritten or
+// destaged before a blob file would be rewritten.
+var valueSeparation = pebble.ValueSeparationPolicy{
+	Enabled: true, MinimumSize: 512, MaxBlobReferenceDepth: 30, RewriteMinimumAge: time.Minute, TargetGarbageRatio: 0.5,
+}
 
 var errClosed = fmt.Errorf("store or snapshot is closed: %w", object.ErrUnavailable)
 
@@ -48,12 +61,13 @@ func (s *pebbleStores) getPath(partition int) string {
 func (s *pebbleStores) Open(partition int) (executor.Store, error) {
 	logger := s.logger.With("partition", partition)
 	options := &pebble.Options{
-		FS: s.fs, Cache: s.cache, Logger: pebbleLogger{logger},
+		FS: tableFS{s.fs}, Cache: s.cache, Logger: pebbleLogger{logger},
 		// The replica's own log replays whatever was not flushed.
 		DisableWAL:                  true,
-		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		FormatMajorVersion:          pebble.FormatValueSeparation,
 		MemTableSize:                memtableSize,
 		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       levelZeroDepth,
 		L0StopWritesThreshold:       64,
 		EventListener: &pebble.EventListener{
 			// The default handler exits the process.
@@ -63,6 +77,8 @@ func (s *pebbleStores) Open(partition int) (executor.Store, error) {
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	options.Levels[0].BlockSize, options.TargetFileSizes[0] = blockSize, levelZeroFileSize
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return valueSeparation }
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	database, err := pebble.Open(s.getPath(partition), options)
 	if err != nil {

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"bytes"
 	"errors"
 	"log/slog"
 	"slices"
@@ -21,7 +22,10 @@ func requireSuccess(t testing.TB, err error) {
 	}
 }
 
-// createStore returns partition 0 with the flushed pair key=value.
+// largeValue goes to a blob file, and takes several writes of a tableFile.
+var largeValue = bytes.Repeat([]byte("0123456789"), tableBufferSize/4)
+
+// createStore returns partition 0 with the flushed pairs key=value and large=largeValue.
 func createStore(t *testing.T) (*pebbleStores, executor.Store) {
 	t.Helper()
 	stores := &pebbleStores{
@@ -30,7 +34,7 @@ func createStore(t *testing.T) (*pebbleStores, executor.Store) {
 	t.Cleanup(stores.cache.Unref)
 	store, err := stores.Open(0)
 	requireSuccess(t, err)
-	requireSuccess(t, store.Write([]executor.Pair{{Key: []byte("key"), Value: []byte("value")}}))
+	requireSuccess(t, store.Write([]executor.Pair{{Key: []byte("key"), Value: []byte("value")}, {Key: []byte("large"), Value: largeValue}}))
 	requireSuccess(t, store.Flush())
 	return stores, store
 }
@@ -42,6 +46,9 @@ func TestFlushedWriteSurvivesReopen(t *testing.T) {
 	requireSuccess(t, err)
 	if value, err := store.Get([]byte("key")); string(value) != "value" {
 		t.Errorf("Get returned %q, %v, expected value", value, err)
+	}
+	if value, err := store.Get([]byte("large")); !bytes.Equal(value, largeValue) {
+		t.Errorf("Get returned %d bytes, %v, expected the %d bytes of largeValue", len(value), err, len(largeValue))
 	}
 	requireSuccess(t, store.Close())
 	if partitions, err := stores.List(); !slices.Equal(partitions, []int{0}) {
@@ -77,8 +84,22 @@ func TestCloseWithOpenSnapshots(t *testing.T) {
 	openSnapshot.Close()
 }
 
+func scanValues(store executor.Store) error {
+	snapshot, err := store.NewSnapshot()
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	return snapshot.Read(nil, nil, func(iterator executor.Iterator) error {
+		for isValid := iterator.SeekGE(nil); isValid; isValid = iterator.Next() {
+			iterator.Value()
+		}
+		return nil
+	})
+}
+
 func TestDamagedFileIsReportedAsCorrupt(t *testing.T) {
-	for _, pattern := range []string{".sst", "MANIFEST-"} {
+	for _, pattern := range []string{".sst", ".blob", "MANIFEST-"} {
 		t.Run(pattern, func(t *testing.T) {
 			stores, store := createStore(t)
 			requireSuccess(t, store.Close())
@@ -91,7 +112,10 @@ func TestDamagedFileIsReportedAsCorrupt(t *testing.T) {
 				requireSuccess(t, errors.Join(err, file.Close()))
 			}
 			if store, err = stores.Open(0); err == nil {
-				_, err = store.Get([]byte("key"))
+				_, err = store.Get([]byte("large"))
+				if scanErr := scanValues(store); errors.Is(err, object.ErrCorrupt) {
+					err = scanErr
+				}
 				requireSuccess(t, store.Close())
 			}
 			if !errors.Is(err, object.ErrCorrupt) {

@@ -39,6 +39,7 @@ func (r *Replica) GetDirectory() *binding.Directory { return r.bindings.director
 
 // receiveBatch marks the keys of a new batch as pending and invalidates their holders (H13).
 func (r *Replica) receiveBatch(e *executor.Executor, timestamp object.Timestamp, transactions []executor.Ordered) {
+	r.prefetchRecords(e, transactions)
 	if changes := e.Receive(timestamp, transactions); len(changes) > 0 {
 		r.bindings.directory.Invalidate(r.environment.Now(), timestamp, changes)
 	}

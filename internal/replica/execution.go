@@ -1,6 +1,10 @@
 package replica
 
-import "tierstore.example/tierstore/internal/executor"
+import (
+	"slices"
+
+	"tierstore.example/tierstore/internal/executor"
+)
 
 // runExecutor makes h's executor take its input. A small batch of cached keys
 // runs on the calling thread once the lock is released, because waking another
@@ -52,4 +56,32 @@ func (r *Replica) finishRun(h *host, e *executor.Executor, output executor.Outpu
 			r.wake()
 		}
 	}
+}
+
+const (
+	// maxPrefetchCount bounds the prefetches of one executor that run at a time,
+	// and maxBatchPrefetchCount those for one batch.
+	maxPrefetchCount      = 32
+	maxBatchPrefetchCount = 8
+	// minPrefetchLength is the number of keys that justify another thread.
+	minPrefetchLength = 16
+)
+
+// prefetchRecords reads the cold records of a batch while it is being committed, and in
+// parallel. Execution would otherwise wait for one disk read after another.
+func (r *Replica) prefetchRecords(e *executor.Executor, transactions []executor.Ordered) {
+	h := r.getHost(e.GetPartition())
+	r.deferred = append(r.deferred, func() {
+		keys := e.FindColdKeys(transactions)
+		for chunk := range slices.Chunk(keys, max(minPrefetchLength, len(keys)/maxBatchPrefetchCount+1)) {
+			if h.prefetchCount.Add(1) > maxPrefetchCount {
+				h.prefetchCount.Add(-1)
+				return
+			}
+			r.environment.Spawn(func() {
+				e.Prefetch(chunk)
+				h.prefetchCount.Add(-1)
+			})
+		}
+	})
 }

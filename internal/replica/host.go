@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tierstore.example/tierstore/internal/cluster"
@@ -31,6 +32,8 @@ type host struct {
 	partition cluster.Partition
 	// storeNumber names the store in Stores.
 	storeNumber int
+	// prefetchCount counts the prefetches in progress, which hold no lock.
+	prefetchCount atomic.Int32
 
 	// storeMutex guards the open store, which only work outside the replica's lock uses.
 	storeMutex sync.Mutex
@@ -142,7 +145,8 @@ func (r *Replica) openExecutor(h *host) {
 	var opened *executor.Executor
 	config := executor.Config{
 		Partition: h.partition, Stable: &r.stable,
-		History: r.config.History, FlushInterval: r.config.FlushInterval, CacheSize: r.getCacheShare(), PageSize: r.config.PageSize,
+		History: r.config.History, FlushInterval: r.config.FlushInterval, FlushPhase: time.Duration(r.config.Random.Float64() * float64(r.config.FlushInterval)),
+		CacheSize: r.getCacheShare(), PageSize: r.config.PageSize,
 	}
 	r.runStoreWork(h, func() error {
 		return h.replaceStore(func() (_ io.Closer, err error) {
