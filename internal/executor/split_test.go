@@ -42,13 +42,18 @@ func (h *harness) copyPage(c *partCopy) (isLast bool) {
 	return page.IsLast
 }
 
+func (h *harness) copyPart(index, count int) {
+	for c, isLast := newPartCopy(1, index, count), false; !isLast; {
+		isLast = h.copyPage(c)
+	}
+}
+
 func TestH1DecisionsMoveWithTheirSlots(t *testing.T) {
 	h := newHarness(t, 1)
 	transaction := h.newTransaction(nil, object.Mutation{Kind: object.Add, Key: "counter", Number: 1})
 	expected := h.commitTransaction(transaction)
 	h.checkpoint(0, true, h.closed)
-	for c := newPartCopy(1, cluster.GetPartition("counter", 2), 2); !h.copyPage(c); {
-	}
+	h.copyPart(cluster.GetPartition("counter", 2), 2)
 	version := h.appendBatch(transaction)
 	h.runExecutor(1)
 	h.requireEqual("outcome of a retry at the part", h.outcomes[version], expected)
@@ -58,8 +63,7 @@ func TestH6PartNeedsVerdictsFromInsideItsParent(t *testing.T) {
 	h := newHarness(t, 1)
 	h.commitTransaction(h.newTransaction(nil, newPut("first", "x")))
 	h.checkpoint(0, true, 0)
-	for c := newPartCopy(1, 0, 2); !h.copyPage(c); {
-	}
+	h.copyPart(0, 2)
 	owned, other := h.findKey("owned", 1), "other"
 	for h.executors[1].OwnsKey(other) {
 		other += "x"
