@@ -56,6 +56,7 @@ type Router struct {
 	clusterMap    atomic.Pointer[cluster.Map]
 	lastHeartbeat atomic.Pointer[heartbeatSample]
 	mapUpdates    mapUpdates
+	submitBackoff submitBackoff
 	// avoidedUntil maps a cluster.NodeID to the time.Time until which it is tried last.
 	avoidedUntil sync.Map
 	isAnyAvoided atomic.Bool

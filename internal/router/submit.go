@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"tierstore.example/tierstore/internal/clock"
@@ -85,6 +86,12 @@ func (r *Router) StartSubmit(transaction *object.Transaction, done func(object.O
 			return
 		}
 	}
+	// The destagers, which end a full inline budget, submit locally and never get here.
+	if err := r.submitBackoff.check(s.startedAt, len(s.request.Transaction)); err != nil {
+		s.state.Store(attemptFinished)
+		done(object.Outcome{}, err)
+		return
+	}
 	if s.node = r.selectPeer(s.slots); s.node == 0 {
 		s.startEscalation(false)
 		return
@@ -93,6 +100,9 @@ func (r *Router) StartSubmit(transaction *object.Transaction, done func(object.O
 		var outcome object.Outcome
 		if err == nil {
 			err = codec.Decode(payload, &outcome)
+		}
+		if errors.Is(err, object.ErrOverloaded) {
+			s.recordWaste()
 		}
 		s.acceptOutcome(outcome, err)
 	})
@@ -109,7 +119,12 @@ func (s *pendingSubmit) acceptOutcome(outcome object.Outcome, err error) {
 	}
 }
 
+func (s *pendingSubmit) recordWaste() {
+	s.router.submitBackoff.recordWaste(clock.Now(), len(s.request.Transaction), len(s.router.GetMap().Nodes))
+}
+
 func (s *pendingSubmit) escalate(mayHaveExecuted bool) {
+	s.recordWaste()
 	var outcome object.Outcome
 	submission := &call{
 		method: methodSubmit, class: transport.ClassRequest, slots: s.slots, hedgeDelay: slowHedgeDelay, timeout: requestTimeout,

@@ -1,0 +1,38 @@
+package router
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"tierstore.example/tierstore/internal/object"
+)
+
+func TestRejectedBytesAreBoundedWhateverTheNodeCount(t *testing.T) {
+	const byteCount, duration = 64 << 10, 20 * time.Second
+	for _, nodeCount := range []int{9, 90, 600} {
+		var backoff submitBackoff
+		wastedBytes := 0
+		for now := time.Second; now < time.Second+duration; now += time.Millisecond {
+			if err := backoff.check(now, byteCount); err == nil {
+				backoff.recordWaste(now, byteCount, nodeCount)
+				wastedBytes += byteCount * nodeCount
+			} else if !errors.Is(err, object.ErrOverloaded) || backoff.check(now, minLargeSubmitBytes-1) != nil {
+				t.Fatalf("check = %v, expected ErrOverloaded for large transactions only", err)
+			}
+		}
+		if share := float64(wastedBytes) / duration.Seconds() / maxWastedBytesPerSecond; share < 0.8 || share > 1.2 {
+			t.Errorf("%d nodes wasted %.2f times the limit, expected about 1", nodeCount, share)
+		}
+	}
+}
+
+func TestSubmitBackoffEnds(t *testing.T) {
+	var backoff submitBackoff
+	for range 100 {
+		backoff.recordWaste(time.Second, object.MaxTransactionSize, 900)
+	}
+	if err := backoff.check(time.Second+maxSubmitBackoff, object.MaxTransactionSize); err != nil {
+		t.Errorf("check after %v = %v, expected nil", maxSubmitBackoff, err)
+	}
+}
