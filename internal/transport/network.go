@@ -42,6 +42,7 @@ type Network struct {
 	mapSource atomic.Pointer[cluster.Source]
 	handlers  [256]atomic.Pointer[registeredHandler]
 	local     localPeer
+	dialSlots dialSlots
 	// peers is indexed by the high and the low byte of a node ID.
 	peers [256]atomic.Pointer[[256][classCount]atomic.Pointer[Peer]]
 	// sentCounters is indexed by site, and its last element counts clients.
@@ -70,7 +71,7 @@ func New(config Config) (*Network, error) {
 	if n.self.Node == 0 {
 		return nil, fmt.Errorf("credential %q belongs to a client, expected a node: %w", n.self.Name, object.ErrPermission)
 	}
-	n.local.network = n
+	n.local.network, n.dialSlots = n, newDialSlots()
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	if config.Registerer != nil {
 		n.registerMetrics(config.Registerer)

@@ -141,7 +141,7 @@ func (p *Peer) createConnection() *connection {
 	return c
 }
 
-func (p *Peer) dial() (*session, error) {
+func (p *Peer) dial(kind dialKind) (*session, error) {
 	if p.network != nil && p.network.isCut(p.id) {
 		return nil, errLinkCut
 	}
@@ -149,15 +149,16 @@ func (p *Peer) dial() (*session, error) {
 		// Picks up a rotated certificate. On failure the previous one is still usable.
 		_ = p.identity.Reload()
 	}
+	defer p.acquireDialSlot(kind)()
 	return dialSession(p.ctx, p.getAddress(), addProtocol(p.identity.NewClientConfig(p.id)))
 }
 
 func (p *Peer) dialFirst(c *connection) {
-	established, err := p.dial()
+	established, err := p.dial(dialFirstAttempt)
 	// A cut is silent, so the first attempt lasts as long as a lost SYN would.
 	for deadline := readClock() + connectTimeout; errors.Is(err, errLinkCut) && readClock() < deadline && p.ctx.Err() == nil; {
 		time.Sleep(cutPollInterval)
-		established, err = p.dial()
+		established, err = p.dial(dialFirstAttempt)
 	}
 	if err != nil {
 		c.close(err)
@@ -186,11 +187,7 @@ func (p *Peer) setDown(cause error) {
 // drawMinInterval returns a random floor for the time between attempts. It is
 // zero between metadata nodes, which are few and which recovery waits for.
 func (p *Peer) drawMinInterval() time.Duration {
-	if p.network == nil {
-		return 0
-	}
-	self, remote := p.network.findNode(p.network.self.Node), p.network.findNode(p.id)
-	if self != nil && remote != nil && self.Metadata && remote.Metadata {
+	if p.network == nil || p.network.isMetadataNode(p.network.self.Node) && p.network.isMetadataNode(p.id) {
 		return 0
 	}
 	mean := time.Duration(len(p.network.config.Initial.Nodes)) * redialIntervalPerNode
@@ -205,7 +202,7 @@ func (p *Peer) redial() {
 		case <-p.redialNow:
 		case <-time.After(max(interval, p.drawMinInterval())):
 		}
-		established, err := p.dial()
+		established, err := p.dial(dialBackground)
 		if interval = min(interval*5/4, p.maxInterval); errors.Is(err, errLinkCut) {
 			interval = min(interval, maxUrgentRedialInterval)
 		}
