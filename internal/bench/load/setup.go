@@ -22,6 +22,9 @@ const (
 	// the preload overlapped without overloading the store.
 	maxPreloadBytesInFlight = 24 << 20
 	maxPreloadBatchCount    = 96
+	// Generators on several machines share a smaller window, which real links
+	// drain within the timeout of a heartbeat.
+	maxSharedPreloadBytesInFlight = 6 << 20
 	// setupTimeout bounds the retries of one request of the preload or the audit.
 	setupTimeout = time.Minute
 	// auditConcurrency is the number of audit reads in flight per site.
@@ -45,7 +48,11 @@ func (g *Generator) retrySetup(ctx context.Context, request func(context.Context
 func (g *Generator) Preload(_ None, _ *None) error {
 	group, ctx := errgroup.WithContext(g.ctx)
 	group.SetLimit(maxPreloadBatchCount)
-	bytesInFlight := semaphore.NewWeighted(maxPreloadBytesInFlight)
+	window := int64(maxPreloadBytesInFlight / g.config.Count)
+	if g.site != AllSites {
+		window = int64(maxSharedPreloadBytesInFlight / g.config.Count)
+	}
+	bytesInFlight := semaphore.NewWeighted(window)
 	requestCount := 0
 	start := func(size int64, request func(context.Context, driver.SetupStore) error) {
 		site := g.site
@@ -53,7 +60,7 @@ func (g *Generator) Preload(_ None, _ *None) error {
 			site = requestCount % workload.SiteCount
 		}
 		// Large objects stream, so a few of them may always overlap.
-		if size = min(size, maxPreloadBytesInFlight/8); bytesInFlight.Acquire(ctx, size) == nil {
+		if size = min(size, window/8); bytesInFlight.Acquire(ctx, size) == nil {
 			group.Go(func() error {
 				defer bytesInFlight.Release(size)
 				return g.retrySetup(ctx, func(ctx context.Context) error { return request(ctx, g.sites[site].Setup) })
@@ -72,7 +79,7 @@ func (g *Generator) Preload(_ None, _ *None) error {
 			var size int64
 			for ; index < end && len(batch) < driver.MaxBatchLength; index++ {
 				value := dataset.GetValue(index, workload.PreloadWriter)
-				if len(batch) > 0 && size+value.Size > driver.MaxBatchSize {
+				if len(batch) > 0 && size+value.Size > min(driver.MaxBatchSize, window/8) {
 					break
 				}
 				batch, size = append(batch, driver.Write{Key: objectKey{dataset, index}.getName(), Value: value}), size+value.Size
