@@ -103,7 +103,7 @@ func (p *pool) startProbe(e *endpoint) {
 		return
 	}
 	request := clientwire.HelloRequest{ProtocolVersion: clientwire.ProtocolVersion}
-	start := time.Now()
+	start, sequence := time.Now(), e.backlog.Add()
 	e.requests.Go(clientwire.MethodHello, &request, probeTimeout, func(payload []byte, err error) {
 		defer e.isProbing.Store(false)
 		var hello clientwire.HelloReply
@@ -118,6 +118,7 @@ func (p *pool) startProbe(e *endpoint) {
 		if e.isHealthy() {
 			p.adjustWindows(e, time.Since(start))
 		}
+		e.backlog.Remove(sequence)
 		// A late probe proves nothing while other replies arrive; the monitor judges silence.
 		if !errors.Is(err, ErrOverloaded) && !errors.Is(err, transport.ErrNoReply) {
 			p.setHealth(e, err)
@@ -133,9 +134,9 @@ func (p *pool) adjustWindows(e *endpoint, roundTrip time.Duration) {
 	if e.Site == p.site {
 		target = localProbeTarget
 	}
-	e.queueWindow.Adjust(roundTrip, target)
+	e.backlog.Adjust(roundTrip, target)
 	for _, window := range e.windows {
-		window.Adjust(0, target)
+		window.Widen()
 	}
 }
 

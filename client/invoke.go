@@ -178,8 +178,9 @@ func (v *invocation) startAttempt() bool {
 		if e == nil {
 			break
 		}
-		if v.tried = append(v.tried, e); e.tryAcquire(v.traffic) {
-			v.sendRequest(e)
+		v.tried = append(v.tried, e)
+		if sequence, isAcquired := e.tryAcquire(v.traffic); isAcquired {
+			v.sendRequest(e, sequence)
 			return true
 		}
 		v.lastErr = errWindowFull
@@ -187,7 +188,7 @@ func (v *invocation) startAttempt() bool {
 	return false
 }
 
-func (v *invocation) sendRequest(e *endpoint) {
+func (v *invocation) sendRequest(e *endpoint, sequence int64) {
 	v.waiting, v.awaited = append(v.waiting, e), e
 	timeout := max(time.Until(v.deadline), time.Millisecond)
 	if !v.pool.isPinned || v.traffic == trafficTurn {
@@ -204,7 +205,8 @@ func (v *invocation) sendRequest(e *endpoint) {
 		if err == nil || !errors.Is(err, transport.ErrNotSent) && !errors.Is(err, transport.ErrNoReply) {
 			setFlag(&e.hasReplied)
 		}
-		e.release(kind, err != nil && errors.Is(err, ErrOverloaded))
+		e.backlog.Remove(sequence)
+		e.windows[kind].Release(err != nil && errors.Is(err, ErrOverloaded))
 		results <- attemptResult{e, payload, err}
 	})
 }

@@ -24,8 +24,9 @@ const (
 	// thus its connections in a large cluster.
 	maxCandidatesPerSite = 8
 	// A window never closes below minWindow, so a light client is not starved.
-	minWindow = 64
-	maxWindow = 4096
+	minWindow      = 64
+	maxWindow      = 4096
+	initialBacklog = 1024
 )
 
 // traffic selects a node's connection and window.
@@ -44,10 +45,10 @@ type endpoint struct {
 	Node
 	requests, bulk *transport.Peer
 	// windows follow the node's rejections, separately so that stalled commits
-	// cannot crowd out reads. queueWindow follows the delay on the requests
+	// cannot crowd out reads. backlog follows the delay on the requests
 	// connection, and sheds reads and commits alike.
 	windows     [trafficCount]*admission.Window
-	queueWindow *admission.Window
+	backlog     *admission.Backlog
 	addressHash uint64
 	// localPartitions is that of the node's last HelloReply.
 	localPartitions atomic.Pointer[[]bool]
@@ -72,24 +73,16 @@ func (e *endpoint) getPeer(kind traffic) *transport.Peer {
 	return e.requests
 }
 
-func (e *endpoint) tryAcquire(kind traffic) bool {
+// tryAcquire returns the request's sequence number in e.backlog, or zero if it
+// does not count there.
+func (e *endpoint) tryAcquire(kind traffic) (sequence int64, isAcquired bool) {
 	if kind > trafficCommit {
-		return e.windows[kind].TryAcquire()
+		return 0, e.windows[kind].TryAcquire()
 	}
-	if !e.queueWindow.TryAcquire() {
-		return false
+	if e.backlog.IsFull() || !e.windows[kind].TryAcquire() {
+		return 0, false
 	}
-	isAcquired := e.windows[kind].TryAcquire()
-	if !isAcquired {
-		e.queueWindow.Release(false)
-	}
-	return isAcquired
-}
-
-func (e *endpoint) release(kind traffic, isRejected bool) {
-	if e.windows[kind].Release(isRejected); kind <= trafficCommit {
-		e.queueWindow.Release(false)
-	}
+	return e.backlog.Add(), true
 }
 
 // pool chooses the node for each request.
@@ -134,7 +127,7 @@ func newPool(config *Config, identity *security.Identity) (*pool, error) {
 		for kind := range e.windows {
 			e.windows[kind] = admission.NewWindow(minWindow, maxWindow)
 		}
-		e.queueWindow = admission.NewWindow(minWindow, 2*maxWindow)
+		e.backlog = admission.NewBacklog(minWindow, initialBacklog)
 		e.state.Store(newHealthyState())
 		if p.endpoints = append(p.endpoints, e); config.PreferredNode != "" && node.Name == config.PreferredNode {
 			p.preferred = e

@@ -1,9 +1,6 @@
 package admission
 
-import (
-	"sync/atomic"
-	"time"
-)
+import "sync/atomic"
 
 // Window is a sender's adaptive bound on its requests in flight to one
 // receiver. A rejection costs the receiver a part of what a request costs, so a
@@ -43,15 +40,10 @@ func (w *Window) Release(isRejected bool) {
 	}
 }
 
-// Adjust steers the time that requests spend queued toward target. The caller
-// measures queueDelay periodically, with a request that needs no work.
-func (w *Window) Adjust(queueDelay, target time.Duration) {
-	limit, inFlight := w.limit.Load(), w.inFlight.Load()
-	if queueDelay <= target {
-		w.limit.Store(min(w.maximum, limit+limit/8+1))
-	} else if inFlight > w.minimum {
-		w.limit.Store(max(w.minimum, min(limit, inFlight*2*int64(target)/int64(target+queueDelay))))
-	}
+// Widen opens the window by a step. The caller does so periodically.
+func (w *Window) Widen() {
+	limit := w.limit.Load()
+	w.limit.Store(min(w.maximum, limit+limit/8+1))
 }
 
 // GetInFlight returns the number of requests in flight.

@@ -51,7 +51,7 @@ func (s *Server) handleCommit(request *transport.Request) {
 			return
 		}
 		if len(s.getMissingBytes(transaction, false)) == 0 {
-			s.config.Metadata.StartSubmit(transaction, func(outcome object.Outcome, err error) { call.finishSubmission(transaction, outcome, err) })
+			call.startSubmit(transaction, func(outcome object.Outcome, err error) { call.finishSubmission(transaction, outcome, err) })
 			return
 		}
 	}
@@ -123,7 +123,7 @@ func (c *commitCall) submitOnce(ctx context.Context, staleCount int) (transactio
 		err = s.attachHints(ctx, transaction, staleCount > 0)
 	}
 	if err == nil {
-		outcome, err = s.config.Metadata.Submit(ctx, transaction)
+		outcome, err = c.submit(ctx, transaction)
 	}
 	return transaction, outcome, err
 }

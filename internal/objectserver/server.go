@@ -66,6 +66,8 @@ type Server struct {
 	metrics *metrics
 
 	reads, commits, uploads, downloads *admission.Limiter
+	// submissions paces the admitted transactions.
+	submissions *admission.Pacer
 	// replyBuffers bounds the content that reads are assembling.
 	replyBuffers *semaphore.Weighted
 
@@ -99,6 +101,7 @@ func New(config Config) (*Server, error) {
 		commits:      admission.NewLimiter("commits", cmp.Or(limits.MaxCommits, defaultMaxCommits), bufferSize),
 		uploads:      admission.NewLimiter("uploads", maxTransferCount, bufferSize),
 		downloads:    admission.NewLimiter("downloads", defaultMaxReads, bufferSize),
+		submissions:  admission.NewPacer(minPacedBytes, maxPacedBytes, targetCommitLatency),
 		replyBuffers: semaphore.NewWeighted(bufferSize),
 		inlineKeys:   clientwire.NewRecentKeys(time.Second),
 		turns:        turnTable{queues: make(map[string]*turnQueue)},

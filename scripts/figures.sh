@@ -1,0 +1,125 @@
+#!/bin/bash
+# Measures the figures of docs/performance.md, once. Needs Go, jq and taskset.
+#
+#   scripts/figures.sh OUTPUT_DIRECTORY 'MEASUREMENT [ARGUMENT...]'...
+#
+# Each measurement is a measure_* function below. It prints a summary, and leaves
+# its JSON reports in OUTPUT_DIRECTORY.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+mkdir -p "${1:?expected an output directory and measurements}"
+output_directory=$(realpath "$1")
+shift
+tierstore=$output_directory/tierstore
+cluster_directory=$output_directory/cluster
+[ -x "$tierstore" ] || go build -o "$tierstore" ./cmd/tierstore
+
+# shellcheck disable=SC2016 # These are jq's variables.
+summary='def round_to($step): (. / $step | round) / (1 / $step);
+def format_latency($class): .latency_ms[$class] | select(.count > 0) | "\($class[:4]) \(.p50 | round_to(0.01))/\(.p99 | round_to(0.1))";
+def summarize: "\(.workload) \(.store[:4]) \(.interface) \(.rate): \(if .slo_met then "met" elif .void then "void" else "MISSED" end)"
+  + " \(.headline_ops_per_second | round)/s \(.commits_per_second | round) commits/s \(.ops_per_cluster_cpu_second | round)/cpu-s"
+  + " cores \(.cpu_seconds.cluster / .duration_s | round_to(0.1))+\(.cpu_seconds.client / .duration_s | round_to(0.1)) "
+  + ([format_latency("warm_read", "contended_read", "cold_read", "commit", "transaction")] | join(" "))
+  + " sites \([.sites[].latency_ms.commit.p50 | round]) rtt \([.measured_rtt_ms[] | round_to(0.1)])"
+  + " failed \(.failed + .unknown) violations \(.violations)" + ([.faults[] | " stall \(.write_stall_ms | round)"] | join(""));'
+
+create_report_path() { mktemp "$output_directory/$1-XXXX.json"; }
+
+# run_bench NAME WORKLOAD FLAG... leaves the report's path in report_path.
+run_bench() {
+	report_path=$(create_report_path "$1")
+	"${bench_prefix[@]}" "$tierstore" bench "workloads/$2.yaml" --json "${@:3}" >"$report_path" 2>"$output_directory/bench.log" ||
+		tail -n 1 "$output_directory/bench.log"
+	jq -r "$summary summarize" "$report_path"
+}
+bench_prefix=()
+
+# start_cluster CPU_LIST FLAG...
+start_cluster() {
+	trap stop_cluster EXIT
+	taskset -c "$1" "$tierstore" dev up --dir "$cluster_directory" --detach "${@:2}" >/dev/null 2>&1
+}
+all_cpus=0-$(($(nproc) - 1))
+
+stop_cluster() {
+	trap - EXIT
+	"$tierstore" dev down --dir "$cluster_directory" >/dev/null 2>&1
+	rm -r "$cluster_directory"
+}
+
+list_node_processes() { pgrep -f "node --config $cluster_directory/"; }
+
+# sum_cpu_nanoseconds covers every thread of every node.
+sum_cpu_nanoseconds() {
+	for process in $(list_node_processes); do cat /proc/"$process"/task/*/schedstat; done | awk '{sum += $1} END {printf "%.0f\n", sum}'
+}
+
+# list_memory_mib FIELD prints a field of /proc/PID/status for each node.
+list_memory_mib() {
+	for process in $(list_node_processes); do awk -v field="$1:" '$1 == field {print int($2 / 1024)}' /proc/"$process"/status; done
+}
+
+count_disturbances() { cat "$cluster_directory"/logs/s* | grep -c 'elected leader\|is revoked' || true; }
+
+# measure_run WORKLOAD RATE FLAG...
+measure_run() { run_bench "$1-$2" "$1" --rate "${@:2}"; }
+
+# measure_timeline prints the last run as thousands of operations/s, and the p99 of warm reads and of commits.
+measure_timeline() {
+	jq -r '[.timeline[] | "\(.completed / 1000 | round)/\(.latency_ms.warm_read.p99 // 0 | round)/\(.latency_ms.commit.p99 // 0 | round)"] | join(" ")' "$report_path"
+}
+
+# measure_etcd WORKLOAD FLAG... runs etcd, and tierstore too if the flags have --rate.
+measure_etcd() {
+	local flags=()
+	[ -x "$output_directory/etcdbench" ] || go build -C tools/etcdbench -o "$output_directory/etcdbench"
+	[[ " $* " != *" --rate "* ]] || flags=(--tierstore "$tierstore")
+	report_path=$(create_report_path "etcd-$1")
+	"$output_directory/etcdbench" "workloads/$1.yaml" --json --repeats 1 "${flags[@]}" "${@:2}" >"$report_path" 2>"$output_directory/bench.log"
+	jq -r "$summary"' (.etcd[], .tierstore[]?) | summarize' "$report_path"
+}
+
+# measure_overload CLUSTER_CPUS GENERATOR_CPUS CAPACITY MEMORY_LIMIT
+measure_overload() {
+	start_cluster "$1" --memory-limit "$4"
+	# The stream leaders move to their sites first.
+	sleep 3
+	local startup_count
+	startup_count=$(count_disturbances)
+	bench_prefix=(taskset -c "$2")
+	run_bench overload overload --dir "$cluster_directory" --rate "$3" --generator-processes 4
+	bench_prefix=()
+	measure_timeline
+	echo "elections and revocations $(($(count_disturbances) - startup_count)), peak memory $(list_memory_mib VmHWM | sort -n | tail -n 1) MiB"
+	stop_cluster
+}
+
+measure_contention() {
+	run_bench contention one-key-update
+	jq -r '"updates won by site \([.sites[].latency_ms.transaction.count]), longest read \(.latency_ms.all_reads.max | round) ms"' "$report_path"
+}
+
+measure_idle() {
+	local seconds=10 before
+	start_cluster "$all_cpus"
+	sleep 5
+	before=$(sum_cpu_nanoseconds)
+	sleep $seconds
+	echo "idle: $((($(sum_cpu_nanoseconds) - before) / seconds / 1000000)) millicores, $(list_memory_mib VmRSS | awk '{sum += $1} END {print sum}') MiB"
+	stop_cluster
+}
+
+# measure_operations PATTERN COUNT runs the client's benchmarks, and prints milliseconds per call.
+measure_operations() {
+	[ -x "$output_directory/client.test" ] || go test -c -o "$output_directory/client.test" ./client
+	start_cluster "$all_cpus"
+	TIERSTORE_CONFIG=$cluster_directory/client-0.yaml "$output_directory/client.test" -test.run '^$' -test.bench "$1" -test.benchtime "$2x" |
+		awk '$4 == "ns/op" {sub(/-[0-9]+$/, "", $1); split($1, name, "/"); if (name[2] != last) printf "\n%s:", last = name[2]; printf " %s %.4g", name[3], $3 / 1e6} END {print ""}'
+	stop_cluster
+}
+
+for measurement; do
+	read -ra words <<<"$measurement"
+	"measure_${words[0]}" "${words[@]:1}"
+done
