@@ -15,12 +15,12 @@ import (
 )
 
 const (
-	// maxHistorySize is the size in bytes above which the history is shortened.
-	maxHistorySize = 96 << 20
+	// minHistoryLimit and maxHistoryLimit bound the result of getHistoryLimit.
+	minHistoryLimit, maxHistoryLimit = 1 << 20, 96 << 20
 	// minHistory is the history that is kept under memory pressure.
 	minHistory = 200 * time.Millisecond
-	// maxDirtySize is the size in bytes of the records that force a checkpoint.
-	maxDirtySize = 32 << 20
+	// dirtyLimitDivisor is the ratio of the history's limit to the bytes of the records that force a checkpoint.
+	dirtyLimitDivisor = 3
 	// trimsPerHistory sets the interval at which the floor rises.
 	trimsPerHistory = 8
 	// stepLength bounds the entries that are handled while readers wait for the mutex.
@@ -58,6 +58,11 @@ func (e *Executor) RequireDurable(timestamp object.Timestamp) {
 	e.maintenance.required.Store(uint64(timestamp))
 }
 
+// getHistoryLimit returns the size in bytes above which the history is shortened.
+func (t *table) getHistoryLimit() int64 {
+	return min(max(t.cacheLimit/2, minHistoryLimit), maxHistoryLimit)
+}
+
 // getSettled returns the timestamp through which a checkpoint is possible.
 func (e *Executor) getSettled() object.Timestamp { return min(e.applied.Get(), e.config.Stable.Get()) }
 
@@ -70,7 +75,7 @@ func (e *Executor) NeedsMaintenance(now time.Duration) bool {
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return m.failure.Load() != nil || object.Timestamp(m.required.Load()) > m.header.Timestamp || e.table.historySize > maxHistorySize/2 ||
+	return m.failure.Load() != nil || object.Timestamp(m.required.Load()) > m.header.Timestamp || e.table.historySize > e.table.getHistoryLimit()/2 ||
 		now-m.maintainedAt >= min(e.config.History/trimsPerHistory, e.config.FlushInterval)
 }
 
@@ -84,12 +89,15 @@ func (e *Executor) Maintain(now time.Duration, logBase object.Timestamp) error {
 	m.maintainedAt = now
 	e.expireSessions(now)
 	e.exports.expireSessions(now)
+	e.mutex.Lock()
+	historySize, historyLimit := e.table.historySize, e.table.getHistoryLimit()
+	e.mutex.Unlock()
 	required := min(object.Timestamp(m.required.Load()), e.getSettled())
-	if target := max(e.chooseFloor(now), required); target > m.floor {
+	if target := max(e.chooseFloor(now, historySize, historyLimit), required); target > m.floor {
 		m.trimmedAt = now
 		e.raiseFloor(target)
 	}
-	isDue := required > m.header.Timestamp || m.dirtySize >= maxDirtySize ||
+	isDue := required > m.header.Timestamp || int64(m.dirtySize) >= historyLimit/dirtyLimitDivisor ||
 		(now+e.config.FlushPhase).Truncate(e.config.FlushInterval) > m.checkpointedAt+e.config.FlushPhase
 	if isDue && m.floor > m.header.Timestamp {
 		m.checkpointedAt = now
@@ -107,17 +115,14 @@ func (e *Executor) Maintain(now time.Duration, logBase object.Timestamp) error {
 
 // chooseFloor returns the newest timestamp that has been applied and stable for
 // the length of the history, or zero.
-func (e *Executor) chooseFloor(now time.Duration) object.Timestamp {
+func (e *Executor) chooseFloor(now time.Duration, historySize, historyLimit int64) object.Timestamp {
 	m, current := &e.maintenance, e.getSettled()
 	if count := len(m.samples); current > m.floor && (count == 0 || current > m.samples[count-1].timestamp) {
 		m.samples = append(m.samples, progressSample{now, current})
 	}
-	e.mutex.Lock()
-	historySize := e.table.historySize
-	e.mutex.Unlock()
 	history := e.config.History
-	if historySize > maxHistorySize && len(m.samples) > 0 {
-		history = max(min(history, now-m.samples[0].takenAt)*2/3*maxHistorySize/time.Duration(historySize), minHistory)
+	if historySize > historyLimit && len(m.samples) > 0 {
+		history = max(min(history, now-m.samples[0].takenAt)*2/3*time.Duration(historyLimit)/time.Duration(historySize), minHistory)
 	} else if now-m.trimmedAt < history/trimsPerHistory {
 		return 0
 	}

@@ -43,7 +43,7 @@ func newApplyRig(b *testing.B) *applyRig {
 	rig.zipf = rand.NewZipf(rig.random, 1.001, 1, applyKeyCount-1)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(rig.data)
 	stores := &pebbleStores{
-		fs: vfs.Default, directory: b.TempDir(), cache: pebble.NewCache(defaultMemoryLimit / 8), logger: slog.New(slog.DiscardHandler),
+		fs: vfs.Default, directory: b.TempDir(), cache: pebble.NewCache(defaultMemoryLimit / 16), logger: slog.New(slog.DiscardHandler),
 	}
 	b.Cleanup(stores.cache.Unref)
 	for index := range applyPartitionCount {
@@ -51,7 +51,7 @@ func newApplyRig(b *testing.B) *applyRig {
 		requireSuccess(b, err)
 		e, err := executor.Open(executor.Config{
 			Partition: cluster.Partition{Index: index, Count: applyPartitionCount}, Store: store, Stable: &rig.stable,
-			History: historyDuration, FlushInterval: flushInterval, CacheSize: 64 << 20,
+			History: historyDuration, FlushInterval: flushInterval, CacheSize: defaultMemoryLimit / 16,
 		})
 		requireSuccess(b, err)
 		b.Cleanup(func() { requireSuccess(b, e.Close()) })

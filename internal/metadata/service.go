@@ -50,6 +50,8 @@ type Config struct {
 	InlineBudget int64
 	// MemoryLimit is the process's, and scales the caches. Zero selects 4 GiB.
 	MemoryLimit int64
+	// DiskDamage, which may be nil, is signalled without blocking when the log or a store is damaged.
+	DiskDamage chan<- struct{}
 }
 
 // Service is the metadata role of one node. It is safe for concurrent use.
@@ -69,7 +71,7 @@ func Start(config Config) (*Service, error) {
 	}
 	config.Tuning = config.Tuning.applyDefaults()
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	memoryLimit := cmp.Or(config.MemoryLimit, defaultMemoryLimit)
+	config.MemoryLimit = cmp.Or(config.MemoryLimit, defaultMemoryLimit)
 	if err := config.FS.MkdirAll(config.Directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -81,8 +83,8 @@ func Start(config Config) (*Service, error) {
 		config:      config,
 		environment: &environment{network: config.Network, wakeups: make(chan struct{}, 1), idleWorkers: make(chan func()), stopped: ctx.Done()},
 		stores: &pebbleStores{
-			fs: config.FS, directory: config.Directory, logger: config.Logger,
-			cache: pebble.NewCache(memoryLimit / 8),
+			fs: config.FS, directory: config.Directory, logger: config.Logger, damage: config.DiskDamage,
+			cache: pebble.NewCache(config.MemoryLimit / 16),
 		},
 		restartCount: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "tierstore_metadata_restarts_total", Help: "Restarts of the metadata replica after a log error.",
@@ -153,9 +155,9 @@ func (s *Service) openReplica() error {
 		Logger: s.config.Logger, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		CommitMode: commitModes[s.config.Tuning.CommitMode], BatchInterval: s.config.Tuning.BatchInterval,
 		UsesGates: !s.config.Tuning.DisablesGates, ReplaceAfter: s.config.Tuning.ReplaceAfter, History: historyDuration, FlushInterval: flushInterval,
-		RecordCacheSize: cmp.Or(s.config.MemoryLimit, defaultMemoryLimit) / 8, InlineBudget: cmp.Or(s.config.InlineBudget, DefaultInlineBudget),
-		Bindings:     getBindingConfig(s.config.Tuning.CacheCoherence, cmp.Or(s.config.MemoryLimit, defaultMemoryLimit)/64),
-		LogRetention: logRetention, SegmentSize: segmentSize, PageSize: pageSize,
+		RecordCacheSize: s.config.MemoryLimit / 8, InlineBudget: cmp.Or(s.config.InlineBudget, DefaultInlineBudget),
+		Bindings:     getBindingConfig(s.config.Tuning.CacheCoherence, s.config.MemoryLimit/64),
+		LogRetention: min(max(s.config.MemoryLimit/16, minLogRetention), maxLogRetention), SegmentSize: segmentSize, PageSize: pageSize,
 	}
 	opened, err := replica.New(config)
 	if errors.Is(err, object.ErrCorrupt) {
@@ -170,6 +172,7 @@ func (s *Service) openReplica() error {
 }
 
 func (s *Service) discardLog(cause error) error {
+	s.stores.reportDamage()
 	s.config.Logger.Error("discarding the metadata log and rejoining as a new voter", "cause", cause, "copy", s.getLogDirectory()+discardedSuffix)
 	return discardDirectory(s.config.FS, s.getLogDirectory())
 }

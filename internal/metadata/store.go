@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -52,6 +53,15 @@ type pebbleStores struct {
 	directory string
 	cache     *pebble.Cache
 	logger    *slog.Logger
+	// damage is Config.DiskDamage.
+	damage chan<- struct{}
+}
+
+func (s *pebbleStores) reportDamage() {
+	select {
+	case s.damage <- struct{}{}:
+	default:
+	}
 }
 
 func (s *pebbleStores) getPath(partition int) string {
@@ -60,6 +70,7 @@ func (s *pebbleStores) getPath(partition int) string {
 
 func (s *pebbleStores) Open(partition int) (executor.Store, error) {
 	logger := s.logger.With("partition", partition)
+	store := &pebbleStore{stores: s, closed: make(chan struct{}), snapshots: map[*pebbleSnapshot]struct{}{}}
 	options := &pebble.Options{
 		FS: tableFS{s.fs}, Cache: s.cache, Logger: pebbleLogger{logger},
 		// The replica's own log replays whatever was not flushed.
@@ -73,18 +84,20 @@ func (s *pebbleStores) Open(partition int) (executor.Store, error) {
 			// The default handler exits the process.
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				logger.Error("store is corrupt", "path", info.Path, "error", info.Details.Error())
+				_ = store.translateError(info.Details)
 			},
+			BackgroundError: func(err error) { logger.Error("store error", "error", store.translateError(err)) },
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	options.Levels[0].BlockSize, options.TargetFileSizes[0] = blockSize, levelZeroFileSize
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return valueSeparation }
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	database, err := pebble.Open(s.getPath(partition), options)
-	if err != nil {
-		return nil, fmt.Errorf("open store of partition %d: %w", partition, translateError(err))
+	var err error
+	if store.database, err = pebble.Open(s.getPath(partition), options); err != nil {
+		return nil, fmt.Errorf("open store of partition %d: %w", partition, store.translateError(err))
 	}
-	return &pebbleStore{database: database, closed: make(chan struct{}), snapshots: map[*pebbleSnapshot]struct{}{}}, nil
+	return store, nil
 }
 
 // Remove renames before it deletes, so that a crash leaves no partial store.
@@ -123,14 +136,6 @@ func discardDirectory(fileSystem vfs.FS, path string) error {
 	return wal.SyncDirectory(fileSystem, fileSystem.PathDir(path))
 }
 
-// translateError makes a damaged or missing file match object.ErrCorrupt.
-func translateError(err error) error {
-	if err != nil && (pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist)) {
-		return fmt.Errorf("%w: %w", err, object.ErrCorrupt)
-	}
-	return err
-}
-
 type pebbleLogger struct{ logger *slog.Logger }
 
 func (pebbleLogger) Infof(string, ...any) {}
@@ -147,13 +152,27 @@ func (pebbleLogger) Fatalf(format string, arguments ...any) {
 // pebbleStore implements executor.Store. Pebble panics on use after Close, so
 // operations are counted and Close waits for them.
 type pebbleStore struct {
-	database   *pebble.DB
+	stores   *pebbleStores
+	database *pebble.DB
+	// corruption is the first damage that any read or compaction found. It fails
+	// later writes, which would otherwise stall behind a compaction that cannot end.
+	corruption atomic.Pointer[error]
 	operations sync.WaitGroup
 	closed     chan struct{}
 
 	mutex     sync.Mutex
 	isClosed  bool
 	snapshots map[*pebbleSnapshot]struct{}
+}
+
+// translateError makes a damaged or missing file match object.ErrCorrupt, and records it.
+func (s *pebbleStore) translateError(err error) error {
+	if err != nil && (pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist)) {
+		err = fmt.Errorf("%w: %w", err, object.ErrCorrupt)
+		s.corruption.CompareAndSwap(nil, new(err))
+		s.stores.reportDamage()
+	}
+	return err
 }
 
 // beginOperation reports whether the store is open. If so, the caller must call operations.Done.
@@ -175,10 +194,10 @@ func (s *pebbleStore) Get(key []byte) ([]byte, error) {
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
 	} else if err != nil {
-		return nil, translateError(err)
+		return nil, s.translateError(err)
 	}
 	value = bytes.Clone(value)
-	return value, translateError(closer.Close())
+	return value, s.translateError(closer.Close())
 }
 
 func (s *pebbleStore) Write(pairs []executor.Pair) error {
@@ -186,6 +205,9 @@ func (s *pebbleStore) Write(pairs []executor.Pair) error {
 		return errClosed
 	}
 	defer s.operations.Done()
+	if corruption := s.corruption.Load(); corruption != nil {
+		return *corruption
+	}
 	// pairOverhead covers a pair's kind and lengths in the batch.
 	const pairOverhead = 12
 	size := pairOverhead
@@ -204,7 +226,7 @@ func (s *pebbleStore) Write(pairs []executor.Pair) error {
 			return errors.Join(err, batch.Close())
 		}
 	}
-	return errors.Join(translateError(batch.Commit(pebble.NoSync)), batch.Close())
+	return errors.Join(s.translateError(batch.Commit(pebble.NoSync)), batch.Close())
 }
 
 // Flush also returns on Close, because Pebble retries a failing flush indefinitely.
@@ -215,7 +237,7 @@ func (s *pebbleStore) Flush() error {
 	defer s.operations.Done()
 	flushed, err := s.database.AsyncFlush()
 	if err != nil {
-		return translateError(err)
+		return s.translateError(err)
 	}
 	select {
 	case <-flushed:
@@ -279,7 +301,7 @@ func (s *pebbleSnapshot) Read(lower, upper []byte, read func(executor.Iterator) 
 	defer s.store.operations.Done()
 	iterator, err := s.newIterator(lower, upper)
 	if err != nil {
-		return translateError(err)
+		return s.store.translateError(err)
 	}
 	checked := &checkedIterator{Iterator: iterator}
 	err = read(checked)
@@ -288,7 +310,7 @@ func (s *pebbleSnapshot) Read(lower, upper []byte, read func(executor.Iterator) 
 		checked.err = closeErr
 	}
 	if checked.err != nil {
-		return translateError(checked.err)
+		return s.store.translateError(checked.err)
 	}
 	return err
 }

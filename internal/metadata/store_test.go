@@ -25,7 +25,7 @@ func requireSuccess(t testing.TB, err error) {
 // largeValue goes to a blob file, and takes several writes of a tableFile.
 var largeValue = bytes.Repeat([]byte("0123456789"), tableBufferSize/4)
 
-// createStore returns partition 0 with the flushed pairs key=value and large=largeValue.
+// createStore returns partition 0 with the flushed pair key=value and one in a blob file.
 func createStore(t *testing.T) (*pebbleStores, executor.Store) {
 	t.Helper()
 	stores := &pebbleStores{
@@ -34,20 +34,21 @@ func createStore(t *testing.T) (*pebbleStores, executor.Store) {
 	t.Cleanup(stores.cache.Unref)
 	store, err := stores.Open(0)
 	requireSuccess(t, err)
-	requireSuccess(t, store.Write([]executor.Pair{{Key: []byte("key"), Value: []byte("value")}, {Key: []byte("large"), Value: largeValue}}))
+	requireSuccess(t, store.Write([]executor.Pair{{Key: []byte("key"), Value: []byte("value")}, {Key: []byte("large"), Value: largeValue[:1024]}}))
 	requireSuccess(t, store.Flush())
 	return stores, store
 }
 
 func TestFlushedWriteSurvivesReopen(t *testing.T) {
 	stores, store := createStore(t)
-	requireSuccess(t, store.Close())
+	requireSuccess(t, store.Write([]executor.Pair{{Key: []byte("largest"), Value: largeValue}}))
+	requireSuccess(t, errors.Join(store.Flush(), store.Close()))
 	store, err := stores.Open(0)
 	requireSuccess(t, err)
 	if value, err := store.Get([]byte("key")); string(value) != "value" {
 		t.Errorf("Get returned %q, %v, expected value", value, err)
 	}
-	if value, err := store.Get([]byte("large")); !bytes.Equal(value, largeValue) {
+	if value, err := store.Get([]byte("largest")); !bytes.Equal(value, largeValue) {
 		t.Errorf("Get returned %d bytes, %v, expected the %d bytes of largeValue", len(value), err, len(largeValue))
 	}
 	requireSuccess(t, store.Close())
@@ -103,6 +104,8 @@ func TestDamagedFileIsReportedAsCorrupt(t *testing.T) {
 		t.Run(pattern, func(t *testing.T) {
 			stores, store := createStore(t)
 			requireSuccess(t, store.Close())
+			damage := make(chan struct{}, 1)
+			stores.damage = damage
 			names, err := stores.fs.List(stores.getPath(0))
 			requireSuccess(t, err)
 			for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, pattern) }) {
@@ -116,10 +119,13 @@ func TestDamagedFileIsReportedAsCorrupt(t *testing.T) {
 				if scanErr := scanValues(store); errors.Is(err, object.ErrCorrupt) {
 					err = scanErr
 				}
+				if writeErr := store.Write(nil); !errors.Is(writeErr, object.ErrCorrupt) {
+					t.Errorf("Write to a damaged store returned %v, expected %v", writeErr, object.ErrCorrupt)
+				}
 				requireSuccess(t, store.Close())
 			}
-			if !errors.Is(err, object.ErrCorrupt) {
-				t.Errorf("error is %v, expected %v", err, object.ErrCorrupt)
+			if !errors.Is(err, object.ErrCorrupt) || len(damage) == 0 {
+				t.Errorf("error is %v with %d damage reports, expected %v with one", err, len(damage), object.ErrCorrupt)
 			}
 		})
 	}

@@ -42,9 +42,10 @@ const (
 
 	historyDuration = 5 * time.Second
 	flushInterval   = 5 * time.Second
-	logRetention    = 256 << 20
-	pageSize        = 2 << 20
-	segmentSize     = 16 << 20
+	// The retention follows the memory limit, because the log is held in memory.
+	minLogRetention, maxLogRetention = object.MaxTransactionSize, 256 << 20
+	pageSize                         = 2 << 20
+	segmentSize                      = 16 << 20
 )
 
 var commitModes = map[string]replica.CommitMode{

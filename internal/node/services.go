@@ -26,11 +26,12 @@ func (n *Node) startServices() error {
 	}
 	// Every node derives version zero of the cluster map from the same founders.
 	founders := n.members.BuildMap(func(member *config.Member) bool { return !member.Joined })
+	diskDamage := make(chan struct{}, 1)
 	if n.self.Metadata {
 		n.service, err = metadata.Start(metadata.Config{
 			Self: n.self.ID, Initial: founders, Directory: filepath.Join(n.config.DataDirectory, "metadata"), FS: n.fs,
 			Network: n.network, Logger: n.logger, Registerer: n.registry, Tuning: n.config.Metadata.FitPartitions(founders),
-			InlineBudget: n.config.GetInlineBudget(), MemoryLimit: n.config.GetMemoryLimit(),
+			InlineBudget: n.config.GetInlineBudget(), MemoryLimit: n.config.GetMemoryLimit(), DiskDamage: diskDamage,
 		})
 		if err != nil {
 			return err
@@ -47,7 +48,7 @@ func (n *Node) startServices() error {
 	n.network.SetMapSource(n.router)
 	n.store, err = storage.Open(storage.Config{
 		Self: n.self.ID, Directory: n.config.DataDirectory, FS: n.fs, Network: n.network, Cluster: n.router, Metadata: n.router,
-		Logger: n.logger, Registerer: n.registry, Tuning: n.config.Storage,
+		Logger: n.logger, Registerer: n.registry, Tuning: n.config.Storage, DiskDamage: diskDamage,
 		MemoryCacheBytes: n.config.GetMemoryCache() - recordCacheBytes, DiskCacheBytes: n.config.GetDiskCache(),
 		PartitionInlineBudget: func() int64 { return n.config.GetInlineBudget() / int64(max(len(n.router.GetMap().Partitions), 1)) },
 	})
