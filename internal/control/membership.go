@@ -65,6 +65,17 @@ func hearsQuorum(state *State, health *Health, timeout time.Duration) bool {
 	return count >= stream.Quorum
 }
 
+// isHeardByQuorum reports whether a quorum of the voters has recently heard node.
+func (p *Planner) isHeardByQuorum(state *State, node cluster.NodeID) bool {
+	count := 0
+	for _, voter := range state.Voters {
+		if health := p.getHealth(voter); health != nil && health.GetSilence(node) == 0 {
+			count++
+		}
+	}
+	return count >= stream.Quorum
+}
+
 func getActiveNodes(state *State) (nodes []cluster.NodeID) {
 	for _, member := range state.Roster {
 		if member.RevokedAt == 0 {
@@ -118,11 +129,12 @@ func (p *Planner) planRevocations(state *State) {
 
 // findDisconnected returns the member to evict next, or zero if all members
 // hear each other. Stability needs every link between members, so one end of a
-// silent link must go (H11): the end with the most doubtful links.
+// silent link must go (H11): the end that no quorum hears, or else the one with
+// the most doubtful links.
 func (p *Planner) findDisconnected(state *State) cluster.NodeID {
 	active := getActiveNodes(state)
 	var candidates []cluster.NodeID
-	doubtfulCounts := make(map[cluster.NodeID]int)
+	doubtfulCounts, absences := make(map[cluster.NodeID]int), make(map[cluster.NodeID]int)
 	for _, node := range active {
 		longest := time.Duration(0)
 		for _, other := range active {
@@ -138,6 +150,10 @@ func (p *Planner) findDisconnected(state *State) cluster.NodeID {
 		}
 		if longest >= evictionTimeout {
 			candidates = append(candidates, node)
+			// If most members are dead, the living ones have the most doubtful links.
+			if !p.isHeardByQuorum(state, node) {
+				absences[node] = 1
+			}
 		}
 	}
 	if len(candidates) == 0 {
@@ -150,7 +166,7 @@ func (p *Planner) findDisconnected(state *State) cluster.NodeID {
 		return (state.GetNode(node).Site - state.GetNode(p.Self).Site + cluster.SiteCount) % cluster.SiteCount
 	}
 	return slices.MaxFunc(candidates, func(a, b cluster.NodeID) int {
-		return cmp.Or(cmp.Compare(doubtfulCounts[a], doubtfulCounts[b]), cmp.Compare(getDistance(a), getDistance(b)))
+		return cmp.Or(cmp.Compare(absences[a], absences[b]), cmp.Compare(doubtfulCounts[a], doubtfulCounts[b]), cmp.Compare(getDistance(a), getDistance(b)))
 	})
 }
 

@@ -165,6 +165,22 @@ func TestH11CutLinkEvictsOneEnd(t *testing.T) {
 	f.requireEqual("IsActive(5)", f.state.IsActive(5), true)
 }
 
+func TestDeadMajorityOfRosterDoesNotEvictSurvivors(t *testing.T) {
+	f := newFixture(t)
+	f.state.Roster = slices.DeleteFunc(f.state.Roster, func(member cluster.Member) bool { return member.Node < 5 })
+	f.stopped = []cluster.NodeID{5, 9, 10, 11, 12}
+	for id := cluster.NodeID(1); id <= 8; id++ {
+		for _, dead := range f.stopped {
+			f.observations[id].Health.Silences = append(f.observations[id].Health.Silences, Silence{dead, evictionTimeout})
+		}
+	}
+	f.now += evictionTimeout
+	expected := *f.state.GetMember(6)
+	f.advanceTime(time.Second)
+	f.requireEqual("members", slices.Sorted(slices.Values(getActiveNodes(f.state))), []int{1, 2, 3, 4, 6, 7, 8})
+	f.requireEqual("membership of node 6", *f.state.GetMember(6), expected)
+}
+
 func TestH22VotersAreReplacedOneForOne(t *testing.T) {
 	f := newFixture(t)
 	f.stopped = []cluster.NodeID{5, 6}

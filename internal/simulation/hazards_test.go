@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/executor"
 	"tierstore.example/tierstore/internal/history"
 	"tierstore.example/tierstore/internal/object"
@@ -213,6 +214,30 @@ func TestDrainEndsAfterGroupsHaveReconfigured(t *testing.T) {
 		successor := s.getNode(s.getNewestMap().Voters[8])
 		for index, group := range successor.process.replica.GetStatus().Groups {
 			s.require(group.IsVoter && group.IsCaughtUp, "the successor %s has the status %+v in group %d", successor.Name, group, index)
+		}
+	})
+}
+func TestH11EvictedSiteGivesUpLeadership(t *testing.T) {
+	runScenario(t, 1, 3, nil, func(s scenario) {
+		s.changeBothWays(s.getSiteNodes(0), s.getSiteNodes(1), untilRemoved, cutLink)
+		s.runFor(3 * time.Second)
+		expected, elections := s.getNewestMap(), s.counts["log: elected leader"]
+		s.require(len(expected.Roster) == 6, "the roster is %+v, expected two sites", expected.Roster)
+		var members []*node
+		for _, member := range expected.Roster {
+			members = append(members, s.getNode(member.Node))
+		}
+		for stream := range cluster.SiteCount {
+			s.require(slices.Contains(members, s.getLeader(stream)), "stream %d is led by the evicted %s", stream, s.getLeader(stream).Name)
+		}
+		s.checkCommits(members)
+		s.runFor(10 * time.Second)
+		s.require(slices.Equal(s.getNewestMap().Roster, expected.Roster) && s.counts["log: elected leader"] == elections,
+			"the roster is %+v after %d more elections, expected no change", s.getNewestMap().Roster, s.counts["log: elected leader"]-elections)
+		s.removeOutage()
+		s.waitUntilHealed()
+		for site := range cluster.SiteCount {
+			s.require(s.getLeader(site).Site == site, "stream %d is led by %s, expected a node of its site", site, s.getLeader(site).Name)
 		}
 	})
 }

@@ -69,15 +69,25 @@ type election struct {
 	// hasReadIndex says that a read index requested since the start has arrived.
 	hasReadIndex bool
 	readIndex    uint64
-	// contactAt is the last message from a leader, or the last vote request.
+	// contactAt is the last message from a leader.
 	contactAt, campaignAt, startedAt time.Duration
 	leaderlessAt                     time.Duration
+	// hasVoted says that the voter has supported another since its start.
+	hasVoted bool
 	// yieldedAt is the last time at which the voter gave way to another candidate.
 	yieldedAt time.Duration
 	// contactTerm is the term of the last leader heard, or the term at the start.
 	contactTerm uint64
 	// responseTicks holds the ticks that remain until each voter counts as silent.
 	responseTicks map[uint64]int
+}
+
+// recordContact notes a leader of term. One that this voter helped to elect does not
+// restart the grace period, or a leader that fails at once would cost a second one.
+func (e *election) recordContact(now time.Duration, term uint64) {
+	if e.contactAt, e.contactTerm = now, term; !e.hasVoted {
+		e.leaderlessAt = now
+	}
 }
 
 // getCampaignTimeout doubles campaignTimeout for each term that ended without a
@@ -137,7 +147,7 @@ func (g *Group) HasLostEntries(message *raftpb.Message) bool {
 // in a leaderless period, so that a candidate that cannot win blocks nobody.
 func (g *Group) yieldToCandidate(now time.Duration, candidate uint64) {
 	e := &g.election
-	if g.leader == 0 && e.yieldedAt <= e.leaderlessAt && slices.ContainsFunc(e.Peers, func(peer Peer) bool { return peer.ID == candidate && peer.outranks(g.GetLast()) }) {
+	if g.leader == 0 && e.yieldedAt <= e.contactAt && slices.ContainsFunc(e.Peers, func(peer Peer) bool { return peer.ID == candidate && peer.outranks(g.GetLast()) }) {
 		e.yieldedAt, e.campaignAt = now, now
 	}
 }
@@ -156,7 +166,7 @@ func (g *Group) Step(now time.Duration, message *raftpb.Message) {
 			return
 		}
 		if message.GetType() == raftpb.MsgVote && message.GetTerm() > g.hardState.Term && !last.IsBehind(g.GetLast()) {
-			g.election.campaignAt = now
+			g.election.campaignAt, g.election.hasVoted = now, true
 		}
 		if message.GetType() == raftpb.MsgPreVote {
 			g.yieldToCandidate(now, message.GetFrom())
@@ -180,7 +190,7 @@ func (g *Group) Step(now time.Duration, message *raftpb.Message) {
 			message.Commit = nil
 		}
 		if message.GetTerm() >= g.hardState.Term {
-			g.election.contactAt, g.election.leaderlessAt, g.election.contactTerm = now, now, message.GetTerm()
+			g.election.recordContact(now, message.GetTerm())
 		}
 	default:
 	}
@@ -196,7 +206,7 @@ func (g *Group) Tick(now time.Duration, surroundings Surroundings) {
 		g.node.ReadIndex(g.getReadContext())
 	}
 	if g.IsLeader() {
-		e.contactAt, e.leaderlessAt, e.contactTerm = now, now, g.hardState.Term
+		e.recordContact(now, g.hardState.Term)
 		g.node.Tick()
 		g.checkQuorum()
 		for _, id := range slices.Sorted(maps.Keys(g.snapshotsSentAt)) {

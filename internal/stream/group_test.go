@@ -236,3 +236,17 @@ func TestH22ReplacementVoterReceivesRetainedLog(t *testing.T) {
 	n.stopVoters(5, 6, 7, 8)
 	n.commitEntry("after")
 }
+
+func TestLeaderThatFailsAtOnceDoesNotRestartGracePeriod(t *testing.T) {
+	n := newNetwork(t)
+	n.stopVoters(7, 8, 9)
+	for _, id := range n.getRunning() {
+		n.startVoter(id, n.copyDisk(id))
+	}
+	n.isDropped = func(message *raftpb.Message) bool { return message.GetType() == raftpb.MsgReadIndexResp }
+	n.advanceTime(longGracePeriod)
+	requireEqual(t, "first leader", n.findLeader(), 1)
+	n.stopVoters(1)
+	n.advanceTime(time.Second)
+	requireEqual(t, "second leader", n.findLeader(), 2)
+}
