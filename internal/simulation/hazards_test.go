@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -27,14 +28,27 @@ func (s scenario) getExecutorNode(site int) *node {
 func (s scenario) startReading(n *node, duration time.Duration) {
 	s.repeatUntil(s.now+duration, func() time.Duration {
 		for key := 0; key < keyCount && n.process != nil; key++ {
-			if s.runsKey(n, key) {
-				s.startLookup(n.process, key, nil)
-			}
-		}
-		if n.process != nil {
-			s.startSnapshotRead(n.process, s.chooseKeys(keyCount), nil)
+			s.startLookup(n.process, key, nil)
+			s.startSnapshotRead(n.process, []int{key}, nil)
 		}
 		return 10 * time.Millisecond
+	})
+}
+
+// The write is in the log when its coordinator is cut off, so a refusal would be a lie.
+func TestH1CutOffCoordinatorReportsUnknownOutcome(t *testing.T) {
+	runScenario(t, 1, 3, useOnePartition, func(s scenario) {
+		coordinator := s.getExecutorNode(0)
+		first := s.newTransaction(coordinator.process, []int{0}, nil)
+		s.submitTransaction(coordinator.process, first)
+		s.runFor(time.Millisecond)
+		s.isolateNodes([]*node{coordinator}, untilRemoved)
+		s.waitUntil(2*time.Second, "the coordinator answers", func() bool { return first.lastError != nil })
+		s.require(errors.Is(first.lastError, object.ErrUnknownOutcome), "the error is %v, expected an unknown outcome", first.lastError)
+		second := s.commitWrite(s.getExecutorNode(1), 0)
+		s.submitTransaction(s.getExecutorNode(2).process, first)
+		s.waitUntil(time.Second, "the retry is answered", func() bool { return first.outcome != nil })
+		s.require(first.outcome.Version < second.outcome.Version, "the retry has version %d, expected the first submission's, before %d", first.outcome.Version, second.outcome.Version)
 	})
 }
 
@@ -91,27 +105,35 @@ func TestH8RestartedProcessJoinsAsNewMember(t *testing.T) {
 }
 
 // Writes become stable without the joiner until its join. It gets its lease at
-// once, and the batches only later.
+// once, and those writes only later.
 func TestH9JoinerAnswersOnlyAfterItsJoinIsApplied(t *testing.T) {
-	runScenario(t, 4, 3, useOnePartition, func(s scenario) {
-		joiner := s.getExecutorNode(2)
-		others := s.getOtherNodes([]*node{joiner})
-		s.isolateNodes([]*node{joiner}, 1500*time.Millisecond)
-		s.runFor(1500 * time.Millisecond)
-		s.require(s.getNewestMap().GetMember(joiner.ID) == nil, "%s is still a member", joiner.Name)
-		load := s.startWriteLoad(s.getSiteNodes(0), 5*time.Millisecond)
-		s.startReading(joiner, 3*time.Second)
-		// Each stall is shorter than the lag that would prevent the join.
-		for deadline, nextStallAt := s.now+5*time.Second, s.now; s.getNewestMap().GetMember(joiner.ID) == nil; s.runFor(time.Millisecond) {
-			if s.require(s.now < deadline, "%s has not joined", joiner.Name); s.now >= nextStallAt {
-				s.stallLanes(others, []*node{joiner}, 170*time.Millisecond, replica.LaneLog)
-				nextStallAt = s.now + 171*time.Millisecond
-			}
-		}
-		s.stallLanes(others, []*node{joiner}, 600*time.Millisecond, replica.LaneLog)
-		s.runFor(time.Second)
-		load.isStopped = true
-	})
+	for name, getSources := range map[string]func(s scenario) []*node{
+		"no stream arrives":    func(s scenario) []*node { return s.nodes },
+		"other streams arrive": func(s scenario) []*node { return []*node{s.getLeader(0)} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			// In this mode each stream reaches a voter straight from its leader.
+			configure := func(config *replica.Config) { config.PartitionCount, config.CommitMode = 1, replica.CommitOnNotices }
+			runScenario(t, 4, 3, configure, func(s scenario) {
+				joiner := s.getExecutorNode(1)
+				s.isolateNodes([]*node{joiner}, 1500*time.Millisecond)
+				s.runFor(1500 * time.Millisecond)
+				s.require(s.getNewestMap().GetMember(joiner.ID) == nil, "%s is still a member", joiner.Name)
+				load, sources := s.startWriteLoad(s.getSiteNodes(0), 5*time.Millisecond), getSources(s)
+				s.startReading(joiner, 3*time.Second)
+				// Each stall is shorter than the lag that would prevent the join.
+				for deadline, nextStallAt := s.now+5*time.Second, s.now; s.getNewestMap().GetMember(joiner.ID) == nil; s.runFor(time.Millisecond) {
+					if s.require(s.now < deadline, "%s has not joined", joiner.Name); s.now >= nextStallAt {
+						s.stallLanes(sources, []*node{joiner}, 170*time.Millisecond, replica.LaneLog)
+						nextStallAt = s.now + 171*time.Millisecond
+					}
+				}
+				s.stallLanes(sources, []*node{joiner}, 600*time.Millisecond, replica.LaneLog)
+				s.runFor(time.Second)
+				load.isStopped = true
+			})
+		})
+	}
 }
 
 // Four voters and a former voter are cut off together, and must not add up to a lease.

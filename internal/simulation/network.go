@@ -75,20 +75,24 @@ func (s *simulator) sendMessage(from, to *node, lane replica.Lane, payload []byt
 		return
 	}
 	latency := s.network.latencies[from.Site][to.Site]
-	arrival := max(s.now, l.stalledUntil[lane]) + s.drawDuration(latency, latency+latency/10) + l.extraDelay
+	arrival := s.now + s.drawDuration(latency, latency+latency/10) + l.extraDelay
 	if l.reorderCount > 0 && s.drawBool(reorderProbability) {
 		arrival += s.drawDuration(0, maxReorderDelay)
 	} else {
 		arrival = max(arrival, l.arrivals[lane])
 		l.arrivals[lane] = arrival
 	}
-	s.schedule(arrival-s.now, func() {
+	var deliver func()
+	deliver = func() {
 		switch p := to.process; {
+		case s.now < l.stalledUntil[lane]:
+			s.schedule(l.stalledUntil[lane]-s.now, deliver)
 		case p == nil || l.cutCount > 0:
 		case p.pauseCount > 0:
 			p.deferred = append(p.deferred, func() { p.replica.Receive(from.ID, payload) })
 		default:
 			p.replica.Receive(from.ID, payload)
 		}
-	})
+	}
+	s.schedule(arrival-s.now, deliver)
 }

@@ -250,3 +250,44 @@ func TestLeaderThatFailsAtOnceDoesNotRestartGracePeriod(t *testing.T) {
 	n.advanceTime(time.Second)
 	requireEqual(t, "second leader", n.findLeader(), 2)
 }
+
+func TestCandidateYieldsToOneThatOutranksIt(t *testing.T) {
+	n := newNetwork(t)
+	n.stopVoters(1, 7, 8, 9)
+	n.advanceTime(400 * time.Millisecond)
+	// Voters 2 and 3 campaign together, and would each get only some of the five votes.
+	for _, id := range []uint64{2, 3} {
+		n.groups[id].election.campaignAt = n.now
+		_ = n.groups[id].node.Campaign()
+	}
+	n.deliverRounds()
+	requireEqual(t, "leader", n.findLeader(), 2)
+}
+
+// deliverRounds is deliverMessages with an equal delay on every link. Each voter
+// with an even ID gets its messages in reverse order.
+func (n *network) deliverRounds() {
+	for isActive := true; isActive; {
+		inboxes := make(map[uint64][]*raftpb.Message)
+		for _, id := range n.getRunning() {
+			var output Output
+			n.groups[id].Process(n.now, &output)
+			for _, message := range slices.Concat(output.Messages, output.Responses) {
+				inboxes[message.GetTo()] = append(inboxes[message.GetTo()], message)
+			}
+		}
+		isActive = len(inboxes) > 0
+		for _, id := range n.getRunning() {
+			if id%2 == 0 {
+				slices.Reverse(inboxes[id])
+			}
+			for _, message := range inboxes[id] {
+				if message.GetFrom() == id || raft.IsLocalMsgTarget(message.GetFrom()) {
+					n.groups[id].Deliver(message)
+				} else {
+					n.groups[id].Step(n.now, message)
+				}
+			}
+		}
+	}
+}
