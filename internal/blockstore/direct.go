@@ -29,9 +29,9 @@ func bypassPageCache(file vfs.File) {
 
 func alignUp(length int) int { return (length + directAlignment - 1) &^ (directAlignment - 1) }
 
-// bufferSizes hold the aligned frames of a cache segment, and of a whole block.
+// bufferSizes hold the aligned frames of a segment and a span of the cache, and of a block.
 var (
-	bufferSizes = [...]int{80 << 10, alignUp(countFrames(MaxBlockSize) * frameSize)}
+	bufferSizes = [...]int{80 << 10, 528 << 10, alignUp(countFrames(MaxBlockSize) * frameSize)}
 	bufferPools [len(bufferSizes)]sync.Pool
 )
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"tierstore.example/tierstore/internal/blockstore"
 )
@@ -27,6 +28,8 @@ const (
 	// classScan holds the bulk segments that were read once.
 	classScan
 	diskClassCount
+	// classNone stands for a segment that is not written.
+	classNone
 )
 
 var classShares = [diskClassCount]int64{classHome: 10, classReusedBulk: 3, classMirror: 2, classScan: 1}
@@ -38,6 +41,9 @@ const (
 	flushDelay = 200 * time.Millisecond
 	// maxPendingSize bounds the bytes that wait for the disk; more are not cached.
 	maxPendingSize = 16 << 20
+	// maxScanRate bounds the bytes per second of classScan that a full cache takes. A
+	// faster stream would evict its own bytes before anybody read them again.
+	maxScanRate = 32 << 20
 	// After slowReadCount consecutive reads slower than slowReadLatency, the disk is
 	// bypassed, because a neighbor or the durable tier answers sooner.
 	slowReadLatency   = 20 * time.Millisecond
@@ -66,12 +72,13 @@ type pendingSegment struct {
 // holds only immutable bytes, so it has no say in freshness. Nothing is fsynced;
 // a torn or damaged entry fails its checksum and is a miss.
 type diskCache struct {
-	fs        vfs.FS
-	directory string
-	limit     int64
-	logger    *slog.Logger
-	files     *blockstore.FileCache[fileID]
-	log       diskLog
+	fs          vfs.FS
+	directory   string
+	limit       int64
+	logger      *slog.Logger
+	files       *blockstore.FileCache[fileID]
+	log         diskLog
+	scanLimiter *rate.Limiter
 
 	byteCount, corruptCount atomic.Int64
 	// refreshBelow holds, per class, the sequence below which a file is about to be
@@ -95,7 +102,8 @@ type diskCache struct {
 func openDiskCache(fs vfs.FS, directory string, limit int64, logger *slog.Logger) *diskCache {
 	d := &diskCache{
 		fs: fs, directory: directory, limit: limit, logger: logger, wake: make(chan struct{}, 1),
-		index: make(map[blockstore.Range]location), pending: make(map[blockstore.Range]pendingSegment),
+		scanLimiter: rate.NewLimiter(maxScanRate, maxPendingSize),
+		index:       make(map[blockstore.Range]location), pending: make(map[blockstore.Range]pendingSegment),
 	}
 	d.files = blockstore.NewFileCache(maxOpenCacheFiles, func(id fileID) (vfs.File, error) { return fs.Open(d.getPath(id)) })
 	ctx, stop := context.WithCancel(context.Background())
@@ -172,7 +180,8 @@ func (d *diskCache) contains(r blockstore.Range) bool {
 
 // put queues a segment for writing unless the cache has it. It never blocks.
 func (d *diskCache) put(r blockstore.Range, content segment, class diskClass) {
-	if d.limit > 0 {
+	isFull := d.byteCount.Load() > d.limit-2*d.getFileSize()
+	if d.limit > 0 && (class != classScan || !isFull || d.scanLimiter.AllowN(time.Now(), len(content.data))) {
 		d.enqueue(r, content, class, false)
 	}
 }

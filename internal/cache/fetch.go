@@ -68,8 +68,7 @@ func (c *Cache) fetchSegment(ctx context.Context, key segmentKey, as role) (fill
 		}
 		defer release()
 	}
-	if content, found := c.disk.get(key.Range); found {
-		c.memory.put(key, content, true)
+	if content, found := c.loadLocally(key); found {
 		return fill{content, object.TierDisk}, nil
 	}
 	if as < roleHome {
@@ -83,8 +82,7 @@ func (c *Cache) fetchSegment(ctx context.Context, key segmentKey, as role) (fill
 	if key.isBulk {
 		class = classScan
 	}
-	c.memory.put(key, result.segment, false)
-	c.disk.put(key.Range, result.segment, class)
+	c.storeLocally(key, result.segment, false, class)
 	return result, nil
 }
 
@@ -119,10 +117,11 @@ func (c *Cache) fetchFromHome(ctx context.Context, key segmentKey, as role) (res
 		}
 		if err == nil {
 			result.tier = max(result.tier, object.TierNeighbor)
-			isReused := result.tier == object.TierNeighbor
-			if c.memory.put(key, result.segment, isReused); !key.isBulk || isReused {
-				c.disk.put(key.Range, result.segment, classMirror)
+			isReused, class := result.tier == object.TierNeighbor, classMirror
+			if key.isBulk && !isReused {
+				class = classNone
 			}
+			c.storeLocally(key, result.segment, isReused, class)
 			return result, nil
 		}
 		if !errors.Is(err, object.ErrUnavailable) {
@@ -185,10 +184,10 @@ func (c *Cache) fetchFromDurableTier(ctx context.Context, key segmentKey, as rol
 		return fill{}, err
 	}
 	if isAlternate {
-		c.remoteFetchCount.Add(1)
+		c.remoteFetchCount.Add(key.countSegments())
 		return fill{remote.segment, max(remote.tier, object.TierRemote)}, nil
 	}
-	c.durableFetchCount.Add(1)
+	c.durableFetchCount.Add(key.countSegments())
 	return fill{segment{data, key.ComputeChecksum(data)}, object.TierDurable}, nil
 }
 

@@ -60,7 +60,7 @@ func (c *Cache) Read(ctx context.Context, value object.Value, offset, length int
 		return make([]byte, length), object.TierMemory, nil
 	}
 	var isUsed [object.TierCount]atomic.Bool
-	err = runInParallel(ctx, stored, func(ctx context.Context, next piece) error {
+	err = runInParallel(ctx, c.mergeSpans(stored), func(ctx context.Context, next piece) error {
 		data, tier, err := c.readPiece(ctx, next)
 		copy(result[next.position:], data)
 		isUsed[tier].Store(true)
@@ -106,7 +106,7 @@ func (c *Cache) readPiece(ctx context.Context, next piece) ([]byte, object.Tier,
 	if err != nil {
 		return nil, 0, err
 	}
-	c.segmentReadCounts[result.tier].Add(1)
+	c.segmentReadCounts[result.tier].Add(next.key.countSegments())
 	return next.slice(result.data), result.tier, nil
 }
 

@@ -26,7 +26,7 @@ func (r *fetchRequest) Code(c *codec.Coder) {
 	codec.Bool(c, &r.key.isBulk)
 	codec.Uint(c, &r.role)
 	codec.Bool(c, &r.acceptsRedirect)
-	if r.role >= roleCount || r.key.Length > SegmentSize {
+	if r.role >= roleCount || r.key.isSpan() && r.key.Length != spanSize {
 		c.Fail("role or segment length is out of range")
 	}
 }

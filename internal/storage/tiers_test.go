@@ -384,3 +384,16 @@ func TestLocateNamesEveryHolder(t *testing.T) {
 		}
 	}
 }
+
+func TestLongReadsShareOneDurableReadPerSpanAndCacheItsSegments(t *testing.T) {
+	c := startCluster(t, 5, disableReconciliation)
+	large, site := c.writeLargeObject(1), c.getSiteNodes(0)
+	// The unaligned ends leave 6 whole spans.
+	c.readConcurrently(site[1:], []testBlock{{large.value.Slice(1000, MaxBlockSize-2000), large.data[1000 : MaxBlockSize-1000]}})
+	if count := c.countServedReads(); count > (6+16)*3/2 {
+		t.Errorf("4 nodes caused %d durable reads, expected at most 1.5 for each of 6 spans and 16 segments", count)
+	}
+	if _, tier, err := site[0].Read(t.Context(), large.value, 1<<20+70000, 100); err != nil || tier > object.TierNeighbor {
+		t.Errorf("a short read inside a span came from tier %v with error %v, expected a cache", tier, err)
+	}
+}
