@@ -14,8 +14,8 @@ import (
 type selection struct {
 	offset, length int64
 	isPartial      bool
-	// partCount is set if partNumber selected a part of a multipart object.
-	partCount int64
+	// partNumber is set if the selection is a part of a multipart object.
+	partNumber int64
 }
 
 // readObject is Client.Read of an S3 object, with S3's errors.
@@ -41,6 +41,10 @@ func (r *request) planFirstRead() client.ReadRequest {
 	return plan
 }
 
+func (r *request) setLastModified(info *client.Info) {
+	r.writer.Header().Set("Last-Modified", time.Unix(0, info.ModifyTime).UTC().Format(http.TimeFormat))
+}
+
 func (r *request) getObject() error {
 	plan := r.planFirstRead()
 	stored, err := r.readObject(r.bucket, r.key, plan)
@@ -49,7 +53,7 @@ func (r *request) getObject() error {
 	}
 	record := getContentRecord(&stored.Info)
 	r.setETag(record.etag)
-	r.writer.Header().Set("Last-Modified", time.Unix(0, stored.ModifyTime).UTC().Format(http.TimeFormat))
+	r.setLastModified(&stored.Info)
 	if err := checkReadPreconditions(r.Header, "", &stored.Info, record.etag, codeNotModified); err != nil {
 		return err
 	}
@@ -98,18 +102,10 @@ func (r *request) selectPart(size int64, record *contentRecord) (selected select
 	if len(record.partRuns) == 0 && partNumber == 1 {
 		return selection{length: size, isPartial: size > 0}, nil
 	}
-	var runOffset int64
-	for _, run := range record.partRuns {
-		if index := int64(partNumber) - 1 - selected.partCount; index >= 0 && index < run.count {
-			selected.offset, selected.length, selected.isPartial = runOffset+index*run.size, run.size, run.size > 0
-		}
-		selected.partCount += run.count
-		runOffset += run.count * run.size
+	for part := range record.iterateParts(int64(partNumber) - 1) {
+		return selection{offset: part.offset, length: part.size, isPartial: part.size > 0, partNumber: part.number}, nil
 	}
-	if int64(partNumber) > selected.partCount {
-		return selected, newError(codeInvalidPart, "partNumber is %d, but the object has %d parts", partNumber, max(selected.partCount, 1))
-	}
-	return selected, nil
+	return selected, newError(codeInvalidPart, "partNumber is %d, but the object has %d parts", partNumber, max(record.countParts(), 1))
 }
 
 // objectResponse sends its headers with the first bytes, so that a failure to
@@ -132,8 +128,12 @@ func (o *objectResponse) writeHeaders() {
 	header.Set("Accept-Ranges", "bytes")
 	header.Set("Content-Length", strconv.FormatInt(o.length, 10))
 	header.Set(TierHeader, o.stored.Tier.String())
-	if o.partCount > 0 {
-		header.Set("X-Amz-Mp-Parts-Count", strconv.FormatInt(o.partCount, 10))
+	if o.partNumber > 0 {
+		header.Set("X-Amz-Mp-Parts-Count", strconv.FormatInt(o.record.countParts(), 10))
+		if part := getPartChecksum(&o.stored.Info, o.record, o.partNumber); part.value != "" && o.Header.Get("X-Amz-Checksum-Mode") == "ENABLED" {
+			part.setHeaders(header)
+			header.Set("X-Amz-Checksum-Type", o.record.checksum.getType())
+		}
 	}
 	if o.isPartial {
 		status = http.StatusPartialContent

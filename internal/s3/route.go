@@ -45,6 +45,7 @@ var operations = map[route]operation{
 	{http.MethodGet, levelObject, ""}:            {"GetObject", (*request).getObject},
 	{http.MethodHead, levelObject, ""}:           {"HeadObject", (*request).getObject},
 	{http.MethodGet, levelObject, "tagging"}:     {"GetObjectTagging", (*request).getObjectTagging},
+	{http.MethodGet, levelObject, "attributes"}:  {"GetObjectAttributes", (*request).getObjectAttributes},
 	{http.MethodPut, levelObject, ""}:            {"PutObject", (*request).putObject},
 	{http.MethodDelete, levelObject, ""}:         {"DeleteObject", (*request).deleteObject},
 	{http.MethodPost, levelObject, "uploads"}:    {"CreateMultipartUpload", (*request).createMultipartUpload},

@@ -95,7 +95,7 @@ func (r *request) concatenateParts(requested []completedPart) (record contentRec
 	if declared := r.Header.Get("X-Amz-Mp-Object-Size"); declared != "" && declared != fmt.Sprint(value.GetSize()) {
 		return record, newError(codeInvalidRequest, "the parts have %d bytes, expected x-amz-mp-object-size=%s", value.GetSize(), declared)
 	}
-	transaction := newPutTransaction(r.getStoreKey(), value, u.metadata, record)
+	transaction := newPutTransaction(r.getStoreKey(), value, appendPartDigests(u.metadata, &record, parts), record)
 	transaction.Conditions, transaction.Mutations = removal.Conditions, append(transaction.Mutations, removal.Mutations...)
 	return record, r.commitObject(transaction)
 }

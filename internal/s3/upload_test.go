@@ -190,3 +190,39 @@ func TestOnlyIdleUploadsExpire(t *testing.T) {
 	requireErrorCode(t, uploadPart("abandoned"), "NoSuchUpload")
 	e.requireStoreKeys(partPrefix, *uploadIDs["active"]+".00001")
 }
+
+func TestPartsOfACompletedObjectKeepTheirSizesAndChecksums(t *testing.T) {
+	e, key := startEndpoint(t), aws.String("key")
+	created, err := e.CreateMultipartUpload(t.Context(), &awss3.CreateMultipartUploadInput{Bucket: testBucket, Key: key, ChecksumAlgorithm: types.ChecksumAlgorithmCrc32})
+	requireNoError(t, err)
+	contents := [][]byte{generateContent(1, minPartSize), generateContent(2, minPartSize), generateContent(3, 100)}
+	var parts []types.CompletedPart
+	for index, content := range contents {
+		number := aws.Int32(int32(index + 1))
+		output, err := e.UploadPart(t.Context(), &awss3.UploadPartInput{Bucket: testBucket, Key: key, UploadId: created.UploadId, PartNumber: number, Body: bytes.NewReader(content)})
+		requireNoError(t, err)
+		parts = append(parts, types.CompletedPart{PartNumber: number, ETag: output.ETag, ChecksumCRC32: output.ChecksumCRC32})
+	}
+	_, err = e.CompleteMultipartUpload(t.Context(), &awss3.CompleteMultipartUploadInput{
+		Bucket: testBucket, Key: key, UploadId: created.UploadId, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+	})
+	requireNoError(t, err)
+	input := &awss3.GetObjectAttributesInput{Bucket: testBucket, Key: key, MaxParts: aws.Int32(1), ObjectAttributes: types.ObjectAttributesEtag.Values()}
+	for index, part := range parts {
+		output, err := e.GetObjectAttributes(t.Context(), input)
+		requireNoError(t, err)
+		actual := output.ObjectParts.Parts[0]
+		if *actual.Size != int64(len(contents[index])) || *actual.ChecksumCRC32 != *part.ChecksumCRC32 || *output.ObjectParts.IsTruncated != (index < 2) {
+			t.Errorf("part %d has size %d and checksum %s, expected %d and %s", *part.PartNumber, *actual.Size, *actual.ChecksumCRC32, len(contents[index]), *part.ChecksumCRC32)
+		}
+		input.PartNumberMarker = output.ObjectParts.NextPartNumberMarker
+		if read := e.requireContent(&awss3.GetObjectInput{Key: key, PartNumber: part.PartNumber}, contents[index]); aws.ToString(read.ChecksumCRC32) != *part.ChecksumCRC32 {
+			t.Errorf("GetObject of part %d has checksum %q, expected %q", *part.PartNumber, aws.ToString(read.ChecksumCRC32), *part.ChecksumCRC32)
+		}
+	}
+	_, err = e.store.Apply(t.Context(), client.Patch("bucket/key", 0, client.Bytes([]byte("x"))))
+	requireNoError(t, err)
+	if output, err := e.GetObjectAttributes(t.Context(), input); err != nil || output.ObjectParts != nil || output.Checksum != nil {
+		t.Errorf("GetObjectAttributes after a patch = %+v, %v; expected neither parts nor a checksum", output, err)
+	}
+}
