@@ -60,6 +60,10 @@ func TestCallsEndDuringOutage(t *testing.T) {
 				for name, call := range calls {
 					group.Go(func() {
 						errno, _ := errors.AsType[unix.Errno](call())
+						for errno == unix.EINTR {
+							// The Go runtime signals its own threads.
+							errno, _ = errors.AsType[unix.Errno](call())
+						}
 						if !slices.Contains([]unix.Errno{unix.EHOSTUNREACH, unix.EBUSY, unix.EIO, unix.ENOLCK}, errno) {
 							t.Errorf("%s returned errno %d (%v), expected a documented one for an outage", name, errno, errno)
 						}

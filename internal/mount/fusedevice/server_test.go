@@ -1,6 +1,7 @@
 package fusedevice
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"os/exec"
@@ -109,8 +110,13 @@ func startDirectoryServer(t *testing.T, timeout time.Duration, handler Handler) 
 		switch {
 		case r.Opcode == OpMkdir:
 			return handler(r)
-		case r.Opcode != OpLookup || r.NodeId != fuse.FUSE_ROOT_ID:
+		case r.Opcode != OpLookup:
 			return unix.ENOENT
+		case r.NodeId != fuse.FUSE_ROOT_ID:
+			// Like any lookup of a new name, this one has to wait for the store.
+			r.GetContext()
+			errno, _ := errors.AsType[unix.Errno](r.GetAbortCause())
+			return cmp.Or(errno, unix.ENOENT)
 		}
 		*AddOutput[fuse.EntryOut](r) = fuse.EntryOut{NodeId: 2, Attr: fuse.Attr{Ino: 2, Mode: unix.S_IFDIR | 0o777}}
 		return 0
@@ -137,9 +143,9 @@ func TestCallsBehindTimedOutRequestFailAtOnce(t *testing.T) {
 			waitCount.Add(1)
 		}
 		<-r.GetContext().Done()
-		return unix.EHOSTUNREACH
+		return unix.ETIMEDOUT
 	})
-	if counts := countErrnos(directory, callCount); counts[unix.EHOSTUNREACH] != callCount || waitCount.Load() > callCount/5 {
+	if counts := countErrnos(directory, callCount); counts[unix.ETIMEDOUT]+counts[unix.EBUSY] != callCount || waitCount.Load() > callCount/5 {
 		t.Errorf("errors = %v and %d of %d requests waited for a timeout, expected few", counts, waitCount.Load(), callCount)
 	}
 }
