@@ -19,7 +19,7 @@ summary='def round_to($step): (. / $step | round) / (1 / $step);
 def format_latency($class): .latency_ms[$class] | select(.count > 0) | "\($class[:4]) \(.p50 | round_to(0.01))/\(.p99 | round_to(0.1))";
 def summarize: "\(.workload) \(.store[:4]) \(.interface) \(.rate): \(if .slo_met then "met" elif .void then "void" else "MISSED" end)"
   + " \(.headline_ops_per_second | round)/s \(.commits_per_second | round) commits/s \(.ops_per_cluster_cpu_second | round)/cpu-s"
-  + " cores \(.cpu_seconds.cluster / .duration_s | round_to(0.1))+\(.cpu_seconds.client / .duration_s | round_to(0.1)) "
+  + " cores \(.cpu_seconds.cluster / .duration_seconds | round_to(0.1))+\(.cpu_seconds.client / .duration_seconds | round_to(0.1)) "
   + ([format_latency("warm_read", "contended_read", "cold_read", "commit", "transaction")] | join(" "))
   + " sites \([.sites[].latency_ms.commit.p50 | round]) rtt \([.measured_rtt_ms[] | round_to(0.1)])"
   + " failed \(.failed + .unknown) violations \(.violations)" + ([.faults[] | " stall \(.write_stall_ms | round)"] | join(""));'
