@@ -75,8 +75,7 @@ The batch interval, in `receipt` mode on machine 1. The 4 ms runs came later and
 unexplained.
 
 A wrong guess: the fixed cost of 72 packets and 9 syncs per interval was estimated at under one core, and it is three to
-five. A third of a profile is system calls. It is the first thing to remove for work per core: fewer packets per tick,
-and a longer interval where latency allows.
+five. A third of a profile is system calls. [The relay tree](relay-tree.md) replaced that exchange.
 
 ## What many seeds found
 
