@@ -2,7 +2,7 @@
 # then. A third of one site's cache nodes pause, and later a third of another's
 # die. Run it with --nodes-per-site 30, so that most clients reach a node without
 # an executor. To see the failure, add a --settings file that contains
-# "metadata: {cache_coherence: push}": writes then stall for up to a second. With
+# "metadata: {cache_coherence: push}": writes then stall for about 0.5 s. With
 # "validate", every read that reaches a node also reaches an executor.
 name: fan-out
 seed: 1

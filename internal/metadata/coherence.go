@@ -5,6 +5,7 @@ import (
 
 	"tierstore.example/tierstore/internal/binding"
 	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/roster"
 )
 
 // coherenceModes holds the values of Tuning.CacheCoherence. journal/cache-leases.md
@@ -14,9 +15,9 @@ var coherenceModes = map[string]binding.Config{
 	"pull": {LeaseDuration: 4 * time.Millisecond, Validity: object.MaxValidity},
 	// Long leases with pushed invalidations save nearly all renewals, and serve
 	// nodes that read too rarely to keep a short lease. This is off because one
-	// paused holder then stalls every write for up to a second, and a write costs
+	// paused holder then stalls every write for up to 600 ms, and a write costs
 	// two messages per holder. It suits a few reliable nodes with rare writes.
-	"push": {LeaseDuration: time.Second, IsPushed: true, Validity: object.MaxValidity},
+	"push": {LeaseDuration: roster.LeaseDuration, IsPushed: true, Validity: object.MaxValidity},
 	// No leases: no write ever waits for a reader. This is off because every read
 	// of a hot key then reaches its executor. It suits keys that are all write-hot.
 	"validate": {},

@@ -92,7 +92,7 @@ func (s *simulator) runHolders() {
 	case s.drawBool(0.002):
 		s.counts["holder crash"]++
 		s.restartHolder(h)
-	case s.drawBool(0.01):
+	case s.drawBool(0.005):
 		h.table.Invalidate(formatKey(history.Key(key)))
 	default:
 		s.readAtHolder(h, key)

@@ -44,12 +44,12 @@ func (c *testCluster) runTraffic(offered traffic, duration time.Duration, m *mea
 		}
 	}
 	for index, h := range offered.holders {
-		samples := &m.reads
+		read := func(key int) { m.reads.measure(func() { c.readKey(h, key) }) }
 		if index < offered.pausedCount {
-			samples = new(latencies)
+			read = func(key int) { c.readWokenKey(h, key) }
 			group.Go(func() { c.pauseRepeatedly(ctx, h) })
 		}
-		startLoop(offered.readRate/float64(len(offered.holders)), func(key int) { samples.measure(func() { c.readKey(h, key) }) })
+		startLoop(offered.readRate/float64(len(offered.holders)), read)
 	}
 	for site := range cluster.SiteCount {
 		startLoop(offered.writeRate/cluster.SiteCount, func(key int) {

@@ -4,6 +4,7 @@ package endtoend
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -83,9 +84,20 @@ func (c *testCluster) writeKey(site, key int) {
 }
 
 // readKey fails the test if h returns a version older than an acknowledged one.
-func (c *testCluster) readKey(h holder, key int) {
-	expected := client.Version(c.acknowledged[key].Load())
-	if found, err := h.client.Get(c.t.Context(), formatKey(key)); err != nil || found.Version < expected {
+func (c *testCluster) readKey(h holder, key int) { c.readKeyWithin(h, key, 0) }
+
+// readWokenKey is readKey at a node that may have been stopped for over a
+// second. Such a node refuses requests until its next heartbeat is answered.
+func (c *testCluster) readWokenKey(h holder, key int) { c.readKeyWithin(h, key, 10*time.Second) }
+
+func (c *testCluster) readKeyWithin(h holder, key int, timeout time.Duration) {
+	expected, deadline := client.Version(c.acknowledged[key].Load()), time.Now().Add(timeout)
+	found, err := h.client.Get(c.t.Context(), formatKey(key))
+	for errors.Is(err, client.ErrUnavailable) && time.Now().Before(deadline) {
+		time.Sleep(time.Millisecond)
+		found, err = h.client.Get(c.t.Context(), formatKey(key))
+	}
+	if err != nil || found.Version < expected {
 		c.t.Errorf("%s returned version %d of key %d and error %v, expected version %d or later", h.name, found.Version, key, err, expected)
 	}
 }

@@ -26,14 +26,14 @@ func TestWokenHolderNeverServesOldVersion(t *testing.T) {
 				var readers sync.WaitGroup
 				for index := 0; action == "pause" && index < len(c.holders); index++ {
 					// This read is waiting in the socket when the node wakes.
-					readers.Go(func() { c.readKey(c.holders[index], 0) })
+					readers.Go(func() { c.readWokenKey(c.holders[index], 0) })
 				}
 				if err := c.Heal(t.Context()); err != nil {
 					t.Error(err)
 				}
 				readers.Wait()
 				for _, h := range c.holders {
-					c.readKey(h, 0)
+					c.readWokenKey(h, 0)
 				}
 			}
 		})
