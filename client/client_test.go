@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/iotest"
 	"time"
@@ -210,4 +211,33 @@ func TestScanHoldsGarbageCollectionWhileItRuns(t *testing.T) {
 		t.Errorf("Scan = %v with %d holds, expected 1", err, holdCount)
 	}
 	waitUntil(t, "the hold is released", func() bool { return countHolds() == 0 })
+}
+
+func TestRecycledBuffersReachNoOtherRead(t *testing.T) {
+	c, ctx, data := clienttest.New(t), t.Context(), newRandomBytes(1, 24<<20)
+	if _, err := c.PutBytes(ctx, "key", data); err != nil {
+		t.Fatal(err)
+	}
+	reader, err := c.OpenReader(ctx, "key")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reader.Close()
+	const peekOffset = 2 << 20
+	peeked, err := reader.PeekAt(ctx, peekOffset, 1<<20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var group sync.WaitGroup
+	for worker := range 4 {
+		group.Go(func() {
+			var copied bytes.Buffer
+			if _, err := reader.WriteRangeTo(&copied, int64(worker)<<21, 8<<20); err != nil || !bytes.Equal(copied.Bytes(), data[worker<<21:][:8<<20]) {
+				t.Errorf("worker %d read other bytes than were stored, error %v", worker, err)
+			}
+		})
+	}
+	if group.Wait(); !bytes.Equal(peeked, data[peekOffset:][:len(peeked)]) {
+		t.Error("the result of PeekAt changed during later reads")
+	}
 }

@@ -10,37 +10,51 @@ import (
 
 	"tierstore.example/tierstore/internal/clientwire"
 	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/transport"
 )
 
 const (
 	minFetchSize = 256 << 10
 	// maxFetchSize is the range of one request of a large read.
-	maxFetchSize = 2 << 20
+	maxFetchSize = transport.PooledContentBytes
 	// maxParallelFetches bounds the requests in flight of one large read.
-	maxParallelFetches = 8
+	maxParallelFetches = 16
 )
 
+// fetchedRange is the answer to one fetch.
+type fetchedRange struct {
+	clientwire.DataReply
+	payload []byte
+}
+
+// release is optional, and invalidates Data.
+func (f *fetchedRange) release() { transport.ReleasePayload(f.payload) }
+
 // fetchSegments returns the bytes of at most clientwire.MaxReadSize of a layout.
-func (c *Client) fetchSegments(ctx context.Context, segments clientwire.Value) ([]byte, Tier, error) {
-	if segments.IsLocal() {
-		data, _ := segments.GetExtents().GetBytes()
-		return data, TierMemory, nil
+func (c *Client) fetchSegments(ctx context.Context, segments clientwire.Value) (fetched fetchedRange, _ error) {
+	index := slices.IndexFunc(segments, func(segment clientwire.Segment) bool { return segment.Ticket != nil })
+	if index < 0 {
+		fetched.Data, _ = segments.GetExtents().GetBytes()
+		return fetched, nil
 	}
 	size := segments.GetSize()
 	if size >= minFetchSize {
 		if err := c.fetchSlots.acquire(ctx); err != nil {
-			return nil, 0, err
+			return fetched, err
 		}
 		defer c.fetchSlots.release()
 	}
-	var reply clientwire.DataReply
-	if err := c.pool.invoke(ctx, &call{method: clientwire.MethodReadValue, traffic: trafficBulk, request: &segments, reply: &reply}); err != nil {
-		return nil, 0, err
+	// Each part of a block always goes to the same node, so only that one caches it.
+	first := &segments[index]
+	key := fmt.Sprint(first.Ticket.Block, (first.Ticket.Offset+first.Offset)/maxFetchSize)
+	fetch := call{method: clientwire.MethodReadValue, traffic: trafficBulk, key: key, request: &segments, reply: &fetched.DataReply}
+	if err := c.pool.invoke(ctx, &fetch); err != nil {
+		return fetchedRange{}, err
 	}
-	if int64(len(reply.Data)) != size {
-		return nil, 0, fmt.Errorf("reply has %d bytes, expected %d: %w", len(reply.Data), size, codec.ErrMalformed)
+	if fetched.payload = fetch.payload; int64(len(fetched.Data)) != size {
+		return fetchedRange{}, fmt.Errorf("reply has %d bytes, expected %d: %w", len(fetched.Data), size, codec.ErrMalformed)
 	}
-	return reply.Data, reply.Tier, nil
+	return fetched, nil
 }
 
 // fetchInto fills buffer with the bytes of segments, in parallel.
@@ -53,11 +67,12 @@ func (c *Client) fetchInto(ctx context.Context, buffer []byte, segments clientwi
 	group.SetLimit(maxParallelFetches)
 	for offset := 0; offset < len(buffer); offset += maxFetchSize {
 		group.Go(func() error {
-			data, tier, err := c.fetchSegments(ctx, segments.Slice(int64(offset), maxFetchSize))
-			copy(buffer[offset:], data)
+			fetched, err := c.fetchSegments(ctx, segments.Slice(int64(offset), maxFetchSize))
+			copy(buffer[offset:], fetched.Data)
+			fetched.release()
 			mutex.Lock()
 			defer mutex.Unlock()
-			farthest = max(farthest, tier)
+			farthest = max(farthest, fetched.Tier)
 			return err
 		})
 	}

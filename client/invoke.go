@@ -42,6 +42,8 @@ type call struct {
 	key string
 	// target, if set, gets a single attempt. invoke sets it to the node that replied.
 	target *endpoint
+	// payload is set by invoke to the bytes that reply refers to.
+	payload []byte
 	// deadline is zero for the pool's default.
 	deadline time.Time
 	// isCommit makes the call return no definite error once an attempt may have
@@ -86,7 +88,7 @@ func (p *pool) invoke(ctx context.Context, c *call) error {
 	if v.isWaiting {
 		p.waitingCount.Add(-1)
 	}
-	c.target, c.mayBeSubmitted = v.target, v.isCommit && (v.mayBeSubmitted || len(v.waiting) > 0)
+	c.target, c.payload, c.mayBeSubmitted = v.target, v.payload, v.isCommit && (v.mayBeSubmitted || len(v.waiting) > 0)
 	if len(v.waiting) == 0 {
 		*v = invocation{results: v.results, tried: v.tried[:0], waiting: v.waiting}
 		invocationPool.Put(v)
@@ -285,7 +287,7 @@ func (v *invocation) handleResult(result attemptResult) (isFinal bool, _ error) 
 			return true, fmt.Errorf("reply of node %s: %w", e.Name, err)
 		}
 		if reply, isCommit := v.reply.(*clientwire.CommitReply); !isCommit || !reply.IsDeadlineRefused || len(v.waiting) == 0 {
-			v.target = e
+			v.target, v.payload = e, result.payload
 			return true, nil
 		}
 		err = errDeadlineRefused

@@ -43,7 +43,10 @@ const (
 // endpoint is the client's state for one node.
 type endpoint struct {
 	Node
-	requests, bulk *transport.Peer
+	requests *transport.Peer
+	// bulk is several connections, because one processor encrypts each.
+	bulk      [2]*transport.Peer
+	bulkCount atomic.Uint32
 	// windows follow the node's rejections, separately so that stalled commits
 	// cannot crowd out reads. backlog follows the delay on the requests
 	// connection, and sheds reads and commits alike.
@@ -68,7 +71,7 @@ func (e *endpoint) runsExecutor(key string) bool {
 
 func (e *endpoint) getPeer(kind traffic) *transport.Peer {
 	if kind == trafficBulk {
-		return e.bulk
+		return e.bulk[int(e.bulkCount.Add(1))%len(e.bulk)]
 	}
 	return e.requests
 }
@@ -123,7 +126,10 @@ func newPool(config *Config, identity *security.Identity) (*pool, error) {
 	p := &pool{timeout: config.Timeout, site: config.Site, isPinned: len(config.PinnedNodes) > 0}
 	for _, node := range config.Nodes {
 		e := &endpoint{Node: node, addressHash: xxh3.HashString(node.Address)}
-		e.requests, e.bulk = transport.NewPeer(identity, node.Address), transport.NewPeer(identity, node.Address)
+		e.requests = transport.NewPeer(identity, node.Address)
+		for index := range e.bulk {
+			e.bulk[index] = transport.NewPeer(identity, node.Address)
+		}
 		for kind := range e.windows {
 			e.windows[kind] = admission.NewWindow(minWindow, maxWindow)
 		}
@@ -242,6 +248,8 @@ func (p *pool) close() {
 	p.cancel()
 	for _, e := range p.endpoints {
 		e.requests.Close()
-		e.bulk.Close()
+		for _, peer := range e.bulk {
+			peer.Close()
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"tierstore.example/tierstore/internal/clientwire"
 )
@@ -17,10 +18,27 @@ const maxReadAhead = maxParallelFetches * maxFetchSize
 // chunk is a range of the object that has been fetched or is being fetched.
 type chunk struct {
 	offset, length int64
-	// data and err are set before done is closed.
-	data []byte
+	// fetchedRange and err are set before done is closed.
+	fetchedRange
 	err  error
 	done chan struct{}
+	// referenceCount counts the fetch, Reader.chunks and the reads in progress.
+	referenceCount atomic.Int32
+}
+
+// dropReference recycles the buffer after the last use. c may be nil.
+func (c *chunk) dropReference() {
+	if c != nil && c.referenceCount.Add(-1) == 0 {
+		c.release()
+	}
+}
+
+// dropChunks removes the first count chunks. The caller holds r.mutex.
+func (r *Reader) dropChunks(count int) {
+	for _, c := range r.chunks[:count] {
+		c.dropReference()
+	}
+	r.chunks = slices.Delete(r.chunks, 0, count)
 }
 
 // Reader reads one version, even after the key is replaced or a node fails. It
@@ -61,7 +79,9 @@ func (c *Client) NewReader(ctx context.Context, object Object) *Reader {
 	if length := int64(len(object.Data)); length == object.Size {
 		r.layout = Bytes(object.Data).segments
 	} else if length > 0 {
-		r.chunks = []*chunk{{offset: object.offset, length: length, data: object.Data, done: closedChannel}}
+		r.chunks = []*chunk{{offset: object.offset, length: length, done: closedChannel}}
+		r.chunks[0].Data = object.Data
+		r.chunks[0].referenceCount.Store(1)
 	}
 	return r
 }
@@ -83,6 +103,7 @@ func (r *Reader) refreshLayout() (clientwire.Value, error) {
 
 func (r *Reader) fetchChunk(c *chunk, layout clientwire.Value) {
 	const maxAttempts = 3
+	defer c.dropReference()
 	defer close(c.done)
 	for range maxAttempts {
 		if layout == nil {
@@ -90,18 +111,17 @@ func (r *Reader) fetchChunk(c *chunk, layout clientwire.Value) {
 				return
 			}
 		}
-		var tier Tier
-		if c.data, tier, c.err = r.client.fetchSegments(r.fetchCtx, layout.Slice(c.offset, c.length)); !errors.Is(c.err, ErrExpired) {
+		if c.fetchedRange, c.err = r.client.fetchSegments(r.fetchCtx, layout.Slice(c.offset, c.length)); !errors.Is(c.err, ErrExpired) {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
-			r.tier = max(r.tier, tier)
+			r.tier = max(r.tier, c.Tier)
 			return
 		}
 		layout = nil
 	}
 }
 
-// getChunk returns the chunk that holds offset, and starts the fetches for
+// getChunk returns a reference to the chunk that holds offset, and starts the fetches for
 // length bytes and for a read-ahead that grows with the sequential run and ends
 // at limit.
 func (r *Reader) getChunk(offset, length, limit int64) *chunk {
@@ -109,13 +129,14 @@ func (r *Reader) getChunk(offset, length, limit int64) *chunk {
 	defer r.mutex.Unlock()
 	// The chunk before the current one stays, for reads that arrive out of order.
 	for len(r.chunks) > 1 && r.chunks[1].offset+r.chunks[1].length <= offset {
-		r.chunks = slices.Delete(r.chunks, 0, 1)
+		r.dropChunks(1)
 	}
 	end := offset
 	if last := len(r.chunks) - 1; last >= 0 && r.chunks[0].offset <= offset && offset <= r.chunks[last].offset+r.chunks[last].length {
 		end = r.chunks[last].offset + r.chunks[last].length
 	} else {
-		r.chunks, r.runStart = nil, offset
+		r.dropChunks(len(r.chunks))
+		r.runStart = offset
 	}
 	runLength := max(0, offset-r.runStart)
 	target := min(limit, offset+min(length+2*runLength, maxReadAhead))
@@ -125,34 +146,38 @@ func (r *Reader) getChunk(offset, length, limit int64) *chunk {
 			size = max(size, minFetchSize, runLength/2)
 		}
 		c := &chunk{offset: end, length: min(size, maxFetchSize-end%maxFetchSize, limit-end), done: make(chan struct{})}
+		c.referenceCount.Store(2)
 		r.chunks, end = append(r.chunks, c), end+c.length
 		go r.fetchChunk(c, r.layout)
 	}
-	return r.chunks[slices.IndexFunc(r.chunks, func(c *chunk) bool { return offset < c.offset+c.length })]
+	c := r.chunks[slices.IndexFunc(r.chunks, func(c *chunk) bool { return offset < c.offset+c.length })]
+	c.referenceCount.Add(1)
+	return c
 }
 
 // getBytes returns some bytes at offset, which lies inside the object, for a
-// caller that needs length of them and none from limit on.
-func (r *Reader) getBytes(ctx context.Context, offset, length, limit int64) ([]byte, error) {
+// caller that needs length of them and none from limit on. They stay valid until
+// the caller drops the reference to the chunk, which it need not do.
+func (r *Reader) getBytes(ctx context.Context, offset, length, limit int64) ([]byte, *chunk, error) {
 	r.mutex.Lock()
 	layout := r.layout
 	r.mutex.Unlock()
 	if len(layout) == 1 && layout[0].Data != nil {
-		return layout[0].Data[offset:], nil
+		return layout[0].Data[offset:], nil, nil
 	}
 	c := r.getChunk(offset, length, limit)
 	select {
 	case <-c.done:
 	case <-ctx.Done():
-		return nil, fmt.Errorf("read key %q at offset %d: %w: %w", r.key, offset, ctx.Err(), ErrUnavailable)
+		return nil, nil, fmt.Errorf("read key %q at offset %d: %w: %w", r.key, offset, ctx.Err(), ErrUnavailable)
 	}
 	if c.err != nil {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		r.chunks = nil
-		return nil, fmt.Errorf("read key %q at offset %d: %w", r.key, offset, c.err)
+		r.dropChunks(len(r.chunks))
+		return nil, nil, fmt.Errorf("read key %q at offset %d: %w", r.key, offset, c.err)
 	}
-	return c.data[offset-c.offset:], nil
+	return c.Data[offset-c.offset:], c, nil
 }
 
 // PeekAt returns between one and length bytes at offset without copying them, or
@@ -164,7 +189,7 @@ func (r *Reader) PeekAt(ctx context.Context, offset, length int64) ([]byte, erro
 	if offset >= r.Size {
 		return nil, io.EOF
 	}
-	data, err := r.getBytes(ctx, offset, length, r.Size)
+	data, _, err := r.getBytes(ctx, offset, length, r.Size)
 	return data[:min(int64(len(data)), length)], err
 }
 
@@ -177,11 +202,12 @@ func (r *Reader) ReadAtContext(ctx context.Context, buffer []byte, offset int64)
 		if offset >= r.Size {
 			return count, io.EOF
 		}
-		data, err := r.getBytes(ctx, offset, int64(len(buffer)-count), r.Size)
+		data, source, err := r.getBytes(ctx, offset, int64(len(buffer)-count), r.Size)
 		if err != nil {
 			return count, err
 		}
 		copied := copy(buffer[count:], data)
+		source.dropReference()
 		count, offset = count+copied, offset+int64(copied)
 	}
 	return count, nil
@@ -230,11 +256,12 @@ func (r *Reader) WriteRangeTo(writer io.Writer, offset, length int64) (total int
 		return 0, fmt.Errorf("read key %q: offset %d is negative: %w", r.key, offset, ErrInvalid)
 	}
 	for length = min(length, r.Size-offset); total < length; {
-		data, err := r.getBytes(r.ctx, offset+total, length-total, offset+length)
+		data, source, err := r.getBytes(r.ctx, offset+total, length-total, offset+length)
 		if err != nil {
 			return total, err
 		}
 		count, err := writer.Write(data[:min(int64(len(data)), length-total)])
+		source.dropReference()
 		if total += int64(count); err != nil {
 			return total, err
 		}
@@ -254,6 +281,6 @@ func (r *Reader) Close() error {
 	r.cancel()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.chunks = nil
+	r.dropChunks(len(r.chunks))
 	return nil
 }

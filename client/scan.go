@@ -20,7 +20,7 @@ func (c *Client) Scan(ctx context.Context, prefix string, visit func(Object) err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	id, peer := rand.Uint64(), hello.target.bulk
+	id, peer := rand.Uint64(), hello.target.getPeer(trafficBulk)
 	newRequest := func(action clientwire.ScanAction) *clientwire.ScanRequest {
 		return &clientwire.ScanRequest{ID: id, Prefix: prefix, Action: action}
 	}

@@ -1,8 +1,6 @@
 package clientwire
 
 import (
-	"slices"
-
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
 )
@@ -101,12 +99,7 @@ func (v Value) Slice(offset, length int64) (result Value) {
 	return result
 }
 
-// IsLocal reports whether v consists of data and zeros only.
-func (v Value) IsLocal() bool {
-	return !slices.ContainsFunc(v, func(segment Segment) bool { return segment.Ticket != nil || segment.Source != nil })
-}
-
-// GetExtents converts a local value.
+// GetExtents converts a value that consists of data and zeros only.
 func (v Value) GetExtents() object.Value {
 	extents := make(object.Value, len(v))
 	for index := range v {

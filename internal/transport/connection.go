@@ -185,7 +185,7 @@ func readPayload(reader *bufio.Reader, size int, mayAlias bool) (payload []byte,
 		}
 		return payload, err
 	}
-	payload = make([]byte, size)
+	payload = allocatePayload(size)
 	_, err = io.ReadFull(reader, payload)
 	return payload, err
 }
