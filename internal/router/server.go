@@ -2,6 +2,7 @@ package router
 
 import (
 	"fmt"
+	"sync"
 	"time"
 
 	"tierstore.example/tierstore/internal/binding"
@@ -20,7 +21,7 @@ var errRestarting = fmt.Errorf("metadata replica is restarting: %w", object.ErrU
 
 func (r *Router) registerHandlers() {
 	registerHandler(r, methodHeartbeat, r.serveHeartbeat)
-	registerHandler(r, methodLookup, serveLookup)
+	r.config.Network.HandleTransient(methodLookup, transport.AccessNode, r.handleLookup)
 	registerHandler(r, methodPeek, servePeek)
 	registerHandler(r, methodGetSnapshot, serveGetSnapshot)
 	registerHandler(r, methodList, serveList)
@@ -39,20 +40,26 @@ func (r *Router) registerHandlers() {
 // and either returns an error or completes the request, possibly later.
 func registerHandler[T any, P codec.MessagePointer[T]](r *Router, method transport.Method, serve func(*replica.Replica, *transport.Request, P) error) {
 	r.config.Network.Handle(method, transport.AccessNode, func(request *transport.Request) {
-		local, message := r.getReplica(), P(new(T))
-		err := codec.Decode(request.Payload, message)
-		switch {
-		case err != nil:
-			err = fmt.Errorf("%w: %w", err, object.ErrInvalid)
-		case local == nil:
-			err = errRestarting
-		default:
+		message := P(new(T))
+		local, err := r.decodeRequest(request, message)
+		if err == nil {
 			err = serve(local, request, message)
 		}
 		if err != nil {
 			request.Fail(err)
 		}
 	})
+}
+
+// decodeRequest fills message and returns the replica that serves it.
+func (r *Router) decodeRequest(request *transport.Request, message codec.Message) (*replica.Replica, error) {
+	if err := codec.Decode(request.Payload, message); err != nil {
+		return nil, fmt.Errorf("%w: %w", err, object.ErrInvalid)
+	}
+	if local := r.getReplica(); local != nil {
+		return local, nil
+	}
+	return nil, errRestarting
 }
 
 func completeRequest(request *transport.Request, response codec.Message, err error) {
@@ -63,15 +70,34 @@ func completeRequest(request *transport.Request, response codec.Message, err err
 	}
 }
 
-func serveLookup(local *replica.Replica, request *transport.Request, message *lookupRequest) error {
-	message.From = request.From
-	if record, reply, ok := local.TryLookup(&message.Lookup); ok {
-		request.Reply(newLookupResponse(message, record, reply))
-		return nil
+// servedLookup is the state of one lookup from another node.
+type servedLookup struct {
+	request  transport.Request
+	message  lookupRequest
+	response lookupResponse
+}
+
+var servedLookupPool = sync.Pool{New: func() any { return new(servedLookup) }}
+
+// handleLookup allocates only the key, unless the lookup has to wait.
+func (r *Router) handleLookup(request *transport.Request) {
+	l, _ := servedLookupPool.Get().(*servedLookup)
+	l.request, l.message.From = *request, request.From
+	local, err := r.decodeRequest(request, &l.message)
+	if err != nil {
+		l.finish(nil, binding.Reply{}, err)
+	} else if record, reply, ok := local.TryLookup(&l.message.Lookup); ok {
+		l.finish(record, reply, nil)
+	} else if err := local.StartLookup(&l.message.Lookup, l.finish); err != nil {
+		l.finish(nil, binding.Reply{}, err)
 	}
-	return local.StartLookup(&message.Lookup, func(record *object.Record, reply binding.Reply, err error) {
-		completeRequest(request, newLookupResponse(message, record, reply), err)
-	})
+}
+
+func (l *servedLookup) finish(record *object.Record, reply binding.Reply, err error) {
+	l.response = *newLookupResponse(&l.message, record, reply)
+	completeRequest(&l.request, &l.response, err)
+	*l = servedLookup{}
+	servedLookupPool.Put(l)
 }
 
 func servePeek(local *replica.Replica, request *transport.Request, message *lookupRequest) error {
