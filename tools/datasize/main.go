@@ -31,11 +31,13 @@ const (
 )
 
 var (
-	configPath   = flag.String("config", "", "client configuration file")
-	firstIndex   = flag.Int("first", 0, "number of objects that an earlier run loaded")
-	objectCount  = flag.Int("count", 1_000_000, "number of objects after the load, a multiple of 100000")
-	writerCount  = flag.Int("writers", 16, "transactions in flight during the load")
-	requestCount = flag.Int("requests", 3000, "requests of each measurement")
+	configPath     = flag.String("config", "", "client configuration file")
+	nodeName       = flag.String("node", "", "send every request to this node")
+	firstIndex     = flag.Int("first", 0, "number of objects that an earlier run loaded")
+	objectCount    = flag.Int("count", 1_000_000, "number of objects after the load, a multiple of 100000")
+	writerCount    = flag.Int("writers", 16, "transactions in flight during the load")
+	destageTimeout = flag.Duration("destage-timeout", 0, "longest wait for all values to be destaged before measuring")
+	requestCount   = flag.Int("requests", 3000, "requests of each measurement")
 )
 
 func formatDirectory(index int) string { return fmt.Sprintf("objects/%06d/", index/directoryLength) }
@@ -91,6 +93,9 @@ func measureRequests(name string, request func(index int) error) error {
 
 func measureCluster(ctx context.Context, store *client.Client) error {
 	usage, err := store.GetUsage(ctx)
+	for deadline := time.Now().Add(*destageTimeout); err == nil && usage.InlineBytes > 0 && time.Now().Before(deadline); usage, err = store.GetUsage(ctx) {
+		time.Sleep(time.Second)
+	}
 	fmt.Printf("usage: %+v\n", usage)
 	return errors.Join(err,
 		measureRequests("lookup", func(index int) error {
@@ -120,7 +125,14 @@ func run(ctx context.Context) error {
 	if *objectCount <= 0 || *objectCount%directoryLength != 0 || *firstIndex%directoryLength != 0 || *firstIndex < 0 || min(*writerCount, *requestCount) < 1 {
 		return fmt.Errorf("-count=%d and -first=%d must be multiples of %d, and -count, -writers and -requests positive", *objectCount, *firstIndex, directoryLength)
 	}
-	store, err := client.Open(*configPath)
+	config, err := client.LoadConfig(*configPath)
+	if err != nil {
+		return err
+	}
+	if *nodeName != "" {
+		config.PinnedNodes = []string{*nodeName}
+	}
+	store, err := client.New(config)
 	if err != nil {
 		return err
 	}
