@@ -24,14 +24,14 @@ import (
 	"tierstore.example/tierstore/internal/replica"
 	"tierstore.example/tierstore/internal/transport"
 	"tierstore.example/tierstore/internal/wal"
+	"tierstore.example/tierstore/internal/workerpool"
 )
 
 const (
 	methodReplicaMessage transport.Method = 1
 
-	restartDelay       = time.Second
-	leavePollInterval  = 10 * time.Millisecond
-	maxIdleWorkerCount = 8
+	restartDelay      = time.Second
+	leavePollInterval = 10 * time.Millisecond
 )
 
 // Config configures a Service.
@@ -78,10 +78,9 @@ func Start(config Config) (*Service, error) {
 	if err := wal.SyncDirectory(config.FS, config.FS.PathDir(config.Directory)); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithCancel(context.Background())
 	s := &Service{
 		config:      config,
-		environment: &environment{network: config.Network, wakeups: make(chan struct{}, 1), idleWorkers: make(chan func()), stopped: ctx.Done()},
+		environment: &environment{network: config.Network, wakeups: make(chan struct{}, 1)},
 		stores: &pebbleStores{
 			fs: config.FS, directory: config.Directory, logger: config.Logger, damage: config.DiskDamage,
 			cache: pebble.NewCache(config.MemoryLimit / 16),
@@ -94,7 +93,6 @@ func Start(config Config) (*Service, error) {
 		config.Registerer.MustRegister(s.restartCount)
 	}
 	if err := s.openReplica(); err != nil {
-		cancel()
 		s.stores.cache.Unref()
 		return nil, fmt.Errorf("open metadata replica in %s: %w", config.Directory, err)
 	}
@@ -103,11 +101,13 @@ func Start(config Config) (*Service, error) {
 			current.Receive(request.From, request.Payload)
 		}
 	})
+	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() { s.superviseReplica(ctx) })
 	s.stop = sync.OnceFunc(func() {
 		cancel()
 		group.Wait()
+		s.environment.workers.Close()
 		s.stores.cache.Unref()
 	})
 	return s, nil
@@ -227,10 +227,7 @@ func (s *Service) runTicks(ctx context.Context, current *replica.Replica) error 
 type environment struct {
 	network *transport.Network
 	wakeups chan struct{}
-	// idleWorkers hands work to a goroutine whose stack has already grown.
-	idleWorkers     chan func()
-	idleWorkerCount atomic.Int32
-	stopped         <-chan struct{}
+	workers workerpool.Pool
 }
 
 var laneClasses = [...]transport.Class{
@@ -245,24 +242,10 @@ func (e *environment) Send(to cluster.NodeID, lane replica.Lane, message codec.M
 	e.network.Send(to, laneClasses[lane], methodReplicaMessage, message)
 }
 
+// Spawn runs work even after Close, because a caller may await its callback.
 func (e *environment) Spawn(work func()) {
-	select {
-	case e.idleWorkers <- work:
-	default:
-		go e.runWorker(work)
-	}
-}
-
-func (e *environment) runWorker(work func()) {
-	for work != nil {
-		work()
-		if work = nil; e.idleWorkerCount.Add(1) <= maxIdleWorkerCount {
-			select {
-			case work = <-e.idleWorkers:
-			case <-e.stopped:
-			}
-		}
-		e.idleWorkerCount.Add(-1)
+	if !e.workers.Run(work) {
+		go work()
 	}
 }
 
