@@ -10,7 +10,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tierstore.example/tierstore/internal/config"
 	"tierstore.example/tierstore/internal/localcluster"
+	"tierstore.example/tierstore/internal/metadata"
 )
 
 var stepClockFlag = flag.Bool("step-clock", false, "let tests step the wall clock of this machine, which needs root and disturbs other programs")
@@ -73,17 +75,55 @@ func (s *scenario) pauseProcess(name string, duration time.Duration) {
 // overwritten during the pause, and reads wait in the process's sockets, or in
 // the kernel, until it resumes.
 func TestPausesAroundCacheLeaseExpiryNeverAnswerStale(t *testing.T) {
-	s := startScenario(t, localcluster.Options{NodesPerSite: 4})
-	readers := s.getSessions("s0n3", "s1n0", "s3-s1n0", "mount-2")
-	s.offerHotReads(readers...)
-	for _, milliseconds := range []time.Duration{1, 2, 4, 6, 10, 20, 50, 120, 250} {
-		for _, reader := range readers {
+	for name, options := range map[string]localcluster.Options{
+		"distant sites": {NodesPerSite: 4, RoundTrips: localcluster.DefaultRoundTrips},
+		// Between distant sites a commit outlasts any cache lease, even one that it does not wait for.
+		"adjacent sites": {
+			NodesPerSite: 4, RoundTrips: [3]time.Duration{1, 1, 1}, Settings: config.Settings{Metadata: metadata.Tuning{BatchInterval: time.Millisecond}},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startScenario(t, options)
+			readers := s.getSessions("s0n3", "s1n0", "s3-s1n0", "mount-2")
+			s.offerHotReads(readers...)
+			for _, milliseconds := range []time.Duration{1, 2, 4, 6, 10, 20, 50, 120, 250} {
+				for _, reader := range readers {
+					for range 2 {
+						s.startProbe(s.failover[reader.site], readers)
+						time.Sleep(options.RoundTrips[2] + 25*time.Millisecond)
+					}
+					s.startProbe(s.failover[reader.site], readers)
+					// The pause starts at any time from the write's call to its return.
+					time.Sleep(time.Duration(s.cluster.Random.Int64N(int64(options.RoundTrips[2] + 5*time.Millisecond))))
+					s.pauseProcess(strings.TrimPrefix(reader.name, "s3-"), milliseconds*time.Millisecond)
+				}
+			}
+			s.waitForService()
+			s.auditKeys()
+		})
+	}
+}
+
+// A metadata node that does not vote holds a short lease from a gate, which is a
+// voter of its site. Every voter of site 0 is paused and then killed, so the gate is too.
+func TestGatedNodesNeverAnswerStale(t *testing.T) {
+	s := startScenario(t, localcluster.Options{NodesPerSite: 5, MetadataNodesPerSite: 5})
+	readers := s.getSessions("s0n3", "s0n4")
+	s.offerHotReads(readers[0])
+	for _, name := range []string{"s0n3", "s0n4", "s0n0", "s0n1", "s0n2"} {
+		for _, milliseconds := range []time.Duration{20, 40, 100, 1000} {
+			s.startProbe(s.failover[1], readers)
+			s.pauseProcess(name, milliseconds*time.Millisecond)
 			time.Sleep(probeInterval / 2)
-			s.startProbe(s.failover[reader.site], readers)
-			// The pause starts before the write arrives, or shortly before it returns.
-			time.Sleep(time.Duration(s.cluster.Random.IntN(45)) * time.Millisecond)
-			s.pauseProcess(strings.TrimPrefix(reader.name, "s3-"), milliseconds*time.Millisecond)
 		}
+	}
+	for _, testCase := range []struct{ action, target string }{
+		{localcluster.ActionKill, "node:s0n0"}, {localcluster.ActionKill, "node:s0n1"}, {localcluster.ActionKill, "node:s0n2"},
+		{localcluster.ActionPartition, "node:s0n3"}, {localcluster.ActionPartition, "site:0"},
+	} {
+		fault := s.injectFault(testCase.action, testCase.target)
+		s.waitForService(fault)
+		s.healFault(fault)
 	}
 	s.waitForService()
 	s.auditKeys()

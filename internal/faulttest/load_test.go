@@ -143,8 +143,12 @@ func (l *load) offerProbes(writers, readers []*session) {
 
 // offerHotReads reads probedKey so often that each of readers keeps a cache lease on it.
 func (l *load) offerHotReads(readers ...*session) {
-	const hotReadInterval = time.Millisecond
+	const hotReadInterval, burstLength = time.Millisecond, 3
 	for _, reader := range readers {
-		l.repeat(hotReadInterval, func() { _ = l.runOperation(l.ctx, reader, reader.newFreshRead(probedKey)) })
+		l.repeat(hotReadInterval, func() {
+			for range burstLength {
+				_ = l.runOperation(l.ctx, reader, reader.newFreshRead(probedKey))
+			}
+		})
 	}
 }

@@ -19,12 +19,12 @@ func TestRandomFaults(t *testing.T) {
 	random := rand.New(rand.NewPCG(*seedFlag, 0))
 	actions := []string{
 		localcluster.ActionKill, localcluster.ActionStop, localcluster.ActionWipe, localcluster.ActionPause, localcluster.ActionPartition,
-		localcluster.ActionPartitionOneWay, localcluster.ActionSlowDisk, localcluster.ActionFullDisk,
+		localcluster.ActionPartitionOneWay, localcluster.ActionSlowDisk, localcluster.ActionFullDisk, localcluster.ActionCorrupt,
 	}
 	sleep := func() { time.Sleep(time.Duration(random.IntN(1000)) * time.Millisecond) }
 	for range *roundsFlag {
 		site := random.IntN(cluster.SiteCount)
-		targets := []string{fmt.Sprint("site:", site), fmt.Sprintf("node:s%dn%d", (site+1+random.IntN(2))%cluster.SiteCount, random.IntN(3))}
+		targets := []string{fmt.Sprint("site:", site), fmt.Sprintf("node:s%dn%d", (site+1+random.IntN(2))%cluster.SiteCount, random.IntN(*nodesPerSiteFlag))}
 		var faults []localcluster.Fault
 		for _, index := range random.Perm(len(targets)) {
 			faults = append(faults, s.injectFault(actions[random.IntN(len(actions))], targets[index]))

@@ -84,7 +84,16 @@ func readItems(ctx context.Context, reader manyReader, keys []string) (items []i
 func (d clientDriver) execute(ctx context.Context, r request) (result reply, err error) {
 	switch r.Kind {
 	case kindRead:
-		result.Reads, err = readItems(ctx, d, r.ReadKeys)
+		if len(r.ReadKeys) > 1 {
+			result.Reads, err = readItems(ctx, d, r.ReadKeys)
+			break
+		}
+		// Get, unlike ReadMany, may answer from the client's own cache.
+		object, err := d.Get(ctx, r.ReadKeys[0])
+		if err != nil && !errors.Is(err, client.ErrNotFound) {
+			return result, err
+		}
+		result.Reads = []item{{r.ReadKeys[0], object.Data, err == nil}}
 	case kindSnapshot:
 		err = d.View(ctx, func(snapshot *client.Snapshot) (err error) {
 			result.Reads, err = readItems(ctx, snapshot, r.ReadKeys)

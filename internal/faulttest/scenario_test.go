@@ -1,8 +1,10 @@
 package faulttest
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"regexp"
@@ -26,6 +28,8 @@ const (
 	rebuildTimeout = time.Minute
 )
 
+var nodesPerSiteFlag = flag.Int("nodes-per-site", 3, "metadata nodes in each site of a scenario that does not set a number")
+
 // scenarioSlots limits the clusters that run at the same time.
 var scenarioSlots = make(chan struct{}, max(1, runtime.NumCPU()/coresPerScenario))
 
@@ -44,7 +48,10 @@ func startScenario(t *testing.T, options localcluster.Options) *scenario {
 	t.Parallel()
 	scenarioSlots <- struct{}{}
 	t.Cleanup(func() { <-scenarioSlots })
-	options.RoundTrips = localcluster.DefaultRoundTrips
+	if options.NodesPerSite == 0 {
+		options.NodesPerSite, options.MetadataNodesPerSite = *nodesPerSiteFlag, *nodesPerSiteFlag
+	}
+	options.RoundTrips = cmp.Or(options.RoundTrips, localcluster.DefaultRoundTrips)
 	if device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0); err != nil {
 		t.Logf("running without mounts: %v", err)
 	} else {
