@@ -207,7 +207,8 @@ func (p *pool) chooseEndpoint(key string, tried []*endpoint, mayLeaveSite bool) 
 			best, bestScore = e, score
 		}
 	}
-	if best != nil {
+	// Forwarding a request to an overloaded executor's node would only add to its load.
+	if best != nil && (mayLeaveSite || key == "" || best.runsExecutor(key) || !slices.ContainsFunc(tried, func(e *endpoint) bool { return e.runsExecutor(key) })) {
 		return best
 	}
 	for _, e := range p.candidates {

@@ -26,7 +26,10 @@ func TestKeysSpreadOverTheNodesThatRunTheirExecutors(t *testing.T) {
 		key := fmt.Sprint("seatmaps/", index)
 		first := p.chooseEndpoint(key, nil, false)
 		second := p.chooseEndpoint(key, []*endpoint{first}, false)
-		last := p.chooseEndpoint(key, []*endpoint{first, second}, false)
+		if e := p.chooseEndpoint(key, []*endpoint{first, second}, false); e != nil {
+			t.Fatalf("key %q goes to %s under overload, expected only nodes with its executor", key, e.Name)
+		}
+		last := p.chooseEndpoint(key, []*endpoint{first, second}, true)
 		if expected := p.endpoints[cluster.GetPartition(key, nodeCount)]; last != expected || p.chooseEndpoint(key, nil, false) != first {
 			t.Fatalf("key %q goes to %s, %s, %s; expected a fixed order that ends with %s", key, first.Name, second.Name, last.Name, expected.Name)
 		}

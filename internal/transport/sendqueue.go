@@ -18,8 +18,10 @@ const (
 	maxQueuedReplyBytes = 256 << 20
 	// maxInlineBytes limits the encryption that a sender performs itself.
 	maxInlineBytes = 64 << 10
-	// writeChunkBytes is the plaintext per system call, and the size at which the
-	// queue starts another buffer instead of growing the last one.
+	// fullBufferBytes is where the queue starts another buffer, so that a burst of
+	// small frames never grows one beyond the small pool.
+	fullBufferBytes = 48 << 10
+	// writeChunkBytes is the plaintext per system call.
 	writeChunkBytes = 256 << 10
 	// burstInterval separates an isolated message, which its sender writes, from
 	// a burst, which the writer goroutine coalesces.
@@ -97,7 +99,7 @@ func (c *connection) enqueue(header frameHeader, message codec.Message, limitByt
 		buffer = c.getDelayedBuffer()
 	}
 	if buffer == nil {
-		if len(c.pending) == 0 || len(c.pending[len(c.pending)-1].data) >= writeChunkBytes {
+		if len(c.pending) == 0 || len(c.pending[len(c.pending)-1].data) >= fullBufferBytes {
 			c.pending = append(c.pending, c.acquireBuffer())
 		}
 		buffer = c.pending[len(c.pending)-1]
@@ -188,6 +190,7 @@ func (c *connection) writePending(mayBlock bool) (isComplete bool) {
 	c.pending, c.flushing = c.flushing[:0], c.pending
 	c.mutex.Unlock()
 	isComplete = true
+	unflushedBytes := 0
 	for index, buffer := range c.flushing {
 		for data := buffer.data; len(data) > 0 && isComplete; {
 			chunk := data[:min(len(data), writeChunkBytes)]
@@ -195,17 +198,21 @@ func (c *connection) writePending(mayBlock bool) (isComplete bool) {
 			if _, err := c.tls.Write(chunk); err != nil {
 				c.socket.Close()
 			}
-			isComplete, _ = c.socket.flush(mayBlock)
-			if c.sentCounters != nil {
-				c.sentCounters.recordWrite(len(chunk))
+			if unflushedBytes += len(chunk); unflushedBytes < writeChunkBytes && (len(data) > 0 || index < len(c.flushing)-1) {
+				continue
 			}
+			if isComplete, _ = c.socket.flush(mayBlock); c.sentCounters != nil {
+				c.sentCounters.recordWrite(unflushedBytes)
+			}
+			unflushedBytes = 0
 		}
 		c.releaseBuffer(buffer)
 		c.flushing[index] = nil
 	}
 	c.mutex.Lock()
 	c.lastFlushTime = readClock()
-	return isComplete
+	// Bytes remain if the last buffer was empty, because its frame was too large.
+	return isComplete && unflushedBytes == 0
 }
 
 func (c *connection) runWriter() {
