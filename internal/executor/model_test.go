@@ -131,13 +131,18 @@ func compareRecords(h *harness, model *serialModel) {
 			}
 		}
 		h.requireEqual("usage", e.GetProgress().Usage, usage)
-		h.checkpoint(partition, true, 0)
-		records, err := e.ScanInline("", 1<<20)
-		h.requireNoError(err)
-		for _, record := range records {
-			actual = append(actual, record.Key)
+		for range 2 {
+			actual = nil
+			for after := ""; ; after = actual[len(actual)-1] {
+				records, err := e.ScanInline(after, 1)
+				if h.requireNoError(err); len(records) == 0 {
+					break
+				}
+				actual = append(actual, records[0].Key)
+			}
+			h.requireEqual("keys with inline bytes", actual, expected)
+			h.checkpoint(partition, true, 0)
 		}
-		h.requireEqual("keys with inline bytes", actual, expected)
 	}
 	for _, key := range modelKeys {
 		record, err := h.getOwner(key).Peek(key)

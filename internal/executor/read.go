@@ -84,32 +84,48 @@ func (e *Executor) Peek(key string) (*object.Record, error) {
 
 // ScanInline returns the records with inline bytes after key after, up to about maxSize bytes.
 func (e *Executor) ScanInline(after string, maxSize int) (records []object.KeyedRecord, err error) {
-	snapshot, err := e.config.Store.NewSnapshot()
+	v, err := e.openView(Latest)
 	if err != nil {
-		return nil, e.wrapReadError(err)
+		return nil, err
 	}
-	defer snapshot.Close()
-	// Reading the store directly keeps these records out of the cache.
-	err = readPrefix(snapshot, inlinePrefix, after+"\x00", func(key, _ []byte) (bool, error) {
-		keyed := object.KeyedRecord{Key: string(key)}
-		e.mutex.Lock()
-		found := e.table.entries[keyed.Key]
-		if found != nil {
-			keyed.Record, _ = found.findRecord(Latest)
+	defer v.snapshot.Close()
+	addRecord := func(key string, record *object.Record) {
+		if record.GetInlineSize() > 0 {
+			records, maxSize = append(records, object.KeyedRecord{Key: key, Record: record}), maxSize-record.GetMemorySize()
 		}
+	}
+	// The store's index of inline keys lacks the writes since the last checkpoint.
+	modified := v.seekEntry(after + "\x00")
+	addModified := func() {
+		e.mutex.Lock()
+		record, _ := modified.findRecord(Latest)
 		e.mutex.Unlock()
-		if found == nil {
-			if keyed.Record, err = e.loadRecord(keyed.Key); err != nil {
+		addRecord(modified.key, record)
+		modified = v.seekEntry(modified.key + "\x00")
+	}
+	err = readPrefix(v.snapshot, inlinePrefix, after+"\x00", func(key, _ []byte) (bool, error) {
+		for maxSize > 0 && modified != nil && modified.key < string(key) {
+			addModified()
+		}
+		switch {
+		case maxSize <= 0:
+		case modified != nil && modified.key == string(key):
+			addModified()
+		default:
+			// Reading the store directly keeps these records out of the cache.
+			record, err := e.loadRecord(string(key))
+			if err != nil {
 				return false, err
 			}
-		}
-		if keyed.Record.GetInlineSize() > 0 {
-			records, maxSize = append(records, keyed), maxSize-keyed.Record.GetMemorySize()
+			addRecord(string(key), record)
 		}
 		return maxSize > 0, nil
 	})
 	if err != nil {
 		return nil, e.wrapReadError(err)
+	}
+	for maxSize > 0 && modified != nil {
+		addModified()
 	}
 	return records, nil
 }

@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -19,6 +20,10 @@ const (
 	// Destaging by pressure starts above highWatermark percent of the budget and
 	// aims for lowWatermark percent.
 	highWatermark, lowWatermark = 90, 75
+	// Both watermarks fall by the bytes that are written in destageLatency, at most
+	// by maxReserve percent, so that a steady inflow stays within the budget.
+	destageLatency = 500 * time.Millisecond
+	maxReserve     = 50
 	// minDestageSize is the size below which a value takes about as much space as a
 	// reference to it. It is destaged only when its partition is over budget.
 	minDestageSize = 64
@@ -45,6 +50,11 @@ type destager struct {
 	// cursor is the key after which the next scan continues, like a clock hand.
 	cursor      string
 	lastAgePass time.Time
+	// inflow is the recent peak, in bytes per second, of the growth of the inline
+	// bytes. expectedBytes is what they would be had none been written since measuredAt.
+	inflow        float64
+	expectedBytes int64
+	measuredAt    time.Time
 }
 
 func (d *destager) run(ctx context.Context) {
@@ -77,12 +87,17 @@ func (d *destager) run(ctx context.Context) {
 func (d *destager) runRound(ctx context.Context) (bool, error) {
 	config := &d.service.config
 	usage, err := config.Metadata.GetUsage(ctx, d.partition)
-	if err != nil || usage.InlineBytes == 0 {
+	if err != nil {
 		return false, err
 	}
-	if budget := config.PartitionInlineBudget(); usage.InlineBytes > budget/100*highWatermark {
+	budget := config.PartitionInlineBudget()
+	reserve := min(d.estimateReserve(usage.InlineBytes), budget/100*maxReserve)
+	if usage.InlineBytes == 0 {
+		return false, nil
+	}
+	if usage.InlineBytes > budget/100*highWatermark-reserve {
 		isOverBudget, isFromStart := usage.InlineBytes > budget, d.cursor == ""
-		byteCount, err := d.destage(ctx, usage.InlineBytes-budget/100*lowWatermark, func(page []object.KeyedRecord) []object.KeyedRecord {
+		byteCount, err := d.destage(ctx, usage.InlineBytes-budget/100*lowWatermark+reserve, func(page []object.KeyedRecord) []object.KeyedRecord {
 			return selectOldest(page, isOverBudget)
 		})
 		// Without a bound, a few hot keys over a tiny budget would be packed in a loop.
@@ -97,6 +112,17 @@ func (d *destager) runRound(ctx context.Context) (bool, error) {
 		return selectRecords(page, cutoff, minDestageSize)
 	})
 	return false, err
+}
+
+// estimateReserve records the current inline bytes and returns those that are
+// likely to be added within destageLatency.
+func (d *destager) estimateReserve(inlineBytes int64) int64 {
+	if elapsed := time.Since(d.measuredAt); elapsed >= destagePollInterval {
+		// The peak halves every second.
+		d.inflow = max(d.inflow*math.Exp2(-elapsed.Seconds()), float64(inlineBytes-d.expectedBytes)/elapsed.Seconds())
+		d.expectedBytes, d.measuredAt = inlineBytes, time.Now()
+	}
+	return int64(d.inflow * destageLatency.Seconds())
 }
 
 // selectOldest returns the older half of page, or seven eighths of it in a
@@ -147,5 +173,6 @@ func (d *destager) destage(ctx context.Context, goal int64, selectPage func([]ob
 			}
 		}
 	}
+	d.expectedBytes -= byteCount
 	return byteCount, errors.Join(err, packer.finish())
 }

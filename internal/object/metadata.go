@@ -90,7 +90,6 @@ type Metadata interface {
 	Scan(ctx context.Context, prefix string, visit func([]KeyedRecord) error) (Timestamp, error)
 	// ScanInline returns, in key order after the key after, records of partition
 	// that have inline bytes, up to about maxBytes. An empty page ends the pass.
-	// Keys that became inline in the last few seconds may be missing.
 	ScanInline(ctx context.Context, partition int, after string, maxBytes int) ([]KeyedRecord, error)
 	// GetUsage returns the recent usage of partition.
 	GetUsage(ctx context.Context, partition int) (Usage, error)

@@ -124,8 +124,8 @@ func (r *Replica) publishServing() {
 			next.ready = append(next.ready, h.executor)
 		}
 	}
-	// The margin covers the seconds for which new values are hidden from destaging.
-	const inlineMargin = 128 << 20
+	// The margin covers the writes of the seconds in which a failed destager is replaced.
+	const inlineMargin = 32 << 20
 	for _, p := range r.peers {
 		for index := 0; r.isLive(p) && index < len(p.report.Health.Executors); index++ {
 			health := &p.report.Health.Executors[index]

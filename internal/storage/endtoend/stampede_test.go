@@ -35,7 +35,7 @@ func BenchmarkStampede(b *testing.B) {
 				if err := c.ClearCaches(b.Context()); err != nil {
 					b.Fatal(err)
 				}
-				readCount -= c.sumServedReads()
+				readCount -= c.sumAllCounters("served_reads_total")
 				var running sync.WaitGroup
 				for _, reader := range readers {
 					running.Go(func() { objects.verify(b, reader, 2, client.TierDurable) })
@@ -52,14 +52,9 @@ func BenchmarkStampede(b *testing.B) {
 				if err := c.Heal(b.Context()); err != nil {
 					b.Fatal(err)
 				}
-				readCount += c.sumServedReads()
+				readCount += c.sumAllCounters("served_reads_total")
 			}
 			b.ReportMetric(readCount/float64(b.N*objects.count), "durable-reads/object")
 		})
 	}
-}
-
-// sumServedReads counts the reads of every site's durable tier, hedges included.
-func (c testCluster) sumServedReads() float64 {
-	return c.sumCounter(0, "served_reads_total") + c.sumCounter(1, "served_reads_total") + c.sumCounter(2, "served_reads_total")
 }

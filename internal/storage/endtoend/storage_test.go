@@ -81,6 +81,19 @@ func (c testCluster) waitUntilHealthy(flags ...string) {
 	})
 }
 
+// waitUntilProtected waits until the cluster would survive a site plus a node.
+func (c testCluster) waitUntilProtected() {
+	c.t.Helper()
+	c.waitUntil("status --check passes", func() bool {
+		_, err := c.runCommand("status", "--check")
+		return err == nil
+	})
+}
+
+func (c testCluster) sumAllCounters(name string) float64 {
+	return c.sumCounter(0, name) + c.sumCounter(1, name) + c.sumCounter(2, name)
+}
+
 // sumCounter adds up a storage counter over the nodes of site.
 func (c testCluster) sumCounter(site int, name string) (total float64) {
 	for _, node := range c.Nodes {
