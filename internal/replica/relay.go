@@ -157,10 +157,10 @@ func (r *Replica) refillVoter(index int) {
 		return
 	}
 	if last.Index < end.Index {
-		group.AppendRelayed(feed.GetEntries(last.Index))
+		group.AppendRelayed(feed.GetEntries(last.Index), feed.GetCommitted().Index)
 		r.processGroup(index)
 	}
-	progress.RelayedIndex = end.Index
+	progress.RelayedIndex = group.GetLast().Index
 }
 
 // isRelayed reports whether p gets the entries of a leader's append from its

@@ -187,11 +187,29 @@ func (g *Group) Propose(data []byte) bool { return g.node.Propose(data) == nil }
 // AppendRelayed passes a follower the entries after its last one, which reached
 // it through another process. The last of them must be of the current term. The
 // leader's log then contains them all, so the leader could have sent this message.
-func (g *Group) AppendRelayed(entries []*raftpb.Entry) {
-	last := g.GetLast()
+//
+// A leader's append also tells the receiver of a configuration change that the
+// change before it is committed. Without that a voter could campaign two
+// configurations behind, with a quorum that misses the current one (H22). So a
+// change, and what follows it, waits until commitIndex covers its predecessor.
+func (g *Group) AppendRelayed(entries []*raftpb.Entry, commitIndex uint64) {
+	last, previousChange, commit := g.GetLast(), g.lastConfigurationIndex, uint64(0)
+	for offset, entry := range entries {
+		if entry.GetType() == raftpb.EntryNormal {
+			continue
+		}
+		if previousChange > commitIndex {
+			entries = entries[:offset]
+			break
+		}
+		previousChange, commit = entry.GetIndex(), commitIndex
+	}
+	if len(entries) == 0 {
+		return
+	}
 	g.Deliver(&raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), From: new(g.leader), To: new(g.config.ID), Term: new(g.hardState.Term),
-		Index: new(last.Index), LogTerm: new(last.Term), Entries: entries,
+		Index: new(last.Index), LogTerm: new(last.Term), Entries: entries, Commit: &commit,
 	})
 }
 

@@ -291,3 +291,32 @@ func (n *network) deliverRounds() {
 		}
 	}
 }
+
+// Voter 9 is replaced, and gets both changes by relay only. With 5 to 8 it would
+// be a quorum of the first configuration, and 1 to 4 and 10 are one of the last.
+func TestH22RelayedChangesLeaveNoVoterTwoConfigurationsBehind(t *testing.T) {
+	for name, isCommitKnown := range map[string]bool{"commit known": true, "commit unknown": false} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			n.startVoter(10, new(wal.GroupUpdate))
+			n.isDropped = func(message *raftpb.Message) bool { return message.GetTo() == 9 }
+			n.groups[1].Reconfigure([]uint64{1, 2, 3, 4, 5, 6, 7, 8, 10})
+			n.advanceTime(200 * time.Millisecond)
+			replaced := n.groups[9]
+			commitIndex := replaced.GetCommitIndex()
+			if isCommitKnown {
+				commitIndex = n.groups[1].GetCommitIndex()
+			}
+			replaced.AppendRelayed(n.groups[1].GetEntries(replaced.GetLast().Index), commitIndex)
+			n.deliverMessages()
+
+			n.isDropped = func(message *raftpb.Message) bool {
+				isCutOff := func(id uint64) bool { return id >= 5 && id <= 9 }
+				return isCutOff(message.GetFrom()) != isCutOff(message.GetTo())
+			}
+			n.commitEntry("committed")
+			n.advanceTime(5 * time.Second)
+			requireEqual(t, "the replaced voter was elected", replaced.hardState.Term > n.groups[1].hardState.Term, false)
+		})
+	}
+}
