@@ -51,8 +51,8 @@ func TestOneHitRequestsEachRenewal(t *testing.T) {
 			node.startRenewal()()
 		}
 	}
-	if renewalCount != 20 {
-		t.Errorf("10 lease durations took %d renewals, expected 20", renewalCount)
+	if renewalCount != 13 {
+		t.Errorf("10 lease durations took %d renewals, expected 13, one each three quarters", renewalCount)
 	}
 }
 

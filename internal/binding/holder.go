@@ -193,7 +193,7 @@ func (h *Holder) acceptGrant(call *Call, grant *Grant, key string, record *objec
 	}
 	if expiry := roster.GetHolderExpiry(call.SentAt, grant.Duration); grant.Duration > 0 && int64(expiry) > l.expiry.Load() {
 		l.expiry.Store(int64(expiry))
-		l.renewAt.Store(int64(call.SentAt + grant.Duration/2))
+		l.renewAt.Store(int64(call.SentAt + grant.Duration*3/4))
 	}
 	return isBound
 }
