@@ -71,6 +71,8 @@ func (r *recorder) drawOperation(random *rand.Rand, s *session) operation {
 		return operation{kind: kindList}
 	case percentile < 75:
 		return operation{kindDelete, nil, keys{first | (deletedKeyPeriod - 1)}}
+	case percentile < 77 && s.isMount():
+		return operation{kindPutByRename, nil, keys{first}}
 	case percentile < 82:
 		return operation{kindPut, nil, keys{first}}
 	case percentile < 90:

@@ -2,10 +2,12 @@ package faulttest
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
@@ -103,6 +105,13 @@ func (a *MountApplication) execute(r request) (result reply, err error) {
 	switch r.Kind {
 	case kindPut:
 		err = os.WriteFile(path, write.Data, 0o666)
+	case kindPutByRename:
+		temporaryPath := filepath.Join(*a.root.Load(), fmt.Sprintf("temporary-%x", rand.Uint64()))
+		if err = os.WriteFile(temporaryPath, write.Data, 0o666); err == nil {
+			err = os.NewSyscallError("rename", syscall.Rename(temporaryPath, path))
+		}
+	case kindAppend:
+		err = appendFile(path, write.Data)
 	case kindDelete:
 		if err = syscall.Unlink(path); errors.Is(err, fs.ErrNotExist) {
 			err = nil
@@ -218,6 +227,15 @@ func overwriteFile(descriptor int, data []byte) error {
 		return fmt.Errorf("pwrite: %w", err)
 	}
 	return os.NewSyscallError("fsync", syscall.Fsync(descriptor))
+}
+
+func appendFile(path string, data []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	return cmp.Or(err, file.Close())
 }
 
 func (a *MountApplication) listDirectory() (result reply, err error) {

@@ -62,6 +62,7 @@ type observer struct {
 	// client for each site, which may use any node.
 	pinned, failover []*session
 	expectedErrors   []error
+	journal          journal
 }
 
 // startObserver returns once every session has completed reads and writes.
@@ -91,9 +92,15 @@ func startObserver(t *testing.T, e endpoints) *observer {
 			t.Fatalf("create %s: %v", formatKey(key), err)
 		}
 	}
+	if _, err := o.failover[0].execute(t.Context(), request{Kind: kindPut, Writes: []item{{Key: journalKey}}}); err != nil {
+		t.Fatalf("create %s: %v", journalKey, err)
+	}
 	sessions := slices.Concat(o.pinned, o.failover)
 	for index, target := range sessions {
 		o.offerMix(target, requestInterval, rand.New(rand.NewPCG(*seedFlag, uint64(index))))
+		if !target.isS3() {
+			o.repeat(appendInterval, func() { o.requests.Go(func() { o.appendRecord(target) }) })
+		}
 	}
 	o.offerProbes(o.failover, sessions)
 	o.waitForProgress(o.pinned...)
@@ -140,7 +147,7 @@ func (o *observer) waitForProgress(sessions ...*session) {
 	for _, target := range sessions {
 		o.waitUntil(deadline, func() error {
 			successCounts, lastErr := map[bool]int{}, errors.New("none")
-			for _, r := range o.selectResponses(func(r response) bool { return r.session == target && r.callTime >= start }) {
+			for _, r := range o.selectResponses(func(r response) bool { return r.session == target && r.callTime >= start && r.kind != kindAppend }) {
 				if r.err == nil {
 					successCounts[r.isWrite]++
 				} else {
@@ -186,6 +193,7 @@ func (o *observer) auditSessions(sessions []*session) {
 	if err := audits.Wait(); err != nil {
 		o.t.Error(err)
 	}
+	o.auditJournal()
 	o.logEvent("audited %d keys through %d sessions", len(keys), len(sessions))
 }
 

@@ -102,6 +102,12 @@ func (r *recorder) allocateKey() history.Key {
 	return history.Key(fixedKeyCount + r.createdKeyCount.Add(1) - 1)
 }
 
+func (r *recorder) addResponse(added response) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.responses = append(r.responses, added)
+}
+
 func (r *recorder) selectResponses(isSelected func(response) bool) (selected []response) {
 	r.mutex.Lock()
 	responses := r.responses
@@ -149,9 +155,7 @@ func (r *recorder) runOperation(ctx context.Context, s *session, o operation) er
 	if record.Return = r.getTime(); errors.Is(err, errSkipped) {
 		return err
 	}
-	r.mutex.Lock()
-	r.responses = append(r.responses, response{s, o.kind, len(writes) > 0, record.Call, record.Return, err})
-	r.mutex.Unlock()
+	r.addResponse(response{s, o.kind, len(writes) > 0, record.Call, record.Return, err})
 	reads := r.decodeReads(s, o.readKeys, result.Reads)
 	switch {
 	case err != nil && len(writes) == 0:

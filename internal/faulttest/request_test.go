@@ -24,6 +24,9 @@ const (
 	kindDescriptorWrite
 	// kindLockedUpdate reads a file and overwrites it in place under flock.
 	kindLockedUpdate
+	// kindPutByRename writes a temporary file and renames it over the key.
+	kindPutByRename
+	kindAppend
 )
 
 // item is a key with its content.
@@ -110,8 +113,10 @@ func (d clientDriver) execute(ctx context.Context, r request) (result reply, err
 		result.IsTruncated, result.IsAtomic = len(page.Entries) == client.MaxListLimit, true
 	case kindPut:
 		_, err = d.PutBytes(ctx, r.Writes[0].Key, r.Writes[0].Data)
+	case kindAppend:
+		_, err = d.Apply(ctx, client.Append(r.Writes[0].Key, client.Bytes(r.Writes[0].Data)))
 	case kindDelete:
-		_, err = d.Commit(ctx, client.Transaction{Mutations: []client.Mutation{client.Delete(r.Writes[0].Key)}})
+		_, err = d.Delete(ctx, r.Writes[0].Key)
 	case kindTransaction:
 		tx := d.Begin()
 		defer tx.Rollback()
