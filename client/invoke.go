@@ -204,11 +204,7 @@ func (v *invocation) sendRequest(e *endpoint, sequence int64) {
 	setFlag(&e.wasUsed)
 	results, kind := v.results, v.traffic
 	e.getPeer(v.traffic).Go(v.method, v.request, timeout, func(payload []byte, err error) {
-		if err == nil || !errors.Is(err, transport.ErrNotSent) && !errors.Is(err, transport.ErrNoReply) {
-			setFlag(&e.hasReplied)
-		}
-		e.backlog.Remove(sequence)
-		e.windows[kind].Release(err != nil && errors.Is(err, ErrOverloaded))
+		e.finishAttempt(kind, sequence, err)
 		results <- attemptResult{e, payload, err}
 	})
 }

@@ -28,7 +28,7 @@ type snapshot struct {
 	receivedAt time.Duration
 	// isPinned says that Object can back a client.Reader.
 	isPinned bool
-	// These belong to the refresher.
+	// These belong to shouldRefresh.
 	lookupCount  atomic.Int32
 	isRefreshing atomic.Bool
 }
@@ -130,55 +130,78 @@ func (v *volume) read(w waiter, key string, read client.ReadRequest, recent *sna
 	return v.remember(key, &result, recent, read.Pin && !result.IsUnchanged), nil
 }
 
-// newPrefetch returns the read of a lookup. The content saves the open that
-// usually follows a round trip.
-func (v *volume) newPrefetch(key string, recent *snapshot) client.ReadRequest {
-	read := client.ReadRequest{Key: v.getStoredKey(key), NeedsValidity: true}
-	if !isDirectoryKey(key) {
-		read.Length, read.IsOptional = maxPrefetchSize, true
+// newPrefetches returns the latest results for keys and the reads of a lookup.
+// The content saves the open that usually follows a round trip.
+func (v *volume) newPrefetches(keys []string) ([]*snapshot, []client.ReadRequest) {
+	recents, reads := make([]*snapshot, len(keys)), make([]client.ReadRequest, len(keys))
+	for index, key := range keys {
+		recent, read := v.getRecent(key), &reads[index]
+		if recents[index], read.Key, read.NeedsValidity = recent, v.getStoredKey(key), true; !isDirectoryKey(key) {
+			read.Length, read.IsOptional = maxPrefetchSize, true
+		}
+		if recent != nil && recent.isComplete() {
+			read.KnownVersion = recent.Version
+		}
 	}
-	if recent != nil && recent.isComplete() {
-		read.KnownVersion = recent.Version
-	}
-	return read
+	return recents, reads
 }
 
-// prefetchAll reads keys in one round trip.
-func (v *volume) prefetchAll(w waiter, keys ...string) ([]*snapshot, error) {
-	snapshots, reads := make([]*snapshot, len(keys)), make([]client.ReadRequest, len(keys))
-	for index, key := range keys {
-		snapshots[index] = v.getRecent(key)
-		reads[index] = v.newPrefetch(key, snapshots[index])
+// rememberAll overwrites recents, and returns no results if objects is empty.
+func (v *volume) rememberAll(keys []string, objects []client.Object, recents []*snapshot) []*snapshot {
+	for index := range objects {
+		recents[index] = v.remember(keys[index], &objects[index], recents[index], false)
 	}
+	return recents[:len(objects)]
+}
+
+// prefetchAll reads keys in one round trip, or returns a missError.
+func (v *volume) prefetchAll(r *request, keys ...string) ([]*snapshot, error) {
+	if r.State != nil {
+		return nil, &missError{keys}
+	}
+	recents, reads := v.newPrefetches(keys)
 	v.readCount.Add(1)
-	results, err := v.client.ReadMany(w.GetContext(), reads...)
-	for index := range results {
-		snapshots[index] = v.remember(keys[index], &results[index], snapshots[index], false)
+	objects, err := v.client.ReadMany(r.GetContext(), reads...)
+	return v.rememberAll(keys, objects, recents), err
+}
+
+// fetchDirectory is fetch for a directory that paths lead through.
+func (v *volume) fetchDirectory(r *request, key string) (*snapshot, error) {
+	if directory, isFresh := v.getFresh(r, key); isFresh {
+		// The lookup of any other directory refreshes it.
+		if key == v.prefix && directory.shouldRefresh(minDirectoryLookupCount) {
+			v.startFlight(nil, key)
+		}
+		return directory, nil
 	}
-	return snapshots, err
+	results, err := v.prefetchAll(r, key)
+	if err != nil {
+		return nil, err
+	}
+	return results[0], nil
 }
 
 // fetchPath returns the file at path, or else the directory, or ENOENT. A file
 // hides a directory of the same name. A directory may be up to maxDirectoryAge old.
 func (v *volume) fetchPath(r *request, path string, isProbablyFile bool, maxDirectoryAge time.Duration) (*snapshot, error) {
-	file := v.getRecent(path)
-	isFileKnown := file.isFresh()
-	if isFileKnown && file.Exists() {
-		v.fileRefresher.noteLookup(file)
+	file, isFileFresh := v.getFresh(r, path)
+	if !isFileFresh && isProbablyFile {
+		results, err := v.prefetchAll(r, path)
+		if err != nil {
+			return nil, err
+		}
+		file, isFileFresh = results[0], true
+	}
+	if isFileFresh && file.Exists() {
+		if file.shouldRefresh(minFileLookupCount) {
+			v.startFlight(nil, path)
+		}
 		return file, nil
 	}
-	if isProbablyFile && !isFileKnown {
-		var err error
-		if file, err = v.read(r, path, v.newPrefetch(path, file), file); err != nil || file.Exists() {
-			return file, err
-		}
-		return requireExisting(v.fetch(r, path+"/"))
-	}
-	directory := v.getRecent(path + "/")
-	if isFileKnown && directory.isFresh() {
-		if directory.Exists() {
-			v.directoryRefresher.noteLookup(file)
-			v.directoryRefresher.noteLookup(directory)
+	directory, isDirectoryFresh := v.getFresh(r, path+"/")
+	if isFileFresh && isDirectoryFresh {
+		if directory.Exists() && directory.shouldRefresh(minDirectoryLookupCount) {
+			v.startFlight(nil, directory.Key, path)
 		}
 		return requireExisting(directory, nil)
 	} else if directory.isYoungerThan(maxDirectoryAge) && directory.Exists() {

@@ -117,6 +117,10 @@ type mounted struct {
 
 // serve takes an initialized device. journal and records are nil without a supervisor.
 func serve(config Config, device, journal, records *os.File) (*mounted, error) {
+	if runtime.GOMAXPROCS(0) < 2 {
+		// The reader of the device keeps a processor while it starts to wait.
+		runtime.GOMAXPROCS(2)
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	v := &volume{
 		ctx: ctx, client: config.Client, logger: config.Logger,
@@ -126,7 +130,7 @@ func serve(config Config, device, journal, records *os.File) (*mounted, error) {
 		files:         make(map[fileLocation]*file), pendingFiles: make(map[string][]*file),
 	}
 	v.locks = newLockManager(v)
-	v.fileRefresher, v.directoryRefresher = startRefresher(v, minFileLookupCount), startRefresher(v, minDirectoryLookupCount)
+	v.flights.flights = make(map[string]*flight)
 	fs := &fileSystem{volume: v, transactions: newTransactionDirectory(v), nodes: newNodeTable(v), isReadOnly: config.scope.IsReadOnly}
 	var err error
 	if journal != nil {

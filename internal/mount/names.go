@@ -85,16 +85,29 @@ func (fs *fileSystem) find(r *request, at *location, isProbablyFile bool) (entry
 }
 
 func (fs *fileSystem) lookup(r *request) error {
+	if parent, _, err := fs.nodes.getNode(r.NodeId); err == nil && parent.tree == tree(fs.volume) && r.State == nil && r.CanSuspend() {
+		r.State = notSuspended
+	}
+	err := fs.lookupName(r)
+	if miss, isMiss := errors.AsType[*missError](err); isMiss {
+		fs.volume.suspend(r, miss)
+		return fusedevice.Suspended
+	}
+	return err
+}
+
+func (fs *fileSystem) lookupName(r *request) error {
 	name, _ := cutName(fusedevice.GetPayload[fuse.InHeader](r))
 	at, err := fs.locate(r, r.NodeId, name, unix.X_OK)
 	if err != nil {
 		return err
 	}
 	found, err := fs.find(r, &at, fs.nodes.predictFile(at.parent, name))
-	at.parent.didLookupFindFile.Store(err == nil && !isDirectoryKey(found.key))
 	if err == nil {
+		at.parent.didLookupFindFile.Store(!isDirectoryKey(found.key))
 		fs.addEntry(r, &at, &found)
 	} else if errors.Is(err, unix.ENOENT) {
+		at.parent.didLookupFindFile.Store(false)
 		fs.nodes.removeName(at.parent, name)
 	}
 	return err

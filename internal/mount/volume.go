@@ -37,9 +37,8 @@ type volume struct {
 	locks         *lockManager
 	hashSeed      maphash.Seed
 	snapshots     [snapshotSlotCount]atomic.Pointer[snapshot]
-	// A file that is being written delays its batch, so directories have their own.
-	fileRefresher, directoryRefresher *refresher
-	dirtyMemory                       atomic.Int64
+	flights       flightTable
+	dirtyMemory   atomic.Int64
 	// readCount counts the round trips of lookups and small reads.
 	readCount, commitCount atomic.Uint64
 
@@ -82,7 +81,7 @@ func (v *volume) newEntry(key string, info client.Info) entry {
 
 func (v *volume) lookup(r *request, path string, isProbablyFile bool) (entry, error) {
 	// A pending file is looked for first, because it may commit during the fetch.
-	pending := v.findPendingFile(path)
+	pending := keepPendingFile(r, v.findPendingFile(path))
 	result, err := v.fetchPath(r, path, isProbablyFile, 0)
 	if errors.Is(err, unix.ENOENT) && pending != nil && pending.isNew {
 		return v.newEntry(path, pending.getPublishedInfo()), nil
@@ -93,14 +92,9 @@ func (v *volume) lookup(r *request, path string, isProbablyFile bool) (entry, er
 }
 
 func (v *volume) getDirectory(r *request, key string) (entry, error) {
-	result := v.getRecent(key)
-	if result.isFresh() {
-		v.directoryRefresher.noteLookup(result)
-	} else {
-		var err error
-		if result, err = v.fetch(r, key); err != nil {
-			return entry{}, err
-		}
+	result, err := v.fetchDirectory(r, key)
+	if err != nil {
+		return entry{}, err
 	}
 	if !result.Exists() && key != v.prefix {
 		return entry{}, unix.ENOENT

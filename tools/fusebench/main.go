@@ -16,6 +16,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -32,6 +33,7 @@ const (
 
 var (
 	fileCount   = flag.Int("files", 1, "number of hot files")
+	depth       = flag.Int("depth", 1, "number of components in the path of a file below DIR")
 	duration    = flag.Duration("duration", time.Second, "length of one run of small reads")
 	repeatCount = flag.Int("repeats", 3, "runs of each measurement")
 	isLarge     = flag.Bool("large", true, "also measure a file of 256 MiB")
@@ -39,7 +41,7 @@ var (
 )
 
 func main() {
-	if flag.Parse(); flag.NArg() != 1 || *fileCount < 1 {
+	if flag.Parse(); flag.NArg() != 1 || *fileCount < 1 || *depth < 1 {
 		log.Fatal("usage: fusebench [flags] DIR")
 	}
 	run := compare
@@ -67,42 +69,50 @@ func compare(volume string) error {
 		return fmt.Errorf("start the reference: %w", err)
 	}
 	defer func() { _ = errors.Join(fusedevice.Unmount(reference), server.Wait()) }()
-	directory, err := os.MkdirTemp(volume, "fusebench-")
-	if err != nil {
+	prefix := fmt.Sprintf("fusebench-%d-", os.Getpid())
+	defer func() {
+		paths, _ := filepath.Glob(filepath.Join(volume, prefix+"*"))
+		for _, path := range paths {
+			_ = os.RemoveAll(path)
+		}
+	}()
+	// Every path is a prefix, to which a file's index or name is appended.
+	relative := strings.Repeat(prefix+directorySuffix+"/", *depth-1) + prefix
+	volumePrefix := filepath.Join(volume, relative)
+	if err := os.MkdirAll(filepath.Dir(volumePrefix), 0o755); err != nil {
 		return err
 	}
-	defer os.RemoveAll(directory)
 	var group errgroup.Group
 	group.SetLimit(64)
 	for index := range *fileCount {
 		group.Go(func() error {
-			return writeFile(filepath.Join(directory, strconv.Itoa(index)), make([]byte, smallFileSize))
+			return writeFile(volumePrefix+strconv.Itoa(index), make([]byte, smallFileSize))
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return runMeasurements(directory, reference)
+	return runMeasurements(volumePrefix, filepath.Join(reference, relative))
 }
 
-func runMeasurements(directory, reference string) error {
+func runMeasurements(volumePrefix, referencePrefix string) error {
 	type measurement struct {
 		name string
-		run  func(directory string) (float64, error)
+		run  func(prefix string) (float64, error)
 	}
 	measurements := []measurement{
-		{"open+read+close/s, 1 thread", func(directory string) (float64, error) { return measureSmallReads(directory, 1) }},
-		{"open+read+close/s, 16 threads", func(directory string) (float64, error) { return measureSmallReads(directory, 16) }},
+		{"open+read+close/s, 1 thread", func(prefix string) (float64, error) { return measureSmallReads(prefix, 1) }},
+		{"open+read+close/s, 16 threads", func(prefix string) (float64, error) { return measureSmallReads(prefix, 16) }},
 	}
 	if *isLarge {
 		content, buffer := make([]byte, largeFileSize), make([]byte, largeFileSize)
 		_, _ = rand.Read(content)
-		measurements = append(measurements, measurement{"write+close MB/s", func(directory string) (float64, error) {
-			return measureBandwidth(func() error { return writeFile(filepath.Join(directory, "large"), content) })
-		}}, measurement{"read MB/s", func(directory string) (float64, error) {
-			rate, err := measureBandwidth(func() error { return readFile(filepath.Join(directory, "large"), buffer) })
+		measurements = append(measurements, measurement{"write+close MB/s", func(prefix string) (float64, error) {
+			return measureBandwidth(func() error { return writeFile(prefix+"large", content) })
+		}}, measurement{"read MB/s", func(prefix string) (float64, error) {
+			rate, err := measureBandwidth(func() error { return readFile(prefix+"large", buffer) })
 			if err == nil && !bytes.Equal(buffer, content) {
-				err = fmt.Errorf("%s/large differs from what was written", directory)
+				err = fmt.Errorf("%slarge differs from what was written", prefix)
 			}
 			return rate, err
 		}})
@@ -110,8 +120,8 @@ func runMeasurements(directory, reference string) error {
 	for _, current := range measurements {
 		fmt.Printf("%-30s", current.name)
 		for range *repeatCount {
-			limit, referenceErr := current.run(reference)
-			rate, err := current.run(directory)
+			limit, referenceErr := current.run(referencePrefix)
+			rate, err := current.run(volumePrefix)
 			if err = errors.Join(referenceErr, err); err != nil {
 				return err
 			}
@@ -152,7 +162,7 @@ func measureBandwidth(transfer func() error) (float64, error) {
 	return largeFileSize / 1e6 / time.Since(start).Seconds(), err
 }
 
-func measureSmallReads(directory string, threadCount int) (float64, error) {
+func measureSmallReads(prefix string, threadCount int) (float64, error) {
 	var group errgroup.Group
 	var count atomic.Int64
 	start := time.Now()
@@ -160,7 +170,7 @@ func measureSmallReads(directory string, threadCount int) (float64, error) {
 		group.Go(func() (err error) {
 			buffer := make([]byte, smallFileSize)
 			for err == nil && time.Since(start) < *duration {
-				err = readFile(directory+"/"+strconv.FormatInt(count.Add(1)%int64(*fileCount), 10), buffer)
+				err = readFile(prefix+strconv.FormatInt(count.Add(1)%int64(*fileCount), 10), buffer)
 			}
 			return err
 		})

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -11,28 +12,35 @@ import (
 
 // referenceFileSystem is the roofline: an in-memory file system on go-fuse with
 // direct I/O, long entry timeouts, no attribute caching and no flush messages.
-// Every name that is a number is a small file, and any other name is a large one.
+// A name that ends in a number is a small file, one that ends in directorySuffix
+// is a directory, and any other is a large file.
 type referenceFileSystem struct {
 	fuse.RawFileSystem
 	content []byte
 }
 
-const largeNodeID, firstSmallNodeID = 2, 3
+const (
+	directorySuffix = "directory"
+	// A directory's node ID is its depth plus that of the root.
+	largeNodeID, firstSmallNodeID = 4096, 4097
+)
 
 func getReferenceAttributes(nodeID uint64) fuse.Attr {
-	switch nodeID {
-	case fuse.FUSE_ROOT_ID:
+	switch {
+	case nodeID < largeNodeID:
 		return fuse.Attr{Ino: nodeID, Mode: syscall.S_IFDIR | 0o777}
-	case largeNodeID:
+	case nodeID == largeNodeID:
 		return fuse.Attr{Ino: nodeID, Mode: syscall.S_IFREG | 0o666, Size: largeFileSize}
 	}
 	return fuse.Attr{Ino: nodeID, Mode: syscall.S_IFREG | 0o666, Size: smallFileSize}
 }
 
-func (*referenceFileSystem) Lookup(_ <-chan struct{}, _ *fuse.InHeader, name string, output *fuse.EntryOut) fuse.Status {
+func (*referenceFileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, output *fuse.EntryOut) fuse.Status {
 	output.NodeId = largeNodeID
-	if index, err := strconv.ParseUint(name, 10, 32); err == nil {
+	if index, err := strconv.ParseUint(name[strings.LastIndexByte(name, '-')+1:], 10, 32); err == nil {
 		output.NodeId = firstSmallNodeID + index
+	} else if strings.HasSuffix(name, directorySuffix) {
+		output.NodeId = header.NodeId + 1
 	}
 	output.Attr = getReferenceAttributes(output.NodeId)
 	output.SetEntryTimeout(time.Hour)

@@ -181,7 +181,7 @@ func negotiateProtocol(descriptor int) error {
 		MaxReadAhead: input.MaxReadAhead, MaxWrite: MaxTransferSize, MaxPages: uint16(MaxTransferSize / os.Getpagesize()),
 		MaxBackground: maxBackgroundRequests, CongestionThreshold: maxBackgroundRequests, TimeGran: 1,
 	}
-	if errno := request.writeReply(uintptr(descriptor), 0); errno != 0 {
+	if errno := request.writeReply(descriptor, 0); errno != 0 {
 		return errno
 	}
 	return nil

@@ -41,15 +41,16 @@ type inodeRecord struct {
 	mutex   sync.Mutex
 	nodeID  uint64
 	endedAt time.Duration
-	// Lookups may succeed while changes time out, so each has its own deadline.
-	drainLookupsUntil, drainChangesUntil time.Duration
+	// The deadlines are those of a request that was aborted, or zero after an
+	// answer. Lookups may succeed while changes time out.
+	lookupDeadline, changeDeadline time.Duration
 }
 
-func (i *inodeRecord) getDrainDeadline(r *Request) *time.Duration {
+func (i *inodeRecord) getDeadline(r *Request) *time.Duration {
 	if r.Opcode == OpLookup {
-		return &i.drainLookupsUntil
+		return &i.lookupDeadline
 	}
-	return &i.drainChangesUntil
+	return &i.changeDeadline
 }
 
 // getLockID returns the node whose lock the kernel may hold during r, or false.
@@ -68,51 +69,58 @@ func getLockID(r *Request) (uint64, bool) {
 }
 
 // recordReply must be called before the reply is sent.
-func (q *queueEstimator) recordReply(r *Request, now time.Duration) {
+func (q *queueEstimator) recordReply(r *Request, errno unix.Errno, now time.Duration) {
 	thread := &q.threads[r.Pid%queueSlotCount]
 	thread.mutex.Lock()
 	thread.threadID, thread.nodeID, thread.repliedAt = r.Pid, 0, now
-	if r.Opcode == OpLookup && r.errno == 0 {
+	if r.Opcode == OpLookup && errno == 0 {
 		thread.nodeID = getOutput[fuse.EntryOut](r).NodeId
 	}
 	thread.mutex.Unlock()
 	lockID, isLocked := getLockID(r)
-	if !isLocked || r.blocked == nil {
+	if !isLocked || r.call == nil {
 		return
 	}
 	inode := &q.inodes[lockID%queueSlotCount]
 	inode.mutex.Lock()
 	defer inode.mutex.Unlock()
 	if inode.nodeID != lockID {
-		inode.nodeID, inode.drainLookupsUntil, inode.drainChangesUntil = lockID, 0, 0
+		inode.nodeID, inode.lookupDeadline, inode.changeDeadline = lockID, 0, 0
 	}
-	if inode.endedAt = now; r.errno != 0 && r.errno != unix.ENOENT && r.blocked.hasUsedTimeout(now) {
-		*inode.getDrainDeadline(r) = now + drainTime
+	inode.endedAt = now
+	switch {
+	case errno == 0 || errno == unix.ENOENT:
+		*inode.getDeadline(r) = 0
+	case r.GetAbortCause() != nil && r.call.refusal == 0 || r.call.hasUsedTimeout(now):
+		*inode.getDeadline(r) = r.call.deadline
 	}
 }
 
-// checkWait returns the errno that ends a request whose call has already waited
-// for timeout, or zero.
-func (q *queueEstimator) checkWait(r *Request, now, timeout time.Duration) unix.Errno {
+// getDeadline returns the deadline of a request that starts to wait at now, and
+// the errno that ends it at once if its call has already waited for timeout.
+func (q *queueEstimator) getDeadline(r *Request, now, timeout time.Duration) (time.Duration, unix.Errno) {
 	lockID, isLocked := getLockID(r)
 	if !isLocked {
-		return 0
+		return now + timeout, 0
 	}
 	inode := &q.inodes[lockID%queueSlotCount]
 	inode.mutex.Lock()
-	isQueued, isDraining := inode.nodeID == lockID && now-inode.endedAt < handoverTime, now < *inode.getDrainDeadline(r)
+	isQueued, inherited := inode.nodeID == lockID && now-inode.endedAt < handoverTime, *inode.getDeadline(r)
 	inode.mutex.Unlock()
-	if !isQueued {
-		return 0
-	} else if isDraining {
-		return unix.ETIMEDOUT
+	switch {
+	case !isQueued:
+		return now + timeout, 0
+	case inherited != 0 && now < inherited-handoverTime:
+		return inherited, 0
+	case inherited != 0 && now < inherited+drainTime:
+		return inherited, unix.ETIMEDOUT
 	}
 	thread := &q.threads[r.Pid%queueSlotCount]
 	thread.mutex.Lock()
 	defer thread.mutex.Unlock()
 	// Every thread outside the server's PID namespace has the ID zero.
 	if r.Pid != 0 && thread.threadID == r.Pid && thread.nodeID == r.NodeId && now-thread.repliedAt > timeout {
-		return unix.EBUSY
+		return now + timeout, unix.EBUSY
 	}
-	return 0
+	return now + timeout, 0
 }

@@ -1,10 +1,8 @@
 package fusedevice
 
 import (
-	"context"
 	"slices"
 	"sync"
-	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -71,22 +69,32 @@ type Request struct {
 	// Data is sent after the outputs.
 	Data []byte
 
+	// State belongs to the handler, and lasts until the reply.
+	State any
+
 	server          *Server
 	message, output []byte
 	// messageCopy backs message if it is small; otherwise inputBuffer does.
 	messageCopy               []byte
 	inputBuffer, outputBuffer *transferBuffer
-	blocked                   *blockedCall
+	// call is nil unless the request has blocked or been suspended.
+	call *waitingCall
+	// reader is nil unless the handler's goroutine reads the device.
+	reader *reader
+}
 
-	// The remaining fields belong to the worker that reuses this value.
-	role              readerRole
-	length            uintptr
-	errno             unix.Errno
-	backlogCount      int
-	wasAnsweredInline bool
-	// These are allocated once, for the methods of syscall.RawConn.
-	tryRead             func(uintptr) bool
-	readOnce, sendReply func(uintptr)
+func newRequest(s *Server) *Request {
+	return &Request{server: s, output: make([]byte, outputHeaderSize, 256)}
+}
+
+func (r *Request) setMessage(message []byte) {
+	r.message = message
+	r.InHeader, r.output = GetInput[fuse.InHeader](r), r.output[:outputHeaderSize]
+}
+
+func (r *Request) copyMessage(message []byte) {
+	r.messageCopy = append(r.messageCopy[:0], message...)
+	r.setMessage(r.messageCopy)
 }
 
 // RenameInput is the input of RENAME, and the start of that of RENAME2.
@@ -126,47 +134,7 @@ func (r *Request) GetBuffer(size int) []byte {
 	return r.outputBuffer[:size]
 }
 
-// GetContext passes the reading of the device to another goroutine, so a handler
-// must call it before it blocks. The context ends at the server's timeout,
-// shortly after a signal to the caller, or at once if too many requests are
-// blocked or the call has used its timeout in the kernel; context.Cause then is
-// ETIMEDOUT, EINTR or EBUSY.
-func (r *Request) GetContext() context.Context {
-	if r.blocked == nil {
-		r.server.blockRequest(r)
-	}
-	return r.blocked.ctx
-}
-
-// GetAbortCause returns the cause that ended the request's context, or nil.
-func (r *Request) GetAbortCause() error {
-	if r.blocked == nil {
-		return nil
-	}
-	return context.Cause(r.blocked.ctx)
-}
-
-// Sleep waits for duration or for wake, and then restarts the request's timeout.
-// A signal to the caller ends it at once with EINTR.
-func (r *Request) Sleep(duration time.Duration, wake <-chan struct{}) error {
-	if ctx := r.GetContext(); ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-r.blocked.interrupted:
-		return unix.EINTR
-	case <-r.blocked.ctx.Done():
-		return context.Cause(r.blocked.ctx)
-	case <-timer.C:
-	case <-wake:
-	}
-	r.blocked.timer.Reset(r.server.timeout)
-	return nil
-}
-
-func (r *Request) writeReply(descriptor uintptr, status unix.Errno) unix.Errno {
+func (r *Request) writeReply(descriptor int, status unix.Errno) unix.Errno {
 	if status != 0 {
 		r.output, r.Data = r.output[:outputHeaderSize], nil
 	}
@@ -176,7 +144,7 @@ func (r *Request) writeReply(descriptor uintptr, status unix.Errno) unix.Errno {
 	vectors := [2]unix.Iovec{{Base: &r.output[0]}, {Base: unsafe.SliceData(r.Data)}}
 	vectors[0].SetLen(len(r.output))
 	vectors[1].SetLen(len(r.Data))
-	_, _, errno := unix.RawSyscall(unix.SYS_WRITEV, descriptor, uintptr(unsafe.Pointer(&vectors)), uintptr(len(vectors)))
+	_, _, errno := unix.RawSyscall(unix.SYS_WRITEV, uintptr(descriptor), uintptr(unsafe.Pointer(&vectors)), uintptr(len(vectors)))
 	return errno
 }
 
@@ -187,5 +155,5 @@ func (r *Request) releaseBuffers() {
 	if r.outputBuffer != nil {
 		transferBuffers.Put(r.outputBuffer)
 	}
-	r.InHeader, r.message, r.Data, r.inputBuffer, r.outputBuffer = nil, nil, nil, nil, nil
+	r.InHeader, r.message, r.Data, r.inputBuffer, r.outputBuffer, r.State = nil, nil, nil, nil, nil, nil
 }

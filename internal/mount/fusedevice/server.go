@@ -1,14 +1,13 @@
 package fusedevice
 
 import (
-	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 	"unsafe"
 
@@ -19,306 +18,246 @@ import (
 )
 
 const (
-	// MaxBlockedRequests bounds the requests that wait at one time.
-	MaxBlockedRequests = 4096
-	// InterruptDelay is how long a request goes on after a signal to its caller.
-	// Programs do not expect EINTR from a disk, and most signals, such as SIGCHLD
-	// and the Go runtime's SIGURG, are not meant to end the call.
-	InterruptDelay = time.Second
-	maxIdleWorkers = 256
-	maxReaders     = 16
 	// backlogLength is the number of requests in a row, read without waiting,
 	// that adds a reader. A close and the next open arrive together.
-	backlogLength = 3
-	// spinTime is how long a reader looks for the next request before it sleeps,
-	// if no request is blocked. Waking a thread takes about as long, and a caller
-	// that has just been answered usually calls again (journal/mount-speed.md).
-	spinTime = 100 * time.Microsecond
+	backlogLength, maxReaders = 3, 16
+	// spinTime is how long the poller looks for the next request before it sleeps.
+	// Waking a thread takes about as long, and a caller that has just been
+	// answered usually calls again (journal/mount-speed.md). The other readers
+	// look for extraSpinTime.
+	spinTime, extraSpinTime = 100 * time.Microsecond, 30 * time.Microsecond
+	maxIdleWorkers          = 256
+	// minSpinProcessors leaves processors for the callers and the network.
+	minSpinProcessors = 3
 )
 
 // Handler answers a request. It runs on the goroutine that reads the device
 // until it calls Request.GetContext.
 type Handler func(*Request) unix.Errno
 
-// blockedCall is the cancellation state of a request that may wait.
-type blockedCall struct {
-	ctx           context.Context
-	cancel        context.CancelCauseFunc
-	timer         *time.Timer
-	interrupted   chan struct{}
-	isInterrupted bool
-	// deadline is the clock time of the timeout.
-	deadline time.Duration
-}
-
-// hasUsedTimeout allows for a handler that gives up shortly before the deadline.
-func (c *blockedCall) hasUsedTimeout(now time.Duration) bool { return now > c.deadline-handoverTime }
-
-// readerRole is the duty to read the device.
-type readerRole struct {
+// reader is the duty to read the device, which passes between goroutines.
+type reader struct {
 	buffer *transferBuffer
 	// isPoller marks the one reader that waits for requests. The others join it
 	// during a backlog, and leave when the queue is empty.
-	isPoller bool
+	isPoller     bool
+	backlogCount int
+	// meanWait is a moving average of the time that the queue stays empty.
+	meanWait time.Duration
 }
 
-// Server serves one device.
+// Server serves one device. It does not use the runtime's poller, which every
+// request would wake even while a reader is running.
 type Server struct {
-	device     *os.File
-	connection syscall.RawConn
-	handler    Handler
-	timeout    time.Duration
-	// roles passes a role to an idle worker.
-	roles           chan readerRole
-	stopped         chan struct{}
-	idleWorkerCount atomic.Int32
-	// extraReaderCount counts the readers other than the poller.
-	extraReaderCount, blockedCount atomic.Int32
-	maxExtraReaders                int32
-	workers                        sync.WaitGroup
-	requestCount                   atomic.Uint64
-	readError                      error
-	queues                         queueEstimator
+	// stopEvent becomes readable at Stop.
+	device, stopEvent int
+	handler           Handler
+	timeout           time.Duration
+	// readers passes a reader to an idle worker.
+	readers          chan *reader
+	stopped          chan struct{}
+	isStopping       atomic.Bool
+	idleWorkerCount  atomic.Int32
+	extraReaderCount atomic.Int32
+	processorCount   int
+	// tasks counts the workers and the suspended requests.
+	tasks        sync.WaitGroup
+	requestCount atomic.Uint64
+	readError    error
+	queues       queueEstimator
 
+	// mutex also guards the closing of stopEvent.
 	mutex        sync.Mutex
-	blockedCalls map[uint64]*blockedCall
+	waitingCalls map[uint64]*waitingCall
 }
 
 // NewServer takes ownership of an initialized device. timeout bounds each request.
-func NewServer(device *os.File, timeout time.Duration, handler Handler) (*Server, error) {
+func NewServer(device *os.File, timeout time.Duration, handler Handler) (s *Server, err error) {
 	defer device.Close()
-	// The runtime polls only a file that is non-blocking when it is created.
-	descriptor, err := unix.FcntlInt(device.Fd(), unix.F_DUPFD_CLOEXEC, 0)
-	if err == nil {
-		err = unix.SetNonblock(descriptor, true)
+	s = &Server{
+		handler: handler, timeout: timeout, processorCount: runtime.GOMAXPROCS(0),
+		readers: make(chan *reader), stopped: make(chan struct{}), waitingCalls: make(map[uint64]*waitingCall),
+	}
+	if s.device, err = unix.FcntlInt(device.Fd(), unix.F_DUPFD_CLOEXEC, 0); err != nil {
+		return nil, fmt.Errorf("duplicate %s: %w", devicePath, err)
+	}
+	if err = unix.SetNonblock(s.device, true); err == nil {
+		s.stopEvent, err = unix.Eventfd(0, unix.EFD_CLOEXEC)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("prepare %s: %w", devicePath, err)
+		return nil, errors.Join(fmt.Errorf("prepare %s: %w", devicePath, err), unix.Close(s.device))
 	}
-	s := &Server{
-		device: os.NewFile(uintptr(descriptor), devicePath), handler: handler, timeout: timeout,
-		maxExtraReaders: int32(min(runtime.GOMAXPROCS(0), maxReaders) - 1),
-		roles:           make(chan readerRole), stopped: make(chan struct{}), blockedCalls: make(map[uint64]*blockedCall),
-	}
-	s.connection, err = s.device.SyscallConn()
-	return s, err
+	return s, nil
 }
 
 // Serve returns after the connection has ended or Stop has been called, and all
 // requests have been answered.
 func (s *Server) Serve() error {
-	s.assignRole(readerRole{new(transferBuffer), true})
-	s.workers.Wait()
-	return errors.Join(s.readError, s.device.Close())
+	s.assignReader(&reader{buffer: new(transferBuffer), isPoller: true})
+	s.tasks.Wait()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isStopping.Store(true)
+	return errors.Join(s.readError, unix.Close(s.device), unix.Close(s.stopEvent))
 }
 
 // Stop makes Serve return.
-func (s *Server) Stop() { _ = s.device.SetReadDeadline(time.Unix(1, 0)) }
+func (s *Server) Stop() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isStopping.Swap(true) {
+		_, _ = unix.Write(s.stopEvent, binary.NativeEndian.AppendUint64(nil, 1))
+	}
+}
 
 // GetRequestCount returns the number of requests so far.
 func (s *Server) GetRequestCount() uint64 { return s.requestCount.Load() }
 
-func (s *Server) assignRole(role readerRole) {
+func (s *Server) assignReader(assigned *reader) {
 	select {
-	case s.roles <- role:
+	case s.readers <- assigned:
 	default:
-		s.workers.Go(func() { s.runWorker(role) })
+		s.tasks.Go(func() { s.runWorker(assigned) })
 	}
 }
 
 // addReader starts another reader, which answers in parallel: most of the time of
 // a reply goes into waking the caller.
 func (s *Server) addReader() {
-	if s.extraReaderCount.Add(1) > s.maxExtraReaders {
+	if int(s.extraReaderCount.Add(1)) >= min(s.processorCount, maxReaders) {
 		s.extraReaderCount.Add(-1)
 		return
 	}
-	s.assignRole(readerRole{buffer: transferBuffers.Get().(*transferBuffer)})
+	s.assignReader(&reader{buffer: transferBuffers.Get().(*transferBuffer)})
 }
 
-// leaveRole makes the request's goroutine stop reading.
-func (s *Server) leaveRole(request *Request) {
-	role := request.role
-	if request.role = (readerRole{}); role.isPoller {
-		s.assignRole(role)
+// releaseReader ends the reading of the request's goroutine.
+func (s *Server) releaseReader(request *Request) {
+	released := request.reader
+	if request.reader = nil; released.isPoller {
+		s.assignReader(released)
 		return
 	}
-	transferBuffers.Put(role.buffer)
+	transferBuffers.Put(released.buffer)
 	s.extraReaderCount.Add(-1)
 }
 
-func (s *Server) runWorker(role readerRole) {
-	request := &Request{server: s, role: role, output: make([]byte, outputHeaderSize, 256)}
-	request.tryRead, request.sendReply = request.readMessage, func(descriptor uintptr) { _ = request.writeReply(descriptor, request.errno) }
-	request.readOnce = func(descriptor uintptr) { request.readMessage(descriptor) }
-	for ; request.role.buffer != nil; request.role = s.waitForRole() {
-		request.backlogCount, request.wasAnsweredInline = 0, false
-		for request.role.buffer != nil {
-			if s.receiveRequest(request) {
-				s.answerRequest(request)
-			}
+func (s *Server) runWorker(first *reader) {
+	request := newRequest(s)
+	for request.reader = first; request.reader != nil; request.reader = s.waitForReader() {
+		for request.reader != nil && s.receiveRequest(request) {
+			s.requestCount.Add(1)
+			s.answerRequest(request)
 		}
 	}
 }
 
-// readMessage reports whether the read has a result other than an empty queue.
-func (r *Request) readMessage(descriptor uintptr) bool {
-	var spinStart time.Time
-	for {
-		r.length, _, r.errno = unix.RawSyscall(unix.SYS_READ, descriptor, uintptr(unsafe.Pointer(r.role.buffer)), inputBufferSize)
-		if r.errno != unix.EAGAIN {
-			return true
+// waitForReader returns nil if the worker is to exit.
+func (s *Server) waitForReader() (assigned *reader) {
+	defer s.idleWorkerCount.Add(-1)
+	if s.idleWorkerCount.Add(1) <= maxIdleWorkers {
+		select {
+		case assigned = <-s.readers:
+		case <-s.stopped:
 		}
-		if r.backlogCount = 0; !r.wasAnsweredInline || r.server.blockedCount.Load() > 0 || r.server.maxExtraReaders < 2 {
-			return false
-		}
-		if spinStart.IsZero() {
-			spinStart = time.Now()
-		}
-		r.wasAnsweredInline = time.Since(spinStart) < spinTime
 	}
+	return assigned
 }
 
-// receiveRequest returns false if there is no request, and then may end the role.
-func (s *Server) receiveRequest(request *Request) bool {
-	var err error
-	if request.role.isPoller {
-		err = s.connection.Read(request.tryRead)
-	} else {
-		err = s.connection.Control(request.readOnce)
-	}
+// getSpinTime is zero unless the next request is likely to arrive within it.
+func (s *Server) getSpinTime(current *reader) time.Duration {
 	switch {
-	case err == nil && request.errno == 0:
-		if request.backlogCount++; request.backlogCount > backlogLength {
-			request.backlogCount = 0
+	case s.processorCount < minSpinProcessors || current.meanWait > spinTime:
+		return 0
+	case current.isPoller:
+		return spinTime
+	}
+	return extraSpinTime
+}
+
+// readMessage returns EAGAIN to a reader that is no longer needed, and ENODEV
+// after the end of the connection or Stop.
+func (s *Server) readMessage(current *reader) (int, unix.Errno) {
+	for emptyAt := time.Duration(0); !s.isStopping.Load(); {
+		length, _, errno := unix.RawSyscall(unix.SYS_READ, uintptr(s.device), uintptr(unsafe.Pointer(current.buffer)), inputBufferSize)
+		switch {
+		case errno == unix.EINTR || errno == unix.ENOENT:
+		case errno != unix.EAGAIN:
+			if emptyAt != 0 {
+				current.meanWait += (min(clock.Now()-emptyAt, 4*spinTime) - current.meanWait) / 16
+			}
+			return int(length), errno
+		case emptyAt == 0 && s.getSpinTime(current) > 0:
+			emptyAt, current.backlogCount = clock.Now(), 0
+		case emptyAt != 0 && clock.Now()-emptyAt < s.getSpinTime(current):
+		case !current.isPoller:
+			return 0, errno
+		default:
+			if current.backlogCount = 0; emptyAt == 0 {
+				emptyAt = clock.Now()
+			}
+			descriptors := [2]unix.PollFd{{Fd: int32(s.device), Events: unix.POLLIN}, {Fd: int32(s.stopEvent), Events: unix.POLLIN}}
+			_, _ = unix.Ppoll(descriptors[:], nil, nil)
+		}
+	}
+	return 0, unix.ENODEV
+}
+
+// receiveRequest returns false after it has ended the goroutine's reading.
+func (s *Server) receiveRequest(request *Request) bool {
+	current := request.reader
+	length, errno := s.readMessage(current)
+	switch {
+	case errno == 0:
+		if current.backlogCount++; current.backlogCount > backlogLength {
+			current.backlogCount = 0
 			s.addReader()
 		}
-		request.takeMessage(int(request.length))
+		request.takeMessage(length)
 		return true
-	case err == nil && (request.errno == unix.EINTR || request.errno == unix.ENOENT):
-	case !request.role.isPoller:
-		s.leaveRole(request)
+	case !current.isPoller:
+		s.releaseReader(request)
 	default:
-		if request.role = (readerRole{}); err == nil && request.errno != unix.ENODEV {
-			s.readError = fmt.Errorf("read %s: %w", devicePath, request.errno)
+		if request.reader = nil; errno != unix.ENODEV {
+			s.readError = fmt.Errorf("read %s: %w", devicePath, errno)
 		}
 		close(s.stopped)
-		s.abortBlockedCalls()
+		s.abortWaitingCalls()
 	}
 	return false
-}
-
-func (s *Server) answerRequest(request *Request) {
-	s.requestCount.Add(1)
-	switch request.Opcode {
-	case OpInterrupt:
-		if !s.interruptCall(GetInput[fuse.InterruptIn](request).Unique) {
-			// Another reader has the request, and the kernel repeats the interrupt.
-			request.errno = unix.EAGAIN
-			_ = s.connection.Control(request.sendReply)
-		}
-	case OpForget, OpBatchForget:
-		_ = s.handler(request)
-	default:
-		request.errno = s.handler(request)
-		s.queues.recordReply(request, clock.Now())
-		// A reply fails only if the connection has ended, which the next read reports.
-		_ = s.connection.Control(request.sendReply)
-	}
-	request.wasAnsweredInline = request.blocked == nil
-	s.finishRequest(request)
-	if !request.role.isPoller && request.role.buffer != nil && s.isStopped() {
-		s.leaveRole(request)
-	}
-}
-
-func (s *Server) isStopped() bool {
-	select {
-	case <-s.stopped:
-		return true
-	default:
-		return false
-	}
 }
 
 // takeMessage moves the message out of the read buffer.
 func (r *Request) takeMessage(length int) {
 	if length <= maxSmallTransferSize {
-		r.messageCopy = append(r.messageCopy[:0], r.role.buffer[:length]...)
-		r.message = r.messageCopy
-	} else {
-		r.inputBuffer, r.role.buffer = r.role.buffer, transferBuffers.Get().(*transferBuffer)
-		r.message = r.inputBuffer[:length]
-	}
-	r.InHeader, r.output = GetInput[fuse.InHeader](r), r.output[:outputHeaderSize]
-	if r.inputBuffer != nil {
-		r.GetContext()
-	}
-}
-
-// waitForRole returns no role if the worker is to exit.
-func (s *Server) waitForRole() (role readerRole) {
-	defer s.idleWorkerCount.Add(-1)
-	if s.idleWorkerCount.Add(1) <= maxIdleWorkers {
-		select {
-		case role = <-s.roles:
-		case <-s.stopped:
-		}
-	}
-	return role
-}
-
-func (s *Server) blockRequest(request *Request) {
-	now := clock.Now()
-	call := &blockedCall{interrupted: make(chan struct{}), deadline: now + s.timeout}
-	call.ctx, call.cancel = context.WithCancelCause(context.Background())
-	call.timer = time.AfterFunc(s.timeout, func() { call.cancel(unix.ETIMEDOUT) })
-	request.blocked = call
-	s.mutex.Lock()
-	s.blockedCalls[request.Unique] = call
-	s.mutex.Unlock()
-	errno := s.queues.checkWait(request, now, s.timeout)
-	if s.blockedCount.Add(1) > MaxBlockedRequests {
-		errno = unix.EBUSY
-	}
-	if errno != 0 {
-		call.cancel(errno)
+		r.copyMessage(r.reader.buffer[:length])
 		return
 	}
-	if s.leaveRole(request); s.isStopped() {
-		call.cancel(unix.ENOTCONN)
-	}
+	r.inputBuffer, r.reader.buffer = r.reader.buffer, transferBuffers.Get().(*transferBuffer)
+	r.setMessage(r.inputBuffer[:length])
+	r.GetContext()
 }
 
-func (s *Server) finishRequest(request *Request) {
-	if call := request.blocked; call != nil {
-		call.timer.Stop()
-		call.cancel(nil)
-		s.mutex.Lock()
-		delete(s.blockedCalls, request.Unique)
-		s.mutex.Unlock()
-		s.blockedCount.Add(-1)
-		request.blocked = nil
+// answerRequest returns false if the handler has suspended the request.
+func (s *Server) answerRequest(request *Request) bool {
+	switch request.Opcode {
+	case OpInterrupt:
+		if !s.interruptCall(GetInput[fuse.InterruptIn](request).Unique) {
+			// Another reader has the request, and the kernel repeats the interrupt.
+			_ = request.writeReply(s.device, unix.EAGAIN)
+		}
+	case OpForget, OpBatchForget:
+		_ = s.handler(request)
+	default:
+		errno := s.handler(request)
+		if errno == Suspended {
+			return false
+		}
+		s.queues.recordReply(request, errno, clock.Now())
+		// A reply fails only if the connection has ended, which the next read reports.
+		_ = request.writeReply(s.device, errno)
 	}
+	s.finishCall(request)
 	request.releaseBuffers()
-}
-
-func (s *Server) interruptCall(unique uint64) (isFound bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	call := s.blockedCalls[unique]
-	if call != nil && !call.isInterrupted {
-		call.isInterrupted = true
-		close(call.interrupted)
-		time.AfterFunc(InterruptDelay, func() { call.cancel(unix.EINTR) })
-	}
-	return call != nil
-}
-
-func (s *Server) abortBlockedCalls() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, call := range s.blockedCalls {
-		call.cancel(unix.ENOTCONN)
-	}
+	return true
 }

@@ -1,0 +1,154 @@
+package mount
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/clock"
+)
+
+// The kernel locks a directory during the lookup of an uncached name, so the
+// latency of a lookup bounds the directory's throughput. A lookup therefore
+// blocks no goroutine: one that lacks a result is suspended, and runs again on
+// the goroutine that receives it. See journal/mount-speed.md.
+const (
+	// refreshLead is the remaining validity at which a result that lookups use is
+	// read again. It covers a round trip to a node.
+	refreshLead = 1200 * time.Microsecond
+	// A refresh of a file pays off only if further lookups are likely. Every path
+	// needs its directories, so one lookup is enough for those.
+	minFileLookupCount, minDirectoryLookupCount = 3, 1
+)
+
+// missError names the keys that a suspendable request needs.
+type missError struct{ keys []string }
+
+func (*missError) Error() string { return "the request needs a read" }
+
+// suspension is the State of a request that returns a missError instead of blocking.
+type suspension struct {
+	// startedAt is a clock time inside the caller's system call.
+	startedAt time.Duration
+	// results were current at some time after startedAt.
+	results []*snapshot
+	pending *file
+}
+
+// keepPendingFile returns the pending file that any run of a lookup has found. It
+// may commit after the lookup's read.
+func keepPendingFile(r *request, pending *file) *file {
+	state, isSuspendable := r.State.(*suspension)
+	if !isSuspendable || state == notSuspended && pending == nil {
+		return pending
+	} else if state == notSuspended {
+		state = &suspension{startedAt: clock.Now()}
+		r.State = state
+	}
+	state.pending = cmp.Or(pending, state.pending)
+	return state.pending
+}
+
+// notSuspended is the State of a suspendable request before its first miss.
+var notSuspended = new(suspension)
+
+// flight is a read in progress. Requests that need the same last key share it.
+type flight struct {
+	sentAt   time.Duration
+	requests []*request
+}
+
+// flightTable is bounded by the client's windows.
+type flightTable struct {
+	mutex   sync.Mutex
+	flights map[string]*flight
+}
+
+// getFresh returns the latest result for key, which may be nil, and whether it may answer r.
+func (v *volume) getFresh(r *request, key string) (*snapshot, bool) {
+	if state, isSuspendable := r.State.(*suspension); isSuspendable {
+		for _, result := range state.results {
+			if result.Key == key {
+				return result, true
+			}
+		}
+	}
+	recent := v.getRecent(key)
+	return recent, recent.isFresh()
+}
+
+// shouldRefresh counts a lookup that s has answered. It returns true once, shortly
+// before the validity of a hot result ends. So an idle mount sends nothing.
+func (s *snapshot) shouldRefresh(minLookupCount int32) bool {
+	if s.isRefreshing.Load() || s.lookupCount.Add(1) < minLookupCount {
+		return false
+	}
+	remaining := s.ValidUntil - clock.Now()
+	return remaining > 0 && remaining < refreshLead && s.isRefreshing.CompareAndSwap(false, true)
+}
+
+// startFlight reads keys, and then resumes suspended unless that is nil.
+func (v *volume) startFlight(suspended *request, keys ...string) {
+	lastKey, started := keys[len(keys)-1], &flight{sentAt: clock.Now()}
+	recents, reads := v.newPrefetches(keys)
+	// Without a validity, a request that arrives during a flight cannot use its result (H14).
+	isShared := recents[len(keys)-1] != nil && recents[len(keys)-1].ValidUntil != 0
+	v.flights.mutex.Lock()
+	joined := started
+	if other := v.flights.flights[lastKey]; isShared && other != nil {
+		joined = other
+	} else if isShared {
+		v.flights.flights[lastKey] = started
+	}
+	if suspended != nil {
+		joined.requests = append(joined.requests, suspended)
+	}
+	v.flights.mutex.Unlock()
+	if joined != started {
+		return
+	}
+	finish := func(objects []client.Object, _ error) {
+		results := v.rememberAll(keys, objects, recents)
+		if isShared {
+			v.flights.mutex.Lock()
+			delete(v.flights.flights, lastKey)
+			v.flights.mutex.Unlock()
+		}
+		for _, waiting := range started.requests {
+			started.resume(waiting, results)
+		}
+	}
+	if v.readCount.Add(1); !v.client.TryReadMany(reads, finish) {
+		finish(nil, nil)
+	}
+}
+
+// resume runs a request again. Without results it blocks, and so gets the client's
+// retries and errors.
+func (f *flight) resume(suspended *request, results []*snapshot) {
+	if len(results) == 0 {
+		suspended.ResumeBlocking()
+		return
+	}
+	state := suspended.State.(*suspension)
+	for _, result := range results {
+		if state.startedAt <= f.sentAt || state.startedAt < result.ValidUntil {
+			state.results = slices.Insert(state.results, 0, result)
+		}
+	}
+	suspended.Resume()
+}
+
+// suspend reads the keys that r has missed, and then runs it again.
+func (v *volume) suspend(r *request, miss *missError) {
+	suspended := r.Suspend()
+	if suspended == nil {
+		return
+	}
+	if suspended.State == notSuspended {
+		suspended.State = &suspension{startedAt: clock.Now()}
+	}
+	v.startFlight(suspended, miss.keys...)
+}
