@@ -102,10 +102,12 @@ func (fs *fileSystem) setLock(r *request) error {
 	}
 	requested.holder = &lockHolder{handle: h, processID: input.Lk.Pid, groupID: getProcessGroup(r.Pid)}
 	isBlocking := r.Opcode == fusedevice.OpSetLockWait
+	call := newQueuedCall(fs.volume, fileID)
+	defer call.finish()
 	for start := clock.Now(); ; {
 		var blocking *obstacle
 		err := m.withLockedFile(r, fileID, func(f *lockedFile) (err error) {
-			if blocking, err = m.tryLock(r, f, requested); blocking != nil && isBlocking && requested.isFlock {
+			if blocking, err = m.tryLock(r, f, call, &requested); blocking != nil && isBlocking && requested.isFlock {
 				// As on a local disk, two conversions of shared locks do not deadlock.
 				m.removeLocks(r, f, unlock)
 			}
@@ -117,6 +119,9 @@ func (fs *fileSystem) setLock(r *request) error {
 		elapsed := clock.Now() - start
 		if !isBlocking && (blocking.lock != nil && elapsed >= getReleaseDelay(blocking.lock) || elapsed > fs.volume.timeout) {
 			return unix.EAGAIN
+		}
+		if blocking.changed == nil && (isBlocking || blocking.lock == nil) {
+			call.enqueue(r, requested)
 		}
 		if err := waitForObstacle(r, blocking, isBlocking); err != nil {
 			return err
@@ -139,6 +144,8 @@ func (fs *fileSystem) getLock(r *request) error {
 	input, m := fusedevice.GetInput[fuse.LkIn](r), fs.volume.locks
 	_, fileID, err := fs.prepareLockCall(r, input)
 	requested := getLockRange(input)
+	call := newQueuedCall(fs.volume, fileID)
+	defer call.finish()
 	for err == nil {
 		var blocking *obstacle
 		err = m.withLockedFile(r, fileID, func(f *lockedFile) (err error) {
@@ -149,10 +156,12 @@ func (fs *fileSystem) getLock(r *request) error {
 				}
 				requested.sessionID = f.session.id
 			}
-			blocking, _, _, err = m.findObstacle(r, f, &requested)
+			blocking, _, _, err = m.findObstacle(r, f, call, &requested)
 			return err
 		})
 		if err == nil && blocking != nil && blocking.lock == nil {
+			// An entry keeps the other mount from renewing its delegation.
+			call.enqueue(r, requested)
 			err = waitForObstacle(r, blocking, false)
 		} else if err == nil {
 			fusedevice.AddOutput[fuse.LkOut](r).Lk = describeObstacle(blocking)

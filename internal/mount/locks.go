@@ -58,6 +58,9 @@ type lockedFile struct {
 	// The times are clock times.
 	delegatedAt, changedAt, contendedAt time.Duration
 	isMaintained                        bool
+	// A free lock has been kept for the waiter with yieldedTicket since yieldedAt.
+	yieldedTicket uint64
+	yieldedAt     time.Duration
 }
 
 // lockManager implements cluster-wide flock and fcntl locks with one table
@@ -239,13 +242,23 @@ func (f *lockedFile) getLiveLocks(locks []lockRange) []lockRange {
 	return slices.DeleteFunc(slices.Clone(locks), func(held lockRange) bool { return held.sessionID != f.session.id })
 }
 
-// readTable returns the locks of the other sessions.
-func (m *lockManager) readTable(w waiter, f *lockedFile) (table lockTable, version client.Version, err error) {
-	result, err := m.volume.client.Get(w.GetContext(), f.key)
-	if errors.Is(err, client.ErrNotFound) {
-		return table, 0, nil
-	} else if err == nil {
-		err = codec.Decode(result.Data, &table)
+// readTable returns the locks of the other sessions. It also reads the queue of
+// call, unless that is nil.
+func (m *lockManager) readTable(w waiter, f *lockedFile, call *queuedCall) (table lockTable, version client.Version, err error) {
+	reads := []client.ReadRequest{{Key: f.key, Length: client.ToEnd}}
+	if call != nil {
+		reads = append(reads, client.ReadRequest{Key: call.key, Length: queueSlotCount * queueSlotSize})
+	}
+	results, err := m.volume.client.ReadMany(w.GetContext(), reads...)
+	if err != nil {
+		return table, 0, err
+	} else if results[0].Exists() {
+		err = codec.Decode(results[0].Data, &table)
+	}
+	if call != nil {
+		if call.waiters = decodeLockQueue(results[1].Data); len(call.waiters) > 0 {
+			f.contendedAt = clock.Now()
+		}
 	}
 	if f.session != nil {
 		table.removeSession(f.session.id)
@@ -253,7 +266,7 @@ func (m *lockManager) readTable(w waiter, f *lockedFile) (table lockTable, versi
 	if table.delegateID != 0 || len(table.locks) > 0 {
 		f.contendedAt = clock.Now()
 	}
-	return table, result.Version, err
+	return table, results[0].Version, err
 }
 
 // writeTable returns client.ErrConflict if the table no longer has version.
@@ -279,7 +292,7 @@ func (m *lockManager) writeTable(w waiter, f *lockedFile, table *lockTable, vers
 func (m *lockManager) publishLocks(w waiter, f *lockedFile) error {
 	f.isDelegated = false
 	for f.isInTable && !f.isPublished && !f.session.isLost.Load() {
-		table, version, err := m.readTable(w, f)
+		table, version, err := m.readTable(w, f, nil)
 		if err != nil {
 			return err
 		}
@@ -305,7 +318,7 @@ type obstacle struct {
 
 // findObstacle returns nil if requested is compatible with every live lock. It
 // returns the other sessions' table unless f is delegated.
-func (m *lockManager) findObstacle(w waiter, f *lockedFile, requested *lockRange) (*obstacle, *lockTable, client.Version, error) {
+func (m *lockManager) findObstacle(w waiter, f *lockedFile, call *queuedCall, requested *lockRange) (*obstacle, *lockTable, client.Version, error) {
 	if f.session != nil && !f.session.isLost.Load() {
 		if held := findConflict(f.getLiveLocks(f.locks), requested); held != nil || f.isDelegated {
 			if held == nil {
@@ -314,7 +327,7 @@ func (m *lockManager) findObstacle(w waiter, f *lockedFile, requested *lockRange
 			return &obstacle{held, f.changed}, nil, 0, nil
 		}
 	}
-	table, version, err := m.readTable(w, f)
+	table, version, err := m.readTable(w, f, call)
 	for err == nil {
 		held, sessionID := findConflict(table.locks, requested), table.delegateID
 		if held != nil {
@@ -335,7 +348,7 @@ func (m *lockManager) findObstacle(w waiter, f *lockedFile, requested *lockRange
 }
 
 // tryLock grants requested or returns its obstacle.
-func (m *lockManager) tryLock(w waiter, f *lockedFile, requested lockRange) (*obstacle, error) {
+func (m *lockManager) tryLock(w waiter, f *lockedFile, call *queuedCall, requested *lockRange) (*obstacle, error) {
 	for {
 		s, err := m.getSession(w)
 		if err != nil {
@@ -345,11 +358,14 @@ func (m *lockManager) tryLock(w waiter, f *lockedFile, requested lockRange) (*ob
 			f.session, f.isInTable, f.isDelegated = s, false, false
 		}
 		requested.sessionID = s.id
-		blocking, table, version, err := m.findObstacle(w, f, &requested)
+		blocking, table, version, err := m.findObstacle(w, f, call, requested)
 		if blocking != nil || err != nil {
 			return blocking, err
 		}
-		locks := addRange(f.locks, requested)
+		if table != nil && call.mustYield(f, append(f.getLiveLocks(f.locks), table.locks...), requested) {
+			return &obstacle{}, nil
+		}
+		locks := addRange(f.locks, *requested)
 		if len(locks) > maxLocksPerFile {
 			return nil, unix.ENOLCK
 		}

@@ -6,11 +6,15 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/internal/codec/codectest"
 )
 
@@ -72,6 +76,47 @@ func TestLockedIncrementsFromTwoSites(t *testing.T) {
 	}
 	group.Wait()
 	b.expectContent("counter", "60\n")
+}
+
+func TestSitesTakeTurnsAtContendedLock(t *testing.T) {
+	const grantCount = 90
+	mounts := startSiteMounts(t, 3)
+	first := mounts[0].open("f", unix.O_RDWR|unix.O_CREAT)
+	check(t, flock(first, unix.LOCK_EX))
+	var totalCount atomic.Int32
+	var counts [3]int
+	var group sync.WaitGroup
+	for site, m := range mounts {
+		opened := m.open("f", unix.O_RDWR)
+		group.Go(func() {
+			for ; totalCount.Add(1) <= grantCount; counts[site]++ {
+				err := errors.Join(flock(opened, unix.LOCK_EX), getError(opened.WriteAt([]byte("x"), 0)), opened.Sync(), flock(opened, unix.LOCK_UN))
+				if err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	time.Sleep(2 * delegationTime)
+	check(t, first.Close())
+	if group.Wait(); slices.Min(counts[:]) < grantCount/5 {
+		t.Errorf("the sites got %v of %d grants, expected at least a fifth each", counts, grantCount)
+	}
+}
+
+func TestDeadWaiterDoesNotBlockLock(t *testing.T) {
+	a, b, store := startMounts(t)
+	holder := a.open("f", unix.O_RDWR|unix.O_CREAT)
+	check(t, flock(holder, unix.LOCK_EX))
+	waiter := b.newShell("flock f true")
+	check(t, waiter.Start())
+	queueKey := new(volume).getLockQueueKey(must(store.Stat(t.Context(), a.prefix+"f")).FileID)
+	waitUntil(t, "the waiter is in the queue", func() bool { return getError(store.Stat(t.Context(), queueKey)) == nil })
+	check(t, b.process.Kill())
+	_ = waiter.Wait()
+	time.Sleep(2 * delegationTime)
+	check(t, errors.Join(flock(holder, unix.LOCK_UN), flock(holder, unix.LOCK_EX|unix.LOCK_NB)))
+	waitUntil(t, "the queue is deleted", func() bool { return errors.Is(getError(store.Stat(t.Context(), queueKey)), client.ErrNotFound) })
 }
 
 func TestPausedHolderLosesLockAndItsWritesAreRefused(t *testing.T) {
@@ -148,3 +193,16 @@ func FuzzLockTable(f *testing.F) {
 func FuzzMoveRecord(f *testing.F) { codectest.FuzzMessage(f, moveRecord{"a/", "b/"}) }
 
 func FuzzJournalRecord(f *testing.F) { codectest.FuzzMessage(f, journalRecord{2, 1, "a/"}) }
+
+func FuzzLockWaiter(f *testing.F) {
+	codectest.FuzzMessage(f, lockWaiter{ticket: 1, requested: lockRange{sessionID: 2, end: math.MaxInt64}})
+}
+
+func FuzzLockQueue(f *testing.F) {
+	f.Add(append([]byte{queueSlotSize - 1, lockQueueFormatVersion}, make([]byte, 2*queueSlotSize)...))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if count := len(decodeLockQueue(data)); count > len(data)/queueSlotSize {
+			t.Errorf("decoded %d waiters from %d bytes", count, len(data))
+		}
+	})
+}
