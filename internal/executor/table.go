@@ -133,7 +133,8 @@ func (t *table) evictEntries() bool {
 
 // addRevision appends a write that is not older than any other of its key.
 func (t *table) addRevision(n *entry, written revision) {
-	n.revisions = append(n.revisions, written)
+	// The reads of the write itself do not count as use, or a bulk load would displace hot keys.
+	n.revisions, n.isReferenced = append(n.revisions, written), false
 	t.historySize += int64(written.record.GetMemorySize())
 	if !n.isModified {
 		n.isModified, t.modified = true, append(t.modified, n)

@@ -130,6 +130,10 @@ func (v Value) Splice(offset int64, replacement Value) Value {
 	if len(replacement) == 0 {
 		return v
 	}
+	// Destaging usually replaces a whole value, and its record then needs no spare extents.
+	if offset == 0 && len(replacement) == 1 && replacement[0].Length >= v.GetSize() {
+		return replacement
+	}
 	result := v.appendResized(make(Value, 0, len(v)+len(replacement)+1), offset)
 	result = append(result, replacement...)
 	return v.appendSlice(result, offset+replacement.GetSize(), MaxObjectSize).mergeInlineRuns()

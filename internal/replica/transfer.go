@@ -71,7 +71,10 @@ func (r *Replica) manageTransfer(h *host) {
 			return
 		}
 		// The copies of a split spread over the sources in the nearest site.
-		site := r.getSite(sources[0].id)
+		site := r.getSite(r.config.Self)
+		if !slices.ContainsFunc(sources, func(p *peer) bool { return r.getSite(p.id) == site }) {
+			site = r.getSite(sources[0].id)
+		}
 		sources = slices.DeleteFunc(sources, func(p *peer) bool { return r.getSite(p.id) != site })
 		chosen := sources[r.config.Random.IntN(len(sources))]
 		h.transfer = &transfer{
