@@ -102,3 +102,15 @@ func TestH18DetachedExecutorEndsBindings(t *testing.T) {
 	s.renewLease()
 	s.requireFresh("after a write that the grantor did not execute", false)
 }
+
+// A member that has rejoined may get its lease before the writes that it missed.
+func TestH18RejoinedGrantorEndsBindings(t *testing.T) {
+	t.Parallel()
+	s := startLeaseScenario(t)
+	// A pause that is long enough for an eviction, and leaves the executors attached.
+	s.pauseNodes([]*node{s.grantor}, 1800*time.Millisecond)
+	s.runFor(2 * time.Second)
+	s.waitUntilHealed()
+	s.renewLease()
+	s.requireFresh("after the grantor has rejoined the roster", false)
+}
