@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -56,12 +55,6 @@ type endpoint struct {
 	// localPartitions is that of the node's last HelloReply.
 	localPartitions atomic.Pointer[[]bool]
 	health
-}
-
-// getScore ranks the node for rendezvous hashing. All clients agree on it.
-func (e *endpoint) getScore(keyHash uint64) uint64 {
-	high, low := bits.Mul64(keyHash^e.addressHash, 0x9e3779b97f4a7c15)
-	return (high ^ low) * 0xd6e8feb86659fd93
 }
 
 func (e *endpoint) runsExecutor(key string) bool {
@@ -199,10 +192,7 @@ func (p *pool) chooseEndpoint(key string, tried []*endpoint, mayLeaveSite bool) 
 		hash = xxh3.HashString(key)
 	}
 	for _, e := range endpoints {
-		score := e.getScore(hash) >> 1
-		if key != "" && e.runsExecutor(key) {
-			score |= 1 << 63
-		}
+		score := cluster.ScoreForKey(hash, e.addressHash, key != "" && e.runsExecutor(key))
 		if score >= bestScore && !slices.Contains(tried, e) {
 			best, bestScore = e, score
 		}
@@ -229,7 +219,7 @@ func (p *pool) chooseTurnEndpoint(key string) (best *endpoint) {
 		if len(current) == 0 || e.Site != current[0].Site || !e.isHealthy() {
 			continue
 		}
-		if score := e.getScore(keyHash); score >= bestScore {
+		if score := cluster.ScoreForKey(keyHash, e.addressHash, false); score >= bestScore {
 			best, bestScore = e, score
 		}
 	}

@@ -30,7 +30,7 @@ func (s *Storage) WriteBlock(_ context.Context, data []byte, deadline object.Tim
 }
 
 // Read implements objectserver.Storage.
-func (s *Storage) Read(_ context.Context, value object.Value, offset, length int64) ([]byte, object.Tier, error) {
+func (s *Storage) Read(_ context.Context, _ string, value object.Value, offset, length int64) ([]byte, object.Tier, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	value, tier := value.Slice(offset, length), object.TierMemory
@@ -68,7 +68,7 @@ func (s *Storage) DestageKey(ctx context.Context, key string) error {
 	if err != nil || record == nil || record.Size == 0 {
 		return err
 	}
-	data, _, err := s.Read(ctx, record.Value, 0, record.Size)
+	data, _, err := s.Read(ctx, key, record.Value, 0, record.Size)
 	if err != nil {
 		return err
 	}

@@ -56,6 +56,7 @@ type Cache struct {
 	admissions [roleCount]*blockstore.Admission
 	bulkSlots  chan struct{}
 	heat       heatTable
+	keyRanking atomic.Pointer[keyRanking]
 	prefetcher prefetcher
 
 	segmentReadCounts                           [object.TierCount]atomic.Int64

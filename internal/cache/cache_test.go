@@ -132,3 +132,7 @@ func TestSlowDiskIsBypassed(t *testing.T) {
 		t.Errorf("%d reads waited for the slow disk, expected %d", hitCount, slowReadCount)
 	}
 }
+
+func FuzzInspectRequest(f *testing.F) {
+	codectest.FuzzMessage(f, inspectRequest{"key", object.Value{{Length: 1}}})
+}

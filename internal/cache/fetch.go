@@ -104,13 +104,14 @@ func (c *Cache) fetchFromHome(ctx context.Context, key segmentKey, as role) (res
 	var failed []cluster.NodeID
 	isEligible := func(node *cluster.Node) bool { return !slices.Contains(failed, node.ID) && c.canBeHome(node) }
 	for _, suspectedTimeout := range suspectedTimeouts {
-		home := blockstore.SelectNode(m, site, key.getHomeHash(), isEligible)
+		home := c.selectHome(m, site, key, isEligible)
 		if home == nil || home.ID == c.config.Self {
 			return c.fillSegment(ctx, key, roleHome)
 		}
 		result, err = c.askNode(ctx, home.ID, fetchRequest{key: key, role: roleHome, acceptsRedirect: as == roleReader}, suspectedTimeout)
 		if errors.Is(err, errRedirected) {
-			result, err = c.fetchFromRelay(ctx, key, blockstore.RankNodes(m, site, key.getHomeHash(), isEligible))
+			isRelay := func(node *cluster.Node) bool { return node != home && isEligible(node) }
+			result, err = c.fetchFromRelay(ctx, key, blockstore.RankNodes(m, site, key.getRankingHash(), isRelay))
 			if errors.Is(err, object.ErrUnavailable) {
 				result, err = c.askNode(ctx, home.ID, fetchRequest{key: key, role: roleHome}, suspectedTimeout)
 			}
@@ -132,14 +133,14 @@ func (c *Cache) fetchFromHome(ctx context.Context, key segmentKey, as role) (res
 	return fill{}, err
 }
 
-// fetchFromRelay asks one of the nodes that follow the home in ranking. With √n
+// fetchFromRelay asks one of the first nodes of ranking, which lacks the home. With √n
 // relays for n nodes, neither the home nor a relay sends more than about √n copies.
 func (c *Cache) fetchFromRelay(ctx context.Context, key segmentKey, ranking []*cluster.Node) (fill, error) {
-	relayCount := int(math.Sqrt(float64(len(ranking))))
+	relayCount := int(math.Sqrt(float64(len(ranking)+1)))
 	if relayCount < 2 {
 		return fill{}, object.ErrUnavailable
 	}
-	relays := ranking[1 : 1+relayCount]
+	relays := ranking[:relayCount]
 	if slices.ContainsFunc(relays, func(node *cluster.Node) bool { return node.ID == c.config.Self }) {
 		return c.fillSegment(ctx, key, roleRelay)
 	}
@@ -195,7 +196,7 @@ func (c *Cache) fetchFromDurableTier(ctx context.Context, key segmentKey, as rol
 func (c *Cache) fetchFromRemoteHome(ctx context.Context, key segmentKey) (fill, error) {
 	m := c.config.Cluster.GetMap()
 	for _, site := range c.peers.RankRemoteSites(c.getSite(m)) {
-		if home := blockstore.SelectNode(m, site, key.getHomeHash(), c.canBeHome); home != nil {
+		if home := c.selectHome(m, site, key, c.canBeHome); home != nil {
 			return c.askNode(ctx, home.ID, fetchRequest{key: key, role: roleRemoteHome}, 0)
 		}
 	}

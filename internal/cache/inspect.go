@@ -29,12 +29,24 @@ func (r *Residency) Code(c *codec.Coder) {
 	codec.Int(c, &r.HomeBytes)
 }
 
-// Inspect asks node how much of value it caches, without affecting eviction.
-func (c *Cache) Inspect(ctx context.Context, node cluster.NodeID, value object.Value) (Residency, error) {
-	var stored object.Value
+// inspectRequest holds the stored extents of an object.
+type inspectRequest struct {
+	// key is empty unless it selects the home.
+	key   string
+	value object.Value
+}
+
+func (r *inspectRequest) Code(c *codec.Coder) {
+	codec.String(c, &r.key)
+	r.value.Code(c)
+}
+
+// Inspect asks node how much of value, the content of key, it caches, without affecting eviction.
+func (c *Cache) Inspect(ctx context.Context, node cluster.NodeID, key string, value object.Value) (Residency, error) {
+	stored := inspectRequest{key: getHomeKey(key, value)}
 	for _, extent := range value {
 		if extent.IsStored() {
-			stored = append(stored, extent)
+			stored.value = append(stored.value, extent)
 		}
 	}
 	var residency Residency
@@ -49,15 +61,15 @@ func (c *Cache) Inspect(ctx context.Context, node cluster.NodeID, value object.V
 }
 
 func (c *Cache) handleInspect(request *transport.Request) {
-	var value object.Value
-	if !blockstore.DecodeRequest(request, &value) {
+	var stored inspectRequest
+	if !blockstore.DecodeRequest(request, &stored) {
 		return
 	}
 	c.admissions[roleReader].Submit(blockstore.PriorityBackground, request, func() {
 		m := c.config.Cluster.GetMap()
 		var residency Residency
-		length, err := clampRange(value, 0, object.MaxObjectSize)
-		for next := range iteratePieces(value, 0, length) {
+		length, err := clampRange(stored.value, 0, object.MaxObjectSize)
+		for next := range iteratePieces(stored.key, stored.value, 0, length) {
 			if !next.isStored() {
 				continue
 			}
@@ -67,7 +79,7 @@ func (c *Cache) handleInspect(request *transport.Request) {
 			if c.disk.contains(next.key.Range) {
 				residency.DiskBytes += int64(next.length)
 			}
-			if home := blockstore.SelectNode(m, c.getSite(m), next.key.getHomeHash(), c.canBeHome); home != nil && home.ID == c.config.Self {
+			if home := c.selectHome(m, c.getSite(m), next.key, c.canBeHome); home != nil && home.ID == c.config.Self {
 				residency.HomeBytes += int64(next.length)
 			}
 		}

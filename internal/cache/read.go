@@ -31,8 +31,9 @@ const (
 )
 
 // Read returns the part of [offset, offset+length) that lies inside value, and
-// the farthest tier that supplied any of it. The result must not be modified.
-func (c *Cache) Read(ctx context.Context, value object.Value, offset, length int64) ([]byte, object.Tier, error) {
+// the farthest tier that supplied any of it. The result must not be modified. key
+// names the object whose content is value, or is empty.
+func (c *Cache) Read(ctx context.Context, key string, value object.Value, offset, length int64) ([]byte, object.Tier, error) {
 	length, err := clampRange(value, offset, length)
 	if err != nil {
 		return nil, 0, err
@@ -43,7 +44,7 @@ func (c *Cache) Read(ctx context.Context, value object.Value, offset, length int
 	c.prefetchAfter(value, offset, length)
 	var result []byte
 	var stored []piece
-	for next := range iteratePieces(value, offset, length) {
+	for next := range iteratePieces(getHomeKey(key, value), value, offset, length) {
 		if int64(next.length) == length {
 			return c.readPiece(ctx, next)
 		}
@@ -134,7 +135,7 @@ func (c *Cache) TryRead(value object.Value, offset, length int64) ([]byte, bool)
 	// The sources are collected first, so that a miss allocates no result.
 	var buffer [4]piece
 	pieces, storedCount := buffer[:0], int64(0)
-	for next := range iteratePieces(value, offset, length) {
+	for next := range iteratePieces("", value, offset, length) {
 		if next.isStored() {
 			content, found := c.memory.get(next.key)
 			if !found {
@@ -207,7 +208,7 @@ func (c *Cache) prefetchAfter(value object.Value, offset, length int64) {
 		return
 	}
 	var missing []piece
-	for next := range iteratePieces(value, offset+length, window) {
+	for next := range iteratePieces("", value, offset+length, window) {
 		if next.isStored() && !c.memory.contains(next.key) && !c.flights[roleReader].contains(next.key.Range) {
 			missing = append(missing, next)
 		}

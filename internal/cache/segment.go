@@ -19,17 +19,8 @@ type segmentKey struct {
 	// isBulk marks a part of a long extent. It selects the home, the eviction policy
 	// and the connection, and never affects the bytes.
 	isBulk bool
-}
-
-// getHomeHash returns the hash by which nodes are ranked as homes. The home of a
-// bulk segment is the node with the site's replica, which saves a stream one of its
-// two hops. Small segments stay apart from it, so that one failure leaves the site
-// either the cached or the durable copy.
-func (k segmentKey) getHomeHash() uint64 {
-	if k.isBulk {
-		return blockstore.GetGroupHash(k.Block)
-	}
-	return k.GetHash()
+	// objectKey, if set, names the small object that is being read. It selects only the home.
+	objectKey string
 }
 
 func (k segmentKey) getPriority() blockstore.Priority {
@@ -92,8 +83,8 @@ func clampRange(value object.Value, offset, length int64) (int64, error) {
 }
 
 // iteratePieces yields the pieces of a range that clampRange returned. Holes
-// yield nothing.
-func iteratePieces(value object.Value, offset, length int64) iter.Seq[piece] {
+// yield nothing. key is a result of getHomeKey.
+func iteratePieces(key string, value object.Value, offset, length int64) iter.Seq[piece] {
 	return func(yield func(piece) bool) {
 		var position int64
 		for index := 0; position < length; {
@@ -108,6 +99,7 @@ func iteratePieces(value object.Value, offset, length int64) iter.Seq[piece] {
 				next.inline, next.skip = extent.Data, int(offset)
 			} else if extent.IsStored() {
 				next.key = getSegmentKey(extent, offset)
+				next.key.objectKey = key
 				next.skip = int(extent.Offset+offset) - int(next.key.Offset)
 				next.length = min(next.length, int(next.key.Length)-next.skip)
 			}
@@ -127,5 +119,5 @@ func getSegmentKey(extent *object.Extent, offset int64) segmentKey {
 		aligned := (extent.Offset + offset) / SegmentSize * SegmentSize
 		start, end = max(start, aligned), min(end, aligned+SegmentSize)
 	}
-	return segmentKey{blockstore.Range{Block: extent.Block, Offset: uint32(start), Length: uint32(end - start)}, isBulk}
+	return segmentKey{Range: blockstore.Range{Block: extent.Block, Offset: uint32(start), Length: uint32(end - start)}, isBulk: isBulk}
 }

@@ -26,6 +26,7 @@ func (r *fetchRequest) Code(c *codec.Coder) {
 	codec.Bool(c, &r.key.isBulk)
 	codec.Uint(c, &r.role)
 	codec.Bool(c, &r.acceptsRedirect)
+	codec.String(c, &r.key.objectKey)
 	if r.role >= roleCount || r.key.isSpan() && r.key.Length != spanSize {
 		c.Fail("role or segment length is out of range")
 	}

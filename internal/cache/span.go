@@ -21,7 +21,7 @@ func (k segmentKey) countSegments() int64 { return max(1, int64(k.Length/Segment
 func (k segmentKey) iterateSegments() iter.Seq2[uint32, segmentKey] {
 	return func(yield func(uint32, segmentKey) bool) {
 		for offset := uint32(0); offset < k.Length; offset += SegmentSize {
-			if !yield(offset, segmentKey{blockstore.Range{Block: k.Block, Offset: k.Offset + offset, Length: SegmentSize}, true}) {
+			if !yield(offset, segmentKey{Range: blockstore.Range{Block: k.Block, Offset: k.Offset + offset, Length: SegmentSize}, isBulk: true}) {
 				return
 			}
 		}
@@ -41,7 +41,7 @@ func (c *Cache) mergeSpans(pieces []piece) []piece {
 		next := pieces[0]
 		isMerged := len(pieces) >= count && next.key.Offset%spanSize == 0
 		for index := 0; isMerged && index < count; index++ {
-			expected := segmentKey{blockstore.Range{Block: next.key.Block, Offset: next.key.Offset + uint32(index*SegmentSize), Length: SegmentSize}, true}
+			expected := segmentKey{Range: blockstore.Range{Block: next.key.Block, Offset: next.key.Offset + uint32(index*SegmentSize), Length: SegmentSize}, isBulk: true}
 			part := &pieces[index]
 			isMerged = part.key == expected && part.length == SegmentSize && part.position == next.position+index*SegmentSize && !c.hasSegment(expected)
 		}

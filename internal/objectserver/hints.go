@@ -111,7 +111,7 @@ func (s *Server) getHints(ctx context.Context, need neededBytes, isWhole bool) (
 				continue
 			}
 			stored := object.Value{extent}
-			data, _, err := s.readRange(ctx, record.Value, offset-extent.Length, extent.Length)
+			data, _, err := s.readRange(ctx, need.key, record.Value, offset-extent.Length, extent.Length)
 			if errors.Is(err, object.ErrExpired) {
 				continue // The record is outdated, and the submission will be stale or need no hint.
 			} else if err != nil {

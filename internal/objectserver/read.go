@@ -274,7 +274,7 @@ func (s *Server) fillResult(ctx context.Context, call *readCall, index int, reco
 		result.Data, _ = s.config.Storage.TryRead(record.Value, read.Offset, length)
 		return nil
 	}
-	data, tier, err := s.readRange(ctx, record.Value, read.Offset, length)
+	data, tier, err := s.readRange(ctx, read.Key, record.Value, read.Offset, length)
 	result.Data, result.Tier = data, max(result.Tier, tier)
 	return err
 }

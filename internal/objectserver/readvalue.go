@@ -11,7 +11,8 @@ import (
 )
 
 // readRange reads a range that lies inside value and is at most MaxReadSize long.
-func (s *Server) readRange(ctx context.Context, value object.Value, offset, length int64) ([]byte, object.Tier, error) {
+// key names the object that value is the whole content of, or is empty.
+func (s *Server) readRange(ctx context.Context, key string, value object.Value, offset, length int64) ([]byte, object.Tier, error) {
 	if length == 0 {
 		return nil, object.TierMemory, nil
 	}
@@ -21,7 +22,7 @@ func (s *Server) readRange(ctx context.Context, value object.Value, offset, leng
 		}
 		defer s.replyBuffers.Release(length)
 	}
-	return s.config.Storage.Read(ctx, value, offset, length)
+	return s.config.Storage.Read(ctx, key, value, offset, length)
 }
 
 func (s *Server) readValue(ctx context.Context, _ *transport.Request, segments *clientwire.Value) (codec.Message, error) {
@@ -48,7 +49,7 @@ func (s *Server) readValue(ctx context.Context, _ *transport.Request, segments *
 			value[0].Offset, value[0].Length = value[0].Offset-offset, value[0].Length+offset
 		}
 	}
-	data, tier, err := s.readRange(ctx, value, offset, size)
+	data, tier, err := s.readRange(ctx, "", value, offset, size)
 	if err != nil {
 		return nil, err
 	}

@@ -209,18 +209,8 @@ func (s *Server) handleHello(request *transport.Request) {
 // getLocalPartitions returns clientwire.HelloReply.LocalPartitions. Where most of
 // a site's nodes run no executor, it is nil, so that they share the site's load.
 func getLocalPartitions(clusterMap *cluster.Map, id cluster.NodeID) []bool {
-	self, majority := clusterMap.GetNode(id), 0
-	if self == nil || !self.Metadata || !clusterMap.IsActive(id) {
-		return nil
-	}
-	for index := range clusterMap.Nodes {
-		if node := &clusterMap.Nodes[index]; node.Site == self.Site && node.Metadata {
-			majority++
-		} else if node.Site == self.Site {
-			majority--
-		}
-	}
-	if majority < 0 {
+	self := clusterMap.GetNode(id)
+	if self == nil || !self.Metadata || !clusterMap.IsActive(id) || !clusterMap.PrefersExecutors(self.Site) {
 		return nil
 	}
 	isLocal := make([]bool, len(clusterMap.Partitions))

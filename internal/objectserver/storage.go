@@ -10,7 +10,7 @@ import (
 // Storage is the part of a node's storage.Store that serves clients.
 type Storage interface {
 	WriteBlock(ctx context.Context, data []byte, deadline object.Timestamp) (object.Extent, error)
-	Read(ctx context.Context, value object.Value, offset, length int64) ([]byte, object.Tier, error)
+	Read(ctx context.Context, key string, value object.Value, offset, length int64) ([]byte, object.Tier, error)
 	TryRead(value object.Value, offset, length int64) ([]byte, bool)
 	Locate(ctx context.Context, key string, value object.Value) (storage.Locations, error)
 	NoteGrowth(key string, inlineBytes int)

@@ -71,7 +71,7 @@ func BenchmarkRead(b *testing.B) {
 				time.Sleep(time.Second) // The disk cache writes its last batch.
 				b.ReportAllocs()
 				for index := 0; b.Loop(); index++ {
-					if _, actual, err := reader.Read(b.Context(), objects[index%len(objects)].value, 0, int64(length)); err != nil || actual != tier {
+					if _, actual, err := reader.Read(b.Context(), "", objects[index%len(objects)].value, 0, int64(length)); err != nil || actual != tier {
 						b.Fatalf("Read came from %v with error %v, expected %v", actual, err, tier)
 					}
 				}

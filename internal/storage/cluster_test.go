@@ -284,7 +284,7 @@ func (c *testCluster) writeBlocks(node *testNode, count, length int) (blocks []t
 // checkRead reads all of block. It may be called from any goroutine.
 func (c *testCluster) checkRead(node *testNode, block testBlock) object.Tier {
 	c.t.Helper()
-	data, tier, err := node.Read(c.t.Context(), block.value, 0, int64(len(block.data)))
+	data, tier, err := node.Read(c.t.Context(), "", block.value, 0, int64(len(block.data)))
 	if err != nil || !bytes.Equal(data, block.data) {
 		c.t.Errorf("Read(node %d) = %d bytes, error %v; expected the %d bytes written", node.id, len(data), err, len(block.data))
 	}

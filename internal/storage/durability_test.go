@@ -284,7 +284,7 @@ func TestReadErrors(t *testing.T) {
 	absent := object.Value{{Length: 10, Block: object.BlockID{Deadline: 1, Random: 2}}}
 	expectError := func(name string, node *testNode, value object.Value, offset int64, expected error) {
 		t.Helper()
-		_, _, err := node.Read(t.Context(), value, offset, object.MaxObjectSize)
+		_, _, err := node.Read(t.Context(), "", value, offset, object.MaxObjectSize)
 		for _, sentinel := range object.SentinelErrors {
 			if errors.Is(err, sentinel) != errors.Is(expected, sentinel) {
 				t.Errorf("%s: Read = %v, expected only %v", name, err, expected)

@@ -93,7 +93,7 @@ func (s *Store) Locate(ctx context.Context, key string, value object.Value) (Loc
 		result := results[node.ID]
 		isHeld, err := s.blocks.CheckBlocks(ctx, node.ID, blocks, blockstore.CheckOptions{})
 		if err == nil {
-			result.Residency, err = s.cache.Inspect(ctx, node.ID, value)
+			result.Residency, err = s.cache.Inspect(ctx, node.ID, key, value)
 		}
 		result.IsUnreachable = err != nil
 		for index := range isHeld {

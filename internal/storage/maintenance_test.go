@@ -182,7 +182,7 @@ func TestH23CopiedExtentsCannotCommitAfterCompaction(t *testing.T) {
 	source := c.getRecord("key00000")
 	c.collectAfterDeadlines()
 	c.collectAfterDeadlines()
-	if _, _, err := c.nodes[0].Read(t.Context(), source.Value, 0, source.Size); !errors.Is(err, object.ErrExpired) {
+	if _, _, err := c.nodes[0].Read(t.Context(), "", source.Value, 0, source.Size); !errors.Is(err, object.ErrExpired) {
 		t.Fatalf("Read of the compacted block = %v, expected ErrExpired", err)
 	}
 	if version := c.getRecord("key00000").Version; version != source.Version {

@@ -155,9 +155,10 @@ func (s *Store) WriteBlock(ctx context.Context, data []byte, deadline object.Tim
 // farthest tier that supplied any of it. Pass a record's whole value: cache units
 // follow its extents, and the bytes after the range may be prefetched. The result
 // must not be modified. ErrExpired means that a block of value was collected; a
-// newer record of the same version refers to the same bytes elsewhere.
-func (s *Store) Read(ctx context.Context, value object.Value, offset, length int64) ([]byte, object.Tier, error) {
-	return s.cache.Read(ctx, value, offset, length)
+// newer record of the same version refers to the same bytes elsewhere. key names the
+// record, which decides where a small object is cached, or is empty.
+func (s *Store) Read(ctx context.Context, key string, value object.Value, offset, length int64) ([]byte, object.Tier, error) {
+	return s.cache.Read(ctx, key, value, offset, length)
 }
 
 // TryRead is Read from memory alone. It never blocks.

@@ -37,7 +37,7 @@ func (c *testCluster) restartKeepingUnsyncedFiles(node *testNode) {
 func (c *testCluster) waitUntilOnDisk(node *testNode, block testBlock) {
 	c.t.Helper()
 	c.waitUntil("the disk cache has the bytes", func() bool {
-		residency, err := node.cache.Inspect(c.t.Context(), node.id, block.value)
+		residency, err := node.cache.Inspect(c.t.Context(), node.id, "", block.value)
 		return err == nil && residency.DiskBytes == int64(len(block.data))
 	})
 }
@@ -102,7 +102,7 @@ func TestReadsAreEqualWithAnyCacheSize(t *testing.T) {
 		for range 400 {
 			node, offset, length := c.nodes[random.IntN(9)], random.IntN(len(expected)+10), random.IntN(1<<random.IntN(20))
 			part := expected[min(offset, len(expected)):min(offset+length, len(expected))]
-			if data, _, err := node.Read(t.Context(), value, int64(offset), int64(length)); err != nil || !bytes.Equal(data, part) {
+			if data, _, err := node.Read(t.Context(), "", value, int64(offset), int64(length)); err != nil || !bytes.Equal(data, part) {
 				t.Fatalf("limits %v: Read(offset %d, length %d) = %d bytes, %v; expected %d other bytes", limits, offset, length, len(data), err, len(part))
 			}
 			if data, found := node.TryRead(value, int64(offset), int64(length)); found && !bytes.Equal(data, part) {
@@ -237,7 +237,7 @@ func TestOverloadedDurableTierRejectsExplicitly(t *testing.T) {
 	var readers sync.WaitGroup
 	for _, small := range objects {
 		readers.Go(func() {
-			if data, _, err := c.nodes[0].Read(t.Context(), small.value, 0, 1000); errors.Is(err, object.ErrOverloaded) {
+			if data, _, err := c.nodes[0].Read(t.Context(), "", small.value, 0, 1000); errors.Is(err, object.ErrOverloaded) {
 				rejectedCount.Add(1)
 			} else if err != nil || !bytes.Equal(data, small.data) {
 				t.Errorf("Read = %d bytes, %v; expected the object or ErrOverloaded", len(data), err)
@@ -283,7 +283,7 @@ func TestCancelledReaderDoesNotFailThoseSharingItsFetch(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var first, second sync.WaitGroup
 	first.Go(func() {
-		if _, _, err := c.nodes[0].Read(ctx, block.value, 0, 5000); !errors.Is(err, context.Canceled) {
+		if _, _, err := c.nodes[0].Read(ctx, "", block.value, 0, 5000); !errors.Is(err, context.Canceled) {
 			t.Errorf("cancelled Read = %v, expected context.Canceled", err)
 		}
 	})
@@ -306,7 +306,7 @@ func (c *testCluster) writeLargeObject(blockCount int) (large testBlock) {
 func (c *testCluster) checkPage(node *testNode, block testBlock, offset int) {
 	const length = 4096
 	c.t.Helper()
-	if data, _, err := node.Read(c.t.Context(), block.value, int64(offset), int64(length)); err != nil || !bytes.Equal(data, block.data[offset:offset+length]) {
+	if data, _, err := node.Read(c.t.Context(), "", block.value, int64(offset), int64(length)); err != nil || !bytes.Equal(data, block.data[offset:offset+length]) {
 		c.t.Fatalf("Read(offset %d, length %d) = %d bytes, %v; expected the bytes written", offset, length, len(data), err)
 	}
 }
@@ -368,7 +368,7 @@ func TestLocateNamesEveryHolder(t *testing.T) {
 	stopped := c.getSiteNodes(2)[slices.IndexFunc(c.getSiteNodes(2), func(node *testNode) bool { return !slices.Contains(holders, node) })]
 	c.crash(stopped)
 	c.setState(cluster.NodeDown, stopped)
-	locations, err := c.nodes[0].Locate(t.Context(), "key", append(block.value, object.NewInlineValue([]byte("abc"))...))
+	locations, err := c.nodes[0].Locate(t.Context(), "", append(block.value, object.NewInlineValue([]byte("abc"))...))
 	if err != nil || locations.InlineBytes != 3 || locations.StoredBytes != 5000 || locations.BlockCount != 1 || len(locations.BindingHolders) != 1 {
 		t.Fatalf("Locate = %+v, %v", locations, err)
 	}
@@ -393,7 +393,7 @@ func TestLongReadsShareOneDurableReadPerSpanAndCacheItsSegments(t *testing.T) {
 	if count := c.countServedReads(); count > (6+16)*3/2 {
 		t.Errorf("4 nodes caused %d durable reads, expected at most 1.5 for each of 6 spans and 16 segments", count)
 	}
-	if _, tier, err := site[0].Read(t.Context(), large.value, 1<<20+70000, 100); err != nil || tier > object.TierNeighbor {
+	if _, tier, err := site[0].Read(t.Context(), "", large.value, 1<<20+70000, 100); err != nil || tier > object.TierNeighbor {
 		t.Errorf("a short read inside a span came from tier %v with error %v, expected a cache", tier, err)
 	}
 }

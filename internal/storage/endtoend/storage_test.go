@@ -264,3 +264,20 @@ func TestAppendedFileOutgrowsTheInlineLimit(t *testing.T) {
 		t.Errorf("Get = %d bytes, %v; expected the %d bytes appended", len(result.Data), err, len(expected))
 	}
 }
+
+func TestClientsSendSmallObjectsToTheirHomes(t *testing.T) {
+	t.Parallel()
+	c, objects := startCluster(t, getSmallBudgetOptions()), dataset{prefix: "objects/", count: 300, length: 4000}
+	store := c.connect(0)
+	objects.write(t, store)
+	c.waitUntilDestaged(store)
+	objects.verify(t, store, 1, client.TierDurable)
+	// With unrelated homes, two thirds of the objects would be in the memory of two nodes.
+	if cachedBytes := c.sumCounter(0, "memory_cache_bytes"); cachedBytes > float64(objects.count*objects.length)*1.3 {
+		t.Errorf("the site caches %v bytes, expected about one copy of the %d bytes read", cachedBytes, objects.count*objects.length)
+	}
+	objects.verify(t, c.connect(0, "s0n0"), 1, client.TierDurable)
+	if count := c.sumCounter(0, "durable_fetches_total"); count > float64(objects.count)*1.3 {
+		t.Errorf("reads through another node raised the durable fetches to %v, expected about %d", count, objects.count)
+	}
+}
