@@ -75,11 +75,14 @@ func (p *Planner) planLayout(state *State, layout [][]cluster.NodeID, site int) 
 		}
 		isSettled = false
 	}
+	// Each node receives at most one moving executor at a time.
 	for partition := 0; isSettled && partition < len(layout); partition++ {
 		kept, _ := splitReplicas(state, layout[partition], site)
-		if target := findTarget(partition); target != 0 && state.IsActive(target) && loads[slices.MaxFunc(kept, compareLoads)]-loads[target] >= 2 {
+		source := slices.MaxFunc(kept, compareLoads)
+		if target := findTarget(partition); target != 0 && state.IsActive(target) && loads[source]-loads[target] >= 2 {
 			addExecutor(partition, target)
-			return
+			loads[source]--
+			candidates = slices.DeleteFunc(candidates, func(node cluster.NodeID) bool { return node == target })
 		}
 	}
 }

@@ -72,3 +72,17 @@ func TestAddedNodesSplitPartitions(t *testing.T) {
 	f.advanceTime(2 * replaceAfter)
 	f.requireEqual("IsSplitting after failures", f.state.IsSplitting(), false)
 }
+
+func TestExecutorsMoveToSeveralNodesAtOnce(t *testing.T) {
+	f := newFixture(t)
+	f.stopped = []cluster.NodeID{13, 14, 15}
+	f.addMetadataNodes(3, 0)
+	f.stopped = nil
+	executorCount, highestCount := len(slices.Concat(f.state.Partitions...)), 0
+	for range 30 {
+		f.advanceTime(100 * time.Millisecond)
+		highestCount = max(highestCount, len(slices.Concat(f.state.Partitions...)))
+	}
+	f.requireEqual("most moves at a time", highestCount-executorCount, 3)
+	f.requireQuiescent()
+}
