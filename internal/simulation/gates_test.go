@@ -62,48 +62,68 @@ func TestGatedReadsOutliveEachVoter(t *testing.T) {
 	}
 }
 
-// measureTail returns percentiles of the commit latency while each node pauses
-// twice a second for a Pareto time: minimum 1 ms, alpha 1.5, at most 500 ms.
-func (s scenario) measureTail(duration time.Duration) (p50, p99 time.Duration) {
+// measureTail returns sorted commit latencies while each node pauses twice a second
+// for a Pareto time: minimum 1 ms, alpha 1.5, at most 500 ms. unaffected omits the
+// commits that met a voter's pause of over 10 ms, which gates do not hide.
+func (s scenario) measureTail(duration time.Duration) (all, unaffected []time.Duration) {
 	load := s.startWriteLoad(s.nodes, 2*time.Millisecond)
 	s.runFor(time.Second)
 	load.transactions = nil
+	var voterPauses [][2]time.Duration
 	for _, n := range s.nodes {
 		s.repeatUntil(s.now+duration, func() time.Duration {
-			s.pauseNodes([]*node{n}, time.Duration(min(math.Pow(1-s.random.Float64(), -1/1.5), 500)*float64(time.Millisecond)))
+			pause := time.Duration(min(math.Pow(1-s.random.Float64(), -1/1.5), 500) * float64(time.Millisecond))
+			if pause > 10*time.Millisecond && slices.Contains(s.getNewestMap().Voters, n.ID) {
+				voterPauses = append(voterPauses, [2]time.Duration{s.now, s.now + pause})
+			}
+			s.pauseNodes([]*node{n}, pause)
 			return time.Duration(s.random.ExpFloat64() * float64(500*time.Millisecond))
 		})
 	}
 	s.runFor(duration)
 	load.isStopped = true
 	s.runFor(time.Second)
-	var latencies []time.Duration
 	for _, t := range load.transactions {
-		if latencies = append(latencies, time.Hour); t.outcome != nil {
-			latencies[len(latencies)-1] = t.operation.Return - t.operation.Call
+		s.require(t.outcome != nil, "the write at %v has no outcome, error: %v", t.operation.Call, t.lastError)
+		all = append(all, t.operation.Return-t.operation.Call)
+		if !slices.ContainsFunc(voterPauses, func(pause [2]time.Duration) bool { return pause[0] < t.operation.Return && t.operation.Call < pause[1] }) {
+			unaffected = append(unaffected, all[len(all)-1])
 		}
 	}
-	slices.Sort(latencies)
-	return latencies[len(latencies)/2], latencies[len(latencies)*99/100]
+	return slices.Sorted(slices.Values(all)), slices.Sorted(slices.Values(unaffected))
 }
 
-// With -seeds the test also runs without gates, for comparison.
+func getPercentile(sorted []time.Duration, percent int) time.Duration {
+	return sorted[len(sorted)*percent/100].Round(time.Millisecond)
+}
+
+// One long pause of a voter is over 1% of a short run, so the p99 of all commits is
+// checked only with -seeds, which runs for longer and also without gates.
 func TestCommitTailWith45Nodes(t *testing.T) {
+	const maxLatency = 100 * time.Millisecond
+	isLong, duration := *seedsFlag != "", 10*time.Second
+	if isLong {
+		duration = time.Minute
+	}
 	for _, usesGates := range []bool{true, false} {
-		duration := 60 * time.Second
-		if *seedsFlag == "" {
-			if duration = 10 * time.Second; !usesGates {
-				continue
-			}
+		if !usesGates && !isLong {
+			continue
 		}
 		t.Run(fmt.Sprint("gates=", usesGates), func(t *testing.T) {
 			runScenario(t, 1, 15, func(config *replica.Config) {
 				useGates(config)
 				config.UsesGates = usesGates
 			}, func(s scenario) {
-				p50, p99 := s.measureTail(duration)
-				s.t.Logf("commit p50 %v, p99 %v", p50.Round(time.Millisecond), p99.Round(time.Millisecond))
-				s.require(!usesGates || p99 < 100*time.Millisecond, "commit p99 is %v, expected less than 100ms", p99)
+				if !isLong {
+					s.schedule(5*time.Second, func() { s.pauseNodes(s.getSiteNodes(1)[7:8], 400*time.Millisecond) })
+				}
+				all, unaffected := s.measureTail(duration)
+				s.t.Logf("commit p50 %v, p99 %v; without voters' pauses p99 %v", getPercentile(all, 50), getPercentile(all, 99), getPercentile(unaffected, 99))
+				if usesGates {
+					s.require(10*len(unaffected) > 8*len(all), "only %d of %d commits met no voter's pause", len(unaffected), len(all))
+					s.require(getPercentile(unaffected, 99) < maxLatency, "p99 without voters' pauses is %v, expected under %v", getPercentile(unaffected, 99), maxLatency)
+					s.require(!isLong || getPercentile(all, 99) < maxLatency, "p99 is %v, expected under %v", getPercentile(all, 99), maxLatency)
+				}
 			})
 		})
 	}
