@@ -63,3 +63,7 @@ of the sleep.
 | Overwritten, `O_DIRECT` and `O_DSYNC` | 593 / 658 | 727 / 839 |
 
 The log now reuses its segment files. Direct I/O gains nothing more and would need aligned frames.
+
+Calling the runtime's `entersyscallblock` around the sync, through `go:linkname`, stops the monitor thread from polling
+during it. Cluster CPU fell from 27.8, 27.1, 27.0 s to 24.0, 24.2, 22.7 s at 600 operations/s, and did not move at 30,000
+(38.8, 41.2, 41.5 against 39.8, 41.6, 42.6). That is not worth a dependency on the runtime's internals, and was dropped.

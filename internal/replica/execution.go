@@ -45,6 +45,7 @@ func (r *Replica) finishRun(h *host, e *executor.Executor, output executor.Outpu
 		r.failExecutor(h, err)
 		return
 	}
+	h.pull.runCount++
 	r.feedExecutors()
 	// A further run gets its own thread, so that the caller's is not kept indefinitely.
 	if h.isRunning = output.HasMore || e.HasInput(); h.isRunning {

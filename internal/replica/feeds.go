@@ -29,6 +29,8 @@ type streamState struct {
 	subscription uint64
 	// slots is what the subscription asks for.
 	slots cluster.SlotSet
+	// isSuspect makes the subscription start at the committed entry instead of the last.
+	isSuspect bool
 	// hasRestarted says that a gap restarted the subscription since the last heartbeat.
 	hasRestarted bool
 	// releasedIndex is the last entry that subscribers are due.
@@ -138,6 +140,9 @@ func (r *Replica) handleStatus(p *peer, received *status) {
 		progress := &received.Streams[index]
 		p.receipts.Record(p.disk.Incarnation, index, progress.Receipt)
 		r.feeds[index].Commit(progress.Commit)
+		if progress.RelayedIndex != previous.Streams[index].RelayedIndex {
+			p.relayedAt[index] = r.now
+		}
 		if progress.Notice != previous.Streams[index].Notice && progress.Notice.Index > r.feeds[index].GetKnownCommit().Index {
 			r.countNotices(index)
 		}

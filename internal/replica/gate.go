@@ -26,6 +26,9 @@ type gateHolder struct {
 	mustAsk      bool
 	avoided      cluster.NodeID
 	avoidedUntil time.Duration
+	// stretch is added to the lease. It doubles when a gate answers too late, so
+	// that a loaded cluster keeps its reads, and halves each second from stretchedAt.
+	stretch, stretchedAt time.Duration
 }
 
 // gateRequest asks the receiver for a gate's lease, unless Duration is zero.
@@ -42,7 +45,7 @@ func (s *status) getReceipts() (receipts roster.Positions) {
 }
 
 func (r *Replica) getGateDuration() time.Duration {
-	duration := gateIntervalCount*r.schedule.interval + 4*r.parent.roundTrip + r.controller.tolerance
+	duration := gateIntervalCount*r.schedule.interval + 4*r.parent.roundTrip + r.controller.tolerance + r.gateHolder.stretch
 	if !r.isActive() {
 		return max(duration, idleGateDuration)
 	}
@@ -90,19 +93,21 @@ func (r *Replica) renewGateLease() {
 		holder.askedAt = 0
 		return
 	}
+	if r.now-holder.stretchedAt >= time.Second {
+		holder.stretch, holder.stretchedAt = holder.stretch/2, r.now
+	}
 	duration := r.getGateDuration()
 	if renewAt := r.lease.gateExpiry - duration*2/5; r.now < renewAt {
 		r.requestTickAt(renewAt)
 		return
 	}
-	// Once the lease is lost the cause may be this process's own lag, which a new
-	// subscription at each timeout would only add to.
 	timeout := duration / 5
-	if r.now > r.lease.gateExpiry+duration {
-		timeout = max(timeout, avoidanceDuration/4)
-	}
 	if holder.askedAt != 0 && r.now >= holder.askedAt+timeout {
-		holder.avoided, holder.avoidedUntil, holder.askedAt = r.parent.id, r.now+avoidanceDuration, 0
+		// A gate that sends anything is alive, and another would be no faster.
+		if r.parent.heardAt < holder.askedAt || r.now > r.lease.gateExpiry+avoidanceDuration && r.now >= holder.avoidedUntil {
+			holder.avoided, holder.avoidedUntil = r.parent.id, r.now+avoidanceDuration
+		}
+		holder.stretch, holder.stretchedAt, holder.askedAt = min(max(2*holder.stretch, r.schedule.interval), idleGateDuration), r.now, 0
 		if r.chooseParent(); r.parent == nil {
 			return
 		}

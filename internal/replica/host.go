@@ -234,6 +234,10 @@ func (r *Replica) manageHosts() {
 			r.openExecutor(h)
 		}
 	}
+	// Subscribers that are slightly behind still need the batches to be filtered.
+	if slices.ContainsFunc(r.peers, func(p *peer) bool { return p.subscribers[0].Number != 0 && p.subscribers[0].Slots != cluster.AllSlots }) {
+		enqueued = min(enqueued, r.highest.Add(-time.Second/4))
+	}
 	maps.DeleteFunc(r.decoded, func(_ wal.Position, batches *[streamCount]decodedBatch) bool {
 		return max(batches[0].timestamp, batches[1].timestamp, batches[2].timestamp) <= enqueued
 	})

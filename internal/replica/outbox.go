@@ -144,10 +144,8 @@ func (r *Replica) newPacket(p *peer) *packet {
 		out.ToIncarnation, out.IsRolledBack = p.rejectedIncarnation, true
 		p.rejectedIncarnation = 0
 	}
-	for index, feed := range r.feeds {
-		if s := &r.streams[index]; s.source == p {
-			out.Subscriptions[index] = subscription{Number: s.subscription, After: feed.GetCommitted().Index, LastIndex: feed.GetLast().Index, Slots: s.slots}
-		}
+	for index := range out.Subscriptions {
+		out.Subscriptions[index] = r.getSubscription(index, p)
 	}
 	return out
 }

@@ -34,6 +34,8 @@ type peer struct {
 	// subscribers holds the peer's subscriptions to this process's feeds.
 	subscribers [streamCount]subscriber
 	outbox      outbox
+	// relayedAt holds the last time at which the peer's RelayedIndex changed.
+	relayedAt [streamCount]time.Duration
 	// holdsUntil is the time until which the peer, as a gate, may await this process's receipts.
 	holdsUntil time.Duration
 	// outdatedCount counts the heartbeats for which the peer has had an older map.

@@ -18,8 +18,9 @@ import (
 // sends its status to every other at each heartbeat. See journal/relay-tree.md.
 
 const (
-	// relayTimeout is the age of the first entry that a voter lacks at which the
-	// leader stops relying on the voter's parent.
+	// relayTimeout is the time for which a voter may lack an entry and gain none
+	// before the leader stops relying on its parent. A relay that is merely slow is
+	// kept, because sending everything twice would slow it further.
 	relayTimeout = 250 * time.Millisecond
 	// maxRelayedSize bounds the relayed bytes that await a voter's disk (I8).
 	maxRelayedSize = 16 << 20
@@ -171,7 +172,7 @@ func (r *Replica) isRelayed(p *peer, index int, m *raftpb.Message) bool {
 		return false
 	}
 	if missing := feed.GetEntry(relayed + 1); missing != nil {
-		return r.getLogTime(r.now)-missing.Timestamp.GetLogTime() < relayTimeout
+		return min(r.getLogTime(r.now)-missing.Timestamp.GetLogTime(), r.getSilence(p.relayedAt[index])) < relayTimeout
 	}
 	return relayed >= feed.GetLast().Index
 }

@@ -14,6 +14,9 @@ import (
 const (
 	// subscriptionWindow bounds the unacknowledged bytes of one subscription.
 	subscriptionWindow = 4 << 20
+	// maxChunkSize bounds the bytes that one event filters and encodes for one
+	// subscription, and with it the time for which the lock is held.
+	maxChunkSize = 512 << 10
 	// stuckHeartbeatCount is the period at which a feed without progress subscribes.
 	stuckHeartbeatCount = 4
 )
@@ -43,11 +46,26 @@ func (r *Replica) rewindSubscribers(index int, entryIndex uint64) {
 	}
 }
 
-// setSource starts a new subscription to a feed of source.
-func (r *Replica) setSource(index int, source *peer) {
-	r.streams[index].source, r.streams[index].slots = source, r.getNeededSlots()
-	r.streams[index].subscription++
+// setSource starts a new subscription to a feed of source. It asks again for the
+// uncommitted entries only if isSuspect says that they may be of a dead branch.
+func (r *Replica) setSource(index int, source *peer, isSuspect bool) {
+	s := &r.streams[index]
+	s.source, s.slots, s.isSuspect = source, r.getNeededSlots(), isSuspect
+	s.subscription++
 	source.outbox.isDue = true
+}
+
+// getSubscription returns the subscription to a feed for a packet to p.
+func (r *Replica) getSubscription(index int, p *peer) subscription {
+	s, feed := &r.streams[index], r.feeds[index]
+	if s.source != p {
+		return subscription{}
+	}
+	current := subscription{Number: s.subscription, After: feed.GetLast().Index, LastIndex: feed.GetLast().Index, Slots: s.slots}
+	if s.isSuspect {
+		current.After = feed.GetCommitted().Index
+	}
+	return current
 }
 
 // followParent makes the parent the source of a feed, and reports whether it can be.
@@ -58,7 +76,7 @@ func (r *Replica) followParent(index int) bool {
 		return false
 	}
 	if s.source != r.parent {
-		r.setSource(index, r.parent)
+		r.setSource(index, r.parent, false)
 	}
 	return true
 }
@@ -77,7 +95,7 @@ func (r *Replica) manageSubscriptions() {
 		isStuck := s.stuckCount%stuckHeartbeatCount == stuckHeartbeatCount-1
 		s.checkedCommit, s.checkedKnown, s.hasRestarted = commit, feed.GetKnownCommit().Index, false
 		if feed.Complete(group); s.source != nil && s.slots != r.getNeededSlots() {
-			r.setSource(index, s.source)
+			r.setSource(index, s.source, false)
 		}
 		_, hasCommit := group.GetPosition(commit)
 		switch {
@@ -119,7 +137,7 @@ func (r *Replica) subscribe(index int, isStuck bool) {
 	if isStuck {
 		sources = sources[s.stuckCount/stuckHeartbeatCount%len(sources):]
 	}
-	r.setSource(index, sources[0])
+	r.setSource(index, sources[0], true)
 }
 
 // cutChunks returns the entries that p has subscribed to and has room for, once
@@ -139,7 +157,7 @@ func (r *Replica) cutChunks(p *peer) (chunks []chunk) {
 		var entries []*raftpb.Entry
 		var sizes []int
 		for ; s.next <= feed.GetLast().Index && feed.GetSize(s.LastIndex, s.next-1) < subscriptionWindow &&
-			feed.GetSize(previous.Index, s.next-1) < subscriptionWindow; s.next++ {
+			feed.GetSize(previous.Index, s.next-1) < maxChunkSize; s.next++ {
 			entry := feed.GetEntry(s.next)
 			if entries = append(entries, r.filterEntry(index, entry, s.Slots)); s.Slots != cluster.AllSlots {
 				sizes = append(sizes, len(entry.Raft.GetData()))
@@ -164,7 +182,7 @@ func (r *Replica) handleChunk(p *peer, received *chunk) {
 	feed, s := r.feeds[index], &r.streams[index]
 	// An executor that was added since the subscription must miss no transaction.
 	if !s.slots.Covers(r.getHostedSlots()) {
-		r.setSource(index, p)
+		r.setSource(index, p, false)
 		return
 	}
 	if received.BaseHeader != nil && received.Previous.Index > feed.GetCommitted().Index && !feed.Contains(received.Previous) {
@@ -172,7 +190,7 @@ func (r *Replica) handleChunk(p *peer, received *chunk) {
 	}
 	if !feed.AppendFiltered(received.Previous, received.Entries, received.Sizes, r.getReceiver(index)) && !s.hasRestarted {
 		s.hasRestarted = true
-		r.setSource(index, p)
+		r.setSource(index, p, true)
 	}
 	feed.Commit(received.Commit)
 	r.round.chunkSource = p

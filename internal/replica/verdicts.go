@@ -12,9 +12,11 @@ import (
 
 const (
 	// pullDelay is how long a transaction is blocked before its verdicts are
-	// pulled, and pullInterval the wait before the next replica is asked.
-	pullDelay    = 10 * time.Millisecond
-	pullInterval = 50 * time.Millisecond
+	// pulled, and pullInterval the wait before the next replica is asked, which
+	// doubles each time that all replicas have been.
+	pullDelay     = 10 * time.Millisecond
+	pullInterval  = 50 * time.Millisecond
+	executorCount = 2 * cluster.SiteCount
 	// maxPrunedCount is the number of refusals after which a blocked executor
 	// takes a copy instead.
 	maxPrunedCount = 12
@@ -27,6 +29,8 @@ type pullState struct {
 	blockedAt                 object.Timestamp
 	dueAt                     time.Duration
 	attemptCount, prunedCount int
+	// runCount counts the runs that have ended without unblocking it.
+	runCount int
 }
 
 // verdictSubscription is a recent pull by the executor of slots on node.
@@ -142,7 +146,9 @@ func (r *Replica) pullVerdicts() {
 		if progress.BlockedAt != pull.blockedAt {
 			*pull = pullState{blockedAt: progress.BlockedAt, dueAt: r.now + pullDelay}
 		}
-		if progress.Missing == 0 || r.now < pull.dueAt {
+		// A busy executor may not have read the verdicts that it has, and copies of
+		// them would make it busier.
+		if progress.Missing == 0 || r.now < pull.dueAt || h.isRunning && pull.runCount < 2 {
 			continue
 		}
 		if pull.prunedCount >= maxPrunedCount {
@@ -162,7 +168,7 @@ func (r *Replica) pullVerdicts() {
 			}
 		}
 		pull.attemptCount++
-		pull.dueAt = r.now + pullInterval
+		pull.dueAt, pull.runCount = r.now+pullInterval<<min(pull.attemptCount/executorCount, 2), 0
 	}
 }
 
@@ -190,7 +196,8 @@ func (r *Replica) handlePull(from cluster.NodeID, request *verdictPull) {
 			// A subscription also asks partitions that the blocked submission does not need.
 			if isPruned && request.Source != cluster.AllSlots {
 				r.send(from, LaneLog, &message{Verdicts: &verdictBatch{Source: slots, Pruned: request.Recipient}})
-			} else if len(verdicts) > 0 {
+			} else if len(verdicts) > 0 && (verdicts[0].Version == request.First || request.Source == cluster.AllSlots) {
+				// Without the blocking verdict the later ones do not help, and it follows by subscription.
 				r.send(from, LaneLog, &message{Verdicts: &verdictBatch{Source: slots, Verdicts: verdicts}})
 			}
 		})
