@@ -2,6 +2,7 @@ package transport
 
 import (
 	"fmt"
+	"math/bits"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -19,7 +20,7 @@ const (
 	// maxInlineBytes limits the encryption that a sender performs itself.
 	maxInlineBytes = 64 << 10
 	// fullBufferBytes is where the queue starts another buffer, so that a burst of
-	// small frames never grows one beyond the small pool.
+	// small frames is not copied again as one grows.
 	fullBufferBytes = 48 << 10
 	// writeChunkBytes is the plaintext per system call.
 	writeChunkBytes = 256 << 10
@@ -37,29 +38,29 @@ type frameBuffer struct {
 	releaseTime time.Duration
 }
 
-// Buffers are pooled in two sizes so that an idle connection holds none, and a
-// small message does not pin a bulk buffer.
-var smallBufferPool, largeBufferPool sync.Pool
+// bufferPools[i] holds buffers of at least 1<<i bytes. An idle connection holds
+// none, a small message does not pin a bulk buffer, and a busy connection rarely
+// has to grow one.
+var bufferPools [bulkBufferClass + 1]sync.Pool
 
+// bulkBufferClass also holds all larger buffers, which one large frame has grown.
+const bulkBufferClass = 18
+
+// acquireBuffer returns one that fits the connection's recent writes.
 func (c *connection) acquireBuffer() *frameBuffer {
-	pool := &smallBufferPool
-	if c.wasLastBufferLarge.Load() {
-		pool = &largeBufferPool
-	}
-	if buffer, ok := pool.Get().(*frameBuffer); ok {
+	class := min(bits.Len64(uint64(max(c.recentBufferBytes.Load(), 1<<10))), bulkBufferClass)
+	if buffer, ok := bufferPools[class].Get().(*frameBuffer); ok {
 		return buffer
 	}
-	return &frameBuffer{data: make([]byte, 0, 1<<10)}
+	return &frameBuffer{data: make([]byte, 0, 1<<class)}
 }
 
 func (c *connection) releaseBuffer(buffer *frameBuffer) {
-	c.queuedBytes.Add(-int64(len(buffer.data)))
-	c.wasLastBufferLarge.Store(len(buffer.data) > maxInlineBytes)
-	if buffer.data = buffer.data[:0]; cap(buffer.data) > 2*maxInlineBytes {
-		largeBufferPool.Put(buffer)
-	} else {
-		smallBufferPool.Put(buffer)
-	}
+	size := int64(len(buffer.data))
+	c.queuedBytes.Add(-size)
+	c.recentBufferBytes.Store(max(size, min(c.recentBufferBytes.Load(), maxInlineBytes)*15/16))
+	buffer.data = buffer.data[:0]
+	bufferPools[min(bits.Len(uint(cap(buffer.data)))-1, bulkBufferClass)].Put(buffer)
 }
 
 // sendQueue is the sending half of a connection, guarded by its mutex.
@@ -69,9 +70,10 @@ func (c *connection) releaseBuffer(buffer *frameBuffer) {
 type sendQueue struct {
 	pending []*frameBuffer
 	// delayed holds frames until their injected delay or link cut ends.
-	delayed            []*frameBuffer
-	queuedBytes        atomic.Int64
-	wasLastBufferLarge atomic.Bool
+	delayed     []*frameBuffer
+	queuedBytes atomic.Int64
+	// recentBufferBytes is a decaying maximum of the buffers written.
+	recentBufferBytes atomic.Int64
 	// isFlushing gives one goroutine the use of the TLS writer and of flushing.
 	isFlushing bool
 	flushing   []*frameBuffer

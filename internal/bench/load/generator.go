@@ -158,7 +158,7 @@ func (g *Generator) Configure(config Config, _ *None) (err error) {
 	for _, operation := range g.workload.Operations {
 		g.weights = append(g.weights, *operation.Weight)
 	}
-	g.ballast = make([]byte, ballastSize)
+	g.ballast = make([]byte, g.getBallastSize())
 	g.routings.Store(&[]Routing{{From: -workload.MaxDuration}})
 	debug.SetMaxThreads(10_000 + workload.SiteCount*driver.MaxMountCallCount)
 	for site := range g.sites {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/bench/driver"
 	"tierstore.example/tierstore/internal/bench/report"
@@ -37,9 +38,9 @@ const (
 	contextInterval, contextCount = 20 * time.Millisecond, 16
 	// drainMargin is how long after its timeout an operation counts as stuck.
 	drainMargin = time.Minute
-	// ballastSize is never touched. It spaces out garbage collections while
-	// the recording is small.
-	ballastSize = 512 << 20
+	// The ballast is never touched. It spaces out garbage collections, each of which
+	// delays the operations of tens of milliseconds, to about two a minute.
+	minBallastSize, ballastSizePerRate = 512 << 20, 40 << 10
 )
 
 // Routing says where operations go from time From, as faults come and go.
@@ -132,6 +133,14 @@ func (g *Generator) Offer(measureStart time.Duration, _ *None) error {
 	err := lanes.Wait()
 	g.recording.Lag, g.recording.Errors = lag.Export(), g.errors.export()
 	return err
+}
+
+// getBallastSize keeps all generators together within an eighth of the memory.
+func (g *Generator) getBallastSize() int64 {
+	var system unix.Sysinfo_t
+	_ = unix.Sysinfo(&system) // A failure leaves the minimum.
+	size := min(int64(g.workload.Rate*ballastSizePerRate), int64(system.Totalram)*int64(system.Unit)/8)
+	return max(minBallastSize, size/int64(g.config.Count))
 }
 
 // getProcessorCount returns no more processors than rate needs. Idle ones wake
