@@ -10,12 +10,16 @@ import (
 	"golang.org/x/time/rate"
 
 	"tierstore.example/tierstore/internal/blockstore"
+	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/object"
 )
 
 const (
+	// A destager polls at the shorter interval while its partition grows by
+	// minBusyInflow bytes per second.
 	destagePollInterval = 100 * time.Millisecond
-	destageRetryDelay   = 500 * time.Millisecond
+	destageIdleInterval = 400 * time.Millisecond
+	minBusyInflow       = 1 << 10
 	inlinePageSize      = 1 << 20
 	// Destaging by pressure starts above highWatermark percent of the budget and
 	// aims for lowWatermark percent.
@@ -29,16 +33,30 @@ const (
 	minDestageSize = 64
 )
 
-// runDestagers starts one destager for each partition that appears in the map.
+// runDestagers keeps a destager running for each partition that the map assigns to this node.
 func (s *Service) runDestagers(ctx context.Context) {
-	for startedCount := 0; blockstore.Sleep(ctx, destagePollInterval); {
+	running := make(map[cluster.Partition]context.CancelFunc)
+	for blockstore.Sleep(ctx, destageIdleInterval) {
 		m := s.config.Cluster.GetMap()
 		if node := m.GetNode(s.config.Self); node != nil && !node.Metadata {
 			return
 		}
-		for ; startedCount < len(m.Partitions); startedCount++ {
-			d := &destager{service: s, partition: startedCount, lastAgePass: time.Now()}
-			s.background.Go(func() { d.run(ctx) })
+		isAssigned := func(partition cluster.Partition) bool {
+			return partition.Count == len(m.Partitions) && selectAvailable(m, m.Partitions[partition.Index], partition.Index) == s.config.Self
+		}
+		for partition, stop := range running {
+			if !isAssigned(partition) {
+				stop()
+				delete(running, partition)
+			}
+		}
+		for index := range m.Partitions {
+			if partition := m.GetPartition(index); running[partition] == nil && isAssigned(partition) {
+				destagerCtx, stop := context.WithCancel(ctx)
+				running[partition] = stop
+				d := &destager{service: s, partition: index, lastAgePass: time.Now()}
+				s.background.Go(func() { d.run(destagerCtx) })
+			}
 		}
 	}
 }
@@ -61,21 +79,18 @@ func (d *destager) run(ctx context.Context) {
 	s := d.service
 	// A cut-off node fails in every round, and would otherwise flood its log.
 	warnings := rate.Sometimes{Interval: time.Minute}
-	for delay := destagePollInterval; blockstore.Sleep(ctx, delay); {
-		m := s.config.Cluster.GetMap()
-		if d.partition >= len(m.Partitions) || selectAvailable(m, m.Partitions[d.partition], d.partition) != s.config.Self {
-			delay = destageRetryDelay
-			continue
-		}
+	for delay := time.Duration(0); blockstore.Sleep(ctx, delay); {
 		hasProgressed, err := d.runRound(ctx)
 		switch {
 		case err != nil && ctx.Err() == nil:
 			warnings.Do(func() {
 				s.config.Logger.Warn("destaging failed and will be retried", "partition", d.partition, "error", err)
 			})
-			delay = destageRetryDelay
+			delay = destageIdleInterval
 		case hasProgressed:
 			delay = 0
+		case d.inflow < minBusyInflow:
+			delay = destageIdleInterval
 		default:
 			delay = destagePollInterval
 		}
