@@ -96,6 +96,9 @@ func (r *Replica) processGroup(index int) {
 		if newLeader, newTerm := group.GetLeader(); newLeader != leader || newTerm != term {
 			if group.IsLeader() {
 				r.config.Logger.Info("elected leader", "group", index, "term", newTerm)
+				// Processes that do not vote learn of a leader from its report.
+				r.schedule.heartbeatAt = r.now
+				r.wake()
 			}
 			r.publishRoute()
 			r.chooseParent()

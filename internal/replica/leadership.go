@@ -71,8 +71,9 @@ func (r *Replica) manageLeadership() {
 			continue
 		}
 		// A map from before the restart may name voters that were replaced since.
-		if !slices.ContainsFunc(r.peers, func(p *peer) bool { return p.mapVersion > r.state.Version }) {
-			group.Reconfigure(r.state.VoterIDs)
+		if !slices.ContainsFunc(r.peers, func(p *peer) bool { return p.mapVersion > r.state.Version }) && group.Reconfigure(r.state.VoterIDs) {
+			// A successor would campaign without the entries of the change.
+			continue
 		}
 		// A transfer is an election, and restarted voters withhold their votes (H20).
 		if len(r.findNearest(func(p *peer) bool { return p.report.Groups[index].IsVoter && p.report.Groups[index].IsCaughtUp })) < stream.Quorum {

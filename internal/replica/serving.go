@@ -11,6 +11,7 @@ import (
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/roster"
 	"tierstore.example/tierstore/internal/stream"
+	"tierstore.example/tierstore/internal/wal"
 )
 
 // lease is this incarnation's membership of the roster.
@@ -220,6 +221,8 @@ type GroupStatus struct {
 	Term       uint64 `json:"term"`
 	IsVoter    bool   `json:"voter"`
 	IsCaughtUp bool   `json:"caught_up"`
+	// Commit is the last entry that the voter knows to be committed.
+	Commit wal.Position `json:"-"`
 }
 
 // Status describes a replica.
@@ -247,7 +250,8 @@ func (r *Replica) GetStatus() Status {
 	}
 	for _, group := range r.groups {
 		leader, term := group.GetLeader()
-		status.Groups = append(status.Groups, GroupStatus{uint16(control.GetNodeID(leader)), term, group.IsVoter(), group.IsCaughtUp()})
+		commit, _ := group.GetPosition(group.GetCommitIndex())
+		status.Groups = append(status.Groups, GroupStatus{uint16(control.GetNodeID(leader)), term, group.IsVoter(), group.IsCaughtUp(), commit})
 		if slices.Contains(r.state.Voters, r.config.Self) && !group.IsCaughtUp() {
 			status.IsReady = false
 		}

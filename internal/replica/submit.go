@@ -74,7 +74,8 @@ func (r *Replica) publishRoute() {
 		}
 		r.intake.terms[index] = max(r.intake.terms[index], term)
 		// The distance is coarse, so that the choice does not follow jitter.
-		distance := time.Duration(index)
+		// The site's own stream comes first, since a borrowed one will be handed back.
+		distance := time.Duration((index - r.getSite(r.config.Self) + streamCount) % streamCount)
 		if r.getSite(leader.id) != r.getSite(r.config.Self) {
 			distance += time.Second + leader.roundTrip.Round(10*time.Millisecond)
 		}

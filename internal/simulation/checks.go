@@ -1,15 +1,18 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"time"
 
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/control"
 	"tierstore.example/tierstore/internal/history"
 	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/wal"
 )
 
 type hashKey struct {
@@ -21,12 +24,14 @@ type hashKey struct {
 type agreement struct {
 	states        map[uint64]*control.State
 	newestVersion uint64
-	hashes        map[hashKey]uint64
-	versions      map[history.Value]object.Timestamp
+	// commits holds, by group, entries that were committed, sorted by index.
+	commits  map[int][]wal.Position
+	hashes   map[hashKey]uint64
+	versions map[history.Value]object.Timestamp
 }
 
 func (s *simulator) watchAgreement() {
-	s.agreement = agreement{states: make(map[uint64]*control.State), hashes: make(map[hashKey]uint64), versions: make(map[history.Value]object.Timestamp)}
+	s.agreement = agreement{commits: make(map[int][]wal.Position), states: make(map[uint64]*control.State), hashes: make(map[hashKey]uint64), versions: make(map[history.Value]object.Timestamp)}
 	var check func()
 	check = func() {
 		s.schedule(100*time.Millisecond, check)
@@ -34,6 +39,7 @@ func (s *simulator) watchAgreement() {
 			if n.process != nil {
 				s.checkState(n)
 				s.checkHashes(n)
+				s.checkCommitted(n)
 			}
 		}
 		s.checkLeases()
@@ -48,6 +54,22 @@ func (s *simulator) checkState(n *node) {
 		s.logf("map %d: roster %v, voters %x, previous %x, partitions %v", state.Version, getRosterSummary(state), state.VoterIDs, state.PreviousVoterIDs, state.Partitions)
 	} else if state.Version > 0 && !reflect.DeepEqual(first, state) {
 		s.fail("%s has the cluster map %s, and another node had %s", n.Name, state.Encode(), first.Encode())
+	}
+}
+
+// checkCommitted requires that all committed entries of a group can be in one
+// log, in which each index has one term and terms never decrease.
+func (s *simulator) checkCommitted(n *node) {
+	for group, status := range n.process.replica.GetStatus().Groups {
+		known, entry := s.agreement.commits[group], status.Commit
+		index, found := slices.BinarySearchFunc(known, entry.Index, func(other wal.Position, index uint64) int { return cmp.Compare(other.Index, index) })
+		switch {
+		case entry.Term == 0 || found && known[index] == entry:
+		case found || index > 0 && known[index-1].Term > entry.Term || index < len(known) && known[index].Term < entry.Term:
+			s.fail("%s has committed entry %+v of group %d, and others %+v", n.Name, entry, group, known[max(0, index-1):min(len(known), index+1)])
+		default:
+			s.agreement.commits[group] = slices.Insert(known, index, entry)
+		}
 	}
 }
 

@@ -97,6 +97,32 @@ func TestRollingRestartBarelyStallsWrites(t *testing.T) {
 	})
 }
 
+func TestReturningSiteBarelyDelaysSurvivors(t *testing.T) {
+	const maxLatency = 100 * time.Millisecond
+	for name, inject := range map[string]func(*simulator, []*node, time.Duration){
+		"crash": (*simulator).crashNodes, "pause": (*simulator).pauseNodes, "partition": (*simulator).isolateNodes, "wipe": (*simulator).wipeDisks,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 1, 3, func(config *replica.Config) { config.BatchInterval = 4 * time.Millisecond }, func(s scenario) {
+				lost := s.getSiteNodes(s.random.IntN(cluster.SiteCount))
+				load := s.startWriteLoad(s.getOtherNodes(lost), 5*time.Millisecond)
+				s.logf("fault: %s of %v", name, getNodeIDs(lost))
+				inject(s.simulator, lost, 3*time.Second)
+				s.runFor(2500 * time.Millisecond)
+				load.transactions = nil
+				s.runFor(time.Second)
+				s.waitUntilHealed()
+				s.waitUntil(time.Second, "the site leads its stream", func() bool { return s.getLeader(lost[0].Site).Site == lost[0].Site })
+				latency := s.stopWriteLoad(load)
+				s.t.Logf("latency %v", latency.Round(time.Millisecond))
+				slow := slices.DeleteFunc(slices.Clone(load.transactions), func(t *transaction) bool { return t.operation.Return-t.operation.Call < maxLatency })
+				// The objective is a 99th percentile, and a second has 200 writes.
+				s.require(len(slow) <= 2 && latency < 2*maxLatency, "%d writes took %v or more, the slowest %v; expected at most 2", len(slow), maxLatency, latency)
+			})
+		})
+	}
+}
+
 // Every process is descheduled again and again. Evicting any of them cannot help.
 func TestStarvationDoesNotChurnRoster(t *testing.T) {
 	const settlingTime, duration, evictionTime = 10 * time.Second, 20 * time.Second, 15 * time.Second

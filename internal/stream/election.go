@@ -9,7 +9,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"tierstore.example/tierstore/internal/wal"
 )
@@ -78,6 +77,7 @@ type election struct {
 	yieldedAt time.Duration
 	// contactTerm is the term of the last leader heard, or the term at the start.
 	contactTerm uint64
+	handover    handover
 	// responseTicks holds the ticks that remain until each voter counts as silent.
 	responseTicks map[uint64]int
 }
@@ -176,10 +176,10 @@ func (g *Group) Step(now time.Duration, message *raftpb.Message) {
 			return
 		}
 	case raftpb.MsgTimeoutNow:
-		if !g.IsCaughtUp() {
-			return
+		if g.IsCaughtUp() {
+			g.election.handover.received, g.election.handover.receivedAt = message, now
 		}
-		g.election.campaignAt = now
+		return
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if message.GetFrom() == g.election.DeafLeader {
 			return
@@ -262,25 +262,14 @@ func (g *Group) Campaign() {
 	_ = g.node.Campaign()
 }
 
-// TransferLeadership hands the group to voter id if its log is nearly complete.
-func (g *Group) TransferLeadership(id uint64) (isStarted bool) {
-	g.node.WithProgress(func(voter uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if voter == id && progress.State == tracker.StateReplicate && progress.Next > g.GetLast().Index {
-			isStarted = true
-		}
-	})
-	if isStarted {
-		g.node.TransferLeader(id)
-	}
-	return isStarted
-}
-
 // Reconfigure proposes a joint change to voters if the leader has another set.
 // Both sets have VoterCount members, so voters are replaced one for one (H22).
-func (g *Group) Reconfigure(voters []uint64) {
+// It reports whether a change is in progress.
+func (g *Group) Reconfigure(voters []uint64) (isChanging bool) {
 	base := &g.storage.base
-	if !g.IsLeader() || len(base.OutgoingVoters) > 0 || g.lastConfigurationIndex > g.appliedIndex || !g.IsCaughtUp() {
-		return
+	isChanging = len(base.OutgoingVoters) > 0 || g.lastConfigurationIndex > g.appliedIndex
+	if !g.IsLeader() || isChanging || !g.IsCaughtUp() {
+		return isChanging
 	}
 	change := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointImplicit.Enum()}
 	addChanges := func(changeType raftpb.ConfChangeType, ids, excluded []uint64) {
@@ -292,8 +281,6 @@ func (g *Group) Reconfigure(voters []uint64) {
 	}
 	addChanges(raftpb.ConfChangeAddNode, voters, base.Voters)
 	addChanges(raftpb.ConfChangeRemoveNode, base.Voters, voters)
-	if len(change.Changes) > 0 {
-		// A dropped proposal is repeated at the next call.
-		_ = g.node.ProposeConfChange(change)
-	}
+	// A dropped proposal is repeated at the next call.
+	return len(change.Changes) > 0 && g.node.ProposeConfChange(change) == nil
 }

@@ -225,7 +225,7 @@ type Output struct {
 
 // Process performs the group's pending work and appends its effects to output.
 func (g *Group) Process(now time.Duration, output *Output) {
-	for g.node.HasReady() {
+	for g.node.HasReady() || g.advanceHandover(now, output) && g.node.HasReady() {
 		ready := g.node.Ready()
 		if ready.SoftState != nil {
 			g.leader = ready.Lead
