@@ -58,8 +58,8 @@ func (v *volume) removeFile(r *request, target *entry) error {
 		if err == nil {
 			v.scheduleDeletion(result.Version)
 			v.noteHold(open, removedKey)
-			return nil
-		} else if errors.Is(err, client.ErrTooLarge) {
+		}
+		if errors.Is(err, client.ErrTooLarge) {
 			break
 		} else if !errors.Is(err, client.ErrConflict) {
 			return err

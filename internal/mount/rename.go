@@ -40,6 +40,7 @@ func (m *moveRecord) Code(c *codec.Coder) {
 	codec.String(c, &m.target)
 }
 
+//nolint:unparam // Each format has a version of its own.
 func codeFormatVersion(c *codec.Coder, expected uint8) {
 	actual := expected
 	if codec.Uint(c, &actual); actual != expected {
