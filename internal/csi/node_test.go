@@ -12,11 +12,18 @@ import (
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/codes"
 
-	"tierstore.example/tierstore/client/clienttest"
+	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/localcluster"
+	"tierstore.example/tierstore/internal/localcluster/localclustertest"
 )
 
+func startCluster(t *testing.T) *localcluster.Cluster {
+	skipWithoutMounts(t)
+	return localclustertest.Start(t, localcluster.Options{})
+}
+
 func TestSanity(t *testing.T) {
-	h := startHost(t, clienttest.Start(t, clienttest.Options{}).WriteConfig(0))
+	h := startHost(t, startCluster(t).GetSiteOnlyConfigPath(0))
 	config := sanity.NewTestConfig()
 	config.Address, config.TargetPath, config.StagingPath = "unix://"+h.getPath("csi.sock"), h.getPath("target"), h.getPath("staging")
 	sanity.Test(t, config)
@@ -24,15 +31,17 @@ func TestSanity(t *testing.T) {
 }
 
 func TestVolumesAreSharedConfinedAndReadOnly(t *testing.T) {
-	t.Parallel()
-	cluster := clienttest.Start(t, clienttest.Options{})
-	first, second := startHost(t, cluster.WriteConfig(0)), startHost(t, cluster.WriteConfig(1))
+	cluster := startCluster(t)
+	first, second := startHost(t, cluster.GetSiteOnlyConfigPath(0)), startHost(t, cluster.GetSiteOnlyConfigPath(1))
 	volumeID := first.createVolume("data")
 	writer, reader := first.startContainer(volumeID, "writer", false), second.startContainer(volumeID, "reader", true)
 	neighbor := first.startContainer(first.createVolume("data-2"), "neighbor", false)
 	requireNoError(t, os.WriteFile(writer+"/file", []byte("shared"), 0o644))
 	requireContent(t, reader+"/file", "shared")
-	if stored, err := cluster.NewClient(t, 2).Get(t.Context(), "volumes/data/file"); err != nil || string(stored.Data) != "shared" {
+	store, err := client.Open(cluster.GetSiteOnlyConfigPath(2))
+	requireNoError(t, err)
+	defer store.Close()
+	if stored, err := store.Get(t.Context(), "volumes/data/file"); err != nil || string(stored.Data) != "shared" {
 		t.Errorf("Get(volumes/data/file) = %q, %v, expected the file", stored.Data, err)
 	}
 	if err := os.WriteFile(reader+"/file", nil, 0o644); !errors.Is(err, syscall.EROFS) {
@@ -52,9 +61,8 @@ func TestVolumesAreSharedConfinedAndReadOnly(t *testing.T) {
 }
 
 func TestFailedPublicationLeavesNoDirectory(t *testing.T) {
-	t.Parallel()
-	cluster := clienttest.Start(t, clienttest.Options{})
-	h := startHost(t, cluster.WriteConfig(0), "--timeout=2s")
+	cluster := startCluster(t)
+	h := startHost(t, cluster.GetSiteOnlyConfigPath(0), "--timeout=2s")
 	volumeID := h.createVolume("data")
 	requireFailure := func() {
 		t.Helper()
@@ -69,17 +77,14 @@ func TestFailedPublicationLeavesNoDirectory(t *testing.T) {
 	// The driver has read the configuration, so only the mount process fails.
 	requireNoError(t, os.Remove(h.configPath))
 	requireFailure()
-	for nodeIndex := range 3 {
-		cluster.Kill(nodeIndex)
-	}
+	localclustertest.InjectFault(t, cluster, localcluster.ActionKill, "site:0")
 	requireFailure()
 }
 
 func TestMountSurvivesDriverRestartAndRecoversFromCrashes(t *testing.T) {
 	for _, flag := range []string{"--external-mounter=false", "--external-mounter=true"} {
 		t.Run(flag, func(t *testing.T) {
-			t.Parallel()
-			h := startHost(t, clienttest.Start(t, clienttest.Options{}).WriteConfig(0), flag)
+			h := startHost(t, startCluster(t).GetSiteOnlyConfigPath(0), flag)
 			mounter := h.startCSICommand("mounter")
 			waitUntil(t, "the mounter listens", func() bool { return unix.Access(h.getPath("state/"+mounterSocketName), unix.F_OK) == nil })
 			volumeID := h.createVolume("data")
