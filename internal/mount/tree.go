@@ -32,6 +32,18 @@ type change struct {
 	isConditional bool
 }
 
+// keepsOwnerAndMode reports whether c only repeats the owner or mode that current
+// has, as cp -a and tar do. Its commit would change nothing but the ChangeTime.
+func (c *change) keepsOwnerAndMode(current *entry) bool {
+	const ownerAndMode = client.SetUID | client.SetGID | client.SetMode
+	if c.mask == 0 || c.mask&^ownerAndMode != 0 || c.isResize || len(c.attributes.Extended) > 0 {
+		return false
+	}
+	merged := client.Attributes{Mode: current.Mode, UID: current.UID, GID: current.GID}
+	merged.Merge(&c.attributes, c.mask)
+	return merged.Mode == current.Mode && merged.UID == current.UID && merged.GID == current.GID
+}
+
 // editor checks permissions against the current state and returns the change.
 type editor func(*entry) (change, error)
 

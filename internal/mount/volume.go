@@ -242,6 +242,9 @@ func (v *volume) updateClosed(r *request, key string, edit editor) (entry, error
 	if err != nil {
 		return entry{}, err
 	}
+	if update.keepsOwnerAndMode(&current) {
+		return current, nil
+	}
 	changes, storedKey := newDraft(v), v.getStoredKey(key)
 	if err := changes.applyChange(r, &update); err != nil {
 		return entry{}, err
