@@ -72,6 +72,7 @@ func TestWorkingDirectorySurvivesWorkerCrashes(t *testing.T) {
 		expectRead(t, relative, 0, 100, "kept\n")
 		check(t, relative.Close())
 		m.expectNames("", "c")
+		check(t, m.begin("t").commit())
 	}
 }
 

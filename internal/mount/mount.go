@@ -131,7 +131,8 @@ func serve(config Config, device, journal, records *os.File) (*mounted, error) {
 	}
 	v.locks = newLockManager(v)
 	v.flights.flights = make(map[string]*flight)
-	fs := &fileSystem{volume: v, transactions: newTransactionDirectory(v), nodes: newNodeTable(v), isReadOnly: config.scope.IsReadOnly}
+	fs := &fileSystem{volume: v, transactions: newTransactionDirectory(v), isReadOnly: config.scope.IsReadOnly}
+	fs.nodes = newNodeTable(v, fs.transactions)
 	var err error
 	if journal != nil {
 		err = errors.Join(fs.nodes.restoreNodes(journal), fs.restoreDescriptors(records))

@@ -18,8 +18,9 @@ import (
 const (
 	// localEntryTimeout is for /.txn and the names in a transaction, which only
 	// this mount changes.
-	localEntryTimeout = time.Minute
-	maxNameLength     = 255
+	localEntryTimeout  = time.Minute
+	overloadRetryDelay = 100 * time.Millisecond
+	maxNameLength      = 255
 	// deviceAttribute holds the device number of a device file.
 	deviceAttribute = "tierstore.device"
 )
@@ -89,11 +90,25 @@ func (fs *fileSystem) lookup(r *request) error {
 		r.State = notSuspended
 	}
 	err := fs.lookupName(r)
+	// After a failed lookup the kernel drops every name below a directory and
+	// detaches the mounts there, so a known directory waits out an overload.
+	for errors.Is(err, client.ErrOverloaded) && fs.isKnownDirectory(r) && sleep(r.GetContext(), overloadRetryDelay, nil) == nil {
+		err = fs.lookupName(r)
+	}
 	if miss, isMiss := errors.AsType[*missError](err); isMiss {
 		fs.volume.suspend(r, miss)
 		return fusedevice.Suspended
 	}
 	return err
+}
+
+// isKnownDirectory reports whether the kernel has the looked-up name as a directory.
+func (fs *fileSystem) isKnownDirectory(r *request) bool {
+	name, _ := cutName(fusedevice.GetPayload[fuse.InHeader](r))
+	fs.nodes.mutex.Lock()
+	defer fs.nodes.mutex.Unlock()
+	parent := fs.nodes.nodes[r.NodeId]
+	return parent != nil && parent.children[name] != nil && parent.children[name].fileType == unix.S_IFDIR
 }
 
 func (fs *fileSystem) lookupName(r *request) error {

@@ -12,7 +12,8 @@ import (
 	"tierstore.example/tierstore/client"
 )
 
-const rootNodeID = fuse.FUSE_ROOT_ID
+// These nodes are permanent. The kernel caches /.txn across a crash of the worker.
+const rootNodeID, transactionsNodeID = fuse.FUSE_ROOT_ID, fuse.FUSE_ROOT_ID + 1
 
 // node is a name that the kernel knows. Every request on it reads its key anew.
 type node struct {
@@ -59,10 +60,12 @@ type nodeTable struct {
 	journal *nodeJournal
 }
 
-func newNodeTable(v *volume) *nodeTable {
+func newNodeTable(v *volume, transactions *transactionDirectory) *nodeTable {
 	root := &node{id: rootNodeID, tree: v, fileType: unix.S_IFDIR, key: v.prefix}
+	views := &node{id: transactionsNodeID, tree: transactions, fileType: unix.S_IFDIR}
+	views.attach(root, transactionDirectoryName)
 	return &nodeTable{
-		lastID: rand.Uint64()>>2 | 1<<32, nodes: map[uint64]*node{rootNodeID: root},
+		lastID: rand.Uint64()>>2 | 1<<32, nodes: map[uint64]*node{rootNodeID: root, transactionsNodeID: views},
 		files: make(map[uint64]*openFile), directories: make(map[uint64]*openDirectory),
 	}
 }
@@ -139,7 +142,7 @@ func (t *nodeTable) addLookup(at *location, found *entry, isCached bool) *node {
 func (t *nodeTable) forget(id, count uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if n := t.nodes[id]; n != nil && id != rootNodeID {
+	if n := t.nodes[id]; n != nil && id > transactionsNodeID {
 		if n.lookupCount -= min(count, n.lookupCount); n.lookupCount == 0 {
 			n.detach()
 			delete(t.nodes, id)
