@@ -32,7 +32,7 @@ func (c *Client) TryReadMany(requests []ReadRequest, done func([]Object, error))
 		return false
 	}
 	c.pool.ensureMonitor()
-	e := c.pool.chooseEndpoint(requests[len(requests)-1].Key, nil, false)
+	e := c.pool.chooseReadEndpoint(requests[len(requests)-1].Key, nil, false)
 	if e == nil {
 		return false
 	}

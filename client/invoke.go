@@ -173,7 +173,11 @@ func (v *invocation) startAttempt() bool {
 		e := v.target
 		if e == nil {
 			// Overload stays inside its site; spilling it would overload the others.
-			e = v.pool.chooseEndpoint(v.key, v.tried, !errors.Is(v.lastErr, ErrOverloaded))
+			if mayLeaveSite := !errors.Is(v.lastErr, ErrOverloaded); v.isCommit {
+				e = v.pool.chooseEndpoint(v.key, v.tried, mayLeaveSite)
+			} else {
+				e = v.pool.chooseReadEndpoint(v.key, v.tried, mayLeaveSite)
+			}
 		} else if len(v.tried) > 0 {
 			e = nil
 		}

@@ -96,6 +96,7 @@ type pool struct {
 	waitingCount atomic.Int64
 	budget       admission.RetryBudget
 	clock        atomic.Pointer[logClock]
+	hotKeys      hotKeys
 
 	// mutex serializes changes of health and of route.
 	mutex   sync.Mutex
@@ -117,6 +118,7 @@ func newPool(config *Config, identity *security.Identity) (*pool, error) {
 		}
 	}
 	p := &pool{timeout: config.Timeout, site: config.Site, isPinned: len(config.PinnedNodes) > 0}
+	p.hotKeys = make(hotKeys, hotSlotsPerNode*max(1, len(config.Nodes)/cluster.SiteCount))
 	for _, node := range config.Nodes {
 		e := &endpoint{Node: node, addressHash: xxh3.HashString(node.Address)}
 		e.requests = transport.NewPeer(identity, node.Address)
@@ -180,7 +182,16 @@ func (p *pool) updateRoute() {
 // the current site only if mayLeaveSite is set. Requests for one key go to the same
 // node, so that its caches hold the key, and if possible to one that runs the key's
 // executor, which saves a hop. Other requests spread at random.
-func (p *pool) chooseEndpoint(key string, tried []*endpoint, mayLeaveSite bool) (best *endpoint) {
+func (p *pool) chooseEndpoint(key string, tried []*endpoint, mayLeaveSite bool) *endpoint {
+	return p.rankEndpoints(key, false, tried, mayLeaveSite)
+}
+
+// chooseReadEndpoint is chooseEndpoint, but spreads a key that could saturate its node.
+func (p *pool) chooseReadEndpoint(key string, tried []*endpoint, mayLeaveSite bool) *endpoint {
+	return p.rankEndpoints(key, true, tried, mayLeaveSite)
+}
+
+func (p *pool) rankEndpoints(key string, spreadsHotKey bool, tried []*endpoint, mayLeaveSite bool) (best *endpoint) {
 	endpoints := p.route.Load().endpoints
 	if len(endpoints) > 0 && endpoints[0] == p.preferred && !slices.Contains(tried, p.preferred) {
 		return p.preferred
@@ -188,8 +199,8 @@ func (p *pool) chooseEndpoint(key string, tried []*endpoint, mayLeaveSite bool) 
 	var hash, bestScore uint64
 	if key == "" || p.isPinned {
 		key, hash = "", rand.Uint64()
-	} else {
-		hash = xxh3.HashString(key)
+	} else if hash = xxh3.HashString(key); spreadsHotKey && p.hotKeys.recordRequest(hash) {
+		hash = rand.Uint64()
 	}
 	for _, e := range endpoints {
 		score := cluster.ScoreForKey(hash, e.addressHash, key != "" && e.runsExecutor(key))
