@@ -148,3 +148,24 @@ func TestFlappingKeepsMajorityServing(t *testing.T) {
 		})
 	}
 }
+
+// A host that is short of CPU stops every node again and again, for times near
+// the timeouts. Evicting each in turn would leave no time to commit.
+func TestStarvedClusterKeepsServing(t *testing.T) {
+	const maxPause, maxRun = 500 * time.Millisecond, 100 * time.Millisecond
+	s := startScenario(t, localcluster.Options{})
+	starvation := newLoad(t.Context(), s.recorder)
+	defer starvation.stop()
+	for index, node := range s.cluster.Nodes {
+		pid, random := s.getPID(node.Name), rand.New(rand.NewPCG(*seedFlag, uint64(index)))
+		starvation.repeat(time.Millisecond, func() {
+			pauseProcess(pid, time.Duration(random.Int64N(int64(maxPause))))
+			time.Sleep(time.Duration(random.Int64N(int64(maxRun))))
+		})
+	}
+	time.Sleep(leaseTimeout)
+	s.waitForProgress(s.failover...)
+	starvation.stop()
+	s.waitForService()
+	s.auditKeys()
+}

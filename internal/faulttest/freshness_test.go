@@ -63,9 +63,7 @@ func TestCacheNodesNeverAnswerStale(t *testing.T) {
 
 // pauseProcess stops a node or a mount for duration. Unlike injectFault it is
 // quick enough for pauses of a millisecond.
-func (s *scenario) pauseProcess(name string, duration time.Duration) {
-	s.t.Helper()
-	pid := s.getPID(name)
+func pauseProcess(pid int, duration time.Duration) {
 	_ = syscall.Kill(pid, syscall.SIGSTOP)
 	time.Sleep(duration)
 	_ = syscall.Kill(pid, syscall.SIGCONT)
@@ -95,7 +93,7 @@ func TestPausesAroundCacheLeaseExpiryNeverAnswerStale(t *testing.T) {
 					s.startProbe(s.failover[reader.site], readers)
 					// The pause starts at any time from the write's call to its return.
 					time.Sleep(time.Duration(s.cluster.Random.Int64N(int64(options.RoundTrips[2] + 5*time.Millisecond))))
-					s.pauseProcess(strings.TrimPrefix(reader.name, "s3-"), milliseconds*time.Millisecond)
+					pauseProcess(s.getPID(strings.TrimPrefix(reader.name, "s3-")), milliseconds*time.Millisecond)
 				}
 			}
 			s.waitForService()
@@ -113,7 +111,7 @@ func TestGatedNodesNeverAnswerStale(t *testing.T) {
 	for _, name := range []string{"s0n3", "s0n4", "s0n0", "s0n1", "s0n2"} {
 		for _, milliseconds := range []time.Duration{20, 40, 100, 1000} {
 			s.startProbe(s.failover[1], readers)
-			s.pauseProcess(name, milliseconds*time.Millisecond)
+			pauseProcess(s.getPID(name), milliseconds*time.Millisecond)
 			time.Sleep(probeInterval / 2)
 		}
 	}
@@ -153,7 +151,7 @@ func TestPausedMountLosesNoLockedUpdate(t *testing.T) {
 	}
 	for index, duration := range []time.Duration{time.Second, 6 * time.Second} {
 		waitForUpdate(mounts[index])
-		s.pauseProcess(mounts[index].name, duration)
+		pauseProcess(s.getPID(mounts[index].name), duration)
 		s.logEvent("paused %s for %v", mounts[index].name, duration)
 		waitForUpdate(mounts[index])
 	}
