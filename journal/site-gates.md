@@ -28,7 +28,16 @@ holders change gates without any agreement. The cost is that the nine voters' pa
   receipts to the old one.
 - **Renewal cannot ride on rounds alone.** Rounds stop when any site's leader pauses, so a holder asks by itself when
   two fifths of its lease are left, and changes gates when one fifth is.
-- **A lapse refuses reads only.** Transactions wait until they are stable, and so need only the roster lease.
+- **A lapse delays reads only.** Transactions wait until they are stable, and so need only the roster lease.
+
+## What failed
+
+The first version collapsed on 45 two-core machines with 3 ms between them, although the simulator, which has no CPU cost,
+passed. A busy gate answered after the holder's 7 ms timeout. The holder changed gates and subscribed again from its
+committed entry, the new gate filtered those entries again under its lock, and so answered late too. A 20 MB log was sent
+about twenty times, and a fifth of all reads went to another site because a lapsed lease refused them. Now the lease
+doubles with each late answer and decays by half each second, a holder leaves only a gate that is silent, a subscription
+continues at the last entry, and a read waits for the next grant.
 
 ## Measurements
 

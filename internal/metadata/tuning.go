@@ -33,7 +33,6 @@ const DefaultInlineBudget = 1 << 30
 
 const (
 	defaultPartitionCount = 3
-	defaultBatchInterval  = 4 * time.Millisecond
 	defaultReplaceAfter   = 30 * time.Second
 	defaultMemoryLimit    = 4 << 30
 
@@ -60,7 +59,7 @@ func (t Tuning) applyDefaults() Tuning {
 		CommitMode:     cmp.Or(t.CommitMode, "receipt"),
 		CacheCoherence: cmp.Or(t.CacheCoherence, "pull"),
 		DisablesGates:  t.DisablesGates,
-		BatchInterval:  cmp.Or(t.BatchInterval, defaultBatchInterval),
+		BatchInterval:  t.BatchInterval,
 		ReplaceAfter:   cmp.Or(t.ReplaceAfter, defaultReplaceAfter),
 	}
 }
@@ -77,7 +76,7 @@ func (t Tuning) Validate() error {
 		return fmt.Errorf("metadata.commit_mode is %q, expected receipt, notices or raft: %w", t.CommitMode, object.ErrInvalid)
 	case !isKnownCoherence:
 		return fmt.Errorf("metadata.cache_coherence is %q, expected pull, push or validate: %w", t.CacheCoherence, object.ErrInvalid)
-	case t.BatchInterval < minBatchInterval || t.BatchInterval > maxBatchInterval:
+	case t.BatchInterval != 0 && (t.BatchInterval < minBatchInterval || t.BatchInterval > maxBatchInterval):
 		return fmt.Errorf("metadata.batch_interval is %v, expected %v to %v: %w", t.BatchInterval, minBatchInterval, maxBatchInterval, object.ErrInvalid)
 	case t.ReplaceAfter < time.Second:
 		return fmt.Errorf("metadata.replace_after is %v, expected at least 1s: %w", t.ReplaceAfter, object.ErrInvalid)

@@ -80,7 +80,8 @@ type Config struct {
 	CommitMode   CommitMode
 	// UsesGates is that of control.Planner.
 	UsesGates bool
-	// BatchInterval is the time between batches on an unloaded processor.
+	// BatchInterval is the time between batches on an unloaded processor. Zero
+	// selects 4 ms, or 8 ms in a cluster of 24 or more metadata nodes.
 	BatchInterval time.Duration
 	// ReplaceAfter is the silence after which a node's roles move elsewhere.
 	ReplaceAfter time.Duration

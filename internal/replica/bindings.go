@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 
 	"tierstore.example/tierstore/internal/binding"
@@ -115,6 +116,18 @@ func (r *Replica) TryLookup(lookup *Lookup) (record *object.Record, reply bindin
 // StartLookup calls done once with the answer, unless it returns an error. It
 // never blocks, and done must not either.
 func (r *Replica) StartLookup(lookup *Lookup, done func(*object.Record, binding.Reply, error)) error {
+	err := r.startLookup(lookup, done)
+	if errors.Is(err, r.leaseError) && r.parkRead(r.GetState().GetKeySlots(lookup.Key), func() {
+		if err := r.startLookup(lookup, done); err != nil {
+			done(nil, binding.Reply{}, err)
+		}
+	}) {
+		return nil
+	}
+	return err
+}
+
+func (r *Replica) startLookup(lookup *Lookup, done func(*object.Record, binding.Reply, error)) error {
 	e, reported, err := r.GetKeyExecutor(lookup.Key)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"sync"
 	"time"
 
 	"tierstore.example/tierstore/internal/cluster"
@@ -8,9 +9,13 @@ import (
 )
 
 const (
-	// gateIntervalCount is the length of a gate's lease in batch intervals while
-	// writes flow. It bounds the delay that a paused holder adds to a commit.
-	gateIntervalCount = 6
+	// While writes flow, a gate's lease lasts gateMargin and gateIntervalCount batch
+	// intervals. That bounds the delay that a paused holder adds to a commit.
+	gateMargin, gateIntervalCount = 12 * time.Millisecond, 3
+	// maxParkedReadCount bounds the reads that await a gate's lease (I8).
+	maxParkedReadCount = 1 << 14
+	// maxParkedDuration is the wait after which the next heartbeat refuses them.
+	maxParkedDuration = 50 * time.Millisecond
 	// idleGateDuration is its length otherwise, which heartbeats suffice to renew.
 	idleGateDuration = 500 * time.Millisecond
 	// avoidanceDuration is how long a gate that did not answer is no parent.
@@ -45,7 +50,7 @@ func (s *status) getReceipts() (receipts roster.Positions) {
 }
 
 func (r *Replica) getGateDuration() time.Duration {
-	duration := gateIntervalCount*r.schedule.interval + 4*r.parent.roundTrip + r.controller.tolerance + r.gateHolder.stretch
+	duration := gateMargin + gateIntervalCount*r.schedule.interval + 4*r.parent.roundTrip + r.controller.tolerance + r.gateHolder.stretch
 	if !r.isActive() {
 		return max(duration, idleGateDuration)
 	}
@@ -82,6 +87,7 @@ func (r *Replica) handleGateGrant(grant roster.GateGrant) {
 	if expiry := roster.GetHolderExpiry(grant.RequestedAt, grant.Duration); expiry > r.lease.gateExpiry {
 		r.lease.gateExpiry, r.lease.gateFloor = expiry, max(r.lease.gateFloor, grant.Floor)
 		r.publishLease()
+		r.deferred = append(r.deferred, r.resumeReads)
 	}
 }
 
@@ -121,4 +127,47 @@ func (r *Replica) renewGateLease() {
 // isAvoided reports whether p recently left a request for a lease unanswered.
 func (r *Replica) isAvoided(p *peer) bool {
 	return p.id == r.gateHolder.avoided && r.now < r.gateHolder.avoidedUntil
+}
+
+// parkedReads holds the reads that arrived while a gate's lease had lapsed. It
+// returns within a round trip in the site, sooner than another site would answer.
+type parkedReads struct {
+	mutex   sync.Mutex
+	retries []func()
+	// firstAt is the arrival of the oldest.
+	firstAt time.Duration
+}
+
+// resumeReads retries the parked reads once the lease is back, or once they have
+// waited for maxParkedDuration. The caller holds no lock.
+func (r *Replica) resumeReads() {
+	p := &r.parkedReads
+	var retries []func()
+	p.mutex.Lock()
+	if s, now := r.serving.Load(), r.environment.Now(); s.hasLease(now) || !s.membership.isLive(now) || now-p.firstAt >= maxParkedDuration {
+		retries, p.retries = p.retries, nil
+	}
+	p.mutex.Unlock()
+	for _, retry := range retries {
+		retry()
+	}
+}
+
+// parkRead holds a refused read of slots for one retry, if only a gate's lease is missing
+// and it lapsed recently.
+func (r *Replica) parkRead(slots cluster.SlotSet, retry func()) bool {
+	if _, err := r.getSubmissionExecutor(slots); err != nil {
+		return false
+	}
+	p := &r.parkedReads
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	s, now := r.serving.Load(), r.environment.Now()
+	if s.hasLease(now) || !s.membership.isLive(now) || now > s.lease.expiry+avoidanceDuration || len(p.retries) >= maxParkedReadCount {
+		return false
+	}
+	if p.retries = append(p.retries, retry); len(p.retries) == 1 {
+		p.firstAt = now
+	}
+	return true
 }

@@ -173,7 +173,7 @@ func (r *Replica) openExecutor(h *host) {
 // detachExecutor stops h's executor from serving. Its store closes with the next work on it.
 func (r *Replica) detachExecutor(h *host) {
 	if detached := h.executor; detached != nil {
-		r.deferred = append(r.deferred, func() { detached.CancelReads(r.newLeaseError()) })
+		r.deferred = append(r.deferred, func() { detached.CancelReads(r.leaseError) })
 	}
 	h.executor, h.isReady, h.isRunning, h.isMaintaining = nil, false, false, false
 	r.publishServing()

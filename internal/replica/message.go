@@ -185,6 +185,8 @@ type packet struct {
 	State                    []byte
 	Raft                     []stream.Message
 	Chunks                   []chunk
+	// Transactions are on their way up to a leader.
+	Transactions [][]byte
 }
 
 func (p *packet) Code(c *codec.Coder) {
@@ -211,6 +213,7 @@ func (p *packet) Code(c *codec.Coder) {
 	codec.Bytes(c, &p.State)
 	codec.Messages(c, &p.Raft)
 	codec.Messages(c, &p.Chunks)
+	codec.Slice(c, &p.Transactions, codec.Bytes)
 }
 
 // forward takes a transaction to a stream's leader.

@@ -176,6 +176,7 @@ func (r *Replica) handlePacket(p *peer, received *packet) {
 	for index := range received.Chunks {
 		r.handleChunk(p, &received.Chunks[index])
 	}
+	r.passTransactions(received.Transactions, true)
 	r.handleGateGrant(received.GateGrant)
 	if isNewest {
 		r.handleGateRequest(p, received)

@@ -27,6 +27,7 @@ const (
 type Replica struct {
 	config      Config
 	environment Environment
+	leaseError  error
 
 	// These fields are read without a lock.
 	serving              atomic.Pointer[servingState]
@@ -36,6 +37,8 @@ type Replica struct {
 	bindings             bindingState
 	isIdle               atomic.Bool
 	intake               intake
+	forwarder            forwarder
+	parkedReads          parkedReads
 	verdictSubscriptions verdictSubscriptions
 
 	// mutex guards the fields below and is never held during disk I/O.
@@ -87,7 +90,8 @@ func New(config Config) (*Replica, error) {
 	r.decoded = make(map[wal.Position]*[streamCount]decodedBatch)
 	r.intake.submissions = make(map[object.TransactionID]*submission)
 	r.grantor, r.feedLag = roster.NewGrantor(r.now), lagTracker{lastDuration: time.Hour}
-	r.schedule.interval = config.BatchInterval
+	r.schedule.factor, r.leaseError = 1, fmt.Errorf("node %d holds no lease to read: %w", config.Self, object.ErrUnavailable)
+	r.setInterval()
 	r.controller = controller{
 		sightings: make(map[cluster.NodeID]control.Observation),
 		planner:   control.Planner{Self: config.Self, ReplaceAfter: config.ReplaceAfter, UsesGates: config.UsesGates, Observe: r.observe, IsReconfigured: r.isReconfigured},
@@ -193,6 +197,7 @@ func (r *Replica) stop(cause error) {
 	r.environment.Wake()
 	r.deferred = append(r.deferred, func() {
 		r.stable.Close(fmt.Errorf("node %d has stopped: %w", r.config.Self, object.ErrUnavailable))
+		r.resumeReads()
 		r.reviewSubmissions()
 	})
 }

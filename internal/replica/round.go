@@ -61,6 +61,7 @@ func (r *Replica) advanceRound() {
 	}
 	if complete > r.self.status.Round {
 		r.self.status.Round = complete
+		r.planForwards()
 		for _, p := range r.peers {
 			p.outbox.isDue = p.outbox.isDue || r.isUpstream(p)
 		}

@@ -152,10 +152,6 @@ func (s *servingState) hasLease(now time.Duration) bool { return s.lease.isLive(
 // IsServing reports whether the process holds its roster lease.
 func (r *Replica) IsServing() bool { return r.serving.Load().membership.isLive(r.environment.Now()) }
 
-func (r *Replica) newLeaseError() error {
-	return fmt.Errorf("node %d holds no roster lease: %w", r.config.Self, object.ErrUnavailable)
-}
-
 // GetExecutor returns an executor that owns one of slots and may answer a read
 // which has already arrived (I4), and the watermark to pass to it.
 func (r *Replica) GetExecutor(slots cluster.SlotSet) (*executor.Executor, object.Timestamp, error) {
@@ -172,7 +168,7 @@ var errNoExecutor = fmt.Errorf("node has no current executor of the requested sl
 func (r *Replica) findExecutor(isSuitable func(cluster.Partition) bool) (*executor.Executor, object.Timestamp, error) {
 	s := r.serving.Load()
 	if !s.hasLease(r.environment.Now()) {
-		return nil, 0, r.newLeaseError()
+		return nil, 0, r.leaseError
 	}
 	for _, e := range s.ready {
 		if isSuitable(e.GetPartition()) && e.GetApplied() >= s.lease.joinedThrough {
@@ -186,7 +182,7 @@ func (r *Replica) findExecutor(isSuitable func(cluster.Partition) bool) (*execut
 func (r *Replica) GetSnapshot() (object.Timestamp, error) {
 	s := r.serving.Load()
 	if !s.hasLease(r.environment.Now()) {
-		return 0, r.newLeaseError()
+		return 0, r.leaseError
 	}
 	return max(r.reported.Get(), s.lease.joinedThrough), nil
 }
@@ -206,7 +202,7 @@ func (r *Replica) raiseStable(timestamp object.Timestamp) {
 
 // cancelReads makes a cut-off process refuse its waiting requests.
 func (r *Replica) cancelReads() {
-	hosted, err := r.serving.Load().hosted, r.newLeaseError()
+	hosted, err := r.serving.Load().hosted, r.leaseError
 	r.deferred = append(r.deferred, func() {
 		r.stable.Cancel(err)
 		for _, e := range hosted {

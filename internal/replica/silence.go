@@ -39,7 +39,7 @@ func (r *Replica) isCutOff() bool {
 // transaction on slots. Outcomes wait until they are stable, and so need no lease.
 func (r *Replica) getSubmissionExecutor(slots cluster.SlotSet) (*executor.Executor, error) {
 	if r.isCutOff() {
-		return nil, r.newLeaseError()
+		return nil, r.leaseError
 	}
 	for _, e := range r.serving.Load().ready {
 		if e.GetPartition().GetSlots().Overlaps(slots) {

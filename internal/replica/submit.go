@@ -34,6 +34,7 @@ type route struct {
 
 // submission is a transaction whose outcome a caller awaits here.
 type submission struct {
+	id          object.TransactionID
 	number      uint64
 	encoded     []byte
 	voters      cluster.SlotSet
@@ -89,28 +90,6 @@ func (r *Replica) publishRoute() {
 	}
 }
 
-func (r *Replica) signalDemand() {
-	r.intake.hasDemand.Store(true)
-	r.wake()
-}
-
-func (r *Replica) enqueueTransaction(received *forward) {
-	if int(received.Stream) < streamCount {
-		r.intake.queueMutex.Lock()
-		r.intake.queues[received.Stream].Add(received.Transaction)
-		r.intake.queueMutex.Unlock()
-		r.signalDemand()
-	}
-}
-
-func (r *Replica) forwardTransaction(to route, encoded []byte) {
-	if to.leader == 0 {
-		r.signalDemand()
-	} else {
-		r.send(to.leader, LaneLog, &message{Forward: &forward{Stream: uint8(to.stream), Transaction: encoded}})
-	}
-}
-
 // admitTransaction returns the voters of transaction. A local executor of one of
 // them will report the outcome.
 func (r *Replica) admitTransaction(transaction *object.Transaction) (voters cluster.SlotSet, err error) {
@@ -151,7 +130,7 @@ func (r *Replica) Submit(transaction *object.Transaction, encoded []byte, done f
 	}
 	in.lastNumber++
 	logTime := r.GetLogTime()
-	s := &submission{number: in.lastNumber, encoded: encoded, voters: voters, deadline: max(transaction.Deadline, logTime), sentAt: logTime, route: in.route}
+	s := &submission{id: transaction.ID, number: in.lastNumber, encoded: encoded, voters: voters, deadline: max(transaction.Deadline, logTime), sentAt: logTime, route: in.route}
 	if previous := in.submissions[transaction.ID]; previous != nil {
 		// If this one is better prepared, the caller learns so from StatusStale.
 		previous.callbacks = append(previous.callbacks, done)
@@ -202,16 +181,14 @@ func (r *Replica) reviewSubmissions() {
 	in, logTime := &r.intake, r.GetLogTime()
 	var actions []func()
 	in.mutex.Lock()
-	for _, id := range slices.SortedFunc(maps.Keys(in.submissions), func(a, b object.TransactionID) int {
-		return cmp.Compare(in.submissions[a].number, in.submissions[b].number)
-	}) {
-		s := in.submissions[id]
+	// The order is fixed so that a simulation repeats.
+	for _, s := range slices.SortedFunc(maps.Values(in.submissions), func(a, b *submission) int { return cmp.Compare(a.number, b.number) }) {
 		e, err := r.getSubmissionExecutor(s.voters)
 		if err == nil && logTime > s.deadline.Add(time.Second) {
 			err = fmt.Errorf("its deadline at log time %v passed", s.deadline.GetLogTime())
 		}
 		if err != nil {
-			in.removeSubmission(id)
+			in.removeSubmission(s.id)
 			actions = append(actions, func() { s.finish(object.Outcome{}, err) })
 		} else if isOrphaned := s.route.leader == 0 || s.route.term < in.terms[s.route.stream]; in.route.leader != 0 &&
 			(isOrphaned || e.GetApplied() > s.sentAt.Add(resendAfter<<s.resendCount)) {
@@ -220,7 +197,7 @@ func (r *Replica) reviewSubmissions() {
 			if !isOrphaned {
 				s.resendCount = min(s.resendCount+1, maxResendDoublings)
 			}
-			actions = append(actions, func() { r.forwardTransaction(to, s.encoded) })
+			actions = append(actions, func() { r.sendTransaction(to, s.encoded) })
 		}
 	}
 	hasSubmissions := len(in.submissions) > 0

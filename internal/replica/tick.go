@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 // schedule decides when the next tick is due.
 type schedule struct {
 	interval, dueAt, heartbeatAt time.Duration
+	// factor stretches the interval under CPU pressure.
+	factor time.Duration
 	// lateness is a moving average of how late ticks run.
 	lateness time.Duration
 	// sentStreams is the status that markNews last saw.
@@ -58,11 +61,37 @@ func (r *Replica) adaptInterval() {
 	const stretchLateness, shrinkLateness = 3 * time.Millisecond, time.Millisecond
 	s := &r.schedule
 	s.lateness += (min(max(r.now-s.dueAt, 0), 4*stretchLateness) - s.lateness) / 64
-	if s.lateness > stretchLateness && s.interval < maxIntervalFactor*r.config.BatchInterval {
-		s.interval, s.lateness = 2*s.interval, 2*shrinkLateness
-	} else if s.lateness < shrinkLateness && s.interval > r.config.BatchInterval {
-		s.interval, s.lateness = s.interval/2, 2*shrinkLateness
+	if s.lateness > stretchLateness && s.factor < maxIntervalFactor {
+		s.factor, s.lateness = 2*s.factor, 2*shrinkLateness
+	} else if s.lateness < shrinkLateness && s.factor > 1 {
+		s.factor, s.lateness = s.factor/2, 2*shrinkLateness
 	}
+	r.setInterval()
+}
+
+// setInterval computes the batch interval. Each round costs a packet between
+// every two executors of a site, so by default a larger cluster has fewer rounds.
+func (r *Replica) setInterval() {
+	const defaultInterval, largeMemberCount = 4 * time.Millisecond, 24
+	s := &r.schedule
+	s.interval = cmp.Or(r.config.BatchInterval, defaultInterval) * s.factor
+	if r.config.BatchInterval == 0 && len(r.peers) >= largeMemberCount {
+		s.interval = max(s.interval, 2*defaultInterval)
+	}
+}
+
+// getNextHeartbeat returns the time of the heartbeat after the current one. Idle
+// processes keep one phase, so that their packets share wakeups. Active ones spread
+// out, or each step of a failover would wait for a whole interval.
+func (r *Replica) getNextHeartbeat() time.Duration {
+	const phaseStep = 37 * time.Millisecond
+	phase := r.getLogTime(r.now)
+	if r.isActive() {
+		phase += time.Duration(r.config.Self) * phaseStep
+	}
+	// The margin keeps a heartbeat that runs slightly early from being repeated.
+	const margin = stream.HeartbeatInterval / 20
+	return r.now + stream.HeartbeatInterval + margin - (phase+margin)%stream.HeartbeatInterval
 }
 
 // Tick cuts batches, runs timers and sends packets. It returns the time at
@@ -82,7 +111,7 @@ func (r *Replica) Tick() time.Duration {
 	}
 	var heartbeat *report
 	if r.now >= s.heartbeatAt {
-		s.heartbeatAt = r.now + stream.HeartbeatInterval
+		s.heartbeatAt = r.getNextHeartbeat()
 		heartbeat = r.runHeartbeat()
 	}
 	r.cutBatches()
@@ -125,7 +154,11 @@ func (r *Replica) runHeartbeat() *report {
 	if r.isCutOff() {
 		r.cancelReads()
 	}
-	r.deferred = append(r.deferred, r.reviewSubmissions)
+	// Rounds have stopped if these still wait.
+	if r.now >= time.Duration(r.forwarder.holdUntil.Load()) || r.parent == nil {
+		r.passTransactions(r.forwarder.takeHeld(), false)
+	}
+	r.deferred = append(r.deferred, r.resumeReads, r.reviewSubmissions)
 	return r.self.report
 }
 

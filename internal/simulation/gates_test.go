@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"tierstore.example/tierstore/internal/binding"
+	"tierstore.example/tierstore/internal/history"
+	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/replica"
 )
 
@@ -127,4 +130,36 @@ func TestCommitTailWith45Nodes(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestReadWaitsForLapsedGateLease(t *testing.T) {
+	runScenario(t, 2, 5, useGates, func(s scenario) {
+		gated := s.getGatedNodes(1)[0]
+		key := s.chooseLocalKey(gated)
+		load := s.startWriteLoad(s.getOtherNodes([]*node{gated}), 5*time.Millisecond)
+		s.runFor(time.Second)
+		s.stallLanes(s.nodes, []*node{gated}, 80*time.Millisecond, replica.LaneControl, replica.LaneLog)
+		s.runFor(79 * time.Millisecond)
+		s.require(!s.canRead(gated), "%s has a lease after 79ms without a packet", gated.Name)
+		var results []error
+		err := gated.process.replica.StartLookup(&replica.Lookup{Key: formatKey(history.Key(key))}, func(_ *object.Record, _ binding.Reply, err error) {
+			results = append(results, err)
+		})
+		s.require(err == nil && len(results) == 0, "StartLookup = %v with the results %v, expected it to wait", err, results)
+		s.runFor(150 * time.Millisecond)
+		s.require(slices.Equal(results, []error{nil}), "the lookup has the results %v, expected one success", results)
+		load.isStopped = true
+	})
+}
+
+func TestBusyProcessesForwardThroughTheTree(t *testing.T) {
+	runScenario(t, 2, 5, useGates, func(s scenario) {
+		// The last transactions are held for a round that must still come.
+		load := s.startWriteLoad(s.getGatedNodes(2), 500*time.Microsecond)
+		s.runFor(300 * time.Millisecond)
+		load.transactions = nil
+		s.runFor(200 * time.Millisecond)
+		longest := s.stopWriteLoad(load)
+		s.require(longest < 70*time.Millisecond, "a commit took %v, expected less than 70ms", longest)
+	})
 }
