@@ -155,3 +155,26 @@ func TestFormat1JournalIsMigrated(t *testing.T) {
 	h.requireEqual("outcome of a retry", h.commitTransaction(transaction), expected)
 	h.requireEqual("status of a prefix condition", h.commitTransaction(h.newTransaction(newPrefixCondition(since))).Status, object.StatusConflict)
 }
+
+// The load needs several filters, and the last one takes more than one step to build.
+func TestCreatesStopReadingTheStoreAndHideNoKey(t *testing.T) {
+	const batchLength, batchCount = 4000, 45
+	h, store := newObservedHarness(t, 4<<20)
+	for batch := range batchCount {
+		var mutations []object.Mutation
+		for index := range batchLength {
+			mutations = append(mutations, newPut(fmt.Sprint(index, "-", batch), ""))
+		}
+		h.commitTransaction(h.newTransaction(nil, mutations...))
+		h.checkpoint(0, true, 0)
+	}
+	if store.readCount > batchLength*batchCount/8 {
+		t.Errorf("%d creates read the store %d times, expected at most one in eight", batchLength*batchCount, store.readCount)
+	}
+	for index := range batchLength * batchCount {
+		key := fmt.Sprint(index%batchLength, "-", index/batchLength)
+		if record, err := h.executors[0].Peek(key); record == nil {
+			t.Fatalf("Peek(%q) = nil, %v, expected a record", key, err)
+		}
+	}
+}

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
 )
@@ -45,7 +47,8 @@ type maintenance struct {
 	samples                                 []progressSample
 	maintainedAt, trimmedAt, checkpointedAt time.Duration
 	// dirtySize estimates the bytes of the next checkpoint.
-	dirtySize int
+	dirtySize   int
+	filterBuild filterBuild
 	// failure is the first error of a read from the store.
 	failure atomic.Pointer[error]
 	// required is the argument of RequireDurable.
@@ -70,12 +73,15 @@ func (e *Executor) getSettled() object.Timestamp { return min(e.applied.Get(), e
 // must not run concurrently with Maintain.
 func (e *Executor) NeedsMaintenance(now time.Duration) bool {
 	m, settled := &e.maintenance, e.getSettled()
+	if m.failure.Load() != nil || m.filterBuild.filter != nil {
+		return true
+	}
 	if settled <= m.header.Timestamp {
-		return m.failure.Load() != nil || now-m.maintainedAt >= idleMaintenanceInterval
+		return now-m.maintainedAt >= idleMaintenanceInterval
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return m.failure.Load() != nil || object.Timestamp(m.required.Load()) > m.header.Timestamp || e.table.historySize > e.table.getHistoryLimit()/2 ||
+	return object.Timestamp(m.required.Load()) > m.header.Timestamp || e.table.historySize > e.table.getHistoryLimit()/2 ||
 		now-m.maintainedAt >= min(e.config.History/trimsPerHistory, e.config.FlushInterval)
 }
 
@@ -109,6 +115,9 @@ func (e *Executor) Maintain(now time.Duration, logBase object.Timestamp) error {
 		e.mutex.Lock()
 		isDone = e.table.evictEntries()
 		e.mutex.Unlock()
+	}
+	if err := e.maintainFilter(); err != nil {
+		return fmt.Errorf("scan partition %v: %w", e.config.Partition, err)
 	}
 	return nil
 }
@@ -270,6 +279,11 @@ func (e *Executor) writeCheckpoint(logBase object.Timestamp) error {
 		e.mutex.Lock()
 		for _, written := range step {
 			written.entry.base, written.entry.isDirty = written.record, false
+			if written.record != nil {
+				hash := xxh3.HashString(written.key)
+				e.table.filter.addKey(hash)
+				m.filterBuild.filter.addKey(hash)
+			}
 		}
 		e.unlockAndYield()
 	}

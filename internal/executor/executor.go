@@ -30,7 +30,7 @@ type Config struct {
 	// FlushPhase shifts the times of checkpoints, so that executors do not all write at once.
 	FlushPhase time.Duration
 	// CacheSize bounds the unmodified records in memory, in bytes, until SetCacheSize.
-	// The history may take half as much again, and the writes that await a checkpoint a sixth.
+	// The history may take half as much again, the key filter a quarter, and the writes that await a checkpoint a sixth.
 	CacheSize int64
 	// PageSize is the approximate size in bytes of a page of Scan or Export.
 	PageSize int

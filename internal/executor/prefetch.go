@@ -29,8 +29,10 @@ func (o *Ordered) iterateKeys() iter.Seq[string] {
 	}
 }
 
-// isCold reports whether key is owned and its record is not in memory. The caller holds mutex.
-func (e *Executor) isCold(key string) bool { return e.OwnsKey(key) && e.table.entries[key] == nil }
+// isCold reports whether key is owned and only the store has its record. The caller holds mutex.
+func (e *Executor) isCold(key string) bool {
+	return e.OwnsKey(key) && e.table.entries[key] == nil && !e.table.filter.excludesKey(key)
+}
 
 // FindColdKeys returns the keys for which executing transactions would read the store.
 // It does not search while the cache has been answering everything.

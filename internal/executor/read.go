@@ -13,7 +13,7 @@ func (e *Executor) findRecord(key string, at object.Timestamp) (record *object.R
 		record, version = found.findRecord(at)
 		return record, version, true
 	}
-	return nil, 0, false
+	return nil, 0, e.table.filter.excludesKey(key)
 }
 
 // readRecord returns the record of key at timestamp at, and the position that
@@ -36,6 +36,9 @@ func (e *Executor) readRecord(key string, at object.Timestamp) (*object.Record, 
 // while the store is read.
 func (e *Executor) loadEntry(key string) (*entry, error) {
 	found := e.table.getEntry(key)
+	if found == nil && e.table.filter.excludesKey(key) {
+		found = e.table.addEntry(key, nil)
+	}
 	for found == nil {
 		checkpointCount := e.table.checkpointCount
 		e.table.missedAt = e.applied.Get()
@@ -44,6 +47,9 @@ func (e *Executor) loadEntry(key string) (*entry, error) {
 		e.mutex.Lock()
 		if err != nil {
 			return nil, e.wrapReadError(err)
+		}
+		if record == nil {
+			e.table.absentReadCount++
 		}
 		// During the read, the key may have been written, checkpointed and evicted.
 		if found = e.table.getEntry(key); found == nil && checkpointCount == e.table.checkpointCount {

@@ -77,13 +77,18 @@ func getJournalKey(log int, timestamp object.Timestamp) []byte {
 
 // readPrefix visits the pairs under prefix from start until visit returns false.
 func readPrefix(snapshot Snapshot, prefix, start string, visit func(key, value []byte) (bool, error)) error {
+	return readKeys(snapshot, prefix, start, func(key []byte, iterator Iterator) (bool, error) { return visit(key, iterator.Value()) })
+}
+
+// readKeys is readPrefix without the cost of fetching each value.
+func readKeys(snapshot Snapshot, prefix, start string, visit func([]byte, Iterator) (bool, error)) error {
 	var upper []byte
 	if prefix != "" {
 		upper = []byte(object.GetPrefixEnd(prefix))
 	}
 	return snapshot.Read([]byte(prefix), upper, func(iterator Iterator) error {
 		for isValid := iterator.SeekGE(getStoreKey(prefix, start)); isValid; isValid = iterator.Next() {
-			if continues, err := visit(iterator.Key()[len(prefix):], iterator.Value()); !continues || err != nil {
+			if continues, err := visit(iterator.Key()[len(prefix):], iterator); !continues || err != nil {
 				return err
 			}
 		}

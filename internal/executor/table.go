@@ -70,6 +70,10 @@ type table struct {
 	historySize int64
 	// checkpointCount detects a read of the store that a checkpoint has overtaken.
 	checkpointCount uint64
+	// filter, unless it is nil, holds every key in the store that has no entry.
+	filter *keyFilter
+	// absentReadCount counts the reads of the store that found nothing, since filter was built.
+	absentReadCount int64
 	// missedAt is the applied timestamp at the last read of the store.
 	missedAt object.Timestamp
 }
