@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tierstore.example/tierstore/internal/clientwire"
 	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/codec"
@@ -178,33 +180,56 @@ func (v *view) Read(ctx context.Context, request ReadRequest) (Object, error) {
 // ReadMany performs several reads in one round trip. An absent key is not an
 // error; see Object.Exists. Outside a snapshot the reads are independent.
 func (v *view) ReadMany(ctx context.Context, requests ...ReadRequest) ([]Object, error) {
-	objects, pending := make([]Object, len(requests)), make([]int, len(requests))
+	const maxParallelBatches = 8
+	objects := make([]Object, len(requests))
+	if len(requests) <= clientwire.MaxReadCount {
+		if err := v.readBatch(ctx, requests, objects); err != nil {
+			return nil, err
+		}
+		return objects, nil
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelBatches)
+	for start := 0; start < len(requests); start += clientwire.MaxReadCount {
+		end := min(start+clientwire.MaxReadCount, len(requests))
+		group.Go(func() error { return v.readBatch(ctx, requests[start:end], objects[start:end]) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return objects, nil
+}
+
+// readBatch fills objects for at most clientwire.MaxReadCount requests, and
+// repeats those that did not fit in a reply.
+func (v *view) readBatch(ctx context.Context, requests []ReadRequest, objects []Object) error {
+	pending := make([]int, len(requests))
 	for index := range pending {
 		pending[index] = index
 	}
 	for len(pending) > 0 {
-		batch := pending[:min(len(pending), clientwire.MaxReadCount)]
-		r := &readCall{startTime: clock.Now(), request: clientwire.ReadRequest{Reads: make([]clientwire.Read, len(batch))}}
-		for position, index := range batch {
+		r := &readCall{startTime: clock.Now(), request: clientwire.ReadRequest{Reads: make([]clientwire.Read, len(pending))}}
+		for position, index := range pending {
 			r.request.Reads[position] = requests[index].getWireRead()
 		}
 		if err := v.sendReads(ctx, r); err != nil {
-			return nil, err
+			return err
 		}
-		pending = pending[len(batch):]
-		for position, index := range batch {
+		var deferred []int
+		for position, index := range pending {
 			var err error
-			if result := &r.reply.Results[position]; result.IsDeferred && len(batch) > 1 {
-				pending = append(pending, index)
+			if result := &r.reply.Results[position]; result.IsDeferred && len(pending) > 1 {
+				deferred = append(deferred, index)
 			} else if objects[index], err = v.newObject(ctx, &requests[index], result, r.startTime); errors.Is(err, ErrExpired) {
 				objects[index], err = v.readOne(ctx, &requests[index])
 			}
 			if err != nil {
-				return nil, err
+				return err
 			}
 		}
+		pending = deferred
 	}
-	return objects, nil
+	return nil
 }
 
 // Get returns the whole object, or ErrNotFound.

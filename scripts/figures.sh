@@ -119,6 +119,29 @@ measure_operations() {
 	stop_cluster
 }
 
+# measure_interfaces SIZE KEY_COUNT RATE OPERATION... prints each operation's
+# median latencies in ms through each interface.
+measure_interfaces() {
+	local interface operation workload=$output_directory/workload.yaml
+	start_cluster "$all_cpus" --mount
+	for operation in "${@:4}"; do
+		printf '%s x %s %s:' "$1" "$2" "$operation"
+		case $operation in
+		range_get) operation+=', length: 4KiB, dataset: rows' ;;
+		transaction) operation+=', updates: [{dataset: rows, count: 100}]' ;;
+		*) operation+=', dataset: rows' ;;
+		esac
+		echo "{warmup: 0s, duration: 3s, rate: $3, datasets: [{name: rows, prefix: rows/, count: $2, size: {median: $1}}], operations: [{type: $operation}]}" >"$workload"
+		for interface in sdk mount s3; do
+			"$tierstore" bench "$workload" --dir "$cluster_directory" --interface $interface --json 2>"$output_directory/bench.log" |
+				jq -j "$summary"' " \(.interface)", (.latency_ms | del(.all_reads) | to_entries[] | select(.value.count > 0) | " \(.key[:8]) \(.value.p50 | round_to(0.1))"),
+					if .succeeded < .offered or .violations > 0 then " FAILED" else "" end, ";"' || tail -n 1 "$output_directory/bench.log"
+		done
+		echo
+	done
+	stop_cluster
+}
+
 for measurement; do
 	read -ra words <<<"$measurement"
 	"measure_${words[0]}" "${words[@]:1}"
