@@ -56,7 +56,8 @@ func isMostlyValues(transaction *Ordered, encodedSize int) bool {
 
 // removeValues sets reduced to transaction without the values of keys outside slots.
 func removeValues(reduced *object.Transaction, transaction *Ordered, slots cluster.SlotSet, partitionCount int) {
-	mutations := append(reduced.Mutations[:0], transaction.Mutations...)
+	mutations := reduced.Mutations[:0]
+	mutations = append(mutations, transaction.Mutations...)
 	*reduced = transaction.Transaction
 	reduced.Mutations = mutations
 	for index := range mutations {

@@ -101,14 +101,14 @@ func (r *Replica) sendPackets(heartbeat *report) {
 			out.Descendants = descendants
 		}
 		if !needsControl || len(chunks)+len(box.appends) > 0 {
-			out.Raft, out.Chunks, box.responses = append(box.appends, box.responses...), chunks, nil
+			out.Raft, out.Chunks, box.responses = slices.Concat(box.appends, box.responses), chunks, nil
 			if p == r.parent {
 				out.Transactions = r.forwarder.takeHeld()
 			}
 			r.environment.Send(p.id, LaneLog, &message{Packet: out})
 		}
 		if needsControl {
-			out.Raft, out.Chunks, out.Transactions = append(box.responses, box.urgent...), nil, nil
+			out.Raft, out.Chunks, out.Transactions = slices.Concat(box.responses, box.urgent), nil, nil
 			if heartbeat != nil {
 				out.Report = r.addSightings(p, heartbeat)
 				out.State = r.getStateFor(p)
