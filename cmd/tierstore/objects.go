@@ -22,12 +22,13 @@ func attachClient(command *cobra.Command, run func(command *cobra.Command, store
 	var configPath string
 	addConfigFlag(command, &configPath)
 	timeout := command.Flags().Duration("timeout", client.DefaultTimeout, "limit for each request, with its retries")
+	preferredNode := command.Flags().String("prefer-node", "", "node that gets every request while it serves, such as the one on this host")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		config, err := client.LoadConfig(configPath)
 		if err != nil {
 			return err
 		}
-		config.Timeout = *timeout
+		config.Timeout, config.PreferredNode = *timeout, *preferredNode
 		store, err := client.New(config)
 		if err != nil {
 			return err

@@ -50,6 +50,8 @@ func TestObjectCommands(t *testing.T) {
 	s.runCommand(nil, "", "put", "a/line\nbreak")
 	s.runCommand(client.ErrConflict, "other", "put", "a/b/c", "--if-version", "0")
 	s.requireOutput("0123456789", "get", "a/b/c")
+	s.requireOutput("0123456789", "get", "a/b/c", "--prefer-node", "s0n0")
+	s.runCommand(client.ErrInvalid, "", "get", "a/b/c", "--prefer-node", "absent")
 	s.requireOutput("234", "get", "a/b/c", "--offset", "2", "--length", "3")
 	s.requireOutput("a/b/\n\"a/line\\nbreak\"\n", "ls", "a/")
 	s.requireOutput("a/b/\na/b/c\n", "ls", "-r", "a/b")
