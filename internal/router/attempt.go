@@ -26,6 +26,7 @@ const (
 // goroutine or timer. Only if it fails or is slow does the call go through route.
 type firstAttempt struct {
 	state              atomic.Int32
+	hasFailed          atomic.Bool
 	node               cluster.NodeID
 	startedAt, hedgeAt time.Duration
 	owner              escalator
@@ -54,7 +55,8 @@ func (r *Router) failAttempt(a *firstAttempt, err error) bool {
 		return a.state.CompareAndSwap(attemptPending, attemptFinished)
 	}
 	r.failoverCount.Inc()
-	r.avoidNodes(a.node)
+	a.hasFailed.Store(true)
+	r.avoidFailedNode(a.node, err)
 	a.startEscalation(c.mayHaveExecuted)
 	return false
 }
@@ -63,7 +65,7 @@ func (r *Router) failAttempt(a *firstAttempt, err error) bool {
 func (r *Router) routeAfter(a *firstAttempt, c *call) (node cluster.NodeID, isFirst bool, err error) {
 	c.tried, c.timeout = a.node, c.timeout-(clock.Now()-a.startedAt)
 	node, err = r.route(r.ctx, c)
-	if isFirst = a.finish(); isFirst && a.node != 0 && node != a.node {
+	if isFirst = a.finish(); isFirst && a.node != 0 && node != a.node && !a.hasFailed.Load() {
 		r.avoidNodes(a.node)
 	}
 	return node, isFirst, err

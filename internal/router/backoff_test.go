@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/transport"
 )
 
 func TestRejectedBytesAreBoundedWhateverTheNodeCount(t *testing.T) {
@@ -34,5 +36,27 @@ func TestSubmitBackoffEnds(t *testing.T) {
 	}
 	if err := backoff.check(time.Second+maxSubmitBackoff, object.MaxTransactionSize); err != nil {
 		t.Errorf("check after %v = %v, expected nil", maxSubmitBackoff, err)
+	}
+}
+
+func TestOnlyARefusalInTheSiteIsAvoidedBriefly(t *testing.T) {
+	const neighbor, remote = 2, 11
+	for _, testCase := range []struct {
+		node    cluster.NodeID
+		err     error
+		isBrief bool
+	}{
+		{neighbor, object.ErrUnavailable, true}, {remote, object.ErrUnavailable, false},
+		{neighbor, transport.ErrNoReply, false}, {neighbor, transport.ErrNotSent, false}, {neighbor, object.ErrCorrupt, false},
+	} {
+		r := &Router{config: Config{Self: 1}}
+		r.clusterMap.Store(&newLargeState(t, 10).Map)
+		start := time.Now()
+		r.avoidFailedNode(testCase.node, testCase.err)
+		value, _ := r.avoidedUntil.Load(testCase.node)
+		until, _ := value.(time.Time)
+		if isBrief := until.Sub(start) < avoidanceDuration; isBrief != testCase.isBrief || !until.After(start) {
+			t.Errorf("node %d is avoided for %v after %v, expected brief=%t", testCase.node, until.Sub(start), testCase.err, testCase.isBrief)
+		}
 	}
 }

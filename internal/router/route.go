@@ -23,6 +23,10 @@ const (
 	retryInterval = 25 * time.Millisecond
 	// avoidanceDuration is how long a node that failed is tried last.
 	avoidanceDuration = time.Second
+	// refusalAvoidanceDuration applies instead to a node of this site that answered
+	// with a refusal. Its gate lease may have lapsed for a millisecond, and asking it
+	// again costs far less than reading from another site (journal/scale-runs.md).
+	refusalAvoidanceDuration = 20 * time.Millisecond
 )
 
 var errNotServing = fmt.Errorf("node cannot reach a metadata replica that has a roster lease: %w", object.ErrUnavailable)
@@ -119,7 +123,7 @@ func (r *Router) route(ctx context.Context, c *call) (cluster.NodeID, error) {
 				return result.node, lastError
 			}
 			r.failoverCount.Inc()
-			r.avoidNodes(result.node)
+			r.avoidFailedNode(result.node, lastError)
 		}
 	}
 }
@@ -141,9 +145,22 @@ func (c *call) recordResult(err error, pendingCount int) (shouldRetry bool) {
 
 func (r *Router) avoidNodes(nodes ...cluster.NodeID) {
 	for _, node := range nodes {
-		r.avoidedUntil.Store(node, time.Now().Add(avoidanceDuration))
-		r.isAnyAvoided.Store(true)
+		r.avoidNode(node, avoidanceDuration)
 	}
+}
+
+func (r *Router) avoidNode(node cluster.NodeID, duration time.Duration) {
+	r.avoidedUntil.Store(node, time.Now().Add(duration))
+	r.isAnyAvoided.Store(true)
+}
+
+func (r *Router) avoidFailedNode(id cluster.NodeID, err error) {
+	clusterMap, duration := r.GetMap(), avoidanceDuration
+	isRefusal := errors.Is(err, object.ErrUnavailable) && !errors.Is(err, transport.ErrNoReply) && !errors.Is(err, transport.ErrNotSent)
+	if node := clusterMap.GetNode(id); isRefusal && node != nil && node.Site == r.getSite(clusterMap) {
+		duration = refusalAvoidanceDuration
+	}
+	r.avoidNode(id, duration)
 }
 
 func (r *Router) isAvoided(node cluster.NodeID) bool {
