@@ -39,9 +39,9 @@ type progressSample struct {
 // maintenance is the state that only Maintain changes.
 type maintenance struct {
 	header storeHeader
-	// floor is a copy of Executor.floor, and summary describes the records there.
-	floor   object.Timestamp
-	summary summary
+	// floor is a copy of Executor.floor, and groups describes the records there.
+	floor  object.Timestamp
+	groups groupSummaries
 	// storedSegments lists, for each log, the last versions of its segments in the store.
 	storedSegments                          [logCount][]object.Timestamp
 	samples                                 []progressSample
@@ -169,10 +169,10 @@ func (e *Executor) raiseFloor(target object.Timestamp) {
 				m.dirtySize -= item.entry.base.GetMemorySize()
 			}
 			e.table.dropRevision(item.entry)
+			m.groups[item.group].add(&item.delta)
 			m.dirtySize += item.entry.base.GetMemorySize()
 		}
 		e.unlockAndYield()
-		m.summary = step[len(step)-1].summary
 	}
 	clear(items)
 }
@@ -244,6 +244,10 @@ func (e *Executor) appendJournalWrites(pairs []Pair, header *storeHeader) []Pair
 	return pairs
 }
 
+func (m *maintenance) appendHeaderWrites(pairs []Pair, header *storeHeader) []Pair {
+	return append(pairs, Pair{[]byte(groupsKey), codec.Append(nil, &m.groups)}, Pair{[]byte(headerKey), codec.Append(nil, header)})
+}
+
 // writeCheckpoint makes the state at the floor durable.
 func (e *Executor) writeCheckpoint(logBase object.Timestamp) error {
 	m := &e.maintenance
@@ -258,9 +262,10 @@ func (e *Executor) writeCheckpoint(logBase object.Timestamp) error {
 		}
 	}
 	header := m.header
-	header.Timestamp, header.VerdictsAfter, header.summary = m.floor, max(header.VerdictsAfter, min(logBase, m.floor)), m.summary
+	header.Timestamp, header.VerdictsAfter = m.floor, max(header.VerdictsAfter, min(logBase, m.floor))
+	header.summary = m.groups.getTotal(e.slots)
 	pairs := e.appendJournalWrites(make([]Pair, 0, len(records)*3/2), &header)
-	pairs, err := appendRecordWrites(append(pairs, Pair{[]byte(headerKey), codec.Append(nil, &header)}), records)
+	pairs, err := appendRecordWrites(m.appendHeaderWrites(pairs, &header), records)
 	if err != nil {
 		return err
 	}

@@ -17,8 +17,11 @@ import (
 type historyItem struct {
 	entry     *entry
 	timestamp object.Timestamp
-	// summary covers all writes through timestamp.
-	summary summary
+	// delta is the revision's effect on slot group group.
+	delta summary
+	group uint8
+	// isNewVersion is false for a relayout.
+	isNewVersion bool
 }
 
 // execution is the state that only Run changes.
@@ -218,10 +221,11 @@ func (e *Executor) installWrites(t *task, writes []object.KeyedRecord) {
 		written := revision{t.Version, write.Record}
 		e.table.addRevision(found, written)
 		e.mutex.Unlock()
+		item := historyItem{entry: found, timestamp: t.Version, group: e.getGroup(write.Key), isNewVersion: written.getVersion() == t.Version}
 		keyHash := xxh3.HashString(write.Key)
-		t.delta.addRecord(keyHash, before, -1)
-		t.delta.addRecord(keyHash, write.Record, 1)
-		t.installed = append(t.installed, installation{found, written.getVersion() == t.Version})
+		item.delta.addRecord(keyHash, before, -1)
+		item.delta.addRecord(keyHash, write.Record, 1)
+		t.installed = append(t.installed, item)
 	}
 }
 
@@ -245,10 +249,10 @@ func (e *Executor) retireTasks() {
 		if t.isDeciding() {
 			x.appendToJournal(decisionLog, t.Version, t.getDecision())
 		}
-		x.summary.add(&t.delta)
+		x.history = append(x.history, t.installed...)
 		x.windowOperationCount -= t.countOperations()
 		for _, item := range t.installed {
-			if x.history = append(x.history, historyItem{item.entry, t.Version, x.summary}); item.isNewVersion {
+			if x.summary.add(&item.delta); item.isNewVersion {
 				appendItem(&x.journal[changeLog], t.Version, item.entry.key)
 			}
 		}

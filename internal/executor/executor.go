@@ -102,7 +102,7 @@ func Open(config Config) (*Executor, error) {
 	e.applied.Advance(header.Timestamp)
 	e.exports.sessions, e.exports.timestamp, e.maintenance.floor = make(map[uint64]*export), header.Timestamp, header.Timestamp
 	e.floor, e.inbox.through, e.execution.admittedThrough = header.Timestamp, header.Timestamp, header.Timestamp
-	e.maintenance.summary, e.execution.summary, e.execution.verdictsAfter = header.summary, header.summary, header.VerdictsAfter
+	e.execution.summary, e.execution.verdictsAfter = header.summary, header.VerdictsAfter
 	e.progress = Progress{Durable: header.Timestamp, Usage: header.Usage}
 	return e, nil
 }

@@ -60,6 +60,8 @@ func FuzzStoreHeader(f *testing.F) {
 	codectest.FuzzMessage(f, storeHeader{Format: formatVersion, Timestamp: 1, Slots: 3})
 }
 
+func FuzzGroupSummaries(f *testing.F) { codectest.FuzzMessage(f, groupSummaries{{Hash: 1}}) }
+
 func FuzzLegacyChunk(f *testing.F) {
 	codectest.FuzzMessage(f, legacyChunk{Changes: []legacyChange{{1, "key"}}, Decisions: []decision{{Deadline: 1}}, Verdicts: []Verdict{{Version: 1}}})
 }

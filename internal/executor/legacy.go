@@ -1,6 +1,8 @@
 package executor
 
 import (
+	"github.com/zeebo/xxh3"
+
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
@@ -73,4 +75,32 @@ func (e *Executor) convertLegacyJournal(snapshot Snapshot) (pairs []Pair, err er
 		}
 	}
 	return pairs, err
+}
+
+// migrateStore computes the summaries from the records, and converts a legacy journal.
+func (e *Executor) migrateStore() error {
+	m, header := &e.maintenance, &e.maintenance.header
+	var pairs []Pair
+	err := readSnapshot(e.config.Store, func(snapshot Snapshot) (err error) {
+		if header.Format == legacyFormatVersion {
+			if pairs, err = e.convertLegacyJournal(snapshot); err != nil {
+				return err
+			}
+		}
+		var record object.Record
+		return readPrefix(snapshot, recordPrefix, "", func(key, value []byte) (bool, error) {
+			record = object.Record{}
+			err := decodeStored(value, &record)
+			m.groups[e.getGroup(string(key))].addRecord(xxh3.Hash(key), &record, 1)
+			return true, err
+		})
+	})
+	if err == nil {
+		header.Format, header.Slots, header.summary = formatVersion, e.slots, m.groups.getTotal(e.slots)
+		err = e.config.Store.Write(m.appendHeaderWrites(pairs, header))
+	}
+	if err != nil {
+		return err
+	}
+	return e.config.Store.Flush()
 }

@@ -6,14 +6,11 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/zeebo/xxh3"
-
-	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
 )
 
 // loadCheckpoint reads the header and the journal. Its time does not depend on
-// the number of records, except once after a split or a migration.
+// the number of records, except once for a migration.
 func (e *Executor) loadCheckpoint() error {
 	store, header := e.config.Store, &e.maintenance.header
 	// What a killed process left may be readable and not durable, yet it is
@@ -38,11 +35,15 @@ func (e *Executor) loadCheckpoint() error {
 	if header.Format == formatVersion && !header.Slots.Covers(e.slots) {
 		return fmt.Errorf("store holds the slot groups %x, expected %x: %w", header.Slots, e.slots, object.ErrCorrupt)
 	}
-	if header.Slots != e.slots {
-		if err := e.rewriteHeader(); err != nil {
-			return err
-		}
+	if data, err = store.Get([]byte(groupsKey)); err == nil && data == nil {
+		err = e.migrateStore()
+	} else if err == nil {
+		err = decodeStored(data, &e.maintenance.groups)
 	}
+	if err != nil {
+		return err
+	}
+	header.Slots, header.summary = e.slots, e.maintenance.groups.getTotal(e.slots)
 	return readSnapshot(store, e.loadJournal)
 }
 
@@ -53,34 +54,6 @@ func readSnapshot(store Store, read func(Snapshot) error) error {
 	}
 	defer snapshot.Close()
 	return read(snapshot)
-}
-
-// rewriteHeader computes the summary from the records, and migrates a legacy store.
-func (e *Executor) rewriteHeader() error {
-	header := &e.maintenance.header
-	var pairs []Pair
-	err := readSnapshot(e.config.Store, func(snapshot Snapshot) (err error) {
-		if header.Format == legacyFormatVersion {
-			if pairs, err = e.convertLegacyJournal(snapshot); err != nil {
-				return err
-			}
-		}
-		header.Format, header.Slots, header.summary = formatVersion, e.slots, summary{}
-		var record object.Record
-		return readPrefix(snapshot, recordPrefix, "", func(key, value []byte) (bool, error) {
-			record = object.Record{}
-			err := decodeStored(value, &record)
-			header.addRecord(xxh3.Hash(key), &record, 1)
-			return true, err
-		})
-	})
-	if err == nil {
-		err = e.config.Store.Write(append(pairs, Pair{[]byte(headerKey), codec.Append(nil, header)}))
-	}
-	if err != nil {
-		return err
-	}
-	return e.config.Store.Flush()
 }
 
 func (e *Executor) loadJournal(snapshot Snapshot) error {

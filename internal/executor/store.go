@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"github.com/zeebo/xxh3"
-
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
@@ -55,6 +53,8 @@ const (
 	// journalPrefixes holds a prefix for each log of the journal. Followed by a
 	// big-endian timestamp, it holds the segment that ends there.
 	journalPrefixes = "cdv"
+	// groupsKey holds the groupSummaries.
+	groupsKey = "g"
 	// headerKey holds the storeHeader.
 	headerKey = "h"
 	// inlinePrefix, followed by a key, marks a record that has inline bytes.
@@ -118,34 +118,6 @@ func decodeRecord(data []byte) (*object.Record, error) {
 	return &packed.record, err
 }
 
-// summary is a sum over records, so replicas agree on it however they were built.
-type summary struct {
-	Usage object.Usage
-	Hash  uint64
-}
-
-// addRecord adds (sign 1) or removes (sign -1) the record of a key with keyHash.
-func (s *summary) addRecord(keyHash uint64, record *object.Record, sign int64) {
-	if record == nil {
-		return
-	}
-	s.Usage.ObjectCount += sign
-	s.Usage.ObjectBytes += sign * record.Size
-	s.Usage.InlineBytes += sign * record.GetInlineSize()
-	var fields [24]byte
-	binary.LittleEndian.PutUint64(fields[:], keyHash)
-	binary.LittleEndian.PutUint64(fields[8:], uint64(record.Revision))
-	binary.LittleEndian.PutUint64(fields[16:], uint64(record.Size))
-	s.Hash += uint64(sign) * xxh3.Hash(fields[:])
-}
-
-func (s *summary) add(other *summary) {
-	s.Usage.ObjectCount += other.Usage.ObjectCount
-	s.Usage.ObjectBytes += other.Usage.ObjectBytes
-	s.Usage.InlineBytes += other.Usage.InlineBytes
-	s.Hash += other.Hash
-}
-
 // storeHeader describes the state in a Store.
 type storeHeader struct {
 	Format uint64
@@ -155,7 +127,7 @@ type storeHeader struct {
 	VerdictsAfter object.Timestamp
 	summary
 	// Slots are the groups that summary covers. After a copy from the partition
-	// that is being split they exceed the store's, and in format 1 they are zero.
+	// that is being split they exceed the store's until its next checkpoint, and in format 1 they are zero.
 	Slots cluster.SlotSet
 }
 
@@ -163,8 +135,7 @@ func (h *storeHeader) Code(c *codec.Coder) {
 	codec.Uint(c, &h.Format)
 	codec.Uint(c, &h.Timestamp)
 	codec.Uint(c, &h.VerdictsAfter)
-	h.Usage.Code(c)
-	if codec.Fixed64(c, &h.Hash); h.Format != legacyFormatVersion {
+	if h.summary.Code(c); h.Format != legacyFormatVersion {
 		codec.Uint(c, &h.Slots)
 	}
 }

@@ -52,16 +52,8 @@ type task struct {
 	verdict Verdict
 	tally   tally
 	writes  []object.KeyedRecord
-	// installed lists the entries to which the finished task added a revision,
-	// and delta is their effect.
-	installed []installation
-	delta     summary
-}
-
-type installation struct {
-	entry *entry
-	// isNewVersion is false for a relayout.
-	isNewVersion bool
+	// installed lists the revisions that the finished task added.
+	installed []historyItem
 }
 
 // OwnsKey implements object.State.
