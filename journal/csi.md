@@ -23,3 +23,18 @@ Kubernetes can call `NodePublishVolume` periodically (`requiresRepublish`), whic
 probe. It was not tried: there is no kubelet with a container runtime here, and it ties recovery to one orchestrator.
 
 **Cost.** gRPC and the CSI types add about 8 MB to the binary and 0.5 MB of anonymous memory to every process.
+
+## Running the image
+
+No Docker engine or registry is reachable here, but Debian has Buildah and runc. The Dockerfile built unchanged on a
+base image assembled from the local toolchain. OCI configurations then reproduced the three pods of the
+manifests, and a BusyBox container appended to one file by path and to another through a held descriptor, every 0.3 s.
+
+| After | Lines by path | Lines by descriptor |
+| --- | --- | --- |
+| start | 7 | 7 |
+| SIGKILL and restart of the node container | 17 | 17 |
+| SIGKILL of the mount's worker | 25 | 25 |
+| SIGKILL and restart of the mounter container | 33, with 3 failed opens | 25: `ENOTCONN` from then on |
+
+csi-sanity gives the same 28 passes on nine real processes as on the in-memory metadata service.
