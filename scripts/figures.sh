@@ -142,6 +142,16 @@ measure_interfaces() {
 	stop_cluster
 }
 
+# measure_loopback prints the bandwidth of one plain TCP connection.
+measure_loopback() { go test ./internal/transport -run '^$' -bench Loopback | awk '/MB\/s/ {print $1, $5, $6}'; }
+
+# measure_disk prints the bandwidth of synced direct writes.
+measure_disk() {
+	seq 4 | xargs -P 4 -I {} dd if=/dev/zero of="$output_directory/disk-{}" bs=4M count=256 oflag=direct conv=fsync 2>&1 |
+		awk '/copied/ {bytes += $1; if ($(NF - 3) > seconds) seconds = $(NF - 3)} END {printf "disk: %.0f MB/s\n", bytes / seconds / 1e6}'
+	rm "$output_directory"/disk-*
+}
+
 for measurement; do
 	read -ra words <<<"$measurement"
 	"measure_${words[0]}" "${words[@]:1}"
