@@ -100,6 +100,13 @@ measure_contention() {
 	jq -r '"updates won by site \([.sites[].latency_ms.transaction.count]), longest read \(.latency_ms.all_reads.max | round) ms"' "$report_path"
 }
 
+# measure_fuse FUSEBENCH_FLAG... compares a mount with an in-memory FUSE file system.
+measure_fuse() {
+	start_cluster "$all_cpus" --mount
+	go run ./tools/fusebench "$@" "$cluster_directory/mnt/0"
+	stop_cluster
+}
+
 measure_idle() {
 	local seconds=10 before
 	start_cluster "$all_cpus"
