@@ -76,20 +76,28 @@ func TestWipedSiteRejoins(t *testing.T) {
 	s.auditKeys(second)
 }
 
+// The loss of a site and a node afterwards shows that the restored nodes have
+// regained what their copies lacked. The fourth node of a site holds only blocks.
 func TestRestoredDiskServesNoOldState(t *testing.T) {
-	for _, target := range []string{"node:s0n0", "site:1"} {
-		t.Run(target, func(t *testing.T) {
-			s := startScenario(t, localcluster.Options{})
-			s.injectFault(localcluster.ActionCopyDisk, target)
+	for _, testCase := range []struct {
+		target string
+		voters []string
+	}{{"node:s1n0", []string{"s1n0"}}, {"node:s1n3", nil}, {"site:1", []string{"s1n0", "s1n1", "s1n2"}}} {
+		t.Run(testCase.target, func(t *testing.T) {
+			s := startScenario(t, localcluster.Options{NodesPerSite: 4})
+			s.injectFault(localcluster.ActionCopyDisk, testCase.target)
+			// The second wait lets the other holders confirm the blocks written during the first.
 			s.waitForService()
-			restored := s.injectFault(localcluster.ActionRestoreDisk, target)
-			s.healFault(restored)
 			s.waitForService()
-			for _, name := range restored.Nodes {
+			s.healFault(s.injectFault(localcluster.ActionRestoreDisk, testCase.target))
+			s.waitForService()
+			for _, name := range testCase.voters {
 				s.waitForLogLine(name, "discarding the metadata log.*cause=")
 			}
 			s.waitUntilRedundant()
-			s.auditKeys()
+			site, node := s.injectFault(localcluster.ActionWipe, "site:0"), s.injectFault(localcluster.ActionWipe, "node:s2n3")
+			s.waitForService(site, node)
+			s.auditKeys(site, node)
 		})
 	}
 }
