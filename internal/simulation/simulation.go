@@ -6,7 +6,7 @@
 // and one more node first stay faulty until the others have done so. To replay a
 // seed with its log:
 //
-//	go test ./internal/simulation -run TestSeeds -seeds 17 -trace
+//	go test ./internal/simulation -run TestSeeds -args -seeds 17 -trace
 package simulation
 
 import (

@@ -44,7 +44,7 @@ func TestSeeds(t *testing.T) {
 			t.Parallel()
 			result, err := Run(seed, getTrace())
 			if err != nil {
-				t.Errorf("%v\nreplay: go test ./internal/simulation -run TestSeeds -seeds %d -trace", err, seed)
+				t.Errorf("%v\nreplay: go test ./internal/simulation -run TestSeeds -args -seeds %d -trace", err, seed)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
