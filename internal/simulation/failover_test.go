@@ -163,3 +163,21 @@ func TestFlappingNodeStaysOutOfRoster(t *testing.T) {
 		s.require(len(joins) <= 2, "%s had %d memberships, expected at most 2", flapping.Name, len(joins))
 	})
 }
+
+// A resumed process answers every heartbeat of its pause at once. Each answer
+// must not cost the leader another copy of the log.
+func TestResumedSiteGetsLogOnce(t *testing.T) {
+	runScenario(t, 1, 3, func(config *replica.Config) { config.BatchInterval = 4 * time.Millisecond }, func(s scenario) {
+		paused := s.getSiteNodes(1)
+		load := s.startWriteLoad(s.getOtherNodes(paused), 5*time.Millisecond)
+		s.runFor(time.Second)
+		s.pauseNodes(paused, 7*time.Second)
+		s.runFor(7*time.Second - time.Millisecond)
+		logSize := getLogSize(s.getNode(1))
+		s.network.countedFrom, s.network.byteCount = s.now, 0
+		s.runFor(900 * time.Millisecond)
+		load.isStopped = true
+		s.t.Logf("%d bytes sent for a log of %d", s.network.byteCount, logSize)
+		s.require(int64(s.network.byteCount) < 4*logSize*int64(len(paused)), "%d bytes were sent for a log of %d bytes and %d nodes", s.network.byteCount, logSize, len(paused))
+	})
+}
