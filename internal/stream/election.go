@@ -78,6 +78,8 @@ type election struct {
 	// contactTerm is the term of the last leader heard, or the term at the start.
 	contactTerm uint64
 	handover    handover
+	// responders holds the voters that have answered a heartbeat since the last tick.
+	responders []uint64
 	// responseTicks holds the ticks that remain until each voter counts as silent.
 	responseTicks map[uint64]int
 }
@@ -160,6 +162,14 @@ func (g *Group) Step(now time.Duration, message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgVoteResp, raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		g.election.responseTicks[message.GetFrom()] = quorumTickCount + int(g.election.Tolerance/HeartbeatInterval)
+		// Each of these makes the leader repeat its probe, of up to a megabyte, and a
+		// voter that resumes from a pause answers all the heartbeats of that time.
+		if message.GetType() == raftpb.MsgHeartbeatResp && len(message.GetContext()) == 0 {
+			if slices.Contains(g.election.responders, message.GetFrom()) {
+				return
+			}
+			g.election.responders = append(g.election.responders, message.GetFrom())
+		}
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		last := wal.Position{Index: message.GetIndex(), Term: message.GetLogTerm()}
 		if !g.canSupport(now, last) {
@@ -201,7 +211,7 @@ func (g *Group) Step(now time.Duration, message *raftpb.Message) {
 // Tick runs the group's timers. surroundings must stay unchanged until the next call.
 func (g *Group) Tick(now time.Duration, surroundings Surroundings) {
 	e := &g.election
-	e.Surroundings = surroundings
+	e.Surroundings, e.responders = surroundings, e.responders[:0]
 	if g.leader != 0 && !e.hasReadIndex {
 		g.node.ReadIndex(g.getReadContext())
 	}
