@@ -85,7 +85,7 @@ func getActiveNodes(state *State) (nodes []cluster.NodeID) {
 	return nodes
 }
 
-func (p *Planner) evictMember(state *State, node cluster.NodeID) {
+func (p *Planner) evictMember(state *State, node cluster.NodeID, reason string) {
 	state.GetMember(node).RevokedAt = state.Version
 	history := p.getCandidacy(node)
 	if p.now-history.evictedAt > probationMemory {
@@ -93,6 +93,11 @@ func (p *Planner) evictMember(state *State, node cluster.NodeID) {
 	}
 	history.evictedAt, history.unhealthyAt = p.now, p.now
 	history.probation = min(max(2*history.probation, minProbation), maxProbation)
+	var details Health
+	if report := p.Observe(node).Health; report != nil {
+		details = *report
+	}
+	p.Logger.Warn("evicting a roster member", "member", node, "reason", reason, "lag", details.Lag, "unheard_nodes", details.Silences, "probation", history.probation)
 }
 
 // getMedianLag returns the usual lag among the members. If it is high, the cause
@@ -117,13 +122,13 @@ func (p *Planner) planRevocations(state *State) {
 			member.RevokedAt = state.Version
 		case !hearsQuorum(state, health, evictionTimeout):
 			// Such members may all hear each other, and would then keep the rest from joining.
-			p.evictMember(state, node)
+			p.evictMember(state, node, "it hears no quorum of the voters")
 		case health.Lag >= maxLag:
-			p.evictMember(state, node)
+			p.evictMember(state, node, "it lags behind the log")
 		}
 	}
 	for node := p.findDisconnected(state); node != 0; node = p.findDisconnected(state) {
-		p.evictMember(state, node)
+		p.evictMember(state, node, "it is silent, or a link to another member is")
 	}
 }
 

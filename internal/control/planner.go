@@ -1,6 +1,7 @@
 package control
 
 import (
+	"log/slog"
 	"reflect"
 	"slices"
 	"time"
@@ -15,7 +16,8 @@ const downTimeout = 2 * time.Second
 // Planner computes the control leader's next state.
 type Planner struct {
 	// Self is the node that runs the planner.
-	Self cluster.NodeID
+	Self   cluster.NodeID
+	Logger *slog.Logger
 	// ReplaceAfter is the silence after which a node's roles move elsewhere.
 	ReplaceAfter time.Duration
 	// UsesGates makes the members that do not vote gated.

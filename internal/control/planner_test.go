@@ -3,6 +3,7 @@ package control
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"reflect"
 	"slices"
 	"testing"
@@ -45,7 +46,7 @@ func newFixture(t *testing.T) *fixture {
 	for _, id := range f.state.Voters {
 		f.state.VoterIDs = append(f.state.VoterIDs, f.observations[id].RaftID)
 	}
-	f.planner = Planner{Self: 1, ReplaceAfter: replaceAfter, Observe: func(id cluster.NodeID) Observation { return *f.observations[id] }}
+	f.planner = Planner{Self: 1, Logger: slog.New(slog.DiscardHandler), ReplaceAfter: replaceAfter, Observe: func(id cluster.NodeID) Observation { return *f.observations[id] }}
 	f.planner.IsReconfigured = func() bool { return !f.isReconfiguring }
 	f.advanceTime(time.Second)
 	f.requireEqual("member count", len(f.state.Roster), 12)

@@ -94,7 +94,7 @@ func New(config Config) (*Replica, error) {
 	r.setInterval()
 	r.controller = controller{
 		sightings: make(map[cluster.NodeID]control.Observation),
-		planner:   control.Planner{Self: config.Self, ReplaceAfter: config.ReplaceAfter, UsesGates: config.UsesGates, Observe: r.observe, IsReconfigured: r.isReconfigured},
+		planner:   control.Planner{Self: config.Self, Logger: config.Logger, ReplaceAfter: config.ReplaceAfter, UsesGates: config.UsesGates, Observe: r.observe, IsReconfigured: r.isReconfigured},
 	}
 	r.logOffset.Store(-int64(r.now))
 	r.self = r.getPeer(config.Self)

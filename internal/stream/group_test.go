@@ -320,3 +320,24 @@ func TestH22RelayedChangesLeaveNoVoterTwoConfigurationsBehind(t *testing.T) {
 		})
 	}
 }
+
+func TestBacklogOfHeartbeatResponsesRepeatsOneProbe(t *testing.T) {
+	n := newNetwork(t)
+	var backlog []*raftpb.Message
+	n.isDropped = func(message *raftpb.Message) bool {
+		if message.GetFrom() == 9 && message.GetType() == raftpb.MsgHeartbeatResp {
+			backlog = append(backlog, message)
+		}
+		return message.GetFrom() == 9
+	}
+	leader := n.groups[1]
+	leader.node.ReportUnreachable(9)
+	n.commitEntry("entry")
+	n.advanceTime(2 * time.Second)
+	for _, message := range backlog {
+		leader.Step(n.now, message)
+	}
+	var output Output
+	leader.Process(n.now, &output)
+	requireEqual(t, "probes", len(output.Messages), 1)
+}

@@ -198,7 +198,7 @@ func (w *Workload) validateFaults() error {
 	for index := range w.Faults {
 		fault := &w.Faults[index]
 		if err := cmp.Or(
-			normalizeChoice("action", &fault.Action, "kill", "wipe", "pause", "partition", "slow_disk"),
+			normalizeChoice("action", &fault.Action, "kill", "stop", "wipe", "pause", "partition", "slow_disk"),
 			checkRange("at", fault.At.Duration, 0, MaxDuration),
 			checkRange("duration", fault.Duration.Duration, 0, MaxDuration),
 		); err != nil {

@@ -73,7 +73,7 @@ func (l *Local) Close() { l.gateways.stop() }
 // InjectFault implements bench.Target.
 func (l *Local) InjectFault(ctx context.Context, action, target string) (bench.Fault, error) {
 	fault, err := l.cluster.InjectFault(ctx, action, target)
-	if action == localcluster.ActionKill || action == localcluster.ActionWipe {
+	if action == localcluster.ActionKill || action == localcluster.ActionStop || action == localcluster.ActionWipe {
 		l.killedNodes = append(l.killedNodes, fault.Nodes...)
 	}
 	return bench.Fault{
