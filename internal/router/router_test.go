@@ -91,8 +91,9 @@ func TestH14LookupDoesNotShareEarlierRequest(t *testing.T) {
 	}()
 	earlier := <-earlierRequests
 	isWritten.Store(true)
+	// The old answer must come before a hedge of the earlier lookup fetches the new one.
+	time.AfterFunc(readHedgeDelay/4, func() { replyToLookup(earlier, newRecord(1)) })
 	checkLookup(t, r, 2)
-	replyToLookup(earlier, newRecord(1))
 	if err := <-done; err != nil {
 		t.Fatal(err)
 	}

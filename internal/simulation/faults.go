@@ -81,11 +81,12 @@ func (s *simulator) injectFaults(duration time.Duration) {
 		enabled = append(enabled, rollbackFault, rollbackFault, rollbackFault, logCorruptionFault, logCorruptionFault)
 	}
 	s.logf("round of %v, expendable %v, rollback %t", duration, getNodeIDs(s.faults.expendable), s.faults.allowsRollback)
-	if s.drawBool(0.15) {
+	switch {
+	case s.drawBool(0.15):
 		s.replaceNode(chooseOne(s, s.nodes...))
-	} else if s.drawBool(0.05) {
+	case s.drawBool(0.05):
 		s.addNode(s.random.IntN(cluster.SiteCount), func() {})
-	} else if len(s.nodes) <= 4*cluster.SiteCount && s.drawBool(0.15) {
+	case len(s.nodes) <= 4*cluster.SiteCount && s.drawBool(0.15):
 		s.growCluster()
 	}
 	maxGap := chooseOne(s, 400*time.Millisecond, 1200*time.Millisecond, 2*time.Second, 3*time.Second)
