@@ -139,10 +139,23 @@ func (c *Client) GetUsage(ctx context.Context) (usage Usage, err error) {
 // transferSlots is a counting semaphore.
 type transferSlots chan struct{}
 
+// acquire uses at most half of the time that ctx has left. Under overload every
+// transfer would otherwise get its slot just before its deadline, and fail.
 func (s transferSlots) acquire(ctx context.Context) error {
 	select {
 	case s <- struct{}{}:
 		return nil
+	default:
+	}
+	var tooLate <-chan time.Time
+	if deadline, exists := ctx.Deadline(); exists {
+		tooLate = time.After(time.Until(deadline) / 2)
+	}
+	select {
+	case s <- struct{}{}:
+		return nil
+	case <-tooLate:
+		return fmt.Errorf("the client has %d blocks in flight, and none ended in time: %w", cap(s), ErrOverloaded)
 	case <-ctx.Done():
 		return fmt.Errorf("wait to transfer a block: %w: %w", ctx.Err(), ErrUnavailable)
 	}

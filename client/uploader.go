@@ -105,7 +105,8 @@ func (u *Uploader) ReadFrom(reader io.Reader) (total int64, _ error) {
 
 // sendBuffer starts uploading the buffer as one block.
 func (u *Uploader) sendBuffer() error {
-	if u.client.uploadSlots.acquire(u.ctx) != nil {
+	if err := u.client.uploadSlots.acquire(u.ctx); err != nil {
+		u.cancel(err)
 		return u.getError()
 	}
 	data, block := u.buffer, new(clientwire.Segment)

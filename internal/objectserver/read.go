@@ -155,8 +155,20 @@ func (c *readCall) fillFromMemory() (count int) {
 	return count
 }
 
+// getContentSize returns the content that the reply will have, given the lookups.
+func (c *readCall) getContentSize() (size int64) {
+	for index := range c.lookups {
+		length, _ := planRead(&c.request.Reads[index], c.lookups[index].Record)
+		size += length
+	}
+	return min(size, clientwire.MaxReadSize)
+}
+
 func (c *readCall) fillOnWorker(first int) {
 	c.finishOnWorker(errDraining, func(ctx context.Context) (codec.Message, error) {
+		if err := reserveReply(ctx, &c.origin, c.getContentSize()); err != nil {
+			return nil, err
+		}
 		if err := runParallel(len(c.lookups)-first, func(index int) error { return c.performRead(ctx, first+index) }); err != nil {
 			return nil, err
 		}

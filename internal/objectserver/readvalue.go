@@ -10,6 +10,14 @@ import (
 	"tierstore.example/tierstore/internal/transport"
 )
 
+// reserveReply paces the replies with more than maxImmediateReadSize of content.
+func reserveReply(ctx context.Context, request *transport.Request, size int64) error {
+	if size <= maxImmediateReadSize {
+		return nil
+	}
+	return request.ReserveReply(ctx, size)
+}
+
 // readRange reads a range that lies inside value and is at most MaxReadSize long.
 // key names the object that value is the whole content of, or is empty.
 func (s *Server) readRange(ctx context.Context, key string, value object.Value, offset, length int64) ([]byte, object.Tier, error) {
@@ -25,7 +33,7 @@ func (s *Server) readRange(ctx context.Context, key string, value object.Value, 
 	return s.config.Storage.Read(ctx, key, value, offset, length)
 }
 
-func (s *Server) readValue(ctx context.Context, _ *transport.Request, segments *clientwire.Value) (codec.Message, error) {
+func (s *Server) readValue(ctx context.Context, request *transport.Request, segments *clientwire.Value) (codec.Message, error) {
 	var size int64
 	value := make(object.Value, len(*segments))
 	for index := range value {
@@ -48,6 +56,9 @@ func (s *Server) readValue(ctx context.Context, _ *transport.Request, segments *
 			offset = segment.Offset
 			value[0].Offset, value[0].Length = value[0].Offset-offset, value[0].Length+offset
 		}
+	}
+	if err := reserveReply(ctx, request, size); err != nil {
+		return nil, err
 	}
 	data, tier, err := s.readRange(ctx, "", value, offset, size)
 	if err != nil {

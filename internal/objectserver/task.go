@@ -63,7 +63,7 @@ func newHandler[T any, P codec.MessagePointer[T]](
 				if err := decodePayload(request, message); err != nil {
 					return nil, err
 				}
-				return serve(ctx, request, message)
+				return serve(ctx, &t.origin, message)
 			})
 		}
 	}

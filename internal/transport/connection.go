@@ -5,9 +5,12 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/security"
@@ -41,7 +44,10 @@ type connection struct {
 	calls        callTable
 	// unansweredCount is the calls that the accepting side has yet to reply to.
 	unansweredCount atomic.Int64
-	closed          chan struct{}
+	// reservations and awaitedBytes implement Request.ReserveReply.
+	reservations *semaphore.Weighted
+	awaitedBytes atomic.Int64
+	closed       chan struct{}
 
 	// attach sets these fields before the reader starts.
 	socket     *socket
@@ -57,7 +63,7 @@ type connection struct {
 }
 
 func newConnection(network *Network, peer *Peer) *connection {
-	c := &connection{network: network, peer: peer, closed: make(chan struct{})}
+	c := &connection{network: network, peer: peer, closed: make(chan struct{}), reservations: semaphore.NewWeighted(maxReservedBytes)}
 	// No flush can start before attach.
 	c.isFlushing = true
 	return c
@@ -86,6 +92,9 @@ func (c *connection) close(cause error) {
 		c.mutex.Unlock()
 		return
 	}
+	for _, buffer := range slices.Concat(c.pending, c.delayed) {
+		c.releaseBuffer(buffer)
+	}
 	c.closeErr, c.pending, c.delayed = cause, nil, nil
 	socket := c.socket
 	c.mutex.Unlock()
@@ -113,11 +122,12 @@ func (c *connection) startCall(method Method, request codec.Message, timeout tim
 	return &c.calls, id, nil
 }
 
-func (c *connection) sendReply(kind frameKind, callID uint32, message codec.Message) {
+func (c *connection) sendReply(header frameHeader, message codec.Message) {
 	c.unansweredCount.Add(-1)
-	if c.enqueue(frameHeader{kind: kind, callID: callID}, message, maxQueuedReplyBytes) != nil {
+	if c.enqueue(header, message, maxQueuedReplyBytes) != nil {
+		c.reservations.Release(header.reservedBytes)
 		// An error such as ErrOverloaded would claim that the handler did nothing.
-		_ = c.enqueue(frameHeader{kind: frameReplyDropped, callID: callID}, nil, 2*maxQueuedReplyBytes)
+		_ = c.enqueue(frameHeader{kind: frameReplyDropped, callID: header.callID}, nil, 2*maxQueuedReplyBytes)
 	}
 }
 

@@ -40,6 +40,8 @@ type frameHeader struct {
 	callID       uint32
 	// timeoutMicroseconds is the caller's remaining time, or zero for no limit.
 	timeoutMicroseconds uint32
+	// reservedBytes is not sent. It is released once the frame has been written.
+	reservedBytes int64
 }
 
 func toTimeoutMicroseconds(timeout time.Duration) uint32 {

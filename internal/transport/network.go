@@ -259,6 +259,6 @@ func (l *localPeer) startCall(method Method, request codec.Message, timeout time
 	return &l.calls, id, err
 }
 
-func (l *localPeer) sendReply(kind frameKind, callID uint32, message codec.Message) {
-	l.calls.complete(kind, callID, encodePayload(message))
+func (l *localPeer) sendReply(header frameHeader, message codec.Message) {
+	l.calls.complete(header.kind, header.callID, encodePayload(message))
 }

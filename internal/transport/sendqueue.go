@@ -36,6 +36,8 @@ type frameBuffer struct {
 	data []byte
 	// releaseTime is when an injected delay ends.
 	releaseTime time.Duration
+	// reservedBytes is the sum over the frames.
+	reservedBytes int64
 }
 
 // bufferPools[i] holds buffers of at least 1<<i bytes. An idle connection holds
@@ -59,7 +61,10 @@ func (c *connection) releaseBuffer(buffer *frameBuffer) {
 	size := int64(len(buffer.data))
 	c.queuedBytes.Add(-size)
 	c.recentBufferBytes.Store(max(size, min(c.recentBufferBytes.Load(), maxInlineBytes)*15/16))
-	buffer.data = buffer.data[:0]
+	if buffer.reservedBytes > 0 {
+		c.reservations.Release(buffer.reservedBytes)
+	}
+	buffer.data, buffer.reservedBytes = buffer.data[:0], 0
 	bufferPools[min(bits.Len(uint(cap(buffer.data)))-1, bulkBufferClass)].Put(buffer)
 }
 
@@ -108,7 +113,9 @@ func (c *connection) enqueue(header frameHeader, message codec.Message, limitByt
 	}
 	previousBytes := len(buffer.data)
 	var err error
-	buffer.data, err = appendFrame(buffer.data, header, message)
+	if buffer.data, err = appendFrame(buffer.data, header, message); err == nil {
+		buffer.reservedBytes += header.reservedBytes
+	}
 	c.queuedBytes.Add(int64(len(buffer.data) - previousBytes))
 	c.startProbing()
 	c.flushAndUnlock(flushFrame)
@@ -127,7 +134,11 @@ func (c *connection) uncork() {
 	c.mutex.Lock()
 	c.isCorked = false
 	c.flushAndUnlock(flushBatch)
-	for c.peer == nil && c.queuedBytes.Load() >= maxQueuedBytes {
+	limitBytes := int64(maxQueuedBytes)
+	if c.credential.Node == 0 {
+		limitBytes = 2 * maxReservedBytes
+	}
+	for c.peer == nil && c.queuedBytes.Load() >= limitBytes {
 		select {
 		case <-c.closed:
 			return
@@ -205,6 +216,10 @@ func (c *connection) writePending(mayBlock bool) (isComplete bool) {
 			}
 			if isComplete, _ = c.socket.flush(mayBlock); c.sentCounters != nil {
 				c.sentCounters.recordWrite(unflushedBytes)
+			}
+			// A stream must not keep the processor from leases and elections for 10 ms at a time.
+			if mayBlock && unflushedBytes >= writeChunkBytes {
+				runtime.Gosched()
 			}
 			unflushedBytes = 0
 		}

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -32,6 +33,7 @@ type socket struct {
 	beforeRead, afterRead func()
 	readBuffer, unread    []byte
 	framesSinceWait       int
+	bytesSinceYield       int
 	readErrno             syscall.Errno
 	readCallback          func(descriptor uintptr) bool
 
@@ -59,16 +61,20 @@ func newSocket(connection net.Conn) (*socket, error) {
 func (s *socket) readDescriptor(descriptor uintptr) bool {
 	count, _, errno := syscall.RawSyscall6(syscall.SYS_RECVFROM, descriptor, uintptr(unsafe.Pointer(&s.readBuffer[0])), uintptr(len(s.readBuffer)), 0, 0, 0)
 	if s.readErrno = errno; errno == 0 {
-		s.unread = s.readBuffer[:count]
+		s.unread, s.bytesSinceYield = s.readBuffer[:count], s.bytesSinceYield+int(count)
 	} else {
-		s.framesSinceWait = 0
+		s.framesSinceWait, s.bytesSinceYield = 0, 0
 	}
 	return errno != syscall.EAGAIN
 }
 
 func (s *socket) Read(destination []byte) (int, error) {
 	if len(s.unread) == 0 {
-		s.beforeRead()
+		// A stream must not keep the processor from leases and elections for 10 ms at a time.
+		if s.beforeRead(); s.bytesSinceYield >= writeChunkBytes {
+			s.bytesSinceYield = 0
+			runtime.Gosched()
+		}
 		if err := s.raw.Read(s.readCallback); err != nil {
 			return 0, err
 		}

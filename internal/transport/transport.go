@@ -81,19 +81,20 @@ type Request struct {
 	Deadline time.Time
 
 	// replier is nil for a one-way message.
-	replier replier
-	callID  uint32
+	replier       replier
+	callID        uint32
+	reservedBytes int64
 }
 
 type replier interface {
-	sendReply(kind frameKind, callID uint32, message codec.Message)
+	sendReply(header frameHeader, message codec.Message)
 }
 
 // Reply completes the call with message, which may be nil. It encodes before
 // returning, never blocks, and does nothing for a one-way message.
 func (r *Request) Reply(message codec.Message) {
 	if r.replier != nil {
-		r.replier.sendReply(frameReply, r.callID, message)
+		r.replier.sendReply(frameHeader{kind: frameReply, callID: r.callID, reservedBytes: r.reservedBytes}, message)
 	}
 }
 
@@ -108,7 +109,7 @@ func (r *Request) Yield() {
 // Fail completes the call with the text of err and the object.SentinelErrors that it matches.
 func (r *Request) Fail(err error) {
 	if r.replier != nil {
-		r.replier.sendReply(frameError, r.callID, newRemoteError(err))
+		r.replier.sendReply(frameHeader{kind: frameError, callID: r.callID, reservedBytes: r.reservedBytes}, newRemoteError(err))
 	}
 }
 
