@@ -67,7 +67,7 @@ measure_run() { run_bench "$1-$2" "$1" --rate "${@:2}"; }
 
 # measure_timeline prints the last run as thousands of operations/s, and the p99 of warm reads and of commits.
 measure_timeline() {
-	jq -r '[.timeline[] | "\(.completed / 1000 | round)/\(.latency_ms.warm_read.p99 // 0 | round)/\(.latency_ms.commit.p99 // 0 | round)"] | join(" ")' "$report_path"
+	jq -r '[.timeline[] | "\(.completed / 100 | round / 10)/\(.latency_ms | .warm_read.p99 // .large_read.p99 // 0 | round)/\(.latency_ms.commit.p99 // 0 | round)"] | join(" ")' "$report_path"
 }
 
 # measure_etcd WORKLOAD FLAG... runs etcd, and tierstore too if the flags have --rate.
@@ -80,7 +80,7 @@ measure_etcd() {
 	jq -r "$summary"' (.etcd[], .tierstore[]?) | summarize' "$report_path"
 }
 
-# measure_overload CLUSTER_CPUS GENERATOR_CPUS CAPACITY MEMORY_LIMIT
+# measure_overload CLUSTER_CPUS GENERATOR_CPUS CAPACITY MEMORY_LIMIT [WORKLOAD]
 measure_overload() {
 	start_cluster "$1" --memory-limit "$4"
 	# The stream leaders move to their sites first.
@@ -88,7 +88,7 @@ measure_overload() {
 	local startup_count
 	startup_count=$(count_disturbances)
 	bench_prefix=(taskset -c "$2")
-	run_bench overload overload --dir "$cluster_directory" --rate "$3" --generator-processes 4
+	run_bench overload "${5:-overload}" --dir "$cluster_directory" --rate "$3" --generator-processes 4
 	bench_prefix=()
 	measure_timeline
 	echo "elections and revocations $(($(count_disturbances) - startup_count)), peak memory $(list_memory_mib VmHWM | sort -n | tail -n 1) MiB"

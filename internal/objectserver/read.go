@@ -166,7 +166,7 @@ func (c *readCall) getContentSize() (size int64) {
 
 func (c *readCall) fillOnWorker(first int) {
 	c.finishOnWorker(errDraining, func(ctx context.Context) (codec.Message, error) {
-		if err := reserveReply(ctx, &c.origin, c.getContentSize()); err != nil {
+		if err := c.server.reserveReply(&c.origin, c.getContentSize()); err != nil {
 			return nil, err
 		}
 		if err := runParallel(len(c.lookups)-first, func(index int) error { return c.performRead(ctx, first+index) }); err != nil {

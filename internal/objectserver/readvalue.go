@@ -3,6 +3,7 @@ package objectserver
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"tierstore.example/tierstore/internal/clientwire"
 	"tierstore.example/tierstore/internal/codec"
@@ -11,11 +12,13 @@ import (
 )
 
 // reserveReply paces the replies with more than maxImmediateReadSize of content.
-func reserveReply(ctx context.Context, request *transport.Request, size int64) error {
+// It waits briefly, so that the caller still has time for the transfer or a retry.
+func (s *Server) reserveReply(request *transport.Request, size int64) error {
+	const maxWait = time.Second
 	if size <= maxImmediateReadSize {
 		return nil
 	}
-	return request.ReserveReply(ctx, size)
+	return request.ReserveReply(s.deadlines.getContext(time.Now().Add(maxWait)), size)
 }
 
 // readRange reads a range that lies inside value and is at most MaxReadSize long.
@@ -57,7 +60,7 @@ func (s *Server) readValue(ctx context.Context, request *transport.Request, segm
 			value[0].Offset, value[0].Length = value[0].Offset-offset, value[0].Length+offset
 		}
 	}
-	if err := reserveReply(ctx, request, size); err != nil {
+	if err := s.reserveReply(request, size); err != nil {
 		return nil, err
 	}
 	data, tier, err := s.readRange(ctx, "", value, offset, size)
