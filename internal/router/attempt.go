@@ -25,9 +25,9 @@ const (
 // firstAttempt is a lookup or commit at the preferred replica, which needs no
 // goroutine or timer. Only if it fails or is slow does the call go through route.
 type firstAttempt struct {
-	state              atomic.Int32
-	hasFailed          atomic.Bool
-	node               cluster.NodeID
+	state     atomic.Int32
+	hasFailed atomic.Bool
+	hedgeTarget
 	startedAt, hedgeAt time.Duration
 	owner              escalator
 }
@@ -99,6 +99,7 @@ func (l *attemptList) add(a *firstAttempt) {
 func (r *Router) hedgeAttempts(ctx context.Context) {
 	list := &r.firstAttempts
 	var watched []*firstAttempt
+	var policy hedgePolicy
 	for {
 		if len(watched) == 0 {
 			select {
@@ -115,10 +116,16 @@ func (r *Router) hedgeAttempts(ctx context.Context) {
 		list.mutex.Unlock()
 		now := clock.Now()
 		watched = slices.DeleteFunc(watched, func(a *firstAttempt) bool {
-			if (now >= a.hedgeAt || ctx.Err() != nil) && a.startEscalation(true) {
+			switch state := a.state.Load(); {
+			case state == attemptFinished && !a.hasFailed.Load():
+				policy.recordAnswer(now, a.hedgeTarget)
+			case state != attemptPending:
+			case ctx.Err() == nil && !policy.shouldHedge(now, a):
+				return false
+			case a.startEscalation(true):
 				r.hedgeCount.Inc()
 			}
-			return a.state.Load() != attemptPending
+			return true
 		})
 	}
 }

@@ -65,7 +65,7 @@ func (r *Router) newSubmit(transaction *object.Transaction) (*pendingSubmit, err
 		return nil, err
 	}
 	s := &pendingSubmit{router: r, request: submitRequest{Transaction: encoded}, slots: executor.GetRoute(transaction, partitionCount).Voters}
-	s.owner, s.startedAt = s, clock.Now()
+	s.owner, s.startedAt, s.isSubmit = s, clock.Now(), true
 	s.hedgeAt = s.startedAt + slowHedgeDelay
 	return s, nil
 }

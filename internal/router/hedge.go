@@ -1,0 +1,43 @@
+package router
+
+import (
+	"time"
+
+	"tierstore.example/tierstore/internal/admission"
+	"tierstore.example/tierstore/internal/cluster"
+)
+
+// maxHedgePostponement leaves a postponed hedge a second of requestTimeout.
+const maxHedgePostponement = requestTimeout - time.Second
+
+// hedgeTarget separates lookups from commits, because a replica that cannot
+// commit still answers most lookups.
+type hedgeTarget struct {
+	node     cluster.NodeID
+	isSubmit bool
+}
+
+// hedgePolicy limits the hedges of calls to a replica that answers others. Such a
+// call usually waits for a slow write, as it would at any replica, and its copy
+// only adds to the load. The zero value is ready. It is not safe for concurrent use.
+type hedgePolicy struct {
+	budget     admission.RetryBudget
+	answeredAt map[hedgeTarget]time.Duration
+}
+
+func (p *hedgePolicy) recordAnswer(now time.Duration, target hedgeTarget) {
+	if p.answeredAt == nil {
+		p.answeredAt = make(map[hedgeTarget]time.Duration)
+	}
+	p.answeredAt[target] = now
+	p.budget.RecordSuccess()
+}
+
+// shouldHedge reports whether the pending attempt a gets its hedge now.
+func (p *hedgePolicy) shouldHedge(now time.Duration, a *firstAttempt) bool {
+	if now < a.hedgeAt {
+		return false
+	}
+	isSilent := now-p.answeredAt[a.hedgeTarget] >= readHedgeDelay
+	return isSilent || now-a.startedAt >= maxHedgePostponement || p.budget.TrySpend()
+}
