@@ -1,7 +1,7 @@
 # A few hot objects are held by the nodes that only cache, and are written now and
 # then. A third of those nodes pause in site 0, then in site 1, and then die in
-# site 2. Run it with --nodes-per-site 30, so that many reads reach a node without
-# an executor. To see the failure, add a --settings file that contains
+# site 2. Run it with --nodes-per-site 30 --generator-processes 4, so that many
+# reads reach a node without an executor. To see the failure, add a --settings file with
 # "metadata: {cache_coherence: push}": every write then waits for the long lease
 # of a stopped holder.
 name: fan-out
