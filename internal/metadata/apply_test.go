@@ -200,3 +200,20 @@ func BenchmarkLookup(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkList reads a page of 100 from one partition. With writes, 15 puts
+// precede each page, and their cost is included.
+func BenchmarkList(b *testing.B) {
+	for _, putCount := range []int{0, 15} {
+		b.Run(fmt.Sprint("puts=", putCount), func(b *testing.B) {
+			rig := newApplyRig(b)
+			rig.measureSteps(1, func() {
+				rig.applyBatch(putCount, func(t *object.Transaction) {
+					t.Mutations = append(t.Mutations, rig.newPut(rig.keys[rig.random.IntN(applyKeyCount)], 1024))
+				})
+				request := object.ListRequest{Prefix: "objects/", After: rig.keys[rig.random.IntN(applyKeyCount)], Limit: 100}
+				rig.executors[0].List(request, rig.stable.Get(), func(read func()) { read() }, func(_ executor.PartialPage, err error) { requireSuccess(b, err) })
+			})
+		})
+	}
+}
