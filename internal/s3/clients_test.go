@@ -1,4 +1,4 @@
-package s3
+package s3_test
 
 import (
 	"errors"
@@ -7,12 +7,14 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"tierstore.example/tierstore/internal/localcluster"
 )
 
 func writeTree(t *testing.T, directory string) {
 	for name, size := range map[string]int{"empty": 0, "a b+ü%/c=d&e": 100, "x/y/z": 100 << 10, "large": 17 << 20} {
 		path := filepath.Join(directory, "tree", name)
-		requireNoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, generateContent(7, size), 0o644)))
+		requireNoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, generateContent(size), 0o644)))
 		// The AWS CLI uploads a file again if it is newer than the object's whole second.
 		requireNoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
 	}
@@ -20,8 +22,8 @@ func writeTree(t *testing.T, directory string) {
 
 // TestOutsideClients runs each of the AWS CLI, rclone and boto3 that is installed.
 func TestOutsideClients(t *testing.T) {
-	e := startEndpoint(t)
-	for _, tool := range []struct{ probe, interpreter, script string }{
+	c, key := startCluster(t, localcluster.Options{RoundTrips: localcluster.DefaultRoundTrips})
+	for site, tool := range []struct{ probe, interpreter, script string }{
 		{"command -v aws curl", "bash", "awscli.sh"},
 		{"command -v rclone", "bash", "rclone.sh"},
 		{"python3 -c 'import boto3'", "python3", "boto3_client.py"},
@@ -39,7 +41,7 @@ func TestOutsideClients(t *testing.T) {
 			// The tool sees no other credential, endpoint or proxy.
 			command.Env = []string{
 				"PATH=" + os.Getenv("PATH"), "HOME=" + command.Dir, "LC_ALL=C.UTF-8", "AWS_EC2_METADATA_DISABLED=true", "AWS_DEFAULT_REGION=us-east-1",
-				"AWS_ENDPOINT_URL=" + e.server.GetURL(), "AWS_ACCESS_KEY_ID=" + e.key.ID, "AWS_SECRET_ACCESS_KEY=" + e.key.Secret,
+				"AWS_ENDPOINT_URL=" + c.GetS3URLs(site)[0], "AWS_ACCESS_KEY_ID=" + key.ID, "AWS_SECRET_ACCESS_KEY=" + key.Secret,
 			}
 			if output, err := command.CombinedOutput(); err != nil {
 				t.Fatalf("%s: %v\n%s", tool.script, err, output)

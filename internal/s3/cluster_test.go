@@ -5,18 +5,24 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
 
+	"tierstore.example/tierstore/internal/config"
 	"tierstore.example/tierstore/internal/localcluster"
 	"tierstore.example/tierstore/internal/localcluster/localclustertest"
 	"tierstore.example/tierstore/internal/s3"
@@ -123,5 +129,60 @@ func TestUploadContinuesInAnotherSiteAndCutOffSiteRefuses(t *testing.T) {
 	}
 	if actual, err := readObject(t.Context(), connectSite(c, key, 2), "key"); err != nil || !bytes.Equal(actual, content) {
 		t.Errorf("GetObject in the third site = %d bytes, %v, expected both parts", len(actual), err)
+	}
+}
+
+func TestOverloadedNodeAnswersSlowDownAndAppliesNothing(t *testing.T) {
+	options := localcluster.Options{RoundTrips: localcluster.DefaultRoundTrips}
+	options.Settings.S3 = &config.S3{MaxRequests: 64}
+	options.Settings.Limits.MaxCommits = 8
+	c, key := startCluster(t, options)
+	sdk, bucket := connectSite(c, key, 0), aws.String("bucket")
+	_, err := sdk.CreateBucket(t.Context(), &awss3.CreateBucketInput{Bucket: bucket})
+	requireNoError(t, err)
+	results := make([]error, 500)
+	var writers sync.WaitGroup
+	for index := range results {
+		writers.Go(func() {
+			input := &awss3.PutObjectInput{Bucket: bucket, Key: new(strconv.Itoa(index))}
+			_, results[index] = sdk.PutObject(t.Context(), input, func(options *awss3.Options) { options.Retryer = aws.NopRetryer{} })
+		})
+	}
+	writers.Wait()
+	rejectedCount := 0
+	for index, putErr := range results {
+		_, getErr := readObject(t.Context(), sdk, strconv.Itoa(index))
+		if apiErr, ok := errors.AsType[smithy.APIError](putErr); ok && apiErr.ErrorCode() == "SlowDown" && getStatus(putErr) == http.StatusServiceUnavailable && getStatus(getErr) == http.StatusNotFound {
+			rejectedCount++
+		} else if putErr != nil || getErr != nil {
+			t.Fatalf("PutObject(%d) = %v and GetObject = %v; expected both to succeed, or 503 SlowDown and 404", index, putErr, getErr)
+		}
+	}
+	if rejectedCount == 0 || rejectedCount == len(results) {
+		t.Errorf("%d of %d writes were rejected, expected some but not all", rejectedCount, len(results))
+	}
+}
+
+func TestKeysThatAreNotPathsWorkInS3AndLeaveTheMountUsable(t *testing.T) {
+	c, accessKey := startCluster(t, localcluster.Options{Mount: true})
+	sdk, bucket, directory := connectSite(c, accessKey, 0), aws.String("bucket"), filepath.Join(c.GetMountPath(1), "bucket")
+	requireNoError(t, os.Mkdir(directory, 0o755))
+	keys := []string{"../escaped", "./dot", "/absolute", "both", "both/below", "d//empty", "nul\x00byte", strings.Repeat("x", 256)}
+	for _, key := range keys {
+		_, err := sdk.PutObject(t.Context(), &awss3.PutObjectInput{Bucket: bucket, Key: &key, Body: strings.NewReader(key)})
+		requireNoError(t, err)
+	}
+	for _, key := range keys {
+		if actual, err := readObject(t.Context(), connectSite(c, accessKey, 2), key); err != nil || string(actual) != key {
+			t.Errorf("GetObject(%q) = %q, %v, expected the key", key, actual, err)
+		}
+	}
+	var paths []string
+	requireNoError(t, fs.WalkDir(os.DirFS(c.GetMountPath(1)), ".", func(path string, _ fs.DirEntry, err error) error {
+		paths = append(paths, path)
+		return err
+	}))
+	if expected := []string{".", "bucket", "bucket/both", "bucket/d"}; !slices.Equal(paths, expected) {
+		t.Errorf("the mount shows %q, expected %q", paths, expected)
 	}
 }
