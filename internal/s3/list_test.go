@@ -161,3 +161,35 @@ func TestPrefixEndsWithItsLastObjectEvenIfItsDirectoryStays(t *testing.T) {
 		}
 	}
 }
+
+func TestManyPrefixesOfAnySizeAreListedUnlessEmpty(t *testing.T) {
+	e, random := startEndpoint(t), rand.New(rand.NewPCG(1, 2))
+	var expected, actual []string
+	var mutations []client.Mutation
+	for index := range 1500 {
+		prefix := fmt.Sprintf("%04d/", index)
+		mutations = append(mutations, client.Put("bucket/"+prefix+"a/", client.Value{}), client.Put(fmt.Sprintf("bucket/%04d0", index), client.Value{}))
+		keyCount := random.IntN(3)
+		if index == 700 {
+			keyCount = 2 * sweepLength
+		}
+		for number := range keyCount {
+			mutations = append(mutations, client.Put(fmt.Sprint("bucket/", prefix, "b/", number), client.Value{}))
+		}
+		if keyCount > 0 {
+			expected = append(expected, prefix)
+		}
+	}
+	_, err := e.store.Apply(t.Context(), mutations...)
+	requireNoError(t, err)
+	for pages := awss3.NewListObjectsV2Paginator(e, &awss3.ListObjectsV2Input{Bucket: testBucket, Delimiter: aws.String("/")}); pages.HasMorePages(); {
+		page, err := pages.NextPage(t.Context())
+		requireNoError(t, err)
+		for _, prefix := range page.CommonPrefixes {
+			actual = append(actual, *prefix.Prefix)
+		}
+	}
+	if !slices.Equal(actual, expected) {
+		t.Errorf("the listing has %d prefixes, expected the %d with an object", len(actual), len(expected))
+	}
+}

@@ -2,14 +2,20 @@ package s3
 
 import (
 	"context"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"tierstore.example/tierstore/client"
 )
 
-// probeConcurrency bounds the listings that one request has in flight.
-const probeConcurrency = 32
+const (
+	// probeConcurrency bounds the listings that one request has in flight.
+	probeConcurrency = 32
+	// A listing of sweepLength keys costs about as much as minSweptCount of one key.
+	sweepLength   = 1000
+	minSweptCount = 32
+)
 
 // scanPages passes the pages of listRequest, all from the snapshot that it returns,
 // to visit until visit returns false.
@@ -62,23 +68,17 @@ func (r *request) listVisibleEntries(listRequest client.ListRequest, selectVisib
 // key, so its marker alone proves nothing.
 func (r *request) selectObjectsAndPrefixes(page *client.ListPage) ([]client.ListEntry, error) {
 	isVisible := make([]bool, len(page.Entries))
-	group, ctx := errgroup.WithContext(r.Context())
-	group.SetLimit(probeConcurrency)
+	var uncertain []int
 	for index := range page.Entries {
 		entry := &page.Entries[index]
-		if isVisible[index] = isVisibleObject(entry.Key, &entry.Info); isVisible[index] || !entry.IsPrefix {
-			continue
+		if isVisible[index] = isVisibleObject(entry.Key, &entry.Info); !isVisible[index] && entry.IsPrefix {
+			uncertain = append(uncertain, index)
 		}
-		group.Go(func() error {
-			probe := client.ListRequest{Prefix: entry.Key, After: entry.Key, Limit: 2, At: page.Timestamp}
-			_, err := r.scanSnapshot(ctx, probe, func(below *client.ListEntry) bool {
-				isVisible[index] = isVisibleObject(below.Key, &below.Info)
-				return !isVisible[index]
-			})
-			return err
-		})
 	}
-	err := group.Wait()
+	uncertain, err := r.sweepPrefixes(page, uncertain, isVisible)
+	if err == nil {
+		err = r.probePrefixes(page, uncertain, isVisible)
+	}
 	visible := page.Entries[:0]
 	for index, entry := range page.Entries {
 		if isVisible[index] {
@@ -86,4 +86,46 @@ func (r *request) selectObjectsAndPrefixes(page *client.ListPage) ([]client.List
 		}
 	}
 	return visible, err
+}
+
+// sweepPrefixes sets isVisible for the common prefixes at the indexes uncertain from
+// listings without a delimiter, while each covers many. It returns the indexes left.
+func (r *request) sweepPrefixes(page *client.ListPage, uncertain []int, isVisible []bool) ([]int, error) {
+	getPrefix := func() string { return page.Entries[uncertain[0]].Key }
+	for sweptCount := len(uncertain); min(sweptCount, len(uncertain)) >= minSweptCount; sweptCount -= len(uncertain) {
+		sweptCount = len(uncertain)
+		below, err := r.store.List(r.Context(), client.ListRequest{
+			Prefix: r.getBucketKey() + r.query.Get("prefix"), After: getPrefix(), Limit: sweepLength, At: page.Timestamp,
+		})
+		if err != nil {
+			return nil, err
+		}
+		for index := range below.Entries {
+			entry := &below.Entries[index]
+			for len(uncertain) > 0 && entry.Key > getPrefix() && !strings.HasPrefix(entry.Key, getPrefix()) {
+				uncertain = uncertain[1:]
+			}
+			if len(uncertain) > 0 && strings.HasPrefix(entry.Key, getPrefix()) && isVisibleObject(entry.Key, &entry.Info) {
+				isVisible[uncertain[0]], uncertain = true, uncertain[1:]
+			}
+		}
+	}
+	return uncertain, nil
+}
+
+// probePrefixes sets isVisible for the common prefixes at the indexes uncertain, with a listing each.
+func (r *request) probePrefixes(page *client.ListPage, uncertain []int, isVisible []bool) error {
+	group, ctx := errgroup.WithContext(r.Context())
+	group.SetLimit(probeConcurrency)
+	for _, index := range uncertain {
+		group.Go(func() error {
+			prefix := page.Entries[index].Key
+			_, err := r.scanSnapshot(ctx, client.ListRequest{Prefix: prefix, After: prefix, Limit: 2, At: page.Timestamp}, func(below *client.ListEntry) bool {
+				isVisible[index] = isVisibleObject(below.Key, &below.Info)
+				return !isVisible[index]
+			})
+			return err
+		})
+	}
+	return group.Wait()
 }
