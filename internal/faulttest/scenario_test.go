@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	coresPerScenario = 16
+	coresPerScenario = 10
 	// rebuildTimeout bounds the return to full redundancy.
 	rebuildTimeout = time.Minute
 )
