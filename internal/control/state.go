@@ -93,13 +93,17 @@ func (s *State) Encode() []byte {
 	if err != nil {
 		panic(err)
 	}
-	return data
+	return compressState(data)
 }
 
 // DecodeState parses the result of Encode.
 func DecodeState(data []byte) (*State, error) {
 	state := new(State)
-	if err := json.Unmarshal(data, state); err != nil {
+	text, err := decompressState(data)
+	if err == nil {
+		err = json.Unmarshal(text, state)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("decode cluster map: %w", err)
 	}
 	if state.Format != formatVersion && state.Format != splitFormatVersion {

@@ -120,14 +120,19 @@ func (r *Replica) sendPackets(heartbeat *report) {
 }
 
 // getStateFor returns the control state for a heartbeat to p, or nil. A large
-// cluster's is 100 KB, so only p's parent sends it at first.
+// cluster's is tens of kilobytes, so only p's parent sends it at first, and then a random
+// few of the others: a copy from each would delay the heartbeats that share the link.
 func (r *Replica) getStateFor(p *peer) []byte {
-	const orphanHeartbeatCount = 3
+	const orphanHeartbeatCount, maxBytesPerHeartbeat = 3, 64 << 10
 	if !r.isLive(p) || p.mapVersion >= r.state.Version {
 		p.outdatedCount = 0
 		return nil
 	}
-	if p.outdatedCount++; r.isChild(p) || p.status.Parent == 0 || p.outdatedCount > orphanHeartbeatCount {
+	if p.outdatedCount++; r.isChild(p) {
+		return r.controller.encodedState
+	}
+	senderShare := min(len(r.peers)*len(r.controller.encodedState)/maxBytesPerHeartbeat, len(r.peers)/3)
+	if (p.status.Parent == 0 || p.outdatedCount > orphanHeartbeatCount) && (senderShare <= 1 || r.config.Random.IntN(senderShare) == 0) {
 		return r.controller.encodedState
 	}
 	return nil

@@ -52,7 +52,7 @@ func TestMapUpdatesReproduceEveryVersion(t *testing.T) {
 			}
 			if known[receiver] = actual; !update.isDelta {
 				wholeCount++
-			} else if deltaCount++; len(update.state) > len(state.Encode())/5 {
+			} else if deltaCount++; len(update.state) > len(state.Encode())/2 {
 				t.Fatalf("delta to version %d has %d bytes, and the whole state %d", state.Version, len(update.state), len(state.Encode()))
 			}
 		}
