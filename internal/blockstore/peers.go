@@ -24,7 +24,10 @@ const (
 	minRemoteSuspicionDelay = 200 * time.Millisecond
 	maxSuspicionDelay       = time.Second
 	pingTimeout             = 2 * time.Second
-	pingRetryDelay          = 50 * time.Millisecond
+	// Pings are repeated after pingRetryDelay per suspectsPerRetryDelay suspected peers.
+	// At a fixed delay, a starved node that suspects hundreds would stay starved.
+	pingRetryDelay        = 50 * time.Millisecond
+	suspectsPerRetryDelay = 4
 )
 
 // Peers detects paused and dead nodes seconds before the cluster map does. A
@@ -114,7 +117,7 @@ func (p *Peers) sendPing(id cluster.NodeID, state *peerState) {
 		defer state.mutex.Unlock()
 		isPending = false
 		if p.setSuspected(state, err != nil); err != nil {
-			time.AfterFunc(pingRetryDelay, func() { p.sendPing(id, state) })
+			time.AfterFunc(pingRetryDelay*time.Duration(1+p.suspectedCount.Load()/suspectsPerRetryDelay), func() { p.sendPing(id, state) })
 			return
 		}
 		average := latency.Load()

@@ -2,10 +2,10 @@ package transport
 
 import "tierstore.example/tierstore/internal/cluster"
 
-// maxDialsPerPool bounds a node's concurrent dials. Hundreds of nodes that all
+// maxDialCounts bounds, per site, a node's concurrent dials. Hundreds of nodes that all
 // dial each other at once would finish no handshake within its timeout, and then
 // repeat them all (journal/node-count.md).
-const maxDialsPerPool = 8
+var maxDialCounts = [dialKindCount]int{dialFirstAttempt: 4, dialBackground: 2}
 
 // dialKind selects a pool, so that attempts to reach lost nodes delay no new connection.
 type dialKind uint8
@@ -22,7 +22,7 @@ type dialSlots [dialKindCount][cluster.SiteCount]chan struct{}
 func newDialSlots() (slots dialSlots) {
 	for kind := range slots {
 		for site := range slots[kind] {
-			slots[kind][site] = make(chan struct{}, maxDialsPerPool)
+			slots[kind][site] = make(chan struct{}, maxDialCounts[kind])
 		}
 	}
 	return slots

@@ -11,7 +11,7 @@ import (
 )
 
 func TestConcurrentDialsAreBoundedPerSite(t *testing.T) {
-	const nodesPerSite, expectedDialCount = 16, 8
+	const nodesPerSite, expectedDialCount = 16, 4
 	c := transporttest.Start(t, nodesPerSite)
 	silent, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
