@@ -120,7 +120,7 @@ func (p *Planner) planRevocations(state *State) {
 		case health == nil:
 		case p.Observe(node).Incarnation != member.Incarnation || health.IsLeaving || !canServe(state, node) || member.IsGated != p.mustBeGated(state, node):
 			member.RevokedAt = state.Version
-		case !hearsQuorum(state, health, evictionTimeout):
+		case !hearsQuorum(state, health, p.getEvictionTimeout()):
 			// Such members may all hear each other, and would then keep the rest from joining.
 			p.evictMember(state, node, "it hears no quorum of the voters")
 		case health.Lag >= maxLag:
@@ -149,11 +149,11 @@ func (p *Planner) findDisconnected(state *State) cluster.NodeID {
 			}
 		}
 		// Nobody reports on a node if every member is dead, as after a power loss.
-		if unheard := p.now - max(p.Observe(node).HeardAt, p.startedAt); unheard >= evictionTimeout {
+		if unheard := p.now - max(p.Observe(node).HeardAt, p.startedAt); unheard >= p.getEvictionTimeout() {
 			longest = unheard
 			doubtfulCounts[node]++
 		}
-		if longest >= evictionTimeout {
+		if longest >= p.getEvictionTimeout() {
 			candidates = append(candidates, node)
 			// If most members are dead, the living ones have the most doubtful links.
 			if !p.isHeardByQuorum(state, node) {

@@ -20,6 +20,8 @@ type Planner struct {
 	Logger *slog.Logger
 	// ReplaceAfter is the silence after which a node's roles move elsewhere.
 	ReplaceAfter time.Duration
+	// Tolerance is the current result of GetTolerance.
+	Tolerance time.Duration
 	// UsesGates makes the members that do not vote gated.
 	UsesGates bool
 	// Observe returns what Self knows about a node.

@@ -41,6 +41,14 @@ func GetTolerance(stalls []time.Duration) time.Duration {
 	return 2 * max(0, getMedian(stalls)-harmlessStall)
 }
 
+// getEvictionTimeout adds to the tolerance that reported silences already allow for.
+// The stalls of real processes have a long tail, and any one of all the links can
+// cause an eviction.
+func (p *Planner) getEvictionTimeout() time.Duration {
+	const maxExtension = 2 * time.Second
+	return evictionTimeout + min(2*p.Tolerance, maxExtension)
+}
+
 // getMedian returns the upper median of durations, or zero. It sorts them.
 func getMedian(durations []time.Duration) time.Duration {
 	if len(durations) == 0 {

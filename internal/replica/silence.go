@@ -25,7 +25,7 @@ func (r *Replica) measureStarvation() {
 		}
 	}
 	shared := control.GetTolerance(stalls)
-	c.tolerance = shared + c.stalls.Last
+	c.tolerance, c.planner.Tolerance = shared+c.stalls.Last, shared
 	c.leaseGrace.Store(int64(2 * shared))
 }
 
