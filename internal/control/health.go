@@ -26,6 +26,8 @@ type ExecutorHealth struct {
 	PartitionCount int `json:"partition_count"`
 	// IsReady says that the executor keeps up with the log.
 	IsReady bool `json:"ready"`
+	// HasFailed says that its store has just failed, and that it is not ready since.
+	HasFailed bool `json:"failed,omitempty"`
 	// Durable is the timestamp through which its state survives a power loss.
 	Durable object.Timestamp `json:"durable"`
 	// Needed is the timestamp after which it needs the log.
@@ -48,6 +50,7 @@ func (e *ExecutorHealth) Code(c *codec.Coder) {
 		e.Partition, e.PartitionCount = partition.Index, partition.Count
 	}
 	codec.Bool(c, &e.IsReady)
+	codec.Bool(c, &e.HasFailed)
 	codec.Uint(c, &e.Durable)
 	codec.Uint(c, &e.Needed)
 	e.Usage.Code(c)

@@ -63,7 +63,7 @@ func (p *Planner) planLayout(state *State, layout [][]cluster.NodeID, site int) 
 			return !p.isReady(state, node, cluster.Partition{Index: partition, Count: len(layout)})
 		})
 		switch target := findTarget(partition); {
-		case target != 0 && (len(kept) < replicasPerSite || len(layout) == len(state.Partitions) && p.needsCopy(state, layout[partition], site)):
+		case target != 0 && (len(kept) < replicasPerSite || len(layout) == len(state.Partitions) && p.needsCopy(state, partition, site)):
 			addExecutor(partition, target)
 		case len(kept) < replicasPerSite || !areReady:
 		case len(leaving) > 0:
@@ -87,13 +87,19 @@ func (p *Planner) planLayout(state *State, layout [][]cluster.NodeID, site int) 
 	}
 }
 
-// needsCopy reports whether too few of the executors on nodes answer to truncate
+// needsCopy reports whether too few executors of a current partition work to truncate
 // the log, and site has fewer than its share. Waiting until the others are out
 // would let the log fill and refuse all writes (H7).
-func (p *Planner) needsCopy(state *State, nodes []cluster.NodeID, site int) bool {
+func (p *Planner) needsCopy(state *State, partition, site int) bool {
 	var counts [cluster.SiteCount]int
-	for _, id := range nodes {
-		if node := state.GetNode(id); node.State == cluster.NodeUp && (state.IsActive(id) || p.getHealth(id) != nil) {
+	for _, id := range state.Partitions[partition] {
+		health := p.getHealth(id)
+		if health != nil {
+			if executor := health.GetExecutor(state.GetPartition(partition)); executor != nil && executor.HasFailed {
+				continue
+			}
+		}
+		if node := state.GetNode(id); node.State == cluster.NodeUp && (state.IsActive(id) || health != nil) {
 			counts[node.Site]++
 		}
 	}

@@ -306,6 +306,7 @@ func (r *Replica) maintainExecutor(h *host) {
 func (r *Replica) getExecutorHealth() (healths []control.ExecutorHealth) {
 	for _, h := range r.hosts {
 		health := control.ExecutorHealth{Partition: h.partition.Index, PartitionCount: h.partition.Count, IsReady: h.isReady, Needed: max(h.copyAfter, h.copiedThrough)}
+		health.HasFailed = !h.isReady && h.retryAt != 0 && r.now < h.retryAt+time.Second
 		if h.transfer != nil {
 			health.Needed = max(health.Needed, h.transfer.timestamp)
 		}

@@ -61,7 +61,7 @@ func (s *simulator) failStores(targets []*node, duration time.Duration) {
 	for _, n := range targets {
 		failing := n.disk
 		failing.storeFailureCount++
-		s.schedule(duration, func() { failing.storeFailureCount-- })
+		s.scheduleRemoval(duration, func() { failing.storeFailureCount-- })
 	}
 }
 

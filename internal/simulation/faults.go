@@ -134,6 +134,10 @@ func (s *simulator) injectOutage() (survivors []*node) {
 		fault{name: "lasting pause", inject: (*simulator).pauseNodes},
 		fault{name: "lasting partition", inject: (*simulator).isolateNodes},
 		fault{name: "lasting one-way partition", inject: (*simulator).cutOneWay},
+		fault{name: "lasting crash and store failure", inject: func(s *simulator, _ []*node, duration time.Duration) {
+			s.crashNodes(site, duration)
+			s.failStores(extra, duration)
+		}},
 		fault{name: "lasting link cut", inject: func(s *simulator, _ []*node, duration time.Duration) {
 			chooseOne(s, s.changeOneWay, s.changeBothWays)(extra, site[:1+s.random.IntN(len(site))], duration, cutLink)
 		}})

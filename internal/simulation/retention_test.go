@@ -95,16 +95,25 @@ func TestI1UnassignedStoreOutlivesTwoPlusOneExecutors(t *testing.T) {
 }
 
 func TestH7WritesContinueWithSiteAndNodeDown(t *testing.T) {
-	runScenario(t, 1, 3, useSmallLog, func(s scenario) {
-		lost := append(s.getSiteNodes(1), s.getNode(7))
-		survivors := s.getOtherNodes(lost)
-		s.crashNodes(lost, untilRemoved)
-		s.runFor(2 * time.Second)
-		s.waitUntilSteady(func() string { return getUnreadyReason(survivors) })
-		load := s.startWriteLoad(survivors, 3*time.Millisecond)
-		s.runFor(5 * time.Second)
-		s.stopWriteLoad(load)
-	})
+	for name, disable := range map[string]func(*simulator, []*node, time.Duration){
+		"crash": (*simulator).crashNodes, "store failure": (*simulator).failStores,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 1, 3, useSmallLog, func(s scenario) {
+				site, extra := s.getSiteNodes(1), []*node{s.getNode(8)}
+				survivors := s.getOtherNodes(append(site, extra...))
+				s.crashNodes(site, untilRemoved)
+				disable(s.simulator, extra, untilRemoved)
+				// Reads find the failure of a store.
+				s.startReading(extra[0], time.Second)
+				s.runFor(2 * time.Second)
+				s.waitUntilSteady(func() string { return getUnreadyReason(survivors) })
+				load := s.startWriteLoad(survivors, 3*time.Millisecond)
+				s.runFor(5 * time.Second)
+				s.stopWriteLoad(load)
+			})
+		})
+	}
 }
 
 func TestH7RemovedExecutorsDoNotPinLog(t *testing.T) {
