@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -17,8 +18,10 @@ import (
 
 const (
 	// MaxMountCallCount bounds the operations in progress on one mount, each of
-	// which blocks a thread. Further operations wait for one to end.
+	// which blocks a thread. Further operations wait for one to end, for
+	// maxSlotWait at most, so that an overload leaves no backlog in the generator.
 	MaxMountCallCount = 2048
+	maxSlotWait       = time.Second
 	// fileBufferSize is the size of one read or write call.
 	fileBufferSize = 1 << 20
 	// smallBufferSize is used for small objects: the kernel pins every page of
@@ -59,6 +62,8 @@ func (s *mountStore) useSlot(ctx context.Context, use func() error) error {
 	select {
 	case s.slots <- struct{}{}:
 	default:
+		ctx, cancel := context.WithTimeout(ctx, maxSlotWait)
+		defer cancel()
 		select {
 		case s.slots <- struct{}{}:
 		case <-ctx.Done():
