@@ -15,7 +15,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,10 +24,6 @@ import (
 	"tierstore.example/tierstore/internal/mount/fusedevice"
 	"tierstore.example/tierstore/internal/object"
 )
-
-// heapBallastSize bytes are allocated and never touched. The live heap is small,
-// and without them the garbage collector would run every few large reads.
-const heapBallastSize = 64 << 20
 
 // Config describes a mount.
 type Config struct {
@@ -117,10 +112,7 @@ type mounted struct {
 
 // serve takes an initialized device. journal and records are nil without a supervisor.
 func serve(config Config, device, journal, records *os.File) (*mounted, error) {
-	if runtime.GOMAXPROCS(0) < 2 {
-		// The reader of the device keeps a processor while it starts to wait.
-		runtime.GOMAXPROCS(2)
-	}
+	tuneRuntime()
 	ctx, cancel := context.WithCancel(context.Background())
 	v := &volume{
 		ctx: ctx, client: config.Client, logger: config.Logger,
@@ -148,9 +140,7 @@ func serve(config Config, device, journal, records *os.File) (*mounted, error) {
 	go fs.runCleanup()
 	go func() {
 		defer cancel()
-		ballast := make([]byte, heapBallastSize)
 		err := m.server.Serve()
-		runtime.KeepAlive(ballast)
 		v.runInBackground("shut down", v.shutDown)
 		m.done <- err
 	}()
