@@ -18,6 +18,9 @@ const (
 	// Another descriptor waits this many intervals for a pending file's writer.
 	// Counting intervals keeps a pause of this process from ending the wait.
 	writerWaitCount, writerWaitInterval = 10, 100 * time.Millisecond
+	// Within one process, only the intervals in which it is idle count, up to
+	// maxWriterWaitCount in all: a busy one may just not have scheduled its writer.
+	maxWriterWaitCount = 50
 )
 
 // file is the state that the descriptors of one file share on this mount.
@@ -101,9 +104,13 @@ func (f *file) seal() {
 // waitForWriter gives the writer of a pending file time to close it. It returns
 // true if the file stays open, so that the caller must use its uncommitted state.
 func (f *file) waitForWriter(r *request, isImmediate bool) (bool, error) {
-	for count := 0; ; count++ {
+	var activity processActivity
+	for count, idleCount := 0, 0; ; count++ {
+		if count > 0 && (!isSameProcess(r.Pid, f.opener.Pid) || activity.isIdle(r.Pid)) {
+			idleCount++
+		}
 		f.volume.mutex.Lock()
-		f.isShared = f.isShared || isImmediate || count == writerWaitCount
+		f.isShared = f.isShared || isImmediate || idleCount == writerWaitCount || count == min(maxWriterWaitCount, int(f.volume.timeout/2/writerWaitInterval))
 		isSealed, isShared := f.isSealed, f.isShared
 		f.volume.mutex.Unlock()
 		if isSealed {

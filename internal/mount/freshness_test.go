@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -261,6 +262,26 @@ func TestCreatorReadsItsUncommittedFile(t *testing.T) {
 	check(t, writer.Close())
 	b.expectContent("g", "unclosed!")
 	b.expectAbsent("f")
+}
+
+func TestBusyProcessDoesNotReadItsDelayedReplacement(t *testing.T) {
+	a, _, _ := startMounts(t)
+	a.write("f", "old")
+	writer := a.open("f", unix.O_WRONLY|unix.O_TRUNC)
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() {
+		// The loop stands for the other work of an overloaded program.
+		for start := time.Now(); time.Since(start) < 2*writerWaitCount*writerWaitInterval; {
+			runtime.Gosched()
+		}
+		if err := errors.Join(getError(writer.WriteString("new")), writer.Close()); err != nil {
+			t.Error(err)
+		}
+	})
+	if content, err := os.ReadFile(a.getPath("f")); err != nil || string(content) != "old" && string(content) != "new" {
+		t.Errorf("read %q with error %v, expected one whole version", content, err)
+	}
 }
 
 func TestPrivateMappingIsSnapshotAndSharedIsRefused(t *testing.T) {

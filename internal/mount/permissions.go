@@ -1,11 +1,7 @@
 package mount
 
 import (
-	"fmt"
-	"os"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -100,25 +96,4 @@ func dropPrivileges(mode uint32) uint32 {
 		mode &^= unix.S_ISGID
 	}
 	return mode &^ unix.S_ISUID
-}
-
-// isInGroup reads the supplementary groups, which requests do not carry.
-func isInGroup(caller *fuse.Caller, gid uint32) bool {
-	if caller.Gid == gid {
-		return true
-	}
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", caller.Pid))
-	_, groups, _ := strings.Cut(string(status), "\nGroups:")
-	groups, _, _ = strings.Cut(groups, "\n")
-	return slices.Contains(strings.Fields(groups), strconv.FormatUint(uint64(gid), 10))
-}
-
-// isSameProcess compares two thread IDs. The ID of a thread outside the mount's
-// PID namespace is zero.
-func isSameProcess(threadID, otherThreadID uint32) bool {
-	return threadID == otherThreadID || unix.Access(fmt.Sprintf("/proc/%d/task/%d", threadID, otherThreadID), unix.F_OK) == nil
-}
-
-func isThreadRunning(threadID uint32) bool {
-	return unix.Access(fmt.Sprintf("/proc/%d", threadID), unix.F_OK) == nil
 }
