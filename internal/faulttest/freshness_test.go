@@ -1,6 +1,7 @@
 package faulttest
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"strings"
@@ -135,9 +136,9 @@ func TestPausedMountLosesNoLockedUpdate(t *testing.T) {
 	if len(mounts) == 0 {
 		t.Skip("FUSE is unavailable")
 	}
-	for _, mount := range mounts {
-		s.repeat(time.Millisecond, func() { _ = s.runOperation(s.ctx, mount, lockedUpdate) })
-	}
+	s.repeat(time.Millisecond, func() { _ = s.runOperation(s.ctx, mounts[2], lockedUpdate) })
+	slowUpdate := lockedUpdate
+	slowUpdate.kind = kindSlowLockedUpdate
 	waitForUpdate := func(mount *session) {
 		start := s.getTime()
 		s.waitUntil(time.Now().Add(recoveryTimeout), func() error {
@@ -151,6 +152,13 @@ func TestPausedMountLosesNoLockedUpdate(t *testing.T) {
 	}
 	for index, duration := range []time.Duration{time.Second, 6 * time.Second} {
 		waitForUpdate(mounts[index])
+		s.requests.Go(func() {
+			for errors.Is(s.runOperation(s.ctx, mounts[index], slowUpdate), errSkipped) {
+				time.Sleep(time.Millisecond)
+			}
+		})
+		// The pause starts between that update's read and its write.
+		time.Sleep(lockHoldTime * 3 / 4)
 		pauseProcess(s.getPID(mounts[index].name), duration)
 		s.logEvent("paused %s for %v", mounts[index].name, duration)
 		waitForUpdate(mounts[index])

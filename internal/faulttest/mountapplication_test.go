@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,6 +22,7 @@ const (
 	// maxMountRequestCount bounds the threads that a stalled mount blocks.
 	maxMountRequestCount = 512
 	maxDirectoryEntries  = 1000
+	lockHoldTime         = 2 * time.Second
 )
 
 // MountRequest is a request, exported for package rpc.
@@ -118,7 +120,7 @@ func (a *MountApplication) execute(r request) (result reply, err error) {
 		}
 	case kindDescriptorWrite:
 		err = state.useDescriptor(path, func(descriptor int) error { return overwriteFile(descriptor, write.Data) })
-	case kindLockedUpdate:
+	case kindLockedUpdate, kindSlowLockedUpdate:
 		err = state.useDescriptor(path, func(descriptor int) error {
 			if err := syscall.Flock(descriptor, syscall.LOCK_EX); err != nil {
 				return fmt.Errorf("flock: %w", err)
@@ -129,6 +131,9 @@ func (a *MountApplication) execute(r request) (result reply, err error) {
 				return err
 			}
 			result.Reads = []item{{write.Key, data, true}}
+			if r.Kind == kindSlowLockedUpdate {
+				time.Sleep(lockHoldTime)
+			}
 			return overwriteFile(descriptor, write.Data)
 		})
 	}

@@ -24,6 +24,8 @@ const (
 	kindDescriptorWrite
 	// kindLockedUpdate reads a file and overwrites it in place under flock.
 	kindLockedUpdate
+	// kindSlowLockedUpdate waits for lockHoldTime between its read and its write.
+	kindSlowLockedUpdate
 	// kindPutByRename writes a temporary file and renames it over the key.
 	kindPutByRename
 	kindAppend
