@@ -1,0 +1,67 @@
+# Checking three interfaces with one history
+
+## Problem
+
+The 23 fault scenarios used only the Go client. The mount and S3 had no check under faults, and cache leases of a few
+milliseconds were about to make a stale answer possible in places that had never cached. CI allows about six minutes.
+
+## Options
+
+| Option | Cost | Verdict |
+| --- | --- | --- |
+| Run each scenario once per interface | Three times the CI time, and no check between interfaces | Rejected without building it |
+| Reuse the benchmark's drivers | They retry conflicts, and keep no descriptor open | Rejected: the checker should not share the product's error mapping |
+| All interfaces at once, on shared keys, in one history | About 800 operations/s instead of 500 | Chosen |
+
+With one scenario for each ten cores, the package took 335 s in two halves on 32 vCPUs, at a load average of up to 88 from other work.
+
+File calls run in a child process. The test process forks nodes, and a fork closes copies of open files, which commits them.
+
+## Does the check detect a broken lease?
+
+Each row is a build with one rule removed.
+
+| Build | First version of the test | Final version |
+| --- | --- | --- |
+| A lease holder counts ten times the duration | Caught by `TestPausedNodesNeverAnswerStale` | Not repeated |
+| Receipts do not wait for cache leases | **Passed** | Caught, between adjacent sites only |
+| The client uses a cached object for 20 ms too long | **Passed** | Caught, even at 2 ms |
+| Commits under a lock are not conditioned on its session | **Passed** | Caught as a lost update |
+
+- With 20 ms between sites, an invalidation is at least 10 ms ahead of the acknowledgement, and a 4 ms lease has always
+  ended. The test now also runs with no delay and a 1 ms batch interval.
+- The load read through `ReadMany`, which bypasses the client's cache. It now uses `Get`, in bursts that qualify for a lease.
+- A pause at a random time almost never fell between a lock holder's read and its write. The holder now waits there for 2 s.
+
+## What the tests found
+
+| Finding | Found by | Cause |
+| --- | --- | --- |
+| Acknowledged blocks were lost after `status` reported full redundancy | Random faults, 2 of 3 seeds | A site with damaged disks rebuilt its logs and stores, but counted its blocks as intact until the weekly scrub. A site and a node were wiped next |
+| `status --check` failed for as long as we waited | Random faults, 1 of 3 seeds | The only copy of an unacknowledged upload was damaged, and could never be repaired |
+| S3 listed a prefix with no object | Deletes under overload: 131 in 3 s | The directory was removed by a second commit, whose failure was only logged |
+| One mount starved the others of a lock: 228, 2 and 4 updates in 15 s | The lock scenario | Waiters were not queued |
+| 38 elections and 30 evictions without a fault | The preload of the first soak, on 8 vCPUs | Not profiled. On a33d13f, with smaller memory limits, the preload caused none |
+| A site that could not receive stalled writes for 2.1 s | One-way cuts | 1.07 s after the fix |
+| A returning site stalled writes for 105-125 ms, and a resumed one for up to 530 ms | `workloads/outages.yaml` | The leadership transfer, and probes encoded for a backlog of heartbeats |
+
+All were fixed by the owners of that code. No run of an unmodified build showed a stale read or a serializability violation.
+
+## Starvation
+
+Two tests had once made almost no commits on a starved machine. Up to 28 busy loops on the cluster's two cores did not reproduce it.
+Stopping each node for a random time, with 10 to 90 ms of running in between, did. Commits in 17 s, of about 850 offered, one run each:
+
+| Longest stop | Fixed timeouts (dc2847b) | Timeouts that follow the voters' stalls |
+| --- | --- | --- |
+| 300 ms | 852, with 5 evictions | 850, with none |
+| 600 ms | 396, with 11 | 922 (a backlog included), with none |
+| 900 ms | 3, with 10 | 699, with 1 |
+
+## Wrong guesses
+
+- The first run through the mount reported torn values. They were reads in a `.txn` view whose commit then failed, which the
+  documentation allows. The reads of a failed view are now discarded.
+- `TestDownAndUpLosesNothing` reported every key as lost: the load had read the empty directory under the unmounted volume.
+- We expected a partition to leave the empty S3 prefix. The endpoint retried the second commit until the link healed; a rejection was needed.
+- The first outage workload had clients in the failing site. Their remote reads made every return look like 1 to 3 s outside the SLO.
