@@ -71,3 +71,5 @@ Each descriptor has a record in memory that the supervisor keeps: key, file iden
 - The first tests hung: a page fault on a mapping blocks Go's garbage collector, and the store ran in the same process.
 
 Each of the tests for H25 to H28 was run with its rule removed, and failed.
+
+Under 30 times its capacity the benchmark read an empty file four times in a million operations. Its writer had opened with `O_TRUNC` and was not scheduled for over a second, so another thread's open took it for a program that reopens its own file. Within one process the wait now counts only the intervals in which that process uses no CPU, up to five seconds. That remains a heuristic: a local disk shows the empty file at once, and a program that depends on it must not wait for ever.

@@ -1,6 +1,76 @@
 # The mount's speed
 
-**All figures used the in-memory metadata service** (one node per site), because the real one was not yet available. The 32-core VM was shared, and the reference itself varied from 700 to 5,700 operations/s at one thread, so only ratios within a run mean anything. Nothing here is a figure for a real cluster.
+"The host" is an otherwise idle 32-vCPU AMD EPYC virtual machine and "the VM" one with 8 vCPUs. Both lose CPU time to
+other tenants now and then, which decides a p99; such runs are marked. Rows are single runs unless they give a range.
+
+## The roofline
+
+The kernel may answer nothing alone, so a get at depth 2 is two lookups, an open, two reads (the second finds the end)
+and a release. `booking.yaml` averages 6.8 messages per operation. A reply costs the mount about 20 µs in waking the
+caller, and the caller about as much in waking the mount, so the floor is near 300 µs of CPU per operation before any
+work. The client needs none of that, which is why the mount cannot come near its rate.
+
+The second limit is the kernel's lock on a directory. An open with `O_CREAT` of a name that the kernel has not cached
+holds it exclusively during the lookup, and other first lookups share it. Writers and readers alternate, each for a
+round trip to a node, so a directory takes roughly 500 such opens a second (estimated from where the runs collapse).
+
+## Steps, on a real cluster
+
+`booking.yaml` on the host with site 1 killed; warm reads are p50 / p99 in ms.
+
+| Step | Rate | Warm read | Node round trips per operation | Result |
+| --- | --- | --- | --- | --- |
+| Baseline | 5,000 | 3.15 / 6.39 | 4.6 (on the VM) | missed |
+| + each result's 3 ms validity answers the open and the reads; hot keys are refreshed ahead | 10,000 | 1.39 / 3.76 | | met |
+| | 20,000 | seconds | | collapsed at 17,000/s with half the CPU idle |
+| + lookups suspended instead of blocked; no runtime poller; shared reads | 16,000 | 1.15 / 4.63 | 1.5 | every class inside its limit |
+| | 24,000 | 2.10 / 271 | 3.0 | collapsed |
+
+The first step also contains the client's and the nodes' improvements of that hour.
+
+- **Validity is the main step,** but it fails under saturation: once the messages of one get take longer than 3 ms, each
+  asks a node again, and the work per operation triples when it is least affordable. Letting lookups of a directory share
+  one read removes one of those four. The old shortcut, in which an open reused its thread's last lookup at any age, was
+  removed: an `O_PATH` descriptor that is reopened later looks the same.
+- **Refreshing ahead** first had a goroutine per kind of key. It is now a read with no waiter, sent by the lookup that
+  finds under 1.2 ms of validity left.
+- **Fewer processors are cheaper.** At 20,000/s a mount used 285, 327 and 390 µs per operation with 4, 8 and 16. With 3
+  and a single reader it saturated at 16,000/s. The default is now at most 6.
+- **`GOGC=800` in every process** gave the only run at 20,000/s whose reads were inside the SLO (4.3 ms), at 700 MB per
+  mount; its commits missed, at 192 ms, behind the directory lock. The mount uses 200. Its own share of that gain was
+  not isolated, because the two runs meant for it lost 8 to 15% of their CPU time to other tenants.
+- **Caching directory names in the kernel** was measured and not kept, since it gives stale type errors. At 20,000/s it
+  saved 11% of the generator's CPU and collapsed like the others. The guess that the extra lookup was the main cost was wrong.
+- **Spinning** for 100 µs doubles one thread's rate on the VM (11,500-12,200 against 5,800-6,200 opens a second) and gains
+  nothing on the host (8,200-8,600 against 9,700). It now runs whenever the queue's mean idle time is below that. Letting
+  the other readers spin for 30 µs adds about a fifth at 16 threads on both.
+
+### Not built: taking the round trip out from under the directory lock
+
+| Idea | Objection |
+| --- | --- |
+| Answer a first lookup without asking, and let the open decide | `O_PATH`, `O_EXCL` and `mkdir` are then answered by the kernel from a guess |
+| Fail it with `ESTALE`, and hold the retry's unlocked lookup of the parent | not every call retries, and a call has only one retry |
+| Read the caller's path from `/proc` to prefetch it | reads other processes' memory, and can block on their locks |
+| Fill the kernel's name cache with `READDIRPLUS` from a helper process | 300 MB for 200,000 names, and no help for new files; warm reads reach their limit at about 20,000/s anyway |
+| A lease on a directory's set of names | needs prefix leases in the executors |
+
+## Against JuiceFS
+
+JuiceFS 1.3.4 with its defaults on etcd 3.7.5 (mutual TLS, leader in site 0, data in one unreplicated local directory),
+and tierstore, alternately on the VM with round trips of 20, 30 and 40 ms. One Python thread, a 4 KiB file in the root,
+p50 in ms over three rounds, at a82f77b.
+
+| | Site 0 | Site 1 | Site 2 |
+| --- | --- | --- | --- |
+| open, read, close: JuiceFS | 22.1-23.4 | 43.3-45.3 | 54.3-55.0 |
+| tierstore | 0.22-0.30 | 0.23-0.27 | 0.19-0.28 |
+| create, write, fsync, close: JuiceFS | 115-119 | 218-234 | 268-309 |
+| tierstore | 40 | 45-48 | 44-48 |
+
+## Earlier, on the in-memory metadata service
+
+**These figures used the in-memory metadata service** (one node per site), because the real one was not yet available. The 32-core VM was shared, and the reference itself varied from 700 to 5,700 operations/s at one thread, so only ratios within a run mean anything. Nothing here is a figure for a real cluster.
 
 The roofline is `tools/fusebench`: an in-memory go-fuse file system with direct I/O and long entry timeouts, run alternately with the mount. Cells are the mount's share of its rate of open, read and close of a 4 KiB file, three runs each.
 
@@ -19,11 +89,11 @@ The target of 80% is missed without a lease and met with it.
 - **Spinning** happens only while no request is blocked, so a mount with commits in flight does not spin.
 - **Files that are not hot** cost a LOOKUP too (1,024 files with the lease: 33-53% and 101-135%). The lookup prefetches a small file if the node has it in memory. Such a file gets no entry timeout, which proves that the lookup belongs to the open that follows, so the open needs no round trip. With 256 files and no lease that took one thread from 20-22% to 27-32%; at 16 threads the change was within the noise.
 
-## Large files
+### Large files
 
 The mount moves 1 GiB as fast as the client does: 668 against 685 MB/s reading, and 608 against 617 MB/s writing. That is 30-45% of the reference, below the 70% target; the client had one TLS connection to one node. Sending reads without a copy raised 256 MiB reads from 540-580 to 710-780 MB/s. A 64 MiB heap ballast raised 1 GiB reads from 668 to 820-887 MB/s.
 
-## The booking mix
+### The booking mix
 
 `booking.yaml` with a tenth of the keys, no fault and 45 ms per commit ran through three mounts at 9,000 and 24,000 operations/s with no violation or failure. An operation averages 5.5 kernel requests and 3.1 round trips. Half of the mount's CPU time goes into waking threads, so its cost falls with load:
 
