@@ -103,3 +103,8 @@ func (s *Storage) GetBlockCount() int {
 	defer s.mutex.RUnlock()
 	return len(s.blocks)
 }
+
+// StartRead declines, which leaves every miss to Read.
+func (s *Storage) StartRead(string, object.Value, int64, int64, func([]byte, object.Tier, error)) bool {
+	return false
+}

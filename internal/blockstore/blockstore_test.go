@@ -179,7 +179,7 @@ func TestBlocksLeaveFreeSpaceForTheLog(t *testing.T) {
 
 func TestFileCacheBoundsItsDescriptors(t *testing.T) {
 	fs := vfs.NewMem()
-	files := NewFileCache(2, func(name string) (vfs.File, error) { return fs.Open(name) })
+	files := NewFileCache(fs, 2, func(name string) (vfs.File, error) { return fs.Open(name) })
 	defer files.Close()
 	for _, name := range []string{"a", "b", "c", "d"} {
 		file, _ := fs.Create(name, vfs.WriteCategoryUnspecified)
@@ -218,5 +218,33 @@ func TestLargeBlocksAreReadFromPaddedAndUnpaddedFiles(t *testing.T) {
 		if err := os.Truncate(d.getPath(block), int64(len(frames)-1)); err != nil || d.verifyBlock(block.ID) || d.hasIntactBlock(block.ID) {
 			t.Errorf("a block of %d bytes counts as intact after Truncate = %v removed a byte", length, err)
 		}
+	}
+}
+
+type delayedFS struct {
+	vfs.FS
+	isDelayed bool
+}
+
+func (f *delayedFS) IsDelayed() bool { return f.isDelayed }
+
+func TestReadFromThePageCacheDeclinesDamageAndInjectedDelays(t *testing.T) {
+	fileSystem := &delayedFS{FS: vfs.Default}
+	d, err := openDisk(fileSystem, t.TempDir())
+	frames := encodeFrames(nil, testBlock.ID, make([]byte, testBlock.Length))
+	if err != nil || d.storeBlock(testBlock, frames) != nil || !d.verifyBlock(testBlock.ID) {
+		t.Fatalf("storing a block failed; openDisk = %v", err)
+	}
+	defer d.files.Close()
+	tryRead := func() bool { return d.tryReadFrames(testBlock.getRange(), func([]byte) {}) }
+	if !tryRead() {
+		t.Skip("the file system does not support RWF_NOWAIT")
+	}
+	if fileSystem.isDelayed = true; tryRead() {
+		t.Error("tryReadFrames bypassed the injected delay")
+	}
+	fileSystem.isDelayed, frames[10] = false, 1
+	if err := os.WriteFile(d.getPath(testBlock), frames, 0o600); err != nil || tryRead() {
+		t.Errorf("tryReadFrames accepted a damaged copy; WriteFile = %v", err)
 	}
 }

@@ -131,10 +131,15 @@ func decodeFrames(r Range, frames []byte) ([]byte, error) {
 	if err := verifyFrames(r, frames); err != nil {
 		return nil, err
 	}
+	return copyContent(r, frames), nil
+}
+
+// copyContent returns a copy of the bytes of r in its frames.
+func copyContent(r Range, frames []byte) []byte {
 	data := make([]byte, r.Length)
 	skip := int(r.Offset % chunkSize)
 	for remainder := data; len(remainder) > 0; frames, skip = frames[frameSize:], 0 {
 		remainder = remainder[copy(remainder, frames[skip:chunkSize]):]
 	}
-	return data, nil
+	return data
 }

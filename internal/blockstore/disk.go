@@ -68,7 +68,7 @@ type disk struct {
 
 func openDisk(fileSystem vfs.FS, directory string) (*disk, error) {
 	d := &disk{fs: fileSystem, directory: directory, damage: make(chan struct{}, 1), blocks: make(map[object.BlockID]localBlock), unsettled: make(map[object.BlockID]struct{})}
-	d.files = NewFileCache(maxOpenBlocks, d.openFile)
+	d.files = NewFileCache(fileSystem, maxOpenBlocks, d.openFile)
 	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -310,6 +310,24 @@ func (d *disk) readFrames(r Range, use func(frames []byte)) error {
 		d.suspect()
 	}
 	return err
+}
+
+// tryReadFrames is readFrames from the page cache alone, and reports whether it
+// called use. It leaves every failure to readFrames.
+func (d *disk) tryReadFrames(r Range, use func(frames []byte)) bool {
+	block, found := d.getBlock(r.Block)
+	first, count := r.getFrameSpan()
+	if !found || block.isDirect() || r.Offset+r.Length > block.Length || count*frameSize > bufferSizes[0] {
+		return false
+	}
+	content := acquireBuffer(count * frameSize)
+	defer content.release()
+	frames := content.data[:count*frameSize]
+	if !d.files.TryReadAt(block.BlockInfo, frames, int64(first*frameSize)) || verifyFrames(r, frames) != nil {
+		return false
+	}
+	use(frames)
+	return true
 }
 
 // verifyBlock reads the whole copy of block id and reports whether it is intact.

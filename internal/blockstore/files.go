@@ -5,12 +5,15 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 )
 
 // FileCache reads files through a bounded set of open descriptors.
 type FileCache[K comparable] struct {
 	open     func(K) (vfs.File, error)
 	capacity int
+	// delays is nil unless the file system injects faults.
+	delays delayInjector
 
 	mutex sync.Mutex
 	files map[K]*sharedFile
@@ -20,15 +23,36 @@ type FileCache[K comparable] struct {
 	isClosed    bool
 }
 
+type delayInjector interface{ IsDelayed() bool }
+
 type sharedFile struct {
 	vfs.File
+	descriptor uintptr
 	// referenceCount counts running reads, plus one while the file is in the map.
 	referenceCount int
 }
 
-// NewFileCache returns a cache that keeps at most capacity idle files open.
-func NewFileCache[K comparable](capacity int, open func(K) (vfs.File, error)) *FileCache[K] {
-	return &FileCache[K]{open: open, capacity: capacity, files: make(map[K]*sharedFile)}
+// NewFileCache returns a cache that keeps at most capacity idle files of fileSystem open.
+func NewFileCache[K comparable](fileSystem vfs.FS, capacity int, open func(K) (vfs.File, error)) *FileCache[K] {
+	delays, _ := fileSystem.(delayInjector)
+	return &FileCache[K]{open: open, capacity: capacity, delays: delays, files: make(map[K]*sharedFile)}
+}
+
+// TryReadAt is ReadAt if the file is open and the page cache has the bytes. It never
+// waits for the device, so a connection's reader may call it.
+func (c *FileCache[K]) TryReadAt(key K, buffer []byte, offset int64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	file := c.files[key]
+	if file == nil || file.descriptor == vfs.InvalidFd || c.delays != nil && c.delays.IsDelayed() {
+		return false
+	}
+	file.referenceCount++
+	c.mutex.Unlock()
+	count, _ := unix.Preadv2(int(file.descriptor), [][]byte{buffer}, offset, unix.RWF_NOWAIT) // ReadAt reports any error.
+	c.mutex.Lock()
+	file.release()
+	return count == len(buffer)
 }
 
 // ReadAt fills buffer from offset of the file with key.
@@ -75,7 +99,7 @@ func (c *FileCache[K]) acquire(key K) (*sharedFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	file := &sharedFile{File: opened, referenceCount: 1}
+	file := &sharedFile{File: opened, descriptor: opened.Fd(), referenceCount: 1}
 	if c.isClosed || c.forgetCount != forgetCount || c.files[key] != nil {
 		return file, nil
 	}

@@ -65,14 +65,42 @@ type ReadOptions struct {
 // ErrOverloaded or ErrUnavailable.
 func (s *Store) Read(ctx context.Context, r Range, options ReadOptions) (data []byte, isAlternate bool, err error) {
 	s.hedgeBudget.recordRead()
-	// A block that moves during a search can be missed at both of its locations.
-	for range 2 {
-		search := search{store: s, request: readRequest{r, options.Priority}, options: options, m: s.config.Cluster.GetMap()}
-		if data, isAlternate, err = search.run(ctx); !errors.Is(err, object.ErrExpired) {
-			break
-		}
+	q := s.newSearch(r, options)
+	q.sendFirst()
+	return q.finish(ctx)
+}
+
+// StartRead is Read without a goroutine, as long as the expected replica answers in
+// time. It never blocks. done runs once, possibly before StartRead returns or on a
+// connection's reader, and must not block.
+func (s *Store) StartRead(ctx context.Context, r Range, options ReadOptions, done func(data []byte, isAlternate bool, err error)) {
+	s.hedgeBudget.recordRead()
+	q := s.newSearch(r, options)
+	finish := func() { done(q.finish(ctx)) }
+	if q.first == nil {
+		q.sendFirst()
+		go finish()
+		return
 	}
-	return data, isAlternate, err
+	if q.first.ID == s.config.Self && s.disk.tryReadFrames(r, func(frames []byte) {
+		s.servedReadCount.Add(1)
+		done(copyContent(r, frames), false, nil)
+	}) {
+		return
+	}
+	q.pending = append(q.pending, q.first)
+	// Whoever stops or runs the timer owns the search.
+	timer := time.AfterFunc(inSiteHedgeDelay, finish)
+	q.call(q.first, func(first reply) {
+		if !timer.Stop() {
+			q.replies <- first
+		} else if data, err := q.decode(first); err == nil {
+			done(data, false, nil)
+		} else {
+			q.replies <- first
+			go finish()
+		}
+	})
 }
 
 // search is one pass over the possible holders of a block.
@@ -89,6 +117,7 @@ type search struct {
 	isExpanded bool
 	pending    []*cluster.Node
 	replies    chan reply
+	startedAt  time.Time
 
 	failureCount int
 	// uncertainSites marks the sites in which some node may hold a copy.
@@ -97,17 +126,40 @@ type search struct {
 	lastErr                 error
 }
 
-func (q *search) run(ctx context.Context) ([]byte, bool, error) {
-	peers := q.store.peers
-	q.site, q.replies = q.store.getSite(q.m), make(chan reply, maxPendingReads)
-	if q.first = SelectNode(q.m, q.site, GetGroupHash(q.request.Block), peers.IsLive); q.first != nil {
+func (s *Store) newSearch(r Range, options ReadOptions) *search {
+	q := &search{
+		store: s, request: readRequest{r, options.Priority}, options: options, m: s.config.Cluster.GetMap(),
+		replies: make(chan reply, maxPendingReads), startedAt: time.Now(),
+	}
+	q.site = s.getSite(q.m)
+	q.first = SelectNode(q.m, q.site, GetGroupHash(r.Block), s.peers.IsLive)
+	return q
+}
+
+func (q *search) sendFirst() {
+	if q.first != nil {
 		q.send(q.first)
 	} else {
 		q.sendNext()
 	}
-	timer := startTimer(inSiteHedgeDelay)
+}
+
+// finish returns the result of a search whose first request has been sent.
+func (q *search) finish(ctx context.Context) ([]byte, bool, error) {
+	data, isAlternate, err := q.wait(ctx)
+	if !errors.Is(err, object.ErrExpired) {
+		return data, isAlternate, err
+	}
+	// A block that moves during a search can be missed at both of its locations.
+	second := q.store.newSearch(q.request.Range, q.options)
+	second.sendFirst()
+	return second.wait(ctx)
+}
+
+func (q *search) wait(ctx context.Context) ([]byte, bool, error) {
+	timer := startTimer(inSiteHedgeDelay - time.Since(q.startedAt))
 	defer stopTimer(timer)
-	for lastSend := time.Now(); len(q.pending) > 0; {
+	for lastSend := q.startedAt; len(q.pending) > 0; {
 		select {
 		case reply := <-q.replies:
 			index := slices.Index(q.pending, reply.node)
@@ -167,9 +219,13 @@ func (q *search) send(node *cluster.Node) {
 		}()
 		return
 	}
+	q.call(node, func(result reply) { replies <- result })
+}
+
+func (q *search) call(node *cluster.Node, done func(reply)) {
 	request := q.request
 	q.store.config.Network.Go(node.ID, request.priority.GetClass(), methodRead, &request, ReadTimeout, func(payload []byte, err error) {
-		replies <- reply{node, payload, err}
+		done(reply{node, payload, err})
 	})
 }
 

@@ -53,18 +53,22 @@ func (s *Store) handleRead(request *transport.Request) {
 	if !DecodeRequest(request, &read) {
 		return
 	}
+	sendFrames := func(frames []byte) {
+		if read.priority != PriorityBackground {
+			s.servedReadCount.Add(1)
+		}
+		request.Reply(&framesReply{frames})
+	}
+	// Handing a read to a worker costs more than copying it from the page cache.
+	if read.priority == PriorityClient && s.disk.tryReadFrames(read.Range, sendFrames) {
+		return
+	}
 	if _, found := s.disk.getBlock(read.Block); !found {
 		request.Fail(object.ErrNotFound)
 		return
 	}
 	s.reads.Submit(read.priority, request, func() {
-		err := s.disk.readFrames(read.Range, func(frames []byte) {
-			if read.priority != PriorityBackground {
-				s.servedReadCount.Add(1)
-			}
-			request.Reply(&framesReply{frames})
-		})
-		if err != nil {
+		if err := s.disk.readFrames(read.Range, sendFrames); err != nil {
 			request.Fail(err)
 		}
 	})

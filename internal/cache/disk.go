@@ -105,7 +105,7 @@ func openDiskCache(fs vfs.FS, directory string, limit int64, logger *slog.Logger
 		scanLimiter: rate.NewLimiter(maxScanRate, maxPendingSize),
 		index:       make(map[blockstore.Range]location), pending: make(map[blockstore.Range]pendingSegment),
 	}
-	d.files = blockstore.NewFileCache(maxOpenCacheFiles, func(id fileID) (vfs.File, error) { return fs.Open(d.getPath(id)) })
+	d.files = blockstore.NewFileCache(fs, maxOpenCacheFiles, func(id fileID) (vfs.File, error) { return fs.Open(d.getPath(id)) })
 	ctx, stop := context.WithCancel(context.Background())
 	d.stop = stop
 	d.log.mutex.Lock()
@@ -123,13 +123,35 @@ func (d *diskCache) close() {
 	d.files.Close()
 }
 
-func (d *diskCache) get(r blockstore.Range) (segment, bool) {
+// find returns where r is written, or else its content if that waits to be.
+func (d *diskCache) find(r blockstore.Range) (where location, isWritten bool, content segment) {
 	d.mutex.RLock()
-	where, isWritten := d.index[r]
-	pending, isPending := d.pending[r]
-	d.mutex.RUnlock()
-	if isPending || !isWritten {
-		return pending.segment, isPending
+	defer d.mutex.RUnlock()
+	if pending, isPending := d.pending[r]; isPending {
+		return where, false, pending.segment
+	}
+	where, isWritten = d.index[r]
+	return where, isWritten, segment{}
+}
+
+// tryGet is get from the page cache alone. It never blocks.
+func (d *diskCache) tryGet(r blockstore.Range) (segment, bool) {
+	where, isWritten, content := d.find(r)
+	if !isWritten {
+		return content, content.data != nil
+	}
+	content = segment{data: make([]byte, r.Length), checksum: where.checksum}
+	if !d.files.TryReadAt(where.file, content.data, int64(where.offset)) || content.verify(r) != nil {
+		return segment{}, false
+	}
+	d.recordUse(r, where, content)
+	return content, true
+}
+
+func (d *diskCache) get(r blockstore.Range) (segment, bool) {
+	where, isWritten, content := d.find(r)
+	if !isWritten {
+		return content, content.data != nil
 	}
 	if d.slowReadCount.Load() >= slowReadCount {
 		if d.isProbing.CompareAndSwap(false, true) {
@@ -141,12 +163,19 @@ func (d *diskCache) get(r blockstore.Range) (segment, bool) {
 		return segment{}, false
 	}
 	content, found := d.readSegment(r, where)
-	if class := where.file.class; found && class == classScan {
-		d.enqueue(r, content, classReusedBulk, true)
-	} else if found && where.file.sequence < d.refreshBelow[class].Load() {
-		d.enqueue(r, content, class, true)
+	if found {
+		d.recordUse(r, where, content)
 	}
 	return content, found
+}
+
+// recordUse writes a segment again if it would otherwise soon be evicted.
+func (d *diskCache) recordUse(r blockstore.Range, where location, content segment) {
+	if class := where.file.class; class == classScan {
+		d.enqueue(r, content, classReusedBulk, true)
+	} else if where.file.sequence < d.refreshBelow[class].Load() {
+		d.enqueue(r, content, class, true)
+	}
 }
 
 func (d *diskCache) readSegment(r blockstore.Range, where location) (segment, bool) {
@@ -171,11 +200,8 @@ func (d *diskCache) readSegment(r blockstore.Range, where location) (segment, bo
 }
 
 func (d *diskCache) contains(r blockstore.Range) bool {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	_, isWritten := d.index[r]
-	_, isPending := d.pending[r]
-	return isWritten || isPending
+	_, isWritten, content := d.find(r)
+	return isWritten || content.data != nil
 }
 
 // put queues a segment for writing unless the cache has it. It never blocks.

@@ -74,16 +74,8 @@ func (c *Cache) fetchSegment(ctx context.Context, key segmentKey, as role) (fill
 	if as < roleHome {
 		return c.fetchFromHome(ctx, key, as)
 	}
-	result, err := c.fetchFromDurableTier(ctx, key, as)
-	if err != nil {
-		return fill{}, err
-	}
-	class := classHome
-	if key.isBulk {
-		class = classScan
-	}
-	c.storeLocally(key, result.segment, false, class)
-	return result, nil
+	read := c.newDurableRead(ctx, key, as)
+	return read.finish(c.config.Blocks.Read(ctx, key.Range, read.options))
 }
 
 func (c *Cache) getSite(m *cluster.Map) int {
@@ -136,7 +128,7 @@ func (c *Cache) fetchFromHome(ctx context.Context, key segmentKey, as role) (res
 // fetchFromRelay asks one of the first nodes of ranking, which lacks the home. With √n
 // relays for n nodes, neither the home nor a relay sends more than about √n copies.
 func (c *Cache) fetchFromRelay(ctx context.Context, key segmentKey, ranking []*cluster.Node) (fill, error) {
-	relayCount := int(math.Sqrt(float64(len(ranking)+1)))
+	relayCount := int(math.Sqrt(float64(len(ranking) + 1)))
 	if relayCount < 2 {
 		return fill{}, object.ErrUnavailable
 	}
@@ -168,28 +160,45 @@ func (c *Cache) askNode(ctx context.Context, node cluster.NodeID, request fetchR
 	return reply.fill, nil
 }
 
-// fetchFromDurableTier reads this site's replica. Without one, or if it is slow, a
-// home asks the home in another site before it reads that site's replica itself.
-func (c *Cache) fetchFromDurableTier(ctx context.Context, key segmentKey, as role) (fill, error) {
-	options := blockstore.ReadOptions{Priority: key.getPriority(), InSiteOnly: as == roleRemoteHome}
+// durableRead is a home's read of this site's replica. Without one, or if it is slow,
+// a home asks the home in another site before it reads that site's replica itself.
+type durableRead struct {
+	cache   *Cache
+	key     segmentKey
+	options blockstore.ReadOptions
 	// remote is read only if the alternate won, which is after it was written.
-	var remote fill
+	remote fill
+}
+
+func (c *Cache) newDurableRead(ctx context.Context, key segmentKey, as role) *durableRead {
+	read := &durableRead{cache: c, key: key, options: blockstore.ReadOptions{Priority: key.getPriority(), InSiteOnly: as == roleRemoteHome}}
 	if !c.config.Tuning.DisableStampedeControl {
-		options.Alternate = func() (data []byte, err error) {
-			remote, err = c.fetchFromRemoteHome(ctx, key)
-			return remote.data, err
+		read.options.Alternate = func() (data []byte, err error) {
+			read.remote, err = c.fetchFromRemoteHome(ctx, read.key)
+			return read.remote.data, err
 		}
 	}
-	data, isAlternate, err := c.config.Blocks.Read(ctx, key.Range, options)
-	if err != nil {
+	return read
+}
+
+// finish caches the block store's result.
+func (r *durableRead) finish(data []byte, isAlternate bool, err error) (result fill, _ error) {
+	switch {
+	case err != nil:
 		return fill{}, err
+	case isAlternate:
+		r.cache.remoteFetchCount.Add(r.key.countSegments())
+		result = fill{r.remote.segment, max(r.remote.tier, object.TierRemote)}
+	default:
+		r.cache.durableFetchCount.Add(r.key.countSegments())
+		result = fill{segment{data, r.key.ComputeChecksum(data)}, object.TierDurable}
 	}
-	if isAlternate {
-		c.remoteFetchCount.Add(key.countSegments())
-		return fill{remote.segment, max(remote.tier, object.TierRemote)}, nil
+	class := classHome
+	if r.key.isBulk {
+		class = classScan
 	}
-	c.durableFetchCount.Add(key.countSegments())
-	return fill{segment{data, key.ComputeChecksum(data)}, object.TierDurable}, nil
+	r.cache.storeLocally(r.key, result.segment, false, class)
+	return result, nil
 }
 
 // fetchFromRemoteHome asks the segment's home in the nearest other site.

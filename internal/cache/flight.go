@@ -53,22 +53,41 @@ func (g *flightGroup) run(ctx context.Context, r blockstore.Range, fetch func() 
 		}
 		g.mutex.Lock()
 	}
+	own := g.addFlight(r)
+	g.mutex.Unlock()
+	own.fill, own.err = fetch()
+	own.isAbandoned = own.err != nil && ctx.Err() != nil
+	g.finish(r, own)
+	return own.fill, own.err
+}
+
+// addFlight needs g.mutex.
+func (g *flightGroup) addFlight(r blockstore.Range) *flight {
 	if g.flights == nil {
 		g.flights = make(map[blockstore.Range]*flight)
 	}
-	own := new(flight)
-	g.flights[r] = own
-	g.mutex.Unlock()
+	g.flights[r] = new(flight)
+	return g.flights[r]
+}
 
-	own.fill, own.err = fetch()
-	own.isAbandoned = own.err != nil && ctx.Err() != nil
+// tryStart returns a new flight that the caller must finish, or nil if r has one.
+func (g *flightGroup) tryStart(r blockstore.Range) *flight {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.flights[r] != nil {
+		return nil
+	}
+	return g.addFlight(r)
+}
+
+// finish passes the result that own holds to its waiters.
+func (g *flightGroup) finish(r blockstore.Range, own *flight) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	delete(g.flights, r)
 	if own.done != nil {
 		close(own.done)
 	}
-	return own.fill, own.err
 }
 
 func (g *flightGroup) contains(r blockstore.Range) bool {

@@ -44,3 +44,6 @@ func (f *faultyFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	}
 	return usage, err
 }
+
+// IsDelayed keeps callers from reading through a file's descriptor, past the injected delay.
+func (f *faultyFS) IsDelayed() bool { return f.table.GetDiskDelay(f.id) > 0 }

@@ -104,7 +104,7 @@ func (s *Server) handleRead(request *transport.Request) {
 			request.Reply(call.finishReply())
 			call.release()
 		} else if call.admit(s, request, s.reads) {
-			call.fillOnWorker(filledCount)
+			call.fillRemaining(filledCount)
 		}
 	} else if call.admit(s, request, s.reads) {
 		call.startLookups(knownCount)
@@ -140,7 +140,7 @@ func (c *readCall) finishLookup(index int, result object.LookupResult, err error
 		return
 	}
 	if filledCount := c.fillFromMemory(); filledCount < len(c.lookups) {
-		c.fillOnWorker(filledCount)
+		c.fillRemaining(filledCount)
 		return
 	}
 	c.finish(c.finishReply(), nil)
@@ -162,6 +162,32 @@ func (c *readCall) getContentSize() (size int64) {
 		size += length
 	}
 	return min(size, clientwire.MaxReadSize)
+}
+
+// fillRemaining sets the results from index first, which need I/O, and finishes the call.
+func (c *readCall) fillRemaining(first int) {
+	read, found := &c.request.Reads[first], &c.lookups[first]
+	length, needsLayout := planRead(read, found.Record)
+	isSimple := len(c.lookups) == 1 && found.err == nil && !needsLayout && length > 0 && length <= maxImmediateReadSize
+	if !isSimple || !c.server.config.Storage.StartRead(read.Key, found.Record.Value, read.Offset, length, c.finishOnlyRead) {
+		c.fillOnWorker(first)
+	}
+}
+
+func (c *readCall) finishOnlyRead(data []byte, tier object.Tier, err error) {
+	switch {
+	case errors.Is(err, object.ErrExpired):
+		c.lookups[0].err = err
+		c.fillOnWorker(0)
+		return
+	case err != nil:
+		c.finish(nil, fmt.Errorf("read key %q: %w", c.request.Reads[0].Key, err))
+	default:
+		result := c.resetResult(0)
+		result.Data, result.Tier = data, max(result.Tier, tier)
+		c.finish(c.finishReply(), nil)
+	}
+	c.release()
 }
 
 func (c *readCall) fillOnWorker(first int) {

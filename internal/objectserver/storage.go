@@ -12,6 +12,7 @@ type Storage interface {
 	WriteBlock(ctx context.Context, data []byte, deadline object.Timestamp) (object.Extent, error)
 	Read(ctx context.Context, key string, value object.Value, offset, length int64) ([]byte, object.Tier, error)
 	TryRead(value object.Value, offset, length int64) ([]byte, bool)
+	StartRead(key string, value object.Value, offset, length int64, done func([]byte, object.Tier, error)) bool
 	Locate(ctx context.Context, key string, value object.Value) (storage.Locations, error)
 	NoteGrowth(key string, inlineBytes int)
 	DestageKey(ctx context.Context, key string) error

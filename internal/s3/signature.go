@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"maps"
 	"net/http"
+	"net/mail"
 	"net/url"
 	"slices"
 	"strconv"
@@ -70,7 +71,7 @@ func parseHeaderSignature(header http.Header, authorization string, now time.Tim
 		}
 	}
 	if s.timestamp == "" {
-		if date, err := http.ParseTime(header.Get("Date")); err == nil {
+		if date, err := mail.ParseDate(header.Get("Date")); err == nil {
 			s.timestamp = date.UTC().Format(signatureTimeFormat)
 		}
 	}

@@ -284,7 +284,21 @@ func (c *testCluster) writeBlocks(node *testNode, count, length int) (blocks []t
 // checkRead reads all of block. It may be called from any goroutine.
 func (c *testCluster) checkRead(node *testNode, block testBlock) object.Tier {
 	c.t.Helper()
-	data, tier, err := node.Read(c.t.Context(), "", block.value, 0, int64(len(block.data)))
+	var tier object.Tier
+	results := make(chan error, 1)
+	// The order is that of the object server.
+	data, isInMemory := node.TryRead(block.value, 0, int64(len(block.data)))
+	if isInMemory {
+		results <- nil
+	} else if !node.StartRead("", block.value, 0, int64(len(block.data)), func(result []byte, source object.Tier, err error) {
+		data, tier = result, source
+		results <- err
+	}) {
+		var err error
+		data, tier, err = node.Read(c.t.Context(), "", block.value, 0, int64(len(block.data)))
+		results <- err
+	}
+	err := <-results
 	if err != nil || !bytes.Equal(data, block.data) {
 		c.t.Errorf("Read(node %d) = %d bytes, error %v; expected the %d bytes written", node.id, len(data), err, len(block.data))
 	}

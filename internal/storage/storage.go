@@ -166,6 +166,11 @@ func (s *Store) TryRead(value object.Value, offset, length int64) ([]byte, bool)
 	return s.cache.TryRead(value, offset, length)
 }
 
+// StartRead is Read without a goroutine, or returns false. See cache.Cache.StartRead.
+func (s *Store) StartRead(key string, value object.Value, offset, length int64, done func([]byte, object.Tier, error)) bool {
+	return s.cache.StartRead(key, value, offset, length, done)
+}
+
 // NoteGrowth records an applied append or patch, so that an object that grows fast
 // is destaged before it reaches a per-record limit. It never blocks.
 func (s *Store) NoteGrowth(key string, inlineBytes int) { s.maintenance.NoteGrowth(key, inlineBytes) }
