@@ -148,7 +148,7 @@ func (r *Replica) handleStatus(p *peer, received *status) {
 		}
 	}
 	if received.Parent != previous.Parent {
-		r.chooseParent()
+		r.followTreeChange()
 	}
 }
 

@@ -95,6 +95,18 @@ func (r *Replica) getRank() (rank int) {
 	return rank
 }
 
+// followTreeChange reacts to a peer's new parent. Two processes with different maps
+// can choose each other and retreat in turn, and every move is sent to all peers,
+// so further moves wait for the heartbeat.
+func (r *Replica) followTreeChange() {
+	const maxMoveCount = 4
+	if previous := r.parent; r.moveCount < maxMoveCount {
+		if r.chooseParent(); r.parent != previous {
+			r.moveCount++
+		}
+	}
+}
+
 // chooseParent moves this process in the tree if necessary, and tells all peers.
 func (r *Replica) chooseParent() {
 	previous := r.parent

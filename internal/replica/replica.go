@@ -61,6 +61,8 @@ type Replica struct {
 	demand, highest object.Timestamp
 	// knownStable is the value that stable takes when the current event ends.
 	knownStable object.Timestamp
+	// moveCount counts the changes of parent that peers have caused since the last heartbeat.
+	moveCount int
 	// parent is the process that relays the streams to this one, or nil.
 	parent  *peer
 	round   round

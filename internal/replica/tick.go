@@ -145,6 +145,7 @@ func (r *Replica) runHeartbeat() *report {
 	r.tickGroups()
 	r.manageLeadership()
 	r.planState()
+	r.moveCount = 0
 	r.chooseParent()
 	r.manageSubscriptions()
 	r.truncateLogs()
