@@ -29,7 +29,18 @@ A copy within the store moves no bytes.`,
 	showsProgress := command.Flags().Bool("progress", term.IsTerminal(int(os.Stderr.Fd())), "show a progress bar; on by default on a terminal")
 	return attachClient(command, func(command *cobra.Command, store *client.Client, arguments []string) error {
 		bar := newByteProgressBar(command, *showsProgress)
-		job := treecopy.Job{Client: store, Source: arguments[0], Destination: arguments[1], IsRecursive: *isRecursive, Progress: copyProgress{bar}}
+		job := treecopy.Job{
+			Client: store, Source: arguments[0], Destination: arguments[1], IsRecursive: *isRecursive,
+			// A failure to draw the bar, or a file that grows, must not fail the copy.
+			AddCopied: func(size int64) { _ = bar.Add64(size) },
+		}
+		if *showsProgress {
+			size, err := job.MeasureSource(command.Context())
+			if err != nil {
+				return err
+			}
+			bar.AddMax64(size)
+		}
 		err := job.Run(command.Context())
 		endProgressBar(command, bar, *showsProgress, err)
 		return err
@@ -51,9 +62,3 @@ func endProgressBar(command *cobra.Command, bar *progressbar.ProgressBar, isVisi
 		fmt.Fprintln(command.ErrOrStderr())
 	}
 }
-
-// copyProgress keeps a failure to draw the bar, or a file that grows, from failing the copy.
-type copyProgress struct{ bar *progressbar.ProgressBar }
-
-func (p copyProgress) AddTotal(size int64)  { p.bar.AddMax64(size) }
-func (p copyProgress) AddCopied(size int64) { _ = p.bar.Add64(size) }

@@ -44,6 +44,15 @@ func (s objectShell) requireOutput(expected string, arguments ...string) {
 	}
 }
 
+// copyWithProgress checks that the bar has the whole size before it shows any progress.
+func (s objectShell) copyWithProgress(source, destination, expectedSize string) {
+	s.t.Helper()
+	bar := s.runCommand(nil, "", "cp", "-r", "--progress", source, destination)
+	if first, _, _ := strings.Cut(strings.TrimSpace(bar), "\r"); !strings.Contains(first, "/"+expectedSize) || !strings.Contains(bar, "100%") {
+		s.t.Errorf("progress bar is %q, expected it to start with a total of %s and to reach 100%%", bar, expectedSize)
+	}
+}
+
 func TestObjectCommands(t *testing.T) {
 	s := newObjectShell(t)
 	version := strings.TrimSpace(s.runCommand(nil, "0123456789", "put", "a/b/c"))
@@ -74,9 +83,7 @@ func TestCopyBackupAndRestoreKeepATree(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.runCommand(client.ErrInvalid, "", "cp", source, "ts://tree")
-	if bar := s.runCommand(nil, "", "cp", "-r", "--progress", source, "ts://tree"); !strings.Contains(bar, "100%") {
-		t.Errorf("progress bar is %q, expected 100%%", bar)
-	}
+	s.copyWithProgress(source, "ts://tree", "7.0 MiB")
 	s.runCommand(client.ErrInvalid, "", "cp", "-r", "ts://tree", "ts://tree/inner")
 	s.runCommand(nil, "", "cp", "-r", "ts://tree", "ts://second")
 	archive := filepath.Join(t.TempDir(), "backup")
@@ -85,7 +92,7 @@ func TestCopyBackupAndRestoreKeepATree(t *testing.T) {
 	s.runCommand(client.ErrConflict, "", "restore", archive)
 	restored := newObjectShell(t)
 	restored.runCommand(nil, "", "restore", archive)
-	restored.runCommand(nil, "", "cp", "-r", "ts://second/", destination)
+	restored.copyWithProgress("ts://second/", destination, "7.0 MiB")
 	if output, err := exec.Command("diff", "-r", "--no-dereference", source, destination).CombinedOutput(); err != nil {
 		t.Errorf("diff = %v: %s", err, output)
 	}

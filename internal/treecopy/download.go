@@ -25,11 +25,6 @@ const (
 
 func (j *Job) download(ctx context.Context, source, destination string) error {
 	if !j.IsRecursive {
-		info, err := j.Client.Stat(ctx, source)
-		if err != nil {
-			return err
-		}
-		j.Progress.AddTotal(info.Size)
 		if local, err := os.Stat(destination); err == nil && local.IsDir() || strings.HasSuffix(destination, "/") {
 			destination = filepath.Join(destination, path.Base(source))
 		}
@@ -102,13 +97,13 @@ func (j *Job) writeFile(root *os.Root, name string, reader *client.Reader) error
 		if err != nil {
 			return err
 		}
-		j.Progress.AddCopied(reader.Size)
+		j.AddCopied(reader.Size)
 		return root.Symlink(string(target), name)
 	}
 	file, err := root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, fs.FileMode(cmp.Or(reader.Mode, 0o644)).Perm())
 	if err != nil {
 		return err
 	}
-	_, err = reader.WriteTo(io.MultiWriter(file, progressWriter{j.Progress}))
+	_, err = reader.WriteTo(io.MultiWriter(file, progressWriter(j.AddCopied)))
 	return cmp.Or(err, file.Close(), root.Chtimes(name, time.Time{}, time.Unix(0, reader.ModifyTime)))
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io/fs"
 	"path"
 	"strings"
 
@@ -19,19 +20,14 @@ const Scheme = "ts://"
 // maxParallelFiles hides the commit latency of small files.
 const maxParallelFiles = 128
 
-// Progress receives the size of the job as it is discovered, and the bytes copied.
-type Progress interface {
-	AddTotal(size int64)
-	AddCopied(size int64)
-}
-
 // Job is one copy.
 type Job struct {
 	Client              *client.Client
 	Source, Destination string
 	// IsRecursive copies the entries of the directory Source into the directory Destination.
 	IsRecursive bool
-	Progress    Progress
+	// AddCopied receives the bytes as they are copied, from several goroutines.
+	AddCopied func(size int64)
 
 	group *errgroup.Group
 }
@@ -56,6 +52,28 @@ func (j *Job) Run(ctx context.Context) error {
 	return cmp.Or(j.group.Wait(), err)
 }
 
+// MeasureSource returns the bytes that Run would copy now.
+func (j *Job) MeasureSource(ctx context.Context) (size int64, err error) {
+	source, isKey := strings.CutPrefix(j.Source, Scheme)
+	switch {
+	case isKey && j.IsRecursive:
+		err = j.visitKeys(ctx, getDirectoryPrefix(source), func(_ string, entry client.ListEntry) error {
+			size += entry.Size
+			return nil
+		})
+	case isKey:
+		info, err := j.Client.Stat(ctx, source)
+		return info.Size, err
+	default:
+		err = j.visitFiles(ctx, source, "", func(_, _ string, info fs.FileInfo) {
+			if !info.IsDir() {
+				size += info.Size()
+			}
+		})
+	}
+	return size, err
+}
+
 // getDirectoryPrefix returns the prefix of the entries of the directory key.
 func getDirectoryPrefix(key string) string {
 	if key == "" || strings.HasSuffix(key, "/") {
@@ -77,7 +95,6 @@ func (j *Job) visitKeys(ctx context.Context, prefix string, visit func(name stri
 	count := 0
 	for entry, err := range j.Client.ListAll(ctx, client.ListRequest{Prefix: prefix}) {
 		if count++; err == nil && !strings.HasPrefix(entry.Key, client.ReservedPrefix) {
-			j.Progress.AddTotal(entry.Size)
 			err = visit(entry.Key[len(prefix):], entry)
 		}
 		if err != nil {
@@ -104,7 +121,7 @@ func (j *Job) copyKeys(ctx context.Context, source, destination string) error {
 			return nil
 		}
 		j.group.Go(func() error {
-			defer j.Progress.AddCopied(entry.Size)
+			defer j.AddCopied(entry.Size)
 			return client.RetryOverloaded(ctx, func() error {
 				_, err := j.Client.Copy(ctx, entry.Key, destination+name)
 				return err
@@ -115,9 +132,9 @@ func (j *Job) copyKeys(ctx context.Context, source, destination string) error {
 }
 
 // progressWriter counts the bytes written to it.
-type progressWriter struct{ Progress }
+type progressWriter func(size int64)
 
 func (w progressWriter) Write(data []byte) (int, error) {
-	w.AddCopied(int64(len(data)))
+	w(int64(len(data)))
 	return len(data), nil
 }

@@ -14,13 +14,20 @@ import (
 )
 
 func (j *Job) upload(ctx context.Context, source, destination string) error {
+	return j.visitFiles(ctx, source, destination, func(path, key string, info fs.FileInfo) {
+		j.group.Go(func() error { return j.uploadFile(ctx, path, key, info) })
+	})
+}
+
+// visitFiles calls visit for each file and directory of source, with its key under destination.
+func (j *Job) visitFiles(ctx context.Context, source, destination string, visit func(path, key string, info fs.FileInfo)) error {
 	info, err := os.Stat(source)
 	if err != nil {
 		return err
 	}
 	if !info.IsDir() {
-		j.Progress.AddTotal(info.Size())
-		return j.uploadFile(ctx, source, getFileKey(destination, source), info)
+		visit(source, getFileKey(destination, source), info)
+		return nil
 	}
 	if !j.IsRecursive {
 		return fmt.Errorf("%q is a directory; pass -r to copy it: %w", source, client.ErrInvalid)
@@ -42,11 +49,9 @@ func (j *Job) upload(ctx context.Context, source, destination string) error {
 		}
 		if entry.IsDir() {
 			key = getDirectoryPrefix(key)
-		} else {
-			j.Progress.AddTotal(info.Size())
 		}
 		if key != "" {
-			j.group.Go(func() error { return j.uploadFile(ctx, path, key, info) })
+			visit(path, key, info)
 		}
 		return ctx.Err()
 	})
@@ -76,7 +81,7 @@ func (j *Job) uploadFile(ctx context.Context, path, key string, info fs.FileInfo
 	defer content.Close()
 	uploader := j.Client.NewUploader(ctx)
 	defer uploader.Close()
-	if _, err := uploader.ReadFrom(io.TeeReader(content, progressWriter{j.Progress})); err != nil {
+	if _, err := uploader.ReadFrom(io.TeeReader(content, progressWriter(j.AddCopied))); err != nil {
 		return fmt.Errorf("upload %q: %w", path, err)
 	}
 	value, err := uploader.Flush()
