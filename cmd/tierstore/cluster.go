@@ -127,5 +127,6 @@ func removeNodes(command *cobra.Command, deployment *topology.Deployment, target
 			return fmt.Errorf("finish with `tierstore credential revoke %s`: %w", node.Name, err)
 		}
 	}
+	fmt.Fprintln(command.OutOrStdout(), "Stop these nodes, delete them from the topology, and distribute the rewritten client files.")
 	return nil
 }

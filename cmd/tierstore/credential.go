@@ -114,11 +114,18 @@ func newCredentialRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "revoke NAME...",
 		Short: "Revoke the certificates issued to a name",
-		Long:  "Nodes close the credential's connections and refuse new ones within a few seconds.",
+		Long: `Nodes close the credential's connections and refuse new ones within a few seconds.
+Revoking a node's certificates also rewrites the credential files of all clients,
+which refuse those certificates once they have the new file.`,
 		Example: `  tierstore credential revoke reports
   tierstore credential revoke admin 10.0.0.1 --superseded`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: withDeployment(func(command *cobra.Command, deployment *topology.Deployment, names []string) error {
+			if keepsCurrent {
+				if err := checkCertificatesDeployed(command, deployment, func(name string) bool { return slices.Contains(names, name) }); err != nil {
+					return err
+				}
+			}
 			for _, name := range names {
 				issued, err := deployment.GetCredential(name)
 				if err != nil {
@@ -152,14 +159,35 @@ func revokeCredential(command *cobra.Command, deployment *topology.Deployment, i
 		return fmt.Errorf("revoke %s: %w", issued.Name, err)
 	}
 	fmt.Fprintf(command.OutOrStdout(), "%s: revoked %d certificates\n", issued.Name, len(issued.Serials))
-	if issued.Current != nil && slices.Contains(issued.Serials, issued.Current.Serial) {
-		return deployment.DeleteCredential(issued.Name)
+	return deployment.RecordRevocation(issued)
+}
+
+// checkCertificatesDeployed returns an error if a running node still uses another
+// certificate than its file in the deployment. isSelected chooses the nodes.
+func checkCertificatesDeployed(command *cobra.Command, deployment *topology.Deployment, isSelected func(name string) bool) error {
+	status, err := admin.FetchStatus(command.Context(), deployment.GetAdminConfigPath(), admin.StatusRequest{})
+	if err != nil {
+		return fmt.Errorf("check which certificates the nodes use: %w", err)
+	}
+	for _, node := range status.Nodes {
+		if node.Status == nil || !isSelected(node.Name) {
+			continue
+		}
+		issued, err := deployment.GetCredential(node.Name)
+		if err != nil {
+			return err
+		}
+		if issued.Current != nil && issued.Current.Serial != node.Status.CertificateSerial {
+			return fmt.Errorf("node %s uses certificate %s, expected %s; copy %s to its host first: %w",
+				node.Name, node.Status.CertificateSerial, issued.Current.Serial, deployment.GetNodeDirectory(node.Name), object.ErrConflict)
+		}
 	}
 	return nil
 }
 
 func newCredentialRotateCommand() *cobra.Command {
 	var authorityStep string
+	var skipsCheck bool
 	command := &cobra.Command{
 		Use:   "rotate",
 		Short: "Give every node and client a new key and certificate",
@@ -173,6 +201,11 @@ To replace the certificate authority as well, run this three times, with
   tierstore credential rotate --authority add`,
 		Args: cobra.NoArgs,
 		RunE: withDeployment(func(command *cobra.Command, deployment *topology.Deployment, _ []string) error {
+			if (authorityStep == topology.AuthoritySwitch || authorityStep == topology.AuthorityRetire) && !skipsCheck {
+				if err := checkCertificatesDeployed(command, deployment, func(string) bool { return true }); err != nil {
+					return err
+				}
+			}
 			paths, err := deployment.Rotate(authorityStep)
 			for _, path := range paths {
 				fmt.Fprintln(command.OutOrStdout(), path)
@@ -181,5 +214,6 @@ To replace the certificate authority as well, run this three times, with
 		}),
 	}
 	command.Flags().StringVar(&authorityStep, "authority", "", "step in replacing the certificate authority: add, switch or retire")
+	command.Flags().BoolVar(&skipsCheck, "offline", false, "do not check that the running nodes have the files of the previous step")
 	return command
 }

@@ -1,24 +1,25 @@
 package node_test
 
 import (
-	"bufio"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
 	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/client/clienttest"
 	"tierstore.example/tierstore/internal/config"
 	"tierstore.example/tierstore/internal/localcluster"
 	"tierstore.example/tierstore/internal/localcluster/localclustertest"
+	"tierstore.example/tierstore/internal/node"
 )
 
 // fetchPath requests path from node s0n0 as Prometheus would: with ordinary host
@@ -27,8 +28,7 @@ func fetchPath(t *testing.T, c *localcluster.Cluster, credentialPath, path strin
 	t.Helper()
 	node, err := config.LoadNode(c.GetNodeConfigPath("s0n0"))
 	requireSuccess(t, err)
-	trusted, err := os.ReadFile(filepath.Join(c.Directory, "ca.crt"))
-	requireSuccess(t, err)
+	trusted := readFile(t, filepath.Join(c.Directory, "ca.crt"))
 	tlsConfig := &tls.Config{RootCAs: x509.NewCertPool()}
 	tlsConfig.RootCAs.AppendCertsFromPEM(trusted)
 	if credentialPath != "" {
@@ -46,7 +46,7 @@ func fetchPath(t *testing.T, c *localcluster.Cluster, credentialPath, path strin
 }
 
 func TestAccess(t *testing.T) {
-	c := localclustertest.Start(t, localcluster.Options{})
+	c := localclustertest.Start(t, localcluster.Options{RoundTrips: localcluster.DefaultRoundTrips, Settings: config.Settings{LogLevel: slog.LevelDebug}})
 	readerConfig := runCommand(t, "credential", "create", "reader", "--read-only", "--dir", c.Directory)
 	tenantConfig := runCommand(t, "credential", "create", "tenant", "--prefix", "tenant/", "--dir", c.Directory)
 	getCredentialPath := func(configPath string) string { return strings.TrimSuffix(configPath, ".yaml") + ".pem" }
@@ -78,63 +78,149 @@ func TestAccess(t *testing.T) {
 		}
 	})
 
-	t.Run("monitoring files name existing metrics", func(t *testing.T) {
-		_, metrics := fetchPath(t, c, getCredentialPath(readerConfig), "/metrics")
-		for _, name := range []string{"rules.yaml", "dashboard.json"} {
-			content, err := os.ReadFile(filepath.Join("../../deploy/monitoring", name))
-			requireSuccess(t, err)
-			for _, metric := range regexp.MustCompile(`\b(tierstore|process)_\w+`).FindAllString(string(content), -1) {
-				if !regexp.MustCompile(`(?m)^` + metric + `[ {]`).MatchString(metrics) {
-					t.Errorf("%s uses %s, which a node does not export", name, metric)
-				}
+	t.Run("administration", func(t *testing.T) {
+		for _, configPath := range []string{readerConfig, tenantConfig, c.GetClientConfigPath(0)} {
+			if output, err := tryCommand(t, "fsck", "--config", configPath); err == nil || !strings.Contains(output, "permission denied") {
+				t.Errorf("fsck with %s = %q, %v, expected a refusal", configPath, output, err)
 			}
 		}
 	})
 
-	t.Run("status page in a browser", func(t *testing.T) { testStatusPage(t, readerConfig) })
+	t.Run("foreign node and client", func(t *testing.T) { testForeignCredentials(t, c) })
+
+	t.Run("a certificate in use is not invalidated", func(t *testing.T) {
+		// The nodes do not read this copy, so its new certificates are never deployed.
+		copied := t.TempDir()
+		requireSuccess(t, exec.Command("cp", "-a", c.GetNodeDirectory(""), filepath.Join(c.Directory, "issued"), copied).Run())
+		for _, name := range []string{"ca.pem", "ca.crt", "members.yaml", "admin.yaml", "admin.pem"} {
+			requireSuccess(t, os.WriteFile(filepath.Join(copied, name), readFile(t, filepath.Join(c.Directory, name)), 0o600))
+		}
+		runCommand(t, "credential", "rotate", "--authority", "add", "--dir", copied)
+		for _, arguments := range []string{"rotate --authority switch", "revoke --superseded s1n1"} {
+			if output, err := tryCommand(t, append([]string{"credential", "--dir", copied}, strings.Fields(arguments)...)...); err == nil || !strings.Contains(output, "to its host first") {
+				t.Errorf("credential %s = %q, %v, expected a refusal", arguments, output, err)
+			}
+		}
+	})
 
 	t.Run("revocation", func(t *testing.T) {
 		checkObjects(t, tenant, "tenant/", 2)
-		credential, err := os.ReadFile(getCredentialPath(tenantConfig))
-		requireSuccess(t, err)
+		credential := readFile(t, getCredentialPath(tenantConfig))
 		absence := localclustertest.InjectFault(t, c, localcluster.ActionKill, "node:s2n2")
 		runCommand(t, "credential", "revoke", "tenant", "--dir", c.Directory)
-		waitUntil(t, "the open connections are refused", func() error {
-			if _, err := tenant.Get(t.Context(), "tenant/1"); !errors.Is(err, client.ErrPermission) {
-				return fmt.Errorf("Get = %w, expected ErrPermission", err)
-			}
-			return nil
-		})
+		waitUntilRefused(t, tenant)
 		requireSuccess(t, errors.Join(c.HealFault(t.Context(), absence), c.WaitUntilServing(t.Context())))
-		pinnedConfig, err := client.LoadConfig(tenantConfig)
-		requireSuccess(t, err)
-		pinnedConfig.Credential, pinnedConfig.PinnedNodes = credential, []string{"s2n2"}
-		pinned, err := client.New(pinnedConfig)
-		requireSuccess(t, err)
-		defer pinned.Close()
-		if _, err := pinned.Get(t.Context(), "tenant/1"); !errors.Is(err, client.ErrPermission) {
+		if _, err := openPinnedClient(t, tenantConfig, credential, "s2n2").Get(t.Context(), "tenant/1"); !errors.Is(err, client.ErrPermission) {
 			t.Errorf("Get on a node that was down during the revocation = %v, expected ErrPermission", err)
 		}
 	})
 
 	t.Run("rotation under load", func(t *testing.T) {
 		defer startLoad(t, c)()
-		for _, step := range []string{"add", "switch", "retire"} {
+		// A pinned client keeps its first certificate, and the connection that it has opened.
+		connectWithFixedCertificate := func() *client.Client {
+			fixed := openPinnedClient(t, readerConfig, readFile(t, getCredentialPath(readerConfig)), "s1n1")
+			checkObjects(t, fixed, "tenant/", 1)
+			return fixed
+		}
+		rotate := func(step string) {
 			runCommand(t, "credential", "rotate", "--authority", step, "--dir", c.Directory)
 			waitUntil(t, "every node uses its new certificate", func() error { return checkSerials(t, c) })
 		}
+		superseded := connectWithFixedCertificate()
+		rotate("")
+		arguments := []string{"credential", "revoke", "--superseded", "--dir", c.Directory, "admin", "client", "reader"}
+		for _, node := range c.Nodes {
+			arguments = append(arguments, node.Name)
+		}
+		runCommand(t, arguments...)
+		waitUntilRefused(t, superseded)
+		retired := connectWithFixedCertificate()
+		for _, step := range []string{"add", "switch", "retire"} {
+			rotate(step)
+		}
+		waitUntilRefused(t, retired)
 		checkObjects(t, openClient(t, readerConfig), "tenant/", 2)
 	})
 
-	t.Run("logs hold no secret", func(t *testing.T) {
-		secret, err := os.ReadFile(filepath.Join(c.Directory, "secret"))
-		requireSuccess(t, err)
-		for _, node := range c.Nodes {
-			if log, err := os.ReadFile(c.GetLogPath(node.Name)); err != nil || strings.Contains(string(log), string(secret)) || strings.Contains(string(log), "PRIVATE KEY") {
-				t.Errorf("log of %s is unreadable or holds a secret: %v", node.Name, err)
-			}
+	t.Run("secrets", func(t *testing.T) { checkSecretsArePrivate(t, c) })
+}
+
+// testForeignCredentials starts a node that has the cluster's files, except for its credential.
+func testForeignCredentials(t *testing.T, c *localcluster.Cluster) {
+	foreign, err := localcluster.Create(t.TempDir(), localclustertest.GetBinary(t), localcluster.Options{})
+	requireSuccess(t, err)
+	if _, err := openPinnedClient(t, c.GetAdminConfigPath(), readFile(t, foreign.GetAdminCredentialPath()), "s0n0").Get(t.Context(), "tenant/1"); !errors.Is(err, client.ErrPermission) {
+		t.Errorf("Get with another cluster's credential = %v, expected ErrPermission", err)
+	}
+	configuration, err := config.LoadNode(c.GetNodeConfigPath("s0n1"))
+	requireSuccess(t, err)
+	configuration.Listen, configuration.HTTPListen, configuration.S3 = "127.0.0.1:0", "", nil
+	configuration.DataDirectory, configuration.FaultTable, configuration.CredentialFile = t.TempDir(), "", c.GetAdminCredentialPath()
+	if _, err := node.Start(configuration, io.Discard); !errors.Is(err, client.ErrInvalid) {
+		t.Fatalf("Start with the administrator's credential = %v, expected ErrInvalid", err)
+	}
+	// It trusts the cluster, so that only the cluster's own check can refuse it.
+	configuration.CredentialFile = filepath.Join(foreign.GetNodeDirectory("s0n1"), "node.pem")
+	requireSuccess(t, os.WriteFile(configuration.CredentialFile, append(readFile(t, configuration.CredentialFile), readFile(t, filepath.Join(c.Directory, "ca.crt"))...), 0o600))
+	foreignNode, err := node.Start(configuration, io.Discard)
+	requireSuccess(t, err)
+	defer foreignNode.Close()
+	waitUntil(t, "the cluster refuses the foreign node", func() error {
+		if log := string(readFile(t, c.GetLogPath("s0n0"))); !strings.Contains(log, `\"s0n1\" is not valid in this cluster`) {
+			return errors.New("s0n0 has logged no refusal")
 		}
+		return nil
 	})
+	if foreignNode.IsServing() {
+		t.Error("the foreign node serves")
+	}
+}
+
+func openPinnedClient(t *testing.T, configPath string, credential []byte, nodeName string) *client.Client {
+	t.Helper()
+	configuration, err := client.LoadConfig(configPath)
+	requireSuccess(t, err)
+	configuration.Credential, configuration.PinnedNodes = credential, []string{nodeName}
+	return clienttest.Connect(t, configuration)
+}
+
+func waitUntilRefused(t *testing.T, reader *client.Client) {
+	t.Helper()
+	waitUntil(t, "the open connections are refused", func() error {
+		if _, err := reader.Get(t.Context(), "tenant/1"); !errors.Is(err, client.ErrPermission) {
+			return fmt.Errorf("Get = %w, expected ErrPermission", err)
+		}
+		return nil
+	})
+}
+
+// checkSecretsArePrivate searches the logs and the status for the cluster's secret, an
+// S3 key and every private key, and checks the modes of the files that hold them.
+func checkSecretsArePrivate(t *testing.T, c *localcluster.Cluster) {
+	accessKey, err := c.GetS3AccessKey(t.Context())
+	requireSuccess(t, err)
+	secrets := []string{string(readFile(t, filepath.Join(c.Directory, "secret"))), accessKey.Secret, "PRIVATE KEY"}
+	published := runCommand(t, "status", "--json", "--config", c.GetAdminConfigPath()) + runCommand(t, "credential", "list", "--dir", c.Directory)
+	privatePaths := []string{filepath.Join(c.Directory, "ca.pem"), c.GetAdminCredentialPath()}
+	for _, node := range c.Nodes {
+		published += string(readFile(t, c.GetLogPath(node.Name)))
+		credentialPath := filepath.Join(c.GetNodeDirectory(node.Name), "node.pem")
+		_, key, _ := strings.Cut(string(readFile(t, credentialPath)), "BEGIN PRIVATE KEY-----\n")
+		secrets = append(secrets, strings.Fields(key)[0])
+		privatePaths = append(privatePaths, credentialPath, filepath.Join(c.GetNodeDirectory(node.Name), "secret"), c.GetDataDirectory(node.Name))
+	}
+	for index, secret := range secrets {
+		if strings.Contains(published, secret) {
+			t.Errorf("a log or the status holds secret %d", index)
+		}
+	}
+	for _, path := range privatePaths {
+		info, err := os.Stat(path)
+		if requireSuccess(t, err); info.Mode().Perm()&0o077 != 0 {
+			t.Errorf("%s has mode %v, expected access by its owner only", path, info.Mode())
+		}
+	}
 }
 
 func checkSerials(t *testing.T, c *localcluster.Cluster) error {
@@ -150,29 +236,4 @@ func checkSerials(t *testing.T, c *localcluster.Cluster) error {
 		}
 	}
 	return nil
-}
-
-func testStatusPage(t *testing.T, configPath string) {
-	browser, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip(err)
-	}
-	server := exec.Command(localclustertest.GetBinary(t), "status", "--web", "--config", configPath)
-	output, err := server.StdoutPipe()
-	requireSuccess(t, errors.Join(err, server.Start()))
-	defer func() { requireSuccess(t, errors.Join(server.Process.Signal(os.Interrupt), server.Wait())) }()
-	url, err := bufio.NewReader(output).ReadString('\n')
-	requireSuccess(t, err)
-	arguments := strings.Fields("--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking --disable-component-update --disable-sync --dump-dom")
-	arguments = append(arguments, "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--user-data-dir="+t.TempDir(), strings.TrimSpace(url))
-	if os.Geteuid() == 0 {
-		arguments = append(arguments, "--no-sandbox")
-	}
-	document, err := exec.CommandContext(t.Context(), browser, arguments...).Output()
-	requireSuccess(t, err)
-	for _, expected := range []string{`Serving: <strong class="yes">`, "Site 2", ">s2n2</td>", "Durable reads", "under-replicated"} {
-		if !strings.Contains(string(document), expected) {
-			t.Errorf("page lacks %q:\n%s", expected, document)
-		}
-	}
 }

@@ -31,6 +31,8 @@ type Credential struct {
 	Serial   string        `json:"serial"`
 	NotAfter time.Time     `json:"not_after"`
 	Validity time.Duration `json:"-"`
+
+	authorityKeyID string
 }
 
 // CanRead reports whether the holder may read key, or list the prefix key.
@@ -77,5 +79,7 @@ func ParseCredential(certificate *x509.Certificate) (*Credential, error) {
 		Serial:   certificate.SerialNumber.Text(16),
 		NotAfter: certificate.NotAfter,
 		Validity: certificate.NotAfter.Sub(certificate.NotBefore) - backdate,
+
+		authorityKeyID: string(certificate.AuthorityKeyId),
 	}, nil
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,9 @@ type keyMaterial struct {
 	certificate tls.Certificate
 	authorities *x509.CertPool
 	credential  *Credential
+	// authorityKeyIDs identifies the members of authorities.
+	authorityKeyIDs []string
+	revokedSerials  map[string]bool
 	// bundle is the text that the other fields were parsed from.
 	bundle []byte
 }
@@ -38,13 +42,14 @@ func parseBundle(bundle []byte) (*keyMaterial, error) {
 	if len(pair.Certificate) < 2 {
 		return nil, fmt.Errorf("credential %q lacks the cluster's CA certificate: %w", pair.Leaf.Subject.CommonName, object.ErrInvalid)
 	}
-	material := &keyMaterial{authorities: x509.NewCertPool(), bundle: bundle}
+	material := &keyMaterial{authorities: x509.NewCertPool(), revokedSerials: buildSet(parseRevokedSerials(bundle)), bundle: bundle}
 	for _, encoded := range pair.Certificate[1:] {
 		authority, err := x509.ParseCertificate(encoded)
 		if err != nil {
 			return nil, fmt.Errorf("parse CA certificate: %w: %w", err, object.ErrInvalid)
 		}
 		material.authorities.AddCert(authority)
+		material.authorityKeyIDs = append(material.authorityKeyIDs, string(authority.SubjectKeyId))
 	}
 	pair.Certificate = pair.Certificate[:1]
 	material.certificate = pair
@@ -99,18 +104,21 @@ func (i *Identity) Reload() error {
 // GetCredential returns the identity's own credential.
 func (i *Identity) GetCredential() *Credential { return i.material.Load().credential }
 
-// SetRevokedSerials replaces the set of certificates that Check rejects.
+// SetRevokedSerials replaces the set of certificates that Check rejects, besides
+// those that the bundle lists.
 func (i *Identity) SetRevokedSerials(serials []string) {
-	set := make(map[string]bool, len(serials))
-	for _, serial := range serials {
-		set[serial] = true
-	}
+	set := buildSet(serials)
 	i.revokedSerials.Store(&set)
 }
 
-// Check returns an error if a verified credential has since expired or been revoked.
+// Check returns an error if a verified credential has since expired, been
+// revoked, or lost the trust in its authority.
 func (i *Identity) Check(credential *Credential) error {
-	if revoked := i.revokedSerials.Load(); revoked != nil && (*revoked)[credential.Serial] {
+	material := i.material.Load()
+	if !slices.Contains(material.authorityKeyIDs, credential.authorityKeyID) {
+		return fmt.Errorf("credential %q with serial %s is from a retired authority: %w", credential.Name, credential.Serial, object.ErrPermission)
+	}
+	if revoked := i.revokedSerials.Load(); material.revokedSerials[credential.Serial] || revoked != nil && (*revoked)[credential.Serial] {
 		return fmt.Errorf("credential %q with serial %s is revoked: %w", credential.Name, credential.Serial, object.ErrPermission)
 	}
 	if time.Now().After(credential.NotAfter) {

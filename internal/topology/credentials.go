@@ -3,12 +3,15 @@ package topology
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
+	"tierstore.example/tierstore/internal/clientconfig"
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/config"
 	"tierstore.example/tierstore/internal/object"
@@ -20,6 +23,8 @@ const (
 	// issuedDirectoryName holds an empty file NAME/SERIAL for each certificate ever issued.
 	issuedDirectoryName   = "issued"
 	nextAuthorityFileName = "ca-next.pem"
+	// revokedNodesFileName holds the serial of each revoked node certificate, one per line.
+	revokedNodesFileName = "revoked-nodes"
 )
 
 func (d *Deployment) writeCredential(path string, credential security.Credential, validity time.Duration, hosts ...string) error {
@@ -39,7 +44,85 @@ func (d *Deployment) writeCredential(path string, credential security.Credential
 	if err := writePrivateFile(filepath.Join(ledger, identity.GetCredential().Serial), nil); err != nil {
 		return err
 	}
-	return writePrivateFile(path, bundle)
+	if credential.Node != 0 {
+		return writePrivateFile(path, bundle)
+	}
+	revoked, err := d.readRevokedNodeSerials()
+	if err != nil {
+		return err
+	}
+	return writePrivateFile(path, security.EmbedRevokedSerials(bundle, revoked))
+}
+
+func (d *Deployment) readRevokedNodeSerials() ([]string, error) {
+	content, err := os.ReadFile(d.getPath(revokedNodesFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return strings.Fields(string(content)), err
+}
+
+// RecordRevocation updates the files after the cluster has revoked issued.Serials.
+// If they are a node's, every client credential is rewritten to refuse them.
+// A file whose own certificate is revoked is deleted, so that Rotate skips it.
+func (d *Deployment) RecordRevocation(issued IssuedCredential) error {
+	if d.IsNode(issued.Name) {
+		if err := d.distrustNodeSerials(issued.Serials); err != nil {
+			return err
+		}
+	}
+	if issued.Current == nil || !slices.Contains(issued.Serials, issued.Current.Serial) {
+		return nil
+	}
+	return os.Remove(d.getCredentialPath(issued.Name))
+}
+
+func (d *Deployment) distrustNodeSerials(serials []string) error {
+	revoked, err := d.readRevokedNodeSerials()
+	if err != nil {
+		return err
+	}
+	revoked = slices.Compact(slices.Sorted(slices.Values(append(revoked, serials...))))
+	if err := writePrivateFile(d.getPath(revokedNodesFileName), []byte(strings.Join(revoked, "\n"))); err != nil {
+		return err
+	}
+	paths, err := d.listCreatedFiles(".pem")
+	for _, path := range append(paths, d.getCredentialPath(clientName), d.getCredentialPath(adminName)) {
+		var bundle []byte
+		if err != nil || isMissing(path) {
+			continue
+		}
+		if bundle, err = os.ReadFile(path); err == nil {
+			err = writePrivateFile(path, security.EmbedRevokedSerials(bundle, revoked))
+		}
+	}
+	return err
+}
+
+// listCreatedFiles returns the files with extension that CreateCredential wrote.
+func (d *Deployment) listCreatedFiles(extension string) ([]string, error) {
+	paths, err := fs.Glob(os.DirFS(d.Directory), "credentials/*"+extension)
+	for index, path := range paths {
+		paths[index] = d.getPath(path)
+	}
+	return paths, err
+}
+
+// refreshCreatedConfigs replaces the nodes in each configuration that CreateCredential wrote.
+func (d *Deployment) refreshCreatedConfigs() error {
+	paths, err := d.listCreatedFiles(".yaml")
+	for index := 0; err == nil && index < len(paths); index++ {
+		var file clientconfig.File
+		if err = yamlfile.Load(paths[index], &file); err == nil {
+			err = yamlfile.Save(paths[index], d.BuildClientConfig(file.Site, file.CredentialFile))
+		}
+	}
+	return err
+}
+
+// IsNode reports whether name is or was the name of a node.
+func (d *Deployment) IsNode(name string) bool {
+	return slices.ContainsFunc(d.Members.Nodes, func(member config.Member) bool { return member.Name == name })
 }
 
 func (d *Deployment) issueNodeCredential(node cluster.Node) error {
@@ -81,7 +164,7 @@ func (d *Deployment) getCredentialPath(name string) string {
 	switch {
 	case name == clientName || name == adminName:
 		return d.getPath(name + ".pem")
-	case slices.ContainsFunc(d.Members.Nodes, func(member config.Member) bool { return member.Name == name }):
+	case d.IsNode(name):
 		return filepath.Join(d.GetNodeDirectory(name), nodeCredentialFileName)
 	}
 	return d.getPath("credentials", name+".pem")
@@ -124,11 +207,6 @@ func (d *Deployment) ListCredentials() ([]IssuedCredential, error) {
 		credentials[index], err = d.GetCredential(entries[index].Name())
 	}
 	return credentials, err
-}
-
-// DeleteCredential removes the file of a revoked credential, so that Rotate does not reissue it.
-func (d *Deployment) DeleteCredential(name string) error {
-	return os.RemoveAll(d.getCredentialPath(name))
 }
 
 // The steps that replace the certificate authority. The files of one step must

@@ -217,7 +217,7 @@ func (d *Deployment) writeClientFiles() error {
 			}
 		}
 	}
-	problems := []error{yamlfile.Save(d.GetAdminConfigPath(), d.BuildClientConfig(0, adminName+".pem"))}
+	problems := []error{yamlfile.Save(d.GetAdminConfigPath(), d.BuildClientConfig(0, adminName+".pem")), d.refreshCreatedConfigs()}
 	for site := range cluster.SiteCount {
 		problems = append(problems, yamlfile.Save(d.GetClientConfigPath(site), d.BuildClientConfig(site, clientName+".pem")))
 	}

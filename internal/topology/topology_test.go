@@ -171,6 +171,9 @@ func TestAdjacentStepsOfAnAuthorityRotationTrustEachOther(t *testing.T) {
 	if err := verify(previous, original); !errors.Is(err, object.ErrPermission) {
 		t.Errorf("certificate of the retired authority: %v, expected ErrPermission", err)
 	}
+	if err := must(security.ParseIdentity(previous)).Check(must(security.ParseIdentity(original)).GetCredential()); !errors.Is(err, object.ErrPermission) {
+		t.Errorf("open connection with a certificate of the retired authority: %v, expected ErrPermission", err)
+	}
 	if reader := must(d.GetCredential("reader")); !reader.Current.ReadOnly || reader.Current.Prefix != "r/" || time.Until(reader.Current.NotAfter) > 2*time.Hour || len(reader.Serials) != 6 {
 		t.Errorf("rotated credential = %+v with %d serials, expected the same permissions and lifetime, and 6 serials", reader.Current, len(reader.Serials))
 	}
@@ -179,12 +182,52 @@ func TestAdjacentStepsOfAnAuthorityRotationTrustEachOther(t *testing.T) {
 func TestRemovedNodeGetsNoNewCertificate(t *testing.T) {
 	directory := t.TempDir()
 	d := must(generateText(sample, directory))
-	if err := errors.Join(d.MarkRemoved(10), d.DeleteCredential("c4")); err != nil {
+	if err := errors.Join(d.MarkRemoved(10), d.RecordRevocation(must(d.GetCredential("c4")))); err != nil {
 		t.Fatal(err)
 	}
 	_, err := generateText(sample, directory)
 	must(d.Rotate(""))
 	if nodeCount := len(must(clientconfig.Load(d.GetClientConfigPath(0))).Nodes); !errors.Is(err, object.ErrInvalid) || !isMissing(d.getCredentialPath("c4")) || nodeCount != 9 {
 		t.Errorf("Generate = %v and clients list %d nodes, expected ErrInvalid, 9 nodes and no certificate for c4", err, nodeCount)
+	}
+}
+
+func TestClientsRefuseARevokedNodeCertificate(t *testing.T) {
+	d := must(generateText(sample, t.TempDir()))
+	must(d.CreateCredential(security.Credential{Name: "earlier"}, 0, time.Hour))
+	running := must(security.LoadIdentity(d.getCredentialPath("earlier")))
+	getChain := func(name string) []*x509.Certificate {
+		block, _ := pem.Decode(must(os.ReadFile(d.getCredentialPath(name))))
+		return []*x509.Certificate{must(x509.ParseCertificate(block.Bytes))}
+	}
+	chains := map[string][]*x509.Certificate{"a1": getChain("a1"), "b1": getChain("b1"), "c4": getChain("c4")}
+	if err := errors.Join(d.RecordRevocation(must(d.GetCredential("c4"))), d.RecordRevocation(must(d.GetCredential("b1"))), running.Reload()); err != nil {
+		t.Fatal(err)
+	}
+	must(d.CreateCredential(security.Credential{Name: "later"}, 0, time.Hour))
+	identities := []*security.Identity{running}
+	for range 2 {
+		for _, name := range []string{"earlier", "later", clientName, adminName} {
+			identities = append(identities, must(security.LoadIdentity(d.getCredentialPath(name))))
+		}
+		must(d.Rotate(""))
+	}
+	for _, identity := range identities {
+		for name, expected := range map[string]error{"a1": nil, "b1": object.ErrPermission, "c4": object.ErrPermission} {
+			if _, err := identity.Verify(chains[name], x509.ExtKeyUsageServerAuth); !errors.Is(err, expected) {
+				t.Errorf("client %s verifies node %s = %v, expected %v", identity.GetCredential().Name, name, err, expected)
+			}
+		}
+	}
+}
+
+func TestCreatedConfigurationsFollowTheMembers(t *testing.T) {
+	d := must(generateText(sample, t.TempDir()))
+	path := must(d.CreateCredential(security.Credential{Name: "reader"}, 2, time.Hour))
+	if err := d.MarkRemoved(10); err != nil {
+		t.Fatal(err)
+	}
+	if file := must(clientconfig.Load(path)); len(file.Nodes) != 9 || file.Site != 2 || file.CredentialFile != d.getCredentialPath("reader") {
+		t.Errorf("configuration = %+v, expected 9 nodes, site 2 and the reader's credential", file)
 	}
 }

@@ -121,13 +121,13 @@ func (n *Network) dispatch(registered *registeredHandler, header frameHeader, re
 		request.Fail(fmt.Errorf("node %s does not serve method %d: %w", n.self.Name, header.method, object.ErrUnavailable))
 	case !registered.access.Admits(sender):
 		request.Fail(fmt.Errorf("credential %q may not call method %d: %w", sender.Name, header.method, object.ErrPermission))
-	case registered.access == AccessClient && sender.Node == 0 && n.areClientsSuspended.Load():
+	case registered.access != AccessObserver && sender.Node == 0 && n.areClientsSuspended.Load():
 		request.Fail(fmt.Errorf("node %s has not reached the metadata service since it started: %w", n.self.Name, object.ErrUnavailable))
 	default:
 		registered.handler(request)
 	}
 }
 
-// SuspendClients makes clients' calls to AccessClient methods fail with
+// SuspendClients makes clients' calls, except to AccessObserver methods, fail with
 // object.ErrUnavailable, for as long as the node cannot know who is revoked.
 func (n *Network) SuspendClients(isSuspended bool) { n.areClientsSuspended.Store(isSuspended) }
