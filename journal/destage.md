@@ -43,6 +43,42 @@ block sizes with the usage counters, and scans only when the difference has grow
 A fixed compaction threshold bounds only the worst case: at 50% live, disk use could rest at 6 times the live bytes.
 Taking the sparsest blocks until the total waste is 10% bounds the sum instead.
 
-The first collector held every block ID in one table. It now takes one shard of the placement groups per TiB, which
-bounds memory but repeats the scan for each shard. At petabytes, executors would have to produce the per-shard reference
-sets themselves; that is not built.
+The first collector held every block ID in one table on one voter. The second took one shard of the placement groups per
+TiB, which bounded memory but sent every record to that voter once per shard.
+
+## Collection and fsck on every node
+
+| Option | Why not, or why |
+| --- | --- |
+| Executors push marks to all targets of a block, and each node sweeps its own disk | Safe only if all agree on the map; a misplaced copy gets no marks and cannot be judged; fsck needs a second protocol |
+| Nodes ask the executors about their blocks | An executor must hold its partition's whole reference set |
+| **References and lists of copies both go to one owner per block** | The coordinator sends the list of owners, so maps may differ. One table answers both "is it garbage" and "is it redundant" |
+
+Only the last was built. The owner is the block's rendezvous node in one site, so a holder talks only to nodes that it
+already reconciles with. The dangerous case is an owner that gets copies but misses references: all its blocks look like
+garbage. Deliveries are never retried, a failed one excludes the owner from the round, and a restart drops the round.
+`TestOwnerThatMissedReferencesDeletesNothing` loses live blocks when the exclusion is removed.
+
+What still grows with the cluster: the coordinator sends each node up to five small messages per round, and a marker sends
+at most one message per node for each 65,536 blocks. The garbage estimate samples 48 nodes. The scan still decodes whole
+records, inline bytes included.
+
+A random fault test found a block that nobody could repair or would soon collect: the only copy of an unacknowledged
+upload, then damaged. It kept `status` from reporting full redundancy. Ignoring copies that no other node has would also
+hide a real loss, so the node runs a round, and the owner deletes the block only if nothing refers to it.
+
+## The budget was not a budget
+
+The destager scanned the store's index of inline keys, which lacked everything since the last checkpoint. The limit at which
+writers are refused had been set 128 MiB above each partition's share to make room for that. The in-memory metadata
+service of the first tests had no such delay, so they passed. `BenchmarkDirtyData`, real processes, 8 vCPUs, 16 MiB/s
+against a budget of 32 MiB, alternating:
+
+| | Peak inline MiB | Rejected writes |
+| --- | --- | --- |
+| Before | 134, 140 | 0 |
+| The scan merges the write buffer, and the watermarks fall by half a second of inflow | 22.7, 22.2 | 0 |
+| The same with `disable_destage` and the margin at 32 MiB | 129 | 16,306 of 24,576 |
+
+The two changes were not measured apart. The margin stays at 32 MiB because replacing a dead destager takes one to two
+seconds, and the main benchmark should not reject writes then.

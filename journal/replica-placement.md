@@ -81,3 +81,13 @@ The first failure detector suspected a node after a fixed 50 ms and abandoned re
 with 48 nodes in one process, nodes suspected four healthy homes in a row and failed reads, and garbage collection
 skipped healthy nodes. The limit now follows the measured ping latency, and the last candidate is always waited for: a
 wrong suspicion may cost a fetch and never an error.
+
+A node that had just discarded a corrupt log reported full redundancy, because a copy counted as intact until somebody read
+it and the scrub takes a week. A random fault test then lost a second site, and about 190 blocks with it. Any damage on a
+disk now starts a verification of all its blocks. Withholding "full" until that ends would raise an alarm for nine hours
+after one bad sector on a 2 TB node, so 1,024 intact blocks in a row also end the alarm. A sample of 16 at each start
+catches a disk that was damaged while its node was down.
+
+Reconciliation had two costs that grew with the cluster. A block was settled under a hash of the whole map, so any of 900
+nodes restarting made every node offer all its blocks again; the hash now covers only the block's own targets. And any
+write made the next pass walk the whole index; unsettled blocks now have their own set. Neither was measured.

@@ -30,7 +30,19 @@ from the version. Hashing on every write through every interface would avoid tha
   several levels in one commit and had the same race one level up, so the next ancestor is examined again afterwards.
 
 Every delete below the bucket's top level pays one listing of one key, and the last in a directory pays a second commit.
-A crash between the two commits leaves an empty directory. A seeded test compares listings with a flat map.
+A seeded test compares listings with a flat map.
+
+That was not enough. If the second commit was rejected or lost, the delete was acknowledged and the prefix stayed for ever:
+131 of them in 3 s under overload. No retry covers an endpoint that dies, so the option rejected above was added: a listing
+shows an implicit directory only if, at the page's snapshot, an object is below it. Marking the parents as "possibly empty"
+in the delete's own commit would spare most probes, but makes every ancestor a write-hot key for the mount's path lookups.
+Pruning remains, for the mount's sake.
+
+## Abandoned uploads
+
+Endpoints keep no state, so any of them expires uploads. One claims each hour with a conditional write, so that 900
+endpoints do not all list the uploads. Age counts from the latest part, in log time, so neither a slow upload nor a step
+of the wall clock ends one early.
 
 ## Access keys
 

@@ -18,3 +18,13 @@ in the receiving goroutine. That was left, because tools upload large files as p
 `Expect: 100-continue` with an empty file, `net/http` answers 200 without the 100, and the client later waits for a
 minute. The script passed all along, and the current CLI does not stall; only the test's duration showed it. The
 endpoint now sends the 100.
+
+## On the real cluster
+
+`BenchmarkOperations`, nine processes with the usual round trips, on the shared machine at a load average near 20. Writes
+cost the same as through the client (40 ms for 4 KiB, 342 against 369 MB/s for 256 MiB), and reads about twice as much.
+
+The worst gap was one that had just been added. A page of 1,000 common prefixes made 1,000 listings to prove that none
+was empty, and took ten times as long as a page of keys. One listing without a delimiter now settles many small prefixes,
+and is repeated while it settles at least 32. Alternating, on a busier machine: 96, 119 and 82 ms before; 20, 14 and 13 ms
+after. A page of 1,000 large directories still costs a listing each.

@@ -1,7 +1,7 @@
 # Sustained writes of several times the inline budget, while nodes are killed and
 # wiped in the middle of destaging. To see the failure, add a --settings file that
-# contains "storage: {disable_destage: true}" and an --inline-budget above the
-# preloaded 8 MiB: writers are refused once it is used up.
+# contains "storage: {disable_destage: true}": writers are refused once the
+# budget is used up.
 name: dirty-data
 seed: 1
 warmup: 5s
