@@ -13,6 +13,11 @@ import (
 const (
 	// stallHalfLife is the time in which a process's longest stall loses half its weight.
 	stallHalfLife = 5 * time.Second
+	// After punctualCount heartbeats in a row within punctualStall the starvation
+	// is over, and the half-life is recoveryHalfLife.
+	punctualCount    = 7
+	punctualStall    = 10 * time.Millisecond
+	recoveryHalfLife = 100 * time.Millisecond
 	// harmlessStall is the stall that the unstretched timeouts allow for.
 	harmlessStall = 100 * time.Millisecond
 	// maxStall bounds the stall that is reported, and with it the tolerance.
@@ -22,6 +27,8 @@ const (
 // StallMeter measures how late one process's heartbeats run.
 type StallMeter struct {
 	heartbeatAt time.Duration
+	// streak counts the punctual heartbeats since the last late one.
+	streak int
 	// Last is the lateness of the latest heartbeat, and Longest a decaying maximum.
 	Last, Longest time.Duration
 }
@@ -29,8 +36,14 @@ type StallMeter struct {
 // Record notes a heartbeat at now that was due interval after the previous one.
 func (m *StallMeter) Record(now, interval time.Duration) {
 	if m.heartbeatAt != 0 {
-		decay := math.Exp2(-float64(now-m.heartbeatAt) / float64(stallHalfLife))
 		m.Last = max(0, now-m.heartbeatAt-interval)
+		halfLife := stallHalfLife
+		if m.streak++; m.Last > punctualStall {
+			m.streak = 0
+		} else if m.streak >= punctualCount {
+			halfLife = recoveryHalfLife
+		}
+		decay := math.Exp2(-float64(now-m.heartbeatAt) / float64(halfLife))
 		m.Longest = max(time.Duration(decay*float64(m.Longest)), min(m.Last, maxStall))
 	}
 	m.heartbeatAt = now

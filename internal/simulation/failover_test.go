@@ -149,6 +149,23 @@ func TestStarvationDoesNotChurnRoster(t *testing.T) {
 	}
 }
 
+func TestTimeoutsRecoverAfterStarvation(t *testing.T) {
+	const maxStall = 2 * time.Second
+	runScenario(t, 2, 3, nil, func(s scenario) {
+		s.starveNodes(s.nodes, 5*time.Second, time.Second)
+		s.runFor(5 * time.Second)
+		s.waitUntil(5*time.Second, "all nodes are ready", func() bool { return getUnreadyReason(s.nodes) == "" })
+		lost, start := s.getSiteNodes(0), s.now
+		load := s.startWriteLoad(s.getOtherNodes(lost), 10*time.Millisecond)
+		s.crashNodes(lost, untilRemoved)
+		s.runFor(3 * time.Second)
+		load.isStopped = true
+		stall := load.getLongestStall(start, s.now)
+		s.t.Logf("stall %v", stall.Round(time.Millisecond))
+		s.require(stall <= maxStall, "writes stalled for %v, expected at most %v", stall, maxStall)
+	})
+}
+
 // A node that fails every two seconds stalls writes each time that it is a member.
 func TestFlappingNodeStaysOutOfRoster(t *testing.T) {
 	runScenario(t, 2, 3, nil, func(s scenario) {
