@@ -124,7 +124,12 @@ func (p Procedure[Request, Response]) Call(ctx context.Context, client *Client, 
 // CallNode runs p on another node.
 func (p Procedure[Request, Response]) CallNode(ctx context.Context, network *transport.Network, to cluster.NodeID, request Request) (Response, error) {
 	return p.exchange(request, func(request, response codec.Message) error {
-		return network.Call(ctx, to, transport.ClassRequest, p.method, request, response)
+		// A control connection is dialled without waiting for a slot, but that of a metadata node carries leases.
+		class := transport.ClassControl
+		if network.IsMetadataNode(to) {
+			class = transport.ClassRequest
+		}
+		return network.Call(ctx, to, class, p.method, request, response)
 	})
 }
 

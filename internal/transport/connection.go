@@ -27,7 +27,7 @@ const (
 	framesPerYield = 64
 )
 
-var errPeerSilent = fmt.Errorf("peer was silent for %v", maxUnansweredProbes*probeInterval)
+var errPeerSilent = fmt.Errorf("peer was silent for at least %v", maxUnansweredProbes*probeInterval)
 
 // connection is one TLS connection. The side that dialled it sends requests,
 // and the side that accepted it sends replies. It queues frames while it is
@@ -225,7 +225,7 @@ func (c *connection) probe() {
 		return
 	}
 	c.unansweredProbeCount++
-	isDead := c.unansweredProbeCount >= maxUnansweredProbes
+	isDead := c.unansweredProbeCount >= maxUnansweredProbes*c.peer.getTimeoutFactor()
 	c.probeTimer.Reset(getProbeDelay())
 	c.mutex.Unlock()
 	if isDead {

@@ -7,6 +7,9 @@ import "tierstore.example/tierstore/internal/cluster"
 // repeat them all (journal/node-count.md).
 var maxDialCounts = [dialKindCount]int{dialFirstAttempt: 4, dialBackground: 2}
 
+// See Peer.getTimeoutFactor.
+const nodesPerTimeoutFactor, maxTimeoutFactor = 100, 6
+
 // dialKind selects a pool, so that attempts to reach lost nodes delay no new connection.
 type dialKind uint8
 
@@ -28,10 +31,10 @@ func newDialSlots() (slots dialSlots) {
 	return slots
 }
 
-// acquireDialSlot waits for a slot, or until p is closed. Clients and connections
-// to metadata nodes are few and need none.
+// acquireDialSlot waits for a slot, or until p is closed. Clients, control
+// connections and those to metadata nodes are few and need none.
 func (p *Peer) acquireDialSlot(kind dialKind) (release func()) {
-	if p.network != nil && !p.network.isMetadataNode(p.id) {
+	if p.isOneOfMany() {
 		slots := p.network.dialSlots[kind][p.site]
 		select {
 		case slots <- struct{}{}:
@@ -42,7 +45,23 @@ func (p *Peer) acquireDialSlot(kind dialKind) (release func()) {
 	return func() {}
 }
 
-func (n *Network) isMetadataNode(id cluster.NodeID) bool {
+// isOneOfMany reports whether p is among the connections whose number grows with the cluster.
+func (p *Peer) isOneOfMany() bool {
+	return p.network != nil && p.class != ClassControl && !p.network.IsMetadataNode(p.id)
+}
+
+// getTimeoutFactor returns how many times longer than usual p may be silent before
+// its connection or handshake is abandoned. In a large cluster under overload, the
+// handshakes that replace slow connections would sustain the overload.
+func (p *Peer) getTimeoutFactor() int {
+	if !p.isOneOfMany() {
+		return 1
+	}
+	return min(1+len(p.network.config.Initial.Nodes)/nodesPerTimeoutFactor, maxTimeoutFactor)
+}
+
+// IsMetadataNode reports whether node id is known and has the metadata role.
+func (n *Network) IsMetadataNode(id cluster.NodeID) bool {
 	node := n.findNode(id)
 	return node != nil && node.Metadata
 }

@@ -49,12 +49,13 @@ func dialSession(ctx context.Context, address string, config *tls.Config) (*sess
 // has verified it, so the server confirms with one byte. Until then nothing is
 // sent, and a rejected client's calls fail with ErrNotSent.
 func runHandshake(ctx context.Context, tcp net.Conn, config *tls.Config, isClient bool) (_ *session, err error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	start := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, maxTimeoutFactor*handshakeTimeout)
 	defer cancel()
 	stopClosing := context.AfterFunc(ctx, func() { tcp.Close() })
 	defer func() {
 		if !stopClosing() {
-			err = fmt.Errorf("handshake with %v did not finish within %v", tcp.RemoteAddr(), handshakeTimeout)
+			err = fmt.Errorf("handshake with %v did not finish within %v", tcp.RemoteAddr(), time.Since(start).Round(time.Second))
 		}
 		if err != nil {
 			tcp.Close()

@@ -196,7 +196,7 @@ func (n *Network) getPeer(id cluster.NodeID, class Class) *Peer {
 		}
 		return node.Address
 	})
-	peer.network, peer.id, peer.site = n, id, node.Site
+	peer.network, peer.id, peer.site, peer.class = n, id, node.Site, class
 	if class <= ClassLog {
 		peer.maxInterval = maxUrgentRedialInterval
 	}

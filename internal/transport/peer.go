@@ -37,10 +37,11 @@ type Peer struct {
 	identity    *security.Identity
 	getAddress  func() string
 	maxInterval time.Duration
-	// network, id and site are zero in a client.
+	// network, id, site and class are zero in a client.
 	network *Network
 	id      cluster.NodeID
 	site    int
+	class   Class
 
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -150,7 +151,9 @@ func (p *Peer) dial(kind dialKind) (*session, error) {
 		_ = p.identity.Reload()
 	}
 	defer p.acquireDialSlot(kind)()
-	return dialSession(p.ctx, p.getAddress(), addProtocol(p.identity.NewClientConfig(p.id)))
+	ctx, cancel := context.WithTimeout(p.ctx, time.Duration(p.getTimeoutFactor())*handshakeTimeout)
+	defer cancel()
+	return dialSession(ctx, p.getAddress(), addProtocol(p.identity.NewClientConfig(p.id)))
 }
 
 func (p *Peer) dialFirst(c *connection) {
@@ -187,7 +190,7 @@ func (p *Peer) setDown(cause error) {
 // drawMinInterval returns a random floor for the time between attempts. It is
 // zero between metadata nodes, which are few and which recovery waits for.
 func (p *Peer) drawMinInterval() time.Duration {
-	if p.network == nil || p.network.isMetadataNode(p.network.self.Node) && p.network.isMetadataNode(p.id) {
+	if p.network == nil || p.network.IsMetadataNode(p.network.self.Node) && p.network.IsMetadataNode(p.id) {
 		return 0
 	}
 	mean := time.Duration(len(p.network.config.Initial.Nodes)) * redialIntervalPerNode

@@ -27,8 +27,9 @@ const (
 	maxSharedPreloadBytesInFlight = 6 << 20
 	// setupTimeout bounds the retries of one request of the preload or the audit.
 	setupTimeout = time.Minute
-	// auditConcurrency is the number of audit reads in flight per site.
-	auditConcurrency = 256
+	// auditConcurrency is the number of audit reads in flight per site, from one
+	// generator and from all of them.
+	auditConcurrency, sharedAuditConcurrency = 256, 1024
 )
 
 // retrySetup calls request until it succeeds or setupTimeout has passed.
@@ -125,7 +126,7 @@ func (g *Generator) Audit(request AuditRequest, _ *None) error {
 	bytesInFlight := semaphore.NewWeighted(256 << 20)
 	for _, site := range request.Sites {
 		var nextPosition atomic.Int64
-		for count := 0; count < auditConcurrency && g.drivesSite(site); count++ {
+		for count := 0; count < min(auditConcurrency, 1+sharedAuditConcurrency/g.config.SiteCount) && g.drivesSite(site); count++ {
 			group.Go(func() error {
 				w := newWorker(g)
 				w.site, w.store = site, g.sites[site].Setup
