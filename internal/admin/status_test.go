@@ -56,6 +56,27 @@ func TestAssessmentNamesEachRisk(t *testing.T) {
 	}
 }
 
+func TestTextShowsGatesSplitsAndRepair(t *testing.T) {
+	clusterMap, reports := buildCluster()
+	clusterMap.Nodes[3].Metadata, clusterMap.Roster = true, append(clusterMap.Roster, cluster.Member{Node: 4, IsGated: true})
+	clusterMap.NextPartitions = make([][]cluster.NodeID, 4)
+	clusterMap.Nodes[7].Draining, clusterMap.Nodes[11].Draining = true, true
+	reports[0].Status.IsReady, reports[0].Status.LoadingPartitionCount = false, 2
+	reports[11].Status.BlockCount, reports[11].Status.MisplacedBlocks, reports[1].Status.DamagedBlocks = 7, 7, 1
+	var output strings.Builder
+	if err := Assess(clusterMap, reports, time.Now()).WriteText(&output, false); err != nil {
+		t.Fatal(err)
+	}
+	for _, expected := range []string{
+		"1 partitions with at least 5 ready copies each, splitting into 4; 2 copies are loading", "7 to move, 1 damaged",
+		"s0n0 0 voter catching up", "s0n3 0 gated serving", "s1n3 1 storage drained", "s2n3 2 storage draining",
+	} {
+		if !strings.Contains(strings.Join(strings.Fields(output.String()), " "), expected) {
+			t.Errorf("status lacks %q:\n%s", expected, &output)
+		}
+	}
+}
+
 func TestLastVotersOfASiteCannotBeSpared(t *testing.T) {
 	clusterMap, reports := buildCluster()
 	status := Assess(clusterMap, reports, time.Now())

@@ -23,6 +23,24 @@ func formatAnswer(isTrue bool) string {
 
 func formatSeconds(seconds float64) string { return (time.Duration(seconds) * time.Second).String() }
 
+// DescribeRepair summarizes the state of the blocks. Each node counts its own copies.
+func (s *ClusterStatus) DescribeRepair() string {
+	return fmt.Sprintf("%d block copies under-replicated, %d to move, %d damaged; %d repaired since the nodes started",
+		s.UnderReplicatedBlocks, s.MisplacedBlocks, s.DamagedBlocks, s.RepairedBlocks)
+}
+
+// DescribePartitions summarizes the state of the metadata.
+func (s *ClusterStatus) DescribePartitions() string {
+	description := fmt.Sprintf("%d partitions with at least %d ready copies each", s.Partitions.Count, s.Partitions.MinCopyCount)
+	if s.Partitions.SplittingInto > 0 {
+		description += fmt.Sprintf(", splitting into %d", s.Partitions.SplittingInto)
+	}
+	if s.Partitions.LoadingCopyCount > 0 {
+		description += fmt.Sprintf("; %d copies are loading", s.Partitions.LoadingCopyCount)
+	}
+	return description
+}
+
 // WriteText writes the status for a terminal.
 func (s *ClusterStatus) WriteText(output io.Writer, listsAllNodes bool) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
@@ -33,8 +51,7 @@ func (s *ClusterStatus) WriteText(output io.Writer, listsAllNodes bool) error {
 	for _, warning := range s.Warnings {
 		fmt.Fprintln(table, "  warning:", warning)
 	}
-	fmt.Fprintf(table, "\nRepair: %d blocks under-replicated, %d repaired. Map version %d, as seen by %s.\n",
-		s.UnderReplicatedBlocks, s.RepairedBlocks, s.MapVersion, s.ReportedBy)
+	fmt.Fprintf(table, "\nRepair: %s.\nMetadata: %s.\nMap version %d, as seen by %s.\n", s.DescribeRepair(), s.DescribePartitions(), s.MapVersion, s.ReportedBy)
 	fmt.Fprintln(table, "\nSITE\tSERVING\tVOTERS\tMEMORY CACHE\tDISK CACHE\tBLOCKS")
 	for index, site := range s.Sites {
 		fmt.Fprintf(table, "%d\t%d/%d\t%d/3\t%s\t%s\t%s\n", index, site.ServingNodeCount, site.NodeCount, site.VoterCount,
@@ -43,7 +60,7 @@ func (s *ClusterStatus) WriteText(output io.Writer, listsAllNodes bool) error {
 	fmt.Fprintln(table, "\nNODE\tSITE\tADDRESS\tROLE\tSTATE\tPARTITIONS\tUPTIME\tBLOCKS\tDISK FREE")
 	omittedCount := 0
 	for _, node := range s.Nodes {
-		if !listsAllNodes && len(s.Nodes) > maxListedNodes && node.GetCondition() == "serving" {
+		if !listsAllNodes && len(s.Nodes) > maxListedNodes && node.Condition == "serving" {
 			omittedCount++
 			continue
 		}
@@ -51,7 +68,7 @@ func (s *ClusterStatus) WriteText(output io.Writer, listsAllNodes bool) error {
 		if status := node.Status; status != nil {
 			usage = formatSeconds(status.UptimeSeconds) + "\t" + formatBytes(status.BlockBytes) + "\t" + formatBytes(status.DiskFreeBytes)
 		}
-		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%d\t%s\n", node.Name, node.Site, node.Address, node.GetRole(), node.GetCondition(), node.PartitionCount, usage)
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%d\t%s\n", node.Name, node.Site, node.Address, node.GetRole(), node.Condition, node.PartitionCount, usage)
 	}
 	if omittedCount > 0 {
 		fmt.Fprintf(table, "%d serving nodes are not listed; pass --all to list them.\n", omittedCount)

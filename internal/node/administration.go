@@ -101,10 +101,17 @@ func (n *Node) getNodeStatus(_ context.Context, request admin.StatusRequest) (*a
 		MemoryCacheBytes: stored.MemoryCacheBytes, DiskCacheBytes: stored.DiskCacheBytes,
 		BlockCount: stored.BlockCount, BlockBytes: stored.BlockBytes, IsRedundancyFull: stored.IsRedundancyFull,
 		UnderReplicatedBlocks: stored.UnderReplicatedBlocks, RepairedBlocks: stored.RepairedBlocks,
+		MisplacedBlocks: stored.MisplacedBlocks, DamagedBlocks: stored.DamagedBlocks,
 		Details: map[string]any{"storage": stored},
 	}
 	if n.service != nil {
-		status.Details["metadata"] = n.service.GetStatus()
+		metadataStatus := n.service.GetStatus()
+		status.Details["metadata"] = metadataStatus
+		for _, executor := range metadataStatus.Executors {
+			if !executor.IsReady {
+				status.LoadingPartitionCount++
+			}
+		}
 	}
 	var err error
 	status.Samples, err = n.gatherSamples(request.SamplePrefixes)
