@@ -36,7 +36,8 @@ groups:
         labels: {severity: warning}
         annotations: {summary: More than 0.1% of requests are rejected or fail.}
       - alert: TierstoreCommitsSlow
-        expr: histogram_quantile(0.99, sum by (le) (rate(tierstore_client_commit_seconds_bucket[5m]))) > 0.1
+        # The threshold is a bucket's bound. Any other would be crossed by interpolation alone.
+        expr: histogram_quantile(0.99, sum by (le) (rate(tierstore_client_commit_seconds_bucket[5m]))) > 0.1024
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "The p99 of commits is {{ $value | humanizeDuration }}."}
@@ -45,6 +46,10 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has damaged blocks that are not being repaired."}
+      - alert: TierstoreLogFailing
+        expr: increase(tierstore_metadata_restarts_total[30m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} restarted its metadata replica after an error of its log."}
       - alert: TierstoreDiskFilling
         expr: tierstore_node_disk_free_bytes < 2^30 or predict_linear(tierstore_node_disk_free_bytes[6h], 86400) < 0
         for: 30m
