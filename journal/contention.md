@@ -42,3 +42,10 @@ more than a site with one (71, 65, 64).
 - **The first version queued every transaction that read a recently updated key**, and each rejection renewed the
   key's mark. One update of a key that all transactions read would have serialized them for good. Now only a
   transaction that writes the key marks it or holds its turn through the commit.
+
+## On the real cluster
+
+`workloads/one-key-update.yaml`, nine processes on an 8-vCPU machine, one run. It offers 60 updates/s for 20 s. Sites 0, 1
+and 2 won 173, 171 and 178, the last of them up to 10 s after the load ended. The model's delays needed no change. The
+other 689 failed with a conflict. Reads of the key had a p99 of 34 ms. Warm reads of other keys had a p99 of 2 to 4 ms
+except in the seconds of an executor checkpoint, which was then unpaced and had the same effect without the hot key.
