@@ -14,7 +14,7 @@ const (
 	// minWriteInterval. Each doubling of them doubles it.
 	minCoalescedCalls = 32
 	minWriteInterval  = 125 * time.Microsecond
-	maxWriteInterval  = 500 * time.Microsecond
+	maxWriteInterval  = 1000 * time.Microsecond
 )
 
 // getWriteInterval returns zero if outstandingCount is too low to coalesce.
