@@ -20,6 +20,8 @@ type streamState struct {
 	// stamped is the header of the last batch that this process cut in stampedTerm.
 	stamped     stream.Header
 	stampedTerm uint64
+	// closedAhead is the highest timestamp through which a leader has closed the stream in advance.
+	closedAhead object.Timestamp
 	// highestReceipt is the highest timestamp whose receipt was ever reported.
 	highestReceipt object.Timestamp
 	// lagTarget is the committed index that feedLag waits for.
@@ -66,8 +68,13 @@ func (r *Replica) decodeBatch(index int, entry *stream.Entry) []executor.Ordered
 // getReceiver returns the function that handles each new entry of a feed.
 func (r *Replica) getReceiver(index int) func(*stream.Entry) {
 	return func(entry *stream.Entry) {
-		r.highest = max(r.highest, entry.Timestamp)
-		r.advanceLogClock(entry.Timestamp.GetLogTime())
+		if entry.IsAhead {
+			r.streams[index].closedAhead = max(r.streams[index].closedAhead, entry.Timestamp)
+			r.publishRoute()
+		} else {
+			r.highest = max(r.highest, entry.Timestamp)
+			r.advanceLogClock(entry.Timestamp.GetLogTime())
+		}
 		r.rewindSubscribers(index, entry.Index)
 		if entry.IsFiltered {
 			r.recordOmission(entry.Timestamp, r.streams[index].slots)
@@ -222,7 +229,7 @@ func (r *Replica) getLastHeader(index int) stream.Header {
 // merge or a member's join (H2).
 func (r *Replica) mustClose(index int) bool {
 	last := r.getLastHeader(index)
-	return r.groups[index].IsLeader() && (last.Timestamp < r.highest ||
+	return r.groups[index].IsLeader() && !r.isClosedAhead(index) && (last.Timestamp < r.highest ||
 		slices.ContainsFunc(r.state.Roster, func(member cluster.Member) bool { return member.JoinedAt > last.MapVersion }))
 }
 
@@ -242,6 +249,9 @@ func (r *Replica) cutBatches() {
 		if !group.IsLeader() {
 			*queue = stream.Queue{}
 			continue
+		}
+		if r.isClosedAhead(index) && !queue.IsEmpty() {
+			r.redirectQueue(index, queue)
 		}
 		next := r.getLastHeader(index).Timestamp.Add(time.Microsecond)
 		cut := func(timestamp object.Timestamp) bool {

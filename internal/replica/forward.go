@@ -102,9 +102,7 @@ func (r *Replica) passTransactions(transactions [][]byte, canHold bool) {
 	if len(transactions) == 0 {
 		return
 	}
-	r.intake.mutex.Lock()
-	to := r.intake.route
-	r.intake.mutex.Unlock()
+	to := r.getRoute()
 	r.deferred = append(r.deferred, func() {
 		for _, encoded := range transactions {
 			r.sendTransaction(to, encoded)

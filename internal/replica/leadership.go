@@ -82,6 +82,9 @@ func (r *Replica) manageLeadership() {
 		candidates := r.findNearest(func(p *peer) bool {
 			return r.getPenalty(index, p) < r.getPenalty(index, r.self) && p.report.Groups[index].IsCaughtUp && r.now-p.eligibleAt >= transferProbation
 		})
+		if len(candidates) == 0 || index < streamCount && !r.prepareHandover(index) {
+			continue
+		}
 		slices.SortFunc(candidates, func(a, b *peer) int { return r.comparePreference(index, a, b) })
 		for _, p := range candidates {
 			if group.TransferLeadership(p.disk.ID) {

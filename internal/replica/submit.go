@@ -62,6 +62,12 @@ type intake struct {
 	lastNumber  uint64
 }
 
+func (r *Replica) getRoute() route {
+	r.intake.mutex.Lock()
+	defer r.intake.mutex.Unlock()
+	return r.intake.route
+}
+
 // publishRoute picks the stream with the nearest leader.
 func (r *Replica) publishRoute() {
 	var best route
@@ -79,6 +85,9 @@ func (r *Replica) publishRoute() {
 		distance := time.Duration((index - r.getSite(r.config.Self) + streamCount) % streamCount)
 		if r.getSite(leader.id) != r.getSite(r.config.Self) {
 			distance += time.Second + leader.roundTrip.Round(10*time.Millisecond)
+		}
+		if r.isClosedAhead(index) {
+			distance += time.Hour
 		}
 		if best.leader == 0 || distance < bestDistance {
 			best, bestDistance = route{index, leader.id, term}, distance

@@ -143,6 +143,7 @@ func (r *Replica) runHeartbeat() *report {
 	r.handleReport(r.self, r.buildReport())
 	r.foundCluster()
 	r.tickGroups()
+	r.reachAheadTimestamps()
 	r.manageLeadership()
 	r.planState()
 	r.moveCount = 0

@@ -27,12 +27,21 @@ func (h *Header) Code(c *codec.Coder) {
 	codec.Fixed64(c, &h.MapVersion)
 }
 
+// NewAheadBatch returns an empty batch that closes its stream through a future
+// timestamp. A cleared lowest bit marks it, so that no clock follows it.
+func NewAheadBatch(header Header) []byte {
+	header.Timestamp &^= 1
+	return codec.Append(nil, &Batch{Header: header})
+}
+
+func isAhead(batch []byte) bool { return len(batch) == HeaderSize+1 && batch[0]&1 == 0 }
+
 // ReadHeader returns the header of a batch or of a log's summary, or zero if data is empty.
 func ReadHeader(data []byte) Header {
 	if len(data) < HeaderSize {
 		return Header{}
 	}
-	return Header{object.Timestamp(binary.LittleEndian.Uint64(data)), binary.LittleEndian.Uint64(data[8:])}
+	return Header{object.Timestamp(binary.LittleEndian.Uint64(data)).Add(0), binary.LittleEndian.Uint64(data[8:])}
 }
 
 // Batch is the data of one log entry.
@@ -68,6 +77,13 @@ func (q *Queue) Add(transaction []byte) {
 		q.transactions = append(q.transactions, transaction)
 		q.size += len(transaction)
 	}
+}
+
+// Drain removes and returns all transactions.
+func (q *Queue) Drain() [][]byte {
+	transactions := q.transactions
+	*q = Queue{}
+	return transactions
 }
 
 // IsEmpty reports whether no transaction is queued.

@@ -20,6 +20,8 @@ type Entry struct {
 	Raft *raftpb.Entry
 	// IsFiltered says that Raft lacks transactions that this process does not need.
 	IsFiltered bool
+	// IsAhead says that Timestamp comes from NewAheadBatch.
+	IsAhead bool
 	// endOffset is the running total of bytes through this entry, before filtering.
 	endOffset int64
 }
@@ -173,10 +175,10 @@ func (f *Feed) AppendFiltered(previous wal.Position, entries []*raftpb.Entry, si
 		if isFiltered {
 			size, f.filteredIndex = sizes[offset], position.Index
 		}
-		entry := Entry{position, last.Header, source, isFiltered, last.endOffset + int64(size+entryOverhead)}
+		entry := Entry{position, last.Header, source, isFiltered, last.IsAhead, last.endOffset + int64(size+entryOverhead)}
 		if batch := entry.GetBatch(); batch != nil {
 			header := ReadHeader(batch)
-			entry.Timestamp = max(header.Timestamp.Add(0), last.Timestamp.Add(time.Microsecond))
+			entry.Timestamp, entry.IsAhead = max(header.Timestamp, last.Timestamp.Add(time.Microsecond)), isAhead(batch)
 			entry.MapVersion = max(header.MapVersion, last.MapVersion)
 		}
 		f.entries = append(f.entries, entry)
