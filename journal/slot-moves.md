@@ -21,7 +21,7 @@ Only the last was built. The first two were rejected by reasoning.
    masks of groups. Partition i of n owns the groups congruent to i, which are the same keys as in the first release.
 2. **A part is one more replica of its keys.** It takes its parent's records, decisions and verdicts as of one log
    timestamp (H1, H6) and executes the log from there. Parent and part are deterministic and both may answer, so no
-   safety property depends on when the map exchanges them. Bindings end when a node's executors change (H18).
+   safety property depends on when the map exchanges them. Bindings end when one of a node's executors stops (H18).
 3. **The parent is deleted last**, when the parts are durable on a set that satisfies I1.
 4. **The planner starts a split** when the median site's node count has been constant for a third of `replace_after` and
    the executors would spread worse than 80%. Failures do not change that count, nor does replacing a node in one site.
