@@ -163,6 +163,17 @@ func (r *Replica) GetPartitionExecutor(partition cluster.Partition) (*executor.E
 	return r.findExecutor(func(other cluster.Partition) bool { return other == partition })
 }
 
+// GetOpenExecutor returns the executor of partition whether or not it may answer
+// reads. It serves only to continue a scan, whose snapshot was stable when it began.
+func (r *Replica) GetOpenExecutor(partition cluster.Partition) (*executor.Executor, error) {
+	for _, e := range r.serving.Load().hosted {
+		if e.GetPartition() == partition {
+			return e, nil
+		}
+	}
+	return nil, errNoExecutor
+}
+
 var errNoExecutor = fmt.Errorf("node has no current executor of the requested slots: %w", object.ErrUnavailable)
 
 func (r *Replica) findExecutor(isSuitable func(cluster.Partition) bool) (*executor.Executor, object.Timestamp, error) {

@@ -139,13 +139,21 @@ func serveSubmit(local *replica.Replica, request *transport.Request, message *su
 }
 
 func serveScan(local *replica.Replica, request *transport.Request, message *scanRequest) error {
+	readPage := func(e *executor.Executor) {
+		records, err := e.Scan(clock.Now(), message.Cursor, message.Prefix, message.At)
+		completeRequest(request, &recordsResponse{Records: records}, err)
+	}
+	// Later pages need no lease. A scan of a large partition outlasts many lapses of it.
+	if message.Cursor.After != "" {
+		e, err := local.GetOpenExecutor(message.Partition)
+		if err == nil {
+			go readPage(e)
+		}
+		return err
+	}
 	e, _, err := local.GetPartitionExecutor(message.Partition)
 	if err != nil {
 		return err
-	}
-	readPage := func() {
-		records, err := e.Scan(clock.Now(), message.Cursor, message.Prefix, message.At)
-		completeRequest(request, &recordsResponse{Records: records}, err)
 	}
 	e.WaitApplied(message.At, func(err error) {
 		if err != nil {
@@ -157,14 +165,14 @@ func serveScan(local *replica.Replica, request *transport.Request, message *scan
 				request.Fail(err)
 				return
 			}
-			go readPage()
+			go readPage(e)
 		})
 	})
 	return nil
 }
 
 func serveEndScan(local *replica.Replica, _ *transport.Request, message *scanRequest) error {
-	e, _, err := local.GetPartitionExecutor(message.Partition)
+	e, err := local.GetOpenExecutor(message.Partition)
 	if err == nil {
 		e.EndSession(message.Cursor.Session)
 	}
