@@ -45,12 +45,17 @@ func (r *Replica) getVoterPeers(group int) (peers []stream.Peer) {
 	return peers
 }
 
-// tickGroups runs the groups' timers.
+// tickGroups runs the groups' timers, and exchanges their configurations through the reports.
 func (r *Replica) tickGroups() {
 	for index, group := range r.groups {
+		r.self.report.Groups[index].Configuration = group.GetConfiguration()
 		surroundings := stream.Surroundings{Peers: r.getVoterPeers(index), Tolerance: r.controller.tolerance}
 		for _, p := range r.peers {
-			if p != r.self && r.isLive(p) && p.report.Groups[index].IsLeader && r.getDeafness(p) > surroundings.Deafness {
+			if p == r.self || !r.isLive(p) {
+				continue
+			}
+			group.LearnConfiguration(p.disk.ID, p.report.Groups[index].Configuration)
+			if p.report.Groups[index].IsLeader && r.getDeafness(p) > surroundings.Deafness {
 				surroundings.DeafLeader, surroundings.Deafness = p.disk.ID, r.getDeafness(p)
 			}
 		}

@@ -94,6 +94,7 @@ type groupReport struct {
 	Last                          wal.Position
 	Term                          uint64
 	IsVoter, IsLeader, IsCaughtUp bool
+	Configuration                 stream.Configuration
 	// Base and Header describe the base of the sender's feed.
 	Base   wal.Position
 	Header stream.Header
@@ -107,6 +108,7 @@ func (g *groupReport) Code(c *codec.Coder) {
 	codec.Bool(c, &g.IsVoter)
 	codec.Bool(c, &g.IsLeader)
 	codec.Bool(c, &g.IsCaughtUp)
+	g.Configuration.Code(c)
 	g.Base.Code(c)
 	g.Header.Code(c)
 	codec.Bool(c, &g.IsComplete)

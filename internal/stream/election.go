@@ -271,26 +271,3 @@ func (g *Group) Campaign() {
 	g.election.isTrusted = true
 	_ = g.node.Campaign()
 }
-
-// Reconfigure proposes a joint change to voters if the leader has another set.
-// Both sets have VoterCount members, so voters are replaced one for one (H22).
-// It reports whether a change is in progress.
-func (g *Group) Reconfigure(voters []uint64) (isChanging bool) {
-	base := &g.storage.base
-	isChanging = len(base.OutgoingVoters) > 0 || g.lastConfigurationIndex > g.appliedIndex
-	if !g.IsLeader() || isChanging || !g.IsCaughtUp() {
-		return isChanging
-	}
-	change := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointImplicit.Enum()}
-	addChanges := func(changeType raftpb.ConfChangeType, ids, excluded []uint64) {
-		for _, id := range ids {
-			if !slices.Contains(excluded, id) {
-				change.Changes = append(change.Changes, &raftpb.ConfChangeSingle{Type: changeType.Enum(), NodeId: new(id)})
-			}
-		}
-	}
-	addChanges(raftpb.ConfChangeAddNode, voters, base.Voters)
-	addChanges(raftpb.ConfChangeRemoveNode, base.Voters, voters)
-	// A dropped proposal is repeated at the next call.
-	return len(change.Changes) > 0 && g.node.ProposeConfChange(change) == nil
-}

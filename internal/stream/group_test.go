@@ -93,6 +93,7 @@ func (n *network) advanceTime(duration time.Duration) {
 			var peers []Peer
 			for _, other := range n.getRunning() {
 				if other != id {
+					n.groups[id].LearnConfiguration(other, n.groups[other].GetConfiguration())
 					peers = append(peers, Peer{ID: other, Last: n.groups[other].GetLast(), IsPreferred: other < id})
 				}
 			}
@@ -340,4 +341,26 @@ func TestBacklogOfHeartbeatResponsesRepeatsOneProbe(t *testing.T) {
 	var output Output
 	leader.Process(n.now, &output)
 	requireEqual(t, "probes", len(output.Messages), 1)
+}
+
+// Voter 10 replaces the leader, which alone learns that the change is complete.
+func TestH22GroupElectsWhenOnlyReplacedVoterKnowsOfCommit(t *testing.T) {
+	n := newNetwork(t)
+	n.startVoter(10, new(wal.GroupUpdate))
+	replaced := n.groups[1]
+	leaveIndex := replaced.GetLast().Index + 2
+	n.isDropped = func(message *raftpb.Message) bool {
+		if message.GetType() == raftpb.MsgAppResp && message.GetIndex() == leaveIndex && replaced.GetLast().Index == leaveIndex {
+			replaced.Propose([]byte("makes the replaced voter's log the longest"))
+		}
+		return message.GetFrom() == 1 && (message.GetCommit() >= leaveIndex || message.GetIndex() >= leaveIndex && message.GetType() == raftpb.MsgApp)
+	}
+	replaced.Reconfigure([]uint64{10, 2, 3, 4, 5, 6, 7, 8, 9})
+	n.deliverMessages()
+	requireEqual(t, "the leader still votes", replaced.IsVoter(), false)
+	requireEqual(t, "voter 2 is in the joint configuration", len(n.groups[2].GetBase().OutgoingVoters), VoterCount)
+	n.stopVoters(6, 7, 8, 9)
+	n.isDropped = nil
+	n.advanceTime(3 * time.Second)
+	n.commitEntry("after")
 }
