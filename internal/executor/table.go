@@ -23,6 +23,18 @@ func (r revision) getVersion() object.Timestamp {
 	return r.record.Version
 }
 
+const (
+	// entryOverhead covers an entry and its slots in the table, in bytes.
+	entryOverhead = 144
+	// revisionOverhead covers a revision and its historyItem.
+	revisionOverhead = 80
+)
+
+// getRevisionSize includes the entry, which a revision keeps from being evicted.
+func getRevisionSize(n *entry, record *object.Record) int64 {
+	return int64(entryOverhead + revisionOverhead + len(n.key) + record.GetMemorySize())
+}
+
 // entry is all that memory holds about one key.
 type entry struct {
 	key string
@@ -104,8 +116,6 @@ func (t *table) addEntry(key string, record *object.Record) *entry {
 
 // queueEntry makes an unmodified entry a candidate for eviction.
 func (t *table) queueEntry(n *entry) {
-	// entryOverhead covers the entry and its slots in entries and queue.
-	const entryOverhead = 144
 	if n.charge == 0 {
 		t.queue = append(t.queue, n)
 	}
@@ -139,7 +149,7 @@ func (t *table) evictEntries() bool {
 func (t *table) addRevision(n *entry, written revision) {
 	// The reads of the write itself do not count as use, or a bulk load would displace hot keys.
 	n.revisions, n.isReferenced = append(n.revisions, written), false
-	t.historySize += int64(written.record.GetMemorySize())
+	t.historySize += getRevisionSize(n, written.record)
 	if !n.isModified {
 		n.isModified, t.modified = true, append(t.modified, n)
 	}
@@ -148,7 +158,7 @@ func (t *table) addRevision(n *entry, written revision) {
 // dropRevision makes the oldest revision of n its base.
 func (t *table) dropRevision(n *entry) {
 	n.base, n.isDirty = n.revisions[0].record, true
-	t.historySize -= int64(n.base.GetMemorySize())
+	t.historySize -= getRevisionSize(n, n.base)
 	if n.revisions = dropFirst(n.revisions, 1); len(n.revisions) == 0 {
 		n.revisions = nil
 	}
