@@ -48,6 +48,9 @@ func (c *Client) fetchSegments(ctx context.Context, segments clientwire.Value) (
 	first := &segments[index]
 	key := fmt.Sprint(first.Ticket.Block, (first.Ticket.Offset+first.Offset)/maxFetchSize)
 	fetch := call{method: clientwire.MethodReadValue, traffic: trafficBulk, key: key, request: &segments, reply: &fetched.DataReply}
+	if size >= minFetchSize {
+		fetch.firstChoice = c.pool.chooseBlockEndpoint(first.Ticket.Block, key)
+	}
 	if err := c.pool.invoke(ctx, &fetch); err != nil {
 		return fetchedRange{}, err
 	}

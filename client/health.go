@@ -113,6 +113,7 @@ func (p *pool) startProbe(e *endpoint) {
 		if err == nil {
 			setFlag(&e.hasReplied)
 			e.localPartitions.Store(&hello.LocalPartitions)
+			e.nodeID.Store(uint32(hello.Node))
 			p.setLogTime(hello.LogTime)
 		}
 		if e.isHealthy() {

@@ -40,6 +40,8 @@ type call struct {
 	request, reply codec.Message
 	// key, if set, selects the node.
 	key string
+	// firstChoice, if set, gets the first attempt instead.
+	firstChoice *endpoint
 	// target, if set, gets a single attempt. invoke sets it to the node that replied.
 	target *endpoint
 	// payload is set by invoke to the bytes that reply refers to.
@@ -171,7 +173,9 @@ func (v *invocation) startAttempt() bool {
 	v.pool.ensureMonitor()
 	for len(v.waiting) < maxPendingAttempts {
 		e := v.target
-		if e == nil {
+		if v.firstChoice != nil {
+			e, v.firstChoice = v.firstChoice, nil
+		} else if e == nil {
 			// Overload stays inside its site; spilling it would overload the others.
 			if mayLeaveSite := !errors.Is(v.lastErr, ErrOverloaded); v.isCommit {
 				e = v.pool.chooseEndpoint(v.key, v.tried, mayLeaveSite)

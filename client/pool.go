@@ -14,6 +14,7 @@ import (
 
 	"tierstore.example/tierstore/internal/admission"
 	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/security"
 	"tierstore.example/tierstore/internal/transport"
 )
@@ -54,6 +55,8 @@ type endpoint struct {
 	addressHash uint64
 	// localPartitions is that of the node's last HelloReply.
 	localPartitions atomic.Pointer[[]bool]
+	// nodeID is that of the node's HelloReply, or zero before the first.
+	nodeID atomic.Uint32
 	health
 }
 
@@ -189,6 +192,28 @@ func (p *pool) chooseEndpoint(key string, tried []*endpoint, mayLeaveSite bool) 
 // chooseReadEndpoint is chooseEndpoint, but spreads a key that could saturate its node.
 func (p *pool) chooseReadEndpoint(key string, tried []*endpoint, mayLeaveSite bool) *endpoint {
 	return p.rankEndpoints(key, true, tried, mayLeaveSite)
+}
+
+// chooseBlockEndpoint returns the node of the current site that holds block, which
+// saves its bytes a hop, or nil to leave the choice to chooseReadEndpoint. part names
+// the range that is read.
+func (p *pool) chooseBlockEndpoint(block object.BlockID, part string) (best *endpoint) {
+	endpoints := p.route.Load().endpoints
+	if p.isPinned || len(endpoints) > 0 && endpoints[0] == p.preferred || p.hotKeys.recordRequest(xxh3.HashString(part)) {
+		return nil
+	}
+	hash, bestScore := cluster.GetGroupHash(block.Random), uint64(0)
+	for _, e := range endpoints {
+		id := cluster.NodeID(e.nodeID.Load())
+		if id == 0 {
+			// Only nodes that get requests are probed, so the reads must spread until all are known.
+			return nil
+		}
+		if score := cluster.ScoreNode(hash, id); score >= bestScore {
+			best, bestScore = e, score
+		}
+	}
+	return best
 }
 
 func (p *pool) rankEndpoints(key string, spreadsHotKey bool, tried []*endpoint, mayLeaveSite bool) (best *endpoint) {

@@ -102,7 +102,7 @@ func TestPlacementIsBalancedAndAnAddedNodeTakesOnlyItsShare(t *testing.T) {
 		before, after := buildMap(nodesPerSite), buildMap(nodesPerSite+1)
 		groupCounts := make(map[cluster.NodeID]int)
 		movedCount := 0
-		for group := range uint64(groupCount) {
+		for group := range uint64(cluster.GroupCount) {
 			hash := GetGroupHash(object.BlockID{Random: group})
 			previous, current := SelectNode(before, 0, hash, isPlaceable), SelectNode(after, 0, hash, isPlaceable)
 			if groupCounts[previous.ID]++; current.ID != previous.ID {
@@ -115,7 +115,7 @@ func TestPlacementIsBalancedAndAnAddedNodeTakesOnlyItsShare(t *testing.T) {
 		for _, count := range groupCounts {
 			fullest = max(fullest, count)
 		}
-		imbalance, movedShare := float64(fullest*nodesPerSite)/groupCount, float64(movedCount*(nodesPerSite+1))/groupCount
+		imbalance, movedShare := float64(fullest*nodesPerSite)/cluster.GroupCount, float64(movedCount*(nodesPerSite+1))/cluster.GroupCount
 		t.Logf("%d nodes per site: the fullest holds %.3f shares, and an added node takes %.3f", nodesPerSite, imbalance, movedShare)
 		if imbalance > 1.25 || movedShare > 1.25 {
 			t.Errorf("%d nodes per site: expected at most 1.25 shares", nodesPerSite)

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
 )
@@ -54,7 +55,7 @@ func (r Range) String() string {
 
 // GetHash returns a hash of the range that is equal on every node.
 func (r Range) GetHash() uint64 {
-	return mixBits(r.Block.Random ^ mixBits(uint64(r.Block.Deadline)^uint64(r.Offset)<<32^uint64(r.Length)))
+	return cluster.MixBits(r.Block.Random ^ cluster.MixBits(uint64(r.Block.Deadline)^uint64(r.Offset)<<32^uint64(r.Length)))
 }
 
 // ComputeChecksum returns the CRC-32C of data, seeded with the range so that
@@ -85,13 +86,6 @@ func (b *BlockInfo) Code(c *codec.Coder) {
 }
 
 func (b BlockInfo) getRange() Range { return Range{Block: b.ID, Length: b.Length} }
-
-// mixBits is the finalizer of SplitMix64.
-func mixBits(value uint64) uint64 {
-	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
-	value = (value ^ value>>27) * 0x94d049bb133111eb
-	return value ^ value>>31
-}
 
 func countFrames(length int) int { return (length + chunkSize - 1) / chunkSize }
 

@@ -8,12 +8,6 @@ import (
 	"tierstore.example/tierstore/internal/object"
 )
 
-// groupCount is the number of placement groups. With 300 nodes in a site, each
-// holds about 220 groups, which keeps their shares within about 20%.
-const groupCount = 1 << 16
-
-func getGroup(id object.BlockID) uint64 { return id.Random % groupCount }
-
 // Shard is one of Count equal sets of placement groups. Work that holds a table of
 // blocks in memory takes one shard at a time.
 type Shard struct{ Index, Count uint32 }
@@ -21,10 +15,6 @@ type Shard struct{ Index, Count uint32 }
 // Contains reports whether block id belongs to the shard.
 func (s Shard) Contains(id object.BlockID) bool {
 	return s.Count <= 1 || uint32(getGroup(id))%s.Count == s.Index
-}
-
-func computeScore(hash uint64, id cluster.NodeID) uint64 {
-	return mixBits(hash + uint64(id)*0x9e3779b97f4a7c15)
 }
 
 // SelectNode returns the first node of site in the rendezvous order of hash that
@@ -38,7 +28,7 @@ func SelectNode(m *cluster.Map, site int, hash uint64, isEligible func(*cluster.
 		if node.Site != site {
 			continue
 		}
-		if score := computeScore(hash, node.ID); (best == nil || score > bestScore) && isEligible(node) {
+		if score := cluster.ScoreNode(hash, node.ID); (best == nil || score > bestScore) && isEligible(node) {
 			best, bestScore = node, score
 		}
 	}
@@ -55,13 +45,15 @@ func RankNodes(m *cluster.Map, site int, hash uint64, isEligible func(*cluster.N
 		}
 	}
 	slices.SortFunc(nodes, func(a, b *cluster.Node) int {
-		return cmp.Compare(computeScore(hash, b.ID), computeScore(hash, a.ID))
+		return cmp.Compare(cluster.ScoreNode(hash, b.ID), cluster.ScoreNode(hash, a.ID))
 	})
 	return nodes
 }
 
+func getGroup(id object.BlockID) uint64 { return id.Random % cluster.GroupCount }
+
 // GetGroupHash returns the hash by which nodes are ranked for block id.
-func GetGroupHash(id object.BlockID) uint64 { return mixBits(getGroup(id)) }
+func GetGroupHash(id object.BlockID) uint64 { return cluster.GetGroupHash(id.Random) }
 
 func isPlaceable(node *cluster.Node) bool { return node.State != cluster.NodeOut && !node.Draining }
 
@@ -100,7 +92,7 @@ func IsDurable(holders []*cluster.Node) bool {
 // if the list has that node. It is not safe for concurrent use.
 type OwnerTable struct {
 	m      cluster.Map
-	owners [groupCount]cluster.NodeID
+	owners [cluster.GroupCount]cluster.NodeID
 }
 
 // NewOwnerTable returns the table for nodes, which are indexed by site.
@@ -134,7 +126,7 @@ func mixNode(hash uint64, node *cluster.Node) uint64 {
 	if node.Draining {
 		fields |= 1
 	}
-	return mixBits(mixBits(hash^fields)^node.Incarnation) | 1
+	return cluster.MixBits(cluster.MixBits(hash^fields)^node.Incarnation) | 1
 }
 
 // computeLayoutHash changes whenever the targets of a block may have changed or

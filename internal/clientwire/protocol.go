@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
 )
@@ -89,6 +90,8 @@ type HelloReply struct {
 	// LocalPartitions has an element for each partition, which says whether the
 	// node runs its executor. It is empty if clients should not prefer such nodes.
 	LocalPartitions []bool
+	// Node is the ID by which blocks are placed on the node.
+	Node cluster.NodeID
 }
 
 // Code implements codec.Message.
@@ -97,6 +100,7 @@ func (r *HelloReply) Code(c *codec.Coder) {
 	codec.String(c, &r.Prefix)
 	codec.Bool(c, &r.IsReadOnly)
 	codec.Slice(c, &r.LocalPartitions, codec.Bool)
+	codec.Uint(c, &r.Node)
 }
 
 // SnapshotReply names a snapshot that covers every result seen so far.

@@ -193,7 +193,7 @@ func (s *Server) handleHello(request *transport.Request) {
 	if !s.decodeRequest(request, &hello) {
 		return
 	}
-	reply := clientwire.HelloReply{LogTime: s.config.Metadata.GetLogTime(), Prefix: request.Credential.Prefix, IsReadOnly: request.Credential.ReadOnly}
+	reply := clientwire.HelloReply{Node: s.config.Self, LogTime: s.config.Metadata.GetLogTime(), Prefix: request.Credential.Prefix, IsReadOnly: request.Credential.ReadOnly}
 	switch err := s.checkServing(); {
 	case hello.ProtocolVersion != clientwire.ProtocolVersion:
 		request.Fail(fmt.Errorf("client protocol version %d is not supported, expected %d: %w",

@@ -1,0 +1,39 @@
+# Large-object bandwidth
+
+## The problem
+
+One stream should reach 70% of what the hardware allows. `BenchmarkLargeObject` writes 3 GiB from one client and reads it
+in another site, on nine processes that share a VM with 8 AMD EPYC vCPUs and one virtio disk. `dd` on that disk:
+
+| | MB/s |
+| --- | --- |
+| Buffered write and sync | 184, 422 |
+| Direct write, 4 MiB | 1,300, 1,200 |
+| Direct read, 1 MiB | 1,300, 1,600 |
+
+So the limit is about 420 MB/s for three copies, and 1,450 MB/s for a cold read. A profile of the released code had 16% of
+all samples, idle included, in the kernel's first touch of fresh pages, which is unusually slow on these VMs.
+
+## What each change gained
+
+Alternating runs, in MB/s. The two groups ran some minutes apart, and the VM's speed drifted in between.
+
+| Version | Write | First read | Cluster CPU s per GB, write and read |
+| --- | --- | --- | --- |
+| Released | 206, 244, 237 | 296, 403, 416 | 28-30, 11-13 |
+| `O_DIRECT` from 2 MiB, pooled frames, home at the replica | 302, 303, 354 | 319, 275, 365 | 14-16, 10-12 |
+| The same, second group | 372, 406, 400 | 299, 463, 374 | 11-12, 7-10 |
+| Spans of 512 KiB, and a rate limit on scans in a full disk cache | 425, 432, 390 | 602, 719, 678 | 11-12, 5-6 |
+
+A wrong guess: that removing a hop would speed up reads by itself. Direct reads of 64 KiB lost the kernel's read-ahead, and
+with eight in flight per node the machine was half idle. A span is one request and one disk read for eight segments. It
+is split again for the caches, so a range read still fetches and finds 64 KiB. Caching spans whole was rejected on paper:
+the same bytes would be cached in two sizes.
+
+Packs stay in the page cache, since their objects are read soon and one at a time.
+
+## What is left
+
+Writes are at the disk's limit. Cold reads are at about half of it: the byte passes TLS up to twice, is checksummed six
+times and copied about as often, and client and nodes together keep over half of the 8 vCPUs busy. Sending each range straight to
+its block's home would remove one TLS hop for two thirds of the bytes; the client does not know the placement.
