@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tierstore.example/tierstore/internal/admin"
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/topology"
 )
 
@@ -76,7 +77,7 @@ func newDrainCommand() *cobra.Command {
 
 func waitUntilDrained(command *cobra.Command, deployment *topology.Deployment, targets []string) error {
 	lastReported := make(map[string]string)
-	for sleepUnlessInterrupted(command.Context(), drainPollInterval) {
+	for clock.Sleep(command.Context(), drainPollInterval) == nil {
 		_, nodes, err := selectNodes(command, deployment, targets)
 		if err != nil {
 			return err

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"time"
@@ -10,18 +9,9 @@ import (
 	"golang.org/x/term"
 
 	"tierstore.example/tierstore/internal/admin"
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/object"
 )
-
-// sleepUnlessInterrupted reports whether duration elapsed before ctx ended.
-func sleepUnlessInterrupted(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}
 
 func newTopCommand() *cobra.Command {
 	const clearScreen = "\x1b[H\x1b[2J"
@@ -41,7 +31,7 @@ func newTopCommand() *cobra.Command {
 			}
 			ctx, output := command.Context(), command.OutOrStdout()
 			previous, err := admin.FetchStatus(ctx, configPath, admin.ActivityRequest)
-			for index := uint(0); err == nil && (reportCount == 0 || index < reportCount) && sleepUnlessInterrupted(ctx, interval); index++ {
+			for index := uint(0); err == nil && (reportCount == 0 || index < reportCount) && clock.Sleep(ctx, interval) == nil; index++ {
 				current, fetchErr := admin.FetchStatus(ctx, configPath, admin.ActivityRequest)
 				if reportCount == 0 && term.IsTerminal(int(os.Stdout.Fd())) {
 					fmt.Fprint(output, clearScreen)

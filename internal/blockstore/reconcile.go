@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/cluster"
 )
 
@@ -35,7 +36,7 @@ type passResult struct {
 func (s *Store) runReconciler(ctx context.Context) {
 	interval := s.config.Tuning.ReconcileInterval
 	lastFullPass, backoff, skippedCount := time.Now(), 1, 0
-	for Sleep(ctx, interval) {
+	for clock.Sleep(ctx, interval) == nil {
 		m := s.config.Cluster.GetMap()
 		if m.Version == 0 {
 			continue

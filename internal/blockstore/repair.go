@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/object"
 )
 
@@ -74,7 +75,7 @@ func (s *Store) runRepairWorker(ctx context.Context) {
 		} else {
 			// A full or broken disk would otherwise fetch blocks for ever at the full rate.
 			s.config.Logger.Warn("repairing a block failed", "block", block.ID, "error", err)
-			Sleep(ctx, backoff*s.config.Tuning.ReconcileInterval)
+			_ = clock.Sleep(ctx, backoff*s.config.Tuning.ReconcileInterval)
 			backoff = min(2*backoff, maxReconcileBackoff)
 		}
 		s.repairs.finish(block.ID)

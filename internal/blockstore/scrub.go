@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/wal"
 )
 
@@ -25,11 +26,11 @@ const (
 // order is random, so a node that restarts often does not recheck the same blocks.
 func (s *Store) runScrubber(ctx context.Context) {
 	interval := s.config.Tuning.ScrubInterval
-	for Sleep(ctx, min(interval, time.Minute)) {
+	for clock.Sleep(ctx, min(interval, time.Minute)) == nil {
 		blocks := s.disk.listBlocks(isIntact)
 		for _, block := range blocks {
 			// The cap keeps a pass over few blocks from hiding those stored after it began.
-			if !Sleep(ctx, min(interval/time.Duration(len(blocks)), time.Minute)) {
+			if clock.Sleep(ctx, min(interval/time.Duration(len(blocks)), time.Minute)) != nil {
 				return
 			}
 			s.scrubBlock(block.BlockInfo)

@@ -181,13 +181,3 @@ func (s *Store) GetStatus() Status {
 	status.IsRedundancyFull = isCurrent && !status.IsDiskSuspect && status.UnderReplicatedBlocks == 0 && status.DamagedBlocks == 0
 	return status
 }
-
-// Sleep waits for duration and reports whether ctx is still active.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -7,10 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"tierstore.example/tierstore/internal/blockstore"
 	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/workerpool"
 )
 
 const (
@@ -81,22 +80,7 @@ func (c *Cache) Read(ctx context.Context, key string, value object.Value, offset
 
 // runInParallel visits pieces in order on up to maxParallelFills goroutines.
 func runInParallel(ctx context.Context, pieces []piece, visit func(context.Context, piece) error) error {
-	if len(pieces) == 1 {
-		return visit(ctx, pieces[0])
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	var takenCount atomic.Int64
-	for range min(len(pieces), maxParallelFills) {
-		group.Go(func() error {
-			for index := takenCount.Add(1) - 1; index < int64(len(pieces)); index = takenCount.Add(1) - 1 {
-				if err := visit(ctx, pieces[index]); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	return group.Wait()
+	return workerpool.ForEach(ctx, len(pieces), maxParallelFills, func(ctx context.Context, index int) error { return visit(ctx, pieces[index]) })
 }
 
 func (c *Cache) readPiece(ctx context.Context, next piece) ([]byte, object.Tier, error) {

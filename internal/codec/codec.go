@@ -203,6 +203,14 @@ func Optional[T any, P MessagePointer[T]](c *Coder, value **T) {
 	}
 }
 
+// FormatVersion codes the version of the format formatName, and refuses any other.
+func FormatVersion(c *Coder, formatName string, expected uint8) {
+	version := expected
+	if Uint(c, &version); version != expected {
+		c.Fail(fmt.Sprintf("%s has format version %d, expected %d", formatName, version, expected))
+	}
+}
+
 // Empty is a message without fields.
 type Empty struct{}
 

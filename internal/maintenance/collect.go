@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/blockstore"
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/object"
 )
@@ -48,7 +49,7 @@ func (r *CollectReport) merge(reply *stepReply) {
 func (s *Service) runCollector(ctx context.Context) {
 	interval := s.config.Tuning.CollectInterval
 	var wastedBytes int64
-	for delay, skippedCount := interval, 0; blockstore.Sleep(ctx, delay); {
+	for delay, skippedCount := interval, 0; clock.Sleep(ctx, delay) == nil; {
 		m := s.config.Cluster.GetMap()
 		if delay = interval; selectAvailable(m, m.Voters, 0) != s.config.Self {
 			continue
@@ -95,7 +96,7 @@ func (c *coordinator) collect(ctx context.Context, report *CollectReport) error 
 	if planned.CompactedBlocks > 0 {
 		compaction.Go(func() { compactErr = c.runOnMarkers(ctx, stepCompact, report.merge) })
 	}
-	if planned.DeletedBlocks > 0 && blockstore.Sleep(ctx, c.service.config.Tuning.CollectGrace) {
+	if planned.DeletedBlocks > 0 && clock.Sleep(ctx, c.service.config.Tuning.CollectGrace) == nil {
 		var isHeld bool
 		if isHeld, sweepErr = c.service.isHeld(ctx); !isHeld && sweepErr == nil {
 			c.runOnOwners(ctx, stepSweep, report.merge)

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"tierstore.example/tierstore/internal/blockstore"
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/object"
 )
@@ -36,7 +36,7 @@ const (
 // runDestagers keeps a destager running for each partition that the map assigns to this node.
 func (s *Service) runDestagers(ctx context.Context) {
 	running := make(map[cluster.Partition]context.CancelFunc)
-	for blockstore.Sleep(ctx, destageIdleInterval) {
+	for clock.Sleep(ctx, destageIdleInterval) == nil {
 		m := s.config.Cluster.GetMap()
 		if node := m.GetNode(s.config.Self); node != nil && !node.Metadata {
 			return
@@ -79,7 +79,7 @@ func (d *destager) run(ctx context.Context) {
 	s := d.service
 	// A cut-off node fails in every round, and would otherwise flood its log.
 	warnings := rate.Sometimes{Interval: time.Minute}
-	for delay := time.Duration(0); blockstore.Sleep(ctx, delay); {
+	for delay := time.Duration(0); clock.Sleep(ctx, delay) == nil; {
 		hasProgressed, err := d.runRound(ctx)
 		switch {
 		case err != nil && ctx.Err() == nil:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/blockstore"
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/object"
 )
@@ -32,7 +33,7 @@ func (s *Service) runDiscarder(ctx context.Context) {
 				c.runOnOwners(ctx, stepDiscard, func(*stepReply) {})
 				return c.getOwnerError()
 			}) == nil
-			if !blockstore.Sleep(ctx, max(delay, time.Since(start))) {
+			if clock.Sleep(ctx, max(delay, time.Since(start))) != nil {
 				return
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/blockstore"
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
@@ -78,7 +79,7 @@ func (s *Service) beginRound(id roundID) error {
 // watchCoordinator frees r when it ends or its coordinator is gone.
 func (s *Service) watchCoordinator(r *round) {
 	first := s.config.Cluster.GetMap().GetNode(r.id.Coordinator)
-	for blockstore.Sleep(r.ctx, coordinatorPollInterval) {
+	for clock.Sleep(r.ctx, coordinatorPollInterval) == nil {
 		node := s.config.Cluster.GetMap().GetNode(r.id.Coordinator)
 		if node == nil || node.State == cluster.NodeOut || first != nil && node.Incarnation != first.Incarnation {
 			r.cancel()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/clock"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 
 func (fs *fileSystem) runCleanup() {
 	v := fs.volume
-	for elapsed := openFileCheckInterval; sleep(v.ctx, openFileCheckInterval, nil) == nil; elapsed += openFileCheckInterval {
+	for elapsed := openFileCheckInterval; clock.Sleep(v.ctx, openFileCheckInterval) == nil; elapsed += openFileCheckInterval {
 		fs.transactions.removeIdleViews()
 		v.runInBackground("hold unlinked files", v.holdRemovedFiles)
 		v.runInBackground("delete unlinked files", v.deleteExpiredFiles)

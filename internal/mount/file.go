@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/clock"
 )
 
 const (
@@ -119,7 +120,7 @@ func (f *file) waitForWriter(r *request, isImmediate bool) (bool, error) {
 		if isShared {
 			return true, nil
 		}
-		if err := sleep(r.GetContext(), writerWaitInterval, f.sealed); err != nil {
+		if err := clock.SleepUnlessWoken(r.GetContext(), writerWaitInterval, f.sealed); err != nil {
 			return false, err
 		}
 	}

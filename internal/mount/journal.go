@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/object"
 )
 
 const (
@@ -37,7 +38,7 @@ type journalRecord struct {
 
 // Code implements codec.Message.
 func (j *journalRecord) Code(c *codec.Coder) {
-	codeFormatVersion(c, journalFormatVersion)
+	codec.FormatVersion(c, "mount journal", journalFormatVersion)
 	codec.Uint(c, &j.id)
 	codec.Uint(c, &j.parentID)
 	codec.String(c, &j.key)
@@ -102,7 +103,7 @@ func (t *nodeTable) restoreNodes(file *os.File) error {
 		t.restoreNode(record.id, unix.S_IFDIR, record.key)
 	}
 	for id, record := range records {
-		if parent := t.nodes[record.parentID]; parent != nil && parent.key == getParentKey(record.key) {
+		if parent := t.nodes[record.parentID]; parent != nil && parent.key == object.GetParent(record.key) {
 			// Of two nodes with one name, the kernel uses the newer one.
 			name := strings.TrimSuffix(record.key[len(parent.key):], "/")
 			if other := parent.children[name]; other == nil || other.id < id {

@@ -137,7 +137,7 @@ func waitForObstacle(r *request, blocking *obstacle, isBlocking bool) error {
 	if isBlocking {
 		return r.Sleep(delay, blocking.changed)
 	}
-	return sleep(r.GetContext(), delay, blocking.changed)
+	return clock.SleepUnlessWoken(r.GetContext(), delay, blocking.changed)
 }
 
 func (fs *fileSystem) getLock(r *request) error {

@@ -34,7 +34,7 @@ type lockWaiter struct {
 
 // Code implements codec.Message.
 func (w *lockWaiter) Code(c *codec.Coder) {
-	codeFormatVersion(c, lockQueueFormatVersion)
+	codec.FormatVersion(c, "lock queue", lockQueueFormatVersion)
 	codec.Fixed64(c, &w.ticket)
 	w.requested.Code(c)
 }

@@ -91,7 +91,7 @@ func toLockError(err error) error {
 // maintainSession renews s until it is lost or idle, and then deletes it.
 func (m *lockManager) maintainSession(s *session) {
 	v := m.volume
-	for sleep(v.ctx, sessionRenewalInterval, nil) == nil {
+	for clock.Sleep(v.ctx, sessionRenewalInterval) == nil {
 		m.mutex.Lock()
 		if len(m.files) == 0 && clock.Now()-time.Duration(m.lastUsedAt.Load()) > sessionIdleTime {
 			s.isLost.Store(true)

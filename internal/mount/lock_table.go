@@ -92,7 +92,7 @@ type lockTable struct {
 
 // Code implements codec.Message.
 func (t *lockTable) Code(c *codec.Coder) {
-	codeFormatVersion(c, lockFormatVersion)
+	codec.FormatVersion(c, "lock table", lockFormatVersion)
 	codec.Uint(c, &t.delegateID)
 	codec.Messages(c, &t.locks)
 }

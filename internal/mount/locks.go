@@ -166,7 +166,7 @@ func (m *lockManager) releaseFile(f *lockedFile) {
 // maintainFile ends a delegation, and repeats a publication that failed.
 func (m *lockManager) maintainFile(f *lockedFile) {
 	v := m.volume
-	for sleep(v.ctx, delegationIdleTime/2, nil) == nil && f.mutex.lock(backgroundTask{v.ctx}) == nil {
+	for clock.Sleep(v.ctx, delegationIdleTime/2) == nil && f.mutex.lock(backgroundTask{v.ctx}) == nil {
 		now := clock.Now()
 		isIdle := len(f.locks) == 0 && now-f.changedAt > delegationIdleTime
 		if f.isInTable && !f.isPublished && (!f.isDelegated || isIdle || now-f.delegatedAt > delegationTime) {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/mount/fusedevice"
 	"tierstore.example/tierstore/internal/object"
 )
@@ -92,7 +93,7 @@ func (fs *fileSystem) lookup(r *request) error {
 	err := fs.lookupName(r)
 	// After a failed lookup the kernel drops every name below a directory and
 	// detaches the mounts there, so a known directory waits out an overload.
-	for errors.Is(err, client.ErrOverloaded) && fs.isKnownDirectory(r) && sleep(r.GetContext(), overloadRetryDelay, nil) == nil {
+	for errors.Is(err, client.ErrOverloaded) && fs.isKnownDirectory(r) && clock.Sleep(r.GetContext(), overloadRetryDelay) == nil {
 		err = fs.lookupName(r)
 	}
 	if miss, isMiss := errors.AsType[*missError](err); isMiss {

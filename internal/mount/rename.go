@@ -2,7 +2,6 @@ package mount
 
 import (
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"strconv"
 	"strings"
@@ -12,6 +11,7 @@ import (
 
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/object"
 )
 
 const (
@@ -35,17 +35,9 @@ type moveRecord struct {
 
 // Code implements codec.Message.
 func (m *moveRecord) Code(c *codec.Coder) {
-	codeFormatVersion(c, moveFormatVersion)
+	codec.FormatVersion(c, "move record", moveFormatVersion)
 	codec.String(c, &m.source)
 	codec.String(c, &m.target)
-}
-
-//nolint:unparam // Each format has a version of its own.
-func codeFormatVersion(c *codec.Coder, expected uint8) {
-	actual := expected
-	if codec.Uint(c, &actual); actual != expected {
-		c.Fail(fmt.Sprintf("format version is %d, expected %d", actual, expected))
-	}
 }
 
 func (v *volume) getMoveKey(source string) string {
@@ -71,7 +63,7 @@ func (v *volume) findMovedFile(w waiter, key string, fileID uint64) (string, err
 	for index := 0; index < len(candidates) && index <= maxMoveCount; index++ {
 		candidate := candidates[index]
 		reads := []client.ReadRequest{{Key: candidate}, {Key: v.getRemovedKey(candidate, fileID)}}
-		for source := candidate; len(source) > len(v.prefix); source = getParentKey(source) {
+		for source := candidate; len(source) > len(v.prefix); source = object.GetParent(source) {
 			reads = append(reads, client.ReadRequest{Key: v.getMoveKey(source), Length: 3 * client.MaxKeyLength})
 		}
 		results, err := v.client.ReadMany(w.GetContext(), reads...)

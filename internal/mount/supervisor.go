@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/mount/fusedevice"
 )
 
@@ -68,7 +69,7 @@ func supervise(ctx context.Context, config Config, directory string, newWorker f
 			return fmt.Errorf("the worker for %s failed %d times in a row: %w", directory, failureCount, errors.Join(err, unix.ECHILD))
 		}
 		config.Logger.Warn("restarting the mount worker", "directory", directory, "error", err)
-		_ = sleep(ctx, restartDelay, nil)
+		_ = clock.Sleep(ctx, restartDelay)
 	}
 }
 

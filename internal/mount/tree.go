@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/object"
 )
 
 // entry is a file or directory. The key of a directory ends in a slash, except
@@ -100,11 +101,6 @@ func newInfo(attributes client.Attributes) client.Info {
 	return client.Info{FileID: rand.Uint64() | 1, Attributes: attributes}
 }
 
-// getParentKey returns the key of the directory that contains key.
-func getParentKey(key string) string {
-	return key[:strings.LastIndexByte(strings.TrimSuffix(key, "/"), '/')+1]
-}
-
 // getOtherTypeKey returns the directory key for a file key and the reverse.
 func getOtherTypeKey(key string) string {
 	if path, isDirectory := strings.CutSuffix(key, "/"); isDirectory {
@@ -121,7 +117,7 @@ func newListing(key, after string, page client.ListPage, uncommitted []client.Li
 		result.next = page.Entries[len(page.Entries)-1].Key
 	}
 	for _, local := range uncommitted {
-		if getParentKey(local.Key) != key || local.Key <= after || result.next != "" && local.Key > result.next {
+		if object.GetParent(local.Key) != key || local.Key <= after || result.next != "" && local.Key > result.next {
 			continue
 		}
 		index, found := slices.BinarySearchFunc(result.entries, local.Key, func(entry client.ListEntry, key string) int {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/object"
 )
 
 // fileLocation identifies an open file. The FileID alone does not, because a
@@ -139,7 +140,7 @@ func (v *volume) stat(r *request, key string) (entry, error) {
 func (v *volume) list(r *request, key, after string, limit int) (listing, error) {
 	var uncommitted []client.ListEntry
 	for _, pending := range v.findPendingFilesUnder(key) {
-		if pendingKey, _ := pending.getLocation(); pending.isNew && getParentKey(pendingKey) == key {
+		if pendingKey, _ := pending.getLocation(); pending.isNew && object.GetParent(pendingKey) == key {
 			isPending, err := pending.waitForWriter(r, false)
 			if err != nil {
 				return listing{}, err
@@ -170,7 +171,7 @@ func (v *volume) readLink(r *request, key string) ([]byte, error) {
 // requireFreeName returns the conditions for creating key, apart from its own absence.
 func (v *volume) requireFreeName(key string) []client.Condition {
 	conditions := []client.Condition{client.IfAbsent(getOtherTypeKey(key))}
-	if parent := getParentKey(key); parent != v.prefix {
+	if parent := object.GetParent(key); parent != v.prefix {
 		conditions = append(conditions, client.IfExists(parent))
 	}
 	return conditions
@@ -203,7 +204,7 @@ func (v *volume) add(r *request, key string, attributes client.Attributes, conte
 		WallTime:   info.ChangeTime,
 	})
 	switch {
-	case errors.Is(err, client.ErrConflict) && getConflictKey(err) == getParentKey(key):
+	case errors.Is(err, client.ErrConflict) && getConflictKey(err) == object.GetParent(key):
 		return entry{}, unix.ENOENT
 	case errors.Is(err, client.ErrConflict):
 		return entry{}, unix.EEXIST

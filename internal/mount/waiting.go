@@ -2,7 +2,6 @@ package mount
 
 import (
 	"context"
-	"time"
 
 	"tierstore.example/tierstore/internal/mount/fusedevice"
 )
@@ -48,15 +47,3 @@ func (m waitMutex) lock(w waiter) error {
 }
 
 func (m waitMutex) unlock() { <-m }
-
-// sleep waits for duration, for wake or for the end of ctx, whose error it returns.
-func sleep(ctx context.Context, duration time.Duration, wake <-chan struct{}) error {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-wake:
-	case <-ctx.Done():
-	}
-	return ctx.Err()
-}

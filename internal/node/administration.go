@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/admin"
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/transport"
 )
@@ -51,19 +52,9 @@ func (n *Node) startAdministration() error {
 	return nil
 }
 
-// sleep reports whether duration elapsed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}
-
 func (n *Node) checkCredentials(ctx context.Context) {
 	// Nodes that share a machine would otherwise keep it busy while they wait.
-	for interval := max(startupPollInterval, time.Duration(len(n.members.Nodes))*time.Millisecond/2); sleep(ctx, interval); {
+	for interval := max(startupPollInterval, time.Duration(len(n.members.Nodes))*time.Millisecond/2); clock.Sleep(ctx, interval) == nil; {
 		if _, err := n.revocations.refresh(ctx, n.router); err == nil {
 			n.network.SuspendClients(false)
 			n.revocations.isLoaded.Store(true)
@@ -77,7 +68,7 @@ func (n *Node) checkCredentials(ctx context.Context) {
 // joinCluster adds the node to the cluster map. A removed node cannot return
 // this way, because its certificate is revoked.
 func (n *Node) joinCluster(ctx context.Context) {
-	for interval := startupPollInterval; sleep(ctx, interval); interval = min(2*interval, credentialCheckInterval) {
+	for interval := startupPollInterval; clock.Sleep(ctx, interval) == nil; interval = min(2*interval, credentialCheckInterval) {
 		clusterMap := n.router.GetMap()
 		if clusterMap.Version == 0 {
 			continue

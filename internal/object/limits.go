@@ -71,3 +71,8 @@ func GetPrefixEnd(prefix string) string {
 	}
 	return ""
 }
+
+// GetParent returns the marker of the directory that holds key, or "" at the top level.
+func GetParent(key string) string {
+	return key[:strings.LastIndexByte(strings.TrimSuffix(key, "/"), '/')+1]
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/clientwire"
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/transport"
@@ -27,7 +28,7 @@ type commitCall struct {
 
 // handleCommit submits without a worker unless the transaction is large or needs a read.
 func (s *Server) handleCommit(request *transport.Request) {
-	call := &commitCall{start: readClock()}
+	call := &commitCall{start: clock.GetUptime()}
 	if !call.admit(s, request, s.commits) {
 		return
 	}
@@ -131,7 +132,7 @@ func (c *commitCall) submitOnce(ctx context.Context, staleCount int) (transactio
 // newReply does not block if the transaction was applied or had a conflict.
 func (c *commitCall) newReply(ctx context.Context, transaction *object.Transaction, outcome object.Outcome) codec.Message {
 	s := c.server
-	s.metrics.commitSeconds.Observe((readClock() - c.start).Seconds())
+	s.metrics.commitSeconds.Observe((clock.GetUptime() - c.start).Seconds())
 	reply := &clientwire.CommitReply{Outcome: outcome}
 	if outcome.Status != object.StatusApplied {
 		s.metrics.conflicts.Inc()

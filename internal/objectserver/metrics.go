@@ -3,7 +3,6 @@ package objectserver
 import (
 	"errors"
 	"strings"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -66,8 +65,3 @@ func (m *metrics) countRead(tier object.Tier, size int) {
 	m.tierReads[tier].Inc()
 	m.readBytes.Add(float64(size))
 }
-
-var processStart = time.Now()
-
-// readClock returns monotonic time, at half the cost of time.Now.
-func readClock() time.Duration { return time.Since(processStart) }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/object"
 )
 
@@ -20,14 +21,14 @@ const (
 // startSubmit is Metadata.StartSubmit at the pace that the service sustains.
 func (c *commitCall) startSubmit(transaction *object.Transaction, done func(object.Outcome, error)) {
 	s, cost := c.server, c.size+mutationCostBytes*int64(max(1, len(transaction.Mutations)))
-	s.submissions.Enter(readClock(), cost, func(err error) {
+	s.submissions.Enter(clock.GetUptime(), cost, func(err error) {
 		if err != nil {
 			done(object.Outcome{}, err)
 			return
 		}
-		start := readClock()
+		start := clock.GetUptime()
 		s.config.Metadata.StartSubmit(transaction, func(outcome object.Outcome, err error) {
-			now := readClock()
+			now := clock.GetUptime()
 			if err != nil {
 				start = now
 			}

@@ -8,12 +8,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"tierstore.example/tierstore/internal/clientwire"
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/transport"
+	"tierstore.example/tierstore/internal/workerpool"
 )
 
 // maxImmediateReadSize bounds the content that a connection's reader goroutine
@@ -53,7 +53,7 @@ func newReadCall() *readCall {
 		call = new(readCall)
 		call.finishFirstLookup = func(result object.LookupResult, err error) { call.finishLookup(0, result, err) }
 	}
-	call.start, call.request.Reads = readClock(), call.singleRead[:0]
+	call.start, call.request.Reads = clock.GetUptime(), call.singleRead[:0]
 	return call
 }
 
@@ -205,23 +205,7 @@ func (c *readCall) fillOnWorker(first int) {
 // runParallel calls task for each index below count and returns the first error.
 func runParallel(count int, task func(index int) error) error {
 	const maxParallelTasks = 32
-	if count == 1 {
-		return task(0)
-	}
-	var group errgroup.Group
-	var next atomic.Int64
-	for range min(count, maxParallelTasks) {
-		group.Go(func() error {
-			for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
-				if err := task(index); err != nil {
-					next.Store(int64(count))
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	return group.Wait()
+	return workerpool.ForEach(context.Background(), count, maxParallelTasks, func(_ context.Context, index int) error { return task(index) })
 }
 
 func (c *readCall) finishReply() codec.Message {
@@ -230,7 +214,7 @@ func (c *readCall) finishReply() codec.Message {
 			c.server.metrics.countRead(result.Tier, len(result.Data))
 		}
 	}
-	c.server.metrics.readSeconds.Observe((readClock() - c.start).Seconds())
+	c.server.metrics.readSeconds.Observe((clock.GetUptime() - c.start).Seconds())
 	return &c.reply
 }
 

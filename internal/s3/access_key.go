@@ -35,18 +35,11 @@ type AccessKey struct {
 
 // Code implements codec.Message. The other fields come from the stored object.
 func (k *AccessKey) Code(c *codec.Coder) {
-	codeFormatVersion(c, "access key", accessKeyFormatVersion)
+	codec.FormatVersion(c, "access key", accessKeyFormatVersion)
 	codec.String(c, &k.Name)
 	codec.String(c, &k.Secret)
 	codec.String(c, &k.Prefix)
 	codec.Bool(c, &k.IsReadOnly)
-}
-
-func codeFormatVersion(c *codec.Coder, formatName string, expected uint8) {
-	version := expected
-	if codec.Uint(c, &version); version != expected {
-		c.Fail(fmt.Sprintf("%s has format version %d, expected %d", formatName, version, expected))
-	}
 }
 
 // CreateAccessKey stores a new random key, which every endpoint accepts at once.

@@ -53,7 +53,7 @@ type contentRecord struct {
 }
 
 func (d *contentRecord) Code(c *codec.Coder) {
-	codeFormatVersion(c, "S3 content record", contentFormatVersion)
+	codec.FormatVersion(c, "S3 content record", contentFormatVersion)
 	codec.Int(c, &d.changeTime)
 	codec.String(c, &d.etag)
 	codec.String(c, &d.checksum.algorithmName)

@@ -34,8 +34,6 @@ func (r *request) planTreeRemoval(directory string) (removal treeRemoval, err er
 // getDirectory returns key up to and including its last slash.
 func getDirectory(key string) string { return key[:strings.LastIndexByte(key, '/')+1] }
 
-func getParentDirectory(directory string) string { return getDirectory(directory[:len(directory)-1]) }
-
 // pruneDirectories removes the implicit directories that committed deletions
 // left empty, so that the mount does not show them and listings need not skip
 // them. Of concurrent
@@ -69,7 +67,7 @@ func (r *request) pruneDirectories(deletions []client.Mutation) error {
 func (r *request) pruneAncestors(directory string) error {
 	for {
 		var transaction client.Transaction
-		for ; directory != r.getBucketKey(); directory = getParentDirectory(directory) {
+		for ; directory != r.getBucketKey(); directory = object.GetParent(directory) {
 			removal, err := r.planTreeRemoval(directory)
 			if err != nil {
 				return err

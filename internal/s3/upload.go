@@ -37,7 +37,7 @@ type upload struct {
 }
 
 func (u *upload) Code(c *codec.Coder) {
-	codeFormatVersion(c, "multipart upload", uploadFormatVersion)
+	codec.FormatVersion(c, "multipart upload", uploadFormatVersion)
 	codec.String(c, &u.checksumAlgorithmName)
 	codec.String(c, &u.checksumType)
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
 )
@@ -46,7 +47,7 @@ type pendingCall struct {
 func (t *callTable) add(timeout time.Duration, done func([]byte, error)) (uint32, error) {
 	call := pendingCall{done: done, deadline: noDeadline}
 	if timeout != 0 {
-		call.deadline = readClock() + min(timeout, noDeadline/2)
+		call.deadline = clock.GetUptime() + min(timeout, noDeadline/2)
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -72,15 +73,15 @@ func (t *callTable) scheduleExpiry(deadline time.Duration) {
 	}
 	t.timerDeadline = deadline
 	if t.timer == nil {
-		t.timer = time.AfterFunc(deadline-readClock(), t.expireCalls)
+		t.timer = time.AfterFunc(deadline-clock.GetUptime(), t.expireCalls)
 	} else {
-		t.timer.Reset(deadline - readClock())
+		t.timer.Reset(deadline - clock.GetUptime())
 	}
 }
 
 func (t *callTable) expireCalls() {
 	var expired []pendingCall
-	now, earliest := readClock(), noDeadline
+	now, earliest := clock.GetUptime(), noDeadline
 	t.mutex.Lock()
 	for id, call := range t.calls {
 		if call.deadline <= now {

@@ -3,6 +3,8 @@ package transport
 import (
 	"math/bits"
 	"time"
+
+	"tierstore.example/tierstore/internal/clock"
 )
 
 // A socket write with the wakeup of its receiver costs as much CPU as ten cached
@@ -39,7 +41,7 @@ func (c *connection) holdPending(reason flushReason) bool {
 	if interval == 0 {
 		return false
 	}
-	now := readClock()
+	now := clock.GetUptime()
 	if now-c.lastFlushTime > interval {
 		return false
 	}

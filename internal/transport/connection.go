@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/security"
 )
@@ -238,6 +239,6 @@ func (c *connection) probe() {
 // getProbeDelay returns about probeInterval, ending on a multiple of it, so that
 // one wakeup of an idle process serves all its connections.
 func getProbeDelay() time.Duration {
-	now := readClock()
+	now := clock.GetUptime()
 	return (now + probeInterval).Round(probeInterval) - now
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/faulttable"
 	"tierstore.example/tierstore/internal/security"
 )
@@ -33,7 +34,7 @@ func (c *connection) getDelayedBuffer() *frameBuffer {
 	if delay == 0 && len(c.delayed) == 0 && !c.link.isCut() {
 		return nil
 	}
-	releaseTime := (readClock() + delay).Round(delayResolution)
+	releaseTime := (clock.GetUptime() + delay).Round(delayResolution)
 	if len(c.delayed) == 0 {
 		scheduler.schedule(c, releaseTime, (*connection).releaseDelayed)
 	} else if last := c.delayed[len(c.delayed)-1]; last.releaseTime >= releaseTime {

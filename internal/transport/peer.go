@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/security"
@@ -92,7 +93,7 @@ func (p *Peer) IsDown() bool {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.lastUseTime = readClock()
+	p.lastUseTime = clock.GetUptime()
 	return p.downErr != nil
 }
 
@@ -122,7 +123,7 @@ func (p *Peer) getConnection() (*connection, error) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.lastUseTime = readClock(); p.downErr != nil {
+	if p.lastUseTime = clock.GetUptime(); p.downErr != nil {
 		return nil, p.downErr
 	}
 	c := p.current.Load()
@@ -159,7 +160,7 @@ func (p *Peer) dial(kind dialKind) (*session, error) {
 func (p *Peer) dialFirst(c *connection) {
 	established, err := p.dial(dialFirstAttempt)
 	// A cut is silent, so the first attempt lasts as long as a lost SYN would.
-	for deadline := readClock() + connectTimeout; errors.Is(err, errLinkCut) && readClock() < deadline && p.ctx.Err() == nil; {
+	for deadline := clock.GetUptime() + connectTimeout; errors.Is(err, errLinkCut) && clock.GetUptime() < deadline && p.ctx.Err() == nil; {
 		time.Sleep(cutPollInterval)
 		established, err = p.dial(dialFirstAttempt)
 	}
@@ -177,7 +178,7 @@ func (p *Peer) handleClose(c *connection, cause error) {
 	defer p.mutex.Unlock()
 	if p.current.CompareAndSwap(c, nil) && (c.socket == nil || errors.Is(cause, errPeerSilent)) {
 		p.setDown(cause)
-		p.lastUseTime = readClock()
+		p.lastUseTime = clock.GetUptime()
 		go p.redial()
 	}
 }
@@ -233,7 +234,7 @@ func (p *Peer) recordAttempt(err error) (c *connection, isFinished bool) {
 		c, p.downErr = p.createConnection(), nil
 		p.current.Store(c)
 		return c, true
-	case readClock()-p.lastUseTime > redialIdleTimeout:
+	case clock.GetUptime()-p.lastUseTime > redialIdleTimeout:
 		p.downErr = nil
 		return nil, true
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/timerfd"
 )
 
@@ -55,7 +56,7 @@ func (s *writeScheduler) schedule(c *connection, dueTime time.Duration, action f
 // setTimer arms the timer for the first entry. The caller holds s.mutex.
 func (s *writeScheduler) setTimer() {
 	if len(s.entries) > 0 && s.timer != nil {
-		s.timer.Set(s.entries[0].time - readClock())
+		s.timer.Set(s.entries[0].time - clock.GetUptime())
 	}
 }
 
@@ -63,7 +64,7 @@ func (s *writeScheduler) runDue() (isDone bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isRunning = true
-	for now := readClock(); len(s.entries) > 0 && s.entries[0].time <= now; now = readClock() {
+	for now := clock.GetUptime(); len(s.entries) > 0 && s.entries[0].time <= now; now = clock.GetUptime() {
 		due := s.entries[0]
 		s.entries = slices.Delete(s.entries, 0, 1)
 		s.mutex.Unlock()

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
 )
@@ -182,7 +183,7 @@ func (c *connection) flushAndUnlock(reason flushReason) {
 		return
 	}
 	c.isFlushing = true
-	if isSmall && (reason != flushFrame || readClock()-c.lastFlushTime > burstInterval) {
+	if isSmall && (reason != flushFrame || clock.GetUptime()-c.lastFlushTime > burstInterval) {
 		if isComplete := c.writePending(false); isComplete && len(c.pending) == 0 {
 			c.isFlushing = false
 			c.mutex.Unlock()
@@ -227,7 +228,7 @@ func (c *connection) writePending(mayBlock bool) (isComplete bool) {
 		c.flushing[index] = nil
 	}
 	c.mutex.Lock()
-	c.lastFlushTime = readClock()
+	c.lastFlushTime = clock.GetUptime()
 	// Bytes remain if the last buffer was empty, because its frame was too large.
 	return isComplete && unflushedBytes == 0
 }

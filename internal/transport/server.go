@@ -114,7 +114,7 @@ func (n *Network) dispatch(registered *registeredHandler, header frameHeader, re
 		request.replier = replier
 	}
 	if header.timeoutMicroseconds != 0 {
-		request.Deadline = processStart.Add(readClock() + time.Duration(header.timeoutMicroseconds)*time.Microsecond)
+		request.Deadline = time.Now().Add(time.Duration(header.timeoutMicroseconds) * time.Microsecond)
 	}
 	switch {
 	case registered == nil:

@@ -112,8 +112,3 @@ func (r *Request) Fail(err error) {
 		r.replier.sendReply(frameHeader{kind: frameError, callID: r.callID, reservedBytes: r.reservedBytes}, newRemoteError(err))
 	}
 }
-
-var processStart = time.Now()
-
-// readClock returns monotonic time, at half the cost of time.Now.
-func readClock() time.Duration { return time.Since(processStart) }
