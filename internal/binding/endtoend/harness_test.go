@@ -91,14 +91,17 @@ func (c *testCluster) readKey(h holder, key int) { c.readKeyWithin(h, key, 0) }
 func (c *testCluster) readWokenKey(h holder, key int) { c.readKeyWithin(h, key, 10*time.Second) }
 
 func (c *testCluster) readKeyWithin(h holder, key int, timeout time.Duration) {
-	expected, deadline := client.Version(c.acknowledged[key].Load()), time.Now().Add(timeout)
-	found, err := h.client.Get(c.t.Context(), formatKey(key))
-	for errors.Is(err, client.ErrUnavailable) && time.Now().Before(deadline) {
-		time.Sleep(time.Millisecond)
-		found, err = h.client.Get(c.t.Context(), formatKey(key))
-	}
-	if err != nil || found.Version < expected {
-		c.t.Errorf("%s returned version %d of key %d and error %v, expected version %d or later", h.name, found.Version, key, err, expected)
+	for deadline := time.Now().Add(timeout); ; time.Sleep(time.Millisecond) {
+		// Each attempt must see the writes that were acknowledged before it began.
+		expected := client.Version(c.acknowledged[key].Load())
+		found, err := h.client.Get(c.t.Context(), formatKey(key))
+		if errors.Is(err, client.ErrUnavailable) && time.Now().Before(deadline) {
+			continue
+		}
+		if err != nil || found.Version < expected {
+			c.t.Errorf("%s returned version %d of key %d and error %v, expected version %d or later", h.name, found.Version, key, err, expected)
+		}
+		return
 	}
 }
 
