@@ -62,10 +62,32 @@ Reads go to a key's home in the site, so every node soon dials every other. A ha
 0.1 cores a node, 10,000 operations/s started so many that none finished within 5 s (3,568 logged), slow reads were hedged
 to other sites, which dialled more, and the CPU stayed full after the load had ended.
 
-A node now runs at most eight dials per site at once, apart from those to metadata nodes. The same cluster then went
+With at most eight dials per site at once, apart from those to metadata nodes, the same cluster went
 from 1,000 to 20,000 operations/s without a failed operation. That run also raised the rate in steps, so it does not
 isolate the change. Connections in a site remain quadratic: each node had 260 descriptors and 75 MiB at 3 x 100. Dialling
 all neighbors at start was rejected, because an idle cluster would pay that too.
+
+## 900 nodes under load did not recover
+
+The next rehearsal had 900 nodes, 45 of them metadata nodes, on 18 8-vCPU VMs: 0.11 cores for each other node. The rate
+rose from 1,000 to 50,000 operations/s, and then the audit read every key.
+
+| Change, cumulative | Result |
+| --- | --- |
+| None | About 100 evictions in the first 20 s, with no load. From 20,000 operations/s on, 37,000 handshakes timed out. The audit failed, and minutes after the load the CPUs were still full |
+| The map is compressed, and a random few peers send it to an outdated one. Suspected peers are pinged less often the more there are. Four first dials and two redials per site | 7 evictions in the whole run. The audit still failed, and the CPUs were still full 25 s after it |
+| Above 100 nodes, the timeouts for a silent connection or handshake between such nodes grow, up to six times. The generators share 1,024 audit reads per site instead of 256 each | No handshake timed out and no operation failed, through the loss of a site and a node. The audit passed |
+
+The first failure was the control state: 130 KB, which each of 44 peers sent at each heartbeat to every node that seemed
+outdated. One VM sent 120 MB/s. That delayed heartbeats, and each eviction was a new version.
+
+The second was a loop. A starved node answered nothing for 2 s, so its peers closed their connections and dialled again,
+and their handshakes starved it. A profile taken after the load had 57% in handshakes and 13% in pings. The last step changed
+the audit as well as the product, so it does not show that the product recovers from the earlier audit's 27,000
+concurrent cold reads.
+
+The bound on dials had a cost that I had not foreseen: the first `status` queued 900 dials, timed out, and reported 293
+healthy nodes as silent. Status calls now use control connections, which take no slot.
 
 ## Idle CPU of nine nodes
 
