@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,7 +19,7 @@ import (
 
 const (
 	// MaxMountCallCount bounds the operations in progress on one mount, each of
-	// which blocks a thread. Further operations wait for one to end, for
+	// which blocks a thread. As many again wait for one to end, for
 	// maxSlotWait at most, so that an overload leaves no backlog in the generator.
 	MaxMountCallCount = 2048
 	maxSlotWait       = time.Second
@@ -51,6 +52,8 @@ type mountStore struct {
 	// root ends with a slash.
 	root  string
 	slots chan struct{}
+	// waiterCount counts the operations that wait for a slot.
+	waiterCount atomic.Int32
 }
 
 // NewMountStore returns a store on the volume that is mounted at directory.
@@ -62,16 +65,27 @@ func (s *mountStore) useSlot(ctx context.Context, use func() error) error {
 	select {
 	case s.slots <- struct{}{}:
 	default:
-		ctx, cancel := context.WithTimeout(ctx, maxSlotWait)
-		defer cancel()
-		select {
-		case s.slots <- struct{}{}:
-		case <-ctx.Done():
+		if !s.waitForSlot(ctx) {
 			return fmt.Errorf("mount %s has %d operations in progress: %w", s.root, MaxMountCallCount, object.ErrOverloaded)
 		}
 	}
 	defer func() { <-s.slots }()
 	return use()
+}
+
+func (s *mountStore) waitForSlot(ctx context.Context) bool {
+	defer s.waiterCount.Add(-1)
+	if s.waiterCount.Add(1) > MaxMountCallCount {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxSlotWait)
+	defer cancel()
+	select {
+	case s.slots <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // convertErrno wraps the sentinel that the mount documents for err. Fallback
