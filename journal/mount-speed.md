@@ -25,8 +25,12 @@ round trip to a node, so a directory takes roughly 500 such opens a second (esti
 | | 20,000 | seconds | | collapsed at 17,000/s with half the CPU idle |
 | + lookups suspended instead of blocked; no runtime poller; shared reads | 16,000 | 1.15 / 4.63 | 1.5 | every class inside its limit |
 | | 24,000 | 2.10 / 271 | 3.0 | collapsed |
+| + 5 processors instead of 8, `GOGC` 200; the workload's full length | 16,000 | 1.13-1.17 / 3.8-4.1 | | met twice |
+| | 18,000 | 1.08 / 4.3 | | met, at 1,661 operations per cluster CPU second |
+| | 20,000 | 1.10 / 4.8 | | missed: 6.5 ms in one site |
 
-The first step also contains the client's and the nodes' improvements of that hour.
+Every step also contains the client's and the nodes' improvements since the one before. The rows before the last step are
+runs of 22 to 25 s after a short warmup, which leaves more names uncached.
 
 - **Validity is the main step,** but it fails under saturation: once the messages of one get take longer than 3 ms, each
   asks a node again, and the work per operation triples when it is least affordable. Letting lookups of a directory share
@@ -54,6 +58,29 @@ The first step also contains the client's and the nodes' improvements of that ho
 | Read the caller's path from `/proc` to prefetch it | reads other processes' memory, and can block on their locks |
 | Fill the kernel's name cache with `READDIRPLUS` from a helper process | 300 MB for 200,000 names, and no help for new files; warm reads reach their limit at about 20,000/s anyway |
 | A lease on a directory's set of names | needs prefix leases in the executors |
+
+## Against an in-memory FUSE file system
+
+The mount's share of the reference in `tools/fusebench`, three runs each. The reference's own rate differs between the machines.
+
+| | Released, VM | Now, VM | Now, host |
+| --- | --- | --- | --- |
+| Hot 4 KiB file, 1 thread | 10-13% (depth 2) | 187-212% | 65-84%; 41-54% at depth 3 |
+| 16 threads | 7-9% (depth 2) | 58-78% | 189-216%; 133-146% at depth 3 |
+| 256 MiB write | 13-39% | 17-43% | 19-45% (403-470 MB/s) |
+| 256 MiB read | 21-27% | 17-36% | 25-56% (732-1,691 MB/s) |
+
+Each machine misses 80% in one of the first two rows: the mount needs one lookup more per component than the reference,
+which caches names. No work went into large files here, because the client moves them at the same speed.
+
+## Overload
+
+The cluster and its three mounts ran on two vCPUs of the VM and the generator on the other six: a small `booking.yaml` at
+700/s, then 6,300, 21,000 and 63,000/s for 10 s each, then 700/s. Every operation got a result, with no violation, no
+election and 209 MiB in a mount. Throughput was 2,900 to 3,900/s at first and 2,000 to 3,000/s later, so its worst seconds
+were at half of the peak. Latency was back at its earlier level 6 s after the load fell; that level was already outside the
+SLO on two noisy vCPUs. Nearly all rejections came from the generator's limit of 2,048 threads per mount, not from the
+mount. Four earlier attempts were void, because the generator queued the excess and fell 12 to 60 s behind.
 
 ## Against JuiceFS
 

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -124,4 +126,40 @@ func TestLockHolderIsFencedAfterWorkerCrash(t *testing.T) {
 	expectRead(t, released, 0, 10, "")
 	_ = held.Close()
 	waitUntil(t, "the close has removed the fence", func() bool { return os.WriteFile(m.getPath("data"), nil, 0) == nil })
+}
+
+// overloadedMetadata rejects the lookups of keys with the prefix in rejectedPrefix.
+type overloadedMetadata struct {
+	object.Metadata
+	rejectedPrefix *atomic.Pointer[string]
+}
+
+func (overloadedMetadata) TryLookup(string) (*object.Record, bool) { return nil, false }
+
+func (overloadedMetadata) TryLookupLeased(string) (*object.Record, time.Duration, bool) {
+	return nil, 0, false
+}
+
+func (m overloadedMetadata) StartLookup(key string, at object.Timestamp, needsValidity bool, done func(object.LookupResult, error)) {
+	if prefix := m.rejectedPrefix.Load(); prefix != nil && strings.HasPrefix(key, *prefix) {
+		done(object.LookupResult{}, object.ErrOverloaded)
+		return
+	}
+	m.Metadata.StartLookup(key, at, needsValidity, done)
+}
+
+func TestOverloadGivesEBUSYButKnownDirectoryWaits(t *testing.T) {
+	var rejectedPrefix atomic.Pointer[string]
+	cluster := clienttest.Start(t, clienttest.Options{WrapMetadata: func(_ int, metadata object.Metadata) object.Metadata {
+		return overloadedMetadata{metadata, &rejectedPrefix}
+	}})
+	m := startMount(t, cluster.WriteConfig(0))
+	m.runShell("mkdir d; echo content > d/f")
+	reader := m.open("d/f", unix.O_RDONLY)
+	rejectedPrefix.Store(new("d/f"))
+	expectErrno(t, "stat", getError(os.Stat(m.getPath("d/f"))), unix.EBUSY)
+	expectErrno(t, "read", getError(readAt(reader, 0, 10)), unix.EBUSY)
+	rejectedPrefix.Store(new("d"))
+	time.AfterFunc(10*overloadRetryDelay, func() { rejectedPrefix.Store(nil) })
+	m.expectContent("d/f", "content\n")
 }

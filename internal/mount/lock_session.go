@@ -167,39 +167,3 @@ func (m *lockManager) checkSession(w waiter, id uint64) (sessionState, error) {
 	}
 	return sessionDead, toLockError(err)
 }
-
-// fence makes a commit depend on the session under which its process group holds
-// locks. A nil fence commits unconditionally.
-type fence struct {
-	session *session
-	// lockCount is the number of the group's locks. lockManager.mutex guards changes.
-	lockCount atomic.Int32
-	// isBroken says that the session was lost while lockCount was positive.
-	isBroken atomic.Bool
-}
-
-// isCompatibleWith reports whether one commit can carry both fences.
-func (f *fence) isCompatibleWith(other *fence) bool {
-	return other == nil || f != nil && f.session == other.session || f == nil && !other.session.isLost.Load()
-}
-
-func (f *fence) commit(transaction client.Transaction, submit func(client.Transaction) (client.CommitResult, error)) (client.CommitResult, error) {
-	if f == nil || f.lockCount.Load() == 0 && !f.isBroken.Load() && f.session.isLost.Load() {
-		return submit(transaction)
-	}
-	if f.session.isLost.Load() {
-		return client.CommitResult{}, unix.ENOLCK
-	}
-	transaction.Conditions = append([]client.Condition{client.IfExists(f.session.key)}, transaction.Conditions...)
-	result, err := submit(transaction)
-	if getConflictKey(err) == f.session.key {
-		f.session.isLost.Store(true)
-		return result, unix.ENOLCK
-	}
-	if errors.Is(err, client.ErrUnknownOutcome) {
-		// The commit may still apply, so the locks must pass on only by the
-		// deletion of the session, which fences it.
-		f.session.isLost.Store(true)
-	}
-	return result, err
-}

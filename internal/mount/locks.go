@@ -87,30 +87,6 @@ func newLockManager(v *volume) *lockManager {
 	}
 }
 
-func getProcessGroup(threadID uint32) int {
-	if threadID == 0 {
-		return 0
-	}
-	groupID, _ := unix.Getpgid(int(threadID))
-	return groupID
-}
-
-// getFence returns the fence of the thread's process group, or nil. The group
-// stands for the holder, because a script takes a lock in one process and writes
-// in another.
-func (m *lockManager) getFence(threadID uint32) *fence {
-	if m.fileCount.Load() == 0 {
-		return nil
-	}
-	groupID := getProcessGroup(threadID)
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if fences := m.fences[groupID]; len(fences) > 0 {
-		return fences[0]
-	}
-	return nil
-}
-
 func (m *lockManager) hasLocks(fileID uint64) bool {
 	if m.fileCount.Load() == 0 {
 		return false
@@ -207,33 +183,6 @@ func (m *lockManager) setLocks(f *lockedFile, locks []lockRange) {
 	}
 	close(f.changed)
 	f.locks, f.changed, f.changedAt, f.isPublished = locks, make(chan struct{}), clock.Now(), false
-}
-
-// releaseFence removes one lock from a fence. It requires m.mutex.
-func (m *lockManager) releaseFence(released *fence, groupID int) {
-	if released.lockCount.Add(-1) == 0 {
-		m.fences[groupID] = slices.DeleteFunc(m.fences[groupID], func(other *fence) bool { return other == released })
-		if len(m.fences[groupID]) == 0 {
-			delete(m.fences, groupID)
-		}
-	}
-}
-
-// addLostFence refuses the commits of a process group whose locks were lost in a
-// crash, until remove is called.
-func (m *lockManager) addLostFence(groupID int) (remove func()) {
-	lost := &fence{session: new(session)}
-	lost.session.isLost.Store(true)
-	lost.isBroken.Store(true)
-	lost.lockCount.Store(1)
-	m.fences[groupID] = append(m.fences[groupID], lost)
-	m.fileCount.Add(1)
-	return func() {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		m.releaseFence(lost, groupID)
-		m.fileCount.Add(-1)
-	}
 }
 
 // getLiveLocks returns the locks of f's session. Those of a lost session stay in

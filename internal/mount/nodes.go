@@ -3,6 +3,7 @@ package mount
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -131,6 +132,10 @@ func (t *nodeTable) addLookup(at *location, found *entry, isCached bool) *node {
 		t.lastID++
 		n = &node{id: t.lastID, tree: found.tree, fileType: found.getMode() & unix.S_IFMT, key: found.key}
 		t.nodes[n.id] = n
+		if strings.HasSuffix(n.key, name) {
+			// Most nodes are idle files, and each object of theirs lengthens a collection.
+			name = n.key[len(n.key)-len(name):]
+		}
 		n.attach(parent, name)
 		t.journal.recordNode(t, n)
 	}
@@ -253,7 +258,9 @@ func (t *nodeTable) removeFile(id uint64) *openFile {
 	if open != nil {
 		delete(t.files, id)
 		index := slices.Index(open.node.openFiles, open)
-		open.node.openFiles = slices.Delete(open.node.openFiles, index, index+1)
+		if open.node.openFiles = slices.Delete(open.node.openFiles, index, index+1); len(open.node.openFiles) == 0 {
+			open.node.openFiles = nil
+		}
 	}
 	return open
 }

@@ -121,3 +121,27 @@ func TestSignalEndsCallDuringOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestDescriptorsWorkThroughRestartOfEachNode(t *testing.T) {
+	cluster := localclustertest.Start(t, localcluster.Options{})
+	m := startMount(t, cluster.GetSiteOnlyConfigPath(0))
+	writer, reader := m.open("log", unix.O_WRONLY|unix.O_CREAT|unix.O_APPEND|unix.O_SYNC), m.open("log", unix.O_RDWR)
+	check(t, flock(reader, unix.LOCK_EX))
+	ctx, stop := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer stop()
+	group.Go(func() {
+		for index := int64(0); ctx.Err() == nil && !t.Failed(); index++ {
+			line := fmt.Sprintf("%07d\n", index)
+			if _, err := writer.WriteString(line); err != nil {
+				t.Errorf("append line %d: %v", index, err)
+			}
+			expectRead(t, reader, index*int64(len(line)), 100, line)
+		}
+	})
+	for index, action := range []string{localcluster.ActionStop, localcluster.ActionKill, localcluster.ActionStop} {
+		localclustertest.InjectFault(t, cluster, action, fmt.Sprintf("node:s0n%d", index))
+		check(t, cluster.Heal(t.Context()))
+	}
+}
