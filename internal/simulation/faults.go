@@ -144,7 +144,8 @@ func (s *simulator) injectOutage() (survivors []*node) {
 	s.counts[outage.name]++
 	s.logf("fault: %s of %v", outage.name, getNodeIDs(targets))
 	outage.inject(s, targets, untilRemoved)
-	return slices.DeleteFunc(s.getOtherNodes(targets), func(n *node) bool { return n.isRetiring })
+	// A node that has joined the lost site since has no voter there to be its gate.
+	return slices.DeleteFunc(s.getOtherNodes(targets), func(n *node) bool { return n.isRetiring || n.Site == site[0].Site })
 }
 
 func (s *simulator) removeOutage() {

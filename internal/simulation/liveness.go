@@ -90,6 +90,16 @@ func getUnreadyReason(nodes []*node) string {
 	return ""
 }
 
+// getUnfoundedReason returns "" if every node has joined the roster.
+func (s *simulator) getUnfoundedReason() string {
+	for _, n := range s.nodes {
+		if n.process == nil || !n.process.replica.IsServing() {
+			return n.Name + " does not serve"
+		}
+	}
+	return ""
+}
+
 // getUnhealedReason returns "" if every node is ready and no role is moving.
 func (s *simulator) getUnhealedReason() string {
 	if s.faults.commandCount > 0 {

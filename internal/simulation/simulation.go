@@ -100,7 +100,8 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	}()
 	// Packets grow with the square of the node count, so large clusters are rare.
 	s.createCluster(chooseOne(s, 3, 3, 3, 3, 4, 4, 4, 5, 5, chooseOne(s, 6, 6, 6, 9)))
-	s.waitUntilHealed()
+	// A large cluster goes on to split its partitions during the first faults.
+	s.waitUntilSteady(s.getUnfoundedReason)
 	s.startClients()
 	s.startHolders()
 	for round := 0; round < roundCount && s.err == nil; round++ {
