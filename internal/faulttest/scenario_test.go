@@ -20,6 +20,7 @@ import (
 	"tierstore.example/tierstore/internal/localcluster/localclustertest"
 	"tierstore.example/tierstore/internal/replica"
 	"tierstore.example/tierstore/internal/stream"
+	"tierstore.example/tierstore/internal/yamlfile"
 )
 
 const (
@@ -28,7 +29,10 @@ const (
 	rebuildTimeout = time.Minute
 )
 
-var nodesPerSiteFlag = flag.Int("nodes-per-site", 3, "metadata nodes in each site of a scenario that does not set a number")
+var (
+	nodesPerSiteFlag = flag.Int("nodes-per-site", 3, "metadata nodes in each site of a scenario that does not set a number")
+	settingsFlag     = flag.String("settings", "", "YAML file of node settings that replace those of each scenario")
+)
 
 // scenarioSlots limits the clusters that run at the same time.
 var scenarioSlots = make(chan struct{}, max(1, runtime.NumCPU()/coresPerScenario))
@@ -50,6 +54,11 @@ func startScenario(t *testing.T, options localcluster.Options) *scenario {
 	t.Cleanup(func() { <-scenarioSlots })
 	if options.NodesPerSite == 0 {
 		options.NodesPerSite, options.MetadataNodesPerSite = *nodesPerSiteFlag, *nodesPerSiteFlag
+	}
+	if *settingsFlag != "" {
+		if err := yamlfile.Load(*settingsFlag, &options.Settings); err != nil {
+			t.Fatal(err)
+		}
 	}
 	options.RoundTrips = cmp.Or(options.RoundTrips, localcluster.DefaultRoundTrips)
 	if device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0); err != nil {
