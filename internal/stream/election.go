@@ -73,8 +73,9 @@ type election struct {
 	leaderlessAt                     time.Duration
 	// hasVoted says that the voter has supported another since its start.
 	hasVoted bool
-	// yieldedAt is the last time at which the voter gave way to another candidate.
-	yieldedAt time.Duration
+	// yieldedAt is the last time at which the voter gave way to another candidate, in yieldedTerm.
+	yieldedAt   time.Duration
+	yieldedTerm uint64
 	// contactTerm is the term of the last leader heard, or the term at the start.
 	contactTerm uint64
 	handover    handover
@@ -146,11 +147,12 @@ func (g *Group) HasLostEntries(message *raftpb.Message) bool {
 
 // yieldToCandidate postpones or abandons this voter's campaign for one that
 // outranks it, since with five voters left any split vote fails. It does so once
-// in a leaderless period, so that a candidate that cannot win blocks nobody.
+// in a leaderless term, so that a candidate that cannot win blocks nobody.
 func (g *Group) yieldToCandidate(now time.Duration, candidate uint64) {
 	e := &g.election
-	if g.leader == 0 && e.yieldedAt <= e.contactAt && slices.ContainsFunc(e.Peers, func(peer Peer) bool { return peer.ID == candidate && peer.outranks(g.GetLast()) }) {
-		e.yieldedAt, e.campaignAt = now, now
+	if g.leader == 0 && (e.yieldedAt <= e.contactAt || e.yieldedTerm != g.hardState.Term) &&
+		slices.ContainsFunc(e.Peers, func(peer Peer) bool { return peer.ID == candidate && peer.outranks(g.GetLast()) }) {
+		e.yieldedAt, e.campaignAt, e.yieldedTerm = now, now, g.hardState.Term
 	}
 }
 

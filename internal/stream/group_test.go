@@ -24,6 +24,8 @@ type network struct {
 	// isDropped, if not nil, selects the messages that are lost.
 	isDropped   func(*raftpb.Message) bool
 	incarnation uint64
+	// sharesConfigurations delivers each voter's configuration to all at each tick.
+	sharesConfigurations bool
 }
 
 var allVoters = []uint64{1, 2, 3, 4, 5, 6, 7, 8, 9}
@@ -92,8 +94,10 @@ func (n *network) advanceTime(duration time.Duration) {
 		for _, id := range n.getRunning() {
 			var peers []Peer
 			for _, other := range n.getRunning() {
-				if other != id {
+				if n.sharesConfigurations {
 					n.groups[id].LearnConfiguration(other, n.groups[other].GetConfiguration())
+				}
+				if other != id {
 					peers = append(peers, Peer{ID: other, Last: n.groups[other].GetLast(), IsPreferred: other < id})
 				}
 			}
@@ -256,6 +260,8 @@ func TestCandidateYieldsToOneThatOutranksIt(t *testing.T) {
 	n := newNetwork(t)
 	n.stopVoters(1, 7, 8, 9)
 	n.advanceTime(400 * time.Millisecond)
+	// That voter 3 yielded in an earlier term must not stop it now.
+	n.groups[3].election.yieldedAt = n.now - 1
 	// Voters 2 and 3 campaign together, and would each get only some of the five votes.
 	for _, id := range []uint64{2, 3} {
 		n.groups[id].election.campaignAt = n.now
@@ -360,7 +366,7 @@ func TestH22GroupElectsWhenOnlyReplacedVoterKnowsOfCommit(t *testing.T) {
 	requireEqual(t, "the leader still votes", replaced.IsVoter(), false)
 	requireEqual(t, "voter 2 is in the joint configuration", len(n.groups[2].GetBase().OutgoingVoters), VoterCount)
 	n.stopVoters(6, 7, 8, 9)
-	n.isDropped = nil
+	n.isDropped, n.sharesConfigurations = nil, true
 	n.advanceTime(3 * time.Second)
 	n.commitEntry("after")
 }
