@@ -19,13 +19,14 @@ var errnoTable = []struct {
 	{client.ErrNotFound, unix.ENOENT},
 	{client.ErrConflict, unix.EAGAIN},
 	{client.ErrOverloaded, unix.EBUSY},
+	// A refused handshake also matches ErrUnavailable.
+	{client.ErrPermission, unix.EACCES},
 	{client.ErrUnavailable, unix.EHOSTUNREACH},
 	{context.DeadlineExceeded, unix.EHOSTUNREACH},
 	{context.Canceled, unix.EHOSTUNREACH},
 	{client.ErrInvalid, unix.EINVAL},
 	{client.ErrTooLarge, unix.EFBIG},
 	{client.ErrExpired, unix.ESTALE},
-	{client.ErrPermission, unix.EACCES},
 }
 
 // toErrno converts err. The table takes precedence over a wrapped errno, which

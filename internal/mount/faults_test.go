@@ -26,6 +26,7 @@ func TestErrnoTable(t *testing.T) {
 		{client.ErrOverloaded, unix.EBUSY},
 		{fmt.Errorf("%w: %w", unix.ECONNREFUSED, client.ErrUnavailable), unix.EHOSTUNREACH},
 		{errors.Join(context.Canceled, client.ErrUnavailable, client.ErrUnknownOutcome), unix.EIO},
+		{errors.Join(client.ErrUnavailable, client.ErrPermission), unix.EACCES},
 		{client.ErrCorrupt, unix.EIO},
 		{unix.ENOTEMPTY, unix.ENOTEMPTY},
 	} {
