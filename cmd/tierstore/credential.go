@@ -119,7 +119,8 @@ Revoking a node's certificates also rewrites the credential files of all clients
 which refuse those certificates once they have the new file.`,
 		Example: `  tierstore credential revoke reports
   tierstore credential revoke admin 10.0.0.1 --superseded`,
-		Args: cobra.MinimumNArgs(1),
+		Args:              cobra.MinimumNArgs(1),
+		ValidArgsFunction: completeIssuedName(false),
 		RunE: withDeployment(func(command *cobra.Command, deployment *topology.Deployment, names []string) error {
 			if keepsCurrent {
 				if err := checkCertificatesDeployed(command, deployment, func(name string) bool { return slices.Contains(names, name) }); err != nil {

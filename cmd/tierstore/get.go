@@ -17,7 +17,8 @@ func newGetCommand() *cobra.Command {
 		Short: "Write one version of an object to a file or to standard output",
 		Example: `  tierstore get seatmaps/LH400 seats.bin
   tierstore get videos/safety.mp4 --offset 1MiB --length 64KiB | sha256sum`,
-		Args: cobra.RangeArgs(1, 2),
+		Args:              cobra.RangeArgs(1, 2),
+		ValidArgsFunction: completeKey,
 	}
 	var offset, length yamlfile.Size
 	command.Flags().Var(&offset, "offset", "first byte to write")

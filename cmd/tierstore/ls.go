@@ -19,7 +19,8 @@ func newListCommand() *cobra.Command {
 		Example: `  tierstore ls
   tierstore ls -l bookings/
   tierstore ls -r bookings/2027-`,
-		Args: cobra.MaximumNArgs(1),
+		Args:              cobra.MaximumNArgs(1),
+		ValidArgsFunction: completeKey,
 	}
 	isRecursive := command.Flags().BoolP("recursive", "r", false, "list the keys inside directories too")
 	isLong := command.Flags().BoolP("long", "l", false, "show size, modification time and version")

@@ -24,6 +24,7 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "Work with objects:", newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newRemoveCommand(), newCopyCommand(), newWarmupCommand())
 	addGroup(root, "Inspect:", newStatusCommand(), newTopCommand(), newFsckCommand(), newBenchCommand())
 	addGroup(root, "Administer:", newCredentialCommand(), newClusterCommand(), newBackupCommand(), newRestoreCommand())
+	addCompletionCommand(root)
 	return root
 }
 

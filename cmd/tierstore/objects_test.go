@@ -3,11 +3,14 @@ package main
 import (
 	"bytes"
 	"errors"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/spf13/cobra"
 
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/client/clienttest"
@@ -72,6 +75,23 @@ func TestObjectCommands(t *testing.T) {
 	s.runCommand(client.ErrNotFound, "", "get", "a/b/c")
 	s.requireOutput("", "rm", "-rf", "absent", "a")
 	s.requireOutput("", "ls", "-r")
+}
+
+func TestKeysAreCompleted(t *testing.T) {
+	s := newObjectShell(t)
+	for _, key := range []string{"fares/a", "fares/b/c", "fares/line\nbreak", "seats"} {
+		s.runCommand(nil, "", "put", key)
+	}
+	for prefix, expected := range map[string]string{"": "fares/ seats :4", "fa": "fares/ :6", "fares/": "fares/a fares/b/ :4", "seats": "seats :4"} {
+		var output bytes.Buffer
+		root := newRootCommand()
+		root.SetArgs([]string{cobra.ShellCompRequestCmd, "get", "--config", s.configPath, prefix})
+		root.SetOut(&output)
+		root.SetErr(io.Discard)
+		if err := root.ExecuteContext(t.Context()); err != nil || strings.Join(strings.Fields(output.String()), " ") != expected {
+			t.Errorf("completion of %q = %q, %v, expected %q", prefix, &output, err, expected)
+		}
+	}
 }
 
 func TestCopyBackupAndRestoreKeepATree(t *testing.T) {

@@ -14,7 +14,8 @@ func newPutCommand() *cobra.Command {
 		Short: "Store a file, or standard input, under a key, and print the new version",
 		Example: `  tierstore put seatmaps/LH400 seats.bin
   echo open | tierstore put flights/LH400 --if-version 0`,
-		Args: cobra.RangeArgs(1, 2),
+		Args:              cobra.RangeArgs(1, 2),
+		ValidArgsFunction: completeKey,
 	}
 	version := command.Flags().Uint64("if-version", 0, "store only if the key has this version; 0 means absent")
 	return attachClient(command, func(command *cobra.Command, store *client.Client, arguments []string) error {

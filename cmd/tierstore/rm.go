@@ -19,7 +19,8 @@ func newRemoveCommand() *cobra.Command {
 		Short: "Delete objects",
 		Example: `  tierstore rm carts/42 carts/43
   tierstore rm -r carts/`,
-		Args: cobra.MinimumNArgs(1),
+		Args:              cobra.MinimumNArgs(1),
+		ValidArgsFunction: completeKey,
 	}
 	isRecursive := command.Flags().BoolP("recursive", "r", false, "delete directories with their entries; not atomic")
 	isForced := command.Flags().BoolP("force", "f", false, "ignore absent keys")

@@ -31,7 +31,8 @@ func newStatCommand() *cobra.Command {
 		Short: "Describe an object",
 		Example: `  tierstore stat seatmaps/LH400
   tierstore stat --locations --json videos/safety.mp4`,
-		Args: cobra.ExactArgs(1),
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: completeKey,
 	}
 	showsLocations := command.Flags().Bool("locations", false, "show the nodes that store and cache the object")
 	isJSON := command.Flags().Bool("json", false, "print one JSON object")

@@ -31,7 +31,8 @@ limits is evicted again. If anything was fetched, it reads the objects again to
 load the bytes whose home was briefly unresponsive.`,
 		Example: `  tierstore warmup seatmaps/ --config deployment/client-2.yaml
   tierstore warmup '' --parallel 16`,
-		Args: cobra.ExactArgs(1),
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: completeKey,
 	}
 	showsProgress := command.Flags().Bool("progress", term.IsTerminal(int(os.Stderr.Fd())), "show a progress bar; on by default on a terminal")
 	parallelCount := command.Flags().Int("parallel", 64, "reads in flight")
