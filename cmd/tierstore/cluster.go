@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -32,9 +33,10 @@ again and start them. Then drain and remove the old ones.`,
 		Long: `Removes the nodes from the cluster map and revokes their certificates. A node
 that still answers must have been drained. Afterwards, stop the nodes and delete
 them from the topology file.`,
-		Example: "  tierstore cluster remove 10.0.0.4 --dir deployment",
-		Args:    cobra.MinimumNArgs(1),
-		RunE:    withDeployment(removeNodes),
+		Example:           "  tierstore cluster remove 10.0.0.4 --dir deployment",
+		Args:              cobra.MinimumNArgs(1),
+		ValidArgsFunction: completeIssuedName(true),
+		RunE:              withDeployment(removeNodes),
 	})
 	return command
 }
@@ -55,7 +57,8 @@ func newDrainCommand() *cobra.Command {
 		Short: "Move every replica and vote off nodes, and wait until they are empty",
 		Example: `  tierstore cluster drain 10.0.0.4 10.0.0.5
   tierstore cluster drain 10.0.0.4 --cancel`,
-		Args: cobra.MinimumNArgs(1),
+		Args:              cobra.MinimumNArgs(1),
+		ValidArgsFunction: completeIssuedName(true),
 		RunE: withDeployment(func(command *cobra.Command, deployment *topology.Deployment, targets []string) error {
 			status, nodes, err := selectNodes(command, deployment, targets)
 			if err == nil && !cancels {
@@ -78,14 +81,14 @@ func newDrainCommand() *cobra.Command {
 func waitUntilDrained(command *cobra.Command, deployment *topology.Deployment, targets []string) error {
 	lastReported := make(map[string]string)
 	for clock.Sleep(command.Context(), drainPollInterval) == nil {
-		_, nodes, err := selectNodes(command, deployment, targets)
+		status, nodes, err := selectNodes(command, deployment, targets)
 		if err != nil {
 			return err
 		}
 		isFinished := true
 		for _, node := range nodes {
 			progress := "drained"
-			if err := node.CheckDrained(); err != nil {
+			if err := cmp.Or(node.CheckDrained(), status.CheckRebuilt(node)); err != nil {
 				progress, isFinished = err.Error(), false
 			}
 			if lastReported[node.Name] != progress {

@@ -24,7 +24,9 @@ func Assess(clusterMap *cluster.Map, reports []NodeReport, now time.Time) *Clust
 		report := &reports[index]
 		report.Node, report.IsVoter, report.IsInRoster = node, slices.Contains(clusterMap.Voters, node.ID), clusterMap.IsActive(node.ID)
 		report.IsOutgoingVoter = slices.Contains(clusterMap.OutgoingVoters, node.ID)
-		report.IsGated = report.IsInRoster && clusterMap.GetMember(node.ID).IsGated
+		if member := clusterMap.GetMember(node.ID); member != nil {
+			report.IsGated, report.IsLeavingRoster = member.IsGated, !report.IsInRoster
+		}
 		reportsByID[node.ID] = report
 		status.addNode(report)
 	}
@@ -33,9 +35,7 @@ func Assess(clusterMap *cluster.Map, reports []NodeReport, now time.Time) *Clust
 	for index := range reports {
 		reports[index].Condition = reports[index].getCondition()
 	}
-	status.addFinding(&status.Risks, "have blocks that are not yet confirmed on enough replicas", func(r *NodeReport) bool {
-		return r.Status != nil && !r.Status.IsRedundancyFull
-	})
+	status.addFinding(&status.Risks, "have blocks that are not yet confirmed on enough replicas", (*NodeReport).lacksRedundancy)
 	status.addFinding(&status.Risks, "do not answer, and their replicas are not yet rebuilt elsewhere", func(r *NodeReport) bool {
 		return r.Status == nil && r.State != cluster.NodeOut
 	})
@@ -97,6 +97,11 @@ func (s *ClusterStatus) assessPartitions(clusterMap *cluster.Map, reportsByID ma
 		}
 		if !cluster.IsDurable(copyCounts) {
 			exposedCount++
+		}
+	}
+	for _, id := range slices.Concat(clusterMap.NextPartitions...) {
+		if report := reportsByID[id]; report != nil {
+			report.PartitionCount++
 		}
 	}
 	if exposedCount > 0 {

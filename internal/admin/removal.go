@@ -59,12 +59,23 @@ func (r *NodeReport) CheckDrained() error {
 		return errors.New("the Raft groups are still handing the node's vote to its successor")
 	case r.PartitionCount > 0:
 		return fmt.Errorf("the node still runs %d partitions", r.PartitionCount)
+	case r.IsInRoster || r.IsLeavingRoster:
+		return errors.New("the node has not yet left the roster")
 	case r.Status == nil && r.State == cluster.NodeUp:
 		return fmt.Errorf("the node is up but did not answer: %s", r.Error)
 	case r.Status != nil && !r.Draining:
 		return fmt.Errorf("the node is in service, and holds %d blocks", r.Status.BlockCount)
 	case r.Status != nil && r.Status.BlockCount > 0:
 		return fmt.Errorf("the node still holds %d blocks", r.Status.BlockCount)
+	}
+	return nil
+}
+
+// CheckRebuilt returns an error if node does not answer and some blocks lack
+// replicas. Until they have them, its disk may still be worth recovering.
+func (s *ClusterStatus) CheckRebuilt(node *NodeReport) error {
+	if node.Status == nil && slices.ContainsFunc(s.Nodes, func(other NodeReport) bool { return other.lacksRedundancy() }) {
+		return fmt.Errorf("the node does not answer, and %d block copies on other nodes are under-replicated", s.UnderReplicatedBlocks)
 	}
 	return nil
 }

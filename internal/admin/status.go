@@ -43,9 +43,12 @@ type NodeReport struct {
 	IsOutgoingVoter bool `json:"outgoing_voter,omitempty"`
 	// IsInRoster says that the node's executors may answer reads.
 	IsInRoster bool `json:"in_roster"`
-	// IsGated says that it does so under a lease from a voter of its site.
-	IsGated        bool `json:"gated"`
-	PartitionCount int  `json:"partition_count"`
+	// IsLeavingRoster says that the node's last read lease may not have ended yet.
+	IsLeavingRoster bool `json:"leaving_roster,omitempty"`
+	// IsGated says that the node answers under a lease from a voter of its site.
+	IsGated bool `json:"gated"`
+	// PartitionCount includes the parts of a split in progress.
+	PartitionCount int `json:"partition_count"`
 	// Condition summarizes the node in a word or two.
 	Condition string `json:"condition"`
 	// Status is nil, and Error set, if the node did not answer.
@@ -57,6 +60,8 @@ type NodeReport struct {
 func (r *NodeReport) IsServing() bool { return r.Status != nil && r.Status.IsServing }
 
 func (r *NodeReport) isReady() bool { return r.Status != nil && r.Status.IsReady }
+
+func (r *NodeReport) lacksRedundancy() bool { return r.Status != nil && !r.Status.IsRedundancyFull }
 
 // GetRole returns the node's most important role.
 func (r *NodeReport) GetRole() string {

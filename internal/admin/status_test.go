@@ -91,6 +91,33 @@ func TestLastVotersOfASiteCannotBeSpared(t *testing.T) {
 	}
 }
 
+func TestNodeWithAnyRoleIsNotDrained(t *testing.T) {
+	for expected, change := range map[string]func(*cluster.Map){
+		"<nil>":        func(*cluster.Map) {},
+		"vote":         func(m *cluster.Map) { m.OutgoingVoters = []cluster.NodeID{4} },
+		"2 partitions": func(m *cluster.Map) { m.NextPartitions = [][]cluster.NodeID{{4}, {1, 4}} },
+		"roster":       func(m *cluster.Map) { m.Roster = append(m.Roster, cluster.Member{Node: 4, RevokedAt: 1}) },
+	} {
+		clusterMap, reports := buildCluster()
+		clusterMap.Nodes[3].Draining = true
+		change(clusterMap)
+		if err := Assess(clusterMap, reports, time.Now()).Nodes[3].CheckDrained(); !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("CheckDrained = %v, expected %q", err, expected)
+		}
+	}
+}
+
+func TestSilentNodeIsDrainedOnlyOnceItsBlocksAreRebuilt(t *testing.T) {
+	for _, isRedundancyFull := range []bool{false, true} {
+		clusterMap, reports := buildCluster()
+		reports[3].Status, reports[7].Status.IsRedundancyFull = nil, isRedundancyFull
+		status := Assess(clusterMap, reports, time.Now())
+		if err := status.CheckRebuilt(&status.Nodes[3]); (err == nil) != isRedundancyFull {
+			t.Errorf("CheckRebuilt with full redundancy %t = %v", isRedundancyFull, err)
+		}
+	}
+}
+
 func TestActivityShowsRatesAndQuantiles(t *testing.T) {
 	clusterMap, before := buildCluster()
 	_, after := buildCluster()

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"tierstore.example/tierstore/client"
@@ -86,6 +87,8 @@ func TestAccess(t *testing.T) {
 		}
 	})
 
+	t.Run("mount", func(t *testing.T) { testMountAccess(t, c, readerConfig) })
+
 	t.Run("foreign node and client", func(t *testing.T) { testForeignCredentials(t, c) })
 
 	t.Run("a certificate in use is not invalidated", func(t *testing.T) {
@@ -144,6 +147,32 @@ func TestAccess(t *testing.T) {
 	})
 
 	t.Run("secrets", func(t *testing.T) { checkSecretsArePrivate(t, c) })
+}
+
+func testMountAccess(t *testing.T, c *localcluster.Cluster, readerConfig string) {
+	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
+	if err != nil {
+		t.Skipf("FUSE is unavailable: %v", err)
+	}
+	requireSuccess(t, device.Close())
+	startMount := func(configPath string) string {
+		return startProgram(t, exec.Command(localclustertest.GetBinary(t), "mount", "--config", configPath, t.TempDir()), `^mounted (.*)`)
+	}
+	readOnly, confined := startMount(readerConfig), startMount(runCommand(t, "credential", "create", "mounter", "--prefix", "tenant/", "--dir", c.Directory))
+	requireSuccess(t, os.WriteFile(confined+"/file", []byte("content"), 0o644))
+	if actual := readFile(t, readOnly+"/tenant/file"); string(actual) != "content" {
+		t.Errorf("file under the credential's prefix holds %q, expected what the mount wrote at its root", actual)
+	}
+	if err := os.Remove(readOnly + "/tenant/file"); !errors.Is(err, syscall.EROFS) {
+		t.Errorf("Remove with a read-only credential = %v, expected EROFS", err)
+	}
+	runCommand(t, "credential", "revoke", "mounter", "--dir", c.Directory)
+	waitUntil(t, "the mount refuses", func() error {
+		if _, err := os.ReadFile(confined + "/file"); !errors.Is(err, syscall.EACCES) {
+			return fmt.Errorf("ReadFile = %w, expected EACCES", err)
+		}
+		return nil
+	})
 }
 
 // testForeignCredentials starts a node that has the cluster's files, except for its credential.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/client/clienttest"
 	"tierstore.example/tierstore/internal/localcluster"
 	"tierstore.example/tierstore/internal/localcluster/localclustertest"
 )
@@ -96,10 +97,18 @@ func TestJoinedNodesReplaceDrainedOnes(t *testing.T) {
 	}
 	requireSuccess(t, c.Reconfigure(localclustertest.GetBinary(t), localcluster.Options{NodesPerSite: 4, MetadataNodesPerSite: 4}))
 	requireSuccess(t, c.Up(t.Context()))
+	previousConfig, err := client.LoadConfig(c.GetClientConfigPath(0))
+	requireSuccess(t, err)
+	previousConfig.PinnedNodes = []string{"s0n0"}
 	stopLoad := startLoad(t, c)
 	runCommand(t, "cluster", "drain", "s?n0", "--dir", c.Directory)
 	runCommand(t, "cluster", "remove", "s?n0", "--dir", c.Directory)
 	stopLoad()
+	// The removed node is still running.
+	_, err = clienttest.Connect(t, previousConfig).Get(t.Context(), "before/1")
+	if !errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrPermission) || !strings.Contains(err.Error(), "is revoked") {
+		t.Errorf("Get on a removed node = %v, expected the client to refuse its certificate and to report it as unavailable", err)
+	}
 	for _, name := range []string{"s0n0", "s1n0", "s2n0"} {
 		localclustertest.InjectFault(t, c, localcluster.ActionWipe, "node:"+name)
 	}

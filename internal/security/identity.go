@@ -172,6 +172,10 @@ func (i *Identity) NewClientConfig(expectedNode cluster.NodeID) *tls.Config {
 		},
 		VerifyConnection: func(state tls.ConnectionState) error {
 			credential, err := i.Verify(state.PeerCertificates, x509.ExtKeyUsageServerAuth)
+			if err != nil && credential != nil {
+				// The fault is the server's, so the caller must go on to other nodes.
+				return fmt.Errorf("server's %s: %w", err.Error(), object.ErrUnavailable)
+			}
 			if err == nil && (credential.Node == 0 || expectedNode != 0 && credential.Node != expectedNode) {
 				return fmt.Errorf("server %q is node %d, expected node %d: %w", credential.Name, credential.Node, expectedNode, object.ErrPermission)
 			}

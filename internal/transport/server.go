@@ -120,7 +120,7 @@ func (n *Network) dispatch(registered *registeredHandler, header frameHeader, re
 	case registered == nil:
 		request.Fail(fmt.Errorf("node %s does not serve method %d: %w", n.self.Name, header.method, object.ErrUnavailable))
 	case !registered.access.Admits(sender):
-		request.Fail(fmt.Errorf("credential %q may not call method %d: %w", sender.Name, header.method, object.ErrPermission))
+		request.Fail(fmt.Errorf("credential %q may not call method %d, which needs %s: %w", sender.Name, header.method, registered.access, object.ErrPermission))
 	case registered.access != AccessObserver && sender.Node == 0 && n.areClientsSuspended.Load():
 		request.Fail(fmt.Errorf("node %s has not reached the metadata service since it started: %w", n.self.Name, object.ErrUnavailable))
 	default:

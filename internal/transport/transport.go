@@ -44,6 +44,11 @@ const (
 	AccessObserver
 )
 
+// String names the credential that the level needs.
+func (a Access) String() string {
+	return [...]string{"a node's credential", "any credential", "an administrator's credential", "a credential without a prefix"}[a]
+}
+
 // Admits reports whether credential has at least this access.
 func (a Access) Admits(credential *security.Credential) bool {
 	switch a {
