@@ -16,7 +16,7 @@ all samples, idle included, in the kernel's first touch of fresh pages, which is
 
 ## What each change gained
 
-Alternating runs, in MB/s. The two groups ran some minutes apart, and the VM's speed drifted in between.
+Alternating runs, in MB/s. The groups ran some minutes apart, and the VM's speed drifted in between.
 
 | Version | Write | First read | Cluster CPU s per GB, write and read |
 | --- | --- | --- | --- |
@@ -24,16 +24,19 @@ Alternating runs, in MB/s. The two groups ran some minutes apart, and the VM's s
 | `O_DIRECT` from 2 MiB, pooled frames, home at the replica | 302, 303, 354 | 319, 275, 365 | 14-16, 10-12 |
 | The same, second group | 372, 406, 400 | 299, 463, 374 | 11-12, 7-10 |
 | Spans of 512 KiB, and a rate limit on scans in a full disk cache | 425, 432, 390 | 602, 719, 678 | 11-12, 5-6 |
+| The same, third group, after other work on the transport | 452, 449, 442 | 747, 785, 754 | 10-11, 5 |
+| The client reads each block from its holder | 440, 422 | 988, 1,017 | 10-11, 4 |
 
 A wrong guess: that removing a hop would speed up reads by itself. Direct reads of 64 KiB lost the kernel's read-ahead, and
 with eight in flight per node the machine was half idle. A span is one request and one disk read for eight segments. It
 is split again for the caches, so a range read still fetches and finds 64 KiB. Caching spans whole was rejected on paper:
 the same bytes would be cached in two sizes.
 
-Packs stay in the page cache, since their objects are read soon and one at a time.
+Packs stay in the page cache, since their objects are read soon and one at a time. Uploads between 256 KiB and 2 MiB
+were at first buffered like them, which took 36% of the CPU in an overload of 1 MiB writes. They are now written directly
+too; the gain was not measured.
 
 ## What is left
 
-Writes are at the disk's limit. Cold reads are at about half of it: the byte passes TLS up to twice, is checksummed six
-times and copied about as often, and client and nodes together keep over half of the 8 vCPUs busy. Sending each range straight to
-its block's home would remove one TLS hop for two thirds of the bytes; the client does not know the placement.
+Writes are at the disk's limit. Cold reads are at about 69% of it. A byte is still checksummed four times on its node and
+copied about as often, and the node's call to its own block store is encoded like a remote one.

@@ -67,3 +67,37 @@ Pacing bulk fills (8 fresh ones per node), together with not prefetching for rea
 of small reads beside 200 MB/s of bulk reads. Warm-read p99 in alternating runs was 3.0, 5.6, 3.7 and 4.5 ms with it,
 and 4.9, 6.5 and 2.5 ms without. Other load on the machine moved the figure more than the change did, so the gain is
 unproven. It was kept because it bounds the work that can queue ahead of a small read.
+
+## On the real cluster
+
+`BenchmarkStampede` with the real metadata service, 8 vCPUs: 1.001, 1.006 with a killed home, 1.004 with a paused one, and
+29.2 without the defence.
+
+By then clients sent each key to one node, which is a defence of its own: in `workloads/stampede.yaml` at 90 nodes,
+turning homes off only raised the durable reads from 7,500 to 18,300, and changed no latency. In all six runs the survivors
+met the SLO 0.8 s after the loss, and the killed site missed it in its 5 s before the fault (warm-read p99 17-31 ms). One
+timeline showed a spike in the first measured second, when the benchmark collects the counters of 90 nodes. That cause is
+not proven.
+
+Routing by key also undid two things. One very hot object went to one node, whatever the relays did; the client now spreads
+a key that it finds in a small table of sampled recent keys. And the home, chosen by block range, became a pure detour: 68
+of 730,000 reads of `booking.yaml` found anything there. Small objects are now homed by key. The cache, block store and
+destager fell from 18.9% to 13.3% of the nodes' profile (one run each, on a busy machine). The price is that a site
+holds one cached copy where it held two, so after one node of three is killed more reads cross the WAN: the SLO returned
+after 3.2 and 4.2 s in `dirty-data.yaml`. It also leaves the neighbor tier about 0.05% of the reads of `booking.yaml`, and
+the disk tier none until memory is full.
+
+A miss then still took three hand-offs between goroutines. Reading the page cache with `RWF_NOWAIT` on the connection's
+reader, and waiting for the replica with a callback, removed them. `booking.yaml` through the client at 20,000 operations/s,
+8 vCPUs, alternating:
+
+| | Operations per CPU second | Cold-read p99, ms |
+| --- | --- | --- |
+| Before | 3,948, 4,111, 4,018 | 31, 16, 27 |
+| After | 4,446, 4,129, 4,134 | 14, 13, 15 |
+
+The tail improved; the CPU gain is near the noise.
+
+`TestWarmupRepairAndFsck` was reported to fail under load. It passed 12 of 12 runs beside 24 busy loops on 8 vCPUs, so the
+cause was not observed. One candidate is gone: fsck could miss a block that moved between two nodes' listings, and now
+asks the targets again. Another remains: a home that misses a ping during `warmup` is bypassed, and is cold afterwards.

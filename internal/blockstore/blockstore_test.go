@@ -19,7 +19,9 @@ import (
 
 var testBlock = BlockInfo{ID: object.BlockID{Deadline: 7, Random: 9}, Length: 5000}
 
-func FuzzWriteRequest(f *testing.F) { codectest.FuzzMessage(f, writeRequest{testBlock, []byte("x")}) }
+func FuzzWriteRequest(f *testing.F) {
+	codectest.FuzzMessage(f, writeRequest{testBlock, []byte("x"), true})
+}
 func FuzzReadRequest(f *testing.F) {
 	codectest.FuzzMessage(f, readRequest{testBlock.getRange(), PriorityBulk})
 }
@@ -169,7 +171,7 @@ func TestBlocksLeaveFreeSpaceForTheLog(t *testing.T) {
 	for freeBytes, expected := range map[uint64]error{MinFreeDiskBytes + 100: object.ErrUnavailable, MinFreeDiskBytes + 10000: nil} {
 		d, err := openDisk(nearlyFullFS{vfs.NewMem(), freeBytes}, "/data/blocks")
 		if err == nil {
-			err = d.storeBlock(testBlock, encodeFrames(nil, testBlock.ID, make([]byte, testBlock.Length)))
+			err = d.storeBlock(testBlock, encodeFrames(nil, testBlock.ID, make([]byte, testBlock.Length)), false)
 		}
 		if !errors.Is(err, expected) {
 			t.Errorf("storeBlock with %d free bytes = %v, expected %v", freeBytes, err, expected)
@@ -204,7 +206,7 @@ func TestLargeBlocksAreReadFromPaddedAndUnpaddedFiles(t *testing.T) {
 		block, data := BlockInfo{object.BlockID{Deadline: 1, Random: uint64(index)}, length}, make([]byte, length)
 		_, _ = random.Read(data)
 		frames := encodeFrames(nil, block.ID, data)
-		err := d.storeBlock(block, frames)
+		err := d.storeBlock(block, frames, false)
 		for range 2 {
 			for _, r := range []Range{block.getRange(), {block.ID, 1, length - 1}, {block.ID, 70001, 65536}, {block.ID, length - 1, 1}} {
 				var actual []byte
@@ -232,7 +234,7 @@ func TestReadFromThePageCacheDeclinesDamageAndInjectedDelays(t *testing.T) {
 	fileSystem := &delayedFS{FS: vfs.Default}
 	d, err := openDisk(fileSystem, t.TempDir())
 	frames := encodeFrames(nil, testBlock.ID, make([]byte, testBlock.Length))
-	if err != nil || d.storeBlock(testBlock, frames) != nil || !d.verifyBlock(testBlock.ID) {
+	if err != nil || d.storeBlock(testBlock, frames, true) != nil || !d.verifyBlock(testBlock.ID) {
 		t.Fatalf("storing a block failed; openDisk = %v", err)
 	}
 	defer d.files.Close()

@@ -14,6 +14,8 @@ const (
 	// objects, which would displace the small ones there, and filling fresh pages
 	// costs more than the transfer. Packs are shorter, and are read soon.
 	minDirectLength = 2 << 20
+	// Shorter blocks that are not packs bypass it when they are written, from minDirectWriteLength.
+	minDirectWriteLength = 256 << 10
 	// directAlignment is what O_DIRECT needs of addresses, offsets and lengths.
 	directAlignment = 4096
 )

@@ -186,7 +186,7 @@ func HasFreeSpace(fileSystem vfs.FS, directory string, byteCount int) bool {
 }
 
 // storeBlock verifies frames and makes them durable, replacing a damaged copy.
-func (d *disk) storeBlock(info BlockInfo, frames []byte) error {
+func (d *disk) storeBlock(info BlockInfo, frames []byte, isPack bool) error {
 	if err := verifyFrames(info.getRange(), frames); err != nil {
 		return err
 	}
@@ -197,7 +197,7 @@ func (d *disk) storeBlock(info BlockInfo, frames []byte) error {
 		return fmt.Errorf("store block %v: less than %d bytes would stay free in %q: %w", info.ID, MinFreeDiskBytes, d.directory, object.ErrUnavailable)
 	}
 	temporaryPath := fmt.Sprintf("%s.%x%s", d.getPath(info), rand.Uint64(), temporarySuffix)
-	err := d.writeFile(temporaryPath, info, frames)
+	err := d.writeFile(temporaryPath, frames, info.isDirect() || !isPack && info.Length >= minDirectWriteLength)
 	if err == nil {
 		err = d.publishFile(temporaryPath, info)
 	}
@@ -208,12 +208,12 @@ func (d *disk) storeBlock(info BlockInfo, frames []byte) error {
 	return nil
 }
 
-func (d *disk) writeFile(path string, info BlockInfo, frames []byte) error {
+func (d *disk) writeFile(path string, frames []byte, isDirect bool) error {
 	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	if info.isDirect() {
+	if isDirect {
 		// Readers ignore the zeros that pad the file.
 		aligned := acquireBuffer(len(frames))
 		defer aligned.release()

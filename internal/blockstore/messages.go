@@ -27,11 +27,13 @@ func (p *Priority) Code(c *codec.Coder) {
 type writeRequest struct {
 	BlockInfo
 	frames []byte
+	isPack bool
 }
 
 func (r *writeRequest) Code(c *codec.Coder) {
 	r.BlockInfo.Code(c)
 	codec.Bytes(c, &r.frames)
+	codec.Bool(c, &r.isPack)
 }
 
 type readRequest struct {

@@ -96,7 +96,7 @@ func (s *Store) repairBlock(ctx context.Context, block BlockInfo) error {
 	if err != nil {
 		return err
 	}
-	if err := s.disk.storeBlock(block, encodeFrames(nil, block.ID, data)); err != nil {
+	if err := s.disk.storeBlock(block, encodeFrames(nil, block.ID, data), false); err != nil {
 		return err
 	}
 	s.repairedCount.Add(1)

@@ -44,7 +44,7 @@ func (s *Store) handleWrite(request *transport.Request) {
 		return
 	}
 	s.writes.Submit(PriorityClient, request, func() {
-		Respond(request, &codec.Empty{}, s.disk.storeBlock(write.BlockInfo, write.frames))
+		Respond(request, &codec.Empty{}, s.disk.storeBlock(write.BlockInfo, write.frames, write.isPack))
 	})
 }
 

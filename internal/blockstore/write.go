@@ -29,6 +29,15 @@ const (
 // nodes that satisfies I1. No transaction may introduce the block after deadline.
 // A failed write may leave copies, which garbage collection deletes.
 func (s *Store) Write(ctx context.Context, data []byte, deadline object.Timestamp) (object.Extent, error) {
+	return s.writeBlock(ctx, data, deadline, false)
+}
+
+// WritePack is Write of small objects, which the holders keep in their page cache.
+func (s *Store) WritePack(ctx context.Context, data []byte, deadline object.Timestamp) (object.Extent, error) {
+	return s.writeBlock(ctx, data, deadline, true)
+}
+
+func (s *Store) writeBlock(ctx context.Context, data []byte, deadline object.Timestamp, isPack bool) (object.Extent, error) {
 	if len(data) == 0 || len(data) > MaxBlockSize || deadline == 0 {
 		return object.Extent{}, fmt.Errorf("write block of %d bytes with deadline %d: expected 1 to %d bytes and a deadline: %w",
 			len(data), deadline, MaxBlockSize, object.ErrInvalid)
@@ -45,7 +54,7 @@ func (s *Store) Write(ctx context.Context, data []byte, deadline object.Timestam
 	// The network copies a request before Go returns.
 	frames := acquireBuffer(countFrames(len(data)) * frameSize)
 	defer frames.release()
-	write := replication{store: s, request: writeRequest{BlockInfo{id, uint32(len(data))}, encodeFrames(frames.data, id, data)}}
+	write := replication{store: s, request: writeRequest{BlockInfo{id, uint32(len(data))}, encodeFrames(frames.data, id, data), isPack}}
 	if err := write.run(ctx); err != nil {
 		return object.Extent{}, fmt.Errorf("write block %v of %d bytes: %w", id, len(data), err)
 	}

@@ -87,7 +87,7 @@ func (s *Service) commitPack(ctx context.Context, rewrites []rewrite, contents [
 	if now == 0 {
 		return fmt.Errorf("write pack: the log time is not known yet: %w", object.ErrUnavailable)
 	}
-	block, err := s.config.Blocks.Write(ctx, pack, now.Add(packLifetime))
+	block, err := s.config.Blocks.WritePack(ctx, pack, now.Add(packLifetime))
 	if err != nil {
 		return err
 	}
