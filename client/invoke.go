@@ -173,16 +173,15 @@ func (v *invocation) startAttempt() bool {
 	v.pool.ensureMonitor()
 	for len(v.waiting) < maxPendingAttempts {
 		e := v.target
-		if v.firstChoice != nil {
+		// Overload stays inside its site; spilling it would overload the others.
+		switch mayLeaveSite := !errors.Is(v.lastErr, ErrOverloaded); {
+		case v.firstChoice != nil:
 			e, v.firstChoice = v.firstChoice, nil
-		} else if e == nil {
-			// Overload stays inside its site; spilling it would overload the others.
-			if mayLeaveSite := !errors.Is(v.lastErr, ErrOverloaded); v.isCommit {
-				e = v.pool.chooseEndpoint(v.key, v.tried, mayLeaveSite)
-			} else {
-				e = v.pool.chooseReadEndpoint(v.key, v.tried, mayLeaveSite)
-			}
-		} else if len(v.tried) > 0 {
+		case e == nil && v.isCommit:
+			e = v.pool.chooseEndpoint(v.key, v.tried, mayLeaveSite)
+		case e == nil:
+			e = v.pool.chooseReadEndpoint(v.key, v.tried, mayLeaveSite)
+		case len(v.tried) > 0:
 			e = nil
 		}
 		if e == nil {

@@ -25,7 +25,7 @@ Alternating runs, in MB/s. The groups ran some minutes apart, and the VM's speed
 | The same, second group | 372, 406, 400 | 299, 463, 374 | 11-12, 7-10 |
 | Spans of 512 KiB, and a rate limit on scans in a full disk cache | 425, 432, 390 | 602, 719, 678 | 11-12, 5-6 |
 | The same, third group, after other work on the transport | 452, 449, 442 | 747, 785, 754 | 10-11, 5 |
-| The client reads each block from its holder | 440, 422 | 988, 1,017 | 10-11, 4 |
+| The client reads each block from its holder | 440, 422, 449 | 988, 1,017, 984 | 10-11, 4 |
 
 A wrong guess: that removing a hop would speed up reads by itself. Direct reads of 64 KiB lost the kernel's read-ahead, and
 with eight in flight per node the machine was half idle. A span is one request and one disk read for eight segments. It
