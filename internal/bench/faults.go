@@ -39,7 +39,9 @@ type activeFault struct {
 	injected Fault
 }
 
-func (f *activeFault) isKill() bool { return f.Action == "kill" || f.Action == "stop" || f.Action == "wipe" }
+func (f *activeFault) isKill() bool {
+	return f.Action == "kill" || f.Action == "stop" || f.Action == "wipe"
+}
 
 func (f *activeFault) isIsolation() bool {
 	return f.Action == "pause" || f.Action == "partition" && !strings.HasPrefix(f.Target, "link:")
