@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -39,6 +40,19 @@ func newCalls(m *testMount, suffix string) map[string]func() error {
 	}
 }
 
+// callWithSignalsBlocked keeps SIGCHLD and the Go runtime's SIGURG from
+// interrupting call, so that EINTR can only be an error of the mount.
+func callWithSignalsBlocked(call func() error) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var blocked, previous unix.Sigset_t
+	blocked.Val[0] = 1<<(unix.SIGCHLD-1) | 1<<(unix.SIGURG-1)
+	if err := unix.PthreadSigmask(unix.SIG_BLOCK, &blocked, &previous); err != nil {
+		return err
+	}
+	return errors.Join(call(), unix.PthreadSigmask(unix.SIG_SETMASK, &previous, nil))
+}
+
 // TestCallsEndDuringOutage queues 40 calls of each kind, most of them behind one
 // lock in the kernel. With one timeout each they would need over 10 minutes.
 func TestCallsEndDuringOutage(t *testing.T) {
@@ -59,11 +73,7 @@ func TestCallsEndDuringOutage(t *testing.T) {
 			for _, calls := range callers {
 				for name, call := range calls {
 					group.Go(func() {
-						errno, _ := errors.AsType[unix.Errno](call())
-						for errno == unix.EINTR {
-							// The Go runtime signals its own threads.
-							errno, _ = errors.AsType[unix.Errno](call())
-						}
+						errno, _ := errors.AsType[unix.Errno](callWithSignalsBlocked(call))
 						if !slices.Contains([]unix.Errno{unix.EHOSTUNREACH, unix.EBUSY, unix.EIO, unix.ENOLCK}, errno) {
 							t.Errorf("%s returned errno %d (%v), expected a documented one for an outage", name, errno, errno)
 						}

@@ -139,7 +139,13 @@ func TestFilesWithOneFileIDStayApart(t *testing.T) {
 }
 
 func TestUnlinkedFileLivesUntilClose(t *testing.T) {
-	a, b, _ := startMounts(t)
+	a, b, store := startMounts(t)
+	// Other tests of the shared cluster may have left temporary objects.
+	countTemporaries := func() int {
+		prefix := client.ReservedPrefix + temporaryArea + "/"
+		return len(must(store.List(t.Context(), client.ListRequest{Prefix: prefix, After: prefix})).Entries)
+	}
+	initialCount := countTemporaries()
 	for _, flags := range []int{unix.O_EXCL, unix.O_TRUNC} {
 		opened := a.open("f", unix.O_RDWR|unix.O_CREAT|flags)
 		writeAt(t, opened, 0, "before")
@@ -153,6 +159,7 @@ func TestUnlinkedFileLivesUntilClose(t *testing.T) {
 		a.expectAbsent("f")
 		check(t, opened.Close())
 		b.expectNames("", "")
+		waitUntil(t, "the temporary object is deleted", func() bool { return countTemporaries() == initialCount })
 	}
 }
 
@@ -163,11 +170,17 @@ func TestFileUnlinkedInAnotherSiteLivesUntilClose(t *testing.T) {
 		return !errors.Is(err, client.ErrNotFound)
 	}
 	large := string(newRandomBytes(1, 3<<20))
-	a.runShell("mkdir d; printf first > d/f; printf x > closed")
+	a.runShell("mkdir d; printf first > d/f; printf x | tee closed > released")
 	a.write("large", large)
 	local, remote, idle := a.open("d/f", unix.O_RDWR), b.open("d/f", unix.O_RDWR), b.open("large", unix.O_RDONLY)
 	closedID, largeID := must(store.Stat(t.Context(), a.prefix+"closed")).FileID, must(store.Stat(t.Context(), a.prefix+"large")).FileID
-	a.runShell("printf ' last' >> d/f; mv d e; rm e/f large closed; mkdir d; echo other > d/f")
+	released, releasedID := a.open("released", unix.O_RDONLY), must(store.Stat(t.Context(), a.prefix+"released")).FileID
+	a.runShell("printf ' last' >> d/f; mv d e; rm e/f large closed released; mkdir d; echo other > d/f")
+	b.expectAbsent("large")
+	if !isRetained("closed", closedID) || !isRetained("released", releasedID) || !isRetained("large", largeID) {
+		t.Fatal("an unlinked file is not in the removed area")
+	}
+	check(t, released.Close())
 	expectRead(t, remote, 0, 100, "first last")
 	writeAt(t, remote, 0, "F")
 	check(t, remote.Sync())
@@ -178,6 +191,7 @@ func TestFileUnlinkedInAnotherSiteLivesUntilClose(t *testing.T) {
 		t.Errorf("an unlinked file has %d links", links)
 	}
 	waitUntil(t, "the file that nobody has open is deleted", func() bool { return !isRetained("closed", closedID) })
+	waitUntil(t, "the last close has deleted its file", func() bool { return !isRetained("released", releasedID) })
 	expectRead(t, remote, 0, 100, "First Last")
 	expectRead(t, idle, 2<<20, 100, large[2<<20:][:100])
 	a.expectContent("d/f", "other\n")
