@@ -61,7 +61,8 @@ garbage. Deliveries are never retried, a failed one excludes the owner from the 
 
 What still grows with the cluster: the coordinator sends each node up to five small messages per round, and a marker sends
 at most one message per node for each 65,536 blocks. The garbage estimate samples 48 nodes. The scan still decodes whole
-records, inline bytes included.
+records, inline bytes included. `fsck` of 5 million objects in 3 partitions took 8.2 s on 18 processes and 8 vCPUs, and
+raised the peak memory of two markers by 38 MiB and of the other nodes by at most 1.
 
 A random fault test found a block that nobody could repair or would soon collect: the only copy of an unacknowledged
 upload, then damaged. It kept `status` from reporting full redundancy. Ignoring copies that no other node has would also

@@ -202,7 +202,7 @@ func TestWritersAreRejectedUntilDestagingCatchesUp(t *testing.T) {
 		return err == nil && usage.InlineBytes <= 1<<20
 	})
 	dataset{prefix: "later/", count: 10, length: 60000}.write(t, store)
-	objects.verify(t, store, 8, client.TierDurable)
+	objects.verify(t, store, 8)
 }
 
 // BenchmarkDirtyData writes 12 times the inline budget in 24 s.

@@ -38,7 +38,7 @@ func BenchmarkStampede(b *testing.B) {
 				readCount -= c.sumAllCounters("served_reads_total")
 				var running sync.WaitGroup
 				for _, reader := range readers {
-					running.Go(func() { objects.verify(b, reader, 2, client.TierDurable) })
+					running.Go(func() { objects.verify(b, reader, 2) })
 				}
 				if testCase.action != "" {
 					time.Sleep(300 * time.Millisecond)
@@ -56,5 +56,25 @@ func BenchmarkStampede(b *testing.B) {
 			}
 			b.ReportMetric(readCount/float64(b.N*objects.count), "durable-reads/object")
 		})
+	}
+}
+
+func TestOneHotObjectSpreadsOverItsSite(t *testing.T) {
+	t.Parallel()
+	const readCount = 14000
+	options := getSmallBudgetOptions()
+	options.NodesPerSite = 7
+	c, hot := startCluster(t, options), dataset{prefix: "hot/", count: 1, length: 32 << 10}
+	store := c.connect(0)
+	hot.write(t, store)
+	c.waitUntilDestaged(store)
+	for range readCount {
+		hot.verify(t, store, 1)
+	}
+	for _, node := range c.Nodes[:options.NodesPerSite] {
+		samples, err := c.GetCounters(t.Context(), node.Name)
+		if count := samples[`tierstore_storage_segment_reads_total{tier="memory"}`]; err != nil || count == 0 || count > readCount/3 {
+			t.Errorf("node %s served %v of %d reads with error %v, expected about a seventh", node.Name, count, readCount, err)
+		}
 	}
 }

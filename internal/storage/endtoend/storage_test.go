@@ -144,18 +144,45 @@ func (d dataset) write(t testing.TB, store *client.Client) {
 	}
 }
 
-// verify reads every object and fails the test if one is wrong or came from beyond maxTier.
-func (d dataset) verify(t testing.TB, store *client.Client, parallelCount int, maxTier client.Tier) {
+// verify reads every object and fails the test if one is wrong.
+func (d dataset) verify(t testing.TB, store *client.Client, parallelCount int) {
 	t.Helper()
 	err := d.visit(t.Context(), parallelCount, func(index int) error {
 		result, err := store.Get(t.Context(), d.getKey(index))
-		if err == nil && (!bytes.Equal(result.Data, d.getContent(index)) || result.Tier > maxTier) {
-			return fmt.Errorf("key %q has %d bytes from tier %v, expected its content from at most %v", result.Key, len(result.Data), result.Tier, maxTier)
+		if err == nil && !bytes.Equal(result.Data, d.getContent(index)) {
+			return fmt.Errorf("key %q has %d bytes from tier %v, expected its content", result.Key, len(result.Data), result.Tier)
 		}
 		return err
 	})
 	if err != nil {
 		t.Errorf("read %+v: %v", d, err)
+	}
+}
+
+// verifyCached fails the test unless the caches of site hold every object. It asks the
+// nodes, because a read rightly goes past a home that stalls for 60 ms.
+func (d dataset) verifyCached(t testing.TB, store *client.Client, site int) {
+	t.Helper()
+	err := d.visit(t.Context(), 16, func(index int) error {
+		located, err := store.Locate(t.Context(), d.getKey(index))
+		if err != nil {
+			return err
+		}
+		var locations storage.Locations
+		var cachedBytes int64
+		err = json.Unmarshal(located.Content, &locations)
+		for _, node := range locations.Nodes {
+			if node.Site == site {
+				cachedBytes += max(node.MemoryBytes, node.DiskBytes)
+			}
+		}
+		if err == nil && cachedBytes < int64(d.length) {
+			return fmt.Errorf("site %d caches %d bytes of key %q, expected %d", site, cachedBytes, d.getKey(index), d.length)
+		}
+		return err
+	})
+	if err != nil {
+		t.Errorf("locate %+v: %v", d, err)
 	}
 }
 
@@ -187,8 +214,8 @@ func TestWarmupRepairAndFsck(t *testing.T) {
 	if output, err := c.runCommand("warmup", "", "--progress"); err != nil || !strings.HasPrefix(output, "1003 objects") {
 		t.Errorf("warmup printed %q with error %v, expected 1003 objects", output, err)
 	}
-	small.verify(t, store, 16, client.TierNeighbor)
-	large.verify(t, store, 1, client.TierNeighbor)
+	small.verifyCached(t, store, 0)
+	large.verifyCached(t, store, 0)
 	if output, err := c.runCommand("stat", "--locations", small.getKey(0)); err != nil || !strings.Contains(output, "s2n") {
 		t.Errorf("stat --locations printed %q with error %v, expected a replica in site 2", output, err)
 	}
@@ -211,8 +238,8 @@ func TestWarmupRepairAndFsck(t *testing.T) {
 
 	localclustertest.InjectFault(t, c.Cluster, "wipe", "site:2")
 	localclustertest.InjectFault(t, c.Cluster, "wipe", "node:s1n0")
-	small.verify(t, c.connect(1), 16, client.TierDurable)
-	large.verify(t, c.connect(1), 1, client.TierDurable)
+	small.verify(t, c.connect(1), 16)
+	large.verify(t, c.connect(1), 1)
 }
 
 func TestOverwrittenBytesAreReclaimed(t *testing.T) {
@@ -271,12 +298,12 @@ func TestClientsSendSmallObjectsToTheirHomes(t *testing.T) {
 	store := c.connect(0)
 	objects.write(t, store)
 	c.waitUntilDestaged(store)
-	objects.verify(t, store, 1, client.TierDurable)
+	objects.verify(t, store, 1)
 	// With unrelated homes, two thirds of the objects would be in the memory of two nodes.
 	if cachedBytes := c.sumCounter(0, "memory_cache_bytes"); cachedBytes > float64(objects.count*objects.length)*1.3 {
 		t.Errorf("the site caches %v bytes, expected about one copy of the %d bytes read", cachedBytes, objects.count*objects.length)
 	}
-	objects.verify(t, c.connect(0, "s0n0"), 1, client.TierDurable)
+	objects.verify(t, c.connect(0, "s0n0"), 1)
 	if count := c.sumCounter(0, "durable_fetches_total"); count > float64(objects.count)*1.3 {
 		t.Errorf("reads through another node raised the durable fetches to %v, expected about %d", count, objects.count)
 	}
