@@ -94,4 +94,4 @@ restored. Copying once a node is marked down, after 2 s, was still too late for 
 revoked passes.
 
 With the strict check, 5 of about 10,000 seeds still see a write refused because the log is full: 172032, 232042, 310004,
-313019 and 338014. They have not been analyzed.
+313019 and 338014. Their cause and its fix are in simulator.md.

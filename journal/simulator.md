@@ -1,0 +1,186 @@
+# The simulator, and what it changed in the control plane
+
+"Simulated" figures come from the scenario tests of `internal/simulation`, at round trips of 20, 30 and 40 ms. "Real"
+figures come from nine processes and the generator on one 8-vCPU virtual machine.
+
+## Five seeds that refused a write
+
+Seeds 172032, 232042, 310004, 313019 and 338014 of dc2847b had one cause, found by printing each node's log size and each
+executor's durable timestamp during the unchanged runs. A fault stopped truncation for 3 to 9 s and the log filled. Once
+the cluster was ready again, an executor still let its state age for `History` and then waited for `FlushInterval`,
+however large the log was. The real values are 5 s each, so about 100 MB/s would also fill the log with no fault at all.
+
+An executor now checkpoints and flushes at once when the log after its durable timestamp exceeds half the limit, up to the
+timestamp that leaves `LogRetention` bytes. Shortening the history whenever the log is large was rejected without a trial:
+while 2+1 executors forbid truncation it would expire snapshots for nothing.
+
+Any protocol change gives a seed another run, so a seed is no regression test. `TestFullLogDrainsBeforeClusterIsReady`
+has the last faults of each of the five, and fails without the change.
+
+## Liveness checks
+
+| Check | Before | Now |
+| --- | --- | --- |
+| A group without a leader | 30 s | 6 s from the end of the faults, and 3 s once the nodes are ready |
+| A full log | 30 s | Fails when the nodes have been ready for 1 s |
+| The write that must commit | Preferred a ready executor | Any partition that the node is assigned, submitted once |
+
+Two checks were corrected afterwards. A node that joins the site which is then lost need not serve, since it has no gate.
+The starvation scenario ran its final audit, which does not retry, while the nodes were still starved.
+
+## What the seeds contain
+
+Deletes, listings and prefix conditions; damaged, truncated and deleted log segments; corrupt and failing stores; flapping;
+CPU starvation; 9 to 27 metadata nodes; nodes that are added, drained and removed during the faults; splits, gates, relays
+and cache leases. The history checker knows no prefixes and cannot tell which delete a read saw, so `order.go` also
+requires that the order of versions explains every snapshot, listing and condition. Other checks run every 100 ms: no lease
+outlives its membership, and all committed entries of a group fit in one log.
+
+The stores are in memory, so Pebble's own recovery is not simulated, and work takes no CPU time. The second limit hid the
+stall after a pause that is described below. A seed costs about 3.4 core-seconds, twice as much as before. The profile is
+flat, and a profile-guided build gained under 10%.
+
+Of the 24 fixed seeds, 13 fail if a gate ignores its holders, 14 if a listing ignores pending keys, 18 if the lease never
+expires and 23 if prefix conditions always hold. None fails without `joinedThrough`, which needs its scenario.
+
+## Bugs that the seeds found
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| An endless exchange of rejected appends; a leaderless group (2 of about 4,000 seeds) | **Committed entries were overwritten.** The new relay appended entries without a commit index. A replaced voter then held two unapplied configuration changes, and was elected by a quorum of the configuration before both. Never released | A relayed change waits for its predecessor's commit |
+| A group that never elects again (seed 220369 of 72a9cce) | Only the replaced voter knew that the joint configuration had ended, and a site plus a node were lost. The others needed its vote, and it had the longest log but did not campaign. By reasoning dc2847b has this too | Voters learn a committed change from any peer's report |
+| Survivors evicted before dead nodes | When most of a small roster is dead, the living have the most silent links | A member that no quorum hears goes first |
+| Two grace periods in a row | A leader removed itself just after its election | A leader that the voter helped to elect does not restart the period |
+| Three split votes in a row | With five voters left every split is fatal | A candidate yields to one that outranks it, once a term |
+| A voter evicted after a link cut | A snapshot passed its feed, and it waited seven heartbeats to subscribe | It subscribes at once |
+| 200,000 packets in a millisecond | Two processes with different maps chose each other as parent and retreated in turn | At most four such moves between heartbeats |
+| A failover of over 4 s | One long pause of most voters stretched the timeouts for many seconds | Seven punctual heartbeats end the stretch |
+
+I first took the packet storm for the end of a stalled link and changed the detector. It still fired, and the change was
+dropped. The fix was confirmed on the failing seed, but my directed scenario did not reproduce the storm, so it has no test
+of its own. The overwritten entries were first seen only as a run that did not end; the check of committed entries came after.
+
+Reading the code gave one more: an executor whose store kept failing on a live node was never replaced, so with a site down
+the log filled for ever. It is copied now, but only when the partition cannot otherwise truncate the log.
+
+SEEDS
+
+## CPU starvation
+
+With every process paused for up to 300 ms at a time, the simulated roster shrank to 3 to 6 members and stayed so. Each
+process now reports how late its heartbeats run, and all timeouts stretch by twice the voters' median beyond 100 ms. A lost
+site cannot move a median. Cells are ranges over 4 seeds (12 in the last row), 20 s each with about 210 writes.
+
+| Simulated; each row adds a change | Evictions, pauses of 0.3 s / 1 s | Commits, 0.3 s / 1 s |
+| --- | --- | --- |
+| Before | 3-6 / 8-13 | 82-127 / 0-2 |
+| Stretched timeouts, and lag judged against the median | 0 / 0-3 | 176-210 / 0-2 |
+| Submissions outlast a lapse of the lease | 0 / 1-3 | 197-207 / 173-214 |
+| The process's own last stall is added to the stretch | not run / 0 | not run / 186-216 |
+
+Real: 500 operations/s for 60 s, with 400 busy loops during 35 s. Only the first two rows alternated.
+
+| Version | Evictions | Failed or unknown, of 30,000 |
+| --- | --- | --- |
+| dc2847b | 19, 15, 18 | 5,589; 8,158; 107 |
+| As above | 3, 5, 4 | 0, 0, 0 |
+| The eviction timeout stretched three times as far | 0, 0, 1 | 0 in the one run that was read |
+| With the fast recovery, on another machine (current) | 0, 4, 1 | not read |
+
+So evictions under starvation are rare and not gone. Longer leases were rejected: a restarted voter must wait out the
+longest possible lease, which would slow every restart. Reads are therefore still refused while a lease has lapsed.
+
+## A leader that can only send
+
+Its heartbeats prevented elections until it stepped down, and it kept collecting grants until its revocation. Its own
+report says whom it does not hear, so voters now count it as silent for that long and grant it nothing. Both changes were
+made together. The simulated stall for a site plus a leader fell from 2.1-2.4 s to 1.0-1.7 s, and yielding cut the worst of
+60 seeds to 1.35 s. The independent fault tests measured 2.1 s before and 1.07 s after.
+
+## Handing over leadership
+
+| Simulated; slowest write while a paused site returns, 12 seeds | Median, ms | Maximum, ms |
+| --- | --- | --- |
+| The library's transfer | 141 | 158 |
+| The order to campaign follows the last append, and a site prefers its own stream | 116 | 130 |
+| The new leader sends entries before its probes are answered | 75 | 85 |
+
+Reporting a new leader at once cut the slowest write of a simulated rolling restart from 188 to 157 ms. In three real runs
+of `workloads/rolling-restart.yaml` no request failed, and the longest stall was 120, 126 and 127 ms. All of these precede
+the closing of a stream ahead of its handover.
+
+A real site that resumed from a 7 s pause still stalled the others for 550 to 700 ms, which the simulator did not show. The
+guesses were an early join and a lagging successor. Timing each event showed a leader holding its lock: each of 70 queued
+heartbeat responses made it encode a probe of up to 1 MB. With one probe per heartbeat the slowest write in four resumes
+took 106 ms, and 257 ms in one resume of another workload.
+
+## Divergence
+
+An executor rebuilds when most of the partition's answering executors share a hash that it contradicts. The hash covers
+keys, versions and sizes, and is sampled at the first write of each second. So a diverged executor can answer until a later
+write exposes it, and a wrong value of the right size is not found. A tie is only logged.
+
+## Each rule, removed
+
+Each rule was removed from a copy of the source, with `go test -overlay`, and the tests of its hazard were run on 33cd728
+or just after. The first pass found two tests that could not fail: that of H9, whose stall did not hold messages already
+in flight, and that of H14, in which a hedge fetched the new record. H15 to H19 and H23 to H28 were not part of this check.
+
+| Hazard | Rule that was removed | Tests that failed |
+| --- | --- | --- |
+| H1 | A submitted ID is never refused: the replica | `TestH1CutOffCoordinatorReportsUnknownOutcome` |
+| H1 | A retry gets the recorded outcome | `TestH1CutOffCoordinatorReportsUnknownOutcome`, `TestH1DecisionsMoveWithTheirSlots` |
+| H1 | The router reports an unknown outcome | `TestH1SubmitReportsUnknownOutcome` |
+| H1 | The client does not rerun an unknown outcome | `TestH1LostReplyAppliesOnce` |
+| H2 | No proposal forwarding | `TestH2FollowerDoesNotForwardProposals` |
+| H2 | Effective timestamp | `TestH2EffectiveTimestampsIncrease` |
+| H2 | A new leader closes through the highest timestamp | `TestH2NewLeaderClosesIdleStream` |
+| H3 | A notice needs the current term | `TestH3NoticeRequiresCurrentTerm` |
+| H3 | No notice during a reconfiguration | `TestH3NoNoticeDuringReconfiguration` |
+| H3 | A quorum shares a term | `TestH3QuorumSharesTermAndConfiguration` |
+| H3 | The local entry has that term | `TestH3CommitRequiresMatchingTerm` |
+| H4 | A prefix condition waits for overlapping transactions | `TestH4PrefixConditionWaitsForUndecidedInsert` |
+| H4 | It goes to every partition | `TestH4PrefixConditionSeesCheckpointedDeletion`, `TestH4PrefixConditionWaitsForUndecidedInsert` |
+| H4 | It fails below the horizon | `TestH4PrefixConditionSeesCheckpointedDeletion` |
+| H5 | A verdict covers the mutations | `TestH5FailedMutationAbortsAllPartitions` |
+| H6 | Verdicts are pulled from any site | `TestH6VerdictsArePulledFromAnotherSite` |
+| H6 | Verdicts are stored with the state | `TestH6PartNeedsVerdictsFromInsideItsParent`, `TestH6VerdictsSurviveRestartAndImport` |
+| H6 | They are kept as long as the log | `TestH6VerdictsSurviveRestartAndImport` |
+| H7 | Lost executors are rebuilt | `TestH7LostExecutorsAreRebuilt`, `TestH7WritesContinueWithSiteAndNodeDown` |
+| H7 | They are copied as soon as the log cannot be truncated | `TestH7WritesContinueWithSiteAndNodeDown` |
+| H7 | Removed executors do not pin the log | `TestH7RemovedExecutorsDoNotPinLog` |
+| H7 | An executor whose store fails counts as lost | `TestH7WritesContinueWithSiteAndNodeDown` |
+| H8 | Each start is a new incarnation | `TestH8RestartedProcessJoinsAsNewMember` |
+| H8 | Receipts belong to one incarnation | `TestH8ReceiptsBelongToOneIncarnation` |
+| H8 | Grants belong to one membership | `TestH8GrantsBelongToOneMembership` |
+| H8 | A process joins once nearly caught up | `TestH8OldIncarnationIsRemovedBeforeNewOneJoins` |
+| H9 | Stable stops at an unknown map | `TestH9StableStopsAtUnknownMap` |
+| H9 | A joiner waits for joinedThrough | `TestH9JoinerAnswersOnlyAfterItsJoinIsApplied` |
+| H9 | Its executor applies joinedThrough | `TestH9JoinerAnswersOnlyAfterItsJoinIsApplied` |
+| H9 | Its snapshots are at joinedThrough or later | `TestH9JoinerAnswersOnlyAfterItsJoinIsApplied` |
+| H10 | A lease needs a quorum of one epoch | `TestH10LeaseNeedsQuorumOfOneEpoch` |
+| H10 | A report covers grants of old epochs | `TestH10GrantorReportsOnlyExpiredGrants` |
+| H10 | Removal needs the previous voters | `TestH10RemovalNeedsQuorumOfPreviousVoters` |
+| H10 | Only current voters grant | `TestH10FormerVoterGrantsNothing` |
+| H11 | One end of a cut link is evicted | `TestH11CutLinkEvictsOneEnd` |
+| H11 | Entries come from any voter | `TestH11EntriesAreFetchedFromAnyVoter` |
+| H11 | Eviction moves leaderships out | `TestH11EvictedSiteGivesUpLeadership` |
+| H11 | A read from another site is not bound | `TestH11KeyOfAnotherSiteIsNotBound` |
+| H12 | A receipt counts where it matches the committed log | `TestH12ReceiptCountsOnlyInCommittedLog`, `TestH12RevokedMemberWithReplacedReceiptBlocksStability` |
+| H13 | Receipt marks keys as pending | `TestH13AcknowledgedWriteIsVisibleBeforeItIsApplied`, `TestH13ReadsWaitForReportedWrites` |
+| H13 | Snapshots are at the reported watermark | `TestH13AcknowledgedWriteIsVisibleBeforeItIsApplied` |
+| H14 | A read joins no lookup that was sent | `TestH14LookupDoesNotShareEarlierRequest` |
+| H20 | A restarted voter withholds votes | `TestH20RestartedVoterWithholdsVoteUntilReadIndex`, `TestH20RestoredSiteCannotElectLeaderWithoutCommittedEntry` |
+| H20 | It supports only the best log that answers | `TestH20RestoredSiteCannotElectLeaderWithoutCommittedEntry` |
+| H20 | It withholds grants | `TestH20RestartedVoterWithholdsGrants` |
+| H21 | Restarted voters elect after a grace period | `TestH21RestartedVotersElectAfterGracePeriod` |
+| H21 | Not before it | `TestH21RestartedVotersElectAfterGracePeriod` |
+| H21 | A rolled-back disk never counts | `TestH21RolledBackVoterNeverCounts` |
+| H21 | Peers remember disks across a restart | `TestH21RolledBackVoterNeverCounts` |
+| H22 | An empty disk gets a new Raft ID | `TestH22VoterThatLostEntriesReturnsUnderNewID`, `TestH22WipedVoterReturnsUnderNewID` |
+| H22 | So does a voter that lacks acknowledged entries | `TestH22VoterThatLostEntriesReturnsUnderNewID` |
+| H22 | Voters are replaced inside their site | `TestH22VotersAreReplacedOneForOne` |
+| H22 | A relayed change commits its predecessor | `TestH22RelayedChangesLeaveNoVoterTwoConfigurationsBehind` |
+| H22 | Voters learn a committed change from any peer | `TestH22GroupElectsWhenOnlyReplacedVoterKnowsOfCommit` |
+| I1 | Truncation needs 1+1+1 or 2+2 | `TestI1LogOutlivesTwoPlusOneExecutors` |
+| I1 | So does deleting a moved store | `TestI1UnassignedStoreOutlivesTwoPlusOneExecutors` |
