@@ -25,6 +25,8 @@ type controller struct {
 	stalls     control.StallMeter
 	// tolerance is added to every timeout while the cluster is starved of CPU.
 	tolerance time.Duration
+	// votedAt is the last heartbeat at which the map had this process as a voter.
+	votedAt time.Duration
 	// leaseGrace is the duration for which a lapsed lease cancels nothing. It is read without a lock.
 	leaseGrace atomic.Int64
 }

@@ -13,6 +13,9 @@ import (
 // leader hands a group to it.
 const transferProbation = 500 * time.Millisecond
 
+// handoverTimeout is how long a replaced leader postpones its own removal.
+const handoverTimeout = time.Second
+
 // comparePreference orders voters by their claim to lead a group: roster
 // members first (H11), then the stream's own site.
 func (r *Replica) comparePreference(group int, a, b *peer) int {
@@ -71,12 +74,19 @@ func (r *Replica) manageLeadership() {
 			p.eligibleAt = r.now
 		}
 	}
+	// A leader that removes itself leaves its group to an election timeout, so it
+	// first tries to hand the group over.
+	if slices.Contains(r.state.VoterIDs, r.self.disk.ID) {
+		r.controller.votedAt = r.now
+	}
+	mayReconfigure := r.controller.votedAt == r.now || r.now-r.controller.votedAt > handoverTimeout
+	// A map from before the restart may name voters that were replaced since.
+	mayReconfigure = mayReconfigure && !slices.ContainsFunc(r.peers, func(p *peer) bool { return p.mapVersion > r.state.Version })
 	for index, group := range r.groups {
 		if !group.IsLeader() || r.state.Version == 0 {
 			continue
 		}
-		// A map from before the restart may name voters that were replaced since.
-		if !slices.ContainsFunc(r.peers, func(p *peer) bool { return p.mapVersion > r.state.Version }) && group.Reconfigure(r.state.VoterIDs) {
+		if mayReconfigure && group.Reconfigure(r.state.VoterIDs) {
 			// A successor would campaign without the entries of the change.
 			continue
 		}

@@ -97,6 +97,21 @@ func TestRollingRestartBarelyStallsWrites(t *testing.T) {
 	})
 }
 
+func TestDrainedLeaderHandsOverBeforeItsRemoval(t *testing.T) {
+	const maxLatency = 250 * time.Millisecond
+	runScenario(t, 2, 4, nil, func(s scenario) {
+		drained := s.getLeader(1)
+		load := s.startWriteLoad(s.getSiteNodes(0), 10*time.Millisecond)
+		s.drainNodes([]*node{drained}, 3*time.Second)
+		s.runFor(1500 * time.Millisecond)
+		s.require(!drained.isLeader(), "%s still leads", drained.Name)
+		stall := load.getLongestStall(load.transactions[0].operation.Call, s.now)
+		load.isStopped = true
+		s.t.Logf("stall %v", stall.Round(time.Millisecond))
+		s.require(stall < maxLatency, "writes stalled for %v, expected less than %v", stall, maxLatency)
+	})
+}
+
 func TestReturningSiteBarelyDelaysSurvivors(t *testing.T) {
 	const maxLatency = 100 * time.Millisecond
 	for name, inject := range map[string]func(*simulator, []*node, time.Duration){
