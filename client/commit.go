@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/clientwire"
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/object"
 )
 
@@ -39,7 +40,7 @@ func (c *Client) Commit(ctx context.Context, transaction Transaction) (CommitRes
 			return CommitResult{Version: outcome.Version, WallTime: request.WallTime, results: outcome.Results}, nil
 		}
 		mayRetry = mayRetry && (retryCount == 1 || !errors.Is(err, ErrTooLarge))
-		if delay := getBackoffDelay(retryCount); !mayRetry || delay > time.Until(deadline) || clientwire.Sleep(ctx, delay) != nil {
+		if delay := getBackoffDelay(retryCount); !mayRetry || delay > time.Until(deadline) || clock.Sleep(ctx, delay) != nil {
 			return CommitResult{}, fmt.Errorf("commit: %w", err)
 		}
 	}

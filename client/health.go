@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/clientwire"
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/transport"
@@ -167,7 +168,7 @@ func (p *pool) ensureMonitor() {
 }
 
 func (p *pool) runMonitor() {
-	for quietTicks := 0; clientwire.Sleep(p.ctx, monitorInterval) == nil; quietTicks++ {
+	for quietTicks := 0; clock.Sleep(p.ctx, monitorInterval) == nil; quietTicks++ {
 		for _, e := range p.endpoints {
 			if p.checkEndpoint(e) {
 				quietTicks = 0

@@ -21,8 +21,8 @@ const (
 	maxAttemptTime = 4 * time.Second
 	// maxOverloadRetries bounds the retries of one request after rejections.
 	maxOverloadRetries = 3
-	// maxWaitingCount bounds the calls of one client that wait out an outage or a stall.
-	maxWaitingCount = 16384
+	// maxWaitingCount bounds the calls of one client that wait out an outage.
+	maxWaitingCount = 8192
 	minBackoff      = 4 * time.Millisecond
 	maxBackoff      = 250 * time.Millisecond
 )
@@ -227,9 +227,9 @@ func (v *invocation) getBackoff() (time.Duration, bool) {
 	case isUndecided && v.target == nil:
 	case v.target != nil || errors.Is(v.lastErr, ErrPermission) || errors.Is(v.lastErr, ErrInvalid):
 		return 0, false
-	case v.mayAwaitWindow():
 	case !v.isWaiting && v.pool.waitingCount.Load() >= maxWaitingCount:
 		return 0, false
+	case v.mayAwaitWindow():
 	case errors.Is(v.lastErr, ErrOverloaded):
 		if !v.spendRetry() {
 			return 0, false
@@ -245,12 +245,12 @@ func (v *invocation) getBackoff() (time.Duration, bool) {
 // which costs the nodes nothing. Once one of them has had to give up, the
 // overload is sustained, waiting would only add latency, and calls fail at once.
 func (v *invocation) mayAwaitWindow() bool {
-	const maxWindowBackoffs, sheddingTicks = 10, 20
+	const maxWindowWaiters, maxWindowBackoffs, sheddingTicks = 1024, 10, 20
 	if !errors.Is(v.lastErr, errWindowFull) {
 		return false
 	}
 	ticks := v.pool.monitor.sheddingTicks.Load()
-	if ticks == 0 && v.backoffCount < maxWindowBackoffs && (v.isWaiting || v.pool.waitingCount.Load() < maxWaitingCount) {
+	if ticks == 0 && v.backoffCount < maxWindowBackoffs && (v.isWaiting || v.pool.waitingCount.Load() < maxWindowWaiters) {
 		return true
 	}
 	if ticks != sheddingTicks {

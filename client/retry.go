@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"tierstore.example/tierstore/internal/clientwire"
+	"tierstore.example/tierstore/internal/clock"
 )
 
 // RetryOverloaded calls operation again, with backoff and for up to a minute,
@@ -14,7 +14,7 @@ import (
 func RetryOverloaded(ctx context.Context, operation func() error) error {
 	for start, retryCount := time.Now(), 1; ; retryCount++ {
 		err := operation()
-		if !errors.Is(err, ErrOverloaded) || time.Since(start) > time.Minute || clientwire.Sleep(ctx, 4*getBackoffDelay(retryCount)) != nil {
+		if !errors.Is(err, ErrOverloaded) || time.Since(start) > time.Minute || clock.Sleep(ctx, 4*getBackoffDelay(retryCount)) != nil {
 			return err
 		}
 	}

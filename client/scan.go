@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 
 	"tierstore.example/tierstore/internal/clientwire"
+	"tierstore.example/tierstore/internal/clock"
 )
 
 // Scan visits every object under prefix as of one snapshot, which it returns, in
@@ -26,7 +27,7 @@ func (c *Client) Scan(ctx context.Context, prefix string, visit func(Object) err
 	}
 	defer peer.Send(clientwire.MethodScan, newRequest(clientwire.ScanStop))
 	go func() {
-		for clientwire.Sleep(ctx, clientwire.ScanIdleTimeout/4) == nil {
+		for clock.Sleep(ctx, clientwire.ScanIdleTimeout/4) == nil {
 			peer.Send(clientwire.MethodScan, newRequest(clientwire.ScanKeepAlive))
 		}
 	}()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/clientwire"
+	"tierstore.example/tierstore/internal/clock"
 )
 
 // A block that no object refers to is collected after clientwire.UploadLifetime,
@@ -32,7 +33,7 @@ type staging struct {
 }
 
 func (u *Uploader) runStaging() {
-	for clientwire.Sleep(u.ctx, stagingInterval) == nil {
+	for clock.Sleep(u.ctx, stagingInterval) == nil {
 		if err := u.stageBlocks(); err != nil {
 			u.cancel(fmt.Errorf("keep the blocks of a long upload: %w", err))
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/clientwire"
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/object"
 )
 
@@ -38,7 +39,7 @@ func (c *Client) Update(ctx context.Context, update func(*Tx) error) (CommitResu
 			delay = getBackoffDelay(attempt)
 		}
 		// An attempt that the deadline interrupts would end with an unknown outcome.
-		if time.Until(deadline) < delay+2*tx.turn.commitTime || clientwire.Sleep(ctx, delay) != nil {
+		if time.Until(deadline) < delay+2*tx.turn.commitTime || clock.Sleep(ctx, delay) != nil {
 			return result, fmt.Errorf("update gave up after %d attempts: %w", attempt, err)
 		}
 	}
@@ -99,7 +100,7 @@ func (t *Tx) Commit(ctx context.Context) (result CommitResult, err error) {
 	if len(t.transaction.Mutations) == 0 {
 		return t.validateReads(ctx)
 	}
-	if err := clientwire.Sleep(ctx, t.turn.commitDelay); err != nil {
+	if err := clock.Sleep(ctx, t.turn.commitDelay); err != nil {
 		return result, fmt.Errorf("commit: %w: %w", err, ErrUnavailable)
 	}
 	start := time.Now()

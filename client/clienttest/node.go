@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tierstore.example/tierstore/internal/clientwire"
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/objectserver"
 )
@@ -56,7 +56,7 @@ func (n *node) Lookup(ctx context.Context, key string, at object.Timestamp) (*ob
 func (n *node) Submit(ctx context.Context, transaction *object.Transaction) (object.Outcome, error) {
 	n.requestCount.Add(1)
 	outcome, err := n.Metadata.Submit(ctx, transaction)
-	if err == nil && clientwire.Sleep(ctx, n.commitDelay) != nil {
+	if err == nil && clock.Sleep(ctx, n.commitDelay) != nil {
 		return object.Outcome{}, fmt.Errorf("submit transaction %x: %w", transaction.ID, object.ErrUnknownOutcome)
 	}
 	n.isServing()

@@ -2,7 +2,6 @@
 package clientwire
 
 import (
-	"context"
 	"time"
 
 	"tierstore.example/tierstore/internal/cluster"
@@ -59,19 +58,6 @@ const (
 	// StagingPrefix starts the keys that keep the blocks of long uploads alive.
 	StagingPrefix = ReservedPrefix + "uploads/"
 )
-
-// Sleep waits for duration or returns the error of ctx.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	if duration <= 0 {
-		return ctx.Err()
-	}
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
 
 // HelloRequest opens a conversation and probes a node's health.
 type HelloRequest struct {

@@ -115,7 +115,7 @@ func (c *commitCall) submitOnce(ctx context.Context, staleCount int) (transactio
 	s := c.server
 	if staleCount > 0 {
 		s.metrics.resubmitted.Inc()
-		err = clientwire.Sleep(ctx, min(time.Duration(staleCount-1)*time.Millisecond, maxStaleBackoff))
+		err = clock.Sleep(ctx, min(time.Duration(staleCount-1)*time.Millisecond, maxStaleBackoff))
 	}
 	if err == nil {
 		transaction, err = s.prepareTransaction(ctx, &c.request)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/clientwire"
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/maintenance"
 	"tierstore.example/tierstore/internal/object"
 )
@@ -18,7 +19,7 @@ const janitorInterval = 5 * time.Minute
 func (s *Server) runJanitor() {
 	for {
 		nodeCount := max(1, len(s.config.Cluster.GetMap().Nodes))
-		if clientwire.Sleep(s.ctx, rand.N(2*janitorInterval*time.Duration(nodeCount))) != nil {
+		if clock.Sleep(s.ctx, rand.N(2*janitorInterval*time.Duration(nodeCount))) != nil {
 			return
 		}
 		ctx, cancel := context.WithTimeout(s.ctx, maxRequestTime)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/clientwire"
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/maintenance"
 	"tierstore.example/tierstore/internal/object"
@@ -98,7 +99,7 @@ func (s *Server) runScan(ctx context.Context, session *scanSession) {
 // lapses, reading a collected block fails explicitly; if it stays, it expires.
 func (s *Server) renewHold(ctx context.Context, key string) {
 	for kind := object.Put; kind == object.Put; {
-		if clientwire.Sleep(ctx, maintenance.HoldLifetime/5) != nil {
+		if clock.Sleep(ctx, maintenance.HoldLifetime/5) != nil {
 			kind = object.Delete
 		}
 		if err := s.applyMutation(s.ctx, kind, key); err != nil && s.ctx.Err() == nil {

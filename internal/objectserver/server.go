@@ -18,6 +18,7 @@ import (
 
 	"tierstore.example/tierstore/internal/admission"
 	"tierstore.example/tierstore/internal/clientwire"
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
@@ -141,7 +142,7 @@ func (s *Server) Drain(ctx context.Context) error {
 		if count == 0 {
 			return nil
 		}
-		if err := clientwire.Sleep(ctx, pollInterval); err != nil {
+		if err := clock.Sleep(ctx, pollInterval); err != nil {
 			return fmt.Errorf("drain with %d client requests in flight: %w", count, err)
 		}
 	}
