@@ -96,12 +96,13 @@ func (p Procedure[Request, Response]) serve(request *transport.Request, handler 
 	if err != nil {
 		return nil, fmt.Errorf("request of method %d: %w: %w", p.method, err, object.ErrInvalid)
 	}
-	timeout := defaultTimeout
+	// A request carries no deadline if the caller's is more than 71 minutes away, as that of fsck is.
+	ctx := context.Background()
 	if !request.Deadline.IsZero() {
-		timeout = time.Until(request.Deadline)
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, request.Deadline)
+		defer cancel()
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	defer cancel()
 	response, err := handler(ctx, decoded)
 	if err != nil {
 		return nil, err
