@@ -27,10 +27,7 @@ const (
 type volumeRecord struct{ capacityBytes int64 }
 
 func (v *volumeRecord) Code(c *codec.Coder) {
-	version := uint8(recordFormatVersion)
-	if codec.Uint(c, &version); version != recordFormatVersion {
-		c.Fail(fmt.Sprintf("volume record has format version %d, expected %d", version, recordFormatVersion))
-	}
+	codec.FormatVersion(c, "volume record", recordFormatVersion)
 	codec.Int(c, &v.capacityBytes)
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/mount/fusedevice"
 )
 
 const (
@@ -73,7 +74,7 @@ func waitForMount(ctx context.Context, command *exec.Cmd, mountPoint string) err
 		case <-ctx.Done():
 			return errors.Join(ctx.Err(), syscall.Kill(-command.Process.Pid, syscall.SIGKILL), <-exited)
 		case <-time.After(mountPollInterval):
-			if isMounted, err := isMountPoint(mountPoint); err == nil && isMounted {
+			if isMounted, err := fusedevice.IsMountPoint(mountPoint); err == nil && isMounted {
 				return nil
 			}
 		}

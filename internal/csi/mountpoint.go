@@ -7,22 +7,9 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
-)
 
-// isMountPoint sends no request to a mount process, so it never blocks.
-func isMountPoint(path string) (bool, error) {
-	var stat unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW|unix.AT_STATX_DONT_SYNC, 0, &stat)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return false, nil
-	case err != nil:
-		return false, fmt.Errorf("statx %s: %w", path, err)
-	case stat.Attributes_mask&unix.STATX_ATTR_MOUNT_ROOT == 0:
-		return false, fmt.Errorf("statx %s: STATX_ATTR_MOUNT_ROOT needs Linux 5.8: %w", path, errors.ErrUnsupported)
-	}
-	return stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0, nil
-}
+	"tierstore.example/tierstore/internal/mount/fusedevice"
+)
 
 // isDisconnected reports whether path is a FUSE mount that no process can serve
 // again. It blocks while the mount's worker is paused or restarting.
@@ -36,7 +23,7 @@ func isDisconnected(path string) bool {
 // the directory. The removal is never recursive, so it cannot reach a volume.
 func removeMountPoint(path string) error {
 	for {
-		isMounted, err := isMountPoint(path)
+		isMounted, err := fusedevice.IsMountPoint(path)
 		if err != nil {
 			return err
 		}

@@ -15,6 +15,9 @@ import (
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"tierstore.example/tierstore/internal/clock"
+	"tierstore.example/tierstore/internal/mount/fusedevice"
 )
 
 const monitorInterval = time.Second
@@ -77,7 +80,7 @@ func (s *nodeService) NodePublishVolume(ctx context.Context, request *csi.NodePu
 
 func (s *nodeService) publish(ctx context.Context, publication Publication) error {
 	paths := getStatePaths(s.StateDirectory, publication.TargetPath)
-	isMounted, err := isMountPoint(publication.TargetPath)
+	isMounted, err := fusedevice.IsMountPoint(publication.TargetPath)
 	if err != nil {
 		return err
 	}
@@ -110,7 +113,7 @@ func (s *nodeService) mountOnTarget(ctx context.Context, publication Publication
 		return err
 	}
 	mountPoint := getStatePaths(s.StateDirectory, publication.TargetPath).mountPoint
-	if isMounted, err := isMountPoint(mountPoint); err != nil || !isMounted {
+	if isMounted, err := fusedevice.IsMountPoint(mountPoint); err != nil || !isMounted {
 		return errors.Join(err, fmt.Errorf("the mount at %s is not visible to the driver; the state directory needs shared mount propagation", mountPoint))
 	}
 	if err := unix.Mount(mountPoint, publication.TargetPath, "", unix.MS_BIND, ""); err != nil {
@@ -173,10 +176,8 @@ func (s *nodeService) monitorPublications(ctx context.Context) {
 				}()
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, monitorInterval) != nil {
 			return
-		case <-time.After(monitorInterval):
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"os/exec"
 	"runtime"
 	"slices"
 	"strings"
@@ -17,6 +16,7 @@ import (
 
 	"tierstore.example/tierstore/internal/admin"
 	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/mount/fusedevice"
 )
 
 const (
@@ -203,20 +203,16 @@ func (c *Cluster) startMounts(ctx context.Context, s *state) error {
 	return nil
 }
 
-// isMounted sends no request to the mount's process, which may be dead.
+// isMounted includes a mount whose process has exited.
 func isMounted(path string) bool {
-	var stat unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, 0, &stat)
-	return errors.Is(err, unix.ENOTCONN) || err == nil && stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0
+	isMountPoint, err := fusedevice.IsMountPoint(path)
+	return isMountPoint || errors.Is(err, unix.ENOTCONN)
 }
 
 // detachMount removes the mount that a killed process left at path.
 func detachMount(path string) error {
-	if !isMounted(path) || unix.Unmount(path, unix.MNT_DETACH) == nil {
+	if !isMounted(path) {
 		return nil
 	}
-	if output, err := exec.Command("fusermount3", "-uz", path).CombinedOutput(); err != nil {
-		return fmt.Errorf("unmount %s: %w: %s", path, err, output)
-	}
-	return nil
+	return fusedevice.Unmount(path)
 }

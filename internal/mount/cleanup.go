@@ -2,6 +2,7 @@ package mount
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -37,11 +38,7 @@ func (fs *fileSystem) runCleanup() {
 func (v *volume) getOpenFiles() []*file {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	files := make([]*file, 0, len(v.files))
-	for _, open := range v.files {
-		files = append(files, open)
-	}
-	return files
+	return slices.Collect(maps.Values(v.files))
 }
 
 func (v *volume) renewUnlinkedFiles(w waiter) (err error) {

@@ -140,7 +140,7 @@ func (f *file) submitPendingDraft(w waiter) error {
 	return nil
 }
 
-// handOverHandles merges a formerly pending file into the open file with its FileID.
+// handOverHandles merges a pending file that has committed into the open file with its FileID.
 func (f *file) handOverHandles() {
 	v := f.volume
 	v.mutex.Lock()

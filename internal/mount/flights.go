@@ -18,7 +18,7 @@ const (
 	// refreshLead is the remaining validity at which a result that lookups use is
 	// read again. It covers a round trip to a node.
 	refreshLead = 1200 * time.Microsecond
-	// A refresh of a file pays off only if further lookups are likely. Every path
+	// A refresh of a file is useful only if further lookups are likely. Every path
 	// needs its directories, so one lookup is enough for those.
 	minFileLookupCount, minDirectoryLookupCount = 3, 1
 )

@@ -262,7 +262,7 @@ func (h *handle) commitLocked(r *request, f *file) error {
 func (h *handle) sync(r *request) error {
 	f, err := h.file.Load().lock(r)
 	if err != nil {
-		return h.convertLockError(err)
+		return convertLockError(err)
 	}
 	defer f.mutex.unlock()
 	return h.commitLocked(r, f)
@@ -270,7 +270,7 @@ func (h *handle) sync(r *request) error {
 
 // convertLockError covers a close or fsync that timed out behind another commit,
 // which may contain this descriptor's writes.
-func (h *handle) convertLockError(err error) error {
+func convertLockError(err error) error {
 	return errors.Join(client.ErrUnknownOutcome, err)
 }
 
@@ -282,7 +282,7 @@ func (h *handle) flush(r *request, lockOwner uint64) error {
 	}
 	f, err := h.file.Load().lock(r)
 	if err != nil {
-		return h.convertLockError(err)
+		return convertLockError(err)
 	}
 	defer f.mutex.unlock()
 	hasWritten := h.hasSeveralWriters || h.writerOwner == lockOwner

@@ -46,14 +46,6 @@ func (f *fence) commit(transaction client.Transaction, submit func(client.Transa
 	return result, err
 }
 
-func getProcessGroup(threadID uint32) int {
-	if threadID == 0 {
-		return 0
-	}
-	groupID, _ := unix.Getpgid(int(threadID))
-	return groupID
-}
-
 // getFence returns the fence of the thread's process group, or nil. The group
 // stands for the holder, because a script takes a lock in one process and writes
 // in another.

@@ -101,6 +101,7 @@ func (c *queuedCall) enqueue(w waiter, requested lockRange) {
 
 // removeWaiter frees the slot of ticket in the background, and deletes an empty queue.
 func (c *queuedCall) removeWaiter(ticket uint64) {
+	// The background task must not share c.waiters with the caller.
 	current := &queuedCall{volume: c.volume, key: c.key}
 	go c.volume.runInBackground("leave a lock queue", func(w waiter) error {
 		results, err := current.volume.client.ReadMany(w.GetContext(), client.ReadRequest{Key: current.key, Length: queueSlotCount * queueSlotSize})

@@ -92,7 +92,7 @@ func (fs *fileSystem) lookup(r *request) error {
 	}
 	err := fs.lookupName(r)
 	// After a failed lookup the kernel drops every name below a directory and
-	// detaches the mounts there, so a known directory waits out an overload.
+	// detaches the mounts there, so the lookup of a known directory is retried in an overload.
 	for errors.Is(err, client.ErrOverloaded) && fs.isKnownDirectory(r) && clock.Sleep(r.GetContext(), overloadRetryDelay) == nil {
 		err = fs.lookupName(r)
 	}

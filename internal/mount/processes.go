@@ -12,15 +12,20 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// readStatusField returns a field of the thread's status in /proc, or "".
+func readStatusField(threadID uint32, name string) string {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", threadID))
+	_, rest, _ := strings.Cut(string(status), "\n"+name+":\t")
+	value, _, _ := strings.Cut(rest, "\n")
+	return value
+}
+
 // isInGroup reads the supplementary groups, which requests do not carry.
 func isInGroup(caller *fuse.Caller, gid uint32) bool {
 	if caller.Gid == gid {
 		return true
 	}
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", caller.Pid))
-	_, groups, _ := strings.Cut(string(status), "\nGroups:")
-	groups, _, _ = strings.Cut(groups, "\n")
-	return slices.Contains(strings.Fields(groups), strconv.FormatUint(uint64(gid), 10))
+	return slices.Contains(strings.Fields(readStatusField(caller.Pid, "Groups")), strconv.FormatUint(uint64(gid), 10))
 }
 
 // isSameProcess compares two thread IDs. The ID of a thread outside the mount's
@@ -39,9 +44,7 @@ type processActivity struct{ cpuTime string }
 // isIdle reports whether the thread's process has used no CPU since the previous
 // call and is not stopped. A process that /proc does not show is idle.
 func (a *processActivity) isIdle(threadID uint32) bool {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", threadID))
-	_, processID, _ := strings.Cut(string(status), "\nTgid:\t")
-	processID, _, _ = strings.Cut(processID, "\n")
+	processID := readStatusField(threadID, "Tgid")
 	// The fields follow the command's name, which may contain anything.
 	const stateIndex, userTimeIndex, systemTimeIndex = 0, 11, 12
 	line, _ := os.ReadFile("/proc/" + processID + "/stat")
@@ -52,4 +55,12 @@ func (a *processActivity) isIdle(threadID uint32) bool {
 	previous := a.cpuTime
 	a.cpuTime = fields[userTimeIndex] + " " + fields[systemTimeIndex]
 	return fields[stateIndex] != "T" && (previous == "" || previous == a.cpuTime)
+}
+
+func getProcessGroup(threadID uint32) int {
+	if threadID == 0 {
+		return 0
+	}
+	groupID, _ := unix.Getpgid(int(threadID))
+	return groupID
 }

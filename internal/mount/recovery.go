@@ -163,7 +163,7 @@ func (fs *fileSystem) restoreDescriptor(record *descriptorRecord) {
 		open.descriptor = &lostDescriptor{v, record, func() {}}
 		return
 	}
-	// The size marks the version as one whose content is not at hand.
+	// The size marks the version as one whose content is not in memory.
 	version := &snapshot{Object: client.Object{Info: client.Info{FileID: record.content.fileID, Generation: record.content.generation, Size: 1}}}
 	h := v.attachHandle(0, v.getOpenFile(key, &client.Info{FileID: record.fileID}), record.flags)
 	h.pass = readPass{version: version, end: unknownPassEnd, isActive: true, reportedSize: record.reportedSize, reportedContent: record.reportedContent}

@@ -140,6 +140,18 @@ func (t *view) getExistingObject(r *request, key string) (*viewObject, error) {
 	return observed, err
 }
 
+// lockExistingObject holds t.mutex on return, unless it returns an error.
+func (t *view) lockExistingObject(r *request, key string) (*viewObject, error) {
+	if err := t.lockUnfinished(r); err != nil {
+		return nil, err
+	}
+	observed, err := t.getExistingObject(r, key)
+	if err != nil {
+		t.mutex.unlock()
+	}
+	return observed, err
+}
+
 func (t *view) newEntry(observed *viewObject) entry {
 	info := observed.getBase()
 	if observed.draft != nil {
@@ -207,14 +219,11 @@ func (t *view) getEntry(r *request, key string, isSizeObserved bool) (entry, err
 	if t.isControlKey(key) {
 		return t.getControlEntry(), nil
 	}
-	if err := t.lockUnfinished(r); err != nil {
-		return entry{}, err
-	}
-	defer t.mutex.unlock()
-	observed, err := t.getExistingObject(r, key)
+	observed, err := t.lockExistingObject(r, key)
 	if err != nil {
 		return entry{}, err
 	}
+	defer t.mutex.unlock()
 	if isSizeObserved && observed.created == nil && (observed.draft == nil || observed.draft.keptSize == notTruncated) {
 		observed.isSizeObserved = true
 	}
@@ -299,14 +308,11 @@ func (t *view) update(r *request, key string, edit editor) (entry, error) {
 	} else if key == t.volume.prefix {
 		return entry{}, unix.EPERM
 	}
-	if err := t.lockUnfinished(r); err != nil {
-		return entry{}, err
-	}
-	defer t.mutex.unlock()
-	observed, err := t.getExistingObject(r, key)
+	observed, err := t.lockExistingObject(r, key)
 	if err != nil {
 		return entry{}, err
 	}
+	defer t.mutex.unlock()
 	current := t.newEntry(observed)
 	update, err := edit(&current)
 	if err != nil {
@@ -327,14 +333,11 @@ func (t *view) remove(r *request, target *entry) error {
 	if t.isControlKey(target.key) {
 		return unix.EPERM
 	}
-	if err := t.lockUnfinished(r); err != nil {
-		return err
-	}
-	defer t.mutex.unlock()
-	observed, err := t.getExistingObject(r, target.key)
+	observed, err := t.lockExistingObject(r, target.key)
 	if err != nil {
 		return err
 	}
+	defer t.mutex.unlock()
 	for after := target.key; isDirectoryKey(target.key) && after != ""; {
 		children, err := t.listLocked(r, target.key, after, client.DefaultListLimit)
 		if err != nil {
@@ -354,14 +357,11 @@ func (t *view) rename(r *request, source, target *entry, _ bool) error {
 	} else if isDirectoryKey(source.key) {
 		return unix.EXDEV
 	}
-	if err := t.lockUnfinished(r); err != nil {
-		return err
-	}
-	defer t.mutex.unlock()
-	from, err := t.getExistingObject(r, source.key)
+	from, err := t.lockExistingObject(r, source.key)
 	if err != nil {
 		return err
 	}
+	defer t.mutex.unlock()
 	to, err := t.getObject(r, target.key)
 	if err != nil {
 		return err

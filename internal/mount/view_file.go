@@ -1,10 +1,7 @@
 package mount
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
-	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -12,12 +9,9 @@ import (
 	"tierstore.example/tierstore/client"
 )
 
-const (
-	controlName = ".ctl"
-	// maxConditionBytes bounds a transaction's byte-range conditions. Further
-	// reads are conditioned on the version.
-	maxConditionBytes = 256 << 10
-)
+// maxConditionBytes bounds a transaction's byte-range conditions. Further reads
+// are conditioned on the version.
+const maxConditionBytes = 256 << 10
 
 // bufferedDescriptor has the methods of a descriptor whose close commits nothing.
 type bufferedDescriptor struct {
@@ -45,14 +39,11 @@ func (t *view) open(r *request, key string, flags uint32) (descriptor, entry, er
 	if t.isControlKey(key) {
 		return &controlFile{bufferedDescriptor{t, key}}, t.getControlEntry(), nil
 	}
-	if err := t.lockUnfinished(r); err != nil {
-		return nil, entry{}, err
-	}
-	defer t.mutex.unlock()
-	observed, err := t.getExistingObject(r, key)
+	observed, err := t.lockExistingObject(r, key)
 	if err != nil {
 		return nil, entry{}, err
 	}
+	defer t.mutex.unlock()
 	current := t.newEntry(observed)
 	if err := checkOpen(&r.Caller, key, &current.Info, flags); err != nil {
 		return nil, entry{}, err
@@ -83,14 +74,11 @@ func (t *view) create(r *request, key string, attributes client.Attributes, _ ui
 }
 
 func (t *view) readLink(r *request, key string) ([]byte, error) {
-	if err := t.lockUnfinished(r); err != nil {
-		return nil, err
-	}
-	defer t.mutex.unlock()
-	observed, err := t.getExistingObject(r, key)
+	observed, err := t.lockExistingObject(r, key)
 	if err != nil {
 		return nil, err
 	}
+	defer t.mutex.unlock()
 	return t.readObject(r, observed, 0, unix.PathMax)
 }
 
@@ -183,52 +171,4 @@ func (f *viewFile) write(r *request, input *fuse.WriteIn, data []byte) error {
 		return f.view.checkWrite(changes.append(r, data))
 	}
 	return f.view.checkWrite(changes.write(r, int64(input.Offset), data))
-}
-
-// controlFile accepts "commit" and "abort", and reads as the transaction's state.
-type controlFile struct{ bufferedDescriptor }
-
-func (t *view) isControlKey(key string) bool {
-	name, isInside := strings.CutPrefix(key, t.volume.prefix)
-	return isInside && name == controlName
-}
-
-func (t *view) getControlEntry() entry {
-	info := t.root
-	info.FileID, info.Mode = info.FileID+1, unix.S_IFREG|0o600
-	return entry{tree: t, key: t.volume.prefix + controlName, Info: info}
-}
-
-func (f *controlFile) read(r *request, input *fuse.ReadIn) error {
-	t := f.view
-	if err := t.lock(r); err != nil {
-		return err
-	}
-	defer t.mutex.unlock()
-	state := "open\n"
-	if t.outcome != nil {
-		state = fmt.Sprintf("failed: %v\n", t.outcome)
-	} else if t.isFinished {
-		state = fmt.Sprintf("committed %d\n", t.version)
-	}
-	r.Data = getRange([]byte(state), int64(input.Offset), int64(input.Size))
-	return nil
-}
-
-func (f *controlFile) write(r *request, input *fuse.WriteIn, data []byte) error {
-	t := f.view
-	if err := t.lock(r); err != nil {
-		return err
-	}
-	defer t.mutex.unlock()
-	switch command := bytes.TrimSpace(data); {
-	case bytes.EqualFold(command, []byte("commit")):
-		return adaptConflict(t.commit(r), input.Flags)
-	case bytes.EqualFold(command, []byte("abort")) && (!t.isFinished || t.outcome != nil):
-		t.finish(unix.ECANCELED)
-		return nil
-	case len(command) == 0:
-		return nil
-	}
-	return unix.EINVAL
 }

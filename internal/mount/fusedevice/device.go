@@ -142,6 +142,21 @@ func Unmount(directory string) error {
 	return nil
 }
 
+// IsMountPoint sends no request to a mount process, so it never blocks.
+func IsMountPoint(path string) (bool, error) {
+	var stat unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW|unix.AT_STATX_DONT_SYNC, 0, &stat)
+	switch {
+	case errors.Is(err, os.ErrNotExist):
+		return false, nil
+	case err != nil:
+		return false, fmt.Errorf("statx %s: %w", path, err)
+	case stat.Attributes_mask&unix.STATX_ATTR_MOUNT_ROOT == 0:
+		return false, fmt.Errorf("statx %s: STATX_ATTR_MOUNT_ROOT needs Linux 5.8: %w", path, errors.ErrUnsupported)
+	}
+	return stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0, nil
+}
+
 // Clone returns a second device of the same connection. When the clone is
 // closed, the kernel fails the requests that were read from it and keeps the
 // connection, so that the crash of a server leaves no caller waiting.

@@ -35,7 +35,7 @@ const (
 // until it calls Request.GetContext.
 type Handler func(*Request) unix.Errno
 
-// reader is the duty to read the device, which passes between goroutines.
+// reader is the state of one read loop, whose ownership passes between goroutines.
 type reader struct {
 	buffer *transferBuffer
 	// isPoller marks the one reader that waits for requests. The others join it
