@@ -10,7 +10,7 @@ import (
 	"tierstore.example/tierstore/internal/object"
 )
 
-// A lease pays if it saves many lookups for each write that it delays, and a
+// A lease is beneficial if it saves many lookups for each write that it delays, and a
 // delayed receipt also delays every later write. The penalty is the number of
 // lookups for which a key is not leased after it has delayed one. It adapts so
 // that few receipts are held. See journal/cache-leases.md.

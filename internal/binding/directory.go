@@ -31,7 +31,7 @@ type Config struct {
 	// SlotCount is the size of the table that holds validities and read counts.
 	SlotCount int
 	// MaxPenalty bounds the lookups for which a key is not leased after it has
-	// delayed a write. If zero, every key is leased whether that pays or not.
+	// delayed a write. If zero, every key is leased whatever its write rate.
 	MaxPenalty int32
 }
 

@@ -164,7 +164,7 @@ func (h *Holder) acceptGrant(call *Call, grant *Grant, key string, record *objec
 	defer h.mutex.Unlock()
 	l := h.leases[call.Grantor]
 	if l == nil || l.epoch != grant.Epoch {
-		// A late reply must not bring back an epoch whose invalidations are forgotten.
+		// A late reply must not restore an epoch whose invalidations are forgotten.
 		if l != nil && l.epoch != call.Epoch {
 			return false
 		}

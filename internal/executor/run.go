@@ -34,7 +34,7 @@ type inbox struct {
 	isFresh bool
 }
 
-// Enqueue hands over the committed batches after GetEnqueued, in merge order,
+// Enqueue queues the committed batches after GetEnqueued, in merge order,
 // through timestamp through.
 func (e *Executor) Enqueue(batches [][]Ordered, through object.Timestamp) {
 	e.mutex.Lock()
@@ -57,7 +57,7 @@ func (e *Executor) GetEnqueued() object.Timestamp {
 	return e.inbox.through
 }
 
-// DeliverVerdicts hands over verdicts from any executor of source. Verdicts
+// DeliverVerdicts queues verdicts from any executor of source. Verdicts
 // that it drops are pulled again when they block.
 func (e *Executor) DeliverVerdicts(source cluster.SlotSet, verdicts []Verdict) {
 	e.mutex.Lock()

@@ -127,7 +127,8 @@ type storeHeader struct {
 	VerdictsAfter object.Timestamp
 	summary
 	// Slots are the groups that summary covers. After a copy from the partition
-	// that is being split they exceed the store's until its next checkpoint, and in format 1 they are zero.
+	// that is being split they exceed the store's until its next checkpoint. In
+	// format 1 they are zero.
 	Slots cluster.SlotSet
 }
 

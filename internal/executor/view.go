@@ -29,7 +29,7 @@ func newEntryTree() *btree.BTreeG[*entry] {
 
 // view is the partition at one applied timestamp: a snapshot of the store, and
 // the entries that may differ from it. The entries keep changing, so a walk is
-// valid only if timestamp is still retained at its end, or after freezeView.
+// valid only if timestamp is still retained at its end, or if openFrozenView returned it.
 type view struct {
 	executor  *Executor
 	timestamp object.Timestamp

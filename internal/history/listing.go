@@ -98,7 +98,7 @@ func (c *checker) getLifetimes() (lifetimes []keyLifetime) {
 	return lifetimes
 }
 
-// expandListings checks listings against the keys that never came or went, and
+// expandListings checks listings against the keys that were never created or deleted, and
 // turns what they say about the others into reads.
 func (c *checker) expandListings() {
 	if len(c.history.listings) == 0 {

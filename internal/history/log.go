@@ -26,8 +26,8 @@ type Keyed interface {
 // that can be processed independently. The zero Log is empty.
 //
 // A record first goes to any stage that is not in use, and to its shard only
-// when the log is read. Appending straight to the shard made every read of a
-// hot key wait for one mutex.
+// when the log is read. Appending straight to the shard would make every read
+// of a hot key wait for one mutex.
 type Log[T Keyed] struct {
 	stages [stageCount]logStage[T]
 	shards [shardCount]chunkList[T]

@@ -15,6 +15,8 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/clock"
 )
 
 const pollInterval = 2 * time.Millisecond
@@ -131,10 +133,8 @@ func (p *process) isStopped() bool {
 
 func waitUntil(ctx context.Context, interval time.Duration, condition func() bool) error {
 	for !condition() {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(interval):
+		if err := clock.Sleep(ctx, interval); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -175,7 +175,7 @@ func (n *Node) checkReady() error {
 }
 
 // Leave prepares a planned stop: clients move to other nodes, requests in flight
-// finish, and the node gives up its leaderships and its place in the roster.
+// finish, and the node gives up its leaderships and its roster membership.
 func (n *Node) Leave(ctx context.Context) {
 	start := time.Now()
 	s3Err := n.stopS3()

@@ -153,8 +153,8 @@ func (h *Hint) Code(c *codec.Coder) {
 // Transaction applies all of its mutations if all of its conditions hold.
 //
 // Every submission of one ID must carry the same Deadline and mutate the same
-// keys; one that differs may count as another transaction. The first that ends with a status other than StatusStale or
-// StatusExpired decides the outcome of all.
+// keys; one that differs may count as another transaction. The first that ends
+// with a status other than StatusStale or StatusExpired decides the outcome of all.
 type Transaction struct {
 	ID TransactionID
 	// Deadline is the last log position at which the transaction may apply.

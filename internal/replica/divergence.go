@@ -27,7 +27,7 @@ func (r *Replica) checkDivergence(h *host) error {
 		}
 		contradicted = append(contradicted, other)
 		count := len(slices.DeleteFunc(slices.Clone(contradicted), func(s executor.HashSample) bool { return s != other }))
-		// The lease shows that this process is not cut off with a diverged few.
+		// The lease shows that this process is not partitioned with a diverged minority.
 		if 2*count > len(peers)+1 && r.IsServing() {
 			return fmt.Errorf("state has diverged: %d of %d executors have hash %x at timestamp %d and this one has another; rebuilding it: %w",
 				count, len(peers)+1, other.Hash, other.Timestamp, object.ErrCorrupt)

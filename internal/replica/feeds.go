@@ -185,7 +185,7 @@ func (r *Replica) computeStable() {
 	}
 }
 
-// advance draws the consequences of an event and sends the packets that are due.
+// advance processes an event and sends the packets that are due.
 func (r *Replica) advance() {
 	r.processEvent()
 	r.sendPackets(nil)

@@ -12,12 +12,12 @@ const (
 	// While writes flow, a gate's lease lasts gateMargin and gateIntervalCount batch
 	// intervals. That bounds the delay that a paused holder adds to a commit.
 	gateMargin, gateIntervalCount = 12 * time.Millisecond, 3
+	// idleGateDuration is its length otherwise, which heartbeats suffice to renew.
+	idleGateDuration = 500 * time.Millisecond
 	// maxParkedReadCount bounds the reads that await a gate's lease (I8).
 	maxParkedReadCount = 1 << 14
 	// maxParkedDuration is the wait after which the next heartbeat refuses them.
 	maxParkedDuration = 50 * time.Millisecond
-	// idleGateDuration is its length otherwise, which heartbeats suffice to renew.
-	idleGateDuration = 500 * time.Millisecond
 	// avoidanceDuration is how long a gate that did not answer is no parent.
 	avoidanceDuration = time.Second
 )
@@ -25,9 +25,9 @@ const (
 // gateHolder is a gated member's side of its lease. Its gate is its parent, and
 // every packet to the parent is a request. See journal/site-gates.md.
 type gateHolder struct {
-	// askedAt is the time of the last request that wanted an immediate answer, or zero.
+	// askedAt is the time of the last request that asked for an immediate answer, or zero.
 	askedAt time.Duration
-	// mustAsk makes the next request such a one.
+	// mustAsk makes the next request ask for an immediate answer.
 	mustAsk      bool
 	avoided      cluster.NodeID
 	avoidedUntil time.Duration

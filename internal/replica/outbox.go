@@ -67,14 +67,14 @@ func (r *Replica) canDelayResponse(index int, m *raftpb.Message) bool {
 	return false
 }
 
-// markNews makes a packet due to every peer that needs this process's progress,
+// markProgressDue makes a packet due to every peer that needs this process's progress,
 // in the commit modes that report it at ticks instead of rounds.
-func (r *Replica) markNews() {
-	hasNews := r.self.status.Streams != r.schedule.sentStreams
+func (r *Replica) markProgressDue() {
+	hasProgress := r.self.status.Streams != r.schedule.sentStreams
 	r.schedule.sentStreams = r.self.status.Streams
 	for _, p := range r.peers {
 		box := &p.outbox
-		box.isDue = box.isDue || hasNews && r.now-p.heardAt < time.Second || len(box.appends)+len(box.responses) > 0
+		box.isDue = box.isDue || hasProgress && r.now-p.heardAt < time.Second || len(box.appends)+len(box.responses) > 0
 	}
 }
 

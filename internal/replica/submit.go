@@ -20,7 +20,7 @@ const (
 	maxSubmissionCount = 1 << 14
 	maxSubmissionSize  = 4 << 20
 	// resendAfter is how far the log may pass a submission before it is presumed
-	// lost. It doubles each time, or copies would feed the congestion that delays them.
+	// lost. It doubles each time, or copies would add to the congestion that delays them.
 	resendAfter        = 300 * time.Millisecond
 	maxResendDoublings = 4
 )
@@ -81,7 +81,7 @@ func (r *Replica) publishRoute() {
 		}
 		r.intake.terms[index] = max(r.intake.terms[index], term)
 		// The distance is coarse, so that the choice does not follow jitter.
-		// The site's own stream comes first, since a borrowed one will be handed back.
+		// The site's own stream comes first, since another one will return to its own site.
 		distance := time.Duration((index - r.getSite(r.config.Self) + streamCount) % streamCount)
 		if r.getSite(leader.id) != r.getSite(r.config.Self) {
 			distance += time.Second + leader.roundTrip.Round(10*time.Millisecond)
@@ -185,7 +185,7 @@ func (r *Replica) completeSubmissions(completions []executor.Completion) {
 }
 
 // reviewSubmissions sends lost submissions again, which their IDs make safe
-// (I7), and gives up on those that this process cannot see through.
+// (I7), and fails those whose outcome this process cannot report.
 func (r *Replica) reviewSubmissions() {
 	in, logTime := &r.intake, r.GetLogTime()
 	var actions []func()

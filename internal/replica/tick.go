@@ -24,7 +24,7 @@ type schedule struct {
 	factor time.Duration
 	// lateness is a moving average of how late ticks run.
 	lateness time.Duration
-	// sentStreams is the status that markNews last saw.
+	// sentStreams is the status that markProgressDue last saw.
 	sentStreams [streamCount]streamStatus
 	// requestedAt is the earliest time for which a tick was requested, or zero.
 	requestedAt time.Duration
@@ -119,7 +119,7 @@ func (r *Replica) Tick() time.Duration {
 	r.processEvent()
 	r.pullVerdicts()
 	if r.config.CommitMode != CommitOnReceipt {
-		r.markNews()
+		r.markProgressDue()
 	}
 	r.sendPackets(heartbeat)
 

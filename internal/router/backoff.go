@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// minLargeSubmitBytes is the size from which sending a transaction in vain costs
+	// minLargeSubmitBytes is the size from which sending a rejected transaction costs
 	// more bandwidth than the clients' own backoff bounds.
 	minLargeSubmitBytes = 32 << 10
 	// maxWastedBytesPerSecond is shared by all nodes of the cluster.
@@ -17,7 +17,7 @@ const (
 	maxSubmitBackoff        = 3 * time.Second
 )
 
-// submitBackoff refuses large transactions locally after others were sent in vain.
+// submitBackoff refuses large transactions locally after others were rejected or resent.
 // A metadata node rejects a transaction only once it has received it, so the retries
 // of hundreds of nodes would otherwise fill its link (journal/node-count.md).
 type submitBackoff struct {

@@ -22,7 +22,7 @@ const (
 	heartbeatValidity = 1500 * time.Millisecond
 	// Nodes that do not serve send one heartbeat per probeIntervalPerNode between
 	// them. Each may cost a handshake and a whole map, and an unpaced burst from
-	// 900 nodes kept the metadata nodes from forming a roster (journal/node-count.md).
+	// 900 nodes keeps the metadata nodes from forming a roster (journal/node-count.md).
 	probeIntervalPerNode = time.Millisecond
 	minProbeInterval     = 20 * time.Millisecond
 )

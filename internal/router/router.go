@@ -90,7 +90,7 @@ func New(config Config) *Router {
 		failoverCount: newCounter("failovers_total", "Attempts that failed with a retryable error."),
 		hitCount:      newCounter("binding_hits_total", "Lookups answered from a binding, without a message."),
 		lookupCount:   newCounter("lookups_total", "Lookups sent to another node."),
-		renewalCount:  newCounter("renewals_total", "Cache lease renewals that did not ride on a lookup."),
+		renewalCount:  newCounter("renewals_total", "Cache lease renewals that were not part of a lookup."),
 		watchCount:    newCounter("watches_total", "Requests for pushed invalidations, each acknowledging the last."),
 	}
 	r.clusterMap.Store(config.Initial)

@@ -15,13 +15,14 @@ import (
 
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/config"
+	"tierstore.example/tierstore/internal/control"
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/yamlfile"
 )
 
 const (
 	// VotersPerSite is the number of metadata nodes that a site needs.
-	VotersPerSite        = 3
+	VotersPerSite        = control.VotersPerSite
 	defaultPort          = 7400
 	defaultDataDirectory = "/var/lib/tierstore"
 	maxReportedProblems  = 20

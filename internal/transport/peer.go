@@ -56,7 +56,7 @@ type Peer struct {
 }
 
 // NewPeer returns a client's connection to the node at address. A client that
-// wants to separate small requests from bulk data creates two.
+// needs to separate small requests from bulk data creates two.
 func NewPeer(identity *security.Identity, address string) *Peer {
 	return newPeer(context.Background(), identity, address, func() string { return address })
 }

@@ -6,6 +6,8 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+
+	"tierstore.example/tierstore/internal/cluster"
 )
 
 // The key distributions.
@@ -169,5 +171,5 @@ func newPermutation(size int64) permutation {
 
 func (p permutation) getPosition(rank int64, shift uint64) int64 {
 	high, low := bits.Mul64(uint64(rank), p.multiplier)
-	return int64((bits.Rem64(high, low, p.size) + mixBits(shift)%p.size) % p.size)
+	return int64((bits.Rem64(high, low, p.size) + cluster.MixBits(shift)%p.size) % p.size)
 }

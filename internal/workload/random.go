@@ -1,15 +1,12 @@
 package workload
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"tierstore.example/tierstore/internal/cluster"
+)
 
 const goldenRatio = 0x9e3779b97f4a7c15
-
-// mixBits is the SplitMix64 finalizer.
-func mixBits(x uint64) uint64 {
-	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
-	x = (x ^ x>>27) * 0x94d049bb133111eb
-	return x ^ x>>31
-}
 
 // Random is a SplitMix64 generator. Seeding it costs nothing, so each operation
 // has its own and draws the same keys whichever goroutine runs it.
@@ -17,12 +14,12 @@ type Random uint64
 
 // NewRandom returns the generator of operation sequenceNumber under seed.
 func NewRandom(seed int64, sequenceNumber uint64) Random {
-	return Random(mixBits(mixBits(uint64(seed)) + sequenceNumber))
+	return Random(cluster.MixBits(cluster.MixBits(uint64(seed)) + sequenceNumber))
 }
 
 func (r *Random) drawBits() uint64 {
 	*r += goldenRatio
-	return mixBits(uint64(*r))
+	return cluster.MixBits(uint64(*r))
 }
 
 // DrawFraction returns a number in [0, 1).

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/object"
 )
 
@@ -73,7 +74,7 @@ func (w *Workload) validate() error {
 		return err
 	}
 	for index, dataset := range w.Datasets {
-		dataset.Index, dataset.seed = index, mixBits(mixBits(uint64(w.Seed))+uint64(index))
+		dataset.Index, dataset.seed = index, cluster.MixBits(cluster.MixBits(uint64(w.Seed))+uint64(index))
 		if first, _ := w.findDataset(dataset.Name); first != dataset {
 			return fmt.Errorf("datasets[%d]: name %q is empty or used twice", index, dataset.Name)
 		}

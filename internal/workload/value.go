@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+
+	"tierstore.example/tierstore/internal/cluster"
 )
 
 const (
@@ -32,12 +34,14 @@ type Value struct {
 	base uint64
 }
 
-func (d *Dataset) getSalt(index int64) uint64 { return mixBits(d.seed + uint64(index)*goldenRatio) }
+func (d *Dataset) getSalt(index int64) uint64 {
+	return cluster.MixBits(d.seed + uint64(index)*goldenRatio)
+}
 
 // GetValue returns the value that writer stores under key index.
 func (d *Dataset) GetValue(index int64, writer uint64) Value {
 	base := d.getSalt(index) ^ writer*wordMultiplier
-	return Value{Writer: writer, Size: d.Size.drawSize(Random(mixBits(base))), base: base}
+	return Value{Writer: writer, Size: d.Size.drawSize(Random(cluster.MixBits(base))), base: base}
 }
 
 // IdentifyValue returns the value of key index that has data[:WordSize] at

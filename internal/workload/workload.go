@@ -8,11 +8,12 @@ import (
 	"strings"
 	"time"
 
+	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/yamlfile"
 )
 
 // SiteCount is the number of sites that a workload drives.
-const SiteCount = 3
+const SiteCount = cluster.SiteCount
 
 // The interfaces that a workload can drive.
 const (
