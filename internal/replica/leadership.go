@@ -52,17 +52,17 @@ func (r *Replica) getVoterPeers(group int) (peers []stream.Peer) {
 func (r *Replica) tickGroups() {
 	for index, group := range r.groups {
 		r.self.report.Groups[index].Configuration = group.GetConfiguration()
-		surroundings := stream.Surroundings{Peers: r.getVoterPeers(index), Tolerance: r.controller.tolerance}
+		peerView := stream.PeerView{Peers: r.getVoterPeers(index), Tolerance: r.controller.tolerance}
 		for _, p := range r.peers {
 			if p == r.self || !r.isLive(p) {
 				continue
 			}
 			group.LearnConfiguration(p.disk.ID, p.report.Groups[index].Configuration)
-			if p.report.Groups[index].IsLeader && r.getDeafness(p) > surroundings.Deafness {
-				surroundings.DeafLeader, surroundings.Deafness = p.disk.ID, r.getDeafness(p)
+			if p.report.Groups[index].IsLeader && r.getIsolationTime(p) > peerView.IsolationTime {
+				peerView.IsolatedLeader, peerView.IsolationTime = p.disk.ID, r.getIsolationTime(p)
 			}
 		}
-		group.Tick(r.now, surroundings)
+		group.Tick(r.now, peerView)
 	}
 }
 

@@ -57,8 +57,8 @@ func (r *Replica) getSilence(heardAt time.Duration) time.Duration {
 	return max(0, r.now-heardAt-r.controller.tolerance)
 }
 
-// getDeafness returns the time for which p, by its own report, has heard no quorum, or zero.
-func (r *Replica) getDeafness(p *peer) time.Duration {
+// getIsolationTime returns the time for which p, by its own report, has heard no quorum, or zero.
+func (r *Replica) getIsolationTime(p *peer) time.Duration {
 	if p.report == nil || len(p.report.Health.Silences) <= stream.VoterCount-stream.Quorum {
 		return 0
 	}

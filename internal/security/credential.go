@@ -38,9 +38,6 @@ type Credential struct {
 // CanRead reports whether the holder may read key, or list the prefix key.
 func (c *Credential) CanRead(key string) bool { return strings.HasPrefix(key, c.Prefix) }
 
-// CanWrite reports whether the holder may change key.
-func (c *Credential) CanWrite(key string) bool { return !c.ReadOnly && c.CanRead(key) }
-
 const (
 	credentialScheme  = "tierstore"
 	credentialVersion = "v1"

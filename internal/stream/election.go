@@ -49,20 +49,20 @@ func (p *Peer) outranks(last wal.Position) bool {
 	return last.IsBehind(p.Last) || last == p.Last && p.IsPreferred
 }
 
-// Surroundings is what the process knows about the other voters from outside the group.
-type Surroundings struct {
+// PeerView is what the process knows about the other voters from outside the group.
+type PeerView struct {
 	Peers []Peer
 	// Tolerance is added to each timeout.
 	Tolerance time.Duration
-	// DeafLeader, if not zero, is a leader that by its own report has heard no
-	// quorum for Deafness. Its heartbeats would prevent an election until it steps
-	// down, so it counts as silent for that long.
-	DeafLeader uint64
-	Deafness   time.Duration
+	// IsolatedLeader, if not zero, is a leader that by its own report has heard no
+	// quorum for IsolationTime. Its heartbeats would prevent an election until it
+	// steps down, so it counts as silent for that long.
+	IsolatedLeader uint64
+	IsolationTime  time.Duration
 }
 
 type election struct {
-	Surroundings
+	PeerView
 	// isTrusted is false from a restart until readIndex is applied (H20).
 	isTrusted bool
 	// hasReadIndex says that a read index requested since the start has arrived.
@@ -193,7 +193,7 @@ func (g *Group) Step(now time.Duration, message *raftpb.Message) {
 		}
 		return
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
-		if message.GetFrom() == g.election.DeafLeader {
+		if message.GetFrom() == g.election.IsolatedLeader {
 			return
 		}
 		// A heartbeat commits without matching logs, which is safe on such a disk
@@ -210,10 +210,10 @@ func (g *Group) Step(now time.Duration, message *raftpb.Message) {
 	_ = g.node.Step(message)
 }
 
-// Tick runs the group's timers. surroundings must stay unchanged until the next call.
-func (g *Group) Tick(now time.Duration, surroundings Surroundings) {
+// Tick runs the group's timers. peerView must stay unchanged until the next call.
+func (g *Group) Tick(now time.Duration, peerView PeerView) {
 	e := &g.election
-	e.Surroundings, e.responders = surroundings, e.responders[:0]
+	e.PeerView, e.responders = peerView, e.responders[:0]
 	if g.leader != 0 && !e.hasReadIndex {
 		g.node.ReadIndex(g.getReadContext())
 	}
@@ -229,8 +229,8 @@ func (g *Group) Tick(now time.Duration, surroundings Surroundings) {
 		}
 		return
 	}
-	if e.DeafLeader != 0 && e.DeafLeader == g.leader {
-		e.contactAt = min(e.contactAt, now-e.Deafness-e.Tolerance)
+	if e.IsolatedLeader != 0 && e.IsolatedLeader == g.leader {
+		e.contactAt = min(e.contactAt, now-e.IsolationTime-e.Tolerance)
 	}
 	if now-e.contactAt < leaderTimeout+e.Tolerance {
 		return

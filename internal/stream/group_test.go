@@ -101,7 +101,7 @@ func (n *network) advanceTime(duration time.Duration) {
 					peers = append(peers, Peer{ID: other, Last: n.groups[other].GetLast(), IsPreferred: other < id})
 				}
 			}
-			n.groups[id].Tick(n.now, Surroundings{Peers: peers})
+			n.groups[id].Tick(n.now, PeerView{Peers: peers})
 		}
 		n.deliverMessages()
 	}
