@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/transport"
@@ -28,6 +29,10 @@ const (
 	// At a fixed delay, a starved node that suspects hundreds would stay starved.
 	pingRetryDelay        = 50 * time.Millisecond
 	suspectsPerRetryDelay = 4
+	// A peer that answered is not probed for quietTimePerNode times the node count.
+	// In a large cluster late requests rarely share a peer, so under overload each
+	// would send a ping every probeDelay (journal/node-count.md).
+	quietTimePerNode = 250 * time.Microsecond
 )
 
 // Peers detects paused and dead nodes seconds before the cluster map does. A
@@ -49,6 +54,8 @@ type Peers struct {
 
 type peerState struct {
 	isProbing, isSuspected atomic.Bool
+	// quietUntil is a time.Duration on the monotonic clock.
+	quietUntil atomic.Int64
 	// lateAt is when a block copy sent to the peer was last late, or nil.
 	lateAt atomic.Pointer[time.Time]
 	// mutex orders a ping's reply with its suspicion timer.
@@ -86,7 +93,7 @@ func (p *Peers) setSuspected(state *peerState, isSuspected bool) {
 
 // probe pings node id, and repeats until it answers. It never blocks.
 func (p *Peers) probe(id cluster.NodeID) {
-	if state := p.getState(id); id != p.self && state.isProbing.CompareAndSwap(false, true) {
+	if state := p.getState(id); id != p.self && clock.Now() >= time.Duration(state.quietUntil.Load()) && state.isProbing.CompareAndSwap(false, true) {
 		p.sendPing(id, state)
 	}
 }
@@ -122,6 +129,7 @@ func (p *Peers) sendPing(id cluster.NodeID, state *peerState) {
 		}
 		average := latency.Load()
 		latency.Store(average + (int64(min(time.Since(start), maxSuspicionDelay/2))-average)/8)
+		state.quietUntil.Store(int64(clock.Now() + time.Duration(len(m.Nodes))*quietTimePerNode))
 		state.isProbing.Store(false)
 	})
 }
@@ -178,6 +186,7 @@ func (p *Peers) Call(ctx context.Context, call Call, response codec.Message) err
 
 func (p *Peers) observeError(id cluster.NodeID, err error) {
 	if errors.Is(err, transport.ErrNotSent) || errors.Is(err, transport.ErrNoReply) {
+		p.getState(id).quietUntil.Store(0)
 		p.probe(id)
 	}
 }
