@@ -156,6 +156,13 @@ func TestUnlinkedFileLivesUntilClose(t *testing.T) {
 		if links := must(opened.Stat()).Sys().(*syscall.Stat_t).Nlink; links != 0 {
 			t.Errorf("an unlinked file has %d links", links)
 		}
+		// A full draft is committed, which puts an uncommitted file into the temporary area.
+		for index := range int64(maxDraftRanges + 1) {
+			writeAt(t, opened, 100+2*index, "x")
+		}
+		if count := countTemporaries(); flags == unix.O_TRUNC && count != initialCount+1 {
+			t.Errorf("%d temporary objects exist, expected %d", count, initialCount+1)
+		}
 		a.expectAbsent("f")
 		check(t, opened.Close())
 		b.expectNames("", "")
