@@ -99,7 +99,7 @@ func (p *Planner) needsCopy(state *State, partition, site int) bool {
 				continue
 			}
 		}
-		if node := state.GetNode(id); node.State == cluster.NodeUp && (state.IsActive(id) || health != nil) {
+		if node := state.GetNode(id); node.State == cluster.NodeUp && (state.IsActive(id) || health != nil && hearsQuorum(state, health, evictionTimeout)) {
 			counts[node.Site]++
 		}
 	}

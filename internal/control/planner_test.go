@@ -121,6 +121,20 @@ func TestH7LostExecutorsAreRebuilt(t *testing.T) {
 	f.requireQuiescent()
 }
 
+func TestH7ExecutorsThatHearNothingAreCopiedAtOnce(t *testing.T) {
+	f := newFixture(t)
+	deaf := []cluster.NodeID{f.state.Partitions[0][2], 9, 10, 11, 12}
+	for _, id := range deaf {
+		for _, voter := range f.state.Voters {
+			if !slices.Contains(deaf, voter) {
+				f.observations[id].Health.Silences = append(f.observations[id].Health.Silences, Silence{voter, evictionTimeout})
+			}
+		}
+	}
+	f.advanceTime(100 * time.Millisecond)
+	f.requireEqual("executors by site", f.countBySite(f.state.Partitions[0]), [3]int{2, 3, 2})
+}
+
 func TestH8OldIncarnationIsRemovedBeforeNewOneJoins(t *testing.T) {
 	f := newFixture(t)
 	f.frozen = []cluster.NodeID{1, 2, 3, 5, 6}

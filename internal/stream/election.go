@@ -71,7 +71,7 @@ type election struct {
 	// contactAt is the last message from a leader.
 	contactAt, campaignAt, startedAt time.Duration
 	leaderlessAt                     time.Duration
-	// hasVoted says that the voter has supported another since its start.
+	// hasVoted says that the voter has led, or supported another, since its start.
 	hasVoted bool
 	// yieldedAt is the last time at which the voter gave way to another candidate, in yieldedTerm.
 	yieldedAt   time.Duration
@@ -218,6 +218,7 @@ func (g *Group) Tick(now time.Duration, peerView PeerView) {
 		g.node.ReadIndex(g.getReadContext())
 	}
 	if g.IsLeader() {
+		e.hasVoted = true
 		e.recordContact(now, g.hardState.Term)
 		g.node.Tick()
 		g.checkQuorum()

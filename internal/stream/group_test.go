@@ -370,3 +370,22 @@ func TestH22GroupElectsWhenOnlyReplacedVoterKnowsOfCommit(t *testing.T) {
 	n.advanceTime(3 * time.Second)
 	n.commitEntry("after")
 }
+
+func TestDeposedLeaderDoesNotRestartGracePeriod(t *testing.T) {
+	n := newNetwork(t)
+	n.stopVoters(6, 7, 8, 9)
+	for _, id := range n.getRunning() {
+		n.startVoter(id, n.copyDisk(id))
+	}
+	n.isDropped = func(message *raftpb.Message) bool {
+		return message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgHeartbeat
+	}
+	n.advanceTime(longGracePeriod + 2*HeartbeatInterval)
+	requireEqual(t, "first leader", n.findLeader(), 1)
+	for n.groups[1].IsLeader() {
+		n.advanceTime(HeartbeatInterval)
+	}
+	n.isDropped = nil
+	n.advanceTime(2 * time.Second)
+	n.commitEntry("after")
+}
