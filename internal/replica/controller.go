@@ -85,7 +85,7 @@ func (r *Replica) planState() {
 }
 
 // isReconfigured reports whether every group has applied the map's voters, and
-// those of them that answer have caught up.
+// those of them that answer have caught up and applied that too.
 func (r *Replica) isReconfigured() bool {
 	expected := slices.Sorted(slices.Values(r.state.VoterIDs))
 	for index, group := range r.groups {
@@ -93,7 +93,10 @@ func (r *Replica) isReconfigured() bool {
 		if len(base.OutgoingVoters) > 0 || !slices.Equal(slices.Sorted(slices.Values(base.Voters)), expected) {
 			return false
 		}
-		if len(r.findNearest(func(p *peer) bool { return slices.Contains(expected, p.disk.ID) && !p.report.Groups[index].IsCaughtUp })) > 0 {
+		if len(r.findNearest(func(p *peer) bool {
+			report := &p.report.Groups[index]
+			return slices.Contains(expected, p.disk.ID) && (!report.IsCaughtUp || report.Configuration.Index < base.ConfigurationIndex)
+		})) > 0 {
 			return false
 		}
 	}

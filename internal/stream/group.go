@@ -238,7 +238,7 @@ func (g *Group) Process(now time.Duration, output *Output) {
 			case raft.LocalAppendThread:
 				g.handleAppend(message, output)
 			case raft.LocalApplyThread:
-				g.handleApply(message)
+				g.handleApply(message, output)
 			default:
 				if message.GetType() == raftpb.MsgSnap {
 					g.snapshotsSentAt[message.GetTo()] = now
@@ -270,7 +270,7 @@ func (g *Group) handleAppend(message *raftpb.Message, output *Output) {
 	output.Responses = append(output.Responses, message.GetResponses()...)
 }
 
-func (g *Group) handleApply(message *raftpb.Message) {
+func (g *Group) handleApply(message *raftpb.Message, output *Output) {
 	base := &g.storage.base
 	for _, entry := range message.GetEntries() {
 		g.appliedIndex = entry.GetIndex()
@@ -280,6 +280,8 @@ func (g *Group) handleApply(message *raftpb.Message) {
 			mustSucceed(proto.Unmarshal(entry.GetData(), &change))
 			state := g.node.ApplyConfChange(&change)
 			base.Voters, base.OutgoingVoters, base.ConfigurationIndex = state.GetVoters(), state.GetVotersOutgoing(), entry.GetIndex()
+			// Without this commit index a restart would bring back voters that may be gone for good.
+			output.Updates = append(output.Updates, g.hardState)
 		case entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 && g.config.Apply != nil:
 			g.config.Apply(entry.GetData())
 		}

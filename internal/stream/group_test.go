@@ -21,6 +21,8 @@ type network struct {
 	groups  map[uint64]*Group
 	applied map[uint64][]string
 	now     time.Duration
+	// writtenCommits holds the commit index in each voter's last write.
+	writtenCommits map[uint64]uint64
 	// isDropped, if not nil, selects the messages that are lost.
 	isDropped   func(*raftpb.Message) bool
 	incarnation uint64
@@ -36,7 +38,7 @@ func newInitialDisk() *wal.GroupUpdate {
 
 // newNetwork returns nine caught-up voters that voter 1 leads.
 func newNetwork(t *testing.T) *network {
-	n := &network{T: t, groups: make(map[uint64]*Group), applied: make(map[uint64][]string), now: time.Hour}
+	n := &network{T: t, groups: make(map[uint64]*Group), applied: make(map[uint64][]string), writtenCommits: make(map[uint64]uint64), now: time.Hour}
 	for _, id := range allVoters {
 		n.startVoter(id, newInitialDisk())
 	}
@@ -76,6 +78,9 @@ func (n *network) deliverMessages() {
 		for _, id := range n.getRunning() {
 			var output Output
 			n.groups[id].Process(n.now, &output)
+			for _, update := range output.Updates {
+				n.writtenCommits[id] = update.Commit
+			}
 			for _, message := range slices.Concat(output.Messages, output.Responses) {
 				isActive = true
 				if target := n.groups[message.GetTo()]; message.GetTo() == id {
@@ -388,4 +393,14 @@ func TestDeposedLeaderDoesNotRestartGracePeriod(t *testing.T) {
 	n.isDropped = nil
 	n.advanceTime(2 * time.Second)
 	n.commitEntry("after")
+}
+
+// In an idle group no later entry would carry that commit index to the disk.
+func TestH22CommitOfChangeIsWritten(t *testing.T) {
+	n := newNetwork(t)
+	n.startVoter(10, new(wal.GroupUpdate))
+	n.groups[1].Reconfigure([]uint64{1, 2, 3, 4, 5, 6, 7, 8, 10})
+	n.advanceTime(time.Second)
+	requireEqual(t, "outgoing voters", len(n.groups[2].GetBase().OutgoingVoters), 0)
+	requireEqual(t, "written commit index", n.writtenCommits[2], n.groups[2].GetBase().ConfigurationIndex)
 }
