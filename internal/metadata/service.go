@@ -134,10 +134,8 @@ func (s *Service) Leave(ctx context.Context) error {
 		if current := s.GetReplica(); current == nil || current.Leave() {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("leave the metadata roster: %w", ctx.Err())
-		case <-time.After(leavePollInterval):
+		if err := clock.Sleep(ctx, leavePollInterval); err != nil {
+			return fmt.Errorf("leave the metadata roster: %w", err)
 		}
 	}
 }
@@ -195,10 +193,8 @@ func (s *Service) superviseReplica(ctx context.Context) {
 		}
 		for ; err != nil; err = s.openReplica() {
 			s.config.Logger.Error("metadata replica stopped", "error", err, "restart_delay", restartDelay)
-			select {
-			case <-ctx.Done():
+			if clock.Sleep(ctx, restartDelay) != nil {
 				return
-			case <-time.After(restartDelay):
 			}
 		}
 	}

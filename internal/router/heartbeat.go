@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
@@ -41,9 +42,8 @@ func (r *Router) runHeartbeats(ctx context.Context) {
 		case r.sendHeartbeat(ctx) == nil:
 			interval = heartbeatInterval
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(interval):
+		if clock.Sleep(ctx, interval) != nil {
+			return
 		}
 	}
 }
