@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tierstore.example/tierstore/internal/clientconfig"
@@ -67,6 +68,7 @@ type Client struct {
 	readCache   readCache
 	// uploadSlots and fetchSlots bound the blocks in flight over all streams.
 	uploadSlots, fetchSlots transferSlots
+	storedBlockCount        atomic.Int64
 	blockBuffers            sync.Pool
 }
 

@@ -27,6 +27,8 @@ const (
 	// A node is suspected after this many ticks without a reply to anything.
 	localSilenceTicks  = 6
 	remoteSilenceTicks = 16
+	// A block of a stream waits this many instead; see call.isStreamed.
+	streamSilenceTicks = 80
 	// The monitor stops after this many ticks without a request.
 	idleTicks    = 80
 	probeTimeout = time.Second
@@ -56,6 +58,8 @@ func newHealthyState() *healthState {
 
 type health struct {
 	state atomic.Pointer[healthState]
+	// longSilence is closed while the node has been silent for streamSilenceTicks.
+	longSilence atomic.Pointer[chan struct{}]
 	// hasReplied and wasUsed are set by requests and cleared by the monitor.
 	hasReplied, wasUsed, isProbing atomic.Bool
 	// The monitor owns these.
@@ -198,7 +202,12 @@ func (p *pool) checkEndpoint(e *endpoint) (isBusy bool) {
 		isBusy = isBusy || window.GetInFlight() > 0
 	}
 	if e.silentTicks++; e.hasReplied.Swap(false) || !isBusy && !e.isProbing.Load() {
+		if e.silentTicks > streamSilenceTicks {
+			e.longSilence.Store(new(make(chan struct{})))
+		}
 		e.silentTicks = 0
+	} else if e.silentTicks == streamSilenceTicks {
+		close(*e.longSilence.Load())
 	}
 	limit := remoteSilenceTicks
 	if e.Site == p.site {

@@ -48,6 +48,10 @@ type call struct {
 	payload []byte
 	// deadline is zero for the pool's default.
 	deadline time.Time
+	// isStreamed marks the upload of a full block. Such uploads can saturate
+	// the client's link and delay its probes, so that every node looks silent, and
+	// sending them again elsewhere would make that worse.
+	isStreamed bool
 	// isCommit makes the call return no definite error once an attempt may have
 	// reached the log (H1). It then reports that in mayBeSubmitted.
 	isCommit, mayBeSubmitted bool
@@ -200,7 +204,9 @@ func (v *invocation) startAttempt() bool {
 func (v *invocation) sendRequest(e *endpoint, sequence int64) {
 	v.waiting, v.awaited = append(v.waiting, e), e
 	timeout := max(time.Until(v.deadline), time.Millisecond)
-	if !v.pool.isPinned || v.traffic == trafficTurn {
+	if v.isStreamed && !v.pool.isPinned {
+		v.awaitedFailed = *e.longSilence.Load()
+	} else if !v.pool.isPinned || v.traffic == trafficTurn {
 		if v.awaitedFailed = e.state.Load().failed[rand.N(failureShardCount)]; v.awaitedFailed == nil && v.target == nil {
 			v.awaited = nil
 		}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -13,12 +14,27 @@ import (
 	"tierstore.example/tierstore/internal/object"
 )
 
-// uploadBlock stores data. The caller holds a transfer slot.
+// maxBlockTimeouts bounds the timeouts of one block while others are stored.
+const maxBlockTimeouts = 6
+
+// uploadBlock stores data. The caller holds a transfer slot. On a saturated link
+// a block can time out behind the client's other blocks, which is no outage, so
+// it starts again if one of those was stored meanwhile.
 func (c *Client) uploadBlock(ctx context.Context, data []byte) (segment clientwire.Segment, _ error) {
 	request := clientwire.UploadRequest{Data: data}
-	if err := c.pool.invoke(ctx, &call{method: clientwire.MethodUpload, traffic: trafficBulk, request: &request, reply: &segment}); err != nil {
-		return segment, fmt.Errorf("upload a block of %d bytes: %w", len(data), err)
+	isStreamed := len(data) == clientwire.BlockSize
+	for attemptCount := 1; ; attemptCount++ {
+		storedCount := c.storedBlockCount.Load()
+		err := c.pool.invoke(ctx, &call{method: clientwire.MethodUpload, traffic: trafficBulk, request: &request, reply: &segment, isStreamed: isStreamed})
+		if err == nil {
+			break
+		}
+		isTimeout := errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, ErrOverloaded) && ctx.Err() == nil
+		if !isTimeout || attemptCount == maxBlockTimeouts || c.storedBlockCount.Load() == storedCount {
+			return segment, fmt.Errorf("upload a block of %d bytes: %w", len(data), err)
+		}
 	}
+	c.storedBlockCount.Add(1)
 	if segment.Ticket == nil || segment.Length != int64(len(data)) {
 		return segment, fmt.Errorf("upload of %d bytes returned %d: %w", len(data), segment.Length, codec.ErrMalformed)
 	}

@@ -1,0 +1,42 @@
+# Operating a cluster from the docs
+
+## Problem
+
+The commands for access, monitoring and replacement had unit tests, but nobody had followed the manual on separate hosts.
+We did so on nine 1-vCPU VMs with three spares: install, load, replace a live site, lose a site, rebuild it, back up, restore.
+
+## What failed
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| 2 of 4 restores of a 2 GiB object failed | See below | See below |
+| `cluster remove` refused a node that `drain` had just reported as drained | The check ignored the parts of a split, and the roster | It covers both |
+| `cp -r` showed 99% from its first second | The total grew with the walk | A first pass measures the source |
+| `TierstoreCommitsSlow` fires on a healthy cluster (in a promtool test) | With over 21% of commits in the bucket from 51 to 102 ms, the interpolated p99 exceeds 100 ms | The threshold is the bucket's bound |
+| A revoked mount returned `EHOSTUNREACH` | A refused handshake matches two sentinels | `EACCES` comes first |
+| The runbook's successors of a lost site could not vote | It omitted `metadata: true` | Documented |
+
+## Uploads on a saturated link
+
+The first guess was a disturbance of the VMs' network, because machines were being added at the time. The second failure
+named a node of another site, which pointed to the client: 64 MiB in flight delay its probes beyond 150 ms, every node
+looks silent, and each block is sent to up to eight nodes. `put` of 200 MiB through a link of 200 Mbit/s, which needs
+8.4 s, three runs each:
+
+| Client | Result | Sent, with retransmissions |
+| --- | --- | --- |
+| Before | Fails after 12 to 13 s, three of three | 474 to 522 MiB |
+| A block that times out while others are stored starts again | 29, 34, 33 s | 1,095 to 1,319 MiB |
+| **The same, and a full block moves on only after 2 s of silence** | 9.5, 9.6, 8.7 s | 245 to 285 MiB |
+
+The cost is that an upload of 4 MiB or more waits 2 s, not 150 ms, for a node that stops without closing its connections.
+
+## Revoked node certificates
+
+Clients did not check them. The options were not measured:
+
+- Ask the cluster. The node that answers may be the revoked one, so it proves nothing.
+- Match the certificate's name with the client's list. That misses a superseded certificate, and names were free labels.
+- A standard CRL. Existing authorities lack the key usage to sign one.
+- **List the serials in the client's credential file**, which already holds the trust anchors and is read on each
+  connection. It needs the file to be distributed, as a removal does anyway.
