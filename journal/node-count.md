@@ -100,4 +100,6 @@ It is all wakeups, about 150 µs each on a VM, and hardly any protocol work. On 
 | Connection probes on one timer grid | 283-311 | 4,050 |
 | The router polls its own replica every 150 ms instead of 50 | 270-283 | 3,550 |
 
+Later changes by others brought the median on quiet VMs to 0.30 cores, so the target of 0.3 is met with no margin.
+
 Putting all heartbeats on one grid of log time, so that packets arrive together, gained nothing (328-353 against 330-358).
