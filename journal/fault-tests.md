@@ -43,9 +43,19 @@ Each row is a build with one rule removed.
 | One mount starved the others of a lock: 228, 2 and 4 updates in 15 s | The lock scenario | Waiters were not queued |
 | 38 elections and 30 evictions without a fault | The preload of the first soak, on 8 vCPUs | Not profiled. On a33d13f, with smaller memory limits, the preload caused none |
 | A site that could not receive stalled writes for 2.1 s | One-way cuts | 1.07 s after the fix |
-| A returning site stalled writes for 105-125 ms, and a resumed one for up to 530 ms | `workloads/outages.yaml` | The leadership transfer, and probes encoded for a backlog of heartbeats |
+| A returning site stalled writes for 105-125 ms, and a resumed one for up to 530 ms | `workloads/outages.yaml` | The leadership transfer, and probes encoded for a backlog of heartbeats. Now 43-70 ms |
 
 All were fixed by the owners of that code. No run of an unmodified build showed a stale read or a serializability violation.
+
+## Power loss and long runs
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| a6345a7 | 3 cuts of a site and 3 of all, with clocks 40 days apart | 27,854 acknowledged writes, none lost |
+| cae0200 | Partitions of up to 30 s, 10% loss, a silent cut of a site, and a cut of all on disks capped at 300 IOPS | 22,523, none lost |
+| 3e6a9aa | As the first | 21,252, none lost |
+| dc2847b | 40 minutes at 3,000 operations/s on 8 vCPUs | One eviction, as destaging started |
+| a33d13f | 60 minutes of the same | No election or eviction. Commit p99 was 159 ms: 464 seconds were above 100 ms, in bursts about 90 s apart |
 
 ## Starvation
 
