@@ -81,7 +81,10 @@ func (c *Cluster) updateState(update func(*state) error) error {
 	}
 	path := c.getStatePath()
 	// The file describes running processes, so it needs no fsync.
-	return errors.Join(updateErr, os.WriteFile(path+".new", data, 0o600), os.Rename(path+".new", path))
+	if err = os.WriteFile(path+".new", data, 0o600); err == nil {
+		err = os.Rename(path+".new", path)
+	}
+	return errors.Join(updateErr, err)
 }
 
 func readProcessStat(pid int) (procfs.ProcStat, error) {
