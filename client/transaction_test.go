@@ -266,3 +266,24 @@ func TestTxReadsItsOwnMutations(t *testing.T) {
 	requireError(t, "Commit", err, nil)
 	requireContent(t, c, "key", []byte("new"))
 }
+
+func TestIfGenerationHoldsUntilTheContentIsReplaced(t *testing.T) {
+	c, content := clienttest.New(t), client.Bytes([]byte("new"))
+	for _, testCase := range []struct {
+		name, checkedKey string
+		getMutations     func(client.Info) []client.Mutation
+		expected         error
+	}{
+		{"patch", "a", func(client.Info) []client.Mutation { return []client.Mutation{client.Patch("a", 1, content)} }, nil},
+		{"append", "a", func(client.Info) []client.Mutation { return []client.Mutation{client.Append("a", content)} }, nil},
+		{"move", "b", func(info client.Info) []client.Mutation { return client.Move("a", "b", info) }, nil},
+		{"put", "a", func(client.Info) []client.Mutation { return []client.Mutation{client.Put("a", content)} }, client.ErrConflict},
+		{"delete", "a", func(client.Info) []client.Mutation { return []client.Mutation{client.Delete("a")} }, client.ErrConflict},
+	} {
+		info := putObject(t, c, "a", []byte("old"))
+		_, err := c.Apply(t.Context(), testCase.getMutations(info)...)
+		requireError(t, testCase.name, err, nil)
+		_, err = c.Commit(t.Context(), client.Transaction{Conditions: []client.Condition{client.IfGeneration(testCase.checkedKey, info.Generation)}})
+		requireError(t, "IfGeneration after "+testCase.name, err, testCase.expected)
+	}
+}
