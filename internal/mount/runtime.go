@@ -3,7 +3,8 @@ package mount
 import (
 	"os"
 	"runtime"
-	"runtime/debug"
+
+	"tierstore.example/tierstore/internal/gctuning"
 )
 
 // See journal/mount-speed.md for these values.
@@ -11,13 +12,8 @@ const (
 	// The reader of the device keeps a processor while it starts to wait, so the
 	// network needs another. Beyond maxProcessors they only add spinning threads.
 	minProcessors, maxProcessors = 2, 6
-	gcPercent                    = 200
 	heapBallastSize              = 64 << 20
 )
-
-// heapBallast is never touched. The live heap is small, and without it the
-// garbage collector would run every few large reads.
-var heapBallast []byte
 
 // tuneRuntime configures a process that only serves a mount.
 func tuneRuntime() {
@@ -26,8 +22,5 @@ func tuneRuntime() {
 		processorCount = min(processorCount, maxProcessors)
 	}
 	runtime.GOMAXPROCS(max(processorCount, minProcessors))
-	if os.Getenv("GOGC") == "" && heapBallast == nil {
-		debug.SetGCPercent(gcPercent)
-		heapBallast = make([]byte, heapBallastSize)
-	}
+	gctuning.ReduceCollections(heapBallastSize)
 }

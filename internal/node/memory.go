@@ -3,17 +3,11 @@ package node
 import (
 	"os"
 	"runtime/debug"
+
+	"tierstore.example/tierstore/internal/gctuning"
 )
 
-const (
-	// gcPercent trades memory for fewer collections until the memory limit applies.
-	gcPercent       = 200
-	maxBallastBytes = 64 << 20
-)
-
-// ballast is never touched, so it is not resident. It keeps a node with a small
-// heap from collecting many times a second.
-var ballast []byte
+const maxBallastBytes = 64 << 20
 
 // LimitMemory tunes the process's garbage collector for limitBytes, unless GOGC
 // or GOMEMLIMIT is set. A quarter is left for Pebble's memory outside the Go heap.
@@ -21,8 +15,5 @@ func LimitMemory(limitBytes int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(limitBytes / 4 * 3)
 	}
-	if os.Getenv("GOGC") == "" && ballast == nil {
-		debug.SetGCPercent(gcPercent)
-		ballast = make([]byte, min(limitBytes/32, maxBallastBytes))
-	}
+	gctuning.ReduceCollections(min(limitBytes/32, maxBallastBytes))
 }
