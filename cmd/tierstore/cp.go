@@ -1,13 +1,7 @@
 package main
 
 import (
-	"fmt"
-	"os"
-	"time"
-
-	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/internal/treecopy"
@@ -26,7 +20,7 @@ A copy within the store moves no bytes.`,
 		Args: cobra.ExactArgs(2),
 	}
 	isRecursive := command.Flags().BoolP("recursive", "r", false, "copy a directory")
-	showsProgress := command.Flags().Bool("progress", term.IsTerminal(int(os.Stderr.Fd())), "show a progress bar; on by default on a terminal")
+	showsProgress := addProgressFlag(command)
 	return attachClient(command, func(command *cobra.Command, store *client.Client, arguments []string) error {
 		bar := newByteProgressBar(command, *showsProgress)
 		job := treecopy.Job{
@@ -45,20 +39,4 @@ A copy within the store moves no bytes.`,
 		endProgressBar(command, bar, *showsProgress, err)
 		return err
 	})
-}
-
-// newByteProgressBar returns a bar whose total grows through AddMax64. One extra
-// byte keeps it unfinished until endProgressBar.
-func newByteProgressBar(command *cobra.Command, isVisible bool) *progressbar.ProgressBar {
-	return progressbar.NewOptions64(1, progressbar.OptionSetWriter(command.ErrOrStderr()), progressbar.OptionSetVisibility(isVisible),
-		progressbar.OptionShowBytes(true), progressbar.OptionShowCount(), progressbar.OptionUseIECUnits(true), progressbar.OptionThrottle(100*time.Millisecond))
-}
-
-func endProgressBar(command *cobra.Command, bar *progressbar.ProgressBar, isVisible bool, err error) {
-	if err == nil {
-		_ = bar.Finish()
-	}
-	if isVisible {
-		fmt.Fprintln(command.ErrOrStderr())
-	}
 }

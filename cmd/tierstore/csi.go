@@ -61,12 +61,13 @@ its own container, so that the driver's container can restart without unmounting
 		Example: "  tierstore csi mounter --config client.yaml --state-dir /var/lib/tierstore-csi",
 		Args:    cobra.NoArgs,
 	}
-	configPath := command.Flags().String("config", "", "client configuration file (default $TIERSTORE_CONFIG)")
+	var configPath string
+	addConfigFlag(command, &configPath)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if _, err := client.LoadConfig(*configPath); err != nil {
+		if _, err := client.LoadConfig(configPath); err != nil {
 			return err
 		}
-		mounter, err := newProcessMounter(*configPath, *stateDirectory)
+		mounter, err := newProcessMounter(configPath, *stateDirectory)
 		if err != nil {
 			return err
 		}

@@ -9,7 +9,6 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"tierstore.example/tierstore/internal/admin"
@@ -64,17 +63,15 @@ or would not survive the loss of a site plus a node.`,
 	return command
 }
 
-func formatByteCount(byteCount int64) string { return humanize.IBytes(uint64(byteCount)) }
-
 func writeCheckResult(output io.Writer, result *storage.CheckResult) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	if collection := result.Collection; collection != nil {
-		fmt.Fprintf(table, "Deleted blocks\t%d (%s)\n", collection.DeletedBlocks, formatByteCount(collection.DeletedBytes))
-		fmt.Fprintf(table, "Compacted blocks\t%d (%s copied)\n", collection.CompactedBlocks, formatByteCount(collection.CompactedBytes))
+		fmt.Fprintf(table, "Deleted blocks\t%d (%s)\n", collection.DeletedBlocks, admin.FormatBytes(collection.DeletedBytes))
+		fmt.Fprintf(table, "Compacted blocks\t%d (%s copied)\n", collection.CompactedBlocks, admin.FormatBytes(collection.CompactedBytes))
 	}
-	fmt.Fprintf(table, "Referenced blocks\t%d (%s live)\n", result.ReferencedBlocks, formatByteCount(result.LiveBytes))
+	fmt.Fprintf(table, "Referenced blocks\t%d (%s live)\n", result.ReferencedBlocks, admin.FormatBytes(result.LiveBytes))
 	fmt.Fprintf(table, "Unreferenced blocks\t%d\n", result.UnreferencedBlocks)
-	fmt.Fprintf(table, "Size of all copies\t%s\n", formatByteCount(result.DiskBytes))
+	fmt.Fprintf(table, "Size of all copies\t%s\n", admin.FormatBytes(result.DiskBytes))
 	fmt.Fprintf(table, "Damaged copies\t%d\n", result.DamagedCopies)
 	fmt.Fprintf(table, "Under-replicated blocks\t%d\n", result.UnderReplicatedBlocks)
 	fmt.Fprintf(table, "Missing blocks\t%d\n", result.MissingBlocks)

@@ -5,16 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"sync/atomic"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/term"
 
 	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/admin"
 	"tierstore.example/tierstore/internal/object"
 )
 
@@ -34,7 +33,7 @@ load the bytes whose home was briefly unresponsive.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeKey,
 	}
-	showsProgress := command.Flags().Bool("progress", term.IsTerminal(int(os.Stderr.Fd())), "show a progress bar; on by default on a terminal")
+	showsProgress := addProgressFlag(command)
 	parallelCount := command.Flags().Int("parallel", 64, "reads in flight")
 	return attachClient(command, func(command *cobra.Command, store *client.Client, arguments []string) error {
 		if *parallelCount < 1 {
@@ -52,7 +51,7 @@ load the bytes whose home was briefly unresponsive.`,
 		}
 		cachedBytes := job.tierBytes[object.TierMemory].Load() + job.tierBytes[object.TierDisk].Load() + job.tierBytes[object.TierNeighbor].Load()
 		_, err = fmt.Fprintf(command.OutOrStdout(), "%d objects in %v: %s fetched, %s already cached, prefetched or inline\n",
-			job.objectCount, time.Since(start).Round(time.Millisecond), formatByteCount(job.getFetchedBytes()), formatByteCount(cachedBytes))
+			job.objectCount, time.Since(start).Round(time.Millisecond), admin.FormatBytes(job.getFetchedBytes()), admin.FormatBytes(cachedBytes))
 		return err
 	})
 }

@@ -89,7 +89,7 @@ func (s sampleSet) writeRow(table io.Writer, label string) {
 	}
 	fmt.Fprintf(table, "%.0f\t%s\t%s\t%.0f\t%.2f\t%s\t\n", s[`tierstore_client_commits_total{result="applied"}`],
 		s.formatQuantile(commit, 0.5), s.formatQuantile(commit, 0.99), s.sumPrefix("tierstore_client_failures_total"),
-		s["process_cpu_seconds_total"], formatBytes(int64(s["process_resident_memory_bytes"])))
+		s["process_cpu_seconds_total"], FormatBytes(int64(s["process_resident_memory_bytes"])))
 }
 
 // WriteActivity writes the rates and latencies between two answers to ActivityRequest.

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	voterQuorum              = 5
+	voterQuorum              = cluster.SiteCount*votersPerSite/2 + 1
 	certificateWarningPeriod = 30 * 24 * time.Hour
 	lowDiskBytes             = 1 << 30
 )

@@ -13,7 +13,7 @@ import (
 var pageSource string
 
 var pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
-	"bytes": formatBytes, "answer": formatAnswer, "seconds": formatSeconds, "count": humanize.Commaf,
+	"bytes": FormatBytes, "answer": formatAnswer, "seconds": formatSeconds, "count": humanize.Commaf,
 }).Parse(pageSource))
 
 // NewStatusPage returns the read-only status page, which needs no script and

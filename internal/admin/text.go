@@ -12,7 +12,8 @@ import (
 // maxListedNodes is the cluster size above which healthy nodes are listed only on request.
 const maxListedNodes = 30
 
-func formatBytes(byteCount int64) string { return humanize.IBytes(uint64(byteCount)) }
+// FormatBytes returns byteCount rounded, in binary units.
+func FormatBytes(byteCount int64) string { return humanize.IBytes(uint64(byteCount)) }
 
 func formatAnswer(isTrue bool) string {
 	if isTrue {
@@ -55,7 +56,7 @@ func (s *ClusterStatus) WriteText(output io.Writer, listsAllNodes bool) error {
 	fmt.Fprintln(table, "\nSITE\tSERVING\tVOTERS\tMEMORY CACHE\tDISK CACHE\tBLOCKS")
 	for index, site := range s.Sites {
 		fmt.Fprintf(table, "%d\t%d/%d\t%d/3\t%s\t%s\t%s\n", index, site.ServingNodeCount, site.NodeCount, site.VoterCount,
-			formatBytes(site.MemoryCacheBytes), formatBytes(site.DiskCacheBytes), formatBytes(site.BlockBytes))
+			FormatBytes(site.MemoryCacheBytes), FormatBytes(site.DiskCacheBytes), FormatBytes(site.BlockBytes))
 	}
 	fmt.Fprintln(table, "\nNODE\tSITE\tADDRESS\tROLE\tSTATE\tPARTITIONS\tUPTIME\tBLOCKS\tDISK FREE")
 	omittedCount := 0
@@ -66,7 +67,7 @@ func (s *ClusterStatus) WriteText(output io.Writer, listsAllNodes bool) error {
 		}
 		usage := "-\t-\t-"
 		if status := node.Status; status != nil {
-			usage = formatSeconds(status.UptimeSeconds) + "\t" + formatBytes(status.BlockBytes) + "\t" + formatBytes(status.DiskFreeBytes)
+			usage = formatSeconds(status.UptimeSeconds) + "\t" + FormatBytes(status.BlockBytes) + "\t" + FormatBytes(status.DiskFreeBytes)
 		}
 		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%d\t%s\n", node.Name, node.Site, node.Address, node.GetRole(), node.Condition, node.PartitionCount, usage)
 	}

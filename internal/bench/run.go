@@ -13,6 +13,7 @@ import (
 
 	"tierstore.example/tierstore/internal/bench/load"
 	"tierstore.example/tierstore/internal/bench/report"
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/workload"
@@ -154,12 +155,7 @@ func (r *run) preload(ctx context.Context) error {
 
 // sleepUntil waits for offset after the end of the warmup.
 func (r *run) sleepUntil(ctx context.Context, offset time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(time.Until(r.measureStart.Add(offset))):
-		return nil
-	}
+	return clock.Sleep(ctx, time.Until(r.measureStart.Add(offset)))
 }
 
 func (r *run) measureRoundTrips(ctx context.Context) (milliseconds [3]float64) {

@@ -106,10 +106,6 @@ func (fs *fileSystem) changeExtendedAttribute(r *request, attribute client.Exten
 		_, isPresent := current.GetExtended(attribute.Name)
 		merged := current.Attributes
 		merged.Merge(&result.attributes, 0)
-		size := 0
-		for _, kept := range merged.Extended {
-			size += len(kept.Name) + len(kept.Value) + 1
-		}
 		err := checkAccess(&r.Caller, current.key, &current.Info, unix.W_OK)
 		switch {
 		case err != nil:
@@ -117,7 +113,7 @@ func (fs *fileSystem) changeExtendedAttribute(r *request, attribute client.Exten
 			err = unix.EEXIST
 		case !isPresent && flags&unix.XATTR_REPLACE != 0:
 			err = unix.ENODATA
-		case size > client.MaxAttributesSize:
+		case merged.GetExtendedSize() > client.MaxAttributesSize:
 			err = unix.ENOSPC
 		}
 		return result, err

@@ -220,7 +220,7 @@ func (e *evaluation) applyMutation(index int) Status {
 	}
 	record.Merge(&mutation.Attributes, mutation.Mask)
 	record.Size = record.Value.GetSize()
-	if record.Size > MaxObjectSize || len(record.Value) > MaxExtentCount || record.getExtendedSize() > MaxAttributesSize {
+	if record.Size > MaxObjectSize || len(record.Value) > MaxExtentCount || record.GetExtendedSize() > MaxAttributesSize {
 		return StatusTooLarge
 	}
 	if size := record.GetInlineSize(); size > MaxRecordInlineSize && size > previous.GetInlineSize() {

@@ -63,7 +63,8 @@ func (a *Attributes) findExtended(name string) (int, bool) {
 	})
 }
 
-func (a *Attributes) getExtendedSize() (size int) {
+// GetExtendedSize returns the bytes that count toward MaxAttributesSize.
+func (a *Attributes) GetExtendedSize() (size int) {
 	for _, attribute := range a.Extended {
 		size += len(attribute.Name) + len(attribute.Value) + 1
 	}
@@ -182,7 +183,7 @@ func (r *Record) GetMemorySize() int {
 	if r == nil {
 		return recordOverhead
 	}
-	return recordOverhead + extentOverhead*len(r.Value) + int(r.GetInlineSize()) + r.getExtendedSize()
+	return recordOverhead + extentOverhead*len(r.Value) + int(r.GetInlineSize()) + r.GetExtendedSize()
 }
 
 // KeyedRecord is a key with its record, which is nil if the key is absent.

@@ -234,7 +234,7 @@ func (m *Mutation) validate() error {
 	if len(m.Value) > MaxExtentCount {
 		return fmt.Errorf("value has %d extents, limit %d: %w", len(m.Value), MaxExtentCount, ErrTooLarge)
 	}
-	if size := m.Attributes.getExtendedSize(); size > MaxAttributesSize {
+	if size := m.Attributes.GetExtendedSize(); size > MaxAttributesSize {
 		return fmt.Errorf("extended attributes have %d bytes, limit %d: %w", size, MaxAttributesSize, ErrTooLarge)
 	}
 	if m.Kind != Add {

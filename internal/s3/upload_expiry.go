@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/clock"
 )
 
 const (
@@ -22,12 +23,7 @@ const (
 func (s *Server) runUploadExpiry(ctx context.Context) {
 	lifetime := cmp.Or(s.settings.UploadLifetime, DefaultUploadLifetime)
 	interval := max(min(lifetime/4, maxExpiryInterval), time.Millisecond)
-	for {
-		select {
-		case <-time.After(interval/2 + rand.N(interval)):
-		case <-ctx.Done():
-			return
-		}
+	for clock.Sleep(ctx, interval/2+rand.N(interval)) == nil {
 		now, err := s.claimExpiry(ctx, interval)
 		if err == nil && now != 0 {
 			err = s.removeUploads(ctx, uploadPrefix, func(_, lastChange client.Version) bool { return lastChange.Add(lifetime) < now })

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/url"
 	"strconv"
-	"strings"
 	"time"
 
 	"tierstore.example/tierstore/internal/cluster"
@@ -34,9 +33,6 @@ type Credential struct {
 
 	authorityKeyID string
 }
-
-// CanRead reports whether the holder may read key, or list the prefix key.
-func (c *Credential) CanRead(key string) bool { return strings.HasPrefix(key, c.Prefix) }
 
 const (
 	credentialScheme  = "tierstore"

@@ -17,8 +17,8 @@ import (
 	"tierstore.example/tierstore/client"
 )
 
-// maxParallelLargeFiles bounds the downloads that hold a read-ahead buffer.
 const (
+	// maxParallelLargeFiles bounds the downloads that hold a read-ahead buffer.
 	maxParallelLargeFiles = 4
 	largeFileSize         = 1 << 20
 )
