@@ -133,6 +133,7 @@ func (r *benchRun) execute(ctx context.Context) (*report.Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer deployed.Close()
 	return r.executeOn(ctx, deployed, r.endpoints, r.endpoints.ConfigPath)
 }
 

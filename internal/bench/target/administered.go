@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/internal/admin"
@@ -24,6 +25,9 @@ const (
 	tierReadsSample = "tierstore_client_reads_total"
 	// pollTimeout bounds the wait for a node that may be dead or paused.
 	pollTimeout = 2 * time.Second
+	// pollSpread is the time over which the calls of one poll start. Each costs a
+	// metrics scrape, and all at once they stall the measured reads.
+	pollSpread = 200 * time.Millisecond
 	// destageStallTimeout ends the wait for destaging that makes no progress.
 	destageStallTimeout = 30 * time.Second
 	maxParallelCalls    = 256
@@ -43,6 +47,8 @@ type administered struct {
 	configPath string
 	identity   *security.Identity
 	nodes      []cluster.Node
+	// connections stay open, by node name, so that a poll needs no TLS handshake.
+	connections map[string]*admin.Client
 
 	mutex sync.Mutex
 	// lastStatuses has each node's latest answer, and totals the sum of the
@@ -55,10 +61,24 @@ type administered struct {
 
 func newAdministered(configPath string, nodes []cluster.Node, preparation Preparation) (*administered, error) {
 	identity, err := LoadIdentity(configPath)
+	if err != nil {
+		return nil, err
+	}
+	connections := make(map[string]*admin.Client, len(nodes))
+	for _, node := range nodes {
+		connections[node.Name] = admin.NewClient(identity, node.Address)
+	}
 	return &administered{
-		Preparation: preparation, configPath: configPath, identity: identity, nodes: nodes,
+		Preparation: preparation, configPath: configPath, identity: identity, nodes: nodes, connections: connections,
 		lastStatuses: map[string]*admin.NodeStatus{}, totals: map[string]float64{},
-	}, err
+	}, nil
+}
+
+// Close closes the connections to the nodes.
+func (a *administered) Close() {
+	for _, connection := range a.connections {
+		connection.Close()
+	}
 }
 
 // LoadIdentity returns the credential of a client configuration.
@@ -79,9 +99,7 @@ func (a *administered) callNodes(nodes []cluster.Node, call func(cluster.Node, *
 	group.SetLimit(maxParallelCalls)
 	for _, node := range nodes {
 		group.Go(func() error {
-			connection := admin.NewClient(a.identity, node.Address)
-			defer connection.Close()
-			if err := call(node, connection); err != nil {
+			if err := call(node, a.connections[node.Name]); err != nil {
 				return fmt.Errorf("node %s: %w", node.Name, err)
 			}
 			return nil
@@ -94,7 +112,11 @@ func (a *administered) callNodes(nodes []cluster.Node, call func(cluster.Node, *
 func (a *administered) GetUsage(ctx context.Context) (usage bench.Usage, _ error) {
 	a.polling.Lock()
 	defer a.polling.Unlock()
+	limiter := rate.NewLimiter(rate.Limit(float64(len(a.nodes))/pollSpread.Seconds()), 1)
 	_ = a.callNodes(a.nodes, func(node cluster.Node, connection *admin.Client) error {
+		if err := limiter.Wait(ctx); err != nil {
+			return err
+		}
 		ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 		defer cancel()
 		status, err := admin.GetNodeStatus.Call(ctx, connection, admin.StatusRequest{SamplePrefixes: []string{cpuSample, tierReadsSample}})
@@ -167,6 +189,10 @@ func (a *administered) Settle(ctx context.Context) (notes []string, err error) {
 			_, err := admin.ClearCaches.Call(ctx, connection, admin.None{})
 			return err
 		})
+	}
+	if err == nil {
+		// The first poll opens the connections, which must not happen under the measured load.
+		_, err = a.GetUsage(ctx)
 	}
 	return notes, err
 }

@@ -68,7 +68,10 @@ func NewLocal(ctx context.Context, c *localcluster.Cluster, binary, interfaceNam
 }
 
 // Close stops what NewLocal started.
-func (l *Local) Close() { l.gateways.stop() }
+func (l *Local) Close() {
+	l.gateways.stop()
+	l.administered.Close()
+}
 
 // InjectFault implements bench.Target.
 func (l *Local) InjectFault(ctx context.Context, action, target string) (bench.Fault, error) {
