@@ -44,13 +44,13 @@ func NewPacer(minimum, maximum int64, target time.Duration) *Pacer {
 	return &Pacer{minimum: minimum, maximum: maximum, target: target, limit: minimum, minLatency: math.MaxInt64}
 }
 
-func (p *Pacer) hasRoom(cost int64) bool { return p.inFlight == 0 || p.inFlight+cost <= p.limit }
+func (p *Pacer) hasCapacity(cost int64) bool { return p.inFlight == 0 || p.inFlight+cost <= p.limit }
 
 // Enter calls start once, now or from a later Exit. Unless it passes
 // object.ErrOverloaded, the caller must call Exit with the same cost.
 func (p *Pacer) Enter(now time.Duration, cost int64, start func(error)) {
 	p.mutex.Lock()
-	if len(p.queue) > 0 || !p.hasRoom(cost) {
+	if len(p.queue) > 0 || !p.hasCapacity(cost) {
 		p.queue = append(p.queue, pacedRequest{cost, now, start})
 		p.mutex.Unlock()
 		return
@@ -72,7 +72,7 @@ func (p *Pacer) Exit(now time.Duration, cost int64, latency time.Duration) {
 		expiredCount++
 	}
 	end := expiredCount
-	for ; end < len(p.queue) && p.hasRoom(p.queue[end].cost); end++ {
+	for ; end < len(p.queue) && p.hasCapacity(p.queue[end].cost); end++ {
 		p.inFlight += p.queue[end].cost
 	}
 	removed := p.queue[:end]

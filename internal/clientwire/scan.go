@@ -1,7 +1,6 @@
 package clientwire
 
 import (
-	"encoding/json"
 	"time"
 
 	"tierstore.example/tierstore/internal/codec"
@@ -62,13 +61,4 @@ func (r *ScanReply) Code(c *codec.Coder) {
 	codec.Messages(c, &r.Entries)
 	codec.Bool(c, &r.IsComplete)
 	codec.Uint(c, &r.At)
-}
-
-// Locations says where an object is. It travels as JSON.
-type Locations struct {
-	// Executors names the nodes that hold the record and the inline bytes.
-	Executors []string `json:"executors"`
-	// Content describes the extents, and Description is the same as text.
-	Content     json.RawMessage `json:"content,omitempty"`
-	Description string          `json:"description,omitempty"`
 }

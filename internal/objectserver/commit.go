@@ -2,7 +2,6 @@ package objectserver
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -140,7 +139,7 @@ func (c *commitCall) newReply(ctx context.Context, transaction *object.Transacti
 			reply.FailedKey = transaction.Conditions[outcome.Index].Key
 		} else if index >= 0 && index < len(transaction.Mutations) {
 			reply.FailedKey = transaction.Mutations[index].Key
-			reply.MayRetry = s.makeRoom(ctx, &transaction.Mutations[index], outcome.Status)
+			reply.MayRetry = s.destageAfterRefusal(ctx, &transaction.Mutations[index], outcome.Status)
 		}
 		return reply
 	}
@@ -159,9 +158,9 @@ func isInPlace(mutation *object.Mutation) bool {
 	return mutation.Kind == object.Append || mutation.Kind == object.Patch
 }
 
-// makeRoom destages an object that had too many inline bytes or extents for
+// destageAfterRefusal destages an object that had too many inline bytes or extents for
 // mutation, and reports whether a new transaction may succeed.
-func (s *Server) makeRoom(ctx context.Context, mutation *object.Mutation, status object.Status) bool {
+func (s *Server) destageAfterRefusal(ctx context.Context, mutation *object.Mutation, status object.Status) bool {
 	if status != object.StatusBusy && (status != object.StatusTooLarge || !isInPlace(mutation)) {
 		return false
 	}
@@ -170,35 +169,4 @@ func (s *Server) makeRoom(ctx context.Context, mutation *object.Mutation, status
 	ctx, cancel := context.WithTimeout(ctx, time.Until(deadline)/2)
 	defer cancel()
 	return s.config.Storage.DestageKey(ctx, mutation.Key) == nil || status == object.StatusBusy
-}
-
-func (s *Server) uploadBlock(ctx context.Context, request *transport.Request, upload *clientwire.UploadRequest) (codec.Message, error) {
-	if err := checkWritable(request); err != nil {
-		return nil, err
-	}
-	if size := len(upload.Data); size == 0 || size > clientwire.BlockSize {
-		return nil, fmt.Errorf("block has %d bytes, expected 1..%d: %w", size, clientwire.BlockSize, object.ErrInvalid)
-	}
-	extent, err := s.writeBlock(ctx, upload.Data)
-	if err != nil {
-		return nil, err
-	}
-	s.metrics.writtenBytes.Add(float64(len(upload.Data)))
-	return &s.signer.exportValue(object.Value{extent})[0], nil
-}
-
-func (s *Server) writeBlock(ctx context.Context, data []byte) (object.Extent, error) {
-	now := s.config.Metadata.GetLogTime()
-	if now == 0 {
-		return object.Extent{}, errNotServing
-	}
-	extent, err := s.config.Storage.WriteBlock(ctx, data, now.Add(clientwire.UploadLifetime))
-	if errors.Is(err, object.ErrUnknownOutcome) {
-		// A block that nothing refers to has no effect.
-		err = fmt.Errorf("%s: %w", err.Error(), object.ErrUnavailable)
-	}
-	if err != nil {
-		return extent, fmt.Errorf("write a block of %d bytes: %w", len(data), err)
-	}
-	return extent, nil
 }

@@ -127,7 +127,7 @@ func New(config Config) (*Server, error) {
 		config.Network.Handle(method, transport.AccessClient, s.withYield(handler))
 	}
 	config.Network.HandleTransient(clientwire.MethodRead, transport.AccessClient, s.withYield(s.handleRead))
-	s.workers.Run(s.runJanitor)
+	s.workers.Run(s.runCleanup)
 	return s, nil
 }
 

@@ -11,15 +11,15 @@ import (
 	"tierstore.example/tierstore/internal/object"
 )
 
-// janitorInterval is the mean time between two passes anywhere in the cluster.
-const janitorInterval = 5 * time.Minute
+// cleanupInterval is the mean time between two passes anywhere in the cluster.
+const cleanupInterval = 5 * time.Minute
 
-// runJanitor deletes the objects of abandoned uploads and scans. Every node
+// runCleanup deletes the objects of abandoned uploads and scans. Every node
 // takes part at random times, so no node is responsible.
-func (s *Server) runJanitor() {
+func (s *Server) runCleanup() {
 	for {
 		nodeCount := max(1, len(s.config.Cluster.GetMap().Nodes))
-		if clock.Sleep(s.ctx, rand.N(2*janitorInterval*time.Duration(nodeCount))) != nil {
+		if clock.Sleep(s.ctx, rand.N(2*cleanupInterval*time.Duration(nodeCount))) != nil {
 			return
 		}
 		ctx, cancel := context.WithTimeout(s.ctx, maxRequestTime)

@@ -9,7 +9,7 @@ import (
 	"tierstore.example/tierstore/internal/object/objecttest"
 )
 
-func TestJanitorDeletesOnlyAbandonedUploads(t *testing.T) {
+func TestCleanupDeletesOnlyAbandonedUploads(t *testing.T) {
 	metadata := objecttest.NewMetadata()
 	keys := []string{"old", clientwire.StagingPrefix + "abandoned", clientwire.StagingPrefix + "active"}
 	for _, key := range keys {
