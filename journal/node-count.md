@@ -96,7 +96,7 @@ It is all wakeups, about 150 µs each on a VM, and hardly any protocol work. On 
 | Change, cumulative | Millicores | Context switches/s |
 | --- | --- | --- |
 | dc2847b | 485 | 9,700 |
-| Event-driven rounds (commit-protocol.md) | 297-324 | 4,280 |
+| Event-driven rounds (relay-tree.md) | 297-324 | 4,280 |
 | Connection probes on one timer grid | 283-311 | 4,050 |
 | The router polls its own replica every 150 ms instead of 50 | 270-283 | 3,550 |
 
