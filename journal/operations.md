@@ -29,6 +29,7 @@ looks silent, and each block is sent to up to eight nodes. `put` of 200 MiB thro
 | A block that times out while others are stored starts again | 29, 34, 33 s | 1,095 to 1,319 MiB |
 | **The same, and a full block moves on only after 2 s of silence** | 9.5, 9.6, 8.7 s | 245 to 285 MiB |
 
+The restore without a cap then passed three of three, in 63 to 68 s; the two earlier passes took 85 and 90 s.
 The cost is that an upload of 4 MiB or more waits 2 s, not 150 ms, for a node that stops without closing its connections.
 
 ## Revoked node certificates
