@@ -63,7 +63,6 @@ type diskLog struct {
 	writers      [diskClassCount]vfs.File
 	lastSequence uint32
 	buffer       []byte
-	isFailing    bool
 }
 
 func (d *diskCache) getPath(id fileID) string {
@@ -162,10 +161,9 @@ func (d *diskCache) flush() {
 				size += len(contents[count])
 			}
 			err := d.writeBatch(class, batchHeader{entries[:count]}, contents[:count])
-			if err != nil && !d.log.isFailing {
+			if wasFailing := d.isFailing.Swap(err != nil); err != nil && !wasFailing {
 				d.logger.Warn("writing to the disk cache failed; reads continue without it", "error", err)
 			}
-			d.log.isFailing = err != nil
 			d.mutex.Lock()
 			for _, entry := range entries[:count] {
 				delete(d.pending, entry.Range)
