@@ -16,6 +16,7 @@ import (
 
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/client/clienttest"
+	"tierstore.example/tierstore/internal/cache"
 	"tierstore.example/tierstore/internal/localcluster"
 	"tierstore.example/tierstore/internal/localcluster/localclustertest"
 	"tierstore.example/tierstore/internal/storage"
@@ -159,12 +160,11 @@ func (d dataset) verify(t testing.TB, store *client.Client, parallelCount int) {
 	}
 }
 
-// verifyCached fails the test unless the caches of site hold every object. It asks the
-// nodes, because a read rightly goes past a home that stalls for 60 ms.
-func (d dataset) verifyCached(t testing.TB, store *client.Client, site int) {
-	t.Helper()
-	err := d.visit(t.Context(), 16, func(index int) error {
-		located, err := store.Locate(t.Context(), d.getKey(index))
+// checkCachedAtHomes returns an error unless each object's homes in site cache their bytes
+// of it. A copy on another node does not count, because reads do not look there.
+func (d dataset) checkCachedAtHomes(ctx context.Context, store *client.Client, site int) error {
+	return d.visit(ctx, 16, func(index int) error {
+		located, err := store.Locate(ctx, d.getKey(index))
 		if err != nil {
 			return err
 		}
@@ -172,17 +172,35 @@ func (d dataset) verifyCached(t testing.TB, store *client.Client, site int) {
 		var cachedBytes int64
 		err = json.Unmarshal(located.Content, &locations)
 		for _, node := range locations.Nodes {
-			if node.Site == site {
-				cachedBytes += max(node.MemoryBytes, node.DiskBytes)
+			if node.Site == site && max(node.MemoryBytes, node.DiskBytes) >= node.HomeBytes {
+				cachedBytes += node.HomeBytes
 			}
 		}
-		if err == nil && cachedBytes < int64(d.length) {
-			return fmt.Errorf("site %d caches %d bytes of key %q, expected %d", site, cachedBytes, d.getKey(index), d.length)
+		if err == nil && cachedBytes != int64(d.length) {
+			return fmt.Errorf("the homes in site %d cache %d bytes of key %q, expected %d", site, cachedBytes, d.getKey(index), d.length)
 		}
 		return err
 	})
-	if err != nil {
-		t.Errorf("locate %+v: %v", d, err)
+}
+
+// verifyWarm fails the test unless the homes in site 0 cache every object, and reads use them.
+func (c testCluster) verifyWarm(store *client.Client, objects dataset) {
+	c.t.Helper()
+	// A node that suspects another reports its bytes as its own. Locate fills no cache,
+	// so repeating it cannot make up for an incomplete warmup.
+	c.waitUntil(fmt.Sprintf("the homes cache %+v", objects), func() bool {
+		err := objects.checkCachedAtHomes(c.t.Context(), store, 0)
+		if err != nil {
+			c.t.Log(err)
+		}
+		return err == nil
+	})
+	// A read bypasses a home that stalls for 60 ms, so some may reach the durable tier.
+	before := c.sumAllCounters("durable_fetches_total")
+	objects.verify(c.t, store, 1)
+	segmentCount := objects.count * ((objects.length + cache.SegmentSize - 1) / cache.SegmentSize)
+	if count := c.sumAllCounters("durable_fetches_total") - before; count > float64(segmentCount)/2 {
+		c.t.Errorf("reading %+v fetched %v of %d segments from the durable tier, expected at most half", objects, count, segmentCount)
 	}
 }
 
@@ -214,8 +232,8 @@ func TestWarmupRepairAndFsck(t *testing.T) {
 	if output, err := c.runCommand("warmup", "", "--progress"); err != nil || !strings.HasPrefix(output, "1003 objects") {
 		t.Errorf("warmup printed %q with error %v, expected 1003 objects", output, err)
 	}
-	small.verifyCached(t, store, 0)
-	large.verifyCached(t, store, 0)
+	c.verifyWarm(store, small)
+	c.verifyWarm(store, large)
 	if output, err := c.runCommand("stat", "--locations", small.getKey(0)); err != nil || !strings.Contains(output, "s2n") {
 		t.Errorf("stat --locations printed %q with error %v, expected a replica in site 2", output, err)
 	}
@@ -298,6 +316,8 @@ func TestClientsSendSmallObjectsToTheirHomes(t *testing.T) {
 	store := c.connect(0)
 	objects.write(t, store)
 	c.waitUntilDestaged(store)
+	// The second read moves an object to memory.
+	objects.verify(t, store, 1)
 	objects.verify(t, store, 1)
 	// With unrelated homes, two thirds of the objects would be in the memory of two nodes.
 	if cachedBytes := c.sumCounter(0, "memory_cache_bytes"); cachedBytes > float64(objects.count*objects.length)*1.3 {
