@@ -134,6 +134,14 @@ func (p *Peers) sendPing(id cluster.NodeID, state *peerState) {
 	})
 }
 
+// GetSite returns this node's site, or 0 if m does not list the node.
+func (p *Peers) GetSite(m *cluster.Map) int {
+	if node := m.GetNode(p.self); node != nil {
+		return node.Site
+	}
+	return 0
+}
+
 // RankRemoteSites returns the sites other than site, nearest first. A site that
 // has not been measured comes first, so that it will be.
 func (p *Peers) RankRemoteSites(site int) [cluster.SiteCount - 1]int {

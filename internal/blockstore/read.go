@@ -131,7 +131,7 @@ func (s *Store) newSearch(r Range, options ReadOptions) *search {
 		store: s, request: readRequest{r, options.Priority}, options: options, m: s.config.Cluster.GetMap(),
 		replies: make(chan reply, maxPendingReads), startedAt: time.Now(),
 	}
-	q.site = s.getSite(q.m)
+	q.site = s.peers.GetSite(q.m)
 	q.first = SelectNode(q.m, q.site, GetGroupHash(r.Block), s.peers.IsLive)
 	return q
 }

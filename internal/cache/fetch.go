@@ -78,13 +78,6 @@ func (c *Cache) fetchSegment(ctx context.Context, key segmentKey, as role) (fill
 	return read.finish(c.config.Blocks.Read(ctx, key.Range, read.options))
 }
 
-func (c *Cache) getSite(m *cluster.Map) int {
-	if node := m.GetNode(c.config.Self); node != nil {
-		return node.Site
-	}
-	return 0
-}
-
 func (c *Cache) canBeHome(node *cluster.Node) bool { return !node.Draining && c.peers.IsLive(node) }
 
 // fetchFromHome asks the segment's home in this site. All nodes replace a silent
@@ -92,7 +85,7 @@ func (c *Cache) canBeHome(node *cluster.Node) bool { return !node.Draining && c.
 // node. A home that answers pings is waited for, however slow its fetch.
 func (c *Cache) fetchFromHome(ctx context.Context, key segmentKey, as role) (result fill, err error) {
 	m := c.config.Cluster.GetMap()
-	site := c.getSite(m)
+	site := c.peers.GetSite(m)
 	var failed []cluster.NodeID
 	isEligible := func(node *cluster.Node) bool { return !slices.Contains(failed, node.ID) && c.canBeHome(node) }
 	for _, suspectedTimeout := range suspectedTimeouts {
@@ -204,7 +197,7 @@ func (r *durableRead) finish(data []byte, isAlternate bool, err error) (result f
 // fetchFromRemoteHome asks the segment's home in the nearest other site.
 func (c *Cache) fetchFromRemoteHome(ctx context.Context, key segmentKey) (fill, error) {
 	m := c.config.Cluster.GetMap()
-	for _, site := range c.peers.RankRemoteSites(c.getSite(m)) {
+	for _, site := range c.peers.RankRemoteSites(c.peers.GetSite(m)) {
 		if home := c.selectHome(m, site, key, c.canBeHome); home != nil {
 			return c.askNode(ctx, home.ID, fetchRequest{key: key, role: roleRemoteHome}, 0)
 		}

@@ -79,7 +79,7 @@ func (c *Cache) handleInspect(request *transport.Request) {
 			if c.disk.contains(next.key.Range) {
 				residency.DiskBytes += int64(next.length)
 			}
-			if home := c.selectHome(m, c.getSite(m), next.key, c.canBeHome); home != nil && home.ID == c.config.Self {
+			if home := c.selectHome(m, c.peers.GetSite(m), next.key, c.canBeHome); home != nil && home.ID == c.config.Self {
 				residency.HomeBytes += int64(next.length)
 			}
 		}

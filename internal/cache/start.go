@@ -34,7 +34,7 @@ func (c *Cache) startFill(key segmentKey, done func(fill, error)) bool {
 		return true
 	}
 	m, flights := c.config.Cluster.GetMap(), &c.flights[roleHome]
-	if home := c.selectHome(m, c.getSite(m), key, c.canBeHome); home == nil || home.ID != c.config.Self {
+	if home := c.selectHome(m, c.peers.GetSite(m), key, c.canBeHome); home == nil || home.ID != c.config.Self {
 		return false
 	}
 	own := flights.tryStart(key.Range)

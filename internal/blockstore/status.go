@@ -1,0 +1,47 @@
+package blockstore
+
+// Status describes one node's blocks. Its counters start at zero with the process.
+type Status struct {
+	BlockCount int64 `json:"block_count"`
+	BlockBytes int64 `json:"block_bytes"`
+	// IsRedundancyFull says that every block on this node has enough intact copies
+	// on live nodes to survive a site plus a node.
+	IsRedundancyFull bool `json:"is_redundancy_full"`
+	// IsDiskSuspect says that the node is verifying its blocks, at its start or after damage.
+	IsDiskSuspect         bool  `json:"is_disk_suspect"`
+	UnderReplicatedBlocks int64 `json:"under_replicated_blocks"`
+	// MisplacedBlocks counts the copies that are waiting to move to other nodes.
+	MisplacedBlocks int64 `json:"misplaced_blocks"`
+	DamagedBlocks   int64 `json:"damaged_blocks"`
+	PendingRepairs  int64 `json:"pending_repairs"`
+	RepairedBlocks  int64 `json:"repaired_blocks"`
+	RepairedBytes   int64 `json:"repaired_bytes"`
+	DroppedCopies   int64 `json:"dropped_copies"`
+	ScrubbedBlocks  int64 `json:"scrubbed_blocks"`
+	// ServedReads counts the ranges that this node's disk supplied to clients.
+	ServedReads    int64 `json:"served_reads"`
+	RejectedReads  int64 `json:"rejected_reads"`
+	HedgedReads    int64 `json:"hedged_reads"`
+	FallbackWrites int64 `json:"fallback_writes"`
+}
+
+// GetStatus returns the current status.
+func (s *Store) GetStatus() Status {
+	pass := s.lastPass.Load()
+	status := Status{
+		UnderReplicatedBlocks: pass.underReplicatedCount, MisplacedBlocks: pass.misplacedCount,
+		PendingRepairs: s.repairs.getLength(), RepairedBlocks: s.repairedCount.Load(), RepairedBytes: s.repairedBytes.Load(),
+		DroppedCopies: s.droppedCount.Load(), ScrubbedBlocks: s.scrubCount.Load(),
+		ServedReads: s.servedReadCount.Load(), RejectedReads: s.reads.GetRejectedCount(),
+		HedgedReads: s.hedgedReadCount.Load(), FallbackWrites: s.fallbackWriteCount.Load(),
+	}
+	// A damaged copy is counted before the suspicion ends, so the suspicion is read first.
+	status.IsDiskSuspect = s.disk.isSuspect.Load()
+	s.disk.mutex.RLock()
+	status.BlockCount, status.BlockBytes = int64(len(s.disk.blocks)), s.disk.byteCount
+	status.DamagedBlocks = int64(s.disk.damagedCount)
+	s.disk.mutex.RUnlock()
+	isCurrent := status.BlockCount == 0 || pass.layout == computeLayoutHash(s.config.Cluster.GetMap())
+	status.IsRedundancyFull = isCurrent && !status.IsDiskSuspect && status.UnderReplicatedBlocks == 0 && status.DamagedBlocks == 0
+	return status
+}
