@@ -122,6 +122,14 @@ func TestCopyBackupAndRestoreKeepATree(t *testing.T) {
 	}
 }
 
+func TestCopyNeverOverwritesItsSource(t *testing.T) {
+	s := newObjectShell(t)
+	s.runCommand(nil, "outer", "put", "a/x")
+	s.runCommand(nil, "inner", "put", "a/a/x")
+	s.runCommand(client.ErrInvalid, "", "cp", "-r", "ts://a/", "ts://")
+	s.requireOutput("outer", "get", "a/x")
+}
+
 func TestCopyRefusesKeysOutsideTheDestination(t *testing.T) {
 	s, parent := newObjectShell(t), t.TempDir()
 	s.runCommand(nil, "content", "put", "tree/../outside")

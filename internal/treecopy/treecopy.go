@@ -120,6 +120,9 @@ func (j *Job) copyKeys(ctx context.Context, source, destination string) error {
 		if destination+name == "" {
 			return nil
 		}
+		if strings.HasPrefix(destination+name, source) {
+			return fmt.Errorf("key %q would be copied to %q, inside the source %q: %w", entry.Key, destination+name, source, client.ErrInvalid)
+		}
 		j.group.Go(func() error {
 			defer j.AddCopied(entry.Size)
 			return client.RetryOverloaded(ctx, func() error {
