@@ -56,3 +56,6 @@ checkpoint's writes to the keys that it has passed. The copy ends at the sender'
 
 The simulator found that evening out 27 nodes took over 30 s with one move per site at a time. Each node now receives
 one at a time.
+
+At 100 million objects on nine VMs, a split from 3 to 6 partitions took 4 min 18 s under 2,000 operations/s with no
+failure or violation, but outside the latency SLO. See data-size.md.
