@@ -47,7 +47,7 @@ expires and 23 if prefix conditions always hold. None fails without `joinedThrou
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |
-| An endless exchange of rejected appends; a leaderless group (2 of about 4,000 seeds) | **Committed entries were overwritten.** The new relay appended entries without a commit index. A replaced voter then held two unapplied configuration changes, and was elected by a quorum of the configuration before both. Never released | A relayed change waits for its predecessor's commit |
+| An endless exchange of rejected appends; a leaderless group (2 of about 4,000 seeds; the second was not replayed with the fix) | **Committed entries were overwritten.** The new relay appended entries without a commit index. A replaced voter then held two unapplied configuration changes, and was elected by a quorum of the configuration before both. Never released | A relayed change waits for its predecessor's commit |
 | A group that never elects again (seed 220369 of 72a9cce) | Only the replaced voter knew that the joint configuration had ended, and a site plus a node were lost. The others needed its vote, and it had the longest log but did not campaign. By reasoning dc2847b has this too | Voters learn a committed change from any peer's report |
 | Survivors evicted before dead nodes | When most of a small roster is dead, the living have the most silent links | A member that no quorum hears goes first |
 | Two grace periods in a row | A leader removed itself just after its election | A leader that the voter helped to elect does not restart the period |
@@ -63,7 +63,26 @@ of its own. The overwritten entries were first seen only as a run that did not e
 Reading the code gave one more: an executor whose store kept failing on a live node was never replaced, so with a site down
 the log filled for ever. It is copied now, but only when the partition cannot otherwise truncate the log.
 
-SEEDS
+## 100,000 seeds
+
+103,600 seeds ran on da46b89, on 38 machines of 8 vCPUs for 15 minutes. Machine n, for n in 11 to 13 and 213 to 247, ran
+seeds from 10,000 n upward: all of the first 1,950, and up to 3,420. No seed broke a safety check: history, version order,
+agreement or leases. Twelve failed a liveness check, and no limit was changed for them.
+
+| Seeds | Cause | State |
+| --- | --- | --- |
+| 2281448 | **A group that never elects again.** The commit of a configuration change was not written in an idle group. After a restart it was joint again and needed a node that had been removed, with a site plus a node lost | Fixed: the commit is written, and a drain waits until the voters have applied it |
+| 2330936 | A leader that was deposed at once waited a second grace period | Fixed |
+| 2460798 | Executors on nodes that could only send counted as working, so no copy started and the log stayed full | Fixed |
+| 2250222, 2161642, 2181704 | An eviction that was decided during the faults took effect after the nodes had been ready for 1 s. The write at the evicted node got `ErrUnknownOutcome` | Left: a retry with the same ID resolves it |
+| 2200032, 2411570 | A surplus executor was removed while its write waited for a failover, with the same error | Left |
+| 2132454 | A healthy node was evicted just before a site that could only send, with the same error. Evicting the end that hears no quorum first did not change the run | Not understood |
+| 2282586 | A new voter that had not voted waited its own grace period after the leader removed itself. The run passes with 7 s for the 6 s limit | Left |
+| 2392671 | The log was checked 170 ms after the lost site left the roster, when one node had truncated and the others not yet | Left |
+| 2410357 | In `raft` commit mode a gated node of a healed cluster had no lease at the instant of the audit, which does not retry | Cause of the lapse not found |
+
+Each fix was confirmed by applying it to da46b89 and running its seed. Then 12,110 other seeds ran on c034004, which has all
+three, from 10,000 n + 5,000 upward, and none failed. The 100,000 were not repeated on it.
 
 ## CPU starvation
 
@@ -84,8 +103,8 @@ Real: 500 operations/s for 60 s, with 400 busy loops during 35 s. Only the first
 | --- | --- | --- |
 | dc2847b | 19, 15, 18 | 5,589; 8,158; 107 |
 | As above | 3, 5, 4 | 0, 0, 0 |
-| The eviction timeout stretched three times as far | 0, 0, 1 | 0 in the one run that was read |
-| With the fast recovery, on another machine (current) | 0, 4, 1 | not read |
+| The eviction timeout stretched three times as far | 0, 0, 1 | 0, 0, 0 |
+| With the fast recovery, on another machine (current) | 0, 4, 1 | 0, 0, 0 |
 
 So evictions under starvation are rare and not gone. Longer leases were rejected: a restarted voter must wait out the
 longest possible lease, which would slow every restart. Reads are therefore still refused while a lease has lapsed.
@@ -122,8 +141,8 @@ write exposes it, and a wrong value of the right size is not found. A tie is onl
 
 ## Each rule, removed
 
-Each rule was removed from a copy of the source, with `go test -overlay`, and the tests of its hazard were run on 33cd728
-or just after. The first pass found two tests that could not fail: that of H9, whose stall did not hold messages already
+Each rule was removed from a copy of the source, with `go test -overlay`, and the tests of its hazard were run on 33cd728,
+or later for the rules added since. The first pass found two tests that could not fail: that of H9, whose stall did not hold messages already
 in flight, and that of H14, in which a hedge fetched the new record. H15 to H19 and H23 to H28 were not part of this check.
 
 | Hazard | Rule that was removed | Tests that failed |
@@ -148,6 +167,7 @@ in flight, and that of H14, in which a hedge fetched the new record. H15 to H19 
 | H6 | They are kept as long as the log | `TestH6VerdictsSurviveRestartAndImport` |
 | H7 | Lost executors are rebuilt | `TestH7LostExecutorsAreRebuilt`, `TestH7WritesContinueWithSiteAndNodeDown` |
 | H7 | They are copied as soon as the log cannot be truncated | `TestH7WritesContinueWithSiteAndNodeDown` |
+| H7 | Executors on a node that hears no quorum count as lost | `TestH7ExecutorsThatHearNothingAreCopiedAtOnce` |
 | H7 | Removed executors do not pin the log | `TestH7RemovedExecutorsDoNotPinLog` |
 | H7 | An executor whose store fails counts as lost | `TestH7WritesContinueWithSiteAndNodeDown` |
 | H8 | Each start is a new incarnation | `TestH8RestartedProcessJoinsAsNewMember` |
@@ -181,6 +201,7 @@ in flight, and that of H14, in which a hedge fetched the new record. H15 to H19 
 | H22 | So does a voter that lacks acknowledged entries | `TestH22VoterThatLostEntriesReturnsUnderNewID` |
 | H22 | Voters are replaced inside their site | `TestH22VotersAreReplacedOneForOne` |
 | H22 | A relayed change commits its predecessor | `TestH22RelayedChangesLeaveNoVoterTwoConfigurationsBehind` |
+| H22 | The commit of a change is written | `TestH22CommitOfChangeIsWritten` |
 | H22 | Voters learn a committed change from any peer | `TestH22GroupElectsWhenOnlyReplacedVoterKnowsOfCommit` |
 | I1 | Truncation needs 1+1+1 or 2+2 | `TestI1LogOutlivesTwoPlusOneExecutors` |
 | I1 | So does deleting a moved store | `TestI1UnassignedStoreOutlivesTwoPlusOneExecutors` |
