@@ -76,8 +76,8 @@ unproven. It was kept because it bounds the work that can queue ahead of a small
 By then clients sent each key to one node, which is a defence of its own: in `workloads/stampede.yaml` at 90 nodes,
 turning homes off only raised the durable reads from 7,500 to 18,300, and changed no latency. In all six runs the survivors
 met the SLO 0.8 s after the loss, and the killed site missed it in its 5 s before the fault (warm-read p99 17-31 ms). One
-timeline showed a spike in the first measured second, when the benchmark collects the counters of 90 nodes. That cause is
-not proven.
+timeline showed a spike in the first measured second, when the benchmark collects the counters of 90 nodes. The section
+"The benchmark's own polls" proves that cause.
 
 Routing by key also undid two things. One very hot object went to one node, whatever the relays did; the client now spreads
 a key that it finds in a small table of sampled recent keys. And the home, chosen by block range, became a pure detour: 68
@@ -102,3 +102,51 @@ The tail improved; the CPU gain is near the noise.
 failed 4 of 8 when the nodes of its site were stopped in turn for 300 ms, as CPU steal does. It required every read after
 `warmup` to hit a cache, but a read goes past a home that is silent for 60 ms, by design. The test now asks the nodes
 whether they hold every byte.
+
+A review found that check weaker than the old one. It accepted bytes on any node of the site, counted the same half of an
+object on two nodes as the whole, and no longer read the objects. It now requires each home to hold its own bytes, reads
+every object, and allows at most half of those reads to reach the durable tier. The old rule, that no read does, cannot
+hold on a starved machine.
+
+## The benchmark's own polls
+
+`bench` read every node's counters at the start of the measurement and 300 ms before each fault, with a new TLS connection
+to all nodes at once. All sites stalled, but the killed one has only 5 s of samples, so its p99 was the worst.
+`stampede.yaml` with 45 nodes at 3,000 operations/s, on three machines of 8 vCPUs:
+
+| Polls | Warm-read p99 of the killed site, ms |
+| --- | --- |
+| As they were | 24.5, 28.5, 29.8 |
+| None | 3.3, 2.4, 3.3 |
+| Spread over 200 ms | 9.9, 10.1, 4.1 |
+| Spread, on connections opened before the warmup (kept) | 3.0, 2.6, 6.6, 5.9, 4.8, 3.9 |
+
+The first three rows alternated. The last ran later and includes the admission rule below. With 90 nodes at 6,000
+operations/s on 32 shared vCPUs, the killed site had 1.1, 3.3 and 2.3 ms. The second run missed the SLO at the other two
+sites, with 5.6 ms.
+
+## Memory admission on the second read
+
+With one cached copy per site, the disk tier served no read of `booking.yaml`, through the client or the mount. Nothing was
+broken: the limits were applied and the disk was filled, but a site fetches about 50,000 segments of 2 KiB in a run, which
+fit its 200 MiB of memory. The main job is required to use every tier, and that was the motive for this change.
+
+A home now writes a small segment from the durable tier only to disk, and admits it to memory when it is read again. Through
+the client at 10,000 operations/s, one pair on each of three machines of 8 vCPUs:
+
+| | Memory | Disk | Neighbor | Durable | Operations per CPU second |
+| --- | --- | --- | --- | --- | --- |
+| First read | 276,000 | 0 | 151-174 | 99,000 | 3,027, 2,847, 2,752 |
+| Second read | 250,000 | 26,000 | 158-186 | 99,000 | 2,765, 3,009, 2,513 |
+
+It gains no speed. The mean is 4% lower, but the later run of each pair was 6-9% faster whichever rule it had, so the cost is
+not resolved. The counts imply that about a quarter as many segments enter memory; the processes' size was not measured. In
+`scan.yaml` memory hits fell from 81% to 72%, and the disk serves the difference. Through the mount at 3,000 operations/s the
+disk served 7,500 reads and neighbors 65.
+
+## Failures of all-operations.yaml through S3
+
+Two runs failed 2,628 and 2,652 of 68,000 operations, none outside a fault and its 5 s window. Of these, 2,567 and 2,566 were
+sent to the cut-off site or the paused node. Another 60 and 85 began in the second after the partition ended, and one in the
+second before it began. The likely cause of the 60 and 85 is the healed site's endpoint, still at `max_requests` with the
+requests that had waited; the report does not list errors by second. The Go client failed 3,723, all isolated.
