@@ -14,7 +14,7 @@ var grownNodesPerSite = flag.Int("grown-nodes-per-site", 4, "metadata nodes per 
 
 // The site is lost once the parents are deleted, so only the parts can supply the data.
 func TestMetadataNodesJoinUnderLoad(t *testing.T) {
-	var options localcluster.Options
+	options := localcluster.Options{NodesPerSite: 3}
 	options.Settings.Metadata.ReplaceAfter = 15 * time.Second
 	s := startScenario(t, options)
 	s.waitUntilLogIsTruncated()
