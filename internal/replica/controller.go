@@ -29,6 +29,8 @@ type controller struct {
 	votedAt time.Duration
 	// leaseGrace is the duration for which a lapsed lease cancels nothing. It is read without a lock.
 	leaseGrace atomic.Int64
+	// isIsolated says that waiting requests cannot finish here. It is read without a lock.
+	isIsolated atomic.Bool
 }
 
 // adoptState installs a committed control state if it is newer.

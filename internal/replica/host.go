@@ -57,6 +57,8 @@ type host struct {
 	// copiedThrough is the timestamp of the last complete copy.
 	copiedThrough object.Timestamp
 	retryAt       time.Duration
+	// assignedAt is the last heartbeat at which the map gave this node the partition.
+	assignedAt time.Duration
 	// releaseAfter is what others must protect before an unassigned store is deleted.
 	releaseAfter  object.Timestamp
 	unassignedAt  time.Duration
@@ -220,8 +222,10 @@ func (r *Replica) manageHosts() {
 	for _, h := range r.hosts {
 		isAssigned := slices.Contains(r.state.GetExecutors(h.partition), r.config.Self)
 		if isAssigned {
-			h.releaseAfter = 0
+			h.releaseAfter, h.assignedAt = 0, r.now
 		}
+		// An executor that has moved first reports the outcomes that callers await here.
+		isAssigned = isAssigned || h.isReady && r.now-h.assignedAt < maxReadyLag && r.intake.awaitsOutcome(h.partition.GetSlots())
 		switch {
 		case h.isBusy || r.now < h.retryAt:
 		case !isAssigned && r.releaseHost(h):

@@ -189,4 +189,9 @@ func (r *Replica) handleReport(p *peer, received *report) {
 	r.grantLease(p, received.Request)
 	r.recordSightings(received.Sightings)
 	r.publishRoute()
+	// Writes are refused until a report lets the log be truncated.
+	if p != r.self && r.serving.Load().isLogFull {
+		r.truncateLogs()
+		r.publishServing()
+	}
 }

@@ -94,6 +94,9 @@ func New(config Config) (*Replica, error) {
 	r.grantor, r.feedLag = roster.NewGrantor(r.now), lagTracker{lastDuration: time.Hour}
 	r.schedule.factor, r.leaseError = 1, fmt.Errorf("node %d holds no lease to read: %w", config.Self, object.ErrUnavailable)
 	r.setInterval()
+	if r.gate.GetReportable = stream.GetClosed; config.CommitMode == CommitOnReceipt {
+		r.gate.GetReportable = stream.GetArrived
+	}
 	r.controller = controller{
 		sightings: make(map[cluster.NodeID]control.Observation),
 		planner:   control.Planner{Self: config.Self, Logger: config.Logger, ReplaceAfter: config.ReplaceAfter, UsesGates: config.UsesGates, Observe: r.observe, IsReconfigured: r.isReconfigured},
@@ -195,6 +198,7 @@ func (r *Replica) stop(cause error) {
 		return
 	}
 	r.err = cause
+	r.controller.isIsolated.Store(true)
 	r.publishServing()
 	r.environment.Wake()
 	r.deferred = append(r.deferred, func() {

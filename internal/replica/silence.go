@@ -41,6 +41,22 @@ func (r *Replica) getSubmissionExecutor(slots cluster.SlotSet) (*executor.Execut
 	if r.isCutOff() {
 		return nil, r.leaseError
 	}
+	return r.findReadyExecutor(slots)
+}
+
+// updateIsolation notes at a heartbeat whether waiting requests can still finish.
+// An evicted process that hears a quorum goes on learning outcomes and stability.
+func (r *Replica) updateIsolation() {
+	connectedCount := 0
+	for _, id := range r.state.Voters {
+		if p := r.getPeer(id); p == r.self || r.isConnected(p) {
+			connectedCount++
+		}
+	}
+	r.controller.isIsolated.Store(r.isCutOff() && connectedCount < stream.Quorum)
+}
+
+func (r *Replica) findReadyExecutor(slots cluster.SlotSet) (*executor.Executor, error) {
 	for _, e := range r.serving.Load().ready {
 		if e.GetPartition().GetSlots().Overlaps(slots) {
 			return e, nil

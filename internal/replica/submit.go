@@ -153,6 +153,18 @@ func (r *Replica) Submit(transaction *object.Transaction, encoded []byte, done f
 	r.forwardTransaction(to, encoded)
 }
 
+// awaitsOutcome reports whether a submission has a voter among slots.
+func (in *intake) awaitsOutcome(slots cluster.SlotSet) bool {
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	for _, s := range in.submissions {
+		if s.voters.Overlaps(slots) {
+			return true
+		}
+	}
+	return false
+}
+
 func (in *intake) removeSubmission(id object.TransactionID) *submission {
 	s := in.submissions[id]
 	if s != nil {
@@ -192,8 +204,10 @@ func (r *Replica) reviewSubmissions() {
 	in.mutex.Lock()
 	// The order is fixed so that a simulation repeats.
 	for _, s := range slices.SortedFunc(maps.Values(in.submissions), func(a, b *submission) int { return cmp.Compare(a.number, b.number) }) {
-		e, err := r.getSubmissionExecutor(s.voters)
-		if err == nil && logTime > s.deadline.Add(time.Second) {
+		e, err := r.findReadyExecutor(s.voters)
+		if r.controller.isIsolated.Load() {
+			err = r.leaseError
+		} else if err == nil && logTime > s.deadline.Add(time.Second) {
 			err = fmt.Errorf("its deadline at log time %v passed", s.deadline.GetLogTime())
 		}
 		if err != nil {

@@ -153,7 +153,7 @@ func (r *Replica) runHeartbeat() *report {
 	r.manageHosts()
 	r.publishServing()
 	r.disk.isWriteDue = r.disk.isWriteDue || r.disk.isKnownDirty
-	if r.isCutOff() {
+	if r.updateIsolation(); r.controller.isIsolated.Load() {
 		r.cancelReads()
 	}
 	// Rounds have stopped if these still wait.

@@ -46,9 +46,12 @@ type hold struct {
 	floor   object.Timestamp
 }
 
-// Gate is one process's record of the short leases that may be live. The zero
-// value has none.
+// Gate is one process's record of the short leases that may be live.
 type Gate struct {
+	// GetReportable returns the timestamp through which a process with these feeds
+	// can send receipts. A holder's lag counts from it.
+	GetReportable func([]*stream.Feed) object.Timestamp
+
 	holds []hold
 	// highestIndexes holds the highest index of any receipt of this process.
 	highestIndexes [cluster.SiteCount]uint64
@@ -74,7 +77,7 @@ func (g *Gate) Grant(now, leaseExpiry time.Duration, feeds []*stream.Feed, incar
 	if request.Duration <= 0 {
 		return GateGrant{}
 	}
-	isLevel, oldest := true, stream.GetArrived(feeds).Add(-request.Duration)
+	isLevel, oldest := true, g.GetReportable(feeds).Add(-request.Duration)
 	for index, feed := range feeds {
 		shared := feed.GetEntry(feed.FindShared(receipts[index]))
 		if shared == nil || shared.Index < feed.GetLast().Index && feed.GetEntry(shared.Index+1).Timestamp < oldest {

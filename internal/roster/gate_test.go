@@ -25,7 +25,7 @@ type gateFixture struct {
 }
 
 func newGateFixture(entryCount uint64) *gateFixture {
-	f := &gateFixture{now: time.Second, leaseExpiry: time.Hour}
+	f := &gateFixture{gate: Gate{GetReportable: stream.GetArrived}, now: time.Second, leaseExpiry: time.Hour}
 	f.feed.Reset(wal.Position{}, stream.Header{})
 	for index := range entryCount {
 		f.appendEntry(index+1, 2)
