@@ -17,7 +17,7 @@ The changes within a row were not measured apart. The grid explains the left col
 - Sharding by key looked free, but a hot key is one shard: a quarter of the first profile was its mutex.
 - The second row's 1.3 s came with 4.6 s of `memclr` in the profile. The ballast was being cleared after the start time had been fixed.
 - About 0.1 ms remains in every latency: two thread wakeups on this virtual machine. Spinning would hide it, at a core per lane, and was not tried.
-- Go's timers were not used for pacing, because the runtime sleeps in whole milliseconds when idle. A lane sleeps with `nanosleep`.
+- Go's timers were not used for pacing, because the runtime sleeps in whole milliseconds when idle. A lane slept with `nanosleep` on a locked thread, and now waits for a timerfd.
 
 ## A mount run needs its own process
 

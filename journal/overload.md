@@ -49,3 +49,18 @@ Design 5 gave 3,550 to 3,940/s at every step. In the step after the overload, p9
 Reads of 1 KiB with no busy loop, server CPU for each read, two alternating runs: at 20,000/s, 12.9 and 13.6 µs under
 design 1 and 16.1 and 11.7 µs under design 4; at 50,000/s, 8.4 and 8.9 µs against 9.0 and 8.6 µs. The difference is
 within the noise. p50 was 0.19 to 0.39 ms. These exclude the real lookup.
+
+## On the real cluster
+
+Nine processes confined to 2 or 4 cores. The design above did not survive. Each row is one run on an 8-vCPU machine.
+
+| Finding | Change | Result |
+| --- | --- | --- |
+| Commits that waited filled the client's delay window, and throughput stayed near 16,000/s for 5 s | The window counts only requests after the newest answered one | Not isolated. With a starting limit of 8,192 it was worse, so it starts at 1,024 |
+| The booking preload caused 38 elections and 30 revocations | A node paces its submissions by their lowest latency | 4 and 2, all in the first 5 s; the limit now starts at its minimum |
+| With `memory_limit: 512MiB` the live heap reached the limit and the collector ran continuously: 130,000/s fell to 10,000 | The log, history and dirty records follow the limit | With the paced checkpoints that landed too: no election at 240,000/s on 2 cores with 1 GiB |
+| 1 MiB objects at 100 times a light load: no successes for 10 s | Replies reserve room on their connection; a transfer waits for half its time at most; streams yield every 256 KiB | 500/s sustained on the 32-vCPU machine's 4 cores |
+
+The last case still causes elections or evictions in most runs (0 to 18 log lines). Nothing limits the share of a
+saturated processor that transfers take. A node-wide bound that follows the node's own scheduling delay is the next thing
+to try. A preload on 3 starved cores caused them too.
