@@ -54,8 +54,13 @@ All were fixed by the owners of that code. No run of an unmodified build showed 
 | a6345a7 | 3 cuts of a site and 3 of all, with clocks 40 days apart | 27,854 acknowledged writes, none lost |
 | cae0200 | Partitions of up to 30 s, 10% loss, a silent cut of a site, and a cut of all on disks capped at 300 IOPS | 22,523, none lost |
 | 3e6a9aa | As the first | 21,252, none lost |
+| 0d6b3d3 | As the first | 21,422, none lost |
 | dc2847b | 40 minutes at 3,000 operations/s on 8 vCPUs | One eviction, as destaging started |
 | a33d13f | 60 minutes of the same | No election or eviction. Commit p99 was 159 ms: 464 seconds were above 100 ms, in bursts about 90 s apart |
+| 0ab5836 | 60 minutes of the same, on another machine | No election or eviction. Commit p99 was 84 ms, with 165 such seconds, and warm-read p99 6.6 ms |
+
+We guessed that the bursts came from compaction running on all nodes at once. Spreading it out gave no gain in 8-minute
+runs (11 and 8 slow seconds with it, 10 and 2 without), so the cause is open.
 
 ## Starvation
 
