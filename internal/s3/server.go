@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -133,11 +134,15 @@ func (s *Server) Close() error {
 func (s *Server) serveHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
 	startTime := time.Now()
 	r := &request{Request: httpRequest, Server: s, writer: writer, operationName: "Unknown"}
+	body := httpRequest.Body
 	defer func() {
 		if r.uploader != nil {
 			r.uploader.Close()
 		}
 		s.requestSeconds.WithLabelValues(r.operationName, strconv.Itoa(r.status)).Observe(time.Since(startTime).Seconds())
+		if r.status >= http.StatusInternalServerError && httpRequest.ContentLength != 0 {
+			discardBody(writer, body)
+		}
 	}()
 	select {
 	case s.requestSlots <- struct{}{}:
@@ -153,6 +158,18 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, httpRequest *http.Request
 	}
 	if err := r.dispatch(startTime); err != nil {
 		r.writeError(err)
+	}
+}
+
+// discardBody sends the response and then reads what the client still sends, within
+// limits. Closing the connection instead would reset it, and a client that is still
+// writing would never see the retryable error.
+func discardBody(writer http.ResponseWriter, body io.Reader) {
+	const maxSize, timeout = 64 << 20, 5 * time.Second
+	controller := http.NewResponseController(writer)
+	if controller.SetReadDeadline(time.Now().Add(timeout)) == nil && controller.Flush() == nil {
+		// After any error the connection is closed.
+		_, _ = io.CopyN(io.Discard, body, maxSize)
 	}
 }
 

@@ -1,9 +1,12 @@
 package s3
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
@@ -48,11 +51,28 @@ func TestFullSlotsReturnSlowDownAndAbortedUploadStoresNothing(t *testing.T) {
 			waitUntil(t, "the upload holds its slots", func() bool { return len(e.server.transferSlots) == 1 })
 			unsizedBody := io.MultiReader(strings.NewReader("content"))
 			requireResponse(t, e.newSignedRequest(http.MethodPut, "/bucket/rejected", payloadUnsigned, unsizedBody), http.StatusServiceUnavailable, "<Code>SlowDown")
+			requireRefusalAfterWholeBody(t, e.newSignedRequest(http.MethodPut, "/bucket/large", payloadUnsigned, bytes.NewReader(make([]byte, 32<<20))))
 			writer.CloseWithError(io.ErrUnexpectedEOF)
 			waitUntil(t, "the slots are free", func() bool { return len(e.server.requestSlots) == 0 })
 			e.putObjects("accepted")
 			e.requireStoreKeys("bucket/", "accepted")
 		})
+	}
+}
+
+// requireRefusalAfterWholeBody reads the response only after it has written the
+// body, as Python's HTTP clients do.
+func requireRefusalAfterWholeBody(t *testing.T, request *http.Request) {
+	t.Helper()
+	connection, err := net.Dial("tcp", request.URL.Host)
+	requireNoError(t, err)
+	defer connection.Close()
+	requireNoError(t, request.Write(connection))
+	response, err := http.ReadResponse(bufio.NewReader(connection), request)
+	requireNoError(t, err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("status = %d, expected 503", response.StatusCode)
 	}
 }
 
