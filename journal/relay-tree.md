@@ -24,7 +24,9 @@ other than leaders need no timer, which also removes the half interval that a re
 
 - **A relayed batch is not a relayed Raft message.** A voter takes entries from its parent's feed and builds the append
   itself. That is safe when the last entry is of the current term, because the leader's log then contains it. The leader
-  drops its own append to that voter, and sends again once the voter is 250 ms behind. Raft needs no change.
+  drops its own append to that voter, and sends again once the voter has gained nothing for 250 ms. The first version
+  carried no commit index, and the simulator showed committed entries being overwritten: the library relies on an append
+  with a configuration change also committing the change before it.
 - **Append responses wait for the next packet** when a durability notice covers them. The first of a term, a rejection and
   every 1 MiB go at once, because the leader's probing and flow control depend on them.
 - **Receipt and notice share a packet,** so the receipt waits for the sync. Sending the receipt first and the notice with

@@ -74,15 +74,25 @@ agreement or leases. Twelve failed a liveness check, and no limit was changed fo
 | 2281448 | **A group that never elects again.** The commit of a configuration change was not written in an idle group. After a restart it was joint again and needed a node that had been removed, with a site plus a node lost | Fixed: the commit is written, and a drain waits until the voters have applied it |
 | 2330936 | A leader that was deposed at once waited a second grace period | Fixed |
 | 2460798 | Executors on nodes that could only send counted as working, so no copy started and the log stayed full | Fixed |
-| 2250222, 2161642, 2181704 | An eviction that was decided during the faults took effect after the nodes had been ready for 1 s. The write at the evicted node got `ErrUnknownOutcome` | Left: a retry with the same ID resolves it |
-| 2200032, 2411570 | A surplus executor was removed while its write waited for a failover, with the same error | Left |
-| 2132454 | A healthy node was evicted just before a site that could only send, with the same error. Evicting the end that hears no quorum first did not change the run | Not understood |
-| 2282586 | A new voter that had not voted waited its own grace period after the leader removed itself. The run passes with 7 s for the 6 s limit | Left |
-| 2392671 | The log was checked 170 ms after the lost site left the roster, when one node had truncated and the others not yet | Left |
-| 2410357 | In `raft` commit mode a gated node of a healed cluster had no lease at the instant of the audit, which does not retry | Cause of the lapse not found |
+| 2250222, 2161642, 2181704 | An eviction that was decided during the faults took effect after the nodes had been ready for 1 s. The write at the evicted node got `ErrUnknownOutcome` | Fixed: a node that hears a quorum finishes its waiting requests without a lease |
+| 2200032, 2411570 | A surplus executor was removed while its write waited for a failover, with the same error | Fixed: it first reports the outcomes that callers await |
+| 2132454 | A healthy node was evicted just before a site that could only send, with the same error. Evicting the end that hears no quorum first did not change the run | The error is fixed as above. The choice of node is not understood |
+| 2282586 | A new voter that had not voted waited its own grace period after the leader removed itself. The run passes with 7 s for the 6 s limit | Left: the wait is a safety rule (H21), and five voters had restarted while five nodes were paused |
+| 2392671 | The log was checked 170 ms after the lost site left the roster, when one node had truncated and the others not yet | Fixed: a full log is truncated at each report, not at the next heartbeat |
+| 2410357 | In `raft` commit mode a gated node of a healed cluster had no lease at the instant of the audit, which does not retry | Fixed: gates measured lag from arrivals, which in that mode are a round trip ahead of any receipt |
 
-Each fix was confirmed by applying it to da46b89 and running its seed. Then 12,110 other seeds ran on c034004, which has all
-three, from 10,000 n + 5,000 upward, and none failed. The 100,000 were not repeated on it.
+Each fix was confirmed on da46b89 by running its seed. A fix changes the random schedule, and the seed then passes by luck,
+so the last eight seeds were confirmed with their fixes switched on only for the last seconds before the failure.
+
+Seeds 5,000,000 to 5,100,799 then ran on 0d6b3d3, which has all these fixes. None broke a safety check. Six fail a liveness
+check and are open:
+
+| Seeds | Failure |
+| --- | --- |
+| 5043962, 5069838 | A site plus a node is cut off, but one node reaches both sides. The roster settles on that node and the cut-off side, which have five voters, and the other two sites refuse for as long as the cut lasts. In the first seed the serving side's log is full too |
+| 5024955 | A group has no leader for 6 s. Not analyzed |
+| 5071554 | A log is still full after 1 s of readiness. Not analyzed |
+| 5055343, 5094029 | One write gets no outcome within 3 s, in the first with `ErrUnknownOutcome`. Not analyzed |
 
 ## CPU starvation
 
