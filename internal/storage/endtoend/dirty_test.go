@@ -103,19 +103,6 @@ func TestNodesFailDuringDestagingCompactionAndCollection(t *testing.T) {
 	})
 	defer func() { _ = stopWriters() }() // The call below checks the error.
 
-	// A killed node forgets its counters, so they are sampled throughout.
-	var hasCompacted atomic.Bool
-	stopSampling := startLoad(t.Context(), len(c.Nodes), func(index, _ int) error {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		if samples, err := c.GetCounters(ctx, c.Nodes[index].Name); err == nil && samples["tierstore_storage_compacted_bytes_total"] > 0 {
-			hasCompacted.Store(true)
-		}
-		time.Sleep(100 * time.Millisecond)
-		return nil
-	})
-	defer func() { _ = stopSampling() }() // The sampler returns no error.
-
 	isWriting := func(before, after []string) bool { return hasOnlyFirst(after, before, ".tmp") }
 	isStored := func(before, after []string) bool { return hasOnlyFirst(after, before, ".v1") }
 	isDeleted := func(before, after []string) bool { return hasOnlyFirst(before, after, ".v1") }
@@ -142,7 +129,21 @@ func TestNodesFailDuringDestagingCompactionAndCollection(t *testing.T) {
 		}
 	}
 	c.requireNoError(stopWriters())
-	c.waitUntil("compaction has run", hasCompacted.Load)
+	// The kills reset the counters of earlier compactions, so new sparse packs show
+	// that compaction still works.
+	sparse := dataset{prefix: "sparse/", count: 2 * objects.count, length: objects.length}
+	sparse.write(t, store)
+	c.waitUntilDestaged(store)
+	c.requireNoError(sparse.visit(t.Context(), 32, func(index int) error {
+		if index%4 == 0 {
+			return nil
+		}
+		return client.RetryOverloaded(t.Context(), func() error {
+			_, err := store.Apply(t.Context(), client.Delete(sparse.getKey(index)))
+			return err
+		})
+	}))
+	c.waitUntil("compaction has run", func() bool { return c.sumAllCounters("compacted_bytes_total") > 0 })
 
 	for site := range cluster.SiteCount {
 		localclustertest.InjectFault(t, c.Cluster, localcluster.ActionKill, fmt.Sprint("site:", site))
