@@ -1,6 +1,6 @@
 // Package compatibility opens the data directories that a released version wrote.
 //
-// To record a release, run its binary on the test's contents and keep both archives:
+// To record a release, run its binary on the test's contents and keep the older archives:
 //
 //	TIERSTORE_TEST_BINARY=/path/to/tierstore go test ./internal/compatibility -run TestRecordRelease -record NAME
 package compatibility
@@ -90,6 +90,17 @@ func createCluster(t *testing.T, options localcluster.Options) *localcluster.Clu
 		requireNoError(t, c.Down(t.Context()))
 	})
 	return c
+}
+
+// runForEachArchive runs test as a subtest for each recorded release.
+func runForEachArchive(t *testing.T, test func(t *testing.T, archivePath string)) {
+	archivePaths, _ := filepath.Glob(filepath.Join("testdata", "*"+archiveSuffix))
+	if len(archivePaths) == 0 {
+		t.Fatal("testdata holds no archive")
+	}
+	for _, archivePath := range archivePaths {
+		t.Run(filepath.Base(archivePath), func(t *testing.T) { test(t, archivePath) })
+	}
 }
 
 // writeArchive stores the files of the nodes' data directories, and no credential.

@@ -1,7 +1,6 @@
 package compatibility
 
 import (
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -10,17 +9,18 @@ import (
 )
 
 func TestReleasedDataSurvivesSplit(t *testing.T) {
-	archivePaths, _ := filepath.Glob(filepath.Join("testdata", "*"+archiveSuffix))
-	var options localcluster.Options
-	options.Settings.Metadata.ReplaceAfter = 6 * time.Second
-	c := createCluster(t, options)
-	extractArchive(t, c, archivePaths[0])
-	requireNoError(t, c.Up(t.Context()))
-	localclustertest.AddMetadataNodes(t, c, 4)
-	localclustertest.WaitUntilSplit(t, c, 6)
-	restartCluster(t, c, c.Options)
-	store := connect(t, c, 1)
-	for _, prefix := range recordedPrefixes {
-		verifyContents(t, store, prefix)
-	}
+	runForEachArchive(t, func(t *testing.T, archivePath string) {
+		var options localcluster.Options
+		options.Settings.Metadata.ReplaceAfter = 6 * time.Second
+		c := createCluster(t, options)
+		extractArchive(t, c, archivePath)
+		requireNoError(t, c.Up(t.Context()))
+		localclustertest.AddMetadataNodes(t, c, 4)
+		localclustertest.WaitUntilSplit(t, c, 6)
+		restartCluster(t, c, c.Options)
+		store := connect(t, c, 1)
+		for _, prefix := range recordedPrefixes {
+			verifyContents(t, store, prefix)
+		}
+	})
 }

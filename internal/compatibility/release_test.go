@@ -68,36 +68,30 @@ func TestRecordRelease(t *testing.T) {
 }
 
 func TestReleasedDataOpensWhole(t *testing.T) {
-	archivePaths, _ := filepath.Glob(filepath.Join("testdata", "*"+archiveSuffix))
-	if len(archivePaths) == 0 {
-		t.Fatal("testdata holds no archive")
-	}
-	for _, archivePath := range archivePaths {
-		t.Run(filepath.Base(archivePath), func(t *testing.T) {
-			c := createCluster(t, localcluster.Options{})
-			extractArchive(t, c, archivePath)
-			requireNoError(t, c.Up(t.Context()))
-			stores := []*client.Client{connect(t, c, 0), connect(t, c, 1), connect(t, c, 2)}
-			verifyAll := func(prefixes ...string) {
-				t.Helper()
-				for _, store := range stores {
-					for _, prefix := range prefixes {
-						verifyContents(t, store, prefix)
-					}
+	runForEachArchive(t, func(t *testing.T, archivePath string) {
+		c := createCluster(t, localcluster.Options{})
+		extractArchive(t, c, archivePath)
+		requireNoError(t, c.Up(t.Context()))
+		stores := []*client.Client{connect(t, c, 0), connect(t, c, 1), connect(t, c, 2)}
+		verifyAll := func(prefixes ...string) {
+			t.Helper()
+			for _, store := range stores {
+				for _, prefix := range prefixes {
+					verifyContents(t, store, prefix)
 				}
 			}
-			verifyAll(recordedPrefixes...)
-			writeContents(t, stores[1], "new/")
+		}
+		verifyAll(recordedPrefixes...)
+		writeContents(t, stores[1], "new/")
 
-			// The current code now destages the old records and reopens what it wrote.
-			restartCluster(t, c, getEagerDestageOptions())
-			waitUntilDestaged(t, stores[0])
-			command := exec.CommandContext(t.Context(), localclustertest.GetBinary(t), "fsck", "--verify", "--collect", "--config", c.GetAdminConfigPath())
-			if output, err := command.CombinedOutput(); err != nil {
-				t.Errorf("fsck: %v\n%s", err, output)
-			}
-			requireNoError(t, c.ClearCaches(t.Context()))
-			verifyAll(append([]string{"new/"}, recordedPrefixes...)...)
-		})
-	}
+		// The current code now destages the old records and reopens what it wrote.
+		restartCluster(t, c, getEagerDestageOptions())
+		waitUntilDestaged(t, stores[0])
+		command := exec.CommandContext(t.Context(), localclustertest.GetBinary(t), "fsck", "--verify", "--collect", "--config", c.GetAdminConfigPath())
+		if output, err := command.CombinedOutput(); err != nil {
+			t.Errorf("fsck: %v\n%s", err, output)
+		}
+		requireNoError(t, c.ClearCaches(t.Context()))
+		verifyAll(append([]string{"new/"}, recordedPrefixes...)...)
+	})
 }
