@@ -13,16 +13,10 @@ import (
 	"tierstore.example/tierstore/client/clienttest"
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/objectserver"
+	"tierstore.example/tierstore/internal/polltest"
 )
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(20 * time.Second); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
+var waitUntil = polltest.Poller{Timeout: 20 * time.Second, Interval: time.Millisecond}.WaitUntil
 
 // submitHook substitutes Submit on every node.
 type submitHook func(ctx context.Context, next object.Metadata, transaction *object.Transaction) (object.Outcome, error)

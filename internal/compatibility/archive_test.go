@@ -20,10 +20,12 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/localcluster"
 	"tierstore.example/tierstore/internal/localcluster/localclustertest"
+	"tierstore.example/tierstore/internal/polltest"
 )
 
 const (
@@ -35,21 +37,7 @@ const (
 	waitTimeout    = 3 * time.Minute
 )
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t *testing.T, description string, isDone func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !isDone(); time.Sleep(100 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout of %v while waiting until %s", waitTimeout, description)
-		}
-	}
-}
+var waitUntil = polltest.Poller{Timeout: waitTimeout, Interval: 100 * time.Millisecond}.WaitUntil
 
 // formatMembersFile returns the member list of the recorded clusters.
 func formatMembersFile() string {
@@ -75,19 +63,19 @@ func createCluster(t *testing.T, options localcluster.Options) *localcluster.Clu
 	})
 	directory, binary := t.TempDir(), localclustertest.GetBinary(t)
 	_, err := localcluster.Create(directory, binary, options)
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "members.yaml"), []byte(formatMembersFile()), 0o600))
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "dev.yaml"), []byte(definitionFile), 0o600))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "members.yaml"), []byte(formatMembersFile()), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "dev.yaml"), []byte(definitionFile), 0o600))
 	c, err := localcluster.Open(directory)
-	requireNoError(t, err)
-	requireNoError(t, c.Reconfigure(binary, options))
+	require.NoError(t, err)
+	require.NoError(t, c.Reconfigure(binary, options))
 	t.Cleanup(func() {
 		for _, node := range c.Nodes {
 			if _, err := os.Stat(c.GetLogPath(node.Name)); err == nil && t.Failed() {
 				t.Log(c.GetLogTail(node.Name))
 			}
 		}
-		requireNoError(t, c.Down(t.Context()))
+		require.NoError(t, c.Down(t.Context()))
 	})
 	return c
 }
@@ -107,35 +95,35 @@ func runForEachArchive(t *testing.T, test func(t *testing.T, archivePath string)
 func writeArchive(t *testing.T, c *localcluster.Cluster, archivePath string) {
 	var output bytes.Buffer
 	compressor, err := zstd.NewWriter(&output, zstd.WithEncoderLevel(zstd.SpeedBestCompression), zstd.WithWindowSize(64<<20))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	archive := tar.NewWriter(compressor)
-	requireNoError(t, fs.WalkDir(os.DirFS(c.Directory), "nodes", func(path string, entry fs.DirEntry, err error) error {
+	require.NoError(t, fs.WalkDir(os.DirFS(c.Directory), "nodes", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() || !strings.Contains(path, "/data/") {
 			return err
 		}
 		data, err := os.ReadFile(filepath.Join(c.Directory, path))
-		requireNoError(t, errors.Join(err, archive.WriteHeader(&tar.Header{Name: path, Mode: 0o600, Size: int64(len(data))})))
+		require.NoError(t, errors.Join(err, archive.WriteHeader(&tar.Header{Name: path, Mode: 0o600, Size: int64(len(data))})))
 		_, err = archive.Write(data)
 		return err
 	}))
-	requireNoError(t, errors.Join(archive.Close(), compressor.Close(), os.WriteFile(archivePath, output.Bytes(), 0o644)))
+	require.NoError(t, errors.Join(archive.Close(), compressor.Close(), os.WriteFile(archivePath, output.Bytes(), 0o644)))
 }
 
 func extractArchive(t *testing.T, c *localcluster.Cluster, archivePath string) {
 	t.Helper()
 	input, err := os.ReadFile(archivePath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	decompressor, err := zstd.NewReader(bytes.NewReader(input))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer decompressor.Close()
 	for archive := tar.NewReader(decompressor); ; {
 		header, err := archive.Next()
 		if errors.Is(err, io.EOF) {
 			return
 		}
-		requireNoError(t, err)
+		require.NoError(t, err)
 		data, err := io.ReadAll(archive)
 		path := filepath.Join(c.Directory, header.Name)
-		requireNoError(t, errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, data, 0o600)))
+		require.NoError(t, errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, data, 0o600)))
 	}
 }

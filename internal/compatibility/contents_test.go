@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"tierstore.example/tierstore/client"
@@ -56,7 +57,7 @@ func buildHistories(t *testing.T, store *client.Client, prefix string) []history
 		if store != nil && length > object.MaxInlineSize {
 			var err error
 			value, err = store.Upload(t.Context(), bytes.NewReader(data))
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		return history{key: key, writes: []client.Mutation{client.Put(key, value)}, expected: append([]byte{}, data...)}
 	}
@@ -98,7 +99,7 @@ func writeContents(t *testing.T, store *client.Client, prefix string) {
 			return nil
 		})
 	}
-	requireNoError(t, group.Wait())
+	require.NoError(t, group.Wait())
 }
 
 // verifyContents compares each object under prefix, and the listing.
@@ -123,7 +124,7 @@ func verifyContents(t *testing.T, store *client.Client, prefix string) {
 	}
 	var actualKeys []string
 	for entry, err := range store.ListAll(t.Context(), client.ListRequest{Prefix: strings.TrimSuffix(prefix, "/")}) {
-		requireNoError(t, err)
+		require.NoError(t, err)
 		actualKeys = append(actualKeys, entry.Key)
 	}
 	if slices.Sort(expectedKeys); !slices.Equal(actualKeys, expectedKeys) {

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"tierstore.example/tierstore/internal/localcluster"
 	"tierstore.example/tierstore/internal/localcluster/localclustertest"
 )
@@ -14,7 +16,7 @@ func TestReleasedDataSurvivesSplit(t *testing.T) {
 		options.Settings.Metadata.ReplaceAfter = 6 * time.Second
 		c := createCluster(t, options)
 		extractArchive(t, c, archivePath)
-		requireNoError(t, c.Up(t.Context()))
+		require.NoError(t, c.Up(t.Context()))
 		localclustertest.AddMetadataNodes(t, c, 4)
 		localclustertest.WaitUntilSplit(t, c, 6)
 		restartCluster(t, c, c.Options)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
 	"tierstore.example/tierstore/internal/backup"
@@ -40,7 +41,7 @@ func renameFile(pattern, old, replacement string) func(*testing.T, string) strin
 	return func(t *testing.T, directory string) string {
 		path := findFile(t, directory, pattern)
 		renamed := filepath.Join(filepath.Dir(path), strings.Replace(filepath.Base(path), old, replacement, 1))
-		requireNoError(t, os.Rename(path, renamed))
+		require.NoError(t, os.Rename(path, renamed))
 		return renamed
 	}
 }
@@ -49,7 +50,7 @@ func editFile(pattern string, edit func([]byte) []byte) func(*testing.T, string)
 	return func(t *testing.T, directory string) string {
 		path := findFile(t, directory, pattern)
 		data, err := os.ReadFile(path)
-		requireNoError(t, errors.Join(err, os.WriteFile(path, edit(data), 0o600)))
+		require.NoError(t, errors.Join(err, os.WriteFile(path, edit(data), 0o600)))
 		return path
 	}
 }
@@ -65,8 +66,8 @@ func setLogVersion(segment []byte) []byte {
 func setStoreVersion(t *testing.T, directory string) string {
 	path := findFile(t, directory, "data/metadata/partition-*")
 	database, err := pebble.Open(path, &pebble.Options{})
-	requireNoError(t, err)
-	requireNoError(t, errors.Join(database.Set([]byte("h"), []byte{unknownVersion}, nil), database.Flush(), database.Close()))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(database.Set([]byte("h"), []byte{unknownVersion}, nil), database.Flush(), database.Close()))
 	return path
 }
 
@@ -119,7 +120,7 @@ func TestNodeRefusesUnknownPartitionFormats(t *testing.T) {
 			return strings.Contains(string(log), expected)
 		})
 	}
-	requireNoError(t, c.WaitUntilServing(ctx, "s2n0"))
+	require.NoError(t, c.WaitUntilServing(ctx, "s2n0"))
 	verifyContents(t, connect(t, c, 2), checkpointedPrefix)
 	for _, path := range []string{storePath, markerPath} {
 		if _, err := os.Stat(path); err != nil {

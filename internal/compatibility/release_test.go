@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/internal/localcluster"
 	"tierstore.example/tierstore/internal/localcluster/localclustertest"
@@ -17,7 +19,7 @@ var recordedName = flag.String("record", "", "write testdata/NAME"+archiveSuffix
 func connect(t *testing.T, c *localcluster.Cluster, site int) *client.Client {
 	t.Helper()
 	store, err := client.Open(c.GetClientConfigPath(site))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { store.Close() })
 	return store
 }
@@ -41,9 +43,9 @@ func waitUntilDestaged(t *testing.T, store *client.Client) {
 
 func restartCluster(t *testing.T, c *localcluster.Cluster, options localcluster.Options) {
 	t.Helper()
-	requireNoError(t, c.Down(t.Context()))
-	requireNoError(t, c.Reconfigure(localclustertest.GetBinary(t), options))
-	requireNoError(t, c.Up(t.Context()))
+	require.NoError(t, c.Down(t.Context()))
+	require.NoError(t, c.Reconfigure(localclustertest.GetBinary(t), options))
+	require.NoError(t, c.Up(t.Context()))
 }
 
 func TestRecordRelease(t *testing.T) {
@@ -51,7 +53,7 @@ func TestRecordRelease(t *testing.T) {
 		t.Skip("needs -record NAME")
 	}
 	c := createCluster(t, getEagerDestageOptions())
-	requireNoError(t, c.Up(t.Context()))
+	require.NoError(t, c.Up(t.Context()))
 	store := connect(t, c, 0)
 	writeContents(t, store, destagedPrefix)
 	waitUntilDestaged(t, store)
@@ -71,7 +73,7 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 	runForEachArchive(t, func(t *testing.T, archivePath string) {
 		c := createCluster(t, localcluster.Options{})
 		extractArchive(t, c, archivePath)
-		requireNoError(t, c.Up(t.Context()))
+		require.NoError(t, c.Up(t.Context()))
 		stores := []*client.Client{connect(t, c, 0), connect(t, c, 1), connect(t, c, 2)}
 		verifyAll := func(prefixes ...string) {
 			t.Helper()
@@ -91,7 +93,7 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 		if output, err := command.CombinedOutput(); err != nil {
 			t.Errorf("fsck: %v\n%s", err, output)
 		}
-		requireNoError(t, c.ClearCaches(t.Context()))
+		require.NoError(t, c.ClearCaches(t.Context()))
 		verifyAll(append([]string{"new/"}, recordedPrefixes...)...)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/container-storage-interface/spec/lib/go/csi"
+	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 
 	"tierstore.example/tierstore/client"
@@ -21,19 +22,19 @@ func TestDeleteVolumeRemovesOnlyItsOwnDirectory(t *testing.T) {
 	store := clienttest.Connect(t, cluster.GetRestrictedConfig(0, client.Access{Prefix: "volumes/"}))
 	controller := &controllerService{store: store, volumeDirectory: "volumes"}
 	_, err := controller.CreateVolume(t.Context(), newCreateRequest("data"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	mutations := []client.Mutation{client.Put("volumes/data-2/kept", client.Value{})}
 	for index := range 2*deleteBatchSize + 1 {
 		mutations = append(mutations, client.Put(fmt.Sprintf("volumes/data/%d/%d", index%7, index), client.Value{}))
 	}
 	_, err = store.Apply(t.Context(), mutations...)
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	_, err = controller.CreateVolume(t.Context(), newCreateRequest("data-2"))
 	requireCode(t, err, codes.AlreadyExists)
 	for _, volumeID := range []string{"volumes/data", "volumes/data", "volumes/data-2", "volumes/"} {
 		_, err = controller.DeleteVolume(t.Context(), &csi.DeleteVolumeRequest{VolumeId: volumeID})
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	page, err := store.List(t.Context(), client.ListRequest{Prefix: "volumes/", After: "volumes/"})
 	if err != nil || len(page.Entries) != 2 || page.Entries[1].Key != "volumes/data-2/kept" {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/container-storage-interface/spec/lib/go/csi"
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
@@ -22,6 +23,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"tierstore.example/tierstore/internal/localcluster/localclustertest"
+	"tierstore.example/tierstore/internal/polltest"
 )
 
 // host is one container host, whose driver is a real process.
@@ -34,13 +36,6 @@ type host struct {
 	driver                *exec.Cmd
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func requireCode(t *testing.T, err error, expected codes.Code) {
 	t.Helper()
 	if status.Code(err) != expected {
@@ -48,14 +43,7 @@ func requireCode(t *testing.T, err error, expected codes.Code) {
 	}
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !condition(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
-}
+var waitUntil = polltest.Poller{Timeout: 30 * time.Second, Interval: 10 * time.Millisecond}.WaitUntil
 
 func skipWithoutMounts(t *testing.T) {
 	if os.Geteuid() != 0 || unix.Access("/dev/fuse", unix.W_OK) != nil {
@@ -68,18 +56,18 @@ func startHost(t *testing.T, configPath string, driverFlags ...string) *host {
 	skipWithoutMounts(t)
 	// t.TempDir is too long for a socket path.
 	directory, err := os.MkdirTemp("", "csi")
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, removeMountPoint(directory)) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, removeMountPoint(directory)) })
 	if err := unix.Mount("tmpfs", directory, "tmpfs", 0, ""); err != nil {
 		t.Skipf("mounting is not permitted: %v", err)
 	}
-	requireNoError(t, unix.Mount("", directory, "", unix.MS_SHARED, ""))
+	require.NoError(t, unix.Mount("", directory, "", unix.MS_SHARED, ""))
 	h := &host{t: t, directory: directory, configPath: configPath, driverFlags: driverFlags}
 	t.Cleanup(func() { h.killMountProcesses(func(int) bool { return true }) })
 	connection, err := grpc.NewClient("unix://"+h.getPath("csi.sock"), grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithDefaultCallOptions(grpc.WaitForReady(true)),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: 10 * time.Millisecond, MaxDelay: 10 * time.Millisecond}, MinConnectTimeout: time.Minute}))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { connection.Close() })
 	h.ControllerClient, h.NodeClient = csi.NewControllerClient(connection), csi.NewNodeClient(connection)
 	h.startDriver()
@@ -90,7 +78,7 @@ func (h *host) getPath(name string) string { return filepath.Join(h.directory, n
 
 func (h *host) startProcess(command *exec.Cmd) *exec.Cmd {
 	command.Stderr, command.SysProcAttr = h.t.Output(), &syscall.SysProcAttr{Setpgid: true}
-	requireNoError(h.t, command.Start())
+	require.NoError(h.t, command.Start())
 	h.t.Cleanup(func() { killProcessGroup(command) })
 	return command
 }
@@ -163,7 +151,7 @@ func newCreateRequest(name string) *csi.CreateVolumeRequest {
 func (h *host) createVolume(name string) string {
 	h.t.Helper()
 	response, err := h.CreateVolume(h.t.Context(), newCreateRequest(name))
-	requireNoError(h.t, err)
+	require.NoError(h.t, err)
 	return response.GetVolume().GetVolumeId()
 }
 
@@ -177,22 +165,22 @@ func (h *host) publishVolume(volumeID, targetName string, isReadOnly bool) error
 func (h *host) unpublishVolume(volumeID, targetName string) {
 	h.t.Helper()
 	_, err := h.NodeUnpublishVolume(h.t.Context(), &csi.NodeUnpublishVolumeRequest{VolumeId: volumeID, TargetPath: h.getPath(targetName)})
-	requireNoError(h.t, err)
+	require.NoError(h.t, err)
 }
 
 // startContainer publishes a volume and binds it into a new mount namespace,
 // with HostToContainer propagation. It returns the path that the container sees.
 func (h *host) startContainer(volumeID, name string, isReadOnly bool) string {
 	h.t.Helper()
-	requireNoError(h.t, h.publishVolume(volumeID, name, isReadOnly))
+	require.NoError(h.t, h.publishVolume(volumeID, name, isReadOnly))
 	root := h.getPath(name + "-root")
-	requireNoError(h.t, os.Mkdir(root, 0o755))
+	require.NoError(h.t, os.Mkdir(root, 0o755))
 	command := exec.Command("unshare", "--mount", "--propagation=slave", "sh", "-c", `mount --rbind "$0" "$1" && echo && exec sleep 600`, h.getPath(name), root)
 	output, err := command.StdoutPipe()
-	requireNoError(h.t, err)
+	require.NoError(h.t, err)
 	h.startProcess(command)
 	_, err = bufio.NewReader(output).ReadString('\n')
-	requireNoError(h.t, err)
+	require.NoError(h.t, err)
 	return fmt.Sprintf("/proc/%d/root%s", command.Process.Pid, root)
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/kubernetes-csi/csi-test/v5/pkg/sanity"
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/codes"
 
@@ -36,10 +37,10 @@ func TestVolumesAreSharedConfinedAndReadOnly(t *testing.T) {
 	volumeID := first.createVolume("data")
 	writer, reader := first.startContainer(volumeID, "writer", false), second.startContainer(volumeID, "reader", true)
 	neighbor := first.startContainer(first.createVolume("data-2"), "neighbor", false)
-	requireNoError(t, os.WriteFile(writer+"/file", []byte("shared"), 0o644))
+	require.NoError(t, os.WriteFile(writer+"/file", []byte("shared"), 0o644))
 	requireContent(t, reader+"/file", "shared")
 	store, err := client.Open(cluster.GetSiteOnlyConfigPath(2))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer store.Close()
 	if stored, err := store.Get(t.Context(), "volumes/data/file"); err != nil || string(stored.Data) != "shared" {
 		t.Errorf("Get(volumes/data/file) = %q, %v, expected the file", stored.Data, err)
@@ -75,7 +76,7 @@ func TestFailedPublicationLeavesNoDirectory(t *testing.T) {
 		}
 	}
 	// The driver has read the configuration, so only the mount process fails.
-	requireNoError(t, os.Remove(h.configPath))
+	require.NoError(t, os.Remove(h.configPath))
 	requireFailure()
 	localclustertest.InjectFault(t, cluster, localcluster.ActionKill, "site:0")
 	requireFailure()
@@ -90,11 +91,11 @@ func TestMountSurvivesDriverRestartAndRecoversFromCrashes(t *testing.T) {
 			volumeID := h.createVolume("data")
 			writer, reader := h.startContainer(volumeID, "writer", false), h.startContainer(volumeID, "reader", true)
 			file, err := os.Create(writer + "/file")
-			requireNoError(t, err)
+			require.NoError(t, err)
 
 			killProcessGroup(h.driver)
 			_, err = file.WriteString("written without a driver")
-			requireNoError(t, errors.Join(err, file.Close()))
+			require.NoError(t, errors.Join(err, file.Close()))
 			h.startDriver()
 			requireCode(t, h.publishVolume(volumeID, "writer", false), codes.OK)
 

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/executor"
@@ -46,7 +48,7 @@ func newObservedHarness(t *testing.T, cacheSize int64) (*harness, *observedStore
 	store := &observedStore{Store: h.stores[0]}
 	var err error
 	h.executors[0], err = executor.Open(executor.Config{Partition: h.partitions[0], Store: store, Stable: &h.stable, FlushInterval: time.Minute, CacheSize: cacheSize})
-	h.requireNoError(err)
+	require.NoError(h, err)
 	return h, store
 }
 
@@ -142,7 +144,7 @@ func TestFormat1JournalIsMigrated(t *testing.T) {
 		expected.Code(c)
 	})
 	h.stores[0] = executortest.NewStore()
-	h.requireNoError(h.stores[0].Write([]executor.Pair{
+	require.NoError(h, h.stores[0].Write([]executor.Pair{
 		{Key: []byte("h"), Value: codec.Append(nil, header)},
 		{Key: binary.BigEndian.AppendUint64([]byte("j"), uint64(h.closed)), Value: codec.Append(nil, chunk)},
 		{Key: []byte("r" + key), Value: codec.Append(nil, &object.Record{Info: object.Info{Size: 1}, Value: newPut("", "1").Value})},

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/executor"
 	"tierstore.example/tierstore/internal/executor/executortest"
@@ -43,13 +45,6 @@ func (h *harness) addExecutor(partition cluster.Partition, store *executortest.S
 	h.openExecutor(len(h.executors) - 1)
 }
 
-func (h *harness) requireNoError(err error) {
-	h.Helper()
-	if err != nil {
-		h.Fatal(err)
-	}
-}
-
 func (h *harness) requireEqual(name string, actual, expected any) {
 	h.Helper()
 	if fmt.Sprint(actual) != fmt.Sprint(expected) {
@@ -64,7 +59,7 @@ func (h *harness) openExecutor(partition int) {
 		Partition: h.partitions[partition], Store: h.stores[partition], Stable: &h.stable,
 		FlushInterval: time.Minute, PageSize: 64, CacheSize: int64(partition%2) << 20,
 	})
-	h.requireNoError(err)
+	require.NoError(h, err)
 }
 
 func (h *harness) restartExecutor(partition int) {
@@ -78,7 +73,7 @@ func (h *harness) checkpoint(partition int, isFlushed bool, logBase object.Times
 	if h.now += time.Millisecond; isFlushed {
 		h.now += time.Minute
 	}
-	h.requireNoError(h.executors[partition].Maintain(h.now, logBase))
+	require.NoError(h, h.executors[partition].Maintain(h.now, logBase))
 }
 
 // findKey returns a key under prefix that partition owns.
@@ -108,7 +103,7 @@ func (h *harness) appendBatch(transactions ...object.Transaction) object.Timesta
 	h.closed = h.closed.Add(time.Millisecond)
 	var batch []executor.Ordered
 	for index, transaction := range transactions {
-		h.requireNoError(transaction.Validate())
+		require.NoError(h, transaction.Validate())
 		batch = append(batch, executor.Ordered{
 			Transaction: transaction, Route: executor.GetRoute(&transaction, h.partitions[0].Count), Version: h.closed.GetPosition(0, index),
 		})
@@ -128,7 +123,7 @@ func (h *harness) runExecutor(partition int) {
 	e.Enqueue(h.log[first:], h.closed)
 	for hasMore := true; hasMore; {
 		output, err := e.Run()
-		h.requireNoError(err)
+		require.NoError(h, err)
 		for _, completion := range output.Completions {
 			if expected, found := h.outcomes[completion.Version]; found {
 				h.requireEqual(fmt.Sprint("outcome in partition ", partition), completion.Outcome, expected)
@@ -190,7 +185,7 @@ func formatContent(record *object.Record) string {
 func (h *harness) startLookup(key string, at, reported object.Timestamp) *string {
 	content := new(waiting)
 	h.getOwner(key).Lookup(key, at, reported, func(record *object.Record, err error) {
-		h.requireNoError(err)
+		require.NoError(h, err)
 		*content = formatContent(record)
 	})
 	return content

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/executor"
 	"tierstore.example/tierstore/internal/executor/executortest"
@@ -73,13 +75,13 @@ func TestH5FailedMutationAbortsAllPartitions(t *testing.T) {
 // importExecutor replaces the executor of partition by a copy of its checkpoint.
 func (h *harness) importExecutor(partition int) {
 	store, request := executortest.NewStore(), executor.PageRequest{Session: 1, Partition: h.executors[partition].GetPartition()}
-	h.requireNoError(executor.Import(store, &executor.Page{}))
+	require.NoError(h, executor.Import(store, &executor.Page{}))
 	_, err := executor.Open(executor.Config{Store: store})
 	h.requireEqual("Open refuses an incomplete import", errors.Is(err, executor.ErrIncomplete), true)
 	for isLast := false; !isLast; request.Number++ {
 		page, err := h.executors[partition].Export(h.now, request)
-		h.requireNoError(err)
-		h.requireNoError(executor.Import(store, page))
+		require.NoError(h, err)
+		require.NoError(h, executor.Import(store, page))
 		isLast = page.IsLast
 	}
 	h.stores[partition] = store
@@ -207,7 +209,7 @@ func TestI1RecoveredCheckpointSurvivesPowerLoss(t *testing.T) {
 	h.checkpoint(0, true, 0)
 	for request, isLast := (executor.PageRequest{Partition: h.executors[0].GetPartition()}), false; !isLast; request.Number++ {
 		page, err := h.executors[0].Export(h.now, request)
-		h.requireNoError(errors.Join(err, unflushed.Write(page.Pairs)))
+		require.NoError(h, errors.Join(err, unflushed.Write(page.Pairs)))
 		isLast = page.IsLast
 	}
 	h.stores[0] = unflushed

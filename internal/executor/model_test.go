@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"tierstore.example/tierstore/internal/codec/codectest"
 	"tierstore.example/tierstore/internal/executor"
 	"tierstore.example/tierstore/internal/object"
@@ -109,7 +111,7 @@ func compareListing(h *harness, random *rand.Rand, partition int, at object.Time
 	}
 	for {
 		page, err := h.listPage(partition, request)
-		h.requireNoError(err)
+		require.NoError(h, err)
 		if actual = append(actual, page.Entries...); !page.HasMore {
 			break
 		}
@@ -135,7 +137,7 @@ func compareRecords(h *harness, model *serialModel) {
 			actual = nil
 			for after := ""; ; after = actual[len(actual)-1] {
 				records, err := e.ScanInline(after, 1)
-				if h.requireNoError(err); len(records) == 0 {
+				if require.NoError(h, err); len(records) == 0 {
 					break
 				}
 				actual = append(actual, records[0].Key)
@@ -146,7 +148,7 @@ func compareRecords(h *harness, model *serialModel) {
 	}
 	for _, key := range modelKeys {
 		record, err := h.getOwner(key).Peek(key)
-		h.requireNoError(err)
+		require.NoError(h, err)
 		h.requireEqual("record of "+key, record, model.records[key])
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/codec/codectest"
 	"tierstore.example/tierstore/internal/executor"
@@ -33,8 +35,8 @@ func (h *harness) copyPage(c *partCopy) (isLast bool) {
 	const now = 1000 * time.Hour
 	_, firstErr := parent.Export(now, c.request)
 	page, err := parent.Export(now, c.request)
-	h.requireNoError(errors.Join(firstErr, err))
-	h.requireNoError(executor.Import(c.store, page))
+	require.NoError(h, errors.Join(firstErr, err))
+	require.NoError(h, executor.Import(c.store, page))
 	if c.request.Number++; page.IsLast {
 		h.addExecutor(c.request.Partition, c.store)
 		h.requireEqual("timestamp of the copy", h.executors[len(h.executors)-1].GetApplied(), page.Timestamp)
@@ -147,7 +149,7 @@ func compareParts(h *harness, parentCount int) {
 		for _, key := range modelKeys {
 			record, err := e.Peek(key)
 			expected, parentErr := h.getOwner(key).Peek(key)
-			if h.requireNoError(errors.Join(err, parentErr)); !e.OwnsKey(key) {
+			if require.NoError(h, errors.Join(err, parentErr)); !e.OwnsKey(key) {
 				expected = nil
 			}
 			h.requireEqual(fmt.Sprintf("record of %q in partition %v", key, e.GetPartition()), record, expected)

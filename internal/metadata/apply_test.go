@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/codec"
@@ -48,13 +49,13 @@ func newApplyRig(b *testing.B) *applyRig {
 	b.Cleanup(stores.cache.Unref)
 	for index := range applyPartitionCount {
 		store, err := stores.Open(index)
-		requireSuccess(b, err)
+		require.NoError(b, err)
 		e, err := executor.Open(executor.Config{
 			Partition: cluster.Partition{Index: index, Count: applyPartitionCount}, Store: store, Stable: &rig.stable,
 			History: historyDuration, FlushInterval: flushInterval, CacheSize: defaultMemoryLimit / 16,
 		})
-		requireSuccess(b, err)
-		b.Cleanup(func() { requireSuccess(b, e.Close()) })
+		require.NoError(b, err)
+		b.Cleanup(func() { require.NoError(b, e.Close()) })
 		rig.executors = append(rig.executors, e)
 	}
 	for index := range applyKeyCount {
@@ -101,7 +102,7 @@ func (rig *applyRig) applyBatch(count int, fill func(*object.Transaction)) {
 			size += int(mutation.Value.GetInlineSize())
 		}
 		ordered := &batch[index]
-		requireSuccess(rig, codec.Decode(codec.Append(make([]byte, 0, size), &draft), &ordered.Transaction))
+		require.NoError(rig, codec.Decode(codec.Append(make([]byte, 0, size), &draft), &ordered.Transaction))
 		ordered.Version, ordered.Route = timestamp.GetPosition(0, index), executor.GetRoute(&ordered.Transaction, applyPartitionCount)
 	}
 	for _, e := range rig.executors {
@@ -119,13 +120,13 @@ func (rig *applyRig) applyBatch(count int, fill func(*object.Transaction)) {
 	}
 	rig.stable.Advance(timestamp)
 	for index := 0; rig.now%(100*time.Millisecond) == 0 && index < len(rig.executors); index++ {
-		requireSuccess(rig, rig.executors[index].Maintain(rig.now, timestamp.Add(-historyDuration-flushInterval)))
+		require.NoError(rig, rig.executors[index].Maintain(rig.now, timestamp.Add(-historyDuration-flushInterval)))
 	}
 }
 
 func (rig *applyRig) runExecutor(e *executor.Executor) {
 	output, err := e.Run()
-	requireSuccess(rig, err)
+	require.NoError(rig, err)
 	for _, other := range rig.executors {
 		if other != e && other.GetApplied() < other.GetEnqueued() && len(output.Verdicts) > 0 {
 			other.DeliverVerdicts(e.GetPartition().GetSlots(), append([]executor.Verdict(nil), output.Verdicts...))
@@ -135,7 +136,7 @@ func (rig *applyRig) runExecutor(e *executor.Executor) {
 
 func getProcessTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
-	requireSuccess(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -195,7 +196,7 @@ func BenchmarkLookup(b *testing.B) {
 			key := rig.keys[rig.zipf.Uint64()]
 			e := rig.executors[cluster.GetPartition(key, applyPartitionCount)]
 			if _, ok := e.TryLookup(key, rig.stable.Get()); !ok {
-				e.Lookup(key, executor.Latest, rig.stable.Get(), func(_ *object.Record, err error) { requireSuccess(b, err) })
+				e.Lookup(key, executor.Latest, rig.stable.Get(), func(_ *object.Record, err error) { require.NoError(b, err) })
 			}
 		}
 	})
@@ -212,7 +213,7 @@ func BenchmarkList(b *testing.B) {
 					t.Mutations = append(t.Mutations, rig.newPut(rig.keys[rig.random.IntN(applyKeyCount)], 1024))
 				})
 				request := object.ListRequest{Prefix: "objects/", After: rig.keys[rig.random.IntN(applyKeyCount)], Limit: 100}
-				rig.executors[0].List(request, rig.stable.Get(), func(read func()) { read() }, func(_ executor.PartialPage, err error) { requireSuccess(b, err) })
+				rig.executors[0].List(request, rig.stable.Get(), func(read func()) { read() }, func(_ executor.PartialPage, err error) { require.NoError(b, err) })
 			})
 		})
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/codec"
@@ -58,7 +59,7 @@ func (c *serviceCluster) startService(id cluster.NodeID, disk *vfs.MemFS) {
 		Self: id, Initial: c.networks.Map, Directory: serviceDirectory, FS: fs, Network: c.networks.GetNetwork(id),
 		MemoryLimit: 64 << 20, Tuning: Tuning{Partitions: 1, BatchInterval: 20 * time.Millisecond},
 	})
-	requireSuccess(c.T, err)
+	require.NoError(c.T, err)
 	c.Cleanup(service.Close)
 	c.services[id], c.disks[id] = service, disk
 }
@@ -164,11 +165,11 @@ func TestServiceDiscardsCorruptLog(t *testing.T) {
 	c.commitWrite("before")
 	c.services[subject].Close()
 	names, err := disk.List(logDirectory)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	file, err := disk.OpenReadWrite(disk.PathJoin(logDirectory, slices.Min(names)), vfs.WriteCategoryUnspecified)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	_, err = io.NewOffsetWriter(file, 0).Write([]byte("damaged frame header"))
-	requireSuccess(t, errors.Join(err, file.Close()))
+	require.NoError(t, errors.Join(err, file.Close()))
 	c.startService(subject, disk)
 	c.requireRecovered("before", voterID, true)
 }

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/polltest"
 )
 
 // A process must not serve a mount that it uses, so the tests run their own
@@ -131,14 +132,7 @@ func expectErrno(t testing.TB, operation string, actual error, expected unix.Err
 
 func getError[T any](_ T, err error) error { return err }
 
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !condition(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
+var waitUntil = polltest.Poller{Timeout: 30 * time.Second, Interval: 10 * time.Millisecond}.WaitUntil
 
 func newRandomBytes(seed byte, size int) []byte {
 	data := make([]byte, size)

@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/client/clienttest"
 	"tierstore.example/tierstore/internal/config"
@@ -28,21 +30,21 @@ import (
 func fetchPath(t *testing.T, c *localcluster.Cluster, credentialPath, path string) (int, string) {
 	t.Helper()
 	node, err := config.LoadNode(c.GetNodeConfigPath("s0n0"))
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	trusted := readFile(t, filepath.Join(c.Directory, "ca.crt"))
 	tlsConfig := &tls.Config{RootCAs: x509.NewCertPool()}
 	tlsConfig.RootCAs.AppendCertsFromPEM(trusted)
 	if credentialPath != "" {
 		certificate, err := tls.LoadX509KeyPair(credentialPath, credentialPath)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		tlsConfig.Certificates = []tls.Certificate{certificate}
 	}
 	httpClient := http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}
 	response, err := httpClient.Get("https://" + node.HTTPListen + path)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	return response.StatusCode, string(body)
 }
 
@@ -94,9 +96,9 @@ func TestAccess(t *testing.T) {
 	t.Run("a certificate in use is not invalidated", func(t *testing.T) {
 		// The nodes do not read this copy, so its new certificates are never deployed.
 		copied := t.TempDir()
-		requireSuccess(t, exec.Command("cp", "-a", c.GetNodeDirectory(""), filepath.Join(c.Directory, "issued"), copied).Run())
+		require.NoError(t, exec.Command("cp", "-a", c.GetNodeDirectory(""), filepath.Join(c.Directory, "issued"), copied).Run())
 		for _, name := range []string{"ca.pem", "ca.crt", "members.yaml", "admin.yaml", "admin.pem"} {
-			requireSuccess(t, os.WriteFile(filepath.Join(copied, name), readFile(t, filepath.Join(c.Directory, name)), 0o600))
+			require.NoError(t, os.WriteFile(filepath.Join(copied, name), readFile(t, filepath.Join(c.Directory, name)), 0o600))
 		}
 		runCommand(t, "credential", "rotate", "--authority", "add", "--dir", copied)
 		for _, arguments := range []string{"rotate --authority switch", "revoke --superseded s1n1"} {
@@ -112,7 +114,7 @@ func TestAccess(t *testing.T) {
 		absence := localclustertest.InjectFault(t, c, localcluster.ActionKill, "node:s2n2")
 		runCommand(t, "credential", "revoke", "tenant", "--dir", c.Directory)
 		waitUntilRefused(t, tenant)
-		requireSuccess(t, errors.Join(c.HealFault(t.Context(), absence), c.WaitUntilServing(t.Context())))
+		require.NoError(t, errors.Join(c.HealFault(t.Context(), absence), c.WaitUntilServing(t.Context())))
 		if _, err := openPinnedClient(t, tenantConfig, credential, "s2n2").Get(t.Context(), "tenant/1"); !errors.Is(err, client.ErrPermission) {
 			t.Errorf("Get on a node that was down during the revocation = %v, expected ErrPermission", err)
 		}
@@ -154,12 +156,12 @@ func testMountAccess(t *testing.T, c *localcluster.Cluster, readerConfig string)
 	if err != nil {
 		t.Skipf("FUSE is unavailable: %v", err)
 	}
-	requireSuccess(t, device.Close())
+	require.NoError(t, device.Close())
 	startMount := func(configPath string) string {
 		return startProgram(t, exec.Command(localclustertest.GetBinary(t), "mount", "--config", configPath, t.TempDir()), `^mounted (.*)`)
 	}
 	readOnly, confined := startMount(readerConfig), startMount(runCommand(t, "credential", "create", "mounter", "--prefix", "tenant/", "--dir", c.Directory))
-	requireSuccess(t, os.WriteFile(confined+"/file", []byte("content"), 0o644))
+	require.NoError(t, os.WriteFile(confined+"/file", []byte("content"), 0o644))
 	if actual := readFile(t, readOnly+"/tenant/file"); string(actual) != "content" {
 		t.Errorf("file under the credential's prefix holds %q, expected what the mount wrote at its root", actual)
 	}
@@ -178,12 +180,12 @@ func testMountAccess(t *testing.T, c *localcluster.Cluster, readerConfig string)
 // testForeignCredentials starts a node that has the cluster's files, except for its credential.
 func testForeignCredentials(t *testing.T, c *localcluster.Cluster) {
 	foreign, err := localcluster.Create(t.TempDir(), localclustertest.GetBinary(t), localcluster.Options{})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	if _, err := openPinnedClient(t, c.GetAdminConfigPath(), readFile(t, foreign.GetAdminCredentialPath()), "s0n0").Get(t.Context(), "tenant/1"); !errors.Is(err, client.ErrPermission) {
 		t.Errorf("Get with another cluster's credential = %v, expected ErrPermission", err)
 	}
 	configuration, err := config.LoadNode(c.GetNodeConfigPath("s0n1"))
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	configuration.Listen, configuration.HTTPListen, configuration.S3 = "127.0.0.1:0", "", nil
 	configuration.DataDirectory, configuration.FaultTable, configuration.CredentialFile = t.TempDir(), "", c.GetAdminCredentialPath()
 	if _, err := node.Start(configuration, io.Discard); !errors.Is(err, client.ErrInvalid) {
@@ -191,9 +193,9 @@ func testForeignCredentials(t *testing.T, c *localcluster.Cluster) {
 	}
 	// It trusts the cluster, so that only the cluster's own check can refuse it.
 	configuration.CredentialFile = filepath.Join(foreign.GetNodeDirectory("s0n1"), "node.pem")
-	requireSuccess(t, os.WriteFile(configuration.CredentialFile, append(readFile(t, configuration.CredentialFile), readFile(t, filepath.Join(c.Directory, "ca.crt"))...), 0o600))
+	require.NoError(t, os.WriteFile(configuration.CredentialFile, append(readFile(t, configuration.CredentialFile), readFile(t, filepath.Join(c.Directory, "ca.crt"))...), 0o600))
 	foreignNode, err := node.Start(configuration, io.Discard)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	defer foreignNode.Close()
 	waitUntil(t, "the cluster refuses the foreign node", func() error {
 		if log := string(readFile(t, c.GetLogPath("s0n0"))); !strings.Contains(log, `\"s0n1\" is not valid in this cluster`) {
@@ -209,7 +211,7 @@ func testForeignCredentials(t *testing.T, c *localcluster.Cluster) {
 func openPinnedClient(t *testing.T, configPath string, credential []byte, nodeName string) *client.Client {
 	t.Helper()
 	configuration, err := client.LoadConfig(configPath)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	configuration.Credential, configuration.PinnedNodes = credential, []string{nodeName}
 	return clienttest.Connect(t, configuration)
 }
@@ -228,7 +230,7 @@ func waitUntilRefused(t *testing.T, reader *client.Client) {
 // S3 key and every private key, and checks the modes of the files that hold them.
 func checkSecretsArePrivate(t *testing.T, c *localcluster.Cluster) {
 	accessKey, err := c.GetS3AccessKey(t.Context())
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	secrets := []string{string(readFile(t, filepath.Join(c.Directory, "secret"))), accessKey.Secret, "PRIVATE KEY"}
 	published := runCommand(t, "status", "--json", "--config", c.GetAdminConfigPath()) + runCommand(t, "credential", "list", "--dir", c.Directory)
 	privatePaths := []string{filepath.Join(c.Directory, "ca.pem"), c.GetAdminCredentialPath()}
@@ -246,7 +248,7 @@ func checkSecretsArePrivate(t *testing.T, c *localcluster.Cluster) {
 	}
 	for _, path := range privatePaths {
 		info, err := os.Stat(path)
-		if requireSuccess(t, err); info.Mode().Perm()&0o077 != 0 {
+		if require.NoError(t, err); info.Mode().Perm()&0o077 != 0 {
 			t.Errorf("%s has mode %v, expected access by its owner only", path, info.Mode())
 		}
 	}
@@ -259,7 +261,7 @@ func checkSerials(t *testing.T, c *localcluster.Cluster) error {
 	}
 	for _, node := range status.Nodes {
 		issued, err := c.GetCredential(node.Name)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		if node.Status == nil || node.Status.CertificateSerial != issued.Current.Serial {
 			return fmt.Errorf("node %s reports %+v %s, expected serial %s", node.Name, node.Status, node.Error, issued.Current.Serial)
 		}

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/internal/localcluster"
 	"tierstore.example/tierstore/internal/localcluster/localclustertest"
@@ -63,7 +65,7 @@ func TestBackupDuringWritesRestoresOneSnapshot(t *testing.T) {
 			var sequences []int
 			for key := range keyCount {
 				restored, err := reader.Get(t.Context(), formatKey(site, key))
-				requireSuccess(t, err)
+				require.NoError(t, err)
 				sequence, err := strconv.Atoi(string(restored.Data[:8]))
 				if err != nil || sequence%keyCount != key || !bytes.Equal(restored.Data, buildValue(sequence)) {
 					t.Fatalf("backup %d has %.20q in %s, which was never written there", index, restored.Data, restored.Key)

@@ -11,33 +11,20 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/internal/localcluster"
 	"tierstore.example/tierstore/internal/localcluster/localclustertest"
+	"tierstore.example/tierstore/internal/polltest"
 )
 
-func waitUntil(t *testing.T, description string, check func() error) {
-	t.Helper()
-	deadline := time.Now().Add(time.Minute)
-	for err := check(); err != nil; err = check() {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s: %v", description, err)
-		}
-		time.Sleep(100 * time.Millisecond)
-	}
-}
-
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var waitUntil = polltest.Poller{Timeout: time.Minute, Interval: 100 * time.Millisecond}.WaitUntilSuccess
 
 func readFile(t *testing.T, path string) []byte {
 	t.Helper()
 	content, err := os.ReadFile(path)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	return content
 }
 
@@ -55,7 +42,7 @@ func tryCommand(t *testing.T, arguments ...string) (string, error) {
 func runCommand(t *testing.T, arguments ...string) string {
 	t.Helper()
 	output, err := tryCommand(t, arguments...)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	return output
 }
 
@@ -70,7 +57,7 @@ func waitUntilRedundant(t *testing.T, c *localcluster.Cluster) {
 func openClient(t *testing.T, configPath string) *client.Client {
 	t.Helper()
 	opened, err := client.Open(configPath)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { opened.Close() })
 	return opened
 }
@@ -108,7 +95,7 @@ func checkObject(ctx context.Context, reader *client.Client, prefix string, inde
 func checkObjects(t *testing.T, reader *client.Client, prefix string, count int) {
 	t.Helper()
 	for index := range count {
-		requireSuccess(t, checkObject(t.Context(), reader, prefix, index))
+		require.NoError(t, checkObject(t.Context(), reader, prefix, index))
 	}
 }
 

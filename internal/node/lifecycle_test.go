@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/client/clienttest"
 	"tierstore.example/tierstore/internal/localcluster"
@@ -22,11 +24,11 @@ func TestDevCommandsKeepDataAcrossDownAndKill(t *testing.T) {
 	runDev := func(arguments ...string) { runCommand(t, append([]string{"dev", "--dir", directory}, arguments...)...) }
 	runDev("up", "--detach")
 	c, err := localcluster.Open(directory)
-	requireSuccess(t, err)
-	t.Cleanup(func() { requireSuccess(t, c.Down(t.Context())) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, c.Down(t.Context())) })
 
 	pids, err := c.GetPIDs()
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	for _, node := range c.Nodes {
 		if group, _ := syscall.Getpgid(pids[node.Name]); group != pids[node.Name[:3]+"0"] {
 			t.Errorf("node %s is in process group %d, expected that of its site's first node; pids: %v", node.Name, group, pids)
@@ -47,13 +49,13 @@ func TestDevCommandsKeepDataAcrossDownAndKill(t *testing.T) {
 	runDev("up", "--detach")
 	writeObjects(t, openClient(t, c.GetClientConfigPath(1)), "before-kill/", objectCount)
 	cpuBefore, err := c.GetCPUSeconds()
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	runDev("fault", "kill", "all")
 	runDev("heal")
 	if cpuAfter, err := c.GetCPUSeconds(); err != nil || cpuAfter <= cpuBefore {
 		t.Errorf("CPU seconds went from %v to %v, %v, expected killed processes to count", cpuBefore, cpuAfter, err)
 	}
-	requireSuccess(t, c.ClearCaches(t.Context()))
+	require.NoError(t, c.ClearCaches(t.Context()))
 	reader := openClient(t, c.GetSiteOnlyConfigPath(2))
 	checkObjects(t, reader, "before-down/", objectCount)
 	checkObjects(t, reader, "before-kill/", objectCount)
@@ -76,7 +78,7 @@ func TestStatusReportsACutOffSiteAndItsReturn(t *testing.T) {
 	if err != nil || !status.IsServing || status.SurvivesSitePlusNode || status.Sites[1].ServingNodeCount != 0 {
 		t.Errorf("status = %+v, %v, expected two serving sites without full redundancy", status, err)
 	}
-	requireSuccess(t, c.Heal(t.Context()))
+	require.NoError(t, c.Heal(t.Context()))
 	waitUntilRedundant(t, c)
 }
 
@@ -85,7 +87,7 @@ func TestRollingRestartFailsNoRequest(t *testing.T) {
 	defer startLoad(t, c)()
 	for _, node := range c.Nodes {
 		localclustertest.InjectFault(t, c, localcluster.ActionStop, "node:"+node.Name)
-		requireSuccess(t, c.Heal(t.Context()))
+		require.NoError(t, c.Heal(t.Context()))
 	}
 }
 
@@ -95,10 +97,10 @@ func TestJoinedNodesReplaceDrainedOnes(t *testing.T) {
 	if output, err := tryCommand(t, "cluster", "drain", "s0n0", "--dir", c.Directory); err == nil || !strings.Contains(output, "add one first") {
 		t.Fatalf("draining one of three metadata nodes = %q, %v, expected a refusal", output, err)
 	}
-	requireSuccess(t, c.Reconfigure(localclustertest.GetBinary(t), localcluster.Options{NodesPerSite: 4, MetadataNodesPerSite: 4}))
-	requireSuccess(t, c.Up(t.Context()))
+	require.NoError(t, c.Reconfigure(localclustertest.GetBinary(t), localcluster.Options{NodesPerSite: 4, MetadataNodesPerSite: 4}))
+	require.NoError(t, c.Up(t.Context()))
 	previousConfig, err := client.LoadConfig(c.GetClientConfigPath(0))
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	previousConfig.PinnedNodes = []string{"s0n0"}
 	stopLoad := startLoad(t, c)
 	runCommand(t, "cluster", "drain", "s?n0", "--dir", c.Directory)
@@ -122,14 +124,14 @@ func TestJoinedNodesReplaceDrainedOnes(t *testing.T) {
 
 func TestNodeRefusesADirectoryThatIsNotItsOwn(t *testing.T) {
 	c, err := localcluster.Create(t.TempDir(), localclustertest.GetBinary(t), localcluster.Options{})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	for name, expected := range map[string]string{
 		"identity-v1-" + c.Members.ClusterID + "-node2": "belongs to another node or cluster",
 		"identity-v1-OTHER-node1":                       "belongs to another node or cluster",
 		"identity-v2-" + c.Members.ClusterID + "-node1": "format that this version does not know",
 	} {
 		directory := c.GetDataDirectory("s0n0")
-		requireSuccess(t, errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700), os.WriteFile(filepath.Join(directory, name), nil, 0o600)))
+		require.NoError(t, errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700), os.WriteFile(filepath.Join(directory, name), nil, 0o600)))
 		if output, err := tryCommand(t, "node", "--config", c.GetNodeConfigPath("s0n0")); err == nil || !strings.Contains(output, expected) {
 			t.Errorf("node on a directory with %s = %q, %v, expected %q", name, output, err, expected)
 		}

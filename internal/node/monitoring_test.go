@@ -14,6 +14,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"tierstore.example/tierstore/internal/config"
 	"tierstore.example/tierstore/internal/localcluster"
 	"tierstore.example/tierstore/internal/localcluster/localclustertest"
@@ -37,8 +39,8 @@ func startProgram(t *testing.T, command *exec.Cmd, pattern string) string {
 	t.Helper()
 	output, err := command.StdoutPipe()
 	command.Stderr = command.Stdout
-	requireSuccess(t, errors.Join(err, command.Start()))
-	t.Cleanup(func() { requireSuccess(t, errors.Join(command.Process.Signal(os.Interrupt), command.Wait())) })
+	require.NoError(t, errors.Join(err, command.Start()))
+	t.Cleanup(func() { require.NoError(t, errors.Join(command.Process.Signal(os.Interrupt), command.Wait())) })
 	var transcript []string
 	for lines := bufio.NewScanner(output); lines.Scan(); transcript = append(transcript, lines.Text()) {
 		if match := regexp.MustCompile(pattern).FindStringSubmatch(lines.Text()); match != nil {
@@ -58,7 +60,7 @@ func TestAlertRules(t *testing.T) {
 func TestSystemdUnit(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "tierstore.service")
 	unit := strings.ReplaceAll(string(readFile(t, deployDirectory+"/systemd/tierstore.service")), "/usr/local/bin/tierstore", localclustertest.GetBinary(t))
-	requireSuccess(t, os.WriteFile(path, []byte(unit), 0o644))
+	require.NoError(t, os.WriteFile(path, []byte(unit), 0o644))
 	// An unknown key is only a warning.
 	if output, err := exec.Command(findProgram(t, "systemd-analyze"), "verify", path).CombinedOutput(); err != nil || strings.Contains(string(output), "tierstore.service") {
 		t.Errorf("systemd-analyze verify = %v: %s", err, output)
@@ -107,7 +109,7 @@ func TestMonitoring(t *testing.T) {
 		waitUntilPageShows(t, browser, address, `Serving: <strong class="yes">`, `node: <strong class="yes">`, "Site 2", ">s2n2</td>", "Durable reads", " 0 block copies under")
 		localclustertest.InjectFault(t, c, localcluster.ActionWipe, "site:1")
 		waitUntilPageShows(t, browser, address, `Serving: <strong class="yes">`, `node: <strong class="NO">`, "0 of 3 nodes", `Risk: 3\+0\+3 voters`, `[1-9]\d* (block copies under|repaired)`)
-		requireSuccess(t, c.Heal(t.Context()))
+		require.NoError(t, c.Heal(t.Context()))
 		waitUntilPageShows(t, browser, address, `node: <strong class="yes">`, ` 0 block copies under`, `[1-9]\d* repaired`)
 	})
 }
@@ -118,10 +120,10 @@ func startPrometheus(t *testing.T, c *localcluster.Cluster) string {
 	text, _, _ := strings.Cut(string(readFile(t, deployDirectory+"/monitoring/prometheus.yaml")), "      - targets:")
 	for _, node := range c.Nodes {
 		configuration, err := config.LoadNode(c.GetNodeConfigPath(node.Name))
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		text += fmt.Sprintf("      - targets: [%q]\n", configuration.HTTPListen)
 	}
-	requireSuccess(t, errors.Join(
+	require.NoError(t, errors.Join(
 		os.WriteFile(directory+"/prometheus.yaml", []byte(strings.ReplaceAll(text, "interval: 10s", "interval: 1s")), 0o600),
 		exec.Command("cp", deployDirectory+"/monitoring/rules.yaml", c.Directory+"/ca.crt", c.Directory+"/credentials/prometheus.pem", directory).Run(),
 	))
@@ -156,7 +158,7 @@ func waitUntilPageShows(t *testing.T, browser, address string, patterns ...strin
 	}
 	waitUntil(t, "the page shows the expected state", func() error {
 		document, err := exec.CommandContext(t.Context(), browser, arguments...).Output()
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		for _, pattern := range patterns {
 			if !regexp.MustCompile(pattern).Match(document) {
 				return fmt.Errorf("page lacks %q:\n%s", pattern, document)

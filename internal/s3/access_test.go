@@ -16,6 +16,7 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/client/clienttest"
@@ -41,7 +42,7 @@ func TestEveryOperationNeedsASignature(t *testing.T) {
 	_, err := e.newSDKClient(AccessKey{ID: e.key.ID, Secret: "wrong"}).ListBuckets(t.Context(), &awss3.ListBucketsInput{})
 	requireErrorCode(t, err, "SignatureDoesNotMatch")
 	request := e.newSignedRequest(http.MethodGet, "/", emptySHA256, nil)
-	requireNoError(t, v4.NewSigner().SignHTTP(t.Context(), getCredentials(e.key), request, emptySHA256, "s3", "us-east-1", time.Now().Add(-time.Hour)))
+	require.NoError(t, v4.NewSigner().SignHTTP(t.Context(), getCredentials(e.key), request, emptySHA256, "s3", "us-east-1", time.Now().Add(-time.Hour)))
 	requireResponse(t, request, http.StatusForbidden, "RequestTimeTooSkewed")
 }
 
@@ -51,7 +52,7 @@ func TestRevocationAppliesToEveryOperationOfACachedKey(t *testing.T) {
 	for route := range operations {
 		e.key, _ = e.createKey(client.Access{})
 		requireResponse(t, e.newSignedRequest(http.MethodGet, "/bucket/key", emptySHA256, nil), http.StatusOK, "key")
-		requireNoError(t, RevokeAccessKey(t.Context(), e.store, e.key.ID))
+		require.NoError(t, RevokeAccessKey(t.Context(), e.store, e.key.ID))
 		requireResponse(t, e.newSignedRequest(route.method, getRoutePath(route), emptySHA256, nil), http.StatusForbidden, "")
 	}
 }
@@ -80,12 +81,12 @@ func TestPrefixConfinesKey(t *testing.T) {
 	e := startEndpoint(t)
 	e.putObjects("team/file", "teammate")
 	_, err := e.CreateBucket(t.Context(), &awss3.CreateBucketInput{Bucket: aws.String("other")})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, limited := e.createKey(client.Access{Prefix: "bucket/team/"})
 	_, err = limited.PutObject(t.Context(), newPutInput("team/new", ""))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = limited.ListObjectsV2(t.Context(), &awss3.ListObjectsV2Input{Bucket: testBucket, Prefix: aws.String("team/")})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if buckets, err := limited.ListBuckets(t.Context(), &awss3.ListBucketsInput{}); err != nil || len(buckets.Buckets) != 1 {
 		t.Errorf("ListBuckets = %v, %v, expected one bucket", buckets, err)
 	}
@@ -105,7 +106,7 @@ func TestPrefixConfinesKey(t *testing.T) {
 	deleted, err := limited.DeleteObjects(t.Context(), &awss3.DeleteObjectsInput{Bucket: testBucket, Delete: &types.Delete{
 		Objects: []types.ObjectIdentifier{{Key: outside}, {Key: aws.String("team/file")}},
 	}})
-	if requireNoError(t, err); len(deleted.Errors) != 1 || *deleted.Errors[0].Key != *outside {
+	if require.NoError(t, err); len(deleted.Errors) != 1 || *deleted.Errors[0].Key != *outside {
 		t.Errorf("DeleteObjects reports %d errors, expected one for %q", len(deleted.Errors), *outside)
 	}
 	e.requireStoreKeys("bucket/", "team/", "team/new", "teammate")
@@ -128,9 +129,9 @@ func TestPresignedURLs(t *testing.T) {
 	e := startEndpoint(t)
 	presigner := awss3.NewPresignClient(e.Client)
 	put, err := presigner.PresignPutObject(t.Context(), &awss3.PutObjectInput{Bucket: testBucket, Key: aws.String("a b")})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	get, err := presigner.PresignGetObject(t.Context(), &awss3.GetObjectInput{Bucket: testBucket, Key: aws.String("a b")})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	presignV2 := func(lifetime time.Duration) string {
 		expires, hash := time.Now().Add(lifetime).Unix(), hmac.New(sha1.New, []byte(e.key.Secret))
 		fmt.Fprintf(hash, "GET\n\n\n%d\n/bucket/a%%20b", expires)
@@ -139,7 +140,7 @@ func TestPresignedURLs(t *testing.T) {
 	}
 	expired, _, err := v4.NewSigner().PresignHTTP(t.Context(), getCredentials(e.key),
 		newHTTPRequest(t, http.MethodGet, e.server.GetURL()+"/bucket/key?X-Amz-Expires=60", nil), payloadUnsigned, "s3", "us-east-1", time.Now().Add(-2*time.Minute))
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	requireResponse(t, newHTTPRequest(t, http.MethodPut, put.URL, strings.NewReader("content")), http.StatusOK, "")
 	withCopySource := newHTTPRequest(t, http.MethodPut, put.URL, nil)
@@ -155,7 +156,7 @@ func TestPresignedURLs(t *testing.T) {
 		requireResponse(t, newHTTPRequest(t, http.MethodGet, signedURL, nil), http.StatusForbidden, "AccessDenied")
 	}
 
-	requireNoError(t, RevokeAccessKey(t.Context(), e.cluster.NewClient(t, 2), e.key.ID))
+	require.NoError(t, RevokeAccessKey(t.Context(), e.cluster.NewClient(t, 2), e.key.ID))
 	requireResponse(t, newHTTPRequest(t, http.MethodGet, get.URL, nil), http.StatusForbidden, "InvalidAccessKeyId")
 	if err := RevokeAccessKey(t.Context(), e.store, e.key.ID); !errors.Is(err, client.ErrNotFound) {
 		t.Errorf("second revocation: %v, expected ErrNotFound", err)

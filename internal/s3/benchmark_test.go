@@ -10,6 +10,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/internal/localcluster"
@@ -20,25 +21,25 @@ import (
 func BenchmarkOperations(b *testing.B) {
 	c, key := startCluster(b, localcluster.Options{RoundTrips: localcluster.DefaultRoundTrips})
 	store, err := client.Open(c.GetClientConfigPath(0))
-	requireNoError(b, err)
+	require.NoError(b, err)
 	defer store.Close()
 	var mutations []client.Mutation
 	for index := range 1000 {
 		mutations = append(mutations, client.Put(fmt.Sprintf("bucket/listed/%04d", index), client.Value{}), client.Put(fmt.Sprintf("bucket/nested/%04d/key", index), client.Value{}))
 	}
 	_, err = store.Apply(b.Context(), mutations...)
-	requireNoError(b, err)
+	require.NoError(b, err)
 
 	transport, buffer := &http.Transport{}, make([]byte, 1<<20)
 	sendRequest := func(method, path string, body []byte, headers ...string) error {
 		request, err := http.NewRequestWithContext(b.Context(), method, c.GetS3URLs(0)[0]+path, bytes.NewReader(body))
-		requireNoError(b, err)
+		require.NoError(b, err)
 		request.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
 		for index := 0; index < len(headers); index += 2 {
 			request.Header.Set(headers[index], headers[index+1])
 		}
 		credentials := aws.Credentials{AccessKeyID: key.ID, SecretAccessKey: key.Secret}
-		requireNoError(b, v4.NewSigner().SignHTTP(b.Context(), credentials, request, "UNSIGNED-PAYLOAD", "s3", "us-east-1", time.Now()))
+		require.NoError(b, v4.NewSigner().SignHTTP(b.Context(), credentials, request, "UNSIGNED-PAYLOAD", "s3", "us-east-1", time.Now()))
 		response, err := transport.RoundTrip(request)
 		if err != nil {
 			return err
@@ -51,10 +52,10 @@ func BenchmarkOperations(b *testing.B) {
 	}
 	measure := func(name string, size int, operation func() error) {
 		b.Run(name, func(b *testing.B) {
-			requireNoError(b, operation())
+			require.NoError(b, operation())
 			b.SetBytes(int64(size))
 			for b.Loop() {
-				requireNoError(b, operation())
+				require.NoError(b, operation())
 			}
 		})
 	}

@@ -8,15 +8,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"tierstore.example/tierstore/internal/localcluster"
 )
 
 func writeTree(t *testing.T, directory string) {
 	for name, size := range map[string]int{"empty": 0, "a b+ü%/c=d&e": 100, "x/y/z": 100 << 10, "large": 17 << 20} {
 		path := filepath.Join(directory, "tree", name)
-		requireNoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, generateContent(size), 0o644)))
+		require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, generateContent(size), 0o644)))
 		// The AWS CLI uploads a file again if it is newer than the object's whole second.
-		requireNoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
+		require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
 	}
 }
 
@@ -34,7 +36,7 @@ func TestOutsideClients(t *testing.T) {
 				t.Skipf("%s failed", tool.probe)
 			}
 			script, err := filepath.Abs(filepath.Join("testdata", tool.script))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			command := exec.Command(tool.interpreter, script)
 			command.Dir = t.TempDir()
 			writeTree(t, command.Dir)

@@ -21,19 +21,13 @@ import (
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
+	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/config"
 	"tierstore.example/tierstore/internal/localcluster"
 	"tierstore.example/tierstore/internal/localcluster/localclustertest"
 	"tierstore.example/tierstore/internal/s3"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func generateContent(size int) []byte {
 	content := make([]byte, size)
@@ -44,7 +38,7 @@ func generateContent(size int) []byte {
 func startCluster(t testing.TB, options localcluster.Options) (*localcluster.Cluster, s3.AccessKey) {
 	c := localclustertest.Start(t, options)
 	key, err := c.GetS3AccessKey(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return c, key
 }
 
@@ -70,24 +64,24 @@ func readObject(ctx context.Context, sdk *awss3.Client, key string, options ...f
 func TestMountAndS3ShowTheSameObjects(t *testing.T) {
 	c, key := startCluster(t, localcluster.Options{Mount: true})
 	sdk, bucket, directory := connectSite(c, key, 0), aws.String("bucket"), filepath.Join(c.GetMountPath(1), "bucket")
-	requireNoError(t, os.Mkdir(directory, 0o755))
+	require.NoError(t, os.Mkdir(directory, 0o755))
 	put, err := sdk.PutObject(t.Context(), &awss3.PutObjectInput{Bucket: bucket, Key: aws.String("a/b"), Body: strings.NewReader("from S3")})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	file, err := os.OpenFile(directory+"/a/b", os.O_RDWR, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = file.WriteAt([]byte("FROM"), 0)
-	requireNoError(t, errors.Join(err, file.Close()))
+	require.NoError(t, errors.Join(err, file.Close()))
 	if actual, err := readObject(t.Context(), sdk, "a/b"); err != nil || string(actual) != "FROM S3" {
 		t.Fatalf("GetObject after a write through the mount = %q, %v, expected \"FROM S3\"", actual, err)
 	}
 	if _, err := sdk.PutObject(t.Context(), &awss3.PutObjectInput{Bucket: bucket, Key: aws.String("a/b"), IfMatch: put.ETag}); getStatus(err) != http.StatusPreconditionFailed {
 		t.Fatalf("PutObject with the ETag from before that write: %v, expected status 412", err)
 	}
-	requireNoError(t, os.Mkdir(directory+"/empty", 0o755))
+	require.NoError(t, os.Mkdir(directory+"/empty", 0o755))
 	_, err = sdk.DeleteObject(t.Context(), &awss3.DeleteObjectInput{Bucket: bucket, Key: aws.String("a/b")})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	listed, err := sdk.ListObjectsV2(t.Context(), &awss3.ListObjectsV2Input{Bucket: bucket})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if entries, err := os.ReadDir(directory); err != nil || len(entries) != 1 || len(listed.Contents) != 1 || *listed.Contents[0].Key != "empty/" {
 		t.Fatalf("the mount lists %v, %v, and S3 lists %d keys, expected the directory empty in both", entries, err, len(listed.Contents))
 	}
@@ -105,14 +99,14 @@ func TestUploadContinuesInAnotherSiteAndCutOffSiteRefuses(t *testing.T) {
 	lost, surviving := connectSite(c, key, 0), connectSite(c, key, 1)
 	bucket, objectKey, content := aws.String("bucket"), aws.String("key"), generateContent(6<<20)
 	_, err := lost.CreateBucket(t.Context(), &awss3.CreateBucketInput{Bucket: bucket})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = lost.PutObject(t.Context(), &awss3.PutObjectInput{Bucket: bucket, Key: objectKey, Body: strings.NewReader("old")})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	u, err := lost.CreateMultipartUpload(t.Context(), &awss3.CreateMultipartUploadInput{Bucket: bucket, Key: objectKey})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	uploadPart := func(sdk *awss3.Client, number int32, data []byte) types.CompletedPart {
 		output, err := sdk.UploadPart(t.Context(), &awss3.UploadPartInput{Bucket: bucket, Key: objectKey, UploadId: u.UploadId, PartNumber: &number, Body: bytes.NewReader(data)})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return types.CompletedPart{PartNumber: &number, ETag: output.ETag}
 	}
 	first := uploadPart(lost, 1, content[:5<<20])
@@ -123,7 +117,7 @@ func TestUploadContinuesInAnotherSiteAndCutOffSiteRefuses(t *testing.T) {
 		Bucket: bucket, Key: objectKey, UploadId: u.UploadId,
 		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{first, uploadPart(surviving, 2, content[5<<20:])}},
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if actual, err := readObject(t.Context(), lost, "key", func(options *awss3.Options) { options.Retryer = aws.NopRetryer{} }); getStatus(err) != http.StatusServiceUnavailable {
 		t.Errorf("GetObject in the cut-off site = %.20q, %v, expected status 503", actual, err)
 	}
@@ -139,7 +133,7 @@ func TestOverloadedNodeAnswersSlowDownAndAppliesNothing(t *testing.T) {
 	c, key := startCluster(t, options)
 	sdk, bucket := connectSite(c, key, 0), aws.String("bucket")
 	_, err := sdk.CreateBucket(t.Context(), &awss3.CreateBucketInput{Bucket: bucket})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	results := make([]error, 500)
 	var writers sync.WaitGroup
 	for index := range results {
@@ -166,11 +160,11 @@ func TestOverloadedNodeAnswersSlowDownAndAppliesNothing(t *testing.T) {
 func TestKeysThatAreNotPathsWorkInS3AndLeaveTheMountUsable(t *testing.T) {
 	c, accessKey := startCluster(t, localcluster.Options{Mount: true})
 	sdk, bucket, directory := connectSite(c, accessKey, 0), aws.String("bucket"), filepath.Join(c.GetMountPath(1), "bucket")
-	requireNoError(t, os.Mkdir(directory, 0o755))
+	require.NoError(t, os.Mkdir(directory, 0o755))
 	keys := []string{"../escaped", "./dot", "/absolute", "both", "both/below", "d//empty", "nul\x00byte", strings.Repeat("x", 256)}
 	for _, key := range keys {
 		_, err := sdk.PutObject(t.Context(), &awss3.PutObjectInput{Bucket: bucket, Key: &key, Body: strings.NewReader(key)})
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	for _, key := range keys {
 		if actual, err := readObject(t.Context(), connectSite(c, accessKey, 2), key); err != nil || string(actual) != key {
@@ -178,7 +172,7 @@ func TestKeysThatAreNotPathsWorkInS3AndLeaveTheMountUsable(t *testing.T) {
 		}
 	}
 	var paths []string
-	requireNoError(t, fs.WalkDir(os.DirFS(c.GetMountPath(1)), ".", func(path string, _ fs.DirEntry, err error) error {
+	require.NoError(t, fs.WalkDir(os.DirFS(c.GetMountPath(1)), ".", func(path string, _ fs.DirEntry, err error) error {
 		paths = append(paths, path)
 		return err
 	}))

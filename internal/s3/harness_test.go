@@ -17,6 +17,7 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
+	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/client/clienttest"
@@ -49,17 +50,17 @@ func startEndpointWith(t *testing.T, options clienttest.Options, settings config
 	e.store, settings.Listen = clienttest.Connect(t, clientConfig), "127.0.0.1:0"
 	var err error
 	e.server, err = Start(e.store, settings, slog.New(slog.DiscardHandler), nil)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, errors.Join(e.server.httpServer.Close(), e.server.Close())) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, errors.Join(e.server.httpServer.Close(), e.server.Close())) })
 	e.key, e.Client = e.createKey(client.Access{})
 	_, err = e.CreateBucket(t.Context(), &awss3.CreateBucketInput{Bucket: testBucket})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return e
 }
 
 func (e *endpoint) createKey(access client.Access) (AccessKey, *awss3.Client) {
 	key, err := CreateAccessKey(e.t.Context(), e.store, "test", access)
-	requireNoError(e.t, err)
+	require.NoError(e.t, err)
 	return key, e.newSDKClient(key)
 }
 
@@ -86,7 +87,7 @@ func (e *endpoint) newSignedRequest(method, path, payloadHash string, body io.Re
 	for pair := range slices.Chunk(headers, 2) {
 		request.Header.Set(pair[0], pair[1])
 	}
-	requireNoError(e.t, v4.NewSigner().SignHTTP(e.t.Context(), getCredentials(e.key), request, payloadHash, "s3", "us-east-1", time.Now()))
+	require.NoError(e.t, v4.NewSigner().SignHTTP(e.t.Context(), getCredentials(e.key), request, payloadHash, "s3", "us-east-1", time.Now()))
 	return request
 }
 
@@ -99,20 +100,20 @@ func (e *endpoint) putObjects(keys ...string) {
 	e.t.Helper()
 	for _, key := range keys {
 		_, err := e.PutObject(e.t.Context(), newPutInput(key, key))
-		requireNoError(e.t, err)
+		require.NoError(e.t, err)
 	}
 }
 
 func (e *endpoint) deleteObject(key string) {
 	e.t.Helper()
 	_, err := e.DeleteObject(e.t.Context(), &awss3.DeleteObjectInput{Bucket: testBucket, Key: &key})
-	requireNoError(e.t, err)
+	require.NoError(e.t, err)
 }
 
 func (e *endpoint) headObject(key string) *awss3.HeadObjectOutput {
 	e.t.Helper()
 	output, err := e.HeadObject(e.t.Context(), &awss3.HeadObjectInput{Bucket: testBucket, Key: &key})
-	requireNoError(e.t, err)
+	require.NoError(e.t, err)
 	return output
 }
 
@@ -120,7 +121,7 @@ func (e *endpoint) requireContent(input *awss3.GetObjectInput, expected []byte) 
 	e.t.Helper()
 	input.Bucket = testBucket
 	output, err := e.GetObject(e.t.Context(), input)
-	requireNoError(e.t, err)
+	require.NoError(e.t, err)
 	defer output.Body.Close()
 	actual, err := io.ReadAll(output.Body)
 	if err != nil || !bytes.Equal(actual, expected) {
@@ -135,18 +136,11 @@ func (e *endpoint) requireStoreKeys(prefix string, expected ...string) {
 	e.t.Helper()
 	var actual []string
 	for entry, err := range e.store.ListAll(e.t.Context(), client.ListRequest{Prefix: prefix, After: prefix}) {
-		requireNoError(e.t, err)
+		require.NoError(e.t, err)
 		actual = append(actual, strings.TrimPrefix(entry.Key, prefix))
 	}
 	if !slices.Equal(actual, expected) {
 		e.t.Fatalf("keys under %q = %q, expected %q", prefix, actual, expected)
-	}
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
 	}
 }
 
@@ -168,17 +162,17 @@ func requireErrorCode(t *testing.T, err error, expected string) {
 func sendRequest(t *testing.T, request *http.Request) (int, string) {
 	t.Helper()
 	response, err := new(http.Transport).RoundTrip(request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return response.StatusCode, string(body)
 }
 
 func newHTTPRequest(t *testing.T, method, url string, body io.Reader) *http.Request {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), method, url, body)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	request.Close = true
 	return request
 }

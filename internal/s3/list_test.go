@@ -11,6 +11,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/client"
 )
@@ -21,7 +22,7 @@ func (e *endpoint) listNames(prefix, delimiter string, pageSize int32) (names []
 	paginator := awss3.NewListObjectsV2Paginator(e, &awss3.ListObjectsV2Input{Bucket: testBucket, Prefix: &prefix, Delimiter: &delimiter, MaxKeys: &pageSize})
 	for paginator.HasMorePages() {
 		page, err := paginator.NextPage(e.t.Context())
-		if requireNoError(e.t, err); *page.IsTruncated && *page.KeyCount != pageSize {
+		if require.NoError(e.t, err); *page.IsTruncated && *page.KeyCount != pageSize {
 			e.t.Fatalf("a truncated page has %d entries, expected %d", *page.KeyCount, pageSize)
 		}
 		for _, entry := range page.Contents {
@@ -107,10 +108,10 @@ func TestBucketLifecycle(t *testing.T) {
 	e := startEndpoint(t)
 	for _, key := range []string{"From_Client/a/b", "top-level-file"} {
 		_, err := e.store.PutBytes(t.Context(), key, nil)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	buckets, err := e.ListBuckets(t.Context(), &awss3.ListBucketsInput{})
-	if requireNoError(t, err); len(buckets.Buckets) != 2 || *buckets.Buckets[0].Name != "From_Client" || *buckets.Buckets[1].Name != "bucket" {
+	if require.NoError(t, err); len(buckets.Buckets) != 2 || *buckets.Buckets[0].Name != "From_Client" || *buckets.Buckets[1].Name != "bucket" {
 		t.Fatalf("ListBuckets returned %d buckets, expected From_Client and bucket", len(buckets.Buckets))
 	}
 	_, err = e.CreateBucket(t.Context(), &awss3.CreateBucketInput{Bucket: aws.String("Not_Valid")})
@@ -123,11 +124,11 @@ func TestBucketLifecycle(t *testing.T) {
 	deleted, err := e.DeleteObjects(t.Context(), &awss3.DeleteObjectsInput{Bucket: testBucket, Delete: &types.Delete{
 		Objects: []types.ObjectIdentifier{{Key: aws.String("a/b/one")}, {Key: aws.String("two")}, {Key: aws.String("absent")}, {Key: aws.String("")}},
 	}})
-	if requireNoError(t, err); len(deleted.Deleted) != 3 || len(deleted.Errors) != 1 {
+	if require.NoError(t, err); len(deleted.Deleted) != 3 || len(deleted.Errors) != 1 {
 		t.Fatalf("DeleteObjects reports %d deleted and %d errors, expected 3 and 1", len(deleted.Deleted), len(deleted.Errors))
 	}
 	_, err = e.DeleteBucket(t.Context(), &awss3.DeleteBucketInput{Bucket: testBucket})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	e.requireStoreKeys("bucket")
 	e.requireStoreKeys(uploadPrefix)
 	e.requireStoreKeys(partPrefix)
@@ -141,16 +142,16 @@ func TestPrefixEndsWithItsLastObjectEvenIfItsDirectoryStays(t *testing.T) {
 	e.putObjects("a-/b/c/d/e/f/key", "b-/c/key", "c-/", "d-/e/", "e-/f/key", "e-/g/h/i/key")
 	for index := range 40 {
 		_, err := e.store.Apply(t.Context(), client.Put(fmt.Sprintf("bucket/b-%d/", index), client.Value{}))
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	_, err := e.store.Apply(t.Context(), client.Delete("bucket/a-/b/c/d/e/f/key"), client.Delete("bucket/e-/f/key"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for delimiter, expected := range map[string][]string{"/": {"b-/", "c-/", "d-/", "e-/"}, "-": {"b-", "c-", "d-", "e-"}} {
 		var actual []string
 		input := &awss3.ListObjectsV2Input{Bucket: testBucket, Delimiter: &delimiter, MaxKeys: aws.Int32(1)}
 		for pages := awss3.NewListObjectsV2Paginator(e, input); pages.HasMorePages(); {
 			page, err := pages.NextPage(t.Context())
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if len(page.CommonPrefixes) != 1 {
 				t.Fatalf("after %q a page has %d prefixes, expected 1", actual, len(page.CommonPrefixes))
 			}
@@ -181,10 +182,10 @@ func TestManyPrefixesOfAnySizeAreListedUnlessEmpty(t *testing.T) {
 		}
 	}
 	_, err := e.store.Apply(t.Context(), mutations...)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for pages := awss3.NewListObjectsV2Paginator(e, &awss3.ListObjectsV2Input{Bucket: testBucket, Delimiter: aws.String("/")}); pages.HasMorePages(); {
 		page, err := pages.NextPage(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, prefix := range page.CommonPrefixes {
 			actual = append(actual, *prefix.Prefix)
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/client/clienttest"
@@ -28,7 +29,7 @@ func TestPutAndGetRanges(t *testing.T) {
 	for _, size := range []int{0, 1, 64<<10 + 1, maxBufferedSize, maxBufferedSize + 1, 9<<20 + 7} {
 		content, key := generateContent(1, size), aws.String(fmt.Sprint("sizes/", size))
 		output, err := e.PutObject(t.Context(), newPutInput(*key, string(content)))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if expected := quoteETag(computeETag(content)); *output.ETag != expected || *e.headObject(*key).ETag != expected {
 			t.Errorf("size %d: ETag = %s, expected %s", size, *output.ETag, expected)
 		}
@@ -69,7 +70,7 @@ func TestMetadataAndCopy(t *testing.T) {
 	input := newPutInput("source", string(generateContent(2, 2<<20)))
 	input.Metadata, input.ContentType = map[string]string{"seat": "14C  aisle"}, aws.String("text/plain")
 	_, err := e.PutObject(t.Context(), input)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	info, err := e.store.Stat(t.Context(), "bucket/source")
 	if value, _ := info.GetExtended("user.seat"); err != nil || value != "14C  aisle" {
 		t.Errorf("attribute user.seat = %q, %v, expected the metadata", value, err)
@@ -77,7 +78,7 @@ func TestMetadataAndCopy(t *testing.T) {
 	blockCount := e.cluster.Storage.GetBlockCount()
 	copyInput := &awss3.CopyObjectInput{Bucket: testBucket, Key: aws.String("copy"), CopySource: aws.String("bucket/source")}
 	_, err = e.CopyObject(t.Context(), copyInput)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	copied := e.requireContent(&awss3.GetObjectInput{Key: copyInput.Key}, generateContent(2, 2<<20))
 	if !maps.Equal(copied.Metadata, input.Metadata) || *copied.ContentType != "text/plain" || *copied.ETag != *e.headObject("source").ETag {
 		t.Errorf("copy has metadata %v, type %s and ETag %s, expected those of the source", copied.Metadata, *copied.ContentType, *copied.ETag)
@@ -87,7 +88,7 @@ func TestMetadataAndCopy(t *testing.T) {
 	}
 	copyInput.Key, copyInput.MetadataDirective, copyInput.Metadata = input.Key, types.MetadataDirectiveReplace, map[string]string{"new": "1"}
 	_, err = e.CopyObject(t.Context(), copyInput)
-	if requireNoError(t, err); !maps.Equal(e.headObject("source").Metadata, copyInput.Metadata) {
+	if require.NoError(t, err); !maps.Equal(e.headObject("source").Metadata, copyInput.Metadata) {
 		t.Errorf("metadata after REPLACE = %v, expected %v", e.headObject("source").Metadata, copyInput.Metadata)
 	}
 	copyInput.CopySourceIfMatch = aws.String(`"other"`)
@@ -108,9 +109,9 @@ func TestWriteThroughAnotherInterfaceChangesETag(t *testing.T) {
 		e.putObjects("file")
 		before := e.headObject("file").ETag
 		info, err := e.store.Stat(t.Context(), "bucket/file")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = e.store.Apply(t.Context(), mutate("bucket/file", info))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		after := e.headObject("file").ETag
 		if *after == *before || !strings.HasSuffix(*after, `-1"`) {
 			t.Errorf("%s: ETag changed from %s to %s, expected a new one that is not an MD5", name, *before, *after)
@@ -121,7 +122,7 @@ func TestWriteThroughAnotherInterfaceChangesETag(t *testing.T) {
 		requireErrorCode(t, err, "PreconditionFailed")
 		input.IfMatch = after
 		_, err = e.PutObject(t.Context(), input)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 }
 
@@ -178,9 +179,9 @@ func TestGetFinishesOnTheVersionItStarted(t *testing.T) {
 	e := startEndpoint(t)
 	content := generateContent(3, 48<<20)
 	_, err := e.store.PutBytes(t.Context(), "bucket/large", content)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	output, err := e.GetObject(t.Context(), &awss3.GetObjectInput{Bucket: testBucket, Key: aws.String("large")})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer output.Body.Close()
 	e.putObjects("large")
 	if actual, err := io.ReadAll(output.Body); err != nil || !bytes.Equal(actual, content) {

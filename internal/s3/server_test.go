@@ -18,20 +18,15 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/client/clienttest"
 	"tierstore.example/tierstore/internal/config"
 	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/polltest"
 )
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
-}
+var waitUntil = polltest.Poller{Timeout: 30 * time.Second, Interval: time.Millisecond}.WaitUntil
 
 func TestFullSlotsReturnSlowDownAndAbortedUploadStoresNothing(t *testing.T) {
 	for limitName, settings := range map[string]config.S3{"max_requests": {MaxRequests: 1}, "max_transfers": {MaxTransfers: 1}} {
@@ -47,7 +42,7 @@ func TestFullSlotsReturnSlowDownAndAbortedUploadStoresNothing(t *testing.T) {
 				}
 			}()
 			_, err := writer.Write([]byte("partial"))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			waitUntil(t, "the upload holds its slots", func() bool { return len(e.server.transferSlots) == 1 })
 			unsizedBody := io.MultiReader(strings.NewReader("content"))
 			requireResponse(t, e.newSignedRequest(http.MethodPut, "/bucket/rejected", payloadUnsigned, unsizedBody), http.StatusServiceUnavailable, "<Code>SlowDown")
@@ -65,11 +60,11 @@ func TestFullSlotsReturnSlowDownAndAbortedUploadStoresNothing(t *testing.T) {
 func requireRefusalAfterWholeBody(t *testing.T, request *http.Request) {
 	t.Helper()
 	connection, err := net.Dial("tcp", request.URL.Host)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer connection.Close()
-	requireNoError(t, request.Write(connection))
+	require.NoError(t, request.Write(connection))
 	response, err := http.ReadResponse(bufio.NewReader(connection), request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusServiceUnavailable {
 		t.Errorf("status = %d, expected 503", response.StatusCode)
@@ -125,6 +120,6 @@ func TestVirtualHostedRequest(t *testing.T) {
 	e.putObjects("directory/key")
 	request := e.newSignedRequest(http.MethodGet, "/directory/key", emptySHA256, nil)
 	request.Host = "bucket.s3.test:9000"
-	requireNoError(t, v4.NewSigner().SignHTTP(t.Context(), getCredentials(e.key), request, emptySHA256, "s3", "us-east-1", time.Now()))
+	require.NoError(t, v4.NewSigner().SignHTTP(t.Context(), getCredentials(e.key), request, emptySHA256, "s3", "us-east-1", time.Now()))
 	requireResponse(t, request, http.StatusOK, "directory/key")
 }

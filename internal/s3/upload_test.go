@@ -10,6 +10,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/client/clienttest"
@@ -23,7 +24,7 @@ func (e *endpoint) createUpload(key string, algorithm types.ChecksumAlgorithm, c
 	output, err := e.CreateMultipartUpload(e.t.Context(), &awss3.CreateMultipartUploadInput{
 		Bucket: testBucket, Key: &key, ChecksumAlgorithm: algorithm, ChecksumType: checksumType, Metadata: map[string]string{"origin": "parts"},
 	})
-	requireNoError(e.t, err)
+	require.NoError(e.t, err)
 	return output
 }
 
@@ -32,7 +33,7 @@ func (e *endpoint) uploadPart(u *testUpload, number int32, content []byte) types
 	output, err := e.UploadPart(e.t.Context(), &awss3.UploadPartInput{
 		Bucket: testBucket, Key: u.Key, UploadId: u.UploadId, PartNumber: &number, Body: bytes.NewReader(content), ChecksumAlgorithm: u.ChecksumAlgorithm,
 	})
-	requireNoError(e.t, err)
+	require.NoError(e.t, err)
 	return types.CompletedPart{PartNumber: &number, ETag: output.ETag, ChecksumCRC32: output.ChecksumCRC32, ChecksumSHA256: output.ChecksumSHA256}
 }
 
@@ -54,7 +55,7 @@ func TestMultipartUploadConcatenatesWithoutCopying(t *testing.T) {
 		// The second call is the retry of a client that lost the reply.
 		for range 2 {
 			output, err := e.CompleteMultipartUpload(t.Context(), input)
-			if requireNoError(t, err); !strings.HasSuffix(*output.ETag, `-3"`) || output.ChecksumType != checksumType {
+			if require.NoError(t, err); !strings.HasSuffix(*output.ETag, `-3"`) || output.ChecksumType != checksumType {
 				t.Fatalf("%s: ETag = %s, checksum type = %q, expected 3 parts and %s", algorithm, *output.ETag, output.ChecksumType, checksumType)
 			}
 		}
@@ -92,11 +93,11 @@ func TestFailedCompletionKeepsTheUpload(t *testing.T) {
 	}
 	e.requireContent(&awss3.GetObjectInput{Key: u.Key}, []byte("key"))
 	listed, err := e.ListParts(t.Context(), &awss3.ListPartsInput{Bucket: testBucket, Key: u.Key, UploadId: u.UploadId, PartNumberMarker: aws.String("1")})
-	if requireNoError(t, err); len(listed.Parts) != 1 || *listed.Parts[0].ETag != *second.ETag {
+	if require.NoError(t, err); len(listed.Parts) != 1 || *listed.Parts[0].ETag != *second.ETag {
 		t.Fatalf("ListParts after part 1 returned %d parts, expected part 2", len(listed.Parts))
 	}
 	_, err = e.AbortMultipartUpload(t.Context(), &awss3.AbortMultipartUploadInput{Bucket: testBucket, Key: u.Key, UploadId: u.UploadId})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = e.UploadPart(t.Context(), &awss3.UploadPartInput{Bucket: testBucket, Key: u.Key, UploadId: u.UploadId, PartNumber: aws.Int32(1)})
 	requireErrorCode(t, err, "NoSuchUpload")
 	e.requireStoreKeys(partPrefix)
@@ -106,17 +107,17 @@ func TestCopiedPartOutlivesItsSource(t *testing.T) {
 	e := startEndpoint(t)
 	content := generateContent(5, minPartSize+10)
 	_, err := e.store.PutBytes(t.Context(), "bucket/source", content)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	u := e.createUpload("copy", "", "")
 	output, err := e.UploadPartCopy(t.Context(), &awss3.UploadPartCopyInput{
 		Bucket: testBucket, Key: u.Key, UploadId: u.UploadId, PartNumber: aws.Int32(1),
 		CopySource: aws.String("bucket/source"), CopySourceRange: aws.String("bytes=3-5242885"),
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	e.deleteObject("source")
 	_, err = e.CompleteMultipartUpload(t.Context(), newCompleteInput(u,
 		types.CompletedPart{PartNumber: aws.Int32(1), ETag: output.CopyPartResult.ETag}, e.uploadPart(u, 2, []byte("end"))))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	e.requireContent(&awss3.GetObjectInput{Key: u.Key}, slices.Concat(content[3:5242886], []byte("end")))
 }
 
@@ -129,7 +130,7 @@ func TestListMultipartUploadsPages(t *testing.T) {
 	paginator := awss3.NewListMultipartUploadsPaginator(e, &awss3.ListMultipartUploadsInput{Bucket: testBucket, Delimiter: aws.String("/"), MaxUploads: aws.Int32(1)})
 	for paginator.HasMorePages() {
 		page, err := paginator.NextPage(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, entry := range page.Uploads {
 			actual = append(actual, *entry.Key)
 		}
@@ -147,7 +148,7 @@ func TestCompletionOfTheLargestPartCount(t *testing.T) {
 	u := e.createUpload("key", "", "")
 	first := e.uploadPart(u, 1, generateContent(6, minPartSize))
 	info, err := e.store.Stat(t.Context(), getPartKey(*u.UploadId, 1))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	// The other parts share the blocks of the first, and are stored in one commit.
 	parts, transaction := []types.CompletedPart{first}, client.Transaction{WallTime: info.ChangeTime}
 	for number := 2; number <= maxPartNumber; number++ {
@@ -156,9 +157,9 @@ func TestCompletionOfTheLargestPartCount(t *testing.T) {
 		parts = append(parts, types.CompletedPart{PartNumber: aws.Int32(int32(number)), ETag: first.ETag})
 	}
 	_, err = e.store.Commit(t.Context(), transaction)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = e.CompleteMultipartUpload(t.Context(), newCompleteInput(u, parts...))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	e.requireContent(&awss3.GetObjectInput{Key: u.Key, PartNumber: aws.Int32(maxPartNumber)}, generateContent(6, minPartSize))
 	e.requireStoreKeys(partPrefix)
 }
@@ -173,14 +174,14 @@ func TestOnlyIdleUploadsExpire(t *testing.T) {
 	}
 	for _, key := range []string{"active", "abandoned"} {
 		created, err := e.CreateMultipartUpload(t.Context(), &awss3.CreateMultipartUploadInput{Bucket: testBucket, Key: &key})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		uploadIDs[key] = created.UploadId
-		requireNoError(t, uploadPart(key))
+		require.NoError(t, uploadPart(key))
 	}
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
-		requireNoError(t, uploadPart("active"))
+		require.NoError(t, uploadPart("active"))
 		listed, err := e.ListMultipartUploads(t.Context(), &awss3.ListMultipartUploadsInput{Bucket: testBucket})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if len(listed.Uploads) == 1 {
 			break
 		} else if time.Now().After(deadline) {
@@ -194,23 +195,23 @@ func TestOnlyIdleUploadsExpire(t *testing.T) {
 func TestPartsOfACompletedObjectKeepTheirSizesAndChecksums(t *testing.T) {
 	e, key := startEndpoint(t), aws.String("key")
 	created, err := e.CreateMultipartUpload(t.Context(), &awss3.CreateMultipartUploadInput{Bucket: testBucket, Key: key, ChecksumAlgorithm: types.ChecksumAlgorithmCrc32})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	contents := [][]byte{generateContent(1, minPartSize), generateContent(2, minPartSize), generateContent(3, 100)}
 	var parts []types.CompletedPart
 	for index, content := range contents {
 		number := aws.Int32(int32(index + 1))
 		output, err := e.UploadPart(t.Context(), &awss3.UploadPartInput{Bucket: testBucket, Key: key, UploadId: created.UploadId, PartNumber: number, Body: bytes.NewReader(content)})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		parts = append(parts, types.CompletedPart{PartNumber: number, ETag: output.ETag, ChecksumCRC32: output.ChecksumCRC32})
 	}
 	_, err = e.CompleteMultipartUpload(t.Context(), &awss3.CompleteMultipartUploadInput{
 		Bucket: testBucket, Key: key, UploadId: created.UploadId, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	input := &awss3.GetObjectAttributesInput{Bucket: testBucket, Key: key, MaxParts: aws.Int32(1), ObjectAttributes: types.ObjectAttributesEtag.Values()}
 	for index, part := range parts {
 		output, err := e.GetObjectAttributes(t.Context(), input)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		actual := output.ObjectParts.Parts[0]
 		if *actual.Size != int64(len(contents[index])) || *actual.ChecksumCRC32 != *part.ChecksumCRC32 || *output.ObjectParts.IsTruncated != (index < 2) {
 			t.Errorf("part %d has size %d and checksum %s, expected %d and %s", *part.PartNumber, *actual.Size, *actual.ChecksumCRC32, len(contents[index]), *part.ChecksumCRC32)
@@ -221,7 +222,7 @@ func TestPartsOfACompletedObjectKeepTheirSizesAndChecksums(t *testing.T) {
 		}
 	}
 	_, err = e.store.Apply(t.Context(), client.Patch("bucket/key", 0, client.Bytes([]byte("x"))))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if output, err := e.GetObjectAttributes(t.Context(), input); err != nil || output.ObjectParts != nil || output.Checksum != nil {
 		t.Errorf("GetObjectAttributes after a patch = %+v, %v; expected neither parts nor a checksum", output, err)
 	}

@@ -21,6 +21,7 @@ import (
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/object/objecttest"
+	"tierstore.example/tierstore/internal/polltest"
 	"tierstore.example/tierstore/internal/transport/transporttest"
 )
 
@@ -234,11 +235,7 @@ func (c *testCluster) setPaused(node *testNode, isPaused bool) {
 
 func (c *testCluster) waitUntil(description string, isDone func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !isDone(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			c.t.Fatalf("timeout of %v while waiting until %s", waitTimeout, description)
-		}
-	}
+	polltest.Poller{Timeout: waitTimeout, Interval: 5 * time.Millisecond}.WaitUntil(c.t, description, isDone)
 }
 
 func (c *testCluster) generateBytes(length int) []byte {

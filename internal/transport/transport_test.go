@@ -16,6 +16,7 @@ import (
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/polltest"
 	"tierstore.example/tierstore/internal/security"
 	"tierstore.example/tierstore/internal/transport"
 	"tierstore.example/tierstore/internal/transport/transporttest"
@@ -55,14 +56,7 @@ func callEcho(network *transport.Network, to cluster.NodeID, timeout time.Durati
 	return network.Call(ctx, to, transport.ClassControl, methodEcho, &blob{[]byte("x")}, new(blob))
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(20 * time.Second); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
-}
+var waitUntil = polltest.Poller{Timeout: 20 * time.Second, Interval: 5 * time.Millisecond}.WaitUntil
 
 func TestConcurrentCallsReturnTheirOwnPayloads(t *testing.T) {
 	c := startCluster(t)

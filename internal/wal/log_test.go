@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -21,13 +22,6 @@ import (
 
 const testDirectory = "/log"
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func newEntry(index, term uint64, data []byte) *raftpb.Entry {
 	return &raftpb.Entry{Index: &index, Term: &term, Data: data}
 }
@@ -35,21 +29,21 @@ func newEntry(index, term uint64, data []byte) *raftpb.Entry {
 // writeEntry writes entry index of group zero as write number index.
 func writeEntry(t testing.TB, log *Log, index uint64, data []byte) {
 	t.Helper()
-	requireNoError(t, log.Write(&Update{Self: Disk{ID: 1, Sequence: index}, Groups: []GroupUpdate{{Entries: []*raftpb.Entry{newEntry(index, 1, data)}}}}))
+	require.NoError(t, log.Write(&Update{Self: Disk{ID: 1, Sequence: index}, Groups: []GroupUpdate{{Entries: []*raftpb.Entry{newEntry(index, 1, data)}}}}))
 }
 
 func openLog(t testing.TB, fs vfs.FS, segmentSize int) (*Log, *Update) {
 	t.Helper()
 	log, state, err := Open(fs, testDirectory, segmentSize)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return log, state
 }
 
 func readSegment(t testing.TB, log *Log) []byte {
 	file, err := log.fs.Open(log.getPath(&log.segments[0]))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	data, err := io.ReadAll(file)
-	requireNoError(t, errors.Join(err, file.Close()))
+	require.NoError(t, errors.Join(err, file.Close()))
 	return data
 }
 
@@ -68,9 +62,9 @@ func openSegment(t testing.TB, data []byte) (*Log, *Update, error) {
 	empty, _ := openLog(t, vfs.NewMem(), 1<<20)
 	writeEntry(t, empty, 1, nil)
 	file, err := empty.fs.Create(empty.getPath(&empty.segments[0]), vfs.WriteCategoryUnspecified)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = file.Write(slices.Clone(data))
-	requireNoError(t, errors.Join(err, file.Close()))
+	require.NoError(t, errors.Join(err, file.Close()))
 	return Open(empty.fs, testDirectory, 1<<20)
 }
 
@@ -115,7 +109,7 @@ func TestMissingSegmentIsCorruption(t *testing.T) {
 		for index := range uint64(3) {
 			writeEntry(t, log, index+1, nil)
 		}
-		requireNoError(t, log.fs.Remove(log.getPath(&log.segments[number])))
+		require.NoError(t, log.fs.Remove(log.getPath(&log.segments[number])))
 		if _, _, err := Open(log.fs, testDirectory, 1); !errors.Is(err, object.ErrCorrupt) {
 			t.Fatalf("Open without segment %d = %v, expected ErrCorrupt", number+1, err)
 		}
@@ -139,7 +133,7 @@ func TestReusedSegmentHidesItsOldFrames(t *testing.T) {
 	reusedCount := 0
 	// Frames of one size put an old frame exactly where the next one is expected.
 	for index := uint64(200); index < 300; index++ {
-		requireNoError(t, log.Write(&Update{Self: Disk{ID: 1, Sequence: index}, Groups: []GroupUpdate{{
+		require.NoError(t, log.Write(&Update{Self: Disk{ID: 1, Sequence: index}, Groups: []GroupUpdate{{
 			Commit: index - 1, Base: &Base{Position: Position{Index: index - 1}}, Entries: []*raftpb.Entry{newEntry(index, 1, []byte("data"))},
 		}}}))
 		if info, err := log.file.Stat(); err == nil && info.Size() > int64(log.fileSize) {
@@ -191,7 +185,7 @@ func TestPowerLossKeepsWritesAndSegmentsAreRemoved(t *testing.T) {
 			update.Peers = []Disk{{ID: 2, Sequence: sequence}}
 			expected.Peers = update.Peers
 		}
-		requireNoError(t, log.Write(&update))
+		require.NoError(t, log.Write(&update))
 		if random.IntN(5) == 0 {
 			var actual *Update
 			fs = fs.CrashClone(vfs.CrashCloneCfg{})

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"tierstore.example/tierstore/client"
@@ -124,17 +125,17 @@ func TestNodesFailDuringDestagingCompactionAndCollection(t *testing.T) {
 			time.Sleep(step.delay)
 			localclustertest.InjectFault(t, c.Cluster, action, fmt.Sprint("site:", node.Site))
 			localclustertest.InjectFault(t, c.Cluster, action, fmt.Sprint("node:any@", (node.Site+1)%cluster.SiteCount))
-			c.requireNoError(c.Heal(t.Context()))
+			require.NoError(c.t, c.Heal(t.Context()))
 			c.waitUntilProtected()
 		}
 	}
-	c.requireNoError(stopWriters())
+	require.NoError(c.t, stopWriters())
 	// The kills reset the counters of earlier compactions, so new sparse packs show
 	// that compaction still works.
 	sparse := dataset{prefix: "sparse/", count: 2 * objects.count, length: objects.length}
 	sparse.write(t, store)
 	c.waitUntilDestaged(store)
-	c.requireNoError(sparse.visit(t.Context(), 32, func(index int) error {
+	require.NoError(c.t, sparse.visit(t.Context(), 32, func(index int) error {
 		if index%4 == 0 {
 			return nil
 		}
@@ -149,12 +150,12 @@ func TestNodesFailDuringDestagingCompactionAndCollection(t *testing.T) {
 		localclustertest.InjectFault(t, c.Cluster, localcluster.ActionKill, fmt.Sprint("site:", site))
 	}
 	for _, node := range c.Nodes {
-		c.requireNoError(os.RemoveAll(filepath.Join(c.GetDataDirectory(node.Name), "cache")))
+		require.NoError(c.t, os.RemoveAll(filepath.Join(c.GetDataDirectory(node.Name), "cache")))
 	}
-	c.requireNoError(c.Heal(t.Context()))
+	require.NoError(c.t, c.Heal(t.Context()))
 	for site := range cluster.SiteCount {
 		reader := c.connect(site)
-		c.requireNoError(objects.visit(t.Context(), 32, func(index int) error {
+		require.NoError(c.t, objects.visit(t.Context(), 32, func(index int) error {
 			actual, err := reader.Get(t.Context(), objects.getKey(index))
 			if errors.Is(err, client.ErrNotFound) && expected[index] == nil || err == nil && bytes.Equal(actual.Data, expected[index]) {
 				return nil
@@ -189,7 +190,7 @@ func (c testCluster) writeSteadily(totalBytes, bytesPerSecond int) (peakInlineBy
 		})
 	}
 	writes.Wait()
-	c.requireNoError(stopSampling())
+	require.NoError(c.t, stopSampling())
 	return peakInlineBytes, rejections.Load()
 }
 
@@ -210,7 +211,7 @@ func TestWritersAreRejectedUntilDestagingCatchesUp(t *testing.T) {
 		t.Fatalf("after %d bytes without destaging PutBytes = %v, expected ErrOverloaded that names inline_budget", objects.count*objects.length, inlineErr)
 	}
 	options.Settings.Storage.Maintenance.DisableDestage = false
-	c.requireNoError(errors.Join(c.Down(t.Context()), c.Reconfigure(localclustertest.GetBinary(t), options), c.Up(t.Context())))
+	require.NoError(c.t, errors.Join(c.Down(t.Context()), c.Reconfigure(localclustertest.GetBinary(t), options), c.Up(t.Context())))
 	c.waitUntil("the inline bytes are within the budget", func() bool {
 		usage, err := store.GetUsage(t.Context())
 		return err == nil && usage.InlineBytes <= 1<<20

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/localcluster"
 	"tierstore.example/tierstore/internal/yamlfile"
@@ -53,12 +54,12 @@ func (p *pattern) Write(data []byte) (int, error) {
 // getPeakMemory returns the highest resident size that any node has had, in bytes.
 func (c testCluster) getPeakMemory() (peak uint64) {
 	pids, err := c.GetPIDs()
-	c.requireNoError(err)
+	require.NoError(c.t, err)
 	for _, pid := range pids {
 		process, err := procfs.NewProc(pid)
-		c.requireNoError(err)
+		require.NoError(c.t, err)
 		status, err := process.NewStatus()
-		c.requireNoError(err)
+		require.NoError(c.t, err)
 		peak = max(peak, status.VmHWM)
 	}
 	return peak
@@ -81,7 +82,7 @@ func BenchmarkLargeObject(b *testing.B) {
 	}
 	read := func() {
 		content, err := reader.OpenReader(b.Context(), "large")
-		c.requireNoError(err)
+		require.NoError(c.t, err)
 		defer content.Close()
 		if count, err := content.WriteTo(newPattern()); err != nil || count != size {
 			b.Fatalf("read %d of %d bytes: %v", count, size, err)
@@ -90,7 +91,7 @@ func BenchmarkLargeObject(b *testing.B) {
 	for b.Loop() {
 		measure("write", func() {
 			_, err := writer.Put(b.Context(), "large", io.LimitReader(newPattern(), size))
-			c.requireNoError(err)
+			require.NoError(c.t, err)
 		})
 		measure("read", read)
 		measure("reread", read)

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/internal/localcluster"
 	"tierstore.example/tierstore/internal/localcluster/localclustertest"
@@ -72,8 +74,8 @@ func TestAddedAndDrainedNodesMoveOnlyTheirShareUnderLoad(t *testing.T) {
 	repairedBytes := c.sumAllCounters("repaired_bytes_total")
 
 	options.NodesPerSite = 4
-	c.requireNoError(c.Reconfigure(localclustertest.GetBinary(t), options))
-	c.requireNoError(c.Up(t.Context()))
+	require.NoError(c.t, c.Reconfigure(localclustertest.GetBinary(t), options))
+	require.NoError(c.t, c.Up(t.Context()))
 	c.waitUntil("the added nodes have their share", func() bool {
 		return min(len(c.listBlockFiles("s0n3")), len(c.listBlockFiles("s1n3")), len(c.listBlockFiles("s2n3"))) > 0 && c.sumAllCounters("misplaced_blocks") == 0
 	})
@@ -101,7 +103,7 @@ func TestAddedAndDrainedNodesMoveOnlyTheirShareUnderLoad(t *testing.T) {
 			t.Errorf("after the drain node %s has %d blocks, expected its original %d", name, len(files), len(original[name]))
 		}
 	}
-	c.requireNoError(stop())
+	require.NoError(c.t, stop())
 }
 
 func TestLostNodeAndSiteAreRebuiltAndScrubRepairs(t *testing.T) {
@@ -116,18 +118,18 @@ func TestLostNodeAndSiteAreRebuiltAndScrubRepairs(t *testing.T) {
 	c.waitUntilPlaced(3)
 	localclustertest.InjectFault(t, c.Cluster, localcluster.ActionWipe, "site:2")
 	c.waitUntilPlaced(4)
-	c.requireNoError(c.Heal(t.Context()))
+	require.NoError(c.t, c.Heal(t.Context()))
 	c.waitUntilPlaced(3)
-	c.requireNoError(stop())
+	require.NoError(c.t, stop())
 
 	options.Settings.Storage.Blocks.ScrubInterval = 2 * time.Second
-	c.requireNoError(errors.Join(c.Down(t.Context()), c.Reconfigure(localclustertest.GetBinary(t), options), c.Up(t.Context())))
+	require.NoError(c.t, errors.Join(c.Down(t.Context()), c.Reconfigure(localclustertest.GetBinary(t), options), c.Up(t.Context())))
 	c.waitUntilProtected()
 	path := c.listBlockFiles("s1n1")[0]
 	intact, err := os.ReadFile(path)
-	c.requireNoError(err)
+	require.NoError(c.t, err)
 	_, err = c.CorruptFiles("s1n1", func(relative string) bool { return strings.HasSuffix(path, relative) })
-	c.requireNoError(err)
+	require.NoError(c.t, err)
 	c.waitUntil("the copy that nobody reads is repaired", func() bool {
 		actual, _ := os.ReadFile(path)
 		return bytes.Equal(actual, intact)

@@ -19,6 +19,7 @@ import (
 	"tierstore.example/tierstore/internal/cache"
 	"tierstore.example/tierstore/internal/localcluster"
 	"tierstore.example/tierstore/internal/localcluster/localclustertest"
+	"tierstore.example/tierstore/internal/polltest"
 	"tierstore.example/tierstore/internal/storage"
 )
 
@@ -31,13 +32,6 @@ type testCluster struct {
 
 func startCluster(t testing.TB, options localcluster.Options) testCluster {
 	return testCluster{localclustertest.Start(t, options), t}
-}
-
-func (c testCluster) requireNoError(err error) {
-	c.t.Helper()
-	if err != nil {
-		c.t.Fatal(err)
-	}
 }
 
 // connect returns a client in site that uses only pinnedNodes, if any are given.
@@ -67,11 +61,7 @@ func (c testCluster) runFsck(flags ...string) (result *storage.CheckResult) {
 
 func (c testCluster) waitUntil(description string, isDone func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !isDone(); time.Sleep(200 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			c.t.Fatalf("timeout of %v while waiting until %s", waitTimeout, description)
-		}
-	}
+	polltest.Poller{Timeout: waitTimeout, Interval: 200 * time.Millisecond}.WaitUntil(c.t, description, isDone)
 }
 
 func (c testCluster) waitUntilHealthy(flags ...string) {

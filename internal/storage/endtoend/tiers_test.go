@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/internal/localcluster"
 	"tierstore.example/tierstore/internal/localcluster/localclustertest"
@@ -54,7 +56,7 @@ func TestCachesKeepTheirLimitsPrefetchAndSurviveARestart(t *testing.T) {
 	})
 	filler.verify(t, store, 4)
 	c.waitUntil("the disk cache is half full", func() bool { return c.getCacheFileBytes(nodeName) > diskLimit/2 })
-	c.requireNoError(stop())
+	require.NoError(c.t, stop())
 
 	content := large.getContent(0)
 	for offset := 0; offset < large.length; offset += 32 << 10 {
@@ -67,14 +69,14 @@ func TestCachesKeepTheirLimitsPrefetchAndSurviveARestart(t *testing.T) {
 		t.Error("sequential reads prefetched no segment")
 	}
 
-	c.requireNoError(c.ClearCaches(t.Context()))
+	require.NoError(c.t, c.ClearCaches(t.Context()))
 	small.verify(t, store, 1)
 	c.waitUntil("the small objects are in cache files", func() bool { return c.getCacheFileBytes(nodeName) >= int64(small.count*small.length) })
 	localclustertest.InjectFault(t, c.Cluster, localcluster.ActionKill, "node:"+nodeName)
 	overwritten := dataset{prefix: small.prefix, count: small.count / 2, length: small.length, generation: 1}
 	overwritten.write(t, c.connect(1))
 	c.waitUntilDestaged(c.connect(1))
-	c.requireNoError(c.Heal(t.Context()))
+	require.NoError(c.t, c.Heal(t.Context()))
 	c.waitUntil("the disk cache is loaded", func() bool {
 		samples, _ := c.GetCounters(t.Context(), nodeName)
 		return samples["tierstore_storage_disk_cache_bytes"] >= float64(small.count*small.length)
