@@ -14,6 +14,7 @@ import (
 	"tierstore.example/tierstore/internal/clientwire"
 	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/object"
 )
 
 // ToEnd is a ReadRequest.Length that reads to the end of the object.
@@ -38,13 +39,17 @@ type ReadRequest struct {
 	// NeedsValidity asks for Object.ValidUntil. A write of Key may then take a few
 	// milliseconds longer.
 	NeedsValidity bool
+	// ExtraValidity lengthens the validity of 3 ms, to 20 ms at most. It counts
+	// from the start of the read, so a slow network needs about one round trip more.
+	ExtraValidity time.Duration
 }
 
 func (r *ReadRequest) getWireRead() clientwire.Read {
-	return clientwire.Read{
-		Key: r.Key, Offset: r.Offset, Length: r.Length, KnownVersion: r.KnownVersion,
-		NeedsLayout: r.Pin, IsOptional: r.IsOptional, NeedsValidity: r.NeedsValidity,
+	read := clientwire.Read{Key: r.Key, Offset: r.Offset, Length: r.Length, KnownVersion: r.KnownVersion, NeedsLayout: r.Pin, IsOptional: r.IsOptional}
+	if r.NeedsValidity {
+		read.RequestedValidity = object.DefaultValidity + min(max(r.ExtraValidity, 0), object.MaxValidity-object.DefaultValidity)
 	}
+	return read
 }
 
 // Object is one version of an object with a range of its content.
@@ -137,8 +142,8 @@ func (v *view) readOne(ctx context.Context, request *ReadRequest) (Object, error
 		readCallPool.Put(r)
 	}()
 	r.startTime, r.reads[0], r.request.Reads = now, request.getWireRead(), r.reads[:]
-	if slot != nil {
-		r.reads[0].NeedsValidity = slot.recordMiss(request.Key, now)
+	if slot != nil && slot.recordMiss(request.Key, now) {
+		r.reads[0].RequestedValidity = object.DefaultValidity
 	}
 	for attempt := 1; ; attempt++ {
 		r.reply.Results = r.results[:0]

@@ -52,10 +52,10 @@ func (s *readCacheSlot) tryRead(request *ReadRequest, now time.Duration) (result
 func (s *readCacheSlot) recordMiss(key string, now time.Duration) bool {
 	hash, cached := xxh3.HashString(key), s.cached.Load()
 	isRepeated := s.lastMissHash.Swap(hash) == hash
-	if age := now - time.Duration(s.lastMissTime.Swap(int64(now))); isRepeated && age < object.MaxValidity/2 {
+	if age := now - time.Duration(s.lastMissTime.Swap(int64(now))); isRepeated && age < object.DefaultValidity/2 {
 		return true
 	}
-	return cached != nil && now-cached.ValidUntil < object.MaxValidity/2 && cached.Key == key
+	return cached != nil && now-cached.ValidUntil < object.DefaultValidity/2 && cached.Key == key
 }
 
 // store keeps a copy of result if it is valid, whole and small.

@@ -54,8 +54,8 @@ func TestOnlyRepeatedReadsAskForAValidity(t *testing.T) {
 	var slot readCacheSlot
 	actual := [...]bool{
 		slot.recordMiss("key", time.Second),
-		slot.recordMiss("key", time.Second+object.MaxValidity/4),
-		slot.recordMiss("other", time.Second+object.MaxValidity/4),
+		slot.recordMiss("key", time.Second+object.DefaultValidity/4),
+		slot.recordMiss("other", time.Second+object.DefaultValidity/4),
 		slot.recordMiss("other", 2*time.Second),
 	}
 	if expected := [...]bool{false, true, false, false}; actual != expected {

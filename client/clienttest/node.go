@@ -63,14 +63,14 @@ func (n *node) Submit(ctx context.Context, transaction *object.Transaction) (obj
 	return outcome, err
 }
 
-func (n *node) TryLookupLeased(key string) (*object.Record, time.Duration, bool) {
+func (n *node) TryLookupLeased(key string, _ time.Duration) (*object.Record, time.Duration, bool) {
 	record, isKnown := n.TryLookup(key)
 	return record, 0, isKnown
 }
 
-func (n *node) StartLookup(key string, at object.Timestamp, needsValidity bool, done func(object.LookupResult, error)) {
+func (n *node) StartLookup(key string, at object.Timestamp, requestedValidity time.Duration, done func(object.LookupResult, error)) {
 	n.requestCount.Add(1)
-	n.Metadata.StartLookup(key, at, needsValidity, done)
+	n.Metadata.StartLookup(key, at, requestedValidity, done)
 }
 
 // blockingSubmitter derives StartSubmit from Submit, so that a wrapper of the

@@ -81,15 +81,17 @@ func (a *admission) admitBinding(s *slot, hash uint64) bool {
 	return false
 }
 
-// recordWrite ends the streak of s, and penalizes it if it had a lease or binding.
-func (a *admission) recordWrite(s *slot, wasLeased bool) {
+// recordWrite ends the streak of s, and penalizes it if it had a binding.
+func (a *admission) recordWrite(s *slot, wasBound bool) {
 	if s.streak.Load() != 0 {
 		s.streak.Store(0)
 	}
-	if wasLeased {
-		s.debt.Store(a.penalty.Load())
+	if wasBound {
+		a.penalize(s)
 	}
 }
+
+func (a *admission) penalize(s *slot) { s.debt.Store(a.penalty.Load()) }
 
 // recordReport notes whether the receipt of received is held, and returns true
 // the first time that it is.

@@ -41,7 +41,7 @@ func TestOneHitRequestsEachRenewal(t *testing.T) {
 	renewalCount := 0
 	for range 1000 {
 		h.now += testLease / 100
-		hit := node.holder.Get(h.now, "key", false)
+		hit := node.holder.Get(h.now, "key", 0)
 		if !hit.IsFresh {
 			t.Fatalf("binding is not fresh at %v", h.now)
 		}
@@ -159,7 +159,7 @@ func TestConcurrentHitsAreNeverStale(t *testing.T) {
 		group.Go(func() {
 			for !isDone.Load() {
 				expected := object.Timestamp(visible.Load())
-				if hit := node.holder.Get(time.Duration(now.Load()), "key", false); hit.IsFresh && hit.Record.Version < expected {
+				if hit := node.holder.Get(time.Duration(now.Load()), "key", 0); hit.IsFresh && hit.Record.Version < expected {
 					t.Errorf("hit has version %d after version %d became visible", hit.Record.Version, expected)
 					return
 				}
@@ -178,7 +178,7 @@ func TestConcurrentHitsAreNeverStale(t *testing.T) {
 }
 
 func FuzzRequest(f *testing.F) {
-	codectest.FuzzMessage(f, Request{Renewal{1, 2, 3, 2}, true, true})
+	codectest.FuzzMessage(f, Request{Renewal{1, 2, 3, 2}, true, object.DefaultValidity})
 }
 
 func FuzzReply(f *testing.F) {
@@ -192,7 +192,7 @@ func BenchmarkHit(b *testing.B) {
 	b.ReportAllocs()
 	b.RunParallel(func(pb *testing.PB) {
 		for pb.Next() {
-			if !node.holder.Get(h.now, "key", false).IsFresh {
+			if !node.holder.Get(h.now, "key", 0).IsFresh {
 				b.Error("binding is not fresh")
 			}
 		}

@@ -18,13 +18,16 @@ const NoLimit = object.Timestamp(math.MaxUint64)
 // The memory of an entry apart from its key, and of each of its holders.
 const entrySize, holderSize = 200, 32
 
+// maxSeparateHolds bounds the work of GetReceiptLimit after a large transaction.
+const maxSeparateHolds = 256
+
 // Config configures a Directory. The zero value grants nothing.
 type Config struct {
 	// LeaseDuration is the length of a cache lease. If zero, no key is bound.
 	LeaseDuration time.Duration
 	// IsPushed asks holders to watch for invalidations, which a long lease needs.
 	IsPushed bool
-	// Validity is the length of a lease on one key, at most object.MaxValidity.
+	// Validity is the longest lease on one key, at most object.MaxValidity.
 	Validity time.Duration
 	// MaxSize bounds the memory of the bindings in bytes.
 	MaxSize int
@@ -83,6 +86,8 @@ type entry struct {
 type hold struct {
 	timestamp object.Timestamp
 	until     time.Duration
+	// leased is the slot whose validity causes the hold, until it is penalized.
+	leased *slot
 }
 
 // Directory is the grantor in one metadata process. It is safe for concurrent use.
@@ -140,8 +145,8 @@ func (d *Directory) Grant(arrivedAt, now time.Duration, node cluster.NodeID, key
 			reply.Grant = d.Renew(now, node, &request.Renewal)
 		}
 	}
-	if request.NeedsValidity && isAdmitted && d.config.Validity > 0 {
-		until := min(now+d.config.Validity, time.Duration(d.rosterExpiry.Load()))
+	if request.RequestedValidity > 0 && isAdmitted && d.config.Validity > 0 {
+		until := min(now+min(request.RequestedValidity, d.config.Validity), time.Duration(d.rosterExpiry.Load()))
 		raiseTime(&s.leasedUntil, until)
 		reply.Validity = getValidity(until - arrivedAt)
 	}
@@ -227,7 +232,6 @@ func (d *Directory) releaseEntry(e *entry) bool {
 func (d *Directory) Invalidate(now time.Duration, timestamp object.Timestamp, changes []Change) {
 	d.mutex.Lock()
 	defer d.unlock()
-	var until time.Duration
 	for _, change := range changes {
 		e := d.entries[change.Key]
 		if e != nil && change.Kind == ChangeParent && !e.isAbsent {
@@ -246,15 +250,23 @@ func (d *Directory) Invalidate(now time.Duration, timestamp object.Timestamp, ch
 		for _, isAbsent := range [...]bool{true, false} {
 			if isAbsent || change.Kind == ChangeVersion {
 				s := d.admission.getSlot(hash, isAbsent)
-				leasedUntil := time.Duration(s.leasedUntil.Load())
-				until = max(until, leasedUntil)
-				d.admission.recordWrite(s, leasedUntil > now || e != nil && e.isAbsent == isAbsent)
+				if leasedUntil := time.Duration(s.leasedUntil.Load()); leasedUntil > now {
+					d.addHold(hold{timestamp, leasedUntil, s})
+				}
+				d.admission.recordWrite(s, e != nil && e.isAbsent == isAbsent)
 			}
 		}
 	}
-	if until > now {
-		d.holds = append(d.holds, hold{timestamp, until})
+}
+
+// addHold merges the holds of one timestamp once there are many.
+func (d *Directory) addHold(added hold) {
+	if last := len(d.holds) - 1; last >= maxSeparateHolds && d.holds[last].timestamp == added.timestamp {
+		d.holds[last].until = max(d.holds[last].until, added.until)
+		d.admission.penalize(added.leased)
+		return
 	}
+	d.holds = append(d.holds, added)
 }
 
 // Reset ends every session, when Invalidate may miss changes from now on. All
@@ -267,7 +279,7 @@ func (d *Directory) Reset(now time.Duration) {
 		d.closeSession(s)
 	}
 	slices.SortFunc(d.notified, func(a, b *session) int { return int(a.epoch - b.epoch) })
-	d.holds = append(d.holds, hold{1, max(now+d.config.Validity, d.lastExpiry)})
+	d.holds = append(d.holds, hold{timestamp: 1, until: max(now+d.config.Validity, d.lastExpiry)})
 	d.entries, d.revoking, d.statistics.Size = make(map[string]*entry), nil, 0
 	d.bound.Init()
 }
@@ -286,15 +298,21 @@ func (d *Directory) GetReceiptLimit(now time.Duration, received object.Timestamp
 		}
 	}
 	d.holds = slices.DeleteFunc(d.holds, func(h hold) bool { return now >= h.until })
-	for _, h := range d.holds {
-		include(h)
+	for index := range d.holds {
+		h := &d.holds[index]
+		// A validity that ends before the other streams arrive delays nothing. That is
+		// usual for a key that is read and then written in the same site.
+		if include(*h); h.leased != nil && h.timestamp <= received {
+			d.admission.penalize(h.leased)
+			h.leased = nil
+		}
 	}
 	d.revoking = slices.DeleteFunc(d.revoking, func(e *entry) bool {
 		count := len(e.revocations)
 		e.revocations = slices.DeleteFunc(e.revocations, func(r revocation) bool { return now >= r.until || r.session.acknowledged >= r.sequence })
 		d.statistics.Size -= (count - len(e.revocations)) * holderSize
 		for index := 0; e.heldAt != NoLimit && index < len(e.revocations); index++ {
-			include(hold{e.heldAt, e.revocations[index].until})
+			include(hold{timestamp: e.heldAt, until: e.revocations[index].until})
 		}
 		return d.releaseEntry(e)
 	})

@@ -104,7 +104,7 @@ func (h *harness) newNode(id cluster.NodeID) *testNode {
 }
 
 func (n *testNode) startLookup(key string) (deliver func()) {
-	call, cached, record := n.holder.NewCall(n.now, grantorNode), n.holder.Get(n.now, key, false).Record, n.records[key]
+	call, cached, record := n.holder.NewCall(n.now, grantorNode), n.holder.Get(n.now, key, 0).Record, n.records[key]
 	reply := n.directory.Grant(n.now, n.now, n.id, key, record, &call.Request)
 	return func() { n.holder.AcceptLookup(&call, &reply.Grant, key, cached, record) }
 }
@@ -123,12 +123,12 @@ func (n *testNode) bindKey(key string) {
 
 func (n *testNode) requireFresh(key string, expected bool) {
 	n.Helper()
-	if hit := n.holder.Get(n.now, key, false); hit.IsFresh != expected {
+	if hit := n.holder.Get(n.now, key, 0); hit.IsFresh != expected {
 		n.Fatalf("at %v node %d answers %q from memory = %t (version %d, current %d), expected %t",
 			n.now, n.id, key, hit.IsFresh, hit.Record.GetVersion(), n.records[key].GetVersion(), expected)
 	}
 }
 
 func (h *harness) requestValidity(key string) time.Duration {
-	return h.directory.Grant(h.now, h.now, 0, key, h.records[key], &Request{NeedsValidity: true}).Validity
+	return h.directory.Grant(h.now, h.now, 0, key, h.records[key], &Request{RequestedValidity: object.DefaultValidity}).Validity
 }

@@ -116,7 +116,7 @@ func TestH17AcknowledgementWaitsForPassedOnValidity(t *testing.T) {
 	h := newHarness(t, newTestConfig())
 	node := h.newNode(2)
 	node.bindKey("key")
-	validity := node.holder.Get(h.now, "key", true).Validity
+	validity := node.holder.Get(h.now, "key", object.DefaultValidity).Validity
 	if validity <= 0 {
 		t.Fatalf("hit has validity %v, expected a positive one", validity)
 	}
@@ -125,7 +125,7 @@ func TestH17AcknowledgementWaitsForPassedOnValidity(t *testing.T) {
 	h.now += validity
 	node.startRenewal()()
 	h.requireHeld(5, true)
-	h.now += object.MaxValidity - validity
+	h.now += object.DefaultValidity - validity
 	node.startRenewal()
 	h.requireHeld(5, false)
 }
@@ -135,7 +135,7 @@ func TestH17WriteWaitsForValidity(t *testing.T) {
 		h := newHarness(t, newTestConfig())
 		validity := h.requestValidity(key)
 		// The client's clock may be 1% slow and the directory's 1% fast.
-		if wait := h.commitWrite(key, 5); validity == 0 || wait*99 < validity*101-101 || wait > object.MaxValidity {
+		if wait := h.commitWrite(key, 5); validity == 0 || wait*99 < validity*101-101 || wait > object.DefaultValidity {
 			t.Errorf("write of %q waited %v for a validity of %v", key, wait, validity)
 		}
 	}

@@ -71,8 +71,10 @@ type Hit struct {
 	RenewFrom cluster.NodeID
 }
 
-// Get answers a read that arrived no later than now (I4). It takes no lock.
-func (h *Holder) Get(now time.Duration, key string, needsValidity bool) Hit {
+// Get answers a read that arrived no later than now (I4). It takes no lock. The
+// part of requestedValidity beyond object.DefaultValidity is used up before the
+// reader has the result, so a lease that ends within that part gives no hit.
+func (h *Holder) Get(now time.Duration, key string, requestedValidity time.Duration) Hit {
 	for {
 		generation := h.generation.Load()
 		entry, _ := h.table.GetIfPresent(key)
@@ -81,11 +83,11 @@ func (h *Holder) Get(now time.Duration, key string, needsValidity bool) Hit {
 			return hit
 		}
 		expiry := time.Duration(l.expiry.Load())
-		if now >= expiry {
+		if expiry-now <= max(requestedValidity, object.DefaultValidity)-object.DefaultValidity {
 			return hit
 		}
-		if needsValidity {
-			until := min(expiry, now+object.MaxValidity)
+		if requestedValidity > 0 {
+			until := min(expiry, now+min(requestedValidity, object.MaxValidity))
 			raiseTime(&l.delegatedUntil, until)
 			hit.Validity = getValidity(until - now)
 		}

@@ -73,15 +73,15 @@ type Request struct {
 	Renewal
 	// NeedsRenewal asks for a Grant even if the key is not bound.
 	NeedsRenewal bool
-	// NeedsValidity asks for Reply.Validity.
-	NeedsValidity bool
+	// RequestedValidity, unless zero, asks for a Reply.Validity of that length.
+	RequestedValidity time.Duration
 }
 
 // Code implements codec.Message.
 func (r *Request) Code(c *codec.Coder) {
 	r.Renewal.Code(c)
 	codec.Bool(c, &r.NeedsRenewal)
-	codec.Bool(c, &r.NeedsValidity)
+	codec.Int(c, &r.RequestedValidity)
 }
 
 // Reply is the directory's part of the reply to a lookup.

@@ -18,8 +18,9 @@ type Read struct {
 	// IsOptional asks for content only if the range reaches the end of the object
 	// and is in the node's memory.
 	IsOptional bool
-	// NeedsValidity asks for Result.Validity, which delays writes of Key.
-	NeedsValidity bool
+	// RequestedValidity, unless zero, asks for a Result.Validity of that length,
+	// which delays writes of Key.
+	RequestedValidity time.Duration
 }
 
 // Code implements codec.Message.
@@ -30,7 +31,7 @@ func (r *Read) Code(c *codec.Coder) {
 	codec.Uint(c, &r.KnownVersion)
 	codec.Bool(c, &r.NeedsLayout)
 	codec.Bool(c, &r.IsOptional)
-	codec.Bool(c, &r.NeedsValidity)
+	codec.Int(c, &r.RequestedValidity)
 }
 
 // ReadRequest holds independent reads, or reads of the snapshot At if not zero.

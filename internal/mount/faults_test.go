@@ -137,16 +137,16 @@ type overloadedMetadata struct {
 
 func (overloadedMetadata) TryLookup(string) (*object.Record, bool) { return nil, false }
 
-func (overloadedMetadata) TryLookupLeased(string) (*object.Record, time.Duration, bool) {
+func (overloadedMetadata) TryLookupLeased(string, time.Duration) (*object.Record, time.Duration, bool) {
 	return nil, 0, false
 }
 
-func (m overloadedMetadata) StartLookup(key string, at object.Timestamp, needsValidity bool, done func(object.LookupResult, error)) {
+func (m overloadedMetadata) StartLookup(key string, at object.Timestamp, requestedValidity time.Duration, done func(object.LookupResult, error)) {
 	if prefix := m.rejectedPrefix.Load(); prefix != nil && strings.HasPrefix(key, *prefix) {
 		done(object.LookupResult{}, object.ErrOverloaded)
 		return
 	}
-	m.Metadata.StartLookup(key, at, needsValidity, done)
+	m.Metadata.StartLookup(key, at, requestedValidity, done)
 }
 
 func TestOverloadGivesEBUSYButKnownDirectoryWaits(t *testing.T) {

@@ -37,8 +37,12 @@ func (u *Usage) Code(c *codec.Coder) {
 	codec.Int(c, &u.InlineBytes)
 }
 
-// MaxValidity is the longest time after a lookup that its Validity can cover.
-const MaxValidity = 3 * time.Millisecond
+const (
+	// DefaultValidity is the Validity that a reader asks for on a fast network.
+	DefaultValidity = 3 * time.Millisecond
+	// MaxValidity is the longest time after a lookup that its Validity can cover.
+	MaxValidity = 20 * time.Millisecond
+)
 
 // LookupResult is the answer to a lookup.
 type LookupResult struct {
@@ -61,12 +65,12 @@ type Metadata interface {
 	// TryLookup is a linearizable Lookup that returns false instead of sending
 	// a message or waiting.
 	TryLookup(key string) (*Record, bool)
-	// TryLookupLeased is TryLookup that also asks for a LookupResult.Validity,
-	// which can delay a write of key by as much.
-	TryLookupLeased(key string) (record *Record, validity time.Duration, ok bool)
+	// TryLookupLeased is TryLookup that also asks for a LookupResult.Validity of
+	// requested, which can delay a write of key by as much.
+	TryLookupLeased(key string, requested time.Duration) (record *Record, validity time.Duration, ok bool)
 	// StartLookup is Lookup that never blocks. It calls done once, within a few
 	// seconds and possibly before it returns. done must not block.
-	StartLookup(key string, at Timestamp, needsValidity bool, done func(LookupResult, error))
+	StartLookup(key string, at Timestamp, requestedValidity time.Duration, done func(LookupResult, error))
 	// Peek returns a recent record without waiting for writes in flight. The
 	// record may prepare a transaction but must never reach a client.
 	Peek(ctx context.Context, key string) (*Record, error)

@@ -113,8 +113,8 @@ func (s *Server) handleRead(request *transport.Request) {
 
 func (c *readCall) tryLookup(index int) (isKnown bool) {
 	read, result := &c.request.Reads[index], &c.lookups[index]
-	if read.NeedsValidity {
-		result.Record, result.Validity, isKnown = c.server.config.Metadata.TryLookupLeased(read.Key)
+	if read.RequestedValidity > 0 {
+		result.Record, result.Validity, isKnown = c.server.config.Metadata.TryLookupLeased(read.Key, read.RequestedValidity)
 	} else {
 		result.Record, isKnown = c.server.config.Metadata.TryLookup(read.Key)
 	}
@@ -131,7 +131,7 @@ func (c *readCall) startLookups(first int) {
 		if index := index; index > 0 { //nolint:copyloopvar // The closure would move the loop variable to the heap.
 			done = func(result object.LookupResult, err error) { c.finishLookup(index, result, err) }
 		}
-		metadata.StartLookup(reads[index].Key, at, reads[index].NeedsValidity, done)
+		metadata.StartLookup(reads[index].Key, at, reads[index].RequestedValidity, done)
 	}
 }
 

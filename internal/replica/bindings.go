@@ -97,7 +97,7 @@ type Lookup struct {
 	binding.Request
 }
 
-func (l *Lookup) needsLease() bool { return l.At == 0 && (l.Holder != 0 || l.NeedsValidity) }
+func (l *Lookup) needsLease() bool { return l.At == 0 && (l.Holder != 0 || l.RequestedValidity > 0) }
 
 // TryLookup answers a lookup of the latest record, or returns false instead of
 // waiting or failing.

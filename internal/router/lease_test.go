@@ -41,11 +41,11 @@ func TestBoundKeyIsReadWithoutMessageOrAllocation(t *testing.T) {
 	bindKey(t, r)
 	sentCount := lookupCount.Load()
 	done := func(result object.LookupResult, err error) {
-		if err != nil || result.Record.GetRevision() != 1 || result.Validity <= 0 || result.Validity > object.MaxValidity {
+		if err != nil || result.Record.GetRevision() != 1 || result.Validity <= 0 || result.Validity > object.DefaultValidity {
 			t.Errorf("StartLookup returned %+v, error %v; expected revision 1 with a validity", result, err)
 		}
 	}
-	if allocationCount := testing.AllocsPerRun(1000, func() { r.StartLookup("key", 0, true, done) }); allocationCount != 0 {
+	if allocationCount := testing.AllocsPerRun(1000, func() { r.StartLookup("key", 0, object.DefaultValidity, done) }); allocationCount != 0 {
 		t.Errorf("a hit makes %v allocations, expected none", allocationCount)
 	}
 	if count := lookupCount.Load() - sentCount; count != 0 {

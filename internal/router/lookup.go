@@ -16,27 +16,27 @@ import (
 
 // TryLookup implements object.Metadata.
 func (r *Router) TryLookup(key string) (*object.Record, bool) {
-	hit := r.findInMemory(key, false)
+	hit := r.findInMemory(key, 0)
 	return hit.Record, hit.IsFresh
 }
 
 // TryLookupLeased implements object.Metadata.
-func (r *Router) TryLookupLeased(key string) (*object.Record, time.Duration, bool) {
-	hit := r.findInMemory(key, true)
+func (r *Router) TryLookupLeased(key string, requested time.Duration) (*object.Record, time.Duration, bool) {
+	hit := r.findInMemory(key, requested)
 	return hit.Record, hit.Validity, hit.IsFresh
 }
 
 // findInMemory asks the local executor, and then the node's bindings.
-func (r *Router) findInMemory(key string, needsValidity bool) binding.Hit {
+func (r *Router) findInMemory(key string, requestedValidity time.Duration) binding.Hit {
 	if local := r.getReplica(); local != nil {
-		if record, reply, ok := local.TryLookup(&replica.Lookup{Key: key, Request: binding.Request{NeedsValidity: needsValidity}}); ok {
+		if record, reply, ok := local.TryLookup(&replica.Lookup{Key: key, Request: binding.Request{RequestedValidity: requestedValidity}}); ok {
 			return binding.Hit{Record: record, IsFresh: true, Validity: reply.Validity}
 		}
 	}
 	if r.holder == nil {
 		return binding.Hit{}
 	}
-	hit := r.holder.Get(clock.Now(), key, needsValidity)
+	hit := r.holder.Get(clock.Now(), key, requestedValidity)
 	if hit.IsFresh {
 		r.hitCount.Inc()
 	}
@@ -50,13 +50,13 @@ func (r *Router) findInMemory(key string, needsValidity bool) binding.Hit {
 func (r *Router) Lookup(ctx context.Context, key string, at object.Timestamp) (*object.Record, object.Tier, error) {
 	var hit binding.Hit
 	if at == 0 {
-		if hit = r.findInMemory(key, false); hit.IsFresh {
+		if hit = r.findInMemory(key, 0); hit.IsFresh {
 			return hit.Record, object.TierMemory, nil
 		}
 	}
 	var result object.LookupResult
 	errs := make(chan error, 1)
-	r.sendLookup(key, at, false, hit.Record, func(found object.LookupResult, err error) {
+	r.sendLookup(key, at, 0, hit.Record, func(found object.LookupResult, err error) {
 		result = found
 		errs <- err
 	})
@@ -69,15 +69,15 @@ func (r *Router) Lookup(ctx context.Context, key string, at object.Timestamp) (*
 }
 
 // StartLookup implements object.Metadata.
-func (r *Router) StartLookup(key string, at object.Timestamp, needsValidity bool, done func(object.LookupResult, error)) {
+func (r *Router) StartLookup(key string, at object.Timestamp, requestedValidity time.Duration, done func(object.LookupResult, error)) {
 	var hit binding.Hit
 	if at == 0 {
-		if hit = r.findInMemory(key, needsValidity); hit.IsFresh {
+		if hit = r.findInMemory(key, requestedValidity); hit.IsFresh {
 			done(object.LookupResult{Record: hit.Record, Validity: hit.Validity}, nil)
 			return
 		}
 	}
-	r.sendLookup(key, at, needsValidity, hit.Record, done)
+	r.sendLookup(key, at, requestedValidity, hit.Record, done)
 }
 
 // pendingLookup is a lookup that memory could not answer at once.
@@ -94,14 +94,14 @@ type pendingLookup struct {
 // sendLookup sends a request of its own, because one that is already in flight
 // may predate a completed write (H14). The transport puts the requests that are
 // queued together into one write.
-func (r *Router) sendLookup(key string, at object.Timestamp, needsValidity bool, cached *object.Record, done func(object.LookupResult, error)) {
+func (r *Router) sendLookup(key string, at object.Timestamp, requestedValidity time.Duration, cached *object.Record, done func(object.LookupResult, error)) {
 	if at != 0 {
 		cached = r.getCached(key)
 	}
 	l := &pendingLookup{router: r, cached: cached, done: done}
 	l.owner, l.startedAt = l, clock.Now()
 	l.request = lookupRequest{Lookup: replica.Lookup{Key: key, At: at}, CachedRevision: cached.GetRevision()}
-	l.request.NeedsValidity = needsValidity
+	l.request.RequestedValidity = requestedValidity
 	if local := r.getReplica(); local != nil {
 		l.node, l.hedgeAt = r.config.Self, l.startedAt+slowHedgeDelay
 		if local.StartLookup(&l.request.Lookup, l.acceptLocal) == nil {
@@ -114,8 +114,9 @@ func (r *Router) sendLookup(key string, at object.Timestamp, needsValidity bool,
 		l.startEscalation(false)
 		return
 	}
-	// H11: a lease from another site would end before its reply arrives.
-	if r.holder != nil && at == 0 && r.getTier(clusterMap, l.node) == object.TierNeighbor {
+	// H11: a lease from another site would end before its reply arrives. A reader
+	// that needs a long validity would get no hit from a binding.
+	if r.holder != nil && at == 0 && requestedValidity <= 2*object.DefaultValidity && r.getTier(clusterMap, l.node) == object.TierNeighbor {
 		l.lease = r.holder.NewCall(l.startedAt, l.node)
 		l.request.Renewal, l.request.NeedsRenewal = l.lease.Renewal, l.lease.NeedsRenewal
 	}
@@ -166,7 +167,7 @@ func (l *pendingLookup) acceptResponse(node cluster.NodeID, response *lookupResp
 func (l *pendingLookup) escalate(bool) {
 	var response lookupResponse
 	request := l.request
-	request.Request = binding.Request{NeedsValidity: request.NeedsValidity}
+	request.Request = binding.Request{RequestedValidity: request.RequestedValidity}
 	node, isFirst, err := l.router.routeAfter(&l.firstAttempt, newReadCall(methodLookup, l.router.GetMap().GetKeySlots(request.Key), &request, &response))
 	if isFirst && err != nil {
 		l.done(object.LookupResult{}, err)
@@ -196,7 +197,7 @@ func (r *Router) getCached(key string) *object.Record {
 
 // Peek implements object.Metadata. Its record may not be stable, so it is never cached.
 func (r *Router) Peek(ctx context.Context, key string) (*object.Record, error) {
-	hit := r.findInMemory(key, false)
+	hit := r.findInMemory(key, 0)
 	if hit.IsFresh {
 		return hit.Record, nil
 	}

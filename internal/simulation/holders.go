@@ -49,7 +49,7 @@ func (s *simulator) drawBindingConfig() binding.Config {
 	return binding.Config{
 		LeaseDuration: chooseOne(s, 4*time.Millisecond, 40*time.Millisecond, 40*time.Millisecond, 100*time.Millisecond),
 		IsPushed:      s.drawBool(0.25),
-		Validity:      chooseOne(s, 0, object.MaxValidity, 30*time.Millisecond),
+		Validity:      chooseOne(s, 0, object.DefaultValidity, 30*time.Millisecond),
 		MaxSize:       chooseOne(s, 1<<10, 1<<20),
 		SlotCount:     chooseOne(s, 4, 1024),
 		MaxPenalty:    chooseOne[int32](s, 0, 0, 0, 16),
@@ -103,12 +103,12 @@ func (s *simulator) runHolders() {
 // A paused holder takes part, because it could wake at this moment.
 func (s *simulator) probeHolders(key int) {
 	for _, h := range s.holders {
-		s.readBinding(h, key, false)
+		s.readBinding(h, key, 0)
 	}
 }
 
-func (s *simulator) readBinding(h *holder, key int, needsValidity bool) binding.Hit {
-	hit := h.cache.Get(s.getHolderTime(h), formatKey(history.Key(key)), needsValidity)
+func (s *simulator) readBinding(h *holder, key int, requestedValidity time.Duration) binding.Hit {
+	hit := h.cache.Get(s.getHolderTime(h), formatKey(history.Key(key)), requestedValidity)
 	if hit.IsFresh {
 		s.recordLeasedRead("binding hit", h, key, hit.Record)
 		s.useValidity(h, key, hit.Record, s.now, hit.Validity)
@@ -138,8 +138,12 @@ func (s *simulator) readAtHolder(h *holder, key int) {
 	if s.now < h.pausedUntil {
 		return
 	}
-	needsValidity, sentAt := s.drawBool(0.3), s.now
-	hit := s.readBinding(h, key, needsValidity)
+	requestedValidity, sentAt := time.Duration(0), s.now
+	if s.drawBool(0.3) {
+		// The key decides, so that the seeds' other draws do not depend on the length.
+		requestedValidity = [...]time.Duration{30 * time.Millisecond, object.DefaultValidity}[key%2]
+	}
+	hit := s.readBinding(h, key, requestedValidity)
 	if hit.IsFresh {
 		return
 	}
@@ -149,7 +153,7 @@ func (s *simulator) readAtHolder(h *holder, key int) {
 	grantor := h.grantors[key]
 	s.callGrantor(h, grantor, func(p *process, call *binding.Call, reply func(func())) {
 		lookup := &replica.Lookup{From: h.id, Key: formatKey(history.Key(key)), Request: call.Request}
-		lookup.NeedsValidity = needsValidity
+		lookup.RequestedValidity = requestedValidity
 		finish := func(record *object.Record, granted binding.Reply, err error) {
 			if err != nil {
 				s.checkError("holder lookup", err)
@@ -181,7 +185,7 @@ func (s *simulator) watchGrantor(h *holder, grantor *node) {
 			reply(func() {
 				s.counts["pushed invalidation"] += len(grant.Invalidated)
 				if h.cache.AcceptGrant(call, &grant); grant.Epoch != 0 {
-					s.schedule(chooseOne(s, 0, object.MaxValidity), func() { s.watchGrantor(h, grantor) })
+					s.schedule(chooseOne(s, 0, object.DefaultValidity), func() { s.watchGrantor(h, grantor) })
 				}
 			})
 		})

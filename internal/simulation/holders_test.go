@@ -61,7 +61,7 @@ func (s *leaseScenario) renewLease() {
 
 func (s *leaseScenario) requireFresh(moment string, expected bool) {
 	s.t.Helper()
-	if actual := s.holder.cache.Get(s.getHolderTime(s.holder), formatKey(heldKey), false).IsFresh; actual != expected || s.err != nil {
+	if actual := s.holder.cache.Get(s.getHolderTime(s.holder), formatKey(heldKey), 0).IsFresh; actual != expected || s.err != nil {
 		s.t.Fatalf("%s the holder answers from its binding = %t, expected %t; error %v", moment, actual, expected, s.err)
 	}
 }

@@ -8,13 +8,13 @@ import (
 )
 
 // TryLookupLeased implements object.Metadata. It grants no validity.
-func (m *Metadata) TryLookupLeased(key string) (*object.Record, time.Duration, bool) {
+func (m *Metadata) TryLookupLeased(key string, _ time.Duration) (*object.Record, time.Duration, bool) {
 	record, ok := m.TryLookup(key)
 	return record, 0, ok
 }
 
 // StartLookup implements object.Metadata. It grants no validity.
-func (m *Metadata) StartLookup(key string, at object.Timestamp, _ bool, done func(object.LookupResult, error)) {
+func (m *Metadata) StartLookup(key string, at object.Timestamp, _ time.Duration, done func(object.LookupResult, error)) {
 	go func() {
 		record, tier, err := m.Lookup(context.Background(), key, at)
 		done(object.LookupResult{Record: record, Tier: tier}, err)
