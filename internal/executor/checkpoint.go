@@ -2,6 +2,7 @@ package executor
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -27,8 +28,6 @@ const (
 	trimsPerHistory = 8
 	// stepLength bounds the entries that are handled while readers wait for the mutex.
 	stepLength = 128
-	// idleMaintenanceInterval is the time between calls of Maintain that have nothing to write.
-	idleMaintenanceInterval = time.Second
 )
 
 type progressSample struct {
@@ -49,6 +48,7 @@ type maintenance struct {
 	// dirtySize estimates the bytes of the next checkpoint.
 	dirtySize   int
 	filterBuild filterBuild
+	scrub       scrub
 	// failure is the first error of a read from the store.
 	failure atomic.Pointer[error]
 	// required is the argument of RequireDurable.
@@ -73,11 +73,11 @@ func (e *Executor) getSettled() object.Timestamp { return min(e.applied.Get(), e
 // must not run concurrently with Maintain.
 func (e *Executor) NeedsMaintenance(now time.Duration) bool {
 	m, settled := &e.maintenance, e.getSettled()
-	if m.failure.Load() != nil || m.filterBuild.filter != nil {
+	if m.failure.Load() != nil || m.filterBuild.filter != nil || m.scrub.isDue(now) {
 		return true
 	}
 	if settled <= m.header.Timestamp {
-		return now-m.maintainedAt >= idleMaintenanceInterval
+		return false
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -85,7 +85,7 @@ func (e *Executor) NeedsMaintenance(now time.Duration) bool {
 		now-m.maintainedAt >= min(e.config.History/trimsPerHistory, e.config.FlushInterval)
 }
 
-// Maintain shortens the history, checkpoints, and ends idle sessions. No partition
+// Maintain shortens the history, checkpoints, scrubs, and ends idle sessions. No partition
 // needs verdicts through logBase from this replica. After an error the executor is unusable.
 func (e *Executor) Maintain(now time.Duration, logBase object.Timestamp) error {
 	m := &e.maintenance
@@ -116,7 +116,7 @@ func (e *Executor) Maintain(now time.Duration, logBase object.Timestamp) error {
 		isDone = e.table.evictEntries()
 		e.mutex.Unlock()
 	}
-	if err := e.maintainFilter(); err != nil {
+	if err := errors.Join(e.maintainFilter(), m.scrub.advance(now, e.config.Store)); err != nil {
 		return fmt.Errorf("scan partition %v: %w", e.config.Partition, err)
 	}
 	return nil
