@@ -70,9 +70,12 @@ type election struct {
 	readIndex    uint64
 	// contactAt is the last message from a leader.
 	contactAt, campaignAt, startedAt time.Duration
-	leaderlessAt                     time.Duration
+	// ledDuration is the time since startedAt for which the voter has heard a leader.
+	ledDuration time.Duration
 	// hasVoted says that the voter has led, or supported another, since its start.
 	hasVoted bool
+	// isAsked says that a candidate has asked for this process's vote since contactAt.
+	isAsked bool
 	// yieldedAt is the last time at which the voter gave way to another candidate, in yieldedTerm.
 	yieldedAt   time.Duration
 	yieldedTerm uint64
@@ -85,13 +88,20 @@ type election struct {
 	responseTicks map[uint64]int
 }
 
-// recordContact notes a leader of term. One that this voter helped to elect does not
-// restart the grace period, or a leader that fails at once would cost a second one.
+// recordContact notes a leader of term. A leader suspends the grace period and does
+// not restart it, or one that fails or removes itself at once would cost a second one.
+// A leader that this voter helped to elect does not suspend it either.
 func (e *election) recordContact(now time.Duration, term uint64) {
-	if e.contactAt, e.contactTerm = now, term; !e.hasVoted {
-		e.leaderlessAt = now
+	if gap := now - e.contactAt; !e.hasVoted && (gap < leaderTimeout+e.Tolerance || term == e.contactTerm) {
+		e.ledDuration += gap
 	}
+	e.contactAt, e.contactTerm, e.isAsked = now, term, false
 }
+
+// IsAskedToVote reports whether a candidate of a leaderless group has this process in
+// its configuration. A voter that was added while it was unreachable knows no more than
+// that, and others that missed the change must count it among those that answer (H21).
+func (g *Group) IsAskedToVote() bool { return g.election.isAsked }
 
 // getCampaignTimeout doubles campaignTimeout for each term that ended without a
 // leader. Votes wait for syncs, and with a fixed timeout slow disks would make
@@ -134,7 +144,7 @@ func (g *Group) canSupport(now time.Duration, last wal.Position) bool {
 	if g.leader != 0 || slices.ContainsFunc(e.Peers, func(peer Peer) bool { return last.IsBehind(peer.Last) }) {
 		return false
 	}
-	answerCount, waited := len(e.Peers)+1, now-max(e.leaderlessAt, e.startedAt)
+	answerCount, waited := len(e.Peers)+1, now-e.startedAt-e.ledDuration
 	return answerCount >= VoterCount || answerCount > Quorum && waited >= shortGracePeriod || answerCount >= Quorum && waited >= longGracePeriod
 }
 
@@ -174,7 +184,7 @@ func (g *Group) Step(now time.Duration, message *raftpb.Message) {
 		}
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		last := wal.Position{Index: message.GetIndex(), Term: message.GetLogTerm()}
-		if !g.canSupport(now, last) {
+		if g.election.isAsked = g.leader == 0; !g.canSupport(now, last) {
 			return
 		}
 		if message.GetType() == raftpb.MsgVote && message.GetTerm() > g.hardState.Term && !last.IsBehind(g.GetLast()) {

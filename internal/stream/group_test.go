@@ -404,3 +404,26 @@ func TestH22CommitOfChangeIsWritten(t *testing.T) {
 	requireEqual(t, "outgoing voters", len(n.groups[2].GetBase().OutgoingVoters), 0)
 	requireEqual(t, "written commit index", n.writtenCommits[2], n.groups[2].GetBase().ConfigurationIndex)
 }
+
+// Voter 6 takes no part in the first election, and its vote is needed in the second.
+func TestH21BriefLeaderSuspendsGracePeriod(t *testing.T) {
+	n := newNetwork(t)
+	n.stopVoters(7, 8, 9)
+	for _, id := range n.getRunning() {
+		n.startVoter(id, n.copyDisk(id))
+	}
+	isElected := false
+	n.isDropped = func(message *raftpb.Message) bool {
+		isVote := message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
+		return message.GetType() == raftpb.MsgReadIndexResp || isVote && message.GetTo() == 6 && !isElected
+	}
+	n.advanceTime(shortGracePeriod + 2*time.Second)
+	requireEqual(t, "first leader", n.findLeader(), 1)
+	isElected = true
+	n.stopVoters(1)
+	// The time under the leader does not count, and the time before it does.
+	n.advanceTime(longGracePeriod - shortGracePeriod - 3*HeartbeatInterval)
+	requireEqual(t, "leader before the grace period ends", n.findLeader(), 0)
+	n.advanceTime(8 * HeartbeatInterval)
+	requireEqual(t, "a second leader is elected", n.findLeader() != 0, true)
+}
