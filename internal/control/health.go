@@ -60,12 +60,19 @@ func (e *ExecutorHealth) Code(c *codec.Coder) {
 
 // Health is what a metadata process reports about itself at each heartbeat.
 type Health struct {
-	// ExpiredThrough is the result of roster.Grantor.GetExpiredThrough.
-	ExpiredThrough uint64
+	// ExpiredThrough is the result of roster.Grantor.GetExpiredThrough. RevokedThrough
+	// is the same for revocations alone, so that a removal, which writes wait for, does
+	// not wait for the other members' grants of an old epoch.
+	ExpiredThrough, RevokedThrough uint64
 	// Lag is the time for which the process has been missing committed entries.
 	Lag time.Duration
 	// Stall is the process's StallMeter.Longest.
 	Stall time.Duration
+	// QuorumSilence is the time since the process heard a quorum of the voters, less
+	// only its own last stall.
+	QuorumSilence time.Duration
+	// Coverage is a voter's result of Planner.GetCoverage.
+	Coverage Coverage
 	// IsLeaving says that the process is about to stop.
 	IsLeaving bool
 	// Silences lists the metadata nodes that have missed a heartbeat.
@@ -76,8 +83,11 @@ type Health struct {
 // Code implements codec.Message.
 func (h *Health) Code(c *codec.Coder) {
 	codec.Uint(c, &h.ExpiredThrough)
+	codec.Uint(c, &h.RevokedThrough)
 	codec.Int(c, &h.Lag)
 	codec.Int(c, &h.Stall)
+	codec.Int(c, &h.QuorumSilence)
+	codec.Uint(c, &h.Coverage)
 	codec.Bool(c, &h.IsLeaving)
 	codec.Messages(c, &h.Silences)
 	codec.Messages(c, &h.Executors)

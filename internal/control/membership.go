@@ -76,6 +76,13 @@ func (p *Planner) isHeardByQuorum(state *State, node cluster.NodeID) bool {
 	return count >= stream.Quorum
 }
 
+// isIsolated reports whether node hears no quorum, given the planner's tolerance. Its
+// own may be outdated for that very reason, and then hides most of its silences.
+func (p *Planner) isIsolated(node cluster.NodeID) bool {
+	health := p.getHealth(node)
+	return health != nil && health.QuorumSilence-p.Tolerance >= SuspicionTimeout
+}
+
 func getActiveNodes(state *State) (nodes []cluster.NodeID) {
 	for _, member := range state.Roster {
 		if member.RevokedAt == 0 {
@@ -134,8 +141,8 @@ func (p *Planner) planRevocations(state *State) {
 
 // findDisconnected returns the member to evict next, or zero if all members
 // hear each other. Stability needs every link between members, so one end of a
-// silent link must go (H11): the end that no quorum hears, or else the one with
-// the most doubtful links.
+// silent link must go (H11): the end that has lost a quorum in either direction, or
+// the one that allows the lower coverage, or else the one with the most doubtful links.
 func (p *Planner) findDisconnected(state *State) cluster.NodeID {
 	active := getActiveNodes(state)
 	var candidates []cluster.NodeID
@@ -156,13 +163,17 @@ func (p *Planner) findDisconnected(state *State) cluster.NodeID {
 		if longest >= p.getEvictionTimeout() {
 			candidates = append(candidates, node)
 			// If most members are dead, the living ones have the most doubtful links.
-			if !p.isHeardByQuorum(state, node) {
+			if !p.isHeardByQuorum(state, node) || p.isIsolated(node) {
 				absences[node] = 1
 			}
 		}
 	}
 	if len(candidates) == 0 {
 		return 0
+	}
+	graph, coverages := p.getVoterGraph(state), make(map[cluster.NodeID]Coverage)
+	for _, node := range candidates {
+		coverages[node] = p.getCoverageWith(state, graph, node)
 	}
 	getDistance := func(node cluster.NodeID) int {
 		if node == p.Self {
@@ -171,7 +182,8 @@ func (p *Planner) findDisconnected(state *State) cluster.NodeID {
 		return (state.GetNode(node).Site - state.GetNode(p.Self).Site + cluster.SiteCount) % cluster.SiteCount
 	}
 	return slices.MaxFunc(candidates, func(a, b cluster.NodeID) int {
-		return cmp.Or(cmp.Compare(absences[a], absences[b]), cmp.Compare(doubtfulCounts[a], doubtfulCounts[b]), cmp.Compare(getDistance(a), getDistance(b)))
+		return cmp.Or(cmp.Compare(absences[a], absences[b]), cmp.Compare(coverages[b], coverages[a]),
+			cmp.Compare(doubtfulCounts[a], doubtfulCounts[b]), cmp.Compare(getDistance(a), getDistance(b)))
 	})
 }
 
@@ -186,19 +198,29 @@ func canServe(state *State, node cluster.NodeID) bool {
 	return !state.GetNode(node).Draining || state.hasExecutor(node)
 }
 
+func (p *Planner) getJoinLag(state *State) time.Duration {
+	return max(joinLag, 3*p.getMedianLag(state)/2)
+}
+
+// isFit reports whether node could join, apart from its links to the members.
+func (p *Planner) isFit(state *State, node cluster.NodeID, maxLag time.Duration) bool {
+	health := p.getHealth(node)
+	return health != nil && !health.IsLeaving && health.Lag < maxLag && canServe(state, node) && hearsQuorum(state, health, SuspicionTimeout)
+}
+
+// isCutFromMember reports whether a link between node and a member has been silent for timeout.
+func (p *Planner) isCutFromMember(state *State, node cluster.NodeID, timeout time.Duration) bool {
+	return slices.ContainsFunc(getActiveNodes(state), func(member cluster.NodeID) bool { return p.getSilence(node, member) >= timeout })
+}
+
 func (p *Planner) planJoins(state *State) {
-	maxLag := max(joinLag, 3*p.getMedianLag(state)/2)
+	maxLag := p.getJoinLag(state)
 	for _, node := range state.Nodes {
 		if !node.Metadata || state.IsActive(node.ID) {
 			continue
 		}
-		health, history := p.getHealth(node.ID), p.getCandidacy(node.ID)
-		isHealthy := health != nil && !health.IsLeaving && health.Lag < maxLag && canServe(state, node.ID) &&
-			hearsQuorum(state, health, SuspicionTimeout) &&
-			!slices.ContainsFunc(getActiveNodes(state), func(other cluster.NodeID) bool {
-				return p.getSilence(node.ID, other) >= SuspicionTimeout
-			})
-		if !isHealthy {
+		history := p.getCandidacy(node.ID)
+		if !p.isFit(state, node.ID, maxLag) || p.isCutFromMember(state, node.ID, SuspicionTimeout) {
 			history.unhealthyAt = p.now
 		} else if p.now-history.unhealthyAt >= history.probation && state.GetMember(node.ID) == nil {
 			state.Roster = append(state.Roster, cluster.Member{Node: node.ID, Incarnation: history.incarnation, JoinedAt: state.Version, IsGated: p.mustBeGated(state, node.ID)})

@@ -99,7 +99,9 @@ func (p *Planner) needsCopy(state *State, partition, site int) bool {
 				continue
 			}
 		}
-		if node := state.GetNode(id); node.State == cluster.NodeUp && (state.IsActive(id) || health != nil && hearsQuorum(state, health, evictionTimeout)) {
+		// Each member truncates its log by the executors that it hears itself.
+		if node := state.GetNode(id); node.State == cluster.NodeUp &&
+			(state.IsActive(id) || health != nil && hearsQuorum(state, health, evictionTimeout) && !p.isCutFromMember(state, id, evictionTimeout)) {
 			counts[node.Site]++
 		}
 	}

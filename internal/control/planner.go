@@ -37,6 +37,7 @@ type Planner struct {
 	// connectedAt holds the last time at which each node was heard and could hear.
 	connectedAt map[cluster.NodeID]time.Duration
 	splitTimer  splitTimer
+	target      rosterTarget
 }
 
 // Plan returns the state that should follow current, or nil if it is the same.
@@ -47,7 +48,7 @@ func (p *Planner) Plan(now time.Duration, current *State, commands []Command) *S
 		return nil
 	}
 	if now-p.plannedAt > downTimeout/2 {
-		p.startedAt = now
+		p.startedAt, p.target = now, rosterTarget{}
 	}
 	p.now, p.plannedAt = now, now
 	next := current.clone()
@@ -58,6 +59,7 @@ func (p *Planner) Plan(now time.Duration, current *State, commands []Command) *S
 	p.planNodeStates(next)
 	p.planRemovals(next)
 	p.planRevocations(next)
+	p.planCoverage(next)
 	p.planJoins(next)
 	p.planVoters(next)
 	p.planSplit(next)
@@ -106,13 +108,12 @@ func (p *Planner) planNodeStates(state *State) {
 	}
 }
 
-// hasExpired reports whether a quorum of voterIDs has no live grant that
-// disobeys version.
-func (p *Planner) hasExpired(voterIDs []uint64, version uint64) bool {
+// isReportedByQuorum reports whether the health of a quorum of voterIDs satisfies holds.
+func (p *Planner) isReportedByQuorum(voterIDs []uint64, holds func(*Health) bool) bool {
 	count := 0
 	for _, id := range voterIDs {
 		observation := p.Observe(GetNodeID(id))
-		if observation.RaftID == id && observation.Health != nil && observation.Health.ExpiredThrough >= version {
+		if observation.RaftID == id && observation.Health != nil && holds(observation.Health) {
 			count++
 		}
 	}
@@ -122,12 +123,13 @@ func (p *Planner) hasExpired(voterIDs []uint64, version uint64) bool {
 // planRemovals ends the memberships that can hold no lease in any voter
 // configuration (H10).
 func (p *Planner) planRemovals(state *State) {
-	if len(state.PreviousVoterIDs) > 0 && p.hasExpired(state.PreviousVoterIDs, state.Epoch) {
+	if len(state.PreviousVoterIDs) > 0 && p.isReportedByQuorum(state.PreviousVoterIDs, func(health *Health) bool { return health.ExpiredThrough >= state.Epoch }) {
 		state.PreviousVoterIDs = nil
 	}
 	state.Roster = slices.DeleteFunc(state.Roster, func(member cluster.Member) bool {
-		return member.RevokedAt != 0 && p.hasExpired(state.VoterIDs, member.RevokedAt) &&
-			(len(state.PreviousVoterIDs) == 0 || p.hasExpired(state.PreviousVoterIDs, member.RevokedAt))
+		hasExpired := func(health *Health) bool { return health.RevokedThrough >= member.RevokedAt }
+		return member.RevokedAt != 0 && p.isReportedByQuorum(state.VoterIDs, hasExpired) &&
+			(len(state.PreviousVoterIDs) == 0 || p.isReportedByQuorum(state.PreviousVoterIDs, hasExpired))
 	})
 }
 

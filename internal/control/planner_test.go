@@ -77,7 +77,7 @@ func (f *fixture) advanceTime(duration time.Duration, commands ...Command) {
 			}
 			observation.HeardAt, observation.Health.Executors = f.now, nil
 			if !slices.Contains(f.frozen, id) {
-				observation.Health.ExpiredThrough = f.state.Version
+				observation.Health.ExpiredThrough, observation.Health.RevokedThrough = f.state.Version, f.state.Version
 			}
 			for partition := range f.state.IteratePartitions() {
 				observation.Health.Executors = append(observation.Health.Executors, ExecutorHealth{Partition: partition.Index, PartitionCount: partition.Count, IsReady: !f.isRebuilding})

@@ -27,6 +27,8 @@ type controller struct {
 	tolerance time.Duration
 	// votedAt is the last heartbeat at which the map had this process as a voter.
 	votedAt time.Duration
+	// coveredAt is the last heartbeat at which no connected voter reported a higher coverage.
+	coveredAt time.Duration
 	// leaseGrace is the duration for which a lapsed lease cancels nothing. It is read without a lock.
 	leaseGrace atomic.Int64
 	// isIsolated says that waiting requests cannot finish here. It is read without a lock.
@@ -53,6 +55,28 @@ func (r *Replica) adoptState(data []byte) {
 	r.trackMembership()
 	r.publishServing()
 	r.wake()
+}
+
+// getHealth returns the health for this process's next report.
+func (r *Replica) getHealth() control.Health {
+	health := control.Health{
+		ExpiredThrough: r.grantor.GetExpiredThrough(r.now, &r.state.Map, r.state.Epoch),
+		RevokedThrough: r.grantor.GetExpiredThrough(r.now, &r.state.Map, 0),
+		Lag:            max(0, r.feedLag.getLag(r.now)-2*r.controller.tolerance),
+		Stall:          r.controller.stalls.Longest,
+		QuorumSilence:  max(0, r.getQuorumSilence(func(p *peer) time.Duration { return r.now - p.heardAt })-r.controller.stalls.Last),
+		IsLeaving:      r.isLeaving,
+		Executors:      r.getExecutorHealth(),
+	}
+	if slices.Contains(r.state.VoterIDs, r.self.disk.ID) && !r.isLeaving {
+		health.Coverage = r.controller.planner.GetCoverage(r.now, r.state)
+	}
+	for _, p := range r.peers {
+		if silence := r.getSilence(p.heardAt); p != r.self && silence >= control.SuspicionTimeout {
+			health.Silences = append(health.Silences, control.Silence{Node: p.id, Duration: silence})
+		}
+	}
+	return health
 }
 
 func (r *Replica) observe(node cluster.NodeID) control.Observation {

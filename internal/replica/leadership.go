@@ -66,6 +66,21 @@ func (r *Replica) tickGroups() {
 	}
 }
 
+// compareCoverage compares the coverage of p with that of this process.
+func (r *Replica) compareCoverage(p *peer) int {
+	return cmp.Compare(p.report.Health.Coverage, r.self.report.Health.Coverage)
+}
+
+// hasBetterClaim reports whether p should take a group over from this process. For the
+// control group coverage comes first, because a planner admits only the nodes that it hears.
+// A leader that is leaving or replaced reports no coverage, and yields to any member.
+func (r *Replica) hasBetterClaim(group int, p *peer) bool {
+	if order := r.compareCoverage(p); group == controlGroup && order != 0 && r.self.report.Health.Coverage != 0 {
+		return order > 0 && r.now-r.controller.coveredAt >= transferProbation+r.controller.tolerance
+	}
+	return r.getPenalty(group, p) < r.getPenalty(group, r.self) && r.now-p.eligibleAt >= transferProbation
+}
+
 // manageLeadership makes the groups that this process leads follow the map's
 // voters, and hands each to a voter with a better claim.
 func (r *Replica) manageLeadership() {
@@ -73,6 +88,9 @@ func (r *Replica) manageLeadership() {
 		if !r.isLive(p) || r.getPenalty(controlGroup, p) == penaltyInactive {
 			p.eligibleAt = r.now
 		}
+	}
+	if !slices.ContainsFunc(r.peers, func(p *peer) bool { return r.isConnected(p) && r.compareCoverage(p) > 0 }) {
+		r.controller.coveredAt = r.now
 	}
 	// A leader that removes itself leaves its group to an election timeout, so it
 	// first tries to hand the group over.
@@ -94,9 +112,7 @@ func (r *Replica) manageLeadership() {
 		if len(r.findNearest(func(p *peer) bool { return p.report.Groups[index].IsVoter && p.report.Groups[index].IsCaughtUp })) < stream.Quorum {
 			continue
 		}
-		candidates := r.findNearest(func(p *peer) bool {
-			return r.getPenalty(index, p) < r.getPenalty(index, r.self) && p.report.Groups[index].IsCaughtUp && r.now-p.eligibleAt >= transferProbation
-		})
+		candidates := r.findNearest(func(p *peer) bool { return p.report.Groups[index].IsCaughtUp && r.hasBetterClaim(index, p) })
 		if len(candidates) == 0 || index < streamCount && !r.prepareHandover(index) {
 			continue
 		}

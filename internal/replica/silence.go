@@ -17,7 +17,8 @@ const stallReportLifetime = 5 * time.Second
 // last stall, since the packets of that time may not have been read yet.
 func (r *Replica) measureStarvation() {
 	c := &r.controller
-	c.stalls.Record(r.now, stream.HeartbeatInterval)
+	// A busy process runs its heartbeat at a tick, up to one batch interval after it is due.
+	c.stalls.Record(r.now, stream.HeartbeatInterval+r.schedule.interval)
 	stalls := make([]time.Duration, len(r.state.Voters))
 	for index, id := range r.state.Voters {
 		if p := r.getPeer(id); p.report != nil && r.now-p.heardAt < stallReportLifetime+c.stalls.Last {
@@ -78,9 +79,14 @@ func (r *Replica) getIsolationTime(p *peer) time.Duration {
 	if p.report == nil || len(p.report.Health.Silences) <= stream.VoterCount-stream.Quorum {
 		return 0
 	}
+	return r.getQuorumSilence(func(voter *peer) time.Duration { return p.report.Health.GetSilence(voter.id) })
+}
+
+// getQuorumSilence returns the shortest time within which a quorum of the voters was heard.
+func (r *Replica) getQuorumSilence(getSilence func(voter *peer) time.Duration) time.Duration {
 	silences := make([]time.Duration, len(r.state.Voters))
 	for index, id := range r.state.Voters {
-		silences[index] = p.report.Health.GetSilence(id)
+		silences[index] = getSilence(r.getPeer(id))
 	}
 	slices.Sort(silences)
 	return silences[stream.Quorum-1]

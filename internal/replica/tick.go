@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"tierstore.example/tierstore/internal/control"
 	"tierstore.example/tierstore/internal/stream"
 )
 
@@ -167,19 +166,11 @@ func (r *Replica) runHeartbeat() *report {
 func (r *Replica) buildReport() *report {
 	built := &report{Request: r.lease.request}
 	built.Request.RequestedAt = r.now
-	built.Health = control.Health{
-		ExpiredThrough: r.grantor.GetExpiredThrough(r.now, &r.state.Map, r.state.Epoch),
-		Lag:            max(0, r.feedLag.getLag(r.now)-2*r.controller.tolerance), Stall: r.controller.stalls.Longest, IsLeaving: r.isLeaving, Executors: r.getExecutorHealth(),
-	}
-	for _, p := range r.peers {
-		if silence := r.getSilence(p.heardAt); p != r.self && silence >= control.SuspicionTimeout {
-			built.Health.Silences = append(built.Health.Silences, control.Silence{Node: p.id, Duration: silence})
-		}
-	}
+	built.Health = r.getHealth()
 	for index, group := range r.groups {
 		_, term := group.GetLeader()
 		g := &built.Groups[index]
-		*g = groupReport{Last: group.GetLast(), Term: term, IsVoter: group.IsVoter(), IsLeader: group.IsLeader(), IsCaughtUp: group.IsCaughtUp()}
+		*g = groupReport{Last: group.GetLast(), Term: term, IsVoter: group.IsVoter() || group.IsAskedToVote(), IsLeader: group.IsLeader(), IsCaughtUp: group.IsCaughtUp()}
 		if index < streamCount {
 			base := r.feeds[index].GetBase()
 			g.Base, g.Header, g.IsComplete = base.Position, base.Header, r.feeds[index].IsCompleteAfter(base.Index)

@@ -144,8 +144,7 @@ func TestStarvationDoesNotChurnRoster(t *testing.T) {
 	for _, maxPause := range []time.Duration{300 * time.Millisecond, 500 * time.Millisecond, time.Second} {
 		t.Run(maxPause.String(), func(t *testing.T) {
 			runScenario(t, 2, 3, nil, func(s scenario) {
-				end := s.now + settlingTime + duration + evictionTime
-				s.starveNodes(s.nodes, end-s.now, maxPause)
+				s.starveNodes(s.nodes, settlingTime+duration+evictionTime, maxPause)
 				s.runFor(settlingTime)
 				load, before := s.startWriteLoad(s.nodes, 20*time.Millisecond), maps.Clone(s.counts)
 				s.runFor(duration)
@@ -157,8 +156,6 @@ func TestStarvationDoesNotChurnRoster(t *testing.T) {
 				s.require(2*getCount("commit") > len(load.transactions), "%d of %d writes committed, expected most", getCount("commit"), len(load.transactions))
 				s.crashNodes(s.nodes[:1], untilRemoved)
 				s.waitUntil(evictionTime, "a dead node is still removed", func() bool { return s.getNewestMap().GetMember(1) == nil })
-				// The final audit does not retry, so it needs a cluster that is no longer starved.
-				s.runFor(end - s.now)
 			})
 		})
 	}

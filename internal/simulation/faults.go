@@ -42,6 +42,7 @@ var (
 		{name: "reordering", inject: (*simulator).reorderMessages},
 		{name: "partition", inject: (*simulator).isolateNodes},
 		{name: "one-way partition", inject: (*simulator).cutOneWay},
+		{name: "partial partition", inject: (*simulator).cutPartially},
 		{name: "link cut", inject: (*simulator).cutSingleLinks},
 		{name: "pause", inject: (*simulator).pauseNodes},
 		{name: "crash", inject: (*simulator).crashNodes},
@@ -134,6 +135,12 @@ func (s *simulator) injectOutage() (survivors []*node) {
 		fault{name: "lasting pause", inject: (*simulator).pauseNodes},
 		fault{name: "lasting partition", inject: (*simulator).isolateNodes},
 		fault{name: "lasting one-way partition", inject: (*simulator).cutOneWay},
+		fault{name: "lasting bridged partition", inject: func(s *simulator, _ []*node, duration time.Duration) {
+			// With a bridge in the extra node's site, both sides would have a majority of sites.
+			bridge := chooseOne(s, s.getSiteNodes(cluster.SiteCount-site[0].Site-extra[0].Site)...)
+			s.logf("%s is the bridge", bridge.Name)
+			s.isolateExcept(targets, []*node{bridge}, duration)
+		}},
 		fault{name: "lasting crash and store failure", inject: func(s *simulator, _ []*node, duration time.Duration) {
 			s.crashNodes(site, duration)
 			s.failStores(extra, duration)
@@ -269,6 +276,17 @@ func (s *simulator) reorderMessages(targets []*node, duration time.Duration) {
 
 func (s *simulator) isolateNodes(targets []*node, duration time.Duration) {
 	s.changeBothWays(targets, s.getOtherNodes(targets), duration, cutLink)
+}
+
+// isolateExcept cuts the targets from all other nodes but the bridges.
+func (s *simulator) isolateExcept(targets, bridges []*node, duration time.Duration) {
+	s.changeBothWays(targets, s.getOtherNodes(slices.Concat(targets, bridges)), duration, cutLink)
+}
+
+// cutPartially cuts the targets from most other nodes, in one direction or both.
+func (s *simulator) cutPartially(targets []*node, duration time.Duration) {
+	peers := slices.DeleteFunc(s.getOtherNodes(targets), func(*node) bool { return s.drawBool(0.3) })
+	chooseOne(s, s.changeOneWay, s.changeBothWays)(targets, peers, duration, cutLink)
 }
 
 func (s *simulator) cutOneWay(targets []*node, duration time.Duration) {
