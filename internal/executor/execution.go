@@ -159,6 +159,7 @@ func (e *Executor) evaluateTask(t *task) {
 		verdict.Outcome = decided
 	default:
 		verdict.Outcome, t.writes = object.Evaluate(&t.Transaction, t.Version, t)
+		t.restoreIndexes(&verdict.Outcome)
 	}
 	if x.err != nil {
 		return
@@ -189,7 +190,7 @@ func (e *Executor) finishTask(t *task) {
 	if outcome.Version == t.Version && outcome.Status == object.StatusApplied {
 		e.installWrites(t, t.writes)
 		if slices.ContainsFunc(t.heldKeys, object.IsDirectory) {
-			e.installWrites(t, object.CreateParents(&t.Transaction, t.Version, t))
+			e.installWrites(t, object.CreateParents(&t.Transaction, t.Creations, t.Version, t))
 		}
 	}
 	if t.isDeciding() {

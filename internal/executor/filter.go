@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"math/bits"
 	"slices"
 
 	"tierstore.example/tierstore/internal/cluster"
@@ -9,60 +10,191 @@ import (
 	"tierstore.example/tierstore/internal/stream"
 )
 
-// minStrippedSize is the bytes of values below which a transaction is passed on
-// whole, because encoding it again costs more than sending them.
-const minStrippedSize = 256
+// A filtered batch holds only the operations that executors of some slots
+// evaluate. The bytes sent to all partitions together therefore hardly grow with
+// their number, although every create also concerns its parents' partitions.
 
-// FilterBatch returns the part of entry's batch that executors of slots need, or
-// nil if that is all of it. transactions is the result of DecodeBatch. Positions
-// and routes are kept: another slot's transaction becomes empty, and another
-// slot's mutation may lose its value.
+// numbering relates the operations of a filtered transaction to the whole one.
+type numbering struct {
+	conditionCount int
+	// indexes holds the original Outcome.Index of each condition and then each
+	// mutation. It is empty in a whole transaction.
+	indexes []int
+}
+
+// restoreIndexes makes the outcome of a filtered transaction that of the whole one.
+func (o *Ordered) restoreIndexes(outcome *object.Outcome) {
+	n := &o.numbering
+	if len(n.indexes) == 0 {
+		return
+	}
+	if outcome.Status != object.StatusApplied {
+		outcome.Index = n.indexes[outcome.Index]
+	}
+	for offset := range outcome.Results {
+		result := &outcome.Results[offset]
+		result.MutationIndex = n.indexes[len(o.Conditions)+result.MutationIndex] - n.conditionCount
+	}
+}
+
+// filteredBatch is the encoding of a filtered batch.
+type filteredBatch struct {
+	header       stream.Header
+	transactions []Ordered
+	// When encoding, transactions are whole, and these select their parts.
+	slots          cluster.SlotSet
+	partitionCount int
+	// directories and wallTime hold earlier values, which later ones refer to.
+	directories []string
+	wallTime    int64
+	// creations backs the decoded transactions' Creations.
+	creations []object.Creation
+}
+
+// FilterBatch returns the part of a batch that executors of slots need.
+// transactions is the result of DecodeBatch for the whole entry.
 func FilterBatch(entry *stream.Entry, transactions []Ordered, slots cluster.SlotSet, partitionCount int) []byte {
-	var source stream.Batch
-	isPartial := slices.ContainsFunc(transactions, func(transaction Ordered) bool { return !slots.Covers(transaction.Voters) })
-	if !isPartial || codec.Decode(entry.GetBatch(), &source) != nil {
+	batch := filteredBatch{header: stream.ReadHeader(entry.GetBatch()), transactions: transactions, slots: slots, partitionCount: partitionCount}
+	expectedSize := stream.HeaderSize + 2*len(entry.GetBatch())*bits.OnesCount64(uint64(slots))/cluster.MaxSlotGroupCount
+	return codec.Append(make([]byte, 0, expectedSize), &batch)
+}
+
+func decodeFilteredBatch(entry *stream.Entry, streamIndex, partitionCount int) []Ordered {
+	var batch filteredBatch
+	if codec.Decode(entry.GetBatch(), &batch) != nil {
 		return nil
 	}
-	// The kept transactions replace the others in place.
-	keptCount, size := 0, stream.HeaderSize
-	var scratch []byte
-	var reduced object.Transaction
-	for offset := range transactions {
-		transaction := &transactions[offset]
-		if !transaction.Participants.Overlaps(slots) {
-			continue
+	for index := range batch.transactions {
+		transaction := &batch.transactions[index]
+		transaction.Version = entry.Timestamp.GetPosition(streamIndex, transaction.Version.GetBatchIndex())
+		if transaction.Participants == 0 {
+			transaction.Participants = transaction.Voters | getMarkerSlots(transaction.Creations, partitionCount)
 		}
-		index := transaction.Version.GetBatchIndex()
-		clear(source.Transactions[keptCount:index])
-		if !slots.Covers(transaction.Voters) && isMostlyValues(transaction, len(source.Transactions[index])) {
-			removeValues(&reduced, transaction, slots, partitionCount)
-			start := len(scratch)
-			scratch = codec.Append(scratch, &reduced)
-			source.Transactions[index] = scratch[start:]
-		}
-		keptCount, size = index+1, size+len(source.Transactions[index])
 	}
-	source.Transactions = source.Transactions[:keptCount]
-	return codec.Append(make([]byte, 0, size+4*(keptCount+1)), &source)
+	return batch.transactions
 }
 
-func isMostlyValues(transaction *Ordered, encodedSize int) bool {
-	var size int64
-	for index := range transaction.Mutations {
-		size += transaction.Mutations[index].Value.GetInlineSize()
+// Code implements codec.Message. A decoded Version holds only the index in the batch.
+func (b *filteredBatch) Code(c *codec.Coder) {
+	b.header.Code(c)
+	var count uint16
+	for index := 0; index < len(b.transactions) && !c.IsDecoding(); index++ {
+		if b.transactions[index].Participants.Overlaps(b.slots) {
+			count++
+		}
 	}
-	return size >= minStrippedSize && 4*size >= 3*int64(encodedSize)
+	if codec.Uint(c, &count); count > object.MaxBatchLength {
+		c.Fail("batch has too many transactions")
+		return
+	}
+	b.directories, b.wallTime = nil, 0
+	if c.IsDecoding() {
+		b.transactions, b.creations = make([]Ordered, count), make([]object.Creation, 0, count)
+	}
+	var part Ordered
+	for index := range b.transactions {
+		if whole := &b.transactions[index]; c.IsDecoding() {
+			b.codeTransaction(c, whole)
+		} else if whole.Participants.Overlaps(b.slots) {
+			b.selectOperations(&part, whole)
+			b.codeTransaction(c, &part)
+		}
+	}
 }
 
-// removeValues sets reduced to transaction without the values of keys outside slots.
-func removeValues(reduced *object.Transaction, transaction *Ordered, slots cluster.SlotSet, partitionCount int) {
-	mutations := reduced.Mutations[:0]
-	mutations = append(mutations, transaction.Mutations...)
-	*reduced = transaction.Transaction
-	reduced.Mutations = mutations
-	for index := range mutations {
-		if !transaction.Voters.Overlaps(slots) || !slots.Covers(cluster.GetKeySlots(mutations[index].Key, partitionCount)) {
-			mutations[index].Value = nil
+// selectOperations sets part, whose slices it reuses, to what slots need of whole.
+func (b *filteredBatch) selectOperations(part, whole *Ordered) {
+	part.ID, part.Deadline, part.WallTime, part.Route, part.Version = whole.ID, whole.Deadline, whole.WallTime, whole.Route, whole.Version
+	part.Conditions, part.Mutations, part.Hints, part.Creations = part.Conditions[:0], part.Mutations[:0], part.Hints[:0], part.Creations[:0]
+	part.numbering = numbering{len(whole.Conditions), part.numbering.indexes[:0]}
+	for index := range whole.Creations {
+		if getMarkerSlots(whole.Creations[index:index+1], b.partitionCount).Overlaps(b.slots) {
+			part.Creations = append(part.Creations, whole.Creations[index])
 		}
+	}
+	if !whole.Voters.Overlaps(b.slots) {
+		return
+	}
+	isOwned := func(key string) bool { return b.slots.Overlaps(cluster.GetKeySlots(key, b.partitionCount)) }
+	for index, condition := range whole.Conditions {
+		if isPrefixCondition(condition) || isOwned(condition.Key) {
+			part.Conditions, part.numbering.indexes = append(part.Conditions, condition), append(part.numbering.indexes, index)
+		}
+	}
+	for index := range whole.Mutations {
+		if mutation := &whole.Mutations[index]; isOwned(mutation.Key) {
+			part.Mutations, part.numbering.indexes = append(part.Mutations, *mutation), append(part.numbering.indexes, len(whole.Conditions)+index)
+		}
+	}
+	for _, hint := range whole.Hints {
+		if isOwned(hint.Key) {
+			part.Hints = append(part.Hints, hint)
+		}
+	}
+}
+
+// codeTransaction codes one part. That of a partition without a vote takes about 16 bytes.
+func (b *filteredBatch) codeTransaction(c *codec.Coder, part *Ordered) {
+	batchIndex, wallTimeDelta := uint16(part.Version.GetBatchIndex()), part.WallTime-b.wallTime
+	codec.Uint(c, &batchIndex)
+	codec.Int(c, &wallTimeDelta)
+	b.wallTime += wallTimeDelta
+	part.Version, part.WallTime = object.Timestamp(batchIndex), b.wallTime
+	codeSparseSlots(c, &part.Voters)
+	b.codeCreations(c, &part.Creations)
+	if codec.Slice(c, &part.numbering.indexes, codec.Int); len(part.numbering.indexes) == 0 {
+		return
+	}
+	codec.Int(c, &part.numbering.conditionCount)
+	codeSparseSlots(c, &part.Participants)
+	part.ID.Code(c)
+	codec.Uint(c, &part.Deadline)
+	codec.Messages(c, &part.Conditions)
+	codec.Messages(c, &part.Mutations)
+	codec.Messages(c, &part.Hints)
+	if len(part.numbering.indexes) != part.countOperations() {
+		c.Fail("the numbers of indexes and operations differ")
+	}
+}
+
+// maxDirectoryCount bounds the directories that a batch refers to by number.
+const maxDirectoryCount = 32
+
+func (b *filteredBatch) codeCreations(c *codec.Coder, creations *[]object.Creation) {
+	if c.IsDecoding() {
+		*creations = b.creations[len(b.creations):]
+	}
+	codec.Slice(c, creations, func(c *codec.Coder, creation *object.Creation) {
+		var number uint8
+		if !c.IsDecoding() {
+			number = uint8(slices.Index(b.directories, creation.Directory) + 1)
+		}
+		switch codec.Uint(c, &number); {
+		case number == 0:
+			if codec.String(c, &creation.Directory); len(b.directories) < maxDirectoryCount {
+				b.directories = append(b.directories, creation.Directory)
+			}
+		case int(number) > len(b.directories):
+			c.Fail("unknown directory number")
+		default:
+			creation.Directory = b.directories[number-1]
+		}
+		codec.Uint(c, &creation.UID)
+		codec.Uint(c, &creation.GID)
+	})
+	if c.IsDecoding() {
+		b.creations = b.creations[:min(len(b.creations)+len(*creations), cap(b.creations))]
+	}
+}
+
+// codeSparseSlots codes a set as its size and one byte for each group.
+func codeSparseSlots(c *codec.Coder, slots *cluster.SlotSet) {
+	remainder := *slots
+	count := uint8(bits.OnesCount64(uint64(remainder)))
+	codec.Uint(c, &count)
+	for range count {
+		group := uint8(bits.TrailingZeros64(uint64(remainder)))
+		codec.Uint(c, &group)
+		remainder, *slots = remainder&(remainder-1), *slots|1<<group
 	}
 }

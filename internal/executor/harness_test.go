@@ -3,6 +3,7 @@ package executor_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -104,23 +105,26 @@ func (h *harness) appendBatch(transactions ...object.Transaction) object.Timesta
 	var batch []executor.Ordered
 	for index, transaction := range transactions {
 		require.NoError(h, transaction.Validate())
-		batch = append(batch, executor.Ordered{
-			Transaction: transaction, Route: executor.GetRoute(&transaction, h.partitions[0].Count), Version: h.closed.GetPosition(0, index),
-		})
+		batch = append(batch, executor.Ordered{Transaction: transaction, Version: h.closed.GetPosition(0, index)})
+		batch[index].SetRoute(h.partitions[0].Count, nil)
 	}
 	h.log = append(h.log, batch)
 	return batch[0].Version
 }
 
-// runExecutor feeds partition the rest of the log. All completions of one
-// submission, replays included, must agree.
+// runExecutor feeds partition the rest of the log, filtered for two partitions
+// in three. All completions of one submission, replays included, must agree.
 func (h *harness) runExecutor(partition int) {
 	h.Helper()
 	e, first := h.executors[partition], len(h.log)
 	for first > 0 && h.log[first-1][0].Version > e.GetEnqueued() {
 		first--
 	}
-	e.Enqueue(h.log[first:], h.closed)
+	batches := slices.Clone(h.log[first:])
+	for index := 0; index < len(batches) && partition%3 != 1; index++ {
+		batches[index] = filterBatch(batches[index], h.partitions[partition])
+	}
+	e.Enqueue(batches, h.closed)
 	for hasMore := true; hasMore; {
 		output, err := e.Run()
 		require.NoError(h, err)

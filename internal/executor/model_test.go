@@ -53,7 +53,7 @@ func (m *serialModel) execute(ordered *executor.Ordered) object.Outcome {
 	outcome, writes := object.Evaluate(&ordered.Transaction, ordered.Version, m)
 	if outcome.Status == object.StatusApplied {
 		m.installWrites(writes, ordered.Version)
-		m.installWrites(object.CreateParents(&ordered.Transaction, ordered.Version, m), ordered.Version)
+		m.installWrites(object.CreateParents(&ordered.Transaction, ordered.Creations, ordered.Version, m), ordered.Version)
 	}
 	if outcome.Status != object.StatusStale {
 		m.decisions[ordered.ID] = outcome
@@ -69,6 +69,7 @@ func drawElement[T any](random *rand.Rand, elements ...T) T {
 
 func drawTransaction(h *harness, random *rand.Rand, model *serialModel) object.Transaction {
 	transaction := h.newTransaction(nil)
+	transaction.WallTime = int64(h.lastID % 7)
 	for range random.IntN(3) {
 		key := drawElement(random, modelKeys...)
 		transaction.Conditions = append(transaction.Conditions, drawElement(random,
@@ -80,7 +81,7 @@ func drawTransaction(h *harness, random *rand.Rand, model *serialModel) object.T
 	for range 1 + random.IntN(3) {
 		mutation := newPut(drawElement(random, modelKeys...), fmt.Sprint(random.IntN(100)))
 		mutation.Kind = drawElement(random, object.Put, object.Put, object.Delete, object.Delete, object.Patch, object.Append, object.Truncate, object.Add, object.Relayout)
-		mutation.Number = random.Int64N(3)
+		mutation.Number, mutation.Attributes.UID = random.Int64N(3), uint32(len(transaction.Mutations))
 		if record := model.records[mutation.Key]; mutation.Kind == object.Relayout && record != nil && record.Size > 0 {
 			mutation.Number, mutation.Digest = 0, record.Value.GetDigest()
 			mutation.Value = object.Value{{Length: record.Size, Block: object.BlockID{Deadline: transaction.Deadline}}}

@@ -128,11 +128,9 @@ func (e *Executor) Receive(timestamp object.Timestamp, transactions []Ordered) [
 			} else {
 				addMark(mutation.Key, binding.ChangeVersion)
 			}
-			if mutation.Kind.IsCreating() {
-				for parent := range object.IterateParents(mutation.Key) {
-					addMark(parent, binding.ChangeParent)
-				}
-			}
+		}
+		for marker := range transactions[index].iterateMarkers() {
+			addMark(marker, binding.ChangeParent)
 		}
 	}
 	if len(batch.changes) > 0 {

@@ -16,14 +16,13 @@ func (o *Ordered) iterateKeys() iter.Seq[string] {
 			}
 		}
 		for index := range o.Mutations {
-			mutation := &o.Mutations[index]
-			if !yield(mutation.Key) {
+			if !yield(o.Mutations[index].Key) {
 				return
 			}
-			for parent := range object.IterateParents(mutation.Key) {
-				if mutation.Kind.IsCreating() && !yield(parent) {
-					return
-				}
+		}
+		for marker := range o.iterateMarkers() {
+			if !yield(marker) {
+				return
 			}
 		}
 	}

@@ -156,17 +156,13 @@ func (t *task) findDependencies() {
 		}
 	}
 	for index := range t.Mutations {
-		mutation := &t.Mutations[index]
-		if t.OwnsKey(mutation.Key) {
-			t.holdKey(mutation.Key)
+		if key := t.Mutations[index].Key; t.OwnsKey(key) {
+			t.holdKey(key)
 		}
-		if !mutation.Kind.IsCreating() {
-			continue
-		}
-		for parent := range object.IterateParents(mutation.Key) {
-			if t.OwnsKey(parent) && !t.isDirectorySettled(parent) {
-				t.holdKey(parent)
-			}
+	}
+	for marker := range t.iterateMarkers() {
+		if t.OwnsKey(marker) && !t.isDirectorySettled(marker) {
+			t.holdKey(marker)
 		}
 	}
 }

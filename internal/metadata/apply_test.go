@@ -103,7 +103,8 @@ func (rig *applyRig) applyBatch(count int, fill func(*object.Transaction)) {
 		}
 		ordered := &batch[index]
 		require.NoError(rig, codec.Decode(codec.Append(make([]byte, 0, size), &draft), &ordered.Transaction))
-		ordered.Version, ordered.Route = timestamp.GetPosition(0, index), executor.GetRoute(&ordered.Transaction, applyPartitionCount)
+		ordered.Version = timestamp.GetPosition(0, index)
+		ordered.SetRoute(applyPartitionCount, nil)
 	}
 	for _, e := range rig.executors {
 		e.Receive(timestamp, batch)

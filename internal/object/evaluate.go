@@ -269,28 +269,3 @@ func (e *evaluation) changeContent(index int, record *Record) Status {
 	record.ModifyTime = e.transaction.WallTime
 	return StatusApplied
 }
-
-// CreateParents returns the owned directory markers that are missing above the
-// keys that an applied transaction may have created. The writes of Evaluate
-// must already be in state.
-func CreateParents(transaction *Transaction, version Timestamp, state State) (writes []KeyedRecord) {
-	var created map[string]bool
-	for index := range transaction.Mutations {
-		mutation := &transaction.Mutations[index]
-		if !mutation.Kind.IsCreating() {
-			continue
-		}
-		for parent := range IterateParents(mutation.Key) {
-			if !state.OwnsKey(parent) || created[parent] || state.GetRecord(parent) != nil {
-				continue
-			}
-			if created == nil {
-				created = make(map[string]bool)
-			}
-			created[parent] = true
-			record := newRecord(transaction, version, parent, mutation.Attributes.UID, mutation.Attributes.GID)
-			writes = append(writes, KeyedRecord{Key: parent, Record: record})
-		}
-	}
-	return writes
-}

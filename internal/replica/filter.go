@@ -40,7 +40,7 @@ func (r *Replica) filterEntry(index int, entry *stream.Entry, slots cluster.Slot
 		return entry.Raft
 	}
 	data := executor.FilterBatch(entry, r.decodeBatch(index, entry), slots, len(r.state.Partitions))
-	if data == nil || len(data) >= len(entry.GetBatch()) {
+	if len(data) >= len(entry.GetBatch()) {
 		return entry.Raft
 	}
 	return &raftpb.Entry{Index: entry.Raft.Index, Term: entry.Raft.Term, Type: entry.Raft.Type, Data: data}

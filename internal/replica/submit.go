@@ -104,7 +104,7 @@ func (r *Replica) publishRoute() {
 func (r *Replica) admitTransaction(transaction *object.Transaction) (voters cluster.SlotSet, err error) {
 	s := r.serving.Load()
 	count := len(s.state.Partitions)
-	voters = executor.GetRoute(transaction, count).Voters
+	voters = executor.GetVoters(transaction, count)
 	e, err := r.getSubmissionExecutor(voters)
 	switch {
 	case err != nil:

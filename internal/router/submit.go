@@ -64,7 +64,7 @@ func (r *Router) newSubmit(transaction *object.Transaction) (*pendingSubmit, err
 	if err != nil {
 		return nil, err
 	}
-	s := &pendingSubmit{router: r, request: submitRequest{Transaction: encoded}, slots: executor.GetRoute(transaction, partitionCount).Voters}
+	s := &pendingSubmit{router: r, request: submitRequest{Transaction: encoded}, slots: executor.GetVoters(transaction, partitionCount)}
 	s.owner, s.startedAt, s.isSubmit = s, clock.Now(), true
 	s.hedgeAt = s.startedAt + slowHedgeDelay
 	return s, nil

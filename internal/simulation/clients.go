@@ -260,7 +260,7 @@ func (s *simulator) retryTransaction(preferred *process, t *transaction) {
 	if t.outcome != nil && s.drawBool(0.9) || s.clients.isStopped || s.now-t.operation.Call > transactionLifetime+time.Second {
 		return
 	}
-	if p := s.chooseProcess(preferred, executor.GetRoute(&t.Transaction, s.config.PartitionCount).Voters); p != nil {
+	if p := s.chooseProcess(preferred, executor.GetVoters(&t.Transaction, s.config.PartitionCount)); p != nil {
 		s.scheduleOn(p, s.drawDuration(0, 200*time.Microsecond), func() { s.submitTransaction(p, t) })
 	}
 	s.schedule(s.drawDuration(20*time.Millisecond, time.Second), func() { s.retryTransaction(nil, t) })

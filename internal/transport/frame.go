@@ -11,7 +11,7 @@ import (
 )
 
 // protocolName is negotiated by ALPN. Its number is the wire format's version.
-const protocolName = "tierstore/2"
+const protocolName = "tierstore/3"
 
 // MaxPayloadBytes limits one encoded message.
 const MaxPayloadBytes = 32 << 20

@@ -157,7 +157,7 @@ func (m *Metadata) Submit(_ context.Context, submitted *object.Transaction) (obj
 	}
 	if outcome.Status == object.StatusApplied {
 		m.install(writes, version)
-		m.install(object.CreateParents(transaction, version, state{m}), version)
+		m.install(object.CreateParents(transaction, transaction.AppendCreations(nil), version, state{m}), version)
 	}
 	return outcome, nil
 }
