@@ -17,25 +17,29 @@ const transferProbation = 500 * time.Millisecond
 const handoverTimeout = time.Second
 
 // comparePreference orders voters by their claim to lead a group: roster
-// members first (H11), then the stream's own site.
+// members first (H11), then the stream's own site, then the leader of another
+// site's stream. A site with two leaders would get every batch across the WAN twice.
 func (r *Replica) comparePreference(group int, a, b *peer) int {
 	return cmp.Or(cmp.Compare(r.getPenalty(group, a), r.getPenalty(group, b)),
 		cmp.Compare((int(a.id)+group)%control.VotersPerSite, (int(b.id)+group)%control.VotersPerSite), cmp.Compare(a.id, b.id))
 }
 
 const (
-	penaltyOtherSite = 1
-	penaltyInactive  = 2
+	penaltyOtherSite = iota + 1
+	penaltySecondRoot
+	penaltyInactive
 )
 
 func (r *Replica) getPenalty(group int, p *peer) int {
 	switch {
 	case !r.state.IsActive(p.id) || p.report != nil && p.report.Health.IsLeaving || !slices.Contains(r.state.VoterIDs, p.disk.ID):
 		return penaltyInactive
-	case group < streamCount && r.getSite(p.id) != group:
+	case group == controlGroup || r.getSite(p.id) == group:
+		return 0
+	case p.report != nil && p.report.Groups[r.getSite(p.id)].IsLeader:
 		return penaltyOtherSite
 	}
-	return 0
+	return penaltySecondRoot
 }
 
 func (r *Replica) getVoterPeers(group int) (peers []stream.Peer) {
