@@ -3,6 +3,7 @@ package cluster
 import (
 	"fmt"
 	"iter"
+	"math/bits"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -32,6 +33,20 @@ func (s SlotSet) Covers(other SlotSet) bool { return other&^s == 0 }
 
 // Overlaps reports whether s and other share a group.
 func (s SlotSet) Overlaps(other SlotSet) bool { return s&other != 0 }
+
+// CodeSparse codes the set as its size and one byte for each group.
+func (s *SlotSet) CodeSparse(c *codec.Coder) {
+	remainder := uint64(*s)
+	count := uint8(bits.OnesCount64(remainder))
+	codec.Uint(c, &count)
+	for range count {
+		group := uint8(bits.TrailingZeros64(remainder))
+		if codec.Uint(c, &group); c.IsDecoding() {
+			*s |= 1 << group
+		}
+		remainder &= remainder - 1
+	}
+}
 
 // GetSlotGroupCount returns the number of slot groups in a cluster that has
 // partitionCount partitions. It is a multiple of partitionCount, and is the same

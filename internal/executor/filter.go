@@ -140,13 +140,13 @@ func (b *filteredBatch) codeTransaction(c *codec.Coder, part *Ordered) {
 	codec.Int(c, &wallTimeDelta)
 	b.wallTime += wallTimeDelta
 	part.Version, part.WallTime = object.Timestamp(batchIndex), b.wallTime
-	codeSparseSlots(c, &part.Voters)
+	part.Voters.CodeSparse(c)
 	b.codeCreations(c, &part.Creations)
 	if codec.Slice(c, &part.numbering.indexes, codec.Int); len(part.numbering.indexes) == 0 {
 		return
 	}
 	codec.Int(c, &part.numbering.conditionCount)
-	codeSparseSlots(c, &part.Participants)
+	part.Participants.CodeSparse(c)
 	part.ID.Code(c)
 	codec.Uint(c, &part.Deadline)
 	codec.Messages(c, &part.Conditions)
@@ -184,17 +184,5 @@ func (b *filteredBatch) codeCreations(c *codec.Coder, creations *[]object.Creati
 	})
 	if c.IsDecoding() {
 		b.creations = b.creations[:min(len(b.creations)+len(*creations), cap(b.creations))]
-	}
-}
-
-// codeSparseSlots codes a set as its size and one byte for each group.
-func codeSparseSlots(c *codec.Coder, slots *cluster.SlotSet) {
-	remainder := *slots
-	count := uint8(bits.OnesCount64(uint64(remainder)))
-	codec.Uint(c, &count)
-	for range count {
-		group := uint8(bits.TrailingZeros64(uint64(remainder)))
-		codec.Uint(c, &group)
-		remainder, *slots = remainder&(remainder-1), *slots|1<<group
 	}
 }

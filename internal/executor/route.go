@@ -100,21 +100,3 @@ func DecodeBatch(entry *stream.Entry, streamIndex, partitionCount int) []Ordered
 	}
 	return transactions
 }
-
-// Verdict is one partition's share of the outcome of the submission at Version.
-// If Outcome.Version differs, it is the whole outcome of an earlier submission.
-type Verdict struct {
-	Version object.Timestamp
-	// Recipients are all participants, because a partition may be split later.
-	Recipients cluster.SlotSet
-	// Voters are the voters outside the partition. Only Run sets them, and they are not encoded.
-	Voters  cluster.SlotSet
-	Outcome object.Outcome
-}
-
-// Code implements codec.Message.
-func (v *Verdict) Code(c *codec.Coder) {
-	codec.Uint(c, &v.Version)
-	codec.Uint(c, &v.Recipients)
-	v.Outcome.Code(c)
-}

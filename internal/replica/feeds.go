@@ -45,6 +45,16 @@ type streamState struct {
 	stuckCount int
 }
 
+// containsStream reports whether the index of any stream satisfies isMatch.
+func containsStream(isMatch func(index int) bool) bool {
+	for index := range streamCount {
+		if isMatch(index) {
+			return true
+		}
+	}
+	return false
+}
+
 // decodedBatch is a batch that the executors of this process share.
 type decodedBatch struct {
 	// source tells a filtered entry from the whole one at the same position.
@@ -211,7 +221,7 @@ func (r *Replica) processEvent() {
 	r.computeStable()
 	r.advanceRound()
 	r.renewGateLease()
-	if r.isIdle.Load() && (r.needsTicks() || slices.ContainsFunc([]int{0, 1, 2}, r.mustClose)) {
+	if r.isIdle.Load() && (r.needsTicks() || containsStream(r.mustClose)) {
 		r.wake()
 	}
 }

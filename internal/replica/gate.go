@@ -49,6 +49,11 @@ func (s *status) getReceipts() (receipts roster.Positions) {
 	return receipts
 }
 
+func (r *Replica) isGated(p *peer) bool {
+	member := r.state.GetMember(p.id)
+	return member != nil && member.IsGated
+}
+
 func (r *Replica) getGateDuration() time.Duration {
 	duration := gateMargin + gateIntervalCount*r.schedule.interval + 4*r.parent.roundTrip + r.controller.tolerance + r.gateHolder.stretch
 	if !r.isActive() {

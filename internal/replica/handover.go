@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"tierstore.example/tierstore/internal/object"
@@ -29,7 +28,7 @@ func (r *Replica) prepareHandover(index int) bool {
 		// A successor would have to commit the batch itself, after the election.
 		return r.feeds[index].GetCommitted().Timestamp >= s.closedAhead
 	}
-	hasAlternative := slices.ContainsFunc([]int{0, 1, 2}, func(other int) bool {
+	hasAlternative := containsStream(func(other int) bool {
 		leader, _ := r.findLeader(other)
 		return other != index && leader != nil && !r.isClosedAhead(other)
 	})

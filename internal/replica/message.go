@@ -239,7 +239,7 @@ type verdictBatch struct {
 
 func (v *verdictBatch) Code(c *codec.Coder) {
 	codec.Uint(c, &v.Source)
-	codec.Messages(c, &v.Verdicts)
+	executor.CodeVerdicts(c, &v.Verdicts)
 	codec.Uint(c, &v.Pruned)
 }
 

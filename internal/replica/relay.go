@@ -72,8 +72,7 @@ func (r *Replica) findVoterParent() *peer {
 		}
 	}
 	isRoot := func(p *peer) bool { return p.status.Parent == 0 }
-	isNoGate := func(p *peer) bool { return r.state.GetMember(p.id).IsGated }
-	for _, isUnsuitable := range []func(*peer) bool{isNoGate, r.isAvoided, isRoot} {
+	for _, isUnsuitable := range []func(*peer) bool{r.isGated, r.isAvoided, isRoot} {
 		if suitable := slices.DeleteFunc(slices.Clone(candidates), isUnsuitable); len(suitable) > 0 {
 			candidates = suitable
 		}
@@ -128,10 +127,11 @@ func (r *Replica) chooseParent() {
 	}
 }
 
-// getDescendants returns the statuses that this process forwards upstream.
+// getDescendants returns the statuses that this process forwards upstream. Those
+// of gated members matter only to their gates, which get them directly.
 func (r *Replica) getDescendants() (statuses []status) {
 	for _, p := range r.peers {
-		if p == r.self || p.status.Parent == 0 || !r.isLive(p) {
+		if p == r.self || p.status.Parent == 0 || !r.isLive(p) || r.isGated(p) {
 			continue
 		}
 		if index, found := r.findPeer(p.status.Parent); found && (r.peers[index] == r.self || r.peers[index].status.Parent == r.config.Self) {

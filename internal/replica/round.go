@@ -55,7 +55,7 @@ func (r *Replica) advanceRound() {
 
 	complete := min(current.synced, r.reported.Get())
 	for _, p := range r.peers {
-		if complete > r.self.status.Round && r.isChild(p) && r.state.IsActive(p.id) && !r.state.GetMember(p.id).IsGated {
+		if complete > r.self.status.Round && r.isChild(p) && r.state.IsActive(p.id) && !r.isGated(p) {
 			complete = min(complete, p.status.Round)
 		}
 	}

@@ -105,15 +105,20 @@ func (r *Replica) distributeVerdicts(source cluster.Partition, verdicts []execut
 	if !slices.ContainsFunc(verdicts, func(verdict executor.Verdict) bool { return isSubscribed || verdict.Voters != 0 }) {
 		return
 	}
+	var selected []executor.Verdict
 	for _, target := range r.getVerdictTargets(source) {
-		var selected []executor.Verdict
 		for _, verdict := range verdicts {
 			if verdict.Voters.Overlaps(target.voters) || verdict.Recipients.Overlaps(target.participants) {
+				verdict.Recipients &= target.voters | target.participants
 				selected = append(selected, verdict)
 			}
 		}
 		if len(selected) > 0 {
 			r.send(target.node, LaneLog, &message{Verdicts: &verdictBatch{Source: source.GetSlots(), Verdicts: selected}})
+		}
+		// A message to another node is encoded by now, and a local executor keeps its own.
+		if selected = selected[:0]; target.node == r.config.Self {
+			selected = nil
 		}
 	}
 }
