@@ -106,7 +106,7 @@ func (h *harness) newNode(id cluster.NodeID) *testNode {
 func (n *testNode) startLookup(key string) (deliver func()) {
 	call, cached, record := n.holder.NewCall(n.now, grantorNode), n.holder.Get(n.now, key, 0).Record, n.records[key]
 	reply := n.directory.Grant(n.now, n.now, n.id, key, record, &call.Request)
-	return func() { n.holder.AcceptLookup(&call, &reply.Grant, key, cached, record) }
+	return func() { n.holder.AcceptLookup(&call, &reply, key, cached, record) }
 }
 
 func (n *testNode) startRenewal() (deliver func()) {

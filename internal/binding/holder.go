@@ -11,11 +11,13 @@ import (
 	"tierstore.example/tierstore/internal/roster"
 )
 
-// Entry is a cached record, which is a binding if it has a lease. A record
-// without one must be confirmed by a lookup before each use (H14).
+// Entry is a cached record, which is a binding if it has a lease. A record with
+// neither a lease nor a validity must be confirmed by a lookup before each use (H14).
 type Entry struct {
 	Record *object.Record
 	lease  *lease
+	// validUntil is the end of the validity that came with a Record that is not bound.
+	validUntil time.Duration
 }
 
 // Table stores a holder's entries. It may drop any of them at any time, and must
@@ -80,6 +82,8 @@ func (h *Holder) Get(now time.Duration, key string, requestedValidity time.Durat
 		entry, _ := h.table.GetIfPresent(key)
 		hit, l := Hit{Record: entry.Record}, entry.lease
 		if l == nil {
+			// A reader that asks for a validity is refreshing its own, which ends as soon.
+			hit.IsFresh = requestedValidity == 0 && now < entry.validUntil
 			return hit
 		}
 		expiry := time.Duration(l.expiry.Load())
@@ -148,9 +152,13 @@ func (h *Holder) AcceptGrant(call *Call, grant *Grant) { h.acceptGrant(call, gra
 
 // AcceptLookup applies the reply to a lookup of the latest record of key. cached
 // is the Hit.Record that the lookup was to confirm.
-func (h *Holder) AcceptLookup(call *Call, grant *Grant, key string, cached, record *object.Record) {
-	switch isBound := h.acceptGrant(call, grant, key, record); {
-	case isBound || record == cached:
+func (h *Holder) AcceptLookup(call *Call, reply *Reply, key string, cached, record *object.Record) {
+	switch isBound := h.acceptGrant(call, &reply.Grant, key, record); {
+	case isBound:
+	case record != nil && reply.Validity > 0:
+		// A mount that has looked a file up reads its content next.
+		h.table.Set(key, Entry{Record: record, validUntil: call.SentAt + reply.Validity})
+	case record == cached:
 	case record == nil:
 		h.table.Invalidate(key)
 	default:

@@ -60,3 +60,15 @@ func TestMergedHoldsWaitForTheLongestValidity(t *testing.T) {
 		t.Errorf("%d holds delayed the write by %v, expected at most %d and %v", holdCount, wait, maxSeparateHolds+1, object.MaxValidity)
 	}
 }
+
+func TestHolderAnswersOnlyWithinTheValidityOfItsLookup(t *testing.T) {
+	h := newHarness(t, newTestConfig())
+	holder, call := h.newNode(2).holder, Call{SentAt: h.now}
+	reply := h.directory.Grant(h.now, h.now, 2, "key", h.records["key"], &Request{RequestedValidity: object.MaxValidity})
+	holder.AcceptLookup(&call, &reply, "key", nil, h.records["key"])
+	for age, expected := range map[time.Duration]bool{reply.Validity - 1: true, reply.Validity: false} {
+		if actual := holder.Get(call.SentAt+age, "key", 0).IsFresh; actual != expected {
+			t.Errorf("%v after a lookup with a validity of %v: IsFresh = %t, expected %t", age, reply.Validity, actual, expected)
+		}
+	}
+}

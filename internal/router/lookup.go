@@ -100,6 +100,7 @@ func (r *Router) sendLookup(key string, at object.Timestamp, requestedValidity t
 	}
 	l := &pendingLookup{router: r, cached: cached, done: done}
 	l.owner, l.startedAt = l, clock.Now()
+	l.lease.SentAt = l.startedAt
 	l.request = lookupRequest{Lookup: replica.Lookup{Key: key, At: at}, CachedRevision: cached.GetRevision()}
 	l.request.RequestedValidity = requestedValidity
 	if local := r.getReplica(); local != nil {
@@ -157,7 +158,7 @@ func (l *pendingLookup) acceptResponse(node cluster.NodeID, response *lookupResp
 		result.Record, result.Tier = response.Record, r.getTier(r.GetMap(), node)
 	}
 	if r.holder != nil && node != r.config.Self && (l.request.At == 0 || result.Record.GetRevision() > l.cached.GetRevision()) {
-		r.holder.AcceptLookup(&l.lease, &response.Grant, l.request.Key, l.cached, result.Record)
+		r.holder.AcceptLookup(&l.lease, &response.Reply, l.request.Key, l.cached, result.Record)
 		r.watchGrantor(node, &response.Grant)
 	}
 	return result

@@ -160,7 +160,7 @@ func (s *simulator) readAtHolder(h *holder, key int) {
 				return
 			}
 			reply(func() {
-				h.cache.AcceptLookup(call, &granted.Grant, lookup.Key, hit.Record, record)
+				h.cache.AcceptLookup(call, &granted, lookup.Key, hit.Record, record)
 				s.useValidity(h, key, record, sentAt, granted.Validity)
 				if granted.IsPushed && !h.isWatching[grantor.ID] {
 					s.watchGrantor(h, grantor)

@@ -37,7 +37,7 @@ func startLeaseScenario(t *testing.T) *leaseScenario {
 	call := s.holder.cache.NewCall(s.getHolderTime(s.holder), s.grantor.ID)
 	lookup := &replica.Lookup{From: s.holder.id, Key: formatKey(heldKey), Request: call.Request}
 	record, reply, _ := s.grantor.process.replica.TryLookup(lookup)
-	s.holder.cache.AcceptLookup(&call, &reply.Grant, lookup.Key, nil, record)
+	s.holder.cache.AcceptLookup(&call, &reply, lookup.Key, nil, record)
 	s.requireFresh("after the lookup", true)
 	return s
 }
