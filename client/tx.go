@@ -100,6 +100,15 @@ func (t *Tx) Read(ctx context.Context, request ReadRequest) (Object, error) {
 	return requireObject(t.readOne(ctx, &request))
 }
 
+// UseIfFresh conditions the transaction on the version of known, as if it had just
+// read it. It returns false if known is not fresh, and the caller must read the key.
+func (t *Tx) UseIfFresh(ctx context.Context, known *Object) (isUsed bool, _ error) {
+	if err := t.awaitTurn(ctx, known.Key); err != nil || !known.IsFresh() || t.getMutationIndexes(known.Key) != nil {
+		return false, err
+	}
+	return true, t.recordVersion(known.Key, known.Version)
+}
+
 // Get returns the whole object or ErrNotFound, conditioned on the version read.
 func (t *Tx) Get(ctx context.Context, key string) (Object, error) {
 	return t.Read(ctx, ReadRequest{Key: key, Length: ToEnd})

@@ -64,6 +64,9 @@ func (v *volume) remember(key string, result *client.Object, recent *snapshot, i
 	if recent != nil && recent.Version == result.Version && recent.isComplete() {
 		current.Object, current.isPinned, current.ValidUntil = recent.Object, recent.isPinned, result.ValidUntil
 	}
+	if recent != nil && recent.Version == result.Version {
+		current.ValidUntil = max(current.ValidUntil, recent.ValidUntil)
+	}
 	current.Key = key
 	v.snapshots[v.getSlotIndex(key)].Store(current)
 	return current
@@ -87,7 +90,7 @@ func (v *volume) fetch(w waiter, key string) (*snapshot, error) {
 	if recent.isFresh() {
 		return recent, nil
 	}
-	return v.read(w, key, client.ReadRequest{}, recent)
+	return v.read(w, key, client.ReadRequest{NeedsValidity: true}, recent)
 }
 
 // fetchContent is a linearizable fetch that also gets all of a small file and
@@ -105,7 +108,8 @@ func (v *volume) fetchContent(w waiter, key string, known *snapshot) (*snapshot,
 	if known != nil && known.Key == key && known.hasContent() && (recent == nil || recent.Version <= known.Version) {
 		recent = known
 	}
-	read := client.ReadRequest{Length: smallFileSize, Pin: true}
+	// A node that has just looked the key up does not repeat that unless a validity is needed.
+	read := client.ReadRequest{Length: smallFileSize, Pin: true, NeedsValidity: !recent.isFresh()}
 	if recent != nil && recent.Size > smallFileSize {
 		read.Length = 0
 	}
@@ -121,7 +125,7 @@ func (v *volume) fetchContent(w waiter, key string, known *snapshot) (*snapshot,
 }
 
 func (v *volume) read(w waiter, key string, read client.ReadRequest, recent *snapshot) (*snapshot, error) {
-	read.Key, read.NeedsValidity = v.getStoredKey(key), true
+	read.Key, read.ExtraValidity = v.getStoredKey(key), v.roundTrips.getExtraValidity()
 	v.readCount.Add(1)
 	result, err := v.client.Read(w.GetContext(), read)
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
@@ -141,6 +145,12 @@ func (v *volume) newPrefetches(keys []string) ([]*snapshot, []client.ReadRequest
 		}
 		if recent != nil && recent.isComplete() {
 			read.KnownVersion = recent.Version
+		}
+		// The absence of a file that would hide a directory is needed for as long.
+		if read.ExtraValidity = v.roundTrips.getExtraValidity(); v.isHotDirectory(key, recent) {
+			read.ExtraValidity = maxExtraValidity
+		} else if index > 0 && keys[index-1] == key+"/" {
+			read.ExtraValidity = reads[index-1].ExtraValidity
 		}
 	}
 	return recents, reads
@@ -165,20 +175,26 @@ func (v *volume) prefetchAll(r *request, keys ...string) ([]*snapshot, error) {
 	return v.rememberAll(keys, objects, recents), err
 }
 
-// fetchDirectory is fetch for a directory that paths lead through.
-func (v *volume) fetchDirectory(r *request, key string) (*snapshot, error) {
-	if directory, isFresh := v.getFresh(r, key); isFresh {
-		// The lookup of any other directory refreshes it.
-		if key == v.prefix && directory.shouldRefresh(minDirectoryLookupCount) {
-			v.startFlight(nil, key)
-		}
-		return directory, nil
+// fetchOrMiss is fetch for a request that may be suspendable.
+func (v *volume) fetchOrMiss(r *request, key string) (*snapshot, error) {
+	if recent, isFresh := v.getFresh(r, key); isFresh {
+		return recent, nil
 	}
 	results, err := v.prefetchAll(r, key)
 	if err != nil {
 		return nil, err
 	}
 	return results[0], nil
+}
+
+// fetchDirectory is fetch for a directory that paths lead through.
+func (v *volume) fetchDirectory(r *request, key string) (*snapshot, error) {
+	directory, err := v.fetchOrMiss(r, key)
+	// The lookup of any other directory refreshes it.
+	if err == nil && key == v.prefix && v.shouldRefresh(directory, minDirectoryLookupCount) {
+		v.startFlight(nil, key)
+	}
+	return directory, err
 }
 
 // fetchPath returns the file at path, or else the directory, or ENOENT. A file
@@ -193,14 +209,14 @@ func (v *volume) fetchPath(r *request, path string, isProbablyFile bool, maxDire
 		file, isFileFresh = results[0], true
 	}
 	if isFileFresh && file.Exists() {
-		if file.shouldRefresh(minFileLookupCount) {
+		if v.shouldRefresh(file, minFileLookupCount) {
 			v.startFlight(nil, path)
 		}
 		return file, nil
 	}
 	directory, isDirectoryFresh := v.getFresh(r, path+"/")
 	if isFileFresh && isDirectoryFresh {
-		if directory.Exists() && directory.shouldRefresh(minDirectoryLookupCount) {
+		if directory.Exists() && v.shouldRefresh(directory, minDirectoryLookupCount) {
 			v.startFlight(nil, directory.Key, path)
 		}
 		return requireExisting(directory, nil)

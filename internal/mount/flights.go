@@ -14,16 +14,8 @@ import (
 // latency of a lookup bounds the directory's throughput. A lookup therefore
 // blocks no goroutine: one that lacks a result is suspended, and runs again on
 // the goroutine that receives it. See journal/mount-speed.md.
-const (
-	// refreshLead is the remaining validity at which a result that lookups use is
-	// read again. It covers a round trip to a node.
-	refreshLead = 1200 * time.Microsecond
-	// A refresh of a file is useful only if further lookups are likely. Every path
-	// needs its directories, so one lookup is enough for those.
-	minFileLookupCount, minDirectoryLookupCount = 3, 1
-)
 
-// missError names the keys that a suspendable request needs.
+// missError names the keys that a suspendable request needs, or none if it must block.
 type missError struct{ keys []string }
 
 func (*missError) Error() string { return "the request needs a read" }
@@ -79,16 +71,6 @@ func (v *volume) getFresh(r *request, key string) (*snapshot, bool) {
 	return recent, recent.isFresh()
 }
 
-// shouldRefresh counts a lookup that s has answered. It returns true once, shortly
-// before the validity of a hot result ends. So an idle mount sends nothing.
-func (s *snapshot) shouldRefresh(minLookupCount int32) bool {
-	if s.isRefreshing.Load() || s.lookupCount.Add(1) < minLookupCount {
-		return false
-	}
-	remaining := s.ValidUntil - clock.Now()
-	return remaining > 0 && remaining < refreshLead && s.isRefreshing.CompareAndSwap(false, true)
-}
-
 // startFlight reads keys, and then resumes suspended unless that is nil.
 func (v *volume) startFlight(suspended *request, keys ...string) {
 	lastKey, started := keys[len(keys)-1], &flight{sentAt: clock.Now()}
@@ -110,6 +92,9 @@ func (v *volume) startFlight(suspended *request, keys ...string) {
 		return
 	}
 	finish := func(objects []client.Object, _ error) {
+		if last := len(objects) - 1; last >= 0 {
+			v.roundTrips.recordResult(&reads[last], &objects[last], clock.Now()-started.sentAt)
+		}
 		results := v.rememberAll(keys, objects, recents)
 		if isShared {
 			v.flights.mutex.Lock()
@@ -141,14 +126,34 @@ func (f *flight) resume(suspended *request, results []*snapshot) {
 	suspended.Resume()
 }
 
+// addPredictedKeys puts the keys of the paths that have no fresh result before
+// missed, whose last key chooses the node.
+func (v *volume) addPredictedKeys(missed, predicted []string) (keys []string) {
+	for _, key := range predicted {
+		if v.getRecent(key).isFresh() {
+			continue
+		}
+		if keys = append(keys, key); isDirectoryKey(key) {
+			keys = append(keys, getOtherTypeKey(key))
+		}
+	}
+	if keys == nil {
+		return missed
+	}
+	return append(keys, missed...)
+}
+
 // suspend reads the keys that r has missed, and then runs it again.
-func (v *volume) suspend(r *request, miss *missError) {
+func (v *volume) suspend(r *request, keys []string) {
 	suspended := r.Suspend()
 	if suspended == nil {
+		return
+	} else if len(keys) == 0 {
+		suspended.ResumeBlocking()
 		return
 	}
 	if suspended.State == notSuspended {
 		suspended.State = &suspension{startedAt: clock.Now()}
 	}
-	v.startFlight(suspended, miss.keys...)
+	v.startFlight(suspended, keys...)
 }

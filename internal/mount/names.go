@@ -87,7 +87,7 @@ func (fs *fileSystem) find(r *request, at *location, isProbablyFile bool) (entry
 }
 
 func (fs *fileSystem) lookup(r *request) error {
-	if parent, _, err := fs.nodes.getNode(r.NodeId); err == nil && parent.tree == tree(fs.volume) && r.State == nil && r.CanSuspend() {
+	if parent, _, err := fs.nodes.getNode(r.NodeId); err == nil && parent.tree != tree(fs.transactions) && r.State == nil && r.CanSuspend() {
 		r.State = notSuspended
 	}
 	err := fs.lookupName(r)
@@ -97,7 +97,12 @@ func (fs *fileSystem) lookup(r *request) error {
 		err = fs.lookupName(r)
 	}
 	if miss, isMiss := errors.AsType[*missError](err); isMiss {
-		fs.volume.suspend(r, miss)
+		keys := miss.keys
+		if len(keys) > 0 {
+			name, _ := cutName(fusedevice.GetPayload[fuse.InHeader](r))
+			keys = fs.volume.addPredictedKeys(keys, fs.nodes.predictDescendants(r.NodeId, name))
+		}
+		fs.volume.suspend(r, keys)
 		return fusedevice.Suspended
 	}
 	return err

@@ -31,7 +31,11 @@ type node struct {
 	name        string
 	children    map[string]*node
 	lookupCount uint64
-	openFiles   []*openFile
+	// lastChildID is the result of the latest lookup in a directory, and
+	// isChildRepeated says that the one before had the same.
+	lastChildID     uint64
+	isChildRepeated bool
+	openFiles       []*openFile
 	// isCached says that a path can reach the node without a new lookup.
 	isCached bool
 	// The identity and size that the kernel was last told.
@@ -91,6 +95,26 @@ func (t *nodeTable) predictFile(parent *node, name string) bool {
 	return parent.didLookupFindFile.Load()
 }
 
+// predictDescendants returns the keys that the lookups after that of name are
+// likely to need, so that a deep path takes no more round trips than a short one.
+func (t *nodeTable) predictDescendants(parentID uint64, name string) (keys []string) {
+	const maxDepth = 16
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	parent := t.nodes[parentID]
+	if parent == nil {
+		return nil
+	}
+	for n := parent.children[name]; n != nil && n.isChildRepeated && len(keys) < maxDepth; {
+		if n = t.nodes[n.lastChildID]; n != nil && n.tree == parent.tree {
+			keys = append(keys, n.key)
+		} else {
+			break
+		}
+	}
+	return keys
+}
+
 func (n *node) attach(parent *node, name string) {
 	if parent.children == nil {
 		parent.children = make(map[string]*node)
@@ -140,6 +164,7 @@ func (t *nodeTable) addLookup(at *location, found *entry, isCached bool) *node {
 		t.journal.recordNode(t, n)
 	}
 	n.lookupCount++
+	parent.lastChildID, parent.isChildRepeated = n.id, parent.lastChildID == n.id
 	n.isCached, n.fileID, n.generation, n.size = n.isCached || isCached, found.FileID, found.Generation, found.Size
 	return n
 }

@@ -83,7 +83,12 @@ func (t *view) lock(r *request) error {
 		return unix.EACCES
 	}
 	t.lastUsedAt.Store(int64(clock.Now()))
-	return t.mutex.lock(r)
+	if r.State == nil {
+		return t.mutex.lock(r)
+	} else if !t.mutex.tryLock() {
+		return new(missError)
+	}
+	return nil
 }
 
 // lockUnfinished is lock for a call that reads or changes objects.
@@ -125,7 +130,7 @@ func (t *view) getObject(r *request, key string) (*viewObject, error) {
 	if observed := t.objects[key]; observed != nil {
 		return observed, nil
 	}
-	current, err := t.volume.fetch(r, key)
+	current, err := t.volume.fetchOrMiss(r, key)
 	if err != nil {
 		return nil, err
 	}

@@ -82,21 +82,36 @@ func (t *view) readLink(r *request, key string) ([]byte, error) {
 	return t.readObject(r, observed, 0, unix.PathMax)
 }
 
+// readCommitted takes the bytes from the file's lookup while that is fresh.
+func (t *view) readCommitted(r *request, key string, offset, length int64, isRangeCondition bool) (client.Object, error) {
+	if recent := t.volume.getRecent(key); recent.isFresh() && recent.Exists() && recent.isComplete() {
+		result := recent.Object
+		if result.Data = getRange(recent.Data, offset, length); isRangeCondition && length > 0 && int64(len(result.Data)) == length {
+			t.tx.Require(client.IfBytes(key, offset, result.Data))
+			return result, nil
+		}
+		if isUsed, err := t.tx.UseIfFresh(lazyContext{r}, &recent.Object); isUsed || err != nil {
+			return result, err
+		}
+	}
+	t.volume.readCount.Add(1)
+	if isRangeCondition {
+		return t.tx.GetRange(r.GetContext(), key, offset, length)
+	}
+	return t.tx.Read(r.GetContext(), client.ReadRequest{Key: key, Offset: offset, Length: length})
+}
+
 // readBase reads committed bytes and conditions the transaction on them: on the
 // range if it lies inside the file, and otherwise on the version.
 func (t *view) readBase(r *request, observed *viewObject, offset, length int64) ([]byte, error) {
 	if observed.content != nil {
 		return getRange(observed.content, offset, length), nil
 	}
-	var result client.Object
-	var err error
 	isInside := offset+length <= observed.base.Size && t.conditionBytes+length <= maxConditionBytes
 	if isInside {
 		t.conditionBytes += length
-		result, err = t.tx.GetRange(r.GetContext(), observed.key, offset, length)
-	} else {
-		result, err = t.tx.Read(r.GetContext(), client.ReadRequest{Key: observed.key, Offset: offset, Length: length})
 	}
+	result, err := t.readCommitted(r, observed.key, offset, length, isInside)
 	isChanged := observed.isVersionObserved && result.Version != observed.base.Version ||
 		observed.isSizeObserved && result.Size != observed.base.Size
 	if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrConflict) || err == nil && isChanged {

@@ -39,6 +39,7 @@ type volume struct {
 	hashSeed      maphash.Seed
 	snapshots     [snapshotSlotCount]atomic.Pointer[snapshot]
 	flights       flightTable
+	roundTrips    roundTripEstimator
 	dirtyMemory   atomic.Int64
 	// readCount counts the round trips of lookups and small reads.
 	readCount, commitCount atomic.Uint64

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"time"
 
 	"tierstore.example/tierstore/internal/mount/fusedevice"
 )
@@ -17,6 +18,15 @@ type waiter interface {
 type backgroundTask struct{ ctx context.Context }
 
 func (t backgroundTask) GetContext() context.Context { return t.ctx }
+
+// lazyContext is a waiter's context for a call that usually does not block, and
+// uses its context before it does.
+type lazyContext struct{ waiter }
+
+func (c lazyContext) Deadline() (time.Time, bool) { return c.GetContext().Deadline() }
+func (c lazyContext) Done() <-chan struct{}       { return c.GetContext().Done() }
+func (c lazyContext) Err() error                  { return c.GetContext().Err() }
+func (c lazyContext) Value(key any) any           { return c.GetContext().Value(key) }
 
 // waitMutex is a mutex that may be held across requests to the store. Waiting
 // for it ends with the waiter's context.
