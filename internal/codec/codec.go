@@ -143,6 +143,15 @@ func Bytes(c *Coder, value *[]byte) {
 	c.buffer = append(binary.AppendUvarint(c.buffer, uint64(len(*value))), *value...)
 }
 
+// Remainder codes the bytes through the end of the message, without their length.
+func Remainder(c *Coder, value *[]byte) {
+	if c.decoding {
+		*value = c.readBytes(uint64(len(c.buffer)))
+		return
+	}
+	c.buffer = append(c.buffer, *value...)
+}
+
 // String codes a string.
 func String(c *Coder, value *string) {
 	if c.decoding {

@@ -19,16 +19,15 @@ import (
 
 	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/cluster"
-	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/replica"
 	"tierstore.example/tierstore/internal/transport"
 	"tierstore.example/tierstore/internal/wal"
-	"tierstore.example/tierstore/internal/workerpool"
 )
 
 const (
-	methodReplicaMessage transport.Method = 1
+	methodReplicaMessage    transport.Method = 1
+	methodCompressedMessage transport.Method = 39
 
 	restartDelay      = time.Second
 	leavePollInterval = 10 * time.Millisecond
@@ -96,9 +95,12 @@ func Start(config Config) (*Service, error) {
 		s.stores.cache.Unref()
 		return nil, fmt.Errorf("open metadata replica in %s: %w", config.Directory, err)
 	}
-	config.Network.Handle(methodReplicaMessage, transport.AccessNode, func(request *transport.Request) {
-		if current := s.GetReplica(); current != nil {
-			current.Receive(request.From, request.Payload)
+	config.Network.Handle(methodReplicaMessage, transport.AccessNode, func(request *transport.Request) { s.receiveMessage(request.From, request.Payload) })
+	config.Network.Handle(methodCompressedMessage, transport.AccessNode, func(request *transport.Request) {
+		if payload, err := decompressMessage(request.Payload); err != nil {
+			config.Logger.Error("dropping a malformed message", "from", request.From, "error", err)
+		} else {
+			s.receiveMessage(request.From, payload)
 		}
 	})
 	ctx, cancel := context.WithCancel(context.Background())
@@ -111,6 +113,12 @@ func Start(config Config) (*Service, error) {
 		s.stores.cache.Unref()
 	})
 	return s, nil
+}
+
+func (s *Service) receiveMessage(from cluster.NodeID, payload []byte) {
+	if current := s.GetReplica(); current != nil {
+		current.Receive(from, payload)
+	}
 }
 
 // GetReplica returns the running replica, or nil during a restart and after Close.
@@ -216,38 +224,5 @@ func (s *Service) runTicks(ctx context.Context, current *replica.Replica) error 
 		case <-timer.C:
 		case <-s.environment.wakeups:
 		}
-	}
-}
-
-// environment implements replica.Environment.
-type environment struct {
-	network *transport.Network
-	wakeups chan struct{}
-	workers workerpool.Pool
-}
-
-var laneClasses = [...]transport.Class{
-	replica.LaneControl: transport.ClassControl,
-	replica.LaneLog:     transport.ClassLog,
-	replica.LaneBulk:    transport.ClassBulk,
-}
-
-func (*environment) Now() time.Duration { return clock.Now() }
-
-func (e *environment) Send(to cluster.NodeID, lane replica.Lane, message codec.Message) {
-	e.network.Send(to, laneClasses[lane], methodReplicaMessage, message)
-}
-
-// Spawn runs work even after Close, because a caller may await its callback.
-func (e *environment) Spawn(work func()) {
-	if !e.workers.Run(work) {
-		go work()
-	}
-}
-
-func (e *environment) Wake() {
-	select {
-	case e.wakeups <- struct{}{}:
-	default:
 	}
 }

@@ -1,0 +1,52 @@
+package metadata
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+	"github.com/stretchr/testify/require"
+
+	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/codec"
+	"tierstore.example/tierstore/internal/transport"
+)
+
+func TestCompressionPausesAfterIncompressibleMessage(t *testing.T) {
+	text, noise := bytes.Repeat([]byte(`{"seat": "14C"}`), 1000), make([]byte, 2*minCompressedSize)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+	var c compressor
+	for _, step := range []struct {
+		name         string
+		now          time.Duration
+		to           cluster.NodeID
+		data         []byte
+		isCompressed bool
+	}{
+		{"small message", 1, 1, text[:minCompressedSize-1], false},
+		{"text", 1, 1, text, true},
+		{"random bytes", 1, 1, noise, false},
+		{"text during the pause", incompressiblePause, 1, text, false},
+		{"text to another node", incompressiblePause, 2, text, true},
+		{"text after the pause", incompressiblePause + 1, 1, text, true},
+		{"text above the limit", time.Second, 1, make([]byte, maxCompressedSize+1), false},
+	} {
+		var received []byte
+		c.sendMessage(step.now, step.to, &encodedMessage{plain: step.data}, func(method transport.Method, message codec.Message) {
+			require.Equal(t, step.isCompressed, method == methodCompressedMessage, step.name)
+			if received = codec.Append(nil, message); step.isCompressed {
+				var err error
+				received, err = decompressMessage(received)
+				require.NoError(t, err, step.name)
+			}
+		})
+		require.True(t, bytes.Equal(step.data, received), "%s: received %d bytes that differ from the %d sent", step.name, len(received), len(step.data))
+	}
+}
+
+func TestOversizedCompressedMessageIsRefused(t *testing.T) {
+	_, err := decompressMessage(s2.Encode(nil, make([]byte, maxCompressedSize+1)))
+	require.ErrorIs(t, err, codec.ErrMalformed)
+}
