@@ -166,6 +166,35 @@ func TestH18LateReplyDoesNotRestoreEpoch(t *testing.T) {
 	node.requireFresh("key", false)
 }
 
+// A renewal from before the reset acknowledges as many invalidations as the new session has queued.
+func TestH18OldEpochAcknowledgesNothing(t *testing.T) {
+	h := newHarness(t, newTestConfig())
+	node := h.newNode(2)
+	node.bindKey("other")
+	h.commitWrite("other", 3)
+	node.startRenewal()()
+	delayed := node.holder.NewCall(h.now, grantorNode)
+	h.directory.Reset(h.now)
+	h.now += 2 * object.MaxValidity
+	node.bindKey("key")
+	h.receiveWrite("key", 5)
+	h.directory.Renew(h.now, node.id, &delayed.Renewal)
+	h.finishWrite("key", 5)
+	node.requireFresh("key", false)
+}
+
+// The write's invalidations are sent before the lookup, which still finds the old record.
+func TestH19LookupAfterInvalidationGetsNoLease(t *testing.T) {
+	h := newHarness(t, newTestConfig())
+	node := h.newNode(2)
+	h.receiveWrite("key", 5)
+	node.startLookup("key")()
+	node.requireFresh("key", false)
+	if validity := h.requestValidity("key"); validity != 0 {
+		t.Errorf("validity of a key with a pending write is %v, expected 0", validity)
+	}
+}
+
 func TestLeasesEndWithinRosterLease(t *testing.T) {
 	h := newHarness(t, newTestConfig())
 	node := h.newNode(2)

@@ -44,6 +44,19 @@ func TestH19SupersededRecordIsNotSettled(t *testing.T) {
 	h.requireEqual("IsSettled of the new record", e.IsSettled(key, record), true)
 }
 
+// A lookup that waits for the first absence can finish after a later one is applied.
+func TestH19AbsentKeyIsNotSettledBeforeLaterDeletionIsStable(t *testing.T) {
+	h, e, _, _ := newCachingHarness(t)
+	key := h.findKey("absent", 1)
+	h.requireContent(key, absent)
+	h.receiveTransaction(e, newPut(key, "brief"))
+	h.receiveTransaction(e, object.Mutation{Kind: object.Delete, Key: key})
+	h.runExecutor(1)
+	h.requireEqual("IsSettled once the put and the delete are applied", e.IsSettled(key, nil), false)
+	h.stable.Advance(h.closed)
+	h.requireEqual("IsSettled once they are stable", e.IsSettled(key, nil), true)
+}
+
 func TestH19AbsentKeyIsNotSettledBeforeItsCreation(t *testing.T) {
 	h, e, _, _ := newCachingHarness(t)
 	parent := "d/"

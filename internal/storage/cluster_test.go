@@ -64,7 +64,7 @@ func (n *testNode) setDiskHook(hook func(errorfs.Op) error) {
 // hookedMetadata lets a test act around the steps of background work.
 type hookedMetadata struct {
 	*objecttest.Metadata
-	aroundSubmit, aroundScan atomic.Pointer[aroundHook]
+	aroundSubmit, aroundScan, aroundSnapshot atomic.Pointer[aroundHook]
 }
 
 // aroundHook replaces a call. It calls run at most once, and its error is the call's.
@@ -88,6 +88,11 @@ func (m *hookedMetadata) Submit(ctx context.Context, transaction *object.Transac
 func (m *hookedMetadata) ScanPartition(ctx context.Context, partition cluster.Partition, at object.Timestamp, visit func([]object.KeyedRecord) error) (err error) {
 	hookErr := runAround(m.aroundScan.Load(), func() { err = m.Metadata.ScanPartition(ctx, partition, at, visit) })
 	return cmp.Or(hookErr, err)
+}
+
+func (m *hookedMetadata) AdvanceSnapshot(ctx context.Context) (timestamp object.Timestamp, err error) {
+	hookErr := runAround(m.aroundSnapshot.Load(), func() { timestamp, err = m.Metadata.AdvanceSnapshot(ctx) })
+	return timestamp, cmp.Or(hookErr, err)
 }
 
 func (m *hookedMetadata) GetHolders(context.Context, string) ([]cluster.NodeID, error) {

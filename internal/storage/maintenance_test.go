@@ -225,6 +225,48 @@ func TestH24CollectionUsesTheTimestampOfItsScan(t *testing.T) {
 	}
 }
 
+// Every object is renamed before each snapshot, mostly to another partition. Scans at
+// different snapshots would each find some of the objects elsewhere.
+func TestH24RenamesHideNoBlockFromScan(t *testing.T) {
+	c := startCluster(t, 3, nil)
+	c.setPartitionCount(4)
+	blocks, generation := c.writeBlocks(c.nodes[0], 30, 2000), 0
+	getKey := func(index int) string { return fmt.Sprint(generation, "-", index) }
+	for index, block := range blocks {
+		c.submit(object.Mutation{Kind: object.Put, Key: getKey(index), Value: block.value})
+	}
+	var mutex sync.Mutex
+	var renameFirst aroundHook = func(run func()) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		var mutations []object.Mutation
+		for index := range blocks {
+			mutations = append(mutations, object.Mutation{Kind: object.Delete, Key: getKey(index)})
+		}
+		generation++
+		for index, block := range blocks {
+			mutations = append(mutations, object.Mutation{Kind: object.Put, Key: getKey(index), Value: block.value, ReusesBlocks: true})
+		}
+		c.submit(mutations...)
+		run()
+		return nil
+	}
+	c.metadata.aroundSnapshot.Store(&renameFirst)
+	if result := c.collectAfterDeadlines(); result.Collection.DeletedBlocks != 0 || generation == 0 {
+		t.Errorf("collection = %+v after %d renames of each object, expected no deletion and some renames", result.Collection, generation)
+	}
+}
+
+// A late deletion of the first block must not take the second with it.
+func TestH23EqualUploadsGetDifferentBlockIDs(t *testing.T) {
+	c := startCluster(t, 3, nil)
+	first := c.writeBlock(c.nodes[0], 2000)
+	second, err := c.nodes[0].WriteBlock(t.Context(), first.data, first.getID().Deadline)
+	if err != nil || second.Block == first.getID() {
+		t.Errorf("WriteBlock with the same bytes and deadline = %v, %v, expected an ID other than %v", second.Block, err, first.getID())
+	}
+}
+
 func TestHoldSuspendsCollectionUntilItExpires(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	c.writeBlock(c.nodes[0], 2000)
