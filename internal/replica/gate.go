@@ -134,8 +134,9 @@ func (r *Replica) isAvoided(p *peer) bool {
 	return p.id == r.gateHolder.avoided && r.now < r.gateHolder.avoidedUntil
 }
 
-// parkedReads holds the reads that arrived while a gate's lease had lapsed. It
-// returns within a round trip in the site, sooner than another site would answer.
+// parkedReads holds the reads that arrived during a brief lapse of a lease. A gate's
+// returns within a round trip in the site, sooner than another site would answer. The
+// roster lease lapses while the cluster is starved, and then does so at every node.
 type parkedReads struct {
 	mutex   sync.Mutex
 	retries []func()
@@ -144,12 +145,12 @@ type parkedReads struct {
 }
 
 // resumeReads retries the parked reads once the lease is back, or once they have
-// waited for maxParkedDuration. The caller holds no lock.
+// waited for maxParkedDuration and the lease's grace. The caller holds no lock.
 func (r *Replica) resumeReads() {
 	p := &r.parkedReads
 	var retries []func()
 	p.mutex.Lock()
-	if s, now := r.serving.Load(), r.environment.Now(); s.hasLease(now) || !s.membership.isLive(now) || now-p.firstAt >= maxParkedDuration {
+	if s, now := r.serving.Load(), r.environment.Now(); s.hasLease(now) || r.isCutOff() || now-p.firstAt >= maxParkedDuration+r.getLeaseGrace() {
 		retries, p.retries = p.retries, nil
 	}
 	p.mutex.Unlock()
@@ -158,7 +159,7 @@ func (r *Replica) resumeReads() {
 	}
 }
 
-// parkRead holds a refused read of slots for one retry, if only a gate's lease is missing
+// parkRead holds a refused read of slots for one retry, if only a lease is missing
 // and it lapsed recently.
 func (r *Replica) parkRead(slots cluster.SlotSet, retry func()) bool {
 	if _, err := r.getSubmissionExecutor(slots); err != nil {
@@ -168,7 +169,7 @@ func (r *Replica) parkRead(slots cluster.SlotSet, retry func()) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	s, now := r.serving.Load(), r.environment.Now()
-	if s.hasLease(now) || !s.membership.isLive(now) || now > s.lease.expiry+avoidanceDuration || len(p.retries) >= maxParkedReadCount {
+	if s.hasLease(now) || now > s.lease.expiry+avoidanceDuration+r.getLeaseGrace() || len(p.retries) >= maxParkedReadCount {
 		return false
 	}
 	if p.retries = append(p.retries, retry); len(p.retries) == 1 {

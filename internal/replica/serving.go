@@ -105,6 +105,9 @@ func (r *Replica) renewLease() {
 	}
 	request := r.lease.request
 	if expiry := roster.GetLeaseExpiry(grants, request.JoinedAt, request.Epoch); request.JoinedAt != 0 && expiry > r.lease.expiry {
+		if r.now >= r.lease.expiry {
+			r.deferred = append(r.deferred, r.resumeReads)
+		}
 		r.lease.expiry = expiry
 		r.publishServing()
 	}
@@ -196,6 +199,14 @@ func (r *Replica) GetSnapshot() (object.Timestamp, error) {
 		return 0, r.leaseError
 	}
 	return max(r.reported.Get(), s.lease.joinedThrough), nil
+}
+
+// StartSnapshot calls done with the result of GetSnapshot, after a brief lapse of the
+// lease if there is one. It never blocks, and done must not either.
+func (r *Replica) StartSnapshot(done func(object.Timestamp, error)) {
+	if timestamp, err := r.GetSnapshot(); err == nil || !r.parkRead(cluster.AllSlots, func() { done(r.GetSnapshot()) }) {
+		done(timestamp, err)
+	}
 }
 
 // WaitStable calls done once timestamp is stable or the lease is lost.

@@ -33,8 +33,10 @@ func (r *Replica) measureStarvation() {
 // isCutOff reports whether the lease has lapsed for longer than starvation explains.
 // Until then waiting requests go on: only the start of a read needs the lease.
 func (r *Replica) isCutOff() bool {
-	return !r.serving.Load().membership.isLive(max(0, r.environment.Now()-time.Duration(r.controller.leaseGrace.Load())))
+	return !r.serving.Load().membership.isLive(max(0, r.environment.Now()-r.getLeaseGrace()))
 }
+
+func (r *Replica) getLeaseGrace() time.Duration { return time.Duration(r.controller.leaseGrace.Load()) }
 
 // getSubmissionExecutor returns an executor that will report the outcome of a
 // transaction on slots. Outcomes wait until they are stable, and so need no lease.

@@ -113,8 +113,9 @@ func servePeek(local *replica.Replica, request *transport.Request, message *look
 }
 
 func serveGetSnapshot(local *replica.Replica, request *transport.Request, _ *codec.Empty) error {
-	timestamp, err := local.GetSnapshot()
-	completeRequest(request, &snapshotResponse{Timestamp: timestamp}, err)
+	local.StartSnapshot(func(timestamp object.Timestamp, err error) {
+		completeRequest(request, &snapshotResponse{Timestamp: timestamp}, err)
+	})
 	return nil
 }
 

@@ -131,29 +131,30 @@ func (s *simulator) auditKeys() {
 	if s.err != nil {
 		return
 	}
-	snapshot, err := s.nodes[0].process.replica.GetSnapshot()
-	if err != nil {
-		s.fail("take a snapshot of the healed cluster: %v", err)
-		return
-	}
-	pendingCount := 0
+	pendingCount := 1
 	versions := make(map[int]object.Timestamp)
-	for _, n := range s.nodes {
-		for key := range keyCount {
-			if !s.runsKey(n, key) {
-				continue
-			}
-			pendingCount += 2
-			s.startLookup(n.process, key, func(*object.Record) { pendingCount-- })
-			s.readKey(n.process, key, snapshot, func(record *object.Record) {
-				pendingCount--
-				if first, found := versions[key]; found && first != record.GetVersion() {
-					s.fail("key %d has version %d on %s, and %d elsewhere", key, record.GetVersion(), n.Name, first)
-				}
-				versions[key] = record.GetVersion()
-			})
+	s.nodes[0].process.replica.StartSnapshot(func(snapshot object.Timestamp, err error) {
+		if pendingCount--; err != nil {
+			s.fail("take a snapshot of the healed cluster: %v", err)
+			return
 		}
-	}
+		for _, n := range s.nodes {
+			for key := range keyCount {
+				if !s.runsKey(n, key) {
+					continue
+				}
+				pendingCount += 2
+				s.startLookup(n.process, key, func(*object.Record) { pendingCount-- })
+				s.readKey(n.process, key, snapshot, func(record *object.Record) {
+					pendingCount--
+					if first, found := versions[key]; found && first != record.GetVersion() {
+						s.fail("key %d has version %d on %s, and %d elsewhere", key, record.GetVersion(), n.Name, first)
+					}
+					versions[key] = record.GetVersion()
+				})
+			}
+		}
+	})
 	s.runUntil(requestTimeout, func() string {
 		if pendingCount > 0 {
 			return fmt.Sprintf("%d reads of the audit have no result", pendingCount)

@@ -7,11 +7,13 @@ import (
 	"slices"
 	"time"
 
+	"tierstore.example/tierstore/internal/binding"
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/executor"
 	"tierstore.example/tierstore/internal/history"
 	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/replica"
 )
 
 const (
@@ -138,10 +140,24 @@ func (s *simulator) checkError(operation string, err error) {
 // readKey reads key at p, as the object server does. It calls done on success.
 func (s *simulator) readKey(p *process, key int, at object.Timestamp, done func(*object.Record)) {
 	name := formatKey(history.Key(key))
+	finish := func(record *object.Record, err error) {
+		if err != nil {
+			s.checkError("read", err)
+			return
+		}
+		done(record)
+	}
 	s.scheduleOn(p, s.drawDuration(0, 200*time.Microsecond), func() {
 		e, reported, err := p.replica.GetExecutor(s.getSlots(key))
 		if err != nil {
-			s.checkError("read", err)
+			// StartLookup waits if the lease has lapsed only briefly.
+			lookup := &replica.Lookup{Key: name}
+			if at != executor.Latest {
+				lookup.At = at
+			}
+			if err := p.replica.StartLookup(lookup, func(record *object.Record, _ binding.Reply, err error) { finish(record, err) }); err != nil {
+				finish(nil, err)
+			}
 			return
 		}
 		// A pause or a new batch may come between the lease check and the read.
@@ -152,13 +168,7 @@ func (s *simulator) readKey(p *process, key int, at object.Timestamp, done func(
 					return
 				}
 			}
-			e.Lookup(name, at, reported, func(record *object.Record, err error) {
-				if err != nil {
-					s.checkError("read", err)
-					return
-				}
-				done(record)
-			})
+			e.Lookup(name, at, reported, finish)
 		})
 	})
 }

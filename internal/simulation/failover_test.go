@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/replica"
 )
 
@@ -159,6 +160,28 @@ func TestStarvationDoesNotChurnRoster(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The leases lapse again and again at every node, so a refused read has nowhere to go. Only a
+// lapse that is longer than the grace, which is rare, counts as being cut off.
+func TestStarvedNodesDelayReadsInsteadOfRefusing(t *testing.T) {
+	const settlingTime, duration = 5 * time.Second, 5 * time.Second
+	runScenario(t, 2, 3, nil, func(s scenario) {
+		s.starveNodes(s.nodes, settlingTime+duration, 300*time.Millisecond)
+		s.runFor(settlingTime)
+		pendingCount, lapsedCount := 0, 0
+		for end := s.now + duration; s.now < end; s.runFor(20 * time.Millisecond) {
+			for _, n := range s.nodes {
+				if pendingCount++; !s.canRead(n) {
+					lapsedCount++
+				}
+				s.startLookup(n.process, s.chooseLocalKey(n), func(*object.Record) { pendingCount-- })
+			}
+			s.requireNoFailure()
+		}
+		s.runFor(time.Second)
+		s.require(10*pendingCount < lapsedCount, "%d reads have no result, expected under a tenth of the %d that met a lapsed lease", pendingCount, lapsedCount)
+	})
 }
 
 func TestTimeoutsRecoverAfterStarvation(t *testing.T) {

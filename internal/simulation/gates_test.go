@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -74,13 +75,15 @@ func (s scenario) measureTail(duration time.Duration) (all, unaffected []time.Du
 	load.transactions = nil
 	var voterPauses [][2]time.Duration
 	for _, n := range s.nodes {
+		// With a generator of their own, the pauses of a seed stay the same when the protocol changes.
+		random := rand.New(rand.NewPCG(s.seed, uint64(n.ID)))
 		s.repeatUntil(s.now+duration, func() time.Duration {
-			pause := time.Duration(min(math.Pow(1-s.random.Float64(), -1/1.5), 500) * float64(time.Millisecond))
+			pause := time.Duration(min(math.Pow(1-random.Float64(), -1/1.5), 500) * float64(time.Millisecond))
 			if pause > 10*time.Millisecond && slices.Contains(s.getNewestMap().Voters, n.ID) {
 				voterPauses = append(voterPauses, [2]time.Duration{s.now, s.now + pause})
 			}
 			s.pauseNodes([]*node{n}, pause)
-			return time.Duration(s.random.ExpFloat64() * float64(500*time.Millisecond))
+			return time.Duration(random.ExpFloat64() * float64(500*time.Millisecond))
 		})
 	}
 	s.runFor(duration)
@@ -100,8 +103,7 @@ func getPercentile(sorted []time.Duration, percent int) time.Duration {
 	return sorted[len(sorted)*percent/100].Round(time.Millisecond)
 }
 
-// One long pause of a voter is over 1% of a short run, so the p99 of all commits is
-// checked only with -seeds, which runs for longer and also without gates.
+// With -seeds the test runs for a minute, and also without gates for comparison.
 func TestCommitTailWith45Nodes(t *testing.T) {
 	const maxLatency = 100 * time.Millisecond
 	isLong, duration := *seedsFlag != "", 10*time.Second
@@ -125,7 +127,7 @@ func TestCommitTailWith45Nodes(t *testing.T) {
 				if usesGates {
 					s.require(10*len(unaffected) > 8*len(all), "only %d of %d commits met no voter's pause", len(unaffected), len(all))
 					s.require(getPercentile(unaffected, 99) < maxLatency, "p99 without voters' pauses is %v, expected under %v", getPercentile(unaffected, 99), maxLatency)
-					s.require(!isLong || getPercentile(all, 99) < maxLatency, "p99 is %v, expected under %v", getPercentile(all, 99), maxLatency)
+					s.require(getPercentile(all, 99) < maxLatency, "p99 is %v, expected under %v", getPercentile(all, 99), maxLatency)
 				}
 			})
 		})

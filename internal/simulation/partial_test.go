@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -127,7 +126,7 @@ func TestFlappingBridgeDoesNotFlapRoster(t *testing.T) {
 func TestH11RandomCutsKeepTwoSitesServing(t *testing.T) {
 	runScenario(t, 8, 3, nil, func(s scenario) {
 		site := s.getSiteNodes(s.random.IntN(cluster.SiteCount))
-		targets, probability := append(site, chooseOne(s.simulator, s.getOtherNodes(site)...)), chooseOne(s.simulator, 0.3, 0.6, 0.8)
+		targets, probability := append(slices.Clip(site), chooseOne(s.simulator, s.getOtherNodes(site)...)), chooseOne(s.simulator, 0.3, 0.6, 0.8)
 		for _, target := range targets {
 			for _, other := range s.getOtherNodes(targets) {
 				if s.drawBool(probability) {
@@ -144,7 +143,7 @@ func TestH11RandomCutsKeepTwoSitesServing(t *testing.T) {
 			counts[s.getNode(member.Node).Site]++
 		}
 		slices.Sort(counts[:])
-		s.require(counts[1] >= 2 && len(members) >= 5, "the roster is %s, expected five voters with a majority in two sites", fmt.Sprint(getNodeIDs(members)))
+		s.require(counts[1] >= 2 && len(members) >= 5, "the roster is %v, expected five voters with a majority in two sites", getNodeIDs(members))
 		s.requireSteadyService(members)
 	})
 }

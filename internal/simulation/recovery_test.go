@@ -63,7 +63,7 @@ func TestDamagedStoreIsReplacedWithoutRequest(t *testing.T) {
 func TestTimeoutsRecoverAtLongBatchInterval(t *testing.T) {
 	const maxStall = 2 * time.Second
 	runScenario(t, 2, 3, func(config *replica.Config) {
-		config.CommitMode, config.BatchInterval = replica.CommitOnNotices, 16*time.Millisecond
+		config.CommitMode, config.BatchInterval = replica.CommitOnNotices, 19*time.Millisecond
 	}, func(s scenario) {
 		lost := s.getNodes(1, 4, 5, 6)
 		load := s.startWriteLoad(s.getOtherNodes(lost), 10*time.Millisecond)

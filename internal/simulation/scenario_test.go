@@ -17,7 +17,8 @@ import (
 // simulated, so a bound on them checks the protocol and not the machine.
 type scenario struct {
 	*simulator
-	t *testing.T
+	t    *testing.T
+	seed uint64
 }
 
 func getTrace() io.Writer {
@@ -39,7 +40,7 @@ func runScenario(t *testing.T, seedCount, nodesPerSite int, configure func(*repl
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s := scenario{newSimulator(seed, getTrace()), t}
+			s := scenario{newSimulator(seed, getTrace()), t, seed}
 			s.config.PartitionCount, s.config.CommitMode, s.config.BatchInterval = 3, replica.CommitOnReceipt, 10*time.Millisecond
 			s.config.ReplaceAfter, s.config.LogRetention = 30*time.Second, 64<<20
 			if configure != nil {
