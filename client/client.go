@@ -42,6 +42,9 @@ type Config struct {
 	// Timeout bounds one request with its retries if the context has no earlier
 	// deadline. Streams apply it to each block.
 	Timeout time.Duration
+	// CacheBytes bounds the small objects that a busy client keeps, to answer their
+	// reads without a message. Zero selects DefaultCacheBytes, and a negative value none.
+	CacheBytes int64
 }
 
 // LoadConfig reads a client configuration file. An empty path means the file
@@ -65,7 +68,8 @@ type Client struct {
 	// updatedKeys holds the keys that this client's transactions have recently
 	// read and written. Only those are worth a turn.
 	updatedKeys *clientwire.RecentKeys
-	readCache   readCache
+	// bindings is nil if the client holds none.
+	bindings *bindings
 	// uploadSlots and fetchSlots bound the blocks in flight over all streams.
 	uploadSlots, fetchSlots transferSlots
 	storedBlockCount        atomic.Int64
@@ -93,7 +97,7 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{pool: nodePool, updatedKeys: clientwire.NewRecentKeys(2 * time.Second)}
 	c.uploadSlots, c.fetchSlots = make(transferSlots, maxUploadCount), make(transferSlots, maxFetchCount)
-	c.client = c
+	c.client, c.bindings = c, newBindings(nodePool, cmp.Or(config.CacheBytes, DefaultCacheBytes))
 	return c, nil
 }
 

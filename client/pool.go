@@ -44,6 +44,7 @@ const (
 type endpoint struct {
 	Node
 	requests *transport.Peer
+	grantor  grantor
 	// bulk is several connections, because one processor encrypts each.
 	bulk      [2]*transport.Peer
 	bulkCount atomic.Uint32
@@ -125,6 +126,7 @@ func newPool(config *Config, identity *security.Identity) (*pool, error) {
 	for _, node := range config.Nodes {
 		e := &endpoint{Node: node, addressHash: xxh3.HashString(node.Address)}
 		e.requests = transport.NewPeer(identity, node.Address)
+		e.grantor.id, e.grantor.peer = cluster.NodeID(len(p.endpoints)+1), transport.NewPeer(identity, node.Address)
 		for index := range e.bulk {
 			e.bulk[index] = transport.NewPeer(identity, node.Address)
 		}
@@ -276,6 +278,7 @@ func (p *pool) close() {
 	p.cancel()
 	for _, e := range p.endpoints {
 		e.requests.Close()
+		e.grantor.peer.Close()
 		for _, peer := range e.bulk {
 			peer.Close()
 		}

@@ -91,6 +91,8 @@ type readCall struct {
 	startTime time.Duration
 	reads     [1]clientwire.Read
 	results   [1]clientwire.Result
+	// firstChoice and target are those of call.
+	firstChoice, target *endpoint
 }
 
 var readCallPool = sync.Pool{New: func() any { return new(readCall) }}
@@ -98,8 +100,9 @@ var readCallPool = sync.Pool{New: func() any { return new(readCall) }}
 func (v *view) sendReads(ctx context.Context, r *readCall) error {
 	r.request.At = v.at
 	lastKey := r.request.Reads[len(r.request.Reads)-1].Key
-	err := v.client.pool.invoke(ctx, &call{method: clientwire.MethodRead, key: lastKey, request: &r.request, reply: &r.reply})
-	if err == nil && len(r.reply.Results) != len(r.request.Reads) {
+	c := call{method: clientwire.MethodRead, key: lastKey, request: &r.request, reply: &r.reply, firstChoice: r.firstChoice}
+	err := v.client.pool.invoke(ctx, &c)
+	if r.target = c.target; err == nil && len(r.reply.Results) != len(r.request.Reads) {
 		err = fmt.Errorf("reply has %d results for %d reads: %w", len(r.reply.Results), len(r.request.Reads), codec.ErrMalformed)
 	}
 	return err
@@ -129,10 +132,9 @@ func (v *view) newObject(ctx context.Context, request *ReadRequest, result *clie
 func (v *view) readOne(ctx context.Context, request *ReadRequest) (Object, error) {
 	const maxAttempts = 3
 	now := clock.Now()
-	var slot *readCacheSlot
+	var bound boundRead
 	if v.at == 0 && !request.NeedsValidity {
-		slot = v.client.readCache.getSlot(request.Key)
-		if object, isHit := slot.tryRead(request, now); isHit {
+		if object, isHit := v.client.bindings.tryRead(&bound, request, now); isHit {
 			return object, nil
 		}
 	}
@@ -142,19 +144,15 @@ func (v *view) readOne(ctx context.Context, request *ReadRequest) (Object, error
 		readCallPool.Put(r)
 	}()
 	r.startTime, r.reads[0], r.request.Reads = now, request.getWireRead(), r.reads[:]
-	if slot != nil && slot.recordMiss(request.Key, now) {
-		r.reads[0].RequestedValidity = object.DefaultValidity
-	}
+	bound.prepare(r)
 	for attempt := 1; ; attempt++ {
 		r.reply.Results = r.results[:0]
 		if err := v.sendReads(ctx, r); err != nil {
 			return Object{}, err
 		}
+		bound.acceptReply(r)
 		object, err := v.newObject(ctx, request, &r.reply.Results[0], r.startTime)
 		if err == nil {
-			if slot != nil {
-				slot.store(&object)
-			}
 			return object, nil
 		}
 		if !errors.Is(err, ErrExpired) || attempt == maxAttempts {

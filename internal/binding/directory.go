@@ -15,6 +15,11 @@ import (
 // NoLimit is the receipt limit while no write waits for a lease.
 const NoLimit = object.Timestamp(math.MaxUint64)
 
+// Client stands for the node of a holder in a client. A client's invalidations are
+// always pushed, so it normally delays a receipt by one round trip inside its site.
+// It therefore needs no admission, and chooses its keys itself.
+const Client cluster.NodeID = 0
+
 // The memory of an entry apart from its key, and of each of its holders.
 const entrySize, holderSize = 200, 32
 
@@ -27,6 +32,8 @@ type Config struct {
 	LeaseDuration time.Duration
 	// IsPushed asks holders to watch for invalidations, which a long lease needs.
 	IsPushed bool
+	// ClientLeaseDuration is LeaseDuration for a Client.
+	ClientLeaseDuration time.Duration
 	// Validity is the longest lease on one key, at most object.MaxValidity.
 	Validity time.Duration
 	// MaxSize bounds the memory of the bindings in bytes.
@@ -54,7 +61,7 @@ type Statistics struct {
 	// LookupCount counts the lookups that were given a binding. Each causes at
 	// most one invalidation.
 	LookupCount, InvalidationCount, RenewalCount int64
-	// HeldCount counts the timestamps whose receipt a lease has held back.
+	// HeldCount counts the timestamps whose receipt a validity or a node has held back.
 	HeldCount int64
 	// Size is the current memory of the bindings in bytes.
 	Size int
@@ -75,6 +82,8 @@ type entry struct {
 	holders []*session
 	// isAbsent says that a holder was told that the key does not exist.
 	isAbsent bool
+	// hasNodeHolder says that not all holders so far were clients.
+	hasNodeHolder bool
 	// position is in Directory.bound, or nil without holders.
 	position    *list.Element
 	revocations []revocation
@@ -138,8 +147,8 @@ func (d *Directory) Grant(arrivedAt, now time.Duration, node cluster.NodeID, key
 	hash := hashKey(key)
 	s := d.admission.getSlot(hash, record == nil)
 	isAdmitted := d.admission.admitLookup(s)
-	if request.Holder != 0 && d.config.LeaseDuration > 0 {
-		if shouldBind := isAdmitted && d.admission.admitBinding(s, hash); shouldBind {
+	if request.Holder != 0 && d.getLeaseDuration(node) > 0 {
+		if shouldBind := node == Client || isAdmitted && d.admission.admitBinding(s, hash); shouldBind {
 			reply.Grant = d.bindKey(now, node, key, record == nil, &request.Renewal)
 		} else if request.NeedsRenewal {
 			reply.Grant = d.Renew(now, node, &request.Renewal)
@@ -185,7 +194,7 @@ func (d *Directory) bindKey(now time.Duration, node cluster.NodeID, key string, 
 		e.holders = append(e.holders, s)
 		d.statistics.Size += holderSize
 	}
-	e.isAbsent, grant.IsBound = e.isAbsent || isAbsent, true
+	e.isAbsent, e.hasNodeHolder, grant.IsBound = e.isAbsent || isAbsent, e.hasNodeHolder || node != Client, true
 	d.statistics.LookupCount++
 	return grant
 }
@@ -200,7 +209,7 @@ func (d *Directory) revokeEntry(now time.Duration, e *entry) {
 		// A closed session acknowledges nothing, so it never reaches this number.
 		sequence := s.sequence + 1
 		if !s.isClosed {
-			d.queueInvalidation(s, e.key)
+			d.queueInvalidation(now, s, e.key)
 		}
 		if s.expiry > now {
 			e.revocations = append(e.revocations, revocation{s, sequence, s.expiry})
@@ -253,7 +262,7 @@ func (d *Directory) Invalidate(now time.Duration, timestamp object.Timestamp, ch
 				if leasedUntil := time.Duration(s.leasedUntil.Load()); leasedUntil > now {
 					d.addHold(hold{timestamp, leasedUntil, s})
 				}
-				d.admission.recordWrite(s, e != nil && e.isAbsent == isAbsent)
+				d.admission.recordWrite(s, e != nil && e.hasNodeHolder && e.isAbsent == isAbsent)
 			}
 		}
 	}
@@ -291,7 +300,7 @@ func (d *Directory) GetReceiptLimit(now time.Duration, received object.Timestamp
 	d.mutex.Lock()
 	defer d.unlock()
 	d.closeIdleSessions(now)
-	first := hold{timestamp: NoLimit}
+	first, isHeld := hold{timestamp: NoLimit}, false
 	include := func(h hold) {
 		if h.timestamp < first.timestamp || h.timestamp == first.timestamp && h.until > first.until {
 			first = h
@@ -300,6 +309,7 @@ func (d *Directory) GetReceiptLimit(now time.Duration, received object.Timestamp
 	d.holds = slices.DeleteFunc(d.holds, func(h hold) bool { return now >= h.until })
 	for index := range d.holds {
 		h := &d.holds[index]
+		isHeld = isHeld || h.timestamp <= received
 		// A validity that ends before the other streams arrive delays nothing. That is
 		// usual for a key that is read and then written in the same site.
 		if include(*h); h.leased != nil && h.timestamp <= received {
@@ -313,10 +323,11 @@ func (d *Directory) GetReceiptLimit(now time.Duration, received object.Timestamp
 		d.statistics.Size -= (count - len(e.revocations)) * holderSize
 		for index := 0; e.heldAt != NoLimit && index < len(e.revocations); index++ {
 			include(hold{timestamp: e.heldAt, until: e.revocations[index].until})
+			isHeld = isHeld || e.heldAt <= received && e.revocations[index].session.node != Client
 		}
 		return d.releaseEntry(e)
 	})
-	if d.admission.recordReport(received, first.timestamp <= received) {
+	if d.admission.recordReport(received, isHeld) {
 		d.statistics.HeldCount++
 	}
 	if first.timestamp == NoLimit {
@@ -332,7 +343,7 @@ func (d *Directory) GetHolders(key string) (nodes []cluster.NodeID) {
 	defer d.unlock()
 	if e := d.entries[key]; e != nil {
 		for _, s := range e.holders {
-			if !s.isClosed {
+			if !s.isClosed && s.node != Client {
 				nodes = append(nodes, s.node)
 			}
 		}

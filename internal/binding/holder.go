@@ -155,7 +155,7 @@ func (h *Holder) AcceptGrant(call *Call, grant *Grant) { h.acceptGrant(call, gra
 func (h *Holder) AcceptLookup(call *Call, reply *Reply, key string, cached, record *object.Record) {
 	switch isBound := h.acceptGrant(call, &reply.Grant, key, record); {
 	case isBound:
-	case record != nil && reply.Validity > 0:
+	case reply.Validity > 0:
 		// A mount that has looked a file up reads its content next.
 		h.table.Set(key, Entry{Record: record, validUntil: call.SentAt + reply.Validity})
 	case record == cached:

@@ -9,6 +9,7 @@ import (
 )
 
 const (
+	// A client gets a session only while half of these are free.
 	maxSessionCount = 4096
 	// maxQueueSize bounds one holder's invalidations in bytes. A holder that
 	// falls further behind loses its session, and with it all its bindings.
@@ -49,7 +50,7 @@ func (d *Directory) getSession(now time.Duration, node cluster.NodeID, renewal *
 	key := sessionKey{node, renewal.Holder}
 	s := d.sessions[key]
 	if s == nil {
-		if len(d.sessions) >= maxSessionCount {
+		if len(d.sessions) >= maxSessionCount || node == Client && len(d.sessions) >= maxSessionCount/2 {
 			return nil
 		}
 		d.lastEpoch++
@@ -75,17 +76,24 @@ func (s *session) getInvalidations() Grant {
 	return Grant{Epoch: s.epoch, Invalidated: slices.Clip(s.queue), Sequence: s.sequence}
 }
 
+func (d *Directory) getLeaseDuration(node cluster.NodeID) time.Duration {
+	if node == Client {
+		return d.config.ClientLeaseDuration
+	}
+	return d.config.LeaseDuration
+}
+
 // renewLease grants a lease that ends within the process's roster lease.
 func (d *Directory) renewLease(now time.Duration, s *session) Grant {
 	grant := s.getInvalidations()
-	grant.Duration = min(d.config.LeaseDuration, getValidity(time.Duration(d.rosterExpiry.Load())-now))
+	grant.Duration = min(d.getLeaseDuration(s.node), getValidity(time.Duration(d.rosterExpiry.Load())-now))
 	s.expiry = max(s.expiry, roster.GetGrantorExpiry(now, grant.Duration))
-	d.lastExpiry, grant.IsPushed = max(d.lastExpiry, s.expiry), d.config.IsPushed
+	d.lastExpiry, grant.IsPushed = max(d.lastExpiry, s.expiry), d.config.IsPushed || s.node == Client
 	d.statistics.RenewalCount++
 	return grant
 }
 
-func (d *Directory) queueInvalidation(s *session, key string) {
+func (d *Directory) queueInvalidation(now time.Duration, s *session, key string) {
 	if s.queueSize += len(key) + queuedKeyMinSize; s.queueSize > maxQueueSize {
 		d.closeSession(s)
 		return
@@ -94,7 +102,8 @@ func (d *Directory) queueInvalidation(s *session, key string) {
 	s.sequence++
 	s.revokedUntil = s.expiry
 	d.statistics.InvalidationCount++
-	if s.watcher != nil {
+	// Without a running lease no write waits, and the next Grant carries the queue.
+	if s.watcher != nil && s.expiry > now {
 		d.notified = append(d.notified, s)
 	}
 }
@@ -115,8 +124,6 @@ func (d *Directory) closeIdleSessions(now time.Duration) {
 	d.nextSweepAt = now + sessionTimeout
 	for _, s := range d.sessions {
 		if now-s.usedAt >= sessionTimeout {
-			// A watch has timed out long before.
-			s.watcher = nil
 			d.closeSession(s)
 		}
 	}
@@ -158,15 +165,22 @@ func (d *Directory) Renew(now time.Duration, node cluster.NodeID, renewal *Renew
 
 // Watch records the holder's acknowledgement and calls done once it has another
 // to make or its session has ended, which is how invalidations are pushed. A
-// later Watch replaces this one, and done is then never called. It must not block.
+// later Watch replaces this one, and done then gets a zero Grant. It must not block.
 func (d *Directory) Watch(now time.Duration, node cluster.NodeID, renewal *Renewal, done func(Grant)) {
+	if replaced := d.replaceWatcher(now, node, renewal, done); replaced != nil {
+		replaced(Grant{})
+	}
+}
+
+func (d *Directory) replaceWatcher(now time.Duration, node cluster.NodeID, renewal *Renewal, done func(Grant)) (replaced func(Grant)) {
 	d.mutex.Lock()
 	defer d.unlock()
 	s := d.getSession(now, node, renewal)
 	if s == nil {
 		s = &session{isClosed: true}
 	}
-	if s.watcher = done; s.isClosed || s.epoch != renewal.Epoch || s.sequence > s.acknowledged {
+	if replaced, s.watcher = s.watcher, done; s.isClosed || s.epoch != renewal.Epoch || s.sequence > s.acknowledged {
 		d.notified = append(d.notified, s)
 	}
+	return replaced
 }

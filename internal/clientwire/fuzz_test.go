@@ -22,7 +22,7 @@ func FuzzReadRequest(f *testing.F) {
 	codectest.FuzzMessage(f, ReadRequest{Reads: []Read{{Key: "key"}}})
 }
 func FuzzReadReply(f *testing.F) {
-	codectest.FuzzMessage(f, ReadReply{[]Result{{Layout: sampleValue}}})
+	codectest.FuzzMessage(f, ReadReply{Results: []Result{{Layout: sampleValue}}})
 }
 func FuzzDataReply(f *testing.F)     { codectest.FuzzMessage(f, DataReply{Data: []byte("data")}) }
 func FuzzCommitReply(f *testing.F)   { codectest.FuzzMessage(f, CommitReply{FailedKey: "key"}) }

@@ -26,6 +26,8 @@ const (
 	MethodLocate                  // Read, DataReply with Locations as JSON
 	MethodScan                    // ScanRequest, ScanReply
 	MethodUsage                   // codec.Empty, object.Usage
+	MethodRenew                   // binding.Renewal, binding.Grant
+	MethodWatch                   // binding.Renewal, binding.Grant
 )
 
 // Limits of the protocol.
@@ -37,6 +39,8 @@ const (
 	// MaxDirectReadSize bounds the range that a Read returns directly. A longer
 	// one would delay the small requests that share its connection.
 	MaxDirectReadSize = 1 << 20
+	// MaxBoundSize is the largest object of which a client gets a binding.
+	MaxBoundSize = 64 << 10
 	// MaxReadCount bounds the keys in one ReadRequest.
 	MaxReadCount = 256
 	// TransactionLifetime is the log time during which a commit may be retried.

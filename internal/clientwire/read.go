@@ -3,6 +3,7 @@ package clientwire
 import (
 	"time"
 
+	"tierstore.example/tierstore/internal/binding"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
 )
@@ -38,12 +39,15 @@ func (r *Read) Code(c *codec.Coder) {
 type ReadRequest struct {
 	At    object.Timestamp
 	Reads []Read
+	// Renewal, unless zero, asks for a binding of the only read's key.
+	Renewal binding.Renewal
 }
 
 // Code implements codec.Message.
 func (r *ReadRequest) Code(c *codec.Coder) {
 	codec.Uint(c, &r.At)
 	codec.Messages(c, &r.Reads)
+	r.Renewal.Code(c)
 }
 
 // Result answers a Read. Info is zero for an absent key.
@@ -80,10 +84,14 @@ func codeTier(c *codec.Coder, tier *object.Tier) {
 // ReadReply has one result for each read.
 type ReadReply struct {
 	Results []Result
+	Grant   binding.Grant
 }
 
 // Code implements codec.Message.
-func (r *ReadReply) Code(c *codec.Coder) { codec.Messages(c, &r.Results) }
+func (r *ReadReply) Code(c *codec.Coder) {
+	codec.Messages(c, &r.Results)
+	r.Grant.Code(c)
+}
 
 // DataReply holds the bytes of a Value.
 type DataReply struct {

@@ -58,7 +58,7 @@ func (n *Node) startServices() error {
 	n.closers = append(n.closers, n.store.Close)
 	n.server, err = objectserver.New(objectserver.Config{
 		Self: n.self.ID, Network: n.network, Metadata: n.router, Cluster: n.router, IsServing: n.router.IsServing,
-		Storage: n.store, Secret: secret, Logger: n.logger, Registerer: n.registry, Limits: n.config.GetLimits(),
+		GetDirectory: n.router.GetDirectory, Storage: n.store, Secret: secret, Logger: n.logger, Registerer: n.registry, Limits: n.config.GetLimits(),
 	})
 	if err != nil {
 		return err

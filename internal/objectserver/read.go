@@ -100,6 +100,7 @@ func (s *Server) handleRead(request *transport.Request) {
 		}
 	}
 	if knownCount == len(reads) {
+		call.bindKey()
 		if filledCount := call.fillFromMemory(); filledCount == len(reads) {
 			request.Reply(call.finishReply())
 			call.release()

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tierstore.example/tierstore/internal/admission"
+	"tierstore.example/tierstore/internal/binding"
 	"tierstore.example/tierstore/internal/clientwire"
 	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/cluster"
@@ -50,6 +51,8 @@ type Config struct {
 	Network  *transport.Network
 	Metadata object.Metadata
 	Cluster  cluster.Source
+	// GetDirectory, if not nil, returns the node's cache directory, or nil while it has none.
+	GetDirectory func() *binding.Directory
 	// IsServing reports whether the node can reach a serving metadata service.
 	IsServing func() bool
 	Storage   Storage
@@ -122,6 +125,8 @@ func New(config Config) (*Server, error) {
 		clientwire.MethodReleaseTurn: s.handleReleaseTurn,
 		clientwire.MethodLocate:      newHandler(s, s.reads, s.locateObject),
 		clientwire.MethodScan:        newHandler(s, s.reads, s.continueScan),
+		clientwire.MethodRenew:       s.handleRenew,
+		clientwire.MethodWatch:       s.handleWatch,
 		clientwire.MethodUsage:       newHandler(s, s.reads, s.getUsage),
 	} {
 		config.Network.Handle(method, transport.AccessClient, s.withYield(handler))

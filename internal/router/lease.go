@@ -66,6 +66,14 @@ func (r *Router) awaitInvalidations(grantor cluster.NodeID) bool {
 	return grant.Epoch != 0
 }
 
+// GetDirectory returns the cache directory of the node's replica, or nil.
+func (r *Router) GetDirectory() *binding.Directory {
+	if local := r.getReplica(); local != nil {
+		return local.GetDirectory()
+	}
+	return nil
+}
+
 func serveRenew(local *replica.Replica, request *transport.Request, renewal *binding.Renewal) error {
 	grant := local.GetDirectory().Renew(clock.Now(), request.From, renewal)
 	request.Reply(&grant)
@@ -125,7 +133,7 @@ func (r *Router) registerDirectoryMetrics() {
 	}
 	addCounter("bindings_total", "Lookups that were given a binding.", func() int64 { return getStatistics().LookupCount })
 	addCounter("invalidations_total", "Invalidations queued for holders.", func() int64 { return getStatistics().InvalidationCount })
-	addCounter("held_receipts_total", "Log timestamps whose receipt waited for a cache lease.", func() int64 { return getStatistics().HeldCount })
+	addCounter("held_receipts_total", "Log timestamps whose receipt waited for a validity or a node's cache lease.", func() int64 { return getStatistics().HeldCount })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tierstore_directory_bytes", Help: "Memory of the cache directory."},
 		func() float64 { return float64(getStatistics().Size) })
 }

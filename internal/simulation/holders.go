@@ -25,6 +25,14 @@ type holder struct {
 	pausedUntil time.Duration
 }
 
+// getSender makes every second holder a client.
+func (h *holder) getSender() cluster.NodeID {
+	if h.id%2 == 0 {
+		return binding.Client
+	}
+	return h.id
+}
+
 // entryTable implements binding.Table.
 type entryTable map[string]binding.Entry
 
@@ -46,13 +54,14 @@ func (t entryTable) Invalidate(key string) (binding.Entry, bool) {
 // drawBindingConfig makes leases long compared with a commit, so that a write
 // which does not wait for one is seen.
 func (s *simulator) drawBindingConfig() binding.Config {
+	lease := chooseOne(s, 4*time.Millisecond, 40*time.Millisecond, 40*time.Millisecond, 100*time.Millisecond)
 	return binding.Config{
-		LeaseDuration: chooseOne(s, 4*time.Millisecond, 40*time.Millisecond, 40*time.Millisecond, 100*time.Millisecond),
-		IsPushed:      s.drawBool(0.25),
-		Validity:      chooseOne(s, 0, object.DefaultValidity, 30*time.Millisecond),
-		MaxSize:       chooseOne(s, 1<<10, 1<<20),
-		SlotCount:     chooseOne(s, 4, 1024),
-		MaxPenalty:    chooseOne[int32](s, 0, 0, 0, 16),
+		LeaseDuration: lease, ClientLeaseDuration: lease,
+		IsPushed:   s.drawBool(0.25),
+		Validity:   chooseOne(s, 0, object.DefaultValidity, 30*time.Millisecond),
+		MaxSize:    chooseOne(s, 1<<10, 1<<20),
+		SlotCount:  chooseOne(s, 4, 1024),
+		MaxPenalty: chooseOne[int32](s, 0, 0, 0, 16),
 	}
 }
 
@@ -115,7 +124,7 @@ func (s *simulator) readBinding(h *holder, key int, requestedValidity time.Durat
 	}
 	if hit.RenewFrom != 0 {
 		s.callGrantor(h, s.getNode(hit.RenewFrom), func(p *process, call *binding.Call, reply func(func())) {
-			grant := p.replica.GetDirectory().Renew(p.Now(), h.id, &call.Renewal)
+			grant := p.replica.GetDirectory().Renew(p.Now(), h.getSender(), &call.Renewal)
 			reply(func() { h.cache.AcceptGrant(call, &grant) })
 		})
 	}
@@ -152,7 +161,7 @@ func (s *simulator) readAtHolder(h *holder, key int) {
 	}
 	grantor := h.grantors[key]
 	s.callGrantor(h, grantor, func(p *process, call *binding.Call, reply func(func())) {
-		lookup := &replica.Lookup{From: h.id, Key: formatKey(history.Key(key)), Request: call.Request}
+		lookup := &replica.Lookup{From: h.getSender(), Key: formatKey(history.Key(key)), Request: call.Request}
 		lookup.RequestedValidity = requestedValidity
 		finish := func(record *object.Record, granted binding.Reply, err error) {
 			if err != nil {
@@ -181,7 +190,7 @@ func (s *simulator) watchGrantor(h *holder, grantor *node) {
 	isWatching[grantor.ID] = true
 	s.schedule(time.Second, func() { isWatching[grantor.ID] = false })
 	s.callGrantor(h, grantor, func(p *process, call *binding.Call, reply func(func())) {
-		p.replica.GetDirectory().Watch(p.Now(), h.id, &call.Renewal, func(grant binding.Grant) {
+		p.replica.GetDirectory().Watch(p.Now(), h.getSender(), &call.Renewal, func(grant binding.Grant) {
 			reply(func() {
 				s.counts["pushed invalidation"] += len(grant.Invalidated)
 				if h.cache.AcceptGrant(call, &grant); grant.Epoch != 0 {

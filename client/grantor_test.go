@@ -1,0 +1,24 @@
+package client
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOnlyPersistentlyLateLeasesSuspendBindings(t *testing.T) {
+	var g grantor
+	now := time.Hour
+	recordLate := func(duration time.Duration) {
+		for end := now + duration; now < end; now += time.Millisecond {
+			g.recordArrival(now, now-1)
+		}
+	}
+	recordLate(maxLateTime)
+	g.recordArrival(now, now)
+	if recordLate(maxLateTime); g.isSuspended(now) {
+		t.Fatalf("suspended although a lease arrived in time within %v", maxLateTime)
+	}
+	if recordLate(2 * time.Millisecond); !g.isSuspended(now) || g.isSuspended(now+suspensionTime) {
+		t.Errorf("suspended until %v at %v, expected %v more", time.Duration(g.suspendedUntil.Load()), now, suspensionTime)
+	}
+}
