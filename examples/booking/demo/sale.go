@@ -8,7 +8,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -34,10 +33,11 @@ type seller interface {
 
 // flightSale sells one flight and keeps what the customers were told.
 type flightSale struct {
-	seatCount  int
-	output     io.Writer
-	sellers    [siteCount]seller
-	isSiteLost atomic.Bool
+	seatCount int
+	output    io.Writer
+	sellers   [siteCount]seller
+	// siteLost is closed once lostSite has been destroyed.
+	siteLost chan struct{}
 
 	mutex        sync.Mutex
 	confirmed    map[int]sales.Booking
@@ -52,7 +52,7 @@ func (s *flightSale) run(ctx context.Context, destroySite func() error) error {
 	if err := s.sellers[0].CreateFlight(ctx, flight, s.seatCount); err != nil {
 		return err
 	}
-	s.lastSaleAt = time.Now()
+	s.lastSaleAt, s.siteLost = time.Now(), make(chan struct{})
 	group, ctx := errgroup.WithContext(ctx)
 	for customer := range siteCount * customersPerSite {
 		group.Go(func() error { return s.runCustomer(ctx, customer) })
@@ -66,12 +66,12 @@ func (s *flightSale) run(ctx context.Context, destroySite func() error) error {
 				fmt.Fprintf(s.output, "  %4d sold; by site: %v\n", soldCount, s.soldCounts)
 			}
 			s.mutex.Unlock()
-			if soldCount >= s.seatCount/3 && !s.isSiteLost.Load() {
+			if soldCount >= s.seatCount/3 && !s.isSiteLost() {
 				fmt.Fprintf(s.output, "Killing every node of site %d and erasing its disks.\n", lostSite)
 				if err := destroySite(); err != nil {
 					return err
 				}
-				s.isSiteLost.Store(true)
+				close(s.siteLost)
 			}
 		}
 		return ctx.Err()
@@ -84,42 +84,64 @@ func (s *flightSale) run(ctx context.Context, destroySite func() error) error {
 	return nil
 }
 
-// retry repeats call until it has a definite result. Customers of the lost site
-// move to a surviving one.
-func (s *flightSale) retry(ctx context.Context, customer int, call func(site int) error) error {
+func (s *flightSale) isSiteLost() bool {
+	select {
+	case <-s.siteLost:
+		return true
+	default:
+		return false
+	}
+}
+
+// retryCall repeats call until it has a definite result, and returns the site that
+// gave it. Customers of the lost site move to a surviving one.
+//
+// They abandon a call that is in progress there, as a broken connection would make
+// them. Its booking may have committed, and the site's mount, which outlives the
+// nodes, would report the unknown outcome only after its timeout of 10 s.
+func retryCall[T any](ctx context.Context, s *flightSale, customer int, call func(seller) (T, error)) (value T, site int, err error) {
+	type result struct {
+		value T
+		err   error
+	}
 	for ; ; time.Sleep(retryDelay) {
-		site := customer % siteCount
-		if site == lostSite && s.isSiteLost.Load() {
+		var abandoned chan struct{}
+		if site = customer % siteCount; site == lostSite && s.isSiteLost() {
 			site = (site + 1 + customer%2) % siteCount
+		} else if site == lostSite {
+			abandoned = s.siteLost
 		}
-		if err := call(site); err == nil || errors.Is(err, sales.ErrSeatTaken) || ctx.Err() != nil {
-			return err
+		results := make(chan result, 1)
+		go func(chosen seller) {
+			value, err := call(chosen)
+			results <- result{value, err}
+		}(s.sellers[site])
+		select {
+		case <-abandoned:
+		case ended := <-results:
+			if ended.err == nil || errors.Is(ended.err, sales.ErrSeatTaken) || ctx.Err() != nil {
+				return ended.value, site, ended.err
+			}
 		}
 	}
 }
 
 func (s *flightSale) runCustomer(ctx context.Context, customer int) error {
 	for attempt := 0; ctx.Err() == nil; attempt++ {
+		seats, _, err := retryCall(ctx, s, customer, func(chosen seller) ([]string, error) { return chosen.GetSeats(ctx, flight) })
 		var freeSeats []int
-		if err := s.retry(ctx, customer, func(site int) error {
-			seats, err := s.sellers[site].GetSeats(ctx, flight)
-			for seat, holder := range seats {
-				if holder == "" && len(freeSeats) < seatChoiceCount {
-					freeSeats = append(freeSeats, seat)
-				}
+		for seat, holder := range seats {
+			if holder == "" && len(freeSeats) < seatChoiceCount {
+				freeSeats = append(freeSeats, seat)
 			}
-			return err
-		}); err != nil || len(freeSeats) == 0 {
+		}
+		if err != nil || len(freeSeats) == 0 {
 			return err
 		}
 		booking := sales.Booking{
 			ID: fmt.Sprintf("B%d-%d", customer, attempt), Flight: flight, Seat: freeSeats[rand.N(len(freeSeats))], Customer: fmt.Sprint("customer ", customer),
 		}
-		var sellingSite int
-		err := s.retry(ctx, customer, func(site int) error {
-			sellingSite = site
-			return s.sellers[site].Book(ctx, booking)
-		})
+		_, sellingSite, err := retryCall(ctx, s, customer, func(chosen seller) (struct{}, error) { return struct{}{}, chosen.Book(ctx, booking) })
 		if err := s.recordResult(booking, sellingSite, err); err != nil {
 			return err
 		}
