@@ -22,8 +22,8 @@ const (
 	// also starts after forcedScanFactor intervals.
 	garbagePercent   = 10
 	forcedScanFactor = 30
-	// The collector rests restFactor times as long as its scans took.
-	restFactor = 10
+	// The collector rests restFactor times as long as its scans took, with their pauses.
+	restFactor = 3
 )
 
 // CollectReport describes one collection.

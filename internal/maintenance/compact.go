@@ -21,6 +21,9 @@ const (
 	// memory and keeps it from delaying the next.
 	maxCompactedBytes   = 4 << 30
 	maxCompactedExtents = 1 << 20
+	// Each moved extent is a write for six executors. A partition's extents are spread
+	// over the grace period, but move at minCompactionRate per second or more.
+	minCompactionRate = 1000
 )
 
 // sparseBlock is a block of which only liveBytes are referenced, by partitions.
@@ -79,7 +82,7 @@ func (s *Service) compactPartition(r *round, partition cluster.Partition) (repor
 		references[block.ID] = nil
 	}
 	extentCount := 0
-	err = s.scanExtents(ctx, partition, timestamp, func(key string, offset int64, extent *object.Extent) {
+	err = s.scanExtents(ctx, r.id.Purpose, partition, timestamp, func(key string, offset int64, extent *object.Extent) {
 		if rewrites, isSparse := references[extent.Block]; isSparse && len(rewrites) < maxCompactedExtents {
 			references[extent.Block] = append(rewrites, rewrite{key, offset, object.Value{*extent}})
 			extentCount++
@@ -94,7 +97,8 @@ func (s *Service) compactPartition(r *round, partition cluster.Partition) (repor
 		return report, err
 	}
 	limiter := rate.NewLimiter(rate.Limit(s.config.Tuning.CompactMiBPerSecond<<20), blockstore.MaxBlockSize)
-	packer := s.newPacker(ctx)
+	extentLimiter := rate.NewLimiter(rate.Limit(max(minCompactionRate, float64(extentCount)/s.config.Tuning.CollectGrace.Seconds())), maxPackRewrites)
+	packer := s.newPacker(ctx, false)
 	for _, block := range blocks {
 		if packer.hasFailed() || limiter.WaitN(ctx, int(block.Length)) != nil {
 			break
@@ -106,7 +110,7 @@ func (s *Service) compactPartition(r *round, partition cluster.Partition) (repor
 			continue
 		}
 		for _, next := range references[block.ID] {
-			if extent := next.source[0]; extent.Offset+extent.Length <= int64(len(data)) {
+			if extent := next.source[0]; extent.Offset+extent.Length <= int64(len(data)) && extentLimiter.Wait(ctx) == nil {
 				// The copy lets the rest of data be freed while the pack fills.
 				packer.add(next, slices.Clone(data[extent.Offset:extent.Offset+extent.Length]))
 				report.CompactedBytes += extent.Length

@@ -1,10 +1,11 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -21,16 +22,21 @@ const (
 	destageIdleInterval = 400 * time.Millisecond
 	minBusyInflow       = 1 << 10
 	inlinePageSize      = 1 << 20
-	// Destaging by pressure starts above highWatermark percent of the budget and
-	// aims for lowWatermark percent.
-	highWatermark, lowWatermark = 90, 75
-	// Both watermarks fall by the bytes that are written in destageLatency, at most
+	// Destaging by pressure removes the bytes above highWatermark percent of the budget
+	// in whole packs, but never goes below lowWatermark percent. Above urgentWatermark
+	// percent it goes down to lowWatermark at full speed.
+	lowWatermark, highWatermark, urgentWatermark = 75, 90, 95
+	// The first two fall by the bytes that are written in destageLatency, at most
 	// by maxReserve percent, so that a steady inflow stays within the budget.
 	destageLatency = 500 * time.Millisecond
 	maxReserve     = 50
 	// minDestageSize is the size below which a value takes about as much space as a
 	// reference to it. It is destaged only when its partition is over budget.
 	minDestageSize = 64
+	// A pass by age is spread over destage_age/agePassDivisor, but pauses for at
+	// most maxAgePause after a page.
+	agePassDivisor = 4
+	maxAgePause    = 500 * time.Millisecond
 )
 
 // runDestagers keeps a destager running for each partition that the map assigns to this node.
@@ -54,8 +60,9 @@ func (s *Service) runDestagers(ctx context.Context) {
 			if partition := m.GetPartition(index); running[partition] == nil && isAssigned(partition) {
 				destagerCtx, stop := context.WithCancel(ctx)
 				running[partition] = stop
-				d := &destager{service: s, partition: index, lastAgePass: time.Now()}
-				s.background.Go(func() { d.run(destagerCtx) })
+				d := &destager{service: s, partition: index, warnings: rate.Sometimes{Interval: time.Minute}}
+				s.background.Go(func() { d.runPressureRounds(destagerCtx) })
+				s.background.Go(func() { d.runAgePasses(destagerCtx) })
 			}
 		}
 	}
@@ -65,27 +72,33 @@ func (s *Service) runDestagers(ctx context.Context) {
 type destager struct {
 	service   *Service
 	partition int
-	// cursor is the key after which the next scan continues, like a clock hand.
-	cursor      string
-	lastAgePass time.Time
-	// inflow is the recent peak, in bytes per second, of the growth of the inline
-	// bytes. expectedBytes is what they would be had none been written since measuredAt.
-	inflow        float64
-	expectedBytes int64
-	measuredAt    time.Time
+	// warnings keeps a cut-off node, which fails in every round, from flooding its log.
+	warnings rate.Sometimes
+	// expectedBytes is what the inline bytes would be had none been written since measuredAt.
+	expectedBytes atomic.Int64
+
+	// The other fields belong to runPressureRounds. cursor is the key after which
+	// the next scan continues, like a clock hand.
+	cursor string
+	// inflow is the recent peak, in bytes per second, of the growth of the inline bytes.
+	inflow     float64
+	measuredAt time.Time
 }
 
-func (d *destager) run(ctx context.Context) {
-	s := d.service
-	// A cut-off node fails in every round, and would otherwise flood its log.
-	warnings := rate.Sometimes{Interval: time.Minute}
+func (d *destager) logFailure(ctx context.Context, err error) {
+	if ctx.Err() == nil {
+		d.warnings.Do(func() {
+			d.service.config.Logger.Warn("destaging failed and will be retried", "partition", d.partition, "error", err)
+		})
+	}
+}
+
+func (d *destager) runPressureRounds(ctx context.Context) {
 	for delay := time.Duration(0); clock.Sleep(ctx, delay) == nil; {
-		hasProgressed, err := d.runRound(ctx)
+		hasProgressed, err := d.runPressureRound(ctx)
 		switch {
-		case err != nil && ctx.Err() == nil:
-			warnings.Do(func() {
-				s.config.Logger.Warn("destaging failed and will be retried", "partition", d.partition, "error", err)
-			})
+		case err != nil:
+			d.logFailure(ctx, err)
 			delay = destageIdleInterval
 		case hasProgressed:
 			delay = 0
@@ -97,9 +110,9 @@ func (d *destager) run(ctx context.Context) {
 	}
 }
 
-// runRound destages by pressure or by age, and reports whether the next round
-// should start at once.
-func (d *destager) runRound(ctx context.Context) (bool, error) {
+// runPressureRound destages a partition that is near its budget, and reports
+// whether the next round should start at once.
+func (d *destager) runPressureRound(ctx context.Context) (bool, error) {
 	config := &d.service.config
 	usage, err := config.Metadata.GetUsage(ctx, d.partition)
 	if err != nil {
@@ -107,26 +120,52 @@ func (d *destager) runRound(ctx context.Context) (bool, error) {
 	}
 	budget := config.PartitionInlineBudget()
 	reserve := min(d.estimateReserve(usage.InlineBytes), budget/100*maxReserve)
-	if usage.InlineBytes == 0 {
+	minGoal, maxGoal := usage.InlineBytes+reserve-budget/100*highWatermark, usage.InlineBytes+reserve-budget/100*lowWatermark
+	if usage.InlineBytes == 0 || minGoal <= 0 {
 		return false, nil
 	}
-	if usage.InlineBytes > budget/100*highWatermark-reserve {
-		isOverBudget, isFromStart := usage.InlineBytes > budget, d.cursor == ""
-		byteCount, err := d.destage(ctx, usage.InlineBytes-budget/100*lowWatermark+reserve, func(page []object.KeyedRecord) []object.KeyedRecord {
-			return selectOldest(page, isOverBudget)
-		})
-		// Without a bound, a few hot keys over a tiny budget would be packed in a loop.
-		return byteCount >= packSize || !isFromStart && d.cursor == "", err
-	}
-	if time.Since(d.lastAgePass) < config.Tuning.DestageAge/2 {
-		return false, nil
-	}
-	d.lastAgePass, d.cursor = time.Now(), ""
-	cutoff := config.Metadata.GetLogTime().Add(-config.Tuning.DestageAge)
-	_, err = d.destage(ctx, usage.InlineBytes, func(page []object.KeyedRecord) []object.KeyedRecord {
-		return selectRecords(page, cutoff, minDestageSize)
+	isUrgent, isFromStart := usage.InlineBytes > budget/100*urgentWatermark, d.cursor == ""
+	packer := d.service.newPacker(ctx, isUrgent)
+	byteCount, err := d.destage(packer, &d.cursor, func(page []object.KeyedRecord) []object.KeyedRecord {
+		return selectOldest(page, usage.InlineBytes > budget)
+	}, func(byteCount int64) bool {
+		// A paced round is short, so that the next one notices if it has fallen behind.
+		return byteCount >= maxGoal || !isUrgent && (packer.packCount >= maxRunningPacks || byteCount >= minGoal && len(packer.rewrites) == 0)
 	})
-	return false, err
+	// Without a bound, a few hot keys over a tiny budget would be packed in a loop.
+	return byteCount >= packSize || packer.packCount >= maxRunningPacks || !isFromStart && d.cursor == "", err
+}
+
+func (d *destager) runAgePasses(ctx context.Context) {
+	interval := max(d.service.config.Tuning.DestageAge/2, destagePollInterval)
+	for startedAt := time.Now(); clock.Sleep(ctx, interval-time.Since(startedAt)) == nil; {
+		startedAt = time.Now()
+		if err := d.runAgePass(ctx); err != nil {
+			d.logFailure(ctx, err)
+		}
+	}
+}
+
+// runAgePass destages the values that have not changed for DestageAge.
+func (d *destager) runAgePass(ctx context.Context) error {
+	config := &d.service.config
+	usage, err := config.Metadata.GetUsage(ctx, d.partition)
+	if err != nil || usage.InlineBytes == 0 {
+		return err
+	}
+	cutoff, cursor := config.Metadata.GetLogTime().Add(-config.Tuning.DestageAge), ""
+	dueAt, passDuration := time.Now(), config.Tuning.DestageAge/agePassDivisor
+	_, err = d.destage(d.service.newPacker(ctx, false), &cursor, func(page []object.KeyedRecord) []object.KeyedRecord {
+		// The next scan reports the end of ctx.
+		_ = clock.Sleep(ctx, time.Until(dueAt))
+		var pageBytes int64
+		for _, entry := range page {
+			pageBytes += entry.Record.GetInlineSize()
+		}
+		dueAt = time.Now().Add(min(time.Duration(float64(passDuration)*float64(pageBytes)/float64(usage.InlineBytes)), maxAgePause))
+		return selectRecords(page, cutoff, minDestageSize)
+	}, func(byteCount int64) bool { return byteCount >= usage.InlineBytes })
+	return err
 }
 
 // estimateReserve records the current inline bytes and returns those that are
@@ -134,8 +173,8 @@ func (d *destager) runRound(ctx context.Context) (bool, error) {
 func (d *destager) estimateReserve(inlineBytes int64) int64 {
 	if elapsed := time.Since(d.measuredAt); elapsed >= destagePollInterval {
 		// The peak halves every second.
-		d.inflow = max(d.inflow*math.Exp2(-elapsed.Seconds()), float64(inlineBytes-d.expectedBytes)/elapsed.Seconds())
-		d.expectedBytes, d.measuredAt = inlineBytes, time.Now()
+		d.inflow = max(d.inflow*math.Exp2(-elapsed.Seconds()), float64(inlineBytes-d.expectedBytes.Swap(inlineBytes))/elapsed.Seconds())
+		d.measuredAt = time.Now()
 	}
 	return int64(d.inflow * destageLatency.Seconds())
 }
@@ -163,31 +202,31 @@ func selectRecords(page []object.KeyedRecord, maxVersion object.Timestamp, minIn
 	return selected
 }
 
-// destage packs the records that selectPage picks, from the cursor on, until it
-// has goal bytes or the pass ends. It returns the inline bytes that it packed.
-func (d *destager) destage(ctx context.Context, goal int64, selectPage func([]object.KeyedRecord) []object.KeyedRecord) (byteCount int64, err error) {
-	packer := d.service.newPacker(ctx)
-	for byteCount < goal && !packer.hasFailed() {
+// destage packs the records that selectPage picks after cursor, which it advances,
+// until the pass ends or isEnough accepts the inline bytes so far. It returns those.
+func (d *destager) destage(packer *packer, cursor *string, selectPage func([]object.KeyedRecord) []object.KeyedRecord, isEnough func(int64) bool) (byteCount int64, err error) {
+	for isDone := false; !isDone && !packer.hasFailed(); {
 		var page []object.KeyedRecord
-		if page, err = d.service.config.Metadata.ScanInline(ctx, d.partition, d.cursor, inlinePageSize); err != nil {
+		if page, err = d.service.config.Metadata.ScanInline(packer.ctx, d.partition, *cursor, inlinePageSize); err != nil {
 			break
 		}
 		if len(page) == 0 {
 			// Wrapping with packs in flight would pack their keys a second time.
-			d.cursor = ""
+			*cursor = ""
 			break
 		}
-		d.cursor = page[len(page)-1].Key
+		*cursor = page[len(page)-1].Key
 		for _, entry := range selectPage(page) {
 			for _, next := range planDestage(entry.Key, entry.Record.Value) {
 				packer.add(next, nil)
 			}
-			if byteCount += entry.Record.GetInlineSize(); byteCount >= goal {
-				d.cursor = entry.Key
+			byteCount += entry.Record.GetInlineSize()
+			if isDone = isEnough(byteCount); isDone {
+				*cursor = entry.Key
 				break
 			}
 		}
 	}
-	d.expectedBytes -= byteCount
-	return byteCount, errors.Join(err, packer.finish())
+	d.expectedBytes.Add(-byteCount)
+	return byteCount, cmp.Or(packer.finish(), err)
 }

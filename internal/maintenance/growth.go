@@ -107,7 +107,7 @@ func (s *Service) rewriteKey(ctx context.Context, key string, minInlineSize int6
 }
 
 func (s *Service) commitRewrites(ctx context.Context, rewrites []rewrite) error {
-	packer := s.newPacker(ctx)
+	packer := s.newPacker(ctx, true)
 	for _, next := range rewrites {
 		packer.add(next, nil)
 	}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tierstore.example/tierstore/internal/blockstore"
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/transport"
@@ -23,6 +24,10 @@ const (
 	maxDeliveryLength = 4096
 	deliveryTimeout   = 30 * time.Second
 	maxParallelNodes  = 16
+	// The collector's scans pause for scanPauseFactor times as long as each page took,
+	// at most for maxScanPause, because they run on nodes that serve clients.
+	scanPauseFactor = 2
+	maxScanPause    = time.Second
 )
 
 // VisitNodes calls visit for each of nodes, several at once.
@@ -105,7 +110,8 @@ func (h *shuffle) flush(ctx context.Context) []cluster.NodeID {
 
 // scanExtents visits every stored extent of partition at timestamp. offset is the
 // extent's position in its object.
-func (s *Service) scanExtents(ctx context.Context, partition cluster.Partition, timestamp object.Timestamp, visit func(key string, offset int64, extent *object.Extent)) error {
+func (s *Service) scanExtents(ctx context.Context, why purpose, partition cluster.Partition, timestamp object.Timestamp, visit func(key string, offset int64, extent *object.Extent)) error {
+	resumedAt := time.Now()
 	err := s.config.Metadata.ScanPartition(ctx, partition, timestamp, func(page []object.KeyedRecord) error {
 		for _, entry := range page {
 			if entry.Record == nil {
@@ -120,7 +126,12 @@ func (s *Service) scanExtents(ctx context.Context, partition cluster.Partition, 
 				offset += extent.Length
 			}
 		}
-		return ctx.Err()
+		if why != purposeCollect {
+			return ctx.Err()
+		}
+		err := clock.Sleep(ctx, min(scanPauseFactor*time.Since(resumedAt), maxScanPause))
+		resumedAt = time.Now()
+		return err
 	})
 	if err != nil {
 		return fmt.Errorf("scan block references of partition %v: %w", partition, err)
@@ -130,7 +141,7 @@ func (s *Service) scanExtents(ctx context.Context, partition cluster.Partition, 
 
 func (s *Service) markPartition(ctx context.Context, request *stepRequest) (failedOwners []cluster.NodeID, err error) {
 	references := s.newShuffle(request)
-	err = s.scanExtents(ctx, request.Partition, request.Timestamp, func(key string, _ int64, extent *object.Extent) {
+	err = s.scanExtents(ctx, request.Round.Purpose, request.Partition, request.Timestamp, func(key string, _ int64, extent *object.Extent) {
 		if request.Round.Purpose != purposeCheck {
 			key = ""
 		}

@@ -2,22 +2,29 @@ package maintenance
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"tierstore.example/tierstore/internal/blockstore"
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/object"
 )
 
 const (
-	// A pack is closed at packSize bytes or maxPackRewrites rewrites. Executors apply
-	// its transaction in one step while every commit waits, so it is kept well below
-	// the block size limit. The longest keys still fit MaxTransactionSize.
+	// A pack is closed at packSize bytes or maxPackRewrites rewrites. With the longest
+	// keys their mutations still fit MaxTransactionSize.
 	packSize        = 1 << 20
 	maxPackRewrites = 512
 	maxRunningPacks = 8
+	// Executors apply a transaction in one step while every commit waits, and most of
+	// these records are cold. So a pack that is not urgent is committed in transactions
+	// of pacedRewriteCount rewrites, pacedInterval apart. See journal/background-work.md.
+	pacedRewriteCount = 64
+	pacedInterval     = 16 * time.Millisecond
 	// packLifetime is the log time from the start of a pack's upload to its deadline.
 	packLifetime     = 30 * time.Second
 	relayoutLifetime = 10 * time.Second
@@ -33,10 +40,16 @@ type packer struct {
 	// contents holds the bytes of the rewrites for which the caller supplied them.
 	contents [][]byte
 	size     int64
+	// transactionLength bounds the rewrites of one transaction.
+	transactionLength int
+	packCount         int
 }
 
-func (s *Service) newPacker(ctx context.Context) *packer {
-	p := &packer{service: s}
+func (s *Service) newPacker(ctx context.Context, isUrgent bool) *packer {
+	p := &packer{service: s, transactionLength: pacedRewriteCount}
+	if isUrgent {
+		p.transactionLength = maxPackRewrites
+	}
 	p.group, p.ctx = errgroup.WithContext(ctx)
 	p.group.SetLimit(maxRunningPacks)
 	return p
@@ -61,7 +74,8 @@ func (p *packer) flush() {
 	rewrites, contents, size := p.rewrites, p.contents, p.size
 	p.rewrites, p.contents, p.size = nil, nil, 0
 	if len(rewrites) > 0 {
-		p.group.Go(func() error { return p.service.commitPack(p.ctx, rewrites, contents, size) })
+		p.packCount++
+		p.group.Go(func() error { return p.commitPack(rewrites, contents, size) })
 	}
 }
 
@@ -71,7 +85,8 @@ func (p *packer) finish() error {
 	return p.group.Wait()
 }
 
-func (s *Service) commitPack(ctx context.Context, rewrites []rewrite, contents [][]byte, size int64) (err error) {
+func (p *packer) commitPack(rewrites []rewrite, contents [][]byte, size int64) (err error) {
+	s, ctx := p.service, p.ctx
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -91,26 +106,43 @@ func (s *Service) commitPack(ctx context.Context, rewrites []rewrite, contents [
 	if err != nil {
 		return err
 	}
-	transaction := &object.Transaction{ID: object.NewTransactionID(), Mutations: make([]object.Mutation, len(rewrites))}
+	mutations := make([]object.Mutation, len(rewrites))
 	var packOffset, inlineBytes int64
 	for index, next := range rewrites {
 		extent := object.Extent{Block: block.Block, Offset: packOffset, Length: next.source.GetSize()}
-		transaction.Mutations[index] = object.Mutation{
+		mutations[index] = object.Mutation{
 			Kind: object.Relayout, Key: next.key, Number: next.offset, Digest: next.source.GetDigest(), Value: object.Value{extent},
 		}
 		packOffset, inlineBytes = packOffset+extent.Length, inlineBytes+next.source.GetInlineSize()
 	}
-	transaction.Deadline = s.config.Metadata.GetLogTime().Add(relayoutLifetime)
-	outcome, err := s.config.Metadata.Submit(ctx, transaction)
-	if err == nil {
-		err = outcome.GetError(transaction)
-	}
-	if err != nil {
+	if err := p.submitRelayouts(mutations); err != nil {
 		return fmt.Errorf("commit pack %v with %d ranges: %w", block.Block, len(rewrites), err)
 	}
 	s.packCount.Add(1)
 	s.destagedBytes.Add(inlineBytes)
 	return nil
+}
+
+// submitRelayouts commits mutations, which are independent of each other.
+func (p *packer) submitRelayouts(mutations []object.Mutation) error {
+	metadata := p.service.config.Metadata
+	var group errgroup.Group
+	var delay time.Duration
+	for part := range slices.Chunk(mutations, p.transactionLength) {
+		if err := clock.Sleep(p.ctx, delay); err != nil {
+			return errors.Join(err, group.Wait())
+		}
+		delay = pacedInterval
+		group.Go(func() error {
+			transaction := &object.Transaction{ID: object.NewTransactionID(), Deadline: metadata.GetLogTime().Add(relayoutLifetime), Mutations: part}
+			outcome, err := metadata.Submit(p.ctx, transaction)
+			if err != nil {
+				return err
+			}
+			return outcome.GetError(transaction)
+		})
+	}
+	return group.Wait()
 }
 
 func (s *Service) appendContent(ctx context.Context, destination []byte, value object.Value) ([]byte, error) {
