@@ -102,7 +102,9 @@ func (rig *applyRig) applyBatch(count int, fill func(*object.Transaction)) {
 			size += int(mutation.Value.GetInlineSize())
 		}
 		ordered := &batch[index]
-		require.NoError(rig, codec.Decode(codec.Append(make([]byte, 0, size), &draft), &ordered.Transaction))
+		if err := codec.Decode(codec.Append(make([]byte, 0, size), &draft), &ordered.Transaction); err != nil {
+			rig.Fatal(err)
+		}
 		ordered.Version = timestamp.GetPosition(0, index)
 		ordered.SetRoute(applyPartitionCount, nil)
 	}
@@ -127,7 +129,10 @@ func (rig *applyRig) applyBatch(count int, fill func(*object.Transaction)) {
 
 func (rig *applyRig) runExecutor(e *executor.Executor) {
 	output, err := e.Run()
-	require.NoError(rig, err)
+	// require.NoError would walk the stack at each call.
+	if err != nil {
+		rig.Fatal(err)
+	}
 	for _, other := range rig.executors {
 		if other != e && other.GetApplied() < other.GetEnqueued() && len(output.Verdicts) > 0 {
 			other.DeliverVerdicts(e.GetPartition().GetSlots(), append([]executor.Verdict(nil), output.Verdicts...))
@@ -187,6 +192,36 @@ func BenchmarkApply(b *testing.B) {
 			})
 		})
 	}
+}
+
+// BenchmarkApplyMix is BenchmarkApply for the writes of workloads/metadata-mix.yaml at
+// 20,000 commits per second. It reports the cost of one mutation. Use -benchtime 10000x.
+func BenchmarkApplyMix(b *testing.B) {
+	const rowCount, rowSize, batchLength = 400_000, 64, 80
+	rig := newApplyRig(b)
+	rows := make([]string, 0, rowCount)
+	for len(rows) < rowCount {
+		rig.applyBatch(100, func(t *object.Transaction) {
+			rows = append(rows, fmt.Sprintf("rows/%012d", len(rows)))
+			t.Mutations = append(t.Mutations, rig.newPut(rows[len(rows)-1], rowSize))
+		})
+	}
+	isPut, eventCount := false, 0
+	rig.measureSteps(2*batchLength, func() {
+		rig.applyBatch(batchLength, func(t *object.Transaction) {
+			if isPut = !isPut; isPut {
+				t.Mutations = append(t.Mutations, rig.newPut(rows[rig.random.IntN(rowCount)], rowSize))
+				return
+			}
+			for range 2 {
+				key := rows[rig.random.IntN(rowCount)]
+				t.Conditions = append(t.Conditions, object.Condition{Kind: object.IfExists, Key: key})
+				t.Mutations = append(t.Mutations, rig.newPut(key, rowSize))
+			}
+			t.Mutations = append(t.Mutations, rig.newPut(fmt.Sprintf("events/%012d", eventCount), rowSize))
+			eventCount++
+		})
+	})
 }
 
 // BenchmarkLookup reads keys that were last written before the last checkpoint.
