@@ -34,6 +34,9 @@ type Config struct {
 	CacheSize int64
 	// PageSize is the approximate size in bytes of a page of Scan or Export.
 	PageSize int
+	// Pause, unless it is nil, is called between the steps of a page of Export, each of
+	// about half a millisecond. It may sleep, which limits the rate of a copy.
+	Pause func()
 }
 
 // Executor is one replica of one partition. Its methods are safe for concurrent

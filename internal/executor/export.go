@@ -20,6 +20,8 @@ const (
 	maxForwardedSize = 256 << 20
 	// maxScannedPageCount bounds what one page reads, most of which a split may skip.
 	maxScannedPageCount = 4
+	// exportStepSize is the work between two pauses, in bytes. Each key counts as exportKeyCost more.
+	exportStepSize, exportKeyCost = 128 << 10, 128
 )
 
 // PageRequest asks for a page of a copy.
@@ -154,7 +156,7 @@ func (e *Executor) Export(now time.Duration, request PageRequest) (*Page, error)
 	// A page of new keys alone covers a narrow range, and needs no compaction at the receiver.
 	isWalking := len(x.forwarded) == 0 && (size < pageSize/16 || x.wasDrained)
 	if x.wasDrained = len(x.forwarded) == 0 && !isWalking; isWalking {
-		if err := readSnapshot(e.config.Store, func(snapshot Snapshot) error { return x.readPairs(snapshot, page, pageSize) }); err != nil {
+		if err := readSnapshot(e.config.Store, func(snapshot Snapshot) error { return x.readPairs(snapshot, page, &e.config) }); err != nil {
 			delete(e.exports.sessions, request.Session)
 			return nil, e.wrapReadError(err)
 		}
@@ -164,7 +166,8 @@ func (e *Executor) Export(now time.Duration, request PageRequest) (*Page, error)
 }
 
 // readPairs adds the pairs after x.passed to page.
-func (x *export) readPairs(snapshot Snapshot, page *Page, pageSize int) error {
+func (x *export) readPairs(snapshot Snapshot, page *Page, config *Config) error {
+	pageSize, stepSize := config.PageSize, 0
 	return snapshot.Read(nil, nil, func(iterator Iterator) error {
 		// skippedCost stands for the time that a skipped key takes, in bytes.
 		const skippedCost = 64
@@ -176,14 +179,22 @@ func (x *export) readPairs(snapshot Snapshot, page *Page, pageSize int) error {
 			buffer = append(buffer, data...)
 			return buffer[len(buffer)-len(data):]
 		}
+		if x.last != nil {
+			page.Pairs = slices.Grow(page.Pairs, len(x.last.Pairs)*9/8)
+		}
 		isValid := iterator.SeekGE(append(slices.Clip(x.passed), 0))
 		for size, skippedSize := 0, 0; isValid && size < pageSize && size+skippedSize < maxScannedPageCount*pageSize; isValid = iterator.Next() {
+			if stepSize += exportKeyCost; stepSize >= exportStepSize && config.Pause != nil {
+				config.Pause()
+				stepSize = 0
+			}
 			if x.passed = append(x.passed[:0], iterator.Key()...); !x.isIncluded(x.passed) {
 				skippedSize += skippedCost
 				continue
 			}
 			pair := Pair{copyBytes(x.passed), copyBytes(iterator.Value())}
 			page.Pairs, size = append(page.Pairs, pair), size+len(pair.Key)+len(pair.Value)
+			stepSize += len(pair.Key) + len(pair.Value)
 		}
 		page.IsLast = !isValid
 		return nil

@@ -29,6 +29,8 @@ const (
 	methodReplicaMessage    transport.Method = 1
 	methodCompressedMessage transport.Method = 39
 
+	// backgroundPause leaves requests the processor for about twice as long as a step of a copy takes.
+	backgroundPause   = time.Millisecond
 	restartDelay      = time.Second
 	leavePollInterval = 10 * time.Millisecond
 )
@@ -164,6 +166,7 @@ func (s *Service) openReplica() error {
 		RecordCacheSize: s.config.MemoryLimit / 8, InlineBudget: cmp.Or(s.config.InlineBudget, DefaultInlineBudget),
 		Bindings:     getBindingConfig(s.config.Tuning.CacheCoherence, s.config.MemoryLimit/64),
 		LogRetention: min(max(s.config.MemoryLimit/16, minLogRetention), maxLogRetention), SegmentSize: segmentSize, PageSize: pageSize,
+		Pause: func() { time.Sleep(backgroundPause) },
 	}
 	opened, err := replica.New(config)
 	if errors.Is(err, object.ErrCorrupt) {

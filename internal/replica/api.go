@@ -93,6 +93,8 @@ type Config struct {
 	Bindings binding.Config
 	// PageSize is that of executor.Config.
 	PageSize int
+	// Pause is that of executor.Config.
+	Pause func()
 	// InlineBudget is the inline bytes of all partitions that destaging aims for.
 	InlineBudget int64
 	// LogRetention is the bytes of log that are kept for lagging executors.

@@ -148,7 +148,7 @@ func (r *Replica) openExecutor(h *host) {
 	config := executor.Config{
 		Partition: h.partition, Stable: &r.stable,
 		History: r.config.History, FlushInterval: r.config.FlushInterval, FlushPhase: time.Duration(r.config.Random.Float64() * float64(r.config.FlushInterval)),
-		CacheSize: r.getCacheShare(), PageSize: r.config.PageSize,
+		CacheSize: r.getCacheShare(), PageSize: r.config.PageSize, Pause: r.config.Pause,
 	}
 	r.runStoreWork(h, func() error {
 		return h.replaceStore(func() (_ io.Closer, err error) {

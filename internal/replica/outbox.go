@@ -26,14 +26,23 @@ type outbox struct {
 	gateGrant                  roster.GateGrant
 }
 
+// addSuperseding appends m to messages. Of two empty appends, or two append
+// responses, the later one says more.
+func addSuperseding(messages []stream.Message, m stream.Message) []stream.Message {
+	return append(slices.DeleteFunc(messages, func(old stream.Message) bool {
+		return old.Group == m.Group && old.Raft.GetType() == m.Raft.GetType() && len(old.Raft.GetEntries()) == 0
+	}), m)
+}
+
+func (b *outbox) addAppend(m stream.Message) {
+	b.appends = addSuperseding(b.appends, m)
+	b.isDue = b.isDue || m.Raft.GetType() == raftpb.MsgSnap || len(m.Raft.GetEntries()) > 0
+}
+
 // queueMessage holds a Raft message for the next packet to its recipient.
 func (r *Replica) queueMessage(group int, m *raftpb.Message) {
 	p := r.getPeer(control.GetNodeID(m.GetTo()))
 	box, queued := &p.outbox, stream.Message{Group: group, Raft: m}
-	// Of two empty appends, or two append responses, the later one says more.
-	isSuperseded := func(old stream.Message) bool {
-		return old.Group == group && old.Raft.GetType() == m.GetType() && len(old.Raft.GetEntries()) == 0
-	}
 	switch kind := m.GetType(); {
 	case p == r.self:
 	case kind == raftpb.MsgHeartbeatResp:
@@ -42,10 +51,9 @@ func (r *Replica) queueMessage(group int, m *raftpb.Message) {
 		box.urgent = append(box.urgent, queued)
 	case kind == raftpb.MsgApp && r.isRelayed(p, group, m):
 	case kind == raftpb.MsgApp || kind == raftpb.MsgSnap:
-		box.appends = append(slices.DeleteFunc(box.appends, isSuperseded), queued)
-		box.isDue = box.isDue || kind == raftpb.MsgSnap || len(m.GetEntries()) > 0
+		p.queueAppend(group, m)
 	case kind == raftpb.MsgAppResp && r.canDelayResponse(group, m):
-		box.responses = append(slices.DeleteFunc(box.responses, isSuperseded), queued)
+		box.responses = addSuperseding(box.responses, queued)
 	default:
 		box.urgent = append(box.urgent, queued)
 	}
@@ -74,6 +82,7 @@ func (r *Replica) markProgressDue() {
 	r.schedule.sentStreams = r.self.status.Streams
 	for _, p := range r.peers {
 		box := &p.outbox
+		r.releaseAppends(p)
 		box.isDue = box.isDue || hasProgress && r.now-p.heardAt < time.Second || len(box.appends)+len(box.responses) > 0
 	}
 }
@@ -88,6 +97,7 @@ func (r *Replica) sendPackets(heartbeat *report) {
 		if p == r.self || r.err != nil {
 			continue
 		}
+		r.releaseAppends(p)
 		chunks := r.cutChunks(p)
 		needsControl := heartbeat != nil || len(box.urgent) > 0
 		if !needsControl && !box.isDue && len(chunks) == 0 && (!mustAnnounce || !r.isChild(p)) {

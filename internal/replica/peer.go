@@ -33,6 +33,7 @@ type peer struct {
 	granted, received      roster.Grant
 	// subscribers holds the peer's subscriptions to this process's feeds.
 	subscribers [streamCount]subscriber
+	catchUps    [streamCount]catchUp
 	outbox      outbox
 	// relayedAt holds the last time at which the peer's RelayedIndex changed.
 	relayedAt [streamCount]time.Duration

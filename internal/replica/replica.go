@@ -64,10 +64,11 @@ type Replica struct {
 	// moveCount counts the changes of parent that peers have caused since the last heartbeat.
 	moveCount int
 	// parent is the process that relays the streams to this one, or nil.
-	parent  *peer
-	round   round
-	feedLag lagTracker
-	hosts   []*host
+	parent   *peer
+	round    round
+	feedLag  lagTracker
+	hosts    []*host
+	exporter exporter
 	// storeNumbers lists the stores that were found on the disk and have no host yet.
 	storeNumbers []int
 	decoded      map[wal.Position]*[streamCount]decodedBatch

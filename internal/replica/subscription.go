@@ -157,7 +157,7 @@ func (r *Replica) cutChunks(p *peer) (chunks []chunk) {
 		var entries []*raftpb.Entry
 		var sizes []int
 		for ; s.next <= feed.GetLast().Index && feed.GetSize(s.LastIndex, s.next-1) < subscriptionWindow &&
-			feed.GetSize(previous.Index, s.next-1) < maxChunkSize; s.next++ {
+			feed.GetSize(previous.Index, s.next-1) < maxChunkSize && r.admitEntries(p, index, s.next-1, s.next); s.next++ {
 			entry := feed.GetEntry(s.next)
 			if entries = append(entries, r.filterEntry(index, entry, s.Slots)); s.Slots != cluster.AllSlots {
 				sizes = append(sizes, len(entry.Raft.GetData()))

@@ -99,13 +99,54 @@ func (r *Replica) handlePage(from cluster.NodeID, received *page) {
 			h.transfer.received = &received.Page
 			r.importPage(h)
 		}
-	} else if h := r.getHost(received.Source); h != nil && h.executor != nil {
+	} else {
+		r.exporter.queueRequest(from, received)
+		r.exportPage()
+	}
+}
+
+// exportRequest is a request for a page from node.
+type exportRequest struct {
+	node cluster.NodeID
+	*page
+}
+
+// exporter reads the pages of all copies from this node, one at a time,
+// because the node also serves clients. See journal/catch-up.md.
+type exporter struct {
+	// requests holds at most one request for each executor in the cluster.
+	requests []exportRequest
+	isBusy   bool
+}
+
+func (x *exporter) queueRequest(from cluster.NodeID, received *page) {
+	index := slices.IndexFunc(x.requests, func(old exportRequest) bool { return old.node == from && old.Partition == received.Partition })
+	if index < 0 {
+		x.requests = append(x.requests, exportRequest{from, received})
+	} else {
+		x.requests[index].page = received
+	}
+}
+
+// exportPage answers the oldest request for a page, unless one is being read.
+func (r *Replica) exportPage() {
+	x := &r.exporter
+	for len(x.requests) > 0 && !x.isBusy {
+		request := x.requests[0]
+		x.requests = slices.Delete(x.requests, 0, 1)
+		h := r.getHost(request.Source)
+		if x.isBusy = h != nil && h.executor != nil; !x.isBusy {
+			continue
+		}
 		e, now := h.executor, r.now
-		r.environment.Spawn(func() {
+		r.spawn(func() {
 			// After an error the requester times out and picks a source again.
-			if exported, err := e.Export(now, received.PageRequest); err == nil {
-				r.send(from, LaneBulk, &message{Page: &page{Source: received.Source, IsReply: true, Page: *exported}})
+			if exported, err := e.Export(now, request.PageRequest); err == nil {
+				r.send(request.node, LaneBulk, &message{Page: &page{Source: request.Source, IsReply: true, Page: *exported}})
 			}
+		}, func() {
+			x.isBusy = false
+			r.exportPage()
 		})
 	}
 }

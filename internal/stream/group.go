@@ -22,6 +22,9 @@ const (
 	Quorum = 5
 	// HeartbeatInterval is the period at which the caller must call Tick.
 	HeartbeatInterval = 100 * time.Millisecond
+	// maxAppendSize bounds the bytes of an append of several entries. It is small
+	// because a leader repeats its probe at each heartbeat response.
+	maxAppendSize = 64 << 10
 )
 
 // GroupConfig configures one voter of one Raft group.
@@ -92,7 +95,7 @@ func NewGroup(config GroupConfig, recovered *wal.GroupUpdate, now time.Duration)
 		ElectionTick: quorumTickCount, HeartbeatTick: 1,
 		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, StepDownOnRemoval: true,
 		DisableProposalForwarding: true, // H2
-		MaxSizePerMsg:             1 << 20, MaxCommittedSizePerReady: 64 << 20, MaxUncommittedEntriesSize: 64 << 20,
+		MaxSizePerMsg:             maxAppendSize, MaxCommittedSizePerReady: 64 << 20, MaxUncommittedEntriesSize: 64 << 20,
 		MaxInflightMsgs: 1024, MaxInflightBytes: 16 << 20,
 	})
 	if err != nil {
@@ -304,7 +307,9 @@ func (g *Group) Truncate(index uint64, output *Output) {
 	if index = min(index, g.appliedIndex); index <= base.Index {
 		return
 	}
-	for _, entry := range slices.Backward(g.GetEntries(base.Index)[:index-base.Index]) {
+	// GetEntries would compute the encoded size of every entry in the log.
+	for candidate := index; candidate > base.Index; candidate-- {
+		entry := g.GetEntry(candidate)
 		if data := entry.GetData(); entry.GetType() == raftpb.EntryNormal && len(data) > 0 {
 			if g.config.SummarySize > 0 {
 				data = data[:g.config.SummarySize]
