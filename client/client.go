@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tierstore.example/tierstore/internal/admission"
 	"tierstore.example/tierstore/internal/clientconfig"
 	"tierstore.example/tierstore/internal/clientwire"
 	"tierstore.example/tierstore/internal/codec"
@@ -40,7 +41,8 @@ type Config struct {
 	// every request whatever their health, and returns their refusals at once.
 	PinnedNodes []string
 	// Timeout bounds one request with its retries if the context has no earlier
-	// deadline. Streams apply it to each block.
+	// deadline. Streams apply it to each block, and an upload whose node is slow but
+	// answers waits up to six times as long.
 	Timeout time.Duration
 	// CacheBytes bounds the small objects that a busy client keeps, to answer their
 	// reads without a message. Zero selects DefaultCacheBytes, and a negative value none.
@@ -71,15 +73,12 @@ type Client struct {
 	// bindings is nil if the client holds none.
 	bindings *bindings
 	// uploadSlots and fetchSlots bound the blocks in flight over all streams.
-	uploadSlots, fetchSlots transferSlots
-	storedBlockCount        atomic.Int64
-	blockBuffers            sync.Pool
+	uploadSlots, fetchSlots *admission.Semaphore
+	readThrottle            admission.Throttle
+	// storedAt is the clock.Now at which a block was last stored.
+	storedAt     atomic.Int64
+	blockBuffers sync.Pool
 }
-
-const (
-	maxUploadCount = 16
-	maxFetchCount  = 48
-)
 
 // New returns a client. It connects lazily.
 func New(config Config) (*Client, error) {
@@ -96,8 +95,8 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{pool: nodePool, updatedKeys: clientwire.NewRecentKeys(2 * time.Second)}
-	c.uploadSlots, c.fetchSlots = make(transferSlots, maxUploadCount), make(transferSlots, maxFetchCount)
 	c.client, c.bindings = c, newBindings(nodePool, cmp.Or(config.CacheBytes, DefaultCacheBytes))
+	c.initializeTransferLimits()
 	return c, nil
 }
 
@@ -141,30 +140,3 @@ func (c *Client) GetUsage(ctx context.Context) (usage Usage, err error) {
 	err = c.pool.invoke(ctx, &call{method: clientwire.MethodUsage, request: new(codec.Empty), reply: &usage})
 	return usage, err
 }
-
-// transferSlots is a counting semaphore.
-type transferSlots chan struct{}
-
-// acquire uses at most half of the time that ctx has left. Under overload every
-// transfer would otherwise get its slot just before its deadline, and fail.
-func (s transferSlots) acquire(ctx context.Context) error {
-	select {
-	case s <- struct{}{}:
-		return nil
-	default:
-	}
-	var tooLate <-chan time.Time
-	if deadline, exists := ctx.Deadline(); exists {
-		tooLate = time.After(time.Until(deadline) / 2)
-	}
-	select {
-	case s <- struct{}{}:
-		return nil
-	case <-tooLate:
-		return fmt.Errorf("the client has %d blocks in flight, and none ended in time: %w", cap(s), ErrOverloaded)
-	case <-ctx.Done():
-		return fmt.Errorf("wait to transfer a block: %w: %w", ctx.Err(), ErrUnavailable)
-	}
-}
-
-func (s transferSlots) release() { <-s }

@@ -38,12 +38,6 @@ func (c *Client) fetchSegments(ctx context.Context, segments clientwire.Value) (
 		return fetched, nil
 	}
 	size := segments.GetSize()
-	if size >= minFetchSize {
-		if err := c.fetchSlots.acquire(ctx); err != nil {
-			return fetched, err
-		}
-		defer c.fetchSlots.release()
-	}
 	// Each part of a block always goes to the same node, so only that one caches it.
 	first := &segments[index]
 	key := fmt.Sprint(first.Ticket.Block, (first.Ticket.Offset+first.Offset)/maxFetchSize)
@@ -60,11 +54,30 @@ func (c *Client) fetchSegments(ctx context.Context, segments clientwire.Value) (
 	return fetched, nil
 }
 
-// fetchInto fills buffer with the bytes of segments, in parallel.
-func (c *Client) fetchInto(ctx context.Context, buffer []byte, segments clientwire.Value) (farthest Tier, _ error) {
-	if size := segments.GetSize(); size != int64(len(buffer)) {
-		return 0, fmt.Errorf("layout has %d bytes, expected %d: %w", size, len(buffer), codec.ErrMalformed)
+// fetchChunk is fetchSegments for a stream.
+func (c *Client) fetchChunk(ctx context.Context, segments clientwire.Value) (fetchedRange, error) {
+	if segments.GetSize() >= minFetchSize {
+		if err := acquireTransfer(ctx, c.fetchSlots, 1, false); err != nil {
+			return fetchedRange{}, err
+		}
+		defer c.fetchSlots.Release(1)
 	}
+	return c.fetchSegments(ctx, segments)
+}
+
+// fetchAll returns the length bytes of segments, which it fetches in parallel. It
+// takes all its slots before it allocates, so that a rejected read costs nothing.
+func (c *Client) fetchAll(ctx context.Context, segments clientwire.Value, length int64) (_ []byte, farthest Tier, _ error) {
+	if size := segments.GetSize(); size != length {
+		return nil, 0, fmt.Errorf("layout has %d bytes, expected %d: %w", size, length, codec.ErrMalformed)
+	}
+	if slotCount := min((length+maxFetchSize-1)/maxFetchSize, maxParallelFetches); length >= minFetchSize {
+		if err := acquireTransfer(ctx, c.fetchSlots, slotCount, true); err != nil {
+			return nil, 0, err
+		}
+		defer c.fetchSlots.Release(slotCount)
+	}
+	buffer := make([]byte, length)
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelFetches)
@@ -80,7 +93,7 @@ func (c *Client) fetchInto(ctx context.Context, buffer []byte, segments clientwi
 		})
 	}
 	err := group.Wait()
-	return farthest, err
+	return buffer, farthest, err
 }
 
 // ReadValue returns the content of value, for example of an uncommitted upload.
@@ -99,9 +112,11 @@ func (c *Client) ReadValue(ctx context.Context, value Value) ([]byte, error) {
 		run := segments[:max(count, 1)]
 		part := remainder[:run.GetSize()]
 		if count > 0 {
-			if _, err := c.fetchInto(ctx, part, run); err != nil {
+			data, _, err := c.fetchAll(ctx, run, int64(len(part)))
+			if err != nil {
 				return nil, err
 			}
+			copy(part, data)
 		} else {
 			source := run[0].Source
 			object, err := c.readOne(ctx, &ReadRequest{Key: source.Key, Offset: run[0].Offset, Length: run[0].Length})

@@ -48,7 +48,9 @@ type call struct {
 	payload []byte
 	// deadline is zero for the pool's default.
 	deadline time.Time
-	// isStreamed marks the upload of a full block. Such uploads can saturate
+	// replyDeadline, if set, is how long an attempt that started before deadline may take.
+	replyDeadline time.Time
+	// isStreamed marks the upload of a stream's block. Such uploads can saturate
 	// the client's link and delay its probes, so that every node looks silent, and
 	// sending them again elsewhere would make that worse.
 	isStreamed bool
@@ -203,7 +205,7 @@ func (v *invocation) startAttempt() bool {
 
 func (v *invocation) sendRequest(e *endpoint, sequence int64) {
 	v.waiting, v.awaited = append(v.waiting, e), e
-	timeout := max(time.Until(v.deadline), time.Millisecond)
+	timeout := max(time.Until(cmp.Or(v.replyDeadline, v.deadline)), time.Millisecond)
 	if v.isStreamed && !v.pool.isPinned {
 		v.awaitedFailed = *e.longSilence.Load()
 	} else if !v.pool.isPinned || v.traffic == trafficTurn {
@@ -270,11 +272,14 @@ func getBackoffDelay(retryCount int) time.Duration {
 	return limit/2 + rand.N(limit/2)
 }
 
-// spendRetry reports whether a rejected request may be sent again. A stream's
-// blocks are already bounded by the transfer slots, and retry until the timeout.
+// spendRetry reports whether a rejected request may be sent again. Fetches are
+// already bounded by their slots, and retry until the timeout. uploadBlock retries itself.
 func (v *invocation) spendRetry() bool {
+	if v.traffic == trafficBulk {
+		return v.method != clientwire.MethodUpload
+	}
 	v.rejectCount++
-	return v.traffic == trafficBulk || v.rejectCount <= maxOverloadRetries && v.pool.budget.TrySpend()
+	return v.rejectCount <= maxOverloadRetries && v.pool.budget.TrySpend()
 }
 
 // handleResult reports whether the call ends, and how.

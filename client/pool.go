@@ -266,8 +266,10 @@ func (p *pool) chooseTurnEndpoint(key string) (best *endpoint) {
 }
 
 // getDeadline returns the time at which a request that starts now gives up.
-func (p *pool) getDeadline(ctx context.Context) time.Time {
-	deadline := time.Now().Add(p.timeout)
+func (p *pool) getDeadline(ctx context.Context) time.Time { return getDeadline(ctx, p.timeout) }
+
+func getDeadline(ctx context.Context, timeout time.Duration) time.Time {
+	deadline := time.Now().Add(timeout)
 	if callerDeadline, exists := ctx.Deadline(); exists && callerDeadline.Before(deadline) {
 		return callerDeadline
 	}

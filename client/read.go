@@ -116,20 +116,22 @@ func (v *view) newObject(ctx context.Context, request *ReadRequest, result *clie
 	}
 	object.IsUnchanged = object.Exists() && object.Version == request.KnownVersion
 	length := min(request.Length, object.Size-request.Offset)
+	if len(result.Layout) > 0 && !request.IsOptional && len(object.Data) >= minFetchSize {
+		return object, v.client.admitStream(ctx)
+	}
 	if object.IsUnchanged || request.IsOptional || length <= int64(len(object.Data)) {
 		return object, nil
 	}
 	if length > MaxGetSize {
 		return Object{}, fmt.Errorf("range has %d bytes, limit %d without a Reader: %w", length, int64(MaxGetSize), ErrTooLarge)
 	}
-	object.Data = make([]byte, length)
-	tier, err := v.client.fetchInto(ctx, object.Data, result.Layout.Slice(request.Offset, length))
-	object.Tier = max(object.Tier, tier)
+	data, tier, err := v.client.fetchAll(ctx, result.Layout.Slice(request.Offset, length), length)
+	object.Data, object.Tier = data, max(object.Tier, tier)
 	return object, err
 }
 
 // readOne returns an absent key as an Object that does not exist.
-func (v *view) readOne(ctx context.Context, request *ReadRequest) (Object, error) {
+func (v *view) readOne(ctx context.Context, request *ReadRequest) (_ Object, err error) {
 	const maxAttempts = 3
 	now := clock.Now()
 	var bound boundRead
@@ -138,8 +140,12 @@ func (v *view) readOne(ctx context.Context, request *ReadRequest) (Object, error
 			return object, nil
 		}
 	}
+	if !v.client.readThrottle.Admit(now) {
+		return Object{}, errThrottled
+	}
 	r, _ := readCallPool.Get().(*readCall)
 	defer func() {
+		v.client.recordRead(now, err)
 		*r = readCall{}
 		readCallPool.Put(r)
 	}()

@@ -111,7 +111,7 @@ func (r *Reader) fetchChunk(c *chunk, layout clientwire.Value) {
 				return
 			}
 		}
-		if c.fetchedRange, c.err = r.client.fetchSegments(r.fetchCtx, layout.Slice(c.offset, c.length)); !errors.Is(c.err, ErrExpired) {
+		if c.fetchedRange, c.err = r.client.fetchChunk(r.fetchCtx, layout.Slice(c.offset, c.length)); !errors.Is(c.err, ErrExpired) {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
 			r.tier = max(r.tier, c.Tier)

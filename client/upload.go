@@ -1,40 +1,64 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"tierstore.example/tierstore/internal/clientwire"
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
 )
 
-// maxBlockTimeouts bounds the timeouts of one block while others are stored.
-const maxBlockTimeouts = 6
+const (
+	// A slow or rejected block fails once the client has stored no block for
+	// maxUploadTimeouts times Config.Timeout.
+	maxUploadTimeouts = 6
+	// A rejection wastes a whole transfer, so its backoff is this many times the usual one.
+	uploadBackoffFactor = 16
+)
 
-// uploadBlock stores data. The caller holds a transfer slot. On a saturated link
-// a block can time out behind the client's other blocks, which is no outage, so
-// it starts again if one of those was stored meanwhile.
-func (c *Client) uploadBlock(ctx context.Context, data []byte) (segment clientwire.Segment, _ error) {
+// uploadBlock stores data. The caller holds an upload slot. A full link or node
+// delays the block and reduces the slots. A site that does not serve fails it
+// after Config.Timeout.
+func (c *Client) uploadBlock(ctx context.Context, data []byte, isFirstBlock bool) (segment clientwire.Segment, _ error) {
 	request := clientwire.UploadRequest{Data: data}
-	isStreamed := len(data) == clientwire.BlockSize
-	for attemptCount := 1; ; attemptCount++ {
-		storedCount := c.storedBlockCount.Load()
-		err := c.pool.invoke(ctx, &call{method: clientwire.MethodUpload, traffic: trafficBulk, request: &request, reply: &segment, isStreamed: isStreamed})
+	upload := call{method: clientwire.MethodUpload, traffic: trafficBulk, request: &request, reply: &segment}
+	maxStall, firstStart := c.pool.timeout, clock.Now()
+	if upload.isStreamed = len(data) == clientwire.BlockSize || !isFirstBlock; upload.isStreamed {
+		maxStall *= maxUploadTimeouts
+	}
+	for retryCount := 1; ; retryCount++ {
+		attempt, start := upload, clock.Now()
+		attempt.replyDeadline = getDeadline(ctx, maxStall)
+		err := c.pool.invoke(ctx, &attempt)
+		now, isRejected := clock.Now(), errors.Is(err, ErrOverloaded)
+		if isRejected || now-start > c.pool.timeout/4 {
+			c.uploadSlots.AdjustLimit(func(limit, _ int64) int64 { return limit / 2 })
+		} else if err == nil {
+			c.uploadSlots.AdjustLimit(func(limit, _ int64) int64 { return limit + 1 })
+		}
 		if err == nil {
+			c.storedAt.Store(int64(now))
 			break
 		}
-		isTimeout := errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, ErrOverloaded) && ctx.Err() == nil
-		if !isTimeout || attemptCount == maxBlockTimeouts || c.storedBlockCount.Load() == storedCount {
+		// A timeout while other blocks were stored is no outage either.
+		storedAt := time.Duration(c.storedAt.Load())
+		mayRetry := isRejected || errors.Is(err, context.DeadlineExceeded) && storedAt > start
+		if upload.isStreamed {
+			firstStart = max(firstStart, storedAt)
+		}
+		if !mayRetry || now-firstStart > maxStall || clock.Sleep(ctx, uploadBackoffFactor*getBackoffDelay(retryCount)) != nil {
 			return segment, fmt.Errorf("upload a block of %d bytes: %w", len(data), err)
 		}
 	}
-	c.storedBlockCount.Add(1)
 	if segment.Ticket == nil || segment.Length != int64(len(data)) {
 		return segment, fmt.Errorf("upload of %d bytes returned %d: %w", len(data), segment.Length, codec.ErrMalformed)
 	}
@@ -91,15 +115,14 @@ func (c *Client) uploadLargeData(ctx context.Context, mutations []clientwire.Mut
 func (c *Client) uploadSegments(ctx context.Context, segments clientwire.Value) (clientwire.Value, error) {
 	uploaded := make(clientwire.Value, (segments.GetSize()+clientwire.BlockSize-1)/clientwire.BlockSize)
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxUploadCount)
 	for index := range uploaded {
+		if err := c.acquireUploadSlot(ctx, index == 0); err != nil {
+			return nil, cmp.Or(group.Wait(), err)
+		}
 		group.Go(func() (err error) {
-			if err := c.uploadSlots.acquire(ctx); err != nil {
-				return err
-			}
-			defer c.uploadSlots.release()
+			defer c.uploadSlots.Release(1)
 			data, _ := segments.Slice(int64(index)*clientwire.BlockSize, clientwire.BlockSize).GetExtents().GetBytes()
-			uploaded[index], err = c.uploadBlock(ctx, data)
+			uploaded[index], err = c.uploadBlock(ctx, data, index == 0)
 			return err
 		})
 	}

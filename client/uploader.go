@@ -105,11 +105,11 @@ func (u *Uploader) ReadFrom(reader io.Reader) (total int64, _ error) {
 
 // sendBuffer starts uploading the buffer as one block.
 func (u *Uploader) sendBuffer() error {
-	if err := u.client.uploadSlots.acquire(u.ctx); err != nil {
+	if err := u.client.acquireUploadSlot(u.ctx, u.size == 0); err != nil {
 		u.cancel(err)
 		return u.getError()
 	}
-	data, block := u.buffer, new(clientwire.Segment)
+	data, block, isFirstBlock := u.buffer, new(clientwire.Segment), u.size == 0
 	u.buffer, u.size = nil, u.size+int64(len(data))
 	u.mutex.Lock()
 	if u.blocks = append(u.blocks, block); u.staging == nil {
@@ -118,8 +118,8 @@ func (u *Uploader) sendBuffer() error {
 	}
 	u.mutex.Unlock()
 	u.inFlight.Go(func() {
-		defer u.client.uploadSlots.release()
-		segment, err := u.client.uploadBlock(u.ctx, data)
+		defer u.client.uploadSlots.Release(1)
+		segment, err := u.client.uploadBlock(u.ctx, data, isFirstBlock)
 		if cap(data) == clientwire.BlockSize {
 			u.client.blockBuffers.Put((*[clientwire.BlockSize]byte)(data[:clientwire.BlockSize]))
 		}

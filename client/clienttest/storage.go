@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tierstore.example/tierstore/internal/object"
@@ -15,6 +16,9 @@ import (
 
 // Storage is an in-memory block store. Stored bytes count as TierDurable.
 type Storage struct {
+	// QueueDelay is the time.Duration that the nodes measure.
+	QueueDelay atomic.Int64
+
 	metadata object.Metadata
 	mutex    sync.RWMutex
 	blocks   map[object.BlockID][]byte
@@ -56,6 +60,11 @@ func (s *Storage) TryRead(value object.Value, offset, length int64) ([]byte, boo
 // Locate implements objectserver.Storage. No node holds a block.
 func (s *Storage) Locate(context.Context, string, object.Value) (locations storage.Locations, _ error) {
 	return locations, nil
+}
+
+// MeasureQueueDelay implements objectserver.Storage. It returns QueueDelay.
+func (s *Storage) MeasureQueueDelay(context.Context) (time.Duration, bool) {
+	return time.Duration(s.QueueDelay.Load()), true
 }
 
 // NoteGrowth implements objectserver.Storage.

@@ -49,7 +49,8 @@ type Peers struct {
 	suspectedCount atomic.Int32
 	// pingLatencies holds a moving average, in nanoseconds, of the pings to each
 	// site, or zero before the first.
-	pingLatencies [cluster.SiteCount]atomic.Int64
+	pingLatencies  [cluster.SiteCount]atomic.Int64
+	baseRoundTrips baseRoundTrips
 }
 
 type peerState struct {

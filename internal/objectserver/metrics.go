@@ -50,6 +50,10 @@ func newMetrics(s *Server) *metrics {
 		options := prometheus.GaugeOpts{Name: prefix + "requests_in_flight", Help: "Admitted client requests.", ConstLabels: prometheus.Labels{"kind": kind}}
 		factory.NewGaugeFunc(options, func() float64 { return float64(limiter.GetCount()) })
 	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "transfer_limit_bytes", Help: "Bytes of uploads and large reads that may be in flight."}, func() float64 {
+		limit, _ := s.transfers.GetUsage()
+		return float64(limit)
+	})
 	return m
 }
 

@@ -193,9 +193,11 @@ func (c *readCall) finishOnlyRead(data []byte, tier object.Tier, err error) {
 
 func (c *readCall) fillOnWorker(first int) {
 	c.finishOnWorker(errDraining, func(ctx context.Context) (codec.Message, error) {
-		if err := c.server.reserveReply(&c.origin, c.getContentSize()); err != nil {
+		size := c.getContentSize()
+		if err := c.server.admitReply(ctx, &c.origin, size); err != nil {
 			return nil, err
 		}
+		defer c.server.releaseReply(size)
 		if err := runParallel(len(c.lookups)-first, func(index int) error { return c.performRead(ctx, first+index) }); err != nil {
 			return nil, err
 		}

@@ -3,23 +3,12 @@ package objectserver
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"tierstore.example/tierstore/internal/clientwire"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/transport"
 )
-
-// reserveReply paces the replies with more than maxImmediateReadSize of content.
-// It waits briefly, so that the caller still has time for the transfer or a retry.
-func (s *Server) reserveReply(request *transport.Request, size int64) error {
-	const maxWait = time.Second
-	if size <= maxImmediateReadSize {
-		return nil
-	}
-	return request.ReserveReply(s.deadlines.getContext(time.Now().Add(maxWait)), size)
-}
 
 // readRange reads a range that lies inside value and is at most MaxReadSize long.
 // key names the object that value is the whole content of, or is empty.
@@ -60,9 +49,10 @@ func (s *Server) readValue(ctx context.Context, request *transport.Request, segm
 			value[0].Offset, value[0].Length = value[0].Offset-offset, value[0].Length+offset
 		}
 	}
-	if err := s.reserveReply(request, size); err != nil {
+	if err := s.admitReply(ctx, request, size); err != nil {
 		return nil, err
 	}
+	defer s.releaseReply(size)
 	data, tier, err := s.readRange(ctx, "", value, offset, size)
 	if err != nil {
 		return nil, err

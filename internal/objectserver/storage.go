@@ -2,6 +2,7 @@ package objectserver
 
 import (
 	"context"
+	"time"
 
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/storage"
@@ -14,6 +15,7 @@ type Storage interface {
 	TryRead(value object.Value, offset, length int64) ([]byte, bool)
 	StartRead(key string, value object.Value, offset, length int64, done func([]byte, object.Tier, error)) bool
 	Locate(ctx context.Context, key string, value object.Value) (storage.Locations, error)
+	MeasureQueueDelay(ctx context.Context) (delay time.Duration, isMeasured bool)
 	NoteGrowth(key string, inlineBytes int)
 	DestageKey(ctx context.Context, key string) error
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -169,6 +170,11 @@ func (s *Store) TryRead(value object.Value, offset, length int64) ([]byte, bool)
 // StartRead is Read without a goroutine, or returns false. See cache.Cache.StartRead.
 func (s *Store) StartRead(key string, value object.Value, offset, length int64, done func([]byte, object.Tier, error)) bool {
 	return s.cache.StartRead(key, value, offset, length, done)
+}
+
+// MeasureQueueDelay is blockstore.Store.MeasureQueueDelay.
+func (s *Store) MeasureQueueDelay(ctx context.Context) (time.Duration, bool) {
+	return s.blocks.MeasureQueueDelay(ctx)
 }
 
 // NoteGrowth records an applied append or patch, so that an object that grows fast

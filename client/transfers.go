@@ -1,0 +1,68 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tierstore.example/tierstore/internal/admission"
+	"tierstore.example/tierstore/internal/clock"
+)
+
+// The blocks in flight over all of a client's streams.
+const (
+	maxUploadCount = 16
+	maxFetchCount  = 48
+)
+
+// maxTransferWait applies to a caller without a deadline.
+const maxTransferWait = time.Hour
+
+var errThrottled = fmt.Errorf("the nodes are rejecting most of this client's reads: %w", ErrOverloaded)
+
+func (c *Client) initializeTransferLimits() {
+	c.uploadSlots = admission.NewSemaphore("the client's uploads", 1, maxUploadCount, maxUploadCount)
+	c.fetchSlots = admission.NewSemaphore("the client's fetches", maxFetchCount, maxFetchCount, maxFetchCount)
+}
+
+// acquireTransfer waits for cost in semaphore. Only the start of an operation can
+// be rejected, so overload sheds whole operations and delays the others. It waits
+// for half of the time that ctx has left at most, as it would otherwise start just
+// before its deadline, and fail.
+func acquireTransfer(ctx context.Context, semaphore *admission.Semaphore, cost int64, startsOperation bool) error {
+	maxWait := admission.NoMaxWait
+	if startsOperation {
+		maxWait = max(0, time.Until(getDeadline(ctx, 2*maxTransferWait))/2)
+	}
+	err := semaphore.Acquire(ctx, cost, maxWait)
+	if err != nil && !errors.Is(err, ErrOverloaded) {
+		return fmt.Errorf("wait to transfer a block: %w: %w", err, ErrUnavailable)
+	}
+	return err
+}
+
+// acquireUploadSlot sheds uploads in the proportion in which reads are shed. A
+// node cannot, because it sees an upload only after the bytes have arrived.
+func (c *Client) acquireUploadSlot(ctx context.Context, isFirstBlock bool) error {
+	if isFirstBlock && !c.readThrottle.AdmitInProportion(clock.Now()) {
+		return errThrottled
+	}
+	return acquireTransfer(ctx, c.uploadSlots, 1, isFirstBlock)
+}
+
+// admitStream waits for the fetches that are already queued, or rejects the read
+// that opens a stream. The stream's own fetches are never shed.
+func (c *Client) admitStream(ctx context.Context) error {
+	return acquireTransfer(ctx, c.fetchSlots, 0, true)
+}
+
+// recordRead gives the throttle the result of a read that started at startTime. A
+// full window is no rejection: the windows already shed that load.
+func (c *Client) recordRead(startTime time.Duration, err error) {
+	if err == nil {
+		c.readThrottle.RecordResult(startTime, false)
+	} else if errors.Is(err, ErrOverloaded) && !errors.Is(err, errWindowFull) {
+		c.readThrottle.RecordResult(clock.Now(), true)
+	}
+}
