@@ -100,6 +100,8 @@ type Site struct {
 	// RatePerProcessor is the small operations per second that one processor of
 	// the generator keeps with ease, or zero if that is unknown.
 	RatePerProcessor float64
+	// MaxInFlightCount, unless zero, is the operations that Load can run or queue.
+	MaxInFlightCount int64
 	// Load takes the measured operations, and may fail over to other sites.
 	Load Store
 	// Isolated takes them while the site is cut off or paused, and must not.

@@ -50,10 +50,11 @@ func (e Endpoints) Connect(interfaceName string, site int) (stores Site, err err
 		return stores, err
 	}
 	if interfaceName == workload.InterfaceMount {
-		stores.Load = NewMountStore(address)
+		stores.Load, stores.MaxInFlightCount = NewMountStore(address), 2*MaxMountCallCount
 	} else {
 		var closeS3 func()
 		stores.Load, closeS3 = NewS3Store(address, e.S3AccessKeyID, e.S3SecretAccessKey, stores.Setup)
+		stores.MaxInFlightCount = 2 * maxS3ConnectionCount
 		closeSDK := stores.Close
 		stores.Close = func() { closeS3(); closeSDK() }
 	}

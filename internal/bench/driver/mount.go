@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -52,8 +51,6 @@ type mountStore struct {
 	// root ends with a slash.
 	root  string
 	slots chan struct{}
-	// waiterCount counts the operations that wait for a slot.
-	waiterCount atomic.Int32
 }
 
 // NewMountStore returns a store on the volume that is mounted at directory.
@@ -74,10 +71,6 @@ func (s *mountStore) useSlot(ctx context.Context, use func() error) error {
 }
 
 func (s *mountStore) waitForSlot(ctx context.Context) bool {
-	defer s.waiterCount.Add(-1)
-	if s.waiterCount.Add(1) > MaxMountCallCount {
-		return false
-	}
 	ctx, cancel := context.WithTimeout(ctx, maxSlotWait)
 	defer cancel()
 	select {

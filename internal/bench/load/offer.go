@@ -168,6 +168,8 @@ type lane struct {
 	idleWorkers atomic.Pointer[worker]
 	// jobCount and isolatedJobCount are the jobs in progress.
 	jobCount, isolatedJobCount atomic.Int64
+	// siteJobCounts are those of the sites that have a MaxInFlightCount.
+	siteJobCounts [workload.SiteCount]atomic.Int64
 }
 
 // dispatch starts operations first, first+stride, ... at their send times.
@@ -180,7 +182,7 @@ func (l *lane) dispatch(schedule workload.Schedule, first, stride uint64) error 
 	defer timer.Close()
 	sendInterval := min(max(time.Duration(burstLength/g.workload.Rate*float64(time.Second)), minSendInterval), maxSendInterval)
 	index, count, rejecter := first, schedule.GetCount(), newWorker(g)
-	errFull := fmt.Errorf("the generator has %d operations in progress: %w", l.maxJobCount, object.ErrOverloaded)
+	errFull := fmt.Errorf("the generator is at its limit of operations in progress, %d in all or that of the site's interface: %w", l.maxJobCount, object.ErrOverloaded)
 	l.contextEnd = math.MinInt64
 	return timer.Run(func() (isDone bool) {
 		for ; index < count && g.ctx.Err() == nil; index += stride {
@@ -238,6 +240,11 @@ func (l *lane) start(next job) bool {
 		count.Add(-1)
 		return false
 	}
+	// A worker that only finds its store full would still queue for a processor, ahead of the lane.
+	if limit := l.generator.sites[next.site].MaxInFlightCount; limit > 0 && l.siteJobCounts[next.site].Add(1) > limit {
+		l.finishJob(&next)
+		return false
+	}
 	idle := l.idleWorkers.Load()
 	for idle != nil && !l.idleWorkers.CompareAndSwap(idle, idle.nextIdle) {
 		idle = l.idleWorkers.Load()
@@ -257,8 +264,15 @@ func (l *lane) serve(w *worker) {
 		for w.nextIdle = l.idleWorkers.Load(); !l.idleWorkers.CompareAndSwap(w.nextIdle, w); {
 			w.nextIdle = l.idleWorkers.Load()
 		}
-		l.getJobCount(&next).Add(-1)
+		l.finishJob(&next)
 	}
+}
+
+func (l *lane) finishJob(finished *job) {
+	if l.generator.sites[finished.site].MaxInFlightCount > 0 {
+		l.siteJobCounts[finished.site].Add(-1)
+	}
+	l.getJobCount(finished).Add(-1)
 }
 
 // drain ends the workers, and waits for their last jobs.
