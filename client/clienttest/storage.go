@@ -18,14 +18,26 @@ import (
 type Storage struct {
 	// QueueDelay is the time.Duration that the nodes measure.
 	QueueDelay atomic.Int64
+	// BeforeTransfer, if set, runs before each write and read of blocks, and can fail it.
+	BeforeTransfer atomic.Pointer[func(isWrite bool) error]
 
 	metadata object.Metadata
 	mutex    sync.RWMutex
 	blocks   map[object.BlockID][]byte
 }
 
+func (s *Storage) runHook(isWrite bool) error {
+	if hook := s.BeforeTransfer.Load(); hook != nil {
+		return (*hook)(isWrite)
+	}
+	return nil
+}
+
 // WriteBlock implements objectserver.Storage.
 func (s *Storage) WriteBlock(_ context.Context, data []byte, deadline object.Timestamp) (object.Extent, error) {
+	if err := s.runHook(true); err != nil {
+		return object.Extent{}, err
+	}
 	id, stored := object.BlockID{Deadline: deadline, Random: rand.Uint64()}, slices.Clone(data)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -35,6 +47,9 @@ func (s *Storage) WriteBlock(_ context.Context, data []byte, deadline object.Tim
 
 // Read implements objectserver.Storage.
 func (s *Storage) Read(_ context.Context, _ string, value object.Value, offset, length int64) ([]byte, object.Tier, error) {
+	if err := s.runHook(false); err != nil {
+		return nil, 0, err
+	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	value, tier := value.Slice(offset, length), object.TierMemory

@@ -1,0 +1,122 @@
+package client_test
+
+import (
+	"bytes"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/client/clienttest"
+	"tierstore.example/tierstore/internal/clientwire"
+)
+
+var mebibyte = streamedContent[:1<<20]
+
+func setTransferHook(cluster *clienttest.Cluster, hook func(isWrite bool) error) {
+	cluster.Storage.BeforeTransfer.Store(&hook)
+}
+
+func TestNodeRunsOneTransferAtATimeWhileMessagesAreQueued(t *testing.T) {
+	const callerCount = 8
+	cluster := clienttest.Start(t, clienttest.Options{})
+	config := cluster.GetConfig(0)
+	config.PinnedNodes = []string{"s0n0"}
+	c := clienttest.Connect(t, config)
+	putObject(t, c, "key", mebibyte)
+	var runningCount, serialCount atomic.Int64
+	var isConcurrent, isDone atomic.Bool
+	setTransferHook(cluster, func(bool) error {
+		if serialCount.Add(1); runningCount.Add(1) > 1 {
+			serialCount.Store(0)
+			isConcurrent.Store(true)
+		}
+		time.Sleep(5 * time.Millisecond)
+		runningCount.Add(-1)
+		return nil
+	})
+	cluster.Storage.QueueDelay.Store(int64(time.Second))
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	defer isDone.Store(true)
+	for index := range callerCount {
+		callers.Go(func() {
+			for !isDone.Load() {
+				var err error
+				if index%2 == 0 {
+					_, err = c.Get(t.Context(), "key")
+				} else {
+					_, err = c.PutBytes(t.Context(), "other", mebibyte)
+				}
+				if err != nil && !errors.Is(err, client.ErrOverloaded) {
+					t.Errorf("caller %d got %v, expected success or ErrOverloaded", index, err)
+				}
+			}
+		})
+	}
+	waitUntil(t, "50 transfers in a row have run alone", func() bool { return serialCount.Load() >= 50 })
+	isConcurrent.Store(false)
+	cluster.Storage.QueueDelay.Store(0)
+	waitUntil(t, "transfers overlap again", isConcurrent.Load)
+}
+
+func TestRejectedReadsAreDroppedByTheClientAndUploadsAlike(t *testing.T) {
+	const readCount, uploadCount = 2000, 40
+	cluster := clienttest.Start(t, clienttest.Options{})
+	c := cluster.NewClient(t, 0)
+	putObject(t, c, "key", mebibyte)
+	var sentReadCount, sentUploadCount atomic.Int64
+	setTransferHook(cluster, func(isWrite bool) error {
+		if isWrite {
+			sentUploadCount.Add(1)
+			return nil
+		}
+		sentReadCount.Add(1)
+		return client.ErrOverloaded
+	})
+	for index := range readCount {
+		require.ErrorIs(t, getError(c.Get(t.Context(), "key")), client.ErrOverloaded)
+		if index >= readCount-uploadCount {
+			if _, err := c.PutBytes(t.Context(), "other", mebibyte); err != nil {
+				require.ErrorIs(t, err, client.ErrOverloaded)
+			}
+		}
+	}
+	require.Less(t, sentReadCount.Load(), int64(readCount/2))
+	require.Less(t, sentUploadCount.Load(), int64(uploadCount/2))
+	cluster.Storage.BeforeTransfer.Store(nil)
+	waitUntil(t, "a read succeeds", func() bool { return getError(c.Get(t.Context(), "key")) == nil })
+}
+
+func TestStreamOutlastsTheTimeoutOnABusyNode(t *testing.T) {
+	const timeout = time.Second
+	for name, getResult := range map[string]func(busyUntil time.Time) error{
+		"slow": func(busyUntil time.Time) error {
+			time.Sleep(time.Until(busyUntil))
+			return nil
+		},
+		"rejecting": func(busyUntil time.Time) error {
+			if time.Now().Before(busyUntil) {
+				return client.ErrOverloaded
+			}
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := clienttest.Start(t, clienttest.Options{})
+			config := cluster.GetConfig(0)
+			config.Timeout = timeout
+			c := clienttest.Connect(t, config)
+			busyUntil := time.Now().Add(timeout * 3 / 2)
+			setTransferHook(cluster, func(bool) error { return getResult(busyUntil) })
+			// The last block is a short one.
+			require.NoError(t, getError(c.Put(t.Context(), "key", bytes.NewReader(streamedContent[:clientwire.BlockSize+len(mebibyte)]))))
+			require.Equal(t, 2, cluster.Storage.GetBlockCount())
+		})
+	}
+}
