@@ -117,35 +117,10 @@ measure_idle() {
 	stop_cluster
 }
 
-# measure_operations PATTERN COUNT runs the client's benchmarks, and prints milliseconds per call.
+# measure_operations OPERATIONBENCH_FLAG... times each operation through each interface.
 measure_operations() {
-	[ -x "$output_directory/client.test" ] || go test -c -o "$output_directory/client.test" ./client
-	start_cluster "$all_cpus"
-	TIERSTORE_CONFIG=$cluster_directory/client-0.yaml "$output_directory/client.test" -test.run '^$' -test.bench "$1" -test.benchtime "$2x" |
-		awk '$4 == "ns/op" {sub(/-[0-9]+$/, "", $1); split($1, name, "/"); if (name[2] != last) printf "\n%s:", last = name[2]; printf " %s %.4g", name[3], $3 / 1e6} END {print ""}'
-	stop_cluster
-}
-
-# measure_interfaces SIZE KEY_COUNT RATE OPERATION... prints each operation's
-# median latencies in ms through each interface.
-measure_interfaces() {
-	local interface operation workload=$output_directory/workload.yaml
 	start_cluster "$all_cpus" --mount
-	for operation in "${@:4}"; do
-		printf '%s x %s %s:' "$1" "$2" "$operation"
-		case $operation in
-		range_get) operation+=', length: 4KiB, dataset: rows' ;;
-		transaction) operation+=', updates: [{dataset: rows, count: 100}]' ;;
-		*) operation+=', dataset: rows' ;;
-		esac
-		echo "{warmup: 0s, duration: 3s, rate: $3, datasets: [{name: rows, prefix: rows/, count: $2, size: {median: $1}}], operations: [{type: $operation}]}" >"$workload"
-		for interface in sdk mount s3; do
-			"$tierstore" bench "$workload" --dir "$cluster_directory" --interface $interface --json 2>"$output_directory/bench.log" |
-				jq -j "$summary"' " \(.interface)", (.latency_ms | del(.all_reads) | to_entries[] | select(.value.count > 0) | " \(.key[:8]) \(.value.p50 | round_to(0.1))"),
-					if .succeeded < .offered or .violations > 0 then " FAILED" else "" end, ";"' || tail -n 1 "$output_directory/bench.log"
-		done
-		echo
-	done
+	go run ./tools/operationbench "$@" "$cluster_directory"
 	stop_cluster
 }
 
