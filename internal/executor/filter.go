@@ -1,7 +1,6 @@
 package executor
 
 import (
-	"math/bits"
 	"slices"
 
 	"tierstore.example/tierstore/internal/cluster"
@@ -51,12 +50,10 @@ type filteredBatch struct {
 	creations []object.Creation
 }
 
-// FilterBatch returns the part of a batch that executors of slots need.
-// transactions is the result of DecodeBatch for the whole entry.
-func FilterBatch(entry *stream.Entry, transactions []Ordered, slots cluster.SlotSet, partitionCount int) []byte {
-	batch := filteredBatch{header: stream.ReadHeader(entry.GetBatch()), transactions: transactions, slots: slots, partitionCount: partitionCount}
-	expectedSize := stream.HeaderSize + 2*len(entry.GetBatch())*bits.OnesCount64(uint64(slots))/cluster.MaxSlotGroupCount
-	return codec.Append(make([]byte, 0, expectedSize), &batch)
+// AppendFilteredBatch appends to buffer the part of a batch that executors of
+// slots need. transactions is the result of DecodeBatch for the whole entry.
+func AppendFilteredBatch(buffer []byte, entry *stream.Entry, transactions []Ordered, slots cluster.SlotSet, partitionCount int) []byte {
+	return codec.Append(buffer, &filteredBatch{header: stream.ReadHeader(entry.GetBatch()), transactions: transactions, slots: slots, partitionCount: partitionCount})
 }
 
 func decodeFilteredBatch(entry *stream.Entry, streamIndex, partitionCount int) []Ordered {

@@ -29,7 +29,7 @@ func decodeFiltered(timestamp object.Timestamp, data []byte, partitionCount int)
 // filterBatch returns transactions as a process that runs only partition receives them.
 func filterBatch(transactions []executor.Ordered, partition cluster.Partition) []executor.Ordered {
 	entry := newBatchEntry(transactions[0].Version.Add(0), transactions)
-	return decodeFiltered(entry.Timestamp, executor.FilterBatch(entry, transactions, partition.GetSlots(), partition.Count), partition.Count)
+	return decodeFiltered(entry.Timestamp, executor.AppendFilteredBatch(nil, entry, transactions, partition.GetSlots(), partition.Count), partition.Count)
 }
 
 // newBookings returns a batch of transactions that each update two keys and create a third.
@@ -56,7 +56,7 @@ func TestFilteredBatchesTogetherAreLittleLargerThanTheBatch(t *testing.T) {
 		entry, transactions := newBookings(200, testCase.valueSize, testCase.partitionCount)
 		size := 0
 		for index := range testCase.partitionCount {
-			size += len(executor.FilterBatch(entry, transactions, cluster.Partition{Index: index, Count: testCase.partitionCount}.GetSlots(), testCase.partitionCount))
+			size += len(executor.AppendFilteredBatch(nil, entry, transactions, cluster.Partition{Index: index, Count: testCase.partitionCount}.GetSlots(), testCase.partitionCount))
 		}
 		if ratio := float64(size) / float64(len(entry.GetBatch())); ratio > testCase.maxRatio {
 			t.Errorf("%+v: the partitions get %.2f times the batch's bytes", testCase, ratio)
@@ -94,7 +94,7 @@ func TestFilteredBatchKeepsMoreDirectoriesThanItNumbers(t *testing.T) {
 
 func FuzzFilteredBatch(f *testing.F) {
 	entry, transactions := newBookings(3, 1, 3)
-	f.Add(executor.FilterBatch(entry, transactions, cluster.Partition{Count: 3}.GetSlots(), 3))
+	f.Add(executor.AppendFilteredBatch(nil, entry, transactions, cluster.Partition{Count: 3}.GetSlots(), 3))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if count := len(decodeFiltered(entry.Timestamp, data, 3)); count > object.MaxBatchLength {
 			t.Errorf("decoded %d transactions, limit %d", count, object.MaxBatchLength)

@@ -34,12 +34,15 @@ func (r *Replica) getHostedSlots() (slots cluster.SlotSet) {
 	return slots
 }
 
-// filterEntry returns an entry of feed index as a subscriber to slots needs it.
+// filterEntry returns an entry of feed index as a subscriber to slots needs it. Its
+// data is valid until filterBuffer is emptied.
 func (r *Replica) filterEntry(index int, entry *stream.Entry, slots cluster.SlotSet) *raftpb.Entry {
 	if slots == cluster.AllSlots || !entry.HasTransactions() {
 		return entry.Raft
 	}
-	data := executor.FilterBatch(entry, r.decodeBatch(index, entry), slots, len(r.state.Partitions))
+	start := len(r.filterBuffer)
+	r.filterBuffer = executor.AppendFilteredBatch(r.filterBuffer, entry, r.decodeBatch(index, entry), slots, len(r.state.Partitions))
+	data := r.filterBuffer[start:]
 	if len(data) >= len(entry.GetBatch()) {
 		return entry.Raft
 	}

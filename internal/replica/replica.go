@@ -72,6 +72,8 @@ type Replica struct {
 	// storeNumbers lists the stores that were found on the disk and have no host yet.
 	storeNumbers []int
 	decoded      map[wal.Position]*[streamCount]decodedBatch
+	// filterBuffer holds the filtered entries of the packet that is being built.
+	filterBuffer []byte
 	// omittedThrough holds, by slot group, the last batch that came without that group's transactions.
 	omittedThrough [cluster.MaxSlotGroupCount]object.Timestamp
 	gate           roster.Gate

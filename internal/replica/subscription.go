@@ -141,8 +141,9 @@ func (r *Replica) subscribe(index int, isStuck bool) {
 }
 
 // cutChunks returns the entries that p has subscribed to and has room for, once
-// some of them are released.
+// some of them are released. They are valid until the next call.
 func (r *Replica) cutChunks(p *peer) (chunks []chunk) {
+	r.filterBuffer = r.filterBuffer[:0]
 	for index, feed := range r.feeds {
 		s := &p.subscribers[index]
 		if s.Number == 0 {
