@@ -144,6 +144,18 @@ not resolved. The counts imply that about a quarter as many segments enter memor
 `scan.yaml` memory hits fell from 81% to 72%, and the disk serves the difference. Through the mount at 3,000 operations/s the
 disk served 7,500 reads and neighbors 65.
 
+**The rule was reverted** (it is commit `c7c5c04`). `booking.yaml` through the client at 100,000 operations/s with site 1 killed,
+24 s, 32 vCPUs, three alternated runs:
+
+| | Memory | Disk | Durable | Operations per CPU second | Inside the SLO |
+| --- | --- | --- | --- | --- | --- |
+| First read (`69dc61a`) | 1,600,000 | 106,000-109,000 | 357,000 | 8,500, 8,806, 8,780 | 2 of 3; the host was busy in the first |
+| Second read (`8f28fd9`) | 1,544,000 | 156,000-161,000 | 355,000 | 8,453, 8,943, 8,967 | 3 of 3 |
+
+The suspected 4% of CPU does not exist. But the rule only moves hits from free memory to the disk, and at this rate the disk
+tier serves without it, because the segments read no longer fit. A disk tier that serves nothing while everything fits in
+memory is correct. `TestEveryLocalTierServesAWorkingSetAboveMemory` checks the other case on real processes.
+
 ## Failures of all-operations.yaml through S3
 
 Two runs failed 2,628 and 2,652 of 68,000 operations, none outside a fault and its 5 s window. Of these, 2,567 and 2,566 were

@@ -87,8 +87,6 @@ type diskCache struct {
 	refreshBelow  [diskClassCount]atomic.Uint32
 	slowReadCount atomic.Int32
 	isProbing     atomic.Bool
-	// isFailing says that the last write failed.
-	isFailing atomic.Bool
 
 	mutex       sync.RWMutex
 	index       map[blockstore.Range]location
@@ -201,34 +199,30 @@ func (d *diskCache) readSegment(r blockstore.Range, where location) (segment, bo
 	return segment{}, false
 }
 
-// isHealthy reports whether the last write succeeded and the last read was fast.
-func (d *diskCache) isHealthy() bool { return !d.isFailing.Load() && d.slowReadCount.Load() == 0 }
-
 func (d *diskCache) contains(r blockstore.Range) bool {
 	_, isWritten, content := d.find(r)
 	return isWritten || content.data != nil
 }
 
-// put queues a segment for writing unless the cache has it, and reports whether it
-// did. It never blocks.
-func (d *diskCache) put(r blockstore.Range, content segment, class diskClass) bool {
+// put queues a segment for writing unless the cache has it. It never blocks.
+func (d *diskCache) put(r blockstore.Range, content segment, class diskClass) {
 	isFull := d.byteCount.Load() > d.limit-2*d.getFileSize()
-	isAdmitted := d.limit > 0 && (class != classScan || !isFull || d.scanLimiter.AllowN(time.Now(), len(content.data)))
-	return isAdmitted && d.enqueue(r, content, class, false)
+	if d.limit > 0 && (class != classScan || !isFull || d.scanLimiter.AllowN(time.Now(), len(content.data))) {
+		d.enqueue(r, content, class, false)
+	}
 }
 
-func (d *diskCache) enqueue(r blockstore.Range, content segment, class diskClass, isRewrite bool) bool {
+func (d *diskCache) enqueue(r blockstore.Range, content segment, class diskClass, isRewrite bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	_, isWritten := d.index[r]
 	if _, isPending := d.pending[r]; isPending || isWritten && !isRewrite || d.pendingSize >= maxPendingSize {
-		return false
+		return
 	}
 	d.pending[r] = pendingSegment{content, class}
 	if d.pendingSize += len(content.data); len(d.pending) == 1 || d.pendingSize >= flushSize {
 		d.wakeWriter()
 	}
-	return true
 }
 
 func (d *diskCache) wakeWriter() {

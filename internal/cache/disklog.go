@@ -63,6 +63,7 @@ type diskLog struct {
 	writers      [diskClassCount]vfs.File
 	lastSequence uint32
 	buffer       []byte
+	isFailing    bool
 }
 
 func (d *diskCache) getPath(id fileID) string {
@@ -161,9 +162,10 @@ func (d *diskCache) flush() {
 				size += len(contents[count])
 			}
 			err := d.writeBatch(class, batchHeader{entries[:count]}, contents[:count])
-			if wasFailing := d.isFailing.Swap(err != nil); err != nil && !wasFailing {
+			if err != nil && !d.log.isFailing {
 				d.logger.Warn("writing to the disk cache failed; reads continue without it", "error", err)
 			}
+			d.log.isFailing = err != nil
 			d.mutex.Lock()
 			for _, entry := range entries[:count] {
 				delete(d.pending, entry.Range)

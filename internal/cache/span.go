@@ -79,15 +79,10 @@ func (c *Cache) loadLocally(key segmentKey) (segment, bool) {
 
 // storeLocally caches a verified segment or span in memory, and on disk unless
 // class is classNone. isReused says that this site has read it before.
-//
-// A segment of classHome enters memory only on its second read, from the disk tier,
-// because most are never read again. That needs a healthy disk tier that is at least
-// as large as the memory tier, or segments that memory could hold would never reach it.
 func (c *Cache) storeLocally(key segmentKey, content segment, isReused bool, class diskClass) {
 	if !key.isSpan() {
-		isQueued := class != classNone && c.disk.put(key.Range, content, class)
-		if !isQueued || class != classHome || c.disk.limit < c.memory.limit || !c.disk.isHealthy() {
-			c.memory.put(key, content, isReused)
+		if c.memory.put(key, content, isReused); class != classNone {
+			c.disk.put(key.Range, content, class)
 		}
 		return
 	}

@@ -78,45 +78,6 @@ func TestEachTierServes(t *testing.T) {
 	}
 }
 
-func TestHomeKeepsASegmentInMemoryFromItsSecondRead(t *testing.T) {
-	for _, testCase := range []struct {
-		name      string
-		diskBytes int64
-		isFailing bool
-		second    object.Tier
-	}{
-		{"disk as large as memory", 1 << 20, false, object.TierDisk},
-		{"disk smaller than memory", 1<<20 - 1, false, object.TierMemory},
-		{"failing disk", 1 << 20, true, object.TierMemory},
-	} {
-		t.Run(testCase.name, func(t *testing.T) {
-			c := startCluster(t, 1, func(config *Config) {
-				disableReconciliation(config)
-				config.MemoryCacheBytes, config.DiskCacheBytes = 1<<20, testCase.diskBytes
-			})
-			home, objects := c.nodes[0], c.writeBlock(c.nodes[0], 2000).split(1000)
-			if testCase.isFailing {
-				home.setDiskHook(func(op errorfs.Op) error {
-					if op.Kind == errorfs.OpFileWrite {
-						return errorfs.ErrInjected
-					}
-					return nil
-				})
-				c.checkRead(home, objects[1])
-				c.waitUntil("the write to the disk cache has failed", func() bool {
-					residency, err := home.cache.Inspect(t.Context(), home.id, "", objects[1].value)
-					return err == nil && residency.DiskBytes == 0
-				})
-			}
-			for index, expected := range []object.Tier{object.TierDurable, testCase.second, object.TierMemory} {
-				if actual := c.checkRead(home, objects[0]); actual != expected {
-					t.Errorf("read %d came from %v, expected %v", index, actual, expected)
-				}
-			}
-		})
-	}
-}
-
 func TestReadsAreEqualWithAnyCacheSize(t *testing.T) {
 	for _, limits := range [][2]int64{{0, 0}, {0, 1 << 20}, {1 << 20, 0}, {1000, 1000}, {300 << 10, 300 << 10}, {64 << 20, 64 << 20}} {
 		c := startCluster(t, 3, func(config *Config) { config.MemoryCacheBytes, config.DiskCacheBytes = limits[0], limits[1] })
@@ -402,7 +363,6 @@ func TestLocateNamesEveryHolder(t *testing.T) {
 	c := startCluster(t, 3, disableReconciliation)
 	block := c.writeBlock(c.nodes[0], 5000)
 	home := c.getHome(block)
-	c.checkRead(home, block)
 	c.checkRead(home, block)
 	holders := c.findHolders(block.getID())
 	stopped := c.getSiteNodes(2)[slices.IndexFunc(c.getSiteNodes(2), func(node *testNode) bool { return !slices.Contains(holders, node) })]

@@ -19,8 +19,10 @@ import (
 	"tierstore.example/tierstore/internal/cache"
 	"tierstore.example/tierstore/internal/localcluster"
 	"tierstore.example/tierstore/internal/localcluster/localclustertest"
+	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/polltest"
 	"tierstore.example/tierstore/internal/storage"
+	"tierstore.example/tierstore/internal/yamlfile"
 )
 
 const waitTimeout = 2 * time.Minute
@@ -306,8 +308,6 @@ func TestClientsSendSmallObjectsToTheirHomes(t *testing.T) {
 	store := c.connect(0)
 	objects.write(t, store)
 	c.waitUntilDestaged(store)
-	// The second read moves an object to memory.
-	objects.verify(t, store, 1)
 	objects.verify(t, store, 1)
 	// With unrelated homes, two thirds of the objects would be in the memory of two nodes.
 	if cachedBytes := c.sumCounter(0, "memory_cache_bytes"); cachedBytes > float64(objects.count*objects.length)*1.3 {
@@ -316,5 +316,30 @@ func TestClientsSendSmallObjectsToTheirHomes(t *testing.T) {
 	objects.verify(t, c.connect(0, "s0n0"), 1)
 	if count := c.sumCounter(0, "durable_fetches_total"); count > float64(objects.count)*1.3 {
 		t.Errorf("reads through another node raised the durable fetches to %v, expected about %d", count, objects.count)
+	}
+}
+
+func TestEveryLocalTierServesAWorkingSetAboveMemory(t *testing.T) {
+	t.Parallel()
+	options, objects := getSmallBudgetOptions(), dataset{prefix: "objects/", count: 600, length: 8000}
+	options.Settings.MemoryCache = new(yamlfile.Size(512 << 10))
+	c := startCluster(t, options)
+	objects.write(t, c.connect(0))
+	c.waitUntilDestaged(c.connect(0))
+	// One node's clients also read the segments of other homes.
+	countsByTier := make(map[client.Tier]int)
+	for _, store := range []*client.Client{c.connect(0), c.connect(0, "s0n0")} {
+		for index := range 2 * objects.count {
+			result, err := store.Get(t.Context(), objects.getKey(index/2))
+			if err != nil || !bytes.Equal(result.Data, objects.getContent(index/2)) {
+				t.Fatalf("Get(%q) = %d bytes, %v; expected its content", objects.getKey(index/2), len(result.Data), err)
+			}
+			countsByTier[result.Tier]++
+		}
+	}
+	for _, tier := range []client.Tier{object.TierMemory, object.TierDisk, object.TierNeighbor, object.TierDurable} {
+		if countsByTier[tier] == 0 {
+			t.Errorf("reads by tier are %v, expected some from %v", countsByTier, tier)
+		}
 	}
 }
