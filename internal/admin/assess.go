@@ -7,10 +7,11 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/control"
 )
 
 const (
-	voterQuorum              = cluster.SiteCount*votersPerSite/2 + 1
+	voterQuorum              = cluster.SiteCount*control.VotersPerSite/2 + 1
 	certificateWarningPeriod = 30 * 24 * time.Hour
 	lowDiskBytes             = 1 << 30
 )
@@ -29,6 +30,9 @@ func Assess(clusterMap *cluster.Map, reports []NodeReport, now time.Time) *Clust
 		}
 		reportsByID[node.ID] = report
 		status.addNode(report)
+	}
+	if clusterMap.Version == 0 && !status.IsServing {
+		status.Risks = append(status.Risks, "the reporting node has no cluster map yet; a new cluster forms once all nine founding voters reach each other")
 	}
 	status.assessVoters()
 	status.assessPartitions(clusterMap, reportsByID)

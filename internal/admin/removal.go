@@ -7,10 +7,9 @@ import (
 	"slices"
 
 	"tierstore.example/tierstore/internal/cluster"
+	"tierstore.example/tierstore/internal/control"
 	"tierstore.example/tierstore/internal/object"
 )
-
-const votersPerSite = 3
 
 // SelectNodes returns the nodes whose names match one of patterns. Each pattern must match.
 func (s *ClusterStatus) SelectNodes(patterns []string) ([]*NodeReport, error) {
@@ -41,9 +40,9 @@ func (s *ClusterStatus) CheckCanSpare(nodes []*NodeReport) error {
 		}
 	}
 	for _, node := range nodes {
-		if count := remainingCounts[node.Site]; node.Metadata && count < votersPerSite {
-			return fmt.Errorf("without node %s, site %d has %d running metadata nodes, expected at least %d; add one first: %w",
-				node.Name, node.Site, count, votersPerSite, object.ErrInvalid)
+		if count := remainingCounts[node.Site]; node.Metadata && count < control.VotersPerSite {
+			return fmt.Errorf("without node %s, site %d has %d running metadata nodes, expected at least %d; add one first, and wait until status lists it: %w",
+				node.Name, node.Site, count, control.VotersPerSite, object.ErrInvalid)
 		}
 	}
 	return nil

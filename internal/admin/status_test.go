@@ -56,6 +56,16 @@ func TestAssessmentNamesEachRisk(t *testing.T) {
 	}
 }
 
+func TestAssessmentExplainsAClusterThatHasNotFormed(t *testing.T) {
+	clusterMap, reports := buildCluster()
+	for index := range reports {
+		reports[index].Status = &NodeStatus{}
+	}
+	if risks := Assess(&cluster.Map{Nodes: clusterMap.Nodes}, reports, time.Now()).Risks; !strings.Contains(risks[0], "all nine founding voters") {
+		t.Errorf("risks are %q, expected the first to name the founding voters", risks)
+	}
+}
+
 func TestTextShowsGatesSplitsAndRepair(t *testing.T) {
 	clusterMap, reports := buildCluster()
 	clusterMap.Nodes[3].Metadata, clusterMap.Roster = true, append(clusterMap.Roster, cluster.Member{Node: 4, IsGated: true})

@@ -3,6 +3,7 @@ package admin
 import (
 	"fmt"
 	"io"
+	"slices"
 	"text/tabwriter"
 	"time"
 
@@ -60,7 +61,7 @@ func (s *ClusterStatus) WriteText(output io.Writer, listsAllNodes bool) error {
 	}
 	fmt.Fprintln(table, "\nNODE\tSITE\tADDRESS\tROLE\tSTATE\tPARTITIONS\tUPTIME\tBLOCKS\tDISK FREE")
 	omittedCount := 0
-	for _, node := range s.Nodes {
+	for _, node := range slices.SortedStableFunc(slices.Values(s.Nodes), func(a, b NodeReport) int { return a.Site - b.Site }) {
 		if !listsAllNodes && len(s.Nodes) > maxListedNodes && node.Condition == "serving" {
 			omittedCount++
 			continue
