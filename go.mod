@@ -10,6 +10,7 @@ require (
 	github.com/aws/smithy-go v1.28.10
 	github.com/cockroachdb/pebble/v2 v2.1.7
 	github.com/container-storage-interface/spec v1.14.0
+	github.com/coreos/go-systemd/v22 v22.7.0
 	github.com/dustin/go-humanize v1.1.0
 	github.com/google/btree v1.1.3
 	github.com/google/renameio/v2 v2.0.2

@@ -2,11 +2,14 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
 	"time"
 
+	"github.com/coreos/go-systemd/v22/daemon"
 	"github.com/spf13/cobra"
 
 	"tierstore.example/tierstore/internal/config"
@@ -40,6 +43,9 @@ moment loses nothing.`,
 			running, err := node.Start(configuration, command.ErrOrStderr())
 			if err != nil {
 				return err
+			}
+			if _, err := daemon.SdNotify(true, daemon.SdNotifyReady); err != nil {
+				return errors.Join(fmt.Errorf("notify systemd: %w", err), running.Close())
 			}
 			received := <-signals
 			for ; received == syscall.SIGHUP; received = <-signals {
