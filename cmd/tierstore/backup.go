@@ -22,6 +22,7 @@ func newBackupCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	prefix := command.Flags().String("prefix", "", "back up only the keys that start with this")
+	cobra.CheckErr(command.RegisterFlagCompletionFunc("prefix", completeKeyPrefix))
 	return attachClient(command, func(command *cobra.Command, store *client.Client, arguments []string) (err error) {
 		var summary backup.Summary
 		if path := arguments[0]; path == "-" {

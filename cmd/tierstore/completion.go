@@ -9,6 +9,7 @@ import (
 
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/internal/topology"
+	"tierstore.example/tierstore/internal/treecopy"
 )
 
 const (
@@ -58,6 +59,41 @@ func completeKey(command *cobra.Command, arguments []string, prefix string) (key
 		directive |= cobra.ShellCompDirectiveNoSpace
 	}
 	return keys, directive
+}
+
+// completeKeyPrefix completes the value of a flag that takes a prefix of keys.
+func completeKeyPrefix(command *cobra.Command, _ []string, prefix string) ([]string, cobra.ShellCompDirective) {
+	return completeKey(command, nil, prefix)
+}
+
+// completeCopyArgument completes a key after the scheme, and otherwise a local path.
+func completeCopyArgument(command *cobra.Command, _ []string, argument string) ([]string, cobra.ShellCompDirective) {
+	prefix, isKey := strings.CutPrefix(argument, treecopy.Scheme)
+	if !isKey {
+		return nil, cobra.ShellCompDirectiveDefault
+	}
+	keys, directive := completeKey(command, nil, prefix)
+	for index, key := range keys {
+		keys[index] = treecopy.Scheme + key
+	}
+	return keys, directive
+}
+
+// completeConfiguredNode completes the name of a node that the client configuration lists.
+func completeConfiguredNode(command *cobra.Command, _ []string, _ string) (names []string, _ cobra.ShellCompDirective) {
+	config, err := client.LoadConfig(command.Flag("config").Value.String())
+	if err != nil {
+		return nil, cobra.ShellCompDirectiveError
+	}
+	for _, node := range config.Nodes {
+		names = append(names, node.Name)
+	}
+	return names, cobra.ShellCompDirectiveNoFileComp
+}
+
+// addFlagChoices makes the shell complete the value of a flag from choices.
+func addFlagChoices(command *cobra.Command, flagName string, choices ...string) {
+	cobra.CheckErr(command.RegisterFlagCompletionFunc(flagName, cobra.FixedCompletions(choices, cobra.ShellCompDirectiveNoFileComp)))
 }
 
 // completeIssuedName returns a completion of the credentials in the deployment, or of its nodes.

@@ -17,7 +17,8 @@ A copy within the store moves no bytes.`,
 		Example: `  tierstore cp -r ./fares ts://fares/
   tierstore cp -r ts://fares/ ./fares
   tierstore cp ts://seatmaps/LH400 ts://archive/`,
-		Args: cobra.ExactArgs(2),
+		Args:              cobra.ExactArgs(2),
+		ValidArgsFunction: completeCopyArgument,
 	}
 	isRecursive := command.Flags().BoolP("recursive", "r", false, "copy a directory")
 	showsProgress := addProgressFlag(command)

@@ -77,7 +77,7 @@ func newCredentialCreateCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.BoolVar(&credential.ReadOnly, "read-only", false, "forbid writes")
-	flags.StringVar(&credential.Prefix, "prefix", "", "limit access to keys with this prefix")
+	flags.StringVar(&credential.Prefix, "prefix", "", "limit access to keys that start with this; end it with / for a directory")
 	flags.BoolVar(&credential.Admin, "admin", false, "allow administration and profiling")
 	flags.IntVar(&site, "site", 0, "site that the client runs in")
 	flags.DurationVar(&validity, "validity", security.DefaultValidity, "lifetime of the certificate")
@@ -215,6 +215,7 @@ To replace the certificate authority as well, run this three times, with
 		}),
 	}
 	command.Flags().StringVar(&authorityStep, "authority", "", "step in replacing the certificate authority: add, switch or retire")
+	addFlagChoices(command, "authority", topology.AuthorityAdd, topology.AuthoritySwitch, topology.AuthorityRetire)
 	command.Flags().BoolVar(&skipsCheck, "offline", false, "do not check that the running nodes have the files of the previous step")
 	return command
 }

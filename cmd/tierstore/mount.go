@@ -24,6 +24,7 @@ Nothing is mounted if the cluster is unreachable.`,
 	}
 	var config mount.Config
 	command.Flags().StringVar(&config.Prefix, "prefix", "", "directory of the store that becomes the root (default: the credential's prefix)")
+	cobra.CheckErr(command.RegisterFlagCompletionFunc("prefix", completeKeyPrefix))
 	command.Flags().BoolVar(&config.IsReadOnly, "read-only", false, "refuse every change")
 	isSupervised := command.Flags().Bool("supervise", true, "serve from a child process, and restart it after a crash without unmounting")
 	return attachClient(command, func(command *cobra.Command, store *client.Client, arguments []string) (err error) {

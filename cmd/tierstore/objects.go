@@ -23,6 +23,7 @@ func attachClient(command *cobra.Command, run func(command *cobra.Command, store
 	addConfigFlag(command, &configPath)
 	timeout := command.Flags().Duration("timeout", client.DefaultTimeout, "limit for each request, with its retries")
 	preferredNode := command.Flags().String("prefer-node", "", "node that gets every request while it serves, such as the one on this host")
+	cobra.CheckErr(command.RegisterFlagCompletionFunc("prefer-node", completeConfiguredNode))
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		config, err := client.LoadConfig(configPath)
 		if err != nil {

@@ -82,14 +82,18 @@ func TestKeysAreCompleted(t *testing.T) {
 	for _, key := range []string{"fares/a", "fares/b/c", "fares/line\nbreak", "seats"} {
 		s.runCommand(nil, "", "put", key)
 	}
-	for prefix, expected := range map[string]string{"": "fares/ seats :4", "fa": "fares/ :6", "fares/": "fares/a fares/b/ :4", "seats": "seats :4"} {
+	for line, expected := range map[string]string{
+		"get ": "fares/ seats :4", "get fa": "fares/ :6", "get fares/": "fares/a fares/b/ :4", "get seats": "seats :4",
+		"cp ./local ts://fa": "ts://fares/ :6", "cp fa": ":0", "backup --prefix fa": "fares/ :6", "get --prefer-node ": "s0n0 s1n0 s2n0 :4",
+	} {
+		words := strings.Split(line, " ")
 		var output bytes.Buffer
 		root := newRootCommand()
-		root.SetArgs([]string{cobra.ShellCompRequestCmd, "get", "--config", s.configPath, prefix})
+		root.SetArgs(append([]string{cobra.ShellCompRequestCmd, words[0], "--config", s.configPath}, words[1:]...))
 		root.SetOut(&output)
 		root.SetErr(io.Discard)
 		if err := root.ExecuteContext(t.Context()); err != nil || strings.Join(strings.Fields(output.String()), " ") != expected {
-			t.Errorf("completion of %q = %q, %v, expected %q", prefix, &output, err, expected)
+			t.Errorf("completion of %q = %q, %v, expected %q", line, &output, err, expected)
 		}
 	}
 }
