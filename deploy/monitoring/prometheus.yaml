@@ -1,5 +1,6 @@
 # Create the credential with: tierstore credential create prometheus --read-only
-# Then copy credentials/prometheus.pem and ca.crt next to this file.
+# Then copy credentials/prometheus.pem, ca.crt and prometheus-targets.yaml from the deployment
+# directory next to this file, and again when they change. Prometheus needs no restart.
 global:
   scrape_interval: 10s
   evaluation_interval: 10s
@@ -8,8 +9,4 @@ scrape_configs:
   - job_name: tierstore
     scheme: https
     tls_config: {ca_file: ca.crt, cert_file: prometheus.pem, key_file: prometheus.pem}
-    static_configs:
-      # The http_listen address of every node.
-      - targets: ["10.0.0.1:7401", "10.0.0.2:7401", "10.0.0.3:7401"]
-      - targets: ["10.1.0.1:7401", "10.1.0.2:7401", "10.1.0.3:7401"]
-      - targets: ["10.2.0.1:7401", "10.2.0.2:7401", "10.2.0.3:7401"]
+    file_sd_configs: [{files: [prometheus-targets.yaml]}]

@@ -4,6 +4,13 @@ groups:
     rules:
       - record: tierstore:serving
         expr: max(tierstore_node_serving) or vector(0)
+      - record: tierstore:ready_voters
+        expr: sum(tierstore_node_ready_voter) or vector(0)
+      - record: tierstore:serving_nodes
+        # A site whose nodes cannot be scraped has no series, and must count as 0.
+        expr: >
+          sum by (site) (tierstore_node_serving) or label_replace(vector(0), "site", "0", "", "")
+          or label_replace(vector(0), "site", "1", "", "") or label_replace(vector(0), "site", "2", "", "")
       - record: tierstore:survives_site_plus_node
         expr: >
           (sum(tierstore_node_ready_voter) >= bool 9) * min(tierstore_node_redundancy_full)

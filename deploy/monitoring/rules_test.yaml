@@ -42,6 +42,9 @@ tests:
       - {series: tierstore_node_down_peers, values: 0x20}
       - {series: 'up{job="tierstore"}', values: 1 0x20}
     promql_expr_test:
+      - expr: tierstore:serving_nodes == 0
+        eval_time: 2m
+        exp_samples: [{labels: 'tierstore:serving_nodes{site="2"}', value: 0}]
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 2m
         exp_samples: [{labels: '{alertname="TierstoreSiteDown"}', value: 1}]
@@ -54,6 +57,7 @@ tests:
 
   - name: no node can be scraped
     promql_expr_test:
+      - {expr: 'tierstore:ready_voters', eval_time: 1m, exp_samples: [{labels: 'tierstore:ready_voters', value: 0}]}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 1m
         exp_samples: [{labels: '{alertname="TierstoreNotServing"}', value: 1}]

@@ -16,7 +16,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tierstore.example/tierstore/internal/config"
 	"tierstore.example/tierstore/internal/localcluster"
 	"tierstore.example/tierstore/internal/localcluster/localclustertest"
 )
@@ -54,6 +53,26 @@ func startProgram(t *testing.T, command *exec.Cmd, pattern string) string {
 func TestAlertRules(t *testing.T) {
 	if output, err := exec.Command(findProgram(t, "promtool"), "test", "rules", deployDirectory+"/monitoring/rules_test.yaml").CombinedOutput(); err != nil {
 		t.Errorf("promtool test rules = %v: %s", err, output)
+	}
+}
+
+// On a range query a stat panel shows the last sample that exists, so a series
+// that ended with its nodes would keep its healthy value.
+func TestDashboardStatPanelsShowThePresent(t *testing.T) {
+	var dashboard struct {
+		Panels []struct {
+			Type, Title string
+			Targets     []struct{ Instant bool }
+		}
+	}
+	require.NoError(t, json.Unmarshal(readFile(t, deployDirectory+"/monitoring/dashboard.json"), &dashboard))
+	require.NotEmpty(t, dashboard.Panels)
+	for _, panel := range dashboard.Panels {
+		for _, target := range panel.Targets {
+			if target.Instant != (panel.Type == "stat") {
+				t.Errorf("%s panel %q has instant=%t, expected instant queries in stat panels only", panel.Type, panel.Title, target.Instant)
+			}
+		}
 	}
 }
 
@@ -117,15 +136,10 @@ func TestMonitoring(t *testing.T) {
 // startPrometheus follows the instructions in prometheus.yaml, and returns the server's address.
 func startPrometheus(t *testing.T, c *localcluster.Cluster) string {
 	program, directory := findProgram(t, "prometheus"), t.TempDir()
-	text, _, _ := strings.Cut(string(readFile(t, deployDirectory+"/monitoring/prometheus.yaml")), "      - targets:")
-	for _, node := range c.Nodes {
-		configuration, err := config.LoadNode(c.GetNodeConfigPath(node.Name))
-		require.NoError(t, err)
-		text += fmt.Sprintf("      - targets: [%q]\n", configuration.HTTPListen)
-	}
+	text := string(readFile(t, deployDirectory+"/monitoring/prometheus.yaml"))
 	require.NoError(t, errors.Join(
 		os.WriteFile(directory+"/prometheus.yaml", []byte(strings.ReplaceAll(text, "interval: 10s", "interval: 1s")), 0o600),
-		exec.Command("cp", deployDirectory+"/monitoring/rules.yaml", c.Directory+"/ca.crt", c.Directory+"/credentials/prometheus.pem", directory).Run(),
+		exec.Command("cp", deployDirectory+"/monitoring/rules.yaml", c.Directory+"/ca.crt", c.Directory+"/credentials/prometheus.pem", c.Directory+"/prometheus-targets.yaml", directory).Run(),
 	))
 	server := exec.Command(program, "--config.file=prometheus.yaml", "--storage.tsdb.path=data", "--web.listen-address=127.0.0.1:0")
 	server.Dir = directory

@@ -203,7 +203,7 @@ func (d *Deployment) writeNodeFiles(node resolvedNode, faultTable string) error 
 		}
 	}
 	return yamlfile.Save(d.GetNodeConfigPath(node.Name), &config.Node{
-		Listen: formatAddress(node.listenHost, node.port), HTTPListen: formatAddress(node.listenHost, node.port+1), DataDirectory: node.dataDirectory,
+		Listen: formatAddress(node.listenHost, node.port), HTTPListen: formatAddress(node.listenHost, node.port+httpPortOffset), DataDirectory: node.dataDirectory,
 		CredentialFile: nodeCredentialFileName, SecretFile: secretFileName, MembersFile: membersFileName,
 		FaultTable: faultTable, Settings: node.settings,
 	})
@@ -217,7 +217,7 @@ func (d *Deployment) writeClientFiles() error {
 			}
 		}
 	}
-	problems := []error{yamlfile.Save(d.GetAdminConfigPath(), d.BuildClientConfig(0, adminName+".pem")), d.refreshCreatedConfigs()}
+	problems := []error{yamlfile.Save(d.GetAdminConfigPath(), d.BuildClientConfig(0, adminName+".pem")), d.refreshCreatedConfigs(), d.writeMonitoringTargets()}
 	for site := range cluster.SiteCount {
 		problems = append(problems, yamlfile.Save(d.GetClientConfigPath(site), d.BuildClientConfig(site, clientName+".pem")))
 	}
