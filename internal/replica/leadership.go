@@ -46,7 +46,9 @@ func (r *Replica) getVoterPeers(group int) (peers []stream.Peer) {
 	for _, p := range r.peers {
 		// A peer that cannot hear this voter gets no vote from it, however good its log.
 		if p != r.self && r.isConnected(p) && (p.report.Groups[group].IsVoter || slices.Contains(r.groups[group].GetBase().Voters, p.disk.ID)) {
-			peers = append(peers, stream.Peer{ID: p.disk.ID, Last: p.report.Groups[group].Last, IsPreferred: r.comparePreference(group, p, r.self) < 0})
+			peers = append(peers, stream.Peer{
+				ID: p.disk.ID, Last: p.report.Groups[group].Last, IsPreferred: r.comparePreference(group, p, r.self) < 0, Standing: p.report.Groups[group].Standing,
+			})
 		}
 	}
 	return peers
@@ -67,6 +69,7 @@ func (r *Replica) tickGroups() {
 			}
 		}
 		group.Tick(r.now, peerView)
+		r.self.report.Groups[index].Standing = group.GetStanding()
 	}
 }
 

@@ -95,6 +95,7 @@ type groupReport struct {
 	Term                          uint64
 	IsVoter, IsLeader, IsCaughtUp bool
 	Configuration                 stream.Configuration
+	Standing                      stream.Standing
 	// Base and Header describe the base of the sender's feed.
 	Base   wal.Position
 	Header stream.Header
@@ -109,6 +110,7 @@ func (g *groupReport) Code(c *codec.Coder) {
 	codec.Bool(c, &g.IsLeader)
 	codec.Bool(c, &g.IsCaughtUp)
 	g.Configuration.Code(c)
+	g.Standing.Code(c)
 	g.Base.Code(c)
 	g.Header.Code(c)
 	codec.Bool(c, &g.IsComplete)

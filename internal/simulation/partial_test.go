@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -121,29 +122,58 @@ func TestFlappingBridgeDoesNotFlapRoster(t *testing.T) {
 	})
 }
 
+// Only the leader's site has its last entries, and after the restart that site reaches only the bridge.
+func TestH21BridgeIgnoresBetterLogThatCannotWin(t *testing.T) {
+	runScenario(t, 2, 3, useOnePartition, func(s scenario) {
+		minority := s.getSiteNodes(0)
+		s.isolateNodes(minority, 200*time.Millisecond)
+		s.submitLocalWrite(s.getExecutorNode(0))
+		s.runFor(150 * time.Millisecond)
+		s.crashNodes(s.nodes, 400*time.Millisecond)
+		s.crashNodes(s.getNodes(7), untilRemoved)
+		s.isolateExcept(minority, s.getNodes(4), untilRemoved)
+		s.runFor(400 * time.Millisecond)
+		s.requireSteadyService(s.getNodes(4, 5, 6, 8, 9))
+	})
+}
+
 // Each link between a site plus a node and the others is cut at random, in one direction or
 // both. The others are a majority of sites, and the roster may find an even better one.
 func TestH11RandomCutsKeepTwoSitesServing(t *testing.T) {
-	runScenario(t, 8, 3, nil, func(s scenario) {
-		site := s.getSiteNodes(s.random.IntN(cluster.SiteCount))
-		targets, probability := append(slices.Clip(site), chooseOne(s.simulator, s.getOtherNodes(site)...)), chooseOne(s.simulator, 0.3, 0.6, 0.8)
-		for _, target := range targets {
-			for _, other := range s.getOtherNodes(targets) {
-				if s.drawBool(probability) {
-					s.logf("fault: cut between %s and %s", target.Name, other.Name)
-					chooseOne(s.simulator, s.changeOneWay, s.changeBothWays)([]*node{target}, []*node{other}, untilRemoved, cutLink)
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarts=", restarts), func(t *testing.T) {
+			runScenario(t, 4, 3, nil, func(s scenario) {
+				s.startWriteLoad(s.nodes, 100*time.Millisecond)
+				s.cutRandomLinks()
+				if restarts {
+					s.runFor(s.drawDuration(0, time.Second))
+					s.crashCluster(nil, time.Second)
+					s.runFor(leaderlessTimeout)
 				}
+				s.runFor(2 * rosterMoveTimeout)
+				var members []*node
+				var counts [cluster.SiteCount]int
+				for _, member := range s.getNewestMap().Roster {
+					members = append(members, s.getNode(member.Node))
+					counts[s.getNode(member.Node).Site]++
+				}
+				slices.Sort(counts[:])
+				s.require(counts[1] >= 2 && len(members) >= 5, "the roster is %v, expected five voters with a majority in two sites", getNodeIDs(members))
+				s.requireSteadyService(members)
+			})
+		})
+	}
+}
+
+func (s *simulator) cutRandomLinks() {
+	site := s.getSiteNodes(s.random.IntN(cluster.SiteCount))
+	targets, probability := append(slices.Clip(site), chooseOne(s, s.getOtherNodes(site)...)), chooseOne(s, 0.3, 0.6, 0.8)
+	for _, target := range targets {
+		for _, other := range s.getOtherNodes(targets) {
+			if s.drawBool(probability) {
+				s.logf("fault: cut between %s and %s", target.Name, other.Name)
+				chooseOne(s, s.changeOneWay, s.changeBothWays)([]*node{target}, []*node{other}, untilRemoved, cutLink)
 			}
 		}
-		s.runFor(2 * rosterMoveTimeout)
-		var members []*node
-		var counts [cluster.SiteCount]int
-		for _, member := range s.getNewestMap().Roster {
-			members = append(members, s.getNode(member.Node))
-			counts[s.getNode(member.Node).Site]++
-		}
-		slices.Sort(counts[:])
-		s.require(counts[1] >= 2 && len(members) >= 5, "the roster is %v, expected five voters with a majority in two sites", getNodeIDs(members))
-		s.requireSteadyService(members)
-	})
+	}
 }

@@ -42,6 +42,7 @@ type Peer struct {
 	Last wal.Position
 	// IsPreferred says that the peer should lead rather than this voter.
 	IsPreferred bool
+	Standing
 }
 
 // outranks reports whether the peer campaigns before a voter whose log ends at last.
@@ -72,6 +73,8 @@ type election struct {
 	contactAt, campaignAt, startedAt time.Duration
 	// ledDuration is the time since startedAt for which the voter has heard a leader.
 	ledDuration time.Duration
+	// unelectableAt holds the time since which each peer has been unable to win.
+	unelectableAt map[uint64]time.Duration
 	// hasVoted says that the voter has led, or supported another, since its start.
 	hasVoted bool
 	// isAsked says that a candidate has asked for this process's vote since contactAt.
@@ -135,13 +138,13 @@ func (g *Group) handleReadState(state raft.ReadState) {
 
 // canSupport reports whether the voter may vote for a log that ends at last.
 // A restarted voter may have lost entries, so it votes only to end a leaderless
-// period, and only for the best log among all voters that answer.
+// period, and only for the best log among all voters that answer and can win.
 func (g *Group) canSupport(now time.Duration, last wal.Position) bool {
 	e := &g.election
 	if e.isTrusted || g.IsCaughtUp() {
 		return true
 	}
-	if g.leader != 0 || slices.ContainsFunc(e.Peers, func(peer Peer) bool { return last.IsBehind(peer.Last) }) {
+	if g.leader != 0 || slices.ContainsFunc(e.Peers, func(peer Peer) bool { return last.IsBehind(peer.Last) && !e.isUnelectable(now, peer.ID) }) {
 		return false
 	}
 	answerCount, waited := len(e.Peers)+1, now-e.startedAt-e.ledDuration
@@ -224,6 +227,7 @@ func (g *Group) Step(now time.Duration, message *raftpb.Message) {
 func (g *Group) Tick(now time.Duration, peerView PeerView) {
 	e := &g.election
 	e.PeerView, e.responders = peerView, e.responders[:0]
+	g.trackUnelectablePeers(now)
 	if g.leader != 0 && !e.hasReadIndex {
 		g.node.ReadIndex(g.getReadContext())
 	}
