@@ -34,6 +34,8 @@ type gateHolder struct {
 	// stretch is added to the lease. It doubles when a gate answers too late, so
 	// that a loaded cluster keeps its reads, and halves each second from stretchedAt.
 	stretch, stretchedAt time.Duration
+	// grantedDuration is that of the last grant, which may be less than was requested.
+	grantedDuration time.Duration
 }
 
 // gateRequest asks the receiver for a gate's lease, unless Duration is zero.
@@ -88,7 +90,7 @@ func (r *Replica) handleGateGrant(grant roster.GateGrant) {
 	if !r.lease.isGated || grant.Duration <= 0 {
 		return
 	}
-	r.gateHolder.askedAt = 0
+	r.gateHolder.askedAt, r.gateHolder.grantedDuration = 0, grant.Duration
 	if expiry := roster.GetHolderExpiry(grant.RequestedAt, grant.Duration); expiry > r.lease.gateExpiry {
 		r.lease.gateExpiry, r.lease.gateFloor = expiry, max(r.lease.gateFloor, grant.Floor)
 		r.publishLease()
@@ -108,7 +110,7 @@ func (r *Replica) renewGateLease() {
 		holder.stretch, holder.stretchedAt = holder.stretch/2, r.now
 	}
 	duration := r.getGateDuration()
-	if renewAt := r.lease.gateExpiry - duration*2/5; r.now < renewAt {
+	if renewAt := r.lease.gateExpiry - min(duration, holder.grantedDuration)*2/5; r.now < renewAt {
 		r.requestTickAt(renewAt)
 		return
 	}

@@ -39,7 +39,9 @@ type Positions [cluster.SiteCount]wal.Position
 type hold struct {
 	incarnation uint64
 	expiry      time.Duration
-	receipts    Positions
+	// requestedDuration is that of the last request that was accepted.
+	requestedDuration time.Duration
+	receipts          Positions
 	// isLevel says that the holder has reached every receipt of the gate. It stays
 	// so, because the gate's receipts follow the holder's from then on.
 	isLevel bool
@@ -68,12 +70,27 @@ func (g *Gate) Record(incarnation uint64, receipts Positions) {
 	}
 }
 
+// limitDuration returns the part of requested that incarnation may have. A holder
+// asks for more when grants come late. If the others do not, the delay is its own,
+// and a longer lease would make every commit wait for it.
+func (g *Gate) limitDuration(incarnation uint64, requested time.Duration) time.Duration {
+	durations := append(make([]time.Duration, 0, 16), requested)
+	for index := range g.holds {
+		if h := &g.holds[index]; h.incarnation != incarnation {
+			durations = append(durations, h.requestedDuration)
+		}
+	}
+	slices.Sort(durations)
+	return min(requested, durations[(len(durations)-1)/2]*5/4)
+}
+
 // Grant answers a request for request.Duration that came with receipts. The
 // gate's own lease ends at leaseExpiry, and request.Floor is its own floor. The
 // result is no grant for a process that lags or is not yet level.
 func (g *Gate) Grant(now, leaseExpiry time.Duration, feeds []*stream.Feed, incarnation uint64, receipts Positions, request GateGrant) GateGrant {
 	// The hold, with its margin for clock rates, must end before the gate's lease.
-	request.Duration = min(request.Duration, (leaseExpiry-now)*100/102)
+	requested := request.Duration
+	request.Duration = min(g.limitDuration(incarnation, requested), (leaseExpiry-now)*100/102)
 	if request.Duration <= 0 {
 		return GateGrant{}
 	}
@@ -90,7 +107,7 @@ func (g *Gate) Grant(now, leaseExpiry time.Duration, feeds []*stream.Feed, incar
 		index, g.holds = len(g.holds), append(g.holds, hold{incarnation: incarnation})
 	}
 	h := &g.holds[index]
-	h.receipts, h.expiry = receipts, max(h.expiry, GetGrantorExpiry(now, request.Duration))
+	h.receipts, h.requestedDuration, h.expiry = receipts, requested, max(h.expiry, GetGrantorExpiry(now, request.Duration))
 	if !h.isLevel && isLevel {
 		// H12: a replaced entry can be restored, and the gate's old receipt then counts.
 		for _, feed := range feeds {

@@ -45,6 +45,28 @@ func TestPausedGatedMemberDelaysWritesByOneShortLease(t *testing.T) {
 	})
 }
 
+func TestSlowGatedMemberCannotLengthenItsLease(t *testing.T) {
+	runScenario(t, 2, 7, useGates, func(s scenario) {
+		slow := s.getGatedNodes(1)[:1]
+		others := s.getOtherNodes(slow)
+		load := s.startWriteLoad(others, 2*time.Millisecond)
+		s.runFor(time.Second)
+		load.transactions = nil
+		setDelay := func(delay time.Duration) {
+			for _, n := range others {
+				s.getLink(n, slow[0]).extraDelay = delay
+			}
+		}
+		setDelay(150 * time.Millisecond)
+		s.runFor(2 * time.Second)
+		setDelay(0)
+		s.runFor(300 * time.Millisecond)
+		s.require(s.canRead(slow[0]), "%s has no lease 300ms after its delay ended", slow[0].Name)
+		longest := s.stopWriteLoad(load)
+		s.require(longest < 110*time.Millisecond, "a commit took %v, expected less than 110ms", longest)
+	})
+}
+
 func TestGatedReadsOutliveEachVoter(t *testing.T) {
 	for index := range 3 {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
