@@ -3,6 +3,7 @@ package metadata
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"time"
 
 	"tierstore.example/tierstore/internal/control"
@@ -56,8 +57,8 @@ var commitModes = map[string]replica.CommitMode{
 func (t Tuning) applyDefaults() Tuning {
 	return Tuning{
 		Partitions:     cmp.Or(t.Partitions, defaultPartitionCount),
-		CommitMode:     cmp.Or(t.CommitMode, "receipt"),
-		CacheCoherence: cmp.Or(t.CacheCoherence, "pull"),
+		CommitMode:     cmp.Or(strings.ToLower(t.CommitMode), "receipt"),
+		CacheCoherence: cmp.Or(strings.ToLower(t.CacheCoherence), "pull"),
 		DisablesGates:  t.DisablesGates,
 		BatchInterval:  t.BatchInterval,
 		ReplaceAfter:   cmp.Or(t.ReplaceAfter, defaultReplaceAfter),
