@@ -52,14 +52,14 @@ type contentRecord struct {
 	partRuns []partRun
 }
 
-func (d *contentRecord) Code(c *codec.Coder) {
+func (record *contentRecord) Code(c *codec.Coder) {
 	codec.FormatVersion(c, "S3 content record", contentFormatVersion)
-	codec.Int(c, &d.changeTime)
-	codec.String(c, &d.etag)
-	codec.String(c, &d.checksum.algorithmName)
-	codec.String(c, &d.checksum.value)
-	codec.String(c, &d.uploadID)
-	codec.Messages(c, &d.partRuns)
+	codec.Int(c, &record.changeTime)
+	codec.String(c, &record.etag)
+	codec.String(c, &record.checksum.algorithmName)
+	codec.String(c, &record.checksum.value)
+	codec.String(c, &record.uploadID)
+	codec.Messages(c, &record.partRuns)
 }
 
 // getContentRecord returns the valid record of info. Without one it derives an

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
-	"encoding/xml"
 	"errors"
 	"hash"
 	"io"
@@ -14,12 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"tierstore.example/tierstore/client"
 )
-
-// maxXMLSize fits 10,000 parts with checksums or 1,000 escaped keys.
-const maxXMLSize = 8 << 20
 
 // body is a decoded request body. Read returns io.EOF only after the length,
 // signatures and digests have all matched.
@@ -167,65 +161,4 @@ func (b *body) readAll(limit int64) ([]byte, error) {
 		}
 	}
 	return nil, newError(codeEntityTooLarge, "the body exceeds %d bytes", limit)
-}
-
-// readXML decodes the body into document.
-func (r *request) readXML(document any, checksumDescribesBody bool) error {
-	b, err := r.openBody(checksumDescribesBody, "")
-	if err != nil {
-		return err
-	}
-	if b.expectedSize > maxBufferedSize || b.expectedSize < 0 {
-		release, err := r.acquireTransferSlot()
-		if err != nil {
-			return err
-		}
-		defer release()
-	}
-	data, err := b.readAll(maxXMLSize)
-	if err != nil {
-		return err
-	}
-	if err := xml.Unmarshal(data, document); err != nil {
-		return newError(codeMalformedXML, "decode the body: %v", err)
-	}
-	return nil
-}
-
-// receiveContent makes the verified body ready to commit. It calls
-// checkDestination first if the body is large enough to be worth refusing early.
-func (r *request) receiveContent(defaultAlgorithmName string, checkDestination func() error) (client.Value, contentRecord, error) {
-	b, err := r.openBody(true, defaultAlgorithmName)
-	if err != nil {
-		return client.Value{}, contentRecord{}, err
-	}
-	var value client.Value
-	switch {
-	case r.Header["Content-Length"] == nil && r.TransferEncoding == nil:
-		err = newError(codeMissingContentLength, "the header Content-Length is missing")
-	case b.expectedSize > client.MaxObjectSize:
-		err = newError(codeEntityTooLarge, "the body has %d bytes, limit %d", b.expectedSize, int64(client.MaxObjectSize))
-	case b.expectedSize >= 0 && b.expectedSize <= maxBufferedSize:
-		var data []byte
-		data, err = b.readAll(maxBufferedSize)
-		value = client.Bytes(data)
-	default:
-		if err = checkDestination(); err == nil {
-			value, err = r.uploadBody(b)
-		}
-	}
-	return value, contentRecord{etag: hex.EncodeToString(b.md5Hash.Sum(nil)), checksum: b.checksum}, err
-}
-
-func (r *request) uploadBody(b *body) (client.Value, error) {
-	release, err := r.acquireTransferSlot()
-	if err != nil {
-		return client.Value{}, err
-	}
-	defer release()
-	r.uploader = r.store.NewUploader(r.Context())
-	if _, err := r.uploader.ReadFrom(b); err != nil {
-		return client.Value{}, err
-	}
-	return r.uploader.Flush()
 }

@@ -24,18 +24,18 @@ type objectPart struct {
 	number, offset, size int64
 }
 
-func (d *contentRecord) countParts() (count int64) {
-	for _, run := range d.partRuns {
+func (record *contentRecord) countParts() (count int64) {
+	for _, run := range record.partRuns {
 		count += run.count
 	}
 	return count
 }
 
 // iterateParts yields the parts that follow the part with number after.
-func (d *contentRecord) iterateParts(after int64) iter.Seq[objectPart] {
+func (record *contentRecord) iterateParts(after int64) iter.Seq[objectPart] {
 	return func(yield func(objectPart) bool) {
 		var number, offset int64
-		for _, run := range d.partRuns {
+		for _, run := range record.partRuns {
 			for index := max(0, after-number); index < run.count; index++ {
 				if !yield(objectPart{number + index + 1, offset + index*run.size, run.size}) {
 					return

@@ -91,10 +91,16 @@ func (r *request) commitObject(transaction client.Transaction) error {
 func (r *request) commitInBucket(transaction client.Transaction) error {
 	transaction.Conditions = append(transaction.Conditions, client.IfExists(r.getBucketKey()))
 	_, err := r.store.Commit(r.Context(), transaction)
-	if conflict, ok := errors.AsType[*client.ConflictError](err); ok && conflict.Key == r.getBucketKey() {
+	if isConflictOnKey(err, r.getBucketKey()) {
 		return newMissingBucketError(r.bucket)
 	}
 	return err
+}
+
+// isConflictOnKey reports whether a commit failed because of its condition on key.
+func isConflictOnKey(err error, key string) bool {
+	conflict, isConflict := errors.AsType[*client.ConflictError](err)
+	return isConflict && conflict.Key == key
 }
 
 // retryOnConflict repeats attempt, which must reread what it depends on, while

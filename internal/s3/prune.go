@@ -36,8 +36,7 @@ func getDirectory(key string) string { return key[:strings.LastIndexByte(key, '/
 
 // pruneDirectories removes the implicit directories that committed deletions
 // left empty, so that the mount does not show them and listings need not skip
-// them. Of concurrent
-// deletions in one directory, the last to commit finds it empty.
+// them. Of concurrent deletions in one directory, the last to commit finds it empty.
 func (r *request) pruneDirectories(deletions []client.Mutation) error {
 	lastKeys := make(map[string]string)
 	for _, mutation := range deletions {

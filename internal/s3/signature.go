@@ -143,9 +143,13 @@ func (s *signature) verify(request *http.Request, query url.Values, signingKey [
 	s.signingKey = signingKey
 	digest := sha256.Sum256(s.buildCanonicalRequest(request, query, signedHeaders))
 	if !s.isValid(s.value, "", hex.EncodeToString(digest[:])) {
-		return newError(codeSignatureDoesNotMatch, "the signature does not match the request and the secret of access key %s", s.accessKeyID)
+		return s.newMismatchError()
 	}
 	return nil
+}
+
+func (s *signature) newMismatchError() error {
+	return newError(codeSignatureDoesNotMatch, "the signature does not match the request and the secret of access key %s", s.accessKeyID)
 }
 
 func deriveSigningKey(secret, scope string) []byte {

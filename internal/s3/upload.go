@@ -32,8 +32,8 @@ const (
 type upload struct {
 	checksumAlgorithmName, checksumType string
 	// The other fields are not encoded.
-	id, storeKey string
-	metadata     []client.ExtendedAttribute
+	id, uploadKey string
+	metadata      []client.ExtendedAttribute
 }
 
 func (u *upload) Code(c *codec.Coder) {
@@ -87,10 +87,10 @@ func (r *request) parsePartNumber() (int, error) {
 // readUpload returns the upload that the request names.
 func (r *request) readUpload() (*upload, error) {
 	u := &upload{id: r.query.Get("uploadId")}
-	u.storeKey = getUploadKey(r.getStoreKey(), u.id)
+	u.uploadKey = getUploadKey(r.getStoreKey(), u.id)
 	stored, err := client.Object{}, client.ErrNotFound
-	if len(u.id) == uploadIDLength && len(u.storeKey) <= client.MaxKeyLength {
-		stored, err = r.store.Get(r.Context(), u.storeKey)
+	if len(u.id) == uploadIDLength && len(u.uploadKey) <= client.MaxKeyLength {
+		stored, err = r.store.Get(r.Context(), u.uploadKey)
 	}
 	if errors.Is(err, client.ErrNotFound) {
 		if err := r.checkBucketExists(r.bucket); err != nil {
@@ -181,9 +181,9 @@ func (r *request) uploadPart() error {
 
 // commitPart never leaves a part behind an upload that has ended.
 func (r *request) commitPart(u *upload, transaction client.Transaction) error {
-	transaction.Conditions = append(transaction.Conditions, client.IfExists(u.storeKey))
+	transaction.Conditions = append(transaction.Conditions, client.IfExists(u.uploadKey))
 	_, err := r.store.Commit(r.Context(), transaction)
-	if conflict, ok := errors.AsType[*client.ConflictError](err); ok && conflict.Key == u.storeKey {
+	if isConflictOnKey(err, u.uploadKey) {
 		return newError(codeNoSuchUpload, "upload %q of key %q has ended", u.id, r.key)
 	}
 	return err
@@ -222,13 +222,13 @@ func (r *request) copyPart(partNumber int) error {
 // planUploadRemoval returns the parts of u in order, and a transaction that
 // deletes them and u unless one of them changes first.
 func (s *Server) planUploadRemoval(ctx context.Context, u *upload) (parts []storedPart, removal client.Transaction, err error) {
-	removal.Mutations = []client.Mutation{client.Delete(u.storeKey)}
+	removal.Mutations = []client.Mutation{client.Delete(u.uploadKey)}
 	timestamp, err := s.scanSnapshot(ctx, client.ListRequest{Prefix: getPartPrefix(u.id), Limit: maxPartNumber}, func(entry *client.ListEntry) bool {
 		parts = append(parts, newStoredPart(entry))
 		removal.Mutations = append(removal.Mutations, client.Delete(entry.Key))
 		return true
 	})
-	removal.Conditions = []client.Condition{client.IfExists(u.storeKey), client.IfPrefixUnchanged(getPartPrefix(u.id), timestamp)}
+	removal.Conditions = []client.Condition{client.IfExists(u.uploadKey), client.IfPrefixUnchanged(getPartPrefix(u.id), timestamp)}
 	return parts, removal, err
 }
 

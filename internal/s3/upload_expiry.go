@@ -71,7 +71,7 @@ func (s *Server) removeUploads(ctx context.Context, prefix string, isAbandoned f
 			continue
 		}
 		err = retryOnConflict(func() error {
-			parts, removal, err := s.planUploadRemoval(ctx, &upload{id: uploadID, storeKey: entry.Key})
+			parts, removal, err := s.planUploadRemoval(ctx, &upload{id: uploadID, uploadKey: entry.Key})
 			lastChange := entry.Version
 			for _, part := range parts {
 				lastChange = max(lastChange, part.entry.Version)
@@ -79,7 +79,7 @@ func (s *Server) removeUploads(ctx context.Context, prefix string, isAbandoned f
 			if err == nil && isAbandoned(entry.Version, lastChange) {
 				_, err = s.store.Commit(ctx, removal)
 			}
-			if conflict, ok := errors.AsType[*client.ConflictError](err); ok && conflict.Key == entry.Key {
+			if isConflictOnKey(err, entry.Key) {
 				return nil // The upload has ended meanwhile.
 			}
 			return err
