@@ -22,8 +22,8 @@ const (
 	// also starts after forcedScanFactor intervals.
 	garbagePercent   = 10
 	forcedScanFactor = 30
-	// The collector rests restFactor times as long as its scans took, with their pauses.
-	restFactor = 3
+	// The collector idles for idleFactor times as long as its scans took, with their pauses.
+	idleFactor = 3
 )
 
 // CollectReport describes one collection.
@@ -67,7 +67,7 @@ func (s *Service) runCollector(ctx context.Context) {
 		if err != nil && ctx.Err() == nil {
 			s.config.Logger.Warn("garbage collection failed and will be retried", "error", err)
 		}
-		wastedBytes, skippedCount, delay = report.wastedBytes, 0, max(interval, restFactor*report.scanDuration)
+		wastedBytes, skippedCount, delay = report.wastedBytes, 0, max(interval, idleFactor*report.scanDuration)
 	}
 }
 

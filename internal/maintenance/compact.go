@@ -118,6 +118,9 @@ func (s *Service) compactPartition(r *round, partition cluster.Partition) (repor
 		}
 		report.CompactedBlocks++
 	}
+	if commitErr := packer.finish(); commitErr != nil {
+		return report, errors.Join(err, commitErr)
+	}
 	s.compactedBytes.Add(report.CompactedBytes)
-	return report, errors.Join(err, packer.finish())
+	return report, err
 }

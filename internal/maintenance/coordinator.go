@@ -52,11 +52,11 @@ func (s *Service) measureStoredBytes(ctx context.Context, m *cluster.Map) (byteC
 }
 
 // runRounds fills the owners' tables for each shard in turn, and calls conclude.
-func (s *Service) runRounds(ctx context.Context, why purpose, options blockstore.CheckOptions, conclude func(*coordinator) error) error {
+func (s *Service) runRounds(ctx context.Context, roundPurpose purpose, options blockstore.CheckOptions, conclude func(*coordinator) error) error {
 	_, shardCount, err := s.measureStoredBytes(ctx, s.config.Cluster.GetMap())
 	for index := uint32(0); index < shardCount && err == nil; index++ {
 		c := &coordinator{service: s, m: s.config.Cluster.GetMap(), failures: make(map[cluster.NodeID]error), plan: roundPlan{
-			Round: roundID{s.config.Self, why, rand.Uint64()}, Shard: blockstore.Shard{Index: index, Count: shardCount}, Options: options,
+			Round: roundID{s.config.Self, roundPurpose, rand.Uint64()}, Shard: blockstore.Shard{Index: index, Count: shardCount}, Options: options,
 		}}
 		if err = c.fillTables(ctx); err == nil {
 			err = conclude(c)

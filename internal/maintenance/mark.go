@@ -8,13 +8,12 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"tierstore.example/tierstore/internal/blockstore"
 	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/cluster"
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/transport"
+	"tierstore.example/tierstore/internal/workerpool"
 )
 
 const (
@@ -32,15 +31,11 @@ const (
 
 // VisitNodes calls visit for each of nodes, several at once.
 func VisitNodes[T any](nodes []T, visit func(T)) {
-	var group errgroup.Group
-	group.SetLimit(maxParallelNodes)
-	for _, node := range nodes {
-		group.Go(func() error {
-			visit(node)
-			return nil
-		})
-	}
-	_ = group.Wait() // No function returns an error.
+	// No task returns an error.
+	_ = workerpool.ForEach(context.Background(), len(nodes), maxParallelNodes, func(_ context.Context, index int) error {
+		visit(nodes[index])
+		return nil
+	})
 }
 
 // sendToEach calls send for each node's batch, and returns the errors by node.
@@ -110,7 +105,7 @@ func (h *shuffle) flush(ctx context.Context) []cluster.NodeID {
 
 // scanExtents visits every stored extent of partition at timestamp. offset is the
 // extent's position in its object.
-func (s *Service) scanExtents(ctx context.Context, why purpose, partition cluster.Partition, timestamp object.Timestamp, visit func(key string, offset int64, extent *object.Extent)) error {
+func (s *Service) scanExtents(ctx context.Context, roundPurpose purpose, partition cluster.Partition, timestamp object.Timestamp, visit func(key string, offset int64, extent *object.Extent)) error {
 	resumedAt := time.Now()
 	err := s.config.Metadata.ScanPartition(ctx, partition, timestamp, func(page []object.KeyedRecord) error {
 		for _, entry := range page {
@@ -126,7 +121,7 @@ func (s *Service) scanExtents(ctx context.Context, why purpose, partition cluste
 				offset += extent.Length
 			}
 		}
-		if why != purposeCollect {
+		if roundPurpose != purposeCollect {
 			return ctx.Err()
 		}
 		err := clock.Sleep(ctx, min(scanPauseFactor*time.Since(resumedAt), maxScanPause))

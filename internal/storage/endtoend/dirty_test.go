@@ -145,6 +145,11 @@ func TestNodesFailDuringDestagingCompactionAndCollection(t *testing.T) {
 		})
 	}))
 	c.waitUntil("compaction has run", func() bool { return c.sumAllCounters("compacted_bytes_total") > 0 })
+	// The counter does not show that the packs written during the faults were compacted too.
+	c.waitUntil("the copies take at most 3.4 times the live bytes", func() bool {
+		result := c.runFsck()
+		return result != nil && result.IsHealthy() && result.DiskBytes <= result.LiveBytes*34/10
+	})
 
 	for site := range cluster.SiteCount {
 		localclustertest.InjectFault(t, c.Cluster, localcluster.ActionKill, fmt.Sprint("site:", site))
@@ -162,6 +167,11 @@ func TestNodesFailDuringDestagingCompactionAndCollection(t *testing.T) {
 			}
 			return errors.Join(fmt.Errorf("site %d has %d bytes for key %q, expected %d other bytes", site, len(actual.Data), objects.getKey(index), len(expected[index])), err)
 		}))
+		for index := 0; index < sparse.count; index += 4 {
+			actual, err := reader.Get(t.Context(), sparse.getKey(index))
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(actual.Data, sparse.getContent(index)), "content of the compacted key %q in site %d", actual.Key, site)
+		}
 	}
 	c.waitUntilHealthy("--verify")
 }
