@@ -162,3 +162,8 @@ Two runs failed 2,628 and 2,652 of 68,000 operations, none outside a fault and i
 sent to the cut-off site or the paused node. Another 60 and 85 began in the second after the partition ended, and one in the
 second before it began. The likely cause of the 60 and 85 is the healed site's endpoint, still at `max_requests` with the
 requests that had waited; the report does not list errors by second. The Go client failed 3,723, all isolated.
+
+That left the reads after the warmup allowed to fetch half of the segments, which is too loose. The wait before a bypass is
+now the setting `suspect_after`, and `TestNoReadIsColdAfterWarmup` sets it to 1 s and allows no fetch at all. With the nodes
+of the site stopped in turn for 300 ms it passed 10 of 10 runs; with the default of 50 ms, 3 of 10 failed. A second warm
+copy in the site was not tried: it would halve the cache, and a reader that pauses suspects both homes.

@@ -21,10 +21,11 @@ const (
 	// of its site, within these bounds. The average rises on a busy machine, where a
 	// fixed limit would have every node suspect every other.
 	suspicionFactor         = 4
-	minInSiteSuspicionDelay = 50 * time.Millisecond
+	defaultSuspicionDelay   = 50 * time.Millisecond
 	minRemoteSuspicionDelay = 200 * time.Millisecond
-	maxSuspicionDelay       = time.Second
-	pingTimeout             = 2 * time.Second
+	// MaxSuspicionDelay also bounds Tuning.SuspectAfter.
+	MaxSuspicionDelay = time.Second
+	pingTimeout       = 2 * time.Second
 	// Pings are repeated after pingRetryDelay per suspectsPerRetryDelay suspected peers.
 	// At a fixed delay, a starved node that suspects hundreds would stay starved.
 	pingRetryDelay        = 50 * time.Millisecond
@@ -40,11 +41,13 @@ const (
 // should replace, from a slow request, which they should not duplicate. A peer
 // is pinged only while a request to it is late or has failed.
 type Peers struct {
-	self     cluster.NodeID
-	network  *transport.Network
-	source   cluster.Source
-	states   sync.Map // cluster.NodeID to *peerState
-	isClosed atomic.Bool
+	self    cluster.NodeID
+	network *transport.Network
+	source  cluster.Source
+	// minSuspicionDelay is Tuning.SuspectAfter.
+	minSuspicionDelay time.Duration
+	states            sync.Map // cluster.NodeID to *peerState
+	isClosed          atomic.Bool
 	// suspectedCount spares IsLive the map lookup while every peer answers.
 	suspectedCount atomic.Int32
 	// pingLatencies holds a moving average, in nanoseconds, of the pings to each
@@ -107,12 +110,12 @@ func (p *Peers) sendPing(id cluster.NodeID, state *peerState) {
 		state.isProbing.Store(false)
 		return
 	}
-	minDelay, latency := minRemoteSuspicionDelay, &p.pingLatencies[node.Site]
-	if node.Site == self.Site {
-		minDelay = minInSiteSuspicionDelay
+	minDelay, latency := p.minSuspicionDelay, &p.pingLatencies[node.Site]
+	if node.Site != self.Site {
+		minDelay = max(minDelay, minRemoteSuspicionDelay)
 	}
 	start, isPending := time.Now(), true
-	timer := time.AfterFunc(min(max(minDelay, suspicionFactor*time.Duration(latency.Load())), maxSuspicionDelay), func() {
+	timer := time.AfterFunc(min(max(minDelay, suspicionFactor*time.Duration(latency.Load())), MaxSuspicionDelay), func() {
 		state.mutex.Lock()
 		defer state.mutex.Unlock()
 		if isPending {
@@ -129,7 +132,7 @@ func (p *Peers) sendPing(id cluster.NodeID, state *peerState) {
 			return
 		}
 		average := latency.Load()
-		latency.Store(average + (int64(min(time.Since(start), maxSuspicionDelay/2))-average)/8)
+		latency.Store(average + (int64(min(time.Since(start), MaxSuspicionDelay/2))-average)/8)
 		state.quietUntil.Store(int64(clock.Now() + time.Duration(len(m.Nodes))*quietTimePerNode))
 		state.isProbing.Store(false)
 	})

@@ -23,7 +23,7 @@ func TestPeerThatAnsweredIsProbedAgainOnlyAfterAnError(t *testing.T) {
 		request.Reply(nil)
 	})
 	// With this many nodes the quiet time is 15 s.
-	peers := &Peers{self: 1, network: c.GetNetwork(1), source: fixedMap{buildMap(20_000)}}
+	peers := &Peers{self: 1, minSuspicionDelay: defaultSuspicionDelay, network: c.GetNetwork(1), source: fixedMap{buildMap(20_000)}}
 	countPings := func(action func()) int32 {
 		for action(); peers.getState(peerID).isProbing.Load(); {
 			time.Sleep(time.Millisecond)

@@ -32,6 +32,9 @@ type Tuning struct {
 	// ReconcileInterval is the delay before a node checks the other copies of its
 	// blocks after a write or a change of the cluster map.
 	ReconcileInterval time.Duration `yaml:"reconcile_interval,omitempty"`
+	// SuspectAfter is the least time that a ping takes before reads bypass the peer.
+	// A longer one saves cache misses on hosts that pause, and makes reads wait instead.
+	SuspectAfter time.Duration `yaml:"suspect_after,omitempty"`
 }
 
 func (t Tuning) applyDefaults() Tuning {
@@ -40,6 +43,7 @@ func (t Tuning) applyDefaults() Tuning {
 	t.RepairMiBPerSecond = cmp.Or(t.RepairMiBPerSecond, 64)
 	t.ScrubInterval = cmp.Or(t.ScrubInterval, 7*24*time.Hour)
 	t.ReconcileInterval = cmp.Or(t.ReconcileInterval, time.Second)
+	t.SuspectAfter = cmp.Or(t.SuspectAfter, defaultSuspicionDelay)
 	return t
 }
 
@@ -91,7 +95,7 @@ func Open(config Config) (*Store, error) {
 	}
 	s := &Store{
 		config: config, disk: disk,
-		peers:      &Peers{self: config.Self, network: config.Network, source: config.Cluster},
+		peers:      &Peers{self: config.Self, network: config.Network, source: config.Cluster, minSuspicionDelay: config.Tuning.SuspectAfter},
 		reads:      NewAdmission("read block", config.Tuning.MaxRunningReads, config.Tuning.MaxQueuedReads),
 		writes:     NewAdmission("write block", 16, 64),
 		checks:     NewAdmission("check blocks", 6, 1024),

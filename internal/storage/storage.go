@@ -57,6 +57,9 @@ func (t *Tuning) Validate() error {
 			return fmt.Errorf("storage setting %s is %v, expected a positive value: %w", setting.name, setting.value, object.ErrInvalid)
 		}
 	}
+	if delay := t.Blocks.SuspectAfter; delay < 0 || delay > blockstore.MaxSuspicionDelay {
+		return fmt.Errorf("storage setting suspect_after is %v, expected a positive value of at most %v: %w", delay, blockstore.MaxSuspicionDelay, object.ErrInvalid)
+	}
 	return nil
 }
 

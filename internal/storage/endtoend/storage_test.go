@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os/exec"
@@ -16,7 +17,6 @@ import (
 
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/client/clienttest"
-	"tierstore.example/tierstore/internal/cache"
 	"tierstore.example/tierstore/internal/localcluster"
 	"tierstore.example/tierstore/internal/localcluster/localclustertest"
 	"tierstore.example/tierstore/internal/object"
@@ -26,6 +26,8 @@ import (
 )
 
 const waitTimeout = 2 * time.Minute
+
+var poller = polltest.Poller{Timeout: waitTimeout, Interval: 200 * time.Millisecond}
 
 type testCluster struct {
 	*localcluster.Cluster
@@ -63,7 +65,7 @@ func (c testCluster) runFsck(flags ...string) (result *storage.CheckResult) {
 
 func (c testCluster) waitUntil(description string, isDone func() bool) {
 	c.t.Helper()
-	polltest.Poller{Timeout: waitTimeout, Interval: 200 * time.Millisecond}.WaitUntil(c.t, description, isDone)
+	poller.WaitUntil(c.t, description, isDone)
 }
 
 func (c testCluster) waitUntilHealthy(flags ...string) {
@@ -152,50 +154,6 @@ func (d dataset) verify(t testing.TB, store *client.Client, parallelCount int) {
 	}
 }
 
-// checkCachedAtHomes returns an error unless each object's homes in site cache their bytes
-// of it. A copy on another node does not count, because reads do not look there.
-func (d dataset) checkCachedAtHomes(ctx context.Context, store *client.Client, site int) error {
-	return d.visit(ctx, 16, func(index int) error {
-		located, err := store.Locate(ctx, d.getKey(index))
-		if err != nil {
-			return err
-		}
-		var locations storage.Locations
-		var cachedBytes int64
-		err = json.Unmarshal(located.Content, &locations)
-		for _, node := range locations.Nodes {
-			if node.Site == site && max(node.MemoryBytes, node.DiskBytes) >= node.HomeBytes {
-				cachedBytes += node.HomeBytes
-			}
-		}
-		if err == nil && cachedBytes != int64(d.length) {
-			return fmt.Errorf("the homes in site %d cache %d bytes of key %q, expected %d", site, cachedBytes, d.getKey(index), d.length)
-		}
-		return err
-	})
-}
-
-// verifyWarm fails the test unless the homes in site 0 cache every object, and reads use them.
-func (c testCluster) verifyWarm(store *client.Client, objects dataset) {
-	c.t.Helper()
-	// A node that suspects another reports its bytes as its own. Locate fills no cache,
-	// so repeating it cannot make up for an incomplete warmup.
-	c.waitUntil(fmt.Sprintf("the homes cache %+v", objects), func() bool {
-		err := objects.checkCachedAtHomes(c.t.Context(), store, 0)
-		if err != nil {
-			c.t.Log(err)
-		}
-		return err == nil
-	})
-	// A read bypasses a home that stalls for 60 ms, so some may reach the durable tier.
-	before := c.sumAllCounters("durable_fetches_total")
-	objects.verify(c.t, store, 1)
-	segmentCount := objects.count * ((objects.length + cache.SegmentSize - 1) / cache.SegmentSize)
-	if count := c.sumAllCounters("durable_fetches_total") - before; count > float64(segmentCount)/2 {
-		c.t.Errorf("reading %+v fetched %v of %d segments from the durable tier, expected at most half", objects, count, segmentCount)
-	}
-}
-
 func getSmallBudgetOptions() (options localcluster.Options) {
 	options.Settings.InlineBudget = 1 << 20
 	options.Settings.Storage.Maintenance.DestageAge = time.Second
@@ -212,20 +170,16 @@ func (c testCluster) waitUntilDestaged(store *client.Client) {
 	})
 }
 
-func TestWarmupRepairAndFsck(t *testing.T) {
+func TestRepairAndFsck(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, getSmallBudgetOptions())
 	store := c.connect(0)
-	small, large := dataset{prefix: "small/", count: 1000, length: 4000}, dataset{prefix: "large/", count: 3, length: 9 << 20}
-	small.write(t, store)
-	large.write(t, store)
-	c.waitUntilDestaged(store)
-
-	if output, err := c.runCommand("warmup", "", "--progress"); err != nil || !strings.HasPrefix(output, "1003 objects") {
-		t.Errorf("warmup printed %q with error %v, expected 1003 objects", output, err)
-	}
-	c.verifyWarm(store, small)
-	c.verifyWarm(store, large)
+	small, large := c.writeAndWarmUp(store)
+	// A node that suspects another reports its bytes as its own. Locate fills no cache,
+	// so repeating it cannot make up for an incomplete warmup.
+	poller.WaitUntilSuccess(t, "the homes cache the objects", func() error {
+		return errors.Join(small.checkCachedAtHomes(t.Context(), store, 0), large.checkCachedAtHomes(t.Context(), store, 0))
+	})
 	if output, err := c.runCommand("stat", "--locations", small.getKey(0)); err != nil || !strings.Contains(output, "s2n") {
 		t.Errorf("stat --locations printed %q with error %v, expected a replica in site 2", output, err)
 	}
