@@ -99,6 +99,10 @@ func (v *volume) fetchContent(w waiter, key string, known *snapshot) (*snapshot,
 	recent := v.getRecent(key)
 	if recent.isFresh() {
 		if known != nil && known.Version == recent.Version && known.Key == key && known.hasContent() {
+			// A descriptor that goes on reading need not wait for each validation.
+			if v.shouldRefresh(recent, minReadCount) {
+				v.startFlight(nil, key)
+			}
 			return known, nil
 		}
 		if recent.isComplete() {

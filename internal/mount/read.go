@@ -203,9 +203,9 @@ func (h *handle) readVersion(r *request, version *snapshot, offset, length int64
 	}
 	reader := h.pass.reader
 	h.passMutex.Unlock()
-	data, err := reader.PeekAt(ctx, offset, length)
-	if err == nil && int64(len(data)) < length {
-		data = make([]byte, length)
+	data, release, err := reader.BorrowAt(ctx, offset, length)
+	if r.ReleaseData = release; err == nil && int64(len(data)) < length {
+		data = r.GetBuffer(int(length))
 		_, err = reader.ReadAtContext(ctx, data, offset)
 	}
 	return data, err

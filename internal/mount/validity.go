@@ -22,6 +22,8 @@ const (
 	// A refresh of a file is useful only if further lookups are likely. Every path
 	// needs its directories, so one lookup is enough for those.
 	minFileLookupCount, minDirectoryLookupCount = 3, 1
+	// minReadCount exceeds the lookup and the two reads of a whole small file.
+	minReadCount = 4
 )
 
 // roundTripEstimator tracks the 90th percentile of the validity that is lost before

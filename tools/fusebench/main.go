@@ -27,8 +27,8 @@ import (
 )
 
 const (
-	smallFileSize, largeFileSize = 4 << 10, 256 << 20
-	transferSize                 = 1 << 20
+	smallFileSize = 4 << 10
+	transferSize  = 1 << 20
 )
 
 var (
@@ -36,12 +36,15 @@ var (
 	depth       = flag.Int("depth", 1, "number of components in the path of a file below DIR")
 	duration    = flag.Duration("duration", time.Second, "length of one run of small reads")
 	repeatCount = flag.Int("repeats", 3, "runs of each measurement")
-	isLarge     = flag.Bool("large", true, "also measure a file of 256 MiB")
+	isLarge     = flag.Bool("large", true, "also measure a large file")
+	largeMiB    = flag.Uint64("large-mib", 256, "size of the large file in MiB")
 	isReference = flag.Bool("serve-reference", false, "serve the in-memory file system on the directory")
 )
 
+func getLargeFileSize() uint64 { return *largeMiB << 20 }
+
 func main() {
-	if flag.Parse(); flag.NArg() != 1 || *fileCount < 1 || *depth < 1 {
+	if flag.Parse(); flag.NArg() != 1 || *fileCount < 1 || *depth < 1 || *largeMiB < 1 {
 		log.Fatal("usage: fusebench [flags] DIR")
 	}
 	run := compare
@@ -59,7 +62,7 @@ func compare(volume string) error {
 		return err
 	}
 	defer os.Remove(reference)
-	server := exec.Command("/proc/self/exe", "-serve-reference", reference)
+	server := exec.Command("/proc/self/exe", "-serve-reference", "-large-mib", strconv.FormatUint(*largeMiB, 10), reference)
 	server.Stderr = os.Stderr
 	output, err := server.StdoutPipe()
 	if err = errors.Join(err, server.Start()); err != nil {
@@ -105,7 +108,7 @@ func runMeasurements(volumePrefix, referencePrefix string) error {
 		{"open+read+close/s, 16 threads", func(prefix string) (float64, error) { return measureSmallReads(prefix, 16) }},
 	}
 	if *isLarge {
-		content, buffer := make([]byte, largeFileSize), make([]byte, largeFileSize)
+		content, buffer := make([]byte, getLargeFileSize()), make([]byte, getLargeFileSize())
 		_, _ = rand.Read(content)
 		measurements = append(measurements, measurement{"write+close MB/s", func(prefix string) (float64, error) {
 			return measureBandwidth(func() error { return writeFile(prefix+"large", content) })
@@ -118,6 +121,12 @@ func runMeasurements(volumePrefix, referencePrefix string) error {
 		}})
 	}
 	for _, current := range measurements {
+		// The first run fills the caches, and has the kernel allocate the buffers' pages.
+		for _, prefix := range []string{referencePrefix, volumePrefix} {
+			if _, err := current.run(prefix); err != nil {
+				return err
+			}
+		}
 		fmt.Printf("%-30s", current.name)
 		for range *repeatCount {
 			limit, referenceErr := current.run(referencePrefix)
@@ -159,7 +168,7 @@ func readFile(path string, buffer []byte) error {
 func measureBandwidth(transfer func() error) (float64, error) {
 	start := time.Now()
 	err := transfer()
-	return largeFileSize / 1e6 / time.Since(start).Seconds(), err
+	return float64(getLargeFileSize()) / 1e6 / time.Since(start).Seconds(), err
 }
 
 func measureSmallReads(prefix string, threadCount int) (float64, error) {

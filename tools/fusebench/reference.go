@@ -30,7 +30,7 @@ func getReferenceAttributes(nodeID uint64) fuse.Attr {
 	case nodeID < largeNodeID:
 		return fuse.Attr{Ino: nodeID, Mode: syscall.S_IFDIR | 0o777}
 	case nodeID == largeNodeID:
-		return fuse.Attr{Ino: nodeID, Mode: syscall.S_IFREG | 0o666, Size: largeFileSize}
+		return fuse.Attr{Ino: nodeID, Mode: syscall.S_IFREG | 0o666, Size: getLargeFileSize()}
 	}
 	return fuse.Attr{Ino: nodeID, Mode: syscall.S_IFREG | 0o666, Size: smallFileSize}
 }
@@ -67,7 +67,7 @@ func (fs *referenceFileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, dat
 }
 
 func serveReference(directory string) error {
-	fs := &referenceFileSystem{fuse.NewDefaultRawFileSystem(), make([]byte, largeFileSize)}
+	fs := &referenceFileSystem{fuse.NewDefaultRawFileSystem(), make([]byte, getLargeFileSize())}
 	server, err := fuse.NewServer(fs, directory, &fuse.MountOptions{
 		DirectMount: true, MaxWrite: transferSize, MaxBackground: 1024, DisableSplice: true, ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC,
 	})

@@ -68,6 +68,8 @@ type Request struct {
 	*fuse.InHeader
 	// Data is sent after the outputs.
 	Data []byte
+	// ReleaseData, unless nil, is called after the reply.
+	ReleaseData func()
 
 	// State belongs to the handler, and lasts until the reply.
 	State any
@@ -149,6 +151,10 @@ func (r *Request) writeReply(descriptor int, status unix.Errno) unix.Errno {
 }
 
 func (r *Request) releaseBuffers() {
+	if r.ReleaseData != nil {
+		r.ReleaseData()
+		r.ReleaseData = nil
+	}
 	if r.inputBuffer != nil {
 		transferBuffers.Put(r.inputBuffer)
 	}
