@@ -129,7 +129,7 @@ func (v *volume) fetchContent(w waiter, key string, known *snapshot) (*snapshot,
 }
 
 func (v *volume) read(w waiter, key string, read client.ReadRequest, recent *snapshot) (*snapshot, error) {
-	read.Key, read.ExtraValidity = v.getStoredKey(key), v.roundTrips.getExtraValidity()
+	read.Key, read.ExtraValidity = v.getStoredKey(key), v.validity.getExtraValidity()
 	v.readCount.Add(1)
 	result, err := v.client.Read(w.GetContext(), read)
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
@@ -151,7 +151,7 @@ func (v *volume) newPrefetches(keys []string) ([]*snapshot, []client.ReadRequest
 			read.KnownVersion = recent.Version
 		}
 		// The absence of a file that would hide a directory is needed for as long.
-		if read.ExtraValidity = v.roundTrips.getExtraValidity(); v.isHotDirectory(key, recent) {
+		if read.ExtraValidity = v.validity.getExtraValidity(); v.isHotDirectory(key, recent) {
 			read.ExtraValidity = maxExtraValidity
 		} else if index > 0 && keys[index-1] == key+"/" {
 			read.ExtraValidity = reads[index-1].ExtraValidity

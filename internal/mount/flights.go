@@ -93,7 +93,7 @@ func (v *volume) startFlight(suspended *request, keys ...string) {
 	}
 	finish := func(objects []client.Object, _ error) {
 		if last := len(objects) - 1; last >= 0 {
-			v.roundTrips.recordResult(&reads[last], &objects[last], clock.Now()-started.sentAt)
+			v.validity.recordResult(&reads[last], &objects[last], clock.Now()-started.sentAt)
 		}
 		results := v.rememberAll(keys, objects, recents)
 		if isShared {

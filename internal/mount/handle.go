@@ -5,11 +5,13 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/mount/fusedevice"
 )
 
@@ -63,11 +65,12 @@ func (v *volume) getOpenFile(key string, info *client.Info) *file {
 	return f
 }
 
-func (v *volume) openCommitted(r *request, current *snapshot, flags uint32) (descriptor, entry, error) {
+func (v *volume) openCommitted(r *request, current *snapshot, flags uint32, openedAt time.Duration) (descriptor, entry, error) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	h := v.attachHandle(r.Pid, v.getOpenFile(current.Key, &current.Info), flags)
 	h.pass.start(current)
+	h.pass.openedAt = openedAt
 	return h, v.newEntry(current.Key, current.Info), nil
 }
 
@@ -101,7 +104,7 @@ func (v *volume) create(r *request, key string, attributes client.Attributes, fl
 	if err != nil {
 		return nil, entry{}, err
 	}
-	return v.openCommitted(r, &snapshot{Object: client.Object{Key: key, Info: created.Info}}, flags)
+	return v.openCommitted(r, &snapshot{Object: client.Object{Key: key, Info: created.Info}}, flags, 0)
 }
 
 func (v *volume) open(r *request, key string, flags uint32) (descriptor, entry, error) {
@@ -113,6 +116,7 @@ func (v *volume) open(r *request, key string, flags uint32) (descriptor, entry, 
 	}
 	var current *snapshot
 	var err error
+	openedAt := clock.Now()
 	if isReadable(flags) && !isTruncating {
 		current, err = v.fetchContent(r, key, nil)
 	} else {
@@ -132,7 +136,7 @@ func (v *volume) open(r *request, key string, flags uint32) (descriptor, entry, 
 		return nil, entry{}, err
 	}
 	if !isTruncating {
-		return v.openCommitted(r, current, flags)
+		return v.openCommitted(r, current, flags, openedAt)
 	}
 	// Earlier in-place writes must not land on top of the replacement.
 	if err := v.findOpenFile(key, info.FileID).lockAndCommit(r); err != nil {

@@ -41,8 +41,10 @@ type readPass struct {
 	// end is the offset after the latest read, or zero.
 	end        int64
 	lastReadAt time.Duration
-	isActive   bool
-	hasRead    bool
+	// openedAt is zero once a read has found the end.
+	openedAt time.Duration
+	isActive bool
+	hasRead  bool
 	// reportedSize is the size that the caller has seen, and reportedContent the
 	// content that it belongs to.
 	reportedSize    int64
@@ -183,6 +185,10 @@ func (h *handle) read(r *request, input *fuse.ReadIn) error {
 	if !isPageRead {
 		h.passMutex.Lock()
 		defer h.passMutex.Unlock()
+		if len(r.Data) == 0 && h.pass.openedAt != 0 && current.isComplete() {
+			f.volume.validity.readTime.addSample(clock.Now() - h.pass.openedAt)
+			h.pass.openedAt = 0
+		}
 		h.pass.advance(current, offset, len(r.Data))
 		h.recordPass()
 	}

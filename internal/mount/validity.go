@@ -11,7 +11,7 @@ import (
 
 // One result answers the lookup, the open and the reads of a file only if its
 // validity outlasts them. It counts from the start of the read, so the mount asks
-// for more where a round trip is slow. See journal/mount-speed.md.
+// for more where the network or the kernel is slow. See journal/mount-speed.md.
 const (
 	maxExtraValidity = object.MaxValidity - object.DefaultValidity
 	// A directory that is read again within hotDirectoryAge gets the longest validity.
@@ -26,28 +26,43 @@ const (
 	minReadCount = 4
 )
 
-// roundTripEstimator tracks the 90th percentile of the validity that is lost before
-// a result arrives. A lost update only slows it down.
-type roundTripEstimator struct{ percentile atomic.Int64 }
+// percentileEstimator tracks the 90th percentile of durations of up to
+// object.MaxValidity. A lost update only slows it down.
+type percentileEstimator struct{ estimate atomic.Int64 }
 
-func (e *roundTripEstimator) getRoundTrip() time.Duration { return time.Duration(e.percentile.Load()) }
+func (e *percentileEstimator) getEstimate() time.Duration { return time.Duration(e.estimate.Load()) }
 
-// getExtraValidity also covers the read of content that the lookup did not get.
-func (e *roundTripEstimator) getExtraValidity() time.Duration { return e.getRoundTrip() * 3 / 2 }
-
-// recordResult takes a result that has just arrived, elapsed after its read was sent.
-func (e *roundTripEstimator) recordResult(read *client.ReadRequest, result *client.Object, elapsed time.Duration) {
-	if result.ValidUntil == 0 {
+// addSample ignores a duration that no validity could cover.
+func (e *percentileEstimator) addSample(sample time.Duration) {
+	if sample > object.MaxValidity {
 		return
 	}
-	// The wait for a write in flight costs no validity.
-	lost := min(elapsed, object.DefaultValidity+read.ExtraValidity-(result.ValidUntil-clock.Now()))
-	estimate := e.getRoundTrip()
+	estimate := e.getEstimate()
 	step := max(estimate/8, 50*time.Microsecond)
-	if lost <= estimate {
+	if sample <= estimate {
 		step /= -9
 	}
-	e.percentile.Store(int64(min(max(estimate+step, 0), maxExtraValidity*2/3)))
+	e.estimate.Store(int64(max(estimate+step, 0)))
+}
+
+// validityEstimator measures how much validity the reading of a small file uses up.
+type validityEstimator struct {
+	// roundTrip passes before the lookup's result arrives, and readTime between the
+	// open and the read that finds the end. That grows when requests queue in the
+	// kernel, which is when further round trips would cost the most.
+	roundTrip, readTime percentileEstimator
+}
+
+func (e *validityEstimator) getExtraValidity() time.Duration {
+	return min(e.roundTrip.getEstimate()+e.readTime.getEstimate(), maxExtraValidity)
+}
+
+// recordResult takes a result that has just arrived, elapsed after its read was sent.
+func (e *validityEstimator) recordResult(read *client.ReadRequest, result *client.Object, elapsed time.Duration) {
+	if result.ValidUntil != 0 {
+		// The wait for a write in flight costs no validity.
+		e.roundTrip.addSample(min(elapsed, object.DefaultValidity+read.ExtraValidity-(result.ValidUntil-clock.Now())))
+	}
 }
 
 // isHotDirectory takes the latest result for key, which may be nil.
@@ -61,7 +76,7 @@ func (v *volume) shouldRefresh(s *snapshot, minLookupCount int32) bool {
 	if s.isRefreshing.Load() || s.lookupCount.Add(1) < minLookupCount {
 		return false
 	}
-	lead := v.roundTrips.getRoundTrip() + refreshMargin
+	lead := v.validity.roundTrip.getEstimate() + refreshMargin
 	if isDirectoryKey(s.Key) {
 		lead = max(lead, (s.ValidUntil-s.receivedAt)/2)
 	}

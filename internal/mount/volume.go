@@ -39,7 +39,7 @@ type volume struct {
 	hashSeed      maphash.Seed
 	snapshots     [snapshotSlotCount]atomic.Pointer[snapshot]
 	flights       flightTable
-	roundTrips    roundTripEstimator
+	validity      validityEstimator
 	dirtyMemory   atomic.Int64
 	// readCount counts the round trips of lookups and small reads.
 	readCount, commitCount atomic.Uint64
