@@ -16,14 +16,14 @@ import (
 const asyncReadTimeout = 100 * time.Millisecond
 
 // TryReadMany is one short attempt at ReadMany that never blocks, for an event
-// loop. Each request must have no Length or be IsOptional. Unless it returns
+// loop. Each request must be IsOptional or at most 1 MiB long. Unless it returns
 // false it calls done once, on another goroutine, which done must not block.
 // After false or an error, use ReadMany, which retries and fails over.
 func (c *Client) TryReadMany(requests []ReadRequest, done func([]Object, error)) bool {
 	r := &readCall{startTime: clock.Now()}
 	r.request.Reads, r.reply.Results = r.reads[:0], r.results[:0]
 	for index := range requests {
-		if requests[index].Length > 0 && !requests[index].IsOptional {
+		if requests[index].Length > clientwire.MaxDirectReadSize && !requests[index].IsOptional {
 			return false
 		}
 		r.request.Reads = append(r.request.Reads, requests[index].getWireRead())
@@ -70,7 +70,9 @@ func (c *Client) decodeObjects(requests []ReadRequest, r *readCall, payload []by
 	objects := make([]Object, len(requests))
 	for index := range requests {
 		result := &r.reply.Results[index]
-		if result.IsDeferred {
+		isShort := !requests[index].IsOptional && result.Info.Version != requests[index].KnownVersion &&
+			int64(len(result.Data)) < min(requests[index].Length, result.Info.Size-requests[index].Offset)
+		if result.IsDeferred || isShort {
 			return nil, fmt.Errorf("key %q does not fit in the reply: %w", requests[index].Key, ErrTooLarge)
 		}
 		// Without content to fetch, the conversion neither blocks nor fails.

@@ -183,14 +183,24 @@ func (r *Reader) getBytes(ctx context.Context, offset, length, limit int64) ([]b
 // PeekAt returns between one and length bytes at offset without copying them, or
 // io.EOF. The caller must not modify them. It is safe for concurrent use.
 func (r *Reader) PeekAt(ctx context.Context, offset, length int64) ([]byte, error) {
+	data, _, err := r.BorrowAt(ctx, offset, length)
+	return data, err
+}
+
+// BorrowAt is PeekAt for a caller that calls release, once, after its last use of
+// data. The buffer is then reused, which a long read needs for its full speed.
+func (r *Reader) BorrowAt(ctx context.Context, offset, length int64) (data []byte, release func(), _ error) {
 	if offset < 0 || length <= 0 {
-		return nil, fmt.Errorf("read key %q: offset %d is negative or length %d is not positive: %w", r.key, offset, length, ErrInvalid)
+		return nil, nil, fmt.Errorf("read key %q: offset %d is negative or length %d is not positive: %w", r.key, offset, length, ErrInvalid)
 	}
 	if offset >= r.Size {
-		return nil, io.EOF
+		return nil, nil, io.EOF
 	}
-	data, _, err := r.getBytes(ctx, offset, length, r.Size)
-	return data[:min(int64(len(data)), length)], err
+	data, source, err := r.getBytes(ctx, offset, length, r.Size)
+	if err != nil {
+		return nil, nil, err
+	}
+	return data[:min(int64(len(data)), length)], source.dropReference, nil
 }
 
 // ReadAtContext is ReadAt under ctx. It is safe for concurrent use.

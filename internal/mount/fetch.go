@@ -101,7 +101,7 @@ func (v *volume) fetchContent(w waiter, key string, known *snapshot) (*snapshot,
 		if known != nil && known.Version == recent.Version && known.Key == key && known.hasContent() {
 			// A descriptor that goes on reading need not wait for each validation.
 			if v.shouldRefresh(recent, minReadCount) {
-				v.startFlight(nil, key)
+				v.refresh(key)
 			}
 			return known, nil
 		}
@@ -196,7 +196,7 @@ func (v *volume) fetchDirectory(r *request, key string) (*snapshot, error) {
 	directory, err := v.fetchOrMiss(r, key)
 	// The lookup of any other directory refreshes it.
 	if err == nil && key == v.prefix && v.shouldRefresh(directory, minDirectoryLookupCount) {
-		v.startFlight(nil, key)
+		v.refresh(key)
 	}
 	return directory, err
 }
@@ -214,14 +214,14 @@ func (v *volume) fetchPath(r *request, path string, isProbablyFile bool, maxDire
 	}
 	if isFileFresh && file.Exists() {
 		if v.shouldRefresh(file, minFileLookupCount) {
-			v.startFlight(nil, path)
+			v.refresh(path)
 		}
 		return file, nil
 	}
 	directory, isDirectoryFresh := v.getFresh(r, path+"/")
 	if isFileFresh && isDirectoryFresh {
 		if directory.Exists() && v.shouldRefresh(directory, minDirectoryLookupCount) {
-			v.startFlight(nil, directory.Key, path)
+			v.refresh(directory.Key, path)
 		}
 		return requireExisting(directory, nil)
 	} else if directory.isYoungerThan(maxDirectoryAge) && directory.Exists() {

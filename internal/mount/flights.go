@@ -71,12 +71,17 @@ func (v *volume) getFresh(r *request, key string) (*snapshot, bool) {
 	return recent, recent.isFresh()
 }
 
-// startFlight reads keys, and then resumes suspended unless that is nil.
-func (v *volume) startFlight(suspended *request, keys ...string) {
+// startFlight reads keys, and then resumes suspended unless that is nil. With
+// needsContent it waits for the last key's content even if the node must fetch that.
+func (v *volume) startFlight(suspended *request, needsContent bool, keys ...string) {
 	lastKey, started := keys[len(keys)-1], &flight{sentAt: clock.Now()}
 	recents, reads := v.newPrefetches(keys)
+	recent := recents[len(keys)-1]
+	if needsContent && (recent == nil || recent.Size <= maxPrefetchSize) {
+		reads[len(keys)-1].IsOptional = false
+	}
 	// Without a validity, a request that arrives during a flight cannot use its result (H14).
-	isShared := recents[len(keys)-1] != nil && recents[len(keys)-1].ValidUntil != 0
+	isShared := recent != nil && recent.ValidUntil != 0
 	v.flights.mutex.Lock()
 	joined := started
 	if other := v.flights.flights[lastKey]; isShared && other != nil {
@@ -110,6 +115,9 @@ func (v *volume) startFlight(suspended *request, keys ...string) {
 	}
 }
 
+// refresh reads keys with no request waiting.
+func (v *volume) refresh(keys ...string) { v.startFlight(nil, false, keys...) }
+
 // resume runs a request again. Without results it blocks, and so gets the client's
 // retries and errors.
 func (f *flight) resume(suspended *request, results []*snapshot) {
@@ -126,25 +134,22 @@ func (f *flight) resume(suspended *request, results []*snapshot) {
 	suspended.Resume()
 }
 
-// addPredictedKeys puts the keys of the paths that have no fresh result before
-// missed, whose last key chooses the node.
-func (v *volume) addPredictedKeys(missed, predicted []string) (keys []string) {
-	for _, key := range predicted {
-		if v.getRecent(key).isFresh() {
-			continue
-		}
-		if keys = append(keys, key); isDirectoryKey(key) {
-			keys = append(keys, getOtherTypeKey(key))
+// prefetchPredicted reads the keys that have no fresh result. Each has a flight of
+// its own, so that a write of a key that nobody needs delays no request.
+func (v *volume) prefetchPredicted(keys []string) {
+	for _, key := range keys {
+		switch {
+		case v.getRecent(key).isFresh():
+		case isDirectoryKey(key):
+			v.refresh(key, getOtherTypeKey(key))
+		default:
+			v.refresh(key)
 		}
 	}
-	if keys == nil {
-		return missed
-	}
-	return append(keys, missed...)
 }
 
 // suspend reads the keys that r has missed, and then runs it again.
-func (v *volume) suspend(r *request, keys []string) {
+func (v *volume) suspend(r *request, needsContent bool, keys []string) {
 	suspended := r.Suspend()
 	if suspended == nil {
 		return
@@ -155,5 +160,5 @@ func (v *volume) suspend(r *request, keys []string) {
 	if suspended.State == notSuspended {
 		suspended.State = &suspension{startedAt: clock.Now()}
 	}
-	v.startFlight(suspended, keys...)
+	v.startFlight(suspended, needsContent, keys...)
 }

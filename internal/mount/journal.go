@@ -78,7 +78,8 @@ func (j *nodeJournal) recordNode(table *nodeTable, n *node) {
 // restoreNode adds a node of the previous worker. The kernel's reference count is
 // unknown, so the node is never forgotten.
 func (t *nodeTable) restoreNode(id uint64, fileType uint32, key string) *node {
-	t.nodes[id] = &node{id: id, tree: t.nodes[rootNodeID].tree, fileType: fileType, key: key, lookupCount: math.MaxInt64}
+	t.nodes[id] = newNode(id, t.nodes[rootNodeID].tree, fileType, key)
+	t.nodes[id].lookupCount = math.MaxInt64
 	return t.nodes[id]
 }
 

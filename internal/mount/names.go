@@ -87,49 +87,39 @@ func (fs *fileSystem) find(r *request, at *location, isProbablyFile bool) (entry
 }
 
 func (fs *fileSystem) lookup(r *request) error {
-	if parent, _, err := fs.nodes.getNode(r.NodeId); err == nil && parent.tree != tree(fs.transactions) && r.State == nil && r.CanSuspend() {
+	name, _ := cutName(fusedevice.GetPayload[fuse.InHeader](r))
+	parent, _, err := fs.nodes.getNode(r.NodeId)
+	if err != nil {
+		return err
+	} else if parent.tree != tree(fs.transactions) && r.State == nil && r.CanSuspend() {
 		r.State = notSuspended
 	}
-	err := fs.lookupName(r)
+	err = fs.lookupName(r, name)
 	// After a failed lookup the kernel drops every name below a directory and
 	// detaches the mounts there, so the lookup of a known directory is retried in an overload.
-	for errors.Is(err, client.ErrOverloaded) && fs.isKnownDirectory(r) && clock.Sleep(r.GetContext(), overloadRetryDelay) == nil {
-		err = fs.lookupName(r)
+	for errors.Is(err, client.ErrOverloaded) && fs.nodes.isKnownDirectory(parent, name) && clock.Sleep(r.GetContext(), overloadRetryDelay) == nil {
+		err = fs.lookupName(r, name)
 	}
-	if miss, isMiss := errors.AsType[*missError](err); isMiss {
-		keys := miss.keys
-		if len(keys) > 0 {
-			name, _ := cutName(fusedevice.GetPayload[fuse.InHeader](r))
-			keys = fs.volume.addPredictedKeys(keys, fs.nodes.predictDescendants(r.NodeId, name))
-		}
-		fs.volume.suspend(r, keys)
-		return fusedevice.Suspended
+	miss, isMiss := errors.AsType[*missError](err)
+	if !isMiss {
+		return err
 	}
-	return err
+	fs.volume.suspend(r, parent.tree != tree(fs.volume) || parent.history.predictRead(), miss.keys)
+	fs.volume.prefetchPredicted(fs.nodes.predictDescendants(parent, name))
+	return fusedevice.Suspended
 }
 
-// isKnownDirectory reports whether the kernel has the looked-up name as a directory.
-func (fs *fileSystem) isKnownDirectory(r *request) bool {
-	name, _ := cutName(fusedevice.GetPayload[fuse.InHeader](r))
-	fs.nodes.mutex.Lock()
-	defer fs.nodes.mutex.Unlock()
-	parent := fs.nodes.nodes[r.NodeId]
-	return parent != nil && parent.children[name] != nil && parent.children[name].fileType == unix.S_IFDIR
-}
-
-func (fs *fileSystem) lookupName(r *request) error {
-	name, _ := cutName(fusedevice.GetPayload[fuse.InHeader](r))
+func (fs *fileSystem) lookupName(r *request, name string) error {
 	at, err := fs.locate(r, r.NodeId, name, unix.X_OK)
 	if err != nil {
 		return err
 	}
 	found, err := fs.find(r, &at, fs.nodes.predictFile(at.parent, name))
 	if err == nil {
-		at.parent.didLookupFindFile.Store(!isDirectoryKey(found.key))
 		fs.addEntry(r, &at, &found)
 	} else if errors.Is(err, unix.ENOENT) {
-		at.parent.didLookupFindFile.Store(false)
 		fs.nodes.removeName(at.parent, name)
+		at.parent.history.didLookupFindFile.Store(false)
 	}
 	return err
 }

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/client"
@@ -21,8 +21,8 @@ type node struct {
 	id       uint64
 	tree     tree
 	fileType uint32
-	// didLookupFindFile describes the latest lookup in a directory.
-	didLookupFindFile atomic.Bool
+	// history is nil unless the node is a directory.
+	history *lookupHistory
 
 	// nodeTable.mutex guards these fields.
 	key string
@@ -31,17 +31,21 @@ type node struct {
 	name        string
 	children    map[string]*node
 	lookupCount uint64
-	// lastChildID is the result of the latest lookup in a directory, and
-	// isChildRepeated says that the one before had the same.
-	lastChildID     uint64
-	isChildRepeated bool
-	openFiles       []*openFile
+	openFiles   []*openFile
 	// isCached says that a path can reach the node without a new lookup.
 	isCached bool
 	// The identity and size that the kernel was last told.
 	fileID     uint64
 	generation client.Version
 	size       int64
+}
+
+func newNode(id uint64, owner tree, fileType uint32, key string) *node {
+	n := &node{id: id, tree: owner, fileType: fileType, key: key}
+	if fileType == unix.S_IFDIR {
+		n.history = new(lookupHistory)
+	}
+	return n
 }
 
 // openFile is a file handle of the kernel.
@@ -63,11 +67,13 @@ type nodeTable struct {
 	directories map[uint64]*openDirectory
 	// journal is nil unless a supervisor may start a successor.
 	journal *nodeJournal
+	// viewHistories is indexed by a hash of the key, because a view is too short-lived to learn.
+	viewHistories [viewHistoryCount]lookupHistory
 }
 
 func newNodeTable(v *volume, transactions *transactionDirectory) *nodeTable {
-	root := &node{id: rootNodeID, tree: v, fileType: unix.S_IFDIR, key: v.prefix}
-	views := &node{id: transactionsNodeID, tree: transactions, fileType: unix.S_IFDIR}
+	root := newNode(rootNodeID, v, unix.S_IFDIR, v.prefix)
+	views := newNode(transactionsNodeID, transactions, unix.S_IFDIR, "")
 	views.attach(root, transactionDirectoryName)
 	return &nodeTable{
 		lastID: rand.Uint64()>>2 | 1<<32, nodes: map[uint64]*node{rootNodeID: root, transactionsNodeID: views},
@@ -85,34 +91,11 @@ func (t *nodeTable) getNode(id uint64) (*node, string, error) {
 	return nil, "", unix.ESTALE
 }
 
-// predictFile guesses whether name is an existing file.
-func (t *nodeTable) predictFile(parent *node, name string) bool {
+// isKnownDirectory reports whether the kernel has name as a directory.
+func (t *nodeTable) isKnownDirectory(parent *node, name string) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if child := parent.children[name]; child != nil {
-		return child.fileType != unix.S_IFDIR
-	}
-	return parent.didLookupFindFile.Load()
-}
-
-// predictDescendants returns the keys that the lookups after that of name are
-// likely to need, so that a deep path takes no more round trips than a short one.
-func (t *nodeTable) predictDescendants(parentID uint64, name string) (keys []string) {
-	const maxDepth = 16
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	parent := t.nodes[parentID]
-	if parent == nil {
-		return nil
-	}
-	for n := parent.children[name]; n != nil && n.isChildRepeated && len(keys) < maxDepth; {
-		if n = t.nodes[n.lastChildID]; n != nil && n.tree == parent.tree {
-			keys = append(keys, n.key)
-		} else {
-			break
-		}
-	}
-	return keys
+	return parent.children[name] != nil && parent.children[name].fileType == unix.S_IFDIR
 }
 
 func (n *node) attach(parent *node, name string) {
@@ -154,7 +137,10 @@ func (t *nodeTable) addLookup(at *location, found *entry, isCached bool) *node {
 	isSpecial := n != nil && n.fileType != unix.S_IFREG && n.fileType != unix.S_IFDIR && n.fileID != found.FileID
 	if n == nil || isSpecial || !n.isReusableFor(found) {
 		t.lastID++
-		n = &node{id: t.lastID, tree: found.tree, fileType: found.getMode() & unix.S_IFMT, key: found.key}
+		n = newNode(t.lastID, found.tree, found.getMode()&unix.S_IFMT, found.key)
+		if _, isView := n.tree.(*view); isView && n.history != nil {
+			n.history = &t.viewHistories[xxh3.HashString(n.key)%viewHistoryCount]
+		}
 		t.nodes[n.id] = n
 		if strings.HasSuffix(n.key, name) {
 			// Most nodes are idle files, and each object of theirs lengthens a collection.
@@ -164,7 +150,7 @@ func (t *nodeTable) addLookup(at *location, found *entry, isCached bool) *node {
 		t.journal.recordNode(t, n)
 	}
 	n.lookupCount++
-	parent.lastChildID, parent.isChildRepeated = n.id, parent.lastChildID == n.id
+	parent.history.recordLookup(n)
 	n.isCached, n.fileID, n.generation, n.size = n.isCached || isCached, found.FileID, found.Generation, found.Size
 	return n
 }
@@ -259,6 +245,9 @@ func (t *nodeTable) addFile(n *node, opened descriptor, found *entry, flags uint
 		return 0, unix.ESTALE
 	}
 	t.lastID++
+	if n.parent != nil {
+		n.parent.history.recordOpen(flags)
+	}
 	open := &openFile{descriptor: opened, id: t.lastID, node: n, flags: flags}
 	if len(n.openFiles) == 0 {
 		n.fileID, n.generation = found.FileID, found.Generation
