@@ -54,7 +54,7 @@ func (s *Store) scrubBlock(block BlockInfo) {
 // would count toward redundancy until the scrubber reached them.
 func (s *Store) runVerifier(ctx context.Context, sample []localBlock) {
 	if _, err := s.disk.fs.Stat(s.disk.getSuspectPath()); err == nil {
-		s.disk.suspect()
+		s.disk.markSuspect()
 	}
 	for _, block := range sample {
 		s.scrubBlock(block.BlockInfo)
@@ -106,8 +106,8 @@ func (s *Store) verifyAllBlocks(ctx context.Context) error {
 
 func (d *disk) getSuspectPath() string { return d.fs.PathJoin(d.directory, suspectFileName) }
 
-// suspect starts a verification of the whole disk, unless one is running.
-func (d *disk) suspect() {
+// markSuspect starts a verification of the whole disk, unless one is running.
+func (d *disk) markSuspect() {
 	d.isSuspect.Store(true)
 	signal(d.damage)
 }

@@ -107,7 +107,7 @@ func (m *jsonMessage) Code(c *codec.Coder) {
 	}
 }
 
-// blockEntry says one thing about a block; what, depends on the step that sent it.
+// blockEntry describes a block. The meaning of its fields depends on the step that sent it.
 type blockEntry struct {
 	id object.BlockID
 	// byteCount is the referenced bytes in stepMark, and otherwise the block's length.
