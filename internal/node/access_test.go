@@ -152,11 +152,7 @@ func TestAccess(t *testing.T) {
 }
 
 func testMountAccess(t *testing.T, c *localcluster.Cluster, readerConfig string) {
-	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
-	if err != nil {
-		t.Skipf("FUSE is unavailable: %v", err)
-	}
-	require.NoError(t, device.Close())
+	localclustertest.SkipWithoutFUSE(t)
 	startMount := func(configPath string) string {
 		return startProgram(t, exec.Command(localclustertest.GetBinary(t), "mount", "--config", configPath, t.TempDir()), `^mounted (.*)`)
 	}

@@ -28,7 +28,7 @@ func newBindingHandler(lookupCount *atomic.Int32) transport.Handler {
 
 // bindKey repeats the lookup, because one that was hedged asks for no binding.
 func bindKey(t *testing.T, r *Router) {
-	waitUntil(t, func() bool {
+	waitUntil(t, "the key is bound", func() bool {
 		checkLookup(t, r, 1)
 		_, isBound := r.TryLookup("key")
 		return isBound

@@ -13,6 +13,7 @@ import (
 	"tierstore.example/tierstore/internal/control"
 	"tierstore.example/tierstore/internal/executor"
 	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/polltest"
 	"tierstore.example/tierstore/internal/transport"
 	"tierstore.example/tierstore/internal/transport/transporttest"
 )
@@ -41,18 +42,11 @@ func startRouter(t *testing.T, method transport.Method, handler transport.Handle
 	}
 	r := New(Config{Self: routerNode, Initial: testCluster.Map, Network: testCluster.GetNetwork(routerNode), CacheBytes: 1 << 20})
 	t.Cleanup(r.Close)
-	waitUntil(t, r.IsServing)
+	waitUntil(t, "the router serves", r.IsServing)
 	return r, testCluster
 }
 
-func waitUntil(t *testing.T, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(10 * time.Second); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("condition is still false after 10s")
-		}
-	}
-}
+var waitUntil = polltest.Poller{Timeout: 10 * time.Second, Interval: time.Millisecond}.WaitUntil
 
 func replyToLookup(request *transport.Request, record *object.Record) {
 	var message lookupRequest
@@ -136,7 +130,7 @@ func TestLookupFailsWithoutServingReplica(t *testing.T) {
 	for _, network := range testCluster.Networks {
 		network.Handle(methodHeartbeat, transport.AccessNode, func(request *transport.Request) { request.Reply(&heartbeatResponse{}) })
 	}
-	waitUntil(t, func() bool { return !r.IsServing() })
+	waitUntil(t, "the router stops serving", func() bool { return !r.IsServing() })
 	if _, _, err := r.Lookup(t.Context(), "key", 0); !errors.Is(err, object.ErrUnavailable) {
 		t.Fatalf("Lookup returned %v, expected ErrUnavailable", err)
 	}

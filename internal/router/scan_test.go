@@ -31,14 +31,14 @@ func TestScanOutlastsTheLease(t *testing.T) {
 		services, routers = append(services, service), append(routers, New(Config{Self: node.ID, Initial: testCluster.Map, Network: network, Service: service}))
 		t.Cleanup(routers[len(routers)-1].Close)
 	}
-	waitUntil(t, services[0].IsReady)
+	waitUntil(t, "the first service is ready", services[0].IsReady)
 	r, transaction := routers[0], &object.Transaction{ID: object.NewTransactionID()}
 	for index := range keyCount {
 		transaction.Mutations = append(transaction.Mutations, object.Mutation{Key: fmt.Sprint(index), Value: object.NewInlineValue(make([]byte, valueSize))})
 	}
 	transaction.Deadline = r.GetLogTime().Add(20 * time.Second)
 	var outcome object.Outcome
-	waitUntil(t, func() bool {
+	waitUntil(t, "the transaction commits", func() bool {
 		var err error
 		outcome, err = r.Submit(t.Context(), transaction)
 		return err == nil
@@ -48,7 +48,7 @@ func TestScanOutlastsTheLease(t *testing.T) {
 		for _, service := range services[3:] {
 			service.Close()
 		}
-		waitUntil(t, func() bool { return !services[0].GetStatus().IsServing && !services[1].GetStatus().IsServing })
+		waitUntil(t, "the services stop serving", func() bool { return !services[0].GetStatus().IsServing && !services[1].GetStatus().IsServing })
 		pageCount, recordCount = pageCount+1, recordCount+len(records)
 		return nil
 	})

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"tierstore.example/tierstore/internal/localcluster"
+	"tierstore.example/tierstore/internal/mount/fusedevice"
 )
 
 const mainPackage = "tierstore.example/tierstore/cmd/tierstore"
@@ -50,16 +51,20 @@ func GetBinary(t testing.TB) string {
 	return binary
 }
 
+// SkipWithoutFUSE skips the test if this process cannot mount.
+func SkipWithoutFUSE(t testing.TB) {
+	t.Helper()
+	if err := fusedevice.CheckAvailable(); err != nil {
+		t.Skipf("FUSE is unavailable: %v", err)
+	}
+}
+
 // Start returns a serving cluster that the test's cleanup stops and removes. It
 // skips the test if options.Mount is set and FUSE is unavailable.
 func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 	t.Helper()
 	if options.Mount {
-		device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
-		if err != nil {
-			t.Skipf("FUSE is unavailable: %v", err)
-		}
-		device.Close()
+		SkipWithoutFUSE(t)
 	}
 	c, err := localcluster.Create(t.TempDir(), GetBinary(t), options)
 	if err != nil {
