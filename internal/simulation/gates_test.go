@@ -12,6 +12,7 @@ import (
 	"tierstore.example/tierstore/internal/history"
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/replica"
+	"tierstore.example/tierstore/internal/stream"
 )
 
 func useGates(config *replica.Config) {
@@ -96,6 +97,9 @@ func (s scenario) measureTail(duration time.Duration) (all, unaffected []time.Du
 	s.runFor(time.Second)
 	load.transactions = nil
 	var voterPauses [][2]time.Duration
+	// A node that is silent for 500 ms is evicted, and until it rejoins its clients use another.
+	// Those writes have no outcome here, and count as the slowest.
+	var evictingPauses []time.Duration
 	for _, n := range s.nodes {
 		// With a generator of their own, the pauses of a seed stay the same when the protocol changes.
 		random := rand.New(rand.NewPCG(s.seed, uint64(n.ID)))
@@ -103,6 +107,9 @@ func (s scenario) measureTail(duration time.Duration) (all, unaffected []time.Du
 			pause := time.Duration(min(math.Pow(1-random.Float64(), -1/1.5), 500) * float64(time.Millisecond))
 			if pause > 10*time.Millisecond && slices.Contains(s.getNewestMap().Voters, n.ID) {
 				voterPauses = append(voterPauses, [2]time.Duration{s.now, s.now + pause})
+			}
+			if pause > 500*time.Millisecond-stream.HeartbeatInterval {
+				evictingPauses = append(evictingPauses, s.now)
 			}
 			s.pauseNodes([]*node{n}, pause)
 			return time.Duration(random.ExpFloat64() * float64(500*time.Millisecond))
@@ -112,7 +119,14 @@ func (s scenario) measureTail(duration time.Duration) (all, unaffected []time.Du
 	load.isStopped = true
 	s.runFor(time.Second)
 	for _, t := range load.transactions {
-		s.require(t.outcome != nil, "the write at %v has no outcome, error: %v", t.operation.Call, t.lastError)
+		if t.outcome == nil {
+			s.require(slices.ContainsFunc(evictingPauses, func(start time.Duration) bool {
+				return start <= t.operation.Call+100*time.Millisecond && t.operation.Call < start+3*time.Second
+			}),
+				"the write at %v has no outcome, error: %v", t.operation.Call, t.lastError)
+			all, unaffected = append(all, time.Hour), append(unaffected, time.Hour)
+			continue
+		}
 		all = append(all, t.operation.Return-t.operation.Call)
 		if !slices.ContainsFunc(voterPauses, func(pause [2]time.Duration) bool { return pause[0] < t.operation.Return && t.operation.Call < pause[1] }) {
 			unaffected = append(unaffected, all[len(all)-1])
