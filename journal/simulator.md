@@ -30,7 +30,7 @@ The starvation scenario ran its final audit, which does not retry, while the nod
 
 ## What the seeds contain
 
-Deletes, listings and prefix conditions; damaged, truncated and deleted log segments; corrupt and failing stores; flapping;
+Partial and bridged partitions; deletes, listings and prefix conditions; damaged, truncated and deleted log segments; corrupt and failing stores; flapping;
 CPU starvation; 9 to 27 metadata nodes; nodes that are added, drained and removed during the faults; splits, gates, relays
 and cache leases. The history checker knows no prefixes and cannot tell which delete a read saw, so `order.go` also
 requires that the order of versions explains every snapshot, listing and condition. Other checks run every 100 ms: no lease
@@ -57,8 +57,8 @@ expires and 23 if prefix conditions always hold. None fails without `joinedThrou
 | A failover of over 4 s | One long pause of most voters stretched the timeouts for many seconds | Seven punctual heartbeats end the stretch |
 
 I first took the packet storm for the end of a stalled link and changed the detector. It still fired, and the change was
-dropped. The fix was confirmed on the failing seed, but my directed scenario did not reproduce the storm, so it has no test
-of its own. The overwritten entries were first seen only as a run that did not end; the check of committed entries came after.
+dropped. The fix was confirmed on the failing seed. A simulated scenario did not reproduce the storm, which needs two maps and
+two messages that cross. `TestProcessesThatChooseEachOtherSendNoPacketStorm` sets both up on two replicas. The overwritten entries were first seen only as a run that did not end; the check of committed entries came after.
 
 Reading the code gave one more: an executor whose store kept failing on a live node was never replaced, so with a site down
 the log filled for ever. It is copied now, but only when the partition cannot otherwise truncate the log.
@@ -76,23 +76,58 @@ agreement or leases. Twelve failed a liveness check, and no limit was changed fo
 | 2460798 | Executors on nodes that could only send counted as working, so no copy started and the log stayed full | Fixed |
 | 2250222, 2161642, 2181704 | An eviction that was decided during the faults took effect after the nodes had been ready for 1 s. The write at the evicted node got `ErrUnknownOutcome` | Fixed: a node that hears a quorum finishes its waiting requests without a lease |
 | 2200032, 2411570 | A surplus executor was removed while its write waited for a failover, with the same error | Fixed: it first reports the outcomes that callers await |
-| 2132454 | A healthy node was evicted just before a site that could only send, with the same error. Evicting the end that hears no quorum first did not change the run | The error is fixed as above. The choice of node is not understood |
-| 2282586 | A new voter that had not voted waited its own grace period after the leader removed itself. The run passes with 7 s for the 6 s limit | Left: the wait is a safety rule (H21), and five voters had restarted while five nodes were paused |
+| 2132454 | A healthy node was evicted just before a site that could only send, with the same error. Evicting the end that hears no quorum first did not change the run | The error is fixed as above, and the choice of node below |
+| 2282586 | A new voter that had not voted waited its own grace period after the leader removed itself. The run passes with 7 s for the 6 s limit | Left at first, because the wait is a safety rule (H21). Fixed below |
 | 2392671 | The log was checked 170 ms after the lost site left the roster, when one node had truncated and the others not yet | Fixed: a full log is truncated at each report, not at the next heartbeat |
 | 2410357 | In `raft` commit mode a gated node of a healed cluster had no lease at the instant of the audit, which does not retry | Fixed: gates measured lag from arrivals, which in that mode are a round trip ahead of any receipt |
 
 Each fix was confirmed on da46b89 by running its seed. A fix changes the random schedule, and the seed then passes by luck,
 so the last eight seeds were confirmed with their fixes switched on only for the last seconds before the failure.
 
-Seeds 5,000,000 to 5,100,799 then ran on 0d6b3d3, which has all these fixes. None broke a safety check. Six fail a liveness
-check and are open:
+Seeds 5,000,000 to 5,100,799 then ran on 0d6b3d3, which has all these fixes. None broke a safety check. Six failed a
+liveness check. The table has those, the two that were left from da46b89, and two that a new fault found on 851d83e.
 
-| Seeds | Failure |
-| --- | --- |
-| 5043962, 5069838 | A site plus a node is cut off, but one node reaches both sides. The roster settles on that node and the cut-off side, which have five voters, and the other two sites refuse for as long as the cut lasts. In the first seed the serving side's log is full too |
-| 5024955 | A group has no leader for 6 s. Not analyzed |
-| 5071554 | A log is still full after 1 s of readiness. Not analyzed |
-| 5055343, 5094029 | One write gets no outcome within 3 s, in the first with `ErrUnknownOutcome`. Not analyzed |
+Each seed ran on its own commit with all the fixes compiled in and switched off, and failed at the same instant as before.
+It passed with its one fix switched on at the simulated time in the last column, after the faults that lead to the failure.
+Each test fails when its fix is removed.
+
+| Seeds | Cause | Fix and test | On at |
+| --- | --- | --- | --- |
+| 5043962, 5069838 | A node that was added during a partition reached both sides, and the roster settled on the cut-off side | See [partial partitions](partial-partitions.md) | 20 s, 25 s, with the wrong roster in place |
+| 5024955 | **A group that never elects again.** A voter was added while it and a neighbor were cut off. After a restart and the loss of a site plus a node both votes were needed, but the neighbor counted only four voters that answer | A process that a candidate asks for its vote reports itself as a voter. `TestH21VoterThatMissedItsAdditionCounts` | 28 s |
+| 5071554 | A wiped site returned within 200 ms, so one map revoked it and replaced its voters. Its removal then waited for everybody's grants of the old epoch, and the log could not be truncated | Voters report revocations apart from epochs. The stall fell from 1.36 s to 0.77 s in `TestRemovalDoesNotWaitForChangeOfVoters` | 7.5 s |
+| 5055343 | A store had been damaged 3 s earlier and nothing had read it. The check's write was the first to do so, and its executor failed | Executors scrub their stores. `TestDamagedStoreIsReplacedWithoutRequest` | 15.3 s |
+| 5094029 | At a batch interval of 16 ms every fifth heartbeat ran 13 ms late, which counted as starvation. The timeouts stayed stretched after one pause, and a failover took over 4 s. Real intervals reach 16 and 32 ms under load | Lateness counts from the tick at which the heartbeat can run. Over 4 s fell to 1.3-1.6 s in `TestTimeoutsRecoverAtLongBatchInterval` | 12.37 s |
+| 2282586 | A leader removed itself 30 ms after its election, and that contact restarted the grace period of a voter that had not voted | A leader suspends the period. The second election came after 0.7 s. `TestH21BriefLeaderSuspendsGracePeriod` | 25.4 s |
+| 2132454 | A site stopped hearing while its timeouts were stretched, and so kept the stretch. Its silences crossed the limit one by one, first those of the node that it had heard longest ago, which then had the most doubtful links | A process also reports its unstretched time without a quorum, and goes first. `TestH11DeafSiteIsEvictedBeforeNodeThatItMisses` | 8.7 s |
+| 6001004, 6001221 | **A group that never elects again.** A restarted voter that bridged a partition saw a better log on the side without a quorum | See [partial partitions](partial-partitions.md) | Always: it changes nothing for the first 3 s of the deadlock |
+
+Suspending the grace period is no weaker than the rule before: a voter that heard no leader at all could already vote
+after the same 3 s.
+
+For 5055343 the error never reached a client, because the router repeats such a write at another executor. Holding the
+write until the store is rebuilt would have passed the check and delayed real writes until the router's 700 ms hedge.
+Passing it to another node would have repeated the router's logic. The real gap was that damage to a store could stay
+unseen while the store counted for truncation. The scrub reads 128 pairs every 500 ms, so a pass over 8 million pairs takes
+9 hours, and a write that meets damage before the scrub still depends on the router. The simulator damages a whole store,
+which the first step finds.
+
+## Two tests that had been loosened
+
+**The starvation scenario** again audits without waiting for the starvation to end. Restored as it was, it failed 3 of 20
+seeds at pauses of 300 ms: reads were refused during brief lapses of the roster lease. Lookups and snapshots now wait for as
+long as submissions do, and the simulated reads use that path after a refusal, as the router does. 100 of 100 seeds pass.
+A lapse beyond the grace still refuses, as do listings.
+
+**The 45-node tail test** again requires the p99 of all commits to be under 100 ms. The system did not change for it: a
+stream leader's pause delays every commit, and one long pause of a voter is over 1% of 10 s. The pauses shared the protocol's
+random generator, so each protocol change drew new ones, and the last draw gave 153 ms. They now have their own, and the
+seed that the test always had gives 65 ms. So the short run detects regressions on one fixed sample, and the runs of 60 s
+are the evidence for the model. Those include pauses of 500 ms, which evict a node. Its writes count as the slowest, as in
+the first version of the test, and any other write without an outcome fails the test.
+
+Over 60 s, seeds 2 to 6 give a p99 of 60 to 66 ms. Seed 1 gives 104 ms and **fails** the limit, which was not changed: a
+voter pauses for 500 ms in it, and gates do not hide that. Without voters' pauses all six give 56 to 59 ms.
 
 ## CPU starvation
 
@@ -117,7 +152,7 @@ Real: 500 operations/s for 60 s, with 400 busy loops during 35 s. Only the first
 | With the fast recovery, on another machine (current) | 0, 4, 1 | 0, 0, 0 |
 
 So evictions under starvation are rare and not gone. Longer leases were rejected: a restarted voter must wait out the
-longest possible lease, which would slow every restart. Reads are therefore still refused while a lease has lapsed.
+longest possible lease, which would slow every restart. Reads wait for a lapsed lease instead.
 
 ## A leader that can only send
 
@@ -153,7 +188,8 @@ write exposes it, and a wrong value of the right size is not found. A tie is onl
 
 Each rule was removed from a copy of the source, with `go test -overlay`, and the tests of its hazard were run on 33cd728,
 or later for the rules added since. The first pass found two tests that could not fail: that of H9, whose stall did not hold messages already
-in flight, and that of H14, in which a hedge fetched the new record. H15 to H19 and H23 to H28 were not part of this check.
+in flight, and that of H14, in which a hedge fetched the new record. H15 to H19 and H23 to H28 were checked on 851d83e.
+Five of those 32 removals failed no test of their hazard, and the tests marked as new were added for them.
 
 | Hazard | Rule that was removed | Tests that failed |
 | --- | --- | --- |
@@ -200,6 +236,24 @@ in flight, and that of H14, in which a hedge fetched the new record. H15 to H19 
 | H13 | Receipt marks keys as pending | `TestH13AcknowledgedWriteIsVisibleBeforeItIsApplied`, `TestH13ReadsWaitForReportedWrites` |
 | H13 | Snapshots are at the reported watermark | `TestH13AcknowledgedWriteIsVisibleBeforeItIsApplied` |
 | H14 | A read joins no lookup that was sent | `TestH14LookupDoesNotShareEarlierRequest` |
+| H15 | A reply older than a processed invalidation is not cached | `TestH15ReplyOvertakenByInvalidationIsNotBound` |
+| H15 | The holder is recorded before the key is checked | `TestH15WriteDuringGrantFindsTheLease` |
+| H16 | Invalidations repeat | `TestH16LostInvalidationIsRepeated` |
+| H17 | A renewal that was sent releases nothing | `TestH17SentRenewalDoesNotReleaseReceipt`, `TestH17AcknowledgementWaitsForPassedOnValidity` |
+| H17 | A closed session, an evicted entry and a reset directory hold receipts (three removals) | `TestH17ForgottenHolderStillHoldsReceipt` |
+| H17 | An acknowledgement waits for the validity that was passed on | `TestH17AcknowledgementWaitsForPassedOnValidity` |
+| H17 | A validity holds receipts | `TestH17WriteWaitsForValidity` |
+| H17 | The replica obeys the directory's limit | `TestH17PausedHolderDelaysOnlyItsKeyByOneLease` |
+| H18 | A new epoch drops the bindings | `TestH18NewEpochDropsBindings`, `TestH18DetachedExecutorEndsBindings`, `TestH18RejoinedGrantorEndsBindings` |
+| H18 | A late reply restores no epoch | `TestH18LateReplyDoesNotRestoreEpoch` |
+| H18 | Each start has its own epochs | `TestH18NewEpochDropsBindings` |
+| H18 | Another epoch's counts are ignored | `TestH18OldEpochAcknowledgesNothing` (new) |
+| H18 | A detached executor ends the sessions | `TestH18DetachedExecutorEndsBindings` |
+| H18 | So does a new membership | `TestH18RejoinedGrantorEndsBindings` |
+| H19 | No later version is applied | `TestH19SupersededRecordIsNotSettled` |
+| H19 | None is pending | `TestH19AbsentKeyIsNotSettledBeforeItsCreation` |
+| H19 | The latest version is stable | `TestH19AbsentKeyIsNotSettledBeforeLaterDeletionIsStable` (new) |
+| H19 | The directory asks the executor | `TestH19LookupAfterInvalidationGetsNoLease` (new) |
 | H20 | A restarted voter withholds votes | `TestH20RestartedVoterWithholdsVoteUntilReadIndex`, `TestH20RestoredSiteCannotElectLeaderWithoutCommittedEntry` |
 | H20 | It supports only the best log that answers | `TestH20RestoredSiteCannotElectLeaderWithoutCommittedEntry` |
 | H20 | It withholds grants | `TestH20RestartedVoterWithholdsGrants` |
@@ -213,5 +267,14 @@ in flight, and that of H14, in which a hedge fetched the new record. H15 to H19 
 | H22 | A relayed change commits its predecessor | `TestH22RelayedChangesLeaveNoVoterTwoConfigurationsBehind` |
 | H22 | The commit of a change is written | `TestH22CommitOfChangeIsWritten` |
 | H22 | Voters learn a committed change from any peer | `TestH22GroupElectsWhenOnlyReplacedVoterKnowsOfCommit` |
+| H23 | A relayout changes the revision; the condition compares it (two removals) | `TestH23RelayoutKeepsVersionAndFailsRevisionCondition`, `TestH23CopiedExtentsCannotCommitAfterCompaction`, `TestH23CopyIsPreparedAgainAfterCompaction` |
+| H23 | A copy gets that condition | `TestH23CopyIsPreparedAgainAfterCompaction` |
+| H23 | Block IDs are not reused | `TestH23EqualUploadsGetDifferentBlockIDs` (new) |
+| H24 | All partitions are scanned at one timestamp | `TestH24RenamesHideNoBlockFromScan` (new) |
+| H24 | It is after the upload's deadline; a later commit is refused (two removals) | `TestH24CollectionUsesTheTimestampOfItsScan` |
+| H25 | `O_EXCL` commits at `open` | `TestH25ExclusiveCreateHasOneWinner` |
+| H26 | A patch is conditioned on the file's identity | `TestH26OldDescriptorDoesNotPatchReplacement` |
+| H27 | The close of an unwritten duplicate commits; the descriptor stays usable (two removals) | `TestH27WritesAfterCloseOfDuplicateAreCommitted` |
+| H28 | A read of exactly the old size fails | `TestH28ReadOfOldSizeIsRefused` |
 | I1 | Truncation needs 1+1+1 or 2+2 | `TestI1LogOutlivesTwoPlusOneExecutors` |
 | I1 | So does deleting a moved store | `TestI1UnassignedStoreOutlivesTwoPlusOneExecutors` |
