@@ -10,10 +10,14 @@ import (
 // voters, which carry the whole log, run no executors.
 const dedicatedVoterNodeCount = 9
 
-// getVoterLoad returns the number of executors that being a voter counts as in a
-// site with nodeCount metadata nodes.
-func getVoterLoad(nodeCount int) int {
-	if nodeCount >= dedicatedVoterNodeCount {
+// HasDedicatedVoters reports whether the voters of site should run no executors.
+func (s *State) HasDedicatedVoters(site int) bool {
+	return s.countMetadataNodes(site) >= dedicatedVoterNodeCount
+}
+
+// getVoterLoad returns the number of executors that being a voter counts as in site.
+func (s *State) getVoterLoad(site int) int {
+	if s.HasDedicatedVoters(site) {
 		return 2 * MaxPartitionCount
 	}
 	return 1
@@ -31,7 +35,7 @@ func (p *Planner) planLayout(state *State, layout [][]cluster.NodeID, site int) 
 	candidates := slices.DeleteFunc(state.getCandidates(site), func(node cluster.NodeID) bool { return p.getHealth(node) == nil })
 	loads := make(map[cluster.NodeID]int)
 	for _, node := range state.Voters {
-		loads[node] = getVoterLoad(state.countMetadataNodes(site))
+		loads[node] = state.getVoterLoad(site)
 	}
 	for _, node := range slices.Concat(layout...) {
 		loads[node]++

@@ -108,7 +108,7 @@ func (r *Replica) followTreeChange() {
 
 // chooseParent moves this process in the tree if necessary, and tells all peers.
 func (r *Replica) chooseParent() {
-	previous := r.parent
+	previous, previousSibling := r.parent, r.sibling
 	if r.parent = r.findParent(); r.parent == previous {
 		return
 	}
@@ -116,9 +116,9 @@ func (r *Replica) chooseParent() {
 	if r.parent != nil {
 		id = r.parent.id
 	}
-	r.self.status.Parent = id
+	r.self.status.Parent, r.sibling = id, nil
 	for index := range r.streams {
-		if s := &r.streams[index]; !r.followParent(index) && s.source == previous {
+		if s := &r.streams[index]; !r.followParent(index) && (s.source == previous || s.source == previousSibling) {
 			s.source = nil
 		}
 	}
@@ -157,11 +157,11 @@ func (r *Replica) handleDescendants(statuses []status) {
 	}
 }
 
-// refillVoter passes the local voter the entries that the parent has relayed.
+// refillVoter passes the local voter the entries that the parent or the sibling has relayed.
 func (r *Replica) refillVoter(index int) {
 	group, feed, progress := r.groups[index], r.feeds[index], &r.self.status.Streams[index]
 	progress.RelayedIndex = 0
-	if r.parent == nil || r.streams[index].source != r.parent || !group.IsVoter() || group.IsLeader() {
+	if source := r.streams[index].source; source == nil || source != r.parent && source != r.sibling || !group.IsVoter() || group.IsLeader() {
 		return
 	}
 	last, end := group.GetLast(), feed.GetLast().Position

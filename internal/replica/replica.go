@@ -63,12 +63,13 @@ type Replica struct {
 	knownStable object.Timestamp
 	// moveCount counts the changes of parent that peers have caused since the last heartbeat.
 	moveCount int
-	// parent is the process that relays the streams to this one, or nil.
-	parent   *peer
-	round    round
-	feedLag  lagTracker
-	hosts    []*host
-	exporter exporter
+	// parent is the process that relays the streams to this one, or nil. sibling,
+	// if not nil, does so for some of the streams.
+	parent, sibling *peer
+	round           round
+	feedLag         lagTracker
+	hosts           []*host
+	exporter        exporter
 	// storeNumbers lists the stores that were found on the disk and have no host yet.
 	storeNumbers []int
 	decoded      map[wal.Position]*[streamCount]decodedBatch

@@ -30,7 +30,8 @@ func (r *Replica) advanceRound() {
 	current, d := &r.round, &r.disk
 	arrived := stream.GetArrived(r.feeds)
 	hasArrived := arrived > current.arrived
-	if hasArrived || current.isForced || current.chunkSource != nil {
+	// With a sibling a round comes in two packets, and only the second ends it.
+	if hasArrived || current.isForced || current.chunkSource != nil && r.sibling == nil {
 		for index, feed := range r.feeds {
 			r.streams[index].releasedIndex = feed.GetLast().Index
 		}

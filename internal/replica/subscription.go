@@ -68,15 +68,20 @@ func (r *Replica) getSubscription(index int, p *peer) subscription {
 	return current
 }
 
-// followParent makes the parent the source of a feed, and reports whether it can be.
+// followParent makes the parent or the sibling the source of a feed, and reports whether either can be.
 func (r *Replica) followParent(index int) bool {
-	s := &r.streams[index]
-	if r.parent == nil || r.parent.report == nil || s.stuckCount >= stuckHeartbeatCount-1 ||
-		!r.parent.report.Groups[index].IsComplete || r.parent.report.Groups[index].Base.Index > r.feeds[index].GetCommitted().Index {
+	s, source := &r.streams[index], r.parent
+	canSupply := func(p *peer) bool {
+		return p != nil && p.report != nil && p.report.Groups[index].IsComplete && p.report.Groups[index].Base.Index <= r.feeds[index].GetCommitted().Index
+	}
+	if r.isSiblingSource(index) && canSupply(r.sibling) {
+		source = r.sibling
+	}
+	if s.stuckCount >= stuckHeartbeatCount-1 || !canSupply(source) {
 		return false
 	}
-	if s.source != r.parent {
-		r.setSource(index, r.parent, false)
+	if s.source != source {
+		r.setSource(index, source, false)
 	}
 	return true
 }
@@ -85,6 +90,7 @@ func (r *Replica) followParent(index int) bool {
 // or else any peer, because this process is no voter, is cut off from the leader
 // (H11), or needs entries that its own log has dropped.
 func (r *Replica) manageSubscriptions() {
+	r.sibling = r.findSibling()
 	for index, feed := range r.feeds {
 		group, s := r.groups[index], &r.streams[index]
 		commit := feed.GetCommitted().Index
@@ -152,7 +158,8 @@ func (r *Replica) cutChunks(p *peer) (chunks []chunk) {
 		// A request for the reported base can arrive after each next truncation.
 		s.next = max(s.next, feed.GetBase().Index+1)
 		previous := feed.GetEntry(s.next - 1)
-		if s.next > r.streams[index].releasedIndex || previous == nil || !r.isLive(p) || !feed.IsCompleteAfter(previous.Index) {
+		// The sibling needs the entries to complete its own round.
+		if s.next > r.streams[index].releasedIndex && p != r.sibling || previous == nil || !r.isLive(p) || !feed.IsCompleteAfter(previous.Index) {
 			continue
 		}
 		var entries []*raftpb.Entry

@@ -19,6 +19,8 @@ type link struct {
 	extraDelay                        time.Duration
 	// arrivals holds the latest arrival in each lane, which keeps the lane in order.
 	arrivals [laneCount]time.Duration
+	// byteCount is the size of all messages that were sent.
+	byteCount int
 }
 
 type network struct {
@@ -71,6 +73,7 @@ func (s *simulator) sendMessage(from, to *node, lane replica.Lane, payload []byt
 		s.fail("message storm: %d bytes in one second, the last %d from %s to %s", s.network.byteCount, len(payload), from.Name, to.Name)
 	}
 	l := s.getLink(from, to)
+	l.byteCount += len(payload)
 	if l.cutCount > 0 || l.lossCount > 0 && s.drawBool(lossProbability) {
 		return
 	}
