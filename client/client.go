@@ -74,6 +74,7 @@ type Client struct {
 	bindings *bindings
 	// uploadSlots and fetchSlots bound the blocks in flight over all streams.
 	uploadSlots, fetchSlots *admission.Semaphore
+	commitWindow            *admission.Semaphore
 	readThrottle            admission.Throttle
 	// storedAt is the clock.Now at which a block was last stored.
 	storedAt     atomic.Int64

@@ -84,7 +84,7 @@ func (c *Client) submitTransaction(ctx context.Context, request *clientwire.Comm
 	if len(request.Mutations) > 0 {
 		commit.key = request.Mutations[0].Key
 	}
-	switch err := c.pool.invoke(ctx, &commit); {
+	switch err := c.invokeCommit(ctx, &commit, getInlineSize(request)); {
 	case err != nil:
 		return object.Outcome{}, false, err
 	case !reply.IsDeadlineRefused:

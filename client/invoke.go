@@ -50,7 +50,7 @@ type call struct {
 	deadline time.Time
 	// replyDeadline, if set, is how long an attempt that started before deadline may take.
 	replyDeadline time.Time
-	// isStreamed marks the upload of a stream's block. Such uploads can saturate
+	// isStreamed marks a stream's block or a bulk commit. These can saturate
 	// the client's link and delay its probes, so that every node looks silent, and
 	// sending them again elsewhere would make that worse.
 	isStreamed bool

@@ -22,6 +22,7 @@ const maxTransferWait = time.Hour
 var errThrottled = fmt.Errorf("the nodes are rejecting most of this client's reads: %w", ErrOverloaded)
 
 func (c *Client) initializeTransferLimits() {
+	c.commitWindow = newCommitWindow()
 	c.uploadSlots = admission.NewSemaphore("the client's uploads", 1, maxUploadCount, maxUploadCount)
 	c.fetchSlots = admission.NewSemaphore("the client's fetches", maxFetchCount, maxFetchCount, maxFetchCount)
 }
@@ -35,9 +36,13 @@ func acquireTransfer(ctx context.Context, semaphore *admission.Semaphore, cost i
 	if startsOperation {
 		maxWait = max(0, time.Until(getDeadline(ctx, 2*maxTransferWait))/2)
 	}
+	return acquireWithin(ctx, semaphore, cost, maxWait)
+}
+
+func acquireWithin(ctx context.Context, semaphore *admission.Semaphore, cost int64, maxWait time.Duration) error {
 	err := semaphore.Acquire(ctx, cost, maxWait)
 	if err != nil && !errors.Is(err, ErrOverloaded) {
-		return fmt.Errorf("wait to transfer a block: %w: %w", err, ErrUnavailable)
+		return fmt.Errorf("wait for earlier transfers: %w: %w", err, ErrUnavailable)
 	}
 	return err
 }
