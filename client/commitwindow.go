@@ -19,9 +19,6 @@ const (
 	minCommitWindow, initialCommitWindow, maxCommitWindow = 128 << 10, 512 << 10, 32 << 20
 	// targetCommitLatency is above the latency at which a node paces its own submissions.
 	targetCommitLatency = 250 * time.Millisecond
-	// A commit above maxPromptCommitBytes is a call.isStreamed, and so is any large
-	// one while more than maxPromptWindow is in flight.
-	maxPromptCommitBytes, maxPromptWindow = 80 << 10, 1 << 20
 )
 
 func newCommitWindow() *admission.Semaphore {
@@ -51,8 +48,7 @@ func (c *Client) invokeCommit(ctx context.Context, commit *call, size int64) err
 		return err
 	}
 	defer c.commitWindow.Release(size)
-	_, inFlight := c.commitWindow.GetUsage()
-	commit.isStreamed = size > maxPromptCommitBytes || inFlight > maxPromptWindow
+	commit.bulkKind = bulkCommit
 	start := clock.Now()
 	err := c.pool.invoke(ctx, commit)
 	isCongested := clock.Now()-start > targetCommitLatency || errors.Is(err, ErrOverloaded)

@@ -27,8 +27,6 @@ const (
 	// A node is suspected after this many ticks without a reply to anything.
 	localSilenceTicks  = 6
 	remoteSilenceTicks = 16
-	// A block of a stream waits this many instead; see call.isStreamed.
-	streamSilenceTicks = 80
 	// The monitor stops after this many ticks without a request.
 	idleTicks    = 80
 	probeTimeout = time.Second
@@ -36,6 +34,20 @@ const (
 	localProbeTarget  = 40 * time.Millisecond
 	remoteProbeTarget = 120 * time.Millisecond
 )
+
+// bulkKind marks the calls that can saturate a link and delay the probes, so that
+// every node looks silent. Sending them again elsewhere would make that worse, so
+// they leave a node only after bulkSilenceTicks.
+type bulkKind uint8
+
+const (
+	bulkNone bulkKind = iota
+	bulkCommit
+	bulkBlock
+)
+
+// A commit waits little longer than the write stall that a silent node causes anyway.
+var bulkSilenceTicks = [...]int{bulkCommit: 40, bulkBlock: 80}
 
 // healthState is immutable.
 type healthState struct {
@@ -58,8 +70,8 @@ func newHealthyState() *healthState {
 
 type health struct {
 	state atomic.Pointer[healthState]
-	// longSilence is closed while the node has been silent for streamSilenceTicks.
-	longSilence atomic.Pointer[chan struct{}]
+	// Each of longSilences is closed while the node has been silent for its bulkSilenceTicks.
+	longSilences [len(bulkSilenceTicks)]atomic.Pointer[chan struct{}]
 	// hasReplied and wasUsed are set by requests and cleared by the monitor.
 	hasReplied, wasUsed, isProbing atomic.Bool
 	// The monitor owns these.
@@ -196,19 +208,28 @@ func (p *pool) runMonitor() {
 
 var errSilent = fmt.Errorf("no reply to any request or probe: %w", ErrUnavailable)
 
+// countSilence runs one tick. It must run once with isEnded before the first request.
+func (h *health) countSilence(isEnded bool) {
+	h.silentTicks++
+	for kind := bulkCommit; kind <= bulkBlock; kind++ {
+		switch silence := &h.longSilences[kind]; {
+		case isEnded && (h.silentTicks > bulkSilenceTicks[kind] || silence.Load() == nil):
+			silence.Store(new(make(chan struct{})))
+		case !isEnded && h.silentTicks == bulkSilenceTicks[kind]:
+			close(*silence.Load())
+		}
+	}
+	if isEnded {
+		h.silentTicks = 0
+	}
+}
+
 // checkEndpoint runs one tick for e and reports whether it has requests in flight.
 func (p *pool) checkEndpoint(e *endpoint) (isBusy bool) {
 	for _, window := range e.windows {
 		isBusy = isBusy || window.GetInFlight() > 0
 	}
-	if e.silentTicks++; e.hasReplied.Swap(false) || !isBusy && !e.isProbing.Load() {
-		if e.silentTicks > streamSilenceTicks {
-			e.longSilence.Store(new(make(chan struct{})))
-		}
-		e.silentTicks = 0
-	} else if e.silentTicks == streamSilenceTicks {
-		close(*e.longSilence.Load())
-	}
+	e.countSilence(e.hasReplied.Swap(false) || !isBusy && !e.isProbing.Load())
 	limit := remoteSilenceTicks
 	if e.Site == p.site {
 		limit = localSilenceTicks

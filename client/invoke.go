@@ -50,10 +50,7 @@ type call struct {
 	deadline time.Time
 	// replyDeadline, if set, is how long an attempt that started before deadline may take.
 	replyDeadline time.Time
-	// isStreamed marks a stream's block or a bulk commit. These can saturate
-	// the client's link and delay its probes, so that every node looks silent, and
-	// sending them again elsewhere would make that worse.
-	isStreamed bool
+	bulkKind      bulkKind
 	// isCommit makes the call return no definite error once an attempt may have
 	// reached the log (H1). It then reports that in mayBeSubmitted.
 	isCommit, mayBeSubmitted bool
@@ -206,8 +203,8 @@ func (v *invocation) startAttempt() bool {
 func (v *invocation) sendRequest(e *endpoint, sequence int64) {
 	v.waiting, v.awaited = append(v.waiting, e), e
 	timeout := max(time.Until(cmp.Or(v.replyDeadline, v.deadline)), time.Millisecond)
-	if v.isStreamed && !v.pool.isPinned {
-		v.awaitedFailed = *e.longSilence.Load()
+	if v.bulkKind != bulkNone && !v.pool.isPinned {
+		v.awaitedFailed = *e.longSilences[v.bulkKind].Load()
 	} else if !v.pool.isPinned || v.traffic == trafficTurn {
 		if v.awaitedFailed = e.state.Load().failed[rand.N(failureShardCount)]; v.awaitedFailed == nil && v.target == nil {
 			v.awaited = nil

@@ -2,17 +2,21 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/client/clienttest"
 	"tierstore.example/tierstore/internal/clientwire"
+	"tierstore.example/tierstore/internal/object"
 )
 
 var mebibyte = streamedContent[:1<<20]
@@ -119,4 +123,58 @@ func TestStreamOutlastsTheTimeoutOnABusyNode(t *testing.T) {
 			require.Equal(t, 2, cluster.Storage.GetBlockCount())
 		})
 	}
+}
+
+// To a client, links that its own commits fill look like a pause of every node.
+func TestLargeCommitsAreNotSentAgainWhileASiteIsBrieflySilent(t *testing.T) {
+	const commitCount, size = 200, 64 << 10
+	var submittedCount atomic.Int64
+	cluster := clienttest.Start(t, clienttest.Options{NodesPerSite: 2, WrapMetadata: wrapSubmit(
+		func(ctx context.Context, next object.Metadata, transaction *object.Transaction) (object.Outcome, error) {
+			submittedCount.Add(1)
+			return next.Submit(ctx, transaction)
+		})})
+	c := cluster.NewClient(t, 0)
+	putObject(t, c, "connect", nil)
+	submittedCount.Store(0)
+	setSitePaused := func(isPaused bool) {
+		cluster.SetPaused(0, isPaused)
+		cluster.SetPaused(1, isPaused)
+	}
+	setSitePaused(true)
+	var callers sync.WaitGroup
+	for index := range commitCount {
+		callers.Go(func() {
+			assert.NoError(t, getError(c.PutBytes(t.Context(), fmt.Sprint("key", index), mebibyte[:size])))
+		})
+	}
+	time.Sleep(400 * time.Millisecond)
+	setSitePaused(false)
+	callers.Wait()
+	require.EqualValues(t, commitCount, submittedCount.Load())
+}
+
+func TestLargeCommitsBeyondTheWindowWaitInTheClient(t *testing.T) {
+	const commitCount, size = 64, 64 << 10
+	release := make(chan struct{})
+	var submittedCount atomic.Int64
+	// The limits of eight nodes together exceed the window.
+	cluster := clienttest.Start(t, clienttest.Options{NodesPerSite: 8, WrapMetadata: wrapSubmit(
+		func(ctx context.Context, next object.Metadata, transaction *object.Transaction) (object.Outcome, error) {
+			submittedCount.Add(1)
+			<-release
+			return next.Submit(ctx, transaction)
+		})})
+	c := cluster.NewClient(t, 0)
+	var callers sync.WaitGroup
+	for index := range commitCount {
+		callers.Go(func() {
+			assert.NoError(t, getError(c.PutBytes(t.Context(), fmt.Sprint("key", index), mebibyte[:size])))
+		})
+	}
+	waitUntil(t, "a commit is submitted", func() bool { return submittedCount.Load() > 0 })
+	time.Sleep(200 * time.Millisecond)
+	assert.LessOrEqual(t, submittedCount.Load()*size, int64(512<<10))
+	close(release)
+	callers.Wait()
 }

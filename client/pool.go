@@ -135,7 +135,7 @@ func newPool(config *Config, identity *security.Identity) (*pool, error) {
 		}
 		e.backlog = admission.NewBacklog(minWindow, initialBacklog)
 		e.state.Store(newHealthyState())
-		e.longSilence.Store(new(make(chan struct{})))
+		e.countSilence(true)
 		if p.endpoints = append(p.endpoints, e); config.PreferredNode != "" && node.Name == config.PreferredNode {
 			p.preferred = e
 		}

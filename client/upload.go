@@ -32,8 +32,8 @@ func (c *Client) uploadBlock(ctx context.Context, data []byte, isFirstBlock bool
 	request := clientwire.UploadRequest{Data: data}
 	upload := call{method: clientwire.MethodUpload, traffic: trafficBulk, request: &request, reply: &segment}
 	maxStall, firstStart := c.pool.timeout, clock.Now()
-	if upload.isStreamed = len(data) == clientwire.BlockSize || !isFirstBlock; upload.isStreamed {
-		maxStall *= maxUploadTimeouts
+	if len(data) == clientwire.BlockSize || !isFirstBlock {
+		upload.bulkKind, maxStall = bulkBlock, maxUploadTimeouts*maxStall
 	}
 	for retryCount := 1; ; retryCount++ {
 		attempt, start := upload, clock.Now()
@@ -52,7 +52,7 @@ func (c *Client) uploadBlock(ctx context.Context, data []byte, isFirstBlock bool
 		// A timeout while other blocks were stored is no outage either.
 		storedAt := time.Duration(c.storedAt.Load())
 		mayRetry := isRejected || errors.Is(err, context.DeadlineExceeded) && storedAt > start
-		if upload.isStreamed {
+		if upload.bulkKind == bulkBlock {
 			firstStart = max(firstStart, storedAt)
 		}
 		if !mayRetry || now-firstStart > maxStall || clock.Sleep(ctx, uploadBackoffFactor*getBackoffDelay(retryCount)) != nil {

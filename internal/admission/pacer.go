@@ -14,7 +14,7 @@ const (
 	// in it. Only a standing queue raises that; one stall or slow request does not.
 	pacingInterval = 100 * time.Millisecond
 	// maxPacingDelay is the wait after which a Pacer rejects a request.
-	maxPacingDelay = 2 * time.Second
+	maxPacingDelay = 1500 * time.Millisecond
 )
 
 var errPacingDelay = fmt.Errorf("request waited %v for earlier ones to finish: %w", maxPacingDelay, object.ErrOverloaded)
@@ -24,6 +24,8 @@ var errPacingDelay = fmt.Errorf("request waited %v for earlier ones to finish: %
 type Pacer struct {
 	minimum, maximum int64
 	target           time.Duration
+	// followsUse keeps the limit within twice the cost in flight.
+	followsUse bool
 
 	mutex           sync.Mutex
 	limit, inFlight int64
@@ -44,6 +46,22 @@ func NewPacer(minimum, maximum int64, target time.Duration) *Pacer {
 	return &Pacer{minimum: minimum, maximum: maximum, target: target, limit: minimum, minLatency: math.MaxInt64}
 }
 
+// NewCommitPacer returns a pacer of transactions, whose cost is their bytes. A
+// metadata service that is given more than it can copy and apply falls behind on
+// its heartbeats and leases too.
+func NewCommitPacer() *Pacer {
+	const minBytes, maxBytes, targetLatency = 256 << 10, 4 << 20, 200 * time.Millisecond
+	return NewPacer(minBytes, maxBytes, targetLatency)
+}
+
+// NewBulkPacer is NewCommitPacer for large transactions alone. Its limit grows only
+// while it is used, so that a burst from many senders does not start all at once.
+func NewBulkPacer() *Pacer {
+	pacer := NewCommitPacer()
+	pacer.followsUse = true
+	return pacer
+}
+
 func (p *Pacer) hasCapacity(cost int64) bool { return p.inFlight == 0 || p.inFlight+cost <= p.limit }
 
 // Enter calls start once, now or from a later Exit. Unless it passes
@@ -58,6 +76,14 @@ func (p *Pacer) Enter(now time.Duration, cost int64, start func(error)) {
 	p.inFlight += cost
 	p.mutex.Unlock()
 	start(nil)
+}
+
+// Finish is Exit for a request that ran from start. One that failed is no measurement.
+func (p *Pacer) Finish(start, now time.Duration, cost int64, err error) {
+	if err != nil {
+		start = now
+	}
+	p.Exit(now, cost, now-start)
 }
 
 // Exit ends a request that spent latency in the pipeline. Zero is no measurement.
@@ -99,7 +125,9 @@ func (p *Pacer) recordLatency(now, latency time.Duration) {
 		// The requests that are already inside say nothing about the new limit.
 		p.intervalEnd += min(p.minLatency, time.Second)
 	} else if !isSlow {
-		p.limit = min(p.maximum, p.limit+p.limit/4+1)
+		if p.limit = min(p.maximum, p.limit+p.limit/4+1); p.followsUse {
+			p.limit = max(p.minimum, min(p.limit, 2*p.inFlight))
+		}
 	}
 	p.wasSlow, p.minLatency = isSlow, math.MaxInt64
 }

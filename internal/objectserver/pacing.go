@@ -3,22 +3,16 @@ package objectserver
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"tierstore.example/tierstore/internal/clock"
 	"tierstore.example/tierstore/internal/object"
 )
 
-// A metadata service that is given more than it can apply falls behind on its
-// heartbeats and leases too. So the excess waits here, where it delays nothing else.
-const (
-	targetCommitLatency          = 200 * time.Millisecond
-	minPacedBytes, maxPacedBytes = 256 << 10, 4 << 20
-	// mutationCostBytes is the content that costs as much as applying one mutation.
-	mutationCostBytes = 2 << 10
-)
+// mutationCostBytes is the content that costs as much as applying one mutation.
+const mutationCostBytes = 2 << 10
 
-// startSubmit is Metadata.StartSubmit at the pace that the service sustains.
+// startSubmit is Metadata.StartSubmit at the pace that the service sustains. The
+// excess waits here, where it delays nothing else.
 func (c *commitCall) startSubmit(transaction *object.Transaction, done func(object.Outcome, error)) {
 	s, cost := c.server, c.size+mutationCostBytes*int64(max(1, len(transaction.Mutations)))
 	s.submissions.Enter(clock.GetUptime(), cost, func(err error) {
@@ -28,11 +22,7 @@ func (c *commitCall) startSubmit(transaction *object.Transaction, done func(obje
 		}
 		start := clock.GetUptime()
 		s.config.Metadata.StartSubmit(transaction, func(outcome object.Outcome, err error) {
-			now := clock.GetUptime()
-			if err != nil {
-				start = now
-			}
-			s.submissions.Exit(now, cost, now-start)
+			s.submissions.Finish(start, clock.GetUptime(), cost, err)
 			done(outcome, err)
 		})
 	})

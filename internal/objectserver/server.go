@@ -108,7 +108,7 @@ func New(config Config) (*Server, error) {
 		commits:      admission.NewLimiter("commits", cmp.Or(limits.MaxCommits, defaultMaxCommits), bufferSize),
 		uploads:      admission.NewLimiter("uploads", maxTransferCount, bufferSize),
 		downloads:    admission.NewLimiter("downloads", defaultMaxReads, bufferSize),
-		submissions:  admission.NewPacer(minPacedBytes, maxPacedBytes, targetCommitLatency),
+		submissions:  admission.NewCommitPacer(),
 		replyBuffers: semaphore.NewWeighted(bufferSize),
 		inlineKeys:   clientwire.NewRecentKeys(time.Second),
 		turns:        turnTable{queues: make(map[string]*turnQueue)},

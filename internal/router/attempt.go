@@ -29,7 +29,10 @@ type firstAttempt struct {
 	hasFailed atomic.Bool
 	hedgeTarget
 	startedAt, hedgeAt time.Duration
-	owner              escalator
+	// isLarge marks a transaction that its node may be pacing. It is hedged early only
+	// if that node is evicted, since a copy would add to the congestion.
+	isLarge bool
+	owner   escalator
 }
 
 type escalator interface {
@@ -120,6 +123,8 @@ func (r *Router) hedgeAttempts(ctx context.Context) {
 			case state == attemptFinished && !a.hasFailed.Load():
 				policy.recordAnswer(now, a.hedgeTarget)
 			case state != attemptPending:
+			case ctx.Err() == nil && a.isLarge && now-a.startedAt < maxHedgePostponement && r.GetMap().IsActive(a.node):
+				return false
 			case ctx.Err() == nil && !policy.shouldHedge(now, a):
 				return false
 			case a.startEscalation(true):

@@ -57,6 +57,7 @@ type Router struct {
 	lastHeartbeat atomic.Pointer[heartbeatSample]
 	mapUpdates    mapUpdates
 	submitBackoff submitBackoff
+	forwarded     forwardedPacer
 	// avoidedUntil maps a cluster.NodeID to the time.Time until which it is tried last.
 	avoidedUntil sync.Map
 	isAnyAvoided atomic.Bool
@@ -85,7 +86,7 @@ func New(config Config) *Router {
 		return promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{Namespace: "tierstore", Subsystem: "router", Name: name, Help: help})
 	}
 	r := &Router{
-		config: config, incarnation: rand.Uint64() | 1,
+		config: config, incarnation: rand.Uint64() | 1, forwarded: newForwardedPacer(),
 		hedgeCount:    newCounter("hedges_total", "Requests also sent to another replica because the first had not replied."),
 		failoverCount: newCounter("failovers_total", "Attempts that failed with a retryable error."),
 		hitCount:      newCounter("binding_hits_total", "Lookups answered from a binding, without a message."),

@@ -25,7 +25,7 @@ func (r *Router) registerHandlers() {
 	registerHandler(r, methodPeek, servePeek)
 	registerHandler(r, methodGetSnapshot, serveGetSnapshot)
 	registerHandler(r, methodList, serveList)
-	registerHandler(r, methodSubmit, serveSubmit)
+	registerHandler(r, methodSubmit, r.serveSubmit)
 	registerHandler(r, methodScan, serveScan)
 	registerHandler(r, methodEndScan, serveEndScan)
 	registerHandler(r, methodScanInline, serveScanInline)
@@ -127,15 +127,6 @@ func serveList(local *replica.Replica, request *transport.Request, message *list
 	e.List(message.ListRequest, reported, func(read func()) { go read() }, func(page executor.PartialPage, err error) {
 		completeRequest(request, &page, err)
 	})
-	return nil
-}
-
-func serveSubmit(local *replica.Replica, request *transport.Request, message *submitRequest) error {
-	transaction := new(object.Transaction)
-	if err := codec.Decode(message.Transaction, transaction); err != nil {
-		return fmt.Errorf("%w: %w", err, object.ErrInvalid)
-	}
-	local.Submit(transaction, message.Transaction, func(outcome object.Outcome, err error) { completeRequest(request, &outcome, err) })
 	return nil
 }
 

@@ -66,7 +66,7 @@ func (r *Router) newSubmit(transaction *object.Transaction) (*pendingSubmit, err
 	}
 	s := &pendingSubmit{router: r, request: submitRequest{Transaction: encoded}, slots: executor.GetVoters(transaction, partitionCount)}
 	s.owner, s.startedAt, s.isSubmit = s, clock.Now(), true
-	s.hedgeAt = s.startedAt + slowHedgeDelay
+	s.hedgeAt, s.isLarge = s.startedAt+slowHedgeDelay, len(encoded) >= minLargeSubmitBytes
 	return s, nil
 }
 
