@@ -157,10 +157,11 @@ func (read *boundRead) prepare(r *readCall) {
 // acceptReply completes the result of r with the cached content if that is
 // unchanged, and keeps the result.
 func (read *boundRead) acceptReply(r *readCall) {
-	b, key, result, grant := read.bindings, r.reads[0].Key, &r.reply.Results[0], &r.reply.Grant
+	b, result := read.bindings, &r.reply.Results[0]
 	if b == nil {
 		return
 	}
+	leases := binding.Reply{Grant: r.reply.Grant, Validity: result.Validity}
 	var record *object.Record
 	switch {
 	case result.Info.Version == 0:
@@ -170,12 +171,13 @@ func (read *boundRead) acceptReply(r *readCall) {
 		record = &object.Record{Info: result.Info, Value: object.NewInlineValue(slices.Clone(result.Data))}
 		record.Extended = slices.Clone(record.Extended)
 	default:
-		grant.IsBound = false
+		// The object exists but is not kept. Under a lease, a nil record would mean that it is absent.
+		leases.IsBound, leases.Validity = false, 0
 	}
 	// After a failover the grant is that of a node whose session the call does not describe.
 	if r.target != r.firstChoice {
-		*grant = binding.Grant{}
+		leases.Grant = binding.Grant{}
 	}
-	b.holder.AcceptLookup(&read.call, &binding.Reply{Grant: *grant, Validity: result.Validity}, strings.Clone(key), read.cached, record)
-	r.target.grantor.recordGrant(b.holder, &read.call, grant)
+	b.holder.AcceptLookup(&read.call, &leases, strings.Clone(r.reads[0].Key), read.cached, record)
+	r.target.grantor.recordGrant(b.holder, &read.call, &leases.Grant)
 }
