@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/client/clienttest"
@@ -124,6 +125,20 @@ func TestCopyBackupAndRestoreKeepATree(t *testing.T) {
 	if copied, err := os.Stat(destination + "/sub/run"); err != nil || copied.Mode() != original.Mode() || !copied.ModTime().Equal(original.ModTime()) {
 		t.Errorf("copied file is %+v, %v; expected %+v", copied, err, original)
 	}
+}
+
+func TestDamagedBackupOverwritesNothing(t *testing.T) {
+	s, archive := newObjectShell(t), filepath.Join(t.TempDir(), "backup")
+	// A large object is committed as soon as it has been read.
+	s.runCommand(nil, strings.Repeat("old", 1<<20), "put", "a")
+	s.runCommand(nil, strings.Repeat("old", 4<<20), "put", "b")
+	s.runCommand(nil, "", "backup", archive)
+	info, err := os.Stat(archive)
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(archive, info.Size()-1))
+	s.runCommand(nil, "new", "put", "a")
+	s.runCommand(client.ErrCorrupt, "", "restore", "--overwrite", archive)
+	require.Len(t, s.runCommand(nil, "", "get", "a"), len("new"), "content of the object after the failed restore")
 }
 
 func TestCopyNeverOverwritesItsSource(t *testing.T) {
