@@ -41,3 +41,26 @@ Clients did not check them. The options were not measured:
 - A standard CRL. Existing authorities lack the key usage to sign one.
 - **List the serials in the client's credential file**, which already holds the trust anchors and is read on each
   connection. It needs the file to be distributed, as a removal does anyway.
+
+## A second pass, under systemd
+
+The manual was followed again from a release archive, on loopback addresses: access, rotation of certificates and of the
+authority, a rolling restart and a backup under 500 operations/s (37,500 offered, none failed), replacing a node, a live
+site and a lost site. The unit ran in a Debian 12 container under `systemd-nspawn`. QEMU was tried first: with KVM the
+guest hung, and under emulation nine nodes were too slow on a loaded host.
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| `systemctl restart` succeeded with a bad configuration or a read-only data directory | `Type=simple` | `Type=notify`. The node notifies before it serves, or the first founding voter could never start |
+| `restore --overwrite` of a truncated file replaced some objects and then failed | Checksums are per object | A regular file is verified first |
+| With eight of nine founders up, `status` named only the quorum | No case for a missing map | A first `risk:` line |
+| Prometheus kept scraping removed nodes and missed their successors | A list written by hand | `init` writes a file for `file_sd_configs` |
+| A lost site had no series in "Serving nodes" | Its nodes are not scraped | Recording rules that yield 0, and instant queries |
+| A rotated certificate copied by root was not loaded | The owner changed | The manual gives the command |
+
+Grafana itself was not available from Debian or conda-forge, so the dashboard has never been rendered. Its queries run in a
+real Prometheus, and Grafana's Foundation SDK v0.0.22 decoded the file strictly. That a stat panel on a range query keeps
+showing the last sample of an ended series is reasoning from its default reducer, not an observation.
+
+`bench` did not finish its audit when every node of one site had been replaced during the run. A client reads its list of
+nodes only at its start, and the audit reads from each site. That is the documented limit, and is unchanged.
