@@ -39,7 +39,7 @@ moment loses nothing.`,
 				return err
 			}
 			syscall.Umask(0o077)
-			node.LimitMemory(configuration.GetMemoryLimit())
+			node.TuneRuntime(configuration.GetMemoryLimit())
 			running, err := node.Start(configuration, command.ErrOrStderr())
 			if err != nil {
 				return err

@@ -17,6 +17,7 @@ import (
 
 	"tierstore.example/tierstore/internal/bench/driver"
 	"tierstore.example/tierstore/internal/bench/report"
+	"tierstore.example/tierstore/internal/gctuning"
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/timerfd"
 	"tierstore.example/tierstore/internal/workload"
@@ -114,6 +115,9 @@ func (g *Generator) route(index uint64, scheduled time.Duration) (next job) {
 func (g *Generator) Offer(measureStart time.Duration, _ *None) error {
 	defer func() { g.ballast = nil }()
 	g.measureStart = g.origin.Add(measureStart)
+	ctx, cancel := context.WithCancel(g.ctx)
+	defer cancel()
+	go gctuning.CollectEarly(ctx)
 	schedule := g.workload.GetSchedule()
 	peakRate := schedule.GetPeakRate() / float64(g.config.Count)
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(g.getProcessorCount(peakRate)))
