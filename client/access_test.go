@@ -12,6 +12,7 @@ import (
 	"tierstore.example/tierstore/client/clienttest"
 	"tierstore.example/tierstore/internal/clientwire"
 	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/object/objecttest"
 )
 
 func getError[T any](_ T, err error) error { return err }
@@ -69,7 +70,7 @@ func TestCredentialRestrictionsApplyToEveryMethod(t *testing.T) {
 func TestAlteredTicketIsRefused(t *testing.T) {
 	c, ctx := clienttest.New(t), t.Context()
 	// One transaction packs both values into one block.
-	_, err := c.Apply(ctx, client.Put("mine", client.Bytes(newRandomBytes(1, 100<<10))), client.Put("other", client.Bytes(newRandomBytes(2, 100<<10))))
+	_, err := c.Apply(ctx, client.Put("mine", client.Bytes(objecttest.GenerateBytes(1, 100<<10))), client.Put("other", client.Bytes(objecttest.GenerateBytes(2, 100<<10))))
 	requireError(t, "Apply", err, nil)
 	for name, alter := range map[string]func(*clientwire.Segment){
 		"segment offset": func(s *clientwire.Segment) { s.Offset++ },

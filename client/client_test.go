@@ -16,13 +16,8 @@ import (
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/client/clienttest"
 	"tierstore.example/tierstore/internal/maintenance"
+	"tierstore.example/tierstore/internal/object/objecttest"
 )
-
-func newRandomBytes(seed byte, size int) []byte {
-	data := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{seed}).Read(data)
-	return data
-}
 
 func requireError(t *testing.T, operation string, actual, expected error) {
 	t.Helper()
@@ -59,7 +54,7 @@ func collectGarbage(t *testing.T, cluster *clienttest.Cluster, logTime time.Dura
 func TestEverySizeSurvivesEveryPath(t *testing.T) {
 	c, ctx := clienttest.New(t), t.Context()
 	for _, size := range []int{0, 1, 64 << 10, 64<<10 + 1, 256<<10 + 1, 4 << 20, 4<<20 + 1, 21<<20 + 7} {
-		expected, streamed, buffered := newRandomBytes(1, size), fmt.Sprint("a/", size), fmt.Sprint("ab/", size)
+		expected, streamed, buffered := objecttest.GenerateBytes(1, size), fmt.Sprint("a/", size), fmt.Sprint("ab/", size)
 		_, err := c.Put(ctx, streamed, iotest.HalfReader(bytes.NewReader(expected)))
 		requireError(t, "Put", err, nil)
 		putObject(t, c, buffered, expected)
@@ -84,7 +79,7 @@ func TestEverySizeSurvivesEveryPath(t *testing.T) {
 }
 
 func TestReaderServesRandomAndSequentialRanges(t *testing.T) {
-	c, expected, random := clienttest.New(t), newRandomBytes(2, 11<<20), rand.New(rand.NewPCG(1, 2))
+	c, expected, random := clienttest.New(t), objecttest.GenerateBytes(2, 11<<20), rand.New(rand.NewPCG(1, 2))
 	putObject(t, c, "large", expected)
 	reader, err := c.OpenReader(t.Context(), "large")
 	requireError(t, "OpenReader", err, nil)
@@ -104,7 +99,7 @@ func TestReaderServesRandomAndSequentialRanges(t *testing.T) {
 
 func TestReaderKeepsItsVersion(t *testing.T) {
 	cluster := clienttest.Start(t, clienttest.Options{})
-	c, expected, buffer := cluster.NewClient(t, 0), newRandomBytes(3, 9<<20), make([]byte, 100)
+	c, expected, buffer := cluster.NewClient(t, 0), objecttest.GenerateBytes(3, 9<<20), make([]byte, 100)
 	putObject(t, c, "key", expected)
 	reader, err := c.OpenReader(t.Context(), "key")
 	requireError(t, "OpenReader", err, nil)
@@ -127,7 +122,7 @@ func TestReaderKeepsItsVersion(t *testing.T) {
 }
 
 func TestReadManyAndConditionalRead(t *testing.T) {
-	c, large := clienttest.New(t), newRandomBytes(4, 3<<20)
+	c, large := clienttest.New(t), objecttest.GenerateBytes(4, 3<<20)
 	info := putObject(t, c, "a/b", []byte("content"))
 	putObject(t, c, "large", large)
 	requests := []client.ReadRequest{{Key: "a"}, {Key: "a/"}, {Key: "a/b", Length: 4}, {Key: "a/b", Length: 4, KnownVersion: info.Version}}
@@ -214,7 +209,7 @@ func TestScanHoldsGarbageCollectionWhileItRuns(t *testing.T) {
 }
 
 func TestRecycledBuffersReachNoOtherRead(t *testing.T) {
-	c, ctx, data := clienttest.New(t), t.Context(), newRandomBytes(1, 24<<20)
+	c, ctx, data := clienttest.New(t), t.Context(), objecttest.GenerateBytes(1, 24<<20)
 	if _, err := c.PutBytes(ctx, "key", data); err != nil {
 		t.Fatal(err)
 	}

@@ -14,11 +14,12 @@ import (
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/client/clienttest"
 	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/object/objecttest"
 )
 
 func TestConditionsAndCountersOnDestagedValues(t *testing.T) {
 	cluster := clienttest.Start(t, clienttest.Options{})
-	c, ctx, large := cluster.NewClient(t, 0), t.Context(), newRandomBytes(5, 1<<20)
+	c, ctx, large := cluster.NewClient(t, 0), t.Context(), objecttest.GenerateBytes(5, 1<<20)
 	putObject(t, c, "seats", []byte("...."))
 	putObject(t, c, "stock", []byte("2"))
 	putObject(t, c, "large", large)
@@ -57,7 +58,7 @@ func TestH23CopyIsPreparedAgainAfterCompaction(t *testing.T) {
 			}
 			return next.Submit(ctx, transaction)
 		})})
-	c, expected := cluster.NewClient(t, 0), newRandomBytes(6, 1<<20)
+	c, expected := cluster.NewClient(t, 0), objecttest.GenerateBytes(6, 1<<20)
 	before := putObject(t, c, "source", expected)
 	cluster.Metadata.AdvanceLogTime(time.Hour)
 	compact := func() {
@@ -79,7 +80,7 @@ func TestH23CopyIsPreparedAgainAfterCompaction(t *testing.T) {
 
 func TestConcatenationAndExpiredUploads(t *testing.T) {
 	cluster := clienttest.Start(t, clienttest.Options{})
-	c, ctx, large := cluster.NewClient(t, 0), t.Context(), newRandomBytes(7, 5<<20)
+	c, ctx, large := cluster.NewClient(t, 0), t.Context(), objecttest.GenerateBytes(7, 5<<20)
 	copied := client.CopyOf("part", putObject(t, c, "part", []byte("0123456789")))
 	uploaded, err := c.Upload(ctx, bytes.NewReader(large))
 	requireError(t, "Upload", err, nil)
@@ -100,7 +101,7 @@ func TestConcatenationAndExpiredUploads(t *testing.T) {
 
 func TestTransactionsLargerThanALogEntry(t *testing.T) {
 	const objectCount, objectSize = 300, 60 << 10
-	c, ctx, data := clienttest.New(t), t.Context(), newRandomBytes(8, objectCount*objectSize)
+	c, ctx, data := clienttest.New(t), t.Context(), objecttest.GenerateBytes(8, objectCount*objectSize)
 	var moves, puts []client.Mutation
 	for index, content := range slices.Collect(slices.Chunk(data, objectSize)) {
 		key := fmt.Sprint("old/", index)
@@ -121,7 +122,7 @@ func TestTransactionsLargerThanALogEntry(t *testing.T) {
 func TestUploadOutlastsItsBlockDeadlines(t *testing.T) {
 	cluster := clienttest.Start(t, clienttest.Options{})
 	c := clienttest.Connect(t, cluster.GetRestrictedConfig(0, client.Access{Prefix: "mine/"}))
-	uploader, expected := c.NewUploader(t.Context()), newRandomBytes(9, 20<<20)
+	uploader, expected := c.NewUploader(t.Context()), objecttest.GenerateBytes(9, 20<<20)
 	for step, part := range slices.Collect(slices.Chunk(expected, 5<<20)) {
 		_, err := uploader.Write(part)
 		requireError(t, "Write", err, nil)

@@ -14,6 +14,7 @@ import (
 
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/internal/localcluster"
+	"tierstore.example/tierstore/internal/object/objecttest"
 )
 
 // BenchmarkOperations times one request at a time through a node's endpoint,
@@ -60,7 +61,7 @@ func BenchmarkOperations(b *testing.B) {
 		})
 	}
 	for _, size := range []int{4 << 10, 8 << 20, 256 << 20} {
-		content, suffix := generateContent(size), fmt.Sprintf("/%dKiB", size>>10)
+		content, suffix := objecttest.GenerateBytes(0, size), fmt.Sprintf("/%dKiB", size>>10)
 		measure("put/client"+suffix, size, func() error {
 			_, err := store.Put(b.Context(), "bucket/directory/key", bytes.NewReader(content))
 			return err

@@ -11,12 +11,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/localcluster"
+	"tierstore.example/tierstore/internal/object/objecttest"
 )
 
 func writeTree(t *testing.T, directory string) {
 	for name, size := range map[string]int{"empty": 0, "a b+ü%/c=d&e": 100, "x/y/z": 100 << 10, "large": 17 << 20} {
 		path := filepath.Join(directory, "tree", name)
-		require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, generateContent(size), 0o644)))
+		require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, objecttest.GenerateBytes(0, size), 0o644)))
 		// The AWS CLI uploads a file again if it is newer than the object's whole second.
 		require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
 	}

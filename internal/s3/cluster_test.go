@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -26,14 +25,9 @@ import (
 	"tierstore.example/tierstore/internal/config"
 	"tierstore.example/tierstore/internal/localcluster"
 	"tierstore.example/tierstore/internal/localcluster/localclustertest"
+	"tierstore.example/tierstore/internal/object/objecttest"
 	"tierstore.example/tierstore/internal/s3"
 )
-
-func generateContent(size int) []byte {
-	content := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(content) // It never fails.
-	return content
-}
 
 func startCluster(t testing.TB, options localcluster.Options) (*localcluster.Cluster, s3.AccessKey) {
 	c := localclustertest.Start(t, options)
@@ -97,7 +91,7 @@ func getStatus(err error) int {
 func TestUploadContinuesInAnotherSiteAndCutOffSiteRefuses(t *testing.T) {
 	c, key := startCluster(t, localcluster.Options{RoundTrips: localcluster.DefaultRoundTrips})
 	lost, surviving := connectSite(c, key, 0), connectSite(c, key, 1)
-	bucket, objectKey, content := aws.String("bucket"), aws.String("key"), generateContent(6<<20)
+	bucket, objectKey, content := aws.String("bucket"), aws.String("key"), objecttest.GenerateBytes(0, 6<<20)
 	_, err := lost.CreateBucket(t.Context(), &awss3.CreateBucketInput{Bucket: bucket})
 	require.NoError(t, err)
 	_, err = lost.PutObject(t.Context(), &awss3.PutObjectInput{Bucket: bucket, Key: objectKey, Body: strings.NewReader("old")})

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -175,10 +174,4 @@ func newHTTPRequest(t *testing.T, method, url string, body io.Reader) *http.Requ
 	require.NoError(t, err)
 	request.Close = true
 	return request
-}
-
-func generateContent(seed byte, size int) []byte {
-	content := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{seed}).Read(content) // It never fails.
-	return content
 }

@@ -22,12 +22,13 @@ import (
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/client/clienttest"
 	"tierstore.example/tierstore/internal/config"
+	"tierstore.example/tierstore/internal/object/objecttest"
 )
 
 func TestPutAndGetRanges(t *testing.T) {
 	e := startEndpoint(t)
 	for _, size := range []int{0, 1, 64<<10 + 1, maxBufferedSize, maxBufferedSize + 1, 9<<20 + 7} {
-		content, key := generateContent(1, size), aws.String(fmt.Sprint("sizes/", size))
+		content, key := objecttest.GenerateBytes(1, size), aws.String(fmt.Sprint("sizes/", size))
 		output, err := e.PutObject(t.Context(), newPutInput(*key, string(content)))
 		require.NoError(t, err)
 		if expected := quoteETag(computeETag(content)); *output.ETag != expected || *e.headObject(*key).ETag != expected {
@@ -67,7 +68,7 @@ func TestKeysThatAreNotPathsAreStoredVerbatim(t *testing.T) {
 
 func TestMetadataAndCopy(t *testing.T) {
 	e := startEndpoint(t)
-	input := newPutInput("source", string(generateContent(2, 2<<20)))
+	input := newPutInput("source", string(objecttest.GenerateBytes(2, 2<<20)))
 	input.Metadata, input.ContentType = map[string]string{"seat": "14C  aisle"}, aws.String("text/plain")
 	_, err := e.PutObject(t.Context(), input)
 	require.NoError(t, err)
@@ -79,7 +80,7 @@ func TestMetadataAndCopy(t *testing.T) {
 	copyInput := &awss3.CopyObjectInput{Bucket: testBucket, Key: aws.String("copy"), CopySource: aws.String("bucket/source")}
 	_, err = e.CopyObject(t.Context(), copyInput)
 	require.NoError(t, err)
-	copied := e.requireContent(&awss3.GetObjectInput{Key: copyInput.Key}, generateContent(2, 2<<20))
+	copied := e.requireContent(&awss3.GetObjectInput{Key: copyInput.Key}, objecttest.GenerateBytes(2, 2<<20))
 	if !maps.Equal(copied.Metadata, input.Metadata) || *copied.ContentType != "text/plain" || *copied.ETag != *e.headObject("source").ETag {
 		t.Errorf("copy has metadata %v, type %s and ETag %s, expected those of the source", copied.Metadata, *copied.ContentType, *copied.ETag)
 	}
@@ -177,7 +178,7 @@ func TestConditionalWritesAreAtomic(t *testing.T) {
 
 func TestGetFinishesOnTheVersionItStarted(t *testing.T) {
 	e := startEndpoint(t)
-	content := generateContent(3, 48<<20)
+	content := objecttest.GenerateBytes(3, 48<<20)
 	_, err := e.store.PutBytes(t.Context(), "bucket/large", content)
 	require.NoError(t, err)
 	output, err := e.GetObject(t.Context(), &awss3.GetObjectInput{Bucket: testBucket, Key: aws.String("large")})

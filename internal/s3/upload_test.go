@@ -15,6 +15,7 @@ import (
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/client/clienttest"
 	"tierstore.example/tierstore/internal/config"
+	"tierstore.example/tierstore/internal/object/objecttest"
 )
 
 type testUpload = awss3.CreateMultipartUploadOutput
@@ -43,7 +44,7 @@ func newCompleteInput(u *testUpload, parts ...types.CompletedPart) *awss3.Comple
 
 func TestMultipartUploadConcatenatesWithoutCopying(t *testing.T) {
 	e := startEndpoint(t)
-	content := generateContent(4, 2*minPartSize+100)
+	content := objecttest.GenerateBytes(4, 2*minPartSize+100)
 	for algorithm, checksumType := range map[types.ChecksumAlgorithm]types.ChecksumType{
 		"CRC32": "FULL_OBJECT", "CRC32C": "FULL_OBJECT", "CRC64NVME": "FULL_OBJECT", "SHA256": "COMPOSITE",
 	} {
@@ -105,7 +106,7 @@ func TestFailedCompletionKeepsTheUpload(t *testing.T) {
 
 func TestCopiedPartOutlivesItsSource(t *testing.T) {
 	e := startEndpoint(t)
-	content := generateContent(5, minPartSize+10)
+	content := objecttest.GenerateBytes(5, minPartSize+10)
 	_, err := e.store.PutBytes(t.Context(), "bucket/source", content)
 	require.NoError(t, err)
 	u := e.createUpload("copy", "", "")
@@ -146,7 +147,7 @@ func TestListMultipartUploadsPages(t *testing.T) {
 func TestCompletionOfTheLargestPartCount(t *testing.T) {
 	e := startEndpoint(t)
 	u := e.createUpload("key", "", "")
-	first := e.uploadPart(u, 1, generateContent(6, minPartSize))
+	first := e.uploadPart(u, 1, objecttest.GenerateBytes(6, minPartSize))
 	info, err := e.store.Stat(t.Context(), getPartKey(*u.UploadId, 1))
 	require.NoError(t, err)
 	// The other parts share the blocks of the first, and are stored in one commit.
@@ -160,7 +161,7 @@ func TestCompletionOfTheLargestPartCount(t *testing.T) {
 	require.NoError(t, err)
 	_, err = e.CompleteMultipartUpload(t.Context(), newCompleteInput(u, parts...))
 	require.NoError(t, err)
-	e.requireContent(&awss3.GetObjectInput{Key: u.Key, PartNumber: aws.Int32(maxPartNumber)}, generateContent(6, minPartSize))
+	e.requireContent(&awss3.GetObjectInput{Key: u.Key, PartNumber: aws.Int32(maxPartNumber)}, objecttest.GenerateBytes(6, minPartSize))
 	e.requireStoreKeys(partPrefix)
 }
 
@@ -196,7 +197,7 @@ func TestPartsOfACompletedObjectKeepTheirSizesAndChecksums(t *testing.T) {
 	e, key := startEndpoint(t), aws.String("key")
 	created, err := e.CreateMultipartUpload(t.Context(), &awss3.CreateMultipartUploadInput{Bucket: testBucket, Key: key, ChecksumAlgorithm: types.ChecksumAlgorithmCrc32})
 	require.NoError(t, err)
-	contents := [][]byte{generateContent(1, minPartSize), generateContent(2, minPartSize), generateContent(3, 100)}
+	contents := [][]byte{objecttest.GenerateBytes(1, minPartSize), objecttest.GenerateBytes(2, minPartSize), objecttest.GenerateBytes(3, 100)}
 	var parts []types.CompletedPart
 	for index, content := range contents {
 		number := aws.Int32(int32(index + 1))
