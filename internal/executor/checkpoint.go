@@ -1,13 +1,11 @@
 package executor
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"runtime"
 	"slices"
 	"sort"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -177,49 +175,6 @@ func (e *Executor) raiseFloor(target object.Timestamp) {
 	clear(items)
 }
 
-// dirtyRecord is an entry's part of a checkpoint.
-type dirtyRecord struct {
-	key   string
-	entry *entry
-	// record equals the entry's base, but keeps no batch of the log alive.
-	record *object.Record
-}
-
-// appendRecordWrites appends the writes of records in key order, which is the
-// cheapest for the store, and sets each record field.
-func appendRecordWrites(pairs []Pair, records []dirtyRecord) ([]Pair, error) {
-	slices.SortFunc(records, func(a, b dirtyRecord) int { return strings.Compare(a.key, b.key) })
-	for _, dirty := range records {
-		if isInline := dirty.entry.base.GetInlineSize() > 0; isInline != dirty.entry.isStoredInline {
-			pairs = append(pairs, Pair{Key: getStoreKey(inlinePrefix, dirty.key)})
-			if dirty.entry.isStoredInline = isInline; isInline {
-				pairs[len(pairs)-1].Value = inlineMarker
-			}
-		}
-	}
-	var buffer []byte
-	for index := range records {
-		dirty := &records[index]
-		pair := Pair{Key: getStoreKey(recordPrefix, dirty.key)}
-		if dirty.record = dirty.entry.base; dirty.record != nil {
-			buffer = codec.Append(buffer[:0], dirty.record)
-			pair.Value = bytes.Clone(buffer)
-		}
-		if dirty.entry.isStoredInline {
-			var err error
-			if dirty.record, err = decodeRecord(pair.Value); err != nil {
-				return nil, err
-			}
-		}
-		if pairs = append(pairs, pair); index%stepLength == stepLength-1 {
-			runtime.Gosched()
-		}
-	}
-	return pairs, nil
-}
-
-var inlineMarker = []byte{1}
-
 // appendJournalWrites appends the writes that bring the stored journal to header.
 func (e *Executor) appendJournalWrites(pairs []Pair, header *storeHeader) []Pair {
 	m, x := &e.maintenance, &e.execution
@@ -255,20 +210,18 @@ func (e *Executor) writeCheckpoint(logBase object.Timestamp) error {
 	e.mutex.Lock()
 	modified := e.table.modified
 	e.mutex.Unlock()
-	records := make([]dirtyRecord, 0, len(modified))
-	for _, n := range modified {
-		if n.isDirty {
-			records = append(records, dirtyRecord{key: n.key, entry: n})
-		}
+	records, err := encodeDirtyRecords(modified)
+	if err != nil {
+		return err
 	}
 	header := m.header
 	header.Timestamp, header.VerdictsAfter = m.floor, max(header.VerdictsAfter, min(logBase, m.floor))
 	header.summary = m.groups.getTotal(e.slots)
-	pairs := e.appendJournalWrites(make([]Pair, 0, len(records)*3/2), &header)
-	pairs, err := appendRecordWrites(m.appendHeaderWrites(pairs, &header), records)
-	if err != nil {
-		return err
-	}
+	// The store sorts a batch, which costs little if it is in order already.
+	journalPairs := e.appendJournalWrites(nil, &header)
+	split := sort.Search(len(journalPairs), func(index int) bool { return string(journalPairs[index].Key) > recordPrefix })
+	pairs := append(make([]Pair, 0, len(journalPairs)+2+len(records)*3/2), journalPairs[:split]...)
+	pairs = append(appendRecordWrites(m.appendHeaderWrites(pairs, &header), records), journalPairs[split:]...)
 	if err := e.writeAndForward(pairs, header.Timestamp); err != nil {
 		return err
 	}
@@ -285,7 +238,7 @@ func (e *Executor) writeCheckpoint(logBase object.Timestamp) error {
 		for _, written := range step {
 			written.entry.base, written.entry.isDirty = written.record, false
 			if written.record != nil {
-				hash := xxh3.HashString(written.key)
+				hash := xxh3.Hash(written.Key[len(recordPrefix):])
 				e.table.filter.addKey(hash)
 				m.filterBuild.filter.addKey(hash)
 			}

@@ -171,14 +171,7 @@ func (x *export) readPairs(snapshot Snapshot, page *Page, config *Config) error 
 	return snapshot.Read(nil, nil, func(iterator Iterator) error {
 		// skippedCost stands for the time that a skipped key takes, in bytes.
 		const skippedCost = 64
-		buffer := make([]byte, 0, pageSize/16)
-		copyBytes := func(data []byte) []byte {
-			if len(data) > cap(buffer)-len(buffer) {
-				buffer = make([]byte, 0, max(len(data), pageSize/16))
-			}
-			buffer = append(buffer, data...)
-			return buffer[len(buffer)-len(data):]
-		}
+		var buffer arena
 		if x.last != nil {
 			page.Pairs = slices.Grow(page.Pairs, len(x.last.Pairs)*9/8)
 		}
@@ -192,7 +185,7 @@ func (x *export) readPairs(snapshot Snapshot, page *Page, config *Config) error 
 				skippedSize += skippedCost
 				continue
 			}
-			pair := Pair{copyBytes(x.passed), copyBytes(iterator.Value())}
+			pair := Pair{copyBytes(&buffer, "", x.passed), copyBytes(&buffer, "", iterator.Value())}
 			page.Pairs, size = append(page.Pairs, pair), size+len(pair.Key)+len(pair.Value)
 			stepSize += len(pair.Key) + len(pair.Value)
 		}

@@ -111,10 +111,8 @@ func decodeRecord(data []byte) (*object.Record, error) {
 		record  object.Record
 		extents [1]object.Extent
 	})
+	packed.record.Value = packed.extents[:0]
 	err := decodeStored(data, &packed.record)
-	if len(packed.record.Value) == 1 {
-		packed.extents[0], packed.record.Value = packed.record.Value[0], packed.extents[:]
-	}
 	return &packed.record, err
 }
 
