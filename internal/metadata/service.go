@@ -108,6 +108,7 @@ func Start(config Config) (*Service, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() { s.superviseReplica(ctx) })
+	group.Go(func() { s.governRecordCache(ctx) })
 	s.stop = sync.OnceFunc(func() {
 		cancel()
 		group.Wait()
@@ -163,7 +164,7 @@ func (s *Service) openReplica() error {
 		Logger: s.config.Logger, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		CommitMode: commitModes[s.config.Tuning.CommitMode], BatchInterval: s.config.Tuning.BatchInterval,
 		UsesGates: !s.config.Tuning.DisablesGates, ReplaceAfter: s.config.Tuning.ReplaceAfter, History: historyDuration, FlushInterval: flushInterval,
-		RecordCacheSize: s.config.MemoryLimit / 8, InlineBudget: cmp.Or(s.config.InlineBudget, DefaultInlineBudget),
+		RecordCacheSize: s.config.MemoryLimit / recordCacheDivisor, InlineBudget: cmp.Or(s.config.InlineBudget, DefaultInlineBudget),
 		Bindings:     getBindingConfig(s.config.Tuning.CacheCoherence, s.config.MemoryLimit/64),
 		LogRetention: min(max(s.config.MemoryLimit/16, minLogRetention), maxLogRetention), SegmentSize: segmentSize, PageSize: pageSize,
 		Pause: func() { time.Sleep(backgroundPause) },

@@ -275,6 +275,13 @@ func (r *Replica) releaseHost(h *host) (isStopped bool) {
 	return true
 }
 
+// SetRecordCacheSize replaces Config.RecordCacheSize from the next heartbeat.
+func (r *Replica) SetRecordCacheSize(size int64) {
+	defer r.unlock()
+	r.lock()
+	r.config.RecordCacheSize = size
+}
+
 func (r *Replica) getCacheShare() int64 {
 	return r.config.RecordCacheSize / int64(max(1, len(r.hosts)))
 }

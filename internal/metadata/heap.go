@@ -1,0 +1,68 @@
+package metadata
+
+import (
+	"context"
+	"runtime/metrics"
+	"time"
+
+	"tierstore.example/tierstore/internal/clock"
+)
+
+// Near its memory limit, Go's collector makes each allocating goroutine do a share of
+// the marking. One that holds the replica's lock then delays heartbeats until the node
+// is evicted. Cached records are most of that work, so their cache shrinks. See
+// journal/data-size.md.
+const (
+	// recordCacheDivisor is the ratio of the memory limit to the full record cache.
+	recordCacheDivisor = 8
+	heapPollInterval   = 500 * time.Millisecond
+	// The cache shrinks after a cycle that found more than crowdedHeapShare of the limit
+	// live and took more than maxAssistTime from allocating goroutines. It grows after one
+	// that took less than a quarter of that.
+	crowdedHeapShare         = 0.4
+	maxAssistTime            = 200 * time.Millisecond
+	shrinkFactor, growFactor = 0.7, 1.05
+	minCacheScale            = 0.25
+)
+
+// heapSample holds the collector's counters, which change at the end of a cycle.
+type heapSample struct {
+	cycleCount uint64
+	assistTime time.Duration
+	// liveShare is the live heap divided by the collector's memory limit.
+	liveShare float64
+}
+
+func readHeapSample() heapSample {
+	samples := []metrics.Sample{
+		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/cpu/classes/gc/mark/assist:cpu-seconds"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/gomemlimit:bytes"},
+	}
+	metrics.Read(samples)
+	return heapSample{
+		cycleCount: samples[0].Value.Uint64(), assistTime: time.Duration(samples[1].Value.Float64() * float64(time.Second)),
+		liveShare: float64(samples[2].Value.Uint64()) / float64(samples[3].Value.Uint64()),
+	}
+}
+
+// adjustCacheScale returns the share of the record cache that follows scale.
+func adjustCacheScale(scale float64, previous, current heapSample) float64 {
+	switch assistTime := current.assistTime - previous.assistTime; {
+	case current.cycleCount == previous.cycleCount:
+	case current.liveShare > crowdedHeapShare && assistTime > maxAssistTime:
+		scale *= shrinkFactor
+	case assistTime < maxAssistTime/4:
+		scale *= growFactor
+	}
+	return min(max(scale, minCacheScale), 1)
+}
+
+// governRecordCache sizes the record cache by the collector's work until ctx ends.
+func (s *Service) governRecordCache(ctx context.Context) {
+	for scale, previous := 1.0, readHeapSample(); clock.Sleep(ctx, heapPollInterval) == nil; {
+		sample := readHeapSample()
+		scale, previous = adjustCacheScale(scale, previous, sample), sample
+		if current := s.GetReplica(); current != nil {
+			current.SetRecordCacheSize(int64(scale * float64(s.config.MemoryLimit/recordCacheDivisor)))
+		}
+	}
+}
