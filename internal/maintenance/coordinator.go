@@ -102,8 +102,7 @@ func (c *coordinator) begin(ctx context.Context) error {
 		}
 	}
 	for index, executors := range c.m.Partitions {
-		// The destager of a partition prefers the executor at index.
-		c.plan.Markers = append(c.plan.Markers, cmp.Or(selectAvailable(c.m, c.removeFailed(executors), index+1), c.service.config.Self))
+		c.plan.Markers = append(c.plan.Markers, cmp.Or(selectMarker(c.m, c.removeFailed(executors), index), c.service.config.Self))
 	}
 	if len(c.getOwners()) == 0 || len(c.plan.Markers) == 0 {
 		return fmt.Errorf("%d of %d nodes answer, and %d partitions are known: %w", len(c.members), len(candidates), len(c.plan.Markers), object.ErrUnavailable)

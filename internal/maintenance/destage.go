@@ -48,7 +48,7 @@ func (s *Service) runDestagers(ctx context.Context) {
 			return
 		}
 		isAssigned := func(partition cluster.Partition) bool {
-			return partition.Count == len(m.Partitions) && selectAvailable(m, m.Partitions[partition.Index], partition.Index) == s.config.Self
+			return partition.Count == len(m.Partitions) && selectDestager(m, partition.Index) == s.config.Self
 		}
 		for partition, stop := range running {
 			if !isAssigned(partition) {

@@ -144,6 +144,18 @@ func (s *Service) GetStatus() Status {
 	}
 }
 
+// A partition lists two executors for each site in turn. These functions therefore spread
+// the work over the sites, and in a cluster of nine they avoid the first stream leaders.
+const executorsPerSite = 2
+
+func selectDestager(m *cluster.Map, partition int) cluster.NodeID {
+	return selectAvailable(m, m.Partitions[partition], executorsPerSite*partition+1)
+}
+
+func selectMarker(m *cluster.Map, executors []cluster.NodeID, partition int) cluster.NodeID {
+	return selectAvailable(m, executors, executorsPerSite*(partition+1))
+}
+
 // selectAvailable returns the first of nodes, counting from index preferred, that
 // is up and in the roster, or zero.
 func selectAvailable(m *cluster.Map, nodes []cluster.NodeID, preferred int) cluster.NodeID {
