@@ -39,7 +39,7 @@ moment loses nothing.`,
 				return err
 			}
 			syscall.Umask(0o077)
-			node.TuneRuntime(configuration.GetMemoryLimit())
+			node.TuneRuntime(&configuration.Settings)
 			running, err := node.Start(configuration, command.ErrOrStderr())
 			if err != nil {
 				return err

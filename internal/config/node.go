@@ -37,6 +37,11 @@ type Node struct {
 type Settings struct {
 	// MemoryLimit is the memory that the process aims to stay under.
 	MemoryLimit yamlfile.Size `yaml:"memory_limit,omitempty"`
+	// UsesHugePages backs the heap with transparent huge pages, which saves about 8% of
+	// the CPU time. It is off because a hypervisor that backs memory lazily then stalls a
+	// thread for milliseconds at each first access. Turn it on where memory is backed in
+	// advance. See journal/request-path.md.
+	UsesHugePages bool `yaml:"huge_pages,omitempty"`
 	// MemoryCache and DiskCache are per node. An explicit zero disables the tier.
 	MemoryCache *yamlfile.Size `yaml:"memory_cache,omitempty"`
 	DiskCache   *yamlfile.Size `yaml:"disk_cache,omitempty"`

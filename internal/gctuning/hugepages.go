@@ -1,21 +1,15 @@
 package gctuning
 
 import (
-	"os"
 	"runtime/debug"
-	"strings"
 
 	"golang.org/x/sys/unix"
 )
 
 // UseHugePages asks the kernel to back the next heapBytes of the heap with transparent
-// huge pages, unless GODEBUG has disablethp=1. The runtime leaves that to the system's
-// default, which is often "madvise". A ballast must be allocated before it, because
-// reused address space is cleared. See journal/request-path.md.
+// huge pages. The runtime leaves that to the system's default, which is often "madvise".
+// A ballast must be allocated before it, because reused address space is cleared. See journal/request-path.md.
 func UseHugePages(heapBytes int64) {
-	if strings.Contains(os.Getenv("GODEBUG"), "disablethp=1") {
-		return
-	}
 	// The advice belongs to the mapping, which the runtime keeps after it frees the slice.
 	_ = unix.Madvise(make([]byte, heapBytes), unix.MADV_HUGEPAGE) // It fails on a kernel without them.
 	debug.FreeOSMemory()

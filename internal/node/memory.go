@@ -4,24 +4,22 @@ import (
 	"os"
 	"runtime/debug"
 
+	"tierstore.example/tierstore/internal/config"
 	"tierstore.example/tierstore/internal/gctuning"
 )
 
-const (
-	maxBallastBytes = 64 << 20
-	// Huge pages keep freed memory resident for longer, so a smaller node uses none.
-	minHugePageLimitBytes = 4 << 30
-)
+const maxBallastBytes = 64 << 20
 
-// TuneRuntime configures a process that runs one node with limitBytes of memory. GOGC and
-// GOMEMLIMIT take precedence. A quarter is left for Pebble's memory outside the Go heap.
-func TuneRuntime(limitBytes int64) {
+// TuneRuntime configures a process that runs one node. GOGC and GOMEMLIMIT take
+// precedence. A quarter of the memory is left for Pebble's memory outside the Go heap.
+func TuneRuntime(settings *config.Settings) {
+	limitBytes := settings.GetMemoryLimit()
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(limitBytes / 4 * 3)
 	}
 	gctuning.ReduceCollections(min(limitBytes/32, maxBallastBytes))
-	if limitBytes >= minHugePageLimitBytes {
-		gctuning.UseHugePages(minHugePageLimitBytes / 2)
+	if settings.UsesHugePages {
+		gctuning.UseHugePages(limitBytes / 2)
 	}
 	slowMonitorThread()
 }

@@ -17,7 +17,6 @@ import (
 
 	"tierstore.example/tierstore/internal/bench/driver"
 	"tierstore.example/tierstore/internal/bench/report"
-	"tierstore.example/tierstore/internal/gctuning"
 	"tierstore.example/tierstore/internal/history"
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/workload"
@@ -160,7 +159,6 @@ func (g *Generator) Configure(config Config, _ *None) (err error) {
 		g.weights = append(g.weights, *operation.Weight)
 	}
 	g.ballast = make([]byte, g.getBallastSize())
-	gctuning.UseHugePages(int64(len(g.ballast)))
 	g.routings.Store(&[]Routing{{From: -workload.MaxDuration}})
 	debug.SetMaxThreads(10_000 + workload.SiteCount*driver.MaxMountCallCount)
 	for site := range g.sites {
