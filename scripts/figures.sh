@@ -80,17 +80,36 @@ measure_etcd() {
 	jq -r "$summary"' (.etcd[], .tierstore[]?) | summarize' "$report_path"
 }
 
-# measure_overload CLUSTER_CPUS GENERATOR_CPUS CAPACITY MEMORY_LIMIT [WORKLOAD]
+# overload_summary prints each phase as offered:succeeded per second, and the seconds
+# from the start of the last phase to the first three in a row that meet the SLO.
+# Objects of 1 MiB have no SLO, and count as back when no operation takes 300 ms.
+# shellcheck disable=SC2016 # These are jq's variables.
+overload_summary='def is_good: .failed + .unknown <= .offered / 1000 and (.latency_ms | (.warm_read.p99 // 0) <= 5
+  and (.commit.p99 // 0) <= 100 and (.large_read.p99 // 0) <= 300 and (.large_commit.p99 // 0) <= 300);
+def get_mean(field): map(field) | add / length | round;
+[.timeline | .[:6], .[6:12], .[12:19], .[19:26], .[26:33], .[33:]] as $phases | ($phases[1:5] | map(get_mean(.completed))) as $means
+| ($phases | map("\(get_mean(.offered)):\(get_mean(.completed))") | join(" ")) + ", lowest \(($means[1:] | min) * 100 / ($means | max) | round)% of the peak"
++ ", SLO back after \(first(range(10) as $second | select($phases[5][$second:$second + 3] | all(is_good)) | $second) // "over 9") s"
++ ", generator lag \(.generator_lag_ms.p99 | round) ms, errors \(.errors | map_values(.count))"'
+
+# measure_overload CLUSTER_CPUS GENERATOR_CPUS CAPACITY MEMORY_LIMIT [WORKLOAD [INTERFACE]]
+# The mounts and the S3 endpoints run on CLUSTER_CPUS too.
 measure_overload() {
-	start_cluster "$1" --memory-limit "$4"
+	local interface=${6:-sdk} cluster_flags=() target=(--dir "$cluster_directory") startup_count
+	[ "$interface" != mount ] || cluster_flags=(--mount)
+	start_cluster "$1" --memory-limit "$4" "${cluster_flags[@]}"
+	if [ "$interface" = s3 ]; then
+		# shellcheck disable=SC1091 # dev up writes the file.
+		. "$cluster_directory/s3-0.env"
+		target=(--config "$cluster_directory/admin.yaml" --s3-endpoints "$(grep -oh 'http[^ ]*' "$cluster_directory"/s3-?.env | paste -sd,)")
+	fi
 	# The stream leaders move to their sites first.
 	sleep 3
-	local startup_count
 	startup_count=$(count_disturbances)
 	bench_prefix=(taskset -c "$2")
-	run_bench overload "${5:-overload}" --dir "$cluster_directory" --rate "$3" --generator-processes 4
+	run_bench overload "${5:-overload}" "${target[@]}" --interface "$interface" --rate "$3"
 	bench_prefix=()
-	measure_timeline
+	jq -r "$overload_summary" "$report_path"
 	echo "elections and revocations $(($(count_disturbances) - startup_count)), peak memory $(list_memory_mib VmHWM | sort -n | tail -n 1) MiB"
 	stop_cluster
 }

@@ -1,9 +1,9 @@
-# overload.yaml with objects of 1 MiB. Set --rate to the cluster's capacity.
+# overload.yaml with objects of 1 MiB, which go to the block store.
 name: overload-large
 seed: 13
-warmup: 2s
-duration: 28s
-rate: 200
+warmup: 0s
+duration: 45s
+rate: 800
 site_weights: [1, 1, 1]
 interface: sdk
 datasets:
@@ -15,7 +15,9 @@ operations:
   - {type: get, weight: 12.5, dataset: objects, keys: {distribution: uniform}}
   - {type: put, weight: 1, dataset: objects, keys: {distribution: uniform}}
 phases:
-  - {at: 2s, rate_multiplier: 3}
-  - {at: 7s, rate_multiplier: 10}
-  - {at: 12s, rate_multiplier: 30}
-  - {at: 17s, rate_multiplier: 0.5}
+  - {at: 0s, rate_multiplier: 0.1}
+  - {at: 6s, rate_multiplier: 1}
+  - {at: 12s, rate_multiplier: 3}
+  - {at: 19s, rate_multiplier: 10}
+  - {at: 26s, rate_multiplier: 30}
+  - {at: 33s, rate_multiplier: 0.1}
