@@ -18,6 +18,8 @@ const (
 	// A copy is late after minLateCopyDelay, or lateCopyFactor times the average.
 	minLateCopyDelay = 200 * time.Millisecond
 	lateCopyFactor   = 4
+	// allLateDelay applies while no other site has stored a copy.
+	allLateDelay = 5 * time.Second
 	// A node with a slow disk answers pings, so after a late copy it is passed over
 	// for latePenalty. Reconciliation later moves its blocks to it.
 	latePenalty = 5 * time.Second
@@ -70,7 +72,10 @@ type replication struct {
 	pending    map[*cluster.Node]time.Time
 	copyCounts [cluster.SiteCount]int
 	sentCount  int
-	replies    chan reply
+	// site is this node's, and slowestLatency that of the copies that are stored.
+	site           int
+	slowestLatency time.Duration
+	replies        chan reply
 }
 
 func (w *replication) run(ctx context.Context) error {
@@ -91,8 +96,9 @@ func (w *replication) run(ctx context.Context) error {
 				lastErr = fmt.Errorf("node %s: %w", reply.node.Name, reply.err)
 			} else {
 				w.copyCounts[reply.node.Site]++
-				average := w.store.copyLatency.Load()
-				w.store.copyLatency.Store(average + (int64(time.Since(w.pending[reply.node]))-average)/16)
+				average, latency := w.store.copyLatency.Load(), time.Since(w.pending[reply.node])
+				w.store.copyLatency.Store(average + (int64(latency)-average)/16)
+				w.slowestLatency = max(w.slowestLatency, latency)
 			}
 			delete(w.pending, reply.node)
 		case <-ticker.C:
@@ -116,13 +122,20 @@ func (w *replication) run(ctx context.Context) error {
 }
 
 func (w *replication) getLateDelay() time.Duration {
-	return max(minLateCopyDelay, lateCopyFactor*time.Duration(w.store.copyLatency.Load()))
+	delay := max(minLateCopyDelay, lateCopyFactor*time.Duration(w.store.copyLatency.Load()))
+	// A full link delays every copy, and more copies would add to its load. So a copy
+	// is judged against those of the same block, which one slow node does not delay.
+	if len(w.pending) == w.sentCount || len(w.pending) == w.sentCount-1 && w.copyCounts[w.site] == 1 {
+		return max(delay, allLateDelay)
+	}
+	return max(delay, 2*w.slowestLatency)
 }
 
 // rankCandidates orders each site's nodes by placement, prompt ones first and
 // silent ones last.
 func (w *replication) rankCandidates() {
 	m, hash := w.store.config.Cluster.GetMap(), GetGroupHash(w.request.ID)
+	w.site = w.store.peers.GetSite(m)
 	for site := range w.candidates {
 		var prompt, late, silent []*cluster.Node
 		for _, node := range RankNodes(m, site, hash, isPlaceable) {

@@ -1,8 +1,12 @@
 package storage
 
 import (
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 )
 
 func TestQueueDelayFollowsOneLinkAndIgnoresALostSite(t *testing.T) {
@@ -20,4 +24,18 @@ func TestQueueDelayFollowsOneLinkAndIgnoresALostSite(t *testing.T) {
 	waitForDelay("the queue counts", queueDelay/2, time.Hour)
 	c.network.SetSiteCut(2, true)
 	waitForDelay("the lost site does not count", 0, baseRoundTrip/2)
+}
+
+func TestWriteSendsNoExtraCopiesWhenAllAreLate(t *testing.T) {
+	c := startCluster(t, 3, disableReconciliation)
+	for _, node := range c.nodes {
+		node.setDiskHook(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "blocks") {
+				time.Sleep(500 * time.Millisecond)
+			}
+			return nil
+		})
+	}
+	c.writeBlock(c.nodes[0], 1000)
+	require.Zero(t, c.nodes[0].GetStatus().FallbackWrites)
 }
