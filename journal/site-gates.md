@@ -49,3 +49,7 @@ writes/s for 60 s. Each node pauses twice a second for a Pareto time with minimu
 | --- | --- | --- |
 | Without gates | 46, 46, 47 | 80, 100, 287 |
 | With gates | 46, 46, 46 | 67, 67, 77 |
+
+Those runs shared one random generator with the protocol. With a generator of their own for the pauses, seeds 1 to 6 give a
+p99 of 104 ms and five times 60 to 66 ms with gates. In the first a voter pauses for 500 ms, which no gate hides.
+log-bandwidth.md has the later cap on a slow holder's lease.
