@@ -22,8 +22,8 @@ the cut-off side keeps its quorum through the bridge, does not hear the other si
 
 ## Rules
 
-A set of voters that all hear each other, and that each reach a quorum, has a *coverage*: a site adds 1, 10 or 12 for one,
-two or three voters, up to a total of 24. So majorities in more sites win, and then whole sites. The cap keeps a roster of
+A set of voters that all hear each other, and that each reach a quorum, has a *coverage*: a site adds 10 for two voters and
+12 for three, up to a total of 24. So majorities in more sites win, and then whole sites. The cap keeps a roster of
 two whole sites, or of three majorities, from ever being given up. Nine voters have 512 subsets, and none is enumerated
 while all of them hear each other.
 
@@ -34,14 +34,25 @@ while all of them hear each other.
 | Of the two ends of a silent link, the one that allows the lower coverage is evicted | `TestH11BridgeEvictsMinorityFirst` |
 | An executor that some member does not hear counts as lost | `TestH7ExecutorsBeyondBridgeAreCopied`: the bridge could truncate its log, and the other members could not |
 | A restarted voter ignores a better log whose voter has been unable to win for 3 s | `TestH21BridgeIgnoresBetterLogThatCannotWin` |
+| A voter that hears no quorum of the map's voters does not campaign | `TestH22SideWithOnlyOldVotersElectsNoLeader` |
 
 Both moves strictly raise a coverage, so neither repeats while the links stay as they are. Coverage does not rank the
 candidates of an election: during a failover the voters would rank them differently, and split the vote.
 
-The last rule came from adding bridged partitions to the random faults, where 2 of the first 1,500 seeds had a group that
+The rule on better logs came from adding bridged partitions to the random faults, where 2 of the first 1,500 seeds had a group that
 never elected. It gives up evidence that H20 used, so it waits as long as for a voter that does not answer at all. Ignoring
 any better log after a timeout is simpler, but would also pass over a voter that is merely slow. Ignoring one as soon as it
 reports no quorum is unsafe: when a partition ends, the first report of the voter with the committed entry still says so.
+
+The rule on campaigns came from seed 6020959 of daf4425, and from four of 400 seeds that were biased towards restarts and
+changes of voters. A stream's old configuration gave the cut-off side a quorum through the bridge. Its leader heard no quorum
+of the map's voters, so the bridge ignored it as a leader that can only send, and the side elected another, again and again.
+All five seeds pass with the rule switched on at the start of the cut, and fail as before with it off.
+
+A single voter of a third site first added 1 to the coverage. In three biased seeds a second bridge then moved the roster
+from 3+2 to 3+2+1 on the other side, which gained no site, so it now adds nothing. Those seeds also showed a mistake in the
+new fault: a node that was added during the cut reached both sides, so that both had a majority of sites. The fault now
+cuts such nodes too.
 
 ## Measurements
 

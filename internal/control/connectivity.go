@@ -21,9 +21,9 @@ type Coverage uint8
 // FullCoverage is that of two whole sites. No roster is given up for more.
 const FullCoverage Coverage = 24
 
-// siteCoverages rates a site by its number of voters in a set. A majority in one more
-// site outweighs any single voters, and two whole sites outweigh 3+2+1.
-var siteCoverages = [VotersPerSite + 1]Coverage{0, 1, 10, FullCoverage / 2}
+// siteCoverages rates a site by its number of voters in a set. Majorities in more
+// sites come first, and then whole sites. A single voter is not worth a move of the roster.
+var siteCoverages = [VotersPerSite + 1]Coverage{0, 0, 10, FullCoverage / 2}
 
 // voterSet has bit i for State.Voters[i]. The voters of a site are adjacent.
 type voterSet uint16

@@ -58,7 +58,7 @@ func (r *Replica) getVoterPeers(group int) (peers []stream.Peer) {
 func (r *Replica) tickGroups() {
 	for index, group := range r.groups {
 		r.self.report.Groups[index].Configuration = group.GetConfiguration()
-		peerView := stream.PeerView{Peers: r.getVoterPeers(index), Tolerance: r.controller.tolerance}
+		peerView := stream.PeerView{Peers: r.getVoterPeers(index), Tolerance: r.controller.tolerance, IsIsolated: r.getIsolationTime(r.self) > 0}
 		for _, p := range r.peers {
 			if p == r.self || !r.isLive(p) {
 				continue
@@ -80,10 +80,9 @@ func (r *Replica) compareCoverage(p *peer) int {
 
 // hasBetterClaim reports whether p should take a group over from this process. For the
 // control group coverage comes first, because a planner admits only the nodes that it hears.
-// A leader that is leaving or replaced reports no coverage, and yields to any member.
 func (r *Replica) hasBetterClaim(group int, p *peer) bool {
-	if order := r.compareCoverage(p); group == controlGroup && order != 0 && r.self.report.Health.Coverage != 0 {
-		return order > 0 && r.now-r.controller.coveredAt >= transferProbation+r.controller.tolerance
+	if order := r.compareCoverage(p); group == controlGroup && (order < 0 || order > 0 && r.now-r.controller.coveredAt >= transferProbation+r.controller.tolerance) {
+		return order > 0
 	}
 	return r.getPenalty(group, p) < r.getPenalty(group, r.self) && r.now-p.eligibleAt >= transferProbation
 }

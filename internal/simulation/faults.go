@@ -278,9 +278,16 @@ func (s *simulator) isolateNodes(targets []*node, duration time.Duration) {
 	s.changeBothWays(targets, s.getOtherNodes(targets), duration, cutLink)
 }
 
-// isolateExcept cuts the targets from all other nodes but the bridges.
+// isolateExcept cuts the targets from all other nodes but the bridges. That includes
+// nodes that are added later, which could otherwise give the targets a majority of sites.
 func (s *simulator) isolateExcept(targets, bridges []*node, duration time.Duration) {
-	s.changeBothWays(targets, s.getOtherNodes(slices.Concat(targets, bridges)), duration, cutLink)
+	var others []*node
+	for id := cluster.NodeID(1); int(id) <= s.network.nodeLimit; id++ {
+		if !slices.Contains(getNodeIDs(slices.Concat(targets, bridges)), id) {
+			others = append(others, &node{Node: cluster.Node{ID: id}})
+		}
+	}
+	s.changeBothWays(targets, others, duration, cutLink)
 }
 
 // cutPartially cuts the targets from most other nodes, in one direction or both.

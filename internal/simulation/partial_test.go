@@ -137,6 +137,23 @@ func TestH21BridgeIgnoresBetterLogThatCannotWin(t *testing.T) {
 	})
 }
 
+// The map has replaced voter 1 and stream 0 has not. So the cut-off side, which has the best
+// log, has a quorum of that stream through the bridge, and none of the map's voters.
+func TestH22SideWithOnlyOldVotersElectsNoLeader(t *testing.T) {
+	runScenario(t, 2, 4, nil, func(s scenario) {
+		minority, bridge := s.getNodes(1, 2, 3, 5), s.getNodes(9)
+		leader := s.getLeader(0)
+		s.stallLanes([]*node{leader}, s.getOtherNodes(minority), time.Second, replica.LaneLog)
+		s.startWriteLoad(minority, 50*time.Millisecond)
+		s.drainNodes(minority[:1], 20*time.Second)
+		s.waitUntil(500*time.Millisecond, "the map replaces node1", func() bool { return !slices.Contains(s.getNewestMap().Voters, 1) })
+		s.crashNodes(s.nodes, 400*time.Millisecond)
+		s.isolateExcept(minority, bridge, untilRemoved)
+		s.runFor(400 * time.Millisecond)
+		s.requireSteadyService(s.getNodes(6, 7, 8, 9, 10, 11, 12))
+	})
+}
+
 // Each link between a site plus a node and the others is cut at random, in one direction or
 // both. The others are a majority of sites, and the roster may find an even better one.
 func TestH11RandomCutsKeepTwoSitesServing(t *testing.T) {

@@ -60,6 +60,9 @@ type PeerView struct {
 	// steps down, so it counts as silent for that long.
 	IsolatedLeader uint64
 	IsolationTime  time.Duration
+	// IsIsolated says the same of this process. During a change of voters the group's
+	// configuration may still give it a quorum, but the others would ignore it as a leader.
+	IsIsolated bool
 }
 
 type election struct {
@@ -261,7 +264,7 @@ func (g *Group) Tick(now time.Duration, peerView PeerView) {
 		}
 	}
 	jitter := time.Duration(g.config.Random.Int64N(int64(HeartbeatInterval)))
-	if g.IsVoter() && now >= max(e.contactAt+electionTimeout, e.campaignAt+g.getCampaignTimeout()+jitter)+delay && g.canSupport(now, last) {
+	if g.IsVoter() && !e.IsIsolated && now >= max(e.contactAt+electionTimeout, e.campaignAt+g.getCampaignTimeout()+jitter)+delay && g.canSupport(now, last) {
 		e.campaignAt = now
 		_ = g.node.Campaign()
 	}

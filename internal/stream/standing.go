@@ -33,7 +33,7 @@ func (g *Group) GetStanding() Standing {
 			supporterCount++
 		}
 	}
-	return Standing{CanVote: e.isTrusted || g.IsCaughtUp() || len(e.Peers)+1 >= Quorum, CanWin: g.IsVoter() && supporterCount >= Quorum}
+	return Standing{CanVote: e.isTrusted || g.IsCaughtUp() || len(e.Peers)+1 >= Quorum, CanWin: g.IsVoter() && !e.IsIsolated && supporterCount >= Quorum}
 }
 
 // trackUnelectablePeers notes since when each peer has answered without being able to win.
