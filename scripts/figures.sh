@@ -80,7 +80,7 @@ measure_etcd() {
 	jq -r "$summary"' (.etcd[], .tierstore[]?) | summarize' "$report_path"
 }
 
-# overload_summary prints each phase as offered:succeeded per second, and the seconds
+# overload_summary prints each phase as offered:succeeded:commits per second, and the seconds
 # from the start of the last phase to the first three in a row that meet the SLO.
 # Objects of 1 MiB have no SLO, and count as back when no operation takes 300 ms.
 # shellcheck disable=SC2016 # These are jq's variables.
@@ -88,7 +88,7 @@ overload_summary='def is_good: .failed + .unknown <= .offered / 1000 and (.laten
   and (.commit.p99 // 0) <= 100 and (.large_read.p99 // 0) <= 300 and (.large_commit.p99 // 0) <= 300);
 def get_mean(field): map(field) | add / length | round;
 [.timeline | .[:6], .[6:12], .[12:19], .[19:26], .[26:33], .[33:]] as $phases | ($phases[1:5] | map(get_mean(.completed))) as $means
-| ($phases | map("\(get_mean(.offered)):\(get_mean(.completed))") | join(" ")) + ", lowest \(($means[1:] | min) * 100 / ($means | max) | round)% of the peak"
+| ($phases | map("\(get_mean(.offered)):\(get_mean(.completed)):\(get_mean(.commits))") | join(" ")) + ", lowest \([range(1; 4) as $index | $means[$index] * 100 / ($means[:$index] | max)] | min | round)% of the peak before it"
 + ", SLO back after \(first(range(10) as $second | select($phases[5][$second:$second + 3] | all(is_good)) | $second) // "over 9") s"
 + ", generator lag \(.generator_lag_ms.p99 | round) ms, errors \(.errors | map_values(.count))"'
 
@@ -96,6 +96,7 @@ def get_mean(field): map(field) | add / length | round;
 # The mounts and the S3 endpoints run on CLUSTER_CPUS too.
 measure_overload() {
 	local interface=${6:-sdk} cluster_flags=() target=(--dir "$cluster_directory") startup_count
+	[ "$interface" != sdk ] || target+=(--generator-processes 4)
 	[ "$interface" != mount ] || cluster_flags=(--mount)
 	start_cluster "$1" --memory-limit "$4" "${cluster_flags[@]}"
 	if [ "$interface" = s3 ]; then

@@ -5,13 +5,13 @@ name: overload
 seed: 12
 warmup: 0s
 duration: 45s
-rate: 10000
+rate: 30000
 site_weights: [1, 1, 1]
 interface: sdk
 datasets:
   - name: objects
     prefix: objects/
-    count: 20000
+    count: 100000
     size: {distribution: fixed, median: 1KiB}
 operations:
   - {type: get, weight: 3, dataset: objects, keys: {distribution: uniform}}
