@@ -60,7 +60,7 @@ func (s *snapshot) isYoungerThan(maxAge time.Duration) bool {
 
 // remember stores a result. It keeps the content that recent has of that version.
 func (v *volume) remember(key string, result *client.Object, recent *snapshot, isPinned bool) *snapshot {
-	current := &snapshot{Object: *result, receivedAt: clock.Now(), isPinned: isPinned}
+	current := &snapshot{Object: *result, receivedAt: clock.Now(), isPinned: isPinned && !result.IsUnchanged}
 	if recent != nil && recent.Version == result.Version && recent.isComplete() {
 		current.Object, current.isPinned, current.ValidUntil = recent.Object, recent.isPinned, result.ValidUntil
 	}
@@ -93,6 +93,15 @@ func (v *volume) fetch(w waiter, key string) (*snapshot, error) {
 	return v.read(w, key, client.ReadRequest{NeedsValidity: true}, recent)
 }
 
+// getOpenLength returns the length to read of a file whose latest result is recent,
+// which may be nil.
+func getOpenLength(recent *snapshot) int64 {
+	if recent != nil && recent.Size > smallFileSize {
+		return 0
+	}
+	return smallFileSize
+}
+
 // fetchContent is a linearizable fetch that also gets all of a small file and
 // the layout of a large one. known is a version that the caller holds, or nil.
 func (v *volume) fetchContent(w waiter, key string, known *snapshot) (*snapshot, error) {
@@ -105,7 +114,7 @@ func (v *volume) fetchContent(w waiter, key string, known *snapshot) (*snapshot,
 			}
 			return known, nil
 		}
-		if recent.isComplete() {
+		if recent.hasContent() {
 			return recent, nil
 		}
 	}
@@ -113,10 +122,7 @@ func (v *volume) fetchContent(w waiter, key string, known *snapshot) (*snapshot,
 		recent = known
 	}
 	// A node that has just looked the key up does not repeat that unless a validity is needed.
-	read := client.ReadRequest{Length: smallFileSize, Pin: true, NeedsValidity: !recent.isFresh()}
-	if recent != nil && recent.Size > smallFileSize {
-		read.Length = 0
-	}
+	read := client.ReadRequest{Length: getOpenLength(recent), Pin: true, NeedsValidity: !recent.isFresh()}
 	// The layout in the table may be old, and name blocks that have been collected.
 	if recent != nil && recent.Exists() && (recent.isComplete() || recent == known) {
 		read.KnownVersion = recent.Version
@@ -135,7 +141,7 @@ func (v *volume) read(w waiter, key string, read client.ReadRequest, recent *sna
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return nil, err
 	}
-	return v.remember(key, &result, recent, read.Pin && !result.IsUnchanged), nil
+	return v.remember(key, &result, recent, read.Pin), nil
 }
 
 // newPrefetches returns the latest results for keys and the reads of a lookup.
@@ -161,9 +167,9 @@ func (v *volume) newPrefetches(keys []string) ([]*snapshot, []client.ReadRequest
 }
 
 // rememberAll overwrites recents, and returns no results if objects is empty.
-func (v *volume) rememberAll(keys []string, objects []client.Object, recents []*snapshot) []*snapshot {
+func (v *volume) rememberAll(keys []string, reads []client.ReadRequest, objects []client.Object, recents []*snapshot) []*snapshot {
 	for index := range objects {
-		recents[index] = v.remember(keys[index], &objects[index], recents[index], false)
+		recents[index] = v.remember(keys[index], &objects[index], recents[index], reads[index].Pin)
 	}
 	return recents[:len(objects)]
 }
@@ -176,7 +182,7 @@ func (v *volume) prefetchAll(r *request, keys ...string) ([]*snapshot, error) {
 	recents, reads := v.newPrefetches(keys)
 	v.readCount.Add(1)
 	objects, err := v.client.ReadMany(r.GetContext(), reads...)
-	return v.rememberAll(keys, objects, recents), err
+	return v.rememberAll(keys, reads, objects, recents), err
 }
 
 // fetchOrMiss is fetch for a request that may be suspendable.

@@ -72,13 +72,13 @@ func (v *volume) getFresh(r *request, key string) (*snapshot, bool) {
 }
 
 // startFlight reads keys, and then resumes suspended unless that is nil. With
-// needsContent it waits for the last key's content even if the node must fetch that.
+// needsContent it gets what an open of the last key needs, even if the node must fetch that.
 func (v *volume) startFlight(suspended *request, needsContent bool, keys ...string) {
 	lastKey, started := keys[len(keys)-1], &flight{sentAt: clock.Now()}
 	recents, reads := v.newPrefetches(keys)
 	recent := recents[len(keys)-1]
-	if needsContent && (recent == nil || recent.Size <= maxPrefetchSize) {
-		reads[len(keys)-1].IsOptional = false
+	if read := &reads[len(keys)-1]; needsContent {
+		read.Length, read.IsOptional, read.Pin = getOpenLength(recent), false, true
 	}
 	// Without a validity, a request that arrives during a flight cannot use its result (H14).
 	isShared := recent != nil && recent.ValidUntil != 0
@@ -100,7 +100,7 @@ func (v *volume) startFlight(suspended *request, needsContent bool, keys ...stri
 		if last := len(objects) - 1; last >= 0 {
 			v.validity.recordResult(&reads[last], &objects[last], clock.Now()-started.sentAt)
 		}
-		results := v.rememberAll(keys, objects, recents)
+		results := v.rememberAll(keys, reads, objects, recents)
 		if isShared {
 			v.flights.mutex.Lock()
 			delete(v.flights.flights, lastKey)
