@@ -22,7 +22,11 @@ const (
 )
 
 func newCommitWindow() *admission.Semaphore {
-	return admission.NewSemaphore("the client's large commits", minCommitWindow, initialCommitWindow, maxCommitWindow)
+	return admission.NewSemaphore(admission.SemaphoreConfig{
+		Kind: "the client's large commits", Minimum: minCommitWindow, Initial: initialCommitWindow, Maximum: maxCommitWindow,
+		// The queue holds the commits of a write stall.
+		MaxWaiterCount: maxWindow,
+	})
 }
 
 // getInlineSize returns the bytes of keys and content that request puts into the log.

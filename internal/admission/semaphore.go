@@ -11,10 +11,9 @@ import (
 )
 
 const (
-	// Once a waiter has timed out or maxWaiterCount are waiting, the overload is
+	// Once a waiter has timed out or the queue is full, the overload is
 	// sustained and a long queue only adds latency. So until sheddingDuration has
 	// passed without a rejection, new requests wait for sheddingMaxWait at most.
-	maxWaiterCount   = 256
 	sheddingDuration = time.Second
 	sheddingMaxWait  = 100 * time.Millisecond
 )
@@ -23,12 +22,22 @@ const (
 // it would waste the work that is already done. The caller bounds such waiters.
 const NoMaxWait time.Duration = -1
 
+// SemaphoreConfig configures a Semaphore.
+type SemaphoreConfig struct {
+	// Kind names the requests in rejections.
+	Kind string
+	// Minimum <= Initial <= Maximum are values of the limit.
+	Minimum, Initial, Maximum int64
+	// MaxWaiterCount bounds the waiters that have a maxWait.
+	MaxWaiterCount int
+}
+
 // Semaphore is a weighted first-in, first-out semaphore with an adjustable limit.
 // A request starts while the cost in use is below the limit, whatever its own
 // cost, so that shedding does not favor cheap requests.
 type Semaphore struct {
-	minimum, maximum int64
-	rejection        error
+	config    SemaphoreConfig
+	rejection error
 
 	mutex        sync.Mutex
 	limit, inUse int64
@@ -44,10 +53,10 @@ type waiter struct {
 	admitted chan struct{}
 }
 
-// NewSemaphore returns a semaphore whose rejections name kind.
-func NewSemaphore(kind string, minimum, initial, maximum int64) *Semaphore {
-	rejection := fmt.Errorf("%s in flight reached their limit, and none ended in time: %w", kind, object.ErrOverloaded)
-	return &Semaphore{minimum: minimum, maximum: maximum, limit: initial, rejection: rejection}
+// NewSemaphore returns an idle semaphore.
+func NewSemaphore(config SemaphoreConfig) *Semaphore {
+	rejection := fmt.Errorf("%s in flight reached their limit, and none ended in time: %w", config.Kind, object.ErrOverloaded)
+	return &Semaphore{config: config, limit: config.Initial, rejection: rejection}
 }
 
 // Acquire returns object.ErrOverloaded after maxWait, and ctx.Err() if ctx ends
@@ -61,7 +70,7 @@ func (s *Semaphore) Acquire(ctx context.Context, cost int64, maxWait time.Durati
 	}
 	var timeout <-chan time.Time
 	if maxWait != NoMaxWait {
-		if s.sheddableCount == maxWaiterCount {
+		if s.sheddableCount >= s.config.MaxWaiterCount {
 			defer s.mutex.Unlock()
 			return s.reject()
 		}
@@ -121,7 +130,7 @@ func (s *Semaphore) admitWaiters() {
 func (s *Semaphore) AdjustLimit(getLimit func(limit, inUse int64) int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.limit = min(max(getLimit(s.limit, s.inUse), s.minimum), s.maximum)
+	s.limit = min(max(getLimit(s.limit, s.inUse), s.config.Minimum), s.config.Maximum)
 	s.admitWaiters()
 }
 
