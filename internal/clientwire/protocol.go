@@ -10,7 +10,7 @@ import (
 )
 
 // ProtocolVersion is the version of the messages in this package.
-const ProtocolVersion = 2
+const ProtocolVersion = 3
 
 // The transport methods, each with its request and reply.
 const (
