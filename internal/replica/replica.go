@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,7 +41,7 @@ type Replica struct {
 	verdictSubscriptions verdictSubscriptions
 
 	// mutex guards the fields below and is never held during disk I/O.
-	mutex sync.Mutex
+	mutex priorityMutex
 	// deferred holds work that unlock runs after releasing mutex.
 	deferred []func()
 	err      error
@@ -125,8 +124,15 @@ func New(config Config) (*Replica, error) {
 
 // lock starts an event and reports whether the replica still runs. The caller
 // must call unlock either way.
-func (r *Replica) lock() bool {
-	r.mutex.Lock()
+func (r *Replica) lock() bool { return r.startEvent(false) }
+
+// startEvent is lock for an event that may be urgent.
+func (r *Replica) startEvent(isUrgent bool) bool {
+	if isUrgent {
+		r.mutex.LockUrgently()
+	} else {
+		r.mutex.Lock()
+	}
 	r.now = r.environment.Now()
 	return r.err == nil
 }
@@ -168,7 +174,7 @@ func (r *Replica) dispatch(from cluster.NodeID, m *message) {
 	}
 	defer r.unlock()
 	switch {
-	case !r.lock():
+	case !r.startEvent(m.Packet != nil && m.Packet.Report != nil):
 	case m.Packet != nil:
 		r.handlePacket(r.getPeer(from), m.Packet)
 	case m.Verdicts != nil:
@@ -215,7 +221,8 @@ func (r *Replica) stop(cause error) {
 // GetError returns the reason why the replica has stopped, or nil.
 func (r *Replica) GetError() error {
 	defer r.unlock()
-	r.lock()
+	// The goroutine that ticks asks between ticks.
+	r.startEvent(true)
 	return r.err
 }
 

@@ -97,7 +97,7 @@ func (r *Replica) getNextHeartbeat() time.Duration {
 // which it must be called again.
 func (r *Replica) Tick() time.Duration {
 	defer r.unlock()
-	if !r.lock() {
+	if !r.startEvent(true) {
 		return r.now + time.Second
 	}
 	s := &r.schedule
