@@ -22,11 +22,7 @@ const (
 )
 
 func newCommitWindow() *admission.Semaphore {
-	return admission.NewSemaphore(admission.SemaphoreConfig{
-		Kind: "the client's large commits", Minimum: minCommitWindow, Initial: initialCommitWindow, Maximum: maxCommitWindow,
-		// The queue holds the commits of a write stall.
-		MaxWaiterCount: maxWindow,
-	})
+	return admission.NewSemaphore("the client's large commits", minCommitWindow, initialCommitWindow, maxCommitWindow)
 }
 
 // getInlineSize returns the bytes of keys and content that request puts into the log.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -20,6 +21,8 @@ const (
 	// maxParallelFetches bounds the requests in flight of one large read.
 	maxParallelFetches = 16
 )
+
+var errFetchQueueTimeout = fmt.Errorf("the client has %d fetches in flight, and too many are queued: %w", maxFetchCount, ErrOverloaded)
 
 // fetchedRange is the answer to one fetch.
 type fetchedRange struct {
@@ -54,10 +57,21 @@ func (c *Client) fetchSegments(ctx context.Context, segments clientwire.Value) (
 	return fetched, nil
 }
 
-// fetchChunk is fetchSegments for a stream.
-func (c *Client) fetchChunk(ctx context.Context, segments clientwire.Value) (fetchedRange, error) {
+// fetchChunk is fetchSegments for a stream. If the queue is longer than the callers'
+// timeout, every fetch would start too late, which boundsWait prevents. It never
+// rejects sooner, because a file system's threads would return at once, and their
+// failed calls would take the processors.
+func (c *Client) fetchChunk(ctx context.Context, segments clientwire.Value, boundsWait bool) (fetchedRange, error) {
 	if segments.GetSize() >= minFetchSize {
-		if err := acquireTransfer(ctx, c.fetchSlots, 1, false); err != nil {
+		waitCtx, cancel := ctx, func() {}
+		if boundsWait {
+			waitCtx, cancel = context.WithTimeoutCause(ctx, c.pool.timeout*2/3, errFetchQueueTimeout)
+		}
+		defer cancel()
+		if err := acquireTransfer(waitCtx, c.fetchSlots, 1, false); err != nil {
+			if errors.Is(context.Cause(waitCtx), errFetchQueueTimeout) {
+				err = errFetchQueueTimeout
+			}
 			return fetchedRange{}, err
 		}
 		defer c.fetchSlots.Release(1)

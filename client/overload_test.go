@@ -178,3 +178,29 @@ func TestLargeCommitsBeyondTheWindowWaitInTheClient(t *testing.T) {
 	close(release)
 	callers.Wait()
 }
+
+func TestQueuedPeekIsRejectedBeforeItsCallerTimesOut(t *testing.T) {
+	const readerCount, slotCount = 60, 48
+	cluster := clienttest.Start(t, clienttest.Options{})
+	config := cluster.GetConfig(0)
+	config.Timeout = 3 * time.Second
+	c := clienttest.Connect(t, config)
+	putObject(t, c, "key", mebibyte)
+	pinned, err := c.Read(t.Context(), client.ReadRequest{Key: "key", Pin: true})
+	require.NoError(t, err)
+	release := make(chan struct{})
+	defer close(release)
+	setTransferHook(cluster, func(bool) error {
+		<-release
+		return nil
+	})
+	errs := make(chan error, readerCount)
+	for range readerCount {
+		go func() {
+			reader := c.NewReader(t.Context(), pinned)
+			defer reader.Close()
+			errs <- getError(reader.PeekAt(t.Context(), 0, 256<<10))
+		}()
+	}
+	require.ErrorContains(t, <-errs, fmt.Sprint(slotCount, " fetches in flight"))
+}

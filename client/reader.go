@@ -61,6 +61,8 @@ type Reader struct {
 	// runStart is where the current run of sequential reads began.
 	runStart int64
 	tier     Tier
+	// boundsSlotWait is set by BorrowAt, whose caller, the mount, has a timeout for each call.
+	boundsSlotWait atomic.Bool
 }
 
 var closedChannel = func() chan struct{} {
@@ -111,7 +113,7 @@ func (r *Reader) fetchChunk(c *chunk, layout clientwire.Value) {
 				return
 			}
 		}
-		if c.fetchedRange, c.err = r.client.fetchChunk(r.fetchCtx, layout.Slice(c.offset, c.length)); !errors.Is(c.err, ErrExpired) {
+		if c.fetchedRange, c.err = r.client.fetchChunk(r.fetchCtx, layout.Slice(c.offset, c.length), r.boundsSlotWait.Load()); !errors.Is(c.err, ErrExpired) {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
 			r.tier = max(r.tier, c.Tier)
@@ -188,7 +190,8 @@ func (r *Reader) PeekAt(ctx context.Context, offset, length int64) ([]byte, erro
 }
 
 // BorrowAt is PeekAt for a caller that calls release, once, after its last use of
-// data. The buffer is then reused, which a long read needs for its full speed.
+// data. The buffer is then reused, which a long read needs for its full speed. Both
+// fail with ErrOverloaded after waiting two thirds of Config.Timeout behind other reads.
 func (r *Reader) BorrowAt(ctx context.Context, offset, length int64) (data []byte, release func(), _ error) {
 	if offset < 0 || length <= 0 {
 		return nil, nil, fmt.Errorf("read key %q: offset %d is negative or length %d is not positive: %w", r.key, offset, length, ErrInvalid)
@@ -196,6 +199,7 @@ func (r *Reader) BorrowAt(ctx context.Context, offset, length int64) (data []byt
 	if offset >= r.Size {
 		return nil, nil, io.EOF
 	}
+	setFlag(&r.boundsSlotWait)
 	data, source, err := r.getBytes(ctx, offset, length, r.Size)
 	if err != nil {
 		return nil, nil, err

@@ -16,23 +16,15 @@ const (
 	maxFetchCount  = 48
 )
 
-const (
-	// maxWaitingTransfers bounds the uploads, and again the large reads, that wait to start.
-	maxWaitingTransfers = 256
-	// maxTransferWait applies to a caller without a deadline.
-	maxTransferWait = time.Hour
-)
+// maxTransferWait applies to a caller without a deadline.
+const maxTransferWait = time.Hour
 
 var errThrottled = fmt.Errorf("the nodes are rejecting most of this client's reads: %w", ErrOverloaded)
 
 func (c *Client) initializeTransferLimits() {
 	c.commitWindow = newCommitWindow()
-	c.uploadSlots = admission.NewSemaphore(admission.SemaphoreConfig{
-		Kind: "the client's uploads", Minimum: 1, Initial: maxUploadCount, Maximum: maxUploadCount, MaxWaiterCount: maxWaitingTransfers,
-	})
-	c.fetchSlots = admission.NewSemaphore(admission.SemaphoreConfig{
-		Kind: "the client's fetches", Minimum: maxFetchCount, Initial: maxFetchCount, Maximum: maxFetchCount, MaxWaiterCount: maxWaitingTransfers,
-	})
+	c.uploadSlots = admission.NewSemaphore("the client's uploads", 1, maxUploadCount, maxUploadCount)
+	c.fetchSlots = admission.NewSemaphore("the client's fetches", maxFetchCount, maxFetchCount, maxFetchCount)
 }
 
 // acquireTransfer waits for cost in semaphore. Only the start of an operation can

@@ -16,28 +16,22 @@ const (
 	// passed without a rejection, new requests wait for sheddingMaxWait at most.
 	sheddingDuration = time.Second
 	sheddingMaxWait  = 100 * time.Millisecond
+	// A queue is full at maxWaiterCount, or at longQueueCount if it is also slow. So
+	// neither a few slow callers nor many fast ones are rejected.
+	maxWaiterCount, longQueueCount = 4096, 256
+	slowQueueWait                  = 2 * time.Second
 )
 
 // NoMaxWait is the maxWait of work that continues an admitted operation. Shedding
 // it would waste the work that is already done. The caller bounds such waiters.
 const NoMaxWait time.Duration = -1
 
-// SemaphoreConfig configures a Semaphore.
-type SemaphoreConfig struct {
-	// Kind names the requests in rejections.
-	Kind string
-	// Minimum <= Initial <= Maximum are values of the limit.
-	Minimum, Initial, Maximum int64
-	// MaxWaiterCount bounds the waiters that have a maxWait.
-	MaxWaiterCount int
-}
-
 // Semaphore is a weighted first-in, first-out semaphore with an adjustable limit.
 // A request starts while the cost in use is below the limit, whatever its own
 // cost, so that shedding does not favor cheap requests.
 type Semaphore struct {
-	config    SemaphoreConfig
-	rejection error
+	minimum, maximum int64
+	rejection        error
 
 	mutex        sync.Mutex
 	limit, inUse int64
@@ -50,13 +44,14 @@ type Semaphore struct {
 
 type waiter struct {
 	cost     int64
+	queuedAt time.Time
 	admitted chan struct{}
 }
 
-// NewSemaphore returns an idle semaphore.
-func NewSemaphore(config SemaphoreConfig) *Semaphore {
-	rejection := fmt.Errorf("%s in flight reached their limit, and none ended in time: %w", config.Kind, object.ErrOverloaded)
-	return &Semaphore{config: config, limit: config.Initial, rejection: rejection}
+// NewSemaphore returns a semaphore whose rejections name kind.
+func NewSemaphore(kind string, minimum, initial, maximum int64) *Semaphore {
+	rejection := fmt.Errorf("%s in flight reached their limit, and none ended in time: %w", kind, object.ErrOverloaded)
+	return &Semaphore{minimum: minimum, maximum: maximum, limit: initial, rejection: rejection}
 }
 
 // Acquire returns object.ErrOverloaded after maxWait, and ctx.Err() if ctx ends
@@ -70,7 +65,7 @@ func (s *Semaphore) Acquire(ctx context.Context, cost int64, maxWait time.Durati
 	}
 	var timeout <-chan time.Time
 	if maxWait != NoMaxWait {
-		if s.sheddableCount >= s.config.MaxWaiterCount {
+		if s.isFull() {
 			defer s.mutex.Unlock()
 			return s.reject()
 		}
@@ -80,7 +75,7 @@ func (s *Semaphore) Acquire(ctx context.Context, cost int64, maxWait time.Durati
 		s.sheddableCount++
 		timeout = time.After(maxWait)
 	}
-	self := waiter{cost, make(chan struct{})}
+	self := waiter{cost, time.Now(), make(chan struct{})}
 	element := s.waiters.PushBack(self)
 	s.mutex.Unlock()
 	select {
@@ -102,6 +97,14 @@ func (s *Semaphore) Acquire(ctx context.Context, cost int64, maxWait time.Durati
 		return ctx.Err()
 	}
 	return s.reject()
+}
+
+func (s *Semaphore) isFull() bool {
+	if s.sheddableCount < longQueueCount || s.waiters.Len() == 0 {
+		return false
+	}
+	oldest, _ := s.waiters.Front().Value.(waiter)
+	return s.sheddableCount >= maxWaiterCount || time.Since(oldest.queuedAt) > slowQueueWait
 }
 
 func (s *Semaphore) reject() error {
@@ -130,7 +133,7 @@ func (s *Semaphore) admitWaiters() {
 func (s *Semaphore) AdjustLimit(getLimit func(limit, inUse int64) int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.limit = min(max(getLimit(s.limit, s.inUse), s.config.Minimum), s.config.Maximum)
+	s.limit = min(max(getLimit(s.limit, s.inUse), s.minimum), s.maximum)
 	s.admitWaiters()
 }
 

@@ -11,8 +11,6 @@ import (
 	"tierstore.example/tierstore/internal/object"
 )
 
-const maxWaiterCount = 8
-
 // startAcquire returns once the request has been answered or is waiting.
 func startAcquire(ctx context.Context, semaphore *Semaphore, cost int64, maxWait time.Duration) chan error {
 	result := make(chan error, 1)
@@ -23,7 +21,7 @@ func startAcquire(ctx context.Context, semaphore *Semaphore, cost int64, maxWait
 
 func TestSemaphoreAdmitsInOrderWhateverTheCost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		semaphore := NewSemaphore(SemaphoreConfig{Minimum: 1, Initial: 2, Maximum: 200, MaxWaiterCount: maxWaiterCount})
+		semaphore := NewSemaphore("tests", 1, 2, 200)
 		require.NoError(t, semaphore.Acquire(t.Context(), 2, 0))
 		ctx, cancel := context.WithCancel(t.Context())
 		canceled := startAcquire(ctx, semaphore, 1, NoMaxWait)
@@ -43,7 +41,7 @@ func TestSemaphoreAdmitsInOrderWhateverTheCost(t *testing.T) {
 
 func TestSemaphoreShortensWaitsOnlyWhileItSheds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		semaphore := NewSemaphore(SemaphoreConfig{Minimum: 1, Initial: 1, Maximum: 1, MaxWaiterCount: maxWaiterCount})
+		semaphore := NewSemaphore("tests", 1, 1, 1)
 		require.NoError(t, semaphore.Acquire(t.Context(), 1, 0))
 		continuation := startAcquire(t.Context(), semaphore, 1, NoMaxWait)
 		measureWait := func() time.Duration {
@@ -57,9 +55,10 @@ func TestSemaphoreShortensWaitsOnlyWhileItSheds(t *testing.T) {
 		require.Equal(t, time.Minute, measureWait())
 
 		time.Sleep(sheddingDuration)
-		for range maxWaiterCount {
+		for range longQueueCount {
 			startAcquire(t.Context(), semaphore, 1, time.Hour)
 		}
+		time.Sleep(slowQueueWait + 1)
 		require.Zero(t, measureWait())
 		semaphore.Release(1)
 		require.NoError(t, <-continuation)

@@ -81,7 +81,5 @@ func getNextTransferLimit(limit, inUse int64, queueDelay time.Duration) int64 {
 
 // newTransferSemaphore has room for reads while uploads, of which the node admits bufferSize, are stalled.
 func newTransferSemaphore(bufferSize int64) *admission.Semaphore {
-	return admission.NewSemaphore(admission.SemaphoreConfig{
-		Kind: "large transfers", Minimum: minTransferBytes, Initial: initialTransferBytes, Maximum: 2 * bufferSize, MaxWaiterCount: maxTransferCount,
-	})
+	return admission.NewSemaphore("large transfers", minTransferBytes, initialTransferBytes, 2*bufferSize)
 }
