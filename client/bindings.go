@@ -26,6 +26,8 @@ const (
 	// missCount is about the number of misses within which a key must recur to be kept.
 	missCount = 1 << 16
 	firstMiss = time.Duration(math.MaxInt64)
+	// With minQueuedReads in flight to a node, a read's reply may be too late to renew the lease.
+	minQueuedReads = 32
 	// entryOverheadBytes is the table's memory for one key.
 	entryOverheadBytes = 128
 )
@@ -56,12 +58,19 @@ func newBindings(nodePool *pool, cacheBytes int64) *bindings {
 	return &bindings{pool: nodePool, holder: binding.NewHolder(rand.Uint64()|1, table)}
 }
 
-func getContent(record *object.Record) []byte {
-	if len(record.Value) == 0 {
-		return nil
-	}
-	return record.Value[0].Data
+// copyRecord allocates the record and its extent together, because the time of a
+// garbage collection grows with the number of objects.
+func copyRecord(result *clientwire.Result) *object.Record {
+	copied := &struct {
+		object.Record
+		extents [1]object.Extent
+	}{extents: [1]object.Extent{{Length: result.Info.Size, Data: slices.Clone(result.Data)}}}
+	copied.Info, copied.Value = result.Info, copied.extents[:]
+	copied.Extended = slices.Clone(result.Info.Extended)
+	return &copied.Record
 }
+
+func getContent(record *object.Record) []byte { return record.Value[0].Data }
 
 // readFromMemory answers request with copies of info and of a range of the whole
 // content, unless the request is invalid or needs a layout.
@@ -145,6 +154,9 @@ func (read *boundRead) prepare(r *readCall) {
 	switch r.firstChoice = e; {
 	case e != nil && e.Site == b.pool.site && e.runsExecutor(wire.Key) && !e.grantor.isSuspended(r.startTime):
 		read.call = b.holder.NewCall(r.startTime, e.grantor.id)
+		if read.call.NeedsRenewal && e.windows[trafficRead].GetInFlight() >= minQueuedReads {
+			e.grantor.startRenewal(b.holder)
+		}
 	case read.isHot():
 		read.call.SentAt, wire.RequestedValidity = r.startTime, object.DefaultValidity
 	default:
@@ -168,8 +180,7 @@ func (read *boundRead) acceptReply(r *readCall) {
 	case result.Info.Version == read.cached.GetVersion():
 		record, result.Data = read.cached, slices.Clone(getContent(read.cached))
 	case result.Info.Size <= clientwire.MaxBoundSize && int64(len(result.Data)) == result.Info.Size:
-		record = &object.Record{Info: result.Info, Value: object.NewInlineValue(slices.Clone(result.Data))}
-		record.Extended = slices.Clone(record.Extended)
+		record = copyRecord(result)
 	default:
 		// The object exists but is not kept. Under a lease, a nil record would mean that it is absent.
 		leases.IsBound, leases.Validity = false, 0
@@ -179,5 +190,8 @@ func (read *boundRead) acceptReply(r *readCall) {
 		leases.Grant = binding.Grant{}
 	}
 	b.holder.AcceptLookup(&read.call, &leases, strings.Clone(r.reads[0].Key), read.cached, record)
-	r.target.grantor.recordGrant(b.holder, &read.call, &leases.Grant)
+	// Reads that queue cannot keep the lease, and without it still more of them would queue.
+	if r.target.grantor.acceptLease(b.holder, &read.call, &leases.Grant) {
+		r.target.grantor.startRenewal(b.holder)
+	}
 }

@@ -15,7 +15,7 @@ import (
 const (
 	// leaseCallTimeout ends the watch of a client that has stopped reading.
 	leaseCallTimeout = time.Second
-	// If for maxLateTime every lease arrives with less than half of it left, the node
+	// If for maxLateTime every renewal arrives with less than half of it left, the node
 	// is too far away or too busy. Bindings would then delay writes and answer few
 	// reads, so the client asks for none during suspensionTime.
 	maxLateTime, suspensionTime = 250 * time.Millisecond, 2 * time.Second
@@ -26,29 +26,30 @@ type grantor struct {
 	// id is one more than the node's index in pool.endpoints.
 	id cluster.NodeID
 	// peer is a connection of its own, because writes wait for its acknowledgements.
-	peer       *transport.Peer
-	isWatching atomic.Bool
-	// lateSince is zero if the last lease arrived in time.
+	peer                   *transport.Peer
+	isWatching, isRenewing atomic.Bool
+	// lateSince is zero if the last renewal arrived in time.
 	lateSince, suspendedUntil atomic.Int64
 }
 
 func (g *grantor) isSuspended(now time.Duration) bool { return int64(now) < g.suspendedUntil.Load() }
 
-// recordGrant follows the holder's acceptance of grant, the reply to call.
-func (g *grantor) recordGrant(holder *binding.Holder, call *binding.Call, grant *binding.Grant) {
+// acceptLease follows the holder's acceptance of grant, the reply to call, and reports
+// whether it arrived with less than half of its lease left.
+func (g *grantor) acceptLease(holder *binding.Holder, call *binding.Call, grant *binding.Grant) (isLate bool) {
 	if grant.Duration == 0 {
-		return
+		return false
 	}
-	g.recordArrival(clock.Now(), call.SentAt+grant.Duration/2)
 	if !g.isWatching.Load() && g.isWatching.CompareAndSwap(false, true) {
 		g.startWatch(holder)
 	}
+	return clock.Now() > call.SentAt+grant.Duration/2
 }
 
-func (g *grantor) recordArrival(now, dueTime time.Duration) {
+func (g *grantor) recordRenewal(now time.Duration, isLate bool) {
 	switch lateSince := time.Duration(g.lateSince.Load()); {
-	case now <= dueTime:
-		g.lateSince.CompareAndSwap(int64(lateSince), 0)
+	case !isLate:
+		g.lateSince.Store(0)
 	case lateSince == 0:
 		g.lateSince.Store(int64(now))
 	case now-lateSince > maxLateTime:
@@ -71,11 +72,15 @@ func (g *grantor) startCall(holder *binding.Holder, method transport.Method, don
 	})
 }
 
-// startRenewal extends the lease before it ends. If that fails, reads take over.
+// startRenewal extends the lease, unless a renewal is in flight. If that fails, reads take over.
 func (g *grantor) startRenewal(holder *binding.Holder) {
-	if !g.isSuspended(clock.Now()) {
-		g.startCall(holder, clientwire.MethodRenew, func(call *binding.Call, grant *binding.Grant) { g.recordGrant(holder, call, grant) })
+	if g.isRenewing.Load() || g.isSuspended(clock.Now()) || !g.isRenewing.CompareAndSwap(false, true) {
+		return
 	}
+	g.startCall(holder, clientwire.MethodRenew, func(call *binding.Call, grant *binding.Grant) {
+		g.recordRenewal(clock.Now(), g.acceptLease(holder, call, grant))
+		g.isRenewing.Store(false)
+	})
 }
 
 // startWatch acknowledges each push with the next watch. After an error the next

@@ -10,11 +10,11 @@ func TestOnlyPersistentlyLateLeasesSuspendBindings(t *testing.T) {
 	now := time.Hour
 	recordLate := func(duration time.Duration) {
 		for end := now + duration; now < end; now += time.Millisecond {
-			g.recordArrival(now, now-1)
+			g.recordRenewal(now, true)
 		}
 	}
 	recordLate(maxLateTime)
-	g.recordArrival(now, now)
+	g.recordRenewal(now, false)
 	if recordLate(maxLateTime); g.isSuspended(now) {
 		t.Fatalf("suspended although a lease arrived in time within %v", maxLateTime)
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,7 +18,6 @@ import (
 
 	"tierstore.example/tierstore/internal/bench/driver"
 	"tierstore.example/tierstore/internal/bench/report"
-	"tierstore.example/tierstore/internal/gctuning"
 	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/timerfd"
 	"tierstore.example/tierstore/internal/workload"
@@ -34,6 +34,9 @@ const (
 	// isolated ones. Beyond it an operation fails without being sent.
 	maxInFlightCount  = 1 << 17
 	minProcessorCount = 3
+	// A stall leaves a worker for each operation that it delayed, and their stacks
+	// would lengthen every later garbage collection.
+	maxIdleWorkerCount = 512
 	// The operations sent within contextInterval share contextCount contexts, which
 	// saves a timer per operation. They would contend for the lock of a single one.
 	contextInterval, contextCount = 20 * time.Millisecond, 16
@@ -115,13 +118,15 @@ func (g *Generator) route(index uint64, scheduled time.Duration) (next job) {
 func (g *Generator) Offer(measureStart time.Duration, _ *None) error {
 	defer func() { g.ballast = nil }()
 	g.measureStart = g.origin.Add(measureStart)
-	ctx, cancel := context.WithCancel(g.ctx)
-	defer cancel()
-	go gctuning.CollectEarly(ctx)
 	schedule := g.workload.GetSchedule()
 	peakRate := schedule.GetPeakRate() / float64(g.config.Count)
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(g.getProcessorCount(peakRate)))
-	laneCount := int(min(math.Ceil(peakRate/ratePerLane), float64(runtime.GOMAXPROCS(0))))
+	processorCount := g.getProcessorCount(peakRate)
+	ctx, cancel := context.WithCancel(g.ctx)
+	var limiter sync.WaitGroup
+	limiter.Go(func() { limitProcessors(ctx, processorCount) })
+	defer limiter.Wait()
+	defer cancel()
+	laneCount := int(min(math.Ceil(peakRate/ratePerLane), float64(processorCount)))
 	lag := report.NewHistogram(2)
 	var lanes errgroup.Group
 	for laneIndex := range laneCount {
@@ -163,7 +168,6 @@ type lane struct {
 	generator   *Generator
 	maxJobCount int64
 	lag         *hdrhistogram.Histogram
-	workers     []*worker
 	contexts    [contextCount]context.Context
 	contextEnd  time.Duration
 
@@ -172,6 +176,7 @@ type lane struct {
 	idleWorkers atomic.Pointer[worker]
 	// jobCount and isolatedJobCount are the jobs in progress.
 	jobCount, isolatedJobCount atomic.Int64
+	workerCount                atomic.Int64
 	// siteJobCounts are those of the sites that have a MaxInFlightCount.
 	siteJobCounts [workload.SiteCount]atomic.Int64
 }
@@ -255,7 +260,7 @@ func (l *lane) start(next job) bool {
 	}
 	if idle == nil {
 		idle = newWorker(l.generator)
-		l.workers = append(l.workers, idle)
+		l.workerCount.Add(1)
 		go l.serve(idle)
 	}
 	idle.jobs <- next
@@ -265,6 +270,11 @@ func (l *lane) start(next job) bool {
 func (l *lane) serve(w *worker) {
 	for next := range w.jobs {
 		w.execute(next)
+		if l.workerCount.Load()-l.jobCount.Load()-l.isolatedJobCount.Load() >= maxIdleWorkerCount {
+			l.workerCount.Add(-1)
+			l.finishJob(&next)
+			return
+		}
 		for w.nextIdle = l.idleWorkers.Load(); !l.idleWorkers.CompareAndSwap(w.nextIdle, w); {
 			w.nextIdle = l.idleWorkers.Load()
 		}
@@ -279,11 +289,13 @@ func (l *lane) finishJob(finished *job) {
 	l.getJobCount(finished).Add(-1)
 }
 
-// drain ends the workers, and waits for their last jobs.
+// drain waits for the last jobs, and ends the workers.
 func (l *lane) drain() error {
-	for _, w := range l.workers {
-		close(w.jobs)
-	}
+	defer func() {
+		for w := l.idleWorkers.Swap(nil); w != nil; w = w.nextIdle {
+			close(w.jobs)
+		}
+	}()
 	timeout := l.generator.timeout + drainMargin
 	for deadline := time.Now().Add(timeout); l.generator.ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 		count := l.jobCount.Load() + l.isolatedJobCount.Load()
