@@ -38,6 +38,26 @@ landed on a starved host and says nothing.
 Reads of 32 MiB rose from 1,100 to 2,860 MB/s (one run each) with recycled buffers, one node per range and two bulk
 connections per node, measured together.
 
+## The fixed cost
+
+At 10,000 operations/s nine nodes used 4.0 cores. In that profile 23% was the Go scheduler going idle and waking, 10% its monitor
+thread, 13% socket calls, 17% the replica's packets and ticks, and 7.5% the log's writes. A wakeup costs about 40 µs on this virtual
+machine. `peer-mix.yaml` at 130,000 operations/s, 32 vCPUs, three runs, each change alone:
+
+| Variant | Operations per CPU second | Warm read p99, ms | Decision |
+| --- | --- | --- | --- |
+| None | 16,300, 16,200, 16,300 | 1.6, 1.8, 1.5 | |
+| 1 ms of timer slack for the monitor thread | 17,500, 17,500, 17,200 | 1.7, 1.5, 1.6 | Kept |
+| Huge pages for the heap, the generator's too | 18,100, 17,000, 17,700 | 1.3, 1.4, 1.4 | The setting `huge_pages`, off |
+| 2 Ps per node instead of 5 | 20,200, 17,800, 18,900 | 9.8, 10.8, 7.4 | Rejected: outside the SLO |
+
+- Every log write and sync is a blocking system call, which wakes the monitor thread, and it then polls at 20 µs plus the default slack
+  of 50. Only the kernel's slack can slow it. With the slack, the fixed cost was 3.4 cores (one run).
+- Huge pages were on by default for five minutes. The machine above had its memory backed in advance. On one that returns free
+  memory to its host, a huge page always comes from the returned part: page faults took 15-17% of the nodes' time instead of
+  under 6%, and a quarter of the generator's.
+- Profile-guided optimization was not tried. It recompiles every dependency for the one binary, and over a third of the time is the kernel's.
+
 ## What was wrong
 
 - **The first profiles measured the hypervisor.** On a fresh virtual machine half of the busy time was the first touch of
