@@ -45,6 +45,7 @@ func TestDeployedCluster(t *testing.T) {
 	}
 	o := startObserver(t, e)
 	o.expectedErrors = append(o.expectedErrors, errClockSkew)
+	o.offerTrees(probeInterval)
 	time.Sleep(*durationFlag)
 	o.waitForProgress(append(o.pinned, o.failover...)...)
 	o.auditSessions(o.pinned)

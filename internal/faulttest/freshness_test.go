@@ -70,19 +70,23 @@ func pauseProcess(pid int, duration time.Duration) {
 	_ = syscall.Kill(pid, syscall.SIGCONT)
 }
 
+var cacheLeaseOptions = map[string]localcluster.Options{
+	"distant sites": {NodesPerSite: 4, RoundTrips: localcluster.DefaultRoundTrips},
+	// Between distant sites a commit outlasts any cache lease, even one that it does not wait for.
+	"adjacent sites": {
+		NodesPerSite: 4, RoundTrips: [3]time.Duration{1, 1, 1}, Settings: config.Settings{Metadata: metadata.Tuning{BatchInterval: time.Millisecond}},
+	},
+}
+
 // Each process holds a cache lease on probedKey when it is paused. The key is
 // overwritten during the pause, and reads wait in the process's sockets, or in
 // the kernel, until it resumes.
 func TestPausesAroundCacheLeaseExpiryNeverAnswerStale(t *testing.T) {
-	for name, options := range map[string]localcluster.Options{
-		"distant sites": {NodesPerSite: 4, RoundTrips: localcluster.DefaultRoundTrips},
-		// Between distant sites a commit outlasts any cache lease, even one that it does not wait for.
-		"adjacent sites": {
-			NodesPerSite: 4, RoundTrips: [3]time.Duration{1, 1, 1}, Settings: config.Settings{Metadata: metadata.Tuning{BatchInterval: time.Millisecond}},
-		},
-	} {
+	for name, options := range cacheLeaseOptions {
 		t.Run(name, func(t *testing.T) {
 			s := startScenario(t, options)
+			// A write that waits for another holder's lease would hide one that does not wait for these.
+			s.busyLoad.stop()
 			readers := s.getSessions("s0n3", "s1n0", "s3-s1n0", "mount-2")
 			s.offerHotReads(readers...)
 			for _, milliseconds := range []time.Duration{1, 2, 4, 6, 10, 20, 50, 120, 250} {

@@ -17,6 +17,7 @@ func TestMetadataNodesJoinUnderLoad(t *testing.T) {
 	options := localcluster.Options{NodesPerSite: 3}
 	options.Settings.Metadata.ReplaceAfter = 15 * time.Second
 	s := startScenario(t, options)
+	s.offerTrees(probeInterval)
 	s.waitUntilLogIsTruncated()
 	localclustertest.AddMetadataNodes(t, s.cluster, *grownNodesPerSite)
 	s.logEvent("the added nodes serve")

@@ -31,7 +31,7 @@ func (o *observer) appendRecord(s *session) {
 	callTime := o.getTime()
 	_, err := s.execute(o.ctx, request{Kind: kindAppend, Writes: []item{{Key: journalKey, Data: []byte(record)}}})
 	if !errors.Is(err, errSkipped) {
-		result := response{s, kindAppend, true, callTime, o.getTime(), err}
+		result := response{s, kindAppend, true, false, callTime, o.getTime(), err}
 		o.addResponse(result)
 		o.journal.responses.Store(record, result)
 	}

@@ -25,9 +25,6 @@ const (
 	lockHoldTime         = 2 * time.Second
 )
 
-// MountRequest is a request, exported for package rpc.
-type MountRequest request
-
 // MountResult is a reply with its error, whose Message is empty on success.
 type MountResult struct {
 	Reply     reply
@@ -54,7 +51,7 @@ type fileState struct {
 }
 
 // Execute is safe for concurrent use.
-func (a *MountApplication) Execute(r MountRequest, result *MountResult) error {
+func (a *MountApplication) Execute(r ApplicationRequest, result *MountResult) error {
 	err := errSkipped
 	if a.requestCount.Add(1) <= maxMountRequestCount {
 		result.Reply, err = a.execute(request(r))
@@ -159,6 +156,10 @@ func (a *MountApplication) readKey(r request, key string) (item, error) {
 		return item{}, errSkipped
 	}
 	defer state.mutex.RUnlock()
+	if isDirectory(key) {
+		_, err := os.Stat(path)
+		return newItem(key, nil, err)
+	}
 	if r.Kind == kindRead {
 		return readFile(*a.root.Load(), key)
 	}

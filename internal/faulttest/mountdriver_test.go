@@ -4,10 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/rpc"
-	"os"
-	"os/exec"
 	"syscall"
 	"testing"
 	"time"
@@ -15,13 +12,9 @@ import (
 	"tierstore.example/tierstore/client"
 )
 
-const (
-	// mountRootVariable makes the test binary an application of the mount at that path.
-	mountRootVariable = "TIERSTORE_TEST_MOUNT_ROOT"
-	// mountHangTimeout bounds a request: a call that succeeds late, one that
-	// fails after the mount's 10 s timeout, and the close that follows it.
-	mountHangTimeout = 30 * time.Second
-)
+// mountHangTimeout bounds a request: a call that succeeds late, one that fails
+// after the mount's 10 s timeout, and the close that follows it.
+const mountHangTimeout = 30 * time.Second
 
 // errnoSentinels follows the table of errors in docs/filesystem.md.
 var errnoSentinels = map[syscall.Errno]error{
@@ -30,47 +23,18 @@ var errnoSentinels = map[syscall.Errno]error{
 	syscall.EINTR: errInterrupted, syscall.ENOTCONN: client.ErrUnknownOutcome, syscall.ECONNABORTED: client.ErrUnknownOutcome,
 }
 
-type pipePair struct {
-	io.ReadCloser
-	io.Writer
-}
-
-func TestMain(m *testing.M) {
-	root := os.Getenv(mountRootVariable)
-	if root == "" {
-		os.Exit(m.Run())
-	}
-	application := &MountApplication{mountPath: root}
-	if err := errors.Join(application.openRoot(), rpc.Register(application)); err != nil {
-		panic(err)
-	}
-	rpc.ServeConn(pipePair{os.Stdin, os.Stdout})
-}
-
 // mountDriver makes its file calls in a child process. The test process forks
 // nodes, and each fork would close copies of the open files, which commits them.
 type mountDriver struct{ application *rpc.Client }
 
 func startMountDriver(t *testing.T, root string) mountDriver {
-	executable, err := os.Executable()
-	command := exec.Command(executable)
-	command.Env, command.Stderr = append(os.Environ(), mountRootVariable+"="+root), os.Stderr
-	input, inputErr := command.StdinPipe()
-	output, outputErr := command.StdoutPipe()
-	if err := errors.Join(err, inputErr, outputErr, command.Start()); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() {
-		_ = command.Process.Kill()
-		// The process exits once the mount has answered its calls or has stopped.
-		go func() { _ = command.Wait() }()
-	})
-	return mountDriver{rpc.NewClient(pipePair{output, input})}
+	application, _ := startApplication(t, mountRootVariable, root)
+	return mountDriver{application}
 }
 
 func (d mountDriver) execute(ctx context.Context, r request) (reply, error) {
 	var result MountResult
-	call := d.application.Go("MountApplication.Execute", MountRequest(r), &result, nil)
+	call := d.application.Go("MountApplication.Execute", ApplicationRequest(r), &result, nil)
 	select {
 	case <-ctx.Done():
 		return reply{}, fmt.Errorf("%w: %w", client.ErrUnknownOutcome, ctx.Err())

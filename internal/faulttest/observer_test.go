@@ -61,8 +61,13 @@ type observer struct {
 	// site. They keep sending to their nodes during a fault. failover holds a
 	// client for each site, which may use any node.
 	pinned, failover []*session
-	expectedErrors   []error
-	journal          journal
+	// busy holds a client for each site that knows only the nodes of that site. busyLoad
+	// makes it read so often that it answers from its own memory, which a pinned one never does.
+	busy           []*session
+	busyLoad       *load
+	expectedErrors []error
+	journal        journal
+	trees          treeTable
 }
 
 // startObserver returns once every session has completed reads and writes.
@@ -72,22 +77,23 @@ func startObserver(t *testing.T, e endpoints) *observer {
 		t.Fatal(err)
 	}
 	o := &observer{load: newLoad(t.Context(), &recorder{startTime: time.Now()}), t: t, config: config, expectedErrors: slices.Clip(explicitErrors)}
-	var siteNodes [cluster.SiteCount][]string
 	for _, node := range config.Nodes {
-		siteNodes[node.Site] = append(siteNodes[node.Site], node.Name)
 		o.pinned = append(o.pinned, o.openClient(node.Name, node.Site, node.Name))
 		if url, hasS3 := e.s3URLs[node.Name]; hasS3 {
 			o.pinned = append(o.pinned, &session{newS3Driver(t, url, e.s3AccessKey), "s3-" + node.Name, node.Site, []string{node.Name}})
 		}
 	}
 	for site, path := range e.mountPaths {
-		o.pinned = append(o.pinned, &session{startMountDriver(t, path), getMountName(site), site, siteNodes[site]})
+		o.pinned = append(o.pinned, &session{startMountDriver(t, path), getMountName(site), site, o.getSiteNodes(site)})
 	}
 	for site := range cluster.SiteCount {
 		o.failover = append(o.failover, o.openClient(fmt.Sprint("failover-", site), site))
+		nodes := o.getSiteNodes(site)
+		o.busy = append(o.busy, &session{clientDriver{clienttest.Connect(t, o.getClientConfig(site, nodes))}, fmt.Sprint("busy-", site), site, nodes})
 	}
+	o.busyLoad = newLoad(o.ctx, o.recorder)
 	t.Cleanup(o.checkHistory)
-	for key := history.Key(sharedKeyCount); key < fixedKeyCount; key++ {
+	for key := history.Key(sharedKeyCount); key < firstBulkKey; key++ {
 		if err := o.putKey(t.Context(), o.failover[0], key); err != nil {
 			t.Fatalf("create %s: %v", formatKey(key), err)
 		}
@@ -102,12 +108,38 @@ func startObserver(t *testing.T, e endpoints) *observer {
 			o.repeat(appendInterval, func() { o.requests.Go(func() { o.appendRecord(target) }) })
 		}
 	}
-	o.offerProbes(o.failover, sessions)
+	for _, reader := range o.busy {
+		o.busyLoad.repeat(time.Millisecond, func() { _ = o.readKeys(o.busyLoad.ctx, reader, probedKey) })
+	}
+	o.offerProbes(o.failover, slices.Concat(sessions, o.busy))
 	o.waitForProgress(o.pinned...)
 	return o
 }
 
 func getMountName(site int) string { return fmt.Sprint("mount-", site) }
+
+// stop returns when every request of the observer's own loads has ended.
+func (o *observer) stop() {
+	o.load.stop()
+	o.busyLoad.stop()
+}
+
+func (o *observer) getSiteNodes(site int) (names []string) {
+	for _, node := range o.config.Nodes {
+		if node.Site == site {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// getClientConfig returns the configuration of a client that knows only the named nodes.
+func (o *observer) getClientConfig(site int, names []string) client.Config {
+	config := o.config
+	config.Site, config.Timeout = site, requestTimeout
+	config.Nodes = slices.DeleteFunc(slices.Clone(config.Nodes), func(node client.Node) bool { return !slices.Contains(names, node.Name) })
+	return config
+}
 
 func (o *observer) openClient(name string, site int, pinnedNodes ...string) *session {
 	config := o.config
@@ -164,6 +196,33 @@ func (o *observer) waitForProgress(sessions ...*session) {
 	o.logEvent("%d sessions completed reads and writes", len(sessions))
 }
 
+// countHits returns the reads that reader has answered from its own memory.
+func (o *observer) countHits(reader *session) int {
+	return len(o.selectResponses(func(r response) bool { return r.session == reader && r.isHit }))
+}
+
+// waitForHit returns within about a millisecond of reader's next answer from its own memory.
+func (o *observer) waitForHit(reader *session) {
+	o.t.Helper()
+	for deadline := time.Now().Add(recoveryTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		start := o.getTime()
+		if _ = o.readKeys(o.ctx, reader, probedKey); o.hasRecentHit(reader, start) {
+			return
+		}
+	}
+	o.t.Fatalf("%6.2fs %s answered no read from its own memory in %v", o.getTime().Seconds(), reader.name, recoveryTimeout)
+}
+
+// retryAudit repeats read, which reads keys through target, until it succeeds or ctx ends.
+func retryAudit(ctx context.Context, target *session, keys []history.Key, read func() error) error {
+	for err := read(); err != nil; err = read() {
+		if time.Sleep(pollInterval); ctx.Err() != nil {
+			return fmt.Errorf("audit of %d keys from %s through %s: %w", len(keys), formatKey(keys[0]), target.name, err)
+		}
+	}
+	return nil
+}
+
 // auditSessions stops the load and reads every key through each of sessions.
 // checkHistory then finds any acknowledged write that is missing.
 func (o *observer) auditSessions(sessions []*session) {
@@ -181,20 +240,15 @@ func (o *observer) auditSessions(sessions []*session) {
 	for batch := range slices.Chunk(keys, batchLength) {
 		for _, target := range sessions {
 			audits.Go(func() error {
-				for err := o.readKeys(ctx, target, batch...); err != nil; err = o.readKeys(ctx, target, batch...) {
-					if time.Sleep(pollInterval); ctx.Err() != nil {
-						return fmt.Errorf("audit of %d keys from %s through %s: %w", len(batch), formatKey(batch[0]), target.name, err)
-					}
-				}
-				return nil
+				return retryAudit(ctx, target, batch, func() error { return o.readKeys(ctx, target, batch...) })
 			})
 		}
 	}
-	if err := audits.Wait(); err != nil {
+	if err := errors.Join(audits.Wait(), o.auditTrees(ctx, sessions)); err != nil {
 		o.t.Error(err)
 	}
 	o.auditJournal()
-	o.logEvent("audited %d keys through %d sessions", len(keys), len(sessions))
+	o.logEvent("audited %d keys and %d trees through %d sessions", len(keys), len(o.trees.fileSizes), len(sessions))
 }
 
 // checkHistory runs at the end of every test, whether or not it has failed.
@@ -204,6 +258,8 @@ func (o *observer) checkHistory() {
 	o.reportResponses("an error other than "+fmt.Sprint(o.expectedErrors), func(r response) bool {
 		return errors.Is(r.err, errHung) || r.err != nil && !slices.ContainsFunc(o.expectedErrors, func(expected error) bool { return errors.Is(r.err, expected) })
 	})
+	// This also shows that tracedContext counts no other read as a hit.
+	o.reportResponses("an answer from the memory of a pinned client", func(r response) bool { return r.isHit && slices.Contains(o.pinned, r.session) })
 	result := o.history.Check(history.Options{FormatKey: formatKey, Timeout: time.Minute})
 	if err := result.Err(); err != nil {
 		o.t.Errorf("history with seed %d: %v", *seedFlag, err)
@@ -215,8 +271,8 @@ func (o *observer) checkHistory() {
 			stalls = append(stalls, fmt.Sprintf("%d ms at %.1fs", (writes[index].returnTime-start).Milliseconds(), start.Seconds()))
 		}
 	}
-	o.t.Logf("checked %d accesses to %d keys; %d writes were acknowledged, with stalls of [%s]",
-		result.AccessCount, result.RegisterCount, len(writes), strings.Join(stalls, ", "))
+	o.t.Logf("checked %d accesses to %d keys; clients answered %d reads from their own memory; %d writes were acknowledged, with stalls of [%s]",
+		result.AccessCount, result.RegisterCount, len(o.selectResponses(func(r response) bool { return r.isHit })), len(writes), strings.Join(stalls, ", "))
 }
 
 // reportResponses fails the test if isWrong holds for any response.

@@ -2,6 +2,7 @@ package faulttest
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/internal/config"
+	"tierstore.example/tierstore/internal/history"
 	"tierstore.example/tierstore/internal/localcluster"
 	"tierstore.example/tierstore/internal/objectserver"
 )
@@ -58,6 +60,49 @@ func TestSustainedOverloadAnswersEveryInterfaceCorrectly(t *testing.T) {
 	if len(s.selectResponses(func(r response) bool { return errors.Is(r.err, client.ErrOverloaded) })) == 0 {
 		t.Errorf("no request was rejected at %d times the load, expected ErrOverloaded", rateMultiplier)
 	}
+	s.waitForService()
+	s.auditKeys()
+}
+
+// Uploads, large commits and large reads share max_buffer_mib, and are paced by
+// their queueing delay. The small requests of the usual load must be served meanwhile.
+func TestOverloadOfLargeObjectsRejectsExplicitly(t *testing.T) {
+	const clientCount, maxBufferMiB, interval = 24, 4, 150 * time.Millisecond
+	s := startScenario(t, localcluster.Options{Settings: config.Settings{Limits: objectserver.Limits{MaxBufferMiB: maxBufferMiB}}})
+	sessions := s.getSessions("s3-s0n0", "mount-0")
+	for range clientCount {
+		sessions = append(sessions, s.openClient("bulk", 0, "s0n0"))
+	}
+	overload := newLoad(t.Context(), s.recorder)
+	defer overload.stop()
+	for index, target := range sessions {
+		key := firstBulkKey + history.Key(index%bulkKeyCount)
+		// The load is open loop, because a closed one is only delayed.
+		overload.repeat(interval, func() {
+			overload.startOperation(target, operation{kind: kindPut, writeKeys: []history.Key{key}})
+			overload.startOperation(target, operation{kind: kindRead, readKeys: []history.Key{key}})
+			if index%6 == 2 {
+				overload.requests.Go(func() {
+					_ = s.writeTree(overload.ctx, target, kindTransaction, s.trees.allocateTree(largeTreeFileSize))
+				})
+			}
+		})
+	}
+	s.waitUntil(time.Now().Add(recoveryTimeout), func() error {
+		countWrites := func(expected error) int {
+			return len(s.selectResponses(func(r response) bool {
+				return r.session.name == "bulk" && r.kind == kindPut && errors.Is(r.err, expected)
+			}))
+		}
+		if acknowledgedCount, rejectedCount := countWrites(nil), countWrites(client.ErrOverloaded); min(acknowledgedCount, rejectedCount) < progressCount {
+			return fmt.Errorf("%d large writes were acknowledged and %d rejected with max_buffer_mib=%d, expected %d of each",
+				acknowledgedCount, rejectedCount, maxBufferMiB, progressCount)
+		}
+		return nil
+	})
+	s.logEvent("large writes were both acknowledged and rejected")
+	s.waitForService()
+	overload.stop()
 	s.waitForService()
 	s.auditKeys()
 }

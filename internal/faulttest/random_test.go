@@ -16,6 +16,7 @@ var roundsFlag = flag.Int("rounds", 3, "rounds of TestRandomFaults")
 // Each round puts one random fault on a site and another on a node elsewhere.
 func TestRandomFaults(t *testing.T) {
 	s := startScenario(t, localcluster.Options{Settings: diskBoundSettings})
+	s.offerTrees(probeInterval)
 	random := rand.New(rand.NewPCG(*seedFlag, 0))
 	actions := []string{
 		localcluster.ActionKill, localcluster.ActionStop, localcluster.ActionWipe, localcluster.ActionPause, localcluster.ActionPartition,

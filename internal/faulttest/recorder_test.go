@@ -33,8 +33,10 @@ const (
 	// lockedKey is written only under flock.
 	lockedKey = sharedKeyCount + inPlaceKeyCount
 	// probedKey is read through every session as soon as a write of it returns.
-	probedKey     = lockedKey + 1
-	fixedKeyCount = probedKey + 1
+	probedKey = lockedKey + 1
+	// The bulkKeyCount keys from firstBulkKey on have values of bulkValueSize.
+	firstBulkKey, bulkKeyCount = probedKey + 1, 4
+	fixedKeyCount              = firstBulkKey + bulkKeyCount
 )
 
 const (
@@ -45,9 +47,15 @@ const (
 	// One new key in multiBlockValuePeriod gets a value of two blocks.
 	multiBlockValuePeriod = 512
 	multiBlockValueSize   = 4<<20 + largeValueSize
+	bulkValueSize         = 1 << 20
 )
 
-func formatKey(key history.Key) string { return fmt.Sprintf("%s%08d", keyPrefix, key) }
+func formatKey(key history.Key) string {
+	if key >= firstTreeKey {
+		return formatTreeKey(key)
+	}
+	return fmt.Sprintf("%s%08d", keyPrefix, key)
+}
 
 func isDeletedKey(key history.Key) bool {
 	return key < sharedKeyCount && key%deletedKeyPeriod == deletedKeyPeriod-1
@@ -57,6 +65,8 @@ func isDeletedKey(key history.Key) bool {
 func encodeValue(key history.Key, value history.Value) []byte {
 	size := smallValueSize
 	switch {
+	case key >= firstBulkKey && key < fixedKeyCount:
+		size = bulkValueSize
 	case key >= sharedKeyCount && key < fixedKeyCount:
 	case key >= fixedKeyCount && value%multiBlockValuePeriod == 0:
 		size = multiBlockValueSize
@@ -76,7 +86,7 @@ func encodeValue(key history.Key, value history.Value) []byte {
 type response struct {
 	session              *session
 	kind                 requestKind
-	isWrite              bool
+	isWrite, isHit       bool
 	callTime, returnTime time.Duration
 	err                  error
 }
@@ -120,6 +130,19 @@ func (r *recorder) selectResponses(isSelected func(response) bool) (selected []r
 	return selected
 }
 
+// hasRecentHit reports whether reader has answered a read from its own memory since
+// start. Unlike selectResponses it takes no longer late in a test.
+func (r *recorder) hasRecentHit(reader *session, start time.Duration) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for index := len(r.responses) - 1; index >= 0 && r.responses[index].returnTime >= start; index-- {
+		if r.responses[index].session == reader && r.responses[index].isHit {
+			return true
+		}
+	}
+	return false
+}
+
 // operation is a request in terms of the history's keys.
 type operation struct {
 	kind                requestKind
@@ -155,7 +178,7 @@ func (r *recorder) runOperation(ctx context.Context, s *session, o operation) er
 	if record.Return = r.getTime(); errors.Is(err, errSkipped) {
 		return err
 	}
-	r.addResponse(response{s, o.kind, len(writes) > 0, record.Call, record.Return, err})
+	r.addResponse(response{s, o.kind, len(writes) > 0, result.IsHit, record.Call, record.Return, err})
 	reads := r.decodeReads(s, o.readKeys, result.Reads)
 	switch {
 	case err != nil && len(writes) == 0:

@@ -3,6 +3,7 @@ package faulttest
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"tierstore.example/tierstore/client"
 )
@@ -46,12 +47,17 @@ type request struct {
 	MayBeUnlinked bool
 }
 
+// ApplicationRequest is a request, exported for package rpc.
+type ApplicationRequest request
+
 type reply struct {
 	// Reads is parallel to request.ReadKeys. After an error it may be shorter.
 	Reads []item
 	// ListedKeys is the first page of the keys with keyPrefix.
 	ListedKeys            []string
 	IsTruncated, IsAtomic bool
+	// IsHit says that a Go client answered from its own memory.
+	IsHit bool
 }
 
 // driver is one interface of the store. Its errors wrap the sentinel of package
@@ -65,6 +71,17 @@ var errSkipped = errors.New("request was not sent")
 
 // clientDriver uses the Go client.
 type clientDriver struct{ *client.Client }
+
+// tracedContext notices a read that sends a message, which must wait for the reply.
+type tracedContext struct {
+	context.Context
+	isAwaited atomic.Bool
+}
+
+func (c *tracedContext) Done() <-chan struct{} {
+	c.isAwaited.Store(true)
+	return c.Context.Done()
+}
 
 // manyReader is a client, a snapshot or a transaction.
 type manyReader interface {
@@ -94,11 +111,12 @@ func (d clientDriver) execute(ctx context.Context, r request) (result reply, err
 			break
 		}
 		// Get, unlike ReadMany, may answer from the client's own cache.
-		object, err := d.Get(ctx, r.ReadKeys[0])
+		traced := &tracedContext{Context: ctx}
+		object, err := d.Get(traced, r.ReadKeys[0])
 		if err != nil && !errors.Is(err, client.ErrNotFound) {
 			return result, err
 		}
-		result.Reads = []item{{r.ReadKeys[0], object.Data, err == nil}}
+		result.Reads, result.IsHit = []item{{r.ReadKeys[0], object.Data, err == nil}}, !traced.isAwaited.Load()
 	case kindSnapshot:
 		err = d.View(ctx, func(snapshot *client.Snapshot) (err error) {
 			result.Reads, err = readItems(ctx, snapshot, r.ReadKeys)
@@ -115,10 +133,16 @@ func (d clientDriver) execute(ctx context.Context, r request) (result reply, err
 		result.IsTruncated, result.IsAtomic = len(page.Entries) == client.MaxListLimit, true
 	case kindPut:
 		_, err = d.PutBytes(ctx, r.Writes[0].Key, r.Writes[0].Data)
-	case kindAppend:
-		_, err = d.Apply(ctx, client.Append(r.Writes[0].Key, client.Bytes(r.Writes[0].Data)))
-	case kindDelete:
-		_, err = d.Delete(ctx, r.Writes[0].Key)
+	case kindAppend, kindDelete:
+		var mutations []client.Mutation
+		for _, write := range r.Writes {
+			if r.Kind == kindAppend {
+				mutations = append(mutations, client.Append(write.Key, client.Bytes(write.Data)))
+			} else {
+				mutations = append(mutations, client.Delete(write.Key))
+			}
+		}
+		_, err = d.Apply(ctx, mutations...)
 	case kindTransaction:
 		tx := d.Begin()
 		defer tx.Rollback()

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -88,6 +89,11 @@ func startScenario(t *testing.T, options localcluster.Options) *scenario {
 		}
 	})
 	s.observer = startObserver(t, e)
+	for _, reader := range s.busy {
+		if !strings.EqualFold(options.Settings.Metadata.CacheCoherence, "validate") {
+			s.waitForHit(reader)
+		}
+	}
 	return s
 }
 
