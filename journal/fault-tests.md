@@ -33,6 +33,33 @@ Each row is a build with one rule removed.
 - The load read through `ReadMany`, which bypasses the client's cache. It now uses `Get`, in bursts that qualify for a lease.
 - A pause at a random time almost never fell between a lock holder's read and its write. The holder now waits there for 2 s.
 
+## Checking the client's bindings and the mount's longer validity
+
+When clients began to hold bindings, every scenario still passed, and none could have failed. Each hot reader was a pinned
+client, and those bypass the cache. Each scenario now has three busy clients and waits for a hit from each. The client has no
+counter of hits, so the test counts reads that never wait on their context. A pinned client must show none.
+
+`TestBusyClientsNeverAnswerStale` runs a client in a child process behind proxies. Each row is one run of a build with one rule
+removed, at a load average of 48 to 440 on 32 vCPUs.
+
+| Build | Result |
+| --- | --- |
+| The client counts five times its lease | Caught between adjacent sites only |
+| The client counts five times a validity | Caught |
+| The client ignores invalidations | Caught |
+| Receipts do not wait for clients' leases | **Passed** at first. Caught once cuts also began at random times within the write |
+| Receipts wait for 3 ms of a 20 ms validity | Caught by `TestCachedDirectoriesNeverAnswerStale`, on 14 keys |
+| An implicit `mkdir` invalidates no binding of the directory's absence | Caught by the same test, on 6 keys |
+
+Commits between adjacent sites took 7 to 11 ms in a sample from that machine, so an error of a millisecond or two in a 4 ms lease
+would go unnoticed here. The simulator and the tests of `internal/binding` check the exact bounds.
+
+No metric shows compression or a sibling's relay. Builds that report them confirmed that `TestDedicatedVotersRelayThroughFaults`
+reaches both: six nodes decompressed at least 100 messages, and at least seven voters took a stream from their sibling.
+
+The first draft of the overload scenario for 1 MiB objects was wrong, and failed three of three runs for lack of rejections. Its 24
+clients were a closed loop, which the node delayed, as it may. The load is now open loop.
+
 ## What the tests found
 
 | Finding | Found by | Cause |
