@@ -130,11 +130,20 @@ func (s *simulator) injectOutage() (survivors []*node) {
 	s.runFor(time.Millisecond)
 	targets := s.faults.expendable
 	site, extra := targets[:len(targets)-1], targets[len(targets)-1:]
+	// A node that is still to be added bridges the partition. In the extra node's site it is
+	// cut too, since with its vote both sides would have a majority of sites.
+	partitionWith := func(cut func(*simulator, []*node, time.Duration)) func(*simulator, []*node, time.Duration) {
+		return func(s *simulator, _ []*node, duration time.Duration) {
+			cut(s, targets, duration)
+			pending := slices.DeleteFunc(slices.Clone(s.nodesByID), func(n *node) bool { return n.Site != extra[0].Site || slices.Contains(s.nodes, n) })
+			s.changeBothWays(targets, pending, duration, cutLink)
+		}
+	}
 	outage := chooseOne(s,
 		fault{name: "lasting crash", inject: (*simulator).crashNodes},
 		fault{name: "lasting pause", inject: (*simulator).pauseNodes},
-		fault{name: "lasting partition", inject: (*simulator).isolateNodes},
-		fault{name: "lasting one-way partition", inject: (*simulator).cutOneWay},
+		fault{name: "lasting partition", inject: partitionWith((*simulator).isolateNodes)},
+		fault{name: "lasting one-way partition", inject: partitionWith((*simulator).cutOneWay)},
 		fault{name: "lasting bridged partition", inject: func(s *simulator, _ []*node, duration time.Duration) {
 			// With a bridge in the extra node's site, both sides would have a majority of sites.
 			bridge := chooseOne(s, s.getSiteNodes(cluster.SiteCount-site[0].Site-extra[0].Site)...)
@@ -279,14 +288,9 @@ func (s *simulator) isolateNodes(targets []*node, duration time.Duration) {
 }
 
 // isolateExcept cuts the targets from all other nodes but the bridges. That includes
-// nodes that are added later, which could otherwise give the targets a majority of sites.
+// nodes that are still to be added, which could otherwise give the targets a majority of sites.
 func (s *simulator) isolateExcept(targets, bridges []*node, duration time.Duration) {
-	var others []*node
-	for id := cluster.NodeID(1); int(id) <= s.network.nodeLimit; id++ {
-		if !slices.Contains(getNodeIDs(slices.Concat(targets, bridges)), id) {
-			others = append(others, &node{Node: cluster.Node{ID: id}})
-		}
-	}
+	others := slices.DeleteFunc(slices.Clone(s.nodesByID), func(n *node) bool { return slices.Contains(targets, n) || slices.Contains(bridges, n) })
 	s.changeBothWays(targets, others, duration, cutLink)
 }
 
