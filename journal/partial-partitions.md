@@ -35,6 +35,7 @@ while all of them hear each other.
 | An executor that some member does not hear counts as lost | `TestH7ExecutorsBeyondBridgeAreCopied`: the bridge could truncate its log, and the other members could not |
 | A restarted voter ignores a better log whose voter has been unable to win for 3 s | `TestH21BridgeIgnoresBetterLogThatCannotWin` |
 | A voter that hears no quorum of the map's voters does not campaign | `TestH22SideWithOnlyOldVotersElectsNoLeader` |
+| A leader counts as one that can only send only if it also lacks a quorum of its group's voters | `TestH21LeaderWithOnlyOldVotersLetsBridgeCatchUp` |
 
 Both moves strictly raise a coverage, so neither repeats while the links stay as they are. Coverage does not rank the
 candidates of an election: during a failover the voters would rank them differently, and split the vote.
@@ -47,7 +48,10 @@ reports no quorum is unsafe: when a partition ends, the first report of the vote
 The rule on campaigns came from seed 6020959 of daf4425, and from four of 400 seeds that were biased towards restarts and
 changes of voters. A stream's old configuration gave the cut-off side a quorum through the bridge. Its leader heard no quorum
 of the map's voters, so the bridge ignored it as a leader that can only send, and the side elected another, again and again.
-All five seeds pass with the rule switched on at the start of the cut, and fail as before with it off.
+All five seeds pass with the rule switched on at the start of the cut, and fail as before with it off. In biased
+seed 7001072 of 9a35aec the map replaced the bridge just after such an election. The bridge ignored the leader before it
+had caught up, and then waited 3 s more to pass over that leader's log. The last rule fixed that seed, switched on at the
+election. With it a leader on the cut-off side is no longer a deadlock, but still costs a second election.
 
 A single voter of a third site first added 1 to the coverage. In three biased seeds a second bridge then moved the roster
 from 3+2 to 3+2+1 on the other side, which gained no site, so it now adds nothing. Those seeds also showed a mistake in the
@@ -68,5 +72,7 @@ bridge. It now also requires those nodes to be ready.
 ## Limits
 
 When both sides have equal coverage, as when the bridge is in the site of the extra node, the side that is in the roster
-stays. A majority of sites serves either way, but `injectOutage` expects one particular side. A node that is added to that
-site during a lasting partition, and takes a vote, could therefore fail a seed without a fault of the system.
+stays. A majority of sites serves either way. `injectOutage` expects one particular side, and biased seed 7001003 of 9a35aec
+failed for that reason alone: a node was added to that site during a lasting partition, took a vote and reached both sides.
+The lasting partitions now cut such a node too. Nodes that are added to the other sites still bridge them, and the checks
+are unchanged.

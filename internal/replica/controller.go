@@ -64,7 +64,7 @@ func (r *Replica) getHealth() control.Health {
 		RevokedThrough: r.grantor.GetExpiredThrough(r.now, &r.state.Map, 0),
 		Lag:            max(0, r.feedLag.getLag(r.now)-2*r.controller.tolerance),
 		Stall:          r.controller.stalls.Longest,
-		QuorumSilence:  max(0, r.getQuorumSilence(func(p *peer) time.Duration { return r.now - p.heardAt })-r.controller.stalls.Last),
+		QuorumSilence:  max(0, getQuorumSilence(r.state.Voters, func(id cluster.NodeID) time.Duration { return r.now - r.getPeer(id).heardAt })-r.controller.stalls.Last),
 		IsLeaving:      r.isLeaving,
 		Executors:      r.getExecutorHealth(),
 	}

@@ -64,8 +64,8 @@ func (r *Replica) tickGroups() {
 				continue
 			}
 			group.LearnConfiguration(p.disk.ID, p.report.Groups[index].Configuration)
-			if p.report.Groups[index].IsLeader && r.getIsolationTime(p) > peerView.IsolationTime {
-				peerView.IsolatedLeader, peerView.IsolationTime = p.disk.ID, r.getIsolationTime(p)
+			if p.report.Groups[index].IsLeader && r.getLeaderIsolationTime(p, group) > peerView.IsolationTime {
+				peerView.IsolatedLeader, peerView.IsolationTime = p.disk.ID, r.getLeaderIsolationTime(p, group)
 			}
 		}
 		group.Tick(r.now, peerView)

@@ -76,20 +76,33 @@ func (r *Replica) getSilence(heardAt time.Duration) time.Duration {
 	return max(0, r.now-heardAt-r.controller.tolerance)
 }
 
-// getIsolationTime returns the time for which p, by its own report, has heard no quorum, or zero.
+// getIsolationTime returns the time for which p, by its own report, has heard no quorum
+// of the map's voters, or zero.
 func (r *Replica) getIsolationTime(p *peer) time.Duration {
 	if p.report == nil || len(p.report.Health.Silences) <= stream.VoterCount-stream.Quorum {
 		return 0
 	}
-	return r.getQuorumSilence(func(voter *peer) time.Duration { return p.report.Health.GetSilence(voter.id) })
+	return getQuorumSilence(r.state.Voters, p.report.Health.GetSilence)
 }
 
-// getQuorumSilence returns the shortest time within which a quorum of the voters was heard.
-func (r *Replica) getQuorumSilence(getSilence func(voter *peer) time.Duration) time.Duration {
-	silences := make([]time.Duration, len(r.state.Voters))
-	for index, id := range r.state.Voters {
-		silences[index] = getSilence(r.getPeer(id))
+// getLeaderIsolationTime is getIsolationTime for the leader of group. One that has a quorum
+// of the group's old voters still commits, and so lets restarted voters catch up (H20).
+func (r *Replica) getLeaderIsolationTime(p *peer, group *stream.Group) time.Duration {
+	getSilence := func(id uint64) time.Duration { return p.report.Health.GetSilence(control.GetNodeID(id)) }
+	base := group.GetBase()
+	return min(r.getIsolationTime(p), max(getQuorumSilence(base.Voters, getSilence), getQuorumSilence(base.OutgoingVoters, getSilence)))
+}
+
+// getQuorumSilence returns the shortest time within which a quorum of voters was heard,
+// or zero if voters is empty.
+func getQuorumSilence[ID any](voters []ID, getSilence func(ID) time.Duration) time.Duration {
+	if len(voters) == 0 {
+		return 0
+	}
+	silences := make([]time.Duration, len(voters))
+	for index, id := range voters {
+		silences[index] = getSilence(id)
 	}
 	slices.Sort(silences)
-	return silences[stream.Quorum-1]
+	return silences[len(voters)/2]
 }

@@ -142,15 +142,43 @@ func TestH21BridgeIgnoresBetterLogThatCannotWin(t *testing.T) {
 func TestH22SideWithOnlyOldVotersElectsNoLeader(t *testing.T) {
 	runScenario(t, 2, 4, nil, func(s scenario) {
 		minority, bridge := s.getNodes(1, 2, 3, 5), s.getNodes(9)
-		leader := s.getLeader(0)
-		s.stallLanes([]*node{leader}, s.getOtherNodes(minority), time.Second, replica.LaneLog)
+		s.stallLanes(minority, s.getOtherNodes(minority), time.Second, replica.LaneLog)
 		s.startWriteLoad(minority, 50*time.Millisecond)
 		s.drainNodes(minority[:1], 20*time.Second)
 		s.waitUntil(500*time.Millisecond, "the map replaces node1", func() bool { return !slices.Contains(s.getNewestMap().Voters, 1) })
+		// A later write makes the commit of that map durable.
+		s.runFor(300 * time.Millisecond)
+		s.crashNodes(s.nodes, 400*time.Millisecond)
+		s.isolateExcept(minority, bridge, untilRemoved)
+		for end := s.now + leaderlessTimeout; s.now < end; s.runFor(50 * time.Millisecond) {
+			s.require(!slices.ContainsFunc(minority, func(n *node) bool { return n.leadsGroup(0) }), "the cut-off side leads stream 0")
+		}
+		s.require(s.getLeaderlessReason(s.getOtherNodes(minority)) == "", "%s", s.getLeaderlessReason(s.getOtherNodes(minority)))
+		s.requireSteadyService(s.getNodes(6, 7, 8, 9, 10, 11, 12))
+	})
+}
+
+// After a restart the cut-off side elects a leader of its stream through the bridge, and the
+// map replaces the bridge's vote before that leader has committed anything.
+func TestH21LeaderWithOnlyOldVotersLetsBridgeCatchUp(t *testing.T) {
+	runScenario(t, 2, 4, nil, func(s scenario) {
+		minority, bridge := s.getNodes(5, 6, 7, 8, 11), s.getNodes(3)
+		s.isolateNodes(minority, 200*time.Millisecond)
+		s.startWriteLoad(minority[:4], 20*time.Millisecond)
+		// A change of the map gives the other side the best log of the control group.
+		s.drainNodes(s.getNodes(12), time.Second)
+		s.runFor(190 * time.Millisecond)
 		s.crashNodes(s.nodes, 400*time.Millisecond)
 		s.isolateExcept(minority, bridge, untilRemoved)
 		s.runFor(400 * time.Millisecond)
-		s.requireSteadyService(s.getNodes(6, 7, 8, 9, 10, 11, 12))
+		s.stallLanes(minority, bridge, 4*time.Second, replica.LaneLog)
+		s.waitUntil(4*time.Second, "the cut-off side leads stream 1", func() bool {
+			return slices.ContainsFunc(minority, func(n *node) bool { return n.leadsGroup(1) })
+		})
+		s.drainNodes(bridge, 20*time.Second)
+		s.waitUntil(3*time.Second, "the other side leads stream 1", func() bool {
+			return slices.ContainsFunc(s.getOtherNodes(minority), func(n *node) bool { return n.leadsGroup(1) })
+		})
 	})
 }
 

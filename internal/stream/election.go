@@ -61,7 +61,7 @@ type PeerView struct {
 	IsolatedLeader uint64
 	IsolationTime  time.Duration
 	// IsIsolated says the same of this process. During a change of voters the group's
-	// configuration may still give it a quorum, but the others would ignore it as a leader.
+	// configuration may still give it a quorum, but as a leader it could not finish that change.
 	IsIsolated bool
 }
 
