@@ -151,16 +151,14 @@ func (e *Executor) raiseFloor(target object.Timestamp) {
 	m, x := &e.maintenance, &e.execution
 	// Run only appends to the history, so these items can be used without the lock.
 	e.executionMutex.Lock()
-	count := sort.Search(len(x.history), func(index int) bool { return x.history[index].timestamp > target })
-	items := x.history[:count]
-	x.history = x.history[count:]
+	steps := x.history.takeThrough(target)
 	x.decisions.dropExpired(e.applied.Get())
 	e.executionMutex.Unlock()
 
 	e.mutex.Lock()
 	e.floor, m.floor = target, target
 	e.mutex.Unlock()
-	for step := range slices.Chunk(items, stepLength) {
+	for _, step := range steps {
 		e.mutex.Lock()
 		for _, item := range step {
 			if item.entry.isDirty {
@@ -171,8 +169,8 @@ func (e *Executor) raiseFloor(target object.Timestamp) {
 			m.dirtySize += item.entry.base.GetMemorySize()
 		}
 		e.unlockAndYield()
+		clear(step)
 	}
-	clear(items)
 }
 
 // appendJournalWrites appends the writes that bring the stored journal to header.

@@ -13,17 +13,6 @@ import (
 	"tierstore.example/tierstore/internal/object"
 )
 
-// historyItem stands for the oldest revision of entry that earlier items do not.
-type historyItem struct {
-	entry     *entry
-	timestamp object.Timestamp
-	// delta is the revision's effect on slot group group.
-	delta summary
-	group uint8
-	// isNewVersion is false for a relayout.
-	isNewVersion bool
-}
-
 // execution is the state that only Run changes.
 type execution struct {
 	// window holds the admitted tasks from the oldest unfinished one, in order.
@@ -46,7 +35,7 @@ type execution struct {
 	journal       journal
 	verdictsAfter object.Timestamp
 	// history lists the revisions of retired tasks that are above the floor, in order.
-	history []historyItem
+	history history
 	summary summary
 	// decision and buffer are scratch space for encoding.
 	decision decision
@@ -250,9 +239,9 @@ func (e *Executor) retireTasks() {
 		if t.isDeciding() {
 			x.appendToJournal(decisionLog, t.Version, t.getDecision())
 		}
-		x.history = append(x.history, t.installed...)
 		x.windowOperationCount -= t.countOperations()
 		for _, item := range t.installed {
+			x.history.addItem(item)
 			if x.summary.add(&item.delta); item.isNewVersion {
 				appendItem(&x.journal[changeLog], t.Version, item.entry.key)
 			}

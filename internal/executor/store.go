@@ -103,17 +103,10 @@ func decodeStored(data []byte, message codec.Message) error {
 	return nil
 }
 
-// decodeRecord returns a record that aliases data. The usual single extent shares
-// the record's allocation, which saves a cache miss for each lookup and an object
-// for each garbage collection.
+// decodeRecord returns a record that aliases data.
 func decodeRecord(data []byte) (*object.Record, error) {
-	packed := new(struct {
-		record  object.Record
-		extents [1]object.Extent
-	})
-	packed.record.Value = packed.extents[:0]
-	err := decodeStored(data, &packed.record)
-	return &packed.record, err
+	record := object.NewSingleExtentRecord()
+	return record, decodeStored(data, record)
 }
 
 // storeHeader describes the state in a Store.

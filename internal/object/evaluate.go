@@ -174,12 +174,23 @@ func (e *evaluation) setRecord(key string, record *Record) {
 }
 
 // newRecord returns an empty object that the transaction creates at version.
-func newRecord(transaction *Transaction, version Timestamp, key string, uid, gid uint32) *Record {
+func newRecord(transaction *Transaction, version Timestamp, key string, uid, gid uint32) Record {
 	now := transaction.WallTime
-	return &Record{Revision: version, Info: Info{
+	return Record{Revision: version, Info: Info{
 		Version: version, Generation: version, FileID: xxh3.HashStringSeed(key, uint64(version)) | 1,
 		Attributes: Attributes{UID: uid, GID: gid, AccessTime: now, ModifyTime: now, ChangeTime: now},
 	}}
+}
+
+func allocateRecord(source Record) *Record {
+	if len(source.Value) != 1 {
+		return new(source)
+	}
+	record := NewSingleExtentRecord()
+	value := append(record.Value, source.Value[0])
+	*record = source
+	record.Value = value
+	return record
 }
 
 func (e *evaluation) applyMutation(index int) Status {
@@ -193,7 +204,7 @@ func (e *evaluation) applyMutation(index int) Status {
 		}
 	}
 	previous := e.getRecord(mutation.Key)
-	var record *Record
+	var record Record
 	switch {
 	case mutation.Kind == Delete:
 		if previous != nil {
@@ -212,10 +223,10 @@ func (e *evaluation) applyMutation(index int) Status {
 			record.FileID = mutation.FileID
 		}
 	default:
-		record = &Record{Info: previous.Info, Revision: e.version, Value: e.getHintedValue(mutation.Key, previous)}
+		record = Record{Info: previous.Info, Revision: e.version, Value: e.getHintedValue(mutation.Key, previous)}
 		record.Version, record.ChangeTime = e.version, e.transaction.WallTime
 	}
-	if status := e.changeContent(index, record); status != StatusApplied {
+	if status := e.changeContent(index, &record); status != StatusApplied {
 		return status
 	}
 	record.Merge(&mutation.Attributes, mutation.Mask)
@@ -226,7 +237,7 @@ func (e *evaluation) applyMutation(index int) Status {
 	if size := record.GetInlineSize(); size > MaxRecordInlineSize && size > previous.GetInlineSize() {
 		return StatusBusy
 	}
-	e.setRecord(mutation.Key, record)
+	e.setRecord(mutation.Key, allocateRecord(record))
 	return StatusApplied
 }
 
@@ -236,7 +247,7 @@ func (e *evaluation) applyRelayout(mutation *Mutation, previous *Record) {
 	}
 	value, isSwapped := swapRange(previous.Value, mutation.Number, mutation.Digest, mutation.Value)
 	if isSwapped && len(value) <= MaxExtentCount {
-		e.setRecord(mutation.Key, &Record{Info: previous.Info, Revision: e.version, Value: value})
+		e.setRecord(mutation.Key, allocateRecord(Record{Info: previous.Info, Revision: e.version, Value: value}))
 	}
 }
 

@@ -47,7 +47,7 @@ func CreateParents(transaction *Transaction, creations []Creation, version Times
 				created = make(map[string]bool)
 			}
 			created[marker] = true
-			writes = append(writes, KeyedRecord{Key: marker, Record: newRecord(transaction, version, marker, creation.UID, creation.GID)})
+			writes = append(writes, KeyedRecord{Key: marker, Record: new(newRecord(transaction, version, marker, creation.UID, creation.GID))})
 		}
 	}
 	return writes

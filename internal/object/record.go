@@ -146,6 +146,18 @@ type Record struct {
 	Value    Value
 }
 
+// NewSingleExtentRecord returns an empty record whose Value has capacity for one extent
+// in the same allocation. That saves a cache miss for each use, and an object for each
+// garbage collection.
+func NewSingleExtentRecord() *Record {
+	packed := new(struct {
+		record  Record
+		extents [1]Extent
+	})
+	packed.record.Value = packed.extents[:0]
+	return &packed.record
+}
+
 // Code implements codec.Message.
 func (r *Record) Code(c *codec.Coder) {
 	r.Info.Code(c)
