@@ -33,6 +33,21 @@ func (c *chunk) dropReference() {
 	}
 }
 
+// wait returns false if ctx ends before the fetch. It uses ctx only if it must block.
+func (c *chunk) wait(ctx context.Context) bool {
+	select {
+	case <-c.done:
+		return true
+	default:
+	}
+	select {
+	case <-c.done:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
 // dropChunks removes the first count chunks. The caller holds r.mutex.
 func (r *Reader) dropChunks(count int) {
 	for _, c := range r.chunks[:count] {
@@ -168,9 +183,7 @@ func (r *Reader) getBytes(ctx context.Context, offset, length, limit int64) ([]b
 		return layout[0].Data[offset:], nil, nil
 	}
 	c := r.getChunk(offset, length, limit)
-	select {
-	case <-c.done:
-	case <-ctx.Done():
+	if !c.wait(ctx) {
 		return nil, nil, fmt.Errorf("read key %q at offset %d: %w: %w", r.key, offset, ctx.Err(), ErrUnavailable)
 	}
 	if c.err != nil {

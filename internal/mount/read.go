@@ -201,7 +201,7 @@ func (h *handle) readVersion(r *request, version *snapshot, offset, length int64
 	if length = min(length, version.Size-offset); length <= 0 || offset+length <= int64(len(version.Data)) {
 		return getRange(version.Data, offset, max(length, 0)), nil
 	}
-	v, ctx := h.file.Load().volume, r.GetContext()
+	v, ctx := h.file.Load().volume, lazyContext{r}
 	h.passMutex.Lock()
 	if h.pass.readerVersion == nil || h.pass.readerVersion.Version != version.Version {
 		// Concurrent reads may still use the previous reader, whose read-ahead is bounded.

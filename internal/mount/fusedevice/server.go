@@ -26,7 +26,9 @@ const (
 	// answered usually calls again (journal/mount-speed.md). The other readers
 	// look for extraSpinTime.
 	spinTime, extraSpinTime = 100 * time.Microsecond, 30 * time.Microsecond
-	maxIdleWorkers          = 256
+	// streamSpinTime follows a large reply. The caller first unpins one buffer and pins the next.
+	streamSpinTime = 400 * time.Microsecond
+	maxIdleWorkers = 256
 	// minSpinProcessors leaves processors for the callers and the network.
 	minSpinProcessors = 3
 )
@@ -44,6 +46,10 @@ type reader struct {
 	backlogCount int
 	// meanWait is a moving average of the time that the queue stays empty.
 	meanWait time.Duration
+	// lastThreadID made the latest request, and isThreadRepeated says that it made the
+	// one before too. isStreaming says that the reader has just sent a large reply.
+	lastThreadID                  uint32
+	isThreadRepeated, isStreaming bool
 }
 
 // Server serves one device. It does not use the runtime's poller, which every
@@ -167,7 +173,11 @@ func (s *Server) waitForReader() (assigned *reader) {
 // getSpinTime is zero unless the next request is likely to arrive within it.
 func (s *Server) getSpinTime(current *reader) time.Duration {
 	switch {
-	case s.processorCount < minSpinProcessors || current.meanWait > spinTime:
+	case s.processorCount < minSpinProcessors:
+		return 0
+	case current.isStreaming:
+		return streamSpinTime
+	case current.meanWait > spinTime:
 		return 0
 	case current.isPoller:
 		return spinTime
@@ -213,6 +223,8 @@ func (s *Server) receiveRequest(request *Request) bool {
 			current.backlogCount = 0
 			s.addReader()
 		}
+		threadID := (*fuse.InHeader)(unsafe.Pointer(current.buffer)).Pid
+		current.lastThreadID, current.isThreadRepeated, current.isStreaming = threadID, threadID == current.lastThreadID, false
 		request.takeMessage(length)
 		return true
 	case !current.isPoller:
@@ -238,6 +250,16 @@ func (r *Request) takeMessage(length int) {
 	r.GetContext()
 }
 
+// prepareLargeReply passes the reading on, because the copy takes up to half a
+// millisecond, unless one thread is the only caller. Then that would only add two wakeups.
+func (s *Server) prepareLargeReply(request *Request) {
+	if current := request.reader; current.isPoller && current.isThreadRepeated {
+		current.isStreaming = true
+	} else {
+		s.releaseReader(request)
+	}
+}
+
 // answerRequest returns false if the handler has suspended the request.
 func (s *Server) answerRequest(request *Request) bool {
 	switch request.Opcode {
@@ -252,6 +274,9 @@ func (s *Server) answerRequest(request *Request) bool {
 		errno := s.handler(request)
 		if errno == Suspended {
 			return false
+		}
+		if len(request.Data) > maxSmallTransferSize && request.reader != nil {
+			s.prepareLargeReply(request)
 		}
 		s.queues.recordReply(request, errno, clock.Now())
 		// A reply fails only if the connection has ended, which the next read reports.
