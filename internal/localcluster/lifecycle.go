@@ -190,7 +190,7 @@ func (c *Cluster) startMounts(ctx context.Context, s *state) error {
 		if err := errors.Join(detachMount(path), os.MkdirAll(path, 0o755)); err != nil {
 			return err
 		}
-		if err := c.startProcess(s, name, name, cpuShare{maxProcs: getMaxProcs(3 * cluster.SiteCount)}, "mount", "--supervise=false", "--config", c.GetSiteOnlyConfigPath(site), path); err != nil {
+		if err := c.startProcess(s, name, name, cpuShare{maxProcs: getMaxProcs(2 * cluster.SiteCount)}, "mount", "--supervise=false", "--config", c.GetSiteOnlyConfigPath(site), path); err != nil {
 			return err
 		}
 		if err := waitUntil(ctx, pollInterval, func() bool { return isMounted(path) || !s.Processes[name].isAlive() }); err != nil {

@@ -11,7 +11,7 @@ import (
 const (
 	// The reader of the device keeps a processor while it starts to wait, so the
 	// network needs another. Beyond maxProcessors they only add spinning threads.
-	minProcessors, maxProcessors = 2, 6
+	minProcessors, maxProcessors = 2, 8
 	heapBallastSize              = 64 << 20
 )
 

@@ -19,8 +19,9 @@ import (
 
 const (
 	// backlogLength is the number of requests in a row, read without waiting,
-	// that adds a reader. A close and the next open arrive together.
-	backlogLength, maxReaders = 3, 16
+	// that adds a reader. A close and the next open arrive together. maxReaders
+	// leaves one of a mount's processors to the network.
+	backlogLength, maxReaders = 3, 7
 	// spinTime is how long the poller looks for the next request before it sleeps.
 	// Waking a thread takes about as long, and a caller that has just been
 	// answered usually calls again (journal/mount-speed.md). The other readers
