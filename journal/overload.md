@@ -61,6 +61,70 @@ Nine processes confined to 2 or 4 cores. The design above did not survive. Each 
 | With `memory_limit: 512MiB` the live heap reached the limit and the collector ran continuously: 130,000/s fell to 10,000 | The log, history and dirty records follow the limit | With the paced checkpoints that landed too: no election at 240,000/s on 2 cores with 1 GiB |
 | 1 MiB objects at 100 times a light load: no successes for 10 s | Replies reserve room on their connection; a transfer waits for half its time at most; streams yield every 256 KiB | 500/s sustained on the 32-vCPU machine's 4 cores |
 
-The last case still causes elections or evictions in most runs (0 to 18 log lines). Nothing limits the share of a
-saturated processor that transfers take. A node-wide bound that follows the node's own scheduling delay is the next thing
-to try. A preload on 3 starved cores caused them too.
+The last case still caused elections or evictions in most runs (0 to 18 log lines).
+
+## Large objects
+
+`overload-large.yaml`, nine nodes on 4 vCPUs of a shared machine whose first touch of a page is slow, one client a site.
+At 30 times the rate the released code fell from about 1,000 to 5-40 operations/s, with 0 to 36 log lines of elections and
+evictions. There were four causes.
+
+1. Nothing bounded the transfers that were runnable at once, and a heartbeat queued behind all of them, in Go's scheduler
+   and again in the kernel's.
+2. Reads were rejected and uploads were not, so writes, which cost about ten times as much, rose from 7% to 50%.
+3. A quick rejection defeats a window: 64 requests in flight carry any rate. Every offered read cost a lookup.
+4. Uploads waited 5 s for a slot, and their commits then missed the deadline.
+
+| Change | Why this form |
+| --- | --- |
+| One limit on a node's uploads and large replies, which follows the queueing delay of a ping to each site | I had planned to use timer lateness. Go runs a timer's goroutine next, so it does not see the run queue, and it cannot see a full link or a busy peer. A ping crosses all three. The transfer's own latency mixes in the WAN and the disk |
+| The client sends 1.5 reads per accepted one while reads are rejected, and sheds uploads in the reads' proportion | A node sees an upload only after paying for it. Asking first would cost a round trip and a protocol change. A separate throttle for uploads has no force toward the offered mix |
+| Only an operation's start is shed; after a rejection new ones wait 100 ms | Rejecting by the age of the oldest waiter admits in bursts: 100 ms of arrivals at 30 times capacity is 3 s of work |
+
+Together, in alternating runs: 400-600 and 830-1,100 operations/s at 30 times against 5-30, writes at 8-11%, no election.
+They were not measured separately.
+
+| Tried | Result |
+| --- | --- |
+| No bound on the waiters | Under write-only load throughput dipped to 16/s, probably because 5 s of waiters held gigabytes in the generator. With a bound it stayed at 200-280/s |
+| A bound of 256 waiters alone | It would reject a fast cluster's 1,000 threads, so the queue must also be 2 s old |
+| Objects of 8 MiB, which `bench` reads as 4 MiB and then a stream | Latency reached 30 s before new reads were shed, and 9 s after. Completions still dip to 30-45/s for two or three seconds, against 120, while the first queue drains: the second halves wait behind the first halves |
+| The mount's reads shed like the client's | Worse: 170-500/s against 500-900. A rejected thread returns at once, and its next `open` and `read` take the processor. For a file system, blocking is the back pressure. A read is now rejected only after two thirds of its timeout |
+
+## Full links
+
+Nine nodes in a network namespace whose loopback is limited to 600 Mbit/s by `tc` (`htb` over one `bfifo`), so that all
+traffic shares one queue, as in the tunnel between two VMs. One run each.
+
+**Streams.** Nine `put` commands of 100 MiB, with a queue of 16 MB. All nine of the released code timed out, in 11 to 18 s.
+A block now waits for a node that answers for six timeouts, and the client halves its blocks in flight when one takes a
+quarter of a timeout. All nine finished in 60 to 65 s, with no eviction. Every copy of a block was late, so the node sent
+extra ones: nine puts of 40 MiB moved 2.9 GB, where 1.4 are needed. Doubling the delay with each extra copy gave 2.4-2.5 GB, and
+judging a copy against the others of its block gave 2.2 (chosen). With a queue of 2.7 s (100 MB at 300 Mbit/s) and 24 clients,
+uploads still fail explicitly, because a round trip of 5 s is a dead connection. Only pacing inside a block would help there.
+
+**Inline writes.** 36 clients offer 1,000 writes of 64 KiB a second, after a preload in batches of 256 KiB. The queue is
+100 MB, or 1.3 s. The link allows about 115 a second.
+
+| Change, cumulative | 9 nodes | 60 nodes |
+| --- | --- | --- |
+| None | preload failed after 4.6 GB for 37 MiB; 45 log lines | the same; 54 |
+| A window in the client for commits from 16 KiB; those above 80 KiB are not sent again for 2 s | 113/s; 0 | preload failed; 117 |
+| The metadata node paces what other nodes forward, and they hedge it only after 2 s or an eviction | | preload in 7 s, then 0-79/s; 36 |
+| That pacer grows only while it is used | 113/s; 0 | 0-66/s; 50 and 113 |
+| No commit from 16 KiB is sent again before 1 s of silence | | 104/s; 0 in two runs |
+
+I took the admitted bytes for the cause. The larger one was duplicates: a burst made every node look silent for 150 ms, and the
+client sent each commit to up to eight. The fourth row gained nothing by itself, and was not measured again without.
+The audit afterwards, 1,800 simultaneous reads of 64 KiB, still filled the shared queue for 500 ms on 60 nodes, and one or
+two members were evicted. A read's size is unknown until it is answered, so small reads are limited by count only.
+
+## The mount and S3
+
+The earlier "half of the peak" through the mount was at least partly the generator. It started a goroutine for each operation, even
+one that its 2,048 threads would reject. Up to 131,072 of them queued ahead of the dispatcher, which fell 20 s behind. It now
+rejects in the dispatcher, and no product change was needed for small files.
+
+A script called `open`, `write`, `fsync`, `read` and `close` beside three overloads of 1 MiB files through the mount, half of the
+time with a signal after 20 ms. The longest call took 0.4, 0.7 and 2.1 s, and a killed writer was gone within 1.4 s. The slowest of the three
+was the rejected design above.
