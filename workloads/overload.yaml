@@ -5,7 +5,7 @@ name: overload
 seed: 12
 warmup: 0s
 duration: 45s
-rate: 30000
+rate: 25000
 site_weights: [1, 1, 1]
 interface: sdk
 datasets:
@@ -14,7 +14,7 @@ datasets:
     count: 100000
     size: {distribution: fixed, median: 1KiB}
 operations:
-  - {type: get, weight: 3, dataset: objects, keys: {distribution: uniform}}
+  - {type: get, weight: 1, dataset: objects, keys: {distribution: uniform}}
   - {type: put, weight: 1, dataset: objects, keys: {distribution: uniform}}
 phases:
   - {at: 0s, rate_multiplier: 0.1}

@@ -72,9 +72,9 @@ type Server struct {
 	reads, commits, uploads, downloads *admission.Limiter
 	// submissions paces the admitted transactions.
 	submissions *admission.Pacer
-	// transfers paces the uploads and the large reads. transferStarted wakes runTransferControl.
-	transfers       *admission.Semaphore
-	transferStarted chan struct{}
+	// transfers paces the uploads and the large reads. See admitUpload for uploadTurn.
+	transfers  *admission.DelayLimiter
+	uploadTurn *semaphore.Weighted
 	// replyBuffers bounds the content that reads are assembling.
 	replyBuffers *semaphore.Weighted
 
@@ -114,7 +114,7 @@ func New(config Config) (*Server, error) {
 		turns:        turnTable{queues: make(map[string]*turnQueue)},
 		scans:        scanTable{sessions: make(map[uint64]*scanSession)},
 	}
-	s.transfers, s.transferStarted = newTransferSemaphore(bufferSize), make(chan struct{}, 1)
+	s.transfers, s.uploadTurn = newTransferLimiter(bufferSize), semaphore.NewWeighted(1)
 	s.metrics = newMetrics(s)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.deadlines = deadlineContexts{parent: s.ctx, origin: time.Now(), contexts: make(map[time.Duration]context.Context)}
@@ -137,7 +137,7 @@ func New(config Config) (*Server, error) {
 	}
 	config.Network.HandleTransient(clientwire.MethodRead, transport.AccessClient, s.withYield(s.handleRead))
 	s.workers.Run(s.runCleanup)
-	s.workers.Run(s.runTransferControl)
+	s.workers.Run(func() { s.transfers.Run(s.ctx, config.Storage.MeasureQueueDelay) })
 	return s, nil
 }
 

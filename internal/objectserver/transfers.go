@@ -2,36 +2,37 @@ package objectserver
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"tierstore.example/tierstore/internal/admission"
-	"tierstore.example/tierstore/internal/clock"
+	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/transport"
 )
 
-// Uploads and large reads share processors and links with heartbeats and lease
-// renewals. So one limit bounds their bytes in flight, and follows the time that
-// a small message spends in queues. The excess waits here, where it delays
-// nothing else. See journal/overload.md.
-const (
-	targetQueueDelay   = 30 * time.Millisecond
-	queueDelayInterval = 20 * time.Millisecond
-	minTransferBytes   = 1 << 20
-	// The limit exceeds initialTransferBytes only while it is used, so that a
-	// sudden overload does not start all at once.
-	initialTransferBytes = 16 << 20
-	// maxReplyWait leaves the caller time for the transfer or a retry.
-	maxReplyWait = time.Second
-)
+// maxReplyWait leaves the caller time for the transfer or a retry.
+const maxReplyWait = time.Second
 
-// acquireTransfer waits until size bytes may move. After nil the caller releases
-// them to s.transfers.
-func (s *Server) acquireTransfer(ctx context.Context, size int64, maxWait time.Duration) error {
-	select {
-	case s.transferStarted <- struct{}{}:
-	default:
+// newTransferLimiter bounds the bytes of uploads and large reads. It has room for
+// reads while uploads, of which the node admits bufferSize, are stalled.
+func newTransferLimiter(bufferSize int64) *admission.DelayLimiter {
+	const minBytes, initialBytes = 1 << 20, 16 << 20
+	return admission.NewDelayLimiter("large transfers", minBytes, initialBytes, 2*bufferSize)
+}
+
+// admitUpload waits until ctx ends: the bytes have arrived, so a rejection would
+// save little. Only one upload at a time queues among the reads, because it costs
+// ten times as much as they do. After nil the caller releases size to s.transfers.
+func (s *Server) admitUpload(ctx context.Context, size int64) error {
+	err := s.uploadTurn.Acquire(ctx, 1)
+	if err == nil {
+		err = s.transfers.Acquire(ctx, size, admission.NoMaxWait)
+		s.uploadTurn.Release(1)
 	}
-	return s.transfers.Acquire(ctx, size, maxWait)
+	if err != nil {
+		return fmt.Errorf("block of %d bytes waited for earlier transfers: %s: %w", size, err.Error(), object.ErrOverloaded)
+	}
+	return nil
 }
 
 // admitReply paces the replies with more than maxImmediateReadSize of content. It
@@ -44,42 +45,11 @@ func (s *Server) admitReply(ctx context.Context, request *transport.Request, siz
 	if err := request.ReserveReply(s.deadlines.getContext(time.Now().Add(maxReplyWait)), size); err != nil {
 		return err
 	}
-	return s.acquireTransfer(ctx, size, maxReplyWait)
+	return s.transfers.Acquire(ctx, size, maxReplyWait)
 }
 
 func (s *Server) releaseReply(size int64) {
 	if size > maxImmediateReadSize {
 		s.transfers.Release(size)
 	}
-}
-
-// runTransferControl adjusts the limit of s.transfers while transfers are started or in flight.
-func (s *Server) runTransferControl() {
-	for {
-		if _, inUse := s.transfers.GetUsage(); inUse == 0 {
-			select {
-			case <-s.transferStarted:
-			case <-s.ctx.Done():
-				return
-			}
-		}
-		if delay, isMeasured := s.config.Storage.MeasureQueueDelay(s.ctx); isMeasured {
-			s.transfers.AdjustLimit(func(limit, inUse int64) int64 { return getNextTransferLimit(limit, inUse, delay) })
-		}
-		if clock.Sleep(s.ctx, queueDelayInterval) != nil {
-			return
-		}
-	}
-}
-
-func getNextTransferLimit(limit, inUse int64, queueDelay time.Duration) int64 {
-	if queueDelay > targetQueueDelay {
-		return max(limit/2, limit*2*int64(targetQueueDelay)/int64(targetQueueDelay+queueDelay))
-	}
-	return min(max(initialTransferBytes, 2*inUse), limit+limit/8)
-}
-
-// newTransferSemaphore has room for reads while uploads, of which the node admits bufferSize, are stalled.
-func newTransferSemaphore(bufferSize int64) *admission.Semaphore {
-	return admission.NewSemaphore("large transfers", minTransferBytes, initialTransferBytes, 2*bufferSize)
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"tierstore.example/tierstore/internal/admission"
 	"tierstore.example/tierstore/internal/clientwire"
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
@@ -19,9 +18,8 @@ func (s *Server) uploadBlock(ctx context.Context, request *transport.Request, up
 	if size := len(upload.Data); size == 0 || size > clientwire.BlockSize {
 		return nil, fmt.Errorf("block has %d bytes, expected 1..%d: %w", size, clientwire.BlockSize, object.ErrInvalid)
 	}
-	// The bytes have arrived, so a rejection would save little and a retry would send them again.
-	if err := s.acquireTransfer(ctx, int64(len(upload.Data)), admission.NoMaxWait); err != nil {
-		return nil, fmt.Errorf("block of %d bytes waited for earlier transfers: %s: %w", len(upload.Data), err.Error(), object.ErrOverloaded)
+	if err := s.admitUpload(ctx, int64(len(upload.Data))); err != nil {
+		return nil, err
 	}
 	defer s.transfers.Release(int64(len(upload.Data)))
 	extent, err := s.writeBlock(ctx, upload.Data)

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/admission"
 	"tierstore.example/tierstore/internal/config"
 )
 
@@ -51,13 +52,14 @@ type Server struct {
 	settings   config.S3
 	logger     *slog.Logger
 	accessKeys *otter.Cache[string, *cachedAccessKey]
-	// requestSlots and transferSlots are semaphores.
-	requestSlots, transferSlots chan struct{}
-	requestSeconds              *prometheus.HistogramVec
-	httpServer                  *http.Server
-	url                         string
-	stopExpiry                  context.CancelFunc
-	expiry                      sync.WaitGroup
+	requests   *admission.DelayLimiter
+	// transferSlots is a semaphore.
+	transferSlots  chan struct{}
+	requestSeconds *prometheus.HistogramVec
+	httpServer     *http.Server
+	url            string
+	stopTasks      context.CancelFunc
+	tasks          sync.WaitGroup
 }
 
 // Start listens and serves until Close. store needs a node's or an
@@ -71,10 +73,11 @@ func Start(store *client.Client, settings config.S3, logger *slog.Logger, regist
 	if err != nil {
 		return nil, fmt.Errorf("start S3 endpoint on %q: %w", settings.Listen, err)
 	}
+	maxRequests := cmp.Or(settings.MaxRequests, DefaultMaxRequests)
 	s := &Server{
 		store: store, settings: settings, logger: logger, url: scheme + "://" + listener.Addr().String(),
 		accessKeys:    otter.Must(&otter.Options[string, *cachedAccessKey]{MaximumSize: maxCachedAccessKeys}),
-		requestSlots:  make(chan struct{}, cmp.Or(settings.MaxRequests, DefaultMaxRequests)),
+		requests:      newRequestLimiter(int64(maxRequests)),
 		transferSlots: make(chan struct{}, cmp.Or(settings.MaxTransfers, DefaultMaxTransfers)),
 		requestSeconds: promauto.With(registerer).NewHistogramVec(prometheus.HistogramOpts{
 			Name: "tierstore_s3_request_seconds", Help: "Duration of S3 requests by operation and HTTP status.",
@@ -86,13 +89,14 @@ func Start(store *client.Client, settings config.S3, logger *slog.Logger, regist
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 	go func() {
-		if err := s.httpServer.Serve(netutil.LimitListener(listener, max(maxConnections, 2*cap(s.requestSlots)))); !errors.Is(err, http.ErrServerClosed) {
+		if err := s.httpServer.Serve(netutil.LimitListener(listener, max(maxConnections, 2*maxRequests))); !errors.Is(err, http.ErrServerClosed) {
 			logger.Error("S3 endpoint stopped", "url", s.url, "error", err)
 		}
 	}()
 	ctx, stop := context.WithCancel(context.Background())
-	s.stopExpiry = stop
-	s.expiry.Go(func() { s.runUploadExpiry(ctx) })
+	s.stopTasks = stop
+	s.tasks.Go(func() { s.runUploadExpiry(ctx) })
+	s.tasks.Go(func() { s.requests.Run(ctx, admission.MeasureSchedulingDelay) })
 	return s, nil
 }
 
@@ -121,8 +125,8 @@ func (s *Server) GetURL() string { return s.url }
 
 // Close waits briefly for requests in progress and closes every connection.
 func (s *Server) Close() error {
-	s.stopExpiry()
-	s.expiry.Wait()
+	s.stopTasks()
+	s.tasks.Wait()
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
 	if s.httpServer.Shutdown(ctx) == nil {
@@ -144,19 +148,15 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, httpRequest *http.Request
 			discardBody(writer, body)
 		}
 	}()
-	select {
-	case s.requestSlots <- struct{}{}:
-		defer func() { <-s.requestSlots }()
-	default:
-		r.writeError(newError(codeSlowDown, "requests in progress reached max_requests=%d", cap(s.requestSlots)))
-		return
-	}
-	// net/http omits 100 Continue for an empty body. Older versions of botocore then
-	// misread the next response on the connection, and wait for their timeout.
-	if httpRequest.ContentLength == 0 && strings.EqualFold(httpRequest.Header.Get("Expect"), "100-continue") {
-		writer.WriteHeader(http.StatusContinue)
-	}
-	if err := r.dispatch(startTime); err != nil {
+	err := r.runAdmitted(startTime, func() error {
+		// net/http omits 100 Continue for an empty body. Older versions of botocore then
+		// misread the next response on the connection, and wait for their timeout.
+		if httpRequest.ContentLength == 0 && strings.EqualFold(httpRequest.Header.Get("Expect"), "100-continue") {
+			writer.WriteHeader(http.StatusContinue)
+		}
+		return r.dispatch(startTime)
+	})
+	if err != nil {
 		r.writeError(err)
 	}
 }

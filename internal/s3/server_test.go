@@ -11,6 +11,7 @@ import (
 	"net/http/httptrace"
 	"net/textproto"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -28,12 +29,27 @@ import (
 
 var waitUntil = polltest.Poller{Timeout: 30 * time.Second, Interval: time.Millisecond}.WaitUntil
 
+func (e *endpoint) isIdle() bool {
+	_, inUse := e.server.requests.GetUsage()
+	return inUse == 0
+}
+
+func TestBurstAboveMaxRequestsIsDelayedAndServed(t *testing.T) {
+	e := startEndpointWith(t, clienttest.Options{CommitDelay: 10 * time.Millisecond}, config.S3{MaxRequests: 2})
+	var writers sync.WaitGroup
+	for index := range 8 {
+		request := e.newSignedRequest(http.MethodPut, fmt.Sprint("/bucket/", index), payloadUnsigned, strings.NewReader("content"))
+		writers.Go(func() { requireResponse(t, request, http.StatusOK, "") })
+	}
+	writers.Wait()
+}
+
 func TestFullSlotsReturnSlowDownAndAbortedUploadStoresNothing(t *testing.T) {
 	for limitName, settings := range map[string]config.S3{"max_requests": {MaxRequests: 1}, "max_transfers": {MaxTransfers: 1}} {
 		t.Run(limitName, func(t *testing.T) {
 			t.Parallel()
 			e := startEndpointWith(t, clienttest.Options{}, settings)
-			waitUntil(t, "the endpoint is idle", func() bool { return len(e.server.requestSlots) == 0 })
+			waitUntil(t, "the endpoint is idle", e.isIdle)
 			reader, writer := io.Pipe()
 			stalled := e.newSignedRequest(http.MethodPut, "/bucket/stalled", payloadUnsigned, reader)
 			go func() {
@@ -48,7 +64,7 @@ func TestFullSlotsReturnSlowDownAndAbortedUploadStoresNothing(t *testing.T) {
 			requireResponse(t, e.newSignedRequest(http.MethodPut, "/bucket/rejected", payloadUnsigned, unsizedBody), http.StatusServiceUnavailable, "<Code>SlowDown")
 			requireRefusalAfterWholeBody(t, e.newSignedRequest(http.MethodPut, "/bucket/large", payloadUnsigned, bytes.NewReader(make([]byte, 32<<20))))
 			writer.CloseWithError(io.ErrUnexpectedEOF)
-			waitUntil(t, "the slots are free", func() bool { return len(e.server.requestSlots) == 0 })
+			waitUntil(t, "the slots are free", e.isIdle)
 			e.putObjects("accepted")
 			e.requireStoreKeys("bucket/", "accepted")
 		})
