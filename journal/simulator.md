@@ -124,9 +124,9 @@ stream leader's pause delays every commit, and one long pause of a voter is over
 random generator, so each protocol change drew new ones, and the last draw gave 153 ms. They now have their own, and the
 seed that the test always had gives 65 ms. So the short run detects regressions on one fixed sample, and the runs of 60 s
 are the evidence for the model. Those include pauses of 500 ms, which evict a node. Its writes count as the slowest, as in
-the first version of the test, and any other write without an outcome fails the test.
+the first version of the test, and a write without an outcome at any other node fails the test.
 
-Over 60 s, seeds 2 to 6 give a p99 of 60 to 66 ms. Seed 1 gives 104 ms and **fails** the limit, which was not changed: a
+Over 60 s, seeds 2 to 6 give a p99 of 60 to 66 ms. Seed 1 gives 104 ms, and 109 ms on a later commit, and **fails** the limit, which was not changed: a
 voter pauses for 500 ms in it, and gates do not hide that. Without voters' pauses all six give 56 to 59 ms.
 
 ## CPU starvation

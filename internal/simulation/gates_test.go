@@ -99,7 +99,7 @@ func (s scenario) measureTail(duration time.Duration) (all, unaffected []time.Du
 	var voterPauses [][2]time.Duration
 	// A node that is silent for 500 ms is evicted, and until it rejoins its clients use another.
 	// Those writes have no outcome here, and count as the slowest.
-	var evictingPauses []time.Duration
+	evictingPauses := make(map[*node][]time.Duration)
 	for _, n := range s.nodes {
 		// With a generator of their own, the pauses of a seed stay the same when the protocol changes.
 		random := rand.New(rand.NewPCG(s.seed, uint64(n.ID)))
@@ -109,7 +109,7 @@ func (s scenario) measureTail(duration time.Duration) (all, unaffected []time.Du
 				voterPauses = append(voterPauses, [2]time.Duration{s.now, s.now + pause})
 			}
 			if pause > 500*time.Millisecond-stream.HeartbeatInterval {
-				evictingPauses = append(evictingPauses, s.now)
+				evictingPauses[n] = append(evictingPauses[n], s.now)
 			}
 			s.pauseNodes([]*node{n}, pause)
 			return time.Duration(random.ExpFloat64() * float64(500*time.Millisecond))
@@ -120,7 +120,7 @@ func (s scenario) measureTail(duration time.Duration) (all, unaffected []time.Du
 	s.runFor(time.Second)
 	for _, t := range load.transactions {
 		if t.outcome == nil {
-			s.require(slices.ContainsFunc(evictingPauses, func(start time.Duration) bool {
+			s.require(slices.ContainsFunc(evictingPauses[load.submitters[t]], func(start time.Duration) bool {
 				return start <= t.operation.Call+100*time.Millisecond && t.operation.Call < start+3*time.Second
 			}),
 				"the write at %v has no outcome, error: %v", t.operation.Call, t.lastError)

@@ -187,7 +187,7 @@ func TestH21LeaderWithOnlyOldVotersLetsBridgeCatchUp(t *testing.T) {
 func TestH11RandomCutsKeepTwoSitesServing(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		t.Run(fmt.Sprint("restarts=", restarts), func(t *testing.T) {
-			runScenario(t, 4, 3, nil, func(s scenario) {
+			runScenario(t, 8, 3, nil, func(s scenario) {
 				s.startWriteLoad(s.nodes, 100*time.Millisecond)
 				s.cutRandomLinks()
 				if restarts {

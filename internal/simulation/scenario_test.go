@@ -129,11 +129,13 @@ type writeLoad struct {
 	// nodes holds the nodes that submit, in turn. A test may change it.
 	nodes        []*node
 	transactions []*transaction
-	isStopped    bool
+	// submitters holds the node of each transaction.
+	submitters map[*transaction]*node
+	isStopped  bool
 }
 
 func (s scenario) startWriteLoad(nodes []*node, interval time.Duration) *writeLoad {
-	load, count := &writeLoad{nodes: nodes}, 0
+	load, count := &writeLoad{nodes: nodes, submitters: make(map[*transaction]*node)}, 0
 	var submit func()
 	submit = func() {
 		if load.isStopped || s.clients.isStopped {
@@ -143,7 +145,7 @@ func (s scenario) startWriteLoad(nodes []*node, interval time.Duration) *writeLo
 		count++
 		if n := load.nodes[count%len(load.nodes)]; n.process != nil && n.process.pauseCount == 0 {
 			if t := s.submitLocalWrite(n); t != nil {
-				load.transactions = append(load.transactions, t)
+				load.transactions, load.submitters[t] = append(load.transactions, t), n
 			}
 		}
 	}
