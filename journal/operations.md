@@ -64,3 +64,16 @@ showing the last sample of an ended series is reasoning from its default reducer
 
 `bench` did not finish its audit when every node of one site had been replaced during the run. A client reads its list of
 nodes only at its start, and the audit reads from each site. That is the documented limit, and is unchanged.
+
+## Rolling restart, measured again
+
+`workloads/rolling-restart.yaml` on 32 vCPUs with a load average of 40 to 100 from other work. No request failed.
+
+| Commit | Longest write stall of each run, ms |
+| --- | --- |
+| `8f28fd9` | 114, 114, 102 |
+| `3d004a1`, alternating with those | 121, 119, 124 |
+| `3d004a1`, just before | 122, 209 |
+
+The 209 ms is one of 45 stops and exceeds the 200 ms target. That node's stop took 57 to 78 ms in the other runs. The host's
+load is the likely cause, but the run's logs were not kept. An 8-vCPU machine had earlier given 120, 126 and 127 ms.
