@@ -19,6 +19,23 @@ The changes within a row were not measured apart. The grid explains the left col
 - About 0.1 ms remains in every latency: two thread wakeups on this virtual machine. Spinning would hide it, at a core per lane, and was not tried.
 - Go's timers were not used for pacing, because the runtime sleeps in whole milliseconds when idle. A lane slept with `nanosleep` on a locked thread, and now waits for a timerfd.
 
+## Garbage collections
+
+Above 100,000 operations/s of `booking.yaml`, every collection in the generator stalled all operations, and the burst that followed
+overflowed the client's windows. That, not the cluster, limited the rate inside the SLO. `GODEBUG=gctrace=1` showed three quarters of the
+marking done by assists, while only 1 MB was allocated. Single runs on 32 vCPUs, at 140,000 to 220,000 operations/s:
+
+| Attempt | Warm-read p99 of a second with a collection |
+| --- | --- |
+| A ballast for about 15 s of allocation | 145-234 ms |
+| Collect at three quarters of the goal, so that no assist is needed (`ba3d471`) | 141-172 ms |
+| Collect on all 32 Ps, and end idle workers (`cbc0bba`) | 48-436 ms |
+| A ballast for the whole run, up to a minute and a third of the memory (kept) | No collection |
+
+I had blamed the pacer, whose trigger was 4 MB below the goal. The likelier cause is that a goroutine's first allocation in a cycle
+assists with at least 64 KiB of scanning, so a few thousand goroutines do all of the marking before any of them proceeds. An application
+with as many concurrent calls will see its own collections in its latency; the published figures leave them out.
+
 ## A mount run needs its own process
 
 Undoing a fault starts nodes. A child process inherits every open descriptor until `exec`, and closing a FUSE descriptor sends FLUSH, which commits. A

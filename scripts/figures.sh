@@ -1,13 +1,13 @@
 #!/bin/bash
 # Measures the figures of docs/performance.md, once. Needs Go, jq and taskset.
 #
-#   scripts/figures.sh OUTPUT_DIRECTORY 'MEASUREMENT [ARGUMENT...]'...
+#   scripts/figures.sh OUTPUT_DIRECTORY ['MEASUREMENT [ARGUMENT...]'...]
 #
 # Each measurement is a measure_* function below. It prints a summary, and leaves
-# its JSON reports in OUTPUT_DIRECTORY.
+# its JSON reports in OUTPUT_DIRECTORY. Without any, it runs those of figures.txt.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-mkdir -p "${1:?expected an output directory and measurements}"
+mkdir -p "${1:?expected an output directory}"
 output_directory=$(realpath "$1")
 shift
 tierstore=$output_directory/tierstore
@@ -154,7 +154,18 @@ measure_disk() {
 	rm "$output_directory"/disk-*
 }
 
-for measurement; do
+# measure_plots draws the newest booking run through the client, and every run of peer-mix.
+measure_plots() {
+	local reports
+	mapfile -t reports < <(ls -t "$output_directory"/booking-*.json)
+	jq -s 'first(.[] | select(.interface == "sdk"))' "${reports[@]}" >"$output_directory/timeline.json"
+	"$tierstore" bench plot timeline "$output_directory/timeline.json" >"$output_directory/site-loss.svg"
+	"$tierstore" bench plot load "$output_directory"/peer-mix-*.json >"$output_directory/latency-against-load.svg"
+}
+
+measurements=("$@")
+[ $# -gt 0 ] || mapfile -t measurements <scripts/figures.txt
+for measurement in "${measurements[@]}"; do
 	read -ra words <<<"$measurement"
 	"measure_${words[0]}" "${words[@]:1}"
 done

@@ -55,7 +55,8 @@ func (s clientStore) readObject(ctx context.Context, key string, offset int64, b
 		return err
 	}
 	defer reader.Close()
-	return getError(reader.ReadAt(buffer, offset))
+	// Only whole objects are this long.
+	return getError(reader.WriteTo(bytes.NewBuffer(buffer[:0])))
 }
 
 func (s clientStore) appendObject(ctx context.Context, key string, data []byte) error {

@@ -28,7 +28,7 @@ func ConnectSDK(config client.Config) (Site, error) {
 		return sdkStore{connected}
 	}
 	localNodes := slices.DeleteFunc(slices.Clone(config.Nodes), func(node client.Node) bool { return node.Site != config.Site })
-	site := Site{RatePerProcessor: 30_000, Load: connect(config.Nodes), Setup: connect(localNodes), Nodes: map[string]Store{}}
+	site := Site{RatePerProcessor: 25_000, Load: connect(config.Nodes), Setup: connect(localNodes), Nodes: map[string]Store{}}
 	var names []string
 	for _, node := range localNodes {
 		names = append(names, node.Name)

@@ -159,6 +159,8 @@ func (g *Generator) Configure(config Config, _ *None) (err error) {
 		g.weights = append(g.weights, *operation.Weight)
 	}
 	g.ballast = make([]byte, g.getBallastSize())
+	// The runtime has cleared the part that an earlier run used. A failure only leaves it resident.
+	_ = unix.Madvise(g.ballast, unix.MADV_DONTNEED)
 	g.routings.Store(&[]Routing{{From: -workload.MaxDuration}})
 	debug.SetMaxThreads(10_000 + workload.SiteCount*driver.MaxMountCallCount)
 	for site := range g.sites {

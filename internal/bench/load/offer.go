@@ -8,7 +8,6 @@ import (
 	"os"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,9 +41,10 @@ const (
 	contextInterval, contextCount = 20 * time.Millisecond, 16
 	// drainMargin is how long after its timeout an operation counts as stuck.
 	drainMargin = time.Minute
-	// The ballast is never touched. It spaces out garbage collections, each of which
-	// delays the operations of tens of milliseconds, to about two a minute.
-	minBallastSize, ballastSizePerRate = 512 << 20, 40 << 10
+	// The ballast is never touched, and lets a run allocate as much without a garbage
+	// collection. Each goroutine that allocates during one first helps to mark, and thousands
+	// do, so every operation would stall for about 100 ms. See journal/load-generator.md.
+	minBallastSize, ballastSizePerOperation = 512 << 20, 3500
 )
 
 // Routing says where operations go from time From, as faults come and go.
@@ -120,13 +120,8 @@ func (g *Generator) Offer(measureStart time.Duration, _ *None) error {
 	g.measureStart = g.origin.Add(measureStart)
 	schedule := g.workload.GetSchedule()
 	peakRate := schedule.GetPeakRate() / float64(g.config.Count)
-	processorCount := g.getProcessorCount(peakRate)
-	ctx, cancel := context.WithCancel(g.ctx)
-	var limiter sync.WaitGroup
-	limiter.Go(func() { limitProcessors(ctx, processorCount) })
-	defer limiter.Wait()
-	defer cancel()
-	laneCount := int(min(math.Ceil(peakRate/ratePerLane), float64(processorCount)))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(g.getProcessorCount(peakRate)))
+	laneCount := int(min(math.Ceil(peakRate/ratePerLane), float64(runtime.GOMAXPROCS(0))))
 	lag := report.NewHistogram(2)
 	var lanes errgroup.Group
 	for laneIndex := range laneCount {
@@ -144,11 +139,14 @@ func (g *Generator) Offer(measureStart time.Duration, _ *None) error {
 	return err
 }
 
-// getBallastSize keeps all generators together within an eighth of the memory.
+// getBallastSize keeps all generators together within a third of the memory.
 func (g *Generator) getBallastSize() int64 {
+	// A longer run collects about once in maxDuration.
+	const maxDuration = time.Minute
+	seconds := min(g.workload.Warmup.Duration+g.workload.Duration.Duration, maxDuration).Seconds()
 	var system unix.Sysinfo_t
 	_ = unix.Sysinfo(&system) // A failure leaves the minimum.
-	size := min(int64(g.workload.Rate*ballastSizePerRate), int64(system.Totalram)*int64(system.Unit)/8)
+	size := min(int64(g.workload.Rate*seconds*ballastSizePerOperation), int64(system.Totalram)*int64(system.Unit)/3)
 	return max(minBallastSize, size/int64(g.config.Count))
 }
 
