@@ -263,10 +263,15 @@ func (r *Replica) cutBatches() {
 		if r.isClosedAhead(index) && !queue.IsEmpty() {
 			r.redirectQueue(index, queue)
 		}
+		// Transactions that wait for the window keep the streams active.
+		if !queue.IsEmpty() {
+			r.demand = max(r.demand, grid)
+		}
 		next := r.getLastHeader(index).Timestamp.Add(time.Microsecond)
-		cut := func(timestamp object.Timestamp) bool {
+		room := r.getWindowRoom(index)
+		cut := func(timestamp object.Timestamp) (ok bool) {
 			header := stream.Header{Timestamp: timestamp, MapVersion: r.state.Version}
-			if !queue.Cut(header, group.Propose) {
+			if room, ok = queue.Cut(header, room, group.Propose); !ok {
 				return false
 			}
 			_, s.stampedTerm = group.GetLeader()
@@ -274,9 +279,9 @@ func (r *Replica) cutBatches() {
 			return true
 		}
 		switch {
-		case (r.isActive() || !queue.IsEmpty()) && grid >= next:
+		case r.isActive() && grid >= next:
 			next = max(next, grid.Add(-splitRange))
-			for next < grid && queue.IsOverfull() && cut(next) {
+			for next < grid && room > 0 && queue.IsOverfull() && cut(next) {
 				next = next.Add(time.Microsecond)
 			}
 			cut(grid)

@@ -50,13 +50,16 @@ func (r *Replica) getSubmissionExecutor(slots cluster.SlotSet) (*executor.Execut
 // updateIsolation notes at a heartbeat whether waiting requests can still finish.
 // An evicted process that hears a quorum goes on learning outcomes and stability.
 func (r *Replica) updateIsolation() {
-	connectedCount := 0
+	r.controller.isIsolated.Store(r.isCutOff() && r.countConnectedVoters() < stream.Quorum)
+}
+
+func (r *Replica) countConnectedVoters() (count int) {
 	for _, id := range r.state.Voters {
 		if p := r.getPeer(id); p == r.self || r.isConnected(p) {
-			connectedCount++
+			count++
 		}
 	}
-	r.controller.isIsolated.Store(r.isCutOff() && connectedCount < stream.Quorum)
+	return count
 }
 
 func (r *Replica) findReadyExecutor(slots cluster.SlotSet) (*executor.Executor, error) {

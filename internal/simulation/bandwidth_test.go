@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	"tierstore.example/tierstore/internal/object"
 	"tierstore.example/tierstore/internal/replica"
 )
 
@@ -39,5 +41,44 @@ func TestDedicatedVotersShareTheRelayOfTheLog(t *testing.T) {
 		share = s.measureBusiestLink()
 		s.require(share < 0.6, "with a site down a link carries %.2f of the log, expected about half", share)
 		load.isStopped = true
+	})
+}
+
+// submitBurst submits size bytes of writes at n, as its clients do after a stall.
+func (s scenario) submitBurst(n *node, size int, load *writeLoad) {
+	const valueSize = 64 << 10
+	for range size / valueSize {
+		t := s.newTransaction(n.process, []int{s.chooseLocalKey(n)}, nil)
+		if mutation := &t.Mutations[0]; mutation.Kind == object.Put {
+			mutation.Value = mutation.Value.Resize(valueSize)
+			data, _ := mutation.Value.GetBytes()
+			mutation.Value = object.NewInlineValue(data)
+		}
+		s.submitTransaction(n.process, t)
+		load.transactions = append(load.transactions, t)
+	}
+}
+
+// With a site and a node down every voter is needed, and all lanes of a link share its queue.
+func TestBurstOfWritesOnSlowLinksDisturbsNoLease(t *testing.T) {
+	runScenario(t, 2, 5, useGates, func(s scenario) {
+		lost := append(s.getSiteNodes(1), s.getLeader(0))
+		s.crashNodes(lost, untilRemoved)
+		s.runFor(4 * time.Second)
+		for index := range s.network.links {
+			s.network.links[index].bytesPerSecond = 20 << 20
+		}
+		load, before := new(writeLoad), maps.Clone(s.counts)
+		for _, n := range s.getOtherNodes(lost) {
+			s.submitBurst(n, 3<<20, load)
+		}
+		for range 300 {
+			s.runFor(10 * time.Millisecond)
+			for _, n := range s.getOtherNodes(lost) {
+				s.require(n.process.replica.IsServing(), "%s has lost its roster lease", n.Name)
+			}
+		}
+		s.require(s.counts["log: elected leader"] == before["log: elected leader"], "the burst caused an election")
+		s.stopWriteLoad(load)
 	})
 }

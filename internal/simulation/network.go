@@ -19,6 +19,9 @@ type link struct {
 	extraDelay                        time.Duration
 	// arrivals holds the latest arrival in each lane, which keeps the lane in order.
 	arrivals [laneCount]time.Duration
+	// bytesPerSecond, if not zero, makes all lanes share one queue, which is empty from idleAt.
+	bytesPerSecond int
+	idleAt         time.Duration
 	// byteCount is the size of all messages that were sent.
 	byteCount int
 }
@@ -79,6 +82,10 @@ func (s *simulator) sendMessage(from, to *node, lane replica.Lane, payload []byt
 	}
 	latency := s.network.latencies[from.Site][to.Site]
 	arrival := s.now + s.drawDuration(latency, latency+latency/10) + l.extraDelay
+	if l.bytesPerSecond > 0 {
+		l.idleAt = max(l.idleAt, s.now) + time.Duration(len(payload))*time.Second/time.Duration(l.bytesPerSecond)
+		arrival += l.idleAt - s.now
+	}
 	if l.reorderCount > 0 && s.drawBool(reorderProbability) {
 		arrival += s.drawDuration(0, maxReorderDelay)
 	} else {

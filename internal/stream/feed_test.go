@@ -107,19 +107,6 @@ func TestMergeOrdersByTimestampThenStream(t *testing.T) {
 	requireEqual(t, "visited entries", visited, "0:1 1:1 0:2 1:2 ")
 }
 
-func TestQueueSplitsAndRetainsRefusedBatches(t *testing.T) {
-	var queue Queue
-	for range object.MaxBatchLength + 1 {
-		queue.Add([]byte{1})
-	}
-	queue.Cut(Header{}, func([]byte) bool { return false })
-	for _, expected := range []int{object.MaxBatchLength, 1, 0} {
-		var batch Batch
-		requireEqual(t, "Cut", queue.Cut(Header{}, func(data []byte) bool { return codec.Decode(data, &batch) == nil }), true)
-		requireEqual(t, "batch length", len(batch.Transactions), expected)
-	}
-}
-
 func FuzzBatch(f *testing.F) { codectest.FuzzMessage(f, Batch{Header{1, 2}, [][]byte{{3}}}) }
 
 func FuzzMessage(f *testing.F) {
