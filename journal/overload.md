@@ -82,7 +82,9 @@ evictions. There were four causes.
 | Only an operation's start is shed; after a rejection new ones wait 100 ms | Rejecting by the age of the oldest waiter admits in bursts: 100 ms of arrivals at 30 times capacity is 3 s of work |
 
 Together, in alternating runs: 400-600 and 830-1,100 operations/s at 30 times against 5-30, writes at 8-11%, no election.
-They were not measured separately.
+They were not measured separately. On a quiet machine, with twelve clients, throughput still fell from 905 to 527/s at three times
+the rate, because writes were 15%: the uploads of the first seconds came before any rejection. So only one upload at a time now
+queues among a node's reads. Writes are then 3% under overload, and throughput rose with the load, to 880-1,040/s.
 
 | Tried | Result |
 | --- | --- |
@@ -103,6 +105,9 @@ extra ones: nine puts of 40 MiB moved 2.9 GB, where 1.4 are needed. Doubling the
 judging a copy against the others of its block gave 2.2 (chosen). With a queue of 2.7 s (100 MB at 300 Mbit/s) and 24 clients,
 uploads still fail explicitly, because a round trip of 5 s is a dead connection. Only pacing inside a block would help there.
 
+On the final code, four puts of 1 GiB at 1 Gbit/s with a queue of 32 MB took 98 to 131 s, kept the link full, and stored exactly
+three copies of each block.
+
 **Inline writes.** 36 clients offer 1,000 writes of 64 KiB a second, after a preload in batches of 256 KiB. The queue is
 100 MB, or 1.3 s. The link allows about 115 a second.
 
@@ -112,12 +117,20 @@ uploads still fail explicitly, because a round trip of 5 s is a dead connection.
 | A window in the client for commits from 16 KiB; those above 80 KiB are not sent again for 2 s | 113/s; 0 | preload failed; 117 |
 | The metadata node paces what other nodes forward, and they hedge it only after 2 s or an eviction | | preload in 7 s, then 0-79/s; 36 |
 | That pacer grows only while it is used | 113/s; 0 | 0-66/s; 50 and 113 |
-| No commit from 16 KiB is sent again before 1 s of silence | | 104/s; 0 in two runs |
+| No commit from 16 KiB is sent again before 1 s of silence | | 104/s; 0 in three runs |
 
 I took the admitted bytes for the cause. The larger one was duplicates: a burst made every node look silent for 150 ms, and the
 client sent each commit to up to eight. The fourth row gained nothing by itself, and was not measured again without.
-The audit afterwards, 1,800 simultaneous reads of 64 KiB, still filled the shared queue for 500 ms on 60 nodes, and one or
-two members were evicted. A read's size is unknown until it is answered, so small reads are limited by count only.
+The audit afterwards, 1,800 simultaneous reads of 64 KiB, still filled the shared queue for 500 ms on 60 nodes, and in two runs
+of three one or two members were evicted. A read's size is unknown until it is answered, so small reads are limited by count only.
+
+## Starved cores
+
+With nine nodes on two vCPUs, the booking preload (810 MiB) and a preload of 64 KiB values caused no election. On one vCPU the
+preload caused none either, but the audit after it, 768 simultaneous cold reads of 64 KiB, evicted one member in each of three runs.
+I suspect `replica.startLookup`, which starts a goroutine for every lookup that needs the disk. A bound there must not
+cost a slow disk its parallelism, and was not tried. One early run of mixed 64 KiB load on 4 vCPUs, before the window for
+commits, logged 53 lines; a later one on 2 vCPUs logged none, and carried 13,000-16,000/s at 10 and 30 times its rate.
 
 ## The mount and S3
 
@@ -128,3 +141,17 @@ rejects in the dispatcher, and no product change was needed for small files.
 A script called `open`, `write`, `fsync`, `read` and `close` beside three overloads of 1 MiB files through the mount, half of the
 time with a signal after 20 ms. The longest call took 0.4, 0.7 and 2.1 s, and a killed writer was gone within 1.4 s. The slowest of the three
 was the rejected design above.
+
+S3 collapsed once its endpoint shared the cluster's cores: from 7,700 to 160 operations/s with 1 KiB objects on 2 vCPUs, with 39 log
+lines of elections, and from 580 to 25 with 1 MiB objects. My earlier runs had missed it, because `bench` starts its gateways on the generator's cores.
+A refused connection sends its next request at once, so refusals took the processors, and 1,024 runnable requests starved the node around them.
+
+| Change, cumulative, one run each on the shared machine | 1 KiB, 2 vCPUs | 1 MiB, 4 vCPUs |
+| --- | --- | --- |
+| Requests queue for 3 s, a `SlowDown` takes at least 1 s, and the limit follows the time that `runtime.Gosched` takes | 7,300, 6,100, 4,700/s; 2 log lines | 480, 415, 295/s |
+| A rejection by the store also narrows the limit | | 356, 373, 399/s |
+
+## Cost below capacity
+
+`put` and `get` of 1 GiB on 8 vCPUs, alternately: 3.44-3.69 s and 1.74-1.95 s before, 3.17-3.48 s and 1.78-1.97 s after. The newer
+binary had other changes too. A small read pays two atomic loads, and a small commit a sum of its sizes; neither was timed.

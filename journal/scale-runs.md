@@ -58,7 +58,7 @@ sizes, and the second da46b89 with that change. `fsck` of 7,152 blocks took 5.2 
 
 I loaded it with one streaming `put` of 0.7-2.8 GB from each VM at once. Most of them timed out on the full links, which I
 noticed only after the runs at 3 x 30 and 3 x 100, so those have no cold data. Sequential puts of 8 MiB loaded 27 GB into
-900 nodes in under a minute without an error. Uploads that slow down under such contention, instead of failing, remain to be built.
+900 nodes in under a minute without an error. Uploads now slow down under such contention instead; see `overload.md`.
 
 ## Mounts
 
