@@ -88,5 +88,5 @@ seconds, and the main benchmark should not reject writes then.
 
 An hour of booking traffic had bursts of slow commits every 90 s, the period of a collection round. Spreading each round's
 compaction over the 60 s grace period, instead of 32 MiB/s per partition, was tried for 8 minutes on four 8-vCPU machines at
-3,000 operations/s. Seconds with a commit p99 over 100 ms: 10 and 2 without it, 11 and 8 with it. It was dropped, and the
-cause of the bursts is not established.
+3,000 operations/s. Seconds with a commit p99 over 100 ms: 10 and 2 without it, 11 and 8 with it. It was dropped, wrongly:
+see background-work.md.

@@ -94,3 +94,20 @@ shrink by itself: 40 s after a run of `peer-mix.yaml` it still held 4.7 GiB of c
 - A longer checkpoint interval writes fewer hot keys, and gained nothing on real processes.
 - Blob files gain in the benchmark and nothing measurable on `peer-mix.yaml`. They stay for larger values and larger
   stores. Pebble does not raise its corruption event for a damaged blob, so the store classifies every error itself.
+
+## Many small mutations
+
+`-bench ApplyMix -benchtime 10000x` has the writes of `metadata-mix.yaml`: 64-byte values over 400,000 keys, and creates. Almost
+every key is written once between checkpoints, so nothing is saved by overwriting. On a noisy 8-vCPU machine, alternating runs of
+one build ranged from 8.9 to 13.4 µs and showed nothing. The three builds were then run at the same time on two vCPUs each, four times,
+with `GOGC=200`.
+
+| Change | µs of CPU for each mutation |
+| --- | --- |
+| Before | 15.2, 14.7, 13.6, 14.3 |
+| A checkpoint is encoded in the order of the writes instead of the keys, and reaches Pebble sorted; decoding a record allocates once | 14.0, 13.1, 12.8, 13.6 |
+| Also: the history is kept in chunks, and a new record shares an allocation with its extent | 14.3, 12.2, 11.4, 12.4 |
+
+That is 13% less, and was not measured on a cluster. Before the last row the profile was: execution 29%, checkpoints 20%, garbage
+collection 16%, Pebble's flushes and compactions 11%, and most of the rest the benchmark's own encoding. Each part is mostly cache
+misses. Keeping cached records encoded would cut the second and third, but would make every lookup decode and allocate; it was not built.

@@ -87,7 +87,7 @@ All were fixed by the owners of that code. No run of an unmodified build showed 
 | 0ab5836 | 60 minutes of the same, on another machine | No election or eviction. Commit p99 was 84 ms, with 165 such seconds, and warm-read p99 6.6 ms |
 
 We guessed that the bursts came from compaction running on all nodes at once. Spreading it out gave no gain in 8-minute
-runs (11 and 8 slow seconds with it, 10 and 2 without), so the cause is open.
+runs (11 and 8 slow seconds with it, 10 and 2 without), and the cause was found only later (background-work.md).
 
 ## Starvation
 

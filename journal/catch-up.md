@@ -1,0 +1,49 @@
+# Catching up without disturbing the survivors
+
+## Problem
+
+A returning site took the other two out of the SLO for up to 0.55 s. With a large store it was much worse: 4.2 s after a
+wipe with 2 million keys, with a commit p99 of 280 ms.
+
+## Causes
+
+Each site was confined to its own two CPUs, and a temporary build logged large sends and long holds of the replica's lock.
+The disturbance remained, so it was not only the returning nodes starting on the survivors' cores.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| A leader repeats its probe at each heartbeat response, and a restarted voter's read index requests cause extra heartbeats | The same 900 KB went to one voter up to seven times in 100 ms. The leader held its lock for 20 to 90 ms at a time | Appends of several entries are limited to 64 KiB, and a repeated one replaces its unsent copy |
+| All missing entries are encoded at once, for each of three voters | 2.7 MB per voter and stream after 7 s at 200 writes/s; up to 16 MiB by Raft's flow control | Entries older than 250 ms go at 4 MiB/s plus twice the stream's growth, for each peer and stream. Nothing is paced while commits are stalled, since they may wait for that peer |
+| A source reads the pages of all copies at once | Each page of 2 MiB took a processor for 15 to 35 ms | One page at a time on a node, with a sleep of 1 ms after each half millisecond of work |
+| Truncating a Raft log computed the encoded size of all its entries, under the lock | 2.5% of the cluster's CPU on `metadata-mix.yaml` | It reads only the entry that it needs |
+
+## Result
+
+`workloads/outages.yaml` on one 8-vCPU machine, with all processes sharing its cores. Three alternating runs of eb7b3eb and
+24c0ecb; the host took 2 to 82 CPU seconds of each. The figures are milliseconds outside the SLO after the return.
+
+| Site 1 returns after | Before | After | Before, 1 million more keys | After, the same |
+| --- | --- | --- | --- | --- |
+| A wipe | 399, 399, 399 | 0, 54, 49 | 2,449, 2,349, 1,599 | 49, 54, 55 |
+| A kill | 67, 0, 0 | 449, 0, 49 | 549, 49, 49 | 49, 0, 49 |
+| A kill, with one more node | 49, 149, 249 | 49, 0, 49 | 59, 299, 49 | 99, 49, 0 |
+| A pause, with one more node | 0, 49, 99 | 0, 0, 49 | 49, 0, 0 | 49, 0, 1,049 |
+
+The six copies after the wipe take 5.4 s instead of 2.2 s. The changes were not measured one at a time, except that pacing the
+log alone left a wiped site's return at 499 ms, on a busy host.
+
+The report's resolution is 50 ms, and nine slow reads in a second make a miss. With each site on its own CPUs, three runs gave 0 or
+one such step for every return. The survivors then log nothing slow; the generator, which also starts the nodes, was 17 ms late
+in one. The 449 ms fell in a period in which reads were slow before the return too. In the 1,049 ms, Pebble was compacting the
+copies that the survivors had just made.
+
+## What failed
+
+- Pausing between whole pages, for three times as long as a page took, made it worse: the same 20 ms bursts went on for longer,
+  and the survivors were outside the SLO for 13 s. The work had to be cut into steps shorter than a read's limit.
+- A thread of low priority was rejected without a trial. It would hold one of Go's processors, and locks that requests need.
+
+## Left
+
+When a site and a node are lost, survivors copy that node's partitions from each other. With a million keys they are back in the
+SLO after 0.7 to 2.7 s, against 1.4 to 2.3 s before: the receiver's writes and compactions are not paced.
