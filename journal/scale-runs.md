@@ -2,7 +2,7 @@
 
 The target was 3 x 300 nodes at 1.5 M reads and 120,000 writes a second, inside the SLO, with a site down, and 80% of
 linear from 9 to 45 metadata nodes. Both were missed. docs/scaling.md has the final figures, and node-count.md the
-collapses found on the way. About 390 core-hours of VMs were used.
+collapses found on the way. The first runs used about 390 core-hours of VMs.
 
 ## The network decided the SLO
 
@@ -40,8 +40,7 @@ builds too, so the table does not isolate any change.
 The 643 ms at the lowest rate is from VMs in their first minute. A fresh VM's first access to each page is very slow, and one
 preload took 21 s on fresh VMs and, at half the size, 2.8 s afterwards.
 
-With 21 nodes the voters still run executors, and seven nodes a site give 30 partitions. Dedicating the voters from seven nodes on, or
-more streams on other voters, are the next things to try. Neither was tried.
+log-bandwidth.md continues from here.
 
 ## 3 x 300
 
@@ -66,6 +65,14 @@ One run, with three metadata nodes a site that also carried a mount each. I had 
 operation, one of them for the directory that `bench` adds. At 20,000 operations/s a warm read already took 13 ms. The
 mounts used 0.42 ms of CPU for each operation, the generators 0.42 and the nodes 0.41. More metadata nodes would probably have
 helped, but the budget had run out. Mounts on 900 nodes were not run.
+
+A second run, on 7fc7892, had nine metadata nodes a site, larger VMs, and a mount that makes 1.4 requests for an operation.
+It completed 161,000 operations/s where the first completed 100,000, and its median warm read at 20,000 was 5.5 ms. The run
+does not separate the three changes. To save machines the site that is killed had 9 VMs instead of 30. A tail of seconds
+remains from 130,000 on. I did not find which mounts it comes from; the VMs that also run executors were the busiest.
+
+The same VMs then ran 3 x 300, which ended in the collapse of leader-window.md. Before the site was killed, that run had 1,500
+failures and a p99 of 600 ms. I attribute them to the site whose 300 nodes shared 72 vCPUs, because they ended with it.
 
 ## Joining
 

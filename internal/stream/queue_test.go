@@ -1,18 +1,20 @@
 package stream
 
 import (
+	"slices"
 	"testing"
 
 	"tierstore.example/tierstore/internal/codec"
 	"tierstore.example/tierstore/internal/object"
 )
 
-// cutBatch returns the transactions of the next batch, and the room that remains.
-func cutBatch(t *testing.T, queue *Queue, room int) ([][]byte, int) {
+// cutBatch returns the transactions of the next batch.
+func cutBatch(t *testing.T, queue *Queue, room int) [][]byte {
 	var batch Batch
-	room, ok := queue.Cut(Header{}, room, func(data []byte) bool { return codec.Decode(data, &batch) == nil })
+	remainingRoom, ok := queue.Cut(Header{}, room, func(data []byte) bool { return codec.Decode(data, &batch) == nil })
 	requireEqual(t, "Cut", ok, true)
-	return batch.Transactions, room
+	requireEqual(t, "remaining room", remainingRoom, room-len(slices.Concat(batch.Transactions...)))
+	return batch.Transactions
 }
 
 func TestQueueSplitsAndRetainsRefusedBatches(t *testing.T) {
@@ -22,7 +24,7 @@ func TestQueueSplitsAndRetainsRefusedBatches(t *testing.T) {
 	}
 	queue.Cut(Header{}, maxQueueSize, func([]byte) bool { return false })
 	for _, expected := range []int{object.MaxBatchLength, 1, 0} {
-		transactions, _ := cutBatch(t, &queue, maxQueueSize)
+		transactions := cutBatch(t, &queue, maxQueueSize)
 		requireEqual(t, "batch length", len(transactions), expected)
 	}
 }
@@ -35,7 +37,7 @@ func TestBacklogDropsCopiesOfWaitingTransactions(t *testing.T) {
 		}
 	}
 	cutIDs := func(room int) (ids string) {
-		transactions, _ := cutBatch(t, &queue, room)
+		transactions := cutBatch(t, &queue, room)
 		for _, data := range transactions {
 			ids += string('0' + rune(data[8]))
 		}
