@@ -138,6 +138,7 @@ func serve(config Config, device, journal, records *os.File) (*mounted, error) {
 	}
 	m := &mounted{server: fs.server, done: make(chan error, 1)}
 	go fs.runCleanup()
+	go paceCollections(ctx, fs.server.GetRequestCount)
 	go func() {
 		defer cancel()
 		err := m.server.Serve()
