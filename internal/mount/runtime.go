@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"time"
 
 	"tierstore.example/tierstore/internal/clock"
@@ -18,8 +19,8 @@ const (
 	minProcessors, maxProcessors = 2, 8
 	heapBallastSize              = 64 << 20
 	// Above busyRequestRate a second, a collection every two or three seconds decides
-	// the p99 of reads. busyGCPercent spaces them out, for about 600 MiB more.
-	busyRequestRate, busyGCPercent = 50_000, 700
+	// the p99 of reads. The heap may then grow by busyHeapGrowth between collections.
+	busyRequestRate, busyHeapGrowth = 50_000, 768 << 20
 )
 
 // tuneRuntime configures a process that only serves a mount.
@@ -32,17 +33,23 @@ func tuneRuntime() {
 	gctuning.ReduceCollections(heapBallastSize)
 }
 
-// paceCollections uses busyGCPercent while the mount is busy, unless GOGC is set.
+// paceCollections spaces collections out while the mount is busy, unless GOGC is set.
 func paceCollections(ctx context.Context, getRequestCount func() uint64) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	wasBusy, otherPercent := false, busyGCPercent
+	samples := []metrics.Sample{{Name: "/gc/gogc:percent"}, {Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	normalPercent := samples[0].Value.Uint64()
 	for previous := getRequestCount(); clock.Sleep(ctx, time.Second) == nil; {
-		current := getRequestCount()
-		if isBusy := current-previous > busyRequestRate; isBusy != wasBusy {
-			wasBusy, otherPercent = isBusy, debug.SetGCPercent(otherPercent)
+		metrics.Read(samples)
+		current, percent := getRequestCount(), normalPercent
+		if current-previous > busyRequestRate {
+			// Whole hundreds make a change rare, because each one stops the world.
+			percent = max(percent, busyHeapGrowth/max(samples[1].Value.Uint64(), heapBallastSize)*100)
 		}
-		previous = current
+		if previous = current; percent != samples[0].Value.Uint64() {
+			debug.SetGCPercent(int(percent))
+		}
 	}
 }
