@@ -73,3 +73,10 @@ Each descriptor has a record in memory that the supervisor keeps: key, file iden
 Each of the tests for H25 to H28 was run with its rule removed, and failed.
 
 Under 30 times its capacity the benchmark read an empty file four times in a million operations. Its writer had opened with `O_TRUNC` and was not scheduled for over a second, so another thread's open took it for a program that reopens its own file. Within one process the wait now counts only the intervals in which that process uses no CPU, up to five seconds. That remains a heuristic: a local disk shows the empty file at once, and a program that depends on it must not wait for ever.
+
+## The demonstration's last seats
+
+The demo reported a pause of 5.5 s before its last two or three seats. They had been sold already: their commits were in the log
+when the site died. That site's mount outlived its nodes and gave their customers the unknown outcome only after its timeout of
+10 s, and only then did they ask another site. Customers now abandon a call at the lost site, and the longest pause is the write
+stall: 772, 808 and 831 ms.

@@ -59,9 +59,75 @@ runs of 22 to 25 s after a short warmup, which leaves more names uncached.
 | Fill the kernel's name cache with `READDIRPLUS` from a helper process | 300 MB for 200,000 names, and no help for new files; warm reads reach their limit at about 20,000/s anyway |
 | A lease on a directory's set of names | needs prefix leases in the executors |
 
+## From 18,000 to about 30,000
+
+`mount-round-trips.md` has the first steps, which gave 24,000/s. The runs below are `booking.yaml` on the host, 16 s after a
+warmup of 6 s unless marked as full, one each. "Wait" is the time for which the host withheld the vCPUs, over the run. A
+further six runs had 280 to 740 s of it and carried 9,400 to 26,500/s; they say nothing.
+
+| Step | Rate | Requests to nodes per operation | Warm read | Commit p99 | Wait, s |
+| --- | --- | --- | --- | --- | --- |
+| Validity from the round trip alone; 5 processors | 30,000 | 1.9 | collapsed | 1,800 | about 18 |
+| + the kernel's queue lengthens it, and lookups wait for content | 30,000 | 1.06 | 1.27 / 7.4 | 70 | 24 |
+| + 8 processors and 7 readers; generator on 64 | 33,000 | 1.05 | 1.21 / 5.2 | 106 | 2 |
+| The same with 12 and 9; generator unchanged | 36,000 | 1.03 | 1.57 / 16.8 | 317 | 8 |
+| 8 and 7, full | 30,000 | 1.07 | 1.24 / 5.6 | 54 | 38 |
+| + `GOGC` 700 in the mounts, full: **met** | 30,000 | 1.07 | 1.16 / 4.4 | 52 | 5 |
+| The same, generator on 64 processors, full | 30,000 | 1.07 | 1.12 / 5.4 | 56 | 19 |
+| 8 and 7 | 26,000 | 1.07 | 1.17 / 4.3 | 180 | 8 |
+
+- **A collapsed mount is bound by its readers.** Each answers about 22,000 messages a second, and waking the caller is a
+  quarter or more of the mount's time. Four readers carried 26,000 operations/s in the cluster, and five 30,000.
+- **More processors cost CPU:** 260 µs per operation with 5 and 300 with 10. They clear the backlog after a stall sooner.
+- **The collector's share is not isolated,** because the runs differ in their wait too. A mount allocates about 5 KB per
+  operation, so it collected every two or three seconds. The product raises the target only while it is busy, and by a fixed
+  size; that form was not itself timed.
+- **No clear gain:** no write coalescing, no spinning in the extra readers (10% less CPU, higher p50), `sched_yield` while
+  spinning, and more processors for the generator. I had expected its blocked threads to run out of them.
+- **The 26,000/s run missed** because commits stalled for 226 ms before the fault. Two full runs had a second with a read p99
+  of 22 to 28 ms, 30 s in. Neither cause was found.
+- **What is left:** a get is five messages in a row and a release. This kernel has no request that combines them. Its io_uring
+  transport and its `wake_here` parameter are off, for the whole machine, and were not tried.
+
+### Calls in a row
+
+A booking is 14 messages that the caller waits for and two round trips before its commit, and took 2.7 to 3.1 ms above the
+commit, against 3.0 to 3.9 before and a target of 2. One message is a `GETXATTR` that the kernel sends for every truncating open.
+A transaction that rewrites 100 files fell from 170 to 125 ms, against 41 through the client, once its reads used their lookups.
+
+A hot file takes one message for each name, and the reference none. To make a message cheaper I put the mount and one caller
+on one CPU, with the mount in `SCHED_IDLE` so that the caller stays there. A file at depth 2 went from 6,900-8,100 opens a
+second to 12,000-13,700, on a busy machine. It was not built: the mount would have to follow its caller between CPUs, and any
+other task could preempt it while it holds a lock.
+
+Caching names in the kernel would reach the target, and I looked again for a safe way. A writer can wait out a lease, but the
+kernel starts an entry's timeout when the *caller* next runs, so no margin covers a throttled caller.
+
+### Large reads
+
+256 MiB in reads of 1 MiB on the host, three runs each, in MB/s.
+
+| Step | Mount | Share of the reference |
+| --- | --- | --- |
+| Before, with a cold first run, on another day | 732-1,691 | 25-56% |
+| Recycled buffers, and validation ahead | 1,611-1,829 | 49-55% |
+| + 8 processors | 1,678-2,018 | 48-59% |
+| + a lone thread is answered by the reader itself, which then spins | **2,102-2,285** | **61-70%** |
+| + 40 MiB of read-ahead instead of 16: not kept | 2,220-2,364 | 68-74% |
+| Huge pages for the heap instead: not kept | 1,993-2,237 | 61-66% |
+
+A MiB takes about 235 µs in the kernel's copy, 40 to 80 µs waiting for its fetch and 140 µs in the caller and the wakeups; the
+reference takes 300 µs in all. The longer read-ahead would hold 2.5 times the memory for each stream, in S3 gateways too. `splice`
+was not tried: the bytes arrive encrypted, so it would save only the pinning of the source's pages.
+
+One GiB takes as long as through the client: 2,179 against 2,211 ms to write, and 895 against 861 to read again. Rename and
+append take one commit at that size (one run).
+
 ## Against an in-memory FUSE file system
 
 The mount's share of the reference in `tools/fusebench`, three runs each. The reference's own rate differs between the machines.
+The table is from before the section above. After it the host gave 67-78% at one thread and 144-158% at 16, and 40-52% and
+129-154% at depth 3.
 
 | | Released, VM | Now, VM | Now, host |
 | --- | --- | --- | --- |
@@ -71,7 +137,7 @@ The mount's share of the reference in `tools/fusebench`, three runs each. The re
 | 256 MiB read | 21-27% | 17-36% | 25-56% (732-1,691 MB/s) |
 
 Each machine misses 80% in one of the first two rows: the mount needs one lookup more per component than the reference,
-which caches names. No work went into large files here, because the client moves them at the same speed.
+which caches names. No work had gone into large files then, because the client moves them at the same speed.
 
 ## Overload
 
