@@ -85,6 +85,9 @@ func readKeys(snapshot Snapshot, prefix, start string, visit func([]byte, Iterat
 	var upper []byte
 	if prefix != "" {
 		upper = []byte(object.GetPrefixEnd(prefix))
+	} else if start == "" {
+		// No key is empty, and Pebble's checks under the race detector panic on a seek to one.
+		start = "\x00"
 	}
 	return snapshot.Read([]byte(prefix), upper, func(iterator Iterator) error {
 		for isValid := iterator.SeekGE(getStoreKey(prefix, start)); isValid; isValid = iterator.Next() {

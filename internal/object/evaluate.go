@@ -187,9 +187,10 @@ func allocateRecord(source Record) *Record {
 		return new(source)
 	}
 	record := NewSingleExtentRecord()
-	value := append(record.Value, source.Value[0])
+	extents := record.Value
+	extents = append(extents, source.Value[0])
 	*record = source
-	record.Value = value
+	record.Value = extents
 	return record
 }
 
