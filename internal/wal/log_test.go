@@ -208,3 +208,14 @@ func FuzzOpen(f *testing.F) {
 	f.Add(data)
 	f.Fuzz(func(t *testing.T, data []byte) { _, _, _ = openSegment(t, data) })
 }
+
+func TestRecoveredPeersDoNotAliasTheLog(t *testing.T) {
+	fs, expected := vfs.NewMem(), []Disk{{ID: 2, Sequence: 5}}
+	log, _ := openLog(t, fs, 1<<20)
+	require.NoError(t, errors.Join(log.Write(&Update{Peers: expected}), log.Close()))
+	log, recovered := openLog(t, fs, 1<<20)
+	recovered.Peers[0].Sequence++
+	require.NoError(t, errors.Join(log.Write(new(Update)), log.Close()))
+	_, recovered = openLog(t, fs, 1<<20)
+	require.Equal(t, expected, recovered.Peers)
+}

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -166,7 +167,8 @@ func (u *Update) GetGroup(group int) *GroupUpdate {
 func (u *Update) merge(update *Update, keepsEntries bool) {
 	u.Self = update.Self
 	if len(update.Peers) > 0 {
-		u.Peers = update.Peers
+		// The caller of Open changes its peers while a write encodes the summary.
+		u.Peers = slices.Clone(update.Peers)
 	}
 	for _, change := range update.Groups {
 		if !keepsEntries {
