@@ -35,12 +35,12 @@ trip took as long. On one machine the same happened under load, once the kernel'
 ## Results
 
 A proxy added about 3 ms to the round trip between one mount and its nodes. `booking.yaml` with a tenth of the keys, three
-names in a path, 1,500 operations/s, on 6 vCPUs of a busy machine, one run each:
+names in a path, 1,500 operations/s, on 6 vCPUs of a busy machine, three alternating runs:
 
 | | Requests to nodes per operation | Warm read p50, ms |
 | --- | --- | --- |
-| 8f28fd9 | 4.25 | 31.5 |
-| All six changes | 1.38, of which about 0.3 refresh directories | 5.8 |
+| 8f28fd9 | 4.25, 4.25, 4.25 | 33.7, 32.6, 35.7 |
+| All six changes | 1.33, 1.31, 1.32, of which an estimated 0.3 refresh directories | 6.4, 5.1, 5.7 |
 
 `booking.yaml` with site 1 killed, 32 vCPUs, 24 s, alternately, one run at each rate. Cells are requests to nodes per
 operation, and the warm reads' p50 / p99 in ms.

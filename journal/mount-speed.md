@@ -71,12 +71,12 @@ further six runs had 280 to 740 s of it and carried 9,400 to 26,500/s; they say 
 | + the kernel's queue lengthens it, and lookups wait for content | 30,000 | 1.06 | 1.27 / 7.4 | 70 | 24 |
 | + 8 processors and 7 readers; generator on 64 | 33,000 | 1.05 | 1.21 / 5.2 | 106 | 2 |
 | The same with 12 and 9; generator unchanged | 36,000 | 1.03 | 1.57 / 16.8 | 317 | 8 |
-| 8 and 7, full | 30,000 | 1.07 | 1.24 / 5.6 | 54 | 38 |
-| + `GOGC` 700 in the mounts, full: **met** | 30,000 | 1.07 | 1.16 / 4.4 | 52 | 5 |
-| The same, generator on 64 processors, full | 30,000 | 1.07 | 1.12 / 5.4 | 56 | 19 |
+| 8 and 7, full | 30,000 | 1.08 | 1.24 / 5.6 | 54 | 38 |
+| + `GOGC` 700 in the mounts, full: **met** | 30,000 | 1.08 | 1.16 / 4.4 | 52 | 5 |
+| The same, generator on 64 processors, full | 30,000 | 1.08 | 1.12 / 5.4 | 56 | 19 |
 | 8 and 7 | 26,000 | 1.07 | 1.17 / 4.3 | 180 | 8 |
 
-- **A collapsed mount is bound by its readers.** Each answers about 22,000 messages a second, and waking the caller is a
+- **A collapsed mount is bound by its readers.** Each answers about 20,000 messages a second, and waking the caller is a
   quarter or more of the mount's time. Four readers carried 26,000 operations/s in the cluster, and five 30,000.
 - **More processors cost CPU:** 260 µs per operation with 5 and 300 with 10. They clear the backlog after a stall sooner.
 - **The collector's share is not isolated,** because the runs differ in their wait too. A mount allocates about 5 KB per
@@ -93,7 +93,8 @@ further six runs had 280 to 740 s of it and carried 9,400 to 26,500/s; they say 
 
 A booking is 14 messages that the caller waits for and two round trips before its commit, and took 2.7 to 3.1 ms above the
 commit, against 3.0 to 3.9 before and a target of 2. One message is a `GETXATTR` that the kernel sends for every truncating open.
-A transaction that rewrites 100 files fell from 170 to 125 ms, against 41 through the client, once its reads used their lookups.
+Once a view's reads used their lookups, a transaction that rewrites 100 files fell from 196, 180 and 196 ms to 108, 138 and 144
+(alternately, on 6 vCPUs of a busy machine). On the host it takes 125 ms, against 41 through the client: seven messages and a round trip per file.
 
 A hot file takes one message for each name, and the reference none. To make a message cheaper I put the mount and one caller
 on one CPU, with the mount in `SCHED_IDLE` so that the caller stays there. A file at depth 2 went from 6,900-8,100 opens a
