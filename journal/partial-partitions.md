@@ -53,6 +53,11 @@ seed 7001072 of 9a35aec the map replaced the bridge just after such an election.
 had caught up, and then waited 3 s more to pass over that leader's log. The last rule fixed that seed, switched on at the
 election. With it a leader on the cut-off side is no longer a deadlock, but still costs a second election.
 
+The first version of "able to win" counted every peer that reported itself as a voter. In biased seed 7004619 of f036b02 a
+replaced voter made the fifth, and the bridge waited for a candidate that could not win. Only the candidate's own
+configuration counts now (`TestH21ReplacedVoterGivesNoQuorumToWinWith`). The seed's trace is the same for the first 4 s of
+the cut, and then the group elects.
+
 A single voter of a third site first added 1 to the coverage. In three biased seeds a second bridge then moved the roster
 from 3+2 to 3+2+1 on the other side, which gained no site, so it now adds nothing. Those seeds also showed a mistake in the
 new fault: a node that was added during the cut reached both sides, so that both had a majority of sites. The fault now

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"slices"
 	"time"
 
 	"tierstore.example/tierstore/internal/codec"
@@ -27,13 +28,23 @@ func (s *Standing) Code(c *codec.Coder) {
 
 // GetStanding returns the voter's standing as of the last Tick.
 func (g *Group) GetStanding() Standing {
-	e, last, supporterCount := &g.election, g.GetLast(), 1
-	for _, peer := range e.Peers {
-		if peer.CanVote && !last.IsBehind(peer.Last) {
-			supporterCount++
+	e, base := &g.election, g.GetBase()
+	return Standing{
+		CanVote: e.isTrusted || g.IsCaughtUp() || len(e.Peers)+1 >= Quorum,
+		CanWin:  !e.IsIsolated && g.IsVoter() && g.hasSupport(base.Voters) && (len(base.OutgoingVoters) == 0 || g.hasSupport(base.OutgoingVoters)),
+	}
+}
+
+// hasSupport reports whether a quorum of voters can vote for this voter's log. A replaced
+// voter that has not learned of its removal is among the peers, and does not count.
+func (g *Group) hasSupport(voters []uint64) bool {
+	last, count := g.GetLast(), 0
+	for _, id := range voters {
+		if id == g.config.ID || slices.ContainsFunc(g.election.Peers, func(peer Peer) bool { return peer.ID == id && peer.CanVote && !last.IsBehind(peer.Last) }) {
+			count++
 		}
 	}
-	return Standing{CanVote: e.isTrusted || g.IsCaughtUp() || len(e.Peers)+1 >= Quorum, CanWin: g.IsVoter() && !e.IsIsolated && supporterCount >= Quorum}
+	return count >= Quorum
 }
 
 // trackUnelectablePeers notes since when each peer has answered without being able to win.

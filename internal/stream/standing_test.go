@@ -27,3 +27,18 @@ func TestH20BetterLogCountsUntilItCannotWinForGracePeriod(t *testing.T) {
 	requireEqual(t, "support after it", supportsOwnLogAfter(HeartbeatInterval, false), true)
 	requireEqual(t, "support once the better log can win again", supportsOwnLogAfter(HeartbeatInterval, true), false)
 }
+
+func TestH21ReplacedVoterGivesNoQuorumToWinWith(t *testing.T) {
+	n := newNetwork(t)
+	voter := n.groups[2]
+	for fourthPeer, expected := range map[uint64]bool{6: true, 10: false} {
+		var peers []Peer
+		for _, id := range []uint64{3, 4, 5, fourthPeer} {
+			peers = append(peers, Peer{ID: id, Last: voter.GetLast(), Standing: Standing{CanVote: true}})
+		}
+		voter.Tick(n.now, PeerView{Peers: peers})
+		if actual := voter.GetStanding().CanWin; actual != expected {
+			t.Errorf("CanWin with the peers 3, 4, 5 and %d = %t, expected %t", fourthPeer, actual, expected)
+		}
+	}
+}
