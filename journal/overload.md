@@ -155,3 +155,18 @@ A refused connection sends its next request at once, so refusals took the proces
 
 `put` and `get` of 1 GiB on 8 vCPUs, alternately: 3.44-3.69 s and 1.74-1.95 s before, 3.17-3.48 s and 1.78-1.97 s after. The newer
 binary had other changes too. A small read pays two atomic loads, and a small commit a sum of its sizes; neither was timed.
+
+## The published runs
+
+`docs/performance.md` has 6c56a72 on a quiet 32-vCPU machine, with two or three clusters at a time on separate cores and one disk.
+Its last two rows are from 48136d2 on the shared machine. The first run of each set was the slowest with 64 KiB and 1 MiB objects.
+The 65% of one inline run is a miss that was not investigated; the 1 MiB cluster beside it fell to 72% in the same phase, so I suspect the disk.
+
+No run with 1 KiB objects through the client had a generator lag under 20 ms. It was 1,163 ms at 1.8 million operations/s on
+24 vCPUs, 34-62 ms at 750,000 on 22, and 29-500 ms at 480,000 on the shared machine, where a cluster on 3 vCPUs was back in the SLO
+after 2 s in three runs of three. A rejected operation costs the generator about 10 µs, spread over its scheduler, the key's name
+and the client's cache.
+
+One run on a starved host (92 s of vCPU wait; warm-read p99 was already 20-56 ms under light load) put 30,000/s on 2 vCPUs. It logged 171 lines of
+elections and evictions, committed almost nothing for 30 s, and had not recovered 12 s after the load fell. An earlier run on 2 vCPUs of the
+shared machine logged 11 lines; three others logged none. I did not find the cause.
