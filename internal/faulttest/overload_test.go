@@ -106,3 +106,28 @@ func TestOverloadOfLargeObjectsRejectsExplicitly(t *testing.T) {
 	s.waitForService()
 	s.auditKeys()
 }
+
+// With five voters left a leader limits its uncommitted bytes, and drops the copies that
+// coordinators send of waiting transactions. An append that applied twice would show.
+func TestBurstAfterLossOfSiteAndNodeAppliesEachWriteOnce(t *testing.T) {
+	const treeCount = 120
+	s := startScenario(t, localcluster.Options{})
+	var writers []*session
+	for _, name := range []string{"s0n1", "s0n2", "s2n0", "s2n1", "s2n2"} {
+		writers = append(writers, s.openClient("burst", int(name[1]-'0'), name))
+	}
+	site, node := s.injectFault(localcluster.ActionKill, "site:1"), s.injectFault(localcluster.ActionKill, "node:s0n0")
+	var burst sync.WaitGroup
+	for index := range treeCount {
+		burst.Go(func() {
+			_ = s.writeTree(t.Context(), writers[index%len(writers)], kindAppend, s.trees.allocateTree(largeTreeFileSize))
+		})
+	}
+	burst.Wait()
+	acknowledged := s.selectResponses(func(r response) bool { return r.err == nil && slices.Contains(writers, r.session) })
+	if s.logEvent("%d of %d large transactions were acknowledged", len(acknowledged), treeCount); len(acknowledged) == 0 {
+		t.Error("expected some acknowledged transactions")
+	}
+	s.waitForService(site, node)
+	s.auditKeys(site, node)
+}
