@@ -82,9 +82,16 @@ All were fixed by the owners of that code. No run of an unmodified build showed 
 | cae0200 | Partitions of up to 30 s, 10% loss, a silent cut of a site, and a cut of all on disks capped at 300 IOPS | 22,523, none lost |
 | 3e6a9aa | As the first | 21,252, none lost |
 | 0d6b3d3 | As the first | 21,422, none lost |
+| 999a643 | As the first, with two of the mounts 20 and 30 ms from their nodes | **Failed:** the audit timed out near key 7,136 of 19,443. No violation in what was read |
+| 999a643 | The same, with all mounts in the site of the test's host | 35,016, none lost |
 | dc2847b | 40 minutes at 3,000 operations/s on 8 vCPUs | One eviction, as destaging started |
 | a33d13f | 60 minutes of the same | No election or eviction. Commit p99 was 159 ms: 464 seconds were above 100 ms, in bursts about 90 s apart |
 | 0ab5836 | 60 minutes of the same, on another machine | No election or eviction. Commit p99 was 84 ms, with 165 such seconds, and warm-read p99 6.6 ms |
+
+The audit that timed out needs 250 files a second from each mount. No validity outlasts a round trip of 30 ms, so that mount
+took five round trips for a file, and read 165 files a second with 30 threads. The mount in the host's own site read 2,850. The
+test binary, its limits and the faults were the same in the second run, but none of its mounts preferred site 1 or 2. An older
+build was not measured at that distance.
 
 We guessed that the bursts came from compaction running on all nodes at once. Spreading it out gave no gain in 8-minute
 runs (11 and 8 slow seconds with it, 10 and 2 without), and the cause was found only later (background-work.md).

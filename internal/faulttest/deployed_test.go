@@ -13,7 +13,7 @@ import (
 
 var (
 	configFlag   = flag.String("config", "", "administrator's client configuration of the empty cluster for TestDeployedCluster")
-	mountsFlag   = flag.String("mounts", "", "comma-separated mount points of that cluster, one per site")
+	mountsFlag   = flag.String("mounts", "", "comma-separated mount points of that cluster, each near the nodes that it uses")
 	s3PortFlag   = flag.String("s3-port", "", "port on which its nodes serve S3 over HTTP")
 	durationFlag = flag.Duration("duration", time.Minute, "time for which TestDeployedCluster offers load")
 )
