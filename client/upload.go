@@ -49,9 +49,11 @@ func (c *Client) uploadBlock(ctx context.Context, data []byte, isFirstBlock bool
 			c.storedAt.Store(int64(now))
 			break
 		}
-		// A timeout while other blocks were stored is no outage either.
+		// A timeout is no outage either if other blocks were stored meanwhile, or if
+		// it came before the block had left a silent node for one that serves.
 		storedAt := time.Duration(c.storedAt.Load())
-		mayRetry := isRejected || errors.Is(err, context.DeadlineExceeded) && storedAt > start
+		canMove := slices.ContainsFunc(c.pool.endpoints, (*endpoint).isHealthy)
+		mayRetry := isRejected || errors.Is(err, context.DeadlineExceeded) && (storedAt > start || canMove)
 		if upload.bulkKind == bulkBlock {
 			firstStart = max(firstStart, storedAt)
 		}
