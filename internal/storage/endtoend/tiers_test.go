@@ -18,15 +18,26 @@ import (
 	"tierstore.example/tierstore/internal/yamlfile"
 )
 
-// getCacheFileBytes returns the size of the files of a node's disk cache.
-func (c testCluster) getCacheFileBytes(name string) (total int64) {
-	// A file that is evicted during the walk is not counted.
-	_ = filepath.Walk(filepath.Join(c.GetDataDirectory(name), "cache"), func(_ string, info fs.FileInfo, err error) error {
+func (c testCluster) listCacheFileSizes(name string) map[string]int64 {
+	sizes := make(map[string]int64)
+	// A file that is evicted during the walk is not listed.
+	_ = filepath.Walk(filepath.Join(c.GetDataDirectory(name), "cache"), func(path string, info fs.FileInfo, err error) error {
 		if err == nil && !info.IsDir() {
-			total += info.Size()
+			sizes[path] = info.Size()
 		}
 		return nil
 	})
+	return sizes
+}
+
+// getCacheFileBytes returns the size of the files of a node's disk cache at one instant.
+// One walk could count both a file and the bytes that replaced it. Files only grow or
+// vanish, so each that a second walk finds had at least its first size between the two.
+func (c testCluster) getCacheFileBytes(name string) (total int64) {
+	first := c.listCacheFileSizes(name)
+	for path := range c.listCacheFileSizes(name) {
+		total += first[path]
+	}
 	return total
 }
 
