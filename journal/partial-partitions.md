@@ -45,10 +45,10 @@ never elected. It gives up evidence that H20 used, so it waits as long as for a 
 any better log after a timeout is simpler, but would also pass over a voter that is merely slow. Ignoring one as soon as it
 reports no quorum is unsafe: when a partition ends, the first report of the voter with the committed entry still says so.
 
-The rule on campaigns came from seed 6020959 of daf4425, and from four of 400 seeds that were biased towards restarts and
+The rule on campaigns came from seed 6020959 of daf4425, and from six of 800 seeds that were biased towards restarts and
 changes of voters. A stream's old configuration gave the cut-off side a quorum through the bridge. Its leader heard no quorum
 of the map's voters, so the bridge ignored it as a leader that can only send, and the side elected another, again and again.
-All five seeds pass with the rule switched on at the start of the cut, and fail as before with it off. In biased
+All seven seeds pass with the rule switched on at the start of the cut, and fail as before with it off. In biased
 seed 7001072 of 9a35aec the map replaced the bridge just after such an election. The bridge ignored the leader before it
 had caught up, and then waited 3 s more to pass over that leader's log. The last rule fixed that seed, switched on at the
 election. With it a leader on the cut-off side is no longer a deadlock, but still costs a second election.
