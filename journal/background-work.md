@@ -44,10 +44,21 @@ They were measured together, on the same virtual machine, one run of 15 minutes 
 Most of the 55 seconds were between 5 and 8 ms. About a third fall in a scan, and in another third the host took 0.3 to 1.4 of
 the 8 vCPUs.
 
+A full hour on 24c0ecb, on another machine and with the temporary logging, met the SLO: commit p99 58 ms, warm-read p99 4.4 ms, and no
+election or eviction. The margin for reads is small, and depends on the host:
+
+| Steal time in the second, vCPUs | Seconds | With warm reads over 5 ms | With commits over 100 ms |
+| --- | --- | --- | --- |
+| Under 0.1 | 1,686 | 148 | 1 |
+| 0.1 to 0.3 | 995 | 182 | 2 |
+| More | 919 | 412 | 5 |
+
+Reads were also slow in 34 of the 71 seconds in which a scan began, and in 28 of the 39 with a garbage collection in the generator.
+
 ## Wrong guesses
 
 - The earlier attempt ran for 8 minutes. The first collection starts after almost 5, and is the smallest, so those runs held
   one or two rounds. It also left the scans and the long transactions as they were.
 - Pebble reports a write stall at nearly every checkpoint, because the batch is larger than the memtable. Only the checkpoint waits.
-- The generator's history and the `discard` mount option were suspected. Neither correlates.
+- The generator's history and the `discard` mount option were suspected. Neither explains the slow commits.
 - `runtime.Gosched` does not make room for a request: the scheduler runs the yielding goroutine again before it polls the network.
