@@ -31,9 +31,15 @@ func (c testCluster) getBlockLocations() map[string][]string {
 // waitUntilPlaced waits until fsck finds copyCount copies of each block, no more and no fewer.
 func (c testCluster) waitUntilPlaced(copyCount int64) {
 	c.t.Helper()
-	c.waitUntil(fmt.Sprintf("every block has %d copies on its targets", copyCount), func() bool {
+	poller.WaitUntilSuccess(c.t, fmt.Sprintf("every block has %d copies on its targets", copyCount), func() error {
+		// A client that leaves a slow node uploads its block again. The first upload is
+		// then unreferenced, has the same length as all others, and must be placed too.
 		result := c.runFsck()
-		return result != nil && result.IsHealthy() && result.DiskBytes == copyCount*result.LiveBytes
+		if result == nil || !result.IsHealthy() ||
+			result.DiskBytes*result.ReferencedBlocks != copyCount*result.LiveBytes*(result.ReferencedBlocks+result.UnreferencedBlocks) || result.LiveBytes == 0 {
+			return fmt.Errorf("fsck reports %+v", result)
+		}
+		return nil
 	})
 }
 
