@@ -57,6 +57,9 @@ would go unnoticed here. The simulator and the tests of `internal/binding` check
 No metric shows compression or a sibling's relay. Builds that report them confirmed that `TestDedicatedVotersRelayThroughFaults`
 reaches both: six nodes decompressed at least 100 messages, and at least seven voters took a stream from their sibling.
 
+Such a build also showed that `TestBurstAfterLossOfSiteAndNodeAppliesEachWriteOnce` fills both surviving leaders' windows. No leader
+dropped a copy of a waiting transaction in it, with or without slow disks, so no scenario on real processes is known to reach that rule.
+
 The first draft of the overload scenario for 1 MiB objects was wrong, and failed three of three runs for lack of rejections. Its 24
 clients were a closed loop, which the node delayed, as it may. The load is now open loop.
 

@@ -107,8 +107,8 @@ func TestOverloadOfLargeObjectsRejectsExplicitly(t *testing.T) {
 	s.auditKeys()
 }
 
-// With five voters left a leader limits its uncommitted bytes, and drops the copies that
-// coordinators send of waiting transactions. An append that applied twice would show.
+// With five voters left a leader limits its uncommitted bytes, so the burst waits in its
+// queue. An append that was lost there, or applied twice, would show.
 func TestBurstAfterLossOfSiteAndNodeAppliesEachWriteOnce(t *testing.T) {
 	const treeCount = 120
 	s := startScenario(t, localcluster.Options{})
