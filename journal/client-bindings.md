@@ -35,6 +35,10 @@ That cost is fixed, so it is repaid at higher rates.
 The benchmark has one client per site, which is the best case. A site's reads spread over many processes hit less often, and a
 process that reads less than once in 2 ms keeps nothing.
 
+On the final commit the peak rose to 340,000 operations/s. At half of that the warm read is 0.15-0.17 / 1.7-2.4 ms, so the p99 target
+is missed in two of three runs. `booking.yaml` with a site down rose from 100,000 to 180,000/s, together with the generator's change in
+`load-generator.md` and the other packages' changes; their shares were not separated.
+
 ## Decisions
 
 - **The client is an ordinary `binding.Holder`** of the executor's own directory, with no node in between as a second grantor. So

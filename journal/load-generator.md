@@ -30,7 +30,7 @@ marking done by assists, while only 1 MB was allocated. Single runs on 32 vCPUs,
 | A ballast for about 15 s of allocation | 145-234 ms |
 | Collect at three quarters of the goal, so that no assist is needed (`ba3d471`) | 141-172 ms |
 | Collect on all 32 Ps, and end idle workers (`cbc0bba`) | 48-436 ms |
-| A ballast for the whole run, up to a minute and a third of the memory (kept) | No collection |
+| A ballast for the whole run, up to a minute and a third of the memory (kept) | No stall in three runs at 180,000. One at 200,000 had 234 ms in its last second, probably a collection |
 
 I had blamed the pacer, whose trigger was 4 MB below the goal. The likelier cause is that a goroutine's first allocation in a cycle
 assists with at least 64 KiB of scanning, so a few thousand goroutines do all of the marking before any of them proceeds. An application

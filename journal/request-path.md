@@ -69,4 +69,6 @@ machine. `peer-mix.yaml` at 130,000 operations/s, 32 vCPUs, three runs, each cha
 - **The baseline through the mount has no rate inside the SLO**, so "twice the baseline" has no denominator there. Through the
   client it met 20,000/s and missed 25,000 and 30,000. These were single runs of 20 s, not alternated with the final ones.
 
+On a starved host, with up to 800 s of vCPU wait in a run, `booking.yaml` at 200,000 and 240,000/s and three runs of `peer-mix.yaml` were void.
+
 The plots in `docs/` were drawn by `bench plot` from the per-second and per-rate figures that the runs printed.
