@@ -40,3 +40,17 @@ too; the gain was not measured.
 
 Writes are at the disk's limit. Cold reads are at about 69% of it. A byte is still checksummed four times on its node and
 copied about as often, and the node's call to its own block store is encoded like a remote one.
+
+## The second read is not yet a cached read
+
+`tools/operationbench` put a warm read of 1 GiB at 51-60% of loopback, where the benchmark before it had 89-111%. The first
+guess was its copy into a buffer. Discarding the bytes gained nothing (803-942 ms against 520-1,002), and loopback was as fast
+into 1 GiB of memory as into one reused buffer. The second guess was a regression. Six reads in a row with `tierstore get`, in ms:
+
+| Commit | 1 | 2 | 3 to 6 |
+| --- | --- | --- | --- |
+| 8f28fd9, two runs | 928, 853 | 499, 556 | 354-434 |
+| 2f2e68e, two runs | 1,056, 853 | 601, 536 | 352-434 |
+
+So nothing regressed: the tool times the second read, and the old benchmark timed later ones. Making the second read as fast
+was not tried.
