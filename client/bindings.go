@@ -58,16 +58,13 @@ func newBindings(nodePool *pool, cacheBytes int64) *bindings {
 	return &bindings{pool: nodePool, holder: binding.NewHolder(rand.Uint64()|1, table)}
 }
 
-// copyRecord allocates the record and its extent together, because the time of a
-// garbage collection grows with the number of objects.
+// copyRecord returns a record that shares no memory with result.
 func copyRecord(result *clientwire.Result) *object.Record {
-	copied := &struct {
-		object.Record
-		extents [1]object.Extent
-	}{extents: [1]object.Extent{{Length: result.Info.Size, Data: slices.Clone(result.Data)}}}
-	copied.Info, copied.Value = result.Info, copied.extents[:]
-	copied.Extended = slices.Clone(result.Info.Extended)
-	return &copied.Record
+	record := object.NewSingleExtentRecord()
+	record.Info = result.Info
+	record.Extended = slices.Clone(result.Info.Extended)
+	record.Value = append(record.Value, object.Extent{Length: result.Info.Size, Data: slices.Clone(result.Data)})
+	return record
 }
 
 func getContent(record *object.Record) []byte { return record.Value[0].Data }

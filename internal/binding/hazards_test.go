@@ -9,7 +9,10 @@ import (
 	"tierstore.example/tierstore/internal/object"
 )
 
-func TestH13PendingKeyIsNotLeased(t *testing.T) {
+func TestH13PendingKeyIsNotLeased(t *testing.T) { requireNoLeaseOnPendingKey(t) }
+
+func requireNoLeaseOnPendingKey(t *testing.T) {
+	t.Helper()
 	h := newHarness(t, newTestConfig())
 	node := h.newNode(2)
 	h.receiveWrite("key", 5)
@@ -184,16 +187,7 @@ func TestH18OldEpochAcknowledgesNothing(t *testing.T) {
 }
 
 // The write's invalidations are sent before the lookup, which still finds the old record.
-func TestH19LookupAfterInvalidationGetsNoLease(t *testing.T) {
-	h := newHarness(t, newTestConfig())
-	node := h.newNode(2)
-	h.receiveWrite("key", 5)
-	node.startLookup("key")()
-	node.requireFresh("key", false)
-	if validity := h.requestValidity("key"); validity != 0 {
-		t.Errorf("validity of a key with a pending write is %v, expected 0", validity)
-	}
-}
+func TestH19LookupAfterInvalidationGetsNoLease(t *testing.T) { requireNoLeaseOnPendingKey(t) }
 
 func TestLeasesEndWithinRosterLease(t *testing.T) {
 	h := newHarness(t, newTestConfig())

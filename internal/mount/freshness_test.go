@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/object/objecttest"
 )
 
 func TestOpenStatAndReadAreFresh(t *testing.T) {
@@ -89,7 +90,7 @@ func TestChangeOfTypeIsSeenAtOnce(t *testing.T) {
 func TestPassFinishesOnReplacedFile(t *testing.T) {
 	a, b, _ := startMounts(t)
 	for _, size := range []int{4000, 3 << 20} {
-		first, second, half := string(newRandomBytes(1, size)), string(newRandomBytes(2, size+100)), size/2
+		first, second, half := string(objecttest.GenerateBytes(1, size)), string(objecttest.GenerateBytes(2, size+100)), size/2
 		a.write("f", first)
 		finishing, idle, seeking := b.open("f", unix.O_RDONLY), b.open("f", unix.O_RDONLY), b.open("f", unix.O_RDONLY)
 		expectRead(t, idle, 0, half, first[:half])
@@ -135,7 +136,7 @@ func TestReplacementIsOneCommitAndNeverPartial(t *testing.T) {
 		})
 		b.expectContent(name, "new")
 	}
-	large := string(newRandomBytes(1, 20<<20))
+	large := string(objecttest.GenerateBytes(1, 20<<20))
 	a.expectCommits("replacement by a large file", 1, func() {
 		writer := a.open("plain", unix.O_RDWR|unix.O_TRUNC)
 		writeAt(t, writer, 0, large)
@@ -286,7 +287,7 @@ func TestBusyProcessDoesNotReadItsDelayedReplacement(t *testing.T) {
 
 func TestPrivateMappingIsSnapshotAndSharedIsRefused(t *testing.T) {
 	a, b, _ := startMounts(t)
-	first, second := newRandomBytes(1, 2<<20), newRandomBytes(2, 1<<20)
+	first, second := objecttest.GenerateBytes(1, 2<<20), objecttest.GenerateBytes(2, 1<<20)
 	a.write("f", string(first))
 	reader := b.open("f", unix.O_RDWR)
 	expectErrno(t, "shared mmap", getError(unix.Mmap(int(reader.Fd()), 0, 4096, unix.PROT_READ, unix.MAP_SHARED)), unix.ENODEV)

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -133,12 +132,6 @@ func expectErrno(t testing.TB, operation string, actual error, expected unix.Err
 func getError[T any](_ T, err error) error { return err }
 
 var waitUntil = polltest.Poller{Timeout: 30 * time.Second, Interval: 10 * time.Millisecond}.WaitUntil
-
-func newRandomBytes(seed byte, size int) []byte {
-	data := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{seed}).Read(data)
-	return data
-}
 
 func (m *testMount) getPath(name string) string { return filepath.Join(m.directory, name) }
 

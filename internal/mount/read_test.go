@@ -8,6 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/object/objecttest"
 )
 
 // One thread is answered by the reader of the device, and several by workers. Unaligned
@@ -15,7 +17,7 @@ import (
 func TestConcurrentLargeReadsOfOneDescriptorGetTheirOwnBytes(t *testing.T) {
 	const size, length = 24 << 20, 1 << 20
 	a, b, _ := startMounts(t)
-	content := newRandomBytes(1, size)
+	content := objecttest.GenerateBytes(1, size)
 	a.write("f", string(content))
 	opened := b.open("f", unix.O_RDONLY)
 	for _, threadCount := range []int{1, 4} {

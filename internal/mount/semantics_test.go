@@ -17,6 +17,7 @@ import (
 
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/client/clienttest"
+	"tierstore.example/tierstore/internal/object/objecttest"
 )
 
 func TestRandomOperationsMatchModel(t *testing.T) {
@@ -27,7 +28,7 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 		flags := unix.O_TRUNC * int(seed%2)
 		if isInView {
 			flags = 0
-			model = newRandomBytes(0, scale)
+			model = objecttest.GenerateBytes(0, scale)
 			a.write(name, string(model))
 			owner = a.begin(name)
 		}
@@ -35,7 +36,7 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 		appender := owner.open(name, unix.O_WRONLY|unix.O_APPEND)
 		resize := func(size int) { model = append(model, make([]byte, max(0, size-len(model)))...)[:size] }
 		for step := range 80 {
-			offset, data := random.IntN(2*scale), newRandomBytes(byte(step), 1+random.IntN(scale))
+			offset, data := random.IntN(2*scale), objecttest.GenerateBytes(byte(step), 1+random.IntN(scale))
 			switch choice := random.IntN(10); {
 			case choice < 4:
 				writeAt(t, opened, int64(offset), string(data))
@@ -176,7 +177,7 @@ func TestFileUnlinkedInAnotherSiteLivesUntilClose(t *testing.T) {
 		_, err := store.Stat(t.Context(), new(volume).getRemovedKey(a.prefix+name, fileID))
 		return !errors.Is(err, client.ErrNotFound)
 	}
-	large := string(newRandomBytes(1, 3<<20))
+	large := string(objecttest.GenerateBytes(1, 3<<20))
 	a.runShell("mkdir d; printf first > d/f; printf x | tee closed > released")
 	a.write("large", large)
 	local, remote, idle := a.open("d/f", unix.O_RDWR), b.open("d/f", unix.O_RDWR), b.open("large", unix.O_RDONLY)

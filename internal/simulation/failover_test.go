@@ -43,10 +43,7 @@ func TestWritesResumeAfterFailure(t *testing.T) {
 					s.logf("fault: %s of %v", faultName, getNodeIDs(targets))
 					inject(s, targets)
 					s.runFor(3 * time.Second)
-					load.isStopped = true
-					stall := load.getLongestStall(start, s.now)
-					s.t.Logf("stall %v", stall.Round(time.Millisecond))
-					s.require(stall <= maxStall, "writes stalled for %v, expected at most %v", stall, maxStall)
+					s.requireStallAtMost(load, start, maxStall)
 				})
 			})
 		}
@@ -194,10 +191,7 @@ func TestTimeoutsRecoverAfterStarvation(t *testing.T) {
 		load := s.startWriteLoad(s.getOtherNodes(lost), 10*time.Millisecond)
 		s.crashNodes(lost, untilRemoved)
 		s.runFor(3 * time.Second)
-		load.isStopped = true
-		stall := load.getLongestStall(start, s.now)
-		s.t.Logf("stall %v", stall.Round(time.Millisecond))
-		s.require(stall <= maxStall, "writes stalled for %v, expected at most %v", stall, maxStall)
+		s.requireStallAtMost(load, start, maxStall)
 	})
 }
 

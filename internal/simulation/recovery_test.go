@@ -39,10 +39,7 @@ func TestRemovalDoesNotWaitForChangeOfVoters(t *testing.T) {
 		s.wipeDisks(wiped, untilRemoved)
 		s.schedule(350*time.Millisecond, s.removeOutage)
 		s.runFor(2 * time.Second)
-		load.isStopped = true
-		stall := load.getLongestStall(start, s.now)
-		s.t.Logf("stall %v", stall.Round(time.Millisecond))
-		s.require(stall <= maxStall, "writes stalled for %v, expected at most %v", stall, maxStall)
+		s.requireStallAtMost(load, start, maxStall)
 	})
 }
 
@@ -72,10 +69,7 @@ func TestTimeoutsRecoverAtLongBatchInterval(t *testing.T) {
 		start := s.now
 		s.isolateNodes(lost, untilRemoved)
 		s.runFor(4 * time.Second)
-		load.isStopped = true
-		stall := load.getLongestStall(start, s.now)
-		s.t.Logf("stall %v", stall.Round(time.Millisecond))
-		s.require(stall <= maxStall, "writes stalled for %v, expected at most %v", stall, maxStall)
+		s.requireStallAtMost(load, start, maxStall)
 	})
 }
 

@@ -170,6 +170,15 @@ func (l *writeLoad) getLongestStall(start, end time.Duration) (longest time.Dura
 	return longest
 }
 
+// requireStallAtMost stops load and requires that no stall since start exceeds maxStall.
+func (s scenario) requireStallAtMost(load *writeLoad, start, maxStall time.Duration) {
+	s.t.Helper()
+	load.isStopped = true
+	stall := load.getLongestStall(start, s.now)
+	s.t.Logf("stall %v", stall.Round(time.Millisecond))
+	s.require(stall <= maxStall, "writes stalled for %v, expected at most %v", stall, maxStall)
+}
+
 // stopWriteLoad requires that every write of load commits, and returns the highest latency.
 func (s scenario) stopWriteLoad(load *writeLoad) (longest time.Duration) {
 	s.t.Helper()
