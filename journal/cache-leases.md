@@ -1,5 +1,7 @@
 # Cache leases
 
+The admission penalty described here was later replaced (read-routing.md).
+
 ## Problem
 
 A node without the key's executor asked one on every read, so a hot key loaded two executors per site however many nodes
@@ -160,3 +162,28 @@ refuses with `ErrUnavailable` until its next heartbeat is answered. The test now
 - Hedges to a replica that answers other calls have a budget, because under overload their handling took 7% of a profile.
   `peer-mix.yaml` at 120,000 operations/s on 8 vCPUs served 84, 114 and 105 thousand with it and 91, 94 and 103 without,
   which is within the noise.
+
+## The rules at `71639a7`
+
+A node that does not run a key's executor can keep the key's record, or its absence, as a **binding**. It answers from the
+binding without a message while it holds a **cache lease** from that executor's process. It lasts three round trips,
+at least 4 ms and at most 24 ms; from a round trip of 18 ms nothing is bound. One lease covers all of
+its bindings from that process. Lookups renew it, a busy node renews it ahead, and an idle node sends nothing.
+A busy Go client is a holder too. Its invalidations are always pushed, its lease is always
+12 ms, and a process grants leases to at most 2,048 clients.
+
+- **A write sends nothing to holders.** The process's **cache directory** queues one invalidation for each and forgets
+  them, and the next renewal returns the queue. The write becomes visible once the running leases have ended or been
+  acknowledged. A paused or dead holder therefore delays it, and the writes behind it, by at most one lease.
+- **Every lookup is bound**, unless its key is being written. At a high write rate nearly every commit therefore waits for one
+  lease. A key that keeps being written more than once a second gets a validity of at most 12 ms.
+- **A key that is being written** has no lease. Beyond four lookups in flight, a node's reads of it share one every 4 ms.
+- **Validity.** A client or mount can ask for a lease of 3 to 20 ms on a single result, even on a key's first read. A
+  mount keeps its records in the client's cache. Beside each binding it asks for 5 ms more than its round trip to a node,
+  and for longer on directories and after a failover.
+- **Limits.** The directory takes at most 1/64 of `memory_limit` and evicts its oldest keys. It serves 4,096 holders. A
+  holder loses all its bindings when 64 KiB of invalidations wait for it, or after a minute without a renewal. A node that
+  reads from a process less than once per lease gains nothing, and no key is bound across sites.
+
+`tierstore stat --locations KEY` lists the holders. `tierstore_router_binding_hits_total` counts the reads without a
+message, and `tierstore_directory_held_receipts_total` the rounds that waited.

@@ -37,6 +37,17 @@ one such step for every return. The survivors then log nothing slow; the generat
 in one. The 449 ms fell in a period in which reads were slow before the return too. In the 1,049 ms, Pebble was compacting the
 copies that the survivors had just made.
 
+## A process that joined before it had caught up
+
+A later run of `outages.yaml` stalled writes for 243, 265 and 320 ms at the three returns of restarted processes, and left
+the SLO for 550-650 ms. The logs showed each joining 300 ms after its start. Its lag was the time for which it had tried to
+reach the committed entries, so it was below the limit of 200 ms at first, however far behind it was. Writes then waited
+for it, and its entries stayed paced until they had stalled for 250 ms. The simulated return had too small a backlog to show it.
+
+A process now joins only after it has reached the committed entries once. The slowest simulated write fell from 179-208 ms
+to 56 ms (60 seeds). In two real runs the stalls were 46-68 ms, which is about one commit. Five of the six returns were outside
+the SLO for 0-100 ms. One took 400 ms, with a warm-read p99 of 7 ms while the nodes started on the survivors' CPUs.
+
 ## What failed
 
 - Pausing between whole pages, for three times as long as a page took, made it worse: the same 20 ms bursts went on for longer,

@@ -13,11 +13,11 @@ and 2 at round trips of 20, 30 and 40 ms. The question is how close to that a pr
 | A Raft group per shard, with two-phase commit | 2 from most sites, and a key stays locked across the WAN | Not built |
 | Merged streams; a member reports a batch when the leader announces its commit | 2 | `commit_mode: raft` |
 | The same; voters tell each other what is durable and learn commits themselves | 1.5 | `commit_mode: notices` |
-| The same; a member marks a batch's keys pending on receipt, and reports that | 1 | `commit_mode: receipt`, the default |
+| The same; a member marks a batch's keys pending on receipt, and reports that | 1 | `commit_mode: receipt`, now the only mode |
 
 The three built modes differ in two lines: whether a voter sends durability notices, and whether a receipt names a feed's
-last entry or its last committed entry. The simulator runs all three. The slower two remain so that each step can be
-measured alone; no traffic is known on which they win.
+last entry or its last committed entry. No traffic is known on which the slower two win, so they were
+removed. `df2fb8d` is the last commit with them.
 
 ## Decisions inside the chosen protocol
 

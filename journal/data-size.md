@@ -55,3 +55,62 @@ although the collector's limit leaves room for it outside; using that room was n
 - The collector itself was not timed, only `fsck`, which shares its scan.
 - After the split, the object count and `fsck` agreed with the load. The loaded objects were not read again, because
   the tool on the machines was built for an earlier client protocol.
+
+## The figures of docs/data-size.md at `71639a7`
+
+### Measured
+
+Nine nodes, each on its own virtual machine with 4 AMD EPYC cores and 16 GiB, with three partitions and the default
+`memory_limit`. The machines are about 3 ms apart, with no further delay between sites. Keys have 31 bytes, in
+directories of 100,000. Values have 64 bytes and are all destaged, so each record names one block range.
+
+```sh
+# settings: {inline_budget: 128MiB, disk_cache: 64MiB, storage: {destage_age: 10s}}
+go run ./tools/datasize -config deployment/client-0.yaml -count 100000000 -writers 32 -destage-timeout 20m -requests 1
+go run ./tools/datasize -config deployment/client-0.yaml -count 100000000 -first 100000000 -node NAME -requests 1500
+tierstore fsck --config deployment/admin.yaml
+```
+
+A range covers three runs. Requests go one at a time, for random keys, to a node that holds two of the three partitions.
+
+| Objects | 1 million | 10 million | 100 million | Growth |
+| --- | --- | --- | --- | --- |
+| Metadata per object and executor, bytes | 105 | 94 | 93 | Constant |
+| Lookup p50, ms | 0.42-0.49 | 0.47-0.54 | 0.50-0.91 | Nearly constant |
+| Lookup p99, ms | 5.9-7.4 | 3.5-3.8 | 4.8-6.1 | Constant |
+| Lookup p50 after emptying the page cache, one run, ms | 1.4 | 0.6 | 1.0 | Constant |
+| Page of 100 keys, p50, ms | 4.3-4.4 | 2.9-3.3 | 3.8-4.2 | Constant |
+| Start after SIGKILL until ready, s | 1.0-1.3 | 1.2-1.4 | 1.0-1.4 | Constant |
+| Copy of both partitions to a node that lost them, s | 1.8-2.2 | 10-15 | 79-160 | Linear |
+| `fsck`, which makes the same pass over the records as the collector, s | 1.0-1.6 | 10-12 | 32, twice, with six partitions | Linear per partition |
+| Highest resident memory of a node, GiB | 2.2 | 2.9 | 3.0 | Levels off below `memory_limit` |
+| Load while destaging runs, objects/s | 33,000 | 39,000 | 36,000 | Constant |
+
+A scan holds one snapshot of its partition, so overwritten records keep their disk space until it ends. During the load
+one store briefly reached 1.8 times its usual size.
+
+### Adding metadata nodes at 100 million objects
+
+One node was added to each site while `tierstore bench` offered 2,000 operations/s. The three partitions split into six
+in 4 min 18 s. All 660,000 operations succeeded, and the history had no violation.
+
+That run's copies were not paced, and latency was outside the SLO: commit p99 337 ms and warm read p99 62 ms. A node now
+sends about 30 MB/s of small records over all its copies, so expect a split and the copies in the table to take longer. They
+have not been measured again at this size. Add metadata nodes outside peak hours, and keep
+as much disk free on the existing ones as their `metadata` directory takes.
+
+### Extrapolation to 4 billion objects and 2 PB
+
+These figures are extrapolated, not measured. They assume 15 metadata nodes a site, of which 12 run two executors each,
+and 12 partitions. Objects above 4 MiB add about 25 bytes for each further block.
+
+| Quantity | Estimate | Basis |
+| --- | --- | --- |
+| Metadata in one site | 770 GB | 4 billion x 93 B, plus 500 million blocks x 25 B, twice |
+| Metadata on one node | 64 GB | Two partitions of 32 GB |
+| Restart | A few seconds | It reads 30 s of journal and replays about 10 s of log, whatever the size |
+| Rebuilding a node's two partitions | 18-36 min | 30 MB/s from each of one or two sources, measured at 1 million objects |
+| One pass over all records | 11-18 min | 0.3-0.5 million records/s for each partition, all at once |
+| Lookup of a cold key | One or two disk reads | The records no longer fit in memory, as they did in the measurement |
+
+The collector repeats the pass for each `collect_shard_mib` of live bytes per node; see storage and caching.

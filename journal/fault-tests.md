@@ -15,7 +15,21 @@ milliseconds were about to make a stale answer possible in places that had never
 
 With one scenario for each ten cores, the package took 335 s in two halves on 32 vCPUs, at a load average of up to 88 from other work.
 
-File calls run in a child process. The test process forks nodes, and a fork closes copies of open files, which commits them.
+File calls run in a child process. At first the reason was that the test process forks nodes, and a fork committed the open files.
+That was a bug of the mount, which the harness avoided instead of reporting.
+
+## What the load could not show
+
+| Gap | Change | Evidence |
+| --- | --- | --- |
+| A transaction wrote its first key and read a later one, so two of them never formed write skew | The second key is the first XOR 1 to 3 | A driver that leaves the second read out of the transaction is caught in a 7 s scenario, by a cycle of two transactions |
+| No process was started | One in four in-place writes and appends starts a child before its `fsync` or `close` | Not checked against a broken build |
+| No read used the page cache | `sendfile` on new descriptors and on those that stay open | With the mount of 2ecec51, a cut-off site answered after 7 s |
+| No conditional delete, and no blind write of two keys | Each is 1% of the mix | See `history-checker.md` |
+| `ESTALE` counted as a race in sites without a fault | Only on keys that the client or S3 deletes | Not checked against a broken build |
+
+`sendfile` on a descriptor that stays open must return one whole committed value, and fail in a cut-off site. Its freshness is not
+checked, since the kernel may answer while the mount is paused.
 
 ## Does the check detect a broken lease?
 

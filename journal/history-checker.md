@@ -27,12 +27,48 @@ So it is guarded from both sides:
   unreduced history, with deletes, creates, unknown outcomes and shifted intervals. All 300,000 agreed, on the first run.
 
 A listing says only that a key exists. Adding that to the sweep makes puts a resource too, and we found no greedy rule for it. Such
-reads get a weaker, sound check of their own, and become ordinary reads where the key only ever had one value.
+reads get a weaker, sound check of their own, and become ordinary reads where the key only ever had one value. The search decides the rest.
 
 ## Transactions
 
-The graph has a vertex per transaction and two per version. Single-key reads get none: they only tighten the time bounds of their version. Real time
-is a path of helper vertices, so edges stay linear. Keys that no transaction touches are left out, since linearizability composes.
+The graph has a vertex per transaction and two per version. Single-key reads get none: they only tighten the time bounds of their version.
+Keys that no transaction touches are left out, since linearizability composes.
+
+### A cycle check accepts wrong histories
+
+The first checker only looked for a cycle among the edges that the values imply. Its comparison with Porcupine had one key and no
+conditional delete. `TestTransactionVerdictEqualsExhaustiveSearch` tries every order of up to 13 operations on up to 4 keys:
+
+| 20,000 histories with | Wrong ones that it accepted | Right ones that it rejected |
+| --- | --- | --- |
+| Conditional deletes | 3,360 of 7,249 | 9 |
+| Existence checks | 44 of 3,296 | 6 |
+| Blind writes of several keys | 383 of 6,038 | 20 |
+| Listings | 534 of 3,194 | 2 |
+| All of these | 2,584 of 6,893 | 7 |
+
+It took a conditional delete for a read and a blind delete, and had no edge where the order of two writes was a choice. The
+rejections had another cause: a read by an operation with an unknown outcome counted as proof that its write had taken effect.
+
+### The search
+
+Serializability is NP-complete even with unique values, so an exact checker searches. Ours keeps one total order and repairs it where a
+read is wrong. Each vertex has a moment within its bounds, so real time needs no edges and a new edge moves only nearby vertices.
+
+| Search | Small histories | 200 serial executions of 2,000 operations, up to 500 of them concurrent |
+| --- | --- | --- |
+| Dynamic backtracking, which forgets a conflict when it retracts a decision in it | 38 of 15,000 took over 3,000 retractions, and some did not end in a minute | 35 unsolved after 0.3 s, some without any concurrency |
+| Clause learning, with a variable for each write that a read may have seen (chosen) | All 1,000,000 agree with exhaustive search | About 10 reach the limit, after 1 to 1.5 s |
+
+- The solver assigns only variables of violated clauses, and drops its decisions after each repair. The order is its saved phase.
+- A read is offered its two nearest writes first, and more on demand. A hot key has thousands of deletes with an unknown outcome.
+- A delete whose operation read the key as absent is dropped when it is recorded. As a candidate it is interchangeable with its like, and
+  21 of 1,500,000 small histories were not refuted until then.
+- The limit counts work instead of time. At the limit the result says `IsUndecided`, and all checks of the first checker have still run.
+  The fault tests and the simulator fail on it, and the benchmark prints a note.
+
+Real histories are far from the limit of 20 million units: `all-operations.yaml` with its faults took 52,000 for 61,000 vertices,
+`booking.yaml` and `one-seat-map.yaml` none, and the hardest of 40 simulator seeds 56,000.
 
 ## Seat maps
 
@@ -42,8 +78,9 @@ values unique.
 
 ## Figures
 
-`BenchmarkCheck`, 10 million operations on Zipf keys with about 20,000 in flight, half of them on two keys, with deletes and unknown outcomes: 20 s and a 3.6 GB
-peak on a shared 32-core machine. 5.5 million plain reads take 1.3 s, the latency classes included.
+`BenchmarkCheck` has Zipf keys with about 20,000 operations in flight, half of them on two keys, with deletes and unknown outcomes. That is
+beyond the search, which runs to its limit. 3 million operations take 14, 18 and 25 s on four cores of a busy machine, against 5, 10 and 13 s for the
+cycle check in alternate runs. 5.5 million plain reads take 1.3 s, the latency classes included.
 
 ## Wrong guess
 

@@ -1,5 +1,7 @@
 # The leader's window
 
+The window is removed: limiting what coordinators admit replaced it (admission.md). 2ecec51 has its code.
+
 ## Problem
 
 A 3 x 300 cluster on 7fc7892 carried 200,000 booking operations/s with a site down, 32 MB/s of log. Then the leader of

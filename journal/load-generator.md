@@ -47,3 +47,42 @@ reaches generators through `net/rpc`, and a mount run uses a child process. Seve
 
 etcd advertises one peer address to all members, so a proxy in front of it cannot give 20, 30 and 40 ms to different pairs. Each member instead gets its own
 HTTP CONNECT proxy through `HTTPS_PROXY`, which TLS passes through. Measured round trips were 20.6, 30.9 and 40.8 ms.
+
+## The operations and distributions at `71639a7`
+
+| `type` | Operation | On the mount | Through S3 |
+| --- | --- | --- | --- |
+| `get` | Read an object | open, read to the end, close | GET |
+| `range_get` | Read `length` bytes (64 KiB) at a random offset | open, pread, close | GET with Range |
+| `put`, `create` | Replace an object; write a new key | open, write, close | PUT |
+| `delete` | Delete an object | unlink in `.txn` | DELETE |
+| `list` | List `limit` keys (100) from a drawn key | readdir from the first key | ListObjectsV2 |
+| `update` | Read and replace one object atomically, or create it | `.txn` | GET, then PUT with If-Match |
+| `transaction` | `reads`, `updates` and `creates` on distinct keys | `.txn` | Uses the Go client |
+| `reserve` | Read one seat, then take or release it by byte condition and patch, with `creates` | `.txn` | Uses the Go client |
+
+`calls` adds system calls to an operation on the mount. Other interfaces ignore it.
+
+| In `calls` | Types | Effect |
+| --- | --- | --- |
+| `fstat` | `get`, `list` | Follows the open. A file's size must equal the bytes read, unless a second `fstat` shows a change |
+| `fsync` | `put`, `create` | Precedes the close |
+| `rename` | `put`, `create` | Writes a temporary file in the same directory and renames it. That is two commits, so the class is `transaction` |
+
+A dataset with `files_per_directory` divides its keys among subdirectories, and takes no new keys. A `list` then covers one subdirectory.
+
+Conflicts are retried for 5 s, or 30 s on objects over 1 MiB. An operation times out after twice that.
+
+| `keys.distribution` | Parameters and defaults |
+| --- | --- |
+| `uniform` | The default |
+| `zipf` | `theta` (0.99), which may be above 1 |
+| `latest` | `theta` (0.99) over recency. It includes keys that are being created or were deleted |
+| `hotspot` | `hot_fraction` (0.9) of the draws go to `hot_keys` keys. Below 1, `hot_keys` is a share of the keys (0.1) |
+
+- Operations on a dataset share one mapping from rank to key, so hot reads and hot writes collide. `shift_every` on any of them moves it for all.
+- `site_affinity` is the chance of drawing from the client's home third of the keys. The other draws are from all keys.
+- Only `latest` draws created keys, unless the dataset's `count` is 0.
+- `size.distribution` is `fixed` (`median`), `uniform` (`min`, `max`) or `lognormal`. Sizes are redrawn on each write, and sizes under 16 bytes become 16.
+- Values are incompressible. Each 8-byte word names the writer and is a checksum of the key, the writer and the offset.
+- In a dataset with `reserve`, every 4 bytes after the first word are a seat that names its holder, or the operation that released it.

@@ -4,9 +4,9 @@ Measurements marked "in-memory" used the real client and object servers over an 
 
 ## Kernel caching
 
-The kernel keeps answering while the mount is paused, so content and attributes are never cached (direct I/O, attribute timeout 0). Permissions are checked in the mount, because `default_permissions` with timeout 0 costs one GETATTR per path component.
+The kernel keeps answering while the mount is paused, so content and attributes are never cached (direct I/O, attribute timeout 0). That proved wrong for `sendfile`: see page-cache.md. Permissions are checked in the mount, because `default_permissions` with timeout 0 costs one GETATTR per path component.
 
-Names were the hard choice. A node ID stands for a path, and every request reads the key again, so a cached name cannot give stale content: a vanished name returns `ESTALE` and the kernel walks the path again.
+Names were the hard choice. A node ID first stood for a path (mount-identity.md replaces that), and every request reads the key again, so a cached name cannot give stale content: a vanished name returns `ESTALE` and the kernel walks the path again.
 
 | Entry timeout | Messages per open, read, close | What the kernel answers alone |
 | --- | --- | --- |

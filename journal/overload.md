@@ -1,5 +1,7 @@
 # Overload
 
+admission.md continues this entry, and replaces the pacers and the backoff described here.
+
 ## Problem
 
 At 3, 10 and 30 times capacity, successful throughput must stay above 70% of its peak, and leases must keep being

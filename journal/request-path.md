@@ -47,7 +47,7 @@ machine. `peer-mix.yaml` at 130,000 operations/s, 32 vCPUs, three runs, each cha
 | Variant | Operations per CPU second | Warm read p99, ms | Decision |
 | --- | --- | --- | --- |
 | None | 16,300, 16,200, 16,300 | 1.6, 1.8, 1.5 | |
-| 1 ms of timer slack for the monitor thread | 17,500, 17,500, 17,200 | 1.7, 1.5, 1.6 | Kept |
+| 1 ms of timer slack for the monitor thread | 17,500, 17,500, 17,200 | 1.7, 1.5, 1.6 | Removed later: it needs `CAP_SYS_NICE`, which the shipped unit lacks |
 | Huge pages for the heap, the generator's too | 18,100, 17,000, 17,700 | 1.3, 1.4, 1.4 | The setting `huge_pages`, off |
 | 2 Ps per node instead of 5 | 20,200, 17,800, 18,900 | 9.8, 10.8, 7.4 | Rejected: outside the SLO |
 

@@ -1,7 +1,7 @@
 # Runs on separate machines
 
 The target was 3 x 300 nodes at 1.5 M reads and 120,000 writes a second, inside the SLO, with a site down, and 80% of
-linear from 9 to 45 metadata nodes. Both were missed. docs/scaling.md has the final figures, and node-count.md the
+linear from 9 to 45 metadata nodes. Both were missed. docs/scaling.md at 2ecec51 has their figures, peak-run.md the later runs, and node-count.md the
 collapses found on the way. The first runs used about 390 core-hours of VMs.
 
 ## The network decided the SLO

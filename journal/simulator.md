@@ -31,14 +31,22 @@ The starvation scenario ran its final audit, which does not retry, while the nod
 ## What the seeds contain
 
 Partial and bridged partitions; deletes, listings and prefix conditions; damaged, truncated and deleted log segments; corrupt and failing stores; flapping;
-CPU starvation; 9 to 27 metadata nodes; nodes that are added, drained and removed during the faults; splits, gates, relays
+power losses of new leaders; full disks; CPU starvation; 9 to 27 metadata nodes; nodes that are added, drained and removed during the faults; splits, gates, relays
 and cache leases. The history checker knows no prefixes and cannot tell which delete a read saw, so `order.go` also
 requires that the order of versions explains every snapshot, listing and condition. Other checks run every 100 ms: no lease
 outlives its membership, and all committed entries of a group fit in one log.
 
 The stores are in memory, so Pebble's own recovery is not simulated, and work takes no CPU time. The second limit hid the
-stall after a pause that is described below. A seed costs about 3.4 core-seconds, twice as much as before. The profile is
-flat, and a profile-guided build gained under 10%.
+stall after a pause that is described below.
+
+The profile of a seed is flat: no function has more than about 3%. With all 8 vCPUs of a machine busy:
+
+| Each row adds a change | CPU seconds a seed |
+| --- | --- |
+| Before, on 64 seeds | 3.38 |
+| One allocation for each message, and none for each step of an idle Raft group | 3.11 |
+| `GOGC=400`, which `-seeds` now sets. At 1,200 the system time made it 3.31 | 2.66 |
+| A build with `-pgo` and `GOAMD64=v3`, on a later commit and 200 other seeds | 2.31 |
 
 Of the 24 fixed seeds, 13 fail if a gate ignores its holders, 14 if a listing ignores pending keys, 18 if the lease never
 expires and 23 if prefix conditions always hold. None fails without `joinedThrough`, which needs its scenario.
@@ -119,7 +127,8 @@ since the protocol changed. No seed broke a safety check.
 
 | Code | Seeds | Liveness failures |
 | --- | --- | --- |
-| 999a643, the final product code | 1,800: 9,000,000 to 9,000,899 and 9,010,000 to 9,010,899 | None |
+| d413779, with starvation of subsets | 1,700: 22,000,000 to 22,001,499 and 23,000,000 to 23,000,199 | None |
+| 999a643 | 1,800: 9,000,000 to 9,000,899 and 9,010,000 to 9,010,899 | None |
 | Commits from 851d83e to before it | About 10,800, from 6,000,000 | 4 |
 | The same, with the relay between sibling voters forced on | About 2,800, from 8,000,000 | None |
 | The same, biased towards restarts, drains and lasting faults | About 5,600, from 7,000,000 | 12 |
@@ -170,7 +179,7 @@ Real: 500 operations/s for 60 s, with 400 busy loops during 35 s. Only the first
 | The eviction timeout stretched three times as far | 0, 0, 1 | 0, 0, 0 |
 | With the fast recovery, on another machine (current) | 0, 4, 1 | 0, 0, 0 |
 
-So evictions under starvation are rare and not gone. Longer leases were rejected: a restarted voter must wait out the
+The median failed with a site down; see [starvation](starvation.md). Evictions under starvation are rare and not gone. Longer leases were rejected: a restarted voter must wait out the
 longest possible lease, which would slow every restart. Reads wait for a lapsed lease instead.
 
 ## A leader that can only send
@@ -226,6 +235,7 @@ Five of those 32 removals failed no test of their hazard, and the tests marked a
 | H4 | A prefix condition waits for overlapping transactions | `TestH4PrefixConditionWaitsForUndecidedInsert` |
 | H4 | It goes to every partition | `TestH4PrefixConditionSeesCheckpointedDeletion`, `TestH4PrefixConditionWaitsForUndecidedInsert` |
 | H4 | It fails below the horizon | `TestH4PrefixConditionSeesCheckpointedDeletion` |
+| H4 | Transactions overlap by a condition's key, by a parent directory, and by ID (three removals) | `TestH4ConditionWaitsForUndecidedWriteOfItsKey`, `TestH4ConditionWaitsForUndecidedCreationOfItsDirectory`, `TestH4RetryWaitsForUndecidedSubmissionOfItsID` (new) |
 | H5 | A verdict covers the mutations | `TestH5FailedMutationAbortsAllPartitions` |
 | H6 | Verdicts are pulled from any site | `TestH6VerdictsArePulledFromAnotherSite` |
 | H6 | Verdicts are stored with the state | `TestH6PartNeedsVerdictsFromInsideItsParent`, `TestH6VerdictsSurviveRestartAndImport` |
@@ -280,6 +290,7 @@ Five of those 32 removals failed no test of their hazard, and the tests marked a
 | H21 | Not before it | `TestH21RestartedVotersElectAfterGracePeriod` |
 | H21 | A rolled-back disk never counts | `TestH21RolledBackVoterNeverCounts` |
 | H21 | Peers remember disks across a restart | `TestH21RolledBackVoterNeverCounts` |
+| H21 | They also remember a forwarded status | `TestH21ForwardedStatusIsRemembered` (new) |
 | H22 | An empty disk gets a new Raft ID | `TestH22VoterThatLostEntriesReturnsUnderNewID`, `TestH22WipedVoterReturnsUnderNewID` |
 | H22 | So does a voter that lacks acknowledged entries | `TestH22VoterThatLostEntriesReturnsUnderNewID` |
 | H22 | Voters are replaced inside their site | `TestH22VotersAreReplacedOneForOne` |
@@ -295,5 +306,14 @@ Five of those 32 removals failed no test of their hazard, and the tests marked a
 | H26 | A patch is conditioned on the file's identity | `TestH26OldDescriptorDoesNotPatchReplacement` |
 | H27 | The close of an unwritten duplicate commits; the descriptor stays usable (two removals) | `TestH27WritesAfterCloseOfDuplicateAreCommitted` |
 | H28 | A read of exactly the old size fails | `TestH28ReadOfOldSizeIsRefused` |
+| H29 | Votes are requested after the sync | `TestH29CandidateDoesNotWinTermTwice`, `TestH29NoVoteIsGrantedForUnsyncedState`, `TestH29InterruptedElectionsHaveOneWinnerPerTerm` |
+| H30 | A flush by a process that wrote nothing drops nothing | `TestH30CloseOnExecDropsNothing` |
+| H30 | Reporting a loss does not clear it | `TestH30LossIsPermanentAndOnlyForWriters` |
+| H31 | A create is conditioned on its directory's identity | `TestH31CreateFollowsItsDirectory` |
+| H32 | A coordinator checks before appending | `TestH32CoordinatorAppendsNothingThatExecutorsCannotApply` |
+| H32 | Limits apply only at admission | `TestH32LimitsOfAdmissionDoNotApplyToEntries` |
+| H32 | An unknown operation is an error | `TestH32NoPartOfAnEntryIsSkipped` |
+| H32 | An executor stops at the entry; a filter passes it whole (two removals) | `TestH32ExecutorsStopAtEntryThatTheyCannotApply` |
+| H32 | It stops before its receipt | `TestH32ExecutorsStopBeforeTheirReceipt` (new) |
 | I1 | Truncation needs 1+1+1 or 2+2 | `TestI1LogOutlivesTwoPlusOneExecutors` |
 | I1 | So does deleting a moved store | `TestI1UnassignedStoreOutlivesTwoPlusOneExecutors` |

@@ -14,9 +14,9 @@ datasets:
 operations:
   - {type: put, weight: 1, dataset: objects, keys: {distribution: uniform}}
 phases:
-  - {at: 0s, rate_multiplier: 0.1}
+  - {at: 0s, rate_multiplier: 0.5}
   - {at: 6s, rate_multiplier: 1}
   - {at: 12s, rate_multiplier: 3}
   - {at: 19s, rate_multiplier: 10}
   - {at: 26s, rate_multiplier: 30}
-  - {at: 33s, rate_multiplier: 0.1}
+  - {at: 33s, rate_multiplier: 0.5}

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tierstore.example/tierstore/client"
-	"tierstore.example/tierstore/internal/backup"
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/backup"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -23,7 +23,7 @@ func newBackupCommand() *cobra.Command {
 	}
 	prefix := command.Flags().String("prefix", "", "back up only the keys that start with this")
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("prefix", completeKeyPrefix))
-	return attachClient(command, func(command *cobra.Command, store *client.Client, arguments []string) (err error) {
+	return attachClient(command, func(command *cobra.Command, store *clientcore.Client, arguments []string) (err error) {
 		var summary backup.Summary
 		if path := arguments[0]; path == "-" {
 			summary, err = backup.Write(command.Context(), store, *prefix, command.OutOrStdout())
@@ -35,9 +35,10 @@ func newBackupCommand() *cobra.Command {
 }
 
 // writeBackupFile replaces path only by a complete backup that is on disk.
-func writeBackupFile(ctx context.Context, store *client.Client, prefix, path string) (summary backup.Summary, _ error) {
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return summary, fmt.Errorf("%q is not a regular file; use - to write to standard output: %w", path, client.ErrInvalid)
+func writeBackupFile(ctx context.Context, store *clientcore.Client, prefix, path string) (summary backup.Summary, _ error) {
+	info, err := os.Stat(path)
+	if err == nil && !info.Mode().IsRegular() {
+		return summary, fmt.Errorf("%q is not a regular file; use - to write to standard output: %w", path, clientcore.ErrInvalid)
 	}
 	directory, err := os.Open(filepath.Dir(path))
 	if err != nil {
@@ -50,7 +51,8 @@ func writeBackupFile(ctx context.Context, store *client.Client, prefix, path str
 	}
 	defer os.Remove(file.Name())
 	summary, err = backup.Write(ctx, store, prefix, file)
-	if err = cmp.Or(err, file.Sync(), file.Close()); err != nil {
+	err = cmp.Or(err, file.Sync(), file.Close())
+	if err != nil {
 		return summary, err
 	}
 	return summary, cmp.Or(os.Rename(file.Name(), path), directory.Sync())

@@ -10,13 +10,14 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"tierstore.example/tierstore/internal/bench"
-	"tierstore.example/tierstore/internal/bench/driver"
-	"tierstore.example/tierstore/internal/bench/load"
-	"tierstore.example/tierstore/internal/bench/report"
-	"tierstore.example/tierstore/internal/bench/target"
-	"tierstore.example/tierstore/internal/object"
-	"tierstore.example/tierstore/internal/workload"
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/yamlfile"
+	"tierstore.example/tierstore/internal/dev/bench"
+	"tierstore.example/tierstore/internal/dev/bench/driver"
+	"tierstore.example/tierstore/internal/dev/bench/load"
+	"tierstore.example/tierstore/internal/dev/bench/report"
+	"tierstore.example/tierstore/internal/dev/bench/target"
+	"tierstore.example/tierstore/internal/dev/workload"
 )
 
 func newBenchCommand() *cobra.Command {
@@ -38,6 +39,7 @@ The exit status is non-zero if any answer was wrong.`,
 	f.cluster.register(flags)
 	registerEndpointFlags(flags, &f.endpoints)
 	flags.BoolVar(&f.printsJSON, "json", false, "print the report as one JSON object")
+	flags.BoolVar(&f.logsEverySecond, "progress", false, "print the outcomes and latencies of each second of load")
 	flags.BoolVar(&f.isDryRun, "dry-run", false, "only read the workload, and print it with its defaults")
 	flags.BoolVar(&f.isSearch, "search", false, "find the highest rate inside the SLO, starting from the workload's rate")
 	flags.Float64SliceVar(&f.rates, "rates", nil, "run once at each of these rates, for a plot of latency against load")
@@ -49,7 +51,8 @@ The exit status is non-zero if any answer was wrong.`,
 	flags.BoolVar(&f.keepsCluster, "keep", false, "keep the directory of the benchmark's own cluster, with its logs")
 	flags.StringVar(&f.profileDirectory, "profile-dir", "", "write CPU profiles of the nodes and of this process here")
 	flags.Int64Var(&f.startAt, "start-at", 0, "Unix time at which the warmup ends, to line up with outside faults")
-	flags.DurationVar(&f.checkTimeout, "check-timeout", 10*time.Minute, "time after which the checker has failed")
+	flags.Var(yamlfile.NewDurationFlag(&f.checkTimeout, 10*time.Minute), "check-timeout",
+		"time after which the checker has failed")
 	command.MarkFlagsMutuallyExclusive("dir", "config")
 	command.MarkFlagsMutuallyExclusive("search", "rates")
 	command.MarkFlagsMutuallyExclusive("generators", "generator-processes")
@@ -67,18 +70,21 @@ func registerEndpointFlags(flags *pflag.FlagSet, endpoints *driver.Endpoints) {
 func newBenchGeneratorCommand() *cobra.Command {
 	var endpoints driver.Endpoints
 	var address string
-	var site int
+	var role load.Role
 	command := &cobra.Command{
 		Use:     "generator",
 		Short:   "Offer a share of the load for bench --generators on another machine",
 		Example: "  tierstore bench generator --config admin.yaml --listen :7700 --site 1 --mounts /mnt/tierstore",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if site < load.AllSites || site >= workload.SiteCount {
-				return fmt.Errorf("--site is %d, expected 0, 1 or 2: %w", site, object.ErrInvalid)
+			if role.Site < load.AllSites || role.Site >= workload.SiteCount {
+				return fmt.Errorf("--site is %d, expected 0, 1 or 2: %w", role.Site, object.ErrInvalid)
+			}
+			if role.Weight < 1 || role.Weight > load.MaxWeight {
+				return fmt.Errorf("--weight is %d, expected 1 to %d: %w", role.Weight, load.MaxWeight, object.ErrInvalid)
 			}
 			if address == inheritedSocket {
-				bench.ServeGenerator(command.Context(), os.Stdin, site, endpoints.Connect)
+				bench.ServeGenerator(command.Context(), os.Stdin, role, endpoints.Connect)
 				return nil
 			}
 			identity, err := target.LoadIdentity(endpoints.ConfigPath)
@@ -90,12 +96,14 @@ func newBenchGeneratorCommand() *cobra.Command {
 				return err
 			}
 			fmt.Fprintln(command.OutOrStdout(), "listening on", listener.Addr())
-			return bench.AcceptCoordinators(command.Context(), listener, identity, site, endpoints.Connect, func(err error) { command.PrintErrln(err) })
+			return bench.AcceptCoordinators(command.Context(), listener, identity, role, endpoints.Connect, func(err error) { command.PrintErrln(err) })
 		},
 	}
 	registerEndpointFlags(command.Flags(), &endpoints)
 	command.Flags().StringVar(&address, "listen", "127.0.0.1:7700", "HOST:PORT to serve on, with mutual TLS")
-	command.Flags().IntVar(&site, "site", load.AllSites, "drive only this site, in which this machine is; -1 drives all three")
+	command.Flags().IntVar(&role.Site, "site", load.AllSites, "drive only this site, in which this machine is; -1 drives all three")
+	command.Flags().IntVar(&role.Weight, "weight", 1, "share of the load, relative to the site's other generators")
+	command.Flags().StringVar(&role.Interface, "interface", "", "use this interface, whatever the workload's")
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	return command
 }
@@ -110,7 +118,8 @@ func newBenchPlotCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			reports := make([]*report.Report, len(arguments)-1)
 			for index, path := range arguments[1:] {
-				if reports[index], err = report.Load(path); err != nil {
+				reports[index], err = report.Load(path)
+				if err != nil {
 					return err
 				}
 			}

@@ -16,13 +16,14 @@ import (
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
 
-	"tierstore.example/tierstore/internal/bench"
-	"tierstore.example/tierstore/internal/bench/driver"
-	"tierstore.example/tierstore/internal/bench/report"
-	"tierstore.example/tierstore/internal/bench/target"
-	"tierstore.example/tierstore/internal/localcluster"
-	"tierstore.example/tierstore/internal/object"
-	"tierstore.example/tierstore/internal/workload"
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/dev/bench"
+	"tierstore.example/tierstore/internal/dev/bench/driver"
+	"tierstore.example/tierstore/internal/dev/bench/report"
+	"tierstore.example/tierstore/internal/dev/bench/target"
+	"tierstore.example/tierstore/internal/dev/localcluster"
+	"tierstore.example/tierstore/internal/dev/workload"
+	"tierstore.example/tierstore/internal/frontend/mount"
 )
 
 // inheritedSocket as a generator's address means its standard input.
@@ -34,6 +35,7 @@ type benchFlags struct {
 	endpoints driver.Endpoints
 
 	printsJSON, isDryRun, isSearch, clearsCaches, keepsCluster bool
+	logsEverySecond                                            bool
 	directory, faultCommand, profileDirectory                  string
 	rates                                                      []float64
 	generatorAddresses                                         []string
@@ -70,6 +72,7 @@ func (f *benchFlags) run(command *cobra.Command, path string) error {
 		return err
 	}
 	options.CheckTimeout = f.checkTimeout
+	options.LogsEverySecond = f.logsEverySecond
 	options.LogProgress = func(format string, arguments ...any) { command.PrintErrf("bench: "+format+"\n", arguments...) }
 	if f.startAt != 0 {
 		options.StartAt = time.Unix(f.startAt, 0)
@@ -142,7 +145,7 @@ func (r *benchRun) getPreparation() target.Preparation {
 }
 
 func (r *benchRun) executeOnOwnCluster(ctx context.Context) (result *report.Report, err error) {
-	options := localcluster.Options{RoundTrips: localcluster.DefaultRoundTrips, Mount: r.definition.Interface == workload.InterfaceMount}
+	options := localcluster.Options{RoundTrips: localcluster.DefaultRoundTrips, Mount: workload.UsesMount(r.definition.Interface)}
 	if err := r.cluster.apply(r.flags, &options); err != nil {
 		return nil, err
 	}
@@ -178,7 +181,7 @@ func (r *benchRun) executeOnDevCluster(ctx context.Context) (*report.Report, err
 		return nil, err
 	}
 	c.Detach = true
-	if r.definition.Interface == workload.InterfaceMount && !c.Options.Mount {
+	if workload.UsesMount(r.definition.Interface) && !c.Options.Mount {
 		return nil, fmt.Errorf("the cluster in %s has no mounts; run dev up with --mount: %w", r.directory, object.ErrInvalid)
 	}
 	result, err := r.executeOnLocalCluster(ctx, c)
@@ -217,7 +220,16 @@ func (r *benchRun) executeOn(ctx context.Context, store benchTarget, endpoints d
 	if r.profileDirectory != "" {
 		r.options.Observe = func(ctx context.Context, duration time.Duration) error { return r.saveProfiles(ctx, store, duration) }
 	}
+	var transports []string
+	if workload.UsesMount(r.definition.Interface) && len(r.generatorAddresses) == 0 {
+		for _, path := range endpoints.MountPaths {
+			transports = append(transports, mount.GetTransport(path))
+		}
+	}
 	result, err := bench.Run(ctx, store, links, r.options)
+	if err == nil {
+		result.MountTransports = transports
+	}
 	if err == nil && (r.directory != "" || r.endpoints.ConfigPath != "") && r.definition.Limits != (workload.Limits{}) {
 		result.Notes = append(result.Notes, "the workload's limits were not applied, because the cluster was already running")
 	}
@@ -225,22 +237,15 @@ func (r *benchRun) executeOn(ctx context.Context, store benchTarget, endpoints d
 }
 
 func (r *benchRun) startGenerators(ctx context.Context, endpoints driver.Endpoints, adminConfigPath string) (links []*bench.Link, _ error) {
-	for _, address := range r.generatorAddresses {
+	if len(r.generatorAddresses) > 0 {
 		identity, err := target.LoadIdentity(adminConfigPath)
 		if err != nil {
-			return links, err
+			return nil, err
 		}
-		link, err := bench.DialGenerator(ctx, address, identity)
-		if err != nil {
-			return links, err
-		}
-		links = append(links, link)
-	}
-	if links != nil {
-		return links, nil
+		return bench.DialGenerators(ctx, r.generatorAddresses, identity)
 	}
 	// This process starts others to undo faults, so it cannot hold files on a mount.
-	if r.generatorProcessCount <= 0 && r.definition.Interface != workload.InterfaceMount {
+	if r.generatorProcessCount <= 0 && !workload.UsesMount(r.definition.Interface) {
 		return []*bench.Link{bench.StartGenerator(endpoints.Connect)}, nil
 	}
 	for range max(1, r.generatorProcessCount) {
@@ -264,7 +269,8 @@ func (r *benchRun) saveProfiles(ctx context.Context, store benchTarget, duration
 	if err != nil {
 		return err
 	}
-	if err = pprof.StartCPUProfile(file); err == nil {
+	err = pprof.StartCPUProfile(file)
+	if err == nil {
 		store.SaveProfiles(ctx, r.profileDirectory, duration)
 		pprof.StopCPUProfile()
 	}

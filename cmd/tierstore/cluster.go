@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tierstore.example/tierstore/internal/admin"
-	"tierstore.example/tierstore/internal/clock"
-	"tierstore.example/tierstore/internal/topology"
+	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/server/admin"
+	"tierstore.example/tierstore/internal/server/topology"
 )
 
 const drainPollInterval = time.Second
@@ -18,7 +18,7 @@ const drainPollInterval = time.Second
 func newClusterCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "cluster",
-		Short: "Drain and remove nodes",
+		Short: "Drain and remove nodes, and finalize an upgrade",
 		Long: `A target is the name of a node, or a shell-style pattern such as '10.1.0.*'.
 
 To replace a node or a site, add the new nodes to the topology file, run init
@@ -27,7 +27,7 @@ again and start them. Then drain and remove the old ones.`,
   tierstore cluster remove 10.0.0.4`,
 	}
 	addDeploymentFlag(command, new(string))
-	command.AddCommand(newDrainCommand(), &cobra.Command{
+	command.AddCommand(newDrainCommand(), newFinalizeCommand(), &cobra.Command{
 		Use:   "remove TARGET...",
 		Short: "Take drained or lost nodes out of the cluster for good",
 		Long: `Removes the nodes from the cluster map and revokes their certificates. A node
@@ -133,4 +133,29 @@ func removeNodes(command *cobra.Command, deployment *topology.Deployment, target
 	}
 	fmt.Fprintln(command.OutOrStdout(), "Stop these nodes, delete them from the topology, and distribute the rewritten client files.")
 	return nil
+}
+
+func newFinalizeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "finalize",
+		Short: "Turn on the formats and rules of the release that all nodes run",
+		Long: `Ends a rolling upgrade by raising the cluster version. Every node must answer
+and run the new release. Afterwards no node can return to the previous one.`,
+		Example: "  tierstore cluster finalize --dir deployment",
+		Args:    cobra.NoArgs,
+		RunE:    withDeployment(finalizeUpgrade),
+	}
+}
+
+func finalizeUpgrade(command *cobra.Command, deployment *topology.Deployment, _ []string) error {
+	upgrade, err := callAsAdministrator(command.Context(), deployment, admin.FinalizeUpgrade, admin.None{})
+	if err != nil {
+		return err
+	}
+	format := "The cluster version is now %d.\n"
+	if upgrade.TargetVersion == upgrade.ClusterVersion {
+		format = "The cluster version is already %d, and no node supports a newer one.\n"
+	}
+	_, err = fmt.Fprintf(command.OutOrStdout(), format, upgrade.TargetVersion)
+	return err
 }

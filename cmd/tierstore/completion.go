@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tierstore.example/tierstore/client"
-	"tierstore.example/tierstore/internal/topology"
-	"tierstore.example/tierstore/internal/treecopy"
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/treecopy"
+	"tierstore.example/tierstore/internal/server/topology"
 )
 
 const (
@@ -39,7 +39,7 @@ func completeKey(command *cobra.Command, arguments []string, prefix string) (key
 	if len(arguments) > 0 && strings.HasSuffix(command.Use, "[FILE]") {
 		return nil, cobra.ShellCompDirectiveDefault
 	}
-	store, err := client.Open(command.Flag("config").Value.String())
+	store, err := clientcore.Open(command.Flag("config").Value.String())
 	if err != nil {
 		return nil, cobra.ShellCompDirectiveError
 	}
@@ -47,11 +47,11 @@ func completeKey(command *cobra.Command, arguments []string, prefix string) (key
 	ctx, cancel := context.WithTimeout(command.Context(), completionTimeout)
 	defer cancel()
 	directive = cobra.ShellCompDirectiveNoFileComp
-	for entry, err := range store.ListAll(ctx, client.ListRequest{Prefix: prefix, Delimiter: "/", Limit: maxCompletionCount}) {
+	for entry, err := range store.ListAll(ctx, clientcore.ListRequest{Prefix: prefix, Delimiter: "/", Limit: maxCompletionCount}) {
 		if err != nil || len(keys) == maxCompletionCount {
 			break
 		}
-		if formatKey(entry.Key) == entry.Key && entry.Key != client.ReservedPrefix && (entry.Key != prefix || !strings.HasSuffix(prefix, "/")) {
+		if formatKey(entry.Key) == entry.Key && entry.Key != clientcore.ReservedPrefix && (entry.Key != prefix || !strings.HasSuffix(prefix, "/")) {
 			keys = append(keys, entry.Key)
 		}
 	}
@@ -81,7 +81,7 @@ func completeCopyArgument(command *cobra.Command, _ []string, argument string) (
 
 // completeConfiguredNode completes the name of a node that the client configuration lists.
 func completeConfiguredNode(command *cobra.Command, _ []string, _ string) (names []string, _ cobra.ShellCompDirective) {
-	config, err := client.LoadConfig(command.Flag("config").Value.String())
+	config, err := clientcore.LoadConfig(command.Flag("config").Value.String())
 	if err != nil {
 		return nil, cobra.ShellCompDirectiveError
 	}

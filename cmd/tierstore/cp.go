@@ -1,10 +1,12 @@
 package main
 
 import (
+	"strings"
+
 	"github.com/spf13/cobra"
 
-	"tierstore.example/tierstore/client"
-	"tierstore.example/tierstore/internal/treecopy"
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/treecopy"
 )
 
 func newCopyCommand() *cobra.Command {
@@ -22,7 +24,13 @@ A copy within the store moves no bytes.`,
 	}
 	isRecursive := command.Flags().BoolP("recursive", "r", false, "copy a directory")
 	showsProgress := addProgressFlag(command)
-	return attachClient(command, func(command *cobra.Command, store *client.Client, arguments []string) error {
+	return attachClient(command, func(command *cobra.Command, store *clientcore.Client, arguments []string) error {
+		if key, isKey := strings.CutPrefix(arguments[1], treecopy.Scheme); isKey {
+			err := checkDestinationKey(key)
+			if err != nil {
+				return err
+			}
+		}
 		bar := newByteProgressBar(command, *showsProgress)
 		job := treecopy.Job{
 			Client: store, Source: arguments[0], Destination: arguments[1], IsRecursive: *isRecursive,

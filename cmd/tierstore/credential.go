@@ -9,10 +9,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tierstore.example/tierstore/internal/admin"
-	"tierstore.example/tierstore/internal/object"
-	"tierstore.example/tierstore/internal/security"
-	"tierstore.example/tierstore/internal/topology"
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/yamlfile"
+	"tierstore.example/tierstore/internal/rpc/security"
+	"tierstore.example/tierstore/internal/rpc/transport"
+	"tierstore.example/tierstore/internal/server/admin"
+	"tierstore.example/tierstore/internal/server/topology"
 )
 
 type deploymentAction func(command *cobra.Command, deployment *topology.Deployment, arguments []string) error
@@ -29,7 +31,7 @@ func withDeployment(action deploymentAction) func(*cobra.Command, []string) erro
 }
 
 // callAsAdministrator runs procedure on a serving node other than excludedNames.
-func callAsAdministrator[Request, Response any](ctx context.Context, deployment *topology.Deployment, procedure admin.Procedure[Request, Response], request Request, excludedNames ...string) (response Response, err error) {
+func callAsAdministrator[Request, Response any](ctx context.Context, deployment *topology.Deployment, procedure transport.Procedure[Request, Response], request Request, excludedNames ...string) (response Response, err error) {
 	client, err := admin.Connect(ctx, deployment.GetAdminConfigPath(), excludedNames...)
 	if err != nil {
 		return response, err
@@ -77,10 +79,11 @@ func newCredentialCreateCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.BoolVar(&credential.ReadOnly, "read-only", false, "forbid writes")
-	flags.StringVar(&credential.Prefix, "prefix", "", "limit access to keys that start with this; end it with / for a directory")
+	flags.StringVar(&credential.Prefix, "prefix", "", "limit access to this directory")
 	flags.BoolVar(&credential.Admin, "admin", false, "allow administration and profiling")
 	flags.IntVar(&site, "site", 0, "site that the client runs in")
-	flags.DurationVar(&validity, "validity", security.DefaultValidity, "lifetime of the certificate")
+	flags.Var(yamlfile.NewDurationFlag(&validity, security.DefaultValidity), "validity",
+		"lifetime of the certificate")
 	return command
 }
 

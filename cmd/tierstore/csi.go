@@ -7,13 +7,17 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tierstore.example/tierstore/client"
-	"tierstore.example/tierstore/internal/csi"
+	"tierstore.example/tierstore/internal/base/yamlfile"
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/csi"
+	"tierstore.example/tierstore/internal/frontend/mount"
 )
 
-func newProcessMounter(configPath, stateDirectory string) (mounter csi.ProcessMounter, err error) {
-	mounter.ConfigPath = configPath
-	if mounter.StateDirectory, err = filepath.Abs(stateDirectory); err == nil {
+func newProcessMounter(command *cobra.Command, stateDirectory string) (mounter csi.ProcessMounter, err error) {
+	mounter.ConfigPath = command.Flag("config").Value.String()
+	mounter.Flags = []string{"--memory-limit=" + command.Flag("mount-memory-limit").Value.String()}
+	mounter.StateDirectory, err = filepath.Abs(stateDirectory)
+	if err == nil {
 		mounter.Executable, err = os.Executable()
 	}
 	return mounter, err
@@ -30,8 +34,8 @@ Each published volume has its own mount process, which outlives the driver.`,
 		Example: `  tierstore csi --config client.yaml --endpoint unix:///csi/csi.sock
   tierstore csi --config client.yaml --endpoint unix:///csi/csi.sock --node-id "$HOSTNAME"`,
 		Args: cobra.NoArgs,
-	}, func(command *cobra.Command, store *client.Client, _ []string) error {
-		mounter, err := newProcessMounter(command.Flag("config").Value.String(), config.StateDirectory)
+	}, func(command *cobra.Command, store *clientcore.Client, _ []string) error {
+		mounter, err := newProcessMounter(command, config.StateDirectory)
 		if err != nil {
 			return err
 		}
@@ -46,8 +50,12 @@ Each published volume has its own mount process, which outlives the driver.`,
 	flags.StringVar(&config.Endpoint, "endpoint", "unix:///csi/csi.sock", "Unix socket to serve on")
 	flags.StringVar(&config.NodeID, "node-id", "", "name of this host in the orchestrator; enables the node service")
 	flags.StringVar(&config.VolumePrefix, "volume-prefix", "volumes/", "directory of the store that holds dynamic volumes")
+	flags.StringVar(&config.MetricsAddress, "metrics-address", "",
+		"[HOST]:PORT that serves the mounts' Prometheus metrics without authentication; HOST defaults to 127.0.0.1")
 	flags.BoolVar(&hasExternalMounter, "external-mounter", false, "have a running 'tierstore csi mounter' start the mount processes")
 	command.PersistentFlags().StringVar(&config.StateDirectory, "state-dir", "/var/lib/tierstore-csi", "directory for this host's mounts, their records and their logs")
+	command.PersistentFlags().Var(new(yamlfile.Size(mount.DefaultMemoryLimit)), "mount-memory-limit",
+		"memory of each mount process")
 	command.AddCommand(newCSIMounterCommand(&config.StateDirectory))
 	return command
 }
@@ -64,10 +72,10 @@ its own container, so that the driver's container can restart without unmounting
 	var configPath string
 	addConfigFlag(command, &configPath)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if _, err := client.LoadConfig(configPath); err != nil {
+		if _, err := clientcore.LoadConfig(configPath); err != nil {
 			return err
 		}
-		mounter, err := newProcessMounter(configPath, *stateDirectory)
+		mounter, err := newProcessMounter(command, *stateDirectory)
 		if err != nil {
 			return err
 		}

@@ -12,11 +12,12 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"tierstore.example/tierstore/internal/cluster"
-	"tierstore.example/tierstore/internal/config"
-	"tierstore.example/tierstore/internal/localcluster"
-	"tierstore.example/tierstore/internal/object"
-	"tierstore.example/tierstore/internal/yamlfile"
+	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/yamlfile"
+	"tierstore.example/tierstore/internal/dev/localcluster"
+	"tierstore.example/tierstore/internal/frontend/mount"
+	"tierstore.example/tierstore/internal/server/config"
 )
 
 func newDevCommand() *cobra.Command {
@@ -40,6 +41,7 @@ func newDevCommand() *cobra.Command {
 			return action(c, command.Context())
 		}
 	}
+	command.AddCommand(newDevNodeCommand(directory))
 	command.AddCommand(newDevUpCommand(directory), newDevFaultCommand(directory), &cobra.Command{
 		Use:     "heal",
 		Short:   "Undo all faults, restart what is down, and wait until it serves",
@@ -58,6 +60,7 @@ func newDevCommand() *cobra.Command {
 
 // devUpFlags override the options that a cluster was last started with.
 type devUpFlags struct {
+	hasSupervisedMounts                               bool
 	nodesPerSite, metadataNodesPerSite                int
 	roundTrips                                        []time.Duration
 	mount, detach                                     bool
@@ -71,7 +74,7 @@ func (f *devUpFlags) register(flags *pflag.FlagSet) {
 	flags.IntVar(&f.metadataNodesPerSite, "metadata-nodes-per-site", 3, "how many of them may run the metadata service")
 	flags.DurationSliceVar(&f.roundTrips, "rtt", localcluster.DefaultRoundTrips[:], "round trips between sites 0-1, 0-2 and 1-2")
 	flags.StringVar(&f.settingsFile, "settings", "", "YAML file of node settings, as under the key settings of a topology")
-	flags.Var(&f.memoryLimit, "memory-limit", "memory of each node (default: a share of this machine)")
+	flags.Var(&f.memoryLimit, "memory-limit", "memory of each node and mount (default: a share of this machine)")
 	flags.Var(&f.memoryCache, "memory-cache", "memory cache of each node (default: a quarter of its memory)")
 	flags.Var(&f.diskCache, "disk-cache", "disk cache of each node (default 512MiB)")
 	flags.Var(&f.inlineBudget, "inline-budget", "bytes of small values that the metadata service may hold")
@@ -100,8 +103,11 @@ func (f *devUpFlags) apply(flags *pflag.FlagSet, options *localcluster.Options) 
 			options.RoundTrips = [3]time.Duration(f.roundTrips)
 		case "mount":
 			options.Mount = f.mount
+		case "supervise-mounts":
+			options.HasSupervisedMounts = f.hasSupervisedMounts
 		case "memory-limit":
 			options.Settings.MemoryLimit = f.memoryLimit
+			options.MountMemoryLimit = max(f.memoryLimit, mount.MinMemoryLimit)
 		case "memory-cache":
 			options.Settings.MemoryCache = &f.memoryCache
 		case "disk-cache":
@@ -154,7 +160,8 @@ Without --detach, the cluster runs until this command is interrupted.`,
 			}
 			ctx := command.Context()
 			c.Detach = f.detach
-			if err = c.Up(ctx); err == nil {
+			err = c.Up(ctx)
+			if err == nil {
 				err = c.WriteS3Environments(ctx)
 			}
 			if err != nil {
@@ -164,7 +171,8 @@ Without --detach, the cluster runs until this command is interrupted.`,
 			if f.detach {
 				return nil
 			}
-			if c.WaitUntilDown(ctx); ctx.Err() == nil {
+			c.WaitUntilDown(ctx)
+			if ctx.Err() == nil {
 				return nil
 			}
 			return c.Down(ctx)
@@ -173,6 +181,7 @@ Without --detach, the cluster runs until this command is interrupted.`,
 	flags := command.Flags()
 	f.register(flags)
 	flags.BoolVar(&f.mount, "mount", false, "mount DIR/mnt/0, 1 and 2, one per site")
+	flags.BoolVar(&f.hasSupervisedMounts, "supervise-mounts", false, "give each mount a supervisor, for upgrade-mount")
 	flags.BoolVar(&f.detach, "detach", false, "return when every site serves")
 	return command
 }

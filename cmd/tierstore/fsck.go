@@ -11,8 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tierstore.example/tierstore/internal/admin"
-	"tierstore.example/tierstore/internal/storage"
+	"tierstore.example/tierstore/internal/base/yamlfile"
+	"tierstore.example/tierstore/internal/server/admin"
+	storage "tierstore.example/tierstore/internal/storage/service"
 )
 
 func newFsckCommand() *cobra.Command {
@@ -59,7 +60,8 @@ or would not survive the loss of a site plus a node.`,
 	command.Flags().BoolVar(&request.Repair, "repair", false, "start repairing what is found now, in the background")
 	command.Flags().BoolVar(&request.Collect, "collect", false, "collect garbage and compact packs first; waits for the readers' grace period")
 	command.Flags().BoolVar(&printsJSON, "json", false, "print JSON")
-	command.Flags().DurationVar(&timeout, "timeout", 24*time.Hour, "limit for the whole check")
+	command.Flags().Var(yamlfile.NewDurationFlag(&timeout, 24*time.Hour), "timeout",
+		"limit for the whole check")
 	return command
 }
 

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tierstore.example/tierstore/client"
-	"tierstore.example/tierstore/internal/yamlfile"
+	"tierstore.example/tierstore/internal/base/yamlfile"
+	"tierstore.example/tierstore/internal/clientcore"
 )
 
 func newGetCommand() *cobra.Command {
@@ -23,7 +23,7 @@ func newGetCommand() *cobra.Command {
 	var offset, length yamlfile.Size
 	command.Flags().Var(&offset, "offset", "first byte to write")
 	command.Flags().Var(&length, "length", "number of bytes to write (default: to the end)")
-	return attachClient(command, func(command *cobra.Command, store *client.Client, arguments []string) error {
+	return attachClient(command, func(command *cobra.Command, store *clientcore.Client, arguments []string) error {
 		reader, err := store.OpenReader(command.Context(), arguments[0])
 		if err != nil {
 			return err

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tierstore.example/tierstore/internal/topology"
+	"tierstore.example/tierstore/internal/server/topology"
 )
 
 func newInitCommand() *cobra.Command {

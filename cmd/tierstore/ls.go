@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/clientcore"
 )
 
 func newListCommand() *cobra.Command {
@@ -24,19 +24,19 @@ func newListCommand() *cobra.Command {
 	}
 	isRecursive := command.Flags().BoolP("recursive", "r", false, "list the keys inside directories too")
 	isLong := command.Flags().BoolP("long", "l", false, "show size, modification time and version")
-	return attachClient(command, func(command *cobra.Command, store *client.Client, arguments []string) error {
-		request := client.ListRequest{Prefix: append(arguments, "")[0], Delimiter: "/", Limit: client.MaxListLimit}
+	return attachClient(command, func(command *cobra.Command, store *clientcore.Client, arguments []string) error {
+		request := clientcore.ListRequest{Prefix: append(arguments, "")[0], Delimiter: "/", Limit: clientcore.MaxListLimit}
 		if *isRecursive {
 			request.Delimiter = ""
 		}
 		output := bufio.NewWriter(command.OutOrStdout())
-		showsReserved := strings.HasPrefix(request.Prefix, client.ReservedPrefix)
+		showsReserved := strings.HasPrefix(request.Prefix, clientcore.ReservedPrefix)
 		for entry, err := range store.ListAll(command.Context(), request) {
 			if err != nil {
 				return cmp.Or(err, output.Flush())
 			}
 			isOwnMarker := entry.Key == request.Prefix && strings.HasSuffix(entry.Key, "/")
-			if isOwnMarker || !showsReserved && strings.HasPrefix(entry.Key, client.ReservedPrefix) {
+			if isOwnMarker || !showsReserved && strings.HasPrefix(entry.Key, clientcore.ReservedPrefix) {
 				continue
 			}
 			if *isLong {

@@ -2,7 +2,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -20,7 +22,8 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	addGroup(root, "Run a cluster:", newDevCommand(), newInitCommand(), newNodeCommand())
-	addGroup(root, "Serve the volume:", newMountCommand(), newS3Command(), newCSICommand())
+	addGroup(root, "Serve the volume:", newMountCommand(), newUpgradeMountCommand(),
+		newBatchCommand(), newS3Command(), newCSICommand())
 	addGroup(root, "Work with objects:", newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newRemoveCommand(), newCopyCommand(), newWarmupCommand())
 	addGroup(root, "Inspect:", newStatusCommand(), newTopCommand(), newFsckCommand(), newBenchCommand())
 	addGroup(root, "Administer:", newCredentialCommand(), newClusterCommand(), newBackupCommand(), newRestoreCommand())
@@ -50,12 +53,19 @@ func rejectUnknownSubcommands(command *cobra.Command) {
 	}
 }
 
+// exitStatusError makes the process exit with a status other than 1.
+type exitStatusError struct {
+	error
+	status int
+}
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := newRootCommand().ExecuteContext(ctx)
 	stop()
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "tierstore:", err)
-		os.Exit(1)
+		fmt.Fprintln(os.Stderr, "tierstore:", formatError(err))
+		failure, _ := errors.AsType[exitStatusError](err)
+		os.Exit(cmp.Or(failure.status, 1))
 	}
 }

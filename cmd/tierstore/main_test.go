@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 var (
@@ -48,5 +49,17 @@ func TestUnknownSubcommandFails(t *testing.T) {
 	root.SetArgs([]string{"credential", "revok", "name"})
 	if err := root.Execute(); err == nil || !strings.Contains(err.Error(), "revok") {
 		t.Errorf("Execute(credential revok) = %v, expected an error that names the subcommand", err)
+	}
+}
+
+func TestEveryDurationFlagAcceptsDays(t *testing.T) {
+	for commands := newRootCommand().Commands(); len(commands) > 0; commands = commands[1:] {
+		command := commands[0]
+		commands = append(commands, command.Commands()...)
+		command.Flags().VisitAll(func(flag *pflag.Flag) {
+			if flag.Value.Type() == "duration" && (flag.Value.Set("7d") != nil || flag.Value.String() != "168h0m0s") {
+				t.Errorf("%s --%s 7d = %v, expected 168h0m0s", command.CommandPath(), flag.Name, flag.Value)
+			}
+		})
 	}
 }

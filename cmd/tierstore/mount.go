@@ -8,8 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tierstore.example/tierstore/client"
-	"tierstore.example/tierstore/internal/mount"
+	"tierstore.example/tierstore/internal/base/yamlfile"
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount"
 )
 
 func newMountCommand() *cobra.Command {
@@ -22,14 +23,23 @@ Nothing is mounted if the cluster is unreachable.`,
   tierstore mount --prefix volumes/fares --read-only /mnt/fares`,
 		Args: cobra.ExactArgs(1),
 	}
-	var config mount.Config
+	config := mount.Config{Version: getVersion()}
 	command.Flags().StringVar(&config.Prefix, "prefix", "", "directory of the store that becomes the root (default: the credential's prefix)")
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("prefix", completeKeyPrefix))
 	command.Flags().BoolVar(&config.IsReadOnly, "read-only", false, "refuse every change")
 	isSupervised := command.Flags().Bool("supervise", true, "serve from a child process, and restart it after a crash without unmounting")
-	return attachClient(command, func(command *cobra.Command, store *client.Client, arguments []string) (err error) {
+	command.Flags().StringVar(&config.ControlSocket, "control-socket", "",
+		"Unix socket for upgrade-mount (default: in /run/tierstore-mounts, or under $XDG_RUNTIME_DIR)")
+	command.Flags().StringVar(&config.MetricsAddress, "metrics-address", "",
+		"[HOST]:PORT that serves Prometheus metrics without authentication; HOST defaults to 127.0.0.1")
+	memoryLimit := yamlfile.Size(mount.DefaultMemoryLimit)
+	command.Flags().Var(&memoryLimit, "memory-limit", "memory of the serving process")
+	sizeCache := func(config *clientcore.Config) { config.CacheBytes = mount.GetCacheBytes(int64(memoryLimit)) }
+	return attachClient(command, func(command *cobra.Command, store *clientcore.Client, arguments []string) (err error) {
+		config.MemoryLimit = int64(memoryLimit)
 		config.Client, config.Logger = store, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
-		if config.Timeout, err = command.Flags().GetDuration("timeout"); err != nil {
+		config.Timeout, err = command.Flags().GetDuration("timeout")
+		if err != nil {
 			return err
 		}
 		var newWorker func() *exec.Cmd
@@ -40,5 +50,5 @@ Nothing is mounted if the cluster is unreachable.`,
 		return mount.Run(command.Context(), config, arguments[0], newWorker, func() {
 			fmt.Fprintln(command.OutOrStdout(), "mounted", arguments[0])
 		})
-	})
+	}, sizeCache)
 }

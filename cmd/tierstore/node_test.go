@@ -10,8 +10,8 @@ import (
 	"github.com/coreos/go-systemd/v22/daemon"
 	"github.com/stretchr/testify/require"
 
-	"tierstore.example/tierstore/internal/localcluster"
-	"tierstore.example/tierstore/internal/localcluster/localclustertest"
+	"tierstore.example/tierstore/internal/dev/localcluster"
+	"tierstore.example/tierstore/internal/dev/localcluster/localclustertest"
 )
 
 // The first node of a cluster cannot serve, and its systemd unit must start anyway.

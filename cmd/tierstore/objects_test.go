@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
-	"tierstore.example/tierstore/client"
-	"tierstore.example/tierstore/client/clienttest"
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/clientcore/clienttest"
 )
 
 // objectShell runs object commands against an in-process cluster.
@@ -61,19 +61,19 @@ func TestObjectCommands(t *testing.T) {
 	s := newObjectShell(t)
 	version := strings.TrimSpace(s.runCommand(nil, "0123456789", "put", "a/b/c"))
 	s.runCommand(nil, "", "put", "a/line\nbreak")
-	s.runCommand(client.ErrConflict, "other", "put", "a/b/c", "--if-version", "0")
+	s.runCommand(clientcore.ErrConflict, "other", "put", "a/b/c", "--if-version", "0")
 	s.requireOutput("0123456789", "get", "a/b/c")
 	s.requireOutput("0123456789", "get", "a/b/c", "--prefer-node", "s0n0")
-	s.runCommand(client.ErrInvalid, "", "get", "a/b/c", "--prefer-node", "absent")
+	s.runCommand(clientcore.ErrInvalid, "", "get", "a/b/c", "--prefer-node", "absent")
 	s.requireOutput("234", "get", "a/b/c", "--offset", "2", "--length", "3")
 	s.requireOutput("a/b/\n\"a/line\\nbreak\"\n", "ls", "a/")
 	s.requireOutput("a/b/\na/b/c\n", "ls", "-r", "a/b")
 	if report := s.runCommand(nil, "", "stat", "a/b/c", "--json", "--locations"); !strings.Contains(report, `"size":10,"version":"`+version) || !strings.Contains(report, "s0n0") {
 		t.Errorf("stat printed %s", report)
 	}
-	s.runCommand(client.ErrInvalid, "", "rm", "a/b")
-	s.runCommand(client.ErrNotFound, "", "rm", "absent", "a/b/c")
-	s.runCommand(client.ErrNotFound, "", "get", "a/b/c")
+	s.runCommand(clientcore.ErrInvalid, "", "rm", "a/b")
+	s.runCommand(clientcore.ErrNotFound, "", "rm", "absent", "a/b/c")
+	s.runCommand(clientcore.ErrNotFound, "", "get", "a/b/c")
 	s.requireOutput("", "rm", "-rf", "absent", "a")
 	s.requireOutput("", "ls", "-r")
 }
@@ -107,14 +107,14 @@ func TestCopyBackupAndRestoreKeepATree(t *testing.T) {
 	); err != nil {
 		t.Fatal(err)
 	}
-	s.runCommand(client.ErrInvalid, "", "cp", source, "ts://tree")
+	s.runCommand(clientcore.ErrInvalid, "", "cp", source, "ts://tree")
 	s.copyWithProgress(source, "ts://tree", "7.0 MiB")
-	s.runCommand(client.ErrInvalid, "", "cp", "-r", "ts://tree", "ts://tree/inner")
+	s.runCommand(clientcore.ErrInvalid, "", "cp", "-r", "ts://tree", "ts://tree/inner")
 	s.runCommand(nil, "", "cp", "-r", "ts://tree", "ts://second")
 	archive := filepath.Join(t.TempDir(), "backup")
 	s.runCommand(nil, "", "backup", "--prefix", "second/", archive)
 	s.runCommand(nil, "", "restore", "--verify-only", archive)
-	s.runCommand(client.ErrConflict, "", "restore", archive)
+	s.runCommand(clientcore.ErrConflict, "", "restore", archive)
 	restored := newObjectShell(t)
 	restored.runCommand(nil, "", "restore", archive)
 	restored.copyWithProgress("ts://second/", destination, "7.0 MiB")
@@ -137,7 +137,7 @@ func TestDamagedBackupOverwritesNothing(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.Truncate(archive, info.Size()-1))
 	s.runCommand(nil, "new", "put", "a")
-	s.runCommand(client.ErrCorrupt, "", "restore", "--overwrite", archive)
+	s.runCommand(clientcore.ErrCorrupt, "", "restore", "--overwrite", archive)
 	require.Len(t, s.runCommand(nil, "", "get", "a"), len("new"), "content of the object after the failed restore")
 }
 
@@ -145,15 +145,49 @@ func TestCopyNeverOverwritesItsSource(t *testing.T) {
 	s := newObjectShell(t)
 	s.runCommand(nil, "outer", "put", "a/x")
 	s.runCommand(nil, "inner", "put", "a/a/x")
-	s.runCommand(client.ErrInvalid, "", "cp", "-r", "ts://a/", "ts://")
+	s.runCommand(clientcore.ErrInvalid, "", "cp", "-r", "ts://a/", "ts://")
 	s.requireOutput("outer", "get", "a/x")
 }
 
 func TestCopyRefusesKeysOutsideTheDestination(t *testing.T) {
 	s, parent := newObjectShell(t), t.TempDir()
 	s.runCommand(nil, "content", "put", "tree/../outside")
-	s.runCommand(client.ErrInvalid, "", "cp", "-r", "ts://tree", parent+"/copy")
+	s.runCommand(clientcore.ErrInvalid, "", "cp", "-r", "ts://tree", parent+"/copy")
 	if _, err := os.Stat(parent + "/outside"); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("Stat of a file outside the destination = %v, expected it to be absent", err)
+	}
+}
+
+func TestKeyWithLeadingSlashIsRefused(t *testing.T) {
+	s := newObjectShell(t)
+	s.runCommand(clientcore.ErrInvalid, "", "put", "/reports/b")
+	s.runCommand(clientcore.ErrInvalid, "", "cp", "-r", t.TempDir(), "ts:///reports")
+	s.requireOutput("", "ls", "-r")
+}
+
+func TestErrorsPrintKeysAsText(t *testing.T) {
+	const name = "a\x1b[2J\nb"
+	for expected, err := range map[string]error{
+		`mkdir "a\x1b[2J\nb": file already exists`:    &os.PathError{Op: "mkdir", Path: name, Err: os.ErrExist},
+		`rename x "a\x1b[2J\nb": file already exists`: &os.LinkError{Op: "rename", Old: "x", New: name, Err: os.ErrExist},
+		"first\n" + `"second \a\x9b"`:                 errors.Join(errors.New("first"), errors.New("second \a\x9b")),
+	} {
+		require.Equal(t, expected, formatError(err))
+	}
+}
+
+func TestDownloadKeepsInheritedPermissions(t *testing.T) {
+	s, source, destination := newObjectShell(t), t.TempDir(), t.TempDir()
+	require.NoError(t, os.Chmod(source, 0o700))
+	s.runCommand(nil, "", "cp", "-r", source, "ts://private")
+	s.runCommand(nil, "", "put", "private/a/b/file")
+	s.runCommand(nil, "", "put", "public")
+	s.runCommand(nil, "", "cp", "-r", "ts://private/a", destination+"/tree")
+	s.runCommand(nil, "", "cp", "ts://private/a/b/file", destination)
+	s.runCommand(nil, "", "cp", "ts://public", destination+"/file")
+	for name, expected := range map[string]os.FileMode{"tree": 0o700, "tree/b": 0o700, "tree/b/file": 0o600, "file": 0o600} {
+		info, err := os.Stat(filepath.Join(destination, name))
+		require.NoError(t, err)
+		require.Equal(t, expected, info.Mode().Perm(), name)
 	}
 }

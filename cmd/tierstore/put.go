@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/clientcore"
 )
 
 func newPutCommand() *cobra.Command {
@@ -18,8 +18,12 @@ func newPutCommand() *cobra.Command {
 		ValidArgsFunction: completeKey,
 	}
 	version := command.Flags().Uint64("if-version", 0, "store only if the key has this version; 0 means absent")
-	return attachClient(command, func(command *cobra.Command, store *client.Client, arguments []string) error {
+	return attachClient(command, func(command *cobra.Command, store *clientcore.Client, arguments []string) error {
 		key, path := arguments[0], append(arguments, "-")[1]
+		err := checkDestinationKey(key)
+		if err != nil {
+			return err
+		}
 		input, err := openInputFile(command, path)
 		if err != nil {
 			return err
@@ -34,9 +38,9 @@ func newPutCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		transaction := client.Transaction{Mutations: []client.Mutation{client.Put(key, value)}}
+		transaction := clientcore.Transaction{Mutations: []clientcore.Mutation{clientcore.Put(key, value)}}
 		if command.Flags().Changed("if-version") {
-			transaction.Conditions = []client.Condition{client.IfVersion(key, client.Version(*version))}
+			transaction.Conditions = []clientcore.Condition{clientcore.IfVersion(key, clientcore.Version(*version))}
 		}
 		result, err := store.Commit(command.Context(), transaction)
 		if err != nil {

@@ -1,13 +1,16 @@
 package main
 
 import (
+	"bufio"
+	"cmp"
 	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
 
-	"tierstore.example/tierstore/client"
-	"tierstore.example/tierstore/internal/backup"
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/backup"
 )
 
 func newRestoreCommand() *cobra.Command {
@@ -16,17 +19,32 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Write the objects of a backup into the store",
 		Long: `Write the objects of a backup into the store, with their attributes and new versions.
 A restore is not atomic: start applications after it ends. Repeat an interrupted one with --overwrite,
-which first verifies the whole backup unless it comes from a pipe.`,
+which first verifies the whole backup unless it comes from a pipe.
+
+With --to, an object that leaves a restricted directory loses the permissions that this directory denied.`,
 		Example: `  tierstore restore --verify-only /backups/monday.tsb
   tierstore restore /backups/monday.tsb
+  tierstore restore --list --prefix bookings/ /backups/monday.tsb
+  tierstore restore --key bookings/B17 --to recovered/ /backups/monday.tsb
   zstd -dc bookings.tsb.zst | tierstore restore --overwrite -`,
 		Args: cobra.ExactArgs(1),
 	}
-	mayOverwrite := command.Flags().Bool("overwrite", false, "restore into a prefix that has objects; those not in the backup stay")
-	isVerifyOnly := command.Flags().Bool("verify-only", false, "check the backup's checksums; needs no cluster")
-	runRestore := attachClient(command, func(command *cobra.Command, store *client.Client, arguments []string) error {
+	var options backup.Options
+	flags := command.Flags()
+	flags.StringVar(&options.Selection.Prefix, "prefix", "", "select only the keys that start with this")
+	flags.StringVar(&options.Selection.Prefix, "key", "", "select only this key")
+	flags.StringVar(&options.Destination, "to", "", "key or directory that receives the selection")
+	isList := flags.Bool("list", false, "print each object's size, modification time and key; needs no cluster")
+	flags.BoolVar(&options.MayOverwrite, "overwrite", false,
+		"restore into a prefix that has objects; those not in the backup stay")
+	isVerifyOnly := flags.Bool("verify-only", false, "check the backup's checksums; needs no cluster")
+	command.MarkFlagsMutuallyExclusive("key", "prefix", "verify-only")
+	command.MarkFlagsMutuallyExclusive("list", "verify-only", "to")
+	command.MarkFlagsMutuallyExclusive("list", "overwrite")
+	runRestore := attachClient(command, func(command *cobra.Command, store *clientcore.Client, arguments []string) error {
 		// A damaged backup must not replace some objects and then fail. A pipe cannot be read twice.
-		if info, err := os.Stat(arguments[0]); *mayOverwrite && arguments[0] != "-" && err == nil && info.Mode().IsRegular() {
+		info, err := os.Stat(arguments[0])
+		if options.MayOverwrite && arguments[0] != "-" && err == nil && info.Mode().IsRegular() {
 			if _, err := verifyBackup(command, arguments[0]); err != nil {
 				return fmt.Errorf("verify %s before overwriting: %w", arguments[0], err)
 			}
@@ -36,10 +54,23 @@ which first verifies the whole backup unless it comes from a pipe.`,
 			return err
 		}
 		defer input.Close()
-		summary, err := backup.Restore(command.Context(), store, input, *mayOverwrite)
+		summary, err := backup.Restore(command.Context(), store, input, options)
 		return printBackupSummary(command, "restored", summary, err)
 	}).RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		// An unset shell variable must not select the whole backup, or the original keys.
+		for _, name := range []string{"key", "prefix", "to"} {
+			if flags.Changed(name) && flags.Lookup(name).Value.String() == "" {
+				return fmt.Errorf("--%s is empty: %w", name, clientcore.ErrInvalid)
+			}
+		}
+		if err := checkDestinationKey(options.Destination); err != nil {
+			return err
+		}
+		options.Selection.IsExact = flags.Changed("key")
+		if *isList {
+			return listBackup(command, arguments[0], options.Selection)
+		}
 		if !*isVerifyOnly {
 			return runRestore(command, arguments)
 		}
@@ -47,6 +78,21 @@ which first verifies the whole backup unless it comes from a pipe.`,
 		return printBackupSummary(command, "verified", summary, err)
 	}
 	return command
+}
+
+func listBackup(command *cobra.Command, path string, selection backup.Selection) error {
+	input, err := openInputFile(command, path)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	output := bufio.NewWriter(command.OutOrStdout())
+	_, err = backup.List(input, func(key string, info *object.Info) {
+		if selection.Contains(key) {
+			fmt.Fprintf(output, "%13d  %s  %s\n", info.Size, formatWallTime(info.ModifyTime), formatKey(key))
+		}
+	})
+	return cmp.Or(err, output.Flush())
 }
 
 func verifyBackup(command *cobra.Command, path string) (backup.Summary, error) {

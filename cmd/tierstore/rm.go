@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/clientcore"
 )
 
 func newRemoveCommand() *cobra.Command {
@@ -24,9 +24,9 @@ func newRemoveCommand() *cobra.Command {
 	}
 	isRecursive := command.Flags().BoolP("recursive", "r", false, "delete directories with their entries; not atomic")
 	isForced := command.Flags().BoolP("force", "f", false, "ignore absent keys")
-	return attachClient(command, func(command *cobra.Command, store *client.Client, keys []string) (failures error) {
+	return attachClient(command, func(command *cobra.Command, store *clientcore.Client, keys []string) (failures error) {
 		for _, key := range keys {
-			if err := removeKey(command.Context(), store, key, *isRecursive); !*isForced || !errors.Is(err, client.ErrNotFound) {
+			if err := removeKey(command.Context(), store, key, *isRecursive); !*isForced || !errors.Is(err, clientcore.ErrNotFound) {
 				failures = errors.Join(failures, err)
 			}
 		}
@@ -35,10 +35,10 @@ func newRemoveCommand() *cobra.Command {
 }
 
 // removeKey deletes the object key or, if there is none, the directory of that name.
-func removeKey(ctx context.Context, store *client.Client, key string, isRecursive bool) error {
+func removeKey(ctx context.Context, store *clientcore.Client, key string, isRecursive bool) error {
 	if !strings.HasSuffix(key, "/") {
-		transaction := client.Transaction{Conditions: []client.Condition{client.IfExists(key)}, Mutations: []client.Mutation{client.Delete(key)}}
-		if _, err := store.Commit(ctx, transaction); !errors.Is(err, client.ErrConflict) {
+		transaction := clientcore.Transaction{Conditions: []clientcore.Condition{clientcore.IfExists(key)}, Mutations: []clientcore.Mutation{clientcore.Delete(key)}}
+		if _, err := store.Commit(ctx, transaction); !errors.Is(err, clientcore.ErrConflict) {
 			return err
 		}
 	}
@@ -48,15 +48,15 @@ func removeKey(ctx context.Context, store *client.Client, key string, isRecursiv
 			return err
 		}
 	}
-	_, err := store.Update(ctx, func(tx *client.Tx) error {
-		page, err := tx.List(ctx, client.ListRequest{Prefix: directory, Limit: 2})
+	_, err := store.Update(ctx, func(tx *clientcore.Tx) error {
+		page, err := tx.List(ctx, clientcore.ListRequest{Prefix: directory, Limit: 2})
 		switch {
 		case err != nil:
 			return err
 		case len(page.Entries) == 0:
-			return fmt.Errorf("key %q: %w", key, client.ErrNotFound)
+			return fmt.Errorf("key %q: %w", key, clientcore.ErrNotFound)
 		case len(page.Entries) > 1 || page.Entries[0].Key != directory:
-			return fmt.Errorf("directory %q is not empty; -r deletes its entries: %w", directory, client.ErrInvalid)
+			return fmt.Errorf("directory %q is not empty; -r deletes its entries: %w", directory, clientcore.ErrInvalid)
 		}
 		tx.Delete(directory)
 		return nil
@@ -64,21 +64,21 @@ func removeKey(ctx context.Context, store *client.Client, key string, isRecursiv
 	return err
 }
 
-func removeEntries(ctx context.Context, store *client.Client, directory string) error {
+func removeEntries(ctx context.Context, store *clientcore.Client, directory string) error {
 	const maxParallelCommits = 8
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelCommits)
-	for request, hasMore := (client.ListRequest{Prefix: directory, After: directory}), true; hasMore; {
+	for request, hasMore := (clientcore.ListRequest{Prefix: directory, After: directory}), true; hasMore; {
 		page, err := store.List(ctx, request)
 		if err != nil || len(page.Entries) == 0 {
 			return cmp.Or(group.Wait(), err)
 		}
-		mutations := make([]client.Mutation, len(page.Entries))
+		mutations := make([]clientcore.Mutation, len(page.Entries))
 		for index, entry := range page.Entries {
-			mutations[index], request.After, hasMore = client.Delete(entry.Key), entry.Key, page.HasMore
+			mutations[index], request.After, hasMore = clientcore.Delete(entry.Key), entry.Key, page.HasMore
 		}
 		group.Go(func() error {
-			return client.RetryOverloaded(ctx, func() error {
+			return clientcore.RetryOverloaded(ctx, func() error {
 				_, err := store.Apply(ctx, mutations...)
 				return err
 			})

@@ -8,13 +8,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tierstore.example/tierstore/client"
-	"tierstore.example/tierstore/internal/config"
-	"tierstore.example/tierstore/internal/s3"
+	"tierstore.example/tierstore/internal/base/yamlfile"
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/s3"
 )
 
 func newS3Command() *cobra.Command {
-	var settings config.S3
+	var settings s3.Config
 	command := attachClient(&cobra.Command{
 		Use:   "s3",
 		Short: "Serve the S3 API, and manage its access keys",
@@ -23,7 +23,7 @@ Every s3 command needs an administrator's credential.`,
 		Example: `  tierstore s3 --config admin.yaml --listen 127.0.0.1:9000
   tierstore s3 key create --config admin.yaml reports --prefix bookings/2027/ --read-only`,
 		Args: cobra.NoArgs,
-	}, func(command *cobra.Command, store *client.Client, _ []string) error {
+	}, func(command *cobra.Command, store *clientcore.Client, _ []string) error {
 		if _, err := s3.ListAccessKeys(command.Context(), store); err != nil {
 			return err
 		}
@@ -36,7 +36,8 @@ Every s3 command needs an administrator's credential.`,
 		return server.Close()
 	})
 	flags := command.Flags()
-	flags.DurationVar(&settings.UploadLifetime, "upload-lifetime", s3.DefaultUploadLifetime, "time without a new part after which a multipart upload is aborted")
+	flags.Var(yamlfile.NewDurationFlag(&settings.UploadLifetime, s3.DefaultUploadLifetime), "upload-lifetime",
+		"time without a new part after which a multipart upload is aborted")
 	flags.StringVar(&settings.Listen, "listen", "127.0.0.1:9000", "HOST:PORT to serve on")
 	flags.StringVar(&settings.Domain, "domain", "", "also serve virtual-hosted requests to BUCKET.DOMAIN")
 	flags.StringVar(&settings.TLSCertificateFile, "tls-certificate-file", "", "PEM certificate chain that enables HTTPS")
@@ -51,21 +52,21 @@ Every s3 command needs an administrator's credential.`,
 }
 
 func newS3KeyCreateCommand() *cobra.Command {
-	var access client.Access
+	var access clientcore.Access
 	command := attachClient(&cobra.Command{
 		Use:   "create NAME",
 		Short: "Create an access key and print it as shell commands",
 		Example: `  eval "$(tierstore s3 key create --config admin.yaml uploader)"
   tierstore s3 key create --config admin.yaml reports --prefix bookings/2027/ --read-only`,
 		Args: cobra.ExactArgs(1),
-	}, func(command *cobra.Command, store *client.Client, arguments []string) error {
+	}, func(command *cobra.Command, store *clientcore.Client, arguments []string) error {
 		key, err := s3.CreateAccessKey(command.Context(), store, arguments[0], access)
 		if err == nil {
 			_, err = fmt.Fprint(command.OutOrStdout(), key.FormatEnvironment())
 		}
 		return err
 	})
-	command.Flags().StringVar(&access.Prefix, "prefix", "", "limit the key to BUCKET/ or BUCKET/PREFIX")
+	command.Flags().StringVar(&access.Prefix, "prefix", "", "limit the key to BUCKET or BUCKET/DIRECTORY")
 	command.Flags().BoolVar(&access.IsReadOnly, "read-only", false, "refuse writes")
 	return command
 }
@@ -76,7 +77,7 @@ func newS3KeyListCommand() *cobra.Command {
 		Short:   "List the access keys, without their secrets",
 		Example: "  tierstore s3 key list --config admin.yaml",
 		Args:    cobra.NoArgs,
-	}, func(command *cobra.Command, store *client.Client, _ []string) error {
+	}, func(command *cobra.Command, store *clientcore.Client, _ []string) error {
 		keys, err := s3.ListAccessKeys(command.Context(), store)
 		if err != nil {
 			return err
@@ -96,7 +97,7 @@ func newS3KeyRevokeCommand() *cobra.Command {
 		Short:   "Revoke an access key and the URLs that it presigned, at every endpoint",
 		Example: "  tierstore s3 key revoke --config admin.yaml TSK7QHD2M4XWB5ZRNC3F",
 		Args:    cobra.ExactArgs(1),
-	}, func(command *cobra.Command, store *client.Client, arguments []string) error {
+	}, func(command *cobra.Command, store *clientcore.Client, arguments []string) error {
 		return s3.RevokeAccessKey(command.Context(), store, arguments[0])
 	})
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tierstore.example/tierstore/client"
+	"tierstore.example/tierstore/internal/clientcore"
 )
 
 // objectReport is the output of stat.
@@ -16,13 +16,13 @@ type objectReport struct {
 	Key  string `json:"key"`
 	Size int64  `json:"size"`
 	// The version is a JSON string because it may exceed 53 bits.
-	Version    client.Version    `json:"version,string"`
-	Mode       uint32            `json:"mode"`
-	UID        uint32            `json:"uid"`
-	GID        uint32            `json:"gid"`
-	Modified   string            `json:"modified"`
-	Attributes map[string]string `json:"attributes,omitempty"`
-	Locations  *client.Locations `json:"locations,omitempty"`
+	Version    clientcore.Version    `json:"version,string"`
+	Mode       uint32                `json:"mode"`
+	UID        uint32                `json:"uid"`
+	GID        uint32                `json:"gid"`
+	Modified   string                `json:"modified"`
+	Attributes map[string]string     `json:"attributes,omitempty"`
+	Locations  *clientcore.Locations `json:"locations,omitempty"`
 }
 
 func newStatCommand() *cobra.Command {
@@ -36,7 +36,7 @@ func newStatCommand() *cobra.Command {
 	}
 	showsLocations := command.Flags().Bool("locations", false, "show the nodes that store and cache the object")
 	isJSON := command.Flags().Bool("json", false, "print one JSON object")
-	return attachClient(command, func(command *cobra.Command, store *client.Client, arguments []string) error {
+	return attachClient(command, func(command *cobra.Command, store *clientcore.Client, arguments []string) error {
 		info, err := store.Stat(command.Context(), arguments[0])
 		if err != nil {
 			return err
@@ -63,7 +63,7 @@ func newStatCommand() *cobra.Command {
 	})
 }
 
-func formatObjectReport(report *objectReport, attributes []client.ExtendedAttribute) string {
+func formatObjectReport(report *objectReport, attributes []clientcore.ExtendedAttribute) string {
 	text := fmt.Sprintf("key:       %s\nsize:      %d\nversion:   %d\nmodified:  %s\nmode:      %#o\nowner:     %d:%d\n",
 		formatKey(report.Key), report.Size, report.Version, report.Modified, report.Mode, report.UID, report.GID)
 	for _, attribute := range attributes {

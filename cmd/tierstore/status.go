@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tierstore.example/tierstore/internal/admin"
+	"tierstore.example/tierstore/internal/server/admin"
 )
 
 func newStatusCommand() *cobra.Command {

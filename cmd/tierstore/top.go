@@ -8,9 +8,10 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"tierstore.example/tierstore/internal/admin"
-	"tierstore.example/tierstore/internal/clock"
-	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/yamlfile"
+	"tierstore.example/tierstore/internal/server/admin"
 )
 
 func newTopCommand() *cobra.Command {
@@ -46,7 +47,8 @@ func newTopCommand() *cobra.Command {
 		},
 	}
 	addConfigFlag(command, &configPath)
-	command.Flags().DurationVar(&interval, "interval", 2*time.Second, "time between reports")
+	command.Flags().Var(yamlfile.NewDurationFlag(&interval, 2*time.Second), "interval",
+		"time between reports")
 	command.Flags().UintVar(&reportCount, "count", 0, "exit after this many reports (default: run until interrupted)")
 	command.Flags().BoolVar(&listsNodes, "nodes", false, "show a row for each node")
 	return command

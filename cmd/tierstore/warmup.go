@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"tierstore.example/tierstore/client"
-	"tierstore.example/tierstore/internal/admin"
-	"tierstore.example/tierstore/internal/object"
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/server/admin"
 )
 
 // warmupRangeSize is the most bytes that one request of a warmup reads.
@@ -35,9 +35,9 @@ load the bytes whose home was briefly unresponsive.`,
 	}
 	showsProgress := addProgressFlag(command)
 	parallelCount := command.Flags().Int("parallel", 64, "reads in flight")
-	return attachClient(command, func(command *cobra.Command, store *client.Client, arguments []string) error {
+	return attachClient(command, func(command *cobra.Command, store *clientcore.Client, arguments []string) error {
 		if *parallelCount < 1 {
-			return fmt.Errorf("--parallel is %d, expected at least 1: %w", *parallelCount, client.ErrInvalid)
+			return fmt.Errorf("--parallel is %d, expected at least 1: %w", *parallelCount, clientcore.ErrInvalid)
 		}
 		start := time.Now()
 		job := warmup{store: store, prefix: arguments[0], bar: newByteProgressBar(command, *showsProgress)}
@@ -58,7 +58,7 @@ load the bytes whose home was briefly unresponsive.`,
 
 // warmup reads the objects under a prefix and discards their bytes.
 type warmup struct {
-	store       *client.Client
+	store       *clientcore.Client
 	prefix      string
 	bar         *progressbar.ProgressBar
 	objectCount int
@@ -88,7 +88,7 @@ func (w *warmup) repeatUntilCached(ctx context.Context, parallelCount int, bar *
 // run lists twice, first for the total, so that its memory does not grow with the keys.
 func (w *warmup) run(ctx context.Context, parallelCount int) error {
 	var totalBytes int64
-	for entry, err := range w.store.ListAll(ctx, client.ListRequest{Prefix: w.prefix}) {
+	for entry, err := range w.store.ListAll(ctx, clientcore.ListRequest{Prefix: w.prefix}) {
 		if err != nil {
 			return err
 		}
@@ -97,7 +97,7 @@ func (w *warmup) run(ctx context.Context, parallelCount int) error {
 	w.bar.AddMax64(totalBytes)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelCount)
-	for entry, err := range w.store.ListAll(ctx, client.ListRequest{Prefix: w.prefix}) {
+	for entry, err := range w.store.ListAll(ctx, clientcore.ListRequest{Prefix: w.prefix}) {
 		if err != nil {
 			return cmp.Or(group.Wait(), err)
 		}
@@ -112,9 +112,9 @@ func (w *warmup) run(ctx context.Context, parallelCount int) error {
 }
 
 func (w *warmup) readRange(ctx context.Context, key string, offset int64) error {
-	return client.RetryOverloaded(ctx, func() error {
+	return clientcore.RetryOverloaded(ctx, func() error {
 		result, err := w.store.GetRange(ctx, key, offset, warmupRangeSize)
-		if errors.Is(err, client.ErrNotFound) {
+		if errors.Is(err, clientcore.ErrNotFound) {
 			return nil // The object was deleted after it was listed.
 		}
 		w.tierBytes[result.Tier].Add(int64(len(result.Data)))

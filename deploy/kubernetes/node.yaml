@@ -13,6 +13,8 @@ spec:
       priorityClassName: system-node-critical
       nodeSelector: {kubernetes.io/os: linux}
       tolerations: [{operator: Exists}]
+      # After a remount, the driver restores the mount flags in each container's namespace.
+      hostPID: true
       containers:
         - name: driver
           image: tierstore

@@ -14,8 +14,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"tierstore.example/tierstore/internal/localcluster"
-	"tierstore.example/tierstore/internal/localcluster/localclustertest"
+	"tierstore.example/tierstore/internal/dev/localcluster"
+	"tierstore.example/tierstore/internal/dev/localcluster/localclustertest"
 )
 
 // startProgram returns the first line that command prints.

@@ -19,12 +19,12 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	"tierstore.example/tierstore/internal/bench"
-	"tierstore.example/tierstore/internal/bench/driver"
-	"tierstore.example/tierstore/internal/bench/target"
-	"tierstore.example/tierstore/internal/cluster"
-	"tierstore.example/tierstore/internal/object"
-	"tierstore.example/tierstore/internal/security"
+	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/dev/bench"
+	"tierstore.example/tierstore/internal/dev/bench/driver"
+	"tierstore.example/tierstore/internal/dev/bench/target"
+	"tierstore.example/tierstore/internal/rpc/security"
 )
 
 const (

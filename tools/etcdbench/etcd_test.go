@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"tierstore.example/tierstore/internal/bench"
+	"tierstore.example/tierstore/internal/dev/bench"
 )
 
 func TestMain(m *testing.M) {

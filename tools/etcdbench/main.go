@@ -21,10 +21,10 @@ import (
 	"github.com/spf13/pflag"
 	"go.etcd.io/etcd/server/v3/etcdmain"
 
-	"tierstore.example/tierstore/internal/bench"
-	"tierstore.example/tierstore/internal/bench/report"
-	"tierstore.example/tierstore/internal/localcluster"
-	"tierstore.example/tierstore/internal/workload"
+	"tierstore.example/tierstore/internal/dev/bench"
+	"tierstore.example/tierstore/internal/dev/bench/report"
+	"tierstore.example/tierstore/internal/dev/localcluster"
+	"tierstore.example/tierstore/internal/dev/workload"
 )
 
 // memberVariable in the environment makes this program an etcd member.

@@ -10,9 +10,9 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"tierstore.example/tierstore/internal/bench/driver"
-	"tierstore.example/tierstore/internal/object"
-	"tierstore.example/tierstore/internal/workload"
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/dev/bench/driver"
+	"tierstore.example/tierstore/internal/dev/workload"
 )
 
 // etcdStore is a driver.SetupStore. etcd reads and writes whole values only, so

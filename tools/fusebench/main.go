@@ -23,7 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"tierstore.example/tierstore/internal/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
 const (
@@ -44,7 +44,8 @@ var (
 func getLargeFileSize() uint64 { return *largeMiB << 20 }
 
 func main() {
-	if flag.Parse(); flag.NArg() != 1 || *fileCount < 1 || *depth < 1 || *largeMiB < 1 {
+	flag.Parse()
+	if flag.NArg() != 1 || *fileCount < 1 || *depth < 1 || *largeMiB < 1 {
 		log.Fatal("usage: fusebench [flags] DIR")
 	}
 	run := compare
@@ -65,7 +66,8 @@ func compare(volume string) error {
 	server := exec.Command("/proc/self/exe", "-serve-reference", "-large-mib", strconv.FormatUint(*largeMiB, 10), reference)
 	server.Stderr = os.Stderr
 	output, err := server.StdoutPipe()
-	if err = errors.Join(err, server.Start()); err != nil {
+	err = errors.Join(err, server.Start())
+	if err != nil {
 		return err
 	}
 	if _, err := bufio.NewReader(output).ReadString('\n'); err != nil {
@@ -131,7 +133,8 @@ func runMeasurements(volumePrefix, referencePrefix string) error {
 		for range *repeatCount {
 			limit, referenceErr := current.run(referencePrefix)
 			rate, err := current.run(volumePrefix)
-			if err = errors.Join(referenceErr, err); err != nil {
+			err = errors.Join(referenceErr, err)
+			if err != nil {
 				return err
 			}
 			fmt.Printf("  %6.0f of %6.0f (%3.0f%%)", rate, limit, 100*rate/limit)
@@ -149,7 +152,8 @@ func transferFile(path string, flags int, data []byte, transfer func(int, []byte
 	}
 	for len(data) > 0 && err == nil {
 		var length int
-		if length, err = transfer(descriptor, data[:min(len(data), transferSize)]); err == nil && length == 0 {
+		length, err = transfer(descriptor, data[:min(len(data), transferSize)])
+		if err == nil && length == 0 {
 			err = fmt.Errorf("%s ended %d bytes early", path, len(data))
 		}
 		data = data[max(length, 0):]

@@ -60,7 +60,8 @@ type operation struct {
 }
 
 func main() {
-	if flag.Parse(); flag.NArg() != 1 || *repeatCount < 1 {
+	flag.Parse()
+	if flag.NArg() != 1 || *repeatCount < 1 {
 		log.Fatal("usage: operationbench [flags] CLUSTER_DIRECTORY")
 	}
 	if err := measureAll(context.Background(), flag.Arg(0)); err != nil {
@@ -91,7 +92,8 @@ func measureAll(ctx context.Context, directory string) error {
 	stores := make([][2]store, len(names))
 	for index, name := range names {
 		for site := range stores[index] {
-			if stores[index][site], err = openStore(name, directory, site); err != nil {
+			stores[index][site], err = openStore(name, directory, site)
+			if err != nil {
 				return err
 			}
 		}
@@ -100,7 +102,8 @@ func measureAll(ctx context.Context, directory string) error {
 		data, buffer, count := make([]byte, size+partSize), make([]byte, size), *repeatCount
 		rand.Read(data)
 		// The first write to a page is not part of any operation.
-		if copy(buffer, data); size > largeSize {
+		copy(buffer, data)
+		if size > largeSize {
 			count = 1
 		}
 		for index, name := range names {
@@ -199,7 +202,8 @@ func printMedians(row string, count int, operations []operation) error {
 			if errors.Is(err, errors.ErrUnsupported) {
 				continue
 			}
-			if durations[index] = append(durations[index], time.Since(start)); err == nil && o.check != nil {
+			durations[index] = append(durations[index], time.Since(start))
+			if err == nil && o.check != nil {
 				err = o.check()
 			}
 			if err != nil {
@@ -209,7 +213,8 @@ func printMedians(row string, count int, operations []operation) error {
 	}
 	fmt.Print(row, ":")
 	for index, o := range operations {
-		if slices.Sort(durations[index]); len(durations[index]) > 0 {
+		slices.Sort(durations[index])
+		if len(durations[index]) > 0 {
 			fmt.Printf(" %s %.1f", o.name, durations[index][count/2].Seconds()*1000)
 		}
 	}

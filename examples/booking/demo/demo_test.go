@@ -3,8 +3,8 @@ package main
 import (
 	"testing"
 
-	"tierstore.example/tierstore/internal/localcluster"
-	"tierstore.example/tierstore/internal/localcluster/localclustertest"
+	"tierstore.example/tierstore/internal/dev/localcluster"
+	"tierstore.example/tierstore/internal/dev/localcluster/localclustertest"
 )
 
 func TestEachSeatIsSoldOnceThroughSiteLoss(t *testing.T) {

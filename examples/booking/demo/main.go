@@ -19,8 +19,8 @@ import (
 
 	"tierstore.example/tierstore/client"
 	"tierstore.example/tierstore/examples/booking/sales"
-	"tierstore.example/tierstore/internal/localcluster"
-	"tierstore.example/tierstore/internal/mount"
+	"tierstore.example/tierstore/internal/dev/localcluster"
+	"tierstore.example/tierstore/internal/frontend/mount"
 )
 
 const demoTimeout = 5 * time.Minute
@@ -55,8 +55,10 @@ func buildAndRun(ctx context.Context, seatCount int, usesClient bool) (err error
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 	fmt.Println("Building tierstore.")
 	binary := filepath.Join(directory, "tierstore")
-	if output, err := exec.CommandContext(ctx, "go", "build", "-o", binary, "tierstore.example/tierstore/cmd/tierstore").CombinedOutput(); err != nil {
-		return fmt.Errorf("build tierstore: %w\n%s", err, output)
+	output, combinedErr := exec.CommandContext(ctx, "go", "build", "-o", binary,
+		"tierstore.example/tierstore/cmd/tierstore").CombinedOutput()
+	if combinedErr != nil {
+		return fmt.Errorf("build tierstore: %w\n%s", combinedErr, output)
 	}
 	fmt.Println("Starting 3 sites of 3 nodes, with round trips of 20, 30 and 40 ms.")
 	cluster, err := localcluster.Create(filepath.Join(directory, "cluster"), binary,
@@ -79,11 +81,13 @@ func runDemo(ctx context.Context, cluster *localcluster.Cluster, seatCount int, 
 	var stores [siteCount]*client.Client
 	for site := range siteCount {
 		var err error
-		if stores[site], err = client.Open(cluster.GetSiteOnlyConfigPath(site)); err != nil {
+		stores[site], err = client.Open(cluster.GetSiteOnlyConfigPath(site))
+		if err != nil {
 			return err
 		}
 		defer stores[site].Close()
-		if sale.sellers[site] = (clientSeller{stores[site]}); cluster.Options.Mount {
+		sale.sellers[site] = (clientSeller{stores[site]})
+		if cluster.Options.Mount {
 			sale.sellers[site] = sales.Volume(cluster.GetMountPath(site))
 		}
 	}

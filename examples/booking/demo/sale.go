@@ -106,7 +106,8 @@ func retryCall[T any](ctx context.Context, s *flightSale, customer int, call fun
 	}
 	for ; ; time.Sleep(retryDelay) {
 		var abandoned chan struct{}
-		if site = customer % siteCount; site == lostSite && s.isSiteLost() {
+		site = customer % siteCount
+		if site == lostSite && s.isSiteLost() {
 			site = (site + 1 + customer%2) % siteCount
 		} else if site == lostSite {
 			abandoned = s.siteLost

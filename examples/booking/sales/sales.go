@@ -144,9 +144,7 @@ func createFile(path string, content []byte) error {
 func (v Volume) runTransaction(ctx context.Context, update func(view string) error) error {
 	for {
 		err := v.attemptTransaction(update)
-		// A conflict is EAGAIN, or ECANCELED on the non-blocking descriptors of package os.
-		isConflict := errors.Is(err, syscall.EAGAIN) || errors.Is(err, syscall.ECANCELED)
-		if !isConflict && !errors.Is(err, syscall.EBUSY) || ctx.Err() != nil {
+		if !errors.Is(err, syscall.ECANCELED) && !errors.Is(err, syscall.EBUSY) || ctx.Err() != nil {
 			return err
 		}
 		time.Sleep(retryDelay)

@@ -1,0 +1,58 @@
+// Package diskio holds what the log, the stores and the blocks share of a node's
+// disk: access past the page cache, the meaning of I/O errors, and the reserve of free space.
+package diskio
+
+import (
+	"errors"
+	"io"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// Alignment is what O_DIRECT needs of addresses, offsets and lengths.
+const Alignment = 4096
+
+// AlignUp rounds length up to a multiple of Alignment.
+func AlignUp(length int) int { return (length + Alignment - 1) &^ (Alignment - 1) }
+
+// NewAlignedBuffer returns size bytes whose address is a multiple of Alignment.
+func NewAlignedBuffer(size int) []byte {
+	data := make([]byte, size+Alignment)
+	skip := -uintptr(unsafe.Pointer(unsafe.SliceData(data))) % Alignment
+	return data[skip:][:size]
+}
+
+// BypassPageCache sets O_DIRECT. On a file system without it, it drops the file's
+// clean pages instead, so that the next read still reaches the device.
+func BypassPageCache(file vfs.File) {
+	descriptor := file.Fd()
+	if descriptor == vfs.InvalidFd {
+		return
+	}
+	_, err := unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
+	if err != nil {
+		_ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED) // It cannot fail on a regular file.
+	}
+}
+
+// ReadFromDevice returns the bytes that the device holds of a newly opened file.
+func ReadFromDevice(file vfs.File) ([]byte, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	size := int(info.Size())
+	data := NewAlignedBuffer(AlignUp(size))
+	BypassPageCache(file)
+	_, err = io.ReadAtLeast(file, data, size)
+	return data[:size], err
+}
+
+// IsDamage reports whether the error of a read means that stored bytes are lost: a bad
+// sector, or a failed checksum of the file system. Do not pass the error of a write or a
+// sync, since a full thin volume returns EIO for those and loses nothing that was synced.
+func IsDamage(readErr error) bool {
+	return errors.Is(readErr, unix.EIO) || errors.Is(readErr, unix.EBADMSG) || errors.Is(readErr, unix.EUCLEAN)
+}

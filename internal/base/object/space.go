@@ -1,0 +1,53 @@
+package object
+
+import "strings"
+
+// maxBookkeepingSize bounds the locks, sessions, holds and revocations under
+// ReservedPrefix that full disks still accept. Reads and deletes need them.
+const maxBookkeepingSize = 4 << 10
+
+// SpaceUse is what a transaction does to the space on the disks.
+type SpaceUse uint8
+
+// The uses of space, in increasing order.
+const (
+	// AddsNothing covers deletes, truncations, changes of mode and the system's bookkeeping.
+	AddsNothing SpaceUse = iota
+	// MovesData covers renames, which need space until their sources are compacted away.
+	MovesData
+	// AddsData covers every other write.
+	AddsData
+)
+
+// GetSpaceUse returns the most that the transaction can use in any state.
+func (t *Transaction) GetSpaceUse() SpaceUse {
+	isPresent := make(map[string]bool)
+	for _, n := range t.Conditions {
+		if n.Kind == IfExists || n.Kind == IfFileID || n.Kind == IfGeneration || n.Kind == IfVersion && n.Version != 0 {
+			isPresent[n.Key] = true
+		}
+	}
+	copyCount, deleteCount := 0, 0
+	for index := range t.Mutations {
+		m := &t.Mutations[index]
+		attributesSize := int64(m.Attributes.GetExtendedSize())
+		switch {
+		case m.Kind == Delete:
+			deleteCount++
+		case m.Kind == Relayout:
+		case strings.HasPrefix(m.Key, ReservedPrefix) && m.Value.GetSize()+attributesSize <= maxBookkeepingSize:
+		case len(m.Value) == 0 && attributesSize == 0 && (!m.Kind.IsCreating() || isPresent[m.Key]):
+		case m.Kind == Put && (m.ReusesBlocks || len(m.Value) == 0):
+			copyCount++
+		default:
+			return AddsData
+		}
+	}
+	switch {
+	case copyCount > deleteCount:
+		return AddsData
+	case copyCount > 0:
+		return MovesData
+	}
+	return AddsNothing
+}

@@ -1,0 +1,5 @@
+//go:build !rehearsal
+
+package protocol
+
+const rehearsalOffset = 0

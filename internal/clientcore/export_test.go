@@ -1,0 +1,43 @@
+package clientcore
+
+import (
+	"context"
+	"time"
+
+	"tierstore.example/tierstore/internal/rpc/clientwire"
+)
+
+// StageBlocks does at once what an Uploader does every stagingInterval.
+func (u *Uploader) StageBlocks() error {
+	u.inFlight.Wait()
+	return u.stageBlocks()
+}
+
+// GetLayout returns the tickets of an object that was read with Pin.
+func (o *Object) GetLayout() Value { return Value{o.layout} }
+
+// GetSegments exposes a value so that a test can alter its tickets.
+func (v Value) GetSegments() clientwire.Value { return v.segments }
+
+// GetLogTime makes the client learn log time now.
+func (c *Client) GetLogTime(ctx context.Context) (Version, error) { return c.pool.getLogTime(ctx) }
+
+// TakeFetchSlots makes every large fetch wait until the result is called.
+func (c *Client) TakeFetchSlots(ctx context.Context) (release func(), _ error) {
+	return func() { c.fetchSlots.Release(maxFetchCount) }, acquireTransfer(ctx, c.fetchSlots, maxFetchCount, false)
+}
+
+// HasProbedFirstNode reports whether the reply to a probe of the first node has been applied.
+func (c *Client) HasProbedFirstNode() bool {
+	return c.pool.getNodes().endpoints[0].localPartitions.Load() != nil
+}
+
+// IsReadThrottleActive reports whether the throttle drops some of a burst of reads at now.
+func (c *Client) IsReadThrottleActive(now time.Duration) bool {
+	for range 1000 {
+		if !c.readThrottle.Admit(now) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,325 @@
+package clientcore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"tierstore.example/tierstore/internal/base/admission"
+	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/rpc/attempt"
+	"tierstore.example/tierstore/internal/rpc/clientwire"
+	"tierstore.example/tierstore/internal/rpc/transport"
+)
+
+const (
+	// maxPendingAttempts bounds the nodes that hold one request at the same time.
+	maxPendingAttempts = 8
+	// maxAttemptTime moves a request off a node that answers probes but not it.
+	maxAttemptTime = 4 * time.Second
+	// maxOverloadRetries bounds the retries of one request after rejections.
+	maxOverloadRetries = 3
+	// maxWaitingCount bounds the calls of one client that wait out an outage.
+	maxWaitingCount = 8192
+	minBackoff      = 4 * time.Millisecond
+	maxBackoff      = 250 * time.Millisecond
+)
+
+var (
+	errWindowFull = fmt.Errorf("too many requests in flight to every node of the site: %w", ErrOverloaded)
+	errClosed     = fmt.Errorf("client is closed: %w", ErrUnavailable)
+	errTimeout    = fmt.Errorf("%w: %w", context.DeadlineExceeded, ErrUnavailable)
+)
+
+// call is one idempotent request with its retries.
+type call struct {
+	method         transport.Method
+	traffic        traffic
+	request, reply codec.Message
+	// key, if set, selects the node.
+	key string
+	// firstChoice, if set, gets the first attempt instead.
+	firstChoice *endpoint
+	// target, if set, gets a single attempt. invoke sets it to the node that replied.
+	target *endpoint
+	// payload is set by invoke to the bytes that reply refers to.
+	payload []byte
+	// deadline is zero for the pool's default.
+	deadline time.Time
+	// replyDeadline, if set, is how long an attempt that started before deadline may take.
+	replyDeadline time.Time
+	bulkKind      bulkKind
+	// throttle, if set, admitted the call at admittedAt.
+	throttle   *admission.Throttle
+	admittedAt time.Duration
+	// isCommit makes the call return no definite error once an attempt may have
+	// reached the log (H1). It then reports that in mayBeSubmitted.
+	isCommit, mayBeSubmitted bool
+}
+
+// invocation is the progress of a call.
+type invocation struct {
+	call
+	pool     *pool
+	attempts attempt.Scheduler[*endpoint]
+	// awaited is the newest pending attempt's node, unless that has failed since.
+	awaited       *endpoint
+	awaitedFailed <-chan struct{}
+	lastErr       error
+	backoffCount  int
+	rejectCount   int
+	// isWaiting says that the call counts in pool.waitingCount.
+	isWaiting bool
+}
+
+var invocationPool = sync.Pool{New: func() any {
+	return &invocation{attempts: attempt.NewScheduler[*endpoint](maxPendingAttempts)}
+}}
+
+// invoke sends the call to one node after another until one answers it.
+func (p *pool) invoke(ctx context.Context, c *call) error {
+	v, _ := invocationPool.Get().(*invocation)
+	v.call, v.pool = *c, p
+	if v.deadline.IsZero() {
+		v.deadline = p.getDeadline(ctx)
+	}
+	if c.mayBeSubmitted {
+		v.attempts.RecordUnknownOutcome()
+	}
+	err := v.run(ctx)
+	if v.isWaiting {
+		p.waitingCount.Add(-1)
+	}
+	c.target, c.payload, c.mayBeSubmitted = v.target, v.payload, v.isCommit && v.attempts.MayHaveExecuted()
+	if !v.attempts.HasPending() {
+		v.attempts.Reset()
+		*v = invocation{attempts: v.attempts}
+		invocationPool.Put(v)
+	}
+	if err != nil && c.mayBeSubmitted {
+		return newUnknownOutcomeError(ctx, err.Error())
+	}
+	return err
+}
+
+// newUnknownOutcomeError matches no sentinel that implies that nothing was applied.
+func newUnknownOutcomeError(ctx context.Context, cause string) error {
+	if ctx.Err() != nil {
+		return fmt.Errorf("%w (%w): %s", ErrUnknownOutcome, ctx.Err(), cause)
+	}
+	return fmt.Errorf("%w: %s", ErrUnknownOutcome, cause)
+}
+
+func (v *invocation) run(ctx context.Context) error {
+	for {
+		// The signal is the failure of the awaited node or, during a backoff, a new route.
+		triggers := attempt.Triggers{Signal: v.awaitedFailed}
+		if v.awaited == nil {
+			if err := v.checkAlive(ctx); err != nil {
+				return err
+			}
+			routeReplaced := v.pool.route.Load().replaced
+			if v.startAttempt() {
+				triggers.Signal = v.awaitedFailed
+			} else if delay, shouldRetry := v.getBackoff(); shouldRetry {
+				triggers = attempt.Triggers{Timer: time.After(min(delay, time.Until(v.deadline))), Signal: routeReplaced}
+				if !v.isWaiting {
+					v.isWaiting = true
+					v.pool.waitingCount.Add(1)
+				}
+			} else {
+				return v.lastErr
+			}
+		}
+		result, event := v.attempts.Wait(ctx, triggers)
+		switch {
+		case event == attempt.Delivered:
+			isFinal, err := v.handleResult(result)
+			if isFinal {
+				return err
+			}
+		case event == attempt.Signaled && v.awaited != nil:
+			v.lastErr = cmp.Or(v.awaited.status.GetCause(), errSilent)
+			if v.target != nil {
+				return v.lastErr
+			}
+			v.awaited, v.awaitedFailed = nil, nil
+		case event == attempt.TimerExpired:
+			v.attempts.StartPass()
+		case event == attempt.Canceled:
+			return v.checkAlive(ctx)
+		}
+	}
+}
+
+// checkAlive returns an error once the call must give up.
+func (v *invocation) checkAlive(ctx context.Context) error {
+	err := ctx.Err()
+	if err == nil && time.Until(v.deadline) <= 0 {
+		err = context.DeadlineExceeded
+	}
+	switch {
+	case v.pool.ctx.Err() != nil:
+		return errClosed
+	case err == nil:
+		return nil
+	case v.lastErr != nil:
+		return fmt.Errorf("%w after: %w", err, v.lastErr)
+	case errors.Is(err, context.DeadlineExceeded):
+		return errTimeout
+	}
+	return fmt.Errorf("%w: %w", err, ErrUnavailable)
+}
+
+// startAttempt sends the request to a node not yet tried, if there is one.
+func (v *invocation) startAttempt() bool {
+	v.pool.ensureMonitor()
+	for !v.attempts.IsFull() {
+		e, tried := v.target, v.attempts.GetTried()
+		// Overload stays inside its site; spilling it would overload the others.
+		switch mayLeaveSite := !errors.Is(v.lastErr, ErrOverloaded); {
+		case v.firstChoice != nil:
+			e, v.firstChoice = v.firstChoice, nil
+		case e == nil && v.isCommit:
+			e = v.pool.chooseEndpoint(v.key, tried, mayLeaveSite)
+		case e == nil && v.method == transport.MethodClientRead:
+			e = v.pool.chooseReadEndpoint(v.key, tried, mayLeaveSite)
+		case e == nil:
+			e = v.pool.rankEndpoints(v.key, true, tried, mayLeaveSite)
+		case len(tried) > 0:
+			e = nil
+		}
+		if e == nil {
+			break
+		}
+		v.attempts.MarkTried(e)
+		sequence, isAcquired := e.tryAcquire(v.traffic)
+		if isAcquired {
+			v.sendRequest(e, sequence)
+			return true
+		}
+		v.lastErr = errWindowFull
+	}
+	return false
+}
+
+func (v *invocation) sendRequest(e *endpoint, sequence int64) {
+	v.attempts.Start(e)
+	v.awaited = e
+	timeout := max(time.Until(cmp.Or(v.replyDeadline, v.deadline)), time.Millisecond)
+	if v.bulkKind != bulkNone && !v.pool.isPinned {
+		v.awaitedFailed = *e.longSilences[v.bulkKind].Load()
+	} else if !v.pool.isPinned || v.traffic == trafficAdvisoryLock {
+		v.awaitedFailed = e.status.GetFailureSignal()
+		if v.awaitedFailed == nil && v.target == nil {
+			v.awaited = nil
+		}
+	}
+	if v.traffic != trafficBulk && v.target == nil && !v.pool.isPinned {
+		timeout = min(timeout, maxAttemptTime)
+	}
+	setFlag(&e.wasUsed)
+	e.getPeer(v.traffic).Go(v.method, v.request, timeout, func(payload []byte, err error) {
+		e.finishAttempt(v.traffic, sequence, err)
+		v.attempts.Deliver(attempt.Result[*endpoint]{Peer: e, Payload: payload, Err: err})
+	})
+}
+
+// getBackoff returns the delay before the nodes are tried again, or false if the
+// call ends with lastErr.
+func (v *invocation) getBackoff() (time.Duration, bool) {
+	if v.lastErr == nil {
+		v.lastErr = cmp.Or(v.pool.getNodes().candidates[0].status.GetCause(), errSilent)
+	}
+	switch {
+	case v.attempts.IsUndecided(v.isCommit) && v.target == nil:
+	case v.target != nil || errors.Is(v.lastErr, ErrPermission) || errors.Is(v.lastErr, ErrInvalid):
+		return 0, false
+	case !v.isWaiting && v.pool.waitingCount.Load() >= maxWaitingCount:
+		return 0, false
+	case v.mayAwaitWindow():
+	case errors.Is(v.lastErr, ErrOverloaded):
+		if !v.spendRetry() {
+			return 0, false
+		}
+	case v.pool.isPinned || v.backoffCount == 0 && v.pool.hasOutageOutlasted(time.Until(v.deadline)):
+		return 0, false
+	}
+	v.backoffCount++
+	return getBackoffDelay(v.backoffCount), true
+}
+
+// mayAwaitWindow lets a burst of calls wait about a second for a full window,
+// which costs the nodes nothing. Once one of them has had to give up, the
+// overload is sustained, waiting would only add latency, and calls fail at once.
+func (v *invocation) mayAwaitWindow() bool {
+	const maxWindowWaiters, maxWindowBackoffs, sheddingTicks = 1024, 10, 20
+	if !errors.Is(v.lastErr, errWindowFull) {
+		return false
+	}
+	ticks := v.pool.monitor.sheddingTicks.Load()
+	if ticks == 0 && v.backoffCount < maxWindowBackoffs && (v.isWaiting || v.pool.waitingCount.Load() < maxWindowWaiters) {
+		return true
+	}
+	if ticks != sheddingTicks {
+		v.pool.monitor.sheddingTicks.Store(sheddingTicks)
+	}
+	return false
+}
+
+func getBackoffDelay(retryCount int) time.Duration {
+	limit := min(minBackoff<<min(retryCount, 10), maxBackoff)
+	return limit/2 + rand.N(limit/2)
+}
+
+// spendRetry reports whether a rejected request may be sent again. Fetches are
+// already bounded by their slots, and retry until the timeout. uploadBlock retries itself.
+func (v *invocation) spendRetry() bool {
+	if v.traffic == trafficBulk {
+		return v.method != transport.MethodClientUpload
+	}
+	v.rejectCount++
+	return v.rejectCount <= maxOverloadRetries && v.pool.budget.TrySpend()
+}
+
+// handleResult reports whether the call ends, and how.
+func (v *invocation) handleResult(result attempt.Result[*endpoint]) (isFinal bool, _ error) {
+	e, err := result.Peer, result.Err
+	v.attempts.Finish(e, err)
+	if e == v.awaited {
+		v.awaited, v.awaitedFailed = nil, nil
+	}
+	if err == nil {
+		v.pool.budget.RecordSuccess()
+		err = codec.Decode(result.Payload, v.reply)
+		if err != nil {
+			v.attempts.RecordUnknownOutcome()
+			return true, fmt.Errorf("reply of node %s: %w", e.Name, err)
+		}
+		if reply, isCommit := v.reply.(*clientwire.CommitReply); !isCommit || !reply.IsDeadlineRefused || !v.attempts.HasPending() {
+			v.target, v.payload = e, result.Payload
+			return true, nil
+		}
+		err = errDeadlineRefused
+	}
+	v.lastErr = fmt.Errorf("node %s: %w", e.Name, err)
+	switch {
+	case attempt.IsOutcomeUnknown(err):
+		v.pool.startProbe(e)
+	case errors.Is(err, ErrOverloaded):
+		v.recordSlowRejection()
+		return !v.attempts.IsUndecided(v.isCommit) && !v.spendRetry(), v.lastErr
+	case errors.Is(err, transport.ErrNotSent):
+		v.pool.setHealth(e, err)
+	case errors.Is(err, ErrUnavailable):
+		v.pool.startProbe(e)
+	default:
+		// A pending attempt of a commit may still report the outcome.
+		return !v.isCommit || !v.attempts.HasPending(), err
+	}
+	return false, nil
+}

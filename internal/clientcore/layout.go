@@ -1,0 +1,85 @@
+package clientcore
+
+import (
+	"context"
+	"fmt"
+
+	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/rpc/clientwire"
+	"tierstore.example/tierstore/internal/rpc/transport"
+)
+
+// minWholeLayoutRunLength is the length of a sequential run from which a Reader holds the
+// whole of a layout that the lookup omitted, and so no longer depends on the nodes' history.
+const minWholeLayoutRunLength = 1 << 20
+
+// needsLayoutOf reports whether the reply omitted a layout that the request must return.
+func (r *ReadRequest) needsLayoutOf(object *Object) bool {
+	isOmitted := object.layout == nil && int64(len(object.Data)) < object.Size
+	return isOmitted && r.Pin && !r.IsPinLazy && !r.IsOptional && !object.IsUnchanged
+}
+
+// HoldLayout makes the reader of an object with IsPinLazy keep its version like any other.
+func (r *Reader) HoldLayout(ctx context.Context) error {
+	_, err := r.loadLayout(ctx)
+	return err
+}
+
+// fetchLayout returns the segments of a range that lies inside a version of key.
+func (c *Client) fetchLayout(
+	ctx context.Context, key string, version Version, offset, length int64,
+) (layout clientwire.Value, _ error) {
+	for length > 0 {
+		var page clientwire.Value
+		request := clientwire.LayoutRequest{Key: key, Version: version, Offset: offset, Length: length}
+		fetch := call{
+			method: transport.MethodClientReadLayout, traffic: trafficBulk, key: key, request: &request, reply: &page,
+		}
+		if err := c.pool.invoke(ctx, &fetch); err != nil {
+			return nil, err
+		}
+		size := page.GetSize()
+		if size == 0 || size > length {
+			return nil, fmt.Errorf("layout has %d bytes, expected 1 to %d: %w", size, length, codec.ErrMalformed)
+		}
+		layout = append(layout, page...)
+		offset, length = offset+size, length-size
+	}
+	return layout, nil
+}
+
+func (r *Reader) getLayout() clientwire.Value {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.layout
+}
+
+func (r *Reader) setLayout(layout clientwire.Value) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.layout = layout
+}
+
+// loadLayout returns the whole layout, which concurrent calls fetch once.
+func (r *Reader) loadLayout(ctx context.Context) (layout clientwire.Value, err error) {
+	r.loadMutex.Lock()
+	defer r.loadMutex.Unlock()
+	layout = r.getLayout()
+	if layout == nil {
+		layout, err = r.client.fetchLayout(ctx, r.key, r.Version, 0, r.Size)
+		r.setLayout(layout)
+	}
+	return layout, err
+}
+
+// getSegments returns the part of the layout that c covers.
+func (r *Reader) getSegments(c *chunk, needsWholeLayout bool) (_ clientwire.Value, err error) {
+	layout := r.getLayout()
+	if layout == nil && !needsWholeLayout {
+		return r.client.fetchLayout(r.fetchCtx, r.key, r.Version, c.offset, c.length)
+	}
+	if layout == nil {
+		layout, err = r.loadLayout(r.fetchCtx)
+	}
+	return layout.Slice(c.offset, c.length), err
+}

@@ -1,0 +1,166 @@
+package clientcore
+
+import (
+	"context"
+	"slices"
+
+	"tierstore.example/tierstore/internal/base/object"
+)
+
+// Tx records reads as conditions and buffers mutations. Reads of a key see the
+// buffered mutations of it. They may be inconsistent with each other, in which
+// case the commit fails. A Tx is not safe for concurrent use.
+type Tx struct {
+	client      *Client
+	transaction Transaction
+	// versions holds the first version read of each key.
+	versions map[string]Version
+	// mutationIndexes indexes the first indexedCount mutations by key.
+	mutationIndexes map[string][]int
+	indexedCount    int
+	advisoryLock    advisoryLock
+	isFinished      bool
+}
+
+// Begin starts one attempt of a transaction, which Commit or Rollback ends.
+func (c *Client) Begin() *Tx { return &Tx{client: c} }
+
+// recordVersion conditions the transaction on a version that it has read.
+func (t *Tx) recordVersion(key string, version Version) error {
+	if t.versions == nil {
+		t.versions = make(map[string]Version)
+	}
+	if first, wasRead := t.versions[key]; wasRead && first != version {
+		return &ConflictError{Key: key, ConditionIndex: slices.IndexFunc(t.transaction.Conditions, func(c Condition) bool { return c.Key == key })}
+	} else if !wasRead {
+		t.versions[key] = version
+		t.Require(IfVersion(key, version))
+	}
+	return nil
+}
+
+func (t *Tx) getMutationIndexes(key string) []int {
+	for ; t.indexedCount < len(t.transaction.Mutations); t.indexedCount++ {
+		if t.mutationIndexes == nil {
+			t.mutationIndexes = make(map[string][]int)
+		}
+		mutated := t.transaction.Mutations[t.indexedCount].wire.Key
+		t.mutationIndexes[mutated] = append(t.mutationIndexes[mutated], t.indexedCount)
+	}
+	return t.mutationIndexes[key]
+}
+
+// ReadMany is Client.ReadMany, conditioned on the versions read.
+func (t *Tx) ReadMany(ctx context.Context, requests ...ReadRequest) ([]Object, error) {
+	if slices.ContainsFunc(requests, func(request ReadRequest) bool { return t.getMutationIndexes(request.Key) != nil }) {
+		objects := make([]Object, len(requests))
+		for index := range requests {
+			var err error
+			objects[index], err = t.readOne(ctx, &requests[index])
+			if err != nil {
+				return nil, err
+			}
+		}
+		return objects, nil
+	}
+	for index := range requests {
+		if err := t.awaitAdvisoryLock(ctx, requests[index].Key); err != nil {
+			return nil, err
+		}
+	}
+	objects, err := t.client.ReadMany(ctx, requests...)
+	for index := 0; err == nil && index < len(objects); index++ {
+		err = t.recordVersion(objects[index].Key, objects[index].Version)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return objects, nil
+}
+
+func (t *Tx) readCommitted(ctx context.Context, request *ReadRequest) (Object, error) {
+	if err := t.awaitAdvisoryLock(ctx, request.Key); err != nil {
+		return Object{}, err
+	}
+	result, err := t.client.readOne(ctx, request)
+	if err == nil {
+		err = t.recordVersion(request.Key, result.Version)
+	}
+	return result, err
+}
+
+func (t *Tx) readOne(ctx context.Context, request *ReadRequest) (Object, error) {
+	if indexes := t.getMutationIndexes(request.Key); indexes != nil {
+		return t.readBuffered(ctx, request, indexes)
+	}
+	return t.readCommitted(ctx, request)
+}
+
+// Read is Client.Read, conditioned on the version read.
+func (t *Tx) Read(ctx context.Context, request ReadRequest) (Object, error) {
+	return requireObject(t.readOne(ctx, &request))
+}
+
+// UseIfFresh conditions the transaction on the version of known, as if it had just
+// read it. It returns false if known is not fresh, and the caller must read the key.
+func (t *Tx) UseIfFresh(ctx context.Context, known *Object) (isUsed bool, _ error) {
+	err := t.awaitAdvisoryLock(ctx, known.Key)
+	if err != nil || !t.client.isCurrent(known) || t.getMutationIndexes(known.Key) != nil {
+		return false, err
+	}
+	return true, t.recordVersion(known.Key, known.Version)
+}
+
+// Get returns the whole object or ErrNotFound, conditioned on the version read.
+func (t *Tx) Get(ctx context.Context, key string) (Object, error) {
+	return t.Read(ctx, ReadRequest{Key: key, Length: ToEnd})
+}
+
+// GetRange returns up to length bytes at offset, or ErrNotFound. If the range
+// lies inside the object and is at most 64 KiB long, the transaction is
+// conditioned on those bytes only, and not on the Info of the result.
+func (t *Tx) GetRange(ctx context.Context, key string, offset, length int64) (Object, error) {
+	request := ReadRequest{Key: key, Offset: offset, Length: length}
+	if length <= 0 || length > object.MaxInlineSize || t.getMutationIndexes(key) != nil {
+		return t.Read(ctx, request)
+	}
+	result, err := t.client.readOne(ctx, &request)
+	if err == nil && int64(len(result.Data)) == length {
+		t.Require(IfBytes(key, offset, slices.Clone(result.Data)))
+	} else if err == nil {
+		err = t.recordVersion(key, result.Version)
+	}
+	return requireObject(result, err)
+}
+
+// Stat is Client.Stat, conditioned on the version read.
+func (t *Tx) Stat(ctx context.Context, key string) (Info, error) {
+	result, err := t.Read(ctx, ReadRequest{Key: key})
+	return result.Info, err
+}
+
+// List is Client.List, conditioned on the prefix. It does not see buffered mutations.
+func (t *Tx) List(ctx context.Context, request ListRequest) (ListPage, error) {
+	page, err := t.client.List(ctx, request)
+	if err == nil {
+		t.Require(IfPrefixUnchanged(request.Prefix, page.Timestamp))
+	}
+	return page, err
+}
+
+// Require adds conditions.
+func (t *Tx) Require(conditions ...Condition) {
+	t.transaction.Conditions = append(t.transaction.Conditions, conditions...)
+}
+
+// Apply buffers mutations.
+func (t *Tx) Apply(mutations ...Mutation) {
+	t.transaction.Mutations = append(t.transaction.Mutations, mutations...)
+}
+
+// Put buffers the replacement of key by data, which must not change until the
+// commit returns.
+func (t *Tx) Put(key string, data []byte) { t.Apply(Put(key, Bytes(data))) }
+
+// Delete buffers the removal of key.
+func (t *Tx) Delete(key string) { t.Apply(Delete(key)) }

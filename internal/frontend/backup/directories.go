@@ -1,0 +1,102 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"syscall"
+
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+// placeholderAttribute marks a directory whose entry in the backup has not been restored yet.
+const placeholderAttribute = "tierstore.restoring"
+
+// placeholder admits only the superuser. A backup has no order, so a file can precede the
+// directory that protects it, and a restore can fail between the two.
+var placeholder = clientcore.Attributes{
+	Mode: syscall.S_IFDIR | 0o700, Extended: []clientcore.ExtendedAttribute{{Name: placeholderAttribute}},
+}
+
+// restoreAncestors creates the missing directories above the prefix.
+// An existing directory holds other objects, and is not changed.
+func (r *restorer) restoreAncestors(ctx context.Context, ancestors []ancestor) error {
+	for _, directory := range ancestors {
+		err := clientcore.RetryOverloaded(ctx, func() error { return r.restoreAncestor(ctx, &directory) })
+		if err != nil && !errors.Is(err, clientcore.ErrConflict) && !errors.Is(err, clientcore.ErrPermission) {
+			return fmt.Errorf("restore directory %q: %w", directory.key, err)
+		}
+	}
+	return nil
+}
+
+// restoreAncestor returns clientcore.ErrConflict if directory exists. The root counts as
+// missing in an empty store, and belongs to a backup of the whole store.
+func (r *restorer) restoreAncestor(ctx context.Context, directory *ancestor) error {
+	put := clientcore.Put(directory.key, clientcore.Value{}).WithAttributes(directory.attributes, object.SetAccess)
+	transaction := clientcore.Transaction{Mutations: []clientcore.Mutation{put.WithSameIdentity()}}
+	if r.Prefix != "" {
+		transaction.Conditions = []clientcore.Condition{clientcore.IfAbsent(directory.key)}
+	}
+	if r.Prefix != "" && directory.key == clientcore.RootKey {
+		err := checkEmpty(ctx, r.client, "")
+		if err != nil {
+			return err
+		}
+	}
+	_, err := r.client.Commit(ctx, transaction)
+	return err
+}
+
+// createPlaceholders creates the missing directories that entries are or lie in. It returns
+// those that are placeholders.
+func (r *restorer) createPlaceholders(ctx context.Context, entries []pendingEntry) (map[string]bool, error) {
+	isPlaceholder := make(map[string]bool)
+	for _, entry := range entries {
+		for key := entry.key; key != r.getParent(); key = object.GetParent(key) {
+			if object.IsDirectory(key) {
+				isPlaceholder[key] = false
+			}
+		}
+	}
+	// A chunk of the longest keys fits a transaction. Sorting puts parents first.
+	const chunkLength = 250
+	for keys := range slices.Chunk(slices.Sorted(maps.Keys(isPlaceholder)), chunkLength) {
+		err := clientcore.ErrConflict
+		for errors.Is(err, clientcore.ErrConflict) {
+			err = r.tryCreatePlaceholders(ctx, keys, isPlaceholder)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return isPlaceholder, nil
+}
+
+func (r *restorer) tryCreatePlaceholders(ctx context.Context, keys []string, isPlaceholder map[string]bool) error {
+	reads := make([]clientcore.ReadRequest, len(keys))
+	for index, key := range keys {
+		reads[index].Key = key
+	}
+	directories, err := r.client.ReadMany(ctx, reads...)
+	if err != nil {
+		return err
+	}
+	var transaction clientcore.Transaction
+	for _, directory := range directories {
+		_, isPlaceholder[directory.Key] = directory.GetExtended(placeholderAttribute)
+		if !directory.Exists() {
+			isPlaceholder[directory.Key] = true
+			put := clientcore.Put(directory.Key, clientcore.Value{}).WithAttributes(placeholder, 0)
+			transaction.Conditions = append(transaction.Conditions, clientcore.IfAbsent(directory.Key))
+			transaction.Mutations = append(transaction.Mutations, put)
+		}
+	}
+	if len(transaction.Mutations) > 0 {
+		_, err = r.client.Commit(ctx, transaction)
+	}
+	return err
+}

@@ -1,0 +1,195 @@
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+const (
+	maxBatchCount      = 1000
+	maxBatchSize       = 4 << 20
+	maxParallelCommits = 8
+)
+
+type restorer struct {
+	client    *clientcore.Client
+	input     *bufio.Reader
+	group     *errgroup.Group
+	batch     []pendingEntry
+	batchSize int
+	keyMapping
+	access accessRules
+	// spool is an unlinked temporary file, or nil.
+	spool *os.File
+}
+
+// Options configures Restore.
+type Options struct {
+	Selection Selection
+	// Destination, if set, replaces the selected prefix in each key. If only Destination
+	// ends in a slash, it replaces the prefix's directory.
+	Destination string
+	// MayOverwrite accepts a destination that holds objects.
+	MayOverwrite bool
+}
+
+// pendingEntry is a verified entry with its content.
+type pendingEntry struct {
+	*record
+	value clientcore.Value
+}
+
+// Restore writes the selected objects of a backup with their attributes, and returns their
+// summary. It commits an object only after verifying it, and is not atomic.
+func Restore(ctx context.Context, store *clientcore.Client, input io.Reader, options Options) (Summary, error) {
+	r := restorer{client: store, input: bufio.NewReaderSize(input, maxBufferedSize)}
+	err := r.prepareRestore(ctx, input, &options)
+	if r.spool != nil {
+		defer r.spool.Close()
+	}
+	if err != nil {
+		return Summary{}, err
+	}
+	r.group, ctx = errgroup.WithContext(ctx)
+	r.group.SetLimit(maxParallelCommits)
+	restored := Summary{Prefix: r.destination}
+	summary, err := readEntries(r.input, func(entry *record) error {
+		if !r.Contains(entry.key) {
+			return readContent(r.input, io.Discard, entry.info.Size)
+		}
+		restored.ObjectCount++
+		restored.ObjectBytes += entry.info.Size
+		entry.key = r.mapKey(entry.key)
+		return r.restoreObject(ctx, entry)
+	})
+	if err == nil {
+		r.commitBatch(ctx, nil)
+	}
+	restored.Snapshot = summary.Snapshot
+	return restored, cmp.Or(r.group.Wait(), err)
+}
+
+// prepareRestore reads the header, checks the destination and creates its ancestors.
+func (r *restorer) prepareRestore(ctx context.Context, input io.Reader, options *Options) error {
+	header, err := readHeader(r.input)
+	if err == nil {
+		r.keyMapping, err = newKeyMapping(options, header.summary.Prefix)
+	}
+	if err == nil && r.Selection != (Selection{Prefix: header.summary.Prefix}) {
+		err = r.prepareSelection(input, &header)
+	}
+	if err == nil && !options.MayOverwrite {
+		err = r.checkDestination(ctx)
+	}
+	if err == nil && !r.isMove() {
+		err = r.restoreAncestors(ctx, header.ancestors)
+	}
+	if err != nil {
+		return err
+	}
+	return r.loadAccessRules(ctx, header.ancestors)
+}
+
+func (r *restorer) checkDestination(ctx context.Context) error {
+	if !r.IsExact {
+		return checkEmpty(ctx, r.client, r.destination)
+	}
+	// A file and a directory of one name collide in a mount.
+	name := strings.TrimSuffix(r.destination, "/")
+	existing, err := r.client.ReadMany(ctx, clientcore.ReadRequest{Key: name}, clientcore.ReadRequest{Key: name + "/"})
+	for _, other := range existing {
+		if other.Exists() {
+			return fmt.Errorf("key %q exists; pass --overwrite, or end --to with a slash to restore into a directory: %w",
+				other.Key, clientcore.ErrConflict)
+		}
+	}
+	return err
+}
+
+func checkEmpty(ctx context.Context, store *clientcore.Client, prefix string) error {
+	for entry, err := range store.ListAll(ctx, clientcore.ListRequest{Prefix: prefix, Delimiter: "/", Limit: 3}) {
+		if err != nil {
+			return err
+		}
+		if isOwnMarker := entry.Key == prefix && entry.Size == 0; !isOwnMarker && entry.Key != clientcore.ReservedPrefix {
+			return fmt.Errorf("prefix %q already holds %q; pass --overwrite to restore over existing objects: %w", prefix, entry.Key, clientcore.ErrConflict)
+		}
+	}
+	return nil
+}
+
+func (r *restorer) restoreObject(ctx context.Context, entry *record) error {
+	if entry.info.Size > maxBufferedSize {
+		uploader := r.client.NewUploader(ctx)
+		err := readContent(r.input, uploader, entry.info.Size)
+		if err != nil {
+			return cmp.Or(err, uploader.Close())
+		}
+		value, err := uploader.Flush()
+		if err != nil {
+			return cmp.Or(err, uploader.Close())
+		}
+		r.batch = append(r.batch, pendingEntry{entry, value})
+		r.commitBatch(ctx, uploader)
+		return ctx.Err()
+	}
+	content := bytes.NewBuffer(make([]byte, 0, entry.info.Size+bytes.MinRead))
+	if err := readContent(r.input, content, entry.info.Size); err != nil {
+		return err
+	}
+	r.batch = append(r.batch, pendingEntry{entry, clientcore.Bytes(content.Bytes())})
+	r.batchSize += content.Len() + len(entry.key)
+	for _, attribute := range entry.info.Extended {
+		r.batchSize += len(attribute.Name) + len(attribute.Value)
+	}
+	if len(r.batch) == maxBatchCount || r.batchSize >= maxBatchSize {
+		r.commitBatch(ctx, nil)
+	}
+	return ctx.Err()
+}
+
+// commitBatch starts committing the batch, and then closes uploader unless it is nil.
+func (r *restorer) commitBatch(ctx context.Context, uploader *clientcore.Uploader) {
+	batch := r.batch
+	r.batch, r.batchSize = nil, 0
+	if len(batch) == 0 {
+		return
+	}
+	r.group.Go(func() error {
+		if uploader != nil {
+			defer uploader.Close()
+		}
+		return clientcore.RetryOverloaded(ctx, func() error { return r.commitEntries(ctx, batch) })
+	})
+}
+
+func (r *restorer) commitEntries(ctx context.Context, entries []pendingEntry) error {
+	isPlaceholder, err := r.createPlaceholders(ctx, entries)
+	if err != nil {
+		return err
+	}
+	mutations := make([]clientcore.Mutation, len(entries))
+	for index, entry := range entries {
+		attributes, mask := entry.info.Attributes, clientcore.SetAll
+		if object.GetParent(entry.key) == r.getParent() {
+			r.access.applyRules(entry.key, &attributes)
+		}
+		if attributes.Mode == 0 && !isPlaceholder[entry.key] {
+			mask &^= object.SetAccess
+		}
+		mutations[index] = clientcore.Put(entry.key, entry.value).WithAttributes(attributes, mask)
+	}
+	_, err = r.client.Apply(ctx, mutations...)
+	return err
+}

@@ -1,0 +1,133 @@
+package backup
+
+import (
+	"bufio"
+	"cmp"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"tierstore.example/tierstore/internal/base/object"
+)
+
+// Selection is one key, or the keys that start with a prefix. The zero value selects every key.
+type Selection struct {
+	Prefix string
+	// IsExact selects only the key that equals Prefix.
+	IsExact bool
+}
+
+// Contains reports whether key is selected.
+func (s Selection) Contains(key string) bool {
+	return key == s.Prefix || !s.IsExact && strings.HasPrefix(key, s.Prefix)
+}
+
+// keyMapping replaces the selected prefix by destination.
+type keyMapping struct {
+	Selection
+	destination string
+}
+
+// newKeyMapping resolves options for a backup of backupPrefix.
+func newKeyMapping(options *Options, backupPrefix string) (keyMapping, error) {
+	m := keyMapping{options.Selection, options.Destination}
+	if m.Selection == (Selection{}) {
+		m.Prefix = backupPrefix
+	}
+	switch {
+	case m.destination == "":
+		m.destination = m.Prefix
+	case m.Prefix == "" || object.IsDirectory(m.Prefix):
+		m.destination = object.GetDirectoryPrefix(m.destination)
+	case object.IsDirectory(m.destination):
+		m.destination += m.Prefix[len(object.GetParent(m.Prefix)):]
+	}
+	suffix, isWider := strings.CutPrefix(backupPrefix, m.Prefix)
+	if isWider && !m.IsExact {
+		m.Prefix += suffix
+		m.destination += suffix
+	}
+	if m.isMove() && (Selection{m.destination, m.IsExact}).Contains(object.ReservedPrefix) ||
+		strings.HasPrefix(m.destination, object.ReservedPrefix) {
+		return m, fmt.Errorf("destination %q overlaps the reserved prefix %q: %w",
+			m.destination, object.ReservedPrefix, object.ErrInvalid)
+	}
+	return m, nil
+}
+
+func (m *keyMapping) isMove() bool { return m.destination != m.Prefix }
+
+func (m *keyMapping) mapKey(key string) string { return m.destination + key[len(m.Prefix):] }
+
+// getParent returns the directory that receives the top-level objects.
+func (m *keyMapping) getParent() string {
+	if m.Prefix == "" {
+		return m.destination
+	}
+	return object.GetParent(m.destination)
+}
+
+// scanSelection verifies the rest of input, adds the directories above the selection to
+// header.ancestors, and copies the selected entries with a trailer to output. A backup has
+// no order, so those directories can follow the objects that they protect.
+func scanSelection(input io.Reader, header *record, selection Selection, output io.Writer) error {
+	buffered := bufio.NewWriterSize(output, maxBufferedSize)
+	trailer := record{kind: kindTrailer}
+	summary, err := readEntries(input, func(entry *record) error {
+		if !selection.Contains(entry.key) {
+			if object.IsDirectory(entry.key) && strings.HasPrefix(selection.Prefix, entry.key) && entry.info.Mode != 0 {
+				access := object.Attributes{Mode: entry.info.Mode, UID: entry.info.UID, GID: entry.info.GID}
+				header.ancestors = append(header.ancestors, ancestor{entry.key, access})
+			}
+			return readContent(input, io.Discard, entry.info.Size)
+		}
+		trailer.summary.ObjectCount++
+		trailer.summary.ObjectBytes += entry.info.Size
+		err := writeRecord(buffered, entry)
+		return cmp.Or(err, readContent(io.TeeReader(input, buffered), io.Discard, entry.info.Size))
+	})
+	if err != nil {
+		return err
+	}
+	if trailer.summary.ObjectCount == 0 {
+		return fmt.Errorf("no key in the backup of prefix %q matches %q: %w",
+			summary.Prefix, selection.Prefix, object.ErrNotFound)
+	}
+	// Each ancestor is a prefix of the next, except the root.
+	slices.SortFunc(header.ancestors, func(a, b ancestor) int {
+		return cmp.Compare(strings.TrimPrefix(a.key, object.RootKey), strings.TrimPrefix(b.key, object.RootKey))
+	})
+	trailer.summary.Snapshot = summary.Snapshot
+	return cmp.Or(writeRecord(buffered, &trailer), buffered.Flush())
+}
+
+// prepareSelection runs scanSelection, and then points r.input at the first entry again. If source,
+// which r.input reads, cannot seek, the selected entries pass through r.spool.
+func (r *restorer) prepareSelection(source io.Reader, header *record) (err error) {
+	var offset int64
+	file, canSeek := source.(io.ReadSeeker)
+	if canSeek {
+		offset, err = file.Seek(0, io.SeekCurrent)
+		offset -= int64(r.input.Buffered())
+	}
+	output := io.Discard
+	if !canSeek || err != nil {
+		r.spool, err = os.CreateTemp("", "tierstore-restore-")
+		if err == nil {
+			err = os.Remove(r.spool.Name())
+		}
+		if err != nil {
+			return fmt.Errorf("create a temporary file for the selected objects: %w", err)
+		}
+		file, output, offset = r.spool, r.spool, 0
+	}
+	err = scanSelection(r.input, header, r.Selection, output)
+	if err != nil {
+		return err
+	}
+	r.input.Reset(file)
+	_, err = file.Seek(offset, io.SeekStart)
+	return err
+}

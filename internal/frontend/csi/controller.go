@@ -1,0 +1,170 @@
+package csi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"syscall"
+
+	"github.com/container-storage-interface/spec/lib/go/csi"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+const (
+	// recordPrefix + ID marks a volume that CreateVolume made. DeleteVolume
+	// never touches a directory without it.
+	recordPrefix        = clientcore.ReservedPrefix + "csi/"
+	recordFormatVersion = 1
+	deleteBatchSize     = 2000
+)
+
+// volumeRecord is what CreateVolume needs to be idempotent.
+type volumeRecord struct{ capacityBytes int64 }
+
+func (v *volumeRecord) Code(c *codec.Coder) {
+	codec.FormatVersion(c, "volume record", recordFormatVersion)
+	codec.Int(c, &v.capacityBytes)
+}
+
+type controllerService struct {
+	csi.UnimplementedControllerServer
+	store           *clientcore.Client
+	volumeDirectory string
+}
+
+func (s *controllerService) ControllerGetCapabilities(context.Context, *csi.ControllerGetCapabilitiesRequest) (*csi.ControllerGetCapabilitiesResponse, error) {
+	return &csi.ControllerGetCapabilitiesResponse{Capabilities: []*csi.ControllerServiceCapability{{Type: &csi.ControllerServiceCapability_Rpc{
+		Rpc: &csi.ControllerServiceCapability_RPC{Type: csi.ControllerServiceCapability_RPC_CREATE_DELETE_VOLUME},
+	}}}}, nil
+}
+
+func validateCreateRequest(request *csi.CreateVolumeRequest) error {
+	required, limit := request.GetCapacityRange().GetRequiredBytes(), request.GetCapacityRange().GetLimitBytes()
+	switch {
+	case request.GetName() == "":
+		return newMissingFieldError("name")
+	case len(request.GetVolumeCapabilities()) == 0:
+		return newMissingFieldError("volume_capabilities")
+	case request.GetVolumeContentSource() != nil || len(request.GetMutableParameters()) > 0:
+		return status.Error(codes.InvalidArgument, "volume_content_source and mutable_parameters are not supported")
+	case required < 0 || limit < 0 || limit > 0 && required > limit:
+		return status.Errorf(codes.InvalidArgument, "required_bytes=%d and limit_bytes=%d are not a range", required, limit)
+	}
+	for name := range request.GetParameters() {
+		if !strings.HasPrefix(name, "csi.storage.k8s.io/") {
+			return status.Errorf(codes.InvalidArgument, "parameter %q is unknown", name)
+		}
+	}
+	return validateCapabilities(request.GetVolumeCapabilities()...)
+}
+
+func (s *controllerService) CreateVolume(ctx context.Context, request *csi.CreateVolumeRequest) (*csi.CreateVolumeResponse, error) {
+	if err := validateCreateRequest(request); err != nil {
+		return nil, err
+	}
+	volumeID := getVolumeID(s.volumeDirectory, request.GetName())
+	required, limit := request.GetCapacityRange().GetRequiredBytes(), request.GetCapacityRange().GetLimitBytes()
+	record := volumeRecord{capacityBytes: required}
+	_, err := s.store.Commit(ctx, clientcore.Transaction{
+		Conditions: []clientcore.Condition{clientcore.IfAbsent(recordPrefix + volumeID), clientcore.IfAbsent(volumeID + "/")},
+		Mutations: []clientcore.Mutation{
+			clientcore.Put(recordPrefix+volumeID, clientcore.Bytes(codec.Append(nil, &record))),
+			// Containers run as any user.
+			clientcore.Put(volumeID+"/", clientcore.Value{}).WithAttributes(clientcore.Attributes{Mode: syscall.S_IFDIR | 0o777}, clientcore.SetMode),
+		},
+	})
+	if errors.Is(err, clientcore.ErrConflict) {
+		record, err = s.readRecord(ctx, volumeID)
+		if errors.Is(err, clientcore.ErrNotFound) {
+			return nil, status.Errorf(codes.AlreadyExists, "directory %q exists and is not a dynamic volume", volumeID)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("create volume %q: %w", volumeID, err)
+	}
+	if record.capacityBytes < required || limit > 0 && record.capacityBytes > limit {
+		return nil, status.Errorf(codes.AlreadyExists, "volume %q exists with a capacity of %d bytes", volumeID, record.capacityBytes)
+	}
+	return &csi.CreateVolumeResponse{Volume: &csi.Volume{VolumeId: volumeID, CapacityBytes: record.capacityBytes}}, nil
+}
+
+func (s *controllerService) readRecord(ctx context.Context, volumeID string) (record volumeRecord, err error) {
+	if !isValidVolumeID(volumeID) {
+		return record, clientcore.ErrNotFound
+	}
+	stored, err := s.store.Get(ctx, recordPrefix+volumeID)
+	if err != nil {
+		return record, err
+	}
+	err = codec.Decode(stored.Data, &record)
+	return record, err
+}
+
+// DeleteVolume removes the record last, so a repeated call continues an interrupted one.
+func (s *controllerService) DeleteVolume(ctx context.Context, request *csi.DeleteVolumeRequest) (*csi.DeleteVolumeResponse, error) {
+	volumeID := request.GetVolumeId()
+	if volumeID == "" {
+		return nil, newMissingFieldError("volume_id")
+	}
+	_, err := s.readRecord(ctx, volumeID)
+	if err == nil {
+		err = s.deleteContent(ctx, volumeID)
+	}
+	if err != nil && !errors.Is(err, clientcore.ErrNotFound) {
+		return nil, fmt.Errorf("delete volume %q: %w", volumeID, err)
+	}
+	return &csi.DeleteVolumeResponse{}, nil
+}
+
+func (s *controllerService) deleteContent(ctx context.Context, volumeID string) error {
+	listRequest := clientcore.ListRequest{Prefix: volumeID + "/", Limit: deleteBatchSize}
+	for {
+		page, err := s.store.List(ctx, listRequest)
+		if err != nil {
+			return err
+		}
+		var transaction clientcore.Transaction
+		for _, entry := range page.Entries {
+			transaction.Mutations = append(transaction.Mutations, clientcore.Delete(entry.Key))
+		}
+		// Only a page that covers the whole prefix proves that nothing remains.
+		isLast := listRequest.After == "" && !page.HasMore
+		if isLast {
+			transaction.Conditions = []clientcore.Condition{clientcore.IfPrefixUnchanged(listRequest.Prefix, page.Timestamp)}
+			transaction.Mutations = append(transaction.Mutations, clientcore.Delete(recordPrefix+volumeID))
+		}
+		if len(transaction.Mutations) > 0 {
+			if _, err := s.store.Commit(ctx, transaction); err != nil || isLast {
+				return err
+			}
+		}
+		listRequest.After = ""
+		if page.HasMore && len(page.Entries) > 0 {
+			listRequest.After = page.Entries[len(page.Entries)-1].Key
+		}
+	}
+}
+
+func (s *controllerService) ValidateVolumeCapabilities(ctx context.Context, request *csi.ValidateVolumeCapabilitiesRequest) (*csi.ValidateVolumeCapabilitiesResponse, error) {
+	switch {
+	case request.GetVolumeId() == "":
+		return nil, newMissingFieldError("volume_id")
+	case len(request.GetVolumeCapabilities()) == 0:
+		return nil, newMissingFieldError("volume_capabilities")
+	}
+	if err := checkVolumeExists(ctx, s.store, request.GetVolumeId()); err != nil {
+		return nil, err
+	}
+	response := &csi.ValidateVolumeCapabilitiesResponse{}
+	if err := validateCapabilities(request.GetVolumeCapabilities()...); err != nil {
+		response.Message = err.Error()
+	} else {
+		response.Confirmed = &csi.ValidateVolumeCapabilitiesResponse_Confirmed{VolumeCapabilities: request.GetVolumeCapabilities()}
+	}
+	return response, nil
+}

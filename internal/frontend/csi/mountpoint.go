@@ -1,0 +1,44 @@
+package csi
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+)
+
+// isDisconnected reports whether path is a FUSE mount that no process can serve
+// again. It blocks while the mount's worker is paused or restarting.
+func isDisconnected(path string) bool {
+	var stat unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW|unix.AT_STATX_FORCE_SYNC, unix.STATX_MTIME, &stat)
+	return errors.Is(err, unix.ENOTCONN) || errors.Is(err, unix.ECONNABORTED)
+}
+
+// removeMountPoint detaches every mount that is stacked on path, and removes
+// the directory. The removal is never recursive, so it cannot reach a volume.
+func removeMountPoint(path string) error {
+	for {
+		isMounted, err := fusedevice.IsMountPoint(path)
+		if err != nil {
+			return err
+		}
+		if !isMounted {
+			return removeIfExists(path)
+		}
+		if err := unix.Unmount(path, unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW); err != nil {
+			return fmt.Errorf("unmount %s: %w", path, err)
+		}
+	}
+}
+
+func removeIfExists(path string) error {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

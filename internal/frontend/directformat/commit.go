@@ -1,0 +1,126 @@
+package directformat
+
+import (
+	"math"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// MaxRecordCount bounds the records of a commit.
+	MaxRecordCount = 4096
+
+	commitHeaderSize, recordHeaderSize = 32, 16
+)
+
+// RecordKind identifies a condition or a change.
+type RecordKind uint16
+
+// The kinds of record.
+const (
+	IfVersion RecordKind = 1 + iota
+	IfBytes
+	Put
+	Patch
+	Append
+	Remove
+)
+
+// IsCondition reports whether a record of this kind changes nothing.
+func (k RecordKind) IsCondition() bool { return k == IfVersion || k == IfBytes }
+
+// Record is a condition or a change of one file.
+type Record struct {
+	Kind RecordKind
+	Path string
+	// Operand is a version, an offset, or the permission bits of a new file.
+	Operand uint64
+	Data    []byte
+}
+
+func (r *Record) validate() error {
+	var isValid bool
+	switch r.Kind {
+	case IfVersion:
+		isValid = len(r.Data) == 0
+	case IfBytes, Patch:
+		isValid = r.Operand <= math.MaxInt64
+	case Put, Append:
+		isValid = r.Operand <= 0o777
+	case Remove:
+		isValid = r.Operand == 0 && len(r.Data) == 0
+	}
+	if !isValid {
+		return unix.EINVAL
+	}
+	return ValidatePath(r.Path)
+}
+
+// Commit is a whole transaction.
+type Commit struct {
+	Epoch   uint64
+	ID      [16]byte
+	Records []Record
+}
+
+// Encode returns the request, or the error that DecodeCommit would return for it.
+func (c *Commit) Encode() ([]byte, error) {
+	length := commitHeaderSize
+	for _, record := range c.Records {
+		err := record.validate()
+		if err != nil {
+			return nil, err
+		}
+		length += recordHeaderSize + len(record.Path) + len(record.Data)
+	}
+	if length > MaxTransferSize || len(c.Records) > MaxRecordCount {
+		return nil, unix.E2BIG
+	}
+	request := byteOrder.AppendUint32(AppendKind(make([]byte, 0, length), KindCommit), uint32(length))
+	request = append(byteOrder.AppendUint64(request, c.Epoch), c.ID[:]...)
+	for _, record := range c.Records {
+		request = byteOrder.AppendUint16(request, uint16(record.Kind))
+		request = byteOrder.AppendUint16(request, uint16(len(record.Path)))
+		request = byteOrder.AppendUint32(request, uint32(len(record.Data)))
+		request = byteOrder.AppendUint64(request, record.Operand)
+		request = append(append(request, record.Path...), record.Data...)
+	}
+	return request, nil
+}
+
+// DecodeCommit returns records whose Data shares the memory of request.
+func DecodeCommit(request []byte) (Commit, error) {
+	if len(request) > MaxTransferSize {
+		return Commit{}, unix.E2BIG
+	}
+	if len(request) < commitHeaderSize || int(byteOrder.Uint32(request[4:])) != len(request) {
+		return Commit{}, unix.EINVAL
+	}
+	commit := Commit{Epoch: byteOrder.Uint64(request[8:]), ID: [16]byte(request[16:])}
+	for rest := request[commitHeaderSize:]; len(rest) > 0; {
+		if len(commit.Records) == MaxRecordCount {
+			return Commit{}, unix.E2BIG
+		}
+		if len(rest) < recordHeaderSize {
+			return Commit{}, unix.EINVAL
+		}
+		pathEnd := recordHeaderSize + int(byteOrder.Uint16(rest[2:]))
+		end := pathEnd + int(byteOrder.Uint32(rest[4:]))
+		if end > len(rest) {
+			return Commit{}, unix.EINVAL
+		}
+		record := Record{
+			Kind:    RecordKind(byteOrder.Uint16(rest)),
+			Path:    string(rest[recordHeaderSize:pathEnd]),
+			Operand: byteOrder.Uint64(rest[8:]),
+			Data:    rest[pathEnd:end:end],
+		}
+		err := record.validate()
+		if err != nil {
+			return Commit{}, err
+		}
+		commit.Records = append(commit.Records, record)
+		rest = rest[end:]
+	}
+	return commit, nil
+}

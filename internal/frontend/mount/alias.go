@@ -1,0 +1,98 @@
+package mount
+
+import (
+	"fmt"
+	"net/url"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+// Other interfaces can write keys that are no path, such as "d//f", or "a/b" beside the
+// file "a". The mount lists such an entry under an alias, by which it can be read, renamed
+// and removed. An alias reserves no name: a file that has the name takes precedence.
+const (
+	// aliasPrefix is followed by the percent-encoded entry, with its slash if it is a directory.
+	aliasPrefix = "%key="
+	// An alias that would exceed maxNameLength has only the first aliasHeadLength bytes of
+	// the entry, then aliasHashSeparator, which the encoding escapes, and a hash.
+	aliasHeadLength    = 64
+	aliasHashSeparator = ","
+)
+
+// formatAlias takes a key relative to its directory.
+func formatAlias(relativeKey string) string {
+	alias := aliasPrefix + url.PathEscape(relativeKey)
+	if len(alias) <= maxNameLength {
+		return alias
+	}
+	head := url.PathEscape(relativeKey[:aliasHeadLength])
+	return fmt.Sprintf("%s%s%s%x", aliasPrefix, head, aliasHashSeparator, xxh3.HashString128(relativeKey).Bytes())
+}
+
+// resolveAlias is the inverse of formatAlias. It returns ENOENT if name is no alias.
+func (v *volume) resolveAlias(r *request, directory, name string) (string, error) {
+	encoded, _, isHashed := strings.Cut(strings.TrimPrefix(name, aliasPrefix), aliasHashSeparator)
+	head, err := url.PathUnescape(encoded)
+	switch {
+	case err != nil || head == "" || strings.Contains(head[:len(head)-1], "/"):
+		return "", unix.ENOENT
+	case formatAlias(head) == name:
+		return head, nil
+	case !isHashed || isDirectoryKey(head):
+		return "", unix.ENOENT
+	case r.State != nil:
+		return "", new(missError)
+	}
+	for child, err := range v.client.ListAll(r.GetContext(), clientcore.ListRequest{Prefix: directory + head, Delimiter: "/"}) {
+		if err != nil {
+			return "", err
+		}
+		if formatAlias(child.Key[len(directory):]) == name {
+			return child.Key[len(directory):], nil
+		}
+	}
+	return "", unix.ENOENT
+}
+
+// isUsableName reports whether name in directory can stand for an object.
+func (fs *fileSystem) isUsableName(owner tree, directory, name string) bool {
+	return isValidName(name) && !fs.isReserved(owner, directory+name)
+}
+
+// findAliased returns the entry that a listing shows under the alias at.name, or ENOENT.
+func (fs *fileSystem) findAliased(r *request, at *location) (entry, error) {
+	owner, directory := at.parent.tree, strings.TrimSuffix(at.path, at.name)
+	if !strings.HasPrefix(at.name, aliasPrefix) || owner == tree(fs.transactions) {
+		return entry{}, unix.ENOENT
+	}
+	relativeKey, err := fs.volume.resolveAlias(r, directory, at.name)
+	if err != nil {
+		return entry{}, err
+	}
+	key, aliased := directory+relativeKey, at.getAddress()
+	aliased.key = key
+	if key == clientcore.ReservedPrefix {
+		return entry{}, unix.ENOENT
+	}
+	if !isDirectoryKey(key) {
+		if fs.isUsableName(owner, directory, relativeKey) {
+			return entry{}, unix.ENOENT
+		}
+		found, err := owner.lookup(r, aliased, true)
+		if err == nil && found.key != key {
+			return entry{}, unix.ENOENT
+		}
+		return found, err
+	}
+	// The alias of a directory outlasts the file that hid it, because rm -r has listed both.
+	marker, err := requireExisting(fs.volume.fetchOrMiss(r, key))
+	if err != nil {
+		return entry{}, err
+	}
+	aliased.fileID = marker.FileID
+	return owner.getDirectory(r, aliased)
+}

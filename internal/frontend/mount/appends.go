@@ -1,0 +1,89 @@
+package mount
+
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// The kernel hides two things about a write: the flags RWF_APPEND and RWF_NOAPPEND,
+// and whether it has split the call, which it does after 256 pages or buffers.
+
+// inspectWrite returns whether r appends, and the length of its whole call, or zero
+// if that is unknown.
+func inspectWrite(r *request, input *fuse.WriteIn) (isAppend bool, callLength int64, _ error) {
+	call, err := getCall(r)
+	if err != nil {
+		return false, 0, err
+	}
+	write, _ := call.GetWrite()
+	isAppend = input.Flags&unix.O_APPEND != 0 && write.Flags&unix.RWF_NOAPPEND == 0
+	return isAppend || write.Flags&unix.RWF_APPEND != 0, write.Length, nil
+}
+
+// partialAppend is the first requests of a split call. They stay out of the write buffer, so
+// that no commit takes them without the rest.
+type partialAppend struct {
+	data       []byte
+	threadID   uint32
+	lockOwner  uint64
+	callLength int64
+}
+
+// collectAppend returns the data of the whole call, or nil if more is to come. It
+// requires file.mutex.
+func (h *handle) collectAppend(r *request, lockOwner uint64, data []byte, callLength int64) []byte {
+	if h.partial == nil && int64(len(data)) >= callLength {
+		return data
+	}
+	if h.partial == nil {
+		h.partial = &partialAppend{make([]byte, 0, callLength), r.Pid, lockOwner, callLength}
+		h.file.Load().volume.dirtyMemory.Add(callLength)
+	}
+	h.partial.data = append(h.partial.data, data...)
+	if int64(len(h.partial.data)) < callLength {
+		return nil
+	}
+	return h.takePartialAppend()
+}
+
+func (h *handle) takePartialAppend() []byte {
+	data := h.partial.data
+	h.file.Load().volume.dirtyMemory.Add(-h.partial.callLength)
+	h.partial = nil
+	return data
+}
+
+// endPartialAppend adds to the write buffer what remains of a call that has returned a short
+// count. It requires f.mutex.
+func (h *handle) endPartialAppend(r *request, f *file) {
+	if h.partial == nil {
+		return
+	}
+	lockOwner := h.partial.lockOwner
+	data := h.takePartialAppend()
+	if h.loss.Load() != nil {
+		return
+	}
+	err := f.writeToBuffer(r, appendOffset, data)
+	if err != nil {
+		h.loss.CompareAndSwap(nil, &dataLoss{cause: err})
+		return
+	}
+	f.writeBuffer.addWriter(writer{h, lockOwner})
+}
+
+// commitAppends precedes a read that ends at end. An append has no offset before its
+// commit, because another site's may come first. It requires f.mutex.
+func (f *file) commitAppends(r *request, baseSize, end int64) error {
+	d := f.writeBuffer
+	if len(d.appended) == 0 || end <= max(baseSize, d.size) || f.isUnlinked() {
+		return nil
+	}
+	err := f.submitWriteBuffer(r)
+	if err == nil {
+		f.clearWriteBuffer()
+	} else if !isTransient(err) || f.isPending || d.uploader != nil {
+		return f.failWriteBuffer(err)
+	}
+	return err
+}

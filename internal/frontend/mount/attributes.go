@@ -1,0 +1,283 @@
+package mount
+
+import (
+	"errors"
+	"math"
+	"strconv"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+)
+
+const (
+	// preferredTransferSize is st_blksize, by which programs size their buffers.
+	preferredTransferSize = 128 << 10
+	statisticsBlockSize   = 4096
+	// The store has no fixed capacity; statfs reports this much as free.
+	reportedFreeBytes, reportedFreeFiles = 1 << 50, 1 << 40
+)
+
+func splitTime(nanoseconds int64) (uint64, uint32) {
+	value := time.Unix(0, nanoseconds)
+	return uint64(value.Unix()), uint32(value.Nanosecond())
+}
+
+// joinTime clamps to the years 1678 to 2262, which 64 bits of nanoseconds hold.
+func joinTime(seconds uint64, nanoseconds uint32) int64 {
+	const maxSeconds = math.MaxInt64/int64(time.Second) - 1
+	return max(-maxSeconds, min(int64(seconds), maxSeconds))*int64(time.Second) + int64(nanoseconds)
+}
+
+func fillAttributes(output *fuse.Attr, found *entry) {
+	*output = fuse.Attr{
+		Ino: found.FileID, Size: uint64(found.Size), Blocks: uint64(found.Size+511) / 512, Mode: found.getMode(),
+		Nlink: 1, Owner: fuse.Owner{Uid: found.UID, Gid: found.GID}, Blksize: preferredTransferSize,
+	}
+	if found.isUnlinked {
+		output.Nlink = 0
+	}
+	output.Atime, output.Atimensec = splitTime(found.AccessTime)
+	output.Mtime, output.Mtimensec = splitTime(found.ModifyTime)
+	output.Ctime, output.Ctimensec = splitTime(found.ChangeTime)
+	if device, isDevice := found.GetExtended(deviceAttribute); isDevice {
+		number, _ := strconv.ParseUint(device, 10, 32)
+		output.Rdev = uint32(number)
+	}
+}
+
+// target is the subject of a request that names a node and perhaps a descriptor.
+type target struct {
+	fs      *fileSystem
+	node    *node
+	address address
+	// open is nil if the request came by path.
+	open *openFile
+}
+
+func (fs *fileSystem) getTarget(r *request, hasHandle bool, handleID uint64) (result target, err error) {
+	result.fs = fs
+	result.node, result.address, err = fs.nodes.getNode(r, r.NodeId)
+	if err != nil || result.node.fileType != unix.S_IFREG {
+		return result, err
+	}
+	if hasHandle {
+		result.open, err = fs.nodes.getFile(handleID)
+		return result, err
+	}
+	result.open, err = fs.findCallersDescriptor(r, result.node)
+	return result, err
+}
+
+func (t *target) stat(r *request) (found entry, err error) {
+	if t.open != nil {
+		found, err = t.open.stat(r)
+	} else {
+		found, err = t.statNode(r)
+	}
+	if err == nil {
+		err = found.inheritAccess(r)
+	}
+	return found, err
+}
+
+func (t *target) statNode(r *request) (entry, error) {
+	found, err := t.node.tree.stat(r, t.address)
+	if errors.Is(err, unix.ENOENT) && t.node.directory != nil {
+		return t.fs.getRemovedDirectory(r)
+	}
+	if err == nil && found.key != t.address.key {
+		t.fs.nodes.noteEntry(t.node, &found)
+	}
+	return found, staleIfAbsent(err)
+}
+
+func (t *target) update(r *request, edit editor) (entry, error) {
+	edit = withInheritedAccess(r, edit)
+	if t.open != nil {
+		return t.open.update(r, edit)
+	}
+	found, err := t.node.tree.update(r, t.address, func(current *entry) (change, error) {
+		if current.getMode()&unix.S_IFMT != t.node.fileType {
+			return change{}, unix.ESTALE
+		}
+		return edit(current)
+	})
+	if errors.Is(err, unix.ENOENT) && t.node.directory != nil {
+		return t.updateRemovedDirectory(r, edit)
+	}
+	if err == nil && t.node.isVolumeDirectory() {
+		// After a removal the node may be alone in having these attributes.
+		t.fs.nodes.noteEntry(t.node, &found)
+	}
+	return found, staleIfAbsent(err)
+}
+
+// getEntry returns the state of the request's node.
+func (fs *fileSystem) getEntry(r *request) (entry, error) {
+	subject, err := fs.getTarget(r, false, 0)
+	if err != nil {
+		return entry{}, err
+	}
+	return subject.stat(r)
+}
+
+func (fs *fileSystem) getAttributes(r *request) error {
+	input := fusedevice.GetInput[fuse.GetAttrIn](r)
+	subject, err := fs.getTarget(r, input.Flags()&fuse.FUSE_GETATTR_FH != 0, input.Fh())
+	if err != nil {
+		return err
+	}
+	found, err := fs.statWithTimes(r, &subject)
+	for err == nil && fs.waitForOlderMappers(r, subject.node, &found) {
+		found, err = fs.statWithTimes(r, &subject)
+	}
+	if err != nil {
+		return err
+	}
+	err = subject.node.pages.Load().waitForOutdatedPages(r, &found)
+	if err != nil {
+		return err
+	}
+	fillAttributes(&fusedevice.AddOutput[fuse.AttrOut](r).Attr, &found)
+	// A request with a descriptor is for a seek, which needs the kernel's size.
+	if input.Flags()&fuse.FUSE_GETATTR_FH != 0 && subject.open != nil {
+		err = fs.syncSizeAtSeek(r, subject.open, &found)
+	} else if subject.node.fileType == unix.S_IFREG {
+		fs.syncSizeAtStat(r, &subject, &found)
+		subject.bypassOutdatedMappings(r, &found)
+	}
+	if err != nil || fs.volume.isSizeHidden(r, &found) {
+		return err
+	}
+	err = fs.volume.noteIndirectStat(r, &subject, &found)
+	if err != nil {
+		return err
+	}
+	return fs.nodes.noteAttributes(subject.node, &found, subject.open, r.Pid)
+}
+
+func (fs *fileSystem) setAttributes(r *request) error {
+	input := fusedevice.GetInput[fuse.SetAttrIn](r)
+	subject, err := fs.getTarget(r, input.Valid&fuse.FATTR_FH != 0, input.Fh)
+	if err != nil {
+		return err
+	}
+	if input.Valid&fuse.FATTR_SIZE != 0 {
+		fs.unpinMappings(r, subject.node)
+	}
+	found, err := subject.update(r, func(current *entry) (change, error) {
+		return getRequestedChange(&r.Caller, input, current)
+	})
+	if err == nil {
+		err = found.inheritAccess(r)
+	}
+	if err != nil {
+		return err
+	}
+	fillAttributes(&fusedevice.AddOutput[fuse.AttrOut](r).Attr, &found)
+	fs.nodes.setSize(subject.node, found.Size)
+	if input.Valid&fuse.FATTR_SIZE != 0 && subject.node.tree == tree(fs.volume) {
+		fs.syncFileNodes(r, subject.node, subject.open.getFile(), &found.Info)
+	}
+	return nil
+}
+
+// getRequestedChange applies the permission rules of chmod, chown, truncate and utimes.
+func getRequestedChange(caller *fuse.Caller, input *fuse.SetAttrIn, current *entry) (result change, err error) {
+	has := func(flags uint32) bool { return input.Valid&flags != 0 }
+	mode, gid := current.getMode(), current.GID
+	canChangeOwner := func() bool { return hasCapability(caller, unix.CAP_CHOWN, &current.Info) }
+	if has(fuse.FATTR_UID) {
+		if (caller.Uid != current.UID || input.Uid != current.UID) && !canChangeOwner() {
+			return result, unix.EPERM
+		}
+		result.attributes.UID, result.mask = input.Uid, result.mask|clientcore.SetUID
+	}
+	if has(fuse.FATTR_GID) {
+		if (caller.Uid != current.UID || input.Gid != gid && !isInGroup(caller, input.Gid)) && !canChangeOwner() {
+			return result, unix.EPERM
+		}
+		gid, result.attributes.GID, result.mask = input.Gid, input.Gid, result.mask|clientcore.SetGID
+	}
+	if has(fuse.FATTR_SIZE) {
+		err = checkFileSize(input.Size)
+		if err == nil && !has(fuse.FATTR_FH) {
+			err = checkAccess(caller, current.key, &current.Info, unix.W_OK)
+		}
+		if err != nil {
+			return result, err
+		}
+		result.isResize, result.size = true, int64(input.Size)
+	}
+	if has(fuse.FATTR_KILL_SUIDGID) && !isDirectoryKey(current.key) {
+		mode = object.DropPrivileges(mode)
+	}
+	if has(fuse.FATTR_MODE) {
+		if !isOwner(caller, &current.Info) {
+			return result, unix.EPERM
+		}
+		mode = mode&unix.S_IFMT | input.Mode&0o7777
+		if mode&unix.S_ISGID != 0 && !canKeepSetGID(caller, gid, &current.Info) {
+			mode &^= unix.S_ISGID
+		}
+	}
+	if has(fuse.FATTR_MODE) || mode != current.getMode() {
+		result.attributes.Mode, result.mask = mode, result.mask|clientcore.SetMode
+	}
+	if !has(fuse.FATTR_ATIME|fuse.FATTR_MTIME) || result.isResize {
+		return result, nil
+	}
+	return result, addTimes(&result, caller, input, current)
+}
+
+func addTimes(result *change, caller *fuse.Caller, input *fuse.SetAttrIn, current *entry) error {
+	const bothNow = fuse.FATTR_ATIME_NOW | fuse.FATTR_MTIME_NOW
+	if !isOwner(caller, &current.Info) {
+		if input.Valid&bothNow != bothNow {
+			return unix.EPERM
+		}
+		if err := checkAccess(caller, current.key, &current.Info, unix.W_OK); err != nil {
+			return err
+		}
+	}
+	// The kernel has put the current time into the fields marked as now.
+	if input.Valid&fuse.FATTR_ATIME != 0 {
+		result.attributes.AccessTime, result.mask = joinTime(input.Atime, input.Atimensec), result.mask|clientcore.SetAccessTime
+	}
+	if input.Valid&fuse.FATTR_MTIME != 0 {
+		result.attributes.ModifyTime, result.mask = joinTime(input.Mtime, input.Mtimensec), result.mask|clientcore.SetModifyTime
+	}
+	if input.Valid&fuse.FATTR_MTIME_NOW != 0 {
+		// The kernel's time is up to a tick old, and could precede a recent write.
+		result.attributes.ModifyTime = time.Now().UnixNano()
+	}
+	return nil
+}
+
+func (fs *fileSystem) testAccess(r *request) error {
+	found, err := fs.getEntry(r)
+	if err != nil {
+		return err
+	}
+	return checkAccess(&r.Caller, found.key, &found.Info, fusedevice.GetInput[fuse.AccessIn](r).Mask)
+}
+
+func (fs *fileSystem) getStatistics(r *request) error {
+	usage, err := fs.volume.client.GetUsage(r.GetContext())
+	if errors.Is(err, clientcore.ErrPermission) {
+		// The usage of the whole store is hidden from a restricted credential.
+		err = nil
+	}
+	const freeBlocks = reportedFreeBytes / statisticsBlockSize
+	*fusedevice.AddOutput[fuse.StatfsOut](r) = fuse.StatfsOut{
+		Blocks: freeBlocks + uint64(usage.ObjectBytes+statisticsBlockSize-1)/statisticsBlockSize, Bfree: freeBlocks, Bavail: freeBlocks,
+		Files: reportedFreeFiles + uint64(usage.ObjectCount), Ffree: reportedFreeFiles,
+		Bsize: statisticsBlockSize, Frsize: statisticsBlockSize, NameLen: maxNameLength,
+	}
+	return err
+}

@@ -1,0 +1,94 @@
+// Package batch runs a program in a transaction view of a mount.
+package batch
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/frontend/mount"
+)
+
+const (
+	// keepAliveInterval is less than the idle time after which a mount removes a view.
+	keepAliveInterval = time.Minute
+)
+
+// Run runs program in a view of directory, and commits its changes if it succeeds before
+// ctx ends. After a conflict the error matches unix.ECANCELED.
+func Run(ctx context.Context, directory string, program *exec.Cmd) error {
+	root, relativePath, err := findVolumeRoot(directory)
+	if err != nil {
+		return err
+	}
+	view := filepath.Join(root, mount.TransactionDirectoryName, "batch-"+rand.Text())
+	err = os.Mkdir(view, 0o700)
+	if err != nil {
+		return fmt.Errorf("begin the transaction: %w", err)
+	}
+	defer unix.Rmdir(view) //nolint:errcheck // The mount removes an idle view by itself.
+	controlPath := filepath.Join(view, mount.ControlName)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for clock.Sleep(ctx, keepAliveInterval) == nil {
+			_, _ = os.ReadFile(controlPath)
+		}
+	}()
+	program.Dir = filepath.Join(view, relativePath)
+	err = errors.Join(program.Run(), context.Cause(ctx))
+	if err != nil {
+		return fmt.Errorf("nothing was committed: %s: %w", program.Args[0], err)
+	}
+	err = os.WriteFile(controlPath, []byte("commit"), 0)
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, unix.ECANCELED):
+		return fmt.Errorf("nothing was committed: something that %s used has changed: %w", program.Args[0], unix.ECANCELED)
+	case errors.Is(err, unix.EIO), errors.Is(err, unix.ENOTCONN), errors.Is(err, unix.ECONNABORTED):
+		return fmt.Errorf("the changes were committed once or not at all: %w", err)
+	}
+	return fmt.Errorf("nothing was committed: %w", err)
+}
+
+// findVolumeRoot returns the root of the mount that holds directory, and the path from there.
+func findVolumeRoot(directory string) (root, relativePath string, _ error) {
+	path, err := filepath.Abs(directory)
+	if err == nil {
+		path, err = filepath.EvalSymlinks(path)
+	}
+	if err != nil {
+		return "", "", err
+	}
+	for root = path; !isMountRoot(root); {
+		root = filepath.Dir(root)
+	}
+	var fileSystem unix.Statfs_t
+	err = unix.Statfs(filepath.Join(root, mount.TransactionDirectoryName), &fileSystem)
+	if errors.Is(err, unix.ENOENT) || err == nil && fileSystem.Type != unix.FUSE_SUPER_MAGIC {
+		return "", "", fmt.Errorf("directory %q is not under the root of a tierstore mount", path)
+	} else if err != nil {
+		return "", "", fmt.Errorf("examine the mount %q: %w", root, err)
+	}
+	pathInViews, _ := filepath.Rel(filepath.Join(root, mount.TransactionDirectoryName), path)
+	if filepath.IsLocal(pathInViews) {
+		return "", "", fmt.Errorf("directory %q is already in a transaction", path)
+	}
+	relativePath, err = filepath.Rel(root, path)
+	return root, relativePath, err
+}
+
+func isMountRoot(path string) bool {
+	var status unix.Statx_t
+	_ = unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, 0, &status)
+	return path == "/" || status.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0
+}

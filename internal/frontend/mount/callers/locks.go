@@ -1,0 +1,75 @@
+package callers
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// Descriptor is a descriptor number of a process, and the file that it referred to.
+type Descriptor struct {
+	processID      uint32
+	number         int32
+	mountID, inode uint64
+}
+
+func newDescriptor(processID uint32, number int32, info Fields) Descriptor {
+	return Descriptor{processID, number, info.GetNumber("mnt_id", 10), info.GetNumber("ino", 10)}
+}
+
+// FindReadOnlyDescriptors returns the read-only descriptors whose close frees the lock that the
+// call takes. There are none unless that lock belongs to the process.
+func (c *Call) FindReadOnlyDescriptors(processID uint32, viewsName string) (found []Descriptor, _ error) {
+	if c.number != unix.SYS_FCNTL || c.arguments[1] != unix.F_SETLK && c.arguments[1] != unix.F_SETLKW {
+		return nil, nil
+	}
+	// The search takes time in proportion to the process's descriptors.
+	c.beforeWait()
+	lockedNumber := int32(c.arguments[0])
+	locked, _ := statDescriptor(c.threadID, lockedNumber)
+	numbers, err := listNumbers(c.threadID, "fd")
+	for _, number := range numbers {
+		stat, statErr := statDescriptor(c.threadID, number)
+		isSameDevice := stat.Dev_major == locked.Dev_major && stat.Dev_minor == locked.Dev_minor
+		if statErr != nil || !isSameDevice || stat.Ino != locked.Ino {
+			continue
+		}
+		// The copy of a file in a view has its inode number, but not its locks.
+		path, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", c.threadID, number))
+		isInView := number != lockedNumber && strings.Contains(path, "/"+viewsName+"/")
+		info, infoErr := readDescriptorInfo(c.threadID, number)
+		if infoErr == nil && !isInView && isReadOnly(info) {
+			found = append(found, newDescriptor(processID, number, info))
+		}
+	}
+	return found, err
+}
+
+// IsClosed reports whether the process has closed the descriptor or has exited.
+func (d Descriptor) IsClosed() bool {
+	if d.isOpenIn(int32(d.processID)) {
+		return false
+	}
+	// A first thread that has exited shows no descriptors.
+	threadIDs, err := listNumbers(d.processID, "task")
+	return isAbsent(err) || err == nil && !slices.ContainsFunc(threadIDs, d.isOpenIn)
+}
+
+func (d Descriptor) isOpenIn(threadID int32) bool {
+	info, err := readDescriptorInfo(uint32(threadID), d.number)
+	if err != nil {
+		return !isAbsent(err)
+	}
+	// A duplicate of a writable descriptor of the file may have taken the number.
+	return newDescriptor(d.processID, d.number, info) == d && isReadOnly(info)
+}
+
+func isReadOnly(info Fields) bool {
+	return info.GetNumber("flags", 8)&(unix.O_ACCMODE|unix.O_PATH) == unix.O_RDONLY
+}
+
+func isAbsent(err error) bool { return errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ESRCH) }

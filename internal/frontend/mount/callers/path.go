@@ -1,0 +1,51 @@
+package callers
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// GetCreatedName returns the last component of the new path of mkdir, mknod or symlink, or "".
+func (c *Call) GetCreatedName() string {
+	switch {
+	case hasLegacyCalls && (c.number == legacyMkdir || c.number == legacyMknod):
+		return c.readBaseName(c.arguments[0])
+	case c.number == unix.SYS_MKDIRAT || c.number == unix.SYS_MKNODAT || hasLegacyCalls && c.number == legacySymlink:
+		return c.readBaseName(c.arguments[1])
+	case c.number == unix.SYS_SYMLINKAT:
+		return c.readBaseName(c.arguments[2])
+	}
+	return ""
+}
+
+// MayEndAtLink reports whether the call may follow or open the link name as its path's last component.
+// A link that the path reaches through another link counts as the last.
+func (c *Call) MayEndAtLink(name string) bool {
+	switch {
+	case c.number == unix.SYS_READLINKAT || c.number == unix.SYS_SYMLINKAT || c.GetRename() != Rename{}:
+		return false
+	case hasLegacyCalls && (c.number == legacyReadlink || c.number == legacySymlink):
+		return false
+	}
+	// The path is the first argument, or follows a descriptor.
+	path := cmp.Or(c.readPath(c.arguments[0]), c.readPath(c.arguments[1]))
+	names := strings.Split(strings.TrimRight(path, "/"), "/")
+	return !slices.Contains(names, name) || names[len(names)-1] == name
+}
+
+// ConnectsSocket reports whether the call connects or sends to a socket's address.
+func (c *Call) ConnectsSocket() bool {
+	return slices.Contains([]int64{unix.SYS_CONNECT, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDMMSG}, c.number)
+}
+
+func (t thread) readPath(address uint64) string {
+	buffer := make([]byte, unix.PathMax)
+	// The read is partial if an unmapped page follows the path.
+	_ = readMemory(t, address, buffer)
+	text, _, _ := bytes.Cut(buffer, []byte{0})
+	return string(text)
+}

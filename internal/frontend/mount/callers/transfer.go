@@ -1,0 +1,223 @@
+package callers
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// Transfer describes a call of sendfile, splice or copy_file_range.
+type Transfer struct {
+	// Length is the most that the call may transfer.
+	Length int64
+	// IsLimitedBySize says that the call ends at GetInputSize even with O_DIRECT.
+	IsLimitedBySize bool
+
+	thread
+	input, output int32
+	// offsetAddress is zero if the call uses the position of input.
+	offsetAddress  uint64
+	hasShortOffset bool
+}
+
+// GetTransfer returns false for any other kind of call.
+func (c *Call) GetTransfer() (Transfer, bool) {
+	transfer, arguments := Transfer{thread: c.thread, hasShortOffset: c.hasShortOffset}, &c.arguments
+	switch c.number {
+	case unix.SYS_SENDFILE:
+		transfer.input, transfer.output = int32(arguments[1]), int32(arguments[0])
+		transfer.offsetAddress, transfer.Length = arguments[2], int64(arguments[3])
+	case unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
+		transfer.input, transfer.output = int32(arguments[0]), int32(arguments[2])
+		transfer.offsetAddress, transfer.Length = arguments[1], int64(arguments[4])
+		transfer.IsLimitedBySize = c.number == unix.SYS_COPY_FILE_RANGE
+	default:
+		return Transfer{}, false
+	}
+	return transfer, true
+}
+
+// GetOffset returns the offset in the input at which the call started.
+func (t *Transfer) GetOffset() (int64, error) {
+	if t.offsetAddress == 0 {
+		info, err := readDescriptorInfo(t.threadID, t.input)
+		return int64(info.GetNumber("pos", 10)), err
+	}
+	if t.hasShortOffset {
+		return readInteger[int32](t.thread, t.offsetAddress)
+	}
+	return readInteger[int64](t.thread, t.offsetAddress)
+}
+
+func readInteger[Integer int32 | int64](t thread, address uint64) (int64, error) {
+	var value [1]Integer
+	err := readMemory(t, address, value[:])
+	return int64(value[0]), err
+}
+
+// statDescriptor returns the kernel's cached attributes, and asks no file system.
+func statDescriptor(threadID uint32, descriptor int32) (stat unix.Statx_t, err error) {
+	const mask = unix.STATX_TYPE | unix.STATX_INO | unix.STATX_SIZE
+	path := fmt.Sprintf("/proc/%d/fd/%d", threadID, descriptor)
+	err = unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, mask, &stat)
+	return stat, err
+}
+
+// GetInputSize returns the size that the kernel has cached for the input.
+func (t *Transfer) GetInputSize() (int64, error) {
+	stat, err := statDescriptor(t.threadID, t.input)
+	return int64(stat.Size), err
+}
+
+// Output identifies the destination of a transfer.
+type Output struct {
+	Inode    uint64
+	IsSocket bool
+}
+
+// GetOutput returns zero if another thread has closed the destination.
+func (t *Transfer) GetOutput() Output {
+	stat, _ := statDescriptor(t.threadID, t.output)
+	return Output{Inode: stat.Ino, IsSocket: stat.Mode&unix.S_IFMT == unix.S_IFSOCK}
+}
+
+// BypassPageCache sets O_DIRECT on the input, if that has the inode number. The
+// kernel then serves the rest of this transfer, and all later ones, by reads.
+func (t *Transfer) BypassPageCache(inode uint64) error {
+	return setDirect(t.threadID, t.input, inode)
+}
+
+// BypassPageCache is Transfer.BypassPageCache for all descriptors of the inode number that
+// the thread's process has, or its descendants, which may have inherited one. It returns their count.
+func BypassPageCache(threadID uint32, inode uint64) (count int, _ error) {
+	descriptors, err := findDescriptors(threadID, inode)
+	for _, descriptor := range descriptors {
+		err = errors.Join(err, setDirect(threadID, descriptor, inode))
+	}
+	for _, childID := range listChildren(threadID) {
+		// The child may have exited.
+		childCount, _ := BypassPageCache(childID, inode)
+		count += childCount
+	}
+	return count + len(descriptors), err
+}
+
+// CountDescriptors returns how many descriptors of the inode number the thread's process has.
+func CountDescriptors(threadID uint32, inode uint64) int {
+	descriptors, _ := findDescriptors(threadID, inode)
+	return len(descriptors)
+}
+
+func findDescriptors(threadID uint32, inode uint64) (descriptors []int32, _ error) {
+	entries, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", threadID))
+	for _, entry := range entries {
+		descriptor, _ := strconv.ParseInt(entry.Name(), 10, 32)
+		stat, _ := statDescriptor(threadID, int32(descriptor))
+		if stat.Ino == inode {
+			descriptors = append(descriptors, int32(descriptor))
+		}
+	}
+	return descriptors, err
+}
+
+// listChildren returns the children of the thread's process, except this process.
+func listChildren(threadID uint32) (processIDs []uint32) {
+	tasks, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", threadID))
+	for _, task := range tasks {
+		children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%s/children", threadID, task.Name()))
+		for child := range bytes.FieldsSeq(children) {
+			processID, _ := strconv.Atoi(string(child))
+			if processID != os.Getpid() {
+				processIDs = append(processIDs, uint32(processID))
+			}
+		}
+	}
+	return processIDs
+}
+
+// GetMappedEnd reports whether the thread's process has mapped a file with the inode number,
+// and the file offset at which the readable mappings end.
+func GetMappedEnd(threadID uint32, inode uint64) (end int64, isMapped bool) {
+	mappings, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", threadID))
+	inodeField := fmt.Appendf(nil, " %d ", inode)
+	for line := range bytes.Lines(mappings) {
+		if !bytes.Contains(line, inodeField) {
+			continue
+		}
+		isMapped = true
+		var startAddress, endAddress, offset int64
+		_, err := fmt.Sscanf(string(line), "%x-%x r%s %x", &startAddress, &endAddress, new(string), &offset)
+		if err == nil {
+			end = max(end, offset+endAddress-startAddress)
+		}
+	}
+	return end, isMapped
+}
+
+// copyDescriptor returns a descriptor that shares its file status flags with the thread's.
+func copyDescriptor(threadID uint32, descriptor int32) (int, error) {
+	process, err := unix.PidfdOpen(int(threadID), 0)
+	if err != nil {
+		// The thread is not the first of its process.
+		process, err = unix.PidfdOpen(int(ReadStatus(threadID).GetNumber("Tgid", 10)), 0)
+	}
+	if err != nil {
+		return -1, err
+	}
+	defer unix.Close(process)
+	return unix.PidfdGetfd(process, int(descriptor), 0)
+}
+
+// openCopies has a key of type chan struct{} for each copy of a caller's descriptor. It is closed after the copy.
+var openCopies sync.Map
+
+// HasOpenCopies reports whether this process may be closing a copy of a caller's descriptor.
+func HasOpenCopies() bool {
+	for range openCopies.Range {
+		return true
+	}
+	return false
+}
+
+// WaitForCopies returns once the existing copies, which delay the release of their files, are closed.
+func WaitForCopies() {
+	for closed := range openCopies.Range {
+		<-closed.(chan struct{})
+	}
+}
+
+func closeCopy(descriptor int, closed chan struct{}) {
+	if descriptor >= 0 {
+		_ = unix.Close(descriptor)
+	}
+	openCopies.Delete(closed)
+	close(closed)
+}
+
+func setDirect(threadID uint32, descriptor int32, inode uint64) error {
+	closed := make(chan struct{})
+	openCopies.Store(closed, nil)
+	duplicate, err := copyDescriptor(threadID, descriptor)
+	// A close may wait for a lock whose holder waits for the caller's reply.
+	defer func() { go closeCopy(duplicate, closed) }()
+	if err != nil {
+		return fmt.Errorf("copy descriptor %d of thread %d: %w", descriptor, threadID, err)
+	}
+	// Another thread may have reused the number.
+	var stat unix.Statx_t
+	_ = unix.Statx(duplicate, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
+	if stat.Ino != inode {
+		return fmt.Errorf("descriptor %d of thread %d has inode %d, expected %d: %w",
+			descriptor, threadID, stat.Ino, inode, unix.EBADF)
+	}
+	flags, err := unix.FcntlInt(uintptr(duplicate), unix.F_GETFL, 0)
+	if err == nil {
+		_, err = unix.FcntlInt(uintptr(duplicate), unix.F_SETFL, flags|unix.O_DIRECT)
+	}
+	return err
+}

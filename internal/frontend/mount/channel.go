@@ -1,0 +1,108 @@
+package mount
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+)
+
+// channel carries messages and open files between the processes of a mount's owner.
+type channel struct{ *net.UnixConn }
+
+func newSocketPair() (first, second *os.File, _ error) {
+	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, nil, fmt.Errorf("socketpair: %w", err)
+	}
+	return os.NewFile(uintptr(sockets[0]), "socket"), os.NewFile(uintptr(sockets[1]), "socket"), nil
+}
+
+// newChannel takes ownership of socket.
+func newChannel(socket *os.File) (channel, error) {
+	defer socket.Close()
+	connection, err := net.FileConn(socket)
+	unixConnection, _ := connection.(*net.UnixConn)
+	return channel{unixConnection}, err
+}
+
+func (c channel) sendMessage(message codec.Message) error { return c.sendLargeMessage(message, 0) }
+
+// sendLargeMessage allocates expectedSize bytes at once.
+func (c channel) sendLargeMessage(message codec.Message, expectedSize int64) error {
+	frame := codec.Append(make([]byte, 8, 8+expectedSize), message)
+	binary.LittleEndian.PutUint64(frame, uint64(len(frame)-8))
+	_, err := c.Write(frame)
+	return err
+}
+
+func (c channel) receiveMessage(message codec.Message) error {
+	var length uint64
+	err := binary.Read(c, binary.LittleEndian, &length)
+	if err != nil {
+		return err
+	}
+	data := make([]byte, length)
+	_, err = io.ReadFull(c, data)
+	if err != nil {
+		return err
+	}
+	return codec.Decode(data, message)
+}
+
+// sendResult sends the text of result, which may be nil.
+func (c channel) sendResult(result error) error {
+	text := ""
+	if result != nil {
+		text = result.Error()
+	}
+	return c.sendMessage(codec.Func(func(coder *codec.Coder) { codec.String(coder, &text) }))
+}
+
+func (c channel) receiveResult() error {
+	var text string
+	err := c.receiveMessage(codec.Func(func(coder *codec.Coder) { codec.String(coder, &text) }))
+	if err == nil && text != "" {
+		return errors.New(text)
+	}
+	return err
+}
+
+func (c channel) sendFile(file *os.File) error {
+	_, _, err := c.WriteMsgUnix([]byte{0}, unix.UnixRights(int(file.Fd())), nil)
+	return err
+}
+
+func (c channel) receiveFile() (*os.File, error) {
+	control := make([]byte, unix.CmsgSpace(4))
+	_, length, _, _, err := c.ReadMsgUnix(make([]byte, 1), control)
+	if err != nil {
+		return nil, err
+	}
+	descriptor, err := fusedevice.ParseDescriptor(control[:length])
+	return os.NewFile(uintptr(descriptor), "received file"), err
+}
+
+// checkPeer requires that the other process has the effective user of this one.
+func (c channel) checkPeer() error {
+	raw, err := c.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var peer *unix.Ucred
+	controlErr := raw.Control(func(descriptor uintptr) {
+		peer, err = unix.GetsockoptUcred(int(descriptor), unix.SOL_SOCKET, unix.SO_PEERCRED)
+	})
+	err = errors.Join(err, controlErr)
+	if err == nil && int(peer.Uid) != os.Geteuid() {
+		return fmt.Errorf("the caller is user %d, expected the mount's owner %d: %w", peer.Uid, os.Geteuid(), unix.EPERM)
+	}
+	return err
+}

@@ -1,0 +1,129 @@
+package mount
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// upgradeRequest asks a supervisor to continue with executable.
+type upgradeRequest struct {
+	requester  channel
+	executable *os.File
+}
+
+// HandOver makes the mount at directory continue with the program at executablePath, which
+// the mount's processes need not be able to reach. After an error the previous program still serves.
+func HandOver(ctx context.Context, directory, executablePath string) error {
+	status, err := ReadStatistics(directory)
+	if err != nil {
+		return err
+	}
+	if status.ControlSocket == "" {
+		return fmt.Errorf("the mount at %s runs with --supervise=false, or its release has no handover: %w",
+			directory, errors.ErrUnsupported)
+	}
+	err = requestUpgrade(ctx, status.ControlSocket, executablePath)
+	if err != nil {
+		return fmt.Errorf("hand over %s: %w", directory, err)
+	}
+	return nil
+}
+
+func requestUpgrade(ctx context.Context, socketPath, executablePath string) error {
+	executable, err := os.Open(executablePath)
+	if err != nil {
+		return err
+	}
+	defer executable.Close()
+	connection, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: socketPath})
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+	supervisor := channel{connection}
+	// A refusal may close the connection before the file is sent.
+	sendErr := supervisor.sendFile(executable)
+	return cmp.Or(supervisor.receiveResult(), sendErr)
+}
+
+func getControlSocketPath(config *Config) string {
+	directory := "/run"
+	if os.Geteuid() != 0 {
+		directory = cmp.Or(os.Getenv("XDG_RUNTIME_DIR"), fmt.Sprint("/run/user/", os.Geteuid()))
+	}
+	defaultPath := fmt.Sprintf("%s/tierstore-mounts/%d.sock", directory, unix.Minor(config.scope.DeviceNumber))
+	path, _ := filepath.Abs(cmp.Or(config.ControlSocket, defaultPath))
+	return path
+}
+
+// listenPrivately replaces the socket of an earlier mount, whose supervisor may still be exiting.
+func listenPrivately(path string) (*net.UnixListener, os.FileInfo, error) {
+	err := os.MkdirAll(filepath.Dir(path), 0o700)
+	if err != nil {
+		return nil, nil, err
+	}
+	info, err := os.Lstat(path)
+	if err == nil && info.Mode().Type() == os.ModeSocket {
+		_ = os.Remove(path)
+	}
+	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: path})
+	if err != nil {
+		return nil, nil, err
+	}
+	listener.SetUnlinkOnClose(false)
+	// checkPeer decides, whatever the mode is.
+	_ = os.Chmod(path, 0o600)
+	info, _ = os.Lstat(path)
+	return listener, info, nil
+}
+
+// listenForUpgrades delivers the requests of the mount's owner. A mount works without the socket.
+func listenForUpgrades(config *Config) (_ <-chan upgradeRequest, stop func()) {
+	path := config.scope.ControlSocket
+	listener, created, err := listenPrivately(path)
+	if err != nil {
+		config.Logger.Warn("the mount cannot be handed over; set --control-socket", "path", path, "error", err)
+		return nil, func() {}
+	}
+	requests := make(chan upgradeRequest)
+	go func() {
+		for {
+			connection, err := listener.AcceptUnix()
+			if err != nil {
+				return
+			}
+			receiveUpgradeRequest(channel{connection}, requests)
+		}
+	}()
+	return requests, func() {
+		current, _ := os.Lstat(path)
+		if os.SameFile(created, current) {
+			_ = os.Remove(path)
+		}
+		_ = listener.Close()
+	}
+}
+
+func receiveUpgradeRequest(requester channel, requests chan<- upgradeRequest) {
+	const timeout = 5 * time.Second
+	_ = requester.SetReadDeadline(time.Now().Add(timeout))
+	request := upgradeRequest{requester: requester}
+	err := requester.checkPeer()
+	if err == nil {
+		request.executable, err = requester.receiveFile()
+	}
+	if err != nil {
+		_, _ = requester.sendResult(err), requester.Close()
+		return
+	}
+	requests <- request
+}

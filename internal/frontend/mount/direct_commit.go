@@ -1,0 +1,222 @@
+package mount
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/directformat"
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+)
+
+func (s *directServer) serveCommit(r *request, payload []byte) error {
+	commit, err := directformat.DecodeCommit(slices.Clone(payload))
+	if err != nil {
+		return err
+	}
+	isChange := func(record directformat.Record) bool { return !record.Kind.IsCondition() }
+	if r.Opcode != fusedevice.OpWrite && slices.ContainsFunc(commit.Records, isChange) {
+		// Only a write shows that the descriptor is writable, and so the caller's bind mount.
+		return unix.EROFS
+	}
+	return s.outcomes.runOnce(r, commit.Epoch, commitID{commit.ID, r.Uid}, func() error {
+		if len(commit.Records) == 0 {
+			return nil
+		}
+		t := directTransaction{server: s, records: commit.Records}
+		return s.volume.retryConflicts(func() error { return t.attempt(r) })
+	})
+}
+
+// directTransaction translates the records of a commit, with the checks of the equivalent calls.
+type directTransaction struct {
+	server  *directServer
+	records []directformat.Record
+	// Transaction belongs to one attempt.
+	clientcore.Transaction
+}
+
+// directTarget is a path of a transaction.
+type directTarget struct {
+	path directPath
+	// committed is the state before the transaction, and current that after the records so far.
+	// The FileID of an absent file is zero.
+	committed, current entry
+	// isPinned says that the transaction is conditioned on the identity of committed.
+	isPinned bool
+}
+
+// attempt returns clientcore.ErrConflict if the state that it has read is outdated.
+func (t *directTransaction) attempt(r *request) error {
+	targets, err := t.resolveTargets(r)
+	if err != nil {
+		return err
+	}
+	t.Transaction = clientcore.Transaction{WallTime: time.Now().UnixNano()}
+	for index := range t.records {
+		err = t.addRecord(r, &t.records[index], targets[t.records[index].Path])
+		if err != nil {
+			return err
+		}
+	}
+	_, err = t.server.volume.commitForCaller(r, t.Transaction)
+	if err == nil {
+		for _, target := range targets {
+			t.server.syncCommittedFile(r, target.path.key, target.current.FileID)
+		}
+		return nil
+	}
+	conflictKey := getConflictKey(err)
+	for _, record := range t.records {
+		if record.Kind.IsCondition() && targets[record.Path].path.key == conflictKey {
+			return unix.ECANCELED
+		}
+	}
+	if errors.Is(err, clientcore.ErrNotFound) {
+		return clientcore.ErrConflict
+	}
+	return err
+}
+
+// resolveTargets returns the targets by path. It reads all of their files in one round trip.
+func (t *directTransaction) resolveTargets(r *request) (map[string]*directTarget, error) {
+	s, v := t.server, t.server.volume
+	targets := make(map[string]*directTarget, len(t.records))
+	var ordered, unread []*directTarget
+	var reads []clientcore.ReadRequest
+	for _, record := range t.records {
+		if targets[record.Path] != nil {
+			continue
+		}
+		path, err := s.newPath(r, record.Path)
+		if err != nil {
+			return nil, err
+		}
+		target := &directTarget{path: path}
+		targets[record.Path], ordered = target, append(ordered, target)
+		cached, isFresh := v.getFresh(r, path.key)
+		if isFresh {
+			target.committed.Info = cached.Info
+		} else {
+			// The read asks for no lease, which could delay the commit.
+			unread, reads = append(unread, target), append(reads, clientcore.ReadRequest{Key: path.key})
+		}
+	}
+	files, err := v.client.ReadMany(r.GetContext(), reads...)
+	if err != nil {
+		return nil, err
+	}
+	for index, target := range unread {
+		target.committed.Info = files[index].Info
+	}
+	for _, target := range ordered {
+		target.committed, err = s.resolvePath(r, &target.path, &target.committed.Info)
+		if err == nil {
+			err = v.settleWriteBuffers(r, &target.committed)
+		}
+		if err != nil {
+			return nil, err
+		}
+		target.current = target.committed
+	}
+	return targets, nil
+}
+
+// pinTarget keeps the transaction from reaching a file or directory other than the one that was checked.
+func (t *directTransaction) pinTarget(target *directTarget) {
+	if target.isPinned {
+		return
+	}
+	target.isPinned = true
+	key, directory := target.path.key, &target.path.directory
+	if target.committed.FileID != 0 {
+		t.Conditions = append(t.Conditions, requireUnreserved(key, target.committed.FileID))
+		return
+	}
+	if directory.key != t.server.volume.prefix {
+		t.Conditions = append(t.Conditions, requireUnreserved(directory.key, directory.FileID))
+	}
+	t.Conditions = append(t.Conditions, clientcore.IfAbsent(key+"/"), clientcore.IfAbsent(key))
+}
+
+func (t *directTransaction) addRecord(r *request, record *directformat.Record, target *directTarget) error {
+	committed := &target.committed
+	if record.Kind != directformat.IfVersion || record.Operand == 0 {
+		t.pinTarget(target)
+	}
+	switch record.Kind {
+	case directformat.IfVersion:
+		if record.Operand != uint64(committed.Version) {
+			return unix.ECANCELED
+		} else if record.Operand != 0 {
+			t.Conditions = append(t.Conditions, clientcore.IfVersion(committed.key, committed.Version))
+		}
+		return nil
+	case directformat.IfBytes:
+		if committed.FileID == 0 || int64(record.Operand) > committed.Size {
+			return unix.ECANCELED
+		}
+		t.Conditions = append(t.Conditions, clientcore.IfBytes(committed.key, int64(record.Operand), record.Data))
+		return checkAccess(&r.Caller, committed.key, &committed.Info, unix.R_OK)
+	case directformat.Remove:
+		return t.addRemoval(r, target)
+	}
+	if target.current.FileID == 0 {
+		return t.addCreation(r, record, target)
+	}
+	if record.Kind != directformat.Patch && isProtectedFromCreate(r.Uid, &target.path.directory, &target.current) {
+		return unix.EACCES
+	}
+	return t.addWrite(r, record, &target.current)
+}
+
+func (t *directTransaction) addCreation(r *request, record *directformat.Record, target *directTarget) error {
+	directory := &target.path.directory
+	if record.Kind == directformat.Patch || !target.path.hasParent() {
+		return unix.ENOENT
+	}
+	attributes := getNewAttributes(r, &location{directory: *directory}, unix.S_IFREG|uint32(record.Operand))
+	target.current.Info = newInfo(attributes)
+	put := clientcore.Put(target.path.key, clientcore.Bytes(record.Data))
+	t.Mutations = append(t.Mutations, put.WithAttributes(attributes, 0).WithFileID(target.current.FileID))
+	return checkAccess(&r.Caller, directory.key, &directory.Info, unix.W_OK|unix.X_OK)
+}
+
+func (t *directTransaction) addWrite(r *request, record *directformat.Record, file *entry) error {
+	var mutation clientcore.Mutation
+	switch record.Kind {
+	case directformat.Put:
+		mutation = clientcore.Put(file.key, clientcore.Bytes(record.Data)).WithSameIdentity()
+	case directformat.Append:
+		mutation = clientcore.Append(file.key, clientcore.Bytes(record.Data))
+	default:
+		err := checkFileSize(record.Operand + uint64(len(record.Data)))
+		if err != nil {
+			return err
+		}
+		mutation = clientcore.Patch(file.key, int64(record.Operand), clientcore.Bytes(record.Data))
+	}
+	var changes writeBuffer
+	changes.markModified()
+	changes.dropPrivileges(&r.Caller, file.Mode)
+	changes.attributes.ModifyTime = t.WallTime
+	t.Mutations = append(t.Mutations, mutation.WithAttributes(changes.attributes, changes.mask))
+	if file.Version == 0 {
+		// The transaction has created the file.
+		return nil
+	}
+	return checkAccess(&r.Caller, file.key, &file.Info, unix.W_OK)
+}
+
+func (t *directTransaction) addRemoval(r *request, target *directTarget) error {
+	file := target.current
+	if file.FileID == 0 {
+		return nil
+	}
+	target.current.Info = clientcore.Info{}
+	t.Mutations = append(t.Mutations, clientcore.Delete(file.key))
+	return checkRemoval(&r.Caller, &target.path.directory, &file)
+}

@@ -1,0 +1,128 @@
+package mount
+
+import (
+	"errors"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/directformat"
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+)
+
+// serveGet replies with up to replySize bytes. Like a lookup, it waits for a read without a goroutine.
+func (s *directServer) serveGet(r *request, d *directDescriptor, get directformat.Get, replySize int) error {
+	if replySize < directformat.ReplyHeaderSize {
+		return unix.EINVAL
+	}
+	get.Length = min(get.Length, int64(replySize-directformat.ReplyHeaderSize))
+	if r.State == nil && r.CanSuspend() {
+		r.State = notSuspended
+	}
+	for {
+		p, err := s.newPath(r, get.Path)
+		if err == nil {
+			err = s.tryGet(r, d, &p, &get)
+		}
+		if errors.Is(err, clientcore.ErrConflict) {
+			if r.State == nil {
+				continue
+			}
+			err = new(missError)
+		}
+		miss, isMiss := errors.AsType[*missError](err)
+		if !isMiss {
+			return err
+		}
+		s.volume.suspend(r, get.Length > 0 && len(miss.keys) == 1 && miss.keys[0] == p.key, miss.keys)
+		for key := object.GetParent(p.key); len(key) > len(p.base.directory.key); key = object.GetParent(key) {
+			s.volume.prefetchPredicted([]string{key})
+		}
+		return fusedevice.Suspended
+	}
+}
+
+func (s *directServer) tryGet(r *request, d *directDescriptor, p *directPath, get *directformat.Get) error {
+	now := clock.Now()
+	startedAt := now
+	state, isSuspendable := r.State.(*suspension)
+	if isSuspendable && state != notSuspended {
+		startedAt = state.startedAt
+	}
+	file, data, err := s.readRange(r, p.key, get)
+	if err != nil {
+		return err
+	}
+	hasWriteBuffer := !get.IsCommitted && s.volume.hasWriteBuffer(p.key, file.FileID, startedAt)
+	if hasWriteBuffer && isSuspendable {
+		return new(missError)
+	}
+	found, err := s.resolvePath(r, p, &file.Info)
+	_, isMiss := errors.AsType[*missError](err)
+	switch {
+	case isMiss:
+		// The later runs use this state of the file, and states of its directories from after it.
+		r.State = &suspension{startedAt: clock.Now(), results: append([]*cachedRecord{file}, state.results...)}
+	case err != nil:
+	case hasWriteBuffer:
+		err = unix.EXDEV
+	case found.Version == 0:
+		err = unix.ENOENT
+	case get.Length > 0:
+		err = checkAccess(&r.Caller, p.key, &found.Info, unix.R_OK)
+	}
+	if err != nil {
+		return err
+	}
+	reply := directformat.GetReply{Status: directformat.Status{Clock: now}, File: describeFile(&found)}
+	reply.DataLength, reply.Handle = uint32(len(data)), s.newHandle(&found)
+	segment := d.segment.Load()
+	if segment != nil {
+		reply.SegmentID = segment.ID
+		// Most files that had to be fetched are not read again soon, and would displace hot ones.
+		isHit := state == notSuspended
+		isWorthSharing := (isHit || get.WillRepeat) && file.isComplete() && file.Size <= smallFileSize
+		if isWorthSharing && get.Length > 0 && segment.owner == r.Owner {
+			s.publish(segment, p, &reply.File, file.Data, isHit)
+		}
+	}
+	if r.Opcode == fusedevice.OpIoctl {
+		fusedevice.AddOutput[fuse.IoctlOut](r).Result = int32(directformat.ReplyHeaderSize + len(data))
+	}
+	*fusedevice.AddOutput[directformat.GetReply](r) = reply
+	r.Data = data
+	return nil
+}
+
+// readRange returns the current state of key and the bytes that get asks for.
+func (s *directServer) readRange(r *request, key string, get *directformat.Get) (*cachedRecord, []byte, error) {
+	v := s.volume
+	file, isFresh := v.getFresh(r, key)
+	switch {
+	case isFresh && (get.Length == 0 || file.isComplete()):
+		return file, getRange(file.Data, get.Offset, get.Length), nil
+	case r.State == nil:
+	case !isFresh || r.State == notSuspended && file.Size <= smallFileSize:
+		return nil, nil, &missError{[]string{key}}
+	default:
+		return nil, nil, new(missError)
+	}
+	v.readCount.Add(1)
+	read := clientcore.ReadRequest{Key: key, Offset: min(get.Offset, clientcore.MaxObjectSize), Length: get.Length}
+	result, err := v.client.Read(r.GetContext(), read)
+	if err != nil && !errors.Is(err, clientcore.ErrNotFound) {
+		return nil, nil, err
+	}
+	return (*cachedRecord)(&result), result.Data, nil
+}
+
+func describeFile(found *entry) directformat.File {
+	return directformat.File{
+		Version: uint64(found.Version), Generation: uint64(found.Generation), FileID: found.FileID, Size: found.Size,
+		AccessTime: found.AccessTime, ModifyTime: found.ModifyTime, ChangeTime: found.ChangeTime,
+		Mode: found.getMode(), UID: found.UID, GID: found.GID,
+	}
+}

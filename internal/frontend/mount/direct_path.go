@@ -1,0 +1,142 @@
+package mount
+
+import (
+	"errors"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+// directPath resolves the path of a direct call as the kernel's lookups would.
+type directPath struct {
+	// base is the directory of the call file.
+	base location
+	key  string
+	// directory is the innermost directory that has been found, with inherited access.
+	directory entry
+	// versions holds those of the directories below base, outermost first.
+	versions []clientcore.Version
+}
+
+func (s *directServer) newPath(r *request, path string) (directPath, error) {
+	base, err := s.getKnownLocation(r, r.NodeId&^directNodeBit, path)
+	if err != nil {
+		return directPath{}, err
+	}
+	if object.ValidateKey(base.path+"/") != nil {
+		return directPath{}, unix.ENAMETOOLONG
+	}
+	end := len(base.directory.key)
+	for name := range strings.SplitSeq(path, "/") {
+		end += len(name) + 1
+		if strings.HasPrefix(name, aliasPrefix) || s.isReserved(s.volume, base.path[:end-1]) {
+			return directPath{}, unix.EXDEV
+		}
+	}
+	return directPath{base: base, key: base.path}, nil
+}
+
+// getAddress returns the address of key, which lies under p.directory.
+func (p *directPath) getAddress(key string) address {
+	if len(p.versions) == 0 {
+		return address{key: key, ancestors: p.base.getAddress().ancestors}
+	}
+	return address{key: key, ancestors: &ancestry{p.directory.FileID, p.directory.ancestors}}
+}
+
+// hasParent reports whether every directory of the path exists.
+func (p *directPath) hasParent() bool { return p.directory.key == object.GetParent(p.key) }
+
+// walk checks the directories of p, as far as they exist.
+func (s *directServer) walk(r *request, p *directPath) error {
+	isChanged, err := s.updateLocation(r, &p.base)
+	if err != nil {
+		return err
+	} else if isChanged {
+		return clientcore.ErrConflict
+	}
+	p.directory = p.base.directory
+	for {
+		err = checkAccess(&r.Caller, p.directory.key, &p.directory.Info, unix.X_OK)
+		nameLength := strings.IndexByte(p.key[len(p.directory.key):], '/')
+		if err != nil || nameLength < 0 {
+			return err
+		}
+		path := p.key[:len(p.directory.key)+nameLength]
+		found, err := s.volume.fetchPath(r, path, false)
+		switch {
+		case errors.Is(err, unix.ENOENT) && len(s.volume.findDirtyFiles(path, 0)) > 0:
+			// A lookup would find a new file that is not yet committed.
+			return unix.EXDEV
+		case errors.Is(err, unix.ENOENT):
+			return nil
+		case err != nil:
+			return err
+		case getMode(found.Key, &found.Info)&unix.S_IFMT == unix.S_IFLNK:
+			return unix.EXDEV
+		case !isDirectoryKey(found.Key):
+			return unix.ENOTDIR
+		}
+		child := s.volume.newEntry(p.getAddress(found.Key), found.Info)
+		child.InheritAccess(child.key, &p.directory.Attributes)
+		p.directory, p.versions = child, append(p.versions, found.Version)
+	}
+}
+
+// resolvePath returns the entry of file, a state of p.key that was read before this call. Its
+// Version is zero if it is absent. After clientcore.ErrConflict the caller must start again.
+func (s *directServer) resolvePath(r *request, p *directPath, file *clientcore.Info) (entry, error) {
+	err := s.walk(r, p)
+	switch {
+	case err != nil:
+		return entry{}, err
+	case !p.hasParent():
+		return entry{tree: s.volume, key: p.key}, nil
+	case file.Version == 0:
+		err = s.refuseDirectory(r, p.key)
+	case getMode(p.key, file)&unix.S_IFMT != unix.S_IFREG:
+		err = unix.EXDEV
+	default:
+		err = s.confirmFile(r, p, file.Version)
+	}
+	found := s.volume.newEntry(p.getAddress(p.key), *file)
+	found.InheritAccess(p.key, &p.directory.Attributes)
+	return found, err
+}
+
+func (s *directServer) refuseDirectory(r *request, key string) error {
+	directory, err := s.volume.fetchOrMiss(r, key+"/")
+	if err == nil && directory.Exists() {
+		return unix.EISDIR
+	}
+	return err
+}
+
+// confirmFile shows that the file had version under the directories that p has checked. One that
+// is older than the file was there when the file was read. A newer one needs a second read.
+func (s *directServer) confirmFile(r *request, p *directPath, version clientcore.Version) error {
+	for _, directoryVersion := range p.versions {
+		if directoryVersion <= version {
+			continue
+		}
+		current, isFresh := s.volume.getCached(p.key)
+		if !isFresh {
+			if r.State != nil {
+				return new(missError)
+			}
+			var err error
+			current, err = s.volume.fetch(r, p.key)
+			if err != nil {
+				return err
+			}
+		}
+		if current.Version != version {
+			return clientcore.ErrConflict
+		}
+		break
+	}
+	return nil
+}

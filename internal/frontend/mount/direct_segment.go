@@ -1,0 +1,160 @@
+package mount
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/directformat"
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/sharedcache"
+)
+
+// The node of a segment is its ID with segmentNodeBits.
+const segmentNodeBits = directNodeBit | 1<<62
+
+// directSegment is the shared memory of one call file.
+type directSegment struct {
+	*sharedcache.Segment
+	owner fuse.Owner
+	// backingID is zero if the kernel cannot pass the segment through.
+	backingID int32
+	isOpened  atomic.Bool
+}
+
+func (s *directServer) serveAttach(r *request, d *directDescriptor) error {
+	r.GetContext()
+	s.closeSegment(d.segment.Swap(nil))
+	shared, err := s.volume.segments.NewSegment(rand.Uint64()>>2 | 1)
+	if err != nil {
+		return err
+	}
+	segment := &directSegment{Segment: shared, owner: r.Owner}
+	// Only those who may trace this process can open the path in /proc.
+	path := fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), shared.Descriptor)
+	segment.backingID, err = s.server.AddBackingFile(shared.Descriptor)
+	if err == nil {
+		s.segmentNodes.Store(shared.ID|segmentNodeBits, segment)
+		path = s.addGrant(r, grant{segment: segment})
+	}
+	s.closeSegment(d.segment.Swap(segment))
+	status := directformat.Status{SegmentID: shared.ID, Clock: clock.Now()}
+	replyToIoctl(r, append(directformat.GetBytes(&status), path...))
+	return nil
+}
+
+// openSegment admits one read-only descriptor.
+func (s *directServer) openSegment(r *request) error {
+	found, exists := s.segmentNodes.Load(r.NodeId)
+	if !exists {
+		return unix.EACCES
+	}
+	segment := found.(*directSegment)
+	flags := fusedevice.GetInput[fuse.OpenIn](r).Flags
+	if canChangeFile(flags) || r.Owner != segment.owner || segment.isOpened.Swap(true) {
+		return unix.EACCES
+	}
+	output := fusedevice.AddOutput[fuse.OpenOut](r)
+	output.OpenFlags, output.BackingID = fuse.FOPEN_PASSTHROUGH|fuse.FOPEN_NOFLUSH, segment.backingID
+	// The kernel would keep the memory of a registered file after a crash of this process.
+	time.AfterFunc(grantLifetime, func() { s.removeSegmentNode(segment) })
+	return nil
+}
+
+func (s *directServer) removeSegmentNode(segment *directSegment) {
+	_, exists := s.segmentNodes.LoadAndDelete(segment.ID | segmentNodeBits)
+	if exists && s.volume.ctx.Err() == nil {
+		s.server.RemoveBackingFile(segment.backingID)
+	}
+}
+
+// closeSegment accepts nil.
+func (s *directServer) closeSegment(segment *directSegment) {
+	if segment != nil {
+		s.removeSegmentNode(segment)
+		s.volume.segments.CloseSegment(segment.Segment)
+	}
+}
+
+// publish copies a file that the segment's owner has just been allowed to read through p.
+func (s *directServer) publish(segment *directSegment, p *directPath, file *directformat.File, data []byte, isHit bool) {
+	_, lease := s.peek(p.key)
+	if lease.ID == 0 && !isHit {
+		// A validity ends before most files are read again.
+		return
+	}
+	s.volume.segments.Publish(segment.Segment, p.base.name, file, data, func() []sharedcache.Dependency {
+		// A later write buffer invalidates the entry, and an earlier one that has committed has changed the version.
+		if len(s.volume.findDirtyFiles(p.key, file.FileID)) > 0 {
+			return nil
+		}
+		dependencies := s.getDependencies(p, clientcore.Version(file.Version))
+		if dependencies == nil {
+			return nil
+		}
+		identity := dependencies[0]
+		identity.Key = getIdentityKey(file.FileID)
+		return append(dependencies, identity)
+	})
+}
+
+// getIdentityKey names a file among the dependencies. A descriptor may know it under a former key.
+func getIdentityKey(fileID uint64) string {
+	return string(binary.LittleEndian.AppendUint64(nil, fileID))
+}
+
+// hideSharedFile must follow the start of a write buffer, and precede the reply to the call that started it.
+func (v *volume) hideSharedFile(key string, fileID uint64) {
+	v.segments.Invalidate(key)
+	v.segments.Invalidate(getIdentityKey(fileID))
+}
+
+// getDependencies returns the leases of all that a get of p has checked, or nil if the
+// cache has another state of any of it.
+func (s *directServer) getDependencies(p *directPath, version clientcore.Version) []sharedcache.Dependency {
+	dependencies := make([]sharedcache.Dependency, 0, 3+2*len(p.versions))
+	isLeased, now := true, clock.Now()
+	addKey := func(key string) *clientcore.Info {
+		key = s.volume.getStoredKey(key)
+		record, lease := s.peek(key)
+		if record == nil {
+			record = new(clientcore.Object)
+		}
+		if lease.ID == 0 {
+			lease.Deadline = record.ValidUntil
+			isLeased = isLeased && now < record.ValidUntil
+		}
+		dependencies = append(dependencies, sharedcache.Dependency{Key: key, Version: uint64(record.Version), Lease: lease})
+		return &record.Info
+	}
+	if addKey(p.key).Version != version {
+		return nil
+	}
+	key := object.GetParent(p.key)
+	for _, expected := range slices.Backward(p.versions) {
+		if addKey(key).Version != expected || addKey(strings.TrimSuffix(key, "/")).Version != 0 {
+			return nil
+		}
+		key = object.GetParent(key)
+	}
+	base := *addKey(key)
+	for base.Mode == 0 && key != "" {
+		key = object.GetParent(key)
+		base.InheritAccess(p.base.directory.key, &addKey(key).Attributes)
+	}
+	if !isLeased || base.Version != p.base.directory.Version || !base.HasSameAccess(&p.base.directory.Attributes) {
+		return nil
+	}
+	return dependencies
+}

@@ -1,0 +1,43 @@
+package mount
+
+import (
+	"fmt"
+	"os"
+	"path"
+	"strings"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+)
+
+// checkSubmounts returns EXDEV if the caller has a mount below the directory at key. Direct
+// calls would reach the files that it hides or makes read-only.
+func (s *directServer) checkSubmounts(r *request, key string) error {
+	r.GetContext()
+	table, err := os.Open(fmt.Sprintf("/proc/%d/mountinfo", r.Pid))
+	if err != nil {
+		return err
+	}
+	defer table.Close()
+	mounts, err := mountinfo.GetMountsFromReader(table, nil)
+	if err != nil {
+		return err
+	}
+	ownMounts := make(map[int]*mountinfo.Info)
+	for _, mount := range mounts {
+		if unix.Mkdev(uint32(mount.Major), uint32(mount.Minor)) == s.deviceNumber {
+			ownMounts[mount.ID] = mount
+		}
+	}
+	for _, mount := range mounts {
+		parent := ownMounts[mount.Parent]
+		if parent == nil || mount.Mountpoint == parent.Mountpoint {
+			continue
+		}
+		coveredPath := path.Join("/", parent.Root, strings.TrimPrefix(mount.Mountpoint, parent.Mountpoint))
+		if strings.HasPrefix(s.volume.prefix+coveredPath[1:], key) {
+			return unix.EXDEV
+		}
+	}
+	return nil
+}

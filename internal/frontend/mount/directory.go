@@ -1,0 +1,175 @@
+package mount
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+)
+
+// Pages grow, so that reading the first entries is cheap and reading a million is fast.
+const firstPageLimit, maxPageLimit = 256, 4096
+
+// openDirectory reads a directory in key order and holds one page of it.
+type openDirectory struct {
+	mutex   waitMutex
+	fileID  uint64
+	offsets directoryOffsets
+	// page starts with the latest reply, which had replyCount entries. The kernel
+	// continues after any of them.
+	page       []fuse.DirEntry
+	replyCount int
+	// end is the position after page.
+	end     listingPosition
+	hasMore bool
+	limit   int
+}
+
+func (fs *fileSystem) newOpenDirectory(fileID uint64) *openDirectory {
+	return &openDirectory{mutex: newWaitMutex(), fileID: fileID, offsets: directoryOffsets{totalSize: &fs.offsetMemory}}
+}
+
+func (fs *fileSystem) openDirectory(r *request) error {
+	n, at, err := fs.nodes.getNode(r, r.NodeId)
+	if err != nil {
+		return err
+	}
+	found, err := getEffectiveDirectory(r, n.tree, at)
+	if errors.Is(err, unix.ENOENT) {
+		found, err = fs.getRemovedDirectory(r)
+	}
+	if err == nil {
+		err = checkAccess(&r.Caller, found.key, &found.Info, unix.R_OK)
+	}
+	if err != nil {
+		return err
+	}
+	fs.nodes.mutex.Lock()
+	defer fs.nodes.mutex.Unlock()
+	fs.nodes.lastID++
+	fs.nodes.directories[fs.nodes.lastID] = fs.newOpenDirectory(found.FileID)
+	fusedevice.AddOutput[fuse.OpenOut](r).Fh = fs.nodes.lastID
+	return nil
+}
+
+func (fs *fileSystem) releaseDirectory(r *request) error {
+	fs.nodes.mutex.Lock()
+	defer fs.nodes.mutex.Unlock()
+	id := fusedevice.GetInput[fuse.ReleaseIn](r).Fh
+	if d := fs.nodes.directories[id]; d != nil {
+		fs.offsetMemory.Add(-d.offsets.size)
+		delete(fs.nodes.directories, id)
+	}
+	return nil
+}
+
+func (fs *fileSystem) readDirectory(r *request) error {
+	input := fusedevice.GetInput[fuse.ReadIn](r)
+	fs.nodes.mutex.Lock()
+	d := fs.nodes.directories[input.Fh]
+	if d == nil && input.Offset == 0 {
+		// The descriptor is from before a crash, and has no position to lose.
+		d = fs.newOpenDirectory(0)
+		fs.nodes.directories[input.Fh] = d
+	}
+	fs.nodes.mutex.Unlock()
+	if d == nil {
+		return unix.ESTALE
+	}
+	if err := d.mutex.lock(r); err != nil {
+		return err
+	}
+	defer d.mutex.unlock()
+	if err := d.seek(input.Offset); err != nil {
+		return err
+	}
+	for len(d.page) == 0 && d.hasMore {
+		if err := fs.loadPage(r, d); err != nil {
+			return err
+		}
+	}
+	output := fuse.NewDirEntryList(r.GetBuffer(int(input.Size)), input.Offset)
+	for d.replyCount < len(d.page) && output.AddDirEntry(d.page[d.replyCount]) {
+		d.replyCount++
+	}
+	r.Data = output.Bytes()
+	return nil
+}
+
+// seek makes page start after offset. Unless that continues the latest reply, the directory is listed again.
+func (d *openDirectory) seek(offset uint64) error {
+	index := slices.IndexFunc(d.page[:d.replyCount], func(child fuse.DirEntry) bool { return child.Off == offset })
+	d.replyCount = 0
+	if index >= 0 {
+		d.page = d.page[index+1:]
+		return nil
+	}
+	position, isKnown := d.offsets.findPosition(offset)
+	if !isKnown {
+		return unix.ESTALE
+	}
+	d.page, d.end, d.hasMore, d.limit = nil, position, true, firstPageLimit
+	return nil
+}
+
+// loadPage lists the entries after d.end.
+func (fs *fileSystem) loadPage(r *request, d *openDirectory) error {
+	n, at, err := fs.nodes.getNode(r, r.NodeId)
+	if err != nil {
+		return err
+	}
+	children, err := n.tree.list(r, at, d.end.after, d.limit)
+	if err != nil {
+		return err
+	}
+	key := children.key
+	start := d.end.clone()
+	var relativeKeys []string
+	addEntry := func(relativeKey string, child fuse.DirEntry) {
+		isHidden := d.end.advance(relativeKey)
+		if isHidden {
+			child.Name = formatAlias(relativeKey)
+		}
+		d.page, relativeKeys = append(d.page, child), append(relativeKeys, relativeKey)
+	}
+	dotInodes := map[string]uint64{".": d.fileID}
+	for _, name := range dotNames[start.dotCount:] {
+		addEntry(name, fuse.DirEntry{Name: name, Mode: unix.S_IFDIR, Ino: dotInodes[name]})
+	}
+	for index := range children.entries {
+		child := &children.entries[index]
+		relativeKey := child.Key[len(key):]
+		name := strings.TrimSuffix(relativeKey, "/")
+		if !fs.isUsableName(n.tree, key, name) {
+			name = formatAlias(relativeKey)
+		}
+		if slices.Contains(start.hidingFiles, name) {
+			// An earlier page had a file of this name. Unless that remains, the directory has replaced it.
+			file, err := fs.volume.fetch(r, key+name)
+			if err != nil {
+				d.page, d.end = nil, start
+				return err
+			}
+			if !file.Exists() {
+				continue
+			}
+		}
+		if child.Key != clientcore.ReservedPrefix {
+			addEntry(relativeKey, fuse.DirEntry{Name: name, Mode: getMode(child.Key, &child.Info), Ino: child.FileID})
+		}
+	}
+	d.end.after, d.hasMore = strings.TrimPrefix(children.next, key), children.next != ""
+	d.limit = min(4*d.limit, maxPageLimit)
+	if len(d.page) > 0 {
+		firstOffset := d.offsets.addPage(start, relativeKeys)
+		for index := range d.page {
+			d.page[index].Off = firstOffset + uint64(index)
+		}
+	}
+	return nil
+}

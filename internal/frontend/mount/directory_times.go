@@ -1,0 +1,114 @@
+package mount
+
+import (
+	"time"
+
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+// statWithTimes is stat with the times of a directory's entries. The kernel caches no
+// attributes, so each stat call sends GETATTR, and a path lookup can do without them.
+func (fs *fileSystem) statWithTimes(r *request, subject *target) (entry, error) {
+	const maxAttemptCount = 4
+	found, err := subject.stat(r)
+	for count := 1; err == nil && subject.node.directory != nil && found.tree != tree(fs.transactions); count++ {
+		previous := found
+		var times []clientcore.DirectoryTimes
+		// A pending file is looked for first, because it may commit during the request.
+		pendingTime := fs.volume.getLastPendingCreation(found.getAddress())
+		times, err = fs.volume.client.GetDirectoryTimes(r.GetContext(), found.key)
+		if err != nil {
+			break
+		}
+		// The times are those of a key, which a rename may have taken from the directory meanwhile.
+		found, err = subject.stat(r)
+		isSame := found.key == previous.key && found.Version == previous.Version && found.isUnlinked == previous.isUnlinked
+		if isSame || count == maxAttemptCount {
+			fs.nodes.applyTimes(subject.node, times[0], &found)
+			if pendingTime > found.ChangeTime {
+				found.ModifyTime, found.ChangeTime = pendingTime, pendingTime
+			}
+			break
+		}
+	}
+	if t, isView := found.tree.(*transactionTree); isView && err == nil && subject.node.directory != nil {
+		err = t.applyDirectoryTimes(r, &found)
+	}
+	return found, err
+}
+
+// viewTimes is the result of a view's latest change of a directory's entries or mtime.
+type viewTimes struct{ modifyTime, changeTime int64 }
+
+// setDirectoryTime requires t.mutex.
+func (t *transactionTree) setDirectoryTime(key string, modifyTime int64) {
+	if t.directoryTimes == nil {
+		t.directoryTimes = make(map[string]viewTimes)
+	}
+	t.directoryTimes[key] = viewTimes{modifyTime, time.Now().UnixNano()}
+}
+
+// noteEntryChange requires t.mutex.
+func (t *transactionTree) noteEntryChange(key string) {
+	t.setDirectoryTime(object.GetParent(key), time.Now().UnixNano())
+}
+
+func (t *transactionTree) applyDirectoryTimes(r *request, directory *entry) error {
+	err := t.mutex.lock(r)
+	if err != nil {
+		return err
+	}
+	defer t.mutex.unlock()
+	if times, isChanged := t.directoryTimes[directory.key]; isChanged {
+		directory.ModifyTime, directory.ChangeTime = times.modifyTime, max(times.changeTime, directory.ChangeTime)
+	}
+	return nil
+}
+
+// lastDirectoryTimes serves a removed directory that a process still holds. The
+// store deletes its times, or continues them for a new directory of the same name.
+type lastDirectoryTimes struct {
+	clientcore.DirectoryTimes
+	isFinal bool
+}
+
+// applyTimes puts times, which were just read for the key of directory n, into found.
+func (t *nodeTable) applyTimes(n *node, times clientcore.DirectoryTimes, found *entry) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	last := &n.directory.times
+	if !found.isUnlinked {
+		*last = lastDirectoryTimes{DirectoryTimes: times}
+	} else if !last.isFinal {
+		last.Merge(times)
+		last.isFinal = true
+	}
+	last.ApplyTo(&found.Attributes)
+}
+
+// getLastPendingCreation returns the time at which the last uncommitted file in directory was created, or zero.
+func (v *volume) getLastPendingCreation(directory address) (last int64) {
+	for _, pending := range v.findUncommittedFiles(directory) {
+		if key, _ := pending.getLocation(); object.GetParent(key) == directory.key {
+			last = max(last, pending.getPublishedInfo().ChangeTime)
+		}
+	}
+	return last
+}
+
+// applyDirectoryTimes puts the current times into the directories among entries, so that a move keeps them.
+func (v *volume) applyDirectoryTimes(w waiter, entries []clientcore.ListEntry) error {
+	var keys []string
+	var attributes []*clientcore.Attributes
+	for index := range entries {
+		if listed := &entries[index]; isDirectoryKey(listed.Key) {
+			keys, attributes = append(keys, listed.Key), append(attributes, &listed.Attributes)
+		}
+	}
+	times, err := v.client.GetDirectoryTimes(w.GetContext(), keys...)
+	for index := range times {
+		times[index].ApplyTo(attributes[index])
+	}
+	return err
+}

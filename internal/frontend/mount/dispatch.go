@@ -1,0 +1,157 @@
+package mount
+
+import (
+	"errors"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+)
+
+// fileSystem translates the kernel's requests into calls of a tree.
+type fileSystem struct {
+	// offsetMemory is the size of all directoryOffsets.
+	offsetMemory atomic.Int64
+
+	volume       *volume
+	transactions *transactionDirectory
+	nodes        *nodeTable
+	server       *fusedevice.Server
+	direct       *directServer
+	mountPoint   string
+	isReadOnly   bool
+	walks        walkTable
+	// contention is active while that of any directoryLock is.
+	contention expiringFlag
+	largeFiles largeFileLimiter
+	// undroppedReadCount is the total length of each pageCache.undropped.
+	undroppedReadCount atomic.Int64
+
+	version, controlSocket string
+	handover               handoverStatus
+	failureCounts          [len(countedErrnos)]atomic.Uint64
+}
+
+type operation struct {
+	run func(*fileSystem, *request) error
+	// isMutation is refused on a read-only mount, even after a remount.
+	isMutation bool
+}
+
+// newNameChange returns an operation that the kernel sends under the locks of its directories.
+func newNameChange(run func(*fileSystem, *request) error) operation {
+	return operation{isMutation: true, run: func(fs *fileSystem, r *request) error {
+		defer fs.trackChange(r, r.NodeId)()
+		if r.GetTargetNodeID() != r.NodeId {
+			defer fs.trackChange(r, r.GetTargetNodeID())()
+		}
+		return run(fs, r)
+	}}
+}
+
+// operations is indexed by opcode. The kernel has a fallback or a suitable errno
+// for each missing one, and stops sending it.
+var operations = [fusedevice.OpcodeCount]operation{
+	fusedevice.OpLookup:      {run: (*fileSystem).lookup},
+	fusedevice.OpForget:      {run: (*fileSystem).forget},
+	fusedevice.OpBatchForget: {run: (*fileSystem).forgetBatch},
+	fusedevice.OpGetAttr:     {run: (*fileSystem).getAttributes},
+	fusedevice.OpSetAttr:     {run: (*fileSystem).setAttributes, isMutation: true},
+	fusedevice.OpAccess:      {run: (*fileSystem).testAccess},
+	fusedevice.OpStatfs:      {run: (*fileSystem).getStatistics},
+	fusedevice.OpReadlink:    {run: (*fileSystem).readLink},
+	fusedevice.OpSymlink:     newNameChange((*fileSystem).makeSymlink),
+	fusedevice.OpMknod:       newNameChange((*fileSystem).makeNode),
+	fusedevice.OpMkdir:       newNameChange((*fileSystem).makeDirectory),
+	fusedevice.OpUnlink:      newNameChange((*fileSystem).removeName),
+	fusedevice.OpRmdir:       newNameChange((*fileSystem).removeName),
+	fusedevice.OpRename:      newNameChange((*fileSystem).rename),
+	fusedevice.OpRename2:     newNameChange((*fileSystem).rename),
+	fusedevice.OpLink:        {run: func(*fileSystem, *request) error { return unix.EPERM }},
+	fusedevice.OpIoctl:       {run: func(*fileSystem, *request) error { return unix.ENOTTY }},
+	fusedevice.OpCreate:      newNameChange((*fileSystem).createFile),
+	fusedevice.OpOpen:        {run: (*fileSystem).openFile},
+	fusedevice.OpRead:        {run: (*fileSystem).readFile},
+	fusedevice.OpWrite:       {run: (*fileSystem).writeFile, isMutation: true},
+	fusedevice.OpFallocate:   {run: (*fileSystem).allocateFile, isMutation: true},
+	fusedevice.OpFlush:       {run: (*fileSystem).flushFile},
+	fusedevice.OpFsync:       {run: (*fileSystem).syncFile},
+	fusedevice.OpRelease:     {run: (*fileSystem).releaseFile},
+	fusedevice.OpGetLock:     {run: (*fileSystem).getLock},
+	fusedevice.OpSetLock:     {run: (*fileSystem).setLock},
+	fusedevice.OpSetLockWait: {run: (*fileSystem).setLock},
+	fusedevice.OpOpenDir:     {run: (*fileSystem).openDirectory},
+	fusedevice.OpReadDir:     {run: (*fileSystem).readDirectory},
+	fusedevice.OpReleaseDir:  {run: (*fileSystem).releaseDirectory},
+	fusedevice.OpGetXattr:    {run: (*fileSystem).getExtendedAttribute},
+	fusedevice.OpListXattr:   {run: (*fileSystem).listExtendedAttributes},
+	fusedevice.OpSetXattr:    {run: (*fileSystem).setExtendedAttribute, isMutation: true},
+	fusedevice.OpRemoveXattr: {run: (*fileSystem).removeExtendedAttribute, isMutation: true},
+}
+
+func (fs *fileSystem) handleRequest(r *request) unix.Errno {
+	if r.Opcode >= fusedevice.OpcodeCount || operations[r.Opcode].run == nil {
+		return unix.ENOSYS
+	}
+	if fs.isReadOnly && operations[r.Opcode].isMutation {
+		return unix.EROFS
+	}
+	err := checkCallerVisible(r)
+	if err != nil {
+		return toErrno(err)
+	}
+	run := operations[r.Opcode].run
+	if isDirectRequest(r) {
+		run = (*fileSystem).serveDirect
+	} else if isRefreshRequest(r) {
+		run = (*fileSystem).serveRefresh
+	}
+	if r.Opcode == fusedevice.OpWrite {
+		err = fs.runChargedWrite(r, run)
+	} else {
+		err = run(fs, r)
+	}
+	if errors.Is(err, fusedevice.Suspended) {
+		// Another goroutine may finish r.
+		return fusedevice.Suspended
+	}
+	errno := toErrno(err)
+	if errno != 0 || r.Opcode != fusedevice.OpLookup {
+		fs.walks.endWalk(r.Pid)
+	}
+	fs.volume.noteRequestEnd(r)
+	switch errno {
+	case unix.EHOSTUNREACH:
+		cause := r.GetAbortCause()
+		// A caller may repeat a call after EINTR, but a failed flush has dropped its data.
+		isRepeatable := r.Opcode != fusedevice.OpFlush && r.Opcode != fusedevice.OpFsync && r.Opcode != fusedevice.OpWrite
+		if errors.Is(cause, unix.EBUSY) || errors.Is(cause, unix.EINTR) && isRepeatable {
+			return toErrno(cause)
+		}
+	case unix.EIO:
+		fs.volume.logger.Warn("request failed with EIO", "opcode", r.Opcode, "error", err)
+	}
+	return errno
+}
+
+func (fs *fileSystem) forget(r *request) error {
+	fs.nodes.forget(r.NodeId, fusedevice.GetInput[fuse.ForgetIn](r).Nlookup)
+	return nil
+}
+
+func (fs *fileSystem) forgetBatch(r *request) error {
+	type batchInput struct {
+		fuse.InHeader
+		_ uint64
+	}
+	type forgetRecord struct{ nodeID, count uint64 }
+	payload := fusedevice.GetPayload[batchInput](r)
+	count := len(payload) / int(unsafe.Sizeof(forgetRecord{}))
+	for _, record := range unsafe.Slice((*forgetRecord)(unsafe.Pointer(unsafe.SliceData(payload))), count) {
+		fs.nodes.forget(record.nodeID, record.count)
+	}
+	return nil
+}

@@ -1,0 +1,184 @@
+package filelock
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+
+	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+// The calls that wait for a file's locks record themselves in a queue object,
+// and nobody takes a lock that an earlier one could take. The queue decides only
+// the order, so its writes have no conditions and cannot starve. A call whose
+// slot is overwritten takes another.
+const (
+	lockQueueFormatVersion = 1
+	// A slot holds the length of a lockWaiter and then its encoding, or zeros.
+	queueSlotSize, queueSlotCount = 64, 256
+	// maxYieldTime is how long a free lock is kept for a waiter, which may be dead.
+	maxYieldTime = time.Second
+	// callRestartTime is how long an interrupted call keeps its position.
+	callRestartTime = 250 * time.Millisecond
+)
+
+// lockWaiter is one entry of the queue.
+type lockWaiter struct {
+	// ticket is the wall time at which the call began.
+	ticket    uint64
+	requested lockRange
+	// slotIndex is not encoded.
+	slotIndex int
+}
+
+// Code implements codec.Message.
+func (w *lockWaiter) Code(c *codec.Coder) {
+	codec.FormatVersion(c, "lock queue", lockQueueFormatVersion)
+	codec.Fixed64(c, &w.ticket)
+	w.requested.Code(c)
+}
+
+// decodeLockQueue skips the slots that hold no waiter of this format.
+func decodeLockQueue(data []byte) (waiters []lockWaiter) {
+	for index := range len(data) / queueSlotSize {
+		slot, waiter := data[index*queueSlotSize:][:queueSlotSize], lockWaiter{slotIndex: index}
+		if length := int(slot[0]); length > 0 && length < queueSlotSize && codec.Decode(slot[1:1+length], &waiter) == nil {
+			waiters = append(waiters, waiter)
+		}
+	}
+	return waiters
+}
+
+func (v *Volume) getLockQueueKey(fileID uint64) string {
+	return v.GetInternalKey("lock-queues", strconv.FormatUint(fileID, 16))
+}
+
+// queuedCall is a lock call's position in the queue.
+type queuedCall struct {
+	volume *Volume
+	key    string
+	ticket uint64
+	// waiters is the queue at the latest attempt.
+	waiters    []lockWaiter
+	isEnqueued bool
+	// expiry finishes an interrupted call that is not restarted.
+	expiry *time.Timer
+}
+
+func newQueuedCall(v *Volume, fileID uint64) *queuedCall {
+	return &queuedCall{volume: v, key: v.getLockQueueKey(fileID), ticket: uint64(time.Now().UnixNano())}
+}
+
+// lockCallIdentity recognizes a call that its thread repeats after a signal.
+type lockCallIdentity struct {
+	fileID    uint64
+	threadID  uint32
+	requested lockRange
+}
+
+// resumeCall returns the position of the interrupted call with identity, or else a new one.
+func (m *Manager) resumeCall(identity lockCallIdentity) *queuedCall {
+	interrupted, _ := m.interruptedCalls.LoadAndDelete(identity)
+	call, isFound := interrupted.(*queuedCall)
+	if isFound && call.expiry.Stop() {
+		return call
+	}
+	return newQueuedCall(m.volume, identity.fileID)
+}
+
+// endCall leaves the queue, but keeps the position of an interrupted call for callRestartTime.
+// Otherwise a process with a periodic signal would never reach the front.
+func (m *Manager) endCall(identity lockCallIdentity, call *queuedCall, isInterrupted bool) {
+	if !isInterrupted {
+		call.finish()
+		return
+	}
+	call.expiry = time.AfterFunc(callRestartTime, func() {
+		m.interruptedCalls.CompareAndDelete(identity, call)
+		call.finish()
+	})
+	m.interruptedCalls.Store(identity, call)
+}
+
+func (c *queuedCall) findWaiter(ticket uint64) int {
+	return slices.IndexFunc(c.waiters, func(waiter lockWaiter) bool { return waiter.ticket == ticket })
+}
+
+func (c *queuedCall) writeSlot(w waiter, slotIndex int, encoded []byte) error {
+	slot := make([]byte, queueSlotSize)
+	slot[0] = byte(copy(slot[1:], encoded))
+	// The append creates the object.
+	_, err := c.volume.Commit(w, clientcore.Transaction{Mutations: []clientcore.Mutation{
+		clientcore.Append(c.key, clientcore.Value{}), clientcore.Patch(c.key, int64(slotIndex*queueSlotSize), clientcore.Bytes(slot)),
+	}})
+	return err
+}
+
+// enqueue records the call unless the latest attempt has found it, or no free
+// slot. A failure costs only its position.
+func (c *queuedCall) enqueue(w waiter, requested lockRange) {
+	if c.findWaiter(c.ticket) >= 0 || len(c.waiters) >= queueSlotCount/2 {
+		return
+	}
+	for {
+		// Low indexes keep the object small.
+		slotIndex := rand.N(min(queueSlotCount, 2*len(c.waiters)+16))
+		if !slices.ContainsFunc(c.waiters, func(other lockWaiter) bool { return other.slotIndex == slotIndex }) {
+			c.isEnqueued = true
+			_ = c.writeSlot(w, slotIndex, codec.Append(nil, &lockWaiter{ticket: c.ticket, requested: requested}))
+			return
+		}
+	}
+}
+
+// removeWaiter frees the slot of ticket in the background, and deletes an empty queue.
+func (c *queuedCall) removeWaiter(ticket uint64) {
+	// The background task must not share c.waiters with the caller.
+	current := &queuedCall{volume: c.volume, key: c.key}
+	go c.volume.RunInBackground("leave a lock queue", func(w waiter) error {
+		results, err := current.volume.Client.ReadMany(w.GetContext(), clientcore.ReadRequest{Key: current.key, Length: queueSlotCount * queueSlotSize})
+		if err != nil {
+			return err
+		}
+		current.waiters = decodeLockQueue(results[0].Data)
+		index := current.findWaiter(ticket)
+		if index >= 0 && len(current.waiters) > 1 {
+			return current.writeSlot(w, current.waiters[index].slotIndex, nil)
+		} else if index >= 0 {
+			_, err = current.volume.Commit(w, clientcore.Transaction{Mutations: []clientcore.Mutation{clientcore.Delete(current.key)}})
+		}
+		return err
+	})
+}
+
+func (c *queuedCall) finish() {
+	if c.isEnqueued {
+		c.removeWaiter(c.ticket)
+	}
+}
+
+// mustYield reports whether an earlier call, which none of locks blocks, conflicts
+// with requested. It requires f.mutex.
+func (c *queuedCall) mustYield(f *lockedFile, locks []lockRange, requested *lockRange) bool {
+	var first *lockWaiter
+	for index := range c.waiters {
+		other := &c.waiters[index]
+		isConflicting := other.requested.overlaps(requested) && (other.requested.isExclusive || requested.isExclusive)
+		if isConflicting && (other.ticket < c.ticket || !c.isEnqueued) && (first == nil || other.ticket < first.ticket) && findConflict(locks, &other.requested) == nil {
+			first = other
+		}
+	}
+	if first == nil {
+		return false
+	}
+	if now := clock.Now(); first.ticket != f.yieldedTicket {
+		f.yieldedTicket, f.yieldedAt = first.ticket, now
+	} else if now-f.yieldedAt > maxYieldTime {
+		c.removeWaiter(first.ticket)
+		return false
+	}
+	return true
+}

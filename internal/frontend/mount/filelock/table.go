@@ -1,0 +1,124 @@
+package filelock
+
+import (
+	"slices"
+
+	"tierstore.example/tierstore/internal/base/codec"
+)
+
+const (
+	// lockFormatVersion 1 lacks lockKindClosing.
+	lockFormatVersion = 2
+	// maxLocksPerFile bounds the ranges that one mount holds in one file.
+	maxLocksPerFile = 1024
+)
+
+// The encoded kinds of lock.
+const (
+	lockKindFcntl uint8 = iota
+	lockKindFlock
+	lockKindClosing
+)
+
+// lockRange is one flock or fcntl lock. The two kinds never conflict.
+type lockRange struct {
+	sessionID, owner uint64
+	// start and end are inclusive.
+	start, end           uint64
+	isFlock, isExclusive bool
+	// isClosing marks an fcntl lock that a close may already have freed, as it may any flock.
+	isClosing bool
+	// holder is nil for a lock of another mount.
+	holder *lockHolder
+}
+
+// Code implements codec.Message.
+func (l *lockRange) Code(c *codec.Coder) {
+	codec.Fixed64(c, &l.sessionID)
+	codec.Uint(c, &l.start)
+	codec.Uint(c, &l.end)
+	kind := lockKindFcntl
+	if l.isFlock {
+		kind = lockKindFlock
+	} else if l.isClosing {
+		kind = lockKindClosing
+	}
+	codec.Uint(c, &kind)
+	if c.IsDecoding() {
+		l.isFlock, l.isClosing = kind == lockKindFlock, kind == lockKindClosing
+	}
+	codec.Bool(c, &l.isExclusive)
+}
+
+func (l *lockRange) overlaps(other *lockRange) bool {
+	return l.isFlock == other.isFlock && l.start <= other.end && other.start <= l.end
+}
+
+func (l *lockRange) hasSameOwner(other *lockRange) bool {
+	return l.sessionID == other.sessionID && l.owner == other.owner && l.isFlock == other.isFlock
+}
+
+// findConflict returns a lock that prevents requested, or nil.
+func findConflict(locks []lockRange, requested *lockRange) *lockRange {
+	for index := range locks {
+		if held := &locks[index]; held.overlaps(requested) && !held.hasSameOwner(requested) && (held.isExclusive || requested.isExclusive) {
+			return held
+		}
+	}
+	return nil
+}
+
+// removeRange returns a copy of locks in which the owner of removed holds
+// nothing inside it.
+func removeRange(locks []lockRange, removed *lockRange) (result []lockRange) {
+	for _, held := range locks {
+		if !held.hasSameOwner(removed) || !held.overlaps(removed) {
+			result = append(result, held)
+			continue
+		}
+		if before := held; held.start < removed.start {
+			before.end = removed.start - 1
+			result = append(result, before)
+		}
+		if after := held; held.end > removed.end {
+			after.start = removed.end + 1
+			result = append(result, after)
+		}
+	}
+	return result
+}
+
+// addRange returns a copy of locks with added, merged with its owner's adjacent locks.
+func addRange(locks []lockRange, added lockRange) []lockRange {
+	result := slices.DeleteFunc(removeRange(locks, &added), func(held lockRange) bool {
+		isAdjacent := held.end+1 == added.start || added.end+1 == held.start
+		if !isAdjacent || !held.hasSameOwner(&added) || held.isExclusive != added.isExclusive {
+			return false
+		}
+		added.start, added.end = min(added.start, held.start), max(added.end, held.end)
+		return true
+	})
+	return append(result, added)
+}
+
+// lockTable is the object that holds the locks of one file on all mounts.
+type lockTable struct {
+	// delegateID is a session that grants locks without recording them here. No
+	// other session then has or gets any, until it publishes them.
+	delegateID uint64
+	locks      []lockRange
+}
+
+// Code implements codec.Message.
+func (t *lockTable) Code(c *codec.Coder) {
+	codec.FormatVersion(c, "lock table", lockFormatVersion, 1)
+	codec.Uint(c, &t.delegateID)
+	codec.Messages(c, &t.locks)
+}
+
+func (t *lockTable) removeSession(sessionID uint64) {
+	if t.delegateID == sessionID {
+		t.delegateID = 0
+	}
+	t.locks = slices.DeleteFunc(t.locks, func(held lockRange) bool { return held.sessionID == sessionID })
+}

@@ -1,0 +1,47 @@
+// Package filelock implements a mount's cluster-wide flock and fcntl locks, with one table
+// object per locked file and one session object per mount.
+package filelock
+
+import (
+	"context"
+	"time"
+
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+)
+
+type (
+	request = fusedevice.Request
+	waiter  = interface{ GetContext() context.Context }
+)
+
+// Volume is the store in which a Manager keeps its objects.
+type Volume struct {
+	// Context ends with the mount.
+	Context context.Context
+	Client  *clientcore.Client
+	// Timeout bounds a non-blocking call.
+	Timeout         time.Duration
+	GetInternalKey  func(area, name string) string
+	Commit          func(waiter, clientcore.Transaction) (clientcore.CommitResult, error)
+	RunInBackground func(operation string, task func(waiter) error)
+	// WaitForReleases returns nil once each earlier last close has reached Manager.ReleaseDescriptor.
+	WaitForReleases func(waiter) error
+}
+
+// Writer buffers writes that must be committed before a lock passes on.
+type Writer interface {
+	// CommitWrites returns an error only if the writes may still be committed later.
+	CommitWrites(w waiter) error
+}
+
+// Descriptor is an open file description through which locks are taken.
+type Descriptor interface {
+	Writer
+	IsReadOnly() bool
+	// FindReadOnlyDescriptors returns those whose close frees the lock that r takes.
+	FindReadOnlyDescriptors(r *request, processID uint32) ([]callers.Descriptor, error)
+	// AddLockCount records that a process group has gained or lost locks. Its calls never overlap.
+	AddLockCount(delta, groupID int)
+}

@@ -1,0 +1,67 @@
+package fusedevice
+
+import (
+	"runtime"
+	"sync"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/cpu"
+	"golang.org/x/sys/unix"
+)
+
+// The kernel queues a RELEASE before close returns, but does not wait for it (fuse_file_put in
+// fs/fuse/file.c). Each queue delivers in order, and one thread at a time handles a queue of io_uring.
+
+// readLock is held during a read of the device and, if that returns a RELEASE, until the reply.
+type readLock struct {
+	sync.Mutex
+	_ cpu.CacheLinePad
+}
+
+func (s *Server) readDevice(current *reader) (uintptr, unix.Errno) {
+	for !s.readLocks[current.lockIndex].TryLock() {
+		current.lockIndex = (current.lockIndex + 1) % len(s.readLocks)
+	}
+	buffer := unsafe.Pointer(current.buffer)
+	length, _, errno := unix.RawSyscall(unix.SYS_READ, uintptr(s.device), uintptr(buffer), inputBufferSize)
+	if errno != 0 || (*fuse.InHeader)(buffer).Opcode != OpRelease {
+		s.readLocks[current.lockIndex].Unlock()
+	}
+	return length, errno
+}
+
+func (s *Server) answerDeviceRequest(request *Request) {
+	if request.Opcode == OpRelease {
+		defer s.readLocks[request.reader.lockIndex].Unlock()
+	}
+	s.beginRequest(request)
+}
+
+// WaitForReleases returns nil once the handler has finished the RELEASE of every earlier close.
+// sendRequest must make a system call that waits for a reply of this server.
+func (s *Server) WaitForReleases(sendRequest func() error) error {
+	result := make(chan error)
+	go func() { result <- s.sendThroughEachQueue(sendRequest) }()
+	err := <-result
+	for index := range s.readLocks {
+		s.readLocks[index].waitForHolder()
+	}
+	return err
+}
+
+func (l *readLock) waitForHolder() {
+	l.Lock()
+	defer l.Unlock()
+}
+
+// sendThroughEachQueue needs a goroutine of its own, whose thread exits along with its affinity.
+func (s *Server) sendThroughEachQueue(sendRequest func() error) error {
+	err := sendRequest()
+	for index := 0; err == nil && index < len(s.ringQueues); index++ {
+		runtime.LockOSThread()
+		s.ringQueues[index].pinThread()
+		err = sendRequest()
+	}
+	return err
+}

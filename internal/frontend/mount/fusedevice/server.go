@@ -1,0 +1,384 @@
+package fusedevice
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/unfair"
+)
+
+const (
+	// backlogLength is the number of requests in a row, read without waiting,
+	// that adds a reader. A close and the next open arrive together.
+	backlogLength, maxReaders = 3, 8
+	// spinTime is how long the poller looks for a lone thread's next request before it
+	// sleeps. Waking a thread takes about as long, and a caller that has just been
+	// answered usually calls again (journal/mount-cpu.md).
+	spinTime = 100 * time.Microsecond
+	// streamSpinTime follows a large reply. The caller first unpins one buffer and pins the next.
+	streamSpinTime = 400 * time.Microsecond
+	maxIdleWorkers = 256
+	// minSpinProcessors leaves processors for the callers and the network.
+	minSpinProcessors = 3
+)
+
+// Handler answers a request. It runs on the goroutine that receives requests
+// until it calls Request.GetContext.
+type Handler func(*Request) unix.Errno
+
+// reader is the state of one read loop, whose ownership passes between goroutines.
+type reader struct {
+	buffer *transferBuffer
+	// isPoller marks the one reader that waits for requests. The others join it
+	// during a backlog, and leave when the queue is empty.
+	isPoller     bool
+	backlogCount int
+	// meanWait is a moving average of the time that the queue stays empty.
+	meanWait time.Duration
+	// lastThreadID made the latest request, and isThreadRepeated says that it made the
+	// one before too. isStreaming says that the reader has just sent a large reply.
+	lastThreadID                  uint32
+	isThreadRepeated, isStreaming bool
+	// lockIndex is the index of the latest readLock that the reader took.
+	lockIndex int
+}
+
+// Server serves one device. It does not use the runtime's poller, which every
+// request would wake even while a reader is running.
+type Server struct {
+	// stopEvent becomes readable at Stop.
+	device, stopEvent int
+	handler           Handler
+	timeout           time.Duration
+	// readers passes a reader to an idle worker.
+	readers          chan *reader
+	stopped          chan struct{}
+	isStopping       atomic.Bool
+	idleWorkerCount  atomic.Int32
+	extraReaderCount atomic.Int32
+	processorCount   int
+	// kernelCallCount counts the running calls of CallKernel.
+	kernelCallCount atomic.Int32
+	// retrievals has the channel of each HasPage by its ID.
+	retrievals sync.Map
+	// tasks counts the workers and the suspended requests.
+	tasks        sync.WaitGroup
+	requestCount atomic.Uint64
+	queues       queueEstimator
+	readLocks    [maxReaders + 1]readLock
+	pause        pauseState
+
+	// ringQueues is empty without io_uring.
+	ringQueues                     []*ringQueue
+	ringMemory                     ringMemory
+	idleRunners                    chan *runner
+	extraEntryCount, payloadMemory atomic.Int64
+
+	// mutex also guards the closing of stopEvent.
+	mutex           unfair.Mutex
+	failure         error
+	waitingCalls    map[uint64]*waitingCall
+	earlyInterrupts [earlyInterruptCount]uint64
+}
+
+// NewServer takes ownership of a connection's files, or of copies of them. The connection's
+// previous server must have ended. timeout bounds each request.
+func NewServer(device, ringMemory *os.File, timeout time.Duration, handler Handler) (*Server, error) {
+	defer device.Close()
+	defer ringMemory.Close()
+	s := &Server{
+		device: -1, stopEvent: -1, handler: handler, timeout: timeout, processorCount: runtime.GOMAXPROCS(0),
+		readers: make(chan *reader), stopped: make(chan struct{}), waitingCalls: make(map[uint64]*waitingCall),
+		idleRunners: make(chan *runner, maxIdleWorkers),
+	}
+	s.pause.started = make(chan struct{})
+	err := s.openResources(device, ringMemory)
+	if err != nil {
+		_ = s.closeResources()
+		return nil, fmt.Errorf("prepare %s: %w", devicePath, err)
+	}
+	return s, nil
+}
+
+func (s *Server) openResources(device, ringMemory *os.File) (err error) {
+	s.device, err = unix.FcntlInt(device.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	s.stopEvent, err = unix.Eventfd(0, unix.EFD_CLOEXEC)
+	if err != nil {
+		return err
+	}
+	s.ringMemory, err = mapRingMemory(ringMemory)
+	if err != nil {
+		return err
+	}
+	buffers := s.ringMemory.getQueueBuffers()
+	for index := range buffers {
+		s.ringQueues = append(s.ringQueues, &ringQueue{server: s, cpuIndex: index, buffers: &buffers[index]})
+	}
+	return unix.SetNonblock(s.device, true)
+}
+
+func (s *Server) closeResources() error {
+	for len(s.idleRunners) > 0 {
+		(<-s.idleRunners).stop()
+	}
+	return errors.Join(s.ringMemory.unmap(), unix.Close(s.device), unix.Close(s.stopEvent))
+}
+
+// Serve returns after the connection has ended or Stop has been called, and all
+// requests have been answered.
+func (s *Server) Serve() error {
+	for _, queue := range s.ringQueues {
+		s.tasks.Go(queue.run)
+	}
+	if len(s.ringQueues) > 0 {
+		s.tasks.Go(s.watchSignals)
+	}
+	s.assignReader(&reader{buffer: new(transferBuffer), isPoller: true})
+	s.tasks.Wait()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isStopping.Store(true)
+	for s.kernelCallCount.Load() > 0 {
+		time.Sleep(spinTime)
+	}
+	return errors.Join(s.failure, s.closeResources())
+}
+
+// Stop makes Serve return.
+func (s *Server) Stop() { s.stopWithError(nil) }
+
+func (s *Server) stopWithError(err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.failure = cmp.Or(s.failure, err)
+	if !s.isStopping.Swap(true) {
+		_, _ = unix.Write(s.stopEvent, binary.NativeEndian.AppendUint64(nil, 1))
+	}
+}
+
+// hasStopped reports whether the server begins no more requests.
+func (s *Server) hasStopped() bool {
+	select {
+	case <-s.stopped:
+		return true
+	default:
+		return false
+	}
+}
+
+// GetRequestCount returns the number of requests so far.
+func (s *Server) GetRequestCount() uint64 {
+	count := s.requestCount.Load()
+	for _, queue := range s.ringQueues {
+		count += queue.requestCount.Load()
+	}
+	return count
+}
+
+// GetQueueCount returns the number of threads that wait for requests over io_uring.
+func (s *Server) GetQueueCount() int { return len(s.ringQueues) }
+
+// GetTransport returns TransportDevice or TransportRing.
+func (s *Server) GetTransport() string {
+	if len(s.ringQueues) > 0 {
+		return TransportRing
+	}
+	return TransportDevice
+}
+
+func (s *Server) assignReader(assigned *reader) {
+	select {
+	case s.readers <- assigned:
+	default:
+		s.tasks.Go(func() { s.runWorker(assigned) })
+	}
+}
+
+// addReader starts another reader, which answers in parallel: most of the time of
+// a reply goes into waking the caller.
+func (s *Server) addReader() {
+	if int(s.extraReaderCount.Add(1)) >= min(s.processorCount, maxReaders) {
+		s.extraReaderCount.Add(-1)
+		return
+	}
+	s.assignReader(&reader{buffer: transferBuffers.Get().(*transferBuffer)})
+}
+
+// releaseReader ends the reading of the request's goroutine.
+func (s *Server) releaseReader(request *Request) {
+	released := request.reader
+	request.reader = nil
+	if released.isPoller {
+		s.assignReader(released)
+		return
+	}
+	transferBuffers.Put(released.buffer)
+	s.extraReaderCount.Add(-1)
+}
+
+func (s *Server) runWorker(first *reader) {
+	request := newRequest(s)
+	for request.reader = first; request.reader != nil; request.reader = s.waitForReader() {
+		for request.reader != nil && s.receiveRequest(request) {
+			s.requestCount.Add(1)
+			s.answerDeviceRequest(request)
+		}
+	}
+}
+
+// waitForReader returns nil if the worker is to exit.
+func (s *Server) waitForReader() (assigned *reader) {
+	defer s.idleWorkerCount.Add(-1)
+	if s.idleWorkerCount.Add(1) <= maxIdleWorkers {
+		select {
+		case assigned = <-s.readers:
+		case <-s.stopped:
+		}
+	}
+	return assigned
+}
+
+// getSpinTime is zero unless the next request is likely to arrive within it.
+func (s *Server) getSpinTime(current *reader) time.Duration {
+	switch {
+	case s.processorCount < minSpinProcessors || !current.isPoller || !current.isThreadRepeated:
+		return 0
+	case current.isStreaming:
+		return streamSpinTime
+	case current.meanWait > spinTime:
+		return 0
+	}
+	return spinTime
+}
+
+// readMessage returns EAGAIN to a reader that is no longer needed, and ENODEV
+// after the end of the connection or Stop.
+func (s *Server) readMessage(current *reader) (int, unix.Errno) {
+	for emptyAt := time.Duration(0); !s.isStopping.Load() || s.kernelCallCount.Load() > 0; {
+		length, errno := s.readDevice(current)
+		switch {
+		case errno == unix.EINTR || errno == unix.ENOENT:
+		case errno != unix.EAGAIN:
+			if emptyAt != 0 {
+				current.meanWait += (min(clock.Now()-emptyAt, 4*spinTime) - current.meanWait) / 16
+			}
+			return int(length), errno
+		case emptyAt == 0 && s.getSpinTime(current) > 0:
+			emptyAt, current.backlogCount = clock.Now(), 0
+		case emptyAt != 0 && clock.Now()-emptyAt < s.getSpinTime(current):
+		case !current.isPoller:
+			return 0, errno
+		default:
+			current.backlogCount = 0
+			if emptyAt == 0 {
+				emptyAt = clock.Now()
+			}
+			descriptors := [2]unix.PollFd{{Fd: int32(s.device), Events: unix.POLLIN}, {Fd: int32(s.stopEvent), Events: unix.POLLIN}}
+			_, _ = unix.Ppoll(descriptors[:], nil, nil)
+		}
+	}
+	return 0, unix.ENODEV
+}
+
+// receiveRequest returns false after it has ended the goroutine's reading.
+func (s *Server) receiveRequest(request *Request) bool {
+	current := request.reader
+	length, errno := s.readMessage(current)
+	switch {
+	case errno == 0:
+		current.backlogCount++
+		if current.backlogCount > backlogLength {
+			current.backlogCount = 0
+			s.addReader()
+		}
+		// A RELEASE has no thread.
+		threadID := cmp.Or((*fuse.InHeader)(unsafe.Pointer(current.buffer)).Pid, current.lastThreadID)
+		current.lastThreadID, current.isThreadRepeated, current.isStreaming = threadID, threadID == current.lastThreadID, false
+		request.takeMessage(length)
+		return true
+	case !current.isPoller:
+		s.releaseReader(request)
+	default:
+		request.reader = nil
+		// A read gets ECONNABORTED if the connection ends after it has taken a request.
+		if errno != unix.ENODEV && errno != unix.ECONNABORTED {
+			s.stopWithError(fmt.Errorf("read %s: %w", devicePath, errno))
+		}
+		close(s.stopped)
+		for _, queue := range s.ringQueues {
+			queue.wakeThread()
+		}
+		s.abortWaitingCalls()
+	}
+	return false
+}
+
+// takeMessage moves the message out of the read buffer.
+func (r *Request) takeMessage(length int) {
+	if length <= maxSmallTransferSize {
+		r.copyMessage(r.reader.buffer[:length])
+		return
+	}
+	r.inputBuffer, r.reader.buffer = r.reader.buffer, transferBuffers.Get().(*transferBuffer)
+	r.setMessage(r.inputBuffer[:length])
+	r.GetContext()
+}
+
+// prepareLargeReply passes the reading on, because the copy takes up to half a
+// millisecond, unless one thread is the only caller. Then that would only add two wakeups.
+func (s *Server) prepareLargeReply(request *Request) {
+	if current := request.reader; current.isPoller && current.isThreadRepeated {
+		current.isStreaming = true
+	} else {
+		s.releaseReader(request)
+	}
+}
+
+// answerRequest returns false if the handler has suspended the request.
+func (s *Server) answerRequest(request *Request) bool {
+	switch request.Opcode {
+	case OpInterrupt:
+		s.interruptCall(GetInput[fuse.InterruptIn](request).Unique)
+	case opNotifyReply:
+		handleRetrieval(request)
+	case OpForget, OpBatchForget:
+		_ = s.handler(request)
+		s.finishCall(request)
+	default:
+		errno := unix.ECONNABORTED
+		if request.Unique&resentFlag == 0 {
+			errno = s.handler(request)
+		}
+		for ; errno == Deferred; errno = s.handler(request) {
+			if s.deferRequest(request) {
+				return true
+			}
+		}
+		if errno == Suspended {
+			return false
+		}
+		if len(request.Data) > maxSmallTransferSize && request.reader != nil {
+			s.prepareLargeReply(request)
+		}
+		s.queues.recordReply(request, errno, clock.Now())
+		s.finishCall(request)
+		request.sendReply(errno)
+	}
+	request.releaseBuffers()
+	return true
+}

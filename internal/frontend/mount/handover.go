@@ -1,0 +1,231 @@
+package mount
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+)
+
+// A worker hands over to a successor in these steps (journal/mount-handover.md):
+//
+//  1. The successor reaches the cluster and sends its format version.
+//  2. The worker defers new requests, finishes the running ones and sends its state.
+//  3. The successor decodes the state and confirms that. It has changed nothing so far.
+//  4. The worker reports success to the supervisor. After any earlier failure it continues to serve.
+//  5. The worker stops and sends the deferred requests. The successor serves.
+const (
+	successorStartTimeout = 30 * time.Second
+	// A running request may wait for a deferred one. The worker then serves for drainRetryDelay, and
+	// tries again with twice the timeout.
+	minDrainTimeout, maxDrainTimeout   = 150 * time.Millisecond, 600 * time.Millisecond
+	drainRetryDelay, drainAttemptCount = time.Second, 10
+	drainPollInterval                  = 500 * time.Microsecond
+	// stateTransferTimeout ends a pause before the lock session, which is not renewed during it, can expire.
+	stateTransferTimeout = 2 * time.Second
+	expectedMetadataSize = 8 << 20
+)
+
+// handoverStatus is a worker's part in handovers.
+type handoverStatus struct {
+	// count and lastPause describe the handovers up to this worker's start.
+	count     uint64
+	lastPause time.Duration
+	// mutex is held during a handover to a successor, and guards isReplaced.
+	mutex      sync.Mutex
+	isReplaced bool
+}
+
+func codeHandoverVersion(c *codec.Coder) {
+	codec.FormatVersion(c, "the new executable's handover", handoverFormatVersion)
+}
+
+// serveHandovers receives the socket of each successor from the supervisor.
+func (fs *fileSystem) serveHandovers(supervisor channel) {
+	for {
+		socket, err := supervisor.receiveFile()
+		if err != nil {
+			return
+		}
+		successor, err := newChannel(socket)
+		if err == nil {
+			err = fs.handOver(successor, supervisor)
+			_ = successor.Close()
+		}
+		if err == nil {
+			return
+		}
+		_ = supervisor.sendResult(err)
+	}
+}
+
+// handOver returns an error if this worker continues to serve.
+func (fs *fileSystem) handOver(successor, supervisor channel) error {
+	_ = successor.SetDeadline(time.Now().Add(successorStartTimeout))
+	err := successor.receiveMessage(codec.Func(codeHandoverVersion))
+	if err != nil {
+		return fmt.Errorf("start the new worker, whose errors are in the mount's log: %w", err)
+	}
+	fs.handover.mutex.Lock()
+	defer fs.handover.mutex.Unlock()
+	pausedAt, thaw, err := fs.freeze()
+	if err != nil {
+		return err
+	}
+	_ = successor.SetDeadline(time.Now().Add(stateTransferTimeout))
+	contentSize := max(0, fs.volume.dirtyMemory.Load()+fs.volume.readMemory.size.Load())
+	err = successor.sendLargeMessage(&stateCoder{fs: fs}, contentSize+expectedMetadataSize)
+	if err == nil {
+		err = successor.receiveResult()
+	}
+	if err == nil {
+		err = supervisor.sendResult(nil)
+	}
+	if err != nil {
+		thaw()
+		fs.server.Unpause()
+		return fmt.Errorf("pass the state to the new worker: %w", err)
+	}
+	fs.handover.isReplaced = true
+	// The successor could not hide its write buffers from the readers of these segments.
+	for _, d := range fs.direct.descriptors.Range {
+		fs.direct.closeSegment(d.(*directDescriptor).segment.Load())
+	}
+	_ = successor.SetDeadline(time.Time{})
+	// A failure is a crash of the successor, which the supervisor handles.
+	_ = successor.sendMessage(&handoverEnd{*fs.server.Release(), pausedAt, fs.handover.count + 1})
+	return nil
+}
+
+// handoverEnd is the message of step 5. pausedAt is a clock time.
+type handoverEnd struct {
+	backlog       fusedevice.Backlog
+	pausedAt      time.Duration
+	handoverCount uint64
+}
+
+// Code implements codec.Message.
+func (e *handoverEnd) Code(c *codec.Coder) {
+	e.backlog.Code(c)
+	codec.Int(c, &e.pausedAt)
+	codec.Uint(c, &e.handoverCount)
+}
+
+// freeze pauses the server, and returns once nothing changes the state.
+func (fs *fileSystem) freeze() (pausedAt time.Duration, thaw func(), _ error) {
+	for attempt := range drainAttemptCount {
+		timeout := min(minDrainTimeout<<attempt, maxDrainTimeout)
+		fs.volume.pause.activate(timeout)
+		fs.server.Pause()
+		for pausedAt = clock.Now(); clock.Now()-pausedAt < timeout; time.Sleep(drainPollInterval) {
+			thaw = fs.tryFreeze()
+			if thaw != nil {
+				return pausedAt, thaw, nil
+			}
+		}
+		fs.server.Unpause()
+		fs.volume.logger.Warn("running requests delay the handover", "timeout", timeout)
+		time.Sleep(drainRetryDelay)
+	}
+	return 0, nil, fmt.Errorf("requests were still running after each of %d pauses of up to %v: %w",
+		drainAttemptCount, maxDrainTimeout, unix.EBUSY)
+}
+
+// tryFreeze returns nil if a request or a background task is running or due.
+func (fs *fileSystem) tryFreeze() (thaw func()) {
+	v := fs.volume
+	if !v.backgroundMutex.TryLock() {
+		return nil
+	}
+	thawSteps := []func(){v.backgroundMutex.Unlock}
+	thaw = func() {
+		for _, step := range slices.Backward(thawSteps) {
+			step()
+		}
+	}
+	addStep := func(step func()) bool {
+		if step != nil {
+			thawSteps = append(thawSteps, step)
+		}
+		return step != nil
+	}
+	isUploading := func(d *writeBuffer) bool {
+		return d != nil && d.uploader != nil &&
+			!addStep(d.uploader.TryFreeze())
+	}
+	isIdle := addStep(fs.server.TryFreeze()) && v.locks.IsIdle() && !fs.hasDueWork()
+	if !isIdle || slices.ContainsFunc(fs.getWriteBuffers(), isUploading) {
+		thaw()
+		return nil
+	}
+	return thaw
+}
+
+// hasDueWork reports whether pages have yet to be dropped, or a released descriptor has yet to commit.
+func (fs *fileSystem) hasDueWork() bool {
+	if fs.undroppedReadCount.Load() > 0 {
+		return true
+	}
+	releasedCount := 0
+	for _, f := range fs.volume.getOpenFiles() {
+		releasedCount += len(f.handles)
+	}
+	for _, open := range fs.nodes.getOpenFiles() {
+		if open.getFile() != nil {
+			releasedCount--
+		}
+	}
+	return releasedCount > 0
+}
+
+// getWriteBuffers requires a frozen server. The result may include nil.
+func (fs *fileSystem) getWriteBuffers() (writeBuffers []*writeBuffer) {
+	for _, f := range fs.volume.getOpenFiles() {
+		writeBuffers = append(writeBuffers, f.writeBuffer)
+	}
+	for _, t := range fs.transactions.views {
+		for _, observed := range slices.AppendSeq(slices.Clone(t.unlinked), maps.Values(t.objects)) {
+			writeBuffers = append(writeBuffers, observed.writeBuffer)
+		}
+	}
+	return writeBuffers
+}
+
+// takeOver is the successor's side. The caller must serve at once if it returns nil.
+func (fs *fileSystem) takeOver(predecessor channel) error {
+	defer predecessor.Close()
+	_, err := fs.volume.client.GetAccess(fs.volume.ctx)
+	if err != nil {
+		return fmt.Errorf("reach the cluster: %w", err)
+	}
+	state := &stateCoder{fs: fs}
+	err = predecessor.sendMessage(codec.Func(codeHandoverVersion))
+	if err == nil {
+		err = predecessor.receiveMessage(state)
+	}
+	if err == nil {
+		fs.recordState()
+	}
+	var end handoverEnd
+	err = errors.Join(err, predecessor.sendResult(err))
+	if err == nil {
+		err = predecessor.receiveMessage(&end)
+	}
+	if err != nil {
+		return fmt.Errorf("take over from the previous worker: %w", err)
+	}
+	fs.handover.count, fs.handover.lastPause = end.handoverCount, clock.Now()-end.pausedAt
+	for _, start := range state.starters {
+		start()
+	}
+	fs.server.AdoptBacklog(&end.backlog)
+	return nil
+}

@@ -1,0 +1,143 @@
+package mount
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/filelock"
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+)
+
+func (fs *fileSystem) newLockManager() *filelock.Manager {
+	v := fs.volume
+	return filelock.NewManager(&filelock.Volume{
+		Context: v.ctx, Client: v.client, Timeout: v.timeout,
+		GetInternalKey: v.getInternalKey, Commit: v.commit, RunInBackground: v.runInBackground,
+		WaitForReleases: fs.waitForReleases,
+	})
+}
+
+// waitForReleases implements filelock.Volume.WaitForReleases.
+func (fs *fileSystem) waitForReleases(w waiter) error {
+	path := filepath.Join(fs.mountPoint, TransactionDirectoryName)
+	err := fs.callKernel(w, func(context.Context) error {
+		callers.WaitForCopies()
+		return fs.server.WaitForReleases(func() error {
+			for {
+				err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_FORCE_SYNC, unix.STATX_SIZE, new(unix.Statx_t))
+				if !errors.Is(err, unix.EINTR) {
+					return err
+				}
+			}
+		})
+	})
+	if isUnreachable(err) {
+		// The mount cannot send itself a request, so it can only allow time for the delivery.
+		const deliveryTime = 20 * time.Millisecond
+		return clock.Sleep(w.GetContext(), deliveryTime)
+	}
+	return err
+}
+
+// prepareLockCall returns the descriptor's handle and the ID of its file, which
+// it commits first: a new file needs a cluster-wide identity, and writes must
+// not outlast the lock that they were made under.
+func (fs *fileSystem) prepareLockCall(r *request, input *fuse.LkIn) (*handle, uint64, error) {
+	open, err := fs.nodes.getFile(input.Fh)
+	if err != nil {
+		return nil, 0, err
+	}
+	h, isHandle := open.descriptor.(*handle)
+	if !isHandle {
+		return nil, 0, unix.ENOLCK
+	}
+	h.interruptPass()
+	f := h.file.Load()
+	if f.isDirty.Load() && (input.Lk.Typ != unix.F_WRLCK || f.sealed != nil) {
+		f, err = f.lock(r)
+		if err != nil {
+			return nil, 0, err
+		}
+		if !f.isUnlinked() {
+			err = f.commit(r)
+		}
+		f.mutex.unlock()
+	}
+	if _, id := h.file.Load().getLocation(); err == nil {
+		h.lockedFileID.CompareAndSwap(0, id)
+	}
+	return h, h.lockedFileID.Load(), err
+}
+
+func (fs *fileSystem) setLock(r *request) error {
+	input := fusedevice.GetInput[fuse.LkIn](r)
+	h, fileID, err := fs.prepareLockCall(r, input)
+	switch {
+	case input.Lk.Typ == unix.F_UNLCK && h != nil:
+		// The lock is freed even if the writes under it have failed.
+		return cmp.Or(err, fs.volume.locks.Unlock(r, fileID))
+	case err != nil:
+		return err
+	}
+	return fs.volume.locks.Lock(r, fileID, h)
+}
+
+func (fs *fileSystem) getLock(r *request) error {
+	_, fileID, err := fs.prepareLockCall(r, fusedevice.GetInput[fuse.LkIn](r))
+	if err != nil {
+		return err
+	}
+	return fs.volume.locks.GetLock(r, fileID)
+}
+
+// CommitWrites implements filelock.Writer. The descriptors that wrote report a failed commit.
+// A pending file stays private until its close.
+func (f *file) CommitWrites(w waiter) error {
+	if !f.isDirty.Load() {
+		return nil
+	}
+	f, err := f.lock(w)
+	if err != nil {
+		return err
+	}
+	defer f.mutex.unlock()
+	if !f.isPending && !f.isUnlinked() {
+		_ = f.commit(w)
+	}
+	return nil
+}
+
+// CommitWrites implements filelock.Descriptor.
+func (h *handle) CommitWrites(w waiter) error { return h.file.Load().CommitWrites(w) }
+
+// IsReadOnly implements filelock.Descriptor.
+func (h *handle) IsReadOnly() bool { return !canChangeFile(h.flags) }
+
+// FindReadOnlyDescriptors implements filelock.Descriptor.
+func (h *handle) FindReadOnlyDescriptors(r *request, processID uint32) ([]callers.Descriptor, error) {
+	if !h.file.Load().volume.hasReadOnlyHandle(h.lockedFileID.Load()) {
+		return nil, nil
+	}
+	call, err := getCall(r)
+	if err != nil {
+		return nil, err
+	}
+	return call.FindReadOnlyDescriptors(processID, TransactionDirectoryName)
+}
+
+func (v *volume) hasReadOnlyHandle(fileID uint64) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return slices.ContainsFunc(v.files[fileID], func(f *file) bool {
+		return slices.ContainsFunc(f.handles, (*handle).IsReadOnly)
+	})
+}

@@ -1,0 +1,210 @@
+package mount
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+)
+
+const overloadRetryDelay = 100 * time.Millisecond
+
+// lookupResult is the state of a name, before its directory has been validated.
+type lookupResult struct {
+	at    location
+	found entry
+	// err is nil or ENOENT.
+	err error
+}
+
+func (fs *fileSystem) lookup(r *request) error {
+	name, _ := cutName(fusedevice.GetPayload[fuse.InHeader](r))
+	parent, directory, err := fs.nodes.getNode(r, r.NodeId)
+	if err != nil {
+		return err
+	}
+	if r.State == nil && r.CanSuspend() && parent.tree != tree(fs.transactions) {
+		err = fs.startLookup(r, parent, directory.key, name)
+	} else {
+		err = fs.lookupWithRetries(r, parent, name)
+	}
+	miss, isMiss := errors.AsType[*missError](err)
+	if !isMiss {
+		return err
+	}
+	if len(miss.keys) > 0 && !strings.HasPrefix(directory.key, miss.keys[len(miss.keys)-1]) {
+		// The directory shares the round trip of the name, and its validity usually outlasts that.
+		_, err = getEffectiveDirectory(r, parent.tree, directory)
+		if directoryMiss, isMiss := errors.AsType[*missError](err); isMiss {
+			miss.keys = slices.Concat(directoryMiss.keys, miss.keys)
+		}
+	}
+	fs.volume.suspend(r, parent.tree != tree(fs.volume) || parent.history.predictRead(), miss.keys)
+	return fusedevice.Suspended
+}
+
+// startLookup is the first run of a lookup that can be suspended.
+func (fs *fileSystem) startLookup(r *request, parent *node, directoryKey, name string) error {
+	current, err := fs.followWalk(r, parent, directoryKey, name)
+	if err != nil {
+		return err
+	}
+	err = fs.lookupWithState(r, parent, name, notSuspended)
+	miss, isMiss := errors.AsType[*missError](err)
+	if !isMiss || len(miss.keys) == 0 {
+		return err
+	}
+	results := fs.getWalkResults(r, current, name)
+	if results == nil && fs.volume.client.IsFailedOver() {
+		r.State = nil
+		err = fs.startWalk(r, parent, directoryKey, name)
+		if err != nil {
+			return err
+		}
+	} else if results == nil && r.CanSuspend() {
+		return err
+	}
+	return fs.lookupWithState(r, parent, name, &suspension{startedAt: clock.Now(), results: results})
+}
+
+// lookupWithState ignores state if r has blocked.
+func (fs *fileSystem) lookupWithState(r *request, parent *node, name string, state *suspension) error {
+	r.State = nil
+	if r.CanSuspend() {
+		r.State = state
+	}
+	return fs.lookupWithRetries(r, parent, name)
+}
+
+// lookupWithRetries is lookupName. After a failed lookup the kernel drops every name below a
+// directory and detaches the mounts there, so that of a known directory is retried in an overload.
+func (fs *fileSystem) lookupWithRetries(r *request, parent *node, name string) error {
+	for {
+		err := fs.lookupName(r, name)
+		if !errors.Is(err, clientcore.ErrOverloaded) {
+			return err
+		}
+		child := fs.nodes.getChild(parent, name)
+		if child == nil || child.directory == nil {
+			return err
+		}
+		sleepErr := clock.Sleep(r.GetContext(), overloadRetryDelay)
+		if sleepErr != nil {
+			return err
+		}
+	}
+}
+
+func (fs *fileSystem) lookupName(r *request, name string) error {
+	result, err := fs.findValidated(r, name)
+	if errors.Is(err, unix.ENOENT) {
+		// A removed directory keeps its permissions.
+		removed, removalErr := fs.getRemovedDirectory(r)
+		result.at.directory.Info, err = removed.Info, cmp.Or(removalErr, err)
+	}
+	if err == nil || errors.Is(err, unix.ENOENT) {
+		err = cmp.Or(fs.checkName(r, &result.at, unix.X_OK), err)
+	}
+	if errors.Is(err, unix.ENOENT) {
+		// A removed directory lies under no other.
+		result.at.directory.ancestors = nil
+	}
+	if err == nil || errors.Is(err, unix.ENOENT) {
+		err = cmp.Or(fs.bypassFormerAncestors(r, &result.at), err)
+	}
+	if err != nil {
+		return err
+	}
+	at, found := &result.at, &result.found
+	if result.err != nil {
+		fs.nodes.removeName(at.parent, name)
+		at.parent.history.didLookupFindFile.Store(false)
+		return result.err
+	}
+	if found.tree == tree(fs.volume) && isDirectoryKey(found.key) {
+		err = fs.reuseMovedDirectory(r, at, found)
+	} else {
+		err = checkLookupCall(r, &at.directory, found)
+	}
+	if err != nil {
+		return err
+	}
+	if found.getMode()&unix.S_IFMT == unix.S_IFLNK {
+		fs.addLinkEntry(r, at, found)
+	} else {
+		fs.addEntry(r, at, found)
+	}
+	return nil
+}
+
+// findValidated reads a name and then its directory. A directory that has the version that
+// was known before has stayed at its key, so the name is one of its own.
+func (fs *fileSystem) findValidated(r *request, name string) (lookupResult, error) {
+	for {
+		result, err := fs.findUnderKnownKey(r, name)
+		if err != nil {
+			return result, err
+		}
+		isOrdered := result.at.parent.isVolumeDirectory() && r.NodeId != rootNodeID
+		if isOrdered {
+			dropEarlierResults(r)
+		}
+		isChanged, err := fs.updateLocation(r, &result.at)
+		if isOrdered && err != nil {
+			keepLookupResult(r, &result)
+		}
+		if !isChanged {
+			return result, err
+		} else if r.State != nil {
+			return result, new(missError)
+		}
+	}
+}
+
+func (fs *fileSystem) findUnderKnownKey(r *request, name string) (result lookupResult, err error) {
+	if state, isSuspendable := r.State.(*suspension); isSuspendable && state.lookup != nil {
+		return *state.lookup, nil
+	}
+	result.at, err = fs.getKnownLocation(r, r.NodeId, name)
+	if err != nil || result.at.isTooLong() {
+		return result, err
+	}
+	result.found, result.err = fs.find(r, &result.at, fs.nodes.predictFile(result.at.parent, name))
+	if errors.Is(result.err, unix.ENOENT) {
+		return result, nil
+	}
+	return result, result.err
+}
+
+// reuseMovedDirectory gives the name at the node that the directory found had before
+// another mount renamed it.
+func (fs *fileSystem) reuseMovedDirectory(r *request, at *location, found *entry) error {
+	n, known := fs.nodes.findMovedDirectory(at, found, r.Pid)
+	if n == nil {
+		return nil
+	} else if r.State != nil {
+		return new(missError)
+	}
+	// The node may stand for a restored copy that has the same FileID.
+	current, err := fs.volume.getDirectory(r, known)
+	if err == nil && current.key == found.key {
+		fs.nodes.noteEntry(n, found)
+		if canMoveEntry(r, at.name) {
+			fs.nodes.offerMovedDirectory(n, at)
+		} else {
+			fs.nodes.requireSubstitute(n, at, r.Pid)
+		}
+	}
+	if errors.Is(err, unix.ENOENT) {
+		return nil
+	}
+	return err
+}

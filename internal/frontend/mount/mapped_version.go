@@ -1,0 +1,190 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
+)
+
+// The mappings of a node share its pages, so they show one content. They keep it through a
+// rewrite until a new mapping is made, which must not be stale. mmap sends no request, but it
+// drops every page of the node (fuse_file_mmap in fs/fuse/file.c), which the next fault detects.
+
+// maxMappedOffsets is the number of pages that must be gone for that. A single one may still be
+// locked by its reader, or have been evicted.
+const maxMappedOffsets = 8
+
+// pinVersion chooses the version of the node's mappings, which is nil for an uncommitted content.
+// isKept says that it has been replaced.
+func (p *pageRead) pinVersion(r *request, f *file, current *cachedRecord) (version *cachedRecord, isKept bool) {
+	for {
+		mapped := p.pages.mapped.Load()
+		if mapped != nil && current.Exists() && mapped.Version > current.Version {
+			// A concurrent fault has fetched a later version.
+			current = mapped
+		}
+		visible := f.applyWriteBufferSize(current.Info)
+		version = p.findKeptVersion(r, mapped, &visible)
+		isKept = version != nil
+		if isKept && !version.hasContent() {
+			return version, true
+		} else if !isKept && visible.Generation != 0 {
+			version = current
+		}
+		if !p.pages.mapped.CompareAndSwap(mapped, version) {
+			continue
+		}
+		isSameContent := mapped == version || mapped != nil && version != nil && !mapped.isReplacedBy(version)
+		if !isSameContent && p.pages.clearMappedOffsets() {
+			p.dropOtherPages(r)
+		}
+		return version, isKept
+	}
+}
+
+// findKeptVersion returns a version that current has replaced and the mappings need, or nil.
+func (p *pageRead) findKeptVersion(r *request, mapped *cachedRecord, current *clientcore.Info) *cachedRecord {
+	p.handle.passMutex.Lock()
+	pass := p.handle.pass
+	p.handle.passMutex.Unlock()
+	p.fs.nodes.mutex.Lock()
+	seenVersion := max(p.node.reportedVersion, pass.reportedVersion)
+	p.fs.nodes.mutex.Unlock()
+	if pass.version != nil {
+		seenVersion = max(seenVersion, pass.version.Version)
+	}
+	// A descriptor from before a crash may have mapped pages of a content that is not in memory.
+	isRestored := pass.end == unknownPassEnd
+	isNeeded := func(version *cachedRecord) bool {
+		if version == nil || getContentID(&version.Info) == getContentID(current) {
+			return false
+		}
+		if !version.hasContent() {
+			return isRestored
+		}
+		return current.Size <= version.Size || version == mapped && p.end <= version.Size ||
+			p.fitsMappings(r, version, current.Size)
+	}
+	if isNeeded(mapped) && !p.mayHaveNewMapping(r, mapped.FileID, seenVersion > mapped.Version) {
+		return mapped
+	}
+	// The length of a new mapping is usually the size from fstat, which only that version fills.
+	isMeasured := pass.version != nil && pass.hasStat && !pass.hasWritten && pass.version.Version >= seenVersion
+	if mapped == nil && isMeasured && (isRestored || pass.version.Size != current.Size) && isNeeded(pass.version) {
+		return pass.version
+	}
+	return nil
+}
+
+// fitsMappings is needsContent during a page fault. Another thread's mmap may lock the address
+// space until the fault is answered, and then the result is true.
+func (p *pageRead) fitsMappings(r *request, version *cachedRecord, currentSize int64) bool {
+	err := p.fs.callKernel(r, func(context.Context) error {
+		if p.pages.needsContent(version, currentSize) {
+			return nil
+		}
+		return unix.ERANGE
+	})
+	return !errors.Is(err, unix.ERANGE)
+}
+
+// mayHaveNewMapping reports whether the node's pages have been dropped, and either a caller has
+// seen a newer version or nothing but an mmap by this caller explains the drop.
+func (p *pageRead) mayHaveNewMapping(r *request, fileID uint64, isNewerVersionSeen bool) bool {
+	others := p.fs.nodes.getReaders(p.node, p.handle)
+	if len(others) > 0 {
+		// Later opens must not make each other's mappings move.
+		p.fs.nodes.requirePrivateNodes(p.node)
+	} else if !canTransfer(p.handle.flags) {
+		return false
+	}
+	p.pages.mutex.Lock()
+	offsets := p.pages.mappedOffsets
+	mappedDropCount := p.pages.mappedDropCount
+	hasOtherCause := p.pages.notificationCount > 0
+	p.pages.mutex.Unlock()
+	hasOtherCause = hasOtherCause ||
+		slices.ContainsFunc(others, func(h *handle) bool { return h.openerThreadID != p.handle.openerThreadID })
+	if len(offsets) == 0 || hasOtherCause && !isNewerVersionSeen {
+		return false
+	}
+	hasPages := slices.ContainsFunc(offsets, func(offset int64) bool {
+		isRequested := len(p.pages.excludeReads(byteRange{offset, offset + 1})) == 0
+		return !isRequested && p.fs.server.HasPage(r.GetContext(), p.node.id, offset)
+	})
+	return !hasPages &&
+		(isNewerVersionSeen || p.pages.dropCount.Load() == mappedDropCount && callers.CountDescriptors(r.Pid, fileID) > 0)
+}
+
+// unpinForTransfer moves the mappings to the content of a transfer that needs the node's pages.
+// It returns ESTALE if one belongs to a running program.
+func (p *pageRead) unpinForTransfer(r *request) error {
+	p.pages.mutex.Lock()
+	mappers := slices.Collect(maps.Keys(p.pages.mappers))
+	p.pages.mutex.Unlock()
+	if slices.ContainsFunc(mappers, func(h *handle) bool { return !canTransfer(h.flags) }) {
+		return unix.ESTALE
+	}
+	p.pages.mapped.Store(nil)
+	if p.pages.clearMappedOffsets() {
+		p.dropOtherPages(r)
+	}
+	return nil
+}
+
+// dropOtherPages drops the pages that no unanswered read covers.
+func (p *pageRead) dropOtherPages(r *request) {
+	// A read-ahead of several requests has locked the pages of the later ones.
+	// The drop then ends after the reply.
+	_ = p.fs.callKernel(r, func(context.Context) error {
+		p.dropRange(byteRange{0, math.MaxInt64})
+		return nil
+	})
+}
+
+// waitForOlderMappers precedes the reply to an fstat that shows found, and reports whether it has
+// waited. The caller's mmap would move the mappings of other threads that have just opened the node
+// and seen an older content, so those get up to maxPassIdleTime from their open to finish.
+func (fs *fileSystem) waitForOlderMappers(r *request, n *node, found *entry) (hasWaited bool) {
+	pages := n.pages.Load()
+	if pages == nil || !pages.wasMapped() {
+		return false
+	}
+	// Two callers must not wait for each other.
+	setWaiting := func(isWaiting bool) {
+		for _, h := range fs.nodes.getReaders(n, nil) {
+			if h.openerThreadID == r.Pid {
+				h.isStatWaiting.Store(isWaiting)
+			}
+		}
+	}
+	setWaiting(true)
+	defer setWaiting(false)
+	isOlder := func(h *handle) bool {
+		h.passMutex.Lock()
+		defer h.passMutex.Unlock()
+		return !h.isStatWaiting.Load() && h.pass.hasStat && h.pass.reportedContent.generation < found.Generation &&
+			clock.Now()-h.pass.openedAt < maxPassIdleTime
+	}
+	for slices.ContainsFunc(fs.nodes.getReaders(n, nil), isOlder) {
+		if clock.Sleep(r.GetContext(), minPageLifetime) != nil {
+			return false
+		}
+		hasWaited = true
+	}
+	return hasWaited
+}
+
+func (c *pageCache) wasMapped() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.mappers != nil
+}

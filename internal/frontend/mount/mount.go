@@ -1,0 +1,219 @@
+// Package mount serves a prefix of the store as a FUSE file system.
+//
+// Every open, stat and read reaches this process, which answers from a linearizable
+// read. The kernel caches no attributes or names, and content only as pages.go allows.
+// docs/filesystem.md has the semantics.
+package mount
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"time"
+
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/runtimeconfig"
+	"tierstore.example/tierstore/internal/base/yamlfile"
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+)
+
+// Config describes a mount.
+type Config struct {
+	Client *clientcore.Client
+	// Prefix is the directory of the store that becomes the root. It defaults to
+	// the prefix that the credential is limited to.
+	Prefix     string
+	IsReadOnly bool
+	// Timeout bounds one call, apart from waiting for a file lock.
+	Timeout time.Duration
+	// MemoryLimit is the memory that the serving process stays under, if Client has a cache of
+	// GetCacheBytes. Zero selects DefaultMemoryLimit.
+	MemoryLimit int64
+	Logger      *slog.Logger
+	// Version is that of the executable.
+	Version string
+	// ControlSocket is the path at which a supervisor accepts HandOver. The default is under /run.
+	ControlSocket string
+	// MetricsAddress, unless empty, is where the mount serves /metrics. Its host defaults to 127.0.0.1.
+	MetricsAddress string
+
+	scope      scope
+	mountPoint string
+}
+
+// scope is Config with the credential's restrictions applied.
+type scope struct {
+	Prefix, AccessPrefix []byte
+	IsReadOnly           bool
+	// MountID is the same in all workers of a mount.
+	MountID       uint64
+	DeviceNumber  uint64
+	SupervisorID  int
+	ControlSocket string
+}
+
+// CheckAvailable returns an error that says why this process cannot mount.
+func CheckAvailable() error { return cmp.Or(fusedevice.CheckAvailable(), callers.CheckPermission()) }
+
+// Run mounts directory, calls onMounted, and serves it until ctx ends or it is
+// unmounted. It mounts nothing if the cluster is unreachable.
+//
+// If newWorker is not nil, a child process serves, and is restarted after a
+// crash. The command that newWorker returns must call Run in the same way.
+func Run(ctx context.Context, config Config, directory string, newWorker func() *exec.Cmd, onMounted func()) error {
+	config.Timeout, config.Logger = cmp.Or(config.Timeout, clientcore.DefaultTimeout), cmp.Or(config.Logger, slog.Default())
+	config.mountPoint = directory
+	if config.Timeout < 0 {
+		return fmt.Errorf("timeout %v is negative: %w", config.Timeout, clientcore.ErrInvalid)
+	}
+	config.MemoryLimit = cmp.Or(config.MemoryLimit, DefaultMemoryLimit)
+	if config.MemoryLimit < MinMemoryLimit {
+		return fmt.Errorf("memory limit is %v, expected at least %v: %w",
+			yamlfile.Size(config.MemoryLimit), yamlfile.Size(MinMemoryLimit), clientcore.ErrInvalid)
+	}
+	if parameters, isWorker := os.LookupEnv(workerVariable); isWorker {
+		return serveAsWorker(ctx, config, parameters)
+	}
+	if state, isUpgraded := os.LookupEnv(supervisorVariable); isUpgraded {
+		return resumeSupervisor(ctx, config, newWorker, state)
+	}
+	err := cmp.Or(callers.CheckPermission(), CheckMetricsAddress(config.MetricsAddress))
+	if err != nil {
+		return fmt.Errorf("mount %s: %w", directory, err)
+	}
+	config.scope, err = resolveScope(ctx, &config)
+	if err != nil {
+		return err
+	}
+	if newWorker != nil {
+		return supervise(ctx, config, newWorker, onMounted)
+	}
+	connection, err := connectKernel(config, directory)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	config.scope.DeviceNumber = connection.DeviceNumber
+	stopWatchdog, err := startWatchdog(connection.DeviceNumber)
+	if err != nil {
+		err = fmt.Errorf("start the watchdog that an unsupervised mount needs: %w", err)
+		return errors.Join(err, fusedevice.Unmount(directory))
+	}
+	defer stopWatchdog()
+	m, err := serve(config, connection, func(*fileSystem) error { return nil })
+	if err != nil {
+		return errors.Join(err, fusedevice.Unmount(directory))
+	}
+	onMounted()
+	return m.wait(ctx, func() error { return fusedevice.Unmount(directory) })
+}
+
+func connectKernel(config Config, directory string) (*fusedevice.Connection, error) {
+	connection, err := fusedevice.Mount(directory, config.scope.IsReadOnly)
+	if err == nil && connection.RingError != nil && !errors.Is(connection.RingError, fusedevice.ErrRingDisabled) {
+		config.Logger.Warn("using /dev/fuse instead of io_uring", "directory", directory, "reason", connection.RingError)
+	}
+	return connection, err
+}
+
+func resolveScope(ctx context.Context, config *Config) (scope, error) {
+	access, err := config.Client.GetAccess(ctx)
+	if err != nil {
+		return scope{}, fmt.Errorf("reach the cluster: %w", err)
+	}
+	prefix := strings.Trim(cmp.Or(config.Prefix, access.Prefix), "/")
+	if prefix != "" {
+		hasInvalidName := slices.ContainsFunc(strings.Split(prefix, "/"), func(name string) bool { return !isValidName(name) })
+		prefix += "/"
+		if hasInvalidName || strings.HasPrefix(prefix, clientcore.ReservedPrefix) || object.ValidateKey(prefix) != nil {
+			return scope{}, fmt.Errorf("prefix %q is not the path of a directory: %w", config.Prefix, clientcore.ErrInvalid)
+		}
+	}
+	if !strings.HasPrefix(prefix, access.Prefix) {
+		return scope{}, fmt.Errorf("prefix %q is outside the credential's prefix %q: %w", prefix, access.Prefix, clientcore.ErrPermission)
+	}
+	return scope{
+		Prefix: []byte(prefix), AccessPrefix: []byte(access.Prefix),
+		IsReadOnly: config.IsReadOnly || access.IsReadOnly, MountID: rand.Uint64(),
+	}, nil
+}
+
+// mounted is a file system that this process serves.
+type mounted struct {
+	fs   *fileSystem
+	done chan error
+}
+
+// serve takes the files of connection. restore adds the state of the previous worker.
+func serve(config Config, connection *fusedevice.Connection, restore func(*fileSystem) error) (*mounted, error) {
+	runtimeconfig.LimitMountProcessors()
+	ctx, cancel := context.WithCancel(context.Background())
+	v := &volume{
+		ctx: ctx, client: config.Client, logger: config.Logger,
+		prefix: string(config.scope.Prefix), accessPrefix: string(config.scope.AccessPrefix),
+		timeout:  config.Timeout,
+		limits:   divideMemory(config.MemoryLimit),
+		holds:    make(map[uint64]*hold),
+		holderID: config.scope.MountID,
+		files:    make(map[uint64][]*file), pendingFiles: make(map[string][]*file),
+	}
+	v.unbufferedUploads = make(waitMutex, maxUnbufferedUploads)
+	fs := &fileSystem{volume: v, transactions: newTransactionDirectory(v), isReadOnly: config.scope.IsReadOnly}
+	v.locks = fs.newLockManager()
+	fs.nodes = newNodeTable(v, fs.transactions)
+	fs.largeFiles.maxRequestCount = int32(v.limits.read / readMemoryPerLargeRequest)
+	fs.mountPoint, fs.version, fs.controlSocket = config.mountPoint, config.Version, config.scope.ControlSocket
+	fs.direct = newDirectServer(fs, config.scope.DeviceNumber)
+	var err error
+	fs.server, err = fusedevice.NewServer(connection.Device, connection.RingMemory, v.timeout, fs.handleAndCountRequest)
+	if err != nil {
+		cancel()
+		return nil, err
+	}
+	runtimeconfig.AddMountProcessors(fs.server.GetQueueCount())
+	runtimeconfig.LimitMountHeap(v.limits.heap - fs.server.GetPayloadMemoryLimit())
+	err = restore(fs)
+	if err != nil {
+		cancel()
+		return nil, err
+	}
+	if config.MetricsAddress != "" {
+		go ServeMetrics(ctx, config.MetricsAddress, fs.collectMetrics)
+	}
+	m := &mounted{fs: fs, done: make(chan error, 1)}
+	go fs.runCleanup()
+	go fs.watchSizes()
+	go runtimeconfig.PaceCollections(ctx, fs.server.GetRequestCount)
+	go func() {
+		defer cancel()
+		err := fs.server.Serve()
+		fs.handover.mutex.Lock()
+		defer fs.handover.mutex.Unlock()
+		if !fs.handover.isReplaced {
+			v.runInBackground("shut down", v.shutDown)
+		}
+		m.done <- err
+	}()
+	return m, nil
+}
+
+// wait returns after an unmount, or calls unmount and stops serving when ctx ends.
+func (m *mounted) wait(ctx context.Context, unmount func() error) error {
+	select {
+	case err := <-m.done:
+		return err
+	case <-ctx.Done():
+		err := unmount()
+		m.fs.server.Stop()
+		return errors.Join(err, <-m.done)
+	}
+}

@@ -1,0 +1,366 @@
+package mount
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/directformat"
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+)
+
+const (
+	// localEntryTimeout is for /.txn and the names in a transaction, which only
+	// this mount changes.
+	localEntryTimeout = time.Minute
+	maxNameLength     = 255
+	// deviceAttribute holds the device number of a device file.
+	deviceAttribute = "tierstore.device"
+)
+
+func isValidName(name string) bool {
+	return name != "" && name != "." && name != ".." && len(name) <= maxNameLength && !strings.Contains(name, "\x00")
+}
+
+// cutName splits a NUL-terminated name from payload.
+func cutName(payload []byte) (string, []byte) {
+	name, rest, _ := bytes.Cut(payload, []byte{0})
+	return string(name), rest
+}
+
+// location is a name in a directory that the caller may search.
+type location struct {
+	parent    *node
+	directory entry
+	name      string
+	// path is the key that a file of this name has.
+	path string
+	use  nodeUse
+	// original is the node for which a lookup must return a substitute, or nil.
+	original *node
+}
+
+// getAddress returns the address of the name.
+func (at *location) getAddress() address {
+	if at.parent.id == rootNodeID || !at.parent.isVolumeDirectory() {
+		return address{key: at.path}
+	}
+	return address{key: at.path, ancestors: at.parent.directory.getAncestry(&at.directory)}
+}
+
+// checkName tests the caller's access to the directory, and the name.
+func (fs *fileSystem) checkName(r *request, at *location, access uint32) error {
+	err := checkAccess(&r.Caller, at.directory.key, &at.directory.Info, access)
+	switch {
+	case err != nil:
+		return err
+	case at.isTooLong():
+		return unix.ENAMETOOLONG
+	case access&unix.W_OK != 0 && fs.isReserved(at.parent.tree, at.path):
+		return unix.EPERM
+	}
+	return nil
+}
+
+func (at *location) isTooLong() bool {
+	return len(at.name) > maxNameLength || object.ValidateKey(at.path+"/") != nil
+}
+
+// isReserved reports whether path stands for no object.
+func (fs *fileSystem) isReserved(owner tree, path string) bool {
+	if strings.HasPrefix(path[strings.LastIndexByte(path, '/')+1:], directformat.FileName) {
+		return true
+	}
+	name, _ := strings.CutPrefix(path, fs.volume.prefix)
+	return owner != tree(fs.transactions) && (name == TransactionDirectoryName || path+"/" == clientcore.ReservedPrefix)
+}
+
+// getKnownLocation returns a name under the latest known state of the directory parentID.
+func (fs *fileSystem) getKnownLocation(r *request, parentID uint64, name string) (location, error) {
+	parent, directory, err := fs.nodes.getDirectory(r, parentID)
+	return location{parent: parent, directory: directory, name: name, path: directory.key + name}, err
+}
+
+// updateLocation reads the directory of at. If it is unchanged, it has been at its key
+// ever since at.directory was read.
+func (fs *fileSystem) updateLocation(r *request, at *location) (isChanged bool, _ error) {
+	directory, err := getEffectiveDirectory(r, at.parent.tree, at.directory.getAddress())
+	if err != nil {
+		return false, err
+	}
+	isChanged = directory.Version != at.directory.Version && at.parent.id != rootNodeID && at.parent.isVolumeDirectory()
+	at.directory = directory
+	if isChanged {
+		at.path = directory.key + at.name
+		fs.nodes.noteEntry(at.parent, &directory)
+	}
+	return isChanged, nil
+}
+
+// locate checks that the caller may change the entries of the directory parentID.
+func (fs *fileSystem) locate(r *request, parentID uint64, name string) (location, error) {
+	at, err := fs.getKnownLocation(r, parentID, name)
+	if err == nil {
+		_, err = fs.updateLocation(r, &at)
+	}
+	if err == nil {
+		err = fs.checkName(r, &at, unix.W_OK|unix.X_OK)
+	}
+	return at, err
+}
+
+// findInDirectory is find, and returns clientcore.ErrConflict if the directory may have moved meanwhile.
+func (fs *fileSystem) findInDirectory(r *request, at *location, isProbablyFile bool) (entry, error) {
+	found, findErr := fs.find(r, at, isProbablyFile)
+	if findErr != nil && !errors.Is(findErr, unix.ENOENT) || !at.parent.isVolumeDirectory() {
+		return found, findErr
+	}
+	isChanged, err := fs.updateLocation(r, at)
+	if isChanged || errors.Is(err, unix.ENOENT) {
+		return entry{}, clientcore.ErrConflict
+	}
+	return found, cmp.Or(err, findErr)
+}
+
+func (fs *fileSystem) find(r *request, at *location, isProbablyFile bool) (entry, error) {
+	if !fs.isReserved(at.parent.tree, at.path) {
+		found, err := at.parent.tree.lookup(r, at.getAddress(), isProbablyFile)
+		if errors.Is(err, unix.ENOENT) {
+			found, err = fs.findAliased(r, at)
+		}
+		if err == nil {
+			err = found.inheritAccess(r)
+		}
+		return found, err
+	}
+	if at.parent.id == rootNodeID && at.name == TransactionDirectoryName {
+		return fs.transactions.stat(r, address{})
+	}
+	return entry{}, unix.ENOENT
+}
+
+// addEntry replies with found. A name in the volume gets no timeout: one would
+// start when the reply arrives, so a paused mount could extend it at will.
+func (fs *fileSystem) addEntry(r *request, at *location, found *entry) *node {
+	// A cached name in a view would bypass the check of search permission. The
+	// view's root repeats the check of the volume's root, which .txn bypasses.
+	isCached := found.tree == tree(fs.transactions) ||
+		found.tree != tree(fs.volume) && at.directory.getMode()&0o111 == 0o111 && !needsLookupCheck(&at.directory, found)
+	at.use = fs.nodes.getNodeUse(r, at, found)
+	n, size := fs.nodes.addLookup(r.Pid, at, found, isCached)
+	output := fusedevice.AddOutput[fuse.EntryOut](r)
+	output.NodeId = n.id
+	if isCached {
+		output.SetEntryTimeout(localEntryTimeout)
+	}
+	fillAttributes(&output.Attr, found)
+	output.Size = uint64(size)
+	return n
+}
+
+// getNewAttributes returns the owner and mode of an object that the caller creates.
+func getNewAttributes(r *request, at *location, mode uint32) clientcore.Attributes {
+	attributes := clientcore.Attributes{Mode: mode, UID: r.Uid, GID: r.Gid}
+	if at.directory.Mode&unix.S_ISGID != 0 {
+		attributes.GID = at.directory.GID
+		if mode&unix.S_IFMT == unix.S_IFDIR {
+			attributes.Mode |= unix.S_ISGID
+		} else if mode&unix.S_ISGID != 0 && !canKeepSetGID(&r.Caller, attributes.GID, &at.directory.Info) {
+			attributes.Mode &^= unix.S_ISGID
+		}
+	}
+	return attributes
+}
+
+func (fs *fileSystem) addObject(r *request, name string, mode uint32, content []byte, extended ...clientcore.ExtendedAttribute) error {
+	at, err := fs.locate(r, r.NodeId, name)
+	if err != nil {
+		return err
+	}
+	target, attributes := at.getAddress(), getNewAttributes(r, &at, mode)
+	attributes.Extended = extended
+	if mode&unix.S_IFMT == unix.S_IFDIR {
+		target.key += "/"
+	}
+	created, err := at.parent.tree.add(r, target, attributes, content)
+	if err == nil {
+		fs.addEntry(r, &at, &created)
+	}
+	return err
+}
+
+func (fs *fileSystem) makeDirectory(r *request) error {
+	name, _ := cutName(fusedevice.GetPayload[fuse.MkdirIn](r))
+	return fs.addObject(r, name, unix.S_IFDIR|fusedevice.GetInput[fuse.MkdirIn](r).Mode&0o7777, nil)
+}
+
+func (fs *fileSystem) makeNode(r *request) error {
+	input := fusedevice.GetInput[fuse.MknodIn](r)
+	name, _ := cutName(fusedevice.GetPayload[fuse.MknodIn](r))
+	if fileType := input.Mode & unix.S_IFMT; fileType == unix.S_IFCHR || fileType == unix.S_IFBLK {
+		return fs.addObject(r, name, input.Mode, nil, clientcore.ExtendedAttribute{Name: deviceAttribute, Value: strconv.FormatUint(uint64(input.Rdev), 10)})
+	}
+	return fs.addObject(r, name, input.Mode, nil)
+}
+
+func (fs *fileSystem) makeSymlink(r *request) error {
+	name, rest := cutName(fusedevice.GetPayload[fuse.InHeader](r))
+	target, _ := cutName(rest)
+	return fs.addObject(r, name, unix.S_IFLNK|0o777, []byte(target))
+}
+
+func (fs *fileSystem) readLink(r *request) error {
+	n, at, err := fs.nodes.getNode(r, r.NodeId)
+	if err == nil {
+		err = checkLinkCall(r, n)
+	}
+	if err == nil {
+		r.Data, err = n.tree.readLink(r, at)
+	}
+	if len(r.Data) >= unix.PathMax {
+		return unix.ENAMETOOLONG
+	}
+	return staleIfAbsent(err)
+}
+
+// retryConflicts repeats attempt while it finds its reads outdated. It gives up before the
+// timeout could leave the outcome of a commit unknown.
+func (v *volume) retryConflicts(attempt func() error) error {
+	deadline := clock.Now() + v.timeout*3/4
+	for clock.Now() < deadline {
+		err := attempt()
+		if !errors.Is(err, clientcore.ErrConflict) {
+			return err
+		}
+	}
+	return unix.EBUSY
+}
+
+func checkType(found *entry, isDirectory bool) error {
+	switch {
+	case isDirectoryKey(found.key) == isDirectory:
+		return nil
+	case isDirectory:
+		return unix.ENOTDIR
+	}
+	return unix.EISDIR
+}
+
+func (fs *fileSystem) removeName(r *request) error {
+	name, _ := cutName(fusedevice.GetPayload[fuse.InHeader](r))
+	isDirectory := r.Opcode == fusedevice.OpRmdir
+	return fs.volume.retryConflicts(func() error {
+		at, err := fs.locate(r, r.NodeId, name)
+		if err != nil {
+			return err
+		}
+		target, err := fs.findInDirectory(r, &at, !isDirectory)
+		if err != nil {
+			return err
+		}
+		if err := checkRemoval(&r.Caller, &at.directory, &target); err != nil {
+			return err
+		}
+		if err := checkType(&target, isDirectory); err != nil {
+			return err
+		}
+		if err := at.parent.tree.remove(r, &target); err != nil {
+			return err
+		}
+		fs.nodes.removeName(at.parent, name)
+		return nil
+	})
+}
+
+func (fs *fileSystem) rename(r *request) error {
+	payload, flags := fusedevice.GetPayload[fusedevice.RenameInput](r), uint32(0)
+	if r.Opcode == fusedevice.OpRename2 {
+		payload, flags = fusedevice.GetPayload[fuse.RenameIn](r), fusedevice.GetInput[fuse.RenameIn](r).Flags
+	}
+	if flags&^unix.RENAME_NOREPLACE != 0 {
+		return unix.EINVAL
+	}
+	name, rest := cutName(payload)
+	newName, _ := cutName(rest)
+	var c contention
+	return fs.volume.retryConflicts(func() error {
+		from, sourceErr := fs.locate(r, r.NodeId, name)
+		if sourceErr != nil && !errors.Is(sourceErr, unix.EACCES) {
+			return sourceErr
+		}
+		// A removed directory or a cycle is reported before any permission.
+		to, err := fs.locate(r, fusedevice.GetInput[fusedevice.RenameInput](r).NewDirectory, newName)
+		err = cmp.Or(err, sourceErr)
+		isLocated := err == nil || errors.Is(err, unix.EACCES)
+		if isLocated && from.parent.tree == to.parent.tree && strings.HasPrefix(to.path, from.path+"/") {
+			return unix.EINVAL
+		}
+		// The rename of a name onto itself needs no write permission.
+		if err != nil && (!isLocated || from.path != to.path) {
+			return err
+		}
+		if from.parent.tree != to.parent.tree {
+			return unix.EXDEV
+		}
+		return fs.moveEntry(r, &from, &to, flags != 0, &c)
+	})
+}
+
+func (fs *fileSystem) moveEntry(r *request, from, to *location, isExclusive bool, c *contention) error {
+	source, err := fs.findInDirectory(r, from, fs.nodes.predictFile(from.parent, from.name))
+	if err != nil {
+		return err
+	}
+	if from.path == to.path {
+		if isExclusive {
+			return unix.EEXIST
+		}
+		// The kernel has two entries for the name, and moves one onto the other.
+		fs.nodes.moveName(from, to, &source)
+		return nil
+	}
+	isDirectory := isDirectoryKey(source.key)
+	if err := checkRemoval(&r.Caller, &from.directory, &source); err != nil {
+		return err
+	}
+	target, err := fs.findInDirectory(r, to, false)
+	switch {
+	case errors.Is(err, unix.ENOENT):
+		target, err = entry{tree: source.tree, key: to.path, ancestors: to.getAddress().ancestors}, nil
+		if isDirectory {
+			target.key += "/"
+		}
+	case err != nil:
+	case isExclusive:
+		err = unix.EEXIST
+	default:
+		err = checkRemoval(&r.Caller, &to.directory, &target)
+		if err == nil {
+			err = checkType(&target, isDirectory)
+		}
+	}
+	if err == nil && isDirectory && from.directory.key != to.directory.key {
+		err = checkAccess(&r.Caller, source.key, &source.Info, unix.W_OK)
+	}
+	if err != nil {
+		return err
+	}
+	if isAtOrUnder(target.key, source.key) {
+		return unix.EINVAL
+	}
+	if err := from.parent.tree.rename(r, &source, &target, c); err != nil {
+		return err
+	}
+	source.key, source.ancestors = target.key, target.ancestors
+	fs.nodes.moveName(from, to, &source)
+	return nil
+}

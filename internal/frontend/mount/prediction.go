@@ -1,0 +1,56 @@
+package mount
+
+import (
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+)
+
+// The kernel sends a path one name at a time, and does not say what it is for. The
+// predictions here choose what a lookup reads ahead, and change no result.
+const (
+	// A file's lookup lowers its directory's readScore by one, and an open for
+	// reading raises it by readGain. An open for writing lowers it by writeLoss,
+	// because with O_CREAT it waits for all first lookups in the directory.
+	readGain, writeLoss, maxReadScore = 2, 8, 16
+	viewHistoryCount                  = 256
+)
+
+// lookupHistory describes the latest calls in a directory.
+type lookupHistory struct {
+	didLookupFindFile atomic.Bool
+	readScore         atomic.Int32
+}
+
+func (h *lookupHistory) addReadScore(delta int32) {
+	h.readScore.Store(min(max(h.readScore.Load()+delta, -maxReadScore), maxReadScore))
+}
+
+func (h *lookupHistory) recordLookup(child *node) {
+	isFile := child.fileType != unix.S_IFDIR
+	h.didLookupFindFile.Store(isFile)
+	if isFile {
+		h.addReadScore(-1)
+	}
+}
+
+func (h *lookupHistory) recordOpen(flags uint32) {
+	if canChangeFile(flags) {
+		h.addReadScore(-writeLoss)
+	} else {
+		h.addReadScore(readGain)
+	}
+}
+
+// predictRead guesses whether a read will follow the lookup of a file.
+func (h *lookupHistory) predictRead() bool { return h.readScore.Load() > 0 }
+
+// predictFile guesses whether name is an existing file.
+func (t *nodeTable) predictFile(parent *node, name string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if child := parent.children[name]; child != nil {
+		return child.fileType != unix.S_IFDIR
+	}
+	return parent.history.didLookupFindFile.Load()
+}

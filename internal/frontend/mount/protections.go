@@ -1,0 +1,119 @@
+package mount
+
+import (
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// FUSE hides the sticky bit from the kernel (fuse_change_attributes_common in fs/fuse/inode.c),
+// and the kernel opens FIFOs and sockets without a request. So the mount makes those checks of
+// fs/namei.c at the lookup. It inspects the caller only if they could deny the call.
+
+// sysctlDirectory has the kernel's settings fs.*.
+var sysctlDirectory = "/proc/sys/fs"
+
+// readProtectionLevel returns 1 for a setting that only root may read.
+func readProtectionLevel(name string) int {
+	text, _ := os.ReadFile(filepath.Join(sysctlDirectory, name))
+	level, err := strconv.Atoi(strings.TrimSpace(string(text)))
+	if err != nil {
+		return 1
+	}
+	return level
+}
+
+// isInSharedDirectory reports whether directory is sticky, has any of writeBits, and has another owner than child.
+func isInSharedDirectory(directory, child *entry, writeBits uint32) bool {
+	return directory.Mode&unix.S_ISVTX != 0 && directory.Mode&writeBits != 0 && child.UID != directory.UID
+}
+
+// isProtectedFromCreate reports whether userID may not open child with O_CREAT (may_create_in_sticky).
+func isProtectedFromCreate(userID uint32, directory, child *entry) bool {
+	if !isInSharedDirectory(directory, child, unix.S_IWGRP|unix.S_IWOTH) || child.UID == userID {
+		return false
+	}
+	level := 1
+	switch child.getMode() & unix.S_IFMT {
+	case unix.S_IFDIR:
+		return false
+	case unix.S_IFREG:
+		level = readProtectionLevel("protected_regular")
+	case unix.S_IFIFO:
+		level = readProtectionLevel("protected_fifos")
+	}
+	return level > 1 || level == 1 && directory.Mode&unix.S_IWOTH != 0
+}
+
+func isOpenedByKernel(found *entry) bool {
+	fileType := found.getMode() & unix.S_IFMT
+	return fileType == unix.S_IFIFO || fileType == unix.S_IFSOCK
+}
+
+// needsLookupCheck reports whether checkLookupCall may deny a call, so that the kernel must not cache child.
+func needsLookupCheck(directory, child *entry) bool {
+	return isOpenedByKernel(child) || isInSharedDirectory(directory, child, unix.S_IWGRP|unix.S_IWOTH)
+}
+
+// checkLookupCall tests the system call that has looked up child.
+func checkLookupCall(r *request, directory, child *entry) error {
+	isProtected := isProtectedFromCreate(r.Uid, directory, child)
+	isRestricted := isOpenedByKernel(child) && checkAccess(&r.Caller, child.key, &child.Info, unix.R_OK|unix.W_OK) != nil
+	if !isProtected && !isRestricted {
+		return nil
+	}
+	call, err := getCall(r)
+	if err != nil {
+		return err
+	}
+	flags, isOpen := call.GetOpenFlags()
+	fileType := child.getMode() & unix.S_IFMT
+	switch {
+	case fileType == unix.S_IFSOCK && isRestricted && call.ConnectsSocket():
+		return checkAccess(&r.Caller, child.key, &child.Info, unix.W_OK)
+	case !isOpen || flags&(unix.O_PATH|unix.O_DIRECTORY) != 0 || flags&unix.O_CREAT != 0 && flags&unix.O_EXCL != 0:
+	case fileType == unix.S_IFLNK && (flags&unix.O_NOFOLLOW == 0 || !call.MayEndAtLink(filepath.Base(child.key))):
+	case isProtected && flags&unix.O_CREAT != 0:
+		return unix.EACCES
+	case isRestricted:
+		return checkAccess(&r.Caller, child.key, &child.Info, getOpenAccess(flags))
+	}
+	return nil
+}
+
+// protectedLink is a symbolic link that only its owner may follow under fs.protected_symlinks.
+type protectedLink struct {
+	name    string
+	ownerID uint32
+}
+
+// addLinkEntry is addEntry for a symbolic link. A node stays protected, because its owner could
+// move the link between another user's lookup and READLINK.
+func (fs *fileSystem) addLinkEntry(r *request, at *location, found *entry) {
+	if isInSharedDirectory(&at.directory, found, unix.S_IWOTH) {
+		fs.addEntry(r, at, found).protectedLink.Store(&protectedLink{at.name, found.UID})
+		return
+	}
+	fs.nodes.mutex.Lock()
+	if n := at.parent.children[at.name]; n != nil && n.protectedLink.Load() != nil {
+		n.detach()
+	}
+	fs.nodes.mutex.Unlock()
+	fs.addEntry(r, at, found)
+}
+
+// checkLinkCall tests the system call that reads the link n (may_follow_link).
+func checkLinkCall(r *request, n *node) error {
+	link := n.protectedLink.Load()
+	if link == nil || link.ownerID == r.Uid || readProtectionLevel("protected_symlinks") == 0 {
+		return nil
+	}
+	call, err := getCall(r)
+	if err == nil && call.MayEndAtLink(link.name) {
+		return unix.EACCES
+	}
+	return err
+}

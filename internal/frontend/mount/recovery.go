@@ -1,0 +1,252 @@
+package mount
+
+import (
+	"fmt"
+	"os"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+// maxDescriptorRecords bounds the descriptors that can outlive a crash. A record
+// takes memory only once it has been used.
+const maxDescriptorRecords = 1 << 16
+
+// descriptorRecord lies in memory that the supervisor keeps, so that the next
+// worker can continue a descriptor. Both run one executable, so the layout needs
+// no version. Every field is written before the reply that depends on it.
+type descriptorRecord struct {
+	// handleID is zero while the record is free or being filled.
+	handleID atomic.Uint64
+	// isDirty says that a crash would lose changes that the caller has not been
+	// told about, and isMoving that the address is being written.
+	isDirty, isMoving atomic.Bool
+	// lockGroup is 1 + the process group that holds locks through the descriptor, or zero.
+	lockGroup      atomic.Int64
+	nodeID, fileID uint64
+	// content, reportedContent and reportedSize are those of the readPass.
+	content, reportedContent contentID
+	reportedSize             int64
+	openerThreadID           uint32
+	flags, keyLength         uint32
+	ancestorCount            int
+	ancestors                [object.MaxKeyDepth]uint64
+	key                      [clientcore.MaxKeyLength]byte
+}
+
+// descriptorRecords allocates records. volume.mutex guards it. The zero value,
+// for a mount without a supervisor, has none.
+type descriptorRecords struct {
+	// used is a prefix of the mapping, and free lists the free records in it.
+	used []descriptorRecord
+	free []*descriptorRecord
+}
+
+func (d *descriptorRecords) allocate() (record *descriptorRecord) {
+	if last := len(d.free) - 1; last >= 0 {
+		record, d.free = d.free[last], d.free[:last]
+	} else if count := len(d.used); count < cap(d.used) {
+		d.used = d.used[:count+1]
+		record = &d.used[count]
+	}
+	return record
+}
+
+func (d *descriptorRecords) release(record *descriptorRecord) {
+	if record != nil {
+		record.handleID.Store(0)
+		d.free = append(d.free, record)
+	}
+}
+
+// recordHandle gives h a record before the kernel learns its ID.
+func (v *volume) recordHandle(h *handle, handleID uint64, n *node) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	h.node = n
+	h.passMutex.Lock()
+	defer h.passMutex.Unlock()
+	h.record = v.records.allocate()
+	if h.record != nil {
+		h.record.nodeID, h.record.flags, h.record.openerThreadID = n.id, h.flags, h.openerThreadID
+		h.record.lockGroup.Store(h.lockGroup)
+		h.recordPass()
+		f := h.file.Load()
+		h.recordFile(f, f.isDirty.Load())
+		h.recordAddress(f.address)
+		h.record.handleID.Store(handleID)
+	}
+}
+
+func (v *volume) releaseRecord(h *handle) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.records.release(h.record)
+	h.record = nil
+}
+
+// recordPass requires h.passMutex.
+func (h *handle) recordPass() {
+	if p := &h.pass; h.record != nil {
+		h.record.reportedContent, h.record.reportedSize, h.record.content = p.reportedContent, p.reportedSize, (contentID{})
+		if p.version != nil {
+			h.record.content = getContentID(&p.version.Info)
+		}
+	}
+}
+
+// recordAddress requires volume.mutex.
+func (h *handle) recordAddress(at address) {
+	if record := h.record; record != nil {
+		record.isMoving.Store(true)
+		record.fileID, record.keyLength = at.fileID, uint32(copy(record.key[:], at.key))
+		record.ancestorCount = copy(record.ancestors[:], at.ancestors.appendFileIDs(record.ancestors[:0]))
+		record.isMoving.Store(false)
+	}
+}
+
+// recordFile requires volume.mutex.
+func (h *handle) recordFile(f *file, isDirty bool) {
+	if record := h.record; record != nil {
+		record.isDirty.Store(isDirty && (canChangeFile(h.flags) || f.isPrivate))
+	}
+}
+
+// recordHandles follows a change of f.writeBuffer. It requires f.mutex.
+func (f *file) recordHandles() {
+	f.volume.mutex.Lock()
+	defer f.volume.mutex.Unlock()
+	for _, h := range f.handles {
+		h.recordFile(f, f.isDirty.Load() || h.loss.Load() != nil || h.partial != nil)
+	}
+}
+
+// AddLockCount implements filelock.Descriptor.
+func (h *handle) AddLockCount(delta, groupID int) {
+	h.lockCount += delta
+	lockGroup := int64(groupID) + 1
+	if h.lockCount == 0 {
+		lockGroup = 0
+	}
+	if lockGroup == h.lockGroup {
+		return
+	}
+	h.lockGroup = lockGroup
+	// The descriptor's locks may be freed after its record.
+	v := h.file.Load().volume
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if h.record != nil {
+		h.record.lockGroup.Store(lockGroup)
+	}
+}
+
+// restoreDescriptors adds the descriptors of the previous worker, and continues memory.
+func (fs *fileSystem) restoreDescriptors(memory *os.File) error {
+	const size = maxDescriptorRecords * int(unsafe.Sizeof(descriptorRecord{}))
+	if err := memory.Truncate(int64(size)); err != nil {
+		return fmt.Errorf("resize the descriptor records to %d bytes: %w", size, err)
+	}
+	mapping, err := unix.Mmap(int(memory.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return fmt.Errorf("map %d bytes of descriptor records: %w", size, err)
+	}
+	records := &fs.volume.records
+	records.used = unsafe.Slice((*descriptorRecord)(unsafe.Pointer(&mapping[0])), maxDescriptorRecords)[:0]
+	// A record that has ever been used has a node.
+	for count := 0; count < cap(records.used) && records.used[:count+1][count].nodeID != 0; count++ {
+		records.used = records.used[:count+1]
+		if record := &records.used[count]; record.handleID.Load() != 0 {
+			fs.restoreDescriptor(record)
+		} else {
+			records.release(record)
+		}
+	}
+	return nil
+}
+
+func (fs *fileSystem) restoreDescriptor(record *descriptorRecord) {
+	v := fs.volume
+	ancestors := newAncestry(record.ancestors[:record.ancestorCount], nil)
+	at := address{string(record.key[:record.keyLength]), record.fileID, ancestors}
+	n := fs.nodes.nodes[record.nodeID]
+	if n == nil {
+		n = fs.nodes.restoreNode(record.nodeID, unix.S_IFREG, at)
+	}
+	n.size = unknownSize
+	open := &openFile{id: record.handleID.Load(), node: n, flags: record.flags}
+	fs.nodes.files[open.id], n.openFiles = open, append(n.openFiles, open)
+	if lockGroup := record.lockGroup.Load(); lockGroup != 0 || record.isDirty.Load() || record.isMoving.Load() {
+		open.descriptor = v.newLostDescriptor(record, lockGroup)
+		return
+	}
+	// The size marks the version as one whose content is not in memory.
+	version := &cachedRecord{
+		Info: clientcore.Info{FileID: record.content.fileID, Generation: record.content.generation, Size: 1},
+	}
+	f := v.shareFile(v.newCommittedFile(at, &clientcore.Info{FileID: record.fileID}))
+	h := f.attachHandle(newHandle(record.openerThreadID, record.flags))
+	h.pass = readPass{hasStat: true, reportedSize: record.reportedSize, reportedContent: record.reportedContent}
+	h.pass.cursor = cursor{version: version, end: unknownPassEnd, isActive: true}
+	h.record, h.node, open.descriptor = record, n, h
+}
+
+// lostDescriptor had unacknowledged changes or locks when its worker crashed.
+type lostDescriptor struct {
+	volume      *volume
+	record      *descriptorRecord
+	lockGroup   int64
+	removeFence func()
+}
+
+// newLostDescriptor takes descriptorRecord.lockGroup.
+func (v *volume) newLostDescriptor(record *descriptorRecord, lockGroup int64) *lostDescriptor {
+	d := &lostDescriptor{v, record, lockGroup, func() {}}
+	if lockGroup != 0 {
+		d.removeFence = v.locks.AddLostFence(int(lockGroup - 1))
+	}
+	return d
+}
+
+// recordState fills the empty journal and records of a worker that has decoded its predecessor's state.
+func (fs *fileSystem) recordState() {
+	v := fs.volume
+	fs.nodes.journal.rewrite(fs.nodes)
+	for id, open := range fs.nodes.files {
+		switch d := open.descriptor.(type) {
+		case *handle:
+			v.recordHandle(d, id, open.node)
+			d.chargeMemory()
+		case *lostDescriptor:
+			d.record = v.records.allocate()
+			if d.record != nil {
+				d.record.nodeID, d.record.flags = open.node.id, open.flags
+				d.record.isDirty.Store(true)
+				d.record.lockGroup.Store(d.lockGroup)
+				d.record.handleID.Store(id)
+			}
+		}
+	}
+	for _, f := range v.getOpenFiles() {
+		f.recordHandles()
+	}
+}
+
+func (*lostDescriptor) read(*request, *fuse.ReadIn) error           { return unix.ESTALE }
+func (*lostDescriptor) write(*request, *fuse.WriteIn, []byte) error { return unix.ESTALE }
+func (*lostDescriptor) stat(*request) (entry, error)                { return entry{}, unix.ESTALE }
+func (*lostDescriptor) update(*request, editor) (entry, error)      { return entry{}, unix.ESTALE }
+func (*lostDescriptor) flush(*request, uint64) error                { return unix.ESTALE }
+func (*lostDescriptor) sync(*request) error                         { return unix.ESTALE }
+
+func (d *lostDescriptor) release() {
+	d.removeFence()
+	d.volume.mutex.Lock()
+	defer d.volume.mutex.Unlock()
+	d.volume.records.release(d.record)
+}

@@ -1,0 +1,64 @@
+package mount
+
+import (
+	"errors"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+// A process may still be in a removed directory. When a mount looks for it, a node stores its
+// attributes as a file in the removed area. After that file's grace period each mount keeps
+// the attributes that it last saw.
+
+// getRemovedDirectory returns the state of the request's directory, which has been removed.
+func (fs *fileSystem) getRemovedDirectory(r *request) (entry, error) {
+	found, _, err := fs.findRemovedDirectory(r)
+	return found, err
+}
+
+// findRemovedDirectory also returns the address of the stored attributes, which is zero if there are none.
+func (fs *fileSystem) findRemovedDirectory(r *request) (found entry, stored address, _ error) {
+	n, found, err := fs.nodes.getDirectory(r, r.NodeId)
+	found.isUnlinked = true
+	if err != nil || !n.isVolumeDirectory() {
+		return found, stored, err
+	}
+	reply, err := fs.volume.client.FindFile(r.GetContext(), clientcore.FindFileRequest{File: found.getAddress().export()})
+	if err != nil || !object.IsRemovedKey(reply.File.Key) {
+		return found, stored, err
+	}
+	current, err := fs.volume.fetch(r, reply.File.Key)
+	if err != nil || !current.Exists() {
+		return found, stored, err
+	}
+	found.Mode, found.UID, found.GID, found.Extended = current.Mode, current.UID, current.GID, current.Extended
+	fs.nodes.noteEntry(n, &found)
+	return found, address{key: reply.File.Key, fileID: found.FileID}, nil
+}
+
+func (t *target) updateRemovedDirectory(r *request, edit editor) (entry, error) {
+	found, stored, err := t.fs.findRemovedDirectory(r)
+	if err != nil {
+		return entry{}, err
+	}
+	// It has no ancestor to inherit a mode from.
+	found.Mode = found.getMode()
+	update, err := edit(&found)
+	if err != nil {
+		return entry{}, err
+	}
+	if stored.fileID != 0 {
+		_, err = t.fs.volume.update(r, stored, func(*entry) (change, error) { return update, nil })
+	}
+	if err != nil && !errors.Is(err, unix.ENOENT) {
+		return entry{}, err
+	}
+	found.Merge(&update.attributes, update.mask)
+	found.ChangeTime = max(found.ChangeTime, time.Now().UnixNano())
+	t.fs.nodes.noteEntry(t.node, &found)
+	return found, nil
+}

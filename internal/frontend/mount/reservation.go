@@ -1,0 +1,113 @@
+package mount
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+// A move is conditioned on the versions that it copies, so steady writers would defeat every
+// attempt. After a few conflicts it reserves its objects: the writes of every interface and
+// the creates of mounts then wait until the move has committed or the reservation has expired.
+const (
+	unreservedAttemptCount  = 2
+	reservationTime         = 2 * time.Second
+	reservationPollInterval = 5 * time.Millisecond
+)
+
+// contention is what the earlier attempts of one rename have met.
+type contention struct {
+	sourceConflictCount int
+	// isTargetContended says that another rename has taken the target's name first.
+	isTargetContended bool
+	// reservedVersion is the version that this rename's reservation gave to the target.
+	reservedVersion clientcore.Version
+}
+
+// awaitTarget orders the renames of several mounts onto one name. It returns
+// clientcore.ErrConflict if the caller must read target again.
+func (v *volume) awaitTarget(r *request, target *entry, c *contention) error {
+	isReserved := target.IsReserved(target.Version) && time.Since(time.Unix(0, target.ChangeTime)).Abs() < reservationTime
+	switch {
+	case target.Version == c.reservedVersion || !isReserved && !c.isTargetContended:
+		return nil
+	case isReserved:
+		return cmp.Or(clock.Sleep(r.GetContext(), reservationPollInterval), clientcore.ErrConflict)
+	}
+	// Without a condition, this reserves whichever file has the name by then.
+	reservation := newReservation(target.key, target.Version)
+	result, err := v.commitForCaller(r, clientcore.Transaction{Mutations: []clientcore.Mutation{reservation}})
+	if err != nil && !errors.Is(err, clientcore.ErrNotFound) {
+		return err
+	}
+	c.reservedVersion = result.Version
+	return clientcore.ErrConflict
+}
+
+// newReservation takes a recent timestamp.
+func newReservation(key string, now clientcore.Version) clientcore.Mutation {
+	reservation := object.NewReservation(now.Add(reservationTime))
+	return clientcore.SetAttributes(key, clientcore.Attributes{Extended: []clientcore.ExtendedAttribute{reservation}}, 0)
+}
+
+// moveObject is clientcore.Move, and ends a reservation.
+func moveObject(source, target string, info clientcore.Info) []clientcore.Mutation {
+	removal := clientcore.ExtendedAttribute{Name: object.ReservationAttribute, Remove: true}
+	info.Merge(&clientcore.Attributes{Extended: []clientcore.ExtendedAttribute{removal}}, 0)
+	return clientcore.Move(source, target, info)
+}
+
+// reserveFile takes a file that has just been written, and updates it.
+func (v *volume) reserveFile(r *request, found *entry) error {
+	_, err := v.commitForCaller(r, clientcore.Transaction{
+		Conditions: []clientcore.Condition{clientcore.IfFileID(found.key, found.FileID)},
+		Mutations:  []clientcore.Mutation{newReservation(found.key, found.Version)},
+	})
+	if err != nil {
+		return err
+	}
+	return v.refreshEntry(r, found)
+}
+
+// refreshEntry reads a file again. It returns clientcore.ErrConflict if its key has lost it.
+func (v *volume) refreshEntry(r *request, found *entry) error {
+	current, err := v.fetch(r, found.key)
+	if err != nil {
+		return err
+	} else if current.FileID != found.FileID {
+		return clientcore.ErrConflict
+	}
+	found.Info = current.Info
+	return found.inheritAccess(r)
+}
+
+// reserveSubtree reserves the directories at and under key, so that no file is added, and then the files.
+func (v *volume) reserveSubtree(r *request, key string) error {
+	for _, isDirectory := range []bool{true, false} {
+		objects, timestamp, err := v.listSubtree(r, key)
+		var transaction clientcore.Transaction
+		for _, listed := range objects {
+			if isDirectoryKey(listed.Key) == isDirectory {
+				transaction.Mutations = append(transaction.Mutations, newReservation(listed.Key, timestamp))
+			}
+		}
+		if len(transaction.Mutations) > 0 {
+			_, err = v.commitForCaller(r, transaction)
+		}
+		if errors.Is(err, clientcore.ErrNotFound) {
+			return clientcore.ErrConflict
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// requireUnreserved is clientcore.IfFileID for a change that must wait for a reserved move.
+func requireUnreserved(key string, fileID uint64) clientcore.Condition {
+	return clientcore.Condition{Kind: object.IfUnreserved, Key: key, Number: int64(fileID)}
+}

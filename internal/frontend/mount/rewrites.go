@@ -1,0 +1,131 @@
+package mount
+
+import (
+	"slices"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+)
+
+// A rewrite is private to its descriptor until its first commit. This file has the exceptions:
+// the calls on other descriptors that would otherwise lose data or miss their own writes.
+
+// isOpenedInSequenceWith reports whether the thread opened f and is its process's only one.
+// A runtime with several threads may run concurrent rewrites on one of them.
+func (f *file) isOpenedInSequenceWith(threadID uint32) bool {
+	return f.opener.Pid == threadID && callers.ReadStatus(threadID).GetNumber("Threads", 10) == 1
+}
+
+// findRewrites returns the pending files that will replace the content of f, oldest first.
+func (f *file) findRewrites() []*file {
+	if !f.mayHaveRewrites.Load() {
+		return nil
+	}
+	v := f.volume
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	rewrites := slices.DeleteFunc(slices.Clone(v.pendingFiles[f.key]), func(other *file) bool {
+		return other.fileID != f.fileID
+	})
+	f.mayHaveRewrites.Store(len(rewrites) > 0)
+	return rewrites
+}
+
+// noteRewrites follows an addition to v.files[fileID], or the end of a pending file. It requires v.mutex.
+func (v *volume) noteRewrites(fileID uint64) {
+	files := v.files[fileID]
+	for _, f := range files {
+		f.mayHaveRewrites.Store(!f.isPrivate && len(files) > 1)
+	}
+}
+
+// commitRewrites precedes a write to f, which their later commit would drop. Their descriptors
+// then share f.
+func (f *file) commitRewrites(w waiter) error {
+	for _, rewrite := range f.findRewrites() {
+		err := rewrite.lockAndCommit(w)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// getVisibleFile returns the rewrite of the file of h that the caller sees, or else that file.
+func (h *handle) getVisibleFile(r *request) *file {
+	f := h.file.Load()
+	rewrites := f.findRewrites()
+	for _, rewrite := range rewrites {
+		if rewrite.isOpenedInSequenceWith(r.Pid) {
+			return rewrite
+		}
+	}
+	if len(rewrites) > 0 && h.isUsedByAppender(r) {
+		// The kernel has one size for the descriptor's reads and for the offset of its next append.
+		return rewrites[len(rewrites)-1]
+	}
+	return f
+}
+
+// isUsedByAppender reports whether r came through h, and h appends. A stat names no descriptor.
+func (h *handle) isUsedByAppender(r *request) bool {
+	if !isAppending(h.flags) {
+		return false
+	}
+	if r.Opcode != fusedevice.OpGetAttr || fusedevice.GetInput[fuse.GetAttrIn](r).Flags()&fuse.FUSE_GETATTR_FH != 0 {
+		return true
+	}
+	call, err := getCall(r)
+	return err == nil && call.StatsWritableDescriptor()
+}
+
+// getFileToRead is getVisibleFile, except that a pass and a mapping keep their content.
+func (h *handle) getFileToRead(r *request, offset int64) *file {
+	visible, f := h.getVisibleFile(r), h.file.Load()
+	if visible == f || r.Opcode != fusedevice.OpRead {
+		return f
+	}
+	isPageRead := fusedevice.GetInput[fuse.ReadIn](r).ReadFlags&fuse.READ_LOCKOWNER == 0
+	if isPageRead {
+		call, _ := getCall(r)
+		_, isTransfer := call.GetTransfer()
+		if !isTransfer {
+			return f
+		}
+	}
+	h.passMutex.Lock()
+	isInPass := h.pass.isActive && h.pass.isContinuedAt(offset)
+	h.passMutex.Unlock()
+	if isInPass {
+		return f
+	}
+	h.endPass()
+	return visible
+}
+
+// truncateOwnRewrite serves a second open with O_TRUNC. It returns nil if pending has been committed.
+func (v *volume) truncateOwnRewrite(r *request, pending *file, flags uint32) (descriptor, error) {
+	f, err := pending.lock(r)
+	if err != nil {
+		return nil, err
+	}
+	defer f.mutex.unlock()
+	if !f.isPending || f.writeBuffer == nil || len(f.writeBuffer.appended) > 0 {
+		return nil, f.commitIfLinked(r)
+	}
+	found := f.getPublishedEntry()
+	err = v.checkEffectiveOpen(r, &r.Caller, found.getAddress(), f.writeBuffer.getInfo(found.Info), flags)
+	if err != nil {
+		return nil, err
+	}
+	err = f.writeBuffer.truncate(r, 0)
+	if err != nil {
+		return nil, f.failWriteBuffer(err)
+	}
+	f.writeBufferSize.publish(f.writeBuffer)
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return f.attachHandle(newHandle(r.Pid, flags)), nil
+}

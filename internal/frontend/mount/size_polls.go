@@ -1,0 +1,121 @@
+package mount
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+// The kernel answers a page fault, an asynchronous read, a copy_file_range or a descriptor's first
+// transfer by itself if it starts at or after the cached size. The mount therefore polls
+// the sizes of files that stay open. The polls take no lease, so they delay no commit.
+const (
+	// A file is polled after the time that it has been open and unchanged, over
+	// pollBackoffDivisor, within these bounds.
+	minPollInterval, maxPollInterval = 50 * time.Millisecond, 2 * time.Second
+	pollBackoffDivisor               = 4
+	// maxPollCount bounds the files of one round.
+	maxPollCount = 16
+)
+
+// sizeWatch schedules the polls for a descriptor. Only watchSizes uses it.
+type sizeWatch struct{ changedAt, dueAt time.Duration }
+
+// pollState keeps a size that was read before a seek from reaching the kernel during it.
+type pollState struct{ phase atomic.Int32 }
+
+const pollIdle, pollReading, pollApplying = 0, 1, 2
+
+func (s *pollState) beginRead() { s.phase.Store(pollReading) }
+
+// applyResult calls apply unless cancelPoll has been called since beginRead.
+func (s *pollState) applyResult(apply func()) {
+	if s.phase.CompareAndSwap(pollReading, pollApplying) {
+		apply()
+		s.phase.Store(pollIdle)
+	}
+}
+
+// cancelPoll returns once no earlier read can change the cached size.
+func (s *pollState) cancelPoll(w waiter) (err error) {
+	s.phase.CompareAndSwap(pollReading, pollIdle)
+	for err == nil && s.phase.Load() == pollApplying {
+		err = clock.Sleep(w.GetContext(), minPageLifetime)
+	}
+	return err
+}
+
+func (fs *fileSystem) watchSizes() {
+	var due []*openFile
+	for clock.Sleep(fs.volume.ctx, minPollInterval) == nil {
+		fs.volume.backgroundMutex.RLock()
+		if len(due) == 0 {
+			due = fs.findDuePolls()
+		}
+		count := min(len(due), maxPollCount)
+		if count > 0 {
+			fs.pollSizes(due[:count])
+			due = slices.Delete(due, 0, count)
+		}
+		fs.volume.backgroundMutex.RUnlock()
+	}
+}
+
+// findDuePolls returns one descriptor for each node.
+func (fs *fileSystem) findDuePolls() (due []*openFile) {
+	now := clock.Now()
+	for _, open := range fs.nodes.getOpenFiles() {
+		_, isHandle := open.descriptor.(*handle)
+		watch := &open.sizeWatch
+		if !isHandle || !canTransfer(open.flags) || now < watch.dueAt {
+			continue
+		}
+		pages := open.node.pages.Load()
+		if watch.changedAt != 0 && (pages.isEmpty() || pages.hasMappers()) {
+			due = append(due, open)
+		}
+		watch.changedAt = cmp.Or(watch.changedAt, now)
+		watch.dueAt = now + min((now-watch.changedAt)/pollBackoffDivisor, maxPollInterval)
+	}
+	slices.SortFunc(due, func(a, b *openFile) int { return cmp.Compare(a.node.id, b.node.id) })
+	return slices.CompactFunc(due, func(a, b *openFile) bool { return a.node == b.node })
+}
+
+// pollSizes ignores errors, since the next round repeats it.
+func (fs *fileSystem) pollSizes(due []*openFile) {
+	v := fs.volume
+	files, reads := make([]*file, len(due)), make([]clientcore.ReadRequest, len(due))
+	for index, open := range due {
+		open.node.poll.beginRead()
+		files[index] = open.descriptor.(*handle).file.Load()
+		reads[index].Key, _ = files[index].getLocation()
+	}
+	results, _ := v.client.ReadMany(v.ctx, reads...)
+	for index, result := range results {
+		f, n := files[index], due[index].node
+		if _, fileID := f.getLocation(); result.FileID != fileID && !f.isDirty.Load() {
+			// The next poll uses the new key of a file that has moved.
+			_, _ = f.resolve(backgroundTask{v.ctx}, v.fetch)
+		} else if !f.isDirty.Load() && result.Size > fs.nodes.getSize(n) {
+			n.poll.applyResult(func() { fs.syncSize(backgroundTask{v.ctx}, n, f, &result.Info) })
+			due[index].sizeWatch = sizeWatch{changedAt: clock.Now()}
+		}
+	}
+}
+
+// bypassPageCacheAfterOpen is for an empty file, whose transfers would send no request.
+// The descriptor appears only after the reply to its open.
+func (fs *fileSystem) bypassPageCacheAfterOpen(h *handle, handleID, fileID uint64) {
+	task := backgroundTask{fs.volume.ctx}
+	for delay := time.Millisecond / 2; delay < maxPollInterval; delay *= 4 {
+		time.Sleep(delay)
+		_, err := fs.nodes.getFile(handleID)
+		if err != nil || h.bypassPageCache(task, h.openerThreadID, fileID, false) {
+			return
+		}
+	}
+}

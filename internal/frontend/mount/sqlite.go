@@ -1,0 +1,37 @@
+package mount
+
+import (
+	"bytes"
+
+	"golang.org/x/sys/unix"
+)
+
+// These describe the header of an SQLite database.
+const (
+	sqliteMagic                         = "SQLite format 3\x00"
+	sqliteModeOffset, sqliteWALMode     = 18, 2
+	sqliteCookieOffset, sqliteCookieEnd = 40, 44
+)
+
+// refuseSwitchToWAL fails the write by which SQLite puts a database into WAL mode. SQLite
+// would find out only afterwards that shared mappings are refused, and then could not even
+// switch back. A copy takes no lock and a backup changes the schema cookie, so those pass.
+func (h *handle) refuseSwitchToWAL(r *request, offset uint64, data []byte) error {
+	isHeader := offset == 0 && len(data) >= sqliteCookieEnd && bytes.HasPrefix(data, []byte(sqliteMagic))
+	if !isHeader || data[sqliteModeOffset] != sqliteWALMode || h.lockedFileID.Load() == 0 {
+		return nil
+	}
+	var previous [sqliteCookieEnd]byte
+	err := h.readChosen(r, 0, sqliteCookieEnd,
+		func(current *cachedRecord) (*cachedRecord, error) { return current, nil })
+	copy(previous[:], r.Data)
+	r.Data = nil
+	isSameSchema := bytes.Equal(previous[sqliteCookieOffset:], data[sqliteCookieOffset:sqliteCookieEnd])
+	if err != nil || previous[sqliteModeOffset] == sqliteWALMode || !isSameSchema {
+		return err
+	}
+	f := h.file.Load()
+	key, _ := f.getLocation()
+	f.volume.logger.Warn("refused SQLite's journal_mode=wal, which needs a shared mapping", "key", key)
+	return unix.EOPNOTSUPP
+}

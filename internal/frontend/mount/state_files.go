@@ -1,0 +1,298 @@
+package mount
+
+import (
+	"context"
+
+	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/filelock"
+)
+
+// The encoded types of descriptor.
+const (
+	descriptorHandle uint8 = iota
+	descriptorViewFile
+	descriptorControlFile
+	descriptorLost
+)
+
+func (s *stateCoder) codeVolume(c *codec.Coder, v *volume) {
+	codec.Map(c, &v.files, func(fileID *uint64, files *[]*file) {
+		codec.Fixed64(c, fileID)
+		codec.Slice(c, files, s.codeFile)
+	})
+	codec.Map(c, &v.pendingFiles, func(key *string, files *[]*file) {
+		codec.String(c, key)
+		codec.Slice(c, files, s.codeFile)
+	})
+	codec.Map(c, &v.holds, func(fileID *uint64, pointer **hold) {
+		codec.Fixed64(c, fileID)
+		codec.Reference(s.Graph, pointer, func(held *hold) {
+			s.codeAddress(c, &held.file)
+			codec.Int(c, &held.addedAt)
+		})
+	})
+	codec.Map(c, &v.unseenLosses, func(fileID *uint64, loss **dataLoss) {
+		codec.Fixed64(c, fileID)
+		s.codeLoss(c, loss)
+	})
+	for index := range v.removalVersions {
+		codec.Uint(c, &v.removalVersions[index])
+	}
+	codec.Atomic(c, codec.Int[int64], &v.moveCount)
+}
+
+func (s *stateCoder) codeOpenFile(c *codec.Coder, pointer **openFile) {
+	codec.Reference(s.Graph, pointer, func(open *openFile) {
+		codec.Uint(c, &open.id)
+		codec.Uint(c, &open.flags)
+		codec.Atomic(c, codec.Int[int64], &open.refreshedSize)
+		s.codeNode(c, &open.node)
+		s.codeDescriptor(c, &open.descriptor)
+	})
+}
+
+func getDescriptorType(opened descriptor) uint8 {
+	switch opened.(type) {
+	case *viewFile:
+		return descriptorViewFile
+	case *controlFile:
+		return descriptorControlFile
+	case *lostDescriptor:
+		return descriptorLost
+	}
+	return descriptorHandle
+}
+
+func (s *stateCoder) codeDescriptor(c *codec.Coder, opened *descriptor) {
+	descriptorType := getDescriptorType(*opened)
+	codec.Uint(c, &descriptorType)
+	switch descriptorType {
+	case descriptorHandle:
+		codeDescriptorAs(c, opened, s.codeHandle)
+	case descriptorViewFile:
+		codeDescriptorAs(c, opened, s.codeViewFile)
+	case descriptorControlFile:
+		codeDescriptorAs(c, opened, func(_ *codec.Coder, pointer **controlFile) {
+			codec.Reference(s.Graph, pointer, func(f *controlFile) { s.codeView(c, &f.view) })
+		})
+	case descriptorLost:
+		codeDescriptorAs(c, opened, s.codeLostDescriptor)
+	default:
+		c.Fail("unknown type of descriptor")
+	}
+}
+
+func codeDescriptorAs[T descriptor](c *codec.Coder, opened *descriptor, codeValue func(*codec.Coder, *T)) {
+	value, _ := (*opened).(T)
+	codeValue(c, &value)
+	if c.IsDecoding() {
+		*opened = value
+	}
+}
+
+func (s *stateCoder) codeLostDescriptor(c *codec.Coder, pointer **lostDescriptor) {
+	var lockGroup int64
+	if !c.IsDecoding() {
+		lockGroup = (*pointer).lockGroup
+	}
+	codec.Int(c, &lockGroup)
+	if c.IsDecoding() {
+		*pointer = s.fs.volume.newLostDescriptor(nil, lockGroup)
+	}
+}
+
+func (s *stateCoder) codeHandle(c *codec.Coder, pointer **handle) {
+	codec.Reference(s.Graph, pointer, func(h *handle) {
+		codec.Each(c, codec.Uint, &h.flags, &h.openerThreadID)
+		codec.Atomic(c, codec.Bool, &h.isClosed, &h.isBypassing, &h.isSwitched)
+		codec.Atomic(c, codec.Uint[uint64], &h.lockedFileID)
+		codec.Int(c, &h.lockCount)
+		codec.Int(c, &h.lockGroup)
+		codec.Atomic(c, s.codeLoss, &h.loss, &h.foreignLoss)
+		codec.Atomic(c, s.codeFile, &h.file)
+		codec.Reference(s.Graph, &h.partial, s.codePartialAppend)
+		s.codePass(c, &h.pass)
+	})
+}
+
+func (s *stateCoder) codePartialAppend(p *partialAppend) {
+	c := s.Coder
+	codec.Bytes(c, &p.data)
+	codec.Uint(c, &p.threadID)
+	codec.Uint(c, &p.lockOwner)
+	codec.Int(c, &p.callLength)
+	if c.IsDecoding() {
+		s.fs.volume.dirtyMemory.Add(p.callLength)
+	}
+}
+
+func (s *stateCoder) codeLoss(c *codec.Coder, pointer **dataLoss) {
+	codec.Reference(s.Graph, pointer, func(loss *dataLoss) {
+		codeError(c, &loss.cause)
+		codec.Atomic(c, codec.Bool, &loss.isReported)
+	})
+}
+
+func (s *stateCoder) codePass(c *codec.Coder, p *readPass) {
+	s.codeCursor(c, &p.cursor)
+	for _, cursors := range []*cursorMap{&p.transfers.recent, &p.transfers.older} {
+		codec.Map(c, cursors, func(output *callers.Output, position *cursor) {
+			codec.Uint(c, &output.Inode)
+			codec.Bool(c, &output.IsSocket)
+			s.codeCursor(c, position)
+		})
+	}
+	codec.Each(c, codec.Int, &p.transfers.recentSize, &p.transfers.olderSize, &p.reportedSize)
+	codec.Each(c, codec.Int, &p.transfers.rotatedAt, &p.openedAt)
+	codec.Each(c, codec.Uint, &p.transfers.newestVersion, &p.reportedVersion, &p.reportedContent.generation)
+	codec.Fixed64(c, &p.reportedContent.fileID)
+	codec.Each(c, codec.Bool, &p.hasRead, &p.hasStat, &p.hasWritten, &p.hasOutdatedTransfer)
+}
+
+func (s *stateCoder) codeCursor(c *codec.Coder, position *cursor) {
+	s.codeSnapshot(c, &position.version)
+	codec.Each(c, codec.Int, &position.firstOffset, &position.end, &position.kernelSize, &position.outdatedSize)
+	codec.Int(c, &position.lastReadAt)
+	codec.Each(c, codec.Bool, &position.isActive, &position.isFromPages)
+}
+
+func (s *stateCoder) codeSnapshot(c *codec.Coder, pointer **cachedRecord) {
+	codec.Reference(s.Graph, pointer, func(version *cachedRecord) { version.getObject().CodeState(c) })
+}
+
+func (s *stateCoder) codeFile(c *codec.Coder, pointer **file) {
+	codec.Reference(s.Graph, pointer, func(f *file) {
+		wasPending, hasTimer := f.sealed != nil, f.writeBackTimer != nil
+		codec.Each(c, codec.Bool, &wasPending, &hasTimer, &f.isNew, &f.isPrivate, &f.isSealed, &f.isShared,
+			&f.isInherited, &f.isTemporary, &f.isGone, &f.isPending)
+		codec.Atomic(c, codec.Bool, &f.isDirty, &f.mayHaveRewrites)
+		codec.Atomic(c, codec.Int[int64], &f.writeBufferSize.keptSize, &f.writeBufferSize.size,
+			&f.writeBufferSize.appendedSize)
+		codec.Each(c, codec.Uint, &f.opener.Uid, &f.opener.Gid, &f.opener.Pid)
+		s.codeAddress(c, &f.address)
+		f.lastInfo.Code(c)
+		codeError(c, &f.failure)
+		codec.Slice(c, &f.handles, s.codeHandle)
+		s.codeFile(c, &f.successor)
+		s.codeWriteBuffer(c, &f.writeBuffer)
+		if !c.IsDecoding() {
+			return
+		}
+		f.finishDecoding(s.fs.volume, wasPending)
+		if hasTimer {
+			s.starters = append(s.starters, func() {
+				f.mutex.tryLock()
+				defer f.mutex.unlock()
+				f.scheduleWriteBack()
+			})
+		}
+	})
+}
+
+func (f *file) finishDecoding(v *volume, wasPending bool) {
+	f.volume, f.mutex = v, newWaitMutex()
+	if wasPending {
+		f.sealed = make(chan struct{})
+	}
+	if wasPending && f.isSealed {
+		close(f.sealed)
+	}
+	if f.writeBuffer != nil {
+		for _, fence := range f.writeBuffer.writerFences {
+			fence.AddWriter(f)
+		}
+	}
+}
+
+func (s *stateCoder) codeFence(_ *codec.Coder, pointer **filelock.Fence) {
+	filelock.CodeFence(s.Graph, pointer)
+}
+
+func (s *stateCoder) codeWriteBuffer(c *codec.Coder, pointer **writeBuffer) {
+	codec.Reference(s.Graph, pointer, func(d *writeBuffer) {
+		hasUploader := d.uploader != nil
+		codec.Each(c, codec.Bool, &hasUploader, &d.isUploading, &d.hasUploadBuffer)
+		codec.Each(c, codec.Int, &d.keptSize, &d.size, &d.lowerOffset, &d.uploadedSize, &d.memorySize)
+		d.lower.CodeState(c)
+		codec.Slice(c, &d.ranges, func(_ *codec.Coder, written *dirtyRange) {
+			codec.Int(c, &written.offset)
+			codec.Bytes(c, &written.data)
+		})
+		codec.Bytes(c, &d.appended)
+		d.attributes.Code(c)
+		codec.Uint(c, &d.mask)
+		s.codeFence(c, &d.fence)
+		codec.Slice(c, &d.writerFences, s.codeFence)
+		codec.Slice(c, &d.writers, func(_ *codec.Coder, w *writer) {
+			s.codeHandle(c, &w.handle)
+			codec.Uint(c, &w.lockOwner)
+		})
+		if c.IsDecoding() {
+			d.finishDecoding(s.fs.volume, hasUploader)
+		}
+		if hasUploader {
+			d.uploader.CodeState(c)
+		}
+	})
+}
+
+func (d *writeBuffer) finishDecoding(v *volume, hasUploader bool) {
+	d.volume = v
+	v.dirtyMemory.Add(d.memorySize)
+	if hasUploader {
+		var ctx context.Context
+		ctx, d.cancelUpload = context.WithCancel(v.ctx)
+		d.uploader = v.client.NewUploader(ctx)
+	}
+}
+
+func (s *stateCoder) codeView(c *codec.Coder, pointer **transactionTree) {
+	codec.Reference(s.Graph, pointer, func(t *transactionTree) {
+		if c.IsDecoding() {
+			t.volume, t.mutex, t.tx = s.fs.volume, newWaitMutex(), s.fs.volume.client.Begin()
+			t.objects = make(map[string]*viewObject)
+		}
+		codec.String(c, &t.name)
+		t.root.Code(c)
+		codec.Atomic(c, codec.Int[int64], &t.lastUsedAt)
+		t.tx.CodeState(c)
+		codec.Map(c, &t.objects, func(key *string, observed **viewObject) {
+			codec.String(c, key)
+			s.codeViewObject(c, observed)
+		})
+		codec.Slice(c, &t.unlinked, s.codeViewObject)
+		codec.Map(c, &t.directoryTimes, func(key *string, times *viewTimes) {
+			codec.String(c, key)
+			codec.Each(c, codec.Int, &times.modifyTime, &times.changeTime)
+		})
+		codec.Int(c, &t.conditionBytes)
+		codec.Bool(c, &t.isFinished)
+		codeError(c, &t.outcome)
+		codec.Uint(c, &t.version)
+	})
+}
+
+func (s *stateCoder) codeViewObject(c *codec.Coder, pointer **viewObject) {
+	codec.Reference(s.Graph, pointer, func(o *viewObject) {
+		hasContent := o.content != nil
+		codec.Each(c, codec.Bool, &hasContent, &o.isSizeObserved, &o.isVersionObserved, &o.isDeleted)
+		codec.String(c, &o.key)
+		o.base.Code(c)
+		codec.Int(c, &o.observedAt)
+		codec.Bytes(c, &o.content)
+		if hasContent && o.content == nil {
+			o.content = []byte{}
+		}
+		codec.Optional(c, &o.created)
+		s.codeWriteBuffer(c, &o.writeBuffer)
+		s.codeViewFile(c, &o.file)
+	})
+}
+
+func (s *stateCoder) codeViewFile(c *codec.Coder, pointer **viewFile) {
+	codec.Reference(s.Graph, pointer, func(f *viewFile) {
+		s.codeView(c, &f.view)
+		s.codeViewObject(c, &f.object)
+	})
+}

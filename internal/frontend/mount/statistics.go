@@ -1,0 +1,70 @@
+package mount
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+// statisticsAttribute reads as Statistics in JSON, on any file.
+const statisticsAttribute = "tierstore.statistics"
+
+// Statistics describes the serving process. Its counters start at zero, except Handovers.
+type Statistics struct {
+	PID        int    `json:"pid"`
+	Transport  string `json:"transport"`
+	Requests   uint64 `json:"requests"`
+	Reads      uint64 `json:"reads"`
+	Commits    uint64 `json:"commits"`
+	OpenFiles  int    `json:"open_files"`
+	DirtyBytes int64  `json:"dirty_bytes"`
+	ReadBytes  int64  `json:"read_bytes"`
+	Version    string `json:"version"`
+	// ControlSocket is empty without a supervisor.
+	ControlSocket string `json:"control_socket"`
+	// Handovers counts since the mount's start or latest crash.
+	Handovers            uint64  `json:"handovers"`
+	HandoverPauseSeconds float64 `json:"handover_pause_seconds"`
+	// Failures counts requests by the name of each of countedErrnos.
+	Failures map[string]uint64 `json:"failures"`
+}
+
+func (fs *fileSystem) collectStatistics() Statistics {
+	v, failures := fs.volume, make(map[string]uint64)
+	for index, errno := range countedErrnos {
+		failures[unix.ErrnoName(errno)] = fs.failureCounts[index].Load()
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return Statistics{
+		PID: unix.Getpid(), Transport: fs.server.GetTransport(), Requests: fs.server.GetRequestCount(),
+		Reads: v.readCount.Load(), Commits: v.commitCount.Load(), OpenFiles: len(v.files) + len(v.pendingFiles),
+		DirtyBytes: v.dirtyMemory.Load(), ReadBytes: v.readMemory.size.Load(),
+		Version: fs.version, ControlSocket: fs.controlSocket, Failures: failures,
+		Handovers: fs.handover.count, HandoverPauseSeconds: fs.handover.lastPause.Seconds(),
+	}
+}
+
+func (fs *fileSystem) encodeStatistics() []byte {
+	encoded, _ := json.Marshal(fs.collectStatistics())
+	return encoded
+}
+
+// ReadStatistics asks the mount that contains path.
+func ReadStatistics(path string) (result Statistics, _ error) {
+	buffer := make([]byte, 4096)
+	length, err := unix.Getxattr(path, statisticsAttribute, buffer)
+	if err != nil {
+		return result, fmt.Errorf("%s is not in a running tierstore mount: read %s: %w", path, statisticsAttribute, err)
+	}
+	err = json.Unmarshal(buffer[:length], &result)
+	return result, err
+}
+
+// GetTransport returns "io_uring" or "/dev/fuse", or "unknown" if the mount at path does not say.
+func GetTransport(path string) string {
+	result, _ := ReadStatistics(path)
+	return cmp.Or(result.Transport, "unknown")
+}

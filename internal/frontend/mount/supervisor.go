@@ -1,0 +1,123 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+)
+
+const (
+	// The supervisor gives up after maxWorkerFailures workers in a row have lasted
+	// less than stableWorkerTime, so that callers get an error instead of waiting.
+	maxWorkerFailures = 20
+	stableWorkerTime  = time.Second
+	restartDelay      = 50 * time.Millisecond
+)
+
+// supervisor keeps one worker process serving a mount. The kernel connection stays open in
+// this process, so a crash of the worker breaks neither the mount point nor its bind mounts.
+type supervisor struct {
+	config     Config
+	newWorker  func() *exec.Cmd
+	connection *fusedevice.Connection
+	worker     *worker
+	// executable is nil if workers run the executable of this process.
+	executable *os.File
+}
+
+// supervise mounts config.mountPoint and returns when the mount has ended.
+func supervise(ctx context.Context, config Config, newWorker func() *exec.Cmd, onMounted func()) error {
+	connection, err := connectKernel(config, config.mountPoint)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	config.scope.SupervisorID, config.scope.DeviceNumber = os.Getpid(), connection.DeviceNumber
+	config.scope.ControlSocket = getControlSocketPath(&config)
+	s := &supervisor{config: config, newWorker: newWorker, connection: connection}
+	s.worker, err = newWorkerMemory()
+	if err != nil {
+		return errors.Join(err, fusedevice.Unmount(config.mountPoint))
+	}
+	s.restartWorker()
+	return s.run(ctx, onMounted)
+}
+
+// run calls onReady once the mount can be handed over.
+func (s *supervisor) run(ctx context.Context, onReady func()) error {
+	directory, device := s.config.mountPoint, s.connection.Device
+	requests, stopListening := listenForUpgrades(&s.config)
+	defer stopListening()
+	onReady()
+	for failureCount := 1; ; failureCount++ {
+		start := time.Now()
+		err := s.waitForWorker(ctx, requests)
+		if time.Since(start) > stableWorkerTime {
+			failureCount = 1
+		}
+		hasSuccessor := ctx.Err() == nil && failureCount < maxWorkerFailures
+		if errors.Is(err, errExitBlocked) && (!hasSuccessor || fusedevice.AbortRequests(device) != nil) {
+			// Only the end of the whole connection releases the worker and its callers.
+			return fmt.Errorf("the worker for %s: %w", directory, errors.Join(err, s.connection.Abort()))
+		}
+		switch {
+		case isDisconnected(device):
+			return nil
+		case ctx.Err() != nil:
+			return fusedevice.Unmount(directory)
+		case failureCount == maxWorkerFailures:
+			// The dead mount stays, so that nobody writes to the directory beneath it.
+			err = errors.Join(err, unix.ECHILD)
+			return fmt.Errorf("the worker for %s failed %d times in a row: %w", directory, failureCount, err)
+		}
+		s.config.Logger.Warn("restarting the mount worker", "directory", directory, "error", err)
+		_ = clock.Sleep(ctx, restartDelay)
+		s.restartWorker()
+	}
+}
+
+func isDisconnected(device *os.File) bool {
+	descriptors := []unix.PollFd{{Fd: int32(device.Fd())}}
+	_, _ = unix.Poll(descriptors, 0)
+	return descriptors[0].Revents&unix.POLLERR != 0
+}
+
+// restartWorker starts a worker on a new device, with the memory files of the previous one.
+// A failure counts as its exit.
+func (s *supervisor) restartWorker() {
+	s.worker = &worker{journal: s.worker.journal, records: s.worker.records, device: -1, exited: make(chan error, 1)}
+	clone, err := fusedevice.Clone(s.connection.Device)
+	if err == nil {
+		defer clone.Close()
+		err = s.startWorker(s.worker, int(clone.Fd()), s.executable, nil)
+	}
+	if err != nil {
+		s.worker.exited <- err
+	}
+}
+
+// waitForWorker serves upgrade requests until a worker exits without a successor.
+func (s *supervisor) waitForWorker(ctx context.Context, requests <-chan upgradeRequest) error {
+	for done := ctx.Done(); ; {
+		select {
+		case err := <-s.worker.exited:
+			s.worker.closeConnections()
+			return err
+		case request := <-requests:
+			s.serveUpgrade(ctx, request)
+		case <-done:
+			done, requests = nil, nil
+			if s.worker.process != nil {
+				_ = s.worker.process.Signal(unix.SIGTERM)
+			}
+		}
+	}
+}

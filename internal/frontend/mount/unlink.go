@@ -1,0 +1,109 @@
+package mount
+
+import (
+	"math/rand/v2"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+// temporaryArea holds the large files that were unlinked before their first commit.
+const temporaryArea = "unlinked"
+
+func (v *volume) newTemporaryKey() string {
+	return v.getInternalKey(temporaryArea, strconv.FormatUint(rand.Uint64(), 16))
+}
+
+// isUnlinkedKey reports whether key is that of a file without a name.
+func isUnlinkedKey(key string) bool {
+	return strings.HasPrefix(key, clientcore.ReservedPrefix+temporaryArea+"/") || object.IsRemovedKey(key)
+}
+
+// newDirectoryRemoval returns the transaction that removes target, which may be absent, if it is empty.
+func (v *volume) newDirectoryRemoval(r *request, target *entry) (transaction clientcore.Transaction, _ error) {
+	at := target.getAddress()
+	if len(v.findUncommittedFiles(at)) > 0 {
+		return transaction, unix.ENOTEMPTY
+	}
+	page, err := v.client.List(r.GetContext(), clientcore.ListRequest{Prefix: at.key, Limit: 2})
+	if err != nil {
+		return transaction, err
+	}
+	var marker clientcore.ListEntry
+	if len(page.Entries) > 0 && page.Entries[0].Key == at.key {
+		marker, page.Entries = page.Entries[0], page.Entries[1:]
+	}
+	switch {
+	case marker.FileID != at.fileID:
+		return transaction, clientcore.ErrConflict
+	case len(page.Entries) > 0:
+		return transaction, unix.ENOTEMPTY
+	case at.fileID != 0:
+		transaction.Mutations = []clientcore.Mutation{clientcore.Delete(at.key), clientcore.Delete(v.getMoveKey(at))}
+	}
+	transaction.Conditions = []clientcore.Condition{clientcore.IfPrefixUnchanged(at.key, page.Timestamp)}
+	return transaction, nil
+}
+
+func (v *volume) remove(r *request, target *entry) error {
+	at := target.getAddress()
+	if isDirectoryKey(at.key) {
+		transaction, err := v.newDirectoryRemoval(r, target)
+		if err == nil {
+			_, err = v.commitForCaller(r, transaction)
+		}
+		return err
+	}
+	uncommitted := v.findUncommittedFiles(at)
+	if target.Version == 0 {
+		if !v.unlinkPendingFiles(uncommitted) {
+			return v.waitForCommits(r, uncommitted)
+		}
+		return nil
+	}
+	err := v.removeFile(r, target, clientcore.Transaction{})
+	if err == nil {
+		v.unlinkPendingFiles(uncommitted)
+	}
+	return err
+}
+
+// waitForCommits returns clientcore.ErrConflict once files have no commit in flight.
+func (v *volume) waitForCommits(r *request, files []*file) error {
+	for _, open := range files {
+		if err := open.mutex.lock(r); err != nil {
+			return err
+		}
+		open.mutex.unlock()
+	}
+	return clientcore.ErrConflict
+}
+
+// unlinkPendingFiles keeps files from being committed under their name. It
+// returns false if that is too late for one of them, or if there is none.
+func (v *volume) unlinkPendingFiles(files []*file) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	isComplete := len(files) > 0
+	for _, pending := range files {
+		if pending.isSealed || pending.isTemporary {
+			isComplete = false
+			continue
+		}
+		v.removePendingFile(pending)
+		pending.key, pending.ancestors, pending.isTemporary = v.newTemporaryKey(), nil, true
+		pending.seal()
+	}
+	return isComplete
+}
+
+func (v *volume) deleteTemporary(key string) {
+	v.runInBackground("delete unlinked file", func(w waiter) error {
+		_, err := v.commit(w, clientcore.Transaction{Mutations: []clientcore.Mutation{clientcore.Delete(key)}})
+		return err
+	})
+}

@@ -1,0 +1,466 @@
+package mount
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+const (
+	// maxViewObjects bounds the keys that one transaction touches.
+	maxViewObjects = clientcore.MaxOperationCount / 2
+	// maxViewFileAge is the time for which a view opens a file by the mode that it has observed.
+	// The read or the commit that follows validates that mode.
+	maxViewFileAge = object.MaxValidity
+)
+
+// viewObject is what a transaction has observed of one key and done to it.
+type viewObject struct {
+	key string
+	// base is the committed state, zero if the key was absent.
+	base clientcore.Info
+	// observedAt is the clock time of the latest comparison of base with the committed state.
+	observedAt time.Duration
+	// Every observed key is conditioned on its identity, mode and owner, or on being
+	// absent. These flags record the stronger conditions.
+	isSizeObserved, isVersionObserved bool
+	// content is all of base, once that has been read.
+	content []byte
+	// isDeleted hides base. created describes an object that takes its place.
+	isDeleted   bool
+	created     *clientcore.Info
+	writeBuffer *writeBuffer
+	// file is nil until the file under this name is opened.
+	file *viewFile
+}
+
+func (o *viewObject) exists() bool { return o.created != nil || o.base.Version != 0 && !o.isDeleted }
+
+func (o *viewObject) getBase() clientcore.Info {
+	if o.created != nil {
+		return *o.created
+	}
+	return o.base
+}
+
+func (o *viewObject) setState(created *clientcore.Info, changes *writeBuffer) {
+	if o.writeBuffer != nil {
+		o.writeBuffer.discard()
+	}
+	o.isDeleted, o.created, o.writeBuffer = true, created, changes
+}
+
+// transactionTree is the view of one transaction: it records reads as conditions and
+// buffers changes until "commit" is written to its control file.
+type transactionTree struct {
+	// changedFiles is set by a commit.
+	changedFiles atomic.Pointer[[]address]
+
+	volume *volume
+	name   string
+	root   clientcore.Info
+	// lastUsedAt is a clock time.
+	lastUsedAt atomic.Int64
+
+	mutex   waitMutex
+	tx      *clientcore.Tx
+	objects map[string]*viewObject
+	// unlinked holds the files that were opened and then lost their name.
+	unlinked []*viewObject
+	// directoryTimes holds, by key, the times that the transaction has given to directories.
+	directoryTimes map[string]viewTimes
+	// conditionBytes counts the bytes in byte-range conditions.
+	conditionBytes int64
+	isFinished     bool
+	// outcome is the result of the commit, or the error that prevents one.
+	outcome error
+	version clientcore.Version
+}
+
+func newTransactionTree(v *volume, name string, owner clientcore.Attributes) *transactionTree {
+	t := &transactionTree{
+		volume: v, name: name, root: newInfo(owner), mutex: newWaitMutex(), tx: v.client.Begin(), objects: make(map[string]*viewObject),
+	}
+	t.lastUsedAt.Store(int64(clock.Now()))
+	return t
+}
+
+// lock admits only the user who began the transaction.
+func (t *transactionTree) lock(r *request) error {
+	if !isOwner(&r.Caller, &t.root) {
+		return unix.EACCES
+	}
+	t.lastUsedAt.Store(int64(clock.Now()))
+	if r.State == nil {
+		return t.mutex.lock(r)
+	} else if !t.mutex.tryLock() {
+		return new(missError)
+	}
+	return nil
+}
+
+// lockUnfinished is lock for a call that reads or changes objects.
+func (t *transactionTree) lockUnfinished(r *request) error {
+	err := t.lock(r)
+	if err == nil && t.isFinished {
+		t.mutex.unlock()
+		return unix.ECANCELED
+	}
+	return err
+}
+
+// finish requires t.mutex.
+func (t *transactionTree) finish(outcome error) {
+	if t.isFinished {
+		return
+	}
+	t.isFinished, t.outcome = true, outcome
+	t.tx.Rollback()
+	for _, observed := range t.objects {
+		observed.setState(nil, nil)
+	}
+	for _, observed := range t.unlinked {
+		observed.setState(nil, nil)
+	}
+	t.objects, t.unlinked = nil, nil
+}
+
+// observe records info as the state of key unless there is an earlier observation.
+func (t *transactionTree) observe(key string, info clientcore.Info) (*viewObject, error) {
+	if observed := t.objects[key]; observed != nil {
+		return observed, nil
+	}
+	if len(t.objects) >= maxViewObjects {
+		return nil, unix.E2BIG
+	}
+	t.objects[key] = &viewObject{key: key, base: info, observedAt: clock.Now()}
+	return t.objects[key], nil
+}
+
+func (t *transactionTree) getObject(r *request, key string) (*viewObject, error) {
+	if observed := t.objects[key]; observed != nil {
+		return observed, nil
+	}
+	current, err := t.volume.fetchOrMiss(r, key)
+	if err != nil {
+		return nil, err
+	}
+	return t.observe(key, current.Info)
+}
+
+func (t *transactionTree) getExistingObject(r *request, key string) (*viewObject, error) {
+	observed, err := t.getObject(r, key)
+	if err == nil && !observed.exists() {
+		return nil, unix.ENOENT
+	}
+	return observed, err
+}
+
+// lockExistingObject holds t.mutex on return, unless it returns an error.
+func (t *transactionTree) lockExistingObject(r *request, at address) (*viewObject, error) {
+	if err := t.lockUnfinished(r); err != nil {
+		return nil, err
+	}
+	observed, err := t.getExistingObject(r, at.key)
+	if err == nil && observed.getBase().FileID != at.fileID {
+		err = unix.ENOENT
+	}
+	if err == nil {
+		err = t.validatePath(r, observed)
+	}
+	if err != nil {
+		t.mutex.unlock()
+	}
+	return observed, err
+}
+
+func (t *transactionTree) newEntry(observed *viewObject) entry {
+	info := observed.getBase()
+	if observed.writeBuffer != nil {
+		info = observed.writeBuffer.getInfo(info)
+	}
+	return entry{tree: t, key: observed.key, Info: info}
+}
+
+func (t *transactionTree) lookup(r *request, at address, isProbablyFile bool) (entry, error) {
+	path := at.key
+	if t.isControlKey(path) {
+		return t.getControlEntry(), nil
+	}
+	if err := t.lockUnfinished(r); err != nil {
+		return entry{}, err
+	}
+	defer t.mutex.unlock()
+	for _, key := range [2]string{path, path + "/"} {
+		if observed := t.objects[key]; observed != nil && observed.exists() {
+			return t.newEntry(observed), nil
+		}
+	}
+	if t.objects[path] == nil && t.objects[path+"/"] == nil {
+		current, err := t.volume.fetchPath(r, path, isProbablyFile)
+		if err == nil {
+			_, err = t.observe(current.Key, current.Info)
+		} else if errors.Is(err, unix.ENOENT) {
+			_, err = t.observe(path, clientcore.Info{})
+			if err == nil {
+				_, err = t.observe(path+"/", clientcore.Info{})
+			}
+		}
+		if err != nil {
+			return entry{}, err
+		}
+		if current != nil {
+			return t.newEntry(t.objects[current.Key]), nil
+		}
+	}
+	observed, err := t.getExistingObject(r, path)
+	if errors.Is(err, unix.ENOENT) {
+		observed, err = t.getExistingObject(r, path+"/")
+	}
+	if err != nil {
+		return entry{}, err
+	}
+	return t.newEntry(observed), nil
+}
+
+func (t *transactionTree) getDirectory(r *request, at address) (entry, error) {
+	if at.key == t.volume.prefix {
+		root, err := t.volume.getDirectory(r, at)
+		root.tree = t
+		return root, err
+	}
+	return t.stat(r, at)
+}
+
+func (t *transactionTree) stat(r *request, at address) (entry, error) {
+	if at.key == t.volume.prefix {
+		return entry{tree: t, key: at.key, Info: t.root}, nil
+	} else if t.isControlKey(at.key) {
+		return t.getControlEntry(), nil
+	}
+	observed, err := t.lockExistingObject(r, at)
+	if err != nil {
+		return entry{}, err
+	}
+	defer t.mutex.unlock()
+	return t.statObject(observed), nil
+}
+
+func (t *transactionTree) statObject(observed *viewObject) entry {
+	isResized := observed.writeBuffer != nil && observed.writeBuffer.keptSize != notTruncated
+	if !isDirectoryKey(observed.key) && observed.created == nil && !isResized {
+		observed.isSizeObserved = true
+	}
+	return t.newEntry(observed)
+}
+
+func (t *transactionTree) list(r *request, at address, after string, limit int) (listing, error) {
+	if err := t.lock(r); err != nil {
+		return listing{}, err
+	}
+	defer t.mutex.unlock()
+	if t.isFinished {
+		return listing{}, nil
+	}
+	if at.key == t.volume.prefix {
+		return t.listLocked(r, at.key, at.key+after, limit)
+	}
+	observed := t.objects[at.key]
+	if !observed.exists() || observed.getBase().FileID != at.fileID {
+		return listing{}, unix.ENOENT
+	}
+	children, err := t.listLocked(r, at.key, at.key+after, limit)
+	if err == nil {
+		err = t.validatePath(r, observed)
+	}
+	return children, err
+}
+
+func (t *transactionTree) listLocked(r *request, key, after string, limit int) (listing, error) {
+	page, err := t.tx.List(r.GetContext(), clientcore.ListRequest{Prefix: key, After: after, Delimiter: "/", Limit: limit})
+	var uncommitted []clientcore.ListEntry
+	for _, observed := range t.objects {
+		if observed.created != nil {
+			uncommitted = append(uncommitted, clientcore.ListEntry{Key: observed.key, Info: *observed.created})
+		} else if observed.isDeleted {
+			uncommitted = append(uncommitted, clientcore.ListEntry{Key: observed.key})
+		}
+	}
+	return newListing(key, after, page, uncommitted), err
+}
+
+func (t *transactionTree) add(r *request, at address, attributes clientcore.Attributes, content []byte) (entry, error) {
+	if err := t.lockUnfinished(r); err != nil {
+		return entry{}, err
+	}
+	defer t.mutex.unlock()
+	observed, err := t.getObject(r, at.key)
+	if err != nil {
+		return entry{}, err
+	}
+	if observed.exists() {
+		return entry{}, unix.EEXIST
+	}
+	info := newInfo(attributes)
+	observed.setState(&info, newWriteBuffer(t.volume))
+	observed.writeBuffer.keptSize = 0
+	t.noteEntryChange(at.key)
+	if len(content) > 0 {
+		err = observed.writeBuffer.write(r, 0, content)
+	}
+	return t.newEntry(observed), err
+}
+
+// prepareWriteBuffer returns the write buffer of an existing object, ready for a change.
+func (t *transactionTree) prepareWriteBuffer(
+	r *request, observed *viewObject, isPositional bool,
+) (*writeBuffer, error) {
+	if observed.writeBuffer == nil {
+		observed.writeBuffer = newWriteBuffer(t.volume)
+	}
+	changes := observed.writeBuffer
+	if changes.isFull() {
+		return nil, unix.E2BIG
+	}
+	if appended := changes.appended; isPositional && len(appended) > 0 {
+		observed.isSizeObserved, changes.appended = true, nil
+		changes.addMemory(-int64(len(appended)))
+		if err := t.checkWrite(changes.write(r, changes.getInfo(observed.base).Size, appended)); err != nil {
+			return nil, err
+		}
+	}
+	return changes, t.volume.checkDirtyMemory(t.volume.limits.viewDirty)
+}
+
+// checkWrite ends the transaction if a change was applied in part.
+func (t *transactionTree) checkWrite(err error) error {
+	if err != nil {
+		t.finish(err)
+	}
+	return err
+}
+
+func (t *transactionTree) update(r *request, at address, edit editor) (entry, error) {
+	if t.isControlKey(at.key) {
+		return t.getControlEntry(), nil
+	} else if at.key == t.volume.prefix {
+		return entry{}, unix.EPERM
+	}
+	observed, err := t.lockExistingObject(r, at)
+	if err != nil {
+		return entry{}, err
+	}
+	defer t.mutex.unlock()
+	return t.updateObject(r, observed, edit)
+}
+
+func (t *transactionTree) updateObject(r *request, observed *viewObject, edit editor) (entry, error) {
+	current := t.newEntry(observed)
+	update, err := edit(&current)
+	if err != nil {
+		return entry{}, err
+	}
+	changes, err := t.prepareWriteBuffer(r, observed, update.isResize)
+	if err != nil {
+		return entry{}, err
+	}
+	observed.isVersionObserved = observed.isVersionObserved || update.isConditional
+	if err := t.checkWrite(changes.applyChange(r, &update)); err != nil {
+		return entry{}, err
+	}
+	if isDirectoryKey(observed.key) && update.mask&clientcore.SetModifyTime != 0 {
+		t.setDirectoryTime(observed.key, update.attributes.ModifyTime)
+	}
+	return t.newEntry(observed), nil
+}
+
+func (t *transactionTree) remove(r *request, target *entry) error {
+	if t.isControlKey(target.key) {
+		return unix.EPERM
+	}
+	observed, err := t.lockExistingObject(r, target.getAddress())
+	if err != nil {
+		return err
+	}
+	defer t.mutex.unlock()
+	for after := target.key; isDirectoryKey(target.key) && after != ""; {
+		children, err := t.listLocked(r, target.key, after, clientcore.DefaultListLimit)
+		if err != nil {
+			return err
+		}
+		after = children.next
+		if len(children.entries) > 0 {
+			return unix.ENOTEMPTY
+		}
+	}
+	return t.unlinkObject(observed)
+}
+
+// unlinkObject removes the name of observed. Its descriptors keep the file.
+func (t *transactionTree) unlinkObject(observed *viewObject) error {
+	if observed.file != nil {
+		if len(t.unlinked) >= maxViewObjects {
+			return unix.E2BIG
+		}
+		observed.file.object = new(*observed)
+		t.unlinked = append(t.unlinked, observed.file.object)
+		observed.file, observed.writeBuffer = nil, nil
+	}
+	observed.setState(nil, nil)
+	t.noteEntryChange(observed.key)
+	return nil
+}
+
+func (t *transactionTree) rename(r *request, source, target *entry, _ *contention) error {
+	if t.isControlKey(source.key) || t.isControlKey(target.key) {
+		return unix.EPERM
+	} else if isDirectoryKey(source.key) {
+		return unix.EXDEV
+	}
+	from, err := t.lockExistingObject(r, source.getAddress())
+	if err != nil {
+		return err
+	}
+	defer t.mutex.unlock()
+	to, err := t.getObject(r, target.key)
+	if err != nil {
+		return err
+	}
+	info, changes := t.newEntry(from).Info, from.writeBuffer
+	err = t.inheritAccess(r, source.key, &info.Attributes)
+	if err != nil {
+		return err
+	}
+	if from.created == nil && changes != nil && changes.uploader != nil {
+		return unix.EXDEV
+	}
+	err = t.unlinkObject(to)
+	if err != nil {
+		return err
+	}
+	if from.created == nil {
+		// The new object is a copy of the committed one with the write buffer applied.
+		value := clientcore.CopyOf(from.key, from.base)
+		if changes != nil {
+			value = changes.getValue(value)
+			changes.discard()
+		}
+		from.isVersionObserved, changes = true, newWriteBuffer(t.volume)
+		changes.keptSize, changes.size, changes.lower = 0, info.Size, value
+	}
+	from.writeBuffer = nil
+	from.setState(nil, nil)
+	t.noteEntryChange(from.key)
+	to.setState(&info, changes)
+	if from.file != nil {
+		from.file.object = to
+		from.file, to.file = nil, from.file
+	}
+	return nil
+}

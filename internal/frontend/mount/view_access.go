@@ -1,0 +1,59 @@
+package mount
+
+import (
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+// validatePath ends the transaction with a conflict if observed or a directory above it has
+// another identity, mode or owner by now. The kernel caches the names in a view, so the
+// permissions on a path are not checked again. It requires t.mutex.
+func (t *transactionTree) validatePath(r *request, observed *viewObject) error {
+	v := t.volume
+	key := observed.key
+	if !isDirectoryKey(key) && clock.Now()-observed.observedAt < maxViewFileAge {
+		key = object.GetParent(key)
+	}
+	var missingKeys []string
+	for ; len(key) > len(v.prefix); key = object.GetParent(key) {
+		if onPath := t.objects[key]; onPath == nil || onPath.created != nil {
+			continue
+		}
+		recent, isFresh := v.getFresh(r, key)
+		if !isFresh {
+			missingKeys = append(missingKeys, key)
+			continue
+		}
+		err := t.validateAccess(t.objects[key], &recent.Info)
+		if err != nil {
+			return err
+		}
+	}
+	if len(missingKeys) > 0 {
+		results, err := v.prefetchAll(r, missingKeys...)
+		for index := 0; err == nil && index < len(results); index++ {
+			err = t.validateAccess(t.objects[missingKeys[index]], &results[index].Info)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	root, err := getEffectiveDirectory(r, v, address{key: v.prefix})
+	if err != nil {
+		return err
+	}
+	return checkAccess(&r.Caller, root.key, &root.Info, unix.X_OK)
+}
+
+// validateAccess compares observed with current, a later state of its key.
+func (t *transactionTree) validateAccess(observed *viewObject, current *clientcore.Info) error {
+	base := &observed.base
+	if current.FileID != base.FileID || current.Mode != base.Mode || current.UID != base.UID || current.GID != base.GID {
+		return t.checkWrite(clientcore.ErrConflict)
+	}
+	observed.observedAt = clock.Now()
+	return nil
+}

@@ -1,0 +1,143 @@
+package mount
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+// commit requires t.mutex. A repeated call returns the first outcome.
+func (t *transactionTree) commit(r *request) error {
+	if t.isFinished {
+		return t.outcome
+	}
+	transaction, err := t.buildTransaction(r)
+	if err == nil {
+		var result clientcore.CommitResult
+		result, err = t.volume.locks.GetFence(r.Pid).Commit(transaction, func(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
+			t.tx.Require(transaction.Conditions...)
+			t.tx.Apply(transaction.Mutations...)
+			t.volume.commitCount.Add(1)
+			return t.tx.Commit(r.GetContext())
+		})
+		t.version = result.Version
+	}
+	if errors.Is(err, clientcore.ErrNotFound) {
+		err = clientcore.ErrConflict
+	}
+	if err == nil {
+		t.recordChangedFiles()
+	}
+	t.finish(err)
+	return err
+}
+
+func (t *transactionTree) recordChangedFiles() {
+	var changed []address
+	for key, observed := range t.objects {
+		if observed.writeBuffer != nil && observed.base.Version != 0 {
+			changed = append(changed, address{key: key, fileID: observed.base.FileID})
+		}
+	}
+	t.changedFiles.Store(&changed)
+}
+
+func (t *transactionTree) buildTransaction(r *request) (clientcore.Transaction, error) {
+	// A directory needs no condition if a descendant exists, which keeps its partition out
+	// of most transactions. That does not hold if it or its entries change (H31).
+	isImplied := make(map[string]bool)
+	for key, observed := range t.objects {
+		if observed.base.Version != 0 {
+			for parent := range object.IterateParents(key) {
+				isImplied[parent] = true
+			}
+		}
+	}
+	var unnamed []*viewObject
+	for key, observed := range t.objects {
+		if observed.isDeleted || observed.writeBuffer != nil {
+			delete(isImplied, key)
+		}
+		if observed.isDeleted {
+			delete(isImplied, object.GetParent(key))
+		}
+		if observed.isDeleted && observed.base.Version != 0 {
+			unnamed = append(unnamed, observed)
+		}
+	}
+	transaction := clientcore.Transaction{Mutations: t.buildRemovals(unnamed)}
+	for _, key := range slices.Sorted(maps.Keys(t.objects)) {
+		observed := t.objects[key]
+		if !isImplied[key] || observed.base.Version == 0 {
+			transaction.Conditions = observed.appendConditions(transaction.Conditions)
+		}
+		if observed.writeBuffer != nil {
+			mutations, err := observed.writeBuffer.getMutations(r, key, observed.created)
+			if err != nil {
+				return transaction, err
+			}
+			transaction.Mutations = append(transaction.Mutations, mutations...)
+		}
+	}
+	for _, observed := range t.unlinked {
+		if observed.isSizeObserved {
+			transaction.Conditions = observed.appendConditions(transaction.Conditions)
+		}
+	}
+	return transaction, nil
+}
+
+func (o *viewObject) appendConditions(conditions []clientcore.Condition) []clientcore.Condition {
+	switch {
+	case o.content != nil:
+		// The client's transaction has the version condition.
+		return conditions
+	case o.isVersionObserved || o.base.Version == 0:
+		return append(conditions, clientcore.IfVersion(o.key, o.base.Version))
+	case o.isSizeObserved:
+		conditions = append(conditions, clientcore.IfSize(o.key, o.base.Size))
+	}
+	return append(conditions, clientcore.IfAccess(o.key, o.base))
+}
+
+// buildRemovals takes the committed objects of unnamed from their keys, and records the
+// moves among them for the descriptors of all mounts.
+func (t *transactionTree) buildRemovals(unnamed []*viewObject) (mutations []clientcore.Mutation) {
+	if len(unnamed) == 0 {
+		return nil
+	}
+	newKeys := make(map[uint64]string)
+	for key, observed := range t.objects {
+		if observed.created != nil {
+			newKeys[observed.created.FileID] = key
+		}
+	}
+	// Each key needs up to three operations of its own.
+	freeCount := min(clientcore.MaxOperationCount-3*len(t.objects), clientcore.MaxRecordedMoves)
+	for _, observed := range unnamed {
+		deletion := clientcore.Delete(observed.key)
+		newKey, isRenamed := newKeys[observed.base.FileID]
+		if isRenamed {
+			deletion = deletion.WithFileID(observed.base.FileID)
+		}
+		if isRenamed && freeCount > 0 {
+			freeCount--
+			mutations = append(mutations, t.volume.recordMove(t.getAddress(newKey)))
+		}
+		mutations = append(mutations, deletion)
+	}
+	return mutations
+}
+
+// getAddress returns the address that the existing object at key has after the commit.
+func (t *transactionTree) getAddress(key string) address {
+	var fileIDs []uint64
+	for current := key; len(current) > len(t.volume.prefix) && t.objects[current] != nil; {
+		fileIDs = append(fileIDs, t.objects[current].getBase().FileID)
+		current = object.GetParent(current)
+	}
+	return address{key, fileIDs[0], newAncestry(fileIDs[1:], nil)}
+}

@@ -1,0 +1,74 @@
+package mount
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// ControlName is the file that commits or aborts its view.
+const ControlName = ".ctl"
+
+// controlFile accepts "commit" and "abort", and reads as the transaction's state.
+type controlFile struct{ bufferedDescriptor }
+
+// takeChangedFiles returns, once, the existing files that the view's commit has changed.
+func (f *controlFile) takeChangedFiles() []address {
+	changed := f.view.changedFiles.Swap(nil)
+	if changed == nil {
+		return nil
+	}
+	return *changed
+}
+
+func (t *transactionTree) isControlKey(key string) bool {
+	name, isInside := strings.CutPrefix(key, t.volume.prefix)
+	return isInside && name == ControlName
+}
+
+func (t *transactionTree) getControlEntry() entry {
+	info := t.root
+	info.FileID, info.Mode = info.FileID+1, unix.S_IFREG|0o600
+	return entry{tree: t, key: t.volume.prefix + ControlName, Info: info}
+}
+
+func (f *controlFile) stat(*request) (entry, error) { return f.view.getControlEntry(), nil }
+
+func (f *controlFile) update(r *request, _ editor) (entry, error) { return f.stat(r) }
+
+func (f *controlFile) read(r *request, input *fuse.ReadIn) error {
+	t := f.view
+	if err := t.lock(r); err != nil {
+		return err
+	}
+	defer t.mutex.unlock()
+	state := "open\n"
+	if t.outcome != nil {
+		state = fmt.Sprintf("failed: %v\n", t.outcome)
+	} else if t.isFinished {
+		state = fmt.Sprintf("committed %d\n", t.version)
+	}
+	r.Data = getRange([]byte(state), int64(input.Offset), int64(input.Size))
+	return nil
+}
+
+func (f *controlFile) write(r *request, _ *fuse.WriteIn, data []byte) error {
+	t := f.view
+	if err := t.lock(r); err != nil {
+		return err
+	}
+	defer t.mutex.unlock()
+	switch command := bytes.TrimSpace(data); {
+	case bytes.EqualFold(command, []byte("commit")):
+		return t.commit(r)
+	case bytes.EqualFold(command, []byte("abort")) && (!t.isFinished || t.outcome != nil):
+		t.finish(unix.ECANCELED)
+		return nil
+	case len(command) == 0:
+		return nil
+	}
+	return unix.EINVAL
+}

@@ -1,0 +1,218 @@
+package mount
+
+import (
+	"errors"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+// maxConditionBytes bounds a transaction's byte-range conditions. Further reads
+// are conditioned on the version.
+const maxConditionBytes = 256 << 10
+
+// bufferedDescriptor has the methods of a descriptor whose close commits nothing.
+type bufferedDescriptor struct{ view *transactionTree }
+
+func (*bufferedDescriptor) flush(*request, uint64) error { return nil }
+func (*bufferedDescriptor) sync(*request) error          { return nil }
+func (*bufferedDescriptor) release()                     {}
+
+// viewFile is all descriptors of one file in a transaction.
+type viewFile struct {
+	bufferedDescriptor
+	// object changes, under view.mutex, when the file is renamed or unlinked.
+	object *viewObject
+}
+
+// getFile requires t.mutex.
+func (t *transactionTree) getFile(observed *viewObject) *viewFile {
+	if observed.file == nil {
+		observed.file = &viewFile{bufferedDescriptor{t}, observed}
+	}
+	return observed.file
+}
+
+func (t *transactionTree) open(r *request, at address, flags uint32) (descriptor, entry, error) {
+	key := at.key
+	if t.isControlKey(key) {
+		return &controlFile{bufferedDescriptor{t}}, t.getControlEntry(), nil
+	}
+	observed, err := t.lockExistingObject(r, at)
+	if err != nil {
+		return nil, entry{}, err
+	}
+	defer t.mutex.unlock()
+	current := t.newEntry(observed)
+	err = t.inheritAccess(r, key, &current.Attributes)
+	if err != nil {
+		return nil, entry{}, err
+	}
+	if err := checkOpen(&r.Caller, key, &current.Info, flags); err != nil {
+		return nil, entry{}, err
+	}
+	if flags&unix.O_TRUNC != 0 {
+		changes, err := t.prepareWriteBuffer(r, observed, true)
+		if err == nil {
+			changes.dropPrivileges(&r.Caller, current.Mode)
+			err = t.checkWrite(changes.truncate(r, 0))
+		}
+		if err != nil {
+			return nil, entry{}, err
+		}
+	}
+	return t.getFile(observed), current, nil
+}
+
+func (t *transactionTree) create(
+	r *request, at address, attributes clientcore.Attributes, _ uint32,
+) (descriptor, entry, error) {
+	created, err := t.add(r, at, attributes, nil)
+	if err == nil {
+		err = t.lockUnfinished(r)
+	}
+	if err != nil {
+		return nil, entry{}, err
+	}
+	defer t.mutex.unlock()
+	observed := t.objects[at.key]
+	return t.getFile(observed), created, nil
+}
+
+func (t *transactionTree) readLink(r *request, at address) ([]byte, error) {
+	observed, err := t.lockExistingObject(r, at)
+	if err != nil {
+		return nil, err
+	}
+	defer t.mutex.unlock()
+	return t.readObject(r, observed, 0, unix.PathMax)
+}
+
+// readCommitted takes the bytes from the file's lookup while that is fresh.
+func (t *transactionTree) readCommitted(
+	r *request, key string, offset, length int64, isRangeCondition bool,
+) (clientcore.Object, error) {
+	recent, isFresh := t.volume.getCached(key)
+	if isFresh && recent.Exists() && recent.isComplete() {
+		result := *recent.getObject()
+		result.Data = getRange(recent.Data, offset, length)
+		if isRangeCondition && length > 0 && int64(len(result.Data)) == length {
+			t.tx.Require(clientcore.IfBytes(key, offset, result.Data))
+			return result, nil
+		}
+		isUsed, err := t.tx.UseIfFresh(lazyContext{r}, recent.getObject())
+		if isUsed || err != nil {
+			return result, err
+		}
+	}
+	t.volume.readCount.Add(1)
+	if isRangeCondition {
+		return t.tx.GetRange(r.GetContext(), key, offset, length)
+	}
+	return t.tx.Read(r.GetContext(), clientcore.ReadRequest{Key: key, Offset: offset, Length: length})
+}
+
+// readBase reads committed bytes and conditions the transaction on them: on the
+// range if it lies inside the file, and otherwise on the version.
+func (t *transactionTree) readBase(r *request, observed *viewObject, offset, length int64) ([]byte, error) {
+	if observed.content != nil {
+		return getRange(observed.content, offset, length), nil
+	}
+	isInside := offset+length <= observed.base.Size && t.conditionBytes+length <= maxConditionBytes
+	if isInside {
+		t.conditionBytes += length
+	}
+	result, err := t.readCommitted(r, observed.key, offset, length, isInside)
+	isChanged := observed.isVersionObserved && result.Version != observed.base.Version ||
+		observed.isSizeObserved && result.Size != observed.base.Size
+	if errors.Is(err, clientcore.ErrNotFound) || errors.Is(err, clientcore.ErrConflict) || err == nil && isChanged {
+		return nil, t.checkWrite(clientcore.ErrConflict)
+	} else if err != nil {
+		return nil, err
+	}
+	err = t.validateAccess(observed, &result.Info)
+	if err != nil {
+		return nil, err
+	}
+	observed.base = result.Info
+	if !isInside && offset == 0 && int64(len(result.Data)) == result.Size && result.Size <= smallFileSize {
+		observed.content, observed.isVersionObserved = append([]byte{}, result.Data...), true
+	}
+	return result.Data, nil
+}
+
+func (t *transactionTree) readObject(r *request, observed *viewObject, offset, length int64) ([]byte, error) {
+	changes := observed.writeBuffer
+	if changes == nil {
+		return t.readBase(r, observed, offset, length)
+	}
+	var base []byte
+	if offset < changes.keptSize {
+		var err error
+		base, err = t.readBase(r, observed, offset, min(length, changes.keptSize-offset))
+		if err != nil {
+			return nil, err
+		}
+	}
+	return changes.read(r, offset, length, observed.base.Size, func(buffer []byte) error {
+		copy(buffer, base)
+		return nil
+	})
+}
+
+func (f *viewFile) stat(r *request) (entry, error) {
+	if err := f.view.lockUnfinished(r); err != nil {
+		return entry{}, err
+	}
+	defer f.view.mutex.unlock()
+	found := f.view.statObject(f.object)
+	found.isUnlinked = f.view.objects[found.key] != f.object
+	return found, nil
+}
+
+func (f *viewFile) update(r *request, edit editor) (entry, error) {
+	if err := f.view.lockUnfinished(r); err != nil {
+		return entry{}, err
+	}
+	defer f.view.mutex.unlock()
+	return f.view.updateObject(r, f.object, edit)
+}
+
+func (f *viewFile) read(r *request, input *fuse.ReadIn) (err error) {
+	if err := f.view.lockUnfinished(r); err != nil {
+		return err
+	}
+	defer f.view.mutex.unlock()
+	r.Data, err = f.view.readObject(r, f.object, int64(input.Offset), int64(input.Size))
+	return err
+}
+
+func (f *viewFile) write(r *request, input *fuse.WriteIn, data []byte) error {
+	if err := f.view.lockUnfinished(r); err != nil {
+		return err
+	}
+	defer f.view.mutex.unlock()
+	isAppend := input.Flags&unix.O_APPEND != 0
+	isReplaced := f.object.created != nil || f.object.writeBuffer != nil && f.object.writeBuffer.isReplacement()
+	if !isReplaced && isAppend != (int64(input.Offset) >= f.object.base.Size) {
+		var err error
+		isAppend, _, err = inspectWrite(r, input)
+		if err != nil {
+			return f.view.checkWrite(err)
+		}
+	}
+	changes, err := f.view.prepareWriteBuffer(r, f.object, !isAppend)
+	if err != nil {
+		// A transaction that lacks one of its writes must not commit.
+		return f.view.checkWrite(err)
+	}
+	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
+		changes.dropPrivileges(&r.Caller, f.view.newEntry(f.object).Mode)
+	}
+	if isAppend {
+		return f.view.checkWrite(changes.append(r, data))
+	}
+	return f.view.checkWrite(changes.write(r, int64(input.Offset), data))
+}

@@ -1,0 +1,337 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/unfair"
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/filelock"
+	"tierstore.example/tierstore/internal/frontend/sharedcache"
+)
+
+// volume is the tree of committed objects under a prefix, with the files that
+// are open on this mount.
+type volume struct {
+	// ctx ends when the mount does.
+	ctx    context.Context
+	client *clientcore.Client
+	logger *slog.Logger
+	// prefix confines the volume; accessPrefix confines the credential.
+	prefix, accessPrefix string
+	// holderID names this mount in the files that it holds.
+	holderID    uint64
+	timeout     time.Duration
+	locks       *filelock.Manager
+	sharedReads sharedReadTable
+	limits      memoryLimits
+	dirtyMemory atomic.Int64
+	readMemory  readMemory
+	// unbufferedUploads is a semaphore.
+	unbufferedUploads waitMutex
+	// readCount counts the round trips of lookups and small reads.
+	readCount, commitCount atomic.Uint64
+	// moveCount counts the move records since the last deletion of expired ones.
+	moveCount           atomic.Int64
+	writeBufferEndTimes writeBufferEndTimes
+	// overload says that a request has just been slow.
+	overload expiringFlag
+	// pause says that a handover may be deferring requests.
+	pause expiringFlag
+	// segments takes mutex under its own.
+	segments *sharedcache.Publisher
+	// Background tasks hold backgroundMutex for reading. A handover only tries to lock it, so they may nest.
+	backgroundMutex sync.RWMutex
+
+	mutex unfair.Mutex
+	// files holds the open files by FileID. Each pending file is separate, and so are the
+	// copies of a file that an earlier release restored from a backup.
+	files map[uint64][]*file
+	// holds has this mount's holds on removed files, by FileID.
+	holds map[uint64]*hold
+	// pendingFiles holds, by key and in order of opening, the files that were
+	// created or truncated at open and have not been committed since.
+	pendingFiles map[string][]*file
+	// unseenLosses has, by FileID, the losses of processes that exited before they were told.
+	unseenLosses map[uint64]*dataLoss
+	// removalVersions holds, by age in check intervals, the latest commit that
+	// left a file in the removed area without a hold.
+	removalVersions [graceCheckCount + 1]clientcore.Version
+	records         descriptorRecords
+}
+
+func (v *volume) getInternalKey(area, name string) string {
+	return clientcore.ReservedPrefix + area + "/" + v.accessPrefix + name
+}
+
+// runInBackground calls task under the mount's timeout and logs its failure.
+func (v *volume) runInBackground(operation string, task func(waiter) error) {
+	v.backgroundMutex.RLock()
+	defer v.backgroundMutex.RUnlock()
+	ctx, cancel := context.WithTimeout(v.ctx, v.timeout)
+	defer cancel()
+	if err := task(backgroundTask{ctx}); err != nil && v.ctx.Err() == nil {
+		v.logger.Warn("background operation failed", "operation", operation, "error", err)
+	}
+}
+
+func (v *volume) commit(w waiter, transaction clientcore.Transaction) (clientcore.CommitResult, error) {
+	v.commitCount.Add(1)
+	return v.client.Commit(w.GetContext(), transaction)
+}
+
+func (v *volume) newEntry(at address, info clientcore.Info) entry {
+	if at.key == v.prefix && info.FileID == 0 {
+		info.FileID = rootNodeID
+	}
+	return entry{tree: v, key: at.key, ancestors: at.ancestors, Info: info, isUnlinked: isUnlinkedKey(at.key)}
+}
+
+func (v *volume) lookup(r *request, at address, isProbablyFile bool) (entry, error) {
+	// A pending file is looked for first, because it may commit during the fetch.
+	var pending *file
+	if files := v.findUncommittedFiles(at); len(files) > 0 {
+		pending = files[len(files)-1]
+	}
+	pending = keepPendingFile(r, pending)
+	result, err := v.fetchPath(r, at.key, isProbablyFile)
+	if errors.Is(err, unix.ENOENT) && pending != nil {
+		return v.newEntry(at, pending.getPublishedInfo()), nil
+	} else if err != nil {
+		return entry{}, err
+	}
+	at.key = result.Key
+	return v.newEntry(at, result.Info), nil
+}
+
+func (v *volume) getDirectory(r *request, at address) (entry, error) {
+	reader := ancestorReader{volume: v}
+	result, err := reader.fetchAncestor(r, at.key)
+	if err == nil && result.FileID != at.fileID && at.key != v.prefix {
+		if r.State != nil {
+			return entry{}, new(missError)
+		}
+		result, err = requireExisting(v.resolve(r, &at, v.fetch))
+	}
+	if err != nil {
+		return entry{}, err
+	}
+	return v.newEntry(at, result.Info), nil
+}
+
+// followParent updates at, the address of a name, after a rename of its directory.
+func (v *volume) followParent(w waiter, at *address) error {
+	if at.ancestors == nil {
+		return nil
+	}
+	parent := at.getParent()
+	_, err := requireExisting(v.resolve(w, &parent, v.fetch))
+	*at, _ = at.applyMove(at.getParent(), parent)
+	return err
+}
+
+// findFile returns the committed state of a file and the open file that holds the
+// caller's view of it, if any. It updates at.
+func (v *volume) findFile(r *request, at *address) (*cachedRecord, *file, error) {
+	for {
+		pending, err := v.findPendingFile(r, *at)
+		if err != nil || pending != nil && pending.isVisibleTo(r.Pid) {
+			return nil, pending, err
+		}
+		key := at.key
+		result, err := requireExisting(v.resolve(r, at, v.fetch))
+		if err != nil {
+			return nil, nil, err
+		}
+		if at.key == key {
+			return result, v.findOpenFile(key, result.FileID), nil
+		}
+	}
+}
+
+func (v *volume) stat(r *request, at address) (entry, error) {
+	if isDirectoryKey(at.key) {
+		return v.getDirectory(r, at)
+	}
+	result, open, err := v.findFile(r, &at)
+	if err != nil {
+		return entry{}, err
+	}
+	if open != nil && (result == nil || open.isDirty.Load()) {
+		return open.stat(r)
+	}
+	return v.newEntry(at, result.Info), nil
+}
+
+func (v *volume) list(r *request, at address, after string, limit int) (listing, error) {
+	var result listing
+	var listedVersion clientcore.Version
+	for isFirst := true; ; isFirst = false {
+		directory, err := v.getDirectory(r, at)
+		// An unchanged marker shows that the directory stayed at its key during the listing.
+		if err != nil || !isFirst && directory.Version == listedVersion {
+			return result, err
+		}
+		v.moveOpenFiles(at, directory.getAddress())
+		at, listedVersion = directory.getAddress(), directory.Version
+		result, err = v.listKeys(r, at, at.key+after, limit)
+		if err != nil || at.key == v.prefix {
+			return result, err
+		}
+	}
+}
+
+func (v *volume) listKeys(r *request, at address, after string, limit int) (listing, error) {
+	var uncommitted []clientcore.ListEntry
+	for _, pending := range v.findUncommittedFiles(at) {
+		if pendingKey, _ := pending.getLocation(); object.GetParent(pendingKey) == at.key {
+			isPending, err := pending.waitForWriter(r, r.Pid, false)
+			if err != nil {
+				return listing{}, err
+			}
+			if isPending {
+				uncommitted = append(uncommitted, clientcore.ListEntry{Key: pendingKey, Info: pending.getPublishedInfo()})
+			}
+		}
+	}
+	query := clientcore.ListRequest{Prefix: at.key, After: after, Delimiter: "/", Limit: limit}
+	page, err := v.client.List(r.GetContext(), query)
+	return newListing(at.key, after, page, uncommitted), err
+}
+
+func (v *volume) readLink(r *request, at address) ([]byte, error) {
+	result, err := requireExisting(v.resolve(r, &at, v.fetchForReading))
+	if err != nil {
+		return nil, err
+	}
+	if getMode(at.key, &result.Info)&unix.S_IFMT != unix.S_IFLNK {
+		return nil, unix.ESTALE
+	}
+	if !result.isComplete() {
+		return nil, unix.ENAMETOOLONG
+	}
+	return result.Data, nil
+}
+
+// requireFreeName returns the conditions for creating the name at, apart from its own
+// absence. That of the directory is first, so a conflict names it whenever it fails.
+func requireFreeName(at address) []clientcore.Condition {
+	return append(at.requireParent(), clientcore.IfAbsent(getOtherTypeKey(at.key)))
+}
+
+// commitForCaller commits a change of the namespace under the caller's locks.
+func (v *volume) commitForCaller(r *request, transaction clientcore.Transaction) (clientcore.CommitResult, error) {
+	return v.commitFenced(r, transaction, v.locks.GetFence(r.Pid))
+}
+
+func (v *volume) commitFenced(w waiter, transaction clientcore.Transaction, fence *filelock.Fence) (clientcore.CommitResult, error) {
+	return fence.Commit(transaction, func(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
+		return v.commit(w, transaction)
+	})
+}
+
+// getConflictKey returns the key of the condition that failed, or "".
+func getConflictKey(err error) string {
+	if conflict, isConflict := errors.AsType[*clientcore.ConflictError](err); isConflict {
+		return conflict.Key
+	}
+	return ""
+}
+
+func (v *volume) add(r *request, at address, attributes clientcore.Attributes, content []byte) (entry, error) {
+	info := newInfo(attributes)
+	for {
+		put := clientcore.Put(at.key, clientcore.Bytes(content)).WithAttributes(attributes, 0).WithFileID(info.FileID)
+		result, err := v.commitForCaller(r, clientcore.Transaction{
+			Conditions: append(requireFreeName(at), clientcore.IfAbsent(at.key)),
+			Mutations:  []clientcore.Mutation{put},
+			WallTime:   info.ChangeTime,
+		})
+		switch {
+		case err == nil:
+			info.Version, info.Generation, info.Size = result.Version, result.Version, int64(len(content))
+			return v.newEntry(at, info), nil
+		case !errors.Is(err, clientcore.ErrConflict):
+			return entry{}, err
+		case getConflictKey(err) != object.GetParent(at.key):
+			return entry{}, unix.EEXIST
+		}
+		err = v.followParent(r, &at)
+		if err != nil {
+			return entry{}, err
+		}
+	}
+}
+
+func (v *volume) update(r *request, at address, edit editor) (entry, error) {
+	for {
+		if !isDirectoryKey(at.key) {
+			_, open, err := v.findFile(r, &at)
+			if err != nil {
+				return entry{}, err
+			}
+			if open != nil {
+				return open.update(r, edit)
+			}
+		}
+		result, err := v.updateClosed(r, at, edit)
+		if !errors.Is(err, clientcore.ErrConflict) {
+			return result, err
+		}
+	}
+}
+
+// updateClosed commits a change of an object that is not open on this mount.
+func (v *volume) updateClosed(r *request, at address, edit editor) (entry, error) {
+	current, err := v.stat(r, at)
+	if err != nil {
+		return entry{}, err
+	}
+	update, err := edit(&current)
+	if err != nil {
+		return entry{}, err
+	}
+	return v.updateCommitted(r, current, update)
+}
+
+// updateCommitted returns clientcore.ErrConflict if current is outdated.
+func (v *volume) updateCommitted(r *request, current entry, update change) (entry, error) {
+	if update.keepsOwnerAndMode(&current) {
+		return current, nil
+	}
+	changes, storedKey := newWriteBuffer(v), v.getStoredKey(current.key)
+	if err := changes.applyChange(r, &update); err != nil {
+		return entry{}, err
+	}
+	condition, created := requireUnreserved(storedKey, current.FileID), (*clientcore.Info)(nil)
+	// A chown that stores the inherited mode must not undo a concurrent chmod.
+	storesAccess := current.Mode == 0 && update.mask&clientcore.SetMode != 0
+	if update.isConditional || storesAccess || current.Version == 0 {
+		condition = clientcore.IfVersion(storedKey, current.Version)
+	}
+	if current.Version == 0 && current.key == v.prefix {
+		info := newInfo(clientcore.Attributes{})
+		created = &info
+	}
+	mutations, err := changes.getMutations(r, storedKey, created)
+	if err != nil {
+		return entry{}, err
+	}
+	_, err = v.commitForCaller(r, clientcore.Transaction{
+		Conditions: []clientcore.Condition{condition}, Mutations: mutations, WallTime: changes.attributes.ChangeTime,
+	})
+	return v.newEntry(current.getAddress(), changes.getInfo(current.Info)), err
+}
+
+// isAtOrUnder reports whether key is root or lies in the directory root.
+func isAtOrUnder(key, root string) bool {
+	return key == root || isDirectoryKey(root) && strings.HasPrefix(key, root)
+}

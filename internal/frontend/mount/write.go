@@ -1,0 +1,338 @@
+package mount
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+)
+
+// appendOffset stands for the end of the file.
+const appendOffset = -1
+
+func (h *handle) write(r *request, input *fuse.WriteIn, data []byte) error {
+	err := h.refuseSwitchToWAL(r, input.Offset, data)
+	if err == nil {
+		err = h.file.Load().commitRewrites(r)
+	}
+	if err != nil {
+		return err
+	}
+	f, err := h.file.Load().lock(r)
+	if err != nil {
+		return err
+	}
+	defer f.mutex.unlock()
+	offset, callLength, err := f.locateWrite(r, input)
+	if err != nil {
+		return err
+	}
+	if h.partial != nil && (h.partial.threadID != r.Pid || h.partial.callLength != callLength) {
+		h.endPartialAppend(r, f)
+	}
+	err = h.reportLoss()
+	if err == nil && h.partial == nil && callLength > int64(len(data)) {
+		err = f.volume.checkDirtyMemory(f.volume.limits.dirty - callLength)
+	}
+	if err != nil {
+		return err
+	}
+	h.isClosed.Store(false)
+	h.endPass()
+	if h.record != nil {
+		h.record.isDirty.Store(true)
+	}
+	isSplit := h.partial != nil
+	data = h.collectAppend(r, input.LockOwner, data, callLength)
+	if h.partial != nil {
+		return nil
+	}
+	err = h.applyWrite(r, f, input, offset, data)
+	if err != nil && isSplit {
+		// The call returns the length of its earlier requests instead of the error.
+		h.loss.CompareAndSwap(nil, &dataLoss{cause: err})
+		f.recordHandles()
+	}
+	return err
+}
+
+// locateWrite returns the request's offset or appendOffset, and the length of an append
+// that must stay whole, or zero. It requires f.mutex.
+func (f *file) locateWrite(r *request, input *fuse.WriteIn) (offset, callLength int64, err error) {
+	offset = int64(input.Offset)
+	isAppend := input.Flags&unix.O_APPEND != 0
+	// No flag matters to a write at the end of a file that only this write buffer has content of.
+	isPrivate := f.writeBuffer != nil && (f.writeBuffer.isReplacement() || f.isPending && !isAppend)
+	if !isPrivate || offset != f.writeBuffer.size || isAppend && input.Flags&unix.O_DSYNC != 0 {
+		isAppend, callLength, err = inspectWrite(r, input)
+	}
+	switch {
+	case !isAppend:
+		return offset, 0, err
+	case callLength > maxAppendSize:
+		return appendOffset, 0, nil
+	}
+	return appendOffset, callLength, nil
+}
+
+// applyWrite requires f.mutex.
+func (h *handle) applyWrite(r *request, f *file, input *fuse.WriteIn, offset int64, data []byte) error {
+	err := f.writeToBuffer(r, offset, data)
+	if err != nil {
+		return err
+	}
+	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
+		f.writeBuffer.dropPrivileges(&r.Caller, f.writeBuffer.getInfo(f.getPublishedInfo()).Mode)
+	}
+	if input.Flags&unix.O_DSYNC != 0 {
+		// The data of a write that returns an error is no loss for the descriptor.
+		return f.commitIfLinked(r)
+	}
+	f.writeBuffer.addWriter(writer{h, input.LockOwner})
+	return nil
+}
+
+// writeToBuffer requires f.mutex.
+func (f *file) writeToBuffer(r *request, offset int64, data []byte) error {
+	err := f.prepareWriteBuffer(r, offset != appendOffset)
+	if err != nil {
+		return err
+	}
+	if offset == appendOffset {
+		err = f.writeBuffer.append(r, data)
+	} else {
+		err = f.writeBuffer.write(r, offset, data)
+	}
+	if err != nil {
+		return f.failWriteBuffer(err)
+	}
+	f.writeBufferSize.publish(f.writeBuffer)
+	return nil
+}
+
+func (h *handle) update(r *request, edit editor) (entry, error) {
+	// Only ftruncate names its descriptor. Other changes may come from any process.
+	if r.Opcode != fusedevice.OpSetAttr || fusedevice.GetInput[fuse.SetAttrIn](r).Valid&fuse.FATTR_FH == 0 {
+		return h.file.Load().update(r, edit)
+	}
+	err := h.reportLoss()
+	if err != nil {
+		return entry{}, err
+	}
+	h.endPass()
+	return h.file.Load().updateThrough(r, []*handle{h}, edit)
+}
+
+func (f *file) update(r *request, edit editor) (entry, error) {
+	f.volume.mutex.Lock()
+	handles := slices.Clone(f.handles)
+	f.volume.mutex.Unlock()
+	return f.updateThrough(r, handles, edit)
+}
+
+// updateThrough commits a change at once, unless the caller's process has opened one
+// of handles for writing, and uses a descriptor or has not committed the file yet. Then
+// the change shares the commit of its close.
+func (f *file) updateThrough(r *request, handles []*handle, edit editor) (entry, error) {
+	f, err := f.lock(r)
+	if err != nil {
+		return entry{}, err
+	}
+	defer f.mutex.unlock()
+	current, err := f.getEntry(r)
+	if err != nil {
+		return entry{}, err
+	}
+	update, err := edit(&current)
+	if err != nil {
+		return entry{}, err
+	}
+	err = f.commitAccess(r, &update)
+	if err == nil {
+		err = f.prepareWriteBuffer(r, update.isResize)
+	}
+	if err != nil {
+		return entry{}, err
+	}
+	err = f.writeBuffer.applyChange(r, &update)
+	if err != nil {
+		return entry{}, f.failWriteBuffer(err)
+	}
+	f.writeBufferSize.publish(f.writeBuffer)
+	previous := current.Info
+	current.Info = f.writeBuffer.getInfo(previous)
+	// The previous size already includes the write buffer's appends.
+	current.Size = previous.Size
+	// An open checks the committed mode and owner.
+	changesAccess := !previous.HasSameAccess(&current.Attributes)
+	if update.isResize {
+		current.Size = update.size
+	}
+	handles = slices.DeleteFunc(handles, func(h *handle) bool {
+		return !isWritable(h.flags) || h.isClosed.Load() || h.loss.Load() != nil ||
+			!isSameProcess(r.Pid, h.openerThreadID)
+	})
+	if update.isConditional || len(handles) == 0 || !f.isPending && (changesAccess || !usesWritableDescriptor(r)) {
+		return current, f.commit(r)
+	}
+	for _, h := range handles {
+		f.writeBuffer.addWriter(writer{h, openerProcess})
+	}
+	return current, nil
+}
+
+// commitAccess applies a chmod or chown by path to the content that f, if it is a rewrite, will replace.
+// It then takes effect at once and exposes no part of the rewrite. It requires f.mutex.
+func (f *file) commitAccess(r *request, update *change) error {
+	const accessMask = clientcore.SetMode | clientcore.SetUID | clientcore.SetGID
+	if !f.isPending || f.isNew || update.isResize || update.mask&accessMask == 0 || usesWritableDescriptor(r) {
+		return nil
+	}
+	return f.volume.retryConflicts(func() error {
+		committed, err := f.getCommittedEntry(r)
+		if err == nil && !committed.isUnlinked {
+			_, err = f.volume.updateCommitted(r, committed, *update)
+		}
+		return err
+	})
+}
+
+// prepareWriteBuffer makes f.writeBuffer ready for a change. It requires f.mutex.
+func (f *file) prepareWriteBuffer(r *request, isPositional bool) error {
+	if f.isPending && f.failure != nil {
+		return f.failure
+	}
+	fence := f.volume.locks.GetFence(r.Pid)
+	if f.writeBuffer != nil && (f.mustCommitWriteBuffer(isPositional) || !fence.IsCompatibleWith(f.writeBuffer.fence)) {
+		err := f.commitInPlace(r)
+		if err != nil {
+			return err
+		}
+	}
+	if f.writeBuffer == nil {
+		f.writeBuffer = newWriteBuffer(f.volume)
+		f.writeBufferSize.publish(f.writeBuffer)
+		f.isDirty.Store(true)
+		f.volume.hideSharedFile(f.getLocation())
+		f.recordHandles()
+	}
+	if fence != nil {
+		f.writeBuffer.fence = fence
+	}
+	if fence != nil && !f.isPending && !slices.Contains(f.writeBuffer.writerFences, fence) {
+		fence.AddWriter(f)
+		f.writeBuffer.writerFences = append(f.writeBuffer.writerFences, fence)
+	}
+	if f.writeBackTimer == nil {
+		f.scheduleWriteBack()
+	}
+	return f.volume.checkDirtyMemory(f.volume.limits.dirty)
+}
+
+// scheduleWriteBack requires f.mutex.
+func (f *file) scheduleWriteBack() {
+	f.writeBackTimer = time.AfterFunc(writeBackDelay, func() { f.volume.runInBackground("write back", f.writeBack) })
+}
+
+// mustCommitWriteBuffer reports whether f.writeBuffer cannot take another change.
+func (f *file) mustCommitWriteBuffer(isPositional bool) bool {
+	d := f.writeBuffer
+	if isPositional && len(d.appended) > 0 || d.isFull() {
+		return true
+	}
+	isInPlace := !f.isPending && !d.isReplacement()
+	isOverShare := d.memorySize >= reducedWriteBufferMemory && !d.hasUploadBuffer && d.isMemoryLow()
+	return isOverShare && (isInPlace || len(d.appended) > 0)
+}
+
+// commitIfLinked requires f.mutex.
+func (f *file) commitIfLinked(r *request) error {
+	if f.isUnlinked() {
+		return nil
+	}
+	return f.commit(r)
+}
+
+// sync commits the changes of all descriptors of the file.
+func (h *handle) sync(r *request) error {
+	f, err := h.file.Load().lock(r)
+	if err != nil {
+		return convertLockError(err)
+	}
+	defer f.mutex.unlock()
+	h.endPartialAppend(r, f)
+	if h.loss.Load() == nil {
+		err = f.commitIfLinked(r)
+	}
+	return cmp.Or(h.reportLoss(), h.reportForeignLoss(), err)
+}
+
+// convertLockError covers a close or fsync that timed out behind another commit,
+// which may contain this descriptor's writes.
+func convertLockError(err error) error {
+	return errors.Join(clientcore.ErrUnknownOutcome, err)
+}
+
+// flush commits on every close of a descriptor with changes (H27), except by a
+// process that has only inherited it. The kernel discards the result of a close at
+// exec or exit, so that one must not drop data (H30), nor commit half a replacement.
+func (h *handle) flush(r *request, lockOwner uint64) error {
+	if !canChangeFile(h.flags) {
+		return nil
+	}
+	f, err := h.file.Load().lock(r)
+	if err != nil {
+		return convertLockError(err)
+	}
+	defer f.mutex.unlock()
+	if h.partial != nil && h.partial.lockOwner == lockOwner {
+		h.endPartialAppend(r, f)
+	}
+	earlier := h.loss.Load()
+	hasChanges := f.writeBuffer != nil && (f.isPending || f.writeBuffer.hasChangesOf(h))
+	if (hasChanges || earlier != nil) && h.isInheritedBy(f, r.Pid, lockOwner) {
+		if earlier != nil {
+			return earlier.cause
+		}
+		f.volume.mutex.Lock()
+		defer f.volume.mutex.Unlock()
+		f.isInherited = true
+		return nil
+	}
+	h.isClosed.Store(true)
+	if hasChanges || f.hasAttributeChangesOf(r.Pid) {
+		err = f.commitIfLinked(r)
+	}
+	return cmp.Or(h.reportLossAtClose(r), err)
+}
+
+// hasAttributeChangesOf reports whether the thread's process has changed attributes in place. Such a
+// request names no descriptor, so any of that process may have made it. It requires f.mutex.
+func (f *file) hasAttributeChangesOf(threadID uint32) bool {
+	return f.writeBuffer != nil && !f.isPending && !f.writeBuffer.isReplacement() &&
+		slices.ContainsFunc(f.writeBuffer.writers, func(other writer) bool {
+			return other.lockOwner == openerProcess && isSameProcess(threadID, other.handle.openerThreadID)
+		})
+}
+
+// isInheritedBy reports whether a process has neither opened h nor changed the write buffer
+// through it, while one that has will still close it. It requires f.mutex.
+func (h *handle) isInheritedBy(f *file, threadID uint32, lockOwner uint64) bool {
+	var writers []writer
+	if f.writeBuffer != nil {
+		writers = f.writeBuffer.writers
+	}
+	if slices.Contains(writers, writer{h, lockOwner}) || isSameProcess(threadID, h.openerThreadID) {
+		return false
+	}
+	hasOtherWriter := slices.ContainsFunc(writers, func(other writer) bool {
+		return other.handle == h && other.lockOwner != openerProcess
+	})
+	return hasOtherWriter || isThreadRunning(h.openerThreadID)
+}

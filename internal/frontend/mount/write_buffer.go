@@ -1,0 +1,367 @@
+package mount
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/filelock"
+	"tierstore.example/tierstore/internal/rpc/clientwire"
+)
+
+const (
+	// uploadThreshold is the length from which a sequential write is streamed
+	// to the block store instead of being kept in memory.
+	uploadThreshold = 1 << 20
+	// A write buffer that reaches one of these limits is committed.
+	maxWriteBufferMemory, maxWriteBufferRanges = 64 << 20, 4096
+	// maxAppendSize is the size at which buffered appends are committed.
+	maxAppendSize = 16 << 20
+	// While memory is low, a write buffer uploads or commits from reducedWriteBufferMemory on.
+	reducedWriteBufferMemory = 256 << 10
+	// uploadBufferSize is the memory of a clientcore.Uploader between writes.
+	uploadBufferSize = clientwire.BlockSize
+	// maxUnbufferedUploads bounds the concurrent writes of write buffers without such a buffer.
+	maxUnbufferedUploads = 16
+	notTruncated         = math.MaxInt64
+)
+
+type dirtyRange struct {
+	offset int64
+	data   []byte
+}
+
+func (r *dirtyRange) getEnd() int64 { return r.offset + int64(len(r.data)) }
+
+// writeBuffer is the uncommitted changes of one object. From lowest to highest its
+// layers are the committed bytes below keptSize, lower, ranges and appended.
+type writeBuffer struct {
+	volume *volume
+	// keptSize is the smallest size that the object was truncated to. Zero makes
+	// the write buffer a replacement of the whole content.
+	keptSize int64
+	// size is the exact size if the object was truncated, and otherwise a minimum.
+	size int64
+	// lower, at lowerOffset, is the content of a renamed file or of uploader.
+	lower        clientcore.Value
+	lowerOffset  int64
+	uploader     *clientcore.Uploader
+	cancelUpload context.CancelFunc
+	// uploadedSize is the length of lower while writes may continue uploader.
+	uploadedSize int64
+	isUploading  bool
+	// hasUploadBuffer says that memorySize includes uploadBufferSize.
+	hasUploadBuffer bool
+	// ranges are sorted and disjoint.
+	ranges []dirtyRange
+	// appended goes to wherever the end is at commit. It is empty if the object
+	// was truncated, and no positional change may follow it.
+	appended   []byte
+	attributes clientcore.Attributes
+	mask       clientcore.AttributeMask
+	memorySize int64
+	// fence is the lock session that the commit depends on, if any.
+	fence *filelock.Fence
+	// writerFences commit the write buffer when one of their locks is freed.
+	writerFences []*filelock.Fence
+	// writers have been told that their changes were accepted.
+	writers []writer
+}
+
+func newWriteBuffer(v *volume) *writeBuffer { return &writeBuffer{volume: v, keptSize: notTruncated} }
+
+func (d *writeBuffer) isReplacement() bool { return d.keptSize == 0 }
+
+func (d *writeBuffer) isFull() bool {
+	return d.memorySize >= maxWriteBufferMemory || len(d.ranges) >= maxWriteBufferRanges ||
+		len(d.appended) >= maxAppendSize
+}
+
+func (d *writeBuffer) isMemoryLow() bool {
+	return d.volume.dirtyMemory.Load() > d.volume.limits.lowDirty
+}
+
+func (d *writeBuffer) addMemory(size int64) {
+	d.memorySize += size
+	d.volume.dirtyMemory.Add(size)
+}
+
+func (d *writeBuffer) discard() {
+	d.addMemory(-d.memorySize)
+	if d.uploader != nil {
+		go d.uploader.Close() //nolint:errcheck // It may wait for the store, and always returns nil.
+		d.cancelUpload()
+	}
+}
+
+// getInfo returns base with the write buffer applied.
+func (d *writeBuffer) getInfo(base clientcore.Info) clientcore.Info {
+	base.Size = max(min(base.Size, d.keptSize), d.size) + int64(len(d.appended))
+	base.Merge(&d.attributes, d.mask)
+	if d.attributes.ChangeTime != 0 {
+		base.ChangeTime = d.attributes.ChangeTime
+	}
+	return base
+}
+
+func (d *writeBuffer) markModified() {
+	now := time.Now().UnixNano()
+	d.attributes.ModifyTime, d.attributes.ChangeTime = now, now
+	d.mask |= clientcore.SetModifyTime
+}
+
+func (d *writeBuffer) applyChange(w waiter, c *change) error {
+	if c.isResize {
+		if err := d.truncate(w, c.size); err != nil {
+			return err
+		}
+	}
+	// Removals stay in the list, which is applied in order.
+	extended := slices.DeleteFunc(slices.Clone(d.attributes.Extended), func(earlier clientcore.ExtendedAttribute) bool {
+		return slices.ContainsFunc(c.attributes.Extended,
+			func(later clientcore.ExtendedAttribute) bool { return later.Name == earlier.Name })
+	})
+	d.attributes.Merge(&c.attributes, c.mask)
+	d.attributes.Extended = slices.Concat(extended, c.attributes.Extended)
+	if c.mask&clientcore.SetMode != 0 {
+		d.mask &^= object.ClearPrivileges
+	}
+	d.mask |= c.mask
+	d.attributes.ChangeTime = time.Now().UnixNano()
+	return nil
+}
+
+func (d *writeBuffer) truncate(w waiter, size int64) error {
+	if err := d.finishUpload(w); err != nil {
+		return err
+	}
+	d.isUploading = d.isUploading && size >= d.lowerOffset+d.uploadedSize
+	d.lower = d.lower.Slice(0, max(0, size-d.lowerOffset))
+	for len(d.ranges) > 0 {
+		last := &d.ranges[len(d.ranges)-1]
+		keptLength := min(max(0, size-last.offset), int64(len(last.data)))
+		d.addMemory(keptLength - int64(len(last.data)))
+		last.data = last.data[:keptLength]
+		if keptLength > 0 {
+			break
+		}
+		d.ranges = d.ranges[:len(d.ranges)-1]
+	}
+	d.keptSize, d.size = min(d.keptSize, size), size
+	d.markModified()
+	return nil
+}
+
+func (d *writeBuffer) append(w waiter, data []byte) error {
+	if d.keptSize != notTruncated {
+		return d.write(w, d.size, data)
+	}
+	d.appended = append(d.appended, data...)
+	d.addMemory(int64(len(data)))
+	d.markModified()
+	return nil
+}
+
+// write copies data. After an error the write buffer must be discarded.
+func (d *writeBuffer) write(w waiter, offset int64, data []byte) error {
+	d.size = max(d.size, offset+int64(len(data)))
+	d.markModified()
+	isAfterRanges := len(d.ranges) == 0 || d.ranges[len(d.ranges)-1].getEnd() <= offset
+	if d.hasUploadBuffer && isAfterRanges && d.continuesUpload(offset) {
+		return d.upload(w, data)
+	}
+	index := d.insertRange(offset, data)
+	written := d.ranges[index]
+	isLong := len(written.data) >= uploadThreshold || len(written.data) >= reducedWriteBufferMemory && d.isMemoryLow()
+	startsUpload := d.uploader == nil && d.lower.GetSize() == 0
+	if !isLong || !startsUpload && !d.continuesUpload(written.offset) {
+		return nil
+	}
+	if startsUpload {
+		var ctx context.Context
+		ctx, d.cancelUpload = context.WithCancel(d.volume.ctx)
+		d.uploader, d.isUploading, d.lowerOffset = d.volume.client.NewUploader(ctx), true, written.offset
+	}
+	d.ranges = slices.Delete(d.ranges, index, index+1)
+	defer d.addMemory(-int64(len(written.data)))
+	if !d.hasUploadBuffer && d.isMemoryLow() {
+		return d.uploadUnbuffered(w, written.data)
+	}
+	if !d.hasUploadBuffer {
+		d.hasUploadBuffer = true
+		d.addMemory(uploadBufferSize)
+	}
+	return d.upload(w, written.data)
+}
+
+func (d *writeBuffer) continuesUpload(offset int64) bool {
+	return d.isUploading && offset == d.lowerOffset+d.uploadedSize
+}
+
+// uploadUnbuffered waits until data has been stored.
+func (d *writeBuffer) uploadUnbuffered(w waiter, data []byte) error {
+	err := d.volume.unbufferedUploads.lock(w)
+	if err != nil {
+		return unix.EBUSY
+	}
+	defer d.volume.unbufferedUploads.unlock()
+	err = d.upload(w, data)
+	if err != nil {
+		return err
+	}
+	return d.finishUpload(w)
+}
+
+// insertRange overwrites the dirty bytes that data overlaps and fills the gaps
+// between them. It returns the index of the range that holds the last byte.
+func (d *writeBuffer) insertRange(offset int64, data []byte) int {
+	index := sort.Search(len(d.ranges), func(index int) bool { return d.ranges[index].getEnd() > offset })
+	for len(data) > 0 {
+		length := len(data)
+		if index < len(d.ranges) && d.ranges[index].offset <= offset {
+			length = copy(d.ranges[index].data[offset-d.ranges[index].offset:], data)
+			index++
+		} else {
+			if index < len(d.ranges) {
+				length = int(min(int64(length), d.ranges[index].offset-offset))
+			}
+			if index > 0 && d.ranges[index-1].getEnd() == offset {
+				d.ranges[index-1].data = append(d.ranges[index-1].data, data[:length]...)
+			} else {
+				d.ranges = slices.Insert(d.ranges, index, dirtyRange{offset, slices.Clone(data[:length])})
+				index++
+			}
+			d.addMemory(int64(length))
+		}
+		offset, data = offset+int64(length), data[length:]
+	}
+	return index - 1
+}
+
+// abortUploadWith ends the upload, which outlives single requests, if w's
+// context ends before the returned function is called.
+func (d *writeBuffer) abortUploadWith(w waiter) (stop func() bool) {
+	return context.AfterFunc(w.GetContext(), d.cancelUpload)
+}
+
+func (d *writeBuffer) upload(w waiter, data []byte) error {
+	defer d.abortUploadWith(w)()
+	d.uploadedSize += int64(len(data))
+	_, err := d.uploader.Write(data)
+	return err
+}
+
+// finishUpload makes lower current and renews its deadline.
+func (d *writeBuffer) finishUpload(w waiter) error {
+	if d.uploader == nil {
+		return nil
+	}
+	defer d.abortUploadWith(w)()
+	value, err := d.uploader.Flush()
+	if err != nil {
+		return err
+	}
+	if !d.isUploading {
+		value = value.Slice(0, d.lower.GetSize())
+	}
+	d.lower = value
+	return nil
+}
+
+// read returns up to length bytes at offset, given the committed size and a
+// function that fills a buffer with the committed bytes at offset.
+func (d *writeBuffer) read(r *request, offset, length, baseSize int64, readBase func([]byte) error) ([]byte, error) {
+	size := d.getInfo(clientcore.Info{Size: baseSize}).Size
+	buffer := r.GetBuffer(int(max(0, min(length, size-offset))))
+	clear(buffer)
+	if base := getRange(buffer, 0, max(0, min(baseSize, d.keptSize)-offset)); len(base) > 0 {
+		if err := readBase(base); err != nil {
+			return nil, err
+		}
+	}
+	overlay := func(start int64, data []byte) {
+		if start < offset {
+			data, start = data[min(offset-start, int64(len(data))):], offset
+		}
+		copy(getRange(buffer, start-offset, int64(len(data))), data)
+	}
+	end := offset + int64(len(buffer))
+	if start := max(offset, d.lowerOffset); start < min(end, d.lowerOffset+max(d.uploadedSize, d.lower.GetSize())) {
+		if err := d.finishUpload(r); err != nil {
+			return nil, err
+		}
+		data, err := d.volume.client.ReadValue(r.GetContext(), d.lower.Slice(start-d.lowerOffset, end-start))
+		if err != nil {
+			return nil, err
+		}
+		overlay(start, data)
+	}
+	index := sort.Search(len(d.ranges), func(index int) bool { return d.ranges[index].getEnd() > offset })
+	for ; index < len(d.ranges) && d.ranges[index].offset < end; index++ {
+		overlay(d.ranges[index].offset, d.ranges[index].data)
+	}
+	overlay(size-int64(len(d.appended)), d.appended)
+	return buffer, nil
+}
+
+// getValue returns the whole content on top of base. Call finishUpload first.
+func (d *writeBuffer) getValue(base clientcore.Value) clientcore.Value {
+	base = base.Slice(0, min(base.GetSize(), d.keptSize))
+	size := max(base.GetSize(), d.size)
+	base = clientcore.Concat(base, clientcore.Zeros(size-base.GetSize()))
+	if lowerEnd := d.lowerOffset + d.lower.GetSize(); lowerEnd > d.lowerOffset {
+		base = clientcore.Concat(base.Slice(0, d.lowerOffset), d.lower, base.Slice(lowerEnd, size-lowerEnd))
+	}
+	parts, position := make([]clientcore.Value, 0, 2*len(d.ranges)+2), int64(0)
+	for _, written := range d.ranges {
+		parts = append(parts, base.Slice(position, written.offset-position), clientcore.Bytes(written.data))
+		position = written.getEnd()
+	}
+	return clientcore.Concat(append(parts, base.Slice(position, size-position), clientcore.Bytes(d.appended))...)
+}
+
+// getMutations returns the changes of key. If the object is new, created
+// describes it.
+func (d *writeBuffer) getMutations(w waiter, key string, created *clientcore.Info) ([]clientcore.Mutation, error) {
+	if err := d.finishUpload(w); err != nil {
+		return nil, err
+	}
+	if created != nil {
+		const allTimes = clientcore.SetAccessTime | clientcore.SetModifyTime
+		info := d.getInfo(*created)
+		return []clientcore.Mutation{clientcore.Put(key, d.getValue(clientcore.Value{})).WithAttributes(info.Attributes,
+			allTimes).WithFileID(info.FileID)}, nil
+	}
+	if d.isReplacement() {
+		return []clientcore.Mutation{
+			clientcore.Put(key, d.getValue(clientcore.Value{})).WithAttributes(d.attributes, d.mask).WithSameIdentity(),
+		}, nil
+	}
+	var mutations []clientcore.Mutation
+	if d.keptSize != notTruncated {
+		mutations = append(mutations, clientcore.Truncate(key, d.keptSize))
+		if d.size > d.keptSize {
+			mutations = append(mutations, clientcore.Truncate(key, d.size))
+		}
+	}
+	if d.lower.GetSize() > 0 {
+		mutations = append(mutations, clientcore.Patch(key, d.lowerOffset, d.lower))
+	}
+	for _, written := range d.ranges {
+		mutations = append(mutations, clientcore.Patch(key, written.offset, clientcore.Bytes(written.data)))
+	}
+	if len(d.appended) > 0 {
+		mutations = append(mutations, clientcore.Append(key, clientcore.Bytes(d.appended)))
+	}
+	if len(mutations) == 0 {
+		return []clientcore.Mutation{clientcore.SetAttributes(key, d.attributes, d.mask)}, nil
+	}
+	mutations[len(mutations)-1] = mutations[len(mutations)-1].WithAttributes(d.attributes, d.mask)
+	return mutations, nil
+}

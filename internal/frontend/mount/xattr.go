@@ -1,0 +1,114 @@
+package mount
+
+import (
+	"strings"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+)
+
+// attributeInput is the input of GETXATTR, LISTXATTR and SETXATTR.
+type attributeInput struct {
+	fuse.InHeader
+	size, flags uint32
+}
+
+// isSupportedAttribute excludes ACLs and security labels, which the mount would
+// not enforce, and the attributes of other interfaces. The kernel limits the
+// trusted namespace to the superuser.
+func isSupportedAttribute(name string) bool {
+	return strings.HasPrefix(name, "user.") || strings.HasPrefix(name, "trusted.")
+}
+
+// replyWithValue sends value, or its length if the caller gave no buffer.
+func replyWithValue(r *request, value []byte) error {
+	switch size := fusedevice.GetInput[attributeInput](r).size; {
+	case size == 0:
+		fusedevice.AddOutput[fuse.GetXAttrOut](r).Size = uint32(len(value))
+	case len(value) > int(size):
+		return unix.ERANGE
+	default:
+		r.Data = value
+	}
+	return nil
+}
+
+func (fs *fileSystem) getExtendedAttribute(r *request) error {
+	name, _ := cutName(fusedevice.GetPayload[attributeInput](r))
+	if name == statisticsAttribute {
+		return replyWithValue(r, fs.encodeStatistics())
+	} else if !isSupportedAttribute(name) {
+		return unix.EOPNOTSUPP
+	}
+	found, err := fs.getEntry(r)
+	if err == nil {
+		err = checkAccess(&r.Caller, found.key, &found.Info, unix.R_OK)
+	}
+	if err != nil {
+		return err
+	}
+	if value, isPresent := found.GetExtended(name); isPresent {
+		return replyWithValue(r, []byte(value))
+	}
+	return unix.ENODATA
+}
+
+func (fs *fileSystem) listExtendedAttributes(r *request) error {
+	found, err := fs.getEntry(r)
+	if err != nil {
+		return err
+	}
+	var names []byte
+	for _, attribute := range found.Extended {
+		isVisible := strings.HasPrefix(attribute.Name, "user.") ||
+			isSupportedAttribute(attribute.Name) && hasCapability(&r.Caller, unix.CAP_SYS_ADMIN, nil)
+		if isVisible && isValidName(attribute.Name) {
+			names = append(append(names, attribute.Name...), 0)
+		}
+	}
+	return replyWithValue(r, names)
+}
+
+func (fs *fileSystem) setExtendedAttribute(r *request) error {
+	name, value := cutName(fusedevice.GetPayload[attributeInput](r))
+	return fs.changeExtendedAttribute(r, clientcore.ExtendedAttribute{Name: name, Value: string(value)}, fusedevice.GetInput[attributeInput](r).flags)
+}
+
+func (fs *fileSystem) removeExtendedAttribute(r *request) error {
+	name, _ := cutName(fusedevice.GetPayload[fuse.InHeader](r))
+	return fs.changeExtendedAttribute(r, clientcore.ExtendedAttribute{Name: name, Remove: true}, unix.XATTR_REPLACE)
+}
+
+func (fs *fileSystem) changeExtendedAttribute(r *request, attribute clientcore.ExtendedAttribute, flags uint32) error {
+	if !isSupportedAttribute(attribute.Name) {
+		return unix.EOPNOTSUPP
+	}
+	subject, err := fs.getTarget(r, false, 0)
+	if err != nil {
+		return err
+	}
+	_, err = subject.update(r, func(current *entry) (change, error) {
+		result := change{attributes: clientcore.Attributes{Extended: []clientcore.ExtendedAttribute{attribute}}, isConditional: flags != 0}
+		_, isPresent := current.GetExtended(attribute.Name)
+		merged := current.Attributes
+		merged.Merge(&result.attributes, 0)
+		err := checkAccess(&r.Caller, current.key, &current.Info, unix.W_OK)
+		isSticky := isDirectoryKey(current.key) && current.Mode&unix.S_ISVTX != 0
+		switch {
+		case isSticky && strings.HasPrefix(attribute.Name, "user.") && !isOwner(&r.Caller, &current.Info):
+			err = unix.EPERM
+		case err != nil:
+		case isPresent && flags&unix.XATTR_CREATE != 0:
+			err = unix.EEXIST
+		case !isPresent && flags&unix.XATTR_REPLACE != 0:
+			err = unix.ENODATA
+		case merged.GetExtendedSize() > clientcore.MaxAttributesSize:
+			err = unix.ENOSPC
+		}
+		return result, err
+	})
+	return err
+}

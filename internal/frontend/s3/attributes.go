@@ -1,0 +1,160 @@
+package s3
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+
+	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+const (
+	contentAttributeName  = "s3.content"
+	headerAttributePrefix = "s3.header."
+	// userAttributePrefix makes user metadata an extended attribute in the mount.
+	userAttributePrefix  = "user."
+	userHeaderPrefix     = "x-amz-meta-"
+	contentFormatVersion = 1
+	maxMetadataSize      = 16 << 10
+	// deletedAttributeName marks a directory that is no longer an S3 object, and
+	// keeps its mode and owner for the keys that remain in it.
+	deletedAttributeName = "s3.deleted"
+)
+
+// storedHeaders are the standard headers that an object retains.
+var storedHeaders = []string{"Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Type", "Expires"}
+
+// partRun is a sequence of parts of equal size.
+type partRun struct{ size, count int64 }
+
+func (p *partRun) Code(c *codec.Coder) {
+	codec.Int(c, &p.size)
+	codec.Int(c, &p.count)
+}
+
+// contentRecord describes the bytes that an S3 request wrote.
+//
+// Invariant: it applies only while changeTime equals the object's ChangeTime.
+// Other interfaces keep extended attributes when they write, and no caller can
+// choose a file's ChangeTime, so a stale ETag never satisfies If-Match.
+type contentRecord struct {
+	changeTime int64
+	etag       string
+	checksum   checksum
+	// uploadID and partRuns are set by CompleteMultipartUpload.
+	uploadID string
+	partRuns []partRun
+}
+
+func (record *contentRecord) Code(c *codec.Coder) {
+	codec.FormatVersion(c, "S3 content record", contentFormatVersion)
+	codec.Int(c, &record.changeTime)
+	codec.String(c, &record.etag)
+	codec.String(c, &record.checksum.algorithmName)
+	codec.String(c, &record.checksum.value)
+	codec.String(c, &record.uploadID)
+	codec.Messages(c, &record.partRuns)
+}
+
+// getContentRecord returns the valid record of info. Without one it derives an
+// ETag from the version, with a suffix that tells clients that it is no MD5.
+func getContentRecord(info *clientcore.Info) (record contentRecord) {
+	if encoded, found := info.GetExtended(contentAttributeName); found &&
+		codec.Decode([]byte(encoded), &record) == nil && record.changeTime == info.ChangeTime {
+		return record
+	}
+	return contentRecord{etag: fmt.Sprintf("%016x%016x-1", uint64(info.Version), info.FileID)}
+}
+
+// newPutTransaction returns a transaction that replaces storeKey by value, with
+// the attributes in metadata and a valid record.
+func newPutTransaction(storeKey string, value clientcore.Value, attributes clientcore.Attributes, record contentRecord) clientcore.Transaction {
+	record.changeTime = time.Now().UnixNano()
+	attributes.Extended = append(slices.Clip(attributes.Extended),
+		clientcore.ExtendedAttribute{Name: contentAttributeName, Value: string(codec.Append(nil, &record))})
+	return clientcore.Transaction{WallTime: record.changeTime, Mutations: []clientcore.Mutation{clientcore.Put(storeKey, value).WithAttributes(attributes, 0)}}
+}
+
+// isImplicitDirectory reports whether the key exists only as the parent of
+// other keys. Such a marker is not an S3 object.
+func isImplicitDirectory(storeKey string, info *clientcore.Info) bool {
+	if !object.IsDirectory(storeKey) || info.Size != 0 {
+		return false
+	}
+	_, isDeleted := info.GetExtended(deletedAttributeName)
+	return isDeleted && len(info.Extended) == 1 || info.Mode == 0 && len(info.Extended) == 0
+}
+
+// isVisibleObject reports whether info, which is zero for an absent key, is an S3 object.
+func isVisibleObject(storeKey string, info *clientcore.Info) bool {
+	return info.Version != 0 && !isImplicitDirectory(storeKey, info)
+}
+
+// parseMetadata returns the stored headers and user metadata as attributes.
+func parseMetadata(header http.Header) (metadata []clientcore.ExtendedAttribute, err error) {
+	size := 0
+	for name, values := range header {
+		attribute := clientcore.ExtendedAttribute{Value: strings.Join(values, ",")}
+		if suffix, found := strings.CutPrefix(strings.ToLower(name), userHeaderPrefix); found {
+			attribute.Name = userAttributePrefix + suffix
+		} else if slices.Contains(storedHeaders, name) {
+			attribute.Name = headerAttributePrefix + name
+			if name == "Content-Encoding" {
+				attribute.Value = removeChunkedEncoding(attribute.Value)
+			}
+			if attribute.Value == "" {
+				continue
+			}
+		} else {
+			continue
+		}
+		size += len(attribute.Name) + len(attribute.Value)
+		metadata = append(metadata, attribute)
+	}
+	if size > maxMetadataSize {
+		return nil, newError(codeMetadataTooLarge, "the metadata has %d bytes, limit %d", size, maxMetadataSize)
+	}
+	return metadata, nil
+}
+
+func removeChunkedEncoding(encodings string) string {
+	return strings.TrimSpace(strings.Join(slices.DeleteFunc(strings.Split(encodings, ","), func(encoding string) bool {
+		return strings.TrimSpace(encoding) == "aws-chunked"
+	}), ","))
+}
+
+// getMetadata returns the attributes of info that parseMetadata can produce.
+func getMetadata(info *clientcore.Info) []clientcore.ExtendedAttribute {
+	return slices.DeleteFunc(slices.Clone(info.Extended), func(attribute clientcore.ExtendedAttribute) bool {
+		return !strings.HasPrefix(attribute.Name, userAttributePrefix) && !strings.HasPrefix(attribute.Name, headerAttributePrefix)
+	})
+}
+
+// setMetadataHeaders is the inverse of parseMetadata. It counts the attributes
+// from other interfaces that HTTP cannot carry in x-amz-missing-meta.
+func setMetadataHeaders(header http.Header, info *clientcore.Info) {
+	header.Set("Content-Type", "application/octet-stream")
+	missingCount := 0
+	for _, attribute := range info.Extended {
+		name, isStored := strings.CutPrefix(attribute.Name, headerAttributePrefix)
+		if suffix, found := strings.CutPrefix(attribute.Name, userAttributePrefix); found {
+			name = userHeaderPrefix + strings.ToLower(suffix)
+		} else if !isStored || !slices.Contains(storedHeaders, name) {
+			continue
+		}
+		if httpguts.ValidHeaderFieldName(name) && httpguts.ValidHeaderFieldValue(attribute.Value) {
+			header[name] = []string{attribute.Value}
+		} else {
+			missingCount++
+		}
+	}
+	if missingCount > 0 {
+		header.Set("X-Amz-Missing-Meta", fmt.Sprint(missingCount))
+	}
+}

@@ -1,0 +1,141 @@
+package s3
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+const maxCachedAccessKeys = 4096
+
+var errInvalidAccessKey = newError(codeInvalidAccessKeyID, "the access key does not exist or is revoked")
+
+// cachedAccessKey is a key that existed at some time, with its last signing key.
+type cachedAccessKey struct {
+	AccessKey
+	signingKey atomic.Pointer[scopedSigningKey]
+}
+
+type scopedSigningKey struct {
+	scope string
+	key   []byte
+}
+
+func (k *cachedAccessKey) getSigningKey(scope string) []byte {
+	cached := k.signingKey.Load()
+	if cached == nil || cached.scope != scope {
+		cached = &scopedSigningKey{scope: scope, key: deriveSigningKey(k.Secret, scope)}
+		k.signingKey.Store(cached)
+	}
+	return cached.key
+}
+
+// authenticate verifies the signature and sets r.access and r.signature. The
+// key may come from the cache, so the caller must then use confirmAccessKey or
+// readWithAccessKey before it touches an object.
+func (r *request) authenticate(now time.Time) (err error) {
+	isV2 := r.query.Has("AWSAccessKeyId")
+	if isV2 {
+		r.signature = &signature{accessKeyID: r.query.Get("AWSAccessKeyId"), payloadHash: payloadUnsigned}
+	} else {
+		r.signature, err = parseSignature(r.Request, r.query, now)
+		if err != nil {
+			return err
+		}
+	}
+	accessKey, isCached := r.accessKeys.GetIfPresent(r.signature.accessKeyID)
+	if !isCached {
+		stored, err := getAccessKey(r.Context(), r.store, r.signature.accessKeyID)
+		if errors.Is(err, clientcore.ErrNotFound) {
+			return errInvalidAccessKey
+		} else if err != nil {
+			return err
+		}
+		accessKey = &cachedAccessKey{AccessKey: stored}
+		r.accessKeys.Set(strings.Clone(stored.ID), accessKey)
+	}
+	if isV2 {
+		err = r.verifyPresignedV2(accessKey.Secret, now)
+	} else {
+		err = r.signature.verify(r.Request, r.query, accessKey.getSigningKey(r.signature.scope))
+	}
+	if err != nil {
+		return err
+	}
+	r.access = accessKey.Access
+	if isCached {
+		r.unconfirmedKey = accessKey
+	}
+	return nil
+}
+
+// confirmAccessKey reads the key linearizably unless this request has done so.
+// A revocation therefore applies to the next request at every endpoint.
+func (r *request) confirmAccessKey() error {
+	_, err := r.readAndConfirm()
+	return err
+}
+
+// readWithAccessKey reads an object, which may be absent, in the round trip
+// that confirms the access key.
+func (r *request) readWithAccessKey(readRequest clientcore.ReadRequest) (clientcore.Object, error) {
+	objects, err := r.readAndConfirm(readRequest)
+	if err != nil {
+		return clientcore.Object{}, err
+	}
+	return objects[0], nil
+}
+
+func (r *request) readAndConfirm(readRequests ...clientcore.ReadRequest) ([]clientcore.Object, error) {
+	accessKey := r.unconfirmedKey
+	if accessKey == nil {
+		return r.store.ReadMany(r.Context(), readRequests...)
+	}
+	objects, err := r.store.ReadMany(r.Context(), append(readRequests, clientcore.ReadRequest{Key: accessKeyPrefix + accessKey.ID})...)
+	if err != nil {
+		return nil, err
+	}
+	if version := objects[len(readRequests)].Version; version != accessKey.version {
+		r.accessKeys.Invalidate(accessKey.ID)
+		if version != 0 {
+			return nil, newError(codeServiceUnavailable, "the access key has just been restored; repeat the request")
+		}
+		return nil, errInvalidAccessKey
+	}
+	r.unconfirmedKey = nil
+	return objects, nil
+}
+
+// copyQueryHeaders turns the x-amz-* parameters of a verified URL into the
+// headers that SDKs moved there while presigning. Checksums are excluded: some
+// SDKs presign the checksum of an empty body, and Amazon S3 ignores it.
+func (r *request) copyQueryHeaders() {
+	for name, values := range r.query {
+		name = http.CanonicalHeaderKey(name)
+		isChecksum := strings.Contains(name, "Checksum") && name != checksumAlgorithmHeader
+		if strings.HasPrefix(name, "X-Amz-") && !isChecksum && r.Header[name] == nil {
+			r.Header[name] = values
+		}
+	}
+}
+
+// authorize returns an error unless the access key covers storeKey, which may
+// also be the prefix of a listing.
+func (r *request) authorize(storeKey string, isWrite bool) error {
+	switch {
+	case isWrite && r.access.IsReadOnly:
+		return newError(codeAccessDenied, "the access key is read-only")
+	case !strings.HasPrefix(storeKey, r.access.Prefix):
+		return newError(codeAccessDenied, "%q is outside the access key's prefix %q", storeKey, r.access.Prefix)
+	}
+	return nil
+}
+
+// isBucketVisible reports whether the access key covers any key under bucketKey.
+func (r *request) isBucketVisible(bucketKey string) bool {
+	return strings.HasPrefix(bucketKey, r.access.Prefix) || strings.HasPrefix(r.access.Prefix, bucketKey)
+}

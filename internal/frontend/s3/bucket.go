@@ -1,0 +1,178 @@
+package s3
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strings"
+
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+const (
+	maxBucketsPerPage = 10000
+	// maxBucketMode is the mode of a new bucket, unless the root directory grants less.
+	maxBucketMode = 0o040755
+)
+
+var bucketNamePattern = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]*[a-z0-9])?(\.[a-z0-9]([a-z0-9-]*[a-z0-9])?)*$`)
+
+// owner is the only owner: access keys restrict prefixes and own nothing.
+type owner struct{ ID, DisplayName string }
+
+const ownerName = "tierstore"
+
+var clusterOwner = &owner{ID: ownerName, DisplayName: ownerName}
+
+func newMissingBucketError(bucket string) error {
+	return newError(codeNoSuchBucket, "bucket %q does not exist", bucket)
+}
+
+func (r *request) checkBucketExists(bucket string) error {
+	_, err := r.store.Stat(r.Context(), bucket+"/")
+	if errors.Is(err, clientcore.ErrNotFound) {
+		return newMissingBucketError(bucket)
+	}
+	return err
+}
+
+// explainMissingObject returns NoSuchBucket or NoSuchKey.
+func (r *request) explainMissingObject(bucket, key string) error {
+	if err := r.checkBucketExists(bucket); err != nil {
+		return err
+	}
+	return newError(codeNoSuchKey, "key %q does not exist in bucket %q", key, bucket)
+}
+
+func (r *request) listBuckets() error {
+	limit, err := r.parseCount("max-buckets", maxBucketsPerPage, maxBucketsPerPage)
+	if err != nil {
+		return err
+	}
+	listRequest := clientcore.ListRequest{Prefix: r.getKeyParameter("prefix"), Delimiter: "/", Limit: limit}
+	if token := r.getKeyParameter("continuation-token"); token != "" {
+		listRequest.After = token + "/"
+	}
+	var entries []clientcore.ListEntry
+	var isTruncated bool
+	if !strings.Contains(listRequest.Prefix, "/") {
+		entries, isTruncated, err = r.listVisibleEntries(listRequest, func(page *clientcore.ListPage) ([]clientcore.ListEntry, error) {
+			return slices.DeleteFunc(page.Entries, func(entry clientcore.ListEntry) bool {
+				return !entry.IsPrefix || !isBucketKey(entry.Key) || !r.isBucketVisible(entry.Key)
+			}), nil
+		})
+	}
+	if err != nil {
+		return err
+	}
+	type bucketElement struct{ Name, CreationDate string }
+	result := struct {
+		Owner             *owner
+		Buckets           struct{ Bucket []bucketElement }
+		ContinuationToken string `xml:",omitempty"`
+		Prefix            string `xml:",omitempty"`
+	}{Owner: clusterOwner, Prefix: escapeKey(listRequest.Prefix)}
+	for _, entry := range entries {
+		name := escapeKey(strings.TrimSuffix(entry.Key, "/"))
+		result.Buckets.Bucket = append(result.Buckets.Bucket, bucketElement{name, formatXMLTime(entry.ModifyTime)})
+		if isTruncated {
+			result.ContinuationToken = name
+		}
+	}
+	return r.writeResult("ListAllMyBucketsResult", result)
+}
+
+// createBucket succeeds without a change if the bucket exists, as in us-east-1.
+// Tools such as rclone call it before they upload, even with a restricted key.
+func (r *request) createBucket() error {
+	err := r.checkBucketExists(r.bucket)
+	if hasCode(err, codeNoSuchBucket) {
+		err = r.commitBucket()
+	}
+	if err != nil {
+		return err
+	}
+	r.writer.Header().Set("Location", "/"+escapePath(r.bucket))
+	r.writeHeader(http.StatusOK)
+	return nil
+}
+
+func (r *request) commitBucket() error {
+	if _, err := netip.ParseAddr(r.bucket); err == nil || len(r.bucket) < 3 || len(r.bucket) > 63 || !bucketNamePattern.MatchString(r.bucket) {
+		return newError(codeInvalidBucketName, "bucket name %q must be a DNS name of 3 to 63 lower-case characters", r.bucket)
+	}
+	bucketKey := r.getBucketKey()
+	if err := r.authorize(bucketKey, true); err != nil {
+		return err
+	}
+	var attributes clientcore.Attributes
+	err := r.store.InheritAccess(r.Context(), bucketKey, &attributes)
+	if err != nil {
+		return err
+	}
+	attributes.Mode = cmp.Or(attributes.Mode, maxBucketMode) & maxBucketMode
+	_, err = r.store.Commit(r.Context(), clientcore.Transaction{
+		Conditions: []clientcore.Condition{clientcore.IfAbsent(bucketKey)},
+		Mutations:  []clientcore.Mutation{clientcore.Put(bucketKey, clientcore.Value{}).WithAttributes(attributes, 0)},
+	})
+	if errors.Is(err, clientcore.ErrConflict) {
+		return nil
+	}
+	return err
+}
+
+func (r *request) headBucket() error {
+	if err := r.checkBucketExists(r.bucket); err != nil {
+		return err
+	}
+	r.writeHeader(http.StatusOK)
+	return nil
+}
+
+func (r *request) writeEmptyBucketSetting(name string) error {
+	if err := r.checkBucketExists(r.bucket); err != nil {
+		return err
+	}
+	return r.writeResult(name, struct{}{})
+}
+
+func (r *request) getBucketLocation() error { return r.writeEmptyBucketSetting("LocationConstraint") }
+
+func (r *request) getBucketVersioning() error {
+	return r.writeEmptyBucketSetting("VersioningConfiguration")
+}
+
+// deleteBucket removes a bucket that has nothing but implicit directories, and
+// aborts its multipart uploads.
+func (r *request) deleteBucket() error {
+	bucketKey := r.getBucketKey()
+	if err := r.authorize(bucketKey, true); err != nil {
+		return err
+	}
+	var result clientcore.CommitResult
+	err := retryOnConflict(func() error {
+		removal, err := r.planTreeRemoval(bucketKey)
+		switch {
+		case err != nil:
+			return err
+		case removal.blockingKey != "":
+			return newError(codeBucketNotEmpty, "bucket %q contains %q", r.bucket, strings.TrimPrefix(removal.blockingKey, bucketKey))
+		case len(removal.Mutations) == 0:
+			return newMissingBucketError(r.bucket)
+		}
+		result, err = r.store.Commit(r.Context(), removal.Transaction)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	// A later upload belongs to a new bucket of the same name.
+	if err := r.removeUploads(r.Context(), getUploadPrefix(bucketKey), func(start, _ clientcore.Version) bool { return start <= result.Version }); err != nil {
+		r.logger.Warn("S3 multipart uploads outlive their deleted bucket", "bucket", r.bucket, "error", err)
+	}
+	r.writeHeader(http.StatusNoContent)
+	return nil
+}

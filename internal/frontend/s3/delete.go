@@ -1,0 +1,145 @@
+package s3
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"strconv"
+	"time"
+
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+const maxDeleteCount = 1000
+
+// deletion is one key to delete, with optional preconditions.
+type deletion struct {
+	Key                          string
+	VersionID                    string `xml:"VersionId"`
+	ETag, Size, LastModifiedTime string
+	// err is why the key is not deleted.
+	err error
+}
+
+func (d *deletion) hasPreconditions() bool {
+	return d.ETag != "" || d.Size != "" || d.LastModifiedTime != ""
+}
+
+func (d *deletion) checkPreconditions(info *clientcore.Info) error {
+	modifyTime, err := http.ParseTime(d.LastModifiedTime)
+	if err != nil {
+		modifyTime, _ = time.Parse(time.RFC3339, d.LastModifiedTime) // An invalid time matches nothing.
+	}
+	if etag := getContentRecord(info).etag; d.ETag != "" && !matchETag(d.ETag, etag) ||
+		d.Size != "" && d.Size != strconv.FormatInt(info.Size, 10) ||
+		d.LastModifiedTime != "" && modifyTime.Unix() != time.Unix(0, info.ModifyTime).Unix() {
+		return newError(codePreconditionFailed, "the object has ETag %q, size %d and time %s", etag, info.Size, formatXMLTime(info.ModifyTime))
+	}
+	return nil
+}
+
+func (r *request) deleteObject() error {
+	deletions := []deletion{{
+		Key: r.key, ETag: r.Header.Get("If-Match"), Size: r.Header.Get("X-Amz-If-Match-Size"),
+		LastModifiedTime: r.Header.Get("X-Amz-If-Match-Last-Modified-Time"),
+	}}
+	if err := cmp.Or(r.applyDeletions(deletions), deletions[0].err); err != nil {
+		return err
+	}
+	r.writeHeader(http.StatusNoContent)
+	return nil
+}
+
+func (r *request) deleteObjects() error {
+	var input struct {
+		Quiet  bool
+		Object []deletion
+	}
+	if err := r.readXML(&input, true); err != nil {
+		return err
+	}
+	if len(input.Object) == 0 || len(input.Object) > maxDeleteCount {
+		return newError(codeMalformedXML, "the request names %d objects, expected 1 to %d", len(input.Object), maxDeleteCount)
+	}
+	if err := r.applyDeletions(input.Object); err != nil {
+		return err
+	}
+	type resultElement struct {
+		Key           string
+		VersionID     string `xml:"VersionId,omitempty"`
+		Code, Message string `xml:",omitempty"`
+	}
+	var result struct{ Deleted, Error []resultElement }
+	for _, deleted := range input.Object {
+		if deleted.err != nil {
+			converted := convertError(deleted.err)
+			result.Error = append(result.Error, resultElement{deleted.Key, deleted.VersionID, converted.code.name, converted.message})
+		} else if !input.Quiet {
+			result.Deleted = append(result.Deleted, resultElement{Key: deleted.Key, VersionID: deleted.VersionID})
+		}
+	}
+	return r.writeResult("DeleteResult", result)
+}
+
+// applyDeletions deletes in one commit the keys whose err it leaves nil.
+func (r *request) applyDeletions(deletions []deletion) error {
+	var transaction clientcore.Transaction
+	err := retryOnConflict(func() error {
+		transaction = clientcore.Transaction{}
+		for index := range deletions {
+			if err := r.planDeletion(&deletions[index], &transaction); err != nil {
+				return err
+			}
+		}
+		if len(transaction.Mutations) == 0 {
+			return r.checkBucketExists(r.bucket)
+		}
+		return r.commitInBucket(transaction)
+	})
+	if err != nil {
+		return err
+	}
+	// The deletion has committed. A failure here leaves only an empty directory,
+	// which S3 listings omit.
+	if err := r.pruneDirectories(transaction.Mutations); err != nil {
+		r.logger.Warn("S3 delete left empty directories", "bucket", r.bucket, "error", err)
+	}
+	return nil
+}
+
+// planDeletion adds d to transaction or sets d.err.
+func (r *request) planDeletion(d *deletion, transaction *clientcore.Transaction) error {
+	storeKey := r.getBucketKey() + unescapeKey(d.Key)
+	d.err = cmp.Or(object.ValidateKey(d.Key), object.ValidateKey(storeKey), validateVersionID(d.VersionID),
+		r.authorize(storeKey, true))
+	if d.err != nil {
+		return nil //nolint:nilerr // The error belongs to this key alone.
+	}
+	mutation := clientcore.Delete(storeKey)
+	if d.hasPreconditions() || object.IsDirectory(storeKey) {
+		info, err := r.store.Stat(r.Context(), storeKey)
+		if err != nil && !errors.Is(err, clientcore.ErrNotFound) {
+			return err
+		}
+		if isVisibleObject(storeKey, &info) {
+			d.err = d.checkPreconditions(&info)
+		} else if d.ETag != "" {
+			d.err = newError(codeNoSuchKey, "key %q does not exist, expected ETag %s", d.Key, d.ETag)
+		}
+		if d.err != nil || info.Version == 0 {
+			return nil //nolint:nilerr // The error belongs to this key alone.
+		}
+		transaction.Conditions = append(transaction.Conditions, clientcore.IfVersion(storeKey, info.Version))
+		if object.IsDirectory(storeKey) {
+			// The marker may still be the parent of other keys, so it becomes implicit.
+			var attributes clientcore.Attributes
+			if info.Mode != 0 {
+				attributes.Extended = []clientcore.ExtendedAttribute{{Name: deletedAttributeName}}
+			}
+			mutation = clientcore.Put(storeKey, clientcore.Value{}).WithAttributes(attributes, 0)
+		}
+	}
+	transaction.Mutations = append(transaction.Mutations, mutation)
+	return nil
+}

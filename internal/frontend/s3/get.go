@@ -1,0 +1,180 @@
+package s3
+
+import (
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+// selection is the part of an object that a GET or HEAD returns.
+type selection struct {
+	offset, length int64
+	isPartial      bool
+	// partNumber is set if the selection is a part of a multipart object.
+	partNumber int64
+}
+
+// readObject is Client.Read of an S3 object, with S3's errors.
+func (r *request) readObject(bucket, key string, readRequest clientcore.ReadRequest) (clientcore.Object, error) {
+	readRequest.Key = bucket + "/" + key
+	stored, err := r.readWithAccessKey(readRequest)
+	if err == nil && !isVisibleObject(readRequest.Key, &stored.Info) {
+		err = r.explainMissingObject(bucket, key)
+	}
+	return stored, err
+}
+
+// planFirstRead returns the read that fetches a small response in one round trip.
+func (r *request) planFirstRead() clientcore.ReadRequest {
+	if r.Method == http.MethodHead {
+		return clientcore.ReadRequest{}
+	}
+	plan := clientcore.ReadRequest{Length: maxBufferedSize, Pin: true, IsPinLazy: true}
+	if requested, isValid := parseByteRange(r.Header.Get("Range")); isValid {
+		plan.Offset, plan.Length = requested.resolve(clientcore.MaxObjectSize)
+		plan.Length = min(plan.Length, maxBufferedSize)
+	}
+	return plan
+}
+
+func (r *request) setLastModified(info *clientcore.Info) {
+	r.writer.Header().Set("Last-Modified", time.Unix(0, info.ModifyTime).UTC().Format(http.TimeFormat))
+}
+
+func (r *request) getObject() error {
+	plan := r.planFirstRead()
+	stored, err := r.readObject(r.bucket, r.key, plan)
+	if err != nil {
+		return err
+	}
+	record := getContentRecord(&stored.Info)
+	r.setETag(record.etag)
+	r.setLastModified(&stored.Info)
+	if err := checkReadPreconditions(r.Header, "", &stored.Info, record.etag, codeNotModified); err != nil {
+		return err
+	}
+	selected, err := r.selectContent(stored.Size, &record)
+	if err != nil {
+		return err
+	}
+	response := &objectResponse{request: r, stored: &stored, record: &record, selection: selected}
+	switch {
+	case r.Method == http.MethodHead || selected.length == 0:
+		response.writeHeaders()
+		return nil
+	case selected.offset == plan.Offset && selected.length <= int64(len(stored.Data)):
+		_, err := response.Write(stored.Data[:selected.length])
+		return err
+	}
+	return response.streamContent()
+}
+
+// selectContent applies Range or partNumber to an object of size bytes.
+func (r *request) selectContent(size int64, record *contentRecord) (selection, error) {
+	requested, isValid := parseByteRange(r.Header.Get("Range"))
+	if r.query.Has("partNumber") {
+		if isValid {
+			return selection{}, newError(codeInvalidRequest, "the request has both Range and partNumber")
+		}
+		return r.selectPart(size, record)
+	}
+	// A date in If-Range is too coarse to identify a version, so it never matches.
+	if validator := r.Header.Get("If-Range"); !isValid || validator != "" && validator != quoteETag(record.etag) {
+		return selection{length: size}, nil
+	}
+	offset, length := requested.resolve(size)
+	if length == 0 {
+		r.writer.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", size))
+		return selection{}, newError(codeInvalidRange, "range %q is outside the object's %d bytes", r.Header.Get("Range"), size)
+	}
+	return selection{offset: offset, length: length, isPartial: true}, nil
+}
+
+func (r *request) selectPart(size int64, record *contentRecord) (selected selection, err error) {
+	partNumber, err := r.parsePartNumber()
+	if err != nil {
+		return selected, err
+	}
+	if len(record.partRuns) == 0 && partNumber == 1 {
+		return selection{length: size, isPartial: size > 0}, nil
+	}
+	for part := range record.iterateParts(int64(partNumber) - 1) {
+		return selection{offset: part.offset, length: part.size, isPartial: part.size > 0, partNumber: part.number}, nil
+	}
+	return selected, newError(codeInvalidPart, "partNumber is %d, but the object has %d parts", partNumber, max(record.countParts(), 1))
+}
+
+// objectResponse sends its headers with the first bytes, so that a failure to
+// fetch those bytes still gets an error status.
+type objectResponse struct {
+	*request
+	stored *clientcore.Object
+	record *contentRecord
+	selection
+}
+
+func (o *objectResponse) writeHeaders() {
+	header, status := o.writer.Header(), http.StatusOK
+	setMetadataHeaders(header, &o.stored.Info)
+	for _, name := range storedHeaders {
+		if len(o.query) > 0 && o.query.Has("response-"+strings.ToLower(name)) {
+			header.Set(name, o.query.Get("response-"+strings.ToLower(name)))
+		}
+	}
+	header.Set("Accept-Ranges", "bytes")
+	header.Set("Content-Length", strconv.FormatInt(o.length, 10))
+	header.Set(TierHeader, o.stored.Tier.String())
+	if o.partNumber > 0 {
+		header.Set("X-Amz-Mp-Parts-Count", strconv.FormatInt(o.record.countParts(), 10))
+		if part := getPartChecksum(&o.stored.Info, o.record, o.partNumber); part.value != "" && o.Header.Get("X-Amz-Checksum-Mode") == "ENABLED" {
+			part.setHeaders(header)
+			header.Set("X-Amz-Checksum-Type", o.record.checksum.getType())
+		}
+	}
+	if o.isPartial {
+		status = http.StatusPartialContent
+		header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", o.offset, o.offset+o.length-1, o.stored.Size))
+	} else if o.Header.Get("X-Amz-Checksum-Mode") == "ENABLED" && o.length == o.stored.Size {
+		o.record.checksum.setHeaders(header)
+	}
+	o.writeHeader(status)
+}
+
+// TierHeader names the farthest tier that served the first bytes of a GET.
+const TierHeader = "X-Tierstore-Tier"
+
+func (o *objectResponse) Write(data []byte) (int, error) {
+	if o.status == 0 {
+		o.writeHeaders()
+	} else {
+		o.extendWriteDeadline()
+	}
+	return o.writer.Write(data)
+}
+
+// streamContent sends the selection from the version that was first read.
+func (o *objectResponse) streamContent() error {
+	if o.length > maxBufferedSize {
+		release, err := o.acquireTransferSlot()
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
+	reader := o.store.NewReader(o.Context(), *o.stored)
+	defer reader.Close()
+	_, err := reader.WriteRangeTo(o, o.offset, o.length)
+	return err
+}
+
+// getObjectTagging returns no tags. The AWS CLI calls it before a multipart copy.
+func (r *request) getObjectTagging() error {
+	if _, err := r.readObject(r.bucket, r.key, clientcore.ReadRequest{}); err != nil {
+		return err
+	}
+	return r.writeResult("Tagging", struct{ TagSet struct{} }{})
+}

@@ -1,0 +1,172 @@
+package s3
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/xml"
+	"strconv"
+
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+const (
+	maxKeysPerPage = 1000
+	storageClass   = "STANDARD"
+	ownerElement   = "<Owner><ID>" + ownerName + "</ID><DisplayName>" + ownerName + "</DisplayName></Owner>"
+)
+
+type prefixElement struct{ Prefix string }
+
+// listingElements are the elements that every kind of listing returns.
+type listingElements struct {
+	Prefix         string
+	Delimiter      string `xml:",omitempty"`
+	EncodingType   string `xml:",omitempty"`
+	IsTruncated    bool
+	CommonPrefixes []prefixElement
+}
+
+// parseListing authorizes the prefix of a listing in an existing bucket.
+func (r *request) parseListing() (listingElements, error) {
+	elements := listingElements{
+		Prefix: r.encodeKey(r.getKeyParameter("prefix")), Delimiter: r.encodeKey(r.getKeyParameter("delimiter")), EncodingType: r.query.Get("encoding-type"),
+	}
+	if elements.EncodingType != "" && elements.EncodingType != "url" {
+		return elements, newError(codeInvalidArgument, "encoding-type is %q, expected \"url\"", elements.EncodingType)
+	}
+	return elements, r.authorize(r.getBucketKey()+r.getKeyParameter("prefix"), false)
+}
+
+// encodeKey takes a stored key and applies encoding-type, without which XML cannot carry every key.
+func (r *request) encodeKey(key string) string {
+	key = escapeKey(key)
+	if r.query.Get("encoding-type") == "url" {
+		return escapePath(key)
+	}
+	return key
+}
+
+// objectPage is one page of a bucket's objects.
+type objectPage struct {
+	Name    string
+	MaxKeys int
+	listingElements
+	// Objects holds encoded elements, because encoding/xml takes 7 µs for each.
+	Objects     []byte `xml:",innerxml"`
+	objectCount int
+	// nextMarker is the last key or common prefix of a truncated page, unencoded.
+	nextMarker string
+}
+
+// readObjectPage encodes each object as elementName, ending with constantElements.
+func (r *request) readObjectPage(marker, elementName, constantElements string) (page objectPage, err error) {
+	page.Name = escapeKey(r.bucket)
+	page.listingElements, err = r.parseListing()
+	if err != nil {
+		return page, err
+	}
+	page.MaxKeys, err = r.parseCount("max-keys", maxKeysPerPage, maxKeysPerPage)
+	if err != nil {
+		return page, err
+	}
+	bucketKey := r.getBucketKey()
+	entries, isTruncated, err := r.listVisibleEntries(clientcore.ListRequest{
+		Prefix: bucketKey + r.getKeyParameter("prefix"), After: bucketKey + marker, Delimiter: r.getKeyParameter("delimiter"), Limit: page.MaxKeys,
+	}, r.selectObjectsAndPrefixes)
+	if err == nil && len(entries) == 0 {
+		err = r.checkBucketExists(r.bucket)
+	}
+	const typicalElementSize = 256
+	objects := bytes.NewBuffer(make([]byte, 0, len(entries)*typicalElementSize))
+	for index := range entries {
+		entry := &entries[index]
+		key := entry.Key[len(bucketKey):]
+		if isTruncated {
+			page.nextMarker = key
+		}
+		if entry.IsPrefix {
+			page.CommonPrefixes = append(page.CommonPrefixes, prefixElement{r.encodeKey(key)})
+			continue
+		}
+		page.objectCount++
+		writeObjectElement(objects, elementName, r.encodeKey(key), &entry.Info, constantElements)
+	}
+	page.IsTruncated, page.Objects = isTruncated, objects.Bytes()
+	return page, err
+}
+
+func writeObjectElement(buffer *bytes.Buffer, name, key string, info *clientcore.Info, constantElements string) {
+	writeAll := func(texts ...string) {
+		for _, text := range texts {
+			buffer.WriteString(text)
+		}
+	}
+	// A bytes.Buffer never fails. Any writer can set the attribute that holds the ETag.
+	writeAll("<", name, "><Key>")
+	_ = xml.EscapeText(buffer, []byte(key))
+	writeAll("</Key><ETag>")
+	_ = xml.EscapeText(buffer, []byte(quoteETag(getContentRecord(info).etag)))
+	writeAll("</ETag><LastModified>", formatXMLTime(info.ModifyTime), "</LastModified><Size>", strconv.FormatInt(info.Size, 10),
+		"</Size><StorageClass>", storageClass, "</StorageClass>", constantElements, "</", name, ">")
+}
+
+func (r *request) listObjects() error {
+	page, err := r.readObjectPage(r.getKeyParameter("marker"), "Contents", ownerElement)
+	if err != nil {
+		return err
+	}
+	// Amazon S3 does not encode this element in version 1, and SDKs do not decode it.
+	page.Prefix = r.query.Get("prefix")
+	return r.writeResult("ListBucketResult", struct {
+		objectPage
+		Marker     string
+		NextMarker string `xml:",omitempty"`
+	}{page, r.encodeKey(r.getKeyParameter("marker")), r.encodeKey(page.nextMarker)})
+}
+
+func (r *request) listObjectsV2() error {
+	marker, token := r.getKeyParameter("start-after"), r.query.Get("continuation-token")
+	if token != "" {
+		decoded, err := base64.RawURLEncoding.DecodeString(token)
+		if err != nil {
+			return newError(codeInvalidArgument, "continuation-token %q is not from a listing", token)
+		}
+		marker = string(decoded)
+	}
+	constantElements := ""
+	if r.query.Get("fetch-owner") == "true" {
+		constantElements = ownerElement
+	}
+	page, err := r.readObjectPage(marker, "Contents", constantElements)
+	if err != nil {
+		return err
+	}
+	return r.writeResult("ListBucketResult", struct {
+		objectPage
+		KeyCount              int
+		ContinuationToken     []string
+		NextContinuationToken string `xml:",omitempty"`
+		StartAfter            string `xml:",omitempty"`
+	}{
+		page, page.objectCount + len(page.CommonPrefixes), r.query["continuation-token"],
+		base64.RawURLEncoding.EncodeToString([]byte(page.nextMarker)), r.encodeKey(r.getKeyParameter("start-after")),
+	})
+}
+
+// listObjectVersions reports each object as its only version, "null".
+func (r *request) listObjectVersions() error {
+	page, err := r.readObjectPage(r.getKeyParameter("key-marker"), "Version", "<VersionId>null</VersionId><IsLatest>true</IsLatest>"+ownerElement)
+	if err != nil {
+		return err
+	}
+	result := struct {
+		objectPage
+		KeyMarker           string
+		NextKeyMarker       string `xml:",omitempty"`
+		NextVersionIDMarker string `xml:"NextVersionIdMarker,omitempty"`
+	}{objectPage: page, KeyMarker: r.encodeKey(r.getKeyParameter("key-marker")), NextKeyMarker: r.encodeKey(page.nextMarker)}
+	if page.IsTruncated {
+		result.NextVersionIDMarker = "null"
+	}
+	return r.writeResult("ListVersionsResult", result)
+}

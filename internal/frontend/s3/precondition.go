@@ -1,0 +1,117 @@
+package s3
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"time"
+
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+// maxConflictAttempts bounds how often a request rereads state that changed
+// before its commit.
+const maxConflictAttempts = 16
+
+// matchETag reports whether the header value etags, a list or "*", has etag.
+func matchETag(etags, etag string) bool {
+	for candidate := range strings.SplitSeq(etags, ",") {
+		candidate = strings.Trim(candidate, `" `)
+		if candidate == "*" || candidate == etag {
+			return true
+		}
+	}
+	return false
+}
+
+// checkReadPreconditions evaluates the If-* headers that start with
+// headerPrefix in the order of RFC 9110. unchangedCode is the error for a
+// failed If-None-Match or If-Modified-Since.
+func checkReadPreconditions(header http.Header, headerPrefix string, info *clientcore.Info, etag string, unchangedCode errorCode) error {
+	compareModifyTime := func(name string) (order int, isPresent bool) {
+		text := header.Get(headerPrefix + name)
+		if text == "" {
+			return 0, false
+		}
+		limit, err := http.ParseTime(text)
+		return time.Unix(0, info.ModifyTime).Truncate(time.Second).Compare(limit), err == nil
+	}
+	if etags := header.Get(headerPrefix + "If-Match"); etags != "" {
+		if !matchETag(etags, etag) {
+			return newError(codePreconditionFailed, "the ETag is %q, expected %s", etag, etags)
+		}
+	} else if order, isPresent := compareModifyTime("If-Unmodified-Since"); isPresent && order > 0 {
+		return newError(codePreconditionFailed, "the object was modified after If-Unmodified-Since")
+	}
+	if etags := header.Get(headerPrefix + "If-None-Match"); etags != "" {
+		if matchETag(strings.ReplaceAll(etags, `W/"`, `"`), etag) {
+			return newError(unchangedCode, "the ETag %q is in If-None-Match", etag)
+		}
+	} else if order, isPresent := compareModifyTime("If-Modified-Since"); isPresent && order <= 0 {
+		return newError(unchangedCode, "the object was not modified after If-Modified-Since")
+	}
+	return nil
+}
+
+// checkWritePreconditions evaluates If-Match and If-None-Match on the current
+// object, and returns the conditions that keep the result true at the commit.
+func (r *request) checkWritePreconditions() ([]clientcore.Condition, error) {
+	requiredETags, forbiddenETags := r.Header.Get("If-Match"), r.Header.Get("If-None-Match")
+	if requiredETags == "" && forbiddenETags == "" {
+		return nil, nil
+	}
+	storeKey := r.getStoreKey()
+	info, err := r.store.Stat(r.Context(), storeKey)
+	if err != nil && !errors.Is(err, clientcore.ErrNotFound) {
+		return nil, err
+	}
+	exists, etag := isVisibleObject(storeKey, &info), getContentRecord(&info).etag
+	switch {
+	case requiredETags != "" && !exists:
+		return nil, r.explainMissingObject(r.bucket, r.key)
+	case requiredETags != "" && !matchETag(requiredETags, etag):
+		return nil, newError(codePreconditionFailed, "the ETag is %q, expected %s", etag, requiredETags)
+	case forbiddenETags != "" && exists && matchETag(forbiddenETags, etag):
+		return nil, newError(codePreconditionFailed, "the object exists with ETag %q", etag)
+	}
+	return []clientcore.Condition{clientcore.IfVersion(storeKey, info.Version)}, nil
+}
+
+// commitObject commits a transaction that writes the request's object, if the
+// bucket exists and the request's preconditions hold.
+func (r *request) commitObject(transaction clientcore.Transaction) error {
+	preconditions, err := r.checkWritePreconditions()
+	if err != nil {
+		return err
+	}
+	transaction.Conditions = append(transaction.Conditions, preconditions...)
+	return r.commitInBucket(transaction)
+}
+
+// commitInBucket commits transaction if the bucket exists.
+func (r *request) commitInBucket(transaction clientcore.Transaction) error {
+	transaction.Conditions = append(transaction.Conditions, clientcore.IfExists(r.getBucketKey()))
+	_, err := r.store.Commit(r.Context(), transaction)
+	if isConflictOnKey(err, r.getBucketKey()) {
+		return newMissingBucketError(r.bucket)
+	}
+	return err
+}
+
+// isConflictOnKey reports whether a commit failed because of its condition on key.
+func isConflictOnKey(err error, key string) bool {
+	conflict, isConflict := errors.AsType[*clientcore.ConflictError](err)
+	return isConflict && conflict.Key == key
+}
+
+// retryOnConflict repeats attempt, which must reread what it depends on, while
+// its commit conflicts.
+func retryOnConflict(attempt func() error) (err error) {
+	for range maxConflictAttempts {
+		err = attempt()
+		if !errors.Is(err, clientcore.ErrConflict) || errors.Is(err, clientcore.ErrUnknownOutcome) {
+			break
+		}
+	}
+	return err
+}

@@ -1,0 +1,260 @@
+package s3
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+// A multipart upload is the object uploadPrefix + hex(BUCKET/KEY) + "." + ID,
+// with the metadata as its attributes, and each part is the object
+// partPrefix + ID + "." + NUMBER. Hexadecimal keeps order and prefixes, and
+// creates no parent directories. Any endpoint can therefore continue an upload.
+const (
+	uploadPrefix = internalPrefix + "uploads/"
+	partPrefix   = internalPrefix + "parts/"
+
+	uploadFormatVersion = 1
+	uploadIDLength      = 32
+	maxPartNumber       = 10000
+)
+
+// upload is a multipart upload in progress.
+type upload struct {
+	checksumAlgorithmName, checksumType string
+	// The other fields are not encoded.
+	id, uploadKey string
+	metadata      []clientcore.ExtendedAttribute
+}
+
+func (u *upload) Code(c *codec.Coder) {
+	codec.FormatVersion(c, "multipart upload", uploadFormatVersion)
+	codec.String(c, &u.checksumAlgorithmName)
+	codec.String(c, &u.checksumType)
+}
+
+func getUploadPrefix(storeKeyPrefix string) string {
+	return uploadPrefix + hex.EncodeToString([]byte(storeKeyPrefix))
+}
+
+func getUploadKey(storeKey, uploadID string) string {
+	return getUploadPrefix(storeKey) + "." + uploadID
+}
+
+// parseUploadKey is the inverse of getUploadKey.
+func parseUploadKey(uploadKey string) (storeKey, uploadID string, err error) {
+	encoded, uploadID, _ := strings.Cut(strings.TrimPrefix(uploadKey, uploadPrefix), ".")
+	decoded, err := hex.DecodeString(encoded)
+	return string(decoded), uploadID, err
+}
+
+func getPartPrefix(uploadID string) string { return partPrefix + uploadID + "." }
+
+func getPartKey(uploadID string, partNumber int) string {
+	return fmt.Sprintf("%s%05d", getPartPrefix(uploadID), partNumber)
+}
+
+// storedPart is an uploaded part.
+type storedPart struct {
+	number int
+	size   int64
+	contentRecord
+	entry *clientcore.ListEntry
+}
+
+func newStoredPart(entry *clientcore.ListEntry) storedPart {
+	number, _ := strconv.Atoi(entry.Key[strings.LastIndexByte(entry.Key, '.')+1:]) // getPartKey wrote it.
+	return storedPart{number: number, size: entry.Size, contentRecord: getContentRecord(&entry.Info), entry: entry}
+}
+
+func (r *request) parsePartNumber() (int, error) {
+	partNumber, err := strconv.Atoi(r.query.Get("partNumber"))
+	if err != nil || partNumber < 1 || partNumber > maxPartNumber {
+		return 0, newError(codeInvalidArgument, "partNumber is %q, expected 1 to %d", r.query.Get("partNumber"), maxPartNumber)
+	}
+	return partNumber, nil
+}
+
+// readUpload returns the upload that the request names.
+func (r *request) readUpload() (*upload, error) {
+	u := &upload{id: r.query.Get("uploadId")}
+	u.uploadKey = getUploadKey(r.getStoreKey(), u.id)
+	stored, err := clientcore.Object{}, clientcore.ErrNotFound
+	if len(u.id) == uploadIDLength && len(u.uploadKey) <= clientcore.MaxKeyLength {
+		stored, err = r.store.Get(r.Context(), u.uploadKey)
+	}
+	if errors.Is(err, clientcore.ErrNotFound) {
+		if err := r.checkBucketExists(r.bucket); err != nil {
+			return nil, err
+		}
+		return nil, newError(codeNoSuchUpload, "upload %q of key %q does not exist", u.id, r.key)
+	} else if err != nil {
+		return nil, err
+	}
+	u.metadata = stored.Extended
+	return u, codec.Decode(stored.Data, u)
+}
+
+// parseUploadChecksum returns an upload with the requested algorithm and type.
+func parseUploadChecksum(header http.Header) (*upload, error) {
+	u := &upload{checksumType: header.Get("X-Amz-Checksum-Type")}
+	name := header.Get(checksumAlgorithmHeader)
+	if name == "" {
+		return &upload{}, nil
+	}
+	algorithm, err := findChecksumAlgorithm(name)
+	if err != nil {
+		return nil, err
+	}
+	u.checksumAlgorithmName = algorithm.name
+	switch {
+	case u.checksumType == "" && algorithm.name == "CRC64NVME":
+		u.checksumType = checksumTypeFullObject
+	case u.checksumType == "":
+		u.checksumType = checksumTypeComposite
+	case u.checksumType != checksumTypeComposite && (u.checksumType != checksumTypeFullObject || algorithm.polynomial == 0):
+		return nil, newError(codeInvalidRequest, "checksum type %q cannot be used with %s", u.checksumType, algorithm.name)
+	}
+	return u, nil
+}
+
+func (r *request) createMultipartUpload() error {
+	metadata, err := r.parseNewObject()
+	if err != nil {
+		return err
+	}
+	u, err := parseUploadChecksum(r.Header)
+	if err != nil {
+		return err
+	}
+	// The time orders the uploads of one key in listings.
+	u.id = fmt.Sprintf("%016x%s", time.Now().UnixNano(), rand.Text())[:uploadIDLength]
+	mutation := clientcore.Put(getUploadKey(r.getStoreKey(), u.id), clientcore.Bytes(codec.Append(nil, u)))
+	if err := r.commitInBucket(clientcore.Transaction{Mutations: []clientcore.Mutation{mutation.WithAttributes(clientcore.Attributes{Extended: metadata}, 0)}}); err != nil {
+		return err
+	}
+	if u.checksumAlgorithmName != "" {
+		r.writer.Header().Set(checksumAlgorithmHeader, u.checksumAlgorithmName)
+		r.writer.Header().Set("X-Amz-Checksum-Type", u.checksumType)
+	}
+	return r.writeResult("InitiateMultipartUploadResult", struct {
+		Bucket, Key string
+		UploadID    string `xml:"UploadId"`
+	}{escapeKey(r.bucket), escapeKey(r.key), u.id})
+}
+
+func (r *request) uploadPart() error {
+	partNumber, err := r.parsePartNumber()
+	if err != nil {
+		return err
+	}
+	if r.Header[copySourceHeader] != nil {
+		r.operationName = "UploadPartCopy"
+		return retryOnConflict(func() error { return r.copyPart(partNumber) })
+	}
+	u, err := r.readUpload()
+	if err != nil {
+		return err
+	}
+	value, record, err := r.receiveContent(u.checksumAlgorithmName, func() error { return nil })
+	if err != nil {
+		return err
+	}
+	if u.checksumAlgorithmName != "" && record.checksum.algorithmName != u.checksumAlgorithmName {
+		return newError(codeInvalidRequest, "the part has a %s checksum, expected the upload's %s", record.checksum.algorithmName, u.checksumAlgorithmName)
+	}
+	if err := r.commitPart(u, newPutTransaction(getPartKey(u.id, partNumber), value, clientcore.Attributes{}, record)); err != nil {
+		return err
+	}
+	r.writeContentHeaders(&record)
+	return nil
+}
+
+// commitPart never leaves a part behind an upload that has ended.
+func (r *request) commitPart(u *upload, transaction clientcore.Transaction) error {
+	transaction.Conditions = append(transaction.Conditions, clientcore.IfExists(u.uploadKey))
+	_, err := r.store.Commit(r.Context(), transaction)
+	if isConflictOnKey(err, u.uploadKey) {
+		return newError(codeNoSuchUpload, "upload %q of key %q has ended", u.id, r.key)
+	}
+	return err
+}
+
+func (r *request) copyPart(partNumber int) error {
+	u, err := r.readUpload()
+	if err != nil {
+		return err
+	}
+	source, err := r.readCopySource()
+	if err != nil {
+		return err
+	}
+	offset, length := int64(0), source.Size
+	if text := r.Header.Get(copySourceHeader + "-Range"); text != "" {
+		requested, isValid := parseByteRange(text)
+		if !isValid || requested.first < 0 || requested.last < 0 {
+			return newError(codeInvalidArgument, "x-amz-copy-source-range is %q, expected bytes=FIRST-LAST", text)
+		}
+		if requested.last >= source.Size {
+			return newError(codeInvalidRange, "range %q is outside the source's %d bytes", text, source.Size)
+		}
+		offset, length = requested.resolve(source.Size)
+	}
+	// The bytes are read only for a checksum, so the ETag identifies them instead of digesting them.
+	record := contentRecord{etag: computeETag(fmt.Appendf(nil, "%s %d %d", getContentRecord(&source.Info).etag, offset, length))}
+	record.checksum, err = r.computeCopyChecksum(&source, offset, length, u.checksumAlgorithmName)
+	if err != nil {
+		return err
+	}
+	access, err := r.getPrivateAccess(&source)
+	if err != nil {
+		return err
+	}
+	transaction := newPutTransaction(getPartKey(u.id, partNumber), clientcore.CopyOf(source.Key, source.Info).Slice(offset, length), access, record)
+	transaction.Conditions = []clientcore.Condition{clientcore.IfVersion(source.Key, source.Version)}
+	if err := r.commitPart(u, transaction); err != nil {
+		return err
+	}
+	return r.writeCopyResult("CopyPartResult", &record, transaction.WallTime)
+}
+
+// planUploadRemoval returns the parts of u in order, and a transaction that
+// deletes them and u unless one of them changes first.
+func (s *Server) planUploadRemoval(ctx context.Context, u *upload) (parts []storedPart, removal clientcore.Transaction, err error) {
+	removal.Mutations = []clientcore.Mutation{clientcore.Delete(u.uploadKey)}
+	timestamp, err := s.scanSnapshot(ctx, clientcore.ListRequest{Prefix: getPartPrefix(u.id), Limit: maxPartNumber}, func(entry *clientcore.ListEntry) bool {
+		parts = append(parts, newStoredPart(entry))
+		removal.Mutations = append(removal.Mutations, clientcore.Delete(entry.Key))
+		return true
+	})
+	removal.Conditions = []clientcore.Condition{clientcore.IfExists(u.uploadKey), clientcore.IfPrefixUnchanged(getPartPrefix(u.id), timestamp)}
+	return parts, removal, err
+}
+
+func (r *request) abortMultipartUpload() error {
+	err := retryOnConflict(func() error {
+		u, err := r.readUpload()
+		if err != nil {
+			return err
+		}
+		_, removal, err := r.planUploadRemoval(r.Context(), u)
+		if err == nil {
+			_, err = r.store.Commit(r.Context(), removal)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	r.writeHeader(http.StatusNoContent)
+	return nil
+}

@@ -1,0 +1,187 @@
+package s3
+
+import (
+	"crypto/md5"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+const (
+	minPartSize = 5 << 20
+	// maxPartRunCount bounds the attribute that GET with partNumber needs.
+	maxPartRunCount = 1000
+)
+
+// completedPart is a Part element of CompleteMultipartUpload.
+type completedPart struct {
+	PartNumber int
+	ETag       string
+	Checksums  []checksumElement `xml:",any"`
+}
+
+func computeETag(data []byte) string {
+	digest := md5.Sum(data)
+	return hex.EncodeToString(digest[:])
+}
+
+// computeMultipartETag follows Amazon S3: the MD5 of the parts' MD5s, and their count.
+func computeMultipartETag(parts []completedPart) string {
+	var digests []byte
+	for _, part := range parts {
+		digests, _ = hex.AppendDecode(digests, []byte(strings.Trim(part.ETag, `"`))) // selectParts refuses a wrong ETag.
+	}
+	return fmt.Sprintf("%s-%d", computeETag(digests), len(parts))
+}
+
+func (r *request) completeMultipartUpload() error {
+	var input struct{ Part []completedPart }
+	if err := r.readXML(&input, false); err != nil {
+		return err
+	}
+	if len(input.Part) == 0 {
+		return newError(codeMalformedXML, "the request names no part")
+	}
+	var record contentRecord
+	err := retryOnConflict(func() (err error) {
+		record, err = r.concatenateParts(input.Part)
+		return err
+	})
+	if hasCode(err, codeNoSuchUpload) || hasCode(err, codeInvalidPart) || hasCode(err, codePreconditionFailed) {
+		// An earlier attempt of this request may have committed, even concurrently.
+		info, statErr := r.store.Stat(r.Context(), r.getStoreKey())
+		if statErr == nil {
+			record = getContentRecord(&info)
+			if record.uploadID == r.query.Get("uploadId") && record.etag == computeMultipartETag(input.Part) {
+				err = nil
+			}
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return r.writeResult("CompleteMultipartUploadResult", struct {
+		Location, Bucket, Key, ETag string
+		Checksum                    *checksumElement
+		ChecksumType                string `xml:",omitempty"`
+	}{
+		escapePath("/" + r.getStoreKey()), escapeKey(r.bucket), escapeKey(r.key), quoteETag(record.etag),
+		record.checksum.getElement(), record.checksum.getType(),
+	})
+}
+
+// concatenateParts creates the object from the parts' extents and removes the
+// upload in one commit. No bytes move.
+func (r *request) concatenateParts(requested []completedPart) (record contentRecord, err error) {
+	u, err := r.readUpload()
+	if err != nil {
+		return record, err
+	}
+	storedParts, removal, err := r.planUploadRemoval(r.Context(), u)
+	if err != nil {
+		return record, err
+	}
+	parts, err := selectParts(storedParts, requested)
+	if err != nil {
+		return record, err
+	}
+	record = contentRecord{etag: computeMultipartETag(requested), uploadID: u.id, partRuns: getPartRuns(parts)}
+	record.checksum, err = r.computeUploadChecksum(u, parts)
+	if err != nil {
+		return record, err
+	}
+	values := make([]clientcore.Value, len(parts))
+	// Only a part that was copied from a private source has a mode.
+	var access clientcore.Attributes
+	for index, part := range parts {
+		values[index] = clientcore.CopyOf(part.entry.Key, part.entry.Info)
+		if access.Mode == 0 {
+			access = getAccess(&part.entry.Info)
+		}
+	}
+	value := clientcore.Concat(values...)
+	if declared := r.Header.Get("X-Amz-Mp-Object-Size"); declared != "" && declared != fmt.Sprint(value.GetSize()) {
+		return record, newError(codeInvalidRequest, "the parts have %d bytes, expected x-amz-mp-object-size=%s", value.GetSize(), declared)
+	}
+	attributes, conditions, err := r.planCopyAccess(access)
+	if err != nil {
+		return record, err
+	}
+	attributes.Extended = appendPartDigests(u.metadata, &record, parts)
+	transaction := newPutTransaction(r.getStoreKey(), value, attributes, record)
+	transaction.Conditions = slices.Concat(removal.Conditions, conditions)
+	transaction.Mutations = append(transaction.Mutations, removal.Mutations...)
+	return record, r.commitObject(transaction)
+}
+
+// selectParts returns the stored parts that requested names.
+func selectParts(storedParts []storedPart, requested []completedPart) (parts []storedPart, err error) {
+	for index, named := range requested {
+		if index > 0 && named.PartNumber <= requested[index-1].PartNumber {
+			return nil, newError(codeInvalidPartOrder, "part %d follows part %d", named.PartNumber, requested[index-1].PartNumber)
+		}
+		storedIndex, found := slices.BinarySearchFunc(storedParts, named.PartNumber, func(part storedPart, number int) int { return part.number - number })
+		if !found || storedParts[storedIndex].etag != strings.Trim(named.ETag, `"`) {
+			return nil, newError(codeInvalidPart, "part %d with ETag %s does not exist", named.PartNumber, named.ETag)
+		}
+		part := storedParts[storedIndex]
+		for _, element := range named.Checksums {
+			if element.XMLName.Local == "Checksum"+part.checksum.algorithmName && element.Value != "" && element.Value != part.checksum.value {
+				return nil, newError(codeInvalidPart, "part %d has checksum %q, expected %q", part.number, part.checksum.value, element.Value)
+			}
+		}
+		parts = append(parts, part)
+	}
+	for _, part := range parts[:len(parts)-1] {
+		if part.size < minPartSize {
+			return nil, newError(codeEntityTooSmall, "part %d has %d bytes, minimum %d", part.number, part.size, minPartSize)
+		}
+	}
+	return parts, nil
+}
+
+// getPartRuns returns nil, which reads as a single part, if the sizes vary too often.
+func getPartRuns(parts []storedPart) (runs []partRun) {
+	for _, part := range parts {
+		if len(runs) == 0 || runs[len(runs)-1].size != part.size {
+			runs = append(runs, partRun{size: part.size})
+		}
+		runs[len(runs)-1].count++
+	}
+	if len(runs) > maxPartRunCount {
+		return nil
+	}
+	return runs
+}
+
+// computeUploadChecksum combines the parts' checksums and verifies the
+// checksum that the request declares for the whole object.
+func (r *request) computeUploadChecksum(u *upload, parts []storedPart) (computed checksum, err error) {
+	declared, err := parseChecksumHeader(r.Header)
+	if err != nil {
+		return computed, err
+	}
+	algorithmName, checksumType := u.checksumAlgorithmName, u.checksumType
+	if algorithmName == "" {
+		algorithmName, checksumType = declared.algorithmName, declared.getType()
+	}
+	if algorithmName == "" {
+		return computed, nil
+	}
+	algorithm, err := findChecksumAlgorithm(algorithmName)
+	if err != nil {
+		return computed, err
+	}
+	if algorithm.polynomial == 0 {
+		checksumType = checksumTypeComposite
+	}
+	computed = combineChecksums(algorithm, checksumType, parts)
+	digest, _, _ := strings.Cut(computed.value, "-")
+	if declared.value != "" && (declared.algorithmName != computed.algorithmName || declared.value != computed.value && declared.value != digest) {
+		return computed, newError(codeBadDigest, "the parts have %s %q, expected %s %q", algorithmName, computed.value, declared.algorithmName, declared.value)
+	}
+	return computed, nil
+}

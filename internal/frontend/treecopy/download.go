@@ -1,0 +1,149 @@
+package treecopy
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+const (
+	// maxParallelLargeFiles bounds the downloads that hold a read-ahead buffer.
+	maxParallelLargeFiles = 4
+	largeFileSize         = 1 << 20
+)
+
+func (j *Job) download(ctx context.Context, source, destination string) error {
+	if !j.IsRecursive {
+		local, err := os.Stat(destination)
+		if err == nil && local.IsDir() || strings.HasSuffix(destination, "/") {
+			destination = filepath.Join(destination, path.Base(source))
+		}
+		root, err := os.OpenRoot(filepath.Dir(destination))
+		if err != nil {
+			return err
+		}
+		defer root.Close()
+		var inherited clientcore.Attributes
+		err = j.Client.InheritAccess(ctx, source, &inherited)
+		if err != nil {
+			return err
+		}
+		return j.downloadFile(ctx, root, source, filepath.Base(destination), inherited.Mode)
+	}
+	prefix := object.GetDirectoryPrefix(source)
+	mode, err := j.getDirectoryMode(ctx, prefix)
+	if err != nil {
+		return err
+	}
+	destination = filepath.Clean(destination)
+	err = cmp.Or(os.MkdirAll(filepath.Dir(destination), 0o755), os.MkdirAll(destination, getDirectoryPermissions(mode)))
+	if err != nil {
+		return err
+	}
+	// A key may contain "..", and an object may be a symbolic link. A root keeps
+	// every write inside the destination.
+	root, err := os.OpenRoot(destination)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	largeFileSlots := make(chan struct{}, maxParallelLargeFiles)
+	// directoryModes has the modes of the directories above the latest key, by depth.
+	directoryModes := [object.MaxKeyDepth + 1]uint32{mode}
+	err = j.visitKeys(ctx, prefix, func(name string, entry clientcore.ListEntry) error {
+		depth := strings.Count(name, "/")
+		switch trimmed := strings.TrimSuffix(name, "/"); {
+		case name == "":
+			return nil
+		case !filepath.IsLocal(trimmed) || path.Clean(trimmed) != trimmed:
+			return fmt.Errorf("key %q is not a valid path under %q: %w", entry.Key, destination, clientcore.ErrInvalid)
+		case trimmed != name:
+			directoryModes[depth] = cmp.Or(entry.Mode, directoryModes[depth-1])
+			return root.MkdirAll(trimmed, getDirectoryPermissions(directoryModes[depth]))
+		}
+		directoryMode := directoryModes[depth]
+		j.group.Go(func() error {
+			if entry.Size > largeFileSize {
+				largeFileSlots <- struct{}{}
+				defer func() { <-largeFileSlots }()
+			}
+			return j.downloadFile(ctx, root, entry.Key, name, directoryMode)
+		})
+		return nil
+	})
+	return cmp.Or(j.group.Wait(), err)
+}
+
+// getDirectoryMode returns the stored or inherited mode of the directory key, or zero.
+func (j *Job) getDirectoryMode(ctx context.Context, key string) (uint32, error) {
+	info, err := j.Client.Stat(ctx, cmp.Or(key, clientcore.RootKey))
+	if err == nil || errors.Is(err, clientcore.ErrNotFound) {
+		err = j.Client.InheritAccess(ctx, key, &info.Attributes)
+	}
+	return info.Mode, err
+}
+
+func getDirectoryPermissions(mode uint32) fs.FileMode {
+	return fs.FileMode(cmp.Or(mode, 0o755)).Perm() | 0o700
+}
+
+// downloadFile replaces name only once the whole object has arrived. An object without a
+// mode gets that of the file that it replaces, or else inherits from directoryMode.
+func (j *Job) downloadFile(ctx context.Context, root *os.Root, key, name string, directoryMode uint32) error {
+	existing, err := root.Lstat(name)
+	if err == nil && existing.Mode().Type()&^fs.ModeSymlink != 0 {
+		return fmt.Errorf("%q exists with mode %v and cannot be replaced by key %q: %w", name, existing.Mode(), key, clientcore.ErrInvalid)
+	}
+	reader, err := j.Client.OpenReader(ctx, key)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	if reader.Mode == 0 && existing != nil && existing.Mode().IsRegular() {
+		reader.Mode = syscall.S_IFREG | uint32(existing.Mode().Perm())
+	}
+	reader.InheritAccess(key, &clientcore.Attributes{Mode: directoryMode})
+	if err := root.MkdirAll(path.Dir(name), 0o755); err != nil {
+		return err
+	}
+	temporary := path.Join(path.Dir(name), fmt.Sprintf(".tierstore-%016x", rand.Uint64()))
+	err = j.writeFile(root, temporary, reader)
+	if err == nil {
+		err = root.Rename(temporary, name)
+	}
+	if err != nil {
+		_ = root.Remove(temporary)
+		return fmt.Errorf("download key %q: %w", key, err)
+	}
+	return nil
+}
+
+func (j *Job) writeFile(root *os.Root, name string, reader *clientcore.Reader) error {
+	if reader.Mode&syscall.S_IFMT == syscall.S_IFLNK {
+		target, err := io.ReadAll(io.LimitReader(reader, syscall.PathMax))
+		if err != nil {
+			return err
+		}
+		j.AddCopied(reader.Size)
+		return root.Symlink(string(target), name)
+	}
+	file, err := root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, fs.FileMode(cmp.Or(reader.Mode, 0o644)).Perm())
+	if err != nil {
+		return err
+	}
+	_, err = reader.WriteTo(io.MultiWriter(file, progressWriter(j.AddCopied)))
+	return cmp.Or(err, file.Close(), root.Chtimes(name, time.Time{}, time.Unix(0, reader.ModifyTime)))
+}

@@ -1,0 +1,185 @@
+// Package treecopy copies files and directory trees into, out of and within a store.
+package treecopy
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+// Scheme marks an argument as a key rather than a local path.
+const Scheme = "ts://"
+
+// maxParallelFiles hides the commit latency of small files.
+const maxParallelFiles = 128
+
+// maxStartedWrites also counts the writes that wait for their directory.
+const maxStartedWrites = 16 * maxParallelFiles
+
+// Job is one copy.
+type Job struct {
+	Client              *clientcore.Client
+	Source, Destination string
+	// IsRecursive copies the entries of the directory Source into the directory Destination.
+	IsRecursive bool
+	// AddCopied receives the bytes as they are copied, from several goroutines.
+	AddCopied func(size int64)
+
+	group *errgroup.Group
+	// writeSlots is a semaphore.
+	writeSlots chan struct{}
+	// directories has the writes of the directories above the latest key, outermost first.
+	directories []startedWrite
+}
+
+type startedWrite struct {
+	key string
+	// committed is closed if the write succeeds.
+	committed chan struct{}
+}
+
+// Run performs the copy and stops at the first error.
+func (j *Job) Run(ctx context.Context) error {
+	source, isSourceKey := strings.CutPrefix(j.Source, Scheme)
+	destination, isDestinationKey := strings.CutPrefix(j.Destination, Scheme)
+	j.group, ctx = errgroup.WithContext(ctx)
+	j.group.SetLimit(maxStartedWrites)
+	j.writeSlots = make(chan struct{}, maxParallelFiles)
+	var err error
+	switch {
+	case isSourceKey && isDestinationKey:
+		err = j.copyKeys(ctx, source, destination)
+	case isSourceKey:
+		j.group.SetLimit(maxParallelFiles)
+		err = j.download(ctx, source, destination)
+	case isDestinationKey:
+		err = j.upload(ctx, source, destination)
+	default:
+		err = fmt.Errorf("neither %q nor %q starts with %s: %w", j.Source, j.Destination, Scheme, clientcore.ErrInvalid)
+	}
+	return cmp.Or(j.group.Wait(), err)
+}
+
+// MeasureSource returns the bytes that Run would copy now.
+func (j *Job) MeasureSource(ctx context.Context) (size int64, err error) {
+	source, isKey := strings.CutPrefix(j.Source, Scheme)
+	switch {
+	case isKey && j.IsRecursive:
+		err = j.visitKeys(ctx, object.GetDirectoryPrefix(source), func(_ string, entry clientcore.ListEntry) error {
+			size += entry.Size
+			return nil
+		})
+	case isKey:
+		info, err := j.Client.Stat(ctx, source)
+		return info.Size, err
+	default:
+		err = j.visitFiles(ctx, source, "", func(_, _ string, info fs.FileInfo) {
+			if !info.IsDir() {
+				size += info.Size()
+			}
+		})
+	}
+	return size, err
+}
+
+// startWrite runs write, which creates key, once the directory of key has been written.
+// Otherwise that directory would exist without its mode. Keys must come depth first.
+func (j *Job) startWrite(ctx context.Context, key string, write func() error) {
+	j.directories = slices.DeleteFunc(j.directories, func(directory startedWrite) bool {
+		return !strings.HasPrefix(key, directory.key)
+	})
+	var parent startedWrite
+	if len(j.directories) > 0 {
+		parent = j.directories[len(j.directories)-1]
+	}
+	started := startedWrite{key, make(chan struct{})}
+	if object.IsDirectory(key) {
+		j.directories = append(j.directories, started)
+	}
+	j.group.Go(func() error {
+		if parent.committed != nil {
+			select {
+			case <-parent.committed:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		j.writeSlots <- struct{}{}
+		defer func() { <-j.writeSlots }()
+		err := write()
+		if err == nil {
+			close(started.committed)
+		}
+		return err
+	})
+}
+
+// getFileKey resolves a destination that names a directory.
+func getFileKey(destination, sourceName string) string {
+	if destination == object.GetDirectoryPrefix(destination) {
+		return destination + path.Base(sourceName)
+	}
+	return destination
+}
+
+// visitKeys calls visit for each object under prefix, with its relative name.
+func (j *Job) visitKeys(ctx context.Context, prefix string, visit func(name string, entry clientcore.ListEntry) error) error {
+	count := 0
+	for entry, err := range j.Client.ListAll(ctx, clientcore.ListRequest{Prefix: prefix}) {
+		count++
+		if err == nil && !strings.HasPrefix(entry.Key, clientcore.ReservedPrefix) {
+			err = visit(entry.Key[len(prefix):], entry)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if count == 0 && prefix != "" {
+		return fmt.Errorf("directory %q: %w", prefix, clientcore.ErrNotFound)
+	}
+	return nil
+}
+
+func (j *Job) copyKeys(ctx context.Context, source, destination string) error {
+	if !j.IsRecursive {
+		_, err := j.Client.Copy(ctx, source, getFileKey(destination, source))
+		return err
+	}
+	source, destination = object.GetDirectoryPrefix(source), object.GetDirectoryPrefix(destination)
+	if strings.HasPrefix(destination, source) {
+		return fmt.Errorf("destination %q is inside the source %q: %w", destination, source, clientcore.ErrInvalid)
+	}
+	return j.visitKeys(ctx, source, func(name string, entry clientcore.ListEntry) error {
+		if destination+name == "" {
+			return nil
+		}
+		if strings.HasPrefix(destination+name, source) {
+			return fmt.Errorf("key %q would be copied to %q, inside the source %q: %w", entry.Key, destination+name, source, clientcore.ErrInvalid)
+		}
+		j.startWrite(ctx, destination+name, func() error {
+			defer j.AddCopied(entry.Size)
+			return clientcore.RetryOverloaded(ctx, func() error {
+				_, err := j.Client.Copy(ctx, entry.Key, destination+name)
+				return err
+			})
+		})
+		return nil
+	})
+}
+
+// progressWriter counts the bytes written to it.
+type progressWriter func(size int64)
+
+func (w progressWriter) Write(data []byte) (int, error) {
+	w(int64(len(data)))
+	return len(data), nil
+}

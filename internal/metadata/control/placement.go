@@ -1,0 +1,135 @@
+package control
+
+import (
+	"slices"
+
+	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/timeouts"
+)
+
+// dedicatedVoterNodeCount is the number of metadata nodes in a site from which its
+// voters, which carry the whole log, run no executors.
+const dedicatedVoterNodeCount = 9
+
+// HasDedicatedVoters reports whether the voters of site should run no executors.
+func (s *State) HasDedicatedVoters(site int) bool {
+	return s.countMetadataNodes(site) >= dedicatedVoterNodeCount
+}
+
+// getVoterLoad returns the number of executors that being a voter counts as in site.
+func (s *State) getVoterLoad(site int) int {
+	if s.HasDedicatedVoters(site) {
+		return 2 * MaxPartitionCount
+	}
+	return 1
+}
+
+// planExecutors places the current partitions and those that they split into.
+func (p *Planner) planExecutors(state *State, site int) {
+	p.planLayout(state, state.Partitions, site)
+	p.planLayout(state, state.NextPartitions, site)
+}
+
+// planLayout keeps two executors of each partition of layout in site (H7) and evens
+// out the load. An executor moves by adding its successor first.
+func (p *Planner) planLayout(state *State, layout [][]cluster.NodeID, site int) {
+	candidates := slices.DeleteFunc(state.getCandidates(site), func(node cluster.NodeID) bool { return p.getHealth(node) == nil })
+	loads := make(map[cluster.NodeID]int)
+	for _, node := range state.Voters {
+		loads[node] = state.getVoterLoad(site)
+	}
+	for _, node := range slices.Concat(layout...) {
+		loads[node]++
+	}
+	compareLoads := func(a, b cluster.NodeID) int { return loads[a] - loads[b] }
+	// findTarget returns the least loaded node without an executor of partition.
+	findTarget := func(partition int) cluster.NodeID {
+		free := slices.DeleteFunc(slices.Clone(candidates), func(node cluster.NodeID) bool {
+			return slices.Contains(layout[partition], node)
+		})
+		if len(free) == 0 {
+			return 0
+		}
+		return slices.MinFunc(free, compareLoads)
+	}
+	addExecutor := func(partition int, node cluster.NodeID) {
+		layout[partition] = append(layout[partition], node)
+		loads[node]++
+	}
+	removeExecutor := func(partition int, node cluster.NodeID) {
+		layout[partition] = slices.DeleteFunc(layout[partition], func(other cluster.NodeID) bool { return other == node })
+		loads[node]--
+	}
+	// A split places every executor anew, so moving one before it is wasted.
+	isSettled := !state.IsSplitting()
+	for partition := range layout {
+		kept, leaving := splitReplicas(state, layout[partition], site)
+		areReady := !slices.ContainsFunc(kept, func(node cluster.NodeID) bool {
+			return !p.isReady(state, node, cluster.Partition{Index: partition, Count: len(layout)})
+		})
+		switch target := findTarget(partition); {
+		case target != 0 && (len(kept) < replicasPerSite || len(layout) == len(state.Partitions) && p.needsCopy(state, partition, site)):
+			addExecutor(partition, target)
+		case len(kept) < replicasPerSite || !areReady:
+		case len(leaving) > 0:
+			removeExecutor(partition, leaving[0])
+		case len(kept) > replicasPerSite:
+			removeExecutor(partition, slices.MaxFunc(kept, compareLoads))
+		default:
+			continue
+		}
+		isSettled = false
+	}
+	// Each node receives at most one moving executor at a time.
+	for partition := 0; isSettled && partition < len(layout); partition++ {
+		kept, _ := splitReplicas(state, layout[partition], site)
+		source := slices.MaxFunc(kept, compareLoads)
+		if target := findTarget(partition); target != 0 && state.IsActive(target) && loads[source]-loads[target] >= 2 {
+			addExecutor(partition, target)
+			loads[source]--
+			candidates = slices.DeleteFunc(candidates, func(node cluster.NodeID) bool { return node == target })
+		}
+	}
+}
+
+// needsCopy reports whether too few executors of a current partition work to truncate
+// the log, and site has fewer than its share. Waiting until the others are out
+// would let the log fill and refuse all writes (H7).
+func (p *Planner) needsCopy(state *State, partition, site int) bool {
+	var counts [cluster.SiteCount]int
+	for _, id := range state.Partitions[partition] {
+		health := p.getHealth(id)
+		if health != nil {
+			if executor := health.GetExecutor(state.GetPartition(partition)); executor != nil && executor.HasFailed {
+				continue
+			}
+		}
+		// Each member truncates its log by the executors that it hears itself.
+		if node := state.GetNode(id); node.State == cluster.NodeUp &&
+			(state.IsActive(id) || health != nil && hearsQuorum(state, health, timeouts.Eviction) && !p.isCutFromMember(state, id, timeouts.Eviction)) {
+			counts[node.Site]++
+		}
+	}
+	return !cluster.IsDurable(counts) && counts[site] < replicasPerSite
+}
+
+// splitReplicas returns those of nodes in site that may stay, and the others.
+func splitReplicas(state *State, nodes []cluster.NodeID, site int) (kept, leaving []cluster.NodeID) {
+	for _, id := range nodes {
+		if node := state.GetNode(id); node.Site == site && isEligible(node) {
+			kept = append(kept, id)
+		} else if node.Site == site {
+			leaving = append(leaving, id)
+		}
+	}
+	return kept, leaving
+}
+
+func (p *Planner) isReady(state *State, node cluster.NodeID, partition cluster.Partition) bool {
+	health := p.getHealth(node)
+	if health == nil || !state.IsActive(node) {
+		return false
+	}
+	executor := health.GetExecutor(partition)
+	return executor != nil && executor.IsReady
+}

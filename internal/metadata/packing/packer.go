@@ -1,0 +1,153 @@
+// Package packing takes the values of puts out of the log while that is busy. It stores the values of
+// many transactions in one block, a pack, and submits each transaction with references to it once it is
+// durable (I1). It starts no goroutine and reads no clock. See journal/packs.md.
+package packing
+
+import (
+	"sync"
+	"time"
+
+	"tierstore.example/tierstore/internal/base/object"
+)
+
+const (
+	// maxPendingSize bounds the values of the packs that are open or being written (I8). Their copies
+	// share a link with the node's lease renewals, and take about 110 ms of it at 75 MB/s.
+	maxPendingSize = 2 << 20
+	// failureBackoff is the time for which values stay inline after a pack has failed.
+	failureBackoff = time.Second
+)
+
+// Environment is everything outside a Packer. No method may block or call back before it returns.
+type Environment interface {
+	// Now returns a monotonic time.
+	Now() time.Duration
+	// RunAfter calls action after delay.
+	RunAfter(delay time.Duration, action func())
+	// WritePack stores data as a new block with deadline. It calls done once the block
+	// satisfies I1, or with an error within timeouts.PackWrite.
+	WritePack(data []byte, deadline object.Timestamp, done func(object.BlockID, error))
+}
+
+// SubmitFunc orders transaction and calls done with its outcome.
+type SubmitFunc func(transaction *object.Transaction, done func(object.Outcome, error))
+
+// Status holds a Packer's counters.
+type Status struct {
+	PackCount       int64 `json:"packs"`
+	PackedBytes     int64 `json:"packed_bytes"`
+	FailedPackCount int64 `json:"failed_packs"`
+}
+
+// Packer packs the transactions of one coordinator. It is safe for concurrent use.
+type Packer struct {
+	environment Environment
+	submit      SubmitFunc
+	flush       func()
+
+	mutex sync.Mutex
+	meter rateMeter
+	// open is the pack that takes the next value, or nil.
+	open *pack
+	// nextWriteAt is the earliest time at which the next pack is written.
+	nextWriteAt time.Duration
+	resumeAt    time.Duration
+	pendingSize int64
+	status      Status
+}
+
+type pack struct {
+	members []member
+	size    int64
+}
+
+type member struct {
+	transaction *object.Transaction
+	done        func(object.Outcome, error)
+}
+
+// NewPacker returns a Packer that passes the transactions that it accepts to submit, and calls flush after each pack.
+func NewPacker(environment Environment, submit SubmitFunc, flush func()) *Packer {
+	return &Packer{environment: environment, submit: submit, flush: flush}
+}
+
+// TryAdd reports whether the Packer will submit transaction. Otherwise the caller does. isAdmitted
+// is called before any value is accepted, and must bound the transaction's deadline.
+func (p *Packer) TryAdd(
+	limits Limits, transaction *object.Transaction, isAdmitted func() bool, done func(object.Outcome, error),
+) bool {
+	if limits.MaxLogRate == 0 {
+		return false
+	}
+	now, logSize := p.environment.Now(), estimateLogSize(transaction)
+	p.mutex.Lock()
+	isActive := p.meter.addBytes(now, logSize, limits.MaxLogRate) && now >= p.resumeAt
+	p.mutex.Unlock()
+	if !isActive {
+		return false
+	}
+	size := getPackableSize(transaction)
+	if size == 0 || !isAdmitted() {
+		return false
+	}
+
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.pendingSize+size > maxPendingSize {
+		return false
+	}
+	if p.open == nil {
+		writeAt := max(now, p.nextWriteAt)
+		p.open, p.nextWriteAt = new(pack), writeAt+limits.Interval
+		p.environment.RunAfter(writeAt-now, p.writeOpenPack)
+	}
+	p.open.members = append(p.open.members, member{transaction, done})
+	p.open.size += size
+	p.pendingSize += size
+	return true
+}
+
+func (p *Packer) writeOpenPack() {
+	p.mutex.Lock()
+	closed := p.open
+	p.open = nil
+	p.mutex.Unlock()
+
+	data := make([]byte, 0, closed.size)
+	// With an earlier deadline, a delayed transaction would be recorded as StatusUploadExpired.
+	var deadline object.Timestamp
+	for _, m := range closed.members {
+		data, deadline = appendValues(data, m.transaction), max(deadline, m.transaction.Deadline)
+	}
+	p.environment.WritePack(data, deadline, func(block object.BlockID, err error) { p.submitPack(closed, block, err) })
+}
+
+// submitPack submits the transactions of a written pack. After an error they keep their values.
+func (p *Packer) submitPack(written *pack, block object.BlockID, err error) {
+	p.mutex.Lock()
+	p.pendingSize -= written.size
+	if err == nil {
+		p.status.PackCount++
+		p.status.PackedBytes += written.size
+	} else {
+		p.status.FailedPackCount++
+		p.resumeAt = p.environment.Now() + failureBackoff
+	}
+	p.mutex.Unlock()
+
+	var offset int64
+	for _, m := range written.members {
+		if err == nil {
+			m.transaction, offset = replaceValues(m.transaction, block, offset)
+		}
+		p.submit(m.transaction, m.done)
+	}
+	p.flush()
+}
+
+// GetStatus returns the counters.
+func (p *Packer) GetStatus() Status {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.status
+}

@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"slices"
+
+	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/metadata/control"
+	"tierstore.example/tierstore/internal/metadata/executor"
+	"tierstore.example/tierstore/internal/metadata/stream"
+)
+
+// Submit orders a valid transaction and calls done once with its stable outcome.
+// After an error other than object.ErrUnknownOutcome this call has sent nothing.
+func (r *Replica) Submit(transaction *object.Transaction, done func(object.Outcome, error)) {
+	isAdmitted := func() bool {
+		_, err := r.coordinator.checkTransaction(transaction)
+		return err == nil
+	}
+	if !r.packer.TryAdd(r.serving.Load().packLimits, transaction, isAdmitted, done) {
+		r.encodeAndSubmit(transaction, done)
+	}
+}
+
+func (r *Replica) encodeAndSubmit(transaction *object.Transaction, done func(object.Outcome, error)) {
+	r.SubmitEncoded(transaction, executor.EncodeSubmission(transaction, len(r.GetState().Partitions)), done)
+}
+
+// SubmitEncoded is Submit for a caller that has the result of executor.EncodeSubmission.
+func (r *Replica) SubmitEncoded(transaction *object.Transaction, encoded []byte, done func(object.Outcome, error)) {
+	r.coordinator.submitTransaction(transaction, encoded, done)
+}
+
+// AwaitOutcome calls done once with the stable outcome of a transaction that another
+// process has submitted, or with an error that says nothing about it. It appends nothing.
+func (r *Replica) AwaitOutcome(
+	id object.TransactionID, deadline object.Timestamp, voters cluster.SlotSet, done func(object.Outcome, error),
+) {
+	r.coordinator.awaitOutcome(id, deadline, voters, done)
+}
+
+// Propose sends command to the control leader unless the map already reflects
+// it. The caller repeats the call until it is done or fails.
+func (r *Replica) Propose(command control.Command) (isDone bool, err error) {
+	defer r.unlock()
+	if !r.lock() || r.state.Version == 0 {
+		return false, nil
+	}
+	isDone, err = command.Check(r.state)
+	if leader, _ := r.consensus.findLeader(controlGroup); leader != nil && !isDone && err == nil {
+		r.sendLater(leader.id, ClassControl, &message{Command: &command})
+	}
+	return isDone, err
+}
+
+// ObserveNode records a heartbeat of a node without the metadata role.
+func (r *Replica) ObserveNode(node cluster.NodeID, incarnation uint64) {
+	defer r.unlock()
+	r.lock()
+	r.detector.recordHeartbeats([]relayedHeartbeat{{control.Silence{Node: node}, incarnation}})
+}
+
+// Leave starts a planned stop. It reports whether the process has left the
+// roster and leads no group.
+func (r *Replica) Leave() (isDone bool) {
+	defer r.unlock()
+	if !r.lock() {
+		return true
+	}
+	r.isLeaving = true
+	return r.state.GetMember(r.config.Self) == nil && !slices.ContainsFunc(r.consensus.groups[:], (*stream.Group).IsLeader)
+}
+
+// SetRecordCacheSize replaces Config.RecordCacheSize from the next heartbeat.
+func (r *Replica) SetRecordCacheSize(size int64) {
+	defer r.unlock()
+	r.lock()
+	r.config.RecordCacheSize = size
+}

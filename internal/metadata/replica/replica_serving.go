@@ -1,0 +1,154 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/timeouts"
+	"tierstore.example/tierstore/internal/metadata/control"
+	"tierstore.example/tierstore/internal/metadata/packing"
+	"tierstore.example/tierstore/internal/metadata/wal"
+)
+
+// stableProgress is the stable timestamp at the last heartbeat at which it had risen or nothing waited for it.
+type stableProgress struct {
+	timestamp  object.Timestamp
+	observedAt time.Duration
+}
+
+// findStall says what keeps transactions from finishing, or returns "".
+func (r *Replica) findStall() string {
+	if r.log.knownStable > r.stableProgress.timestamp || r.log.knownStable >= r.log.demand {
+		r.stableProgress = stableProgress{r.log.knownStable, r.now}
+	}
+	var executing cluster.SlotSet
+	for _, p := range r.detector.peers {
+		for index := 0; r.detector.isLive(p) && index < len(p.report.Health.Executors); index++ {
+			if health := &p.report.Health.Executors[index]; health.IsReady {
+				executing |= health.GetPartition().GetSlots()
+			}
+		}
+	}
+	for index := range r.state.Partitions {
+		if partition := r.state.GetPartition(index); !executing.Covers(partition.GetSlots()) {
+			return fmt.Sprintf("no executor of partition %v keeps up with the log", partition)
+		}
+	}
+	if r.now-r.stableProgress.observedAt >= timeouts.StableStall {
+		return fmt.Sprintf("transactions are waiting, and none has become visible for %v", timeouts.StableStall)
+	}
+	return ""
+}
+
+// GetExecutorFailure returns why an executor has just stopped, or nil if none has.
+func (r *Replica) GetExecutorFailure() error {
+	defer r.unlock()
+	r.lock()
+	for _, h := range r.partitions.hosted {
+		if h.hasFailed(r.now) {
+			return fmt.Errorf("executor of partition %v: %w", h.partition, h.failure)
+		}
+	}
+	return nil
+}
+
+func (r *Replica) publishIfStale() {
+	if r.isServingStale {
+		r.publishServing()
+	} else if r.isLeaseStale {
+		r.publishLease()
+	}
+	r.isServingStale, r.isLeaseStale = false, false
+}
+
+func (r *Replica) publishServing() {
+	next := &servingState{state: r.state, stall: r.findStall()}
+	if r.err == nil {
+		next.lease, next.membership, next.isLogFull = r.readLease.lease.getReadable(), r.readLease.lease, r.log.getLogSize() > r.config.GetLogLimit()
+	}
+	for _, h := range r.partitions.hosted {
+		if h.executor != nil {
+			next.hosted = append(next.hosted, h.executor)
+		}
+		if h.isReady && h.partition.Count == len(r.state.Partitions) {
+			next.ready = slices.Insert(next.ready, 0, h.executor)
+		} else if h.isReady {
+			next.ready = append(next.ready, h.executor)
+		}
+	}
+	if self := r.config.Self; r.config.Packs != nil {
+		next.packLimits = r.config.PackLimits.GetShare(&r.state.Map, self, r.state.HasDedicatedVoters(r.getSite(self)))
+	}
+	// The margin covers the writes of the seconds in which a failed destager is replaced.
+	const inlineMargin = 32 << 20
+	for _, p := range r.detector.peers {
+		for index := 0; r.detector.isLive(p) && index < len(p.report.Health.Executors); index++ {
+			health := &p.report.Health.Executors[index]
+			next.keyBudgetFullAt = max(next.keyBudgetFullAt, health.KeyBudgetFullAt)
+			if health.IsReady && health.Usage.InlineBytes > r.config.InlineBudget/int64(max(1, health.PartitionCount))+inlineMargin {
+				next.isInlineFull |= health.GetPartition().GetSlots()
+			}
+		}
+	}
+	r.serving.Store(next)
+	r.trackServing(next)
+}
+
+// publishLease is publishServing for a change of the lease alone.
+func (r *Replica) publishLease() {
+	next := *r.serving.Load()
+	next.lease, next.membership = r.readLease.lease.getReadable(), r.readLease.lease
+	r.serving.Store(&next)
+	r.trackServing(&next)
+}
+
+// GroupStatus describes this process in one Raft group.
+type GroupStatus struct {
+	Leader     uint16 `json:"leader"`
+	Term       uint64 `json:"term"`
+	IsVoter    bool   `json:"voter"`
+	IsCaughtUp bool   `json:"caught_up"`
+	// Commit is the last entry that the voter knows to be committed.
+	Commit wal.Position `json:"-"`
+}
+
+// Status describes a replica.
+type Status struct {
+	IsServing bool `json:"serving"`
+	// IsReady adds that all of its executors and voters have caught up, and that the cluster makes progress.
+	IsReady    bool             `json:"ready"`
+	MapVersion uint64           `json:"map_version"`
+	Stable     object.Timestamp `json:"stable"`
+	LogBytes   int64            `json:"log_bytes"`
+	// LockTime is the total time for which the replica's events, which run one at a time, have run.
+	LockTime  time.Duration            `json:"-"`
+	Groups    []GroupStatus            `json:"groups"`
+	Executors []control.ExecutorHealth `json:"executors"`
+	Packing   packing.Status           `json:"packing"`
+}
+
+// GetStatus returns the replica's status.
+func (r *Replica) GetStatus() Status {
+	defer r.unlock()
+	r.lock()
+	status := Status{IsServing: r.IsServing(), MapVersion: r.state.Version, Stable: r.stable.Get(), LogBytes: r.log.getLogSize(), Executors: r.partitions.getExecutorHealth()}
+	status.LockTime, status.Packing = r.lockTime, r.packer.GetStatus()
+	status.IsReady = status.IsServing && r.state.IsActive(r.config.Self) && r.GetStall() == ""
+	for index, nodes := range r.state.Partitions {
+		if _, _, err := r.GetPartitionExecutor(r.state.GetPartition(index)); err != nil && slices.Contains(nodes, r.config.Self) {
+			status.IsReady = false
+		}
+	}
+	for _, group := range r.consensus.groups {
+		leader, term := group.GetLeader()
+		commit, _ := group.GetPosition(group.GetCommitIndex())
+		status.Groups = append(status.Groups, GroupStatus{uint16(control.GetNodeID(leader)), term, group.IsVoter(), group.IsCaughtUp(), commit})
+		if slices.Contains(r.state.Voters, r.config.Self) && !group.IsCaughtUp() {
+			status.IsReady = false
+		}
+	}
+	return status
+}

@@ -1,0 +1,75 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tierstore.example/tierstore/internal/metadata/stream"
+)
+
+// A process that returns needs all the entries of its absence. They are encoded
+// under the lock of a process that serves clients, so old entries are sent at a
+// limited rate. See journal/catch-up.md.
+const (
+	// catchUpAge is the age from which an entry is paced.
+	catchUpAge = 250 * time.Millisecond
+	// One peer gets a stream's old entries at minCatchUpRate bytes per second plus
+	// catchUpFactor times the stream's growth, so it catches up under any load.
+	minCatchUpRate = 4 << 20
+	catchUpFactor  = 2
+	// catchUpBurst is the unused time that a pacer may make up for.
+	catchUpBurst = 16 * time.Millisecond
+)
+
+// catchUp is the paced transfer of one stream to one peer.
+type catchUp struct {
+	// dueAt is the time from which more old entries may be sent.
+	dueAt time.Duration
+	// appends holds the leader's unsent appends in order of index. Raft's flow control bounds them.
+	appends []*raftpb.Message
+}
+
+// admitEntries reports whether p may now be sent a stream's entries after index
+// after through index through. If so it charges them, and otherwise it requests a tick.
+func (t *relayTree) admitEntries(p *peer, index int, after, through uint64) bool {
+	feed, c := t.log.feeds[index], &p.catchUps[index]
+	// If commits have stalled, they may be waiting for p.
+	horizon := t.log.highest.Add(-catchUpAge)
+	if entry := feed.GetEntry(through); entry == nil || entry.Timestamp >= horizon || t.log.knownStable < horizon {
+		return true
+	}
+	if t.now < c.dueAt {
+		t.requestTickAt(c.dueAt + catchUpBurst/2)
+		return false
+	}
+	newest := feed.GetLast()
+	growth := feed.GetSize(feed.FindThrough(newest.Timestamp.Add(-time.Second)).Index, newest.Index)
+	c.dueAt = max(c.dueAt, t.now-catchUpBurst) + time.Second*time.Duration(feed.GetSize(after, through))/time.Duration(minCatchUpRate+catchUpFactor*growth)
+	return true
+}
+
+// queueAppend holds an append or a snapshot of a stream for p. It drops those
+// that m repeats or replaces, as a probe does at each heartbeat response.
+func (p *peer) queueAppend(index int, m *raftpb.Message) {
+	c := &p.catchUps[index]
+	c.appends = append(slices.DeleteFunc(c.appends, func(old *raftpb.Message) bool {
+		return old.GetTerm() != m.GetTerm() || old.GetType() == m.GetType() && old.GetIndex() >= m.GetIndex() || m.GetType() == raftpb.MsgSnap
+	}), m)
+}
+
+// releaseAppends moves the appends that may be sent now to p's outbox.
+func (t *relayTree) releaseAppends(p *peer) {
+	for index := range p.catchUps {
+		c, count := &p.catchUps[index], 0
+		for ; count < len(c.appends); count++ {
+			m := c.appends[count]
+			if entryCount := uint64(len(m.GetEntries())); entryCount > 0 && !t.admitEntries(p, index, m.GetIndex(), m.GetIndex()+entryCount) {
+				break
+			}
+			p.outbox.addAppend(stream.Message{Group: index, Raft: m})
+		}
+		c.appends = slices.Delete(c.appends, 0, count)
+	}
+}

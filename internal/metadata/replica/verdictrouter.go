@@ -1,0 +1,132 @@
+package replica
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/metadata/control"
+	"tierstore.example/tierstore/internal/metadata/executor"
+)
+
+// verdictSubscription is a recent pull by the executor of slots on node.
+type verdictSubscription struct {
+	node   cluster.NodeID
+	slots  cluster.SlotSet
+	expiry time.Duration
+}
+
+// verdictRouter addresses the verdicts of this process's executors. It is safe for concurrent use.
+type verdictRouter struct {
+	self cluster.NodeID
+	// parent is the ID of the parent in the relay tree, or zero.
+	parent atomic.Uint32
+
+	mutex sync.Mutex
+	// subscriptions has at most one entry for each executor in the cluster. It is replaced and never modified.
+	subscriptions []verdictSubscription
+}
+
+func (v *verdictRouter) addSubscription(node cluster.NodeID, slots cluster.SlotSet, now time.Duration) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.subscriptions = append(slices.DeleteFunc(slices.Clone(v.subscriptions), func(old verdictSubscription) bool {
+		return old.expiry <= now || old.node == node && old.slots == slots
+	}), verdictSubscription{node, slots, now + subscriptionDuration})
+}
+
+func (v *verdictRouter) getSubscriptions() []verdictSubscription {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.subscriptions
+}
+
+// verdictTarget selects the verdicts for one node.
+type verdictTarget struct {
+	node cluster.NodeID
+	// voters and participants hold the slots that need a verdict in that role.
+	voters, participants cluster.SlotSet
+}
+
+// getVerdictTargets returns the nodes that need verdicts of source and do not
+// compute them: the other partitions' executors in this site, and subscribers.
+func (v *verdictRouter) getVerdictTargets(
+	state *control.State, now time.Duration, source cluster.Partition,
+) (targets []verdictTarget) {
+	self, sourceSlots, sourceNodes := state.GetNode(v.self), source.GetSlots(), state.GetExecutors(source)
+	getTarget := func(node cluster.NodeID) *verdictTarget {
+		index := slices.IndexFunc(targets, func(target verdictTarget) bool { return target.node == node })
+		if index < 0 {
+			index, targets = len(targets), append(targets, verdictTarget{node: node})
+		}
+		return &targets[index]
+	}
+	for partition, nodes := range state.IteratePartitions() {
+		for _, node := range nodes {
+			if slots := partition.GetSlots(); self != nil && !slots.Covers(sourceSlots) && state.GetNode(node).Site == self.Site &&
+				(node == self.ID || !slices.Contains(sourceNodes, node)) {
+				getTarget(node).voters |= slots
+			}
+		}
+	}
+	for _, entry := range v.getSubscriptions() {
+		if !entry.slots.Covers(sourceSlots) && entry.expiry > now {
+			getTarget(entry.node).participants |= entry.slots
+		}
+	}
+	return targets
+}
+
+// routeVerdicts returns the messages that take verdicts of source to the other voters. A partition that only
+// holds a parent directory needs them only while that directory is missing, so it gets them by subscription.
+func (v *verdictRouter) routeVerdicts(
+	state *control.State, now time.Duration, source cluster.Partition, verdicts []executor.Verdict,
+) (messages []outgoingMessage) {
+	isSubscribed := slices.ContainsFunc(v.getSubscriptions(), func(s verdictSubscription) bool { return s.expiry > now })
+	if !slices.ContainsFunc(verdicts,
+		func(verdict executor.Verdict) bool { return isSubscribed || verdict.DecidingSlots != 0 }) {
+		return nil
+	}
+	var relayable []addressedVerdicts
+	var buffer []byte
+	batch, parent := &verdictBatch{Source: source.GetSlots()}, cluster.NodeID(v.parent.Load())
+	for _, target := range v.getVerdictTargets(state, now, source) {
+		batch.Verdicts = target.appendSelected(batch.Verdicts[:0], verdicts)
+		if len(batch.Verdicts) == 0 {
+			continue
+		}
+		start := len(buffer)
+		buffer = codec.Append(buffer, batch)
+		addressed := addressedVerdicts{target.node, buffer[start:]}
+		if target.node == v.self || target.node == parent {
+			messages = append(messages, newVerdictMessage(target.node, addressed))
+		} else {
+			relayable = append(relayable, addressed)
+		}
+	}
+	if parent != 0 && len(relayable) >= minRelayedTargetCount {
+		return append(messages, newVerdictMessage(parent, relayable...))
+	}
+	for _, addressed := range relayable {
+		messages = append(messages, newVerdictMessage(addressed.To, addressed))
+	}
+	return messages
+}
+
+func newVerdictMessage(to cluster.NodeID, verdicts ...addressedVerdicts) outgoingMessage {
+	return outgoingMessage{destination{to, ClassLog}, &message{Verdicts: verdicts}}
+}
+
+func (t *verdictTarget) appendSelected(selected, verdicts []executor.Verdict) []executor.Verdict {
+	for index := range verdicts {
+		if verdict := &verdicts[index]; verdict.DecidingSlots.Overlaps(t.voters) ||
+			verdict.Recipients.Overlaps(t.participants) {
+			selected = append(selected, *verdict)
+			selected[len(selected)-1].Recipients &= t.voters | t.participants
+		}
+	}
+	return selected
+}

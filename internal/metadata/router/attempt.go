@@ -1,0 +1,170 @@
+package router
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/timeouts"
+	"tierstore.example/tierstore/internal/rpc/attempt"
+	"tierstore.example/tierstore/internal/rpc/transport"
+)
+
+// sweepInterval is the resolution of the hedge delay of a first attempt.
+const sweepInterval = 25 * time.Millisecond
+
+// The states of a firstAttempt.
+const (
+	attemptPending int32 = iota
+	// attemptEscalated says that route runs too.
+	attemptEscalated
+	attemptFinished
+)
+
+// firstAttempt is a lookup or commit at the preferred replica, which needs no
+// goroutine or timer. Only if it fails or is slow does the call go through route.
+type firstAttempt struct {
+	state     atomic.Int32
+	hasFailed atomic.Bool
+	hedgeTarget
+	startedAt, hedgeAt time.Duration
+	owner              escalator
+}
+
+type escalator interface {
+	// escalate finishes the call through route. mayHaveExecuted describes the first attempt.
+	escalate(mayHaveExecuted bool)
+}
+
+// finish reports whether the caller is the first to have the call's result.
+func (a *firstAttempt) finish() bool { return a.state.Swap(attemptFinished) != attemptFinished }
+
+func (a *firstAttempt) startEscalation(mayHaveExecuted bool) bool {
+	isStarted := a.state.CompareAndSwap(attemptPending, attemptEscalated)
+	if isStarted {
+		go a.owner.escalate(mayHaveExecuted)
+	}
+	return isStarted
+}
+
+// failAttempt handles the error of a and reports whether it is the call's result.
+func (r *Router) failAttempt(a *firstAttempt, err error) bool {
+	if !shouldRetry(err, false) {
+		return a.state.CompareAndSwap(attemptPending, attemptFinished)
+	}
+	r.failoverCount.Inc()
+	a.hasFailed.Store(true)
+	r.avoidFailedNode(a.node, err)
+	a.startEscalation(attempt.IsOutcomeUnknown(err))
+	return false
+}
+
+// routeAfter runs c after the first attempt a, and reports whether its result is the call's.
+func (r *Router) routeAfter(a *firstAttempt, c *call) (node cluster.NodeID, isFirst bool, err error) {
+	c.tried, c.timeout = a.node, c.timeout-(clock.Now()-a.startedAt)
+	node, err = r.route(r.ctx, c)
+	isFirst = a.finish()
+	if isFirst && a.node != 0 && node != a.node && !a.hasFailed.Load() {
+		r.avoidSlowNodes(c, a.node)
+	}
+	return node, isFirst, err
+}
+
+// attemptList holds the first attempts that may still need a hedge.
+type attemptList struct {
+	mutex    sync.Mutex
+	attempts []*firstAttempt
+	// wakeups is signalled when the list stops being empty.
+	wakeups chan struct{}
+}
+
+func (l *attemptList) add(a *firstAttempt) {
+	if a.state.Load() != attemptPending {
+		return
+	}
+	l.mutex.Lock()
+	l.attempts = append(l.attempts, a)
+	wasEmpty := len(l.attempts) == 1
+	l.mutex.Unlock()
+	if wasEmpty {
+		select {
+		case l.wakeups <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// reviewAttempt reports whether the pending attempt a must be escalated now. A commit is
+// sent again only if its coordinator seems lost, since every copy is appended to the log
+// and adds to the congestion that delays the first. Otherwise its hedge carries only its ID.
+func (r *Router) reviewAttempt(now time.Duration, a *firstAttempt, policy *hedgePolicy) bool {
+	s, isSubmit := a.owner.(*pendingSubmit)
+	if !isSubmit {
+		return policy.shouldHedge(now, a)
+	}
+	age := now - a.startedAt
+	if age < timeouts.SlowHedge-timeouts.CoordinatorProbe {
+		return false
+	}
+	isLost := r.probeCoordinator(now, a.node, policy) || !r.GetMap().IsActive(a.node)
+	if age >= timeouts.Request || isLost && now >= a.hedgeAt {
+		return true
+	}
+	if !s.isHedged && policy.shouldHedge(now, a) {
+		s.isHedged = true
+		s.hedgeByID()
+	}
+	return false
+}
+
+// probeCoordinator sends node a heartbeat if one is due, and reports whether the last one failed.
+func (r *Router) probeCoordinator(now time.Duration, node cluster.NodeID, policy *hedgePolicy) bool {
+	probe := policy.getProbe(node)
+	if now-probe.sentAt >= timeouts.CoordinatorProbe {
+		probe.sentAt = now
+		heartbeat := r.newHeartbeat(r.GetMap())
+		r.config.Network.Go(node, transport.ClassControl, transport.MethodMetadataHeartbeat, heartbeat,
+			timeouts.CoordinatorProbe,
+			func(_ []byte, err error) { probe.hasFailed.Store(err != nil) })
+	}
+	return probe.hasFailed.Load()
+}
+
+// hedgeAttempts escalates the attempts that pass their hedgeAt, until ctx ends.
+func (r *Router) hedgeAttempts(ctx context.Context) {
+	list := &r.firstAttempts
+	var watched []*firstAttempt
+	var policy hedgePolicy
+	for {
+		if len(watched) == 0 {
+			select {
+			case <-ctx.Done():
+				return
+			case <-list.wakeups:
+			}
+		}
+		time.Sleep(sweepInterval)
+		list.mutex.Lock()
+		watched = append(watched, list.attempts...)
+		clear(list.attempts)
+		list.attempts = list.attempts[:0]
+		list.mutex.Unlock()
+		now := clock.Now()
+		watched = slices.DeleteFunc(watched, func(a *firstAttempt) bool {
+			switch state := a.state.Load(); {
+			case state == attemptFinished && !a.hasFailed.Load():
+				policy.recordAnswer(now, a.hedgeTarget)
+			case state != attemptPending:
+			case ctx.Err() == nil && !r.reviewAttempt(now, a, &policy):
+				return false
+			case a.startEscalation(true):
+				r.hedgeCount.Inc()
+			}
+			return true
+		})
+	}
+}

@@ -1,0 +1,215 @@
+// Package router implements object.Metadata on every node. It sends each call to
+// the nearest replica that can answer, fails over to the others, and serves the
+// calls that other routers send to this node's replica.
+package router
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"tierstore.example/tierstore/internal/base/admission"
+	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/timeouts"
+	"tierstore.example/tierstore/internal/metadata/control"
+	"tierstore.example/tierstore/internal/metadata/replica"
+	"tierstore.example/tierstore/internal/rpc/cachelease"
+	"tierstore.example/tierstore/internal/rpc/peerhealth"
+	"tierstore.example/tierstore/internal/rpc/transport"
+)
+
+const commandTimeout = 10 * time.Second
+
+// Config configures a Router.
+type Config struct {
+	Self cluster.NodeID
+	// Initial lists the nodes to contact until the cluster map is known.
+	Initial *cluster.Map
+	Network *transport.Network
+	// GetReplica returns the local replica, or nil while it restarts. It is nil on a node
+	// without the metadata role.
+	GetReplica func() *replica.Replica
+	// CacheBytes limits the cache of records read from other nodes. Zero disables it.
+	CacheBytes int64
+	// Logger and Registerer may be nil.
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Router implements object.Metadata and cluster.Source.
+type Router struct {
+	config      Config
+	incarnation uint64
+	// cache is the table of holder. Both are nil if Config.CacheBytes is zero.
+	cache         *otter.Cache[string, cachelease.Entry[*object.Record]]
+	holder        *cachelease.Cache[*object.Record]
+	firstAttempts attemptList
+	repeats       repeatPermits
+	lookupSlots   lookupSlots
+	readLimits    readLimits
+
+	clusterMap       atomic.Pointer[cluster.Map]
+	lastHeartbeat    atomic.Pointer[heartbeatSample]
+	mapUpdates       mapUpdates
+	submitBackoff    submitBackoff
+	exclusiveBackoff submitBackoff
+	// decodedSubmits admits the large transactions that other nodes submit here.
+	decodedSubmits *admission.Limiter
+	// health holds the nodes that are tried last.
+	health peerhealth.Table
+	// lookupTargets maps a cluster.NodeID to its *lookupTarget.
+	lookupTargets sync.Map
+
+	hedgeCount, failoverCount, hitCount, lookupCount, renewalCount, watchCount prometheus.Counter
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	group  sync.WaitGroup
+}
+
+var _ object.Metadata = (*Router)(nil)
+
+// heartbeatSample is the log time that a serving replica reported.
+type heartbeatSample struct {
+	logTime    object.Timestamp
+	stall      string
+	receivedAt time.Time
+}
+
+// New starts a Router and, on a metadata node, registers its handlers.
+func New(config Config) *Router {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	newCounter := func(name, help string) prometheus.Counter {
+		return promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{Namespace: "tierstore", Subsystem: "router", Name: name, Help: help})
+	}
+	r := &Router{
+		config: config, incarnation: rand.Uint64() | 1,
+		hedgeCount:    newCounter("hedges_total", "Requests also sent to another replica because the first had not replied."),
+		failoverCount: newCounter("failovers_total", "Attempts that failed with a retryable error."),
+		hitCount:      newCounter("binding_hits_total", "Lookups answered from a binding, without a message."),
+		lookupCount:   newCounter("lookups_total", "Lookups sent to another node."),
+		renewalCount:  newCounter("renewals_total", "Cache lease renewals that were not part of a lookup."),
+		watchCount:    newCounter("watches_total", "Requests for pushed invalidations, each acknowledging the last."),
+	}
+	r.readLimits = newReadLimits()
+	r.decodedSubmits = admission.NewLimiter("large transactions", maxDecodedSubmitCount, maxDecodedSubmitSize)
+	r.clusterMap.Store(config.Initial)
+	if config.CacheBytes > 0 {
+		r.cache = cachelease.NewTable(config.CacheBytes, (*object.Record).GetMemorySize)
+		r.holder = cachelease.NewCache(r.incarnation, r.cache, leaseEnvironment{router: r})
+	}
+	if config.GetReplica != nil {
+		r.registerHandlers()
+		r.registerDirectoryMetrics()
+	}
+	r.firstAttempts.wakeups = make(chan struct{}, 1)
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.group.Go(func() { r.runTimesCollection(r.ctx) })
+	r.group.Go(func() { r.runHeartbeats(r.ctx) })
+	r.group.Go(func() { r.hedgeAttempts(r.ctx) })
+	return r
+}
+
+// Close stops the heartbeats.
+func (r *Router) Close() {
+	r.cancel()
+	r.group.Wait()
+}
+
+// ClearCache drops every cached record.
+func (r *Router) ClearCache() {
+	if r.cache != nil {
+		r.cache.InvalidateAll()
+	}
+}
+
+// getReplica returns the local replica, or nil if there is none or it is restarting.
+func (r *Router) getReplica() *replica.Replica {
+	if r.config.GetReplica == nil {
+		return nil
+	}
+	return r.config.GetReplica()
+}
+
+// getServingReplica returns the local replica if it accepts requests, and otherwise nil. It
+// accepts them during a brief lapse of its lease too, and checks the lease for each read itself.
+func (r *Router) getServingReplica() *replica.Replica {
+	if local := r.getReplica(); local != nil && !local.IsCutOff() {
+		return local
+	}
+	return nil
+}
+
+// IsServing reports whether the node accepts requests: the local replica does, or
+// another recently had a lease.
+func (r *Router) IsServing() bool {
+	return r.getServingReplica() != nil || r.hasRecentHeartbeat()
+}
+
+// GetLogTime implements object.Metadata.
+func (r *Router) GetLogTime() object.Timestamp {
+	local, sample := r.getReplica(), r.lastHeartbeat.Load()
+	switch {
+	case local != nil && (sample == nil || !local.IsCutOff()):
+		return local.GetLogTime()
+	case sample != nil:
+		return sample.logTime.Add(time.Since(sample.receivedAt))
+	}
+	return 0
+}
+
+// GetMap implements cluster.Source.
+func (r *Router) GetMap() *cluster.Map {
+	if local := r.getReplica(); local != nil {
+		return r.adoptMap(&local.GetState().Map)
+	}
+	return r.clusterMap.Load()
+}
+
+// adoptMap keeps and returns the newer of candidate and the known map.
+func (r *Router) adoptMap(candidate *cluster.Map) *cluster.Map {
+	for {
+		known := r.clusterMap.Load()
+		if candidate.Version <= known.Version {
+			return known
+		}
+		if r.clusterMap.CompareAndSwap(known, candidate) {
+			return candidate
+		}
+	}
+}
+
+// AddNode adds node to the cluster map.
+func (r *Router) AddNode(ctx context.Context, node cluster.Node) error {
+	return r.proposeCommand(ctx, control.Command{Kind: control.AddNode, Node: node})
+}
+
+// SetDraining starts or cancels moving every replica off node id.
+func (r *Router) SetDraining(ctx context.Context, id cluster.NodeID, isDraining bool) error {
+	return r.proposeCommand(ctx, control.Command{Kind: control.SetDraining, Node: cluster.Node{ID: id, Draining: isDraining}})
+}
+
+// RemoveNode removes node id from the cluster map.
+func (r *Router) RemoveNode(ctx context.Context, id cluster.NodeID) error {
+	return r.proposeCommand(ctx, control.Command{Kind: control.RemoveNode, Node: cluster.Node{ID: id}})
+}
+
+func (r *Router) proposeCommand(ctx context.Context, command control.Command) error {
+	_, err := r.route(ctx, &call{
+		method: transport.MethodMetadataPropose, class: transport.ClassRequest, hedgeDelay: timeouts.SlowHedge,
+		timeout: commandTimeout,
+		request: &command, accept: decodeInto(&codec.Empty{}),
+	})
+	return err
+}

@@ -1,0 +1,13 @@
+package router
+
+import (
+	"context"
+
+	"tierstore.example/tierstore/internal/base/protocol"
+	"tierstore.example/tierstore/internal/metadata/control"
+)
+
+// RaiseClusterVersion commits version, which every node must support, as the cluster version.
+func (r *Router) RaiseClusterVersion(ctx context.Context, version protocol.Version) error {
+	return r.proposeCommand(ctx, control.Command{Kind: control.RaiseClusterVersion, ClusterVersion: version})
+}

@@ -1,0 +1,328 @@
+// Package wal is a process's write-ahead log, shared by all its Raft groups.
+//
+// A segment file is a sequence of frames, one per sync: a 4-byte length, the
+// frame's 4-byte file offset, an 8-byte XXH3 checksum, a format version byte and
+// an Update. The first frame of a segment repeats all state except entries, so
+// older segments can be dropped. Their files are reused, so the checksum has a
+// seed from the file's name, which no frame of an earlier use satisfies.
+package wal
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+
+	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/base/diskio"
+	"tierstore.example/tierstore/internal/base/object"
+)
+
+const (
+	// Version 1 differs only in that its names have no seed, which makes it zero.
+	formatVersion, oldestFormatVersion = 2, 1
+	frameHeaderSize                    = 16
+	segmentSuffix                      = ".log"
+	spareSuffix                        = ".spare"
+)
+
+type segment struct {
+	// name is the number and the seed in hexadecimal digits, with a hyphen between.
+	name         string
+	number, seed uint64
+	// lastIndexes holds, by group, the highest entry index in the segment.
+	lastIndexes map[int]uint64
+}
+
+// parseSegment returns the empty segment that name stands for.
+func parseSegment(name string) (parsed segment, err error) {
+	parsed = segment{name: name, lastIndexes: make(map[int]uint64)}
+	number, seed, hasSeed := strings.Cut(name, "-")
+	parsed.number, err = strconv.ParseUint(number, 16, 64)
+	if err == nil && hasSeed {
+		parsed.seed, err = strconv.ParseUint(seed, 16, 64)
+	}
+	return parsed, err
+}
+
+func (s *segment) recordEntries(update *Update) {
+	for _, group := range update.Groups {
+		if count := len(group.Entries); count > 0 {
+			s.lastIndexes[group.Group] = max(s.lastIndexes[group.Group], group.Entries[count-1].GetIndex())
+		}
+	}
+}
+
+// Log is an open write-ahead log. It is not safe for concurrent use.
+type Log struct {
+	fs          vfs.FS
+	directory   string
+	segmentSize int
+	segments    []segment
+	// spares holds the paths of dropped segments. Overwriting such a file changes
+	// no file system metadata, which halves the time of a sync.
+	spares   []string
+	file     vfs.File
+	fileSize int
+	// summary is the durable state without entries.
+	summary Update
+	buffer  []byte
+}
+
+// Open recovers the log in directory, which it creates if necessary, and
+// returns its state. The error matches object.ErrCorrupt if synced data is
+// damaged or unreadable. A damaged last frame is taken for an interrupted write.
+func Open(fs vfs.FS, directory string, segmentSize int) (*Log, *Update, error) {
+	if err := fs.MkdirAll(directory, 0o700); err != nil {
+		return nil, nil, fmt.Errorf("create log directory: %w", err)
+	}
+	if err := diskio.SyncDirectory(fs, fs.PathDir(directory)); err != nil {
+		return nil, nil, err
+	}
+	names, err := fs.List(directory)
+	if err != nil {
+		return nil, nil, fmt.Errorf("list log segments: %w", translateReadError(err))
+	}
+	slices.Sort(names)
+	log := &Log{fs: fs, directory: directory, segmentSize: segmentSize}
+	state := new(Update)
+	for _, name := range names {
+		if strings.HasSuffix(name, spareSuffix) {
+			log.spares = append(log.spares, fs.PathJoin(directory, name))
+		}
+		stem, isSegment := strings.CutSuffix(name, segmentSuffix)
+		current, err := parseSegment(stem)
+		if !isSegment || err != nil {
+			continue
+		}
+		if err := log.replaySegment(current, state); err != nil {
+			return nil, nil, fmt.Errorf("replay log segment %s: %w", log.getPath(&current), err)
+		}
+	}
+	for index := range state.Groups {
+		if err := state.Groups[index].trim(); err != nil {
+			return nil, nil, fmt.Errorf("recover log %s: %w", directory, err)
+		}
+	}
+	log.summary.merge(state, false)
+	return log, state, nil
+}
+
+func (l *Log) getPath(s *segment) string { return l.fs.PathJoin(l.directory, s.name+segmentSuffix) }
+
+// readFrame returns the payload of the frame at offset, or nil unless it is intact.
+func readFrame(data []byte, offset int, seed uint64) []byte {
+	data = data[offset:]
+	if len(data) <= frameHeaderSize || binary.LittleEndian.Uint32(data[4:]) != uint32(offset) {
+		return nil
+	}
+	length := int(binary.LittleEndian.Uint32(data))
+	if length == 0 || length > len(data)-frameHeaderSize {
+		return nil
+	}
+	payload := data[frameHeaderSize : frameHeaderSize+length]
+	if xxh3.HashSeed(payload, seed) != binary.LittleEndian.Uint64(data[8:]) {
+		return nil
+	}
+	return payload
+}
+
+// hasFrameAfter reports whether an intact frame starts after offset. It tries
+// every offset, because the length of a damaged frame is unreliable. A frame
+// that is embedded in an entry's data records another offset and is ignored.
+func hasFrameAfter(data []byte, offset int, seed uint64) bool {
+	for offset++; offset < len(data); offset++ {
+		if readFrame(data, offset, seed) != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// translateReadError makes an error that reports lost bytes match object.ErrCorrupt.
+func translateReadError(err error) error {
+	if diskio.IsDamage(err) {
+		return fmt.Errorf("%w: %w", err, object.ErrCorrupt)
+	}
+	return err
+}
+
+// readDurable returns the bytes of a segment that survive a power loss. A killed process
+// may have left frames that were never synced, so it syncs first. After a failed sync
+// Linux keeps the frame in the page cache and never writes it, so it reads the device.
+func (l *Log) readDurable(s *segment) ([]byte, error) {
+	file, err := l.fs.Open(l.getPath(s))
+	if err != nil {
+		return nil, translateReadError(err)
+	}
+	defer file.Close()
+	err = file.Sync()
+	if err != nil {
+		return nil, err
+	}
+	data, err := diskio.ReadFromDevice(file)
+	return data, translateReadError(err)
+}
+
+func (l *Log) replaySegment(current segment, state *Update) error {
+	data, err := l.readDurable(&current)
+	if err != nil {
+		return err
+	}
+	// Each start on a full disk leaves an empty segment.
+	if len(data) == 0 {
+		return l.fs.Remove(l.getPath(&current))
+	}
+	for offset := 0; offset < len(data); {
+		payload := readFrame(data, offset, current.seed)
+		if payload == nil {
+			if hasFrameAfter(data, offset, current.seed) {
+				return fmt.Errorf("frame at offset %d is damaged and is not the last: %w", offset, object.ErrCorrupt)
+			}
+			break
+		}
+		if payload[0] < oldestFormatVersion || payload[0] > formatVersion {
+			return fmt.Errorf("log has format version %d, and this release reads versions %d to %d", payload[0], oldestFormatVersion, formatVersion)
+		}
+		var update Update
+		if err := codec.Decode(payload[1:], &update); err != nil {
+			return errors.Join(err, object.ErrCorrupt)
+		}
+		if offset == 0 && state.Self.ID != 0 && update.Self != state.Self {
+			return fmt.Errorf("segment continues write %d, but the one before ends at write %d: %w",
+				update.Self.Sequence, state.Self.Sequence, object.ErrCorrupt)
+		}
+		current.recordEntries(&update)
+		state.merge(&update, true)
+		offset += frameHeaderSize + len(payload)
+	}
+	l.segments = append(l.segments, current)
+	return nil
+}
+
+func (l *Log) writeFrame(update *Update) error {
+	header := [frameHeaderSize + 1]byte{frameHeaderSize: formatVersion}
+	frame := codec.Append(append(l.buffer[:0], header[:]...), update)
+	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeaderSize))
+	binary.LittleEndian.PutUint32(frame[4:], uint32(l.fileSize))
+	binary.LittleEndian.PutUint64(frame[8:], xxh3.HashSeed(frame[frameHeaderSize:], l.segments[len(l.segments)-1].seed))
+	l.buffer = frame
+	_, err := l.file.Write(frame)
+	if err == nil {
+		err = l.file.SyncData()
+	}
+	if err != nil {
+		return errors.Join(err, l.discardUnsyncedBytes())
+	}
+	l.fileSize += len(frame)
+	return nil
+}
+
+// discardUnsyncedBytes truncates the open segment after its last synced frame. ext4
+// fails reads of a range whose write failed, which Open would take for damage. Thin
+// volumes that fill in every site would then make every voter discard an intact log.
+func (l *Log) discardUnsyncedBytes() error {
+	descriptor := l.file.Fd()
+	if descriptor == vfs.InvalidFd {
+		return nil
+	}
+	return syscall.Ftruncate(int(descriptor), int64(l.fileSize))
+}
+
+// startSegment starts the segment whose first update is by the process incarnation.
+func (l *Log) startSegment(incarnation uint64) (err error) {
+	if err := l.Close(); err != nil {
+		return err
+	}
+	next := segment{number: 1, lastIndexes: make(map[int]uint64)}
+	if len(l.segments) > 0 {
+		next.number = l.segments[len(l.segments)-1].number + 1
+	}
+	// The incarnation is random, so a stored value cannot imitate a frame.
+	next.seed = xxh3.HashSeed(binary.LittleEndian.AppendUint64(nil, next.number), incarnation)
+	next.name = fmt.Sprintf("%016x-%016x", next.number, next.seed)
+	var file vfs.File
+	if last := len(l.spares) - 1; last >= 0 {
+		file, err = l.fs.ReuseForWrite(l.spares[last], l.getPath(&next), vfs.WriteCategoryUnspecified)
+		l.spares = l.spares[:last]
+	} else {
+		file, err = l.fs.Create(l.getPath(&next), vfs.WriteCategoryUnspecified)
+	}
+	if err != nil {
+		return err
+	}
+	l.file, l.fileSize, l.segments = file, 0, append(l.segments, next)
+	// Under its old name a reused file would be taken for a spare.
+	if err := diskio.SyncDirectory(l.fs, l.directory); err != nil {
+		return err
+	}
+	return l.writeFrame(&l.summary)
+}
+
+func (l *Log) isTruncated(s *segment) bool {
+	for group, lastIndex := range s.lastIndexes {
+		if base := l.summary.GetGroup(group).Base; base == nil || base.Index < lastIndex {
+			return false
+		}
+	}
+	return true
+}
+
+// TakeSurplus gives up the spares beyond twice the number of segments, and returns their paths. The caller
+// deletes them without delaying a Write: a file system that discards freed blocks can take 100 ms for one.
+func (l *Log) TakeSurplus() (paths []string) {
+	count := max(0, len(l.spares)-2*len(l.segments))
+	paths, l.spares = slices.Clip(l.spares[:count]), l.spares[count:]
+	return paths
+}
+
+// reclaimSegment turns the oldest segment into a spare if its entries are all truncated. A truncation can cover dozens
+// of segments on every voter at once, and commits wait for this, so it handles one file. See journal/failover.md.
+func (l *Log) reclaimSegment() error {
+	if len(l.segments) <= 1 || !l.isTruncated(&l.segments[0]) {
+		return nil
+	}
+	spare := l.fs.PathJoin(l.directory, l.segments[0].name+spareSuffix)
+	err := l.fs.Rename(l.getPath(&l.segments[0]), spare)
+	if err != nil {
+		return err
+	}
+	l.segments, l.spares = l.segments[1:], append(l.spares, spare)
+	// Recovery requires that the remaining segments have no gap.
+	return diskio.SyncDirectory(l.fs, l.directory)
+}
+
+// Write makes update durable. After an error the log must be reopened.
+func (l *Log) Write(update *Update) (err error) {
+	if l.file == nil || l.fileSize >= l.segmentSize {
+		err = l.startSegment(update.Self.Incarnation)
+	}
+	if err == nil {
+		err = l.writeFrame(update)
+	}
+	if err == nil {
+		l.segments[len(l.segments)-1].recordEntries(update)
+		l.summary.merge(update, false)
+		err = l.reclaimSegment()
+	}
+	if err != nil {
+		return fmt.Errorf("write log %s: %w", l.directory, err)
+	}
+	return nil
+}
+
+// Close releases the open segment.
+func (l *Log) Close() error {
+	if l.file == nil {
+		return nil
+	}
+	file := l.file
+	l.file = nil
+	return file.Close()
+}

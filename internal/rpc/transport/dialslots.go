@@ -1,0 +1,74 @@
+package transport
+
+import "tierstore.example/tierstore/internal/base/cluster"
+
+// maxDialCounts bounds, per site, a node's concurrent dials. Hundreds of nodes that all
+// dial each other at once would finish no handshake within its timeout, and then
+// repeat them all (journal/node-count.md).
+var maxDialCounts = [dialKindCount]int{dialFirstAttempt: 4, dialBackground: 2}
+
+// See Peer.getTimeoutFactor.
+const nodesPerTimeoutFactor, maxTimeoutFactor = 100, 6
+
+// dialKind selects a pool, so that attempts to reach lost nodes delay no new connection.
+type dialKind uint8
+
+const (
+	dialFirstAttempt dialKind = iota
+	dialBackground
+	dialKindCount
+)
+
+// dialSlots holds a semaphore for each kind and site, because all of a site can be silent.
+type dialSlots [dialKindCount][cluster.SiteCount]chan struct{}
+
+func newDialSlots() (slots dialSlots) {
+	for kind := range slots {
+		for site := range slots[kind] {
+			slots[kind][site] = make(chan struct{}, maxDialCounts[kind])
+		}
+	}
+	return slots
+}
+
+// acquireDialSlot waits for a slot, or until p is closed. Clients, control
+// connections and those to metadata nodes are few and need none.
+func (p *Peer) acquireDialSlot(kind dialKind) (release func()) {
+	if p.isOneOfMany() {
+		slots := p.network.dialSlots[kind][p.site]
+		select {
+		case slots <- struct{}{}:
+			return func() { <-slots }
+		case <-p.ctx.Done():
+		}
+	}
+	return func() {}
+}
+
+// isOneOfMany reports whether p is among the connections whose number grows with the cluster.
+func (p *Peer) isOneOfMany() bool {
+	return p.network != nil && p.class != ClassControl && !p.network.IsMetadataNode(p.id)
+}
+
+// getTimeoutFactor returns how many times longer than usual p may be silent before
+// its connection or handshake is abandoned. In a large cluster under overload, the
+// handshakes that replace slow connections would sustain the overload.
+func (p *Peer) getTimeoutFactor() int {
+	if !p.isOneOfMany() {
+		return 1
+	}
+	return min(1+len(p.network.config.Initial.Nodes)/nodesPerTimeoutFactor, maxTimeoutFactor)
+}
+
+// IsDialing reports whether requests to node id wait for a dial slot or a handshake. Their
+// delay then says nothing about that node.
+func (n *Network) IsDialing(id cluster.NodeID, class TrafficClass) bool {
+	peer := n.findPeer(id, class)
+	return peer != nil && peer.isDialing.Load()
+}
+
+// IsMetadataNode reports whether node id is known and has the metadata role.
+func (n *Network) IsMetadataNode(id cluster.NodeID) bool {
+	node := n.findNode(id)
+	return node != nil && node.Metadata
+}

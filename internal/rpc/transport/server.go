@@ -1,0 +1,138 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"tierstore.example/tierstore/internal/base/object"
+)
+
+const (
+	maxConcurrentHandshakes = 1024
+	// maxClientConnections does not apply to nodes, so clients cannot exclude them.
+	maxClientConnections = 8192
+)
+
+func (n *Network) acceptConnections() {
+	config := addProtocol(n.config.Identity.NewServerConfig())
+	handshakeSlots := make(chan struct{}, maxConcurrentHandshakes)
+	logLimiter := rate.Sometimes{Interval: time.Second}
+	for {
+		tcp, err := n.config.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			logLimiter.Do(func() { n.config.Logger.Warn("accept failed", "error", err) })
+			time.Sleep(minRedialInterval)
+			continue
+		}
+		handshakeSlots <- struct{}{}
+		go func() {
+			established, err := runHandshake(n.ctx, tcp, config, false, n.GetClusterVersion())
+			<-handshakeSlots
+			if err == nil {
+				err = n.serveSession(established)
+			}
+			// A peer that gives up during the handshake is not worth a log line.
+			if err != nil && n.ctx.Err() == nil && !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, syscall.EPIPE) {
+				logLimiter.Do(func() { n.config.Logger.Warn("connection refused", "remote", tcp.RemoteAddr(), "error", err) })
+			}
+		}()
+	}
+}
+
+func (n *Network) serveSession(established *session) error {
+	remote := established.credential
+	if err := n.checkPeerVersion(remote, established.version); err != nil {
+		established.socket.Close()
+		return err
+	}
+	c := newConnection(n, nil)
+	n.configureConnection(c, remote)
+	n.mutex.Lock()
+	if count := len(n.accepted); n.ctx.Err() != nil || remote.Node == 0 && count >= maxClientConnections {
+		n.mutex.Unlock()
+		established.socket.Close()
+		return fmt.Errorf("%d connections are open: %w", count, object.ErrOverloaded)
+	}
+	n.accepted[c] = struct{}{}
+	n.mutex.Unlock()
+	// A node that dials has returned, so there is no need to wait for a redial interval.
+	for class := range classCount {
+		if peer := n.findPeer(remote.Node, class); peer != nil && peer.current.Load() == nil {
+			select {
+			case peer.redialNow <- struct{}{}:
+			default:
+			}
+		}
+	}
+	if c.attach(established) {
+		c.readFrames()
+	}
+	n.mutex.Lock()
+	delete(n.accepted, c)
+	n.mutex.Unlock()
+	return nil
+}
+
+// CloseUnauthorized closes the connections whose peers' credentials have
+// expired or been revoked since their handshake, and those of nodes below the cluster version.
+func (n *Network) CloseUnauthorized() {
+	n.mutex.Lock()
+	connections := slices.Collect(maps.Keys(n.accepted))
+	for _, peer := range n.dialled {
+		if c := peer.current.Load(); c != nil {
+			connections = append(connections, c)
+		}
+	}
+	n.mutex.Unlock()
+	for _, c := range connections {
+		c.mutex.Lock()
+		credential, version := c.credential, c.versions.Newest
+		c.mutex.Unlock()
+		if credential == nil {
+			continue
+		}
+		err := errors.Join(n.config.Identity.Check(credential), n.checkPeerVersion(credential, version))
+		if err != nil {
+			n.config.Logger.Warn("closing connection", "error", err)
+			c.close(err)
+		}
+	}
+}
+
+// dispatch completes request, which has its Payload and Credential, and passes
+// it to registered, which may be nil.
+func (n *Network) dispatch(registered *registeredHandler, header frameHeader, request *Request, replier replier) {
+	sender := request.Credential
+	request.From, request.callID = sender.Node, header.callID
+	if header.kind == frameCall {
+		request.replier = replier
+	}
+	if header.timeoutMicroseconds != 0 {
+		request.Deadline = time.Now().Add(time.Duration(header.timeoutMicroseconds) * time.Microsecond)
+	}
+	switch {
+	case registered == nil:
+		request.Fail(fmt.Errorf("node %s does not serve method %d: %w", n.self.Name, header.method, object.ErrUnavailable))
+	case !registered.access.Admits(sender):
+		request.Fail(fmt.Errorf("credential %q may not call method %d, which needs %s: %w", sender.Name, header.method, registered.access, object.ErrPermission))
+	case registered.access != AccessObserver && sender.Node == 0 && n.areClientsSuspended.Load():
+		request.Fail(fmt.Errorf("node %s has not reached the metadata service since it started: %w", n.self.Name, object.ErrUnavailable))
+	default:
+		registered.handler(request)
+	}
+}
+
+// SuspendClients makes clients' calls, except to AccessObserver methods, fail with
+// object.ErrUnavailable, for as long as the node cannot know who is revoked.
+func (n *Network) SuspendClients(isSuspended bool) { n.areClientsSuspended.Store(isSuspended) }

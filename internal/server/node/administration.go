@@ -1,0 +1,162 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/diskio"
+	"tierstore.example/tierstore/internal/base/protocol"
+	"tierstore.example/tierstore/internal/rpc/transport"
+	"tierstore.example/tierstore/internal/server/admin"
+)
+
+const (
+	// credentialCheckInterval bounds how long a revoked credential keeps working,
+	// and how long a replaced certificate file goes unnoticed.
+	credentialCheckInterval = 2 * time.Second
+	startupPollInterval     = 50 * time.Millisecond
+	// nodeStatusTimeout is how long a cluster status waits for a silent node.
+	nodeStatusTimeout    = 1500 * time.Millisecond
+	roundTripSampleCount = 9
+)
+
+func (n *Node) startAdministration() error {
+	n.registerMetrics()
+	n.network.Handle(transport.MethodAdminPing, transport.AccessNode,
+		func(request *transport.Request) { request.Reply(nil) })
+	admin.CheckReady.Handle(n.network, func(context.Context, admin.None) (admin.None, error) { return admin.None{}, n.checkReady() })
+	admin.GetNodeStatus.Handle(n.network, n.getNodeStatus)
+	admin.GetClusterStatus.Handle(n.network, n.getClusterStatus)
+	admin.MeasureRoundTrip.Handle(n.network, n.measureRoundTrip)
+	admin.ClearCaches.Handle(n.network, func(context.Context, admin.None) (admin.None, error) {
+		n.router.ClearCache()
+		return admin.None{}, n.store.ClearCaches()
+	})
+	admin.SetDraining.Handle(n.network, func(ctx context.Context, request admin.DrainRequest) (admin.None, error) {
+		return admin.None{}, n.router.SetDraining(ctx, request.Node, request.IsDraining)
+	})
+	admin.RemoveNode.Handle(n.network, func(ctx context.Context, id cluster.NodeID) (admin.None, error) {
+		return admin.None{}, n.router.RemoveNode(ctx, id)
+	})
+	admin.Revoke.Handle(n.network, func(ctx context.Context, serials []string) ([]string, error) {
+		if err := revokeSerials(ctx, n.router, serials); err != nil {
+			return nil, err
+		}
+		return n.revocations.refresh(ctx, n.router)
+	})
+	admin.FinalizeUpgrade.Handle(n.network, n.finalizeUpgrade)
+	n.runInBackground(n.checkCredentials)
+	n.runInBackground(n.watchClusterVersion)
+	if n.self.Joined {
+		n.runInBackground(n.joinCluster)
+	}
+	return nil
+}
+
+func (n *Node) checkCredentials(ctx context.Context) {
+	// Nodes that share a machine would otherwise keep it busy while they wait.
+	for interval := max(startupPollInterval, time.Duration(len(n.members.Nodes))*time.Millisecond/2); clock.Sleep(ctx, interval) == nil; {
+		if _, err := n.revocations.refresh(ctx, n.router); err == nil {
+			n.network.SuspendClients(false)
+			n.revocations.isLoaded.Store(true)
+			interval = credentialCheckInterval
+		}
+		n.Reload()
+		n.network.CloseUnauthorized()
+	}
+}
+
+// joinCluster adds the node to the cluster map. A removed node cannot return
+// this way, because its certificate is revoked.
+func (n *Node) joinCluster(ctx context.Context) {
+	for interval := startupPollInterval; clock.Sleep(ctx, interval) == nil; interval = min(2*interval, credentialCheckInterval) {
+		clusterMap := n.router.GetMap()
+		if clusterMap.Version == 0 {
+			continue
+		}
+		if clusterMap.GetNode(n.self.ID) != nil {
+			return
+		}
+		attemptCtx, cancel := context.WithTimeout(ctx, revocationTimeout)
+		if err := n.router.AddNode(attemptCtx, n.self.GetNode()); err != nil {
+			n.logger.Warn("joining the cluster failed", "error", err)
+		}
+		cancel()
+	}
+}
+
+func (n *Node) getNodeStatus(_ context.Context, request admin.StatusRequest) (*admin.NodeStatus, error) {
+	credential, stored := n.identity.GetCredential(), n.store.GetStatus()
+	status := &admin.NodeStatus{
+		Release: n.config.Release, Versions: protocol.GetSupported(),
+		IsServing: n.IsServing(), IsReady: n.checkReady() == nil, UptimeSeconds: time.Since(n.startTime).Seconds(),
+		CertificateSerial: credential.Serial, CertificateExpiry: credential.NotAfter, DiskFreeBytes: n.getDiskFreeBytes(),
+		MemoryCacheBytes: stored.MemoryCacheBytes, DiskCacheBytes: stored.DiskCacheBytes,
+		BlockCount: stored.BlockCount, BlockBytes: stored.BlockBytes, IsRedundancyFull: stored.IsRedundancyFull,
+		UnderReplicatedBlocks: stored.UnderReplicatedBlocks, RepairedBlocks: stored.RepairedBlocks,
+		MisplacedBlocks: stored.MisplacedBlocks, DamagedBlocks: stored.DamagedBlocks,
+		Details: map[string]any{"storage": stored}, Stall: n.router.GetStall(),
+	}
+	status.IsDiskFull = diskio.GetSpace(n.fs, n.config.DataDirectory).GetFullness(0) != diskio.NotFull
+	if n.service != nil {
+		if failure := n.service.GetFailure(); failure != nil {
+			status.Failure = failure.Error()
+		}
+		metadataStatus := n.service.GetStatus()
+		status.Details["metadata"] = metadataStatus
+		for _, executor := range metadataStatus.Executors {
+			if !executor.IsReady {
+				status.LoadingPartitionCount++
+			}
+		}
+	}
+	var err error
+	status.Samples, err = n.gatherSamples(request.SamplePrefixes)
+	return status, err
+}
+
+func (n *Node) getDiskFreeBytes() int64 {
+	usage, _ := n.fs.GetDiskUsage(n.config.DataDirectory) // An unreadable disk reports no free space.
+	return int64(usage.AvailBytes)
+}
+
+func (n *Node) getClusterStatus(ctx context.Context, request admin.StatusRequest) (*admin.ClusterStatus, error) {
+	clusterMap := n.router.GetMap()
+	// The first status of a large cluster includes a handshake with every node.
+	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout+time.Duration(len(clusterMap.Nodes))*2*time.Millisecond)
+	defer cancel()
+	reports := make([]admin.NodeReport, len(clusterMap.Nodes))
+	var group sync.WaitGroup
+	for index, node := range clusterMap.Nodes {
+		group.Go(func() {
+			var err error
+			reports[index].Status, err = admin.GetNodeStatus.CallNode(ctx, n.network, node.ID, request)
+			if err != nil {
+				reports[index].Error = err.Error()
+			}
+		})
+	}
+	group.Wait()
+	status := admin.Assess(clusterMap, reports, time.Now())
+	status.ReportedBy = n.self.Name
+	return status, nil
+}
+
+func (n *Node) measureRoundTrip(ctx context.Context, to cluster.NodeID) (time.Duration, error) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	samples := make([]time.Duration, roundTripSampleCount)
+	for index := range samples {
+		start := time.Now()
+		if err := n.network.Call(ctx, to, transport.ClassControl, transport.MethodAdminPing, nil, nil); err != nil {
+			return 0, err
+		}
+		samples[index] = time.Since(start)
+	}
+	slices.Sort(samples)
+	return samples[len(samples)/2], nil
+}

@@ -1,0 +1,77 @@
+package node
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/metadata/replica"
+	"tierstore.example/tierstore/internal/metadata/router"
+	metadata "tierstore.example/tierstore/internal/metadata/service"
+	"tierstore.example/tierstore/internal/server/config"
+	"tierstore.example/tierstore/internal/server/objectserver"
+	storage "tierstore.example/tierstore/internal/storage/service"
+)
+
+// minSecretBytes rejects a truncated secret file.
+const minSecretBytes = 32
+
+func (n *Node) startServices() error {
+	secret, err := os.ReadFile(n.config.SecretFile)
+	if err != nil {
+		return err
+	}
+	if len(secret) < minSecretBytes {
+		return fmt.Errorf("secret_file %s has %d bytes, expected at least %d: %w", n.config.SecretFile, len(secret), minSecretBytes, object.ErrInvalid)
+	}
+	// Every node derives version zero of the cluster map from the same initial members.
+	initialMembers := n.members.BuildMap(func(member *config.Member) bool { return !member.Joined })
+	diskDamage := make(chan struct{}, 1)
+	var getReplica func() *replica.Replica
+	if n.self.Metadata {
+		n.service, err = metadata.Start(metadata.Config{
+			Self: n.self.ID, Initial: initialMembers, Directory: filepath.Join(n.config.DataDirectory, "metadata"),
+			FS:      n.fs,
+			Network: n.network, Logger: n.logger, Registerer: n.registry,
+			Tuning:       n.config.Metadata.FitPartitions(initialMembers),
+			InlineBudget: n.config.GetInlineBudget(), MemoryLimit: n.config.GetMemoryLimit(), DiskDamage: diskDamage,
+			Reserve: n.reserve,
+		})
+		if err != nil {
+			return err
+		}
+		n.addCloser(func() { n.service.Close() })
+		getReplica = n.service.GetReplica
+	}
+	// Records, which include small values, get a quarter of the memory tier.
+	recordCacheBytes := n.config.GetMemoryCache() / 4
+	n.router = router.New(router.Config{
+		Self: n.self.ID, Initial: initialMembers, Network: n.network, GetReplica: getReplica,
+		CacheBytes: recordCacheBytes, Logger: n.logger, Registerer: n.registry,
+	})
+	n.addCloser(func() { n.router.Close() })
+	n.network.SetMapSource(n.router)
+	n.store, err = storage.Open(storage.Config{
+		Self: n.self.ID, Directory: n.config.DataDirectory, FS: n.fs, Network: n.network, Cluster: n.router, Metadata: n.router,
+		Logger: n.logger, Registerer: n.registry, Tuning: n.config.Storage, DiskDamage: diskDamage,
+		MemoryCacheBytes: n.config.GetMemoryCache() - recordCacheBytes, DiskCacheBytes: n.config.GetDiskCache(),
+		PartitionInlineBudget: func() int64 { return n.config.GetInlineBudget() / int64(max(len(n.router.GetMap().Partitions), 1)) },
+	})
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.store.Close)
+	if n.service != nil {
+		n.service.SetPackWriter(n.store.WritePack)
+	}
+	n.server, err = objectserver.New(objectserver.Config{
+		Self: n.self.ID, Network: n.network, Metadata: n.router, Cluster: n.router, IsServing: n.router.IsServing,
+		GetDirectory: n.router.GetDirectory, Storage: n.store, Secret: secret, Logger: n.logger, Registerer: n.registry, Limits: n.config.GetLimits(),
+	})
+	if err != nil {
+		return err
+	}
+	n.addCloser(n.server.Close)
+	return nil
+}

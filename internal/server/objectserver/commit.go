@@ -1,0 +1,193 @@
+package objectserver
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"tierstore.example/tierstore/internal/base/admission"
+	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/rpc/clientwire"
+	"tierstore.example/tierstore/internal/rpc/transport"
+)
+
+// commitCall is the state of one CommitRequest. The node never evaluates a
+// condition itself: another submission of the same ID may already have applied,
+// and only the log knows (H1).
+type commitCall struct {
+	task
+	start   time.Duration
+	request clientwire.CommitRequest
+}
+
+// handleCommit submits without a worker unless the transaction is large or needs a read.
+func (s *Server) handleCommit(request *transport.Request) {
+	call := &commitCall{start: clock.GetUptime()}
+	if !call.admit(s, request, s.commits) {
+		return
+	}
+	if admission.IsLargeCommit(len(request.Payload)) {
+		call.finishOnWorker(errDraining, func(ctx context.Context) (codec.Message, error) {
+			if refusal, err := call.decode(request); refusal != nil || err != nil {
+				return refusal, err
+			}
+			return call.submitUntilDecided(ctx, 0)
+		})
+		return
+	}
+	if refusal, err := call.decode(request); refusal != nil || err != nil {
+		call.finish(refusal, err)
+		return
+	}
+	if len(call.request.GetSources()) == 0 && !needsFootprintCheck(&call.request) {
+		transaction, err := s.prepareTransaction(s.ctx, &call.request)
+		if err != nil {
+			call.finish(nil, err)
+			return
+		}
+		if len(s.getMissingBytes(transaction, false)) == 0 {
+			s.config.Metadata.StartSubmit(transaction, func(outcome object.Outcome, err error) {
+				call.finishSubmission(transaction, outcome, err)
+			})
+			return
+		}
+	}
+	call.finishOnWorker(errDraining, func(ctx context.Context) (codec.Message, error) { return call.submitUntilDecided(ctx, 0) })
+}
+
+// decode returns a reply or an error if request must not be submitted.
+func (c *commitCall) decode(request *transport.Request) (refusal codec.Message, _ error) {
+	if err := decodePayload(request, &c.request); err != nil {
+		return nil, err
+	}
+	if err := checkCommit(request, &c.request); err != nil {
+		return nil, err
+	}
+	if now, deadline := c.server.config.Metadata.GetLogTime(), c.request.Deadline; now == 0 {
+		return nil, errNotServing
+	} else if deadline <= now || deadline > now.Add(clientwire.TransactionLifetime+clientwire.MaxClockError) {
+		return &clientwire.CommitReply{IsDeadlineRefused: true}, nil
+	}
+	return nil, nil
+}
+
+var errClosedAfterSubmission = fmt.Errorf("node stopped after it had submitted the transaction: %w", object.ErrUnknownOutcome)
+
+// finishSubmission handles the outcome of the first submission without blocking.
+func (c *commitCall) finishSubmission(transaction *object.Transaction, outcome object.Outcome, err error) {
+	switch {
+	case err != nil:
+		c.finish(nil, err)
+	case outcome.Status == object.StatusApplied || outcome.Status == object.StatusConflict:
+		c.finish(c.newReply(c.server.ctx, transaction, outcome), nil)
+	default:
+		c.finishOnWorker(errClosedAfterSubmission, func(ctx context.Context) (codec.Message, error) {
+			if outcome.Status == object.StatusStale {
+				return c.submitUntilDecided(ctx, 1)
+			}
+			return c.newReply(ctx, transaction, outcome), nil
+		})
+	}
+}
+
+// submitUntilDecided continues after staleCount submissions that were stale.
+func (c *commitCall) submitUntilDecided(ctx context.Context, staleCount int) (codec.Message, error) {
+	for ; ; staleCount++ {
+		transaction, outcome, err := c.submitOnce(ctx, staleCount)
+		switch {
+		case err == nil && outcome.Status != object.StatusStale:
+			return c.newReply(ctx, transaction, outcome), nil
+		case err != nil && staleCount == 0:
+			return nil, err
+		case err != nil:
+			// A stale submission is not recorded, so a duplicate of it may still apply.
+			return nil, fmt.Errorf("transaction %x after a stale submission: %s: %w", c.request.ID, err.Error(), object.ErrUnknownOutcome)
+		}
+	}
+}
+
+func (c *commitCall) submitOnce(ctx context.Context, staleCount int) (transaction *object.Transaction, outcome object.Outcome, err error) {
+	const maxStaleBackoff = 50 * time.Millisecond
+	s := c.server
+	if staleCount > 0 {
+		s.metrics.resubmitted.Inc()
+		err = clock.Sleep(ctx, min(time.Duration(staleCount-1)*time.Millisecond, maxStaleBackoff))
+	}
+	if err == nil {
+		transaction, err = s.prepareTransaction(ctx, &c.request)
+	}
+	if err == nil {
+		err = s.attachHints(ctx, transaction, staleCount > 0)
+	}
+	if err == nil {
+		outcome, err = c.submit(ctx, transaction)
+	}
+	return transaction, outcome, err
+}
+
+// submit waits for the outcome even after ctx has ended, so that the call stays admitted.
+func (c *commitCall) submit(ctx context.Context, transaction *object.Transaction) (object.Outcome, error) {
+	if err := ctx.Err(); err != nil {
+		return object.Outcome{}, fmt.Errorf("transaction not submitted: %w", err)
+	}
+	type result struct {
+		outcome object.Outcome
+		err     error
+	}
+	results := make(chan result, 1)
+	c.server.config.Metadata.StartSubmit(transaction, func(outcome object.Outcome, err error) {
+		results <- result{outcome, err}
+	})
+	select {
+	case finished := <-results:
+		return finished.outcome, finished.err
+	case <-c.server.ctx.Done():
+		return object.Outcome{}, errClosedAfterSubmission
+	}
+}
+
+// newReply does not block if the transaction was applied or had a conflict.
+func (c *commitCall) newReply(ctx context.Context, transaction *object.Transaction, outcome object.Outcome) codec.Message {
+	s := c.server
+	s.metrics.commitSeconds.Observe((clock.GetUptime() - c.start).Seconds())
+	reply := &clientwire.CommitReply{Outcome: outcome}
+	if outcome.Status != object.StatusApplied {
+		s.metrics.conflicts.Inc()
+		if index := outcome.Index - len(transaction.Conditions); index < 0 && outcome.Index >= 0 {
+			reply.FailedKey = transaction.Conditions[outcome.Index].Key
+		} else if index >= 0 && index < len(transaction.Mutations) {
+			reply.FailedKey = transaction.Mutations[index].Key
+			reply.MayRetry = s.destageAfterRefusal(ctx, &transaction.Mutations[index], outcome.Status)
+		}
+		return reply
+	}
+	s.metrics.applied.Inc()
+	for index := range transaction.Mutations {
+		mutation := &transaction.Mutations[index]
+		size := mutation.Value.GetInlineSize()
+		s.metrics.writtenBytes.Add(float64(size))
+		if isInPlace(mutation) {
+			s.config.Storage.NoteGrowth(mutation.Key, int(size))
+		}
+	}
+	return reply
+}
+
+func isInPlace(mutation *object.Mutation) bool {
+	return mutation.Kind == object.Append || mutation.Kind == object.Patch
+}
+
+// destageAfterRefusal destages an object that had too many inline bytes or extents for
+// mutation, and reports whether a new transaction may succeed.
+func (s *Server) destageAfterRefusal(ctx context.Context, mutation *object.Mutation, status object.Status) bool {
+	if status != object.StatusBusy && (status != object.StatusTooLarge || !isInPlace(mutation)) {
+		return false
+	}
+	// The outcome must reach the client in time even if destaging is stuck.
+	deadline, _ := ctx.Deadline()
+	ctx, cancel := context.WithTimeout(ctx, time.Until(deadline)/2)
+	defer cancel()
+	return s.config.Storage.DestageKey(ctx, mutation.Key) == nil || status == object.StatusBusy
+}

@@ -1,0 +1,151 @@
+package objectserver
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/rpc/clientwire"
+	"tierstore.example/tierstore/internal/rpc/transport"
+	"tierstore.example/tierstore/internal/storage/maintenance"
+)
+
+const maxScanCount = 4
+
+// scanSession runs one Metadata.Scan and hands its pages to a client.
+type scanSession struct {
+	prefix    string
+	pages     chan *clientwire.ScanReply
+	idleTimer *time.Timer
+	cancel    context.CancelFunc
+	// at and err are set before pages is closed.
+	at  object.Timestamp
+	err error
+}
+
+type scanTable struct {
+	mutex    sync.Mutex
+	sessions map[uint64]*scanSession
+}
+
+func (t *scanTable) removeSession(id uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if session := t.sessions[id]; session != nil {
+		session.idleTimer.Stop()
+		session.cancel()
+		delete(t.sessions, id)
+	}
+}
+
+func (s *Server) getScanSession(scan *clientwire.ScanRequest) (*scanSession, error) {
+	s.scans.mutex.Lock()
+	defer s.scans.mutex.Unlock()
+	if session := s.scans.sessions[scan.ID]; session != nil && session.prefix == scan.Prefix {
+		session.idleTimer.Reset(clientwire.ScanIdleTimeout)
+		return session, nil
+	} else if session != nil || scan.Action != clientwire.ScanStart {
+		return nil, fmt.Errorf("scan %x of prefix %q is not running on this node: %w", scan.ID, scan.Prefix, object.ErrExpired)
+	}
+	if len(s.scans.sessions) == maxScanCount {
+		return nil, fmt.Errorf("node already runs %d scans: %w", maxScanCount, object.ErrOverloaded)
+	}
+	ctx, cancel := context.WithCancel(s.ctx)
+	session := &scanSession{prefix: scan.Prefix, pages: make(chan *clientwire.ScanReply, 1), cancel: cancel}
+	if !s.workers.Run(func() { s.runScan(ctx, session) }) {
+		cancel()
+		return nil, errDraining
+	}
+	session.idleTimer = time.AfterFunc(clientwire.ScanIdleTimeout, func() { s.scans.removeSession(scan.ID) })
+	s.scans.sessions[scan.ID] = session
+	return session, nil
+}
+
+func (s *Server) runScan(ctx context.Context, session *scanSession) {
+	holdKey := fmt.Sprintf("%s%016x", maintenance.HoldPrefix, rand.Uint64())
+	session.err = s.applyMutation(ctx, object.Put, holdKey)
+	if session.err != nil {
+		session.err = fmt.Errorf("suspend garbage collection: %s: %w", session.err.Error(), object.ErrUnavailable)
+		close(session.pages)
+		return
+	}
+	s.workers.Run(func() { s.renewHold(ctx, holdKey) })
+	defer close(session.pages)
+	session.at, session.err = s.config.Metadata.Scan(ctx, session.prefix, func(records []object.KeyedRecord) error {
+		for len(records) > 0 {
+			page := new(clientwire.ScanReply)
+			for size := 0; len(records) > 0 && size < clientwire.MaxReadSize; records = records[1:] {
+				if key, record := records[0].Key, records[0].Record; record != nil {
+					size += len(key) + record.GetMemorySize()
+					page.Entries = append(page.Entries, clientwire.ScanEntry{Key: key, Info: record.Info, Layout: s.signer.exportValue(record.Value)})
+				}
+			}
+			select {
+			case session.pages <- page:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return nil
+	})
+}
+
+// renewHold keeps the blocks of a scan's snapshot until ctx ends. If the hold
+// lapses, reading a collected block fails explicitly; if it stays, it expires.
+func (s *Server) renewHold(ctx context.Context, key string) {
+	for kind := object.Put; kind == object.Put; {
+		if clock.Sleep(ctx, maintenance.HoldLifetime/5) != nil {
+			kind = object.Delete
+		}
+		if err := s.applyMutation(s.ctx, kind, key); err != nil && s.ctx.Err() == nil {
+			s.config.Logger.Warn("cannot update a scan's hold on garbage collection", "key", key, "error", err)
+		}
+	}
+}
+
+func (s *Server) applyMutation(ctx context.Context, kind object.MutationKind, key string) error {
+	ctx, cancel := context.WithTimeout(ctx, clientwire.TransactionLifetime)
+	defer cancel()
+	transaction := s.newTransaction()
+	transaction.Mutations = []object.Mutation{{Kind: kind, Key: key}}
+	outcome, err := s.config.Metadata.Submit(ctx, transaction)
+	if err != nil {
+		return err
+	}
+	return outcome.GetError(transaction)
+}
+
+func (s *Server) continueScan(ctx context.Context, request *transport.Request, scan *clientwire.ScanRequest) (codec.Message, error) {
+	const pollTimeout = time.Second
+	if err := checkReadable(request, scan.Prefix); err != nil {
+		return nil, err
+	}
+	session, err := s.getScanSession(scan)
+	if err != nil {
+		return nil, err
+	}
+	if scan.Action == clientwire.ScanStop {
+		s.scans.removeSession(scan.ID)
+	}
+	if scan.Action != clientwire.ScanNext {
+		return new(clientwire.ScanReply), nil
+	}
+	select {
+	case page, isOpen := <-session.pages:
+		if isOpen {
+			page.Entries = slices.DeleteFunc(page.Entries, func(entry clientwire.ScanEntry) bool { return isHidden(request.Credential, entry.Key) })
+			return page, nil
+		}
+		return &clientwire.ScanReply{IsComplete: true, At: session.at}, session.err
+	case <-time.After(pollTimeout):
+		return new(clientwire.ScanReply), nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

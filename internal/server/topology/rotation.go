@@ -1,0 +1,84 @@
+package topology
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/rpc/security"
+)
+
+// The steps that replace the certificate authority. The files of one step must
+// reach every node and client before the next step.
+const (
+	// AuthorityAdd makes every credential trust a new authority too.
+	AuthorityAdd = "add"
+	// AuthoritySwitch issues every credential from the new authority.
+	AuthoritySwitch = "switch"
+	// AuthorityRetire ends the trust in the previous authority.
+	AuthorityRetire = "retire"
+)
+
+// Rotate gives every credential a new key and certificate with its previous
+// permissions and lifetime, after authorityStep unless that is empty. It returns
+// the rewritten files.
+func (d *Deployment) Rotate(authorityStep string) ([]string, error) {
+	credentials, err := d.ListCredentials()
+	if err != nil {
+		return nil, err
+	}
+	if err := d.advanceAuthority(authorityStep); err != nil {
+		return nil, err
+	}
+	var paths []string
+	for _, issued := range credentials {
+		switch path, current := d.getCredentialPath(issued.Name), issued.Current; {
+		case current == nil || current.Node != 0 && d.Members.Nodes[current.Node-1].Removed:
+		case current.Node != 0:
+			paths, err = append(paths, path), d.issueNodeCredential(d.Members.Nodes[current.Node-1].GetNode())
+		default:
+			paths, err = append(paths, path), d.writeCredential(path, *current, current.Validity)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return paths, nil
+}
+
+func (d *Deployment) advanceAuthority(step string) error {
+	nextPath := d.getPath(nextAuthorityFileName)
+	trusted := d.authority.Trusted
+	isAdded := !isMissing(nextPath)
+	isSwitched := !isAdded && !slices.Equal(trusted, d.authority.GetCertificatePEM())
+	switch {
+	case step == "":
+		return nil
+	case step == AuthorityAdd && !isAdded && !isSwitched:
+		next, err := security.NewAuthority(d.Members.ClusterID + " " + time.Now().UTC().Format(time.DateOnly))
+		if err != nil {
+			return err
+		}
+		if err := writePrivateFile(nextPath, next.Bundle); err != nil {
+			return err
+		}
+		trusted = slices.Concat(trusted, next.GetCertificatePEM())
+	case step == AuthoritySwitch && isAdded:
+		next, err := security.LoadAuthority(nextPath)
+		if err != nil {
+			return err
+		}
+		if err := os.Rename(nextPath, d.getPath(authorityFileName)); err != nil {
+			return err
+		}
+		d.authority = next
+	case step == AuthorityRetire && isSwitched:
+		trusted = d.authority.GetCertificatePEM()
+	default:
+		return fmt.Errorf("authority step %q is not the next of %s, %s, %s: %w", step, AuthorityAdd, AuthoritySwitch, AuthorityRetire, object.ErrInvalid)
+	}
+	d.authority.Trusted = trusted
+	return writePrivateFile(d.getPath(trustFileName), trusted)
+}

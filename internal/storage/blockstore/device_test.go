@@ -1,0 +1,50 @@
+package blockstore
+
+import (
+	"bytes"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"tierstore.example/tierstore/internal/base/diskio/disktest"
+	"tierstore.example/tierstore/internal/base/object"
+)
+
+func TestVerifyBlockReadsTheDevice(t *testing.T) {
+	loop := disktest.MountLoopDisk(t)
+	d, err := openDisk(vfs.Default, filepath.Join(loop.Directory, "blocks"))
+	require.NoError(t, err)
+	defer d.files.Close()
+	pattern := []byte("PACKDATA")
+	data := bytes.Repeat(pattern, 8000)
+	info := BlockInfo{testBlock.ID, uint32(len(data))}
+	require.NoError(t, d.storeBlock(info, encodeFrames(nil, info.ID, data), OriginDestage))
+	require.True(t, d.verifyBlock(info.ID), "verifyBlock before the damage")
+
+	loop.EraseFromDevice(t, pattern)
+	require.NoError(t, d.readFrames(info.getRange(), func([]byte) {}), "read from the page cache")
+	require.False(t, d.verifyBlock(info.ID), "verifyBlock after the damage")
+	require.False(t, d.hasIntactBlock(info.ID), "hasIntactBlock after the verification")
+}
+
+func TestBlocksLeaveTheReserveFree(t *testing.T) {
+	for _, testCase := range []struct {
+		origin    Origin
+		freeBytes uint64
+		expected  error
+	}{
+		{OriginUpload, 256 << 20, nil},
+		{OriginUpload, 256<<20 - 1, object.ErrNoSpace},
+		{OriginDestage, 256<<20 - 1, object.ErrNoSpace},
+		{OriginCompaction, 128 << 20, nil},
+		{OriginCompaction, 128<<20 - 1, object.ErrNoSpace},
+	} {
+		usage := vfs.DiskUsage{TotalBytes: 10 << 30, AvailBytes: testCase.freeBytes}
+		d, err := openDisk(disktest.FixedUsageFS{FS: vfs.NewMem(), Usage: usage}, "/data/blocks")
+		require.NoError(t, err)
+		err = d.storeBlock(testBlock, encodeFrames(nil, testBlock.ID, make([]byte, testBlock.Length)), testCase.origin)
+		require.ErrorIs(t, err, testCase.expected, "%+v", testCase)
+	}
+}

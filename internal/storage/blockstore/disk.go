@@ -1,0 +1,290 @@
+package blockstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tierstore.example/tierstore/internal/base/diskio"
+	"tierstore.example/tierstore/internal/base/object"
+)
+
+const (
+	// A block's file name holds its ID, its length and the format version, so the
+	// index is rebuilt from one directory listing.
+	fileNameFormat  = "%016x%016x-%d.v%d"
+	formatVersion   = 1
+	temporarySuffix = ".tmp"
+	maxOpenBlocks   = 1024
+)
+
+// disk is this node's directory of blocks.
+type disk struct {
+	fs        vfs.FS
+	directory string
+	files     *FileCache[BlockInfo]
+	// nameMutexes make a rename or an unlink atomic with its index update.
+	nameMutexes [64]sync.Mutex
+	// isSuspect says that copies which have not been read may be damaged, and damage
+	// is ready when one has been found since the verifier last looked.
+	isSuspect atomic.Bool
+	damage    chan struct{}
+
+	mutex  sync.RWMutex
+	blocks map[object.BlockID]localBlock
+	// unsettled holds the blocks whose settledHash is zero.
+	unsettled    map[object.BlockID]struct{}
+	byteCount    int64
+	damagedCount int
+	// changeCount rises whenever a block is stored or found damaged.
+	changeCount uint64
+}
+
+func openDisk(fileSystem vfs.FS, directory string) (*disk, error) {
+	d := &disk{fs: fileSystem, directory: directory, damage: make(chan struct{}, 1), blocks: make(map[object.BlockID]localBlock), unsettled: make(map[object.BlockID]struct{})}
+	d.files = NewFileCache(fileSystem, maxOpenBlocks, d.openFile)
+	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	names, err := fileSystem.List(directory)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		if strings.HasSuffix(name, temporarySuffix) {
+			if err := fileSystem.Remove(fileSystem.PathJoin(directory, name)); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		info, version, isBlock := parseFileName(name)
+		if !isBlock {
+			continue
+		}
+		if version != formatVersion {
+			return nil, fmt.Errorf("file %q has block format %d, this build reads format %d: %w", name, version, formatVersion, object.ErrInvalid)
+		}
+		d.setEntry(localBlock{BlockInfo: info})
+	}
+	// The previous process may have died between a rename and the directory sync,
+	// and MkdirAll may have created the directory and its parent.
+	parent := fileSystem.PathDir(directory)
+	return d, errors.Join(diskio.SyncDirectory(fileSystem, directory), diskio.SyncDirectory(fileSystem, parent), diskio.SyncDirectory(fileSystem, fileSystem.PathDir(parent)))
+}
+
+func parseFileName(name string) (info BlockInfo, version int, isBlock bool) {
+	_, err := fmt.Sscanf(name, fileNameFormat, &info.ID.Deadline, &info.ID.Random, &info.Length, &version)
+	return info, version, err == nil && info.Length <= MaxBlockSize && name == formatFileName(info, version)
+}
+
+func formatFileName(info BlockInfo, version int) string {
+	return fmt.Sprintf(fileNameFormat, uint64(info.ID.Deadline), info.ID.Random, info.Length, version)
+}
+
+func (d *disk) getPath(info BlockInfo) string {
+	return d.fs.PathJoin(d.directory, formatFileName(info, formatVersion))
+}
+
+func (d *disk) openFile(info BlockInfo) (vfs.File, error) {
+	file, err := d.fs.Open(d.getPath(info))
+	if err == nil && info.isDirect() {
+		diskio.BypassPageCache(file)
+	}
+	return file, err
+}
+
+// storeBlock verifies frames and makes them durable, replacing a damaged copy.
+func (d *disk) storeBlock(info BlockInfo, frames []byte, origin Origin) error {
+	if err := verifyFrames(info.getRange(), frames); err != nil {
+		return err
+	}
+	if d.hasIntactBlock(info.ID) {
+		return nil
+	}
+	if space := diskio.GetSpace(d.fs, d.directory); space.GetFullness(0) > origin.getMaxFullness() {
+		return fmt.Errorf("store block %v: the disk has %d bytes free and a reserve of %d: %w",
+			info.ID, space.FreeBytes, space.ReserveBytes, object.ErrNoSpace)
+	}
+	temporaryPath := fmt.Sprintf("%s.%x%s", d.getPath(info), rand.Uint64(), temporarySuffix)
+	isDirect := info.isDirect() || origin == OriginUpload && info.Length >= minDirectWriteLength
+	err := d.writeFile(temporaryPath, frames, isDirect)
+	if err == nil {
+		err = d.publishFile(temporaryPath, info)
+	}
+	if err != nil {
+		_ = d.fs.Remove(temporaryPath) // The next start removes it otherwise.
+		sentinel := object.ErrUnavailable
+		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+			sentinel = object.ErrNoSpace
+		}
+		return fmt.Errorf("store block %v: %w: %w", info.ID, err, sentinel)
+	}
+	return nil
+}
+
+func (d *disk) writeFile(path string, frames []byte, isDirect bool) error {
+	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if isDirect {
+		// Readers ignore the zeros that pad the file.
+		aligned := acquireBuffer(len(frames))
+		defer aligned.release()
+		padded := aligned.data[:diskio.AlignUp(len(frames))]
+		clear(padded[copy(padded, frames):])
+		frames = padded
+		diskio.BypassPageCache(file)
+	}
+	_, err = file.Write(frames)
+	if err == nil {
+		err = file.SyncData()
+	}
+	return errors.Join(err, file.Close())
+}
+
+func (d *disk) lockName(id object.BlockID) *sync.Mutex {
+	mutex := &d.nameMutexes[id.Random%uint64(len(d.nameMutexes))]
+	mutex.Lock()
+	return mutex
+}
+
+func (d *disk) publishFile(temporaryPath string, info BlockInfo) error {
+	defer d.lockName(info.ID).Unlock()
+	if err := d.fs.Rename(temporaryPath, d.getPath(info)); err != nil {
+		return err
+	}
+	if err := diskio.SyncDirectory(d.fs, d.directory); err != nil {
+		return err
+	}
+	d.files.Forget(info)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.setEntry(localBlock{BlockInfo: info, storedAt: time.Now()})
+	return nil
+}
+
+// deleteBlock removes a copy. The unlink is not synced: a copy that returns
+// after a power loss is surplus or garbage again, and is deleted again.
+func (d *disk) deleteBlock(id object.BlockID) error {
+	defer d.lockName(id).Unlock()
+	block, found := d.getBlock(id)
+	if !found {
+		return nil
+	}
+	d.mutex.Lock()
+	d.deleteEntry(id)
+	d.mutex.Unlock()
+	err := d.fs.Remove(d.getPath(block.BlockInfo))
+	d.files.Forget(block.BlockInfo)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("delete block %v: %w", id, err)
+	}
+	return nil
+}
+
+// readFrames passes the verified frames of r to use, which must not retain them.
+// It fails with ErrNotFound without a copy, and marks the copy if it is corrupt.
+func (d *disk) readFrames(r Range, use func(frames []byte)) error {
+	return d.readFramesFrom(false, r, use)
+}
+
+// readDevice is FileCache.ReadAtLeast past the page cache, which would hide damage, and
+// past the open descriptors, which would hide that the file was deleted or replaced.
+func (d *disk) readDevice(info BlockInfo, buffer []byte, offset int64, minLength int) error {
+	file, err := d.fs.Open(d.getPath(info))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	diskio.BypassPageCache(file)
+	count, err := file.ReadAt(buffer, offset)
+	if count >= minLength {
+		return nil
+	}
+	return err
+}
+
+// readFramesFrom is readFrames, with readDevice if isDevice.
+func (d *disk) readFramesFrom(isDevice bool, r Range, use func(frames []byte)) error {
+	read := d.files.ReadAtLeast
+	if isDevice {
+		read = d.readDevice
+	}
+	block, found := d.getBlock(r.Block)
+	if !found {
+		return object.ErrNotFound
+	}
+	if r.Offset+r.Length > block.Length {
+		return fmt.Errorf("read %v: the block has %d bytes: %w", r, block.Length, object.ErrInvalid)
+	}
+	first, count := r.getFrameSpan()
+	offset, skip, length := first*frameSize, 0, count*frameSize
+	if isDevice || block.isDirect() {
+		skip = offset % diskio.Alignment
+		length = diskio.AlignUp(skip + length)
+	}
+	content := acquireBuffer(length)
+	defer content.release()
+	frames := content.data[skip:][:count*frameSize]
+	err := read(block.BlockInfo, content.data[:length], int64(offset-skip), skip+len(frames))
+	switch {
+	case err == nil:
+		err = verifyFrames(r, frames)
+		if err == nil {
+			use(frames)
+			return nil
+		}
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, io.EOF), diskio.IsDamage(err):
+		err = fmt.Errorf("read %v: %w: %w", r, err, object.ErrCorrupt)
+	default:
+		return fmt.Errorf("read %v: %w: %w", r, err, object.ErrUnavailable)
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	current, found := d.blocks[r.Block]
+	if !found {
+		return object.ErrNotFound
+	}
+	if current.storedAt.Equal(block.storedAt) && !current.isDamaged {
+		d.setEntry(localBlock{BlockInfo: block.BlockInfo, isDamaged: true, storedAt: block.storedAt})
+		d.markSuspect()
+	}
+	return err
+}
+
+// tryReadFrames is readFrames from the page cache alone, and reports whether it
+// called use. It leaves every failure to readFrames.
+func (d *disk) tryReadFrames(r Range, use func(frames []byte)) bool {
+	block, found := d.getBlock(r.Block)
+	first, count := r.getFrameSpan()
+	if !found || block.isDirect() || r.Offset+r.Length > block.Length || count*frameSize > bufferSizes[0] {
+		return false
+	}
+	content := acquireBuffer(count * frameSize)
+	defer content.release()
+	frames := content.data[:count*frameSize]
+	if !d.files.TryReadAt(block.BlockInfo, frames, int64(first*frameSize)) || verifyFrames(r, frames) != nil {
+		return false
+	}
+	use(frames)
+	return true
+}
+
+// verifyBlock reads the whole copy of block id from the device and reports whether it is intact.
+func (d *disk) verifyBlock(id object.BlockID) bool {
+	block, found := d.getBlock(id)
+	if !found || block.isDamaged {
+		return false
+	}
+	return d.readFramesFrom(true, block.getRange(), func([]byte) {}) == nil
+}

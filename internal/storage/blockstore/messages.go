@@ -1,0 +1,90 @@
+package blockstore
+
+import (
+	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/base/object"
+)
+
+// Code implements codec.Message.
+func (p *Priority) Code(c *codec.Coder) {
+	codec.Uint(c, p)
+	if *p >= priorityCount {
+		c.Fail("unknown priority")
+	}
+}
+
+type writeRequest struct {
+	BlockInfo
+	frames []byte
+	origin Origin
+}
+
+func (r *writeRequest) Code(c *codec.Coder) {
+	r.BlockInfo.Code(c)
+	codec.Bytes(c, &r.frames)
+	codec.Uint(c, &r.origin)
+}
+
+type readRequest struct {
+	Range
+	priority Priority
+}
+
+func (r *readRequest) Code(c *codec.Coder) {
+	r.Range.Code(c)
+	r.priority.Code(c)
+}
+
+type framesReply struct{ frames []byte }
+
+func (r *framesReply) Code(c *codec.Coder) { codec.Bytes(c, &r.frames) }
+
+// CheckOptions selects what a node does when asked whether it holds blocks.
+type CheckOptions struct {
+	// Verify makes the node read each copy and check its checksums.
+	Verify bool
+	// Repair makes the node fetch the missing blocks that it is a target of.
+	Repair bool
+}
+
+type checkRequest struct {
+	CheckOptions
+	blocks []BlockInfo
+}
+
+func (r *checkRequest) Code(c *codec.Coder) {
+	codec.Bool(c, &r.Verify)
+	codec.Bool(c, &r.Repair)
+	codec.Messages(c, &r.blocks)
+}
+
+type checkReply struct {
+	// mapVersion was read before any element of isHeld.
+	mapVersion uint64
+	isHeld     []bool
+}
+
+func (r *checkReply) Code(c *codec.Coder) {
+	codec.Uint(c, &r.mapVersion)
+	codec.Slice(c, &r.isHeld, codec.Bool)
+}
+
+// Size describes the blocks of a node or of the cluster. It is the reply to transport.MethodBlockGetSize.
+type Size struct {
+	ByteCount int64
+	// FirstDeadline is the lowest deadline of a block, or the maximum without a block.
+	FirstDeadline object.Timestamp
+	HasFullDisk   bool
+}
+
+// Code implements codec.Message.
+func (s *Size) Code(c *codec.Coder) {
+	codec.Int(c, &s.ByteCount)
+	codec.Uint(c, &s.FirstDeadline)
+	codec.Bool(c, &s.HasFullDisk)
+}
+
+// blockList is the request of transport.MethodBlockDelete.
+type blockList struct{ blocks []BlockInfo }
+
+func (l *blockList) Code(c *codec.Coder) { codec.Messages(c, &l.blocks) }

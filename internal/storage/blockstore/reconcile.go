@@ -1,0 +1,207 @@
+package blockstore
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/cluster"
+)
+
+const (
+	// maxReconcileBackoff bounds, in intervals, the delay between passes that wait
+	// for a node to return.
+	maxReconcileBackoff = 16
+	// fullPassInterval is the period of passes that recheck settled blocks too.
+	fullPassInterval = time.Hour
+)
+
+// passResult is what one reconciliation pass found.
+type passResult struct {
+	layout, changeCount                  uint64
+	underReplicatedCount, misplacedCount int64
+	// unsettledCount counts the blocks that need another pass.
+	unsettledCount int64
+	// isWaitingForLive says that some of those wait for a node that answers.
+	isWaitingForLive bool
+}
+
+// runReconciler restores the placement of this node's blocks. Holders drive
+// repair: each tells the targets of its blocks what they should have, the targets
+// fetch what they lack, and a holder that is no target then drops its copy. The
+// same loop repairs lost disks, nodes and sites, undoes fallback writes, fills
+// added nodes and empties draining ones.
+func (s *Store) runReconciler(ctx context.Context) {
+	interval := s.config.Tuning.ReconcileInterval
+	lastFullPass, backoff, skippedCount := time.Now(), 1, 0
+	for clock.Sleep(ctx, interval) == nil {
+		m := s.config.Cluster.GetMap()
+		if m.Version == 0 {
+			continue
+		}
+		last := s.lastPass.Load()
+		s.disk.mutex.RLock()
+		changeCount := s.disk.changeCount
+		s.disk.mutex.RUnlock()
+		isFull := time.Since(lastFullPass) > fullPassInterval
+		skippedCount++
+		switch {
+		case isFull:
+			lastFullPass = time.Now()
+		case computeLayoutHash(m) != last.layout || last.isWaitingForLive:
+			backoff = 1
+		case changeCount == last.changeCount && last.unsettledCount == 0, skippedCount < backoff:
+			continue
+		}
+		result := s.reconcileBlocks(ctx, m, isFull)
+		result.changeCount, skippedCount = changeCount, 0
+		s.lastPass.Store(result)
+		backoff = min(2*backoff, maxReconcileBackoff)
+		if result.unsettledCount == 0 {
+			backoff = 1
+		}
+	}
+}
+
+func (s *Store) reconcileBlocks(ctx context.Context, m *cluster.Map, isFull bool) *passResult {
+	result := &passResult{layout: computeLayoutHash(m)}
+	current := newPlacement(m)
+	if isFull || result.layout != s.lastPass.Load().layout {
+		// Only the blocks that share a target with a changed node are checked again.
+		for _, block := range s.disk.listBlocks(func(block *localBlock) bool {
+			return block.settledHash != 0 && (isFull || block.settledHash != current.getGroup(block.ID).hash)
+		}) {
+			s.disk.setSettledHash(block.ID, 0)
+		}
+	}
+	var placed, misplaced []BlockInfo
+	for _, block := range s.disk.listUnsettledBlocks() {
+		isTarget := containsNode(current.getTargets(block.ID), s.config.Self)
+		if block.isDamaged {
+			s.repairs.add(block.BlockInfo)
+		}
+		switch {
+		case time.Since(block.storedAt) < s.config.Tuning.ReconcileInterval:
+			// The writer's other copies may still be in flight.
+			result.unsettledCount++
+			result.isWaitingForLive = true
+		case isTarget:
+			placed = append(placed, block.BlockInfo)
+		default:
+			misplaced = append(misplaced, block.BlockInfo)
+		}
+	}
+	var droppable []BlockInfo
+	for batch := range slices.Chunk(slices.Concat(placed, misplaced), maxCheckLength) {
+		for index, holders := range s.findHolders(ctx, current, batch, CheckOptions{Repair: true}) {
+			if s.assessBlock(current, batch[index], holders, result) {
+				droppable = append(droppable, batch[index])
+			}
+		}
+	}
+	for batch := range slices.Chunk(droppable, maxDiskBatchLength) {
+		for index, holders := range s.findHolders(ctx, current, batch, CheckOptions{Repair: true, Verify: true}) {
+			if s.dropSurplusCopy(m, batch[index], holders) {
+				result.unsettledCount--
+				result.misplacedCount--
+			} else {
+				result.isWaitingForLive = true
+			}
+		}
+	}
+	return result
+}
+
+// assessBlock adds a block to result, given the targets that hold it, and
+// reports whether the local copy is surplus.
+func (s *Store) assessBlock(current placement, block BlockInfo, holders []*cluster.Node, result *passResult) bool {
+	targets := current.getTargets(block.ID)
+	isTarget, isComplete := containsNode(targets, s.config.Self), len(holders) == len(targets) && IsDurable(holders)
+	if isTarget && isComplete {
+		s.disk.setSettledHash(block.ID, current.getGroup(block.ID).hash)
+		return false
+	}
+	if _, found := s.disk.getBlock(block.ID); !found {
+		return false
+	}
+	result.unsettledCount++
+	for _, target := range targets {
+		result.isWaitingForLive = result.isWaitingForLive || s.peers.IsLive(target) && !slices.Contains(holders, target)
+	}
+	if !isTarget {
+		result.misplacedCount++
+		if self := current.m.GetNode(s.config.Self); self != nil {
+			holders = append(holders, self)
+		}
+	}
+	if !IsDurable(holders) {
+		result.underReplicatedCount++
+	}
+	return !isTarget && isComplete
+}
+
+// FindHolders returns, for each of blocks, the targets under m that confirm an
+// intact copy. With options.Verify, only nodes that are at version m count.
+func (s *Store) FindHolders(ctx context.Context, m *cluster.Map, blocks []BlockInfo, options CheckOptions) [][]*cluster.Node {
+	return s.findHolders(ctx, newPlacement(m), blocks, options)
+}
+
+func (s *Store) findHolders(ctx context.Context, current placement, blocks []BlockInfo, options CheckOptions) [][]*cluster.Node {
+	indexesByNode := make(map[*cluster.Node][]int)
+	for index, block := range blocks {
+		for _, target := range current.getTargets(block.ID) {
+			if s.peers.IsLive(target) {
+				indexesByNode[target] = append(indexesByNode[target], index)
+			}
+		}
+	}
+	holders := make([][]*cluster.Node, len(blocks))
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for node, indexes := range indexesByNode {
+		calls.Go(func() {
+			batch := make([]BlockInfo, len(indexes))
+			for position, index := range indexes {
+				batch[position] = blocks[index]
+			}
+			reply, err := s.checkBatch(ctx, node.ID, batch, options)
+			if err != nil || options.Verify && reply.mapVersion != current.m.Version {
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for position, index := range indexes {
+				if reply.isHeld[position] {
+					holders[index] = append(holders[index], node)
+				}
+			}
+		})
+	}
+	calls.Wait()
+	return holders
+}
+
+// dropSurplusCopy deletes the local copy of a block that this node is no target
+// of, if every target verified its own copy under the same map version (I1).
+//
+// Two nodes must not each drop a copy on the strength of the other's. A node
+// drops only while m is its newest map, and confirms under a newer map only after
+// such a drop has ended (dropMutex). Take the highest version under which a copy
+// was dropped: its targets confirmed their copies and cannot have dropped them.
+func (s *Store) dropSurplusCopy(m *cluster.Map, block BlockInfo, holders []*cluster.Node) bool {
+	if len(holders) != len(GetTargets(m, block.ID)) || !IsDurable(holders) {
+		return false
+	}
+	s.dropMutex.Lock()
+	defer s.dropMutex.Unlock()
+	if s.config.Cluster.GetMap().Version != m.Version {
+		return false
+	}
+	if err := s.disk.deleteBlock(block.ID); err != nil {
+		s.config.Logger.Warn("dropping a surplus copy failed", "error", err)
+	}
+	s.droppedCount.Add(1)
+	return true
+}

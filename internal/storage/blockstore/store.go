@@ -1,0 +1,137 @@
+// Package blockstore is the durable tier: immutable, checksummed blocks that are
+// replicated across sites, repaired and scrubbed. Placement is computed from the
+// cluster map, so no service records where a copy is.
+package blockstore
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tierstore.example/tierstore/internal/base/admission"
+	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/rpc/transport"
+)
+
+// Tuning holds the settings of the block store. Zero values are defaults.
+type Tuning struct {
+	// MaxRunningReads bounds the reads that use this node's disk at once.
+	MaxRunningReads int `yaml:"max_running_reads,omitempty"`
+	// MaxQueuedReads bounds the reads of each priority that wait for the disk.
+	MaxQueuedReads int `yaml:"max_queued_reads,omitempty"`
+	// RepairMiBPerSecond bounds the rate at which this node fetches missing copies.
+	RepairMiBPerSecond int `yaml:"repair_mib_per_second,omitempty"`
+	// ScrubInterval is the time over which every local copy is verified once.
+	ScrubInterval time.Duration `yaml:"scrub_interval,omitempty"`
+	// ReconcileInterval is the delay before a node checks the other copies of its
+	// blocks after a write or a change of the cluster map.
+	ReconcileInterval time.Duration `yaml:"reconcile_interval,omitempty"`
+	// SuspectAfter is the least time that a ping takes before reads bypass the peer.
+	// A longer one saves cache misses on hosts that pause, and makes reads wait instead.
+	SuspectAfter time.Duration `yaml:"suspect_after,omitempty"`
+}
+
+func (t Tuning) applyDefaults() Tuning {
+	t.MaxRunningReads = cmp.Or(t.MaxRunningReads, 48)
+	t.MaxQueuedReads = cmp.Or(t.MaxQueuedReads, 1024)
+	t.RepairMiBPerSecond = cmp.Or(t.RepairMiBPerSecond, 64)
+	t.ScrubInterval = cmp.Or(t.ScrubInterval, 7*24*time.Hour)
+	t.ReconcileInterval = cmp.Or(t.ReconcileInterval, time.Second)
+	t.SuspectAfter = cmp.Or(t.SuspectAfter, defaultSuspicionDelay)
+	return t
+}
+
+// Config holds what a Store needs from its node.
+type Config struct {
+	Self cluster.NodeID
+	// Directory holds only this store's files.
+	Directory string
+	FS        vfs.FS
+	Network   *transport.Network
+	Cluster   cluster.Source
+	Logger    *slog.Logger
+	Tuning    Tuning
+	// DiskDamage, which may be nil, is ready when other files on the disk were found damaged.
+	DiskDamage <-chan struct{}
+}
+
+// Store is one node's share of the durable tier, and its client of the others.
+type Store struct {
+	config Config
+	disk   *disk
+	peers  *Peers
+	// The admissions bound the requests that this node serves.
+	reads, writes, delegations, checks *Admission
+	// writeSlots bounds the blocks that this node is replicating.
+	writeSlots chan struct{}
+	// copyLatency is a moving average, in nanoseconds, of the time to store a copy.
+	copyLatency atomic.Int64
+	// hedgeBudget grows only with prompt reads, so hedges stop when the whole tier is slow.
+	hedgeBudget admission.RetryBudget
+	repairs     *repairQueue
+	// dropMutex orders the dropping of surplus copies with confirmations to other
+	// nodes; see dropSurplusCopy.
+	dropMutex sync.Mutex
+	lastPass  atomic.Pointer[passResult]
+
+	servedReadCount, hedgedReadCount, fallbackWriteCount   atomic.Int64
+	repairedCount, repairedBytes, droppedCount, scrubCount atomic.Int64
+
+	stop       context.CancelFunc
+	background sync.WaitGroup
+}
+
+// Open loads the local blocks, registers the handlers and starts repair and scrub.
+func Open(config Config) (*Store, error) {
+	config.Tuning = config.Tuning.applyDefaults()
+	disk, err := openDisk(config.FS, config.Directory)
+	if err != nil {
+		return nil, fmt.Errorf("open block directory %q: %w", config.Directory, err)
+	}
+	s := &Store{
+		config: config, disk: disk,
+		peers:       &Peers{self: config.Self, network: config.Network, source: config.Cluster, minSuspicionDelay: config.Tuning.SuspectAfter},
+		reads:       NewAdmission("read block", config.Tuning.MaxRunningReads, config.Tuning.MaxQueuedReads),
+		writes:      NewAdmission("write block", 16, 64),
+		delegations: NewAdmission("replicate pack", 128, 64),
+		checks:      NewAdmission("check blocks", 6, 1024),
+		writeSlots:  make(chan struct{}, maxRunningWrites),
+		repairs:     newRepairQueue(config.Tuning.RepairMiBPerSecond << 20),
+	}
+	s.lastPass.Store(&passResult{})
+	sample := disk.listBlocks(isIntact)
+	sample = slices.Clone(sample[:min(len(sample), startupSampleCount)])
+	disk.isSuspect.Store(len(sample) > 0)
+	s.registerHandlers()
+	ctx, stop := context.WithCancel(context.Background())
+	s.stop = stop
+	s.background.Go(func() { s.runReconciler(ctx) })
+	s.background.Go(func() { s.runScrubber(ctx) })
+	s.background.Go(func() { s.runVerifier(ctx, sample) })
+	for range repairWorkerCount {
+		s.background.Go(func() { s.runRepairWorker(ctx) })
+	}
+	return s, nil
+}
+
+// Close stops the background work and waits for the requests being served.
+func (s *Store) Close() {
+	s.stop()
+	s.peers.isClosed.Store(true)
+	s.background.Wait()
+	s.reads.Close()
+	s.delegations.Close()
+	s.writes.Close()
+	s.checks.Close()
+	s.disk.files.Close()
+}
+
+// GetPeers returns the store's failure detector.
+func (s *Store) GetPeers() *Peers { return s.peers }

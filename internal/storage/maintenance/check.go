@@ -1,0 +1,194 @@
+package maintenance
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/storage/blockstore"
+)
+
+// maxReportedProblems bounds the blocks that a CheckReport names.
+const maxReportedProblems = 100
+
+// Problem is a referenced block without full redundancy.
+type Problem struct {
+	Block string `json:"block"`
+	// Key is one of the objects that refer to the block.
+	Key string `json:"key"`
+	// Holders names the nodes with an intact copy.
+	Holders []string `json:"holders"`
+}
+
+// CheckReport compares the metadata's references with the nodes' blocks.
+type CheckReport struct {
+	ReferencedBlocks int64 `json:"referenced_blocks"`
+	// LiveBytes counts referenced bytes once, and DiskBytes every copy of every block.
+	LiveBytes int64 `json:"live_bytes"`
+	DiskBytes int64 `json:"disk_bytes"`
+	// UnreferencedBlocks counts uploads in progress and garbage awaiting collection.
+	UnreferencedBlocks int64 `json:"unreferenced_blocks"`
+	DamagedCopies      int64 `json:"damaged_copies"`
+	// UnderReplicatedBlocks have intact copies, but too few to survive a site plus a
+	// node. MissingBlocks have none on a reachable node.
+	UnderReplicatedBlocks int64    `json:"under_replicated_blocks"`
+	MissingBlocks         int64    `json:"missing_blocks"`
+	UnreachableNodes      []string `json:"unreachable_nodes"`
+	// Problems lists missing blocks first, and at most maxReportedProblems.
+	Problems []Problem `json:"problems"`
+}
+
+// IsHealthy reports whether every referenced block has full redundancy.
+func (r *CheckReport) IsHealthy() bool {
+	return r.DamagedCopies == 0 && r.UnderReplicatedBlocks == 0 && r.MissingBlocks == 0
+}
+
+func (r *CheckReport) merge(reply *stepReply) {
+	other := &reply.Check
+	r.ReferencedBlocks += other.ReferencedBlocks
+	r.LiveBytes += other.LiveBytes
+	r.DiskBytes += other.DiskBytes
+	r.UnreferencedBlocks += other.UnreferencedBlocks
+	r.DamagedCopies += other.DamagedCopies
+	r.UnderReplicatedBlocks += other.UnderReplicatedBlocks
+	r.MissingBlocks += other.MissingBlocks
+	for _, problem := range other.Problems {
+		r.addProblem(problem)
+	}
+}
+
+func (r *CheckReport) addProblem(problem Problem) {
+	index, _ := slices.BinarySearchFunc(r.Problems, problem, func(a, b Problem) int { return len(a.Holders) - len(b.Holders) })
+	r.Problems = slices.Insert(r.Problems, index, problem)
+	r.Problems = r.Problems[:min(len(r.Problems), maxReportedProblems)]
+}
+
+// Check verifies that every block that a record refers to satisfies I1. It fails
+// if a node stops answering while it runs.
+func (s *Service) Check(ctx context.Context, options blockstore.CheckOptions) (report CheckReport, err error) {
+	err = s.runRounds(ctx, purposeCheck, options, func(c *coordinator) error {
+		c.runOnOwners(ctx, stepCheck, report.merge)
+		for node := range c.failures {
+			report.UnreachableNodes = append(report.UnreachableNodes, c.m.GetNode(node).Name)
+		}
+		return c.getOwnerError()
+	})
+	slices.Sort(report.UnreachableNodes)
+	report.UnreachableNodes = slices.Compact(report.UnreachableNodes)
+	return report, err
+}
+
+// degradedBlock is a referenced block whose reported copies do not satisfy I1.
+type degradedBlock struct {
+	blockstore.BlockInfo
+	key     string
+	holders []*cluster.Node
+}
+
+func (s *Service) checkOwnedBlocks(r *round, options blockstore.CheckOptions) (report CheckReport, err error) {
+	m := s.config.Cluster.GetMap()
+	var degraded []*degradedBlock
+	r.visitBlocks(func(id object.BlockID, block *ownedBlock) {
+		report.DiskBytes += int64(block.length) * int64(len(block.holders)+len(block.damagedHolders))
+		if block.liveBytes == 0 {
+			report.UnreferencedBlocks++
+			return
+		}
+		report.ReferencedBlocks++
+		report.LiveBytes += min(block.liveBytes, int64(block.length))
+		report.DamagedCopies += int64(len(block.damagedHolders))
+		var holders []*cluster.Node
+		for _, holder := range block.holders {
+			if node := m.GetNode(holder); node != nil {
+				holders = append(holders, node)
+			}
+		}
+		if !blockstore.IsDurable(holders) {
+			degraded = append(degraded, &degradedBlock{blockstore.BlockInfo{ID: id, Length: block.length}, block.key, holders})
+		}
+	})
+	slices.SortFunc(degraded, func(a, b *degradedBlock) int { return cmp.Compare(a.key, b.key) })
+	var references keyReferences
+	for batch := range slices.Chunk(degraded, maxDeliveryLength) {
+		s.recheckTargets(r.ctx, m, batch, options)
+		for _, block := range batch {
+			if err := s.reportProblem(r.ctx, block, &references, &report); err != nil {
+				return report, err
+			}
+		}
+	}
+	return report, r.ctx.Err()
+}
+
+// recheckTargets adds the targets that hold the blocks by now: a copy that moved
+// while the nodes reported may have been missed at both ends. With options.Repair
+// the other targets fetch the blocks.
+func (s *Service) recheckTargets(ctx context.Context, m *cluster.Map, blocks []*degradedBlock, options blockstore.CheckOptions) {
+	infos := make([]blockstore.BlockInfo, len(blocks))
+	for index, block := range blocks {
+		infos[index] = block.BlockInfo
+	}
+	for index, holders := range s.config.Blocks.FindHolders(ctx, m, infos, blockstore.CheckOptions{Repair: options.Repair}) {
+		for _, node := range holders {
+			if block := blocks[index]; !slices.Contains(block.holders, node) {
+				block.holders = append(block.holders, node)
+			}
+		}
+	}
+}
+
+// keyReferences holds the blocks of the key that was rechecked last.
+type keyReferences struct {
+	key    string
+	blocks map[object.BlockID]bool
+}
+
+func (r *keyReferences) loadKey(ctx context.Context, metadata Metadata, key string) error {
+	if r.blocks != nil && r.key == key {
+		return nil
+	}
+	record, _, err := object.Lookup(ctx, metadata, key, 0)
+	var value object.Value
+	if err == nil && record != nil {
+		value, err = object.ReadExtents(ctx, metadata, key, record, 0, record.Size)
+	}
+	if err != nil {
+		return err
+	}
+	r.key, r.blocks = key, make(map[object.BlockID]bool)
+	for _, extent := range value {
+		r.blocks[extent.Block] = true
+	}
+	return nil
+}
+
+func (s *Service) reportProblem(
+	ctx context.Context, block *degradedBlock, references *keyReferences, report *CheckReport,
+) error {
+	switch {
+	case blockstore.IsDurable(block.holders):
+		return nil
+	case len(block.holders) > 0:
+		report.UnderReplicatedBlocks++
+	default:
+		// The block may have been compacted and collected during a long check.
+		err := references.loadKey(ctx, s.config.Metadata, block.key)
+		if err != nil {
+			return fmt.Errorf("recheck key %q: %w", block.key, err)
+		}
+		if !references.blocks[block.ID] {
+			return nil
+		}
+		report.MissingBlocks++
+	}
+	problem := Problem{Block: block.ID.String(), Key: block.key}
+	for _, node := range block.holders {
+		problem.Holders = append(problem.Holders, node.Name)
+	}
+	slices.Sort(problem.Holders)
+	report.addProblem(problem)
+	return nil
+}

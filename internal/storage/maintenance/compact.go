@@ -1,0 +1,195 @@
+package maintenance
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/storage/blockstore"
+)
+
+const (
+	// Compaction takes the sparsest blocks until the unreferenced bytes in the others
+	// are at most maxWastePercent of the live bytes.
+	maxWastePercent = 10
+	// One collection rewrites at most this much of a partition, which bounds its
+	// memory and keeps it from delaying the next.
+	maxCompactedBytes   = 4 << 30
+	maxCompactedExtents = 1 << 20
+	// Each moved extent is a write for six executors. A partition's extents are spread
+	// over the grace period, but move at minCompactionRate per second or more.
+	minCompactionRate = 1000
+	// One read covers the extents of a block that are at most maxCompactionGap bytes apart.
+	maxCompactionGap       = 8 << 10
+	maxCompactionReadCount = 64
+)
+
+// sparseBlock is a block of which only liveBytes are referenced, by partitions.
+type sparseBlock struct {
+	blockstore.BlockInfo
+	liveBytes  int64
+	partitions uint64
+}
+
+// selectSparseBlocks returns the candidates to compact, sparsest first, and the
+// unreferenced bytes that are tolerated in the others. liveBytes covers full blocks too.
+func selectSparseBlocks(candidates []sparseBlock, liveBytes int64) (sparse []sparseBlock, wastedBytes int64) {
+	for _, block := range candidates {
+		wastedBytes += int64(block.Length) - block.liveBytes
+	}
+	slices.SortFunc(candidates, func(a, b sparseBlock) int {
+		return cmp.Compare(a.liveBytes*int64(b.Length), b.liveBytes*int64(a.Length))
+	})
+	toleratedBytes := liveBytes * maxWastePercent / 100
+	count := 0
+	for byteCount := int64(0); count < len(candidates) && wastedBytes > toleratedBytes && byteCount < maxCompactedBytes; count++ {
+		byteCount += int64(candidates[count].Length)
+		wastedBytes -= int64(candidates[count].Length) - candidates[count].liveBytes
+	}
+	return candidates[:count], min(wastedBytes, toleratedBytes)
+}
+
+// compactionQueue holds the sparse blocks that one partition refers to.
+type compactionQueue struct {
+	blocks []object.BlockID
+	// byteCount estimates the partition's live bytes in blocks.
+	byteCount int64
+}
+
+// add leaves the blocks beyond the limits to the next collection.
+func (q *compactionQueue) add(block object.BlockID, liveBytes int64) {
+	if q.byteCount < maxCompactedBytes && len(q.blocks) < maxCompactedExtents {
+		q.blocks, q.byteCount = append(q.blocks, block), q.byteCount+liveBytes
+	}
+}
+
+// compactPartition copies the ranges of the sparse blocks that partition refers to
+// into new packs.
+func (s *Service) compactPartition(r *round, partition cluster.Partition) (report CollectReport, err error) {
+	r.mutex.Lock()
+	ctx, blocks := r.ctx, r.getCompactionQueue(partition.Index).blocks
+	r.mutex.Unlock()
+	if len(blocks) == 0 {
+		return report, nil
+	}
+	timestamp, err := s.config.Metadata.AdvanceSnapshot(ctx)
+	if err != nil {
+		return report, err
+	}
+	references := make(map[object.BlockID][]rewrite, len(blocks))
+	for _, block := range blocks {
+		references[block] = nil
+	}
+	extentCount := 0
+	err = s.scanExtents(ctx, r.id.Purpose, partition, timestamp, func(key string, offset int64, extent *object.Extent) {
+		if rewrites, isSparse := references[extent.Block]; isSparse && len(rewrites) < maxCompactedExtents {
+			references[extent.Block] = append(rewrites, rewrite{key, offset, object.Value{*extent}})
+			extentCount++
+		}
+		// Only a block whose extents all move is freed, so whole blocks are given up.
+		for ; extentCount > maxCompactedExtents && len(blocks) > 1; blocks = blocks[:len(blocks)-1] {
+			extentCount -= len(references[blocks[len(blocks)-1]])
+			delete(references, blocks[len(blocks)-1])
+		}
+	})
+	if err != nil {
+		return report, err
+	}
+	var reads []compactionRead
+	// Reads from one node share their packets.
+	s.config.Blocks.SortByHolder(blocks)
+	for _, block := range blocks {
+		reads = appendCompactionReads(reads, references[block])
+	}
+	report.CompactedBlocks = int64(len(blocks))
+	report.CompactedBytes, err = s.moveExtents(ctx, reads, extentCount)
+	return report, err
+}
+
+// compactionRead is a range of a block, and the rewrites whose only extent lies in it.
+type compactionRead struct {
+	extent   object.Extent
+	rewrites []rewrite
+}
+
+// appendCompactionReads takes the rewrites of one block, and sorts them. A pack has the values of many
+// partitions, so if each read all of it, they would read several times the bytes that clients write.
+func appendCompactionReads(reads []compactionRead, rewrites []rewrite) []compactionRead {
+	slices.SortFunc(rewrites, func(a, b rewrite) int { return cmp.Compare(a.source[0].Offset, b.source[0].Offset) })
+	for len(rewrites) > 0 {
+		span, count := rewrites[0].source[0], 1
+		for _, next := range rewrites[1:] {
+			extent := &next.source[0]
+			if extent.Offset > span.Offset+span.Length+maxCompactionGap {
+				break
+			}
+			span.Length = max(span.Length, extent.Offset+extent.Length-span.Offset)
+			count++
+		}
+		reads, rewrites = append(reads, compactionRead{span, rewrites[:count]}), rewrites[count:]
+	}
+	return reads
+}
+
+// moveExtents returns the bytes that it has committed in new packs.
+func (s *Service) moveExtents(ctx context.Context, reads []compactionRead, extentCount int) (size int64, err error) {
+	tuning := &s.config.Tuning
+	byteLimiter := rate.NewLimiter(rate.Limit(tuning.CompactMiBPerSecond<<20), blockstore.MaxBlockSize)
+	extentRate := max(minCompactionRate, float64(extentCount)/tuning.CollectGrace.Seconds())
+	extentLimiter := rate.NewLimiter(rate.Limit(extentRate), maxPackRewrites)
+	packer := s.newPacker(ctx, false)
+	packer.origin = blockstore.OriginCompaction
+	for len(reads) > 0 && !packer.hasFailed() {
+		contents, readErr := s.readFirstRanges(ctx, reads, byteLimiter)
+		// One unreadable block must not keep the others from being compacted.
+		err = cmp.Or(err, readErr)
+		for index, data := range contents {
+			for _, next := range reads[index].rewrites {
+				extent := &next.source[0]
+				if data != nil && extentLimiter.Wait(ctx) == nil {
+					// The copy lets the rest of data be freed while the pack fills.
+					packer.add(next, slices.Clone(data[extent.Offset-reads[index].extent.Offset:][:extent.Length]))
+					size += extent.Length
+				}
+			}
+		}
+		reads = reads[len(contents):]
+	}
+	commitErr := packer.finish()
+	if commitErr != nil {
+		return 0, errors.Join(err, commitErr)
+	}
+	s.compactedBytes.Add(size)
+	return size, err
+}
+
+// readFirstRanges runs a prefix of reads at once. It returns their contents, with nil for each that failed.
+func (s *Service) readFirstRanges(
+	ctx context.Context, reads []compactionRead, byteLimiter *rate.Limiter,
+) ([][]byte, error) {
+	contents := make([][]byte, min(len(reads), maxCompactionReadCount))
+	var group errgroup.Group
+	count := 0
+	for size := int64(0); count < len(contents) && size < blockstore.MaxBlockSize; count++ {
+		extent, content := &reads[count].extent, &contents[count]
+		size += extent.Length
+		group.Go(func() error {
+			err := byteLimiter.WaitN(ctx, int(extent.Length))
+			if err == nil {
+				*content, err = s.appendContent(ctx, nil, object.Value{*extent})
+			}
+			if err != nil {
+				return fmt.Errorf("compact: %w", err)
+			}
+			return nil
+		})
+	}
+	return contents[:count], group.Wait()
+}

@@ -1,0 +1,135 @@
+package maintenance
+
+import (
+	"encoding/json"
+
+	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/storage/blockstore"
+)
+
+// step is one stage of a round. The coordinator starts a step only when the one
+// before has ended on every node, except that stepCompact and stepSweep overlap.
+type step uint8
+
+const (
+	// stepBegin creates the node's state for the round.
+	stepBegin step = iota
+	// stepMark scans one partition and delivers its references to their owners.
+	stepMark
+	// stepReport delivers the node's copies to their owners.
+	stepReport
+	// stepCheck returns the CheckReport of an owner's blocks.
+	stepCheck
+	// stepPlan counts an owner's garbage and delivers its sparse blocks to the markers.
+	stepPlan
+	// stepCompact rewrites one partition's extents in the sparse blocks.
+	stepCompact
+	// stepSweep deletes an owner's garbage.
+	stepSweep
+	// stepDiscard deletes those of an owner's blocks that are unreferenced and unreadable.
+	stepDiscard
+	// stepEnd frees the node's state.
+	stepEnd
+)
+
+// purpose says why a round runs.
+type purpose uint8
+
+const (
+	purposeCollect purpose = iota
+	purposeCheck
+	purposeDiscard
+)
+
+// roundID names a round. A coordinator runs at most one for each purpose.
+type roundID struct {
+	Coordinator cluster.NodeID
+	Purpose     purpose
+	Random      uint64
+}
+
+func (r *roundID) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Coordinator)
+	codec.Uint(c, &r.Purpose)
+	codec.Fixed64(c, &r.Random)
+}
+
+// roundPlan is what the coordinator decides for all nodes, so that they agree
+// whichever version of the cluster map each has.
+type roundPlan struct {
+	Round   roundID
+	Shard   blockstore.Shard
+	Options blockstore.CheckOptions
+	// Owners lists by site the nodes among which the blocks are divided.
+	Owners [cluster.SiteCount][]cluster.NodeID
+	// Markers holds the node that scans each partition.
+	Markers []cluster.NodeID
+	// Timestamp is the snapshot that every partition is scanned at (H24).
+	Timestamp object.Timestamp
+}
+
+type stepRequest struct {
+	roundPlan
+	Step      step
+	Partition cluster.Partition
+}
+
+type stepReply struct {
+	// FailedOwners missed a delivery, so their tables are incomplete.
+	FailedOwners []cluster.NodeID `json:",omitempty"`
+	Check        CheckReport      `json:",omitzero"`
+	Collection   CollectReport    `json:",omitzero"`
+	// WastedBytes counts the unreferenced bytes in blocks not worth compacting.
+	WastedBytes int64 `json:",omitempty"`
+}
+
+// jsonMessage encodes what value points to as JSON. Steps are few, and their
+// replies are the reports that fsck prints.
+type jsonMessage struct{ value any }
+
+func (m *jsonMessage) Code(c *codec.Coder) {
+	var data []byte
+	if !c.IsDecoding() {
+		data, _ = json.Marshal(m.value) // The steps' types have no field that can fail.
+	}
+	codec.Bytes(c, &data)
+	if c.IsDecoding() && json.Unmarshal(data, m.value) != nil {
+		c.Fail("step is not valid JSON")
+	}
+}
+
+// blockEntry describes a block. The meaning of its fields depends on the step that sent it.
+type blockEntry struct {
+	id object.BlockID
+	// byteCount is the referenced bytes in stepMark, and otherwise the block's length.
+	byteCount int64
+	// key is one object that refers to the block. Only a check sends it.
+	key string
+	// isDamaged describes the sender's copy in stepReport.
+	isDamaged bool
+}
+
+func (e *blockEntry) Code(c *codec.Coder) {
+	e.id.Code(c)
+	codec.Int(c, &e.byteCount)
+	codec.String(c, &e.key)
+	codec.Bool(c, &e.isDamaged)
+}
+
+// delivery carries entries from the node that runs step to one that needs them.
+type delivery struct {
+	round roundID
+	step  step
+	// partitions has bit i set if the entries concern the partition with index i.
+	partitions uint64
+	entries    []blockEntry
+}
+
+func (d *delivery) Code(c *codec.Coder) {
+	d.round.Code(c)
+	codec.Uint(c, &d.step)
+	codec.Uint(c, &d.partitions)
+	codec.Messages(c, &d.entries)
+}

@@ -1,0 +1,200 @@
+package maintenance
+
+import (
+	"context"
+	"fmt"
+	"math/bits"
+	"sync"
+	"time"
+
+	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/rpc/transport"
+	"tierstore.example/tierstore/internal/storage/blockstore"
+)
+
+const (
+	maxRoundCount = 4
+	// coordinatorPollInterval is the period at which a round looks for its coordinator in the map.
+	coordinatorPollInterval = time.Second
+)
+
+// ownedBlock is what a round has learned of a block.
+type ownedBlock struct {
+	liveBytes int64
+	// partitions has a bit for the index of each partition that refers to the block.
+	partitions uint64
+	key        string
+	// holders have an intact copy.
+	holders, damagedHolders []cluster.NodeID
+	// length is zero if no node reported a copy.
+	length uint32
+}
+
+// round is one node's part of a collection or a check. A block's owner is normally
+// one of its holders, so blocks is smaller than the node's own index of copies.
+type round struct {
+	id     roundID
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	mutex  sync.Mutex
+	blocks map[object.BlockID]*ownedBlock
+	// sparse holds, by partition index, the blocks that this node is to compact.
+	sparse map[int]*compactionQueue
+}
+
+// roundTable holds the rounds that this node takes part in. A node that restarts
+// or drops a round fails all its later steps, so it never acts on a partial table.
+type roundTable struct {
+	mutex  sync.Mutex
+	rounds map[roundID]*round
+}
+
+func (s *Service) beginRound(id roundID) error {
+	s.rounds.mutex.Lock()
+	defer s.rounds.mutex.Unlock()
+	for otherID, other := range s.rounds.rounds {
+		// The coordinator has given up the other round, and its stepEnd was lost.
+		if otherID.Coordinator == id.Coordinator && otherID.Purpose == id.Purpose {
+			other.cancel()
+			delete(s.rounds.rounds, otherID)
+		}
+	}
+	if s.lifetime.Err() != nil {
+		return fmt.Errorf("node %d is stopping: %w", s.config.Self, object.ErrUnavailable)
+	}
+	if len(s.rounds.rounds) >= maxRoundCount {
+		return fmt.Errorf("node %d takes part in %d collections and checks: %w", s.config.Self, maxRoundCount, object.ErrOverloaded)
+	}
+	r := &round{id: id, blocks: make(map[object.BlockID]*ownedBlock), sparse: make(map[int]*compactionQueue)}
+	r.ctx, r.cancel = context.WithCancel(s.lifetime)
+	s.rounds.rounds[id] = r
+	s.background.Go(func() { s.watchCoordinator(r) })
+	return nil
+}
+
+// watchCoordinator frees r when it ends or its coordinator is gone.
+func (s *Service) watchCoordinator(r *round) {
+	first := s.config.Cluster.GetMap().GetNode(r.id.Coordinator)
+	for clock.Sleep(r.ctx, coordinatorPollInterval) == nil {
+		node := s.config.Cluster.GetMap().GetNode(r.id.Coordinator)
+		if node == nil || node.State == cluster.NodeOut || first != nil && node.Incarnation != first.Incarnation {
+			r.cancel()
+		}
+	}
+	s.rounds.mutex.Lock()
+	defer s.rounds.mutex.Unlock()
+	delete(s.rounds.rounds, r.id)
+}
+
+// startWork runs work for the round id on another goroutine, and replies with its result.
+func (s *Service) startWork(request *transport.Request, id roundID, work func(*round) (codec.Message, error)) {
+	s.rounds.mutex.Lock()
+	defer s.rounds.mutex.Unlock()
+	r := s.rounds.rounds[id]
+	if r == nil || r.ctx.Err() != nil {
+		request.Fail(fmt.Errorf("node %d has left the round of node %d: %w", s.config.Self, id.Coordinator, object.ErrUnavailable))
+		return
+	}
+	s.background.Go(func() {
+		reply, err := work(r)
+		blockstore.Respond(request, reply, err)
+	})
+}
+
+func (s *Service) handleStep(request *transport.Request) {
+	var next stepRequest
+	if !blockstore.DecodeRequest(request, &jsonMessage{&next}) {
+		return
+	}
+	if next.Partition.Index < 0 || next.Partition.Index >= cluster.MaxSlotGroupCount {
+		request.Fail(fmt.Errorf("step %d names partition %v: %w", next.Step, next.Partition, object.ErrInvalid))
+		return
+	}
+	if next.Step == stepBegin {
+		blockstore.Respond(request, &jsonMessage{&stepReply{}}, s.beginRound(next.Round))
+		return
+	}
+	s.startWork(request, next.Round, func(r *round) (codec.Message, error) {
+		reply, err := s.runStep(r, &next)
+		return &jsonMessage{&reply}, err
+	})
+}
+
+func (s *Service) runStep(r *round, next *stepRequest) (reply stepReply, err error) {
+	switch next.Step {
+	case stepMark:
+		reply.FailedOwners, err = s.markPartition(r.ctx, next)
+	case stepReport:
+		reply.FailedOwners, err = s.reportCopies(r.ctx, next)
+	case stepCheck:
+		reply.Check, err = s.checkOwnedBlocks(r, next.Options)
+	case stepPlan:
+		reply = s.planCollection(r, next)
+	case stepCompact:
+		reply.Collection, err = s.compactPartition(r, next.Partition)
+	case stepSweep:
+		reply.Collection, err = s.deleteBlocks(r, func(id object.BlockID, block *ownedBlock) bool { return isGarbage(id, block, next.Timestamp) })
+	case stepDiscard:
+		reply.Collection, err = s.deleteBlocks(r, isFailedUpload)
+	case stepEnd:
+		r.cancel()
+	default:
+		err = fmt.Errorf("unknown step %d: %w", next.Step, object.ErrInvalid)
+	}
+	return reply, err
+}
+
+func (s *Service) handleDelivery(request *transport.Request) {
+	var message delivery
+	if blockstore.DecodeRequest(request, &message) {
+		s.startWork(request, message.round, func(r *round) (codec.Message, error) {
+			r.recordDelivery(request.From, &message)
+			return &codec.Empty{}, nil
+		})
+	}
+}
+
+func (r *round) recordDelivery(from cluster.NodeID, message *delivery) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, entry := range message.entries {
+		if message.step == stepPlan {
+			r.getCompactionQueue(bits.TrailingZeros64(message.partitions)).add(entry.id, entry.byteCount)
+			continue
+		}
+		block := r.blocks[entry.id]
+		if block == nil {
+			block = new(ownedBlock)
+			r.blocks[entry.id] = block
+		}
+		switch {
+		case message.step == stepMark:
+			block.liveBytes, block.partitions, block.key = block.liveBytes+entry.byteCount, block.partitions|message.partitions, entry.key
+		case entry.isDamaged:
+			block.length, block.damagedHolders = uint32(entry.byteCount), append(block.damagedHolders, from)
+		default:
+			block.length, block.holders = uint32(entry.byteCount), append(block.holders, from)
+		}
+	}
+}
+
+// getCompactionQueue needs r.mutex.
+func (r *round) getCompactionQueue(partitionIndex int) *compactionQueue {
+	if r.sparse[partitionIndex] == nil {
+		r.sparse[partitionIndex] = new(compactionQueue)
+	}
+	return r.sparse[partitionIndex]
+}
+
+// visitBlocks calls visit for each owned block, with r.mutex held.
+func (r *round) visitBlocks(visit func(object.BlockID, *ownedBlock)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for id, block := range r.blocks {
+		visit(id, block)
+	}
+}

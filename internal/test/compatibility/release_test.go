@@ -1,0 +1,99 @@
+package compatibility
+
+import (
+	"flag"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/dev/localcluster"
+	"tierstore.example/tierstore/internal/dev/localcluster/localclustertest"
+)
+
+var recordedName = flag.String("record", "", "write testdata/NAME"+archiveSuffix+" with the binary under test")
+
+func connect(t *testing.T, c *localcluster.Cluster, site int) *clientcore.Client {
+	t.Helper()
+	store, err := clientcore.Open(c.GetClientConfigPath(site))
+	require.NoError(t, err)
+	t.Cleanup(func() { store.Close() })
+	return store
+}
+
+func getEagerDestageOptions() (options localcluster.Options) {
+	options.Settings.Storage.Maintenance.DestageAge = time.Second
+	options.Settings.Storage.Maintenance.CollectInterval = time.Second
+	options.Settings.Storage.Maintenance.CollectGrace = time.Second
+	return options
+}
+
+func waitUntilDestaged(t *testing.T, store *clientcore.Client) {
+	t.Helper()
+	// Values under 64 bytes stay inline.
+	const maxInlineBytes = 100
+	waitUntil(t, "the values are destaged", func() bool {
+		usage, err := store.GetUsage(t.Context())
+		return err == nil && usage.InlineBytes < maxInlineBytes
+	})
+}
+
+func restartCluster(t *testing.T, c *localcluster.Cluster, options localcluster.Options) {
+	t.Helper()
+	require.NoError(t, c.Down(t.Context()))
+	require.NoError(t, c.Reconfigure(localclustertest.GetBinary(t), options))
+	require.NoError(t, c.Up(t.Context()))
+}
+
+func TestRecordRelease(t *testing.T) {
+	if *recordedName == "" {
+		t.Skip("needs -record NAME")
+	}
+	c := createCluster(t, getEagerDestageOptions())
+	require.NoError(t, c.Up(t.Context()))
+	store := connect(t, c, 0)
+	writeContents(t, store, destagedPrefix)
+	waitUntilDestaged(t, store)
+	restartCluster(t, c, localcluster.Options{})
+	writeContents(t, store, checkpointedPrefix)
+	// Reading fills the disk caches of site 0, and executors flush every 5 s.
+	verifyContents(t, store, destagedPrefix)
+	time.Sleep(15 * time.Second)
+	writeContents(t, store, loggedPrefix)
+	for _, site := range []string{"site:0", "site:1", "site:2"} {
+		localclustertest.InjectFault(t, c, "kill", site)
+	}
+	writeArchive(t, c, filepath.Join("testdata", *recordedName+archiveSuffix))
+}
+
+func TestReleasedDataOpensWhole(t *testing.T) {
+	runForEachArchive(t, func(t *testing.T, archivePath string) {
+		c := createCluster(t, localcluster.Options{})
+		extractArchive(t, c, archivePath)
+		require.NoError(t, c.Up(t.Context()))
+		stores := []*clientcore.Client{connect(t, c, 0), connect(t, c, 1), connect(t, c, 2)}
+		verifyAll := func(prefixes ...string) {
+			t.Helper()
+			for _, store := range stores {
+				for _, prefix := range prefixes {
+					verifyContents(t, store, prefix)
+				}
+			}
+		}
+		verifyAll(recordedPrefixes...)
+		writeContents(t, stores[1], "new/")
+
+		// The current code now destages the old records and reopens what it wrote.
+		restartCluster(t, c, getEagerDestageOptions())
+		waitUntilDestaged(t, stores[0])
+		command := exec.CommandContext(t.Context(), localclustertest.GetBinary(t), "fsck", "--verify", "--collect", "--config", c.GetAdminConfigPath())
+		if output, err := command.CombinedOutput(); err != nil {
+			t.Errorf("fsck: %v\n%s", err, output)
+		}
+		require.NoError(t, c.ClearCaches(t.Context()))
+		verifyAll(append([]string{"new/"}, recordedPrefixes...)...)
+	})
+}

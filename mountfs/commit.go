@@ -1,0 +1,116 @@
+package mountfs
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/frontend/directformat"
+)
+
+var (
+	// ErrConflict says that something that a transaction read has changed. Nothing was applied.
+	ErrConflict error = unix.ECANCELED
+	// ErrUnknownOutcome says that a commit has applied once or not at all. After any other
+	// error it has not applied.
+	ErrUnknownOutcome = errors.New("the outcome of the commit is unknown")
+)
+
+// Update runs attempt and commits, and starts again after a conflict until ctx ends. It returns an
+// error of attempt only if the reads that led to it were consistent. The mount's timeout, not
+// ctx, bounds each call.
+func (f *FS) Update(ctx context.Context, attempt func(*Tx) error) error {
+	const firstBackoff, maxBackoff = 10 * time.Millisecond, 320 * time.Millisecond
+	var err error
+	for backoff := time.Duration(0); ctx.Err() == nil; backoff = min(max(2*backoff, firstBackoff), maxBackoff) {
+		tx := f.Begin()
+		attemptErr := attempt(tx)
+		if attemptErr != nil {
+			tx.changes, tx.err = nil, nil
+		}
+		err = tx.Commit()
+		if err == nil {
+			err = attemptErr
+		}
+		if !errors.Is(err, ErrConflict) {
+			return err
+		}
+		_ = clock.Sleep(ctx, rand.N(backoff+1))
+	}
+	return errors.Join(ctx.Err(), err)
+}
+
+// WriteFile is a transaction of one Tx.WriteFile.
+func (f *FS) WriteFile(name string, data []byte, permissions fs.FileMode) error {
+	tx := f.Begin()
+	tx.WriteFile(name, data, permissions)
+	return tx.Commit()
+}
+
+func (f *FS) commit(records []directformat.Record) error {
+	commit := directformat.Commit{Epoch: f.epoch.Load(), Records: records}
+	_, _ = cryptorand.Read(commit.ID[:])
+	for {
+		err := f.sendCommit(&commit)
+		switch {
+		case errors.Is(err, unix.EIO), errors.Is(err, unix.ECONNABORTED), errors.Is(err, unix.ENOTCONN):
+			return fmt.Errorf("%w: %w", ErrUnknownOutcome, err)
+		case errors.Is(err, unix.E2BIG):
+			return fmt.Errorf("%d reads and writes exceed %d records or %d bytes: %w",
+				len(records), directformat.MaxRecordCount, directformat.MaxTransferSize, err)
+		case !errors.Is(err, unix.ESTALE):
+			return err
+		}
+		// No call with this ID has applied, because only one that returned EINTR is repeated.
+		epoch, epochErr := f.readEpoch()
+		if epochErr != nil || epoch == commit.Epoch {
+			return errors.Join(epochErr, err)
+		}
+		commit.Epoch = epoch
+	}
+}
+
+func (f *FS) sendCommit(commit *directformat.Commit) error {
+	request, err := commit.Encode()
+	switch {
+	case err != nil:
+	case f.isWritable:
+		_, err = f.useDescriptors(func() (int, error) { return unix.Pwrite(f.callFile, request, 0) })
+	case len(request) > directformat.MaxIoctlSize:
+		err = unix.EROFS
+	default:
+		_, err = f.callIoctl(request)
+	}
+	return err
+}
+
+func (f *FS) readEpoch() (uint64, error) {
+	var buffer [8]byte
+	_, err := f.useDescriptors(func() (int, error) { return unix.Pread(f.callFile, buffer[:], 0) })
+	epoch := binary.LittleEndian.Uint64(buffer[:])
+	f.epoch.Store(epoch)
+	return epoch, err
+}
+
+// readUmask avoids umask(2), which changes the value for concurrent threads.
+func readUmask() (umask fs.FileMode, _ error) {
+	status, err := os.ReadFile("/proc/self/status")
+	if err == nil {
+		_, value, _ := strings.Cut(string(status), "\nUmask:\t")
+		_, err = fmt.Sscanf(value, "%o", &umask)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("read the umask: %w", err)
+	}
+	return umask, nil
+}

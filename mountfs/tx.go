@@ -1,0 +1,130 @@
+package mountfs
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/frontend/directformat"
+)
+
+// Tx is one attempt of a serializable transaction. Its reads become conditions and see its own
+// writes, which are buffered until Commit. It is not safe for concurrent use.
+type Tx struct {
+	fs                  *FS
+	conditions, changes []directformat.Record
+	// err is the first invalid change, which Commit returns.
+	err error
+}
+
+// Begin starts an attempt, which holds no resource. Most callers need Update instead.
+func (f *FS) Begin() *Tx { return &Tx{fs: f} }
+
+func newRangeError(name string, offset, length int64) error {
+	return newPathError("read", name, fmt.Errorf("offset %d or length %d is negative: %w", offset, length, fs.ErrInvalid))
+}
+
+// ReadFile conditions the transaction on the version of the file, or on its absence.
+func (tx *Tx) ReadFile(name string) ([]byte, error) { return tx.ReadRange(name, 0, math.MaxInt64) }
+
+// ReadRange returns the length bytes at offset, or as many as the file has. If they lie inside
+// the file and are at most 4 KiB, a change of its other bytes causes no conflict.
+func (tx *Tx) ReadRange(name string, offset, length int64) ([]byte, error) {
+	if offset < 0 || length < 0 {
+		return nil, newRangeError(name, offset, length)
+	}
+	if !slices.ContainsFunc(tx.changes, func(change directformat.Record) bool { return change.Path == name }) {
+		data, err := tx.readCommitted(name, offset, length)
+		return data, newPathError("read", name, err)
+	}
+	data, err := tx.readChanged(name)
+	data = data[min(offset, int64(len(data))):]
+	return data[:min(length, int64(len(data)))], newPathError("read", name, err)
+}
+
+func (tx *Tx) readCommitted(name string, offset, length int64) ([]byte, error) {
+	const maxConditionLength = 4 << 10
+	request := directformat.Get{Path: name, Offset: offset, Length: length, IsCommitted: true}
+	file, data, err := tx.fs.get([]byte{}, request)
+	if err != nil && !errors.Is(err, unix.ENOENT) {
+		return nil, err
+	}
+	condition := directformat.Record{Kind: directformat.IfVersion, Path: name, Operand: file.Version}
+	if length > 0 && length <= maxConditionLength && int64(len(data)) == length {
+		condition.Kind, condition.Operand, condition.Data = directformat.IfBytes, uint64(offset), slices.Clone(data)
+	}
+	tx.conditions = append(tx.conditions, condition)
+	return data, err
+}
+
+// readChanged returns the content of a file after the buffered changes.
+func (tx *Tx) readChanged(name string) (data []byte, err error) {
+	isReplaced := slices.ContainsFunc(tx.changes, func(change directformat.Record) bool {
+		return change.Path == name && (change.Kind == directformat.Put || change.Kind == directformat.Remove)
+	})
+	if !isReplaced {
+		data, err = tx.readCommitted(name, 0, math.MaxInt64)
+		if err != nil && !errors.Is(err, unix.ENOENT) {
+			return nil, err
+		}
+	}
+	for _, change := range tx.changes {
+		switch {
+		case change.Path != name:
+		case change.Kind == directformat.Remove:
+			data, err = nil, unix.ENOENT
+		case change.Kind == directformat.Put:
+			data, err = append(data[:0], change.Data...), nil
+		case change.Kind == directformat.Append:
+			data, err = append(data, change.Data...), nil
+		case err == nil:
+			data = append(data, make([]byte, max(0, int(change.Operand)+len(change.Data)-len(data)))...)
+			copy(data[change.Operand:], change.Data)
+		}
+	}
+	return data, err
+}
+
+func (tx *Tx) addChange(kind directformat.RecordKind, name string, operand uint64, data []byte) {
+	if tx.err == nil {
+		tx.err = newPathError("write", name, validateName(name))
+	}
+	tx.changes = append(tx.changes, directformat.Record{Kind: kind, Path: name, Operand: operand, Data: slices.Clone(data)})
+}
+
+// WriteFile replaces the content of a file, or creates it with permissions less the umask.
+func (tx *Tx) WriteFile(name string, data []byte, permissions fs.FileMode) {
+	tx.addChange(directformat.Put, name, uint64(permissions&^tx.fs.umask), data)
+}
+
+// Append writes data at the end of a file, or creates it as WriteFile does. Appends do not conflict.
+func (tx *Tx) Append(name string, data []byte, permissions fs.FileMode) {
+	tx.addChange(directformat.Append, name, uint64(permissions&^tx.fs.umask), data)
+}
+
+// WriteAt writes data at offset in an existing file.
+func (tx *Tx) WriteAt(name string, data []byte, offset int64) {
+	if offset < 0 {
+		tx.err = newPathError("write", name, fmt.Errorf("offset %d is negative: %w", offset, fs.ErrInvalid))
+	} else if len(data) > 0 {
+		tx.addChange(directformat.Patch, name, uint64(offset), data)
+	}
+}
+
+// Remove unlinks a file if it exists.
+func (tx *Tx) Remove(name string) { tx.addChange(directformat.Remove, name, 0, nil) }
+
+// Commit applies all changes durably if nothing that was read has changed, and otherwise
+// returns ErrConflict. A second call returns fs.ErrClosed.
+func (tx *Tx) Commit() error {
+	err := tx.err
+	tx.err = fs.ErrClosed
+	if err != nil || len(tx.changes) == 0 && len(tx.conditions) <= 1 {
+		return err
+	}
+	return newPathError("commit", tx.fs.path, tx.fs.commit(slices.Concat(tx.conditions, tx.changes)))
+}
