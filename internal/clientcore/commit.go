@@ -87,7 +87,11 @@ func (c *Client) submitTransaction(ctx context.Context, request *clientwire.Comm
 	if err != nil {
 		return object.Outcome{}, false, err
 	}
-	request.ID, request.Deadline = object.NewTransactionID(), now.Add(clientwire.TransactionLifetime)
+	age, err := getRequestAge(ctx)
+	if err != nil {
+		return object.Outcome{}, false, err
+	}
+	request.ID, request.Deadline = object.NewTransactionID(), now.Add(clientwire.TransactionLifetime-age)
 	var reply clientwire.CommitReply
 	commit := call{
 		method: transport.MethodClientCommit, traffic: trafficCommit, request: request, reply: &reply, deadline: deadline, isCommit: true,
@@ -150,7 +154,7 @@ func (c *Client) Delete(ctx context.Context, key string) (Version, error) {
 // source has no mode, an existing destination keeps its mode and owner, and a new one
 // gets those that source inherits.
 func (c *Client) Copy(ctx context.Context, source, destination string) (Version, error) {
-	return c.deriveObject(ctx, source, func(tx *Tx, info Info) (err error) {
+	return c.deriveObject(ctx, source, destination, func(tx *Tx, info Info) (err error) {
 		mask := SetAll
 		if info.Mode == 0 {
 			mask &^= object.SetAccess
@@ -165,9 +169,17 @@ func (c *Client) Copy(ctx context.Context, source, destination string) (Version,
 }
 
 // Rename atomically moves source to destination, which it replaces. An object that
-// changes its directory keeps the mode and owner that it has inherited.
+// changes its directory keeps the mode and owner that it has inherited. A directory must be empty.
 func (c *Client) Rename(ctx context.Context, source, destination string) (Version, error) {
-	return c.deriveObject(ctx, source, func(tx *Tx, info Info) (err error) {
+	return c.deriveObject(ctx, source, destination, func(tx *Tx, info Info) (err error) {
+		if object.IsDirectory(source) {
+			page, err := tx.List(ctx, ListRequest{Prefix: source, After: source, Limit: 1})
+			if err != nil {
+				return err
+			} else if len(page.Entries) > 0 {
+				return fmt.Errorf("rename key %q: the directory contains %q: %w", source, page.Entries[0].Key, ErrInvalid)
+			}
+		}
 		if object.GetParent(source) != object.GetParent(destination) {
 			err = c.keepInheritedAccess(ctx, source, destination, &info.Attributes)
 		}
@@ -176,7 +188,10 @@ func (c *Client) Rename(ctx context.Context, source, destination string) (Versio
 	})
 }
 
-func (c *Client) deriveObject(ctx context.Context, source string, addMutations func(*Tx, Info) error) (Version, error) {
+func (c *Client) deriveObject(ctx context.Context, source, destination string, addMutations func(*Tx, Info) error) (Version, error) {
+	if object.IsDirectory(source) != object.IsDirectory(destination) {
+		return 0, fmt.Errorf("only one of source %q and destination %q is a directory: %w", source, destination, ErrInvalid)
+	}
 	result, err := c.Update(ctx, func(tx *Tx) error {
 		info, err := tx.Stat(ctx, source)
 		if err != nil {

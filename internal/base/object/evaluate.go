@@ -23,6 +23,9 @@ type State interface {
 // MaxCounterSize is the largest object that can hold a counter.
 const MaxCounterSize = 32
 
+// UnmodifiedAttribute is an extended attribute that the next change of the content removes.
+const UnmodifiedAttribute = "tierstore.unmodified"
+
 // evaluation is the working state of one call of Evaluate.
 type evaluation struct {
 	transaction *Transaction
@@ -351,5 +354,8 @@ func (e *evaluation) changeContent(index int, record *Record) Status {
 		return StatusApplied
 	}
 	record.ModifyTime = e.transaction.WallTime
+	if _, isMarked := record.GetExtended(UnmodifiedAttribute); isMarked && !e.transaction.IsLegacy {
+		record.mergeExtended([]ExtendedAttribute{{Name: UnmodifiedAttribute, Remove: true}})
+	}
 	return StatusApplied
 }

@@ -20,7 +20,7 @@ const (
 	// userAttributePrefix makes user metadata an extended attribute in the mount.
 	userAttributePrefix  = "user."
 	userHeaderPrefix     = "x-amz-meta-"
-	contentFormatVersion = 1
+	contentFormatVersion = 2
 	maxMetadataSize      = 16 << 10
 	// deletedAttributeName marks a directory that is no longer an S3 object, and
 	// keeps its mode and owner for the keys that remain in it.
@@ -50,32 +50,51 @@ type contentRecord struct {
 	// uploadID and partRuns are set by CompleteMultipartUpload.
 	uploadID string
 	partRuns []partRun
+	// descriptionHashes identifies the attributes of the same request that describe the bytes.
+	descriptionHashes []uint64
+	// isFormat1 marks a record that was stored without descriptionHashes.
+	isFormat1 bool
 }
 
 func (record *contentRecord) Code(c *codec.Coder) {
-	codec.FormatVersion(c, "S3 content record", contentFormatVersion)
+	codec.FormatVersion(c, "S3 content record", contentFormatVersion, 1)
 	codec.Int(c, &record.changeTime)
 	codec.String(c, &record.etag)
 	codec.String(c, &record.checksum.algorithmName)
 	codec.String(c, &record.checksum.value)
 	codec.String(c, &record.uploadID)
 	codec.Messages(c, &record.partRuns)
+	record.isFormat1 = c.IsDecoding() && c.IsAtEnd()
+	if !record.isFormat1 {
+		codec.Slice(c, &record.descriptionHashes, codec.Fixed64)
+	}
 }
 
 // getContentRecord returns the valid record of info. Without one it derives an
 // ETag from the version, with a suffix that tells clients that it is no MD5.
-func getContentRecord(info *clientcore.Info) (record contentRecord) {
-	if encoded, found := info.GetExtended(contentAttributeName); found &&
-		codec.Decode([]byte(encoded), &record) == nil && record.changeTime == info.ChangeTime {
+func getContentRecord(info *clientcore.Info) contentRecord {
+	if record, found := decodeContentRecord(info); found && record.changeTime == info.ChangeTime {
 		return record
 	}
 	return contentRecord{etag: fmt.Sprintf("%016x%016x-1", uint64(info.Version), info.FileID)}
 }
 
+// decodeContentRecord returns the record of the last S3 write, which may no longer apply.
+func decodeContentRecord(info *clientcore.Info) (record contentRecord, found bool) {
+	encoded, found := info.GetExtended(contentAttributeName)
+	found = found && codec.Decode([]byte(encoded), &record) == nil
+	return record, found
+}
+
+// getLastModified returns the time at which the key got this version. ModifyTime can be
+// older than that of the previous version, as after a rename or cp -p.
+func getLastModified(info *clientcore.Info) int64 { return info.ChangeTime }
+
 // newPutTransaction returns a transaction that replaces storeKey by value, with
 // the attributes in metadata and a valid record.
 func newPutTransaction(storeKey string, value clientcore.Value, attributes clientcore.Attributes, record contentRecord) clientcore.Transaction {
 	record.changeTime = time.Now().UnixNano()
+	attributes.Extended = record.trackDescriptions(attributes.Extended)
 	attributes.Extended = append(slices.Clip(attributes.Extended),
 		clientcore.ExtendedAttribute{Name: contentAttributeName, Value: string(codec.Append(nil, &record))})
 	return clientcore.Transaction{WallTime: record.changeTime, Mutations: []clientcore.Mutation{clientcore.Put(storeKey, value).WithAttributes(attributes, 0)}}
@@ -131,7 +150,7 @@ func removeChunkedEncoding(encodings string) string {
 
 // getMetadata returns the attributes of info that parseMetadata can produce.
 func getMetadata(info *clientcore.Info) []clientcore.ExtendedAttribute {
-	return slices.DeleteFunc(slices.Clone(info.Extended), func(attribute clientcore.ExtendedAttribute) bool {
+	return slices.DeleteFunc(slices.Clone(getCurrentAttributes(info)), func(attribute clientcore.ExtendedAttribute) bool {
 		return !strings.HasPrefix(attribute.Name, userAttributePrefix) && !strings.HasPrefix(attribute.Name, headerAttributePrefix)
 	})
 }
@@ -141,7 +160,7 @@ func getMetadata(info *clientcore.Info) []clientcore.ExtendedAttribute {
 func setMetadataHeaders(header http.Header, info *clientcore.Info) {
 	header.Set("Content-Type", "application/octet-stream")
 	missingCount := 0
-	for _, attribute := range info.Extended {
+	for _, attribute := range getCurrentAttributes(info) {
 		name, isStored := strings.CutPrefix(attribute.Name, headerAttributePrefix)
 		if suffix, found := strings.CutPrefix(attribute.Name, userAttributePrefix); found {
 			name = userHeaderPrefix + strings.ToLower(suffix)

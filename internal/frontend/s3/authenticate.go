@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"strings"
@@ -39,6 +40,11 @@ func (k *cachedAccessKey) getSigningKey(scope string) []byte {
 // readWithAccessKey before it touches an object.
 func (r *request) authenticate(now time.Time) (err error) {
 	isV2 := r.query.Has("AWSAccessKeyId")
+	isV4, hasHeader := r.query.Has("X-Amz-Algorithm") || r.query.Has("X-Amz-Signature"), r.Header.Get("Authorization") != ""
+	// In an Authorization header, the signature of a URL would be valid beyond X-Amz-Expires.
+	if isV4 && (isV2 || hasHeader) {
+		return newError(codeInvalidArgument, "the request has more than one of Authorization, X-Amz-Algorithm and AWSAccessKeyId")
+	}
 	if isV2 {
 		r.signature = &signature{accessKeyID: r.query.Get("AWSAccessKeyId"), payloadHash: payloadUnsigned}
 	} else {
@@ -110,15 +116,27 @@ func (r *request) readAndConfirm(readRequests ...clientcore.ReadRequest) ([]clie
 	return objects, nil
 }
 
-// copyQueryHeaders turns the x-amz-* parameters of a verified URL into the
-// headers that SDKs moved there while presigning. Checksums are excluded: some
-// SDKs presign the checksum of an empty body, and Amazon S3 ignores it.
+// copyQueryHeaders turns the parameters of a verified URL into the headers that SDKs moved
+// there while presigning. Some SDKs presign the checksum of an empty body for any content,
+// so that one is excluded.
 func (r *request) copyQueryHeaders() {
 	for name, values := range r.query {
 		name = http.CanonicalHeaderKey(name)
-		isChecksum := strings.Contains(name, "Checksum") && name != checksumAlgorithmHeader
-		if strings.HasPrefix(name, "X-Amz-") && !isChecksum && r.Header[name] == nil {
+		isHeader := strings.HasPrefix(name, "X-Amz-") || name == "Content-Type" || name == "Content-Md5"
+		// Signature V2 covers the header if there is one, and V4 always covers the parameter.
+		if isHeader && !r.query.Has("AWSAccessKeyId") && !isEmptyBodyChecksum(name, values[0]) {
 			r.Header[name] = values
+		}
+	}
+	r.signature.payloadHash = cmp.Or(r.Header.Get("X-Amz-Content-Sha256"), r.signature.payloadHash)
+}
+
+// joinRepeatedHeaders gives each header the single value that signatures cover. Otherwise
+// a signed value could be split at a comma, and only its first part would be used.
+func joinRepeatedHeaders(header http.Header) {
+	for name, values := range header {
+		if len(values) > 1 {
+			header[name] = []string{strings.Join(values, ",")}
 		}
 	}
 }

@@ -42,6 +42,9 @@ func (r *request) openBody(checksumDescribesBody bool, defaultAlgorithmName stri
 	if err := b.prepareDecoding(r.Header, r.signature); err != nil {
 		return nil, err
 	}
+	if size := r.Header.Get("X-Amz-Decoded-Content-Length"); b.chunks == nil && size != "" && size != strconv.FormatInt(r.ContentLength, 10) {
+		return nil, newError(codeInvalidRequest, "x-amz-decoded-content-length=%s needs a STREAMING mode in x-amz-content-sha256", size)
+	}
 	if values, found := r.Header["Content-Md5"]; found {
 		var err error
 		b.expectedMD5, err = base64.StdEncoding.DecodeString(values[0])

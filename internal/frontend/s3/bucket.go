@@ -2,6 +2,7 @@ package s3
 
 import (
 	"cmp"
+	"encoding/xml"
 	"errors"
 	"net/http"
 	"net/netip"
@@ -89,7 +90,14 @@ func (r *request) listBuckets() error {
 // Tools such as rclone call it before they upload, even with a restricted key.
 func (r *request) createBucket() error {
 	err := r.checkBucketExists(r.bucket)
-	if hasCode(err, codeNoSuchBucket) {
+	isMissing := hasCode(err, codeNoSuchBucket)
+	if isMissing {
+		err = r.authorize(r.getBucketKey(), true)
+	}
+	if err == nil {
+		err = r.checkBucketConfiguration()
+	}
+	if err == nil && isMissing {
 		err = r.commitBucket()
 	}
 	if err != nil {
@@ -100,14 +108,51 @@ func (r *request) createBucket() error {
 	return nil
 }
 
+// objectHeaderPrefixes start the headers that a CreateBucket without a body never has.
+var objectHeaderPrefixes = []string{
+	"Content-Disposition", "Content-Encoding", "Content-Language", "Content-Md5", "X-Amz-Checksum-",
+	"X-Amz-Meta-", "X-Amz-Storage-Class", "X-Amz-Trailer",
+}
+
+// checkBucketConfiguration refuses a PutObject that was routed to CreateBucket, which happens
+// if its host name has the bucket and does not end in the endpoint's domain.
+func (r *request) checkBucketConfiguration() error {
+	const advice = "to store an object, use path-style addressing or set the endpoint's domain"
+	const maxConfigurationSize = 64 << 10
+	b, err := r.openBody(true, "")
+	if err != nil {
+		return err
+	}
+	data, err := b.readAll(maxConfigurationSize)
+	if err != nil && !hasCode(err, codeEntityTooLarge) {
+		return err
+	}
+	if err == nil && len(data) == 0 {
+		for name := range r.Header {
+			if hasAnyPrefix(name, objectHeaderPrefixes) {
+				return newError(codeInvalidRequest, "CreateBucket of %q has the header %s; %s", r.bucket, strings.ToLower(name), advice)
+			}
+		}
+		return nil
+	}
+	var configuration struct {
+		XMLName xml.Name  `xml:"CreateBucketConfiguration"`
+		Tag     *struct{} `xml:"Tags>Tag"`
+	}
+	switch {
+	case xml.Unmarshal(data, &configuration) != nil:
+		return newError(codeMalformedXML, "the body for bucket %q is no CreateBucketConfiguration; %s", r.bucket, advice)
+	case configuration.Tag != nil:
+		return newError(codeNotImplemented, "bucket tags are not supported")
+	}
+	return nil
+}
+
 func (r *request) commitBucket() error {
 	if _, err := netip.ParseAddr(r.bucket); err == nil || len(r.bucket) < 3 || len(r.bucket) > 63 || !bucketNamePattern.MatchString(r.bucket) {
 		return newError(codeInvalidBucketName, "bucket name %q must be a DNS name of 3 to 63 lower-case characters", r.bucket)
 	}
 	bucketKey := r.getBucketKey()
-	if err := r.authorize(bucketKey, true); err != nil {
-		return err
-	}
 	var attributes clientcore.Attributes
 	err := r.store.InheritAccess(r.Context(), bucketKey, &attributes)
 	if err != nil {

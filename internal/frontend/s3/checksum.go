@@ -11,6 +11,7 @@ import (
 	"hash"
 	"hash/crc32"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/minio/crc64nvme"
@@ -69,6 +70,13 @@ func parseChecksumHeader(header http.Header) (result checksum, err error) {
 		result = checksum{algorithmName: strings.ToUpper(suffix), value: values[0]}
 	}
 	return result, nil
+}
+
+// isEmptyBodyChecksum reports whether the header name with value is a checksum of no bytes.
+func isEmptyBodyChecksum(name, value string) bool {
+	return slices.ContainsFunc(checksumAlgorithms, func(algorithm *checksumAlgorithm) bool {
+		return strings.EqualFold(name, checksumHeaderPrefix+algorithm.name) && value == base64.StdEncoding.EncodeToString(algorithm.newHash().Sum(nil))
+	})
 }
 
 func (c checksum) getType() string {

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -82,7 +83,7 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	for _, message := range []codec.Message{&AccessKey{}, &upload{}, &contentRecord{}} {
 		encoded := codec.Append(nil, message)
 		encoded[0]++
-		if err := codec.Decode(encoded, message); err == nil || !strings.Contains(err.Error(), "format version 2") {
+		if err := codec.Decode(encoded, message); err == nil || !strings.Contains(err.Error(), fmt.Sprint("format version ", encoded[0])) {
 			t.Errorf("decode %T: %v, expected an error that names the version", message, err)
 		}
 	}

@@ -33,8 +33,8 @@ func (d *deletion) checkPreconditions(info *clientcore.Info) error {
 	}
 	if etag := getContentRecord(info).etag; d.ETag != "" && !matchETag(d.ETag, etag) ||
 		d.Size != "" && d.Size != strconv.FormatInt(info.Size, 10) ||
-		d.LastModifiedTime != "" && modifyTime.Unix() != time.Unix(0, info.ModifyTime).Unix() {
-		return newError(codePreconditionFailed, "the object has ETag %q, size %d and time %s", etag, info.Size, formatXMLTime(info.ModifyTime))
+		d.LastModifiedTime != "" && modifyTime.Unix() != time.Unix(0, getLastModified(info)).Unix() {
+		return newError(codePreconditionFailed, "the object has ETag %q, size %d and time %s", etag, info.Size, formatXMLTime(getLastModified(info)))
 	}
 	return nil
 }

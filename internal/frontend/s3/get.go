@@ -42,7 +42,7 @@ func (r *request) planFirstRead() clientcore.ReadRequest {
 }
 
 func (r *request) setLastModified(info *clientcore.Info) {
-	r.writer.Header().Set("Last-Modified", time.Unix(0, info.ModifyTime).UTC().Format(http.TimeFormat))
+	r.writer.Header().Set("Last-Modified", time.Unix(0, getLastModified(info)).UTC().Format(http.TimeFormat))
 }
 
 func (r *request) getObject() error {

@@ -106,7 +106,7 @@ func writeObjectElement(buffer *bytes.Buffer, name, key string, info *clientcore
 	_ = xml.EscapeText(buffer, []byte(key))
 	writeAll("</Key><ETag>")
 	_ = xml.EscapeText(buffer, []byte(quoteETag(getContentRecord(info).etag)))
-	writeAll("</ETag><LastModified>", formatXMLTime(info.ModifyTime), "</LastModified><Size>", strconv.FormatInt(info.Size, 10),
+	writeAll("</ETag><LastModified>", formatXMLTime(getLastModified(info)), "</LastModified><Size>", strconv.FormatInt(info.Size, 10),
 		"</Size><StorageClass>", storageClass, "</StorageClass>", constantElements, "</", name, ">")
 }
 

@@ -34,7 +34,7 @@ func checkReadPreconditions(header http.Header, headerPrefix string, info *clien
 			return 0, false
 		}
 		limit, err := http.ParseTime(text)
-		return time.Unix(0, info.ModifyTime).Truncate(time.Second).Compare(limit), err == nil
+		return time.Unix(0, getLastModified(info)).Truncate(time.Second).Compare(limit), err == nil
 	}
 	if etags := header.Get(headerPrefix + "If-Match"); etags != "" {
 		if !matchETag(etags, etag) {

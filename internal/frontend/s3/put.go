@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"tierstore.example/tierstore/internal/clientcore"
 )
@@ -32,10 +33,7 @@ func (r *request) putObject() error {
 	switch {
 	case err != nil:
 		return err
-	case r.query.Has("partNumber"):
-		return newError(codeInvalidArgument, "the request has partNumber without uploadId")
 	case r.Header[copySourceHeader] != nil:
-		r.operationName = "CopyObject"
 		return retryOnConflict(func() error { return r.copyObject(metadata) })
 	}
 	value, record, err := r.receiveContent("", func() error {
@@ -146,6 +144,7 @@ func (r *request) computeCopyChecksum(source *clientcore.Object, offset, length 
 		}
 		defer release()
 	}
+	defer r.excludeFromAge(time.Now())
 	reader, err := r.store.OpenReader(r.Context(), source.Key)
 	if err != nil {
 		return checksum{}, err

@@ -30,6 +30,8 @@ type request struct {
 	unconfirmedKey *cachedAccessKey
 	// uploader, if set, must stay open until the commit.
 	uploader *clientcore.Uploader
+	// excludedAge is subtracted from the result of getAge.
+	excludedAge time.Duration
 	// status is zero until the response has started.
 	status int
 }
@@ -48,10 +50,16 @@ func (r *request) parseTarget() (err error) {
 			return newError(codeInvalidURI, "parse query: %v", err)
 		}
 	}
+	for name, values := range r.query {
+		// Signatures do not cover the order of the values.
+		if len(values) > 1 {
+			return newError(codeInvalidArgument, "the parameter %q has %d values, expected one", name, len(values))
+		}
+	}
 	path := strings.TrimPrefix(r.URL.Path, "/")
 	if domain := r.settings.Domain; domain != "" {
 		hostname, _, _ := strings.Cut(r.Host, ":")
-		if bucket, found := strings.CutSuffix(hostname, "."+domain); found {
+		if bucket, found := strings.CutSuffix(normalizeHostname(hostname), "."+normalizeHostname(domain)); found {
 			path = bucket + "/" + path
 		}
 	}
@@ -61,6 +69,8 @@ func (r *request) parseTarget() (err error) {
 	r.bucket, r.key, err = splitPath(path)
 	return err
 }
+
+func normalizeHostname(name string) string { return strings.ToLower(strings.TrimSuffix(name, ".")) }
 
 func splitPath(path string) (bucket, key string, err error) {
 	bucket, key, _ = strings.Cut(unescapeKey(path), "/")

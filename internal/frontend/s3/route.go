@@ -96,11 +96,15 @@ func (r *request) rejectUnsupportedFeatures() error {
 			continue
 		}
 		if name == "X-Amz-Tagging" || name == "X-Amz-Acl" && value != "private" && value != "bucket-owner-full-control" ||
-			slices.ContainsFunc(unsupportedHeaderPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) {
+			hasAnyPrefix(name, unsupportedHeaderPrefixes) {
 			return newError(codeNotImplemented, "the header %s requests an unsupported feature", strings.ToLower(name))
 		}
 	}
 	return validateVersionID(r.query.Get("versionId"))
+}
+
+func hasAnyPrefix(name string, prefixes []string) bool {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 
 // validateVersionID accepts the only version that an unversioned bucket has.
@@ -117,6 +121,7 @@ func (r *request) dispatch(now time.Time) error {
 	if err := r.parseTarget(); err != nil {
 		return err
 	}
+	joinRepeatedHeaders(r.Header)
 	route := r.getRoute()
 	operation, isSupported := operations[route]
 	if isSupported {
@@ -145,6 +150,11 @@ func (r *request) dispatch(now time.Time) error {
 		}
 	} else if route.level == levelBucket && !r.isBucketVisible(r.getBucketKey()) {
 		return r.authorize(r.getBucketKey(), false)
+	}
+	if isWrite {
+		if err := r.rejectIgnoredWriteOptions(); err != nil {
+			return err
+		}
 	}
 	return operation.handle(r)
 }

@@ -108,7 +108,7 @@ func openListener(settings Config) (listener net.Listener, scheme string, err er
 		return nil, "", fmt.Errorf("listen is %q, expected HOST:PORT: %w", settings.Listen, clientcore.ErrInvalid)
 	}
 	if settings.TLSCertificateFile == "" && settings.TLSKeyFile == "" {
-		listener, err = net.Listen("tcp", settings.Listen)
+		listener, err = listenTCP(settings.Listen)
 		return listener, "http", err
 	}
 	// Each handshake reads the files, so that a certificate rotates without a restart.
@@ -119,8 +119,8 @@ func openListener(settings Config) (listener net.Listener, scheme string, err er
 	if _, err := loadCertificate(nil); err != nil {
 		return nil, "", fmt.Errorf("load tls_certificate_file=%q and tls_key_file=%q: %w", settings.TLSCertificateFile, settings.TLSKeyFile, err)
 	}
-	listener, err = tls.Listen("tcp", settings.Listen, &tls.Config{GetCertificate: loadCertificate})
-	return listener, "https", err
+	listener, err = listenTCP(settings.Listen)
+	return tls.NewListener(listener, &tls.Config{GetCertificate: loadCertificate}), "https", err
 }
 
 // GetURL returns the scheme and address that the server listens on.
@@ -140,7 +140,8 @@ func (s *Server) Close() error {
 
 func (s *Server) serveHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
 	startTime := time.Now()
-	r := &request{Request: httpRequest, Server: s, writer: writer, operationName: "Unknown"}
+	r := &request{Server: s, writer: writer, operationName: "Unknown"}
+	r.Request = httpRequest.WithContext(clientcore.WithRequestAge(httpRequest.Context(), r.getAge))
 	body := httpRequest.Body
 	defer func() {
 		if r.uploader != nil {

@@ -140,6 +140,15 @@ func (s *signature) verify(request *http.Request, query url.Values, signingKey [
 			return newError(codeAccessDenied, "the header %s is not signed", strings.ToLower(name))
 		}
 	}
+	// The canonical request does not distinguish an absent header from an empty one, or runs of whitespace.
+	for _, name := range signedHeaders {
+		if strings.HasPrefix(name, "x-amz-") && request.Header.Values(name) == nil {
+			return newError(codeAccessDenied, "the signed header %s is missing", name)
+		}
+	}
+	if source := request.Header.Get(copySourceHeader); source != getCanonicalHeader(request, copySourceHeader) {
+		return newError(codeAccessDenied, "the signature cannot cover the whitespace in x-amz-copy-source=%q; percent-encode it", source)
+	}
 	s.signingKey = signingKey
 	digest := sha256.Sum256(s.buildCanonicalRequest(request, query, signedHeaders))
 	if !s.isValid(s.value, "", hex.EncodeToString(digest[:])) {

@@ -9,10 +9,14 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"golang.org/x/net/http/httpguts"
 )
 
 // verifyPresignedV2 checks a URL presigned with Signature V2, which boto3
 // generates by default. It also copies the headers that boto3 moves into the query.
+//
+// The string to sign escapes nothing, so a name or value must not contain its separators.
 func (r *request) verifyPresignedV2(secret string, now time.Time) error {
 	expires, err := strconv.ParseInt(r.query.Get("Expires"), 10, 64)
 	if err != nil || now.Unix() > expires || expires > now.Add(maxPresignedLifetime+maxClockSkew).Unix() {
@@ -21,10 +25,15 @@ func (r *request) verifyPresignedV2(secret string, now time.Time) error {
 	var parameters []string
 	for _, name := range slices.Sorted(maps.Keys(r.query)) {
 		switch value := r.query.Get(name); {
+		case !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value):
+			return newError(codeAccessDenied, "Signature V2 cannot cover the characters of the parameter %q; presign with Signature V4", name)
 		case name == "AWSAccessKeyId" || name == "Expires" || name == "Signature":
-		case name == "uploads":
+		case name == "uploads" && value == "":
 			parameters = append(parameters, name)
-		case name == "uploadId" || name == "partNumber" || name == "versionId" || strings.HasPrefix(name, "response-"):
+		case isResourceParameter(name):
+			if containsResourceParameter(value) {
+				return newError(codeAccessDenied, "in Signature V2, %s=%q is the same as several parameters; presign with Signature V4", name, value)
+			}
 			parameters = append(parameters, name+"="+value)
 		case name == "content-type" || name == "content-md5" || strings.HasPrefix(name, "x-amz-"):
 			if r.Header.Get(name) == "" {
@@ -50,6 +59,26 @@ func (r *request) verifyPresignedV2(secret string, now time.Time) error {
 		return r.signature.newMismatchError()
 	}
 	return nil
+}
+
+// isResourceParameter reports whether name and its value follow the path in the string to sign.
+func isResourceParameter(name string) bool {
+	return name == "uploadId" || name == "partNumber" || name == "versionId" ||
+		slices.ContainsFunc(storedHeaders, func(header string) bool { return name == "response-"+strings.ToLower(header) })
+}
+
+// signedSubresources are the parameters without a value that SDKs put in the string to sign.
+var signedSubresources = []string{
+	"accelerate", "acl", "analytics", "cors", "defaultObjectAcl", "delete", "inventory", "lifecycle", "location", "logging",
+	"metrics", "notification", "object-lock", "policy", "replication", "requestPayment", "restore", "select", "select-type",
+	"storageClass", "tagging", "torrent", "uploads", "versioning", "versions", "website",
+}
+
+func containsResourceParameter(value string) bool {
+	return slices.ContainsFunc(strings.Split(value, "&")[1:], func(parameter string) bool {
+		name, _, _ := strings.Cut(parameter, "=")
+		return isResourceParameter(name) || slices.Contains(signedSubresources, name)
+	})
 }
 
 func compareLowerCase(left, right string) int {

@@ -158,7 +158,6 @@ func (r *request) uploadPart() error {
 		return err
 	}
 	if r.Header[copySourceHeader] != nil {
-		r.operationName = "UploadPartCopy"
 		return retryOnConflict(func() error { return r.copyPart(partNumber) })
 	}
 	u, err := r.readUpload()
