@@ -13,7 +13,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"io/fs"
 	"log"
 	"net"
 	"net/http"
@@ -25,13 +24,16 @@ import (
 
 const requestTimeout = 10 * time.Second
 
+// getStatusCode returns 500 if the request may have applied. The caller then repeats it.
 func getStatusCode(err error) int {
 	switch {
+	case errors.Is(err, sales.ErrUnknownOutcome):
+		return http.StatusInternalServerError
 	case errors.Is(err, sales.ErrInvalid), errors.Is(err, strconv.ErrSyntax), errors.Is(err, strconv.ErrRange):
 		return http.StatusBadRequest
-	case errors.Is(err, sales.ErrSeatTaken), errors.Is(err, fs.ErrExist):
+	case errors.Is(err, sales.ErrSeatTaken), errors.Is(err, sales.ErrExists):
 		return http.StatusConflict
-	case errors.Is(err, fs.ErrNotExist):
+	case errors.Is(err, sales.ErrNoFlight):
 		return http.StatusNotFound
 	}
 	return http.StatusServiceUnavailable

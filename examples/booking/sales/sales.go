@@ -5,8 +5,9 @@
 package sales
 
 import (
+	"bytes"
+	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,8 +16,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
-	"syscall"
-	"time"
 )
 
 const (
@@ -24,12 +23,17 @@ const (
 	SeatSize = 16
 	// MaxSeatCount bounds the seats of a flight.
 	MaxSeatCount = 100_000
-	retryDelay   = 20 * time.Millisecond
 )
 
 var (
 	// ErrSeatTaken means that the seat belongs to another booking.
 	ErrSeatTaken = errors.New("seat is taken")
+	// ErrExists means that the name belongs to a different flight or booking.
+	ErrExists = errors.New("name is in use")
+	// ErrNoFlight means that the flight does not exist.
+	ErrNoFlight = errors.New("no such flight")
+	// ErrUnknownOutcome means that the request applies once or not at all. Repeating it gives the answer.
+	ErrUnknownOutcome = errors.New("unknown outcome; repeat the request")
 	// ErrInvalid means that the request can never succeed.
 	ErrInvalid = errors.New("invalid request")
 
@@ -65,7 +69,8 @@ func checkName(kind, name string) error {
 // Volume is the path of a mounted volume.
 type Volume string
 
-// CreateFlight adds a flight with free seats, or fails with fs.ErrExist.
+// CreateFlight adds a flight with free seats. It can be repeated, and fails with ErrExists
+// if the flight has another number of seats.
 func (v Volume) CreateFlight(ctx context.Context, flight string, seatCount int) error {
 	if err := checkName("flight", flight); err != nil {
 		return err
@@ -74,10 +79,19 @@ func (v Volume) CreateFlight(ctx context.Context, flight string, seatCount int) 
 		return fmt.Errorf("seat count %d is outside 1 to %d: %w", seatCount, MaxSeatCount, ErrInvalid)
 	}
 	return v.runTransaction(ctx, func(view string) error {
-		if err := errors.Join(os.MkdirAll(filepath.Join(view, "flights"), 0o777), os.MkdirAll(filepath.Join(view, "bookings"), 0o777)); err != nil {
+		path := filepath.Join(view, "flights", flight)
+		switch info, err := os.Stat(path); {
+		case err == nil && info.Size() != int64(seatCount)*SeatSize:
+			return fmt.Errorf("flight %s has %d seats: %w", flight, info.Size()/SeatSize, ErrExists)
+		case !errors.Is(err, fs.ErrNotExist):
 			return err
 		}
-		return createFile(filepath.Join(view, "flights", flight), []byte(strings.Repeat(EncodeSeat(""), seatCount)))
+		for _, directory := range []string{"flights", "bookings"} {
+			if err := os.Mkdir(filepath.Join(view, directory), 0o777); err != nil && !errors.Is(err, fs.ErrExist) {
+				return err
+			}
+		}
+		return createFile(path, []byte(strings.Repeat(EncodeSeat(""), seatCount)))
 	})
 }
 
@@ -87,11 +101,15 @@ func (v Volume) GetSeats(_ context.Context, flight string) ([]string, error) {
 		return nil, err
 	}
 	lines, err := os.ReadFile(filepath.Join(string(v), "flights", flight))
+	if errors.Is(err, fs.ErrNotExist) {
+		// The flight is also missing from a mount point without a mount.
+		err = cmp.Or(v.checkMounted(), fmt.Errorf("flight %s: %w", flight, ErrNoFlight))
+	}
 	return DecodeSeats(lines), err
 }
 
-// Book sells a seat, or fails with ErrSeatTaken. After another error the outcome
-// may be unknown; calling Book again with the same booking settles it.
+// Book sells a seat, or fails with ErrSeatTaken. It can be repeated with the same booking,
+// even concurrently and in another site, which is how a caller resolves ErrUnknownOutcome.
 func (v Volume) Book(ctx context.Context, booking Booking) error {
 	if err := errors.Join(checkName("flight", booking.Flight), checkName("booking ID", booking.ID)); err != nil {
 		return err
@@ -102,32 +120,42 @@ func (v Volume) Book(ctx context.Context, booking Booking) error {
 	}
 	return v.runTransaction(ctx, func(view string) error {
 		seats, err := os.OpenFile(filepath.Join(view, "flights", booking.Flight), os.O_RDWR, 0)
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("flight %s: %w", booking.Flight, ErrNoFlight)
+		} else if err != nil {
 			return err
 		}
-		defer seats.Close()
-		info, err := seats.Stat()
-		if err != nil {
-			return err
-		}
-		if booking.Seat < 0 || int64(booking.Seat) >= info.Size()/SeatSize {
-			return fmt.Errorf("flight %s has no seat %d: %w", booking.Flight, booking.Seat, ErrInvalid)
-		}
-		// The transaction depends on these bytes only, so other seats do not conflict.
-		line, offset := make([]byte, SeatSize), int64(booking.Seat)*SeatSize
-		if _, err := seats.ReadAt(line, offset); err != nil {
-			return err
-		}
-		switch holder := DecodeSeats(line)[0]; holder {
-		case booking.ID:
-			return nil
-		case "":
-			_, err = seats.WriteAt([]byte(EncodeSeat(booking.ID)), offset)
-			return errors.Join(err, createFile(filepath.Join(view, "bookings", booking.ID), record))
-		default:
-			return fmt.Errorf("seat %d of flight %s: %w", booking.Seat, booking.Flight, ErrSeatTaken)
-		}
+		return errors.Join(assignSeat(view, seats, booking, record), seats.Close())
 	})
+}
+
+func assignSeat(view string, seats *os.File, booking Booking, record []byte) error {
+	info, err := seats.Stat()
+	if err != nil {
+		return err
+	}
+	if booking.Seat < 0 || int64(booking.Seat) >= info.Size()/SeatSize {
+		return fmt.Errorf("flight %s has no seat %d: %w", booking.Flight, booking.Seat, ErrInvalid)
+	}
+	recordPath := filepath.Join(view, "bookings", booking.ID)
+	switch existing, err := os.ReadFile(recordPath); {
+	case err == nil && !bytes.Equal(existing, record):
+		return fmt.Errorf("booking %s has another flight, seat or customer: %w", booking.ID, ErrExists)
+	case !errors.Is(err, fs.ErrNotExist):
+		return err
+	}
+	// The transaction depends on these bytes only, so other seats do not conflict.
+	line, offset := make([]byte, SeatSize), int64(booking.Seat)*SeatSize
+	if _, err := seats.ReadAt(line, offset); err != nil {
+		return err
+	}
+	if DecodeSeats(line)[0] != "" {
+		return fmt.Errorf("seat %d of flight %s: %w", booking.Seat, booking.Flight, ErrSeatTaken)
+	}
+	if _, err := seats.WriteAt([]byte(EncodeSeat(booking.ID)), offset); err != nil {
+		return err
+	}
+	return createFile(recordPath, record)
 }
 
 func createFile(path string, content []byte) error {
@@ -137,30 +165,4 @@ func createFile(path string, content []byte) error {
 	}
 	_, err = file.Write(content)
 	return errors.Join(err, file.Close())
-}
-
-// runTransaction calls update with a private view of the volume and commits it.
-// It starts again after an error that means that nothing was applied.
-func (v Volume) runTransaction(ctx context.Context, update func(view string) error) error {
-	for {
-		err := v.attemptTransaction(update)
-		if !errors.Is(err, syscall.ECANCELED) && !errors.Is(err, syscall.EBUSY) || ctx.Err() != nil {
-			return err
-		}
-		time.Sleep(retryDelay)
-	}
-}
-
-func (v Volume) attemptTransaction(update func(view string) error) error {
-	view := filepath.Join(string(v), ".txn", rand.Text())
-	if err := os.Mkdir(view, 0o700); errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s is not a tierstore volume: %w", v, errors.ErrUnsupported)
-	} else if err != nil {
-		return err
-	}
-	defer syscall.Rmdir(view) //nolint:errcheck // The mount also removes abandoned views.
-	if err := update(view); err != nil {
-		return err
-	}
-	return os.WriteFile(filepath.Join(view, ".ctl"), []byte("commit"), 0)
 }
