@@ -1,12 +1,12 @@
 package main
 
 import (
-	"cmp"
+	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 
+	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/yamlfile"
 	"tierstore.example/tierstore/internal/clientcore"
 )
@@ -29,6 +29,9 @@ func newGetCommand() *cobra.Command {
 			return err
 		}
 		defer reader.Close()
+		if object.IsDirectory(arguments[0]) && reader.Size == 0 {
+			return fmt.Errorf("key %q is a directory; cp -r copies it: %w", arguments[0], clientcore.ErrInvalid)
+		}
 		if _, err := reader.Seek(int64(offset), io.SeekStart); err != nil {
 			return err
 		}
@@ -40,11 +43,6 @@ func newGetCommand() *cobra.Command {
 			_, err = io.Copy(command.OutOrStdout(), content)
 			return err
 		}
-		file, err := os.Create(arguments[1])
-		if err != nil {
-			return err
-		}
-		_, err = io.Copy(file, content)
-		return cmp.Or(err, file.Close())
+		return writeOutputFile(arguments[1], content)
 	})
 }

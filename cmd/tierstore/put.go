@@ -1,10 +1,15 @@
 package main
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
+	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 )
 
@@ -31,7 +36,14 @@ func newPutCommand() *cobra.Command {
 		defer input.Close()
 		uploader := store.NewUploader(command.Context())
 		defer uploader.Close()
-		if _, err := uploader.ReadFrom(input); err != nil {
+		content := newCancelableReader(command.Context(), input)
+		defer content.Close()
+		if object.IsDirectory(key) {
+			if _, err := io.CopyN(io.Discard, content, 1); !errors.Is(err, io.EOF) {
+				return cmp.Or(err, fmt.Errorf("key %q is a directory, which has no content; add the file's name: %w", key, clientcore.ErrInvalid))
+			}
+		}
+		if _, err := uploader.ReadFrom(content); err != nil {
 			return err
 		}
 		value, err := uploader.Flush()
@@ -42,11 +54,26 @@ func newPutCommand() *cobra.Command {
 		if command.Flags().Changed("if-version") {
 			transaction.Conditions = []clientcore.Condition{clientcore.IfVersion(key, clientcore.Version(*version))}
 		}
-		result, err := store.Commit(command.Context(), transaction)
+		var result clientcore.CommitResult
+		err = clientcore.RetryOverloaded(command.Context(), func() (err error) {
+			result, err = store.Commit(command.Context(), transaction)
+			return err
+		})
 		if err != nil {
 			return err
 		}
 		_, err = fmt.Fprintln(command.OutOrStdout(), result.Version)
 		return err
 	})
+}
+
+// newCancelableReader returns the content of input, and fails when ctx ends even if input blocks.
+func newCancelableReader(ctx context.Context, input io.Reader) io.ReadCloser {
+	reader, writer := io.Pipe()
+	go func() {
+		defer context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })()
+		_, err := io.Copy(writer, input)
+		writer.CloseWithError(err)
+	}()
+	return reader
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -49,6 +50,8 @@ func (j *Job) download(ctx context.Context, source, destination string) error {
 		return err
 	}
 	destination = filepath.Clean(destination)
+	_, err = os.Stat(destination)
+	isNewDestination := errors.Is(err, fs.ErrNotExist)
 	err = cmp.Or(os.MkdirAll(filepath.Dir(destination), 0o755), os.MkdirAll(destination, getDirectoryPermissions(mode)))
 	if err != nil {
 		return err
@@ -63,16 +66,28 @@ func (j *Job) download(ctx context.Context, source, destination string) error {
 	largeFileSlots := make(chan struct{}, maxParallelLargeFiles)
 	// directoryModes has the modes of the directories above the latest key, by depth.
 	directoryModes := [object.MaxKeyDepth + 1]uint32{mode}
+	var directories []localDirectory
 	err = j.visitKeys(ctx, prefix, func(name string, entry clientcore.ListEntry) error {
 		depth := strings.Count(name, "/")
 		switch trimmed := strings.TrimSuffix(name, "/"); {
+		case object.IsDirectory(entry.Key) && entry.Size > 0:
+			return fmt.Errorf("key %q has %d bytes, which a directory cannot hold; read them with get: %w", entry.Key, entry.Size, clientcore.ErrInvalid)
 		case name == "":
+			if isNewDestination {
+				directories = append(directories, localDirectory{".", entry.Mode})
+			}
 			return nil
 		case !filepath.IsLocal(trimmed) || path.Clean(trimmed) != trimmed:
 			return fmt.Errorf("key %q is not a valid path under %q: %w", entry.Key, destination, clientcore.ErrInvalid)
 		case trimmed != name:
 			directoryModes[depth] = cmp.Or(entry.Mode, directoryModes[depth-1])
-			return root.MkdirAll(trimmed, getDirectoryPermissions(directoryModes[depth]))
+			err := root.MkdirAll(trimmed, getDirectoryPermissions(directoryModes[depth]))
+			if err != nil || entry.Mode == 0 {
+				return err
+			}
+			directories = append(directories, localDirectory{trimmed, entry.Mode})
+			// An earlier copy may have left the directory read-only.
+			return root.Chmod(trimmed, convertMode(entry.Mode)|0o700)
 		}
 		directoryMode := directoryModes[depth]
 		j.group.Go(func() error {
@@ -84,7 +99,48 @@ func (j *Job) download(ctx context.Context, source, destination string) error {
 		})
 		return nil
 	})
-	return cmp.Or(j.group.Wait(), err)
+	return cmp.Or(j.group.Wait(), err, setDirectoryModes(root, directories))
+}
+
+// localDirectory is a downloaded directory with its stored mode, or zero.
+type localDirectory struct {
+	name string
+	mode uint32
+}
+
+// setDirectoryModes runs after the entries have been written, and sets children before their parents.
+func setDirectoryModes(root *os.Root, directories []localDirectory) (err error) {
+	for _, directory := range slices.Backward(directories) {
+		if directory.mode != 0 {
+			err = cmp.Or(err, root.Chmod(directory.name, convertMode(directory.mode)))
+		}
+	}
+	return err
+}
+
+// convertMode returns the bits of a stored mode that chmod sets.
+func convertMode(mode uint32) fs.FileMode {
+	converted := fs.FileMode(mode).Perm()
+	for bit, flag := range map[uint32]fs.FileMode{syscall.S_ISUID: fs.ModeSetuid, syscall.S_ISGID: fs.ModeSetgid, syscall.S_ISVTX: fs.ModeSticky} {
+		if mode&bit != 0 {
+			converted |= flag
+		}
+	}
+	return converted
+}
+
+// setFileMode gives file the stored mode. Like cp -p, it omits the set-user-ID and
+// set-group-ID bits if file has another owner.
+func setFileMode(file *os.File, stored *clientcore.Attributes) error {
+	var status syscall.Stat_t
+	if err := syscall.Fstat(int(file.Fd()), &status); err != nil {
+		return err
+	}
+	mode := convertMode(stored.Mode)
+	if status.Uid != stored.UID || status.Gid != stored.GID {
+		mode &^= fs.ModeSetuid | fs.ModeSetgid
+	}
+	return file.Chmod(mode)
 }
 
 // getDirectoryMode returns the stored or inherited mode of the directory key, or zero.
@@ -112,7 +168,12 @@ func (j *Job) downloadFile(ctx context.Context, root *os.Root, key, name string,
 		return err
 	}
 	defer reader.Close()
-	if reader.Mode == 0 && existing != nil && existing.Mode().IsRegular() {
+	switch reader.Mode & syscall.S_IFMT {
+	case syscall.S_IFIFO, syscall.S_IFSOCK, syscall.S_IFCHR, syscall.S_IFBLK:
+		return fmt.Errorf("key %q has the unsupported file mode %#o: %w", key, reader.Mode, clientcore.ErrInvalid)
+	}
+	hasStoredMode := reader.Mode != 0
+	if !hasStoredMode && existing != nil && existing.Mode().IsRegular() {
 		reader.Mode = syscall.S_IFREG | uint32(existing.Mode().Perm())
 	}
 	reader.InheritAccess(key, &clientcore.Attributes{Mode: directoryMode})
@@ -120,7 +181,7 @@ func (j *Job) downloadFile(ctx context.Context, root *os.Root, key, name string,
 		return err
 	}
 	temporary := path.Join(path.Dir(name), fmt.Sprintf(".tierstore-%016x", rand.Uint64()))
-	err = j.writeFile(root, temporary, reader)
+	err = j.writeFile(root, temporary, reader, hasStoredMode)
 	if err == nil {
 		err = root.Rename(temporary, name)
 	}
@@ -131,7 +192,7 @@ func (j *Job) downloadFile(ctx context.Context, root *os.Root, key, name string,
 	return nil
 }
 
-func (j *Job) writeFile(root *os.Root, name string, reader *clientcore.Reader) error {
+func (j *Job) writeFile(root *os.Root, name string, reader *clientcore.Reader, hasStoredMode bool) error {
 	if reader.Mode&syscall.S_IFMT == syscall.S_IFLNK {
 		target, err := io.ReadAll(io.LimitReader(reader, syscall.PathMax))
 		if err != nil {
@@ -145,5 +206,8 @@ func (j *Job) writeFile(root *os.Root, name string, reader *clientcore.Reader) e
 		return err
 	}
 	_, err = reader.WriteTo(io.MultiWriter(file, progressWriter(j.AddCopied)))
+	if err == nil && hasStoredMode {
+		err = setFileMode(file, &reader.Attributes)
+	}
 	return cmp.Or(err, file.Close(), root.Chtimes(name, time.Time{}, time.Unix(0, reader.ModifyTime)))
 }

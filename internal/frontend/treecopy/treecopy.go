@@ -56,6 +56,10 @@ func (j *Job) Run(ctx context.Context) error {
 	j.writeSlots = make(chan struct{}, maxParallelFiles)
 	var err error
 	switch {
+	case isSourceKey && !j.IsRecursive && source == object.GetDirectoryPrefix(source):
+		err = newDirectoryError(j.Source)
+	case isSourceKey && j.IsRecursive && strings.HasPrefix(object.GetDirectoryPrefix(source), clientcore.ReservedPrefix):
+		err = fmt.Errorf("%q holds internal objects, which are not copied: %w", j.Source, clientcore.ErrInvalid)
 	case isSourceKey && isDestinationKey:
 		err = j.copyKeys(ctx, source, destination)
 	case isSourceKey:
@@ -67,6 +71,10 @@ func (j *Job) Run(ctx context.Context) error {
 		err = fmt.Errorf("neither %q nor %q starts with %s: %w", j.Source, j.Destination, Scheme, clientcore.ErrInvalid)
 	}
 	return cmp.Or(j.group.Wait(), err)
+}
+
+func newDirectoryError(source string) error {
+	return fmt.Errorf("%q is a directory; pass -r to copy it: %w", source, clientcore.ErrInvalid)
 }
 
 // MeasureSource returns the bytes that Run would copy now.
@@ -157,6 +165,12 @@ func (j *Job) copyKeys(ctx context.Context, source, destination string) error {
 	source, destination = object.GetDirectoryPrefix(source), object.GetDirectoryPrefix(destination)
 	if strings.HasPrefix(destination, source) {
 		return fmt.Errorf("destination %q is inside the source %q: %w", destination, source, clientcore.ErrInvalid)
+	}
+	if relative, isAncestor := strings.CutPrefix(source, destination); isAncestor {
+		page, err := j.Client.List(ctx, clientcore.ListRequest{Prefix: source + relative, Limit: 1})
+		if err != nil || len(page.Entries) > 0 {
+			return cmp.Or(err, fmt.Errorf("directory %q would be copied onto the source %q: %w", source+relative, source, clientcore.ErrInvalid))
+		}
 	}
 	return j.visitKeys(ctx, source, func(name string, entry clientcore.ListEntry) error {
 		if destination+name == "" {

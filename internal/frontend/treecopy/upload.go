@@ -31,7 +31,7 @@ func (j *Job) visitFiles(ctx context.Context, source, destination string, visit 
 		return nil
 	}
 	if !j.IsRecursive {
-		return fmt.Errorf("%q is a directory; pass -r to copy it: %w", source, clientcore.ErrInvalid)
+		return newDirectoryError(source)
 	}
 	// The trailing separator makes the walk follow a source that is a symbolic link.
 	return filepath.WalkDir(source+"/", func(path string, entry fs.DirEntry, err error) error {

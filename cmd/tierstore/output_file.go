@@ -1,0 +1,88 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
+)
+
+// writeOutputFile writes content to path. A regular file changes only after all of content
+// has been read, and keeps its owner, permissions and links.
+func writeOutputFile(path string, content io.Reader) error {
+	var status unix.Stat_t
+	err := unix.Stat(path, &status)
+	exists := err == nil
+	if exists && status.Mode&unix.S_IFMT != unix.S_IFREG {
+		return overwriteFile(path, content)
+	}
+	if err := unix.Access(path, unix.W_OK); exists && err != nil {
+		return &fs.PathError{Op: "open", Path: path, Err: err}
+	}
+	target, canRename := resolveLinks(path)
+	canRename = canRename && status.Nlink <= 1
+	directory := filepath.Dir(target)
+	if exists && (target == "" || unix.Access(directory, unix.W_OK) != nil) {
+		directory, canRename = os.TempDir(), false
+	}
+	pending, err := renameio.NewPendingFile(cmp.Or(target, path),
+		renameio.WithTempDir(directory), renameio.WithPermissions(0o666), renameio.WithExistingPermissions())
+	if err != nil {
+		return err
+	}
+	defer pending.Cleanup() //nolint:errcheck // It can leave only a temporary file.
+	if !canRename {
+		// Other users may be able to search directory, and not that of path.
+		err = os.Remove(pending.Name())
+	}
+	if err == nil {
+		_, err = io.Copy(pending, content)
+	}
+	if err != nil {
+		return err
+	}
+	if canRename && (!exists || pending.Chown(int(status.Uid), int(status.Gid)) == nil) {
+		// A file that is a mount point gives EBUSY.
+		if err := pending.CloseAtomicallyReplace(); !errors.Is(err, syscall.EBUSY) {
+			return err
+		}
+		if pending.File, err = os.Open(pending.Name()); err != nil {
+			return err
+		}
+		defer pending.File.Close()
+	}
+	if _, err := pending.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	return overwriteFile(path, pending)
+}
+
+// resolveLinks returns the directory entry that a write to path changes. There is none behind
+// a dangling link, or behind a link to a descriptor such as /dev/stdout.
+func resolveLinks(path string) (target string, found bool) {
+	if info, err := os.Lstat(path); err != nil || info.Mode().IsRegular() {
+		return path, true
+	}
+	descriptor, err := unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_MAGICLINKS})
+	if err != nil {
+		return "", false
+	}
+	_ = unix.Close(descriptor) // An O_PATH descriptor has nothing to flush.
+	target, err = filepath.EvalSymlinks(path)
+	return target, err == nil
+}
+
+func overwriteFile(path string, content io.Reader) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o666)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, content)
+	return cmp.Or(err, file.Close())
+}

@@ -1,0 +1,113 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"testing/iotest"
+
+	"github.com/stretchr/testify/require"
+
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/clientcore/clienttest"
+)
+
+func requireFileContent(t *testing.T, path, expected string) {
+	t.Helper()
+	actual, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, expected, string(actual), path)
+}
+
+func TestDirectoryKeyIsNoFile(t *testing.T) {
+	s, local := newObjectShell(t), filepath.Join(t.TempDir(), "report")
+	require.NoError(t, os.WriteFile(local, []byte("local"), 0o644))
+	s.runCommand(nil, "fare", "put", "fares/a")
+	s.runCommand(nil, "stored", "put", "report")
+	for _, arguments := range [][]string{
+		{"cp", "ts://fares/", local},
+		{"cp", "ts://fares/", "ts://report"},
+		{"cp", "ts://fares/", "ts://archive/"},
+		{"get", "fares/", local},
+		{"put", "fares/", local},
+	} {
+		s.runCommand(clientcore.ErrInvalid, "", arguments...)
+	}
+	s.runCommand(nil, "", "put", "empty/")
+	requireFileContent(t, local, "local")
+	s.requireOutput("stored", "get", "report")
+	s.requireOutput("empty/\nfares/\nfares/a\nreport\n", "ls", "-r")
+}
+
+func TestOutputFileChangesOnlyOnSuccess(t *testing.T) {
+	for name, createAlias := range map[string]func(path string) (string, error){
+		"regular file":  func(path string) (string, error) { return path, nil },
+		"symbolic link": func(path string) (string, error) { return path + ".link", os.Symlink(path, path+".link") },
+		"hard link":     func(path string) (string, error) { return path + ".link", os.Link(path, path+".link") },
+		"descriptor": func(path string) (string, error) {
+			file, err := os.Open(path)
+			t.Cleanup(func() { file.Close() })
+			return fmt.Sprint("/proc/self/fd/", file.Fd()), err
+		},
+	} {
+		path := filepath.Join(t.TempDir(), name)
+		require.NoError(t, os.WriteFile(path, []byte("old content"), 0o600))
+		alias, err := createAlias(path)
+		require.NoError(t, err)
+		require.ErrorIs(t, writeOutputFile(alias, iotest.TimeoutReader(strings.NewReader("partial"))), iotest.ErrTimeout)
+		requireFileContent(t, path, "old content")
+		require.NoError(t, writeOutputFile(alias, strings.NewReader("new")))
+		requireFileContent(t, path, "new")
+		requireFileContent(t, alias, "new")
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		require.EqualValues(t, 0o600, info.Mode(), name)
+		temporaryFiles, err := filepath.Glob(filepath.Dir(path) + "/.*")
+		require.NoError(t, err)
+		require.Empty(t, temporaryFiles)
+	}
+}
+
+func TestDownloadKeepsModes(t *testing.T) {
+	cluster, source, destination := clienttest.Start(t, clienttest.Options{}), t.TempDir(), filepath.Join(t.TempDir(), "copy")
+	s := objectShell{t, cluster.WriteConfig(0)}
+	modes := map[string]os.FileMode{
+		".": os.ModeDir | 0o770, "shared": os.ModeDir | os.ModeSetgid | 0o770, "spool": os.ModeDir | os.ModeSticky | 0o777,
+		"read-only": os.ModeDir | 0o555, "file": 0o666, "program": os.ModeSetuid | 0o775,
+	}
+	for name, mode := range modes {
+		path := filepath.Join(source, name)
+		if mode.IsDir() {
+			require.NoError(t, errors.Join(os.MkdirAll(path, 0o700), os.Chmod(path, mode)))
+		} else {
+			require.NoError(t, errors.Join(os.WriteFile(path, []byte(name), 0o600), os.Chmod(path, mode)))
+		}
+	}
+	s.runCommand(nil, "", "cp", "-r", source, "ts://tree")
+	foreign := clientcore.Attributes{Mode: syscall.S_IFREG | 0o6755, UID: uint32(os.Getuid() + 1)}
+	_, err := cluster.NewClient(t, 0).Apply(t.Context(), clientcore.Put("tree/foreign", clientcore.Value{}).WithAttributes(foreign, 0))
+	require.NoError(t, err)
+	modes["foreign"] = 0o755
+	s.runCommand(nil, "", "cp", "-r", "ts://tree", destination)
+	for name, expected := range modes {
+		info, err := os.Stat(filepath.Join(destination, name))
+		require.NoError(t, err)
+		require.Equal(t, expected, info.Mode(), name)
+	}
+}
+
+func TestCancellationInterruptsBlockedInput(t *testing.T) {
+	input, writer := io.Pipe()
+	defer writer.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	content := newCancelableReader(ctx, input)
+	cancel()
+	_, err := io.ReadAll(content)
+	require.ErrorIs(t, err, context.Canceled)
+}
