@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"regexp"
 	"slices"
 	"strings"
@@ -32,11 +33,17 @@ func newMissingBucketError(bucket string) error {
 	return newError(codeNoSuchBucket, "bucket %q does not exist", bucket)
 }
 
-func (r *request) checkBucketExists(bucket string) error {
-	_, err := r.store.Stat(r.Context(), bucket+"/")
+// getBucketID returns the FileID that distinguishes a bucket from earlier ones of its name.
+func (r *request) getBucketID(bucket string) (uint64, error) {
+	info, err := r.store.Stat(r.Context(), bucket+"/")
 	if errors.Is(err, clientcore.ErrNotFound) {
-		return newMissingBucketError(bucket)
+		return 0, newMissingBucketError(bucket)
 	}
+	return info.FileID, err
+}
+
+func (r *request) checkBucketExists(bucket string) error {
+	_, err := r.getBucketID(bucket)
 	return err
 }
 
@@ -54,8 +61,12 @@ func (r *request) listBuckets() error {
 		return err
 	}
 	listRequest := clientcore.ListRequest{Prefix: r.getKeyParameter("prefix"), Delimiter: "/", Limit: limit}
-	if token := r.getKeyParameter("continuation-token"); token != "" {
-		listRequest.After = token + "/"
+	if token := r.query.Get("continuation-token"); token != "" {
+		name, err := url.PathUnescape(token)
+		if err != nil {
+			return newError(codeInvalidArgument, "continuation-token %q is not from a listing", token)
+		}
+		listRequest.After = unescapeKey(name) + "/"
 	}
 	var entries []clientcore.ListEntry
 	var isTruncated bool
@@ -80,7 +91,7 @@ func (r *request) listBuckets() error {
 		name := escapeKey(strings.TrimSuffix(entry.Key, "/"))
 		result.Buckets.Bucket = append(result.Buckets.Bucket, bucketElement{name, formatXMLTime(entry.ModifyTime)})
 		if isTruncated {
-			result.ContinuationToken = name
+			result.ContinuationToken = escapeComponent(name)
 		}
 	}
 	return r.writeResult("ListAllMyBucketsResult", result)
@@ -188,36 +199,4 @@ func (r *request) getBucketLocation() error { return r.writeEmptyBucketSetting("
 
 func (r *request) getBucketVersioning() error {
 	return r.writeEmptyBucketSetting("VersioningConfiguration")
-}
-
-// deleteBucket removes a bucket that has nothing but implicit directories, and
-// aborts its multipart uploads.
-func (r *request) deleteBucket() error {
-	bucketKey := r.getBucketKey()
-	if err := r.authorize(bucketKey, true); err != nil {
-		return err
-	}
-	var result clientcore.CommitResult
-	err := retryOnConflict(func() error {
-		removal, err := r.planTreeRemoval(bucketKey)
-		switch {
-		case err != nil:
-			return err
-		case removal.blockingKey != "":
-			return newError(codeBucketNotEmpty, "bucket %q contains %q", r.bucket, strings.TrimPrefix(removal.blockingKey, bucketKey))
-		case len(removal.Mutations) == 0:
-			return newMissingBucketError(r.bucket)
-		}
-		result, err = r.store.Commit(r.Context(), removal.Transaction)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	// A later upload belongs to a new bucket of the same name.
-	if err := r.removeUploads(r.Context(), getUploadPrefix(bucketKey), func(start, _ clientcore.Version) bool { return start <= result.Version }); err != nil {
-		r.logger.Warn("S3 multipart uploads outlive their deleted bucket", "bucket", r.bucket, "error", err)
-	}
-	r.writeHeader(http.StatusNoContent)
-	return nil
 }

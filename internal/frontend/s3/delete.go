@@ -56,7 +56,10 @@ func (r *request) deleteObjects() error {
 		Quiet  bool
 		Object []deletion
 	}
-	if err := r.readXML(&input, true); err != nil {
+	if r.access.IsReadOnly {
+		return r.authorize(r.getBucketKey(), true)
+	}
+	if err := r.readXML(&input, maxDeleteCount, true); err != nil {
 		return err
 	}
 	if len(input.Object) == 0 || len(input.Object) > maxDeleteCount {
@@ -85,20 +88,27 @@ func (r *request) deleteObjects() error {
 // applyDeletions deletes in one commit the keys whose err it leaves nil.
 func (r *request) applyDeletions(deletions []deletion) error {
 	var transaction clientcore.Transaction
-	err := retryOnConflict(func() error {
-		transaction = clientcore.Transaction{}
+	err := r.applyOnce(func() error {
+		transaction, r.receipt.failures = clientcore.Transaction{}, nil
 		for index := range deletions {
 			if err := r.planDeletion(&deletions[index], &transaction); err != nil {
 				return err
 			}
+			if err := deletions[index].err; err != nil {
+				r.receipt.failures = append(r.receipt.failures, deletionFailure{index, convertError(err).code})
+			}
 		}
 		if len(transaction.Mutations) == 0 {
-			return r.checkBucketExists(r.bucket)
+			_, err := r.loadReceipt()
+			return cmp.Or(err, r.checkBucketExists(r.bucket))
 		}
 		return r.commitInBucket(transaction)
 	})
 	if err != nil {
 		return err
+	}
+	if r.receipt.isLoaded {
+		r.receipt.restoreFailures(deletions)
 	}
 	// The deletion has committed. A failure here leaves only an empty directory,
 	// which S3 listings omit.

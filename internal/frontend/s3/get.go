@@ -2,6 +2,7 @@ package s3
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -47,6 +48,9 @@ func (r *request) setLastModified(info *clientcore.Info) {
 
 func (r *request) getObject() error {
 	plan := r.planFirstRead()
+	if err := r.reserveBuffer(plan.Length); err != nil {
+		return err
+	}
 	stored, err := r.readObject(r.bucket, r.key, plan)
 	if err != nil {
 		return err
@@ -67,10 +71,11 @@ func (r *request) getObject() error {
 		response.writeHeaders()
 		return nil
 	case selected.offset == plan.Offset && selected.length <= int64(len(stored.Data)):
+		r.setBufferedSize(int64(len(stored.Data)))
 		_, err := response.Write(stored.Data[:selected.length])
 		return err
 	}
-	return response.streamContent()
+	return r.streamRange(response, &stored, selected.offset, selected.length)
 }
 
 // selectContent applies Range or partNumber to an object of size bytes.
@@ -156,19 +161,30 @@ func (o *objectResponse) Write(data []byte) (int, error) {
 	return o.writer.Write(data)
 }
 
-// streamContent sends the selection from the version that was first read.
-func (o *objectResponse) streamContent() error {
-	if o.length > maxBufferedSize {
-		release, err := o.acquireTransferSlot()
+// streamRange writes a range of the version in stored.
+func (r *request) streamRange(writer io.Writer, stored *clientcore.Object, offset, length int64) error {
+	windowSize := int64(maxBufferedSize)
+	if length > maxBufferedSize {
+		cost := int64(streamCost)
+		// Slow clients that read ahead must leave memory for the other transfers.
+		if limit, inUse := r.transferMemory.GetUsage(); inUse < limit/4 {
+			cost, windowSize = cost+min(length, readAheadCost), length
+		}
+		release, err := r.acquireTransferSlot(cost)
 		if err != nil {
 			return err
 		}
 		defer release()
+		r.setBufferedSize(0)
 	}
-	reader := o.store.NewReader(o.Context(), *o.stored)
+	reader := r.store.NewReader(r.Context(), *stored)
 	defer reader.Close()
-	_, err := reader.WriteRangeTo(o, o.offset, o.length)
-	return err
+	for end := offset + length; offset < end; offset += windowSize {
+		if _, err := reader.WriteRangeTo(writer, offset, min(windowSize, end-offset)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // getObjectTagging returns no tags. The AWS CLI calls it before a multipart copy.

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/xml"
 	"strconv"
+	"strings"
 
 	"tierstore.example/tierstore/internal/clientcore"
 )
@@ -43,7 +44,15 @@ func (r *request) encodeKey(key string) string {
 	if r.query.Get("encoding-type") == "url" {
 		return escapePath(key)
 	}
+	// encoding/xml would write U+FFFD, which names another key and moves the next page.
+	if strings.ContainsFunc(key, isForbiddenInXML) {
+		r.encodingErr = newError(codeInvalidArgument, "XML cannot carry the key %q; list with encoding-type=url (rclone: --s3-list-url-encode=true)", key)
+	}
 	return key
+}
+
+func isForbiddenInXML(character rune) bool {
+	return character < ' ' && !strings.ContainsRune("\t\n\r", character) || character == 0xFFFE || character == 0xFFFF
 }
 
 // objectPage is one page of a bucket's objects.

@@ -79,7 +79,9 @@ func (r *request) checkWritePreconditions() ([]clientcore.Condition, error) {
 
 // commitObject commits a transaction that writes the request's object, if the
 // bucket exists and the request's preconditions hold.
-func (r *request) commitObject(transaction clientcore.Transaction) error {
+func (r *request) commitObject(transaction clientcore.Transaction, record contentRecord) error {
+	record.changeTime, record.partRuns = transaction.WallTime, nil
+	r.receipt.contentRecord = record
 	preconditions, err := r.checkWritePreconditions()
 	if err != nil {
 		return err
@@ -91,7 +93,7 @@ func (r *request) commitObject(transaction clientcore.Transaction) error {
 // commitInBucket commits transaction if the bucket exists.
 func (r *request) commitInBucket(transaction clientcore.Transaction) error {
 	transaction.Conditions = append(transaction.Conditions, clientcore.IfExists(r.getBucketKey()))
-	_, err := r.store.Commit(r.Context(), transaction)
+	_, err := r.commitWithReceipt(transaction)
 	if isConflictOnKey(err, r.getBucketKey()) {
 		return newMissingBucketError(r.bucket)
 	}

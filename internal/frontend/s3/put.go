@@ -1,7 +1,10 @@
 package s3
 
 import (
+	"crypto/md5"
 	"encoding/base64"
+	"encoding/hex"
+	"hash"
 	"io"
 	"net/http"
 	"net/url"
@@ -34,22 +37,29 @@ func (r *request) putObject() error {
 	case err != nil:
 		return err
 	case r.Header[copySourceHeader] != nil:
-		return retryOnConflict(func() error { return r.copyObject(metadata) })
-	}
-	value, record, err := r.receiveContent("", func() error {
-		if _, err := r.checkWritePreconditions(); err != nil {
+		if err := r.applyOnce(func() error { return r.copyObject(metadata) }); err != nil {
 			return err
 		}
-		return r.checkBucketExists(r.bucket)
+		return r.writeCopyResult("CopyObjectResult", &r.receipt.contentRecord, r.receipt.changeTime)
+	}
+	value, record, err := r.receiveContent("", func() error {
+		_, err := r.checkWritePreconditions()
+		if err == nil {
+			err = r.checkBucketExists(r.bucket)
+		}
+		return r.resolveRefusal(err)
 	})
 	if err != nil {
 		return err
 	}
-	err = retryOnConflict(func() error {
-		return r.commitObject(newPutTransaction(r.getStoreKey(), value, clientcore.Attributes{Extended: metadata}, record))
+	err = r.applyOnce(func() error {
+		return r.commitObject(newPutTransaction(r.getStoreKey(), value, clientcore.Attributes{Extended: metadata}, record), record)
 	})
 	if err != nil {
 		return err
+	}
+	if r.receipt.etag != record.etag {
+		return newError(codeInvalidRequest, "a request with the same amz-sdk-invocation-id has stored other content")
 	}
 	r.writeContentHeaders(&record)
 	return nil
@@ -102,10 +112,11 @@ func (r *request) copyObject(metadata []clientcore.ExtendedAttribute) error {
 	record := getContentRecord(&source.Info)
 	record.uploadID = ""
 	if algorithmName != "" {
-		record.checksum, err = r.computeCopyChecksum(&source, 0, source.Size, algorithmName)
+		digested, err := r.digestCopySource(&source, 0, source.Size, algorithmName, false)
 		if err != nil {
 			return err
 		}
+		record.checksum = digested.checksum
 	}
 	access, err := r.getPrivateAccess(&source)
 	if err != nil {
@@ -118,47 +129,55 @@ func (r *request) copyObject(metadata []clientcore.ExtendedAttribute) error {
 	attributes.Extended = metadata
 	transaction := newPutTransaction(r.getStoreKey(), clientcore.CopyOf(source.Key, source.Info), attributes, record)
 	transaction.Conditions = append([]clientcore.Condition{clientcore.IfVersion(source.Key, source.Version)}, conditions...)
-	if err := r.commitObject(transaction); err != nil {
-		return err
-	}
-	return r.writeCopyResult("CopyObjectResult", &record, transaction.WallTime)
+	return r.commitObject(transaction, record)
 }
 
-// computeCopyChecksum returns the checksum of a range of source, or none if algorithmName is empty.
-func (r *request) computeCopyChecksum(source *clientcore.Object, offset, length int64, algorithmName string) (checksum, error) {
-	if algorithmName == "" {
-		return checksum{}, nil
+// digestCopySource returns the checksum of a range of source unless algorithmName is empty, and
+// its MD5 as the ETag if needsMD5. It reads the bytes only for a digest that source lacks.
+func (r *request) digestCopySource(source *clientcore.Object, offset, length int64, algorithmName string, needsMD5 bool) (record contentRecord, _ error) {
+	stored, isWhole := getContentRecord(&source.Info), length == source.Size
+	var md5Hash, checksumHash hash.Hash
+	var hashes []io.Writer
+	if isWhole && !strings.Contains(stored.etag, "-") {
+		record.etag = stored.etag
+	} else if needsMD5 {
+		md5Hash = md5.New()
+		hashes = append(hashes, md5Hash)
 	}
-	algorithm, err := findChecksumAlgorithm(algorithmName)
-	if err != nil {
-		return checksum{}, err
-	}
-	stored := getContentRecord(&source.Info).checksum
-	if length == source.Size && stored.algorithmName == algorithm.name && stored.getType() == checksumTypeFullObject {
-		return stored, nil
-	}
-	if length > maxBufferedSize {
-		release, err := r.acquireTransferSlot()
+	if algorithmName != "" {
+		algorithm, err := findChecksumAlgorithm(algorithmName)
 		if err != nil {
-			return checksum{}, err
+			return record, err
 		}
-		defer release()
+		record.checksum = checksum{algorithm.name, stored.checksum.value}
+		if !isWhole || record.checksum != stored.checksum || stored.checksum.getType() != checksumTypeFullObject {
+			checksumHash = algorithm.newHash()
+			hashes = append(hashes, checksumHash)
+		}
 	}
+	if len(hashes) == 0 {
+		return record, nil
+	}
+	err := r.readCopyRange(io.MultiWriter(hashes...), source, offset, length)
+	if md5Hash != nil {
+		record.etag = hex.EncodeToString(md5Hash.Sum(nil))
+	}
+	if checksumHash != nil {
+		record.checksum.value = base64.StdEncoding.EncodeToString(checksumHash.Sum(nil))
+	}
+	return record, err
+}
+
+func (r *request) readCopyRange(writer io.Writer, source *clientcore.Object, offset, length int64) error {
 	defer r.excludeFromAge(time.Now())
-	reader, err := r.store.OpenReader(r.Context(), source.Key)
+	pinned, err := r.store.Read(r.Context(), clientcore.ReadRequest{Key: source.Key, Pin: true})
 	if err != nil {
-		return checksum{}, err
+		return err
 	}
-	defer reader.Close()
-	if reader.Version != source.Version {
-		return checksum{}, &clientcore.ConflictError{Key: source.Key}
+	if pinned.Version != source.Version {
+		return &clientcore.ConflictError{Key: source.Key}
 	}
-	digest := algorithm.newHash()
-	_, err = reader.Seek(offset, io.SeekStart)
-	if err == nil {
-		_, err = io.CopyN(digest, reader, length)
-	}
-	return checksum{algorithm.name, base64.StdEncoding.EncodeToString(digest.Sum(nil))}, err
+	return r.streamRange(writer, &pinned, offset, length)
 }
 
 func (r *request) writeCopyResult(name string, record *contentRecord, modifyTime int64) error {

@@ -1,32 +1,60 @@
 package s3
 
 import (
+	"bytes"
 	"encoding/hex"
 	"encoding/xml"
 
 	"tierstore.example/tierstore/internal/clientcore"
 )
 
-// maxXMLSize fits 10,000 parts with checksums or 1,000 escaped keys.
-const maxXMLSize = 8 << 20
+const (
+	// maxXMLSize fits 10,000 parts with checksums or 1,000 escaped keys.
+	maxXMLSize = 8 << 20
+	// maxXMLTagSize includes the text after the tag, and fits the longest key in character references.
+	maxXMLTagSize      = 64 << 10
+	maxXMLTagsPerEntry = 20
+	// xmlCostFactor is about the most memory that decoding takes for each byte.
+	xmlCostFactor = 32
+)
 
-// readXML decodes the body into document.
-func (r *request) readXML(document any, checksumDescribesBody bool) error {
+// checkXMLComplexity bounds what decoding data allocates.
+func checkXMLComplexity(data []byte, maxEntryCount int) error {
+	if count := bytes.Count(data, []byte("<")); count > maxEntryCount*maxXMLTagsPerEntry {
+		return newError(codeMalformedXML, "the body has %d tags, too many for %d entries", count, maxEntryCount)
+	}
+	for tag := range bytes.SplitSeq(data, []byte("<")) {
+		if len(tag) > maxXMLTagSize {
+			return newError(codeMalformedXML, "an element of the body has %d bytes, limit %d", len(tag), maxXMLTagSize)
+		}
+	}
+	return nil
+}
+
+// readXML decodes the body, a list of up to about maxEntryCount entries, into document.
+func (r *request) readXML(document any, maxEntryCount int, checksumDescribesBody bool) error {
 	b, err := r.openBody(checksumDescribesBody, "")
 	if err != nil {
 		return err
 	}
 	if b.expectedSize > maxBufferedSize || b.expectedSize < 0 {
-		release, err := r.acquireTransferSlot()
+		release, err := r.acquireTransferSlot(8 * maxXMLSize)
 		if err != nil {
 			return err
 		}
 		defer release()
+	} else if err := r.reserveBuffer(xmlCostFactor * b.expectedSize); err != nil {
+		return err
 	}
 	data, err := b.readAll(maxXMLSize)
+	if err == nil {
+		err = checkXMLComplexity(data, maxEntryCount)
+	}
 	if err != nil {
 		return err
 	}
+	r.bodyDigest = b.md5Hash.Sum(nil)
+	defer r.setBufferedSize(4 * int64(len(data)))
 	if err := xml.Unmarshal(data, document); err != nil {
 		return newError(codeMalformedXML, "decode the body: %v", err)
 	}
@@ -48,7 +76,10 @@ func (r *request) receiveContent(defaultAlgorithmName string, checkDestination f
 		err = newError(codeEntityTooLarge, "the body has %d bytes, limit %d", b.expectedSize, int64(clientcore.MaxObjectSize))
 	case b.expectedSize >= 0 && b.expectedSize <= maxBufferedSize:
 		var data []byte
-		data, err = b.readAll(maxBufferedSize)
+		err = r.reserveBuffer(b.expectedSize)
+		if err == nil {
+			data, err = b.readAll(maxBufferedSize)
+		}
 		value = clientcore.Bytes(data)
 	default:
 		err = checkDestination()
@@ -60,7 +91,7 @@ func (r *request) receiveContent(defaultAlgorithmName string, checkDestination f
 }
 
 func (r *request) uploadBody(b *body) (clientcore.Value, error) {
-	release, err := r.acquireTransferSlot()
+	release, err := r.acquireTransferSlot(uploadCost)
 	if err != nil {
 		return clientcore.Value{}, err
 	}

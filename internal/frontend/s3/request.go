@@ -30,6 +30,14 @@ type request struct {
 	unconfirmedKey *cachedAccessKey
 	// uploader, if set, must stay open until the commit.
 	uploader *clientcore.Uploader
+	// receipt is the result of a write.
+	receipt receipt
+	// bodyDigest identifies an XML body.
+	bodyDigest []byte
+	// bufferedSize is the request's share of bufferMemory.
+	bufferedSize int64
+	// encodingErr is set if the response has a key that it cannot carry.
+	encodingErr error
 	// excludedAge is subtracted from the result of getAge.
 	excludedAge time.Duration
 	// status is zero until the response has started.
@@ -130,6 +138,9 @@ func formatXMLTime(unixNanoseconds int64) string {
 
 // writeResult sends document as the root element name with status 200.
 func (r *request) writeResult(name string, document any) error {
+	if r.encodingErr != nil {
+		return r.encodingErr
+	}
 	return r.writeXML(http.StatusOK, xml.Name{Space: xmlNamespace, Local: name}, document)
 }
 
@@ -138,6 +149,7 @@ func (r *request) writeXML(status int, name xml.Name, document any) error {
 	if err := xml.NewEncoder(body).EncodeElement(document, xml.StartElement{Name: name}); err != nil {
 		return fmt.Errorf("encode %s: %w", name.Local, err)
 	}
+	r.setBufferedSize(2 * int64(body.Len()))
 	r.writer.Header().Set("Content-Type", "application/xml")
 	r.writer.Header().Set("Content-Length", strconv.Itoa(body.Len()))
 	r.writeHeader(status)

@@ -52,6 +52,9 @@ func (s *Server) scanSnapshot(ctx context.Context, listRequest clientcore.ListRe
 // selectVisible, if it is not nil, returns of their page, and whether another follows.
 func (r *request) listVisibleEntries(listRequest clientcore.ListRequest, selectVisible func(*clientcore.ListPage) ([]clientcore.ListEntry, error)) (entries []clientcore.ListEntry, isTruncated bool, err error) {
 	limit := listRequest.Limit
+	if err := r.reserveBuffer(int64(limit) * listEntryCost); err != nil {
+		return nil, false, err
+	}
 	// The margin usually covers the hidden entries and the one that proves truncation.
 	listRequest.Limit = min(limit+limit/16+2, clientcore.MaxListLimit)
 	_, err = r.scanPages(r.Context(), listRequest, func(page *clientcore.ListPage) (_ bool, err error) {
@@ -59,6 +62,11 @@ func (r *request) listVisibleEntries(listRequest clientcore.ListRequest, selectV
 			page.Entries, err = selectVisible(page)
 		}
 		entries = append(entries, page.Entries...)
+		size := 0
+		for index := range page.Entries {
+			size += len(page.Entries[index].Key) + page.Entries[index].GetExtendedSize()
+		}
+		r.setBufferedSize(r.bufferedSize + int64(size))
 		return len(entries) <= limit, err
 	})
 	return entries[:min(len(entries), limit)], limit > 0 && len(entries) > limit, err

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"sync"
@@ -55,13 +56,17 @@ type Server struct {
 	accessKeys *otter.Cache[string, *cachedAccessKey]
 	requests   *admission.DelayLimiter
 	// transferSlots is a semaphore.
-	transferSlots  chan struct{}
-	requestSeconds *prometheus.HistogramVec
-	httpServer     *http.Server
-	url            string
-	bodyTimeout    time.Duration
-	stopTasks      context.CancelFunc
-	tasks          sync.WaitGroup
+	transferSlots chan struct{}
+	// bufferMemory and transferMemory count the bytes of requests without and with a transfer slot.
+	bufferMemory, transferMemory *admission.Semaphore
+	requestSeconds               *prometheus.HistogramVec
+	httpServer                   *http.Server
+	url                          string
+	bodyTimeout                  time.Duration
+	// tasksCtx ends with Close.
+	tasksCtx  context.Context
+	stopTasks context.CancelFunc
+	tasks     sync.WaitGroup
 }
 
 // Start listens and serves until Close. store needs a node's or an
@@ -87,6 +92,8 @@ func Start(store *clientcore.Client, settings Config, logger *slog.Logger, regis
 			Buckets: prometheus.ExponentialBuckets(0.00025, 4, 9),
 		}, []string{"operation", "status"}),
 	}
+	s.setMemoryLimit(debug.SetMemoryLimit(-1))
+	s.tasksCtx, s.stopTasks = context.WithCancel(context.Background())
 	s.httpServer = &http.Server{
 		Handler: http.HandlerFunc(s.serveHTTP), ReadTimeout: stallTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
@@ -96,10 +103,9 @@ func Start(store *clientcore.Client, settings Config, logger *slog.Logger, regis
 			logger.Error("S3 endpoint stopped", "url", s.url, "error", err)
 		}
 	}()
-	ctx, stop := context.WithCancel(context.Background())
-	s.stopTasks = stop
-	s.tasks.Go(func() { s.runUploadExpiry(ctx) })
-	s.tasks.Go(func() { s.requests.Run(ctx, admission.MeasureSchedulingDelay) })
+	s.tasks.Go(func() { s.runUploadExpiry(s.tasksCtx) })
+	s.tasks.Go(func() { s.runReceiptExpiry(s.tasksCtx) })
+	s.tasks.Go(func() { s.requests.Run(s.tasksCtx, admission.MeasureSchedulingDelay) })
 	return s, nil
 }
 
@@ -144,6 +150,7 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, httpRequest *http.Request
 	r.Request = httpRequest.WithContext(clientcore.WithRequestAge(httpRequest.Context(), r.getAge))
 	body := httpRequest.Body
 	defer func() {
+		r.setBufferedSize(0)
 		if r.uploader != nil {
 			r.uploader.Close()
 		}
@@ -174,16 +181,5 @@ func discardBody(writer http.ResponseWriter, body io.Reader) {
 	if controller.SetReadDeadline(time.Now().Add(timeout)) == nil && controller.Flush() == nil {
 		// After any error the connection is closed.
 		_, _ = io.CopyN(io.Discard, body, maxSize)
-	}
-}
-
-// acquireTransferSlot bounds the memory of streamed bodies. The caller must
-// call release unless err is set.
-func (r *request) acquireTransferSlot() (release func(), err error) {
-	select {
-	case r.transferSlots <- struct{}{}:
-		return func() { <-r.transferSlots }, nil
-	case <-time.After(transferQueueTimeout):
-		return nil, newError(codeSlowDown, "transfers in progress reached max_transfers=%d", cap(r.transferSlots))
 	}
 }

@@ -2,9 +2,11 @@ package s3
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,7 +18,10 @@ import (
 // that reaches a handler through TLS, the connection limit and net/http.
 type socketListener struct{ *net.TCPListener }
 
-type socketConnection struct{ *net.TCPConn }
+type socketConnection struct {
+	*net.TCPConn
+	stallTimeout time.Duration
+}
 
 type socketAddress struct {
 	net.Addr
@@ -34,11 +39,31 @@ func (l socketListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return socketConnection{connection}, nil
+	return socketConnection{connection, stallTimeout}, nil
 }
 
 func (c socketConnection) LocalAddr() net.Addr {
 	return socketAddress{c.TCPConn.LocalAddr(), c.TCPConn}
+}
+
+// Write continues past its deadline while the client accepts data. A slow client can take
+// longer than stallTimeout to free enough of the socket's buffer for the kernel to wake a writer.
+func (c socketConnection) Write(data []byte) (total int, _ error) {
+	for {
+		count, err := c.TCPConn.Write(data[total:])
+		total += count
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return total, err
+		}
+		info, infoErr := socketAddress{connection: c.TCPConn}.getTCPInfo()
+		if infoErr != nil {
+			return total, err
+		}
+		remaining := c.stallTimeout - time.Duration(info.Last_data_sent)*time.Millisecond
+		if remaining <= 0 || c.SetWriteDeadline(time.Now().Add(remaining)) != nil {
+			return total, err
+		}
+	}
 }
 
 // getTCPInfo returns the kernel's state of the connection, which is current even after a

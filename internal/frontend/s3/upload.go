@@ -23,6 +23,9 @@ const (
 	uploadPrefix = internalPrefix + "uploads/"
 	partPrefix   = internalPrefix + "parts/"
 
+	// bucketAttributeName holds the FileID of an upload's bucket. Uploads of earlier releases lack it.
+	bucketAttributeName = "s3.bucket"
+
 	uploadFormatVersion = 1
 	uploadIDLength      = 32
 	maxPartNumber       = 10000
@@ -33,6 +36,7 @@ type upload struct {
 	checksumAlgorithmName, checksumType string
 	// The other fields are not encoded.
 	id, uploadKey string
+	bucketID      uint64
 	metadata      []clientcore.ExtendedAttribute
 }
 
@@ -84,23 +88,29 @@ func (r *request) parsePartNumber() (int, error) {
 	return partNumber, nil
 }
 
+func isUploadOfBucket(info *clientcore.Info, bucketID uint64) bool {
+	value, found := info.GetExtended(bucketAttributeName)
+	return !found || value == strconv.FormatUint(bucketID, 16)
+}
+
 // readUpload returns the upload that the request names.
 func (r *request) readUpload() (*upload, error) {
-	u := &upload{id: r.query.Get("uploadId")}
+	bucketID, err := r.getBucketID(r.bucket)
+	if err != nil {
+		return nil, err
+	}
+	u := &upload{id: r.query.Get("uploadId"), bucketID: bucketID}
 	u.uploadKey = getUploadKey(r.getStoreKey(), u.id)
 	stored, err := clientcore.Object{}, clientcore.ErrNotFound
 	if len(u.id) == uploadIDLength && len(u.uploadKey) <= clientcore.MaxKeyLength {
 		stored, err = r.store.Get(r.Context(), u.uploadKey)
 	}
-	if errors.Is(err, clientcore.ErrNotFound) {
-		if err := r.checkBucketExists(r.bucket); err != nil {
-			return nil, err
-		}
+	if errors.Is(err, clientcore.ErrNotFound) || err == nil && !isUploadOfBucket(&stored.Info, bucketID) {
 		return nil, newError(codeNoSuchUpload, "upload %q of key %q does not exist", u.id, r.key)
 	} else if err != nil {
 		return nil, err
 	}
-	u.metadata = stored.Extended
+	u.metadata = getMetadata(&stored.Info)
 	return u, codec.Decode(stored.Data, u)
 }
 
@@ -136,10 +146,20 @@ func (r *request) createMultipartUpload() error {
 	if err != nil {
 		return err
 	}
+	bucketID, err := r.getBucketID(r.bucket)
+	if err != nil {
+		return err
+	}
+	metadata = append(metadata, clientcore.ExtendedAttribute{Name: bucketAttributeName, Value: strconv.FormatUint(bucketID, 16)})
 	// The time orders the uploads of one key in listings.
 	u.id = fmt.Sprintf("%016x%s", time.Now().UnixNano(), rand.Text())[:uploadIDLength]
 	mutation := clientcore.Put(getUploadKey(r.getStoreKey(), u.id), clientcore.Bytes(codec.Append(nil, u)))
-	if err := r.commitInBucket(clientcore.Transaction{Mutations: []clientcore.Mutation{mutation.WithAttributes(clientcore.Attributes{Extended: metadata}, 0)}}); err != nil {
+	mutation = mutation.WithAttributes(clientcore.Attributes{Extended: metadata}, 0)
+	r.receipt.uploadID = u.id
+	err = r.applyOnce(func() error {
+		return r.commitInBucket(clientcore.Transaction{Mutations: []clientcore.Mutation{mutation}})
+	})
+	if err != nil {
 		return err
 	}
 	if u.checksumAlgorithmName != "" {
@@ -149,7 +169,7 @@ func (r *request) createMultipartUpload() error {
 	return r.writeResult("InitiateMultipartUploadResult", struct {
 		Bucket, Key string
 		UploadID    string `xml:"UploadId"`
-	}{escapeKey(r.bucket), escapeKey(r.key), u.id})
+	}{escapeKey(r.bucket), escapeKey(r.key), r.receipt.uploadID})
 }
 
 func (r *request) uploadPart() error {
@@ -208,9 +228,7 @@ func (r *request) copyPart(partNumber int) error {
 		}
 		offset, length = requested.resolve(source.Size)
 	}
-	// The bytes are read only for a checksum, so the ETag identifies them instead of digesting them.
-	record := contentRecord{etag: computeETag(fmt.Appendf(nil, "%s %d %d", getContentRecord(&source.Info).etag, offset, length))}
-	record.checksum, err = r.computeCopyChecksum(&source, offset, length, u.checksumAlgorithmName)
+	record, err := r.digestCopySource(&source, offset, length, u.checksumAlgorithmName, true)
 	if err != nil {
 		return err
 	}
@@ -240,14 +258,14 @@ func (s *Server) planUploadRemoval(ctx context.Context, u *upload) (parts []stor
 }
 
 func (r *request) abortMultipartUpload() error {
-	err := retryOnConflict(func() error {
+	err := r.applyOnce(func() error {
 		u, err := r.readUpload()
 		if err != nil {
 			return err
 		}
 		_, removal, err := r.planUploadRemoval(r.Context(), u)
 		if err == nil {
-			_, err = r.store.Commit(r.Context(), removal)
+			_, err = r.commitWithReceipt(removal)
 		}
 		return err
 	})

@@ -39,17 +39,14 @@ func computeMultipartETag(parts []completedPart) string {
 
 func (r *request) completeMultipartUpload() error {
 	var input struct{ Part []completedPart }
-	if err := r.readXML(&input, false); err != nil {
+	if err := r.readXML(&input, maxPartNumber, false); err != nil {
 		return err
 	}
 	if len(input.Part) == 0 {
 		return newError(codeMalformedXML, "the request names no part")
 	}
-	var record contentRecord
-	err := retryOnConflict(func() (err error) {
-		record, err = r.concatenateParts(input.Part)
-		return err
-	})
+	err := r.applyOnce(func() error { return r.concatenateParts(input.Part) })
+	record := r.receipt.contentRecord
 	if hasCode(err, codeNoSuchUpload) || hasCode(err, codeInvalidPart) || hasCode(err, codePreconditionFailed) {
 		// An earlier attempt of this request may have committed, even concurrently.
 		info, statErr := r.store.Stat(r.Context(), r.getStoreKey())
@@ -75,23 +72,23 @@ func (r *request) completeMultipartUpload() error {
 
 // concatenateParts creates the object from the parts' extents and removes the
 // upload in one commit. No bytes move.
-func (r *request) concatenateParts(requested []completedPart) (record contentRecord, err error) {
+func (r *request) concatenateParts(requested []completedPart) error {
 	u, err := r.readUpload()
 	if err != nil {
-		return record, err
+		return err
 	}
 	storedParts, removal, err := r.planUploadRemoval(r.Context(), u)
 	if err != nil {
-		return record, err
+		return err
 	}
 	parts, err := selectParts(storedParts, requested)
 	if err != nil {
-		return record, err
+		return err
 	}
-	record = contentRecord{etag: computeMultipartETag(requested), uploadID: u.id, partRuns: getPartRuns(parts)}
+	record := contentRecord{etag: computeMultipartETag(requested), uploadID: u.id, partRuns: getPartRuns(parts)}
 	record.checksum, err = r.computeUploadChecksum(u, parts)
 	if err != nil {
-		return record, err
+		return err
 	}
 	values := make([]clientcore.Value, len(parts))
 	// Only a part that was copied from a private source has a mode.
@@ -104,17 +101,17 @@ func (r *request) concatenateParts(requested []completedPart) (record contentRec
 	}
 	value := clientcore.Concat(values...)
 	if declared := r.Header.Get("X-Amz-Mp-Object-Size"); declared != "" && declared != fmt.Sprint(value.GetSize()) {
-		return record, newError(codeInvalidRequest, "the parts have %d bytes, expected x-amz-mp-object-size=%s", value.GetSize(), declared)
+		return newError(codeInvalidRequest, "the parts have %d bytes, expected x-amz-mp-object-size=%s", value.GetSize(), declared)
 	}
 	attributes, conditions, err := r.planCopyAccess(access)
 	if err != nil {
-		return record, err
+		return err
 	}
 	attributes.Extended = appendPartDigests(u.metadata, &record, parts)
 	transaction := newPutTransaction(r.getStoreKey(), value, attributes, record)
-	transaction.Conditions = slices.Concat(removal.Conditions, conditions)
+	transaction.Conditions = append(slices.Concat(removal.Conditions, conditions), clientcore.IfFileID(r.getBucketKey(), u.bucketID))
 	transaction.Mutations = append(transaction.Mutations, removal.Mutations...)
-	return record, r.commitObject(transaction)
+	return r.commitObject(transaction, record)
 }
 
 // selectParts returns the stored parts that requested names.
@@ -129,7 +126,8 @@ func selectParts(storedParts []storedPart, requested []completedPart) (parts []s
 		}
 		part := storedParts[storedIndex]
 		for _, element := range named.Checksums {
-			if element.XMLName.Local == "Checksum"+part.checksum.algorithmName && element.Value != "" && element.Value != part.checksum.value {
+			algorithmName, isChecksum := strings.CutPrefix(element.XMLName.Local, "Checksum")
+			if isChecksum && element.Value != "" && (checksum{algorithmName, element.Value}) != part.checksum {
 				return nil, newError(codeInvalidPart, "part %d has checksum %q, expected %q", part.number, part.checksum.value, element.Value)
 			}
 		}

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
 )
@@ -23,38 +25,54 @@ const (
 func (s *Server) runUploadExpiry(ctx context.Context) {
 	lifetime := cmp.Or(s.settings.UploadLifetime, DefaultUploadLifetime)
 	interval := max(min(lifetime/4, maxExpiryInterval), time.Millisecond)
+	s.runExpiry(ctx, expiryKey, uploadPrefix, interval, func(now clientcore.Version) error {
+		return s.removeExpiredUploads(ctx, now, lifetime)
+	})
+}
+
+func (s *Server) removeExpiredUploads(ctx context.Context, now clientcore.Version, lifetime time.Duration) error {
+	return s.removeUploads(ctx, uploadPrefix, func(_, lastChange clientcore.Version) bool {
+		return now.GetLogTime()-lastChange.GetLogTime() > lifetime
+	})
+}
+
+// runExpiry calls removeExpired in the intervals that this endpoint claims.
+func (s *Server) runExpiry(ctx context.Context, claimKey, prefix string, interval time.Duration, removeExpired func(now clientcore.Version) error) {
 	for clock.Sleep(ctx, interval/2+rand.N(interval)) == nil {
-		now, err := s.claimExpiry(ctx, interval)
+		now, err := s.claimExpiry(ctx, claimKey, prefix, interval)
 		if err == nil && now != 0 {
-			err = s.removeUploads(ctx, uploadPrefix, func(_, lastChange clientcore.Version) bool { return lastChange.Add(lifetime) < now })
+			err = removeExpired(now)
 		}
 		if err != nil && ctx.Err() == nil {
-			s.logger.Warn("expiring S3 multipart uploads failed and will be retried", "error", err)
+			s.logger.Warn("expiring internal S3 objects failed and will be retried", "prefix", prefix, "error", err)
 		}
 	}
 }
 
-// claimExpiry lets one endpoint of the cluster examine the uploads in each interval.
+// claimExpiry lets one endpoint of the cluster examine prefix in each interval.
 // It returns the current log time, which no clock step affects, or zero if there is
 // nothing for this endpoint to do.
-func (s *Server) claimExpiry(ctx context.Context, interval time.Duration) (clientcore.Version, error) {
-	claim, err := s.store.Stat(ctx, expiryKey)
+func (s *Server) claimExpiry(ctx context.Context, claimKey, prefix string, interval time.Duration) (clientcore.Version, error) {
+	claim, err := s.store.Stat(ctx, claimKey)
 	if err != nil && !errors.Is(err, clientcore.ErrNotFound) {
 		return 0, err
 	}
 	if time.Since(time.Unix(0, claim.ModifyTime)).Abs() < interval {
 		return 0, nil
 	}
-	page, err := s.store.List(ctx, clientcore.ListRequest{Prefix: uploadPrefix, After: uploadPrefix, Limit: 1})
+	page, err := s.store.List(ctx, clientcore.ListRequest{Prefix: prefix, After: prefix, Limit: 1})
 	if err != nil || len(page.Entries) == 0 {
 		return 0, err
 	}
 	result, err := s.store.Commit(ctx, clientcore.Transaction{
-		Conditions: []clientcore.Condition{clientcore.IfVersion(expiryKey, claim.Version)},
-		Mutations:  []clientcore.Mutation{clientcore.Put(expiryKey, clientcore.Value{})},
+		Conditions: []clientcore.Condition{clientcore.IfVersion(claimKey, claim.Version)},
+		Mutations:  []clientcore.Mutation{clientcore.Put(claimKey, clientcore.Value{})},
 	})
 	if errors.Is(err, clientcore.ErrConflict) {
 		return 0, nil
+	}
+	if errors.Is(err, clientcore.ErrNoSpace) {
+		return page.Timestamp, nil // Expiry frees space, so it runs without the claim.
 	}
 	return result.Version, err
 }
@@ -62,15 +80,18 @@ func (s *Server) claimExpiry(ctx context.Context, interval time.Duration) (clien
 // removeUploads removes the uploads under prefix that isAbandoned accepts, given
 // the versions of their start and of their latest part.
 func (s *Server) removeUploads(ctx context.Context, prefix string, isAbandoned func(start, lastChange clientcore.Version) bool) error {
+	const maxParallelRemovals = 32
+	var group errgroup.Group
+	group.SetLimit(maxParallelRemovals)
 	for entry, err := range s.store.ListAll(ctx, clientcore.ListRequest{Prefix: prefix, After: uploadPrefix}) {
 		if err != nil {
-			return err
+			return cmp.Or(err, group.Wait())
 		}
 		_, uploadID, err := parseUploadKey(entry.Key)
 		if err != nil || !isAbandoned(entry.Version, entry.Version) {
 			continue
 		}
-		err = retryOnConflict(func() error {
+		removeUpload := func() error {
 			parts, removal, err := s.planUploadRemoval(ctx, &upload{id: uploadID, uploadKey: entry.Key})
 			lastChange := entry.Version
 			for _, part := range parts {
@@ -83,10 +104,8 @@ func (s *Server) removeUploads(ctx context.Context, prefix string, isAbandoned f
 				return nil // The upload has ended meanwhile.
 			}
 			return err
-		})
-		if err != nil {
-			return err
 		}
+		group.Go(func() error { return retryOnConflict(removeUpload) })
 	}
-	return nil
+	return group.Wait()
 }

@@ -87,7 +87,8 @@ func (r *request) listMultipartUploads() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := r.checkBucketExists(r.bucket); err != nil {
+	bucketID, err := r.getBucketID(r.bucket)
+	if err != nil {
 		return err
 	}
 	// The store sees hexadecimal keys, so the delimiter is applied here.
@@ -103,7 +104,7 @@ func (r *request) listMultipartUploads() (err error) {
 		key := strings.TrimPrefix(storeKey, bucketKey)
 		prefix, isGrouped := grouping.GetCommonPrefix(key)
 		switch {
-		case err != nil || isGrouped && prefix == previousPrefix:
+		case err != nil || !isUploadOfBucket(&entry.Info, bucketID) || isGrouped && prefix == previousPrefix:
 		case len(result.Upload)+len(result.CommonPrefixes) == result.MaxUploads:
 			result.IsTruncated = result.MaxUploads > 0
 			return false

@@ -1,0 +1,94 @@
+package s3
+
+import (
+	"bytes"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+
+	"tierstore.example/tierstore/internal/base/object/objecttest"
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+func TestStalledDownloadsStayWithinTheMemoryLimit(t *testing.T) {
+	e, content := startEndpoint(t), objecttest.GenerateBytes(0, 17<<20)
+	_, err := e.store.PutBytes(t.Context(), "bucket/key", content)
+	require.NoError(t, err)
+	stored, err := e.store.Read(t.Context(), clientcore.ReadRequest{Key: "bucket/key", Pin: true})
+	require.NoError(t, err)
+	// The budget fits one download that reads ahead and one that does not.
+	server := &Server{store: e.store, transferSlots: make(chan struct{}, DefaultMaxTransfers)}
+	server.setMemoryLimit(4 * (readAheadCost + 2*streamCost))
+	startDownload := func() (io.Reader, error) {
+		reader, writer := io.Pipe()
+		r := &request{Server: server, Request: newHTTPRequest(t, http.MethodGet, "/", nil)}
+		go func() { writer.CloseWithError(r.streamRange(writer, &stored, 0, stored.Size)) }()
+		_, err := reader.Read(make([]byte, 1))
+		return reader, err
+	}
+	downloads := make([]io.Reader, 2)
+	for index := range downloads {
+		downloads[index], err = startDownload()
+		require.NoError(t, err)
+	}
+	_, err = startDownload()
+	require.True(t, hasCode(err, codeSlowDown), "error of the third download: %v", err)
+	for _, download := range downloads {
+		remainder, err := io.ReadAll(download)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(content[1:], remainder))
+	}
+	_, inUse := server.transferMemory.GetUsage()
+	require.Zero(t, inUse)
+}
+
+func TestComplexXMLIsRefusedBeforeDecoding(t *testing.T) {
+	e := startEndpoint(t)
+	for expected, content := range map[string]string{
+		"tags, too many": strings.Repeat("<Object/>", 100_000), "an element of the body": "<Object" + strings.Repeat(` a=""`, 100_000) + "/>",
+	} {
+		body := strings.NewReader("<Delete>" + content + "</Delete>")
+		requireResponse(t, e.newSignedRequest(http.MethodPost, "/bucket?delete", payloadUnsigned, body), http.StatusBadRequest, expected)
+	}
+	e.putObjects("key")
+	e.requireContent(&awss3.GetObjectInput{Key: aws.String("key")}, []byte("key"))
+	waitUntil(t, "the buffers are released", func() bool {
+		_, inUse := e.server.bufferMemory.GetUsage()
+		return inUse == 0
+	})
+}
+
+func TestWriteTimesOutOnlyWithoutProgress(t *testing.T) {
+	client, r := receiveRequest(t, newHTTPRequest(t, http.MethodGet, "http://localhost/bucket/key", nil))
+	address, _ := r.Context().Value(http.LocalAddrContextKey).(socketAddress)
+	require.NoError(t, address.connection.SetWriteBuffer(64<<10))
+	content := make([]byte, 64<<20)
+	writeContent := func(connection net.Conn) error {
+		require.NoError(t, connection.SetWriteDeadline(time.Now().Add(10*time.Millisecond)))
+		_, err := connection.Write(content)
+		return err
+	}
+	time.AfterFunc(200*time.Millisecond, func() { _, _ = io.CopyN(io.Discard, client, int64(len(content))) })
+	require.NoError(t, writeContent(socketConnection{address.connection, time.Minute}))
+	require.ErrorIs(t, writeContent(socketConnection{address.connection, 100 * time.Millisecond}), os.ErrDeadlineExceeded)
+}
+
+func TestLongLifetimeKeepsUploads(t *testing.T) {
+	e := startEndpoint(t)
+	u, err := e.CreateMultipartUpload(t.Context(), &awss3.CreateMultipartUploadInput{Bucket: testBucket, Key: aws.String("key")})
+	require.NoError(t, err)
+	now, err := e.store.PutBytes(t.Context(), "clock", nil)
+	require.NoError(t, err)
+	require.NoError(t, e.server.removeExpiredUploads(t.Context(), now, math.MaxInt64))
+	_, err = e.ListParts(t.Context(), &awss3.ListPartsInput{Bucket: testBucket, Key: u.Key, UploadId: u.UploadId})
+	require.NoError(t, err)
+}

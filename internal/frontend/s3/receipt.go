@@ -1,0 +1,174 @@
+package s3
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+// An SDK sends the same invocationHeader in every attempt of a call. The commit of such a write
+// also creates a receipt, so only one attempt applies, and the others answer from the receipt.
+const (
+	invocationHeader     = "Amz-Sdk-Invocation-Id"
+	receiptPrefix        = internalPrefix + "receipts/"
+	receiptExpiryKey     = internalPrefix + "receipt-expiry"
+	receiptFormatVersion = 1
+	// receiptLifetime covers ten attempts with the SDKs' timeout of a minute and their longest backoff.
+	receiptLifetime = 15 * time.Minute
+)
+
+var errHasReceipt = errors.New("another attempt of the request has applied")
+
+// identifyingHeaderPrefixes start the headers that every attempt of a call repeats.
+var identifyingHeaderPrefixes = append([]string{invocationHeader, "X-Amz-Meta"}, writeOptionPrefixes...)
+
+// receipt is what the response to an applied write needs.
+type receipt struct {
+	contentRecord
+	failures []deletionFailure
+	// isLoaded is set if the receipt is that of another attempt.
+	isLoaded bool
+}
+
+// deletionFailure is a key that DeleteObjects did not delete.
+type deletionFailure struct {
+	index int
+	code  errorCode
+}
+
+func (f *deletionFailure) Code(c *codec.Coder) {
+	codec.Int(c, &f.index)
+	codec.String(c, &f.code.name)
+	codec.Int(c, &f.code.status)
+}
+
+func (p *receipt) Code(c *codec.Coder) {
+	codec.FormatVersion(c, "S3 receipt", receiptFormatVersion)
+	codec.Messages(c, &p.failures)
+	p.contentRecord.Code(c)
+}
+
+// restoreFailures gives deletions the results of the attempt that applied.
+func (p *receipt) restoreFailures(deletions []deletion) {
+	failures := make(map[int]error)
+	for _, failure := range p.failures {
+		failures[failure.index] = newError(failure.code, "an earlier attempt of the request did not delete the key")
+	}
+	for index := range deletions {
+		deletions[index].err = failures[index]
+	}
+}
+
+// getReceiptKey returns "" if the request has no invocation ID.
+func (r *request) getReceiptKey() string {
+	if r.Header.Get(invocationHeader) == "" {
+		return ""
+	}
+	digest := sha256.New()
+	fmt.Fprintf(digest, "%q %x", []string{r.signature.accessKeyID, r.operationName, r.getStoreKey(), r.query.Get("uploadId")}, r.bodyDigest)
+	for _, name := range slices.Sorted(maps.Keys(r.Header)) {
+		if hasAnyPrefix(name, identifyingHeaderPrefixes) {
+			fmt.Fprintf(digest, " %s %q", name, r.Header[name])
+		}
+	}
+	return fmt.Sprintf("%s%x", receiptPrefix, digest.Sum(nil)[:16])
+}
+
+// commitWithReceipt commits transaction and r.receipt, unless another attempt has a receipt.
+func (r *request) commitWithReceipt(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
+	key := r.getReceiptKey()
+	if key == "" {
+		return r.store.Commit(r.Context(), transaction)
+	}
+	transaction.Conditions = append([]clientcore.Condition{clientcore.IfAbsent(key)}, transaction.Conditions...)
+	withReceipt := transaction
+	withReceipt.Mutations = append(slices.Clip(transaction.Mutations), clientcore.Put(key, clientcore.Bytes(codec.Append(nil, &r.receipt))))
+	result, err := r.store.Commit(r.Context(), withReceipt)
+	if errors.Is(err, clientcore.ErrNoSpace) && !errors.Is(err, clientcore.ErrUnknownOutcome) {
+		// Full disks accept a transaction that only deletes.
+		result, err = r.store.Commit(r.Context(), transaction)
+	}
+	if isConflictOnKey(err, key) {
+		err = errHasReceipt
+	}
+	return result, err
+}
+
+// applyOnce is retryOnConflict for an attempt that ends in commitWithReceipt. After nil,
+// r.receipt describes the write that applied.
+func (r *request) applyOnce(attempt func() error) error {
+	return r.resolveRefusal(retryOnConflict(attempt))
+}
+
+// resolveRefusal returns nil instead of a client error if another attempt of the request has applied.
+func (r *request) resolveRefusal(refusal error) error {
+	if refusal == nil || !errors.Is(refusal, errHasReceipt) && convertError(refusal).code.status >= http.StatusInternalServerError {
+		return refusal
+	}
+	found, err := r.loadReceipt()
+	switch {
+	case found:
+		return nil
+	case errors.Is(refusal, errHasReceipt):
+		return refusal
+	}
+	return cmp.Or(err, refusal)
+}
+
+// loadReceipt replaces r.receipt by the stored one, if there is one.
+func (r *request) loadReceipt() (found bool, err error) {
+	key := r.getReceiptKey()
+	if key == "" {
+		return false, nil
+	}
+	stored, err := r.store.Get(r.Context(), key)
+	if errors.Is(err, clientcore.ErrNotFound) {
+		return false, nil
+	} else if err == nil {
+		err = codec.Decode(stored.Data, &r.receipt)
+	}
+	r.receipt.isLoaded = err == nil
+	return r.receipt.isLoaded, err
+}
+
+func (s *Server) runReceiptExpiry(ctx context.Context) {
+	s.runExpiry(ctx, receiptExpiryKey, receiptPrefix, receiptLifetime/2, func(now clientcore.Version) error { return s.removeReceipts(ctx, now) })
+}
+
+// removeReceipts deletes the receipts that have expired at now.
+func (s *Server) removeReceipts(ctx context.Context, now clientcore.Version) error {
+	listRequest := clientcore.ListRequest{Prefix: receiptPrefix, After: receiptPrefix, Limit: maxBatchKeyCount}
+	for hasMore := true; hasMore; {
+		err := clientcore.RetryOverloaded(ctx, func() error {
+			page, err := s.store.List(ctx, listRequest)
+			var deletions []clientcore.Mutation
+			lastKey := listRequest.After
+			for _, entry := range page.Entries {
+				lastKey = entry.Key
+				if entry.Version.Add(receiptLifetime) < now {
+					deletions = append(deletions, clientcore.Delete(entry.Key))
+				}
+			}
+			if len(deletions) > 0 {
+				_, err = s.store.Apply(ctx, deletions...)
+			}
+			if err == nil {
+				listRequest.After, hasMore = lastKey, page.HasMore
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,65 @@
+package s3
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+
+	"tierstore.example/tierstore/internal/base/codec/codectest"
+)
+
+func TestRetryAppliesOnceAndRepeatsItsResponse(t *testing.T) {
+	e := startEndpoint(t)
+	const keyETag = "3c6e0b8a9c15224a8228b9a98ca1531d"
+	for name, test := range map[string]struct {
+		method, path, body string
+		headers            []string
+	}{
+		"put":                   {http.MethodPut, "/bucket/key", "first", nil},
+		"conditional put":       {http.MethodPut, "/bucket/key", "first", []string{"If-Match", keyETag}},
+		"large conditional put": {http.MethodPut, "/bucket/key", strings.Repeat("a", 2<<20), []string{"If-Match", keyETag}},
+		"copy":                  {http.MethodPut, "/bucket/key", "", []string{copySourceHeader, "bucket/source"}},
+		"delete":                {http.MethodDelete, "/bucket/key", "", nil},
+		"conditional delete":    {http.MethodDelete, "/bucket/key", "", []string{"If-Match", keyETag}},
+		"batch delete":          {http.MethodPost, "/bucket?delete", "<Delete><Object><Key>key</Key></Object></Delete>", nil},
+		"create upload":         {http.MethodPost, "/bucket/key?uploads", "", nil},
+	} {
+		sendAttempt := func() (int, string) {
+			return sendRequest(t, e.newSignedRequest(test.method, test.path, payloadUnsigned, strings.NewReader(test.body), append(test.headers, invocationHeader, name)...))
+		}
+		e.putObjects("key", "source")
+		expectedStatus, expectedBody := sendAttempt()
+		require.Less(t, expectedStatus, http.StatusMultipleChoices, name)
+		_, err := e.PutObject(t.Context(), newPutInput("key", "later"))
+		require.NoError(t, err)
+		status, body := sendAttempt()
+		require.Equal(t, expectedStatus, status, name)
+		require.Equal(t, expectedBody, body, name)
+		e.requireContent(&awss3.GetObjectInput{Key: aws.String("key")}, []byte("later"))
+	}
+	reused := e.newSignedRequest(http.MethodPut, "/bucket/key", payloadUnsigned, strings.NewReader("other"), invocationHeader, "put")
+	requireResponse(t, reused, http.StatusBadRequest, "other content")
+}
+
+func TestReceiptsExpire(t *testing.T) {
+	e := startEndpoint(t)
+	now, err := e.store.PutBytes(t.Context(), "clock", nil)
+	require.NoError(t, err)
+	deleteBucket := func(expectedStatus int) {
+		requireResponse(t, e.newSignedRequest(http.MethodDelete, "/bucket", emptySHA256, nil, invocationHeader, "id"), expectedStatus, "")
+	}
+	deleteBucket(http.StatusNoContent)
+	require.NoError(t, e.server.removeReceipts(t.Context(), now.Add(receiptLifetime)))
+	deleteBucket(http.StatusNoContent)
+	require.NoError(t, e.server.removeReceipts(t.Context(), now.Add(2*receiptLifetime)))
+	e.requireStoreKeys(receiptPrefix)
+	deleteBucket(http.StatusNotFound)
+}
+
+func FuzzReceipt(f *testing.F) {
+	codectest.FuzzMessage(f, receipt{contentRecord: contentRecord{etag: "etag"}, failures: []deletionFailure{{1, codeNoSuchKey}}})
+}

@@ -1,0 +1,12 @@
+# An S3 SDK's retry applied twice
+
+- **Found by:** the review of the documented limits (a model).
+- **Symptom:** After a lost response, the retry overwrote a later write, or got 412 from its own first attempt.
+- **Cause:** Each attempt was a transaction of its own.
+- **Fix:** SDKs repeat `amz-sdk-invocation-id`. A write with that header creates a receipt in its commit, on the condition that
+  none exists. Another attempt, at any endpoint, answers from the receipt. It covers put, copy, both deletes, `DeleteBucket`, and
+  the start, completion and abort of an upload. An attribute on the object would not survive the later write.
+- **Tests:** `TestRetryAppliesOnceAndRepeatsItsResponse`, `TestReceiptsExpire`.
+- **Scripts:** None.
+- **Cost:** A second key in each such commit, kept for at least 15 minutes.
+- **Not solved:** A request without the header has no identity. While disks are full, a delete has no receipt.
