@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 )
 
@@ -24,7 +25,16 @@ const (
 )
 
 // volumeRecord is what CreateVolume needs to be idempotent.
-type volumeRecord struct{ capacityBytes int64 }
+type volumeRecord struct {
+	capacityBytes int64
+	// version is that of the commit that created the record and the directory. It is not encoded.
+	version clientcore.Version
+}
+
+// isRecordOf reports whether directory was created with the record, and not later under its name.
+func (v *volumeRecord) isRecordOf(directory *clientcore.Object) bool {
+	return v.version != 0 && directory.FileID == object.DeriveFileID(directory.Key, v.version)
+}
 
 func (v *volumeRecord) Code(c *codec.Coder) {
 	codec.FormatVersion(c, "volume record", recordFormatVersion)
@@ -69,21 +79,7 @@ func (s *controllerService) CreateVolume(ctx context.Context, request *csi.Creat
 	}
 	volumeID := getVolumeID(s.volumeDirectory, request.GetName())
 	required, limit := request.GetCapacityRange().GetRequiredBytes(), request.GetCapacityRange().GetLimitBytes()
-	record := volumeRecord{capacityBytes: required}
-	_, err := s.store.Commit(ctx, clientcore.Transaction{
-		Conditions: []clientcore.Condition{clientcore.IfAbsent(recordPrefix + volumeID), clientcore.IfAbsent(volumeID + "/")},
-		Mutations: []clientcore.Mutation{
-			clientcore.Put(recordPrefix+volumeID, clientcore.Bytes(codec.Append(nil, &record))),
-			// Containers run as any user.
-			clientcore.Put(volumeID+"/", clientcore.Value{}).WithAttributes(clientcore.Attributes{Mode: syscall.S_IFDIR | 0o777}, clientcore.SetMode),
-		},
-	})
-	if errors.Is(err, clientcore.ErrConflict) {
-		record, err = s.readRecord(ctx, volumeID)
-		if errors.Is(err, clientcore.ErrNotFound) {
-			return nil, status.Errorf(codes.AlreadyExists, "directory %q exists and is not a dynamic volume", volumeID)
-		}
-	}
+	record, err := s.ensureVolume(ctx, volumeID, required)
 	if err != nil {
 		return nil, fmt.Errorf("create volume %q: %w", volumeID, err)
 	}
@@ -91,6 +87,29 @@ func (s *controllerService) CreateVolume(ctx context.Context, request *csi.Creat
 		return nil, status.Errorf(codes.AlreadyExists, "volume %q exists with a capacity of %d bytes", volumeID, record.capacityBytes)
 	}
 	return &csi.CreateVolumeResponse{Volume: &csi.Volume{VolumeId: volumeID, CapacityBytes: record.capacityBytes}}, nil
+}
+
+// ensureVolume returns the record of the volume, which it creates if its directory is missing.
+func (s *controllerService) ensureVolume(ctx context.Context, volumeID string, capacityBytes int64) (record volumeRecord, err error) {
+	_, err = s.store.Update(ctx, func(tx *clientcore.Tx) error {
+		objects, err := tx.ReadMany(ctx, clientcore.ReadRequest{Key: recordPrefix + volumeID, Length: clientcore.ToEnd}, clientcore.ReadRequest{Key: volumeID + "/"})
+		if err != nil {
+			return err
+		}
+		stored, directory := &objects[0], &objects[1]
+		record = volumeRecord{capacityBytes, stored.Version}
+		switch {
+		case record.isRecordOf(directory):
+			return codec.Decode(stored.Data, &record)
+		case directory.Exists():
+			return status.Errorf(codes.AlreadyExists, "directory %q exists and is not a dynamic volume", volumeID)
+		}
+		tx.Put(stored.Key, codec.Append(nil, &record))
+		// Containers run as any user.
+		tx.Apply(clientcore.Put(directory.Key, clientcore.Value{}).WithAttributes(clientcore.Attributes{Mode: syscall.S_IFDIR | 0o777}, clientcore.SetMode))
+		return nil
+	})
+	return record, err
 }
 
 func (s *controllerService) readRecord(ctx context.Context, volumeID string) (record volumeRecord, err error) {
@@ -101,6 +120,7 @@ func (s *controllerService) readRecord(ctx context.Context, volumeID string) (re
 	if err != nil {
 		return record, err
 	}
+	record.version = stored.Version
 	err = codec.Decode(stored.Data, &record)
 	return record, err
 }
@@ -111,9 +131,9 @@ func (s *controllerService) DeleteVolume(ctx context.Context, request *csi.Delet
 	if volumeID == "" {
 		return nil, newMissingFieldError("volume_id")
 	}
-	_, err := s.readRecord(ctx, volumeID)
+	record, err := s.readRecord(ctx, volumeID)
 	if err == nil {
-		err = s.deleteContent(ctx, volumeID)
+		err = s.deleteContent(ctx, volumeID, record)
 	}
 	if err != nil && !errors.Is(err, clientcore.ErrNotFound) {
 		return nil, fmt.Errorf("delete volume %q: %w", volumeID, err)
@@ -121,22 +141,40 @@ func (s *controllerService) DeleteVolume(ctx context.Context, request *csi.Delet
 	return &csi.DeleteVolumeResponse{}, nil
 }
 
-func (s *controllerService) deleteContent(ctx context.Context, volumeID string) error {
-	listRequest := clientcore.ListRequest{Prefix: volumeID + "/", Limit: deleteBatchSize}
+// deleteContent deletes record, and the directory if that belongs to it. Each commit
+// fails if either has been replaced.
+func (s *controllerService) deleteContent(ctx context.Context, volumeID string, record volumeRecord) error {
+	objects, err := s.store.ReadMany(ctx, clientcore.ReadRequest{Key: volumeID + "/"})
+	if err != nil {
+		return err
+	}
+	directory, recordKey := &objects[0], recordPrefix+volumeID
+	isSameRecord, isSameDirectory := clientcore.IfVersion(recordKey, record.version), clientcore.IfFileID(directory.Key, directory.FileID)
+	if !directory.Exists() {
+		isSameDirectory = clientcore.IfAbsent(directory.Key)
+	} else if !record.isRecordOf(directory) {
+		_, err := s.store.Commit(ctx, clientcore.Transaction{
+			Conditions: []clientcore.Condition{isSameRecord}, Mutations: []clientcore.Mutation{clientcore.Delete(recordKey)},
+		})
+		return err
+	}
+	listRequest := clientcore.ListRequest{Prefix: directory.Key, Limit: deleteBatchSize}
 	for {
 		page, err := s.store.List(ctx, listRequest)
 		if err != nil {
 			return err
 		}
-		var transaction clientcore.Transaction
+		transaction := clientcore.Transaction{Conditions: []clientcore.Condition{isSameRecord, isSameDirectory}}
 		for _, entry := range page.Entries {
-			transaction.Mutations = append(transaction.Mutations, clientcore.Delete(entry.Key))
+			if entry.Key != directory.Key {
+				transaction.Mutations = append(transaction.Mutations, clientcore.Delete(entry.Key))
+			}
 		}
 		// Only a page that covers the whole prefix proves that nothing remains.
 		isLast := listRequest.After == "" && !page.HasMore
 		if isLast {
-			transaction.Conditions = []clientcore.Condition{clientcore.IfPrefixUnchanged(listRequest.Prefix, page.Timestamp)}
-			transaction.Mutations = append(transaction.Mutations, clientcore.Delete(recordPrefix+volumeID))
+			transaction.Conditions = append(transaction.Conditions, clientcore.IfPrefixUnchanged(listRequest.Prefix, page.Timestamp))
+			transaction.Mutations = append(transaction.Mutations, clientcore.Delete(directory.Key), clientcore.Delete(recordKey))
 		}
 		if len(transaction.Mutations) > 0 {
 			if _, err := s.store.Commit(ctx, transaction); err != nil || isLast {

@@ -96,10 +96,10 @@ func (s *nodeService) publish(ctx context.Context, publication Publication) erro
 		}
 		return s.repair(ctx, publication)
 	}
-	if err := checkVolumeExists(ctx, s.Store, publication.VolumeID); err != nil {
-		return err
+	err = checkVolumeExists(ctx, s.Store, publication.VolumeID)
+	if err == nil {
+		err = writePublication(paths.record, publication)
 	}
-	err = writePublication(paths.record, publication)
 	if err == nil {
 		err = s.mountOnTarget(ctx, publication, false)
 	}
