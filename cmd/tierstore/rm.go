@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -64,25 +65,49 @@ func removeKey(ctx context.Context, store *clientcore.Client, key string, isRecu
 	return err
 }
 
+// removeEntries deletes each directory after its entries. A mount cannot reach the entries
+// of a deleted directory, which a failure would otherwise leave behind.
 func removeEntries(ctx context.Context, store *clientcore.Client, directory string) error {
+	markers, err := removeFiles(ctx, store, directory)
+	for _, batch := range slices.Backward(markers) {
+		if err == nil {
+			err = applyDeletions(ctx, store, batch)
+		}
+	}
+	return err
+}
+
+// removeFiles returns the deletions of the directories that remain, in key order and in batches.
+func removeFiles(ctx context.Context, store *clientcore.Client, directory string) (markers [][]clientcore.Mutation, _ error) {
 	const maxParallelCommits = 8
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelCommits)
 	for request, hasMore := (clientcore.ListRequest{Prefix: directory, After: directory}), true; hasMore; {
 		page, err := store.List(ctx, request)
 		if err != nil || len(page.Entries) == 0 {
-			return cmp.Or(group.Wait(), err)
+			return markers, cmp.Or(group.Wait(), err)
 		}
-		mutations := make([]clientcore.Mutation, len(page.Entries))
-		for index, entry := range page.Entries {
-			mutations[index], request.After, hasMore = clientcore.Delete(entry.Key), entry.Key, page.HasMore
+		var files, directories []clientcore.Mutation
+		for _, entry := range page.Entries {
+			request.After, hasMore = entry.Key, page.HasMore
+			if strings.HasSuffix(entry.Key, "/") {
+				directories = append(directories, clientcore.Delete(entry.Key))
+			} else {
+				files = append(files, clientcore.Delete(entry.Key))
+			}
 		}
-		group.Go(func() error {
-			return clientcore.RetryOverloaded(ctx, func() error {
-				_, err := store.Apply(ctx, mutations...)
-				return err
-			})
-		})
+		markers = append(markers, directories)
+		group.Go(func() error { return applyDeletions(ctx, store, files) })
 	}
-	return group.Wait()
+	return markers, group.Wait()
+}
+
+func applyDeletions(ctx context.Context, store *clientcore.Client, deletions []clientcore.Mutation) error {
+	if len(deletions) == 0 {
+		return nil
+	}
+	return clientcore.RetryOverloaded(ctx, func() error {
+		_, err := store.Apply(ctx, deletions...)
+		return err
+	})
 }

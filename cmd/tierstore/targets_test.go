@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
 )
@@ -110,4 +112,34 @@ func TestCancellationInterruptsBlockedInput(t *testing.T) {
 	cancel()
 	_, err := io.ReadAll(content)
 	require.ErrorIs(t, err, context.Canceled)
+}
+
+// protectedKeyMetadata refuses the transactions that delete key.
+type protectedKeyMetadata struct {
+	object.Metadata
+	key string
+}
+
+func (m protectedKeyMetadata) Submit(ctx context.Context, transaction *object.Transaction) (object.Outcome, error) {
+	if slices.ContainsFunc(transaction.Mutations, func(mutation object.Mutation) bool { return mutation.Kind == object.Delete && mutation.Key == m.key }) {
+		return object.Outcome{}, object.ErrPermission
+	}
+	return m.Metadata.Submit(ctx, transaction)
+}
+
+func TestFailedRemovalKeepsTheDirectoriesOfRemainingFiles(t *testing.T) {
+	cluster := clienttest.Start(t, clienttest.Options{WrapMetadata: func(_ int, metadata object.Metadata) object.Metadata {
+		return protectedKeyMetadata{metadata, "a/b/last"}
+	}})
+	store, mutations := cluster.NewClient(t, 0), []clientcore.Mutation{clientcore.Put("a/b/last", clientcore.Value{})}
+	for index := range clientcore.DefaultListLimit * 20 {
+		mutations = append(mutations, clientcore.Put(fmt.Sprint("a/b/", index), clientcore.Value{}))
+	}
+	for batch := range slices.Chunk(mutations, clientcore.DefaultListLimit) {
+		_, err := store.Apply(t.Context(), batch...)
+		require.NoError(t, err)
+	}
+	objectShell{t, cluster.WriteConfig(0)}.runCommand(clientcore.ErrPermission, "", "rm", "-r", "a")
+	_, err := store.Stat(t.Context(), "a/b/")
+	require.NoError(t, err)
 }

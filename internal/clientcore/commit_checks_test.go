@@ -8,6 +8,7 @@ import (
 
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
+	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestOldRequestIsNotCommitted(t *testing.T) {
@@ -31,4 +32,17 @@ func TestCopyAndRenameKeepDirectoriesAndFilesApart(t *testing.T) {
 	}
 	_, err = store.Rename(t.Context(), "directory/", "other/")
 	require.ErrorIs(t, err, clientcore.ErrInvalid)
+}
+
+func TestDirectoryOfAnExistingKeyOutlastsDelete(t *testing.T) {
+	store, ctx := clienttest.New(t), t.Context()
+	_, err := store.PutBytes(ctx, "directory/file", nil)
+	require.NoError(t, err)
+	if _, err := store.Delete(ctx, "directory/"); err != nil {
+		require.ErrorIs(t, err, clientcore.ErrInvalid)
+	}
+	expectedfailure.Run(t, "Deleting a directory's marker hides its files from mounts", func(t require.TestingT) {
+		_, err := store.Stat(ctx, "directory/")
+		require.NoError(t, err)
+	})
 }
