@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"tierstore.example/tierstore/internal/base/clock"
@@ -37,6 +38,8 @@ func (c *Client) TryReadMany(requests []ReadRequest, done func([]Object, error))
 		return false
 	}
 	setFlag(&e.wasUsed)
+	// The caller may reuse its slice before the reply arrives.
+	requests = slices.Clone(requests)
 	r, _ := readCallPool.Get().(*readCall)
 	r.firstChoice, r.target = e, e
 	r.setReads(requests, 0, clock.Now())

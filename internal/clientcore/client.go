@@ -86,7 +86,9 @@ type Client struct {
 	// The throttles are separate so that rejected commits cannot shed reads.
 	readThrottle, commitThrottle admission.Throttle
 	// storedAt is the clock.Now at which a block was last stored.
-	storedAt     atomic.Int64
+	storedAt atomic.Int64
+	// fetchedAt is the clock.Now of the last fetch that succeeded.
+	fetchedAt    atomic.Int64
 	blockBuffers sync.Pool
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 	"tierstore.example/tierstore/internal/rpc/transport"
@@ -53,6 +54,7 @@ func (c *Client) fetchSegments(ctx context.Context, segments clientwire.Value) (
 	if err := c.pool.invoke(ctx, &fetch); err != nil {
 		return fetchedRange{}, err
 	}
+	c.fetchedAt.Store(int64(clock.Now()))
 	fetched.payload = fetch.payload
 	if int64(len(fetched.Data)) != size {
 		return fetchedRange{}, fmt.Errorf("reply has %d bytes, expected %d: %w", len(fetched.Data), size, codec.ErrMalformed)
@@ -97,7 +99,7 @@ func (c *Client) fetchAll(ctx context.Context, segments clientwire.Value, length
 		return nil, 0, fmt.Errorf("layout has %d bytes, expected %d: %w", size, length, codec.ErrMalformed)
 	}
 	if slotCount := min((length+maxFetchSize-1)/maxFetchSize, maxParallelFetches); length >= minFetchSize {
-		if err := acquireTransfer(ctx, c.fetchSlots, slotCount, true); err != nil {
+		if err := c.startFetches(ctx, slotCount); err != nil {
 			return nil, 0, err
 		}
 		defer c.fetchSlots.Release(slotCount)

@@ -30,11 +30,29 @@ type staging struct {
 	// frozenUntil is when the last flushed value, which names info.Version, expires.
 	frozenUntil time.Time
 	stagedAt    time.Time
+	// unresolved is a commit whose outcome is unknown.
+	unresolved *stagingCommit
 }
 
+// stagingCommit makes key the staged content followed by the first blockCount blocks, size bytes
+// in all. Its conditions let it apply only once, so it can be repeated.
+type stagingCommit struct {
+	Transaction
+	key        string
+	size       int64
+	blockCount int
+}
+
+// runStaging retries a failed commit, because the blocks outlast it by minutes. After that it gets ErrExpired.
 func (u *Uploader) runStaging() {
-	for clock.Sleep(u.ctx, stagingInterval) == nil {
-		if err := u.stageBlocks(); err != nil {
+	const retryDelay = time.Second
+	for delay := u.stagingInterval; clock.Sleep(u.ctx, delay) == nil; {
+		switch err := u.stageBlocks(); {
+		case err == nil:
+			delay = u.stagingInterval
+		case errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrNoSpace):
+			delay = min(retryDelay, u.stagingInterval)
+		default:
 			u.cancel(fmt.Errorf("keep the blocks of a long upload: %w", err))
 		}
 	}
@@ -45,6 +63,9 @@ func (u *Uploader) stageBlocks() error {
 	s := u.staging
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if err := u.resolveStagingCommit(); err != nil {
+		return err
+	}
 	var value Value
 	u.mutex.Lock()
 	for index := 0; index < len(u.blocks) && u.blocks[index].Length > 0; index++ {
@@ -67,23 +88,46 @@ func (u *Uploader) stageBlocks() error {
 	if time.Now().Before(s.frozenUntil) {
 		key = fmt.Sprintf("%s%016x", s.key[:len(s.key)-16], rand.Uint64())
 	}
-	mutation := Put(key, Concat(CopyOf(s.key, s.info), value))
-	conditions := []Condition{IfVersion(s.key, s.info.Version)}
-	if key == s.key {
-		mutation = Append(key, value)
+	commit := &stagingCommit{key: key, size: s.info.Size + value.GetSize(), blockCount: len(value.segments)}
+	commit.Conditions, commit.Mutations = []Condition{IfVersion(s.key, s.info.Version)}, []Mutation{Append(key, value)}
+	if key != s.key {
+		commit.Conditions = append(commit.Conditions, IfAbsent(key))
+		commit.Mutations[0] = Put(key, Concat(CopyOf(s.key, s.info), value))
 	}
-	result, err := u.client.Commit(u.ctx, Transaction{Conditions: conditions, Mutations: []Mutation{mutation}})
-	if errors.Is(err, ErrUnknownOutcome) || errors.Is(err, ErrConflict) {
-		// The upload itself has changed no user's key, and must not be rerun as a conflict.
+	return u.applyStagingCommit(commit)
+}
+
+// resolveStagingCommit repeats an unresolved commit. The caller holds staging.mutex.
+func (u *Uploader) resolveStagingCommit() error {
+	if u.staging.unresolved == nil {
+		return nil
+	}
+	return u.applyStagingCommit(u.staging.unresolved)
+}
+
+// applyStagingCommit returns neither ErrUnknownOutcome nor ErrConflict, because it changes no user's key.
+func (u *Uploader) applyStagingCommit(commit *stagingCommit) error {
+	s := u.staging
+	result, err := u.client.Commit(u.ctx, commit.Transaction)
+	if isConflict(err) {
+		var info Info
+		info, err = u.client.Stat(u.ctx, commit.key)
+		if errors.Is(err, ErrNotFound) || err == nil && (s.unresolved == nil || info.Size != commit.size) {
+			return fmt.Errorf("the staging object %q was changed or deleted: %w", s.key, ErrExpired)
+		}
+		result.Version = info.Version
+	}
+	if errors.Is(err, ErrUnknownOutcome) {
+		s.unresolved = commit
 		return fmt.Errorf("%s: %w", err.Error(), ErrUnavailable)
 	} else if err != nil {
 		return err
 	}
-	s.key, s.stagedAt, s.frozenUntil = key, time.Now(), time.Time{}
-	s.info = Info{Version: result.Version, Size: s.info.Size + value.GetSize()}
+	s.key, s.stagedAt, s.frozenUntil, s.unresolved = commit.key, time.Now(), time.Time{}, nil
+	s.info = Info{Version: result.Version, Size: commit.size}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	u.blocks = u.blocks[len(value.segments):]
+	u.blocks = u.blocks[commit.blockCount:]
 	return nil
 }
 

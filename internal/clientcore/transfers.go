@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"tierstore.example/tierstore/internal/base/admission"
@@ -18,6 +19,8 @@ const (
 
 // maxTransferWait applies to a caller without a deadline.
 const maxTransferWait = time.Hour
+
+var errTransfersStalled = fmt.Errorf("no earlier transfer ended within the timeout: %w: %w", context.DeadlineExceeded, ErrUnavailable)
 
 var errThrottled = fmt.Errorf("the nodes are rejecting most of this client's requests: %w", ErrOverloaded)
 
@@ -42,6 +45,32 @@ func acquireTransfer(ctx context.Context, semaphore *admission.Semaphore, cost i
 	return acquireWithin(ctx, semaphore, cost, maxWait)
 }
 
+// cancelOnStall runs operation, and cancels it once Config.Timeout passes in which no transfer
+// of the client ends, as recorded in progressAt. A queue that moves is no outage.
+func (c *Client) cancelOnStall(ctx context.Context, progressAt *atomic.Int64, operation func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer time.AfterFunc(c.pool.timeout, func() {
+		for {
+			remaining := time.Duration(progressAt.Load()) + c.pool.timeout - clock.Now()
+			if remaining <= 0 || clock.Sleep(ctx, remaining) != nil {
+				cancel(errTransfersStalled)
+				return
+			}
+		}
+	}).Stop()
+	err := operation(ctx)
+	if err != nil && errors.Is(context.Cause(ctx), errTransfersStalled) {
+		return errTransfersStalled
+	}
+	return err
+}
+
+// startFetches takes the slotCount slots with which a read starts.
+func (c *Client) startFetches(ctx context.Context, slotCount int64) error {
+	return c.cancelOnStall(ctx, &c.fetchedAt, func(ctx context.Context) error { return acquireTransfer(ctx, c.fetchSlots, slotCount, true) })
+}
+
 func acquireWithin(ctx context.Context, semaphore *admission.Semaphore, cost int64, maxWait time.Duration) error {
 	err := semaphore.Acquire(ctx, cost, maxWait)
 	if err != nil && !errors.Is(err, ErrOverloaded) {
@@ -62,7 +91,7 @@ func (c *Client) acquireUploadSlot(ctx context.Context, isFirstBlock bool) error
 // admitStream waits for the fetches that are already queued, or rejects the read
 // that opens a stream. The stream's own fetches are never shed.
 func (c *Client) admitStream(ctx context.Context) error {
-	return acquireTransfer(ctx, c.fetchSlots, 0, true)
+	return c.startFetches(ctx, 0)
 }
 
 // recordSlowRejection starts the throttle before the retries of a read that timed out in a node's

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -18,8 +19,12 @@ type Tx struct {
 	// mutationIndexes indexes the first indexedCount mutations by key.
 	mutationIndexes map[string][]int
 	indexedCount    int
-	advisoryLock    advisoryLock
-	isFinished      bool
+	// bufferedReads has the content that reads of mutated keys have returned.
+	bufferedReads map[string]bufferedRead
+	// applyErr is the first error of Apply, which Commit returns.
+	applyErr     error
+	advisoryLock advisoryLock
+	isFinished   bool
 }
 
 // Begin starts one attempt of a transaction, which Commit or Rollback ends.
@@ -150,12 +155,20 @@ func (t *Tx) List(ctx context.Context, request ListRequest) (ListPage, error) {
 
 // Require adds conditions.
 func (t *Tx) Require(conditions ...Condition) {
-	t.transaction.Conditions = append(t.transaction.Conditions, conditions...)
+	for _, condition := range conditions {
+		// The read that returned UncommittedVersion has added the conditions that it depends on.
+		if _, wasRead := t.bufferedReads[condition.Key]; !wasRead || condition.Version != UncommittedVersion {
+			t.transaction.Conditions = append(t.transaction.Conditions, condition)
+		}
+	}
 }
 
-// Apply buffers mutations.
+// Apply buffers mutations, which may copy or move what the Tx has written and then read.
 func (t *Tx) Apply(mutations ...Mutation) {
-	t.transaction.Mutations = append(t.transaction.Mutations, mutations...)
+	for _, mutation := range mutations {
+		t.applyErr = cmp.Or(t.applyErr, t.resolveUncommitted(&mutation.wire))
+		t.transaction.Mutations = append(t.transaction.Mutations, mutation)
+	}
 }
 
 // Put buffers the replacement of key by data, which must not change until the

@@ -3,9 +3,12 @@ package clientcore
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"time"
 
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/rpc/clientwire"
 )
 
 // singleRecord is an object.State with one key.
@@ -50,6 +53,11 @@ func (t *Tx) readBuffered(ctx context.Context, request *ReadRequest, indexes []i
 		if err != nil {
 			return Object{}, fmt.Errorf("buffered mutation %d: %w", index, err)
 		}
+		if state.record != nil && state.record.FileID == object.DeriveFileID(request.Key, UncommittedVersion) {
+			// The commit must give the new object the identity that this read reports.
+			mutation.FileID = rand.Uint64() | 1
+			state.record.FileID = mutation.FileID
+		}
 	}
 	result := Object{Key: request.Key, ContentState: ContentState{offset: request.Offset}}
 	if record := state.record; record != nil {
@@ -59,9 +67,55 @@ func (t *Tx) readBuffered(ctx context.Context, request *ReadRequest, indexes []i
 		data, _ := record.Value.GetBytes()
 		start := min(request.Offset, record.Size)
 		result.Info, result.layout = record.Info, Bytes(data).segments
+		t.recordBufferedRead(request.Key, bufferedRead{content: result.layout, mutationCount: len(indexes)})
 		result.Data = slices.Clone(data[start : start+min(request.Length, record.Size-start)])
 	}
 	return result, nil
+}
+
+// bufferedRead is what CopyOf means for an Info with UncommittedVersion.
+type bufferedRead struct {
+	content clientwire.Value
+	// mutationCount is the number of the key's mutations before the read.
+	mutationCount int
+	// isAmbiguous is set if an earlier read returned other content under the same version.
+	isAmbiguous bool
+}
+
+func (t *Tx) recordBufferedRead(key string, read bufferedRead) {
+	if t.bufferedReads == nil {
+		t.bufferedReads = make(map[string]bufferedRead)
+	}
+	earlier, wasRead := t.bufferedReads[key]
+	read.isAmbiguous = earlier.isAmbiguous || wasRead && earlier.mutationCount != read.mutationCount
+	t.bufferedReads[key] = read
+}
+
+// resolveUncommitted replaces what mutation has taken from an Info with UncommittedVersion.
+func (t *Tx) resolveUncommitted(mutation *clientwire.Mutation) error {
+	if mutation.Generation == UncommittedVersion {
+		mutation.Generation = 0
+	}
+	isUncommitted := func(segment clientwire.Segment) bool {
+		return segment.Source != nil && segment.Source.Version == UncommittedVersion
+	}
+	if !slices.ContainsFunc(mutation.Value, isUncommitted) {
+		return nil
+	}
+	var value clientwire.Value
+	for _, segment := range mutation.Value {
+		if !isUncommitted(segment) {
+			value = append(value, segment)
+			continue
+		}
+		read, wasRead := t.bufferedReads[segment.Source.Key]
+		if !wasRead || read.isAmbiguous {
+			return fmt.Errorf("a copy of key %q needs a Tx that has read exactly one uncommitted state of it: %w", segment.Source.Key, ErrInvalid)
+		}
+		value = append(value, read.content.Slice(segment.Offset, segment.Length)...)
+	}
+	mutation.Value = value
+	return nil
 }
 
 // evaluateMutation returns the record after a mutation whose content is inline.
@@ -73,7 +127,7 @@ func evaluateMutation(state singleRecord, mutation object.Mutation) (*object.Rec
 	if before != nil && mutation.Kind != object.Add {
 		state.record = &object.Record{Info: before.Info, Value: object.Value(nil).Resize(before.Size)}
 	}
-	transaction := object.Transaction{Mutations: []object.Mutation{mutation}}
+	transaction := object.Transaction{WallTime: time.Now().UnixNano(), Mutations: []object.Mutation{mutation}}
 	if err := transaction.Validate(); err != nil {
 		return nil, err
 	}

@@ -95,6 +95,9 @@ func (t *Tx) Commit(ctx context.Context) (result CommitResult, err error) {
 		return result, fmt.Errorf("commit: the transaction has already ended: %w", ErrInvalid)
 	}
 	defer t.Rollback()
+	if t.applyErr != nil {
+		return result, fmt.Errorf("commit: %w", t.applyErr)
+	}
 	if t.advisoryLock.endpoint != nil && t.getMutationIndexes(t.advisoryLock.key) == nil {
 		// Transactions that only read a key do not conflict with each other.
 		t.releaseAdvisoryLock()

@@ -116,7 +116,13 @@ func (c *Client) uploadSegments(ctx context.Context, segments clientwire.Value) 
 	uploaded := make(clientwire.Value, (segments.GetSize()+clientwire.BlockSize-1)/clientwire.BlockSize)
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range uploaded {
-		if err := c.acquireUploadSlot(ctx, index == 0); err != nil {
+		var err error
+		if index == 0 {
+			err = c.cancelOnStall(ctx, &c.storedAt, func(ctx context.Context) error { return c.acquireUploadSlot(ctx, true) })
+		} else {
+			err = c.acquireUploadSlot(ctx, false)
+		}
+		if err != nil {
 			return nil, cmp.Or(group.Wait(), err)
 		}
 		group.Go(func() (err error) {

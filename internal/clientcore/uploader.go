@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,12 +31,13 @@ type Uploader struct {
 	// blocks follows the staged content. A block in flight has a zero Length.
 	blocks []*clientwire.Segment
 	// staging is nil until the first block.
-	staging *staging
+	staging         *staging
+	stagingInterval time.Duration
 }
 
 // NewUploader starts an upload that ctx governs.
 func (c *Client) NewUploader(ctx context.Context) *Uploader {
-	u := &Uploader{client: c}
+	u := &Uploader{client: c, stagingInterval: stagingInterval}
 	u.ctx, u.cancel = context.WithCancelCause(ctx)
 	return u
 }
@@ -148,6 +150,9 @@ func (u *Uploader) Flush() (Value, error) {
 	if u.staging != nil {
 		u.staging.mutex.Lock()
 		defer u.staging.mutex.Unlock()
+		if err := u.resolveStagingCommit(); err != nil {
+			return Value{}, cmp.Or(u.getError(), err)
+		}
 		u.staging.frozenUntil = time.Now().Add(flushedValueLifetime)
 		value = CopyOf(u.staging.key, u.staging.info)
 	}

@@ -74,6 +74,11 @@ func (s *Server) attachHints(ctx context.Context, transaction *object.Transactio
 	if len(needs) == 0 {
 		return nil
 	}
+	if wasStale {
+		if err := s.inlineCounterBytes(ctx, transaction.Mutations); err != nil {
+			return err
+		}
+	}
 	// A small object becomes inline as a whole, so that the next commits need no hint.
 	collector := hintCollector{server: s, isWhole: len(needs) <= maxWholeHintCount}
 	err := runParallel(len(needs), func(index int) error {
@@ -88,6 +93,29 @@ func (s *Server) attachHints(ctx context.Context, transaction *object.Transactio
 		return err
 	}
 	return transaction.CheckAdmission()
+}
+
+// inlineCounterBytes makes inline the stored bytes that a mutation writes and a later Add may
+// read. Hints cover only what a key held before the transaction.
+func (s *Server) inlineCounterBytes(ctx context.Context, mutations []object.Mutation) error {
+	var written []*object.Mutation
+	isCounter := make(map[string]bool)
+	for index := range slices.Backward(mutations) {
+		if mutation := &mutations[index]; mutation.Kind == object.Add {
+			isCounter[mutation.Key] = true
+		} else if isCounter[mutation.Key] && hasStoredBytes(&object.Record{Value: mutation.Value}) {
+			written = append(written, mutation)
+		}
+	}
+	return runParallel(len(written), func(index int) error {
+		mutation := written[index]
+		data, _, err := s.readRange(ctx, "", mutation.Value, 0, min(mutation.Value.GetSize(), object.MaxCounterSize))
+		if err != nil {
+			return fmt.Errorf("read the new value of counter %q: %w", mutation.Key, err)
+		}
+		mutation.Value = mutation.Value.Splice(0, object.NewInlineValue(data))
+		return nil
+	})
 }
 
 // maxWholeHintCount bounds the objects of one transaction that are hinted whole.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"time"
 
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/codec"
@@ -24,6 +25,9 @@ func (s *Server) listKeys(ctx context.Context, request *transport.Request, list 
 		return nil, err
 	}
 	page, err := s.listVisibleKeys(ctx, request, *list)
+	if err == nil && list.At == 0 && s.advanceIdleLog(ctx, page.Timestamp) {
+		page, err = s.listVisibleKeys(ctx, request, *list)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("list prefix %q: %w", list.Prefix, err)
 	}
@@ -37,6 +41,22 @@ func (s *Server) listKeys(ctx context.Context, request *transport.Request, list 
 		}
 	}
 	return &page, nil
+}
+
+// advanceIdleLog commits a transaction without effect if the latest snapshot, at timestamp, is
+// old, and reports whether it did. IfPrefixUnchanged counts a listing's age from its snapshot.
+func (s *Server) advanceIdleLog(ctx context.Context, timestamp object.Timestamp) bool {
+	// The short timeout keeps listings available while commits are not.
+	const maxSnapshotAge, timeout = 3 * time.Second, 500 * time.Millisecond
+	if timestamp.Add(maxSnapshotAge) >= s.config.Metadata.GetLogTime() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	transaction := s.newTransaction()
+	transaction.Conditions = []object.Condition{{Kind: object.IfVersion, Key: object.ReservedPrefix + "idle"}}
+	_, err := s.config.Metadata.Submit(ctx, transaction)
+	return err == nil
 }
 
 // listVisibleKeys returns the first page that has an entry which the caller may see.

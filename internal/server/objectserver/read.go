@@ -352,7 +352,8 @@ func (s *Server) fillResult(ctx context.Context, call *readCall, index int, reco
 	length, needsLayout := planRead(read, record)
 	size := getResultSize(read, record)
 	claimed := call.replySize.Add(size)
-	if size > 0 && claimed > size && claimed > clientwire.MaxReadSize {
+	// A repeated attempt claims its size again. The client does not expect a single read to be deferred.
+	if len(call.request.Reads) > 1 && size > 0 && claimed > size && claimed > clientwire.MaxReadSize {
 		*result = clientwire.Result{IsDeferred: true}
 		return nil
 	}
