@@ -9,11 +9,8 @@ COPY cmd cmd
 COPY internal internal
 ARG VERSION=dev
 RUN CGO_ENABLED=0 go build -trimpath -ldflags "-X main.version=$VERSION" -o /tierstore ./cmd/tierstore
-COPY preload preload
-RUN preload/build.sh /libtierstore-preload.so
 
 # The binary is static, and as root it mounts without fusermount3.
 FROM scratch
 COPY --from=build /tierstore /usr/local/bin/tierstore
-COPY --from=build /libtierstore-preload.so /usr/local/lib/libtierstore-preload.so
 ENTRYPOINT ["/usr/local/bin/tierstore"]

@@ -18,13 +18,8 @@ tar -xzf "$output_directory/$source_name.tar.gz"
 mkdir "$binary_name"
 cd "$source_name"
 CGO_ENABLED=0 GOOS=linux go build -trimpath -ldflags "-X main.version=$version" -o "../$binary_name/tierstore" ./cmd/tierstore
-if [ "$(go env GOARCH)" = "$(go env GOHOSTARCH)" ] || [ -n "${CC:-}" ]; then
-	preload/build.sh "../$binary_name/libtierstore-preload.so"
-else
-	echo "CC names no cross compiler, so the archive has only the source of the preload library" >&2
-fi
-find . -maxdepth 1 \( -name '*.md' -o -name 'LICENSE*' -o -name docs -o -name deploy -o -name workloads \
-	-o -name preload \) -exec cp -R {} "../$binary_name/" \;
+find . -maxdepth 1 \( -name '*.md' -o -name 'LICENSE*' -o -name docs -o -name deploy -o -name workloads \) \
+	-exec cp -R {} "../$binary_name/" \;
 cd ..
 tar --owner=0 --group=0 -czf "$output_directory/$binary_name.tar.gz" "$binary_name"
 cd "$output_directory"

@@ -22,7 +22,6 @@ done
 
 export PATH="$directory/binary:$PATH"
 [[ $(tierstore --version) == *"$(git -C "$repository" describe --tags --always)"* ]]
-LD_PRELOAD=$directory/binary/libtierstore-preload.so grep --quiet libtierstore-preload /proc/self/maps
 tierstore init binary/deploy/topology.yaml --dir deployment
 tierstore dev up --dir cluster --detach
 tierstore bench binary/workloads/all-operations.yaml --dir cluster --interface sdk --no-faults --rate 200 --warmup 1s --duration 3s

@@ -23,7 +23,6 @@ import (
 	"tierstore.example/tierstore/internal/dev/bench/target"
 	"tierstore.example/tierstore/internal/dev/localcluster"
 	"tierstore.example/tierstore/internal/dev/workload"
-	"tierstore.example/tierstore/internal/frontend/mount"
 )
 
 // inheritedSocket as a generator's address means its standard input.
@@ -220,16 +219,7 @@ func (r *benchRun) executeOn(ctx context.Context, store benchTarget, endpoints d
 	if r.profileDirectory != "" {
 		r.options.Observe = func(ctx context.Context, duration time.Duration) error { return r.saveProfiles(ctx, store, duration) }
 	}
-	var transports []string
-	if workload.UsesMount(r.definition.Interface) && len(r.generatorAddresses) == 0 {
-		for _, path := range endpoints.MountPaths {
-			transports = append(transports, mount.GetTransport(path))
-		}
-	}
 	result, err := bench.Run(ctx, store, links, r.options)
-	if err == nil {
-		result.MountTransports = transports
-	}
 	if err == nil && (r.directory != "" || r.endpoints.ConfigPath != "") && r.definition.Limits != (workload.Limits{}) {
 		result.Notes = append(result.Notes, "the workload's limits were not applied, because the cluster was already running")
 	}

@@ -3,7 +3,6 @@ package main
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -51,11 +50,6 @@ func TestBenchCommitsThroughASiteLoss(t *testing.T) {
 			if result.Offered != 1800 || len(result.Check.AuditedSites) != 2 || result.CPUSeconds.Cluster <= 0 || result.TierReads["durable"] == 0 {
 				t.Errorf("counts = %v, check = %+v, cpu_seconds = %+v, tier_reads = %v, expected 1800 offered, 2 audited sites, CPU time and durable reads",
 					result.Counts, result.Check, result.CPUSeconds, result.TierReads)
-			}
-			transports := fmt.Sprint(result.MountTransports)
-			isKnown := transports == "[/dev/fuse /dev/fuse /dev/fuse]" || transports == "[io_uring io_uring io_uring]"
-			if interfaceName == "mount" && !isKnown {
-				t.Errorf("mount_transports = %s, expected the same transport in three sites", transports)
 			}
 			for _, site := range []int{0, 2} {
 				if result.Timeline[8].Commits == 0 || result.Sites[site].LatencyMs["transaction"].Count == 0 {

@@ -1,7 +1,6 @@
 package runtimeconfig
 
 import (
-	"cmp"
 	"context"
 	"os"
 	"runtime"
@@ -35,11 +34,11 @@ func LimitMountProcessors() {
 // LimitMountHeap configures the collector of a process that only serves a mount.
 func LimitMountHeap(limitBytes int64) { configureCollector(limitBytes, limitBytes/24) }
 
-// AddMountProcessors gives each io_uring queue a processor, which its thread keeps while it waits. The
-// device's readers never yield theirs during a backlog, so the network and the collector get others.
-func AddMountProcessors(queueCount int) {
+// AddMountProcessors adds processors for the network and the collector, because the device's
+// readers never yield theirs during a backlog.
+func AddMountProcessors() {
 	processorCount := runtime.GOMAXPROCS(0)
-	runtime.GOMAXPROCS(processorCount + cmp.Or(queueCount, processorCount/2))
+	runtime.GOMAXPROCS(processorCount + processorCount/2)
 }
 
 // PaceCollections spaces collections out while the mount is busy, unless GOGC is set.

@@ -21,7 +21,7 @@ type WorkloadFlags struct {
 func (f *WorkloadFlags) Register(flags *pflag.FlagSet) {
 	f.flags = flags
 	flags.StringVar(&f.overrides.Interface, "interface", "",
-		"sdk, mount, mount-preload, mount-direct or s3, instead of the workload's")
+		"sdk, mount, mount-direct or s3, instead of the workload's")
 	flags.Float64Var(&f.rate, "rate", 0, "operations per second, instead of the workload's")
 	flags.Var(&f.duration, "duration", "measured time, instead of the workload's")
 	flags.Var(&f.warmup, "warmup", "time before it, instead of the workload's")

@@ -65,7 +65,7 @@ func (w *Workload) validate() error {
 	}
 	if err := cmp.Or(
 		normalizeChoice("interface", &w.Interface,
-			InterfaceSDK, InterfaceMount, InterfaceMountPreload, InterfaceMountDirect, InterfaceS3),
+			InterfaceSDK, InterfaceMount, InterfaceMountDirect, InterfaceS3),
 		checkRange("rate", w.Rate, 0.001, MaxRate),
 		checkRange("warmup", w.Warmup.Duration, 0, MaxDuration),
 		checkRange("duration", w.Duration.Duration, time.Millisecond, MaxDuration),

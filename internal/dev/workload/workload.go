@@ -23,14 +23,11 @@ const (
 	InterfaceS3    = "s3"
 	// InterfaceMountDirect makes direct calls on a mount.
 	InterfaceMountDirect = "mount-direct"
-	// InterfaceMountPreload makes libc calls on a mount, under the preload library.
-	InterfaceMountPreload = "mount-preload"
 )
 
 // UsesMount reports whether the interface of that name needs a mount in each site.
 func UsesMount(interfaceName string) bool {
-	return interfaceName == InterfaceMount || interfaceName == InterfaceMountDirect ||
-		interfaceName == InterfaceMountPreload
+	return interfaceName == InterfaceMount || interfaceName == InterfaceMountDirect
 }
 
 // OperationType names what an operation does.

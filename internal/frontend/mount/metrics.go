@@ -87,8 +87,8 @@ func (s Statistics) SendMetrics(output chan<- prometheus.Metric, mountLabels pro
 			valueType, value)
 	}
 	const counter, gauge = prometheus.CounterValue, prometheus.GaugeValue
-	send("info", "The version and the kernel transport of the serving process.", gauge, 1,
-		prometheus.Labels{"version": s.Version, "transport": s.Transport})
+	send("info", "The version of the serving process.", gauge, 1,
+		prometheus.Labels{"version": s.Version})
 	send("requests_total", "Requests from the kernel.", counter, float64(s.Requests), nil)
 	send("reads_total", "Round trips to the cluster for lookups and small reads.", counter, float64(s.Reads), nil)
 	send("commits_total", "Commits sent to the cluster.", counter, float64(s.Commits), nil)

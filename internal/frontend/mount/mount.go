@@ -118,11 +118,7 @@ func Run(ctx context.Context, config Config, directory string, newWorker func() 
 }
 
 func connectKernel(config Config, directory string) (*fusedevice.Connection, error) {
-	connection, err := fusedevice.Mount(directory, config.scope.IsReadOnly)
-	if err == nil && connection.RingError != nil && !errors.Is(connection.RingError, fusedevice.ErrRingDisabled) {
-		config.Logger.Warn("using /dev/fuse instead of io_uring", "directory", directory, "reason", connection.RingError)
-	}
-	return connection, err
+	return fusedevice.Mount(directory, config.scope.IsReadOnly)
 }
 
 func resolveScope(ctx context.Context, config *Config) (scope, error) {
@@ -174,13 +170,13 @@ func serve(config Config, connection *fusedevice.Connection, restore func(*fileS
 	fs.mountPoint, fs.version, fs.controlSocket = config.mountPoint, config.Version, config.scope.ControlSocket
 	fs.direct = newDirectServer(fs, config.scope.DeviceNumber)
 	var err error
-	fs.server, err = fusedevice.NewServer(connection.Device, connection.RingMemory, v.timeout, fs.handleAndCountRequest)
+	fs.server, err = fusedevice.NewServer(connection.Device, v.timeout, fs.handleAndCountRequest)
 	if err != nil {
 		cancel()
 		return nil, err
 	}
-	runtimeconfig.AddMountProcessors(fs.server.GetQueueCount())
-	runtimeconfig.LimitMountHeap(v.limits.heap - fs.server.GetPayloadMemoryLimit())
+	runtimeconfig.AddMountProcessors()
+	runtimeconfig.LimitMountHeap(v.limits.heap)
 	err = restore(fs)
 	if err != nil {
 		cancel()

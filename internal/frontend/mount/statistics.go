@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 
@@ -14,7 +13,6 @@ const statisticsAttribute = "tierstore.statistics"
 // Statistics describes the serving process. Its counters start at zero, except Handovers.
 type Statistics struct {
 	PID        int    `json:"pid"`
-	Transport  string `json:"transport"`
 	Requests   uint64 `json:"requests"`
 	Reads      uint64 `json:"reads"`
 	Commits    uint64 `json:"commits"`
@@ -39,7 +37,7 @@ func (fs *fileSystem) collectStatistics() Statistics {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	return Statistics{
-		PID: unix.Getpid(), Transport: fs.server.GetTransport(), Requests: fs.server.GetRequestCount(),
+		PID: unix.Getpid(), Requests: fs.server.GetRequestCount(),
 		Reads: v.readCount.Load(), Commits: v.commitCount.Load(), OpenFiles: len(v.files) + len(v.pendingFiles),
 		DirtyBytes: v.dirtyMemory.Load(), ReadBytes: v.readMemory.size.Load(),
 		Version: fs.version, ControlSocket: fs.controlSocket, Failures: failures,
@@ -61,10 +59,4 @@ func ReadStatistics(path string) (result Statistics, _ error) {
 	}
 	err = json.Unmarshal(buffer[:length], &result)
 	return result, err
-}
-
-// GetTransport returns "io_uring" or "/dev/fuse", or "unknown" if the mount at path does not say.
-func GetTransport(path string) string {
-	result, _ := ReadStatistics(path)
-	return cmp.Or(result.Transport, "unknown")
 }

@@ -46,8 +46,7 @@ func serveUntilRead(t *testing.T, isSuccessor bool) {
 		}
 		return 0
 	}
-	device, ringMemory := os.NewFile(workerDeviceDescriptor, "device"), os.NewFile(workerRingDescriptor, "ring memory")
-	server = must(fusedevice.NewServer(device, ringMemory, time.Minute, handler))
+	server = must(fusedevice.NewServer(os.NewFile(workerDeviceDescriptor, "device"), time.Minute, handler))
 	check(t, server.Serve())
 }
 

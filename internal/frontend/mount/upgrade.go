@@ -89,14 +89,14 @@ func (s *supervisor) replaceExecutable(ctx context.Context, requester channel) e
 		}
 	}
 	for name, file := range map[string]syscall.Conn{
-		"device": s.connection.Device, "ring": s.connection.RingMemory, "probe": s.connection.ProbeWatcher,
+		"device":  s.connection.Device,
 		"journal": s.worker.journal, "records": s.worker.records, "control": s.worker.control, "requester": requester,
 	} {
-		// Only a nil file fails, as ProbeWatcher is without io_uring.
 		raw, err := file.SyscallConn()
-		if err == nil {
-			_ = raw.Control(func(descriptor uintptr) { state.Descriptors[name] = int(descriptor) })
+		if err != nil {
+			return fmt.Errorf("pass descriptor %q to the new executable: %w", name, err)
 		}
+		_ = raw.Control(func(descriptor uintptr) { state.Descriptors[name] = int(descriptor) })
 	}
 	encoded, err := json.Marshal(state)
 	// The new executable would not know of an earlier signal.
@@ -133,10 +133,7 @@ func resumeSupervisor(ctx context.Context, config Config, newWorker func() *exec
 	}
 	config.scope = state.Scope
 	s := &supervisor{config: config, newWorker: newWorker}
-	s.connection = &fusedevice.Connection{
-		Device: files["device"], RingMemory: files["ring"], ProbeWatcher: files["probe"],
-		DeviceNumber: state.Scope.DeviceNumber,
-	}
+	s.connection = &fusedevice.Connection{Device: files["device"], DeviceNumber: state.Scope.DeviceNumber}
 	defer s.connection.Close()
 	s.worker = &worker{
 		process: process, exited: make(chan error, 1), device: state.WorkerDevice,

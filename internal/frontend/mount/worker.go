@@ -20,7 +20,6 @@ const workerVariable = "TIERSTORE_MOUNT_WORKER"
 // A worker inherits these descriptors. The last two are optional.
 const (
 	workerDeviceDescriptor = 3 + iota
-	workerRingDescriptor
 	workerJournalDescriptor
 	workerRecordsDescriptor
 	workerControlDescriptor
@@ -116,7 +115,7 @@ func (s *supervisor) startWorker(w *worker, device int, executable, predecessor 
 	command := s.newWorker()
 	command.Env = append(command.Environ(), workerVariable+"="+string(parameters))
 	command.ExtraFiles = []*os.File{
-		deviceFile, s.connection.RingMemory, w.journal, w.records, workerSocket, predecessor, executable,
+		deviceFile, w.journal, w.records, workerSocket, predecessor, executable,
 	}
 	if executable != nil {
 		command.Path = getDescriptorPath(workerExecutableDescriptor)
@@ -148,10 +147,7 @@ func serveAsWorker(ctx context.Context, config Config, encodedParameters string)
 	if err != nil {
 		return err
 	}
-	connection := &fusedevice.Connection{
-		Device:     os.NewFile(workerDeviceDescriptor, "FUSE device"),
-		RingMemory: os.NewFile(workerRingDescriptor, "ring memory"),
-	}
+	connection := &fusedevice.Connection{Device: os.NewFile(workerDeviceDescriptor, "FUSE device")}
 	m, err := serve(config, connection, func(fs *fileSystem) error { return fs.restoreState(parameters.HasPredecessor) })
 	if err != nil {
 		return err

@@ -25,7 +25,6 @@ var (
 	excludedWords = flag.String("without", "", "calls, flags and values to omit, such as sendfile,O_APPEND,06777")
 	programFiles  = flag.String("programs", "testdata/*.txt", "pattern of the files with fixed programs")
 	shrinkTimeout = flag.Duration("shrink", 30*time.Second, "time limit for shrinking one program")
-	environment   = flag.String("environment", "", "NAME=VALUE words for processes on the mounts, such as LD_PRELOAD")
 )
 
 type fixture struct {
@@ -55,8 +54,8 @@ func startFixture(t *testing.T) *fixture {
 	c := localclustertest.Start(t, options)
 	allowAllUsers(t, filepath.Dir(c.GetMountPath(0)))
 	return &fixture{
-		local:   target{interpreterPath, [2]string{directory, directory}, nil},
-		mounted: target{interpreterPath, [2]string{c.GetMountPath(0), c.GetMountPath(1)}, strings.Fields(*environment)},
+		local:   target{interpreterPath, [2]string{directory, directory}},
+		mounted: target{interpreterPath, [2]string{c.GetMountPath(0), c.GetMountPath(1)}},
 	}
 }
 
@@ -105,13 +104,6 @@ func (f *fixture) shrinkMismatch(t *testing.T, m *mismatch) *mismatch {
 func TestRandomPrograms(t *testing.T) { startFixture(t).runRandomPrograms(t) }
 
 func TestFixedPrograms(t *testing.T) { startFixture(t).runFixedPrograms(t) }
-
-func TestPreloadLibrary(t *testing.T) {
-	f := startFixture(t)
-	f.mounted.environment = append(f.mounted.environment, "LD_PRELOAD="+localclustertest.BuildPreloadLibrary(t))
-	t.Run("Random", f.runRandomPrograms)
-	t.Run("Fixed", f.runFixedPrograms)
-}
 
 func (f *fixture) runRandomPrograms(t *testing.T) {
 	for index := range *seedCount {

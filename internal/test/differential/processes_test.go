@@ -20,8 +20,6 @@ type target struct {
 	interpreterPath string
 	// siteDirectories are the paths of one directory in sites a and b.
 	siteDirectories [2]string
-	// environment is added to that of the interpreters.
-	environment []string
 }
 
 // interpreter is a running process of testdata/interpreter.c.
@@ -114,7 +112,7 @@ func (e *execution) acceptInterpreter(process string) error {
 func (e *execution) startInterpreter(process string) error {
 	root := e.getRoot(getSite(process))
 	command := exec.Command(e.interpreterPath, "@"+e.name, root)
-	command.Env, command.Stderr = append(os.Environ(), e.environment...), os.Stderr
+	command.Stderr = os.Stderr
 	err := command.Start()
 	if err != nil {
 		return err

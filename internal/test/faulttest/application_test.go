@@ -7,8 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"testing"
-
-	"tierstore.example/tierstore/internal/dev/libc"
 )
 
 // Each of these variables makes the test binary an application that serves
@@ -16,8 +14,6 @@ import (
 const (
 	// mountRootVariable holds the path of a mount.
 	mountRootVariable = "TIERSTORE_TEST_MOUNT_ROOT"
-	// preloadRootVariable does too, for calls under the preload library.
-	preloadRootVariable = "TIERSTORE_TEST_PRELOAD_ROOT"
 	// clientConfigVariable holds a client.Config as JSON.
 	clientConfigVariable = "TIERSTORE_TEST_CLIENT_CONFIG"
 )
@@ -33,10 +29,6 @@ func TestMain(m *testing.M) {
 	case root != "":
 		application := &MountApplication{mountPath: root}
 		err = errors.Join(application.openRoot(), rpc.Register(application))
-	case os.Getenv(preloadRootVariable) != "":
-		application := &PreloadApplication{mountPath: os.Getenv(preloadRootVariable)}
-		application.calls, err = libc.GetPreloadedCalls()
-		err = errors.Join(err, rpc.RegisterName("MountApplication", application))
 	case config != "":
 		application := new(ClientApplication)
 		err = errors.Join(application.connect(config), rpc.Register(application))
@@ -50,11 +42,10 @@ func TestMain(m *testing.M) {
 }
 
 // startApplication runs the test binary as a child process with variable set to value.
-func startApplication(t *testing.T, variable, value string, environment ...string) (*rpc.Client, *os.Process) {
+func startApplication(t *testing.T, variable, value string) (*rpc.Client, *os.Process) {
 	executable, err := os.Executable()
 	command := exec.Command(executable)
 	command.Env, command.Stderr = append(os.Environ(), variable+"="+value), os.Stderr
-	command.Env = append(command.Env, environment...)
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
 	if err := errors.Join(err, inputErr, outputErr, command.Start()); err != nil {

@@ -56,8 +56,6 @@ func (e Endpoints) Connect(interfaceName string, site int) (stores Site, err err
 	switch interfaceName {
 	case workload.InterfaceMount:
 		stores.Load, stores.MaxInFlightCount = NewMountStore(address), 2*MaxMountCallCount
-	case workload.InterfaceMountPreload:
-		stores.Load, err = NewPreloadStore(address)
 	case workload.InterfaceMountDirect:
 		stores.Load, closeLoad, err = NewDirectStore(address)
 	default:

@@ -120,7 +120,7 @@ func retryInterrupted(call func() (int, error)) (int, error) {
 }
 
 func (c fileCalls) openFile(name string, flags int) (int, error) {
-	return retryInterrupted(func() (int, error) { return c.Open(name, flags|unix.O_CLOEXEC, 0o644) })
+	return retryInterrupted(func() (int, error) { return unix.Open(name, flags|unix.O_CLOEXEC, 0o644) })
 }
 
 // readFile reads to the end of the file or of the range.
@@ -133,7 +133,7 @@ func readFile(root string, read *Read, calls fileCalls) error {
 	} else if err != nil {
 		return convertErrno("open", name, err, object.ErrUnavailable)
 	}
-	defer func() { _ = calls.Close(descriptor) }()
+	defer func() { _ = unix.Close(descriptor) }()
 	if calls.hasFstat {
 		return calls.readWithFstat(descriptor, name, read)
 	}
@@ -144,7 +144,7 @@ func (c fileCalls) readDescriptor(descriptor int, name string, read *Read) error
 	return useBuffer(read.Length, func(buffer []byte) error {
 		for received := int64(0); received < read.Length; {
 			count, err := retryInterrupted(func() (int, error) {
-				return c.Pread(descriptor, buffer[:min(int64(len(buffer)), read.Length-received)], read.Offset+received)
+				return unix.Pread(descriptor, buffer[:min(int64(len(buffer)), read.Length-received)], read.Offset+received)
 			})
 			if errors.Is(err, unix.ENOENT) {
 				err = unix.ESTALE
@@ -163,7 +163,7 @@ func (c fileCalls) readDescriptor(descriptor int, name string, read *Read) error
 
 func (c fileCalls) writeAt(descriptor int, data []byte, offset int64) error {
 	for len(data) > 0 {
-		count, err := retryInterrupted(func() (int, error) { return c.Pwrite(descriptor, data, offset) })
+		count, err := retryInterrupted(func() (int, error) { return unix.Pwrite(descriptor, data, offset) })
 		if err != nil {
 			return err
 		}
@@ -178,7 +178,7 @@ func (c fileCalls) writeFile(name string, flags int, fallback error, write func(
 	if err != nil {
 		return convertErrno("open", name, err, object.ErrUnavailable)
 	}
-	writeErr, closeErr := write(descriptor), c.Close(descriptor)
+	writeErr, closeErr := write(descriptor), unix.Close(descriptor)
 	if writeErr != nil {
 		return convertErrno("write", name, writeErr, fallback)
 	}

@@ -10,33 +10,23 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/object"
-	"tierstore.example/tierstore/internal/dev/libc"
 	"tierstore.example/tierstore/internal/dev/workload"
 )
 
 const temporaryPrefix = ".tmp-"
 
-// fileCalls is a set of workload.FileCall, and the way to make calls.
+// fileCalls is a set of workload.FileCall.
 type fileCalls struct {
-	*libc.Calls
 	hasFstat, hasFsync, hasRename bool
 }
 
-// systemCalls also serves listings and transactions, which the preload library would pass to the kernel.
-var systemCalls = fileCalls{Calls: libc.SystemCalls}
-
-// NewPreloadStore is NewMountStore for libc calls under the preload library.
-func NewPreloadStore(directory string) (_ Store, err error) {
-	store := newMountStore(directory, maxDirectCallCount)
-	store.calls.Calls, err = libc.GetPreloadedCalls()
-	return store, err
-}
+// systemCalls has none of the optional calls.
+var systemCalls fileCalls
 
 // WithCalls implements FileStore.
 func (s *mountStore) WithCalls(calls []workload.FileCall) Store {
 	store := *s
 	store.calls = fileCalls{
-		Calls:     s.calls.Calls,
 		hasFstat:  slices.Contains(calls, workload.Fstat),
 		hasFsync:  slices.Contains(calls, workload.Fsync),
 		hasRename: slices.Contains(calls, workload.Rename),
@@ -45,7 +35,7 @@ func (s *mountStore) WithCalls(calls []workload.FileCall) Store {
 }
 
 func (c fileCalls) statDescriptor(descriptor int, name string) (status unix.Stat_t, _ error) {
-	_, err := retryInterrupted(func() (int, error) { return 0, c.Fstat(descriptor, &status) })
+	_, err := retryInterrupted(func() (int, error) { return 0, unix.Fstat(descriptor, &status) })
 	return status, convertErrno("fstat", name, err, object.ErrUnavailable)
 }
 
@@ -87,7 +77,7 @@ func (c fileCalls) replaceFile(name string, value workload.Value) error {
 	err := c.writeFile(writtenName, unix.O_CREAT|unix.O_TRUNC, fallback, func(descriptor int) error {
 		err := c.writeValue(descriptor, value)
 		if err == nil && c.hasFsync {
-			err = c.Fsync(descriptor)
+			err = unix.Fsync(descriptor)
 		}
 		return err
 	})

@@ -23,8 +23,6 @@ type Report struct {
 	Rate            float64 `json:"rate"`
 	DurationSeconds float64 `json:"duration_seconds"`
 	NodeCount       int     `json:"nodes"`
-	// MountTransports has the FUSE transport of each mount, if the load used mounts on this machine.
-	MountTransports []string `json:"mount_transports,omitempty"`
 
 	Counts
 	// Violations covers the warmup and the audit too.

@@ -3,9 +3,6 @@
 // It uses the message types of go-fuse with its own request loop, for two
 // reasons: a process can take over a connection that another one initialized,
 // and a request that does not block is answered without a goroutine handoff.
-//
-// Requests arrive by reads of the device, or in one io_uring queue per CPU (the files
-// ring_*.go; journal/mount-io-uring.md). FORGET, INTERRUPT and notifications always use the device.
 package fusedevice
 
 import (
@@ -48,21 +45,14 @@ func CheckAvailable() error {
 
 // Connection is the part of a mount that outlives its servers.
 type Connection struct {
-	// Device and RingMemory are the arguments of NewServer.
-	Device, RingMemory *os.File
+	// Device is the argument of NewServer.
+	Device *os.File
 	// DeviceNumber is the st_dev of the mount's files.
 	DeviceNumber uint64
-	// RingError says why the connection does not use io_uring, or is nil.
-	RingError error
-	// ProbeWatcher must stay open. It is nil without io_uring.
-	ProbeWatcher *os.File
 }
 
-// Close closes the files that no server has taken.
-func (c *Connection) Close() error {
-	_, _ = c.RingMemory.Close(), c.ProbeWatcher.Close()
-	return c.Device.Close()
-}
+// Close closes the device unless a server has taken it.
+func (c *Connection) Close() error { return c.Device.Close() }
 
 // Mount attaches a new, initialized connection to directory. It first detaches a
 // mount whose server has exited.
@@ -89,9 +79,6 @@ func Mount(directory string, isReadOnly bool) (*Connection, error) {
 		return nil, errors.Join(fmt.Errorf("initialize mount %s: %w", directory, err), Unmount(directory))
 	}
 	connection.DeviceNumber = getDeviceNumber(directory)
-	if connection.RingError == nil {
-		go watchProbeFile(connection.ProbeWatcher, directory)
-	}
 	return connection, nil
 }
 
@@ -105,11 +92,7 @@ func getDeviceNumber(mountPoint string) uint64 {
 // newConnection takes ownership of an attached device.
 func newConnection(descriptor int) (*Connection, error) {
 	c := &Connection{Device: os.NewFile(uintptr(descriptor), devicePath)}
-	memory, err := unix.MemfdCreate("tierstore-ring", unix.MFD_CLOEXEC)
-	if err == nil {
-		c.RingMemory = os.NewFile(uintptr(memory), "ring memory")
-		err = c.negotiateProtocol(descriptor)
-	}
+	err := c.negotiateProtocol(descriptor)
 	if err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
@@ -249,10 +232,6 @@ func (c *Connection) negotiateProtocol(descriptor int) error {
 			input.Major, input.Minor, input.Flags, protocolMajor, protocolMinor, requiredFlags, errors.ErrUnsupported)
 	}
 	flags := input.Flags64() & (requiredFlags | optionalFlags)
-	c.RingError = c.prepareRing(input)
-	if c.RingError == nil {
-		flags |= fuse.CAP_OVER_IO_URING
-	}
 	request := Request{InHeader: &input.InHeader, output: make([]byte, outputHeaderSize)}
 	*AddOutput[fuse.InitOut](&request) = fuse.InitOut{
 		Major: protocolMajor, Minor: protocolMinor, Flags: uint32(flags), Flags2: uint32(flags >> 32), MaxStackDepth: 1,

@@ -81,27 +81,17 @@ func (s *Server) deferRequest(request *Request) bool {
 	}
 	deferred, call := newRequest(s), request.call
 	deferred.copyMessage(request.message)
-	deferred.entry, request.entry = request.entry, nil
 	s.finishCall(request)
 	request.releaseBuffers()
 	if call != nil && call.isInterrupted {
 		s.interruptCall(deferred.Unique)
 	}
 	s.pause.deferred = append(s.pause.deferred, deferred)
-	s.tasks.Add(1)
-	if s.pause.phase.Load() == phaseReleased {
-		s.abandonRequest(deferred)
+	// After Release the request belongs to the next server.
+	if s.pause.phase.Load() != phaseReleased {
+		s.tasks.Add(1)
 	}
 	return true
-}
-
-// abandonRequest leaves a deferred request to the next server.
-func (s *Server) abandonRequest(request *Request) {
-	if entry := request.entry; entry != nil {
-		entry.startedID = 0
-		entry.queue.postReply(entry)
-	}
-	s.tasks.Done()
 }
 
 // Pause defers new requests and sleeping ones, until Unpause or Release.
@@ -183,8 +173,7 @@ func (s *Server) resumeRequests(phase int32) {
 	}
 }
 
-// Backlog is what a server has read from the device and not answered. The requests of
-// io_uring stay in the ring memory.
+// Backlog is what a server has read from the device and not answered.
 type Backlog struct {
 	messages       [][]byte
 	interruptedIDs []uint64
@@ -202,16 +191,12 @@ func (s *Server) Release() *Backlog {
 	<-s.stopped
 	s.pause.mutex.Lock()
 	s.pause.phase.Store(phaseReleased)
-	for _, request := range s.pause.deferred {
-		s.abandonRequest(request)
-	}
+	s.tasks.Add(-len(s.pause.deferred))
 	s.pause.mutex.Unlock()
 	s.tasks.Wait()
 	backlog := &Backlog{interruptedIDs: s.earlyInterrupts[:]}
 	for _, request := range s.pause.deferred {
-		if request.entry == nil {
-			backlog.messages = append(backlog.messages, request.message)
-		}
+		backlog.messages = append(backlog.messages, request.message)
 	}
 	return backlog
 }

@@ -1,7 +1,6 @@
 package fusedevice
 
 import (
-	"runtime"
 	"sync"
 	"unsafe"
 
@@ -11,7 +10,7 @@ import (
 )
 
 // The kernel queues a RELEASE before close returns, but does not wait for it (fuse_file_put in
-// fs/fuse/file.c). Each queue delivers in order, and one thread at a time handles a queue of io_uring.
+// fs/fuse/file.c). The device delivers in order.
 
 // readLock is held during a read of the device and, if that returns a RELEASE, until the reply.
 type readLock struct {
@@ -41,9 +40,7 @@ func (s *Server) answerDeviceRequest(request *Request) {
 // WaitForReleases returns nil once the handler has finished the RELEASE of every earlier close.
 // sendRequest must make a system call that waits for a reply of this server.
 func (s *Server) WaitForReleases(sendRequest func() error) error {
-	result := make(chan error)
-	go func() { result <- s.sendThroughEachQueue(sendRequest) }()
-	err := <-result
+	err := sendRequest()
 	for index := range s.readLocks {
 		s.readLocks[index].waitForHolder()
 	}
@@ -53,15 +50,4 @@ func (s *Server) WaitForReleases(sendRequest func() error) error {
 func (l *readLock) waitForHolder() {
 	l.Lock()
 	defer l.Unlock()
-}
-
-// sendThroughEachQueue needs a goroutine of its own, whose thread exits along with its affinity.
-func (s *Server) sendThroughEachQueue(sendRequest func() error) error {
-	err := sendRequest()
-	for index := 0; err == nil && index < len(s.ringQueues); index++ {
-		runtime.LockOSThread()
-		s.ringQueues[index].pinThread()
-		err = sendRequest()
-	}
-	return err
 }

@@ -84,10 +84,6 @@ type Request struct {
 	call *waitingCall
 	// reader is nil unless the handler's goroutine reads the device.
 	reader *reader
-	// entry is nil unless the request came over io_uring, and runner unless the
-	// handler is still on the thread of that queue.
-	entry  *ringEntry
-	runner *runner
 }
 
 func newRequest(s *Server) *Request {
@@ -157,25 +153,13 @@ func (r *Request) finishOutput(status unix.Errno) {
 	if status != 0 {
 		r.output, r.Data = r.output[:outputHeaderSize], nil
 	}
-	*getPointer[fuse.OutHeader](r.output, 0) = newOutputHeader(r.Unique, len(r.output)-outputHeaderSize+len(r.Data), status)
+	*(*fuse.OutHeader)(unsafe.Pointer(&r.output[0])) = newOutputHeader(r.Unique, len(r.output)-outputHeaderSize+len(r.Data), status)
 }
 
 // sendReply invalidates the message.
 func (r *Request) sendReply(status unix.Errno) {
-	entry := r.entry
-	if entry == nil {
-		// A reply fails only if the connection has ended, which the next read reports.
-		_ = r.writeReply(r.server.device, status)
-		return
-	}
-	r.finishOutput(status)
-	entry.setReply(r.output, r.Data)
-	entry.afterReply, r.ReleaseData, r.entry = r.ReleaseData, nil, nil
-	if r.runner != nil {
-		entry.queue.commitReply(entry)
-	} else {
-		entry.queue.postReply(entry)
-	}
+	// A reply fails only if the connection has ended, which the next read reports.
+	_ = r.writeReply(r.server.device, status)
 }
 
 func (r *Request) writeReply(descriptor int, status unix.Errno) unix.Errno {

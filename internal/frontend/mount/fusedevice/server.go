@@ -80,12 +80,6 @@ type Server struct {
 	readLocks    [maxReaders + 1]readLock
 	pause        pauseState
 
-	// ringQueues is empty without io_uring.
-	ringQueues                     []*ringQueue
-	ringMemory                     ringMemory
-	idleRunners                    chan *runner
-	extraEntryCount, payloadMemory atomic.Int64
-
 	// mutex also guards the closing of stopEvent.
 	mutex           unfair.Mutex
 	failure         error
@@ -93,18 +87,16 @@ type Server struct {
 	earlyInterrupts [earlyInterruptCount]uint64
 }
 
-// NewServer takes ownership of a connection's files, or of copies of them. The connection's
+// NewServer takes ownership of a connection's device, or of a clone. The connection's
 // previous server must have ended. timeout bounds each request.
-func NewServer(device, ringMemory *os.File, timeout time.Duration, handler Handler) (*Server, error) {
+func NewServer(device *os.File, timeout time.Duration, handler Handler) (*Server, error) {
 	defer device.Close()
-	defer ringMemory.Close()
 	s := &Server{
 		device: -1, stopEvent: -1, handler: handler, timeout: timeout, processorCount: runtime.GOMAXPROCS(0),
 		readers: make(chan *reader), stopped: make(chan struct{}), waitingCalls: make(map[uint64]*waitingCall),
-		idleRunners: make(chan *runner, maxIdleWorkers),
 	}
 	s.pause.started = make(chan struct{})
-	err := s.openResources(device, ringMemory)
+	err := s.openResources(device)
 	if err != nil {
 		_ = s.closeResources()
 		return nil, fmt.Errorf("prepare %s: %w", devicePath, err)
@@ -112,7 +104,7 @@ func NewServer(device, ringMemory *os.File, timeout time.Duration, handler Handl
 	return s, nil
 }
 
-func (s *Server) openResources(device, ringMemory *os.File) (err error) {
+func (s *Server) openResources(device *os.File) (err error) {
 	s.device, err = unix.FcntlInt(device.Fd(), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
 		return err
@@ -121,33 +113,16 @@ func (s *Server) openResources(device, ringMemory *os.File) (err error) {
 	if err != nil {
 		return err
 	}
-	s.ringMemory, err = mapRingMemory(ringMemory)
-	if err != nil {
-		return err
-	}
-	buffers := s.ringMemory.getQueueBuffers()
-	for index := range buffers {
-		s.ringQueues = append(s.ringQueues, &ringQueue{server: s, cpuIndex: index, buffers: &buffers[index]})
-	}
 	return unix.SetNonblock(s.device, true)
 }
 
 func (s *Server) closeResources() error {
-	for len(s.idleRunners) > 0 {
-		(<-s.idleRunners).stop()
-	}
-	return errors.Join(s.ringMemory.unmap(), unix.Close(s.device), unix.Close(s.stopEvent))
+	return errors.Join(unix.Close(s.device), unix.Close(s.stopEvent))
 }
 
 // Serve returns after the connection has ended or Stop has been called, and all
 // requests have been answered.
 func (s *Server) Serve() error {
-	for _, queue := range s.ringQueues {
-		s.tasks.Go(queue.run)
-	}
-	if len(s.ringQueues) > 0 {
-		s.tasks.Go(s.watchSignals)
-	}
 	s.assignReader(&reader{buffer: new(transferBuffer), isPoller: true})
 	s.tasks.Wait()
 	s.mutex.Lock()
@@ -182,24 +157,7 @@ func (s *Server) hasStopped() bool {
 }
 
 // GetRequestCount returns the number of requests so far.
-func (s *Server) GetRequestCount() uint64 {
-	count := s.requestCount.Load()
-	for _, queue := range s.ringQueues {
-		count += queue.requestCount.Load()
-	}
-	return count
-}
-
-// GetQueueCount returns the number of threads that wait for requests over io_uring.
-func (s *Server) GetQueueCount() int { return len(s.ringQueues) }
-
-// GetTransport returns TransportDevice or TransportRing.
-func (s *Server) GetTransport() string {
-	if len(s.ringQueues) > 0 {
-		return TransportRing
-	}
-	return TransportDevice
-}
+func (s *Server) GetRequestCount() uint64 { return s.requestCount.Load() }
 
 func (s *Server) assignReader(assigned *reader) {
 	select {
@@ -320,9 +278,6 @@ func (s *Server) receiveRequest(request *Request) bool {
 			s.stopWithError(fmt.Errorf("read %s: %w", devicePath, errno))
 		}
 		close(s.stopped)
-		for _, queue := range s.ringQueues {
-			queue.wakeThread()
-		}
 		s.abortWaitingCalls()
 	}
 	return false

@@ -28,13 +28,11 @@ func mountDirectory(t *testing.T) (*Connection, string) {
 	return connection, directory
 }
 
-// serveConnection gives the server copies of the files, as a supervisor does.
+// serveConnection gives the server a clone of the device, as a supervisor does.
 func serveConnection(t *testing.T, c *Connection, timeout time.Duration, handler Handler) (_ *Server, stop func()) {
 	device, err := Clone(c.Device)
 	require.NoError(t, err)
-	memory, err := unix.FcntlInt(c.RingMemory.Fd(), unix.F_DUPFD_CLOEXEC, 0)
-	require.NoError(t, err)
-	server, err := NewServer(device, os.NewFile(uintptr(memory), "ring memory"), timeout, handler)
+	server, err := NewServer(device, timeout, handler)
 	require.NoError(t, err)
 	done := make(chan error)
 	go func() { done <- server.Serve() }()

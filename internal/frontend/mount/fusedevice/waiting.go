@@ -34,8 +34,6 @@ type waitingCall struct {
 	isInterrupted bool
 	// isShortened says that the call spent most of its timeout before this request.
 	isShortened bool
-	// uncheckedThreadID is the caller until watchSignals has checked it.
-	uncheckedThreadID uint32
 	// These are nil until the request blocks. Server.mutex guards setting them.
 	ctx         context.Context
 	cancel      context.CancelCauseFunc
@@ -50,13 +48,13 @@ func (s *Server) addCall(request *Request) {
 	if request.call != nil {
 		return
 	}
-	request.call = &waitingCall{startedAt: clock.Now(), uncheckedThreadID: request.Pid}
+	request.call = &waitingCall{startedAt: clock.Now()}
 	s.queues.setDeadline(request, s.timeout)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.waitingCalls[request.Unique] = request.call
 	request.call.isInterrupted = *s.getEarlyInterrupt(request.Unique) == request.Unique
-	if len(s.waitingCalls) > MaxBlockedRequests || request.entry != nil && request.entry.isLast {
+	if len(s.waitingCalls) > MaxBlockedRequests {
 		request.call.refusal = unix.EBUSY
 	}
 }
@@ -96,9 +94,6 @@ func (r *Request) isBlocked() bool { return r.call != nil && r.call.ctx != nil }
 func (r *Request) GetContext() context.Context {
 	if r.isBlocked() {
 		return r.call.ctx
-	}
-	if r.runner != nil {
-		r.leaveQueueThread()
 	}
 	s := r.server
 	s.addCall(r)
@@ -176,11 +171,11 @@ func (r *Request) CanSuspend() bool { return !r.isBlocked() }
 func (r *Request) Suspend() *Request {
 	s, suspended := r.server, r
 	s.addCall(r)
-	if r.reader != nil || r.runner != nil {
+	if r.reader != nil {
 		suspended = suspendedRequests.Get().(*Request)
 		suspended.copyMessage(r.message)
-		suspended.server, suspended.call, suspended.State, suspended.entry = s, r.call, r.State, r.entry
-		r.call, r.State, r.entry = nil, nil, nil
+		suspended.server, suspended.call, suspended.State = s, r.call, r.State
+		r.call, r.State = nil, nil
 		s.tasks.Add(1)
 	}
 	if call := suspended.call; call.refusal != 0 || clock.Now()-call.startedAt > maxSuspendedTime {

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
@@ -20,16 +19,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 )
 
-// These tests cover the hazards of io_uring. Without fuse.enable_uring most run on the device.
-
 const testTimeout = 10 * time.Second
-
-func skipWithoutRing(t *testing.T) {
-	connection, _ := mountDirectory(t)
-	if connection.RingError != nil {
-		t.Skipf("io_uring is unavailable: %v", connection.RingError)
-	}
-}
 
 // pinToOneCPU chooses the same CPU in all threads. The thread exits with the goroutine.
 func pinToOneCPU() error {
@@ -80,7 +70,7 @@ func startPausedServer(t *testing.T, handler Handler) (directory string, resume 
 }
 
 func TestRequestsBehindBlockedOnesAreDelivered(t *testing.T) {
-	const callCount = 6 * entryBatchSize
+	const callCount = 96
 	var arrivalCount atomic.Int32
 	allArrived, results := make(chan struct{}), make(chan error, callCount)
 	directory, resume := startPausedServer(t, func(r *Request) unix.Errno {
@@ -169,81 +159,4 @@ func TestStoppedServersLoseNoRequest(t *testing.T) {
 	isDone.Store(true)
 	group.Wait()
 	require.Equal(t, callCount.Load(), answerCount.Load())
-}
-
-// forbidUring installs a seccomp filter in a thread that exits with the goroutine.
-func forbidUring() error {
-	runtime.LockOSThread()
-	filter := []unix.SockFilter{
-		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS},
-		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.SYS_IO_URING_SETUP, Jf: 1},
-		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ERRNO | uint32(unix.EPERM)},
-		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
-	}
-	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
-	_, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, 0, uintptr(unsafe.Pointer(&program)))
-	if errno != 0 {
-		return errno
-	}
-	return nil
-}
-
-func TestRestrictedProcessUsesDevice(t *testing.T) {
-	skipWithoutRing(t)
-	if runtime.NumCPU() == 1 || os.Geteuid() != 0 {
-		t.Skip("the restrictions need root and two CPUs")
-	}
-	for reason, restrict := range map[string]func() error{"only 1 of": pinToOneCPU, "io_uring_setup": forbidUring} {
-		directory := t.TempDir()
-		var connection *Connection
-		var restrictErr, mountErr error
-		var group sync.WaitGroup
-		group.Go(func() {
-			restrictErr = restrict()
-			connection, mountErr = Mount(directory, false)
-		})
-		group.Wait()
-		require.NoError(t, errors.Join(restrictErr, mountErr))
-		server, _ := serveConnection(t, connection, testTimeout, func(*Request) unix.Errno { return unix.ENOENT })
-		assert.ErrorContains(t, connection.RingError, reason)
-		assert.Equal(t, TransportDevice, server.GetTransport())
-		assert.ErrorIs(t, lookUp(directory, "name"), unix.ENOENT)
-		require.NoError(t, errors.Join(Unmount(directory), connection.Close()))
-	}
-}
-
-func TestTrimFreesPagesOfLargeMessages(t *testing.T) {
-	skipWithoutRing(t)
-	const valueSize = 60 << 10
-	connection, directory := mountDirectory(t)
-	server, _ := serveConnection(t, connection, testTimeout, func(*Request) unix.Errno { return 0 })
-	getMemorySize := func() int64 {
-		var stat unix.Stat_t
-		assert.NoError(t, unix.Fstat(int(connection.RingMemory.Fd()), &stat))
-		return stat.Blocks * 512
-	}
-	require.NoError(t, unix.Setxattr(directory, "user.large", make([]byte, valueSize), 0))
-	// The layout and each entry keep one page.
-	expected := int64((1 + server.GetQueueCount()*entryBatchSize) * os.Getpagesize())
-	require.GreaterOrEqual(t, getMemorySize(), expected+valueSize-int64(os.Getpagesize()))
-	for _, queue := range server.ringQueues {
-		queue.setFlagAfter(0, &queue.isTrimDue)
-	}
-	require.Eventually(t, func() bool { return getMemorySize() == expected }, testTimeout, time.Millisecond)
-}
-
-func TestOnlyKernelsThatRecoverFromCrashesUseRing(t *testing.T) {
-	for release, expected := range map[string]bool{
-		"6.14.0-29-generic": false, "6.18.38": false, "6.18.39-1-lts": true, "6.19.2": false, "7.1.3": false,
-		"7.1.4": true, "7.2-rc1": true, "8.0.0": true, "": false,
-	} {
-		assert.Equal(t, expected, checkRelease(release) == nil, release)
-	}
-}
-
-func TestLayoutsMatchKernel(t *testing.T) {
-	require.EqualValues(t, 120, unsafe.Sizeof(uringParameters{}))
-	require.EqualValues(t, 128, unsafe.Sizeof(submission{}))
-	require.EqualValues(t, 56, unsafe.Offsetof(submission{}.commitID))
-	require.EqualValues(t, 288, unsafe.Offsetof(ringHeader{}.startedID))
 }
