@@ -1,31 +1,26 @@
 package mount
 
 import (
-	"fmt"
-	"os"
 	"path"
 	"strings"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
 )
 
 // checkSubmounts returns EXDEV if the caller has a mount below the directory at key. Direct
 // calls would reach the files that it hides or makes read-only.
 func (s *directServer) checkSubmounts(r *request, key string) error {
 	r.GetContext()
-	table, err := os.Open(fmt.Sprintf("/proc/%d/mountinfo", r.Pid))
-	if err != nil {
-		return err
-	}
-	defer table.Close()
-	mounts, err := mountinfo.GetMountsFromReader(table, nil)
+	mounts, err := callers.ReadMounts(r.Pid)
 	if err != nil {
 		return err
 	}
 	ownMounts := make(map[int]*mountinfo.Info)
 	for _, mount := range mounts {
-		if unix.Mkdev(uint32(mount.Major), uint32(mount.Minor)) == s.deviceNumber {
+		if s.isOwnMount(mount) {
 			ownMounts[mount.ID] = mount
 		}
 	}
@@ -40,4 +35,8 @@ func (s *directServer) checkSubmounts(r *request, key string) error {
 		}
 	}
 	return nil
+}
+
+func (s *directServer) isOwnMount(mount *mountinfo.Info) bool {
+	return unix.Mkdev(uint32(mount.Major), uint32(mount.Minor)) == s.deviceNumber
 }

@@ -226,6 +226,11 @@ func (fs *fileSystem) readLink(r *request) error {
 	if err == nil {
 		r.Data, err = n.tree.readLink(r, at)
 	}
+	if err == nil && n.tree != tree(fs.volume) {
+		var target string
+		target, err = fs.confineLink(r, at.key, string(r.Data))
+		r.Data = []byte(target)
+	}
 	if len(r.Data) >= unix.PathMax {
 		return unix.ENAMETOOLONG
 	}

@@ -39,6 +39,9 @@ func (s *stateCoder) Code(c *codec.Coder) {
 		codec.String(c, name)
 		s.codeView(c, t)
 	})
+	if c.IsDecoding() && s.fs.transactions.recordViews() != nil {
+		c.Fail("cannot record the views")
+	}
 	s.codeNodeTable(c, s.fs.nodes)
 	s.codeVolume(c, s.fs.volume)
 	s.codeDirectServer(c, s.fs.direct)

@@ -267,7 +267,7 @@ func (s *stateCoder) codeView(c *codec.Coder, pointer **transactionTree) {
 			codec.Each(c, codec.Int, &times.modifyTime, &times.changeTime)
 		})
 		codec.Int(c, &t.conditionBytes)
-		codec.Bool(c, &t.isFinished)
+		codec.Each(c, codec.Bool, &t.isFinished, &t.isLost)
 		codeError(c, &t.outcome)
 		codec.Uint(c, &t.version)
 	})

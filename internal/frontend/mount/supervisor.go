@@ -93,7 +93,7 @@ func isDisconnected(device *os.File) bool {
 // restartWorker starts a worker on a new device, with the memory files of the previous one.
 // A failure counts as its exit.
 func (s *supervisor) restartWorker() {
-	s.worker = &worker{journal: s.worker.journal, records: s.worker.records, device: -1, exited: make(chan error, 1)}
+	s.worker = &worker{journal: s.worker.journal, records: s.worker.records, views: s.worker.views, device: -1, exited: make(chan error, 1)}
 	clone, err := fusedevice.Clone(s.connection.Device)
 	if err == nil {
 		defer clone.Close()

@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -17,17 +19,19 @@ const (
 	TransactionDirectoryName = ".txn"
 	// maxViewCount bounds the transactions of one mount.
 	maxViewCount = 16384
-	// maxViewIdleTime is when an abandoned transaction is removed.
+	// maxViewIdleTime is when an abandoned transaction is aborted.
 	maxViewIdleTime = 5 * time.Minute
+	viewRootMode    = unix.S_IFDIR | 0o700
 )
 
 // transactionDirectory is the tree of /.txn. Its children are the roots of the
 // views. It is local to the mount, so nothing in it costs a commit.
 type transactionDirectory struct {
-	volume *volume
-	info   clientcore.Info
-	mutex  sync.Mutex
-	views  map[string]*transactionTree
+	volume  *volume
+	info    clientcore.Info
+	mutex   sync.Mutex
+	views   map[string]*transactionTree
+	records viewRecords
 }
 
 func newTransactionDirectory(v *volume) *transactionDirectory {
@@ -72,12 +76,15 @@ func (d *transactionDirectory) add(r *request, at address, attributes clientcore
 		return entry{}, unix.EPERM
 	case d.views[name] != nil:
 		return entry{}, unix.EEXIST
-	case len(d.views) >= maxViewCount:
+	case len(d.views) >= maxViewCount && !d.evictLostView():
 		return entry{}, unix.EBUSY
 	}
-	attributes.Mode = unix.S_IFDIR | 0o700
-	d.views[name] = newTransactionTree(d.volume, name, attributes)
-	return d.views[name].stat(r, address{key: d.volume.prefix})
+	attributes.Mode = viewRootMode
+	t := newTransactionTree(d.volume, name, attributes)
+	if err := d.addView(t); err != nil {
+		return entry{}, err
+	}
+	return t.stat(r, address{key: d.volume.prefix})
 }
 
 // remove aborts the transaction unless it has committed.
@@ -90,20 +97,53 @@ func (d *transactionDirectory) remove(r *request, target *entry) error {
 	t.finish(unix.ECANCELED)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	delete(d.views, t.name)
+	d.deleteView(t)
 	return nil
 }
 
+// deleteView frees the name of a finished view. It requires d.mutex.
+func (d *transactionDirectory) deleteView(t *transactionTree) {
+	if d.views[t.name] == t {
+		delete(d.views, t.name)
+		d.records.releaseSlot(t.slotIndex)
+	}
+}
+
+// tryLockIdle locks t.mutex if no call has used the view for maxViewIdleTime.
+func (t *transactionTree) tryLockIdle() bool {
+	return clock.Now()-time.Duration(t.lastUsedAt.Load()) > maxViewIdleTime && t.mutex.tryLock()
+}
+
+// removeIdleViews aborts the open ones, which keep their names until rmdir.
 func (d *transactionDirectory) removeIdleViews() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for name, t := range d.views {
-		if clock.Now()-time.Duration(t.lastUsedAt.Load()) > maxViewIdleTime && t.mutex.tryLock() {
-			t.finish(unix.ECANCELED)
-			t.mutex.unlock()
-			delete(d.views, name)
+	for _, t := range d.views {
+		if !t.tryLockIdle() {
+			continue
 		}
+		t.isLost = t.isLost || !t.isFinished
+		t.finish(unix.ECANCELED)
+		if !t.isLost {
+			d.deleteView(t)
+		}
+		t.mutex.unlock()
 	}
+}
+
+// evictLostView deletes the least recently used view if it is lost and idle. It requires d.mutex.
+func (d *transactionDirectory) evictLostView() bool {
+	oldest := slices.MinFunc(slices.Collect(maps.Values(d.views)), func(a, b *transactionTree) int {
+		return cmp.Compare(a.lastUsedAt.Load(), b.lastUsedAt.Load())
+	})
+	if !oldest.tryLockIdle() {
+		return false
+	}
+	defer oldest.mutex.unlock()
+	if oldest.isLost {
+		d.deleteView(oldest)
+	}
+	return oldest.isLost
 }
 
 func (*transactionDirectory) open(*request, address, uint32) (descriptor, entry, error) {

@@ -89,7 +89,7 @@ func (s *supervisor) replaceExecutable(ctx context.Context, requester channel) e
 		}
 	}
 	for name, file := range map[string]syscall.Conn{
-		"device":  s.connection.Device,
+		"device": s.connection.Device, "views": s.worker.views,
 		"journal": s.worker.journal, "records": s.worker.records, "control": s.worker.control, "requester": requester,
 	} {
 		raw, err := file.SyscallConn()
@@ -137,7 +137,7 @@ func resumeSupervisor(ctx context.Context, config Config, newWorker func() *exec
 	defer s.connection.Close()
 	s.worker = &worker{
 		process: process, exited: make(chan error, 1), device: state.WorkerDevice,
-		journal: files["journal"], records: files["records"], control: control,
+		journal: files["journal"], records: files["records"], views: files["views"], control: control,
 	}
 	go s.worker.watchExit()
 	return s.run(ctx, func() {

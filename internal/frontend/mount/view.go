@@ -65,6 +65,9 @@ type transactionTree struct {
 	volume *volume
 	name   string
 	root   clientcore.Info
+	// slotIndex is the view's slot in records.
+	records   *viewRecords
+	slotIndex int
 	// lastUsedAt is a clock time.
 	lastUsedAt atomic.Int64
 
@@ -78,6 +81,8 @@ type transactionTree struct {
 	// conditionBytes counts the bytes in byte-range conditions.
 	conditionBytes int64
 	isFinished     bool
+	// isLost says that the view ended without a call of its user, who may go on using its name.
+	isLost bool
 	// outcome is the result of the commit, or the error that prevents one.
 	outcome error
 	version clientcore.Version
@@ -121,6 +126,8 @@ func (t *transactionTree) finish(outcome error) {
 		return
 	}
 	t.isFinished, t.outcome = true, outcome
+	// After a failure the record has an outcome that is less precise.
+	_ = t.recordOutcome(outcome)
 	t.tx.Rollback()
 	for _, observed := range t.objects {
 		observed.setState(nil, nil)
@@ -363,6 +370,8 @@ func (t *transactionTree) update(r *request, at address, edit editor) (entry, er
 func (t *transactionTree) updateObject(r *request, observed *viewObject, edit editor) (entry, error) {
 	current := t.newEntry(observed)
 	update, err := edit(&current)
+	// A refusal reveals the state too.
+	observed.isVersionObserved = observed.isVersionObserved || update.isConditional
 	if err != nil {
 		return entry{}, err
 	}
@@ -370,7 +379,6 @@ func (t *transactionTree) updateObject(r *request, observed *viewObject, edit ed
 	if err != nil {
 		return entry{}, err
 	}
-	observed.isVersionObserved = observed.isVersionObserved || update.isConditional
 	if err := t.checkWrite(changes.applyChange(r, &update)); err != nil {
 		return entry{}, err
 	}

@@ -57,3 +57,29 @@ func (t *transactionTree) validateAccess(observed *viewObject, current *clientco
 	observed.observedAt = clock.Now()
 	return nil
 }
+
+// observeExtendedAttributes conditions the transaction on the version of subject.
+func (t *transactionTree) observeExtendedAttributes(r *request, subject *target) error {
+	key := subject.address.key
+	if key == t.volume.prefix {
+		// The view's root does not show the attributes of the volume's root.
+		return unix.EOPNOTSUPP
+	} else if t.isControlKey(key) {
+		return nil
+	}
+	err := t.lockUnfinished(r)
+	if err != nil {
+		return err
+	}
+	defer t.mutex.unlock()
+	observed := t.objects[key]
+	if subject.open != nil {
+		if opened, isFile := subject.open.descriptor.(*viewFile); isFile {
+			observed = opened.object
+		}
+	}
+	if observed != nil && observed.created == nil {
+		observed.isVersionObserved = true
+	}
+	return nil
+}

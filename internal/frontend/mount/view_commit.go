@@ -16,6 +16,9 @@ func (t *transactionTree) commit(r *request) error {
 	}
 	transaction, err := t.buildTransaction(r)
 	if err == nil {
+		err = t.recordOutcome(clientcore.ErrUnknownOutcome)
+	}
+	if err == nil {
 		var result clientcore.CommitResult
 		result, err = t.volume.locks.GetFence(r.Pid).Commit(transaction, func(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
 			t.tx.Require(transaction.Conditions...)
@@ -47,7 +50,8 @@ func (t *transactionTree) recordChangedFiles() {
 
 func (t *transactionTree) buildTransaction(r *request) (clientcore.Transaction, error) {
 	// A directory needs no condition if a descendant exists, which keeps its partition out
-	// of most transactions. That does not hold if it or its entries change (H31).
+	// of most transactions. That does not hold if it or its entries change (H31), or
+	// if its extended attributes were read.
 	isImplied := make(map[string]bool)
 	for key, observed := range t.objects {
 		if observed.base.Version != 0 {
@@ -58,7 +62,7 @@ func (t *transactionTree) buildTransaction(r *request) (clientcore.Transaction, 
 	}
 	var unnamed []*viewObject
 	for key, observed := range t.objects {
-		if observed.isDeleted || observed.writeBuffer != nil {
+		if observed.isDeleted || observed.writeBuffer != nil || observed.isVersionObserved {
 			delete(isImplied, key)
 		}
 		if observed.isDeleted {
@@ -83,7 +87,7 @@ func (t *transactionTree) buildTransaction(r *request) (clientcore.Transaction, 
 		}
 	}
 	for _, observed := range t.unlinked {
-		if observed.isSizeObserved {
+		if observed.isSizeObserved || observed.isVersionObserved {
 			transaction.Conditions = observed.appendConditions(transaction.Conditions)
 		}
 	}

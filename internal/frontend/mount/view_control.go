@@ -2,11 +2,14 @@ package mount
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/clientcore"
 )
 
 // ControlName is the file that commits or aborts its view.
@@ -35,6 +38,11 @@ func (t *transactionTree) getControlEntry() entry {
 	return entry{tree: t, key: t.volume.prefix + ControlName, Info: info}
 }
 
+// isOutcomeUnknown reports whether the commit has failed and may have applied. It requires t.mutex.
+func (t *transactionTree) isOutcomeUnknown() bool {
+	return errors.Is(t.outcome, clientcore.ErrUnknownOutcome)
+}
+
 func (f *controlFile) stat(*request) (entry, error) { return f.view.getControlEntry(), nil }
 
 func (f *controlFile) update(r *request, _ editor) (entry, error) { return f.stat(r) }
@@ -46,9 +54,12 @@ func (f *controlFile) read(r *request, input *fuse.ReadIn) error {
 	}
 	defer t.mutex.unlock()
 	state := "open\n"
-	if t.outcome != nil {
+	switch {
+	case t.isOutcomeUnknown():
+		state = fmt.Sprintf("unknown: %v\n", t.outcome)
+	case t.outcome != nil:
 		state = fmt.Sprintf("failed: %v\n", t.outcome)
-	} else if t.isFinished {
+	case t.isFinished:
 		state = fmt.Sprintf("committed %d\n", t.version)
 	}
 	r.Data = getRange([]byte(state), int64(input.Offset), int64(input.Size))
@@ -64,6 +75,8 @@ func (f *controlFile) write(r *request, _ *fuse.WriteIn, data []byte) error {
 	switch command := bytes.TrimSpace(data); {
 	case bytes.EqualFold(command, []byte("commit")):
 		return t.commit(r)
+	case bytes.EqualFold(command, []byte("abort")) && t.isOutcomeUnknown():
+		return t.outcome
 	case bytes.EqualFold(command, []byte("abort")) && (!t.isFinished || t.outcome != nil):
 		t.finish(unix.ECANCELED)
 		return nil

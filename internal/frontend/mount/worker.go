@@ -22,6 +22,7 @@ const (
 	workerDeviceDescriptor = 3 + iota
 	workerJournalDescriptor
 	workerRecordsDescriptor
+	workerViewsDescriptor
 	workerControlDescriptor
 	workerPredecessorDescriptor
 	workerExecutableDescriptor
@@ -42,8 +43,8 @@ type worker struct {
 	// runtime's poller at each request.
 	device int
 	// Only one executable uses these, so a successor gets new ones.
-	journal, records *os.File
-	control          channel
+	journal, records, views *os.File
+	control                 channel
 }
 
 func createMemoryFile(name string) (*os.File, error) {
@@ -58,8 +59,9 @@ func createMemoryFile(name string) (*os.File, error) {
 func newWorkerMemory() (*worker, error) {
 	journal, journalErr := createMemoryFile("tierstore-directories")
 	records, recordsErr := createMemoryFile("tierstore-descriptors")
-	w := &worker{journal: journal, records: records, device: -1, exited: make(chan error, 1)}
-	return w, errors.Join(journalErr, recordsErr)
+	views, viewsErr := createMemoryFile("tierstore-views")
+	w := &worker{journal: journal, records: records, views: views, device: -1, exited: make(chan error, 1)}
+	return w, errors.Join(journalErr, recordsErr, viewsErr)
 }
 
 // closeConnections makes the kernel fail the unanswered requests, unless another worker shares the device.
@@ -72,7 +74,7 @@ func (w *worker) closeConnections() {
 
 func (w *worker) closeFiles() {
 	w.closeConnections()
-	_, _ = w.journal.Close(), w.records.Close()
+	_, _, _ = w.journal.Close(), w.records.Close(), w.views.Close()
 }
 
 func (w *worker) watchExit() {
@@ -115,7 +117,7 @@ func (s *supervisor) startWorker(w *worker, device int, executable, predecessor 
 	command := s.newWorker()
 	command.Env = append(command.Environ(), workerVariable+"="+string(parameters))
 	command.ExtraFiles = []*os.File{
-		deviceFile, w.journal, w.records, workerSocket, predecessor, executable,
+		deviceFile, w.journal, w.records, w.views, workerSocket, predecessor, executable,
 	}
 	if executable != nil {
 		command.Path = getDescriptorPath(workerExecutableDescriptor)
@@ -162,6 +164,7 @@ func serveAsWorker(ctx context.Context, config Config, encodedParameters string)
 // restoreState continues the previous worker, which has crashed unless hasPredecessor.
 func (fs *fileSystem) restoreState(hasPredecessor bool) error {
 	err := errors.Join(fs.nodes.restoreNodes(os.NewFile(workerJournalDescriptor, "directory journal")),
+		fs.transactions.restoreViews(os.NewFile(workerViewsDescriptor, "view records")),
 		fs.restoreDescriptors(os.NewFile(workerRecordsDescriptor, "descriptor records")))
 	if err != nil {
 		return err

@@ -36,6 +36,21 @@ func replyWithValue(r *request, value []byte) error {
 	return nil
 }
 
+// readExtendedAttributes is getEntry for a caller that will see the extended attributes.
+func (fs *fileSystem) readExtendedAttributes(r *request) (entry, error) {
+	subject, err := fs.getTarget(r, false, 0)
+	if err != nil {
+		return entry{}, err
+	}
+	if view, isView := subject.node.tree.(*transactionTree); isView {
+		err = view.observeExtendedAttributes(r, &subject)
+		if err != nil {
+			return entry{}, err
+		}
+	}
+	return subject.stat(r)
+}
+
 func (fs *fileSystem) getExtendedAttribute(r *request) error {
 	name, _ := cutName(fusedevice.GetPayload[attributeInput](r))
 	if name == statisticsAttribute {
@@ -43,7 +58,7 @@ func (fs *fileSystem) getExtendedAttribute(r *request) error {
 	} else if !isSupportedAttribute(name) {
 		return unix.EOPNOTSUPP
 	}
-	found, err := fs.getEntry(r)
+	found, err := fs.readExtendedAttributes(r)
 	if err == nil {
 		err = checkAccess(&r.Caller, found.key, &found.Info, unix.R_OK)
 	}
@@ -57,7 +72,7 @@ func (fs *fileSystem) getExtendedAttribute(r *request) error {
 }
 
 func (fs *fileSystem) listExtendedAttributes(r *request) error {
-	found, err := fs.getEntry(r)
+	found, err := fs.readExtendedAttributes(r)
 	if err != nil {
 		return err
 	}

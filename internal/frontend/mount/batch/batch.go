@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// keepAliveInterval is less than the idle time after which a mount removes a view.
+	// keepAliveInterval is less than the idle time after which a mount aborts a view.
 	keepAliveInterval = time.Minute
 )
 
@@ -34,7 +34,7 @@ func Run(ctx context.Context, directory string, program *exec.Cmd) error {
 	if err != nil {
 		return fmt.Errorf("begin the transaction: %w", err)
 	}
-	defer unix.Rmdir(view) //nolint:errcheck // The mount removes an idle view by itself.
+	defer unix.Rmdir(view) //nolint:errcheck // The mount aborts an idle view by itself.
 	controlPath := filepath.Join(view, mount.ControlName)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

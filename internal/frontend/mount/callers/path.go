@@ -37,6 +37,20 @@ func (c *Call) MayEndAtLink(name string) bool {
 	return !slices.Contains(names, name) || names[len(names)-1] == name
 }
 
+// ReadsLink reports whether the call is a readlink that does not follow a link of this name.
+func (c *Call) ReadsLink(name string) bool {
+	address := c.arguments[0]
+	if c.number == unix.SYS_READLINKAT {
+		address = c.arguments[1]
+	} else if !hasLegacyCalls || c.number != legacyReadlink {
+		return false
+	}
+	// The path is empty if a descriptor names the link.
+	path := c.readPath(address)
+	names := strings.Split(path, "/")
+	return path == "" || slices.Index(names, name) == len(names)-1
+}
+
 // ConnectsSocket reports whether the call connects or sends to a socket's address.
 func (c *Call) ConnectsSocket() bool {
 	return slices.Contains([]int64{unix.SYS_CONNECT, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDMMSG}, c.number)

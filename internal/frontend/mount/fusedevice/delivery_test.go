@@ -149,7 +149,7 @@ func TestStoppedServersLoseNoRequest(t *testing.T) {
 		})
 	}
 	for range 20 {
-		_, stop := serveConnection(t, connection, testTimeout, handler)
+		stop := serveConnection(t, connection, testTimeout, handler)
 		expected := callCount.Load() + 100
 		hasServed := func() bool { return callCount.Load() > expected || t.Failed() }
 		assert.Eventually(t, hasServed, testTimeout, time.Millisecond)

@@ -29,7 +29,7 @@ func mountDirectory(t *testing.T) (*Connection, string) {
 }
 
 // serveConnection gives the server a clone of the device, as a supervisor does.
-func serveConnection(t *testing.T, c *Connection, timeout time.Duration, handler Handler) (_ *Server, stop func()) {
+func serveConnection(t *testing.T, c *Connection, timeout time.Duration, handler Handler) (stop func()) {
 	device, err := Clone(c.Device)
 	require.NoError(t, err)
 	server, err := NewServer(device, timeout, handler)
@@ -41,7 +41,7 @@ func serveConnection(t *testing.T, c *Connection, timeout time.Duration, handler
 		require.NoError(t, <-done)
 	})
 	t.Cleanup(stop)
-	return server, stop
+	return stop
 }
 
 // startServer mounts a file system whose lookups call handler.

@@ -1,0 +1,96 @@
+package mount
+
+import (
+	"context"
+	"os"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/codec/codectest"
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/clientcore/clienttest"
+)
+
+func (m *testMount) readState() string { return string(must(os.ReadFile(m.getPath(ControlName)))) }
+
+func TestViewStaysFailedAfterWorkerCrash(t *testing.T) {
+	m := startSiteMounts(t, 1, "-supervise")[0]
+	m.write("seats", "100")
+	lost, committed := m.begin("lost"), m.begin("committed")
+	lost.write("seats", "99")
+	m.handOver()
+	check(t, m.begin("removed").commit())
+	committed.write("other", "")
+	committed.write(ControlName, "commit")
+	state := committed.readState()
+	for range 2 {
+		m.crashWorker()
+		m.expectNames(".txn", "committed lost")
+		require.Equal(t, state, committed.readState())
+		require.Contains(t, lost.readState(), "failed: ")
+		expectErrno(t, "mkdir -p in the lost view", os.MkdirAll(lost.getPath("bookings"), 0o755), unix.ECANCELED)
+	}
+	expectErrno(t, "commit of the lost view", lost.commit(), unix.ECANCELED)
+	m.expectContent("seats", "100")
+	check(t, m.begin("lost").commit())
+}
+
+func TestIdleViewKeepsItsNameAndStaysFailed(t *testing.T) {
+	directory := newTransactionDirectory(&volume{client: clienttest.New(t)})
+	for _, name := range []string{"open", "committed", "recent"} {
+		view := newTransactionTree(directory.volume, name, clientcore.Attributes{})
+		check(t, directory.addView(view))
+		if name != "recent" {
+			view.lastUsedAt.Add(-2 * int64(maxViewIdleTime))
+		}
+	}
+	directory.views["committed"].finish(nil)
+	for range 2 {
+		directory.removeIdleViews()
+		require.Len(t, directory.views, 2)
+		require.Equal(t, unix.ECANCELED, directory.views["open"].outcome)
+	}
+	require.True(t, directory.evictLostView())
+	require.False(t, directory.evictLostView())
+	require.False(t, directory.views["recent"].isFinished)
+}
+
+// unansweredMetadata applies transactions and sends no reply.
+type unansweredMetadata struct {
+	object.Metadata
+	isApplied *atomic.Bool
+}
+
+func (m unansweredMetadata) Submit(ctx context.Context, transaction *object.Transaction) (object.Outcome, error) {
+	_, err := m.Metadata.Submit(ctx, transaction)
+	m.isApplied.Store(err == nil)
+	<-ctx.Done()
+	return object.Outcome{}, object.ErrUnknownOutcome
+}
+
+func TestViewReportsUnknownOutcome(t *testing.T) {
+	for _, isCrashed := range []bool{false, true} {
+		var isApplied atomic.Bool
+		cluster := clienttest.Start(t, clienttest.Options{WrapMetadata: func(_ int, metadata object.Metadata) object.Metadata {
+			return unansweredMetadata{metadata, &isApplied}
+		}})
+		m := startMount(t, cluster.WriteConfig(0), "-supervise", "-timeout", "2s")
+		view, result := m.begin("t"), make(chan error, 1)
+		view.write("booking", "Ada")
+		go func() { result <- os.WriteFile(view.getPath(ControlName), []byte("commit"), 0) }()
+		waitUntil(t, "the commit has applied", isApplied.Load)
+		if isCrashed {
+			m.crashWorker()
+		}
+		require.Error(t, <-result)
+		require.Regexp(t, "^unknown: ", view.readState())
+		expectErrno(t, "abort", os.WriteFile(view.getPath(ControlName), []byte("abort"), 0), unix.EIO)
+		check(t, unix.Rmdir(view.directory))
+	}
+}
+
+func FuzzViewRecord(f *testing.F) { codectest.FuzzMessage(f, viewRecord{"name", 1, 2, 3, 4}) }
