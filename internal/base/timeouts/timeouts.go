@@ -39,6 +39,24 @@ const (
 	RouterValidity = 1500 * time.Millisecond
 )
 
+// Progress of disks, links and the log.
+const (
+	// DiskProbe is the longest time for which a metadata process does not sync its log.
+	DiskProbe = time.Second
+	// DiskStall is the duration of a sync, far above the peers', at which a process leaves the roster and its leaderships.
+	DiskStall = 3 * time.Second
+	// DiskFailure is the duration of such a sync at which the replica stops until its disk returns.
+	DiskFailure = 5 * time.Second
+	// LinkProbe is the interval at which a leader whose entries reach no quorum tests its links with a large message.
+	LinkProbe = time.Second
+	// SendStall is the time after which such a leader steps down, if those messages reach no quorum either.
+	SendStall = 3 * time.Second
+	// Finality is the log time after its timestamp by which a batch is visible to every read, or can never commit.
+	Finality = 4 * time.Second
+	// UnknownOutcome is the documented time after an unknown outcome from which a successful read is final.
+	UnknownOutcome = 20 * time.Second
+)
+
 // Elections.
 const (
 	// Leader is the silence after which a voter supports other candidates.

@@ -81,8 +81,12 @@ type Health struct {
 	QuorumSilence time.Duration
 	// Coverage is a voter's result of Planner.GetCoverage.
 	Coverage Coverage
-	// IsLeaving says that the process is about to stop.
+	// IsLeaving says that the process is about to stop, or that its disk is stalled.
 	IsLeaving bool
+	// SyncDelay is the duration of the last write of the log, or that of the write in progress if it is longer.
+	SyncDelay time.Duration
+	// IsSendStalled says that the process's large messages reach no quorum of the voters.
+	IsSendStalled bool
 	// Fullness is that of the process's disk.
 	Fullness diskio.Fullness
 	// Silences lists the metadata nodes that have missed a heartbeat.
@@ -100,6 +104,8 @@ func (h *Health) Code(c *codec.Coder) {
 	codec.Int(c, &h.QuorumSilence)
 	codec.Uint(c, &h.Coverage)
 	codec.Bool(c, &h.IsLeaving)
+	codec.Int(c, &h.SyncDelay)
+	codec.Bool(c, &h.IsSendStalled)
 	codec.Uint(c, &h.Fullness)
 	codec.Messages(c, &h.Silences)
 	codec.Messages(c, &h.Executors)

@@ -7,6 +7,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/diskio"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/timeouts"
 	"tierstore.example/tierstore/internal/metadata/control"
 	"tierstore.example/tierstore/internal/metadata/stream"
 )
@@ -17,10 +18,11 @@ type consensus struct {
 	detector *failureDetector
 	log      *mergedLog
 
-	groups     [groupCount]*stream.Group
-	disk       diskState
-	controller controller
-	stamps     [streamCount]stamp
+	groups      [groupCount]*stream.Group
+	disk        diskState
+	replication replicationProgress
+	controller  controller
+	stamps      [streamCount]stamp
 	// committedState is the last control state that the control group has committed, until it is adopted.
 	committedState []byte
 	output         raftOutput
@@ -99,9 +101,10 @@ func (c *consensus) truncateLogs(through object.Timestamp) {
 
 // requestIdleWrite writes at a heartbeat what no batch may ever carry to the disk: the peers'
 // progress, and on a full disk a truncation, which frees its segments only with the next write.
+// It also writes once in timeouts.DiskProbe, so that an idle process notices a hung disk.
 func (c *consensus) requestIdleWrite() {
 	isFull := c.detector.self.report.Health.Fullness != diskio.NotFull
-	if c.detector.isKnownDirty || isFull && len(c.disk.queued) > 0 {
+	if c.detector.isKnownDirty || isFull && len(c.disk.queued) > 0 || c.now-c.disk.writeStartedAt >= timeouts.DiskProbe {
 		c.disk.isWriteDue = true
 	}
 }

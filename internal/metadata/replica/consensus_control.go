@@ -17,6 +17,8 @@ type controller struct {
 	encodedState    []byte
 	commands        []control.Command
 	isBootstrapping bool
+	// hasRefusedFounding says that the refusal has been logged.
+	hasRefusedFounding bool
 	// failoverPollAt is the earliest time of the next step of pollFailover.
 	failoverPollAt time.Duration
 	// votedAt is the last heartbeat at which the map had this process as a voter.

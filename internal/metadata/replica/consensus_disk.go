@@ -25,6 +25,14 @@ type diskState struct {
 	isWriting, isWriteDue bool
 	// writeDuration is the time that the last write took.
 	writeDuration time.Duration
+	// writeStartedAt is the start of the last write, which may be in progress.
+	writeStartedAt time.Duration
+	// keptUpAt is the last heartbeat at which the disk was not far slower than the peers'.
+	keptUpAt time.Duration
+	// isStalled makes the process leave the roster and hand its groups over.
+	isStalled bool
+	// isFounded says that this disk has belonged to a founded cluster.
+	isFounded bool
 	// afterQueued and afterWriting run once those updates are durable.
 	afterQueued, afterWriting []func()
 	// surplusPaths holds the log files that await deletion.
@@ -59,6 +67,7 @@ func (c *consensus) recoverDisk() error {
 		return err
 	}
 	c.disk.log, c.detector.knownDisks, c.disk.bootSequence = log, recovered.Peers, recovered.Self.Sequence
+	c.disk.isFounded = c.disk.isFounded || recovered.IsFounded
 	disk := recovered.Self
 	// H8: no lease or receipt of an earlier process applies to this one.
 	disk.Incarnation = c.config.Random.Uint64() | 1
@@ -96,9 +105,8 @@ func (c *consensus) startWrite() {
 	if d.isWriting || !d.isWriteDue {
 		return
 	}
-	d.isWriteDue, d.queuedSize = false, 0
-	startedAt := c.now
-	update := &wal.Update{Self: c.detector.self.disk, Groups: d.queued}
+	d.isWriteDue, d.queuedSize, d.writeStartedAt = false, 0, c.now
+	update := &wal.Update{Self: c.detector.self.disk, Groups: d.queued, IsFounded: d.isFounded}
 	// Remembering peers is no progress, or two idle disks would write for ever.
 	if len(update.Groups) > 0 {
 		update.Self.Sequence++
@@ -114,7 +122,7 @@ func (c *consensus) startWrite() {
 			c.stop(err)
 			return
 		}
-		c.detector.self.disk.Sequence, d.writeDuration = update.Self.Sequence, c.now-startedAt
+		c.detector.self.disk.Sequence, d.writeDuration = update.Self.Sequence, c.now-d.writeStartedAt
 		for _, change := range update.Groups {
 			if count := len(change.Entries); count > 0 && change.Group < streamCount {
 				c.recordDurable(change.Group, wal.Position{Index: change.Entries[count-1].GetIndex(), Term: change.Entries[count-1].GetTerm()})

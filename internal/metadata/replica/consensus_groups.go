@@ -30,8 +30,8 @@ func (c *consensus) startGroup(recovered *wal.GroupUpdate) (err error) {
 	return err
 }
 
-// bootstrapCluster creates the groups once all nine founding voters have empty logs.
-// The first founder does it, and the others receive them as snapshots.
+// bootstrapCluster creates the groups once all nine founding voters have empty logs, unless any disk
+// has belonged to a cluster. The first founder does it, and the others receive them as snapshots.
 func (c *consensus) bootstrapCluster() {
 	if c.state.Version > 0 || c.state.Voters[0] != c.config.Self || c.controller.isBootstrapping {
 		return
@@ -45,6 +45,14 @@ func (c *consensus) bootstrapCluster() {
 		}
 		state.VoterIDs = append(state.VoterIDs, p.disk.ID)
 	}
+	if index := slices.IndexFunc(c.detector.peers, func(p *peer) bool { return p.report != nil && p.report.IsFounded }); index >= 0 {
+		if !c.controller.hasRefusedFounding {
+			c.config.Logger.Warn("waiting for the voters of the existing cluster, to which a node's disk belongs", "owner", c.detector.peers[index].id)
+		}
+		c.controller.hasRefusedFounding = true
+		return
+	}
+	state.FoundingLogTime = max(c.config.FoundingLogTime, c.getLogTime())
 	c.config.Logger.Info("founding the cluster", "partitions", len(state.Partitions))
 	c.controller.isBootstrapping = true
 	var updates []wal.GroupUpdate

@@ -25,7 +25,8 @@ const (
 
 func (c *consensus) getPenalty(group int, p *peer) int {
 	switch {
-	case !c.state.IsActive(p.id) || p.report != nil && p.report.Health.IsLeaving || !slices.Contains(c.state.VoterIDs, p.disk.ID):
+	case !c.state.IsActive(p.id) || p.report != nil && p.report.Health.IsLeaving || !slices.Contains(c.state.VoterIDs, p.disk.ID),
+		c.isSiteSendStalled(p):
 		return penaltyInactive
 	case group == controlGroup || c.getSite(p.id) == group:
 		return 0
@@ -52,6 +53,9 @@ func (c *consensus) tickGroups() {
 	for index, group := range c.groups {
 		c.detector.self.report.Groups[index].Configuration = group.GetConfiguration()
 		peerView := stream.PeerView{Peers: c.getVoterPeers(index), Tolerance: c.detector.tolerance, IsIsolated: c.detector.getIsolationTime(c.detector.self) > 0}
+		if c.isSiteSendStalled(c.detector.self) {
+			peerView.CampaignDelay = timeouts.SendStall / 2
+		}
 		for _, p := range c.detector.peers {
 			if p == c.detector.self || !c.detector.isLive(p) {
 				continue

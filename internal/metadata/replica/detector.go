@@ -55,6 +55,10 @@ type peer struct {
 	status                 status
 	receipts               roster.Receipts
 	granted, received      roster.Grant
+	// reportLogTime is the log time at which the peer sent report.
+	reportLogTime time.Duration
+	// probedAt is the time at which this process sent the last linkProbe that the peer answered.
+	probedAt time.Duration
 	// subscribers holds the peer's subscriptions to this process's feeds.
 	subscribers [streamCount]subscriber
 	catchUps    [streamCount]catchUp

@@ -40,10 +40,13 @@ type lease struct {
 	isGated    bool
 	gateExpiry time.Duration
 	gateFloor  object.Timestamp
+	// finalityExpiry is the time from which a read could miss a batch that is older than timeouts.Finality.
+	finalityExpiry time.Duration
 }
 
 // getReadable returns the lease under which reads are answered.
 func (l lease) getReadable() lease {
+	l.expiry = min(l.expiry, l.finalityExpiry)
 	if l.isGated {
 		l.expiry = min(l.expiry, l.gateExpiry)
 		if l.joinedThrough != 0 {

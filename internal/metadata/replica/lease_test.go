@@ -60,6 +60,7 @@ func TestEachParkedReadWaitsForItsOwnTimeout(t *testing.T) {
 	s.joinRoster()
 	s.receiveGrants(1, 2, 3, 5, 6)
 	s.readLease.lease.gateExpiry = s.now
+	s.readLease.renewFinality()
 	s.publishIfStale()
 	var retried []int
 	for index := range 2 {

@@ -25,6 +25,7 @@ type message struct {
 	Pull     *verdictPull
 	Page     *page
 	Command  *control.Command
+	Probe    *linkProbe
 }
 
 func (m *message) Code(c *codec.Coder) {
@@ -34,6 +35,7 @@ func (m *message) Code(c *codec.Coder) {
 	codec.Optional(c, &m.Pull)
 	codec.Optional(c, &m.Page)
 	codec.Optional(c, &m.Command)
+	codec.Optional(c, &m.Probe)
 	codec.RehearsalField(c, m)
 }
 
@@ -134,6 +136,8 @@ type report struct {
 	Health  control.Health
 	Request roster.Grant
 	Groups  [groupCount]groupReport
+	// IsFounded is that of the sender's wal.Update.
+	IsFounded bool
 	// RelayedHeartbeats goes to the control leader only.
 	RelayedHeartbeats []relayedHeartbeat
 }
@@ -144,6 +148,7 @@ func (r *report) Code(c *codec.Coder) {
 	for index := range r.Groups {
 		r.Groups[index].Code(c)
 	}
+	codec.Bool(c, &r.IsFounded)
 	codec.Messages(c, &r.RelayedHeartbeats)
 }
 

@@ -75,6 +75,7 @@ func New(config Config) (*Replica, error) {
 	r.setInterval()
 	r.partitions.storeNumbers, err = config.Stores.List()
 	if err == nil {
+		r.consensus.disk.isFounded = len(r.partitions.storeNumbers) > 0
 		err = r.consensus.recoverDisk()
 	}
 	if err != nil {
@@ -184,6 +185,8 @@ func (r *Replica) dispatch(from cluster.NodeID, m *message) {
 		r.partitions.handlePage(from, m.Page)
 	case m.Command != nil:
 		r.consensus.queueCommand(m.Command)
+	case m.Probe != nil:
+		r.consensus.handleLinkProbe(r.detector.getPeer(from), m.Probe)
 	}
 }
 

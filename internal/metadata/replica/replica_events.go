@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"tierstore.example/tierstore/internal/base/timeouts"
 	"tierstore.example/tierstore/internal/metadata/control"
 )
 
@@ -25,6 +26,9 @@ func (r *Replica) processEvent() {
 	r.publishIfStale()
 	r.readLease.updateReceipts(r.partitions.getMarkedThrough())
 	r.readLease.computeStable()
+	if r.readLease.lease.finalityExpiry-r.now < timeouts.Finality/2 {
+		r.readLease.renewFinality()
+	}
 	hasArrived := r.tree.startRound()
 	if hasArrived {
 		r.partitions.pullVerdicts()
@@ -159,6 +163,10 @@ func (r *Replica) adoptState(data []byte) {
 		}
 	}
 	r.state, r.detector.self.mapVersion, r.consensus.controller.encodedState = state, state.Version, slices.Clone(data)
+	if disk := &r.consensus.disk; !disk.isFounded {
+		disk.isFounded, disk.isWriteDue = true, true
+	}
+	r.advanceLogClock(state.FoundingLogTime)
 	r.detector.addPeers()
 	r.readLease.trackMembership()
 	r.isServingStale, r.mustWake = true, true

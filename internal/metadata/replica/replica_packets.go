@@ -66,7 +66,7 @@ func (r *Replica) handlePacket(p *peer, received *packet) {
 		r.readLease.renewLease()
 	}
 	if received.Report != nil && received.SentAt > p.reportSentAt {
-		p.reportSentAt = received.SentAt
+		p.reportSentAt, p.reportLogTime = received.SentAt, received.LogTime
 		r.handleReport(p, received.Report)
 	}
 	for _, m := range received.Raft {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
@@ -76,4 +77,16 @@ func (r *Replica) SetRecordCacheSize(size int64) {
 	defer r.unlock()
 	r.lock()
 	r.config.RecordCacheSize = size
+}
+
+// ObserveLogTime takes a log time that has kept running outside this replica. A restart of all replicas
+// sets theirs back, which would extend the deadlines of the requests that other nodes still hold.
+func (r *Replica) ObserveLogTime(logTime object.Timestamp) {
+	// The margin keeps the errors of the nodes' estimates from accumulating.
+	const margin = 100 * time.Millisecond
+	if logTime.GetLogTime() > r.clock.getLogTime(r.environment.Now())+margin {
+		defer r.unlock()
+		r.lock()
+		r.advanceLogClock(logTime.GetLogTime())
+	}
 }

@@ -123,6 +123,9 @@ type Status struct {
 	MapVersion uint64           `json:"map_version"`
 	Stable     object.Timestamp `json:"stable"`
 	LogBytes   int64            `json:"log_bytes"`
+	// SyncDelay and IsSendStalled are those of control.Health.
+	SyncDelay     time.Duration `json:"sync_delay_ns"`
+	IsSendStalled bool          `json:"send_stalled,omitempty"`
 	// LockTime is the total time for which the replica's events, which run one at a time, have run.
 	LockTime  time.Duration            `json:"-"`
 	Groups    []GroupStatus            `json:"groups"`
@@ -136,7 +139,9 @@ func (r *Replica) GetStatus() Status {
 	r.lock()
 	status := Status{IsServing: r.IsServing(), MapVersion: r.state.Version, Stable: r.stable.Get(), LogBytes: r.log.getLogSize(), Executors: r.partitions.getExecutorHealth()}
 	status.LockTime, status.Packing = r.lockTime, r.packer.GetStatus()
-	status.IsReady = status.IsServing && r.state.IsActive(r.config.Self) && r.GetStall() == ""
+	status.SyncDelay, status.IsSendStalled = r.consensus.disk.getSyncDelay(r.now), r.consensus.replication.isSendStalled
+	status.IsReady = status.IsServing && r.state.IsActive(r.config.Self) && r.GetStall() == "" &&
+		status.SyncDelay < timeouts.DiskStall && !status.IsSendStalled
 	for index, nodes := range r.state.Partitions {
 		if _, _, err := r.GetPartitionExecutor(r.state.GetPartition(index)); err != nil && slices.Contains(nodes, r.config.Self) {
 			status.IsReady = false

@@ -124,7 +124,8 @@ func (r *Replica) Tick() time.Duration {
 		s.heartbeatAt = r.getNextHeartbeat()
 		heartbeat = r.runHeartbeat()
 	}
-	grid := r.getGridPoint(sealedAt)
+	// A report tells readers that no older batch follows, so a pause since sealedAt must not backdate one.
+	grid := r.getGridPoint(max(sealedAt, r.getLogTime()-timeouts.Heartbeat))
 	r.cutBatches(grid)
 	r.tree.round.isForced = heartbeat != nil
 	r.processEvent()
@@ -149,13 +150,15 @@ func (r *Replica) Tick() time.Duration {
 }
 
 func (r *Replica) runHeartbeat() *report {
-	r.detector.self.heardAt = r.now
+	r.detector.self.heardAt, r.detector.self.reportLogTime = r.now, r.getLogTime()
 	sharedTolerance := r.detector.measureStarvation()
 	r.consensus.controller.planner.Tolerance = sharedTolerance
 	r.leaseGrace.Store(int64(2 * sharedTolerance))
+	r.consensus.checkDiskProgress()
 	r.handleReport(r.detector.self, r.buildReport())
 	r.lookupQuota.adjustLimit(r.detector.self.report.Health.Lag)
 	r.consensus.bootstrapCluster()
+	r.consensus.checkReplication()
 	r.consensus.tickGroups()
 	r.log.reachAheadTimestamps()
 	r.consensus.manageLeadership()
@@ -198,7 +201,7 @@ func (r *Replica) reviewRequests() {
 }
 
 func (r *Replica) buildReport() *report {
-	built := &report{Request: r.readLease.lease.request}
+	built := &report{Request: r.readLease.lease.request, IsFounded: r.consensus.disk.isFounded}
 	built.Request.RequestedAt = r.now
 	built.Health = r.getHealth()
 	for index, group := range r.consensus.groups {
@@ -223,10 +226,12 @@ func (r *Replica) getHealth() control.Health {
 		Stall:          r.detector.stalls.Longest,
 		QuorumSilence:  max(0, getQuorumSilence(r.state.Voters, func(id cluster.NodeID) time.Duration { return r.now - r.detector.getPeer(id).heardAt })-r.detector.stalls.Last),
 		Fullness:       r.partitions.getFullness(),
-		IsLeaving:      r.isLeaving,
+		IsLeaving:      r.isLeaving || r.consensus.disk.isStalled,
+		SyncDelay:      r.consensus.disk.getSyncDelay(r.now),
+		IsSendStalled:  r.consensus.replication.isSendStalled,
 		Executors:      r.partitions.getExecutorHealth(),
 	}
-	if slices.Contains(r.state.VoterIDs, r.detector.self.disk.ID) && !r.isLeaving {
+	if slices.Contains(r.state.VoterIDs, r.detector.self.disk.ID) && !health.IsLeaving && !health.IsSendStalled {
 		health.Coverage = r.consensus.controller.planner.GetCoverage(r.now, r.state)
 	}
 	for _, p := range r.detector.peers {

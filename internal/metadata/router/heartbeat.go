@@ -70,7 +70,7 @@ func (r *Router) GetStall() string {
 }
 
 func (r *Router) newHeartbeat(known *cluster.Map) *heartbeatRequest {
-	return &heartbeatRequest{Incarnation: r.incarnation, MapVersion: known.Version}
+	return &heartbeatRequest{Incarnation: r.incarnation, MapVersion: known.Version, LogTime: r.GetLogTime()}
 }
 
 func (r *Router) sendHeartbeat(ctx context.Context) error {
@@ -166,6 +166,7 @@ func (r *Router) acceptHeartbeat(known *cluster.Map, payload []byte) error {
 }
 
 func (r *Router) serveHeartbeat(local *replica.Replica, request *transport.Request, message *heartbeatRequest) error {
+	local.ObserveLogTime(message.LogTime)
 	state := local.GetState()
 	if node := state.GetNode(request.From); node != nil && !node.Metadata {
 		local.ObserveNode(request.From, message.Incarnation)

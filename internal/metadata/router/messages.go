@@ -11,11 +11,14 @@ import (
 
 type heartbeatRequest struct {
 	Incarnation, MapVersion uint64
+	// LogTime is the sender's estimate, or zero.
+	LogTime object.Timestamp
 }
 
 func (m *heartbeatRequest) Code(c *codec.Coder) {
 	codec.Fixed64(c, &m.Incarnation)
 	codec.Uint(c, &m.MapVersion)
+	codec.Uint(c, &m.LogTime)
 }
 
 type heartbeatResponse struct {

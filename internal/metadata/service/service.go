@@ -67,6 +67,8 @@ type Service struct {
 	stop         func()
 	// failure is the last error that stopped the replica or kept it from opening.
 	failure atomic.Pointer[failure]
+	// lastOpened keeps log time running through a restart of the replica. Only openReplica uses it.
+	lastOpened *replica.Replica
 }
 
 type failure struct {
@@ -155,7 +157,7 @@ func (s *Service) GetStatus() (status replica.Status) {
 
 // GetFailure returns why the replica or one of its executors has just stopped, or nil.
 func (s *Service) GetFailure() error {
-	if last := s.failure.Load(); last != nil && clock.Now()-last.occurredAt < 3*restartDelay {
+	if last := s.failure.Load(); last != nil && (s.GetReplica() == nil || clock.Now()-last.occurredAt < 3*restartDelay) {
 		return last.err
 	}
 	if current := s.GetReplica(); current != nil {
@@ -210,10 +212,15 @@ func (s *Service) openReplica() error {
 			opened, err = replica.New(config)
 		}
 	}
-	if err == nil {
-		s.current.Store(opened)
+	if err != nil {
+		return err
 	}
-	return err
+	if s.lastOpened != nil {
+		opened.ObserveLogTime(s.lastOpened.GetLogTime())
+	}
+	s.lastOpened = opened
+	s.current.Store(opened)
+	return nil
 }
 
 func (s *Service) discardLog(cause error) error {
@@ -227,6 +234,10 @@ func (s *Service) superviseReplica(ctx context.Context) {
 	for {
 		current := s.GetReplica()
 		err := s.runTicks(ctx, current)
+		if err != nil {
+			// Close blocks for as long as the disk does.
+			s.failure.Store(&failure{err, clock.Now()})
+		}
 		s.current.Store(nil)
 		current.Close()
 		if err == nil {

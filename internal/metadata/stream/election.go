@@ -56,6 +56,8 @@ type PeerView struct {
 	// IsIsolated says the same of this process. During a change of voters the group's
 	// configuration may still give it a quorum, but as a leader it could not finish that change.
 	IsIsolated bool
+	// CampaignDelay lets all other voters campaign first, even those with shorter logs.
+	CampaignDelay time.Duration
 }
 
 type election struct {
@@ -272,7 +274,7 @@ func (g *Group) runElectionTimers(now, forgetAfter, campaignAfter time.Duration)
 		_ = g.node.ForgetLeader()
 	}
 	// Voters campaign one after another: best log first, then by preference.
-	last, delay := g.GetLast(), e.Tolerance
+	last, delay := g.GetLast(), e.Tolerance+e.CampaignDelay
 	for _, peer := range e.Peers {
 		if peer.outranks(last) {
 			delay += timeouts.CandidateSpacing + e.Tolerance/2
@@ -296,8 +298,15 @@ func (g *Group) checkQuorum() {
 			delete(remaining, id)
 		}
 	}
+	if len(remaining)+1 < Quorum {
+		g.StepDown()
+	}
+}
+
+// StepDown makes a leader a follower.
+func (g *Group) StepDown() {
 	// The first check marks all voters inactive, so the second one fails.
-	for count := 0; count < 2 && len(remaining)+1 < Quorum; count++ {
+	for range 2 {
 		_ = g.node.Step(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
 	}
 }

@@ -144,6 +144,8 @@ type Update struct {
 	// Peers, if not empty, replaces what is remembered of other nodes' disks.
 	Peers  []Disk
 	Groups []GroupUpdate
+	// IsFounded says that the disk has belonged to a founded cluster, even if it has no group.
+	IsFounded bool
 }
 
 // Code implements codec.Message.
@@ -151,6 +153,10 @@ func (u *Update) Code(c *codec.Coder) {
 	u.Self.Code(c)
 	codec.Messages(c, &u.Peers)
 	codec.Messages(c, &u.Groups)
+	// The field is omitted if it is false, as in format version 1.
+	if u.IsFounded || c.IsDecoding() && !c.IsAtEnd() {
+		codec.Bool(c, &u.IsFounded)
+	}
 }
 
 // GetGroup returns the state of group, and adds it if it is missing.
@@ -165,7 +171,7 @@ func (u *Update) GetGroup(group int) *GroupUpdate {
 }
 
 func (u *Update) merge(update *Update, keepsEntries bool) {
-	u.Self = update.Self
+	u.Self, u.IsFounded = update.Self, u.IsFounded || update.IsFounded
 	if len(update.Peers) > 0 {
 		// The caller of Open changes its peers while a write encodes the summary.
 		u.Peers = slices.Clone(update.Peers)

@@ -83,6 +83,8 @@ type disk struct {
 	fullCount int
 	// storeFailureCount counts the faults that fail every access to a store.
 	storeFailureCount int
+	// hangCount counts the faults under which no spawned work finishes.
+	hangCount int
 }
 
 func newDisk() *disk {

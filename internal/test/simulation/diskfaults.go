@@ -134,3 +134,12 @@ func (s *simulator) fillDisks(targets []*node, duration time.Duration) {
 		s.scheduleRemoval(duration, func() { full.fullCount-- })
 	}
 }
+
+// hangDisks keeps the targets' disk I/O from returning, while their heartbeats go on.
+func (s *simulator) hangDisks(targets []*node, duration time.Duration) {
+	for _, n := range targets {
+		hung := n.disk
+		hung.hangCount++
+		s.scheduleRemoval(duration, func() { hung.hangCount-- })
+	}
+}

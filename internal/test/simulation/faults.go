@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/timeouts"
 	"tierstore.example/tierstore/internal/metadata/replica"
 )
 
@@ -50,6 +51,8 @@ var (
 		{name: "crash", inject: (*simulator).crashNodes},
 		{name: "cluster crash", inject: (*simulator).crashCluster},
 		{name: "slow disk", inject: (*simulator).slowDisks},
+		{name: "hung disk", inject: (*simulator).hangDisks},
+		{name: "MTU black hole", inject: (*simulator).dropLargeMessages},
 		{name: "interrupted election", inject: (*simulator).interruptElection},
 		{name: "full disk", inject: (*simulator).fillDisks},
 		{name: "sync failure", inject: (*simulator).failSyncs},
@@ -158,6 +161,12 @@ func (s *simulator) injectOutage() (survivors []*node) {
 		fault{name: "lasting crash and store failure", inject: func(s *simulator, _ []*node, duration time.Duration) {
 			s.crashNodes(site, duration)
 			s.failStores(extra, duration)
+		}},
+		fault{name: "lasting crash and hung disk", inject: func(s *simulator, _ []*node, duration time.Duration) {
+			s.crashNodes(site, duration)
+			s.hangDisks(extra, duration)
+			// Until then the hung node looks healthy, and the others are ready without being able to commit.
+			s.runFor(timeouts.DiskProbe + timeouts.DiskFailure)
 		}},
 		fault{name: "lasting link cut", inject: func(s *simulator, _ []*node, duration time.Duration) {
 			chooseOne(s, s.changeOneWay, s.changeBothWays)(extra, site[:1+s.random.IntN(len(site))], duration, cutLink)
@@ -286,6 +295,11 @@ func (s *simulator) stallTrafficClasses(
 
 func (s *simulator) loseMessages(targets []*node, duration time.Duration) {
 	s.changeBothWays(targets, s.nodes, duration, func(l *link, sign int) { l.lossCount += sign })
+}
+
+// dropLargeMessages loses the messages above pathMTU that the targets send to other nodes.
+func (s *simulator) dropLargeMessages(targets []*node, duration time.Duration) {
+	s.changeLinks(targets, s.getOtherNodes(targets), duration, func(l *link, sign int) { l.blackHoleCount += sign })
 }
 
 func (s *simulator) reorderMessages(targets []*node, duration time.Duration) {

@@ -17,6 +17,8 @@ type link struct {
 	cutCount, lossCount, reorderCount int
 	stalledUntil                      [trafficClassCount]time.Duration
 	extraDelay                        time.Duration
+	// blackHoleCount counts the faults that lose every message above pathMTU.
+	blackHoleCount int
 	// arrivals holds the latest arrival in each traffic class, which keeps the traffic class in order.
 	arrivals [trafficClassCount]time.Duration
 	sendQueue
@@ -63,6 +65,7 @@ type network struct {
 const (
 	lossProbability    = 0.15
 	reorderProbability = 0.2
+	pathMTU            = 1500
 	// maxBytesPerSecond is far above what every node needs to copy the whole log.
 	maxBytesPerSecond = 1 << 30
 	maxAddedNodeCount = 24
@@ -114,7 +117,7 @@ func (s *simulator) transmitBytes(
 		sentAt = egress.addMessage(sentAt, size)
 	}
 	sentAt = l.addMessage(sentAt, size)
-	if l.cutCount > 0 || l.lossCount > 0 && s.drawBool(lossProbability) {
+	if l.cutCount > 0 || l.blackHoleCount > 0 && size > pathMTU || l.lossCount > 0 && s.drawBool(lossProbability) {
 		return
 	}
 	latency := s.network.latencies[from.Site][to.Site]

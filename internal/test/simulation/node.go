@@ -54,6 +54,8 @@ type process struct {
 	pauseCount int
 	// deferred holds the events that fell due during a pause.
 	deferred []func()
+	// hasHung says that work of the process has waited for a hung disk.
+	hasHung bool
 }
 
 // createNode returns a metadata node with the next ID, which is not in the cluster yet.
@@ -87,7 +89,17 @@ func (p *process) Send(to cluster.NodeID, trafficClass replica.TrafficClass, mes
 // Spawn implements replica.Environment.
 func (p *process) Spawn(work func()) {
 	s := p.simulator
-	s.scheduleOn(p, s.drawDuration(50*time.Microsecond, 2*time.Millisecond+p.node.diskDelay), work)
+	s.scheduleOn(p, s.drawDuration(50*time.Microsecond, 2*time.Millisecond+p.node.diskDelay), func() { p.runUnlessHung(work) })
+}
+
+// runUnlessHung runs work, or postpones it while the disk hangs.
+func (p *process) runUnlessHung(work func()) {
+	if p.node.disk.hangCount == 0 {
+		work()
+		return
+	}
+	p.hasHung = true
+	p.simulator.scheduleOn(p, 50*time.Millisecond, func() { p.runUnlessHung(work) })
 }
 
 // Wake implements replica.Environment.
@@ -119,6 +131,10 @@ func (p *process) scheduleTick(delay time.Duration) {
 // startNode starts a process unless one runs or a fault keeps the node down.
 func (s *simulator) startNode(n *node) {
 	if n.process != nil || n.downCount > 0 {
+		return
+	}
+	if n.disk.hangCount > 0 {
+		s.schedule(100*time.Millisecond, func() { s.startNode(n) })
 		return
 	}
 	s.logf("%s starts", n.Name)
@@ -162,7 +178,7 @@ func (s *simulator) restartFailedProcess(p *process, err error) {
 	case errors.Is(err, replica.ErrRolledBack) && n.isRolledBack:
 		s.counts["rollback detected"]++
 		s.restartWithEmptyLog(n)
-	case errors.Is(err, errSyncFailed):
+	case errors.Is(err, errSyncFailed), errors.Is(err, replica.ErrDiskStalled) && p.hasHung:
 		s.schedule(time.Second, func() { s.startNode(n) })
 	default:
 		s.fail("%s stopped although its disk is intact: %v", n.Name, err)

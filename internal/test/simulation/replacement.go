@@ -17,7 +17,7 @@ const operatorInterval = 50 * time.Millisecond
 func (s *simulator) drainNodes(targets []*node, duration time.Duration) {
 	for _, n := range targets {
 		n.drainCount++
-		s.schedule(duration, func() { n.drainCount-- })
+		s.scheduleRemoval(duration, func() { n.drainCount-- })
 	}
 }
 

@@ -31,16 +31,12 @@ func TestStallIsReportedWhilePartitionsMakeNoProgress(t *testing.T) {
 func TestStallIsReportedWhileTheLogMakesNoProgress(t *testing.T) {
 	runScenario(t, 1, 3, func(config *replica.Config) { config.PartitionCount = 1 }, func(s scenario) {
 		writer := s.getExecutorNode(0).process
-		for _, n := range s.nodes {
-			n.diskDelay = 10 * time.Second
-		}
+		s.hangDisks(s.nodes, untilRemoved)
 		s.submitTransaction(writer, s.newTransaction(writer, []int{0}, nil))
 		s.waitUntil(4*time.Second, "the writer reports a stall", func() bool {
 			return strings.HasPrefix(writer.replica.GetStall(), "transactions are waiting")
 		})
-		for _, n := range s.nodes {
-			n.diskDelay = 0
-		}
+		s.removeOutage()
 		s.runFor(10 * time.Second)
 	})
 }

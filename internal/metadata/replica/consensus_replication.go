@@ -1,0 +1,127 @@
+package replica
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/base/timeouts"
+	"tierstore.example/tierstore/internal/metadata/stream"
+)
+
+// A link can pass heartbeats and drop large packets. A leader behind it keeps its quorum and commits
+// nothing. A probe tells that from a large entry on a slow link. See journal/bug-48-mtu-black-hole.md.
+
+// linkProbeSize exceeds a jumbo frame.
+const linkProbeSize = 16 << 10
+
+// linkProbe tests whether large messages reach a peer. The answer has no Padding.
+type linkProbe struct {
+	// Incarnation is the process that sent the probe, at its time SentAt.
+	Incarnation uint64
+	SentAt      time.Duration
+	Padding     []byte
+}
+
+func (p *linkProbe) Code(c *codec.Coder) {
+	codec.Fixed64(c, &p.Incarnation)
+	codec.Int(c, &p.SentAt)
+	codec.Bytes(c, &p.Padding)
+}
+
+// replicationProgress is how far the entries of the groups that this process leads have reached the voters.
+type replicationProgress struct {
+	// quorumIndexes holds the last entry that a quorum has received, and advancedAt
+	// the last heartbeat at which that had changed or was not expected to.
+	quorumIndexes [groupCount]uint64
+	advancedAt    [groupCount]time.Duration
+	// probedAt is the time of the last probes, and confirmedAt that of the last ones that a quorum answered.
+	probedAt, confirmedAt time.Duration
+	// isSendStalled holds from a step-down until a quorum answers a probe.
+	isSendStalled bool
+}
+
+// getQuorumIndex returns the last entry of a group that a quorum has received. hasQuorum is
+// false if silent voters or slow disks, whose voters accept no more entries, leave no quorum.
+func (c *consensus) getQuorumIndex(group int) (index uint64, hasQuorum bool) {
+	var indexes []uint64
+	for _, id := range c.state.Voters {
+		if p := c.detector.getPeer(id); c.detector.isConnected(p) && p.report.Health.SyncDelay < timeouts.DiskProbe {
+			indexes = append(indexes, p.report.Groups[group].Last.Index)
+		}
+	}
+	if len(indexes) < stream.Quorum {
+		return 0, false
+	}
+	slices.Sort(indexes)
+	return indexes[len(indexes)-stream.Quorum], true
+}
+
+// checkReplication runs at each heartbeat. A leader steps down if neither its entries nor its probes reach a quorum.
+func (c *consensus) checkReplication() {
+	progress := &c.replication
+	needsProbe := progress.isSendStalled
+	for index, group := range c.groups {
+		if !group.IsLeader() {
+			progress.advancedAt[index] = c.now
+			continue
+		}
+		quorumIndex, hasQuorum := c.getQuorumIndex(index)
+		if !hasQuorum || quorumIndex != progress.quorumIndexes[index] || quorumIndex >= group.GetLast().Index {
+			progress.quorumIndexes[index], progress.advancedAt[index] = quorumIndex, c.now
+		}
+		stall := c.now - max(progress.advancedAt[index], progress.confirmedAt)
+		needsProbe = needsProbe || stall >= timeouts.LinkProbe
+		if stall >= timeouts.SendStall+2*c.detector.tolerance {
+			c.config.Logger.Warn("stepping down because large messages reach no quorum; check the path MTU", "group", index, "stall", stall)
+			progress.isSendStalled = true
+			group.StepDown()
+		}
+	}
+	if needsProbe && c.now-progress.probedAt >= timeouts.LinkProbe {
+		c.sendLinkProbes()
+	}
+}
+
+func (c *consensus) sendLinkProbes() {
+	probe := &linkProbe{Incarnation: c.detector.self.disk.Incarnation, SentAt: c.now}
+	// Compression must not shrink the padding.
+	for len(probe.Padding) < linkProbeSize {
+		probe.Padding = binary.LittleEndian.AppendUint64(probe.Padding, c.config.Random.Uint64())
+	}
+	c.replication.probedAt = c.now
+	for _, id := range c.state.Voters {
+		c.sendLater(id, ClassBulk, &message{Probe: probe})
+	}
+}
+
+// handleLinkProbe answers a probe of p, or records p's answer.
+func (c *consensus) handleLinkProbe(p *peer, probe *linkProbe) {
+	if len(probe.Padding) > 0 {
+		c.sendLater(p.id, ClassControl, &message{Probe: &linkProbe{Incarnation: probe.Incarnation, SentAt: probe.SentAt}})
+		return
+	}
+	if probe.Incarnation != c.detector.self.disk.Incarnation {
+		return
+	}
+	p.probedAt = max(p.probedAt, probe.SentAt)
+	answerCount := 0
+	for _, id := range c.state.Voters {
+		if c.detector.getPeer(id).probedAt >= probe.SentAt {
+			answerCount++
+		}
+	}
+	if answerCount >= stream.Quorum && probe.SentAt > c.replication.confirmedAt {
+		c.replication.confirmedAt, c.replication.isSendStalled = probe.SentAt, false
+	}
+}
+
+// isSiteSendStalled reports whether large messages of a voter in p's site reach no quorum. p probably shares that voter's link.
+func (c *consensus) isSiteSendStalled(p *peer) bool {
+	return slices.ContainsFunc(c.state.Voters, func(id cluster.NodeID) bool {
+		voter := c.detector.getPeer(id)
+		return c.detector.isLive(voter) && voter.report.Health.IsSendStalled && c.getSite(id) == c.getSite(p.id)
+	})
+}
