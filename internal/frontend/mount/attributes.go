@@ -98,6 +98,9 @@ func (t *target) statNode(r *request) (entry, error) {
 
 func (t *target) update(r *request, edit editor) (entry, error) {
 	edit = withInheritedAccess(r, edit)
+	if f := t.open.getFile(); f != nil && isConditionalChange(r) && !f.isUnlinked() {
+		return f.updateConditionally(r, edit)
+	}
 	if t.open != nil {
 		return t.open.update(r, edit)
 	}
@@ -133,6 +136,12 @@ func (fs *fileSystem) getAttributes(r *request) error {
 		return err
 	}
 	found, err := fs.statWithTimes(r, &subject)
+	var identified *handle
+	if input.Flags()&fuse.FUSE_GETATTR_FH != 0 && subject.open != nil {
+		identified, _ = subject.open.descriptor.(*handle)
+	} else if err == nil {
+		identified, err = subject.identifyStat(r, &found)
+	}
 	for err == nil && fs.waitForOlderMappers(r, subject.node, &found) {
 		found, err = fs.statWithTimes(r, &subject)
 	}
@@ -153,6 +162,11 @@ func (fs *fileSystem) getAttributes(r *request) error {
 	}
 	if err != nil || fs.volume.isSizeHidden(r, &found) {
 		return err
+	}
+	if identified != nil {
+		fs.nodes.noteDescriptorStat(subject.open, &found)
+		identified.noteStat(&found)
+		return nil
 	}
 	err = fs.volume.noteIndirectStat(r, &subject, &found)
 	if err != nil {

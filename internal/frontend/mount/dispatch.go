@@ -71,7 +71,7 @@ var operations = [fusedevice.OpcodeCount]operation{
 	fusedevice.OpRename:      newNameChange((*fileSystem).rename),
 	fusedevice.OpRename2:     newNameChange((*fileSystem).rename),
 	fusedevice.OpLink:        {run: func(*fileSystem, *request) error { return unix.EPERM }},
-	fusedevice.OpIoctl:       {run: func(*fileSystem, *request) error { return unix.ENOTTY }},
+	fusedevice.OpIoctl:       {run: (*fileSystem).serveIoctl},
 	fusedevice.OpCreate:      newNameChange((*fileSystem).createFile),
 	fusedevice.OpOpen:        {run: (*fileSystem).openFile},
 	fusedevice.OpRead:        {run: (*fileSystem).readFile},

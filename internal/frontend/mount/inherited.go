@@ -10,6 +10,12 @@ func (fs *fileSystem) findCallersDescriptor(r *request, n *node) (*openFile, err
 	if open == nil {
 		return nil, nil
 	}
+	if fs.nodes.hasDivergentDescriptors(n) {
+		identified, err := fs.identifyDescriptor(r, n)
+		if identified != nil || err != nil {
+			return identified, err
+		}
+	}
 	h, isHandle := open.descriptor.(*handle)
 	if isHandle && open.flags&unix.O_TRUNC != 0 {
 		reader, err := fs.findStatingReader(r, n)

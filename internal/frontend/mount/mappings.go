@@ -82,10 +82,11 @@ func (p *pageRead) readForMapping(r *request) error {
 	}
 	version, isKept := p.pinVersion(r, f, current)
 	if !isKept && (isDirty || version == nil) {
-		return h.readChosen(r, p.start, p.end-p.start, func(committed *cachedRecord) (*cachedRecord, error) {
+		_, err = h.readChosen(r, p.start, p.end-p.start, func(committed *cachedRecord) (*cachedRecord, error) {
 			p.setVersion(committed, committed)
 			return requireExisting(committed, nil)
 		})
+		return err
 	}
 	if isKept && !version.hasContent() {
 		return unix.ESTALE

@@ -459,10 +459,7 @@ func (t *nodeTable) noteAttributes(n *node, found *entry, through *openFile, thr
 	if through == nil && (n.fileType != found.getMode()&unix.S_IFMT || n.isMappedTo(found)) {
 		return unix.ESTALE
 	}
-	n.reportedVersion = max(n.reportedVersion, found.Version)
-	if through.isDirty() && isReadable(through.flags) {
-		n.reportedVersion = max(n.reportedVersion, found.Version+1)
-	}
+	n.raiseReportedVersion(found, through)
 	for _, open := range n.openFiles {
 		h, isHandle := open.descriptor.(*handle)
 		if !isHandle || len(n.openFiles) > 1 && h.openerThreadID != threadID {
@@ -474,6 +471,21 @@ func (t *nodeTable) noteAttributes(n *node, found *entry, through *openFile, thr
 		}
 	}
 	return nil
+}
+
+// noteDescriptorStat is noteAttributes for a request that is known to have come through open.
+func (t *nodeTable) noteDescriptorStat(open *openFile, found *entry) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	open.node.raiseReportedVersion(found, open)
+}
+
+// raiseReportedVersion requires nodeTable.mutex. through may be nil.
+func (n *node) raiseReportedVersion(found *entry, through *openFile) {
+	n.reportedVersion = max(n.reportedVersion, found.Version)
+	if through.isDirty() && isReadable(through.flags) {
+		n.reportedVersion = max(n.reportedVersion, found.Version+1)
+	}
 }
 
 // addFile returns ESTALE if the kernel must look the path up again first.

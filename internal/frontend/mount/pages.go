@@ -88,7 +88,7 @@ type pageRead struct {
 	// version is nil for uncommitted content.
 	version *cachedRecord
 	// validUntil is zero if the content has no lease.
-	validUntil, repliedAt time.Duration
+	validUntil, requestedAt, repliedAt time.Duration
 	// lastHandleID is at least the ID of each descriptor that was open at the reply.
 	lastHandleID uint64
 	// dropCount is that of pages before the reply.
@@ -105,7 +105,7 @@ type pageRead struct {
 
 func (fs *fileSystem) readPages(r *request, n *node, h *handle, offset, length int64) error {
 	read := &pageRead{byteRange: byteRange{offset, offset + length}, fs: fs, node: n, pages: n.getPages(), handle: h}
-	read.threadID = r.Pid
+	read.threadID, read.requestedAt = r.Pid, clock.Now()
 	read.hasDirectFlag = fusedevice.GetInput[fuse.ReadIn](r).Flags&unix.O_DIRECT != 0
 	read.pages.mutex.Lock()
 	read.pages.reads = append(read.pages.reads, read.byteRange)
@@ -164,7 +164,7 @@ func (p *pageRead) fillReply(r *request) error {
 		return p.readForMapping(r)
 	}
 	p.switchDescriptors(fileID)
-	return p.handle.readChosen(r, p.start, p.end-p.start, func(current *cachedRecord) (*cachedRecord, error) {
+	source, err := p.handle.readChosen(r, p.start, p.end-p.start, func(current *cachedRecord) (*cachedRecord, error) {
 		version, err := p.chooseForTransfer(current)
 		if err == nil && p.node.isMappedTo(&entry{Info: version.Info}) {
 			err = p.unpinForTransfer(r)
@@ -172,6 +172,12 @@ func (p *pageRead) fillReply(r *request) error {
 		p.setVersion(version, current)
 		return version, err
 	})
+	if err == nil && len(r.Data) > 0 {
+		p.handle.passMutex.Lock()
+		defer p.handle.passMutex.Unlock()
+		p.handle.pass.recordThreadRead(r, p.byteRange, source, true)
+	}
+	return err
 }
 
 // switchDescriptors precedes the read for a transfer, so that no call that begins after the read

@@ -10,6 +10,7 @@ import (
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
 const (
@@ -43,6 +44,8 @@ type cursor struct {
 	isActive         bool
 	// isFromPages says that the latest read went to the page cache.
 	isFromPages bool
+	// isFromBuffer says that the latest read included uncommitted changes, which version lacks.
+	isFromBuffer bool
 	// kernelSize is that of the latest transferRead.
 	kernelSize int64
 	// outdatedSize is an offset at which no read of this pass may end, or zero.
@@ -53,11 +56,12 @@ func (c *cursor) isContinuedAt(offset int64) bool {
 	return offset > 0 && (offset == c.end || c.end == unknownPassEnd)
 }
 
-// chooseVersion returns the version that serves a read, given the current one.
-func (c *cursor) chooseVersion(current *cachedRecord, offset int64) (*cachedRecord, error) {
+// chooseVersion returns the version that serves a read, given the current one. The time
+// since requestedAt is the mount's own wait, during which the caller is not idle.
+func (c *cursor) chooseVersion(current *cachedRecord, offset int64, requestedAt time.Duration) (*cachedRecord, error) {
 	if c.version != nil && c.isContinuedAt(offset) && c.version.isReplacedBy(current) {
 		switch {
-		case c.isActive && clock.Now()-c.lastReadAt < maxPassIdleTime && c.version.hasContent():
+		case c.isActive && requestedAt-c.lastReadAt < maxPassIdleTime && c.version.hasContent() && !c.isFromBuffer:
 			current = c.version
 		case c.isActive || offset < current.Size:
 			return nil, unix.ESTALE
@@ -84,6 +88,8 @@ func (c *cursor) advance(version *cachedRecord, offset, length int64) {
 type readPass struct {
 	cursor
 	transfers cursorTable
+	// threadReads is indexed by thread ID.
+	threadReads map[uint32]threadRead
 	// reader serves a large readerVersion.
 	reader        *clientcore.Reader
 	readerVersion *cachedRecord
@@ -109,8 +115,8 @@ func (p *readPass) start(version *cachedRecord) {
 }
 
 // choose is chooseVersion for a call that reads no more than length.
-func (p *readPass) choose(current *cachedRecord, offset, length int64) (*cachedRecord, error) {
-	current, err := p.chooseVersion(current, offset)
+func (p *readPass) choose(current *cachedRecord, offset, length int64, requestedAt time.Duration) (*cachedRecord, error) {
+	current, err := p.chooseVersion(current, offset, requestedAt)
 	if err != nil {
 		return nil, err
 	}
@@ -120,9 +126,9 @@ func (p *readPass) choose(current *cachedRecord, offset, length int64) (*cachedR
 			p.outdatedSize = p.reportedSize
 		}
 	}
-	p.hasRead = true
 	// H28: a caller that stops at the old size would take a part for the whole.
 	if offset+length == p.outdatedSize {
+		p.hasRead = true
 		return nil, unix.ESTALE
 	}
 	return current, nil
@@ -330,34 +336,45 @@ func (h *handle) getReader(version *cachedRecord) *clientcore.Reader {
 
 func (h *handle) read(r *request, input *fuse.ReadIn) error {
 	offset, length := int64(input.Offset), int64(input.Size)
-	var version *cachedRecord
-	err := h.readChosen(r, offset, length, func(current *cachedRecord) (_ *cachedRecord, err error) {
+	requestedAt := clock.Now()
+	source, err := h.readInCall(r, offset, length, func(current *cachedRecord) (*cachedRecord, error) {
 		h.passMutex.Lock()
 		defer h.passMutex.Unlock()
-		version, err = h.pass.choose(current, offset, length)
-		return version, err
+		return h.pass.choose(current, offset, length, requestedAt)
 	})
-	if err != nil || version == nil {
-		return err
-	}
 	h.passMutex.Lock()
 	defer h.passMutex.Unlock()
-	if len(r.Data) == 0 && h.pass.openedAt != 0 && version.isComplete() {
+	if err != nil {
+		if h.pass.lastReadAt < requestedAt {
+			// The caller may repeat the read, and has not been idle.
+			h.pass.lastReadAt += clock.Now() - requestedAt
+		}
+		return err
+	}
+	h.pass.recordThreadRead(r, byteRange{offset, offset + length}, source, false)
+	if source.version == nil {
+		return nil
+	}
+	if len(r.Data) == 0 && h.pass.openedAt != 0 && source.version.isComplete() {
 		h.pass.openedAt = 0
 	}
-	h.pass.advance(version, offset, int64(len(r.Data)))
+	h.pass.advance(source.version, offset, int64(len(r.Data)))
+	h.pass.hasRead, h.pass.isFromBuffer = true, source.writeBuffer != nil
 	h.recordPass()
 	return nil
 }
 
-// readChosen sets r.Data from the uncommitted content, if any, or else from the version
-// that choose returns for the current one.
-func (h *handle) readChosen(r *request, offset, length int64, choose func(*cachedRecord) (*cachedRecord, error)) error {
+// versionChooser returns the version that serves a request, given the current one.
+type versionChooser func(current *cachedRecord) (*cachedRecord, error)
+
+// readChosen sets r.Data from the version that choose returns, and from the uncommitted changes of that version.
+func (h *handle) readChosen(r *request, offset, length int64, choose versionChooser) (readSource, error) {
 	f := h.getFileToRead(r, offset)
 	if f.isDirty.Load() {
-		isDone, err := h.readFromBuffer(r, f, offset, length)
+		var source readSource
+		isDone, err := h.readFromBuffer(r, f, byteRange{offset, offset + length}, choose, &source)
 		if isDone || err != nil {
-			return err
+			return source, err
 		}
 		f = h.file.Load()
 	}
@@ -368,7 +385,7 @@ func (h *handle) readChosen(r *request, offset, length int64, choose func(*cache
 	if err == nil {
 		r.Data, err = h.readVersion(r, version, offset, length)
 	}
-	return err
+	return readSource{version: version}, err
 }
 
 // readVersion returns the part of a range that lies inside version. It copies
@@ -390,8 +407,9 @@ func (h *handle) readVersion(r *request, version *cachedRecord, offset, length i
 	return data, err
 }
 
-// readFromBuffer returns false if the file has no uncommitted changes after all.
-func (h *handle) readFromBuffer(r *request, f *file, offset, length int64) (bool, error) {
+// readFromBuffer sets source, or returns false if the file has no uncommitted changes after all.
+func (h *handle) readFromBuffer(r *request, f *file, requested byteRange, choose versionChooser, source *readSource) (bool, error) {
+	offset, length := requested.start, requested.end-requested.start
 	f, err := f.lock(r)
 	if err != nil {
 		return false, err
@@ -421,7 +439,20 @@ func (h *handle) readFromBuffer(r *request, f *file, offset, length int64) (bool
 	if err != nil || f.writeBuffer == nil {
 		return false, err
 	}
-	if !f.isPending {
+	isPageRead := r.Opcode != fusedevice.OpRead || fusedevice.GetInput[fuse.ReadIn](r).ReadFlags&fuse.READ_LOCKOWNER == 0
+	if !f.isPending && !f.writeBuffer.isReplacement() && !isPageRead {
+		base = h.getCallBase(r, f.writeBuffer, base, offset)
+		source.version, err = choose(base)
+		if err != nil {
+			return false, err
+		}
+		if source.version != base {
+			// The write buffer applies to the content that has replaced that of the pass.
+			r.Data, err = h.readVersion(r, source.version, offset, length)
+			return true, err
+		}
+		source.writeBuffer = f.writeBuffer
+	} else if !f.isPending {
 		h.passMutex.Lock()
 		// A descriptor that has not written is not torn by a local ftruncate to zero.
 		isTorn := f.writeBuffer.isReplacement() && h.pass.isActive && offset == h.pass.end

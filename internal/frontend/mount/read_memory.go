@@ -35,6 +35,11 @@ func (h *handle) chargeMemory() {
 	if p.version != nil {
 		size += p.version.getMemorySize()
 	}
+	for _, read := range p.threadReads {
+		if read.version != p.version {
+			size += read.version.getMemorySize()
+		}
+	}
 	if p.reader != nil {
 		size += p.reader.GetBufferedSize()
 	}
@@ -63,6 +68,10 @@ func (h *handle) releaseMemory() {
 	}
 	p.reader, p.readerVersion = nil, nil
 	p.dropContent()
+	for threadID, read := range p.threadReads {
+		read.version = stripContent(read.version)
+		p.threadReads[threadID] = read
+	}
 	for _, cursors := range []cursorMap{p.transfers.recent, p.transfers.older} {
 		for output, position := range cursors {
 			position.dropContent()
@@ -73,10 +82,14 @@ func (h *handle) releaseMemory() {
 	h.setMemorySize(0)
 }
 
-func (c *cursor) dropContent() {
-	if c.version != nil && c.version.getMemorySize() > 0 {
-		c.version = &cachedRecord{Key: c.version.Key, Info: c.version.Info}
+func (c *cursor) dropContent() { c.version = stripContent(c.version) }
+
+// stripContent returns the identity of version, which may be nil.
+func stripContent(version *cachedRecord) *cachedRecord {
+	if version == nil || version.getMemorySize() == 0 {
+		return version
 	}
+	return &cachedRecord{Key: version.Key, Info: version.Info}
 }
 
 // limitReadMemory follows an open or a read of h.
@@ -109,6 +122,7 @@ func (fs *fileSystem) reclaimReadMemory(targetSize int64, minIdleTime time.Durat
 				candidates = append(candidates, candidate{h, usedAt})
 			}
 			h.pass.transfers.expireCursors()
+			h.pass.deleteExitedThreads()
 			h.passMutex.Unlock()
 		}
 	}

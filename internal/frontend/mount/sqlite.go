@@ -22,7 +22,7 @@ func (h *handle) refuseSwitchToWAL(r *request, offset uint64, data []byte) error
 		return nil
 	}
 	var previous [sqliteCookieEnd]byte
-	err := h.readChosen(r, 0, sqliteCookieEnd,
+	_, err := h.readChosen(r, 0, sqliteCookieEnd,
 		func(current *cachedRecord) (*cachedRecord, error) { return current, nil })
 	copy(previous[:], r.Data)
 	r.Data = nil

@@ -136,6 +136,7 @@ func (s *stateCoder) codeLoss(c *codec.Coder, pointer **dataLoss) {
 
 func (s *stateCoder) codePass(c *codec.Coder, p *readPass) {
 	s.codeCursor(c, &p.cursor)
+	s.codeThreadReads(c, &p.threadReads)
 	for _, cursors := range []*cursorMap{&p.transfers.recent, &p.transfers.older} {
 		codec.Map(c, cursors, func(output *callers.Output, position *cursor) {
 			codec.Uint(c, &output.Inode)
@@ -154,7 +155,7 @@ func (s *stateCoder) codeCursor(c *codec.Coder, position *cursor) {
 	s.codeSnapshot(c, &position.version)
 	codec.Each(c, codec.Int, &position.firstOffset, &position.end, &position.kernelSize, &position.outdatedSize)
 	codec.Int(c, &position.lastReadAt)
-	codec.Each(c, codec.Bool, &position.isActive, &position.isFromPages)
+	codec.Each(c, codec.Bool, &position.isActive, &position.isFromPages, &position.isFromBuffer)
 }
 
 func (s *stateCoder) codeSnapshot(c *codec.Coder, pointer **cachedRecord) {

@@ -72,6 +72,8 @@ type transferRead struct {
 	isAtFormerSize bool
 	// kernelSize, unless zero, is the cached size at which the kernel will end the call.
 	kernelSize int64
+	// requestedAt is the clock time at which the request arrived.
+	requestedAt time.Duration
 }
 
 // newTransferRead assumes that the call starts with this request, unless needsCallOffset.
@@ -108,7 +110,7 @@ func (p *readPass) chooseForTransfer(current *cachedRecord, read *transferRead) 
 	} else {
 		position = p.cursor
 	}
-	version, err := position.chooseVersion(current, read.start)
+	version, err := position.chooseVersion(current, read.start, read.requestedAt)
 	if err != nil {
 		return nil, err
 	}
@@ -135,7 +137,7 @@ func (p *readPass) startTransfer(current *cachedRecord, read *transferRead) (_ *
 	if read.start != 0 || getContentID(&current.Info) == p.reportedContent || current.Size == p.reportedSize {
 		return current, 0
 	}
-	isJustOpened := !p.hasRead && p.openedAt != 0 && clock.Now()-p.openedAt < maxPassIdleTime && p.version.hasContent()
+	isJustOpened := !p.hasRead && p.openedAt != 0 && read.requestedAt-p.openedAt < maxPassIdleTime && p.version.hasContent()
 	if isJustOpened && read.call.end == p.reportedSize && p.version.Size == p.reportedSize &&
 		p.version.Version >= p.reportedVersion {
 		return p.version, 0
@@ -155,26 +157,50 @@ func (fs *fileSystem) readForTransfer(r *request, n *node, h *handle, transfer *
 	needsCallOffset := h.pass.hasOutdatedTransfer
 	h.passMutex.Unlock()
 	read := newTransferRead(transfer, byteRange{offset, offset + length}, needsCallOffset)
-	read.isAtFormerSize = n.pages.Load().hasGrownFrom(read.start)
+	read.isAtFormerSize, read.requestedAt = n.pages.Load().hasGrownFrom(read.start), clock.Now()
 	if transfer.IsLimitedBySize {
 		read.kernelSize, _ = transfer.GetInputSize()
 	}
-	return h.readChosen(r, offset, length, func(current *cachedRecord) (*cachedRecord, error) {
+	source, err := h.readInCall(r, offset, length, func(current *cachedRecord) (*cachedRecord, error) {
 		h.passMutex.Lock()
 		version, err := h.pass.chooseForTransfer(current, &read)
 		h.recordPass()
 		h.passMutex.Unlock()
-		if err == nil && transfer.IsLimitedBySize && version.Size > read.kernelSize {
-			r.GetContext()
-			fs.growSize(n, version.Size)
-		}
 		return version, err
 	})
+	if err != nil {
+		return err
+	}
+	if transfer.IsLimitedBySize && source.version != nil && source.writeBuffer == nil && source.version.Size > read.kernelSize {
+		r.GetContext()
+		fs.growSize(n, source.version.Size)
+	}
+	h.finishTransferRead(r, &read, source)
+	return nil
+}
+
+// finishTransferRead moves the cursor of the destination to the end of r.Data.
+func (h *handle) finishTransferRead(r *request, read *transferRead, source readSource) {
+	h.passMutex.Lock()
+	defer h.passMutex.Unlock()
+	h.pass.recordThreadRead(r, read.byteRange, source, true)
+	if source.version == nil || len(r.Data) == 0 {
+		return
+	}
+	position := h.pass.transfers.getCursor(read.output)
+	if position.version != nil && position.firstOffset < read.start {
+		position.end = read.start
+	}
+	position.advance(source.version, read.start, int64(len(r.Data)))
+	position.isFromPages, position.isFromBuffer, position.kernelSize = false, source.writeBuffer != nil, read.kernelSize
+	h.pass.transfers.setCursor(read.output, position)
+	h.pass.cursor = position
+	h.recordPass()
 }
 
 func (p *pageRead) chooseForTransfer(current *cachedRecord) (*cachedRecord, error) {
 	h, read := p.handle, newTransferRead(p.transfer, p.byteRange, true)
-	read.isPageRead, read.kernelSize = true, p.getKernelSize()
+	read.isPageRead, read.kernelSize, read.requestedAt = true, p.getKernelSize(), p.requestedAt
 	p.pages.mutex.Lock()
 	served := p.pages.served
 	p.pages.mutex.Unlock()

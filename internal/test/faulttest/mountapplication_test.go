@@ -313,6 +313,7 @@ func (result *reply) sendDescriptor(descriptor int) ([]byte, error) {
 		if err != nil {
 			return nil, fmt.Errorf("sendfile at offset %d: %w", offset, err)
 		}
+		result.Calls = append(result.Calls, fmt.Sprintf("sendfile(offset=%d, length=%d) = %d", offset-int64(count), largeValueSize+1, count))
 	}
 	return readDescriptor(target)
 }

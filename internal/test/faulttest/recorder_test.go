@@ -107,6 +107,7 @@ type recorder struct {
 	startTime       time.Time
 	lastValue       atomic.Uint64
 	createdKeyCount atomic.Uint64
+	origins         sync.Map // history.Value to writeOrigin
 
 	mutex     sync.Mutex
 	responses []response
@@ -185,6 +186,7 @@ func (r *recorder) runOperation(ctx context.Context, s *session, o operation) er
 		if o.kind != kindDelete && o.kind != kindConditionalDelete {
 			write.Value = history.Value(r.lastValue.Add(1))
 			content.Data = encodeValue(key, write.Value)
+			r.origins.Store(write.Value, writeOrigin{key, s.name, r.getTime()})
 		}
 		writes, message.Writes = append(writes, write), append(message.Writes, content)
 	}
@@ -198,7 +200,7 @@ func (r *recorder) runOperation(ctx context.Context, s *session, o operation) er
 		writes = nil
 	}
 	r.addResponse(response{s, o.kind, len(writes) > 0, result.IsHit, result.IsResumed, record.Call, record.Return, err})
-	reads := r.decodeReads(s, o, result.Reads)
+	reads := r.decodeReads(s, o, result, record.Call)
 	switch {
 	case err != nil && len(writes) == 0:
 		return err
@@ -221,17 +223,18 @@ func (r *recorder) runOperation(ctx context.Context, s *session, o operation) er
 	return err
 }
 
-// decodeReads verifies the content of items, which were read for o.readKeys.
-func (r *recorder) decodeReads(s *session, o operation, items []item) (reads []history.Access) {
-	for index, content := range items {
+// decodeReads verifies the content of result.Reads, which were read for o.readKeys.
+func (r *recorder) decodeReads(s *session, o operation, result reply, callTime time.Duration) (reads []history.Access) {
+	for index, content := range result.Reads {
 		read := history.Access{Key: o.readKeys[index], Kind: history.Read}
 		if len(content.Data) >= 8 {
 			read.Value = history.Value(binary.LittleEndian.Uint64(content.Data))
 		}
 		if content.Exists && !bytes.Equal(content.Data, encodeValue(read.Key, read.Value)) {
 			r.history.RecordViolation(history.TornValue,
-				"%s read %d bytes of %s at %v with kind=%d that no client wrote; they start with value %d",
-				s.name, len(content.Data), content.Key, r.getTime(), o.kind, read.Value)
+				"%s read %d bytes of %s that no client wrote, by %s %q from %v to %v: %s",
+				s.name, len(content.Data), content.Key, readKindNames[o.kind], result.Calls, callTime, r.getTime(),
+				r.describeOrigins(read.Key, content.Data))
 			continue
 		}
 		reads = append(reads, read)

@@ -68,6 +68,8 @@ type reply struct {
 	IsHit bool
 	// IsResumed says that a sendfile returned a part of the file, and another call the rest.
 	IsResumed bool
+	// Calls describes each sendfile with its result.
+	Calls []string
 }
 
 // driver is one interface of the store. Its errors wrap the sentinel of package

@@ -23,6 +23,7 @@ const (
 // uses have the same indexes in both.
 var i386Calls = map[int64]int64{
 	4: unix.SYS_WRITE, 181: unix.SYS_PWRITE64, 146: unix.SYS_WRITEV, 334: unix.SYS_PWRITEV, 379: unix.SYS_PWRITEV2,
+	3: unix.SYS_READ, 180: unix.SYS_PREAD64, 145: unix.SYS_READV, 333: unix.SYS_PREADV, 378: unix.SYS_PREADV2,
 	5: legacyOpen, 8: legacyCreat, 295: unix.SYS_OPENAT, 437: unix.SYS_OPENAT2,
 	14: legacyMknod, 297: unix.SYS_MKNODAT, 39: legacyMkdir, 296: unix.SYS_MKDIRAT,
 	83: legacySymlink, 304: unix.SYS_SYMLINKAT, 85: legacyReadlink, 305: unix.SYS_READLINKAT,
@@ -33,7 +34,7 @@ var i386Calls = map[int64]int64{
 	55: unix.SYS_FCNTL, i386Fcntl64: unix.SYS_FCNTL,
 	93: unix.SYS_FTRUNCATE, 194: unix.SYS_FTRUNCATE, 324: unix.SYS_FALLOCATE,
 	94: unix.SYS_FCHMOD, 95: unix.SYS_FCHOWN, 207: unix.SYS_FCHOWN, 320: unix.SYS_UTIMENSAT, 412: unix.SYS_UTIMENSAT,
-	228: unix.SYS_FSETXATTR, 237: unix.SYS_FREMOVEXATTR,
+	228: unix.SYS_FSETXATTR, 237: unix.SYS_FREMOVEXATTR, 231: unix.SYS_FGETXATTR, 234: unix.SYS_FLISTXATTR,
 	19: unix.SYS_LSEEK, 140: unix.SYS_LSEEK,
 	28: unix.SYS_FSTAT, 108: unix.SYS_FSTAT, 197: unix.SYS_FSTAT, 300: unix.SYS_NEWFSTATAT, 383: unix.SYS_STATX,
 	i386Sendfile: unix.SYS_SENDFILE, 239: unix.SYS_SENDFILE, 313: unix.SYS_SPLICE, 377: unix.SYS_COPY_FILE_RANGE,

@@ -1,0 +1,62 @@
+package callers
+
+import (
+	"errors"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+// GetReadOffset returns the file offset at which a call of the read family or a transfer started. The
+// kernel stores the new position only when the call returns. Any other call gives errors.ErrUnsupported.
+func (c *Call) GetReadOffset() (int64, error) {
+	if transfer, isTransfer := c.GetTransfer(); isTransfer {
+		return transfer.GetOffset()
+	}
+	switch c.number {
+	case unix.SYS_READ, unix.SYS_READV:
+	case unix.SYS_PREAD64, unix.SYS_PREADV, unix.SYS_PREADV2:
+		offset := int64(c.arguments[3])
+		if c.is32Bit {
+			offset |= int64(c.arguments[4] << 32)
+		}
+		// The offset -1 makes preadv2 use the position.
+		if offset >= 0 {
+			return offset, nil
+		}
+	default:
+		return 0, errors.ErrUnsupported
+	}
+	info, err := readDescriptorInfo(c.threadID, int32(c.arguments[0]))
+	return int64(info.GetNumber("pos", 10)), err
+}
+
+// UsesDescriptor reports whether the call reads or changes the attributes of the descriptor in its first argument.
+func (c *Call) UsesDescriptor() bool {
+	switch c.number {
+	case unix.SYS_FCHMOD, unix.SYS_FCHOWN, unix.SYS_FSETXATTR, unix.SYS_FREMOVEXATTR, unix.SYS_FGETXATTR, unix.SYS_FLISTXATTR:
+		return true
+	case unix.SYS_UTIMENSAT:
+		return c.arguments[1] == 0 || c.arguments[3]&unix.AT_EMPTY_PATH != 0
+	}
+	return c.StatsDescriptor()
+}
+
+// UseDescriptorCopy calls use with a copy of the descriptor in the call's first argument. It
+// returns EBADF unless that is a regular file.
+func (c *Call) UseDescriptorCopy(use func(descriptor int) error) error {
+	closed := make(chan struct{})
+	openCopies.Store(closed, nil)
+	duplicate, err := copyDescriptor(c.threadID, int32(c.arguments[0]))
+	// A close may wait for a lock that the caller holds.
+	defer func() { go closeCopy(duplicate, closed) }()
+	if err != nil {
+		return fmt.Errorf("copy descriptor %d of thread %d: %w", int32(c.arguments[0]), c.threadID, err)
+	}
+	var stat unix.Statx_t
+	_ = unix.Statx(duplicate, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE, &stat)
+	if stat.Mode&unix.S_IFMT != unix.S_IFREG {
+		return unix.EBADF
+	}
+	return use(duplicate)
+}

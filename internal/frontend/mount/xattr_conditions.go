@@ -1,0 +1,37 @@
+package mount
+
+import "tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+
+// isConditionalChange reports whether r changes an extended attribute only if that is present, or absent.
+func isConditionalChange(r *request) bool {
+	return r.Opcode == fusedevice.OpRemoveXattr ||
+		r.Opcode == fusedevice.OpSetXattr && fusedevice.GetInput[attributeInput](r).flags != 0
+}
+
+// updateConditionally commits the change of edit by itself, on the version that edit has seen. The
+// commit of a write buffer has no such condition.
+func (f *file) updateConditionally(r *request, edit editor) (entry, error) {
+	current, err := f.stat(r)
+	if err == nil {
+		// A call that fails commits nothing.
+		_, err = edit(&current)
+	}
+	if err == nil {
+		err = f.lockAndCommit(r)
+	}
+	if err != nil {
+		return entry{}, err
+	}
+	err = f.volume.retryConflicts(func() error {
+		committed, err := f.getCommittedEntry(r)
+		if err != nil {
+			return err
+		}
+		update, err := edit(&committed)
+		if err == nil {
+			current, err = f.volume.updateCommitted(r, committed, update)
+		}
+		return err
+	})
+	return current, err
+}
