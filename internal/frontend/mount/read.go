@@ -337,6 +337,13 @@ func (h *handle) getReader(version *cachedRecord) *clientcore.Reader {
 func (h *handle) read(r *request, input *fuse.ReadIn) error {
 	offset, length := int64(input.Offset), int64(input.Size)
 	requestedAt := clock.Now()
+	h.passMutex.Lock()
+	endsAtOutdatedSize := h.pass.isContinuedAt(offset) && offset+length == h.pass.outdatedSize
+	h.passMutex.Unlock()
+	if endsAtOutdatedSize {
+		// H28 also applies to a later request of one call, for which readInCall does not call choose.
+		return unix.ESTALE
+	}
 	source, err := h.readInCall(r, offset, length, func(current *cachedRecord) (*cachedRecord, error) {
 		h.passMutex.Lock()
 		defer h.passMutex.Unlock()
