@@ -357,11 +357,7 @@ func (m *Manager) tryLock(r *request, f *lockedFile, call *queuedCall, requested
 			return nil, err
 		}
 		if table != nil {
-			isDelegated := clock.Now()-f.contendedAt >= contentionTime
-			table.locks = append(table.locks, f.getLiveLocks(locks)...)
-			if isDelegated {
-				*table = lockTable{delegateID: s.id}
-			}
+			isDelegated := f.addLocksOrDelegate(table, locks)
 			if err := m.writeTable(r, f, table, version); errors.Is(err, clientcore.ErrConflict) {
 				continue
 			} else if err != nil {
@@ -377,6 +373,17 @@ func (m *Manager) tryLock(r *request, f *lockedFile, call *queuedCall, requested
 		}
 		return nil, nil
 	}
+}
+
+// addLocksOrDelegate adds locks to the other sessions' table, or returns true after making it
+// a delegation. contendedAt may have expired since the read, during the takeover of a dead session.
+func (f *lockedFile) addLocksOrDelegate(table *lockTable, locks []lockRange) bool {
+	if len(table.locks) == 0 && clock.Now()-f.contendedAt >= contentionTime {
+		table.delegateID = f.session.id
+		return true
+	}
+	table.locks = append(table.locks, f.getLiveLocks(locks)...)
+	return false
 }
 
 // commitWrites commits the writes that were made under those of f.locks that remaining lacks.
