@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
 )
 
 // Fence makes a commit depend on the session under which its process group holds
@@ -71,20 +72,59 @@ func (f *Fence) Commit(
 	return result, err
 }
 
-// GetFence returns the fence of the thread's process group, or nil. The group
-// stands for the holder, because a script takes a lock in one process and writes
-// in another.
+// GetFence returns the fence of the thread's process group, else that of a lock whose descriptor
+// the thread may have inherited, else nil. The group stands for the holder, because a script takes
+// a lock in one process and writes in another.
 func (m *Manager) GetFence(threadID uint32) *Fence {
 	if m.fileCount.Load() == 0 {
 		return nil
 	}
-	groupID := getProcessGroup(threadID)
+	if fence := m.getGroupFence(getProcessGroup(threadID)); fence != nil {
+		return fence
+	}
+	return m.findInheritedFence(threadID)
+}
+
+func (m *Manager) getGroupFence(groupID int) *Fence {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if fences := m.fences[groupID]; len(fences) > 0 {
 		return fences[0]
 	}
 	return nil
+}
+
+// getHeldLocks returns the local locks by FileID.
+func (m *Manager) getHeldLocks() map[uint64][]lockRange {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	locks := make(map[uint64][]lockRange)
+	for fileID, f := range m.files {
+		if len(f.locks) > 0 {
+			locks[fileID] = slices.Clone(f.locks)
+		}
+	}
+	return locks
+}
+
+// findInheritedFence returns the fence of a locked file that is open in the thread, or in an
+// ancestor other than the process that took the lock. A lost session takes precedence.
+func (m *Manager) findInheritedFence(threadID uint32) (found *Fence) {
+	locks := m.getHeldLocks()
+	if len(locks) == 0 {
+		return nil
+	}
+	for id := threadID; id != 0; id = uint32(callers.ReadStatus(id).GetNumber("PPid", 10)) {
+		for _, fileID := range callers.ListOpenInodes(id) {
+			for _, held := range locks[fileID] {
+				isInherited := id == threadID || id != held.holder.processID
+				if isInherited && (found == nil || held.holder.fence.session.isLost.Load()) {
+					found = held.holder.fence
+				}
+			}
+		}
+	}
+	return found
 }
 
 // releaseFence removes one lock from a fence. It requires m.mutex.
