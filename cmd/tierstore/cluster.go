@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -13,7 +12,11 @@ import (
 	"tierstore.example/tierstore/internal/server/topology"
 )
 
-const drainPollInterval = time.Second
+const (
+	drainPollInterval = time.Second
+	// maxRemovalChecks gives the nodes time to assess a cluster map that has just changed.
+	maxRemovalChecks = 5
+)
 
 func newClusterCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -88,7 +91,7 @@ func waitUntilDrained(command *cobra.Command, deployment *topology.Deployment, t
 		isFinished := true
 		for _, node := range nodes {
 			progress := "drained"
-			if err := cmp.Or(node.CheckDrained(), status.CheckRebuilt(node)); err != nil {
+			if err := status.CheckRemovable(node); err != nil {
 				progress, isFinished = err.Error(), false
 			}
 			if lastReported[node.Name] != progress {
@@ -103,19 +106,36 @@ func waitUntilDrained(command *cobra.Command, deployment *topology.Deployment, t
 	return fmt.Errorf("stopped waiting, and draining continues: %w", command.Context().Err())
 }
 
-func removeNodes(command *cobra.Command, deployment *topology.Deployment, targets []string) error {
-	status, nodes, err := selectNodes(command, deployment, targets)
-	if err != nil {
-		return err
+// selectRemovableNodes returns the nodes that match targets, if nothing depends on them.
+func selectRemovableNodes(
+	command *cobra.Command, deployment *topology.Deployment, targets []string,
+) ([]*admin.NodeReport, error) {
+	for checkCount := 1; ; checkCount++ {
+		status, nodes, err := selectNodes(command, deployment, targets)
+		if err != nil {
+			return nil, err
+		}
+		if err := status.CheckCanSpare(nodes); err != nil {
+			return nil, err
+		}
+		for _, node := range nodes {
+			if cause := status.CheckRemovable(node); cause != nil && err == nil {
+				err = fmt.Errorf("run `tierstore cluster drain %s` first: %w", node.Name, cause)
+			}
+		}
+		if err == nil || checkCount == maxRemovalChecks || clock.Sleep(command.Context(), drainPollInterval) != nil {
+			return nodes, err
+		}
 	}
-	if err := status.CheckCanSpare(nodes); err != nil {
+}
+
+func removeNodes(command *cobra.Command, deployment *topology.Deployment, targets []string) error {
+	nodes, err := selectRemovableNodes(command, deployment, targets)
+	if err != nil {
 		return err
 	}
 	var names []string
 	for _, node := range nodes {
-		if err := node.CheckDrained(); err != nil {
-			return fmt.Errorf("run `tierstore cluster drain %s` first: %w", node.Name, err)
-		}
 		names = append(names, node.Name)
 	}
 	for _, node := range nodes {

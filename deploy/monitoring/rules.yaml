@@ -14,7 +14,7 @@ groups:
       - record: tierstore:survives_site_plus_node
         expr: >
           (sum(tierstore_node_ready_voter) >= bool 9) * min(tierstore_node_redundancy_full)
-          * (max(tierstore_node_down_peers) == bool 0) or vector(0)
+          * (max(tierstore_node_down_peers) == bool 0) * min(tierstore_node_cluster_safe >= 0) or vector(0)
       - alert: TierstoreNotServing
         expr: tierstore:serving == 0
         for: 30s

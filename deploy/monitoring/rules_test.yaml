@@ -14,6 +14,7 @@ tests:
       - {series: 'tierstore_node_serving{site="2"}', values: 1x60}
       - {series: tierstore_node_redundancy_full, values: 1x60}
       - {series: tierstore_node_down_peers, values: 0x60}
+      - {series: tierstore_node_cluster_safe, values: 1x60}
       - {series: 'up{job="tierstore"}', values: 1x60}
       - {series: tierstore_client_reads_total, values: 0+9000x60}
       - {series: tierstore_client_commits_total, values: 0+1000x60}
@@ -54,6 +55,16 @@ tests:
           - {labels: '{alertname="TierstoreSiteDown"}', value: 1}
           - {labels: '{alertname="TierstoreNodeDown"}', value: 1}
           - {labels: '{alertname="TierstoreRedundancyReduced"}', value: 1}
+
+  - name: status reports a risk that no single node sees, and then no node assesses the cluster
+    interval: 1m
+    input_series:
+      - {series: tierstore_node_ready_voter, values: 9x20}
+      - {series: tierstore_node_redundancy_full, values: 1x20}
+      - {series: tierstore_node_down_peers, values: 0x20}
+      - {series: tierstore_node_cluster_safe, values: 0x5 stale}
+    promql_expr_test:
+      - {expr: 'max_over_time(tierstore:survives_site_plus_node[20m])', eval_time: 20m, exp_samples: [{labels: '{}', value: 0}]}
 
   - name: no node can be scraped
     promql_expr_test:

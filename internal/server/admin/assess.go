@@ -41,6 +41,7 @@ func Assess(clusterMap *cluster.Map, reports []NodeReport, now time.Time) *Clust
 		status.assessVoters()
 	}
 	status.assessPartitions(clusterMap, reportsByID)
+	status.assessEvidence()
 	for index := range reports {
 		reports[index].Condition = reports[index].getCondition()
 	}

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path"
@@ -71,11 +72,24 @@ func (r *NodeReport) CheckDrained() error {
 	return nil
 }
 
-// CheckRebuilt returns an error if node does not answer and some blocks lack
-// replicas. Until they have them, its disk may still be worth recovering.
+// CheckRebuilt returns an error if node does not answer or started empty, and it is not
+// known that all blocks have their replicas. Until then, its disk may be worth recovering.
 func (s *ClusterStatus) CheckRebuilt(node *NodeReport) error {
-	if node.Status == nil && slices.ContainsFunc(s.Nodes, func(other NodeReport) bool { return other.lacksRedundancy() }) {
-		return fmt.Errorf("the node does not answer, and %d block copies on other nodes are under-replicated", s.UnderReplicatedBlocks)
+	if _, isLost := node.getLostDisk(); !isLost {
+		return nil
 	}
-	return nil
+	isUnconfirmed := func(other NodeReport) bool { return other.lacksRedundancy() || s.isOutdated(&other) }
+	if node.Status == nil && (!s.IsServing || slices.ContainsFunc(s.Nodes, isUnconfirmed)) {
+		return fmt.Errorf("the node does not answer, and the others have not confirmed all replicas; "+
+			"%d block copies are under-replicated", s.UnderReplicatedBlocks)
+	}
+	return s.checkReferences()
+}
+
+// CheckRemovable returns an error that names what may still depend on node.
+func (s *ClusterStatus) CheckRemovable(node *NodeReport) error {
+	if s.isOutdated(node) {
+		return errors.New("the node has just started, or does not have the current cluster map")
+	}
+	return cmp.Or(node.CheckDrained(), s.CheckRebuilt(node))
 }

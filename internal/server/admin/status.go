@@ -39,6 +39,18 @@ type NodeStatus struct {
 	IsDiskFull bool `json:"disk_full"`
 	// Failure says why the node's metadata replica or one of its executors has stopped.
 	Failure string `json:"failure,omitempty"`
+	// Incarnation is that of the process, which the cluster map may not have yet.
+	Incarnation uint64 `json:"incarnation"`
+	// MapVersion is the cluster map that IsRedundancyFull refers to. IsMapAssessed says that
+	// the node has offered its blocks to their targets under that map.
+	MapVersion    uint64 `json:"map_version"`
+	IsMapAssessed bool   `json:"map_assessed"`
+	// IsChangingVoters says that the node knows of an unfinished replacement of a voter.
+	IsChangingVoters bool `json:"changing_voters,omitempty"`
+	// HasStartedEmpty says that the process found no block on its disk.
+	HasStartedEmpty bool `json:"started_empty"`
+	// References is set on the nodes that assess the cluster in the background.
+	References ReferenceCheck `json:"references,omitzero"`
 	// Details holds the full status of each service, whose fields may change.
 	Details map[string]any `json:"details,omitempty"`
 	// Samples holds the requested Prometheus samples, keyed as name{label="value"}.

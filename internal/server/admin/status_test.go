@@ -25,6 +25,7 @@ func buildCluster() (*cluster.Map, []NodeReport) {
 		}
 		reports = append(reports, NodeReport{Status: &NodeStatus{
 			IsServing: true, IsReady: true, IsRedundancyFull: true, DiskFreeBytes: 1 << 40, CertificateExpiry: time.Now().AddDate(1, 0, 0), UptimeSeconds: 10,
+			MapVersion: clusterMap.Version,
 		}})
 	}
 	return clusterMap, reports
@@ -42,7 +43,10 @@ func TestAssessmentNamesEachRisk(t *testing.T) {
 		{"2+1 executors", func(m *cluster.Map, _ []NodeReport) { m.Partitions[0] = []cluster.NodeID{1, 2, 5} }, "1 of 1 partitions"},
 		{"repair pending", func(_ *cluster.Map, r []NodeReport) { r[3].Status.IsRedundancyFull = false }, "s0n3"},
 		{"storage node down", func(_ *cluster.Map, r []NodeReport) { r[7].Status = nil }, "s1n3"},
-		{"storage node rebuilt", func(m *cluster.Map, r []NodeReport) { r[7].Status, m.Nodes[7].State = nil, cluster.NodeOut }, ""},
+		{"storage node rebuilt", func(m *cluster.Map, r []NodeReport) {
+			r[7].Status, m.Nodes[7].State = nil, cluster.NodeOut
+			r[0].Status.References.Cleared = []LostDisk{{Node: 8, IsAbsent: true}}
+		}, ""},
 	} {
 		clusterMap, reports := buildCluster()
 		testCase.change(clusterMap, reports)
@@ -130,6 +134,7 @@ func TestSilentNodeIsDrainedOnlyOnceItsBlocksAreRebuilt(t *testing.T) {
 	for _, isRedundancyFull := range []bool{false, true} {
 		clusterMap, reports := buildCluster()
 		reports[3].Status, reports[7].Status.IsRedundancyFull = nil, isRedundancyFull
+		reports[0].Status.References.Cleared = []LostDisk{{Node: 4, IsAbsent: true}}
 		status := Assess(clusterMap, reports, time.Now())
 		if err := status.CheckRebuilt(&status.Nodes[3]); (err == nil) != isRedundancyFull {
 			t.Errorf("CheckRebuilt with full redundancy %t = %v", isRedundancyFull, err)

@@ -50,6 +50,7 @@ func (n *Node) startAdministration() error {
 	})
 	admin.FinalizeUpgrade.Handle(n.network, n.finalizeUpgrade)
 	n.runInBackground(n.checkCredentials)
+	n.runInBackground(n.runAssessor)
 	n.runInBackground(n.watchClusterVersion)
 	if n.self.Joined {
 		n.runInBackground(n.joinCluster)
@@ -89,7 +90,10 @@ func (n *Node) joinCluster(ctx context.Context) {
 	}
 }
 
-func (n *Node) getNodeStatus(_ context.Context, request admin.StatusRequest) (*admin.NodeStatus, error) {
+func (n *Node) getNodeStatus(ctx context.Context, request admin.StatusRequest) (*admin.NodeStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, diskProbeTimeout)
+	defer cancel()
+	n.store.ProbeDisk(ctx)
 	credential, stored := n.identity.GetCredential(), n.store.GetStatus()
 	status := &admin.NodeStatus{
 		Release: n.config.Release, Versions: protocol.GetSupported(),
@@ -101,10 +105,18 @@ func (n *Node) getNodeStatus(_ context.Context, request admin.StatusRequest) (*a
 		MisplacedBlocks: stored.MisplacedBlocks, DamagedBlocks: stored.DamagedBlocks,
 		Details: map[string]any{"storage": stored}, Stall: n.router.GetStall(),
 	}
+	status.Incarnation, status.HasStartedEmpty = n.router.GetIncarnation(), stored.HasStartedEmpty
+	status.MapVersion, status.IsMapAssessed = stored.MapVersion, stored.IsMapAssessed
+	if latest := n.safety.latest.Load(); latest != nil {
+		status.References = latest.references
+	}
 	status.IsDiskFull = diskio.GetSpace(n.fs, n.config.DataDirectory).GetFullness(0) != diskio.NotFull
 	if n.service != nil {
 		if failure := n.service.GetFailure(); failure != nil {
 			status.Failure = failure.Error()
+		}
+		if current := n.service.GetReplica(); current != nil {
+			status.IsChangingVoters = current.IsChangingVoters()
 		}
 		metadataStatus := n.service.GetStatus()
 		status.Details["metadata"] = metadataStatus

@@ -28,8 +28,8 @@ func (n *Node) startHTTP() error {
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
-	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
-		if n.checkReady() != nil {
+	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, request *http.Request) {
+		if n.checkReady() != nil || n.checkBlocksReady(request.Context()) != nil {
 			http.Error(writer, "not ready", http.StatusServiceUnavailable)
 			return
 		}

@@ -34,6 +34,7 @@ func (n *Node) registerMetrics() {
 		return toFloat(slices.Contains(n.router.GetMap().Voters, n.self.ID) && n.checkReady() == nil)
 	})
 	addGauge("redundancy_full", "1 if every block on the node has all its replicas.", func() float64 { return toFloat(n.store.GetStatus().IsRedundancyFull) })
+	addGauge("cluster_safe", "1 if status --check would pass. NaN except on one voter of each site.", n.getSafetySample)
 	addGauge("down_peers", "Nodes that the cluster map lists as down.", func() (count float64) {
 		for _, node := range n.router.GetMap().Nodes {
 			count += toFloat(node.State == cluster.NodeDown)

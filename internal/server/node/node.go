@@ -60,6 +60,7 @@ type Node struct {
 	recordedVersion protocol.Version
 	failures        chan error
 	isLeaving       atomic.Bool
+	safety          safetyState
 	// closers run in reverse order.
 	closers []func() error
 }
@@ -188,7 +189,11 @@ func (n *Node) checkReady() error {
 	if err := n.checkServing(); err != nil || n.service == nil {
 		return err
 	}
-	if self := n.router.GetMap().GetNode(n.self.ID); self != nil && !self.Draining && !n.service.IsReady() {
+	m := n.router.GetMap()
+	self := m.GetNode(n.self.ID)
+	hasRole := self != nil && !self.Draining || slices.Contains(m.Voters, n.self.ID) ||
+		slices.Contains(slices.Concat(m.Partitions...), n.self.ID)
+	if hasRole && !n.service.IsReady() {
 		return fmt.Errorf("node %s is catching up: %w", n.self.Name, object.ErrUnavailable)
 	}
 	return nil

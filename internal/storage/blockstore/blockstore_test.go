@@ -29,9 +29,11 @@ func FuzzFramesReply(f *testing.F) { codectest.FuzzMessage(f, framesReply{[]byte
 func FuzzCheckRequest(f *testing.F) {
 	codectest.FuzzMessage(f, checkRequest{blocks: []BlockInfo{testBlock}})
 }
-func FuzzCheckReply(f *testing.F) { codectest.FuzzMessage(f, checkReply{3, []bool{true}}) }
-func FuzzSizeReply(f *testing.F)  { codectest.FuzzMessage(f, Size{1, 2, true}) }
-func FuzzBlockList(f *testing.F)  { codectest.FuzzMessage(f, blockList{[]BlockInfo{testBlock}}) }
+func FuzzCheckReply(f *testing.F) {
+	codectest.FuzzMessage(f, checkReply{mapVersion: 3, isHeld: []bool{true}})
+}
+func FuzzSizeReply(f *testing.F) { codectest.FuzzMessage(f, Size{1, 2, true}) }
+func FuzzBlockList(f *testing.F) { codectest.FuzzMessage(f, blockList{[]BlockInfo{testBlock}}) }
 
 func FuzzFileName(f *testing.F) {
 	f.Add(formatFileName(testBlock, formatVersion))

@@ -3,12 +3,12 @@ package blockstore
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"math/rand/v2"
+	"slices"
+	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -24,7 +24,9 @@ const (
 	fileNameFormat  = "%016x%016x-%d.v%d"
 	formatVersion   = 1
 	temporarySuffix = ".tmp"
-	maxOpenBlocks   = 1024
+	// generationSeparator precedes a localBlock.generation above zero at the end of a file name.
+	generationSeparator = "+"
+	maxOpenBlocks       = 1024
 )
 
 // disk is this node's directory of blocks.
@@ -33,11 +35,8 @@ type disk struct {
 	directory string
 	files     *FileCache[BlockInfo]
 	// nameMutexes make a rename or an unlink atomic with its index update.
-	nameMutexes [64]sync.Mutex
-	// isSuspect says that copies which have not been read may be damaged, and damage
-	// is ready when one has been found since the verifier last looked.
-	isSuspect atomic.Bool
-	damage    chan struct{}
+	nameMutexes  [64]sync.Mutex
+	verification verificationState
 
 	mutex  sync.RWMutex
 	blocks map[object.BlockID]localBlock
@@ -50,7 +49,8 @@ type disk struct {
 }
 
 func openDisk(fileSystem vfs.FS, directory string) (*disk, error) {
-	d := &disk{fs: fileSystem, directory: directory, damage: make(chan struct{}, 1), blocks: make(map[object.BlockID]localBlock), unsettled: make(map[object.BlockID]struct{})}
+	d := &disk{fs: fileSystem, directory: directory, blocks: make(map[object.BlockID]localBlock), unsettled: make(map[object.BlockID]struct{})}
+	d.verification.requests = make(chan struct{}, 1)
 	d.files = NewFileCache(fileSystem, maxOpenBlocks, d.openFile)
 	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
@@ -61,11 +61,10 @@ func openDisk(fileSystem vfs.FS, directory string) (*disk, error) {
 	}
 	for _, name := range names {
 		if strings.HasSuffix(name, temporarySuffix) {
-			if err := fileSystem.Remove(fileSystem.PathJoin(directory, name)); err != nil {
-				return nil, err
-			}
+			_ = fileSystem.Remove(fileSystem.PathJoin(directory, name)) // A damaged inode cannot be unlinked.
 			continue
 		}
+		name, generation := splitGeneration(name)
 		info, version, isBlock := parseFileName(name)
 		if !isBlock {
 			continue
@@ -73,12 +72,27 @@ func openDisk(fileSystem vfs.FS, directory string) (*disk, error) {
 		if version != formatVersion {
 			return nil, fmt.Errorf("file %q has block format %d, this build reads format %d: %w", name, version, formatVersion, object.ErrInvalid)
 		}
-		d.setEntry(localBlock{BlockInfo: info})
+		d.setEntry(localBlock{BlockInfo: info, generation: max(generation, d.blocks[info.ID].generation)})
 	}
-	// The previous process may have died between a rename and the directory sync,
-	// and MkdirAll may have created the directory and its parent.
-	parent := fileSystem.PathDir(directory)
-	return d, errors.Join(diskio.SyncDirectory(fileSystem, directory), diskio.SyncDirectory(fileSystem, parent), diskio.SyncDirectory(fileSystem, fileSystem.PathDir(parent)))
+	d.loadVerificationState()
+	// The previous process may have died between a rename and the directory sync.
+	return d, d.syncPath()
+}
+
+// syncPath syncs the directory and the two ancestors in which MkdirAll may have created an entry.
+func (d *disk) syncPath() error {
+	parent := d.fs.PathDir(d.directory)
+	return errors.Join(diskio.SyncDirectory(d.fs, d.directory), diskio.SyncDirectory(d.fs, parent),
+		diskio.SyncDirectory(d.fs, d.fs.PathDir(parent)))
+}
+
+func splitGeneration(name string) (baseName string, generation uint16) {
+	baseName, suffix, _ := strings.Cut(name, generationSeparator)
+	number, err := strconv.ParseUint(suffix, 10, 16)
+	if err != nil {
+		return name, 0
+	}
+	return baseName, uint16(number)
 }
 
 func parseFileName(name string) (info BlockInfo, version int, isBlock bool) {
@@ -90,8 +104,22 @@ func formatFileName(info BlockInfo, version int) string {
 	return fmt.Sprintf(fileNameFormat, uint64(info.ID.Deadline), info.ID.Random, info.Length, version)
 }
 
+// getPath returns the path of the indexed generation of a block. It locks d.mutex.
 func (d *disk) getPath(info BlockInfo) string {
-	return d.fs.PathJoin(d.directory, formatFileName(info, formatVersion))
+	block, _ := d.getBlock(info.ID)
+	return d.getGenerationPath(info, block.generation)
+}
+
+func (d *disk) getGenerationPath(info BlockInfo, generation uint16) string {
+	return d.fs.PathJoin(d.directory, formatGenerationName(info, generation))
+}
+
+func formatGenerationName(info BlockInfo, generation uint16) string {
+	name := formatFileName(info, formatVersion)
+	if generation > 0 {
+		name += generationSeparator + strconv.Itoa(int(generation))
+	}
+	return name
 }
 
 func (d *disk) openFile(info BlockInfo) (vfs.File, error) {
@@ -117,6 +145,9 @@ func (d *disk) storeBlock(info BlockInfo, frames []byte, origin Origin) error {
 	temporaryPath := fmt.Sprintf("%s.%x%s", d.getPath(info), rand.Uint64(), temporarySuffix)
 	isDirect := info.isDirect() || origin == OriginUpload && info.Length >= minDirectWriteLength
 	err := d.writeFile(temporaryPath, frames, isDirect)
+	if errors.Is(err, fs.ErrNotExist) && d.recreateDirectory() == nil {
+		err = d.writeFile(temporaryPath, frames, isDirect)
+	}
 	if err == nil {
 		err = d.publishFile(temporaryPath, info)
 	}
@@ -129,6 +160,14 @@ func (d *disk) storeBlock(info BlockInfo, frames []byte, origin Origin) error {
 		return fmt.Errorf("store block %v: %w: %w", info.ID, err, sentinel)
 	}
 	return nil
+}
+
+// recreateDirectory fails if the parent is missing too, as on a disk that was unmounted.
+func (d *disk) recreateDirectory() error {
+	if _, err := d.fs.Stat(d.fs.PathDir(d.directory)); err != nil {
+		return err
+	}
+	return errors.Join(d.fs.MkdirAll(d.directory, 0o700), d.syncPath())
 }
 
 func (d *disk) writeFile(path string, frames []byte, isDirect bool) error {
@@ -160,7 +199,14 @@ func (d *disk) lockName(id object.BlockID) *sync.Mutex {
 
 func (d *disk) publishFile(temporaryPath string, info BlockInfo) error {
 	defer d.lockName(info.ID).Unlock()
-	if err := d.fs.Rename(temporaryPath, d.getPath(info)); err != nil {
+	previous, isReplacement := d.getBlock(info.ID)
+	generation := previous.generation
+	err := d.fs.Rename(temporaryPath, d.getGenerationPath(info, generation))
+	if err != nil && (isReplacement || diskio.IsDamage(err)) {
+		generation++
+		err = d.fs.Rename(temporaryPath, d.getGenerationPath(info, generation))
+	}
+	if err != nil {
 		return err
 	}
 	if err := diskio.SyncDirectory(d.fs, d.directory); err != nil {
@@ -169,7 +215,7 @@ func (d *disk) publishFile(temporaryPath string, info BlockInfo) error {
 	d.files.Forget(info)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.setEntry(localBlock{BlockInfo: info, storedAt: time.Now()})
+	d.setEntry(localBlock{BlockInfo: info, storedAt: time.Now(), generation: generation})
 	return nil
 }
 
@@ -184,7 +230,10 @@ func (d *disk) deleteBlock(id object.BlockID) error {
 	d.mutex.Lock()
 	d.deleteEntry(id)
 	d.mutex.Unlock()
-	err := d.fs.Remove(d.getPath(block.BlockInfo))
+	for generation := range block.generation {
+		_ = d.fs.Remove(d.getGenerationPath(block.BlockInfo, generation)) // A damaged inode cannot be unlinked.
+	}
+	err := d.fs.Remove(d.getGenerationPath(block.BlockInfo, block.generation))
 	d.files.Forget(block.BlockInfo)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("delete block %v: %w", id, err)
@@ -244,22 +293,21 @@ func (d *disk) readFramesFrom(isDevice bool, r Range, use func(frames []byte)) e
 			use(frames)
 			return nil
 		}
-	case errors.Is(err, fs.ErrNotExist), errors.Is(err, io.EOF), diskio.IsDamage(err):
+	case !isTransient(err):
 		err = fmt.Errorf("read %v: %w: %w", r, err, object.ErrCorrupt)
 	default:
 		return fmt.Errorf("read %v: %w: %w", r, err, object.ErrUnavailable)
 	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	current, found := d.blocks[r.Block]
-	if !found {
+	if !d.markDamaged(block) {
 		return object.ErrNotFound
 	}
-	if current.storedAt.Equal(block.storedAt) && !current.isDamaged {
-		d.setEntry(localBlock{BlockInfo: block.BlockInfo, isDamaged: true, storedAt: block.storedAt})
-		d.markSuspect()
-	}
 	return err
+}
+
+// isTransient reports whether readErr describes the process and not the file.
+func isTransient(readErr error) bool {
+	causes := []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EINTR, syscall.EAGAIN, fs.ErrClosed}
+	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(readErr, cause) })
 }
 
 // tryReadFrames is readFrames from the page cache alone, and reports whether it

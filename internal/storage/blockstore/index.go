@@ -14,6 +14,9 @@ type localBlock struct {
 	isDamaged bool
 	// isUnrepairable marks a damaged copy whose repair found no intact one.
 	isUnrepairable bool
+	// generation counts the names of the block that could not be replaced. A file system
+	// refuses to rename over, or unlink, a name whose inode is damaged.
+	generation uint16
 	// settledHash is the groupPlacement.hash under which every target confirmed a
 	// copy, or zero.
 	settledHash uint64

@@ -36,7 +36,9 @@ func (s *Store) callNode(ctx context.Context, node cluster.NodeID, method transp
 // intact. With verify, it reads each copy first.
 func (s *Store) IterateCopies(shard Shard, verify bool) iter.Seq2[BlockInfo, bool] {
 	return func(yield func(BlockInfo, bool) bool) {
-		for _, listed := range s.disk.listBlocks(func(block *localBlock) bool { return shard.Contains(block.ID) }) {
+		blocks := s.disk.listBlocks(func(block *localBlock) bool { return shard.Contains(block.ID) })
+		s.disk.markMissingFiles(blocks)
+		for _, listed := range blocks {
 			isReadable := !verify || s.disk.verifyBlock(listed.ID)
 			if block, found := s.disk.getBlock(listed.ID); found && !yield(block.BlockInfo, isReadable && !block.isDamaged) {
 				return
@@ -104,7 +106,11 @@ func (s *Store) CheckBlocks(ctx context.Context, node cluster.NodeID, blocks []B
 
 func (s *Store) checkBatch(ctx context.Context, node cluster.NodeID, blocks []BlockInfo, options CheckOptions) (checkReply, error) {
 	var reply checkReply
-	err := s.callNode(ctx, node, transport.MethodBlockCheck, &checkRequest{options, blocks}, &reply)
+	sender := senderState{s.processID, s.disk.verification.isMarkerStale.Load()}
+	err := s.callNode(ctx, node, transport.MethodBlockCheck, &checkRequest{options, blocks, sender}, &reply)
+	if reply.wasSenderDamaged {
+		s.disk.markSuspect()
+	}
 	if err == nil && len(reply.isHeld) != len(blocks) {
 		err = fmt.Errorf("the reply has %d entries: %w", len(reply.isHeld), object.ErrInvalid)
 	}

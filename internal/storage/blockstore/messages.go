@@ -50,23 +50,35 @@ type CheckOptions struct {
 type checkRequest struct {
 	CheckOptions
 	blocks []BlockInfo
+	sender senderState
+}
+
+// senderState is the input of the receiver's damageWitness.
+type senderState struct {
+	processID           uint64
+	hasUnrecordedDamage bool
 }
 
 func (r *checkRequest) Code(c *codec.Coder) {
 	codec.Bool(c, &r.Verify)
 	codec.Bool(c, &r.Repair)
 	codec.Messages(c, &r.blocks)
+	codec.Fixed64(c, &r.sender.processID)
+	codec.Bool(c, &r.sender.hasUnrecordedDamage)
 }
 
 type checkReply struct {
 	// mapVersion was read before any element of isHeld.
 	mapVersion uint64
 	isHeld     []bool
+	// wasSenderDamaged is the result of damageWitness.recordSender.
+	wasSenderDamaged bool
 }
 
 func (r *checkReply) Code(c *codec.Coder) {
 	codec.Uint(c, &r.mapVersion)
 	codec.Slice(c, &r.isHeld, codec.Bool)
+	codec.Bool(c, &r.wasSenderDamaged)
 }
 
 // Size describes the blocks of a node or of the cluster. It is the reply to transport.MethodBlockGetSize.

@@ -22,6 +22,10 @@ const (
 type passResult struct {
 	layout, changeCount                  uint64
 	underReplicatedCount, misplacedCount int64
+	// layoutSeenAt is the start of the first pass under layout. unassessedCount counts the
+	// blocks stored before it that the pass skipped, which may have lost a copy in the change.
+	layoutSeenAt    time.Time
+	unassessedCount int64
 	// unsettledCount counts the blocks that need another pass.
 	unsettledCount int64
 	// isWaitingForLive says that some of those wait for a node that answers.
@@ -66,7 +70,10 @@ func (s *Store) runReconciler(ctx context.Context) {
 }
 
 func (s *Store) reconcileBlocks(ctx context.Context, m *cluster.Map, isFull bool) *passResult {
-	result := &passResult{layout: computeLayoutHash(m)}
+	result := &passResult{layout: computeLayoutHash(m), layoutSeenAt: time.Now()}
+	if last := s.lastPass.Load(); last.layout == result.layout {
+		result.layoutSeenAt = last.layoutSeenAt
+	}
 	current := newPlacement(m)
 	if isFull || result.layout != s.lastPass.Load().layout {
 		// Only the blocks that share a target with a changed node are checked again.
@@ -87,6 +94,9 @@ func (s *Store) reconcileBlocks(ctx context.Context, m *cluster.Map, isFull bool
 			// The writer's other copies may still be in flight.
 			result.unsettledCount++
 			result.isWaitingForLive = true
+			if block.storedAt.Before(result.layoutSeenAt) {
+				result.unassessedCount++
+			}
 		case isTarget:
 			placed = append(placed, block.BlockInfo)
 		default:

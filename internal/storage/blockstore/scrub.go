@@ -2,24 +2,16 @@ package blockstore
 
 import (
 	"context"
-	"errors"
+	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/time/rate"
-
 	"tierstore.example/tierstore/internal/base/clock"
-	"tierstore.example/tierstore/internal/base/diskio"
 )
 
+// ProbeDisk idles for probeIdleFactor times as long as the last probe took, at most for maxProbeIdleTime.
 const (
-	// A starting node verifies startupSampleCount blocks before it trusts its disk.
-	startupSampleCount = 16
-	// A damaged disk is trusted again after trustedRunLength intact blocks in a row,
-	// although its verification goes on.
-	trustedRunLength = 1024
-	// suspectFileName exists in the block directory until that verification has ended.
-	suspectFileName = "suspect"
+	probeIdleFactor  = 20
+	maxProbeIdleTime = time.Minute
 )
 
 // runScrubber verifies every local copy once per ScrubInterval, evenly paced. The
@@ -40,76 +32,56 @@ func (s *Store) runScrubber(ctx context.Context) {
 
 func isIntact(block *localBlock) bool { return !block.isDamaged }
 
-func (s *Store) scrubBlock(block BlockInfo) {
-	if !s.disk.verifyBlock(block.ID) {
-		if current, _ := s.disk.getBlock(block.ID); current.isDamaged {
-			s.config.Logger.Warn("scrub found a damaged block", "block", block.ID)
-		}
+// scrubBlock reports whether the copy was read and is intact.
+func (s *Store) scrubBlock(block BlockInfo) bool {
+	isVerified := s.disk.verifyBlock(block.ID)
+	if current, _ := s.disk.getBlock(block.ID); !isVerified && current.isDamaged {
+		s.config.Logger.Warn("scrub found a damaged block", "block", block.ID)
 	}
 	s.scrubCount.Add(1)
+	return isVerified
 }
 
-// runVerifier verifies every local copy as soon as any damage is found on the disk.
-// Damage is rarely confined to one file, and copies that merely have not been read
-// would count toward redundancy until the scrubber reached them.
-func (s *Store) runVerifier(ctx context.Context, sample []localBlock) {
-	if _, err := s.disk.fs.Stat(s.disk.getSuspectPath()); err == nil {
-		s.disk.markSuspect()
+// ProbeDisk finds deleted block files, so that a status
+// does not rest on the index alone. The probe continues if ctx ends first.
+func (s *Store) ProbeDisk(ctx context.Context) {
+	done := make(chan struct{})
+	select {
+	case s.probeRequests <- done:
+	case <-ctx.Done():
 	}
-	for _, block := range sample {
-		s.scrubBlock(block.BlockInfo)
+	select {
+	case <-done:
+	case <-ctx.Done():
 	}
+}
+
+func (s *Store) runProber(ctx context.Context) {
+	var idleUntil time.Time
 	for {
-		if len(s.disk.damage) == 0 && len(s.config.DiskDamage) == 0 {
-			s.disk.isSuspect.Store(false)
-		}
 		select {
-		case <-s.disk.damage:
-		case <-s.config.DiskDamage:
+		case done := <-s.probeRequests:
+			if start := time.Now(); start.After(idleUntil) {
+				s.disk.markMissingFiles(s.disk.listBlocks(isIntact))
+				idleUntil = time.Now().Add(min(probeIdleFactor*time.Since(start), maxProbeIdleTime))
+			}
+			close(done)
 		case <-ctx.Done():
 			return
 		}
-		if err := s.verifyAllBlocks(ctx); err != nil && ctx.Err() == nil {
-			s.config.Logger.Warn("recording the state of the disk's verification failed", "error", err)
-		}
 	}
 }
 
-func (s *Store) verifyAllBlocks(ctx context.Context) error {
-	s.disk.isSuspect.Store(true)
-	marker, markerErr := s.disk.fs.Create(s.disk.getSuspectPath(), vfs.WriteCategoryUnspecified)
-	if markerErr == nil {
-		markerErr = errors.Join(marker.Close(), diskio.SyncDirectory(s.disk.fs, s.disk.directory))
-	}
-	blocks := s.disk.listBlocks(isIntact)
-	s.config.Logger.Warn("the disk has damaged files; verifying every block", "blocks", len(blocks))
-	limiter := rate.NewLimiter(s.repairs.limiter.Limit(), MaxBlockSize)
-	runLength := 0
+// markMissingFiles marks those of blocks as damaged that the directory does not list.
+func (d *disk) markMissingFiles(blocks []localBlock) {
+	names, _ := d.fs.List(d.directory) // After an error, each file is opened instead.
+	slices.Sort(names)
 	for _, block := range blocks {
-		if err := limiter.WaitN(ctx, int(block.Length)); err != nil {
-			return err
+		// A listing can miss a name that is being replaced, so the read decides.
+		if _, found := slices.BinarySearch(names, formatGenerationName(block.BlockInfo, block.generation)); !found {
+			d.verifyBlock(block.ID)
 		}
-		runLength++
-		s.scrubBlock(block.BlockInfo)
-		select {
-		case <-s.disk.damage:
-			runLength = 0
-		default:
-		}
-		s.disk.isSuspect.Store(runLength < trustedRunLength)
 	}
-	if markerErr != nil {
-		return markerErr
-	}
-	return s.disk.fs.Remove(s.disk.getSuspectPath())
-}
-
-func (d *disk) getSuspectPath() string { return d.fs.PathJoin(d.directory, suspectFileName) }
-
-// markSuspect starts a verification of the whole disk, unless one is running.
-func (d *disk) markSuspect() {
-	d.isSuspect.Store(true)
-	signal(d.damage)
 }
 
 // signal makes a channel with a capacity of one ready.

@@ -7,6 +7,12 @@ type Status struct {
 	// IsRedundancyFull says that every block on this node has enough intact copies
 	// on live nodes to survive a site plus a node.
 	IsRedundancyFull bool `json:"is_redundancy_full"`
+	// MapVersion is the cluster map that the status refers to. IsMapAssessed says that the
+	// node has checked the other copies of its blocks under that map's layout.
+	MapVersion    uint64 `json:"map_version"`
+	IsMapAssessed bool   `json:"is_map_assessed"`
+	// HasStartedEmpty says that the process found no block on its disk.
+	HasStartedEmpty bool `json:"has_started_empty"`
 	// IsDiskSuspect says that the node is verifying its blocks, at its start or after damage.
 	IsDiskSuspect         bool  `json:"is_disk_suspect"`
 	UnderReplicatedBlocks int64 `json:"under_replicated_blocks"`
@@ -36,12 +42,15 @@ func (s *Store) GetStatus() Status {
 		HedgedReads: s.hedgedReadCount.Load(), FallbackWrites: s.fallbackWriteCount.Load(),
 	}
 	// A damaged copy is counted before the suspicion ends, so the suspicion is read first.
-	status.IsDiskSuspect = s.disk.isSuspect.Load()
+	status.IsDiskSuspect = s.disk.verification.isSuspect.Load()
 	s.disk.mutex.RLock()
 	status.BlockCount, status.BlockBytes = int64(len(s.disk.blocks)), s.disk.byteCount
 	status.DamagedBlocks = int64(s.disk.damagedCount)
 	s.disk.mutex.RUnlock()
-	isCurrent := status.BlockCount == 0 || pass.layout == computeLayoutHash(s.config.Cluster.GetMap())
-	status.IsRedundancyFull = isCurrent && !status.IsDiskSuspect && status.UnderReplicatedBlocks == 0 && status.DamagedBlocks == 0
+	m := s.config.Cluster.GetMap()
+	status.MapVersion, status.HasStartedEmpty = m.Version, s.hasStartedEmpty
+	status.IsMapAssessed = status.BlockCount == 0 || pass.layout == computeLayoutHash(m) && pass.unassessedCount == 0
+	status.IsRedundancyFull = status.IsMapAssessed && !status.IsDiskSuspect &&
+		status.UnderReplicatedBlocks == 0 && status.DamagedBlocks == 0
 	return status
 }

@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -78,8 +79,14 @@ type Store struct {
 	repairs     *repairQueue
 	// dropMutex orders the dropping of surplus copies with confirmations to other
 	// nodes; see dropSurplusCopy.
-	dropMutex sync.Mutex
-	lastPass  atomic.Pointer[passResult]
+	dropMutex       sync.Mutex
+	lastPass        atomic.Pointer[passResult]
+	hasStartedEmpty bool
+	// processID is random, and tells a damageWitness of a restart.
+	processID uint64
+	witness   damageWitness
+	// probeRequests carries channels that runProber closes.
+	probeRequests chan chan struct{}
 
 	servedReadCount, hedgedReadCount, fallbackWriteCount   atomic.Int64
 	repairedCount, repairedBytes, droppedCount, scrubCount atomic.Int64
@@ -97,23 +104,27 @@ func Open(config Config) (*Store, error) {
 	}
 	s := &Store{
 		config: config, disk: disk,
-		peers:       &Peers{self: config.Self, network: config.Network, source: config.Cluster, minSuspicionDelay: config.Tuning.SuspectAfter},
-		reads:       NewAdmission("read block", config.Tuning.MaxRunningReads, config.Tuning.MaxQueuedReads),
-		writes:      NewAdmission("write block", 16, 64),
-		delegations: NewAdmission("replicate pack", 128, 64),
-		checks:      NewAdmission("check blocks", 6, 1024),
-		writeSlots:  make(chan struct{}, maxRunningWrites),
-		repairs:     newRepairQueue(config.Tuning.RepairMiBPerSecond << 20),
+		peers:         &Peers{self: config.Self, network: config.Network, source: config.Cluster, minSuspicionDelay: config.Tuning.SuspectAfter},
+		reads:         NewAdmission("read block", config.Tuning.MaxRunningReads, config.Tuning.MaxQueuedReads),
+		writes:        NewAdmission("write block", 16, 64),
+		delegations:   NewAdmission("replicate pack", 128, 64),
+		checks:        NewAdmission("check blocks", 6, 1024),
+		processID:     rand.Uint64(),
+		witness:       damageWitness{processIDs: make(map[cluster.NodeID]uint64)},
+		probeRequests: make(chan chan struct{}),
+		writeSlots:    make(chan struct{}, maxRunningWrites),
+		repairs:       newRepairQueue(config.Tuning.RepairMiBPerSecond << 20),
 	}
 	s.lastPass.Store(&passResult{})
 	sample := disk.listBlocks(isIntact)
 	sample = slices.Clone(sample[:min(len(sample), startupSampleCount)])
-	disk.isSuspect.Store(len(sample) > 0)
+	s.hasStartedEmpty = len(sample) == 0
 	s.registerHandlers()
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
 	s.background.Go(func() { s.runReconciler(ctx) })
 	s.background.Go(func() { s.runScrubber(ctx) })
+	s.background.Go(func() { s.runProber(ctx) })
 	s.background.Go(func() { s.runVerifier(ctx, sample) })
 	for range repairWorkerCount {
 		s.background.Go(func() { s.runRepairWorker(ctx) })

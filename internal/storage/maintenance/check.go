@@ -68,8 +68,24 @@ func (r *CheckReport) addProblem(problem Problem) {
 
 // Check verifies that every block that a record refers to satisfies I1. It fails
 // if a node stops answering while it runs.
-func (s *Service) Check(ctx context.Context, options blockstore.CheckOptions) (report CheckReport, err error) {
-	err = s.runRounds(ctx, purposeCheck, options, func(c *coordinator) error {
+func (s *Service) Check(ctx context.Context, options blockstore.CheckOptions) (CheckReport, error) {
+	return s.runCheck(ctx, purposeCheck, options)
+}
+
+// CountMissingBlocks counts the referenced blocks that no reachable node has an intact copy of.
+func (s *Service) CountMissingBlocks(ctx context.Context) (int64, error) {
+	byteCount, _, err := s.measureStoredBytes(ctx, s.config.Cluster.GetMap())
+	if err != nil || byteCount == 0 {
+		return 0, err
+	}
+	report, err := s.runCheck(ctx, purposeAssess, blockstore.CheckOptions{})
+	return report.MissingBlocks, err
+}
+
+func (s *Service) runCheck(
+	ctx context.Context, roundPurpose purpose, options blockstore.CheckOptions,
+) (report CheckReport, err error) {
+	err = s.runRounds(ctx, roundPurpose, options, func(c *coordinator) error {
 		c.runOnOwners(ctx, stepCheck, report.merge)
 		for node := range c.failures {
 			report.UnreachableNodes = append(report.UnreachableNodes, c.m.GetNode(node).Name)

@@ -152,7 +152,7 @@ func (s *Service) scanExtents(ctx context.Context, roundPurpose purpose, partiti
 func (s *Service) markPartition(ctx context.Context, request *stepRequest) (failedOwners []cluster.NodeID, err error) {
 	references := s.newShuffle(request)
 	err = s.scanExtents(ctx, request.Round.Purpose, request.Partition, request.Timestamp, func(key string, _ int64, extent *object.Extent) {
-		if request.Round.Purpose != purposeCheck {
+		if request.Round.Purpose != purposeCheck && request.Round.Purpose != purposeAssess {
 			key = ""
 		}
 		if request.Shard.Contains(extent.Block) {

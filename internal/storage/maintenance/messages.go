@@ -41,6 +41,8 @@ const (
 	purposeCollect purpose = iota
 	purposeCheck
 	purposeDiscard
+	// purposeAssess is purposeCheck for the cluster's status, which must not displace an operator's check.
+	purposeAssess
 )
 
 // roundID names a round. A coordinator runs at most one for each purpose.

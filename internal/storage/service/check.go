@@ -46,3 +46,11 @@ func (s *Store) Check(ctx context.Context, request CheckRequest) (result CheckRe
 	result.CheckReport, err = s.maintenance.Check(ctx, request.CheckOptions)
 	return result, err
 }
+
+// CountMissingBlocks is maintenance.Service.CountMissingBlocks.
+func (s *Store) CountMissingBlocks(ctx context.Context) (int64, error) {
+	return s.maintenance.CountMissingBlocks(ctx)
+}
+
+// ProbeDisk is blockstore.Store.ProbeDisk.
+func (s *Store) ProbeDisk(ctx context.Context) { s.blocks.ProbeDisk(ctx) }
