@@ -4,8 +4,8 @@ import "time"
 
 // Timestamp is a position in the merged log. From the highest bit it holds 52
 // bits of log time in microseconds, 3 bits of stream index and 9 bits of index
-// within the batch. Log time starts at zero when a cluster is created, follows
-// the nodes' monotonic clocks, and is unrelated to the wall clock.
+// within the batch. Log time starts at a value that the cluster's founder
+// chooses, and then follows the nodes' monotonic clocks.
 type Timestamp uint64
 
 const (

@@ -38,6 +38,8 @@ type partitionReplica struct {
 	// or after that timestamp.
 	copyAfter object.Timestamp
 	transfer  *transfer
+	// failedSources holds the nodes from which the copy did not finish. They are tried again after all others.
+	failedSources []cluster.NodeID
 	// copiedThrough is the timestamp of the last complete copy.
 	copiedThrough object.Timestamp
 	// retryAt is the time of the next attempt after failure.

@@ -73,9 +73,18 @@ func (s *partitionSet) manageTransfer(h *partitionReplica) {
 			source := findSource(p, h)
 			return source != nil && (p != s.detector.self || source.GetPartition() != h.partition)
 		})
+		if h.transfer != nil {
+			h.failedSources = append(h.failedSources, h.transfer.node)
+		}
 		h.transfer = nil
 		if len(sources) == 0 {
 			return
+		}
+		untried := slices.DeleteFunc(slices.Clone(sources), func(p *peer) bool { return slices.Contains(h.failedSources, p.id) })
+		if len(untried) > 0 {
+			sources = untried
+		} else {
+			h.failedSources = nil
 		}
 		// The copies of a split spread over the sources in the nearest site.
 		site := s.getSite(s.config.Self)
@@ -194,7 +203,7 @@ func (s *partitionSet) importPage(h *partitionReplica) {
 		case h.transfer != t:
 		case received.IsLast:
 			s.config.Logger.Info("copied a partition", "partition", h.partition, "pages", t.request.Number, "duration", s.now-t.startedAt)
-			h.transfer, h.copyAfter, h.copiedThrough = nil, 0, t.timestamp
+			h.transfer, h.failedSources, h.copyAfter, h.copiedThrough = nil, nil, 0, t.timestamp
 			s.openExecutor(h)
 		default:
 			t.progressAt = s.now

@@ -5,9 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/blob"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/diskio"
@@ -29,12 +33,37 @@ func (s *pebbleStore) translateError(err error) error {
 	}
 	pathErr, hasPath := errors.AsType[*fs.PathError](err)
 	isUnreadable := hasPath && pathErr.Op == "read" && diskio.IsDamage(err)
-	if isUnreadable || pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
+	// Pebble has no sentinel for a truncated table. A store that has lost its format marker is "not pristine".
+	isIncomplete := strings.Contains(err.Error(), "object size mismatch") || errors.Is(err, pebble.ErrDBNotPristine)
+	if isUnreadable || isIncomplete || errors.Is(err, errBlobFooter) || pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: %w", err, object.ErrCorrupt)
 		s.failWrites(err)
 		s.stores.reportDamage()
 	}
 	return err
+}
+
+var errBlobFooter = errors.New("blob file has a damaged footer")
+
+// Open verifies the footer of a blob file before Pebble does. Pebble panics on its own
+// corruption error for a footer, so the returned error does not wrap that one.
+func (t tableFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := t.FS.Open(name, options...)
+	if err != nil || !strings.HasSuffix(name, ".blob") {
+		return file, err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err == nil {
+		// The reader holds nothing but file.
+		_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
+	}
+	if pebble.IsCorruptionError(err) {
+		err = fmt.Errorf("open %s: %s: %w", name, err.Error(), errBlobFooter)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
 // Infof implements pebble.Logger.
