@@ -36,7 +36,7 @@ func Start(t testing.TB, nodesPerSite int) *Cluster {
 	var listeners []net.Listener
 	for index := range cluster.SiteCount * nodesPerSite {
 		site, indexInSite := index/nodesPerSite, index%nodesPerSite
-		listeners = append(listeners, c.listen("127.0.0.1:0"))
+		listeners = append(listeners, c.listen(reserveAddress(t)))
 		c.Map.Nodes = append(c.Map.Nodes, cluster.Node{
 			ID: cluster.NodeID(index + 1), Name: fmt.Sprintf("s%dn%d", site, indexInSite), Site: site,
 			Address: listeners[index].Addr().String(), Metadata: indexInSite < 3,
