@@ -13,6 +13,7 @@ import (
 	"sync"
 	"testing"
 	"testing/fstest"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -87,6 +88,8 @@ func TestDirectGetAndCommitAreOneRequest(t *testing.T) {
 	var before statistics
 	waitUntil(t, "the segment's file has been released", func() bool {
 		previous := before
+		// The kernel sends the release asynchronously, so two adjacent readings can both precede it.
+		time.Sleep(250 * time.Millisecond)
 		before = a.getStatistics()
 		return before.Requests == previous.Requests+1
 	})
