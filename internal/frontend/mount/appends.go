@@ -66,7 +66,7 @@ func (h *handle) endPartialAppend(r *request, f *file) {
 	}
 	err := f.writeToBuffer(r, appendOffset, data)
 	if err != nil {
-		f.recordUnbufferedLoss(h, err)
+		h.loss.CompareAndSwap(nil, &dataLoss{cause: err})
 		return
 	}
 	f.writeBuffer.addWriter(writer{h, lockOwner})
@@ -79,5 +79,11 @@ func (f *file) commitAppends(r *request, baseSize, end int64) error {
 	if len(d.appended) == 0 || end <= max(baseSize, d.size) || f.isUnlinked() {
 		return nil
 	}
-	return f.commitOrKeepInPlace(r)
+	err := f.submitWriteBuffer(r)
+	if err == nil {
+		f.clearWriteBuffer()
+	} else if !isTransient(err) || f.isPending || d.uploader != nil {
+		return f.failWriteBuffer(err)
+	}
+	return err
 }

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
@@ -47,13 +46,6 @@ type writeBuffer struct {
 	// keptSize is the smallest size that the object was truncated to. Zero makes
 	// the write buffer a replacement of the whole content.
 	keptSize int64
-	// truncated is the version that a replacement has truncated, or nil if the file was new.
-	truncated *cachedRecord
-	// isImmediate says that the truncating call commits the replacement, which therefore follows all other commits.
-	isImmediate bool
-	// createdAt is a clock time, and modifiedAt the wall time of the latest change of the content.
-	createdAt  time.Duration
-	modifiedAt int64
 	// size is the exact size if the object was truncated, and otherwise a minimum.
 	size int64
 	// lower, at lowerOffset, is the content of a renamed file or of uploader.
@@ -82,9 +74,7 @@ type writeBuffer struct {
 	writers []writer
 }
 
-func newWriteBuffer(v *volume) *writeBuffer {
-	return &writeBuffer{volume: v, keptSize: notTruncated, createdAt: clock.Now()}
-}
+func newWriteBuffer(v *volume) *writeBuffer { return &writeBuffer{volume: v, keptSize: notTruncated} }
 
 func (d *writeBuffer) isReplacement() bool { return d.keptSize == 0 }
 
@@ -122,7 +112,7 @@ func (d *writeBuffer) getInfo(base clientcore.Info) clientcore.Info {
 
 func (d *writeBuffer) markModified() {
 	now := time.Now().UnixNano()
-	d.attributes.ModifyTime, d.attributes.ChangeTime, d.modifiedAt = now, now, now
+	d.attributes.ModifyTime, d.attributes.ChangeTime = now, now
 	d.mask |= clientcore.SetModifyTime
 }
 
