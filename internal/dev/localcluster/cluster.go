@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -80,8 +79,8 @@ type Cluster struct {
 
 	ports  [cluster.SiteCount][]int
 	faults *faulttable.Table
-	// portReservations stay open until this value is collected or the program exits.
-	portReservations []net.Listener
+	// portLocks holds the locks of assignPorts until this value is collected or the program exits.
+	portLocks []*os.File
 }
 
 // Exists reports whether directory holds a cluster.
@@ -231,65 +230,6 @@ func (c *Cluster) buildSettings(isMetadata bool, port int) *config.Settings {
 		settings.DiskCache = new(yamlfile.Size(512 << 20))
 	}
 	return &settings
-}
-
-// portsPerNode covers the two ports of a topology node and one for a gateway.
-const portsPerNode = 3
-
-// assignPorts gives new nodes a block of free ports below the ephemeral range,
-// so that no outgoing connection takes the port of a stopped node.
-func (c *Cluster) assignPorts() error {
-	// Linux starts the range at 32768 by default, and some hosts at 16384.
-	const lowestPort, highestPort = 10000, 16384
-	addedCount := c.Options.NodesPerSite - len(c.ports[0])
-	portCount := addedCount * cluster.SiteCount * portsPerNode
-	for range 1000 {
-		port := (lowestPort + rand.IntN(highestPort-lowestPort-portCount)) / portsPerReservation * portsPerReservation
-		if !arePortsFree(port, portCount) || !c.reservePorts(port, portCount) {
-			continue
-		}
-		for site := range c.ports {
-			for range addedCount {
-				c.ports[site] = append(c.ports[site], port)
-				port += portsPerNode
-			}
-		}
-		return nil
-	}
-	return fmt.Errorf("found no %d consecutive free ports between %d and %d: %w", portCount, lowestPort, highestPort, object.ErrUnavailable)
-}
-
-// portsPerReservation is the size and the alignment of a reserved range.
-const portsPerReservation = 16
-
-// reservePorts keeps other local clusters from choosing ports that are unbound
-// while their nodes start or are down. A reservation is an abstract Unix socket,
-// which has the scope of a port and leaves nothing behind.
-func (c *Cluster) reservePorts(firstPort, portCount int) bool {
-	var reservations []net.Listener
-	for port := firstPort; port < firstPort+portCount; port += portsPerReservation {
-		reservation, err := net.Listen("unix", fmt.Sprint("@tierstore-ports-", port))
-		if err != nil {
-			for _, reservation := range reservations {
-				reservation.Close()
-			}
-			return false
-		}
-		reservations = append(reservations, reservation)
-	}
-	c.portReservations = append(c.portReservations, reservations...)
-	return true
-}
-
-func arePortsFree(firstPort, portCount int) bool {
-	for port := firstPort; port < firstPort+portCount; port++ {
-		listener, err := net.Listen("tcp", net.JoinHostPort(loopbackHost, strconv.Itoa(port)))
-		if err != nil {
-			return false
-		}
-		listener.Close()
-	}
-	return true
 }
 
 // GetSiteOnlyConfigPath returns a client configuration that lists only the nodes

@@ -195,8 +195,13 @@ func (c *Cluster) startProcess(s *state, name, group string, share cpuShare, arg
 		return err
 	}
 	defer log.Close()
+	portLock, err := c.lockAssignedPorts()
+	if err != nil {
+		return err
+	}
+	defer portLock.Close()
 	command := exec.Command(c.Binary, arguments...)
-	command.Dir, command.Stdout, command.Stderr = c.Directory, log, log
+	command.Dir, command.Stdin, command.Stdout, command.Stderr = c.Directory, portLock, log, log
 	// A later duplicate wins, so the user's own GOMAXPROCS takes precedence.
 	command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", share.maxProcs)}, os.Environ()...)
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: s.findGroup(group)}
