@@ -77,6 +77,12 @@ func (e *Executor) getSession(
 	return v, nil
 }
 
+// RetainSession opens or renews a session as Scan does, and reads nothing.
+func (e *Executor) RetainSession(now time.Duration, cursor Cursor, prefix string, at object.Timestamp) error {
+	_, err := e.getSession(now, cursor, prefix, at)
+	return err
+}
+
 // EndSession lets the next Maintain release a session.
 func (e *Executor) EndSession(id uint64) {
 	e.mutex.Lock()

@@ -34,7 +34,9 @@ type Config struct {
 	Self cluster.NodeID
 	// Initial lists the nodes to contact until the cluster map is known.
 	Initial *cluster.Map
-	Network *transport.Network
+	// IsJoined says that the node was added after the founding, so that the Initial of older nodes lacks it.
+	IsJoined bool
+	Network  *transport.Network
 	// GetReplica returns the local replica, or nil while it restarts. It is nil on a node
 	// without the metadata role.
 	GetReplica func() *replica.Replica
@@ -56,6 +58,8 @@ type Router struct {
 	repeats       repeatPermits
 	lookupSlots   lookupSlots
 	readLimits    readLimits
+	// scanRenewalInterval is the constant of that name, except in tests.
+	scanRenewalInterval time.Duration
 
 	clusterMap       atomic.Pointer[cluster.Map]
 	lastHeartbeat    atomic.Pointer[heartbeatSample]
@@ -94,7 +98,7 @@ func New(config Config) *Router {
 		return promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{Namespace: "tierstore", Subsystem: "router", Name: name, Help: help})
 	}
 	r := &Router{
-		config: config, incarnation: rand.Uint64() | 1,
+		config: config, incarnation: rand.Uint64() | 1, scanRenewalInterval: scanRenewalInterval,
 		hedgeCount:    newCounter("hedges_total", "Requests also sent to another replica because the first had not replied."),
 		failoverCount: newCounter("failovers_total", "Attempts that failed with a retryable error."),
 		hitCount:      newCounter("binding_hits_total", "Lookups answered from a binding, without a message."),
@@ -118,6 +122,10 @@ func New(config Config) *Router {
 	r.group.Go(func() { r.runTimesCollection(r.ctx) })
 	r.group.Go(func() { r.runHeartbeats(r.ctx) })
 	r.group.Go(func() { r.hedgeAttempts(r.ctx) })
+	config.Network.Handle(transport.MethodMetadataAnnounce, transport.AccessNode, r.handleAnnouncement)
+	if config.IsJoined && config.GetReplica != nil {
+		r.group.Go(func() { r.runAnnouncements(r.ctx) })
+	}
 	return r
 }
 

@@ -34,6 +34,7 @@ func (r *Router) registerHandlers() {
 	registerHandler(r, transport.MethodMetadataSubmit, r.serveSubmit)
 	registerHandler(r, transport.MethodMetadataAwaitOutcome, serveAwaitOutcome)
 	registerHandler(r, transport.MethodMetadataScan, r.serveScan)
+	registerHandler(r, transport.MethodMetadataRetainScan, serveRetainScan)
 	registerHandler(r, transport.MethodMetadataEndScan, serveEndScan)
 	registerHandler(r, transport.MethodMetadataScanInline, serveScanInline)
 	registerHandler(r, transport.MethodMetadataGetUsage, serveGetUsage)
@@ -146,7 +147,7 @@ func (r *Router) serveList(local *replica.Replica, request *transport.Request, m
 }
 
 func (r *Router) serveScan(local *replica.Replica, request *transport.Request, message *scanRequest) error {
-	readPage := func(e *executor.Executor) {
+	return useScanExecutor(local, request, message, func(e *executor.Executor) {
 		ctx, cancel := context.WithTimeout(context.Background(), timeouts.ScanPage)
 		defer cancel()
 		if err := r.readLimits.scanPages.Acquire(ctx, 1, admission.NoMaxWait); err != nil {
@@ -156,12 +157,23 @@ func (r *Router) serveScan(local *replica.Replica, request *transport.Request, m
 		defer r.readLimits.scanPages.Release(1)
 		records, err := e.Scan(clock.Now(), message.Cursor, message.Prefix, message.At)
 		completeRequest(request, &recordsResponse{Records: records}, err)
-	}
+	})
+}
+
+// serveRetainScan opens or renews a session without reading a page.
+func serveRetainScan(local *replica.Replica, request *transport.Request, message *scanRequest) error {
+	return useScanExecutor(local, request, message, func(e *executor.Executor) {
+		completeRequest(request, nil, e.RetainSession(clock.Now(), message.Cursor, message.Prefix, message.At))
+	})
+}
+
+// useScanExecutor runs use, which completes request, in a goroutine once the executor has the snapshot of message.
+func useScanExecutor(local *replica.Replica, request *transport.Request, message *scanRequest, use func(*executor.Executor)) error {
 	// Later pages need no lease. A scan of a large partition outlasts many lapses of it.
 	if message.Cursor.After != "" {
 		e, err := local.GetOpenExecutor(message.Partition)
 		if err == nil {
-			go readPage(e)
+			go use(e)
 		}
 		return err
 	}
@@ -179,7 +191,7 @@ func (r *Router) serveScan(local *replica.Replica, request *transport.Request, m
 				request.Fail(err)
 				return
 			}
-			go readPage(e)
+			go use(e)
 		})
 	})
 	return nil

@@ -25,6 +25,8 @@ const (
 	MethodMetadataQueryExtents      Method = 17
 	MethodMetadataAwaitOutcome      Method = 18
 	MethodMetadataFindRemoval       Method = 19
+	MethodMetadataAnnounce          Method = 20
+	MethodMetadataRetainScan        Method = 21
 	MethodCompressedReplicaMessage  Method = 39
 )
 

@@ -46,8 +46,10 @@ func (n *Node) startServices() error {
 	}
 	// Records, which include small values, get a quarter of the memory tier.
 	recordCacheBytes := n.config.GetMemoryCache() / 4
+	// The founders may all have been replaced.
+	seedMembers := n.members.BuildMap(func(member *config.Member) bool { return !member.Joined || !member.Removed })
 	n.router = router.New(router.Config{
-		Self: n.self.ID, Initial: initialMembers, Network: n.network, GetReplica: getReplica,
+		Self: n.self.ID, Initial: seedMembers, IsJoined: n.self.Joined, Network: n.network, GetReplica: getReplica,
 		CacheBytes: recordCacheBytes, Logger: n.logger, Registerer: n.registry,
 	})
 	n.addCloser(func() { n.router.Close() })
@@ -68,6 +70,7 @@ func (n *Node) startServices() error {
 	n.server, err = objectserver.New(objectserver.Config{
 		Self: n.self.ID, Network: n.network, Metadata: n.router, Cluster: n.router, IsServing: n.router.IsServing,
 		GetDirectory: n.router.GetDirectory, Storage: n.store, Secret: secret, Logger: n.logger, Registerer: n.registry, Limits: n.config.GetLimits(),
+		SpoolDirectory: n.config.DataDirectory,
 	})
 	if err != nil {
 		return err

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
@@ -77,23 +79,42 @@ func (s *Server) runScan(ctx context.Context, session *scanSession) {
 	}
 	s.workers.Run(func() { s.renewHold(ctx, holdKey) })
 	defer close(session.pages)
-	session.at, session.err = s.config.Metadata.Scan(ctx, session.prefix, func(records []object.KeyedRecord) error {
-		for len(records) > 0 {
-			page := new(clientwire.ScanReply)
-			for size := 0; len(records) > 0 && size < clientwire.MaxReadSize; records = records[1:] {
-				if key, record := records[0].Key, records[0].Record; record != nil {
-					size += len(key) + record.GetMemorySize()
-					page.Entries = append(page.Entries, clientwire.ScanEntry{Key: key, Info: record.Info, Layout: s.signer.exportValue(record.Value)})
-				}
-			}
-			select {
-			case session.pages <- page:
-			case <-ctx.Done():
-				return ctx.Err()
+	// The records leave the executors at their speed and not at the client's, so that
+	// a slow scan does not depend on other nodes.
+	spool := newScanSpool(s.config.SpoolDirectory)
+	defer spool.closeFile()
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		session.at, err = s.config.Metadata.Scan(groupCtx, session.prefix, func(records []object.KeyedRecord) error {
+			return spool.pushPage(groupCtx, records)
+		})
+		if err == nil {
+			spool.finishInput()
+		}
+		return err
+	})
+	group.Go(func() error {
+		return spool.visitPages(groupCtx, func(records []object.KeyedRecord) error { return s.sendRecords(groupCtx, session, records) })
+	})
+	session.err = group.Wait()
+}
+
+func (s *Server) sendRecords(ctx context.Context, session *scanSession, records []object.KeyedRecord) error {
+	for len(records) > 0 {
+		page := new(clientwire.ScanReply)
+		for size := 0; len(records) > 0 && size < clientwire.MaxReadSize; records = records[1:] {
+			if key, record := records[0].Key, records[0].Record; record != nil {
+				size += len(key) + record.GetMemorySize()
+				page.Entries = append(page.Entries, clientwire.ScanEntry{Key: key, Info: record.Info, Layout: s.signer.exportValue(record.Value)})
 			}
 		}
-		return nil
-	})
+		select {
+		case session.pages <- page:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 // renewHold keeps the blocks of a scan's snapshot until ctx ends. If the hold

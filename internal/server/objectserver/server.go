@@ -60,6 +60,8 @@ type Config struct {
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 	Limits     Limits
+	// SpoolDirectory holds the unlinked files of scans. It defaults to os.TempDir.
+	SpoolDirectory string
 }
 
 // Server answers the clients of one node.
