@@ -102,11 +102,11 @@ const (
 const (
 	// CacheLease is the lease of a node's cached records, by which a silent node delays a write.
 	CacheLease = 4 * time.Millisecond
-	// MaxCacheLease bounds that lease on a slow network.
-	MaxCacheLease = 24 * time.Millisecond
-	// ClientCacheLease is CacheLease for a client, which acknowledges invalidations. A shorter lease
-	// lapses on a busy machine, and the misses then keep it busy. See journal/direct-speed.md.
-	ClientCacheLease = 12 * time.Millisecond
+	// MaxCacheLease bounds that lease on a slow network. A larger value keeps the hits there, and raises the
+	// documented delay by a paused holder. See journal/bug-94-contradictions.md.
+	MaxCacheLease = 4 * time.Millisecond
+	// ClientCacheLease is CacheLease for a client, which acknowledges invalidations.
+	ClientCacheLease = 4 * time.Millisecond
 	// ClientLeaseCall bounds a client's renewal or watch, and so ends the watch of one that has stopped reading.
 	ClientLeaseCall = time.Second
 	// CacheWatch bounds a node's wait for invalidations.
