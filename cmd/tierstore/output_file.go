@@ -5,8 +5,10 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/google/renameio/v2"
@@ -14,7 +16,7 @@ import (
 )
 
 // writeOutputFile writes content to path. A regular file changes only after all of content
-// has been read, and keeps its owner, permissions and links.
+// has been read, and keeps its owner, mode, extended attributes and links.
 func writeOutputFile(path string, content io.Reader) error {
 	var status unix.Stat_t
 	err := unix.Stat(path, &status)
@@ -26,12 +28,17 @@ func writeOutputFile(path string, content io.Reader) error {
 		return &fs.PathError{Op: "open", Path: path, Err: err}
 	}
 	target, canRename := resolveLinks(path)
-	canRename = canRename && status.Nlink <= 1
+	const specialModeBits, maxRenamedNameLength = unix.S_ISUID | unix.S_ISGID | unix.S_ISVTX, 200
+	canRename = canRename && status.Nlink <= 1 && status.Mode&specialModeBits == 0 && len(filepath.Base(target)) <= maxRenamedNameLength
 	directory := filepath.Dir(target)
 	if exists && (target == "" || unix.Access(directory, unix.W_OK) != nil) {
 		directory, canRename = os.TempDir(), false
 	}
-	pending, err := renameio.NewPendingFile(cmp.Or(target, path),
+	if !canRename {
+		// The temporary file's name extends this one.
+		target = filepath.Join(directory, "tierstore")
+	}
+	pending, err := renameio.NewPendingFile(target,
 		renameio.WithTempDir(directory), renameio.WithPermissions(0o666), renameio.WithExistingPermissions())
 	if err != nil {
 		return err
@@ -47,7 +54,7 @@ func writeOutputFile(path string, content io.Reader) error {
 	if err != nil {
 		return err
 	}
-	if canRename && (!exists || pending.Chown(int(status.Uid), int(status.Gid)) == nil) {
+	if canRename && (!exists || pending.Chown(int(status.Uid), int(status.Gid)) == nil && haveSameExtendedAttributes(target, pending.Name())) {
 		// A file that is a mount point gives EBUSY.
 		if err := pending.CloseAtomicallyReplace(); !errors.Is(err, syscall.EBUSY) {
 			return err
@@ -61,6 +68,31 @@ func writeOutputFile(path string, content io.Reader) error {
 		return err
 	}
 	return overwriteFile(path, pending)
+}
+
+// haveSameExtendedAttributes also compares the ACLs and security labels. It returns false if it cannot read one.
+func haveSameExtendedAttributes(firstPath, secondPath string) bool {
+	first, firstErr := readExtendedAttributes(firstPath)
+	second, secondErr := readExtendedAttributes(secondPath)
+	return firstErr == nil && secondErr == nil && maps.Equal(first, second)
+}
+
+func readExtendedAttributes(path string) (map[string]string, error) {
+	const maxKernelSize = 64 << 10
+	buffer, values := make([]byte, maxKernelSize), make(map[string]string)
+	length, err := unix.Listxattr(path, buffer)
+	if errors.Is(err, unix.ENOTSUP) {
+		return values, nil
+	} else if err != nil {
+		return nil, err
+	}
+	for name := range strings.FieldsFuncSeq(string(buffer[:length]), func(character rune) bool { return character == 0 }) {
+		if length, err = unix.Getxattr(path, name, buffer); err != nil {
+			return nil, err
+		}
+		values[name] = string(buffer[:length])
+	}
+	return values, nil
 }
 
 // resolveLinks returns the directory entry that a write to path changes. There is none behind

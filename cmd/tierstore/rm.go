@@ -70,10 +70,35 @@ func removeKey(ctx context.Context, store *clientcore.Client, key string, isRecu
 func removeEntries(ctx context.Context, store *clientcore.Client, directory string) error {
 	markers, err := removeFiles(ctx, store, directory)
 	for _, batch := range slices.Backward(markers) {
-		if err == nil {
-			err = applyDeletions(ctx, store, batch)
+		if err == nil && len(batch) > 0 {
+			err = clientcore.RetryOverloaded(ctx, func() error { return removeMarkers(ctx, store, directory, batch) })
 		}
 	}
+	return err
+}
+
+// removeMarkers applies deletions, which are in key order, if no other key of directory follows the first.
+func removeMarkers(ctx context.Context, store *clientcore.Client, directory string, deletions []clientcore.Mutation) error {
+	_, err := store.Update(ctx, func(tx *clientcore.Tx) error {
+		for request, hasMore := (clientcore.ListRequest{Prefix: directory, After: deletions[0].GetKey()}), true; hasMore; {
+			page, err := tx.List(ctx, request)
+			if err != nil {
+				return err
+			}
+			for _, entry := range page.Entries {
+				_, isDeleted := slices.BinarySearchFunc(deletions, entry.Key, func(deletion clientcore.Mutation, key string) int {
+					return cmp.Compare(deletion.GetKey(), key)
+				})
+				if !isDeleted {
+					return fmt.Errorf("directory %q is not empty: key %q was created during the removal: %w", directory, entry.Key, clientcore.ErrInvalid)
+				}
+				request.After = entry.Key
+			}
+			hasMore = page.HasMore
+		}
+		tx.Apply(deletions...)
+		return nil
+	})
 	return err
 }
 

@@ -9,11 +9,14 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/iotest"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
@@ -74,6 +77,23 @@ func TestOutputFileChangesOnlyOnSuccess(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, temporaryFiles)
 	}
+}
+
+func TestOutputFileKeepsItsAttributes(t *testing.T) {
+	directory := t.TempDir()
+	labelled, setGroupID, longName := filepath.Join(directory, "labelled"), filepath.Join(directory, "shared"), filepath.Join(directory, strings.Repeat("n", 255))
+	require.NoError(t, errors.Join(os.WriteFile(labelled, nil, 0o600), unix.Setxattr(labelled, "user.label", []byte("fares"), 0)))
+	require.NoError(t, errors.Join(os.WriteFile(setGroupID, nil, 0o600), os.Chmod(setGroupID, os.ModeSetgid|0o640)))
+	for _, path := range []string{labelled, setGroupID, longName} {
+		require.NoError(t, writeOutputFile(path, strings.NewReader("new")))
+		requireFileContent(t, path, "new")
+	}
+	attributes, err := readExtendedAttributes(labelled)
+	require.NoError(t, err)
+	require.Equal(t, "fares", attributes["user.label"])
+	info, err := os.Stat(setGroupID)
+	require.NoError(t, err)
+	require.Equal(t, os.ModeSetgid|0o640, info.Mode())
 }
 
 func TestDownloadKeepsModes(t *testing.T) {
@@ -142,4 +162,37 @@ func TestFailedRemovalKeepsTheDirectoriesOfRemainingFiles(t *testing.T) {
 	objectShell{t, cluster.WriteConfig(0)}.runCommand(clientcore.ErrPermission, "", "rm", "-r", "a")
 	_, err := store.Stat(t.Context(), "a/b/")
 	require.NoError(t, err)
+}
+
+// interferingMetadata calls beforeSubmit before each transaction that deletes key.
+type interferingMetadata struct {
+	object.Metadata
+	key          string
+	beforeSubmit func()
+}
+
+func (m interferingMetadata) Submit(ctx context.Context, transaction *object.Transaction) (object.Outcome, error) {
+	if slices.ContainsFunc(transaction.Mutations, func(mutation object.Mutation) bool { return mutation.Kind == object.Delete && mutation.Key == m.key }) {
+		m.beforeSubmit()
+	}
+	return m.Metadata.Submit(ctx, transaction)
+}
+
+func TestRemovalKeepsTheDirectoryOfANewFile(t *testing.T) {
+	for _, triggerKey := range []string{"a/b/old", "a/b/"} {
+		var store *clientcore.Client
+		createFile := sync.OnceFunc(func() {
+			_, err := store.PutBytes(t.Context(), "a/b/new", nil)
+			assert.NoError(t, err)
+		})
+		cluster := clienttest.Start(t, clienttest.Options{WrapMetadata: func(_ int, metadata object.Metadata) object.Metadata {
+			return interferingMetadata{metadata, triggerKey, createFile}
+		}})
+		store = cluster.NewClient(t, 1)
+		_, err := store.PutBytes(t.Context(), "a/b/old", nil)
+		require.NoError(t, err)
+		objectShell{t, cluster.WriteConfig(0)}.runCommand(clientcore.ErrInvalid, "", "rm", "-r", "a")
+		_, err = store.Stat(t.Context(), "a/b/")
+		require.NoError(t, err, "the file was created before the deletion of %q", triggerKey)
+	}
 }
