@@ -20,17 +20,31 @@ var errDeadlineRefused = fmt.Errorf("the transaction's deadline is out of range:
 // condition the error is a *ConflictError; a ConditionIndex past the end of
 // transaction.Conditions means that the source of a CopyOf has changed.
 func (c *Client) Commit(ctx context.Context, transaction Transaction) (CommitResult, error) {
+	for deadline := c.pool.getDeadline(ctx); ; {
+		recorded, err := c.addMoveRecords(ctx, transaction)
+		if err != nil {
+			return CommitResult{}, fmt.Errorf("commit: %w", err)
+		}
+		result, err := c.commitRecorded(ctx, &recorded)
+		conflict, isConflict := errors.AsType[*ConflictError](err)
+		if !isConflict || conflict.ConditionIndex < len(transaction.Conditions) || conflict.ConditionIndex >= len(recorded.Conditions) {
+			return result, err
+		}
+		if time.Now().After(deadline) {
+			return CommitResult{}, fmt.Errorf("commit: the directory %q of a move keeps being replaced: %w", conflict.Key, ErrOverloaded)
+		}
+	}
+}
+
+// commitRecorded is Commit for a transaction that has the records of its moves.
+func (c *Client) commitRecorded(ctx context.Context, transaction *Transaction) (CommitResult, error) {
 	request := clientwire.CommitRequest{WallTime: transaction.WallTime, Conditions: transaction.Conditions}
 	if request.WallTime == 0 {
 		request.WallTime = time.Now().UnixNano()
 	}
-	mutations, err := c.addMoveRecords(ctx, &transaction)
-	if err != nil {
-		return CommitResult{}, fmt.Errorf("commit: %w", err)
-	}
-	request.Mutations = make([]clientwire.Mutation, len(mutations))
-	for index := range mutations {
-		request.Mutations[index] = mutations[index].wire
+	request.Mutations = make([]clientwire.Mutation, len(transaction.Mutations))
+	for index := range transaction.Mutations {
+		request.Mutations[index] = transaction.Mutations[index].wire
 	}
 	if err := checkCommitSize(&request); err != nil {
 		return CommitResult{}, fmt.Errorf("commit: %w", err)

@@ -45,54 +45,66 @@ func (c *Client) RecordMove(target FileAddress) Mutation {
 	return record
 }
 
-// addMoveRecords returns the mutations of transaction, and the records of as many moves as fit.
-func (c *Client) addMoveRecords(ctx context.Context, transaction *Transaction) ([]Mutation, error) {
-	mutations := slices.Clip(transaction.Mutations)
+// addMoveRecords returns transaction with the records of as many moves as fit, and with
+// conditions on the identities of the directories that they name.
+func (c *Client) addMoveRecords(ctx context.Context, transaction Transaction) (Transaction, error) {
 	var targets []FileAddress
-	for index := range mutations {
-		mutation := &mutations[index]
+	for index := range transaction.Mutations {
+		mutation := &transaction.Mutations[index]
 		if mutation.isMoveRecord {
-			return mutations, nil
+			return transaction, nil
 		}
 		if mutation.isMoveTarget && !strings.HasPrefix(mutation.wire.Key, ReservedPrefix) {
 			targets = append(targets, FileAddress{Key: mutation.wire.Key, FileID: mutation.wire.FileID})
 		}
 	}
 	// A node adds two conditions for the source of each move.
-	freeCount := MaxOperationCount - len(transaction.Conditions) - len(mutations) - 2*len(targets)
+	freeCount := MaxOperationCount - len(transaction.Conditions) - len(transaction.Mutations) - 2*len(targets)
+	movedIDs := make(map[string]uint64)
+	for _, target := range targets {
+		movedIDs[target.Key] = target.FileID
+	}
 	targets = targets[:max(0, min(len(targets), freeCount, MaxRecordedMoves))]
 	if len(targets) == 0 {
-		return mutations, nil
+		return transaction, nil
 	}
-	err := c.readAncestorIDs(ctx, targets)
+	conditions, err := c.readAncestorIDs(ctx, targets, movedIDs)
+	transaction.Conditions = slices.Concat(transaction.Conditions, conditions[:min(len(conditions), freeCount-len(targets))])
+	transaction.Mutations = slices.Clip(transaction.Mutations)
 	for _, target := range targets {
-		mutations = append(mutations, c.RecordMove(target))
+		transaction.Mutations = append(transaction.Mutations, c.RecordMove(target))
 	}
-	return mutations, err
+	return transaction, err
 }
 
-// readAncestorIDs completes targets. The FileID of a missing directory is zero.
-func (c *Client) readAncestorIDs(ctx context.Context, targets []FileAddress) error {
+// readAncestorIDs completes targets, and returns the conditions under which the result holds. fileIDs
+// has the keys that the transaction moves an object to. The FileID of a directory that it creates is zero.
+func (c *Client) readAncestorIDs(ctx context.Context, targets []FileAddress, fileIDs map[string]uint64) (conditions []Condition, _ error) {
 	prefixLength := len(c.identity.GetCredential().Prefix)
 	var reads []ReadRequest
-	readIndexes := make(map[string]int)
 	for _, target := range targets {
 		for key := object.GetParent(target.Key); len(key) > prefixLength; key = object.GetParent(key) {
-			if _, isListed := readIndexes[key]; !isListed {
-				readIndexes[key] = len(reads)
-				reads = append(reads, ReadRequest{Key: key})
+			if _, isListed := fileIDs[key]; !isListed {
+				fileIDs[key], reads = 0, append(reads, ReadRequest{Key: key})
 			}
 		}
 	}
 	directories, err := c.ReadMany(ctx, reads...)
 	if err != nil {
-		return fmt.Errorf("read the directories of a move: %w", err)
+		return nil, fmt.Errorf("read the directories of a move: %w", err)
+	}
+	for index, read := range reads {
+		condition := IfAbsent(read.Key)
+		if directory := &directories[index]; directory.Exists() {
+			fileIDs[read.Key], condition = directory.FileID, IfFileID(read.Key, directory.FileID)
+		}
+		conditions = append(conditions, condition)
 	}
 	for index := range targets {
 		target := &targets[index]
 		for key := object.GetParent(target.Key); len(key) > prefixLength; key = object.GetParent(key) {
-			target.AncestorIDs = append(target.AncestorIDs, directories[readIndexes[key]].FileID)
+			target.AncestorIDs = append(target.AncestorIDs, fileIDs[key])
 		}
 	}
-	return nil
+	return conditions, nil
 }
