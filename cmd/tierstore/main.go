@@ -59,10 +59,16 @@ type exitStatusError struct {
 	status int
 }
 
-func main() {
+// runUntilStopSignal calls run with a context that the next SIGINT or SIGTERM ends.
+func runUntilStopSignal(run func(context.Context)) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := newRootCommand().ExecuteContext(ctx)
-	stop()
+	defer stop()
+	run(ctx)
+}
+
+func main() {
+	var err error
+	runUntilStopSignal(func(ctx context.Context) { err = newRootCommand().ExecuteContext(ctx) })
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "tierstore:", formatError(err))
 		failure, _ := errors.AsType[exitStatusError](err)

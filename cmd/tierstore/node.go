@@ -71,6 +71,7 @@ func serveUntilStopped(running *node.Node, signals <-chan os.Signal) error {
 				continue
 			}
 			if received == syscall.SIGTERM {
+				runUntilStopSignal(running.DrainS3)
 				ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
 				running.Leave(ctx)
 				cancel()

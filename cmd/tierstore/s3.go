@@ -33,6 +33,7 @@ Every s3 command needs an administrator's credential.`,
 		}
 		fmt.Fprintln(command.OutOrStdout(), "serving S3 at", server.GetURL())
 		<-command.Context().Done()
+		runUntilStopSignal(server.Drain)
 		return server.Close()
 	})
 	flags := command.Flags()

@@ -22,6 +22,12 @@ var descriptionPattern = regexp.MustCompile(
 	`md5|sha-?\d|crc-?\d|blake\d|xxh|checksum|mtime|s3cmd-attrs|^mc-attrs$|` +
 		`(^|[-_.]|content|file|last)(hash|digest|etag|sha|crc|size|length|modified)($|[-_.](millis|time|at)$)`)
 
+// isSyncState reports whether rclone, s3cmd or mc skips a file on the evidence of attribute.
+func isSyncState(attribute clientcore.ExtendedAttribute) bool {
+	name, isUser := strings.CutPrefix(attribute.Name, userAttributePrefix)
+	return isUser && slices.Contains([]string{"mtime", "md5chksum", "s3cmd-attrs", "mc-attrs"}, name)
+}
+
 func isDescription(attribute clientcore.ExtendedAttribute) bool {
 	name, isUser := strings.CutPrefix(attribute.Name, userAttributePrefix)
 	return isUser && descriptionPattern.MatchString(name) || attribute.Name == encodingAttributeName
@@ -49,6 +55,10 @@ func (record *contentRecord) trackDescriptions(attributes []clientcore.ExtendedA
 // that an S3 request stored with earlier content.
 func getCurrentAttributes(info *clientcore.Info) []clientcore.ExtendedAttribute {
 	record, found := decodeContentRecord(info)
+	if !found && slices.ContainsFunc(info.Extended, isSyncState) {
+		// No S3 request has stored this file, so `cp -a` or an editor has copied the state from another.
+		return slices.DeleteFunc(slices.Clone(info.Extended), isSyncState)
+	}
 	if !found || record.changeTime == info.ChangeTime {
 		return info.Extended
 	}

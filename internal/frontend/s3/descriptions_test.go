@@ -47,3 +47,13 @@ func TestContentRecordOfFormat1(t *testing.T) {
 	info.ModifyTime = 2
 	require.Equal(t, info.Extended[:1], getCurrentAttributes(&info))
 }
+
+func TestCopiedSyncStateIsOmitted(t *testing.T) {
+	e := startEndpoint(t)
+	attributes := clientcore.Attributes{Extended: []clientcore.ExtendedAttribute{
+		{Name: "user.author", Value: "Ada"}, {Name: "user.md5chksum", Value: "old"}, {Name: "user.mtime", Value: "1"},
+	}}
+	_, err := e.store.Apply(t.Context(), clientcore.Put("bucket/copy", clientcore.Bytes([]byte("edited"))).WithAttributes(attributes, 0))
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"author": "Ada"}, e.headObject("copy").Metadata)
+}

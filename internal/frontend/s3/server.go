@@ -43,6 +43,8 @@ const (
 	// stallTimeout bounds every other read from and write to an S3 client.
 	stallTimeout    = time.Minute
 	shutdownTimeout = 5 * time.Second
+	// drainTimeout bounds the wait for transfers at a planned stop. The systemd unit allows for it.
+	drainTimeout = 10 * time.Minute
 	// maxConnections keeps S3 clients from exhausting a node's file descriptors.
 	maxConnections = 16384
 	maxHeaderBytes = 64 << 10
@@ -131,6 +133,15 @@ func openListener(settings Config) (listener net.Listener, scheme string, err er
 
 // GetURL returns the scheme and address that the server listens on.
 func (s *Server) GetURL() string { return s.url }
+
+// Drain refuses new connections, and waits for the requests in progress until ctx or drainTimeout ends.
+func (s *Server) Drain(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
+	defer cancel()
+	if err := s.httpServer.Shutdown(ctx); err != nil {
+		s.logger.Warn("S3 requests are still in progress", "error", err)
+	}
+}
 
 // Close waits briefly for requests in progress and closes every connection.
 func (s *Server) Close() error {

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"context"
+
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/s3"
 )
@@ -25,6 +27,13 @@ func (n *Node) startS3() error {
 	}
 	n.closers = append(n.closers, n.s3Server.Close)
 	return nil
+}
+
+// DrainS3 precedes Leave, whose timeout is too short for a large transfer.
+func (n *Node) DrainS3(ctx context.Context) {
+	if n.s3Server != nil {
+		n.s3Server.Drain(ctx)
+	}
 }
 
 // stopS3 lets S3 requests in progress finish while the node still serves them.
