@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -36,6 +38,12 @@ func newBackupCommand() *cobra.Command {
 
 // writeBackupFile replaces path only by a complete backup that is on disk.
 func writeBackupFile(ctx context.Context, store *clientcore.Client, prefix, path string) (summary backup.Summary, _ error) {
+	// A closed terminal must not leave the partial file. Under nohup the signal stays ignored.
+	if !signal.Ignored(syscall.SIGHUP) {
+		var stop context.CancelFunc
+		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+		defer stop()
+	}
 	info, err := os.Stat(path)
 	if err == nil && !info.Mode().IsRegular() {
 		return summary, fmt.Errorf("%q is not a regular file; use - to write to standard output: %w", path, clientcore.ErrInvalid)

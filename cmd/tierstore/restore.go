@@ -4,7 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"fmt"
-	"os"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -19,7 +19,7 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Write the objects of a backup into the store",
 		Long: `Write the objects of a backup into the store, with their attributes and new versions.
 A restore is not atomic: start applications after it ends. Repeat an interrupted one with --overwrite,
-which first verifies the whole backup unless it comes from a pipe.
+which first verifies the whole backup. A pipe then passes through a temporary file in $TMPDIR.
 
 With --to, an object that leaves a restricted directory loses the permissions that this directory denied.`,
 		Example: `  tierstore restore --verify-only /backups/monday.tsb
@@ -42,19 +42,17 @@ With --to, an object that leaves a restricted directory loses the permissions th
 	command.MarkFlagsMutuallyExclusive("list", "verify-only", "to")
 	command.MarkFlagsMutuallyExclusive("list", "overwrite")
 	runRestore := attachClient(command, func(command *cobra.Command, store *clientcore.Client, arguments []string) error {
-		// A damaged backup must not replace some objects and then fail. A pipe cannot be read twice.
-		info, err := os.Stat(arguments[0])
-		if options.MayOverwrite && arguments[0] != "-" && err == nil && info.Mode().IsRegular() {
-			if _, err := verifyBackup(command, arguments[0]); err != nil {
-				return fmt.Errorf("verify %s before overwriting: %w", arguments[0], err)
-			}
-		}
 		input, err := openInputFile(command, arguments[0])
 		if err != nil {
 			return err
 		}
 		defer input.Close()
-		summary, err := backup.Restore(command.Context(), store, input, options)
+		// Unlike its wrapper, standard input may be able to seek.
+		var source io.Reader = input
+		if arguments[0] == "-" {
+			source = command.InOrStdin()
+		}
+		summary, err := backup.Restore(command.Context(), store, source, options)
 		return printBackupSummary(command, "restored", summary, err)
 	}).RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {

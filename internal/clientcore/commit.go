@@ -169,7 +169,7 @@ func (c *Client) Delete(ctx context.Context, key string) (Version, error) {
 // gets those that source inherits.
 func (c *Client) Copy(ctx context.Context, source, destination string) (Version, error) {
 	return c.deriveObject(ctx, source, destination, func(tx *Tx, info Info) (err error) {
-		mask := SetAll
+		mask := info.GetCopyMask()
 		if info.Mode == 0 {
 			mask &^= object.SetAccess
 			_, err = tx.Stat(ctx, destination)

@@ -109,7 +109,7 @@ func SetAttributes(key string, attributes Attributes, mask AttributeMask) Mutati
 // transaction needs the condition IfVersion(source, info.Version). The descriptors of
 // mounts follow the file, for which Commit adds an internal record.
 func Move(source, destination string, info Info) []Mutation {
-	put := Put(destination, CopyOf(source, info)).WithAttributes(info.Attributes, SetAll).WithFileID(info.FileID)
+	put := Put(destination, CopyOf(source, info)).WithAttributes(info.Attributes, info.GetCopyMask()).WithFileID(info.FileID)
 	put.wire.Generation = info.Generation
 	put.isMoveTarget = true
 	return []Mutation{Delete(source).WithFileID(info.FileID), put}

@@ -112,7 +112,7 @@ func (t *Transaction) CheckAdmission() error {
 	for index := range t.Mutations {
 		count := len(t.Mutations[index].Attributes.Extended)
 		// A mutation may remove every attribute and set as many others.
-		if count > 2*MaxAttributeCount {
+		if count > 2*MaxAttributeCount && t.Mutations[index].Mask&IgnoreAttributeCount == 0 {
 			return fmt.Errorf("mutation %d changes %d extended attributes, limit %d: %w",
 				index, count, 2*MaxAttributeCount, ErrTooLarge)
 		}

@@ -261,7 +261,7 @@ func (e *evaluation) applyMutation(index int) Status {
 	}
 	record.Merge(&mutation.Attributes, mutation.Mask)
 	e.applyRehearsalRule(mutation.Key, &record)
-	if e.isTooLarge(&record, previous) {
+	if e.isTooLarge(&record, previous, mutation.Mask) {
 		return StatusTooLarge
 	}
 	if size := record.GetInlineSize(); size > MaxRecordInlineSize && size > previous.GetInlineSize() {
@@ -278,13 +278,13 @@ func (e *evaluation) applyRelayout(mutation *Mutation, previous *Record) {
 	record := *previous
 	record.Revision = e.version
 	isSwapped := e.swapRange(&record, mutation.Number, mutation.Digest, mutation.Value, MaxRelayoutExtentCount)
-	if isSwapped && !e.isTooLarge(&record, previous) {
+	if isSwapped && !e.isTooLarge(&record, previous, 0) {
 		e.setRecord(mutation.Key, allocateRecord(record))
 	}
 }
 
 // isTooLarge reports whether record, the successor of previous, exceeds a limit.
-func (e *evaluation) isTooLarge(record, previous *Record) bool {
+func (e *evaluation) isTooLarge(record, previous *Record, mask AttributeMask) bool {
 	if record.Size > MaxObjectSize || record.GetExtendedSize() > MaxAttributesSize {
 		return true
 	}
@@ -296,7 +296,7 @@ func (e *evaluation) isTooLarge(record, previous *Record) bool {
 	if previous != nil {
 		maxAttributeCount = max(maxAttributeCount, len(previous.Extended))
 	}
-	return record.GetExtentCount() > MaxExtentCount || len(record.Extended) > maxAttributeCount
+	return record.GetExtentCount() > MaxExtentCount || len(record.Extended) > maxAttributeCount && mask&IgnoreAttributeCount == 0
 }
 
 // The number of extents decides outcomes, so the next three methods give a legacy entry

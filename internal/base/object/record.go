@@ -83,7 +83,19 @@ const (
 	SetModifyTime
 	// ClearPrivileges applies DropPrivileges to the resulting mode.
 	ClearPrivileges
+	// IgnoreAttributeCount exempts a mutation from MaxAttributeCount. It is for the copy of
+	// an object that a release without that limit has written.
+	IgnoreAttributeCount
 )
+
+// GetCopyMask returns the mask of a Put that gives its object all of the attributes.
+func (a *Attributes) GetCopyMask() AttributeMask {
+	mask := SetAccess | SetAccessTime | SetModifyTime
+	if len(a.Extended) > MaxAttributeCount {
+		mask |= IgnoreAttributeCount
+	}
+	return mask
+}
 
 // Merge copies the fields in mask and applies the extended attributes of changes.
 func (a *Attributes) Merge(changes *Attributes, mask AttributeMask) {

@@ -17,6 +17,12 @@ type accessRules struct {
 	restrictions []clientcore.Attributes
 }
 
+const groupSearch, otherSearch = 0o010, 0o001
+
+func deniesSearch(directory *clientcore.Attributes) bool {
+	return directory.Mode&groupSearch == 0 || directory.Mode&otherSearch == 0
+}
+
 // loadAccessRules compares the backup's ancestors with those of the destination.
 func (r *restorer) loadAccessRules(ctx context.Context, ancestors []ancestor) error {
 	key := r.getParent() + "child/"
@@ -31,7 +37,10 @@ func (r *restorer) loadAccessRules(ctx context.Context, ancestors []ancestor) er
 	for _, directory := range slices.Backward(ancestors) {
 		recorded.InheritAccess(key, &directory.attributes)
 		hasSameAccess := func(other clientcore.Object) bool { return other.HasSameAccess(&directory.attributes) }
-		if r.isMove() && !slices.ContainsFunc(existing, hasSameAccess) {
+		// restoreAncestors leaves a directory that the credential cannot write, or that exists without a mode.
+		hasMode := func(other clientcore.Object) bool { return other.Key == directory.key && other.Mode != 0 }
+		isLost := deniesSearch(&directory.attributes) && !slices.ContainsFunc(existing, hasMode)
+		if (r.isMove() || isLost) && !slices.ContainsFunc(existing, hasSameAccess) {
 			r.access.restrictions = append(r.access.restrictions, directory.attributes)
 		}
 	}
@@ -54,10 +63,10 @@ func (r *restorer) loadAccessRules(ctx context.Context, ancestors []ancestor) er
 
 // applyRules removes the access of every class of users that could not search one of the restrictions.
 func (a *accessRules) applyRules(key string, attributes *clientcore.Attributes) {
-	const groupSearch, otherSearch, groupBits, otherBits, setUserID = 0o010, 0o001, 0o070, 0o007, 0o4000
+	const groupBits, otherBits, setUserID = 0o070, 0o007, 0o4000
 	attributes.InheritAccess(key, &a.inherited)
 	for _, directory := range a.restrictions {
-		if attributes.Mode == 0 || directory.Mode&groupSearch != 0 && directory.Mode&otherSearch != 0 {
+		if attributes.Mode == 0 || !deniesSearch(&directory) {
 			continue
 		}
 		attributes.Mode &^= otherBits

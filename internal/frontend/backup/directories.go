@@ -8,6 +8,8 @@ import (
 	"slices"
 	"syscall"
 
+	"golang.org/x/sync/errgroup"
+
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 )
@@ -25,7 +27,7 @@ var placeholder = clientcore.Attributes{
 // An existing directory holds other objects, and is not changed.
 func (r *restorer) restoreAncestors(ctx context.Context, ancestors []ancestor) error {
 	for _, directory := range ancestors {
-		err := clientcore.RetryOverloaded(ctx, func() error { return r.restoreAncestor(ctx, &directory) })
+		err := retryTransient(ctx, r.client, directory.key, func() error { return r.restoreAncestor(ctx, &directory) })
 		if err != nil && !errors.Is(err, clientcore.ErrConflict) && !errors.Is(err, clientcore.ErrPermission) {
 			return fmt.Errorf("restore directory %q: %w", directory.key, err)
 		}
@@ -66,7 +68,7 @@ func (r *restorer) createPlaceholders(ctx context.Context, entries []pendingEntr
 	const chunkLength = 250
 	for keys := range slices.Chunk(slices.Sorted(maps.Keys(isPlaceholder)), chunkLength) {
 		err := clientcore.ErrConflict
-		for errors.Is(err, clientcore.ErrConflict) {
+		for errors.Is(err, clientcore.ErrConflict) && !errors.Is(err, clientcore.ErrUnknownOutcome) {
 			err = r.tryCreatePlaceholders(ctx, keys, isPlaceholder)
 		}
 		if err != nil {
@@ -99,4 +101,32 @@ func (r *restorer) tryCreatePlaceholders(ctx context.Context, keys []string, isP
 		_, err = r.client.Commit(ctx, transaction)
 	}
 	return err
+}
+
+// restoredDirectory is a directory with the modification time that the backup has for it.
+type restoredDirectory struct {
+	key        string
+	modifyTime int64
+}
+
+// restoreDirectoryTimes runs last, because each restored entry changes the time of its directory.
+func (r *restorer) restoreDirectoryTimes(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelCommits)
+	for chunk := range slices.Chunk(r.directories, maxBatchCount) {
+		group.Go(func() error {
+			mutations := make([]clientcore.Mutation, len(chunk))
+			for index, directory := range chunk {
+				mutations[index] = clientcore.SetAttributes(directory.key, clientcore.Attributes{ModifyTime: directory.modifyTime}, clientcore.SetModifyTime)
+			}
+			return retryTransient(ctx, r.client, chunk[0].key, func() error {
+				_, err := r.client.Apply(ctx, mutations...)
+				return err
+			})
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("restore the modification times of directories: %w", err)
+	}
+	return nil
 }

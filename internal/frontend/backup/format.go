@@ -171,7 +171,7 @@ func readHeader(input *bufio.Reader) (record, error) {
 }
 
 // readEntries calls consume, which must read the content, for each entry.
-func readEntries(input io.Reader, consume func(*record) error) (Summary, error) {
+func readEntries(input *bufio.Reader, consume func(*record) error) (Summary, error) {
 	var count, size int64
 	for {
 		next, err := readRecord(input)
@@ -182,12 +182,27 @@ func readEntries(input io.Reader, consume func(*record) error) (Summary, error) 
 			if next.kind != kindTrailer || next.summary.ObjectCount != count || next.summary.ObjectBytes != size {
 				return Summary{}, fmt.Errorf("backup has %d objects of %d bytes, its trailer %+v: %w", count, size, next.summary, object.ErrCorrupt)
 			}
-			return next.summary, nil
+			return next.summary, checkEnd(input)
 		}
 		if err := consume(&next); err != nil {
 			return Summary{}, fmt.Errorf("key %q: %w", next.key, err)
 		}
 		count, size = count+1, size+next.info.Size
+	}
+}
+
+// checkEnd accepts only zeros after the trailer, with which a tape or dd pads its last block.
+func checkEnd(input *bufio.Reader) error {
+	for {
+		next, err := input.ReadByte()
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case next != 0:
+			return fmt.Errorf("input continues after the backup's trailer; pass concatenated backups one by one: %w", object.ErrInvalid)
+		}
 	}
 }
 

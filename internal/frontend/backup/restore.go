@@ -20,6 +20,8 @@ const (
 	maxBatchCount      = 1000
 	maxBatchSize       = 4 << 20
 	maxParallelCommits = 8
+	// attributeOverhead keeps a batch of many short attributes within the cost limit of a transaction.
+	attributeOverhead = 32
 )
 
 type restorer struct {
@@ -32,6 +34,9 @@ type restorer struct {
 	access accessRules
 	// spool is an unlinked temporary file, or nil.
 	spool *os.File
+	// rewindInput points input at the first entry. It is nil unless the input has been verified.
+	rewindInput func() error
+	directories []restoredDirectory
 }
 
 // Options configures Restore.
@@ -51,7 +56,8 @@ type pendingEntry struct {
 }
 
 // Restore writes the selected objects of a backup with their attributes, and returns their
-// summary. It commits an object only after verifying it, and is not atomic.
+// summary. It commits an object only after verifying it, and is not atomic. With a selection
+// or MayOverwrite it first verifies the whole backup.
 func Restore(ctx context.Context, store *clientcore.Client, input io.Reader, options Options) (Summary, error) {
 	r := restorer{client: store, input: bufio.NewReaderSize(input, maxBufferedSize)}
 	err := r.prepareRestore(ctx, input, &options)
@@ -61,6 +67,14 @@ func Restore(ctx context.Context, store *clientcore.Client, input io.Reader, opt
 	if err != nil {
 		return Summary{}, err
 	}
+	restored, err := r.restoreEntries(ctx)
+	if err != nil {
+		return restored, err
+	}
+	return restored, r.restoreDirectoryTimes(ctx)
+}
+
+func (r *restorer) restoreEntries(ctx context.Context) (Summary, error) {
 	r.group, ctx = errgroup.WithContext(ctx)
 	r.group.SetLimit(maxParallelCommits)
 	restored := Summary{Prefix: r.destination}
@@ -71,6 +85,9 @@ func Restore(ctx context.Context, store *clientcore.Client, input io.Reader, opt
 		restored.ObjectCount++
 		restored.ObjectBytes += entry.info.Size
 		entry.key = r.mapKey(entry.key)
+		if object.IsDirectory(entry.key) {
+			r.directories = append(r.directories, restoredDirectory{entry.key, entry.info.ModifyTime})
+		}
 		return r.restoreObject(ctx, entry)
 	})
 	if err == nil {
@@ -86,11 +103,24 @@ func (r *restorer) prepareRestore(ctx context.Context, input io.Reader, options 
 	if err == nil {
 		r.keyMapping, err = newKeyMapping(options, header.summary.Prefix)
 	}
-	if err == nil && r.Selection != (Selection{Prefix: header.summary.Prefix}) {
-		err = r.prepareSelection(input, &header)
+	collisions := newCollisionCheck(r.client)
+	if err == nil {
+		err = collisions.addDestination(ctx, r.destination)
+	}
+	if err == nil && (options.MayOverwrite || r.Selection != Selection{Prefix: header.summary.Prefix}) {
+		err = r.verifyInput(input, &header, func(key string) error {
+			// An empty destination has nothing to collide with.
+			if !options.MayOverwrite {
+				return nil
+			}
+			return collisions.addKey(ctx, r.mapKey(key))
+		})
 	}
 	if err == nil && !options.MayOverwrite {
 		err = r.checkDestination(ctx)
+	}
+	if err == nil {
+		err = collisions.checkCollisions(ctx, r.visitKeys)
 	}
 	if err == nil && !r.isMove() {
 		err = r.restoreAncestors(ctx, header.ancestors)
@@ -132,7 +162,11 @@ func checkEmpty(ctx context.Context, store *clientcore.Client, prefix string) er
 func (r *restorer) restoreObject(ctx context.Context, entry *record) error {
 	if entry.info.Size > maxBufferedSize {
 		uploader := r.client.NewUploader(ctx)
-		err := readContent(r.input, uploader, entry.info.Size)
+		filter := newHoleFilter(uploader, entry.info.Size)
+		err := readContent(r.input, filter, entry.info.Size)
+		if err == nil {
+			err = filter.flushZeros()
+		}
 		if err != nil {
 			return cmp.Or(err, uploader.Close())
 		}
@@ -140,7 +174,7 @@ func (r *restorer) restoreObject(ctx context.Context, entry *record) error {
 		if err != nil {
 			return cmp.Or(err, uploader.Close())
 		}
-		r.batch = append(r.batch, pendingEntry{entry, value})
+		r.batch = append(r.batch, pendingEntry{entry, filter.insertHoles(value)})
 		r.commitBatch(ctx, uploader)
 		return ctx.Err()
 	}
@@ -151,7 +185,7 @@ func (r *restorer) restoreObject(ctx context.Context, entry *record) error {
 	r.batch = append(r.batch, pendingEntry{entry, clientcore.Bytes(content.Bytes())})
 	r.batchSize += content.Len() + len(entry.key)
 	for _, attribute := range entry.info.Extended {
-		r.batchSize += len(attribute.Name) + len(attribute.Value)
+		r.batchSize += len(attribute.Name) + len(attribute.Value) + attributeOverhead
 	}
 	if len(r.batch) == maxBatchCount || r.batchSize >= maxBatchSize {
 		r.commitBatch(ctx, nil)
@@ -170,7 +204,7 @@ func (r *restorer) commitBatch(ctx context.Context, uploader *clientcore.Uploade
 		if uploader != nil {
 			defer uploader.Close()
 		}
-		return clientcore.RetryOverloaded(ctx, func() error { return r.commitEntries(ctx, batch) })
+		return retryTransient(ctx, r.client, batch[0].key, func() error { return r.commitEntries(ctx, batch) })
 	})
 }
 
@@ -181,7 +215,7 @@ func (r *restorer) commitEntries(ctx context.Context, entries []pendingEntry) er
 	}
 	mutations := make([]clientcore.Mutation, len(entries))
 	for index, entry := range entries {
-		attributes, mask := entry.info.Attributes, clientcore.SetAll
+		attributes, mask := entry.info.Attributes, entry.info.GetCopyMask()
 		if object.GetParent(entry.key) == r.getParent() {
 			r.access.applyRules(entry.key, &attributes)
 		}

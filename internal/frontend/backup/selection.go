@@ -5,10 +5,10 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strings"
 
+	"tierstore.example/tierstore/internal/base/diskio"
 	"tierstore.example/tierstore/internal/base/object"
 )
 
@@ -72,7 +72,7 @@ func (m *keyMapping) getParent() string {
 // scanSelection verifies the rest of input, adds the directories above the selection to
 // header.ancestors, and copies the selected entries with a trailer to output. A backup has
 // no order, so those directories can follow the objects that they protect.
-func scanSelection(input io.Reader, header *record, selection Selection, output io.Writer) error {
+func scanSelection(input *bufio.Reader, header *record, selection Selection, output io.Writer, visit func(key string) error) error {
 	buffered := bufio.NewWriterSize(output, maxBufferedSize)
 	trailer := record{kind: kindTrailer}
 	summary, err := readEntries(input, func(entry *record) error {
@@ -85,13 +85,15 @@ func scanSelection(input io.Reader, header *record, selection Selection, output 
 		}
 		trailer.summary.ObjectCount++
 		trailer.summary.ObjectBytes += entry.info.Size
-		err := writeRecord(buffered, entry)
-		return cmp.Or(err, readContent(io.TeeReader(input, buffered), io.Discard, entry.info.Size))
+		if err := cmp.Or(visit(entry.key), writeRecord(buffered, entry)); err != nil {
+			return err
+		}
+		return readContent(io.TeeReader(input, buffered), io.Discard, entry.info.Size)
 	})
 	if err != nil {
 		return err
 	}
-	if trailer.summary.ObjectCount == 0 {
+	if trailer.summary.ObjectCount == 0 && selection != (Selection{Prefix: summary.Prefix}) {
 		return fmt.Errorf("no key in the backup of prefix %q matches %q: %w",
 			summary.Prefix, selection.Prefix, object.ErrNotFound)
 	}
@@ -103,9 +105,9 @@ func scanSelection(input io.Reader, header *record, selection Selection, output 
 	return cmp.Or(writeRecord(buffered, &trailer), buffered.Flush())
 }
 
-// prepareSelection runs scanSelection, and then points r.input at the first entry again. If source,
+// verifyInput runs scanSelection, and then points r.input at the first entry again. If source,
 // which r.input reads, cannot seek, the selected entries pass through r.spool.
-func (r *restorer) prepareSelection(source io.Reader, header *record) (err error) {
+func (r *restorer) verifyInput(source io.Reader, header *record, visit func(key string) error) (err error) {
 	var offset int64
 	file, canSeek := source.(io.ReadSeeker)
 	if canSeek {
@@ -114,20 +116,33 @@ func (r *restorer) prepareSelection(source io.Reader, header *record) (err error
 	}
 	output := io.Discard
 	if !canSeek || err != nil {
-		r.spool, err = os.CreateTemp("", "tierstore-restore-")
-		if err == nil {
-			err = os.Remove(r.spool.Name())
-		}
+		r.spool, err = diskio.CreateUnlinkedFile("")
 		if err != nil {
 			return fmt.Errorf("create a temporary file for the selected objects: %w", err)
 		}
 		file, output, offset = r.spool, r.spool, 0
 	}
-	err = scanSelection(r.input, header, r.Selection, output)
-	if err != nil {
+	r.rewindInput = func() error {
+		r.input.Reset(file)
+		_, err := file.Seek(offset, io.SeekStart)
 		return err
 	}
-	r.input.Reset(file)
-	_, err = file.Seek(offset, io.SeekStart)
-	return err
+	if err := scanSelection(r.input, header, r.Selection, output, visit); err != nil {
+		return fmt.Errorf("verify the backup before restoring: %w", err)
+	}
+	return r.rewindInput()
+}
+
+// visitKeys passes each restored key to visit, if verifyInput has run.
+func (r *restorer) visitKeys(visit func(key string)) error {
+	if r.rewindInput == nil {
+		return nil
+	}
+	_, err := readEntries(r.input, func(entry *record) error {
+		if r.Contains(entry.key) {
+			visit(r.mapKey(entry.key))
+		}
+		return readContent(r.input, io.Discard, entry.info.Size)
+	})
+	return cmp.Or(err, r.rewindInput())
 }

@@ -16,6 +16,9 @@ import (
 const (
 	identityPrefix        = "identity-"
 	currentIdentityPrefix = identityPrefix + "v1-"
+	// upgradeMarkerName makes the releases before protocol 4, which ignore the file of the cluster
+	// version, refuse the directory as an unknown format. They would discard its log as damaged.
+	upgradeMarkerName = identityPrefix + "upgraded-to-protocol-4"
 )
 
 // openDataDirectory locks the directory and refuses one that belongs to another
@@ -37,7 +40,7 @@ func (n *Node) openDataDirectory() error {
 	expected := fmt.Sprintf("%s%s-node%d", currentIdentityPrefix, n.members.ClusterID, n.self.ID)
 	for _, name := range names {
 		switch {
-		case name == expected || !strings.HasPrefix(name, identityPrefix):
+		case name == expected || name == upgradeMarkerName || !strings.HasPrefix(name, identityPrefix):
 		case strings.HasPrefix(name, currentIdentityPrefix):
 			return fmt.Errorf("data_directory %s belongs to another node or cluster: it has %s, expected %s: %w", directory, name, expected, object.ErrInvalid)
 		default:
@@ -47,8 +50,10 @@ func (n *Node) openDataDirectory() error {
 	if err := n.loadClusterVersion(names); err != nil {
 		return fmt.Errorf("data_directory %s: %w", directory, err)
 	}
-	if err := os.WriteFile(filepath.Join(directory, expected), nil, 0o600); err != nil {
-		return err
+	for _, name := range []string{expected, upgradeMarkerName} {
+		if err := os.WriteFile(filepath.Join(directory, name), nil, 0o600); err != nil {
+			return err
+		}
 	}
 	if n.self.Metadata {
 		n.reserve = diskio.OpenReserve(n.fs, filepath.Join(directory, "reserve"))

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore/clienttest"
+)
+
+// hangupMetadata sends SIGHUP to the process, and blocks a scan until it is cancelled.
+type hangupMetadata struct{ object.Metadata }
+
+func (hangupMetadata) Scan(ctx context.Context, _ string, _ func([]object.KeyedRecord) error) (object.Timestamp, error) {
+	if err := syscall.Kill(os.Getpid(), syscall.SIGHUP); err != nil {
+		return 0, err
+	}
+	<-ctx.Done()
+	return 0, ctx.Err()
+}
+
+func TestHangupLeavesNoPartialBackup(t *testing.T) {
+	// The test may run under nohup.
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGHUP)
+	defer signal.Stop(signals)
+	cluster := clienttest.Start(t, clienttest.Options{WrapMetadata: func(_ int, metadata object.Metadata) object.Metadata {
+		return hangupMetadata{metadata}
+	}})
+	directory := t.TempDir()
+	_, err := writeBackupFile(t.Context(), cluster.NewClient(t, 0), "", filepath.Join(directory, "backup.tsb"))
+	require.ErrorIs(t, err, context.Canceled)
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}
