@@ -79,7 +79,7 @@ func (h *handle) extendCommitted(r *request, size int64) (isDone bool, _ error) 
 	if err != nil || current.Size >= size {
 		return true, err
 	}
-	err = f.commitInPlace(r)
+	err = f.commitOrKeepInPlace(r)
 	if err != nil {
 		return true, err
 	}

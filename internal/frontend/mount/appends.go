@@ -66,7 +66,7 @@ func (h *handle) endPartialAppend(r *request, f *file) {
 	}
 	err := f.writeToBuffer(r, appendOffset, data)
 	if err != nil {
-		h.loss.CompareAndSwap(nil, &dataLoss{cause: err})
+		f.recordUnbufferedLoss(h, err)
 		return
 	}
 	f.writeBuffer.addWriter(writer{h, lockOwner})
@@ -79,11 +79,5 @@ func (f *file) commitAppends(r *request, baseSize, end int64) error {
 	if len(d.appended) == 0 || end <= max(baseSize, d.size) || f.isUnlinked() {
 		return nil
 	}
-	err := f.submitWriteBuffer(r)
-	if err == nil {
-		f.clearWriteBuffer()
-	} else if !isTransient(err) || f.isPending || d.uploader != nil {
-		return f.failWriteBuffer(err)
-	}
-	return err
+	return f.commitOrKeepInPlace(r)
 }

@@ -3,7 +3,6 @@ package mount
 import (
 	"cmp"
 	"errors"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -14,24 +13,39 @@ import (
 
 // commit makes the write buffer durable, or drops it and records the failure.
 func (f *file) commit(w waiter) error {
+	err := f.commitOrKeep(w)
+	if err != nil && f.writeBuffer != nil {
+		return f.failWriteBuffer(err)
+	}
+	return err
+}
+
+// commitOrKeep is commit for a caller that does not tell the writers of a failure. After a
+// transient one it keeps the write buffer for the write-back.
+func (f *file) commitOrKeep(w waiter) error {
 	wasPending := f.isPending
-	err := f.commitInPlace(w)
+	err := f.commitOrKeepInPlace(w)
 	if err == nil && wasPending && !f.isPending {
 		f.handOverHandles()
 	}
 	return err
 }
 
-// commitInPlace is commit for a caller that goes on using f.
-func (f *file) commitInPlace(w waiter) error {
+// commitOrKeepInPlace is commitOrKeep for a caller that goes on using f.
+func (f *file) commitOrKeepInPlace(w waiter) error {
 	if f.writeBuffer == nil {
 		return nil
 	}
-	if err := f.submitWriteBuffer(w); err != nil {
+	err := f.submitWriteBuffer(w)
+	switch {
+	case err == nil:
+		f.clearWriteBuffer()
+	case !isTransient(err) || f.writeBuffer.uploader != nil || f.isAbandoned.Load():
 		return f.failWriteBuffer(err)
+	default:
+		f.scheduleWriteBack()
 	}
-	f.clearWriteBuffer()
-	return nil
+	return err
 }
 
 func (f *file) clearWriteBuffer() {
@@ -42,11 +56,16 @@ func (f *file) clearWriteBuffer() {
 		for _, fence := range f.writeBuffer.writerFences {
 			fence.RemoveWriter(f)
 		}
+		for _, ended := range f.writeBuffer.writers {
+			ended.handle.hasBufferedChanges.Store(false)
+		}
 		f.writeBuffer.discard()
 	}
 	f.writeBuffer, f.writeBackTimer = nil, nil
 	f.volume.mutex.Lock()
 	f.volume.noteWriteBufferEnd(f)
+	f.volume.unsynced.removeEntry(f.unsyncedRecord)
+	f.unsyncedRecord = nil
 	f.volume.mutex.Unlock()
 	f.isDirty.Store(f.isPending)
 	f.recordHandles()
@@ -71,6 +90,9 @@ func (f *file) submitWriteBuffer(w waiter) error {
 		v.mutex.Unlock()
 	}
 	for {
+		if f.isAbandoned.Load() {
+			return errAbandoned
+		}
 		known := f.getPublishedEntry()
 		var err error
 		if f.isPending && known.Version == 0 {
@@ -86,29 +108,44 @@ func (f *file) submitWriteBuffer(w waiter) error {
 
 // submit commits the write buffer to the file known, which created describes if it is new.
 func (f *file) submit(w waiter, known *entry, created *clientcore.Info, conditions ...clientcore.Condition) error {
-	v := f.volume
 	mutations, err := f.writeBuffer.getMutations(w, known.key, created)
 	if err != nil {
 		return err
 	}
-	transaction := clientcore.Transaction{
-		Conditions: conditions, Mutations: mutations, WallTime: f.writeBuffer.attributes.ChangeTime,
+	info := f.writeBuffer.getInfo(known.Info)
+	if f.writeBuffer.isReplacement() {
+		info.Generation = 0
 	}
+	return f.submitMutations(w, info, clientcore.Transaction{Conditions: conditions, Mutations: mutations})
+}
+
+// submitMutations commits transaction, which stands for the write buffer, and publishes the resulting info.
+// In that, Version is zero for a new file, and Generation for a new content.
+func (f *file) submitMutations(w waiter, info clientcore.Info, transaction clientcore.Transaction) error {
+	v, known := f.volume, f.getPublishedEntry()
+	transaction.WallTime = f.writeBuffer.attributes.ChangeTime
+	f.recordSubmission()
 	result, err := v.commitFenced(w, transaction, f.writeBuffer.fence)
+	f.recordOutcome(err)
 	if err != nil {
 		return err
 	}
-	info := f.writeBuffer.getInfo(known.Info)
+	isCreation := info.Version == 0
 	info.Version = result.Version
-	if f.writeBuffer.isReplacement() {
+	isNewContent := info.Generation == 0 && (isCreation || f.writeBuffer.isReplacement())
+	if isNewContent {
 		info.Generation = result.Version
 		f.noteCommittedRewrite(&info)
 	}
-	if created != nil {
+	if isCreation {
 		v.noteCreation(known.getAddress(), &info)
 	}
 	v.mutex.Lock()
 	f.publishIfNewer(&info)
+	if isNewContent {
+		// The lost changes would have been replaced too.
+		v.removeUnseenLoss(f.fileID)
+	}
 	v.mutex.Unlock()
 	if f.isPending {
 		f.endPending()
@@ -120,6 +157,8 @@ func (f *file) submit(w waiter, known *entry, created *clientcore.Info, conditio
 func (f *file) submitChanges(w waiter, known *entry) error {
 	if isFrozen(known) {
 		return unix.ESTALE
+	} else if f.writeBuffer.isReplacement() && !f.writeBuffer.isImmediate {
+		return f.submitReplacement(w, known)
 	}
 	// H26: the condition keeps the changes from a file that replaced this one.
 	err := f.submit(w, known, nil, requireUnreserved(known.key, known.FileID))
@@ -171,28 +210,29 @@ func (f *file) handOverHandles() {
 // followed. A replacement waits for its close, so that nobody sees a part of it.
 func (f *file) writeBack(w waiter) error {
 	if f.mutex.lock(w) != nil {
-		// The commit that holds the mutex includes the write buffer.
+		// The holder may be a read, which commits nothing.
+		if f.volume.ctx.Err() == nil {
+			go f.volume.runInBackground("write back", f.writeBack)
+		}
 		return nil //nolint:nilerr
 	}
 	defer f.mutex.unlock()
+	f.dropAbandonedBuffer()
 	writeBuffer := f.writeBuffer
-	if writeBuffer == nil || f.writeBackTimer == nil || writeBuffer.isReplacement() || f.isUnlinked() {
+	if writeBuffer == nil || f.writeBackTimer == nil || f.isUnlinked() {
 		return nil
 	}
-	isStreaming := writeBuffer.uploader != nil &&
-		time.Since(time.Unix(0, writeBuffer.attributes.ChangeTime)).Abs() < writeBackDelay
-	if isStreaming || f.isPending && len(writeBuffer.appended) == 0 {
-		f.writeBackTimer.Reset(writeBackDelay)
+	f.volume.mutex.Lock()
+	isRetry := f.isPending && f.isSealed
+	f.volume.mutex.Unlock()
+	if !isRetry && writeBuffer.isReplacement() {
+		f.countIdleInterval()
+	}
+	if !isRetry && (writeBuffer.isReplacement() || f.isPending && len(writeBuffer.appended) == 0) {
+		f.scheduleWriteBack()
 		return nil
 	}
-	err := f.submitWriteBuffer(w)
-	switch {
-	case err == nil:
-		f.clearWriteBuffer()
-	case isTransient(err) && !f.isPending && writeBuffer.uploader == nil:
-		f.writeBackTimer.Reset(writeBackDelay)
-	default:
-		_ = f.failWriteBuffer(err)
-	}
-	return err
+	w, cancel := f.withAbandonment(w)
+	defer cancel()
+	return f.commitOrKeep(w)
 }

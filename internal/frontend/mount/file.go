@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -46,6 +47,12 @@ type file struct {
 	mayHaveRewrites atomic.Bool
 	// writeBufferSize describes writeBuffer to those who cannot wait for mutex.
 	writeBufferSize writeBufferSize
+	// isAbandoned says that the next holder of mutex must drop writeBuffer.
+	isAbandoned atomic.Bool
+	// cancelWriteBack ends the latest write-back.
+	cancelWriteBack atomic.Pointer[context.CancelFunc]
+	// unsyncedRecord is the entry in volume.unsynced, or nil. Changing it requires both mutexes.
+	unsyncedRecord *atomic.Uint64
 
 	// volume.mutex guards these fields.
 	address
@@ -175,12 +182,18 @@ func (f *file) waitForWriter(r waiter, threadID uint32, isImmediate bool) (bool,
 	}
 	// The kernel has been told that a new file exists, so its commit must finish.
 	if f.isNew {
-		if err := f.mutex.lock(r); err != nil {
-			return false, err
-		}
-		f.mutex.unlock()
+		return f.waitForCommit(r)
 	}
 	return false, nil
+}
+
+// waitForCommit waits for a commit in flight, and reports whether f is still pending under its name.
+func (f *file) waitForCommit(w waiter) (isPending bool, _ error) {
+	if err := f.mutex.lock(w); err != nil {
+		return false, err
+	}
+	defer f.mutex.unlock()
+	return f.isPending && f.writeBuffer != nil && !f.isUnlinked(), nil
 }
 
 // lock locks and returns f or its successor.
@@ -190,6 +203,7 @@ func (f *file) lock(w waiter) (*file, error) {
 			return nil, err
 		}
 		if f.successor == nil {
+			f.dropAbandonedBuffer()
 			return f, nil
 		}
 		f.mutex.unlock()

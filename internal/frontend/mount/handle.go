@@ -40,6 +40,13 @@ type handle struct {
 	// loss is permanent once changes made through the descriptor have been dropped.
 	// foreignLoss is the latest loss in the file since the descriptor's last fsync.
 	loss, foreignLoss atomic.Pointer[dataLoss]
+	// hasBufferedChanges says that the descriptor is among the writers of the write buffer.
+	hasBufferedChanges atomic.Bool
+	// lastLockOwner identifies the process of the latest write.
+	lastLockOwner atomic.Uint64
+	// hasUnacknowledgedCommit says that changes made through the descriptor since its last
+	// successful fsync or close have been applied, or may have been.
+	hasUnacknowledgedCommit atomic.Bool
 
 	// file.mutex guards partial.
 	partial *partialAppend
@@ -56,6 +63,9 @@ func newHandle(threadID, flags uint32) *handle {
 func (f *file) attachHandle(h *handle) *handle {
 	h.file.Store(f)
 	f.handles = append(f.handles, h)
+	if !f.isPrivate {
+		h.foreignLoss.Store(f.volume.unseenLosses[f.fileID])
+	}
 	return h
 }
 
@@ -76,7 +86,8 @@ func (v *volume) openCommitted(
 	return h, v.newEntry(at, current.Info), nil
 }
 
-func (v *volume) openPending(r *request, at address, info clientcore.Info, flags uint32) (descriptor, entry, error) {
+func (v *volume) openPending(r *request, at address, current *cachedRecord, flags uint32) (descriptor, entry, error) {
+	info := current.Info
 	at.fileID = info.FileID
 	f := &file{
 		volume: v, opener: r.Caller, isNew: info.Version == 0, sealed: make(chan struct{}),
@@ -86,23 +97,32 @@ func (v *volume) openPending(r *request, at address, info clientcore.Info, flags
 	if flags&unix.O_TRUNC != 0 {
 		f.writeBuffer.keptSize = 0
 		f.writeBuffer.markModified()
+		f.writeBuffer.recordTruncation(nil)
 		if !f.isNew {
+			f.writeBuffer.truncated = current
 			f.writeBuffer.dropPrivileges(&r.Caller, info.Mode)
 		}
 	}
 	f.writeBuffer.fence = v.locks.GetFence(r.Pid)
+	isImmediate := flags&unix.O_TRUNC != 0 && flags&unix.O_APPEND != 0
+	f.writeBuffer.isImmediate = isImmediate
 	f.lastInfo = f.writeBuffer.getInfo(info)
+	if f.writeBuffer.isReplacement() {
+		f.mutex.tryLock()
+		f.scheduleWriteBack()
+		f.mutex.unlock()
+	}
 	v.mutex.Lock()
 	v.pendingFiles[at.key] = append(v.pendingFiles[at.key], f)
 	v.files[at.fileID] = append(v.files[at.fileID], f)
 	v.noteRewrites(at.fileID)
 	h, opened := f.attachHandle(newHandle(r.Pid, flags)), v.newEntry(at, f.lastInfo)
 	v.mutex.Unlock()
-	if flags&unix.O_TRUNC == 0 || flags&unix.O_APPEND == 0 {
+	if !isImmediate {
 		return h, opened, nil
 	}
 	// A log is shared, so a later truncation would drop the appends of other descriptors.
-	err := f.lockAndCommit(r)
+	err := h.sync(r)
 	if err != nil {
 		h.release()
 		return nil, entry{}, err
@@ -112,7 +132,7 @@ func (v *volume) openPending(r *request, at address, info clientcore.Info, flags
 
 func (v *volume) create(r *request, at address, attributes clientcore.Attributes, flags uint32) (descriptor, entry, error) {
 	if flags&unix.O_EXCL == 0 {
-		return v.openPending(r, at, newInfo(attributes), flags)
+		return v.openPending(r, at, &cachedRecord{Info: newInfo(attributes)}, flags)
 	}
 	// H25: only a commit decides which of two exclusive creators succeeds.
 	created, err := v.add(r, at, attributes, nil)
@@ -137,7 +157,13 @@ func (v *volume) open(r *request, at address, flags uint32) (descriptor, entry, 
 		at = found.getAddress()
 	}
 	isTruncating, fetch := flags&unix.O_TRUNC != 0, v.fetch
-	if isReadable(flags) && !isTruncating {
+	if isTruncating {
+		// Earlier in-place writes must not land on top of the replacement.
+		if err := v.findOpenFile(at.key, at.fileID).lockAndCommit(r); err != nil {
+			return nil, entry{}, err
+		}
+		fetch = v.fetchTruncated
+	} else if isReadable(flags) {
 		fetch = v.fetchForReading
 	}
 	key, openedAt := at.key, clock.Now()
@@ -153,11 +179,7 @@ func (v *volume) open(r *request, at address, flags uint32) (descriptor, entry, 
 	if !isTruncating {
 		return v.openCommitted(r, at, current, flags, openedAt)
 	}
-	// Earlier in-place writes must not land on top of the replacement.
-	if err := v.findOpenFile(key, at.fileID).lockAndCommit(r); err != nil {
-		return nil, entry{}, err
-	}
-	return v.openPending(r, at, current.Info, flags)
+	return v.openPending(r, at, current, flags)
 }
 
 // reopenPending returns no descriptor if the caller must open the committed file.
@@ -177,7 +199,7 @@ func (v *volume) reopenPending(r *request, pending *file, flags uint32) (descrip
 		if err != nil {
 			return nil, found, err
 		}
-		return v.openPending(r, found.getAddress(), found.Info, flags)
+		return v.openPending(r, found.getAddress(), &cachedRecord{Info: found.Info}, flags)
 	}
 	return nil, found, nil
 }
@@ -205,8 +227,7 @@ func (v *volume) joinPendingFile(r *request, at address, pending *file, flags ui
 	return f.attachHandle(newHandle(r.Pid, flags)), nil
 }
 
-// lockAndCommit commits the write buffer of f, which may be nil. A failure is also
-// reported to the descriptors that wrote.
+// lockAndCommit is commitOrKeep for a caller without the mutex of f, which may be nil.
 func (f *file) lockAndCommit(w waiter) error {
 	if f == nil || !f.isDirty.Load() {
 		return nil
@@ -216,7 +237,7 @@ func (f *file) lockAndCommit(w waiter) error {
 		return err
 	}
 	defer f.mutex.unlock()
-	return f.commit(w)
+	return f.commitOrKeep(w)
 }
 
 func (h *handle) release() {

@@ -1,20 +1,24 @@
 package mount
 
 import (
-	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
 
 	"tierstore.example/tierstore/internal/clientcore"
-	"tierstore.example/tierstore/internal/frontend/mount/callers"
 )
+
+// A loss belongs to the file, as with errseq in Linux. It fails one fsync of each descriptor that
+// was open at the time, and of each that is opened before an fsync has reported it. The descriptors
+// whose changes were lost also fail permanently.
 
 // openerProcess is the writer.lockOwner of a request that carries none.
 const openerProcess = 0
 
-// maxUnseenLosses bounds volume.unseenLosses.
-const maxUnseenLosses = 1 << 16
+// errAbandoned is the cause of a loss after abandonWriteBuffer.
+var errAbandoned = fmt.Errorf("a call failed while it waited for a commit of the file: %w", clientcore.ErrUnknownOutcome)
 
 // writer is a process that has changed a write buffer, and the descriptor that it used.
 type writer struct {
@@ -25,86 +29,157 @@ type writer struct {
 // dataLoss is the failure of one write buffer.
 type dataLoss struct {
 	cause error
-	// isReported says that a descriptor whose changes were lost has returned cause.
-	isReported atomic.Bool
+	// record is the entry in volume.unsynced while the loss is in volume.unseenLosses.
+	record *atomic.Uint64
 }
 
 func (d *writeBuffer) addWriter(added writer) {
 	if !slices.Contains(d.writers, added) {
 		d.writers = append(d.writers, added)
+		added.handle.hasBufferedChanges.Store(true)
+		added.handle.file.Load().recordHandles()
 	}
-}
-
-func (d *writeBuffer) hasChangesOf(h *handle) bool {
-	return slices.ContainsFunc(d.writers, func(other writer) bool { return other.handle == h })
 }
 
 // recordLoss precedes the dropping of f.writeBuffer. It requires f.mutex.
 func (f *file) recordLoss(cause error) {
-	loss := &dataLoss{cause: cause}
 	for _, lost := range f.writeBuffer.writers {
-		lost.handle.loss.CompareAndSwap(nil, loss)
+		lost.handle.setLoss(cause)
 	}
 	if f.isPending {
 		f.failure = cause
+		f.volume.mutex.Lock()
+		for _, h := range f.handles {
+			h.setLoss(cause)
+		}
+		f.volume.mutex.Unlock()
 	}
-	f.volume.mutex.Lock()
-	defer f.volume.mutex.Unlock()
-	for _, h := range f.handles {
-		if f.isPending {
-			h.loss.CompareAndSwap(nil, loss)
-		} else if len(f.writeBuffer.writers) > 0 {
-			h.foreignLoss.Store(loss)
+	if f.isPending || len(f.writeBuffer.writers) > 0 {
+		f.publishLoss(cause)
+	}
+}
+
+// recordUnbufferedLoss is for accepted data of h that did not reach the write buffer. It requires f.mutex.
+func (f *file) recordUnbufferedLoss(h *handle, cause error) {
+	h.setLoss(cause)
+	f.publishLoss(cause)
+	f.recordHandles()
+}
+
+// publishLoss makes the next fsync of each descriptor of the file fail, except in other rewrites.
+func (f *file) publishLoss(cause error) {
+	v, loss := f.volume, &dataLoss{cause: cause}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for _, other := range v.files[f.fileID] {
+		if other == f || !other.isPrivate {
+			for _, h := range other.handles {
+				h.foreignLoss.Store(loss)
+			}
 		}
 	}
+	if !f.isUncommitted() {
+		v.addUnseenLoss(f.fileID, loss)
+	}
+}
+
+// setLoss makes h fail permanently.
+func (h *handle) setLoss(cause error) {
+	if h.hasUnacknowledgedCommit.Load() {
+		cause = fmt.Errorf("only a part of the unacknowledged changes was applied: %w: %w", cause, clientcore.ErrUnknownOutcome)
+	}
+	h.loss.CompareAndSwap(nil, &dataLoss{cause: cause})
 }
 
 // reportLoss returns the cause of a loss of the descriptor's changes, or nil. It does
 // not clear the loss, because the caller may never see the result (H30).
 func (h *handle) reportLoss() error {
-	loss := h.loss.Load()
-	if loss == nil {
-		return nil
+	if loss := h.loss.Load(); loss != nil {
+		return loss.cause
 	}
-	loss.isReported.Store(true)
-	return loss.cause
+	return nil
 }
 
-// reportLossAtClose is reportLoss, except that a process in its exit cannot be told. The
-// next fsync of the file then reports the loss, even on a descriptor that is opened later.
-func (h *handle) reportLossAtClose(r *request) error {
-	loss := h.loss.Load()
-	// A thread gives up its descriptor table before it closes the descriptors.
-	if loss == nil || loss.isReported.Load() || callers.ReadStatus(r.Pid).GetNumber("FDSize", 10) > 0 {
-		return h.reportLoss()
+// reportForeignLoss returns a loss in the file once. Only fsync calls it, because the result of a
+// close is often discarded. The errno is EIO, as any other would deny that the changes of h were applied.
+func (h *handle) reportForeignLoss() error {
+	loss := h.foreignLoss.Swap(nil)
+	if loss == nil {
+		return nil
 	}
 	f := h.file.Load()
 	v := f.volume
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if v.unseenLosses == nil || len(v.unseenLosses) == maxUnseenLosses {
-		v.unseenLosses = make(map[uint64]*dataLoss)
+	if v.unseenLosses[f.fileID] == loss {
+		v.removeUnseenLoss(f.fileID)
 	}
-	v.unseenLosses[f.fileID] = loss
-	return loss.cause
+	return fmt.Errorf("changes of the file were dropped: %w: %w", loss.cause, clientcore.ErrUnknownOutcome)
 }
 
-func (f *file) takeUnseenLoss() *dataLoss {
-	v := f.volume
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	loss := v.unseenLosses[f.fileID]
-	delete(v.unseenLosses, f.fileID)
-	return loss
+// acknowledgeChanges precedes a reply that tells the caller that the changes of h are committed.
+func (h *handle) acknowledgeChanges() {
+	if h.hasUnacknowledgedCommit.Swap(false) && h.record != nil {
+		h.record.mayHaveApplied.Store(false)
+	}
 }
 
-// reportForeignLoss makes one fsync fail after a loss of another descriptor's changes
-// that nobody has been told of. The errno is EIO, as any other would deny that the
-// changes of h were applied.
-func (h *handle) reportForeignLoss() error {
-	loss := cmp.Or(h.file.Load().takeUnseenLoss(), h.foreignLoss.Swap(nil))
-	if loss == nil || loss.isReported.Load() {
-		return nil
+// recordSubmission precedes a commit of f.writeBuffer. It requires f.mutex.
+func (f *file) recordSubmission() {
+	f.volume.mutex.Lock()
+	defer f.volume.mutex.Unlock()
+	for _, submitted := range f.writeBuffer.writers {
+		if record := submitted.handle.record; record != nil {
+			record.mayHaveApplied.Store(true)
+		}
 	}
-	return fmt.Errorf("another descriptor's changes were dropped: %w: %w", loss.cause, clientcore.ErrUnknownOutcome)
+}
+
+// recordOutcome follows a commit of f.writeBuffer that has returned err. It requires f.mutex.
+func (f *file) recordOutcome(err error) {
+	f.volume.mutex.Lock()
+	defer f.volume.mutex.Unlock()
+	for _, submitted := range f.writeBuffer.writers {
+		h := submitted.handle
+		if err == nil || errors.Is(err, clientcore.ErrUnknownOutcome) {
+			h.hasUnacknowledgedCommit.Store(true)
+		}
+		if h.record != nil {
+			h.record.mayHaveApplied.Store(h.hasUnacknowledgedCommit.Load())
+		}
+	}
+}
+
+// abandonWriteBuffer is for a call that had to commit f, and whose wait for f.mutex has ended with
+// waitErr. It returns the error for that call. No commit of the write buffer starts afterwards.
+func (f *file) abandonWriteBuffer(waitErr error) error {
+	isFirst := !f.isAbandoned.Swap(true)
+	if cancel := f.cancelWriteBack.Load(); cancel != nil {
+		(*cancel)()
+	}
+	if isFirst {
+		go f.volume.runInBackground("drop a write buffer", func(w waiter) error {
+			locked, err := f.lock(w)
+			if err == nil {
+				locked.mutex.unlock()
+			}
+			return err
+		})
+	}
+	// The commit in flight may contain the caller's changes.
+	return errors.Join(clientcore.ErrUnknownOutcome, waitErr)
+}
+
+// dropAbandonedBuffer completes abandonWriteBuffer. It requires f.mutex.
+func (f *file) dropAbandonedBuffer() {
+	if f.isAbandoned.Load() && f.isAbandoned.Swap(false) && f.writeBuffer != nil {
+		_ = f.failWriteBuffer(errAbandoned)
+	}
+}
+
+// withAbandonment returns a waiter that abandonWriteBuffer also ends. It requires f.mutex.
+func (f *file) withAbandonment(w waiter) (waiter, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(w.GetContext())
+	f.cancelWriteBack.Store(&cancel)
+	return backgroundTask{ctx}, cancel
 }

@@ -57,6 +57,7 @@ func TestH30LossIsPermanentAndOnlyForWriters(t *testing.T) {
 		expectErrno(t, "ftruncate after a loss", lost.Truncate(0), unix.EHOSTUNREACH)
 		expectErrno(t, "close after a loss", closeDuplicate(lost), unix.EHOSTUNREACH)
 	}
+	expectErrno(t, "first fsync of another descriptor", committed.Sync(), unix.EIO)
 	check(t, committed.Sync())
 	check(t, committed.Close())
 	check(t, idle.Close())

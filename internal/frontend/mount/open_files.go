@@ -143,6 +143,9 @@ func (v *volume) relocateFile(f *file, at address) {
 		v.files[at.fileID] = append(v.files[at.fileID], f)
 	}
 	f.address = at
+	if f.unsyncedRecord != nil {
+		f.unsyncedRecord.Store(at.fileID)
+	}
 	for _, h := range f.handles {
 		h.recordAddress(at)
 	}

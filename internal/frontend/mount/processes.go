@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -40,6 +41,15 @@ func isSameProcess(threadID, otherThreadID uint32) bool {
 
 func isThreadRunning(threadID uint32) bool {
 	return unix.Access(fmt.Sprintf("/proc/%d", threadID), unix.F_OK) == nil
+}
+
+// hasUninterruptibleThread reports whether a thread of the process of threadID is in the state D.
+func hasUninterruptibleThread(threadID uint32) bool {
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", threadID))
+	return slices.ContainsFunc(threads, func(thread os.DirEntry) bool {
+		id, _ := strconv.ParseUint(thread.Name(), 10, 32)
+		return strings.HasPrefix(callers.ReadStatus(uint32(id)).GetText("State"), "D")
+	})
 }
 
 // processActivity is the CPU time that a process had used at the previous check.

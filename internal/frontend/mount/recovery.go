@@ -26,6 +26,8 @@ type descriptorRecord struct {
 	// isDirty says that a crash would lose changes that the caller has not been
 	// told about, and isMoving that the address is being written.
 	isDirty, isMoving atomic.Bool
+	// mayHaveApplied is handle.hasUnacknowledgedCommit, and is also set during a commit.
+	mayHaveApplied atomic.Bool
 	// lockGroup is 1 + the process group that holds locks through the descriptor, or zero.
 	lockGroup      atomic.Int64
 	nodeID, fileID uint64
@@ -77,7 +79,8 @@ func (v *volume) recordHandle(h *handle, handleID uint64, n *node) {
 		h.record.lockGroup.Store(h.lockGroup)
 		h.recordPass()
 		f := h.file.Load()
-		h.recordFile(f, f.isDirty.Load())
+		h.record.mayHaveApplied.Store(h.hasUnacknowledgedCommit.Load())
+		h.recordFile(f, false)
 		h.recordAddress(f.address)
 		h.record.handleID.Store(handleID)
 	}
@@ -111,9 +114,9 @@ func (h *handle) recordAddress(at address) {
 }
 
 // recordFile requires volume.mutex.
-func (h *handle) recordFile(f *file, isDirty bool) {
+func (h *handle) recordFile(f *file, hasChanges bool) {
 	if record := h.record; record != nil {
-		record.isDirty.Store(isDirty && (canChangeFile(h.flags) || f.isPrivate))
+		record.isDirty.Store(hasChanges || f.isPrivate)
 	}
 }
 
@@ -122,7 +125,7 @@ func (f *file) recordHandles() {
 	f.volume.mutex.Lock()
 	defer f.volume.mutex.Unlock()
 	for _, h := range f.handles {
-		h.recordFile(f, f.isDirty.Load() || h.loss.Load() != nil || h.partial != nil)
+		h.recordFile(f, h.hasBufferedChanges.Load() || h.loss.Load() != nil || h.partial != nil)
 	}
 }
 
@@ -148,7 +151,8 @@ func (h *handle) AddLockCount(delta, groupID int) {
 
 // restoreDescriptors adds the descriptors of the previous worker, and continues memory.
 func (fs *fileSystem) restoreDescriptors(memory *os.File) error {
-	const size = maxDescriptorRecords * int(unsafe.Sizeof(descriptorRecord{}))
+	const tableOffset = maxDescriptorRecords * int(unsafe.Sizeof(descriptorRecord{}))
+	const size = tableOffset + int(unsafe.Sizeof(unsyncedFileTable{}))
 	if err := memory.Truncate(int64(size)); err != nil {
 		return fmt.Errorf("resize the descriptor records to %d bytes: %w", size, err)
 	}
@@ -156,6 +160,7 @@ func (fs *fileSystem) restoreDescriptors(memory *os.File) error {
 	if err != nil {
 		return fmt.Errorf("map %d bytes of descriptor records: %w", size, err)
 	}
+	fs.volume.restoreLosses((*unsyncedFileTable)(unsafe.Pointer(&mapping[tableOffset])))
 	records := &fs.volume.records
 	records.used = unsafe.Slice((*descriptorRecord)(unsafe.Pointer(&mapping[0])), maxDescriptorRecords)[:0]
 	// A record that has ever been used has a node.
@@ -182,7 +187,8 @@ func (fs *fileSystem) restoreDescriptor(record *descriptorRecord) {
 	open := &openFile{id: record.handleID.Load(), node: n, flags: record.flags}
 	fs.nodes.files[open.id], n.openFiles = open, append(n.openFiles, open)
 	if lockGroup := record.lockGroup.Load(); lockGroup != 0 || record.isDirty.Load() || record.isMoving.Load() {
-		open.descriptor = v.newLostDescriptor(record, lockGroup)
+		lost := v.newLostDescriptor(record, lockGroup)
+		lost.mayHaveApplied, open.descriptor = record.mayHaveApplied.Load(), lost
 		return
 	}
 	// The size marks the version as one whose content is not in memory.
@@ -192,7 +198,9 @@ func (fs *fileSystem) restoreDescriptor(record *descriptorRecord) {
 	f := v.shareFile(v.newCommittedFile(at, &clientcore.Info{FileID: record.fileID}))
 	h := f.attachHandle(newHandle(record.openerThreadID, record.flags))
 	h.pass = readPass{hasStat: true, reportedSize: record.reportedSize, reportedContent: record.reportedContent}
-	h.pass.cursor = cursor{version: version, end: unknownPassEnd, isActive: true}
+	if record.content != (contentID{}) {
+		h.pass.cursor = cursor{version: version, end: unknownPassEnd, isActive: true}
+	}
 	h.record, h.node, open.descriptor = record, n, h
 }
 
@@ -202,11 +210,13 @@ type lostDescriptor struct {
 	record      *descriptorRecord
 	lockGroup   int64
 	removeFence func()
+	// mayHaveApplied is that of the descriptorRecord.
+	mayHaveApplied bool
 }
 
 // newLostDescriptor takes descriptorRecord.lockGroup.
 func (v *volume) newLostDescriptor(record *descriptorRecord, lockGroup int64) *lostDescriptor {
-	d := &lostDescriptor{v, record, lockGroup, func() {}}
+	d := &lostDescriptor{volume: v, record: record, lockGroup: lockGroup, removeFence: func() {}}
 	if lockGroup != 0 {
 		d.removeFence = v.locks.AddLostFence(int(lockGroup - 1))
 	}
@@ -227,6 +237,7 @@ func (fs *fileSystem) recordState() {
 			if d.record != nil {
 				d.record.nodeID, d.record.flags = open.node.id, open.flags
 				d.record.isDirty.Store(true)
+				d.record.mayHaveApplied.Store(d.mayHaveApplied)
 				d.record.lockGroup.Store(d.lockGroup)
 				d.record.handleID.Store(id)
 			}
@@ -235,14 +246,21 @@ func (fs *fileSystem) recordState() {
 	for _, f := range v.getOpenFiles() {
 		f.recordHandles()
 	}
+	v.recordDecodedLosses()
 }
 
 func (*lostDescriptor) read(*request, *fuse.ReadIn) error           { return unix.ESTALE }
 func (*lostDescriptor) write(*request, *fuse.WriteIn, []byte) error { return unix.ESTALE }
 func (*lostDescriptor) stat(*request) (entry, error)                { return entry{}, unix.ESTALE }
 func (*lostDescriptor) update(*request, editor) (entry, error)      { return entry{}, unix.ESTALE }
-func (*lostDescriptor) flush(*request, uint64) error                { return unix.ESTALE }
-func (*lostDescriptor) sync(*request) error                         { return unix.ESTALE }
+func (d *lostDescriptor) flush(r *request, _ uint64) error          { return d.sync(r) }
+
+func (d *lostDescriptor) sync(*request) error {
+	if d.mayHaveApplied {
+		return unix.EIO
+	}
+	return unix.ESTALE
+}
 
 func (d *lostDescriptor) release() {
 	d.removeFence()

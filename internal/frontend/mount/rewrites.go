@@ -120,10 +120,18 @@ func (v *volume) truncateOwnRewrite(r *request, pending *file, flags uint32) (de
 	if err != nil {
 		return nil, err
 	}
+	var truncated *cachedRecord
+	if found.Version != 0 {
+		truncated, err = f.resolve(r, v.fetchTruncated)
+		if err != nil {
+			return nil, err
+		}
+	}
 	err = f.writeBuffer.truncate(r, 0)
 	if err != nil {
 		return nil, f.failWriteBuffer(err)
 	}
+	f.writeBuffer.recordTruncation(truncated)
 	f.writeBufferSize.publish(f.writeBuffer)
 	v.mutex.Lock()
 	defer v.mutex.Unlock()

@@ -100,13 +100,15 @@ func (s *stateCoder) codeLostDescriptor(c *codec.Coder, pointer **lostDescriptor
 	if c.IsDecoding() {
 		*pointer = s.fs.volume.newLostDescriptor(nil, lockGroup)
 	}
+	codec.Bool(c, &(*pointer).mayHaveApplied)
 }
 
 func (s *stateCoder) codeHandle(c *codec.Coder, pointer **handle) {
 	codec.Reference(s.Graph, pointer, func(h *handle) {
 		codec.Each(c, codec.Uint, &h.flags, &h.openerThreadID)
-		codec.Atomic(c, codec.Bool, &h.isClosed, &h.isBypassing, &h.isSwitched)
-		codec.Atomic(c, codec.Uint[uint64], &h.lockedFileID)
+		codec.Atomic(c, codec.Bool, &h.isClosed, &h.isBypassing, &h.isSwitched, &h.hasBufferedChanges,
+			&h.hasUnacknowledgedCommit)
+		codec.Atomic(c, codec.Uint[uint64], &h.lockedFileID, &h.lastLockOwner)
 		codec.Int(c, &h.lockCount)
 		codec.Int(c, &h.lockGroup)
 		codec.Atomic(c, s.codeLoss, &h.loss, &h.foreignLoss)
@@ -130,7 +132,6 @@ func (s *stateCoder) codePartialAppend(p *partialAppend) {
 func (s *stateCoder) codeLoss(c *codec.Coder, pointer **dataLoss) {
 	codec.Reference(s.Graph, pointer, func(loss *dataLoss) {
 		codeError(c, &loss.cause)
-		codec.Atomic(c, codec.Bool, &loss.isReported)
 	})
 }
 
@@ -167,7 +168,7 @@ func (s *stateCoder) codeFile(c *codec.Coder, pointer **file) {
 		wasPending, hasTimer := f.sealed != nil, f.writeBackTimer != nil
 		codec.Each(c, codec.Bool, &wasPending, &hasTimer, &f.isNew, &f.isPrivate, &f.isSealed, &f.isShared,
 			&f.isInherited, &f.isTemporary, &f.isGone, &f.isPending)
-		codec.Atomic(c, codec.Bool, &f.isDirty, &f.mayHaveRewrites)
+		codec.Atomic(c, codec.Bool, &f.isDirty, &f.mayHaveRewrites, &f.isAbandoned)
 		codec.Atomic(c, codec.Int[int64], &f.writeBufferSize.keptSize, &f.writeBufferSize.size,
 			&f.writeBufferSize.appendedSize)
 		codec.Each(c, codec.Uint, &f.opener.Uid, &f.opener.Gid, &f.opener.Pid)
@@ -215,6 +216,10 @@ func (s *stateCoder) codeWriteBuffer(c *codec.Coder, pointer **writeBuffer) {
 		hasUploader := d.uploader != nil
 		codec.Each(c, codec.Bool, &hasUploader, &d.isUploading, &d.hasUploadBuffer)
 		codec.Each(c, codec.Int, &d.keptSize, &d.size, &d.lowerOffset, &d.uploadedSize, &d.memorySize)
+		codec.Each(c, codec.Int, &d.truncationTime, &d.writeTime)
+		codec.Int(c, &d.truncatedAt)
+		codec.Int(c, &d.idleIntervalCount)
+		s.codeSnapshot(c, &d.truncated)
 		d.lower.CodeState(c)
 		codec.Slice(c, &d.ranges, func(_ *codec.Coder, written *dirtyRange) {
 			codec.Int(c, &written.offset)

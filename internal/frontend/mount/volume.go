@@ -60,8 +60,9 @@ type volume struct {
 	// pendingFiles holds, by key and in order of opening, the files that were
 	// created or truncated at open and have not been committed since.
 	pendingFiles map[string][]*file
-	// unseenLosses has, by FileID, the losses of processes that exited before they were told.
+	// unseenLosses has, by FileID, the latest loss if no fsync has reported it.
 	unseenLosses map[uint64]*dataLoss
+	unsynced     unsyncedFiles
 	// removalVersions holds, by age in check intervals, the latest commit that
 	// left a file in the removed area without a hold.
 	removalVersions [graceCheckCount + 1]clientcore.Version
@@ -191,9 +192,17 @@ func (v *volume) list(r *request, at address, after string, limit int) (listing,
 
 func (v *volume) listKeys(r *request, at address, after string, limit int) (listing, error) {
 	var uncommitted []clientcore.ListEntry
+	// The writers of all new files share one wait.
+	waitDeadline := time.Now().Add(writerWaitCount * writerWaitInterval)
 	for _, pending := range v.findUncommittedFiles(at) {
 		if pendingKey, _ := pending.getLocation(); object.GetParent(pendingKey) == at.key {
-			isPending, err := pending.waitForWriter(r, r.Pid, false)
+			var err error
+			var isPending bool
+			if time.Now().Before(waitDeadline) {
+				isPending, err = pending.waitForWriter(r, r.Pid, false)
+			} else {
+				isPending, err = pending.waitForCommit(r)
+			}
 			if err != nil {
 				return listing{}, err
 			}

@@ -44,6 +44,7 @@ func (h *handle) write(r *request, input *fuse.WriteIn, data []byte) error {
 		return err
 	}
 	h.isClosed.Store(false)
+	h.lastLockOwner.Store(input.LockOwner)
 	h.endPass()
 	if h.record != nil {
 		h.record.isDirty.Store(true)
@@ -56,8 +57,7 @@ func (h *handle) write(r *request, input *fuse.WriteIn, data []byte) error {
 	err = h.applyWrite(r, f, input, offset, data)
 	if err != nil && isSplit {
 		// The call returns the length of its earlier requests instead of the error.
-		h.loss.CompareAndSwap(nil, &dataLoss{cause: err})
-		f.recordHandles()
+		f.recordUnbufferedLoss(h, err)
 	}
 	return err
 }
@@ -68,7 +68,8 @@ func (f *file) locateWrite(r *request, input *fuse.WriteIn) (offset, callLength 
 	offset = int64(input.Offset)
 	isAppend := input.Flags&unix.O_APPEND != 0
 	// No flag matters to a write at the end of a file that only this write buffer has content of.
-	isPrivate := f.writeBuffer != nil && (f.writeBuffer.isReplacement() || f.isPending && !isAppend)
+	isPrivate := f.writeBuffer != nil &&
+		(f.writeBuffer.isReplacement() && (f.isPending || !isAppend) || f.isPending && !isAppend)
 	if !isPrivate || offset != f.writeBuffer.size || isAppend && input.Flags&unix.O_DSYNC != 0 {
 		isAppend, callLength, err = inspectWrite(r, input)
 	}
@@ -153,7 +154,12 @@ func (f *file) updateThrough(r *request, handles []*handle, edit editor) (entry,
 	if err != nil {
 		return entry{}, err
 	}
+	var truncated *cachedRecord
 	err = f.commitAccess(r, &update)
+	isTruncation := update.isResize && update.size == 0
+	if err == nil && isTruncation {
+		truncated, err = f.prepareTruncation(r)
+	}
 	if err == nil {
 		err = f.prepareWriteBuffer(r, update.isResize)
 	}
@@ -165,6 +171,9 @@ func (f *file) updateThrough(r *request, handles []*handle, edit editor) (entry,
 		return entry{}, f.failWriteBuffer(err)
 	}
 	f.writeBufferSize.publish(f.writeBuffer)
+	if isTruncation {
+		f.writeBuffer.recordTruncation(truncated)
+	}
 	previous := current.Info
 	current.Info = f.writeBuffer.getInfo(previous)
 	// The previous size already includes the write buffer's appends.
@@ -178,13 +187,33 @@ func (f *file) updateThrough(r *request, handles []*handle, edit editor) (entry,
 		return !isWritable(h.flags) || h.isClosed.Load() || h.loss.Load() != nil ||
 			!isSameProcess(r.Pid, h.openerThreadID)
 	})
-	if update.isConditional || len(handles) == 0 || !f.isPending && (changesAccess || !usesWritableDescriptor(r)) {
+	// Only a truncation to zero can keep later commits of others, and a log is expected to get them.
+	isSharedResize := update.isResize && (!f.writeBuffer.isReplacement() ||
+		slices.ContainsFunc(handles, func(h *handle) bool { return isAppending(h.flags) }))
+	if update.isConditional || len(handles) == 0 ||
+		!f.isPending && (changesAccess || isSharedResize || !usesWritableDescriptor(r)) {
+		f.writeBuffer.isImmediate = isTruncation
 		return current, f.commit(r)
 	}
 	for _, h := range handles {
 		f.writeBuffer.addWriter(writer{h, openerProcess})
 	}
 	return current, nil
+}
+
+// prepareTruncation returns the version that a truncation to zero erases, or nil for an
+// uncommitted file. It requires f.mutex.
+func (f *file) prepareTruncation(r *request) (*cachedRecord, error) {
+	if f.writeBuffer != nil {
+		// This may commit earlier writes.
+		if err := f.prepareWriteBuffer(r, true); err != nil {
+			return nil, err
+		}
+	}
+	if f.isPending && f.getPublishedInfo().Version == 0 {
+		return nil, nil
+	}
+	return f.resolve(r, f.volume.fetchTruncated)
 }
 
 // commitAccess applies a chmod or chown by path to the content that f, if it is a rewrite, will replace.
@@ -210,10 +239,13 @@ func (f *file) prepareWriteBuffer(r *request, isPositional bool) error {
 	}
 	fence := f.volume.locks.GetFence(r.Pid)
 	if f.writeBuffer != nil && (f.mustCommitWriteBuffer(isPositional) || !fence.IsCompatibleWith(f.writeBuffer.fence)) {
-		err := f.commitInPlace(r)
+		err := f.commitOrKeepInPlace(r)
 		if err != nil {
 			return err
 		}
+	}
+	if err := f.recordUnsynced(); err != nil {
+		return err
 	}
 	if f.writeBuffer == nil {
 		f.writeBuffer = newWriteBuffer(f.volume)
@@ -237,13 +269,17 @@ func (f *file) prepareWriteBuffer(r *request, isPositional bool) error {
 
 // scheduleWriteBack requires f.mutex.
 func (f *file) scheduleWriteBack() {
+	if f.writeBackTimer != nil {
+		f.writeBackTimer.Reset(writeBackDelay)
+		return
+	}
 	f.writeBackTimer = time.AfterFunc(writeBackDelay, func() { f.volume.runInBackground("write back", f.writeBack) })
 }
 
 // mustCommitWriteBuffer reports whether f.writeBuffer cannot take another change.
 func (f *file) mustCommitWriteBuffer(isPositional bool) bool {
 	d := f.writeBuffer
-	if isPositional && len(d.appended) > 0 || d.isFull() {
+	if isPositional && len(d.appended) > 0 || !isPositional && d.isReplacement() && !f.isPending || d.isFull() {
 		return true
 	}
 	isInPlace := !f.isPending && !d.isReplacement()
@@ -261,22 +297,34 @@ func (f *file) commitIfLinked(r *request) error {
 
 // sync commits the changes of all descriptors of the file.
 func (h *handle) sync(r *request) error {
+	var rewriteErr error
+	for _, rewrite := range h.file.Load().findRewrites() {
+		rewriteErr = cmp.Or(rewriteErr, rewrite.syncRewrite(r))
+	}
 	f, err := h.file.Load().lock(r)
 	if err != nil {
-		return convertLockError(err)
+		return h.file.Load().abandonWriteBuffer(err)
 	}
 	defer f.mutex.unlock()
 	h.endPartialAppend(r, f)
 	if h.loss.Load() == nil {
 		err = f.commitIfLinked(r)
 	}
-	return cmp.Or(h.reportLoss(), h.reportForeignLoss(), err)
+	err = cmp.Or(h.reportLoss(), h.reportForeignLoss(), err, rewriteErr)
+	if err == nil {
+		h.acknowledgeChanges()
+	}
+	return err
 }
 
-// convertLockError covers a close or fsync that timed out behind another commit,
-// which may contain this descriptor's writes.
-func convertLockError(err error) error {
-	return errors.Join(clientcore.ErrUnknownOutcome, err)
+// syncRewrite serves an fsync on another descriptor of the file that f rewrites.
+func (f *file) syncRewrite(r *request) error {
+	locked, err := f.lock(r)
+	if err != nil {
+		return f.abandonWriteBuffer(err)
+	}
+	defer locked.mutex.unlock()
+	return locked.commit(r)
 }
 
 // flush commits on every close of a descriptor with changes (H27), except by a
@@ -288,14 +336,14 @@ func (h *handle) flush(r *request, lockOwner uint64) error {
 	}
 	f, err := h.file.Load().lock(r)
 	if err != nil {
-		return convertLockError(err)
+		return h.abandonChanges(r, lockOwner, err)
 	}
 	defer f.mutex.unlock()
 	if h.partial != nil && h.partial.lockOwner == lockOwner {
 		h.endPartialAppend(r, f)
 	}
 	earlier := h.loss.Load()
-	hasChanges := f.writeBuffer != nil && (f.isPending || f.writeBuffer.hasChangesOf(h))
+	hasChanges := f.writeBuffer != nil && (f.isPending || h.hasBufferedChanges.Load())
 	if (hasChanges || earlier != nil) && h.isInheritedBy(f, r.Pid, lockOwner) {
 		if earlier != nil {
 			return earlier.cause
@@ -309,7 +357,27 @@ func (h *handle) flush(r *request, lockOwner uint64) error {
 	if hasChanges || f.hasAttributeChangesOf(r.Pid) {
 		err = f.commitIfLinked(r)
 	}
-	return cmp.Or(h.reportLossAtClose(r), err)
+	err = cmp.Or(h.reportLoss(), err)
+	if err == nil {
+		h.acknowledgeChanges()
+	}
+	return err
+}
+
+// abandonChanges serves a close whose wait for the file's mutex has ended with waitErr.
+func (h *handle) abandonChanges(r *request, lockOwner uint64, waitErr error) error {
+	f := h.file.Load()
+	f.volume.mutex.Lock()
+	hasChanges := f.isPrivate || h.hasBufferedChanges.Load()
+	f.volume.mutex.Unlock()
+	switch {
+	case !hasChanges:
+		return h.reportLoss()
+	case h.lastLockOwner.Load() != lockOwner && !isSameProcess(r.Pid, h.openerThreadID):
+		// The caller has only inherited the descriptor.
+		return errors.Join(clientcore.ErrUnknownOutcome, waitErr)
+	}
+	return f.abandonWriteBuffer(waitErr)
 }
 
 // hasAttributeChangesOf reports whether the thread's process has changed attributes in place. Such a

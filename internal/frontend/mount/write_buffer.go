@@ -46,6 +46,7 @@ type writeBuffer struct {
 	// keptSize is the smallest size that the object was truncated to. Zero makes
 	// the write buffer a replacement of the whole content.
 	keptSize int64
+	truncation
 	// size is the exact size if the object was truncated, and otherwise a minimum.
 	size int64
 	// lower, at lowerOffset, is the content of a renamed file or of uploader.
@@ -74,7 +75,9 @@ type writeBuffer struct {
 	writers []writer
 }
 
-func newWriteBuffer(v *volume) *writeBuffer { return &writeBuffer{volume: v, keptSize: notTruncated} }
+func newWriteBuffer(v *volume) *writeBuffer {
+	return &writeBuffer{volume: v, keptSize: notTruncated}
+}
 
 func (d *writeBuffer) isReplacement() bool { return d.keptSize == 0 }
 
@@ -112,7 +115,7 @@ func (d *writeBuffer) getInfo(base clientcore.Info) clientcore.Info {
 
 func (d *writeBuffer) markModified() {
 	now := time.Now().UnixNano()
-	d.attributes.ModifyTime, d.attributes.ChangeTime = now, now
+	d.attributes.ModifyTime, d.attributes.ChangeTime, d.writeTime, d.idleIntervalCount = now, now, now, 0
 	d.mask |= clientcore.SetModifyTime
 }
 

@@ -1,0 +1,18 @@
+# A deferred truncation erased acknowledged appends
+
+- **Found by** the mount tester (a model). Script: `deferred_truncate_erases_acknowledged_appends`.
+- **Symptom.** Closing a truncated log erased the records that another site had synced since.
+- **Cause.** The replacement was conditioned on the FileID alone.
+- **Fix.** `ftruncate` commits at once on an `O_APPEND` descriptor or to a size above zero. Other truncations remember the version that they truncated, and compare it with the current one at their commit. Appended bytes are kept. Other changes give `ESTALE` if a local disk would keep them (`erasesLaterChanges`), and are replaced if they are concurrent with the open or the close.
+- **Tests.** `TestTruncationKeepsLaterAppends` and the others in `replacement_test.go`.
+- **Cost.** An `O_TRUNC` open reads the old content or layout, and its commit reads the record again: one round trip inside the site.
+
+## What failed
+
+- **Acknowledging a rewrite without applying it,** if the other rewrite had the later wall time (c575f4f). Nine fault tests reported histories that are not linearizable, and the commit was reverted. The argument was that the rewrite can be ordered just before the other. That is false if the other is a transaction that read the truncated version, and a record does not say whether its writer read anything. `TestAcknowledgedRewriteFollowsTransactionThatReadOldContent` has that case.
+- **`ESTALE` after every in-place write.** A shell's `>` is a truncation and then an in-place write, so concurrent redirections from two sites would fail (`TestConcurrentShellRedirectionsSucceed`).
+- **Merging in-place writes.** A comparison misses written bytes that equal the old ones.
+
+## What remains
+
+Of two rewrites the last to close wins, although a local disk keeps the last to write. An error there would fail ordinary concurrent writers, so it is returned only after 1 to 1.5 s without a write. In a truncation's first second, wall times decide whether another's in-place write is concurrent. A wrong decision gives `ESTALE` or the order of the closes, and both are linearizable.
