@@ -170,11 +170,11 @@ func (r *request) commitBucket() error {
 		return err
 	}
 	attributes.Mode = cmp.Or(attributes.Mode, maxBucketMode) & maxBucketMode
-	_, err = r.store.Commit(r.Context(), clientcore.Transaction{
+	_, err = r.commitWithReceipt(clientcore.Transaction{
 		Conditions: []clientcore.Condition{clientcore.IfAbsent(bucketKey)},
 		Mutations:  []clientcore.Mutation{clientcore.Put(bucketKey, clientcore.Value{}).WithAttributes(attributes, 0)},
 	})
-	if errors.Is(err, clientcore.ErrConflict) {
+	if errors.Is(err, clientcore.ErrConflict) || errors.Is(err, errHasReceipt) {
 		return nil
 	}
 	return err

@@ -80,8 +80,7 @@ func (r *request) checkWritePreconditions() ([]clientcore.Condition, error) {
 // commitObject commits a transaction that writes the request's object, if the
 // bucket exists and the request's preconditions hold.
 func (r *request) commitObject(transaction clientcore.Transaction, record contentRecord) error {
-	record.changeTime, record.partRuns = transaction.WallTime, nil
-	r.receipt.contentRecord = record
+	r.setReceiptContent(&transaction, record)
 	preconditions, err := r.checkWritePreconditions()
 	if err != nil {
 		return err

@@ -58,10 +58,15 @@ func (r *request) putObject() error {
 	if err != nil {
 		return err
 	}
+	return r.writeStoredContentHeaders(&record)
+}
+
+// writeStoredContentHeaders answers an upload of record, which this attempt or an earlier one has stored.
+func (r *request) writeStoredContentHeaders(record *contentRecord) error {
 	if r.receipt.etag != record.etag {
 		return newError(codeInvalidRequest, "a request with the same amz-sdk-invocation-id has stored other content")
 	}
-	r.writeContentHeaders(&record)
+	r.writeContentHeaders(record)
 	return nil
 }
 

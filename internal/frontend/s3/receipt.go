@@ -75,12 +75,19 @@ func (r *request) getReceiptKey() string {
 	}
 	digest := sha256.New()
 	fmt.Fprintf(digest, "%q %x", []string{r.signature.accessKeyID, r.operationName, r.getStoreKey(), r.query.Get("uploadId")}, r.bodyDigest)
+	fmt.Fprint(digest, r.query.Get("partNumber"))
 	for _, name := range slices.Sorted(maps.Keys(r.Header)) {
 		if hasAnyPrefix(name, identifyingHeaderPrefixes) {
 			fmt.Fprintf(digest, " %s %q", name, r.Header[name])
 		}
 	}
 	return fmt.Sprintf("%s%x", receiptPrefix, digest.Sum(nil)[:16])
+}
+
+// setReceiptContent describes the content that transaction stores.
+func (r *request) setReceiptContent(transaction *clientcore.Transaction, record contentRecord) {
+	record.changeTime, record.partRuns = transaction.WallTime, nil
+	r.receipt.contentRecord = record
 }
 
 // commitWithReceipt commits transaction and r.receipt, unless another attempt has a receipt.

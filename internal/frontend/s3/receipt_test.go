@@ -45,6 +45,37 @@ func TestRetryAppliesOnceAndRepeatsItsResponse(t *testing.T) {
 	requireResponse(t, reused, http.StatusBadRequest, "other content")
 }
 
+func TestRetryOfCreateBucketKeepsItDeleted(t *testing.T) {
+	e := startEndpoint(t)
+	sendAttempt := func() {
+		requireResponse(t, e.newSignedRequest(http.MethodPut, "/other", emptySHA256, nil, invocationHeader, "id"), http.StatusOK, "")
+	}
+	sendAttempt()
+	requireResponse(t, e.newSignedRequest(http.MethodDelete, "/other", emptySHA256, nil), http.StatusNoContent, "")
+	sendAttempt()
+	requireResponse(t, e.newSignedRequest(http.MethodHead, "/other", emptySHA256, nil), http.StatusNotFound, "")
+}
+
+func TestRetryOfPartKeepsLaterPart(t *testing.T) {
+	e := startEndpoint(t)
+	e.putObjects("source")
+	for body, headers := range map[string][]string{"first": nil, "": {copySourceHeader, "bucket/source"}} {
+		u := e.createUpload("key", "", "")
+		sendAttempt := func() string {
+			path := "/bucket/key?partNumber=1&uploadId=" + *u.UploadId
+			status, response := sendRequest(t, e.newSignedRequest(http.MethodPut, path, payloadUnsigned, strings.NewReader(body), append(headers, invocationHeader, "id")...))
+			require.Equal(t, http.StatusOK, status)
+			return response
+		}
+		expected := sendAttempt()
+		later := e.uploadPart(u, 1, []byte("later"))
+		require.Equal(t, expected, sendAttempt())
+		_, err := e.CompleteMultipartUpload(t.Context(), newCompleteInput(u, later))
+		require.NoError(t, err)
+		e.requireContent(&awss3.GetObjectInput{Key: aws.String("key")}, []byte("later"))
+	}
+}
+
 func TestReceiptsExpire(t *testing.T) {
 	e := startEndpoint(t)
 	now, err := e.store.PutBytes(t.Context(), "clock", nil)

@@ -178,7 +178,10 @@ func (r *request) uploadPart() error {
 		return err
 	}
 	if r.Header[copySourceHeader] != nil {
-		return retryOnConflict(func() error { return r.copyPart(partNumber) })
+		if err := r.applyOnce(func() error { return r.copyPart(partNumber) }); err != nil {
+			return err
+		}
+		return r.writeCopyResult("CopyPartResult", &r.receipt.contentRecord, r.receipt.changeTime)
 	}
 	u, err := r.readUpload()
 	if err != nil {
@@ -191,17 +194,18 @@ func (r *request) uploadPart() error {
 	if u.checksumAlgorithmName != "" && record.checksum.algorithmName != u.checksumAlgorithmName {
 		return newError(codeInvalidRequest, "the part has a %s checksum, expected the upload's %s", record.checksum.algorithmName, u.checksumAlgorithmName)
 	}
-	if err := r.commitPart(u, newPutTransaction(getPartKey(u.id, partNumber), value, clientcore.Attributes{}, record)); err != nil {
+	transaction := newPutTransaction(getPartKey(u.id, partNumber), value, clientcore.Attributes{}, record)
+	if err := r.resolveRefusal(r.commitPart(u, transaction, record)); err != nil {
 		return err
 	}
-	r.writeContentHeaders(&record)
-	return nil
+	return r.writeStoredContentHeaders(&record)
 }
 
 // commitPart never leaves a part behind an upload that has ended.
-func (r *request) commitPart(u *upload, transaction clientcore.Transaction) error {
+func (r *request) commitPart(u *upload, transaction clientcore.Transaction, record contentRecord) error {
+	r.setReceiptContent(&transaction, record)
 	transaction.Conditions = append(transaction.Conditions, clientcore.IfExists(u.uploadKey))
-	_, err := r.store.Commit(r.Context(), transaction)
+	_, err := r.commitWithReceipt(transaction)
 	if isConflictOnKey(err, u.uploadKey) {
 		return newError(codeNoSuchUpload, "upload %q of key %q has ended", u.id, r.key)
 	}
@@ -238,10 +242,7 @@ func (r *request) copyPart(partNumber int) error {
 	}
 	transaction := newPutTransaction(getPartKey(u.id, partNumber), clientcore.CopyOf(source.Key, source.Info).Slice(offset, length), access, record)
 	transaction.Conditions = []clientcore.Condition{clientcore.IfVersion(source.Key, source.Version)}
-	if err := r.commitPart(u, transaction); err != nil {
-		return err
-	}
-	return r.writeCopyResult("CopyPartResult", &record, transaction.WallTime)
+	return r.commitPart(u, transaction, record)
 }
 
 // planUploadRemoval returns the parts of u in order, and a transaction that
