@@ -25,11 +25,12 @@ import (
 )
 
 const (
-	// Version 1 differs only in that its names have no seed, which makes it zero.
+	// Version 1 lacks Update.IsFounded, and its names have no seed, which makes it zero.
 	formatVersion, oldestFormatVersion = 2, 1
 	frameHeaderSize                    = 16
 	segmentSuffix                      = ".log"
 	spareSuffix                        = ".spare"
+	temporarySuffix                    = ".tmp"
 )
 
 type segment struct {
@@ -38,6 +39,10 @@ type segment struct {
 	number, seed uint64
 	// lastIndexes holds, by group, the highest entry index in the segment.
 	lastIndexes map[int]uint64
+	// changesEntries says that an update in the segment adds or discards entries.
+	changesEntries bool
+	// firstDisk is the Self of the first frame, which equals the last one of the previous segment.
+	firstDisk Disk
 }
 
 // parseSegment returns the empty segment that name stands for.
@@ -53,6 +58,7 @@ func parseSegment(name string) (parsed segment, err error) {
 
 func (s *segment) recordEntries(update *Update) {
 	for _, group := range update.Groups {
+		s.changesEntries = s.changesEntries || group.DiscardsLog || len(group.Entries) > 0
 		if count := len(group.Entries); count > 0 {
 			s.lastIndexes[group.Group] = max(s.lastIndexes[group.Group], group.Entries[count-1].GetIndex())
 		}
@@ -95,6 +101,9 @@ func Open(fs vfs.FS, directory string, segmentSize int) (*Log, *Update, error) {
 	for _, name := range names {
 		if strings.HasSuffix(name, spareSuffix) {
 			log.spares = append(log.spares, fs.PathJoin(directory, name))
+		}
+		if strings.HasSuffix(name, temporarySuffix) {
+			_ = fs.Remove(fs.PathJoin(directory, name)) // Recovery does not read it.
 		}
 		stem, isSegment := strings.CutSuffix(name, segmentSuffix)
 		current, err := parseSegment(stem)
@@ -179,6 +188,7 @@ func (l *Log) replaySegment(current segment, state *Update) error {
 	if len(data) == 0 {
 		return l.fs.Remove(l.getPath(&current))
 	}
+	current.firstDisk = state.Self
 	for offset := 0; offset < len(data); {
 		payload := readFrame(data, offset, current.seed)
 		if payload == nil {
@@ -240,7 +250,10 @@ func (l *Log) startSegment(incarnation uint64) (err error) {
 	if err := l.Close(); err != nil {
 		return err
 	}
-	next := segment{number: 1, lastIndexes: make(map[int]uint64)}
+	if l.shouldRewriteLastSegment() {
+		return l.rewriteLastSegment()
+	}
+	next := segment{number: 1, lastIndexes: make(map[int]uint64), firstDisk: l.summary.Self}
 	if len(l.segments) > 0 {
 		next.number = l.segments[len(l.segments)-1].number + 1
 	}
@@ -263,6 +276,38 @@ func (l *Log) startSegment(incarnation uint64) (err error) {
 		return err
 	}
 	return l.writeFrame(&l.summary)
+}
+
+func (l *Log) shouldRewriteLastSegment() bool {
+	if len(l.segments) <= 1 || l.isTruncated(&l.segments[0]) {
+		return false
+	}
+	last := &l.segments[len(l.segments)-1]
+	return !last.changesEntries && last.seed != 0
+}
+
+// rewriteLastSegment atomically replaces a segment without entries by the summary, and leaves
+// it open. A replaced voter has entries that never commit, and segments are dropped only
+// in order, so every later segment would stay.
+func (l *Log) rewriteLastSegment() (err error) {
+	last := &l.segments[len(l.segments)-1]
+	path := l.getPath(last)
+	l.file, err = l.fs.Create(path+temporarySuffix, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	l.fileSize = 0
+	first := l.summary
+	first.Self = last.firstDisk
+	for _, update := range []*Update{&first, {Self: l.summary.Self}} {
+		if err := l.writeFrame(update); err != nil {
+			return err
+		}
+	}
+	if err := l.fs.Rename(path+temporarySuffix, path); err != nil {
+		return err
+	}
+	return diskio.SyncDirectory(l.fs, l.directory)
 }
 
 func (l *Log) isTruncated(s *segment) bool {
