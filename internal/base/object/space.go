@@ -19,11 +19,23 @@ const (
 	AddsData
 )
 
+// needsPresence reports whether the condition fails for an absent key.
+func (n *Condition) needsPresence() bool {
+	switch n.Kind {
+	case IfExists, IfFileID, IfGeneration, IfSize, IfAccess, IfUnreserved:
+		return true
+	case IfVersion, IfRevision:
+		return n.Version != 0
+	default:
+		return false
+	}
+}
+
 // GetSpaceUse returns the most that the transaction can use in any state.
 func (t *Transaction) GetSpaceUse() SpaceUse {
 	isPresent := make(map[string]bool)
 	for _, n := range t.Conditions {
-		if n.Kind == IfExists || n.Kind == IfFileID || n.Kind == IfGeneration || n.Kind == IfVersion && n.Version != 0 {
+		if n.needsPresence() {
 			isPresent[n.Key] = true
 		}
 	}

@@ -41,3 +41,12 @@ func TestSpaceUseOfEachKindOfWrite(t *testing.T) {
 		}
 	}
 }
+
+func TestEmptyingAFileAddsNothingUnderEachConditionOfPresence(t *testing.T) {
+	for _, kind := range []object.ConditionKind{
+		object.IfVersion, object.IfRevision, object.IfExists, object.IfFileID, object.IfGeneration, object.IfSize, object.IfAccess, object.IfUnreserved,
+	} {
+		transaction := object.Transaction{Conditions: []object.Condition{{Kind: kind, Key: "a", Version: 1}}, Mutations: []object.Mutation{{Key: "a"}}}
+		assert.Equal(t, object.AddsNothing, transaction.GetSpaceUse(), "condition kind %d", kind)
+	}
+}
