@@ -2,6 +2,13 @@
 
 **Found by** a tester (a model), with `status_passes_with_unread_damage`, `alarm_ends_before_verification`.
 
-**Fix** (40dafe5). The alarm lasts through verification, and deleted files are noticed. Corrupt content that nothing has read still passes.
+**Fix** (40dafe5). The alarm lasts through verification, and deleted files are noticed.
 
 **Test.** `TestSuspicionLastsUntilEveryCopyIsVerified`. It was not run without the fix.
+
+**Second fix.** Each status reads up to eight random copies, or about 4 MiB, from the device, for at most 5% of the time. Any damage
+starts a verification of the whole disk, so damage to many files is found at once.
+`TestStatusNoticesWidespreadDamageThatNoClientHasRead` failed without it.
+
+**Open.** One corrupt copy among many can be known only by reading it, and a status cannot read every disk. That takes `fsck --verify` or the
+scrubber. `TestStatusNoticesOneDamagedCopyThatNothingHasRead` is expected to fail.

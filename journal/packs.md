@@ -149,4 +149,4 @@ Neither history had a violation.
 | Run | Cause | State |
 | --- | --- | --- |
 | `-seed 8113 -rounds 8 -nodes-per-site 5`, collecting every second | Collected blocks stayed in the repair queue, and each cost a search of every node | A sweep now cancels them. The seed passed once, narrowly: its rebuilds took up to 56 s |
-| `-seed 8117 -rounds 10` | A node repairs about 175 blocks/s whatever their size, with eight workers and one WAN read each. It had 12,000 tiny packs | Open. The workers should be limited by bytes, or fetch small blocks in batches |
+| `-seed 8117 -rounds 10` | A node repairs about 175 blocks/s whatever their size, with eight workers and one WAN read each. It had 12,000 tiny packs | Fixed; see [bug 3](bug-03-repair-of-small-blocks.md) |

@@ -6,6 +6,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/timeouts"
 	"tierstore.example/tierstore/internal/metadata/control"
 	"tierstore.example/tierstore/internal/metadata/executor"
 	"tierstore.example/tierstore/internal/metadata/stream"
@@ -54,10 +55,14 @@ func (r *Replica) Propose(command control.Command) (isDone bool, err error) {
 	return isDone, err
 }
 
-// ObserveNode records a heartbeat of a node without the metadata role.
-func (r *Replica) ObserveNode(node cluster.NodeID, incarnation uint64) {
+// ObserveNode records a heartbeat of a node without the metadata role. A node whose disk is stalled
+// counts as silent, so that its blocks are rebuilt elsewhere, unless this process's disk is slow too.
+func (r *Replica) ObserveNode(node cluster.NodeID, incarnation uint64, isDiskStalled bool) {
 	defer r.unlock()
 	r.lock()
+	if isDiskStalled && r.consensus.disk.getSyncDelay(r.now) < timeouts.DiskProbe {
+		return
+	}
 	r.detector.recordHeartbeats([]relayedHeartbeat{{control.Silence{Node: node}, incarnation}})
 }
 

@@ -70,7 +70,10 @@ func (r *Router) GetStall() string {
 }
 
 func (r *Router) newHeartbeat(known *cluster.Map) *heartbeatRequest {
-	return &heartbeatRequest{Incarnation: r.incarnation, MapVersion: known.Version, LogTime: r.GetLogTime()}
+	return &heartbeatRequest{
+		Incarnation: r.incarnation, MapVersion: known.Version, LogTime: r.GetLogTime(),
+		IsDiskStalled: r.config.IsDiskStalled != nil && r.config.IsDiskStalled(),
+	}
 }
 
 func (r *Router) sendHeartbeat(ctx context.Context) error {
@@ -169,7 +172,7 @@ func (r *Router) serveHeartbeat(local *replica.Replica, request *transport.Reque
 	local.ObserveLogTime(message.LogTime)
 	state := local.GetState()
 	if node := state.GetNode(request.From); node != nil && !node.Metadata {
-		local.ObserveNode(request.From, message.Incarnation)
+		local.ObserveNode(request.From, message.Incarnation, message.IsDiskStalled)
 	}
 	response := &heartbeatResponse{IsServing: local.IsServing(), Stall: local.GetStall(), LogTime: local.GetLogTime()}
 	if state.Version <= message.MapVersion {

@@ -12,13 +12,15 @@ import (
 type heartbeatRequest struct {
 	Incarnation, MapVersion uint64
 	// LogTime is the sender's estimate, or zero.
-	LogTime object.Timestamp
+	LogTime       object.Timestamp
+	IsDiskStalled bool
 }
 
 func (m *heartbeatRequest) Code(c *codec.Coder) {
 	codec.Fixed64(c, &m.Incarnation)
 	codec.Uint(c, &m.MapVersion)
 	codec.Uint(c, &m.LogTime)
+	codec.Bool(c, &m.IsDiskStalled)
 }
 
 type heartbeatResponse struct {

@@ -42,6 +42,8 @@ type Config struct {
 	GetReplica func() *replica.Replica
 	// CacheBytes limits the cache of records read from other nodes. Zero disables it.
 	CacheBytes int64
+	// IsDiskStalled, which may be nil, reports whether the disk of the node's blocks makes no progress.
+	IsDiskStalled func() bool
 	// Logger and Registerer may be nil.
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

@@ -15,12 +15,13 @@ func newVoteUpdate(term uint64) *Update {
 
 func TestEntryThatNeverCommitsRetainsNoLaterSegment(t *testing.T) {
 	fs := vfs.NewCrashableMem()
-	log, state := openLog(t, fs, 200)
+	log, _ := openLog(t, fs, 200)
 	writeEntry(t, log, 1, []byte("uncommitted"))
 	for term := uint64(2); term <= 200; term++ {
 		require.NoError(t, log.Write(newVoteUpdate(term)))
 		if term%20 == 0 {
 			fs = fs.CrashClone(vfs.CrashCloneCfg{})
+			var state *Update
 			log, state = openLog(t, fs, 200)
 			require.Equal(t, newVoteUpdate(term).Self, state.Self)
 			require.Equal(t, term, state.GetGroup(0).Vote)

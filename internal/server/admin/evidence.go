@@ -107,7 +107,10 @@ func (s *ClusterStatus) assessEvidence() {
 	if !s.IsServing {
 		return
 	}
-	s.addFinding(&s.Risks, "have just started, or do not have the current cluster map", s.isOutdated)
+	s.addFinding(&s.Risks, "have just started, or do not have the current cluster map", func(r *NodeReport) bool {
+		return s.isOutdated(r) && !r.Status.IsDiskStalled
+	})
+	s.addFinding(&s.Risks, "have a stalled disk", func(r *NodeReport) bool { return r.Status != nil && r.Status.IsDiskStalled })
 	s.addFinding(&s.Risks, "answer but do not serve", func(r *NodeReport) bool { return r.Status != nil && !r.IsServing() })
 	s.addFinding(&s.Risks, "take part in an unfinished change of voters", func(r *NodeReport) bool {
 		return r.IsOutgoingVoter || r.Status != nil && r.Status.IsChangingVoters

@@ -37,6 +37,8 @@ type NodeStatus struct {
 	LoadingPartitionCount int `json:"loading_partition_count"`
 	// IsDiskFull says that the disk has less free space than its reserve.
 	IsDiskFull bool `json:"disk_full"`
+	// IsDiskStalled says that an operation on the node's blocks has not returned in time.
+	IsDiskStalled bool `json:"disk_stalled,omitempty"`
 	// Failure says why the node's metadata replica or one of its executors has stopped.
 	Failure string `json:"failure,omitempty"`
 	// Incarnation is that of the process, which the cluster map may not have yet.

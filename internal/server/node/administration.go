@@ -106,6 +106,7 @@ func (n *Node) getNodeStatus(ctx context.Context, request admin.StatusRequest) (
 		Details: map[string]any{"storage": stored}, Stall: n.router.GetStall(),
 	}
 	status.Incarnation, status.HasStartedEmpty = n.router.GetIncarnation(), stored.HasStartedEmpty
+	status.IsDiskStalled = stored.IsDiskStalled
 	status.MapVersion, status.IsMapAssessed = stored.MapVersion, stored.IsMapAssessed
 	if latest := n.safety.latest.Load(); latest != nil {
 		status.References = latest.references

@@ -129,6 +129,9 @@ func (n *Node) getSafetySample() float64 {
 // checkBlocksReady returns an error while the node has known damage, or may still
 // lack blocks that it lost or missed before this process started.
 func (n *Node) checkBlocksReady(ctx context.Context) error {
+	if n.store.IsDiskStalled() {
+		return fmt.Errorf("the disk of node %s is stalled: %w", n.self.Name, object.ErrUnavailable)
+	}
 	if !n.safety.hasFetchedBlocks.Load() && n.safety.readinessMutex.TryLock() {
 		defer n.safety.readinessMutex.Unlock()
 		status, err := n.getClusterStatus(ctx, admin.StatusRequest{})

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/metadata/replica"
@@ -48,9 +49,12 @@ func (n *Node) startServices() error {
 	recordCacheBytes := n.config.GetMemoryCache() / 4
 	// The founders may all have been replaced.
 	seedMembers := n.members.BuildMap(func(member *config.Member) bool { return !member.Joined || !member.Removed })
+	// The router starts before the store.
+	var openedStore atomic.Pointer[storage.Store]
 	n.router = router.New(router.Config{
 		Self: n.self.ID, Initial: seedMembers, IsJoined: n.self.Joined, Network: n.network, GetReplica: getReplica,
 		CacheBytes: recordCacheBytes, Logger: n.logger, Registerer: n.registry,
+		IsDiskStalled: func() bool { return openedStore.Load() != nil && openedStore.Load().IsDiskStalled() },
 	})
 	n.addCloser(func() { n.router.Close() })
 	n.network.SetMapSource(n.router)
@@ -63,6 +67,7 @@ func (n *Node) startServices() error {
 	if err != nil {
 		return err
 	}
+	openedStore.Store(n.store)
 	n.closers = append(n.closers, n.store.Close)
 	if n.service != nil {
 		n.service.SetPackWriter(n.store.WritePack)

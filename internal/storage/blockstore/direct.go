@@ -30,9 +30,15 @@ type buffer struct {
 	pool *sync.Pool
 }
 
+// getBufferClass returns the index of the least of bufferSizes that holds size bytes.
+func getBufferClass(size int) int {
+	class, _ := slices.BinarySearch(bufferSizes[:], size)
+	return class
+}
+
 // acquireBuffer returns at least size bytes with any content. size is at most the last of bufferSizes.
 func acquireBuffer(size int) *buffer {
-	class, _ := slices.BinarySearch(bufferSizes[:], size)
+	class := getBufferClass(size)
 	if pooled, isPooled := bufferPools[class].Get().(*buffer); isPooled {
 		return pooled
 	}

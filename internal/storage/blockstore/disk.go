@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -37,6 +38,9 @@ type disk struct {
 	// nameMutexes make a rename or an unlink atomic with its index update.
 	nameMutexes  [64]sync.Mutex
 	verification verificationState
+	// isUnwritable holds from a failure to store a block until a success outside the reserve.
+	isUnwritable atomic.Bool
+	stalls       StallMonitor
 
 	mutex  sync.RWMutex
 	blocks map[object.BlockID]localBlock
@@ -138,6 +142,15 @@ func (d *disk) storeBlock(info BlockInfo, frames []byte, origin Origin) error {
 	if d.hasIntactBlock(info.ID) {
 		return nil
 	}
+	err := d.writeBlock(info, frames, origin)
+	if err != nil || origin.getMaxFullness() == diskio.NotFull {
+		d.isUnwritable.Store(err != nil)
+	}
+	return err
+}
+
+func (d *disk) writeBlock(info BlockInfo, frames []byte, origin Origin) error {
+	defer d.stalls.StartOperation(writeStallTimeout)()
 	if space := diskio.GetSpace(d.fs, d.directory); space.GetFullness(0) > origin.getMaxFullness() {
 		return fmt.Errorf("store block %v: the disk has %d bytes free and a reserve of %d: %w",
 			info.ID, space.FreeBytes, space.ReserveBytes, object.ErrNoSpace)
@@ -222,6 +235,7 @@ func (d *disk) publishFile(temporaryPath string, info BlockInfo) error {
 // deleteBlock removes a copy. The unlink is not synced: a copy that returns
 // after a power loss is surplus or garbage again, and is deleted again.
 func (d *disk) deleteBlock(id object.BlockID) error {
+	defer d.stalls.StartOperation(writeStallTimeout)()
 	defer d.lockName(id).Unlock()
 	block, found := d.getBlock(id)
 	if !found {
@@ -285,7 +299,9 @@ func (d *disk) readFramesFrom(isDevice bool, r Range, use func(frames []byte)) e
 	content := acquireBuffer(length)
 	defer content.release()
 	frames := content.data[skip:][:count*frameSize]
+	finish := d.stalls.StartOperation(readStallTimeout)
 	err := read(block.BlockInfo, content.data[:length], int64(offset-skip), skip+len(frames))
+	finish()
 	switch {
 	case err == nil:
 		err = verifyFrames(r, frames)

@@ -79,7 +79,8 @@ func (c *FileCache[K]) ReadAtLeast(key K, buffer []byte, offset int64, minLength
 func (f *sharedFile) release() {
 	f.referenceCount--
 	if f.referenceCount == 0 {
-		_ = f.Close() // The file is read-only, so closing it cannot lose data.
+		// The caller holds the cache's mutex, and the last close of a deleted file waits for the disk.
+		go func() { _ = f.Close() }() // The file is read-only, so closing it cannot lose data.
 	}
 }
 

@@ -83,6 +83,19 @@ func (d *disk) listBlocks(isSelected func(*localBlock) bool) (blocks []localBloc
 	return blocks
 }
 
+// sampleBlocks returns up to count blocks, from a random position of the index.
+func (d *disk) sampleBlocks(count int) (blocks []BlockInfo) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	for _, block := range d.blocks {
+		if len(blocks) == count {
+			break
+		}
+		blocks = append(blocks, block.BlockInfo)
+	}
+	return blocks
+}
+
 // setSettledHash records that every target holds block id, or with zero that it must be checked.
 func (d *disk) setSettledHash(id object.BlockID, hash uint64) {
 	d.mutex.Lock()

@@ -95,7 +95,7 @@ func (s *Store) CheckBlocks(ctx context.Context, node cluster.NodeID, blocks []B
 	}
 	isHeld := make([]bool, 0, len(blocks))
 	for batch := range slices.Chunk(blocks, batchLength) {
-		reply, err := s.checkBatch(ctx, node, batch, options)
+		reply, err := s.checkBatch(ctx, node, checkRequest{CheckOptions: options, blocks: batch})
 		if err != nil {
 			return nil, err
 		}
@@ -104,18 +104,18 @@ func (s *Store) CheckBlocks(ctx context.Context, node cluster.NodeID, blocks []B
 	return isHeld, nil
 }
 
-func (s *Store) checkBatch(ctx context.Context, node cluster.NodeID, blocks []BlockInfo, options CheckOptions) (checkReply, error) {
+func (s *Store) checkBatch(ctx context.Context, node cluster.NodeID, request checkRequest) (checkReply, error) {
 	var reply checkReply
-	sender := senderState{s.processID, s.disk.verification.isMarkerStale.Load()}
-	err := s.callNode(ctx, node, transport.MethodBlockCheck, &checkRequest{options, blocks, sender}, &reply)
+	request.sender = senderState{s.processID, s.disk.verification.isMarkerStale.Load()}
+	err := s.callNode(ctx, node, transport.MethodBlockCheck, &request, &reply)
 	if reply.wasSenderDamaged {
 		s.disk.markSuspect()
 	}
-	if err == nil && len(reply.isHeld) != len(blocks) {
+	if err == nil && len(reply.isHeld) != len(request.blocks) {
 		err = fmt.Errorf("the reply has %d entries: %w", len(reply.isHeld), object.ErrInvalid)
 	}
 	if err != nil {
-		return checkReply{}, fmt.Errorf("check %d blocks on node %d: %w", len(blocks), node, err)
+		return checkReply{}, fmt.Errorf("check %d blocks on node %d: %w", len(request.blocks), node, err)
 	}
 	return reply, nil
 }

@@ -51,6 +51,8 @@ type checkRequest struct {
 	CheckOptions
 	blocks []BlockInfo
 	sender senderState
+	// isForSubstitute extends Repair to blocks that the receiver is no target of.
+	isForSubstitute bool
 }
 
 // senderState is the input of the receiver's damageWitness.
@@ -65,6 +67,7 @@ func (r *checkRequest) Code(c *codec.Coder) {
 	codec.Messages(c, &r.blocks)
 	codec.Fixed64(c, &r.sender.processID)
 	codec.Bool(c, &r.sender.hasUnrecordedDamage)
+	codec.Bool(c, &r.isForSubstitute)
 }
 
 type checkReply struct {
@@ -73,12 +76,15 @@ type checkReply struct {
 	isHeld     []bool
 	// wasSenderDamaged is the result of damageWitness.recordSender.
 	wasSenderDamaged bool
+	// isUnwritable says that the node failed to store its latest block.
+	isUnwritable bool
 }
 
 func (r *checkReply) Code(c *codec.Coder) {
 	codec.Uint(c, &r.mapVersion)
 	codec.Slice(c, &r.isHeld, codec.Bool)
 	codec.Bool(c, &r.wasSenderDamaged)
+	codec.Bool(c, &r.isUnwritable)
 }
 
 // Size describes the blocks of a node or of the cluster. It is the reply to transport.MethodBlockGetSize.

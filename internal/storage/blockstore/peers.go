@@ -43,11 +43,14 @@ const (
 // Peers detects paused and dead nodes seconds before the cluster map does. A
 // ping is answered without disk access, so it tells a silent node, which callers
 // should replace, from a slow request, which they should not duplicate. A peer
-// is pinged only while a request to it is late or has failed.
+// is pinged only while a request to it is late or has failed. A node whose disk
+// is stalled refuses pings, and so counts as silent.
 type Peers struct {
 	self    cluster.NodeID
 	network *transport.Network
 	source  cluster.Source
+	// stalls describes this node's disk.
+	stalls *StallMonitor
 	// minSuspicionDelay is Tuning.SuspectAfter.
 	minSuspicionDelay     time.Duration
 	states                sync.Map // cluster.NodeID to *peerState
@@ -68,13 +71,18 @@ type peerState struct {
 	quietUntil atomic.Int64
 	// lateAt is when a block copy sent to the peer was last late, or nil.
 	lateAt atomic.Pointer[time.Time]
+	// isFull says that the peer refused the latest block copy for lack of space.
+	isFull atomic.Bool
 	// mutex orders a ping's reply with its suspicion timer.
 	mutex sync.Mutex
 }
 
-// IsLive reports whether node is up in the map and is not suspected.
+// IsLive reports whether node is up in the map and is not suspected, or is this node and has no stalled disk.
 func (p *Peers) IsLive(node *cluster.Node) bool {
-	return node.ID == p.self || node.State == cluster.NodeUp && !p.IsSuspected(node.ID)
+	if node.ID == p.self {
+		return !p.stalls.IsStalled()
+	}
+	return node.State == cluster.NodeUp && !p.IsSuspected(node.ID)
 }
 
 // IsSuspected reports whether the latest ping of node id failed or is overdue.

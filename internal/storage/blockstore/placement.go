@@ -65,7 +65,11 @@ func getTargetFilter(m *cluster.Map) func(*cluster.Node) bool {
 // GetTargets returns the nodes that should hold block id under m: one in each
 // site, or two in each remaining site while a site has no node to offer.
 func GetTargets(m *cluster.Map, id object.BlockID) []*cluster.Node {
-	hash, isTarget := GetGroupHash(id), getTargetFilter(m)
+	return selectTargets(m, id, getTargetFilter(m))
+}
+
+func selectTargets(m *cluster.Map, id object.BlockID, isTarget func(*cluster.Node) bool) []*cluster.Node {
+	hash := GetGroupHash(id)
 	targets := make([]*cluster.Node, 0, cluster.SiteCount+1)
 	for site := range cluster.SiteCount {
 		if node := SelectNode(m, site, hash, isTarget); node != nil {
@@ -158,9 +162,13 @@ type groupPlacement struct {
 type placement struct {
 	m      *cluster.Map
 	groups map[uint64]groupPlacement
+	// substitutions holds the results of getTargetsWithout, by a hash of its arguments.
+	substitutions map[uint64][]*cluster.Node
 }
 
-func newPlacement(m *cluster.Map) placement { return placement{m, make(map[uint64]groupPlacement)} }
+func newPlacement(m *cluster.Map) placement {
+	return placement{m, make(map[uint64]groupPlacement), make(map[uint64][]*cluster.Node)}
+}
 
 func (p placement) getGroup(id object.BlockID) groupPlacement {
 	group, found := p.groups[getGroup(id)]
@@ -175,3 +183,18 @@ func (p placement) getGroup(id object.BlockID) groupPlacement {
 }
 
 func (p placement) getTargets(id object.BlockID) []*cluster.Node { return p.getGroup(id).targets }
+
+// getTargetsWithout returns the targets that block id would have if the nodes excluded were out.
+func (p placement) getTargetsWithout(id object.BlockID, excluded []*cluster.Node) []*cluster.Node {
+	key := GetGroupHash(id)
+	for _, node := range excluded {
+		key = mixNode(key, node)
+	}
+	targets, found := p.substitutions[key]
+	if !found {
+		isTarget := getTargetFilter(p.m)
+		targets = selectTargets(p.m, id, func(node *cluster.Node) bool { return isTarget(node) && !slices.Contains(excluded, node) })
+		p.substitutions[key] = targets
+	}
+	return targets
+}

@@ -3,7 +3,6 @@ package blockstore
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"tierstore.example/tierstore/internal/base/clock"
@@ -36,7 +35,8 @@ type passResult struct {
 // repair: each tells the targets of its blocks what they should have, the targets
 // fetch what they lack, and a holder that is no target then drops its copy. The
 // same loop repairs lost disks, nodes and sites, undoes fallback writes, fills
-// added nodes and empties draining ones.
+// added nodes and empties draining ones. A block with a substitute stays unsettled,
+// so that it moves to its target once that node can store it.
 func (s *Store) runReconciler(ctx context.Context) {
 	interval := s.config.Tuning.ReconcileInterval
 	lastFullPass, backoff, skippedCount := time.Now(), 1, 0
@@ -105,15 +105,15 @@ func (s *Store) reconcileBlocks(ctx context.Context, m *cluster.Map, isFull bool
 	}
 	var droppable []BlockInfo
 	for batch := range slices.Chunk(slices.Concat(placed, misplaced), maxCheckLength) {
-		for index, holders := range s.findHolders(ctx, current, batch, CheckOptions{Repair: true}) {
-			if s.assessBlock(current, batch[index], holders, result) {
+		for index, answers := range s.surveyBlocks(ctx, current, batch, CheckOptions{Repair: true}) {
+			if s.assessBlock(current, batch[index], &answers, result) {
 				droppable = append(droppable, batch[index])
 			}
 		}
 	}
 	for batch := range slices.Chunk(droppable, maxDiskBatchLength) {
-		for index, holders := range s.findHolders(ctx, current, batch, CheckOptions{Repair: true, Verify: true}) {
-			if s.dropSurplusCopy(m, batch[index], holders) {
+		for index, answers := range s.surveyBlocks(ctx, current, batch, CheckOptions{Repair: true, Verify: true}) {
+			if s.dropSurplusCopy(current, batch[index], &answers) {
 				result.unsettledCount--
 				result.misplacedCount--
 			} else {
@@ -124,12 +124,10 @@ func (s *Store) reconcileBlocks(ctx context.Context, m *cluster.Map, isFull bool
 	return result
 }
 
-// assessBlock adds a block to result, given the targets that hold it, and
-// reports whether the local copy is surplus.
-func (s *Store) assessBlock(current placement, block BlockInfo, holders []*cluster.Node, result *passResult) bool {
-	targets := current.getTargets(block.ID)
-	isTarget, isComplete := containsNode(targets, s.config.Self), len(holders) == len(targets) && IsDurable(holders)
-	if isTarget && isComplete {
+// assessBlock adds a block to result, and reports whether the local copy is surplus.
+func (s *Store) assessBlock(current placement, block BlockInfo, answers *survey, result *passResult) bool {
+	isTarget := containsNode(current.getTargets(block.ID), s.config.Self)
+	if isTarget && len(answers.refusers) == 0 && answers.isComplete() {
 		s.disk.setSettledHash(block.ID, current.getGroup(block.ID).hash)
 		return false
 	}
@@ -137,76 +135,46 @@ func (s *Store) assessBlock(current placement, block BlockInfo, holders []*clust
 		return false
 	}
 	result.unsettledCount++
-	for _, target := range targets {
-		result.isWaitingForLive = result.isWaitingForLive || s.peers.IsLive(target) && !slices.Contains(holders, target)
+	for _, target := range answers.targets {
+		result.isWaitingForLive = result.isWaitingForLive || s.peers.IsLive(target) && answers.isMissingOn(target)
 	}
+	holders := answers.holders
 	if !isTarget {
 		result.misplacedCount++
-		if self := current.m.GetNode(s.config.Self); self != nil {
-			holders = append(holders, self)
+		if self := current.m.GetNode(s.config.Self); self != nil && answers.isMissingOn(self) {
+			holders = append(slices.Clip(holders), self)
 		}
 	}
 	if !IsDurable(holders) {
 		result.underReplicatedCount++
 	}
-	return !isTarget && isComplete
+	return s.isSurplus(current, block, answers)
 }
 
-// FindHolders returns, for each of blocks, the targets under m that confirm an
-// intact copy. With options.Verify, only nodes that are at version m count.
-func (s *Store) FindHolders(ctx context.Context, m *cluster.Map, blocks []BlockInfo, options CheckOptions) [][]*cluster.Node {
-	return s.findHolders(ctx, newPlacement(m), blocks, options)
-}
-
-func (s *Store) findHolders(ctx context.Context, current placement, blocks []BlockInfo, options CheckOptions) [][]*cluster.Node {
-	indexesByNode := make(map[*cluster.Node][]int)
-	for index, block := range blocks {
-		for _, target := range current.getTargets(block.ID) {
-			if s.peers.IsLive(target) {
-				indexesByNode[target] = append(indexesByNode[target], index)
-			}
-		}
-	}
-	holders := make([][]*cluster.Node, len(blocks))
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	for node, indexes := range indexesByNode {
-		calls.Go(func() {
-			batch := make([]BlockInfo, len(indexes))
-			for position, index := range indexes {
-				batch[position] = blocks[index]
-			}
-			reply, err := s.checkBatch(ctx, node.ID, batch, options)
-			if err != nil || options.Verify && reply.mapVersion != current.m.Version {
-				return
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			for position, index := range indexes {
-				if reply.isHeld[position] {
-					holders[index] = append(holders[index], node)
-				}
-			}
-		})
-	}
-	calls.Wait()
-	return holders
+// isSurplus reports whether the copies in answers replace the local one. Substitutes
+// replace only the copy of a node that cannot be a substitute itself.
+func (s *Store) isSurplus(current placement, block BlockInfo, answers *survey) bool {
+	self := current.m.GetNode(s.config.Self)
+	canBeSubstitute := self != nil && getTargetFilter(current.m)(self)
+	return !containsNode(current.getTargets(block.ID), s.config.Self) && answers.isComplete() &&
+		(len(answers.refusers) == 0 || !canBeSubstitute)
 }
 
 // dropSurplusCopy deletes the local copy of a block that this node is no target
 // of, if every target verified its own copy under the same map version (I1).
 //
 // Two nodes must not each drop a copy on the strength of the other's. A node
-// drops only while m is its newest map, and confirms under a newer map only after
-// such a drop has ended (dropMutex). Take the highest version under which a copy
-// was dropped: its targets confirmed their copies and cannot have dropped them.
-func (s *Store) dropSurplusCopy(m *cluster.Map, block BlockInfo, holders []*cluster.Node) bool {
-	if len(holders) != len(GetTargets(m, block.ID)) || !IsDurable(holders) {
+// drops only while current.m is its newest map, and confirms under a newer map only
+// after such a drop has ended (dropMutex). Take the highest version under which a copy
+// was dropped: its targets confirmed their copies and cannot have dropped them. A
+// substitute that confirmed can drop under that version only once all targets have.
+func (s *Store) dropSurplusCopy(current placement, block BlockInfo, answers *survey) bool {
+	if !s.isSurplus(current, block, answers) {
 		return false
 	}
 	s.dropMutex.Lock()
 	defer s.dropMutex.Unlock()
-	if s.config.Cluster.GetMap().Version != m.Version {
+	if s.config.Cluster.GetMap().Version != current.m.Version {
 		return false
 	}
 	if err := s.disk.deleteBlock(block.ID); err != nil {

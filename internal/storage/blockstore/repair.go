@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"tierstore.example/tierstore/internal/base/clock"
@@ -13,7 +14,14 @@ import (
 )
 
 const (
-	repairWorkerCount = 8
+	// Each repair waits for a round trip between sites, so short blocks need many workers.
+	// Together, their buffers are limited to those of maxLongRepairs blocks of MaxBlockSize.
+	repairWorkerCount = 64
+	maxLongRepairs    = 8
+	// maxRepairWrites bounds the syncs of repairs, which compete with those of the log and of clients.
+	maxRepairWrites = 8
+	// An unwritable disk tries one repair per writeProbeIntervals times ReconcileInterval.
+	writeProbeIntervals = 4
 	// maxPendingRepairs bounds the queue. Holders offer a dropped entry again.
 	maxPendingRepairs = 1 << 14
 	// repairPieceSize keeps a reply short enough not to delay others for long.
@@ -24,6 +32,8 @@ const (
 type repairQueue struct {
 	blocks       chan BlockInfo
 	limiter      *rate.Limiter
+	bufferBytes  *semaphore.Weighted
+	writeSlots   *semaphore.Weighted
 	unrepairable chan struct{}
 
 	mutex sync.Mutex
@@ -35,6 +45,8 @@ func newRepairQueue(bytesPerSecond int) *repairQueue {
 	return &repairQueue{
 		blocks:       make(chan BlockInfo, maxPendingRepairs),
 		limiter:      rate.NewLimiter(rate.Limit(bytesPerSecond), MaxBlockSize),
+		bufferBytes:  semaphore.NewWeighted(maxLongRepairs * int64(bufferSizes[len(bufferSizes)-1])),
+		writeSlots:   semaphore.NewWeighted(maxRepairWrites),
 		unrepairable: make(chan struct{}, 1),
 		pending:      make(map[object.BlockID]bool),
 	}
@@ -86,13 +98,16 @@ func (s *Store) runRepairWorker(ctx context.Context) {
 			return
 		}
 		// ErrExpired means that the block was collected after it was offered.
-		if err := s.repairBlock(ctx, block); err == nil || ctx.Err() != nil || errors.Is(err, object.ErrExpired) {
-			backoff = 1
-		} else {
-			// A full or broken disk would otherwise fetch blocks for ever at the full rate.
+		err := s.repairBlock(ctx, block)
+		hasFailed := err != nil && ctx.Err() == nil && !errors.Is(err, object.ErrExpired)
+		if hasFailed {
 			s.config.Logger.Warn("repairing a block failed", "block", block.ID, "error", err)
+		}
+		if hasFailed && !s.disk.isUnwritable.Load() {
 			_ = clock.Sleep(ctx, backoff*s.config.Tuning.ReconcileInterval)
 			backoff = min(2*backoff, maxReconcileBackoff)
+		} else {
+			backoff = 1
 		}
 		s.repairs.finish(block.ID)
 	}
@@ -102,10 +117,20 @@ func (s *Store) repairBlock(ctx context.Context, block BlockInfo) error {
 	if s.disk.hasIntactBlock(block.ID) || s.repairs.isCanceled(block.ID) {
 		return nil
 	}
+	framesSize := countFrames(int(block.Length)) * frameSize
+	bufferSize := int64(bufferSizes[getBufferClass(framesSize)])
+	if err := s.repairs.bufferBytes.Acquire(ctx, bufferSize); err != nil {
+		return err
+	}
+	defer s.repairs.bufferBytes.Release(bufferSize)
+	// A full or broken disk would otherwise fetch blocks for ever at the full rate.
+	if s.disk.isUnwritable.Load() && !s.writeProbes.Allow() {
+		return nil
+	}
 	if err := s.repairs.limiter.WaitN(ctx, int(block.Length)); err != nil {
 		return err
 	}
-	content, frames := acquireBuffer(int(block.Length)), acquireBuffer(countFrames(int(block.Length))*frameSize)
+	content, frames := acquireBuffer(int(block.Length)), acquireBuffer(framesSize)
 	defer content.release()
 	defer frames.release()
 	data, err := s.appendRange(ctx, content.data[:0], block.getRange())
@@ -115,6 +140,10 @@ func (s *Store) repairBlock(ctx context.Context, block BlockInfo) error {
 	if err != nil {
 		return err
 	}
+	if err := s.repairs.writeSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.repairs.writeSlots.Release(1)
 	if err := s.disk.storeBlock(block, encodeFrames(frames.data, block.ID, data), OriginUpload); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package blockstore
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"tierstore.example/tierstore/internal/base/clock"
@@ -12,6 +13,13 @@ import (
 const (
 	probeIdleFactor  = 20
 	maxProbeIdleTime = time.Minute
+)
+
+const (
+	probeSampleCount = 8
+	// ProbeDisk waits for sampleWaitTimeout, by which a read that hangs has exceeded sampleStallTimeout.
+	sampleStallTimeout = 800 * time.Millisecond
+	sampleWaitTimeout  = time.Second
 )
 
 // runScrubber verifies every local copy once per ScrubInterval, evenly paced. The
@@ -42,12 +50,21 @@ func (s *Store) scrubBlock(block BlockInfo) bool {
 	return isVerified
 }
 
-// ProbeDisk finds deleted block files, so that a status
-// does not rest on the index alone. The probe continues if ctx ends first.
+// ProbeDisk finds deleted block files, a stalled disk and widespread damage, so that a
+// status does not rest on the index alone. The listing continues if ctx ends first.
 func (s *Store) ProbeDisk(ctx context.Context) {
+	sampleCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sampleWaitTimeout)
+	defer cancel()
+	var sampling sync.WaitGroup
+	sampling.Go(func() { requestProbe(sampleCtx, s.sampleRequests) })
+	requestProbe(ctx, s.listRequests)
+	sampling.Wait()
+}
+
+func requestProbe(ctx context.Context, requests chan<- chan struct{}) {
 	done := make(chan struct{})
 	select {
-	case s.probeRequests <- done:
+	case requests <- done:
 	case <-ctx.Done():
 	}
 	select {
@@ -56,13 +73,13 @@ func (s *Store) ProbeDisk(ctx context.Context) {
 	}
 }
 
-func (s *Store) runProber(ctx context.Context) {
+func runProber(ctx context.Context, requests <-chan chan struct{}, probe func()) {
 	var idleUntil time.Time
 	for {
 		select {
-		case done := <-s.probeRequests:
+		case done := <-requests:
 			if start := time.Now(); start.After(idleUntil) {
-				s.disk.markMissingFiles(s.disk.listBlocks(isIntact))
+				probe()
 				idleUntil = time.Now().Add(min(probeIdleFactor*time.Since(start), maxProbeIdleTime))
 			}
 			close(done)
@@ -72,9 +89,24 @@ func (s *Store) runProber(ctx context.Context) {
 	}
 }
 
+// verifySample reads random copies from the device, up to probeSampleCount or about MaxBlockSize bytes.
+func (s *Store) verifySample() {
+	byteCount := 0
+	for _, block := range s.disk.sampleBlocks(probeSampleCount) {
+		finish := s.sampleStalls.StartOperation(sampleStallTimeout)
+		s.disk.verifyBlock(block.ID)
+		finish()
+		if byteCount += int(block.Length); byteCount >= MaxBlockSize {
+			return
+		}
+	}
+}
+
 // markMissingFiles marks those of blocks as damaged that the directory does not list.
 func (d *disk) markMissingFiles(blocks []localBlock) {
+	finish := d.stalls.StartOperation(writeStallTimeout + time.Duration(len(blocks))*listTimeoutPerBlock)
 	names, _ := d.fs.List(d.directory) // After an error, each file is opened instead.
+	finish()
 	slices.Sort(names)
 	for _, block := range blocks {
 		// A listing can miss a name that is being replaced, so the read decides.

@@ -31,13 +31,21 @@ func Respond(request *transport.Request, message codec.Message, err error) {
 
 func (s *Store) registerHandlers() {
 	for method, handler := range map[transport.Method]transport.Handler{
-		transport.MethodBlockPing:  func(request *transport.Request) { request.Reply(&codec.Empty{}) },
+		transport.MethodBlockPing:  s.handlePing,
 		transport.MethodBlockWrite: s.handleWrite, transport.MethodBlockRead: s.handleRead,
 		transport.MethodBlockCheck:   s.handleCheck,
 		transport.MethodBlockGetSize: s.handleGetSize, transport.MethodBlockDelete: s.handleDelete,
 		transport.MethodBlockReplicate: s.handleReplicate,
 	} {
 		s.config.Network.Handle(method, transport.AccessNode, handler)
+	}
+}
+
+func (s *Store) handlePing(request *transport.Request) {
+	if s.IsDiskStalled() {
+		request.Fail(ErrDiskStalled)
+	} else {
+		request.Reply(&codec.Empty{})
 	}
 }
 
@@ -82,6 +90,11 @@ func (s *Store) handleCheck(request *transport.Request) {
 	if !DecodeRequest(request, &check) {
 		return
 	}
+	// The index would confirm copies that cannot be read.
+	if s.IsDiskStalled() {
+		request.Fail(ErrDiskStalled)
+		return
+	}
 	priority := PriorityClient
 	if check.Verify {
 		priority = PriorityBackground
@@ -95,11 +108,12 @@ func (s *Store) handleCheck(request *transport.Request) {
 		reply.wasSenderDamaged = s.witness.recordSender(request.From, check.sender)
 		for index, block := range check.blocks {
 			isHeld := s.disk.hasIntactBlock(block.ID) && (!check.Verify || s.disk.verifyBlock(block.ID))
-			if !isHeld && check.Repair && block.Length > 0 && containsNode(current.getTargets(block.ID), s.config.Self) {
+			if !isHeld && check.Repair && block.Length > 0 && (check.isForSubstitute || containsNode(current.getTargets(block.ID), s.config.Self)) {
 				s.repairs.add(block)
 			}
 			reply.isHeld[index] = isHeld
 		}
+		reply.isUnwritable = s.disk.isUnwritable.Load()
 		request.Reply(&reply)
 	})
 }

@@ -14,7 +14,9 @@ type Status struct {
 	// HasStartedEmpty says that the process found no block on its disk.
 	HasStartedEmpty bool `json:"has_started_empty"`
 	// IsDiskSuspect says that the node is verifying its blocks, at its start or after damage.
-	IsDiskSuspect         bool  `json:"is_disk_suspect"`
+	IsDiskSuspect bool `json:"is_disk_suspect"`
+	// IsDiskStalled says that an operation on the block directory is overdue.
+	IsDiskStalled         bool  `json:"is_disk_stalled"`
 	UnderReplicatedBlocks int64 `json:"under_replicated_blocks"`
 	// MisplacedBlocks counts the copies that are waiting to move to other nodes.
 	MisplacedBlocks int64 `json:"misplaced_blocks"`
@@ -43,6 +45,7 @@ func (s *Store) GetStatus() Status {
 	}
 	// A damaged copy is counted before the suspicion ends, so the suspicion is read first.
 	status.IsDiskSuspect = s.disk.verification.isSuspect.Load()
+	status.IsDiskStalled = s.IsDiskStalled() || s.sampleStalls.IsStalled()
 	s.disk.mutex.RLock()
 	status.BlockCount, status.BlockBytes = int64(len(s.disk.blocks)), s.disk.byteCount
 	status.DamagedBlocks = int64(s.disk.damagedCount)
@@ -50,7 +53,7 @@ func (s *Store) GetStatus() Status {
 	m := s.config.Cluster.GetMap()
 	status.MapVersion, status.HasStartedEmpty = m.Version, s.hasStartedEmpty
 	status.IsMapAssessed = status.BlockCount == 0 || pass.layout == computeLayoutHash(m) && pass.unassessedCount == 0
-	status.IsRedundancyFull = status.IsMapAssessed && !status.IsDiskSuspect &&
+	status.IsRedundancyFull = status.IsMapAssessed && !status.IsDiskSuspect && !status.IsDiskStalled &&
 		status.UnderReplicatedBlocks == 0 && status.DamagedBlocks == 0
 	return status
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"tierstore.example/tierstore/internal/base/admission"
 	"tierstore.example/tierstore/internal/base/cluster"
@@ -77,6 +78,8 @@ type Store struct {
 	// hedgeBudget grows only with prompt reads, so hedges stop when the whole tier is slow.
 	hedgeBudget admission.RetryBudget
 	repairs     *repairQueue
+	// writeProbes paces the repairs of an unwritable disk.
+	writeProbes *rate.Limiter
 	// dropMutex orders the dropping of surplus copies with confirmations to other
 	// nodes; see dropSurplusCopy.
 	dropMutex       sync.Mutex
@@ -85,8 +88,10 @@ type Store struct {
 	// processID is random, and tells a damageWitness of a restart.
 	processID uint64
 	witness   damageWitness
-	// probeRequests carries channels that runProber closes.
-	probeRequests chan chan struct{}
+	// Each of the requests carries a channel that runProber closes.
+	listRequests, sampleRequests chan chan struct{}
+	// sampleStalls has a shorter timeout than the disk's monitor, and affects only the status.
+	sampleStalls StallMonitor
 
 	servedReadCount, hedgedReadCount, fallbackWriteCount   atomic.Int64
 	repairedCount, repairedBytes, droppedCount, scrubCount atomic.Int64
@@ -104,16 +109,18 @@ func Open(config Config) (*Store, error) {
 	}
 	s := &Store{
 		config: config, disk: disk,
-		peers:         &Peers{self: config.Self, network: config.Network, source: config.Cluster, minSuspicionDelay: config.Tuning.SuspectAfter},
-		reads:         NewAdmission("read block", config.Tuning.MaxRunningReads, config.Tuning.MaxQueuedReads),
-		writes:        NewAdmission("write block", 16, 64),
-		delegations:   NewAdmission("replicate pack", 128, 64),
-		checks:        NewAdmission("check blocks", 6, 1024),
-		processID:     rand.Uint64(),
-		witness:       damageWitness{processIDs: make(map[cluster.NodeID]uint64)},
-		probeRequests: make(chan chan struct{}),
-		writeSlots:    make(chan struct{}, maxRunningWrites),
-		repairs:       newRepairQueue(config.Tuning.RepairMiBPerSecond << 20),
+		peers:          &Peers{self: config.Self, network: config.Network, source: config.Cluster, stalls: &disk.stalls, minSuspicionDelay: config.Tuning.SuspectAfter},
+		reads:          NewAdmission("read block", config.Tuning.MaxRunningReads, config.Tuning.MaxQueuedReads),
+		writes:         NewAdmission("write block", 16, 64),
+		delegations:    NewAdmission("replicate pack", 128, 64),
+		checks:         NewAdmission("check blocks", 6, 1024),
+		processID:      rand.Uint64(),
+		witness:        damageWitness{processIDs: make(map[cluster.NodeID]uint64)},
+		listRequests:   make(chan chan struct{}),
+		sampleRequests: make(chan chan struct{}),
+		writeSlots:     make(chan struct{}, maxRunningWrites),
+		writeProbes:    rate.NewLimiter(rate.Every(writeProbeIntervals*config.Tuning.ReconcileInterval), 1),
+		repairs:        newRepairQueue(config.Tuning.RepairMiBPerSecond << 20),
 	}
 	s.lastPass.Store(&passResult{})
 	sample := disk.listBlocks(isIntact)
@@ -124,7 +131,8 @@ func Open(config Config) (*Store, error) {
 	s.stop = stop
 	s.background.Go(func() { s.runReconciler(ctx) })
 	s.background.Go(func() { s.runScrubber(ctx) })
-	s.background.Go(func() { s.runProber(ctx) })
+	s.background.Go(func() { runProber(ctx, s.listRequests, func() { disk.markMissingFiles(disk.listBlocks(isIntact)) }) })
+	s.background.Go(func() { runProber(ctx, s.sampleRequests, s.verifySample) })
 	s.background.Go(func() { s.runVerifier(ctx, sample) })
 	for range repairWorkerCount {
 		s.background.Go(func() { s.runRepairWorker(ctx) })

@@ -55,6 +55,7 @@ func (d *disk) loadVerificationState() {
 
 // removeMarker needs verification.mutex.
 func (d *disk) removeMarker() {
+	defer d.stalls.StartOperation(writeStallTimeout)()
 	err := d.fs.Remove(d.getMarkerPath())
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
 		err = diskio.SyncDirectory(d.fs, d.fs.PathDir(d.directory))

@@ -25,7 +25,7 @@ const (
 	// A node with a slow disk answers pings, so after a late copy it is passed over
 	// for latePenalty. Reconciliation later moves its blocks to it.
 	latePenalty = 5 * time.Second
-	// maxCopyAttempts bounds the nodes of one site that a write tries.
+	// maxCopyAttempts bounds the nodes of one site that a write tries, apart from those that it is the first to find full.
 	maxCopyAttempts = 5
 )
 
@@ -105,6 +105,8 @@ type replication struct {
 	request writeRequest
 	// candidates holds the nodes of each site that were not tried, best first.
 	candidates [cluster.SiteCount][]*cluster.Node
+	// reserves holds the nodes that follow the first maxCopyAttempts.
+	reserves   [cluster.SiteCount][]*cluster.Node
 	pending    map[*cluster.Node]time.Time
 	copyCounts [cluster.SiteCount]int
 	sentCount  int
@@ -129,6 +131,15 @@ func (w *replication) recordFailure(failed reply) {
 	}
 }
 
+// recordFullness adds a candidate for a node that was not known to be full, so that a
+// write finds the nodes that were added to a large site whose other disks are full.
+func (w *replication) recordFullness(node *cluster.Node, isFull bool) {
+	wasFull := w.store.peers.getState(node.ID).isFull.Swap(isFull)
+	if reserves := w.reserves[node.Site]; isFull && !wasFull && len(reserves) > 0 {
+		w.candidates[node.Site], w.reserves[node.Site] = append(w.candidates[node.Site], reserves[0]), reserves[1:]
+	}
+}
+
 func (w *replication) isDurableWith(moreCopyCounts [cluster.SiteCount]int) bool {
 	for site, count := range w.copyCounts {
 		moreCopyCounts[site] += count
@@ -146,9 +157,9 @@ func (w *replication) getFailure() error {
 }
 
 func (w *replication) run(ctx context.Context) error {
-	w.rankCandidates()
+	nodeCount := w.rankCandidates()
 	w.pending = make(map[*cluster.Node]time.Time)
-	w.replies = make(chan reply, cluster.SiteCount*maxCopyAttempts)
+	w.replies = make(chan reply, nodeCount)
 	ticker := time.NewTicker(2 * probeDelay)
 	defer ticker.Stop()
 	w.lastErr = object.ErrUnavailable
@@ -159,6 +170,7 @@ func (w *replication) run(ctx context.Context) error {
 		}
 		select {
 		case reply := <-w.replies:
+			w.recordFullness(reply.Peer, errors.Is(reply.Err, object.ErrNoSpace))
 			if reply.Err != nil {
 				w.store.peers.observeError(reply.Peer.ID, reply.Err)
 				w.recordFailure(reply)
@@ -200,25 +212,31 @@ func (w *replication) getLateDelay() time.Duration {
 }
 
 // rankCandidates orders each site's nodes by placement, prompt ones first and
-// silent ones last.
-func (w *replication) rankCandidates() {
+// silent ones last, and returns their number.
+func (w *replication) rankCandidates() (nodeCount int) {
 	m, hash := w.store.config.Cluster.GetMap(), GetGroupHash(w.request.ID)
 	w.site = w.store.peers.GetSite(m)
 	for site := range w.candidates {
-		var prompt, late, silent []*cluster.Node
-		for _, node := range RankNodes(m, site, hash, getTargetFilter(m)) {
-			switch lateAt := w.store.peers.getState(node.ID).lateAt.Load(); {
+		var prompt, late, full, silent []*cluster.Node
+		for rank, node := range RankNodes(m, site, hash, getTargetFilter(m)) {
+			state := w.store.peers.getState(node.ID)
+			switch lateAt := state.lateAt.Load(); {
 			case !w.store.peers.IsLive(node):
 				silent = append(silent, node)
+			case rank > 0 && state.isFull.Load(): // The target is always tried, which notices freed space.
+				full = append(full, node)
 			case lateAt != nil && time.Since(*lateAt) < latePenalty:
 				late = append(late, node)
 			default:
 				prompt = append(prompt, node)
 			}
 		}
-		nodes := slices.Concat(prompt, late, silent)
-		w.candidates[site] = nodes[:min(len(nodes), maxCopyAttempts)]
+		nodes := slices.Concat(prompt, late, full, silent)
+		count := min(len(nodes), maxCopyAttempts)
+		w.candidates[site], w.reserves[site] = nodes[:count:count], nodes[count:]
+		nodeCount += len(nodes)
 	}
+	return nodeCount
 }
 
 // sendCopies aims for one copy in every site. While a site is late or has no

@@ -52,6 +52,8 @@ const (
 	slowReadLatency   = 20 * time.Millisecond
 	slowReadCount     = 4
 	slowProbeInterval = 250 * time.Millisecond
+	// A read is a miss after diskReadTimeout, and the disk is bypassed until that read returns.
+	diskReadTimeout = 500 * time.Millisecond
 )
 
 // fileID names a cache file. Sequences rise and are unique across classes.
@@ -90,6 +92,7 @@ type diskCache struct {
 	refreshBelow  [diskClassCount]atomic.Uint32
 	slowReadCount atomic.Int32
 	isProbing     atomic.Bool
+	stalls        blockstore.StallMonitor
 
 	mutex       sync.RWMutex
 	index       map[blockstore.Range]location
@@ -157,6 +160,9 @@ func (d *diskCache) get(r blockstore.Range) (segment, bool) {
 	if !isWritten {
 		return content, content.data != nil
 	}
+	if d.stalls.IsStalled() {
+		return segment{}, false
+	}
 	if d.slowReadCount.Load() >= slowReadCount {
 		if d.isProbing.CompareAndSwap(false, true) {
 			go func() {
@@ -166,11 +172,23 @@ func (d *diskCache) get(r blockstore.Range) (segment, bool) {
 		}
 		return segment{}, false
 	}
-	content, found := d.readSegment(r, where)
-	if found {
-		d.recordUse(r, where, content)
+	if content, found := d.tryGet(r); found {
+		return content, true
 	}
-	return content, found
+	results := make(chan segment, 1)
+	go func() {
+		defer d.stalls.StartOperation(diskReadTimeout)()
+		content, found := d.readSegment(r, where)
+		if found {
+			d.recordUse(r, where, content)
+		}
+		results <- content
+	}()
+	select {
+	case content = <-results:
+	case <-time.After(diskReadTimeout):
+	}
+	return content, content.data != nil
 }
 
 // recordUse writes a segment again if it would otherwise soon be evicted.

@@ -3,7 +3,6 @@ package maintenance
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"tierstore.example/tierstore/internal/base/cluster"
@@ -86,7 +85,17 @@ func (s *Service) runCheck(
 	ctx context.Context, roundPurpose purpose, options blockstore.CheckOptions,
 ) (report CheckReport, err error) {
 	err = s.runRounds(ctx, roundPurpose, options, func(c *coordinator) error {
-		c.runOnOwners(ctx, stepCheck, report.merge)
+		needsRecheck := false
+		c.runOnOwners(ctx, stepCheck, func(reply *stepReply) {
+			report.merge(reply)
+			needsRecheck = needsRecheck || reply.NeedsRecheck
+		})
+		if needsRecheck {
+			if err := c.markReferences(ctx); err != nil {
+				return err
+			}
+			c.runOnOwners(ctx, stepRecheck, report.merge)
+		}
 		for node := range c.failures {
 			report.UnreachableNodes = append(report.UnreachableNodes, c.m.GetNode(node).Name)
 		}
@@ -104,8 +113,8 @@ type degradedBlock struct {
 	holders []*cluster.Node
 }
 
-func (s *Service) checkOwnedBlocks(r *round, options blockstore.CheckOptions) (report CheckReport, err error) {
-	m := s.config.Cluster.GetMap()
+func (s *Service) checkOwnedBlocks(r *round, options blockstore.CheckOptions) (reply stepReply, err error) {
+	m, report := s.config.Cluster.GetMap(), &reply.Check
 	var degraded []*degradedBlock
 	r.visitBlocks(func(id object.BlockID, block *ownedBlock) {
 		report.DiskBytes += int64(block.length) * int64(len(block.holders)+len(block.damagedHolders))
@@ -127,16 +136,19 @@ func (s *Service) checkOwnedBlocks(r *round, options blockstore.CheckOptions) (r
 		}
 	})
 	slices.SortFunc(degraded, func(a, b *degradedBlock) int { return cmp.Compare(a.key, b.key) })
-	var references keyReferences
 	for batch := range slices.Chunk(degraded, maxDeliveryLength) {
 		s.recheckTargets(r.ctx, m, batch, options)
 		for _, block := range batch {
-			if err := s.reportProblem(r.ctx, block, &references, &report); err != nil {
-				return report, err
+			if len(block.holders) == 0 {
+				r.markWithoutCopy(block.ID)
+				reply.NeedsRecheck = true
+			} else if !blockstore.IsDurable(block.holders) {
+				report.UnderReplicatedBlocks++
+				report.addProblem(block.getProblem())
 			}
 		}
 	}
-	return report, r.ctx.Err()
+	return reply, r.ctx.Err()
 }
 
 // recheckTargets adds the targets that hold the blocks by now: a copy that moved
@@ -156,55 +168,30 @@ func (s *Service) recheckTargets(ctx context.Context, m *cluster.Map, blocks []*
 	}
 }
 
-// keyReferences holds the blocks of the key that was rechecked last.
-type keyReferences struct {
-	key    string
-	blocks map[object.BlockID]bool
+// reportMissingBlocks reports the blocks in which checkOwnedBlocks found no copy, and that a later
+// snapshot still refers to. The others may have been compacted and collected during a long check.
+func (r *round) reportMissingBlocks() (report CheckReport) {
+	r.visitBlocks(func(id object.BlockID, block *ownedBlock) {
+		if block.hasNoCopy && block.liveBytes > 0 {
+			report.MissingBlocks++
+			report.addProblem(Problem{Block: id.String(), Key: block.key})
+		}
+	})
+	return report
 }
 
-func (r *keyReferences) loadKey(ctx context.Context, metadata Metadata, key string) error {
-	if r.blocks != nil && r.key == key {
-		return nil
-	}
-	record, _, err := object.Lookup(ctx, metadata, key, 0)
-	var value object.Value
-	if err == nil && record != nil {
-		value, err = object.ReadExtents(ctx, metadata, key, record, 0, record.Size)
-	}
-	if err != nil {
-		return err
-	}
-	r.key, r.blocks = key, make(map[object.BlockID]bool)
-	for _, extent := range value {
-		r.blocks[extent.Block] = true
-	}
-	return nil
+// markWithoutCopy forgets the references to block id, so that the next scan decides.
+func (r *round) markWithoutCopy(id object.BlockID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.blocks[id].hasNoCopy, r.blocks[id].liveBytes = true, 0
 }
 
-func (s *Service) reportProblem(
-	ctx context.Context, block *degradedBlock, references *keyReferences, report *CheckReport,
-) error {
-	switch {
-	case blockstore.IsDurable(block.holders):
-		return nil
-	case len(block.holders) > 0:
-		report.UnderReplicatedBlocks++
-	default:
-		// The block may have been compacted and collected during a long check.
-		err := references.loadKey(ctx, s.config.Metadata, block.key)
-		if err != nil {
-			return fmt.Errorf("recheck key %q: %w", block.key, err)
-		}
-		if !references.blocks[block.ID] {
-			return nil
-		}
-		report.MissingBlocks++
-	}
-	problem := Problem{Block: block.ID.String(), Key: block.key}
-	for _, node := range block.holders {
+func (b *degradedBlock) getProblem() Problem {
+	problem := Problem{Block: b.ID.String(), Key: b.key}
+	for _, node := range b.holders {
 		problem.Holders = append(problem.Holders, node.Name)
 	}
 	slices.Sort(problem.Holders)
-	report.addProblem(problem)
-	return nil
+	return problem
 }

@@ -58,10 +58,12 @@ func (s *Service) runRounds(ctx context.Context, roundPurpose purpose, options b
 		c := &coordinator{service: s, m: s.config.Cluster.GetMap(), failures: make(map[cluster.NodeID]error), plan: roundPlan{
 			Round: roundID{s.config.Self, roundPurpose, rand.Uint64()}, Shard: blockstore.Shard{Index: index, Count: shardCount}, Options: options,
 		}}
+		s.coordinatedRounds.Store(c.plan.Round, nil)
 		err = c.fillTables(ctx)
 		if err == nil {
 			err = conclude(c)
 		}
+		s.coordinatedRounds.Delete(c.plan.Round)
 		for _, node := range c.members {
 			s.config.Network.Send(node, transport.ClassBulk, transport.MethodMaintenanceStep,
 				&jsonMessage{&stepRequest{roundPlan: roundPlan{Round: c.plan.Round}, Step: stepEnd}})
@@ -74,17 +76,21 @@ func (c *coordinator) fillTables(ctx context.Context) error {
 	if err := c.begin(ctx); err != nil {
 		return err
 	}
-	var err error
-	c.plan.Timestamp, err = c.service.config.Metadata.AdvanceSnapshot(ctx)
-	if err != nil {
-		return err
-	}
 	// The scan comes first: what it finds was durable before the nodes report.
-	if err := c.runOnMarkers(ctx, stepMark, func(*stepReply) {}); err != nil {
+	if err := c.markReferences(ctx); err != nil {
 		return err
 	}
 	c.runOnNodes(ctx, c.members, stepReport, func(*stepReply) {})
 	return ctx.Err()
+}
+
+// markReferences delivers the references of a new snapshot to the owners.
+func (c *coordinator) markReferences(ctx context.Context) (err error) {
+	c.plan.Timestamp, err = c.service.config.Metadata.AdvanceSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	return c.runOnMarkers(ctx, stepMark, func(*stepReply) {})
 }
 
 // begin chooses the owners and the markers among the nodes that answer.

@@ -90,6 +90,8 @@ type Service struct {
 	// collectMutex admits one collection at a time.
 	collectMutex sync.Mutex
 	rounds       roundTable
+	// coordinatedRounds has a roundID key for each round that this node is running.
+	coordinatedRounds sync.Map
 
 	packCount, destagedBytes, compactedBytes, collectedCount atomic.Int64
 

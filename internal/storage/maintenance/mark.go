@@ -165,6 +165,27 @@ func (s *Service) markPartition(ctx context.Context, request *stepRequest) (fail
 	return references.flush(ctx), nil
 }
 
+// reportCopiesUntilStall fails if the disk stalls, because the coordinator waits for every node.
+func (s *Service) reportCopiesUntilStall(ctx context.Context, request *stepRequest) ([]cluster.NodeID, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var failedOwners []cluster.NodeID
+	done := make(chan error, 1)
+	s.background.Go(func() {
+		var err error
+		failedOwners, err = s.reportCopies(ctx, request)
+		done <- err
+	})
+	for !s.config.Blocks.IsDiskStalled() {
+		select {
+		case err := <-done:
+			return failedOwners, err
+		case <-time.After(coordinatorPollInterval):
+		}
+	}
+	return nil, fmt.Errorf("list the blocks of node %d: %w", s.config.Self, blockstore.ErrDiskStalled)
+}
+
 func (s *Service) reportCopies(ctx context.Context, request *stepRequest) (failedOwners []cluster.NodeID, err error) {
 	copies := s.newShuffle(request)
 	for block, isIntact := range s.config.Blocks.IterateCopies(request.Shard, request.Options.Verify) {

@@ -32,6 +32,10 @@ const (
 	stepDiscard
 	// stepEnd frees the node's state.
 	stepEnd
+	// stepRecheck follows a second stepMark, and reports the blocks without a copy that are still referenced.
+	stepRecheck
+	// stepPoll asks the coordinator whether the round has ended.
+	stepPoll
 )
 
 // purpose says why a round runs.
@@ -85,6 +89,10 @@ type stepReply struct {
 	Collection   CollectReport    `json:",omitzero"`
 	// WastedBytes counts the unreferenced bytes in blocks not worth compacting.
 	WastedBytes int64 `json:",omitempty"`
+	// NeedsRecheck says that stepCheck found a referenced block without a copy.
+	NeedsRecheck bool `json:",omitempty"`
+	// HasEnded is the result of stepPoll.
+	HasEnded bool `json:",omitempty"`
 }
 
 // jsonMessage encodes what value points to as JSON. Steps are few, and their

@@ -19,6 +19,8 @@ const (
 	maxRoundCount = 4
 	// coordinatorPollInterval is the period at which a round looks for its coordinator in the map.
 	coordinatorPollInterval = time.Second
+	// roundPollInterval is the period of stepPoll, which makes up for a lost stepEnd.
+	roundPollInterval = 3 * time.Second
 )
 
 // ownedBlock is what a round has learned of a block.
@@ -31,6 +33,8 @@ type ownedBlock struct {
 	holders, damagedHolders []cluster.NodeID
 	// length is zero if no node reported a copy.
 	length uint32
+	// hasNoCopy is set by stepCheck.
+	hasNoCopy bool
 }
 
 // round is one node's part of a collection or a check. A block's owner is normally
@@ -57,14 +61,17 @@ func (s *Service) beginRound(id roundID) error {
 	s.rounds.mutex.Lock()
 	defer s.rounds.mutex.Unlock()
 	for otherID, other := range s.rounds.rounds {
-		// The coordinator has given up the other round, and its stepEnd was lost.
-		if otherID.Coordinator == id.Coordinator && otherID.Purpose == id.Purpose {
+		// The other round has ended, or the coordinator has given it up and its stepEnd was lost.
+		if other.ctx.Err() != nil || otherID.Coordinator == id.Coordinator && otherID.Purpose == id.Purpose {
 			other.cancel()
 			delete(s.rounds.rounds, otherID)
 		}
 	}
 	if s.lifetime.Err() != nil {
 		return fmt.Errorf("node %d is stopping: %w", s.config.Self, object.ErrUnavailable)
+	}
+	if s.config.Blocks.IsDiskStalled() {
+		return fmt.Errorf("node %d: %w", s.config.Self, blockstore.ErrDiskStalled)
 	}
 	if len(s.rounds.rounds) >= maxRoundCount {
 		return fmt.Errorf("node %d takes part in %d collections and checks: %w", s.config.Self, maxRoundCount, object.ErrOverloaded)
@@ -79,15 +86,30 @@ func (s *Service) beginRound(id roundID) error {
 // watchCoordinator frees r when it ends or its coordinator is gone.
 func (s *Service) watchCoordinator(r *round) {
 	first := s.config.Cluster.GetMap().GetNode(r.id.Coordinator)
-	for clock.Sleep(r.ctx, coordinatorPollInterval) == nil {
+	for polledAt := time.Now(); clock.Sleep(r.ctx, coordinatorPollInterval) == nil; {
 		node := s.config.Cluster.GetMap().GetNode(r.id.Coordinator)
 		if node == nil || node.State == cluster.NodeOut || first != nil && node.Incarnation != first.Incarnation {
 			r.cancel()
+		} else if time.Since(polledAt) >= roundPollInterval {
+			s.pollCoordinator(r)
+			polledAt = time.Now()
 		}
 	}
 	s.rounds.mutex.Lock()
 	defer s.rounds.mutex.Unlock()
 	delete(s.rounds.rounds, r.id)
+}
+
+// pollCoordinator cancels r if its coordinator answers that it has ended.
+func (s *Service) pollCoordinator(r *round) {
+	ctx, cancel := context.WithTimeout(r.ctx, roundPollInterval)
+	defer cancel()
+	var reply stepReply
+	err := s.config.Network.Call(ctx, r.id.Coordinator, transport.ClassBulk, transport.MethodMaintenanceStep,
+		&jsonMessage{&stepRequest{roundPlan: roundPlan{Round: r.id}, Step: stepPoll}}, &jsonMessage{&reply})
+	if err == nil && reply.HasEnded {
+		r.cancel()
+	}
 }
 
 // startWork runs work for the round id on another goroutine, and replies with its result.
@@ -118,6 +140,11 @@ func (s *Service) handleStep(request *transport.Request) {
 		blockstore.Respond(request, &jsonMessage{&stepReply{}}, s.beginRound(next.Round))
 		return
 	}
+	if next.Step == stepPoll {
+		_, isRunning := s.coordinatedRounds.Load(next.Round)
+		request.Reply(&jsonMessage{&stepReply{HasEnded: !isRunning}})
+		return
+	}
 	s.startWork(request, next.Round, func(r *round) (codec.Message, error) {
 		reply, err := s.runStep(r, &next)
 		return &jsonMessage{&reply}, err
@@ -129,9 +156,11 @@ func (s *Service) runStep(r *round, next *stepRequest) (reply stepReply, err err
 	case stepMark:
 		reply.FailedOwners, err = s.markPartition(r.ctx, next)
 	case stepReport:
-		reply.FailedOwners, err = s.reportCopies(r.ctx, next)
+		reply.FailedOwners, err = s.reportCopiesUntilStall(r.ctx, next)
 	case stepCheck:
-		reply.Check, err = s.checkOwnedBlocks(r, next.Options)
+		reply, err = s.checkOwnedBlocks(r, next.Options)
+	case stepRecheck:
+		reply.Check = r.reportMissingBlocks()
 	case stepPlan:
 		reply = s.planCollection(r, next)
 	case stepCompact:

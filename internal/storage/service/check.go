@@ -54,3 +54,6 @@ func (s *Store) CountMissingBlocks(ctx context.Context) (int64, error) {
 
 // ProbeDisk is blockstore.Store.ProbeDisk.
 func (s *Store) ProbeDisk(ctx context.Context) { s.blocks.ProbeDisk(ctx) }
+
+// IsDiskStalled is blockstore.Store.IsDiskStalled.
+func (s *Store) IsDiskStalled() bool { return s.blocks.IsDiskStalled() }
