@@ -55,7 +55,7 @@ func (c *Client) GetDirectoryTimes(ctx context.Context, directories ...string) (
 
 // Scan visits every object under prefix as of one snapshot, which it returns, in
 // no particular order and for as long as that takes. NewReader gives an object's
-// content; no block is collected meanwhile. A scan runs on one node, and fails
+// content; none of it is collected meanwhile. A scan runs on one node, and fails
 // if that node does.
 func (c *Client) Scan(ctx context.Context, prefix string, visit func(Object) error) (Version, error) {
 	return c.getCore().Scan(ctx, prefix, func(object clientcore.Object) error {

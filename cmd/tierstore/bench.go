@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -12,12 +14,14 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/yamlfile"
+	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/dev/bench"
 	"tierstore.example/tierstore/internal/dev/bench/driver"
 	"tierstore.example/tierstore/internal/dev/bench/load"
 	"tierstore.example/tierstore/internal/dev/bench/report"
 	"tierstore.example/tierstore/internal/dev/bench/target"
 	"tierstore.example/tierstore/internal/dev/workload"
+	"tierstore.example/tierstore/internal/server/admin"
 )
 
 func newBenchCommand() *cobra.Command {
@@ -96,7 +100,13 @@ func newBenchGeneratorCommand() *cobra.Command {
 				return err
 			}
 			fmt.Fprintln(command.OutOrStdout(), "listening on", listener.Addr())
-			return bench.AcceptCoordinators(command.Context(), listener, identity, role, endpoints.Connect, func(err error) { command.PrintErrln(err) })
+			logError := func(err error) { command.PrintErrln(err) }
+			listener = checkedListener{listener, logError, func() error {
+				ctx, cancel := context.WithTimeout(command.Context(), clientcore.DefaultTimeout)
+				defer cancel()
+				return cmp.Or(identity.Reload(), admin.SyncRevocations(ctx, endpoints.ConfigPath, identity))
+			}}
+			return bench.AcceptCoordinators(command.Context(), listener, identity, role, endpoints.Connect, logError)
 		},
 	}
 	registerEndpointFlags(command.Flags(), &endpoints)
@@ -106,6 +116,27 @@ func newBenchGeneratorCommand() *cobra.Command {
 	command.Flags().StringVar(&role.Interface, "interface", "", "use this interface, whatever the workload's")
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	return command
+}
+
+// checkedListener closes each connection for which check fails.
+type checkedListener struct {
+	net.Listener
+	logError func(error)
+	check    func() error
+}
+
+// Accept implements net.Listener.
+func (l checkedListener) Accept() (net.Conn, error) {
+	for {
+		connection, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if err = l.check(); err == nil {
+			return connection, nil
+		}
+		l.logError(errors.Join(fmt.Errorf("coordinator at %v: %w", connection.RemoteAddr(), err), connection.Close()))
+	}
 }
 
 func newBenchPlotCommand() *cobra.Command {

@@ -3,11 +3,13 @@ package main
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/server/admin"
 	"tierstore.example/tierstore/internal/server/topology"
 )
@@ -35,7 +37,7 @@ again and start them. Then drain and remove the old ones.`,
 		Short: "Take drained or lost nodes out of the cluster for good",
 		Long: `Removes the nodes from the cluster map and revokes their certificates. A node
 that still answers must have been drained. Afterwards, stop the nodes and delete
-them from the topology file.`,
+them from the topology file. A node that has never joined is removed by its name.`,
 		Example:           "  tierstore cluster remove 10.0.0.4 --dir deployment",
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: completeIssuedName(true),
@@ -129,25 +131,55 @@ func selectRemovableNodes(
 	}
 }
 
-func removeNodes(command *cobra.Command, deployment *topology.Deployment, targets []string) error {
-	nodes, err := selectRemovableNodes(command, deployment, targets)
+// findUnjoinedNodes returns the nodes of the deployment that targets name and the serving cluster lacks, and the other targets.
+func findUnjoinedNodes(command *cobra.Command, deployment *topology.Deployment, targets []string) (unjoined []cluster.Node, others []string, _ error) {
+	status, err := admin.FetchStatus(command.Context(), deployment.GetAdminConfigPath(), admin.StatusRequest{})
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, node := range deployment.GetNodes() {
+		if status.IsServing && status.FindNode(node.Name) == nil && slices.Contains(targets, node.Name) {
+			unjoined = append(unjoined, node)
+		}
+	}
+	return unjoined, slices.DeleteFunc(slices.Clone(targets), func(target string) bool {
+		return slices.ContainsFunc(unjoined, func(node cluster.Node) bool { return node.Name == target })
+	}), nil
+}
+
+func removeNodes(command *cobra.Command, deployment *topology.Deployment, targets []string) (err error) {
+	nodes, targets, err := findUnjoinedNodes(command, deployment, targets)
 	if err != nil {
 		return err
+	}
+	unjoinedCount := len(nodes)
+	if len(targets) > 0 {
+		reports, err := selectRemovableNodes(command, deployment, targets)
+		if err != nil {
+			return err
+		}
+		for _, report := range reports {
+			nodes = append(nodes, report.Node)
+		}
 	}
 	var names []string
 	for _, node := range nodes {
 		names = append(names, node.Name)
 	}
-	for _, node := range nodes {
+	revoker := credentialRevoker{command: command, deployment: deployment}
+	defer func() { err = errors.Join(err, revoker.recordSerials()) }()
+	for index, node := range nodes {
 		issued, err := deployment.GetCredential(node.Name)
 		if err != nil {
 			return err
 		}
-		if _, err := callAsAdministrator(command.Context(), deployment, admin.RemoveNode, node.ID, names...); err != nil {
-			return fmt.Errorf("remove node %s: %w", node.Name, err)
+		if index >= unjoinedCount {
+			if _, err := callAsAdministrator(command.Context(), deployment, admin.RemoveNode, node.ID, names...); err != nil {
+				return fmt.Errorf("remove node %s: %w", node.Name, err)
+			}
 		}
 		fmt.Fprintf(command.OutOrStdout(), "%s: removed\n", node.Name)
-		if err := errors.Join(deployment.MarkRemoved(node.ID), revokeCredential(command, deployment, issued, names...)); err != nil {
+		if err := errors.Join(deployment.MarkRemoved(node.ID), revoker.revokeCredential(issued, names...)); err != nil {
 			return fmt.Errorf("finish with `tierstore credential revoke %s`: %w", node.Name, err)
 		}
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"text/tabwriter"
@@ -124,7 +125,9 @@ which refuse those certificates once they have the new file.`,
   tierstore credential revoke admin 10.0.0.1 --superseded`,
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: completeIssuedName(false),
-		RunE: withDeployment(func(command *cobra.Command, deployment *topology.Deployment, names []string) error {
+		RunE: withDeployment(func(command *cobra.Command, deployment *topology.Deployment, names []string) (err error) {
+			revoker := credentialRevoker{command: command, deployment: deployment}
+			defer func() { err = errors.Join(err, revoker.recordSerials()) }()
 			if keepsCurrent {
 				if err := checkCertificatesDeployed(command, deployment, func(name string) bool { return slices.Contains(names, name) }); err != nil {
 					return err
@@ -140,7 +143,7 @@ which refuse those certificates once they have the new file.`,
 				} else if name == "admin" || current != nil && current.Node != 0 && isInCluster(command, deployment, name) {
 					return fmt.Errorf("the cluster needs credential %q: rotate it and pass --superseded, or for a node use `cluster remove`: %w", name, object.ErrInvalid)
 				}
-				if err := revokeCredential(command, deployment, issued, name); err != nil {
+				if err := revoker.revokeCredential(issued, name); err != nil {
 					return err
 				}
 			}
@@ -157,13 +160,30 @@ func isInCluster(command *cobra.Command, deployment *topology.Deployment, name s
 	return err != nil || status.FindNode(name) != nil
 }
 
+// credentialRevoker revokes credentials one by one, and rewrites the nodes' files once.
+type credentialRevoker struct {
+	command    *cobra.Command
+	deployment *topology.Deployment
+	// serials is the cluster's list after the last revocation.
+	serials []string
+}
+
 // revokeCredential revokes issued.Serials, and deletes the file if they include its certificate.
-func revokeCredential(command *cobra.Command, deployment *topology.Deployment, issued topology.IssuedCredential, excludedNames ...string) error {
-	if _, err := callAsAdministrator(command.Context(), deployment, admin.Revoke, issued.Serials, excludedNames...); err != nil {
+func (r *credentialRevoker) revokeCredential(issued topology.IssuedCredential, excludedNames ...string) error {
+	serials, err := callAsAdministrator(r.command.Context(), r.deployment, admin.Revoke, issued.Serials, excludedNames...)
+	if err != nil {
 		return fmt.Errorf("revoke %s: %w", issued.Name, err)
 	}
-	fmt.Fprintf(command.OutOrStdout(), "%s: revoked %d certificates\n", issued.Name, len(issued.Serials))
-	return deployment.RecordRevocation(issued)
+	r.serials = serials
+	fmt.Fprintf(r.command.OutOrStdout(), "%s: revoked %d certificates\n", issued.Name, len(issued.Serials))
+	return r.deployment.RecordRevocation(issued)
+}
+
+func (r *credentialRevoker) recordSerials() error {
+	if len(r.serials) == 0 {
+		return nil
+	}
+	return r.deployment.RecordRevokedSerials(r.serials)
 }
 
 // checkCertificatesDeployed returns an error if a running node still uses another
@@ -176,6 +196,10 @@ func checkCertificatesDeployed(command *cobra.Command, deployment *topology.Depl
 	for _, node := range status.Nodes {
 		if node.Status == nil || !isSelected(node.Name) {
 			continue
+		}
+		if deployment.IsRemoved(node.Name) {
+			return fmt.Errorf("node %s runs in the cluster, but gets no new certificates; list it in the topology and run init, or remove it: %w",
+				node.Name, object.ErrConflict)
 		}
 		issued, err := deployment.GetCredential(node.Name)
 		if err != nil {

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
+	"tierstore.example/tierstore/internal/server/admin"
 	"tierstore.example/tierstore/internal/server/topology"
 )
 
@@ -17,6 +19,7 @@ func newInitCommand() *cobra.Command {
 cannot survive the loss of a site plus a node. To add nodes or change settings,
 edit the file and run the command again on the same directory: existing nodes
 keep their identity, and a new node joins the cluster when it first starts.
+A node can leave the file only after cluster remove.
 
 The directory holds the key of the cluster's certificate authority. Keep it
 private, and copy only nodes/NAME to each host.`,
@@ -34,6 +37,9 @@ private, and copy only nodes/NAME to each host.`,
 			if err != nil {
 				return err
 			}
+			if err := checkDeploymentIsCurrent(command.Context(), description, directory); err != nil {
+				return err
+			}
 			deployment, err := topology.Generate(description, directory)
 			if err != nil {
 				return err
@@ -48,6 +54,25 @@ private, and copy only nodes/NAME to each host.`,
 	}
 	addDeploymentFlag(command, &directory)
 	return command
+}
+
+// checkDeploymentIsCurrent compares directory with its cluster before description takes node IDs from it. If
+// the cluster does not answer, its nodes later refuse a node that has the ID of another.
+func checkDeploymentIsCurrent(ctx context.Context, description *topology.Topology, directory string) error {
+	deployment, err := topology.Open(directory)
+	if err != nil || !deployment.AddsNodes(description) {
+		return nil //nolint:nilerr // Generate creates a missing directory, and reports a damaged one.
+	}
+	status, err := admin.FetchStatus(ctx, deployment.GetAdminConfigPath(), admin.StatusRequest{})
+	if err != nil {
+		return ctx.Err()
+	}
+	for index := range status.Nodes {
+		if err := deployment.CheckKnown(status.Nodes[index].Node); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func addDeploymentFlag(command *cobra.Command, directory *string) {

@@ -10,7 +10,9 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/dev/bench/target"
 	"tierstore.example/tierstore/internal/frontend/backup"
+	"tierstore.example/tierstore/internal/server/admin"
 )
 
 func newRestoreCommand() *cobra.Command {
@@ -47,6 +49,9 @@ With --to, an object that leaves a restricted directory loses the permissions th
 			return err
 		}
 		defer input.Close()
+		if err := restoreRevocations(command); err != nil {
+			return err
+		}
 		// Unlike its wrapper, standard input may be able to seek.
 		var source io.Reader = input
 		if arguments[0] == "-" {
@@ -76,6 +81,17 @@ With --to, an object that leaves a restricted directory loses the permissions th
 		return printBackupSummary(command, "verified", summary, err)
 	}
 	return command
+}
+
+// restoreRevocations gives the cluster the revoked certificates that an administrator's credential lists.
+// The cluster may have been founded anew under the same authority, from node files that lack them.
+func restoreRevocations(command *cobra.Command) error {
+	configPath := command.Flag("config").Value.String()
+	identity, err := target.LoadIdentity(configPath)
+	if err != nil || !identity.GetCredential().Admin || len(identity.GetEmbeddedSerials()) == 0 {
+		return err
+	}
+	return admin.SyncRevocations(command.Context(), configPath, identity)
 }
 
 func listBackup(command *cobra.Command, path string, selection backup.Selection) error {

@@ -23,6 +23,9 @@ const (
 	maxAttemptTime = 4 * time.Second
 	// maxOverloadRetries bounds the retries of one request after rejections.
 	maxOverloadRetries = 3
+	// maxPinnedRedials bounds the retries of a pinned client's request whose connection has closed, as
+	// it does when a superseded certificate is revoked.
+	maxPinnedRedials = 2
 	// maxWaitingCount bounds the calls of one client that wait out an outage.
 	maxWaitingCount = 8192
 	minBackoff      = 4 * time.Millisecond
@@ -246,6 +249,7 @@ func (v *invocation) getBackoff() (time.Duration, bool) {
 		if !v.spendRetry() {
 			return 0, false
 		}
+	case v.pool.isPinned && v.backoffCount < maxPinnedRedials && attempt.IsUnanswered(v.lastErr):
 	case v.pool.isPinned || v.backoffCount == 0 && v.pool.hasOutageOutlasted(time.Until(v.deadline)):
 		return 0, false
 	}

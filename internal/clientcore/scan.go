@@ -12,7 +12,7 @@ import (
 
 // Scan visits every object under prefix as of one snapshot, which it returns, in
 // no particular order and for as long as that takes. NewReader gives an object's
-// content; no block is collected meanwhile. A scan runs on one node, and fails
+// content; none of it is collected meanwhile. A scan runs on one node, and fails
 // if that node does.
 func (c *Client) Scan(ctx context.Context, prefix string, visit func(Object) error) (Version, error) {
 	// Hello chooses the node, because no request of a scan may be retried on another.

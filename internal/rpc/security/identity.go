@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -109,6 +110,11 @@ func (i *Identity) GetCredential() *Credential { return i.material.Load().creden
 func (i *Identity) SetRevokedSerials(serials []string) {
 	set := buildSet(serials)
 	i.revokedSerials.Store(&set)
+}
+
+// GetEmbeddedSerials returns the revoked certificates that the bundle lists.
+func (i *Identity) GetEmbeddedSerials() []string {
+	return slices.Sorted(maps.Keys(i.material.Load().revokedSerials))
 }
 
 // Check returns an error if a verified credential has since expired, been

@@ -6,7 +6,7 @@ import (
 )
 
 // revokedBlockType is a PEM block of a bundle that lists the serials of revoked
-// node certificates. A client cannot ask the cluster for them, because the node
+// certificates. A client cannot ask the cluster for them, because the node
 // that answers may be the revoked one. Other programs skip the block.
 const revokedBlockType = "TIERSTORE REVOKED SERIALS"
 

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/rpc/security"
 )
 
 const (
@@ -52,7 +53,7 @@ func (n *Network) acceptConnections() {
 
 func (n *Network) serveSession(established *session) error {
 	remote := established.credential
-	if err := n.checkPeerVersion(remote, established.version); err != nil {
+	if err := errors.Join(n.checkPeerVersion(remote, established.version), n.checkPeerName(remote)); err != nil {
 		established.socket.Close()
 		return err
 	}
@@ -81,6 +82,20 @@ func (n *Network) serveSession(established *session) error {
 	n.mutex.Lock()
 	delete(n.accepted, c)
 	n.mutex.Unlock()
+	return nil
+}
+
+// checkPeerName refuses a node to which an old copy of the deployment directory has given the ID of another.
+func (n *Network) checkPeerName(remote *security.Credential) error {
+	source := n.mapSource.Load()
+	if source == nil {
+		return nil
+	}
+	clusterMap := (*source).GetMap()
+	if node := clusterMap.GetNode(remote.Node); clusterMap.Version > 0 && node != nil && node.Name != remote.Name {
+		return fmt.Errorf("node %s has ID %d, which belongs to node %s; it was added to an old copy of the deployment directory: %w",
+			remote.Name, remote.Node, node.Name, object.ErrPermission)
+	}
 	return nil
 }
 

@@ -65,6 +65,9 @@ func (n *Node) checkCredentials(ctx context.Context) {
 			n.network.SuspendClients(false)
 			n.revocations.isLoaded.Store(true)
 			interval = credentialCheckInterval
+			if err := n.revocations.publishMissing(ctx, n.router); err != nil && ctx.Err() == nil {
+				n.logger.Warn("cannot add this node's revoked certificates to the cluster's list", "error", err)
+			}
 		}
 		n.Reload()
 		n.network.CloseUnauthorized()

@@ -40,7 +40,8 @@ type revocationList struct {
 	// isLoaded says that this process has read the cluster's list.
 	isLoaded atomic.Bool
 
-	mutex   sync.Mutex
+	mutex sync.Mutex
+	// serials is true for those that the cluster's list is known to have.
 	serials map[string]bool
 	version object.Timestamp
 }
@@ -52,7 +53,7 @@ func loadRevocationList(directory string, identity *security.Identity, logger *s
 	entries, err := os.ReadDir(directory)
 	l := &revocationList{directory: directory, identity: identity, logger: logger, serials: make(map[string]bool)}
 	for _, entry := range entries {
-		l.serials[entry.Name()] = true
+		l.serials[entry.Name()] = false
 	}
 	identity.SetRevokedSerials(slices.Collect(maps.Keys(l.serials)))
 	return l, err
@@ -85,11 +86,27 @@ func (l *revocationList) refresh(ctx context.Context, metadata object.Metadata) 
 	return slices.Sorted(maps.Keys(l.serials)), nil
 }
 
+// publishMissing adds to the cluster's list what only this node's directory or credential file has, as
+// after a new founding under the same authority. It follows a refresh.
+func (l *revocationList) publishMissing(ctx context.Context, metadata object.Metadata) error {
+	l.mutex.Lock()
+	missing := slices.DeleteFunc(slices.AppendSeq(l.identity.GetEmbeddedSerials(), maps.Keys(l.serials)), func(serial string) bool {
+		return l.serials[serial] || !serialPattern.MatchString(serial)
+	})
+	l.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, revocationTimeout)
+	defer cancel()
+	return revokeSerials(ctx, metadata, missing)
+}
+
 func (l *revocationList) add(serial string) {
-	if l.serials[serial] || !serialPattern.MatchString(serial) {
+	if !serialPattern.MatchString(serial) {
 		return
 	}
-	l.serials[serial] = true
+	_, isSaved := l.serials[serial]
+	if l.serials[serial] = true; isSaved {
+		return
+	}
 	if err := os.WriteFile(filepath.Join(l.directory, serial), nil, 0o600); err != nil {
 		l.logger.Warn("revocation is in force but not saved", "serial", serial, "error", err)
 	}

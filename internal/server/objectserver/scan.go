@@ -1,6 +1,7 @@
 package objectserver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -10,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
@@ -71,13 +71,14 @@ func (s *Server) getScanSession(scan *clientwire.ScanRequest) (*scanSession, err
 
 func (s *Server) runScan(ctx context.Context, session *scanSession) {
 	holdKey := fmt.Sprintf("%s%016x", maintenance.HoldPrefix, rand.Uint64())
-	session.err = s.applyMutation(ctx, object.Put, holdKey)
-	if session.err != nil {
-		session.err = fmt.Errorf("suspend garbage collection: %s: %w", session.err.Error(), object.ErrUnavailable)
+	createdAt, err := s.applyMutation(ctx, &object.Mutation{Kind: object.Put, Key: holdKey})
+	if err != nil {
+		session.err = fmt.Errorf("suspend garbage collection: %s: %w", err.Error(), object.ErrUnavailable)
 		close(session.pages)
 		return
 	}
-	s.workers.Run(func() { s.renewHold(ctx, holdKey) })
+	filters := make(chan maintenance.BlockFilter, 1)
+	s.workers.Run(func() { s.renewHold(ctx, holdKey, createdAt, filters) })
 	defer close(session.pages)
 	// The records leave the executors at their speed and not at the client's, so that
 	// a slow scan does not depend on other nodes.
@@ -85,10 +86,12 @@ func (s *Server) runScan(ctx context.Context, session *scanSession) {
 	defer spool.closeFile()
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
+		var filter maintenance.BlockFilter
 		session.at, err = s.config.Metadata.Scan(groupCtx, session.prefix, func(records []object.KeyedRecord) error {
-			return spool.pushPage(groupCtx, records)
+			return cmp.Or(filter.AddRecords(records), spool.pushPage(groupCtx, records))
 		})
 		if err == nil {
+			filters <- filter
 			spool.finishInput()
 		}
 		return err
@@ -117,29 +120,41 @@ func (s *Server) sendRecords(ctx context.Context, session *scanSession, records 
 	return nil
 }
 
-// renewHold keeps the blocks of a scan's snapshot until ctx ends. If the hold
-// lapses, reading a collected block fails explicitly; if it stays, it expires.
-func (s *Server) renewHold(ctx context.Context, key string) {
-	for kind := object.Put; kind == object.Put; {
-		if clock.Sleep(ctx, maintenance.HoldLifetime/5) != nil {
-			kind = object.Delete
+// renewHold keeps the blocks of a scan's snapshot until ctx ends, and only those once filters names them.
+// If the hold lapses, reading a collected block fails explicitly; if it stays, it expires.
+func (s *Server) renewHold(ctx context.Context, key string, createdAt object.Timestamp, filters <-chan maintenance.BlockFilter) {
+	// Most scans end before filterDelay, and then write no filter.
+	const filterDelay, renewalInterval = time.Second, maintenance.HoldLifetime / 5
+	hold, timer := maintenance.NewHold(createdAt), time.NewTimer(renewalInterval)
+	defer timer.Stop()
+	for mutation := new(object.Mutation); mutation.Kind != object.Delete; {
+		select {
+		case filter := <-filters:
+			hold = maintenance.Hold{CreatedAt: createdAt, Filter: filter}
+			timer.Reset(filterDelay)
+			continue
+		case <-timer.C:
+			mutation = &object.Mutation{Kind: object.Put, Key: key, Attributes: hold.GetAttributes()}
+			timer.Reset(renewalInterval)
+		case <-ctx.Done():
+			mutation = &object.Mutation{Kind: object.Delete, Key: key}
 		}
-		if err := s.applyMutation(s.ctx, kind, key); err != nil && s.ctx.Err() == nil {
+		if _, err := s.applyMutation(s.ctx, mutation); err != nil && s.ctx.Err() == nil {
 			s.config.Logger.Warn("cannot update a scan's hold on garbage collection", "key", key, "error", err)
 		}
 	}
 }
 
-func (s *Server) applyMutation(ctx context.Context, kind object.MutationKind, key string) error {
+func (s *Server) applyMutation(ctx context.Context, mutation *object.Mutation) (object.Timestamp, error) {
 	ctx, cancel := context.WithTimeout(ctx, clientwire.TransactionLifetime)
 	defer cancel()
 	transaction := s.newTransaction()
-	transaction.Mutations = []object.Mutation{{Kind: kind, Key: key}}
+	transaction.Mutations = []object.Mutation{*mutation}
 	outcome, err := s.config.Metadata.Submit(ctx, transaction)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	return outcome.GetError(transaction)
+	return outcome.Version, outcome.GetError(transaction)
 }
 
 func (s *Server) continueScan(ctx context.Context, request *transport.Request, scan *clientwire.ScanRequest) (codec.Message, error) {

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"tierstore.example/tierstore/internal/base/cluster"
@@ -23,8 +22,6 @@ const (
 	// issuedDirectoryName holds an empty file NAME/SERIAL for each certificate ever issued.
 	issuedDirectoryName   = "issued"
 	nextAuthorityFileName = "ca-next.pem"
-	// revokedNodesFileName holds the serial of each revoked node certificate, one per line.
-	revokedNodesFileName = "revoked-nodes"
 )
 
 func (d *Deployment) writeCredential(path string, credential security.Credential, validity time.Duration, hosts ...string) error {
@@ -44,60 +41,7 @@ func (d *Deployment) writeCredential(path string, credential security.Credential
 	if err := writePrivateFile(filepath.Join(ledger, identity.GetCredential().Serial), nil); err != nil {
 		return err
 	}
-	if credential.Node != 0 {
-		return writePrivateFile(path, bundle)
-	}
-	revoked, err := d.readRevokedNodeSerials()
-	if err != nil {
-		return err
-	}
-	return writePrivateFile(path, security.EmbedRevokedSerials(bundle, revoked))
-}
-
-func (d *Deployment) readRevokedNodeSerials() ([]string, error) {
-	content, err := os.ReadFile(d.getPath(revokedNodesFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	return strings.Fields(string(content)), err
-}
-
-// RecordRevocation updates the files after the cluster has revoked issued.Serials.
-// If they are a node's, every client credential is rewritten to refuse them.
-// A file whose own certificate is revoked is deleted, so that Rotate skips it.
-func (d *Deployment) RecordRevocation(issued IssuedCredential) error {
-	if d.IsNode(issued.Name) {
-		if err := d.distrustNodeSerials(issued.Serials); err != nil {
-			return err
-		}
-	}
-	if issued.Current == nil || !slices.Contains(issued.Serials, issued.Current.Serial) {
-		return nil
-	}
-	return os.Remove(d.getCredentialPath(issued.Name))
-}
-
-func (d *Deployment) distrustNodeSerials(serials []string) error {
-	revoked, err := d.readRevokedNodeSerials()
-	if err != nil {
-		return err
-	}
-	revoked = slices.Compact(slices.Sorted(slices.Values(append(revoked, serials...))))
-	if err := writePrivateFile(d.getPath(revokedNodesFileName), []byte(strings.Join(revoked, "\n"))); err != nil {
-		return err
-	}
-	paths, err := d.listCreatedFiles(".pem")
-	for _, path := range append(paths, d.getCredentialPath(clientName), d.getCredentialPath(adminName)) {
-		var bundle []byte
-		if err != nil || isMissing(path) {
-			continue
-		}
-		bundle, err = os.ReadFile(path)
-		if err == nil {
-			err = writePrivateFile(path, security.EmbedRevokedSerials(bundle, revoked))
-		}
-	}
-	return err
+	return d.writeBundle(path, bundle)
 }
 
 // listCreatedFiles returns the files with extension that CreateCredential wrote.

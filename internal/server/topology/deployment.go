@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
@@ -31,6 +32,8 @@ const (
 	clientName             = "client"
 	adminName              = "admin"
 )
+
+const maxParallelWrites = 32
 
 // Deployment is the directory that holds a cluster's generated files. It holds
 // the certificate authority's key, so it belongs on an administrator's machine.
@@ -85,7 +88,7 @@ func (d *Deployment) GetNodes() []cluster.Node {
 
 // Generate writes the files of topology to directory. If directory already
 // holds a deployment, its nodes keep their IDs and certificates, and further
-// nodes are configured to join the running cluster.
+// nodes are configured to join the running cluster. It refuses to drop a node that has not been removed.
 func Generate(topology *Topology, directory string) (*Deployment, error) {
 	nodes, err := topology.resolve()
 	if err != nil {
@@ -103,7 +106,7 @@ func Generate(topology *Topology, directory string) (*Deployment, error) {
 		return nil, err
 	}
 	var group errgroup.Group
-	group.SetLimit(32)
+	group.SetLimit(maxParallelWrites)
 	for _, node := range nodes {
 		group.Go(func() error { return d.writeNodeFiles(node) })
 	}
@@ -142,9 +145,13 @@ func openOrCreate(clusterName, directory string) (*Deployment, error) {
 func (d *Deployment) assignIDs(nodes []resolvedNode) error {
 	isFounded := len(d.Members.Nodes) > 0
 	previous := make(map[string]config.Member)
-	for index, member := range d.Members.Nodes {
+	for _, member := range d.Members.Nodes {
+		// Release 2ecec51 marked every node that a topology omitted. One with a certificate may still run, and can return.
+		member.Removed = member.Removed && isMissing(d.getCredentialPath(member.Name))
 		previous[member.Name] = member
-		d.Members.Nodes[index].Removed = true
+	}
+	if err := d.checkOmittedNodes(nodes); err != nil {
+		return err
 	}
 	for index := range nodes {
 		node := &nodes[index]
@@ -167,6 +174,40 @@ func (d *Deployment) assignIDs(nodes []resolvedNode) error {
 		}
 	}
 	return nil
+}
+
+func (d *Deployment) checkOmittedNodes(nodes []resolvedNode) error {
+	isListed := make(map[string]bool)
+	for _, node := range nodes {
+		isListed[node.Name] = true
+	}
+	var omitted []string
+	for _, node := range d.GetNodes() {
+		if !isListed[node.Name] {
+			omitted = append(omitted, node.Name)
+		}
+	}
+	if len(omitted) == 0 {
+		return nil
+	}
+	return fmt.Errorf("topology omits %d nodes of the deployment, among them %s; list them again, or first run `tierstore cluster drain` and "+
+		"`tierstore cluster remove`. If the cluster has never formed, delete %s and the nodes' data directories instead: %w",
+		len(omitted), strings.Join(omitted[:min(len(omitted), maxReportedProblems)], ", "), d.Directory, object.ErrInvalid)
+}
+
+// AddsNodes reports whether topology lists a node that the deployment does not know.
+func (d *Deployment) AddsNodes(topology *Topology) bool {
+	nodes, _ := topology.resolve() // Generate reports the error.
+	return slices.ContainsFunc(nodes, func(node resolvedNode) bool { return !d.IsNode(node.Name) })
+}
+
+// CheckKnown returns an error unless the deployment has given node its ID. It would otherwise give that ID again.
+func (d *Deployment) CheckKnown(node cluster.Node) error {
+	if node.ID > 0 && int(node.ID) <= len(d.Members.Nodes) && d.Members.Nodes[node.ID-1].Name == node.Name {
+		return nil
+	}
+	return fmt.Errorf("the cluster has node %s with ID %d, which %s lacks; use the current deployment directory, not an old copy: %w",
+		node.Name, node.ID, d.getPath(membersFileName), object.ErrConflict)
 }
 
 // MarkRemoved records that node id has left the cluster, so that it is never

@@ -138,6 +138,7 @@ sites:
 func TestSecondRunKeepsIdentitiesAndNeverReusesAnID(t *testing.T) {
 	directory := t.TempDir()
 	serial := must(must(generateText(sample, directory)).GetCredential("b1")).Current.Serial
+	removeNode(must(Open(directory)), "c4")
 	changed := strings.NewReplacer("{host: a3}", "{host: a3}, {host: a4, metadata: true}", ", {host: c4}", "").Replace(sample)
 	d := must(generateText(changed, directory))
 	if added := d.Members.Nodes[10]; added.Name != "a4" || added.ID != 11 || !added.Joined || !d.Members.Nodes[9].Removed || d.Members.Nodes[3].Joined {

@@ -111,15 +111,15 @@ func (c *coordinator) collect(ctx context.Context, report *CollectReport) error 
 }
 
 func (c *coordinator) sweep(ctx context.Context, report *CollectReport) error {
-	isHeld, err := c.service.isHeld(ctx)
-	if isHeld || err != nil {
+	holds, err := c.service.loadHolds(ctx, c.plan.Timestamp)
+	if err != nil {
 		return err
 	}
 	err = c.markRestoredFiles(ctx)
 	if err != nil {
 		return fmt.Errorf("scan the removed files: %w", err)
 	}
-	c.runOnOwners(ctx, stepSweep, report.merge)
+	c.runStep(ctx, c.removeFailed(c.getOwners()), stepRequest{roundPlan: c.plan, Step: stepSweep, Holds: holds}, report.merge)
 	return nil
 }
 

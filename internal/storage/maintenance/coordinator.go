@@ -160,10 +160,15 @@ func (c *coordinator) callStep(ctx context.Context, node cluster.NodeID, request
 
 // runOnNodes runs a step on all of nodes at once, and records those that fail.
 func (c *coordinator) runOnNodes(ctx context.Context, nodes []cluster.NodeID, next step, merge func(*stepReply)) {
+	c.runStep(ctx, nodes, stepRequest{roundPlan: c.plan, Step: next}, merge)
+}
+
+// runStep is runOnNodes for a step with parameters.
+func (c *coordinator) runStep(ctx context.Context, nodes []cluster.NodeID, request stepRequest, merge func(*stepReply)) {
 	var calls sync.WaitGroup
 	for _, node := range nodes {
 		calls.Go(func() {
-			if err := c.callStep(ctx, node, stepRequest{roundPlan: c.plan, Step: next}, merge); err != nil {
+			if err := c.callStep(ctx, node, request, merge); err != nil {
 				c.mutex.Lock()
 				defer c.mutex.Unlock()
 				c.failures[node] = err

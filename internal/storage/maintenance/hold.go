@@ -5,27 +5,139 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
+	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
 )
 
-// An object under HoldPrefix suspends the deletion of blocks for HoldLifetime
-// after its last change. A backup writes one before it takes its snapshot.
+// An object under HoldPrefix keeps the blocks of a snapshot for HoldLifetime after its
+// last change. A scan writes one before it takes its snapshot.
 const (
 	HoldPrefix   = ".tierstore/admin/holds/"
 	HoldLifetime = 5 * time.Minute
 )
 
-// isHeld must run after the scan that found the garbage. A snapshot that still
-// refers to that garbage is older than the scan, and so is its hold.
-func (s *Service) isHeld(ctx context.Context) (bool, error) {
-	page, err := s.config.Metadata.List(ctx, object.ListRequest{Prefix: HoldPrefix, Limit: object.MaxListLimit})
-	if err != nil {
-		return false, fmt.Errorf("list the holds on garbage collection: %w", err)
+const (
+	// holdAttribute has the encoded Hold. An object without it is NewHold of its version.
+	holdAttribute     = "tierstore.hold"
+	holdFormatVersion = 1
+	// maxBlockLead far exceeds the time from a hold's creation to the deadline of any block of its snapshot.
+	maxBlockLead = time.Hour
+	// The filter fits an object's attributes. It has 1% of false positives at 30,000 blocks, and half at 200,000.
+	filterSize, filterHashCount = 48 << 10, 3
+)
+
+// BlockFilter is a Bloom filter of blocks, which also excludes those that are newer than all that were added.
+type BlockFilter struct {
+	MaxDeadline object.Timestamp `json:",omitempty"`
+	// Bits is empty, or has filterSize bytes.
+	Bits []byte `json:",omitempty"`
+}
+
+func getFilterBits(id object.BlockID) (indexes [filterHashCount]uint64) {
+	hash := xxh3.Hash(codec.Append(nil, &id))
+	for index := range indexes {
+		indexes[index], hash = hash%(8*filterSize), hash/(8*filterSize)
 	}
-	for _, entry := range page.Entries {
-		if !object.IsDirectory(entry.Key) && entry.Version.Add(HoldLifetime) > page.Timestamp {
-			return true, nil
+	return indexes
+}
+
+// AddRecords adds the blocks that records refer to.
+func (f *BlockFilter) AddRecords(records []object.KeyedRecord) error {
+	return visitStoredExtents(records, func(_ string, _ int64, extent *object.Extent) {
+		if len(f.Bits) == 0 {
+			f.Bits = make([]byte, filterSize)
+		}
+		f.MaxDeadline = max(f.MaxDeadline, extent.Block.Deadline)
+		for _, bit := range getFilterBits(extent.Block) {
+			f.Bits[bit/8] |= 1 << (bit % 8)
+		}
+	})
+}
+
+func (f *BlockFilter) mayContain(id object.BlockID) bool {
+	if id.Deadline > f.MaxDeadline || len(f.Bits) != filterSize {
+		return false
+	}
+	for _, bit := range getFilterBits(id) {
+		if f.Bits[bit/8]&(1<<(bit%8)) == 0 {
+			return false
 		}
 	}
-	return page.HasMore, nil
+	return true
+}
+
+// Hold describes the blocks that one or more snapshots may refer to.
+type Hold struct {
+	// CreatedAt precedes the snapshot.
+	CreatedAt object.Timestamp `json:",omitempty"`
+	// MaxDeadline, if not zero, keeps every block with a deadline up to it.
+	MaxDeadline object.Timestamp `json:",omitempty"`
+	Filter      BlockFilter      `json:",omitzero"`
+}
+
+// NewHold returns the hold of a snapshot whose blocks are not known yet.
+func NewHold(createdAt object.Timestamp) Hold {
+	return Hold{CreatedAt: createdAt, MaxDeadline: createdAt.Add(maxBlockLead)}
+}
+
+// Code implements codec.Message.
+func (h *Hold) Code(c *codec.Coder) {
+	codec.FormatVersion(c, "hold", holdFormatVersion)
+	codec.Uint(c, &h.CreatedAt)
+	codec.Uint(c, &h.MaxDeadline)
+	codec.Uint(c, &h.Filter.MaxDeadline)
+	codec.Bytes(c, &h.Filter.Bits)
+	if c.IsDecoding() && len(h.Filter.Bits) != 0 && len(h.Filter.Bits) != filterSize {
+		c.Fail("filter has the wrong size")
+	}
+}
+
+// GetAttributes returns the attributes of the hold's object. Unlike content, they never move to a block.
+func (h *Hold) GetAttributes() object.Attributes {
+	return object.Attributes{Extended: []object.ExtendedAttribute{{Name: holdAttribute, Value: string(codec.Append(nil, h))}}}
+}
+
+func (h *Hold) keepsBlock(id object.BlockID) bool {
+	return h.MaxDeadline != 0 && id.Deadline <= h.MaxDeadline || h.Filter.mayContain(id)
+}
+
+func (h *Hold) mergeHold(other *Hold) {
+	h.MaxDeadline, h.Filter.MaxDeadline = max(h.MaxDeadline, other.MaxDeadline), max(h.Filter.MaxDeadline, other.Filter.MaxDeadline)
+	if len(h.Filter.Bits) == 0 {
+		h.Filter.Bits = make([]byte, len(other.Filter.Bits))
+	}
+	for index, bits := range other.Filter.Bits {
+		h.Filter.Bits[index] |= bits
+	}
+}
+
+// loadHolds returns the union of the holds that may refer to what was garbage at timestamp. It must run
+// after the scan that found the garbage. A snapshot that still refers to it is older than the scan, and so is its hold.
+func (s *Service) loadHolds(ctx context.Context, timestamp object.Timestamp) (union Hold, _ error) {
+	request := object.ListRequest{Prefix: HoldPrefix, Limit: object.MaxListLimit}
+	for hasMore := true; hasMore; {
+		page, err := s.config.Metadata.List(ctx, request)
+		if err != nil {
+			return union, fmt.Errorf("list the holds on garbage collection: %w", err)
+		}
+		for _, entry := range page.Entries {
+			request.After = entry.Key
+			if object.IsDirectory(entry.Key) || entry.Version.Add(HoldLifetime) <= page.Timestamp {
+				continue
+			}
+			hold := NewHold(entry.Version)
+			if encoded, isSet := entry.GetExtended(holdAttribute); isSet {
+				if err := codec.Decode([]byte(encoded), &hold); err != nil {
+					return union, fmt.Errorf("hold %q: %w", entry.Key, err)
+				}
+			}
+			if hold.CreatedAt <= timestamp {
+				union.mergeHold(&hold)
+			}
+		}
+		hasMore = page.HasMore
+	}
+	return union, nil
 }

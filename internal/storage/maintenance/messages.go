@@ -80,6 +80,8 @@ type stepRequest struct {
 	roundPlan
 	Step      step
 	Partition cluster.Partition
+	// Holds is the garbage that stepSweep keeps.
+	Holds Hold `json:",omitzero"`
 }
 
 type stepReply struct {

@@ -166,7 +166,9 @@ func (s *Service) runStep(r *round, next *stepRequest) (reply stepReply, err err
 	case stepCompact:
 		reply.Collection, err = s.compactPartition(r, next.Partition)
 	case stepSweep:
-		reply.Collection, err = s.deleteBlocks(r, func(id object.BlockID, block *ownedBlock) bool { return isGarbage(id, block, next.Timestamp) })
+		reply.Collection, err = s.deleteBlocks(r, func(id object.BlockID, block *ownedBlock) bool {
+			return isGarbage(id, block, next.Timestamp) && !next.Holds.keepsBlock(id)
+		})
 	case stepDiscard:
 		reply.Collection, err = s.deleteBlocks(r, isFailedUpload)
 	case stepEnd:

@@ -1,0 +1,9 @@
+package maintenance
+
+import (
+	"testing"
+
+	"tierstore.example/tierstore/internal/base/codec/codectest"
+)
+
+func FuzzHold(f *testing.F) { codectest.FuzzMessage(f, NewHold(1)) }
