@@ -5,4 +5,4 @@
 - Causes: the kernel's `fuse_dir_operations` has no `flock`, so that call never reaches the mount. The key of a lock
   table contains the credential's prefix (`getInternalKey`).
 - Fix: none was attempted.
-- Expected failure: `TestDirectoryFlockIsClusterWide`.
+- Expected failures: `TestDirectoryFlockIsClusterWide`, `TestLocksExcludeAcrossCredentialPrefixes`.

@@ -123,7 +123,7 @@ func TestLockHolderIsFencedAfterWorkerCrash(t *testing.T) {
 	m.crashWorker()
 	writeAt(t, data, 0, "late")
 	expectErrno(t, "write under a lost lock", data.Sync(), unix.ENOLCK)
-	m.runShell("echo another process group > other")
+	m.expectOnlyDescendantsFenced()
 	expectRead(t, released, 0, 10, "")
 	_ = held.Close()
 	waitUntil(t, "the close has removed the fence", func() bool { return os.WriteFile(m.getPath("data"), nil, 0) == nil })

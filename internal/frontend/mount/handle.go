@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -89,6 +90,11 @@ func (v *volume) openCommitted(
 func (v *volume) openPending(r *request, at address, current *cachedRecord, flags uint32) (descriptor, entry, error) {
 	info := current.Info
 	at.fileID = info.FileID
+	fence, fenceErr := v.locks.GetFence(r)
+	writerFences, writerErr := v.findWriterFences(r, fence, true)
+	if fenceErr != nil || writerErr != nil {
+		return nil, entry{}, cmp.Or(fenceErr, writerErr)
+	}
 	f := &file{
 		volume: v, opener: r.Caller, isNew: info.Version == 0, sealed: make(chan struct{}),
 		address: at, mutex: newWaitMutex(), writeBuffer: newWriteBuffer(v), isPending: true, isPrivate: true,
@@ -103,7 +109,7 @@ func (v *volume) openPending(r *request, at address, current *cachedRecord, flag
 			f.writeBuffer.dropPrivileges(&r.Caller, info.Mode)
 		}
 	}
-	f.writeBuffer.fence = v.locks.GetFence(r.Pid)
+	f.writeBuffer.fence = fence
 	isImmediate := flags&unix.O_TRUNC != 0 && flags&unix.O_APPEND != 0
 	f.writeBuffer.isImmediate = isImmediate
 	f.lastInfo = f.writeBuffer.getInfo(info)
@@ -116,6 +122,7 @@ func (v *volume) openPending(r *request, at address, current *cachedRecord, flag
 	v.pendingFiles[at.key] = append(v.pendingFiles[at.key], f)
 	v.files[at.fileID] = append(v.files[at.fileID], f)
 	v.noteRewrites(at.fileID)
+	f.addWriterFences(writerFences)
 	h, opened := f.attachHandle(newHandle(r.Pid, flags)), v.newEntry(at, f.lastInfo)
 	v.mutex.Unlock()
 	if !isImmediate {

@@ -99,25 +99,84 @@ func (fs *fileSystem) getLock(r *request) error {
 	return fs.volume.locks.GetLock(r, fileID)
 }
 
+// findWriterFences returns the fences whose locks must not pass on before the commit of a change by r.
+// fence is the result of GetFence. A pending file needs more than the holder's process group,
+// because its commit would expose the partial rewrite of an unrelated process.
+func (v *volume) findWriterFences(r *request, fence *filelock.Fence, isPending bool) ([]*filelock.Fence, error) {
+	switch {
+	case fence == nil:
+		return nil, nil
+	case isPending:
+		return v.locks.AppendHolderFences(r, nil)
+	}
+	return v.locks.AppendHolderFences(r, []*filelock.Fence{fence})
+}
+
+// addWriterFences requires f.mutex, or volume.mutex while it publishes a new f.
+func (f *file) addWriterFences(fences []*filelock.Fence) {
+	for _, fence := range fences {
+		if !slices.Contains(f.writeBuffer.writerFences, fence) {
+			fence.AddWriter(f)
+			f.writeBuffer.writerFences = append(f.writeBuffer.writerFences, fence)
+		}
+	}
+}
+
+// applyFence precedes a change of f.writeBuffer by r, for which GetFence has returned fence. It requires f.mutex.
+func (f *file) applyFence(r *request, fence *filelock.Fence) error {
+	if fence == nil {
+		return nil
+	}
+	f.writeBuffer.fence = fence
+	if slices.Contains(f.writeBuffer.writerFences, fence) {
+		return nil
+	}
+	fences, err := f.volume.findWriterFences(r, fence, f.isPending)
+	f.addWriterFences(fences)
+	return err
+}
+
 // CommitWrites implements filelock.Writer. The descriptors that wrote report a failed commit.
-// A pending file stays private until its close.
-func (f *file) CommitWrites(w waiter) error {
+func (f *file) CommitWrites(w waiter, release filelock.Release) error {
 	if !f.isDirty.Load() {
 		return nil
 	}
-	f, err := f.lock(w)
+	err := f.waitForConcurrentRewrite(w, release)
+	if err != nil {
+		return err
+	}
+	f, err = f.lock(w)
 	if err != nil {
 		return err
 	}
 	defer f.mutex.unlock()
-	if !f.isPending && !f.isUnlinked() {
+	if !f.isUnlinked() {
 		_ = f.commit(w)
 	}
 	return nil
 }
 
+// waitForConcurrentRewrite gives another thread or process of the holder time to close f, if that is pending.
+// The waits of one release last at most half of the mount's timeout.
+func (f *file) waitForConcurrentRewrite(w waiter, release filelock.Release) error {
+	v := f.volume
+	v.mutex.Lock()
+	mustWait := f.isPrivate && !f.isSealed && (f.fileID != release.FileID || !release.IsExclusive)
+	v.mutex.Unlock()
+	if !mustWait || f.isOpenedInSequenceWith(release.ProcessID) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(w.GetContext(), release.StartedAt+v.timeout/2-clock.Now())
+	defer cancel()
+	// The commit follows whether or not the writer has closed f.
+	_, _ = f.waitForWriter(backgroundTask{ctx}, f.opener.Pid, false)
+	return context.Cause(w.GetContext())
+}
+
 // CommitWrites implements filelock.Descriptor.
-func (h *handle) CommitWrites(w waiter) error { return h.file.Load().CommitWrites(w) }
+func (h *handle) CommitWrites(w waiter, release filelock.Release) error {
+	return h.file.Load().CommitWrites(w, release)
+}
 
 // IsReadOnly implements filelock.Descriptor.
 func (h *handle) IsReadOnly() bool { return !canChangeFile(h.flags) }

@@ -93,12 +93,14 @@ func codeDescriptorAs[T descriptor](c *codec.Coder, opened *descriptor, codeValu
 
 func (s *stateCoder) codeLostDescriptor(c *codec.Coder, pointer **lostDescriptor) {
 	var lockGroup int64
+	var fileID uint64
 	if !c.IsDecoding() {
-		lockGroup = (*pointer).lockGroup
+		lockGroup, fileID = (*pointer).lockGroup, (*pointer).fileID
 	}
 	codec.Int(c, &lockGroup)
+	codec.Fixed64(c, &fileID)
 	if c.IsDecoding() {
-		*pointer = s.fs.volume.newLostDescriptor(nil, lockGroup)
+		*pointer = s.fs.volume.newLostDescriptor(nil, lockGroup, fileID)
 	}
 	codec.Bool(c, &(*pointer).mayHaveApplied)
 }

@@ -7,6 +7,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/filelock"
 )
 
 // commit requires t.mutex. A repeated call returns the first outcome.
@@ -15,12 +16,16 @@ func (t *transactionTree) commit(r *request) error {
 		return t.outcome
 	}
 	transaction, err := t.buildTransaction(r)
+	var fence *filelock.Fence
+	if err == nil {
+		fence, err = t.volume.locks.GetFence(r)
+	}
 	if err == nil {
 		err = t.recordOutcome(clientcore.ErrUnknownOutcome)
 	}
 	if err == nil {
 		var result clientcore.CommitResult
-		result, err = t.volume.locks.GetFence(r.Pid).Commit(transaction, func(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
+		result, err = fence.Commit(transaction, func(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
 			t.tx.Require(transaction.Conditions...)
 			t.tx.Apply(transaction.Mutations...)
 			t.volume.commitCount.Add(1)
@@ -51,7 +56,7 @@ func (t *transactionTree) recordChangedFiles() {
 func (t *transactionTree) buildTransaction(r *request) (clientcore.Transaction, error) {
 	// A directory needs no condition if a descendant exists, which keeps its partition out
 	// of most transactions. That does not hold if it or its entries change (H31), or
-	// if its extended attributes were read.
+	// if its attributes were read.
 	isImplied := make(map[string]bool)
 	for key, observed := range t.objects {
 		if observed.base.Version != 0 {
@@ -62,7 +67,7 @@ func (t *transactionTree) buildTransaction(r *request) (clientcore.Transaction, 
 	}
 	var unnamed []*viewObject
 	for key, observed := range t.objects {
-		if observed.isDeleted || observed.writeBuffer != nil || observed.isVersionObserved {
+		if observed.isDeleted || observed.writeBuffer != nil || observed.isVersionObserved || observed.isSizeObserved {
 			delete(isImplied, key)
 		}
 		if observed.isDeleted {
@@ -95,11 +100,13 @@ func (t *transactionTree) buildTransaction(r *request) (clientcore.Transaction, 
 }
 
 func (o *viewObject) appendConditions(conditions []clientcore.Condition) []clientcore.Condition {
+	// The times that stat has shown may be the reason for which the content is discarded.
+	isDiscarded := !isDirectoryKey(o.key) && (o.isDeleted || o.writeBuffer != nil && o.writeBuffer.isReplacement())
 	switch {
 	case o.content != nil:
 		// The client's transaction has the version condition.
 		return conditions
-	case o.isVersionObserved || o.base.Version == 0:
+	case o.isVersionObserved || o.base.Version == 0 || o.isSizeObserved && isDiscarded:
 		return append(conditions, clientcore.IfVersion(o.key, o.base.Version))
 	case o.isSizeObserved:
 		conditions = append(conditions, clientcore.IfSize(o.key, o.base.Size))

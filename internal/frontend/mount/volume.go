@@ -238,7 +238,11 @@ func requireFreeName(at address) []clientcore.Condition {
 
 // commitForCaller commits a change of the namespace under the caller's locks.
 func (v *volume) commitForCaller(r *request, transaction clientcore.Transaction) (clientcore.CommitResult, error) {
-	return v.commitFenced(r, transaction, v.locks.GetFence(r.Pid))
+	fence, err := v.locks.GetFence(r)
+	if err != nil {
+		return clientcore.CommitResult{}, err
+	}
+	return v.commitFenced(r, transaction, fence)
 }
 
 func (v *volume) commitFenced(w waiter, transaction clientcore.Transaction, fence *filelock.Fence) (clientcore.CommitResult, error) {

@@ -237,7 +237,10 @@ func (f *file) prepareWriteBuffer(r *request, isPositional bool) error {
 	if f.isPending && f.failure != nil {
 		return f.failure
 	}
-	fence := f.volume.locks.GetFence(r.Pid)
+	fence, err := f.volume.locks.GetFence(r)
+	if err != nil {
+		return err
+	}
 	if f.writeBuffer != nil && (f.mustCommitWriteBuffer(isPositional) || !fence.IsCompatibleWith(f.writeBuffer.fence)) {
 		err := f.commitOrKeepInPlace(r)
 		if err != nil {
@@ -254,17 +257,10 @@ func (f *file) prepareWriteBuffer(r *request, isPositional bool) error {
 		f.volume.hideSharedFile(f.getLocation())
 		f.recordHandles()
 	}
-	if fence != nil {
-		f.writeBuffer.fence = fence
-	}
-	if fence != nil && !f.isPending && !slices.Contains(f.writeBuffer.writerFences, fence) {
-		fence.AddWriter(f)
-		f.writeBuffer.writerFences = append(f.writeBuffer.writerFences, fence)
-	}
 	if f.writeBackTimer == nil {
 		f.scheduleWriteBack()
 	}
-	return f.volume.checkDirtyMemory(f.volume.limits.dirty)
+	return cmp.Or(f.applyFence(r, fence), f.volume.checkDirtyMemory(f.volume.limits.dirty))
 }
 
 // scheduleWriteBack requires f.mutex.

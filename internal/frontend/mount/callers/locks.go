@@ -1,6 +1,7 @@
 package callers
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -75,12 +76,15 @@ func isReadOnly(info Fields) bool {
 func isAbsent(err error) bool { return errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ESRCH) }
 
 // ListOpenInodes returns the inode numbers of a thread's descriptors. It sends no request to their file systems.
-func ListOpenInodes(threadID uint32) (inodes []uint64) {
+func ListOpenInodes(ctx context.Context, threadID uint32) (inodes []uint64, _ error) {
 	numbers, _ := listNumbers(threadID, "fd")
 	for _, number := range numbers {
+		if ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		}
 		if info, err := readDescriptorInfo(threadID, number); err == nil {
 			inodes = append(inodes, info.GetNumber("ino", 10))
 		}
 	}
-	return inodes
+	return inodes, nil
 }

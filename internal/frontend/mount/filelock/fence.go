@@ -24,18 +24,24 @@ type Fence struct {
 	writers sync.Map
 }
 
-// AddWriter makes the release of any of the group's exclusive locks commit the writes of writer.
+// AddWriter makes the release of any of the group's locks commit the writes of writer.
 func (f *Fence) AddWriter(writer Writer) { f.writers.Store(writer, nil) }
 
 // RemoveWriter undoes AddWriter.
 func (f *Fence) RemoveWriter(writer Writer) { f.writers.Delete(writer) }
 
-func (f *Fence) commitWrites(w waiter) (err error) {
-	f.writers.Range(func(writer, _ any) bool {
-		err = writer.(Writer).CommitWrites(w)
-		return err == nil
-	})
-	return err
+// commitWrites omits the writers that are added during the call.
+func (f *Fence) commitWrites(w waiter, release Release) error {
+	var writers []Writer
+	for writer := range f.writers.Range {
+		writers = append(writers, writer.(Writer))
+	}
+	for _, writer := range writers {
+		if err := writer.CommitWrites(w, release); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func getProcessGroup(threadID uint32) int {
@@ -75,14 +81,19 @@ func (f *Fence) Commit(
 // GetFence returns the fence of the thread's process group, else that of a lock whose descriptor
 // the thread may have inherited, else nil. The group stands for the holder, because a script takes
 // a lock in one process and writes in another.
-func (m *Manager) GetFence(threadID uint32) *Fence {
+func (m *Manager) GetFence(r *request) (*Fence, error) {
 	if m.fileCount.Load() == 0 {
-		return nil
+		return nil, nil
 	}
-	if fence := m.getGroupFence(getProcessGroup(threadID)); fence != nil {
-		return fence
+	if fence := m.getGroupFence(getProcessGroup(r.Pid)); fence != nil {
+		return fence, nil
 	}
-	return m.findInheritedFence(threadID)
+	fences, err := m.AppendHolderFences(r, nil)
+	if len(fences) == 0 {
+		return nil, err
+	}
+	// A lost session takes precedence.
+	return fences[max(0, slices.IndexFunc(fences, func(f *Fence) bool { return f.session.isLost.Load() }))], nil
 }
 
 func (m *Manager) getGroupFence(groupID int) *Fence {
@@ -94,37 +105,46 @@ func (m *Manager) getGroupFence(groupID int) *Fence {
 	return nil
 }
 
-// getHeldLocks returns the local locks by FileID.
-func (m *Manager) getHeldLocks() map[uint64][]lockRange {
+// getFileFences returns, by FileID, the fences of the local locks, except those in excluded.
+func (m *Manager) getFileFences(excluded []*Fence) map[uint64][]*Fence {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	locks := make(map[uint64][]lockRange)
-	for fileID, f := range m.files {
-		if len(f.locks) > 0 {
-			locks[fileID] = slices.Clone(f.locks)
+	fences := make(map[uint64][]*Fence)
+	addFence := func(fileID uint64, fence *Fence) {
+		if !slices.Contains(excluded, fence) && !slices.Contains(fences[fileID], fence) {
+			fences[fileID] = append(fences[fileID], fence)
 		}
 	}
-	return locks
+	for fileID, f := range m.files {
+		for _, held := range f.locks {
+			addFence(fileID, held.holder.fence)
+		}
+	}
+	for lost, fileID := range m.lostFences {
+		addFence(fileID, lost)
+	}
+	return fences
 }
 
-// findInheritedFence returns the fence of a locked file that is open in the thread, or in an
-// ancestor other than the process that took the lock. A lost session takes precedence.
-func (m *Manager) findInheritedFence(threadID uint32) (found *Fence) {
-	locks := m.getHeldLocks()
-	if len(locks) == 0 {
-		return nil
-	}
-	for id := threadID; id != 0; id = uint32(callers.ReadStatus(id).GetNumber("PPid", 10)) {
-		for _, fileID := range callers.ListOpenInodes(id) {
-			for _, held := range locks[fileID] {
-				isInherited := id == threadID || id != held.holder.processID
-				if isInherited && (found == nil || held.holder.fence.session.isLost.Load()) {
-					found = held.holder.fence
+// AppendHolderFences adds to fences those of the locked files that are open in the thread of r
+// or in one of its ancestors.
+func (m *Manager) AppendHolderFences(r *request, fences []*Fence) ([]*Fence, error) {
+	candidates := m.getFileFences(fences)
+	for id := r.Pid; id != 0 && len(candidates) > 0; id = uint32(callers.ReadStatus(id).GetNumber("PPid", 10)) {
+		fileIDs, err := callers.ListOpenInodes(r.GetContext(), id)
+		if err != nil {
+			return nil, err
+		}
+		for _, fileID := range fileIDs {
+			for _, fence := range candidates[fileID] {
+				if !slices.Contains(fences, fence) {
+					fences = append(fences, fence)
 				}
 			}
+			delete(candidates, fileID)
 		}
 	}
-	return found
+	return fences, nil
 }
 
 // releaseFence removes one lock from a fence. It requires m.mutex.
@@ -137,19 +157,21 @@ func (m *Manager) releaseFence(released *Fence, groupID int) {
 	}
 }
 
-// AddLostFence refuses the commits of a process group whose locks were lost in a
+// AddLostFence refuses the commits of the holders of a lock on fileID that was lost in a
 // crash, until remove is called.
-func (m *Manager) AddLostFence(groupID int) (remove func()) {
+func (m *Manager) AddLostFence(groupID int, fileID uint64) (remove func()) {
 	lost := &Fence{session: new(session)}
 	lost.session.isLost.Store(true)
 	lost.isBroken.Store(true)
 	lost.lockCount.Store(1)
 	m.fences[groupID] = append(m.fences[groupID], lost)
+	m.lostFences[lost] = fileID
 	m.fileCount.Add(1)
 	return func() {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		m.releaseFence(lost, groupID)
+		delete(m.lostFences, lost)
 		m.fileCount.Add(-1)
 	}
 }

@@ -80,7 +80,9 @@ type Manager struct {
 	mutex sync.Mutex
 	files map[uint64]*lockedFile
 	// fences holds, by process group, the oldest fence that still has locks.
-	fences       map[int][]*Fence
+	fences map[int][]*Fence
+	// lostFences has the FileID of each fence of AddLostFence.
+	lostFences   map[*Fence]uint64
 	observations map[uint64]observation
 	// interruptedCalls maps a lockCallIdentity to its *queuedCall.
 	interruptedCalls sync.Map
@@ -90,7 +92,8 @@ type Manager struct {
 func NewManager(v *Volume) *Manager {
 	return &Manager{
 		volume: v, sessionMutex: semaphore.NewWeighted(1), files: make(map[uint64]*lockedFile),
-		fences: make(map[int][]*Fence), observations: make(map[uint64]observation),
+		fences: make(map[int][]*Fence), lostFences: make(map[*Fence]uint64),
+		observations: make(map[uint64]observation),
 	}
 }
 
@@ -387,21 +390,23 @@ func (f *lockedFile) addLocksOrDelegate(table *lockTable, locks []lockRange) boo
 }
 
 // commitWrites commits the writes that were made under those of f.locks that remaining lacks.
-// An exclusive lock may protect other files than its own.
+// A lock may protect other files than its own.
 func (f *lockedFile) commitWrites(w waiter, remaining []lockRange) error {
 	isRemaining := make(map[lockRange]bool, len(remaining))
 	for _, held := range remaining {
 		held.isClosing = false
 		isRemaining[held] = true
 	}
+	release := Release{FileID: f.id, StartedAt: clock.Now()}
 	for _, held := range f.locks {
 		held.isClosing = false
 		if isRemaining[held] {
 			continue
 		}
-		err := held.holder.descriptor.CommitWrites(w)
-		if err == nil && held.isExclusive {
-			err = held.holder.fence.commitWrites(w)
+		release.ProcessID, release.IsExclusive = held.holder.processID, held.isExclusive
+		err := held.holder.descriptor.CommitWrites(w, release)
+		if err == nil {
+			err = held.holder.fence.commitWrites(w, release)
 		}
 		if err != nil {
 			return err

@@ -30,10 +30,20 @@ type Volume struct {
 	WaitForReleases func(waiter) error
 }
 
+// Release describes the freeing of a lock.
+type Release struct {
+	FileID uint64
+	// ProcessID is the process that took the lock.
+	ProcessID   uint32
+	IsExclusive bool
+	// StartedAt is a clock time.
+	StartedAt time.Duration
+}
+
 // Writer buffers writes that must be committed before a lock passes on.
 type Writer interface {
 	// CommitWrites returns an error only if the writes may still be committed later.
-	CommitWrites(w waiter) error
+	CommitWrites(w waiter, release Release) error
 }
 
 // Descriptor is an open file description through which locks are taken.

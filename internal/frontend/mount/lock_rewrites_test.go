@@ -1,0 +1,123 @@
+package mount
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// startPausingScript returns once script has printed a line. resume ends its standard input, and returns
+// the rest of its output.
+func (m *testMount) startPausingScript(script string) (resume func() (string, error)) {
+	job := m.newShell("export LC_ALL=C; exec 2>&1; " + script)
+	input, output := must(job.StdinPipe()), bufio.NewReader(must(job.StdoutPipe()))
+	check(m.t, job.Start())
+	require.Equal(m.t, "ready\n", must(output.ReadString('\n')))
+	return func() (string, error) {
+		check(m.t, input.Close())
+		return string(must(io.ReadAll(output))), job.Wait()
+	}
+}
+
+// expectOnlyDescendantsFenced requires that this process has lost a lock. Both writers have another process group.
+func (m *testMount) expectOnlyDescendantsFenced() {
+	output, _ := m.newShell("LC_ALL=C mkdir descendant").CombinedOutput()
+	require.Contains(m.t, string(output), "No locks available")
+	m.runShell(`(id=$BASHPID; while grep -qx "PPid:.$$" /proc/$id/status; do sleep 0.01; done; echo orphan > unrelated) &`)
+	m.expectContent("unrelated", "orphan\n")
+}
+
+func TestUnlockCommitsOpenRewrite(t *testing.T) {
+	a, b, _ := startMounts(t)
+	for index, testCase := range []struct {
+		description      string
+		lockType         int
+		isOpenedEarlier  bool
+		isLockFile       bool
+		isReleaseByClose bool
+		content          string
+	}{
+		{description: "the locked file", lockType: unix.LOCK_EX, isLockFile: true, content: "new"},
+		{description: "a close", lockType: unix.LOCK_EX, isLockFile: true, isReleaseByClose: true, content: "new"},
+		{description: "another file", lockType: unix.LOCK_EX, isOpenedEarlier: true, content: "new"},
+		{description: "a truncation under a shared lock", lockType: unix.LOCK_SH},
+	} {
+		name, lockName := fmt.Sprint("f", index), fmt.Sprint("lock", index)
+		if testCase.isLockFile {
+			lockName = name
+		}
+		a.write(lockName, "")
+		a.write(name, "old")
+		holder, successor := a.open(lockName, unix.O_RDONLY), b.open(lockName, unix.O_RDONLY)
+		reader := b.open(name, unix.O_RDONLY)
+		var rewrite *os.File
+		if testCase.isOpenedEarlier {
+			rewrite = a.open(name, unix.O_WRONLY|unix.O_TRUNC)
+		}
+		check(t, flock(holder, testCase.lockType))
+		if rewrite == nil {
+			rewrite = a.open(name, unix.O_WRONLY|unix.O_TRUNC)
+		}
+		writeAt(t, rewrite, 0, testCase.content)
+		if testCase.isReleaseByClose {
+			check(t, holder.Close())
+		} else {
+			check(t, flock(holder, unix.LOCK_UN))
+		}
+		check(t, flock(successor, unix.LOCK_EX))
+		require.Equal(t, testCase.content, must(readAt(reader, 0, 10)), testCase.description)
+		check(t, rewrite.Close())
+	}
+}
+
+func TestSharedUnlockCommitsOtherFiles(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.runShell("touch lock; printf old > f")
+	holder, data := a.open("lock", unix.O_RDONLY), a.open("f", unix.O_RDWR)
+	check(t, flock(holder, unix.LOCK_SH))
+	writeAt(t, data, 0, "new")
+	check(t, flock(holder, unix.LOCK_UN))
+	require.Zero(t, a.getStatistics().DirtyBytes)
+	b.expectContent("f", "new")
+}
+
+func TestUnlockCommitsRewriteOfDescendantOnly(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.runShell("touch lock; printf old | tee descendant > sibling")
+	// Each tee keeps its rewrite open until its input ends. Both are in the holder's process group.
+	resume := a.startPausingScript(`exec 3> >(exec tee sibling > /dev/null); siblingID=$!
+		(
+			exec 9< lock; flock 9
+			exec 4> >(exec tee descendant > /dev/null 9<&-); descendantID=$!
+			printf new >&3; printf new >&4
+			for id in $siblingID $descendantID; do
+				until grep -qs 'pos:.3' /proc/$id/fdinfo/*; do sleep 0.01; done
+			done
+			flock -u 9; echo ready; cat
+			exec 4>&-; wait $descendantID
+		)
+		exec 3>&-; wait $siblingID`)
+	b.expectContent("descendant", "new")
+	b.expectContent("sibling", "old")
+	require.Empty(t, must(resume()))
+	b.expectContent("sibling", "new")
+}
+
+func TestDescendantsAreFencedAfterWorkerCrash(t *testing.T) {
+	m := startSiteMounts(t, 1, "-supervise")[0]
+	for _, options := range []string{"", "--close"} {
+		resume := m.startPausingScript("flock " + options + " lock" + options + " timeout 60 sh -c 'echo ready; read line; mkdir late'")
+		m.crashWorker()
+		m.handOver()
+		m.crashWorker()
+		message, err := resume()
+		require.Error(t, err, options)
+		require.Contains(t, message, "No locks available")
+	}
+	m.runShell("mkdir late")
+}
