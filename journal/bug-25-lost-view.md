@@ -5,10 +5,10 @@ view began a new one, whose commit applied the second half. The idle timeout did
 
 **Cause.** A lost view left no trace.
 
-**Fix.** A memory file of the supervisor records each view's name and outcome. A view that a crash or the idle timeout ended
-stays failed until `rmdir`. Only when all 16,384 names are in use does a `mkdir` free the least recently used one, if it is
+**Fix.** A memory file of the supervisor records each view's name and outcome. A view that a crash, the idle timeout or an early
+conflict ended stays failed until `rmdir`. Only when all 16,384 names are in use does a `mkdir` free the least recently used one, if it is
 lost and has been idle for 5 minutes. The directory journal was not used, because its rewrite is not atomic.
 
-**Test.** `TestViewStaysFailedAfterWorkerCrash`, `TestIdleViewKeepsItsNameAndStaysFailed`.
+**Test.** `TestViewStaysFailedAfterWorkerCrash`, `TestIdleViewKeepsItsNameAndStaysFailed`, `TestIdleViewThatFailedEarlyKeepsItsName`.
 
 **Cost.** Four writes to memory files for each transaction, not measured. A program that reuses a name must `rmdir` it first.

@@ -51,7 +51,7 @@ from a difference between records: rsync sets the same value again after each tr
 - **A removed working directory** fell back to its marker's time. The differential test found it. The mount keeps the
   times in the inode.
 - **A new file commits at `close`.** Until then its own mount adds its creation time. If it is unlinked before any
-  commit, that mount's view of the time returns to the committed one, as the entries do.
+  commit, that mount keeps the time of the unlink in the directory's inode.
 
 ## Cost
 

@@ -3,11 +3,11 @@ package mountfs
 import (
 	"bytes"
 	"errors"
-	"io"
 	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -109,17 +109,49 @@ func (f *FS) readOrdinary(buffer []byte, name string, offset, length int64) ([]b
 		if err != nil {
 			return nil, err
 		}
-		content := bytes.NewBuffer(buffer)
+		var content []byte
 		info, err := opened.Stat()
 		if err == nil {
-			content.Grow(int(max(0, min(length, info.Size()-offset))) + bytes.MinRead)
-			_, err = content.ReadFrom(io.NewSectionReader(opened, offset, length))
+			buffer = slices.Grow(buffer, int(max(0, min(length, info.Size()-offset)))+bytes.MinRead)
+			content, err = readOneVersion(buffer, min(length, math.MaxInt64-offset), func(part []byte, position int64) (int, error) {
+				return retryInterrupted(func() (int, error) { return unix.Pread(int(opened.Fd()), part, offset+position) })
+			})
 		}
 		_ = opened.Close()
 		if err == nil {
-			return content.Bytes(), nil
+			return content, nil
 		} else if !errors.Is(err, unix.ESTALE) || attemptCount == maxAttemptCount {
 			return nil, err
 		}
 	}
+}
+
+// readOneVersion appends up to length bytes to buffer. A descriptor sees in-place writes between
+// two calls of readAt, so a result from several calls is valid only if the next pass repeats it.
+func readOneVersion(buffer []byte, length int64, readAt func([]byte, int64) (int, error)) ([]byte, error) {
+	const maxPassCount = 64
+	var previous []byte
+	start := len(buffer)
+	for range maxPassCount {
+		buffer = buffer[:start]
+		partCount := 0
+		for position := int64(0); position < length; partCount++ {
+			buffer = slices.Grow(buffer, 1)
+			part := buffer[len(buffer):cap(buffer)]
+			byteCount, err := readAt(part[:min(int64(len(part)), length-position)], position)
+			if err != nil {
+				return nil, err
+			} else if byteCount == 0 {
+				break
+			}
+			buffer, position = buffer[:len(buffer)+byteCount], position+int64(byteCount)
+		}
+		if partCount <= 1 {
+			return buffer, nil
+		} else if previous != nil && bytes.HasPrefix(buffer[start:], previous) {
+			return buffer[:start+len(previous)], nil
+		}
+		previous = append(previous[:0], buffer[start:]...)
+	}
+	return nil, ErrConflict
 }

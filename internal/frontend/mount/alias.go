@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"net/url"
 	"strings"
+	"time"
 
+	"github.com/maypok86/otter/v2"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
@@ -21,6 +23,9 @@ const (
 	// the entry, then aliasHashSeparator, which the encoding escapes, and a hash.
 	aliasHeadLength    = 64
 	aliasHashSeparator = ","
+	// aliasLifetime is how long an unused alias of a directory outlasts the file that hid it.
+	aliasLifetime           = 10 * time.Minute
+	maxHiddenDirectoryCount = 1 << 14
 )
 
 // formatAlias takes a key relative to its directory.
@@ -60,6 +65,9 @@ func (v *volume) resolveAlias(r *request, directory, name string) (string, error
 
 // isUsableName reports whether name in directory can stand for an object.
 func (fs *fileSystem) isUsableName(owner tree, directory, name string) bool {
+	if t, isView := owner.(*transactionTree); isView && t.isControlKey(directory+name) {
+		return false
+	}
 	return isValidName(name) && !fs.isReserved(owner, directory+name)
 }
 
@@ -82,17 +90,43 @@ func (fs *fileSystem) findAliased(r *request, at *location) (entry, error) {
 		if fs.isUsableName(owner, directory, relativeKey) {
 			return entry{}, unix.ENOENT
 		}
-		found, err := owner.lookup(r, aliased, true)
+		var found entry
+		if t, isView := owner.(*transactionTree); isView {
+			found, err = t.lookupObject(r, key, true)
+		} else {
+			found, err = owner.lookup(r, aliased, true)
+		}
 		if err == nil && found.key != key {
 			return entry{}, unix.ENOENT
 		}
 		return found, err
 	}
-	// The alias of a directory outlasts the file that hid it, because rm -r has listed both.
 	marker, err := requireExisting(fs.volume.fetchOrMiss(r, key))
+	if err == nil && fs.isUsableName(owner, directory, strings.TrimSuffix(relativeKey, "/")) {
+		err = fs.checkHidden(r, key, marker.FileID)
+	}
 	if err != nil {
 		return entry{}, err
 	}
 	aliased.fileID = marker.FileID
 	return owner.getDirectory(r, aliased)
+}
+
+func newHiddenDirectoryCache() *otter.Cache[string, uint64] {
+	return otter.Must(&otter.Options[string, uint64]{
+		MaximumSize: maxHiddenDirectoryCount, ExpiryCalculator: otter.ExpiryAccessing[string, uint64](aliasLifetime),
+	})
+}
+
+// checkHidden returns ENOENT unless a file hides the directory at key, or did when this mount recently
+// showed it. The alias must outlast that file, because rm -r has listed both.
+func (fs *fileSystem) checkHidden(r *request, key string, fileID uint64) error {
+	if hiddenID, isFound := fs.hiddenDirectories.GetIfPresent(key); isFound && hiddenID == fileID {
+		return nil
+	}
+	_, err := requireExisting(fs.volume.fetchOrMiss(r, strings.TrimSuffix(key, "/")))
+	if err == nil {
+		fs.hiddenDirectories.Set(key, fileID)
+	}
+	return err
 }

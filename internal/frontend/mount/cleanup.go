@@ -21,25 +21,35 @@ const (
 	firstRenewalTime = time.Minute
 )
 
+// cleanupSchedule has clock times. It passes to a successor, so that frequent handovers postpone nothing.
+type cleanupSchedule struct{ nextCheckAt, nextRenewalAt time.Duration }
+
 func (fs *fileSystem) runCleanup() {
-	v := fs.volume
-	for elapsed := openFileCheckInterval; clock.Sleep(v.ctx, openFileCheckInterval) == nil; elapsed += openFileCheckInterval {
-		v.backgroundMutex.RLock()
-		fs.transactions.removeIdleViews()
-		fs.reclaimReadMemory(v.limits.read/8, maxPassIdleTime)
-		v.backgroundMutex.RUnlock()
-		v.runInBackground("hold unlinked files", v.holdRemovedFiles)
-		v.runInBackground("delete unlinked files", v.deleteExpiredFiles)
-		if v.moveCount.Load() >= fileMovesPerDeletion {
-			v.runInBackground("delete expired move records", v.deleteExpiredFileMoves)
-		}
-		if elapsed%renewalInterval == firstRenewalTime {
-			v.runInBackground("renew unlinked files", v.renewUnlinkedFiles)
-			if !fs.isReadOnly {
-				v.runInBackground("delete abandoned objects", v.deleteAbandoned)
-			}
-		}
+	for clock.Sleep(fs.volume.ctx, fs.cleanup.nextCheckAt-clock.Now()) == nil {
+		fs.cleanUp()
 	}
+}
+
+func (fs *fileSystem) cleanUp() {
+	v := fs.volume
+	// A successor must not repeat a check, which counts toward the grace of removed files.
+	v.backgroundMutex.RLock()
+	defer v.backgroundMutex.RUnlock()
+	fs.transactions.removeIdleViews()
+	fs.reclaimReadMemory(v.limits.read/8, maxPassIdleTime)
+	v.runInBackground("hold unlinked files", v.holdRemovedFiles)
+	v.runInBackground("delete unlinked files", v.deleteExpiredFiles)
+	if v.moveCount.Load() >= fileMovesPerDeletion {
+		v.runInBackground("delete expired move records", v.deleteExpiredFileMoves)
+	}
+	if clock.Now() >= fs.cleanup.nextRenewalAt {
+		v.runInBackground("renew unlinked files", v.renewUnlinkedFiles)
+		if !fs.isReadOnly {
+			v.runInBackground("delete abandoned objects", v.deleteAbandoned)
+		}
+		fs.cleanup.nextRenewalAt = clock.Now() + renewalInterval
+	}
+	fs.cleanup.nextCheckAt = clock.Now() + openFileCheckInterval
 }
 
 func (v *volume) renewUnlinkedFiles(w waiter) (err error) {

@@ -44,7 +44,9 @@ func requestUpgrade(ctx context.Context, socketPath, executablePath string) erro
 	}
 	defer executable.Close()
 	connection, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: socketPath})
-	if err != nil {
+	if errors.Is(err, unix.ECONNREFUSED) {
+		return fmt.Errorf("the mount's supervisor has died, so unmount it and mount it again: %w", err)
+	} else if err != nil {
 		return err
 	}
 	defer connection.Close()

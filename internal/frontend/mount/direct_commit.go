@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -26,15 +27,35 @@ func (s *directServer) serveCommit(r *request, payload []byte) error {
 		if len(commit.Records) == 0 {
 			return nil
 		}
-		t := directTransaction{server: s, records: commit.Records}
-		return s.volume.retryConflicts(func() error { return t.attempt(r) })
+		err := s.commitRecords(r, commit.Records)
+		if !isPathRefusal(err) {
+			return err
+		}
+		// The caller may have chosen the path by an outdated read, so a false condition takes precedence.
+		conditions := slices.DeleteFunc(slices.Clone(commit.Records), isChange)
+		if len(conditions) == 0 {
+			return err
+		}
+		return cmp.Or(s.commitRecords(r, conditions), err)
 	})
+}
+
+func isPathRefusal(err error) bool {
+	errno, _ := errors.AsType[unix.Errno](err)
+	return slices.Contains([]unix.Errno{unix.ENOENT, unix.EACCES, unix.EPERM, unix.EISDIR, unix.ENOTDIR, unix.EXDEV}, errno)
+}
+
+func (s *directServer) commitRecords(r *request, records []directformat.Record) error {
+	t := directTransaction{server: s, records: records}
+	return s.volume.retryConflicts(func() error { return t.attempt(r) })
 }
 
 // directTransaction translates the records of a commit, with the checks of the equivalent calls.
 type directTransaction struct {
 	server  *directServer
 	records []directformat.Record
+	// settledFileIDs lists the files whose writes from before the call have been committed.
+	settledFileIDs []uint64
 	// Transaction belongs to one attempt.
 	clientcore.Transaction
 }
@@ -114,8 +135,11 @@ func (t *directTransaction) resolveTargets(r *request) (map[string]*directTarget
 	}
 	for _, target := range ordered {
 		target.committed, err = s.resolvePath(r, &target.path, &target.committed.Info)
-		if err == nil {
+		if fileID := target.committed.FileID; err == nil && !slices.Contains(t.settledFileIDs, fileID) {
 			err = v.settleWriteBuffers(r, &target.committed)
+			if fileID != 0 && errors.Is(err, clientcore.ErrConflict) {
+				t.settledFileIDs = append(t.settledFileIDs, fileID)
+			}
 		}
 		if err != nil {
 			return nil, err

@@ -134,6 +134,7 @@ func (fs *fileSystem) loadPage(r *request, d *openDirectory) error {
 		isHidden := d.end.advance(relativeKey)
 		if isHidden {
 			child.Name = formatAlias(relativeKey)
+			fs.hiddenDirectories.Set(key+relativeKey, child.Ino)
 		}
 		d.page, relativeKeys = append(d.page, child), append(relativeKeys, relativeKey)
 	}

@@ -25,7 +25,7 @@ func (fs *fileSystem) statWithTimes(r *request, subject *target) (entry, error) 
 		found, err = subject.stat(r)
 		isSame := found.key == previous.key && found.Version == previous.Version && found.isUnlinked == previous.isUnlinked
 		if isSame || count == maxAttemptCount {
-			fs.nodes.applyTimes(subject.node, times[0], &found)
+			pendingTime = max(pendingTime, fs.nodes.applyTimes(subject.node, times[0], &found))
 			if pendingTime > found.ChangeTime {
 				found.ModifyTime, found.ChangeTime = pendingTime, pendingTime
 			}
@@ -51,7 +51,12 @@ func (t *transactionTree) setDirectoryTime(key string, modifyTime int64) {
 
 // noteEntryChange requires t.mutex.
 func (t *transactionTree) noteEntryChange(key string) {
-	t.setDirectoryTime(object.GetParent(key), time.Now().UnixNano())
+	parentKey, now := object.GetParent(key), time.Now().UnixNano()
+	t.setDirectoryTime(parentKey, now)
+	parent := t.objects[parentKey]
+	if parent != nil && parent.writeBuffer != nil && parent.writeBuffer.mask&clientcore.SetModifyTime != 0 {
+		parent.writeBuffer.attributes.ModifyTime = now
+	}
 }
 
 func (t *transactionTree) applyDirectoryTimes(r *request, directory *entry) error {
@@ -60,6 +65,10 @@ func (t *transactionTree) applyDirectoryTimes(r *request, directory *entry) erro
 		return err
 	}
 	defer t.mutex.unlock()
+	if observed := t.objects[directory.key]; observed != nil && observed.created == nil {
+		// Unlike a path lookup, a stat call shows the mode and owner to the caller.
+		observed.isSizeObserved = true
+	}
 	if times, isChanged := t.directoryTimes[directory.key]; isChanged {
 		directory.ModifyTime, directory.ChangeTime = times.modifyTime, max(times.changeTime, directory.ChangeTime)
 	}
@@ -71,20 +80,32 @@ func (t *transactionTree) applyDirectoryTimes(r *request, directory *entry) erro
 type lastDirectoryTimes struct {
 	clientcore.DirectoryTimes
 	isFinal bool
+	// pendingRemovalTime is the wall time of the last unlink of an uncommitted file, which the store never sees.
+	pendingRemovalTime int64
+}
+
+// notePendingRemoval precedes the removal of target from the directory n.
+func (t *nodeTable) notePendingRemoval(n *node, target *entry) {
+	if target.Version == 0 && n.isVolumeDirectory() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		n.directory.times.pendingRemovalTime = time.Now().UnixNano()
+	}
 }
 
 // applyTimes puts times, which were just read for the key of directory n, into found.
-func (t *nodeTable) applyTimes(n *node, times clientcore.DirectoryTimes, found *entry) {
+func (t *nodeTable) applyTimes(n *node, times clientcore.DirectoryTimes, found *entry) (pendingRemovalTime int64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	last := &n.directory.times
 	if !found.isUnlinked {
-		*last = lastDirectoryTimes{DirectoryTimes: times}
+		last.DirectoryTimes, last.isFinal = times, false
 	} else if !last.isFinal {
 		last.Merge(times)
 		last.isFinal = true
 	}
 	last.ApplyTo(&found.Attributes)
+	return last.pendingRemovalTime
 }
 
 // getLastPendingCreation returns the time at which the last uncommitted file in directory was created, or zero.

@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/maypok86/otter/v2"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
@@ -24,6 +25,9 @@ type fileSystem struct {
 	mountPoint   string
 	isReadOnly   bool
 	walks        walkTable
+	// hiddenDirectories has, by key, the FileID of each directory that was recently shown under an alias.
+	hiddenDirectories *otter.Cache[string, uint64]
+	cleanup           cleanupSchedule
 	// contention is active while that of any directoryLock is.
 	contention expiringFlag
 	largeFiles largeFileLimiter

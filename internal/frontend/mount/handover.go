@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -202,9 +203,13 @@ func (fs *fileSystem) getWriteBuffers() (writeBuffers []*writeBuffer) {
 // takeOver is the successor's side. The caller must serve at once if it returns nil.
 func (fs *fileSystem) takeOver(predecessor channel) error {
 	defer predecessor.Close()
-	_, err := fs.volume.client.GetAccess(fs.volume.ctx)
+	access, err := fs.volume.client.GetAccess(fs.volume.ctx)
 	if err != nil {
 		return fmt.Errorf("reach the cluster: %w", err)
+	}
+	if !strings.HasPrefix(fs.volume.accessPrefix, access.Prefix) || access.IsReadOnly && !fs.isReadOnly {
+		return fmt.Errorf("the new credential (prefix %q, read-only %t) allows less than that of the mount (prefix %q): %w",
+			access.Prefix, access.IsReadOnly, fs.volume.accessPrefix, unix.EACCES)
 	}
 	state := &stateCoder{fs: fs}
 	err = predecessor.sendMessage(codec.Func(codeHandoverVersion))

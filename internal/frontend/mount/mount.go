@@ -18,6 +18,7 @@ import (
 	"strings"
 	"time"
 
+	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/runtimeconfig"
 	"tierstore.example/tierstore/internal/base/yamlfile"
@@ -164,7 +165,8 @@ func serve(config Config, connection *fusedevice.Connection, restore func(*fileS
 	}
 	v.unbufferedUploads = make(waitMutex, maxUnbufferedUploads)
 	fs := &fileSystem{volume: v, transactions: newTransactionDirectory(v), isReadOnly: config.scope.IsReadOnly}
-	v.locks = fs.newLockManager()
+	v.locks, fs.hiddenDirectories = fs.newLockManager(), newHiddenDirectoryCache()
+	fs.cleanup = cleanupSchedule{nextCheckAt: clock.Now() + openFileCheckInterval, nextRenewalAt: clock.Now() + firstRenewalTime}
 	fs.nodes = newNodeTable(v, fs.transactions)
 	fs.largeFiles.maxRequestCount = int32(v.limits.read / readMemoryPerLargeRequest)
 	fs.mountPoint, fs.version, fs.controlSocket = config.mountPoint, config.Version, config.scope.ControlSocket

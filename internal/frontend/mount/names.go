@@ -228,7 +228,11 @@ func (fs *fileSystem) readLink(r *request) error {
 	}
 	if err == nil && n.tree != tree(fs.volume) {
 		var target string
-		target, err = fs.confineLink(r, at.key, string(r.Data))
+		target, err = fs.confineLink(r, n.tree, at.key, string(r.Data))
+		if err != nil {
+			// ENOENT is that of the target.
+			return err
+		}
 		r.Data = []byte(target)
 	}
 	if len(r.Data) >= unix.PathMax {
@@ -278,6 +282,7 @@ func (fs *fileSystem) removeName(r *request) error {
 		if err := checkType(&target, isDirectory); err != nil {
 			return err
 		}
+		fs.nodes.notePendingRemoval(at.parent, &target)
 		if err := at.parent.tree.remove(r, &target); err != nil {
 			return err
 		}

@@ -55,6 +55,10 @@ func (v *volume) rename(r *request, source, target *entry, c *contention) error 
 	transaction := clientcore.Transaction{
 		Conditions: requireFreeName(moved), Mutations: []clientcore.Mutation{v.recordMove(moved)},
 	}
+	if target.Version != 0 && !isDirectoryKey(target.key) {
+		// The name exists already, possibly beside a directory that another interface has created.
+		transaction.Conditions = moved.requireParent()
+	}
 	if isDirectoryKey(source.key) {
 		err = v.renameDirectory(r, source, target, transaction)
 	} else {

@@ -45,6 +45,11 @@ func (s *stateCoder) Code(c *codec.Coder) {
 	s.codeNodeTable(c, s.fs.nodes)
 	s.codeVolume(c, s.fs.volume)
 	s.codeDirectServer(c, s.fs.direct)
+	codec.Each(c, codec.Int, &s.fs.cleanup.nextCheckAt, &s.fs.cleanup.nextRenewalAt)
+	codeCache(c, s.fs.hiddenDirectories, func(key *string, fileID *uint64) {
+		codec.String(c, key)
+		codec.Fixed64(c, fileID)
+	})
 	startLocks := s.fs.volume.locks.Code(s.Graph, func(descriptor *filelock.Descriptor) {
 		h, _ := (*descriptor).(*handle)
 		s.codeHandle(c, &h)
@@ -155,6 +160,7 @@ func (s *stateCoder) codeDirectoryState(d *directoryState) {
 	c := s.Coder
 	d.info.Code(c)
 	d.times.Code(c)
+	codec.Int(c, &d.times.pendingRemovalTime)
 	codec.Each(c, codec.Bool, &d.times.isFinal, &d.isMoving, &d.isReplacingEntry)
 	codec.Each(c, s.codeNode, &d.lastParent, &d.original)
 	codec.Slice(c, &d.movingThreadIDs, codec.Uint)

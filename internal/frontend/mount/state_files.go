@@ -275,7 +275,7 @@ func (s *stateCoder) codeView(c *codec.Coder, pointer **transactionTree) {
 			codec.Each(c, codec.Int, &times.modifyTime, &times.changeTime)
 		})
 		codec.Int(c, &t.conditionBytes)
-		codec.Each(c, codec.Bool, &t.isFinished, &t.isLost)
+		codec.Each(c, codec.Bool, &t.isFinished, &t.isLost, &t.isStrict)
 		codeError(c, &t.outcome)
 		codec.Uint(c, &t.version)
 	})
@@ -284,7 +284,7 @@ func (s *stateCoder) codeView(c *codec.Coder, pointer **transactionTree) {
 func (s *stateCoder) codeViewObject(c *codec.Coder, pointer **viewObject) {
 	codec.Reference(s.Graph, pointer, func(o *viewObject) {
 		hasContent := o.content != nil
-		codec.Each(c, codec.Bool, &hasContent, &o.isSizeObserved, &o.isVersionObserved, &o.isDeleted)
+		codec.Each(c, codec.Bool, &hasContent, &o.isSizeObserved, &o.isVersionObserved, &o.isDeleted, &o.hasOtherSize)
 		codec.String(c, &o.key)
 		o.base.Code(c)
 		codec.Int(c, &o.observedAt)

@@ -30,6 +30,8 @@ type viewObject struct {
 	// Every observed key is conditioned on its identity, mode and owner, or on being
 	// absent. These flags record the stronger conditions.
 	isSizeObserved, isVersionObserved bool
+	// hasOtherSize says that a read has replaced the base.Size that the kernel got from the lookup.
+	hasOtherSize bool
 	// content is all of base, once that has been read.
 	content []byte
 	// isDeleted hides base. created describes an object that takes its place.
@@ -80,8 +82,10 @@ type transactionTree struct {
 	directoryTimes map[string]viewTimes
 	// conditionBytes counts the bytes in byte-range conditions.
 	conditionBytes int64
-	isFinished     bool
-	// isLost says that the view ended without a call of its user, who may go on using its name.
+	// isStrict makes stat of a file a condition on its version.
+	isStrict   bool
+	isFinished bool
+	// isLost says that the view ended without a commit or abort by its user, who may go on using its name.
 	isLost bool
 	// outcome is the result of the commit, or the error that prevents one.
 	outcome error
@@ -196,10 +200,13 @@ func (t *transactionTree) newEntry(observed *viewObject) entry {
 }
 
 func (t *transactionTree) lookup(r *request, at address, isProbablyFile bool) (entry, error) {
-	path := at.key
-	if t.isControlKey(path) {
+	if t.isControlKey(at.key) {
 		return t.getControlEntry(), nil
 	}
+	return t.lookupObject(r, at.key, isProbablyFile)
+}
+
+func (t *transactionTree) lookupObject(r *request, path string, isProbablyFile bool) (entry, error) {
 	if err := t.lockUnfinished(r); err != nil {
 		return entry{}, err
 	}
@@ -248,7 +255,7 @@ func (t *transactionTree) getDirectory(r *request, at address) (entry, error) {
 func (t *transactionTree) stat(r *request, at address) (entry, error) {
 	if at.key == t.volume.prefix {
 		return entry{tree: t, key: at.key, Info: t.root}, nil
-	} else if t.isControlKey(at.key) {
+	} else if t.isControl(at) {
 		return t.getControlEntry(), nil
 	}
 	observed, err := t.lockExistingObject(r, at)
@@ -262,7 +269,7 @@ func (t *transactionTree) stat(r *request, at address) (entry, error) {
 func (t *transactionTree) statObject(observed *viewObject) entry {
 	isResized := observed.writeBuffer != nil && observed.writeBuffer.keptSize != notTruncated
 	if !isDirectoryKey(observed.key) && observed.created == nil && !isResized {
-		observed.isSizeObserved = true
+		observed.isSizeObserved, observed.isVersionObserved = true, observed.isVersionObserved || t.isStrict
 	}
 	return t.newEntry(observed)
 }
@@ -348,13 +355,14 @@ func (t *transactionTree) prepareWriteBuffer(
 // checkWrite ends the transaction if a change was applied in part.
 func (t *transactionTree) checkWrite(err error) error {
 	if err != nil {
+		t.isLost = t.isLost || !t.isFinished
 		t.finish(err)
 	}
 	return err
 }
 
 func (t *transactionTree) update(r *request, at address, edit editor) (entry, error) {
-	if t.isControlKey(at.key) {
+	if t.isControl(at) {
 		return t.getControlEntry(), nil
 	} else if at.key == t.volume.prefix {
 		return entry{}, unix.EPERM
@@ -389,7 +397,7 @@ func (t *transactionTree) updateObject(r *request, observed *viewObject, edit ed
 }
 
 func (t *transactionTree) remove(r *request, target *entry) error {
-	if t.isControlKey(target.key) {
+	if t.isControl(target.getAddress()) {
 		return unix.EPERM
 	}
 	observed, err := t.lockExistingObject(r, target.getAddress())
@@ -426,7 +434,7 @@ func (t *transactionTree) unlinkObject(observed *viewObject) error {
 }
 
 func (t *transactionTree) rename(r *request, source, target *entry, _ *contention) error {
-	if t.isControlKey(source.key) || t.isControlKey(target.key) {
+	if t.isControl(source.getAddress()) || t.isControl(target.getAddress()) {
 		return unix.EPERM
 	} else if isDirectoryKey(source.key) {
 		return unix.EXDEV

@@ -64,7 +64,7 @@ func (t *transactionTree) observeExtendedAttributes(r *request, subject *target)
 	if key == t.volume.prefix {
 		// The view's root does not show the attributes of the volume's root.
 		return unix.EOPNOTSUPP
-	} else if t.isControlKey(key) {
+	} else if t.isControl(subject.address) {
 		return nil
 	}
 	err := t.lockUnfinished(r)

@@ -15,7 +15,7 @@ import (
 // ControlName is the file that commits or aborts its view.
 const ControlName = ".ctl"
 
-// controlFile accepts "commit" and "abort", and reads as the transaction's state.
+// controlFile accepts "commit", "abort" and "strict", and reads as the transaction's state.
 type controlFile struct{ bufferedDescriptor }
 
 // takeChangedFiles returns, once, the existing files that the view's commit has changed.
@@ -30,6 +30,11 @@ func (f *controlFile) takeChangedFiles() []address {
 func (t *transactionTree) isControlKey(key string) bool {
 	name, isInside := strings.CutPrefix(key, t.volume.prefix)
 	return isInside && name == ControlName
+}
+
+// isControl tells the control file from a stored object of its name, which has an alias.
+func (t *transactionTree) isControl(at address) bool {
+	return t.isControlKey(at.key) && at.fileID == t.getControlEntry().FileID
 }
 
 func (t *transactionTree) getControlEntry() entry {
@@ -79,6 +84,9 @@ func (f *controlFile) write(r *request, _ *fuse.WriteIn, data []byte) error {
 		return t.outcome
 	case bytes.EqualFold(command, []byte("abort")) && (!t.isFinished || t.outcome != nil):
 		t.finish(unix.ECANCELED)
+		return nil
+	case bytes.EqualFold(command, []byte("strict")):
+		t.isStrict = true
 		return nil
 	case len(command) == 0:
 		return nil

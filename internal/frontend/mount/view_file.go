@@ -37,7 +37,7 @@ func (t *transactionTree) getFile(observed *viewObject) *viewFile {
 
 func (t *transactionTree) open(r *request, at address, flags uint32) (descriptor, entry, error) {
 	key := at.key
-	if t.isControlKey(key) {
+	if t.isControl(at) {
 		return &controlFile{bufferedDescriptor{t}}, t.getControlEntry(), nil
 	}
 	observed, err := t.lockExistingObject(r, at)
@@ -62,6 +62,10 @@ func (t *transactionTree) open(r *request, at address, flags uint32) (descriptor
 		if err != nil {
 			return nil, entry{}, err
 		}
+	}
+	if current.Size == 0 && flags&unix.O_ACCMODE != unix.O_WRONLY {
+		// The kernel ends a transfer from an empty file without a request.
+		t.statObject(observed)
 	}
 	return t.getFile(observed), current, nil
 }
@@ -125,8 +129,12 @@ func (t *transactionTree) readBase(r *request, observed *viewObject, offset, len
 		t.conditionBytes += length
 	}
 	result, err := t.readCommitted(r, observed.key, offset, length, isInside)
+	isResized := observed.hasOtherSize || result.Size != observed.base.Size
+	// The kernel ends a transfer at the size from the lookup, without a request.
+	isTransfer := err == nil && (isResized || offset+length == observed.base.Size) && mayBeTransfer(r)
+	observed.isSizeObserved = observed.isSizeObserved || isTransfer
 	isChanged := observed.isVersionObserved && result.Version != observed.base.Version ||
-		observed.isSizeObserved && result.Size != observed.base.Size
+		observed.isSizeObserved && result.Size != observed.base.Size || isTransfer && isResized
 	if errors.Is(err, clientcore.ErrNotFound) || errors.Is(err, clientcore.ErrConflict) || err == nil && isChanged {
 		return nil, t.checkWrite(clientcore.ErrConflict)
 	} else if err != nil {
@@ -136,11 +144,18 @@ func (t *transactionTree) readBase(r *request, observed *viewObject, offset, len
 	if err != nil {
 		return nil, err
 	}
-	observed.base = result.Info
+	observed.base, observed.hasOtherSize = result.Info, isResized
 	if !isInside && offset == 0 && int64(len(result.Data)) == result.Size && result.Size <= smallFileSize {
 		observed.content, observed.isVersionObserved = append([]byte{}, result.Data...), true
 	}
 	return result.Data, nil
+}
+
+// mayBeTransfer is also true if the caller cannot be inspected.
+func mayBeTransfer(r *request) bool {
+	call, err := getCall(r)
+	_, isTransfer := call.GetTransfer()
+	return isTransfer || err != nil
 }
 
 func (t *transactionTree) readObject(r *request, observed *viewObject, offset, length int64) ([]byte, error) {

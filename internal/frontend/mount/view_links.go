@@ -3,30 +3,88 @@ package mount
 import (
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
+	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 )
 
-// confineLink returns the target that the kernel must get for the symbolic link at key in a view.
+// maxLinkCount is the kernel's limit on the symbolic links in one path.
+const maxLinkCount = 40
+
+// confineLink returns the target that the kernel must get for the symbolic link at key in the view t.
 // The kernel resolves targets by itself, so one that leaves the view would bypass the transaction.
 // An absolute target in this volume becomes a relative one, and any other gives EXDEV.
-func (fs *fileSystem) confineLink(r *request, key, target string) (string, error) {
+func (fs *fileSystem) confineLink(r *request, t tree, key, target string) (string, error) {
 	linkPath := strings.TrimPrefix(key, fs.volume.prefix)
-	if !path.IsAbs(target) && filepath.IsLocal(path.Join(path.Dir(linkPath), target)) {
+	// A clean path has ".." only at its start, where no link precedes it.
+	isClean := !strings.Contains(target, "..") || target == path.Clean(target)
+	if !path.IsAbs(target) && isClean && filepath.IsLocal(path.Join(path.Dir(linkPath), target)) {
 		return target, nil
 	}
 	call, err := getCall(r)
 	if err != nil || call.ReadsLink(path.Base(linkPath)) {
 		return target, err
-	} else if !path.IsAbs(target) {
-		return "", unix.EXDEV
+	}
+	target, err = fs.getRelativeTarget(r, key, target)
+	if err != nil {
+		return "", err
+	}
+	return target, fs.checkParentComponents(r, t, object.GetParent(key), target)
+}
+
+// getRelativeTarget returns the target of the link at key, relative to its directory.
+func (fs *fileSystem) getRelativeTarget(r *request, key, target string) (string, error) {
+	if !path.IsAbs(target) {
+		return target, nil
 	}
 	volumePath, err := fs.getVolumePath(r, target)
-	return strings.Repeat("../", strings.Count(linkPath, "/")) + volumePath, err
+	return strings.Repeat("../", strings.Count(key[len(fs.volume.prefix):], "/")) + volumePath, err
+}
+
+// checkParentComponents follows relativePath from directory in the view t up to its last "..", and
+// returns EXDEV if one of those leaves the root.
+func (fs *fileSystem) checkParentComponents(r *request, t tree, directory, relativePath string) error {
+	names := strings.Split(relativePath, "/")
+	for linkCount := 0; slices.Contains(names, ".."); {
+		name := names[0]
+		names = names[1:]
+		switch {
+		case name == "" || name == ".":
+			continue
+		case name == ".." && directory == fs.volume.prefix:
+			return unix.EXDEV
+		case name == "..":
+			directory = object.GetParent(directory)
+			continue
+		}
+		found, err := t.lookup(r, address{key: directory + name}, false)
+		switch {
+		case err != nil:
+			return err
+		case isDirectoryKey(found.key):
+			directory = found.key
+			continue
+		case found.getMode()&unix.S_IFMT != unix.S_IFLNK:
+			return unix.ENOTDIR
+		case linkCount == maxLinkCount:
+			return unix.ELOOP
+		}
+		stored, err := t.readLink(r, found.getAddress())
+		if err != nil {
+			return err
+		}
+		target, err := fs.getRelativeTarget(r, found.key, string(stored))
+		if err != nil {
+			return err
+		}
+		names, linkCount = append(strings.Split(target, "/"), names...), linkCount+1
+	}
+	return nil
 }
 
 // getVolumePath converts an absolute path of the caller into one relative to the volume's root.

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 )
@@ -32,7 +33,8 @@ type workerParameters struct {
 	Scope          scope
 	HasPredecessor bool
 	// Nodes is what the supervisor's client has learned since it read the configuration.
-	Nodes *clientwire.NodeList
+	Nodes   *clientwire.NodeList
+	Cluster clientcore.ClusterIdentity
 }
 
 // worker is the supervisor's view of a serving process.
@@ -91,7 +93,9 @@ func getDescriptorPath(descriptor uintptr) string { return fmt.Sprint("/proc/sel
 
 // startWorker starts the process of w. executable and predecessor may be nil.
 func (s *supervisor) startWorker(w *worker, device int, executable, predecessor *os.File) error {
-	parameters, err := json.Marshal(workerParameters{s.config.scope, predecessor != nil, s.config.Client.ExportNodes()})
+	parameters, err := json.Marshal(workerParameters{
+		s.config.scope, predecessor != nil, s.config.Client.ExportNodes(), clientcore.GetClusterIdentity(s.config.Client),
+	})
 	if err != nil {
 		return err
 	}
@@ -141,6 +145,10 @@ func serveAsWorker(ctx context.Context, config Config, encodedParameters string)
 	err := json.Unmarshal([]byte(encodedParameters), &parameters)
 	if err != nil {
 		return fmt.Errorf("decode $%s: %w", workerVariable, err)
+	}
+	if !parameters.Cluster.Matches(clientcore.GetClusterIdentity(config.Client)) {
+		return fmt.Errorf("the configuration has no authority and no node address of the cluster that %s serves: %w",
+			config.mountPoint, clientcore.ErrInvalid)
 	}
 	config.scope = parameters.Scope
 	config.Client.ImportNodes(parameters.Nodes)

@@ -105,6 +105,14 @@ func (i *Identity) Reload() error {
 // GetCredential returns the identity's own credential.
 func (i *Identity) GetCredential() *Credential { return i.material.Load().credential }
 
+// GetAuthorityIDs returns the key IDs of the trusted authorities, in hexadecimal.
+func (i *Identity) GetAuthorityIDs() (ids []string) {
+	for _, id := range i.material.Load().authorityKeyIDs {
+		ids = append(ids, fmt.Sprintf("%x", id))
+	}
+	return ids
+}
+
 // SetRevokedSerials replaces the set of certificates that Check rejects, besides
 // those that the bundle lists.
 func (i *Identity) SetRevokedSerials(serials []string) {

@@ -9,11 +9,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"time"
 
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount"
 )
 
@@ -26,6 +29,9 @@ const (
 // ctx ends. After a conflict the error matches unix.ECANCELED.
 func Run(ctx context.Context, directory string, program *exec.Cmd) error {
 	root, relativePath, err := findVolumeRoot(directory)
+	if err == nil {
+		err = checkSubmounts(root)
+	}
 	if err != nil {
 		return err
 	}
@@ -36,6 +42,11 @@ func Run(ctx context.Context, directory string, program *exec.Cmd) error {
 	}
 	defer unix.Rmdir(view) //nolint:errcheck // The mount aborts an idle view by itself.
 	controlPath := filepath.Join(view, mount.ControlName)
+	// Programs such as make and rsync decide by modification times.
+	err = os.WriteFile(controlPath, []byte("strict"), 0)
+	if err != nil {
+		return fmt.Errorf("begin the transaction: %w", err)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
@@ -46,6 +57,10 @@ func Run(ctx context.Context, directory string, program *exec.Cmd) error {
 	program.Dir = filepath.Join(view, relativePath)
 	err = errors.Join(program.Run(), context.Cause(ctx))
 	if err != nil {
+		state, _ := os.ReadFile(controlPath)
+		if strings.HasPrefix(string(state), "failed: "+clientcore.ErrConflict.Error()) {
+			err = fmt.Errorf("%w, after something that it used had changed: %w", err, unix.ECANCELED)
+		}
 		return fmt.Errorf("nothing was committed: %s: %w", program.Args[0], err)
 	}
 	err = os.WriteFile(controlPath, []byte("commit"), 0)
@@ -58,6 +73,25 @@ func Run(ctx context.Context, directory string, program *exec.Cmd) error {
 		return fmt.Errorf("the changes were committed once or not at all: %w", err)
 	}
 	return fmt.Errorf("nothing was committed: %w", err)
+}
+
+// checkSubmounts returns EXDEV if there is a mount below root. A view would show the files that it hides.
+func checkSubmounts(root string) error {
+	mounts, err := mountinfo.GetMounts(mountinfo.PrefixFilter(root))
+	if err != nil {
+		return fmt.Errorf("list the mounts below %q: %w", root, err)
+	}
+	var status unix.Statx_t
+	err = unix.Statx(unix.AT_FDCWD, root, unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &status)
+	if err != nil {
+		return fmt.Errorf("get the mount ID of %q: %w", root, err)
+	}
+	for _, submount := range mounts {
+		if uint64(submount.Parent) == status.Mnt_id {
+			return fmt.Errorf("a transaction in %q cannot include the mount %q: %w", root, submount.Mountpoint, unix.EXDEV)
+		}
+	}
+	return nil
 }
 
 // findVolumeRoot returns the root of the mount that holds directory, and the path from there.

@@ -1,0 +1,24 @@
+package mountfs
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestReadOneVersionDoesNotMixVersions(t *testing.T) {
+	for expected, versions := range map[string][]string{
+		"2:ab": {"1:a", "2:ab"},
+		"ab":   {"a", "ab", "ab", "abc", "abcd"},
+	} {
+		callCount := 0
+		actual, err := readOneVersion([]byte("prefix"), math.MaxInt64, func(part []byte, position int64) (int, error) {
+			content := versions[min(callCount, len(versions)-1)]
+			callCount++
+			return copy(part, content[position:]), nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, "prefix"+expected, string(actual))
+	}
+}
