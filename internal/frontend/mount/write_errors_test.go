@@ -119,6 +119,7 @@ signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)
 try: ` + call + `
 except OSError: print("F")
 else: print("S")
+signal.setitimer(signal.ITIMER_REAL, 0)
 sys.stdin.read()'`)
 		input, output := must(caller.StdinPipe()), must(caller.StdoutPipe())
 		check(t, caller.Start())
