@@ -69,16 +69,17 @@ const (
 
 // Administration has 110-139. Package admin declares the procedures.
 const (
-	MethodAdminCheckReady       Method = 110
-	MethodAdminGetNodeStatus    Method = 111
-	MethodAdminGetClusterStatus Method = 112
-	MethodAdminClearCaches      Method = 113
-	MethodAdminMeasureRoundTrip Method = 114
-	MethodAdminSetDraining      Method = 115
-	MethodAdminRemoveNode       Method = 116
-	MethodAdminRevoke           Method = 117
-	MethodAdminFinalizeUpgrade  Method = 118
-	MethodAdminPing             Method = 139 // The reader goroutine answers it with an empty reply.
+	MethodAdminCheckReady        Method = 110
+	MethodAdminGetNodeStatus     Method = 111
+	MethodAdminGetClusterStatus  Method = 112
+	MethodAdminClearCaches       Method = 113
+	MethodAdminMeasureRoundTrip  Method = 114
+	MethodAdminSetDraining       Method = 115
+	MethodAdminRemoveNode        Method = 116
+	MethodAdminRevoke            Method = 117
+	MethodAdminFinalizeUpgrade   Method = 118
+	MethodAdminConfirmRedundancy Method = 130
+	MethodAdminPing              Method = 139 // The reader goroutine answers it with an empty reply.
 )
 
 // methodPiece carries a piece of a striped message.

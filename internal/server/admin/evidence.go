@@ -69,12 +69,13 @@ func (s *ClusterStatus) checkReferences() error {
 	cleared, unchecked := s.ListLostDisks()
 	var diskCounts [cluster.SiteCount]int
 	for _, report := range s.Nodes {
-		if disk, _ := report.getLostDisk(); slices.Contains(unchecked, disk) {
+		if disk, _ := report.getLostDisk(); slices.Contains(unchecked, disk) || slices.Contains(cleared, disk) {
 			diskCounts[report.Site]++
 		}
 	}
 	isAnyAbsent := slices.ContainsFunc(slices.Concat(cleared, unchecked), func(disk LostDisk) bool { return disk.IsAbsent })
 	// Every acknowledged block was on a durable set of disks, so fewer empty ones cannot have had all its copies.
+	// The cleared disks count too, because a check accepts a block with one copy.
 	if len(unchecked) > 0 && (isAnyAbsent || cluster.IsDurable(diskCounts)) {
 		return fmt.Errorf("no check has yet shown that every block has a copy outside %d absent or empty nodes", len(unchecked))
 	}

@@ -38,6 +38,8 @@ var (
 		transport.MethodAdminSetDraining, transport.AccessAdmin)
 	RemoveNode = transport.NewProcedure[cluster.NodeID, None](
 		transport.MethodAdminRemoveNode, transport.AccessAdmin)
+	// ConfirmRedundancy takes the incarnation of the node under which the cluster had no risk.
+	ConfirmRedundancy = transport.NewProcedure[uint64, None](transport.MethodAdminConfirmRedundancy, transport.AccessNode)
 	// Revoke takes certificate serials, and returns all that are revoked.
 	Revoke = transport.NewProcedure[[]string, []string](transport.MethodAdminRevoke, transport.AccessAdmin)
 	// FinalizeUpgrade raises the cluster version to the target, and returns the status before that.

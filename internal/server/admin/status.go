@@ -49,7 +49,7 @@ type NodeStatus struct {
 	IsMapAssessed bool   `json:"map_assessed"`
 	// IsChangingVoters says that the node knows of an unfinished replacement of a voter.
 	IsChangingVoters bool `json:"changing_voters,omitempty"`
-	// HasStartedEmpty says that the process found no block on its disk.
+	// HasStartedEmpty says that the node has started without blocks, or with known damage, since the cluster was last fully redundant.
 	HasStartedEmpty bool `json:"started_empty"`
 	// References is set on the nodes that assess the cluster in the background.
 	References ReferenceCheck `json:"references,omitzero"`

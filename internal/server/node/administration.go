@@ -31,6 +31,7 @@ func (n *Node) startAdministration() error {
 	admin.CheckReady.Handle(n.network, func(context.Context, admin.None) (admin.None, error) { return admin.None{}, n.checkReady() })
 	admin.GetNodeStatus.Handle(n.network, n.getNodeStatus)
 	admin.GetClusterStatus.Handle(n.network, n.getClusterStatus)
+	admin.ConfirmRedundancy.Handle(n.network, n.confirmRedundancy)
 	admin.MeasureRoundTrip.Handle(n.network, n.measureRoundTrip)
 	admin.ClearCaches.Handle(n.network, func(context.Context, admin.None) (admin.None, error) {
 		n.router.ClearCache()
@@ -108,7 +109,7 @@ func (n *Node) getNodeStatus(ctx context.Context, request admin.StatusRequest) (
 		MisplacedBlocks: stored.MisplacedBlocks, DamagedBlocks: stored.DamagedBlocks,
 		Details: map[string]any{"storage": stored}, Stall: n.router.GetStall(),
 	}
-	status.Incarnation, status.HasStartedEmpty = n.router.GetIncarnation(), stored.HasStartedEmpty
+	status.Incarnation, status.HasStartedEmpty = n.router.GetIncarnation(), stored.MayHaveLostBlocks
 	status.IsDiskStalled = stored.IsDiskStalled
 	status.MapVersion, status.IsMapAssessed = stored.MapVersion, stored.IsMapAssessed
 	if latest := n.safety.latest.Load(); latest != nil {

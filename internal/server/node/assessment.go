@@ -95,6 +95,9 @@ func (n *Node) assessCluster(ctx context.Context, last assessment, checksReferen
 	if !checksReferences {
 		return next
 	}
+	if status.SurvivesSitePlusNode {
+		n.announceRedundancy(ctx, slices.Concat(cleared, unchecked))
+	}
 	next.references.MissingBlocks = last.references.MissingBlocks
 	if last.mapVersion == next.mapVersion {
 		next.nextCheckAt = last.nextCheckAt
@@ -116,6 +119,27 @@ func (n *Node) assessCluster(ctx context.Context, last assessment, checksReferen
 		next.references = admin.ReferenceCheck{Cleared: slices.Concat(cleared, unchecked)}
 	}
 	return next
+}
+
+// announceRedundancy tells the running nodes among disks that their losses are repaired.
+func (n *Node) announceRedundancy(ctx context.Context, disks []admin.LostDisk) {
+	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, disk := range disks {
+		if !disk.IsAbsent {
+			// The next assessment repeats a call that fails.
+			calls.Go(func() { _, _ = admin.ConfirmRedundancy.CallNode(ctx, n.network, disk.Node, disk.Incarnation) })
+		}
+	}
+	calls.Wait()
+}
+
+func (n *Node) confirmRedundancy(_ context.Context, incarnation uint64) (admin.None, error) {
+	if incarnation == n.router.GetIncarnation() {
+		n.store.ConfirmRedundancy()
+	}
+	return admin.None{}, nil
 }
 
 // getSafetySample returns the value of the metric for the cluster's safety.

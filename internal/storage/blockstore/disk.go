@@ -40,7 +40,9 @@ type disk struct {
 	verification verificationState
 	// isUnwritable holds from a failure to store a block until a success outside the reserve.
 	isUnwritable atomic.Bool
-	stalls       StallMonitor
+	// mayHaveLostBlocks is Status.MayHaveLostBlocks.
+	mayHaveLostBlocks atomic.Bool
+	stalls            StallMonitor
 
 	mutex  sync.RWMutex
 	blocks map[object.BlockID]localBlock

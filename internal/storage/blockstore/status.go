@@ -11,8 +11,9 @@ type Status struct {
 	// node has checked the other copies of its blocks under that map's layout.
 	MapVersion    uint64 `json:"map_version"`
 	IsMapAssessed bool   `json:"is_map_assessed"`
-	// HasStartedEmpty says that the process found no block on its disk.
-	HasStartedEmpty bool `json:"has_started_empty"`
+	// MayHaveLostBlocks says that the node has started without blocks, or with known damage,
+	// and that the cluster has not been fully redundant since. It survives a restart.
+	MayHaveLostBlocks bool `json:"may_have_lost_blocks"`
 	// IsDiskSuspect says that the node is verifying its blocks, at its start or after damage.
 	IsDiskSuspect bool `json:"is_disk_suspect"`
 	// IsDiskStalled says that an operation on the block directory is overdue.
@@ -51,7 +52,7 @@ func (s *Store) GetStatus() Status {
 	status.DamagedBlocks = int64(s.disk.damagedCount)
 	s.disk.mutex.RUnlock()
 	m := s.config.Cluster.GetMap()
-	status.MapVersion, status.HasStartedEmpty = m.Version, s.hasStartedEmpty
+	status.MapVersion, status.MayHaveLostBlocks = m.Version, s.disk.mayHaveLostBlocks.Load()
 	status.IsMapAssessed = status.BlockCount == 0 || pass.layout == computeLayoutHash(m) && pass.unassessedCount == 0
 	status.IsRedundancyFull = status.IsMapAssessed && !status.IsDiskSuspect && !status.IsDiskStalled &&
 		status.UnderReplicatedBlocks == 0 && status.DamagedBlocks == 0

@@ -82,9 +82,8 @@ type Store struct {
 	writeProbes *rate.Limiter
 	// dropMutex orders the dropping of surplus copies with confirmations to other
 	// nodes; see dropSurplusCopy.
-	dropMutex       sync.Mutex
-	lastPass        atomic.Pointer[passResult]
-	hasStartedEmpty bool
+	dropMutex sync.Mutex
+	lastPass  atomic.Pointer[passResult]
 	// processID is random, and tells a damageWitness of a restart.
 	processID uint64
 	witness   damageWitness
@@ -125,7 +124,6 @@ func Open(config Config) (*Store, error) {
 	s.lastPass.Store(&passResult{})
 	sample := disk.listBlocks(isIntact)
 	sample = slices.Clone(sample[:min(len(sample), startupSampleCount)])
-	s.hasStartedEmpty = len(sample) == 0
 	s.registerHandlers()
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop

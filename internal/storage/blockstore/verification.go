@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
 	"tierstore.example/tierstore/internal/base/clock"
@@ -45,6 +44,7 @@ func (d *disk) getMarkerPath() string { return d.directory + markerSuffix }
 func (d *disk) loadVerificationState() {
 	_, err := d.fs.Stat(d.getMarkerPath())
 	d.verification.hasMarker = err == nil
+	d.loadLossState(err == nil)
 	d.verification.isSuspect.Store(true)
 	if len(d.blocks) == 0 {
 		d.finishVerification()
@@ -114,11 +114,8 @@ func (d *disk) finishVerification() {
 	if state.hasMarker || hasDamage {
 		return
 	}
-	if marker, err := d.fs.Create(d.getMarkerPath(), vfs.WriteCategoryUnspecified); err == nil {
-		state.hasMarker = true
-		// A marker that is lost only costs a verification.
-		_ = errors.Join(marker.Close(), diskio.SyncDirectory(d.fs, d.fs.PathDir(d.directory)))
-	}
+	// A marker that is lost only costs a verification.
+	state.hasMarker = d.createMarker(d.getMarkerPath())
 }
 
 // runVerifier verifies every local copy as soon as any damage is found on the disk.

@@ -57,3 +57,6 @@ func (s *Store) ProbeDisk(ctx context.Context) { s.blocks.ProbeDisk(ctx) }
 
 // IsDiskStalled is blockstore.Store.IsDiskStalled.
 func (s *Store) IsDiskStalled() bool { return s.blocks.IsDiskStalled() }
+
+// ConfirmRedundancy is blockstore.Store.ConfirmRedundancy.
+func (s *Store) ConfirmRedundancy() { s.blocks.ConfirmRedundancy() }
