@@ -3,6 +3,7 @@ package mount
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -119,10 +120,17 @@ func (f *file) submit(w waiter, known *entry, created *clientcore.Info, conditio
 	return f.submitMutations(w, info, clientcore.Transaction{Conditions: conditions, Mutations: mutations})
 }
 
+// maxChangeTimeAge is the resolution of S3's Last-Modified. An older ctime could precede that of
+// another site's change, and a conditional GET would then miss the commit.
+const maxChangeTimeAge = time.Second
+
 // submitMutations commits transaction, which stands for the write buffer, and publishes the resulting info.
 // In that, Version is zero for a new file, and Generation for a new content.
 func (f *file) submitMutations(w waiter, info clientcore.Info, transaction clientcore.Transaction) error {
 	v, known := f.volume, f.getPublishedEntry()
+	if now := time.Now(); now.Sub(time.Unix(0, f.writeBuffer.attributes.ChangeTime)) > maxChangeTimeAge {
+		f.writeBuffer.attributes.ChangeTime, info.ChangeTime = now.UnixNano(), now.UnixNano()
+	}
 	transaction.WallTime = f.writeBuffer.attributes.ChangeTime
 	f.recordSubmission()
 	result, err := v.commitFenced(w, transaction, f.writeBuffer.fence)

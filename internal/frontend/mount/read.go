@@ -442,7 +442,12 @@ func (h *handle) readFromBuffer(r *request, f *file, requested byteRange, choose
 			return false, nil
 		}
 	}
-	err = f.commitAppends(r, base.Size, offset+length)
+	if isFullSizeRequest(length) && !f.isPending && !f.writeBuffer.isReplacement() && !f.isUnlinked() {
+		// The call may send further requests, and a write buffer that commits between them leaves no version to continue on.
+		err = f.commitOrKeepInPlace(r)
+	} else {
+		err = f.commitAppends(r, base.Size, offset+length)
+	}
 	if err != nil || f.writeBuffer == nil {
 		return false, err
 	}

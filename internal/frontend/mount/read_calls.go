@@ -17,6 +17,8 @@ import (
 // maxRequestPageCount is also the smallest request that the kernel splits off: a vector of single bytes.
 var maxRequestPageCount = fusedevice.MaxTransferSize / pageSize
 
+func isFullSizeRequest(length int64) bool { return length > fusedevice.MaxTransferSize-pageSize }
+
 // readSource is the content that has served a request.
 type readSource struct {
 	// version is nil for an uncommitted replacement.
@@ -58,7 +60,7 @@ func (p *readPass) recordThreadRead(r *request, requested byteRange, source read
 	if p.threadReads == nil {
 		p.threadReads = make(map[uint32]threadRead)
 	}
-	p.threadReads[r.Pid] = threadRead{source, end, clock.Now(), isTransfer, length > fusedevice.MaxTransferSize-pageSize}
+	p.threadReads[r.Pid] = threadRead{source, end, clock.Now(), isTransfer, isFullSizeRequest(length)}
 }
 
 func (p *readPass) deleteExitedThreads() {
@@ -80,11 +82,13 @@ func continuesCall(r *request, offset int64) (bool, error) {
 // readInCall is readChosen, except that it does not call choose for a request that continues a system call.
 func (h *handle) readInCall(r *request, offset, length int64, choose versionChooser) (_ readSource, err error) {
 	previous := h.getPreviousRead(r.Pid, offset)
-	if previous.version == nil || previous.writeBuffer != nil {
+	if previous.version == nil {
 		return h.readChosen(r, offset, length, choose)
 	}
+	// The version of a request that included a write buffer cannot serve the rest of its call alone.
+	canContinue := previous.version.hasContent() && previous.writeBuffer == nil
 	// After a smaller request the caller is inspected only if the file has changed.
-	if (previous.isTransfer || previous.isFullSize) && previous.version.hasContent() {
+	if (previous.isTransfer || previous.isFullSize) && canContinue {
 		if isContinued, _ := continuesCall(r, offset); isContinued {
 			r.Data, err = h.readVersion(r, previous.version, offset, length)
 			return previous.readSource, err
@@ -96,7 +100,7 @@ func (h *handle) readInCall(r *request, offset, length int64, choose versionChoo
 		}
 		isContinued, inspectionErr := continuesCall(r, offset)
 		switch {
-		case isContinued && previous.version.hasContent():
+		case isContinued && canContinue:
 			return previous.version, nil
 		case isContinued, inspectionErr != nil && previous.isFullSize && !previous.version.isReplacedBy(current):
 			// Either version may be wrong: the former for a new call, and the current one for the same call.

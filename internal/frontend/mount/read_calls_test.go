@@ -91,6 +91,34 @@ func TestSplitReadReturnsOneCommit(t *testing.T) {
 	readers.Wait()
 }
 
+func TestSplitReadBesideLocalWriterReturnsOneCommit(t *testing.T) {
+	const size = 4 << 20
+	for name, flags := range map[string]int{"append": unix.O_APPEND, "patch": 0} {
+		t.Run(name, func(t *testing.T) {
+			a, b, store := startMounts(t)
+			a.write("f", strings.Repeat("a", size))
+			descriptor, writer, buffer := int(b.open("f", unix.O_RDONLY).Fd()), b.open("f", unix.O_WRONLY|flags), make([]byte, size)
+			must(writer.Seek(size, io.SeekStart))
+			stop := runUntilStopped(t, func() error {
+				must(writer.WriteString("x"))
+				time.Sleep(time.Millisecond)
+				return writer.Sync()
+			}, func() error {
+				count, err := unix.Pread(descriptor, buffer, 0)
+				if err != nil && !errors.Is(err, unix.EINTR) || count == size && buffer[0] != buffer[size-1] {
+					t.Errorf("pread = %d, %v, from %q to %q", count, err, buffer[0], buffer[size-1])
+				}
+				return nil
+			})
+			defer stop()
+			for round := range 150 {
+				marker, key := clientcore.Bytes([]byte{byte(round)}), a.prefix+"f"
+				must(store.Apply(t.Context(), clientcore.Patch(key, 0, marker), clientcore.Patch(key, size-1, marker)))
+			}
+		})
+	}
+}
+
 func TestUncommittedAppendDoesNotTearPass(t *testing.T) {
 	a, b, _ := startMounts(t)
 	for _, name := range []string{"before", "after"} {
