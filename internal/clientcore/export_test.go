@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"tierstore.example/tierstore/internal/rpc/clientwire"
@@ -40,4 +41,14 @@ func (c *Client) IsReadThrottleActive(now time.Duration) bool {
 		}
 	}
 	return false
+}
+
+// WaitForReadAhead returns when every fetch that has started has ended.
+func (r *Reader) WaitForReadAhead() {
+	r.mutex.Lock()
+	chunks := slices.Clone(r.chunks)
+	r.mutex.Unlock()
+	for _, c := range chunks {
+		<-c.done
+	}
 }

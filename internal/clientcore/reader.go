@@ -136,8 +136,8 @@ func (r *Reader) fetchChunk(c *chunk, needsWholeLayout bool) {
 
 // getChunk returns a reference to the chunk that holds offset, and starts the fetches for
 // length bytes and for a read-ahead that grows with the sequential run and ends
-// at limit.
-func (r *Reader) getChunk(offset, length, limit int64) *chunk {
+// at limit. isNew says that this call has started the chunk's fetch.
+func (r *Reader) getChunk(offset, length, limit int64) (_ *chunk, isNew bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	// The chunk before the current one stays, for reads that arrive out of order.
@@ -151,6 +151,7 @@ func (r *Reader) getChunk(offset, length, limit int64) *chunk {
 		r.dropChunks(len(r.chunks))
 		r.runStart = offset
 	}
+	isNew = end == offset
 	runLength := min(max(0, offset-r.runStart), r.readAheadLimit.Load()/2)
 	target := min(limit, offset+min(length+2*runLength, maxReadAhead))
 	for end < target {
@@ -165,7 +166,7 @@ func (r *Reader) getChunk(offset, length, limit int64) *chunk {
 	}
 	c := r.chunks[slices.IndexFunc(r.chunks, func(c *chunk) bool { return offset < c.offset+c.length })]
 	c.referenceCount.Add(1)
-	return c
+	return c, isNew
 }
 
 // getBytes returns some bytes at offset, which lies inside the object, for a
@@ -178,17 +179,20 @@ func (r *Reader) getBytes(ctx context.Context, offset, length, limit int64) ([]b
 	if len(layout) == 1 && layout[0].Data != nil {
 		return layout[0].Data[offset:], nil, nil
 	}
-	c := r.getChunk(offset, length, limit)
-	if !c.wait(ctx) {
-		return nil, nil, fmt.Errorf("read key %q at offset %d: %w: %w", r.key, offset, ctx.Err(), ErrUnavailable)
+	for isRetry := false; ; isRetry = true {
+		c, isNew := r.getChunk(offset, length, limit)
+		if !c.wait(ctx) {
+			return nil, nil, fmt.Errorf("read key %q at offset %d: %w: %w", r.key, offset, ctx.Err(), ErrUnavailable)
+		}
+		if c.err == nil {
+			return c.Data[offset-c.offset:], c, nil
+		}
+		r.DropBuffers()
+		// The cause of a read-ahead's failure may have ended before this call.
+		if isNew || isRetry {
+			return nil, nil, fmt.Errorf("read key %q at offset %d: %w", r.key, offset, c.err)
+		}
 	}
-	if c.err != nil {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.dropChunks(len(r.chunks))
-		return nil, nil, fmt.Errorf("read key %q at offset %d: %w", r.key, offset, c.err)
-	}
-	return c.Data[offset-c.offset:], c, nil
 }
 
 // BorrowAt returns between one and length bytes at offset without copying them, or io.EOF.

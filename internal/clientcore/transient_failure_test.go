@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -158,4 +160,38 @@ func TestRepeatedReadOfCollectedBlocksFindsTheKey(t *testing.T) {
 	stored, err := store.Read(t.Context(), clientcore.ReadRequest{Key: "key", Length: clientwire.MaxDirectReadSize, Pin: true})
 	require.NoError(t, err)
 	require.Len(t, stored.Data, clientwire.MaxDirectReadSize)
+}
+
+func TestFailedReadAheadIsFetchedAgain(t *testing.T) {
+	const firstLength = 1 << 20
+	cluster, content := clienttest.Start(t, clienttest.Options{}), objecttest.GenerateBytes(0, 8<<20)
+	store := cluster.NewClient(t, 0)
+	_, err := store.PutBytes(t.Context(), "key", content)
+	require.NoError(t, err)
+	reader, err := store.OpenReader(t.Context(), "key")
+	require.NoError(t, err)
+	defer reader.Close()
+	actual := make([]byte, len(content))
+	for part := range slices.Chunk(actual[:firstLength], 4096) {
+		_, err = io.ReadFull(reader, part)
+		require.NoError(t, err)
+	}
+	reader.WaitForReadAhead()
+
+	// Only a read-ahead meets the failure, since the consumer reads buffered bytes meanwhile.
+	var hasFailed atomic.Bool
+	cluster.Storage.BeforeTransfer.Store(new(func(bool) error {
+		hasFailed.Store(true)
+		return object.ErrCorrupt
+	}))
+	offset := firstLength
+	for ; !hasFailed.Load(); offset += 4096 {
+		_, err = io.ReadFull(reader, actual[offset:offset+4096])
+		require.NoError(t, err)
+		reader.WaitForReadAhead()
+	}
+	cluster.Storage.BeforeTransfer.Store(nil)
+	_, err = io.ReadFull(reader, actual[offset:])
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(content, actual))
 }
