@@ -96,6 +96,22 @@ func TestOutputFileKeepsItsAttributes(t *testing.T) {
 	require.Equal(t, os.ModeSetgid|0o640, info.Mode())
 }
 
+func TestDownloadKeepsTimesOfDirectoriesAndLinks(t *testing.T) {
+	cluster, source, destination := clienttest.Start(t, clienttest.Options{}), t.TempDir(), filepath.Join(t.TempDir(), "copy")
+	s, names := objectShell{t, cluster.WriteConfig(0)}, []string{"directory/link", "directory", "."}
+	require.NoError(t, errors.Join(os.Mkdir(filepath.Join(source, names[1]), 0o700), os.Symlink("absent", filepath.Join(source, names[0]))))
+	for index, name := range names {
+		require.NoError(t, unix.Lutimes(filepath.Join(source, name), []unix.Timeval{{}, {Sec: int64(1000 + index)}}))
+	}
+	s.runCommand(nil, "", "cp", "-r", source, "ts://tree")
+	s.runCommand(nil, "", "cp", "-r", "ts://tree", destination)
+	for index, name := range names {
+		info, err := os.Lstat(filepath.Join(destination, name))
+		require.NoError(t, err)
+		require.EqualValues(t, 1000+index, info.ModTime().Unix(), name)
+	}
+}
+
 func TestDownloadKeepsModes(t *testing.T) {
 	cluster, source, destination := clienttest.Start(t, clienttest.Options{}), t.TempDir(), filepath.Join(t.TempDir(), "copy")
 	s := objectShell{t, cluster.WriteConfig(0)}

@@ -14,7 +14,8 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-	"time"
+
+	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
@@ -74,7 +75,7 @@ func (j *Job) download(ctx context.Context, source, destination string) error {
 			return fmt.Errorf("key %q has %d bytes, which a directory cannot hold; read them with get: %w", entry.Key, entry.Size, clientcore.ErrInvalid)
 		case name == "":
 			if isNewDestination {
-				directories = append(directories, localDirectory{".", entry.Mode})
+				directories = append(directories, localDirectory{".", entry.Mode, entry.ModifyTime})
 			}
 			return nil
 		case !filepath.IsLocal(trimmed) || path.Clean(trimmed) != trimmed:
@@ -82,10 +83,12 @@ func (j *Job) download(ctx context.Context, source, destination string) error {
 		case trimmed != name:
 			directoryModes[depth] = cmp.Or(entry.Mode, directoryModes[depth-1])
 			err := root.MkdirAll(trimmed, getDirectoryPermissions(directoryModes[depth]))
+			if err == nil {
+				directories = append(directories, localDirectory{trimmed, entry.Mode, entry.ModifyTime})
+			}
 			if err != nil || entry.Mode == 0 {
 				return err
 			}
-			directories = append(directories, localDirectory{trimmed, entry.Mode})
 			// An earlier copy may have left the directory read-only.
 			return root.Chmod(trimmed, convertMode(entry.Mode)|0o700)
 		}
@@ -99,23 +102,39 @@ func (j *Job) download(ctx context.Context, source, destination string) error {
 		})
 		return nil
 	})
-	return cmp.Or(j.group.Wait(), err, setDirectoryModes(root, directories))
+	return cmp.Or(j.group.Wait(), err, setDirectoryAttributes(root, directories))
 }
 
 // localDirectory is a downloaded directory with its stored mode, or zero.
 type localDirectory struct {
-	name string
-	mode uint32
+	name       string
+	mode       uint32
+	modifyTime int64
 }
 
-// setDirectoryModes runs after the entries have been written, and sets children before their parents.
-func setDirectoryModes(root *os.Root, directories []localDirectory) (err error) {
+// setDirectoryAttributes runs after the entries have been written, and sets children before their parents.
+func setDirectoryAttributes(root *os.Root, directories []localDirectory) (err error) {
 	for _, directory := range slices.Backward(directories) {
+		// Only its owner may set the times of a directory that existed.
+		if timeErr := setModifyTime(root, directory.name, directory.modifyTime); !errors.Is(timeErr, syscall.EPERM) {
+			err = cmp.Or(err, timeErr)
+		}
 		if directory.mode != 0 {
 			err = cmp.Or(err, root.Chmod(directory.name, convertMode(directory.mode)))
 		}
 	}
 	return err
+}
+
+// setModifyTime does not follow a symbolic link.
+func setModifyTime(root *os.Root, name string, modifyTime int64) error {
+	parent, err := root.OpenFile(path.Dir(name), unix.O_PATH, 0)
+	if err != nil {
+		return err
+	}
+	defer parent.Close()
+	times := []unix.Timespec{{Nsec: unix.UTIME_OMIT}, unix.NsecToTimespec(modifyTime)}
+	return os.NewSyscallError("utimensat "+name, unix.UtimesNanoAt(int(parent.Fd()), path.Base(name), times, unix.AT_SYMLINK_NOFOLLOW))
 }
 
 // convertMode returns the bits of a stored mode that chmod sets.
@@ -199,7 +218,7 @@ func (j *Job) writeFile(root *os.Root, name string, reader *clientcore.Reader, h
 			return err
 		}
 		j.AddCopied(reader.Size)
-		return root.Symlink(string(target), name)
+		return cmp.Or(root.Symlink(string(target), name), setModifyTime(root, name, reader.ModifyTime))
 	}
 	file, err := root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, fs.FileMode(cmp.Or(reader.Mode, 0o644)).Perm())
 	if err != nil {
@@ -209,5 +228,5 @@ func (j *Job) writeFile(root *os.Root, name string, reader *clientcore.Reader, h
 	if err == nil && hasStoredMode {
 		err = setFileMode(file, &reader.Attributes)
 	}
-	return cmp.Or(err, file.Close(), root.Chtimes(name, time.Time{}, time.Unix(0, reader.ModifyTime)))
+	return cmp.Or(err, file.Close(), setModifyTime(root, name, reader.ModifyTime))
 }
