@@ -6,3 +6,5 @@
 - **Fix:** It takes the same cleanup as the other errors.
 - **Tests:** `TestPublishOfMissingVolumeRemovesItsTarget`.
 - **Scripts:** `csi_failed_publish_leaves_target`.
+- **Follow-up:** The connector tester (a model) saw that the cleanup also deleted a regular file at the target's path. It now uses
+  `rmdir` (`TestFailedPublishKeepsFileAtItsTarget`).

@@ -1,6 +1,8 @@
 package csi
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/container-storage-interface/spec/lib/go/csi"
@@ -48,4 +50,13 @@ func TestPublishOfMissingVolumeRemovesItsTarget(t *testing.T) {
 	target := t.TempDir()
 	require.ErrorIs(t, node.publish(t.Context(), Publication{VolumeID: "volumes/absent", TargetPath: target}), clientcore.ErrNotFound)
 	require.NoDirExists(t, target)
+}
+
+func TestFailedPublishKeepsFileAtItsTarget(t *testing.T) {
+	node, err := newNodeService(Config{Store: clienttest.New(t), StateDirectory: t.TempDir()})
+	require.NoError(t, err)
+	target := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(target, []byte("content"), 0o600))
+	require.Error(t, node.publish(t.Context(), Publication{VolumeID: "volumes/absent", TargetPath: target}))
+	require.FileExists(t, target)
 }

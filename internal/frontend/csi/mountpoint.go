@@ -28,7 +28,11 @@ func removeMountPoint(path string) error {
 			return err
 		}
 		if !isMounted {
-			return removeIfExists(path)
+			// Unlike os.Remove, rmdir keeps a file that has the mount point's path.
+			if err := unix.Rmdir(path); !errors.Is(err, fs.ErrNotExist) {
+				return os.NewSyscallError("rmdir "+path, err)
+			}
+			return nil
 		}
 		if err := unix.Unmount(path, unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW); err != nil {
 			return fmt.Errorf("unmount %s: %w", path, err)
