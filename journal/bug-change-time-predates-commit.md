@@ -6,5 +6,5 @@
   close. Another site's later change had a later ctime.
 - **Fix:** A write buffer whose last change is over a second old, the resolution of `Last-Modified`, commits with the current
   time. Its mtime stays.
-- **Tests:** `TestChangeTimeDoesNotFallWhenAnOldRewriteCommits`.
+- **Tests:** `TestOldRewriteCommitsWithCurrentChangeTime`.
 - **Scripts:** `s3_last_modified_predates_commit`.
