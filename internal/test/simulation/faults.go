@@ -3,6 +3,7 @@ package simulation
 import (
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"tierstore.example/tierstore/internal/base/cluster"
@@ -67,6 +68,8 @@ var (
 		{name: "store corruption", inject: (*simulator).corruptStores, losesData: true},
 		{name: "wipe", inject: (*simulator).wipeDisks, losesData: true},
 	}
+	// biasedFaults names the common faults that cut links, or that restart or replace voters meanwhile.
+	biasedFaults       = []string{"partial partition", "link cut", "one-way partition", "crash", "cluster crash", "drain", "wipe"}
 	rollbackFault      = fault{name: "rollback", inject: (*simulator).rollBackDisks, losesData: true}
 	logCorruptionFault = fault{name: "log corruption", inject: (*simulator).corruptLogs, losesData: true}
 )
@@ -82,7 +85,7 @@ func (s *simulator) injectFaults(duration time.Duration) {
 	// A random subset of the kinds reaches states that the full mix would not.
 	enabled := []fault{chooseOne(s, commonFaults...)}
 	for _, candidate := range commonFaults {
-		if s.drawBool(0.5) {
+		if s.isBiased && slices.Contains(biasedFaults, candidate.name) || !s.isBiased && s.drawBool(0.5) {
 			enabled = append(enabled, candidate)
 		}
 	}
@@ -147,30 +150,35 @@ func (s *simulator) injectOutage() (survivors []*node) {
 			s.changeBothWays(targets, pending, duration, cutLink)
 		}
 	}
-	outage := chooseOne(s,
-		fault{name: "lasting crash", inject: (*simulator).crashNodes},
-		fault{name: "lasting pause", inject: (*simulator).pauseNodes},
-		fault{name: "lasting partition", inject: partitionWith((*simulator).isolateNodes)},
-		fault{name: "lasting one-way partition", inject: partitionWith((*simulator).cutOneWay)},
-		fault{name: "lasting bridged partition", inject: func(s *simulator, _ []*node, duration time.Duration) {
+	outages := []fault{
+		{name: "lasting crash", inject: (*simulator).crashNodes},
+		{name: "lasting pause", inject: (*simulator).pauseNodes},
+		{name: "lasting partition", inject: partitionWith((*simulator).isolateNodes)},
+		{name: "lasting one-way partition", inject: partitionWith((*simulator).cutOneWay)},
+		{name: "lasting bridged partition", inject: func(s *simulator, _ []*node, duration time.Duration) {
 			// With a bridge in the extra node's site, both sides would have a majority of sites.
 			bridge := chooseOne(s, s.getSiteNodes(cluster.SiteCount-site[0].Site-extra[0].Site)...)
 			s.logf("%s is the bridge", bridge.Name)
 			s.isolateExcept(targets, []*node{bridge}, duration)
 		}},
-		fault{name: "lasting crash and store failure", inject: func(s *simulator, _ []*node, duration time.Duration) {
+		{name: "lasting crash and store failure", inject: func(s *simulator, _ []*node, duration time.Duration) {
 			s.crashNodes(site, duration)
 			s.failStores(extra, duration)
 		}},
-		fault{name: "lasting crash and hung disk", inject: func(s *simulator, _ []*node, duration time.Duration) {
+		{name: "lasting crash and hung disk", inject: func(s *simulator, _ []*node, duration time.Duration) {
 			s.crashNodes(site, duration)
 			s.hangDisks(extra, duration)
 			// Until then the hung node looks healthy, and the others are ready without being able to commit.
 			s.runFor(timeouts.DiskProbe + timeouts.DiskFailure)
 		}},
-		fault{name: "lasting link cut", inject: func(s *simulator, _ []*node, duration time.Duration) {
+		{name: "lasting link cut", inject: func(s *simulator, _ []*node, duration time.Duration) {
 			chooseOne(s, s.changeOneWay, s.changeBothWays)(extra, site[:1+s.random.IntN(len(site))], duration, cutLink)
-		}})
+		}},
+	}
+	if s.isBiased {
+		outages = slices.DeleteFunc(outages, func(f fault) bool { return !strings.HasSuffix(f.name, "partition") && f.name != "lasting link cut" })
+	}
+	outage := chooseOne(s, outages...)
 	s.counts[outage.name]++
 	s.logf("fault: %s of %v", outage.name, getNodeIDs(targets))
 	outage.inject(s, targets, untilRemoved)

@@ -29,6 +29,8 @@ const (
 	roundCount = 2
 	// maxEventsPerMillisecond detects a replica that keeps itself busy for ever.
 	maxEventsPerMillisecond = 200_000
+	// firstBiasedSeed is the first seed whose faults are biased to partial partitions.
+	firstBiasedSeed = 1_000_000_000
 )
 
 // Result summarizes a run.
@@ -90,6 +92,8 @@ type simulator struct {
 	drawHolderPause func() time.Duration
 	// hasFilledDisk permits ErrNoSpace.
 	hasFilledDisk bool
+	// isBiased enables biasedFaults in every round, and ends each round with a lasting partition.
+	isBiased bool
 }
 
 // Run simulates seed and returns the first failed check or panic. If trace is
@@ -115,7 +119,7 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	s.startHolders()
 	for round := 0; round < roundCount && s.err == nil; round++ {
 		s.injectFaults(s.drawDuration(3*time.Second, 9*time.Second))
-		if s.drawBool(0.4) {
+		if s.isBiased || s.drawBool(0.4) {
 			s.checkOutage(s.injectOutage())
 			s.removeOutage()
 		}
@@ -128,7 +132,7 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 
 // newSimulator returns a simulator with a random configuration and no nodes.
 func newSimulator(seed uint64, trace io.Writer) *simulator {
-	s := &simulator{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: make(map[string]int)}
+	s := &simulator{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: make(map[string]int), isBiased: seed >= firstBiasedSeed}
 	s.config = replica.Config{
 		PartitionCount:  1 + s.random.IntN(4),
 		LogDirectory:    "/log",
