@@ -106,3 +106,7 @@ var ErrRolledBack = errors.New("disk is older than its peers remember")
 
 // GetLogLimit returns the size of the log in bytes above which writes are refused.
 func (c *Config) GetLogLimit() int64 { return 4 * c.LogRetention }
+
+// ErrDiverged means that other voters have replaced entries that this one knows to be committed. The replica must stay stopped.
+var ErrDiverged = errors.New("voters that started from old disks have replaced acknowledged writes, which this node still holds; " +
+	"keep a copy of its data directory, and then start it on an empty one")

@@ -33,6 +33,8 @@ type diskState struct {
 	isStalled bool
 	// isFounded says that this disk has belonged to a founded cluster.
 	isFounded bool
+	// isCopied is that of wal.Update.
+	isCopied bool
 	// afterQueued and afterWriting run once those updates are durable.
 	afterQueued, afterWriting []func()
 	// surplusPaths holds the log files that await deletion.
@@ -68,6 +70,10 @@ func (c *consensus) recoverDisk() error {
 	}
 	c.disk.log, c.detector.knownDisks, c.disk.bootSequence = log, recovered.Peers, recovered.Self.Sequence
 	c.disk.isFounded = c.disk.isFounded || recovered.IsFounded
+	c.disk.isCopied = recovered.IsCopied && c.disk.isFounded
+	if c.disk.isCopied {
+		c.config.Logger.Warn("the metadata log is a copy and may be old; it votes once five voters with original logs, or all nine, answer", "directory", c.config.LogDirectory)
+	}
 	disk := recovered.Self
 	// H8: no lease or receipt of an earlier process applies to this one.
 	disk.Incarnation = c.config.Random.Uint64() | 1
@@ -106,7 +112,7 @@ func (c *consensus) startWrite() {
 		return
 	}
 	d.isWriteDue, d.queuedSize, d.writeStartedAt = false, 0, c.now
-	update := &wal.Update{Self: c.detector.self.disk, Groups: d.queued, IsFounded: d.isFounded}
+	update := &wal.Update{Self: c.detector.self.disk, Groups: d.queued, IsFounded: d.isFounded, IsCopied: d.isCopied}
 	// Remembering peers is no progress, or two idle disks would write for ever.
 	if len(update.Groups) > 0 {
 		update.Self.Sequence++

@@ -19,7 +19,8 @@ var genesis = wal.Position{Index: 1, Term: 1}
 func (c *consensus) startGroup(recovered *wal.GroupUpdate) (err error) {
 	config := stream.GroupConfig{
 		ID: c.detector.self.disk.ID, Incarnation: c.detector.self.disk.Incarnation, SummarySize: stream.HeaderSize, Random: c.config.Random,
-		Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(c.config.Logger.With("group", recovered.Group).Handler(), slog.LevelDebug)},
+		IsCopied: c.disk.isCopied,
+		Logger:   &raft.DefaultLogger{Logger: slog.NewLogLogger(c.config.Logger.With("group", recovered.Group).Handler(), slog.LevelDebug)},
 	}
 	if recovered.Group == controlGroup {
 		config.SummarySize, config.Apply = 0, func(data []byte) { c.committedState = data }

@@ -66,6 +66,7 @@ func (c *consensus) tickGroups() {
 			}
 		}
 		group.Tick(c.now, peerView)
+		c.requestBetterLog(index)
 		c.detector.self.report.Groups[index].Standing = group.GetStanding()
 	}
 }

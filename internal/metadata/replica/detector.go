@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -127,8 +128,14 @@ func (d *failureDetector) acceptSender(p *peer, received *packet) bool {
 		return false
 	}
 	if !d.checkDisk(received.Disk, received.BootSequence) {
-		p.rejectedIncarnation = received.Disk.Incarnation
-		return false
+		if !received.HasCaughtUp || p.disk.Incarnation != 0 && d.now-p.echoedAt < timeouts.Suspicion {
+			p.rejectedIncarnation = received.Disk.Incarnation
+			return false
+		}
+		// Its log now holds writes of the current quorum. If that has replaced committed entries, their
+		// voters stop with ErrDiverged, and discarding this log as well could leave no quorum for ever.
+		d.config.Logger.Warn("a node has rejoined from an older disk than this node remembers", "peer", p.id)
+		d.checkDisk(received.Disk, math.MaxUint64)
 	}
 	if p.disk.Incarnation != received.Disk.Incarnation {
 		*p = peer{id: p.id, previousIncarnation: p.disk.Incarnation, heardAt: p.heardAt, roundTrip: p.roundTrip, eligibleAt: d.now}

@@ -26,6 +26,7 @@ type message struct {
 	Page     *page
 	Command  *control.Command
 	Probe    *linkProbe
+	Transfer *logTransfer
 }
 
 func (m *message) Code(c *codec.Coder) {
@@ -36,6 +37,7 @@ func (m *message) Code(c *codec.Coder) {
 	codec.Optional(c, &m.Page)
 	codec.Optional(c, &m.Command)
 	codec.Optional(c, &m.Probe)
+	codec.Optional(c, &m.Transfer)
 	codec.RehearsalField(c, m)
 }
 
@@ -185,6 +187,8 @@ type packet struct {
 	// ToIncarnation is the receiver's process whose disk the sender has checked.
 	ToIncarnation uint64
 	IsRolledBack  bool
+	// HasCaughtUp says that the sender has caught up in some group since its start.
+	HasCaughtUp bool
 	// Echo is the SentAt of the receiver's last packet, which came EchoDelay ago.
 	Echo, EchoDelay, LogTime time.Duration
 	MapVersion               uint64
@@ -207,6 +211,7 @@ func (p *packet) Code(c *codec.Coder) {
 	codec.Uint(c, &p.BootSequence)
 	codec.Fixed64(c, &p.ToIncarnation)
 	codec.Bool(c, &p.IsRolledBack)
+	codec.Bool(c, &p.HasCaughtUp)
 	codec.Int(c, &p.Echo)
 	codec.Int(c, &p.EchoDelay)
 	codec.Int(c, &p.LogTime)

@@ -187,6 +187,9 @@ func (r *Replica) dispatch(from cluster.NodeID, m *message) {
 		r.consensus.queueCommand(m.Command)
 	case m.Probe != nil:
 		r.consensus.handleLinkProbe(r.detector.getPeer(from), m.Probe)
+	case m.Transfer != nil:
+		r.consensus.handleLogTransfer(r.detector.getPeer(from), m.Transfer)
+		r.advance()
 	}
 }
 

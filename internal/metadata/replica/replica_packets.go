@@ -71,8 +71,8 @@ func (r *Replica) handlePacket(p *peer, received *packet) {
 	}
 	for _, m := range received.Raft {
 		if m.Group >= 0 && m.Group < groupCount && m.Raft.GetFrom() == p.disk.ID {
-			if r.consensus.groups[m.Group].HasLostEntries(m.Raft) {
-				r.stop(fmt.Errorf("node %d has an acknowledgement of entry %d of group %d: %w", p.id, m.Raft.GetCommit(), m.Group, ErrRolledBack))
+			if err := r.consensus.checkMessage(p, m.Group, m.Raft); err != nil {
+				r.stop(err)
 				return
 			}
 			r.consensus.groups[m.Group].Step(r.now, m.Raft)

@@ -171,6 +171,9 @@ func (r *Replica) runHeartbeat() *report {
 	r.partitions.managePartitions(r.coordinator.awaitsOutcome)
 	r.isServingStale = true
 	r.publishIfStale()
+	if r.IsServing() {
+		r.consensus.verifyCopiedLog()
+	}
 	r.consensus.requestIdleWrite()
 	r.consensus.deleteSurplusFile()
 	r.updateIsolation()

@@ -147,6 +147,7 @@ func (t *relayTree) newPacket(p *peer) packet {
 		Echo: p.echo, EchoDelay: t.now - p.echoedAt, LogTime: t.getLogTime(), MapVersion: t.state.Version,
 		Grant: p.granted, GateGrant: p.outbox.gateGrant,
 		Stable: t.log.knownStable, Demand: t.log.demand, Highest: t.log.highest,
+		HasCaughtUp: slices.ContainsFunc(t.consensus.groups[:], (*stream.Group).IsCaughtUp),
 	}
 	if p.rejectedIncarnation != 0 {
 		out.ToIncarnation, out.IsRolledBack = p.rejectedIncarnation, true

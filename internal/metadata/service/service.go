@@ -243,6 +243,10 @@ func (s *Service) superviseReplica(ctx context.Context) {
 		if err == nil {
 			return
 		}
+		if errors.Is(err, replica.ErrDiverged) {
+			s.config.Logger.Error("metadata replica stopped until the node is restarted", "error", err)
+			return
+		}
 		s.restartCount.Inc()
 		if errors.Is(err, replica.ErrRolledBack) || errors.Is(err, object.ErrCorrupt) {
 			err = s.discardLog(err)

@@ -71,8 +71,7 @@ type election struct {
 	contactAt, campaignAt, startedAt time.Duration
 	// ledDuration is the time since startedAt for which the voter has heard a leader.
 	ledDuration time.Duration
-	// unelectableAt holds the time since which each peer has been unable to win.
-	unelectableAt map[uint64]time.Duration
+	adoption    adoption
 	// hasVoted says that the voter has led, or supported another, since its start.
 	hasVoted bool
 	// isAsked says that a candidate has asked for this process's vote since contactAt.
@@ -136,13 +135,16 @@ func (g *Group) handleReadState(state raft.ReadState) {
 
 // canSupport reports whether the voter may vote for a log that ends at last.
 // A restarted voter may have lost entries, so it votes only to end a leaderless
-// period, and only for the best log among all voters that answer and can win.
+// period, and only for the best log among all voters that answer.
 func (g *Group) canSupport(now time.Duration, last wal.Position) bool {
 	e := &g.election
+	if !g.hasWitnesses() {
+		return false
+	}
 	if e.isTrusted || g.IsCaughtUp() {
 		return true
 	}
-	if g.leader != 0 || slices.ContainsFunc(e.Peers, func(peer Peer) bool { return last.IsBehind(peer.Last) && !e.isUnelectable(now, peer.ID) }) {
+	if g.leader != 0 || slices.ContainsFunc(e.Peers, func(peer Peer) bool { return last.IsBehind(peer.Last) }) {
 		return false
 	}
 	answerCount, waited := len(e.Peers)+1, now-e.startedAt-e.ledDuration
@@ -205,7 +207,7 @@ func (g *Group) Step(now time.Duration, message *raftpb.Message) {
 		}
 		return
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
-		if message.GetFrom() == g.election.IsolatedLeader {
+		if message.GetFrom() == g.election.IsolatedLeader || !g.hasWitnesses() {
 			return
 		}
 		// A heartbeat commits without matching logs, which is safe on such a disk
@@ -226,7 +228,6 @@ func (g *Group) Step(now time.Duration, message *raftpb.Message) {
 func (g *Group) Tick(now time.Duration, peerView PeerView) {
 	e := &g.election
 	e.PeerView, e.responders = peerView, e.responders[:0]
-	g.trackUnelectablePeers(now)
 	if g.leader != 0 && !e.hasReadIndex {
 		g.node.ReadIndex(g.getReadContext())
 	}

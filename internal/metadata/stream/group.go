@@ -31,6 +31,8 @@ type GroupConfig struct {
 	ID uint64
 	// Incarnation is unique to this start of the process.
 	Incarnation uint64
+	// IsCopied is that of the recovered wal.Update.
+	IsCopied bool
 	// SummarySize is how many leading bytes of an entry stand for the log up to
 	// it. Zero keeps the whole entry.
 	SummarySize int
@@ -50,8 +52,16 @@ type storage struct {
 
 func (s *storage) Snapshot() (*raftpb.Snapshot, error) { return newSnapshot(&s.base), nil }
 
+// snapshotData is the encoding of a base in a snapshot.
+type snapshotData wal.Base
+
+func (s *snapshotData) Code(c *codec.Coder) {
+	(*wal.Base)(s).Code(c)
+	codec.Messages(c, &s.TermStarts)
+}
+
 func newSnapshot(base *wal.Base) *raftpb.Snapshot {
-	return &raftpb.Snapshot{Data: codec.Append(nil, base), Metadata: &raftpb.SnapshotMetadata{
+	return &raftpb.Snapshot{Data: codec.Append(nil, (*snapshotData)(base)), Metadata: &raftpb.SnapshotMetadata{
 		Index: new(base.Index), Term: new(base.Term),
 		ConfState: &raftpb.ConfState{Voters: base.Voters, VotersOutgoing: base.OutgoingVoters, AutoLeave: new(len(base.OutgoingVoters) > 0)},
 	}}
@@ -249,6 +259,7 @@ func (g *Group) Process(now time.Duration, output *Output) {
 				g.handleAppend(message, output)
 			case message.GetTo() == raft.LocalApplyThread:
 				g.handleApply(message, output)
+			case message.GetTo() == adoptionSender:
 			case message.GetType() == raftpb.MsgVote:
 				// H29: the library would request votes while the candidate's term, vote and
 				// entries are unsynced. After a power loss it could win that term again.
@@ -273,7 +284,7 @@ func (g *Group) handleAppend(message *raftpb.Message, output *Output) {
 	update := g.hardState
 	if snapshot := message.GetSnapshot(); snapshot != nil {
 		update.Base, update.DiscardsLog, mustWrite = new(wal.Base), true, true
-		mustSucceed(codec.Decode(snapshot.GetData(), update.Base))
+		mustSucceed(codec.Decode(snapshot.GetData(), (*snapshotData)(update.Base)))
 		g.restoreBase(*update.Base)
 	}
 	update.Entries = message.GetEntries()
@@ -281,7 +292,11 @@ func (g *Group) handleAppend(message *raftpb.Message, output *Output) {
 	if mustWrite {
 		output.Updates = append(output.Updates, update)
 	}
-	output.Responses = append(output.Responses, message.GetResponses()...)
+	for _, response := range message.GetResponses() {
+		if response.GetTo() != adoptionSender {
+			output.Responses = append(output.Responses, response)
+		}
+	}
 }
 
 func (g *Group) handleApply(message *raftpb.Message, output *Output) {
@@ -330,6 +345,7 @@ func (g *Group) Truncate(index uint64, output *Output) {
 			break
 		}
 	}
+	g.recordTermStarts(index)
 	base.Position, _ = g.GetPosition(index)
 	mustSucceed(g.storage.Compact(index))
 	update := g.hardState

@@ -52,7 +52,7 @@ func (m *Message) Code(c *codec.Coder) {
 	}
 	if base != nil {
 		var decoded wal.Base
-		if codec.Decode(base, &decoded) != nil {
+		if codec.Decode(base, (*snapshotData)(&decoded)) != nil {
 			c.Fail("invalid snapshot")
 		}
 		m.Raft.Snapshot = newSnapshot(&decoded)

@@ -2,15 +2,9 @@ package stream
 
 import (
 	"slices"
-	"time"
 
 	"tierstore.example/tierstore/internal/base/codec"
 )
-
-// A restarted voter supports only the best log that answers (H20). In a partial
-// partition that log's voter may reach no quorum, and a voter that bridges the cut
-// would then refuse every candidate for as long as the cut lasts. So a voter that has
-// been unable to win for the longest grace period counts as one that does not answer.
 
 // Standing is what a voter can do in an election, given the peers that answer it.
 type Standing struct {
@@ -18,20 +12,24 @@ type Standing struct {
 	CanVote bool
 	// CanWin says that a quorum can vote and has no better log.
 	CanWin bool
+	// IsCopied says that the voter's log is a copy, and has not caught up.
+	IsCopied bool
 }
 
 // Code implements codec.Message.
 func (s *Standing) Code(c *codec.Coder) {
 	codec.Bool(c, &s.CanVote)
 	codec.Bool(c, &s.CanWin)
+	codec.Bool(c, &s.IsCopied)
 }
 
 // GetStanding returns the voter's standing as of the last Tick.
 func (g *Group) GetStanding() Standing {
 	e, base := &g.election, g.GetBase()
 	return Standing{
-		CanVote: e.isTrusted || g.IsCaughtUp() || len(e.Peers)+1 >= Quorum,
-		CanWin:  !e.IsIsolated && g.IsVoter() && g.hasSupport(base.Voters) && (len(base.OutgoingVoters) == 0 || g.hasSupport(base.OutgoingVoters)),
+		IsCopied: g.isUnverifiedCopy(),
+		CanVote:  g.hasWitnesses() && (e.isTrusted || g.IsCaughtUp() || len(e.Peers)+1 >= Quorum),
+		CanWin:   g.hasWitnesses() && !e.IsIsolated && g.IsVoter() && g.hasSupport(base.Voters) && (len(base.OutgoingVoters) == 0 || g.hasSupport(base.OutgoingVoters)),
 	}
 }
 
@@ -47,26 +45,22 @@ func (g *Group) hasSupport(voters []uint64) bool {
 	return count >= Quorum
 }
 
-// trackUnelectablePeers notes since when each peer has answered without being able to win.
-func (g *Group) trackUnelectablePeers(now time.Duration) {
-	e := &g.election
-	previous := e.unelectableAt
-	e.unelectableAt = nil
-	if e.isTrusted || g.IsCaughtUp() || g.leader != 0 {
-		return
+func (g *Group) isUnverifiedCopy() bool { return g.config.IsCopied && !g.IsCaughtUp() }
+
+// hasWitnesses reports whether the voter may vote and follow a leader. A copied log may lack entries that it
+// acknowledged, so a quorum of other logs must answer, one of which has each committed entry, or else all logs.
+func (g *Group) hasWitnesses() bool {
+	if !g.isUnverifiedCopy() {
+		return true
 	}
-	e.unelectableAt = make(map[uint64]time.Duration)
-	for _, peer := range e.Peers {
-		if since, found := previous[peer.ID]; found && !peer.CanWin {
-			e.unelectableAt[peer.ID] = since
-		} else if !peer.CanWin {
-			e.unelectableAt[peer.ID] = now
+	witnessCount := 0
+	for _, peer := range g.election.Peers {
+		if !peer.IsCopied {
+			witnessCount++
 		}
 	}
+	return witnessCount >= Quorum || len(g.election.Peers)+1 >= VoterCount
 }
 
-// isUnelectable reports whether the log of a peer no longer keeps this voter from supporting another.
-func (e *election) isUnelectable(now time.Duration, peer uint64) bool {
-	since, found := e.unelectableAt[peer]
-	return found && now-since >= longGracePeriod+e.Tolerance
-}
+// MarkVerified says that a copied log lacks nothing that its process needs.
+func (g *Group) MarkVerified() { g.config.IsCopied = false }

@@ -2,31 +2,30 @@ package stream
 
 import (
 	"testing"
-	"time"
 
 	"tierstore.example/tierstore/internal/base/timeouts"
 	"tierstore.example/tierstore/internal/metadata/wal"
 )
 
-func TestH20BetterLogCountsUntilItCannotWinForGracePeriod(t *testing.T) {
+func TestH20BetterLogCountsEvenIfItCannotWin(t *testing.T) {
 	n := newNetwork(t)
 	n.startVoter(1, n.copyDisk(1))
 	restarted, last := n.groups[1], n.groups[1].GetLast()
-	supportsOwnLogAfter := func(duration time.Duration, canBetterWin bool) bool {
-		peers := []Peer{{ID: 2, Last: wal.Position{Index: last.Index + 1, Term: last.Term}, Standing: Standing{CanWin: canBetterWin}}}
+	for _, canWin := range []bool{true, false} {
+		peers := []Peer{{ID: 2, Last: wal.Position{Index: last.Index + 1, Term: last.Term}, Standing: Standing{CanWin: canWin}}}
 		for _, id := range allVoters[2:6] {
 			peers = append(peers, Peer{ID: id, Last: last})
 		}
-		for range duration / timeouts.Heartbeat {
+		hasRequested := false
+		for range 3 * longGracePeriod / timeouts.Heartbeat {
 			n.now += timeouts.Heartbeat
 			restarted.Tick(n.now, PeerView{Peers: peers})
+			source, _ := restarted.RequestLog(n.now)
+			hasRequested = hasRequested || source == 2
+			requireEqual(t, "support for the worse log", restarted.canSupport(n.now, last), false)
 		}
-		return restarted.canSupport(n.now, last)
+		requireEqual(t, "a request for the better log", hasRequested, !canWin)
 	}
-	requireEqual(t, "support while the better log can win", supportsOwnLogAfter(3*longGracePeriod, true), false)
-	requireEqual(t, "support within the grace period", supportsOwnLogAfter(longGracePeriod, false), false)
-	requireEqual(t, "support after it", supportsOwnLogAfter(timeouts.Heartbeat, false), true)
-	requireEqual(t, "support once the better log can win again", supportsOwnLogAfter(timeouts.Heartbeat, true), false)
 }
 
 func TestH21ReplacedVoterGivesNoQuorumToWinWith(t *testing.T) {

@@ -37,6 +37,8 @@ type segment struct {
 	// name is the number and the seed in hexadecimal digits, with a hyphen between.
 	name         string
 	number, seed uint64
+	// fileIdentity is that of the file at recovery.
+	fileIdentity uint64
 	// lastIndexes holds, by group, the highest entry index in the segment.
 	lastIndexes map[int]uint64
 	// changesEntries says that an update in the segment adds or discards entries.
@@ -119,6 +121,12 @@ func Open(fs vfs.FS, directory string, segmentSize int) (*Log, *Update, error) {
 			return nil, nil, fmt.Errorf("recover log %s: %w", directory, err)
 		}
 	}
+	if slices.Contains(names, CurrentMarkerName) {
+		state.IsCopied = false
+		if err := fs.Remove(fs.PathJoin(directory, CurrentMarkerName)); err != nil {
+			return nil, nil, err
+		}
+	}
 	log.summary.merge(state, false)
 	return log, state, nil
 }
@@ -171,7 +179,11 @@ func (l *Log) readDurable(s *segment) ([]byte, error) {
 		return nil, translateReadError(err)
 	}
 	defer file.Close()
+	updateModifyTime(file)
 	err = file.Sync()
+	if err == nil {
+		s.fileIdentity, err = l.getFileIdentity(file)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -189,6 +201,7 @@ func (l *Log) replaySegment(current segment, state *Update) error {
 		return l.fs.Remove(l.getPath(&current))
 	}
 	current.firstDisk = state.Self
+	isCopied := false
 	for offset := 0; offset < len(data); {
 		payload := readFrame(data, offset, current.seed)
 		if payload == nil {
@@ -210,6 +223,9 @@ func (l *Log) replaySegment(current segment, state *Update) error {
 		}
 		current.recordEntries(&update)
 		state.merge(&update, true)
+		// The owner of a copy continues in a new segment, whose frames say when it has caught up.
+		isCopied = isCopied || update.fileIdentity != 0 && update.fileIdentity != current.fileIdentity
+		state.IsCopied = state.IsCopied || isCopied
 		offset += frameHeaderSize + len(payload)
 	}
 	l.segments = append(l.segments, current)
@@ -275,7 +291,12 @@ func (l *Log) startSegment(incarnation uint64) (err error) {
 	if err := diskio.SyncDirectory(l.fs, l.directory); err != nil {
 		return err
 	}
-	return l.writeFrame(&l.summary)
+	first := l.summary
+	first.fileIdentity, err = l.getFileIdentity(file)
+	if err != nil {
+		return err
+	}
+	return l.writeFrame(&first)
 }
 
 func (l *Log) shouldRewriteLastSegment() bool {
@@ -299,7 +320,11 @@ func (l *Log) rewriteLastSegment() (err error) {
 	l.fileSize = 0
 	first := l.summary
 	first.Self = last.firstDisk
-	for _, update := range []*Update{&first, {Self: l.summary.Self}} {
+	first.fileIdentity, err = l.getFileIdentity(l.file)
+	if err != nil {
+		return err
+	}
+	for _, update := range []*Update{&first, {Self: l.summary.Self, IsCopied: l.summary.IsCopied}} {
 		if err := l.writeFrame(update); err != nil {
 			return err
 		}

@@ -35,6 +35,8 @@ type Base struct {
 	// ConfigurationIndex produced. That entry is committed and may follow Position.
 	Voters, OutgoingVoters []uint64
 	ConfigurationIndex     uint64
+	// TermStarts holds the first entry of each of the last terms through Position. Code omits it, as in format version 1.
+	TermStarts []Position
 }
 
 // Code implements codec.Message.
@@ -146,6 +148,10 @@ type Update struct {
 	Groups []GroupUpdate
 	// IsFounded says that the disk has belonged to a founded cluster, even if it has no group.
 	IsFounded bool
+	// IsCopied says that the log's files are a copy, which may be old, and that their owner has not caught up since.
+	IsCopied bool
+	// fileIdentity is, in the first frame of a segment, the identity of the file that it was written to.
+	fileIdentity uint64
 }
 
 // Code implements codec.Message.
@@ -153,9 +159,20 @@ func (u *Update) Code(c *codec.Coder) {
 	u.Self.Code(c)
 	codec.Messages(c, &u.Peers)
 	codec.Messages(c, &u.Groups)
-	// The field is omitted if it is false, as in format version 1.
-	if u.IsFounded || c.IsDecoding() && !c.IsAtEnd() {
+	// The remaining fields are omitted if they are zero, as in format version 1.
+	hasBase := slices.ContainsFunc(u.Groups, func(g GroupUpdate) bool { return g.Base != nil && len(g.Base.TermStarts) > 0 })
+	hasExtension := hasBase || u.IsCopied || u.fileIdentity != 0
+	if u.IsFounded || hasExtension || c.IsDecoding() && !c.IsAtEnd() {
 		codec.Bool(c, &u.IsFounded)
+	}
+	if hasExtension || c.IsDecoding() && !c.IsAtEnd() {
+		codec.Bool(c, &u.IsCopied)
+		codec.Fixed64(c, &u.fileIdentity)
+		for _, group := range u.Groups {
+			if group.Base != nil {
+				codec.Messages(c, &group.Base.TermStarts)
+			}
+		}
 	}
 }
 
@@ -171,7 +188,7 @@ func (u *Update) GetGroup(group int) *GroupUpdate {
 }
 
 func (u *Update) merge(update *Update, keepsEntries bool) {
-	u.Self, u.IsFounded = update.Self, u.IsFounded || update.IsFounded
+	u.Self, u.IsFounded, u.IsCopied = update.Self, u.IsFounded || update.IsFounded, update.IsCopied
 	if len(update.Peers) > 0 {
 		// The caller of Open changes its peers while a write encodes the summary.
 		u.Peers = slices.Clone(update.Peers)

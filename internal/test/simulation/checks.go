@@ -63,6 +63,9 @@ func (s *simulator) checkState(n *node) {
 // checkCommitted requires that all committed entries of a group can be in one
 // log, in which each index has one term and terms never decrease.
 func (s *simulator) checkCommitted(n *node) {
+	if n.isOutvoted {
+		return
+	}
 	for group, status := range n.process.replica.GetStatus().Groups {
 		known, entry := s.agreement.commits[group], status.Commit
 		index, found := slices.BinarySearchFunc(known, entry.Index, func(other wal.Position, index uint64) int { return cmp.Compare(other.Index, index) })

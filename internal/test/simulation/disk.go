@@ -85,24 +85,34 @@ type disk struct {
 	storeFailureCount int
 	// hangCount counts the faults under which no spawned work finishes.
 	hangCount int
+	// fileIdentity changes when files are copied, and not when the device is.
+	fileIdentity uint64
 }
 
 func newDisk() *disk {
-	d := &disk{stores: make(map[int]*store)}
+	d := &disk{stores: make(map[int]*store), fileIdentity: 1}
 	d.discardLog()
 	return d
 }
 
 func (d *disk) discardLog() { d.log = vfs.NewCrashableMem() }
 
+// identityFS implements wal.IdentityFS.
+type identityFS struct {
+	vfs.FS
+	fileIdentity uint64
+}
+
+func (f identityFS) GetFileIdentity() uint64 { return f.fileIdentity }
+
 func (d *disk) getFS() vfs.FS {
-	return errorfs.Wrap(d.log, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	return identityFS{errorfs.Wrap(d.log, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if !d.failsNextSync || operation.Kind != d.failingOperation {
 			return nil
 		}
 		d.failsNextSync = false
 		return errSyncFailed
-	}))
+	})), d.fileIdentity}
 }
 
 func (d *disk) getSpace() diskio.Space { return diskio.Space{ReserveBytes: int64(d.fullCount) << 20} }
@@ -137,7 +147,7 @@ func (d *disk) losePower(random *rand.Rand) {
 }
 
 func (d *disk) clone() *disk {
-	copied := &disk{log: d.log.CrashClone(vfs.CrashCloneCfg{}), stores: make(map[int]*store)}
+	copied := &disk{log: d.log.CrashClone(vfs.CrashCloneCfg{}), stores: make(map[int]*store), fileIdentity: d.fileIdentity}
 	for partition, original := range d.stores {
 		copied.stores[partition] = &store{Store: original.Clone(), disk: copied, isCorrupt: original.isCorrupt}
 	}

@@ -47,6 +47,17 @@ func (s *simulator) rollBackDisks(targets []*node, duration time.Duration) {
 		s.crashCluster(nil, duration)
 	}
 	s.restoreBackups(targets, duration)
+	if s.drawBool(0.5) {
+		s.copyFiles(targets)
+	}
+}
+
+// copyFiles replaces the files of the targets, which are down, by copies.
+func (s *simulator) copyFiles(targets []*node) {
+	s.logf("the files of %v are copies", getNodeIDs(targets))
+	for _, n := range targets {
+		n.disk.fileIdentity = s.random.Uint64() | 1
+	}
 }
 
 func (s *simulator) restoreBackups(targets []*node, duration time.Duration) {

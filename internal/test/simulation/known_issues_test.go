@@ -12,30 +12,13 @@ import (
 	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
-func TestRolledBackSiteLosesNoAcknowledgedWrite(t *testing.T) {
+// No node can tell a restored snapshot of a device from a power loss. See journal/bug-36-rolled-back-site.md.
+func TestSiteOnOldDeviceSnapshotsLosesNoAcknowledgedWrite(t *testing.T) {
 	t.Parallel()
-	s := scenario{newSimulator(1, getTrace()), t, 1}
-	s.config.PartitionCount, s.config.ReplaceAfter = 1, time.Minute
-	s.createCluster(3)
-	s.waitUntilHealed()
-	rolledBack, intact, lagging := s.getSiteNodes(0), s.getSiteNodes(1), s.getSiteNodes(2)
-	s.crashNodes(lagging, untilRemoved)
-	s.runFor(3 * time.Second)
-	s.backUpDisks(rolledBack)
-	write := s.commitWrite(rolledBack[0], 0)
-	s.crashNodes(intact, time.Hour)
-	s.restoreBackups(rolledBack, untilRemoved)
-	s.removeOutage()
-	// The checks against the lost history would end the run before any read.
-	clear(s.agreement.commits)
+	s, write := rollBackSite(t, 1, nil)
 	s.runFor(15 * time.Second)
-	version := write.outcome.Version
-	for _, n := range lagging {
-		s.readKey(n.process, 0, executor.Latest, func(record *object.Record) { version = record.GetVersion() })
-	}
-	s.runFor(time.Second)
-	s.requireNoFailure()
-	expectedfailure.Run(t, "A site on an old copy of its disks", func(t require.TestingT) {
+	version := s.readVersion(s.getSiteNodes(2), write.outcome.Version)
+	expectedfailure.Run(t, "A site on an old snapshot of its devices", func(t require.TestingT) {
 		require.Equal(t, write.outcome.Version, version)
 	})
 }

@@ -35,6 +35,8 @@ type node struct {
 	drainCount int
 	// mayDiverge says that a test has altered one of the node's stores.
 	mayDiverge bool
+	// isOutvoted says that a test has made other voters replace the node's committed entries, and hasDiverged that it has stopped for that.
+	isOutvoted, hasDiverged bool
 	// isRetiring says that the node is being replaced, and so need not serve.
 	isRetiring bool
 	// egress holds the messages to all other nodes.
@@ -178,6 +180,8 @@ func (s *simulator) restartFailedProcess(p *process, err error) {
 	case errors.Is(err, replica.ErrRolledBack) && n.isRolledBack:
 		s.counts["rollback detected"]++
 		s.restartWithEmptyLog(n)
+	case errors.Is(err, replica.ErrDiverged) && n.isOutvoted:
+		n.hasDiverged = true
 	case errors.Is(err, errSyncFailed), errors.Is(err, replica.ErrDiskStalled) && p.hasHung:
 		s.schedule(time.Second, func() { s.startNode(n) })
 	default:
