@@ -20,6 +20,11 @@ type State interface {
 	IsPrefixChanged(prefix string, since Timestamp) bool
 }
 
+// ReadErrorHandler is a State that learns when a page could not be read, which makes the result of Evaluate meaningless.
+type ReadErrorHandler interface {
+	HandleReadError(err error)
+}
+
 // MaxCounterSize is the largest object that can hold a counter.
 const MaxCounterSize = 32
 
@@ -49,6 +54,11 @@ func Evaluate(transaction *Transaction, version Timestamp, state State) (Outcome
 	e.hints = indexHints(transaction.Hints)
 	e.reader.Loader, _ = state.(PageLoader)
 	e.meter, _ = state.(CostMeter)
+	defer func() {
+		if handler, ok := state.(ReadErrorHandler); ok && e.reader.Err != nil {
+			handler.HandleReadError(e.reader.Err)
+		}
+	}()
 	for index := range transaction.Conditions {
 		e.spendCost(transaction.Conditions[index].getCost())
 		status := e.checkCondition(&transaction.Conditions[index])

@@ -32,6 +32,8 @@ type ExtentTree struct {
 	page   atomic.Pointer[Page]
 	id     PageID
 	isLeaf bool
+	// checksum covers the extents of page.
+	checksum uint64
 }
 
 // Page holds the extents of a leaf, or the children of any other node.
@@ -47,7 +49,7 @@ func isFlat(extentCount int, inlineSize int64) bool {
 func newTree(page *Page, revision Timestamp) *ExtentTree {
 	tree := &ExtentTree{
 		size: page.extents.GetSize(), inlineSize: page.extents.GetInlineSize(), extentCount: len(page.extents),
-		revision: revision, isLeaf: len(page.children) == 0,
+		revision: revision, isLeaf: len(page.children) == 0, checksum: page.extents.computeChecksum(),
 	}
 	tree.addedSize = nodeOverhead + page.extents.getMemorySize() + pointerSize*len(page.children)
 	for _, child := range page.children {

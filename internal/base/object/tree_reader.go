@@ -1,6 +1,9 @@
 package object
 
-import "iter"
+import (
+	"fmt"
+	"iter"
+)
 
 // PageLoader reads the pages that a TreeWriter wrote.
 type PageLoader interface {
@@ -22,6 +25,9 @@ const maxLoadedPageCount = 1024
 
 func (r *TreeReader) getPage(tree *ExtentTree) *Page {
 	page := tree.page.Load()
+	if page != nil && tree.isDamaged(page) {
+		r.Err = fmt.Errorf("page of an extent tree: %w", ErrMemoryDamaged)
+	}
 	if page == nil {
 		page = r.pages[tree.id]
 	}

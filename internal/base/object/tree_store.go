@@ -1,6 +1,11 @@
 package object
 
-import "tierstore.example/tierstore/internal/base/codec"
+import (
+	"cmp"
+	"fmt"
+
+	"tierstore.example/tierstore/internal/base/codec"
+)
 
 // PageID names a page in one replica's store, which chooses it and never reuses it.
 type PageID [2]uint64
@@ -45,6 +50,8 @@ type PageStore interface {
 type TreeWriter struct {
 	Store   PageStore
 	written []writtenNode
+	// err is set by a damaged page.
+	err error
 }
 
 type writtenNode struct {
@@ -63,7 +70,7 @@ func (w *TreeWriter) ReplaceTree(previous, next *ExtentTree) (stored *ExtentTree
 	if previous != nil && previous.page.Load() == nil {
 		err = w.deletePages(previous, shared)
 	}
-	return stored, err
+	return stored, cmp.Or(w.err, err)
 }
 
 func (w *TreeWriter) writePages(tree *ExtentTree, shared map[PageID]bool) *ExtentTree {
@@ -73,6 +80,9 @@ func (w *TreeWriter) writePages(tree *ExtentTree, shared map[PageID]bool) *Exten
 		return tree
 	}
 	id := w.Store.AddPage(page.mapChildren(func(child *ExtentTree) *ExtentTree { return w.writePages(child, shared) }))
+	if tree.isDamaged(page) {
+		w.err = fmt.Errorf("page of an extent tree: %w", ErrMemoryDamaged)
+	}
 	w.written = append(w.written, writtenNode{tree, id})
 	return tree.newReference(id)
 }
@@ -108,7 +118,9 @@ func (t *ExtentTree) PinPages() *ExtentTree {
 	if page == nil {
 		return t
 	}
-	return newTree(page.mapChildren((*ExtentTree).PinPages), t.revision)
+	pinned := newTree(page.mapChildren((*ExtentTree).PinPages), t.revision)
+	pinned.checksum = t.checksum
+	return pinned
 }
 
 func (p *Page) mapChildren(convert func(*ExtentTree) *ExtentTree) *Page {

@@ -101,8 +101,8 @@ func (e *Executor) NeedsMaintenance(now time.Duration) bool {
 // needs verdicts through logBase from this replica. After an error the executor is unusable.
 func (e *Executor) Maintain(now time.Duration, logBase object.Timestamp) error {
 	m := &e.maintenance
-	if failure := m.failure.Load(); failure != nil {
-		return *failure
+	if err := e.GetReadFailure(); err != nil {
+		return err
 	}
 	m.maintainedAt = now
 	e.expireSessions(now)

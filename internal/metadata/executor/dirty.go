@@ -2,10 +2,10 @@ package executor
 
 import (
 	"bytes"
+	"fmt"
 	"runtime"
 	"slices"
 
-	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
 )
 
@@ -71,17 +71,21 @@ func encodeDirtyRecords(modified []*entry, trees *treeCheckpoint) ([]dirtyRecord
 		dirty.Key = copyBytes(&keys, recordPrefix, n.key)
 		dirty.changesIndex, n.isStoredInline = dirty.isInline != n.isStoredInline, dirty.isInline
 		if n.base != nil {
-			buffer = codec.Append(buffer[:0], record)
+			buffer = encodeStoredValue(buffer, record, n.baseSeal.isHashed)
 		}
 		if dirty.isInline {
 			// The cache keeps these bytes, so they have an allocation of their own.
 			dirty.Value = bytes.Clone(buffer)
-			dirty.record, err = decodeRecord(dirty.Value)
+			dirty.record, _, err = decodeRecord(dirty.Value)
 			if err != nil {
 				return nil, err
 			}
 		} else if n.base != nil {
 			dirty.Value = copyBytes(&values, "", buffer)
+		}
+		// The check follows the encoding, and so covers the bytes that were copied.
+		if dirty.record.ComputeChecksum() != n.baseSeal.checksum {
+			return nil, fmt.Errorf("record of %q: %w", n.key, object.ErrMemoryDamaged)
 		}
 		records = append(records, dirty)
 	}

@@ -11,6 +11,7 @@ import (
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/protocol"
 )
 
 // execution is the state that only Run changes.
@@ -224,6 +225,7 @@ func (e *Executor) installWrites(t *task, writes []object.KeyedRecord) {
 	filter := object.RemovalFilter{Transaction: &t.Transaction}
 	for _, write := range writes {
 		t.spendKeyCost(write.Key)
+		written := revision{t.Version, write.Record, seal{write.Record.ComputeChecksum(), t.ClusterVersion >= protocol.First}}
 		e.mutex.Lock()
 		found, err := e.loadEntry(write.Key)
 		if err != nil {
@@ -231,8 +233,8 @@ func (e *Executor) installWrites(t *task, writes []object.KeyedRecord) {
 			e.execution.err = err
 			return
 		}
-		before, _ := found.findRecord(Latest)
-		written := revision{t.Version, write.Record}
+		replaced := found.findRevision(Latest)
+		before := replaced.record
 		e.table.addRevision(found, written)
 		historyLimit := e.table.getHistoryLimit()
 		e.mutex.Unlock()
@@ -243,8 +245,8 @@ func (e *Executor) installWrites(t *task, writes []object.KeyedRecord) {
 		item := historyItem{entry: found, timestamp: t.Version, group: e.getGroup(write.Key), isNewVersion: written.getVersion() == t.Version}
 		item.changesEntry = object.ChangesEntry(before, write.Record)
 		keyHash := xxh3.HashString(write.Key)
-		item.delta.addRecord(keyHash, before, -1)
-		item.delta.addRecord(keyHash, write.Record, 1)
+		item.delta.addRecord(keyHash, replaced, -1)
+		item.delta.addRecord(keyHash, written, 1)
 		t.installed = append(t.installed, item)
 	}
 }

@@ -150,6 +150,14 @@ func (e *Executor) SetCacheSize(size int64) {
 	e.table.cacheLimit = size
 }
 
+// GetReadFailure returns the first failure of a read, which the read's own error does not match, or nil.
+func (e *Executor) GetReadFailure() error {
+	if failure := e.maintenance.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
 // CancelReads fails the reads that are waiting for the log.
 func (e *Executor) CancelReads(err error) { e.applied.Cancel(err) }
 

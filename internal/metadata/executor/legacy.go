@@ -91,8 +91,8 @@ func (e *Executor) migrateStore() error {
 		var record object.Record
 		return readPrefix(snapshot, recordPrefix, "", func(key, value []byte) (bool, error) {
 			record = object.Record{}
-			err := decodeStored(value, &record)
-			m.groups[e.getGroup(string(key))].addRecord(xxh3.Hash(key), &record, 1)
+			isHashed, err := decodeStoredValue(value, &record)
+			m.groups[e.getGroup(string(key))].addRecord(xxh3.Hash(key), revision{record: &record, seal: seal{record.ComputeChecksum(), isHashed}}, 1)
 			return true, err
 		})
 	})

@@ -7,7 +7,6 @@ import (
 	"fmt"
 
 	"tierstore.example/tierstore/internal/base/cluster"
-	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
 )
 
@@ -35,7 +34,8 @@ func (get pageLoader) LoadPage(id object.PageID) (*object.Page, error) {
 		return nil, fmt.Errorf("page %x: %w", id, errMissingPage)
 	}
 	page := new(object.Page)
-	return page, decodeStored(data, page)
+	_, err = decodeStoredValue(data, page)
+	return page, err
 }
 
 func newSnapshotLoader(snapshot Snapshot) pageLoader {
@@ -53,13 +53,11 @@ func newSnapshotLoader(snapshot Snapshot) pageLoader {
 // LoadPage implements object.PageLoader. A checkpoint deletes only pages that no revision
 // above the floor has, so a task finds all of its own.
 func (t *task) LoadPage(id object.PageID) (*object.Page, error) {
-	e := t.executor
-	page, err := pageLoader(e.config.Store.Get).LoadPage(id)
-	if err != nil {
-		e.execution.err = e.wrapReadError(err)
-	}
-	return page, err
+	return pageLoader(t.executor.config.Store.Get).LoadPage(id)
 }
+
+// HandleReadError implements object.ReadErrorHandler.
+func (t *task) HandleReadError(err error) { t.executor.execution.err = t.executor.wrapReadError(err) }
 
 // pageBatch is the object.PageStore of one checkpoint.
 type pageBatch struct {
@@ -74,7 +72,7 @@ type pageBatch struct {
 
 func (b *pageBatch) AddPage(page *object.Page) object.PageID {
 	id := object.PageID{uint64(b.timestamp), uint64(len(b.pairs))<<8 | uint64(b.group)}
-	b.buffer = codec.Append(b.buffer[:0], page)
+	b.buffer = encodeStoredValue(b.buffer, page, false)
 	b.pairs = append(b.pairs, Pair{getPageKey(id), copyBytes(&b.values, "", b.buffer)})
 	return id
 }
@@ -167,9 +165,9 @@ func (e *Executor) findQueriedRecord(query *object.ExtentQuery) (*object.Record,
 	if err != nil {
 		return nil, err
 	}
-	record, _ := found.findRecord(Latest)
-	if query.Version != 0 && record.GetVersion() != query.Version {
-		record, _ = found.findRecord(query.Revision)
+	queried, err := e.readRevision(found, Latest)
+	if err == nil && query.Version != 0 && queried.record.GetVersion() != query.Version {
+		queried, err = e.readRevision(found, query.Revision)
 	}
-	return record, nil
+	return queried.record, err
 }

@@ -2,6 +2,7 @@ package executor
 
 import (
 	"bytes"
+	"cmp"
 	"runtime"
 	"strings"
 	"sync"
@@ -64,10 +65,10 @@ func (v *partitionSnapshot) checkRetained() error {
 	return v.executor.checkRetained(v.timestamp)
 }
 
-func (v *partitionSnapshot) readEntry(n *entry) (*object.Record, object.Timestamp) {
+func (v *partitionSnapshot) readEntry(n *entry) (revision, error) {
 	v.executor.mutex.Lock()
 	defer v.executor.mutex.Unlock()
-	return n.findRecord(v.timestamp)
+	return v.executor.readRevision(n, v.timestamp)
 }
 
 // openFrozenSnapshot opens a partition snapshot of the keys under prefix that stays valid for as long as it is open.
@@ -81,12 +82,13 @@ func (e *Executor) openFrozenSnapshot(prefix string, at object.Timestamp) (*part
 		if !strings.HasPrefix(n.key, prefix) {
 			return false
 		}
-		record, _ := v.readEntry(n)
-		frozen.ReplaceOrInsert(&entry{key: n.key, base: record})
-		v.frozenSize += getRevisionSize(n, record)
-		return true
+		var read revision
+		read, err = v.readEntry(n)
+		frozen.ReplaceOrInsert(&entry{key: n.key, base: read.record, baseSeal: read.seal})
+		v.frozenSize += getRevisionSize(n, read.record)
+		return err == nil
 	})
-	if err := v.checkRetained(); err != nil {
+	if err := cmp.Or(err, v.checkRetained()); err != nil {
 		v.snapshot.Close()
 		return nil, err
 	}
@@ -124,10 +126,12 @@ func (c *entryCursor) seekEntry(start string) *entry {
 // decodeTransientRecord decodes data that the caller is about to reuse.
 func decodeTransientRecord(data []byte, withValue bool) (*object.Record, error) {
 	if withValue {
-		return decodeRecord(bytes.Clone(data))
+		record, _, err := decodeRecord(bytes.Clone(data))
+		return record, err
 	}
 	record := new(object.Record)
-	return record, decodeStored(data, storedInfo{&record.Info})
+	_, err := decodeStoredValue(data, storedInfo{&record.Info})
+	return record, err
 }
 
 // storedInfo decodes only the start of a record, whose extents can take far longer.
@@ -159,9 +163,11 @@ func (v *partitionSnapshot) walk(
 			var record *object.Record
 			switch {
 			case item != nil && (end == "" || item.key < end) && (!isValid || item.key <= string(getStoredKey())):
-				var version object.Timestamp
-				record, version = v.readEntry(item)
-				key, seen = item.key, max(seen, version)
+				read, err := v.readEntry(item)
+				if err != nil {
+					return err
+				}
+				key, record, seen = item.key, read.record, max(seen, read.getVersion())
 			case isValid:
 				key = string(getStoredKey())
 				record, err = decodeTransientRecord(iterator.Value(), withValues)

@@ -1,17 +1,18 @@
 package executor
 
 import (
+	"cmp"
 	"fmt"
 
 	"tierstore.example/tierstore/internal/base/object"
 )
 
 // findRecord is readRecord without I/O and without the check of at against the
-// history. isResident is false if the store must be read. The caller holds mutex.
+// history. isResident is false if the store must be read, or the record is damaged. The caller holds mutex.
 func (e *Executor) findRecord(key string, at object.Timestamp) (record *object.Record, version object.Timestamp, isResident bool) {
 	if found := e.table.getEntry(key); found != nil {
-		record, version = found.findRecord(at)
-		return record, version, true
+		read, err := e.readRevision(found, at)
+		return read.record, read.getVersion(), err == nil
 	}
 	return nil, 0, e.table.filter.excludesKey(key)
 }
@@ -28,8 +29,8 @@ func (e *Executor) readRecord(key string, at object.Timestamp) (*object.Record, 
 	if err != nil {
 		return nil, 0, err
 	}
-	record, version := found.findRecord(at)
-	return record, version, nil
+	read, err := e.readRevision(found, at)
+	return read.record, read.getVersion(), err
 }
 
 // loadEntry returns the entry of key. The caller holds mutex, which is released
@@ -37,13 +38,13 @@ func (e *Executor) readRecord(key string, at object.Timestamp) (*object.Record, 
 func (e *Executor) loadEntry(key string) (*entry, error) {
 	found := e.table.getEntry(key)
 	if found == nil && e.table.filter.excludesKey(key) {
-		found = e.table.addEntry(key, nil)
+		found = e.table.addEntry(key, nil, seal{})
 	}
 	for found == nil {
 		checkpointCount := e.table.checkpointCount
 		e.table.missedAt = e.applied.Get()
 		e.mutex.Unlock()
-		record, err := e.loadRecord(key)
+		record, recordSeal, err := e.loadRecord(key)
 		e.mutex.Lock()
 		if err != nil {
 			return nil, e.wrapReadError(err)
@@ -54,18 +55,19 @@ func (e *Executor) loadEntry(key string) (*entry, error) {
 		// During the read, the key may have been written, checkpointed and evicted.
 		found = e.table.getEntry(key)
 		if found == nil && checkpointCount == e.table.checkpointCount {
-			found = e.table.addEntry(key, record)
+			found = e.table.addEntry(key, record, recordSeal)
 		}
 	}
 	return found, nil
 }
 
-func (e *Executor) loadRecord(key string) (*object.Record, error) {
+func (e *Executor) loadRecord(key string) (*object.Record, seal, error) {
 	data, err := e.config.Store.Get(getStoreKey(recordPrefix, key))
 	if err != nil || data == nil {
-		return nil, err
+		return nil, seal{}, err
 	}
-	return decodeRecord(data)
+	record, isHashed, err := decodeRecord(data)
+	return record, seal{record.ComputeChecksum(), isHashed}, err
 }
 
 // wrapReadError makes a store failure retryable at another replica. The next
@@ -104,11 +106,13 @@ func (e *Executor) ScanInline(after string, maxSize int) (records []object.Keyed
 	// The store's index of inline keys lacks the writes since the last checkpoint.
 	cursor := &entryCursor{entries: v.entries}
 	modified := cursor.seekEntry(after + "\x00")
+	var damageErr error
 	addModified := func() {
 		e.mutex.Lock()
-		record, _ := modified.findRecord(Latest)
+		read, err := e.readRevision(modified, Latest)
 		e.mutex.Unlock()
-		addRecord(modified.key, record)
+		damageErr = cmp.Or(damageErr, err)
+		addRecord(modified.key, read.record)
 		modified = cursor.seekEntry(modified.key + "\x00")
 	}
 	err = readPrefix(v.snapshot, inlinePrefix, after+"\x00", func(key, _ []byte) (bool, error) {
@@ -121,7 +125,7 @@ func (e *Executor) ScanInline(after string, maxSize int) (records []object.Keyed
 			addModified()
 		default:
 			// Reading the store directly keeps these records out of the cache.
-			record, err := e.loadRecord(string(key))
+			record, _, err := e.loadRecord(string(key))
 			if err != nil {
 				return false, err
 			}
@@ -135,5 +139,5 @@ func (e *Executor) ScanInline(after string, maxSize int) (records []object.Keyed
 	for maxSize > 0 && modified != nil {
 		addModified()
 	}
-	return records, nil
+	return records, damageErr
 }

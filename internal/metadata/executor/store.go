@@ -115,15 +115,15 @@ func decodeStored(data []byte, message codec.Message) error {
 	return nil
 }
 
-// decodeRecord returns a record that aliases data.
-func decodeRecord(data []byte) (*object.Record, error) {
-	record := object.NewSingleExtentRecord()
-	err := decodeStored(data, record)
+// decodeRecord returns a record that aliases data, and its seal.isHashed.
+func decodeRecord(data []byte) (record *object.Record, isHashed bool, err error) {
+	record = object.NewSingleExtentRecord()
+	isHashed, err = decodeStoredValue(data, record)
 	if err == nil && len(record.Value) > 0 {
 		// Formats 1 and 2 have no trees.
 		record.SetContent(record.Value)
 	}
-	return record, err
+	return record, isHashed, err
 }
 
 // storeHeader describes the state in a Store.

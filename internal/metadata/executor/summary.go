@@ -18,7 +18,8 @@ type summary struct {
 }
 
 // addRecord adds (sign 1) or removes (sign -1) the record of a key with keyHash.
-func (s *summary) addRecord(keyHash uint64, record *object.Record, sign int64) {
+func (s *summary) addRecord(keyHash uint64, written revision, sign int64) {
+	record := written.record
 	if record == nil {
 		return
 	}
@@ -29,6 +30,9 @@ func (s *summary) addRecord(keyHash uint64, record *object.Record, sign int64) {
 	binary.LittleEndian.PutUint64(fields[:], keyHash)
 	binary.LittleEndian.PutUint64(fields[8:], uint64(record.Revision))
 	binary.LittleEndian.PutUint64(fields[16:], uint64(record.Size))
+	if written.seal.isHashed {
+		binary.LittleEndian.PutUint64(fields[16:], written.seal.checksum)
+	}
 	s.Hash += uint64(sign) * xxh3.Hash(fields[:])
 }
 

@@ -8,16 +8,17 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 )
 
-// revision is one write of a key. record is nil for a deletion.
+// revision is one write of a key. record is nil for a deletion, and timestamp is zero for the base of an entry.
 type revision struct {
 	timestamp object.Timestamp
 	record    *object.Record
+	seal      seal
 }
 
 // getVersion returns the position that must be stable before a client may see
 // the revision.
 func (r revision) getVersion() object.Timestamp {
-	if r.record == nil {
+	if r.record == nil || r.timestamp == 0 {
 		return r.timestamp
 	}
 	return r.record.Version
@@ -25,9 +26,9 @@ func (r revision) getVersion() object.Timestamp {
 
 const (
 	// entryOverhead covers an entry and its slots in the table, in bytes.
-	entryOverhead = 144
+	entryOverhead = 160
 	// revisionOverhead covers a revision and its historyItem.
-	revisionOverhead = 80
+	revisionOverhead = 96
 )
 
 // getRevisionSize includes the entry, which a revision keeps from being evicted.
@@ -39,7 +40,8 @@ func getRevisionSize(n *entry, record *object.Record) int64 {
 type entry struct {
 	key string
 	// base is the record at the executor's floor, and is stable.
-	base *object.Record
+	base     *object.Record
+	baseSeal seal
 	// revisions holds the writes after the floor, oldest first.
 	revisions []revision
 	// charge is the entry's share of table.cacheSize, and is zero unless it is queued.
@@ -55,17 +57,16 @@ type entry struct {
 	keyData [40]byte
 }
 
-// findRecord returns the record at timestamp at, which is not below the floor,
-// and the position that must be stable before a client sees it.
-func (n *entry) findRecord(at object.Timestamp) (*object.Record, object.Timestamp) {
+// findRevision returns the unverified revision at timestamp at, which is not below the floor.
+func (n *entry) findRevision(at object.Timestamp) revision {
 	count := len(n.revisions)
 	if count > 0 && n.revisions[count-1].timestamp > at {
 		count = sort.Search(count, func(index int) bool { return n.revisions[index].timestamp > at })
 	}
 	if count == 0 {
-		return n.base, 0
+		return revision{record: n.base, seal: n.baseSeal}
 	}
-	return n.revisions[count-1].record, n.revisions[count-1].getVersion()
+	return n.revisions[count-1]
 }
 
 // table is at once the record cache, the write buffer and the version history.
@@ -105,14 +106,13 @@ func (t *table) hasTree(key string) bool {
 	if found == nil {
 		return false
 	}
-	record, _ := found.findRecord(Latest)
-	return record.GetTree() != nil
+	return found.findRevision(Latest).record.GetTree() != nil
 }
 
 // addEntry adds the record that the store holds for key. The entry stays until the next eviction.
-func (t *table) addEntry(key string, record *object.Record) *entry {
+func (t *table) addEntry(key string, record *object.Record, recordSeal seal) *entry {
 	t.evictEntries()
-	added := &entry{base: record, isStoredInline: record.GetInlineSize() > 0}
+	added := &entry{base: record, baseSeal: recordSeal, isStoredInline: record.GetInlineSize() > 0}
 	// The key is copied, because it may be a part of a longer string.
 	if copy(added.keyData[:], key) == len(key) {
 		added.key = unsafe.String(&added.keyData[0], len(key))
@@ -167,7 +167,7 @@ func (t *table) addRevision(n *entry, written revision) {
 
 // dropRevision makes the oldest revision of n its base.
 func (t *table) dropRevision(n *entry) {
-	n.base, n.isDirty = n.revisions[0].record, true
+	n.base, n.baseSeal, n.isDirty = n.revisions[0].record, n.revisions[0].seal, true
 	t.historySize -= getRevisionSize(n, n.base)
 	n.revisions = dropFirst(n.revisions, 1)
 	if len(n.revisions) == 0 {

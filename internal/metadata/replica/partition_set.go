@@ -131,7 +131,14 @@ func (s *partitionSet) detachExecutor(h *partitionReplica) {
 
 // failExecutor reopens a failed store later, or replaces a damaged one.
 func (s *partitionSet) failExecutor(h *partitionReplica, err error) {
+	if h.executor != nil {
+		err = cmp.Or(h.executor.GetReadFailure(), err)
+	}
 	s.config.Logger.Error("executor failed", "partition", h.partition, "error", err)
+	if errors.Is(err, object.ErrMemoryDamaged) {
+		// Records share their bytes with the log's entries in memory, so a replay must start from the disk.
+		s.stop(err)
+	}
 	s.detachExecutor(h)
 	h.failure, h.retryAt, h.transfer = err, s.now+time.Second, nil
 	if errors.Is(err, object.ErrCorrupt) || errors.Is(err, executor.ErrIncomplete) {

@@ -22,6 +22,14 @@ type Entry[R comparable] struct {
 	lease  *lease
 	// validUntil is the end of the validity that came with Record, or zero.
 	validUntil time.Duration
+	// checksum is the result of computeChecksum when Record arrived.
+	checksum uint64
+}
+
+// computeChecksum returns the checksum of an object.Record, and zero for other types.
+func computeChecksum[R comparable](record R) uint64 {
+	typed, _ := any(record).(*object.Record)
+	return typed.ComputeChecksum()
 }
 
 // Table stores a holder's entries. It may drop any of them at any time, and must
@@ -107,6 +115,11 @@ func (h *Holder[R]) Get(now time.Duration, key string, requestedValidity time.Du
 	for {
 		generation := h.generation.Load()
 		entry, _ := h.table.GetIfPresent(key)
+		if computeChecksum(entry.Record) != entry.checksum {
+			// I9: a damaged record is a miss.
+			h.table.Invalidate(key)
+			return Hit[R]{}
+		}
 		l := entry.lease
 		// A reader that asks for a validity is refreshing its own, which ends as soon.
 		isValid := requestedValidity == 0 && now < entry.validUntil
@@ -185,7 +198,7 @@ func (h *Holder[R]) AcceptGrant(call *Call, grant *Grant) { h.acceptGrant(call, 
 // AcceptLookup applies the reply to a lookup of the latest record of key. cached
 // is the Hit.Record that the lookup was to confirm. Several keys may share one Grant.
 func (h *Holder[R]) AcceptLookup(call *Call, reply *Reply, key string, cached, record R) {
-	entry := Entry[R]{Record: record}
+	entry := Entry[R]{Record: record, checksum: computeChecksum(record)}
 	if reply.Validity > 0 {
 		entry.validUntil = call.SentAt + reply.Validity
 	}
@@ -223,7 +236,7 @@ func (h *Holder[R]) acceptGrant(call *Call, grant *Grant, key string, offered En
 		for index, invalidated := range grant.Invalidated[l.processed-skipped:] {
 			l.recentKeys[(l.processed+1+uint64(index))%recentInvalidationCount] = hashKey(invalidated)
 			if entry, _ := h.table.GetIfPresent(invalidated); entry.lease == l {
-				h.table.Set(invalidated, Entry[R]{Record: entry.Record})
+				h.table.Set(invalidated, Entry[R]{Record: entry.Record, checksum: entry.checksum})
 			}
 			h.notifyInvalidation(invalidated)
 		}

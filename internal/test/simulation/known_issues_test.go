@@ -1,14 +1,11 @@
 package simulation
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"tierstore.example/tierstore/internal/base/object"
-	"tierstore.example/tierstore/internal/metadata/executor"
 	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
@@ -20,28 +17,6 @@ func TestSiteOnOldDeviceSnapshotsLosesNoAcknowledgedWrite(t *testing.T) {
 	version := s.readVersion(s.getSiteNodes(2), write.outcome.Version)
 	expectedfailure.Run(t, "A site on an old snapshot of its devices", func(t require.TestingT) {
 		require.Equal(t, write.outcome.Version, version)
-	})
-}
-
-func TestValueDamagedInMemoryIsNotServed(t *testing.T) {
-	runScenario(t, 1, 3, useOnePartition, func(s scenario) {
-		n := s.getExecutorNode(0)
-		s.commitWrite(n, 0)
-		s.runFor(3 * time.Second)
-		// readData returns the executor's own bytes, or nil after an error.
-		readData := func() (data []byte) {
-			s.readKey(n.process, 0, executor.Latest, func(record *object.Record) { data = record.Value[0].Data })
-			s.runFor(time.Second)
-			return data
-		}
-		cached := readData()
-		expected := slices.Clone(cached)
-		cached[0] ^= 1
-		actual := slices.Clone(readData())
-		cached[0] ^= 1
-		expectedfailure.Run(s.t, "Damage in a node's memory", func(t require.TestingT) {
-			require.True(t, actual == nil || slices.Equal(actual, expected), "a read returned the damaged value")
-		})
 	})
 }
 

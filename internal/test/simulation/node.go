@@ -33,7 +33,7 @@ type node struct {
 	isRolledBack bool
 	// drainCount counts the faults that ask for the node to be drained.
 	drainCount int
-	// mayDiverge says that a test has altered one of the node's stores.
+	// mayDiverge says that a test has altered one of the node's stores, or its memory.
 	mayDiverge bool
 	// isOutvoted says that a test has made other voters replace the node's committed entries, and hasDiverged that it has stopped for that.
 	isOutvoted, hasDiverged bool
@@ -182,7 +182,7 @@ func (s *simulator) restartFailedProcess(p *process, err error) {
 		s.restartWithEmptyLog(n)
 	case errors.Is(err, replica.ErrDiverged) && n.isOutvoted:
 		n.hasDiverged = true
-	case errors.Is(err, errSyncFailed), errors.Is(err, replica.ErrDiskStalled) && p.hasHung:
+	case errors.Is(err, object.ErrMemoryDamaged) && n.mayDiverge, errors.Is(err, errSyncFailed), errors.Is(err, replica.ErrDiskStalled) && p.hasHung:
 		s.schedule(time.Second, func() { s.startNode(n) })
 	default:
 		s.fail("%s stopped although its disk is intact: %v", n.Name, err)

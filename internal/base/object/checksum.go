@@ -1,0 +1,54 @@
+package object
+
+import (
+	"errors"
+	"math/bits"
+
+	"github.com/zeebo/xxh3"
+)
+
+// ErrMemoryDamaged means that bytes in this process's memory no longer match their checksum (I9).
+var ErrMemoryDamaged = errors.New("data in memory is damaged, which suggests a hardware fault")
+
+// mixWords returns checksum extended by words. A change of any one word changes the result.
+func mixWords(checksum uint64, words ...uint64) uint64 {
+	for _, word := range words {
+		checksum = bits.RotateLeft64((checksum^word)*0x9e3779b97f4a7c15, 29)
+	}
+	return checksum
+}
+
+func (v Value) computeChecksum() uint64 {
+	checksum := uint64(len(v))
+	for index := range v {
+		switch extent := &v[index]; {
+		case extent.IsInline():
+			checksum = mixWords(checksum, uint64(extent.Length), xxh3.Hash(extent.Data))
+		case extent.IsStored():
+			checksum = mixWords(checksum, uint64(extent.Length), uint64(extent.Block.Deadline), extent.Block.Random, uint64(extent.Offset))
+		default:
+			checksum = mixWords(checksum, uint64(extent.Length))
+		}
+	}
+	return checksum
+}
+
+// ComputeChecksum returns a checksum that is equal on all replicas, and zero for an absent key. It
+// omits the extents of a tree, whose leaves have their own. Executors' stores hold sums of it.
+func (r *Record) ComputeChecksum() uint64 {
+	if r == nil {
+		return 0
+	}
+	checksum := mixWords(r.Value.computeChecksum(), uint64(r.Version), uint64(r.Generation), r.FileID, uint64(r.Size), uint64(r.Revision),
+		uint64(r.Mode), uint64(r.UID), uint64(r.GID), uint64(r.AccessTime), uint64(r.ModifyTime), uint64(r.ChangeTime))
+	for index := range r.Extended {
+		checksum = mixWords(checksum, xxh3.HashString(r.Extended[index].Name), xxh3.HashString(r.Extended[index].Value))
+	}
+	if r.Tree != nil {
+		checksum = mixWords(checksum, uint64(r.Tree.size), uint64(r.Tree.inlineSize), uint64(r.Tree.extentCount))
+	}
+	return checksum
+}
+
+// isDamaged reports whether page, which is the tree's page in memory, has changed since its creation.
+func (t *ExtentTree) isDamaged(page *Page) bool { return page.extents.computeChecksum() != t.checksum }

@@ -1,0 +1,72 @@
+package executor
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/base/object"
+)
+
+// A record has a checksum from its creation or loading, which each use and each checkpoint verifies (I9).
+// In the store, records and pages have a header with a checksum of their encoding, because the store's
+// own checksums cover neither its write buffer nor its cache.
+
+// seal accompanies a record in memory.
+type seal struct {
+	checksum uint64
+	// isHashed says that summary.Hash covers checksum. It is false for a record that was written under the
+	// rules before protocol.First, because replicas may have applied that write with either release.
+	isHashed bool
+}
+
+// verifyRecord returns an error unless the record of key still matches s. The error also stops the executor.
+func (e *Executor) verifyRecord(key string, record *object.Record, s seal) error {
+	if record.ComputeChecksum() == s.checksum {
+		return nil
+	}
+	return e.wrapReadError(fmt.Errorf("record of %q: %w", key, object.ErrMemoryDamaged))
+}
+
+// readRevision returns the verified revision of n at timestamp at. The caller holds mutex.
+func (e *Executor) readRevision(n *entry, at object.Timestamp) (revision, error) {
+	found := n.findRevision(at)
+	if err := e.verifyRecord(n.key, found.record, found.seal); err != nil {
+		return revision{}, err
+	}
+	return found, nil
+}
+
+// A stored value starts with storedMagic, an overlong varint with which no record of format 2 starts. Then
+// come the checksum of the rest, a byte for seal.isHashed, and the encoding.
+const (
+	storedMagic          = "\x80\x00"
+	storedChecksumOffset = len(storedMagic)
+	storedFlagOffset     = storedChecksumOffset + 8
+	storedHeaderSize     = storedFlagOffset + 1
+)
+
+// encodeStoredValue overwrites buffer with the stored form of a record or page.
+func encodeStoredValue(buffer []byte, message codec.Message, isHashed bool) []byte {
+	var header [storedHeaderSize]byte
+	copy(header[:], storedMagic)
+	if isHashed {
+		header[storedFlagOffset] = 1
+	}
+	buffer = codec.Append(append(buffer[:0], header[:]...), message)
+	binary.LittleEndian.PutUint64(buffer[storedChecksumOffset:], xxh3.Hash(buffer[storedFlagOffset:]))
+	return buffer
+}
+
+// decodeStoredValue verifies and decodes a result of encodeStoredValue, or a value without a header.
+func decodeStoredValue(data []byte, message codec.Message) (isHashed bool, err error) {
+	if len(data) >= storedHeaderSize && string(data[:storedChecksumOffset]) == storedMagic {
+		if binary.LittleEndian.Uint64(data[storedChecksumOffset:]) != xxh3.Hash(data[storedFlagOffset:]) {
+			return false, fmt.Errorf("a stored value of %d bytes does not match its checksum: %w", len(data), object.ErrCorrupt)
+		}
+		data, isHashed = data[storedHeaderSize:], data[storedFlagOffset] != 0
+	}
+	return isHashed, decodeStored(data, message)
+}
