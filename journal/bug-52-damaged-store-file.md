@@ -10,6 +10,10 @@ error and the other two count as corruption.
 
 **Test.** `TestIncompleteFileIsReportedAsCorrupt`.
 
-**Cost.** One more small read for each blob file that is opened.
+**A missing blob file** panicked in the same way (`missing_blob_file_panics_node`, by the storage tester, a model). Replacing the error of
+`Open` is not enough, because Pebble lists the directory at its start and never opens an unlisted file. So a store is first opened read-only,
+which starts no compaction, to compare its manifest with the directory. `TestMissingBlobFileIsReportedAsCorrupt` has both cases.
+
+**Cost.** A store's manifest is read twice. One more small read for each blob file that is opened.
 
 **Rejected by reasoning.** Verifying all blob files before the store opens would take a file that a crash left unfinished for damage.

@@ -107,8 +107,10 @@ func (s *pebbleStores) Open(partition int) (executor.Store, error) {
 	options.Levels[0].BlockSize, options.TargetFileSizes[0] = blockSize, levelZeroFileSize
 	options.Experimental.ValueSeparationPolicy = s.getValueSeparation
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	var err error
-	store.database, err = pebble.Open(s.getPath(partition), options)
+	err := checkBlobFiles(s.getPath(partition), options)
+	if err == nil {
+		store.database, err = pebble.Open(s.getPath(partition), options)
+	}
 	if err == nil && store.files.isFenced.Load() {
 		err = errors.Join(context.Cause(store.writable), store.Close())
 	}

@@ -31,3 +31,23 @@ func TestIncompleteFileIsReportedAsCorrupt(t *testing.T) {
 		})
 	}
 }
+
+func TestMissingBlobFileIsReportedAsCorrupt(t *testing.T) {
+	for _, isOpen := range []bool{false, true} {
+		stores, store := createStore(t)
+		require.NoError(t, store.Close())
+		paths, err := filepath.Glob(filepath.Join(stores.getPath(0), "*.blob"))
+		require.NoError(t, err)
+		if isOpen {
+			store, err = stores.Open(0)
+			require.NoError(t, err)
+			require.NoError(t, os.Remove(paths[0]))
+			_, err = store.Get([]byte("large"))
+			require.NoError(t, store.Close())
+		} else {
+			require.NoError(t, os.Remove(paths[0]))
+			_, err = stores.Open(0)
+		}
+		require.ErrorIs(t, err, object.ErrCorrupt)
+	}
+}

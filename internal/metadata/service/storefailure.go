@@ -35,7 +35,7 @@ func (s *pebbleStore) translateError(err error) error {
 	isUnreadable := hasPath && pathErr.Op == "read" && diskio.IsDamage(err)
 	// Pebble has no sentinel for a truncated table. A store that has lost its format marker is "not pristine".
 	isIncomplete := strings.Contains(err.Error(), "object size mismatch") || errors.Is(err, pebble.ErrDBNotPristine)
-	if isUnreadable || isIncomplete || errors.Is(err, errBlobFooter) || pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
+	if isUnreadable || isIncomplete || errors.Is(err, errBlobFile) || pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: %w", err, object.ErrCorrupt)
 		s.failWrites(err)
 		s.stores.reportDamage()
@@ -43,13 +43,35 @@ func (s *pebbleStore) translateError(err error) error {
 	return err
 }
 
-var errBlobFooter = errors.New("blob file has a damaged footer")
+var errBlobFile = errors.New("blob file is missing or has a damaged footer")
+
+// checkBlobFiles returns an error if the store at path lacks a blob file. Pebble notices that only
+// at a read or in a compaction, and then panics. Opening the store reports any other error.
+func checkBlobFiles(path string, options *pebble.Options) error {
+	options = options.Clone()
+	options.ReadOnly, options.DisableTableStats = true, true
+	database, err := pebble.Open(path, options)
+	if err != nil {
+		return nil //nolint:nilerr // The store may not exist yet.
+	}
+	for file := range database.DebugCurrentVersion().BlobFiles.All() {
+		name := options.FS.PathJoin(path, file.Physical.FileNum.String()+".blob")
+		if _, statErr := options.FS.Stat(name); errors.Is(statErr, fs.ErrNotExist) {
+			err = fmt.Errorf("%s: %w", name, errBlobFile)
+		}
+	}
+	return errors.Join(err, database.Close())
+}
 
 // Open verifies the footer of a blob file before Pebble does. Pebble panics on its own
-// corruption error for a footer, so the returned error does not wrap that one.
+// corruption error for a footer or a missing file, so the returned error does not wrap that one.
 func (t tableFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := t.FS.Open(name, options...)
-	if err != nil || !strings.HasSuffix(name, ".blob") {
+	isBlob := strings.HasSuffix(name, ".blob")
+	if isBlob && errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("open %s: %w", name, errBlobFile)
+	}
+	if err != nil || !isBlob {
 		return file, err
 	}
 	readable, err := sstable.NewSimpleReadable(file)
@@ -58,7 +80,7 @@ func (t tableFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) 
 		_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
 	}
 	if pebble.IsCorruptionError(err) {
-		err = fmt.Errorf("open %s: %s: %w", name, err.Error(), errBlobFooter)
+		err = fmt.Errorf("open %s: %s: %w", name, err.Error(), errBlobFile)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())

@@ -25,8 +25,9 @@ import (
 )
 
 const (
-	// Version 1 lacks Update.IsFounded, and its names have no seed, which makes it zero.
-	formatVersion, oldestFormatVersion = 2, 1
+	// Version 1 differs only in that its names have no seed, which makes it zero.
+	// Version 2 lacks the fields that follow Update.Groups, and its release discards a log that it cannot decode.
+	formatVersion, oldestFormatVersion = 3, 1
 	frameHeaderSize                    = 16
 	segmentSuffix                      = ".log"
 	spareSuffix                        = ".spare"

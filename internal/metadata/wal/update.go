@@ -35,7 +35,7 @@ type Base struct {
 	// ConfigurationIndex produced. That entry is committed and may follow Position.
 	Voters, OutgoingVoters []uint64
 	ConfigurationIndex     uint64
-	// TermStarts holds the first entry of each of the last terms through Position. Code omits it, as in format version 1.
+	// TermStarts holds the first entry of each of the last terms through Position. Code omits it, as in format version 2.
 	TermStarts []Position
 }
 
@@ -159,7 +159,7 @@ func (u *Update) Code(c *codec.Coder) {
 	u.Self.Code(c)
 	codec.Messages(c, &u.Peers)
 	codec.Messages(c, &u.Groups)
-	// The remaining fields are omitted if they are zero, as in format version 1.
+	// The remaining fields are omitted if they are zero, as in format version 2.
 	hasBase := slices.ContainsFunc(u.Groups, func(g GroupUpdate) bool { return g.Base != nil && len(g.Base.TermStarts) > 0 })
 	hasExtension := hasBase || u.IsCopied || u.fileIdentity != 0
 	if u.IsFounded || hasExtension || c.IsDecoding() && !c.IsAtEnd() {
