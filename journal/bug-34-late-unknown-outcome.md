@@ -11,6 +11,9 @@
    leader that was cut off or behind a stalled stream, and reads ignored it meanwhile.
 2. After a restart of all replicas, log time resumed from the last batch. A storage node that had stayed up adopted the lower
    time, and accepted a delayed request whose deadline had passed.
+3. With two sites killed, the third can still hold a write that it is forwarding to a leader. The two resume log time from their last batch and serve
+   reads. A forward has no log time and needs no handshake, so it could arrive before the third site's clock did, and apply. This was a lead of the
+   core tester, and `TestReadIsFinalAfterTwoSitesRestart` showed it in 2 of 8 seeds. It was not shown on real processes.
 
 **Fixes.**
 
@@ -19,6 +22,7 @@
    entry, and the leader has appended nothing that this process lacks. An idle cluster therefore still appends nothing.
 2. Routers send their log time with each heartbeat, and a replica adopts a later one before it answers. A delayed request can
    survive only in a process that stayed up, or in a connection to one, and that process's clock no longer goes back.
+3. A replica drops the forwards of a node until it has adopted that node's log time. The sender resends them.
 
 **Tests.** `TestReadIsFinalAfterThreeWayPartition`, `TestReadIsFinalWhileStreamIsStalled`,
 `TestIdleClusterServesReadsWithoutNewBatches`, `TestFinalityIsWithinDocumentedTime` and `TestLogTimeSurvivesRestartOfAllReplicas`.

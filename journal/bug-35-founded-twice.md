@@ -10,9 +10,12 @@ and sold a sold seat.
 **Fix.** A metadata node marks its write-ahead log when it first sees a cluster map, and reports the mark at each heartbeat. An
 executor's store counts as a mark, for disks of earlier releases. The first founder founds nothing once any node has reported one.
 
-**Test.** `TestClusterIsFoundedOnce`.
+The founder also waits for a report from every metadata node that its member list names. Otherwise nine founders that had never reached
+the cluster on their new disks founded another while the spares were down.
 
-**Cost.** To found a cluster anew, the disk of every metadata node must be empty.
+**Tests.** `TestClusterIsFoundedOnce` and `TestFoundingWaitsForEveryListedMetadataNode`.
 
-**What remains.** Nine founders on empty disks that have never reached the cluster, and reach none of its nodes, have exactly the
-state of a new installation.
+**Cost.** To found a cluster, every listed metadata node must run, on an empty disk.
+
+**What remains.** If all nodes of a member list are empty, they have exactly the state of a new installation. So a founder that gets a list
+from before the spares were added does not wait for them.

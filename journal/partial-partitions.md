@@ -33,7 +33,7 @@ while all of them hear each other.
 | Each voter reports the best coverage that includes it, and the control leader yields to a higher one after 500 ms | The first two of those, and `TestFlappingBridgeDoesNotFlapRoster` |
 | Of the two ends of a silent link, the one that allows the lower coverage is evicted | `TestH11BridgeEvictsMinorityFirst` |
 | An executor that some member does not hear counts as lost | `TestH7ExecutorsBeyondBridgeAreCopied`: the bridge could truncate its log, and the other members could not |
-| A restarted voter ignores a better log whose voter has been unable to win for 3 s | `TestH21BridgeIgnoresBetterLogThatCannotWin` |
+| A restarted voter ignores a better log whose voter has been unable to win for 3 s. It now [adopts that log](bug-36-rolled-back-site.md) instead | `TestH21BridgeIgnoresBetterLogThatCannotWin` |
 | A voter that hears no quorum of the map's voters does not campaign | `TestH22SideWithOnlyOldVotersElectsNoLeader` |
 | A leader counts as one that can only send only if it also lacks a quorum of its group's voters | `TestH21LeaderWithOnlyOldVotersLetsBridgeCatchUp` |
 

@@ -24,10 +24,10 @@ const (
 	// LeaseLapse is the time for which a process whose lease has ended still accepts
 	// transactions, and delays reads instead of refusing them.
 	LeaseLapse = 200 * time.Millisecond
-	// GateMargin is the part of a busy gate's lease that depends on neither the batch interval nor the round trip.
+	// GateMargin is the part of a gate's lease that depends on neither the batch interval nor the round trip.
 	GateMargin = 12 * time.Millisecond
-	// IdleGateLease is the length of a gate's lease while no writes flow, which heartbeats suffice to renew.
-	IdleGateLease = 500 * time.Millisecond
+	// MaxGateStretch bounds what late grants add to a gate's lease. Heartbeats then suffice to renew it.
+	MaxGateStretch = 500 * time.Millisecond
 	// Relay is the time for which a voter may lack an entry and gain none before the leader stops relying on
 	// its parent. A relay that is merely slow is kept, because sending everything twice would slow it further.
 	Relay = 250 * time.Millisecond

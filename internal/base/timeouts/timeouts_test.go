@@ -26,7 +26,7 @@ func TestTimeoutsAreOrdered(t *testing.T) {
 		{"the stall of a site's loss causes no hedge", RosterLease + 3*roundTrip, SlowHedge},
 		{"a failed pack causes no hedge", PackWrite + 2*roundTrip, SlowHedge},
 		{"a hedge has the time for a failover", SlowHedge + Election + Campaign + RosterLease, Request},
-		{"an idle gate's lease outlasts three lost heartbeats", 4*Heartbeat + roundTrip, IdleGateLease},
+		{"a stretched gate's lease outlasts three lost heartbeats", 4*Heartbeat + roundTrip, MaxGateStretch},
 		{"a stalled relay is bypassed before its children resend", Relay + roundTrip, Resend},
 		{"peers report a common stall of the disks before one counts as stalled", 2*DiskProbe + Suspicion, DiskStall},
 		{"a process hands its groups over before its disk counts as failed", DiskStall + LeaderHandover, DiskFailure},

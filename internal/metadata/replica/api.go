@@ -56,7 +56,9 @@ type Stores interface {
 type Config struct {
 	Self cluster.NodeID
 	// Nodes and PartitionCount describe the cluster until a replicated map is known.
-	Nodes          []cluster.Node
+	Nodes []cluster.Node
+	// Witnesses lists the metadata nodes that must answer before a founding, founding nodes or not.
+	Witnesses      []cluster.NodeID
 	PartitionCount int
 	Environment    Environment
 	Stores         Stores

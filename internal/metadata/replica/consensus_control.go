@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/metadata/control"
 	"tierstore.example/tierstore/internal/metadata/stream"
 )
@@ -19,6 +20,8 @@ type controller struct {
 	isBootstrapping bool
 	// hasRefusedFounding says that the refusal has been logged.
 	hasRefusedFounding bool
+	// awaitedWitness is the last of Config.Witnesses that was logged as missing.
+	awaitedWitness cluster.NodeID
 	// failoverPollAt is the earliest time of the next step of pollFailover.
 	failoverPollAt time.Duration
 	// votedAt is the last heartbeat at which the map had this process as a voter.

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/metadata/control"
 	"tierstore.example/tierstore/internal/metadata/stream"
@@ -31,8 +32,8 @@ func (c *consensus) startGroup(recovered *wal.GroupUpdate) (err error) {
 	return err
 }
 
-// bootstrapCluster creates the groups once all nine founding voters have empty logs, unless any disk
-// has belonged to a cluster. The first founder does it, and the others receive them as snapshots.
+// bootstrapCluster creates the groups once all nine founding voters have empty logs, and every other
+// metadata node has said that its disk has belonged to no cluster. The first founder does it, and the others receive them as snapshots.
 func (c *consensus) bootstrapCluster() {
 	if c.state.Version > 0 || c.state.Voters[0] != c.config.Self || c.controller.isBootstrapping {
 		return
@@ -51,6 +52,13 @@ func (c *consensus) bootstrapCluster() {
 			c.config.Logger.Warn("waiting for the voters of the existing cluster, to which a node's disk belongs", "owner", c.detector.peers[index].id)
 		}
 		c.controller.hasRefusedFounding = true
+		return
+	}
+	if index := slices.IndexFunc(c.config.Witnesses, func(id cluster.NodeID) bool { return c.detector.getPeer(id).report == nil }); index >= 0 {
+		if id := c.config.Witnesses[index]; id != c.controller.awaitedWitness {
+			c.controller.awaitedWitness = id
+			c.config.Logger.Info("founding waits for a metadata node, whose disk may belong to an existing cluster", "awaited", id)
+		}
 		return
 	}
 	state.FoundingLogTime = max(c.config.FoundingLogTime, c.getLogTime())

@@ -150,7 +150,7 @@ func (d *failureDetector) alignLogClock(p *peer, received *packet) {
 	if sample := d.now - received.Echo - received.EchoDelay; received.Echo != 0 && (p.roundTripAt == 0 || sample < p.roundTrip || d.now-p.roundTripAt > window) {
 		p.roundTrip, p.roundTripAt = max(sample, 1), d.now
 	}
-	d.advanceLogClock(received.LogTime + min(p.roundTrip/2, maxDelay) - margin)
+	d.clock.adoptEstimate(d.now, received.LogTime+min(p.roundTrip/2, maxDelay)-margin, received.LogTime-received.ClockLead)
 }
 
 // maxDisksPerNode is the number of a peer's disks that are remembered.

@@ -71,18 +71,7 @@ func (e *event) stop(cause error) { e.err = cmp.Or(e.err, cause) }
 func (e *event) getLogTime() time.Duration { return e.clock.getLogTime(e.now) }
 
 // advanceLogClock moves the log clock forward to logTime if it is behind.
-func (e *event) advanceLogClock(logTime time.Duration) {
-	if logTime > e.getLogTime() {
-		e.clock.offset.Store(int64(logTime - e.now))
-	}
-}
-
-// logClock converts the process's time to log time. It is read without a lock.
-type logClock struct{ offset atomic.Int64 }
-
-func (c *logClock) getLogTime(now time.Duration) time.Duration {
-	return now + time.Duration(c.offset.Load())
-}
+func (e *event) advanceLogClock(logTime time.Duration) { e.clock.advanceTo(e.now, logTime) }
 
 // tickWaker makes an idle replica tick. It is safe for concurrent use.
 type tickWaker struct {

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// While writes flow, a gate's lease lasts timeouts.GateMargin and gateIntervalCount batch
-	// intervals. That bounds the delay that a paused holder adds to a commit.
+	// A gate's lease lasts timeouts.GateMargin and gateIntervalCount batch intervals. That bounds
+	// the delay that a paused holder adds to a commit, also to the first after an idle time.
 	gateIntervalCount = 3
 	// maxParkedReadCount bounds the reads that await a gate's lease (I8).
 	maxParkedReadCount = 1 << 14
@@ -48,12 +48,7 @@ func (s *status) getReceipts() (receipts roster.Positions) {
 }
 
 func (l *readLease) getGateDuration() time.Duration {
-	duration := timeouts.GateMargin + gateIntervalCount*l.interval + 4*l.tree.parent.roundTrip +
-		l.detector.tolerance + l.gateHolder.stretch
-	if !l.log.isActive() {
-		return max(duration, timeouts.IdleGateLease)
-	}
-	return duration
+	return timeouts.GateMargin + gateIntervalCount*l.interval + 4*l.tree.parent.roundTrip + l.detector.tolerance + l.gateHolder.stretch
 }
 
 // getGateRequest returns the request for a packet to p.
@@ -113,7 +108,7 @@ func (l *readLease) renewGateLease() {
 			l.tree.avoided, l.tree.avoidedUntil = l.tree.parent.id, l.now+avoidanceDuration
 		}
 		holder.stretch, holder.stretchedAt, holder.askedAt = min(max(2*holder.stretch, l.interval),
-			timeouts.IdleGateLease), l.now, 0
+			timeouts.MaxGateStretch), l.now, 0
 		l.tree.chooseParent()
 		if l.tree.parent == nil {
 			return

@@ -191,17 +191,19 @@ type packet struct {
 	HasCaughtUp bool
 	// Echo is the SentAt of the receiver's last packet, which came EchoDelay ago.
 	Echo, EchoDelay, LogTime time.Duration
-	MapVersion               uint64
-	Grant                    roster.Grant
-	GateRequest              gateRequest
-	GateGrant                roster.GateGrant
-	Stable, Demand, Highest  object.Timestamp
-	Subscriptions            [streamCount]subscription
-	Descendants              []status
-	Report                   *report
-	State                    []byte
-	Raft                     []stream.Message
-	Chunks                   []chunk
+	// ClockLead is the lead of LogTime over the base of the sender's logClock.
+	ClockLead               time.Duration
+	MapVersion              uint64
+	Grant                   roster.Grant
+	GateRequest             gateRequest
+	GateGrant               roster.GateGrant
+	Stable, Demand, Highest object.Timestamp
+	Subscriptions           [streamCount]subscription
+	Descendants             []status
+	Report                  *report
+	State                   []byte
+	Raft                    []stream.Message
+	Chunks                  []chunk
 	// Transactions are on their way up to a leader.
 	Transactions [][]byte
 }
@@ -215,6 +217,7 @@ func (p *packet) Code(c *codec.Coder) {
 	codec.Int(c, &p.Echo)
 	codec.Int(c, &p.EchoDelay)
 	codec.Int(c, &p.LogTime)
+	codec.Int(c, &p.ClockLead)
 	codec.Uint(c, &p.MapVersion)
 	p.Grant.Code(c)
 	codec.Int(c, &p.GateRequest.Duration)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,8 @@ type Replica struct {
 	packer        *packing.Packer
 	verdictRouter *verdictRouter
 	isStopped     atomic.Bool
+	// heardNodes holds the nodes whose log time this process has adopted since its start.
+	heardNodes sync.Map
 
 	// mutex guards the fields below. It is never held during disk I/O, encoding or sending.
 	mutex priorityMutex
@@ -164,7 +167,10 @@ func (r *Replica) Receive(from cluster.NodeID, payload []byte) {
 
 func (r *Replica) dispatch(from cluster.NodeID, m *message) {
 	if m.Forward != nil {
-		r.coordinator.enqueueTransactions(m.Forward)
+		// Until then log time may be behind the sender's, and a deadline that has passed may seem open. The sender resends.
+		if _, isHeard := r.heardNodes.Load(from); isHeard {
+			r.coordinator.enqueueTransactions(m.Forward)
+		}
 		return
 	}
 	if len(m.Verdicts) > 0 && m.Verdicts[0].To == r.config.Self {

@@ -47,8 +47,11 @@ func (r *Replica) handlePacket(p *peer, received *packet) {
 	if !isAddressed {
 		return
 	}
-	p.heardAt = r.now
 	r.detector.alignLogClock(p, received)
+	if p.heardAt == 0 {
+		r.heardNodes.Store(p.id, nil)
+	}
+	p.heardAt = r.now
 	if len(received.State) > 0 && received.MapVersion > r.state.Version {
 		r.adoptState(received.State)
 	}

@@ -9,6 +9,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/timeouts"
 	"tierstore.example/tierstore/internal/metadata/control"
+	"tierstore.example/tierstore/internal/metadata/executor"
 	"tierstore.example/tierstore/internal/metadata/packing"
 	"tierstore.example/tierstore/internal/metadata/wal"
 )
@@ -133,6 +134,19 @@ type Status struct {
 	Packing   packing.Status           `json:"packing"`
 }
 
+// hasReadyExecutor reports whether an executor of partition answers reads, apart from a brief lapse of its gate's lease.
+func (r *Replica) hasReadyExecutor(partition cluster.Partition) bool {
+	s := r.serving.Load()
+	tolerant := s.membership
+	if tolerant.gateExpiry != 0 {
+		tolerant.gateExpiry += timeouts.LeaseLapse
+	}
+	tolerant = tolerant.getReadable()
+	return tolerant.isLive(r.now) && slices.ContainsFunc(s.ready, func(e *executor.Executor) bool {
+		return e.GetPartition() == partition && e.GetApplied() >= tolerant.joinedThrough
+	})
+}
+
 // GetStatus returns the replica's status.
 func (r *Replica) GetStatus() Status {
 	defer r.unlock()
@@ -143,7 +157,7 @@ func (r *Replica) GetStatus() Status {
 	status.IsReady = status.IsServing && r.state.IsActive(r.config.Self) && r.GetStall() == "" &&
 		status.SyncDelay < timeouts.DiskStall && !status.IsSendStalled
 	for index, nodes := range r.state.Partitions {
-		if _, _, err := r.GetPartitionExecutor(r.state.GetPartition(index)); err != nil && slices.Contains(nodes, r.config.Self) {
+		if slices.Contains(nodes, r.config.Self) && !r.hasReadyExecutor(r.state.GetPartition(index)) {
 			status.IsReady = false
 		}
 	}

@@ -144,7 +144,7 @@ func (t *relayTree) newPacket(p *peer) packet {
 	t.detector.self.status.Disk, t.detector.self.status.SentAt = t.detector.self.disk, max(t.now, t.detector.self.status.SentAt+1)
 	out := packet{
 		status: t.detector.self.status, BootSequence: t.consensus.disk.bootSequence, ToIncarnation: p.disk.Incarnation,
-		Echo: p.echo, EchoDelay: t.now - p.echoedAt, LogTime: t.getLogTime(), MapVersion: t.state.Version,
+		Echo: p.echo, EchoDelay: t.now - p.echoedAt, LogTime: t.getLogTime(), ClockLead: t.clock.getLead(t.now), MapVersion: t.state.Version,
 		Grant: p.granted, GateGrant: p.outbox.gateGrant,
 		Stable: t.log.knownStable, Demand: t.log.demand, Highest: t.log.highest,
 		HasCaughtUp: slices.ContainsFunc(t.consensus.groups[:], (*stream.Group).IsCaughtUp),

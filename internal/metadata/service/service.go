@@ -38,7 +38,9 @@ const (
 type Config struct {
 	Self cluster.NodeID
 	// Initial lists the founding nodes.
-	Initial   *cluster.Map
+	Initial *cluster.Map
+	// Witnesses is that of replica.Config.
+	Witnesses []cluster.NodeID
 	Directory string
 	FS        vfs.FS
 	Network   *transport.Network
@@ -190,7 +192,7 @@ func (s *Service) getLogDirectory() string { return s.config.FS.PathJoin(s.confi
 // openReplica sets current. It discards a corrupt log, which makes the node a new voter.
 func (s *Service) openReplica() error {
 	config := replica.Config{
-		Self: s.config.Self, Nodes: s.config.Initial.Nodes, PartitionCount: s.config.Tuning.Partitions,
+		Self: s.config.Self, Nodes: s.config.Initial.Nodes, Witnesses: s.config.Witnesses, PartitionCount: s.config.Tuning.Partitions,
 		Environment: s.environment, Stores: s.stores, FS: s.config.FS, LogDirectory: s.getLogDirectory(),
 		Logger: s.config.Logger, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		BatchInterval: s.config.Tuning.BatchInterval, FoundingLogTime: getFoundingLogTime(time.Now()),

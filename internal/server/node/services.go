@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
+	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/metadata/replica"
 	"tierstore.example/tierstore/internal/metadata/router"
@@ -31,8 +32,14 @@ func (n *Node) startServices() error {
 	diskDamage := make(chan struct{}, 1)
 	var getReplica func() *replica.Replica
 	if n.self.Metadata {
+		var witnesses []cluster.NodeID
+		for _, member := range n.members.Nodes {
+			if member.Metadata && !member.Removed {
+				witnesses = append(witnesses, member.ID)
+			}
+		}
 		n.service, err = metadata.Start(metadata.Config{
-			Self: n.self.ID, Initial: initialMembers, Directory: filepath.Join(n.config.DataDirectory, "metadata"),
+			Self: n.self.ID, Initial: initialMembers, Witnesses: witnesses, Directory: filepath.Join(n.config.DataDirectory, "metadata"),
 			FS:      n.fs,
 			Network: n.network, Logger: n.logger, Registerer: n.registry,
 			Tuning:       n.config.Metadata.FitPartitions(initialMembers),

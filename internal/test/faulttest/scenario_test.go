@@ -49,14 +49,14 @@ type scenario struct {
 
 // startScenario returns once every node has served reads and writes. Without
 // FUSE the load lacks the mounts.
-func startScenario(t *testing.T, options localcluster.Options) *scenario {
+func startScenario(t *testing.T, options localcluster.Options, preparations ...func(*localcluster.Cluster)) *scenario {
 	if device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0); err != nil {
 		t.Logf("running without mounts: %v", err)
 	} else {
 		options.Mount = true
 		device.Close()
 	}
-	s := startIdleScenario(t, options)
+	s := startIdleScenario(t, options, preparations...)
 	s.startOpenLoop()
 	for _, reader := range s.busy {
 		if !strings.EqualFold(options.Settings.Metadata.CacheCoherence, "validate") {
@@ -67,7 +67,7 @@ func startScenario(t *testing.T, options localcluster.Options) *scenario {
 }
 
 // startIdleScenario is startScenario without load, and with mounts only if options.Mount is set.
-func startIdleScenario(t *testing.T, options localcluster.Options) *scenario {
+func startIdleScenario(t *testing.T, options localcluster.Options, preparations ...func(*localcluster.Cluster)) *scenario {
 	t.Parallel()
 	scenarioSlots <- struct{}{}
 	t.Cleanup(func() { <-scenarioSlots })
@@ -80,7 +80,7 @@ func startIdleScenario(t *testing.T, options localcluster.Options) *scenario {
 		}
 	}
 	options.RoundTrips = cmp.Or(options.RoundTrips, localcluster.DefaultRoundTrips)
-	c := localclustertest.Start(t, options)
+	c := localclustertest.Start(t, options, preparations...)
 	key, err := c.GetS3AccessKey(t.Context())
 	if err != nil {
 		t.Fatal(err)

@@ -138,7 +138,7 @@ func TestReturningSiteBarelyDelaysSurvivors(t *testing.T) {
 
 // Every process is descheduled again and again. Evicting any of them cannot help.
 func TestStarvationDoesNotChurnRoster(t *testing.T) {
-	const settlingTime, duration, evictionTime = 10 * time.Second, 20 * time.Second, 15 * time.Second
+	const settlingTime, duration, evictionTime = 5 * time.Second, 20 * time.Second, 15 * time.Second
 	for _, maxPause := range []time.Duration{300 * time.Millisecond, 500 * time.Millisecond, time.Second} {
 		t.Run(maxPause.String(), func(t *testing.T) {
 			runScenario(t, 2, 3, nil, func(s scenario) {

@@ -46,6 +46,19 @@ func TestPausedGatedMemberDelaysWritesByOneShortLease(t *testing.T) {
 	})
 }
 
+func TestPausedGatedMemberDelaysIdleWriteByOneShortLease(t *testing.T) {
+	runScenario(t, 1, 5, useGates, func(s scenario) {
+		writer := s.getExecutorNode(0)
+		s.runFor(3 * time.Second)
+		baseline := s.commitWrite(writer, s.chooseLocalKey(writer)).operation
+		s.runFor(3 * time.Second)
+		s.pauseNodes(s.getGatedNodes(1)[:1], time.Second)
+		write := s.commitWrite(writer, s.chooseLocalKey(writer)).operation
+		delay := write.Return - write.Call - (baseline.Return - baseline.Call)
+		s.require(delay < 60*time.Millisecond, "the pause delayed the write by %v, expected under 60ms", delay)
+	})
+}
+
 func TestSlowGatedMemberCannotLengthenItsLease(t *testing.T) {
 	runScenario(t, 2, 7, useGates, func(s scenario) {
 		slow := s.getGatedNodes(1)[:1]

@@ -19,17 +19,3 @@ func TestSiteOnOldDeviceSnapshotsLosesNoAcknowledgedWrite(t *testing.T) {
 		require.Equal(t, write.outcome.Version, version)
 	})
 }
-
-func TestPausedGatedMemberDelaysIdleWriteByOneShortLease(t *testing.T) {
-	runScenario(t, 1, 5, useGates, func(s scenario) {
-		writer := s.getExecutorNode(0)
-		s.runFor(3 * time.Second)
-		baseline := s.commitWrite(writer, s.chooseLocalKey(writer)).operation
-		s.runFor(3 * time.Second)
-		s.pauseNodes(s.getGatedNodes(1)[:1], time.Second)
-		write := s.commitWrite(writer, s.chooseLocalKey(writer))
-		expectedfailure.Run(s.t, "A paused non-voter on an idle cluster", func(t require.TestingT) {
-			require.Less(t, write.operation.Return-write.operation.Call, baseline.Return-baseline.Call+60*time.Millisecond)
-		})
-	})
-}

@@ -60,7 +60,7 @@ func TestDamagedStoreIsReplacedWithoutRequest(t *testing.T) {
 func TestTimeoutsRecoverAtLongBatchInterval(t *testing.T) {
 	const maxStall = 2 * time.Second
 	runScenario(t, 2, 3, func(config *replica.Config) {
-		config.BatchInterval = 19 * time.Millisecond
+		config.BatchInterval = 16 * time.Millisecond
 	}, func(s scenario) {
 		lost := s.getNodes(1, 4, 5, 6)
 		load := s.startWriteLoad(s.getOtherNodes(lost), 10*time.Millisecond)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/metadata/replica"
 )
 
 // getSpreadReason returns "" once every node runs only executors of the current
@@ -70,4 +71,11 @@ func TestClusterGrowsUnderFaults(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSplitIntoMostPartitionsEnds(t *testing.T) {
+	runScenario(t, 1, 14, func(config *replica.Config) { config.PartitionCount, config.ReplaceAfter = 12, 6*time.Second }, func(s scenario) {
+		s.require(len(s.getNewestMap().Partitions) == 60, "%d partitions, expected 60", len(s.getNewestMap().Partitions))
+		s.checkCommits(s.nodes)
+	})
 }

@@ -78,8 +78,8 @@ func SkipWithoutFUSE(t testing.TB) {
 }
 
 // Start returns a serving cluster that the test's cleanup stops and removes. It
-// skips the test if options.Mount is set and FUSE is unavailable.
-func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
+// skips the test if options.Mount is set and FUSE is unavailable. preparations run before any process starts.
+func Start(t testing.TB, options localcluster.Options, preparations ...func(*localcluster.Cluster)) *localcluster.Cluster {
 	t.Helper()
 	if options.Mount {
 		SkipWithoutFUSE(t)
@@ -87,6 +87,9 @@ func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 	c, err := localcluster.Create(t.TempDir(), GetBinary(t), options)
 	if err != nil {
 		t.Fatal(err)
+	}
+	for _, prepare := range preparations {
+		prepare(c)
 	}
 	seed := fnv.New64a()
 	seed.Write([]byte(t.Name()))
