@@ -14,6 +14,9 @@ error and the other two count as corruption.
 `Open` is not enough, because Pebble lists the directory at its start and never opens an unlisted file. So a store is first opened read-only,
 which starts no compaction, to compare its manifest with the directory. `TestMissingBlobFileIsReportedAsCorrupt` has both cases.
 
+**A damaged record that a replay met first** made the executor reopen for ever (`damaged_record_never_rebuilt`, by the same tester). The read's error hides its cause
+from clients, and `Run` returned that error. `failExecutor` now asks the executor for the cause. The test is `TestStoreDamageThatExecutionMeetsIsRebuilt`.
+
 **Cost.** A store's manifest is read twice. One more small read for each blob file that is opened.
 
 **Rejected by reasoning.** Verifying all blob files before the store opens would take a file that a crash left unfinished for damage.

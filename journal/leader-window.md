@@ -31,3 +31,9 @@ While transactions wait for the window, the leader drops further copies of them.
   30,000 writes/s, so only the simulator shows that the window prevents it.
 - In the seed that fails (58), a node that does not vote loses its lease. In the two that I traced under the row above it,
   such a node left a gate that was late, and its new gate sent it the backlog at once.
+
+## The seeds that failed
+
+`TestBurstOfWritesOnSlowLinksDisturbsNoLease` later failed 2 of 60 seeds, and `TestWritesRecoverFromLossOfLeaderNearTheBandwidthLimit` 4 of 16. A trace of
+the links' queues showed one cause: a gate sent a member up to 4 MiB of each stream at once, 320 ms of the link, and the member's grants waited behind that. The window
+of a gated member is now 1 MiB. All 76 seeds pass, and the time without a lease during the failover fell from up to 6.6% to 0.4-3.7%.

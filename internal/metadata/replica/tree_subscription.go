@@ -33,6 +33,9 @@ type streamState struct {
 const (
 	// subscriptionWindow bounds the unacknowledged bytes of one subscription.
 	subscriptionWindow = 4 << 20
+	// gatedWindow replaces it for a gated member, whose gate is in its site. The grants of its leases queue
+	// behind these bytes, and a member that changes its gate asks for its whole backlog.
+	gatedWindow = 1 << 20
 	// maxChunkSize bounds the bytes of one subscription in a packet, and with it
 	// the time for which the receiver holds its lock.
 	maxChunkSize = 512 << 10
@@ -169,6 +172,10 @@ func (t *relayTree) subscribe(index int, isStuck bool) {
 // cutChunks returns the entries that p has subscribed to and has room for, once
 // some of them are released.
 func (t *relayTree) cutChunks(p *peer) (chunks []chunk) {
+	window := int64(subscriptionWindow)
+	if t.detector.isGated(p) && t.detector.isChild(p) {
+		window = gatedWindow
+	}
 	for index, feed := range t.log.feeds {
 		s := &p.subscribers[index]
 		if s.Number == 0 {
@@ -182,7 +189,7 @@ func (t *relayTree) cutChunks(p *peer) (chunks []chunk) {
 			continue
 		}
 		var entries []*raftpb.Entry
-		for ; s.next <= feed.GetLast().Index && feed.GetSize(s.LastIndex, s.next-1) < subscriptionWindow &&
+		for ; s.next <= feed.GetLast().Index && feed.GetSize(s.LastIndex, s.next-1) < window &&
 			feed.GetSize(previous.Index, s.next-1) < maxChunkSize && t.admitEntries(p, index, s.next-1, s.next); s.next++ {
 			entries = append(entries, feed.GetEntry(s.next).Raft)
 		}

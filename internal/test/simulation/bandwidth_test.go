@@ -61,7 +61,7 @@ func (s scenario) submitBurst(n *node, size int, load *writeLoad) {
 
 // With a site and a node down every voter is needed, and all traffic classes of a link share its queue.
 func TestBurstOfWritesOnSlowLinksDisturbsNoLease(t *testing.T) {
-	runScenario(t, 2, 5, useGates, func(s scenario) {
+	runScenario(t, 8, 5, useGates, func(s scenario) {
 		lost := append(s.getSiteNodes(1), s.getLeader(0))
 		s.crashNodes(lost, untilRemoved)
 		s.runFor(4 * time.Second)

@@ -27,6 +27,8 @@ type store struct {
 	disk *disk
 	// isCorrupt fails every access until the store is removed.
 	isCorrupt bool
+	// hasCorruptRecords fails only the reads of single records, so that the scrub finds nothing.
+	hasCorruptRecords bool
 }
 
 func (s *store) getError() error {
@@ -43,6 +45,9 @@ func (s *store) getError() error {
 func (s *store) Get(key []byte) ([]byte, error) {
 	if err := s.getError(); err != nil {
 		return nil, err
+	}
+	if s.hasCorruptRecords && key[0] == 'r' {
+		return nil, fmt.Errorf("injected checksum mismatch of a record: %w", object.ErrCorrupt)
 	}
 	return s.Store.Get(key)
 }

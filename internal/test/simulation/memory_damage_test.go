@@ -49,3 +49,16 @@ func TestValueDamagedInMemoryIsNotCheckpointed(t *testing.T) {
 		s.require(slices.Equal(s.readData(n, time.Second), expected), "a read after the restart returned the damaged value")
 	})
 }
+
+func TestStoreDamageThatExecutionMeetsIsRebuilt(t *testing.T) {
+	runScenario(t, 1, 3, useOnePartition, func(s scenario) {
+		damaged, writer := s.getExecutorNode(1), s.getExecutorNode(0)
+		s.commitWrite(writer, 0)
+		s.runFor(3 * time.Second)
+		s.crashNodes([]*node{damaged}, 500*time.Millisecond)
+		store := damaged.disk.stores[0]
+		store.hasCorruptRecords = true
+		s.commitWrite(writer, 0)
+		s.waitUntil(3*time.Second, "the store is replaced", func() bool { return damaged.disk.stores[0] != store })
+	})
+}
