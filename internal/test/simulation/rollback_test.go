@@ -12,8 +12,8 @@ import (
 
 // rollBackSite commits a write in sites 0 and 1, and crashes site 1 for an hour. It then starts site 2,
 // which lacks the write, and site 0 from disks that precede it. beforeStart may be nil.
-func rollBackSite(t *testing.T, seed uint64, beforeStart func(scenario)) (scenario, *transaction) {
-	s := scenario{newSimulator(seed, getTrace()), t, seed}
+func rollBackSite(t *testing.T, beforeStart func(scenario)) (scenario, *transaction) {
+	s := scenario{newSimulator(1, getTrace()), t, 1}
 	s.config.PartitionCount, s.config.ReplaceAfter = 1, time.Hour
 	s.createCluster(3)
 	s.waitUntilHealed()
@@ -58,7 +58,7 @@ func (s scenario) readVersion(nodes []*node, fallback object.Timestamp) object.T
 
 func TestRolledBackSiteLosesNoAcknowledgedWrite(t *testing.T) {
 	t.Parallel()
-	s, write := rollBackSite(t, 1, func(s scenario) { s.copyFiles(s.getSiteNodes(0)) })
+	s, write := rollBackSite(t, func(s scenario) { s.copyFiles(s.getSiteNodes(0)) })
 	// A second start must not take the copy for an original.
 	for range 2 {
 		s.runFor(8 * time.Second)
@@ -83,10 +83,10 @@ func TestCopiedClusterServesAndThenRestartsWithTwoSites(t *testing.T) {
 	})
 }
 
-// Each voter of site 1 reaches only two others, and so cannot win. It remembers nothing that exposes site 0, which does not hear it.
+// The one running voter of site 1 reaches only two voters of site 2, so it can neither win nor expose site 0.
 func TestH21RolledBackSiteDoesNotOutvoteSiteWithoutQuorum(t *testing.T) {
 	t.Parallel()
-	s, write := rollBackSite(t, 1, func(s scenario) {
+	s, write := rollBackSite(t, func(s scenario) {
 		s.isolateExcept(s.getNodes(4), s.getNodes(7, 8), 20*time.Second)
 		s.restartNodes(s.getNodes(4))
 	})
@@ -100,7 +100,7 @@ func TestOutvotedSiteStopsAndKeepsItsLog(t *testing.T) {
 	for _, isTruncated := range []bool{false, true} {
 		t.Run(fmt.Sprint("isTruncated=", isTruncated), func(t *testing.T) {
 			t.Parallel()
-			s, _ := rollBackSite(t, 1, func(s scenario) {
+			s, _ := rollBackSite(t, func(s scenario) {
 				if !isTruncated {
 					s.config.LogRetention = 64 << 20
 				}
