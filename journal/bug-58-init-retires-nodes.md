@@ -20,3 +20,5 @@
   test above shows both.
 - **A draining node always counted as ready.** Commit 40dafe5 had fixed it: `checkReady` exempts only a node without a vote or a
   partition. This was checked by reading, and has no test of its own.
+- **`drain` and `remove` said that a node with a frozen disk had "just started"** (the upgrade tester, a model). The refusal stays, since the
+  node still answers and cannot give up its blocks. It now says to stop the process: `TestRefusalToRemoveAStalledNodeNamesTheRemedy`.

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -75,7 +76,33 @@ func (r *restorer) createPlaceholders(ctx context.Context, entries []pendingEntr
 			return nil, err
 		}
 	}
+	for key := range isPlaceholder {
+		if isPlaceholder[key] {
+			r.placeholders.Store(key, nil)
+		}
+	}
 	return isPlaceholder, nil
+}
+
+// replacePlaceholders turns the placeholders that have no entry in the backup into directories without
+// a mode. Earlier releases could delete a directory's marker and keep its keys.
+func (r *restorer) replacePlaceholders(ctx context.Context) error {
+	for _, directory := range r.directories {
+		r.placeholders.Delete(directory.key)
+	}
+	var entries []pendingEntry
+	now := time.Now().UnixNano()
+	for key := range r.placeholders.Range {
+		entry := record{info: object.Info{Attributes: object.Attributes{AccessTime: now, ModifyTime: now}}}
+		entry.key, _ = key.(string)
+		entries = append(entries, pendingEntry{record: &entry})
+	}
+	for chunk := range slices.Chunk(entries, maxBatchCount) {
+		if err := retryTransient(ctx, r.client, chunk[0].key, func() error { return r.commitEntries(ctx, chunk) }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *restorer) tryCreatePlaceholders(ctx context.Context, keys []string, isPlaceholder map[string]bool) error {

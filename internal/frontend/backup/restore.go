@@ -9,11 +9,14 @@ import (
 	"io"
 	"os"
 	"strings"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/s3"
 )
 
 const (
@@ -37,6 +40,8 @@ type restorer struct {
 	// rewindInput points input at the first entry. It is nil unless the input has been verified.
 	rewindInput func() error
 	directories []restoredDirectory
+	// placeholders has a key for each placeholder that createPlaceholders has returned.
+	placeholders sync.Map
 }
 
 // Options configures Restore.
@@ -68,6 +73,9 @@ func Restore(ctx context.Context, store *clientcore.Client, input io.Reader, opt
 		return Summary{}, err
 	}
 	restored, err := r.restoreEntries(ctx)
+	if err == nil {
+		err = r.replacePlaceholders(ctx)
+	}
 	if err != nil {
 		return restored, err
 	}
@@ -214,8 +222,11 @@ func (r *restorer) commitEntries(ctx context.Context, entries []pendingEntry) er
 		return err
 	}
 	mutations := make([]clientcore.Mutation, len(entries))
+	wallTime := time.Now().UnixNano()
 	for index, entry := range entries {
-		attributes, mask := entry.info.Attributes, entry.info.GetCopyMask()
+		attributes := entry.info.Attributes
+		attributes.Extended = s3.GetRestoredAttributes(&entry.info, wallTime)
+		mask := attributes.GetCopyMask()
 		if object.GetParent(entry.key) == r.getParent() {
 			r.access.applyRules(entry.key, &attributes)
 		}
@@ -224,6 +235,6 @@ func (r *restorer) commitEntries(ctx context.Context, entries []pendingEntry) er
 		}
 		mutations[index] = clientcore.Put(entry.key, entry.value).WithAttributes(attributes, mask)
 	}
-	_, err = r.client.Apply(ctx, mutations...)
+	_, err = r.client.Commit(ctx, clientcore.Transaction{Mutations: mutations, WallTime: wallTime})
 	return err
 }

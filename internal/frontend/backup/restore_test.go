@@ -263,3 +263,16 @@ func TestRestoredFileHasItsOwnIdentity(t *testing.T) {
 	require.True(t, files[0].Exists())
 	require.NotEqual(t, files[0].FileID, files[1].FileID)
 }
+
+func TestDirectoryWithoutAnEntryIsNoPlaceholderAfterRestore(t *testing.T) {
+	var archive bytes.Buffer
+	require.NoError(t, writeSyntheticArchive(&archive, "a/b/file", new(object.Info), new(bytes.Buffer)))
+	store := clienttest.New(t)
+	require.NoError(t, restoreFromPipe(t, store, archive.Bytes(), Options{}))
+	for _, key := range []string{"a/", "a/b/"} {
+		requireAccess(t, store, key, "0 0")
+		directory, err := store.Stat(t.Context(), key)
+		require.NoError(t, err)
+		require.Empty(t, directory.Extended)
+	}
+}

@@ -40,7 +40,7 @@ func (p *partRun) Code(c *codec.Coder) {
 
 // contentRecord describes the bytes that an S3 request wrote.
 //
-// Invariant: it applies only while changeTime equals the object's ChangeTime.
+// Invariant: it applies only while changeTime or restoreTime equals the object's ChangeTime.
 // Other interfaces keep extended attributes when they write, and no caller can
 // choose a file's ChangeTime, so a stale ETag never satisfies If-Match.
 type contentRecord struct {
@@ -52,6 +52,8 @@ type contentRecord struct {
 	partRuns []partRun
 	// descriptionHashes identifies the attributes of the same request that describe the bytes.
 	descriptionHashes []uint64
+	// restoreTime is the ChangeTime that a restore has given the same bytes, or zero.
+	restoreTime int64
 	// isFormat1 marks a record that was stored without descriptionHashes.
 	isFormat1 bool
 }
@@ -67,13 +69,18 @@ func (record *contentRecord) Code(c *codec.Coder) {
 	record.isFormat1 = c.IsDecoding() && c.IsAtEnd()
 	if !record.isFormat1 {
 		codec.Slice(c, &record.descriptionHashes, codec.Fixed64)
+		codec.Int(c, &record.restoreTime)
 	}
+}
+
+func (record *contentRecord) appliesTo(info *clientcore.Info) bool {
+	return record.changeTime == info.ChangeTime || record.restoreTime != 0 && record.restoreTime == info.ChangeTime
 }
 
 // getContentRecord returns the valid record of info. Without one it derives an
 // ETag from the version, with a suffix that tells clients that it is no MD5.
 func getContentRecord(info *clientcore.Info) contentRecord {
-	if record, found := decodeContentRecord(info); found && record.changeTime == info.ChangeTime {
+	if record, found := decodeContentRecord(info); found && record.appliesTo(info) {
 		return record
 	}
 	return contentRecord{etag: fmt.Sprintf("%016x%016x-1", uint64(info.Version), info.FileID)}
@@ -93,7 +100,7 @@ func getLastModified(info *clientcore.Info) int64 { return info.ChangeTime }
 // newPutTransaction returns a transaction that replaces storeKey by value, with
 // the attributes in metadata and a valid record.
 func newPutTransaction(storeKey string, value clientcore.Value, attributes clientcore.Attributes, record contentRecord) clientcore.Transaction {
-	record.changeTime = time.Now().UnixNano()
+	record.changeTime, record.restoreTime = time.Now().UnixNano(), 0
 	attributes.Extended = record.trackDescriptions(attributes.Extended)
 	attributes.Extended = append(slices.Clip(attributes.Extended),
 		clientcore.ExtendedAttribute{Name: contentAttributeName, Value: string(codec.Append(nil, &record))})

@@ -59,7 +59,7 @@ func getCurrentAttributes(info *clientcore.Info) []clientcore.ExtendedAttribute 
 		// No S3 request has stored this file, so `cp -a` or an editor has copied the state from another.
 		return slices.DeleteFunc(slices.Clone(info.Extended), isSyncState)
 	}
-	if !found || record.changeTime == info.ChangeTime {
+	if !found || record.appliesTo(info) {
 		return info.Extended
 	}
 	hasSameTime := info.ModifyTime == record.changeTime

@@ -88,6 +88,9 @@ func (s *ClusterStatus) CheckRebuilt(node *NodeReport) error {
 
 // CheckRemovable returns an error that names what may still depend on node.
 func (s *ClusterStatus) CheckRemovable(node *NodeReport) error {
+	if node.Status != nil && (node.Status.IsDiskStalled || node.State == cluster.NodeOut) {
+		return errors.New("the node answers, but its disk is stalled or it sends no heartbeats; unless it recovers, stop its process")
+	}
 	if s.isOutdated(node) {
 		return errors.New("the node has just started, or does not have the current cluster map")
 	}
