@@ -46,6 +46,7 @@ func (fs *fileSystem) cleanUp() {
 		v.runInBackground("renew unlinked files", v.renewUnlinkedFiles)
 		if !fs.isReadOnly {
 			v.runInBackground("delete abandoned objects", v.deleteAbandoned)
+			v.runInBackground("delete the markers above lock tables", func(w waiter) error { return v.locks.DeleteMarkers(w) })
 		}
 		fs.cleanup.nextRenewalAt = clock.Now() + renewalInterval
 	}

@@ -38,14 +38,3 @@ func TestDirectoryFlockIsClusterWide(t *testing.T) {
 		require.ErrorIs(t, err, unix.EAGAIN)
 	})
 }
-
-func TestLocksExcludeAcrossCredentialPrefixes(t *testing.T) {
-	m := startSiteMounts(t, 1)[0]
-	restricted := startRestrictedMount(t, m.prefix, false)
-	m.write("f", "")
-	check(t, flock(m.open("f", unix.O_RDWR), unix.LOCK_EX))
-	err := flock(restricted.open("f", unix.O_RDWR), unix.LOCK_EX|unix.LOCK_NB)
-	expectedfailure.Run(t, "locks do not exclude between credential prefixes", func(t require.TestingT) {
-		require.ErrorIs(t, err, unix.EAGAIN)
-	})
-}

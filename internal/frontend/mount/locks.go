@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
@@ -21,7 +22,7 @@ func (fs *fileSystem) newLockManager() *filelock.Manager {
 	v := fs.volume
 	return filelock.NewManager(&filelock.Volume{
 		Context: v.ctx, Client: v.client, Timeout: v.timeout,
-		GetInternalKey: v.getInternalKey, Commit: v.commit, RunInBackground: v.runInBackground,
+		AccessPrefix: v.accessPrefix, Commit: v.commit, RunInBackground: v.runInBackground,
 		WaitForReleases: fs.waitForReleases,
 	})
 }
@@ -92,11 +93,11 @@ func (fs *fileSystem) setLock(r *request) error {
 }
 
 func (fs *fileSystem) getLock(r *request) error {
-	_, fileID, err := fs.prepareLockCall(r, fusedevice.GetInput[fuse.LkIn](r))
+	h, fileID, err := fs.prepareLockCall(r, fusedevice.GetInput[fuse.LkIn](r))
 	if err != nil {
 		return err
 	}
-	return fs.volume.locks.GetLock(r, fileID)
+	return fs.volume.locks.GetLock(r, fileID, h)
 }
 
 // findWriterFences returns the fences whose locks must not pass on before the commit of a change by r.
@@ -176,6 +177,16 @@ func (f *file) waitForConcurrentRewrite(w waiter, release filelock.Release) erro
 // CommitWrites implements filelock.Descriptor.
 func (h *handle) CommitWrites(w waiter, release filelock.Release) error {
 	return h.file.Load().CommitWrites(w, release)
+}
+
+// GetDirectory implements filelock.Descriptor.
+func (h *handle) GetDirectory(w waiter) (directory string, isLinked bool, _ error) {
+	f := h.file.Load()
+	if key, _ := f.getLocation(); isUnlinkedKey(key) {
+		return "", false, nil
+	}
+	current, err := f.getCommittedEntry(w)
+	return object.GetParent(current.key), !current.isUnlinked, err
 }
 
 // IsReadOnly implements filelock.Descriptor.

@@ -113,7 +113,7 @@ func TestDeadWaiterDoesNotBlockLock(t *testing.T) {
 	check(t, flock(holder, unix.LOCK_EX))
 	waiter := b.newShell("flock f true")
 	check(t, waiter.Start())
-	queueKey := fmt.Sprintf("%slock-queues/%x", clientcore.ReservedPrefix, must(store.Stat(t.Context(), a.prefix+"f")).FileID)
+	queueKey := fmt.Sprintf("%slock-queues/%s%x", clientcore.ReservedPrefix, a.prefix, must(store.Stat(t.Context(), a.prefix+"f")).FileID)
 	waitUntil(t, "the waiter is in the queue", func() bool { return getError(store.Stat(t.Context(), queueKey)) == nil })
 	check(t, b.process.Kill())
 	_ = waiter.Wait()

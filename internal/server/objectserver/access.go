@@ -60,6 +60,9 @@ func checkRead(request *transport.Request, read *clientwire.Read) error {
 	if read.Length == 0 && !read.NeedsLayout && isAbovePrefix(read.Key, request.Credential.Prefix) {
 		return nil
 	}
+	if parseWiderSessionKey(read.Key, request.Credential.Prefix) != "" {
+		return object.ValidateKey(read.Key)
+	}
 	return checkKey(request, read.Key)
 }
 
@@ -78,9 +81,12 @@ func checkKey(request *transport.Request, key string) error {
 	return checkReadable(request, key)
 }
 
-// checkCommit returns an error unless the caller may run commit. Conditions and
+// checkCommit returns an error unless the caller may run commit at the log time now. Conditions and
 // copies reveal content, so they need the same access as reads.
-func checkCommit(request *transport.Request, commit *clientwire.CommitRequest) error {
+func checkCommit(request *transport.Request, commit *clientwire.CommitRequest, now object.Timestamp) error {
+	if isWiderSessionCommit(commit, request.Credential.Prefix, now) {
+		return checkWritable(request)
+	}
 	for index := range commit.Conditions {
 		condition := &commit.Conditions[index]
 		if condition.Kind == object.IfRevision {

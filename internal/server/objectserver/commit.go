@@ -62,7 +62,7 @@ func (c *commitCall) decode(request *transport.Request) (refusal codec.Message, 
 	if err := decodePayload(request, &c.request); err != nil {
 		return nil, err
 	}
-	if err := checkCommit(request, &c.request); err != nil {
+	if err := checkCommit(request, &c.request, c.server.config.Metadata.GetLogTime()); err != nil {
 		return nil, err
 	}
 	if now, deadline := c.server.config.Metadata.GetLogTime(), c.request.Deadline; now == 0 {

@@ -52,6 +52,7 @@ func (m *Manager) Lock(r *request, fileID uint64, descriptor Descriptor) (err er
 	requested.isClosing = !requested.isFlock && descriptor.IsReadOnly()
 	identity := lockCallIdentity{fileID, r.Pid, getLockRange(input)}
 	call := m.resumeCall(identity)
+	call.descriptor = descriptor
 	defer func() { m.endCall(identity, call, errors.Is(err, unix.EINTR) || errors.Is(err, fusedevice.Deferred)) }()
 	for check := m.newReleaseCheck(); ; {
 		var blocking *obstacle
@@ -70,7 +71,7 @@ func (m *Manager) Lock(r *request, fileID uint64, descriptor Descriptor) (err er
 			if check.isConfirmed(blocking.lock) {
 				return unix.EAGAIN
 			}
-			err = check.waitForReleases(r, blocking.lock)
+			err = check.waitForReleases(r, blocking)
 			if err != nil {
 				return err
 			}
@@ -100,9 +101,10 @@ func waitForObstacle(r *request, blocking *obstacle, isBlocking bool) error {
 }
 
 // GetLock serves a GETLK request.
-func (m *Manager) GetLock(r *request, fileID uint64) (err error) {
+func (m *Manager) GetLock(r *request, fileID uint64, descriptor Descriptor) (err error) {
 	requested := getLockRange(fusedevice.GetInput[fuse.LkIn](r))
-	call := newQueuedCall(m.volume, fileID)
+	call := newQueuedCall(m.volume)
+	call.descriptor = descriptor
 	defer call.finish()
 	for check := m.newReleaseCheck(); err == nil; {
 		var blocking *obstacle
@@ -114,7 +116,7 @@ func (m *Manager) GetLock(r *request, fileID uint64) (err error) {
 				}
 				requested.sessionID = f.session.id
 			}
-			blocking, _, _, err = m.findObstacle(r, f, call, &requested)
+			blocking, _, err = m.findObstacle(r, f, call, &requested)
 			return err
 		})
 		switch {
@@ -124,7 +126,7 @@ func (m *Manager) GetLock(r *request, fileID uint64) (err error) {
 			call.enqueue(r, requested)
 			err = waitForObstacle(r, blocking, false)
 		case blocking != nil && !check.isConfirmed(blocking.lock):
-			err = check.waitForReleases(r, blocking.lock)
+			err = check.waitForReleases(r, blocking)
 		default:
 			fusedevice.AddOutput[fuse.LkOut](r).Lk = describeObstacle(blocking)
 			return nil

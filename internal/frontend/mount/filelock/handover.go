@@ -86,6 +86,7 @@ func (m *Manager) Code(g *codec.Graph, codeDescriptor func(*Descriptor)) (start 
 func (f *lockedFile) code(g *codec.Graph, codeDescriptor func(*Descriptor)) {
 	c := g.Coder
 	codeSession(g, &f.session)
+	codec.String(c, &f.directory)
 	codec.Slice(c, &f.locks, func(_ *codec.Coder, held *lockRange) {
 		held.codeWithOwner(c)
 		codec.Reference(g, &held.holder, func(holder *lockHolder) {
@@ -115,8 +116,9 @@ func (m *Manager) codeInterruptedCalls(c *codec.Coder) map[lockCallIdentity]*que
 		codec.Uint(c, &identity.threadID)
 		identity.requested.codeWithOwner(c)
 		if c.IsDecoding() {
-			*call = newQueuedCall(m.volume, identity.fileID)
+			*call = newQueuedCall(m.volume)
 		}
+		codec.Each(c, codec.String, &(*call).key, &(*call).directory)
 		codec.Fixed64(c, &(*call).ticket)
 		codec.Bool(c, &(*call).isEnqueued)
 	})

@@ -9,6 +9,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/rpc/clientwire"
 )
 
 // The kernel reports the last close of a descriptor only after it has returned, and freeing
@@ -16,7 +17,7 @@ import (
 // rewrites the inquiry object of that session. The holder finishes its closes, and then writes the
 // version of the inquiry to its answer object.
 const (
-	inquirySuffix, answerSuffix = "-inquiry", "-answer"
+	inquirySuffix, answerSuffix = clientwire.LockInquirySuffix, clientwire.LockAnswerSuffix
 	// inquiryPollInterval is how often a mount with locks reads its inquiry object.
 	inquiryPollInterval = 50 * time.Millisecond
 )
@@ -52,18 +53,18 @@ func (c *releaseCheck) isConfirmed(held *lockRange) bool {
 	return c.inquiries[held.sessionID].isAnswered
 }
 
-// waitForReleases waits for the mount that has held. The caller must then repeat its attempt.
-func (c *releaseCheck) waitForReleases(w waiter, held *lockRange) error {
-	if held.holder == nil {
-		return toLockError(c.advanceInquiry(w, held.sessionID))
+// waitForReleases waits for the mount that has blocking.lock. The caller must then repeat its attempt.
+func (c *releaseCheck) waitForReleases(w waiter, blocking *obstacle) error {
+	if blocking.lock.holder == nil {
+		return toLockError(c.advanceInquiry(w, blocking.lock.sessionID, blocking.sessionKey))
 	}
 	c.isLocalFinished = true
 	return c.manager.volume.WaitForReleases(w)
 }
 
 // advanceInquiry sends the call's inquiry to a session, or polls once for its answer.
-func (c *releaseCheck) advanceInquiry(w waiter, sessionID uint64) error {
-	store, key := c.manager.volume.Client, c.manager.volume.getSessionKey(sessionID)
+func (c *releaseCheck) advanceInquiry(w waiter, sessionID uint64, key string) error {
+	store := c.manager.volume.Client
 	sent, isSent := c.inquiries[sessionID]
 	if !isSent {
 		result, err := store.Commit(w.GetContext(), newSessionPut(key, inquirySuffix, ""))

@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
-	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/clientcore"
 )
 
@@ -43,8 +41,7 @@ type lockHolder struct {
 
 // lockedFile is this mount's locks in one file.
 type lockedFile struct {
-	id  uint64
-	key string
+	id uint64
 	// userCount counts calls and timers. Manager.mutex guards it.
 	userCount int
 	closes    closeQueue
@@ -54,7 +51,9 @@ type lockedFile struct {
 
 	mutex   *semaphore.Weighted
 	session *session
-	locks   []lockRange
+	// directory is the prefix of the second table at the latest write.
+	directory string
+	locks     []lockRange
 	// changed is closed when locks changes.
 	changed chan struct{}
 	// isInTable says that the table may name session. isPublished says that it has
@@ -82,8 +81,9 @@ type Manager struct {
 	// fences holds, by process group, the oldest fence that still has locks.
 	fences map[int][]*Fence
 	// lostFences has the FileID of each fence of AddLostFence.
-	lostFences   map[*Fence]uint64
-	observations map[uint64]observation
+	lostFences map[*Fence]uint64
+	// observations is indexed by the key of a session.
+	observations map[string]observation
 	// interruptedCalls maps a lockCallIdentity to its *queuedCall.
 	interruptedCalls sync.Map
 }
@@ -93,7 +93,7 @@ func NewManager(v *Volume) *Manager {
 	return &Manager{
 		volume: v, sessionMutex: semaphore.NewWeighted(1), files: make(map[uint64]*lockedFile),
 		fences: make(map[int][]*Fence), lostFences: make(map[*Fence]uint64),
-		observations: make(map[uint64]observation),
+		observations: make(map[string]observation),
 	}
 }
 
@@ -117,7 +117,7 @@ func (m *Manager) findFile(fileID uint64) *lockedFile {
 
 func (m *Manager) newLockedFile(fileID uint64) *lockedFile {
 	return &lockedFile{
-		id: fileID, key: m.volume.GetInternalKey("locks", strconv.FormatUint(fileID, 16)),
+		id: fileID, directory: m.volume.AccessPrefix,
 		mutex: semaphore.NewWeighted(1), changed: make(chan struct{}), contendedAt: -contentionTime,
 	}
 }
@@ -218,65 +218,18 @@ func (f *lockedFile) getLiveLocks(locks []lockRange) []lockRange {
 	return slices.DeleteFunc(slices.Clone(locks), func(held lockRange) bool { return held.sessionID != f.session.id })
 }
 
-// readTable returns the locks of the other sessions. It also reads the queue of
-// call, unless that is nil.
-func (m *Manager) readTable(w waiter, f *lockedFile, call *queuedCall) (table lockTable, version clientcore.Version, err error) {
-	reads := []clientcore.ReadRequest{{Key: f.key, Length: clientcore.ToEnd}}
-	if call != nil {
-		reads = append(reads, clientcore.ReadRequest{Key: call.key, Length: queueSlotCount * queueSlotSize})
-	}
-	results, err := m.volume.Client.ReadMany(w.GetContext(), reads...)
-	if err != nil {
-		return table, 0, err
-	} else if results[0].Exists() {
-		err = codec.Decode(results[0].Data, &table)
-	}
-	if call != nil {
-		call.waiters = decodeLockQueue(results[1].Data)
-		if len(call.waiters) > 0 {
-			f.contendedAt = clock.Now()
-		}
-	}
-	if f.session != nil {
-		table.removeSession(f.session.id)
-	}
-	if table.delegateID != 0 || len(table.locks) > 0 {
-		f.contendedAt = clock.Now()
-	}
-	return table, results[0].Version, err
-}
-
-// writeTable returns clientcore.ErrConflict if the table no longer has version.
-func (m *Manager) writeTable(w waiter, f *lockedFile, table *lockTable, version clientcore.Version) error {
-	mutation := clientcore.Delete(f.key)
-	if table.delegateID != 0 || len(table.locks) > 0 {
-		mutation = clientcore.Put(f.key, clientcore.Bytes(codec.Append(nil, table)))
-	}
-	_, err := m.volume.Commit(w, clientcore.Transaction{
-		Conditions: []clientcore.Condition{clientcore.IfExists(f.session.key), clientcore.IfVersion(f.key, version)},
-		Mutations:  []clientcore.Mutation{mutation},
-	})
-	// After an unknown outcome the table may name locks that nobody holds.
-	if f.session.isMissingIn(err) || errors.Is(err, clientcore.ErrUnknownOutcome) {
-		f.session.isLost.Store(true)
-	} else if errors.Is(err, clientcore.ErrConflict) {
-		f.contendedAt = clock.Now()
-	}
-	return err
-}
-
 // publishLocks writes the local locks to the table and ends a delegation.
 func (m *Manager) publishLocks(w waiter, f *lockedFile) (err error) {
 	defer func() { f.hasFailedPublication.Store(err != nil) }()
 	f.isDelegated = false
 	for f.isInTable && !f.isPublished && !f.session.isLost.Load() {
-		table, version, err := m.readTable(w, f, nil)
+		tables, err := m.readTables(w, f, nil)
 		if err != nil {
 			return err
 		}
 		live := f.getLiveLocks(f.locks)
-		table.locks = append(table.locks, live...)
-		if err := m.writeTable(w, f, &table, version); err == nil {
+		tables.addLocks(live)
+		if err := m.writeTables(w, f, tables); err == nil {
 			f.isPublished, f.isInTable = true, len(live) > 0
 		} else if !errors.Is(err, clientcore.ErrConflict) {
 			return err
@@ -292,38 +245,55 @@ type obstacle struct {
 	lock *lockRange
 	// changed is closed when a local lock changes.
 	changed <-chan struct{}
+	// sessionKey is set for a lock of another mount.
+	sessionKey string
 }
 
-// findObstacle returns nil if requested is compatible with every live lock. It
-// returns the other sessions' table unless f is delegated.
-func (m *Manager) findObstacle(w waiter, f *lockedFile, call *queuedCall, requested *lockRange) (*obstacle, *lockTable, clientcore.Version, error) {
+// findObstacle returns nil if requested is compatible with every live lock. It then
+// returns the other sessions' tables unless f is delegated.
+func (m *Manager) findObstacle(w waiter, f *lockedFile, call *queuedCall, requested *lockRange) (*obstacle, *tableSet, error) {
 	if f.session != nil && !f.session.isLost.Load() {
 		if held := findConflict(f.getLiveLocks(f.locks), requested); held != nil || f.isDelegated {
 			if held == nil {
-				return nil, nil, 0, nil
+				return nil, nil, nil
 			}
-			return &obstacle{held, f.changed}, nil, 0, nil
+			return &obstacle{lock: held, changed: f.changed}, nil, nil
 		}
 	}
-	table, version, err := m.readTable(w, f, call)
-	for err == nil {
+	tables, err := m.readTables(w, f, call)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, table := range tables.getTables() {
+		blocking, err := m.findTableObstacle(w, table, requested)
+		if blocking != nil || err != nil {
+			return blocking, nil, err
+		}
+	}
+	return nil, tables, nil
+}
+
+// findTableObstacle removes the dead sessions that it meets from table.
+func (m *Manager) findTableObstacle(w waiter, table *storedTable, requested *lockRange) (*obstacle, error) {
+	for {
 		held, sessionID := findConflict(table.locks, requested), table.delegateID
 		if held != nil {
 			sessionID = held.sessionID
 		} else if sessionID == 0 {
-			return nil, &table, version, nil
+			return nil, nil
 		}
-		var state sessionState
-		state, err = m.checkSession(w, sessionID)
-		if err == nil && state != sessionDead {
-			if state == sessionOverdue {
-				held = nil
-			}
-			return &obstacle{lock: held}, nil, 0, nil
+		sessionKey := table.getSessionKey(sessionID)
+		state, err := m.checkSession(w, sessionKey)
+		switch {
+		case err != nil:
+			return nil, err
+		case state == sessionOverdue:
+			return &obstacle{}, nil
+		case state == sessionAlive:
+			return &obstacle{lock: held, sessionKey: sessionKey}, nil
 		}
 		table.removeSession(sessionID)
 	}
-	return nil, nil, 0, err
 }
 
 // tryLock grants requested or returns its obstacle.
@@ -337,11 +307,11 @@ func (m *Manager) tryLock(r *request, f *lockedFile, call *queuedCall, requested
 			f.session, f.isInTable, f.isDelegated = s, false, false
 		}
 		requested.sessionID = s.id
-		blocking, table, version, err := m.findObstacle(r, f, call, requested)
+		blocking, tables, err := m.findObstacle(r, f, call, requested)
 		if blocking != nil || err != nil {
 			return blocking, err
 		}
-		if table != nil && call.mustYield(f, append(f.getLiveLocks(f.locks), table.locks...), requested) {
+		if tables != nil && call.mustYield(f, append(f.getLiveLocks(f.locks), tables.getLocks()...), requested) {
 			return &obstacle{}, nil
 		}
 		descriptors, err := f.findDescriptorsToWatch(r, requested)
@@ -359,9 +329,9 @@ func (m *Manager) tryLock(r *request, f *lockedFile, call *queuedCall, requested
 		if err != nil {
 			return nil, err
 		}
-		if table != nil {
-			isDelegated := f.addLocksOrDelegate(table, locks)
-			if err := m.writeTable(r, f, table, version); errors.Is(err, clientcore.ErrConflict) {
+		if tables != nil {
+			isDelegated := f.addLocksOrDelegate(tables, locks)
+			if err := m.writeTables(r, f, tables); errors.Is(err, clientcore.ErrConflict) {
 				continue
 			} else if err != nil {
 				return nil, toLockError(err)
@@ -378,15 +348,17 @@ func (m *Manager) tryLock(r *request, f *lockedFile, call *queuedCall, requested
 	}
 }
 
-// addLocksOrDelegate adds locks to the other sessions' table, or returns true after making it
+// addLocksOrDelegate adds locks to the other sessions' tables, or returns true after making them
 // a delegation. contendedAt may have expired since the read, during the takeover of a dead session.
-func (f *lockedFile) addLocksOrDelegate(table *lockTable, locks []lockRange) bool {
-	if len(table.locks) == 0 && clock.Now()-f.contendedAt >= contentionTime {
-		table.delegateID = f.session.id
-		return true
+func (f *lockedFile) addLocksOrDelegate(tables *tableSet, locks []lockRange) bool {
+	if len(tables.getLocks()) > 0 || clock.Now()-f.contendedAt < contentionTime {
+		tables.addLocks(f.getLiveLocks(locks))
+		return false
 	}
-	table.locks = append(table.locks, f.getLiveLocks(locks)...)
-	return false
+	for _, table := range tables.current {
+		table.delegateID = f.session.id
+	}
+	return true
 }
 
 // commitWrites commits the writes that were made under those of f.locks that remaining lacks.

@@ -3,7 +3,6 @@ package filelock
 import (
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"time"
 
 	"tierstore.example/tierstore/internal/base/clock"
@@ -52,15 +51,13 @@ func decodeLockQueue(data []byte) (waiters []lockWaiter) {
 	return waiters
 }
 
-func (v *Volume) getLockQueueKey(fileID uint64) string {
-	return v.GetInternalKey("lock-queues", strconv.FormatUint(fileID, 16))
-}
-
 // queuedCall is a lock call's position in the queue.
 type queuedCall struct {
-	volume *Volume
-	key    string
-	ticket uint64
+	volume     *Volume
+	descriptor Descriptor
+	// key is that of the queue, or empty until the first read of the tables. directory is the prefix of the second table.
+	key, directory string
+	ticket         uint64
 	// waiters is the queue at the latest attempt.
 	waiters    []lockWaiter
 	isEnqueued bool
@@ -68,8 +65,8 @@ type queuedCall struct {
 	expiry *time.Timer
 }
 
-func newQueuedCall(v *Volume, fileID uint64) *queuedCall {
-	return &queuedCall{volume: v, key: v.getLockQueueKey(fileID), ticket: uint64(time.Now().UnixNano())}
+func newQueuedCall(v *Volume) *queuedCall {
+	return &queuedCall{volume: v, ticket: uint64(time.Now().UnixNano())}
 }
 
 // lockCallIdentity recognizes a call that its thread repeats after a signal.
@@ -86,7 +83,7 @@ func (m *Manager) resumeCall(identity lockCallIdentity) *queuedCall {
 	if isFound && call.expiry.Stop() {
 		return call
 	}
-	return newQueuedCall(m.volume, identity.fileID)
+	return newQueuedCall(m.volume)
 }
 
 // endCall leaves the queue, but keeps the position of an interrupted call for callRestartTime.

@@ -3,7 +3,6 @@ package filelock
 import (
 	"errors"
 	"math/rand/v2"
-	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -12,11 +11,12 @@ import (
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/timeouts"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/rpc/clientwire"
 )
 
 const (
 	// SessionArea is the area of internal keys that holds the sessions.
-	SessionArea = "sessions"
+	SessionArea = clientwire.LockSessionArea
 	// sessionIdleTime is how long a session outlives its last lock.
 	sessionIdleTime = 30 * time.Second
 	// maxObservedSessions bounds the observations of other mounts' sessions.
@@ -32,8 +32,9 @@ type session struct {
 	isLost     atomic.Bool
 }
 
-func (v *Volume) getSessionKey(id uint64) string {
-	return v.GetInternalKey(SessionArea, strconv.FormatUint(id, 16))
+// isValid reports whether s, which may be nil, is under a lease.
+func (s *session) isValid() bool {
+	return s != nil && !s.isLost.Load() && int64(clock.Now()) < s.validUntil.Load()
 }
 
 // isMissingIn reports whether a commit failed with err because the object has been deleted.
@@ -56,9 +57,8 @@ func (s *session) renew(w waiter, v *Volume, conditions ...clientcore.Condition)
 
 // getSession returns a session under a valid lease.
 func (m *Manager) getSession(w waiter) (*session, error) {
-	isValid := func(s *session) bool { return s != nil && !s.isLost.Load() && int64(clock.Now()) < s.validUntil.Load() }
 	m.lastUsedAt.Store(int64(clock.Now()))
-	if s := m.session.Load(); isValid(s) {
+	if s := m.session.Load(); s.isValid() {
 		return s, nil
 	}
 	if err := acquireMutex(w, m.sessionMutex); err != nil {
@@ -66,7 +66,7 @@ func (m *Manager) getSession(w waiter) (*session, error) {
 	}
 	defer m.sessionMutex.Release(1)
 	for s := m.session.Load(); s != nil && !s.isLost.Load(); {
-		if isValid(s) {
+		if s.isValid() {
 			return s, nil
 		}
 		if err := s.renew(w, m.volume, clientcore.IfExists(s.key)); err != nil && !s.isLost.Load() {
@@ -74,7 +74,7 @@ func (m *Manager) getSession(w waiter) (*session, error) {
 		}
 	}
 	s := &session{id: rand.Uint64() | 1}
-	s.key = m.volume.getSessionKey(s.id)
+	s.key = getInternalKey(SessionArea, m.volume.AccessPrefix, s.id)
 	if err := s.renew(w, m.volume); err != nil {
 		return nil, toLockError(err)
 	}
@@ -144,9 +144,8 @@ type observation struct {
 
 // checkSession returns the state of another session, and deletes it if it has
 // stayed unchanged for timeouts.LockSessionLease on this mount's clock.
-func (m *Manager) checkSession(w waiter, id uint64) (sessionState, error) {
+func (m *Manager) checkSession(w waiter, key string) (sessionState, error) {
 	v := m.volume
-	key := v.getSessionKey(id)
 	info, err := v.Client.Stat(w.GetContext(), key)
 	if errors.Is(err, clientcore.ErrNotFound) {
 		return sessionDead, nil
@@ -155,13 +154,13 @@ func (m *Manager) checkSession(w waiter, id uint64) (sessionState, error) {
 	}
 	now := clock.Now()
 	m.mutex.Lock()
-	if m.observations[id].version != info.Version {
+	if m.observations[key].version != info.Version {
 		if len(m.observations) >= maxObservedSessions {
 			clear(m.observations)
 		}
-		m.observations[id] = observation{info.Version, now}
+		m.observations[key] = observation{info.Version, now}
 	}
-	unchangedTime := now - m.observations[id].since
+	unchangedTime := now - m.observations[key].since
 	m.mutex.Unlock()
 	if unchangedTime < timeouts.LockSessionLease {
 		// The wall clock only decides whether a non-blocking call waits for the verdict.
@@ -173,7 +172,8 @@ func (m *Manager) checkSession(w waiter, id uint64) (sessionState, error) {
 	_, err = v.Commit(w, clientcore.Transaction{
 		Conditions: []clientcore.Condition{clientcore.IfVersion(key, info.Version)}, Mutations: newSessionDeletion(key),
 	})
-	if errors.Is(err, clientcore.ErrConflict) {
+	// A node refuses to delete a wider credential's session until the lease has passed in log time too.
+	if errors.Is(err, clientcore.ErrConflict) || errors.Is(err, clientcore.ErrPermission) && m.session.Load().isValid() {
 		return sessionOverdue, nil
 	}
 	return sessionDead, toLockError(err)

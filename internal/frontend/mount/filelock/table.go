@@ -1,14 +1,15 @@
 package filelock
 
 import (
+	"fmt"
 	"slices"
 
 	"tierstore.example/tierstore/internal/base/codec"
 )
 
 const (
-	// lockFormatVersion 1 lacks lockKindClosing.
-	lockFormatVersion = 2
+	// lockFormatVersion 1 lacks lockKindClosing, and 2 lacks lockTable.widerSessions.
+	lockFormatVersion = 3
 	// maxLocksPerFile bounds the ranges that one mount holds in one file.
 	maxLocksPerFile = 1024
 )
@@ -101,19 +102,42 @@ func addRange(locks []lockRange, added lockRange) []lockRange {
 	return append(result, added)
 }
 
-// lockTable is the object that holds the locks of one file on all mounts.
+// lockTable is an object that holds locks of one file.
 type lockTable struct {
 	// delegateID is a session that grants locks without recording them here. No
 	// other session then has or gets any, until it publishes them.
 	delegateID uint64
 	locks      []lockRange
+	// widerSessions lists the sessions whose credential's prefix is shorter than that of the table.
+	widerSessions []widerSession
+}
+
+type widerSession struct {
+	id           uint64
+	prefixLength uint16
 }
 
 // Code implements codec.Message.
 func (t *lockTable) Code(c *codec.Coder) {
-	codec.FormatVersion(c, "lock table", lockFormatVersion, 1)
+	version := uint8(lockFormatVersion)
+	codec.Uint(c, &version)
+	if version == 0 || version > lockFormatVersion {
+		c.Fail(fmt.Sprintf("lock table has format version %d, expected %d", version, lockFormatVersion))
+	}
 	codec.Uint(c, &t.delegateID)
 	codec.Messages(c, &t.locks)
+	if version >= 3 {
+		codec.Slice(c, &t.widerSessions, func(c *codec.Coder, s *widerSession) {
+			codec.Fixed64(c, &s.id)
+			codec.Uint(c, &s.prefixLength)
+		})
+	}
+}
+
+func (t *lockTable) isEmpty() bool { return t.delegateID == 0 && len(t.locks) == 0 }
+
+func (t *lockTable) hasSession(sessionID uint64) bool {
+	return t.delegateID == sessionID || slices.ContainsFunc(t.locks, func(held lockRange) bool { return held.sessionID == sessionID })
 }
 
 func (t *lockTable) removeSession(sessionID uint64) {
@@ -121,4 +145,5 @@ func (t *lockTable) removeSession(sessionID uint64) {
 		t.delegateID = 0
 	}
 	t.locks = slices.DeleteFunc(t.locks, func(held lockRange) bool { return held.sessionID == sessionID })
+	t.widerSessions = slices.DeleteFunc(t.widerSessions, func(s widerSession) bool { return s.id == sessionID })
 }

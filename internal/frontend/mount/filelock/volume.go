@@ -1,5 +1,5 @@
-// Package filelock implements a mount's cluster-wide flock and fcntl locks, with one table
-// object per locked file and one session object per mount.
+// Package filelock implements a mount's cluster-wide flock and fcntl locks, with table
+// objects for each locked file and one session object per mount.
 package filelock
 
 import (
@@ -22,8 +22,9 @@ type Volume struct {
 	Context context.Context
 	Client  *clientcore.Client
 	// Timeout bounds a non-blocking call.
-	Timeout         time.Duration
-	GetInternalKey  func(area, name string) string
+	Timeout time.Duration
+	// AccessPrefix is the prefix of the credential of Client.
+	AccessPrefix    string
 	Commit          func(waiter, clientcore.Transaction) (clientcore.CommitResult, error)
 	RunInBackground func(operation string, task func(waiter) error)
 	// WaitForReleases returns nil once each earlier last close has reached Manager.ReleaseDescriptor.
@@ -50,6 +51,8 @@ type Writer interface {
 type Descriptor interface {
 	Writer
 	IsReadOnly() bool
+	// GetDirectory returns the key of the directory that the file is in now, unless it has been removed.
+	GetDirectory(w waiter) (directory string, isLinked bool, _ error)
 	// FindReadOnlyDescriptors returns those whose close frees the lock that r takes.
 	FindReadOnlyDescriptors(r *request, processID uint32) ([]callers.Descriptor, error)
 	// AddLockCount records that a process group has gained or lost locks. Its calls never overlap.

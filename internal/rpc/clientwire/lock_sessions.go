@@ -1,0 +1,10 @@
+package clientwire
+
+// The key of a mount's lock session is LockSessionPrefix, the prefix of its credential and a random
+// hexadecimal ID. Two more objects have that key and a suffix.
+const (
+	LockSessionArea   = "sessions"
+	LockSessionPrefix = ReservedPrefix + LockSessionArea + "/"
+	LockInquirySuffix = "-inquiry"
+	LockAnswerSuffix  = "-answer"
+)
