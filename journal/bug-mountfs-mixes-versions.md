@@ -4,5 +4,5 @@
 - Symptom: the result had parts from before and after an in-place write.
 - Cause: the fallback read in several calls, and a descriptor sees in-place writes between them.
 - Fix: it reads in one call, which returns one version. If the kernel needs several, the next pass must repeat their result.
-- Test: `mountfs/read_version_test.go`.
+- Test: `TestDirectReadOfLargeFileReturnsOneVersion`, `mountfs/read_version_test.go`.
 - Cost: a file that needs several calls is read twice.
