@@ -155,9 +155,9 @@ func removeChunkedEncoding(encodings string) string {
 	}), ","))
 }
 
-// getMetadata returns the attributes of info that parseMetadata can produce.
-func getMetadata(info *clientcore.Info) []clientcore.ExtendedAttribute {
-	return slices.DeleteFunc(slices.Clone(getCurrentAttributes(info)), func(attribute clientcore.ExtendedAttribute) bool {
+// selectMetadata returns those of attributes that parseMetadata can produce.
+func selectMetadata(attributes []clientcore.ExtendedAttribute) []clientcore.ExtendedAttribute {
+	return slices.DeleteFunc(slices.Clone(attributes), func(attribute clientcore.ExtendedAttribute) bool {
 		return !strings.HasPrefix(attribute.Name, userAttributePrefix) && !strings.HasPrefix(attribute.Name, headerAttributePrefix)
 	})
 }

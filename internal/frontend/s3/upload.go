@@ -110,7 +110,7 @@ func (r *request) readUpload() (*upload, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	u.metadata = getMetadata(&stored.Info)
+	u.metadata = selectMetadata(stored.Extended)
 	return u, codec.Decode(stored.Data, u)
 }
 
