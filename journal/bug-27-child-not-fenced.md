@@ -9,4 +9,5 @@
 - Tests: `TestChildInAnotherProcessGroupIsFenced`, `TestDescendantsAreFencedAfterWorkerCrash`. Two older tests used a child of the
   holder as an unrelated process. They now use an orphan, and require that the child is fenced.
 - Cost: while a lock is held on a mount, each write of a group without locks reads its own and its ancestors' descriptors
-  in `/proc`. An unrelated process that has the locked file open is fenced too, because `/proc` does not show FUSE locks.
+  in `/proc`.
+- Other descriptors of the locked file: see [bug-other-descriptor-counts-as-holder.md](bug-other-descriptor-counts-as-holder.md).

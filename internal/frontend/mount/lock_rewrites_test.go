@@ -121,3 +121,47 @@ func TestDescendantsAreFencedAfterWorkerCrash(t *testing.T) {
 	}
 	m.runShell("mkdir late")
 }
+
+func TestOtherDescriptionOfLockedFileIsNoHolder(t *testing.T) {
+	mounts := startSiteMounts(t, 2, "-supervise")
+	a, b := mounts[0], mounts[1]
+	a.runShell("touch lock; printf old > export")
+	a.open("lock", unix.O_RDONLY)
+	unlock := a.startPausingScript("exec 9< lock; flock -s 9; echo ready; cat; flock -u 9")
+	export := a.open("export", unix.O_WRONLY|unix.O_TRUNC)
+	writeAt(t, export, 0, "half")
+	require.Empty(t, must(unlock()))
+	b.expectContent("export", "old")
+	check(t, export.Close())
+
+	// The orphan has inherited the description, but is no descendant of its opener.
+	resume := a.startPausingScript(`exec 9< lock 8<&0; flock -s 9
+		setsid --fork sh -c 'echo ready; read line <&8; mkdir late; echo done' | cat`)
+	a.crashWorker()
+	a.handOver()
+	a.write("unrelated", "data")
+	require.Contains(t, must(resume()), "No locks available")
+}
+
+func TestTruncationBeforeLockHidesNoLockedUpdate(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.runShell("touch lock; printf 7 > existing")
+	locks := []*os.File{a.open("lock", unix.O_RDONLY), b.open("lock", unix.O_RDONLY)}
+	for _, name := range []string{"new", "existing"} {
+		const flags = unix.O_RDWR | unix.O_CREAT | unix.O_TRUNC
+		first, second := a.open(name, flags), b.open(name, flags)
+		check(t, flock(locks[0], unix.LOCK_EX))
+		expectRead(t, first, 0, 10, "")
+		writeAt(t, first, 0, "1")
+		check(t, flock(locks[0], unix.LOCK_UN))
+		check(t, flock(locks[1], unix.LOCK_EX))
+		if name == "new" {
+			expectRead(t, second, 0, 10, "1")
+		} else {
+			expectErrno(t, "read after a truncation that was not committed", getError(readAt(second, 0, 10)), unix.ESTALE)
+		}
+		check(t, flock(locks[1], unix.LOCK_UN))
+		_ = second.Close()
+		b.expectContent(name, "1")
+	}
+}

@@ -137,6 +137,46 @@ func (f *file) applyFence(r *request, fence *filelock.Fence) error {
 	return err
 }
 
+// commitOutdatedTruncation precedes a read or stat. If the caller has taken a lock since it truncated
+// the file, an earlier holder may have written to it, which the uncommitted truncation would hide.
+// The commit then keeps those writes, or fails with ESTALE.
+func (h *handle) commitOutdatedTruncation(r *request) error {
+	f := h.getVisibleFile(r)
+	if !f.isDirty.Load() || f.writeBufferSize.keptSize.Load() != 0 {
+		return nil
+	}
+	v := f.volume
+	fence, err := v.locks.GetFence(r)
+	if fence == nil {
+		return err
+	}
+	f, err = f.lock(r)
+	if err != nil {
+		return err
+	}
+	defer f.mutex.unlock()
+	d := f.writeBuffer
+	if d == nil || !d.isReplacement() || f.isUnlinked() || !fence.HasGrantAfter(d.truncatedAt) {
+		return nil
+	}
+	var current *cachedRecord
+	if known := f.getPublishedEntry(); known.Version == 0 {
+		current, err = v.fetch(r, known.key)
+	} else {
+		current, err = f.resolve(r, v.fetch)
+	}
+	if err != nil || !current.Exists() {
+		return err
+	}
+	if d.truncated != nil && !d.truncated.isReplacedBy(current) &&
+		current.Size == d.truncated.Size && current.ModifyTime == d.truncated.ModifyTime {
+		return nil
+	}
+	// The lock orders the other changes after those of d, however recent these are.
+	d.idleIntervalCount = minIdleIntervalCount
+	return f.commitOrKeep(r)
+}
+
 // CommitWrites implements filelock.Writer. The descriptors that wrote report a failed commit.
 func (f *file) CommitWrites(w waiter, release filelock.Release) error {
 	if !f.isDirty.Load() {
@@ -188,6 +228,9 @@ func (h *handle) GetDirectory(w waiter) (directory string, isLinked bool, _ erro
 	current, err := f.getCommittedEntry(w)
 	return object.GetParent(current.key), !current.isUnlinked, err
 }
+
+// GetOpenerThreadID implements filelock.Descriptor.
+func (h *handle) GetOpenerThreadID() uint32 { return h.openerThreadID }
 
 // IsReadOnly implements filelock.Descriptor.
 func (h *handle) IsReadOnly() bool { return !canChangeFile(h.flags) }

@@ -152,6 +152,9 @@ func (h *handle) interruptPass() {
 // stat moves a descriptor that has not read yet to the content that it reports, which
 // a transfer or a mapping of that size will need.
 func (h *handle) stat(r *request) (entry, error) {
+	if err := h.commitOutdatedTruncation(r); err != nil {
+		return entry{}, err
+	}
 	f := h.getVisibleFile(r)
 	found, err := f.stat(r)
 	if err != nil || !isReadable(h.flags) || f.isDirty.Load() {
@@ -335,6 +338,9 @@ func (h *handle) getReader(version *cachedRecord) *clientcore.Reader {
 }
 
 func (h *handle) read(r *request, input *fuse.ReadIn) error {
+	if err := h.commitOutdatedTruncation(r); err != nil {
+		return err
+	}
 	offset, length := int64(input.Offset), int64(input.Size)
 	requestedAt := clock.Now()
 	h.passMutex.Lock()

@@ -187,7 +187,7 @@ func (fs *fileSystem) restoreDescriptor(record *descriptorRecord) {
 	open := &openFile{id: record.handleID.Load(), node: n, flags: record.flags}
 	fs.nodes.files[open.id], n.openFiles = open, append(n.openFiles, open)
 	if lockGroup := record.lockGroup.Load(); lockGroup != 0 || record.isDirty.Load() || record.isMoving.Load() {
-		lost := v.newLostDescriptor(record, lockGroup, record.fileID)
+		lost := v.newLostDescriptor(record, lockGroup, record.fileID, record.openerThreadID)
 		lost.mayHaveApplied, open.descriptor = record.mayHaveApplied.Load(), lost
 		return
 	}
@@ -206,20 +206,23 @@ func (fs *fileSystem) restoreDescriptor(record *descriptorRecord) {
 
 // lostDescriptor had unacknowledged changes or locks when its worker crashed.
 type lostDescriptor struct {
-	volume      *volume
-	record      *descriptorRecord
-	lockGroup   int64
-	fileID      uint64
-	removeFence func()
+	volume         *volume
+	record         *descriptorRecord
+	lockGroup      int64
+	fileID         uint64
+	openerThreadID uint32
+	removeFence    func()
 	// mayHaveApplied is that of the descriptorRecord.
 	mayHaveApplied bool
 }
 
-// newLostDescriptor takes descriptorRecord.lockGroup and descriptorRecord.fileID.
-func (v *volume) newLostDescriptor(record *descriptorRecord, lockGroup int64, fileID uint64) *lostDescriptor {
-	d := &lostDescriptor{volume: v, record: record, lockGroup: lockGroup, fileID: fileID, removeFence: func() {}}
+// newLostDescriptor takes the fields of a descriptorRecord.
+func (v *volume) newLostDescriptor(record *descriptorRecord, lockGroup int64, fileID uint64, openerThreadID uint32) *lostDescriptor {
+	d := &lostDescriptor{
+		volume: v, record: record, lockGroup: lockGroup, fileID: fileID, openerThreadID: openerThreadID, removeFence: func() {},
+	}
 	if lockGroup != 0 {
-		d.removeFence = v.locks.AddLostFence(int(lockGroup-1), fileID)
+		d.removeFence = v.locks.AddLostFence(int(lockGroup-1), fileID, openerThreadID)
 	}
 	return d
 }
@@ -237,6 +240,7 @@ func (fs *fileSystem) recordState() {
 			d.record = v.records.allocate()
 			if d.record != nil {
 				d.record.nodeID, d.record.flags, d.record.fileID = open.node.id, open.flags, d.fileID
+				d.record.openerThreadID = d.openerThreadID
 				d.record.isDirty.Store(true)
 				d.record.mayHaveApplied.Store(d.mayHaveApplied)
 				d.record.lockGroup.Store(d.lockGroup)

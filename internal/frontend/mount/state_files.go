@@ -94,13 +94,15 @@ func codeDescriptorAs[T descriptor](c *codec.Coder, opened *descriptor, codeValu
 func (s *stateCoder) codeLostDescriptor(c *codec.Coder, pointer **lostDescriptor) {
 	var lockGroup int64
 	var fileID uint64
+	var openerThreadID uint32
 	if !c.IsDecoding() {
-		lockGroup, fileID = (*pointer).lockGroup, (*pointer).fileID
+		lockGroup, fileID, openerThreadID = (*pointer).lockGroup, (*pointer).fileID, (*pointer).openerThreadID
 	}
 	codec.Int(c, &lockGroup)
 	codec.Fixed64(c, &fileID)
+	codec.Uint(c, &openerThreadID)
 	if c.IsDecoding() {
-		*pointer = s.fs.volume.newLostDescriptor(nil, lockGroup, fileID)
+		*pointer = s.fs.volume.newLostDescriptor(nil, lockGroup, fileID, openerThreadID)
 	}
 	codec.Bool(c, &(*pointer).mayHaveApplied)
 }

@@ -75,16 +75,34 @@ func isReadOnly(info Fields) bool {
 
 func isAbsent(err error) bool { return errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ESRCH) }
 
-// ListOpenInodes returns the inode numbers of a thread's descriptors. It sends no request to their file systems.
-func ListOpenInodes(ctx context.Context, threadID uint32) (inodes []uint64, _ error) {
+// ListOpenFiles returns the numbers of a thread's descriptors by inode number. It sends no request to their file systems.
+func ListOpenFiles(ctx context.Context, threadID uint32) (map[uint64][]int32, error) {
+	files := make(map[uint64][]int32)
 	numbers, _ := listNumbers(threadID, "fd")
 	for _, number := range numbers {
 		if ctx.Err() != nil {
 			return nil, context.Cause(ctx)
 		}
 		if info, err := readDescriptorInfo(threadID, number); err == nil {
-			inodes = append(inodes, info.GetNumber("ino", 10))
+			inode := info.GetNumber("ino", 10)
+			files[inode] = append(files[inode], number)
 		}
 	}
-	return inodes, nil
+	return files, nil
+}
+
+// MayShareDescription is false if the kernel confirms that none of the thread's descriptors in numbers has
+// the open file description of one of the other thread's in otherNumbers.
+func MayShareDescription(threadID uint32, numbers []int32, otherThreadID uint32, otherNumbers []int32) bool {
+	const kcmpFile = 0
+	for _, number := range numbers {
+		for _, otherNumber := range otherNumbers {
+			order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(threadID), uintptr(otherThreadID), kcmpFile,
+				uintptr(number), uintptr(otherNumber), 0)
+			if order == 0 || errno != 0 {
+				return true
+			}
+		}
+	}
+	return false
 }

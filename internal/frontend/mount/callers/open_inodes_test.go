@@ -9,12 +9,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestListOpenInodesEndsWithItsContext(t *testing.T) {
+func TestListOpenFilesEndsWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithCancelCause(t.Context())
-	inodes, err := ListOpenInodes(ctx, uint32(os.Getpid()))
+	inodes, err := ListOpenFiles(ctx, uint32(os.Getpid()))
 	require.NoError(t, err)
 	require.NotEmpty(t, inodes)
 	cancel(unix.ETIMEDOUT)
-	_, err = ListOpenInodes(ctx, uint32(os.Getpid()))
+	_, err = ListOpenFiles(ctx, uint32(os.Getpid()))
 	require.ErrorIs(t, err, unix.ETIMEDOUT)
 }

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/clientcore"
-	"tierstore.example/tierstore/internal/frontend/mount/callers"
 )
 
 // Fence makes a commit depend on the session under which its process group holds
@@ -20,8 +20,15 @@ type Fence struct {
 	lockCount atomic.Int32
 	// isBroken says that the session was lost while lockCount was positive.
 	isBroken atomic.Bool
+	// grantedAt is the clock time of the latest grant of a lock.
+	grantedAt atomic.Int64
 	// writers has a key for each Writer with uncommitted writes of the group.
 	writers sync.Map
+}
+
+// HasGrantAfter reports whether the group has taken a lock after the clock time since. f may be nil.
+func (f *Fence) HasGrantAfter(since time.Duration) bool {
+	return f != nil && f.grantedAt.Load() > int64(since)
 }
 
 // AddWriter makes the release of any of the group's locks commit the writes of writer.
@@ -105,48 +112,6 @@ func (m *Manager) getGroupFence(groupID int) *Fence {
 	return nil
 }
 
-// getFileFences returns, by FileID, the fences of the local locks, except those in excluded.
-func (m *Manager) getFileFences(excluded []*Fence) map[uint64][]*Fence {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	fences := make(map[uint64][]*Fence)
-	addFence := func(fileID uint64, fence *Fence) {
-		if !slices.Contains(excluded, fence) && !slices.Contains(fences[fileID], fence) {
-			fences[fileID] = append(fences[fileID], fence)
-		}
-	}
-	for fileID, f := range m.files {
-		for _, held := range f.locks {
-			addFence(fileID, held.holder.fence)
-		}
-	}
-	for lost, fileID := range m.lostFences {
-		addFence(fileID, lost)
-	}
-	return fences
-}
-
-// AppendHolderFences adds to fences those of the locked files that are open in the thread of r
-// or in one of its ancestors.
-func (m *Manager) AppendHolderFences(r *request, fences []*Fence) ([]*Fence, error) {
-	candidates := m.getFileFences(fences)
-	for id := r.Pid; id != 0 && len(candidates) > 0; id = uint32(callers.ReadStatus(id).GetNumber("PPid", 10)) {
-		fileIDs, err := callers.ListOpenInodes(r.GetContext(), id)
-		if err != nil {
-			return nil, err
-		}
-		for _, fileID := range fileIDs {
-			for _, fence := range candidates[fileID] {
-				if !slices.Contains(fences, fence) {
-					fences = append(fences, fence)
-				}
-			}
-			delete(candidates, fileID)
-		}
-	}
-	return fences, nil
-}
-
 // releaseFence removes one lock from a fence. It requires m.mutex.
 func (m *Manager) releaseFence(released *Fence, groupID int) {
 	if released.lockCount.Add(-1) == 0 {
@@ -159,13 +124,13 @@ func (m *Manager) releaseFence(released *Fence, groupID int) {
 
 // AddLostFence refuses the commits of the holders of a lock on fileID that was lost in a
 // crash, until remove is called.
-func (m *Manager) AddLostFence(groupID int, fileID uint64) (remove func()) {
+func (m *Manager) AddLostFence(groupID int, fileID uint64, openerThreadID uint32) (remove func()) {
 	lost := &Fence{session: new(session)}
 	lost.session.isLost.Store(true)
 	lost.isBroken.Store(true)
 	lost.lockCount.Store(1)
 	m.fences[groupID] = append(m.fences[groupID], lost)
-	m.lostFences[lost] = fileID
+	m.lostFences[lost] = lockOrigin{fence: lost, fileID: fileID, openerThreadID: openerThreadID}
 	m.fileCount.Add(1)
 	return func() {
 		m.mutex.Lock()

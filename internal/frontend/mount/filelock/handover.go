@@ -41,6 +41,7 @@ func CodeFence(g *codec.Graph, pointer **Fence) {
 	codec.Reference(g, pointer, func(f *Fence) {
 		codeSession(g, &f.session)
 		codec.Atomic(g.Coder, codec.Bool, &f.isBroken)
+		codec.Atomic(g.Coder, codec.Int[int64], &f.grantedAt)
 		lockCount := int(f.lockCount.Load())
 		codec.Int(g.Coder, &lockCount)
 		f.lockCount.Store(int32(lockCount))

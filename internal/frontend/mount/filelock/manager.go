@@ -80,8 +80,8 @@ type Manager struct {
 	files map[uint64]*lockedFile
 	// fences holds, by process group, the oldest fence that still has locks.
 	fences map[int][]*Fence
-	// lostFences has the FileID of each fence of AddLostFence.
-	lostFences map[*Fence]uint64
+	// lostFences has the fences of AddLostFence.
+	lostFences map[*Fence]lockOrigin
 	// observations is indexed by the key of a session.
 	observations map[string]observation
 	// interruptedCalls maps a lockCallIdentity to its *queuedCall.
@@ -92,7 +92,7 @@ type Manager struct {
 func NewManager(v *Volume) *Manager {
 	return &Manager{
 		volume: v, sessionMutex: semaphore.NewWeighted(1), files: make(map[uint64]*lockedFile),
-		fences: make(map[int][]*Fence), lostFences: make(map[*Fence]uint64),
+		fences: make(map[int][]*Fence), lostFences: make(map[*Fence]lockOrigin),
 		observations: make(map[string]observation),
 	}
 }
@@ -196,6 +196,7 @@ func (m *Manager) setLocks(f *lockedFile, locks []lockRange) {
 				fences = append(fences, &Fence{session: f.session})
 			}
 			m.fences[holder.groupID], holder.fence = fences, fences[len(fences)-1]
+			holder.fence.grantedAt.Store(int64(clock.Now()))
 		}
 		holder.fence.lockCount.Add(1)
 		holder.descriptor.AddLockCount(1, holder.groupID)

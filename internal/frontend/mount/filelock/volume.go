@@ -51,6 +51,7 @@ type Writer interface {
 type Descriptor interface {
 	Writer
 	IsReadOnly() bool
+	GetOpenerThreadID() uint32
 	// GetDirectory returns the key of the directory that the file is in now, unless it has been removed.
 	GetDirectory(w waiter) (directory string, isLinked bool, _ error)
 	// FindReadOnlyDescriptors returns those whose close frees the lock that r takes.

@@ -1,0 +1,89 @@
+package filelock
+
+import (
+	"slices"
+
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
+)
+
+// lockOrigin has what /proc needs to find the open file description of a lock. It does not show FUSE locks.
+type lockOrigin struct {
+	fence  *Fence
+	fileID uint64
+	// processID took the lock, and is zero after a crash of the worker.
+	processID, openerThreadID uint32
+}
+
+// getLockOrigins omits the locks of the fences in excluded.
+func (m *Manager) getLockOrigins(excluded []*Fence) map[lockOrigin]bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	origins := make(map[lockOrigin]bool)
+	addOrigin := func(origin lockOrigin) {
+		if !slices.Contains(excluded, origin.fence) {
+			origins[origin] = true
+		}
+	}
+	for fileID, f := range m.files {
+		for _, held := range f.locks {
+			holder := held.holder
+			addOrigin(lockOrigin{holder.fence, fileID, holder.processID, holder.descriptor.GetOpenerThreadID()})
+		}
+	}
+	for _, origin := range m.lostFences {
+		addOrigin(origin)
+	}
+	return origins
+}
+
+// holderSearch keeps the descriptors that one request has read, by thread and inode number.
+type holderSearch struct {
+	r     *request
+	files map[uint32]map[uint64][]int32
+}
+
+func (s *holderSearch) getDescriptors(threadID uint32, fileID uint64) (_ []int32, err error) {
+	if s.files[threadID] == nil {
+		s.files[threadID], err = callers.ListOpenFiles(s.r.GetContext(), threadID)
+	}
+	return s.files[threadID][fileID], err
+}
+
+// hasDescription reports whether the thread shares a description of the locked file with the process that
+// took the lock or opened it. If neither has the file open any more, each description may be the lock's.
+func (s *holderSearch) hasDescription(threadID uint32, origin lockOrigin) (bool, error) {
+	numbers, err := s.getDescriptors(threadID, origin.fileID)
+	if len(numbers) == 0 {
+		return false, err
+	}
+	isComparable := false
+	for _, otherID := range []uint32{origin.processID, origin.openerThreadID} {
+		otherNumbers, err := s.getDescriptors(otherID, origin.fileID)
+		if err != nil || callers.MayShareDescription(threadID, numbers, otherID, otherNumbers) {
+			return err == nil, err
+		}
+		isComparable = isComparable || len(otherNumbers) > 0
+	}
+	return !isComparable, nil
+}
+
+// AppendHolderFences adds to fences those of the locks whose description is open in the thread of r
+// or in one of its ancestors.
+func (m *Manager) AppendHolderFences(r *request, fences []*Fence) ([]*Fence, error) {
+	origins, search := m.getLockOrigins(fences), holderSearch{r, make(map[uint32]map[uint64][]int32)}
+	for id := r.Pid; id != 0 && len(origins) > 0; id = uint32(callers.ReadStatus(id).GetNumber("PPid", 10)) {
+		for origin := range origins {
+			if !slices.Contains(fences, origin.fence) {
+				isHolder, err := search.hasDescription(id, origin)
+				if err != nil {
+					return nil, err
+				} else if !isHolder {
+					continue
+				}
+				fences = append(fences, origin.fence)
+			}
+			delete(origins, origin)
+		}
+	}
+	return fences, nil
+}
