@@ -31,3 +31,7 @@ Asking the scan's node for the exact references was rejected, because collection
 
 - **Tests:** `TestHoldKeepsOnlyTheBlocksOfItsSnapshot`, `TestStalledScanNarrowsItsHoldToItsBlocks`.
 - **Cost:** A scan that lasts over a second writes 48 KiB to the log each minute.
+
+The first version broke backups on full disks, which accept only 4 KiB of bookkeeping: no renewal succeeded, and the hold lapsed after five
+minutes. A tester (a model) found it: `backup_on_full_disks_loses_hold`. A renewal that fails is now repeated with the filter folded to 3 KiB:
+`TestScanRenewsItsHoldOnFullDisks`.

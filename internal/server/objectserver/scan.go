@@ -139,7 +139,13 @@ func (s *Server) renewHold(ctx context.Context, key string, createdAt object.Tim
 		case <-ctx.Done():
 			mutation = &object.Mutation{Kind: object.Delete, Key: key}
 		}
-		if _, err := s.applyMutation(s.ctx, mutation); err != nil && s.ctx.Err() == nil {
+		_, err := s.applyMutation(s.ctx, mutation)
+		if err != nil && mutation.Kind == object.Put {
+			// Full disks refuse the whole filter.
+			folded := hold.FoldFilter()
+			_, err = s.applyMutation(s.ctx, &object.Mutation{Kind: object.Put, Key: key, Attributes: folded.GetAttributes()})
+		}
+		if err != nil && s.ctx.Err() == nil {
 			s.config.Logger.Warn("cannot update a scan's hold on garbage collection", "key", key, "error", err)
 		}
 	}

@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -26,12 +27,14 @@ const (
 	maxBlockLead = time.Hour
 	// The filter fits an object's attributes. It has 1% of false positives at 30,000 blocks, and half at 200,000.
 	filterSize, filterHashCount = 48 << 10, 3
+	// foldedFilterSize divides filterSize, and fits the bookkeeping that full disks accept.
+	foldedFilterSize = 3 << 10
 )
 
 // BlockFilter is a Bloom filter of blocks, which also excludes those that are newer than all that were added.
 type BlockFilter struct {
 	MaxDeadline object.Timestamp `json:",omitempty"`
-	// Bits is empty, or has filterSize bytes.
+	// Bits is empty, or has filterSize or foldedFilterSize bytes. A folded filter stands for its repetition.
 	Bits []byte `json:",omitempty"`
 }
 
@@ -57,11 +60,11 @@ func (f *BlockFilter) AddRecords(records []object.KeyedRecord) error {
 }
 
 func (f *BlockFilter) mayContain(id object.BlockID) bool {
-	if id.Deadline > f.MaxDeadline || len(f.Bits) != filterSize {
+	if id.Deadline > f.MaxDeadline || len(f.Bits) == 0 {
 		return false
 	}
 	for _, bit := range getFilterBits(id) {
-		if f.Bits[bit/8]&(1<<(bit%8)) == 0 {
+		if f.Bits[bit/8%uint64(len(f.Bits))]&(1<<(bit%8)) == 0 {
 			return false
 		}
 	}
@@ -89,7 +92,7 @@ func (h *Hold) Code(c *codec.Coder) {
 	codec.Uint(c, &h.MaxDeadline)
 	codec.Uint(c, &h.Filter.MaxDeadline)
 	codec.Bytes(c, &h.Filter.Bits)
-	if c.IsDecoding() && len(h.Filter.Bits) != 0 && len(h.Filter.Bits) != filterSize {
+	if c.IsDecoding() && !slices.Contains([]int{0, foldedFilterSize, filterSize}, len(h.Filter.Bits)) {
 		c.Fail("filter has the wrong size")
 	}
 }
@@ -105,12 +108,28 @@ func (h *Hold) keepsBlock(id object.BlockID) bool {
 
 func (h *Hold) mergeHold(other *Hold) {
 	h.MaxDeadline, h.Filter.MaxDeadline = max(h.MaxDeadline, other.MaxDeadline), max(h.Filter.MaxDeadline, other.Filter.MaxDeadline)
-	if len(h.Filter.Bits) == 0 {
-		h.Filter.Bits = make([]byte, len(other.Filter.Bits))
+	h.Filter.mergeBits(other.Filter.Bits, filterSize)
+}
+
+// mergeBits adds the blocks of bits to the filter, which is empty or has size bytes.
+func (f *BlockFilter) mergeBits(bits []byte, size int) {
+	if len(bits) == 0 {
+		return
 	}
-	for index, bits := range other.Filter.Bits {
-		h.Filter.Bits[index] |= bits
+	if len(f.Bits) == 0 {
+		f.Bits = make([]byte, size)
 	}
+	for index := range max(size, len(bits)) {
+		f.Bits[index%size] |= bits[index%len(bits)]
+	}
+}
+
+// FoldFilter returns a hold that full disks accept. It keeps the same blocks, and more garbage.
+func (h *Hold) FoldFilter() Hold {
+	folded := *h
+	folded.Filter.Bits = nil
+	folded.Filter.mergeBits(h.Filter.Bits, foldedFilterSize)
+	return folded
 }
 
 // loadHolds returns the union of the holds that may refer to what was garbage at timestamp. It must run

@@ -24,6 +24,9 @@ func TestHoldKeepsOnlyTheBlocksOfItsSnapshot(t *testing.T) {
 		extent := object.Extent{Block: c.writeBlock(c.nodes[0], 2000).getID(), Length: 2000}
 		hold := maintenance.Hold{CreatedAt: c.metadata.GetLogTime()}
 		require.NoError(t, hold.Filter.AddRecords([]object.KeyedRecord{{Key: name, Record: &object.Record{Value: object.Value{extent}}}}))
+		if name == "second" {
+			hold = hold.FoldFilter()
+		}
 		putHold(name, hold)
 	}
 	// The snapshot of this hold is after the collection's.
