@@ -7,6 +7,14 @@
 - **Tests.** `TestTruncationKeepsLaterAppends` and the others in `replacement_test.go`.
 - **Cost.** An `O_TRUNC` open reads the old content or layout, and its commit reads the record again: one round trip inside the site.
 
+## Cases that a tester (a model) found in the first fix
+
+| Script | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| `rewrite_erases_acknowledged_range` | The latest write was taken to cover the whole content | Any later in-place write gives `ESTALE`, and an idle period is remembered | `TestRewriteThatWritesLastErasesNoOtherRange`, `TestSecondTruncationKeepsAppendThatFirstHasKept` |
+| `new_file_commits_into_later_file` | A new file adopted whichever file had its name, however late | Changes older than 1 s must not cut or overwrite its bytes, and a truncation adopts first | `TestOldChangesOfNewFileSpareOtherCreatorsBytes`, `TestTruncationOfNewFileErasesEarlierContentOfOtherCreator` |
+| `truncation_ignores_local_rewrite` | Only `write` committed the mount's pending rewrites first | Every change of the size does | `TestChangeOfSizeFollowsLocalRewrite` |
+
 ## What failed
 
 - **Acknowledging a rewrite without applying it,** if the other rewrite had the later wall time (c575f4f). Nine fault tests reported histories that are not linearizable, and the commit was reverted. The argument was that the rewrite can be ordered just before the other. That is false if the other is a transaction that read the truncated version, and a record does not say whether its writer read anything. `TestAcknowledgedRewriteFollowsTransactionThatReadOldContent` has that case.
@@ -16,3 +24,5 @@
 ## What remains
 
 Of two rewrites the last to close wins, although a local disk keeps the last to write. An error there would fail ordinary concurrent writers, so it is returned only after 1 to 1.5 s without a write. In a truncation's first second, wall times decide whether another's in-place write is concurrent. A wrong decision gives `ESTALE` or the order of the closes, and both are linearizable.
+
+An in-place write that extends the file and repeats all of its old bytes ("1" to "10") leaves the same record as an append, so its tail is kept (`TestRewriteDoesNotTakeLongerOverwriteForAppend`). Telling them apart needs a new field in the record. `ESTALE` after every append would fail the truncation of a busy log.

@@ -60,7 +60,7 @@ func (c *Client) commitRecorded(ctx context.Context, transaction *Transaction) (
 		}
 		mayRetry = mayRetry && (retryCount == 1 || !errors.Is(err, ErrTooLarge))
 		if delay := getBackoffDelay(retryCount); !mayRetry || delay > time.Until(deadline) || clock.Sleep(ctx, delay) != nil {
-			return CommitResult{}, fmt.Errorf("commit: %w", err)
+			return CommitResult{}, fmt.Errorf("commit: %w", markUndecided(&request, err))
 		}
 	}
 }

@@ -66,11 +66,14 @@ func removePrivileges(r *request, open *openFile) error {
 
 // extendCommitted returns false if no other site can change the size of the content.
 func (h *handle) extendCommitted(r *request, size int64) (isDone bool, _ error) {
+	if err := h.file.Load().commitRewrites(r); err != nil {
+		return false, err
+	}
 	f, err := h.file.Load().lock(r)
 	if err != nil {
 		return false, err
 	}
-	defer f.mutex.unlock()
+	defer f.mergeAndUnlock(r)
 	err = h.reportLoss()
 	if err != nil || f.isUnlinked() || f.writeBuffer != nil && f.writeBuffer.isReplacement() {
 		return false, err

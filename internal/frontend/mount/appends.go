@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"slices"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
@@ -80,4 +82,20 @@ func (f *file) commitAppends(r *request, baseSize, end int64) error {
 		return nil
 	}
 	return f.commitOrKeepInPlace(r)
+}
+
+// syncAppendOffsets follows the grant of a lock through h. The kernel computes the offset after an
+// append from its cached size, which the lock's previous holder may have outdated.
+func (fs *fileSystem) syncAppendOffsets(r *request, h *handle) {
+	f := h.file.Load()
+	fs.volume.mutex.Lock()
+	hasAppender := slices.ContainsFunc(f.handles, func(other *handle) bool { return isAppending(other.flags) })
+	fs.volume.mutex.Unlock()
+	if !hasAppender {
+		return
+	}
+	current, err := f.resolve(r, fs.volume.fetch)
+	if err == nil && current.Exists() {
+		fs.syncFileNodes(r, nil, nil, &current.Info)
+	}
 }

@@ -24,15 +24,24 @@ func (f *file) commit(w waiter) error {
 // commitOrKeep is commit for a caller that does not tell the writers of a failure. After a
 // transient one it keeps the write buffer for the write-back.
 func (f *file) commitOrKeep(w waiter) error {
-	wasPending := f.isPending
 	err := f.commitOrKeepInPlace(w)
-	if err == nil && wasPending && !f.isPending {
+	if f.isDuplicate && f.writeBuffer == nil {
 		f.handOverHandles()
 	}
 	return err
 }
 
-// commitOrKeepInPlace is commitOrKeep for a caller that goes on using f.
+// mergeAndUnlock unlocks f.mutex after a call that may have ended a pending file. The descriptors of
+// one file must share a write buffer, so it first commits what a duplicate has buffered since.
+func (f *file) mergeAndUnlock(w waiter) {
+	if f.isDuplicate {
+		// The writers' next fsync or close reports a failure.
+		_ = f.commitOrKeep(w)
+	}
+	f.mutex.unlock()
+}
+
+// commitOrKeepInPlace is commitOrKeep for a caller that goes on using f, and ends with mergeAndUnlock.
 func (f *file) commitOrKeepInPlace(w waiter) error {
 	if f.writeBuffer == nil {
 		return nil
@@ -132,8 +141,13 @@ func (f *file) submitMutations(w waiter, info clientcore.Info, transaction clien
 		f.writeBuffer.attributes.ChangeTime, info.ChangeTime = now.UnixNano(), now.UnixNano()
 	}
 	transaction.WallTime = f.writeBuffer.attributes.ChangeTime
+	err := v.cancelUndecidedCommit(w, known.FileID)
+	if err != nil {
+		return err
+	}
 	f.recordSubmission()
 	result, err := v.commitFenced(w, transaction, f.writeBuffer.fence)
+	v.recordUndecidedCommit(known.FileID, err)
 	f.recordOutcome(err)
 	if err != nil {
 		return err
@@ -200,8 +214,9 @@ func (f *file) handOverHandles() {
 	v := f.volume
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	f.isDuplicate = false
 	for _, other := range v.files[f.fileID] {
-		if other == f || other.isPrivate || other.key != f.key {
+		if other == f || other.isPrivate || other.isDuplicate || other.key != f.key {
 			continue
 		}
 		for _, h := range f.handles {
@@ -215,7 +230,7 @@ func (f *file) handOverHandles() {
 }
 
 // writeBack commits in-place writes and appends that no close or fsync has
-// followed. A replacement waits for its close, so that nobody sees a part of it.
+// followed. A replacement, unless it is a log, waits for its close, so that nobody sees a part of it.
 func (f *file) writeBack(w waiter) error {
 	if f.mutex.lock(w) != nil {
 		// The holder may be a read, which commits nothing.
@@ -236,7 +251,9 @@ func (f *file) writeBack(w waiter) error {
 	if !isRetry && writeBuffer.isReplacement() {
 		f.countIdleInterval()
 	}
-	if !isRetry && (writeBuffer.isReplacement() || f.isPending && len(writeBuffer.appended) == 0) {
+	writeBuffer.pattern.intervalCount++
+	isRewrite := writeBuffer.isReplacement() || f.isPending && len(writeBuffer.appended) == 0
+	if isRewrite && !isRetry && !writeBuffer.pattern.isDueLog() {
 		f.scheduleWriteBack()
 		return nil
 	}

@@ -66,10 +66,13 @@ type file struct {
 	isPrivate bool
 	isSealed  bool
 	// isShared says that other descriptors may use a pending file without waiting,
-	// and isInherited that another process has had its descriptor.
-	isShared, isInherited bool
+	// isInherited that another process has had its descriptor, and isRedirected that one has written to it.
+	isShared, isInherited, isRedirected bool
 	// isTemporary says that the file was unlinked before its first commit.
 	isTemporary bool
+	// isDuplicate says that the file has ceased to be pending, and has yet to hand its descriptors
+	// over to the shared one. Changing it requires both mutexes.
+	isDuplicate bool
 	// isGone says that the file was removed and cannot get a hold.
 	isGone bool
 
@@ -121,9 +124,19 @@ func (f *file) isUnlinked() bool {
 // isVisibleTo reports whether a thread may see the state of a pending file.
 func (f *file) isVisibleTo(threadID uint32) bool {
 	f.volume.mutex.Lock()
-	isPublic := !f.isPrivate || f.isInherited
+	isPublic, isInherited := !f.isPrivate || f.isRedirected, f.isInherited
 	f.volume.mutex.Unlock()
-	return f.isNew || isPublic || isSameProcess(threadID, f.opener.Pid)
+	return f.isNew || isPublic || isSameProcess(threadID, f.opener.Pid) || isInherited && mayInheritFrom(threadID, f.opener.Pid)
+}
+
+// noteRedirection follows a write by a thread. The redirected output of a child is visible on
+// this mount, as it is after a shell's redirection. It requires f.mutex.
+func (f *file) noteRedirection(threadID uint32) {
+	if f.isPending && f.isInherited && !f.isRedirected && !isSameProcess(threadID, f.opener.Pid) {
+		f.volume.mutex.Lock()
+		defer f.volume.mutex.Unlock()
+		f.isRedirected = true
+	}
 }
 
 // seal requires volume.mutex.
@@ -267,6 +280,9 @@ func (f *file) adoptExisting(w waiter) error {
 		return nil
 	}
 	err = f.checkAdoption(w, known, current.Info)
+	if err == nil {
+		err = f.checkAdoptedContent(w, known.key)
+	}
 	if err != nil {
 		return err
 	}
@@ -330,6 +346,9 @@ func (f *file) endPending() {
 	defer f.volume.mutex.Unlock()
 	f.volume.removePendingFile(f)
 	f.seal()
+	f.isDuplicate = slices.ContainsFunc(f.volume.files[f.fileID], func(other *file) bool {
+		return other.key == f.key && !other.isPrivate
+	})
 	f.isPending, f.isPrivate = false, false
 	f.volume.noteRewrites(f.fileID)
 }
@@ -376,7 +395,7 @@ func (f *file) stat(r *request) (entry, error) {
 	if err != nil {
 		return entry{}, err
 	}
-	defer f.mutex.unlock()
+	defer f.mergeAndUnlock(r)
 	if f.isPending && f.getPublishedInfo().Version != 0 {
 		// Another site may have removed the file that is being rewritten.
 		_, err = f.resolve(r, f.volume.fetch)

@@ -90,6 +90,16 @@ func (v *volume) openCommitted(
 func (v *volume) openPending(r *request, at address, current *cachedRecord, flags uint32) (descriptor, entry, error) {
 	info := current.Info
 	at.fileID = info.FileID
+	isImmediate := flags&unix.O_TRUNC != 0 && flags&unix.O_APPEND != 0
+	if isImmediate {
+		// Their later commits would undo this truncation.
+		v.mutex.Lock()
+		rewrites := v.findRewrites(at)
+		v.mutex.Unlock()
+		if err := commitFiles(r, rewrites); err != nil {
+			return nil, entry{}, err
+		}
+	}
 	fence, fenceErr := v.locks.GetFence(r)
 	writerFences, writerErr := v.findWriterFences(r, fence, true)
 	if fenceErr != nil || writerErr != nil {
@@ -110,7 +120,6 @@ func (v *volume) openPending(r *request, at address, current *cachedRecord, flag
 		}
 	}
 	f.writeBuffer.fence = fence
-	isImmediate := flags&unix.O_TRUNC != 0 && flags&unix.O_APPEND != 0
 	f.writeBuffer.isImmediate = isImmediate
 	f.lastInfo = f.writeBuffer.getInfo(info)
 	if f.writeBuffer.isReplacement() {

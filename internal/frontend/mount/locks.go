@@ -89,7 +89,11 @@ func (fs *fileSystem) setLock(r *request) error {
 	case err != nil:
 		return err
 	}
-	return fs.volume.locks.Lock(r, fileID, h)
+	err = fs.volume.locks.Lock(r, fileID, h)
+	if err == nil {
+		fs.syncAppendOffsets(r, h)
+	}
+	return err
 }
 
 func (fs *fileSystem) getLock(r *request) error {

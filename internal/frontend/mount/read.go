@@ -427,7 +427,7 @@ func (h *handle) readFromBuffer(r *request, f *file, requested byteRange, choose
 	if err != nil {
 		return false, err
 	}
-	defer f.mutex.unlock()
+	defer f.mergeAndUnlock(r)
 	if f.isPending && f.failure != nil {
 		return false, f.failure
 	}

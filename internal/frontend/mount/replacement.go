@@ -2,6 +2,7 @@ package mount
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -35,16 +36,18 @@ type truncation struct {
 	truncated *cachedRecord
 	// truncatedAt is a clock time.
 	truncatedAt time.Duration
-	// truncationTime and writeTime, that of the latest change of the content, are wall times.
-	truncationTime, writeTime int64
-	// idleIntervalCount is the number of write-back intervals that have ended since writeTime.
+	// truncationTime is a wall time.
+	truncationTime int64
+	// idleIntervalCount is the number of write-back intervals since the latest change of the content.
 	idleIntervalCount int
+	// hasIdleContent says that it has reached minIdleIntervalCount while the content was not empty.
+	hasIdleContent bool
 	// isImmediate says that the truncating call commits the replacement, which therefore follows all other commits.
 	isImmediate bool
 }
 
 func (t *truncation) recordTruncation(truncated *cachedRecord) {
-	t.truncated, t.truncatedAt, t.truncationTime = truncated, clock.Now(), t.writeTime
+	*t = truncation{truncated: truncated, truncatedAt: clock.Now(), truncationTime: time.Now().UnixNano()}
 }
 
 func (t *truncation) getTruncatedSize() int64 {
@@ -60,10 +63,11 @@ func (f *file) countIdleInterval() {
 	if d.idleIntervalCount >= minIdleIntervalCount || v.overload.isActive() || v.pause.isActive() {
 		return
 	}
-	// The writer's close may be waiting for the kernel's lock on the inode.
-	if d.idleIntervalCount == 0 || !f.isPending || !hasUninterruptibleThread(f.opener.Pid) {
+	// The writer's close may be waiting for the kernel's lock on the inode, or follow a slow call.
+	if d.idleIntervalCount == 0 || !f.isPending || !hasBlockedThread(f.opener.Pid) {
 		d.idleIntervalCount++
 	}
+	d.hasIdleContent = d.hasIdleContent || d.idleIntervalCount >= minIdleIntervalCount && d.size > 0
 }
 
 // fetchTruncated is the fetchFunction for a version that is about to be truncated.
@@ -74,6 +78,17 @@ func (v *volume) fetchTruncated(w waiter, key string) (*cachedRecord, error) {
 		return v.fetch(w, key)
 	}
 	return current, nil
+}
+
+// resolveTruncated returns the version that a truncation to zero erases, or nil if no commit has
+// created the file. It requires f.mutex.
+func (f *file) resolveTruncated(w waiter) (*cachedRecord, error) {
+	if f.isPending && f.writeBuffer != nil {
+		if err := f.adoptExisting(w); err != nil || f.getPublishedInfo().Version == 0 {
+			return nil, err
+		}
+	}
+	return f.resolve(w, f.volume.fetchTruncated)
 }
 
 // submitReplacement is submitChanges for a write buffer that replaces the content. It requires f.mutex.
@@ -146,6 +161,7 @@ func (f *file) submitOnVersion(
 	switch {
 	case d.size == 0 && d.getTruncatedSize() == 0:
 		// The truncation of an empty file has changed no content.
+		d.raiseTimes(current)
 		return f.submitAttributes(w, known, condition)
 	case d.erasesLaterChanges(current, isReplaced, isLater):
 		return unix.ESTALE
@@ -156,20 +172,28 @@ func (f *file) submitOnVersion(
 // erasesLaterChanges reports whether a local disk would keep bytes of current, which others have
 // replaced or changed in place since the truncation.
 func (d *writeBuffer) erasesLaterChanges(current *cachedRecord, isReplaced, isLater bool) bool {
-	isLonger := current.Size > d.size
+	hasUnwrittenBytes := current.Size > d.size || d.pattern.hasSeek
 	switch {
 	case current.Size == 0 && d.size == 0:
 		return false
-	case d.idleIntervalCount >= minIdleIntervalCount:
+	case d.idleIntervalCount >= minIdleIntervalCount || d.hasIdleContent:
 		return true
-	case !isReplaced:
-		return isLater && (isLonger || current.ChangeTime > d.writeTime)
+	case !isReplaced || d.size == 0:
+		return isLater
 	case current.Version != current.Generation:
-		// The replacement may have been appended to.
-		return isLater && isLonger
+		// The replacement may have been appended to, or changed in place.
+		return isLater && hasUnwrittenBytes
 	}
 	// The first commit of a new log cannot be told from a rewrite.
-	return d.truncated == nil && isLonger && clock.Now()-d.truncatedAt > raceTime
+	return d.truncated == nil && hasUnwrittenBytes && clock.Now()-d.truncatedAt > raceTime
+}
+
+// raiseTimes precedes a commit that keeps the changes of current, which may be later than those of d.
+func (d *writeBuffer) raiseTimes(current *cachedRecord) {
+	if d.attributes.ModifyTime == d.attributes.ChangeTime {
+		d.attributes.ModifyTime = max(d.attributes.ModifyTime, current.ModifyTime)
+	}
+	d.attributes.ChangeTime = max(d.attributes.ChangeTime, current.ChangeTime)
 }
 
 // submitAttributes commits the write buffer without its content.
@@ -188,6 +212,7 @@ func (f *file) submitWithAppends(w waiter, known *entry, current *cachedRecord, 
 	d := f.writeBuffer
 	getContent := d.getValue
 	if appendedSize := current.Size - d.truncated.Size; appendedSize > 0 {
+		d.raiseTimes(current)
 		getContent = func(base clientcore.Value) clientcore.Value {
 			appended := clientcore.CopyOf(known.key, current.Info).Slice(d.truncated.Size, appendedSize)
 			return clientcore.Concat(d.getValue(base), appended)
@@ -218,6 +243,41 @@ func (f *file) submitContent(
 	info := d.getInfo(known.Info)
 	info.Size, info.Generation = content.GetSize(), 0
 	return f.submitMutations(w, info, clientcore.Transaction{Conditions: conditions, Mutations: mutations})
+}
+
+// checkAdoptedContent returns ESTALE if the in-place changes of a new file would cut or overwrite
+// bytes that another creator may have committed under key after them. It requires f.mutex.
+func (f *file) checkAdoptedContent(w waiter, key string) error {
+	d := f.writeBuffer
+	if d.isReplacement() || d.firstChangeAt == 0 || clock.Now()-d.firstChangeAt <= raceTime {
+		return nil
+	}
+	current, err := f.volume.fetchForReading(w, key)
+	if err != nil || !current.Exists() {
+		return err
+	} else if current.Size > d.keptSize {
+		return unix.ESTALE
+	}
+	written := []byteRange{{d.lowerOffset, d.lowerOffset + max(d.uploadedSize, d.lower.GetSize())}}
+	for _, dirty := range d.ranges {
+		written = append(written, byteRange{dirty.offset, dirty.getEnd()})
+	}
+	reader := f.volume.client.NewReader(w.GetContext(), *current.getObject())
+	defer reader.Close()
+	for _, overwritten := range written {
+		end := min(overwritten.end, current.Size)
+		for offset := overwritten.start; offset < end; offset += uploadBufferSize {
+			data := make([]byte, min(end-offset, uploadBufferSize))
+			if _, err := reader.ReadAt(data, offset); err != nil {
+				return err
+			}
+			// Zeros are the holes that a writer of other ranges leaves.
+			if slices.Max(data) != 0 {
+				return unix.ESTALE
+			}
+		}
+	}
+	return nil
 }
 
 // hasOnlyAppends reports whether current is d.truncated followed by zero or more appends.

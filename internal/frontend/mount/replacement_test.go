@@ -119,18 +119,19 @@ func TestIdleRewriteDoesNotEraseLaterRewrite(t *testing.T) {
 	a.expectContent("f", "later")
 }
 
+// A shell opens the file, closes that descriptor, and writes in place through a duplicate.
 func TestConcurrentShellRedirectionsSucceed(t *testing.T) {
-	var group sync.WaitGroup
-	mounts := startSiteMounts(t, 2)
-	for _, m := range mounts {
-		group.Go(func() {
-			output, err := m.newShell("for index in $(seq 100); do echo record > f || exit; done").CombinedOutput()
-			if err != nil {
-				t.Errorf("the redirections failed with %v: %s", err, output)
-			}
-		})
-	}
-	group.Wait()
+	a, b, _ := startMounts(t)
+	a.write("f", "old")
+	first := a.open("f", unix.O_WRONLY|unix.O_TRUNC)
+	check(t, closeDuplicate(first))
+	second := b.open("f", unix.O_WRONLY|unix.O_TRUNC)
+	must(first.WriteString("first"))
+	check(t, first.Close())
+	check(t, closeDuplicate(second))
+	must(second.WriteString("second"))
+	check(t, second.Close())
+	a.expectContent("f", "second")
 }
 
 func TestTruncationOfBusyLogKeepsLaterAppends(t *testing.T) {

@@ -18,7 +18,8 @@ func (f *file) isOpenedInSequenceWith(threadID uint32) bool {
 	return f.opener.Pid == threadID && callers.ReadStatus(threadID).GetNumber("Threads", 10) == 1
 }
 
-// findRewrites returns the pending files that will replace the content of f, oldest first.
+// findRewrites returns the pending files that will replace the content of f, oldest first, and then
+// the duplicates whose commit in mergeAndUnlock has failed.
 func (f *file) findRewrites() []*file {
 	if !f.mayHaveRewrites.Load() {
 		return nil
@@ -26,11 +27,19 @@ func (f *file) findRewrites() []*file {
 	v := f.volume
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	rewrites := slices.DeleteFunc(slices.Clone(v.pendingFiles[f.key]), func(other *file) bool {
-		return other.fileID != f.fileID
-	})
+	rewrites := v.findRewrites(f.address)
+	for _, other := range v.files[f.fileID] {
+		if other != f && other.isDuplicate {
+			rewrites = append(rewrites, other)
+		}
+	}
 	f.mayHaveRewrites.Store(len(rewrites) > 0)
 	return rewrites
+}
+
+// findRewrites returns the pending files of the file at, oldest first. It requires v.mutex.
+func (v *volume) findRewrites(at address) []*file {
+	return slices.DeleteFunc(slices.Clone(v.pendingFiles[at.key]), func(other *file) bool { return other.fileID != at.fileID })
 }
 
 // noteRewrites follows an addition to v.files[fileID], or the end of a pending file. It requires v.mutex.
@@ -41,11 +50,13 @@ func (v *volume) noteRewrites(fileID uint64) {
 	}
 }
 
-// commitRewrites precedes a write to f, which their later commit would drop. Their descriptors
+// commitRewrites precedes a write to f or a change of its size, which their later commit would drop. Their descriptors
 // then share f.
-func (f *file) commitRewrites(w waiter) error {
-	for _, rewrite := range f.findRewrites() {
-		err := rewrite.lockAndCommit(w)
+func (f *file) commitRewrites(w waiter) error { return commitFiles(w, f.findRewrites()) }
+
+func commitFiles(w waiter, files []*file) error {
+	for _, f := range files {
+		err := f.lockAndCommit(w)
 		if err != nil {
 			return err
 		}
@@ -120,12 +131,9 @@ func (v *volume) truncateOwnRewrite(r *request, pending *file, flags uint32) (de
 	if err != nil {
 		return nil, err
 	}
-	var truncated *cachedRecord
-	if found.Version != 0 {
-		truncated, err = f.resolve(r, v.fetchTruncated)
-		if err != nil {
-			return nil, err
-		}
+	truncated, err := f.resolveTruncated(r)
+	if err != nil {
+		return nil, err
 	}
 	err = f.writeBuffer.truncate(r, 0)
 	if err != nil {

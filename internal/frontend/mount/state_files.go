@@ -171,7 +171,7 @@ func (s *stateCoder) codeFile(c *codec.Coder, pointer **file) {
 	codec.Reference(s.Graph, pointer, func(f *file) {
 		wasPending, hasTimer := f.sealed != nil, f.writeBackTimer != nil
 		codec.Each(c, codec.Bool, &wasPending, &hasTimer, &f.isNew, &f.isPrivate, &f.isSealed, &f.isShared,
-			&f.isInherited, &f.isTemporary, &f.isGone, &f.isPending)
+			&f.isInherited, &f.isRedirected, &f.isDuplicate, &f.isTemporary, &f.isGone, &f.isPending)
 		codec.Atomic(c, codec.Bool, &f.isDirty, &f.mayHaveRewrites, &f.isAbandoned)
 		codec.Atomic(c, codec.Int[int64], &f.writeBufferSize.keptSize, &f.writeBufferSize.size,
 			&f.writeBufferSize.appendedSize)
@@ -220,9 +220,10 @@ func (s *stateCoder) codeWriteBuffer(c *codec.Coder, pointer **writeBuffer) {
 		hasUploader := d.uploader != nil
 		codec.Each(c, codec.Bool, &hasUploader, &d.isUploading, &d.hasUploadBuffer)
 		codec.Each(c, codec.Int, &d.keptSize, &d.size, &d.lowerOffset, &d.uploadedSize, &d.memorySize)
-		codec.Each(c, codec.Int, &d.truncationTime, &d.writeTime)
-		codec.Int(c, &d.truncatedAt)
-		codec.Int(c, &d.idleIntervalCount)
+		codec.Int(c, &d.truncationTime)
+		codec.Each(c, codec.Int, &d.truncatedAt, &d.firstChangeAt)
+		codec.Each(c, codec.Int, &d.idleIntervalCount, &d.pattern.writeCount, &d.pattern.lineWriteCount, &d.pattern.intervalCount)
+		codec.Each(c, codec.Bool, &d.pattern.isAtLineEnd, &d.pattern.hasSeek, &d.hasIdleContent)
 		s.codeSnapshot(c, &d.truncated)
 		d.lower.CodeState(c)
 		codec.Slice(c, &d.ranges, func(_ *codec.Coder, written *dirtyRange) {

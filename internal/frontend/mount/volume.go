@@ -42,6 +42,7 @@ type volume struct {
 	// moveCount counts the move records since the last deletion of expired ones.
 	moveCount           atomic.Int64
 	writeBufferEndTimes writeBufferEndTimes
+	undecided           undecidedCommits
 	// overload says that a request has just been slow.
 	overload expiringFlag
 	// pause says that a handover may be deferring requests.
@@ -338,9 +339,14 @@ func (v *volume) updateCommitted(r *request, current entry, update change) (entr
 	if err != nil {
 		return entry{}, err
 	}
+	err = v.cancelUndecidedCommit(r, current.FileID)
+	if err != nil {
+		return entry{}, err
+	}
 	_, err = v.commitForCaller(r, clientcore.Transaction{
 		Conditions: []clientcore.Condition{condition}, Mutations: mutations, WallTime: changes.attributes.ChangeTime,
 	})
+	v.recordUndecidedCommit(current.FileID, err)
 	return v.newEntry(current.getAddress(), changes.getInfo(current.Info)), err
 }
 

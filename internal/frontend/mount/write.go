@@ -28,7 +28,7 @@ func (h *handle) write(r *request, input *fuse.WriteIn, data []byte) error {
 	if err != nil {
 		return err
 	}
-	defer f.mutex.unlock()
+	defer f.mergeAndUnlock(r)
 	offset, callLength, err := f.locateWrite(r, input)
 	if err != nil {
 		return err
@@ -88,6 +88,7 @@ func (h *handle) applyWrite(r *request, f *file, input *fuse.WriteIn, offset int
 	if err != nil {
 		return err
 	}
+	f.noteRedirection(r.Pid)
 	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		f.writeBuffer.dropPrivileges(&r.Caller, f.writeBuffer.getInfo(f.getPublishedInfo()).Mode)
 	}
@@ -141,11 +142,16 @@ func (f *file) update(r *request, edit editor) (entry, error) {
 // of handles for writing, and uses a descriptor or has not committed the file yet. Then
 // the change shares the commit of its close.
 func (f *file) updateThrough(r *request, handles []*handle, edit editor) (entry, error) {
+	if r.Opcode == fusedevice.OpSetAttr && fusedevice.GetInput[fuse.SetAttrIn](r).Valid&fuse.FATTR_SIZE != 0 {
+		if err := f.commitRewrites(r); err != nil {
+			return entry{}, err
+		}
+	}
 	f, err := f.lock(r)
 	if err != nil {
 		return entry{}, err
 	}
-	defer f.mutex.unlock()
+	defer f.mergeAndUnlock(r)
 	current, err := f.getEntry(r)
 	if err != nil {
 		return entry{}, err
@@ -210,10 +216,7 @@ func (f *file) prepareTruncation(r *request) (*cachedRecord, error) {
 			return nil, err
 		}
 	}
-	if f.isPending && f.getPublishedInfo().Version == 0 {
-		return nil, nil
-	}
-	return f.resolve(r, f.volume.fetchTruncated)
+	return f.resolveTruncated(r)
 }
 
 // commitAccess applies a chmod or chown by path to the content that f, if it is a rewrite, will replace.
@@ -236,6 +239,11 @@ func (f *file) commitAccess(r *request, update *change) error {
 func (f *file) prepareWriteBuffer(r *request, isPositional bool) error {
 	if f.isPending && f.failure != nil {
 		return f.failure
+	}
+	if isPositional && f.writeBuffer != nil && f.writeBuffer.canFlattenRanges() && !f.isUnlinked() {
+		if err := f.writeBuffer.flattenRanges(r); err != nil {
+			return f.failWriteBuffer(err)
+		}
 	}
 	fence, err := f.volume.locks.GetFence(r)
 	if err != nil {
@@ -306,6 +314,9 @@ func (h *handle) sync(r *request) error {
 	if h.loss.Load() == nil {
 		err = f.commitIfLinked(r)
 	}
+	if f.successor != nil && err == nil {
+		err = f.successor.syncRewrite(r)
+	}
 	err = cmp.Or(h.reportLoss(), h.reportForeignLoss(), err, rewriteErr)
 	if err == nil {
 		h.acknowledgeChanges()
@@ -313,14 +324,14 @@ func (h *handle) sync(r *request) error {
 	return err
 }
 
-// syncRewrite serves an fsync on another descriptor of the file that f rewrites.
+// syncRewrite serves an fsync on a descriptor that has had another write buffer of the same file.
 func (f *file) syncRewrite(r *request) error {
 	locked, err := f.lock(r)
 	if err != nil {
 		return f.abandonWriteBuffer(err)
 	}
 	defer locked.mutex.unlock()
-	return locked.commit(r)
+	return locked.commitIfLinked(r)
 }
 
 // flush commits on every close of a descriptor with changes (H27), except by a

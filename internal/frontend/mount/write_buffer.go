@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
@@ -47,6 +49,9 @@ type writeBuffer struct {
 	// the write buffer a replacement of the whole content.
 	keptSize int64
 	truncation
+	pattern writePattern
+	// firstChangeAt is the clock time of the first change of the content, or zero.
+	firstChangeAt time.Duration
 	// size is the exact size if the object was truncated, and otherwise a minimum.
 	size int64
 	// lower, at lowerOffset, is the content of a renamed file or of uploader.
@@ -115,7 +120,8 @@ func (d *writeBuffer) getInfo(base clientcore.Info) clientcore.Info {
 
 func (d *writeBuffer) markModified() {
 	now := time.Now().UnixNano()
-	d.attributes.ModifyTime, d.attributes.ChangeTime, d.writeTime, d.idleIntervalCount = now, now, now, 0
+	d.attributes.ModifyTime, d.attributes.ChangeTime, d.idleIntervalCount = now, now, 0
+	d.firstChangeAt = cmp.Or(d.firstChangeAt, clock.Now())
 	d.mask |= clientcore.SetModifyTime
 }
 
@@ -156,7 +162,7 @@ func (d *writeBuffer) truncate(w waiter, size int64) error {
 		}
 		d.ranges = d.ranges[:len(d.ranges)-1]
 	}
-	d.keptSize, d.size = min(d.keptSize, size), size
+	d.keptSize, d.size, d.pattern = min(d.keptSize, size), size, writePattern{hasSeek: size > 0}
 	d.markModified()
 	return nil
 }
@@ -173,6 +179,7 @@ func (d *writeBuffer) append(w waiter, data []byte) error {
 
 // write copies data. After an error the write buffer must be discarded.
 func (d *writeBuffer) write(w waiter, offset int64, data []byte) error {
+	d.pattern.recordWrite(offset, d.size, data)
 	d.size = max(d.size, offset+int64(len(data)))
 	d.markModified()
 	isAfterRanges := len(d.ranges) == 0 || d.ranges[len(d.ranges)-1].getEnd() <= offset

@@ -17,7 +17,7 @@ func (f *file) updateConditionally(r *request, edit editor) (entry, error) {
 		_, err = edit(&current)
 	}
 	if err == nil {
-		err = f.lockAndCommit(r)
+		err = f.commitBeforeCondition(r)
 	}
 	if err != nil {
 		return entry{}, err
@@ -34,4 +34,18 @@ func (f *file) updateConditionally(r *request, edit editor) (entry, error) {
 		return err
 	})
 	return current, err
+}
+
+// commitBeforeCondition commits the write buffer, unless that is a rewrite of an existing file which
+// changes no extended attribute. Its later commit keeps those of the committed version.
+func (f *file) commitBeforeCondition(r *request) error {
+	f, err := f.lock(r)
+	if err != nil {
+		return err
+	}
+	defer f.mutex.unlock()
+	if d := f.writeBuffer; d != nil && d.isReplacement() && d.truncated != nil && len(d.attributes.Extended) == 0 {
+		return nil
+	}
+	return f.commitOrKeep(r)
 }

@@ -1,0 +1,125 @@
+package mount
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/test/expectedfailure"
+)
+
+func TestDescriptorsShareWritesAfterCreatorJoinsFile(t *testing.T) {
+	a, b, _ := startMounts(t)
+	creating := a.open("f", unix.O_RDWR|unix.O_CREAT)
+	b.write("f", "free")
+	reading := a.open("f", unix.O_RDONLY)
+	must(creating.Stat())
+	check(t, creating.Sync())
+	writeAt(t, creating, 0, "sold")
+	expectRead(t, reading, 0, 4, "sold")
+	check(t, reading.Sync())
+	b.expectContent("f", "sold")
+}
+
+func TestDescriptorsShareWritesAfterCommitInMiddleOfRewrite(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("f", "old")
+	syncing, rewriting := a.open("f", unix.O_RDONLY), a.open("f", unix.O_WRONLY|unix.O_TRUNC)
+	for index := range int64(maxWriteBufferRanges + 1) {
+		writeAt(t, rewriting, maxFlattenedSize+2*index, "x")
+	}
+	writeAt(t, rewriting, 0, "sold")
+	check(t, syncing.Sync())
+	expectRead(t, b.open("f", unix.O_RDONLY), 0, 4, "sold")
+}
+
+func TestOldChangesOfNewFileSpareOtherCreatorsBytes(t *testing.T) {
+	a, b, _ := startMounts(t)
+	const flags = unix.O_WRONLY | unix.O_CREAT
+	overlapping, resizing, disjoint := a.open("overlapping", flags), a.open("resizing", flags), a.open("disjoint", flags)
+	writeAt(t, overlapping, 0, "free")
+	check(t, resizing.Truncate(4))
+	writeAt(t, disjoint, 0, "AAAA")
+	// The age of the changes is the trigger.
+	time.Sleep(raceTime)
+	for name, opened := range map[string]*os.File{"overlapping": overlapping, "resizing": resizing} {
+		b.write(name, "sold to Ada")
+		expectErrno(t, "close of "+name, opened.Close(), unix.ESTALE)
+		b.expectContent(name, "sold to Ada")
+	}
+	b.write("disjoint", "\x00\x00\x00\x00BBBB")
+	check(t, disjoint.Close())
+	b.expectContent("disjoint", "AAAABBBB")
+}
+
+func TestTruncationOfNewFileErasesEarlierContentOfOtherCreator(t *testing.T) {
+	a, b, _ := startMounts(t)
+	creating := a.open("f", unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC)
+	b.write("f", "content")
+	check(t, creating.Truncate(0))
+	check(t, creating.Sync())
+	b.expectContent("f", "")
+}
+
+func TestRewriteThatWritesLastErasesNoOtherRange(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("f", "old")
+	rewriting := a.open("f", unix.O_WRONLY|unix.O_TRUNC)
+	check(t, rewriting.Truncate(8))
+	b.patch("f", 4, "BBBB")
+	writeAt(t, rewriting, 0, "AAAAA")
+	writeAt(t, rewriting, 8, "A")
+	expectErrno(t, "close of the rewrite", rewriting.Close(), unix.ESTALE)
+	expectRead(t, b.open("f", unix.O_RDONLY), 4, 4, "BBBB")
+}
+
+func TestSecondTruncationKeepsAppendThatFirstHasKept(t *testing.T) {
+	a, b, store := startMounts(t)
+	a.write("log", "old;")
+	first, second := a.open("log", unix.O_WRONLY|unix.O_TRUNC), b.open("log", unix.O_WRONLY|unix.O_TRUNC)
+	must(store.Apply(t.Context(), clientcore.Append(a.prefix+"log", clientcore.Bytes([]byte("record;")))))
+	check(t, first.Close())
+	expectErrno(t, "close of the second truncation", second.Close(), unix.ESTALE)
+	b.expectContent("log", "record;")
+}
+
+func TestRewriteDoesNotTakeLongerOverwriteForAppend(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("counter", "1")
+	rewriting := a.open("counter", unix.O_WRONLY|unix.O_TRUNC)
+	b.patch("counter", 0, "10")
+	writeAt(t, rewriting, 0, "777")
+	expected := "777"
+	if rewriting.Close() != nil {
+		expected = "10"
+	}
+	actual := string(must(os.ReadFile(b.getPath("counter"))))
+	expectedfailure.Run(t, "A rewrite ends with the tail of another's write", func(t require.TestingT) {
+		require.Equal(t, expected, actual)
+	})
+}
+
+func TestChangeOfSizeFollowsLocalRewrite(t *testing.T) {
+	a, b, _ := startMounts(t)
+	for expected, changeSize := range map[string]func(other *os.File){
+		"01234":              func(other *os.File) { check(t, other.Truncate(5)) },
+		"0123456789\x00\x00": func(other *os.File) { check(t, unix.Fallocate(int(other.Fd()), 0, 0, 12)) },
+		"record": func(*os.File) {
+			log := a.open("f", unix.O_WRONLY|unix.O_TRUNC|unix.O_APPEND)
+			must(log.WriteString("record"))
+			check(t, log.Close())
+		},
+	} {
+		a.write("f", "old content and more")
+		other, rewriting := a.open("f", unix.O_RDWR), a.open("f", unix.O_WRONLY|unix.O_TRUNC)
+		must(rewriting.WriteString("0123456789"))
+		changeSize(other)
+		check(t, other.Close())
+		check(t, rewriting.Close())
+		b.expectContent("f", expected)
+	}
+}

@@ -1,0 +1,87 @@
+package mount
+
+import (
+	"context"
+	"io"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore/clienttest"
+	"tierstore.example/tierstore/internal/test/expectedfailure"
+)
+
+// delayingMetadata answers with an unknown outcome while isDelaying is set, and stores the submission in delayed.
+type delayingMetadata struct {
+	object.Metadata
+	isDelaying *atomic.Bool
+	delayed    *atomic.Pointer[func()]
+}
+
+func (m delayingMetadata) Submit(ctx context.Context, transaction *object.Transaction) (object.Outcome, error) {
+	if !m.isDelaying.Load() {
+		return m.Metadata.Submit(ctx, transaction)
+	}
+	m.delayed.Store(new(func() { must(m.Metadata.Submit(context.Background(), transaction)) }))
+	return object.Outcome{}, object.ErrUnknownOutcome
+}
+
+func TestLateCommitDoesNotOverwriteAcknowledgedWrite(t *testing.T) {
+	isDelaying, delayed := new(atomic.Bool), new(atomic.Pointer[func()])
+	cluster := clienttest.Start(t, clienttest.Options{WrapMetadata: func(_ int, metadata object.Metadata) object.Metadata {
+		return delayingMetadata{metadata, isDelaying, delayed}
+	}})
+	m := startMount(t, cluster.WriteConfig(0), "-timeout", "3s")
+	m.write("f", "old")
+	failing := m.open("f", unix.O_WRONLY)
+	isDelaying.Store(true)
+	writeAt(t, failing, 0, "Ada")
+	expectErrno(t, "close with an unknown outcome", failing.Close(), unix.EIO)
+	isDelaying.Store(false)
+	m.patch("f", 0, "Bob")
+	(*delayed.Load())()
+	m.expectContent("f", "Bob")
+}
+
+func TestLockSetsTheAppendOffset(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("log", "")
+	const flags, record = unix.O_WRONLY | unix.O_APPEND, "record;"
+	descriptors := []int{int(a.open("log", flags).Fd()), int(b.open("log", flags).Fd())}
+	for index := range 6 {
+		descriptor := descriptors[index%2]
+		check(t, unix.Flock(descriptor, unix.LOCK_EX))
+		must(unix.Write(descriptor, []byte(record)))
+		require.EqualValues(t, (index+1)*len(record), must(unix.Seek(descriptor, 0, io.SeekCurrent)))
+		check(t, unix.Flock(descriptor, unix.LOCK_UN))
+	}
+}
+
+// No poll lowers a cached size, so the result does not depend on timing.
+func TestAppendOffsetFollowsRemoteTruncationWithoutLock(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("log", "old records;")
+	appending := b.open("log", unix.O_WRONLY|unix.O_APPEND)
+	a.write("log", "")
+	must(appending.WriteString("new"))
+	actual := must(appending.Seek(0, io.SeekCurrent))
+	expectedfailure.Run(t, "calls that the kernel hides", func(t require.TestingT) { require.EqualValues(t, 3, actual) })
+}
+
+func TestWriteThroughOlderDescriptorDropsSetUserID(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.runShell("echo old > f; chmod 777 f")
+	writer := b.newShell("exec 3>> f; echo; read; echo new >&3")
+	writer.SysProcAttr.Credential = &syscall.Credential{Uid: 9, Gid: 9}
+	input, output := must(writer.StdinPipe()), must(writer.StdoutPipe())
+	check(t, writer.Start())
+	must(output.Read(make([]byte, 1)))
+	a.runShell("chmod 6777 f")
+	must(input.Write([]byte("\n")))
+	check(t, writer.Wait())
+	a.expectAccess("f", "777:0:0")
+}
