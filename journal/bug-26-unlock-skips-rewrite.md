@@ -21,6 +21,9 @@ Two promises conflict here: the lock's writes must be visible (M17), and a parti
 - Registering by the process that took the lock. The kernel reports a close late, so the next rewrite would count as under the lock.
 - Leaving a rewrite private if it is still growing. That loses updates which a local disk keeps, while a local disk shows partial files too.
 
+The first version waited anew each time the kernel restarted the unlock after a signal, so a busy process with a timer never unlocked.
+A rewrite now gets one wait (`TestUnlockWithOpenRewriteOutlastsSignals`).
+
 **Tests.** `TestWritesAreCommittedBeforeTheirLockPassesOn`, `TestUnlockCommitsOpenRewrite`, `TestSharedUnlockCommitsOtherFiles`,
 `TestUnlockCommitsRewriteOfDescendantOnly`.
 

@@ -165,3 +165,26 @@ func TestTruncationBeforeLockHidesNoLockedUpdate(t *testing.T) {
 		b.expectContent(name, "1")
 	}
 }
+
+func TestUnlockWithOpenRewriteOutlastsSignals(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.runShell("touch lock; printf old > f")
+	// The thread keeps the process from being idle, and the kernel restarts the unlock after each signal.
+	resume := a.startPausingScript(`exec timeout -s KILL 60 python3 -uc '
+import fcntl, os, signal, sys, threading
+def spin():
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM])
+    while True: pass
+lock = os.open("lock", os.O_RDONLY)
+fcntl.flock(lock, fcntl.LOCK_EX)
+os.write(os.open("f", os.O_WRONLY | os.O_TRUNC), b"new")
+threading.Thread(target=spin, daemon=True).start()
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 0.1, 0.1)
+fcntl.flock(lock, fcntl.LOCK_UN)
+signal.setitimer(signal.ITIMER_REAL, 0)
+print("ready")
+sys.stdin.read()'`)
+	b.expectContent("f", "new")
+	require.Empty(t, must(resume()))
+}

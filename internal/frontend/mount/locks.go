@@ -213,8 +213,14 @@ func (f *file) waitForConcurrentRewrite(w waiter, release filelock.Release) erro
 	}
 	ctx, cancel := context.WithTimeout(w.GetContext(), release.StartedAt+v.timeout/2-clock.Now())
 	defer cancel()
+	_, err := f.waitForWriter(backgroundTask{ctx}, f.opener.Pid, false)
+	if err != nil {
+		// The kernel restarts an interrupted unlock, which must not wait again.
+		v.mutex.Lock()
+		f.isShared = true
+		v.mutex.Unlock()
+	}
 	// The commit follows whether or not the writer has closed f.
-	_, _ = f.waitForWriter(backgroundTask{ctx}, f.opener.Pid, false)
 	return context.Cause(w.GetContext())
 }
 
