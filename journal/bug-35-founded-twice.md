@@ -13,9 +13,11 @@ executor's store counts as a mark, for disks of earlier releases. The first foun
 The founder also waits for a report from every metadata node that its member list names. Otherwise nine founders that had never reached
 the cluster on their new disks founded another while the spares were down.
 
-**Tests.** `TestClusterIsFoundedOnce` and `TestFoundingWaitsForEveryListedMetadataNode`.
+A node that the list omits vetoes a founding with any packet, although the founder cannot answer it. That was a lead of the upgrade tester (a model).
+
+**Tests.** `TestClusterIsFoundedOnce`, `TestUnlistedNodeOfExistingClusterPreventsFounding` and `TestFoundingWaitsForEveryListedMetadataNode`.
 
 **Cost.** To found a cluster, every listed metadata node must run, on an empty disk.
 
 **What remains.** If all nodes of a member list are empty, they have exactly the state of a new installation. So a founder that gets a list
-from before the spares were added does not wait for them.
+from before the spares were added does not wait for them, and is stopped only by one that is running.

@@ -51,6 +51,8 @@ const (
 	LinkProbe = time.Second
 	// SendStall is the time after which such a leader steps down, if those messages reach no quorum either.
 	SendStall = 3 * time.Second
+	// SendBacklog is the age of the oldest entry without a quorum at which, after as long again, only one site's leader steps down.
+	SendBacklog = time.Second
 	// Finality is the log time after its timestamp by which a batch is visible to every read, or can never commit.
 	Finality = 4 * time.Second
 	// UnknownOutcome is the documented time after an unknown outcome from which a successful read is final.

@@ -47,7 +47,7 @@ func (c *consensus) bootstrapCluster() {
 		}
 		state.VoterIDs = append(state.VoterIDs, p.disk.ID)
 	}
-	if index := slices.IndexFunc(c.detector.peers, func(p *peer) bool { return p.report != nil && p.report.IsFounded }); index >= 0 {
+	if index := slices.IndexFunc(c.detector.peers, func(p *peer) bool { return p.isFounded }); index >= 0 {
 		if !c.controller.hasRefusedFounding {
 			c.config.Logger.Warn("waiting for the voters of the existing cluster, to which a node's disk belongs", "owner", c.detector.peers[index].id)
 		}

@@ -39,8 +39,12 @@ type replicationProgress struct {
 	advancedAt    [groupCount]time.Duration
 	// probedAt is the time of the last probes, and confirmedAt that of the last ones that a quorum answered.
 	probedAt, confirmedAt time.Duration
-	// isSendStalled holds from a step-down until a quorum answers a probe.
+	// isSendStalled holds from a step-down until a quorum answers a probe from probationEndsAt on.
 	isSendStalled bool
+	// backloggedAt holds the heartbeat since which each stream has had a backlog that advances too slowly, or zero.
+	backloggedAt [streamCount]time.Duration
+	// probation is the length of the last probation.
+	probation, probationEndsAt time.Duration
 }
 
 // getQuorumIndex returns the last entry of a group that a quorum has received. hasQuorum is
@@ -62,13 +66,19 @@ func (c *consensus) getQuorumIndex(group int) (index uint64, hasQuorum bool) {
 // checkReplication runs at each heartbeat. A leader steps down if neither its entries nor its probes reach a quorum.
 func (c *consensus) checkReplication() {
 	progress := &c.replication
-	needsProbe := progress.isSendStalled
+	needsProbe := progress.isSendStalled && c.now >= progress.probationEndsAt
 	for index, group := range c.groups {
 		if !group.IsLeader() {
 			progress.advancedAt[index] = c.now
+			if index < streamCount {
+				progress.backloggedAt[index] = 0
+			}
 			continue
 		}
 		quorumIndex, hasQuorum := c.getQuorumIndex(index)
+		if index < streamCount {
+			c.checkBacklog(index, quorumIndex, hasQuorum)
+		}
 		if !hasQuorum || quorumIndex != progress.quorumIndexes[index] || quorumIndex >= group.GetLast().Index {
 			progress.quorumIndexes[index], progress.advancedAt[index] = quorumIndex, c.now
 		}
@@ -82,6 +92,33 @@ func (c *consensus) checkReplication() {
 	}
 	if needsProbe && c.now-progress.probedAt >= timeouts.LinkProbe {
 		c.sendLinkProbes()
+	}
+}
+
+// checkBacklog makes the leader of a stream step down if its entries reach a quorum far later than those of a stream
+// that another site leads. Every commit waits for every stream. See journal/bug-slow-link-of-one-site.md.
+func (c *consensus) checkBacklog(index int, quorumIndex uint64, hasQuorum bool) {
+	const minProbation, maxProbation = 10 * time.Second, 5 * time.Minute
+	progress, oldest := &c.replication, c.log.feeds[index].GetEntry(quorumIndex+1)
+	getAge := func(entry *stream.Entry) time.Duration { return c.getLogTime() - entry.Timestamp.GetLogTime() }
+	isBacklogged := hasQuorum && oldest != nil && getAge(oldest) >= timeouts.SendBacklog+2*c.detector.tolerance && containsStream(func(other int) bool {
+		leader, _ := c.findLeader(other)
+		return leader != nil && c.getSite(leader.id) != c.getSite(c.config.Self) && getAge(c.log.feeds[other].GetCommitted()) < timeouts.SendBacklog/2
+	})
+	switch since := &progress.backloggedAt[index]; {
+	case !isBacklogged:
+		*since = 0
+	case *since == 0 && quorumIndex != progress.quorumIndexes[index]:
+		// One large entry is late too, but the backlog ends with its arrival.
+		*since = c.now
+	case *since != 0 && c.now-*since >= timeouts.SendBacklog:
+		if c.now-progress.probationEndsAt > maxProbation {
+			progress.probation = 0
+		}
+		progress.probation = min(max(2*progress.probation, minProbation), maxProbation)
+		progress.probationEndsAt, progress.isSendStalled = c.now+progress.probation, true
+		c.config.Logger.Warn("stepping down because this site's link is too slow for its writes", "group", index, "backlog", getAge(oldest), "probation", progress.probation)
+		c.groups[index].StepDown()
 	}
 }
 
@@ -114,7 +151,8 @@ func (c *consensus) handleLinkProbe(p *peer, probe *linkProbe) {
 		}
 	}
 	if answerCount >= stream.Quorum && probe.SentAt > c.replication.confirmedAt {
-		c.replication.confirmedAt, c.replication.isSendStalled = probe.SentAt, false
+		c.replication.confirmedAt = probe.SentAt
+		c.replication.isSendStalled = c.replication.isSendStalled && probe.SentAt < c.replication.probationEndsAt
 	}
 }
 

@@ -39,6 +39,7 @@ func (r *Replica) handlePacket(p *peer, received *packet) {
 	if !r.detector.acceptSender(p, received) {
 		return
 	}
+	p.isFounded = p.isFounded || received.MapVersion > 0 || received.Report != nil && received.Report.IsFounded
 	isNewest := received.SentAt > p.echo
 	if isNewest {
 		p.echo, p.echoedAt = received.SentAt, r.now

@@ -47,3 +47,16 @@ func TestFoundingWaitsForEveryListedMetadataNode(t *testing.T) {
 		s.require(foundingCount == 1, "the cluster was founded %d times", foundingCount)
 	})
 }
+
+// The founders' member list precedes the spares, so they have no address at which to answer them.
+func TestUnlistedNodeOfExistingClusterPreventsFounding(t *testing.T) {
+	runScenario(t, 1, 6, nil, func(s scenario) {
+		founders := s.drainFounders()
+		s.config.Witnesses = getNodeIDs(founders)
+		s.changeLinks(founders, s.getOtherNodes(founders), untilRemoved, cutLink)
+		s.wipeDisks(founders, time.Second)
+		s.runFor(4 * time.Second)
+		foundingCount := s.counts["log: founding the cluster"]
+		s.require(foundingCount == 1, "the cluster was founded %d times", foundingCount)
+	})
+}

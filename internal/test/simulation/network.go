@@ -22,6 +22,8 @@ type link struct {
 	// arrivals holds the latest arrival in each traffic class, which keeps the traffic class in order.
 	arrivals [trafficClassCount]time.Duration
 	sendQueue
+	// logQueue limits the log traffic class alone, as on a link whose other connections get their fair share.
+	logQueue sendQueue
 }
 
 // sendQueue models the bandwidth that the traffic classes of a link, or the links from a node, share.
@@ -117,6 +119,9 @@ func (s *simulator) transmitBytes(
 		sentAt = egress.addMessage(sentAt, size)
 	}
 	sentAt = l.addMessage(sentAt, size)
+	if trafficClass == replica.ClassLog {
+		sentAt = l.logQueue.addMessage(sentAt, size)
+	}
 	if l.cutCount > 0 || l.blackHoleCount > 0 && size > pathMTU || l.lossCount > 0 && s.drawBool(lossProbability) {
 		return
 	}

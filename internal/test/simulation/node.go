@@ -145,7 +145,9 @@ func (s *simulator) startNode(n *node) {
 	config.Self, config.Environment, config.Logger = n.ID, p, slog.New(&logHandler{simulator: s, prefix: n.Name})
 	config.Stores, config.FS, config.GetDiskSpace = n.disk, n.disk.getFS(), n.disk.getSpace
 	config.Packs = p
-	config.Witnesses = getNodeIDs(s.nodes)
+	if config.Witnesses == nil {
+		config.Witnesses = getNodeIDs(s.nodes)
+	}
 	config.Random = rand.New(rand.NewPCG(s.random.Uint64(), s.random.Uint64()))
 	var err error
 	p.replica, err = replica.New(config)
