@@ -14,6 +14,10 @@ is current. Its site then leads nothing for 10 s, doubling up to 5 min. The site
 **Tests.** `TestSiteWithSlowLinkGivesUpItsStream`: 64% of the healthy sites' writes take under a second during the first 20 s, and 2% did before.
 `TestLargeEntryOnSlowLinkDeposesNoLeader` checks the slack.
 
+On real processes the longest stalls in the healthy sites were then 2.3 s for writes and 0.2 s for reads, in one run.
+
 **Cost.** Each new attempt to lead stalls writes for about 3 s while the link is still too slow. The deposed node is not ready during its probation.
+
+**What remains.** Before the step-down, healthy members whose copy of that stream lags can be evicted for a second or so.
 
 **Rejected by reasoning.** Ending the probation by a probe alone: the link passes one as soon as it has drained.
