@@ -7,8 +7,8 @@ import (
 	"tierstore.example/tierstore/internal/clientcore"
 )
 
-// Reader reads one version, even after the key is replaced or a node fails. It
-// fails with ErrExpired once that version's blocks have been collected. It is an
+// Reader reads one version, even after the key is replaced or a node fails. The nodes keep that
+// version's blocks until Close. If the client is cut off for a minute, it may fail with ErrExpired. It is an
 // io.ReadSeekCloser, io.ReaderAt and io.WriterTo, and reads ahead when sequential.
 type Reader struct {
 	Info

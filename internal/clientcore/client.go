@@ -90,6 +90,7 @@ type Client struct {
 	// fetchedAt is the clock.Now of the last fetch that succeeded.
 	fetchedAt    atomic.Int64
 	blockBuffers sync.Pool
+	openReaders  readerSet
 }
 
 // New returns a client. It connects lazily.

@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"tierstore.example/tierstore/internal/base/codec"
@@ -67,6 +68,12 @@ func (r *Reader) loadLayout(ctx context.Context) (layout clientwire.Value, err e
 	layout = r.getLayout()
 	if layout == nil {
 		layout, err = r.client.fetchLayout(ctx, r.key, r.Version, 0, r.Size)
+		if errors.Is(err, ErrExpired) {
+			// The version has left the nodes' history.
+			if layout = r.client.openReaders.findLayout(r); layout != nil {
+				err = nil
+			}
+		}
 		r.setLayout(layout)
 	}
 	return layout, err
@@ -76,7 +83,10 @@ func (r *Reader) loadLayout(ctx context.Context) (layout clientwire.Value, err e
 func (r *Reader) getSegments(c *chunk, needsWholeLayout bool) (_ clientwire.Value, err error) {
 	layout := r.getLayout()
 	if layout == nil && !needsWholeLayout {
-		return r.client.fetchLayout(r.fetchCtx, r.key, r.Version, c.offset, c.length)
+		segments, err := r.client.fetchLayout(r.fetchCtx, r.key, r.Version, c.offset, c.length)
+		if !errors.Is(err, ErrExpired) {
+			return segments, err
+		}
 	}
 	if layout == nil {
 		layout, err = r.loadLayout(r.fetchCtx)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"weak"
 
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 )
@@ -56,8 +57,8 @@ func (r *Reader) dropChunks(count int) {
 	r.chunks = slices.Delete(r.chunks, 0, count)
 }
 
-// Reader reads one version, even after the key is replaced or a node fails. It
-// fails with ErrExpired once that version's blocks have been collected. It is an
+// Reader reads one version, even after the key is replaced or a node fails. The nodes
+// keep that version's blocks until Close, unless the client is cut off for a minute. It is an
 // io.ReadSeekCloser, io.ReaderAt and io.WriterTo, and reads ahead when sequential.
 type Reader struct {
 	Info
@@ -68,6 +69,9 @@ type Reader struct {
 	ctx, fetchCtx context.Context
 	cancel        context.CancelFunc
 	position      int64
+	// self is the reader's key in Client.openReaders.
+	self         weak.Pointer[Reader]
+	sharesLayout atomic.Bool
 
 	// isLayoutLong says that the lookup omitted the layout although it was asked for.
 	isLayoutLong bool
@@ -101,13 +105,16 @@ func (c *Client) NewReader(ctx context.Context, object Object) *Reader {
 	r.readAheadLimit.Store(maxReadAhead)
 	r.isLayoutLong = object.isPinned && object.layout == nil
 	r.fetchCtx, r.cancel = context.WithCancel(context.Background())
-	if length := int64(len(object.Data)); length == object.Size {
+	if object.isComplete() {
 		r.layout = Bytes(object.Data).segments
-	} else if length > 0 {
+		return r
+	}
+	if length := int64(len(object.Data)); length > 0 {
 		r.chunks = []*chunk{{offset: object.offset, length: length, done: closedChannel}}
 		r.chunks[0].Data = object.Data
 		r.chunks[0].referenceCount.Store(1)
 	}
+	c.addReader(r)
 	return r
 }
 
@@ -321,8 +328,9 @@ func (r *Reader) DropBuffers() {
 	r.dropChunks(len(r.chunks))
 }
 
-// Close stops reading ahead.
+// Close stops reading ahead, and lets the nodes collect a replaced version.
 func (r *Reader) Close() error {
+	r.client.openReaders.removeReader(r)
 	r.cancel()
 	r.DropBuffers()
 	return nil

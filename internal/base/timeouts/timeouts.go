@@ -129,4 +129,8 @@ const (
 	RemoteBlockHedge = 150 * time.Millisecond
 	// BlockRead bounds the wait for one replica.
 	BlockRead = 5 * time.Second
+	// RetentionRenewal is the interval at which a client names the blocks of its open readers.
+	RetentionRenewal = 10 * time.Second
+	// Retention is the time for which a collection then keeps those blocks.
+	Retention = 90 * time.Second
 )

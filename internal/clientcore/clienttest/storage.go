@@ -24,6 +24,8 @@ type Storage struct {
 	metadata object.Metadata
 	mutex    sync.RWMutex
 	blocks   map[object.BlockID][]byte
+	// RetainedBlocks gets an object.BlockID key for each block that a client retains. CollectGarbage ignores it.
+	RetainedBlocks sync.Map
 }
 
 func (s *Storage) runHook(isWrite bool) error {
@@ -144,4 +146,12 @@ func (s *Storage) GetBlockCount() int {
 // StartRead declines, which leaves every miss to Read.
 func (s *Storage) StartRead(string, object.Value, int64, int64, func([]byte, object.Tier, error)) bool {
 	return false
+}
+
+// RetainBlocks implements objectserver.Storage.
+func (s *Storage) RetainBlocks(ids []object.BlockID) error {
+	for _, id := range ids {
+		s.RetainedBlocks.Store(id, nil)
+	}
+	return nil
 }

@@ -189,6 +189,7 @@ func serve(config Config, connection *fusedevice.Connection, restore func(*fileS
 	}
 	m := &mounted{fs: fs, done: make(chan error, 1)}
 	go fs.runCleanup()
+	go fs.runMappedRetention()
 	go fs.watchSizes()
 	go runtimeconfig.PaceCollections(ctx, fs.server.GetRequestCount)
 	go func() {

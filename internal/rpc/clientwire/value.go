@@ -68,6 +68,9 @@ func (s *Segment) Code(c *codec.Coder) {
 	}
 }
 
+// MaxRetainedSegments bounds the Value of transport.MethodClientRetainBlocks.
+const MaxRetainedSegments = 1024
+
 // Value is content as a sequence of non-empty segments.
 type Value []Segment
 

@@ -65,6 +65,7 @@ const (
 	MethodClientDirectoryTimes      Method = 84 // object.DirectoryTimesRequest, object.DirectoryTimesReply
 	MethodClientReadLayout          Method = 85 // LayoutRequest, Value
 	MethodClientFindFile            Method = 86 // FindFileRequest, FindFileReply
+	MethodClientRetainBlocks        Method = 95 // Value, codec.Empty
 )
 
 // Administration has 110-139. Package admin declares the procedures.

@@ -130,6 +130,7 @@ func New(config Config) (*Server, error) {
 		transport.MethodClientHello:               s.handleHello,
 		transport.MethodClientReadValue:           newHandler(s, s.downloads, s.readValue),
 		transport.MethodClientReadLayout:          newHandler(s, s.downloads, s.readLayout),
+		transport.MethodClientRetainBlocks:        newHandler(s, s.reads, s.retainBlocks),
 		transport.MethodClientList:                newHandler(s, s.reads, s.listKeys),
 		transport.MethodClientSnapshot:            newHandler(s, s.reads, s.getSnapshot),
 		transport.MethodClientCommit:              s.handleCommit,

@@ -17,6 +17,7 @@ type Storage interface {
 	Locate(ctx context.Context, key string, value object.Value) (storage.Locations, error)
 	MeasureQueueDelay(ctx context.Context) (delay time.Duration, isMeasured bool)
 	PauseCacheWrites()
+	RetainBlocks(ids []object.BlockID) error
 	NoteGrowth(key string, inlineBytes int)
 	DestageKey(ctx context.Context, key string) error
 }

@@ -119,6 +119,9 @@ func (c *coordinator) sweep(ctx context.Context, report *CollectReport) error {
 	if err != nil {
 		return fmt.Errorf("scan the removed files: %w", err)
 	}
+	if err := c.markRetainedBlocks(ctx); err != nil {
+		return err
+	}
 	c.runStep(ctx, c.removeFailed(c.getOwners()), stepRequest{roundPlan: c.plan, Step: stepSweep, Holds: holds}, report.merge)
 	return nil
 }

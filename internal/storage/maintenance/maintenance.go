@@ -90,6 +90,7 @@ type Service struct {
 	// collectMutex admits one collection at a time.
 	collectMutex sync.Mutex
 	rounds       roundTable
+	retentions   retentionTable
 	// coordinatedRounds has a roundID key for each round that this node is running.
 	coordinatedRounds sync.Map
 

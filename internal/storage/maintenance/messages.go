@@ -36,6 +36,8 @@ const (
 	stepRecheck
 	// stepPoll asks the coordinator whether the round has ended.
 	stepPoll
+	// stepRetain delivers the blocks that the node retains for readers to their owners, before stepSweep.
+	stepRetain
 )
 
 // purpose says why a round runs.

@@ -159,6 +159,8 @@ func (s *Service) runStep(r *round, next *stepRequest) (reply stepReply, err err
 		reply.FailedOwners, err = s.reportCopiesUntilStall(r.ctx, next)
 	case stepCheck:
 		reply, err = s.checkOwnedBlocks(r, next.Options)
+	case stepRetain:
+		reply.FailedOwners = s.reportRetainedBlocks(r.ctx, next)
 	case stepRecheck:
 		reply.Check = r.reportMissingBlocks()
 	case stepPlan:

@@ -200,3 +200,6 @@ func (s *Store) DestageKey(ctx context.Context, key string) error {
 
 // ClearCaches empties this node's memory and disk tiers.
 func (s *Store) ClearCaches() error { return s.cache.Clear() }
+
+// RetainBlocks is maintenance.Service.RetainBlocks.
+func (s *Store) RetainBlocks(ids []object.BlockID) error { return s.maintenance.RetainBlocks(ids) }
