@@ -65,3 +65,10 @@ file. Otherwise a program that keeps filling would get the rest, and each append
 still gets a chunk for each new table, and all that deletes free, so it has to be stopped.
 
 `TestDeletesBringWritesBackAfterAnotherProgramFillsTheDisks` repeats the failed run on disks of 192 MiB, and the filler stays.
+
+## Adding nodes when inline values fill the disks
+
+The operations tester (a model) saw that added nodes brought no writes back. Nine nodes on 200 MB each were filled with values of 32,000 bytes, and
+a storage node then started in each site. With `destage_age: 20s`, writes returned after 24 s, in one run. The values leave the voters' disks
+only by destaging, so the default makes that wait 10 minutes or more. Destaging at once on a full disk was not built: without added
+nodes its blocks would take the space that deletes have just freed.
