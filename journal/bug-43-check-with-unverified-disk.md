@@ -10,5 +10,8 @@
 starts a verification of the whole disk, so damage to many files is found at once.
 `TestStatusNoticesWidespreadDamageThatNoClientHasRead` failed without it.
 
+**Third fix.** The storage tester (a model) showed with `slow_probe_blinds_check` that a pause of 2 s made the probes idle for 40 s. The idle time is now
+also limited by the blocks listed and the bytes read. `TestPauseOfTheDiskDoesNotSuspendLaterProbes` failed without that.
+
 **Open.** One corrupt copy among many can be known only by reading it, and a status cannot read every disk. That takes `fsck --verify` or the
 scrubber. `TestStatusNoticesOneDamagedCopyThatNothingHasRead` is expected to fail.

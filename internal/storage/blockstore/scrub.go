@@ -10,9 +10,12 @@ import (
 )
 
 // ProbeDisk idles for probeIdleFactor times as long as the last probe took, at most for maxProbeIdleTime.
+// The other limits follow the work of the probe, so that a pause of the disk does not suspend probing.
 const (
-	probeIdleFactor  = 20
-	maxProbeIdleTime = time.Minute
+	probeIdleFactor           = 20
+	maxProbeIdleTime          = time.Minute
+	maxIdleTimePerListedBlock = 100 * time.Microsecond
+	maxIdleTimePerSampledMiB  = 250 * time.Millisecond
 )
 
 const (
@@ -73,14 +76,14 @@ func requestProbe(ctx context.Context, requests chan<- chan struct{}) {
 	}
 }
 
-func runProber(ctx context.Context, requests <-chan chan struct{}, probe func()) {
+func runProber(ctx context.Context, requests <-chan chan struct{}, probe func() (maxIdleTime time.Duration)) {
 	var idleUntil time.Time
 	for {
 		select {
 		case done := <-requests:
 			if start := time.Now(); start.After(idleUntil) {
-				probe()
-				idleUntil = time.Now().Add(min(probeIdleFactor*time.Since(start), maxProbeIdleTime))
+				maxIdleTime := probe()
+				idleUntil = time.Now().Add(min(probeIdleFactor*time.Since(start), maxIdleTime, maxProbeIdleTime))
 			}
 			close(done)
 		case <-ctx.Done():
@@ -90,16 +93,23 @@ func runProber(ctx context.Context, requests <-chan chan struct{}, probe func())
 }
 
 // verifySample reads random copies from the device, up to probeSampleCount or about MaxBlockSize bytes.
-func (s *Store) verifySample() {
+func (s *Store) verifySample() (maxIdleTime time.Duration) {
 	byteCount := 0
 	for _, block := range s.disk.sampleBlocks(probeSampleCount) {
 		finish := s.sampleStalls.StartOperation(sampleStallTimeout)
 		s.disk.verifyBlock(block.ID)
 		finish()
 		if byteCount += int(block.Length); byteCount >= MaxBlockSize {
-			return
+			break
 		}
 	}
+	return maxIdleTimePerSampledMiB * time.Duration(byteCount) >> 20
+}
+
+func (s *Store) findDeletedFiles() (maxIdleTime time.Duration) {
+	blocks := s.disk.listBlocks(isIntact)
+	s.disk.markMissingFiles(blocks)
+	return maxIdleTimePerListedBlock * time.Duration(len(blocks))
 }
 
 // markMissingFiles marks those of blocks as damaged that the directory does not list.

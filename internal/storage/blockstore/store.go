@@ -129,7 +129,7 @@ func Open(config Config) (*Store, error) {
 	s.stop = stop
 	s.background.Go(func() { s.runReconciler(ctx) })
 	s.background.Go(func() { s.runScrubber(ctx) })
-	s.background.Go(func() { runProber(ctx, s.listRequests, func() { disk.markMissingFiles(disk.listBlocks(isIntact)) }) })
+	s.background.Go(func() { runProber(ctx, s.listRequests, s.findDeletedFiles) })
 	s.background.Go(func() { runProber(ctx, s.sampleRequests, s.verifySample) })
 	s.background.Go(func() { s.runVerifier(ctx, sample) })
 	for range repairWorkerCount {
