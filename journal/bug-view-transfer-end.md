@@ -6,7 +6,8 @@
 - Fix: a transfer's read that reaches the end, and the `open` of an empty file for reading, observe the size. A transfer
   fails if a read has shown another size than the lookup. A first attempt applied this to every read, and so broke the
   promise that reads inside a file conflict only with their bytes. A transfer that starts at the end sends no request at all;
-  the manual lists it.
+  it stays open
+  (`TestTransferFromEndOfFileInViewIsCondition`), as do `FIONREAD` and the offset after an append.
 - Test: `TestEndOfTransferInViewIsCondition`, `TestTransferInViewConflictsWithEarlierAppend`,
   `TestInnerReadsOfViewAllowAppends`.
 - Cost: such a read inspects the caller's system call.

@@ -65,10 +65,6 @@ func (t *transactionTree) applyDirectoryTimes(r *request, directory *entry) erro
 		return err
 	}
 	defer t.mutex.unlock()
-	if observed := t.objects[directory.key]; observed != nil && observed.created == nil {
-		// Unlike a path lookup, a stat call shows the mode and owner to the caller.
-		observed.isSizeObserved = true
-	}
 	if times, isChanged := t.directoryTimes[directory.key]; isChanged {
 		directory.ModifyTime, directory.ChangeTime = times.modifyTime, max(times.changeTime, directory.ChangeTime)
 	}

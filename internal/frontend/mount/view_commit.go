@@ -54,25 +54,8 @@ func (t *transactionTree) recordChangedFiles() {
 }
 
 func (t *transactionTree) buildTransaction(r *request) (clientcore.Transaction, error) {
-	// A directory needs no condition if a descendant exists, which keeps its partition out
-	// of most transactions. That does not hold if it or its entries change (H31), or
-	// if its attributes were read.
-	isImplied := make(map[string]bool)
-	for key, observed := range t.objects {
-		if observed.base.Version != 0 {
-			for parent := range object.IterateParents(key) {
-				isImplied[parent] = true
-			}
-		}
-	}
 	var unnamed []*viewObject
-	for key, observed := range t.objects {
-		if observed.isDeleted || observed.writeBuffer != nil || observed.isVersionObserved || observed.isSizeObserved {
-			delete(isImplied, key)
-		}
-		if observed.isDeleted {
-			delete(isImplied, object.GetParent(key))
-		}
+	for _, observed := range t.objects {
 		if observed.isDeleted && observed.base.Version != 0 {
 			unnamed = append(unnamed, observed)
 		}
@@ -80,9 +63,7 @@ func (t *transactionTree) buildTransaction(r *request) (clientcore.Transaction, 
 	transaction := clientcore.Transaction{Mutations: t.buildRemovals(unnamed)}
 	for _, key := range slices.Sorted(maps.Keys(t.objects)) {
 		observed := t.objects[key]
-		if !isImplied[key] || observed.base.Version == 0 {
-			transaction.Conditions = observed.appendConditions(transaction.Conditions)
-		}
+		transaction.Conditions = observed.appendConditions(transaction.Conditions)
 		if observed.writeBuffer != nil {
 			mutations, err := observed.writeBuffer.getMutations(r, key, observed.created)
 			if err != nil {

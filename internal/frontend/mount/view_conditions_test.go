@@ -35,6 +35,8 @@ func TestAttributesReadInViewAreConditions(t *testing.T) {
 	a, b, _ := startMounts(t)
 	for _, testCase := range []struct{ inView, elsewhere string }{
 		{"stat d; echo sold > d/f", "chmod 700 d"},
+		{"test -w d; echo sold > d/f", "chmod 700 d"},
+		{"cat d/f > copy", "chmod 700 d"},
 		{"stat d/f; rm d/f", "echo Bob > d/f"},
 		{"stat d/f; echo free > d/f", "echo Bob > d/f"},
 	} {
@@ -254,4 +256,19 @@ func TestUnlinkOfPendingFileRaisesDirectoryModifyTime(t *testing.T) {
 	require.Greater(t, must(os.Stat(m.getPath("d"))).ModTime(), afterCreate)
 	m.runShell("touch -d 2001-06-01 d")
 	require.Equal(t, 2001, must(os.Stat(m.getPath("d"))).ModTime().Year())
+}
+
+func TestTransferFromEndOfFileInViewIsCondition(t *testing.T) {
+	a, b, _ := startMounts(t)
+	b.write("queue", "Ada;")
+	view := a.begin("t")
+	source := must(unix.Open(view.getPath("queue"), unix.O_RDONLY|unix.O_CLOEXEC, 0))
+	defer unix.Close(source)
+	target, offset := view.open("archive", unix.O_WRONLY|unix.O_CREAT), int64(len("Ada;"))
+	require.Zero(t, must(unix.CopyFileRange(source, &offset, int(target.Fd()), nil, 1<<20, 0)))
+	b.runShell("echo Grace >> queue")
+	err := view.commit()
+	expectedfailure.Run(t, "a view misses a transfer that starts at the end", func(t require.TestingT) {
+		require.ErrorIs(t, err, unix.ECANCELED)
+	})
 }
