@@ -13,6 +13,7 @@
 | --- | --- | --- | --- |
 | `rewrite_erases_acknowledged_range` | The latest write was taken to cover the whole content | Any later in-place write gives `ESTALE`, and an idle period is remembered | `TestRewriteThatWritesLastErasesNoOtherRange`, `TestSecondTruncationKeepsAppendThatFirstHasKept` |
 | `new_file_commits_into_later_file` | A new file adopted whichever file had its name, however late | Changes older than 1 s must not cut or overwrite its bytes, and a truncation adopts first | `TestOldChangesOfNewFileSpareOtherCreatorsBytes`, `TestTruncationOfNewFileErasesEarlierContentOfOtherCreator` |
+| `truncation_erases_binary_appends` | One leading zero was taken for a hole | A truncation without content keeps a record with under 512 leading zeros. Other zeros give `ESTALE` | `TestTruncationKeepsAppendThatBeginsWithZeros` |
 | `truncation_ignores_local_rewrite` | Only `write` committed the mount's pending rewrites first | Every change of the size does | `TestChangeOfSizeFollowsLocalRewrite` |
 
 ## What failed

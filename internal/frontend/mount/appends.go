@@ -2,9 +2,12 @@ package mount
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/clock"
 )
 
 // The kernel hides two things about a write: the flags RWF_APPEND and RWF_NOAPPEND,
@@ -81,7 +84,29 @@ func (f *file) commitAppends(r *request, baseSize, end int64) error {
 	if len(d.appended) == 0 || end <= max(baseSize, d.size) || f.isUnlinked() {
 		return nil
 	}
+	return f.commitForRead(r)
+}
+
+// commitForRead requires f.mutex.
+func (f *file) commitForRead(r *request) error {
+	defer func() { f.readCommitEndedAt = clock.Now() }()
 	return f.commitOrKeepInPlace(r)
+}
+
+// lockForWrite is lock for a write. One that has waited for a read's commit yields to that reader's
+// next call, which would otherwise find another append to commit, and never the end of the file.
+func (f *file) lockForWrite(r *request) (*file, error) {
+	const yieldTime = 10 * time.Millisecond
+	requestedAt := clock.Now()
+	f, err := f.lock(r)
+	if err != nil || f.readCommitEndedAt <= requestedAt {
+		return f, err
+	}
+	f.mutex.unlock()
+	if err := clock.Sleep(r.GetContext(), yieldTime); err != nil {
+		return nil, err
+	}
+	return f.lock(r)
 }
 
 // syncAppendOffsets follows the grant of a lock through h. The kernel computes the offset after an

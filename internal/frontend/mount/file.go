@@ -82,6 +82,8 @@ type file struct {
 	// successor is the file that took over the handles after a pending file's commit.
 	successor      *file
 	writeBackTimer *time.Timer
+	// readCommitEndedAt is the clock time at which the latest commitForRead ended.
+	readCommitEndedAt time.Duration
 	// failure is the permanent failure of a pending file.
 	failure error
 }

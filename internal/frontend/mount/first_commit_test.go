@@ -123,3 +123,18 @@ func TestChangeOfSizeFollowsLocalRewrite(t *testing.T) {
 		b.expectContent("f", expected)
 	}
 }
+
+func TestRewriteWithLaterWriteStays(t *testing.T) {
+	a, b, _ := startMounts(t)
+	waitUntil(t, "a rewrite closes before its writer counts as idle", func() bool {
+		a.write("f", "old")
+		earlier := a.open("f", unix.O_WRONLY|unix.O_TRUNC)
+		writeAt(t, earlier, 0, "first")
+		b.write("f", "later")
+		return earlier.Close() == nil
+	})
+	actual := string(must(os.ReadFile(b.getPath("f"))))
+	expectedfailure.Run(t, "A rewrite replaces another that was written later", func(t require.TestingT) {
+		require.Equal(t, "later", actual)
+	})
+}

@@ -450,7 +450,7 @@ func (h *handle) readFromBuffer(r *request, f *file, requested byteRange, choose
 	}
 	if isFullSizeRequest(length) && !f.isPending && !f.writeBuffer.isReplacement() && !f.isUnlinked() {
 		// The call may send further requests, and a write buffer that commits between them leaves no version to continue on.
-		err = f.commitOrKeepInPlace(r)
+		err = f.commitForRead(r)
 	} else {
 		err = f.commitAppends(r, base.Size, offset+length)
 	}

@@ -28,6 +28,8 @@ const (
 	// minIdleIntervalCount is the number of write-back intervals from which the same holds for the
 	// latest write. Counting intervals excludes a pause of this process.
 	minIdleIntervalCount = 3
+	// minHoleSize is the number of leading zeros from which a truncation without content takes new bytes for a hole.
+	minHoleSize = 512
 )
 
 // truncation describes the latest truncation of a write buffer to zero.
@@ -291,10 +293,15 @@ func (d *writeBuffer) hasOnlyAppends(w waiter, current *cachedRecord) (bool, err
 		if truncated.Size == 0 {
 			return false, nil
 		}
-		reader, first := client.NewReader(w.GetContext(), *current.getObject()), make([]byte, 1)
+		reader := client.NewReader(w.GetContext(), *current.getObject())
 		defer reader.Close()
-		if _, err := reader.ReadAt(first, truncated.Size); err != nil || first[0] == 0 {
+		head := make([]byte, min(minHoleSize, current.Size-truncated.Size))
+		if _, err := reader.ReadAt(head, truncated.Size); err != nil {
 			return false, err
+		}
+		if slices.Max(head) == 0 || head[0] == 0 && d.size > 0 {
+			// Zeros may also begin an appended record, so the commit can neither move nor erase these bytes.
+			return false, unix.ESTALE
 		}
 	}
 	return client.HasPrefix(w.GetContext(), current.getObject(), truncated.getObject())

@@ -24,7 +24,7 @@ func (h *handle) write(r *request, input *fuse.WriteIn, data []byte) error {
 	if err != nil {
 		return err
 	}
-	f, err := h.file.Load().lock(r)
+	f, err := h.file.Load().lockForWrite(r)
 	if err != nil {
 		return err
 	}
