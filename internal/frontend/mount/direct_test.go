@@ -13,7 +13,6 @@ import (
 	"sync"
 	"testing"
 	"testing/fstest"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -85,25 +84,27 @@ func TestDirectGetAndCommitAreOneRequest(t *testing.T) {
 	files := a.openDirect("")
 	check(t, files.WriteFile("first", nil, 0o644))
 	expectDirectContent(t, files, "first", "")
-	var before statistics
-	waitUntil(t, "the segment's file has been released", func() bool {
-		previous := before
-		// The kernel sends the release asynchronously, so two adjacent readings can both precede it.
-		time.Sleep(250 * time.Millisecond)
-		before = a.getStatistics()
-		return before.Requests == previous.Requests+1
-	})
-	check(t, commitDirect(files, func(tx *mountfs.Tx) {
-		tx.WriteFile("d/e/f", append(must(tx.ReadFile("d/e/f")), '4'), 0o644)
-		tx.WriteAt("d/patched", []byte("x"), 1)
-		tx.Append("d/log", []byte("4"), 0o644)
-		tx.Remove("d/removed")
-		tx.Remove("d/recreated")
-		tx.Append("d/recreated", []byte("a"), 0o400)
-		tx.Append("d/recreated", []byte("b"), 0o400)
-		tx.Remove("absent/absent")
+	var before, after statistics
+	// A signal during a call would add an INTERRUPT request.
+	check(t, callWithSignalsBlocked(func() error {
+		waitUntil(t, "the segment's file has been released", func() bool {
+			previous := before
+			before = a.getStatistics()
+			return before.Requests == previous.Requests+1
+		})
+		check(t, commitDirect(files, func(tx *mountfs.Tx) {
+			tx.WriteFile("d/e/f", append(must(tx.ReadFile("d/e/f")), '4'), 0o644)
+			tx.WriteAt("d/patched", []byte("x"), 1)
+			tx.Append("d/log", []byte("4"), 0o644)
+			tx.Remove("d/removed")
+			tx.Remove("d/recreated")
+			tx.Append("d/recreated", []byte("a"), 0o400)
+			tx.Append("d/recreated", []byte("b"), 0o400)
+			tx.Remove("absent/absent")
+		}))
+		after = a.getStatistics()
+		return nil
 	}))
-	after := a.getStatistics()
 	// The third request is that for the statistics.
 	if after.Requests-before.Requests != 3 || after.Commits-before.Commits != 1 {
 		t.Errorf("statistics went from %+v to %+v, expected 3 requests and 1 commit", before, after)
