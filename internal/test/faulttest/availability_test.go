@@ -153,7 +153,7 @@ func TestFlappingKeepsMajorityServing(t *testing.T) {
 // A host that is short of CPU stops every node again and again, for times near
 // the timeouts. Evicting each in turn would leave no time to commit.
 func TestStarvedClusterKeepsServing(t *testing.T) {
-	const maxPause, maxRun = 500 * time.Millisecond, 100 * time.Millisecond
+	const maxPause, maxRun = 900 * time.Millisecond, 100 * time.Millisecond
 	s := startScenario(t, localcluster.Options{})
 	starvation := newLoad(t.Context(), s.recorder)
 	defer starvation.stop()

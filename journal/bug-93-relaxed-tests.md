@@ -1,0 +1,26 @@
+# Tests that had been relaxed after they failed
+
+**Found by** a review of the history (a model).
+
+| Test | Now |
+| --- | --- |
+| Power loss, last run only with mounts in one site | `TestPowerLossLosesNothing` runs in CI with a mount in each site. It shuts down ext4 without a flush, and checks that an unsynced file is lost |
+| `TestBurstOfWritesOnSlowLinksDisturbsNoLease`, cut to 2 seeds | 8 seeds, and 60 pass since [a fix](leader-window.md#the-seeds-that-failed) |
+| `TestStarvationDoesNotChurnRoster`, settling time doubled | 5 s again. Ten seeds pass |
+| `TestStarvedClusterKeepsServing`, pauses of only 500 ms | 900 ms. 25 of 25 runs passed |
+| `TestTimeoutsRecoverAtLongBatchInterval`, moved to 19 ms | 16 ms again. Ten seeds pass |
+
+These stay as they are, because the old form was wrong:
+
+| Change | Reason |
+| --- | --- |
+| Lasting partitions cut a node that joins the extra node's site | With it both sides have a majority of sites. Either may serve, and the check named one |
+| The audit has 20 s for each 5,000 keys | Its work grew with the length of the run, and its limit did not |
+| `TestNoReadIsColdAfterWarmup` raises `suspect_after` | A read is meant to bypass a home that is silent for 50 ms |
+| Reads of a failed view or an unlinked file are not in the history | They are exceptions of promise 2 |
+| A woken node may refuse, a queued call may get `EBUSY`, a short outage is waited out, and a repeated upload leaves unreferenced blocks | Each is documented behavior |
+| The fixed seeds are 1 to 24 | Any change of the protocol gives a seed another run |
+
+**Not done.** The 60 s run of `TestCommitTailWith45Nodes` still fails for seed 1, with a p99 of 111 ms against 100 ms: a voter pauses for 500 ms in it. The
+fan-out benchmarks keep their lower rates, and nothing ran at 900 nodes. A mount 30 ms from its nodes is too slow for the audit of `TestDeployedCluster`. Without
+FUSE the fault tests run without mounts, clock steps need a flag, and no test suspends a host.
