@@ -19,3 +19,19 @@ func TestSiteOnOldDeviceSnapshotsLosesNoAcknowledgedWrite(t *testing.T) {
 		require.Equal(t, write.outcome.Version, version)
 	})
 }
+
+// The founders have the state of a new installation. See journal/bug-35-founded-twice.md.
+func TestFoundersWithOldMemberListFoundNoSecondCluster(t *testing.T) {
+	t.Parallel()
+	s := scenario{newSimulator(1, getTrace()), t, 1}
+	s.createCluster(6)
+	s.waitUntilHealed()
+	founders := s.drainFounders()
+	s.config.Witnesses = getNodeIDs(founders)
+	s.crashNodes(s.getOtherNodes(founders), untilRemoved)
+	s.wipeDisks(founders, time.Second)
+	s.runFor(4 * time.Second)
+	expectedfailure.Run(t, "A second cluster is founded", func(t require.TestingT) {
+		require.Equal(t, 1, s.counts["log: founding the cluster"])
+	})
+}
