@@ -10,3 +10,5 @@
 - Test: `TestBatchReportsEarlyConflictAndSubmount`, `TestStrictViewConflictsWithModifyTime`,
   `TestAttributesReadInViewAreConditions`. Expected failure: `TestViewConflictsWithModifyTimeOfUnchangedFile`.
 - Cost: more conflicts for `rm` and for `batch`.
+- Follow-up: a read after the `stat` advanced the version in that condition (script `view_read_drops_condition_of_stat`, same finder).
+  The view now keeps the version of the first `stat` (`TestReadInViewKeepsConditionOfStat`).

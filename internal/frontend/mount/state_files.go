@@ -291,6 +291,7 @@ func (s *stateCoder) codeViewObject(c *codec.Coder, pointer **viewObject) {
 		codec.String(c, &o.key)
 		o.base.Code(c)
 		codec.Int(c, &o.observedAt)
+		codec.Uint(c, &o.statVersion)
 		codec.Bytes(c, &o.content)
 		if hasContent && o.content == nil {
 			o.content = []byte{}

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,8 @@ type viewObject struct {
 	// Every observed key is conditioned on its identity, mode and owner, or on being
 	// absent. These flags record the stronger conditions.
 	isSizeObserved, isVersionObserved bool
+	// statVersion is the version that the first stat has shown, or zero. A read may advance base.
+	statVersion clientcore.Version
 	// hasOtherSize says that a read has replaced the base.Size that the kernel got from the lookup.
 	hasOtherSize bool
 	// content is all of base, once that has been read.
@@ -270,6 +273,7 @@ func (t *transactionTree) statObject(observed *viewObject) entry {
 	isResized := observed.writeBuffer != nil && observed.writeBuffer.keptSize != notTruncated
 	if !isDirectoryKey(observed.key) && observed.created == nil && !isResized {
 		observed.isSizeObserved, observed.isVersionObserved = true, observed.isVersionObserved || t.isStrict
+		observed.statVersion = cmp.Or(observed.statVersion, observed.base.Version)
 	}
 	return t.newEntry(observed)
 }

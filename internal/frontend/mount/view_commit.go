@@ -82,12 +82,14 @@ func (t *transactionTree) buildTransaction(r *request) (clientcore.Transaction, 
 
 func (o *viewObject) appendConditions(conditions []clientcore.Condition) []clientcore.Condition {
 	// The times that stat has shown may be the reason for which the content is discarded.
-	isDiscarded := !isDirectoryKey(o.key) && (o.isDeleted || o.writeBuffer != nil && o.writeBuffer.isReplacement())
+	isDiscarded := o.isDeleted || o.writeBuffer != nil && o.writeBuffer.isReplacement()
 	switch {
+	case isDiscarded && o.statVersion != 0:
+		return append(conditions, clientcore.IfVersion(o.key, o.statVersion))
 	case o.content != nil:
 		// The client's transaction has the version condition.
 		return conditions
-	case o.isVersionObserved || o.base.Version == 0 || o.isSizeObserved && isDiscarded:
+	case o.isVersionObserved || o.base.Version == 0:
 		return append(conditions, clientcore.IfVersion(o.key, o.base.Version))
 	case o.isSizeObserved:
 		conditions = append(conditions, clientcore.IfSize(o.key, o.base.Size))

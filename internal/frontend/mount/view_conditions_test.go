@@ -272,3 +272,17 @@ func TestTransferFromEndOfFileInViewIsCondition(t *testing.T) {
 		require.ErrorIs(t, err, unix.ECANCELED)
 	})
 }
+
+func TestReadInViewKeepsConditionOfStat(t *testing.T) {
+	mounts := startSiteMounts(t, 2, "-supervise")
+	a, b := mounts[0], mounts[1]
+	for _, script := range []string{"head -c 2 hold; rm hold", "cat hold; mv hold expired", "head -c 2 hold; echo free > hold"} {
+		b.write("hold", "v1 Ada")
+		view := a.begin("t")
+		view.runShell("stat hold")
+		b.patch("hold", 3, "Bob")
+		a.handOver()
+		view.runShell(script)
+		expectErrno(t, script, view.commit(), unix.ECANCELED)
+	}
+}
