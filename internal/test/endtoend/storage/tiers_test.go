@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
@@ -20,9 +21,14 @@ import (
 	"tierstore.example/tierstore/internal/dev/localcluster/localclustertest"
 )
 
+// stopMutex serializes getCacheFileBytes. The kernel reports one stop to only one waiter, and one call's SIGCONT ends the other's stop.
+var stopMutex sync.Mutex
+
 // getCacheFileBytes returns the exact size of the files of a node's disk cache at one
 // instant. It stops the node, since a walk could count a file and also its replacement.
 func (c testCluster) getCacheFileBytes(name string) (total int64) {
+	stopMutex.Lock()
+	defer stopMutex.Unlock()
 	pids, err := c.GetPIDs()
 	pid := pids[name]
 	if !assert.Positive(c.t, pid, "process ID of %s, with error %v", name, err) {
