@@ -448,7 +448,8 @@ func (h *handle) readFromBuffer(r *request, f *file, requested byteRange, choose
 			return false, nil
 		}
 	}
-	if isFullSizeRequest(length) && !f.isPending && !f.writeBuffer.isReplacement() && !f.isUnlinked() {
+	isPageRead := r.Opcode != fusedevice.OpRead || fusedevice.GetInput[fuse.ReadIn](r).ReadFlags&fuse.READ_LOCKOWNER == 0
+	if !f.isPending && !f.writeBuffer.isReplacement() && !f.isUnlinked() && !isPageRead && maySplitCall(r, length) {
 		// The call may send further requests, and a write buffer that commits between them leaves no version to continue on.
 		err = f.commitForRead(r)
 	} else {
@@ -457,7 +458,6 @@ func (h *handle) readFromBuffer(r *request, f *file, requested byteRange, choose
 	if err != nil || f.writeBuffer == nil {
 		return false, err
 	}
-	isPageRead := r.Opcode != fusedevice.OpRead || fusedevice.GetInput[fuse.ReadIn](r).ReadFlags&fuse.READ_LOCKOWNER == 0
 	if !f.isPending && !f.writeBuffer.isReplacement() && !isPageRead {
 		base = h.getCallBase(r, f.writeBuffer, base, offset)
 		source.version, err = choose(base)

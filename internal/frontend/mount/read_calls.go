@@ -69,6 +69,15 @@ func (p *readPass) deleteExitedThreads() {
 	})
 }
 
+// maySplitCall reports whether the system call of r, a request for length bytes, may send another.
+func maySplitCall(r *request, length int64) bool {
+	if length < maxRequestPageCount || isFullSizeRequest(length) {
+		return isFullSizeRequest(length)
+	}
+	call, err := getCall(r)
+	return err == nil && call.MayReadBeyond(length)
+}
+
 // continuesCall reports whether the system call of r has started before offset.
 func continuesCall(r *request, offset int64) (bool, error) {
 	call, err := getCall(r)

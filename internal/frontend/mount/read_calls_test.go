@@ -119,6 +119,28 @@ func TestSplitReadBesideLocalWriterReturnsOneCommit(t *testing.T) {
 	}
 }
 
+func TestSplitReadOfBufferedWritesIsNotShort(t *testing.T) {
+	const size = 512 << 10
+	m := startSiteMounts(t, 1)[0]
+	m.write("f", strings.Repeat("a", size))
+	reader, writer := int(m.open("f", unix.O_RDONLY).Fd()), m.open("f", unix.O_WRONLY)
+	defer runUntilStopped(t, func() error {
+		must(writer.WriteAt([]byte("b"), 0))
+		time.Sleep(time.Millisecond)
+		return writer.Sync()
+	})()
+	// A signal may shorten a read.
+	check(t, callWithSignalsBlocked(func() error {
+		vector := slices.Collect(slices.Chunk(make([]byte, size), size/1024))
+		for range 200 {
+			if count, err := unix.Preadv(reader, vector, 0); count != size {
+				return errors.Join(fmt.Errorf("preadv = %d, expected %d", count, size), err)
+			}
+		}
+		return nil
+	}))
+}
+
 func TestUncommittedAppendDoesNotTearPass(t *testing.T) {
 	a, b, _ := startMounts(t)
 	for _, name := range []string{"before", "after"} {

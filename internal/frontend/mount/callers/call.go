@@ -127,16 +127,21 @@ func (c *Call) GetWrite() (Write, error) {
 	default:
 		return Write{}, errors.ErrUnsupported
 	}
-	sumLengths := sumVectorLengths[uint64]
-	if c.is32Bit {
-		sumLengths = sumVectorLengths[uint32]
-	}
-	length, err := sumLengths(c.thread, c.arguments[1], uint32(c.arguments[2]))
+	length, err := c.getVectorLength()
 	if err != nil {
 		return Write{}, err
 	}
 	write.Length = length
 	return write, nil
+}
+
+// getVectorLength returns the bytes of a vectored read or write.
+func (c *Call) getVectorLength() (int64, error) {
+	sumLengths := sumVectorLengths[uint64]
+	if c.is32Bit {
+		sumLengths = sumVectorLengths[uint32]
+	}
+	return sumLengths(c.thread, c.arguments[1], uint32(c.arguments[2]))
 }
 
 func sumVectorLengths[Word uint32 | uint64](t thread, address uint64, count uint32) (sum int64, _ error) {

@@ -31,6 +31,18 @@ func (c *Call) GetReadOffset() (int64, error) {
 	return int64(info.GetNumber("pos", 10)), err
 }
 
+// MayReadBeyond reports whether the call is a transfer, or a vectored read of more than length bytes.
+func (c *Call) MayReadBeyond(length int64) bool {
+	if _, isTransfer := c.GetTransfer(); isTransfer {
+		return true
+	}
+	if c.number != unix.SYS_READV && c.number != unix.SYS_PREADV && c.number != unix.SYS_PREADV2 {
+		return false
+	}
+	callLength, err := c.getVectorLength()
+	return err != nil || callLength > length
+}
+
 // UsesDescriptor reports whether the call reads or changes the attributes of the descriptor in its first argument.
 func (c *Call) UsesDescriptor() bool {
 	switch c.number {
