@@ -8,3 +8,4 @@
   time. Its mtime stays.
 - **Tests:** `TestOldRewriteCommitsWithCurrentChangeTime`.
 - **Scripts:** `s3_last_modified_predates_commit`.
+- **Script's result:** Its close now fails with `ESTALE`, because its rewrite was idle while another site replaced the file (bug 7).
