@@ -61,3 +61,14 @@ func TestTransferOfMappedFileIsFreshAfterDirectFlagIsCleared(t *testing.T) {
 		expectFresh(t)
 	}
 }
+
+func TestSecondReadOfOldSizeReturnsNoPrefix(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("f", "old")
+	opened := b.open("f", unix.O_RDONLY)
+	buffer := make([]byte, must(opened.Stat()).Size())
+	must(unix.Pread(int(opened.Fd()), buffer, 0))
+	a.write("f", "longer")
+	_, err := unix.Pread(int(opened.Fd()), buffer, 0)
+	expectedfailure.Run(t, "A read returns a prefix", func(t require.TestingT) { require.ErrorIs(t, err, unix.ESTALE) })
+}

@@ -12,6 +12,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object/objecttest"
 	"tierstore.example/tierstore/internal/dev/localcluster"
+	"tierstore.example/tierstore/internal/frontend/mount"
 )
 
 func writeTree(t *testing.T, directory string) {
@@ -25,7 +26,8 @@ func writeTree(t *testing.T, directory string) {
 
 // TestOutsideClients runs each of the AWS CLI, rclone and boto3 that is installed.
 func TestOutsideClients(t *testing.T) {
-	c, key := startCluster(t, localcluster.Options{RoundTrips: localcluster.DefaultRoundTrips, Mount: true})
+	hasMount := mount.CheckAvailable() == nil
+	c, key := startCluster(t, localcluster.Options{RoundTrips: localcluster.DefaultRoundTrips, Mount: hasMount})
 	for site, tool := range []struct{ probe, interpreter, script string }{
 		{"command -v aws curl", "bash", "awscli.sh"},
 		{"command -v rclone", "bash", "rclone.sh"},
@@ -45,7 +47,9 @@ func TestOutsideClients(t *testing.T) {
 			command.Env = []string{
 				"PATH=" + os.Getenv("PATH"), "HOME=" + command.Dir, "LC_ALL=C.UTF-8", "AWS_EC2_METADATA_DISABLED=true", "AWS_DEFAULT_REGION=us-east-1",
 				"AWS_ENDPOINT_URL=" + c.GetS3URLs(site)[0], "AWS_ACCESS_KEY_ID=" + key.ID, "AWS_SECRET_ACCESS_KEY=" + key.Secret,
-				"MOUNT_DIRECTORY=" + c.GetMountPath(site),
+			}
+			if hasMount {
+				command.Env = append(command.Env, "MOUNT_DIRECTORY="+c.GetMountPath(site))
 			}
 			if output, err := command.CombinedOutput(); err != nil {
 				t.Fatalf("%s: %v\n%s", tool.script, err, output)

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/base/codec/codectest"
+	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestRetryAppliesOnceAndRepeatsItsResponse(t *testing.T) {
@@ -74,6 +76,20 @@ func TestRetryOfPartKeepsLaterPart(t *testing.T) {
 		require.NoError(t, err)
 		e.requireContent(&awss3.GetObjectInput{Key: aws.String("key")}, []byte("later"))
 	}
+}
+
+func TestRetryWithoutInvocationIDAppliesOnce(t *testing.T) {
+	e := startEndpoint(t)
+	first := e.newSignedRequest(http.MethodPut, "/bucket/key", payloadUnsigned, strings.NewReader("first"))
+	retry := first.Clone(t.Context())
+	retry.Body = io.NopCloser(strings.NewReader("first"))
+	requireResponse(t, first, http.StatusOK, "")
+	_, err := e.store.PutBytes(t.Context(), "bucket/key", []byte("later"))
+	require.NoError(t, err)
+	requireResponse(t, retry, http.StatusOK, "")
+	stored, err := e.store.Get(t.Context(), "bucket/key")
+	require.NoError(t, err)
+	expectedfailure.Run(t, "An S3 retry applies twice", func(t require.TestingT) { require.Equal(t, "later", string(stored.Data)) })
 }
 
 func TestReceiptsExpire(t *testing.T) {

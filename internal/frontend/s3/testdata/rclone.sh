@@ -12,12 +12,14 @@ rclone move store:rclone/tree store:rclone/moved
 rclone copy store:rclone/moved downloaded
 diff -r tree downloaded
 test "$(rclone lsf store:rclone)" = moved/
-# A change through the mount outdates the modification time and MD5 that rclone stored as metadata.
-for name in x/y/z large; do
-	printf changed | dd of="$MOUNT_DIRECTORY/rclone/moved/$name" conv=notrunc status=none
-done
-rclone sync store:rclone/moved downloaded
-diff -r "$MOUNT_DIRECTORY/rclone/moved" downloaded
+if [[ -n ${MOUNT_DIRECTORY:-} ]]; then
+	# A change through the mount outdates the modification time and MD5 that rclone stored as metadata.
+	for name in x/y/z large; do
+		printf changed | dd of="$MOUNT_DIRECTORY/rclone/moved/$name" conv=notrunc status=none
+	done
+	rclone sync store:rclone/moved downloaded
+	diff -r "$MOUNT_DIRECTORY/rclone/moved" downloaded
+fi
 # A page that ends with a control character must not hide the keys after it.
 mkdir "$MOUNT_DIRECTORY/rclone/names"
 for name in $'b\x1b' b1 b2; do

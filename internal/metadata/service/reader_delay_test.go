@@ -1,0 +1,18 @@
+package service
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tierstore.example/tierstore/internal/test/expectedfailure"
+)
+
+func TestLeasesOfHoldersAreAsDocumented(t *testing.T) {
+	config := getBindingConfig("pull", 1<<20)
+	require.LessOrEqual(t, max(config.LeaseDuration, config.MaxLeaseDuration, config.ClientLeaseDuration), 4*time.Millisecond)
+	expectedfailure.Run(t, "A write waits up to 120 ms for a reader", func(t require.TestingT) {
+		require.LessOrEqual(t, config.Validity, 20*time.Millisecond)
+	})
+}
