@@ -17,7 +17,8 @@ import (
 
 const (
 	// Compaction takes the sparsest blocks until the unreferenced bytes in the others
-	// are at most maxWastePercent of the live bytes.
+	// are at most maxWastePercent of the live bytes. It always takes a block that is mostly
+	// unreferenced, which frees more than it copies.
 	maxWastePercent = 10
 	// One collection rewrites at most this much of a partition, which bounds its
 	// memory and keeps it from delaying the next.
@@ -49,7 +50,10 @@ func selectSparseBlocks(candidates []sparseBlock, liveBytes int64) (sparse []spa
 	})
 	toleratedBytes := liveBytes * maxWastePercent / 100
 	count := 0
-	for byteCount := int64(0); count < len(candidates) && wastedBytes > toleratedBytes && byteCount < maxCompactedBytes; count++ {
+	for byteCount := int64(0); count < len(candidates) && byteCount < maxCompactedBytes; count++ {
+		if wastedBytes <= toleratedBytes && 2*candidates[count].liveBytes >= int64(candidates[count].Length) {
+			break
+		}
 		byteCount += int64(candidates[count].Length)
 		wastedBytes -= int64(candidates[count].Length) - candidates[count].liveBytes
 	}
