@@ -10,3 +10,6 @@
 
 **What failed.** The first version let all 64 workers sync at once. In its one run of the seed, on a disk that other clusters shared,
 block operations on eight nodes exceeded 5 s and commits stalled for 8 s. I did not separate the causes, and restored the bound on writes.
+
+**The seed.** With the fix, five processors and the disks in memory, it passed: redundancy returned 8 and 11 s after the two corrupted sites were healed.
+An earlier attempt, on a starved machine, failed before its first fault because a busy client's cache stayed empty. The final code was not run on a real disk.
