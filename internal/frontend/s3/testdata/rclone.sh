@@ -19,13 +19,13 @@ if [[ -n ${MOUNT_DIRECTORY:-} ]]; then
 	done
 	rclone sync store:rclone/moved downloaded
 	diff -r "$MOUNT_DIRECTORY/rclone/moved" downloaded
+	# A page that ends with a control character must not hide the keys after it.
+	mkdir "$MOUNT_DIRECTORY/rclone/names"
+	for name in $'b\x1b' b1 b2; do
+		touch "$MOUNT_DIRECTORY/rclone/names/$name"
+	done
+	if rclone lsf --s3-list-chunk 1 store:rclone/names; then exit 1; fi
+	test "$(rclone lsf --s3-list-chunk 1 --s3-list-url-encode=true store:rclone/names | wc -l)" = 3
+	rm -r "$MOUNT_DIRECTORY/rclone/names"
 fi
-# A page that ends with a control character must not hide the keys after it.
-mkdir "$MOUNT_DIRECTORY/rclone/names"
-for name in $'b\x1b' b1 b2; do
-	touch "$MOUNT_DIRECTORY/rclone/names/$name"
-done
-if rclone lsf --s3-list-chunk 1 store:rclone/names; then exit 1; fi
-test "$(rclone lsf --s3-list-chunk 1 --s3-list-url-encode=true store:rclone/names | wc -l)" = 3
-rm -r "$MOUNT_DIRECTORY/rclone/names"
 rclone purge store:rclone
