@@ -119,8 +119,35 @@ func TestIdleRewriteDoesNotEraseLaterRewrite(t *testing.T) {
 	a.expectContent("f", "later")
 }
 
-// A shell opens the file, closes that descriptor, and writes in place through a duplicate.
 func TestConcurrentShellRedirectionsSucceed(t *testing.T) {
+	var group sync.WaitGroup
+	mounts := startSiteMounts(t, 2)
+	for _, m := range mounts {
+		group.Go(func() {
+			output, err := m.newShell("for index in $(seq 100); do echo record > f || exit; done").CombinedOutput()
+			if err != nil {
+				t.Errorf("the redirections failed with %v: %s", err, output)
+			}
+		})
+	}
+	group.Wait()
+}
+
+func TestIdleIntervalsProtectOtherRewrite(t *testing.T) {
+	f := &file{volume: new(volume), writeBuffer: &writeBuffer{size: 5}}
+	f.writeBuffer.recordTruncation(new(cachedRecord))
+	other := new(cachedRecord)
+	other.Size = 5
+	for count := range minIdleIntervalCount + 1 {
+		if actual := f.writeBuffer.erasesLaterChanges(other, true, true); actual != (count == minIdleIntervalCount) {
+			t.Errorf("erasesLaterChanges = %t after %d idle intervals", actual, count)
+		}
+		f.countIdleInterval()
+	}
+}
+
+// A shell opens the file, closes that descriptor, and writes in place through a duplicate.
+func TestInterleavedRedirectionsSucceed(t *testing.T) {
 	a, b, _ := startMounts(t)
 	a.write("f", "old")
 	first := a.open("f", unix.O_WRONLY|unix.O_TRUNC)

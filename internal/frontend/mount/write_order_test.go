@@ -73,6 +73,7 @@ func TestAppendOffsetFollowsRemoteTruncationWithoutLock(t *testing.T) {
 }
 
 func TestWriteThroughOlderDescriptorDropsSetUserID(t *testing.T) {
+	skipWithoutRoot(t)
 	a, b, _ := startMounts(t)
 	a.runShell("echo old > f; chmod 777 f")
 	writer := b.newShell("exec 3>> f; echo; read; echo new >&3")
