@@ -12,7 +12,7 @@ import (
 // No node can tell a restored snapshot of a device from a power loss. See journal/bug-36-rolled-back-site.md.
 func TestSiteOnOldDeviceSnapshotsLosesNoAcknowledgedWrite(t *testing.T) {
 	t.Parallel()
-	s, write := rollBackSite(t, nil)
+	s, write := rollBackSite(t, 0, nil)
 	s.runFor(15 * time.Second)
 	version := s.readVersion(s.getSiteNodes(2), write.outcome.Version)
 	expectedfailure.Run(t, "A site on an old snapshot of its devices", func(t require.TestingT) {

@@ -10,9 +10,9 @@ import (
 	"tierstore.example/tierstore/internal/metadata/executor"
 )
 
-// rollBackSite commits a write in sites 0 and 1, and crashes site 1 for an hour. It then starts site 2,
+// rollBackSite commits a write in sites 0 and 1, and after crashDelay crashes site 1 for an hour. It then starts site 2,
 // which lacks the write, and site 0 from disks that precede it. beforeStart may be nil.
-func rollBackSite(t *testing.T, beforeStart func(scenario)) (scenario, *transaction) {
+func rollBackSite(t *testing.T, crashDelay time.Duration, beforeStart func(scenario)) (scenario, *transaction) {
 	s := scenario{newSimulator(1, getTrace()), t, 1}
 	s.config.PartitionCount, s.config.ReplaceAfter = 1, time.Hour
 	s.createCluster(3)
@@ -21,7 +21,7 @@ func rollBackSite(t *testing.T, beforeStart func(scenario)) (scenario, *transact
 	s.runFor(3 * time.Second)
 	s.backUpDisks(s.getSiteNodes(0))
 	write := s.commitWrite(s.getSiteNodes(0)[0], 0)
-	s.runFor(300 * time.Millisecond)
+	s.runFor(crashDelay)
 	s.crashNodes(s.getSiteNodes(1), time.Hour)
 	s.restoreBackups(s.getSiteNodes(0), untilRemoved)
 	if beforeStart != nil {
@@ -58,7 +58,7 @@ func (s scenario) readVersion(nodes []*node, fallback object.Timestamp) object.T
 
 func TestRolledBackSiteLosesNoAcknowledgedWrite(t *testing.T) {
 	t.Parallel()
-	s, write := rollBackSite(t, func(s scenario) { s.copyFiles(s.getSiteNodes(0)) })
+	s, write := rollBackSite(t, 0, func(s scenario) { s.copyFiles(s.getSiteNodes(0)) })
 	// A second start must not take the copy for an original.
 	for range 2 {
 		s.runFor(8 * time.Second)
@@ -86,7 +86,7 @@ func TestCopiedClusterServesAndThenRestartsWithTwoSites(t *testing.T) {
 // The one running voter of site 1 reaches only two voters of site 2, so it can neither win nor expose site 0.
 func TestH21RolledBackSiteDoesNotOutvoteSiteWithoutQuorum(t *testing.T) {
 	t.Parallel()
-	s, write := rollBackSite(t, func(s scenario) {
+	s, write := rollBackSite(t, 0, func(s scenario) {
 		s.isolateExcept(s.getNodes(4), s.getNodes(7, 8), 20*time.Second)
 		s.restartNodes(s.getNodes(4))
 	})
@@ -100,7 +100,8 @@ func TestOutvotedSiteStopsAndKeepsItsLog(t *testing.T) {
 	for _, isTruncated := range []bool{false, true} {
 		t.Run(fmt.Sprint("isTruncated=", isTruncated), func(t *testing.T) {
 			t.Parallel()
-			s, _ := rollBackSite(t, func(s scenario) {
+			// Site 1 must know of the commit to notice its loss.
+			s, _ := rollBackSite(t, 300*time.Millisecond, func(s scenario) {
 				if !isTruncated {
 					s.config.LogRetention = 64 << 20
 				}
