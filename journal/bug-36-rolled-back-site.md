@@ -25,8 +25,14 @@ or the operator creates `metadata/log/current`. The log has format 3, and report
 Take two runs. In the first, site 0 loses power at time T, site 1 then fails for good, and no write follows. In the second, a snapshot of site 0's devices
 is taken at T, sites 0 and 1 acknowledge a write, site 1 fails, and the snapshot is restored. Site 2 is away from before T in both. Sites 0 and 2 then
 start with the same bytes, inode numbers included. Promise 3 makes them serve in the first run, so they serve in the second. Only a counter outside the
-disks could tell the runs apart. `TestSiteOnOldDeviceSnapshotsLosesNoAcknowledgedWrite` is expected to fail for that reason. Overwriting the newest segment
-in place (`rsync --inplace`) is the same case.
+disks could tell the runs apart. `TestSiteOnOldDeviceSnapshotsLosesNoAcknowledgedWrite` is expected to fail for that reason.
+
+## What remains open
+
+A tester (a model) restored with `cp -a COPY/. DATA/`, which overwrites the newest segment in place and keeps its identity (`site_restored_with_cp_loses_writes`).
+That is not impossible to detect: the segment's ctime is then far after its mtime. It was not tried. `chown -R` has the same effect on every node, and so may a power
+loss after a spare's rename, and a false alarm on all nine keeps two sites from restarting. In the same runs the intact site had died just after the write, and
+dropped it with only the warning "a node has rejoined from an older disk". It could keep its log aside and report a risk then.
 
 The intact site notices the loss only by terms and commit indexes. It misses it if its disk knows of no commit after the snapshot, if both histories began the
 same term at the same index, or after 64 more elections. Executors that then differ are found by their hashes.
