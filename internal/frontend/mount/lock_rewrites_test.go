@@ -143,6 +143,19 @@ func TestOtherDescriptionOfLockedFileIsNoHolder(t *testing.T) {
 	require.Contains(t, must(resume()), "No locks available")
 }
 
+func TestDetachedHolderIsFencedAfterItsOpenerReopensTheFile(t *testing.T) {
+	m := startSiteMounts(t, 1, "-supervise")[0]
+	m.runShell("touch lock")
+	// The worker reports once its dispatcher, which stays alive, has replaced the descriptor.
+	signals := t.TempDir()
+	resume := m.startPausingScript(fmt.Sprintf(`cd %[1]s; mkfifo reopened done; cd -  >/dev/null; exec 9< lock 8<&0; flock 9
+		setsid --fork sh -c 'read line < %[1]s/reopened; echo ready; read line <&8; mkdir late; echo > %[1]s/done'
+		exec 9< lock; echo > %[1]s/reopened; read line < %[1]s/done`, signals))
+	m.crashWorker()
+	m.handOver()
+	require.Contains(t, must(resume()), "No locks available")
+}
+
 func TestTruncationBeforeLockHidesNoLockedUpdate(t *testing.T) {
 	a, b, _ := startMounts(t)
 	a.runShell("touch lock; printf 7 > existing")

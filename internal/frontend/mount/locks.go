@@ -23,8 +23,20 @@ func (fs *fileSystem) newLockManager() *filelock.Manager {
 	return filelock.NewManager(&filelock.Volume{
 		Context: v.ctx, Client: v.client, Timeout: v.timeout,
 		AccessPrefix: v.accessPrefix, Commit: v.commit, RunInBackground: v.runInBackground,
-		WaitForReleases: fs.waitForReleases,
+		WaitForReleases: fs.waitForReleases, ListOpenerThreads: v.listOpenerThreads,
 	})
+}
+
+// listOpenerThreads implements filelock.Volume.ListOpenerThreads.
+func (v *volume) listOpenerThreads(fileID uint64) (threadIDs []uint32) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for _, f := range v.files[fileID] {
+		for _, h := range f.handles {
+			threadIDs = append(threadIDs, h.openerThreadID)
+		}
+	}
+	return threadIDs
 }
 
 // waitForReleases implements filelock.Volume.WaitForReleases.

@@ -28,6 +28,15 @@ func (v *volume) cancelUndecidedCommit(w waiter, fileID uint64) error {
 	return err
 }
 
+// cancelAllUndecidedCommits precedes a transaction of a view or of a direct call, which may change any file.
+func (v *volume) cancelAllUndecidedCommits(w waiter) (err error) {
+	v.undecided.Range(func(fileID, _ any) bool {
+		err = v.cancelUndecidedCommit(w, fileID.(uint64))
+		return err == nil
+	})
+	return err
+}
+
 // recordUndecidedCommit follows a commit of the file fileID that has returned err.
 func (v *volume) recordUndecidedCommit(fileID uint64, err error) {
 	if undecided, isUndecided := errors.AsType[*clientcore.UndecidedCommitError](err); isUndecided {

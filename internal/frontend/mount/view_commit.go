@@ -20,6 +20,9 @@ func (t *transactionTree) commit(r *request) error {
 	if err == nil {
 		fence, err = t.volume.locks.GetFence(r)
 	}
+	if err == nil && len(transaction.Mutations) > 0 {
+		err = t.volume.cancelAllUndecidedCommits(r)
+	}
 	if err == nil {
 		err = t.recordOutcome(clientcore.ErrUnknownOutcome)
 	}

@@ -2,7 +2,9 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"io"
+	"os"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -13,6 +15,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
 	"tierstore.example/tierstore/internal/test/expectedfailure"
+	"tierstore.example/tierstore/mountfs"
 )
 
 // delayingMetadata answers with an unknown outcome while isDelaying is set, and stores the submission in delayed.
@@ -85,4 +88,54 @@ func TestWriteThroughOlderDescriptorDropsSetUserID(t *testing.T) {
 	must(input.Write([]byte("\n")))
 	check(t, writer.Wait())
 	a.expectAccess("f", "777:0:0")
+}
+
+// startDelayedCommit returns a mount on which the commit of write, to the file f, had an unknown outcome.
+func startDelayedCommit(t *testing.T, prepare func(*testMount) (write func() error)) (m *testMount, applyDelayed func()) {
+	isDelaying, delayed := new(atomic.Bool), new(atomic.Pointer[func()])
+	cluster := clienttest.Start(t, clienttest.Options{WrapMetadata: func(_ int, metadata object.Metadata) object.Metadata {
+		return delayingMetadata{metadata, isDelaying, delayed}
+	}})
+	m = startMount(t, cluster.WriteConfig(0), "-timeout", "3s")
+	m.write("f", "old")
+	write := prepare(m)
+	isDelaying.Store(true)
+	expectErrno(t, "commit with an unknown outcome", write(), unix.EIO)
+	isDelaying.Store(false)
+	return m, *delayed.Load()
+}
+
+func TestLateCommitDoesNotOverwriteTransaction(t *testing.T) {
+	for name, commit := range map[string]func(*testMount) error{
+		"view": func(m *testMount) error {
+			view := m.begin("t")
+			view.write("f", "Bob")
+			return view.commit()
+		},
+		"direct": func(m *testMount) error {
+			return commitDirect(m.openDirect(""), func(tx *mountfs.Tx) { tx.WriteAt("f", []byte("Bob"), 0) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, applyDelayed := startDelayedCommit(t, func(m *testMount) func() error {
+				failing := m.open("f", unix.O_WRONLY)
+				return func() error { return errors.Join(getError(failing.WriteString("Ada")), failing.Close()) }
+			})
+			check(t, commit(m))
+			applyDelayed()
+			m.expectContent("f", "Bob")
+		})
+	}
+}
+
+func TestLateTransactionDoesNotOverwriteAcknowledgedWrite(t *testing.T) {
+	m, applyDelayed := startDelayedCommit(t, func(m *testMount) func() error {
+		view := m.begin("t")
+		view.write("f", "Ada")
+		return view.commit
+	})
+	m.patch("f", 0, "Bob")
+	applyDelayed()
+	content := string(must(os.ReadFile(m.getPath("f"))))
+	expectedfailure.Run(t, "A transaction that failed with EIO overwrites a later write", func(t require.TestingT) { require.Equal(t, "Bob", content) })
 }

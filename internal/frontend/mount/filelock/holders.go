@@ -38,8 +38,9 @@ func (m *Manager) getLockOrigins(excluded []*Fence) map[lockOrigin]bool {
 
 // holderSearch keeps the descriptors that one request has read, by thread and inode number.
 type holderSearch struct {
-	r     *request
-	files map[uint32]map[uint64][]int32
+	r      *request
+	volume *Volume
+	files  map[uint32]map[uint64][]int32
 }
 
 func (s *holderSearch) getDescriptors(threadID uint32, fileID uint64) (_ []int32, err error) {
@@ -49,8 +50,20 @@ func (s *holderSearch) getDescriptors(threadID uint32, fileID uint64) (_ []int32
 	return s.files[threadID][fileID], err
 }
 
+// hasOpenedOtherDescription reports whether the process of a thread has opened the locked file apart
+// from the lock's description, which it may have closed since.
+func (s *holderSearch) hasOpenedOtherDescription(threadID uint32, origin lockOrigin) bool {
+	getProcessID := func(threadID uint32) uint64 { return callers.ReadStatus(threadID).GetNumber("Tgid", 10) }
+	processID, openerIDs := getProcessID(threadID), s.volume.ListOpenerThreads(origin.fileID)
+	// The description of a lock that a crash has lost is not listed.
+	if index := slices.Index(openerIDs, origin.openerThreadID); index >= 0 && origin.processID != 0 {
+		openerIDs = slices.Delete(openerIDs, index, index+1)
+	}
+	return slices.ContainsFunc(openerIDs, func(openerID uint32) bool { return getProcessID(openerID) == processID })
+}
+
 // hasDescription reports whether the thread shares a description of the locked file with the process that
-// took the lock or opened it. If neither has the file open any more, each description may be the lock's.
+// took the lock or opened it. If neither is known to have the lock's description, each one may be that.
 func (s *holderSearch) hasDescription(threadID uint32, origin lockOrigin) (bool, error) {
 	numbers, err := s.getDescriptors(threadID, origin.fileID)
 	if len(numbers) == 0 {
@@ -62,7 +75,7 @@ func (s *holderSearch) hasDescription(threadID uint32, origin lockOrigin) (bool,
 		if err != nil || callers.MayShareDescription(threadID, numbers, otherID, otherNumbers) {
 			return err == nil, err
 		}
-		isComparable = isComparable || len(otherNumbers) > 0
+		isComparable = isComparable || len(otherNumbers) > 0 && !s.hasOpenedOtherDescription(otherID, origin)
 	}
 	return !isComparable, nil
 }
@@ -70,7 +83,7 @@ func (s *holderSearch) hasDescription(threadID uint32, origin lockOrigin) (bool,
 // AppendHolderFences adds to fences those of the locks whose description is open in the thread of r
 // or in one of its ancestors.
 func (m *Manager) AppendHolderFences(r *request, fences []*Fence) ([]*Fence, error) {
-	origins, search := m.getLockOrigins(fences), holderSearch{r, make(map[uint32]map[uint64][]int32)}
+	origins, search := m.getLockOrigins(fences), holderSearch{r, m.volume, make(map[uint32]map[uint64][]int32)}
 	for id := r.Pid; id != 0 && len(origins) > 0; id = uint32(callers.ReadStatus(id).GetNumber("PPid", 10)) {
 		for origin := range origins {
 			if !slices.Contains(fences, origin.fence) {

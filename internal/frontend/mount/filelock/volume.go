@@ -29,6 +29,8 @@ type Volume struct {
 	RunInBackground func(operation string, task func(waiter) error)
 	// WaitForReleases returns nil once each earlier last close has reached Manager.ReleaseDescriptor.
 	WaitForReleases func(waiter) error
+	// ListOpenerThreads returns the thread that opened each description of a file.
+	ListOpenerThreads func(fileID uint64) []uint32
 }
 
 // Release describes the freeing of a lock.
