@@ -1,11 +1,11 @@
-# A failed `fsync` overwrote a later transaction of the same mount
+# A commit with an unknown outcome overwrote a later one, if either was a transaction
 
-- **Found by:** the regression tester (a model).
-- **Symptom:** A write whose `fsync` had failed with `EIO` applied after a view had committed the file.
-- **Cause:** Only the commits of descriptors cancelled an earlier commit with an unknown outcome.
-- **Fix:** A view that writes and a direct commit first cancel all of the mount's undecided commits.
-- **Tests:** `TestLateCommitDoesNotOverwriteTransaction`.
-- **Scripts:** `late_commit_overwrites_write_across_view`.
-- **Cost:** After an unknown outcome, the next transaction waits for one cancellation for each affected file.
-- **Not solved:** The reverse order: a transaction with an unknown outcome is not recorded, so it can apply over a later write
-  within its 20 s. `TestLateTransactionDoesNotOverwriteAcknowledgedWrite` is an expected failure. No fix was attempted.
+- **Found by:** the regression tester (a model). Script: `late_commit_overwrites_write_across_view`.
+- **Symptom:** A write whose `fsync` had failed with `EIO` applied after a view of the same mount had committed the file, and the reverse.
+- **Cause:** Only the commits of descriptors were recorded and cancelled, and only if they named a single key.
+- **Fix:** The mount records each such commit under the keys that it changes, and cancels it before the next commit to one of them. A
+  cancellation on one key suffices: its partition answers the late transaction with the earlier outcome, which overrules the other verdicts.
+- **Tests:** `TestLateCommitDoesNotOverwriteTransaction`, `TestLateTransactionDoesNotOverwriteAcknowledgedWrite`,
+  `TestI7ConflictInOnePartitionIsFinalInAll`.
+- **Cost:** After an unknown outcome, the next commit to one of its keys waits for one more commit.
+- **Replaced:** Cancelling all undecided commits before each transaction made it wait for those of unrelated files, one after another.

@@ -141,13 +141,13 @@ func (f *file) submitMutations(w waiter, info clientcore.Info, transaction clien
 		f.writeBuffer.attributes.ChangeTime, info.ChangeTime = now.UnixNano(), now.UnixNano()
 	}
 	transaction.WallTime = f.writeBuffer.attributes.ChangeTime
-	err := v.cancelUndecidedCommit(w, known.FileID)
+	err := v.cancelUndecidedCommits(w, commitTarget{fileID: known.FileID})
 	if err != nil {
 		return err
 	}
 	f.recordSubmission()
 	result, err := v.commitFenced(w, transaction, f.writeBuffer.fence)
-	v.recordUndecidedCommit(known.FileID, err)
+	v.undecided.recordCommit(err, commitTarget{fileID: known.FileID})
 	f.recordOutcome(err)
 	if err != nil {
 		return err

@@ -83,9 +83,6 @@ func (t *directTransaction) attempt(r *request) error {
 			return err
 		}
 	}
-	if err := t.server.volume.cancelAllUndecidedCommits(r); err != nil {
-		return err
-	}
 	_, err = t.server.volume.commitForCaller(r, t.Transaction)
 	if err == nil {
 		for _, target := range targets {

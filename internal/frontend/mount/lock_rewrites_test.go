@@ -179,6 +179,35 @@ func TestTruncationBeforeLockHidesNoLockedUpdate(t *testing.T) {
 	}
 }
 
+func TestFstatUnderUnrelatedLockCommitsNoPartialRewrite(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.runShell("touch lock; printf 'old;' > f")
+	lock, rewrite := a.open("lock", unix.O_RDONLY), a.open("f", unix.O_RDWR|unix.O_TRUNC)
+	must(rewrite.WriteString("first;"))
+	appending := b.open("f", unix.O_WRONLY|unix.O_APPEND)
+	must(appending.WriteString("appended;"))
+	check(t, appending.Close())
+	check(t, flock(lock, unix.LOCK_EX))
+	must(rewrite.Stat())
+	b.expectContent("f", "old;appended;")
+	must(rewrite.WriteString("second;"))
+	check(t, rewrite.Close())
+	b.expectContent("f", "first;second;appended;")
+}
+
+// These are the calls of fopen with mode "w", flock and fputs.
+func TestFstatUnderLockDoesNotFailWriteOnlyRewrite(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.runShell("touch lock; printf old > f")
+	lock, rewrite := a.open("lock", unix.O_RDONLY), a.open("f", unix.O_WRONLY|unix.O_TRUNC)
+	b.write("f", "Ada")
+	check(t, flock(lock, unix.LOCK_EX))
+	check(t, getError(rewrite.Stat()))
+	must(rewrite.WriteString("Bob"))
+	check(t, rewrite.Close())
+	b.expectContent("f", "Bob")
+}
+
 func TestUnlockWithOpenRewriteOutlastsSignals(t *testing.T) {
 	a, b, _ := startMounts(t)
 	a.runShell("touch lock; printf old > f")

@@ -172,7 +172,7 @@ func (h *handle) commitOutdatedTruncation(r *request) error {
 	}
 	defer f.mutex.unlock()
 	d := f.writeBuffer
-	if d == nil || !d.isReplacement() || f.isUnlinked() || !fence.HasGrantAfter(d.truncatedAt) {
+	if d == nil || !d.isReplacement() || f.isUnlinked() || !fence.HasGrantAfter(d.truncatedAt) || !h.isReadingForUpdate(r, d) {
 		return nil
 	}
 	var current *cachedRecord
@@ -191,6 +191,12 @@ func (h *handle) commitOutdatedTruncation(r *request) error {
 	// The lock orders the other changes after those of d, however recent these are.
 	d.idleIntervalCount = minIdleIntervalCount
 	return f.commitOrKeep(r)
+}
+
+// isReadingForUpdate reports whether the caller of a read or stat may base a write to d on the answer. Libraries
+// also call fstat in the course of a plain rewrite, which must then neither commit in part nor fail.
+func (h *handle) isReadingForUpdate(r *request, d *writeBuffer) bool {
+	return namesDescriptor(r) || d.size == 0 && (isReadable(h.flags) || d.getTruncatedSize() == 0)
 }
 
 // CommitWrites implements filelock.Writer. The descriptors that wrote report a failed commit.

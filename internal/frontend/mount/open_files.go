@@ -8,10 +8,10 @@ import (
 
 // This file maintains volume.files and volume.pendingFiles.
 
-func removeFromIndex[Key comparable](index map[Key][]*file, key Key, f *file) {
-	files := slices.DeleteFunc(index[key], func(other *file) bool { return other == f })
-	if len(files) > 0 {
-		index[key] = files
+func removeFromIndex[Key, Value comparable](index map[Key][]Value, key Key, removed Value) {
+	values := slices.DeleteFunc(index[key], func(other Value) bool { return other == removed })
+	if len(values) > 0 {
+		index[key] = values
 	} else {
 		delete(index, key)
 	}

@@ -80,12 +80,17 @@ func (h *handle) getVisibleFile(r *request) *file {
 	return f
 }
 
-// isUsedByAppender reports whether r came through h, and h appends. A stat names no descriptor.
+// namesDescriptor is false for the request of a stat or fstat, and true for those of a read or lseek.
+func namesDescriptor(r *request) bool {
+	return r.Opcode != fusedevice.OpGetAttr || fusedevice.GetInput[fuse.GetAttrIn](r).Flags()&fuse.FUSE_GETATTR_FH != 0
+}
+
+// isUsedByAppender reports whether r came through h, and h appends.
 func (h *handle) isUsedByAppender(r *request) bool {
 	if !isAppending(h.flags) {
 		return false
 	}
-	if r.Opcode != fusedevice.OpGetAttr || fusedevice.GetInput[fuse.GetAttrIn](r).Flags()&fuse.FUSE_GETATTR_FH != 0 {
+	if namesDescriptor(r) {
 		return true
 	}
 	call, err := getCall(r)

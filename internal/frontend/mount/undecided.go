@@ -8,39 +8,70 @@ import (
 	"tierstore.example/tierstore/internal/clientcore"
 )
 
+// A commit with an unknown outcome is cancelled before the next one that it could overwrite.
+
 // undecidedRetention is far above the time for which a commit with an unknown outcome can still apply.
 const undecidedRetention = 10 * time.Minute
 
-// undecidedCommits has, by FileID, the *clientcore.UndecidedCommitError of a file's latest commit.
-type undecidedCommits struct{ sync.Map }
+// commitTarget is a key, or a file under any key.
+type commitTarget struct {
+	key    string
+	fileID uint64
+}
 
-// cancelUndecidedCommit precedes a commit of the file fileID, which an earlier commit with an
-// unknown outcome could otherwise overwrite.
-func (v *volume) cancelUndecidedCommit(w waiter, fileID uint64) error {
-	earlier, isUndecided := v.undecided.Load(fileID)
+type undecidedCommit = clientcore.UndecidedCommitError
+
+type undecidedCommits struct {
+	mutex    sync.Mutex
+	byTarget map[commitTarget][]*undecidedCommit
+}
+
+func (u *undecidedCommits) findCommits(targets []commitTarget) (commits []*undecidedCommit) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	for _, target := range targets {
+		commits = append(commits, u.byTarget[target]...)
+	}
+	return commits
+}
+
+// recordCommit follows a commit to targets that has returned err.
+func (u *undecidedCommits) recordCommit(err error, targets ...commitTarget) {
+	commit, isUndecided := errors.AsType[*undecidedCommit](err)
 	if !isUndecided {
-		return nil
+		return
 	}
-	err := v.client.CancelCommit(w.GetContext(), earlier.(*clientcore.UndecidedCommitError))
-	if err == nil {
-		v.undecided.CompareAndDelete(fileID, earlier)
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.byTarget == nil {
+		u.byTarget = make(map[commitTarget][]*undecidedCommit)
 	}
-	return err
-}
-
-// cancelAllUndecidedCommits precedes a transaction of a view or of a direct call, which may change any file.
-func (v *volume) cancelAllUndecidedCommits(w waiter) (err error) {
-	v.undecided.Range(func(fileID, _ any) bool {
-		err = v.cancelUndecidedCommit(w, fileID.(uint64))
-		return err == nil
+	for _, target := range targets {
+		u.byTarget[target] = append(u.byTarget[target], commit)
+	}
+	time.AfterFunc(undecidedRetention, func() {
+		u.mutex.Lock()
+		defer u.mutex.Unlock()
+		for _, target := range targets {
+			removeFromIndex(u.byTarget, target, commit)
+		}
 	})
-	return err
 }
 
-// recordUndecidedCommit follows a commit of the file fileID that has returned err.
-func (v *volume) recordUndecidedCommit(fileID uint64, err error) {
-	if undecided, isUndecided := errors.AsType[*clientcore.UndecidedCommitError](err); isUndecided {
-		v.undecided.Store(fileID, undecided)
-		time.AfterFunc(undecidedRetention, func() { v.undecided.CompareAndDelete(fileID, undecided) })
+// cancelUndecidedCommits precedes a commit to targets.
+func (v *volume) cancelUndecidedCommits(w waiter, targets ...commitTarget) error {
+	for _, commit := range v.undecided.findCommits(targets) {
+		if err := v.client.CancelCommit(w.GetContext(), commit); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+func getCommitTargets(mutations []clientcore.Mutation) []commitTarget {
+	targets := make([]commitTarget, len(mutations))
+	for index := range mutations {
+		targets[index].key = mutations[index].GetKey()
+	}
+	return targets
 }

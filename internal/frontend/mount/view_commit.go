@@ -20,8 +20,9 @@ func (t *transactionTree) commit(r *request) error {
 	if err == nil {
 		fence, err = t.volume.locks.GetFence(r)
 	}
-	if err == nil && len(transaction.Mutations) > 0 {
-		err = t.volume.cancelAllUndecidedCommits(r)
+	targets := getCommitTargets(transaction.Mutations)
+	if err == nil {
+		err = t.volume.cancelUndecidedCommits(r, targets...)
 	}
 	if err == nil {
 		err = t.recordOutcome(clientcore.ErrUnknownOutcome)
@@ -34,6 +35,7 @@ func (t *transactionTree) commit(r *request) error {
 			t.volume.commitCount.Add(1)
 			return t.tx.Commit(r.GetContext())
 		})
+		t.volume.undecided.recordCommit(err, targets...)
 		t.version = result.Version
 	}
 	if errors.Is(err, clientcore.ErrNotFound) {

@@ -247,9 +247,15 @@ func (v *volume) commitForCaller(r *request, transaction clientcore.Transaction)
 }
 
 func (v *volume) commitFenced(w waiter, transaction clientcore.Transaction, fence *filelock.Fence) (clientcore.CommitResult, error) {
-	return fence.Commit(transaction, func(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
+	targets := getCommitTargets(transaction.Mutations)
+	if err := v.cancelUndecidedCommits(w, targets...); err != nil {
+		return clientcore.CommitResult{}, err
+	}
+	result, err := fence.Commit(transaction, func(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
 		return v.commit(w, transaction)
 	})
+	v.undecided.recordCommit(err, targets...)
+	return result, err
 }
 
 // getConflictKey returns the key of the condition that failed, or "".
@@ -339,14 +345,14 @@ func (v *volume) updateCommitted(r *request, current entry, update change) (entr
 	if err != nil {
 		return entry{}, err
 	}
-	err = v.cancelUndecidedCommit(r, current.FileID)
+	err = v.cancelUndecidedCommits(r, commitTarget{fileID: current.FileID})
 	if err != nil {
 		return entry{}, err
 	}
 	_, err = v.commitForCaller(r, clientcore.Transaction{
 		Conditions: []clientcore.Condition{condition}, Mutations: mutations, WallTime: changes.attributes.ChangeTime,
 	})
-	v.recordUndecidedCommit(current.FileID, err)
+	v.undecided.recordCommit(err, commitTarget{fileID: current.FileID})
 	return v.newEntry(current.getAddress(), changes.getInfo(current.Info)), err
 }
 

@@ -129,13 +129,44 @@ func TestLateCommitDoesNotOverwriteTransaction(t *testing.T) {
 }
 
 func TestLateTransactionDoesNotOverwriteAcknowledgedWrite(t *testing.T) {
-	m, applyDelayed := startDelayedCommit(t, func(m *testMount) func() error {
-		view := m.begin("t")
-		view.write("f", "Ada")
-		return view.commit
+	for name, prepare := range map[string]func(*testMount) func() error{
+		"view": func(m *testMount) func() error {
+			view := m.begin("t")
+			view.write("f", "Ada")
+			return view.commit
+		},
+		"view of two files": func(m *testMount) func() error {
+			view := m.begin("t")
+			view.write("booking", "Ada")
+			view.write("f", "Ada")
+			return view.commit
+		},
+		"direct": func(m *testMount) func() error {
+			direct := m.openDirect("")
+			return func() error { return commitDirect(direct, func(tx *mountfs.Tx) { tx.WriteAt("f", []byte("Ada"), 0) }) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, applyDelayed := startDelayedCommit(t, prepare)
+			m.patch("f", 0, "Bob")
+			applyDelayed()
+			m.expectContent("f", "Bob")
+			require.NoFileExists(t, m.getPath("booking"))
+		})
+	}
+}
+
+// A shell duplicates the descriptor of a redirection, and closes the original before the first write.
+func TestRedirectionSucceedsAfterOtherRewrite(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("f", "old")
+	original := a.open("f", unix.O_WRONLY|unix.O_TRUNC)
+	duplicate := must(unix.FcntlInt(original.Fd(), unix.F_DUPFD_CLOEXEC, 0))
+	b.write("f", "Ada")
+	err := errors.Join(original.Close(), getError(unix.Write(duplicate, []byte("Bob"))), unix.Close(duplicate))
+	content := string(must(os.ReadFile(b.getPath("f"))))
+	expectedfailure.Run(t, "A shell's redirection fails with ESTALE", func(t require.TestingT) {
+		require.NoError(t, err)
+		require.Equal(t, "Bob", content)
 	})
-	m.patch("f", 0, "Bob")
-	applyDelayed()
-	content := string(must(os.ReadFile(m.getPath("f"))))
-	expectedfailure.Run(t, "A transaction that failed with EIO overwrites a later write", func(t require.TestingT) { require.Equal(t, "Bob", content) })
 }

@@ -167,6 +167,19 @@ func TestI7RetryReturnsFirstOutcome(t *testing.T) {
 	h.requireContent(second, "2")
 }
 
+func TestI7ConflictInOnePartitionIsFinalInAll(t *testing.T) {
+	h := newHarness(t, 2)
+	first, second := h.findKey("a/", 0), h.findKey("b/", 1)
+	late := h.newTransaction(nil, newPut(first, "late"), newPut(second, "late"))
+	cancellation := h.newTransaction([]object.Condition{{Kind: object.IfExists, Key: first}}, newPut(first, ""))
+	cancellation.ID, cancellation.Deadline = late.ID, late.Deadline
+	h.requireEqual("status of the cancellation", h.commitTransaction(cancellation).Status, object.StatusConflict)
+	h.requireEqual("status of the late transaction", h.commitTransaction(late).Status, object.StatusConflict)
+	for _, key := range []string{first, second, "a/", "b/"} {
+		h.requireContent(key, absent)
+	}
+}
+
 func TestI7ConflictIsFinalAndStaleIsNot(t *testing.T) {
 	h := newHarness(t, 2)
 	conflicting := h.newTransaction([]object.Condition{{Kind: object.IfExists, Key: "key"}}, newPut("other", "x"))
