@@ -4,7 +4,13 @@
 - **Symptom:** A worker with an inherited `flock` committed after the lock had passed on, and erased the next holder's update.
 - **Cause:** [Telling a lock's description from others](bug-other-descriptor-counts-as-holder.md) compared the worker's
   descriptors with those of the lock's opener, which had replaced its own by a new description.
-- **Fix:** A process that has opened the file a second time is no evidence, so every description then counts as the lock's.
-- **Tests:** `TestDetachedHolderIsFencedAfterItsOpenerReopensTheFile`.
-- **Scripts:** `detached_lock_holder_is_not_fenced`.
-- **Cost:** In that case a process that only has the file open counts as a holder.
+- **Fix:** The opener is evidence only if it has more descriptions of the file than the other opens account for. Those are its own
+  and, for `flock`, each whose opener has closed the file or shares a description with it. Otherwise every description counts as the lock's.
+- **What failed:** Dismissing each process that had opened the file twice. The mount tester (a model) showed that a pool of two SQLite
+  connections then made all users of the database holders, and that an inherited description was still missed.
+- **Tests:** `TestDetachedHolderIsFencedAfterItsOpenerReopensTheFile`, `TestDetachedHolderIsFencedIfItsOpenerInheritedOtherDescription`,
+  `TestSecondDescriptionOfHolderMakesNoOtherProcessHolder`.
+- **Scripts:** `detached_lock_holder_is_not_fenced`, `detached_holder_unfenced_with_inherited_description`,
+  `second_connection_makes_others_lock_holders`.
+- **Cost:** Without evidence, a process that only has the file open counts as a holder. Each write by such a process, while another
+  holds a `flock`, reads the descriptors of all that have the file open.

@@ -156,6 +156,39 @@ func TestDetachedHolderIsFencedAfterItsOpenerReopensTheFile(t *testing.T) {
 	require.Contains(t, must(resume()), "No locks available")
 }
 
+func TestSecondDescriptionOfHolderMakesNoOtherProcessHolder(t *testing.T) {
+	for _, call := range []string{"flock", "lockf"} {
+		t.Run(call, func(t *testing.T) {
+			a, b, _ := startMounts(t)
+			b.runShell("touch lock; printf old > export")
+			a.open("lock", unix.O_RDONLY)
+			unlock := a.startPausingScript(fmt.Sprintf(`exec python3 -uc '
+import fcntl, sys
+first, second = open("lock"), open("lock")
+fcntl.%[1]s(first, fcntl.LOCK_SH)
+print("ready")
+sys.stdin.read()
+fcntl.%[1]s(first, fcntl.LOCK_UN)'`, call))
+			export := a.open("export", unix.O_WRONLY|unix.O_TRUNC)
+			writeAt(t, export, 0, "half")
+			require.Empty(t, must(unlock()))
+			b.expectContent("export", "old")
+			check(t, export.Close())
+		})
+	}
+}
+
+func TestDetachedHolderIsFencedIfItsOpenerInheritedOtherDescription(t *testing.T) {
+	m := startSiteMounts(t, 1, "-supervise")[0]
+	m.runShell("touch lock")
+	resume := m.startPausingScript(fmt.Sprintf(`mkfifo %[1]s/closed %[1]s/done; exec 7< lock 8<&0; (exec 9< lock; flock 9
+		setsid --fork sh -c 'read line < %[1]s/closed; echo ready; read line <&8; mkdir late; echo > %[1]s/done' 7<&-
+		exec 9<&-; echo > %[1]s/closed; read line < %[1]s/done); true`, t.TempDir()))
+	m.crashWorker()
+	m.handOver()
+	require.Contains(t, must(resume()), "No locks available")
+}
+
 func TestTruncationBeforeLockHidesNoLockedUpdate(t *testing.T) {
 	a, b, _ := startMounts(t)
 	a.runShell("touch lock; printf 7 > existing")

@@ -12,6 +12,7 @@ type lockOrigin struct {
 	fileID uint64
 	// processID took the lock, and is zero after a crash of the worker.
 	processID, openerThreadID uint32
+	mayBeFlock                bool
 }
 
 // getLockOrigins omits the locks of the fences in excluded.
@@ -27,7 +28,7 @@ func (m *Manager) getLockOrigins(excluded []*Fence) map[lockOrigin]bool {
 	for fileID, f := range m.files {
 		for _, held := range f.locks {
 			holder := held.holder
-			addOrigin(lockOrigin{holder.fence, fileID, holder.processID, holder.descriptor.GetOpenerThreadID()})
+			addOrigin(lockOrigin{holder.fence, fileID, holder.processID, holder.descriptor.GetOpenerThreadID(), held.isFlock})
 		}
 	}
 	for _, origin := range m.lostFences {
@@ -50,16 +51,35 @@ func (s *holderSearch) getDescriptors(threadID uint32, fileID uint64) (_ []int32
 	return s.files[threadID][fileID], err
 }
 
-// hasOpenedOtherDescription reports whether the process of a thread has opened the locked file apart
-// from the lock's description, which it may have closed since.
-func (s *holderSearch) hasOpenedOtherDescription(threadID uint32, origin lockOrigin) bool {
+// hasKeptDescription reports whether the thread, which took the lock or opened it, still has the lock's
+// description among numbers: it has more descriptions of the file than the other opens can account for.
+func (s *holderSearch) hasKeptDescription(threadID uint32, numbers []int32, origin lockOrigin) (bool, error) {
 	getProcessID := func(threadID uint32) uint64 { return callers.ReadStatus(threadID).GetNumber("Tgid", 10) }
 	processID, openerIDs := getProcessID(threadID), s.volume.ListOpenerThreads(origin.fileID)
 	// The description of a lock that a crash has lost is not listed.
 	if index := slices.Index(openerIDs, origin.openerThreadID); index >= 0 && origin.processID != 0 {
 		openerIDs = slices.Delete(openerIDs, index, index+1)
 	}
-	return slices.ContainsFunc(openerIDs, func(openerID uint32) bool { return getProcessID(openerID) == processID })
+	surplusCount := 0
+	for index := range numbers {
+		if !callers.MayShareDescription(threadID, numbers[index:index+1], threadID, numbers[:index]) {
+			surplusCount++
+		}
+	}
+	for _, openerID := range openerIDs {
+		if getProcessID(openerID) == processID {
+			surplusCount--
+		} else if origin.mayBeFlock {
+			openerNumbers, err := s.getDescriptors(openerID, origin.fileID)
+			if err != nil {
+				return false, err
+			}
+			if len(openerNumbers) == 0 || callers.MayShareDescription(threadID, numbers, openerID, openerNumbers) {
+				surplusCount--
+			}
+		}
+	}
+	return surplusCount > 0, nil
 }
 
 // hasDescription reports whether the thread shares a description of the locked file with the process that
@@ -75,7 +95,12 @@ func (s *holderSearch) hasDescription(threadID uint32, origin lockOrigin) (bool,
 		if err != nil || callers.MayShareDescription(threadID, numbers, otherID, otherNumbers) {
 			return err == nil, err
 		}
-		isComparable = isComparable || len(otherNumbers) > 0 && !s.hasOpenedOtherDescription(otherID, origin)
+		if !isComparable && len(otherNumbers) > 0 {
+			isComparable, err = s.hasKeptDescription(otherID, otherNumbers, origin)
+			if err != nil {
+				return false, err
+			}
+		}
 	}
 	return !isComparable, nil
 }
