@@ -611,3 +611,16 @@ The release's worst run of each was on a starved host. The Go client's commit la
 
 Single runs of `e2d0bee` at higher rates carried the load but missed the SLO: `mount-direct` at 100,000/s (warm-read p99 5.5 ms),
 `mount-preload` at 70,000 (commit p99 344 ms), io_uring at 42,000 (warm-read p99 50 ms) and `applications.yaml` at 18,000 (commit p99 201 ms).
+
+### After the corrections
+
+[Performance](../docs/performance.md#against-the-previous-release) has the commands, and the runs of `20b1a3a` on a quiet host. In its
+`sdk` runs, 4,263, 2,598 and 0 operations failed, against 12,593, 0 and 0 on `2ecec51`. The later `ef801d9` ran on a host that
+withheld CPU time. No run had a violation.
+
+| Booking | Commit | Inside the SLO | Commit p50, ms | Commit p99, ms | Write stall, ms | Operations per CPU second | Failed |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `mount`, 20,000/s | `2ecec51` | 1 of 3 | 42, 293, 42 | 55, 3,871, 148 | 738-806 | 1,630-1,770 | |
+| | `ef801d9` | 1 of 3 | 47, 57, 45 | 90, 2,996, 65 | 434-450 | 1,650-2,020 | |
+| `sdk`, 100,000/s | `2ecec51` | 0 of 3 | 44-45 | 62-200 | 793-825 | 9,900-10,200 | 880, 3,001, 14,734 |
+| | `ef801d9` | 0 of 3 | 46-58 | 60-223 | 420-449 | 9,200-10,300 | 7,029, 67,101, 1,181 |
