@@ -302,6 +302,7 @@ func (e *Executor) releaseEntries(modified []*entry) {
 				continue
 			}
 			n.isModified = false
+			delete(e.table.modifiedByChecksum, n.keyChecksum)
 			e.table.queueEntry(n)
 			if index < e.index.count {
 				unindexed = append(unindexed, n)

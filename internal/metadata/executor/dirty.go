@@ -87,6 +87,9 @@ func encodeDirtyRecords(modified []*entry, trees *treeCheckpoint) ([]dirtyRecord
 		if dirty.record.ComputeChecksum() != n.baseSeal.checksum {
 			return nil, fmt.Errorf("record of %q: %w", n.key, object.ErrMemoryDamaged)
 		}
+		if err := n.verifyKey(); err != nil {
+			return nil, err
+		}
 		records = append(records, dirty)
 	}
 	return records, nil

@@ -109,7 +109,8 @@ var ErrIncomplete = errors.New("store holds an incomplete copy")
 func Open(config Config) (*Executor, error) {
 	config.SliceCost = cmp.Or(config.SliceCost, defaultSliceCost)
 	e := &Executor{
-		config: config, slots: config.Partition.GetSlots(), table: table{entries: make(map[string]*entry), cacheLimit: config.CacheSize}, pending: pendingSet{marks: make(map[string]pendingMark)},
+		config: config, slots: config.Partition.GetSlots(), pending: pendingSet{marks: make(map[string]pendingMark)},
+		table:    table{entries: make(map[string]*entry), modifiedByChecksum: make(map[uint32]*entry), cacheLimit: config.CacheSize},
 		sessions: make(map[uint64]*session), execution: newExecution(), index: keyIndex{tree: newEntryTree()},
 		earlyReads: admission.NewLimiter("reads of a snapshot that has not arrived", maxEarlyReadCount, 0),
 	}

@@ -30,8 +30,32 @@ func (e *Executor) verifyRecord(key string, record *object.Record, s seal) error
 	return e.wrapReadError(fmt.Errorf("record of %q: %w", key, object.ErrMemoryDamaged))
 }
 
+func computeKeyChecksum(key string) uint32 { return uint32(xxh3.HashString(key)) }
+
+// verifyKey returns an error unless the key of n still matches its checksum.
+func (n *entry) verifyKey() error {
+	if computeKeyChecksum(n.key) == n.keyChecksum {
+		return nil
+	}
+	return fmt.Errorf("key %q: %w", n.key, object.ErrMemoryDamaged)
+}
+
+// verifyMiss returns an error if table.entries lacks key because the key of its modified entry
+// is damaged, so that the store's record is outdated. The caller holds mutex.
+func (e *Executor) verifyMiss(key string) error {
+	if n := e.table.modifiedByChecksum[computeKeyChecksum(key)]; n != nil {
+		if err := n.verifyKey(); err != nil {
+			return e.wrapReadError(err)
+		}
+	}
+	return nil
+}
+
 // readRevision returns the verified revision of n at timestamp at. The caller holds mutex.
 func (e *Executor) readRevision(n *entry, at object.Timestamp) (revision, error) {
+	if err := n.verifyKey(); err != nil {
+		return revision{}, e.wrapReadError(err)
+	}
 	found := n.findRevision(at)
 	if err := e.verifyRecord(n.key, found.record, found.seal); err != nil {
 		return revision{}, err

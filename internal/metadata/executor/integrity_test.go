@@ -60,3 +60,6 @@ func TestDamagedPageInMemoryIsNeitherReadNorStored(t *testing.T) {
 	_, err := writer.ReplaceTree(nil, record.Tree.PinPages())
 	require.ErrorIs(t, err, object.ErrMemoryDamaged)
 }
+
+// DamageKey flips a bit in the last byte of the entry's copy of key, which must fit keyData.
+func (e *Executor) DamageKey(key string) { e.table.entries[key].keyData[len(key)-1] ^= 1 }

@@ -84,7 +84,7 @@ func (e *Executor) openFrozenSnapshot(prefix string, at object.Timestamp) (*part
 		}
 		var read revision
 		read, err = v.readEntry(n)
-		frozen.ReplaceOrInsert(&entry{key: n.key, base: read.record, baseSeal: read.seal})
+		frozen.ReplaceOrInsert(&entry{key: n.key, keyChecksum: n.keyChecksum, base: read.record, baseSeal: read.seal})
 		v.frozenSize += getRevisionSize(n, read.record)
 		return err == nil
 	})

@@ -14,7 +14,7 @@ func (e *Executor) findRecord(key string, at object.Timestamp) (record *object.R
 		read, err := e.readRevision(found, at)
 		return read.record, read.getVersion(), err == nil
 	}
-	return nil, 0, e.table.filter.excludesKey(key)
+	return nil, 0, e.table.filter.excludesKey(key) && e.verifyMiss(key) == nil
 }
 
 // readRecord returns the record of key at timestamp at, and the position that
@@ -37,6 +37,11 @@ func (e *Executor) readRecord(key string, at object.Timestamp) (*object.Record, 
 // while the store is read.
 func (e *Executor) loadEntry(key string) (*entry, error) {
 	found := e.table.getEntry(key)
+	if found == nil {
+		if err := e.verifyMiss(key); err != nil {
+			return nil, err
+		}
+	}
 	if found == nil && e.table.filter.excludesKey(key) {
 		found = e.table.addEntry(key, nil, seal{})
 	}

@@ -53,8 +53,9 @@ type entry struct {
 	// in the store has inline bytes. Only Maintain uses them once the entry exists.
 	isDirty, isStoredInline bool
 	isReferenced            bool
+	keyChecksum             uint32
 	// keyData holds a short key, which saves each lookup a cache miss.
-	keyData [40]byte
+	keyData [36]byte
 }
 
 // findRevision returns the unverified revision at timestamp at, which is not below the floor.
@@ -75,6 +76,9 @@ type table struct {
 	entries map[string]*entry
 	// modified lists the entries with isModified, in the order of their first write.
 	modified []*entry
+	// modifiedByChecksum indexes modified by keyChecksum, because entries misses a damaged key.
+	// Of several entries with one checksum it has at most one.
+	modifiedByChecksum map[uint32]*entry
 	// queue holds the candidates for eviction, oldest first. One that was read
 	// since it was queued goes to the back instead, so a scan displaces no hot key.
 	queue                 []*entry
@@ -112,7 +116,7 @@ func (t *table) hasTree(key string) bool {
 // addEntry adds the record that the store holds for key. The entry stays until the next eviction.
 func (t *table) addEntry(key string, record *object.Record, recordSeal seal) *entry {
 	t.evictEntries()
-	added := &entry{base: record, baseSeal: recordSeal, isStoredInline: record.GetInlineSize() > 0}
+	added := &entry{base: record, baseSeal: recordSeal, isStoredInline: record.GetInlineSize() > 0, keyChecksum: computeKeyChecksum(key)}
 	// The key is copied, because it may be a part of a longer string.
 	if copy(added.keyData[:], key) == len(key) {
 		added.key = unsafe.String(&added.keyData[0], len(key))
@@ -162,6 +166,7 @@ func (t *table) addRevision(n *entry, written revision) {
 	t.historySize += getRevisionSize(n, written.record)
 	if !n.isModified {
 		n.isModified, t.modified = true, append(t.modified, n)
+		t.modifiedByChecksum[n.keyChecksum] = n
 	}
 }
 
