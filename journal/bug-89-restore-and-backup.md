@@ -32,3 +32,8 @@ On twelve processes, a file of 300 GiB with 768 runs of data went through `backu
 
 - 57, `restore_duplicates_inode_numbers`: a restore no longer passes the backup's FileID, so each new object derives its own. Commit 2a500f0; the test is `TestRestoredFileHasItsOwnIdentity`.
 - 92: commit 2a500f0 merges the settings (`TestNodeSettingsAreMergedOverTheGlobalOnes`) and adds `validateDataDirectory` (`TestUnsafeTopologiesAreRefused`).
+
+## Many small holes do not fail a restore
+
+Files written through a mount, with 140,000 runs 8 KiB apart and with 1,500 runs 1.6 MiB apart, were restored byte for byte. Holes
+below the threshold above are stored as zeros, so they take space and add no extents beyond those of a dense file.

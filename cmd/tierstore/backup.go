@@ -28,7 +28,7 @@ func newBackupCommand() *cobra.Command {
 	return attachClient(command, func(command *cobra.Command, store *clientcore.Client, arguments []string) (err error) {
 		var summary backup.Summary
 		if path := arguments[0]; path == "-" {
-			summary, err = backup.Write(command.Context(), store, *prefix, command.OutOrStdout())
+			summary, err = backup.Write(command.Context(), store, *prefix, newCancelableWriter(command.Context(), command.OutOrStdout()))
 		} else {
 			summary, err = writeBackupFile(command.Context(), store, *prefix, path)
 		}

@@ -40,7 +40,7 @@ func newGetCommand() *cobra.Command {
 			content = io.LimitReader(reader, int64(length))
 		}
 		if len(arguments) == 1 || arguments[1] == "-" {
-			_, err = io.Copy(command.OutOrStdout(), content)
+			_, err = io.Copy(newCancelableWriter(command.Context(), command.OutOrStdout()), content)
 			return err
 		}
 		return writeOutputFile(arguments[1], content)

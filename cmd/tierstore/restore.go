@@ -44,20 +44,15 @@ With --to, an object that leaves a restricted directory loses the permissions th
 	command.MarkFlagsMutuallyExclusive("list", "verify-only", "to")
 	command.MarkFlagsMutuallyExclusive("list", "overwrite")
 	runRestore := attachClient(command, func(command *cobra.Command, store *clientcore.Client, arguments []string) error {
-		input, err := openInputFile(command, arguments[0])
+		input, closeInput, err := openBackupInput(command, arguments[0])
 		if err != nil {
 			return err
 		}
-		defer input.Close()
+		defer closeInput()
 		if err := restoreRevocations(command); err != nil {
 			return err
 		}
-		// Unlike its wrapper, standard input may be able to seek.
-		var source io.Reader = input
-		if arguments[0] == "-" {
-			source = command.InOrStdin()
-		}
-		summary, err := backup.Restore(command.Context(), store, source, options)
+		summary, err := backup.Restore(command.Context(), store, input, options)
 		return printBackupSummary(command, "restored", summary, err)
 	}).RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -83,6 +78,30 @@ With --to, an object that leaves a restricted directory loses the permissions th
 	return command
 }
 
+// openBackupInput is openInputFile for a reader that fails when the command's context ends,
+// and that can seek if the file can.
+func openBackupInput(command *cobra.Command, path string) (_ io.Reader, closeInput func(), _ error) {
+	input, err := openInputFile(command, path)
+	if err != nil {
+		return nil, nil, err
+	}
+	// Unlike its wrapper, standard input may be able to seek.
+	var source io.Reader = input
+	if path == "-" {
+		source = command.InOrStdin()
+	}
+	if file, isSeeker := source.(io.ReadSeeker); isSeeker {
+		if _, err := file.Seek(0, io.SeekCurrent); err == nil {
+			return cancelableFile{file, command.Context().Err}, func() { input.Close() }, nil
+		}
+	}
+	pipe := newCancelableReader(command.Context(), source)
+	return pipe, func() {
+		pipe.Close()
+		input.Close()
+	}, nil
+}
+
 // restoreRevocations gives the cluster the revoked certificates that an administrator's credential lists.
 // The cluster may have been founded anew under the same authority, from node files that lack them.
 func restoreRevocations(command *cobra.Command) error {
@@ -95,12 +114,12 @@ func restoreRevocations(command *cobra.Command) error {
 }
 
 func listBackup(command *cobra.Command, path string, selection backup.Selection) error {
-	input, err := openInputFile(command, path)
+	input, closeInput, err := openBackupInput(command, path)
 	if err != nil {
 		return err
 	}
-	defer input.Close()
-	output := bufio.NewWriter(command.OutOrStdout())
+	defer closeInput()
+	output := bufio.NewWriter(newCancelableWriter(command.Context(), command.OutOrStdout()))
 	_, err = backup.List(input, func(key string, info *object.Info) {
 		if selection.Contains(key) {
 			fmt.Fprintf(output, "%13d  %s  %s\n", info.Size, formatWallTime(info.ModifyTime), formatKey(key))
@@ -110,10 +129,10 @@ func listBackup(command *cobra.Command, path string, selection backup.Selection)
 }
 
 func verifyBackup(command *cobra.Command, path string) (backup.Summary, error) {
-	input, err := openInputFile(command, path)
+	input, closeInput, err := openBackupInput(command, path)
 	if err != nil {
 		return backup.Summary{}, err
 	}
-	defer input.Close()
+	defer closeInput()
 	return backup.Verify(input)
 }

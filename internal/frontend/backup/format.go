@@ -153,7 +153,10 @@ func readContent(input io.Reader, output io.Writer, size int64) error {
 }
 
 func readHeader(input *bufio.Reader) (record, error) {
-	line, _ := input.ReadSlice('\n')
+	line, err := input.ReadSlice('\n')
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, bufio.ErrBufferFull) {
+		return record{}, err
+	}
 	if len(line) <= len(magic) || string(line[:len(magic)]) != magic {
 		return record{}, fmt.Errorf("input starts with %.20q and is not a backup: %w", line, object.ErrInvalid)
 	}
