@@ -85,7 +85,11 @@ func (s *ClusterStatus) checkReferences() error {
 // NeedsReferenceCheck reports whether a check of the references is missing, and no node is expected back.
 func (s *ClusterStatus) NeedsReferenceCheck() bool {
 	return s.checkReferences() != nil && !slices.ContainsFunc(s.Nodes, func(r NodeReport) bool {
-		return r.Status == nil && r.State != cluster.NodeOut && !r.Draining || r.Status != nil && r.State != cluster.NodeUp
+		if r.State == cluster.NodeOut {
+			// A node with a stalled disk answers, but stays out.
+			return r.Status != nil && !r.Status.IsDiskStalled
+		}
+		return r.Status == nil && !r.Draining || r.Status != nil && r.State != cluster.NodeUp
 	})
 }
 

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"tierstore.example/tierstore/internal/base/cluster"
 )
 
 func TestLossOfTheLastCopyAfterACheckNeedsAnotherCheck(t *testing.T) {
@@ -14,4 +16,16 @@ func TestLossOfTheLastCopyAfterACheckNeedsAnotherCheck(t *testing.T) {
 	}
 	reports[0].Status.References.Cleared = []LostDisk{{Node: 4}, {Node: 8}}
 	require.True(t, Assess(clusterMap, reports, time.Now()).NeedsReferenceCheck())
+}
+
+func TestStalledNodeDelaysReferenceCheckOnlyUntilItIsOut(t *testing.T) {
+	for _, testCase := range []struct {
+		state                   cluster.NodeState
+		isDiskStalled, expected bool
+	}{{cluster.NodeDown, true, false}, {cluster.NodeOut, false, false}, {cluster.NodeOut, true, true}} {
+		clusterMap, reports := buildCluster()
+		clusterMap.Nodes[7].State, reports[7].Status = cluster.NodeOut, nil
+		clusterMap.Nodes[3].State, reports[3].Status.IsDiskStalled = testCase.state, testCase.isDiskStalled
+		require.Equal(t, testCase.expected, Assess(clusterMap, reports, time.Now()).NeedsReferenceCheck(), "%+v", testCase)
+	}
 }
