@@ -92,3 +92,18 @@ func TestLongLifetimeKeepsUploads(t *testing.T) {
 	_, err = e.ListParts(t.Context(), &awss3.ListPartsInput{Bucket: testBucket, Key: u.Key, UploadId: u.UploadId})
 	require.NoError(t, err)
 }
+
+func TestListingRetainsNoUserMetadata(t *testing.T) {
+	const metadataSize = 8000
+	e := startEndpoint(t)
+	input := newPutInput("key", "content")
+	input.Metadata = map[string]string{"note": strings.Repeat("x", metadataSize)}
+	stored, err := e.PutObject(t.Context(), input)
+	require.NoError(t, err)
+	r := &request{Server: e.server, Request: newHTTPRequest(t, http.MethodGet, "/", nil), bucket: *testBucket}
+	defer r.setBufferedSize(0)
+	page, err := r.readObjectPage("", "Contents", "")
+	require.NoError(t, err)
+	require.Contains(t, string(page.Objects), strings.Trim(*stored.ETag, `"`))
+	require.Less(t, r.bufferedSize, int64(maxKeysPerPage*listEntryCost+metadataSize))
+}

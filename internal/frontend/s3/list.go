@@ -81,7 +81,7 @@ func (r *request) readObjectPage(marker, elementName, constantElements string) (
 	bucketKey := r.getBucketKey()
 	entries, isTruncated, err := r.listVisibleEntries(clientcore.ListRequest{
 		Prefix: bucketKey + r.getKeyParameter("prefix"), After: bucketKey + marker, Delimiter: r.getKeyParameter("delimiter"), Limit: page.MaxKeys,
-	}, r.selectObjectsAndPrefixes)
+	}, r.selectListedEntries)
 	if err == nil && len(entries) == 0 {
 		err = r.checkBucketExists(r.bucket)
 	}
@@ -102,6 +102,21 @@ func (r *request) readObjectPage(marker, elementName, constantElements string) (
 	}
 	page.IsTruncated, page.Objects = isTruncated, objects.Bytes()
 	return page, err
+}
+
+// selectListedEntries is selectObjectsAndPrefixes without the extended attributes that a
+// listing does not return, which can take 64 times listEntryCost.
+func (r *request) selectListedEntries(page *clientcore.ListPage) ([]clientcore.ListEntry, error) {
+	entries, err := r.selectObjectsAndPrefixes(page)
+	for index := range entries {
+		entry := &entries[index]
+		if content, hasContent := entry.GetExtended(contentAttributeName); !hasContent {
+			entry.Extended = nil
+		} else if len(entry.Extended) > 1 {
+			entry.Extended = []clientcore.ExtendedAttribute{{Name: contentAttributeName, Value: content}}
+		}
+	}
+	return entries, err
 }
 
 func writeObjectElement(buffer *bytes.Buffer, name, key string, info *clientcore.Info, constantElements string) {
