@@ -179,6 +179,12 @@ func (r *request) streamRange(writer io.Writer, stored *clientcore.Object, offse
 	}
 	reader := r.store.NewReader(r.Context(), *stored)
 	defer reader.Close()
+	if length > windowSize {
+		// The version may leave the nodes' history while the client takes the first window.
+		if err := reader.HoldLayout(r.Context()); err != nil {
+			return err
+		}
+	}
 	for end := offset + length; offset < end; offset += windowSize {
 		if _, err := reader.WriteRangeTo(writer, offset, min(windowSize, end-offset)); err != nil {
 			return err

@@ -107,3 +107,31 @@ func TestListingRetainsNoUserMetadata(t *testing.T) {
 	require.Contains(t, string(page.Objects), strings.Trim(*stored.ETag, `"`))
 	require.Less(t, r.bufferedSize, int64(maxKeysPerPage*listEntryCost+metadataSize))
 }
+
+func TestDownloadWithoutReadAheadFinishesOnItsVersion(t *testing.T) {
+	e, expected := startEndpoint(t), make([]byte, 4<<20)
+	mutations := []clientcore.Mutation{clientcore.Put("bucket/key", clientcore.Zeros(int64(len(expected))))}
+	// A lookup omits a layout of this many extents.
+	for offset := 0; offset < len(expected); offset += 4096 {
+		expected[offset] = 1
+		mutations = append(mutations, clientcore.Patch("bucket/key", int64(offset), clientcore.Bytes([]byte{1})))
+	}
+	_, err := e.store.Apply(t.Context(), mutations...)
+	require.NoError(t, err)
+	limit, _ := e.server.transferMemory.GetUsage()
+	require.NoError(t, e.server.transferMemory.Acquire(t.Context(), limit/4, time.Second))
+	r := &request{Server: e.server, Request: newHTTPRequest(t, http.MethodGet, "/", nil)}
+	stored, err := e.store.Read(t.Context(), clientcore.ReadRequest{Key: "bucket/key", Length: maxBufferedSize, Pin: true, IsPinLazy: true})
+	require.NoError(t, err)
+	download, writer := io.Pipe()
+	go func() { writer.CloseWithError(r.streamRange(writer, &stored, 0, stored.Size)) }()
+	_, err = download.Read(make([]byte, 1))
+	require.NoError(t, err)
+
+	e.putObjects("key")
+	e.cluster.Metadata.AdvanceLogTime(2 * objecttest.SnapshotRetention)
+	e.putObjects("key")
+	remainder, err := io.ReadAll(download)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected[1:], remainder))
+}
