@@ -13,6 +13,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/s3"
 )
 
 // placeholderAttribute marks a directory whose entry in the backup has not been restored yet.
@@ -130,10 +131,21 @@ func (r *restorer) tryCreatePlaceholders(ctx context.Context, keys []string, isP
 	return err
 }
 
-// restoredDirectory is a directory with the modification time that the backup has for it.
+// restoredDirectory is a directory with the attributes that the backup has for it.
 type restoredDirectory struct {
 	key        string
-	modifyTime int64
+	attributes object.Attributes
+}
+
+// newTimeMutation sets the modification time in a commit at wallTime, and keeps the S3 ETag.
+func (d *restoredDirectory) newTimeMutation(wallTime int64) clientcore.Mutation {
+	changes := clientcore.Attributes{ModifyTime: d.attributes.ModifyTime}
+	for _, attribute := range s3.GetRestoredAttributes(&object.Info{Attributes: d.attributes}, wallTime) {
+		if value, _ := d.attributes.GetExtended(attribute.Name); value != attribute.Value {
+			changes.Extended = append(changes.Extended, attribute)
+		}
+	}
+	return clientcore.SetAttributes(d.key, changes, clientcore.SetModifyTime)
 }
 
 // restoreDirectoryTimes runs last, because each restored entry changes the time of its directory.
@@ -142,12 +154,12 @@ func (r *restorer) restoreDirectoryTimes(ctx context.Context) error {
 	group.SetLimit(maxParallelCommits)
 	for chunk := range slices.Chunk(r.directories, maxBatchCount) {
 		group.Go(func() error {
-			mutations := make([]clientcore.Mutation, len(chunk))
+			mutations, wallTime := make([]clientcore.Mutation, len(chunk)), time.Now().UnixNano()
 			for index, directory := range chunk {
-				mutations[index] = clientcore.SetAttributes(directory.key, clientcore.Attributes{ModifyTime: directory.modifyTime}, clientcore.SetModifyTime)
+				mutations[index] = directory.newTimeMutation(wallTime)
 			}
 			return retryTransient(ctx, r.client, chunk[0].key, func() error {
-				_, err := r.client.Apply(ctx, mutations...)
+				_, err := r.client.Commit(ctx, clientcore.Transaction{Mutations: mutations, WallTime: wallTime})
 				return err
 			})
 		})

@@ -94,7 +94,7 @@ func (r *restorer) restoreEntries(ctx context.Context) (Summary, error) {
 		restored.ObjectBytes += entry.info.Size
 		entry.key = r.mapKey(entry.key)
 		if object.IsDirectory(entry.key) {
-			r.directories = append(r.directories, restoredDirectory{entry.key, entry.info.ModifyTime})
+			r.directories = append(r.directories, restoredDirectory{entry.key, entry.info.Attributes})
 		}
 		return r.restoreObject(ctx, entry)
 	})

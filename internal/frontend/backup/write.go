@@ -14,6 +14,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/s3"
 )
 
 // maxParallelReads hides the latency of the durable tier for small objects.
@@ -96,7 +97,11 @@ func (w *writer) flushDirectories(ctx context.Context) error {
 		return err
 	})
 	for index := 0; err == nil && index < len(directories); index++ {
-		times[index].ApplyTo(&directories[index].Attributes)
+		directory, stored := &directories[index], directories[index].Info
+		times[index].ApplyTo(&directory.Attributes)
+		if directory.ChangeTime != stored.ChangeTime {
+			directory.Extended = s3.GetRestoredAttributes(&stored, directory.ChangeTime)
+		}
 		err = w.writeObject(ctx, directories[index])
 	}
 	return err
