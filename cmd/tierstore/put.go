@@ -11,6 +11,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/treecopy"
 )
 
 func newPutCommand() *cobra.Command {
@@ -42,6 +43,9 @@ func newPutCommand() *cobra.Command {
 			if _, err := io.CopyN(io.Discard, content, 1); !errors.Is(err, io.EOF) {
 				return cmp.Or(err, fmt.Errorf("key %q is a directory, which has no content; add the file's name: %w", key, clientcore.ErrInvalid))
 			}
+		}
+		if _, err := treecopy.CheckCollision(command.Context(), store, key); err != nil {
+			return err
 		}
 		if _, err := uploader.ReadFrom(content); err != nil {
 			return err

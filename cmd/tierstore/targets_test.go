@@ -21,6 +21,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
+	"tierstore.example/tierstore/internal/frontend/treecopy"
 )
 
 func requireFileContent(t *testing.T, path, expected string) {
@@ -210,5 +211,75 @@ func TestRemovalKeepsTheDirectoryOfANewFile(t *testing.T) {
 		objectShell{t, cluster.WriteConfig(0)}.runCommand(clientcore.ErrInvalid, "", "rm", "-r", "a")
 		_, err = store.Stat(t.Context(), "a/b/")
 		require.NoError(t, err, "the file was created before the deletion of %q", triggerKey)
+	}
+}
+
+func TestCopyCreatesNoFileAndDirectoryOfOneName(t *testing.T) {
+	s, source := newObjectShell(t), t.TempDir()
+	local := filepath.Join(source, "fares")
+	require.NoError(t, os.WriteFile(local, nil, 0o644))
+	s.runCommand(nil, "", "put", "fares/a")
+	s.runCommand(nil, "", "put", "report")
+	for _, arguments := range [][]string{
+		{"put", "fares"},
+		{"put", "report/"},
+		{"cp", local, "ts://fares"},
+		{"cp", local, "ts://"},
+		{"cp", local, "ts://report/a/b"},
+		{"cp", "ts://report", "ts://fares"},
+		{"cp", "-r", source, "ts://"},
+		{"cp", "-r", source, "ts://report"},
+		{"cp", "-r", "ts://fares", "ts://report"},
+		{"cp", "-r", "ts://fares", "ts://report/a"},
+	} {
+		s.runCommand(clientcore.ErrInvalid, "", arguments...)
+	}
+	s.requireOutput("fares/\nfares/a\nreport\n", "ls", "-r")
+	// A pair that exists stays writable.
+	s.runCommand(nil, "", "put", "report/a")
+	s.runCommand(nil, "", "put", "report")
+	s.runCommand(nil, "", "cp", "-r", source, "ts://report")
+	// A pair in the source is copied.
+	for _, key := range []string{"pair/a", "pair/a/b", "copy/a"} {
+		s.runCommand(nil, "", "put", key)
+	}
+	s.runCommand(nil, "", "cp", "-r", "ts://pair", "ts://copy")
+	s.requireOutput("copy/\ncopy/a\ncopy/a/\ncopy/a/b\n", "ls", "-r", "copy")
+}
+
+func TestCopyKeepsExistingDirectories(t *testing.T) {
+	cluster, local := clienttest.Start(t, clienttest.Options{}), t.TempDir()
+	s, store := objectShell{t, cluster.WriteConfig(0)}, cluster.NewClient(t, 0)
+	require.NoError(t, errors.Join(os.Chmod(local, 0o755), os.Mkdir(local+"/sub", 0o700), os.Chmod(local+"/sub", 0o750)))
+	s.runCommand(nil, "", "cp", "-r", local, "ts://source")
+	private := clientcore.Attributes{
+		Mode: syscall.S_IFDIR | 0o700, UID: 1234, Extended: []clientcore.ExtendedAttribute{{Name: "user.retention", Value: "7y"}},
+	}
+	for source, destination := range map[string]string{local: "uploaded/", "ts://source": "copied/"} {
+		reads := []clientcore.ReadRequest{{Key: destination}, {Key: destination + "sub/"}}
+		for _, read := range reads {
+			_, err := store.Apply(t.Context(), clientcore.Put(read.Key, clientcore.Value{}).WithAttributes(private, object.SetAccess))
+			require.NoError(t, err)
+		}
+		before, err := store.ReadMany(t.Context(), reads...)
+		require.NoError(t, err)
+		s.runCommand(nil, "", "cp", "-r", source, "ts://"+destination)
+		after, err := store.ReadMany(t.Context(), reads...)
+		require.NoError(t, err)
+		require.Equal(t, before[0].Info, after[0].Info, destination)
+		require.Equal(t, before[1].FileID, after[1].FileID, destination)
+		require.Equal(t, private.Extended, after[1].Extended, destination)
+		require.EqualValues(t, syscall.S_IFDIR|0o750, after[1].Mode, destination)
+	}
+}
+
+func TestCopyCreatesThePrefixOfItsCredential(t *testing.T) {
+	cluster, source := clienttest.Start(t, clienttest.Options{}), t.TempDir()
+	for prefix, destination := range map[string]string{"a/b/": "a/b/", "c/d/": "c/d/e/"} {
+		store := clienttest.Connect(t, cluster.GetRestrictedConfig(0, clientcore.Access{Prefix: prefix}))
+		job := treecopy.Job{Client: store, Source: source, Destination: "ts://" + destination, IsRecursive: true, AddCopied: func(int64) {}}
+		require.NoError(t, job.Run(t.Context()))
+		_, err := store.Stat(t.Context(), destination)
+		require.NoError(t, err)
 	}
 }

@@ -4,6 +4,7 @@ package treecopy
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"path"
@@ -101,7 +102,7 @@ func (j *Job) MeasureSource(ctx context.Context) (size int64, err error) {
 
 // startWrite runs write, which creates key, once the directory of key has been written.
 // Otherwise that directory would exist without its mode. Keys must come depth first.
-func (j *Job) startWrite(ctx context.Context, key string, write func() error) {
+func (j *Job) startWrite(ctx context.Context, key string, write func(exists bool) error) {
 	j.directories = slices.DeleteFunc(j.directories, func(directory startedWrite) bool {
 		return !strings.HasPrefix(key, directory.key)
 	})
@@ -123,7 +124,14 @@ func (j *Job) startWrite(ctx context.Context, key string, write func() error) {
 		}
 		j.writeSlots <- struct{}{}
 		defer func() { <-j.writeSlots }()
-		err := write()
+		exists, err := CheckCollision(ctx, j.Client, key)
+		if errors.Is(err, clientcore.ErrInvalid) && j.isCollisionInSource(ctx, key) {
+			err = nil
+		}
+		// A destination directory that exists only receives entries, and keeps its attributes.
+		if err == nil && (!exists || key != j.getDestinationPrefix()) {
+			err = write(exists)
+		}
 		if err == nil {
 			close(started.committed)
 		}
@@ -158,8 +166,15 @@ func (j *Job) visitKeys(ctx context.Context, prefix string, visit func(name stri
 }
 
 func (j *Job) copyKeys(ctx context.Context, source, destination string) error {
+	if err := j.checkAncestors(ctx, destination); err != nil {
+		return err
+	}
 	if !j.IsRecursive {
-		_, err := j.Client.Copy(ctx, source, getFileKey(destination, source))
+		key := getFileKey(destination, source)
+		_, err := CheckCollision(ctx, j.Client, key)
+		if err == nil {
+			_, err = j.Client.Copy(ctx, source, key)
+		}
 		return err
 	}
 	source, destination = object.GetDirectoryPrefix(source), object.GetDirectoryPrefix(destination)
@@ -179,15 +194,35 @@ func (j *Job) copyKeys(ctx context.Context, source, destination string) error {
 		if strings.HasPrefix(destination+name, source) {
 			return fmt.Errorf("key %q would be copied to %q, inside the source %q: %w", entry.Key, destination+name, source, clientcore.ErrInvalid)
 		}
-		j.startWrite(ctx, destination+name, func() error {
+		j.startWrite(ctx, destination+name, func(exists bool) error {
 			defer j.AddCopied(entry.Size)
 			return clientcore.RetryOverloaded(ctx, func() error {
+				if exists && object.IsDirectory(entry.Key) {
+					return j.mergeDirectory(ctx, entry.Key, destination+name)
+				}
 				_, err := j.Client.Copy(ctx, entry.Key, destination+name)
 				return err
 			})
 		})
 		return nil
 	})
+}
+
+// mergeDirectory is Client.Copy onto a directory that keeps its FileID and its other extended attributes.
+func (j *Job) mergeDirectory(ctx context.Context, source, destination string) error {
+	_, err := j.Client.Update(ctx, func(tx *clientcore.Tx) error {
+		info, err := tx.Stat(ctx, source)
+		if err != nil {
+			return err
+		}
+		mask := info.GetCopyMask()
+		if info.Mode == 0 {
+			mask &^= object.SetAccess
+		}
+		tx.Apply(clientcore.Put(destination, clientcore.CopyOf(source, info)).WithAttributes(info.Attributes, mask).WithSameIdentity())
+		return nil
+	})
+	return err
 }
 
 // progressWriter counts the bytes written to it.

@@ -15,8 +15,11 @@ import (
 )
 
 func (j *Job) upload(ctx context.Context, source, destination string) error {
+	if err := j.checkAncestors(ctx, destination); err != nil {
+		return err
+	}
 	return j.visitFiles(ctx, source, destination, func(path, key string, info fs.FileInfo) {
-		j.startWrite(ctx, key, func() error { return j.uploadFile(ctx, path, key, info) })
+		j.startWrite(ctx, key, func(bool) error { return j.uploadFile(ctx, path, key, info) })
 	})
 }
 
@@ -94,8 +97,12 @@ func (j *Job) uploadFile(ctx context.Context, path, key string, info fs.FileInfo
 	if status, isUnix := info.Sys().(*syscall.Stat_t); isUnix {
 		attributes.Mode, attributes.UID, attributes.GID = status.Mode, status.Uid, status.Gid
 	}
+	put := clientcore.Put(key, value).WithAttributes(attributes, object.SetAccess|clientcore.SetModifyTime)
+	if info.IsDir() {
+		put = put.WithSameIdentity()
+	}
 	return clientcore.RetryOverloaded(ctx, func() error {
-		_, err := j.Client.Apply(ctx, clientcore.Put(key, value).WithAttributes(attributes, object.SetAccess|clientcore.SetModifyTime))
+		_, err := j.Client.Apply(ctx, put)
 		return err
 	})
 }
