@@ -11,3 +11,6 @@
 - Cost: while a lock is held on a mount, each write of a group without locks reads its own and its ancestors' descriptors
   in `/proc`.
 - Other descriptors of the locked file: see [bug-other-descriptor-counts-as-holder.md](bug-other-descriptor-counts-as-holder.md).
+
+The mount tester (a model) measured 96 ms for each write of a process with 5,000 sockets, against 0.2 ms on `2ecec51`
+(`unrelated_lock_slows_writes_of_server`). A cached result was rejected: it would miss a descriptor that arrives over a socket.

@@ -14,3 +14,5 @@
   `second_connection_makes_others_lock_holders`.
 - **Cost:** Without evidence, a process that only has the file open counts as a holder. Each write by such a process, while another
   holds a `flock`, reads the descriptors of all that have the file open.
+  The first fix read the status of every opener for every lock: 100 jobs under one shared lock took 40 s
+  (`shared_lock_holders_stall_writes`). A request now reads each once.

@@ -84,7 +84,6 @@ func (v *volume) deleteInternalObjects(
 		page, err := v.client.List(w.GetContext(), request)
 		var transaction clientcore.Transaction
 		for _, candidate := range page.Entries {
-			request.After = candidate.Key
 			if !isDirectoryKey(candidate.Key) && isSelected(&candidate.Info, page.Timestamp.GetLogTime()-candidate.Version.GetLogTime()) {
 				transaction.Conditions = append(transaction.Conditions, clientcore.IfVersion(candidate.Key, candidate.Version))
 				transaction.Mutations = append(transaction.Mutations, clientcore.Delete(candidate.Key))
@@ -93,8 +92,14 @@ func (v *volume) deleteInternalObjects(
 		if len(transaction.Mutations) > 0 {
 			_, err = v.client.Commit(w.GetContext(), transaction)
 		}
-		if err != nil || !page.HasMore {
+		if errors.Is(err, clientcore.ErrConflict) {
+			// Another mount or a node has deleted or held one of the page's objects.
+			continue
+		} else if err != nil || !page.HasMore {
 			return err
+		}
+		if count := len(page.Entries); count > 0 {
+			request.After = page.Entries[count-1].Key
 		}
 	}
 }

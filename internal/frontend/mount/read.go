@@ -90,6 +90,8 @@ type readPass struct {
 	transfers cursorTable
 	// threadReads is indexed by thread ID.
 	threadReads map[uint32]threadRead
+	// lostCallVersion is getOldestCallVersion of a worker that has crashed, or zero. It never changes.
+	lostCallVersion clientcore.Version
 	// reader serves a large readerVersion.
 	reader        *clientcore.Reader
 	readerVersion *cachedRecord

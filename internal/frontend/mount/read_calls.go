@@ -8,6 +8,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
@@ -63,6 +64,17 @@ func (p *readPass) recordThreadRead(r *request, requested byteRange, source read
 	p.threadReads[r.Pid] = threadRead{source, end, clock.Now(), isTransfer, isFullSizeRequest(length)}
 }
 
+// getOldestCallVersion returns the oldest version that a system call may still be reading, or zero.
+func (p *readPass) getOldestCallVersion() clientcore.Version {
+	oldest := p.lostCallVersion
+	for _, read := range p.threadReads {
+		if oldest == 0 || read.version.Version < oldest {
+			oldest = read.version.Version
+		}
+	}
+	return oldest
+}
+
 func (p *readPass) deleteExitedThreads() {
 	maps.DeleteFunc(p.threadReads, func(threadID uint32, read threadRead) bool {
 		return clock.Now()-read.repliedAt > maxPassIdleTime && !isThreadRunning(threadID)
@@ -92,7 +104,14 @@ func continuesCall(r *request, offset int64) (bool, error) {
 func (h *handle) readInCall(r *request, offset, length int64, choose versionChooser) (_ readSource, err error) {
 	previous := h.getPreviousRead(r.Pid, offset)
 	if previous.version == nil {
-		return h.readChosen(r, offset, length, choose)
+		return h.readChosen(r, offset, length, func(current *cachedRecord) (*cachedRecord, error) {
+			if lost := h.pass.lostCallVersion; lost != 0 && lost != current.Version && offset > 0 {
+				if isContinued, _ := continuesCall(r, offset); isContinued {
+					return nil, unix.ESTALE
+				}
+			}
+			return choose(current)
+		})
 	}
 	// The version of a request that included a write buffer cannot serve the rest of its call alone.
 	canContinue := previous.version.hasContent() && previous.writeBuffer == nil

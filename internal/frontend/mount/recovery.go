@@ -31,9 +31,11 @@ type descriptorRecord struct {
 	// lockGroup is 1 + the process group that holds locks through the descriptor, or zero.
 	lockGroup      atomic.Int64
 	nodeID, fileID uint64
-	// content, reportedContent and reportedSize are those of the readPass.
+	// content, reportedContent, reportedSize and outdatedSize are those of the readPass.
 	content, reportedContent contentID
 	reportedSize             int64
+	outdatedSize             int64
+	oldestCallVersion        clientcore.Version
 	openerThreadID           uint32
 	flags, keyLength         uint32
 	ancestorCount            int
@@ -97,6 +99,7 @@ func (v *volume) releaseRecord(h *handle) {
 func (h *handle) recordPass() {
 	if p := &h.pass; h.record != nil {
 		h.record.reportedContent, h.record.reportedSize, h.record.content = p.reportedContent, p.reportedSize, (contentID{})
+		h.record.outdatedSize, h.record.oldestCallVersion = p.outdatedSize, p.getOldestCallVersion()
 		if p.version != nil {
 			h.record.content = getContentID(&p.version.Info)
 		}
@@ -197,9 +200,11 @@ func (fs *fileSystem) restoreDescriptor(record *descriptorRecord) {
 	}
 	f := v.shareFile(v.newCommittedFile(at, &clientcore.Info{FileID: record.fileID}))
 	h := f.attachHandle(newHandle(record.openerThreadID, record.flags))
-	h.pass = readPass{hasStat: true, reportedSize: record.reportedSize, reportedContent: record.reportedContent}
+	h.pass = readPass{
+		hasStat: true, reportedSize: record.reportedSize, reportedContent: record.reportedContent, lostCallVersion: record.oldestCallVersion,
+	}
 	if record.content != (contentID{}) {
-		h.pass.cursor = cursor{version: version, end: unknownPassEnd, isActive: true}
+		h.pass.cursor = cursor{version: version, end: unknownPassEnd, isActive: true, outdatedSize: record.outdatedSize}
 	}
 	h.record, h.node, open.descriptor = record, n, h
 }

@@ -194,10 +194,6 @@ func (v *volume) deleteExpiredFiles(w waiter) error {
 	if err != nil {
 		v.scheduleDeletion(expired)
 	}
-	if errors.Is(err, clientcore.ErrConflict) {
-		// Another mount has deleted or held one of the files.
-		return nil
-	}
 	return err
 }
 

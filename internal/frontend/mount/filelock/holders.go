@@ -42,6 +42,25 @@ type holderSearch struct {
 	r      *request
 	volume *Volume
 	files  map[uint32]map[uint64][]int32
+	// processIDs is indexed by thread ID, and has zero for a thread that has exited.
+	processIDs map[uint32]uint32
+}
+
+func (s *holderSearch) getProcessID(threadID uint32) uint32 {
+	processID, isKnown := s.processIDs[threadID]
+	if !isKnown {
+		processID = uint32(callers.ReadStatus(threadID).GetNumber("Tgid", 10))
+		s.processIDs[threadID] = processID
+	}
+	return processID
+}
+
+// listLineage returns threadID and then its ancestors.
+func listLineage(threadID uint32) (ids []uint32) {
+	for id := threadID; id != 0; id = uint32(callers.ReadStatus(id).GetNumber("PPid", 10)) {
+		ids = append(ids, id)
+	}
+	return ids
 }
 
 func (s *holderSearch) getDescriptors(threadID uint32, fileID uint64) (_ []int32, err error) {
@@ -54,8 +73,7 @@ func (s *holderSearch) getDescriptors(threadID uint32, fileID uint64) (_ []int32
 // hasKeptDescription reports whether the thread, which took the lock or opened it, still has the lock's
 // description among numbers: it has more descriptions of the file than the other opens can account for.
 func (s *holderSearch) hasKeptDescription(threadID uint32, numbers []int32, origin lockOrigin) (bool, error) {
-	getProcessID := func(threadID uint32) uint64 { return callers.ReadStatus(threadID).GetNumber("Tgid", 10) }
-	processID, openerIDs := getProcessID(threadID), s.volume.ListOpenerThreads(origin.fileID)
+	processID, lineage, openerIDs := s.getProcessID(threadID), listLineage(threadID), s.volume.ListOpenerThreads(origin.fileID)
 	// The description of a lock that a crash has lost is not listed.
 	if index := slices.Index(openerIDs, origin.openerThreadID); index >= 0 && origin.processID != 0 {
 		openerIDs = slices.Delete(openerIDs, index, index+1)
@@ -67,14 +85,15 @@ func (s *holderSearch) hasKeptDescription(threadID uint32, numbers []int32, orig
 		}
 	}
 	for _, openerID := range openerIDs {
-		if getProcessID(openerID) == processID {
+		if openerProcessID := s.getProcessID(openerID); openerProcessID == processID {
 			surplusCount--
 		} else if origin.mayBeFlock {
 			openerNumbers, err := s.getDescriptors(openerID, origin.fileID)
 			if err != nil {
 				return false, err
 			}
-			if len(openerNumbers) == 0 || callers.MayShareDescription(threadID, numbers, openerID, openerNumbers) {
+			isAncestor := slices.Contains(lineage, openerProcessID)
+			if len(openerNumbers) == 0 || isAncestor && callers.MayShareDescription(threadID, numbers, openerID, openerNumbers) {
 				surplusCount--
 			}
 		}
@@ -108,8 +127,12 @@ func (s *holderSearch) hasDescription(threadID uint32, origin lockOrigin) (bool,
 // AppendHolderFences adds to fences those of the locks whose description is open in the thread of r
 // or in one of its ancestors.
 func (m *Manager) AppendHolderFences(r *request, fences []*Fence) ([]*Fence, error) {
-	origins, search := m.getLockOrigins(fences), holderSearch{r, m.volume, make(map[uint32]map[uint64][]int32)}
-	for id := r.Pid; id != 0 && len(origins) > 0; id = uint32(callers.ReadStatus(id).GetNumber("PPid", 10)) {
+	origins := m.getLockOrigins(fences)
+	if len(origins) == 0 {
+		return fences, nil
+	}
+	search := holderSearch{r, m.volume, make(map[uint32]map[uint64][]int32), make(map[uint32]uint32)}
+	for _, id := range listLineage(r.Pid) {
 		for origin := range origins {
 			if !slices.Contains(fences, origin.fence) {
 				isHolder, err := search.hasDescription(id, origin)
