@@ -27,3 +27,5 @@
 Of two rewrites the last to close wins, although a local disk keeps the last to write. An error there would fail ordinary concurrent writers, so it is returned only after 1 to 1.5 s without a write. In a truncation's first second, wall times decide whether another's in-place write is concurrent. A wrong decision gives `ESTALE` or the order of the closes, and both are linearizable.
 
 An in-place write that extends the file and repeats all of its old bytes ("1" to "10") leaves the same record as an append, so its tail is kept (`TestRewriteDoesNotTakeLongerOverwriteForAppend`). Telling them apart needs a new field in the record. `ESTALE` after every append would fail the truncation of a busy log.
+
+The `ESTALE` also reaches calls that succeed on a local disk: a shell's redirection, a lock call, and another descriptor's append, which commits the rewrite first (`failed_rewrite_fails_flock_and_appends`). `TestRedirectionSucceedsAfterOtherRewrite` and `TestAppendSucceedsAfterFailedLocalRewrite` are expected failures.

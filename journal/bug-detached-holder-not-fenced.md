@@ -5,7 +5,7 @@
 - **Cause:** [Telling a lock's description from others](bug-other-descriptor-counts-as-holder.md) compared the worker's
   descriptors with those of the lock's opener, which had replaced its own by a new description.
 - **Fix:** The opener is evidence only if it has more descriptions of the file than the other opens account for. Those are its own
-  and, for `flock`, each whose opener has closed the file or shares a description with it. Otherwise every description counts as the lock's.
+  and, for a lock that can be inherited, each whose opener has closed the file or shares a description with it. Otherwise every description counts as the lock's.
 - **What failed:** Dismissing each process that had opened the file twice. The mount tester (a model) showed that a pool of two SQLite
   connections then made all users of the database holders, and that an inherited description was still missed.
 - **Tests:** `TestDetachedHolderIsFencedAfterItsOpenerReopensTheFile`, `TestDetachedHolderIsFencedIfItsOpenerInheritedOtherDescription`,
@@ -16,3 +16,6 @@
   holds a `flock`, reads the descriptors of all that have the file open.
   The first fix read the status of every opener for every lock: 100 jobs under one shared lock took 40 s
   (`shared_lock_holders_stall_writes`). A request now reads each once.
+- **Gaps in the second fix,** by a tester (a model): it missed `F_OFD_SETLK` (`detached_holder_of_ofd_lock_unfenced`,
+  `TestUnlockOfDescriptionLockCommitsWritesOfDetachedHolder`), so each `fcntl` lock now inspects its caller. It compared all pairs of
+  descriptions (`connection_pool_slows_writes`), and now sorts them.

@@ -9,3 +9,6 @@
   `TestI7ConflictInOnePartitionIsFinalInAll`.
 - **Cost:** After an unknown outcome, the next commit to one of its keys waits for one more commit.
 - **Replaced:** Cancelling all undecided commits before each transaction made it wait for those of unrelated files, one after another.
+- **Gaps in the fix:** A tester (a model) showed that calls without a commit did not cancel (`late_commit_undoes_later_call`): a
+  `chmod` to the current mode, a direct removal of an absent file, and an `open` for writing, whose file a late unlink then removed.
+  Tests: `TestLateCommitDoesNotUndoCallThatChangedNothing`, `TestLateUnlinkDoesNotRemoveFileOpenedForWriting`.

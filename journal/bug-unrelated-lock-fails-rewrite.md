@@ -5,8 +5,9 @@
   showed the partial content to all sites.
 - **Cause:** The fix of [bug-truncation-before-lock.md](bug-truncation-before-lock.md) took each `fstat` for the read of a
   read-modify-write. stdio calls it to size its buffer.
-- **Fix:** Reads and `SEEK_END` still count. `fstat` counts only before the first write, and only if the descriptor can read or
-  the commit erases nothing.
-- **Tests:** `TestFstatUnderUnrelatedLockCommitsNoPartialRewrite`, `TestFstatUnderLockDoesNotFailWriteOnlyRewrite`. The script was not
+- **Fix:** Reads and `SEEK_END` still count. `fstat` counts only before the first write.
+- **What failed:** Also exempting write-only descriptors, for stdio's first `fstat`. A tester (a model) showed that a write at the
+  reported size then erases a synced record (`fstat_under_lock_hides_locked_update`). The calls are the same, so both get `ESTALE`.
+- **Tests:** `TestFstatUnderUnrelatedLockCommitsNoPartialRewrite`, `TestFstatUnderLockHidesNoLockedUpdate`. The first script was not
   kept, and was not run again.
-- **Cost:** In the other cases `fstat` reports the size of the caller's own rewrite, which is ordered at its commit (bug 7).
+- **Cost:** After the first write `fstat` reports the size of the caller's own rewrite, which is ordered at its commit (bug 7).

@@ -3,6 +3,7 @@ package mount
 import (
 	"errors"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -172,7 +173,18 @@ func (fs *fileSystem) getAttributes(r *request) error {
 	if err != nil {
 		return err
 	}
-	return fs.nodes.noteAttributes(subject.node, &found, subject.open, r.Pid)
+	return fs.nodes.noteAttributes(subject.node, &found, subject.open, r.Pid, subject.showsChangeByPath(r, &found))
+}
+
+// showsChangeByPath reports whether r is a stat by path, and found is new to a descriptor that another thread has opened.
+func (t *target) showsChangeByPath(r *request, found *entry) bool {
+	if t.node.fileType != unix.S_IFREG || !slices.ContainsFunc(t.fs.nodes.getReaders(t.node, nil), func(h *handle) bool {
+		return h.openerThreadID != r.Pid && (!h.hasSeenContent(&found.Info) || !h.hasSeenSize(found.Size))
+	}) {
+		return false
+	}
+	call, err := getCall(r)
+	return err == nil && call.StatsPath()
 }
 
 func (fs *fileSystem) setAttributes(r *request) error {

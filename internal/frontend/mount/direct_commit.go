@@ -116,6 +116,10 @@ func (t *directTransaction) resolveTargets(r *request) (map[string]*directTarget
 		if err != nil {
 			return nil, err
 		}
+		// The state decides which mutations are needed, so it must be final.
+		if err := v.cancelUndecidedCommits(r, commitTarget{key: path.key}); err != nil {
+			return nil, err
+		}
 		target := &directTarget{path: path}
 		targets[record.Path], ordered = target, append(ordered, target)
 		cached, isFresh := v.getFresh(r, path.key)

@@ -182,11 +182,22 @@ func (v *volume) open(r *request, at address, flags uint32) (descriptor, entry, 
 	} else if isReadable(flags) {
 		fetch = v.fetchForReading
 	}
+	// A late unlink or rename would take the name from the file that the caller is about to write.
+	hasUndecidedCommit := canChangeFile(flags) && v.undecided.hasKey(at.key)
+	if hasUndecidedCommit {
+		if err := v.cancelUndecidedCommits(r, commitTarget{key: at.key}); err != nil {
+			return nil, entry{}, err
+		}
+	}
 	key, openedAt := at.key, clock.Now()
 	current, err := requireExisting(v.resolve(r, &at, fetch))
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, entry{}, err
-	} else if at.key != key {
+	case at.key != key && hasUndecidedCommit:
+		// The kernel repeats the lookup.
+		return nil, entry{}, unix.ESTALE
+	case at.key != key:
 		return v.open(r, at, flags)
 	}
 	if err := v.checkEffectiveOpen(r, &r.Caller, at, current.Info, flags); err != nil {

@@ -189,6 +189,35 @@ func TestDetachedHolderIsFencedIfItsOpenerInheritedOtherDescription(t *testing.T
 	require.Contains(t, must(resume()), "No locks available")
 }
 
+func TestUnlockOfDescriptionLockCommitsWritesOfDetachedHolder(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.runShell("touch lock; printf old > f")
+	resume := a.startPausingScript(`exec 7< lock; python3 -uc '
+import fcntl, os, struct, sys
+def set_lock(kind): fcntl.fcntl(lock, fcntl.F_OFD_SETLKW, struct.pack("hhqqi4x", kind, 0, 0, 0, 0))
+lock = os.open("lock", os.O_RDWR)
+set_lock(fcntl.F_WRLCK)
+closed_reader, closed_writer = os.pipe()
+exit_reader, exit_writer = os.pipe()
+if os.fork():
+    os.wait()
+    os.close(lock)
+    os.write(closed_writer, b"x")
+    os.close(exit_writer)
+    os.read(exit_reader, 1)
+    sys.exit()
+os.setsid()
+if os.fork(): os._exit(0)
+os.close(7)
+os.read(closed_reader, 1)
+os.write(os.open("f", os.O_WRONLY | os.O_TRUNC), b"new")
+set_lock(fcntl.F_UNLCK)
+print("ready")
+sys.stdin.read()'; true`)
+	b.expectContent("f", "new")
+	require.Empty(t, must(resume()))
+}
+
 func TestTruncationBeforeLockHidesNoLockedUpdate(t *testing.T) {
 	a, b, _ := startMounts(t)
 	a.runShell("touch lock; printf 7 > existing")
@@ -228,17 +257,15 @@ func TestFstatUnderUnrelatedLockCommitsNoPartialRewrite(t *testing.T) {
 	b.expectContent("f", "first;second;appended;")
 }
 
-// These are the calls of fopen with mode "w", flock and fputs.
-func TestFstatUnderLockDoesNotFailWriteOnlyRewrite(t *testing.T) {
+func TestFstatUnderLockHidesNoLockedUpdate(t *testing.T) {
 	a, b, _ := startMounts(t)
 	a.runShell("touch lock; printf old > f")
 	lock, rewrite := a.open("lock", unix.O_RDONLY), a.open("f", unix.O_WRONLY|unix.O_TRUNC)
 	b.write("f", "Ada")
 	check(t, flock(lock, unix.LOCK_EX))
-	check(t, getError(rewrite.Stat()))
-	must(rewrite.WriteString("Bob"))
-	check(t, rewrite.Close())
-	b.expectContent("f", "Bob")
+	expectErrno(t, "fstat after a truncation that was not committed", getError(rewrite.Stat()), unix.ESTALE)
+	_ = rewrite.Close()
+	b.expectContent("f", "Ada")
 }
 
 func TestUnlockWithOpenRewriteOutlastsSignals(t *testing.T) {

@@ -172,7 +172,7 @@ func (h *handle) commitOutdatedTruncation(r *request) error {
 	}
 	defer f.mutex.unlock()
 	d := f.writeBuffer
-	if d == nil || !d.isReplacement() || f.isUnlinked() || !fence.HasGrantAfter(d.truncatedAt) || !h.isReadingForUpdate(r, d) {
+	if d == nil || !d.isReplacement() || f.isUnlinked() || !fence.HasGrantAfter(d.truncatedAt) || !isReadingForUpdate(r, d) {
 		return nil
 	}
 	var current *cachedRecord
@@ -195,9 +195,7 @@ func (h *handle) commitOutdatedTruncation(r *request) error {
 
 // isReadingForUpdate reports whether the caller of a read or stat may base a write to d on the answer. Libraries
 // also call fstat in the course of a plain rewrite, which must then neither commit in part nor fail.
-func (h *handle) isReadingForUpdate(r *request, d *writeBuffer) bool {
-	return namesDescriptor(r) || d.size == 0 && (isReadable(h.flags) || d.getTruncatedSize() == 0)
-}
+func isReadingForUpdate(r *request, d *writeBuffer) bool { return namesDescriptor(r) || d.size == 0 }
 
 // CommitWrites implements filelock.Writer. The descriptors that wrote report a failed commit.
 func (f *file) CommitWrites(w waiter, release filelock.Release) error {
@@ -262,6 +260,12 @@ func (h *handle) GetOpenerThreadID() uint32 { return h.openerThreadID }
 
 // IsReadOnly implements filelock.Descriptor.
 func (h *handle) IsReadOnly() bool { return !canChangeFile(h.flags) }
+
+// TakesProcessLock implements filelock.Descriptor.
+func (*handle) TakesProcessLock(r *request) bool {
+	call, err := getCall(r)
+	return err == nil && call.TakesProcessLock()
+}
 
 // FindReadOnlyDescriptors implements filelock.Descriptor.
 func (h *handle) FindReadOnlyDescriptors(r *request, processID uint32) ([]callers.Descriptor, error) {

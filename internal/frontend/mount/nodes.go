@@ -453,7 +453,7 @@ func (t *nodeTable) findDescriptor(n *node, threadID uint32) *openFile {
 
 // noteAttributes records what the kernel is about to be told of n. It returns
 // ESTALE if a path led to n and needs another node.
-func (t *nodeTable) noteAttributes(n *node, found *entry, through *openFile, threadID uint32) error {
+func (t *nodeTable) noteAttributes(n *node, found *entry, through *openFile, threadID uint32, isByPath bool) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if through == nil && (n.fileType != found.getMode()&unix.S_IFMT || n.isMappedTo(found)) {
@@ -463,6 +463,9 @@ func (t *nodeTable) noteAttributes(n *node, found *entry, through *openFile, thr
 	for _, open := range n.openFiles {
 		h, isHandle := open.descriptor.(*handle)
 		if !isHandle || len(n.openFiles) > 1 && h.openerThreadID != threadID {
+			continue
+		}
+		if isByPath && h.openerThreadID != threadID {
 			continue
 		}
 		// Another process's stat does not tell the descriptor's user of a rewrite.

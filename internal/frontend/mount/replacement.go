@@ -2,6 +2,7 @@ package mount
 
 import (
 	"errors"
+	"io"
 	"slices"
 	"time"
 
@@ -215,10 +216,22 @@ func (f *file) submitWithAppends(w waiter, known *entry, current *cachedRecord, 
 	getContent := d.getValue
 	if appendedSize := current.Size - d.truncated.Size; appendedSize > 0 {
 		d.raiseTimes(current)
-		getContent = func(base clientcore.Value) clientcore.Value {
-			appended := clientcore.CopyOf(known.key, current.Info).Slice(d.truncated.Size, appendedSize)
-			return clientcore.Concat(d.getValue(base), appended)
+		appended := clientcore.CopyOf(known.key, current.Info).Slice(d.truncated.Size, appendedSize)
+		if object.IsRemovedKey(known.key) {
+			// Nodes refuse a removed file as the source of a copy.
+			client, ctx := f.volume.client, w.GetContext()
+			reader, uploader := client.NewReader(ctx, *current.getObject()), client.NewUploader(ctx)
+			defer reader.Close()
+			defer uploader.Close()
+			_, err := uploader.ReadFrom(io.NewSectionReader(reader, d.truncated.Size, appendedSize))
+			if err == nil {
+				appended, err = uploader.Flush()
+			}
+			if err != nil {
+				return err
+			}
 		}
+		getContent = func(base clientcore.Value) clientcore.Value { return clientcore.Concat(d.getValue(base), appended) }
 	}
 	return f.submitContent(w, known, getContent, condition, clientcore.IfVersion(known.key, current.Version))
 }

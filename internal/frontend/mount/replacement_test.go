@@ -209,3 +209,17 @@ func TestRewriteLeavesNextOwnerOfItsName(t *testing.T) {
 	}
 	b.expectContent("rotated", "rewritten")
 }
+
+func TestRewriteOfUnlinkedFileKeepsAppends(t *testing.T) {
+	a, b, _ := startMounts(t)
+	for _, appended := range []string{"appended", strings.Repeat("x", 1<<20)} {
+		a.write("f", "old")
+		rewrite, appending := a.open("f", unix.O_RDWR|unix.O_TRUNC), b.open("f", unix.O_WRONLY|unix.O_APPEND)
+		must(rewrite.WriteString("newer"))
+		must(appending.WriteString(appended))
+		check(t, appending.Close())
+		check(t, os.Remove(b.getPath("f")))
+		check(t, rewrite.Sync())
+		expectRead(t, rewrite, 0, 2<<20, "newer"+appended)
+	}
+}

@@ -35,6 +35,11 @@ func (u *undecidedCommits) findCommits(targets []commitTarget) (commits []*undec
 	return commits
 }
 
+// hasKey reports whether a commit to key has had an unknown outcome within undecidedRetention.
+func (u *undecidedCommits) hasKey(key string) bool {
+	return len(u.findCommits([]commitTarget{{key: key}})) > 0
+}
+
 // recordCommit follows a commit to targets that has returned err.
 func (u *undecidedCommits) recordCommit(err error, targets ...commitTarget) {
 	commit, isUndecided := errors.AsType[*undecidedCommit](err)

@@ -324,10 +324,11 @@ func (v *volume) updateClosed(r *request, at address, edit editor) (entry, error
 
 // updateCommitted returns clientcore.ErrConflict if current is outdated.
 func (v *volume) updateCommitted(r *request, current entry, update change) (entry, error) {
-	if update.keepsOwnerAndMode(&current) {
+	storedKey := v.getStoredKey(current.key)
+	if update.keepsOwnerAndMode(&current) && !v.undecided.hasKey(storedKey) {
 		return current, nil
 	}
-	changes, storedKey := newWriteBuffer(v), v.getStoredKey(current.key)
+	changes := newWriteBuffer(v)
 	if err := changes.applyChange(r, &update); err != nil {
 		return entry{}, err
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -169,4 +170,47 @@ func TestRedirectionSucceedsAfterOtherRewrite(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "Bob", content)
 	})
+}
+
+func TestLateCommitDoesNotUndoCallThatChangedNothing(t *testing.T) {
+	t.Run("chmod", func(t *testing.T) {
+		m, applyDelayed := startDelayedCommit(t, func(m *testMount) func() error {
+			check(t, os.Chmod(m.getPath("f"), 0o600))
+			return func() error { return os.Chmod(m.getPath("f"), 0o666) }
+		})
+		// A change that directly follows a timeout on its inode shares that timeout.
+		time.Sleep(time.Second)
+		check(t, os.Chmod(m.getPath("f"), 0o600))
+		applyDelayed()
+		require.EqualValues(t, 0o600, must(os.Stat(m.getPath("f"))).Mode())
+	})
+	t.Run("direct removal", func(t *testing.T) {
+		m, applyDelayed := startDelayedCommit(t, func(m *testMount) func() error {
+			direct := m.openDirect("")
+			return func() error { return commitDirect(direct, func(tx *mountfs.Tx) { tx.WriteFile("new", nil, 0o600) }) }
+		})
+		check(t, commitDirect(m.openDirect(""), func(tx *mountfs.Tx) { tx.Remove("new") }))
+		applyDelayed()
+		require.NoFileExists(t, m.getPath("new"))
+	})
+}
+
+func TestLateUnlinkDoesNotRemoveFileOpenedForWriting(t *testing.T) {
+	m, applyDelayed := startDelayedCommit(t, func(m *testMount) func() error {
+		return func() error { return unix.Unlink(m.getPath("f")) }
+	})
+	rewrite := m.open("f", unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC)
+	must(rewrite.WriteString("Bob"))
+	applyDelayed()
+	check(t, rewrite.Close())
+	m.expectContent("f", "Bob")
+}
+
+func TestAppendSucceedsAfterFailedLocalRewrite(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("log", "")
+	must(a.open("log", unix.O_WRONLY|unix.O_TRUNC).WriteString("first;"))
+	b.runShell("printf 'second;' >> log")
+	err := a.newShell("printf 'third;' >> log").Run()
+	expectedfailure.Run(t, "An append gets the ESTALE of a rewrite", func(t require.TestingT) { require.NoError(t, err) })
 }

@@ -194,6 +194,11 @@ func (c *Call) GetOpenFlags() (flags uint32, isOpen bool) {
 	return 0, false
 }
 
+// StatsPath reports whether a call that asks for attributes has named a path. That of io_uring is unknown.
+func (c *Call) StatsPath() bool {
+	return c.number > 0 && c.number != unix.SYS_IO_URING_ENTER && !c.StatsDescriptor()
+}
+
 // StatsDescriptor reports whether the call is fstat or an equivalent, or lseek.
 func (c *Call) StatsDescriptor() bool {
 	return c.number == unix.SYS_FSTAT || c.number == unix.SYS_LSEEK ||

@@ -22,10 +22,15 @@ func newDescriptor(processID uint32, number int32, info Fields) Descriptor {
 	return Descriptor{processID, number, info.GetNumber("mnt_id", 10), info.GetNumber("ino", 10)}
 }
 
+// TakesProcessLock reports whether the call's lock belongs to the process, and not to an open file description.
+func (c *Call) TakesProcessLock() bool {
+	return c.number == unix.SYS_FCNTL && (c.arguments[1] == unix.F_SETLK || c.arguments[1] == unix.F_SETLKW)
+}
+
 // FindReadOnlyDescriptors returns the read-only descriptors whose close frees the lock that the
 // call takes. There are none unless that lock belongs to the process.
 func (c *Call) FindReadOnlyDescriptors(processID uint32, viewsName string) (found []Descriptor, _ error) {
-	if c.number != unix.SYS_FCNTL || c.arguments[1] != unix.F_SETLK && c.arguments[1] != unix.F_SETLKW {
+	if !c.TakesProcessLock() {
 		return nil, nil
 	}
 	// The search takes time in proportion to the process's descriptors.
@@ -94,15 +99,32 @@ func ListOpenFiles(ctx context.Context, threadID uint32) (map[uint64][]int32, er
 // MayShareDescription is false if the kernel confirms that none of the thread's descriptors in numbers has
 // the open file description of one of the other thread's in otherNumbers.
 func MayShareDescription(threadID uint32, numbers []int32, otherThreadID uint32, otherNumbers []int32) bool {
-	const kcmpFile = 0
 	for _, number := range numbers {
 		for _, otherNumber := range otherNumbers {
-			order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(threadID), uintptr(otherThreadID), kcmpFile,
-				uintptr(number), uintptr(otherNumber), 0)
-			if order == 0 || errno != 0 {
+			if compareDescriptions(threadID, number, otherThreadID, otherNumber) == 0 {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// CountDescriptions returns the number of distinct open file descriptions among the thread's descriptors in numbers.
+func CountDescriptions(threadID uint32, numbers []int32) int {
+	compare := func(first, second int32) int { return compareDescriptions(threadID, first, threadID, second) }
+	sorted := slices.SortedFunc(slices.Values(numbers), compare)
+	return len(slices.CompactFunc(sorted, func(first, second int32) bool { return compare(first, second) == 0 }))
+}
+
+// compareDescriptions returns the kernel's order of two open file descriptions, or zero if that is unknown.
+func compareDescriptions(threadID uint32, number int32, otherThreadID uint32, otherNumber int32) int {
+	const kcmpFile, kcmpLess, kcmpGreater = 0, 1, 2
+	order, _, _ := unix.Syscall6(unix.SYS_KCMP, uintptr(threadID), uintptr(otherThreadID), kcmpFile, uintptr(number), uintptr(otherNumber), 0)
+	switch order {
+	case kcmpLess:
+		return -1
+	case kcmpGreater:
+		return 1
+	}
+	return 0
 }

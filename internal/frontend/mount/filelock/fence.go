@@ -130,7 +130,7 @@ func (m *Manager) AddLostFence(groupID int, fileID uint64, openerThreadID uint32
 	lost.isBroken.Store(true)
 	lost.lockCount.Store(1)
 	m.fences[groupID] = append(m.fences[groupID], lost)
-	m.lostFences[lost] = lockOrigin{fence: lost, fileID: fileID, openerThreadID: openerThreadID, mayBeFlock: true}
+	m.lostFences[lost] = lockOrigin{fence: lost, fileID: fileID, openerThreadID: openerThreadID, isInheritable: true}
 	m.fileCount.Add(1)
 	return func() {
 		m.mutex.Lock()

@@ -94,6 +94,7 @@ func (f *lockedFile) code(g *codec.Graph, codeDescriptor func(*Descriptor)) {
 			codeDescriptor(&holder.descriptor)
 			codec.Uint(c, &holder.processID)
 			codec.Int(c, &holder.groupID)
+			codec.Bool(c, &holder.isInheritable)
 			CodeFence(g, &holder.fence)
 		})
 	})

@@ -12,7 +12,7 @@ type lockOrigin struct {
 	fileID uint64
 	// processID took the lock, and is zero after a crash of the worker.
 	processID, openerThreadID uint32
-	mayBeFlock                bool
+	isInheritable             bool
 }
 
 // getLockOrigins omits the locks of the fences in excluded.
@@ -28,7 +28,7 @@ func (m *Manager) getLockOrigins(excluded []*Fence) map[lockOrigin]bool {
 	for fileID, f := range m.files {
 		for _, held := range f.locks {
 			holder := held.holder
-			addOrigin(lockOrigin{holder.fence, fileID, holder.processID, holder.descriptor.GetOpenerThreadID(), held.isFlock})
+			addOrigin(lockOrigin{holder.fence, fileID, holder.processID, holder.descriptor.GetOpenerThreadID(), holder.isInheritable})
 		}
 	}
 	for _, origin := range m.lostFences {
@@ -78,16 +78,11 @@ func (s *holderSearch) hasKeptDescription(threadID uint32, numbers []int32, orig
 	if index := slices.Index(openerIDs, origin.openerThreadID); index >= 0 && origin.processID != 0 {
 		openerIDs = slices.Delete(openerIDs, index, index+1)
 	}
-	surplusCount := 0
-	for index := range numbers {
-		if !callers.MayShareDescription(threadID, numbers[index:index+1], threadID, numbers[:index]) {
-			surplusCount++
-		}
-	}
+	surplusCount := callers.CountDescriptions(threadID, numbers)
 	for _, openerID := range openerIDs {
 		if openerProcessID := s.getProcessID(openerID); openerProcessID == processID {
 			surplusCount--
-		} else if origin.mayBeFlock {
+		} else if origin.isInheritable {
 			openerNumbers, err := s.getDescriptors(openerID, origin.fileID)
 			if err != nil {
 				return false, err

@@ -37,6 +37,8 @@ type lockHolder struct {
 	processID  uint32
 	groupID    int
 	fence      *Fence
+	// isInheritable says that the lock may belong to its open file description.
+	isInheritable bool
 }
 
 // lockedFile is this mount's locks in one file.

@@ -56,6 +56,8 @@ type Descriptor interface {
 	GetOpenerThreadID() uint32
 	// GetDirectory returns the key of the directory that the file is in now, unless it has been removed.
 	GetDirectory(w waiter) (directory string, isLinked bool, _ error)
+	// TakesProcessLock reports whether r is known to take a lock that no other process can inherit.
+	TakesProcessLock(r *request) bool
 	// FindReadOnlyDescriptors returns those whose close frees the lock that r takes.
 	FindReadOnlyDescriptors(r *request, processID uint32) ([]callers.Descriptor, error)
 	// AddLockCount records that a process group has gained or lost locks. Its calls never overlap.

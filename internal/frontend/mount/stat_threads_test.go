@@ -1,0 +1,34 @@
+package mount
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestStatByPathInOtherThreadCausesNoPrefixRead(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("f", "fare=999")
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	reader := b.open("f", unix.O_RDONLY)
+	a.write("f", "fare=1250.00")
+	// This path reaches the descriptor's inode, as does one whose lookup has just preceded the rewrite.
+	path, result := fmt.Sprint("/proc/self/fd/", reader.Fd()), make(chan error)
+	go func() { result <- getError(os.Stat(path)) }()
+	check(t, <-result)
+	expectErrno(t, "read of the old size", getError(readAt(reader, 0, 8)), unix.ESTALE)
+}
+
+func TestStatOfAppendInOtherProcessCausesNoPrefixRead(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("f", "fare=999")
+	reader := b.open("f", unix.O_RDONLY)
+	a.patch("f", 8, "9")
+	b.runShell("stat f")
+	a.write("f", "fare=1250.00")
+	expectErrno(t, "read of the old size", getError(readAt(reader, 0, 8)), unix.ESTALE)
+}
