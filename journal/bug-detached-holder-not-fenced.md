@@ -19,3 +19,4 @@
 - **Gaps in the second fix,** by a tester (a model): it missed `F_OFD_SETLK` (`detached_holder_of_ofd_lock_unfenced`,
   `TestUnlockOfDescriptionLockCommitsWritesOfDetachedHolder`), so each `fcntl` lock now inspects its caller. It compared all pairs of
   descriptions (`connection_pool_slows_writes`), and now sorts them.
+  Comparing only with ancestors, to save time, missed a daemon (`detached_holder_of_daemon_unfenced`, `TestDetachedHolderOfDaemonIsFenced`).

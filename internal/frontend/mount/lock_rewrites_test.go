@@ -189,6 +189,17 @@ func TestDetachedHolderIsFencedIfItsOpenerInheritedOtherDescription(t *testing.T
 	require.Contains(t, must(resume()), "No locks available")
 }
 
+func TestDetachedHolderOfDaemonIsFenced(t *testing.T) {
+	m := startSiteMounts(t, 1, "-supervise")[0]
+	m.runShell("touch lock")
+	resume := m.startPausingScript(fmt.Sprintf(`mkfifo %[1]s/closed %[1]s/done; exec 7< lock 8<&0; setsid --fork sh -c "exec 9< lock; flock 9
+		setsid --fork sh -c 'read line < %[1]s/closed; echo ready; read line <&8; mkdir late; echo > %[1]s/done' 7<&-
+		exec 9<&-; echo > %[1]s/closed; read line < %[1]s/done" | cat`, t.TempDir()))
+	m.crashWorker()
+	m.handOver()
+	require.Contains(t, must(resume()), "No locks available")
+}
+
 func TestUnlockOfDescriptionLockCommitsWritesOfDetachedHolder(t *testing.T) {
 	a, b, _ := startMounts(t)
 	a.runShell("touch lock; printf old > f")

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
@@ -222,4 +223,16 @@ func TestRewriteOfUnlinkedFileKeepsAppends(t *testing.T) {
 		check(t, rewrite.Sync())
 		expectRead(t, rewrite, 0, 2<<20, "newer"+appended)
 	}
+}
+
+func TestCloseOfRewriteKeepsLaterChmod(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("f", "old")
+	rewrite := a.open("f", unix.O_WRONLY|unix.O_TRUNC)
+	check(t, os.Chmod(a.getPath("f"), 0o666))
+	require.EqualValues(t, 0o666, must(rewrite.Stat()).Mode())
+	check(t, os.Chmod(b.getPath("f"), 0o600))
+	must(rewrite.WriteString("new"))
+	check(t, rewrite.Close())
+	require.EqualValues(t, 0o600, must(os.Stat(b.getPath("f"))).Mode())
 }

@@ -161,7 +161,7 @@ func (f *file) updateThrough(r *request, handles []*handle, edit editor) (entry,
 		return entry{}, err
 	}
 	var truncated *cachedRecord
-	err = f.commitAccess(r, &update)
+	committedMask, err := f.commitAccess(r, &update)
 	isTruncation := update.isResize && update.size == 0
 	if err == nil && isTruncation {
 		truncated, err = f.prepareTruncation(r)
@@ -184,6 +184,8 @@ func (f *file) updateThrough(r *request, handles []*handle, edit editor) (entry,
 	current.Info = f.writeBuffer.getInfo(previous)
 	// The previous size already includes the write buffer's appends.
 	current.Size = previous.Size
+	// A second commit would undo the later changes of others.
+	f.writeBuffer.mask &^= committedMask
 	// An open checks the committed mode and owner.
 	changesAccess := !previous.HasSameAccess(&current.Attributes)
 	if update.isResize {
@@ -221,18 +223,26 @@ func (f *file) prepareTruncation(r *request) (*cachedRecord, error) {
 
 // commitAccess applies a chmod or chown by path to the content that f, if it is a rewrite, will replace.
 // It then takes effect at once and exposes no part of the rewrite. It requires f.mutex.
-func (f *file) commitAccess(r *request, update *change) error {
+func (f *file) commitAccess(r *request, update *change) (committedMask clientcore.AttributeMask, _ error) {
 	const accessMask = clientcore.SetMode | clientcore.SetUID | clientcore.SetGID
 	if !f.isPending || f.isNew || update.isResize || update.mask&accessMask == 0 || usesWritableDescriptor(r) {
-		return nil
+		return 0, nil
 	}
-	return f.volume.retryConflicts(func() error {
+	err := f.volume.retryConflicts(func() error {
 		committed, err := f.getCommittedEntry(r)
-		if err == nil && !committed.isUnlinked {
-			_, err = f.volume.updateCommitted(r, committed, *update)
+		if err != nil || committed.isUnlinked {
+			return err
+		}
+		_, err = f.volume.updateCommitted(r, committed, *update)
+		if err == nil {
+			committedMask = update.mask & accessMask
+			f.volume.mutex.Lock()
+			defer f.volume.mutex.Unlock()
+			f.lastInfo.Merge(&update.attributes, committedMask)
 		}
 		return err
 	})
+	return committedMask, err
 }
 
 // prepareWriteBuffer makes f.writeBuffer ready for a change. It requires f.mutex.

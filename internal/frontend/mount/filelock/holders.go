@@ -73,22 +73,21 @@ func (s *holderSearch) getDescriptors(threadID uint32, fileID uint64) (_ []int32
 // hasKeptDescription reports whether the thread, which took the lock or opened it, still has the lock's
 // description among numbers: it has more descriptions of the file than the other opens can account for.
 func (s *holderSearch) hasKeptDescription(threadID uint32, numbers []int32, origin lockOrigin) (bool, error) {
-	processID, lineage, openerIDs := s.getProcessID(threadID), listLineage(threadID), s.volume.ListOpenerThreads(origin.fileID)
+	processID, openerIDs := s.getProcessID(threadID), s.volume.ListOpenerThreads(origin.fileID)
 	// The description of a lock that a crash has lost is not listed.
 	if index := slices.Index(openerIDs, origin.openerThreadID); index >= 0 && origin.processID != 0 {
 		openerIDs = slices.Delete(openerIDs, index, index+1)
 	}
 	surplusCount := callers.CountDescriptions(threadID, numbers)
 	for _, openerID := range openerIDs {
-		if openerProcessID := s.getProcessID(openerID); openerProcessID == processID {
+		if s.getProcessID(openerID) == processID {
 			surplusCount--
 		} else if origin.isInheritable {
 			openerNumbers, err := s.getDescriptors(openerID, origin.fileID)
 			if err != nil {
 				return false, err
 			}
-			isAncestor := slices.Contains(lineage, openerProcessID)
-			if len(openerNumbers) == 0 || isAncestor && callers.MayShareDescription(threadID, numbers, openerID, openerNumbers) {
+			if len(openerNumbers) == 0 || callers.MayShareDescription(threadID, numbers, openerID, openerNumbers) {
 				surplusCount--
 			}
 		}
