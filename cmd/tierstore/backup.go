@@ -45,15 +45,16 @@ func writeBackupFile(ctx context.Context, store *clientcore.Client, prefix, path
 		defer stop()
 	}
 	info, err := os.Stat(path)
-	if err == nil && !info.Mode().IsRegular() {
+	target, hasTarget := resolveLinks(path)
+	if err == nil && !info.Mode().IsRegular() || !hasTarget {
 		return summary, fmt.Errorf("%q is not a regular file; use - to write to standard output: %w", path, clientcore.ErrInvalid)
 	}
-	directory, err := os.Open(filepath.Dir(path))
+	directory, err := os.Open(filepath.Dir(target))
 	if err != nil {
 		return summary, err
 	}
 	defer directory.Close()
-	file, err := os.CreateTemp(directory.Name(), filepath.Base(path)+".partial-*")
+	file, err := os.CreateTemp(directory.Name(), filepath.Base(target)+".partial-*")
 	if err != nil {
 		return summary, err
 	}
@@ -63,7 +64,7 @@ func writeBackupFile(ctx context.Context, store *clientcore.Client, prefix, path
 	if err != nil {
 		return summary, err
 	}
-	return summary, cmp.Or(os.Rename(file.Name(), path), directory.Sync())
+	return summary, cmp.Or(os.Rename(file.Name(), target), directory.Sync())
 }
 
 func printBackupSummary(command *cobra.Command, action string, summary backup.Summary, err error) error {

@@ -40,3 +40,14 @@ func TestHangupLeavesNoPartialBackup(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, entries)
 }
+
+func TestBackupFollowsSymbolicLink(t *testing.T) {
+	s, link, target := newObjectShell(t), filepath.Join(t.TempDir(), "link"), filepath.Join(t.TempDir(), "backup.tsb")
+	require.NoError(t, os.Symlink(target, link))
+	s.runCommand(object.ErrInvalid, "", "backup", link)
+	require.NoError(t, os.WriteFile(target, []byte("old"), 0o600))
+	s.runCommand(nil, "", "backup", link)
+	s.runCommand(nil, "", "restore", "--verify-only", target)
+	_, err := os.Readlink(link)
+	require.NoError(t, err)
+}
