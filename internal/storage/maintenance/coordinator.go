@@ -163,19 +163,23 @@ func (c *coordinator) runOnNodes(ctx context.Context, nodes []cluster.NodeID, ne
 	c.runStep(ctx, nodes, stepRequest{roundPlan: c.plan, Step: next}, merge)
 }
 
-// runStep is runOnNodes for a step with parameters.
-func (c *coordinator) runStep(ctx context.Context, nodes []cluster.NodeID, request stepRequest, merge func(*stepReply)) {
+// runStep is runOnNodes for a step with parameters. It returns the nodes that succeeded.
+func (c *coordinator) runStep(ctx context.Context, nodes []cluster.NodeID, request stepRequest, merge func(*stepReply)) (succeeded []cluster.NodeID) {
 	var calls sync.WaitGroup
 	for _, node := range nodes {
 		calls.Go(func() {
-			if err := c.callStep(ctx, node, request, merge); err != nil {
-				c.mutex.Lock()
-				defer c.mutex.Unlock()
+			err := c.callStep(ctx, node, request, merge)
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			if err != nil {
 				c.failures[node] = err
+			} else {
+				succeeded = append(succeeded, node)
 			}
 		})
 	}
 	calls.Wait()
+	return succeeded
 }
 
 // runOnOwners runs a step on the owners whose tables are complete. One that missed

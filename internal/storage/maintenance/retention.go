@@ -80,17 +80,47 @@ func (s *Service) reportRetainedBlocks(ctx context.Context, request *stepRequest
 	return references.flush(ctx)
 }
 
-// markRetainedBlocks adds the references of readers. If a member does not answer, its clients get
-// another CollectGrace to renew their blocks on the others.
+// maxJoinCount keeps a node that begins a round, but always fails stepRetain, from postponing the sweep for ever.
+const maxJoinCount = 3
+
+// markRetainedBlocks adds the references of readers. If a member does not answer, or a node has
+// started since the round began, clients get another CollectGrace to renew their blocks.
 func (c *coordinator) markRetainedBlocks(ctx context.Context) error {
-	for nodes := c.members; ; nodes = c.removeFailed(nodes) {
-		replyCount := 0
-		c.runOnNodes(ctx, nodes, stepRetain, func(*stepReply) { replyCount++ })
-		if replyCount == len(nodes) {
+	joinCounts := make(map[cluster.NodeID]int)
+	for nodes := c.members; ; {
+		replied := c.runStep(ctx, nodes, stepRequest{roundPlan: c.plan, Step: stepRetain}, func(*stepReply) {})
+		joined := c.addMembers(ctx, func(node cluster.NodeID) bool {
+			return joinCounts[node] < maxJoinCount && !slices.Contains(replied, node)
+		})
+		if len(replied) == len(nodes) && len(joined) == 0 {
 			return nil
 		}
+		for _, node := range joined {
+			joinCounts[node]++
+		}
+		nodes = slices.Concat(replied, joined)
 		if err := clock.Sleep(ctx, c.service.config.Tuning.CollectGrace); err != nil {
 			return err
 		}
 	}
+}
+
+// addMembers begins the round on the selected nodes of the current map, and returns those that
+// answer. An owner among them stays in c.failures, and so sweeps nothing.
+func (c *coordinator) addMembers(ctx context.Context, isSelected func(cluster.NodeID) bool) []cluster.NodeID {
+	var candidates []cluster.NodeID
+	for _, node := range c.service.config.Cluster.GetMap().Nodes {
+		if node.State != cluster.NodeOut && isSelected(node.ID) {
+			candidates = append(candidates, node.ID)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, beginTimeout)
+	defer cancel()
+	joined := c.runStep(ctx, candidates, stepRequest{roundPlan: roundPlan{Round: c.plan.Round}, Step: stepBegin}, func(*stepReply) {})
+	for _, node := range joined {
+		if !slices.Contains(c.members, node) {
+			c.members = append(c.members, node)
+		}
+	}
+	return joined
 }

@@ -1,7 +1,9 @@
 package service
 
 import (
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,4 +18,47 @@ func TestCollectionKeepsTheBlocksThatAnyNodeRetains(t *testing.T) {
 	}
 	require.EqualValues(t, len(abandoned), c.collectAfterDeadlines().Collection.DeletedBlocks)
 	c.checkReads(c.nodes[5], retained)
+}
+
+func TestCollectionKeepsTheBlocksThatARestartedNodeRetains(t *testing.T) {
+	for name, isDownAtStart := range map[string]bool{"left the round": false, "missed its start": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 3, disableReconciliation)
+			retained, node := c.writeBlocks(c.nodes[0], 20, 2000), c.nodes[7]
+			c.writeBlocks(c.nodes[0], 20, 2000)
+			if isDownAtStart {
+				c.crash(node)
+			}
+			scanned, resumed := make(chan struct{}), make(chan struct{})
+			pauseOnce := sync.OnceFunc(func() {
+				close(scanned)
+				select {
+				case <-resumed:
+				case <-t.Context().Done():
+				}
+			})
+			var pauseScan aroundHook = func(run func()) error { run(); pauseOnce(); return nil }
+			c.metadata.aroundScan.Store(&pauseScan)
+			c.metadata.AdvanceLogTime(2 * time.Minute)
+			deletedCount := make(chan int64, 1)
+			go func() {
+				// The collection reports an error if the restarted node owned a share of the blocks.
+				report, _ := c.nodes[0].maintenance.Collect(t.Context())
+				deletedCount <- report.DeletedBlocks
+			}()
+			<-scanned
+			if !isDownAtStart {
+				c.crash(node)
+			}
+			c.restart(node)
+			for _, block := range retained {
+				require.NoError(t, node.RetainBlocks([]object.BlockID{block.getID()}))
+			}
+			close(resumed)
+			require.Positive(t, <-deletedCount)
+			for _, block := range retained {
+				require.NotEmpty(t, c.findHolders(block.getID()))
+			}
+		})
+	}
 }
