@@ -77,8 +77,9 @@ type election struct {
 	// isAsked says that a candidate has asked for this process's vote since contactAt.
 	isAsked bool
 	// yieldedAt is the last time at which the voter gave way to another candidate, in yieldedTerm.
-	yieldedAt   time.Duration
-	yieldedTerm uint64
+	yieldedAt       time.Duration
+	yieldedTerm     uint64
+	hasYieldedTwice bool
 	// contactTerm is the term of the last leader heard, or the term at the start.
 	contactTerm uint64
 	handover    handover
@@ -160,12 +161,15 @@ func (g *Group) HasLostEntries(message *raftpb.Message) bool {
 
 // yieldToCandidate postpones or abandons this voter's campaign for one that
 // outranks it, since with five voters left any split vote fails. It does so once
-// in a leaderless term, so that a candidate that cannot win blocks nobody.
+// in a leaderless term, and once more if the two then campaign at the same time, so that a
+// candidate that cannot win blocks nobody.
 func (g *Group) yieldToCandidate(now time.Duration, candidate uint64) {
 	e := &g.election
-	if g.leader == 0 && (e.yieldedAt <= e.contactAt || e.yieldedTerm != g.hardState.Term) &&
+	hasYielded := e.yieldedAt > e.contactAt && e.yieldedTerm == g.hardState.Term
+	isSimultaneous := e.campaignAt > e.yieldedAt && now-e.campaignAt < timeouts.CandidateSpacing
+	if g.leader == 0 && (!hasYielded || isSimultaneous && !e.hasYieldedTwice) &&
 		slices.ContainsFunc(e.Peers, func(peer Peer) bool { return peer.ID == candidate && peer.outranks(g.GetLast()) }) {
-		e.yieldedAt, e.campaignAt, e.yieldedTerm = now, now, g.hardState.Term
+		e.yieldedAt, e.campaignAt, e.yieldedTerm, e.hasYieldedTwice = now, now, g.hardState.Term, hasYielded
 	}
 }
 

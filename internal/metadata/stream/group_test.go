@@ -283,6 +283,19 @@ func TestCandidateYieldsToOneThatOutranksIt(t *testing.T) {
 	requireEqual(t, "leader", n.findLeader(), 2)
 }
 
+func TestCandidateThatHasYieldedYieldsToSimultaneousCampaign(t *testing.T) {
+	n := newNetwork(t)
+	n.stopVoters(1, 7, 8, 9)
+	n.advanceTime(400 * time.Millisecond)
+	n.groups[3].yieldToCandidate(n.now-1, 2)
+	for _, id := range []uint64{2, 3} {
+		n.groups[id].election.campaignAt = n.now
+		_ = n.groups[id].node.Campaign()
+	}
+	n.deliverRounds()
+	requireEqual(t, "leader", n.findLeader(), 2)
+}
+
 // deliverRounds is deliverMessages with an equal delay on every link. Each voter
 // with an even ID gets its messages in reverse order.
 func (n *network) deliverRounds() {
