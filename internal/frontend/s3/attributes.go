@@ -12,6 +12,7 @@ import (
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/rpc/clientwire"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 	maxMetadataSize      = 16 << 10
 	// deletedAttributeName marks a directory that is no longer an S3 object, and
 	// keeps its mode and owner for the keys that remain in it.
-	deletedAttributeName = "s3.deleted"
+	deletedAttributeName = clientwire.DeletedDirectoryAttribute
 )
 
 // storedHeaders are the standard headers that an object retains.

@@ -10,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,6 +41,9 @@ type Job struct {
 	writeSlots chan struct{}
 	// directories has the writes of the directories above the latest key, outermost first.
 	directories []startedWrite
+	// mutex guards directoryTimes.
+	mutex          sync.Mutex
+	directoryTimes []clientcore.Mutation
 }
 
 type startedWrite struct {
@@ -50,6 +54,13 @@ type startedWrite struct {
 
 // Run performs the copy and stops at the first error.
 func (j *Job) Run(ctx context.Context) error {
+	if err := j.copyEntries(ctx); err != nil {
+		return err
+	}
+	return j.commitDirectoryTimes(ctx)
+}
+
+func (j *Job) copyEntries(ctx context.Context) error {
 	source, isSourceKey := strings.CutPrefix(j.Source, Scheme)
 	destination, isDestinationKey := strings.CutPrefix(j.Destination, Scheme)
 	j.group, ctx = errgroup.WithContext(ctx)
@@ -196,6 +207,10 @@ func (j *Job) copyKeys(ctx context.Context, source, destination string) error {
 		}
 		j.startWrite(ctx, destination+name, func(exists bool) error {
 			defer j.AddCopied(entry.Size)
+			// A marker without a mode may have an S3 ETag, which a later change would replace.
+			if object.IsDirectory(entry.Key) && entry.Mode != 0 {
+				j.recordDirectoryTime(destination+name, entry.ModifyTime)
+			}
 			return clientcore.RetryOverloaded(ctx, func() error {
 				if exists && object.IsDirectory(entry.Key) {
 					return j.mergeDirectory(ctx, entry.Key, destination+name)
@@ -219,7 +234,7 @@ func (j *Job) mergeDirectory(ctx context.Context, source, destination string) er
 		if info.Mode == 0 {
 			mask &^= object.SetAccess
 		}
-		tx.Apply(clientcore.Put(destination, clientcore.CopyOf(source, info)).WithAttributes(info.Attributes, mask).WithSameIdentity())
+		tx.Apply(newDirectoryMerge(destination, clientcore.CopyOf(source, info), info.Attributes, mask))
 		return nil
 	})
 	return err

@@ -97,9 +97,11 @@ func (j *Job) uploadFile(ctx context.Context, path, key string, info fs.FileInfo
 	if status, isUnix := info.Sys().(*syscall.Stat_t); isUnix {
 		attributes.Mode, attributes.UID, attributes.GID = status.Mode, status.Uid, status.Gid
 	}
-	put := clientcore.Put(key, value).WithAttributes(attributes, object.SetAccess|clientcore.SetModifyTime)
+	const mask = object.SetAccess | clientcore.SetModifyTime
+	put := clientcore.Put(key, value).WithAttributes(attributes, mask)
 	if info.IsDir() {
-		put = put.WithSameIdentity()
+		put = newDirectoryMerge(key, value, attributes, mask)
+		j.recordDirectoryTime(key, attributes.ModifyTime)
 	}
 	return clientcore.RetryOverloaded(ctx, func() error {
 		_, err := j.Client.Apply(ctx, put)

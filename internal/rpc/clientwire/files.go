@@ -112,3 +112,6 @@ func (r *FindFileReply) Code(c *codec.Coder) {
 	r.File.Code(c)
 	codec.Uint(c, &r.Version)
 }
+
+// DeletedDirectoryAttribute marks a directory that S3 has deleted while it still had keys.
+const DeletedDirectoryAttribute = "s3.deleted"
