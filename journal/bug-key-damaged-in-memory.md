@@ -12,3 +12,4 @@
 - **Cost.** One hash of the key for each use, a map slot for each modified entry, and an allocation for keys of 37 to 40 bytes. The time was not measured.
 - **What remains.** Until a lookup or the checkpoint finds the damage, a listing that does not reach the damaged key omits the write.
   Keys in Pebble's memtable and block cache have no checksum, since adding them to the stored one changes the format.
+  `TestListingDoesNotOmitKeyDamagedInMemory` is an expected failure.

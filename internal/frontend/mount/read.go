@@ -63,7 +63,7 @@ func (c *cursor) chooseVersion(current *cachedRecord, offset int64, requestedAt 
 		switch {
 		case c.isActive && requestedAt-c.lastReadAt < maxPassIdleTime && c.version.hasContent() && !c.isFromBuffer:
 			current = c.version
-		case c.isActive || offset < current.Size:
+		case c.isActive || offset < max(current.Size, c.version.Size):
 			return nil, unix.ESTALE
 		}
 	}
@@ -110,6 +110,8 @@ type readPass struct {
 	reportedVersion clientcore.Version
 	// reportedWriteBuffer, if not nil, has the uncommitted changes that reportedSize includes.
 	reportedWriteBuffer *writeBuffer
+	// otherSizes has those that the caller may use instead of reportedSize, until it reads.
+	otherSizes []seenSize
 }
 
 func (p *readPass) start(version *cachedRecord) {
@@ -124,8 +126,8 @@ func (p *readPass) choose(current *cachedRecord, offset, length int64, requested
 	}
 	if !p.isContinuedAt(offset) {
 		p.outdatedSize = 0
-		if offset == 0 && getContentID(&current.Info) != p.reportedContent && current.Size > p.reportedSize && !p.hasRead {
-			p.outdatedSize = p.reportedSize
+		if offset == 0 && !p.hasRead {
+			p.outdatedSize = p.findOutdatedSize(current, length)
 		}
 	}
 	// H28: a caller that stops at the old size would take a part for the whole.
@@ -186,6 +188,9 @@ func (h *handle) noteStat(found *entry) {
 	h.passMutex.Lock()
 	defer h.passMutex.Unlock()
 	info := &found.Info
+	if h.pass.hasRead {
+		h.pass.otherSizes = nil
+	}
 	h.pass.reportedWriteBuffer = found.writeBuffer
 	h.pass.reportedSize, h.pass.reportedContent, h.pass.hasRead = info.Size, getContentID(info), false
 	h.pass.hasStat, h.pass.reportedVersion = true, info.Version
@@ -262,6 +267,7 @@ func (v *volume) noteIndirectStat(r *request, subject *target, found *entry) err
 	if subject.node.tree != tree(v) || subject.node.fileType != unix.S_IFREG {
 		return nil
 	}
+	v.notePathStat(r, found)
 	err := subject.noteInheritedStat(r, found)
 	if err != nil || subject.open.getFile() != nil && subject.open.descriptor.(*handle).openerThreadID == r.Pid {
 		return err

@@ -162,6 +162,16 @@ func TestUncommittedAppendDoesNotTearPass(t *testing.T) {
 	}
 }
 
+func TestLockCallCausesNoFalseEndOfFile(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("f", "fare=1250.00")
+	reader := b.open("f", unix.O_RDONLY)
+	expectRead(t, reader, 0, 8, "fare=125")
+	check(t, flock(reader, unix.LOCK_SH))
+	a.write("f", "fare=99")
+	expectErrno(t, "read that continues the pass", getError(readAt(reader, 8, 8)), unix.ESTALE)
+}
+
 func TestOutageDoesNotEndPass(t *testing.T) {
 	cluster := clienttest.Start(t, clienttest.Options{})
 	a, b := startMount(t, cluster.WriteConfig(0)), startMount(t, cluster.WriteConfig(0))

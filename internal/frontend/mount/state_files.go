@@ -153,6 +153,7 @@ func (s *stateCoder) codePass(c *codec.Coder, p *readPass) {
 	codec.Each(c, codec.Int, &p.transfers.rotatedAt, &p.openedAt)
 	codec.Each(c, codec.Uint, &p.transfers.newestVersion, &p.reportedVersion, &p.reportedContent.generation, &p.lostCallVersion)
 	codec.Fixed64(c, &p.reportedContent.fileID)
+	codec.Slice(c, &p.otherSizes, codeSeenSize)
 	codec.Each(c, codec.Bool, &p.hasRead, &p.hasStat, &p.hasWritten, &p.hasOutdatedTransfer)
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestKeyDamagedInMemoryIsDetected(t *testing.T) {
@@ -50,4 +51,14 @@ func TestNewKeyDamagedInMemoryIsNotReportedAbsent(t *testing.T) {
 	_, isAnswered = e.TryLookup("seat0", h.closed)
 	require.False(t, isAnswered)
 	require.ErrorIs(t, e.GetReadFailure(), object.ErrMemoryDamaged)
+}
+
+func TestListingDoesNotOmitKeyDamagedInMemory(t *testing.T) {
+	h := newHarness(t, 1)
+	h.applyMutations(newPut("seat1", "sold"))
+	h.executors[0].DamageKey("seat1")
+	page, err := h.listPage(0, object.ListRequest{After: "seat0", Limit: 10})
+	expectedfailure.Run(t, "A listing omits a key that is damaged in memory", func(t require.TestingT) {
+		require.True(t, err != nil || len(page.Entries) == 1, "the listing succeeded without the key")
+	})
 }
