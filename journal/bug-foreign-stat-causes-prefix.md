@@ -9,7 +9,7 @@
 - **Cost:** One inspection of the caller for each such `stat`.
 - **Gaps in the fix,** by a tester (a model): a reader of the size from that `stat` was no longer protected, and the opener's own
   `stat` still hid the older size (`path_stat_size_read_returns_prefix`, `path_stat_in_opener_thread_causes_prefix`). A descriptor now
-  keeps up to eight such sizes until it reads. Tests: `TestReadOfSizeFromStatByPathReturnsNoPrefix`,
+  keeps up to eight such sizes until it reads, or until its `fstat` (`path_stat_fails_read_after_fresh_fstat`). Tests: `TestFstatReplacesSizesFromStatByPath`, `TestReadOfSizeFromStatByPathReturnsNoPrefix`,
   `TestStatByPathInOpenerThreadCausesNoPrefixRead`.
 - **Remains:** Only a first `read` is checked against all of them. A pass of several reads, a transfer, and a read after a crash of
   the worker are checked against one.

@@ -36,7 +36,9 @@ func TestCopyRevivesDirectoryThatS3HasDeleted(t *testing.T) {
 	require.NoError(t, os.Mkdir(local+"/spool", 0o700))
 	s.runCommand(nil, "", "cp", "-r", local, "ts://source")
 	deleted := clientcore.Attributes{Extended: []clientcore.ExtendedAttribute{{Name: clientwire.DeletedDirectoryAttribute}}}
-	for _, source := range []string{local, "ts://source"} {
+	_, err := store.Apply(t.Context(), clientcore.Put("marked/spool/", clientcore.Value{}).WithAttributes(deleted, 0))
+	require.NoError(t, err)
+	for _, source := range []string{local, "ts://source", "ts://marked"} {
 		_, err := store.Apply(t.Context(), clientcore.Put("bucket/spool/", clientcore.Value{}).WithAttributes(deleted, 0))
 		require.NoError(t, err)
 		s.runCommand(nil, "", "cp", "-r", source, "ts://bucket")

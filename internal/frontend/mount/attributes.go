@@ -167,6 +167,7 @@ func (fs *fileSystem) getAttributes(r *request) error {
 	if identified != nil {
 		fs.nodes.noteDescriptorStat(subject.open, &found)
 		identified.noteStat(&found)
+		identified.clearOtherSizes()
 		return nil
 	}
 	err = fs.volume.noteIndirectStat(r, &subject, &found)

@@ -52,15 +52,24 @@ func (p *readPass) addOtherSize(seen seenSize) {
 	p.otherSizes = append(p.otherSizes, seen)
 }
 
+func (h *handle) clearOtherSizes() {
+	h.passMutex.Lock()
+	defer h.passMutex.Unlock()
+	h.pass.otherSizes = nil
+}
+
 // notePathStat gives both sizes to each descriptor that has not read yet, if r is a stat by path that shows it a change.
+// An fstat of the file's only descriptor replaces them.
 func (v *volume) notePathStat(r *request, found *entry) {
 	shown := seenSize{getContentID(&found.Info), found.Size}
 	var readers []*handle
+	handleCount := 0
 	v.mutex.Lock()
 	for _, f := range v.files[found.FileID] {
+		handleCount += len(f.handles)
 		for _, h := range f.handles {
 			h.passMutex.Lock()
-			if p := &h.pass; isReadable(h.flags) && !p.hasRead && p.getReportedSize() != shown && !slices.Contains(p.otherSizes, shown) {
+			if p := &h.pass; isReadable(h.flags) && !p.hasRead && (p.getReportedSize() != shown || len(p.otherSizes) > 0) {
 				readers = append(readers, h)
 			}
 			h.passMutex.Unlock()
@@ -71,7 +80,11 @@ func (v *volume) notePathStat(r *request, found *entry) {
 	if len(readers) == 0 || found.writeBuffer != nil {
 		return
 	}
-	if call, err := getCall(r); err != nil || !call.StatsPath() {
+	call, err := getCall(r)
+	if err == nil && call.StatsDescriptor() && handleCount == 1 {
+		readers[0].clearOtherSizes()
+	}
+	if err != nil || !call.StatsPath() {
 		return
 	}
 	for _, h := range readers {

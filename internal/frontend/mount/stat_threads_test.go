@@ -54,3 +54,16 @@ func TestStatByPathInOpenerThreadCausesNoPrefixRead(t *testing.T) {
 	expectErrno(t, "read of the old size", getError(readAt(reader, 0, 8)), unix.ESTALE)
 	expectRead(t, reader, 0, 12, "fare=1250.00")
 }
+
+func TestFstatReplacesSizesFromStatByPath(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("f", "fare=999")
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	reader := b.open("f", unix.O_RDONLY)
+	a.write("f", "fare=1250.00")
+	b.runShell("stat f")
+	must(reader.Stat())
+	expectRead(t, reader, 0, 8, "fare=125")
+	expectRead(t, reader, 8, 8, "0.00")
+}

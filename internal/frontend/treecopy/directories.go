@@ -11,9 +11,9 @@ import (
 
 // newDirectoryMerge returns a Put that keeps the FileID and the other extended attributes of an existing directory.
 func newDirectoryMerge(key string, value clientcore.Value, attributes clientcore.Attributes, mask clientcore.AttributeMask) clientcore.Mutation {
-	if _, isDeleted := attributes.GetExtended(clientwire.DeletedDirectoryAttribute); !isDeleted {
-		attributes.Extended = append(slices.Clone(attributes.Extended), clientcore.ExtendedAttribute{Name: clientwire.DeletedDirectoryAttribute, Remove: true})
-	}
+	removal := clientcore.ExtendedAttribute{Name: clientwire.DeletedDirectoryAttribute, Remove: true}
+	others := slices.DeleteFunc(slices.Clone(attributes.Extended), func(other clientcore.ExtendedAttribute) bool { return other.Name == removal.Name })
+	attributes.Extended = slices.Concat(others, []clientcore.ExtendedAttribute{removal})
 	return clientcore.Put(key, value).WithAttributes(attributes, mask).WithSameIdentity()
 }
 
