@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestCollectionKeepsTheBlocksThatAnyNodeRetains(t *testing.T) {
@@ -61,4 +62,18 @@ func TestCollectionKeepsTheBlocksThatARestartedNodeRetains(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCollectionKeepsTheBlocksThatAnUnreachableNodeRetains(t *testing.T) {
+	c := startCluster(t, 3, disableReconciliation)
+	retained, coordinator, node := c.writeBlocks(c.nodes[0], 20, 2000), c.nodes[0], c.nodes[4]
+	for _, block := range retained {
+		require.NoError(t, node.RetainBlocks([]object.BlockID{block.getID()}))
+	}
+	c.network.Faults.SetCut(coordinator.id, node.id, true)
+	c.network.Faults.SetCut(node.id, coordinator.id, true)
+	c.metadata.AdvanceLogTime(2 * time.Minute)
+	// The collection may also refuse.
+	report, _ := coordinator.maintenance.Collect(t.Context())
+	expectedfailure.Run(t, "A reader loses its blocks behind a cut link", func(t require.TestingT) { require.Zero(t, report.DeletedBlocks) })
 }
