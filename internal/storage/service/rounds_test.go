@@ -37,9 +37,11 @@ func TestPacksThatPartitionsShareAreCompactedAndCollected(t *testing.T) {
 	c.deleteObjects(contents, 4)
 	c.setPartitionCount(5)
 	c.collectAfterDeadlines()
-	if result := c.collectAfterDeadlines(); !result.IsHealthy() || result.LiveBytes != 500*2000 || result.DiskBytes != 3*500*2000 {
-		t.Errorf("after two collections the check found %+v, expected 3 copies of exactly the 500 live objects", result.CheckReport)
+	if result := c.collectAfterDeadlines(); !result.IsHealthy() || result.LiveBytes != 500*2000 || result.UnreferencedBlocks != 0 {
+		t.Errorf("after two collections the check found %+v, expected exactly the 500 live objects", result.CheckReport)
 	}
+	// A slow site makes a write store a fourth copy, which the reconciler drops. No further collection runs.
+	c.waitUntil("the disks have 3 copies of exactly the 500 live objects", func() bool { return c.check(CheckRequest{}).DiskBytes == 3*500*2000 })
 	c.checkObjects(c.nodes[5], contents)
 }
 

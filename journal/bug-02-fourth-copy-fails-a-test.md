@@ -1,0 +1,7 @@
+# A test of compaction failed on a legal fourth copy
+
+- **Found by:** `TestPacksThatPartitionsShareAreCompactedAndCollected`, once in CI under the race detector: 3,222,000 bytes on disk, not 3,000,000.
+- **Cause:** The test was wrong. One partition's pack has exactly 222,000 bytes. A write to a slow site is acknowledged with 2+2 copies, and
+  the reconciler returns to 1+1+1 later. With one site's syncs delayed by 400 ms, all five packs had four copies, in 3 of 3 runs.
+- **Fix:** The test requires at once that no garbage remains, and then waits for the same exact size, without another collection.
+- **Cost:** None. The product is unchanged.
