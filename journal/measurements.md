@@ -614,12 +614,14 @@ Single runs of `e2d0bee` at higher rates carried the load but missed the SLO: `m
 
 ### After the corrections
 
-[Performance](../docs/performance.md#against-the-previous-release) has the commands, and the runs of `20b1a3a` on a quiet host. In its
+[Performance](../docs/performance.md#against-the-previous-release) has the commands and the latest runs on a quiet host. In its
 `sdk` runs, 4,263, 2,598 and 0 operations failed, against 12,593, 0 and 0 on `2ecec51`. The later `ef801d9` ran on a host that
-withheld CPU time. No run had a violation.
+withheld CPU time. No run had a violation. The `mount` runs below have the workload's default duration.
 
 | Booking | Commit | Inside the SLO | Commit p50, ms | Commit p99, ms | Write stall, ms | Operations per CPU second | Failed |
 | --- | --- | --- | --- | --- | --- | --- | --- |
+| `mount`, 20,000/s | `2ecec51` | 1 of 3 | 42 | 52-391 | 806-817 | 1,680-1,790 | |
+| | `20b1a3a` | 3 of 3 | 44-45 | 56-60 | 437 | 1,890-2,060 | |
 | `mount`, 20,000/s | `2ecec51` | 1 of 3 | 42, 293, 42 | 55, 3,871, 148 | 738-806 | 1,630-1,770 | |
 | | `ef801d9` | 1 of 3 | 47, 57, 45 | 90, 2,996, 65 | 434-450 | 1,650-2,020 | |
 | `sdk`, 100,000/s | `2ecec51` | 0 of 3 | 44-45 | 62-200 | 793-825 | 9,900-10,200 | 880, 3,001, 14,734 |

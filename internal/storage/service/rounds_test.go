@@ -34,6 +34,8 @@ func TestPacksThatPartitionsShareAreCompactedAndCollected(t *testing.T) {
 	c := startCluster(t, 4, nil)
 	contents := c.putObjects("key", 2000, 2000)
 	c.destageAll()
+	// A copy that arrives after the sweep of its block would need a third collection.
+	c.waitUntil("the packs have 3 copies", func() bool { return c.check(CheckRequest{}).DiskBytes == 3*2000*2000 })
 	c.deleteObjects(contents, 4)
 	c.setPartitionCount(5)
 	c.collectAfterDeadlines()
