@@ -158,6 +158,9 @@ func (r *readService) IsCutOff() bool {
 	return !r.serving.Load().membership.isLive(max(0, r.environment.Now()-timeouts.LeaseLapse-r.getLeaseGrace()))
 }
 
+// IsIsolated reports whether the process has stopped, or was cut off and heard no quorum at its last heartbeat.
+func (r *readService) IsIsolated() bool { return r.isIsolated.Load() }
+
 func (r *readService) getLeaseGrace() time.Duration { return time.Duration(r.leaseGrace.Load()) }
 
 // getSubmissionExecutor returns an executor that will report the outcome of a

@@ -60,7 +60,7 @@ const maxSnapshotLead = 5 * time.Second
 
 // checkSnapshot refuses a timestamp that no node can have returned. Its read would wait until the log reaches it.
 func (r *Router) checkSnapshot(at object.Timestamp) error {
-	if at == 0 || !r.IsServing() {
+	if at == 0 || !r.canRead() {
 		return nil
 	}
 	if now := r.GetLogTime(); at > now.Add(maxSnapshotLead) {

@@ -82,7 +82,7 @@ func (r *Router) route(ctx context.Context, c *call) (cluster.NodeID, error) {
 	}()
 	for hedgeDelay := c.hedgeDelay; ; {
 		remaining, delay := time.Until(deadline), retryInterval
-		canSend := c.method == transport.MethodMetadataHeartbeat || r.IsServing()
+		canSend := r.canSend(c.method)
 		if remaining <= 0 {
 			r.avoidSlowNodes(c, attempts.GetPending()...)
 			return 0, fmt.Errorf("metadata request timed out after %v (%s): %w", c.timeout, lastError.Error(), object.ErrUnavailable)
@@ -140,6 +140,18 @@ func (r *Router) route(ctx context.Context, c *call) (cluster.NodeID, error) {
 			r.failoverCount.Inc()
 			r.avoidFailedNode(result.Peer, lastError)
 		}
+	}
+}
+
+// canSend reports whether route starts another attempt. A transaction that is not sent has a known outcome.
+func (r *Router) canSend(method transport.Method) bool {
+	switch method {
+	case transport.MethodMetadataHeartbeat:
+		return true
+	case transport.MethodMetadataSubmit, transport.MethodMetadataPropose:
+		return r.IsServing()
+	default:
+		return r.canRead()
 	}
 }
 

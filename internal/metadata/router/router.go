@@ -167,6 +167,13 @@ func (r *Router) IsServing() bool {
 	return r.getServingReplica() != nil || r.hasRecentHeartbeat()
 }
 
+// canRead adds to IsServing a local replica that hears a quorum. After a pause of all nodes every lease
+// has lapsed, and returns within a round trip. The replica that answers checks its own lease.
+func (r *Router) canRead() bool {
+	local := r.getReplica()
+	return local != nil && !local.IsIsolated() || r.IsServing()
+}
+
 // GetLogTime implements object.Metadata.
 func (r *Router) GetLogTime() object.Timestamp {
 	local, sample := r.getReplica(), r.lastHeartbeat.Load()
