@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"io"
+	"os"
 )
 
 // cancelableFile is an io.ReadSeeker whose reads fail once getError returns an error.
@@ -35,17 +36,27 @@ func (w *cancelableWriter) Write(data []byte) (int, error) {
 		return 0, err
 	}
 	w.buffer = append(w.buffer[:0], data...)
-	var count int
+	return runCancelable(w.ctx, func() (int, error) { return w.output.Write(w.buffer) })
+}
+
+// openCancelable is os.OpenFile, and fails when ctx ends. Opening a FIFO blocks until it has a peer.
+func openCancelable(ctx context.Context, path string, flags int) (*os.File, error) {
+	return runCancelable(ctx, func() (*os.File, error) { return os.OpenFile(path, flags, 0) })
+}
+
+// runCancelable returns the result of run, or the error of ctx if that ends first. run then continues.
+func runCancelable[T any](ctx context.Context, run func() (T, error)) (zero T, _ error) {
+	var value T
 	result := make(chan error, 1)
 	go func() {
 		var err error
-		count, err = w.output.Write(w.buffer)
+		value, err = run()
 		result <- err
 	}()
 	select {
 	case err := <-result:
-		return count, err
-	case <-w.ctx.Done():
-		return 0, w.ctx.Err()
+		return value, err
+	case <-ctx.Done():
+		return zero, ctx.Err()
 	}
 }

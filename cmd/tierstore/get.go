@@ -43,6 +43,6 @@ func newGetCommand() *cobra.Command {
 			_, err = io.Copy(newCancelableWriter(command.Context(), command.OutOrStdout()), content)
 			return err
 		}
-		return writeOutputFile(arguments[1], content)
+		return writeOutputFile(command.Context(), arguments[1], content)
 	})
 }

@@ -29,7 +29,7 @@ func newListCommand() *cobra.Command {
 		if *isRecursive {
 			request.Delimiter = ""
 		}
-		output := bufio.NewWriter(command.OutOrStdout())
+		output := bufio.NewWriter(newCancelableWriter(command.Context(), command.OutOrStdout()))
 		showsReserved := strings.HasPrefix(request.Prefix, clientcore.ReservedPrefix)
 		for entry, err := range store.ListAll(command.Context(), request) {
 			if err != nil {

@@ -57,7 +57,7 @@ func openInputFile(command *cobra.Command, path string) (io.ReadCloser, error) {
 	if path == "-" {
 		return io.NopCloser(command.InOrStdin()), nil
 	}
-	return os.Open(path)
+	return openCancelable(command.Context(), path, os.O_RDONLY)
 }
 
 func isPrintable(text string) bool {

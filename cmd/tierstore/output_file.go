@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"io/fs"
@@ -17,12 +18,12 @@ import (
 
 // writeOutputFile writes content to path. A regular file changes only after all of content
 // has been read, and keeps its owner, mode, extended attributes and links.
-func writeOutputFile(path string, content io.Reader) error {
+func writeOutputFile(ctx context.Context, path string, content io.Reader) error {
 	var status unix.Stat_t
 	err := unix.Stat(path, &status)
 	exists := err == nil
 	if exists && status.Mode&unix.S_IFMT != unix.S_IFREG {
-		return overwriteFile(path, content)
+		return writeSpecialFile(ctx, path, content)
 	}
 	if err := unix.Access(path, unix.W_OK); exists && err != nil {
 		return &fs.PathError{Op: "open", Path: path, Err: err}
@@ -108,6 +109,16 @@ func resolveLinks(path string) (target string, found bool) {
 	_ = unix.Close(descriptor) // An O_PATH descriptor has nothing to flush.
 	target, err = filepath.EvalSymlinks(path)
 	return target, err == nil
+}
+
+// writeSpecialFile writes to a FIFO or a device, either of which may block, until ctx ends.
+func writeSpecialFile(ctx context.Context, path string, content io.Reader) error {
+	file, err := openCancelable(ctx, path, os.O_WRONLY)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(newCancelableWriter(ctx, file), content)
+	return cmp.Or(err, file.Close())
 }
 
 func overwriteFile(path string, content io.Reader) error {

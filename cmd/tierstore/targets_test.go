@@ -66,9 +66,9 @@ func TestOutputFileChangesOnlyOnSuccess(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, []byte("old content"), 0o600))
 		alias, err := createAlias(path)
 		require.NoError(t, err)
-		require.ErrorIs(t, writeOutputFile(alias, iotest.TimeoutReader(strings.NewReader("partial"))), iotest.ErrTimeout)
+		require.ErrorIs(t, writeOutputFile(t.Context(), alias, iotest.TimeoutReader(strings.NewReader("partial"))), iotest.ErrTimeout)
 		requireFileContent(t, path, "old content")
-		require.NoError(t, writeOutputFile(alias, strings.NewReader("new")))
+		require.NoError(t, writeOutputFile(t.Context(), alias, strings.NewReader("new")))
 		requireFileContent(t, path, "new")
 		requireFileContent(t, alias, "new")
 		info, err := os.Stat(path)
@@ -86,7 +86,7 @@ func TestOutputFileKeepsItsAttributes(t *testing.T) {
 	require.NoError(t, errors.Join(os.WriteFile(labelled, nil, 0o600), unix.Setxattr(labelled, "user.label", []byte("fares"), 0)))
 	require.NoError(t, errors.Join(os.WriteFile(setGroupID, nil, 0o600), os.Chmod(setGroupID, os.ModeSetgid|0o640)))
 	for _, path := range []string{labelled, setGroupID, longName} {
-		require.NoError(t, writeOutputFile(path, strings.NewReader("new")))
+		require.NoError(t, writeOutputFile(t.Context(), path, strings.NewReader("new")))
 		requireFileContent(t, path, "new")
 	}
 	attributes, err := readExtendedAttributes(labelled)

@@ -30,7 +30,7 @@ func newTopCommand() *cobra.Command {
 			if interval <= 0 {
 				return fmt.Errorf("--interval is %v, expected a positive duration: %w", interval, object.ErrInvalid)
 			}
-			ctx, output := command.Context(), command.OutOrStdout()
+			ctx, output := command.Context(), newCancelableWriter(command.Context(), command.OutOrStdout())
 			previous, err := admin.FetchStatus(ctx, configPath, admin.ActivityRequest)
 			for index := uint(0); err == nil && (reportCount == 0 || index < reportCount) && clock.Sleep(ctx, interval) == nil; index++ {
 				current, fetchErr := admin.FetchStatus(ctx, configPath, admin.ActivityRequest)
