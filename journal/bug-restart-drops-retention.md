@@ -8,6 +8,4 @@
 - **Test.** `TestCollectionKeepsTheBlocksThatARestartedNodeRetains`.
 - **Cost.** A node that starts during a round postpones its sweep by `collect_grace`, and a silent one by up to 10 s.
 - **Limits.** A node joins one round at most three times. One that is down at the round's start and again just before its sweep causes no wait.
-- **Open.** A tester (a model) showed the same with a cut link between that node and the coordinator
-  (`cut_link_collects_blocks_of_open_reader`). `TestCollectionKeepsTheBlocksThatAnUnreachableNodeRetains` is an expected failure. No fix was
-  tried; clients could renew in two sites. In one of five runs `fsck --collect` did not end within 150 s, which is unexplained.
+- **Related.** [A cut link](bug-cut-link-drops-retention.md) had the same effect.

@@ -93,7 +93,7 @@ func (c *coordinator) markRetainedBlocks(ctx context.Context) error {
 			return joinCounts[node] < maxJoinCount && !slices.Contains(replied, node)
 		})
 		if len(replied) == len(nodes) && len(joined) == 0 {
-			return nil
+			return c.checkAllReadersAreKnown(replied)
 		}
 		for _, node := range joined {
 			joinCounts[node]++
@@ -103,6 +103,17 @@ func (c *coordinator) markRetainedBlocks(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// checkAllReadersAreKnown fails if a node that is up is not in replied. A cut link then separates it
+// from the coordinator, while its clients go on renewing their blocks on it.
+func (c *coordinator) checkAllReadersAreKnown(replied []cluster.NodeID) error {
+	for _, node := range c.service.config.Cluster.GetMap().Nodes {
+		if node.State == cluster.NodeUp && !slices.Contains(replied, node.ID) {
+			return fmt.Errorf("node %s is up, but did not report the blocks of its readers: %w", node.Name, object.ErrUnavailable)
+		}
+	}
+	return nil
 }
 
 // addMembers begins the round on the selected nodes of the current map, and returns those that

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/base/object"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestCollectionKeepsTheBlocksThatAnyNodeRetains(t *testing.T) {
@@ -73,7 +72,7 @@ func TestCollectionKeepsTheBlocksThatAnUnreachableNodeRetains(t *testing.T) {
 	c.network.Faults.SetCut(coordinator.id, node.id, true)
 	c.network.Faults.SetCut(node.id, coordinator.id, true)
 	c.metadata.AdvanceLogTime(2 * time.Minute)
-	// The collection may also refuse.
-	report, _ := coordinator.maintenance.Collect(t.Context())
-	expectedfailure.Run(t, "A reader loses its blocks behind a cut link", func(t require.TestingT) { require.Zero(t, report.DeletedBlocks) })
+	report, err := coordinator.maintenance.Collect(t.Context())
+	require.ErrorIs(t, err, object.ErrUnavailable)
+	require.Zero(t, report.DeletedBlocks)
 }

@@ -91,6 +91,7 @@ func TestCollectionAndCheckRunWithoutASite(t *testing.T) {
 	contents := c.putBlocks(30)
 	c.writeBlocks(c.nodes[0], 30, 2000)
 	c.crash(c.getSiteNodes(1)...)
+	c.setState(cluster.NodeDown, c.getSiteNodes(1)...)
 	result := c.collectAfterDeadlines()
 	if result.Collection.DeletedBlocks != 30 || result.UnderReplicatedBlocks != 30 || len(result.UnreachableNodes) != 3 {
 		t.Errorf("Check = %+v, %+v; expected 30 deleted and 30 under-replicated blocks, and 3 unreachable nodes", result.Collection, result.CheckReport)
