@@ -25,6 +25,9 @@ readonly concurrent_packages=(
 	./internal/metadata/replica ./internal/rpc/transport ./internal/metadata/wal ./internal/metadata/watermark
 	./internal/rpc/attempt ./internal/rpc/peerhealth ./internal/rpc/cachelease ./internal/frontend/sharedcache ./internal/frontend/s3
 )
+# By default the race detector remaps its shadow memory at each large allocation. The page faults
+# that follow stall a test's whole cluster, which is one process, for longer than its leases last.
+export GORACE="clear_shadow_mmap_threshold=$((1 << 30))"
 status=0
 go test -timeout 30m ./internal/test/faulttest || status=1
 run_pinned_tests "${packages[@]}" || status=1
