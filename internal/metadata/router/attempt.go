@@ -65,7 +65,7 @@ func (r *Router) failAttempt(a *firstAttempt, err error) bool {
 
 // routeAfter runs c after the first attempt a, and reports whether its result is the call's.
 func (r *Router) routeAfter(a *firstAttempt, c *call) (node cluster.NodeID, isFirst bool, err error) {
-	c.tried, c.timeout = a.node, c.timeout-(clock.Now()-a.startedAt)
+	c.tried, c.elapsed = a.node, clock.Now()-a.startedAt
 	node, err = r.route(r.ctx, c)
 	isFirst = a.finish()
 	if isFirst && a.node != 0 && node != a.node && !a.hasFailed.Load() {

@@ -44,6 +44,8 @@ type call struct {
 
 	// tried, if not zero, has had the first attempt, and is skipped in the first pass.
 	tried cluster.NodeID
+	// elapsed is the part of timeout that the first attempt has used.
+	elapsed time.Duration
 
 	// mayHaveExecuted is set by route if an attempt has an unknown result (H1).
 	mayHaveExecuted bool
@@ -63,7 +65,7 @@ func (r *Router) route(ctx context.Context, c *call) (cluster.NodeID, error) {
 	if err := ctx.Err(); err != nil {
 		return 0, fmt.Errorf("metadata request not sent: %w: %w", err, object.ErrUnavailable)
 	}
-	deadline := time.Now().Add(c.timeout)
+	deadline := time.Now().Add(c.timeout - c.elapsed)
 	timer := attempt.StartTimer(c.timeout)
 	defer attempt.ReleaseTimer(timer)
 	attempts := attempt.NewScheduler[cluster.NodeID](maxPendingAttempts)
