@@ -4,6 +4,7 @@
 - **Symptom.** A slow `get` of a deleted key failed with `ErrExpired`, although its client reached every node.
 - **Cause.** The coordinator took a node that it could not reach for one without clients. That node was up, and accepted the renewals.
 - **Fix.** The sweep needs a report from every node that the current map shows as up. Otherwise the collection fails and is retried.
+  A first version also stopped for a node with a hung disk, which accepts no renewals; `TestCollectionRunsBesideAHungDisk`.
 - **Test.** `TestCollectionKeepsTheBlocksThatAnUnreachableNodeRetains`. `TestCollectionAndCheckRunWithoutASite` has a fixed map, and now marks
   its crashed site as down, which a real cluster does within seconds.
 - **Cost.** No space is freed while a link of the coordinator is cut and the other end stays up.

@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/timeouts"
+	"tierstore.example/tierstore/internal/rpc/attempt"
 	"tierstore.example/tierstore/internal/storage/blockstore"
 )
 
@@ -108,8 +110,12 @@ func (c *coordinator) markRetainedBlocks(ctx context.Context) error {
 // checkAllReadersAreKnown fails if a node that is up is not in replied. A cut link then separates it
 // from the coordinator, while its clients go on renewing their blocks on it.
 func (c *coordinator) checkAllReadersAreKnown(replied []cluster.NodeID) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for _, node := range c.service.config.Cluster.GetMap().Nodes {
-		if node.State == cluster.NodeUp && !slices.Contains(replied, node.ID) {
+		// A node that is stopping, or has a stalled disk, refuses both rounds and renewals.
+		hasRefused := errors.Is(c.failures[node.ID], object.ErrUnavailable) && !attempt.IsUnanswered(c.failures[node.ID])
+		if node.State == cluster.NodeUp && !slices.Contains(replied, node.ID) && !hasRefused {
 			return fmt.Errorf("node %s is up, but did not report the blocks of its readers: %w", node.Name, object.ErrUnavailable)
 		}
 	}

@@ -111,3 +111,12 @@ func TestStatusAndCheckNoticeAHungDisk(t *testing.T) {
 	require.Len(t, result.UnreachableNodes, 1)
 	require.Positive(t, result.UnderReplicatedBlocks)
 }
+
+func TestCollectionRunsBesideAHungDisk(t *testing.T) {
+	c := startCluster(t, 3, disableReconciliation)
+	abandoned, node := c.writeBlocks(c.nodes[0], 20, 2000), c.nodes[4]
+	c.hangDirectory(node, blockDirectory)
+	go node.ProbeDisk(t.Context())
+	c.waitUntil("the disk counts as stalled", node.IsDiskStalled)
+	require.EqualValues(t, len(abandoned), c.collectAfterDeadlines().Collection.DeletedBlocks)
+}
