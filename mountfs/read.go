@@ -134,17 +134,23 @@ func readOneVersion(buffer []byte, length int64, readAt func([]byte, int64) (int
 	start := len(buffer)
 	for range maxPassCount {
 		buffer = buffer[:start]
-		partCount := 0
+		partCount, hasEnd := 0, true
 		for position := int64(0); position < length; partCount++ {
 			buffer = slices.Grow(buffer, 1)
 			part := buffer[len(buffer):cap(buffer)]
-			byteCount, err := readAt(part[:min(int64(len(part)), length-position)], position)
+			part = part[:min(int64(len(part)), length-position)]
+			byteCount, err := readAt(part, position)
 			if err != nil {
 				return nil, err
 			} else if byteCount == 0 {
 				break
 			}
 			buffer, position = buffer[:len(buffer)+byteCount], position+int64(byteCount)
+			hasEnd = byteCount < len(part) || position == length
+		}
+		if !hasEnd {
+			// After a full part, an empty one may come from a truncation. The next pass has a larger buffer.
+			continue
 		}
 		if partCount <= 1 {
 			return buffer, nil

@@ -2,6 +2,7 @@ package mountfs
 
 import (
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,5 +21,19 @@ func TestReadOneVersionDoesNotMixVersions(t *testing.T) {
 		})
 		require.NoError(t, err)
 		require.Equal(t, "prefix"+expected, string(actual))
+	}
+}
+
+func TestReadOneVersionTakesNoFullBufferForTheEnd(t *testing.T) {
+	grown := "a" + strings.Repeat("b", 100)
+	for _, versions := range [][]string{{grown, "a"}, {grown, grown, "a", grown, grown, "a"}} {
+		callCount := 0
+		actual, err := readOneVersion(make([]byte, 0, 2), math.MaxInt64, func(part []byte, position int64) (int, error) {
+			content := versions[min(callCount, len(versions)-1)]
+			callCount++
+			return copy(part, content[min(int(position), len(content)):]), nil
+		})
+		require.NoError(t, err)
+		require.Contains(t, versions, string(actual))
 	}
 }
