@@ -359,6 +359,11 @@ func (h *handle) read(r *request, input *fuse.ReadIn) error {
 		return unix.ESTALE
 	}
 	source, err := h.readInCall(r, offset, length, func(current *cachedRecord) (*cachedRecord, error) {
+		if version := h.getContinuedVersion(offset); version != nil && version.isReplacedBy(current) {
+			if err := h.expirePassAfterLock(r); err != nil {
+				return nil, err
+			}
+		}
 		h.passMutex.Lock()
 		defer h.passMutex.Unlock()
 		return h.pass.choose(current, offset, length, requestedAt)
@@ -430,7 +435,7 @@ func (h *handle) readVersion(r *request, version *cachedRecord, offset, length i
 
 // readFromBuffer sets source, or returns false if the file has no uncommitted changes after all.
 func (h *handle) readFromBuffer(r *request, f *file, requested byteRange, choose versionChooser, source *readSource) (bool, error) {
-	offset, length := requested.start, requested.end-requested.start
+	offset, length, requestedAt := requested.start, requested.end-requested.start, clock.Now()
 	f, err := f.lock(r)
 	if err != nil {
 		return false, err
@@ -479,9 +484,14 @@ func (h *handle) readFromBuffer(r *request, f *file, requested byteRange, choose
 		}
 		source.writeBuffer = f.writeBuffer
 	} else if !f.isPending {
+		if f.writeBuffer.isReplacement() && h.getContinuedVersion(offset) != nil {
+			if err := h.expirePassAfterLock(r); err != nil {
+				return false, err
+			}
+		}
 		h.passMutex.Lock()
 		// A descriptor that has not written is not torn by a local ftruncate to zero.
-		isTorn := f.writeBuffer.isReplacement() && h.pass.isActive && offset == h.pass.end
+		isTorn := f.writeBuffer.isReplacement() && h.pass.isActive && offset == h.pass.end && requestedAt-h.pass.lastReadAt < maxPassIdleTime
 		if !isTorn {
 			h.pass.version, h.pass.end, h.pass.isActive = base, 0, false
 			h.recordPass()

@@ -31,6 +31,9 @@ func (c *Call) GetReadOffset() (int64, error) {
 	return int64(info.GetNumber("pos", 10)), err
 }
 
+// ReadsAtPosition reports whether the call is read or readv.
+func (c *Call) ReadsAtPosition() bool { return c.number == unix.SYS_READ || c.number == unix.SYS_READV }
+
 // MayReadBeyond reports whether the call is a transfer, or a vectored read of more than length bytes.
 func (c *Call) MayReadBeyond(length int64) bool {
 	if _, isTransfer := c.GetTransfer(); isTransfer {

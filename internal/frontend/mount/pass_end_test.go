@@ -1,0 +1,83 @@
+package mount
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/test/expectedfailure"
+)
+
+func TestLockOfOtherFileEndsPass(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.runShell("touch lock; printf freefree > seats")
+	seats, lock := a.open("seats", unix.O_RDONLY), a.open("lock", unix.O_RDONLY)
+	expectRead(t, seats, 0, 4, "free")
+	b.write("seats", "freesold")
+	check(t, unix.Flock(int(lock.Fd()), unix.LOCK_EX))
+	expectErrno(t, "a read that continues the replaced content", getError(readAt(seats, 4, 4)), unix.ESTALE)
+	expectRead(t, seats, 0, 4, "free")
+	expectRead(t, seats, 4, 4, "sold")
+}
+
+func TestLockOfOtherFileEndsPassOfSingleThread(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.runShell("touch lock; printf freefree > seats")
+	script := fmt.Sprintf("exec < seats; head -c 4; python3 -c 'open(%q, \"w\").write(\"freesold\")'; flock lock head -c 4 2>&1 || true", b.getPath("seats"))
+	require.Regexp(t, "^freehead: .*Stale file handle", a.runShell(script))
+}
+
+func TestLockOfOtherFileEndsSequentialPassOfThreads(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("lock", "")
+	lock, seat := a.open("lock", unix.O_RDONLY), make([]byte, 4)
+	waitUntil(t, "both reads fall within maxPassIdleTime", func() bool {
+		b.write("seats", "freefree")
+		seats, startedAt := a.open("seats", unix.O_RDONLY), time.Now()
+		check(t, getError(seats.Read(seat)))
+		b.write("seats", "freesold")
+		check(t, unix.Flock(int(lock.Fd()), unix.LOCK_EX))
+		clear(seat)
+		_, _ = seats.Read(seat)
+		check(t, unix.Flock(int(lock.Fd()), unix.LOCK_UN))
+		return time.Since(startedAt) < maxPassIdleTime
+	})
+	expectedfailure.Run(t, "A read under a lock file returns replaced content", func(t require.TestingT) { require.NotEqual(t, "free", string(seat)) })
+}
+
+func TestEndedPassSeesLocalTruncation(t *testing.T) {
+	a, _, _ := startMounts(t)
+	a.write("lock", "")
+	for name, endPass := range map[string]func(){
+		"idle":   func() { time.Sleep(maxPassIdleTime) },
+		"locked": func() { check(t, unix.Flock(int(a.open("lock", unix.O_RDONLY).Fd()), unix.LOCK_EX)) },
+	} {
+		a.write(name, "oldold")
+		reader, writer := a.open(name, unix.O_RDONLY), a.open(name, unix.O_RDWR)
+		expectRead(t, reader, 0, 3, "old")
+		check(t, writer.Truncate(0))
+		writeAt(t, writer, 0, "newnew")
+		endPass()
+		expectRead(t, reader, 3, 3, "new")
+		check(t, writer.Close())
+	}
+}
+
+func TestReaderAtEndFollowsTruncatedLog(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("log", "old\n")
+	follower, log := a.open("log", unix.O_RDONLY), b.open("log", unix.O_WRONLY|unix.O_APPEND|unix.O_SYNC)
+	expectRead(t, follower, 0, 100, "old\n")
+	expectRead(t, follower, 4, 100, "")
+	check(t, os.Truncate(b.getPath("log"), 0))
+	check(t, getError(log.WriteString("one\ntwo\n")))
+	actual, err := readAt(follower, 4, 100)
+	expectedfailure.Run(t, "tail -f exits with ESTALE", func(t require.TestingT) {
+		require.NoError(t, err)
+		require.Equal(t, "two\n", actual)
+	})
+}
