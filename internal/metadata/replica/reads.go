@@ -28,6 +28,7 @@ type readService struct {
 	parkedReads parkedReads
 	lookupQuota lookupQuota
 	diskLookups diskLookupQueue
+	resumption  resumption
 	// leaseGrace is the duration for which a lapsed lease cancels nothing.
 	leaseGrace atomic.Int64
 	// isIsolated says that waiting requests cannot finish here.

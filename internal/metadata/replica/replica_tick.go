@@ -177,6 +177,7 @@ func (r *Replica) runHeartbeat() *report {
 	r.consensus.requestIdleWrite()
 	r.consensus.deleteSurplusFile()
 	r.updateIsolation()
+	r.resumption.recordHeartbeat(r.now, r.detector.stalls.Last, r.IsServing())
 	// Rounds have stopped if these still wait.
 	if r.now >= time.Duration(r.coordinator.forwarder.holdUntil.Load()) || r.tree.parent == nil {
 		r.passTransactions(r.coordinator.forwarder.takeHeld(), false)

@@ -20,6 +20,7 @@ func TestReadsContinueAfterPauseOfAllNodes(t *testing.T) {
 	done := make(chan error, 1)
 	go func() { done <- pause.Run() }()
 	for len(done) == 0 {
+		require.True(t, r.IsServing())
 		require.Equal(t, [][]string{{"key"}}, listPages(t, r, object.ListRequest{Prefix: "key", Limit: 1}))
 		_, err := r.List(t.Context(), object.ListRequest{Limit: 1, At: r.GetLogTime().Add(time.Minute)})
 		require.ErrorIs(t, err, object.ErrInvalid)

@@ -161,14 +161,15 @@ func (r *Router) getServingReplica() *replica.Replica {
 	return nil
 }
 
-// IsServing reports whether the node accepts requests: the local replica does, or
-// another recently had a lease.
+// IsServing reports whether the node accepts requests: the local replica does or is resuming
+// from a pause, or another recently had a lease.
 func (r *Router) IsServing() bool {
-	return r.getServingReplica() != nil || r.hasRecentHeartbeat()
+	local := r.getReplica()
+	return local != nil && (!local.IsCutOff() || local.ExpectsLease()) || r.hasRecentHeartbeat()
 }
 
-// canRead adds to IsServing a local replica that hears a quorum. After a pause of all nodes every lease
-// has lapsed, and returns within a round trip. The replica that answers checks its own lease.
+// canRead adds to IsServing a local replica that hears a quorum. While the cluster is starved every lease
+// can lapse, and then returns. The replica that answers checks its own lease.
 func (r *Router) canRead() bool {
 	local := r.getReplica()
 	return local != nil && !local.IsIsolated() || r.IsServing()
@@ -178,7 +179,7 @@ func (r *Router) canRead() bool {
 func (r *Router) GetLogTime() object.Timestamp {
 	local, sample := r.getReplica(), r.lastHeartbeat.Load()
 	switch {
-	case local != nil && (sample == nil || !local.IsCutOff()):
+	case local != nil && (sample == nil || !local.IsCutOff() || local.ExpectsLease()):
 		return local.GetLogTime()
 	case sample != nil:
 		return sample.logTime.Add(time.Since(sample.receivedAt))

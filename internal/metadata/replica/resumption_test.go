@@ -1,0 +1,28 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tierstore.example/tierstore/internal/base/timeouts"
+)
+
+func TestOnlyOwnPauseExplainsLapsedLease(t *testing.T) {
+	for stall, expectedCount := range map[time.Duration]int{0: 0, time.Second: resumptionHeartbeatCount} {
+		var s resumption
+		now, activeCount := time.Minute, 0
+		require.False(t, s.isActive(now), "before the first lease")
+		s.recordHeartbeat(now, 0, true)
+		require.True(t, s.isActive(now+time.Second), "during a pause")
+		require.False(t, s.isActive(now+timeouts.Request), "in a hung replica")
+		for range 3 * resumptionHeartbeatCount {
+			now += timeouts.Heartbeat + stall
+			if s.recordHeartbeat(now, stall, false); s.isActive(now) {
+				activeCount++
+			}
+		}
+		require.Equal(t, expectedCount, activeCount, "heartbeats that are %v late", stall)
+	}
+}
