@@ -37,6 +37,9 @@ func newRemoveCommand() *cobra.Command {
 
 // removeKey deletes the object key or, if there is none, the directory of that name.
 func removeKey(ctx context.Context, store *clientcore.Client, key string, isRecursive bool) error {
+	if isRecursive && strings.HasPrefix(key+"/", clientcore.ReservedPrefix) {
+		return fmt.Errorf("key %q is internal; %s holds the S3 keys, locks and unfinished uploads: %w", key, clientcore.ReservedPrefix, clientcore.ErrInvalid)
+	}
 	if !strings.HasSuffix(key, "/") {
 		transaction := clientcore.Transaction{Conditions: []clientcore.Condition{clientcore.IfExists(key)}, Mutations: []clientcore.Mutation{clientcore.Delete(key)}}
 		if _, err := store.Commit(ctx, transaction); !errors.Is(err, clientcore.ErrConflict) {

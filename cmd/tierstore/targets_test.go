@@ -283,3 +283,16 @@ func TestCopyCreatesThePrefixOfItsCredential(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+func TestRemovalRefusesInternalDirectories(t *testing.T) {
+	const key = clientcore.ReservedPrefix + "admin/secret"
+	cluster := clienttest.Start(t, clienttest.Options{})
+	store, shell := cluster.NewClient(t, 0), objectShell{t, cluster.WriteConfig(0)}
+	_, err := store.PutBytes(t.Context(), key, nil)
+	require.NoError(t, err)
+	for _, directory := range []string{".tierstore", ".tierstore/", ".tierstore/admin"} {
+		shell.runCommand(clientcore.ErrInvalid, "", "rm", "-r", directory)
+	}
+	_, err = store.Stat(t.Context(), key)
+	require.NoError(t, err)
+}
