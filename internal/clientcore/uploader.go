@@ -19,6 +19,9 @@ var errUploadClosed = fmt.Errorf("upload is closed: %w", ErrInvalid)
 // Uploader is the io.Writer form of Upload. It may stay open for hours. It is
 // not safe for concurrent use.
 type Uploader struct {
+	// retryBlock runs the upload of one block, and may repeat it.
+	retryBlock func(ctx context.Context, upload func() error) error
+
 	client *Client
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -39,7 +42,13 @@ type Uploader struct {
 func (c *Client) NewUploader(ctx context.Context) *Uploader {
 	u := &Uploader{client: c, stagingInterval: stagingInterval}
 	u.ctx, u.cancel = context.WithCancelCause(ctx)
+	u.SetBlockRetry(func(_ context.Context, upload func() error) error { return upload() })
 	return u
+}
+
+// SetBlockRetry makes retry run the upload of each block, which is idempotent. It precedes the first write.
+func (u *Uploader) SetBlockRetry(retry func(ctx context.Context, upload func() error) error) {
+	u.retryBlock = retry
 }
 
 func (u *Uploader) getError() error {
@@ -121,7 +130,7 @@ func (u *Uploader) sendBuffer() error {
 	}
 	u.mutex.Unlock()
 	u.inFlight.Go(func() {
-		segment, err := u.client.uploadBlock(u.ctx, data, isFirstBlock)
+		segment, err := u.uploadBlock(data, isFirstBlock)
 		if cap(data) == clientwire.BlockSize {
 			u.client.blockBuffers.Put((*[clientwire.BlockSize]byte)(data[:clientwire.BlockSize]))
 		}
@@ -134,6 +143,21 @@ func (u *Uploader) sendBuffer() error {
 		*block = segment
 	})
 	return nil
+}
+
+// uploadBlock is Client.uploadBlock under retryBlock. Each repetition needs another upload slot.
+func (u *Uploader) uploadBlock(data []byte, isFirstBlock bool) (segment clientwire.Segment, _ error) {
+	hasSlot := true
+	err := u.retryBlock(u.ctx, func() (err error) {
+		if !hasSlot {
+			err = u.client.acquireUploadSlot(u.ctx, false)
+		}
+		if hasSlot = false; err == nil {
+			segment, err = u.client.uploadBlock(u.ctx, data, isFirstBlock)
+		}
+		return err
+	})
+	return segment, err
 }
 
 // Flush waits for the blocks in flight and returns everything written so far, as

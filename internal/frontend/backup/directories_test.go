@@ -90,3 +90,15 @@ func TestFirstFormatKeepsDirectoriesClosedUntilTheirEntry(t *testing.T) {
 	require.NoError(t, err)
 	requireAccess(t, store, "private/", "40750 7")
 }
+
+func TestOverwriteRestoresAbsenceOfMode(t *testing.T) {
+	store := clienttest.New(t)
+	putContent(t, store, "content", "a/b/file")
+	archive := writeArchive(t, store, "")
+	for key, mode := range map[string]uint32{"a/": 0o40777, "a/b/": 0o40777, "a/b/file": 0o100666} {
+		_, err := store.Apply(t.Context(), clientcore.SetAttributes(key, clientcore.Attributes{Mode: mode, UID: 7}, clientcore.SetMode|clientcore.SetUID))
+		require.NoError(t, err)
+		require.NoError(t, restoreFromPipe(t, store, archive, Options{MayOverwrite: true}))
+		requireAccess(t, store, key, "0 0")
+	}
+}

@@ -34,7 +34,8 @@ type restorer struct {
 	batch     []pendingEntry
 	batchSize int
 	keyMapping
-	access accessRules
+	access       accessRules
+	mayOverwrite bool
 	// spool is an unlinked temporary file, or nil.
 	spool *os.File
 	// rewindInput points input at the first entry. It is nil unless the input has been verified.
@@ -64,7 +65,7 @@ type pendingEntry struct {
 // summary. It commits an object only after verifying it, and is not atomic. With a selection
 // or MayOverwrite it first verifies the whole backup.
 func Restore(ctx context.Context, store *clientcore.Client, input io.Reader, options Options) (Summary, error) {
-	r := restorer{client: store, input: bufio.NewReaderSize(input, maxBufferedSize)}
+	r := restorer{client: store, input: bufio.NewReaderSize(input, maxBufferedSize), mayOverwrite: options.MayOverwrite}
 	err := r.prepareRestore(ctx, input, &options)
 	if r.spool != nil {
 		defer r.spool.Close()
@@ -170,6 +171,9 @@ func checkEmpty(ctx context.Context, store *clientcore.Client, prefix string) er
 func (r *restorer) restoreObject(ctx context.Context, entry *record) error {
 	if entry.info.Size > maxBufferedSize {
 		uploader := r.client.NewUploader(ctx)
+		uploader.SetBlockRetry(func(ctx context.Context, upload func() error) error {
+			return retryTransient(ctx, r.client, entry.key, upload)
+		})
 		filter := newHoleFilter(uploader, entry.info.Size)
 		err := readContent(r.input, filter, entry.info.Size)
 		if err == nil {
@@ -230,7 +234,9 @@ func (r *restorer) commitEntries(ctx context.Context, entries []pendingEntry) er
 		if object.GetParent(entry.key) == r.getParent() {
 			r.access.applyRules(entry.key, &attributes)
 		}
-		if attributes.Mode == 0 && !isPlaceholder[entry.key] {
+		// The caller may have restricted the destination directory on purpose.
+		isDestination := entry.key == r.destination && object.IsDirectory(entry.key)
+		if attributes.Mode == 0 && !isPlaceholder[entry.key] && (isDestination || !r.mayOverwrite) {
 			mask &^= object.SetAccess
 		}
 		mutations[index] = clientcore.Put(entry.key, entry.value).WithAttributes(attributes, mask)

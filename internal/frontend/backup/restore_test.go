@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -275,4 +276,33 @@ func TestDirectoryWithoutAnEntryIsNoPlaceholderAfterRestore(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, directory.Extended)
 	}
+}
+
+// hookReader is empty, and calls itself when it is read.
+type hookReader func()
+
+func (hook hookReader) Read([]byte) (int, error) {
+	hook()
+	return 0, io.EOF
+}
+
+func TestRestoreOfLargeObjectOutlastsOutage(t *testing.T) {
+	source, content := clienttest.New(t), strings.Repeat("x", 8*maxBufferedSize)
+	putContent(t, source, content, "large")
+	archive, cluster := writeArchive(t, source, ""), clienttest.Start(t, clienttest.Options{})
+	config := cluster.GetConfig(0)
+	config.Timeout = 3 * time.Second
+	setServing := func(isServing bool) {
+		for nodeIndex := range config.Nodes {
+			cluster.SetServing(nodeIndex, isServing)
+		}
+	}
+	startOutage := hookReader(func() {
+		setServing(false)
+		time.AfterFunc(config.Timeout+time.Second, func() { setServing(true) })
+	})
+	input := io.MultiReader(bytes.NewReader(archive[:len(archive)/2]), startOutage, bytes.NewReader(archive[len(archive)/2:]))
+	_, err := Restore(t.Context(), clienttest.Connect(t, config), input, Options{})
+	require.NoError(t, err)
+	requireContent(t, cluster.NewClient(t, 0), "large", content)
 }
