@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestDescriptionsChangeWithTheContent(t *testing.T) {
@@ -46,6 +47,16 @@ func TestContentRecordOfFormat1(t *testing.T) {
 	require.Equal(t, info.Extended, getCurrentAttributes(&info))
 	info.ModifyTime = 2
 	require.Equal(t, info.Extended[:1], getCurrentAttributes(&info))
+}
+
+func TestEncodingOfFormat1OutlastsTouch(t *testing.T) {
+	record := clientcore.ExtendedAttribute{Name: contentAttributeName, Value: "\x01\x02\x01e\x00\x00\x00\x00"}
+	touched := clientcore.Info{Attributes: clientcore.Attributes{
+		ModifyTime: 2, ChangeTime: 2, Extended: []clientcore.ExtendedAttribute{record, {Name: encodingAttributeName, Value: "gzip"}},
+	}}
+	expectedfailure.Run(t, "An object loses its Content-Encoding", func(t require.TestingT) {
+		require.Equal(t, touched.Extended, getCurrentAttributes(&touched))
+	})
 }
 
 func TestCopiedSyncStateIsOmitted(t *testing.T) {

@@ -7,8 +7,12 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/metadata/control"
+	"tierstore.example/tierstore/internal/rpc/transport"
+	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 // newLargeState returns a state with nodesPerSite nodes in each site, of which the first five hold metadata.
@@ -84,4 +88,15 @@ func TestProbesAlternateSitesAndReachEveryMetadataNode(t *testing.T) {
 	if expected := []cluster.NodeID{1, 11, 21, 2, 12, 22, 3, 13, 23, 4, 14, 24, 5, 15, 25, 1, 11}; !slices.Equal(actual, expected) {
 		t.Errorf("probed nodes = %v, expected %v", actual, expected)
 	}
+}
+
+func TestRouterAdoptsMapOfNewFounding(t *testing.T) {
+	r, _ := startRouter(t, transport.MethodMetadataLookup, func(*transport.Request) {})
+	founded, previous := r.GetMap(), *r.GetMap()
+	previous.Version += 100
+	r.adoptMap(&previous)
+	waitUntil(t, "a replica of the new cluster answers", func() bool { return r.sendHeartbeat(t.Context()) == nil })
+	expectedfailure.Run(t, "status --check fails until storage nodes are restarted", func(t require.TestingT) {
+		require.Equal(t, founded.Version, r.GetMap().Version)
+	})
 }
