@@ -136,6 +136,7 @@ func (fs *fileSystem) getAttributes(r *request) error {
 	if err != nil {
 		return err
 	}
+	resizeCount := subject.node.resizeCount.Load()
 	found, err := fs.statWithTimes(r, &subject)
 	var identified *handle
 	if input.Flags()&fuse.FUSE_GETATTR_FH != 0 && subject.open != nil {
@@ -158,7 +159,7 @@ func (fs *fileSystem) getAttributes(r *request) error {
 	if input.Flags()&fuse.FUSE_GETATTR_FH != 0 && subject.open != nil {
 		err = fs.syncSizeAtSeek(r, subject.open, &found)
 	} else if subject.node.fileType == unix.S_IFREG {
-		fs.syncSizeAtStat(r, &subject, &found)
+		fs.syncSizeAtStat(r, &subject, &found, resizeCount)
 		subject.bypassOutdatedMappings(r, &found)
 	}
 	if err != nil || fs.volume.isSizeHidden(r, &found) {
@@ -207,6 +208,7 @@ func (fs *fileSystem) setAttributes(r *request) error {
 		return err
 	}
 	fillAttributes(&fusedevice.AddOutput[fuse.AttrOut](r).Attr, &found)
+	subject.node.resizeCount.Add(1)
 	fs.nodes.setSize(subject.node, found.Size)
 	if input.Valid&fuse.FATTR_SIZE != 0 && subject.node.tree == tree(fs.volume) {
 		fs.syncFileNodes(r, subject.node, subject.open.getFile(), &found.Info)

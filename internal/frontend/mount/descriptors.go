@@ -65,6 +65,12 @@ func (fs *fileSystem) openFile(r *request) error {
 		}
 		defer fs.largeFiles.endRequest()
 	}
+	if flags&unix.O_TRUNC != 0 {
+		if err := fs.beginRewrite(r, n); err != nil {
+			return err
+		}
+		defer fs.nodes.endRewrite(n)
+	}
 	opened, found, err := n.tree.open(r, at, flags)
 	if err != nil {
 		return staleIfAbsent(err)
@@ -139,10 +145,14 @@ func (fs *fileSystem) writeFile(r *request) error {
 	defer fs.syncOtherNodes(r, open)
 	// The kernel raises its size by itself. A notification from a poll that sees the
 	// commit first would make it ignore the size in the reply to the caller's next seek.
-	previousSize := fs.nodes.raiseSize(open.node, int64(input.Offset)+int64(input.Size))
+	end := int64(input.Offset) + int64(input.Size)
+	previousSize := fs.nodes.raiseSize(open.node, end)
 	err = open.write(r, input, fusedevice.GetPayload[fuse.WriteIn](r))
 	if err != nil {
 		fs.nodes.setSize(open.node, previousSize)
+	} else {
+		// A concurrent stat may have recorded the size from before the write.
+		fs.nodes.raiseSize(open.node, end)
 	}
 	return err
 }

@@ -140,11 +140,12 @@ func (fs *fileSystem) syncFileNodes(w waiter, changed *node, source *file, commi
 }
 
 // syncSizeAtStat precedes the reply to a stat that shows found. It makes the kernel ignore the
-// size in that reply, which the caller still gets, unless the node can have it.
-func (fs *fileSystem) syncSizeAtStat(r *request, subject *target, found *entry) {
+// size in that reply, which the caller still gets, unless the node can have it. resizeCount
+// is that of the node from before found was read.
+func (fs *fileSystem) syncSizeAtStat(r *request, subject *target, found *entry, resizeCount uint32) {
 	n, f := subject.node, subject.open.getFile()
 	pages := n.pages.Load()
-	isWithheld := subject.open == nil && fs.nodes.hasOtherWriteBufferSize(n, found.Size)
+	isWithheld := subject.open == nil && fs.nodes.hasOtherWriteBufferSize(n, found.Size) || fs.nodes.hasLaterCommit(n, found)
 	if pages != nil && !isWithheld {
 		current := f.markReplacement(found.Info)
 		fs.syncSize(r, n, f, &current)
@@ -153,9 +154,36 @@ func (fs *fileSystem) syncSizeAtStat(r *request, subject *target, found *entry) 
 	if isWithheld {
 		r.GetContext()
 		n.getPages().runNotification(func() { fs.server.InvalidateAttributes(n.id) })
-	} else {
-		fs.nodes.setSize(n, found.Size)
+		return
 	}
+	fs.nodes.mutex.Lock()
+	defer fs.nodes.mutex.Unlock()
+	// After a concurrent change the kernel ignores this reply, but would accept its size from the next lookup.
+	if n.resizeCount.Load() == resizeCount {
+		n.setSize(found.Size)
+	}
+}
+
+// getWrittenFiles returns the files of the writable descriptors of n, if found would lower its cached size.
+func (t *nodeTable) getWrittenFiles(n *node, found *entry) (files []*file) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index := 0; found.Size < n.size && index < len(n.openFiles); index++ {
+		if open := n.openFiles[index]; isWritable(open.flags) && open.getFile() != nil {
+			files = append(files, open.getFile())
+		}
+	}
+	return files
+}
+
+// hasLaterCommit reports whether found would take back from a writer on n the growth of a newer version.
+func (t *nodeTable) hasLaterCommit(n *node, found *entry) bool {
+	return slices.ContainsFunc(t.getWrittenFiles(n, found), func(f *file) bool { return f.getPublishedInfo().Version > found.Version })
+}
+
+// hasLaterWrites adds uncommitted writes to hasLaterCommit. It tests them first, because they may commit meanwhile.
+func (t *nodeTable) hasLaterWrites(n *node, found *entry) bool {
+	return slices.ContainsFunc(t.getWrittenFiles(n, found), func(f *file) bool { return f.isDirty.Load() }) || t.hasLaterCommit(n, found)
 }
 
 // syncSizeAtSeek precedes the reply to a seek from the end, which returns the cached size. So
@@ -210,6 +238,7 @@ func (open *openFile) seesCommittedSize() bool {
 func (t *nodeTable) raiseSize(n *node, size int64) int64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	n.resizeCount.Add(1)
 	previousSize := n.size
 	if previousSize != unknownSize {
 		n.setSize(max(previousSize, size))

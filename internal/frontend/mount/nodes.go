@@ -51,6 +51,10 @@ type node struct {
 	maxSize int64
 	// reportedVersion is the oldest version that has all changes which a stat of the node has shown.
 	reportedVersion clientcore.Version
+	// openingRewriteCount counts the opens with O_TRUNC that have not reached addFile.
+	openingRewriteCount int32
+	// resizeCount counts the local changes of size. Reading it needs no mutex.
+	resizeCount atomic.Uint32
 }
 
 // directoryState is the part of a node that only a directory has. nodeTable.mutex guards it.
@@ -138,6 +142,8 @@ type nodeTable struct {
 	nextMoveAt time.Duration
 	// latestLookups is indexed by the thread ID.
 	latestLookups [latestLookupCount]latestLookup
+	// redirectedThreadIDs has, at the same index, the threads whose latest open redirectOpen has refused.
+	redirectedThreadIDs [latestLookupCount]uint32
 	// journal is nil unless a supervisor may start a successor.
 	journal *nodeJournal
 	// viewHistories is indexed by a hash of the key, because a view is too short-lived to learn.
@@ -343,8 +349,14 @@ func (t *nodeTable) addLookup(threadID uint32, at *location, found *entry, isCac
 	parent, name := at.parent, at.name
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	var created *node
-	if parent.children[name] == nil {
+	var created, outdated *node
+	if known := parent.children[name]; known != nil && found.Size < known.size {
+		t.mutex.Unlock()
+		if t.hasLaterWrites(known, found) {
+			outdated = known
+		}
+		t.mutex.Lock()
+	} else if known == nil {
 		// An allocation may take a page fault or assist a collection.
 		t.mutex.Unlock()
 		created = found.newNode()
@@ -378,7 +390,7 @@ func (t *nodeTable) addLookup(threadID uint32, at *location, found *entry, isCac
 	parent.history.recordLookup(n)
 	t.updateAddress(n, found)
 	n.isCached, n.generation = n.isCached || isCached, found.Generation
-	if !n.keepsSizeAtLookup() {
+	if n != outdated && !n.keepsSizeAtLookup() {
 		n.setSize(found.Size)
 	}
 	return n, n.size
@@ -498,6 +510,9 @@ func (t *nodeTable) addFile(n *node, opened descriptor, found *entry, flags uint
 	defer t.mutex.Unlock()
 	// The kernel maps a program by the size that it has cached.
 	if n.isMappedTo(found) || flags&openForExecution != 0 && n.size > found.Size {
+		return 0, unix.ESTALE
+	}
+	if h, isHandle := opened.(*handle); isHandle && !t.admitOpen(n, h) {
 		return 0, unix.ESTALE
 	}
 	t.lastID++

@@ -9,13 +9,18 @@ import (
 )
 
 // The descriptors of one node share its pages and its cached size, and the mount does not
-// see one use the pages of another. So for privateNodeTime after a transfer, or a page
-// fault on a shared node, each open in that directory gets a node that no other descriptor has.
+// see one use the pages of another. So for privateNodeTime after a transfer, or a page fault
+// or rewrite on a shared node, each open in that directory gets a node that no other descriptor has.
 const privateNodeTime = 10 * time.Minute
 
 func (t *nodeTable) requirePrivateNodes(n *node) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	n.requirePrivateNodes()
+}
+
+// requirePrivateNodes requires nodeTable.mutex.
+func (n *node) requirePrivateNodes() {
 	if n.parent != nil {
 		n.parent.directory.transferredAt.Store(int64(clock.Now()))
 	}

@@ -1,0 +1,80 @@
+package mount
+
+import (
+	"io"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// repeatInBackground calls each of steps in a loop until stop is called.
+func repeatInBackground(steps ...func()) (stop func()) {
+	var isStopped atomic.Bool
+	var group sync.WaitGroup
+	for _, step := range steps {
+		group.Go(func() {
+			for !isStopped.Load() {
+				step()
+			}
+		})
+	}
+	return func() {
+		isStopped.Store(true)
+		group.Wait()
+	}
+}
+
+// seekScript prints the number of seeks that miss the end of the file. Its arguments are the mode and the number of writes.
+const seekScript = `python3 -c '
+import os, sys
+with open("records", sys.argv[1], buffering=0) as file:
+    start = file.seek(0, os.SEEK_END)
+    wrong_count = 0
+    for index in range(int(sys.argv[2])):
+        os.pwrite(file.fileno(), b"x", start + index)
+        wrong_count += file.seek(0, os.SEEK_END) != start + index + 1
+print(wrong_count, end="")' `
+
+func TestSeekFindsOwnWritesBesideStats(t *testing.T) {
+	a, _, _ := startMounts(t)
+	a.write("records", "header")
+	for _, target := range []string{`"records"`, `os.open("records", os.O_RDONLY)`} {
+		stop := a.startPausingScript(`exec python3 -uc '
+import os, select
+target = ` + target + `
+print("ready")
+while not select.select([0], [], [], 0.0001)[0]: os.stat(target)'`)
+		defer func() { require.Empty(t, must(stop())) }()
+	}
+	require.Equal(t, "0", a.runShell(seekScript+"r+b 20000"))
+}
+
+func TestSeekFindsEndOfRewriteBesideReader(t *testing.T) {
+	a, _, _ := startMounts(t)
+	a.write("records", "header")
+	defer repeatInBackground(func() { _, _ = os.ReadFile(a.getPath("records")) })()
+	require.Equal(t, "0", a.runShell(seekScript+"wb 3000"))
+}
+
+func TestReaderKeepsItsSizeBesideLocalRewrite(t *testing.T) {
+	const rewrite = `exec python3 -uc 'import sys; file = open("source", "wb"); print("ready"); sys.stdin.read()'`
+	a, _, _ := startMounts(t)
+	a.write("source", "content")
+	source, target := a.open("source", unix.O_RDONLY), must(os.CreateTemp(t.TempDir(), ""))
+	defer target.Close()
+	finish := a.startPausingScript(rewrite)
+	require.Equal(t, len("content"), must(unix.Sendfile(int(target.Fd()), int(source.Fd()), nil, 100)))
+	require.EqualValues(t, len("content"), must(source.Seek(0, io.SeekEnd)))
+	require.Empty(t, must(finish()))
+}
+
+func TestRewriteThroughLinkOfOtherProcessDescriptor(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("file", "old")
+	a.runShell(`exec 7< file; python3 -c 'open("/proc/self/fd/7", "w").write("new")'`)
+	b.expectContent("file", "new")
+}
