@@ -109,8 +109,7 @@ func SetAttributes(key string, attributes Attributes, mask AttributeMask) Mutati
 // transaction needs the condition IfVersion(source, info.Version). The descriptors of
 // mounts follow the file, for which Commit adds an internal record.
 func Move(source, destination string, info Info) []Mutation {
-	put := Put(destination, CopyOf(source, info)).WithAttributes(info.Attributes, info.GetCopyMask()).WithFileID(info.FileID)
-	put.wire.Generation = info.Generation
+	put := Put(destination, CopyOf(source, info)).WithAttributes(info.Attributes, info.GetCopyMask()).WithFileID(info.FileID).WithGeneration(info.Generation)
 	put.isMoveTarget = true
 	return []Mutation{Delete(source).WithFileID(info.FileID), put}
 }
@@ -128,6 +127,12 @@ func (m Mutation) WithAttributes(attributes Attributes, mask AttributeMask) Muta
 // puts the file with fileID under another key.
 func (m Mutation) WithFileID(fileID uint64) Mutation {
 	m.wire.FileID = fileID
+	return m
+}
+
+// WithGeneration makes a Put keep the generation of a moved file whose content is unchanged. Zero starts a new one.
+func (m Mutation) WithGeneration(generation Version) Mutation {
+	m.wire.Generation = generation
 	return m
 }
 

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -40,6 +41,8 @@ type file struct {
 	// key was absent then.
 	opener fuse.Caller
 	isNew  bool
+	// openerProcessID outlasts the thread of opener. It is zero for a new file.
+	openerProcessID uint32
 	// sealed is closed when a pending file can receive no more writes.
 	sealed  chan struct{}
 	isDirty atomic.Bool
@@ -126,9 +129,14 @@ func (f *file) isUnlinked() bool {
 // isVisibleTo reports whether a thread may see the state of a pending file.
 func (f *file) isVisibleTo(threadID uint32) bool {
 	f.volume.mutex.Lock()
-	isPublic, isInherited := !f.isPrivate || f.isRedirected, f.isInherited
+	isPublic, isInherited, fileID := !f.isPrivate || f.isRedirected, f.isInherited, f.fileID
 	f.volume.mutex.Unlock()
-	return f.isNew || isPublic || isSameProcess(threadID, f.opener.Pid) || isInherited && mayInheritFrom(threadID, f.opener.Pid)
+	openerID := cmp.Or(f.openerProcessID, f.opener.Pid)
+	if f.isNew || isPublic || threadID == f.opener.Pid || isSameProcess(threadID, openerID) {
+		return true
+	}
+	// A child that has not called exec has closed no descriptor, which is what sets isInherited.
+	return mayInheritFrom(threadID, openerID) && (isInherited || callers.MayShareFile(threadID, openerID, fileID))
 }
 
 // noteRedirection follows a write by a thread. The redirected output of a child is visible on

@@ -11,6 +11,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
 )
 
 // handle is a descriptor of the volume.
@@ -116,6 +117,7 @@ func (v *volume) openPending(r *request, at address, current *cachedRecord, flag
 		f.writeBuffer.recordTruncation(nil)
 		if !f.isNew {
 			f.writeBuffer.truncated = current
+			f.openerProcessID = uint32(callers.ReadStatus(r.Pid).GetNumber("Tgid", 10))
 			f.writeBuffer.dropPrivileges(&r.Caller, info.Mode)
 		}
 	}

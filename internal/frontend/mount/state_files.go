@@ -176,7 +176,7 @@ func (s *stateCoder) codeFile(c *codec.Coder, pointer **file) {
 		codec.Atomic(c, codec.Bool, &f.isDirty, &f.mayHaveRewrites, &f.isAbandoned)
 		codec.Atomic(c, codec.Int[int64], &f.writeBufferSize.keptSize, &f.writeBufferSize.size,
 			&f.writeBufferSize.appendedSize)
-		codec.Each(c, codec.Uint, &f.opener.Uid, &f.opener.Gid, &f.opener.Pid)
+		codec.Each(c, codec.Uint, &f.opener.Uid, &f.opener.Gid, &f.opener.Pid, &f.openerProcessID)
 		s.codeAddress(c, &f.address)
 		f.lastInfo.Code(c)
 		codeError(c, &f.failure)

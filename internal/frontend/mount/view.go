@@ -467,6 +467,7 @@ func (t *transactionTree) rename(r *request, source, target *entry, _ *contentio
 	if from.created == nil {
 		// The new object is a copy of the committed one with the write buffer applied.
 		value := clientcore.CopyOf(from.key, from.base)
+		info.Generation = changes.getKeptGeneration(&from.base)
 		if changes != nil {
 			value = changes.getValue(value)
 			changes.discard()

@@ -125,6 +125,14 @@ func (d *writeBuffer) markModified() {
 	d.mask |= clientcore.SetModifyTime
 }
 
+// getKeptGeneration returns the generation of base, or zero if d may have changed its content. d may be nil.
+func (d *writeBuffer) getKeptGeneration(base *clientcore.Info) clientcore.Version {
+	if d != nil && d.mask&clientcore.SetModifyTime != 0 {
+		return 0
+	}
+	return base.Generation
+}
+
 func (d *writeBuffer) applyChange(w waiter, c *change) error {
 	if c.isResize {
 		if err := d.truncate(w, c.size); err != nil {
@@ -346,7 +354,7 @@ func (d *writeBuffer) getMutations(w waiter, key string, created *clientcore.Inf
 		const allTimes = clientcore.SetAccessTime | clientcore.SetModifyTime
 		info := d.getInfo(*created)
 		return []clientcore.Mutation{clientcore.Put(key, d.getValue(clientcore.Value{})).WithAttributes(info.Attributes,
-			allTimes).WithFileID(info.FileID)}, nil
+			allTimes).WithFileID(info.FileID).WithGeneration(d.getKeptGeneration(created))}, nil
 	}
 	if d.isReplacement() {
 		return []clientcore.Mutation{

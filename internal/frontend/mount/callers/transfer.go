@@ -113,6 +113,16 @@ func CountDescriptors(threadID uint32, inode uint64) int {
 	return len(descriptors)
 }
 
+// MayShareFile is MayShareDescription for all descriptors of inode.
+func MayShareFile(threadID, otherThreadID uint32, inode uint64) bool {
+	descriptors, _ := findDescriptors(threadID, inode)
+	if len(descriptors) == 0 {
+		return false
+	}
+	otherDescriptors, _ := findDescriptors(otherThreadID, inode)
+	return MayShareDescription(threadID, descriptors, otherThreadID, otherDescriptors)
+}
+
 func findDescriptors(threadID uint32, inode uint64) (descriptors []int32, _ error) {
 	entries, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", threadID))
 	for _, entry := range entries {
