@@ -62,7 +62,8 @@ func TestEndedPassSeesLocalTruncation(t *testing.T) {
 		check(t, writer.Truncate(0))
 		writeAt(t, writer, 0, "newnew")
 		endPass()
-		expectRead(t, reader, 3, 3, "new")
+		expectErrno(t, "a read that continues the erased content", getError(readAt(reader, 3, 3)), unix.ESTALE)
+		expectRead(t, reader, 0, 6, "newnew")
 		check(t, writer.Close())
 	}
 }

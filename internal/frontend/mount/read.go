@@ -491,13 +491,16 @@ func (h *handle) readFromBuffer(r *request, f *file, requested byteRange, choose
 		}
 		h.passMutex.Lock()
 		// A descriptor that has not written is not torn by a local ftruncate to zero.
-		isTorn := f.writeBuffer.isReplacement() && h.pass.isActive && offset == h.pass.end && requestedAt-h.pass.lastReadAt < maxPassIdleTime
+		isTorn := f.writeBuffer.isReplacement() && h.pass.isActive && offset == h.pass.end
+		isIdle := requestedAt-h.pass.lastReadAt >= maxPassIdleTime
 		if !isTorn {
 			h.pass.version, h.pass.end, h.pass.isActive = base, 0, false
 			h.recordPass()
 		}
 		h.passMutex.Unlock()
-		if isTorn {
+		if isTorn && isIdle && !isPageRead {
+			return false, unix.ESTALE
+		} else if isTorn {
 			return false, nil
 		}
 	}
