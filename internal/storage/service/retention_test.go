@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
 )
 
@@ -75,4 +76,11 @@ func TestCollectionKeepsTheBlocksThatAnUnreachableNodeRetains(t *testing.T) {
 	report, err := coordinator.maintenance.Collect(t.Context())
 	require.ErrorIs(t, err, object.ErrUnavailable)
 	require.Zero(t, report.DeletedBlocks)
+}
+
+func TestNodeThatCountsAsDownRetainsNoBlocks(t *testing.T) {
+	c := startCluster(t, 3, disableReconciliation)
+	block, node := c.writeBlocks(c.nodes[0], 1, 2000)[0], c.nodes[4]
+	c.setState(cluster.NodeDown, node)
+	require.ErrorIs(t, node.RetainBlocks([]object.BlockID{block.getID()}), object.ErrUnavailable)
 }
