@@ -56,9 +56,9 @@ func (r *restorer) restoreAncestor(ctx context.Context, directory *ancestor) err
 }
 
 // createPlaceholders creates the missing directories that entries are or lie in. It returns
-// those that are placeholders.
-func (r *restorer) createPlaceholders(ctx context.Context, entries []pendingEntry) (map[string]bool, error) {
-	isPlaceholder := make(map[string]bool)
+// those that are placeholders, and those whose mode may protect objects that the backup lacks.
+func (r *restorer) createPlaceholders(ctx context.Context, entries []pendingEntry) (isPlaceholder, isRestricted map[string]bool, _ error) {
+	isPlaceholder, isRestricted = make(map[string]bool), make(map[string]bool)
 	for _, entry := range entries {
 		for key := entry.key; key != r.getParent(); key = object.GetParent(key) {
 			if object.IsDirectory(key) {
@@ -71,10 +71,10 @@ func (r *restorer) createPlaceholders(ctx context.Context, entries []pendingEntr
 	for keys := range slices.Chunk(slices.Sorted(maps.Keys(isPlaceholder)), chunkLength) {
 		err := clientcore.ErrConflict
 		for errors.Is(err, clientcore.ErrConflict) && !errors.Is(err, clientcore.ErrUnknownOutcome) {
-			err = r.tryCreatePlaceholders(ctx, keys, isPlaceholder)
+			err = r.tryCreatePlaceholders(ctx, keys, isPlaceholder, isRestricted)
 		}
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	for key := range isPlaceholder {
@@ -82,7 +82,7 @@ func (r *restorer) createPlaceholders(ctx context.Context, entries []pendingEntr
 			r.placeholders.Store(key, nil)
 		}
 	}
-	return isPlaceholder, nil
+	return isPlaceholder, isRestricted, nil
 }
 
 // replacePlaceholders turns the placeholders that have no entry in the backup into directories without
@@ -106,7 +106,7 @@ func (r *restorer) replacePlaceholders(ctx context.Context) error {
 	return nil
 }
 
-func (r *restorer) tryCreatePlaceholders(ctx context.Context, keys []string, isPlaceholder map[string]bool) error {
+func (r *restorer) tryCreatePlaceholders(ctx context.Context, keys []string, isPlaceholder, isRestricted map[string]bool) error {
 	reads := make([]clientcore.ReadRequest, len(keys))
 	for index, key := range keys {
 		reads[index].Key = key
@@ -118,6 +118,8 @@ func (r *restorer) tryCreatePlaceholders(ctx context.Context, keys []string, isP
 	var transaction clientcore.Transaction
 	for _, directory := range directories {
 		_, isPlaceholder[directory.Key] = directory.GetExtended(placeholderAttribute)
+		const readableByAll = 0o555
+		isRestricted[directory.Key] = directory.Mode&readableByAll != readableByAll || directory.Key == r.destination
 		if !directory.Exists() {
 			isPlaceholder[directory.Key] = true
 			put := clientcore.Put(directory.Key, clientcore.Value{}).WithAttributes(placeholder, 0)

@@ -102,3 +102,13 @@ func TestOverwriteRestoresAbsenceOfMode(t *testing.T) {
 		requireAccess(t, store, key, "0 0")
 	}
 }
+
+func TestOverwriteKeepsRestrictionOfDirectoryWithoutMode(t *testing.T) {
+	store := clienttest.New(t)
+	putContent(t, store, "content", "a/file")
+	archive := writeArchive(t, store, "")
+	_, err := store.Apply(t.Context(), clientcore.SetAttributes("a/", clientcore.Attributes{Mode: 0o40700}, clientcore.SetMode))
+	require.NoError(t, err)
+	require.NoError(t, restoreFromPipe(t, store, archive, Options{MayOverwrite: true}))
+	requireAccess(t, store, "a/", "40700 0")
+}

@@ -221,7 +221,7 @@ func (r *restorer) commitBatch(ctx context.Context, uploader *clientcore.Uploade
 }
 
 func (r *restorer) commitEntries(ctx context.Context, entries []pendingEntry) error {
-	isPlaceholder, err := r.createPlaceholders(ctx, entries)
+	isPlaceholder, isRestricted, err := r.createPlaceholders(ctx, entries)
 	if err != nil {
 		return err
 	}
@@ -234,9 +234,7 @@ func (r *restorer) commitEntries(ctx context.Context, entries []pendingEntry) er
 		if object.GetParent(entry.key) == r.getParent() {
 			r.access.applyRules(entry.key, &attributes)
 		}
-		// The caller may have restricted the destination directory on purpose.
-		isDestination := entry.key == r.destination && object.IsDirectory(entry.key)
-		if attributes.Mode == 0 && !isPlaceholder[entry.key] && (isDestination || !r.mayOverwrite) {
+		if attributes.Mode == 0 && !isPlaceholder[entry.key] && (isRestricted[entry.key] || !r.mayOverwrite) {
 			mask &^= object.SetAccess
 		}
 		mutations[index] = clientcore.Put(entry.key, entry.value).WithAttributes(attributes, mask)
