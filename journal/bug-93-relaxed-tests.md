@@ -21,6 +21,14 @@ These stay as they are, because the old form was wrong:
 | A woken node may refuse, a queued call may get `EBUSY`, a short outage is waited out, and a repeated upload leaves unreferenced blocks | Each is documented behavior |
 | The fixed seeds are 1 to 24 | Any change of the protocol gives a seed another run |
 
+**Review** by a model that wrote none of them. It agreed with the rows on the joining node, the warmup, the failed view, `EBUSY` and the repeated upload, and did not verify
+those on the short outage and the seeds. These objections are open:
+
+- The audit's limit also grew for an unavailable node. It should be 20 s without progress.
+- The bytes that an unlinked file returns are not checked.
+- A woken node may refuse for 10 s, which is more than the guarantees allow after a short pause.
+- The table omits the lowered thresholds of successful writes and reads, and the audit's reduced reads and preload window.
+
 **Not done.** The 60 s run of `TestCommitTailWith45Nodes` still fails for seed 1, with a p99 of 111 ms against 100 ms: a voter pauses for 500 ms in it. The
 fan-out benchmarks keep their lower rates, and nothing ran at 900 nodes. A mount 30 ms from its nodes is too slow for the audit of `TestDeployedCluster`. Without
 FUSE the fault tests run without mounts, clock steps need a flag, and no test suspends a host.

@@ -27,7 +27,7 @@ readonly concurrent_packages=(
 )
 # By default the race detector remaps its shadow memory at each large allocation. The page faults
 # that follow stall a test's whole cluster, which is one process, for longer than its leases last.
-export GORACE="clear_shadow_mmap_threshold=$((1 << 30))"
+export GORACE="clear_shadow_mmap_threshold=$((1 << 30)) ${GORACE:-}"
 status=0
 go test -timeout 30m ./internal/test/faulttest || status=1
 run_pinned_tests "${packages[@]}" || status=1

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/timeouts"
 	metadata "tierstore.example/tierstore/internal/metadata/service"
 )
 
@@ -16,14 +17,23 @@ func TestReadsContinueAfterPauseOfAllNodes(t *testing.T) {
 	r := routers[0]
 	applyToKeys(t, r, object.Mutation{}, "key")
 	// The pause exceeds timeouts.RosterLease plus timeouts.LeaseLapse.
-	pause := exec.Command("sh", "-c", "kill -STOP $PPID; sleep 0.7; kill -CONT $PPID; sleep 0.3")
-	done := make(chan error, 1)
+	pause := exec.Command("sh", "-c", "kill -STOP $PPID; until grep -q stopped /proc/$PPID/status; do :; done; sleep 0.8; kill -CONT $PPID; sleep 0.3")
+	done, isServingAtResumption := make(chan error, 1), make(chan bool, 1)
+	go func(polledAt time.Time) {
+		for ; t.Context().Err() == nil; time.Sleep(time.Millisecond) {
+			previous := polledAt
+			if polledAt = time.Now(); polledAt.Sub(previous) > timeouts.RosterLease+timeouts.LeaseLapse {
+				isServingAtResumption <- r.IsServing()
+				return
+			}
+		}
+	}(time.Now())
 	go func() { done <- pause.Run() }()
 	for len(done) == 0 {
-		require.True(t, r.IsServing())
 		require.Equal(t, [][]string{{"key"}}, listPages(t, r, object.ListRequest{Prefix: "key", Limit: 1}))
 		_, err := r.List(t.Context(), object.ListRequest{Limit: 1, At: r.GetLogTime().Add(time.Minute)})
 		require.ErrorIs(t, err, object.ErrInvalid)
 	}
 	require.NoError(t, <-done)
+	require.True(t, <-isServingAtResumption)
 }
