@@ -65,7 +65,7 @@ func (fs *fileSystem) openFile(r *request) error {
 		}
 		defer fs.largeFiles.endRequest()
 	}
-	if flags&unix.O_TRUNC != 0 {
+	if isRewriting(flags) {
 		if err := fs.beginRewrite(r, n); err != nil {
 			return err
 		}

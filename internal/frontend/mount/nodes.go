@@ -53,6 +53,7 @@ type node struct {
 	reportedVersion clientcore.Version
 	// openingRewriteCount counts the opens with O_TRUNC that have not reached addFile.
 	openingRewriteCount int32
+	isSeparateRewrite   bool
 	// resizeCount counts the local changes of size. Reading it needs no mutex.
 	resizeCount atomic.Uint32
 }
@@ -142,8 +143,7 @@ type nodeTable struct {
 	nextMoveAt time.Duration
 	// latestLookups is indexed by the thread ID.
 	latestLookups [latestLookupCount]latestLookup
-	// redirectedThreadIDs has, at the same index, the threads whose latest open redirectOpen has refused.
-	redirectedThreadIDs [latestLookupCount]uint32
+	redirections  redirectionTable
 	// journal is nil unless a supervisor may start a successor.
 	journal *nodeJournal
 	// viewHistories is indexed by a hash of the key, because a view is too short-lived to learn.

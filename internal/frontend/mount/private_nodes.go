@@ -9,18 +9,13 @@ import (
 )
 
 // The descriptors of one node share its pages and its cached size, and the mount does not
-// see one use the pages of another. So for privateNodeTime after a transfer, or a page fault
-// or rewrite on a shared node, each open in that directory gets a node that no other descriptor has.
+// see one use the pages of another. So for privateNodeTime after a transfer, or a page
+// fault on a shared node, each open in that directory gets a node that no other descriptor has.
 const privateNodeTime = 10 * time.Minute
 
 func (t *nodeTable) requirePrivateNodes(n *node) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	n.requirePrivateNodes()
-}
-
-// requirePrivateNodes requires nodeTable.mutex.
-func (n *node) requirePrivateNodes() {
 	if n.parent != nil {
 		n.parent.directory.transferredAt.Store(int64(clock.Now()))
 	}
@@ -34,6 +29,8 @@ const (
 	privateOpen
 	// besidePrivateOpens is any other call, such as stat, which may change the cached size.
 	besidePrivateOpens
+	// separateRewrite is an open with O_TRUNC, whose node no other lookup may return.
+	separateRewrite
 )
 
 // getNodeUse takes the lookup r. An open with O_TRUNC also keeps away from mappings,
@@ -41,8 +38,13 @@ const (
 func (t *nodeTable) getNodeUse(r *request, at *location, found *entry) nodeUse {
 	transferredAt := time.Duration(at.parent.directory.transferredAt.Load())
 	hasTransfers := transferredAt != 0 && clock.Now()-transferredAt < privateNodeTime
-	if found.getMode()&unix.S_IFMT != unix.S_IFREG || !hasTransfers && !t.mayBeMapped(at) {
+	if found.getMode()&unix.S_IFMT != unix.S_IFREG {
 		return sharedUse
+	}
+	if !hasTransfers {
+		if use := t.getUseBesideRewrites(r, found); use != sharedUse || !t.mayBeMapped(at) {
+			return use
+		}
 	}
 	call, err := getCall(r)
 	flags, isOpen := call.GetOpenFlags()
@@ -76,7 +78,9 @@ type nodeUsers struct {
 
 // isAvailableFor requires nodeTable.mutex.
 func (n *node) isAvailableFor(use nodeUse, threadID uint32) bool {
-	if use == sharedUse {
+	if use == separateRewrite || n.isSeparateRewrite {
+		return false
+	} else if use == sharedUse {
 		return true
 	}
 	users := &n.getPages().users
@@ -94,6 +98,8 @@ func (n *node) recordUse(use nodeUse, threadID uint32) {
 		n.getPages().users = nodeUsers{openedAt: clock.Now(), openerThreadID: threadID}
 	case besidePrivateOpens:
 		n.getPages().users.hasOtherCalls = true
+	case separateRewrite:
+		n.isSeparateRewrite = true
 	case sharedUse:
 	}
 }

@@ -3,12 +3,15 @@ package mount
 import (
 	"io"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 // repeatInBackground calls each of steps in a loop until stop is called.
@@ -77,4 +80,35 @@ func TestRewriteThroughLinkOfOtherProcessDescriptor(t *testing.T) {
 	a.write("file", "old")
 	a.runShell(`exec 7< file; python3 -c 'open("/proc/self/fd/7", "w").write("new")'`)
 	b.expectContent("file", "new")
+}
+
+func TestRewriteOfOpenFileKeepsInodesOfOtherFiles(t *testing.T) {
+	a, _, _ := startMounts(t)
+	link := a.runShell("touch file other; exec 7< other; (exec 8< file; sh -c 'echo new > file'); cat other; readlink /proc/self/fd/7")
+	require.Equal(t, a.getPath("other"), strings.TrimSpace(link))
+}
+
+func TestEachThreadIsRedirectedOnlyOnce(t *testing.T) {
+	var table nodeTable
+	for _, isExpected := range []bool{true, false} {
+		for threadID := range uint32(1000) {
+			require.Equal(t, isExpected, table.redirectOpen(new(node), threadID))
+		}
+	}
+}
+
+func TestInheritedReaderKeepsItsSizeBesideRewriteOfParent(t *testing.T) {
+	a, _, _ := startMounts(t)
+	a.write("source", "content")
+	output := a.runShell(`python3 -c '
+import os
+reader, (receiver, sender) = open("source"), os.pipe()
+if os.fork():
+    writer = open("source", "wb")
+    os.write(sender, b"x")
+    os.wait()
+else:
+    os.read(receiver, 1)
+    os.sendfile(1, reader.fileno(), 0, 100)'`)
+	expectedfailure.Run(t, "A reader and a local rewrite share one size", func(t require.TestingT) { require.Equal(t, "content", output) })
 }
