@@ -52,7 +52,7 @@ func (t *nodeTable) getUseBesideRewrites(r *request, found *entry) nodeUse {
 	t.mutex.Unlock()
 	if isRecentRedirection(redirectedAt) {
 		call, err := getCall(r)
-		if flags, _ := call.GetOpenFlags(); isRewriting(uint32(flags)) || err != nil {
+		if flags, _ := call.GetOpenFlags(); isRewriting(flags) || err != nil {
 			return separateRewrite
 		}
 	}
