@@ -13,3 +13,6 @@
 - **Open.** A writer with one thread keeps the inode of its own readers, which see the rewrite. A child that has inherited one does not, and still gets the wrong size
   (`seek_end_in_rewrite_beside_forked_reader`, `TestInheritedReaderKeepsItsSizeBesideRewriteOfParent`). Not every kernel lists a process's children.
   An `open` through `/proc/self/fd`, or of a file's bind mount, has no lookup, and still shares the inode. `TestRewriteThroughLinkOfOtherProcessDescriptor` checks that it succeeds.
+- **Regressions that stay,** because the corruption was worse; a later tester (a model) found them. A directory watch with `IN_EXCL_UNLINK` misses the events of a rewrite
+  whose inode has lost the name (`directory_watch_misses_rewrite`, `TestDirectoryWatchSeesCloseOfRewriteBesideReader`). Appenders from before and after the rewrite of an
+  empty file no longer share an inode, so concurrent ones get wrong offsets (`truncated_log_breaks_append_offsets`); that is a race, and has no test.

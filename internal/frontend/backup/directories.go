@@ -118,8 +118,7 @@ func (r *restorer) tryCreatePlaceholders(ctx context.Context, keys []string, isP
 	var transaction clientcore.Transaction
 	for _, directory := range directories {
 		_, isPlaceholder[directory.Key] = directory.GetExtended(placeholderAttribute)
-		const readableByAll = 0o555
-		isRestricted[directory.Key] = directory.Mode&readableByAll != readableByAll || directory.Key == r.destination
+		isRestricted[directory.Key] = directory.Mode&0o7777 != 0o777 || directory.Key == r.destination
 		if !directory.Exists() {
 			isPlaceholder[directory.Key] = true
 			put := clientcore.Put(directory.Key, clientcore.Value{}).WithAttributes(placeholder, 0)

@@ -107,8 +107,10 @@ func TestOverwriteKeepsRestrictionOfDirectoryWithoutMode(t *testing.T) {
 	store := clienttest.New(t)
 	putContent(t, store, "content", "a/file")
 	archive := writeArchive(t, store, "")
-	_, err := store.Apply(t.Context(), clientcore.SetAttributes("a/", clientcore.Attributes{Mode: 0o40700}, clientcore.SetMode))
-	require.NoError(t, err)
-	require.NoError(t, restoreFromPipe(t, store, archive, Options{MayOverwrite: true}))
-	requireAccess(t, store, "a/", "40700 0")
+	for _, mode := range []uint32{0o40700, 0o40755, 0o41777} {
+		_, err := store.Apply(t.Context(), clientcore.SetAttributes("a/", clientcore.Attributes{Mode: mode}, clientcore.SetMode))
+		require.NoError(t, err)
+		require.NoError(t, restoreFromPipe(t, store, archive, Options{MayOverwrite: true}))
+		requireAccess(t, store, "a/", fmt.Sprintf("%o 0", mode))
+	}
 }
