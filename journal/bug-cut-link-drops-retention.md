@@ -5,8 +5,10 @@
 - **Cause.** The coordinator took a node that it could not reach for one without clients. That node was up, and accepted the renewals.
 - **Fix.** The sweep needs a report from every node that the current map shows as up. Otherwise the collection fails and is retried.
   A first version also stopped for a node with a hung disk, which accepts no renewals; `TestCollectionRunsBesideAHungDisk`.
-- **Gap in that fix,** by a tester (a model): if the coordinator leads the control group, the cut marks the node down although it serves
-  (`cut_link_of_control_leader_collects_blocks`). Such a node now refuses renewals, so its clients go elsewhere; `TestNodeThatCountsAsDownRetainsNoBlocks`.
+- **Open,** found by a tester of that fix (a model): if the coordinator leads the control group, the cut marks the node down although it serves
+  (`cut_link_of_control_leader_collects_blocks`). `TestCollectionKeepsTheBlocksOfServingNodeThatCountsAsDown` is expected to fail.
+- **What failed.** In 856dc80 such a node refused renewals. That passed the script, but its S3 endpoint cannot renew elsewhere, and lost a download's blocks in
+  3 of 3 runs (`cut_link_collects_blocks_of_s3_download`). Keeping the blocks and also refusing still failed 1 of 3, unexplained. The change was reverted.
 - **Test.** `TestCollectionKeepsTheBlocksThatAnUnreachableNodeRetains`. `TestCollectionAndCheckRunWithoutASite` has a fixed map, and now marks
   its crashed site as down, which a real cluster does within seconds. That tester found it as strict as before.
 - **Cost.** No space is freed while a link of the coordinator is cut and the other end stays up.

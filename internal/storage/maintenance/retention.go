@@ -68,10 +68,6 @@ func (s *Service) RetainBlocks(ids []object.BlockID) error {
 	if s.config.Blocks.IsDiskStalled() {
 		return fmt.Errorf("retain %d blocks: %w", len(ids), blockstore.ErrDiskStalled)
 	}
-	// A node can serve while the control leader does not hear it. A collection does not wait for such a node.
-	if self := s.config.Cluster.GetMap().GetNode(s.config.Self); self == nil || self.State != cluster.NodeUp {
-		return fmt.Errorf("retain %d blocks: node %d is not up in the cluster map: %w", len(ids), s.config.Self, object.ErrUnavailable)
-	}
 	return s.retentions.addBlocks(ids, clock.Now())
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestCollectionKeepsTheBlocksThatAnyNodeRetains(t *testing.T) {
@@ -64,7 +65,8 @@ func TestCollectionKeepsTheBlocksThatARestartedNodeRetains(t *testing.T) {
 	}
 }
 
-func TestCollectionKeepsTheBlocksThatAnUnreachableNodeRetains(t *testing.T) {
+// collectBehindCutLink collects while a node in state retains blocks, and cannot be reached by the coordinator.
+func collectBehindCutLink(t *testing.T, state cluster.NodeState) (deletedCount int64, _ error) {
 	c := startCluster(t, 3, disableReconciliation)
 	retained, coordinator, node := c.writeBlocks(c.nodes[0], 20, 2000), c.nodes[0], c.nodes[4]
 	for _, block := range retained {
@@ -72,15 +74,20 @@ func TestCollectionKeepsTheBlocksThatAnUnreachableNodeRetains(t *testing.T) {
 	}
 	c.network.Faults.SetCut(coordinator.id, node.id, true)
 	c.network.Faults.SetCut(node.id, coordinator.id, true)
+	c.setState(state, node)
 	c.metadata.AdvanceLogTime(2 * time.Minute)
 	report, err := coordinator.maintenance.Collect(t.Context())
-	require.ErrorIs(t, err, object.ErrUnavailable)
-	require.Zero(t, report.DeletedBlocks)
+	return report.DeletedBlocks, err
 }
 
-func TestNodeThatCountsAsDownRetainsNoBlocks(t *testing.T) {
-	c := startCluster(t, 3, disableReconciliation)
-	block, node := c.writeBlocks(c.nodes[0], 1, 2000)[0], c.nodes[4]
-	c.setState(cluster.NodeDown, node)
-	require.ErrorIs(t, node.RetainBlocks([]object.BlockID{block.getID()}), object.ErrUnavailable)
+func TestCollectionKeepsTheBlocksThatAnUnreachableNodeRetains(t *testing.T) {
+	deletedCount, err := collectBehindCutLink(t, cluster.NodeUp)
+	require.ErrorIs(t, err, object.ErrUnavailable)
+	require.Zero(t, deletedCount)
+}
+
+func TestCollectionKeepsTheBlocksOfServingNodeThatCountsAsDown(t *testing.T) {
+	// The collection may also refuse.
+	deletedCount, _ := collectBehindCutLink(t, cluster.NodeDown)
+	expectedfailure.Run(t, "A slow reader fails with ErrExpired", func(t require.TestingT) { require.Zero(t, deletedCount) })
 }
