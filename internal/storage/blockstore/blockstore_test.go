@@ -217,7 +217,7 @@ func TestReadFromThePageCacheDeclinesDamageAndInjectedDelays(t *testing.T) {
 	fileSystem := &delayedFS{FS: vfs.Default}
 	d, err := openDisk(fileSystem, t.TempDir())
 	frames := encodeFrames(nil, testBlock.ID, make([]byte, testBlock.Length))
-	if err != nil || d.storeBlock(testBlock, frames, OriginDestage) != nil || !d.verifyBlock(testBlock.ID) {
+	if err != nil || d.storeBlock(testBlock, frames, OriginDestage) != nil || d.readFrames(testBlock.getRange(), func([]byte) {}) != nil {
 		t.Fatalf("storing a block failed; openDisk = %v", err)
 	}
 	defer d.files.Close()
