@@ -165,10 +165,10 @@ func selectMetadata(attributes []clientcore.ExtendedAttribute) []clientcore.Exte
 
 // setMetadataHeaders is the inverse of parseMetadata. It counts the attributes
 // from other interfaces that HTTP cannot carry in x-amz-missing-meta.
-func setMetadataHeaders(header http.Header, info *clientcore.Info) {
+func setMetadataHeaders(header http.Header, attributes []clientcore.ExtendedAttribute) {
 	header.Set("Content-Type", "application/octet-stream")
 	missingCount := 0
-	for _, attribute := range getCurrentAttributes(info) {
+	for _, attribute := range attributes {
 		name, isStored := strings.CutPrefix(attribute.Name, headerAttributePrefix)
 		if suffix, found := strings.CutPrefix(attribute.Name, userAttributePrefix); found {
 			name = userHeaderPrefix + strings.ToLower(suffix)

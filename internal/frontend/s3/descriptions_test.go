@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/clientcore"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestDescriptionsChangeWithTheContent(t *testing.T) {
@@ -54,9 +53,7 @@ func TestEncodingOfFormat1OutlastsTouch(t *testing.T) {
 	touched := clientcore.Info{Attributes: clientcore.Attributes{
 		ModifyTime: 2, ChangeTime: 2, Extended: []clientcore.ExtendedAttribute{record, {Name: encodingAttributeName, Value: "gzip"}},
 	}}
-	expectedfailure.Run(t, "An object loses its Content-Encoding", func(t require.TestingT) {
-		require.Equal(t, touched.Extended, getCurrentAttributes(&touched))
-	})
+	require.Equal(t, touched.Extended, getCurrentAttributes(&touched))
 }
 
 func TestCopiedSyncStateIsOmitted(t *testing.T) {
