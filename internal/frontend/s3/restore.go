@@ -29,3 +29,14 @@ func GetRestoredAttributes(info *clientcore.Info, wallTime int64) []clientcore.E
 	}
 	return restored.Extended
 }
+
+// NewModifyTimeMutation sets attributes.ModifyTime on key in a commit at wallTime, and keeps the ETag that attributes have.
+func NewModifyTimeMutation(key string, attributes *clientcore.Attributes, wallTime int64) clientcore.Mutation {
+	changes := clientcore.Attributes{ModifyTime: attributes.ModifyTime}
+	for _, attribute := range GetRestoredAttributes(&clientcore.Info{Attributes: *attributes}, wallTime) {
+		if value, _ := attributes.GetExtended(attribute.Name); value != attribute.Value {
+			changes.Extended = append(changes.Extended, attribute)
+		}
+	}
+	return clientcore.SetAttributes(key, changes, clientcore.SetModifyTime)
+}
