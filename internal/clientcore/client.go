@@ -91,6 +91,7 @@ type Client struct {
 	fetchedAt    atomic.Int64
 	blockBuffers sync.Pool
 	openReaders  readerSet
+	keptMarkers  keptMarkers
 }
 
 // New returns a client. It connects lazily.
@@ -109,6 +110,7 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{pool: nodePool, identity: identity, updatedKeys: clientwire.NewRecentKeys(2 * time.Second)}
 	c.client, c.cache = c, newRecordCache(nodePool, cmp.Or(config.CacheBytes, DefaultCacheBytes))
+	c.keptMarkers.versions = make(map[string]Version)
 	c.initializeTransferLimits()
 	return c, nil
 }

@@ -176,4 +176,4 @@ func (t *Tx) Apply(mutations ...Mutation) {
 func (t *Tx) Put(key string, data []byte) { t.Apply(Put(key, Bytes(data))) }
 
 // Delete buffers the removal of key.
-func (t *Tx) Delete(key string) { t.Apply(Delete(key)) }
+func (t *Tx) Delete(key string) { t.Apply(Delete(key).WithDirectoryCheck()) }

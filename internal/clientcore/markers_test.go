@@ -1,0 +1,75 @@
+package clientcore_test
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/clientcore/clienttest"
+)
+
+// submitHookMetadata refuses a transaction for which beforeSubmit returns an error.
+type submitHookMetadata struct {
+	object.Metadata
+	beforeSubmit func(*object.Transaction) error
+}
+
+func (m submitHookMetadata) Submit(ctx context.Context, transaction *object.Transaction) (object.Outcome, error) {
+	if err := m.beforeSubmit(transaction); err != nil {
+		return object.Outcome{}, err
+	}
+	return m.Metadata.Submit(ctx, transaction)
+}
+
+func startWithSubmitHook(t *testing.T, beforeSubmit func(*object.Transaction) error) *clienttest.Cluster {
+	return clienttest.Start(t, clienttest.Options{WrapMetadata: func(_ int, metadata object.Metadata) object.Metadata {
+		return submitHookMetadata{metadata, beforeSubmit}
+	}})
+}
+
+func TestMarkerOutlastsDeleteThatRacesWithCreation(t *testing.T) {
+	var writer atomic.Pointer[clientcore.Client]
+	cluster := startWithSubmitHook(t, func(*object.Transaction) error {
+		if store := writer.Swap(nil); store != nil {
+			return getError(store.PutBytes(t.Context(), "directory/file", nil))
+		}
+		return nil
+	})
+	store := cluster.NewClient(t, 0)
+	putObject(t, store, "directory/", nil)
+	writer.Store(cluster.NewClient(t, 1))
+	require.NoError(t, getError(store.Delete(t.Context(), "directory/")))
+	require.NoError(t, getError(store.Stat(t.Context(), "directory/")))
+}
+
+func TestMarkerWithKeysIsDeletedOnFullDisks(t *testing.T) {
+	var isFull atomic.Bool
+	store := startWithSubmitHook(t, func(transaction *object.Transaction) error {
+		if isFull.Load() && transaction.GetSpaceUse() != object.AddsNothing {
+			return object.ErrNoSpace
+		}
+		return nil
+	}).NewClient(t, 0)
+	putObject(t, store, "directory/file", nil)
+	isFull.Store(true)
+	require.NoError(t, getError(store.Delete(t.Context(), "directory/")))
+	require.NoError(t, getError(store.Delete(t.Context(), "directory/file")))
+	require.ErrorIs(t, getError(store.Stat(t.Context(), "directory/")), clientcore.ErrNotFound)
+}
+
+func TestLargestTransactionDeletesMarker(t *testing.T) {
+	store := clienttest.New(t)
+	putObject(t, store, "directory/1", nil)
+	tx := store.Begin()
+	tx.Delete("directory/")
+	for index := range clientcore.MaxOperationCount - 1 {
+		tx.Delete(fmt.Sprint("directory/", index))
+	}
+	require.NoError(t, getError(tx.Commit(t.Context())))
+	require.ErrorIs(t, getError(store.Stat(t.Context(), "directory/")), clientcore.ErrNotFound)
+}
