@@ -75,16 +75,18 @@ func (n *Node) checkCredentials(ctx context.Context) {
 	}
 }
 
-// joinCluster adds the node to the cluster map. A removed node cannot return
+// joinCluster adds the node to the cluster map, once for each founding. A removed node cannot return
 // this way, because its certificate is revoked.
 func (n *Node) joinCluster(ctx context.Context) {
+	var joinedMap *cluster.Map
 	for interval := startupPollInterval; clock.Sleep(ctx, interval) == nil; interval = min(2*interval, credentialCheckInterval) {
 		clusterMap := n.router.GetMap()
-		if clusterMap.Version == 0 {
+		if clusterMap.Version == 0 || joinedMap != nil && joinedMap.FoundingLogTime == clusterMap.FoundingLogTime {
 			continue
 		}
 		if clusterMap.GetNode(n.self.ID) != nil {
-			return
+			joinedMap = clusterMap
+			continue
 		}
 		attemptCtx, cancel := context.WithTimeout(ctx, revocationTimeout)
 		if err := n.router.AddNode(attemptCtx, n.self.GetNode()); err != nil {
