@@ -29,7 +29,7 @@ func (t *transactionTree) commit(r *request) error {
 	}
 	if err == nil {
 		var result clientcore.CommitResult
-		result, err = fence.Commit(transaction, func(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
+		result, err = t.volume.locks.CommitFenced(r, fence, transaction, func(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
 			t.tx.Require(transaction.Conditions...)
 			t.tx.Apply(transaction.Mutations...)
 			t.volume.commitCount.Add(1)

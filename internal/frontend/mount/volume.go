@@ -251,7 +251,7 @@ func (v *volume) commitFenced(w waiter, transaction clientcore.Transaction, fenc
 	if err := v.cancelUndecidedCommits(w, targets...); err != nil {
 		return clientcore.CommitResult{}, err
 	}
-	result, err := fence.Commit(transaction, func(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
+	result, err := v.locks.CommitFenced(w, fence, transaction, func(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
 		return v.commit(w, transaction)
 	})
 	v.undecided.recordCommit(err, targets...)

@@ -1,7 +1,6 @@
 package filelock
 
 import (
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -61,9 +60,9 @@ func (f *Fence) IsCompatibleWith(other *Fence) bool {
 	return other == nil || f != nil && f.session == other.session || f == nil && !other.session.isLost.Load()
 }
 
-// Commit returns ENOLCK if the session has been lost.
-func (f *Fence) Commit(
-	transaction clientcore.Transaction, submit func(clientcore.Transaction) (clientcore.CommitResult, error),
+// CommitFenced returns ENOLCK if the session of f has been lost.
+func (m *Manager) CommitFenced(
+	w waiter, f *Fence, transaction clientcore.Transaction, submit func(clientcore.Transaction) (clientcore.CommitResult, error),
 ) (clientcore.CommitResult, error) {
 	if f == nil || f.lockCount.Load() == 0 && !f.isBroken.Load() && f.session.isLost.Load() {
 		return submit(transaction)
@@ -71,16 +70,14 @@ func (f *Fence) Commit(
 	if f.session.isLost.Load() {
 		return clientcore.CommitResult{}, unix.ENOLCK
 	}
+	if err := f.session.cancelUndecidedCommits(w, m.volume.Client); err != nil {
+		return clientcore.CommitResult{}, err
+	}
 	transaction.Conditions = append([]clientcore.Condition{clientcore.IfExists(f.session.key)}, transaction.Conditions...)
 	result, err := submit(transaction)
+	f.session.recordOutcome(err)
 	if f.session.isMissingIn(err) {
-		f.session.isLost.Store(true)
 		return result, unix.ENOLCK
-	}
-	if errors.Is(err, clientcore.ErrUnknownOutcome) {
-		// The commit may still apply, so the locks must pass on only by the
-		// deletion of the session, which fences it.
-		f.session.isLost.Store(true)
 	}
 	return result, err
 }
