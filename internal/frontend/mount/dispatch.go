@@ -89,6 +89,7 @@ var operations = [fusedevice.OpcodeCount]operation{
 	fusedevice.OpSetLockWait: {run: (*fileSystem).setLock},
 	fusedevice.OpOpenDir:     {run: (*fileSystem).openDirectory},
 	fusedevice.OpReadDir:     {run: (*fileSystem).readDirectory},
+	fusedevice.OpFsyncDir:    {run: (*fileSystem).syncDirectory},
 	fusedevice.OpReleaseDir:  {run: (*fileSystem).releaseDirectory},
 	fusedevice.OpGetXattr:    {run: (*fileSystem).getExtendedAttribute},
 	fusedevice.OpListXattr:   {run: (*fileSystem).listExtendedAttributes},

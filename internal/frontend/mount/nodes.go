@@ -523,6 +523,9 @@ func (t *nodeTable) addFile(n *node, opened descriptor, found *entry, flags uint
 		}
 	}
 	open.id = t.lastID
+	if _, isControl := opened.(*controlFile); isControl {
+		open.id |= controlHandleBit
+	}
 	if n.size >= minLargeFileSize {
 		open.countedUntil = clock.Now() + maxCountedAge
 	}
@@ -544,6 +547,8 @@ func (t *nodeTable) getFile(id uint64) (*openFile, error) {
 	defer t.mutex.Unlock()
 	if open := t.files[id]; open != nil {
 		return open, nil
+	} else if id&controlHandleBit != 0 {
+		return nil, errLostControlFile
 	}
 	return nil, unix.ESTALE
 }

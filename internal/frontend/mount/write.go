@@ -93,6 +93,10 @@ func (h *handle) applyWrite(r *request, f *file, input *fuse.WriteIn, offset int
 		f.writeBuffer.dropPrivileges(&r.Caller, f.writeBuffer.getInfo(f.getPublishedInfo()).Mode)
 	}
 	if input.Flags&unix.O_DSYNC != 0 {
+		if record := h.record; record != nil {
+			record.mayHaveApplied.Store(true)
+			defer func() { record.mayHaveApplied.Store(h.hasUnacknowledgedCommit.Load()) }()
+		}
 		// The data of a write that returns an error is no loss for the descriptor.
 		return f.commitIfLinked(r)
 	}
