@@ -25,6 +25,7 @@ type fileSystem struct {
 	mountPoint   string
 	isReadOnly   bool
 	walks        walkTable
+	mountPoints  mountPointSet
 	// hiddenDirectories has, by key, the FileID of each directory that was recently shown under an alias.
 	hiddenDirectories *otter.Cache[string, uint64]
 	cleanup           cleanupSchedule

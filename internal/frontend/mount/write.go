@@ -19,7 +19,7 @@ const appendOffset = -1
 func (h *handle) write(r *request, input *fuse.WriteIn, data []byte) error {
 	err := h.refuseSwitchToWAL(r, input.Offset, data)
 	if err == nil {
-		err = h.file.Load().commitRewrites(r)
+		err = h.file.Load().commitRewrites(r, isAppending(input.Flags))
 	}
 	if err != nil {
 		return err
@@ -147,7 +147,7 @@ func (f *file) update(r *request, edit editor) (entry, error) {
 // the change shares the commit of its close.
 func (f *file) updateThrough(r *request, handles []*handle, edit editor) (entry, error) {
 	if r.Opcode == fusedevice.OpSetAttr && fusedevice.GetInput[fuse.SetAttrIn](r).Valid&fuse.FATTR_SIZE != 0 {
-		if err := f.commitRewrites(r); err != nil {
+		if err := f.commitRewrites(r, false); err != nil {
 			return entry{}, err
 		}
 	}
