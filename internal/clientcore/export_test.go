@@ -52,3 +52,10 @@ func (r *Reader) WaitForReadAhead() {
 		<-c.done
 	}
 }
+
+// SetScanKeepAliveInterval changes the interval for the scans that start until restore is called.
+func SetScanKeepAliveInterval(interval time.Duration) (restore func()) {
+	previous := scanKeepAliveInterval
+	scanKeepAliveInterval = interval
+	return func() { scanKeepAliveInterval = previous }
+}
