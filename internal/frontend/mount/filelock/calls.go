@@ -2,6 +2,7 @@ package filelock
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -100,6 +101,38 @@ func waitForObstacle(r *request, blocking *obstacle, isBlocking bool) error {
 	}
 	return clock.SleepUnlessWoken(r.GetContext(), delay, blocking.changed)
 }
+
+// CheckRead follows a read of a file through descriptor, by the process that has the fcntl lock owner.
+// It returns ENOLCK if a lock of either on that file has been lost, since others may have written meanwhile.
+func (m *Manager) CheckRead(w waiter, fileID uint64, descriptor Descriptor, owner uint64) error {
+	f := m.findFile(fileID)
+	if f == nil {
+		return nil
+	}
+	var expired *session
+	m.mutex.Lock()
+	if index := slices.IndexFunc(f.locks, func(held lockRange) bool {
+		isHeld := held.holder.descriptor == descriptor && held.holder.isInheritable || !held.isFlock && held.owner == owner
+		return isHeld && !held.holder.fence.session.isValid()
+	}); index >= 0 {
+		expired = f.locks[index].holder.fence.session
+	}
+	m.mutex.Unlock()
+	if expired == nil {
+		return nil
+	}
+	var err error
+	if !expired.isLost.Load() {
+		_, err = m.getSession(w)
+	}
+	if expired.isLost.Load() {
+		return unix.ENOLCK
+	}
+	return err
+}
+
+// HasLocks reports whether any file has locks or lock calls.
+func (m *Manager) HasLocks() bool { return m.fileCount.Load() > 0 }
 
 // GetLock serves a GETLK request.
 func (m *Manager) GetLock(r *request, fileID uint64, descriptor Descriptor) (err error) {

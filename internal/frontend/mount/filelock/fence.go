@@ -57,14 +57,22 @@ func getProcessGroup(threadID uint32) int {
 
 // IsCompatibleWith reports whether one commit can carry both fences.
 func (f *Fence) IsCompatibleWith(other *Fence) bool {
-	return other == nil || f != nil && f.session == other.session || f == nil && !other.session.isLost.Load()
+	if other == nil {
+		return !f.IsLost()
+	}
+	return f != nil && f.session == other.session || f == nil && !other.session.isLost.Load()
+}
+
+// IsLost reports whether every commit under f, which may be nil, is refused.
+func (f *Fence) IsLost() bool {
+	return f != nil && f.session.isLost.Load() && (f.lockCount.Load() > 0 || f.isBroken.Load())
 }
 
 // CommitFenced returns ENOLCK if the session of f has been lost.
 func (m *Manager) CommitFenced(
 	w waiter, f *Fence, transaction clientcore.Transaction, submit func(clientcore.Transaction) (clientcore.CommitResult, error),
 ) (clientcore.CommitResult, error) {
-	if f == nil || f.lockCount.Load() == 0 && !f.isBroken.Load() && f.session.isLost.Load() {
+	if f == nil || f.session.isLost.Load() && !f.IsLost() {
 		return submit(transaction)
 	}
 	if f.session.isLost.Load() {
@@ -84,20 +92,46 @@ func (m *Manager) CommitFenced(
 
 // GetFence returns the fence of the thread's process group, else that of a lock whose descriptor
 // the thread may have inherited, else nil. The group stands for the holder, because a script takes
-// a lock in one process and writes in another.
+// a lock in one process and writes in another. A lost session takes precedence over both.
 func (m *Manager) GetFence(r *request) (*Fence, error) {
 	if m.fileCount.Load() == 0 {
 		return nil, nil
 	}
+	var fences []*Fence
 	if fence := m.getGroupFence(getProcessGroup(r.Pid)); fence != nil {
-		return fence, nil
+		if fence.session.isLost.Load() || !m.hasLostFence() {
+			return fence, nil
+		}
+		fences = append(fences, fence)
 	}
-	fences, err := m.AppendHolderFences(r, nil)
+	fences, err := m.AppendHolderFences(r, fences)
 	if len(fences) == 0 {
 		return nil, err
 	}
-	// A lost session takes precedence.
 	return fences[max(0, slices.IndexFunc(fences, func(f *Fence) bool { return f.session.isLost.Load() }))], nil
+}
+
+// CheckFence returns ENOLCK if the thread is the holder of a lost lock.
+func (m *Manager) CheckFence(r *request) error {
+	if m.fileCount.Load() == 0 || !m.hasLostFence() {
+		return nil
+	}
+	fence, err := m.GetFence(r)
+	if fence.IsLost() {
+		return unix.ENOLCK
+	}
+	return err
+}
+
+func (m *Manager) hasLostFence() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, fences := range m.fences {
+		if slices.ContainsFunc(fences, (*Fence).IsLost) {
+			return true
+		}
+	}
+	return false
 }
 
 func (m *Manager) getGroupFence(groupID int) *Fence {

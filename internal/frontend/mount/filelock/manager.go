@@ -312,6 +312,12 @@ func (m *Manager) tryLock(r *request, f *lockedFile, call *queuedCall, requested
 			f.session, f.isInTable, f.isDelegated = s, false, false
 		}
 		requested.sessionID = s.id
+		if slices.ContainsFunc(f.locks, func(held lockRange) bool {
+			return held.sessionID != s.id && held.owner == requested.owner && held.isFlock == requested.isFlock
+		}) {
+			// A success would tell the owner that it has held its lock throughout.
+			return nil, unix.ENOLCK
+		}
 		blocking, tables, err := m.findObstacle(r, f, call, requested)
 		if blocking != nil || err != nil {
 			return blocking, err
