@@ -45,6 +45,15 @@ func TestOwnLockDoesNotUnfenceHolderOfLostLock(t *testing.T) {
 	b.expectAbsent("late")
 }
 
+func TestChildOfFormerHolderCanTakeSameLock(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("lock", "")
+	check(t, flock(a.open("lock", unix.O_RDONLY), unix.LOCK_EX))
+	check(t, a.takeOverLock(b, "lock").Close())
+	a.runShell("setsid --wait flock lock mkdir next")
+	b.expectNames("next", "")
+}
+
 func TestLostLockFailsReadsAndLockCallsOfItsHolder(t *testing.T) {
 	a, b, _ := startMounts(t)
 	a.runShell("printf old | tee f > database")

@@ -1,6 +1,8 @@
 package filelock
 
 import (
+	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -98,17 +100,35 @@ func (m *Manager) GetFence(r *request) (*Fence, error) {
 		return nil, nil
 	}
 	var fences []*Fence
+	var ownFileIDs []uint64
 	if fence := m.getGroupFence(getProcessGroup(r.Pid)); fence != nil {
 		if fence.session.isLost.Load() || !m.hasLostFence() {
 			return fence, nil
 		}
-		fences = append(fences, fence)
+		fences, ownFileIDs = append(fences, fence), m.listExclusiveFiles(fence)
 	}
-	fences, err := m.AppendHolderFences(r, fences)
+	origins := m.getLockOrigins(fences)
+	// A process that has locked a whole file itself does not rely on an ancestor's lock of that file.
+	maps.DeleteFunc(origins, func(origin lockOrigin, _ bool) bool { return slices.Contains(ownFileIDs, origin.fileID) })
+	fences, err := m.appendOriginFences(r, fences, origins)
 	if len(fences) == 0 {
 		return nil, err
 	}
 	return fences[max(0, slices.IndexFunc(fences, func(f *Fence) bool { return f.session.isLost.Load() }))], nil
+}
+
+// listExclusiveFiles returns the IDs of the files on which the group of fence has an exclusive lock of every byte.
+func (m *Manager) listExclusiveFiles(fence *Fence) (fileIDs []uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for fileID, f := range m.files {
+		if slices.ContainsFunc(f.locks, func(held lockRange) bool {
+			return held.holder.fence == fence && held.isExclusive && held.start == 0 && held.end >= math.MaxInt64
+		}) {
+			fileIDs = append(fileIDs, fileID)
+		}
+	}
+	return fileIDs
 }
 
 // CheckFence returns ENOLCK if the thread is the holder of a lost lock.

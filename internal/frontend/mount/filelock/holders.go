@@ -121,7 +121,10 @@ func (s *holderSearch) hasDescription(threadID uint32, origin lockOrigin) (bool,
 // AppendHolderFences adds to fences those of the locks whose description is open in the thread of r
 // or in one of its ancestors.
 func (m *Manager) AppendHolderFences(r *request, fences []*Fence) ([]*Fence, error) {
-	origins := m.getLockOrigins(fences)
+	return m.appendOriginFences(r, fences, m.getLockOrigins(fences))
+}
+
+func (m *Manager) appendOriginFences(r *request, fences []*Fence, origins map[lockOrigin]bool) ([]*Fence, error) {
 	if len(origins) == 0 {
 		return fences, nil
 	}
