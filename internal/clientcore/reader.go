@@ -214,7 +214,7 @@ func (r *Reader) BorrowAt(ctx context.Context, offset, length int64) (data []byt
 		return nil, nil, io.EOF
 	}
 	setFlag(&r.boundsSlotWait)
-	data, source, err := r.getBytes(ctx, offset, length, r.Size)
+	data, source, err := r.getBytes(ctx, offset, min(length, r.Size-offset), r.Size)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -199,7 +199,7 @@ func (p *Peer) handleClose(c *connection, cause error) {
 
 // setDown makes requests fail with cause. The caller holds p.mutex.
 func (p *Peer) setDown(cause error) {
-	p.downErr = fmt.Errorf("%w: connect to %s: %w", ErrNotSent, p.name, cause)
+	p.downErr = fmt.Errorf("%w: connect to %s: %w", ErrNotSent, p.name, hideEndOfFile(cause))
 }
 
 // drawMinInterval returns a random floor for the time between attempts. It is
