@@ -21,7 +21,7 @@ var scanKeepAliveInterval = clientwire.ScanIdleTimeout / 4
 
 // scanSession is one snapshot that a node sends.
 type scanSession struct {
-	pool   *pool
+	client *Client
 	node   *endpoint
 	id     uint64
 	prefix string
@@ -45,7 +45,7 @@ func (c *Client) Scan(ctx context.Context, prefix string, visit func(Object) err
 		if err := c.pool.invoke(ctx, &hello); err != nil {
 			return 0, fmt.Errorf("scan prefix %q: %w", prefix, err)
 		}
-		session := scanSession{pool: c.pool, node: hello.target, id: rand.Uint64(), prefix: prefix, action: clientwire.ScanStart}
+		session := scanSession{client: c, node: hello.target, id: rand.Uint64(), prefix: prefix, action: clientwire.ScanStart}
 		hasVisited, err := session.runScan(ctx, visit)
 		if err == nil {
 			return session.at, nil
@@ -67,7 +67,13 @@ func (s *scanSession) runScan(ctx context.Context, visit func(Object) error) (ha
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer s.spool.closeFile()
-	defer s.sendAction(s.node, clientwire.ScanStop)
+	defer func() {
+		// Readers that stay open have no grace period left once the hold ends. Without ScanStop
+		// the node ends it after ScanIdleTimeout, which leaves time for their next renewals.
+		if !hasVisited || s.client.retainBlocks(ctx) == nil {
+			s.sendAction(s.node, clientwire.ScanStop)
+		}
+	}()
 	go s.sendKeepAlives(ctx, scanKeepAliveInterval)
 	for !s.isComplete {
 		if err := s.fillSpool(ctx); err != nil {
@@ -91,7 +97,7 @@ func (s *scanSession) runScan(ctx context.Context, visit func(Object) error) (ha
 func (s *scanSession) fillSpool(ctx context.Context) error {
 	for isFull := false; !isFull && !s.isComplete; s.action = clientwire.ScanNext {
 		var page clientwire.ScanReply
-		callCtx, cancel := context.WithTimeout(ctx, max(s.pool.timeout, DefaultTimeout))
+		callCtx, cancel := context.WithTimeout(ctx, max(s.client.pool.timeout, DefaultTimeout))
 		err := s.node.getPeer(trafficBulk).Call(callCtx, transport.MethodClientScan, s.newRequest(s.action), &page)
 		cancel()
 		if err != nil {
@@ -116,7 +122,7 @@ func (s *scanSession) sendKeepAlives(ctx context.Context, interval time.Duration
 		renewal := call{
 			method: transport.MethodClientScan, request: s.newRequest(clientwire.ScanKeepAlive), reply: new(clientwire.ScanReply), firstChoice: s.node,
 		}
-		if s.pool.invoke(ctx, &renewal) == nil {
+		if s.client.pool.invoke(ctx, &renewal) == nil {
 			renewer = renewal.target
 		}
 	}

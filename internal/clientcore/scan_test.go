@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/object/objecttest"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
 	"tierstore.example/tierstore/internal/storage/maintenance"
@@ -119,4 +120,20 @@ func TestOtherNodeRenewsTheHoldOfAScan(t *testing.T) {
 	})
 	require.NoError(t, err)
 	waitUntil(t, "the holds are released", func() bool { return len(listHolds()) == 0 })
+}
+
+func TestReaderOfAScanRetainsItsBlocksBeforeTheHoldEnds(t *testing.T) {
+	cluster := clienttest.Start(t, clienttest.Options{})
+	store := cluster.NewClient(t, 0)
+	putObject(t, store, "key", objecttest.GenerateBytes(1, 1<<20))
+	var reader *clientcore.Reader
+	var block object.BlockID
+	_, err := store.Scan(t.Context(), "key", func(entry clientcore.Object) error {
+		reader, block = store.NewReader(t.Context(), entry), entry.GetLayout().GetSegments()[0].Capability.Block
+		return nil
+	})
+	require.NoError(t, err)
+	defer reader.Close()
+	_, isRetained := cluster.Storage.RetainedBlocks.Load(block)
+	require.True(t, isRetained)
 }
