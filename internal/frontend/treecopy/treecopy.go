@@ -177,7 +177,7 @@ func (j *Job) visitKeys(ctx context.Context, prefix string, visit func(name stri
 }
 
 func (j *Job) copyKeys(ctx context.Context, source, destination string) error {
-	if err := j.checkAncestors(ctx, destination); err != nil {
+	if err := CheckAncestors(ctx, j.Client, destination); err != nil {
 		return err
 	}
 	if !j.IsRecursive {

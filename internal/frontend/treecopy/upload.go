@@ -15,7 +15,7 @@ import (
 )
 
 func (j *Job) upload(ctx context.Context, source, destination string) error {
-	if err := j.checkAncestors(ctx, destination); err != nil {
+	if err := CheckAncestors(ctx, j.Client, destination); err != nil {
 		return err
 	}
 	return j.visitFiles(ctx, source, destination, func(path, key string, info fs.FileInfo) {
