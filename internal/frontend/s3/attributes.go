@@ -53,7 +53,7 @@ type contentRecord struct {
 	partRuns []partRun
 	// descriptionHashes identifies the attributes of the same request that describe the bytes.
 	descriptionHashes []uint64
-	// restoreTime is the ChangeTime that a restore has given the same bytes, or zero.
+	// restoreTime is the ChangeTime that a restore or refreshLastModified has given the same bytes, or zero.
 	restoreTime int64
 	// isFormat1 marks a record that was stored without descriptionHashes.
 	isFormat1 bool
