@@ -85,6 +85,8 @@ type transactionTree struct {
 	directoryTimes map[string]viewTimes
 	// conditionBytes counts the bytes in byte-range conditions.
 	conditionBytes int64
+	// contentSize is the view's part of volume.viewContentMemory.
+	contentSize int64
 	// isStrict makes stat of a file a condition on its version.
 	isStrict   bool
 	isFinished bool
@@ -143,6 +145,7 @@ func (t *transactionTree) finish(outcome error) {
 		observed.setState(nil, nil)
 	}
 	t.objects, t.unlinked = nil, nil
+	t.volume.viewContentMemory.Add(-t.contentSize)
 }
 
 // observe records info as the state of key unless there is an earlier observation.

@@ -38,6 +38,8 @@ type volume struct {
 	limits      memoryLimits
 	dirtyMemory atomic.Int64
 	readMemory  readMemory
+	// viewContentMemory is the size of each viewObject.content that this worker has read.
+	viewContentMemory atomic.Int64
 	// unbufferedUploads is a semaphore.
 	unbufferedUploads waitMutex
 	// readCount counts the round trips of lookups and small reads.
