@@ -21,6 +21,8 @@ type Tx struct {
 	indexedCount    int
 	// bufferedReads has the content that reads of mutated keys have returned.
 	bufferedReads map[string]bufferedRead
+	// readConflict is a conflict that a read has detected. It ends the attempt whatever the caller makes of it.
+	readConflict error
 	// applyErr is the first error of Apply, which Commit returns.
 	applyErr     error
 	advisoryLock advisoryLock
@@ -36,7 +38,8 @@ func (t *Tx) recordVersion(key string, version Version) error {
 		t.versions = make(map[string]Version)
 	}
 	if first, wasRead := t.versions[key]; wasRead && first != version {
-		return &ConflictError{Key: key, ConditionIndex: slices.IndexFunc(t.transaction.Conditions, func(c Condition) bool { return c.Key == key })}
+		t.readConflict = &ConflictError{Key: key, ConditionIndex: slices.IndexFunc(t.transaction.Conditions, func(c Condition) bool { return c.Key == key })}
+		return t.readConflict
 	} else if !wasRead {
 		t.versions[key] = version
 		t.Require(IfVersion(key, version))

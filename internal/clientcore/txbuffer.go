@@ -63,6 +63,9 @@ func (t *Tx) readBuffered(ctx context.Context, request *ReadRequest, indexes []i
 	for _, index := range appliedIndexes {
 		mutation := &t.transaction.Mutations[index].wire
 		data, err := t.client.ReadValue(ctx, Value{mutation.Value})
+		if isConflict(err) {
+			t.readConflict = err
+		}
 		if err != nil {
 			return Object{}, err
 		}
@@ -141,9 +144,8 @@ func (t *Tx) recordBufferedRead(key string, read bufferedRead) {
 
 // requireBaseVersion conditions the transaction on the committed object under the reads of key's uncommitted state.
 func (t *Tx) requireBaseVersion(key string) {
-	if version := t.bufferedReads[key].baseVersion; version != 0 && t.recordVersion(key, version) != nil {
-		// Another version has been read since, so this condition fails the commit.
-		t.transaction.Conditions = append(t.transaction.Conditions, IfVersion(key, version))
+	if version := t.bufferedReads[key].baseVersion; version != 0 {
+		_ = t.recordVersion(key, version) // Commit returns the conflict.
 	}
 }
 
