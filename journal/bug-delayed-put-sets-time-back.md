@@ -12,3 +12,10 @@
 - **Not solved:** A delayed write of the Go client or a mount, an S3 write with an unknown outcome or whose second commit fails, and a read between
   the two commits. That needs an execution rule that raises the time, and so a new cluster version. It would also break the documented
   `Transaction.WallTime`, on which ETags and mounts rely. `TestDelayedWriteOfOtherInterfaceHasTheTimeOfItsCommit` is expected to fail.
+
+## The 304 after a delayed write of another interface
+
+The history tester (a model) showed it with the Go client, in `s3_delayed_write_answers_not_modified`. A GET now estimates the time of the commit
+from the version's age in log time. If that is a second or more after `Last-Modified`, a date between the two gets 200
+(`TestDelayedWriteIsModifiedSinceADateBeforeItsCommit`). Only dates within 20 s after `Last-Modified` are affected. The estimate drifts with
+the log's clock, which can give an old object a needless 200, or the 304 again. `Last-Modified` itself still goes back.

@@ -131,6 +131,9 @@ func Open(path string) (*Client, error) {
 	return New(config)
 }
 
+// GetLogTime estimates the version that a commit would get now.
+func (c *Client) GetLogTime(ctx context.Context) (Version, error) { return c.pool.getLogTime(ctx) }
+
 // Close releases the connections. Requests in flight fail.
 func (c *Client) Close() error {
 	c.pool.close()

@@ -20,9 +20,6 @@ func (o *Object) GetLayout() Value { return Value{o.layout} }
 // GetSegments exposes a value so that a test can alter its tickets.
 func (v Value) GetSegments() clientwire.Value { return v.segments }
 
-// GetLogTime makes the client learn log time now.
-func (c *Client) GetLogTime(ctx context.Context) (Version, error) { return c.pool.getLogTime(ctx) }
-
 // TakeFetchSlots makes every large fetch wait until the result is called.
 func (c *Client) TakeFetchSlots(ctx context.Context) (release func(), _ error) {
 	return func() { c.fetchSlots.Release(maxFetchCount) }, acquireTransfer(ctx, c.fetchSlots, maxFetchCount, false)

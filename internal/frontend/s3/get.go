@@ -58,6 +58,9 @@ func (r *request) getObject() error {
 	record := getContentRecord(&stored.Info)
 	r.setETag(record.etag)
 	r.setLastModified(&stored.Info)
+	if r.isCommittedAfterDate(&stored.Info) {
+		r.Header.Del("If-Modified-Since")
+	}
 	if err := checkReadPreconditions(r.Header, "", &stored.Info, record.etag, codeNotModified); err != nil {
 		return err
 	}

@@ -1,9 +1,11 @@
 package s3
 
 import (
+	"net/http"
 	"time"
 
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/timeouts"
 	"tierstore.example/tierstore/internal/clientcore"
 )
 
@@ -30,4 +32,21 @@ func (r *request) refreshLastModified(wallTime int64) error {
 		r.receipt.changeTime = now
 	}
 	return err
+}
+
+// isCommittedAfterDate reports whether a delayed write has committed info after the date in If-Modified-Since,
+// although its Last-Modified is earlier. It estimates the time of the commit from the age of the version.
+func (r *request) isCommittedAfterDate(info *clientcore.Info) bool {
+	text := r.Header.Get("If-Modified-Since")
+	if text == "" {
+		return false
+	}
+	date, err := http.ParseTime(text)
+	lastModified := time.Unix(0, getLastModified(info))
+	if err != nil || !date.After(lastModified) || date.Sub(lastModified) > timeouts.UnknownOutcome {
+		return false
+	}
+	now, err := r.store.GetLogTime(r.Context())
+	commitTime := time.Now().Add(info.Version.GetLogTime() - now.GetLogTime())
+	return err != nil || commitTime.Sub(lastModified) >= lastModifiedResolution && commitTime.Add(lastModifiedResolution).After(date)
 }

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"context"
+	"net/http"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
 	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
@@ -51,4 +53,15 @@ func TestDelayedWriteOfOtherInterfaceHasTheTimeOfItsCommit(t *testing.T) {
 	require.NoError(t, err)
 	actual := e.headObject("key").LastModified.Unix()
 	expectedfailure.Run(t, "Last-Modified goes back", func(t require.TestingT) { require.GreaterOrEqual(t, actual, resumeTime.Load()) })
+}
+
+func TestDelayedWriteIsModifiedSinceADateBeforeItsCommit(t *testing.T) {
+	e, start := startEndpoint(t), time.Now().Add(-6*time.Second)
+	mutations := []clientcore.Mutation{clientcore.Put("bucket/key", clientcore.Value{})}
+	_, err := e.store.Commit(t.Context(), clientcore.Transaction{WallTime: start.UnixNano(), Mutations: mutations})
+	require.NoError(t, err)
+	for offset, expected := range map[time.Duration]int{0: http.StatusNotModified, 3 * time.Second: http.StatusOK, time.Hour: http.StatusNotModified} {
+		date := start.Add(offset).UTC().Format(http.TimeFormat)
+		requireResponse(t, e.newSignedRequest(http.MethodGet, "/bucket/key", emptySHA256, nil, "If-Modified-Since", date), expected, "")
+	}
 }
