@@ -8,4 +8,4 @@
 - **Tests.** `TestReadSkipsCopyWithDamagedLength` and `TestDamagedLengthInFileNameIsCorrected`.
 - **Cost.** One more lookup in the index for each block that is checked.
 - **Rejected.** Marking the copy as damaged: its repair would fetch the damaged length, and store a truncated copy with valid checksums.
-- **What remains,** by reading. An empty node that is offered the short length before the rename stores a truncated copy. Reads skip it and the holders do not count it, but no repair replaces it.
+- **Truncated copies.** An empty node that is offered the short length before the rename stores one. An offer of a greater length replaces it; `TestTruncatedCopyWithValidChecksumsIsReplaced`.

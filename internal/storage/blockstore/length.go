@@ -7,32 +7,37 @@ import (
 	"tierstore.example/tierstore/internal/base/diskio"
 )
 
-// checkLength reports whether the local copy of expected, if any, is at least as long. No checksum covers the
-// length in a file's name, so a copy whose content fits the length that another holder names is renamed.
-func (d *disk) checkLength(expected BlockInfo) bool {
+// hasWholeBlock reports whether the disk has an intact copy of at least expected.Length bytes.
+func (d *disk) hasWholeBlock(expected BlockInfo) bool {
+	block, found := d.getBlock(expected.ID)
+	return found && isIntact(&block) && block.Length >= expected.Length
+}
+
+// correctLength renames the local copy of expected if its content fits the length that
+// another holder names, and not its own. No checksum covers the length in a file's name.
+func (d *disk) correctLength(expected BlockInfo) {
 	if block, found := d.getBlock(expected.ID); !found || expected.Length == 0 || block.Length == expected.Length {
-		return true
+		return
 	}
 	defer d.stalls.StartOperation(writeStallTimeout)()
 	defer d.lockName(expected.ID).Unlock()
 	block, _ := d.getBlock(expected.ID)
 	// Lengths that differ only by trailing zeros both fit, and the longer one serves every read.
 	if block.Length >= expected.Length && d.fitsLength(block.BlockInfo, block.Length) {
-		return true
+		return
 	}
 	if !d.fitsLength(block.BlockInfo, expected.Length) {
-		return false
+		return
 	}
 	// The rename is not synced: the holders check again after a restart.
 	if d.fs.Rename(d.getGenerationPath(block.BlockInfo, block.generation), d.getGenerationPath(expected, block.generation)) != nil {
-		return false
+		return
 	}
 	d.files.Forget(block.BlockInfo)
 	d.mutex.Lock()
 	d.setEntry(localBlock{BlockInfo: expected, storedAt: time.Now(), generation: block.generation})
 	d.mutex.Unlock()
 	d.markSuspect()
-	return true
 }
 
 // fitsLength reports whether the file of indexed has the intact frames of length bytes, and only padding after them.

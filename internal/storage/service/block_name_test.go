@@ -5,7 +5,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"tierstore.example/tierstore/internal/base/diskio"
 )
 
 func TestDamagedLengthInFileNameIsCorrected(t *testing.T) {
@@ -19,6 +22,22 @@ func TestDamagedLengthInFileNameIsCorrected(t *testing.T) {
 			c.checkSoleCopies(blocks)
 		})
 	}
+}
+
+// An empty node stores such a copy if a holder offers it a damaged length.
+func TestTruncatedCopyWithValidChecksumsIsReplaced(t *testing.T) {
+	const frameCount, chunkSize, frameSize = 100, 1024, 1028
+	c := startCluster(t, 1, nil)
+	blocks, node := c.writeBlocks(c.nodes[0], 1, 300000), c.nodes[1]
+	c.waitUntilSettled(blocks)
+	path := findBlockFile(node, blocks[0].getID())
+	require.NoError(t, vfs.LimitedCopy(node.fs, path, path+".short", frameCount*frameSize))
+	require.NoError(t, node.fs.Rename(path+".short", path))
+	require.NoError(t, diskio.SyncDirectory(node.fs, node.fs.PathDir(path)))
+	damageLength(c, node, path, frameCount*chunkSize)
+	c.waitUntil("the copy is replaced", func() bool { return node.GetStatus().RepairedBlocks > 0 })
+	require.Equal(t, path, findBlockFile(node, blocks[0].getID()))
+	c.checkSoleCopies(blocks)
 }
 
 func TestReadSkipsCopyWithDamagedLength(t *testing.T) {
