@@ -3,6 +3,9 @@
 - **Found by** the mount tester (a model). Script: `earlier_write_overwrites_view_commit`.
 - **Symptom.** With one thread and no fault, `held` and then `sold to Ada` gave `held to Ada`.
 - **Cause.** Views ignored the write buffers of their mount.
-- **Fix.** Those commit before a view's lookup of the file, and before its commit of a change.
-- **Test.** `TestViewFollowsEarlierWritesOfItsMount`.
-- **Cost.** One commit for each such file. A view that reads and changes a file conflicts with a local write in between.
+- **Fix.** Those commit before a view's lookup of the file, also of a new one (`new_file_write_overwrites_view_commit`). A later write is
+  concurrent with the view, and is ordered after it.
+- **Tests.** `TestViewFollowsEarlierWritesOfItsMount`, `TestViewCommitsNoLaterAppendAndNoPartOfRewrite`.
+- **What failed,** as a tester of the fix (a model) showed. Committing them before the view's commit too starved every view beside a local
+  appender (`view_append_starves_beside_local_appender`), and exposed half a rewrite (`failed_view_exposes_partial_rewrite`).
+- **Cost.** One commit for each such file. A file that was created without `O_TRUNC` can become visible before its close.

@@ -5,5 +5,6 @@
 - **Cause.** `GetFence` returned the fence of the process group without looking at inherited locks.
 - **Fix.** While the mount has a lost lock, it looks at them too.
 - **Tests.** `TestOwnLockDoesNotUnfenceHolderOfLostLock`, `TestChildOfFormerHolderCanTakeSameLock`.
-- **What failed.** The first version also refused a child that had taken the same lock anew. An exclusive lock of the whole file now replaces an ancestor's.
+- **What failed.** The first version also refused a child that had taken the same lock anew. An exclusive lock of the whole file now replaces an ancestor's,
+  but only one of its own kind (`fcntl_lock_unfences_holder_of_lost_flock`).
 - **Cost.** While a lost lock is not unlocked, the writes of other holders read their callers' descriptors.

@@ -9,3 +9,5 @@
 - **Cost.** In such a directory, a lookup after a `stat` reads `/proc/PID/mountinfo`.
 - **Limit.** In a mount's first second, an `open` of the covered file from another namespace can still detach it.
 - **Rejected.** Private nodes by file instead of by directory, which would repeat the race of the first transfer for every file.
+- **Open.** A rewrite of the covered file beside a reader still needs a new node (`rewrite_of_covered_file_detaches_bind_mount`,
+  `TestRewriteOfOpenFileKeepsBindMountOnIt`). Keeping the node there gave its mappers `SIGBUS` (`rewrite_of_covered_file_kills_mapper`).

@@ -118,7 +118,7 @@ func (fs *fileSystem) readFile(r *request) error {
 	err = fs.readWithoutPages(r, open.node, h, input)
 	if locks := fs.volume.locks; err == nil && locks.HasLocks() {
 		_, fileID := h.file.Load().getLocation()
-		return locks.CheckRead(r, fileID, h, input.LockOwner)
+		return locks.CheckRead(r, fileID)
 	}
 	return err
 }

@@ -236,7 +236,7 @@ func (v *volume) reopenPending(r *request, pending *file, flags uint32) (descrip
 	return nil, found, nil
 }
 
-// joinPendingFile returns nil if the caller must open the committed file.
+// joinPendingFile returns nil if the file has been committed meanwhile.
 func (v *volume) joinPendingFile(r *request, at address, pending *file, flags uint32) (descriptor, error) {
 	isPending, err := pending.waitForWriter(r, r.Pid, isWritable(flags) && pending.isNew)
 	if err != nil || !isPending && !pending.isUnlinked() {
@@ -247,8 +247,7 @@ func (v *volume) joinPendingFile(r *request, at address, pending *file, flags ui
 		return nil, err
 	}
 	defer f.mutex.unlock()
-	// An appender commits a rewrite before its first write, and so does not share its failure.
-	if !f.isPending || f.writeBuffer == nil || isAppending(flags) && !f.isNew && !f.isUnlinked() {
+	if !f.isPending || f.writeBuffer == nil {
 		return nil, nil
 	}
 	info := f.writeBuffer.getInfo(f.getPublishedInfo())

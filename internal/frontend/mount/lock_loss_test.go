@@ -39,7 +39,13 @@ func (m *testMount) startJob(script string) (resume func() string) {
 func TestOwnLockDoesNotUnfenceHolderOfLostLock(t *testing.T) {
 	a, b, _ := startMounts(t)
 	a.runShell("touch lock inner")
-	resume := a.startJob(`flock lock timeout 60 bash -c 'echo; read; exec 7< inner; flock 7; mkdir late; echo'`)
+	resume := a.startJob(`flock lock timeout 60 python3 -uc '
+import fcntl, os
+print(); input()
+fcntl.flock(inner := open("inner"), fcntl.LOCK_EX)
+fcntl.lockf(outer := open("lock", "r+"), fcntl.LOCK_EX)
+try: print(os.mkdir("late"))
+except OSError as error: print(error)'`)
 	a.takeOverLock(b, "lock")
 	require.Contains(t, resume(), "No locks available")
 	b.expectAbsent("late")
@@ -64,7 +70,11 @@ func TestLostLockFailsReadsAndLockCallsOfItsHolder(t *testing.T) {
 	expectErrno(t, "read under flock", getError(readAt(holder, 0, 3)), unix.ENOLCK)
 	expectErrno(t, "read under the process's lock", getError(readAt(secondConnection, 0, 3)), unix.ENOLCK)
 	expectErrno(t, "repeated flock", flock(holder, unix.LOCK_EX|unix.LOCK_NB), unix.ENOLCK)
-	expectErrno(t, "upgrade", lockBytes(connection, unix.F_WRLCK, 100, 1), unix.ENOLCK)
+	expectErrno(t, "read through a new descriptor", getError(os.ReadFile(a.getPath("f"))), unix.ENOLCK)
+	// SQLite takes ENOLCK from a lock call for contention, and would retry its COMMIT without end.
+	check(t, lockBytes(connection, unix.F_WRLCK, 100, 1))
+	expectErrno(t, "commit after an upgrade", os.Mkdir(a.getPath("late"), 0o755), unix.ENOLCK)
+	check(t, flock(holder, unix.LOCK_UN))
 	check(t, lockBytes(connection, unix.F_UNLCK, 0, 0))
 	check(t, lockBytes(connection, unix.F_WRLCK, 100, 1))
 	expectRead(t, secondConnection, 0, 3, "old")

@@ -197,6 +197,7 @@ func serve(config Config, connection *fusedevice.Connection, restore func(*fileS
 		go ServeMetrics(ctx, config.MetricsAddress, fs.collectMetrics)
 	}
 	m := &mounted{fs: fs, done: make(chan error, 1)}
+	go v.runInBackground("look up the root", v.lookUpRoot)
 	go fs.runCleanup()
 	go fs.runMappedRetention()
 	go fs.watchSizes()

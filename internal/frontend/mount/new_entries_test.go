@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/clientcore/clienttest"
 	"tierstore.example/tierstore/internal/test/expectedfailure"
 	"tierstore.example/tierstore/mountfs"
 )
@@ -56,4 +57,13 @@ func TestCreateInDeletedRootFailsAfterWorkerCrash(t *testing.T) {
 	must(store.Apply(t.Context(), clientcore.Delete(a.prefix)))
 	m.crashWorker()
 	require.ErrorIs(t, os.WriteFile(m.getPath("late"), nil, 0o644), unix.ENOENT)
+}
+
+func TestNewWorkerLearnsOfRoot(t *testing.T) {
+	v := &volume{ctx: t.Context(), client: clienttest.New(t), prefix: "volume/"}
+	for _, isExpected := range []bool{false, true} {
+		check(t, v.lookUpRoot(backgroundTask{v.ctx}))
+		require.Equal(t, isExpected, v.hasSeenRoot.Load())
+		must(v.client.PutBytes(v.ctx, "volume/f", nil))
+	}
 }

@@ -12,6 +12,18 @@ import (
 // The prefix of a volume need not exist, and the first create makes it. Once it has existed,
 // a create must not bring it back after a removal or rename.
 
+// lookUpRoot gives a new worker what its predecessor may have seen.
+func (v *volume) lookUpRoot(w waiter) error {
+	if v.prefix == "" || v.hasSeenRoot.Load() {
+		return nil
+	}
+	results, err := v.client.ReadMany(w.GetContext(), clientcore.ReadRequest{Key: v.prefix})
+	if err == nil && results[0].Exists() {
+		v.hasSeenRoot.Store(true)
+	}
+	return err
+}
+
 // requireRoot returns the conditions that mutations need in addition to those on their other directories.
 func (v *volume) requireRoot(mutations []clientcore.Mutation) []clientcore.Condition {
 	if v.prefix == "" || !v.hasSeenRoot.Load() || !slices.ContainsFunc(mutations, func(mutation clientcore.Mutation) bool {

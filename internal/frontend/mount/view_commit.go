@@ -20,9 +20,6 @@ func (t *transactionTree) commit(r *request) error {
 	if err == nil {
 		fence, err = t.volume.locks.GetFence(r)
 	}
-	if err == nil {
-		err = t.commitEarlierWrites(r)
-	}
 	targets := getCommitTargets(transaction.Mutations)
 	if err == nil {
 		err = t.volume.cancelUndecidedCommits(r, targets...)

@@ -1,59 +1,57 @@
 package mount
 
-import "slices"
+import (
+	"errors"
+	"slices"
 
-// A view reads and changes committed state. The earlier in-place writes of its mount commit
-// first, or else the view would miss them and they would land on top of its commit.
+	"golang.org/x/sys/unix"
+)
 
-// findWrittenFiles returns the open files that have uncommitted changes of fileID, except rewrites.
-func (v *volume) findWrittenFiles(fileID uint64) (files []*file) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	for _, f := range v.files[fileID] {
-		if f.isDirty.Load() && !f.isPrivate {
-			files = append(files, f)
-		}
+// A view reads and changes committed state. The in-place writes of its mount commit before its lookup of
+// their file, or else the view would miss them and they would land on top of its commit. Later ones are
+// concurrent with the view.
+
+// precedesView reports whether the changes of f must commit before the thread's view uses the file. A rewrite
+// must not be exposed in part. Another process's appends overwrite nothing, and their commits would starve views.
+func (f *file) precedesView(threadID uint32) bool {
+	keptSize := f.writeBufferSize.keptSize.Load()
+	if keptSize != notTruncated || f.writeBufferSize.size.Load() > 0 {
+		return keptSize != 0
 	}
-	return files
-}
-
-// commitOrDropFiles returns an error only if the writes of a file are still due. Its writers report a loss.
-func commitOrDropFiles(w waiter, files []*file) error {
-	for _, f := range files {
-		if err := f.lockAndCommit(w); isTransient(err) {
-			return err
-		}
-	}
-	return nil
+	f.volume.mutex.Lock()
+	handles := slices.Clone(f.handles)
+	f.volume.mutex.Unlock()
+	return slices.ContainsFunc(handles, func(h *handle) bool {
+		return h.hasBufferedChanges.Load() && isSameProcess(threadID, h.openerThreadID)
+	})
 }
 
 // fetchPathForView is fetchPath after the commit of the file's in-place writes.
 func (v *volume) fetchPathForView(r *request, path string, isProbablyFile bool) (*cachedRecord, error) {
 	current, err := v.fetchPath(r, path, isProbablyFile)
-	if err != nil || isDirectoryKey(current.Key) {
+	var fileID uint64
+	if err == nil && !isDirectoryKey(current.Key) {
+		fileID = current.FileID
+	} else if !errors.Is(err, unix.ENOENT) {
 		return current, err
 	}
-	// A lookup must not expose a part of the content that follows an ftruncate to zero.
-	files := slices.DeleteFunc(v.findWrittenFiles(current.FileID), func(f *file) bool { return f.writeBufferSize.keptSize.Load() == 0 })
+	files := slices.DeleteFunc(v.findDirtyFiles(path, fileID), func(f *file) bool { return !f.precedesView(r.Pid) })
 	switch {
 	case len(files) == 0:
-		return current, nil
+		return current, err
 	case r.State != nil:
 		return nil, new(missError)
 	}
-	if err := commitOrDropFiles(r, files); err != nil {
-		return nil, err
-	}
-	return v.fetchPath(r, path, isProbablyFile)
-}
-
-// commitEarlierWrites precedes the commit of t. It requires t.mutex.
-func (t *transactionTree) commitEarlierWrites(r *request) error {
-	var files []*file
-	for _, observed := range t.objects {
-		if observed.base.Version != 0 && (observed.writeBuffer != nil || observed.isDeleted) {
-			files = append(files, t.volume.findWrittenFiles(observed.base.FileID)...)
+	for _, f := range files {
+		if f.isNew && !f.isOpenedInSequenceWith(r.Pid) {
+			if _, err := f.waitForWriter(r, r.Pid, false); err != nil {
+				return nil, err
+			}
+		}
+		// After any other failure the writers report a loss.
+		if err := f.lockAndCommit(r); isTransient(err) {
+			return nil, err
 		}
 	}
-	return commitOrDropFiles(r, files)
+	return v.fetchPath(r, path, isProbablyFile)
 }

@@ -10,24 +10,34 @@ import (
 
 func TestViewFollowsEarlierWritesOfItsMount(t *testing.T) {
 	a, b, _ := startMounts(t)
-	a.write("seat", "free")
-	opened := a.open("seat", unix.O_WRONLY)
-	writeAt(t, opened, 0, "held!")
-	view := a.begin("reading")
-	view.expectContent("seat", "held!")
-	view.write("seat", "sold to Ada")
-	check(t, view.commit())
-	check(t, opened.Sync())
-	b.expectContent("seat", "sold to Ada")
+	a.write("existing", "free")
+	for _, name := range []string{"existing", "new"} {
+		opened := a.open(name, unix.O_WRONLY|unix.O_CREAT)
+		writeAt(t, opened, 0, "held!")
+		view := a.begin(name)
+		view.expectContent(name, "held!")
+		view.write(name, "sold to Ada")
+		check(t, view.commit())
+		check(t, opened.Close())
+		b.expectContent(name, "sold to Ada")
+	}
+}
 
-	view = a.begin("writing")
-	descriptor := must(unix.Open(view.getPath("seat"), unix.O_WRONLY|unix.O_CLOEXEC, 0))
-	writeAt(t, opened, 0, "held")
-	must(unix.Write(descriptor, []byte("sold to Bob")))
-	check(t, unix.Close(descriptor))
-	check(t, view.commit())
-	check(t, opened.Close())
-	b.expectContent("seat", "sold to Bob")
+func TestViewCommitsNoLaterAppendAndNoPartOfRewrite(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.runShell("printf old | tee log > f")
+	log, rewrite := a.open("log", unix.O_WRONLY|unix.O_APPEND), a.open("f", unix.O_WRONLY)
+	check(t, rewrite.Truncate(0))
+	writeAt(t, rewrite, 0, "first half;")
+	waitUntil(t, "a view commits before the write-back", func() bool {
+		view := a.begin("t")
+		must(os.Stat(view.getPath("log")))
+		view.patch("log", 0, "new")
+		view.write("f", "whole")
+		must(log.WriteString("record;"))
+		return view.commit() == nil
+	})
+	b.expectContent("f", "whole")
 }
 
 func TestViewRenamesFileAfterLargeRewrite(t *testing.T) {

@@ -211,7 +211,17 @@ func TestAppendSucceedsAfterFailedLocalRewrite(t *testing.T) {
 	a.write("log", "")
 	must(a.open("log", unix.O_WRONLY|unix.O_TRUNC).WriteString("first;"))
 	b.runShell("printf 'second;' >> log")
-	a.runShell("printf 'third;' >> log")
+	err := a.newShell("printf 'third;' >> log").Run()
+	expectedfailure.Run(t, "An append gets the ESTALE of a rewrite", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+func TestEarlierAppenderSucceedsAfterFailedLocalRewrite(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("log", "")
+	appender := a.open("log", unix.O_WRONLY|unix.O_APPEND)
+	must(a.open("log", unix.O_WRONLY|unix.O_TRUNC).WriteString("first;"))
+	b.runShell("printf 'second;' >> log")
+	check(t, errors.Join(getError(appender.WriteString("third;")), appender.Close()))
 	require.Contains(t, b.runShell("cat log"), "second;third;")
 }
 

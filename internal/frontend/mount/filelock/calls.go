@@ -102,33 +102,32 @@ func waitForObstacle(r *request, blocking *obstacle, isBlocking bool) error {
 	return clock.SleepUnlessWoken(r.GetContext(), delay, blocking.changed)
 }
 
-// CheckRead follows a read of a file through descriptor, by the process that has the fcntl lock owner.
-// It returns ENOLCK if a lock of either on that file has been lost, since others may have written meanwhile.
-func (m *Manager) CheckRead(w waiter, fileID uint64, descriptor Descriptor, owner uint64) error {
-	f := m.findFile(fileID)
-	if f == nil {
+// CheckRead follows a read of a file. It returns ENOLCK if the thread's lock on that
+// file has been lost, since others may have written meanwhile.
+func (m *Manager) CheckRead(r *request, fileID uint64) error {
+	if !m.hasExpiredLock(fileID) {
 		return nil
 	}
-	var expired *session
-	m.mutex.Lock()
-	if index := slices.IndexFunc(f.locks, func(held lockRange) bool {
-		isHeld := held.holder.descriptor == descriptor && held.holder.isInheritable || !held.isFlock && held.owner == owner
-		return isHeld && !held.holder.fence.session.isValid()
-	}); index >= 0 {
-		expired = f.locks[index].holder.fence.session
+	fence, err := m.GetFence(r)
+	if fence != nil && !fence.session.isLost.Load() {
+		_, err = m.getSession(r)
 	}
-	m.mutex.Unlock()
-	if expired == nil {
-		return nil
-	}
-	var err error
-	if !expired.isLost.Load() {
-		_, err = m.getSession(w)
-	}
-	if expired.isLost.Load() {
+	if fence.IsLost() {
 		return unix.ENOLCK
 	}
 	return err
+}
+
+func (m *Manager) hasExpiredLock(fileID uint64) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, origin := range m.lostFences {
+		if origin.fileID == fileID {
+			return true
+		}
+	}
+	f := m.files[fileID]
+	return f != nil && slices.ContainsFunc(f.locks, func(held lockRange) bool { return !held.holder.fence.session.isValid() })
 }
 
 // HasLocks reports whether any file has locks or lock calls.

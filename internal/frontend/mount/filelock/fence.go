@@ -100,16 +100,15 @@ func (m *Manager) GetFence(r *request) (*Fence, error) {
 		return nil, nil
 	}
 	var fences []*Fence
-	var ownFileIDs []uint64
-	if fence := m.getGroupFence(getProcessGroup(r.Pid)); fence != nil {
+	fence := m.getGroupFence(getProcessGroup(r.Pid))
+	if fence != nil {
 		if fence.session.isLost.Load() || !m.hasLostFence() {
 			return fence, nil
 		}
-		fences, ownFileIDs = append(fences, fence), m.listExclusiveFiles(fence)
+		fences = append(fences, fence)
 	}
 	origins := m.getLockOrigins(fences)
-	// A process that has locked a whole file itself does not rely on an ancestor's lock of that file.
-	maps.DeleteFunc(origins, func(origin lockOrigin, _ bool) bool { return slices.Contains(ownFileIDs, origin.fileID) })
+	maps.DeleteFunc(origins, func(origin lockOrigin, _ bool) bool { return fence != nil && m.replacesLock(fence, origin) })
 	fences, err := m.appendOriginFences(r, fences, origins)
 	if len(fences) == 0 {
 		return nil, err
@@ -117,18 +116,15 @@ func (m *Manager) GetFence(r *request) (*Fence, error) {
 	return fences[max(0, slices.IndexFunc(fences, func(f *Fence) bool { return f.session.isLost.Load() }))], nil
 }
 
-// listExclusiveFiles returns the IDs of the files on which the group of fence has an exclusive lock of every byte.
-func (m *Manager) listExclusiveFiles(fence *Fence) (fileIDs []uint64) {
+// replacesLock reports whether the group of fence has locked the whole file of origin exclusively, with
+// the same kind of lock. It then does not rely on that of an ancestor.
+func (m *Manager) replacesLock(fence *Fence, origin lockOrigin) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for fileID, f := range m.files {
-		if slices.ContainsFunc(f.locks, func(held lockRange) bool {
-			return held.holder.fence == fence && held.isExclusive && held.start == 0 && held.end >= math.MaxInt64
-		}) {
-			fileIDs = append(fileIDs, fileID)
-		}
-	}
-	return fileIDs
+	f := m.files[origin.fileID]
+	return f != nil && slices.ContainsFunc(f.locks, func(held lockRange) bool {
+		return held.holder.fence == fence && held.isFlock != origin.isFcntl && held.isExclusive && held.start == 0 && held.end >= math.MaxInt64
+	})
 }
 
 // CheckFence returns ENOLCK if the thread is the holder of a lost lock.

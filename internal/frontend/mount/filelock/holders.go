@@ -13,6 +13,8 @@ type lockOrigin struct {
 	// processID took the lock, and is zero after a crash of the worker.
 	processID, openerThreadID uint32
 	isInheritable             bool
+	// isFcntl is false after a crash of the worker.
+	isFcntl bool
 }
 
 // getLockOrigins omits the locks of the fences in excluded.
@@ -28,7 +30,7 @@ func (m *Manager) getLockOrigins(excluded []*Fence) map[lockOrigin]bool {
 	for fileID, f := range m.files {
 		for _, held := range f.locks {
 			holder := held.holder
-			addOrigin(lockOrigin{holder.fence, fileID, holder.processID, holder.descriptor.GetOpenerThreadID(), holder.isInheritable})
+			addOrigin(lockOrigin{holder.fence, fileID, holder.processID, holder.descriptor.GetOpenerThreadID(), holder.isInheritable, !held.isFlock})
 		}
 	}
 	for _, origin := range m.lostFences {

@@ -313,9 +313,9 @@ func (m *Manager) tryLock(r *request, f *lockedFile, call *queuedCall, requested
 		}
 		requested.sessionID = s.id
 		if slices.ContainsFunc(f.locks, func(held lockRange) bool {
-			return held.sessionID != s.id && held.owner == requested.owner && held.isFlock == requested.isFlock
+			return held.sessionID != s.id && held.owner == requested.owner && held.isFlock && requested.isFlock
 		}) {
-			// A success would tell the owner that it has held its lock throughout.
+			// A wait would free the lost lock, and so its fence. That of an fcntl lock stays.
 			return nil, unix.ENOLCK
 		}
 		blocking, tables, err := m.findObstacle(r, f, call, requested)
