@@ -11,7 +11,8 @@
 - **Fix.** Every map update already carried `FoundingLogTime`, so no message changes. A node without a replica discards its map when a serving replica sends one of another
   founding, and applies no delta across foundings. A replica now also sends an update to such a node if that node's version is higher, or the map lacks its incarnation.
   A node that was added after the first founding joins again.
-- **Tests.** `TestRouterAdoptsMapOfNewFounding`, whose previous map now has another founding time, and `TestUpdateOfAnotherFoundingReplacesWholeMap`. The script passed 3 of 3.
+- **Tests.** `TestRouterAdoptsMapOfNewFounding`, whose previous map now has another founding time, `TestUpdateOfAnotherFoundingReplacesWholeMap`, and
+  `TestRunningStorageNodesJoinNewFounding` on real processes. The script passed 3 of 3.
 - **Cost.** A restarted node gets an empty delta with each heartbeat until the map has its incarnation.
 - **Rejected.** Map versions that start at the founding's time would have been one line. But after an accidental second founding the old cluster's metadata nodes
   would adopt the new map, and delete their partitions.
