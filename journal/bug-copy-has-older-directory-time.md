@@ -7,3 +7,5 @@
 - **Fix:** The copy reads the sources' times with `GetDirectoryTimes`, and sets them with the restore's mutation, which keeps the ETag.
 - **Tests:** `TestCopyHasTimeOfLatestEntryOfStoredDirectory`, `TestCopyKeepsTimeOfDirectoryWithoutMode`.
 - **Cost:** For each 128 directories, one request to every partition and one read of the new markers.
+- **Regression:** The new mtime looked like a touch, and hid the copy's `x-amz-meta-mtime`. A tester (a model) showed it with
+  `copy_drops_mtime_metadata_of_directory`. The mutation now moves the content record's time too (`TestDescriptionsOfCopiedDirectoryOutlastItsNewTime`).

@@ -19,3 +19,5 @@
 - **Tests:** `TestDirectoryOfAnExistingKeyOutlastsDelete`, `TestMarkerIsDeletedAfterItsLastKey`, `TestMarkerOutlastsDeleteThatRacesWithCreation`.
 - **Cost:** One listing for each deleted marker, and one for each later deletion under a kept one. If another client deletes the last key, an
   empty directory stays. A transaction at the limit of 32,768 operations has no room for the conditions, and relies on the listing alone.
+- **A gap:** Keys that the same transaction creates did not count, so the directory lost its mode. A tester (a model) showed it with
+  `marker_delete_after_put_loses_mode`; the test is `TestMarkerKeepsItsModeForAKeyOfTheSameTransaction`.

@@ -6,4 +6,5 @@
 - **Fix:** No mutation shifts committed bytes, so `GetRange` and `Stat` read only their range, with their usual condition. One placeholder extent
   stands for the rest. A copy of the result, or a condition on its version, adds the condition on the committed version.
 - **Tests:** `TestRangeAfterPatchConditionsOnlyOnItsBytes`, `TestRangeAndCopyOfOwnWritesMatchTheCommit`.
-- **Cost:** `NewReader` of such a partial result fails outside its range. `Tx.Read` and `Tx.Get` still return a complete one.
+- **Cost:** `NewReader` of such a partial result fetches the committed ranges at its first read, and gives `ErrExpired` if the key was replaced
+  by then. In the first fix it always failed, which a tester (a model) showed with `reader_of_patched_tx_object_fails`.

@@ -97,7 +97,14 @@ func (c *Client) readMarkerDeletions(ctx context.Context, mutations []Mutation) 
 	deletions = slices.DeleteFunc(deletions, func(d markerDeletion) bool { return lastIndexes[d.marker.Key] != d.mutationIndex })
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelMarkerChecks)
+	isWritten := make(map[string]bool)
+	for key := range lastIndexes {
+		for directory := object.GetParent(key); directory != "" && !isWritten[directory] && !isDeleted(key); directory = object.GetParent(directory) {
+			isWritten[directory] = true
+		}
+	}
 	for index := range deletions {
+		deletions[index].isOccupied = isWritten[deletions[index].marker.Key]
 		group.Go(func() error { return c.readDirectoryState(ctx, &deletions[index], isDeleted) })
 	}
 	return deletions, group.Wait()

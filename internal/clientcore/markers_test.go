@@ -73,3 +73,15 @@ func TestLargestTransactionDeletesMarker(t *testing.T) {
 	require.NoError(t, getError(tx.Commit(t.Context())))
 	require.ErrorIs(t, getError(store.Stat(t.Context(), "directory/")), clientcore.ErrNotFound)
 }
+
+func TestMarkerKeepsItsModeForAKeyOfTheSameTransaction(t *testing.T) {
+	store, private := clienttest.New(t), clientcore.Attributes{Mode: 0o40700}
+	require.NoError(t, getError(store.Apply(t.Context(), clientcore.Put("private/", clientcore.Value{}).WithAttributes(private, 0))))
+	tx := store.Begin()
+	tx.Put("private/inner/file", nil)
+	tx.Delete("private/")
+	require.NoError(t, getError(tx.Commit(t.Context())))
+	info, err := store.Stat(t.Context(), "private/")
+	require.NoError(t, err)
+	require.Equal(t, private.Mode, info.Mode)
+}

@@ -1,6 +1,8 @@
 package clientcore_test
 
 import (
+	"errors"
+	"io"
 	"math/rand/v2"
 	"testing"
 
@@ -61,6 +63,9 @@ func TestRangeAndCopyOfOwnWritesMatchTheCommit(t *testing.T) {
 		offset, length := random.Int64N(40), random.Int64N(30)
 		actual, err := tx.GetRange(ctx, "key", offset, length)
 		require.NoError(t, err)
+		reader := store.NewReader(ctx, actual)
+		streamed, err := io.ReadAll(reader)
+		require.NoError(t, errors.Join(err, reader.Close()))
 		tx.Apply(clientcore.Put("copy", clientcore.CopyOf("key", actual.Info)))
 		require.NoError(t, getError(tx.Commit(ctx)))
 		objects, err := store.ReadMany(ctx, clientcore.ReadRequest{Key: "key", Offset: offset, Length: length},
@@ -68,5 +73,6 @@ func TestRangeAndCopyOfOwnWritesMatchTheCommit(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, string(objects[0].Data), string(actual.Data), "round %d", round)
 		require.Equal(t, string(objects[1].Data), string(objects[2].Data), "round %d", round)
+		require.Equal(t, string(objects[1].Data), string(streamed), "round %d", round)
 	}
 }

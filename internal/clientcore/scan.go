@@ -67,13 +67,7 @@ func (s *scanSession) runScan(ctx context.Context, visit func(Object) error) (ha
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer s.spool.closeFile()
-	defer func() {
-		// Readers that stay open have no grace period left once the hold ends. Without ScanStop
-		// the node ends it after ScanIdleTimeout, which leaves time for their next renewals.
-		if !hasVisited || s.client.retainBlocks(ctx) == nil {
-			s.sendAction(s.node, clientwire.ScanStop)
-		}
-	}()
+	defer func() { s.stopSession(ctx, hasVisited) }()
 	go s.sendKeepAlives(ctx, scanKeepAliveInterval)
 	for !s.isComplete {
 		if err := s.fillSpool(ctx); err != nil {
@@ -91,6 +85,21 @@ func (s *scanSession) runScan(ctx context.Context, visit func(Object) error) (ha
 		}
 	}
 	return hasVisited, nil
+}
+
+// stopSession first retains the blocks of open readers, which have no grace period left once the hold ends.
+// If that fails, the node ends the session after ScanIdleTimeout, which leaves time for their next renewals.
+func (s *scanSession) stopSession(ctx context.Context, hasVisited bool) {
+	tryStop := func(ctx context.Context) bool {
+		isRetained := !hasVisited || s.client.retainBlocks(ctx) == nil
+		if isRetained {
+			s.sendAction(s.node, clientwire.ScanStop)
+		}
+		return isRetained
+	}
+	if !tryStop(ctx) {
+		go tryStop(s.client.pool.ctx)
+	}
 }
 
 // fillSpool fetches pages until the last one, or until the spool is full.

@@ -15,6 +15,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object/objecttest"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
+	"tierstore.example/tierstore/internal/rpc/clientwire"
 	"tierstore.example/tierstore/internal/storage/maintenance"
 	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
@@ -136,4 +137,22 @@ func TestReaderOfAScanRetainsItsBlocksBeforeTheHoldEnds(t *testing.T) {
 	defer reader.Close()
 	_, isRetained := cluster.Storage.RetainedBlocks.Load(block)
 	require.True(t, isRetained)
+}
+
+func TestCanceledScanWithOpenReaderEndsItsSession(t *testing.T) {
+	store := clienttest.New(t)
+	putObject(t, store, "key", objecttest.GenerateBytes(1, 1<<20))
+	reader, err := store.OpenReader(t.Context(), "key")
+	require.NoError(t, err)
+	defer reader.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	start := time.Now()
+	_, err = store.Scan(ctx, "key", func(clientcore.Object) error { cancel(); return ctx.Err() })
+	require.ErrorIs(t, err, context.Canceled)
+	waitUntil(t, "the hold is released", func() bool {
+		page, err := store.List(t.Context(), clientcore.ListRequest{Prefix: maintenance.HoldPrefix, After: maintenance.HoldPrefix})
+		return err == nil && len(page.Entries) == 0
+	})
+	require.Less(t, time.Since(start), clientwire.ScanIdleTimeout)
 }

@@ -90,8 +90,7 @@ func (t *Tx) readBuffered(ctx context.Context, request *ReadRequest, indexes []i
 		read := bufferedRead{mutationCount: len(indexes), baseVersion: committed.Version}
 		if isComplete {
 			data, _ := record.Value.GetBytes()
-			result.layout = Bytes(data).segments
-			read.content = result.layout
+			read.content = Bytes(data).segments
 		} else {
 			read.content = convertExtents(record.Value, CopyOf(request.Key, committed.Info)).segments
 		}
@@ -99,7 +98,7 @@ func (t *Tx) readBuffered(ctx context.Context, request *ReadRequest, indexes []i
 		// No mutation shifts committed bytes, so the range needs only those that were read.
 		known := Concat(Zeros(committed.offset), Bytes(committed.Data))
 		data, _ := convertExtents(record.Value.Slice(start, length), known).segments.GetExtents().GetBytes()
-		result.Info, result.Data = record.Info, slices.Clone(data)
+		result.Info, result.Data, result.layout = record.Info, slices.Clone(data), read.content
 	}
 	return result, nil
 }

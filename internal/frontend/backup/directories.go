@@ -146,7 +146,7 @@ func (r *restorer) restoreDirectoryTimes(ctx context.Context) error {
 		group.Go(func() error {
 			mutations, wallTime := make([]clientcore.Mutation, len(chunk)), time.Now().UnixNano()
 			for index, directory := range chunk {
-				mutations[index] = s3.NewModifyTimeMutation(directory.key, &directory.attributes, wallTime)
+				mutations[index] = s3.NewModifyTimeMutation(directory.key, &directory.attributes, directory.attributes.ModifyTime, wallTime)
 			}
 			return retryTransient(ctx, r.client, chunk[0].key, func() error {
 				_, err := r.client.Commit(ctx, clientcore.Transaction{Mutations: mutations, WallTime: wallTime})

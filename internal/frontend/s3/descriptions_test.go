@@ -65,3 +65,19 @@ func TestCopiedSyncStateIsOmitted(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, map[string]string{"author": "Ada"}, e.headObject("copy").Metadata)
 }
+
+func TestDescriptionsOfCopiedDirectoryOutlastItsNewTime(t *testing.T) {
+	e := startEndpoint(t)
+	input := newPutInput("source/", "")
+	input.Metadata = map[string]string{"mtime": "1"}
+	_, err := e.PutObject(t.Context(), input)
+	require.NoError(t, err)
+	_, err = e.store.Copy(t.Context(), "bucket/source/", "bucket/copy/")
+	require.NoError(t, err)
+	info, err := e.store.Stat(t.Context(), "bucket/copy/")
+	require.NoError(t, err)
+	mutations := []clientcore.Mutation{NewModifyTimeMutation("bucket/copy/", &info.Attributes, 2, 3)}
+	_, err = e.store.Commit(t.Context(), clientcore.Transaction{Mutations: mutations, WallTime: 3})
+	require.NoError(t, err)
+	require.Equal(t, input.Metadata, e.headObject("copy/").Metadata)
+}

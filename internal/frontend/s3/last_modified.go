@@ -26,7 +26,7 @@ func (r *request) refreshLastModified(wallTime int64) error {
 	now := time.Now().UnixNano()
 	_, err = r.store.Commit(r.tasksCtx, clientcore.Transaction{
 		Conditions: []clientcore.Condition{clientcore.IfVersion(key, info.Version)},
-		Mutations:  []clientcore.Mutation{NewModifyTimeMutation(key, &info.Attributes, now)}, WallTime: now,
+		Mutations:  []clientcore.Mutation{NewModifyTimeMutation(key, &info.Attributes, info.ModifyTime, now)}, WallTime: now,
 	})
 	if err == nil {
 		r.receipt.changeTime = now

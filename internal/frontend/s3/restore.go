@@ -35,10 +35,11 @@ func replaceContentRecord(info *clientcore.Info, record contentRecord) []clientc
 	return restored.Extended
 }
 
-// NewModifyTimeMutation sets attributes.ModifyTime on key in a commit at wallTime, and keeps the ETag that attributes have.
-func NewModifyTimeMutation(key string, attributes *clientcore.Attributes, wallTime int64) clientcore.Mutation {
-	changes := clientcore.Attributes{ModifyTime: attributes.ModifyTime}
-	for _, attribute := range GetRestoredAttributes(&clientcore.Info{Attributes: *attributes}, wallTime) {
+// NewModifyTimeMutation sets modifyTime on key in a commit at wallTime, and keeps the ETag and metadata that attributes have.
+func NewModifyTimeMutation(key string, attributes *clientcore.Attributes, modifyTime, wallTime int64) clientcore.Mutation {
+	changes := clientcore.Attributes{ModifyTime: modifyTime}
+	times := clientcore.Attributes{ModifyTime: modifyTime, ChangeTime: wallTime}
+	for _, attribute := range GetAttributesWithTimes(&clientcore.Info{Attributes: *attributes}, &times) {
 		if value, _ := attributes.GetExtended(attribute.Name); value != attribute.Value {
 			changes.Extended = append(changes.Extended, attribute)
 		}

@@ -96,8 +96,8 @@ func (j *Job) setStoredTimes(ctx context.Context, directories []copiedDirectory)
 			marker := &markers[index]
 			transaction.Conditions = append(transaction.Conditions, clientcore.IfVersion(reads[index].Key, marker.Version))
 			if marker.Exists() {
-				marker.ModifyTime = directories[index].modifyTime
-				transaction.Mutations = append(transaction.Mutations, s3.NewModifyTimeMutation(marker.Key, &marker.Attributes, transaction.WallTime))
+				mutation := s3.NewModifyTimeMutation(marker.Key, &marker.Attributes, directories[index].modifyTime, transaction.WallTime)
+				transaction.Mutations = append(transaction.Mutations, mutation)
 			}
 		}
 		if _, err := j.Client.Commit(ctx, transaction); !errors.Is(err, clientcore.ErrConflict) || attemptCount == maxAttemptCount {
