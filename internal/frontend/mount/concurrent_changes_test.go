@@ -1,8 +1,10 @@
 package mount
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -14,6 +16,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/test/expectedfailure"
 	"tierstore.example/tierstore/mountfs"
 )
@@ -38,12 +41,17 @@ func (m interceptedMetadata) StartLookup(request object.LookupRequest, done func
 	}()
 }
 
-// startMountWithChange returns a mount that has the file f, and runs change on another mount before the second lookup of f.
-func startMountWithChange(t *testing.T, content string, change func(*testMount)) *testMount {
+func startInterceptedCluster(t *testing.T) (*clienttest.Cluster, *atomic.Pointer[func(string)]) {
 	onLookup := new(atomic.Pointer[func(string)])
 	cluster := clienttest.Start(t, clienttest.Options{WrapMetadata: func(_ int, metadata object.Metadata) object.Metadata {
 		return interceptedMetadata{metadata, onLookup}
 	}})
+	return cluster, onLookup
+}
+
+// startMountWithChange returns a mount that has the file f, and runs change on another mount before the second lookup of f.
+func startMountWithChange(t *testing.T, content string, change func(*testMount)) *testMount {
+	cluster, onLookup := startInterceptedCluster(t)
 	other := startMount(t, cluster.WriteConfig(0))
 	check(t, other.openDirect("").WriteFile("f", []byte(content), 0o644))
 	m := startMount(t, cluster.WriteConfig(0))
@@ -108,4 +116,37 @@ func TestFailedLookupAfterTruncationDoesNotDenyIt(t *testing.T) {
 	nextPrefix.Store(nil)
 	rejectedPrefix.Store(nil)
 	m.expectContent("d/f", "con")
+}
+
+// If a crash fails the read-ahead of a first transfer, the kernel asks for its pages in several requests.
+func TestFirstTransferAcrossWorkerCrashReturnsOneVersion(t *testing.T) {
+	const size = 64 << 10
+	cluster, onLookup := startInterceptedCluster(t)
+	m, store := startMount(t, cluster.WriteConfig(0), "-supervise"), must(clientcore.Open(cluster.WriteConfig(0)))
+	defer store.Close()
+	must(store.PutBytes(t.Context(), "f", make([]byte, size)))
+	input := m.open("f", unix.O_RDONLY)
+	receiver, sender, err := os.Pipe()
+	check(t, err)
+	defer receiver.Close()
+	check(t, callWithSignalsBlocked(func() error {
+		var lookupCount atomic.Int32
+		threadID, workerID := uint32(unix.Gettid()), m.getStatistics().PID
+		onLookup.Store(new(func(key string) {
+			if key != "f" || !callers.IsBlockedIn(threadID, unix.SYS_SPLICE) {
+				return
+			}
+			if count := lookupCount.Add(1); count == 1 {
+				must(0, unix.Kill(workerID, unix.SIGKILL))
+			} else if count < 5 {
+				// The lookup of a size poll may outlast the test and its client.
+				_, _ = store.Apply(t.Context(), clientcore.Patch("f", 0, clientcore.Bytes(bytes.Repeat([]byte{byte(count)}, size))))
+			}
+		}))
+		return getError(unix.Splice(int(input.Fd()), nil, int(sender.Fd()), nil, size, 0))
+	}))
+	check(t, sender.Close())
+	content := must(io.ReadAll(receiver))
+	require.NotZero(t, content[0])
+	require.Equal(t, size, bytes.Count(content, content[:1]))
 }

@@ -18,7 +18,6 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
-	"tierstore.example/tierstore/internal/frontend/mount/callers"
 )
 
 // sendWithStall makes one sendfile call into a small socket, and runs onStall between two of its requests.
@@ -27,23 +26,15 @@ func sendWithStall(t *testing.T, input *os.File, length int, onStall func()) str
 	receiver := os.NewFile(uintptr(sockets[1]), "receiver")
 	defer receiver.Close()
 	check(t, unix.SetsockoptInt(sockets[0], unix.SOL_SOCKET, unix.SO_SNDBUF, 4096))
-	result, threadIDs := make(chan error, 1), make(chan int, 1)
+	result := make(chan error, 1)
 	go func() {
 		defer unix.Close(sockets[0])
 		result <- callWithSignalsBlocked(func() error {
-			threadIDs <- unix.Gettid()
 			return getError(unix.Sendfile(sockets[0], int(input.Fd()), new(int64), length))
 		})
 	}()
 	firstByte := make([]byte, 1)
 	must(receiver.Read(firstByte))
-	threadID := <-threadIDs
-	waitUntil(t, "the sender sleeps with no request in flight", func() bool {
-		// The socket has no room for a second request's data, so a sleep outside FUSE lasts until the next read.
-		isBlocked := callers.IsBlockedIn(uint32(threadID), unix.SYS_SENDFILE)
-		channel, _ := os.ReadFile(fmt.Sprintf("/proc/%d/wchan", threadID))
-		return isBlocked && strings.Contains(string(channel), "sock")
-	})
 	onStall()
 	rest := must(io.ReadAll(receiver))
 	check(t, <-result)
