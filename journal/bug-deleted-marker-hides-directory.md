@@ -21,3 +21,6 @@
   empty directory stays. A transaction at the limit of 32,768 operations has no room for the conditions, and relies on the listing alone.
 - **A gap:** Keys that the same transaction creates did not count, so the directory lost its mode. A tester (a model) showed it with
   `marker_delete_after_put_loses_mode`; the test is `TestMarkerKeepsItsModeForAKeyOfTheSameTransaction`.
+- **Two regressions** from the same tester. A loop that deletes the first key of a listing never ended (`deleting_first_page_never_ends`), so a
+  client's listings now omit its kept markers (`TestClientDoesNotListAMarkerThatItHasDeleted`). The conditions could push a transaction past 8 MiB
+  (`marker_conditions_exceed_transaction_size`); it is then sent without them (`TestLongMarkersAreDeletedInOneTransaction`).

@@ -3,6 +3,7 @@ package clientcore_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -84,4 +85,28 @@ func TestMarkerKeepsItsModeForAKeyOfTheSameTransaction(t *testing.T) {
 	info, err := store.Stat(t.Context(), "private/")
 	require.NoError(t, err)
 	require.Equal(t, private.Mode, info.Mode)
+}
+
+func TestLongMarkersAreDeletedInOneTransaction(t *testing.T) {
+	store := clienttest.New(t)
+	creation, deletion := store.Begin(), store.Begin()
+	for index := range 1100 {
+		key := fmt.Sprint(index, strings.Repeat("x", 4000), "/")
+		creation.Put(key, nil)
+		deletion.Delete(key)
+	}
+	require.NoError(t, getError(creation.Commit(t.Context())))
+	require.NoError(t, getError(deletion.Commit(t.Context())))
+}
+
+func TestClientDoesNotListAMarkerThatItHasDeleted(t *testing.T) {
+	store := clienttest.New(t)
+	putObject(t, store, "queue/new/job", nil)
+	for _, expected := range []string{"queue/", "queue/new/", "queue/new/job"} {
+		page, err := store.List(t.Context(), clientcore.ListRequest{Prefix: "queue/", Limit: 1})
+		require.NoError(t, err)
+		require.Equal(t, expected, page.Entries[0].Key)
+		require.NoError(t, getError(store.Delete(t.Context(), expected)))
+	}
+	require.ErrorIs(t, getError(store.Stat(t.Context(), "queue/")), clientcore.ErrNotFound)
 }
