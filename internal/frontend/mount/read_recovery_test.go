@@ -3,6 +3,7 @@ package mount
 import (
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func isWaitingForSocket(threadID int) bool {
@@ -51,43 +53,66 @@ func TestReadOfOldSizeAcrossWorkerCrashReturnsNoPrefix(t *testing.T) {
 	expectErrno(t, "read that ends at the old size", getError(readAt(reader, 5, 3)), unix.ESTALE)
 }
 
-// The second call waits for the pages that the first has asked for, and then for its socket.
-func TestTransferOnSharedPagesReturnsOneVersion(t *testing.T) {
-	const size = 256 << 10
-	a, b, _ := startMounts(t)
-	for round := range 5 {
-		name := strconv.Itoa(round) + "/f"
-		check(t, os.Mkdir(a.getPath(strconv.Itoa(round)), 0o755))
-		a.write(name, strings.Repeat("a", size))
-		inputs := []*os.File{b.open(name, unix.O_RDONLY), b.open(name, unix.O_RDONLY)}
-		var receivers []*os.File
-		var threadIDs []int
-		check(t, b.process.Signal(unix.SIGSTOP))
-		must(unix.Wait4(b.process.Pid, nil, unix.WUNTRACED, nil))
-		for _, input := range inputs {
-			sockets, started := must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)), make(chan int)
-			for err := error(nil); err == nil; {
-				err = unix.Send(sockets[0], make([]byte, size), unix.MSG_DONTWAIT)
-			}
-			go func() {
-				defer unix.Close(sockets[0])
-				must(0, callWithSignalsBlocked(func() error {
-					started <- unix.Gettid()
-					return getError(unix.Sendfile(sockets[0], int(input.Fd()), nil, size))
-				}))
-			}()
-			threadID := <-started
-			waitUntil(t, "the call has begun", func() bool { return callers.IsBlockedIn(uint32(threadID), unix.SYS_SENDFILE) })
-			receivers, threadIDs = append(receivers, os.NewFile(uintptr(sockets[1]), "receiver")), append(threadIDs, threadID)
+const sharedFileSize = 256 << 10
+
+// sendOnSharedPages makes two first transfers of a new file, the second of which waits for the pages of the first. While both wait for their
+// sockets, it overwrites the file and calls onStall with a third descriptor. It returns the number of old bytes that each has sent.
+func sendOnSharedPages(t *testing.T, a, b *testMount, onStall func(*os.File)) (oldCounts []int) {
+	const size = sharedFileSize
+	name := filepath.Base(must(os.MkdirTemp(a.directory, ""))) + "/f"
+	a.write(name, strings.Repeat("a", size))
+	inputs, third := []*os.File{b.open(name, unix.O_RDONLY), b.open(name, unix.O_RDONLY)}, b.open(name, unix.O_RDONLY)
+	var receivers []*os.File
+	var threadIDs []int
+	check(t, b.process.Signal(unix.SIGSTOP))
+	must(unix.Wait4(b.process.Pid, nil, unix.WUNTRACED, nil))
+	for _, input := range inputs {
+		sockets, started := must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)), make(chan int)
+		for err := error(nil); err == nil; {
+			err = unix.Send(sockets[0], make([]byte, size), unix.MSG_DONTWAIT)
 		}
-		check(t, b.process.Signal(unix.SIGCONT))
-		for _, threadID := range threadIDs {
-			waitUntil(t, "the sender waits for its socket", func() bool { return isWaitingForSocket(threadID) })
-		}
-		a.patch(name, 0, strings.Repeat("b", size))
-		for _, receiver := range receivers {
-			require.Equal(t, size, strings.Count(string(must(io.ReadAll(receiver))), "a"))
-			check(t, receiver.Close())
-		}
+		go func() {
+			defer unix.Close(sockets[0])
+			must(0, callWithSignalsBlocked(func() error {
+				started <- unix.Gettid()
+				return getError(unix.Sendfile(sockets[0], int(input.Fd()), nil, size))
+			}))
+		}()
+		threadID := <-started
+		waitUntil(t, "the call has begun", func() bool { return callers.IsBlockedIn(uint32(threadID), unix.SYS_SENDFILE) })
+		receivers, threadIDs = append(receivers, os.NewFile(uintptr(sockets[1]), "receiver")), append(threadIDs, threadID)
 	}
+	check(t, b.process.Signal(unix.SIGCONT))
+	for _, threadID := range threadIDs {
+		waitUntil(t, "the sender waits for its socket", func() bool { return isWaitingForSocket(threadID) })
+	}
+	a.patch(name, 0, strings.Repeat("b", size))
+	onStall(third)
+	for _, receiver := range receivers {
+		oldCounts = append(oldCounts, strings.Count(string(must(io.ReadAll(receiver))), "a"))
+		check(t, receiver.Close())
+	}
+	return oldCounts
+}
+
+func TestTransferOnSharedPagesReturnsOneVersion(t *testing.T) {
+	a, b, _ := startMounts(t)
+	for range 5 {
+		require.Equal(t, []int{sharedFileSize, sharedFileSize}, sendOnSharedPages(t, a, b, func(*os.File) {}))
+	}
+}
+
+func TestTransferOnSharedPagesIgnoresPagesOfLaterVersion(t *testing.T) {
+	a, b, _ := startMounts(t)
+	output := must(os.Create(filepath.Join(t.TempDir(), "output")))
+	defer output.Close()
+	oldCount := sharedFileSize
+	// The second call asks for pages of its own if the first's are dropped before it runs.
+	for round := 0; round < 100 && oldCount == sharedFileSize; round++ {
+		oldCount = slices.Min(sendOnSharedPages(t, a, b, func(third *os.File) {
+			must(unix.FcntlInt(third.Fd(), unix.F_SETFL, 0))
+			must(unix.Sendfile(int(output.Fd()), int(third.Fd()), new(int64(sharedFileSize-1)), 1))
+		}))
+	}
+	expectedfailure.Run(t, "One sendfile returns bytes of two commits", func(t require.TestingT) { require.Equal(t, sharedFileSize, oldCount) })
 }
