@@ -4,3 +4,7 @@
 - **Cause,** by reading. The test collects milliseconds after it writes, while the holders still check the new block. A repair can then restore a copy that the sweep
   has just deleted, and the next collection deletes it again. That loses and leaks nothing.
 - **Fix.** The test runs without reconciliation, as the tests of retention do. Its assertions are unchanged, and it passed 300 times under the same pauses, which is too few to prove the cause.
+- **Correction.** Commit d8a4198 described that fix but did not contain it. A later commit made it, after a second reading confirmed the race: a holder that has
+  deleted its copy accepts another's offer of the block, and `repairBlock` notices a cancellation only before its fetch.
+- **What remains,** by reading. A write that falls back to other nodes returns before its late copy is stored. If that copy arrives after a collection has listed the
+  copies, its block also counts twice. That has not been observed.
