@@ -8,3 +8,4 @@
   deleted its copy accepts another's offer of the block, and `repairBlock` notices a cancellation only before its fetch.
 - **What remains,** by reading. A write that falls back to other nodes returns before its late copy is stored. If that copy arrives after a collection has listed the
   copies, its block also counts twice. That has not been observed.
+- **Measured** with SIGSTOP for 30 to 250 ms after every 3 to 40 ms of running: 6 of 178 runs failed with reconciliation, and 0 of 208 without it.
