@@ -9,3 +9,5 @@
 - **Cost.** After an outage of over 4 s, a node refuses clients until one lookup has succeeded. A request costs a reading of the clock and two map lookups.
 - **What failed.** Answering such a request with `ErrPermission` failed a write in `TestAccess`, whose client had a new certificate but an old connection. The connection is closed instead.
 - **What remains.** A node that is paused for under 6 s can accept the credential for that long, because it must serve through a pause of 3 s.
+  `TestRevocationAppliesOnTimeDuringShortOutage` is expected to fail: a node accepts the credential 2.5 s after its revocation. The test cuts the node off, because
+  after a pause the request races with the next read of the list.

@@ -12,3 +12,5 @@ The longest stall in the simulator, over four seeds and four delays from 0 to 60
 | Killed, and restarted 600 ms before | 0.46 s | 0.61 s |
 
 **Not changed.** The wait is the time in which a voter with acknowledged entries can still answer. A shorter one trades that for availability, in a state in which two sites have failed at once.
+
+**Test.** `TestSiteLossDuringRestartOfOtherSiteStallsWritesBriefly` is expected to fail. It kills a site as another restarts, and writes stall for 1.4 to 1.7 s over 20 seeds.
