@@ -8,4 +8,6 @@
 - **Tests.** `TestViewFollowsEarlierWritesOfItsMount`, `TestViewCommitsNoLaterAppendAndNoPartOfRewrite`.
 - **What failed,** as a tester of the fix (a model) showed. Committing them before the view's commit too starved every view beside a local
   appender (`view_append_starves_beside_local_appender`), and exposed half a rewrite (`failed_view_exposes_partial_rewrite`).
-- **Cost.** One commit for each such file. A file that was created without `O_TRUNC` can become visible before its close.
+  Committing another process's new file exposed half of it (`view_stat_publishes_partial_new_file`, `TestViewExposesNoNewFileOfOtherProcess`), so that
+  is ordered after the view, like another site's.
+- **Cost.** One commit for each such file. A file that the view's own process has created without `O_TRUNC` can become visible before its close.

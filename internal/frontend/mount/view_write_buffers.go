@@ -11,12 +11,12 @@ import (
 // their file, or else the view would miss them and they would land on top of its commit. Later ones are
 // concurrent with the view.
 
-// precedesView reports whether the changes of f must commit before the thread's view uses the file. A rewrite
-// must not be exposed in part. Another process's appends overwrite nothing, and their commits would starve views.
+// precedesView reports whether the changes of f must commit before the thread's view uses the file. A rewrite, or another
+// process's new file, must not be exposed in part. Another process's appends overwrite nothing, and their commits would starve views.
 func (f *file) precedesView(threadID uint32) bool {
 	keptSize := f.writeBufferSize.keptSize.Load()
 	if keptSize != notTruncated || f.writeBufferSize.size.Load() > 0 {
-		return keptSize != 0
+		return keptSize != 0 && (f.getPublishedInfo().Version != 0 || isSameProcess(threadID, f.opener.Pid))
 	}
 	f.volume.mutex.Lock()
 	handles := slices.Clone(f.handles)

@@ -40,6 +40,13 @@ func TestViewCommitsNoLaterAppendAndNoPartOfRewrite(t *testing.T) {
 	b.expectContent("f", "whole")
 }
 
+func TestViewExposesNoNewFileOfOtherProcess(t *testing.T) {
+	a, b, _ := startMounts(t)
+	writeAt(t, a.open("new", unix.O_WRONLY|unix.O_CREAT), 0, "first half;")
+	a.begin("t").runShell("test ! -e new")
+	b.expectAbsent("new")
+}
+
 func TestViewRenamesFileAfterLargeRewrite(t *testing.T) {
 	a, b, _ := startMounts(t)
 	a.write("source", "old")
