@@ -10,14 +10,10 @@ import (
 	"tierstore.example/tierstore/client/clienttest"
 )
 
-// listTree reads each key, because a client's listings omit the markers that it has deleted.
 func listTree(t *testing.T, store *client.Client) (keys []string) {
-	for _, key := range []string{"tree/", "tree/a/", "tree/a/1", "tree/a/2", "tree/b/", "tree/b/c/", "tree/b/c/1"} {
-		if _, err := store.Stat(t.Context(), key); err == nil {
-			keys = append(keys, key)
-		} else {
-			require.ErrorIs(t, err, client.ErrNotFound)
-		}
+	for entry, err := range store.ListAll(t.Context(), client.ListRequest{Prefix: "tree/"}) {
+		require.NoError(t, err)
+		keys = append(keys, entry.Key)
 	}
 	return keys
 }

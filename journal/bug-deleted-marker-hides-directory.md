@@ -21,6 +21,8 @@
   empty directory stays. A transaction at the limit of 32,768 operations has no room for the conditions, and relies on the listing alone.
 - **A gap:** Keys that the same transaction creates did not count, so the directory lost its mode. A tester (a model) showed it with
   `marker_delete_after_put_loses_mode`; the test is `TestMarkerKeepsItsModeForAKeyOfTheSameTransaction`.
-- **Two regressions** from the same tester. A loop that deletes the first key of a listing never ended (`deleting_first_page_never_ends`), so a
-  client's listings now omit its kept markers (`TestClientDoesNotListAMarkerThatItHasDeleted`). The conditions could push a transaction past 8 MiB
-  (`marker_conditions_exceed_transaction_size`); it is then sent without them (`TestLongMarkersAreDeletedInOneTransaction`).
+- **Two regressions stay,** because hidden files were worse. A loop that deletes the first key of a listing never ends (`deleting_first_page_never_ends`,
+  `TestDeletingFirstListedKeyEmptiesPrefix`), and the conditions can push a transaction past 8 MiB (`marker_conditions_exceed_transaction_size`,
+  `TestLongMarkersAreDeletedInOneTransaction`). Both tests are expected to fail.
+- **What failed** (738738a, reverted). Omitting kept markers from the client's listings made two listings of one snapshot differ (`snapshot_listing_gains_marker`), and
+  hid empty directories (`hidden_marker_survives_recursive_delete`). Sending a large transaction without the conditions could hide a concurrent create.

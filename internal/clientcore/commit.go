@@ -20,9 +20,8 @@ var errDeadlineRefused = fmt.Errorf("the transaction's deadline is out of range:
 // condition the error is a *ConflictError; a ConditionIndex past the end of
 // transaction.Conditions means that the source of a CopyOf has changed.
 func (c *Client) Commit(ctx context.Context, transaction Transaction) (CommitResult, error) {
-	for deadline, maxMarkerConditions := c.pool.getDeadline(ctx), MaxOperationCount; ; {
-		recorded, keptKeys, err := c.keepOccupiedMarkers(ctx, transaction, maxMarkerConditions)
-		hasMarkerConditions := len(recorded.Conditions) > len(transaction.Conditions)
+	for deadline := c.pool.getDeadline(ctx); ; {
+		recorded, keptKeys, err := c.keepOccupiedMarkers(ctx, transaction)
 		if err == nil {
 			recorded, err = c.addMoveRecords(ctx, recorded)
 		}
@@ -32,11 +31,6 @@ func (c *Client) Commit(ctx context.Context, transaction Transaction) (CommitRes
 		result, err := c.commitRecorded(ctx, &recorded)
 		if err == nil {
 			c.pruneMarkers(ctx, transaction.Mutations, keptKeys, result.Version)
-		}
-		if hasMarkerConditions && errors.Is(err, ErrTooLarge) && !errors.Is(err, ErrUnknownOutcome) {
-			// The caller's own transaction may be within the limit.
-			maxMarkerConditions = 0
-			continue
 		}
 		conflict, isConflict := errors.AsType[*ConflictError](err)
 		if !isConflict || conflict.ConditionIndex < len(transaction.Conditions) || conflict.ConditionIndex >= len(recorded.Conditions) {

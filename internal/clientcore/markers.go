@@ -47,8 +47,8 @@ type markerDeletion struct {
 }
 
 // keepOccupiedMarkers returns transaction with an empty marker for each deleted directory in
-// which it leaves keys, and with up to maxConditionCount conditions of that choice. keptKeys names those markers.
-func (c *Client) keepOccupiedMarkers(ctx context.Context, transaction Transaction, maxConditionCount int) (_ Transaction, keptKeys []string, _ error) {
+// which it leaves keys, and with the conditions of that choice. keptKeys names those markers.
+func (c *Client) keepOccupiedMarkers(ctx context.Context, transaction Transaction) (_ Transaction, keptKeys []string, _ error) {
 	deletions, err := c.readMarkerDeletions(ctx, transaction.Mutations)
 	if err != nil || len(deletions) == 0 {
 		return transaction, nil, err
@@ -72,7 +72,7 @@ func (c *Client) keepOccupiedMarkers(ctx context.Context, transaction Transactio
 			}
 		}
 	}
-	transaction.Conditions = slices.Concat(transaction.Conditions, conditions[:min(len(conditions), maxConditionCount, transaction.countFreeOperations())])
+	transaction.Conditions = slices.Concat(transaction.Conditions, conditions[:min(len(conditions), transaction.countFreeOperations())])
 	return transaction, keptKeys, nil
 }
 
@@ -113,7 +113,7 @@ func (c *Client) readMarkerDeletions(ctx context.Context, mutations []Mutation) 
 // readDirectoryState lists the directory of deletion up to the first key that remains.
 func (c *Client) readDirectoryState(ctx context.Context, deletion *markerDeletion, isDeleted func(key string) bool) error {
 	for request := (ListRequest{Prefix: deletion.marker.Key, Limit: 4}); ; request.Limit = DefaultListLimit {
-		page, err := c.listStoredKeys(ctx, request)
+		page, err := c.List(ctx, request)
 		if err != nil {
 			return fmt.Errorf("list the deleted directory %q: %w", request.Prefix, err)
 		}
@@ -162,11 +162,11 @@ func (c *Client) pruneMarkers(ctx context.Context, mutations []Mutation, keptKey
 // pruneMarker deletes the marker of directory if it has version and no keys. isRemoved says that it is absent now.
 func (c *Client) pruneMarker(ctx context.Context, directory, lastKey string, version Version) (isRemoved bool, _ error) {
 	// Looking forward first avoids a scan over the tombstones of the earlier keys after each deletion.
-	page, err := c.listStoredKeys(ctx, ListRequest{Prefix: directory, After: lastKey, Limit: 1})
+	page, err := c.List(ctx, ListRequest{Prefix: directory, After: lastKey, Limit: 1})
 	if err != nil || len(page.Entries) > 0 {
 		return false, err
 	}
-	page, err = c.listStoredKeys(ctx, ListRequest{Prefix: directory, Limit: 2})
+	page, err = c.List(ctx, ListRequest{Prefix: directory, Limit: 2})
 	if err != nil || len(page.Entries) > 1 {
 		return false, err
 	}
@@ -212,13 +212,6 @@ func (k *keptMarkers) recordCommit(mutations []Mutation, keptKeys []string, vers
 		}
 	}
 	return lastKeys
-}
-
-// omitMarkers removes the kept markers from entries, so that a loop which deletes the first page of a listing ends.
-func (k *keptMarkers) omitMarkers(entries []ListEntry) []ListEntry {
-	return slices.DeleteFunc(entries, func(entry ListEntry) bool {
-		return !entry.IsPrefix && object.IsDirectory(entry.Key) && k.getVersion(entry.Key) == entry.Version
-	})
 }
 
 func (k *keptMarkers) getVersion(key string) Version {

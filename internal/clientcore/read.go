@@ -352,21 +352,7 @@ func (v *readScope) OpenReader(ctx context.Context, key string) (*Reader, error)
 }
 
 // List returns one page of keys in byte order.
-func (v *readScope) List(ctx context.Context, request ListRequest) (ListPage, error) {
-	for {
-		page, err := v.listStoredKeys(ctx, request)
-		if err != nil || len(page.Entries) == 0 {
-			return page, err
-		}
-		request.After, request.At = page.Entries[len(page.Entries)-1].Key, page.Timestamp
-		if page.Entries = v.client.keptMarkers.omitMarkers(page.Entries); len(page.Entries) > 0 || !page.HasMore {
-			return page, nil
-		}
-	}
-}
-
-// listStoredKeys is List with the markers that this client has deleted and kept.
-func (v *readScope) listStoredKeys(ctx context.Context, request ListRequest) (page ListPage, err error) {
+func (v *readScope) List(ctx context.Context, request ListRequest) (page ListPage, err error) {
 	request.Limit, request.At = cmp.Or(request.Limit, DefaultListLimit), cmp.Or(v.at, request.At)
 	err = v.client.pool.invoke(ctx, &call{method: transport.MethodClientList, request: &request, reply: &page})
 	return page, err

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
 )
 
 // A view reads and changes committed state. The in-place writes of its mount commit before its lookup of
@@ -16,7 +18,8 @@ import (
 func (f *file) precedesView(threadID uint32) bool {
 	keptSize := f.writeBufferSize.keptSize.Load()
 	if keptSize != notTruncated || f.writeBufferSize.size.Load() > 0 {
-		return keptSize != 0 && (f.getPublishedInfo().Version != 0 || isSameProcess(threadID, f.opener.Pid))
+		known := f.getPublishedInfo()
+		return keptSize != 0 && (known.Version != 0 || callers.CountDescriptors(threadID, known.FileID) > 0)
 	}
 	f.volume.mutex.Lock()
 	handles := slices.Clone(f.handles)

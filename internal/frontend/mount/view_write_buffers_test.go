@@ -42,9 +42,14 @@ func TestViewCommitsNoLaterAppendAndNoPartOfRewrite(t *testing.T) {
 
 func TestViewExposesNoNewFileOfOtherProcess(t *testing.T) {
 	a, b, _ := startMounts(t)
-	writeAt(t, a.open("new", unix.O_WRONLY|unix.O_CREAT), 0, "first half;")
+	opened := a.open("new", unix.O_WRONLY|unix.O_CREAT)
+	writeAt(t, opened, 0, "first half;")
 	a.begin("t").runShell("test ! -e new")
 	b.expectAbsent("new")
+
+	child := a.begin("inherited").newShell("test -s new")
+	child.ExtraFiles = []*os.File{opened}
+	check(t, child.Run())
 }
 
 func TestViewRenamesFileAfterLargeRewrite(t *testing.T) {
