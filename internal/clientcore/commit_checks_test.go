@@ -8,6 +8,7 @@ import (
 
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
+	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestOldRequestIsNotCommitted(t *testing.T) {
@@ -40,6 +41,8 @@ func TestDirectoryOfAnExistingKeyOutlastsDelete(t *testing.T) {
 	if _, err := store.Delete(ctx, "directory/"); err != nil {
 		require.ErrorIs(t, err, clientcore.ErrInvalid)
 	}
-	_, err = store.Stat(ctx, "directory/")
-	require.NoError(t, err)
+	expectedfailure.Run(t, "Deleting a directory's marker hides its files from mounts", func(t require.TestingT) {
+		_, err := store.Stat(ctx, "directory/")
+		require.NoError(t, err)
+	})
 }

@@ -76,7 +76,7 @@ func (a address) getParentID() uint64 {
 }
 
 // requireParent returns the condition that the directory of a is still at its key (H31).
-// volume.requireRoot has that of the root.
+// The root stands for its prefix, and needs none.
 func (a address) requireParent() []clientcore.Condition {
 	if a.ancestors == nil {
 		return nil

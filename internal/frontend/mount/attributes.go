@@ -201,14 +201,10 @@ func (fs *fileSystem) setAttributes(r *request) error {
 	found, err := subject.update(r, func(current *entry) (change, error) {
 		return getRequestedChange(&r.Caller, input, current)
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		err = found.inheritAccess(r)
 	}
-	err = found.inheritAccess(r)
-	if err != nil && subject.node.tree == tree(fs.volume) {
-		// Any other errno would deny the change.
-		return errors.Join(clientcore.ErrUnknownOutcome, err)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	fillAttributes(&fusedevice.AddOutput[fuse.AttrOut](r).Attr, &found)

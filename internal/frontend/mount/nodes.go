@@ -41,9 +41,7 @@ type node struct {
 	name        string
 	children    map[string]*node
 	lookupCount uint64
-	// openCount counts the opens that have followed a lookup.
-	openCount uint64
-	openFiles []*openFile
+	openFiles   []*openFile
 	// isCached says that a path can reach the node without a new lookup.
 	isCached bool
 	// The content and size that the kernel was last told.
@@ -524,10 +522,7 @@ func (t *nodeTable) addFile(n *node, opened descriptor, found *entry, flags uint
 			n.parent.directory.lock.recordChange(0)
 		}
 	}
-	open.id, n.openCount = t.lastID, min(n.openCount+1, n.lookupCount)
-	if _, isControl := opened.(*controlFile); isControl {
-		open.id |= controlHandleBit
-	}
+	open.id = t.lastID
 	if n.size >= minLargeFileSize {
 		open.countedUntil = clock.Now() + maxCountedAge
 	}
@@ -549,8 +544,6 @@ func (t *nodeTable) getFile(id uint64) (*openFile, error) {
 	defer t.mutex.Unlock()
 	if open := t.files[id]; open != nil {
 		return open, nil
-	} else if id&controlHandleBit != 0 {
-		return nil, errLostControlFile
 	}
 	return nil, unix.ESTALE
 }

@@ -28,9 +28,6 @@ type readSource struct {
 	writeBuffer *writeBuffer
 }
 
-// canContinue reports whether s.version alone can serve the rest of the call.
-func (s readSource) canContinue() bool { return s.version.hasContent() && s.writeBuffer == nil }
-
 // threadRead is a thread's latest request on a descriptor, whose system call may send another.
 type threadRead struct {
 	readSource
@@ -116,7 +113,8 @@ func (h *handle) readInCall(r *request, offset, length int64, choose versionChoo
 			return choose(current)
 		})
 	}
-	canContinue := previous.canContinue()
+	// The version of a request that included a write buffer cannot serve the rest of its call alone.
+	canContinue := previous.version.hasContent() && previous.writeBuffer == nil
 	// After a smaller request the caller is inspected only if the file has changed.
 	if (previous.isTransfer || previous.isFullSize) && canContinue {
 		if isContinued, _ := continuesCall(r, offset); isContinued {

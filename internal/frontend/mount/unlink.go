@@ -60,9 +60,6 @@ func (v *volume) remove(r *request, target *entry) error {
 	}
 	uncommitted := v.findUncommittedFiles(at)
 	if target.Version == 0 {
-		if err := v.locks.CheckFence(r); err != nil {
-			return err
-		}
 		if !v.unlinkPendingFiles(uncommitted) {
 			return v.waitForCommits(r, uncommitted)
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,8 +27,6 @@ type volume struct {
 	logger *slog.Logger
 	// prefix confines the volume; accessPrefix confines the credential.
 	prefix, accessPrefix string
-	// hasSeenRoot says that the directory of prefix has existed since the mount started.
-	hasSeenRoot atomic.Bool
 	// holderID names this mount in the files that it holds.
 	holderID    uint64
 	timeout     time.Duration
@@ -38,8 +35,6 @@ type volume struct {
 	limits      memoryLimits
 	dirtyMemory atomic.Int64
 	readMemory  readMemory
-	// viewContentMemory is the size of each viewObject.content that this worker has read.
-	viewContentMemory atomic.Int64
 	// unbufferedUploads is a semaphore.
 	unbufferedUploads waitMutex
 	// readCount counts the round trips of lookups and small reads.
@@ -98,8 +93,6 @@ func (v *volume) commit(w waiter, transaction clientcore.Transaction) (clientcor
 func (v *volume) newEntry(at address, info clientcore.Info) entry {
 	if at.key == v.prefix && info.FileID == 0 {
 		info.FileID = rootNodeID
-	} else if at.key == v.prefix && info.Version != 0 && !v.hasSeenRoot.Load() {
-		v.hasSeenRoot.Store(true)
 	}
 	return entry{tree: v, key: at.key, ancestors: at.ancestors, Info: info, isUnlinked: isUnlinkedKey(at.key)}
 }
@@ -258,12 +251,11 @@ func (v *volume) commitFenced(w waiter, transaction clientcore.Transaction, fenc
 	if err := v.cancelUndecidedCommits(w, targets...); err != nil {
 		return clientcore.CommitResult{}, err
 	}
-	transaction.Conditions = append(slices.Clip(transaction.Conditions), v.requireRoot(transaction.Mutations)...)
-	result, err := v.locks.CommitFenced(w, fence, transaction, func(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
+	result, err := fence.Commit(transaction, func(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
 		return v.commit(w, transaction)
 	})
 	v.undecided.recordCommit(err, targets...)
-	return result, v.explainRootConflict(w, err)
+	return result, err
 }
 
 // getConflictKey returns the key of the condition that failed, or "".

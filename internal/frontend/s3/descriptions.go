@@ -66,8 +66,7 @@ func getCurrentAttributes(info *clientcore.Info) []clientcore.ExtendedAttribute 
 	_, isUnmodified := info.GetExtended(object.UnmodifiedAttribute)
 	return slices.DeleteFunc(slices.Clone(info.Extended), func(attribute clientcore.ExtendedAttribute) bool {
 		if record.isFormat1 {
-			// readCurrentAttributes decides on the encoding.
-			return !hasSameTime && isDescription(attribute) && attribute.Name != encodingAttributeName
+			return !hasSameTime && isDescription(attribute)
 		}
 		// A writer can copy the mark to new content. Only the encoding must outlast a touch.
 		isCurrent := isUnmodified && (hasSameTime || attribute.Name == encodingAttributeName)

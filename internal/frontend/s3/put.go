@@ -112,11 +112,7 @@ func (r *request) copyObject(metadata []clientcore.ExtendedAttribute) error {
 	case source.Key == r.getStoreKey() && algorithmName == "":
 		return newError(codeInvalidRequest, "copying an object onto itself needs x-amz-metadata-directive: REPLACE")
 	default:
-		current, err := r.readCurrentAttributes(&source)
-		if err != nil {
-			return err
-		}
-		metadata = selectMetadata(current)
+		metadata = selectMetadata(getCurrentAttributes(&source.Info))
 	}
 	record := getContentRecord(&source.Info)
 	record.uploadID = ""
