@@ -47,8 +47,9 @@ func Put(key string, value Value) Mutation {
 	return Mutation(clientcore.Put(key, clientcore.Value(value)))
 }
 
-// Delete removes key if it exists.
-func Delete(key string) Mutation { return Mutation(clientcore.Delete(key)) }
+// Delete removes key if it exists. The marker of a directory that still has keys loses
+// only its content and extended attributes, until the same Client deletes the last of them.
+func Delete(key string) Mutation { return Mutation(clientcore.Delete(key).WithDirectoryCheck()) }
 
 // Patch writes value at offset. A gap after the end becomes a hole.
 func Patch(key string, offset int64, value Value) Mutation {
@@ -76,7 +77,9 @@ func SetAttributes(key string, attributes Attributes, mask AttributeMask) Mutati
 // transaction needs the condition IfVersion(source, info.Version). The descriptors of
 // mounts follow the file, for which Commit adds an internal record.
 func Move(source, destination string, info Info) []Mutation {
-	return convert[[]Mutation](clientcore.Move(source, destination, convert[clientcore.Info](info)))
+	mutations := clientcore.Move(source, destination, convert[clientcore.Info](info))
+	mutations[0] = mutations[0].WithDirectoryCheck()
+	return convert[[]Mutation](mutations)
 }
 
 // GetKey returns the key that the mutation changes.

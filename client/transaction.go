@@ -56,7 +56,7 @@ func (c *Client) PutBytes(ctx context.Context, key string, data []byte) (Version
 	return c.getCore().PutBytes(ctx, key, data)
 }
 
-// Delete removes key. An absent key is not an error.
+// Delete removes key. An absent key is not an error. For a directory's marker, see the function Delete.
 func (c *Client) Delete(ctx context.Context, key string) (Version, error) {
 	return c.getCore().Delete(ctx, key)
 }

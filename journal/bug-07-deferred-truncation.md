@@ -28,4 +28,4 @@ Of two rewrites the last to close wins, although a local disk keeps the last to 
 
 An in-place write that extends the file and repeats all of its old bytes ("1" to "10") leaves the same record as an append, so its tail is kept (`TestRewriteDoesNotTakeLongerOverwriteForAppend`). Telling them apart needs a new field in the record. `ESTALE` after every append would fail the truncation of a busy log.
 
-The `ESTALE` also reaches calls that succeed on a local disk: a shell's redirection, a lock call, and another descriptor's append, which commits the rewrite first (`failed_rewrite_fails_flock_and_appends`). `TestRedirectionSucceedsAfterOtherRewrite` and `TestAppendSucceedsAfterFailedLocalRewrite` are expected failures.
+The `ESTALE` also reaches calls that succeed on a local disk: a shell's redirection and a lock call (`failed_rewrite_fails_flock_and_appends`). `TestRedirectionSucceedsAfterOtherRewrite` and `TestRewriteOfEmptyFileKeepsRemoteAppend` are expected failures. Another descriptor's append commits the rewrite first, and proceeds if that is dropped (`TestEarlierAppenderSucceedsAfterFailedLocalRewrite`). An appender that the writer or a descendant opens later joins the rewrite, and fails with it (`TestAppendSucceedsAfterFailedLocalRewrite`). Giving it the committed file instead broke its `SEEK_END` and `fchmod` (`append_open_restores_old_size_of_rewrite`), and was reverted.

@@ -15,3 +15,6 @@ also limited by the blocks listed and the bytes read. `TestPauseOfTheDiskDoesNot
 
 **Open.** One corrupt copy among many can be known only by reading it, and a status cannot read every disk. That takes `fsck --verify` or the
 scrubber. `TestStatusNoticesOneDamagedCopyThatNothingHasRead` is expected to fail.
+
+**The script still fails now and then on a busy machine.** An instrumented copy failed in 1 of 4 runs. In that one the copy that the `get` was meant to read was still damaged
+too, and the node had started no verification. So the node knew of no damage, which is the open case above. The read bypassed the node, or the file was one of the 36 surplus copies in its site.

@@ -14,3 +14,6 @@ killed, 6 MB/s of writes filled the log in 8 s. Every write then failed with `Er
 | Keep old entries only in the segments on disk | The fix. Feeds and Raft's storage must then read entries back, and a restart must not load them all |
 
 **Test.** `TestWritesContinueDuringALongCopyAfterLossOfSiteAndNode` is expected to fail.
+
+**Copying faster was then tried,** with a build whose source never pauses, on 730 MiB of inline values and five cores, one run each. The two copies took 3.4 and 3.5 s with the pauses, and 1.3 and 3.6 s
+without. The log waits for the slower one, so that was not kept. Reading old entries back from disk was not built.

@@ -12,3 +12,18 @@
 - **Not solved:** A request without the header has no identity. While disks are full, a delete has no receipt.
 - **Without the header,** a retry cannot be told from a second write of the same bytes, which must apply. Amazon S3 applies it twice
   too. `TestRetryWithoutInvocationIDAppliesOnce` is an expected failure.
+
+## Which clients send the header
+
+A loopback server dropped the first response to a PUT, and recorded the retry.
+
+| Client | Invocation ID | Signature of the retry |
+| --- | --- | --- |
+| boto3 1.26.27 | Repeated | Another, and the same as that of the next, separate call |
+| AWS CLI 1.45.11 | Repeated | The same |
+| AWS CLI 2.9.19 (Debian) | None | The same |
+| rclone 1.60.1 | None | The same |
+| s3cmd 2.3.0 | None | Another |
+
+The signature was the last candidate for an identity. It changes with the second, so it both misses retries and merges separate writes. Merging
+would lose an acknowledged write, as in a put, a delete and the same put within a second. No fix is left to try.

@@ -32,3 +32,18 @@ those on the short outage and the seeds. These objections are open:
 **Not done.** The 60 s run of `TestCommitTailWith45Nodes` still fails for seed 1, with a p99 of 111 ms against 100 ms: a voter pauses for 500 ms in it. The
 fan-out benchmarks keep their lower rates, and nothing ran at 900 nodes. A mount 30 ms from its nodes is too slow for the audit of `TestDeployedCluster`. Without
 FUSE the fault tests run without mounts, clock steps need a flag, and no test suspends a host.
+
+## The four objections
+
+| Objection | Now |
+| --- | --- |
+| The audit's limit | Each read of 32 keys must succeed within 20 s. The limit of the whole audit applies too |
+| The bytes of an unlinked file | They must be one whole value, which the key had after the descriptor's last `fstat` that showed a link. The read is in the history with that earlier start |
+| A woken node | It may not refuse after a pause of under 3 s, and one round now pauses for over 1.5 s. Only the client's reconnection is still retried. That [found a bug](bug-woken-storage-node-refuses.md) |
+| Omitted rows | Below |
+
+| Omitted relaxation | Now |
+| --- | --- |
+| `TestStarvationDoesNotChurnRoster` asked that half of the writes commit | 80%. Twenty seeds gave 87% to 98%; the count is taken while the last writes are in flight |
+| `TestStarvedNodesDelayReadsInsteadOfRefusing` let a tenth of the affected reads have no result | 2%. Nineteen of twenty seeds had none, and one had 4 of 478 |
+| The benchmark's generators share 1,024 audit reads per site and a preload window of 6 MiB | Unchanged. They were cut after [overloads of 300 and 900 nodes](bug-83-overload-does-not-end.md), and no test depends on them |

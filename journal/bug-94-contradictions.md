@@ -25,3 +25,6 @@ Both are 4 ms again. The cost, from the earlier measurements: with a round trip 
 
 A mount's 20 ms cannot be kept after a failover. A validity below the round trip is of no use, and with that limit 168 to 200 of
 1,600 calls failed with `EBUSY` ([mount-failover.md](mount-failover.md)), which breaks a promise of the brief. The known issues list it.
+
+The limit of 20 ms was tried again after the walks of [directory-lock.md](directory-lock.md) had replaced those steps.
+`TestFailedOverMountReadsAPathAtOnceAndIsNeverStale` then fails, and takes about 90 s instead of 11, so the limit stays at 120 ms.

@@ -14,3 +14,13 @@
 - **Cost.** No space is freed while a link of the coordinator is cut and the other end stays up.
 - **Rejected by reasoning.** Renewing in two sites does not help a client with `PinnedNodes`, and two cut links defeat it.
 - **Unexplained.** In one of the tester's five runs, `fsck --collect` did not end within 150 s.
+
+## The node that counts as down
+
+- **Fix.** Before a sweep the coordinator fetches the retained blocks of every node that did not report, through up to three nodes of each site, and delivers them to the
+  owners itself. A node that answers no relay is taken for dead, so collection goes on without a site. A node with a hung disk had the same fault for its S3 endpoint:
+  it still refuses a renewal, but now keeps the blocks, and is asked in the same way.
+- **Tests.** `TestCollectionKeepsTheBlocksOfServingNodeThatCountsAsDown`, `TestCollectionDeletesOnlyUnretainedBlocksBesideServingNodeThatCountsAsOut` and
+  `TestCollectionKeepsTheBlocksThatANodeWithAHungDiskRetains`. Both scripts passed 3 of 3.
+- **Cost.** One new method, whose request has a format version. A node of the previous release refuses it and counts as silent, as it did before. Each absent node costs
+  nine calls per sweep, and a paused one delays it by a handshake timeout.

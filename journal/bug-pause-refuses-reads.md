@@ -24,3 +24,6 @@ The router's listing and scan tests with `-race`, one run each on ten shared CPU
 **Search for others.** All packages but the fault tests and the simulator ran beside a real-time thread that took their CPUs for 0.7 s of every 4.1 s. Besides the
 router's tests, six failed on the refusal that follows such a pause, which showed that fixing only reads in progress was not enough. All six passed with the whole fix.
 In that run `TestAccess` got 503 from `/readyz`, which is right during a pause.
+
+**A second pause** does not restart the ten heartbeats, which a reader (a model) suspected to be a bug. It is none: the count is of heartbeats and not of time, so a further pause
+uses one of them, and `TestSecondPauseDoesNotEndResumption` passes without a change. A restart would let an evicted node that is always late accept requests for ever.

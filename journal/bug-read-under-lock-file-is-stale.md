@@ -5,7 +5,7 @@
 - **Cause.** Only a lock call on the same descriptor ended a pass, which otherwise stays on its content for a second.
 - **Fix.** Before a pass continues on replaced content, the mount asks whether the caller's process group has taken a lock since the last read. The read then gets `ESTALE`.
 - **Tests.** `TestLockOfOtherFileEndsPass`, `TestLockOfOtherFileEndsPassOfSingleThread`.
-- **Cost.** Such a read also fails if the lock is unrelated to the file (`unrelated_lock_fails_reader_of_replaced_file`).
+- **Cost.** Such a read also fails if the lock is unrelated to the file (`unrelated_lock_fails_reader_of_replaced_file`, `TestLockOfOtherJobKeepsPass`).
 - **Open.** Transfers, and `read` of a read-only descriptor in a process with several threads (`TestLockOfOtherFileEndsSequentialPassOfThreads`).
   The mount cannot tell these from a server that loads a file while another thread locks something else, as the fault tests' application does.
   Comparing threads does not help, because Go and Node move one task between them.

@@ -7,7 +7,7 @@
 - **Tests.** `TestSeekFindsEndOfRewriteBesideReader`, `TestReaderKeepsItsSizeBesideLocalRewrite`.
 - **Cost.** In that time each lookup of the file inspects its caller. An `inotify` watch on the file stays on the old inode, as it did after the commit.
 - **What failed,** as a tester of the fix (a model) showed. Private nodes for the whole directory broke the append offsets, watches and bind mounts of its other files
-  (`rewrite_of_other_file_*`, `TestRewriteOfOpenFileKeepsInodesOfOtherFiles`); by reading, a transfer still does that. Threads collided in a fixed table of refusals, so
+  (`rewrite_of_other_file_*`, `TestRewriteOfOpenFileKeepsInodesOfOtherFiles`); a transfer still does that, [except to bind mounts](bug-transfer-detaches-bind-mount.md). Threads collided in a fixed table of refusals, so
   the kernel's retry was refused too (`open_of_bound_file_fails_with_estale`, `TestEachThreadIsRedirectedOnlyOnce`).
 - **Rejected by reasoning.** A private node for every rewrite would cost that without any reader. Refusing every conflicting `open` would use up the kernel's one retry too often.
 - **Open.** A writer with one thread keeps the inode of its own readers, which see the rewrite. A child that has inherited one does not, and still gets the wrong size
@@ -15,4 +15,4 @@
   An `open` through `/proc/self/fd`, or of a file's bind mount, has no lookup, and still shares the inode. `TestRewriteThroughLinkOfOtherProcessDescriptor` checks that it succeeds.
 - **Regressions that stay,** because the corruption was worse; a later tester (a model) found them. A directory watch with `IN_EXCL_UNLINK` misses the events of a rewrite
   whose inode has lost the name (`directory_watch_misses_rewrite`, `TestDirectoryWatchSeesCloseOfRewriteBesideReader`). Appenders from before and after the rewrite of an
-  empty file no longer share an inode, so concurrent ones get wrong offsets (`truncated_log_breaks_append_offsets`); that is a race, and has no test.
+  empty file no longer share an inode, so concurrent ones get wrong offsets (`truncated_log_breaks_append_offsets`); `TestConcurrentAppendsAfterTransferHaveDistinctOffsets` shows it with a transfer.

@@ -626,3 +626,18 @@ withheld CPU time. No run had a violation. The `mount` runs below have the workl
 | | `ef801d9` | 1 of 3 | 47, 57, 45 | 90, 2,996, 65 | 434-450 | 1,650-2,020 | |
 | `sdk`, 100,000/s | `2ecec51` | 0 of 3 | 44-45 | 62-200 | 793-825 | 9,900-10,200 | 880, 3,001, 14,734 |
 | | `ef801d9` | 0 of 3 | 46-58 | 60-223 | 420-449 | 9,200-10,300 | 7,029, 67,101, 1,181 |
+
+## `5a47613` against `2ecec51`
+
+The commands are those of docs/performance.md, "Against the previous release".
+
+| | `mount`, `2ecec51` | `mount`, `5a47613` | `sdk`, `2ecec51` | `sdk`, `5a47613` |
+| --- | --- | --- | --- | --- |
+| Runs inside the SLO | 2 | 2 | 2 | 0 |
+| Write stall, ms | 746-785 | 449-451 | 746-764 | 434-438 |
+| Commit p50, ms | 42 | 45 | 42-43 | 45-46 |
+| Commit p99, ms | 51-92 | 56-169 | 62-81 | 60-85 |
+| Failed or unknown operations | 23-26 | 22-39 | 0-1,296 | 0-2,860 |
+| Operations per CPU second | 1,710-1,800 | 1,780-1,890 | 10,800-11,000 | 10,300-10,600 |
+
+The `sdk` runs of `5a47613` had a warm-read p99 of 6 to 36 ms in one site or more, against an objective of 5 ms.

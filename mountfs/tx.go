@@ -19,6 +19,8 @@ type Tx struct {
 	conditions, changes []directformat.Record
 	// err is the first invalid change, which Commit returns.
 	err error
+	// hasConflict says that a file changed during a read, which therefore has no condition.
+	hasConflict bool
 }
 
 // Begin starts an attempt, which holds no resource. Most callers need Update instead.
@@ -50,6 +52,7 @@ func (tx *Tx) readCommitted(name string, offset, length int64) ([]byte, error) {
 	const maxConditionLength = 4 << 10
 	request := directformat.Get{Path: name, Offset: offset, Length: length, IsCommitted: true}
 	file, data, err := tx.fs.get([]byte{}, request)
+	tx.hasConflict = tx.hasConflict || errors.Is(err, ErrConflict)
 	if err != nil && !errors.Is(err, unix.ENOENT) {
 		return nil, err
 	}
@@ -123,6 +126,9 @@ func (tx *Tx) Remove(name string) { tx.addChange(directformat.Remove, name, 0, n
 func (tx *Tx) Commit() error {
 	err := tx.err
 	tx.err = fs.ErrClosed
+	if err == nil && tx.hasConflict {
+		return newPathError("commit", tx.fs.path, ErrConflict)
+	}
 	if err != nil || len(tx.changes) == 0 && len(tx.conditions) <= 1 {
 		return err
 	}

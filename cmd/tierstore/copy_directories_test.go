@@ -11,7 +11,6 @@ import (
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestCopyKeepsTimesOfDirectoriesWithEntries(t *testing.T) {
@@ -58,5 +57,21 @@ func TestCopyHasTimeOfLatestEntryOfStoredDirectory(t *testing.T) {
 	s.runCommand(nil, "", "cp", "-r", "ts://tree", destination)
 	info, err := os.Stat(destination)
 	require.NoError(t, err)
-	expectedfailure.Run(t, "A copied directory has an older time", func(t require.TestingT) { require.True(t, info.ModTime().After(old)) })
+	require.True(t, info.ModTime().After(old))
+}
+
+func TestCopyKeepsTimeOfDirectoryWithoutMode(t *testing.T) {
+	cluster, destination := clienttest.Start(t, clienttest.Options{}), t.TempDir()+"/copy"
+	s, store := objectShell{t, cluster.WriteConfig(0)}, cluster.NewClient(t, 0)
+	for index, key := range []string{"tree/inner/first", "tree/inner/second"} {
+		mutations := []clientcore.Mutation{clientcore.Put(key, clientcore.Value{})}
+		_, err := store.Commit(t.Context(), clientcore.Transaction{WallTime: int64(index+1) * int64(time.Hour), Mutations: mutations})
+		require.NoError(t, err)
+	}
+	const expected = int64(2 * time.Hour)
+	s.runCommand(nil, "", "cp", "-r", "ts://tree", "ts://copied")
+	s.runCommand(nil, "", "cp", "-r", "ts://copied", destination)
+	info, err := os.Stat(destination + "/inner")
+	require.NoError(t, err)
+	require.Equal(t, expected, info.ModTime().UnixNano())
 }

@@ -114,7 +114,7 @@ func listCredentials(command *cobra.Command, deployment *topology.Deployment, _ 
 }
 
 func newCredentialRevokeCommand() *cobra.Command {
-	var keepsCurrent bool
+	var keepsCurrent, skipsSilentNodes bool
 	command := &cobra.Command{
 		Use:   "revoke NAME...",
 		Short: "Revoke the certificates issued to a name",
@@ -129,7 +129,8 @@ which refuse those certificates once they have the new file.`,
 			revoker := credentialRevoker{command: command, deployment: deployment}
 			defer func() { err = errors.Join(err, revoker.recordSerials()) }()
 			if keepsCurrent {
-				if err := checkCertificatesDeployed(command, deployment, func(name string) bool { return slices.Contains(names, name) }); err != nil {
+				isSelected := func(name string) bool { return slices.Contains(names, name) }
+				if err := checkCertificatesDeployed(command, deployment, isSelected, skipsSilentNodes); err != nil {
 					return err
 				}
 			}
@@ -138,9 +139,12 @@ which refuse those certificates once they have the new file.`,
 				if err != nil {
 					return err
 				}
-				if current := issued.Current; current != nil && keepsCurrent {
+				switch current := issued.Current; {
+				case keepsCurrent && current == nil:
+					return newMissingCredentialError(deployment, name)
+				case keepsCurrent:
 					issued.Serials = slices.DeleteFunc(issued.Serials, func(serial string) bool { return serial == current.Serial })
-				} else if name == "admin" || current != nil && current.Node != 0 && isInCluster(command, deployment, name) {
+				case name == "admin" || deployment.IsNode(name) && isInCluster(command, deployment, name):
 					return fmt.Errorf("the cluster needs credential %q: rotate it and pass --superseded, or for a node use `cluster remove`: %w", name, object.ErrInvalid)
 				}
 				if err := revoker.revokeCredential(issued, name); err != nil {
@@ -151,7 +155,13 @@ which refuse those certificates once they have the new file.`,
 		}),
 	}
 	command.Flags().BoolVar(&keepsCurrent, "superseded", false, "revoke only the certificates that a rotation has replaced")
+	command.Flags().BoolVar(&skipsSilentNodes, "offline", false, "with --superseded, do not check nodes that do not answer")
 	return command
+}
+
+func newMissingCredentialError(deployment *topology.Deployment, name string) error {
+	return fmt.Errorf("%s has no file of credential %q, so its current certificate is unknown; copy the file back, or rotate a node's: %w",
+		deployment.Directory, name, object.ErrNotFound)
 }
 
 // isInCluster is also true if the cluster does not answer.
@@ -186,16 +196,19 @@ func (r *credentialRevoker) recordSerials() error {
 	return r.deployment.RecordRevokedSerials(r.serials)
 }
 
-// checkCertificatesDeployed returns an error if a running node still uses another
+// checkCertificatesDeployed returns an error if a node may still use another
 // certificate than its file in the deployment. isSelected chooses the nodes.
-func checkCertificatesDeployed(command *cobra.Command, deployment *topology.Deployment, isSelected func(name string) bool) error {
+func checkCertificatesDeployed(command *cobra.Command, deployment *topology.Deployment, isSelected func(name string) bool, skipsSilentNodes bool) error {
 	status, err := admin.FetchStatus(command.Context(), deployment.GetAdminConfigPath(), admin.StatusRequest{})
 	if err != nil {
 		return fmt.Errorf("check which certificates the nodes use: %w", err)
 	}
 	for _, node := range status.Nodes {
-		if node.Status == nil || !isSelected(node.Name) {
+		if !isSelected(node.Name) || node.Status == nil && (skipsSilentNodes || deployment.IsRemoved(node.Name)) {
 			continue
+		}
+		if node.Status == nil {
+			return fmt.Errorf("node %s does not answer, and may use an older certificate; wait for it, or pass --offline: %w", node.Name, object.ErrUnavailable)
 		}
 		if deployment.IsRemoved(node.Name) {
 			return fmt.Errorf("node %s runs in the cluster, but gets no new certificates; list it in the topology and run init, or remove it: %w",
@@ -205,7 +218,10 @@ func checkCertificatesDeployed(command *cobra.Command, deployment *topology.Depl
 		if err != nil {
 			return err
 		}
-		if issued.Current != nil && issued.Current.Serial != node.Status.CertificateSerial {
+		if issued.Current == nil {
+			return newMissingCredentialError(deployment, node.Name)
+		}
+		if issued.Current.Serial != node.Status.CertificateSerial {
 			return fmt.Errorf("node %s uses certificate %s, expected %s; copy %s to its host first: %w",
 				node.Name, node.Status.CertificateSerial, issued.Current.Serial, deployment.GetNodeDirectory(node.Name), object.ErrConflict)
 		}
@@ -230,7 +246,7 @@ To replace the certificate authority as well, run this three times, with
 		Args: cobra.NoArgs,
 		RunE: withDeployment(func(command *cobra.Command, deployment *topology.Deployment, _ []string) error {
 			if (authorityStep == topology.AuthoritySwitch || authorityStep == topology.AuthorityRetire) && !skipsCheck {
-				if err := checkCertificatesDeployed(command, deployment, func(string) bool { return true }); err != nil {
+				if err := checkCertificatesDeployed(command, deployment, func(string) bool { return true }, false); err != nil {
 					return err
 				}
 			}

@@ -44,7 +44,11 @@ func newPutCommand() *cobra.Command {
 				return cmp.Or(err, fmt.Errorf("key %q is a directory, which has no content; add the file's name: %w", key, clientcore.ErrInvalid))
 			}
 		}
-		if _, err := treecopy.CheckCollision(command.Context(), store, key); err != nil {
+		exists, err := treecopy.CheckCollision(command.Context(), store, key)
+		if err == nil && !exists {
+			err = treecopy.CheckAncestors(command.Context(), store, key)
+		}
+		if err != nil {
 			return err
 		}
 		if _, err := uploader.ReadFrom(content); err != nil {

@@ -236,12 +236,18 @@ func TestCopyCreatesNoFileAndDirectoryOfOneName(t *testing.T) {
 	}
 	s.requireOutput("fares/\nfares/a\nreport\n", "ls", "-r")
 	// A pair that exists stays writable.
+	store, err := clientcore.Open(s.configPath)
+	require.NoError(t, err)
+	defer store.Close()
+	_, err = store.PutBytes(t.Context(), "report/a", nil)
+	require.NoError(t, err)
 	s.runCommand(nil, "", "put", "report/a")
 	s.runCommand(nil, "", "put", "report")
 	s.runCommand(nil, "", "cp", "-r", source, "ts://report")
 	// A pair in the source is copied.
 	for _, key := range []string{"pair/a", "pair/a/b", "copy/a"} {
-		s.runCommand(nil, "", "put", key)
+		_, err = store.PutBytes(t.Context(), key, nil)
+		require.NoError(t, err)
 	}
 	s.runCommand(nil, "", "cp", "-r", "ts://pair", "ts://copy")
 	s.requireOutput("copy/\ncopy/a\ncopy/a/\ncopy/a/b\n", "ls", "-r", "copy")
@@ -295,4 +301,10 @@ func TestRemovalRefusesInternalDirectories(t *testing.T) {
 	}
 	_, err = store.Stat(t.Context(), key)
 	require.NoError(t, err)
+}
+
+func TestPutCreatesNoDirectoryBesideAFile(t *testing.T) {
+	s := newObjectShell(t)
+	s.runCommand(nil, "", "put", "fares")
+	s.runCommand(clientcore.ErrInvalid, "", "put", "fares/europe/today")
 }

@@ -91,6 +91,7 @@ type Client struct {
 	fetchedAt    atomic.Int64
 	blockBuffers sync.Pool
 	openReaders  readerSet
+	keptMarkers  keptMarkers
 }
 
 // New returns a client. It connects lazily.
@@ -109,6 +110,7 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{pool: nodePool, identity: identity, updatedKeys: clientwire.NewRecentKeys(2 * time.Second)}
 	c.client, c.cache = c, newRecordCache(nodePool, cmp.Or(config.CacheBytes, DefaultCacheBytes))
+	c.keptMarkers.versions = make(map[string]Version)
 	c.initializeTransferLimits()
 	return c, nil
 }
@@ -128,6 +130,9 @@ func Open(path string) (*Client, error) {
 	}
 	return New(config)
 }
+
+// GetLogTime estimates the version that a commit would get now.
+func (c *Client) GetLogTime(ctx context.Context) (Version, error) { return c.pool.getLogTime(ctx) }
 
 // Close releases the connections. Requests in flight fail.
 func (c *Client) Close() error {

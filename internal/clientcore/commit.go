@@ -21,17 +21,23 @@ var errDeadlineRefused = fmt.Errorf("the transaction's deadline is out of range:
 // transaction.Conditions means that the source of a CopyOf has changed.
 func (c *Client) Commit(ctx context.Context, transaction Transaction) (CommitResult, error) {
 	for deadline := c.pool.getDeadline(ctx); ; {
-		recorded, err := c.addMoveRecords(ctx, transaction)
+		recorded, keptKeys, err := c.keepOccupiedMarkers(ctx, transaction)
+		if err == nil {
+			recorded, err = c.addMoveRecords(ctx, recorded)
+		}
 		if err != nil {
 			return CommitResult{}, fmt.Errorf("commit: %w", err)
 		}
 		result, err := c.commitRecorded(ctx, &recorded)
+		if err == nil {
+			c.pruneMarkers(ctx, transaction.Mutations, keptKeys, result.Version)
+		}
 		conflict, isConflict := errors.AsType[*ConflictError](err)
 		if !isConflict || conflict.ConditionIndex < len(transaction.Conditions) || conflict.ConditionIndex >= len(recorded.Conditions) {
 			return result, err
 		}
 		if time.Now().After(deadline) {
-			return CommitResult{}, fmt.Errorf("commit: the directory %q of a move keeps being replaced: %w", conflict.Key, ErrOverloaded)
+			return CommitResult{}, fmt.Errorf("commit: the directory %q of a move or deletion keeps changing: %w", conflict.Key, ErrOverloaded)
 		}
 	}
 }
@@ -160,7 +166,7 @@ func (c *Client) PutBytes(ctx context.Context, key string, data []byte) (Version
 
 // Delete removes key. An absent key is not an error.
 func (c *Client) Delete(ctx context.Context, key string) (Version, error) {
-	result, err := c.Apply(ctx, Delete(key))
+	result, err := c.Apply(ctx, Delete(key).WithDirectoryCheck())
 	return result.Version, err
 }
 

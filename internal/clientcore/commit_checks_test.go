@@ -8,7 +8,6 @@ import (
 
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestOldRequestIsNotCommitted(t *testing.T) {
@@ -41,8 +40,6 @@ func TestDirectoryOfAnExistingKeyOutlastsDelete(t *testing.T) {
 	if _, err := store.Delete(ctx, "directory/"); err != nil {
 		require.ErrorIs(t, err, clientcore.ErrInvalid)
 	}
-	expectedfailure.Run(t, "Deleting a directory's marker hides its files from mounts", func(t require.TestingT) {
-		_, err := store.Stat(ctx, "directory/")
-		require.NoError(t, err)
-	})
+	_, err = store.Stat(ctx, "directory/")
+	require.NoError(t, err)
 }

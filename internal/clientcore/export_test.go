@@ -20,9 +20,6 @@ func (o *Object) GetLayout() Value { return Value{o.layout} }
 // GetSegments exposes a value so that a test can alter its tickets.
 func (v Value) GetSegments() clientwire.Value { return v.segments }
 
-// GetLogTime makes the client learn log time now.
-func (c *Client) GetLogTime(ctx context.Context) (Version, error) { return c.pool.getLogTime(ctx) }
-
 // TakeFetchSlots makes every large fetch wait until the result is called.
 func (c *Client) TakeFetchSlots(ctx context.Context) (release func(), _ error) {
 	return func() { c.fetchSlots.Release(maxFetchCount) }, acquireTransfer(ctx, c.fetchSlots, maxFetchCount, false)
@@ -51,4 +48,11 @@ func (r *Reader) WaitForReadAhead() {
 	for _, c := range chunks {
 		<-c.done
 	}
+}
+
+// SetScanKeepAliveInterval changes the interval for the scans that start until restore is called.
+func SetScanKeepAliveInterval(interval time.Duration) (restore func()) {
+	previous := scanKeepAliveInterval
+	scanKeepAliveInterval = interval
+	return func() { scanKeepAliveInterval = previous }
 }

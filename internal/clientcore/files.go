@@ -58,13 +58,12 @@ func (c *Client) addMoveRecords(ctx context.Context, transaction Transaction) (T
 			targets = append(targets, FileAddress{Key: mutation.wire.Key, FileID: mutation.wire.FileID})
 		}
 	}
-	// A node adds two conditions for the source of each move.
-	freeCount := MaxOperationCount - len(transaction.Conditions) - len(transaction.Mutations) - 2*len(targets)
+	freeCount := transaction.countFreeOperations()
 	movedIDs := make(map[string]uint64)
 	for _, target := range targets {
 		movedIDs[target.Key] = target.FileID
 	}
-	targets = targets[:max(0, min(len(targets), freeCount, MaxRecordedMoves))]
+	targets = targets[:min(len(targets), freeCount, MaxRecordedMoves)]
 	if len(targets) == 0 {
 		return transaction, nil
 	}

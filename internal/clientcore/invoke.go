@@ -317,6 +317,8 @@ func (v *invocation) handleResult(result attempt.Result[*endpoint]) (isFinal boo
 	case errors.Is(err, ErrOverloaded):
 		v.recordSlowRejection()
 		return !v.attempts.IsUndecided(v.isCommit) && !v.spendRetry(), v.lastErr
+	case errors.Is(err, transport.ErrNotSent) && errors.Is(err, ErrTooLarge):
+		return true, fmt.Errorf("the request exceeds the limit of %d bytes: %w", transport.MaxPayloadBytes, ErrTooLarge)
 	case errors.Is(err, transport.ErrNotSent):
 		v.pool.setHealth(e, err)
 	case errors.Is(err, ErrUnavailable):

@@ -49,6 +49,22 @@ func (c *Client) fetchLayout(
 	return layout, nil
 }
 
+func (r *Reader) fetchWholeLayout(ctx context.Context) (layout clientwire.Value, err error) {
+	if r.uncommittedContent == nil {
+		return r.client.fetchLayout(ctx, r.key, r.Version, 0, r.Size)
+	}
+	for _, segment := range r.uncommittedContent {
+		segments := clientwire.Value{segment}
+		if source := segment.Source; source != nil {
+			if segments, err = r.client.fetchLayout(ctx, source.Key, source.Version, segment.Offset, segment.Length); err != nil {
+				return nil, err
+			}
+		}
+		layout = append(layout, segments...)
+	}
+	return layout, nil
+}
+
 func (r *Reader) getLayout() clientwire.Value {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -67,7 +83,7 @@ func (r *Reader) loadLayout(ctx context.Context) (layout clientwire.Value, err e
 	defer r.loadMutex.Unlock()
 	layout = r.getLayout()
 	if layout == nil {
-		layout, err = r.client.fetchLayout(ctx, r.key, r.Version, 0, r.Size)
+		layout, err = r.fetchWholeLayout(ctx)
 		if errors.Is(err, ErrExpired) {
 			// The version has left the nodes' history.
 			if layout = r.client.openReaders.findLayout(r); layout != nil {

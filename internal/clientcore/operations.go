@@ -64,6 +64,8 @@ type Mutation struct {
 	wire clientwire.Mutation
 	// isMoveTarget marks the Put of a Move, and isMoveRecord a result of RecordMove.
 	isMoveTarget, isMoveRecord bool
+	// checksDirectory marks a result of WithDirectoryCheck.
+	checksDirectory bool
 }
 
 func newMutation(kind object.MutationKind, key string, number int64, value Value) Mutation {
@@ -154,6 +156,18 @@ type Transaction struct {
 	// WallTime, in nanoseconds since 1970, becomes the keys' ChangeTime. Zero
 	// means the client's current time.
 	WallTime int64
+}
+
+// countFreeOperations returns the number of conditions and mutations that Commit may add.
+func (t *Transaction) countFreeOperations() int {
+	count := MaxOperationCount - len(t.Conditions) - len(t.Mutations)
+	for index := range t.Mutations {
+		if t.Mutations[index].isMoveTarget {
+			// A node adds two conditions for the source of each move.
+			count -= 2
+		}
+	}
+	return max(0, count)
 }
 
 // CommitResult describes an applied transaction.

@@ -65,3 +65,20 @@ func TestAddReadsStoredBytesOfItsTransaction(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 42, result.GetNumber(2))
 }
+
+func TestUpdateRetriesAConflictThatItsFunctionHides(t *testing.T) {
+	store, ctx, attemptCount := clienttest.New(t), t.Context(), 0
+	putObject(t, store, "key", nil)
+	_, err := store.Update(ctx, func(tx *clientcore.Tx) error {
+		require.NoError(t, getError(tx.Stat(ctx, "key")))
+		if attemptCount++; attemptCount == 1 {
+			putObject(t, store, "key", nil)
+		}
+		if _, err := tx.Get(ctx, "key"); err != nil {
+			return fmt.Errorf("read the key: %s", err.Error())
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, 2, attemptCount)
+}

@@ -28,7 +28,12 @@ func (m listHookMetadata) List(ctx context.Context, request object.ListRequest) 
 func TestPinnedClientRepeatsRequestOnClosedConnection(t *testing.T) {
 	var connections sync.Map
 	closeConnections := sync.OnceFunc(func() {
+		// Range could also visit the connection that the client dials after a close.
+		var existing []any
 		for connection := range connections.Range {
+			existing = append(existing, connection)
+		}
+		for _, connection := range existing {
 			connection.(net.Conn).Close() //nolint:errcheck,forcetypeassert // The keys are connections.
 		}
 	})

@@ -75,6 +75,8 @@ type Reader struct {
 
 	// isLayoutLong says that the lookup omitted the layout although it was asked for.
 	isLayoutLong bool
+	// uncommittedContent is that of an object which a Tx has mutated, if it has ranges of a committed version.
+	uncommittedContent clientwire.Value
 	// loadMutex is held while the layout is fetched. It is taken before mutex.
 	loadMutex sync.Mutex
 
@@ -108,6 +110,9 @@ func (c *Client) NewReader(ctx context.Context, object Object) *Reader {
 	if object.isComplete() {
 		r.layout = Bytes(object.Data).segments
 		return r
+	}
+	if r.Version == UncommittedVersion && slices.ContainsFunc(r.layout, func(segment clientwire.Segment) bool { return segment.Source != nil }) {
+		r.uncommittedContent, r.layout = r.layout, nil
 	}
 	if length := int64(len(object.Data)); length > 0 {
 		r.chunks = []*chunk{{offset: object.offset, length: length, done: closedChannel}}
@@ -214,7 +219,7 @@ func (r *Reader) BorrowAt(ctx context.Context, offset, length int64) (data []byt
 		return nil, nil, io.EOF
 	}
 	setFlag(&r.boundsSlotWait)
-	data, source, err := r.getBytes(ctx, offset, length, r.Size)
+	data, source, err := r.getBytes(ctx, offset, min(length, r.Size-offset), r.Size)
 	if err != nil {
 		return nil, nil, err
 	}

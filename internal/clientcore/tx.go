@@ -21,6 +21,8 @@ type Tx struct {
 	indexedCount    int
 	// bufferedReads has the content that reads of mutated keys have returned.
 	bufferedReads map[string]bufferedRead
+	// readConflict is a conflict that a read has detected. It ends the attempt whatever the caller makes of it.
+	readConflict error
 	// applyErr is the first error of Apply, which Commit returns.
 	applyErr     error
 	advisoryLock advisoryLock
@@ -36,7 +38,8 @@ func (t *Tx) recordVersion(key string, version Version) error {
 		t.versions = make(map[string]Version)
 	}
 	if first, wasRead := t.versions[key]; wasRead && first != version {
-		return &ConflictError{Key: key, ConditionIndex: slices.IndexFunc(t.transaction.Conditions, func(c Condition) bool { return c.Key == key })}
+		t.readConflict = &ConflictError{Key: key, ConditionIndex: slices.IndexFunc(t.transaction.Conditions, func(c Condition) bool { return c.Key == key })}
+		return t.readConflict
 	} else if !wasRead {
 		t.versions[key] = version
 		t.Require(IfVersion(key, version))
@@ -96,7 +99,7 @@ func (t *Tx) readCommitted(ctx context.Context, request *ReadRequest) (Object, e
 
 func (t *Tx) readOne(ctx context.Context, request *ReadRequest) (Object, error) {
 	if indexes := t.getMutationIndexes(request.Key); indexes != nil {
-		return t.readBuffered(ctx, request, indexes)
+		return t.readBuffered(ctx, request, indexes, false)
 	}
 	return t.readCommitted(ctx, request)
 }
@@ -126,21 +129,29 @@ func (t *Tx) Get(ctx context.Context, key string) (Object, error) {
 // conditioned on those bytes only, and not on the Info of the result.
 func (t *Tx) GetRange(ctx context.Context, key string, offset, length int64) (Object, error) {
 	request := ReadRequest{Key: key, Offset: offset, Length: length}
-	if length <= 0 || length > object.MaxInlineSize || t.getMutationIndexes(key) != nil {
-		return t.Read(ctx, request)
+	if indexes := t.getMutationIndexes(key); indexes != nil {
+		return requireObject(t.readBuffered(ctx, &request, indexes, true))
 	}
-	result, err := t.client.readOne(ctx, &request)
-	if err == nil && int64(len(result.Data)) == length {
-		t.Require(IfBytes(key, offset, slices.Clone(result.Data)))
+	return requireObject(t.readCommittedRange(ctx, &request))
+}
+
+// readCommittedRange is readCommitted with a condition on only the bytes, where GetRange promises that.
+func (t *Tx) readCommittedRange(ctx context.Context, request *ReadRequest) (Object, error) {
+	if request.Length <= 0 || request.Length > object.MaxInlineSize {
+		return t.readCommitted(ctx, request)
+	}
+	result, err := t.client.readOne(ctx, request)
+	if err == nil && int64(len(result.Data)) == request.Length {
+		t.Require(IfBytes(request.Key, request.Offset, slices.Clone(result.Data)))
 	} else if err == nil {
-		err = t.recordVersion(key, result.Version)
+		err = t.recordVersion(request.Key, result.Version)
 	}
-	return requireObject(result, err)
+	return result, err
 }
 
 // Stat is Client.Stat, conditioned on the version read.
 func (t *Tx) Stat(ctx context.Context, key string) (Info, error) {
-	result, err := t.Read(ctx, ReadRequest{Key: key})
+	result, err := t.GetRange(ctx, key, 0, 0)
 	return result.Info, err
 }
 
@@ -156,9 +167,10 @@ func (t *Tx) List(ctx context.Context, request ListRequest) (ListPage, error) {
 // Require adds conditions.
 func (t *Tx) Require(conditions ...Condition) {
 	for _, condition := range conditions {
-		// The read that returned UncommittedVersion has added the conditions that it depends on.
 		if _, wasRead := t.bufferedReads[condition.Key]; !wasRead || condition.Version != UncommittedVersion {
 			t.transaction.Conditions = append(t.transaction.Conditions, condition)
+		} else {
+			t.requireBaseVersion(condition.Key)
 		}
 	}
 }
@@ -176,4 +188,4 @@ func (t *Tx) Apply(mutations ...Mutation) {
 func (t *Tx) Put(key string, data []byte) { t.Apply(Put(key, Bytes(data))) }
 
 // Delete buffers the removal of key.
-func (t *Tx) Delete(key string) { t.Apply(Delete(key)) }
+func (t *Tx) Delete(key string) { t.Apply(Delete(key).WithDirectoryCheck()) }

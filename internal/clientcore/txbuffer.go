@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -21,31 +22,50 @@ func (singleRecord) IsPrefixChanged(string, Version) bool { return false }
 // UncommittedVersion is the version of an object that a Tx has mutated.
 const UncommittedVersion = ^Version(0)
 
+// committedBlock stands for the committed content in a record whose bytes have not all been read.
+var committedBlock = object.BlockID{Deadline: UncommittedVersion}
+
+// readBase reads what the buffered mutations at indexes need of the committed object, and returns the
+// indexes that apply to it. With isPartial it reads only the range of request, unless an Add parses the content.
+func (t *Tx) readBase(ctx context.Context, request *ReadRequest, indexes []int, isPartial bool) (committed Object, _ []int, err error) {
+	base := ReadRequest{Key: request.Key, Length: ToEnd}
+	for position, index := range slices.Backward(indexes) {
+		switch mutation := &t.transaction.Mutations[index].wire; {
+		case mutation.Kind == object.Delete || mutation.IgnoresPrevious():
+			return Object{}, indexes[position:], nil
+		case position == 0 && mutation.Kind == object.Put:
+			base.Length, isPartial = 0, false
+		case mutation.Kind == object.Add:
+			isPartial = false
+		}
+	}
+	if isPartial {
+		committed, err = t.readCommittedRange(ctx, request)
+	} else {
+		committed, err = t.readCommitted(ctx, &base)
+	}
+	return committed, indexes, err
+}
+
 // readBuffered evaluates the buffered mutations at indexes on the committed object.
-func (t *Tx) readBuffered(ctx context.Context, request *ReadRequest, indexes []int) (Object, error) {
+func (t *Tx) readBuffered(ctx context.Context, request *ReadRequest, indexes []int, isPartial bool) (Object, error) {
+	committed, appliedIndexes, err := t.readBase(ctx, request, indexes, isPartial)
+	if err != nil {
+		return Object{}, err
+	}
 	var state singleRecord
-	first, committedLength := len(indexes)-1, int64(ToEnd)
-	for ; first >= 0; first-- {
-		mutation := &t.transaction.Mutations[indexes[first]].wire
-		if mutation.Kind == object.Delete || mutation.IgnoresPrevious() {
-			break
-		}
-		if first == 0 && mutation.Kind == object.Put {
-			committedLength = 0
+	if committed.Exists() {
+		state.record = &object.Record{Info: committed.Info, Value: object.NewInlineValue(committed.Data)}
+		if int64(len(committed.Data)) < committed.Size {
+			state.record.Value = object.Value{{Block: committedBlock, Length: committed.Size}}
 		}
 	}
-	if first < 0 {
-		committed, err := t.readCommitted(ctx, &ReadRequest{Key: request.Key, Length: committedLength})
-		if err != nil {
-			return Object{}, err
-		}
-		if committed.Exists() {
-			state.record = &object.Record{Info: committed.Info, Value: object.NewInlineValue(committed.Data)}
-		}
-	}
-	for _, index := range indexes[max(first, 0):] {
+	for _, index := range appliedIndexes {
 		mutation := &t.transaction.Mutations[index].wire
 		data, err := t.client.ReadValue(ctx, Value{mutation.Value})
+		if isConflict(err) {
+			t.readConflict = err
+		}
 		if err != nil {
 			return Object{}, err
 		}
@@ -61,16 +81,42 @@ func (t *Tx) readBuffered(ctx context.Context, request *ReadRequest, indexes []i
 	}
 	result := Object{Key: request.Key, ContentState: ContentState{offset: request.Offset}}
 	if record := state.record; record != nil {
-		if request.Offset < 0 || request.Length < 0 || record.Size > MaxGetSize {
+		isComplete := !slices.ContainsFunc(record.Value, func(extent object.Extent) bool { return extent.IsStored() })
+		start := min(request.Offset, record.Size)
+		length := min(request.Length, record.Size-start)
+		if request.Offset < 0 || request.Length < 0 || length > MaxGetSize || isComplete && record.Size > MaxGetSize {
 			return Object{}, fmt.Errorf("read %d bytes at offset %d of the %d buffered for key %q: %w", request.Length, request.Offset, record.Size, request.Key, ErrInvalid)
 		}
-		data, _ := record.Value.GetBytes()
-		start := min(request.Offset, record.Size)
-		result.Info, result.layout = record.Info, Bytes(data).segments
-		t.recordBufferedRead(request.Key, bufferedRead{content: result.layout, mutationCount: len(indexes)})
-		result.Data = slices.Clone(data[start : start+min(request.Length, record.Size-start)])
+		read := bufferedRead{mutationCount: len(indexes), baseVersion: committed.Version}
+		if isComplete {
+			data, _ := record.Value.GetBytes()
+			read.content = Bytes(data).segments
+		} else {
+			read.content = convertExtents(record.Value, CopyOf(request.Key, committed.Info)).segments
+		}
+		t.recordBufferedRead(request.Key, read)
+		// No mutation shifts committed bytes, so the range needs only those that were read.
+		known := Concat(Zeros(committed.offset), Bytes(committed.Data))
+		data, _ := convertExtents(record.Value.Slice(start, length), known).segments.GetExtents().GetBytes()
+		result.Info, result.Data, result.layout = record.Info, slices.Clone(data), read.content
 	}
 	return result, nil
+}
+
+// convertExtents returns extents with the ranges of committed in place of committedBlock.
+func convertExtents(extents object.Value, committed Value) Value {
+	values := make([]Value, len(extents))
+	for index, extent := range extents {
+		switch {
+		case extent.IsStored():
+			values[index] = committed.Slice(extent.Offset, extent.Length)
+		case extent.IsInline():
+			values[index] = Bytes(extent.Data)
+		default:
+			values[index] = Zeros(extent.Length)
+		}
+	}
+	return Concat(values...)
 }
 
 // bufferedRead is what CopyOf means for an Info with UncommittedVersion.
@@ -78,6 +124,8 @@ type bufferedRead struct {
 	content clientwire.Value
 	// mutationCount is the number of the key's mutations before the read.
 	mutationCount int
+	// baseVersion is that of the committed object under the mutations, or zero. A read of a range has no condition on it.
+	baseVersion Version
 	// isAmbiguous is set if an earlier read returned other content under the same version.
 	isAmbiguous bool
 }
@@ -88,7 +136,16 @@ func (t *Tx) recordBufferedRead(key string, read bufferedRead) {
 	}
 	earlier, wasRead := t.bufferedReads[key]
 	read.isAmbiguous = earlier.isAmbiguous || wasRead && earlier.mutationCount != read.mutationCount
+	// A condition on the first version covers every later read.
+	read.baseVersion = cmp.Or(earlier.baseVersion, read.baseVersion)
 	t.bufferedReads[key] = read
+}
+
+// requireBaseVersion conditions the transaction on the committed object under the reads of key's uncommitted state.
+func (t *Tx) requireBaseVersion(key string) {
+	if version := t.bufferedReads[key].baseVersion; version != 0 {
+		_ = t.recordVersion(key, version) // Commit returns the conflict.
+	}
 }
 
 // resolveUncommitted replaces what mutation has taken from an Info with UncommittedVersion.
@@ -112,6 +169,7 @@ func (t *Tx) resolveUncommitted(mutation *clientwire.Mutation) error {
 		if !wasRead || read.isAmbiguous {
 			return fmt.Errorf("a copy of key %q needs a Tx that has read exactly one uncommitted state of it: %w", segment.Source.Key, ErrInvalid)
 		}
+		t.requireBaseVersion(segment.Source.Key)
 		value = append(value, read.content.Slice(segment.Offset, segment.Length)...)
 	}
 	mutation.Value = value

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,6 +53,9 @@ func (t *Tx) runAttempt(ctx context.Context, update func(*Tx) error) (CommitResu
 	if err == nil {
 		return t.Commit(ctx)
 	}
+	if t.readConflict != nil && !errors.Is(err, ErrUnknownOutcome) {
+		return CommitResult{}, t.readConflict
+	}
 	isFailure := isConflict(err) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrUnknownOutcome)
 	if !isFailure && len(t.transaction.Conditions) > 1 {
 		if _, validationErr := t.validateReads(ctx); validationErr != nil {
@@ -95,8 +99,8 @@ func (t *Tx) Commit(ctx context.Context) (result CommitResult, err error) {
 		return result, fmt.Errorf("commit: the transaction has already ended: %w", ErrInvalid)
 	}
 	defer t.Rollback()
-	if t.applyErr != nil {
-		return result, fmt.Errorf("commit: %w", t.applyErr)
+	if err := cmp.Or(t.readConflict, t.applyErr); err != nil {
+		return result, fmt.Errorf("commit: %w", err)
 	}
 	if t.advisoryLock.endpoint != nil && t.getMutationIndexes(t.advisoryLock.key) == nil {
 		// Transactions that only read a key do not conflict with each other.

@@ -138,17 +138,6 @@ type restoredDirectory struct {
 	attributes object.Attributes
 }
 
-// newTimeMutation sets the modification time in a commit at wallTime, and keeps the S3 ETag.
-func (d *restoredDirectory) newTimeMutation(wallTime int64) clientcore.Mutation {
-	changes := clientcore.Attributes{ModifyTime: d.attributes.ModifyTime}
-	for _, attribute := range s3.GetRestoredAttributes(&object.Info{Attributes: d.attributes}, wallTime) {
-		if value, _ := d.attributes.GetExtended(attribute.Name); value != attribute.Value {
-			changes.Extended = append(changes.Extended, attribute)
-		}
-	}
-	return clientcore.SetAttributes(d.key, changes, clientcore.SetModifyTime)
-}
-
 // restoreDirectoryTimes runs last, because each restored entry changes the time of its directory.
 func (r *restorer) restoreDirectoryTimes(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
@@ -157,7 +146,7 @@ func (r *restorer) restoreDirectoryTimes(ctx context.Context) error {
 		group.Go(func() error {
 			mutations, wallTime := make([]clientcore.Mutation, len(chunk)), time.Now().UnixNano()
 			for index, directory := range chunk {
-				mutations[index] = directory.newTimeMutation(wallTime)
+				mutations[index] = s3.NewModifyTimeMutation(directory.key, &directory.attributes, directory.attributes.ModifyTime, wallTime)
 			}
 			return retryTransient(ctx, r.client, chunk[0].key, func() error {
 				_, err := r.client.Commit(ctx, clientcore.Transaction{Mutations: mutations, WallTime: wallTime})

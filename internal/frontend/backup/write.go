@@ -99,8 +99,8 @@ func (w *writer) flushDirectories(ctx context.Context) error {
 	for index := 0; err == nil && index < len(directories); index++ {
 		directory, stored := &directories[index], directories[index].Info
 		times[index].ApplyTo(&directory.Attributes)
-		if directory.ChangeTime != stored.ChangeTime {
-			directory.Extended = s3.GetRestoredAttributes(&stored, directory.ChangeTime)
+		if directory.ChangeTime != stored.ChangeTime || directory.ModifyTime != stored.ModifyTime {
+			directory.Extended = s3.GetAttributesWithTimes(&stored, &directory.Attributes)
 		}
 		err = w.writeObject(ctx, directories[index])
 	}

@@ -76,7 +76,7 @@ func (a address) getParentID() uint64 {
 }
 
 // requireParent returns the condition that the directory of a is still at its key (H31).
-// The root stands for its prefix, and needs none.
+// volume.requireRoot has that of the root.
 func (a address) requireParent() []clientcore.Condition {
 	if a.ancestors == nil {
 		return nil

@@ -66,7 +66,7 @@ func removePrivileges(r *request, open *openFile) error {
 
 // extendCommitted returns false if no other site can change the size of the content.
 func (h *handle) extendCommitted(r *request, size int64) (isDone bool, _ error) {
-	if err := h.file.Load().commitRewrites(r); err != nil {
+	if err := h.file.Load().commitRewrites(r, false); err != nil {
 		return false, err
 	}
 	f, err := h.file.Load().lock(r)

@@ -3,11 +3,16 @@ package mount
 import (
 	"io"
 	"os"
+	"runtime"
 	"strconv"
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestLookupKeepsTheAppendOffsetOfARewrite(t *testing.T) {
@@ -113,4 +118,31 @@ func TestStatDuringRewriteKeepsTheAppendOffset(t *testing.T) {
 	check(t, input.Close())
 	check(t, observer.Wait())
 	expectAppendOffset(t, appending, "new")
+}
+
+// While the mount is stopped, the kernel gives each append the size of its own inode, unless they share the inode's lock.
+func TestConcurrentAppendsAfterTransferHaveDistinctOffsets(t *testing.T) {
+	m := startSiteMounts(t, 1)[0]
+	m.runShell(`touch log; echo asset > asset; python3 -c 'import os; os.sendfile(1, os.open("asset", os.O_RDONLY), 0, 9)'`)
+	logs := []*os.File{m.open("log", unix.O_WRONLY|unix.O_APPEND), m.open("log", unix.O_WRONLY|unix.O_APPEND)}
+	threadIDs, offsets := make(chan int), make(chan int64)
+	for _, log := range logs {
+		must(log.WriteString("x"))
+	}
+	check(t, m.process.Signal(unix.SIGSTOP))
+	must(unix.Wait4(m.process.Pid, nil, unix.WUNTRACED, nil))
+	for _, log := range logs {
+		go func() {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			threadIDs <- unix.Gettid()
+			must(log.WriteString("x"))
+			offsets <- must(log.Seek(0, io.SeekCurrent))
+		}()
+		threadID := uint32(<-threadIDs)
+		waitUntil(t, "the append has begun", func() bool { return callers.IsBlockedIn(threadID, unix.SYS_WRITE) })
+	}
+	check(t, m.process.Signal(unix.SIGCONT))
+	actual := []int64{<-offsets, <-offsets}
+	expectedfailure.Run(t, "calls that the kernel hides", func(t require.TestingT) { require.ElementsMatch(t, []int64{3, 4}, actual) })
 }

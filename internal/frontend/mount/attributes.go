@@ -201,10 +201,14 @@ func (fs *fileSystem) setAttributes(r *request) error {
 	found, err := subject.update(r, func(current *entry) (change, error) {
 		return getRequestedChange(&r.Caller, input, current)
 	})
-	if err == nil {
-		err = found.inheritAccess(r)
-	}
 	if err != nil {
+		return err
+	}
+	err = found.inheritAccess(r)
+	if err != nil && subject.node.tree == tree(fs.volume) {
+		// Any other errno would deny the change.
+		return errors.Join(clientcore.ErrUnknownOutcome, err)
+	} else if err != nil {
 		return err
 	}
 	fillAttributes(&fusedevice.AddOutput[fuse.AttrOut](r).Attr, &found)

@@ -115,14 +115,23 @@ func (fs *fileSystem) readFile(r *request) error {
 	if input.ReadFlags&fuse.READ_LOCKOWNER == 0 {
 		return fs.readPages(r, open.node, h, int64(input.Offset), int64(input.Size))
 	}
+	err = fs.readWithoutPages(r, open.node, h, input)
+	if locks := fs.volume.locks; err == nil && locks.HasLocks() {
+		_, fileID := h.file.Load().getLocation()
+		return locks.CheckRead(r, fileID)
+	}
+	return err
+}
+
+func (fs *fileSystem) readWithoutPages(r *request, n *node, h *handle, input *fuse.ReadIn) error {
 	if input.Flags&^h.flags&unix.O_DIRECT != 0 {
 		call, err := getCall(r)
 		transfer, isTransfer := call.GetTransfer()
 		if err == nil && isTransfer {
-			return fs.readForTransfer(r, open.node, h, &transfer)
+			return fs.readForTransfer(r, n, h, &transfer)
 		}
 	}
-	return open.read(r, input)
+	return h.read(r, input)
 }
 
 func (fs *fileSystem) writeFile(r *request) error {

@@ -41,8 +41,7 @@ func (s *directServer) serveCommit(r *request, payload []byte) error {
 }
 
 func isPathRefusal(err error) bool {
-	errno, _ := errors.AsType[unix.Errno](err)
-	return slices.Contains([]unix.Errno{unix.ENOENT, unix.EACCES, unix.EPERM, unix.EISDIR, unix.ENOTDIR, unix.EXDEV}, errno)
+	return slices.Contains([]unix.Errno{unix.ENOENT, unix.EACCES, unix.EPERM, unix.EISDIR, unix.ENOTDIR, unix.EXDEV}, toErrno(err))
 }
 
 func (s *directServer) commitRecords(r *request, records []directformat.Record) error {

@@ -85,3 +85,9 @@ func TestOutcomesLastAsLongAsTheirEpoch(t *testing.T) {
 		table.current.startedAt -= epochDuration
 	}
 }
+
+func TestUnknownOutcomeWithSocketErrorIsNoPathRefusal(t *testing.T) {
+	if isPathRefusal(errors.Join(clientcore.ErrUnknownOutcome, unix.EPERM)) {
+		t.Error("a firewall's EPERM inside an unknown outcome counts as a refusal")
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
@@ -66,6 +67,24 @@ func (fs *fileSystem) releaseDirectory(r *request) error {
 		delete(fs.nodes.directories, id)
 	}
 	return nil
+}
+
+// syncDirectory commits the new files of the directory that are only appended to. Any other
+// new file is a rewrite, of which others must see no part.
+func (fs *fileSystem) syncDirectory(r *request) error {
+	n, at, err := fs.nodes.getNode(r, r.NodeId)
+	if err != nil || !n.isVolumeDirectory() {
+		return err
+	}
+	v := fs.volume
+	files := v.findUncommittedFiles(at)
+	v.mutex.Lock()
+	files = slices.DeleteFunc(files, func(f *file) bool {
+		return object.GetParent(f.key) != at.key ||
+			slices.ContainsFunc(f.handles, func(h *handle) bool { return isWritable(h.flags) && !isAppending(h.flags) })
+	})
+	v.mutex.Unlock()
+	return commitFiles(r, files)
 }
 
 func (fs *fileSystem) readDirectory(r *request) error {

@@ -25,6 +25,7 @@ type fileSystem struct {
 	mountPoint   string
 	isReadOnly   bool
 	walks        walkTable
+	mountPoints  mountPointSet
 	// hiddenDirectories has, by key, the FileID of each directory that was recently shown under an alias.
 	hiddenDirectories *otter.Cache[string, uint64]
 	cleanup           cleanupSchedule
@@ -89,6 +90,7 @@ var operations = [fusedevice.OpcodeCount]operation{
 	fusedevice.OpSetLockWait: {run: (*fileSystem).setLock},
 	fusedevice.OpOpenDir:     {run: (*fileSystem).openDirectory},
 	fusedevice.OpReadDir:     {run: (*fileSystem).readDirectory},
+	fusedevice.OpFsyncDir:    {run: (*fileSystem).syncDirectory},
 	fusedevice.OpReleaseDir:  {run: (*fileSystem).releaseDirectory},
 	fusedevice.OpGetXattr:    {run: (*fileSystem).getExtendedAttribute},
 	fusedevice.OpListXattr:   {run: (*fileSystem).listExtendedAttributes},

@@ -105,6 +105,9 @@ func (v *volume) openPending(r *request, at address, current *cachedRecord, flag
 	writerFences, writerErr := v.findWriterFences(r, fence, true)
 	if fenceErr != nil || writerErr != nil {
 		return nil, entry{}, cmp.Or(fenceErr, writerErr)
+	} else if fence.IsLost() {
+		// The next holder would see the name or the truncation before its commit is refused.
+		return nil, entry{}, unix.ENOLCK
 	}
 	f := &file{
 		volume: v, opener: r.Caller, isNew: info.Version == 0, sealed: make(chan struct{}),

@@ -80,8 +80,10 @@ func (fs *fileSystem) prepareLockCall(r *request, input *fuse.LkIn) (*handle, ui
 		if err != nil {
 			return nil, 0, err
 		}
-		if !f.isUnlinked() {
-			err = f.commit(r)
+		if input.Lk.Typ == unix.F_UNLCK {
+			err = f.commitIfLinked(r)
+		} else if !f.isUnlinked() {
+			err = f.commitOrKeep(r)
 		}
 		f.mutex.unlock()
 	}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sys/unix"
+
 	"tierstore.example/tierstore/internal/clientcore"
 )
 
@@ -124,12 +126,24 @@ func (h *handle) acknowledgeChanges() {
 	}
 }
 
+// getChangingHandles returns the descriptors whose changes f.writeBuffer has, including the
+// truncation of an open. It requires both mutexes.
+func (f *file) getChangingHandles() (handles []*handle) {
+	if f.isPending && f.writeBuffer.getTruncatedSize() > 0 {
+		handles = slices.DeleteFunc(slices.Clone(f.handles), func(h *handle) bool { return h.flags&unix.O_TRUNC == 0 })
+	}
+	for _, changing := range f.writeBuffer.writers {
+		handles = append(handles, changing.handle)
+	}
+	return handles
+}
+
 // recordSubmission precedes a commit of f.writeBuffer. It requires f.mutex.
 func (f *file) recordSubmission() {
 	f.volume.mutex.Lock()
 	defer f.volume.mutex.Unlock()
-	for _, submitted := range f.writeBuffer.writers {
-		if record := submitted.handle.record; record != nil {
+	for _, h := range f.getChangingHandles() {
+		if record := h.record; record != nil {
 			record.mayHaveApplied.Store(true)
 		}
 	}
@@ -139,8 +153,7 @@ func (f *file) recordSubmission() {
 func (f *file) recordOutcome(err error) {
 	f.volume.mutex.Lock()
 	defer f.volume.mutex.Unlock()
-	for _, submitted := range f.writeBuffer.writers {
-		h := submitted.handle
+	for _, h := range f.getChangingHandles() {
 		if err == nil || errors.Is(err, clientcore.ErrUnknownOutcome) {
 			h.hasUnacknowledgedCommit.Store(true)
 		}
@@ -170,10 +183,13 @@ func (f *file) abandonWriteBuffer(waitErr error) error {
 	return errors.Join(clientcore.ErrUnknownOutcome, waitErr)
 }
 
-// dropAbandonedBuffer completes abandonWriteBuffer. It requires f.mutex.
+// dropAbandonedBuffer completes abandonWriteBuffer. It also keeps the writes under a lost lock
+// from the reads of the next holder. It requires f.mutex.
 func (f *file) dropAbandonedBuffer() {
 	if f.isAbandoned.Load() && f.isAbandoned.Swap(false) && f.writeBuffer != nil {
 		_ = f.failWriteBuffer(errAbandoned)
+	} else if f.writeBuffer != nil && f.writeBuffer.fence.IsLost() && !f.isUnlinked() {
+		_ = f.failWriteBuffer(unix.ENOLCK)
 	}
 }
 

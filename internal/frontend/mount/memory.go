@@ -24,7 +24,7 @@ type memoryLimits struct {
 	dirty, viewDirty int64
 	// Above lowDirty, a write buffer uploads or commits from reducedWriteBufferMemory on.
 	lowDirty int64
-	// read bounds the content and read-ahead that all descriptors hold.
+	// read bounds the content and read-ahead that all descriptors hold, and separately the content of all views.
 	read int64
 	// segments bounds the files in shared memory.
 	segments int64

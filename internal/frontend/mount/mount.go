@@ -55,6 +55,8 @@ type Config struct {
 type scope struct {
 	Prefix, AccessPrefix []byte
 	IsReadOnly           bool
+	// HasRoot says that the directory of Prefix existed at the start. A release that lacks the field ignores it.
+	HasRoot bool
 	// MountID is the same in all workers of a mount.
 	MountID       uint64
 	DeviceNumber  uint64
@@ -138,8 +140,14 @@ func resolveScope(ctx context.Context, config *Config) (scope, error) {
 	if !strings.HasPrefix(prefix, access.Prefix) {
 		return scope{}, fmt.Errorf("prefix %q is outside the credential's prefix %q: %w", prefix, access.Prefix, clientcore.ErrPermission)
 	}
+	if prefix != "" {
+		_, err = config.Client.Stat(ctx, prefix)
+	}
+	if err != nil && !errors.Is(err, clientcore.ErrNotFound) {
+		return scope{}, fmt.Errorf("reach the cluster: %w", err)
+	}
 	return scope{
-		Prefix: []byte(prefix), AccessPrefix: []byte(access.Prefix),
+		Prefix: []byte(prefix), AccessPrefix: []byte(access.Prefix), HasRoot: err == nil,
 		IsReadOnly: config.IsReadOnly || access.IsReadOnly, MountID: rand.Uint64(),
 	}, nil
 }
@@ -163,6 +171,7 @@ func serve(config Config, connection *fusedevice.Connection, restore func(*fileS
 		holderID: config.scope.MountID,
 		files:    make(map[uint64][]*file), pendingFiles: make(map[string][]*file),
 	}
+	v.hasSeenRoot.Store(config.scope.HasRoot)
 	v.unbufferedUploads = make(waitMutex, maxUnbufferedUploads)
 	fs := &fileSystem{volume: v, transactions: newTransactionDirectory(v), isReadOnly: config.scope.IsReadOnly}
 	v.locks, fs.hiddenDirectories = fs.newLockManager(), newHiddenDirectoryCache()
@@ -188,6 +197,7 @@ func serve(config Config, connection *fusedevice.Connection, restore func(*fileS
 		go ServeMetrics(ctx, config.MetricsAddress, fs.collectMetrics)
 	}
 	m := &mounted{fs: fs, done: make(chan error, 1)}
+	go v.runInBackground("look up the root", v.lookUpRoot)
 	go fs.runCleanup()
 	go fs.runMappedRetention()
 	go fs.watchSizes()

@@ -156,6 +156,9 @@ func (fs *fileSystem) addEntry(r *request, at *location, found *entry) *node {
 	isCached := found.tree == tree(fs.transactions) ||
 		found.tree != tree(fs.volume) && at.directory.getMode()&0o111 == 0o111 && !needsLookupCheck(&at.directory, found)
 	at.use = fs.nodes.getNodeUse(r, at, found)
+	if at.use != sharedUse && at.use != separateRewrite && !fs.nodes.mayBeMapped(at) && fs.isMountPoint(r, at) {
+		at.use = sharedUse
+	}
 	n, size := fs.nodes.addLookup(r.Pid, at, found, isCached)
 	output := fusedevice.AddOutput[fuse.EntryOut](r)
 	output.NodeId = n.id

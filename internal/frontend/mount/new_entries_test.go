@@ -8,7 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/clientcore/clienttest"
 	"tierstore.example/tierstore/internal/test/expectedfailure"
+	"tierstore.example/tierstore/mountfs"
 )
 
 func TestSyncOfDirectoryCommitsEntryOfOpenFile(t *testing.T) {
@@ -19,10 +21,49 @@ func TestSyncOfDirectoryCommitsEntryOfOpenFile(t *testing.T) {
 	expectedfailure.Run(t, "fsync of a directory does not commit a new entry", func(t require.TestingT) { require.NoError(t, err) })
 }
 
+func TestSyncOfDirectoryCommitsEntryOfOpenLog(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.runShell("mkdir d")
+	for _, directory := range []string{"", "d/"} {
+		a.open(directory+"log", unix.O_WRONLY|unix.O_CREAT|unix.O_APPEND)
+		check(t, a.open(directory, unix.O_RDONLY).Sync())
+		b.expectContent(directory+"log", "")
+	}
+}
+
 func TestCreateInDeletedRootFails(t *testing.T) {
 	a, _, store := startMounts(t)
 	a.runShell("touch file; rm file")
+	opened := a.open("opened", unix.O_WRONLY|unix.O_CREAT)
 	must(store.Apply(t.Context(), clientcore.Delete(a.prefix)))
-	err := os.WriteFile(a.getPath("late"), nil, 0o644)
-	expectedfailure.Run(t, "A deleted volume returns", func(t require.TestingT) { require.ErrorIs(t, err, unix.ENOENT) })
+	require.ErrorIs(t, os.WriteFile(a.getPath("late"), nil, 0o644), unix.ENOENT)
+	require.ErrorIs(t, opened.Close(), unix.ENOENT)
+	require.ErrorIs(t, os.Mkdir(a.getPath("d"), 0o755), unix.ENOENT)
+	check(t, os.Chmod(a.directory, 0o700))
+	require.ErrorIs(t, commitDirect(a.openDirect(""), func(tx *mountfs.Tx) { tx.WriteFile("new", nil, 0o600) }), unix.ENOENT)
+	view := a.begin("t")
+	view.write("late", "")
+	require.ErrorIs(t, view.commit(), unix.ENOENT)
+	require.ErrorIs(t, getError(store.Stat(t.Context(), a.prefix)), clientcore.ErrNotFound)
+
+	must(store.PutBytes(t.Context(), a.prefix+"restored", nil))
+	a.write("late", "")
+}
+
+func TestCreateInDeletedRootFailsAfterWorkerCrash(t *testing.T) {
+	a, _, store := startMounts(t)
+	a.runShell("touch file; rm file")
+	m := startMount(t, sharedCluster.cluster.GetSiteOnlyConfigPath(0), "-supervise", "-prefix", a.prefix)
+	must(store.Apply(t.Context(), clientcore.Delete(a.prefix)))
+	m.crashWorker()
+	require.ErrorIs(t, os.WriteFile(m.getPath("late"), nil, 0o644), unix.ENOENT)
+}
+
+func TestNewWorkerLearnsOfRoot(t *testing.T) {
+	v := &volume{ctx: t.Context(), client: clienttest.New(t), prefix: "volume/"}
+	for _, isExpected := range []bool{false, true} {
+		check(t, v.lookUpRoot(backgroundTask{v.ctx}))
+		require.Equal(t, isExpected, v.hasSeenRoot.Load())
+		must(v.client.PutBytes(v.ctx, "volume/f", nil))
+	}
 }

@@ -41,7 +41,9 @@ type node struct {
 	name        string
 	children    map[string]*node
 	lookupCount uint64
-	openFiles   []*openFile
+	// openCount counts the opens that have followed a lookup.
+	openCount uint64
+	openFiles []*openFile
 	// isCached says that a path can reach the node without a new lookup.
 	isCached bool
 	// The content and size that the kernel was last told.
@@ -522,7 +524,10 @@ func (t *nodeTable) addFile(n *node, opened descriptor, found *entry, flags uint
 			n.parent.directory.lock.recordChange(0)
 		}
 	}
-	open.id = t.lastID
+	open.id, n.openCount = t.lastID, min(n.openCount+1, n.lookupCount)
+	if _, isControl := opened.(*controlFile); isControl {
+		open.id |= controlHandleBit
+	}
 	if n.size >= minLargeFileSize {
 		open.countedUntil = clock.Now() + maxCountedAge
 	}
@@ -544,6 +549,8 @@ func (t *nodeTable) getFile(id uint64) (*openFile, error) {
 	defer t.mutex.Unlock()
 	if open := t.files[id]; open != nil {
 		return open, nil
+	} else if id&controlHandleBit != 0 {
+		return nil, errLostControlFile
 	}
 	return nil, unix.ESTALE
 }

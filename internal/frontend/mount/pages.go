@@ -165,7 +165,7 @@ func (p *pageRead) fillReply(r *request) error {
 	}
 	p.switchDescriptors(fileID)
 	source, err := p.handle.readChosen(r, p.start, p.end-p.start, func(current *cachedRecord) (*cachedRecord, error) {
-		version, err := p.chooseForTransfer(current)
+		version, err := p.chooseForTransfer(p.pages.getSharedVersion(r, p.handle, p.start, current))
 		if err == nil && p.node.isMappedTo(&entry{Info: version.Info}) {
 			err = p.unpinForTransfer(r)
 		}
@@ -176,6 +176,7 @@ func (p *pageRead) fillReply(r *request) error {
 		p.handle.passMutex.Lock()
 		defer p.handle.passMutex.Unlock()
 		p.handle.pass.recordThreadRead(r, p.byteRange, source, true)
+		p.handle.recordPass()
 	}
 	return err
 }

@@ -49,6 +49,15 @@ func TestLockOfOtherFileEndsSequentialPassOfThreads(t *testing.T) {
 	expectedfailure.Run(t, "A read under a lock file returns replaced content", func(t require.TestingT) { require.NotEqual(t, "free", string(seat)) })
 }
 
+func TestLockOfOtherJobKeepsPass(t *testing.T) {
+	a, b, _ := startMounts(t)
+	script := fmt.Sprintf(`printf freefree > seats; exec 3< seats; head -c 4 <&3; printf freesold > %q
+		coproc flock lock sh -c 'echo; read line'; read <&"${COPROC[0]}"
+		head -c 4 <&3 2>&1 || true; echo >&"${COPROC[1]}"; wait`, b.getPath("seats"))
+	actual := a.runShell(script)
+	expectedfailure.Run(t, "An unrelated lock fails a reader of a rewritten file", func(t require.TestingT) { require.Equal(t, "freefree", actual) })
+}
+
 func TestEndedPassSeesLocalTruncation(t *testing.T) {
 	a, _, _ := startMounts(t)
 	a.write("lock", "")

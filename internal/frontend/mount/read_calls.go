@@ -28,6 +28,9 @@ type readSource struct {
 	writeBuffer *writeBuffer
 }
 
+// canContinue reports whether s.version alone can serve the rest of the call.
+func (s readSource) canContinue() bool { return s.version.hasContent() && s.writeBuffer == nil }
+
 // threadRead is a thread's latest request on a descriptor, whose system call may send another.
 type threadRead struct {
 	readSource
@@ -113,8 +116,7 @@ func (h *handle) readInCall(r *request, offset, length int64, choose versionChoo
 			return choose(current)
 		})
 	}
-	// The version of a request that included a write buffer cannot serve the rest of its call alone.
-	canContinue := previous.version.hasContent() && previous.writeBuffer == nil
+	canContinue := previous.canContinue()
 	// After a smaller request the caller is inspected only if the file has changed.
 	if (previous.isTransfer || previous.isFullSize) && canContinue {
 		if isContinued, _ := continuesCall(r, offset); isContinued {

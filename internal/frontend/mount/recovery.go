@@ -259,11 +259,13 @@ func (fs *fileSystem) recordState() {
 	v.recordDecodedLosses()
 }
 
-func (*lostDescriptor) read(*request, *fuse.ReadIn) error           { return unix.ESTALE }
-func (*lostDescriptor) write(*request, *fuse.WriteIn, []byte) error { return unix.ESTALE }
-func (*lostDescriptor) stat(*request) (entry, error)                { return entry{}, unix.ESTALE }
-func (*lostDescriptor) update(*request, editor) (entry, error)      { return entry{}, unix.ESTALE }
-func (d *lostDescriptor) flush(r *request, _ uint64) error          { return d.sync(r) }
+func (*lostDescriptor) read(*request, *fuse.ReadIn) error      { return unix.ESTALE }
+func (*lostDescriptor) stat(*request) (entry, error)           { return entry{}, unix.ESTALE }
+func (*lostDescriptor) update(*request, editor) (entry, error) { return entry{}, unix.ESTALE }
+func (d *lostDescriptor) flush(r *request, _ uint64) error     { return d.sync(r) }
+
+// write may repeat a call that the crash has interrupted, whose error the caller then discards.
+func (d *lostDescriptor) write(r *request, _ *fuse.WriteIn, _ []byte) error { return d.sync(r) }
 
 func (d *lostDescriptor) sync(*request) error {
 	if d.mayHaveApplied {

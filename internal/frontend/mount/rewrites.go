@@ -1,9 +1,11 @@
 package mount
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
@@ -51,8 +53,15 @@ func (v *volume) noteRewrites(fileID uint64) {
 }
 
 // commitRewrites precedes a write to f or a change of its size, which their later commit would drop. Their descriptors
-// then share f.
-func (f *file) commitRewrites(w waiter) error { return commitFiles(w, f.findRewrites()) }
+// then share f. An append has no offset that could depend on a rewrite, so it proceeds if one has been dropped.
+func (f *file) commitRewrites(w waiter, isAppend bool) error {
+	for _, rewrite := range f.findRewrites() {
+		if err := rewrite.lockAndCommit(w); err != nil && (!isAppend || !errors.Is(err, unix.ESTALE)) {
+			return err
+		}
+	}
+	return nil
+}
 
 func commitFiles(w waiter, files []*file) error {
 	for _, f := range files {

@@ -162,6 +162,7 @@ func (fs *fileSystem) readForTransfer(r *request, n *node, h *handle, transfer *
 		read.kernelSize, _ = transfer.GetInputSize()
 	}
 	source, err := h.readInCall(r, offset, length, func(current *cachedRecord) (*cachedRecord, error) {
+		current = n.pages.Load().getSharedVersion(r, h, offset, current)
 		h.passMutex.Lock()
 		version, err := h.pass.chooseForTransfer(current, &read)
 		h.recordPass()
@@ -177,6 +178,25 @@ func (fs *fileSystem) readForTransfer(r *request, n *node, h *handle, transfer *
 	}
 	h.finishTransferRead(r, &read, source)
 	return nil
+}
+
+// getSharedVersion returns current, unless the call of r has begun on the pages of another descriptor's transfer,
+// and the file has since been written in place. c may be nil.
+func (c *pageCache) getSharedVersion(r *request, h *handle, offset int64, current *cachedRecord) *cachedRecord {
+	if c == nil || offset == 0 || h.getPreviousRead(r.Pid, offset).version != nil {
+		return current
+	}
+	c.mutex.Lock()
+	served := c.served
+	c.mutex.Unlock()
+	if served == nil || served.transfer == nil || served.threadID == r.Pid || served.version == nil ||
+		served.version.Version == current.Version || served.version.isReplacedBy(current) || !served.version.hasContent() {
+		return current
+	}
+	if isContinued, _ := continuesCall(r, offset); isContinued {
+		return served.version
+	}
+	return current
 }
 
 // finishTransferRead moves the cursor of the destination to the end of r.Data.
@@ -211,6 +231,15 @@ func (p *pageRead) chooseForTransfer(current *cachedRecord) (*cachedRecord, erro
 	if served != nil && served.version != nil && isUnderWay && h.pass.transfers.getCursor(read.output).version == nil {
 		// The transfer has begun on pages that another descriptor asked for.
 		h.pass.cursor = cursor{version: served.version, end: read.start, lastReadAt: served.repliedAt, isActive: true}
+	}
+	if read.call.start < read.start && p.hasDirectFlag {
+		earlier, lost := h.pass.threadReads[p.threadID], h.pass.lostCallVersion
+		if earlier.version == nil && lost != 0 && lost != current.Version {
+			return nil, unix.ESTALE
+		} else if earlier.isTransfer && read.start <= earlier.end && earlier.canContinue() && !earlier.version.isReplacedBy(current) {
+			// A pass follows in-place writes, but one call does not.
+			current = earlier.version
+		}
 	}
 	previous := h.pass.transfers.getCursor(read.output)
 	if p.hasDirectFlag && previous.isFromPages && previous.version.hasContent() {

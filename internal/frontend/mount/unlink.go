@@ -60,6 +60,9 @@ func (v *volume) remove(r *request, target *entry) error {
 	}
 	uncommitted := v.findUncommittedFiles(at)
 	if target.Version == 0 {
+		if err := v.locks.CheckFence(r); err != nil {
+			return err
+		}
 		if !v.unlinkPendingFiles(uncommitted) {
 			return v.waitForCommits(r, uncommitted)
 		}

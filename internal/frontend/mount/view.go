@@ -85,6 +85,8 @@ type transactionTree struct {
 	directoryTimes map[string]viewTimes
 	// conditionBytes counts the bytes in byte-range conditions.
 	conditionBytes int64
+	// contentSize is the view's part of volume.viewContentMemory.
+	contentSize int64
 	// isStrict makes stat of a file a condition on its version.
 	isStrict   bool
 	isFinished bool
@@ -143,6 +145,7 @@ func (t *transactionTree) finish(outcome error) {
 		observed.setState(nil, nil)
 	}
 	t.objects, t.unlinked = nil, nil
+	t.volume.viewContentMemory.Add(-t.contentSize)
 }
 
 // observe records info as the state of key unless there is an earlier observation.
@@ -220,7 +223,7 @@ func (t *transactionTree) lookupObject(r *request, path string, isProbablyFile b
 		}
 	}
 	if t.objects[path] == nil && t.objects[path+"/"] == nil {
-		current, err := t.volume.fetchPath(r, path, isProbablyFile)
+		current, err := t.volume.fetchPathForView(r, path, isProbablyFile)
 		if err == nil {
 			_, err = t.observe(current.Key, current.Info)
 		} else if errors.Is(err, unix.ENOENT) {
@@ -457,14 +460,15 @@ func (t *transactionTree) rename(r *request, source, target *entry, _ *contentio
 	if err != nil {
 		return err
 	}
-	if from.created == nil && changes != nil && changes.uploader != nil {
+	if from.created == nil && changes != nil && changes.uploader != nil && !changes.isReplacement() {
 		return unix.EXDEV
 	}
 	err = t.unlinkObject(to)
 	if err != nil {
 		return err
 	}
-	if from.created == nil {
+	from.isVersionObserved = from.isVersionObserved || from.created == nil
+	if from.created == nil && (changes == nil || changes.uploader == nil) {
 		// The new object is a copy of the committed one with the write buffer applied.
 		value := clientcore.CopyOf(from.key, from.base)
 		info.Generation = changes.getKeptGeneration(&from.base)
@@ -472,7 +476,7 @@ func (t *transactionTree) rename(r *request, source, target *entry, _ *contentio
 			value = changes.getValue(value)
 			changes.discard()
 		}
-		from.isVersionObserved, changes = true, newWriteBuffer(t.volume)
+		changes = newWriteBuffer(t.volume)
 		changes.keptSize, changes.size, changes.lower = 0, info.Size, value
 	}
 	from.writeBuffer = nil

@@ -29,14 +29,15 @@ func (t *transactionTree) commit(r *request) error {
 	}
 	if err == nil {
 		var result clientcore.CommitResult
-		result, err = fence.Commit(transaction, func(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
+		result, err = t.volume.locks.CommitFenced(r, fence, transaction, func(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
 			t.tx.Require(transaction.Conditions...)
+			t.tx.Require(t.volume.requireRoot(transaction.Mutations)...)
 			t.tx.Apply(transaction.Mutations...)
 			t.volume.commitCount.Add(1)
 			return t.tx.Commit(r.GetContext())
 		})
 		t.volume.undecided.recordCommit(err, targets...)
-		t.version = result.Version
+		t.version, err = result.Version, t.volume.explainRootConflict(r, err)
 	}
 	if errors.Is(err, clientcore.ErrNotFound) {
 		err = clientcore.ErrConflict

@@ -286,3 +286,13 @@ func TestReadInViewKeepsConditionOfStat(t *testing.T) {
 		expectErrno(t, script, view.commit(), unix.ECANCELED)
 	}
 }
+
+func TestRootListingInViewIgnoresLocks(t *testing.T) {
+	m := startMount(t, clienttest.Start(t, clienttest.Options{}).WriteConfig(0))
+	m.write("lock", "")
+	view := m.begin("t")
+	view.expectNames("", "lock")
+	check(t, flock(m.open("lock", unix.O_RDONLY), unix.LOCK_EX))
+	err := view.commit()
+	expectedfailure.Run(t, "A view that lists the root conflicts with any lock", func(t require.TestingT) { require.NoError(t, err) })
+}

@@ -145,10 +145,21 @@ func (t *transactionTree) readBase(r *request, observed *viewObject, offset, len
 		return nil, err
 	}
 	observed.base, observed.hasOtherSize = result.Info, isResized
-	if !isInside && offset == 0 && int64(len(result.Data)) == result.Size && result.Size <= smallFileSize {
+	if !isInside && offset == 0 && int64(len(result.Data)) == result.Size && result.Size <= smallFileSize && t.tryChargeContent(result.Size) {
 		observed.content, observed.isVersionObserved = append([]byte{}, result.Data...), true
 	}
 	return result.Data, nil
+}
+
+// tryChargeContent reports whether t may keep size more bytes of content. It requires t.mutex.
+func (t *transactionTree) tryChargeContent(size int64) bool {
+	v := t.volume
+	if v.viewContentMemory.Add(size) > v.limits.read {
+		v.viewContentMemory.Add(-size)
+		return false
+	}
+	t.contentSize += size
+	return true
 }
 
 // mayBeTransfer is also true if the caller cannot be inspected.

@@ -93,4 +93,33 @@ func TestViewReportsUnknownOutcome(t *testing.T) {
 	}
 }
 
+// Python repeats a failed write at the close of the file, and raises the second error.
+func TestRepeatedWriteAfterWorkerCrashDoesNotDenyCommit(t *testing.T) {
+	m := startSiteMounts(t, 1, "-supervise")[0]
+	view := m.begin("t")
+	view.write("booking", "Ada")
+	control := view.open(ControlName, unix.O_WRONLY)
+	must(control.WriteString("commit"))
+	m.crashWorker()
+	expectErrno(t, "repeated commit", getError(control.WriteString("commit")), unix.EIO)
+	expectErrno(t, "fsync", control.Sync(), unix.EIO)
+	require.Contains(t, view.readState(), "committed ")
+}
+
+func TestRepeatedSynchronousWriteAfterWorkerCrashDoesNotDenyFirst(t *testing.T) {
+	delayer := &commitDelayer{isApplied: true}
+	a, b := delayer.startMounts(t)
+	a.write("log", "")
+	log, result := a.open("log", unix.O_WRONLY|unix.O_APPEND|unix.O_SYNC), make(chan error)
+	check(t, flock(log, unix.LOCK_EX))
+	go func() {
+		result <- delayer.delayCommits("log", func() error { return getError(log.WriteString("Ada")) })
+	}()
+	waitUntil(t, "the append has applied", func() bool { return must(os.Stat(b.getPath("log"))).Size() > 0 })
+	a.crashWorker()
+	require.Error(t, <-result)
+	expectErrno(t, "repeated write", getError(log.WriteString("Ada")), unix.EIO)
+	expectErrno(t, "close", log.Close(), unix.EIO)
+}
+
 func FuzzViewRecord(f *testing.F) { codectest.FuzzMessage(f, viewRecord{"name", 1, 2, 3, 4}) }

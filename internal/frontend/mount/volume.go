@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -27,6 +28,8 @@ type volume struct {
 	logger *slog.Logger
 	// prefix confines the volume; accessPrefix confines the credential.
 	prefix, accessPrefix string
+	// hasSeenRoot says that the directory of prefix has existed since the mount started.
+	hasSeenRoot atomic.Bool
 	// holderID names this mount in the files that it holds.
 	holderID    uint64
 	timeout     time.Duration
@@ -35,6 +38,8 @@ type volume struct {
 	limits      memoryLimits
 	dirtyMemory atomic.Int64
 	readMemory  readMemory
+	// viewContentMemory is the size of each viewObject.content that this worker has read.
+	viewContentMemory atomic.Int64
 	// unbufferedUploads is a semaphore.
 	unbufferedUploads waitMutex
 	// readCount counts the round trips of lookups and small reads.
@@ -93,6 +98,8 @@ func (v *volume) commit(w waiter, transaction clientcore.Transaction) (clientcor
 func (v *volume) newEntry(at address, info clientcore.Info) entry {
 	if at.key == v.prefix && info.FileID == 0 {
 		info.FileID = rootNodeID
+	} else if at.key == v.prefix && info.Version != 0 && !v.hasSeenRoot.Load() {
+		v.hasSeenRoot.Store(true)
 	}
 	return entry{tree: v, key: at.key, ancestors: at.ancestors, Info: info, isUnlinked: isUnlinkedKey(at.key)}
 }
@@ -251,11 +258,12 @@ func (v *volume) commitFenced(w waiter, transaction clientcore.Transaction, fenc
 	if err := v.cancelUndecidedCommits(w, targets...); err != nil {
 		return clientcore.CommitResult{}, err
 	}
-	result, err := fence.Commit(transaction, func(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
+	transaction.Conditions = append(slices.Clip(transaction.Conditions), v.requireRoot(transaction.Mutations)...)
+	result, err := v.locks.CommitFenced(w, fence, transaction, func(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
 		return v.commit(w, transaction)
 	})
 	v.undecided.recordCommit(err, targets...)
-	return result, err
+	return result, v.explainRootConflict(w, err)
 }
 
 // getConflictKey returns the key of the condition that failed, or "".

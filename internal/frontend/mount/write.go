@@ -19,7 +19,7 @@ const appendOffset = -1
 func (h *handle) write(r *request, input *fuse.WriteIn, data []byte) error {
 	err := h.refuseSwitchToWAL(r, input.Offset, data)
 	if err == nil {
-		err = h.file.Load().commitRewrites(r)
+		err = h.file.Load().commitRewrites(r, isAppending(input.Flags))
 	}
 	if err != nil {
 		return err
@@ -93,6 +93,10 @@ func (h *handle) applyWrite(r *request, f *file, input *fuse.WriteIn, offset int
 		f.writeBuffer.dropPrivileges(&r.Caller, f.writeBuffer.getInfo(f.getPublishedInfo()).Mode)
 	}
 	if input.Flags&unix.O_DSYNC != 0 {
+		if record := h.record; record != nil {
+			record.mayHaveApplied.Store(true)
+			defer func() { record.mayHaveApplied.Store(h.hasUnacknowledgedCommit.Load()) }()
+		}
 		// The data of a write that returns an error is no loss for the descriptor.
 		return f.commitIfLinked(r)
 	}
@@ -143,7 +147,7 @@ func (f *file) update(r *request, edit editor) (entry, error) {
 // the change shares the commit of its close.
 func (f *file) updateThrough(r *request, handles []*handle, edit editor) (entry, error) {
 	if r.Opcode == fusedevice.OpSetAttr && fusedevice.GetInput[fuse.SetAttrIn](r).Valid&fuse.FATTR_SIZE != 0 {
-		if err := f.commitRewrites(r); err != nil {
+		if err := f.commitRewrites(r, false); err != nil {
 			return entry{}, err
 		}
 	}

@@ -193,6 +193,18 @@ func TestNewLogSurvivesOutage(t *testing.T) {
 	m.expectContent("log", "outage;recovered;")
 }
 
+func TestFailedLockCallKeepsWritesOfOtherDescriptor(t *testing.T) {
+	m, faults := startMountWithCommitFaults(t, "-timeout", "1s")
+	m.write("log", "")
+	log, reader := m.open("log", unix.O_WRONLY|unix.O_APPEND), m.open("log", unix.O_RDONLY)
+	faults.refuseCommits(object.ErrOverloaded)
+	must(log.WriteString("outage;"))
+	expectErrno(t, "flock", flock(reader, unix.LOCK_SH), unix.EBUSY)
+	faults.acceptCommits()
+	check(t, log.Sync())
+	m.expectContent("log", "outage;")
+}
+
 func TestWriteBackRunsWhileWritesFollowLargeWrite(t *testing.T) {
 	a, b, _ := startMounts(t)
 	a.write("f", "old")

@@ -214,3 +214,27 @@ func TestAppendSucceedsAfterFailedLocalRewrite(t *testing.T) {
 	err := a.newShell("printf 'third;' >> log").Run()
 	expectedfailure.Run(t, "An append gets the ESTALE of a rewrite", func(t require.TestingT) { require.NoError(t, err) })
 }
+
+func TestEarlierAppenderSucceedsAfterFailedLocalRewrite(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("log", "")
+	appender := a.open("log", unix.O_WRONLY|unix.O_APPEND)
+	must(a.open("log", unix.O_WRONLY|unix.O_TRUNC).WriteString("first;"))
+	b.runShell("printf 'second;' >> log")
+	check(t, errors.Join(getError(appender.WriteString("third;")), appender.Close()))
+	require.Contains(t, b.runShell("cat log"), "second;third;")
+}
+
+func TestRewriteOfEmptyFileKeepsRemoteAppend(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("log", "")
+	log := a.open("log", unix.O_WRONLY|unix.O_TRUNC)
+	must(log.WriteString("first;"))
+	b.runShell("printf 'second;' >> log")
+	err := log.Close()
+	content := b.runShell("cat log")
+	expectedfailure.Run(t, `A log opened with mode "w" fails with ESTALE`, func(t require.TestingT) {
+		require.NoError(t, err)
+		require.Equal(t, "first;second;", content)
+	})
+}

@@ -173,3 +173,25 @@ func TestManyWritersShareWriteMemory(t *testing.T) {
 		m.expectContent(fmt.Sprint(index), content+"end")
 	}
 }
+
+func TestContentOfViewsIsBounded(t *testing.T) {
+	m := startSiteMounts(t, 1, "-memory-limit", fmt.Sprint(MinMemoryLimit))[0]
+	readLimit, content := divideMemory(MinMemoryLimit).read, string(objecttest.GenerateBytes(1, smallFileSize))
+	m.write("f", content)
+	views := make([]*testMount, readLimit/smallFileSize+10)
+	for index := range views {
+		views[index] = m.begin(fmt.Sprint(index))
+		views[index].expectContent("f", content)
+	}
+	if size := m.getStatistics().ReadBytes; int64(size) != readLimit {
+		t.Errorf("the views hold %d bytes, expected %d", size, readLimit)
+	}
+	m.patch("f", 0, "changed")
+	for _, view := range views[:len(views)-1] {
+		check(t, unix.Rmdir(view.directory))
+	}
+	last := views[len(views)-1]
+	last.write("copy", content)
+	expectErrno(t, "commit of a view without content", last.commit(), unix.ECANCELED)
+	waitUntil(t, "the memory is released", func() bool { return m.getStatistics().ReadBytes == 0 })
+}

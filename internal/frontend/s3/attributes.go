@@ -53,7 +53,7 @@ type contentRecord struct {
 	partRuns []partRun
 	// descriptionHashes identifies the attributes of the same request that describe the bytes.
 	descriptionHashes []uint64
-	// restoreTime is the ChangeTime that a restore has given the same bytes, or zero.
+	// restoreTime is the ChangeTime that a restore or refreshLastModified has given the same bytes, or zero.
 	restoreTime int64
 	// isFormat1 marks a record that was stored without descriptionHashes.
 	isFormat1 bool
@@ -165,10 +165,10 @@ func selectMetadata(attributes []clientcore.ExtendedAttribute) []clientcore.Exte
 
 // setMetadataHeaders is the inverse of parseMetadata. It counts the attributes
 // from other interfaces that HTTP cannot carry in x-amz-missing-meta.
-func setMetadataHeaders(header http.Header, info *clientcore.Info) {
+func setMetadataHeaders(header http.Header, attributes []clientcore.ExtendedAttribute) {
 	header.Set("Content-Type", "application/octet-stream")
 	missingCount := 0
-	for _, attribute := range getCurrentAttributes(info) {
+	for _, attribute := range attributes {
 		name, isStored := strings.CutPrefix(attribute.Name, headerAttributePrefix)
 		if suffix, found := strings.CutPrefix(attribute.Name, userAttributePrefix); found {
 			name = userHeaderPrefix + strings.ToLower(suffix)

@@ -98,7 +98,13 @@ func (r *request) applyDeletions(deletions []deletion) error {
 				r.receipt.failures = append(r.receipt.failures, deletionFailure{index, convertError(err).code})
 			}
 		}
-		if len(transaction.Mutations) == 0 {
+		hasRead := len(transaction.Conditions) > 0
+		if len(transaction.Mutations) == 0 && len(transaction.Conditions) == 1 {
+			// One read is atomic by itself.
+			transaction.Conditions = nil
+		}
+		// Without mutations, a commit validates the reads, and its receipt stops a delayed attempt.
+		if len(transaction.Mutations)+len(transaction.Conditions) == 0 && (!hasRead || r.getReceiptKey() == "") {
 			_, err := r.loadReceipt()
 			return cmp.Or(err, r.checkBucketExists(r.bucket))
 		}
@@ -137,10 +143,10 @@ func (r *request) planDeletion(d *deletion, transaction *clientcore.Transaction)
 		} else if d.ETag != "" {
 			d.err = newError(codeNoSuchKey, "key %q does not exist, expected ETag %s", d.Key, d.ETag)
 		}
+		transaction.Conditions = append(transaction.Conditions, clientcore.IfVersion(storeKey, info.Version))
 		if d.err != nil || info.Version == 0 {
 			return nil //nolint:nilerr // The error belongs to this key alone.
 		}
-		transaction.Conditions = append(transaction.Conditions, clientcore.IfVersion(storeKey, info.Version))
 		if object.IsDirectory(storeKey) {
 			// The marker may still be the parent of other keys, so it becomes implicit.
 			var attributes clientcore.Attributes

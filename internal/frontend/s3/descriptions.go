@@ -66,7 +66,8 @@ func getCurrentAttributes(info *clientcore.Info) []clientcore.ExtendedAttribute 
 	_, isUnmodified := info.GetExtended(object.UnmodifiedAttribute)
 	return slices.DeleteFunc(slices.Clone(info.Extended), func(attribute clientcore.ExtendedAttribute) bool {
 		if record.isFormat1 {
-			return !hasSameTime && isDescription(attribute)
+			// readCurrentAttributes decides on the encoding.
+			return !hasSameTime && isDescription(attribute) && attribute.Name != encodingAttributeName
 		}
 		// A writer can copy the mark to new content. Only the encoding must outlast a touch.
 		isCurrent := isUnmodified && (hasSameTime || attribute.Name == encodingAttributeName)

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/clientcore"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestDescriptionsChangeWithTheContent(t *testing.T) {
@@ -54,9 +53,7 @@ func TestEncodingOfFormat1OutlastsTouch(t *testing.T) {
 	touched := clientcore.Info{Attributes: clientcore.Attributes{
 		ModifyTime: 2, ChangeTime: 2, Extended: []clientcore.ExtendedAttribute{record, {Name: encodingAttributeName, Value: "gzip"}},
 	}}
-	expectedfailure.Run(t, "An object loses its Content-Encoding", func(t require.TestingT) {
-		require.Equal(t, touched.Extended, getCurrentAttributes(&touched))
-	})
+	require.Equal(t, touched.Extended, getCurrentAttributes(&touched))
 }
 
 func TestCopiedSyncStateIsOmitted(t *testing.T) {
@@ -67,4 +64,20 @@ func TestCopiedSyncStateIsOmitted(t *testing.T) {
 	_, err := e.store.Apply(t.Context(), clientcore.Put("bucket/copy", clientcore.Bytes([]byte("edited"))).WithAttributes(attributes, 0))
 	require.NoError(t, err)
 	require.Equal(t, map[string]string{"author": "Ada"}, e.headObject("copy").Metadata)
+}
+
+func TestDescriptionsOfCopiedDirectoryOutlastItsNewTime(t *testing.T) {
+	e := startEndpoint(t)
+	input := newPutInput("source/", "")
+	input.Metadata = map[string]string{"mtime": "1"}
+	_, err := e.PutObject(t.Context(), input)
+	require.NoError(t, err)
+	_, err = e.store.Copy(t.Context(), "bucket/source/", "bucket/copy/")
+	require.NoError(t, err)
+	info, err := e.store.Stat(t.Context(), "bucket/copy/")
+	require.NoError(t, err)
+	mutations := []clientcore.Mutation{NewModifyTimeMutation("bucket/copy/", &info.Attributes, 2, 3)}
+	_, err = e.store.Commit(t.Context(), clientcore.Transaction{Mutations: mutations, WallTime: 3})
+	require.NoError(t, err)
+	require.Equal(t, input.Metadata, e.headObject("copy/").Metadata)
 }

@@ -58,6 +58,9 @@ func (r *request) getObject() error {
 	record := getContentRecord(&stored.Info)
 	r.setETag(record.etag)
 	r.setLastModified(&stored.Info)
+	if r.isCommittedAfterDate(&stored.Info) {
+		r.Header.Del("If-Modified-Since")
+	}
 	if err := checkReadPreconditions(r.Header, "", &stored.Info, record.etag, codeNotModified); err != nil {
 		return err
 	}
@@ -65,7 +68,11 @@ func (r *request) getObject() error {
 	if err != nil {
 		return err
 	}
-	response := &objectResponse{request: r, stored: &stored, record: &record, selection: selected}
+	attributes, err := r.readCurrentAttributes(&stored)
+	if err != nil {
+		return err
+	}
+	response := &objectResponse{request: r, stored: &stored, record: &record, attributes: attributes, selection: selected}
 	switch {
 	case r.Method == http.MethodHead || selected.length == 0:
 		response.writeHeaders()
@@ -117,14 +124,15 @@ func (r *request) selectPart(size int64, record *contentRecord) (selected select
 // fetch those bytes still gets an error status.
 type objectResponse struct {
 	*request
-	stored *clientcore.Object
-	record *contentRecord
+	stored     *clientcore.Object
+	record     *contentRecord
+	attributes []clientcore.ExtendedAttribute
 	selection
 }
 
 func (o *objectResponse) writeHeaders() {
 	header, status := o.writer.Header(), http.StatusOK
-	setMetadataHeaders(header, &o.stored.Info)
+	setMetadataHeaders(header, o.attributes)
 	for _, name := range storedHeaders {
 		if len(o.query) > 0 && o.query.Has("response-"+strings.ToLower(name)) {
 			header.Set(name, o.query.Get("response-"+strings.ToLower(name)))

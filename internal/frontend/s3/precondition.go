@@ -86,7 +86,14 @@ func (r *request) commitObject(transaction clientcore.Transaction, record conten
 		return err
 	}
 	transaction.Conditions = append(transaction.Conditions, preconditions...)
-	return r.commitInBucket(transaction)
+	if err := r.commitInBucket(transaction); err != nil {
+		return err
+	}
+	// The write has applied, whatever happens to its time.
+	if err := r.refreshLastModified(transaction.WallTime); err != nil && !errors.Is(err, clientcore.ErrConflict) {
+		r.logger.Debug("a slow S3 write keeps the time of its start", "key", r.getStoreKey(), "error", err)
+	}
+	return nil
 }
 
 // commitInBucket commits transaction if the bucket exists.

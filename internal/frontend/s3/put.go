@@ -112,7 +112,11 @@ func (r *request) copyObject(metadata []clientcore.ExtendedAttribute) error {
 	case source.Key == r.getStoreKey() && algorithmName == "":
 		return newError(codeInvalidRequest, "copying an object onto itself needs x-amz-metadata-directive: REPLACE")
 	default:
-		metadata = selectMetadata(getCurrentAttributes(&source.Info))
+		current, err := r.readCurrentAttributes(&source)
+		if err != nil {
+			return err
+		}
+		metadata = selectMetadata(current)
 	}
 	record := getContentRecord(&source.Info)
 	record.uploadID = ""

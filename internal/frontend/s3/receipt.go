@@ -22,6 +22,8 @@ const (
 	receiptPrefix        = internalPrefix + "receipts/"
 	receiptExpiryKey     = internalPrefix + "receipt-expiry"
 	receiptFormatVersion = 1
+	// refusalFormatVersion starts a receipt that holds a refusalReceipt.
+	refusalFormatVersion = 2
 	// receiptLifetime covers ten attempts with the SDKs' timeout of a minute and their longest backoff.
 	receiptLifetime = 15 * time.Minute
 )
@@ -55,6 +57,19 @@ func (p *receipt) Code(c *codec.Coder) {
 	codec.FormatVersion(c, "S3 receipt", receiptFormatVersion)
 	codec.Messages(c, &p.failures)
 	p.contentRecord.Code(c)
+}
+
+// refusalReceipt is the receipt of a call that has been refused. It keeps a delayed attempt from applying.
+type refusalReceipt struct {
+	code    errorCode
+	message string
+}
+
+func (p *refusalReceipt) Code(c *codec.Coder) {
+	codec.FormatVersion(c, "S3 receipt", refusalFormatVersion)
+	codec.String(c, &p.code.name)
+	codec.Int(c, &p.code.status)
+	codec.String(c, &p.message)
 }
 
 // restoreFailures gives deletions the results of the attempt that applied.
@@ -117,30 +132,61 @@ func (r *request) applyOnce(attempt func() error) error {
 }
 
 // resolveRefusal returns nil instead of a client error if another attempt of the request has applied.
+// Otherwise no attempt applies after a refusal that depends on the state of the store.
 func (r *request) resolveRefusal(refusal error) error {
 	if refusal == nil || !errors.Is(refusal, errHasReceipt) && convertError(refusal).code.status >= http.StatusInternalServerError {
 		return refusal
 	}
 	found, err := r.loadReceipt()
+	if !found && err == nil {
+		if err = r.commitRefusal(refusal); errors.Is(err, errHasReceipt) {
+			refusal = err
+			found, err = r.loadReceipt()
+		}
+	}
+	_, isStoredRefusal := errors.AsType[*apiError](err)
 	switch {
 	case found:
 		return nil
-	case errors.Is(refusal, errHasReceipt):
+	case errors.Is(refusal, errHasReceipt) && !isStoredRefusal:
 		return refusal
 	}
 	return cmp.Or(err, refusal)
 }
 
-// loadReceipt replaces r.receipt by the stored one, if there is one.
+// commitRefusal stores a refusal that another attempt of the request might not get.
+func (r *request) commitRefusal(refusal error) error {
+	const maxMessageLength = 2 << 10
+	converted, key := convertError(refusal), r.getReceiptKey()
+	if key == "" || converted.code != codeInvalidPart &&
+		!slices.Contains([]int{http.StatusNotFound, http.StatusConflict, http.StatusPreconditionFailed}, converted.code.status) {
+		return nil
+	}
+	encoded := codec.Append(nil, &refusalReceipt{converted.code, converted.message[:min(len(converted.message), maxMessageLength)]})
+	_, err := r.store.Commit(r.Context(), clientcore.Transaction{
+		Conditions: []clientcore.Condition{clientcore.IfAbsent(key)},
+		Mutations:  []clientcore.Mutation{clientcore.Put(key, clientcore.Bytes(encoded))},
+	})
+	if isConflictOnKey(err, key) {
+		return errHasReceipt
+	}
+	return err
+}
+
+// loadReceipt replaces r.receipt by the stored one, if there is one. It returns a stored refusal as err.
 func (r *request) loadReceipt() (found bool, err error) {
 	key := r.getReceiptKey()
 	if key == "" {
 		return false, nil
 	}
 	stored, err := r.store.Get(r.Context(), key)
-	if errors.Is(err, clientcore.ErrNotFound) {
+	var refusal refusalReceipt
+	switch {
+	case errors.Is(err, clientcore.ErrNotFound):
 		return false, nil
-	} else if err == nil {
+	case err == nil && codec.Decode(stored.Data, &refusal) == nil:
+		return false, newError(refusal.code, "%s", refusal.message)
+	case err == nil:
 		err = codec.Decode(stored.Data, &r.receipt)
 	}
 	r.receipt.isLoaded = err == nil

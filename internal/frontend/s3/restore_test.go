@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,4 +28,17 @@ func TestRestoredRecordAppliesOnlyIfTheOriginalDid(t *testing.T) {
 	original.ChangeTime = 2
 	restored = restore(original, 10)
 	require.NotEqual(t, "e", getContentRecord(&restored).etag)
+}
+
+func TestDescriptionsOfChangedDirectoryOutlastItsNewTimes(t *testing.T) {
+	description, record := clientcore.ExtendedAttribute{Name: "user.mtime", Value: "7"}, contentRecord{changeTime: 1}
+	// The directory has had a chmod at time 3.
+	info := clientcore.Info{Attributes: clientcore.Attributes{ModifyTime: 1, ChangeTime: 3}}
+	info.Extended = record.trackDescriptions([]clientcore.ExtendedAttribute{description})
+	slices.Reverse(info.Extended)
+	info.Extended = replaceContentRecord(&info, record)
+	require.Contains(t, getCurrentAttributes(&info), description)
+	restored := clientcore.Info{Attributes: clientcore.Attributes{ModifyTime: 2, ChangeTime: 4}}
+	restored.Extended = GetAttributesWithTimes(&info, &restored.Attributes)
+	require.Contains(t, getCurrentAttributes(&restored), description)
 }

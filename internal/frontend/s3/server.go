@@ -56,7 +56,9 @@ type Server struct {
 	settings   Config
 	logger     *slog.Logger
 	accessKeys *otter.Cache[string, *cachedAccessKey]
-	requests   *admission.DelayLimiter
+	// etagMatches has the results of matchesETag.
+	etagMatches *otter.Cache[objectVersion, bool]
+	requests    *admission.DelayLimiter
 	// transferSlots is a semaphore.
 	transferSlots chan struct{}
 	// bufferMemory and transferMemory count the bytes of requests without and with a transfer slot.
@@ -87,6 +89,7 @@ func Start(store *clientcore.Client, settings Config, logger *slog.Logger, regis
 		store: store, settings: settings, logger: logger, url: scheme + "://" + listener.Addr().String(),
 		bodyTimeout:   defaultBodyTimeout,
 		accessKeys:    otter.Must(&otter.Options[string, *cachedAccessKey]{MaximumSize: maxCachedAccessKeys}),
+		etagMatches:   otter.Must(&otter.Options[objectVersion, bool]{MaximumSize: maxCachedETagMatches}),
 		requests:      newRequestLimiter(int64(maxRequests)),
 		transferSlots: make(chan struct{}, cmp.Or(settings.MaxTransfers, DefaultMaxTransfers)),
 		requestSeconds: promauto.With(registerer).NewHistogramVec(prometheus.HistogramOpts{

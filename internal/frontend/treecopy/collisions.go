@@ -40,10 +40,10 @@ func hasKey(ctx context.Context, store *clientcore.Client, key string) (bool, er
 	return err == nil, err
 }
 
-// checkAncestors is CheckCollision for the directories that a write to destination creates.
-func (j *Job) checkAncestors(ctx context.Context, destination string) error {
+// CheckAncestors is CheckCollision for the directories that a write to destination creates.
+func CheckAncestors(ctx context.Context, store *clientcore.Client, destination string) error {
 	for key := destination[:strings.LastIndexByte(destination, '/')+1]; key != ""; key = object.GetParent(key) {
-		exists, err := CheckCollision(ctx, j.Client, key)
+		exists, err := CheckCollision(ctx, store, key)
 		if exists || errors.Is(err, clientcore.ErrPermission) {
 			break
 		} else if err != nil {

@@ -67,7 +67,7 @@ func (j *Job) download(ctx context.Context, source, destination string) error {
 	largeFileSlots := make(chan struct{}, maxParallelLargeFiles)
 	// directoryModes has the modes of the directories above the latest key, by depth.
 	directoryModes := [object.MaxKeyDepth + 1]uint32{mode}
-	var directories []localDirectory
+	var directories []copiedDirectory
 	err = j.visitKeys(ctx, prefix, func(name string, entry clientcore.ListEntry) error {
 		depth := strings.Count(name, "/")
 		switch trimmed := strings.TrimSuffix(name, "/"); {
@@ -75,7 +75,7 @@ func (j *Job) download(ctx context.Context, source, destination string) error {
 			return fmt.Errorf("key %q has %d bytes, which a directory cannot hold; read them with get: %w", entry.Key, entry.Size, clientcore.ErrInvalid)
 		case name == "":
 			if isNewDestination {
-				directories = append(directories, localDirectory{".", entry.Mode, entry.ModifyTime})
+				directories = append(directories, newCopiedDirectory(".", &entry))
 			}
 			return nil
 		case !filepath.IsLocal(trimmed) || path.Clean(trimmed) != trimmed:
@@ -84,7 +84,7 @@ func (j *Job) download(ctx context.Context, source, destination string) error {
 			directoryModes[depth] = cmp.Or(entry.Mode, directoryModes[depth-1])
 			err := root.MkdirAll(trimmed, getDirectoryPermissions(directoryModes[depth]))
 			if err == nil {
-				directories = append(directories, localDirectory{trimmed, entry.Mode, entry.ModifyTime})
+				directories = append(directories, newCopiedDirectory(trimmed, &entry))
 			}
 			if err != nil || entry.Mode == 0 {
 				return err
@@ -102,25 +102,20 @@ func (j *Job) download(ctx context.Context, source, destination string) error {
 		})
 		return nil
 	})
-	return cmp.Or(j.group.Wait(), err, setDirectoryAttributes(root, directories))
-}
-
-// localDirectory is a downloaded directory with its stored mode, or zero.
-type localDirectory struct {
-	name       string
-	mode       uint32
-	modifyTime int64
+	// Wait ends ctx.
+	timesErr := j.readModifyTimes(ctx, directories)
+	return cmp.Or(j.group.Wait(), err, timesErr, setDirectoryAttributes(root, directories))
 }
 
 // setDirectoryAttributes runs after the entries have been written, and sets children before their parents.
-func setDirectoryAttributes(root *os.Root, directories []localDirectory) (err error) {
+func setDirectoryAttributes(root *os.Root, directories []copiedDirectory) (err error) {
 	for _, directory := range slices.Backward(directories) {
 		// Only its owner may set the times of a directory that existed.
-		if timeErr := setModifyTime(root, directory.name, directory.modifyTime); !errors.Is(timeErr, syscall.EPERM) {
+		if timeErr := setModifyTime(root, directory.destination, directory.modifyTime); !errors.Is(timeErr, syscall.EPERM) {
 			err = cmp.Or(err, timeErr)
 		}
 		if directory.mode != 0 {
-			err = cmp.Or(err, root.Chmod(directory.name, convertMode(directory.mode)))
+			err = cmp.Or(err, root.Chmod(directory.destination, convertMode(directory.mode)))
 		}
 	}
 	return err

@@ -41,9 +41,9 @@ type Job struct {
 	writeSlots chan struct{}
 	// directories has the writes of the directories above the latest key, outermost first.
 	directories []startedWrite
-	// mutex guards directoryTimes.
-	mutex          sync.Mutex
-	directoryTimes []clientcore.Mutation
+	// mutex guards storedDirectories, which have been copied into the store.
+	mutex             sync.Mutex
+	storedDirectories []copiedDirectory
 }
 
 type startedWrite struct {
@@ -177,7 +177,7 @@ func (j *Job) visitKeys(ctx context.Context, prefix string, visit func(name stri
 }
 
 func (j *Job) copyKeys(ctx context.Context, source, destination string) error {
-	if err := j.checkAncestors(ctx, destination); err != nil {
+	if err := CheckAncestors(ctx, j.Client, destination); err != nil {
 		return err
 	}
 	if !j.IsRecursive {
@@ -207,9 +207,8 @@ func (j *Job) copyKeys(ctx context.Context, source, destination string) error {
 		}
 		j.startWrite(ctx, destination+name, func(exists bool) error {
 			defer j.AddCopied(entry.Size)
-			// A marker without a mode may have an S3 ETag, which a later change would replace.
-			if object.IsDirectory(entry.Key) && entry.Mode != 0 {
-				j.recordDirectoryTime(destination+name, entry.ModifyTime)
+			if object.IsDirectory(entry.Key) {
+				j.recordDirectoryTime(newCopiedDirectory(destination+name, &entry))
 			}
 			return clientcore.RetryOverloaded(ctx, func() error {
 				if exists && object.IsDirectory(entry.Key) {

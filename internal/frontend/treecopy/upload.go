@@ -15,7 +15,7 @@ import (
 )
 
 func (j *Job) upload(ctx context.Context, source, destination string) error {
-	if err := j.checkAncestors(ctx, destination); err != nil {
+	if err := CheckAncestors(ctx, j.Client, destination); err != nil {
 		return err
 	}
 	return j.visitFiles(ctx, source, destination, func(path, key string, info fs.FileInfo) {
@@ -101,7 +101,7 @@ func (j *Job) uploadFile(ctx context.Context, path, key string, info fs.FileInfo
 	put := clientcore.Put(key, value).WithAttributes(attributes, mask)
 	if info.IsDir() {
 		put = newDirectoryMerge(key, value, attributes, mask)
-		j.recordDirectoryTime(key, attributes.ModifyTime)
+		j.recordDirectoryTime(copiedDirectory{destination: key, modifyTime: attributes.ModifyTime})
 	}
 	return clientcore.RetryOverloaded(ctx, func() error {
 		_, err := j.Client.Apply(ctx, put)

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
-	"time"
 
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
@@ -38,8 +37,6 @@ type State struct {
 	PreviousVoterIDs []uint64 `json:"previous_voter_ids,omitempty"`
 	// FoundingPartitionCount is the partition count before the first split, and zero until then.
 	FoundingPartitionCount int `json:"founding_partition_count,omitempty"`
-	// FoundingLogTime is the log time at which the cluster was founded.
-	FoundingLogTime time.Duration `json:"founding_log_time,omitempty"`
 	// RemovedNodes lists IDs that must not be used again.
 	RemovedNodes []cluster.NodeID `json:"removed_nodes,omitempty"`
 }

@@ -26,3 +26,15 @@ func TestOnlyOwnPauseExplainsLapsedLease(t *testing.T) {
 		require.Equal(t, expectedCount, activeCount, "heartbeats that are %v late", stall)
 	}
 }
+
+func TestSecondPauseDoesNotEndResumption(t *testing.T) {
+	var s resumption
+	now := time.Minute
+	s.recordHeartbeat(now, 0, true)
+	for _, stall := range []time.Duration{time.Second, 0, 2 * time.Second, 0, 0, 0} {
+		now += timeouts.Heartbeat + stall
+		require.True(t, s.isActive(now), "before the heartbeat at %v", now)
+		s.recordHeartbeat(now, stall, false)
+	}
+	require.True(t, s.isActive(now))
+}

@@ -62,6 +62,7 @@ func (r *Router) handleAnnouncement(request *transport.Request) {
 			r.config.Logger.Warn("announcement has an invalid cluster state", "from", request.From, "error", err)
 			return
 		}
+		r.discardObsoleteMap(announced)
 		r.adoptMap(announced)
 	}()
 }

@@ -159,27 +159,47 @@ func (r *Router) acceptHeartbeat(known *cluster.Map, payload []byte) error {
 			r.config.Logger.Warn("heartbeat response has an invalid cluster state", "error", err)
 			return err
 		}
+		if response.IsServing {
+			r.discardObsoleteMap(updated)
+		}
+		if response.IsDelta && r.isOtherFounding(known, updated) {
+			return fmt.Errorf("the base of the delta is map version %d of another founding: %w", known.Version, object.ErrUnavailable)
+		}
 		r.adoptMap(updated)
 	}
 	if !response.IsServing {
 		return fmt.Errorf("replica has no roster lease: %w", object.ErrUnavailable)
 	}
-	r.lastHeartbeat.Store(&heartbeatSample{logTime: response.LogTime, stall: response.Stall, receivedAt: time.Now()})
+	sample := &heartbeatSample{logTime: response.LogTime, stall: response.Stall, receivedAt: time.Now(), validity: startValidityTimer()}
+	if previous := r.lastHeartbeat.Swap(sample); previous != nil {
+		previous.validity.first.Stop()
+	}
 	return nil
+}
+
+// needsMapUpdate reports whether the map of sender, which is nil if m omits it, is older than m or may be of
+// another founding. A heartbeat does not name its founding, so the sender compares that of the update.
+func needsMapUpdate(m *cluster.Map, sender *cluster.Node, message *heartbeatRequest) bool {
+	if m.Version == 0 || sender != nil && sender.Metadata {
+		return message.MapVersion < m.Version
+	}
+	return message.MapVersion != m.Version || sender == nil || sender.Incarnation != message.Incarnation
 }
 
 func (r *Router) serveHeartbeat(local *replica.Replica, request *transport.Request, message *heartbeatRequest) error {
 	local.ObserveLogTime(message.LogTime)
 	state := local.GetState()
-	if node := state.GetNode(request.From); node != nil && !node.Metadata {
+	node := state.GetNode(request.From)
+	if node != nil && !node.Metadata {
 		local.ObserveNode(request.From, message.Incarnation, message.IsDiskStalled)
 	}
 	response := &heartbeatResponse{IsServing: local.IsServing(), Stall: local.GetStall(), LogTime: local.GetLogTime()}
-	if state.Version <= message.MapVersion {
+	if !needsMapUpdate(&state.Map, node, message) {
 		request.Reply(response)
 		return nil
 	}
-	knownVersion := message.MapVersion
+	// A sender that is ahead gets an empty delta, which names the founding.
+	knownVersion := min(message.MapVersion, state.Version)
 	go func() {
 		update := r.mapUpdates.getUpdate(state, knownVersion)
 		response.State, response.IsDelta = update.state, update.isDelta

@@ -2,17 +2,19 @@ package router
 
 import (
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/metadata/control"
 	"tierstore.example/tierstore/internal/rpc/transport"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 // newLargeState returns a state with nodesPerSite nodes in each site, of which the first five hold metadata.
@@ -94,9 +96,33 @@ func TestRouterAdoptsMapOfNewFounding(t *testing.T) {
 	r, _ := startRouter(t, transport.MethodMetadataLookup, func(*transport.Request) {})
 	founded, previous := r.GetMap(), *r.GetMap()
 	previous.Version += 100
-	r.adoptMap(&previous)
+	previous.FoundingLogTime++
+	r.clusterMap.Store(&previous)
 	waitUntil(t, "a replica of the new cluster answers", func() bool { return r.sendHeartbeat(t.Context()) == nil })
-	expectedfailure.Run(t, "status --check fails until storage nodes are restarted", func(t require.TestingT) {
-		require.Equal(t, founded.Version, r.GetMap().Version)
-	})
+	require.Equal(t, founded.Version, r.GetMap().Version)
+}
+
+func TestUpdateOfAnotherFoundingReplacesWholeMap(t *testing.T) {
+	const previousVersion, senderID = 20, 10
+	for _, version := range []uint64{previousVersion - 1, previousVersion, previousVersion + 1} {
+		previous, founded := newLargeState(t, 10), newLargeState(t, 10)
+		previous.Version, previous.GetNode(senderID).Incarnation = previousVersion, 1
+		founded.Version, founded.FoundingLogTime = version, time.Hour
+		r := &Router{config: Config{Initial: &cluster.Map{}, Logger: slog.New(slog.DiscardHandler)}, incarnation: 1}
+		r.clusterMap.Store(&previous.Map)
+		var updates mapUpdates
+		exchangeHeartbeat := func(isServing bool) error {
+			known := r.GetMap()
+			require.True(t, needsMapUpdate(&founded.Map, founded.GetNode(senderID), r.newHeartbeat(known)))
+			update := updates.getUpdate(founded, min(known.Version, version))
+			return r.acceptHeartbeat(known, codec.Append(nil, &heartbeatResponse{IsServing: isServing, State: update.state, IsDelta: update.isDelta}))
+		}
+		require.Error(t, exchangeHeartbeat(false))
+		require.Same(t, &previous.Map, r.GetMap(), "after a response of a replica that does not serve")
+		require.Equal(t, version > previousVersion, exchangeHeartbeat(true) == nil, "only a whole map is accepted")
+		require.NoError(t, exchangeHeartbeat(true))
+		require.Equal(t, &founded.Map, r.GetMap())
+		founded.GetNode(senderID).Incarnation = r.incarnation
+		require.False(t, needsMapUpdate(&founded.Map, founded.GetNode(senderID), r.newHeartbeat(r.GetMap())))
+	}
 }

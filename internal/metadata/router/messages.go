@@ -28,7 +28,7 @@ type heartbeatResponse struct {
 	IsServing bool
 	// Stall is the result of replica.Replica.GetStall.
 	Stall string
-	// State is the encoded control.State, if it is newer than MapVersion.
+	// State is the encoded control.State, if needsMapUpdate holds.
 	State []byte
 	// IsDelta says that State lists only the nodes that differ from MapVersion.
 	IsDelta bool

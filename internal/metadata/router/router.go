@@ -89,6 +89,7 @@ type heartbeatSample struct {
 	logTime    object.Timestamp
 	stall      string
 	receivedAt time.Time
+	validity   *validityTimer
 }
 
 // New starts a Router and, on a metadata node, registers its handlers.
@@ -162,10 +163,10 @@ func (r *Router) getServingReplica() *replica.Replica {
 }
 
 // IsServing reports whether the node accepts requests: the local replica does or is resuming
-// from a pause, or another recently had a lease.
+// from a pause, or another had a lease recently or just before a pause.
 func (r *Router) IsServing() bool {
 	local := r.getReplica()
-	return local != nil && (!local.IsCutOff() || local.ExpectsLease()) || r.hasRecentHeartbeat()
+	return local != nil && (!local.IsCutOff() || local.ExpectsLease()) || r.hasRecentHeartbeat() || r.isResuming()
 }
 
 // canRead adds to IsServing a local replica that hears a quorum. While the cluster is starved every lease
@@ -195,11 +196,24 @@ func (r *Router) GetMap() *cluster.Map {
 	return r.clusterMap.Load()
 }
 
+// isOtherFounding reports whether a node without a replica has known from another founding than candidate.
+func (r *Router) isOtherFounding(known, candidate *cluster.Map) bool {
+	return r.config.GetReplica == nil && known.Version > 0 && candidate.FoundingLogTime != known.FoundingLogTime
+}
+
+// discardObsoleteMap returns to Config.Initial if served, the map of a serving replica, is of another
+// founding than the known map. The next heartbeat then asks for a whole map.
+func (r *Router) discardObsoleteMap(served *cluster.Map) {
+	if known := r.clusterMap.Load(); r.isOtherFounding(known, served) && r.clusterMap.CompareAndSwap(known, r.config.Initial) {
+		r.config.Logger.Warn("the cluster was founded anew; discarding the previous cluster map", "map_version", known.Version)
+	}
+}
+
 // adoptMap keeps and returns the newer of candidate and the known map.
 func (r *Router) adoptMap(candidate *cluster.Map) *cluster.Map {
 	for {
 		known := r.clusterMap.Load()
-		if candidate.Version <= known.Version {
+		if candidate.Version <= known.Version || r.isOtherFounding(known, candidate) {
 			return known
 		}
 		if r.clusterMap.CompareAndSwap(known, candidate) {

@@ -101,7 +101,7 @@ func TestTransactionGoesToTheExecutorOfItsFirstMutation(t *testing.T) {
 	r := &Router{config: first.config}
 	r.clusterMap.Store(&clusterMap)
 	for index := range 20 {
-		r.lastHeartbeat.Store(&heartbeatSample{logTime: 1, receivedAt: time.Now()})
+		r.lastHeartbeat.Store(&heartbeatSample{logTime: 1, receivedAt: time.Now(), validity: startValidityTimer()})
 		key := fmt.Sprint("seatmaps/", index)
 		submit, err := r.newSubmit(&object.Transaction{Mutations: []object.Mutation{{Key: key}, {Key: "bookings/1"}}})
 		require.NoError(t, err)

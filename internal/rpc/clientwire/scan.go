@@ -13,7 +13,8 @@ const ScanIdleTimeout = 30 * time.Second
 // ScanAction selects what a ScanRequest does.
 type ScanAction uint8
 
-// The actions. ScanNext consumes a page, so it must never be retried.
+// The actions. ScanNext consumes a page, so it must never be retried. ScanKeepAlive and ScanStop
+// may also go to a node that does not run the scan, which then renews or ends its hold on garbage collection.
 const (
 	ScanStart ScanAction = iota
 	ScanNext

@@ -132,13 +132,19 @@ func (i *Identity) Check(credential *Credential) error {
 	if !slices.Contains(material.authorityKeyIDs, credential.authorityKeyID) {
 		return fmt.Errorf("credential %q with serial %s is from a retired authority: %w", credential.Name, credential.Serial, object.ErrPermission)
 	}
-	if revoked := i.revokedSerials.Load(); material.revokedSerials[credential.Serial] || revoked != nil && (*revoked)[credential.Serial] {
+	if i.IsRevoked(credential) {
 		return fmt.Errorf("credential %q with serial %s is revoked: %w", credential.Name, credential.Serial, object.ErrPermission)
 	}
 	if time.Now().After(credential.NotAfter) {
 		return fmt.Errorf("credential %q expired at %v: %w", credential.Name, credential.NotAfter, object.ErrPermission)
 	}
 	return nil
+}
+
+// IsRevoked reports whether the credential file or SetRevokedSerials has named the serial of credential.
+func (i *Identity) IsRevoked(credential *Credential) bool {
+	revoked := i.revokedSerials.Load()
+	return i.material.Load().revokedSerials[credential.Serial] || revoked != nil && (*revoked)[credential.Serial]
 }
 
 // Verify returns the credential of a peer's certificate chain if this cluster

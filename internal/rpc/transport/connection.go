@@ -3,6 +3,7 @@ package transport
 import (
 	"bufio"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -91,8 +92,18 @@ func (c *connection) attach(established *session) bool {
 	return true
 }
 
+// hideEndOfFile keeps only the text of a socket's end of file, which the caller of a
+// stream's Read would take for the end of that stream.
+func hideEndOfFile(cause error) error {
+	if errors.Is(cause, io.EOF) || errors.Is(cause, io.ErrUnexpectedEOF) {
+		return errors.New(cause.Error())
+	}
+	return cause
+}
+
 // close is idempotent. It runs the callbacks of pending calls.
 func (c *connection) close(cause error) {
+	cause = hideEndOfFile(cause)
 	c.mutex.Lock()
 	if c.closeErr != nil {
 		c.mutex.Unlock()

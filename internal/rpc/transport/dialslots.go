@@ -50,11 +50,16 @@ func (p *Peer) isOneOfMany() bool {
 	return p.network != nil && p.class != ClassControl && !p.network.IsMetadataNode(p.id)
 }
 
+// isBetweenMetadataNodes holds for the few connections that recovery waits for. p.network must not be nil.
+func (p *Peer) isBetweenMetadataNodes() bool {
+	return p.network.IsMetadataNode(p.network.self.Node) && p.network.IsMetadataNode(p.id)
+}
+
 // getTimeoutFactor returns how many times longer than usual p may be silent before
 // its connection or handshake is abandoned. In a large cluster under overload, the
 // handshakes that replace slow connections would sustain the overload.
 func (p *Peer) getTimeoutFactor() int {
-	if !p.isOneOfMany() {
+	if p.network == nil || p.isBetweenMetadataNodes() {
 		return 1
 	}
 	return min(1+len(p.network.config.Initial.Nodes)/nodesPerTimeoutFactor, maxTimeoutFactor)

@@ -63,3 +63,17 @@ func TestConcurrentDialsAreBoundedPerSite(t *testing.T) {
 		t.Error("the calls to live nodes ended only after a silent handshake had timed out")
 	}
 }
+
+// Hundreds of nodes that redial a starved metadata node keep it starved.
+func TestLargeClusterKeepsConnectionToStarvedMetadataNode(t *testing.T) {
+	const nodesPerSite, metadataNode, stallDuration = 67, 1, 3 * time.Second
+	t.Parallel()
+	c := transporttest.Start(t, nodesPerSite)
+	c.GetNetwork(metadataNode).Handle(methodEcho, transport.AccessNode, func(request *transport.Request) {
+		time.Sleep(stallDuration) // The connection's reader answers no probe meanwhile.
+		request.Reply(nil)
+	})
+	if err := c.GetNetwork(nodesPerSite).Call(t.Context(), metadataNode, transport.ClassControl, methodEcho, nil, nil); err != nil {
+		t.Errorf("call to a metadata node that is silent for %v = %v, expected a reply", stallDuration, err)
+	}
+}

@@ -32,18 +32,19 @@ const (
 
 // Storage has 40-69. Packages blockstore, cache, maintenance and storage define the messages.
 const (
-	MethodBlockPing          Method = 40
-	MethodBlockWrite         Method = 41
-	MethodBlockRead          Method = 42 // The reply is a framesReply.
-	MethodBlockCheck         Method = 43
-	MethodBlockGetSize       Method = 44
-	MethodBlockDelete        Method = 45
-	MethodBlockReplicate     Method = 46 // A writeRequest, which is answered once the block satisfies I1.
-	MethodCacheFetch         Method = 50
-	MethodCacheInspect       Method = 51
-	MethodMaintenanceStep    Method = 55 // stepRequest and stepReply, as JSON.
-	MethodMaintenanceDeliver Method = 56 // A delivery, with an empty reply.
-	MethodStorageCheck       Method = 60
+	MethodBlockPing               Method = 40
+	MethodBlockWrite              Method = 41
+	MethodBlockRead               Method = 42 // The reply is a framesReply.
+	MethodBlockCheck              Method = 43
+	MethodBlockGetSize            Method = 44
+	MethodBlockDelete             Method = 45
+	MethodBlockReplicate          Method = 46 // A writeRequest, which is answered once the block satisfies I1.
+	MethodCacheFetch              Method = 50
+	MethodCacheInspect            Method = 51
+	MethodMaintenanceStep         Method = 55 // stepRequest and stepReply, as JSON.
+	MethodMaintenanceDeliver      Method = 56 // A delivery, with an empty reply.
+	MethodMaintenanceListRetained Method = 57 // retainedRequest, retainedReply
+	MethodStorageCheck            Method = 60
 )
 
 // The client protocol has 70-109. Each comment names the request and the reply in package clientwire.

@@ -43,8 +43,9 @@ type Network struct {
 	// peers is indexed by the high and the low byte of a node ID.
 	peers [256]atomic.Pointer[[256][classCount]atomic.Pointer[Peer]]
 	// sentCounters is indexed by site, and its last element counts clients.
-	sentCounters        [cluster.SiteCount + 1]trafficCounters
-	areClientsSuspended atomic.Bool
+	sentCounters [cluster.SiteCount + 1]trafficCounters
+	// clientDeadline is the argument of AdmitClientsUntil.
+	clientDeadline atomic.Int64
 	// clusterVersion is the highest argument of RaiseClusterVersion.
 	clusterVersion atomic.Uint32
 	// stripedLinks maps a cluster.NodeID to its *stripedLink.
@@ -74,6 +75,7 @@ func New(config Config) (*Network, error) {
 	}
 	n.local.network, n.dialSlots = n, newDialSlots()
 	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.AdmitClientsUntil(noDeadline)
 	n.Handle(methodPiece, AccessNode, n.handlePiece)
 	go n.acceptConnections()
 	return n, nil

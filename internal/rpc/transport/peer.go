@@ -199,13 +199,13 @@ func (p *Peer) handleClose(c *connection, cause error) {
 
 // setDown makes requests fail with cause. The caller holds p.mutex.
 func (p *Peer) setDown(cause error) {
-	p.downErr = fmt.Errorf("%w: connect to %s: %w", ErrNotSent, p.name, cause)
+	p.downErr = fmt.Errorf("%w: connect to %s: %w", ErrNotSent, p.name, hideEndOfFile(cause))
 }
 
 // drawMinInterval returns a random floor for the time between attempts. It is
 // zero between metadata nodes, which are few and which recovery waits for.
 func (p *Peer) drawMinInterval() time.Duration {
-	if p.network == nil || p.network.IsMetadataNode(p.network.self.Node) && p.network.IsMetadataNode(p.id) {
+	if p.network == nil || p.isBetweenMetadataNodes() {
 		return 0
 	}
 	mean := time.Duration(len(p.network.config.Initial.Nodes)) * redialIntervalPerNode

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/rpc/security"
 )
@@ -141,13 +142,21 @@ func (n *Network) dispatch(registered *registeredHandler, header frameHeader, re
 		request.Fail(fmt.Errorf("node %s does not serve method %d: %w", n.self.Name, header.method, object.ErrUnavailable))
 	case !registered.access.Admits(sender):
 		request.Fail(fmt.Errorf("credential %q may not call method %d, which needs %s: %w", sender.Name, header.method, registered.access, object.ErrPermission))
-	case registered.access != AccessObserver && sender.Node == 0 && n.areClientsSuspended.Load():
-		request.Fail(fmt.Errorf("node %s has not reached the metadata service since it started: %w", n.self.Name, object.ErrUnavailable))
+	case registered.access != AccessObserver && sender.Node == 0 && !n.AdmitsClients():
+		request.Fail(fmt.Errorf("node %s has not read the revocations from the metadata service lately; its site may be starting or cut off: %w", n.self.Name, object.ErrUnavailable))
+	case sender.Node == 0 && n.config.Identity.IsRevoked(sender):
+		// CloseUnauthorized may come too late. An error would fail a client that can redial with a rotated certificate.
+		if c, isConnection := replier.(*connection); isConnection {
+			c.close(object.ErrPermission)
+		}
 	default:
 		registered.handler(request)
 	}
 }
 
-// SuspendClients makes clients' calls, except to AccessObserver methods, fail with
-// object.ErrUnavailable, for as long as the node cannot know who is revoked.
-func (n *Network) SuspendClients(isSuspended bool) { n.areClientsSuspended.Store(isSuspended) }
+// AdmitClientsUntil makes clients' calls, except to AccessObserver methods, fail with object.ErrUnavailable
+// from deadline on, a time of clock.Now. The node then cannot know who is revoked.
+func (n *Network) AdmitClientsUntil(deadline time.Duration) { n.clientDeadline.Store(int64(deadline)) }
+
+// AdmitsClients reports whether the deadline of AdmitClientsUntil is in the future.
+func (n *Network) AdmitsClients() bool { return int64(clock.Now()) < n.clientDeadline.Load() }

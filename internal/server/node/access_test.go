@@ -12,8 +12,10 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -264,4 +266,30 @@ func checkSerials(t *testing.T, c *localcluster.Cluster) error {
 		}
 	}
 	return nil
+}
+
+func TestResumedSiteRefusesCredentialRevokedDuringItsPause(t *testing.T) {
+	c := localclustertest.Start(t, localcluster.Options{RoundTrips: localcluster.DefaultRoundTrips})
+	configPath := runCommand(t, "credential", "create", "writer", "--dir", c.Directory)
+	credential := readFile(t, strings.TrimSuffix(configPath, ".yaml")+".pem")
+	pause := localclustertest.InjectFault(t, c, localcluster.ActionPause, "site:2")
+	runCommand(t, "credential", "revoke", "writer", "--dir", c.Directory)
+	time.Sleep(7 * time.Second)
+	names := []string{"s2n0", "s2n1", "s2n2"}
+	var writes sync.WaitGroup
+	for _, name := range names {
+		writer := openPinnedClient(t, configPath, credential, name)
+		writes.Go(func() {
+			if _, err := writer.PutBytes(t.Context(), name, nil); err == nil {
+				t.Errorf("PutBytes on %s succeeded with a revoked credential", name)
+			}
+		})
+	}
+	time.Sleep(200 * time.Millisecond) // The connections then wait for the nodes to resume.
+	require.NoError(t, errors.Join(c.HealFault(t.Context(), pause), c.WaitUntilServing(t.Context())))
+	writes.Wait()
+	for _, name := range names {
+		_, err := openClient(t, c.GetClientConfigPath(0)).Get(t.Context(), name)
+		require.ErrorIs(t, err, clientcore.ErrNotFound)
+	}
 }

@@ -61,11 +61,13 @@ func (n *Node) startAdministration() error {
 
 func (n *Node) checkCredentials(ctx context.Context) {
 	// Nodes that share a machine would otherwise keep it busy while they wait.
-	for interval := max(startupPollInterval, time.Duration(len(n.members.Nodes))*time.Millisecond/2); clock.Sleep(ctx, interval) == nil; {
+	retryInterval := max(startupPollInterval, time.Duration(len(n.members.Nodes))*time.Millisecond/2)
+	for interval := retryInterval; clock.Sleep(ctx, interval) == nil; {
+		interval = retryInterval
+		start := clock.Now()
 		if _, err := n.revocations.refresh(ctx, n.router); err == nil {
-			n.network.SuspendClients(false)
-			n.revocations.isLoaded.Store(true)
-			interval = credentialCheckInterval
+			n.network.AdmitClientsUntil(start + revocationValidity)
+			interval = max(retryInterval, start+credentialCheckInterval-clock.Now())
 			if err := n.revocations.publishMissing(ctx, n.router); err != nil && ctx.Err() == nil {
 				n.logger.Warn("cannot add this node's revoked certificates to the cluster's list", "error", err)
 			}
@@ -75,16 +77,18 @@ func (n *Node) checkCredentials(ctx context.Context) {
 	}
 }
 
-// joinCluster adds the node to the cluster map. A removed node cannot return
+// joinCluster adds the node to the cluster map, once for each founding. A removed node cannot return
 // this way, because its certificate is revoked.
 func (n *Node) joinCluster(ctx context.Context) {
+	var joinedMap *cluster.Map
 	for interval := startupPollInterval; clock.Sleep(ctx, interval) == nil; interval = min(2*interval, credentialCheckInterval) {
 		clusterMap := n.router.GetMap()
-		if clusterMap.Version == 0 {
+		if clusterMap.Version == 0 || joinedMap != nil && joinedMap.FoundingLogTime == clusterMap.FoundingLogTime {
 			continue
 		}
 		if clusterMap.GetNode(n.self.ID) != nil {
-			return
+			joinedMap = clusterMap
+			continue
 		}
 		attemptCtx, cancel := context.WithTimeout(ctx, revocationTimeout)
 		if err := n.router.AddNode(attemptCtx, n.self.GetNode()); err != nil {

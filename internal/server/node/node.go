@@ -149,7 +149,7 @@ func (n *Node) startNetwork() (err error) {
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	n.network.SuspendClients(true)
+	n.network.AdmitClientsUntil(0)
 	n.network.RaiseClusterVersion(n.recordedVersion)
 	n.addCloser(n.network.Close)
 	registerTransportMetrics(n.registry, n.network, n.self.Site)
@@ -172,7 +172,7 @@ func (n *Node) checkServing() error {
 	switch {
 	case n.isLeaving.Load():
 		return fmt.Errorf("node %s is stopping: %w", n.self.Name, object.ErrUnavailable)
-	case !n.router.IsServing() || !n.revocations.isLoaded.Load():
+	case !n.router.IsServing() || !n.network.AdmitsClients():
 		return fmt.Errorf("node %s cannot reach a serving metadata service: %w", n.self.Name, object.ErrUnavailable)
 	case n.router.GetMap().GetNode(n.self.ID) == nil:
 		return fmt.Errorf("node %s is not in the cluster map: %w", n.self.Name, object.ErrUnavailable)

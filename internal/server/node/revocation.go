@@ -12,10 +12,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/timeouts"
 	"tierstore.example/tierstore/internal/rpc/security"
 )
 
@@ -27,6 +27,8 @@ const (
 	// revocationTimeout bounds one refresh, and the life of one transaction.
 	revocationTimeout = 5 * time.Second
 	maxSerialsPerCall = 256
+	// revocationValidity is the age of the list at which a node refuses clients. It covers the pause that a node serves through.
+	revocationValidity = credentialCheckInterval + timeouts.Request + timeouts.Failover
 )
 
 var serialPattern = regexp.MustCompile(`^[0-9a-f]{1,40}$`)
@@ -37,8 +39,6 @@ type revocationList struct {
 	directory string
 	identity  *security.Identity
 	logger    *slog.Logger
-	// isLoaded says that this process has read the cluster's list.
-	isLoaded atomic.Bool
 
 	mutex sync.Mutex
 	// serials is true for those that the cluster's list is known to have.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -23,6 +22,7 @@ const maxScanCount = 4
 // scanSession runs one Metadata.Scan and hands its pages to a client.
 type scanSession struct {
 	prefix    string
+	holdKey   string
 	pages     chan *clientwire.ScanReply
 	idleTimer *time.Timer
 	cancel    context.CancelFunc
@@ -59,7 +59,7 @@ func (s *Server) getScanSession(scan *clientwire.ScanRequest) (*scanSession, err
 		return nil, fmt.Errorf("node already runs %d scans: %w", maxScanCount, object.ErrOverloaded)
 	}
 	ctx, cancel := context.WithCancel(s.ctx)
-	session := &scanSession{prefix: scan.Prefix, pages: make(chan *clientwire.ScanReply, 1), cancel: cancel}
+	session := &scanSession{prefix: scan.Prefix, holdKey: getHoldKey(scan), pages: make(chan *clientwire.ScanReply, 1), cancel: cancel}
 	if !s.workers.Run(func() { s.runScan(ctx, session) }) {
 		cancel()
 		return nil, errDraining
@@ -70,7 +70,7 @@ func (s *Server) getScanSession(scan *clientwire.ScanRequest) (*scanSession, err
 }
 
 func (s *Server) runScan(ctx context.Context, session *scanSession) {
-	holdKey := fmt.Sprintf("%s%016x", maintenance.HoldPrefix, rand.Uint64())
+	holdKey := session.holdKey
 	createdAt, err := s.applyMutation(ctx, &object.Mutation{Kind: object.Put, Key: holdKey})
 	if err != nil {
 		session.err = fmt.Errorf("suspend garbage collection: %s: %w", err.Error(), object.ErrUnavailable)
@@ -124,26 +124,26 @@ func (s *Server) sendRecords(ctx context.Context, session *scanSession, records 
 // If the hold lapses, reading a collected block fails explicitly; if it stays, it expires.
 func (s *Server) renewHold(ctx context.Context, key string, createdAt object.Timestamp, filters <-chan maintenance.BlockFilter) {
 	// Most scans end before filterDelay, and then write no filter.
-	const filterDelay, renewalInterval = time.Second, maintenance.HoldLifetime / 5
-	hold, timer := maintenance.NewHold(createdAt), time.NewTimer(renewalInterval)
+	const filterDelay = time.Second
+	hold, timer := maintenance.NewHold(createdAt), time.NewTimer(holdRenewalInterval)
 	defer timer.Stop()
-	for mutation := new(object.Mutation); mutation.Kind != object.Delete; {
+	for isEnded := false; !isEnded; {
+		var err error
 		select {
 		case filter := <-filters:
 			hold = maintenance.Hold{CreatedAt: createdAt, Filter: filter}
 			timer.Reset(filterDelay)
 			continue
 		case <-timer.C:
-			mutation = &object.Mutation{Kind: object.Put, Key: key, Attributes: hold.GetAttributes()}
-			timer.Reset(renewalInterval)
+			timer.Reset(holdRenewalInterval)
+			err = s.putHold(s.ctx, key, &hold)
 		case <-ctx.Done():
-			mutation = &object.Mutation{Kind: object.Delete, Key: key}
-		}
-		_, err := s.applyMutation(s.ctx, mutation)
-		if err != nil && mutation.Kind == object.Put {
-			// Full disks refuse the whole filter.
-			folded := hold.FoldFilter()
-			_, err = s.applyMutation(s.ctx, &object.Mutation{Kind: object.Put, Key: key, Attributes: folded.GetAttributes()})
+			if s.ctx.Err() != nil {
+				// The client continues through other nodes.
+				return
+			}
+			isEnded = true
+			_, err = s.applyMutation(s.ctx, &object.Mutation{Kind: object.Delete, Key: key})
 		}
 		if err != nil && s.ctx.Err() == nil {
 			s.config.Logger.Warn("cannot update a scan's hold on garbage collection", "key", key, "error", err)
@@ -169,14 +169,16 @@ func (s *Server) continueScan(ctx context.Context, request *transport.Request, s
 		return nil, err
 	}
 	session, err := s.getScanSession(scan)
-	if err != nil {
-		return nil, err
-	}
-	if scan.Action == clientwire.ScanStop {
+	switch {
+	case scan.Action == clientwire.ScanStop && session != nil:
 		s.scans.removeSession(scan.ID)
-	}
-	if scan.Action != clientwire.ScanNext {
-		return new(clientwire.ScanReply), nil
+		return new(clientwire.ScanReply), s.deleteHolds(ctx, session.holdKey+holdCopySuffix)
+	case scan.Action == clientwire.ScanStop:
+		return new(clientwire.ScanReply), s.deleteHolds(ctx, getHoldKey(scan), getHoldKey(scan)+holdCopySuffix)
+	case scan.Action == clientwire.ScanKeepAlive && session == nil:
+		return new(clientwire.ScanReply), s.renewHoldCopy(ctx, scan)
+	case err != nil || scan.Action != clientwire.ScanNext:
+		return new(clientwire.ScanReply), err
 	}
 	select {
 	case page, isOpen := <-session.pages:

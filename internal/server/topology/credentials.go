@@ -76,6 +76,9 @@ func (d *Deployment) issueNodeCredential(node cluster.Node) error {
 	if err != nil {
 		return err
 	}
+	if err := os.MkdirAll(d.GetNodeDirectory(node.Name), 0o700); err != nil {
+		return err
+	}
 	path := filepath.Join(d.GetNodeDirectory(node.Name), nodeCredentialFileName)
 	return d.writeCredential(path, security.Credential{Name: node.Name, Node: node.ID, Site: node.Site}, security.DefaultValidity, host)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/rpc/security"
 )
@@ -29,16 +30,23 @@ func (d *Deployment) Rotate(authorityStep string) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	revokedSerials, err := d.readSerials(revokedNodesFileName)
+	if err != nil {
+		return nil, err
+	}
 	if err := d.advanceAuthority(authorityStep); err != nil {
 		return nil, err
 	}
 	var paths []string
+	nodes := d.GetNodes()
 	for _, issued := range credentials {
+		nodeIndex := slices.IndexFunc(nodes, func(node cluster.Node) bool { return node.Name == issued.Name })
+		// The file of a node is also absent if it has been moved to its host.
+		isUnrevoked := func(serial string) bool { return !slices.Contains(revokedSerials, serial) }
 		switch path, current := d.getCredentialPath(issued.Name), issued.Current; {
-		case current == nil || current.Node != 0 && d.Members.Nodes[current.Node-1].Removed:
-		case current.Node != 0:
-			paths, err = append(paths, path), d.issueNodeCredential(d.Members.Nodes[current.Node-1].GetNode())
-		default:
+		case nodeIndex >= 0 && (current != nil || slices.ContainsFunc(issued.Serials, isUnrevoked)):
+			paths, err = append(paths, path), d.issueNodeCredential(nodes[nodeIndex])
+		case current != nil && current.Node == 0:
 			paths, err = append(paths, path), d.writeCredential(path, *current, current.Validity)
 		}
 		if err != nil {

@@ -141,7 +141,7 @@ func (d *disk) storeBlock(info BlockInfo, frames []byte, origin Origin) error {
 	if err := verifyFrames(info.getRange(), frames); err != nil {
 		return err
 	}
-	if d.hasIntactBlock(info.ID) {
+	if d.hasWholeBlock(info) {
 		return nil
 	}
 	err := d.writeBlock(info, frames, origin)
@@ -223,6 +223,10 @@ func (d *disk) publishFile(temporaryPath string, info BlockInfo) error {
 	}
 	if err != nil {
 		return err
+	}
+	if isReplacement && previous.Length != info.Length {
+		_ = d.fs.Remove(d.getGenerationPath(previous.BlockInfo, previous.generation)) // A damaged inode cannot be unlinked.
+		d.files.Forget(previous.BlockInfo)
 	}
 	if err := diskio.SyncDirectory(d.fs, d.directory); err != nil {
 		return err

@@ -96,7 +96,7 @@ type search struct {
 	// uncertainSites marks the sites in which some node may hold a copy.
 	uncertainSites          [cluster.SiteCount]bool
 	isCorrupt, isOverloaded bool
-	lastErr                 error
+	lastErr, invalidErr     error
 }
 
 func (s *Store) newSearch(r Range, options ReadOptions) *search {
@@ -162,7 +162,11 @@ func (q *search) wait(ctx context.Context) ([]byte, bool, error) {
 				return data, reply.Peer == nil, nil
 			}
 			if errors.Is(err, object.ErrInvalid) {
-				return nil, false, err
+				// One copy may have a damaged length.
+				if q.invalidErr != nil || reply.Peer == nil {
+					return nil, false, err
+				}
+				q.invalidErr = err
 			}
 			q.recordFailure(reply.Peer, err)
 			// Once the likely holders have failed, the search widens.
@@ -313,6 +317,8 @@ func (q *search) getError() error {
 		return fmt.Errorf("read %v: no reachable copy is intact (%s): %w", r, cause, object.ErrCorrupt)
 	case q.options.InSiteOnly:
 		return fmt.Errorf("read %v: no copy is reachable in site %d: %w", r, q.site, object.ErrUnavailable)
+	case uncertainCount <= 1 && q.invalidErr != nil:
+		return q.invalidErr
 	case uncertainCount <= 1:
 		// By I1, a block that exists has a copy in one of any two sites.
 		return fmt.Errorf("read %v: the block no longer exists: %w", r, object.ErrExpired)

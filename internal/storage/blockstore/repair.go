@@ -114,7 +114,7 @@ func (s *Store) runRepairWorker(ctx context.Context) {
 }
 
 func (s *Store) repairBlock(ctx context.Context, block BlockInfo) error {
-	if s.disk.hasIntactBlock(block.ID) || s.repairs.isCanceled(block.ID) {
+	if s.disk.hasWholeBlock(block) || s.repairs.isCanceled(block.ID) {
 		return nil
 	}
 	framesSize := countFrames(int(block.Length)) * frameSize

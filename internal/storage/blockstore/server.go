@@ -107,7 +107,8 @@ func (s *Store) handleCheck(request *transport.Request) {
 		reply := checkReply{mapVersion: m.Version, isHeld: make([]bool, len(check.blocks))}
 		reply.wasSenderDamaged = s.witness.recordSender(request.From, check.sender)
 		for index, block := range check.blocks {
-			isHeld := s.disk.hasIntactBlock(block.ID) && (!check.Verify || s.disk.verifyBlock(block.ID))
+			s.disk.correctLength(block)
+			isHeld := s.disk.hasWholeBlock(block) && (!check.Verify || s.disk.verifyBlock(block.ID))
 			if !isHeld && check.Repair && block.Length > 0 && (check.isForSubstitute || containsNode(current.getTargets(block.ID), s.config.Self)) {
 				s.repairs.add(block)
 			}

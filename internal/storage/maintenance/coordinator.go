@@ -141,6 +141,14 @@ func (c *coordinator) getOwnerError() error {
 
 var errMissedDelivery = fmt.Errorf("another node could not reach it: %w", object.ErrUnavailable)
 
+func (c *coordinator) recordMissedDeliveries(owners []cluster.NodeID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, owner := range owners {
+		c.failures[owner] = errMissedDelivery
+	}
+}
+
 // callStep runs a step on node and passes the reply to merge, with c.mutex held.
 // It has no timeout: the transport fails the call if the node falls silent.
 func (c *coordinator) callStep(ctx context.Context, node cluster.NodeID, request stepRequest, merge func(*stepReply)) error {
@@ -149,11 +157,9 @@ func (c *coordinator) callStep(ctx context.Context, node cluster.NodeID, request
 		&jsonMessage{&request}, &jsonMessage{&reply}); err != nil {
 		return err
 	}
+	c.recordMissedDeliveries(reply.FailedOwners)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, owner := range reply.FailedOwners {
-		c.failures[owner] = errMissedDelivery
-	}
 	merge(&reply)
 	return nil
 }

@@ -102,6 +102,15 @@ func (h *Hold) GetAttributes() object.Attributes {
 	return object.Attributes{Extended: []object.ExtendedAttribute{{Name: holdAttribute, Value: string(codec.Append(nil, h))}}}
 }
 
+// DecodeHold returns the hold of an object under HoldPrefix.
+func DecodeHold(info *object.Info) (hold Hold, err error) {
+	hold = NewHold(info.Version)
+	if encoded, isSet := info.GetExtended(holdAttribute); isSet {
+		err = codec.Decode([]byte(encoded), &hold)
+	}
+	return hold, err
+}
+
 func (h *Hold) keepsBlock(id object.BlockID) bool {
 	return h.MaxDeadline != 0 && id.Deadline <= h.MaxDeadline || h.Filter.mayContain(id)
 }
@@ -146,11 +155,9 @@ func (s *Service) loadHolds(ctx context.Context, timestamp object.Timestamp) (un
 			if object.IsDirectory(entry.Key) || entry.Version.Add(HoldLifetime) <= page.Timestamp {
 				continue
 			}
-			hold := NewHold(entry.Version)
-			if encoded, isSet := entry.GetExtended(holdAttribute); isSet {
-				if err := codec.Decode([]byte(encoded), &hold); err != nil {
-					return union, fmt.Errorf("hold %q: %w", entry.Key, err)
-				}
+			hold, err := DecodeHold(&entry.Info)
+			if err != nil {
+				return union, fmt.Errorf("hold %q: %w", entry.Key, err)
 			}
 			if hold.CreatedAt <= timestamp {
 				union.mergeHold(&hold)

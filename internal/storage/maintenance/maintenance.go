@@ -111,6 +111,7 @@ func Start(config Config) *Service {
 	s.rounds.rounds = make(map[roundID]*round)
 	config.Network.Handle(transport.MethodMaintenanceStep, transport.AccessNode, s.handleStep)
 	config.Network.Handle(transport.MethodMaintenanceDeliver, transport.AccessNode, s.handleDelivery)
+	config.Network.Handle(transport.MethodMaintenanceListRetained, transport.AccessNode, s.handleListRetained)
 	if !config.Tuning.DisableDestage {
 		s.background.Go(func() { s.runDestagers(s.lifetime) })
 	}

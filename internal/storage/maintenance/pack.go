@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -46,6 +47,8 @@ type packer struct {
 	// transactionLength bounds the rewrites of one transaction.
 	transactionLength int
 	packCount         int
+	// unreadableErr is the error of a rewrite that was skipped because one of its blocks is lost.
+	unreadableErr atomic.Pointer[error]
 }
 
 func (s *Service) newPacker(ctx context.Context, isUrgent bool) *packer {
@@ -103,24 +106,43 @@ func (p *packer) flush() {
 // finish commits the last pack, waits for all, and returns the first error.
 func (p *packer) finish() error {
 	p.flush()
-	return p.group.Wait()
+	err := p.group.Wait()
+	if unreadableErr := p.unreadableErr.Load(); err == nil && unreadableErr != nil {
+		return *unreadableErr
+	}
+	return err
 }
 
-func (p *packer) commitPack(rewrites []rewrite, contents [][]byte, size int64) (err error) {
+// readPack returns the content of rewrites. It omits those with a lost block, which would otherwise end every pass at the same key.
+func (p *packer) readPack(rewrites []rewrite, contents [][]byte, size int64) (pack []byte, included []rewrite, _ error) {
+	pack = make([]byte, 0, size)
+	for index, next := range rewrites {
+		if contents[index] != nil {
+			pack, included = append(pack, contents[index]...), append(included, next)
+			continue
+		}
+		extended, err := p.service.appendContent(p.ctx, pack, next.source)
+		if err == nil {
+			pack, included = extended, append(included, next)
+			continue
+		}
+		err = fmt.Errorf("read key %q at offset %d: %w", next.key, next.offset, err)
+		if !errors.Is(err, object.ErrCorrupt) && !errors.Is(err, object.ErrExpired) {
+			return nil, nil, err
+		}
+		p.unreadableErr.Store(&err)
+	}
+	return pack, included, nil
+}
+
+func (p *packer) commitPack(rewrites []rewrite, contents [][]byte, size int64) error {
 	s, ctx := p.service, p.ctx
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	pack := make([]byte, 0, size)
-	for index, next := range rewrites {
-		if contents[index] != nil {
-			pack = append(pack, contents[index]...)
-		} else {
-			pack, err = s.appendContent(ctx, pack, next.source)
-			if err != nil {
-				return fmt.Errorf("read key %q at offset %d: %w", next.key, next.offset, err)
-			}
-		}
+	pack, rewrites, err := p.readPack(rewrites, contents, size)
+	if err != nil || len(rewrites) == 0 {
+		return err
 	}
 	now := s.config.Metadata.GetLogTime()
 	if now == 0 {

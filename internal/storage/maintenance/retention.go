@@ -64,18 +64,19 @@ func (t *retentionTable) listBlocks(now time.Duration) []object.BlockID {
 
 // RetainBlocks keeps collections from deleting the blocks ids for timeouts.Retention.
 func (s *Service) RetainBlocks(ids []object.BlockID) error {
-	// Such a node takes no part in rounds.
+	err := s.retentions.addBlocks(ids, clock.Now())
+	// Such a node takes no part in rounds, so a client that has another node should use it.
 	if s.config.Blocks.IsDiskStalled() {
 		return fmt.Errorf("retain %d blocks: %w", len(ids), blockstore.ErrDiskStalled)
 	}
-	return s.retentions.addBlocks(ids, clock.Now())
+	return err
 }
 
-// reportRetainedBlocks delivers this node's retained blocks to their owners, as references.
-func (s *Service) reportRetainedBlocks(ctx context.Context, request *stepRequest) (failedOwners []cluster.NodeID) {
-	references := s.newShuffle(&stepRequest{roundPlan: request.roundPlan, Step: stepMark})
-	for _, id := range s.retentions.listBlocks(clock.Now()) {
-		if request.Shard.Contains(id) {
+// reportRetainedBlocks delivers the retained blocks ids to their owners, as references.
+func (s *Service) reportRetainedBlocks(ctx context.Context, plan *roundPlan, ids []object.BlockID) (failedOwners []cluster.NodeID) {
+	references := s.newShuffle(&stepRequest{roundPlan: *plan, Step: stepMark})
+	for _, id := range ids {
+		if plan.Shard.Contains(id) {
 			references.add(ctx, blockEntry{id: id, byteCount: 1})
 		}
 	}
@@ -95,7 +96,10 @@ func (c *coordinator) markRetainedBlocks(ctx context.Context) error {
 			return joinCounts[node] < maxJoinCount && !slices.Contains(replied, node)
 		})
 		if len(replied) == len(nodes) && len(joined) == 0 {
-			return c.checkAllReadersAreKnown(replied)
+			if err := c.checkAllReadersAreKnown(replied); err != nil {
+				return err
+			}
+			return c.markRelayedBlocks(ctx, replied)
 		}
 		for _, node := range joined {
 			joinCounts[node]++

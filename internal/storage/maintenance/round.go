@@ -160,7 +160,7 @@ func (s *Service) runStep(r *round, next *stepRequest) (reply stepReply, err err
 	case stepCheck:
 		reply, err = s.checkOwnedBlocks(r, next.Options)
 	case stepRetain:
-		reply.FailedOwners = s.reportRetainedBlocks(r.ctx, next)
+		reply.FailedOwners = s.reportRetainedBlocks(r.ctx, &next.roundPlan, s.retentions.listBlocks(clock.Now()))
 	case stepRecheck:
 		reply.Check = r.reportMissingBlocks()
 	case stepPlan:

@@ -7,6 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"tierstore.example/tierstore/internal/rpc/transport"
+	"tierstore.example/tierstore/internal/storage/blockstore"
 )
 
 func TestQueueDelayFollowsOneLinkAndIgnoresALostSite(t *testing.T) {
@@ -27,10 +30,21 @@ func TestQueueDelayFollowsOneLinkAndIgnoresALostSite(t *testing.T) {
 }
 
 func TestWriteSendsNoExtraCopiesWhenAllAreLate(t *testing.T) {
-	c := startCluster(t, 3, disableReconciliation)
+	c := startCluster(t, 3, func(config *Config) {
+		disableReconciliation(config)
+		// A write must send extra copies if it suspects a peer, as it does after a pause of this process during a ping.
+		config.Tuning.Blocks.SuspectAfter = blockstore.MaxSuspicionDelay
+	})
 	for _, node := range c.nodes {
 		node.setDiskHook(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "blocks") {
+				// SuspectAfter exceeds the disk's delay, so it would hide a ping that waits for the disk.
+				results := make(chan error, 1)
+				c.network.GetNetwork(c.nodes[0].id).Go(node.id, transport.ClassRequest, transport.MethodBlockPing, nil, waitTimeout,
+					func(_ []byte, err error) { results <- err })
+				if err := <-results; err != nil {
+					t.Errorf("ping of node %d during its block write = %v, expected a reply", node.id, err)
+				}
 				time.Sleep(500 * time.Millisecond)
 			}
 			return nil

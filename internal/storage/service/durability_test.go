@@ -245,13 +245,23 @@ func TestDamagedCopyIsAMissAndIsRepaired(t *testing.T) {
 		for _, finder := range []string{"read", "scrub"} {
 			t.Run(name+" found by "+finder, func(t *testing.T) {
 				c := startCluster(t, 3, func(config *Config) {
+					// A read bypasses a suspected holder, and would not find the damage.
+					config.Tuning.Blocks.SuspectAfter = blockstore.MaxSuspicionDelay
 					if finder == "scrub" {
 						config.Tuning.Blocks.ScrubInterval = 50 * time.Millisecond
 					}
 				})
 				block := c.writeBlock(c.nodes[0], 5000)
 				c.waitUntilSettled([]testBlock{block})
-				holders := c.findHolders(block.getID())
+				holders := c.getTargets(block.getID())
+				for _, holder := range holders {
+					c.waitUntil("the copy is durable", func() bool { return holder.GetStatus().BlockCount == 1 })
+				}
+				// A repair can race with a late copy of the write. The restart ends both, resets RepairedBlocks,
+				// and closes the descriptor through which the source of that repair could read a replaced file.
+				c.crash(c.nodes...)
+				c.restart(c.nodes...)
+				c.waitUntilSettled([]testBlock{block})
 				damage(c, holders[0], findBlockFile(holders[0], block.getID()))
 				if finder == "read" {
 					c.checkRead(c.nodes[0], block)

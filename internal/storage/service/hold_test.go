@@ -10,8 +10,9 @@ import (
 	"tierstore.example/tierstore/internal/storage/maintenance"
 )
 
+// A repair that races with a sweep would restore a copy, and DeletedBlocks would count its block twice.
 func TestHoldKeepsOnlyTheBlocksOfItsSnapshot(t *testing.T) {
-	c := startCluster(t, 3, nil)
+	c := startCluster(t, 3, disableReconciliation)
 	putHold := func(name string, hold maintenance.Hold) {
 		c.submit(object.Mutation{Kind: object.Put, Key: maintenance.HoldPrefix + name, Attributes: hold.GetAttributes()})
 	}

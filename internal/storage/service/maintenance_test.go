@@ -55,6 +55,19 @@ func TestDestageByAgeSkipsRecentAndTinyValues(t *testing.T) {
 	c.checkObjects(c.nodes[5], contents)
 }
 
+func TestDestageByAgeContinuesAfterObjectWithLostBlock(t *testing.T) {
+	c := startCluster(t, 3, func(config *Config) { config.Tuning.Maintenance.DestageAge = 200 * time.Millisecond })
+	block := c.writeBlock(c.nodes[0], 2000)
+	for _, holder := range c.findHolders(block.getID()) {
+		c.flipByte(holder, findBlockFile(holder, block.getID()), 0)
+	}
+	value := append(slices.Clone(block.value), object.Extent{Length: 100, Data: make([]byte, 100)})
+	c.submit(object.Mutation{Kind: object.Put, Key: "damaged", Value: value})
+	contents := c.putObjects("intact", 50, 2000)
+	c.waitUntil("only the damaged object is inline", func() bool { return c.getInlineBytes() == 100 })
+	c.checkObjects(c.nodes[5], contents)
+}
+
 func TestAnotherReplicaTakesOverDestaging(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	c.crash(c.getSiteNodes(0)...)

@@ -9,7 +9,6 @@ import (
 
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestCollectionKeepsTheBlocksThatAnyNodeRetains(t *testing.T) {
@@ -89,5 +88,31 @@ func TestCollectionKeepsTheBlocksThatAnUnreachableNodeRetains(t *testing.T) {
 func TestCollectionKeepsTheBlocksOfServingNodeThatCountsAsDown(t *testing.T) {
 	// The collection may also refuse.
 	deletedCount, _ := collectBehindCutLink(t, cluster.NodeDown)
-	expectedfailure.Run(t, "A slow reader fails with ErrExpired", func(t require.TestingT) { require.Zero(t, deletedCount) })
+	require.Zero(t, deletedCount)
+}
+
+func TestCollectionDeletesOnlyUnretainedBlocksBesideServingNodeThatCountsAsOut(t *testing.T) {
+	c := startCluster(t, 3, disableReconciliation)
+	retained, abandoned, node := c.writeBlocks(c.nodes[0], 20, 2000), c.writeBlocks(c.nodes[0], 5, 2000), c.nodes[4]
+	for _, block := range retained {
+		require.NoError(t, node.RetainBlocks([]object.BlockID{block.getID()}))
+	}
+	for _, peer := range c.getSiteNodes(0) {
+		c.network.Faults.SetCut(peer.id, node.id, true)
+		c.network.Faults.SetCut(node.id, peer.id, true)
+	}
+	c.setState(cluster.NodeOut, node)
+	require.EqualValues(t, len(abandoned), c.collectAfterDeadlines().Collection.DeletedBlocks)
+	c.checkReads(c.nodes[8], retained)
+}
+
+// The S3 endpoint of a node has no other node to renew its blocks on.
+func TestCollectionKeepsTheBlocksThatANodeWithAHungDiskRetains(t *testing.T) {
+	c := startCluster(t, 3, disableReconciliation)
+	block, node := c.writeBlock(c.nodes[0], 2000), c.nodes[4]
+	c.hangDirectory(node, blockDirectory)
+	go node.ProbeDisk(t.Context())
+	c.waitUntil("the disk counts as stalled", node.IsDiskStalled)
+	require.ErrorIs(t, node.RetainBlocks([]object.BlockID{block.getID()}), object.ErrUnavailable)
+	require.Zero(t, c.collectAfterDeadlines().Collection.DeletedBlocks)
 }

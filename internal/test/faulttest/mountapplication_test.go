@@ -52,7 +52,14 @@ type fileState struct {
 	// mutex keeps other calls on this mount away from a file with unacknowledged
 	// writes, which they could see, as on a local disk.
 	mutex      sync.RWMutex
-	descriptor atomic.Pointer[os.File]
+	descriptor atomic.Pointer[openFile]
+}
+
+// openFile is a descriptor that requests share.
+type openFile struct {
+	*os.File
+	// linkedAt precedes the last call that found the file under its name.
+	linkedAt atomic.Pointer[time.Time]
 }
 
 // Execute is safe for concurrent use.
@@ -101,7 +108,7 @@ func (a *MountApplication) execute(r request) (result reply, err error) {
 		return a.runTransaction(r)
 	case kindRead, kindDescriptorRead, kindSendfile, kindDescriptorSendfile:
 		for _, key := range r.ReadKeys {
-			read, err := a.readKey(r, key, result.sendDescriptor)
+			read, err := a.readKey(r, key, &result)
 			if err != nil {
 				return result, err
 			}
@@ -132,9 +139,9 @@ func (a *MountApplication) execute(r request) (result reply, err error) {
 			err = nil
 		}
 	case kindDescriptorWrite:
-		err = state.useDescriptor(path, func(descriptor int) error { return overwriteFile(descriptor, write.Data) })
+		err = state.useDescriptor(path, func(_ *openFile, descriptor int) error { return overwriteFile(descriptor, write.Data) })
 	case kindLockedUpdate, kindSlowLockedUpdate:
-		err = state.useDescriptor(path, func(descriptor int) error {
+		err = state.useDescriptor(path, func(_ *openFile, descriptor int) error {
 			if err := syscall.Flock(descriptor, syscall.LOCK_EX); err != nil {
 				return fmt.Errorf("flock: %w", err)
 			}
@@ -168,7 +175,7 @@ func newItem(key string, data []byte, err error) (item, error) {
 
 type descriptorReader func(descriptor int) ([]byte, error)
 
-func (a *MountApplication) readKey(r request, key string, send descriptorReader) (item, error) {
+func (a *MountApplication) readKey(r request, key string, result *reply) (item, error) {
 	state, path := a.getFileState(key), filepath.Join(*a.root.Load(), key)
 	if !state.mutex.TryRLock() {
 		return item{}, errSkipped
@@ -182,34 +189,42 @@ func (a *MountApplication) readKey(r request, key string, send descriptorReader)
 		return readFile(*a.root.Load(), key)
 	}
 	if r.Kind == kindSendfile {
-		data, err := sendFile(path, send)
+		data, err := sendFile(path, result.sendDescriptor)
 		return newItem(key, data, err)
 	}
 	read := readDescriptor
 	if r.Kind == kindDescriptorSendfile {
-		read = send
+		read = result.sendDescriptor
 	}
 	var data []byte
-	err := state.useDescriptor(path, func(descriptor int) (err error) {
+	err := state.useDescriptor(path, func(file *openFile, descriptor int) (err error) {
 		data, err = read(descriptor)
 		if err == nil && (r.MayBeDeleted || r.MayBeRenamedOver) {
-			err = checkLinked(descriptor)
+			result.LinkAge, err = file.checkLinked(descriptor)
 		}
 		return err
 	})
+	if errors.Is(err, errUnlinked) {
+		err = nil
+	}
 	return newItem(key, data, err)
 }
 
 // errUnlinked is for a file that stays readable, but is no longer the object of its key.
-var errUnlinked = fmt.Errorf("st_nlink is 0: %w", errSkipped)
+var errUnlinked = errors.New("st_nlink is 0")
 
-func checkLinked(descriptor int) error {
+// checkLinked returns reply.LinkAge with errUnlinked.
+func (f *openFile) checkLinked(descriptor int) (time.Duration, error) {
 	var stat syscall.Stat_t
-	err := syscall.Fstat(descriptor, &stat)
-	if err == nil && stat.Nlink == 0 {
-		return errUnlinked
+	start := time.Now()
+	if err := syscall.Fstat(descriptor, &stat); err != nil {
+		return 0, os.NewSyscallError("fstat", err)
 	}
-	return os.NewSyscallError("fstat", err)
+	if stat.Nlink == 0 {
+		return time.Since(*f.linkedAt.Load()), errUnlinked
+	}
+	f.linkedAt.Store(&start)
+	return 0, nil
 }
 
 // readFile uses a buffer that grows, so that a replacement can fall between its reads.
@@ -228,11 +243,13 @@ func readFile(root, key string) (item, error) {
 var errDropped = errors.New("the descriptor's data was dropped")
 
 // useDescriptor keeps the file open until the descriptor is of no further use.
-func (s *fileState) useDescriptor(path string, use func(descriptor int) error) error {
+func (s *fileState) useDescriptor(path string, use func(file *openFile, descriptor int) error) error {
 	file := s.descriptor.Load()
 	if file == nil {
+		file = new(openFile)
+		file.linkedAt.Store(new(time.Now()))
 		var err error
-		file, err = os.OpenFile(path, os.O_RDWR, 0)
+		file.File, err = os.OpenFile(path, os.O_RDWR, 0)
 		if err != nil {
 			return err
 		}
@@ -241,7 +258,7 @@ func (s *fileState) useDescriptor(path string, use func(descriptor int) error) e
 		}
 	}
 	connection, err := file.SyscallConn()
-	if err != nil || connection.Control(func(descriptor uintptr) { err = use(int(descriptor)) }) != nil {
+	if err != nil || connection.Control(func(descriptor uintptr) { err = use(file, int(descriptor)) }) != nil {
 		return errSkipped // A concurrent read has closed the file.
 	}
 	isFinal := slices.ContainsFunc([]error{syscall.ESTALE, syscall.ENOTCONN, errUnlinked, errDropped},

@@ -230,9 +230,11 @@ func (o *observer) waitForHit(reader *session) {
 	o.t.Fatalf("%6.2fs %s answered no read from its own memory in %v", o.getTime().Seconds(), reader.name, recoveryTimeout)
 }
 
-// retryAudit repeats read, which reads keys through target, until it succeeds or ctx ends.
-func retryAudit(ctx context.Context, target *session, keys []history.Key, read func() error) error {
-	for err := read(); err != nil; err = read() {
+// retryAudit repeats read, which reads keys through target, until it succeeds, ctx ends or recoveryTimeout has passed.
+func retryAudit(ctx context.Context, target *session, keys []history.Key, read func(context.Context, *session, ...history.Key) error) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	for err := read(ctx, target, keys...); err != nil; err = read(ctx, target, keys...) {
 		time.Sleep(pollInterval)
 		if ctx.Err() != nil {
 			return fmt.Errorf("audit of %d keys from %s through %s: %w", len(keys), formatKey(keys[0]), target.name, err)
@@ -258,7 +260,7 @@ func (o *observer) auditSessions(sessions []*session) {
 	for batch := range slices.Chunk(keys, batchLength) {
 		for _, target := range sessions {
 			audits.Go(func() error {
-				return retryAudit(ctx, target, batch, func() error { return o.readKeys(ctx, target, batch...) })
+				return retryAudit(ctx, target, batch, o.readKeys)
 			})
 		}
 	}

@@ -199,8 +199,13 @@ func (r *recorder) runOperation(ctx context.Context, s *session, o operation) er
 	if o.kind == kindConditionalDelete && err == nil && !result.Reads[0].Exists {
 		writes = nil
 	}
-	r.addResponse(response{s, o.kind, len(writes) > 0, result.IsHit, result.IsResumed, record.Call, record.Return, err})
+	// The read of an unlinked file does not show that its session is served.
+	if result.LinkAge == 0 {
+		r.addResponse(response{s, o.kind, len(writes) > 0, result.IsHit, result.IsResumed, record.Call, record.Return, err})
+	}
 	reads := r.decodeReads(s, o, result, record.Call)
+	// An unlinked file must have a value that its key had since the file was last known to be linked.
+	record.Call -= result.LinkAge
 	switch {
 	case err != nil && len(writes) == 0:
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"tierstore.example/tierstore/internal/clientcore"
 )
@@ -70,6 +71,8 @@ type reply struct {
 	IsResumed bool
 	// Calls describes each sendfile with its result.
 	Calls []string
+	// LinkAge is set if the file of a descriptor has lost its name. It is the time since the file was last known to have it.
+	LinkAge time.Duration
 }
 
 // driver is one interface of the store. Its errors wrap the sentinel of package

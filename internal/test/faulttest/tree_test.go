@@ -175,7 +175,7 @@ func (o *observer) auditTrees(ctx context.Context, sessions []*session) error {
 		for _, target := range sessions {
 			if !target.isMount() && !target.isS3() {
 				audits.Go(func() error {
-					return retryAudit(ctx, target, keys, func() error { return o.readTreeKeys(ctx, target, keys...) })
+					return retryAudit(ctx, target, keys, o.readTreeKeys)
 				})
 			}
 		}

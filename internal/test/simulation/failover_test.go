@@ -151,7 +151,7 @@ func TestStarvationDoesNotChurnRoster(t *testing.T) {
 				s.require(getCount("log: roster member is revoked") == 0 && len(s.getNewestMap().Roster) == len(s.nodes),
 					"the roster is %+v after %d reports of a revocation, expected none", s.getNewestMap().Roster, getCount("log: roster member is revoked"))
 				s.require(getCount("log: elected leader") <= 2, "%d elections, expected at most 2", getCount("log: elected leader"))
-				s.require(2*getCount("commit") > len(load.transactions), "%d of %d writes committed, expected most", getCount("commit"), len(load.transactions))
+				s.require(5*getCount("commit") > 4*len(load.transactions), "%d of %d writes committed, expected over 80%%", getCount("commit"), len(load.transactions))
 				s.crashNodes(s.nodes[:1], untilRemoved)
 				s.waitUntil(evictionTime, "a dead node is still removed", func() bool { return s.getNewestMap().GetMember(1) == nil })
 			})
@@ -178,7 +178,7 @@ func TestStarvedNodesDelayReadsInsteadOfRefusing(t *testing.T) {
 			s.requireNoFailure()
 		}
 		s.runFor(time.Second)
-		s.require(10*pendingCount < lapsedCount, "%d reads have no result, expected under a tenth of the %d that met a lapsed lease", pendingCount, lapsedCount)
+		s.require(50*pendingCount < lapsedCount, "%d reads have no result, expected under 2%% of the %d that met a lapsed lease", pendingCount, lapsedCount)
 	})
 }
 

@@ -2,6 +2,7 @@ package filelock
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -100,6 +101,37 @@ func waitForObstacle(r *request, blocking *obstacle, isBlocking bool) error {
 	}
 	return clock.SleepUnlessWoken(r.GetContext(), delay, blocking.changed)
 }
+
+// CheckRead follows a read of a file. It returns ENOLCK if the thread's lock on that
+// file has been lost, since others may have written meanwhile.
+func (m *Manager) CheckRead(r *request, fileID uint64) error {
+	if !m.hasExpiredLock(fileID) {
+		return nil
+	}
+	fence, err := m.GetFence(r)
+	if fence != nil && !fence.session.isLost.Load() {
+		_, err = m.getSession(r)
+	}
+	if fence.IsLost() {
+		return unix.ENOLCK
+	}
+	return err
+}
+
+func (m *Manager) hasExpiredLock(fileID uint64) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, origin := range m.lostFences {
+		if origin.fileID == fileID {
+			return true
+		}
+	}
+	f := m.files[fileID]
+	return f != nil && slices.ContainsFunc(f.locks, func(held lockRange) bool { return !held.holder.fence.session.isValid() })
+}
+
+// HasLocks reports whether any file has locks or lock calls.
+func (m *Manager) HasLocks() bool { return m.fileCount.Load() > 0 }
 
 // GetLock serves a GETLK request.
 func (m *Manager) GetLock(r *request, fileID uint64, descriptor Descriptor) (err error) {

@@ -1,7 +1,8 @@
 package filelock
 
 import (
-	"errors"
+	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -58,49 +59,95 @@ func getProcessGroup(threadID uint32) int {
 
 // IsCompatibleWith reports whether one commit can carry both fences.
 func (f *Fence) IsCompatibleWith(other *Fence) bool {
-	return other == nil || f != nil && f.session == other.session || f == nil && !other.session.isLost.Load()
+	if other == nil {
+		return !f.IsLost()
+	}
+	return f != nil && f.session == other.session || f == nil && !other.session.isLost.Load()
 }
 
-// Commit returns ENOLCK if the session has been lost.
-func (f *Fence) Commit(
-	transaction clientcore.Transaction, submit func(clientcore.Transaction) (clientcore.CommitResult, error),
+// IsLost reports whether every commit under f, which may be nil, is refused.
+func (f *Fence) IsLost() bool {
+	return f != nil && f.session.isLost.Load() && (f.lockCount.Load() > 0 || f.isBroken.Load())
+}
+
+// CommitFenced returns ENOLCK if the session of f has been lost.
+func (m *Manager) CommitFenced(
+	w waiter, f *Fence, transaction clientcore.Transaction, submit func(clientcore.Transaction) (clientcore.CommitResult, error),
 ) (clientcore.CommitResult, error) {
-	if f == nil || f.lockCount.Load() == 0 && !f.isBroken.Load() && f.session.isLost.Load() {
+	if f == nil || f.session.isLost.Load() && !f.IsLost() {
 		return submit(transaction)
 	}
 	if f.session.isLost.Load() {
 		return clientcore.CommitResult{}, unix.ENOLCK
 	}
+	if err := f.session.cancelUndecidedCommits(w, m.volume.Client); err != nil {
+		return clientcore.CommitResult{}, err
+	}
 	transaction.Conditions = append([]clientcore.Condition{clientcore.IfExists(f.session.key)}, transaction.Conditions...)
 	result, err := submit(transaction)
+	f.session.recordOutcome(err)
 	if f.session.isMissingIn(err) {
-		f.session.isLost.Store(true)
 		return result, unix.ENOLCK
-	}
-	if errors.Is(err, clientcore.ErrUnknownOutcome) {
-		// The commit may still apply, so the locks must pass on only by the
-		// deletion of the session, which fences it.
-		f.session.isLost.Store(true)
 	}
 	return result, err
 }
 
 // GetFence returns the fence of the thread's process group, else that of a lock whose descriptor
 // the thread may have inherited, else nil. The group stands for the holder, because a script takes
-// a lock in one process and writes in another.
+// a lock in one process and writes in another. A lost session takes precedence over both.
 func (m *Manager) GetFence(r *request) (*Fence, error) {
 	if m.fileCount.Load() == 0 {
 		return nil, nil
 	}
-	if fence := m.getGroupFence(getProcessGroup(r.Pid)); fence != nil {
-		return fence, nil
+	var fences []*Fence
+	fence := m.getGroupFence(getProcessGroup(r.Pid))
+	if fence != nil {
+		if fence.session.isLost.Load() || !m.hasLostFence() {
+			return fence, nil
+		}
+		fences = append(fences, fence)
 	}
-	fences, err := m.AppendHolderFences(r, nil)
+	origins := m.getLockOrigins(fences)
+	maps.DeleteFunc(origins, func(origin lockOrigin, _ bool) bool { return fence != nil && m.replacesLock(fence, origin) })
+	fences, err := m.appendOriginFences(r, fences, origins)
 	if len(fences) == 0 {
 		return nil, err
 	}
-	// A lost session takes precedence.
 	return fences[max(0, slices.IndexFunc(fences, func(f *Fence) bool { return f.session.isLost.Load() }))], nil
+}
+
+// replacesLock reports whether the group of fence has locked the whole file of origin exclusively, with
+// the same kind of lock. It then does not rely on that of an ancestor.
+func (m *Manager) replacesLock(fence *Fence, origin lockOrigin) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	f := m.files[origin.fileID]
+	return f != nil && slices.ContainsFunc(f.locks, func(held lockRange) bool {
+		return held.holder.fence == fence && held.isFlock != origin.isFcntl && held.isExclusive && held.start == 0 && held.end >= math.MaxInt64
+	})
+}
+
+// CheckFence returns ENOLCK if the thread is the holder of a lost lock.
+func (m *Manager) CheckFence(r *request) error {
+	if m.fileCount.Load() == 0 || !m.hasLostFence() {
+		return nil
+	}
+	fence, err := m.GetFence(r)
+	if fence.IsLost() {
+		return unix.ENOLCK
+	}
+	return err
+}
+
+func (m *Manager) hasLostFence() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, fences := range m.fences {
+		if slices.ContainsFunc(fences, (*Fence).IsLost) {
+			return true
+		}
+	}
+	return false
 }
 
 func (m *Manager) getGroupFence(groupID int) *Fence {

@@ -16,11 +16,14 @@ import (
 func (m *Manager) IsIdle() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if s := m.session.Load(); s != nil && !s.isLost.Load() && s.hasUndecidedCommits() {
+		return false
+	}
 	for _, f := range m.files {
 		f.closes.mutex.Lock()
 		eventCount := len(f.closes.events)
 		f.closes.mutex.Unlock()
-		if eventCount > 0 {
+		if eventCount > 0 || f.isInTable && len(f.formerDirectories) > 0 {
 			return false
 		}
 	}

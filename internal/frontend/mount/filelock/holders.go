@@ -13,6 +13,8 @@ type lockOrigin struct {
 	// processID took the lock, and is zero after a crash of the worker.
 	processID, openerThreadID uint32
 	isInheritable             bool
+	// isFcntl is false after a crash of the worker.
+	isFcntl bool
 }
 
 // getLockOrigins omits the locks of the fences in excluded.
@@ -28,7 +30,7 @@ func (m *Manager) getLockOrigins(excluded []*Fence) map[lockOrigin]bool {
 	for fileID, f := range m.files {
 		for _, held := range f.locks {
 			holder := held.holder
-			addOrigin(lockOrigin{holder.fence, fileID, holder.processID, holder.descriptor.GetOpenerThreadID(), holder.isInheritable})
+			addOrigin(lockOrigin{holder.fence, fileID, holder.processID, holder.descriptor.GetOpenerThreadID(), holder.isInheritable, !held.isFlock})
 		}
 	}
 	for _, origin := range m.lostFences {
@@ -121,7 +123,10 @@ func (s *holderSearch) hasDescription(threadID uint32, origin lockOrigin) (bool,
 // AppendHolderFences adds to fences those of the locks whose description is open in the thread of r
 // or in one of its ancestors.
 func (m *Manager) AppendHolderFences(r *request, fences []*Fence) ([]*Fence, error) {
-	origins := m.getLockOrigins(fences)
+	return m.appendOriginFences(r, fences, m.getLockOrigins(fences))
+}
+
+func (m *Manager) appendOriginFences(r *request, fences []*Fence, origins map[lockOrigin]bool) ([]*Fence, error) {
 	if len(origins) == 0 {
 		return fences, nil
 	}

@@ -55,7 +55,9 @@ type lockedFile struct {
 	session *session
 	// directory is the prefix of the second table at the latest write.
 	directory string
-	locks     []lockRange
+	// formerDirectories has the earlier values of directory since the latest write with a known outcome.
+	formerDirectories []string
+	locks             []lockRange
 	// changed is closed when locks changes.
 	changed chan struct{}
 	// isInTable says that the table may name session. isPublished says that it has
@@ -310,6 +312,12 @@ func (m *Manager) tryLock(r *request, f *lockedFile, call *queuedCall, requested
 			f.session, f.isInTable, f.isDelegated = s, false, false
 		}
 		requested.sessionID = s.id
+		if slices.ContainsFunc(f.locks, func(held lockRange) bool {
+			return held.sessionID != s.id && held.owner == requested.owner && held.isFlock && requested.isFlock
+		}) {
+			// A wait would free the lost lock, and so its fence. That of an fcntl lock stays.
+			return nil, unix.ENOLCK
+		}
 		blocking, tables, err := m.findObstacle(r, f, call, requested)
 		if blocking != nil || err != nil {
 			return blocking, err
@@ -332,23 +340,46 @@ func (m *Manager) tryLock(r *request, f *lockedFile, call *queuedCall, requested
 		if err != nil {
 			return nil, err
 		}
-		if tables != nil {
-			isDelegated := f.addLocksOrDelegate(tables, locks)
-			if err := m.writeTables(r, f, tables); errors.Is(err, clientcore.ErrConflict) {
-				continue
-			} else if err != nil {
-				return nil, toLockError(err)
-			}
-			f.isInTable, f.isDelegated, f.delegatedAt = true, isDelegated, clock.Now()
+		if err := m.grantLock(r, f, tables, requested, locks); errors.Is(err, clientcore.ErrConflict) {
+			continue
+		} else if err != nil {
+			return nil, toLockError(err)
 		}
-		m.setLocks(f, locks)
-		f.isPublished = !f.isDelegated
 		if len(descriptors) > 0 {
 			f.closes.addWatches(requested.owner, descriptors)
 			go m.watchCloses(f)
 		}
 		return nil, nil
 	}
+}
+
+// grantLock gives f the locks that result from requested. tables is nil if f is delegated. After an error the tables
+// still cover f.locks, whatever the outcome of a commit: they learn of a downgrade only once it has been granted.
+func (m *Manager) grantLock(w waiter, f *lockedFile, tables *tableSet, requested *lockRange, locks []lockRange) error {
+	err := f.session.cancelUndecidedCommits(w, m.volume.Client)
+	isDelegated, isWritten := tables == nil, false
+	switch {
+	case err != nil || isDelegated:
+	case !isDowngrade(f.locks, requested):
+		isDelegated, isWritten = f.addLocksOrDelegate(tables, locks), true
+		err = m.writeTables(w, f, tables)
+	case !isCovered(f.locks, requested):
+		tables.addLocks(append(f.getLiveLocks(f.locks), *requested))
+		err = m.writeTables(w, f, tables)
+	}
+	if err != nil {
+		return err
+	}
+	if isWritten {
+		f.isInTable, f.isDelegated, f.delegatedAt = true, isDelegated, clock.Now()
+	}
+	m.setLocks(f, locks)
+	if !isDelegated {
+		f.isPublished = isWritten
+		// A publication that fails is repeated in the background.
+		_ = m.publishLocks(w, f)
+	}
+	return nil
 }
 
 // addLocksOrDelegate adds locks to the other sessions' tables, or returns true after making them

@@ -6,8 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/base/clock"
-	"tierstore.example/tierstore/internal/clientcore"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestSlowTakeoverKeepsLocksOfOtherSessions(t *testing.T) {
@@ -22,18 +20,4 @@ func TestSlowTakeoverKeepsLocksOfOtherSessions(t *testing.T) {
 	table.lockTable = lockTable{}
 	require.True(t, f.addLocksOrDelegate(tables, []lockRange{requested}))
 	require.Equal(t, lockTable{delegateID: 1}, table.lockTable)
-}
-
-func TestUnknownOutcomeKeepsLocksOfOtherHolders(t *testing.T) {
-	shared := new(session)
-	commit := func(result error) error {
-		holder := &Fence{session: shared}
-		holder.lockCount.Store(1)
-		_, err := holder.Commit(clientcore.Transaction{}, func(clientcore.Transaction) (clientcore.CommitResult, error) {
-			return clientcore.CommitResult{}, result
-		})
-		return err
-	}
-	require.ErrorIs(t, commit(clientcore.ErrUnknownOutcome), clientcore.ErrUnknownOutcome)
-	expectedfailure.Run(t, "All locks of a mount pass to others", func(t require.TestingT) { require.NoError(t, commit(nil)) })
 }

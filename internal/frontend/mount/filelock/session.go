@@ -3,6 +3,7 @@ package filelock
 import (
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,8 @@ type session struct {
 	// validUntil is the clock time before which no other mount deletes the object.
 	validUntil atomic.Int64
 	isLost     atomic.Bool
+	// undecided has a key for each *clientcore.UndecidedCommitError that has not been cancelled.
+	undecided sync.Map
 }
 
 // isValid reports whether s, which may be nil, is under a lease.
@@ -106,6 +109,9 @@ func (m *Manager) maintainSession(s *session) {
 			return
 		}
 		v.RunInBackground("renew lock session", func(w waiter) error { return s.renew(w, v, clientcore.IfExists(s.key)) })
+		if s.hasUndecidedCommits() {
+			go v.RunInBackground("cancel commits under locks", func(w waiter) error { return s.cancelUndecidedCommits(w, v.Client) })
+		}
 	}
 }
 

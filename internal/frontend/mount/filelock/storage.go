@@ -39,7 +39,7 @@ func (t *storedTable) getSessionKey(sessionID uint64) string {
 type tableSet struct {
 	// current has the tables that must record this mount's locks. The last is that of the directory.
 	current []*storedTable
-	// previous has the table of the file's former directory, if that may name this mount.
+	// previous has the tables of the file's former directories that may name this mount.
 	previous []*storedTable
 }
 
@@ -92,8 +92,10 @@ func (m *Manager) readTables(w waiter, f *lockedFile, call *queuedCall) (*tableS
 	if directory != accessPrefix {
 		set.current = append(set.current, &storedTable{prefix: directory})
 	}
-	if f.directory != accessPrefix && f.directory != directory {
-		set.previous = []*storedTable{{prefix: f.directory}}
+	for _, former := range append([]string{f.directory}, f.formerDirectories...) {
+		if !slices.ContainsFunc(set.getTables(), func(table *storedTable) bool { return table.prefix == former }) {
+			set.previous = append(set.previous, &storedTable{prefix: former})
+		}
 	}
 	tables := set.getTables()
 	var reads []clientcore.ReadRequest
@@ -129,6 +131,9 @@ func (m *Manager) readTables(w waiter, f *lockedFile, call *queuedCall) (*tableS
 
 // writeTables returns clientcore.ErrConflict if one of them has changed since it was read.
 func (m *Manager) writeTables(w waiter, f *lockedFile, set *tableSet) error {
+	if err := f.session.cancelUndecidedCommits(w, m.volume.Client); err != nil {
+		return err
+	}
 	transaction := clientcore.Transaction{Conditions: []clientcore.Condition{clientcore.IfExists(f.session.key)}}
 	for _, table := range set.getTables() {
 		if table.prefix != m.volume.AccessPrefix && table.hasSession(f.session.id) {
@@ -143,12 +148,18 @@ func (m *Manager) writeTables(w waiter, f *lockedFile, set *tableSet) error {
 		transaction.Mutations = append(transaction.Mutations, mutation)
 	}
 	_, err := m.volume.Commit(w, transaction)
+	f.session.recordOutcome(err)
+	directory := set.current[len(set.current)-1].prefix
 	switch {
 	case err == nil:
-		f.directory = set.current[len(set.current)-1].prefix
-	case f.session.isMissingIn(err) || errors.Is(err, clientcore.ErrUnknownOutcome):
-		// After an unknown outcome the tables may name locks that nobody holds.
-		f.session.isLost.Store(true)
+		f.directory, f.formerDirectories = directory, nil
+	case errors.Is(err, clientcore.ErrUnknownOutcome):
+		// The tables may name locks that nobody holds, until the next publication.
+		if directory != f.directory {
+			f.directory, f.formerDirectories = directory, append(f.formerDirectories, f.directory)
+		}
+		f.isInTable, f.isPublished = true, false
+		f.hasFailedPublication.Store(true)
 	case errors.Is(err, clientcore.ErrConflict):
 		f.contendedAt = clock.Now()
 	}

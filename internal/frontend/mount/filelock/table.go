@@ -89,6 +89,22 @@ func removeRange(locks []lockRange, removed *lockRange) (result []lockRange) {
 	return result
 }
 
+// isDowngrade reports whether requested makes a part of its owner's exclusive locks shared.
+func isDowngrade(locks []lockRange, requested *lockRange) bool {
+	return !requested.isExclusive && slices.ContainsFunc(locks, func(held lockRange) bool {
+		return held.isExclusive && held.hasSameOwner(requested) && held.overlaps(requested)
+	})
+}
+
+// isCovered reports whether the owner of requested has a lock on each of its bytes.
+func isCovered(locks []lockRange, requested *lockRange) bool {
+	uncovered := []lockRange{*requested}
+	for index := range locks {
+		uncovered = removeRange(uncovered, &locks[index])
+	}
+	return len(uncovered) == 0
+}
+
 // addRange returns a copy of locks with added, merged with its owner's adjacent locks.
 func addRange(locks []lockRange, added lockRange) []lockRange {
 	result := slices.DeleteFunc(removeRange(locks, &added), func(held lockRange) bool {

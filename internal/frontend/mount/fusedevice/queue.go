@@ -107,7 +107,7 @@ func getLockIDs(r *Request, buffer *[3]uint64) []uint64 {
 	}
 	switch r.Opcode {
 	case OpLookup, OpReadDir, OpMknod, OpMkdir, OpSymlink, OpCreate, OpUnlink, OpRmdir, OpRename, OpRename2,
-		OpSetAttr, OpSetXattr, OpRemoveXattr, OpWrite, OpFsync, OpFallocate:
+		OpSetAttr, OpSetXattr, OpRemoveXattr, OpWrite, OpFsync, OpFsyncDir, OpFallocate:
 		return buffer[:1]
 	}
 	return nil

@@ -38,6 +38,7 @@ const (
 	OpOpenDir     = 27
 	OpReadDir     = 28
 	OpReleaseDir  = 29
+	OpFsyncDir    = 30
 	OpGetLock     = 31
 	OpSetLock     = 32
 	OpSetLockWait = 33

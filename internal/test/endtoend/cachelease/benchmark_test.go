@@ -46,7 +46,7 @@ func (c *testCluster) runTraffic(offered traffic, duration time.Duration, m *mea
 	for index, h := range offered.holders {
 		read := func(key int) { m.reads.measure(func() { c.readKey(h, key) }) }
 		if index < offered.pausedCount {
-			read = func(key int) { c.readWokenKey(h, key) }
+			read = func(key int) { c.readWokenKey(h, key, time.Now()) }
 			group.Go(func() { c.pauseRepeatedly(ctx, h) })
 		}
 		startLoop(offered.readRate/float64(len(offered.holders)), read)

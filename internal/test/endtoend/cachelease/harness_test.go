@@ -14,10 +14,12 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/timeouts"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
 	"tierstore.example/tierstore/internal/dev/localcluster"
 	"tierstore.example/tierstore/internal/dev/localcluster/localclustertest"
+	"tierstore.example/tierstore/internal/rpc/attempt"
 )
 
 const (
@@ -84,18 +86,22 @@ func (c *testCluster) writeKey(site, key int) {
 }
 
 // readKey fails the test if h returns a version older than an acknowledged one.
-func (c *testCluster) readKey(h holder, key int) { c.readKeyWithin(h, key, 0) }
+func (c *testCluster) readKey(h holder, key int) {
+	c.readKeyWithRetries(h, key, func(error) bool { return false })
+}
 
-// readWokenKey is readKey at a node that may have been stopped for over a
-// second. Such a node refuses requests until its next heartbeat is answered.
-func (c *testCluster) readWokenKey(h holder, key int) { c.readKeyWithin(h, key, 10*time.Second) }
+// readWokenKey is readKey at a node that has been stopped since stoppedAt. Its client may have to
+// reconnect, but the node itself may refuse only after a pause of timeouts.Request or more.
+func (c *testCluster) readWokenKey(h holder, key int, stoppedAt time.Time) {
+	c.readKeyWithRetries(h, key, func(err error) bool { return attempt.IsUnanswered(err) || time.Since(stoppedAt) >= timeouts.Request })
+}
 
-func (c *testCluster) readKeyWithin(h holder, key int, timeout time.Duration) {
-	for deadline := time.Now().Add(timeout); ; time.Sleep(time.Millisecond) {
+func (c *testCluster) readKeyWithRetries(h holder, key int, isRetryable func(error) bool) {
+	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(time.Millisecond) {
 		// Each attempt must see the writes that were acknowledged before it began.
 		expected := clientcore.Version(c.acknowledged[key].Load())
 		found, err := h.client.Get(c.t.Context(), formatKey(key))
-		if errors.Is(err, clientcore.ErrUnavailable) && time.Now().Before(deadline) {
+		if errors.Is(err, clientcore.ErrUnavailable) && isRetryable(err) && time.Now().Before(deadline) {
 			continue
 		}
 		if err != nil || found.Version < expected {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tierstore.example/tierstore/internal/base/timeouts"
 	"tierstore.example/tierstore/internal/dev/localcluster/localclustertest"
 )
 
@@ -16,7 +17,8 @@ func TestWokenHolderNeverServesOldVersion(t *testing.T) {
 		t.Run(coherence, func(t *testing.T) {
 			c := startCluster(t, coherence, 2)
 			c.writeKey(0, 0)
-			for _, action := range []string{"pause", "pause", "kill"} {
+			for round, action := range []string{"pause", "pause", "kill"} {
+				start := time.Now()
 				for _, h := range c.holders {
 					c.bindKey(h, 0)
 					localclustertest.InjectFault(t, c.Cluster, action, "node:"+h.name)
@@ -26,14 +28,17 @@ func TestWokenHolderNeverServesOldVersion(t *testing.T) {
 				var readers sync.WaitGroup
 				for index := 0; action == "pause" && index < len(c.holders); index++ {
 					// This read is waiting in the socket when the node wakes.
-					readers.Go(func() { c.readWokenKey(c.holders[index], 0) })
+					readers.Go(func() { c.readWokenKey(c.holders[index], 0, start) })
+				}
+				if round == 1 {
+					time.Sleep(timeouts.RouterValidity)
 				}
 				if err := c.Heal(t.Context()); err != nil {
 					t.Error(err)
 				}
 				readers.Wait()
 				for _, h := range c.holders {
-					c.readWokenKey(h, 0)
+					c.readWokenKey(h, 0, time.Now())
 				}
 			}
 		})

@@ -1,0 +1,116 @@
+package clientcore_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/clientcore/clienttest"
+	"tierstore.example/tierstore/internal/test/expectedfailure"
+)
+
+// submitHookMetadata refuses a transaction for which beforeSubmit returns an error.
+type submitHookMetadata struct {
+	object.Metadata
+	beforeSubmit func(*object.Transaction) error
+}
+
+func (m submitHookMetadata) Submit(ctx context.Context, transaction *object.Transaction) (object.Outcome, error) {
+	if err := m.beforeSubmit(transaction); err != nil {
+		return object.Outcome{}, err
+	}
+	return m.Metadata.Submit(ctx, transaction)
+}
+
+func startWithSubmitHook(t *testing.T, beforeSubmit func(*object.Transaction) error) *clienttest.Cluster {
+	return clienttest.Start(t, clienttest.Options{WrapMetadata: func(_ int, metadata object.Metadata) object.Metadata {
+		return submitHookMetadata{metadata, beforeSubmit}
+	}})
+}
+
+func TestMarkerOutlastsDeleteThatRacesWithCreation(t *testing.T) {
+	var writer atomic.Pointer[clientcore.Client]
+	cluster := startWithSubmitHook(t, func(*object.Transaction) error {
+		if store := writer.Swap(nil); store != nil {
+			return getError(store.PutBytes(t.Context(), "directory/file", nil))
+		}
+		return nil
+	})
+	store := cluster.NewClient(t, 0)
+	putObject(t, store, "directory/", nil)
+	writer.Store(cluster.NewClient(t, 1))
+	require.NoError(t, getError(store.Delete(t.Context(), "directory/")))
+	require.NoError(t, getError(store.Stat(t.Context(), "directory/")))
+}
+
+func TestMarkerWithKeysIsDeletedOnFullDisks(t *testing.T) {
+	var isFull atomic.Bool
+	store := startWithSubmitHook(t, func(transaction *object.Transaction) error {
+		if isFull.Load() && transaction.GetSpaceUse() != object.AddsNothing {
+			return object.ErrNoSpace
+		}
+		return nil
+	}).NewClient(t, 0)
+	putObject(t, store, "directory/file", nil)
+	isFull.Store(true)
+	require.NoError(t, getError(store.Delete(t.Context(), "directory/")))
+	require.NoError(t, getError(store.Delete(t.Context(), "directory/file")))
+	require.ErrorIs(t, getError(store.Stat(t.Context(), "directory/")), clientcore.ErrNotFound)
+}
+
+func TestLargestTransactionDeletesMarker(t *testing.T) {
+	store := clienttest.New(t)
+	putObject(t, store, "directory/1", nil)
+	tx := store.Begin()
+	tx.Delete("directory/")
+	for index := range clientcore.MaxOperationCount - 1 {
+		tx.Delete(fmt.Sprint("directory/", index))
+	}
+	require.NoError(t, getError(tx.Commit(t.Context())))
+	require.ErrorIs(t, getError(store.Stat(t.Context(), "directory/")), clientcore.ErrNotFound)
+}
+
+func TestMarkerKeepsItsModeForAKeyOfTheSameTransaction(t *testing.T) {
+	store, private := clienttest.New(t), clientcore.Attributes{Mode: 0o40700}
+	require.NoError(t, getError(store.Apply(t.Context(), clientcore.Put("private/", clientcore.Value{}).WithAttributes(private, 0))))
+	tx := store.Begin()
+	tx.Put("private/inner/file", nil)
+	tx.Delete("private/")
+	require.NoError(t, getError(tx.Commit(t.Context())))
+	info, err := store.Stat(t.Context(), "private/")
+	require.NoError(t, err)
+	require.Equal(t, private.Mode, info.Mode)
+}
+
+func TestLongMarkersAreDeletedInOneTransaction(t *testing.T) {
+	store := clienttest.New(t)
+	creation, deletion := store.Begin(), store.Begin()
+	for index := range 1100 {
+		key := fmt.Sprint(index, strings.Repeat("x", 4000), "/")
+		creation.Put(key, nil)
+		deletion.Delete(key)
+	}
+	require.NoError(t, getError(creation.Commit(t.Context())))
+	_, err := deletion.Commit(t.Context())
+	expectedfailure.Run(t, "A transaction below 8 MiB gets ErrTooLarge", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+func TestDeletingFirstListedKeyEmptiesPrefix(t *testing.T) {
+	store := clienttest.New(t)
+	putObject(t, store, "queue/new/job", nil)
+	for range 3 {
+		page, err := store.List(t.Context(), clientcore.ListRequest{Prefix: "queue/", Limit: 1})
+		require.NoError(t, err)
+		require.NoError(t, getError(store.Delete(t.Context(), page.Entries[0].Key)))
+	}
+	_, err := store.Stat(t.Context(), "queue/new/job")
+	expectedfailure.Run(t, "A loop that deletes the first listed key never ends", func(t require.TestingT) {
+		require.ErrorIs(t, err, clientcore.ErrNotFound)
+	})
+}

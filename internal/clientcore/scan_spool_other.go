@@ -1,0 +1,7 @@
+//go:build !linux
+
+package clientcore
+
+import "os"
+
+func createSpoolFile() (_ *os.File, sizeLimit int64) { return nil, 0 }

@@ -1,0 +1,60 @@
+package mount
+
+import (
+	"errors"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
+)
+
+// A view reads and changes committed state. The in-place writes of its mount commit before its lookup of
+// their file, or else the view would miss them and they would land on top of its commit. Later ones are
+// concurrent with the view.
+
+// precedesView reports whether the changes of f must commit before the thread's view uses the file. A rewrite, or another
+// process's new file, must not be exposed in part. Another process's appends overwrite nothing, and their commits would starve views.
+func (f *file) precedesView(threadID uint32) bool {
+	keptSize := f.writeBufferSize.keptSize.Load()
+	if keptSize != notTruncated || f.writeBufferSize.size.Load() > 0 {
+		known := f.getPublishedInfo()
+		return keptSize != 0 && (known.Version != 0 || callers.CountDescriptors(threadID, known.FileID) > 0)
+	}
+	f.volume.mutex.Lock()
+	handles := slices.Clone(f.handles)
+	f.volume.mutex.Unlock()
+	return slices.ContainsFunc(handles, func(h *handle) bool {
+		return h.hasBufferedChanges.Load() && isSameProcess(threadID, h.openerThreadID)
+	})
+}
+
+// fetchPathForView is fetchPath after the commit of the file's in-place writes.
+func (v *volume) fetchPathForView(r *request, path string, isProbablyFile bool) (*cachedRecord, error) {
+	current, err := v.fetchPath(r, path, isProbablyFile)
+	var fileID uint64
+	if err == nil && !isDirectoryKey(current.Key) {
+		fileID = current.FileID
+	} else if !errors.Is(err, unix.ENOENT) {
+		return current, err
+	}
+	files := slices.DeleteFunc(v.findDirtyFiles(path, fileID), func(f *file) bool { return !f.precedesView(r.Pid) })
+	switch {
+	case len(files) == 0:
+		return current, err
+	case r.State != nil:
+		return nil, new(missError)
+	}
+	for _, f := range files {
+		if f.isNew && !f.isOpenedInSequenceWith(r.Pid) {
+			if _, err := f.waitForWriter(r, r.Pid, false); err != nil {
+				return nil, err
+			}
+		}
+		// After any other failure the writers report a loss.
+		if err := f.lockAndCommit(r); isTransient(err) {
+			return nil, err
+		}
+	}
+	return v.fetchPath(r, path, isProbablyFile)
+}

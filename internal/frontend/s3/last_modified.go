@@ -1,0 +1,52 @@
+package s3
+
+import (
+	"net/http"
+	"time"
+
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/timeouts"
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+const lastModifiedResolution = time.Second
+
+// refreshLastModified follows the commit of the request's object at wallTime. A slow commit may have replaced a
+// version with a later time, for which a cache would then get 304. So the object gets the current time.
+func (r *request) refreshLastModified(wallTime int64) error {
+	key := r.getStoreKey()
+	if time.Since(time.Unix(0, wallTime)) < lastModifiedResolution || object.IsDirectory(key) {
+		return nil
+	}
+	// The condition makes this commit safe at any age of the request.
+	info, err := r.store.Stat(r.tasksCtx, key)
+	if err != nil || info.ChangeTime != wallTime {
+		return err
+	}
+	now := time.Now().UnixNano()
+	_, err = r.store.Commit(r.tasksCtx, clientcore.Transaction{
+		Conditions: []clientcore.Condition{clientcore.IfVersion(key, info.Version)},
+		Mutations:  []clientcore.Mutation{NewModifyTimeMutation(key, &info.Attributes, info.ModifyTime, now)}, WallTime: now,
+	})
+	if err == nil {
+		r.receipt.changeTime = now
+	}
+	return err
+}
+
+// isCommittedAfterDate reports whether a delayed write has committed info after the date in If-Modified-Since,
+// although its Last-Modified is earlier. It estimates the time of the commit from the age of the version.
+func (r *request) isCommittedAfterDate(info *clientcore.Info) bool {
+	text := r.Header.Get("If-Modified-Since")
+	if text == "" {
+		return false
+	}
+	date, err := http.ParseTime(text)
+	lastModified := time.Unix(0, getLastModified(info))
+	if err != nil || !date.After(lastModified) || date.Sub(lastModified) > timeouts.UnknownOutcome {
+		return false
+	}
+	now, err := r.store.GetLogTime(r.Context())
+	commitTime := time.Now().Add(info.Version.GetLogTime() - now.GetLogTime())
+	return err != nil || commitTime.Sub(lastModified) >= lastModifiedResolution && commitTime.Add(lastModifiedResolution).After(date)
+}
