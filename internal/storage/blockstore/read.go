@@ -202,6 +202,7 @@ func (q *search) shouldHedge(elapsed time.Duration) bool {
 	if q.options.Priority != PriorityClient {
 		delay = timeouts.RemoteBlockHedge
 	}
+	delay = max(delay, q.store.config.Tuning.MinHedgeDelay)
 	canHedge := q.options.Priority != PriorityBackground && !q.options.InSiteOnly && len(q.attempts.GetPending()) == 1
 	return !isAnyLive || canHedge && isLate && elapsed >= delay && q.store.hedgeBudget.TrySpend()
 }

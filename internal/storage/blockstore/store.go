@@ -38,6 +38,8 @@ type Tuning struct {
 	// SuspectAfter is the least time that a ping takes before reads bypass the peer.
 	// A longer one saves cache misses on hosts that pause, and makes reads wait instead.
 	SuspectAfter time.Duration `yaml:"suspect_after,omitempty"`
+	// MinHedgeDelay raises the delay before a read is hedged. Only tests that assert a read's source set it.
+	MinHedgeDelay time.Duration `yaml:"-"`
 }
 
 func (t Tuning) applyDefaults() Tuning {

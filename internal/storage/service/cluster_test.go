@@ -149,6 +149,13 @@ func startCluster(t testing.TB, nodesPerSite int, configure func(*Config)) *test
 // disableReconciliation keeps copies where writes and faults leave them.
 func disableReconciliation(config *Config) { config.Tuning.Blocks.ReconcileInterval = time.Hour }
 
+// keepReadsOnFirstSource is for tests that assert where a read came from. With the default
+// delays, a pause of the test process for 20 ms hedges the read or replaces its home.
+func keepReadsOnFirstSource(config *Config) {
+	disableReconciliation(config)
+	config.Tuning.Blocks.SuspectAfter, config.Tuning.Blocks.MinHedgeDelay = blockstore.MaxSuspicionDelay, time.Second
+}
+
 func (c *testCluster) openStore(node *testNode) {
 	config := c.config
 	config.Self, config.Network, config.Cluster = node.id, c.network.GetNetwork(node.id), node

@@ -43,7 +43,7 @@ func (c *testCluster) waitUntilOnDisk(node *testNode, block testBlock) {
 }
 
 func TestEachTierServes(t *testing.T) {
-	c := startCluster(t, 3, disableReconciliation)
+	c := startCluster(t, 3, keepReadsOnFirstSource)
 	small := c.writeBlock(c.nodes[0], 100000).split(2000)[7]
 	home := c.getHome(small)
 	others := slices.DeleteFunc(slices.Clone(c.getSiteNodes(0)), func(node *testNode) bool { return node == home })
