@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,7 +19,8 @@ import (
 // of a marker with keys leaves an empty one, which the same client removes after the last key.
 
 const (
-	maxParallelMarkerChecks = 16
+	maxParallelMarkerChecks   = 16
+	maxParallelMarkerRemovals = 64
 	// maxKeptMarkers bounds keptMarkers. A marker that it omits stays as an empty directory.
 	maxKeptMarkers = 1 << 16
 )
@@ -138,25 +140,45 @@ func (c *Client) readDirectoryState(ctx context.Context, deletion *markerDeletio
 // pruneMarkers follows a commit of mutations at version, and removes the kept markers that it has
 // left without keys. A failure leaves only an empty directory, and does not concern the commit.
 func (c *Client) pruneMarkers(ctx context.Context, mutations []Mutation, keptKeys []string, version Version) {
+	lastKeys := c.keptMarkers.recordCommit(mutations, keptKeys, version)
+	if len(lastKeys) == 0 {
+		return
+	}
+	deadline := c.pool.getDeadline(ctx)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelMarkerRemovals)
+	for directory, lastKey := range lastKeys {
+		group.Go(func() error {
+			// Only a failure after deadline cancels the other directories, so that an outage does not cost a timeout for each.
+			if err := c.pruneAncestors(ctx, directory, lastKey); time.Now().After(deadline) {
+				return err
+			}
+			return nil
+		})
+	}
+	_ = group.Wait()
+}
+
+// pruneAncestors removes the kept markers of directory and its ancestors, up to the first that has keys.
+func (c *Client) pruneAncestors(ctx context.Context, directory, lastKey string) error {
 	const maxAttemptCount = 4
-	for directory, lastKey := range c.keptMarkers.recordCommit(mutations, keptKeys, version) {
-		// Of concurrent deletions under one marker, the last to commit finds it empty.
-		for isRemoved := true; isRemoved && directory != ""; directory = object.GetParent(directory) {
-			keptVersion := c.keptMarkers.getVersion(directory)
-			if keptVersion == 0 {
-				continue
-			}
-			var err error
-			for range maxAttemptCount {
-				if isRemoved, err = c.pruneMarker(ctx, directory, lastKey, keptVersion); !isConflict(err) {
-					break
-				}
-			}
-			if err != nil && !isConflict(err) {
-				return
+	// Of concurrent deletions under one marker, the last to commit finds it empty.
+	for isRemoved := true; isRemoved && directory != ""; directory = object.GetParent(directory) {
+		keptVersion := c.keptMarkers.getVersion(directory)
+		if keptVersion == 0 {
+			continue
+		}
+		var err error
+		for range maxAttemptCount {
+			if isRemoved, err = c.pruneMarker(ctx, directory, lastKey, keptVersion); !isConflict(err) {
+				break
 			}
 		}
+		if err != nil && !isConflict(err) {
+			return err
+		}
 	}
+	return nil
 }
 
 // pruneMarker deletes the marker of directory if it has version and no keys. isRemoved says that it is absent now.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -113,4 +114,58 @@ func TestDeletingFirstListedKeyEmptiesPrefix(t *testing.T) {
 	expectedfailure.Run(t, "A loop that deletes the first listed key never ends", func(t require.TestingT) {
 		require.ErrorIs(t, err, clientcore.ErrNotFound)
 	})
+}
+
+// createKeptMarkers makes store keep the markers of root/ and of directoryCount directories in it. It returns the deletions of their files.
+func createKeptMarkers(t *testing.T, store *clientcore.Client, directoryCount int) (deletions []clientcore.Mutation) {
+	for index := range directoryCount {
+		directory := fmt.Sprintf("root/%d/", index)
+		putObject(t, store, directory+"file", nil)
+		require.NoError(t, getError(store.Delete(t.Context(), directory)))
+		deletions = append(deletions, clientcore.Delete(directory+"file"))
+	}
+	require.NoError(t, getError(store.Delete(t.Context(), "root/")))
+	return deletions
+}
+
+func isMarkerRemoval(transaction *object.Transaction) bool {
+	return len(transaction.Mutations) == 1 && transaction.Mutations[0].Kind == object.Delete && object.IsDirectory(transaction.Mutations[0].Key)
+}
+
+func TestKeptMarkersArePrunedConcurrently(t *testing.T) {
+	const directoryCount = 8
+	var removalCount atomic.Int32
+	allSubmitted := make(chan struct{})
+	store := startWithSubmitHook(t, func(transaction *object.Transaction) error {
+		if !isMarkerRemoval(transaction) {
+			return nil
+		}
+		if removalCount.Add(1) == directoryCount {
+			close(allSubmitted)
+		}
+		select {
+		case <-allSubmitted:
+			return nil
+		case <-time.After(5 * time.Second):
+			return object.ErrNoSpace
+		}
+	}).NewClient(t, 0)
+	require.NoError(t, getError(store.Apply(t.Context(), createKeptMarkers(t, store, directoryCount)...)))
+	page, err := store.List(t.Context(), clientcore.ListRequest{Prefix: "root/"})
+	require.NoError(t, err)
+	require.Empty(t, page.Entries)
+}
+
+func TestFailedPruningLeavesOnlyItsOwnMarker(t *testing.T) {
+	var hasFailed atomic.Bool
+	store := startWithSubmitHook(t, func(transaction *object.Transaction) error {
+		if isMarkerRemoval(transaction) && !hasFailed.Swap(true) {
+			return object.ErrNoSpace
+		}
+		return nil
+	}).NewClient(t, 0)
+	require.NoError(t, getError(store.Apply(t.Context(), createKeptMarkers(t, store, 8)...)))
+	page, err := store.List(t.Context(), clientcore.ListRequest{Prefix: "root/", After: "root/"})
+	require.NoError(t, err)
+	require.Len(t, page.Entries, 1)
 }
