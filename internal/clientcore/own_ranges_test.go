@@ -76,3 +76,22 @@ func TestRangeAndCopyOfOwnWritesMatchTheCommit(t *testing.T) {
 		require.Equal(t, string(objects[1].Data), string(streamed), "round %d", round)
 	}
 }
+
+func TestRangesAfterPatchStayWithinTransactionLimits(t *testing.T) {
+	store, ctx := clienttest.New(t), t.Context()
+	const rangeLength, rangeCount = 64 << 10, 160
+	for _, hasOtherWriter := range []bool{false, true} {
+		require.NoError(t, getError(store.Apply(ctx, clientcore.Put("key", clientcore.Zeros(rangeLength*rangeCount)))))
+		tx := store.Begin()
+		tx.Apply(clientcore.Patch("key", 0, clientcore.Bytes([]byte("x"))))
+		for index := range int64(rangeCount) {
+			require.NoError(t, getError(tx.GetRange(ctx, "key", index*rangeLength, rangeLength)))
+		}
+		var expected error
+		if hasOtherWriter {
+			expected = clientcore.ErrConflict
+			require.NoError(t, getError(store.Apply(ctx, clientcore.Patch("key", rangeLength*rangeCount-1, clientcore.Bytes([]byte("y"))))))
+		}
+		require.ErrorIs(t, getError(tx.Commit(ctx)), expected)
+	}
+}

@@ -21,6 +21,8 @@ type Tx struct {
 	indexedCount    int
 	// bufferedReads has the content that reads of mutated keys have returned.
 	bufferedReads map[string]bufferedRead
+	// bufferedRangeSize is what the ranges read from mutated keys have used of maxBufferedRangeSize.
+	bufferedRangeSize int64
 	// readConflict is a conflict that a read has detected. It ends the attempt whatever the caller makes of it.
 	readConflict error
 	// applyErr is the first error of Apply, which Commit returns.
@@ -126,7 +128,8 @@ func (t *Tx) Get(ctx context.Context, key string) (Object, error) {
 
 // GetRange returns up to length bytes at offset, or ErrNotFound. If the range
 // lies inside the object and is at most 64 KiB long, the transaction is
-// conditioned on those bytes only, and not on the Info of the result.
+// conditioned on those bytes only, and not on the Info of the result. Ranges of
+// keys that the Tx has mutated are conditioned on the version once they total 1 MiB.
 func (t *Tx) GetRange(ctx context.Context, key string, offset, length int64) (Object, error) {
 	request := ReadRequest{Key: key, Offset: offset, Length: length}
 	if indexes := t.getMutationIndexes(key); indexes != nil {

@@ -25,6 +25,14 @@ const UncommittedVersion = ^Version(0)
 // committedBlock stands for the committed content in a record whose bytes have not all been read.
 var committedBlock = object.BlockID{Deadline: UncommittedVersion}
 
+const (
+	// maxBufferedRangeSize bounds the IfBytes conditions for ranges of mutated keys. Further ranges are
+	// conditioned on the version, which keeps the transaction within its limits.
+	maxBufferedRangeSize = 1 << 20
+	// minBufferedRangeSize is the least that one range counts, which bounds the number of conditions.
+	minBufferedRangeSize = 256
+)
+
 // readBase reads what the buffered mutations at indexes need of the committed object, and returns the
 // indexes that apply to it. With isPartial it reads only the range of request, unless an Add parses the content.
 func (t *Tx) readBase(ctx context.Context, request *ReadRequest, indexes []int, isPartial bool) (committed Object, _ []int, err error) {
@@ -39,10 +47,17 @@ func (t *Tx) readBase(ctx context.Context, request *ReadRequest, indexes []int, 
 			isPartial = false
 		}
 	}
-	if isPartial {
-		committed, err = t.readCommittedRange(ctx, request)
-	} else {
+	_, hasVersionCondition := t.versions[request.Key]
+	switch {
+	case !isPartial:
 		committed, err = t.readCommitted(ctx, &base)
+	case hasVersionCondition || t.bufferedRangeSize >= maxBufferedRangeSize:
+		committed, err = t.readCommitted(ctx, request)
+	default:
+		committed, err = t.readCommittedRange(ctx, request)
+		if _, hasVersionCondition = t.versions[request.Key]; !hasVersionCondition {
+			t.bufferedRangeSize += max(minBufferedRangeSize, int64(len(request.Key)+len(committed.Data)))
+		}
 	}
 	return committed, indexes, err
 }
