@@ -196,12 +196,14 @@ func (r *credentialRevoker) recordSerials() error {
 	return r.deployment.RecordRevokedSerials(r.serials)
 }
 
+var errCertificatesUnknown = errors.New("cannot check which certificates the nodes use")
+
 // checkCertificatesDeployed returns an error if a node may still use another
 // certificate than its file in the deployment. isSelected chooses the nodes.
 func checkCertificatesDeployed(command *cobra.Command, deployment *topology.Deployment, isSelected func(name string) bool, skipsSilentNodes bool) error {
 	status, err := admin.FetchStatus(command.Context(), deployment.GetAdminConfigPath(), admin.StatusRequest{})
 	if err != nil {
-		return fmt.Errorf("check which certificates the nodes use: %w", err)
+		return fmt.Errorf("%w: %w", errCertificatesUnknown, err)
 	}
 	for _, node := range status.Nodes {
 		if !isSelected(node.Name) || node.Status == nil && (skipsSilentNodes || deployment.IsRemoved(node.Name)) {
@@ -231,7 +233,7 @@ func checkCertificatesDeployed(command *cobra.Command, deployment *topology.Depl
 
 func newCredentialRotateCommand() *cobra.Command {
 	var authorityStep string
-	var skipsCheck bool
+	var skipsSilentNodes bool
 	command := &cobra.Command{
 		Use:   "rotate",
 		Short: "Give every node and client a new key and certificate",
@@ -245,8 +247,12 @@ To replace the certificate authority as well, run this three times, with
   tierstore credential rotate --authority add`,
 		Args: cobra.NoArgs,
 		RunE: withDeployment(func(command *cobra.Command, deployment *topology.Deployment, _ []string) error {
-			if (authorityStep == topology.AuthoritySwitch || authorityStep == topology.AuthorityRetire) && !skipsCheck {
-				if err := checkCertificatesDeployed(command, deployment, func(string) bool { return true }, false); err != nil {
+			if authorityStep == topology.AuthoritySwitch || authorityStep == topology.AuthorityRetire {
+				err := checkCertificatesDeployed(command, deployment, func(string) bool { return true }, skipsSilentNodes)
+				if skipsSilentNodes && errors.Is(err, errCertificatesUnknown) {
+					err = command.Context().Err()
+				}
+				if err != nil {
 					return err
 				}
 			}
@@ -259,6 +265,6 @@ To replace the certificate authority as well, run this three times, with
 	}
 	command.Flags().StringVar(&authorityStep, "authority", "", "step in replacing the certificate authority: add, switch or retire")
 	addFlagChoices(command, "authority", topology.AuthorityAdd, topology.AuthoritySwitch, topology.AuthorityRetire)
-	command.Flags().BoolVar(&skipsCheck, "offline", false, "do not check that the running nodes have the files of the previous step")
+	command.Flags().BoolVar(&skipsSilentNodes, "offline", false, "with --authority, do not check nodes that do not answer")
 	return command
 }

@@ -103,7 +103,7 @@ func TestAccess(t *testing.T) {
 			require.NoError(t, os.WriteFile(filepath.Join(copied, name), readFile(t, filepath.Join(c.Directory, name)), 0o600))
 		}
 		runCommand(t, "credential", "rotate", "--authority", "add", "--dir", copied)
-		for _, arguments := range []string{"rotate --authority switch", "revoke --superseded s1n1"} {
+		for _, arguments := range []string{"rotate --authority switch", "rotate --authority switch --offline", "revoke --superseded s1n1"} {
 			if output, err := tryCommand(t, append([]string{"credential", "--dir", copied}, strings.Fields(arguments)...)...); err == nil || !strings.Contains(output, "to its host first") {
 				t.Errorf("credential %s = %q, %v, expected a refusal", arguments, output, err)
 			}
