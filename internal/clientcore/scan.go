@@ -16,6 +16,9 @@ import (
 // minScanAttemptCount is the number of attempts that a scan makes however long each one takes.
 const minScanAttemptCount = 4
 
+// failedScanStopTimeout is how long a failed scan waits for the end of its session.
+const failedScanStopTimeout = time.Second
+
 // scanKeepAliveInterval is a variable for tests.
 var scanKeepAliveInterval = clientwire.ScanIdleTimeout / 4
 
@@ -63,11 +66,15 @@ func (s *scanSession) newRequest(action clientwire.ScanAction) *clientwire.ScanR
 	return &clientwire.ScanRequest{ID: s.id, Prefix: s.prefix, Action: action}
 }
 
-func (s *scanSession) runScan(ctx context.Context, visit func(Object) error) (hasVisited bool, _ error) {
+func (s *scanSession) runScan(ctx context.Context, visit func(Object) error) (hasVisited bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer s.spool.closeFile()
-	defer func() { s.stopSession(ctx, hasVisited) }()
+	defer func() {
+		if err == nil || !hasVisited || s.stopFailedSession() != nil {
+			s.stopSession(ctx, hasVisited)
+		}
+	}()
 	go s.sendKeepAlives(ctx, scanKeepAliveInterval)
 	for !s.isComplete {
 		if err := s.fillSpool(ctx); err != nil {
@@ -100,6 +107,16 @@ func (s *scanSession) stopSession(ctx context.Context, hasVisited bool) {
 	if !tryStop(ctx) {
 		go tryStop(s.client.pool.ctx)
 	}
+}
+
+// stopFailedSession is stopSession that waits for the node and ignores the scan's context, since the process may exit next.
+func (s *scanSession) stopFailedSession() error {
+	ctx, cancel := context.WithTimeout(s.client.pool.ctx, failedScanStopTimeout)
+	defer cancel()
+	if err := s.client.retainBlocks(ctx); err != nil {
+		return err
+	}
+	return s.node.getPeer(trafficBulk).Call(ctx, transport.MethodClientScan, s.newRequest(clientwire.ScanStop), new(clientwire.ScanReply))
 }
 
 // fillSpool fetches pages until the last one, or until the spool is full.

@@ -156,3 +156,23 @@ func TestCanceledScanWithOpenReaderEndsItsSession(t *testing.T) {
 	})
 	require.Less(t, time.Since(start), clientwire.ScanIdleTimeout)
 }
+
+// A process may exit as soon as Scan returns, so the end of the session cannot be left to a goroutine.
+func TestCanceledScanRetainsItsReadersBeforeItReturns(t *testing.T) {
+	cluster := clienttest.Start(t, clienttest.Options{})
+	store := cluster.NewClient(t, 0)
+	putObject(t, store, "key", objecttest.GenerateBytes(1, 1<<20))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var reader *clientcore.Reader
+	var block object.BlockID
+	_, err := store.Scan(ctx, "key", func(entry clientcore.Object) error {
+		reader, block = store.NewReader(t.Context(), entry), entry.GetLayout().GetSegments()[0].Capability.Block
+		cancel()
+		return ctx.Err()
+	})
+	_, isRetained := cluster.Storage.RetainedBlocks.Load(block)
+	require.ErrorIs(t, err, context.Canceled)
+	defer reader.Close()
+	require.True(t, isRetained)
+}
