@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 
@@ -50,17 +51,36 @@ func (p *directPath) getAddress(key string) address {
 // hasParent reports whether every directory of the path exists.
 func (p *directPath) hasParent() bool { return p.directory.key == object.GetParent(p.key) }
 
+// checkBase returns clientcore.ErrConflict if the base of p may have moved since it was last read.
+func (s *directServer) checkBase(r *request, p *directPath) error {
+	isChanged, err := s.updateLocation(r, &p.base)
+	if isChanged {
+		return clientcore.ErrConflict
+	}
+	return err
+}
+
+// confirmRefusal follows a walk that has not found the file of p. The walk has looked for
+// subdirectories under the key of the base, which a rename may have changed since checkBase.
+func (s *directServer) confirmRefusal(r *request, p *directPath) error {
+	switch {
+	case p.base.parent.id == rootNodeID || object.GetParent(p.key) == p.base.directory.key:
+		return nil
+	case r.State != nil:
+		// A suspension would answer with its earlier state of the base.
+		return new(missError)
+	}
+	return s.checkBase(r, p)
+}
+
 // walk checks the directories of p, as far as they exist.
 func (s *directServer) walk(r *request, p *directPath) error {
-	isChanged, err := s.updateLocation(r, &p.base)
-	if err != nil {
+	if err := s.checkBase(r, p); err != nil {
 		return err
-	} else if isChanged {
-		return clientcore.ErrConflict
 	}
 	p.directory = p.base.directory
 	for {
-		err = checkAccess(&r.Caller, p.directory.key, &p.directory.Info, unix.X_OK)
+		err := checkAccess(&r.Caller, p.directory.key, &p.directory.Info, unix.X_OK)
 		nameLength := strings.IndexByte(p.key[len(p.directory.key):], '/')
 		if err != nil || nameLength < 0 {
 			return err
@@ -90,6 +110,9 @@ func (s *directServer) walk(r *request, p *directPath) error {
 // Version is zero if it is absent. After clientcore.ErrConflict the caller must start again.
 func (s *directServer) resolvePath(r *request, p *directPath, file *clientcore.Info) (entry, error) {
 	err := s.walk(r, p)
+	if err == nil && !p.hasParent() || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.EACCES) {
+		err = cmp.Or(s.confirmRefusal(r, p), err)
+	}
 	switch {
 	case err != nil:
 		return entry{}, err
