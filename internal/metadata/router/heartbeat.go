@@ -70,8 +70,13 @@ func (r *Router) GetStall() string {
 }
 
 func (r *Router) newHeartbeat(known *cluster.Map) *heartbeatRequest {
+	mapVersion := known.Version
+	if r.hasSeenOtherFounding.Load() {
+		// The other founding may reach the same version, and would then send no update.
+		mapVersion = 0
+	}
 	return &heartbeatRequest{
-		Incarnation: r.incarnation, MapVersion: known.Version, LogTime: r.GetLogTime(),
+		Incarnation: r.incarnation, MapVersion: mapVersion, LogTime: r.GetLogTime(),
 		IsDiskStalled: r.config.IsDiskStalled != nil && r.config.IsDiskStalled(),
 	}
 }
@@ -161,6 +166,9 @@ func (r *Router) acceptHeartbeat(known *cluster.Map, payload []byte) error {
 		}
 		if response.IsServing {
 			r.discardObsoleteMap(updated)
+			r.hasSeenOtherFounding.Store(false)
+		} else if r.isOtherFounding(r.GetMap(), updated) {
+			r.hasSeenOtherFounding.Store(true)
 		}
 		if response.IsDelta && r.isOtherFounding(known, updated) {
 			return fmt.Errorf("the base of the delta is map version %d of another founding: %w", known.Version, object.ErrUnavailable)

@@ -126,3 +126,26 @@ func TestUpdateOfAnotherFoundingReplacesWholeMap(t *testing.T) {
 		require.False(t, needsMapUpdate(&founded.Map, founded.GetNode(senderID), r.newHeartbeat(r.GetMap())))
 	}
 }
+
+func TestRouterAdoptsNewFoundingThatReachesItsVersionBeforeServing(t *testing.T) {
+	const version, senderID = 5, 10
+	previous, founded := newLargeState(t, 10), newLargeState(t, 10)
+	previous.Version, previous.GetNode(senderID).Incarnation = version, 1
+	founded.Version, founded.FoundingLogTime = version-1, time.Hour
+	r := &Router{config: Config{Initial: &cluster.Map{}, Logger: slog.New(slog.DiscardHandler)}, incarnation: 1}
+	r.clusterMap.Store(&previous.Map)
+	exchangeHeartbeat := func(isServing bool) error {
+		known := r.GetMap()
+		request, response := r.newHeartbeat(known), &heartbeatResponse{IsServing: isServing}
+		if needsMapUpdate(&founded.Map, founded.GetNode(senderID), request) {
+			update := new(mapUpdates).getUpdate(founded, min(request.MapVersion, founded.Version))
+			response.State, response.IsDelta = update.state, update.isDelta
+		}
+		return r.acceptHeartbeat(known, codec.Append(nil, response))
+	}
+	require.Error(t, exchangeHeartbeat(false))
+	founded.Version, founded.GetNode(senderID).Incarnation = version, r.incarnation
+	require.NoError(t, exchangeHeartbeat(true))
+	require.Equal(t, &founded.Map, r.GetMap())
+	require.EqualValues(t, version, r.newHeartbeat(r.GetMap()).MapVersion)
+}

@@ -63,11 +63,13 @@ type Router struct {
 	// scanRenewalInterval is the constant of that name, except in tests.
 	scanRenewalInterval time.Duration
 
-	clusterMap       atomic.Pointer[cluster.Map]
-	lastHeartbeat    atomic.Pointer[heartbeatSample]
-	mapUpdates       mapUpdates
-	submitBackoff    submitBackoff
-	exclusiveBackoff submitBackoff
+	clusterMap    atomic.Pointer[cluster.Map]
+	lastHeartbeat atomic.Pointer[heartbeatSample]
+	// hasSeenOtherFounding is set from an update of another founding until a serving replica has sent its own.
+	hasSeenOtherFounding atomic.Bool
+	mapUpdates           mapUpdates
+	submitBackoff        submitBackoff
+	exclusiveBackoff     submitBackoff
 	// decodedSubmits admits the large transactions that other nodes submit here.
 	decodedSubmits *admission.Limiter
 	// health holds the nodes that are tried last.
