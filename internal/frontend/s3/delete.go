@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -11,7 +12,11 @@ import (
 	"tierstore.example/tierstore/internal/clientcore"
 )
 
-const maxDeleteCount = 1000
+const (
+	maxDeleteCount = 1000
+	// deletionBatchSize keys with maxMetadataSize each fit in the memory of a request.
+	deletionBatchSize = 64
+)
 
 // deletion is one key to delete, with optional preconditions.
 type deletion struct {
@@ -88,12 +93,15 @@ func (r *request) deleteObjects() error {
 // applyDeletions deletes in one commit the keys whose err it leaves nil.
 func (r *request) applyDeletions(deletions []deletion) error {
 	var transaction clientcore.Transaction
+	batches := slices.Collect(slices.Chunk(deletions, deletionBatchSize))
 	err := r.applyOnce(func() error {
 		transaction, r.receipt.failures = clientcore.Transaction{}, nil
-		for index := range deletions {
-			if err := r.planDeletion(&deletions[index], &transaction); err != nil {
+		for _, batch := range batches {
+			if err := r.planDeletions(batch, &transaction); err != nil {
 				return err
 			}
+		}
+		for index := range deletions {
 			if err := deletions[index].err; err != nil {
 				r.receipt.failures = append(r.receipt.failures, deletionFailure{index, convertError(err).code})
 			}
@@ -108,7 +116,11 @@ func (r *request) applyDeletions(deletions []deletion) error {
 			_, err := r.loadReceipt()
 			return cmp.Or(err, r.checkBucketExists(r.bucket))
 		}
-		return r.commitInBucket(transaction)
+		err := r.commitInBucket(transaction)
+		if errors.Is(err, clientcore.ErrConflict) {
+			r.deferConflictingBatch(batches, err)
+		}
+		return err
 	})
 	if err != nil {
 		return err
@@ -124,20 +136,51 @@ func (r *request) applyDeletions(deletions []deletion) error {
 	return nil
 }
 
-// planDeletion adds d to transaction or sets d.err.
-func (r *request) planDeletion(d *deletion, transaction *clientcore.Transaction) error {
-	storeKey := r.getBucketKey() + unescapeKey(d.Key)
-	d.err = cmp.Or(object.ValidateKey(d.Key), object.ValidateKey(storeKey), validateVersionID(d.VersionID),
-		r.authorize(storeKey, true))
-	if d.err != nil {
-		return nil //nolint:nilerr // The error belongs to this key alone.
+// deferConflictingBatch moves the batch with the key of conflict to the end, so that the next attempt reads it immediately before its commit.
+func (r *request) deferConflictingBatch(batches [][]deletion, conflict error) {
+	isConflicting := func(d deletion) bool { return isConflictOnKey(conflict, r.getBucketKey()+unescapeKey(d.Key)) }
+	if index := slices.IndexFunc(batches, func(batch []deletion) bool { return slices.ContainsFunc(batch, isConflicting) }); index >= 0 {
+		batch := batches[index]
+		copy(batches[index:], batches[index+1:])
+		batches[len(batches)-1] = batch
 	}
+}
+
+// planDeletions adds each deletion to transaction or sets its err. It reads their keys in one
+// round trip, because a write between a read and the commit makes the attempt conflict.
+func (r *request) planDeletions(deletions []deletion, transaction *clientcore.Transaction) error {
+	var reads []clientcore.ReadRequest
+	storeKeys := make([]string, len(deletions))
+	for index := range deletions {
+		d := &deletions[index]
+		storeKey := r.getBucketKey() + unescapeKey(d.Key)
+		storeKeys[index] = storeKey
+		d.err = cmp.Or(object.ValidateKey(d.Key), object.ValidateKey(storeKey), validateVersionID(d.VersionID),
+			r.authorize(storeKey, true))
+		if d.err == nil && (d.hasPreconditions() || object.IsDirectory(storeKey)) {
+			reads = append(reads, clientcore.ReadRequest{Key: storeKey})
+		}
+	}
+	objects, err := r.store.ReadMany(r.Context(), reads...)
+	if err != nil {
+		return err
+	}
+	infos := make(map[string]clientcore.Info, len(reads))
+	for index := range reads {
+		infos[reads[index].Key] = objects[index].Info
+	}
+	for index, storeKey := range storeKeys {
+		if d := &deletions[index]; d.err == nil {
+			planDeletion(d, storeKey, infos[storeKey], transaction)
+		}
+	}
+	return nil
+}
+
+// planDeletion adds d to transaction or sets d.err. It uses info only for a directory or for preconditions.
+func planDeletion(d *deletion, storeKey string, info clientcore.Info, transaction *clientcore.Transaction) {
 	mutation := clientcore.Delete(storeKey)
 	if d.hasPreconditions() || object.IsDirectory(storeKey) {
-		info, err := r.store.Stat(r.Context(), storeKey)
-		if err != nil && !errors.Is(err, clientcore.ErrNotFound) {
-			return err
-		}
 		if isVisibleObject(storeKey, &info) {
 			d.err = d.checkPreconditions(&info)
 		} else if d.ETag != "" {
@@ -145,7 +188,7 @@ func (r *request) planDeletion(d *deletion, transaction *clientcore.Transaction)
 		}
 		transaction.Conditions = append(transaction.Conditions, clientcore.IfVersion(storeKey, info.Version))
 		if d.err != nil || info.Version == 0 {
-			return nil //nolint:nilerr // The error belongs to this key alone.
+			return
 		}
 		if object.IsDirectory(storeKey) {
 			// The marker may still be the parent of other keys, so it becomes implicit.
@@ -157,5 +200,4 @@ func (r *request) planDeletion(d *deletion, transaction *clientcore.Transaction)
 		}
 	}
 	transaction.Mutations = append(transaction.Mutations, mutation)
-	return nil
 }
