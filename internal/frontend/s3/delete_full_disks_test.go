@@ -1,0 +1,44 @@
+package s3
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/clientcore/clienttest"
+	"tierstore.example/tierstore/internal/test/expectedfailure"
+)
+
+// fullDiskMetadata refuses the transactions that need space while isFull is set.
+type fullDiskMetadata struct {
+	object.Metadata
+	isFull *atomic.Bool
+}
+
+func (m fullDiskMetadata) Submit(ctx context.Context, transaction *object.Transaction) (object.Outcome, error) {
+	if m.isFull.Load() && transaction.GetSpaceUse() != object.AddsNothing {
+		return object.Outcome{}, object.ErrNoSpace
+	}
+	return m.Metadata.Submit(ctx, transaction)
+}
+
+func TestDirectoryWithModeIsDeletedOnFullDisks(t *testing.T) {
+	t.Parallel()
+	var isFull atomic.Bool
+	e := startEndpointWith(t, clienttest.Options{WrapMetadata: func(_ int, metadata object.Metadata) object.Metadata {
+		return fullDiskMetadata{metadata, &isFull}
+	}}, Config{})
+	_, err := e.store.Apply(t.Context(), clientcore.Put("bucket/directory/", clientcore.Value{}).WithAttributes(clientcore.Attributes{Mode: 0o40755}, 0))
+	require.NoError(t, err)
+	e.putObjects("directory/file")
+	isFull.Store(true)
+	e.deleteObject("directory/file")
+	_, err = e.DeleteObject(t.Context(), &awss3.DeleteObjectInput{Bucket: testBucket, Key: aws.String("directory/")})
+	expectedfailure.Run(t, "An S3 delete of a directory gets 507", func(t require.TestingT) { require.NoError(t, err) })
+}
