@@ -12,6 +12,7 @@ import (
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/filelock"
 )
 
 // handle is a descriptor of the volume.
@@ -38,6 +39,8 @@ type handle struct {
 	// These belong to AddLockCount.
 	lockCount int
 	lockGroup int64
+	// locker does not pass to the next executable in an upgrade.
+	locker filelock.Locker
 
 	// loss is permanent once changes made through the descriptor have been dropped.
 	// foreignLoss is the latest loss in the file since the descriptor's last fsync.

@@ -11,6 +11,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/filelock"
 )
 
 // maxDescriptorRecords bounds the descriptors that can outlive a crash. A record
@@ -30,6 +31,7 @@ type descriptorRecord struct {
 	mayHaveApplied atomic.Bool
 	// lockGroup is 1 + the process group that holds locks through the descriptor, or zero.
 	lockGroup      atomic.Int64
+	locker         filelock.Locker
 	nodeID, fileID uint64
 	// content, reportedContent, reportedSize and outdatedSize are those of the readPass.
 	content, reportedContent contentID
@@ -78,6 +80,7 @@ func (v *volume) recordHandle(h *handle, handleID uint64, n *node) {
 	h.record = v.records.allocate()
 	if h.record != nil {
 		h.record.nodeID, h.record.flags, h.record.openerThreadID = n.id, h.flags, h.openerThreadID
+		h.record.locker = h.locker
 		h.record.lockGroup.Store(h.lockGroup)
 		h.recordPass()
 		f := h.file.Load()
@@ -133,21 +136,27 @@ func (f *file) recordHandles() {
 }
 
 // AddLockCount implements filelock.Descriptor.
-func (h *handle) AddLockCount(delta, groupID int) {
+func (h *handle) AddLockCount(delta, groupID int, locker filelock.Locker) {
+	if delta < 0 {
+		locker = h.locker
+	} else if h.lockCount > 0 && locker != h.locker {
+		locker.HasOnlyProcessLocks = false
+	}
 	h.lockCount += delta
 	lockGroup := int64(groupID) + 1
 	if h.lockCount == 0 {
 		lockGroup = 0
 	}
-	if lockGroup == h.lockGroup {
+	if lockGroup == h.lockGroup && locker == h.locker {
 		return
 	}
-	h.lockGroup = lockGroup
+	h.lockGroup, h.locker = lockGroup, locker
 	// The descriptor's locks may be freed after its record.
 	v := h.file.Load().volume
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if h.record != nil {
+		h.record.locker = locker
 		h.record.lockGroup.Store(lockGroup)
 	}
 }
@@ -227,7 +236,11 @@ func (v *volume) newLostDescriptor(record *descriptorRecord, lockGroup int64, fi
 		volume: v, record: record, lockGroup: lockGroup, fileID: fileID, openerThreadID: openerThreadID, removeFence: func() {},
 	}
 	if lockGroup != 0 {
-		d.removeFence = v.locks.AddLostFence(int(lockGroup-1), fileID, openerThreadID)
+		var locker filelock.Locker
+		if record != nil {
+			locker = record.locker
+		}
+		d.removeFence = v.locks.AddLostFence(int(lockGroup-1), fileID, openerThreadID, locker)
 	}
 	return d
 }
@@ -245,7 +258,7 @@ func (fs *fileSystem) recordState() {
 			d.record = v.records.allocate()
 			if d.record != nil {
 				d.record.nodeID, d.record.flags, d.record.fileID = open.node.id, open.flags, d.fileID
-				d.record.openerThreadID = d.openerThreadID
+				d.record.openerThreadID, d.record.locker = d.openerThreadID, filelock.Locker{}
 				d.record.isDirty.Store(true)
 				d.record.mayHaveApplied.Store(d.mayHaveApplied)
 				d.record.lockGroup.Store(d.lockGroup)

@@ -109,6 +109,19 @@ func MayShareDescription(threadID uint32, numbers []int32, otherThreadID uint32,
 	return false
 }
 
+// SharesDescription is MayShareDescription, but false if the kernel cannot compare the descriptors, as after a close.
+func SharesDescription(threadID uint32, numbers []int32, otherThreadID uint32, otherNumbers []int32) bool {
+	for _, number := range numbers {
+		for _, otherNumber := range otherNumbers {
+			order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(threadID), uintptr(otherThreadID), kcmpFile, uintptr(number), uintptr(otherNumber), 0)
+			if errno == 0 && order == 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // CountDescriptions returns the number of distinct open file descriptions among the thread's descriptors in numbers.
 func CountDescriptions(threadID uint32, numbers []int32) int {
 	compare := func(first, second int32) int { return compareDescriptions(threadID, first, threadID, second) }
@@ -116,9 +129,10 @@ func CountDescriptions(threadID uint32, numbers []int32) int {
 	return len(slices.CompactFunc(sorted, func(first, second int32) bool { return compare(first, second) == 0 }))
 }
 
+const kcmpFile, kcmpLess, kcmpGreater = 0, 1, 2
+
 // compareDescriptions returns the kernel's order of two open file descriptions, or zero if that is unknown.
 func compareDescriptions(threadID uint32, number int32, otherThreadID uint32, otherNumber int32) int {
-	const kcmpFile, kcmpLess, kcmpGreater = 0, 1, 2
 	order, _, _ := unix.Syscall6(unix.SYS_KCMP, uintptr(threadID), uintptr(otherThreadID), kcmpFile, uintptr(number), uintptr(otherNumber), 0)
 	switch order {
 	case kcmpLess:

@@ -108,7 +108,7 @@ func (m *Manager) CheckRead(r *request, fileID uint64) error {
 	if !m.hasExpiredLock(fileID) {
 		return nil
 	}
-	fence, err := m.GetFence(r)
+	fence, err := m.findFence(r, true)
 	if fence != nil && !fence.session.isLost.Load() {
 		_, err = m.getSession(r)
 	}

@@ -95,7 +95,10 @@ func (m *Manager) CommitFenced(
 // GetFence returns the fence of the thread's process group, else that of a lock whose descriptor
 // the thread may have inherited, else nil. The group stands for the holder, because a script takes
 // a lock in one process and writes in another. A lost session takes precedence over both.
-func (m *Manager) GetFence(r *request) (*Fence, error) {
+func (m *Manager) GetFence(r *request) (*Fence, error) { return m.findFence(r, false) }
+
+// findFence implements GetFence. isForRead is that of holderSearch.
+func (m *Manager) findFence(r *request, isForRead bool) (*Fence, error) {
 	if m.fileCount.Load() == 0 {
 		return nil, nil
 	}
@@ -109,7 +112,7 @@ func (m *Manager) GetFence(r *request) (*Fence, error) {
 	}
 	origins := m.getLockOrigins(fences)
 	maps.DeleteFunc(origins, func(origin lockOrigin, _ bool) bool { return fence != nil && m.replacesLock(fence, origin) })
-	fences, err := m.appendOriginFences(r, fences, origins)
+	fences, err := m.appendOriginFences(r, fences, origins, isForRead)
 	if len(fences) == 0 {
 		return nil, err
 	}
@@ -171,13 +174,16 @@ func (m *Manager) releaseFence(released *Fence, groupID int) {
 
 // AddLostFence refuses the commits of the holders of a lock on fileID that was lost in a
 // crash, until remove is called.
-func (m *Manager) AddLostFence(groupID int, fileID uint64, openerThreadID uint32) (remove func()) {
+func (m *Manager) AddLostFence(groupID int, fileID uint64, openerThreadID uint32, locker Locker) (remove func()) {
 	lost := &Fence{session: new(session)}
 	lost.session.isLost.Store(true)
 	lost.isBroken.Store(true)
 	lost.lockCount.Store(1)
 	m.fences[groupID] = append(m.fences[groupID], lost)
-	m.lostFences[lost] = lockOrigin{fence: lost, fileID: fileID, openerThreadID: openerThreadID, isInheritable: true}
+	m.lostFences[lost] = lockOrigin{
+		fence: lost, fileID: fileID, processID: locker.ProcessID, openerThreadID: openerThreadID,
+		isInheritable: !locker.HasOnlyProcessLocks, isLostInCrash: true,
+	}
 	m.fileCount.Add(1)
 	return func() {
 		m.mutex.Lock()

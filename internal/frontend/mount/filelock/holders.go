@@ -10,11 +10,13 @@ import (
 type lockOrigin struct {
 	fence  *Fence
 	fileID uint64
-	// processID took the lock, and is zero after a crash of the worker.
+	// processID took the lock, and is zero if that is unknown.
 	processID, openerThreadID uint32
 	isInheritable             bool
 	// isFcntl is false after a crash of the worker.
 	isFcntl bool
+	// isLostInCrash says that Volume.ListOpenerThreads omits the lock's description.
+	isLostInCrash bool
 }
 
 // getLockOrigins omits the locks of the fences in excluded.
@@ -30,7 +32,7 @@ func (m *Manager) getLockOrigins(excluded []*Fence) map[lockOrigin]bool {
 	for fileID, f := range m.files {
 		for _, held := range f.locks {
 			holder := held.holder
-			addOrigin(lockOrigin{holder.fence, fileID, holder.processID, holder.descriptor.GetOpenerThreadID(), holder.isInheritable, !held.isFlock})
+			addOrigin(lockOrigin{holder.fence, fileID, holder.processID, holder.descriptor.GetOpenerThreadID(), holder.isInheritable, !held.isFlock, false})
 		}
 	}
 	for _, origin := range m.lostFences {
@@ -46,6 +48,8 @@ type holderSearch struct {
 	files  map[uint32]map[uint64][]int32
 	// processIDs is indexed by thread ID, and has zero for a thread that has exited.
 	processIDs map[uint32]uint32
+	// isForRead says that the result fences no commit.
+	isForRead bool
 }
 
 func (s *holderSearch) getProcessID(threadID uint32) uint32 {
@@ -77,7 +81,7 @@ func (s *holderSearch) getDescriptors(threadID uint32, fileID uint64) (_ []int32
 func (s *holderSearch) hasKeptDescription(threadID uint32, numbers []int32, origin lockOrigin) (bool, error) {
 	processID, openerIDs := s.getProcessID(threadID), s.volume.ListOpenerThreads(origin.fileID)
 	// The description of a lock that a crash has lost is not listed.
-	if index := slices.Index(openerIDs, origin.openerThreadID); index >= 0 && origin.processID != 0 {
+	if index := slices.Index(openerIDs, origin.openerThreadID); index >= 0 && !origin.isLostInCrash {
 		openerIDs = slices.Delete(openerIDs, index, index+1)
 	}
 	surplusCount := callers.CountDescriptions(threadID, numbers)
@@ -89,7 +93,12 @@ func (s *holderSearch) hasKeptDescription(threadID uint32, numbers []int32, orig
 			if err != nil {
 				return false, err
 			}
-			if len(openerNumbers) == 0 || callers.MayShareDescription(threadID, numbers, openerID, openerNumbers) {
+			if s.isForRead {
+				// Each reader's description is listed from its close until its RELEASE request.
+				if callers.SharesDescription(threadID, numbers, openerID, openerNumbers) {
+					surplusCount--
+				}
+			} else if len(openerNumbers) == 0 || callers.MayShareDescription(threadID, numbers, openerID, openerNumbers) {
 				surplusCount--
 			}
 		}
@@ -123,14 +132,14 @@ func (s *holderSearch) hasDescription(threadID uint32, origin lockOrigin) (bool,
 // AppendHolderFences adds to fences those of the locks whose description is open in the thread of r
 // or in one of its ancestors.
 func (m *Manager) AppendHolderFences(r *request, fences []*Fence) ([]*Fence, error) {
-	return m.appendOriginFences(r, fences, m.getLockOrigins(fences))
+	return m.appendOriginFences(r, fences, m.getLockOrigins(fences), false)
 }
 
-func (m *Manager) appendOriginFences(r *request, fences []*Fence, origins map[lockOrigin]bool) ([]*Fence, error) {
+func (m *Manager) appendOriginFences(r *request, fences []*Fence, origins map[lockOrigin]bool, isForRead bool) ([]*Fence, error) {
 	if len(origins) == 0 {
 		return fences, nil
 	}
-	search := holderSearch{r, m.volume, make(map[uint32]map[uint64][]int32), make(map[uint32]uint32)}
+	search := holderSearch{r, m.volume, make(map[uint32]map[uint64][]int32), make(map[uint32]uint32), isForRead}
 	for _, id := range listLineage(r.Pid) {
 		for origin := range origins {
 			if !slices.Contains(fences, origin.fence) {

@@ -203,7 +203,7 @@ func (m *Manager) setLocks(f *lockedFile, locks []lockRange) {
 			holder.fence.grantedAt.Store(int64(clock.Now()))
 		}
 		holder.fence.lockCount.Add(1)
-		holder.descriptor.AddLockCount(1, holder.groupID)
+		holder.descriptor.AddLockCount(1, holder.groupID, Locker{holder.processID, !holder.isInheritable})
 	}
 	for _, held := range f.locks {
 		holder := held.holder
@@ -211,7 +211,7 @@ func (m *Manager) setLocks(f *lockedFile, locks []lockRange) {
 			holder.fence.isBroken.Store(true)
 		}
 		m.releaseFence(holder.fence, holder.groupID)
-		holder.descriptor.AddLockCount(-1, holder.groupID)
+		holder.descriptor.AddLockCount(-1, holder.groupID, Locker{})
 	}
 	close(f.changed)
 	f.locks, f.changed, f.changedAt, f.isPublished = locks, make(chan struct{}), clock.Now(), false

@@ -43,6 +43,13 @@ type Release struct {
 	StartedAt time.Duration
 }
 
+// Locker describes the process that has locked a descriptor. The zero value means that it is unknown.
+type Locker struct {
+	ProcessID uint32
+	// HasOnlyProcessLocks says that each lock of the descriptor belongs to ProcessID, and cannot be inherited.
+	HasOnlyProcessLocks bool
+}
+
 // Writer buffers writes that must be committed before a lock passes on.
 type Writer interface {
 	// CommitWrites returns an error only if the writes may still be committed later.
@@ -61,5 +68,5 @@ type Descriptor interface {
 	// FindReadOnlyDescriptors returns those whose close frees the lock that r takes.
 	FindReadOnlyDescriptors(r *request, processID uint32) ([]callers.Descriptor, error)
 	// AddLockCount records that a process group has gained or lost locks. Its calls never overlap.
-	AddLockCount(delta, groupID int)
+	AddLockCount(delta, groupID int, locker Locker)
 }
