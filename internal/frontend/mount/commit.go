@@ -2,6 +2,7 @@ package mount
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 	"tierstore.example/tierstore/internal/clientcore"
 )
 
-// The methods of this file, except writeBack, require file.mutex.
+// The methods of this file, except writeBack and commitInBackground, require file.mutex.
 
 // commit makes the write buffer durable, or drops it and records the failure.
 func (f *file) commit(w waiter) error {
@@ -260,4 +261,33 @@ func (f *file) writeBack(w waiter) error {
 	w, cancel := f.withAbandonment(w)
 	defer cancel()
 	return f.commitOrKeep(w)
+}
+
+// commitInBackground commits the write buffer if shouldCommit returns true for it under f.mutex. The end
+// of w's context ends only the wait, because a cancelled commit can drop the writes of other processes.
+func (f *file) commitInBackground(w waiter, shouldCommit func(*writeBuffer) bool) error {
+	commit := func(task waiter) error {
+		locked, err := f.lock(task)
+		if err != nil {
+			return err
+		}
+		defer locked.mutex.unlock()
+		if locked.writeBuffer == nil || !shouldCommit(locked.writeBuffer) {
+			return nil
+		}
+		task, cancel := locked.withAbandonment(task)
+		defer cancel()
+		return locked.commitOrKeep(task)
+	}
+	ctx, result := w.GetContext(), make(chan error, 1)
+	go f.volume.runInBackground("commit for another caller", func(task waiter) error {
+		result <- commit(task)
+		return nil
+	})
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }

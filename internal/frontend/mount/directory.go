@@ -84,7 +84,12 @@ func (fs *fileSystem) syncDirectory(r *request) error {
 			slices.ContainsFunc(f.handles, func(h *handle) bool { return isWritable(h.flags) && !isAppending(h.flags) })
 	})
 	v.mutex.Unlock()
-	return commitFiles(r, files)
+	for _, f := range files {
+		if err := f.commitInBackground(r, func(*writeBuffer) bool { return true }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (fs *fileSystem) readDirectory(r *request) error {

@@ -52,7 +52,8 @@ func (v *volume) fetchPathForView(r *request, path string, isProbablyFile bool) 
 			}
 		}
 		// After any other failure the writers report a loss.
-		if err := f.lockAndCommit(r); isTransient(err) {
+		// The writer may have truncated the file since precedesView.
+		if err := f.commitInBackground(r, func(d *writeBuffer) bool { return !d.isReplacement() }); isTransient(err) {
 			return nil, err
 		}
 	}

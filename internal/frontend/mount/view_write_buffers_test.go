@@ -4,8 +4,11 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/object"
 )
 
 func TestViewFollowsEarlierWritesOfItsMount(t *testing.T) {
@@ -61,4 +64,52 @@ func TestViewRenamesFileAfterLargeRewrite(t *testing.T) {
 	check(t, view.commit())
 	b.expectContent("target", content)
 	b.expectAbsent("source")
+}
+
+func TestViewCommitsNoTruncationThatPrecedesItInQueue(t *testing.T) {
+	// queueDelay orders the calls behind the write-back. The assertions hold for any order.
+	const queueDelay = 300 * time.Millisecond
+	m, faults := startMountWithCommitFaults(t, "-timeout", "1h")
+	m.write("f", "old")
+	view, writer := m.begin("t"), m.open("f", unix.O_WRONLY)
+	faults.refuseCommits(object.ErrUnavailable)
+	writeAt(t, writer, 0, "new")
+	faults.waitForRefusal(t)
+	results := make(chan error, 2)
+	go func() { results <- writer.Truncate(0) }()
+	time.Sleep(queueDelay)
+	go func() { results <- getError(os.Stat(view.getPath("f"))) }()
+	time.Sleep(queueDelay)
+	faults.acceptCommits()
+	check(t, <-results)
+	check(t, <-results)
+	m.begin("later").expectContent("f", "new")
+}
+
+func TestKilledCallerDropsNoWritesOfOtherProcess(t *testing.T) {
+	for name, call := range map[string]string{"view": `os.stat(".txn/t/f")`, "directory": `os.fsync(os.open(".", os.O_RDONLY))`} {
+		t.Run(name, func(t *testing.T) {
+			m, faults := startMountWithCommitFaults(t, "-timeout", "1h")
+			flags := unix.O_WRONLY | unix.O_CREAT | unix.O_APPEND
+			if name == "view" {
+				m.write("f", "old")
+				m.begin("t")
+				flags = unix.O_WRONLY
+			}
+			caller := m.newShell(`exec python3 -uc 'import os; print(); input(); ` + call + `'`)
+			input, output := must(caller.StdinPipe()), must(caller.StdoutPipe())
+			check(t, caller.Start())
+			must(output.Read(make([]byte, 1)))
+			writer := m.open("f", flags)
+			faults.refuseCommits(object.ErrUnknownOutcome)
+			must(writer.WriteString("new"))
+			must(input.Write([]byte("\n")))
+			faults.waitForRefusal(t)
+			check(t, caller.Process.Kill())
+			_ = caller.Wait()
+			faults.acceptCommits()
+			check(t, writer.Sync())
+			m.expectContent("f", "new")
+		})
+	}
 }
