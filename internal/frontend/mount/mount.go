@@ -55,7 +55,7 @@ type Config struct {
 type scope struct {
 	Prefix, AccessPrefix []byte
 	IsReadOnly           bool
-	// HasRoot says that the directory of Prefix existed at the start. A release that lacks the field ignores it.
+	// HasRoot says that the directory of Prefix met isLastingRoot at the start. A release that lacks the field ignores it.
 	HasRoot bool
 	// MountID is the same in all workers of a mount.
 	MountID       uint64
@@ -140,14 +140,15 @@ func resolveScope(ctx context.Context, config *Config) (scope, error) {
 	if !strings.HasPrefix(prefix, access.Prefix) {
 		return scope{}, fmt.Errorf("prefix %q is outside the credential's prefix %q: %w", prefix, access.Prefix, clientcore.ErrPermission)
 	}
+	var root clientcore.Info
 	if prefix != "" {
-		_, err = config.Client.Stat(ctx, prefix)
+		root, err = config.Client.Stat(ctx, prefix)
 	}
 	if err != nil && !errors.Is(err, clientcore.ErrNotFound) {
 		return scope{}, fmt.Errorf("reach the cluster: %w", err)
 	}
 	return scope{
-		Prefix: []byte(prefix), AccessPrefix: []byte(access.Prefix), HasRoot: err == nil,
+		Prefix: []byte(prefix), AccessPrefix: []byte(access.Prefix), HasRoot: err == nil && isLastingRoot(prefix, &root),
 		IsReadOnly: config.IsReadOnly || access.IsReadOnly, MountID: rand.Uint64(),
 	}, nil
 }

@@ -12,13 +12,20 @@ import (
 // The prefix of a volume need not exist, and the first create makes it. Once it has existed,
 // a create must not bring it back after a removal or rename.
 
+// isLastingRoot reports whether info, that of prefix, describes a directory that only its user removes. S3 prunes one
+// below a bucket with its last key, if it has no attributes (s3.isImplicitDirectory). The next create must restore that.
+func isLastingRoot(prefix string, info *clientcore.Info) bool {
+	isImplicit := info.Size == 0 && info.Mode == 0 && len(info.Extended) == 0
+	return info.Version != 0 && (!isImplicit || object.GetParent(prefix) == "")
+}
+
 // lookUpRoot gives a new worker what its predecessor may have seen.
 func (v *volume) lookUpRoot(w waiter) error {
 	if v.prefix == "" || v.hasSeenRoot.Load() {
 		return nil
 	}
 	results, err := v.client.ReadMany(w.GetContext(), clientcore.ReadRequest{Key: v.prefix})
-	if err == nil && results[0].Exists() {
+	if err == nil && isLastingRoot(v.prefix, &results[0].Info) {
 		v.hasSeenRoot.Store(true)
 	}
 	return err

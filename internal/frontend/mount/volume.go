@@ -28,7 +28,7 @@ type volume struct {
 	logger *slog.Logger
 	// prefix confines the volume; accessPrefix confines the credential.
 	prefix, accessPrefix string
-	// hasSeenRoot says that the directory of prefix has existed since the mount started.
+	// hasSeenRoot says that the directory of prefix has existed since the mount started, and met isLastingRoot.
 	hasSeenRoot atomic.Bool
 	// holderID names this mount in the files that it holds.
 	holderID    uint64
@@ -98,7 +98,7 @@ func (v *volume) commit(w waiter, transaction clientcore.Transaction) (clientcor
 func (v *volume) newEntry(at address, info clientcore.Info) entry {
 	if at.key == v.prefix && info.FileID == 0 {
 		info.FileID = rootNodeID
-	} else if at.key == v.prefix && info.Version != 0 && !v.hasSeenRoot.Load() {
+	} else if at.key == v.prefix && !v.hasSeenRoot.Load() && isLastingRoot(v.prefix, &info) {
 		v.hasSeenRoot.Store(true)
 	}
 	return entry{tree: v, key: at.key, ancestors: at.ancestors, Info: info, isUnlinked: isUnlinkedKey(at.key)}
