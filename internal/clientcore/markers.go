@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/rpc/clientwire"
 )
 
 // A mount finds a directory by its marker, so a marker must outlast the keys under it. Programs
@@ -46,6 +47,8 @@ type markerDeletion struct {
 	// isOccupied says that the transaction leaves a key in the directory.
 	isOccupied bool
 	timestamp  Version
+	// hasEarlierMutation says that the transaction mutates the marker before it deletes it.
+	hasEarlierMutation bool
 }
 
 // keepOccupiedMarkers returns transaction with an empty marker for each deleted directory in
@@ -66,7 +69,16 @@ func (c *Client) keepOccupiedMarkers(ctx context.Context, transaction Transactio
 		default:
 			conditions[index], keptKeys = IfAccess(marker.Key, marker.Info), append(keptKeys, marker.Key)
 			put := Put(marker.Key, Value{}).WithAttributes(Attributes{Mode: marker.Mode, UID: marker.UID, GID: marker.GID}, 0)
-			if mutation := &transaction.Mutations[deletion.mutationIndex]; mutation.wire.FileID == 0 {
+			mutation := &transaction.Mutations[deletion.mutationIndex]
+			if _, isDeleted := marker.GetExtended(clientwire.DeletedDirectoryAttribute); isDeleted && len(marker.Extended) == 1 {
+				// Without the attribute, S3 would show the directory again. Full disks refuse to set it, but not to keep it.
+				if mutation.wire.FileID == 0 && !deletion.hasEarlierMutation {
+					conditions[index], put = IfVersion(marker.Key, marker.Version), put.WithSameIdentity()
+				} else {
+					put.wire.Attributes.Extended = marker.Extended
+				}
+			}
+			if mutation.wire.FileID == 0 {
 				*mutation = put
 			} else {
 				// A Move has given the identity to another key.
@@ -88,9 +100,13 @@ func (c *Client) readMarkerDeletions(ctx context.Context, mutations []Mutation) 
 	if len(deletions) == 0 {
 		return nil, nil
 	}
-	lastIndexes := make(map[string]int, len(mutations))
+	lastIndexes, isRepeated := make(map[string]int, len(mutations)), make(map[string]bool)
 	for index := range mutations {
-		lastIndexes[mutations[index].wire.Key] = index
+		key := mutations[index].wire.Key
+		if _, isMutated := lastIndexes[key]; isMutated {
+			isRepeated[key] = true
+		}
+		lastIndexes[key] = index
 	}
 	isDeleted := func(key string) bool {
 		index, isMutated := lastIndexes[key]
@@ -107,6 +123,7 @@ func (c *Client) readMarkerDeletions(ctx context.Context, mutations []Mutation) 
 	}
 	for index := range deletions {
 		deletions[index].isOccupied = isWritten[deletions[index].marker.Key]
+		deletions[index].hasEarlierMutation = isRepeated[deletions[index].marker.Key]
 		group.Go(func() error { return c.readDirectoryState(ctx, &deletions[index], isDeleted) })
 	}
 	return deletions, group.Wait()

@@ -42,3 +42,38 @@ func TestDirectoryWithModeIsDeletedOnFullDisks(t *testing.T) {
 	_, err = e.DeleteObject(t.Context(), &awss3.DeleteObjectInput{Bucket: testBucket, Key: aws.String("directory/")})
 	expectedfailure.Run(t, "An S3 delete of a directory gets 507", func(t require.TestingT) { require.NoError(t, err) })
 }
+
+func TestClientDeleteKeepsDirectoryDeletedForS3(t *testing.T) {
+	t.Parallel()
+	var isFull atomic.Bool
+	e := startEndpointWith(t, clienttest.Options{WrapMetadata: func(_ int, metadata object.Metadata) object.Metadata {
+		return fullDiskMetadata{metadata, &isFull}
+	}}, Config{})
+	for _, name := range []string{"delete", "delete on full disks", "put and delete", "move"} {
+		key := "bucket/" + name + "/"
+		isFull.Store(false)
+		_, err := e.store.Apply(t.Context(), clientcore.Put(key, clientcore.Value{}).WithAttributes(clientcore.Attributes{Mode: 0o40700}, 0))
+		require.NoError(t, err)
+		e.putObjects(name + "/file")
+		e.deleteObject(name + "/")
+		info, err := e.store.Stat(t.Context(), key)
+		require.NoError(t, err)
+		mutations := []clientcore.Mutation{clientcore.Delete(key).WithDirectoryCheck()}
+		switch name {
+		case "delete on full disks":
+			isFull.Store(true)
+		case "put and delete":
+			mutations = []clientcore.Mutation{clientcore.Put(key, clientcore.Value{}), mutations[0]}
+		case "move":
+			mutations = clientcore.Move(key, "bucket/destination/", info)
+			mutations[0] = mutations[0].WithDirectoryCheck()
+		}
+		_, err = e.store.Apply(t.Context(), mutations...)
+		require.NoError(t, err, name)
+		kept, err := e.store.Stat(t.Context(), key)
+		require.NoError(t, err, name)
+		require.Equal(t, info.Mode, kept.Mode, name)
+		_, err = e.HeadObject(t.Context(), &awss3.HeadObjectInput{Bucket: testBucket, Key: aws.String(name + "/")})
+		require.Equal(t, "NotFound", getErrorCode(err), name)
+	}
+}
