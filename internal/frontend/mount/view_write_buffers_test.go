@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestViewFollowsEarlierWritesOfItsMount(t *testing.T) {
@@ -112,4 +114,17 @@ func TestKilledCallerDropsNoWritesOfOtherProcess(t *testing.T) {
 			m.expectContent("f", "new")
 		})
 	}
+}
+
+func TestLookupInViewFailsNoOtherView(t *testing.T) {
+	m := startSiteMounts(t, 1)[0]
+	m.write("f", "old")
+	reader, writer := m.begin("reader"), m.open("f", unix.O_WRONLY)
+	reader.expectContent("f", "old")
+	reader.write("output", "old")
+	lookUp := m.begin("other").startJob("echo; read line; test -e f; echo")
+	writeAt(t, writer, 0, "new")
+	lookUp()
+	err := reader.commit()
+	expectedfailure.Run(t, "Concurrent views keep failing with ECANCELED", func(t require.TestingT) { require.NoError(t, err) })
 }
