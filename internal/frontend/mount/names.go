@@ -15,6 +15,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/directformat"
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
@@ -45,6 +46,8 @@ type location struct {
 	// path is the key that a file of this name has.
 	path string
 	use  nodeUse
+	// mayAttachMount is set by getNodeUse, in a directory with transfers.
+	mayAttachMount bool
 	// original is the node for which a lookup must return a substitute, or nil.
 	original *node
 }
@@ -160,6 +163,9 @@ func (fs *fileSystem) addEntry(r *request, at *location, found *entry) *node {
 		at.use = sharedUse
 	}
 	n, size := fs.nodes.addLookup(r.Pid, at, found, isCached)
+	if at.mayAttachMount {
+		n.getPages().mountLookup.Store(&mountLookup{callers.GetMountNamespace(r.Pid), clock.Now()})
+	}
 	output := fusedevice.AddOutput[fuse.EntryOut](r)
 	output.NodeId = n.id
 	if isCached {

@@ -36,6 +36,8 @@ type pageCache struct {
 	// mapped is the version that the node's mappings show, or nil.
 	mapped atomic.Pointer[cachedRecord]
 	users  nodeUsers
+	// mountLookup is the node's latest, or nil.
+	mountLookup atomic.Pointer[mountLookup]
 	// dropCount increases before and after each drop of pages by a notification, and at each open.
 	dropCount atomic.Uint64
 

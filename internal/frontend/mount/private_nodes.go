@@ -48,6 +48,7 @@ func (t *nodeTable) getNodeUse(r *request, at *location, found *entry) nodeUse {
 	}
 	call, err := getCall(r)
 	flags, isOpen := call.GetOpenFlags()
+	at.mayAttachMount = hasTransfers && (call.IsMount() || flags&unix.O_PATH != 0)
 	switch {
 	case hasTransfers && (isOpen || err != nil) || flags&unix.O_TRUNC != 0:
 		return privateOpen

@@ -23,6 +23,19 @@ type mountPointSet struct {
 	expiresAt time.Duration
 }
 
+// mountLookup is a lookup by a mount call, or by an open with O_PATH, whose descriptor can be the target of one.
+type mountLookup struct {
+	namespace string
+	// repliedAt is a clock time. The mount is taken to be attached within mountPointLifetime of it.
+	repliedAt time.Duration
+}
+
+// mayLackMountOn reports whether s may predate a mount on n that threadID does not see. It requires s.mutex.
+func (s *mountPointSet) mayLackMountOn(n *node, threadID uint32) bool {
+	lookup, listedAt := n.getPages().mountLookup.Load(), s.expiresAt-mountPointLifetime
+	return lookup != nil && listedAt < lookup.repliedAt+mountPointLifetime && lookup.namespace != callers.GetMountNamespace(threadID)
+}
+
 // listMountPoints returns the location.path of each name on which the thread sees another mount.
 func (fs *fileSystem) listMountPoints(threadID uint32) (paths []string, _ error) {
 	mounts, err := callers.ReadMounts(threadID)
@@ -59,7 +72,7 @@ func (fs *fileSystem) isMountPoint(r *request, at *location) bool {
 	all := &fs.mountPoints
 	all.mutex.Lock()
 	defer all.mutex.Unlock()
-	if clock.Now() >= all.expiresAt {
+	if clock.Now() >= all.expiresAt || all.mayLackMountOn(n, r.Pid) {
 		all.paths = nil
 		for _, processID := range callers.ListMountNamespaces() {
 			paths, _ := fs.listMountPoints(processID)

@@ -51,3 +51,24 @@ with open("config", "w") as writer: print(mapping[:].decode()); print("new", fil
 	actual := readConfig()
 	expectedfailure.Run(t, "A bind mount on a file is detached", func(t require.TestingT) { require.Equal(t, "bound\n", actual) })
 }
+
+func TestReadKeepsNewBindMountOfOtherNamespace(t *testing.T) {
+	skipWithoutRoot(t)
+	for name, target := range map[string]string{"by path": `"config"`, "by descriptor": `"/proc/self/fd/%d" % os.open("config", os.O_PATH)`} {
+		t.Run(name, func(t *testing.T) {
+			m := startSiteMounts(t, 1)[0]
+			source := filepath.Join(t.TempDir(), "config")
+			check(t, os.WriteFile(source, []byte("bound\n"), 0o644))
+			m.runShell(`echo asset > asset; echo covered > config; python3 -c 'import os; os.sendfile(1, os.open("asset", os.O_RDONLY), 0, 9)'`)
+			// The stat calls renew the mountPointSet just before the mount call.
+			readConfig := m.startJob(`exec unshare --mount --propagation=slave python3 -uc '
+import ctypes, os
+os.stat("asset"); os.stat("asset")
+MS_BIND = 4096
+assert ctypes.CDLL(None).mount(b"` + source + `", (` + target + `).encode(), None, MS_BIND, None) == 0
+print(); input(); print(open("config").read(), end="")'`)
+			m.expectContent("config", "covered\n")
+			require.Equal(t, "bound\n", readConfig())
+		})
+	}
+}
