@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/diskio"
 )
 
@@ -22,6 +23,20 @@ func TestDamagedLengthInFileNameIsCorrected(t *testing.T) {
 			c.checkSoleCopies(blocks)
 		})
 	}
+}
+
+func TestDrainDropsCopyWithDamagedLength(t *testing.T) {
+	c := startCluster(t, 2, nil)
+	blocks := c.writeBlocks(c.nodes[0], 1, 300000)
+	c.waitUntilSettled(blocks)
+	node := c.findHolders(blocks[0].getID())[0]
+	c.crash(node)
+	c.editMap(func(node *cluster.Node) { node.Draining = true }, node)
+	path := findBlockFile(node, blocks[0].getID())
+	require.NoError(t, node.fs.Rename(path, strings.Replace(path, "-300000.", "-700000.", 1)))
+	c.restart(node)
+	c.waitUntilSettled(blocks)
+	c.checkReads(node, blocks)
 }
 
 // An empty node stores such a copy if a holder offers it a damaged length.
