@@ -172,7 +172,7 @@ func (c testCluster) waitUntilDestaged(store *clientcore.Client) {
 
 func TestRepairAndFsck(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, getSmallBudgetOptions())
+	c := startCluster(t, getWarmupOptions())
 	store := c.connect(0)
 	small, large := c.writeAndWarmUp(store)
 	// A node that suspects another reports its bytes as its own. Locate fills no cache,

@@ -11,9 +11,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/dev/localcluster"
 	"tierstore.example/tierstore/internal/storage/blockstore"
 	storage "tierstore.example/tierstore/internal/storage/service"
 )
+
+// getWarmupOptions keeps reads on their homes. By default a read bypasses a home that the test's host pauses for 60 ms.
+func getWarmupOptions() localcluster.Options {
+	options := getSmallBudgetOptions()
+	options.Settings.Storage.Blocks.SuspectAfter = blockstore.MaxSuspicionDelay
+	return options
+}
 
 // writeAndWarmUp stores two datasets in blocks, and loads them into the caches of site 0.
 func (c testCluster) writeAndWarmUp(store *clientcore.Client) (small, large dataset) {
@@ -53,10 +61,7 @@ func (d dataset) checkCachedAtHomes(ctx context.Context, store *clientcore.Clien
 
 func TestNoReadIsColdAfterWarmup(t *testing.T) {
 	t.Parallel()
-	options := getSmallBudgetOptions()
-	// By default a read bypasses a home that the test's host pauses for 60 ms.
-	options.Settings.Storage.Blocks.SuspectAfter = blockstore.MaxSuspicionDelay
-	c := startCluster(t, options)
+	c := startCluster(t, getWarmupOptions())
 	store := c.connect(0)
 	small, large := c.writeAndWarmUp(store)
 	countFetches := func() float64 {
