@@ -71,7 +71,7 @@ func (c *Client) keepOccupiedMarkers(ctx context.Context, transaction Transactio
 			put := Put(marker.Key, Value{}).WithAttributes(Attributes{Mode: marker.Mode, UID: marker.UID, GID: marker.GID}, 0)
 			mutation := &transaction.Mutations[deletion.mutationIndex]
 			if _, isDeleted := marker.GetExtended(clientwire.DeletedDirectoryAttribute); isDeleted && len(marker.Extended) == 1 {
-				// Without the attribute, S3 would show the directory again. Full disks refuse to set it, but not to keep it.
+				// Without the attribute, S3 would show the directory again. Full disks refuse it on a new marker, but not on this one.
 				if mutation.wire.FileID == 0 && !deletion.hasEarlierMutation {
 					conditions[index], put = IfVersion(marker.Key, marker.Version), put.WithSameIdentity()
 				} else {

@@ -1,10 +1,16 @@
 package object
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // maxBookkeepingSize bounds the locks, sessions, holds and revocations under
 // ReservedPrefix that full disks still accept. Reads and deletes need them.
 const maxBookkeepingSize = 4 << 10
+
+// DeletedDirectoryAttribute marks a directory that S3 has deleted while it still had keys.
+const DeletedDirectoryAttribute = "s3.deleted"
 
 // SpaceUse is what a transaction does to the space on the disks.
 type SpaceUse uint8
@@ -31,6 +37,12 @@ func (n *Condition) needsPresence() bool {
 	}
 }
 
+// isDirectoryDeletion reports whether the mutation only marks a directory as deleted.
+func (m *Mutation) isDirectoryDeletion() bool {
+	return m.Kind == Put && len(m.Value) == 0 && IsDirectory(m.Key) &&
+		slices.Equal(m.Attributes.Extended, []ExtendedAttribute{{Name: DeletedDirectoryAttribute}})
+}
+
 // GetSpaceUse returns the most that the transaction can use in any state.
 func (t *Transaction) GetSpaceUse() SpaceUse {
 	isPresent := make(map[string]bool)
@@ -49,6 +61,7 @@ func (t *Transaction) GetSpaceUse() SpaceUse {
 		case m.Kind == Relayout:
 		case strings.HasPrefix(m.Key, ReservedPrefix) && m.Value.GetSize()+attributesSize <= maxBookkeepingSize:
 		case len(m.Value) == 0 && attributesSize == 0 && (!m.Kind.IsCreating() || isPresent[m.Key]):
+		case m.isDirectoryDeletion() && isPresent[m.Key]:
 		case m.Kind == Put && (m.ReusesBlocks || len(m.Value) == 0):
 			copyCount++
 		default:

@@ -12,11 +12,13 @@ func TestSpaceUseOfEachKindOfWrite(t *testing.T) {
 	small, large := object.NewInlineValue([]byte("x")), object.NewInlineValue(make([]byte, 5000))
 	extended := object.Attributes{Extended: []object.ExtendedAttribute{{Name: "user.a", Value: "b"}}}
 	copied, deleted := object.Mutation{Key: "b", Value: large, ReusesBlocks: true}, object.Mutation{Kind: object.Delete}
+	deletionMark := object.Attributes{Extended: []object.ExtendedAttribute{{Name: object.DeletedDirectoryAttribute}}}
 	type mutations = []object.Mutation
 	for expected, cases := range map[object.SpaceUse]map[string]mutations{
 		object.AddsNothing: {
 			"conditions alone": nil,
 			"delete":           {deleted},
+			"mark a deletion":  {{Key: "present/", Attributes: deletionMark}},
 			"truncate":         {{Kind: object.Truncate, Key: "a"}},
 			"empty a file":     {{Key: "present"}},
 			"change the mode":  {{Kind: object.SetAttributes, Key: "a"}},
@@ -29,13 +31,15 @@ func TestSpaceUseOfEachKindOfWrite(t *testing.T) {
 			"create a counter":     {{Kind: object.Add, Key: "a"}},
 			"append":               {{Kind: object.Append, Key: "present", Value: small}},
 			"put beside a delete":  {deleted, {Key: "a", Value: small}},
+			"mark a new directory": {{Key: "a/", Attributes: deletionMark}},
+			"directory attribute":  {{Key: "present/", Attributes: extended}},
 			"copy":                 {copied},
 			"extended attribute":   {{Kind: object.SetAttributes, Key: "a", Attributes: extended}},
 			"large reserved value": {{Key: object.ReservedPrefix + "uploads/a", Value: large}},
 		},
 	} {
 		for name, changes := range cases {
-			conditions := []object.Condition{{Kind: object.IfExists, Key: "present"}, {Kind: object.IfVersion, Key: "a"}}
+			conditions := []object.Condition{{Kind: object.IfExists, Key: "present"}, {Kind: object.IfExists, Key: "present/"}, {Kind: object.IfVersion, Key: "a"}}
 			transaction := object.Transaction{Conditions: conditions, Mutations: changes}
 			assert.Equal(t, expected, transaction.GetSpaceUse(), name)
 		}

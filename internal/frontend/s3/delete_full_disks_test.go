@@ -12,7 +12,6 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 // fullDiskMetadata refuses the transactions that need space while isFull is set.
@@ -40,7 +39,9 @@ func TestDirectoryWithModeIsDeletedOnFullDisks(t *testing.T) {
 	isFull.Store(true)
 	e.deleteObject("directory/file")
 	_, err = e.DeleteObject(t.Context(), &awss3.DeleteObjectInput{Bucket: testBucket, Key: aws.String("directory/")})
-	expectedfailure.Run(t, "An S3 delete of a directory gets 507", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
+	_, err = e.store.Stat(t.Context(), "bucket/directory/")
+	require.ErrorIs(t, err, clientcore.ErrNotFound)
 }
 
 func TestClientDeleteKeepsDirectoryDeletedForS3(t *testing.T) {

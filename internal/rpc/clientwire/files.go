@@ -113,5 +113,5 @@ func (r *FindFileReply) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Version)
 }
 
-// DeletedDirectoryAttribute marks a directory that S3 has deleted while it still had keys.
-const DeletedDirectoryAttribute = "s3.deleted"
+// DeletedDirectoryAttribute is object.DeletedDirectoryAttribute.
+const DeletedDirectoryAttribute = object.DeletedDirectoryAttribute
