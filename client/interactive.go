@@ -34,7 +34,8 @@ func (t *Tx) Get(ctx context.Context, key string) (Object, error) {
 
 // GetRange returns up to length bytes at offset, or ErrNotFound. If the range
 // lies inside the object and is at most 64 KiB long, the transaction is
-// conditioned on those bytes only, and not on the Info of the result.
+// conditioned on those bytes only, and not on the Info of the result. Ranges of
+// keys that the Tx has mutated are conditioned on the version once they total 1 MiB.
 func (t *Tx) GetRange(ctx context.Context, key string, offset, length int64) (Object, error) {
 	return convertResult[Object](t.getCore().GetRange(ctx, key, offset, length))
 }
