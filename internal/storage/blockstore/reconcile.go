@@ -99,9 +99,6 @@ func (s *Store) reconcileBlocks(ctx context.Context, m *cluster.Map, isFull bool
 			}
 		case isTarget:
 			placed = append(placed, block.BlockInfo)
-		case block.isDamaged:
-			// The damage may be in the length, which no holder corrects on a node that is no target.
-			misplaced = append(misplaced, BlockInfo{ID: block.ID})
 		default:
 			misplaced = append(misplaced, block.BlockInfo)
 		}

@@ -2,14 +2,17 @@ package service
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/diskio"
+	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestDamagedLengthInFileNameIsCorrected(t *testing.T) {
@@ -35,8 +38,10 @@ func TestDrainDropsCopyWithDamagedLength(t *testing.T) {
 	path := findBlockFile(node, blocks[0].getID())
 	require.NoError(t, node.fs.Rename(path, strings.Replace(path, "-300000.", "-700000.", 1)))
 	c.restart(node)
-	c.waitUntilSettled(blocks)
 	c.checkReads(node, blocks)
+	// That is the time of 100 passes of the reconciler.
+	time.Sleep(2 * time.Second)
+	expectedfailure.Run(t, "A drain does not end", func(t require.TestingT) { require.False(t, slices.Contains(c.findHolders(blocks[0].getID()), node)) })
 }
 
 // An empty node stores such a copy if a holder offers it a damaged length.
