@@ -9,3 +9,6 @@
 - **Cost.** A read under a lost lock succeeds in another process group if the locker has closed the lock's descriptor, and has another one of the file whose opener has closed it.
 - **Rejected.** Dropping the fallback for reads, or for callers with a lock of their own. A daemon whose locker has exited would read, or commit, under a lost lock.
 - **Limit.** Beside a lost `flock`, another process that has the file open can still get `ENOLCK` from a commit, unless it holds an exclusive `flock` of the file.
+- **A gap,** shown by a tester (a model) with `lost_lock_fails_threaded_readers`: 11 to 20% of the reads of a process with four threads still failed. A descriptor that closes during
+  the search counts as the lock's. A read now searches up to 8 times before it fails; `TestLostLockFailsNoReadOfProcessThatClosesDescriptors`. Taking a closed descriptor for another
+  description was rejected, since it could miss a holder.

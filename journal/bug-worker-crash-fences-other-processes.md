@@ -6,5 +6,5 @@
 - **Fix.** The record also has the process that took the lock, and whether its locks can be inherited. The holder is then identified as after a pause.
 - **Test.** `TestWorkerCrashFencesOnlyHolderWhoseOpenerThreadHasExited`, which also requires that the holder stays fenced.
 - **Cost.** 8 bytes in each record. The handover format is unchanged, so a lock that predates an upgrade, and is lost in a crash, is still identified by its opener alone.
-- **Limit.** Another lost descriptor of the file can be taken for that of a `flock` which its process has passed on and closed. That applied to the opener, and now applies to the locker too.
+- **A regression.** Another lost descriptor of the file was taken for that of a `flock`, which [a later fix](bug-detached-job-is-not-fenced.md) removes.
 - **What failed.** The first test took its new lock without blocking, and got `EAGAIN` while the crashed worker's session lasted.

@@ -36,6 +36,9 @@ func (v *volume) listOpenerThreads(fileID uint64) (threadIDs []uint32) {
 			threadIDs = append(threadIDs, h.openerThreadID)
 		}
 	}
+	for _, d := range v.lostDescriptors[fileID] {
+		threadIDs = append(threadIDs, d.openerThreadID)
+	}
 	return threadIDs
 }
 

@@ -230,11 +230,15 @@ type lostDescriptor struct {
 	mayHaveApplied bool
 }
 
-// newLostDescriptor takes the fields of a descriptorRecord.
+// newLostDescriptor takes the fields of a descriptorRecord. It runs before the worker serves.
 func (v *volume) newLostDescriptor(record *descriptorRecord, lockGroup int64, fileID uint64, openerThreadID uint32) *lostDescriptor {
 	d := &lostDescriptor{
 		volume: v, record: record, lockGroup: lockGroup, fileID: fileID, openerThreadID: openerThreadID, removeFence: func() {},
 	}
+	if v.lostDescriptors == nil {
+		v.lostDescriptors = make(map[uint64][]*lostDescriptor)
+	}
+	v.lostDescriptors[fileID] = append(v.lostDescriptors[fileID], d)
 	if lockGroup != 0 {
 		var locker filelock.Locker
 		if record != nil {
@@ -292,4 +296,5 @@ func (d *lostDescriptor) release() {
 	d.volume.mutex.Lock()
 	defer d.volume.mutex.Unlock()
 	d.volume.records.release(d.record)
+	removeFromIndex(d.volume.lostDescriptors, d.fileID, d)
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestCreateRestoresOnlyRootThatS3Prunes(t *testing.T) {
@@ -33,4 +34,19 @@ func TestCreateRestoresOnlyRootThatS3Prunes(t *testing.T) {
 	m := startNestedMount("explicit/")
 	check(t, os.Remove(bucket.getPath("explicit")))
 	require.ErrorIs(t, os.Mkdir(m.getPath("late"), 0o755), unix.ENOENT)
+}
+
+func TestCreateRestoresPrunedRootThatOnceHadAttributes(t *testing.T) {
+	bucket, _, store := startMounts(t)
+	root := bucket.prefix + "outbox/"
+	attributes := clientcore.Attributes{Extended: []clientcore.ExtendedAttribute{{Name: "user.origin", Value: "s3"}}}
+	must(store.Apply(t.Context(), clientcore.Put(root, clientcore.Value{}).WithAttributes(attributes, 0)))
+	m := startMount(t, sharedCluster.cluster.GetSiteOnlyConfigPath(0), "-prefix", root)
+	// These are the commits of S3 DeleteObject calls for the directory and then for its last key.
+	must(store.Apply(t.Context(), clientcore.Put(root, clientcore.Value{})))
+	m.write("first", "1")
+	must(store.Apply(t.Context(), clientcore.Delete(root+"first")))
+	must(store.Apply(t.Context(), clientcore.Delete(root)))
+	err := os.Mkdir(m.getPath("second"), 0o755)
+	expectedfailure.Run(t, "Creates in a mount's root fail with ENOENT", func(t require.TestingT) { require.NoError(t, err) })
 }

@@ -61,6 +61,8 @@ type volume struct {
 	// files holds the open files by FileID. Each pending file is separate, and so are the
 	// copies of a file that an earlier release restored from a backup.
 	files map[uint64][]*file
+	// lostDescriptors is indexed by file ID, and is nil until it has an entry.
+	lostDescriptors map[uint64][]*lostDescriptor
 	// holds has this mount's holds on removed files, by FileID.
 	holds map[uint64]*hold
 	// pendingFiles holds, by key and in order of opening, the files that were

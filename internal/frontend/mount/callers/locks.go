@@ -80,7 +80,8 @@ func isReadOnly(info Fields) bool {
 
 func isAbsent(err error) bool { return errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ESRCH) }
 
-// ListOpenFiles returns the numbers of a thread's descriptors by inode number. It sends no request to their file systems.
+// ListOpenFiles returns the numbers of a thread's descriptors by inode number, without those of O_PATH, which have
+// no lock and no handle. It sends no request to their file systems.
 func ListOpenFiles(ctx context.Context, threadID uint32) (map[uint64][]int32, error) {
 	files := make(map[uint64][]int32)
 	numbers, _ := listNumbers(threadID, "fd")
@@ -88,7 +89,7 @@ func ListOpenFiles(ctx context.Context, threadID uint32) (map[uint64][]int32, er
 		if ctx.Err() != nil {
 			return nil, context.Cause(ctx)
 		}
-		if info, err := readDescriptorInfo(threadID, number); err == nil {
+		if info, err := readDescriptorInfo(threadID, number); err == nil && info.GetNumber("flags", 8)&unix.O_PATH == 0 {
 			inode := info.GetNumber("ino", 10)
 			files[inode] = append(files[inode], number)
 		}

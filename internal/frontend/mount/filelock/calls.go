@@ -102,6 +102,9 @@ func waitForObstacle(r *request, blocking *obstacle, isBlocking bool) error {
 	return clock.SleepUnlessWoken(r.GetContext(), delay, blocking.changed)
 }
 
+// maxReaderSearchCount bounds the searches for the holder that one read makes.
+const maxReaderSearchCount = 8
+
 // CheckRead follows a read of a file. It returns ENOLCK if the thread's lock on that
 // file has been lost, since others may have written meanwhile.
 func (m *Manager) CheckRead(r *request, fileID uint64) error {
@@ -109,6 +112,11 @@ func (m *Manager) CheckRead(r *request, fileID uint64) error {
 		return nil
 	}
 	fence, err := m.findFence(r, true)
+	// A descriptor that closes during a search counts as the lock's. No search misses a holder for that reason, so
+	// the first result without a lost fence is final.
+	for count := 1; count < maxReaderSearchCount && fence.IsLost(); count++ {
+		fence, err = m.findFence(r, true)
+	}
 	if fence != nil && !fence.session.isLost.Load() {
 		_, err = m.getSession(r)
 	}

@@ -182,7 +182,7 @@ func (m *Manager) AddLostFence(groupID int, fileID uint64, openerThreadID uint32
 	m.fences[groupID] = append(m.fences[groupID], lost)
 	m.lostFences[lost] = lockOrigin{
 		fence: lost, fileID: fileID, processID: locker.ProcessID, openerThreadID: openerThreadID,
-		isInheritable: !locker.HasOnlyProcessLocks, isLostInCrash: true,
+		isInheritable: !locker.HasOnlyProcessLocks,
 	}
 	m.fileCount.Add(1)
 	return func() {

@@ -15,8 +15,6 @@ type lockOrigin struct {
 	isInheritable             bool
 	// isFcntl is false after a crash of the worker.
 	isFcntl bool
-	// isLostInCrash says that Volume.ListOpenerThreads omits the lock's description.
-	isLostInCrash bool
 }
 
 // getLockOrigins omits the locks of the fences in excluded.
@@ -32,7 +30,7 @@ func (m *Manager) getLockOrigins(excluded []*Fence) map[lockOrigin]bool {
 	for fileID, f := range m.files {
 		for _, held := range f.locks {
 			holder := held.holder
-			addOrigin(lockOrigin{holder.fence, fileID, holder.processID, holder.descriptor.GetOpenerThreadID(), holder.isInheritable, !held.isFlock, false})
+			addOrigin(lockOrigin{holder.fence, fileID, holder.processID, holder.descriptor.GetOpenerThreadID(), holder.isInheritable, !held.isFlock})
 		}
 	}
 	for _, origin := range m.lostFences {
@@ -80,8 +78,7 @@ func (s *holderSearch) getDescriptors(threadID uint32, fileID uint64) (_ []int32
 // description among numbers: it has more descriptions of the file than the other opens can account for.
 func (s *holderSearch) hasKeptDescription(threadID uint32, numbers []int32, origin lockOrigin) (bool, error) {
 	processID, openerIDs := s.getProcessID(threadID), s.volume.ListOpenerThreads(origin.fileID)
-	// The description of a lock that a crash has lost is not listed.
-	if index := slices.Index(openerIDs, origin.openerThreadID); index >= 0 && !origin.isLostInCrash {
+	if index := slices.Index(openerIDs, origin.openerThreadID); index >= 0 {
 		openerIDs = slices.Delete(openerIDs, index, index+1)
 	}
 	surplusCount := callers.CountDescriptions(threadID, numbers)

@@ -29,7 +29,7 @@ type Volume struct {
 	RunInBackground func(operation string, task func(waiter) error)
 	// WaitForReleases returns nil once each earlier last close has reached Manager.ReleaseDescriptor.
 	WaitForReleases func(waiter) error
-	// ListOpenerThreads returns the thread that opened each description of a file.
+	// ListOpenerThreads returns the thread that opened each description of a file, including those that a crash has lost.
 	ListOpenerThreads func(fileID uint64) []uint32
 }
 
