@@ -8,3 +8,5 @@
 - **Scripts:** `delete_revives_s3_directory`.
 - **Cost:** Full disks refuse a `Move` of such a marker while it has keys. A marker with a mode that only the Go client has deleted stays an S3 object while it is kept.
 - **Rejected:** Setting the attribute on every kept marker with a mode, because full disks refused it [at the time](bug-s3-delete-of-directory-on-full-disks.md).
+- **A gap,** shown by a tester (a model) with `concurrent_delete_revives_s3_directory`: S3 could set the attribute between the listing and the commit. A kept marker with a mode
+  now has a condition on its version; `TestKeptMarkerRetainsConcurrentDeletionMark`.

@@ -7,5 +7,7 @@
 - **Fix:** It prunes 64 directories concurrently, as S3 does. Before the deadline, an error affects only its own directory.
 - **Tests:** `TestKeptMarkersArePrunedConcurrently`, `TestFailedPruningLeavesOnlyItsOwnMarker`.
 - **Scripts:** `marker_pruning_exceeds_timeout`.
-- **Cost:** Up to 64 concurrent commits per call. By estimate, a call that empties over 10,000 kept markers still exceeds the default `Timeout`.
+- **Cost:** Up to 64 concurrent commits per client. By estimate, a call that empties over 10,000 kept markers still exceeds the default `Timeout`.
 - **Rejected:** Stopping at `Timeout` would leave deleted markers in listings. With one transaction for all markers, one busy directory would keep the others.
+- **A regression,** shown by a tester (a model) with `concurrent_pruning_leaves_markers`: 32 callers overloaded their own client, and about 1,000 markers remained. The limit is now
+  for each client; `TestCallsOfOneClientShareTheLimitOfMarkerRemovals`.

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"tierstore.example/tierstore/internal/base/admission"
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/rpc/clientconfig"
@@ -110,7 +112,7 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{pool: nodePool, identity: identity, updatedKeys: clientwire.NewRecentKeys(2 * time.Second)}
 	c.client, c.cache = c, newRecordCache(nodePool, cmp.Or(config.CacheBytes, DefaultCacheBytes))
-	c.keptMarkers.versions = make(map[string]Version)
+	c.keptMarkers.versions, c.keptMarkers.removalSlots = make(map[string]Version), semaphore.NewWeighted(maxParallelMarkerRemovals)
 	c.initializeTransferLimits()
 	return c, nil
 }

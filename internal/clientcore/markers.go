@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
@@ -37,6 +38,8 @@ func (m Mutation) WithDirectoryCheck() Mutation {
 type keptMarkers struct {
 	mutex    sync.Mutex
 	versions map[string]Version
+	// removalSlots bounds the removals of all calls, which would otherwise overload their own client.
+	removalSlots *semaphore.Weighted
 }
 
 // markerDeletion is the Delete of a marker, with the state of its directory.
@@ -68,6 +71,10 @@ func (c *Client) keepOccupiedMarkers(ctx context.Context, transaction Transactio
 			conditions[index] = IfPrefixUnchanged(marker.Key, deletion.timestamp)
 		default:
 			conditions[index], keptKeys = IfAccess(marker.Key, marker.Info), append(keptKeys, marker.Key)
+			if marker.Mode != 0 {
+				// A concurrent deletion by S3 changes only an extended attribute.
+				conditions[index] = IfVersion(marker.Key, marker.Version)
+			}
 			put := Put(marker.Key, Value{}).WithAttributes(Attributes{Mode: marker.Mode, UID: marker.UID, GID: marker.GID}, 0)
 			mutation := &transaction.Mutations[deletion.mutationIndex]
 			if _, isDeleted := marker.GetExtended(clientwire.DeletedDirectoryAttribute); isDeleted && len(marker.Extended) == 1 {
@@ -179,6 +186,10 @@ func (c *Client) pruneMarkers(ctx context.Context, mutations []Mutation, keptKey
 // pruneAncestors removes the kept markers of directory and its ancestors, up to the first that has keys.
 func (c *Client) pruneAncestors(ctx context.Context, directory, lastKey string) error {
 	const maxAttemptCount = 4
+	if err := c.keptMarkers.removalSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer c.keptMarkers.removalSlots.Release(1)
 	// Of concurrent deletions under one marker, the last to commit finds it empty.
 	for isRemoved := true; isRemoved && directory != ""; directory = object.GetParent(directory) {
 		keptVersion := c.keptMarkers.getVersion(directory)

@@ -3,11 +3,14 @@ package clientcore_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/base/object"
@@ -168,4 +171,49 @@ func TestFailedPruningLeavesOnlyItsOwnMarker(t *testing.T) {
 	page, err := store.List(t.Context(), clientcore.ListRequest{Prefix: "root/", After: "root/"})
 	require.NoError(t, err)
 	require.Len(t, page.Entries, 1)
+}
+
+func TestCallsOfOneClientShareTheLimitOfMarkerRemovals(t *testing.T) {
+	const removalLimit, callCount, directoriesPerCall = 64, 3, 30
+	var removalCount atomic.Int32
+	release := make(chan struct{})
+	store := startWithSubmitHook(t, func(transaction *object.Transaction) error {
+		if isMarkerRemoval(transaction) {
+			removalCount.Add(1)
+			<-release
+		}
+		return nil
+	}).NewClient(t, 0)
+	var calls sync.WaitGroup
+	for batch := range slices.Chunk(createKeptMarkers(t, store, callCount*directoriesPerCall), directoriesPerCall) {
+		calls.Go(func() { assert.NoError(t, getError(store.Apply(t.Context(), batch...))) })
+	}
+	waitUntil(t, "the removals have started", func() bool { return removalCount.Load() >= removalLimit })
+	time.Sleep(100 * time.Millisecond)
+	assert.EqualValues(t, removalLimit, removalCount.Load())
+	close(release)
+	calls.Wait()
+	page, err := store.List(t.Context(), clientcore.ListRequest{Prefix: "root/"})
+	require.NoError(t, err)
+	require.Empty(t, page.Entries)
+}
+
+func TestKeptMarkerRetainsConcurrentDeletionMark(t *testing.T) {
+	var other atomic.Pointer[clientcore.Client]
+	attributes := clientcore.Attributes{Mode: 0o40700}
+	mark := clientcore.Attributes{Mode: attributes.Mode, Extended: []clientcore.ExtendedAttribute{{Name: object.DeletedDirectoryAttribute}}}
+	cluster := startWithSubmitHook(t, func(*object.Transaction) error {
+		if writer := other.Swap(nil); writer != nil {
+			return getError(writer.Apply(t.Context(), clientcore.Put("d/", clientcore.Value{}).WithAttributes(mark, 0)))
+		}
+		return nil
+	})
+	store := cluster.NewClient(t, 0)
+	require.NoError(t, getError(store.Apply(t.Context(), clientcore.Put("d/", clientcore.Value{}).WithAttributes(attributes, 0))))
+	putObject(t, store, "d/file", nil)
+	other.Store(cluster.NewClient(t, 0))
+	require.NoError(t, getError(store.Delete(t.Context(), "d/")))
+	info, err := store.Stat(t.Context(), "d/")
+	require.NoError(t, err)
+	require.Equal(t, mark.Extended, info.Extended)
 }
