@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -53,7 +54,12 @@ load the bytes whose home was briefly unresponsive.`,
 		_, err = fmt.Fprintf(command.OutOrStdout(), "%d objects in %v: %s fetched, %s already cached, prefetched or inline\n",
 			job.objectCount, time.Since(start).Round(time.Millisecond), admin.FormatBytes(job.getFetchedBytes()), admin.FormatBytes(cachedBytes))
 		return err
-	})
+	}, omitOtherSites)
+}
+
+// omitOtherSites forbids failover, which would load the caches of another site.
+func omitOtherSites(config *clientcore.Config) {
+	config.Nodes = slices.DeleteFunc(config.Nodes, func(node clientcore.Node) bool { return node.Site != config.Site })
 }
 
 // warmup reads the objects under a prefix and discards their bytes.
