@@ -7,3 +7,5 @@
 - **What failed.** Doing so only for a context that was already canceled, and not waiting for the reply: 3 of 12 backups were still refused.
 - **Test.** `TestCanceledScanRetainsItsReadersBeforeItReturns`.
 - **Cost.** A failed `Scan` returns up to 1 s later if nodes do not answer.
+- **Open,** as in 7b03bd1: backups that are interrupted before their first object leave sessions in the executors for 2 minutes (`interrupted_backup_keeps_executor_sessions`, by a tester (a model)).
+  By reading, a scan's end overtakes its first request. No fix was tried, and `TestScansThatEndBeforeTheyOpenKeepNoSession` is expected to fail.

@@ -8,3 +8,4 @@
 - **Test.** `TestDirectCallFindsSubdirectoryWhileItsBaseIsRenamed`.
 - **Cost.** One more read of the directory, usually from the cache, and a goroutine for each such refusal. Calls on the mount's root have neither.
 - **What failed.** A test that renamed at the lookup of `sub`: a prefetch sends that lookup before the check of the opened directory.
+- **A lead.** In one run, a tester (a model) got `ENOENT` instead of `EISDIR` from 3 of 638 gets of a directory during renames. `refuseDirectory` reads after the check of the opened directory.

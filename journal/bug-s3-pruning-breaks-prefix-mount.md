@@ -7,3 +7,5 @@
 - **Test.** `TestCreateRestoresOnlyRootThatS3Prunes`.
 - **Cost.** A create restores an implicit root below the top level after a real removal or rename too, as in the last release. The store does not record who deleted a marker.
 - **Rejected.** Exempting every implicit root. S3 never prunes a bucket, so that would restore removed top-level directories for no benefit.
+- **Open.** A root that has had attributes since the mount started stays required (`root_stays_required`, by a tester (a model)). No fix was tried, and
+  `TestCreateRestoresPrunedRootThatOnceHadAttributes` is expected to fail. That tester also once saw the restored root bring back a deleted bucket.

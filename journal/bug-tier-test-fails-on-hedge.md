@@ -7,4 +7,5 @@
 - **Wrong guess.** The change that makes a read try a second copy after `ErrInvalid` has no part in it.
 - **Fix.** The test's nodes hedge and suspect a peer only after 1 s (`keepReadsOnFirstSource`). Its assertions are unchanged. A hedge that ignores its delay still fails it, and `TestStuckReplicaIsHedged` keeps the default delays.
 - **Result.** 0 of 240 runs failed under the same pauses.
-- **Cost.** None. `Tuning.MinHedgeDelay` is zero outside tests.
+- **Cost.** None in the product: `Tuning.MinHedgeDelay` is zero outside tests.
+- **Review** by a model that did not write the change. It agreed, but showed that the test no longer notices a default delay that is too short. `TestReadIsNotHedgedBeforeItsDelay` does.
