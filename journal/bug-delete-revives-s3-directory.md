@@ -10,3 +10,5 @@
 - **Rejected:** Setting the attribute on every kept marker with a mode, because full disks refused it [at the time](bug-s3-delete-of-directory-on-full-disks.md).
 - **A gap,** shown by a tester (a model) with `concurrent_delete_revives_s3_directory`: S3 could set the attribute between the listing and the commit. A kept marker with a mode
   now has a condition on its version; `TestKeptMarkerRetainsConcurrentDeletionMark`.
+- **A regression that stays,** since it is an explicit error and the gap was a wrong answer. Concurrent deletions of one such marker conflict: 64 took 5.2 s, and 28 of 200 got `ErrOverloaded`
+  (`shared_marker_deletes_starve`, by a tester (a model)). `TestConcurrentDeletionsOfOneMarkerDoNotConflict` is expected to fail.

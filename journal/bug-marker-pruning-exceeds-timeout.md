@@ -11,3 +11,4 @@
 - **Rejected:** Stopping at `Timeout` would leave deleted markers in listings. With one transaction for all markers, one busy directory would keep the others.
 - **A regression,** shown by a tester (a model) with `concurrent_pruning_leaves_markers`: 32 callers overloaded their own client, and about 1,000 markers remained. The limit is now
   for each client; `TestCallsOfOneClientShareTheLimitOfMarkerRemovals`.
+  With 200 concurrent batches of 64, one then takes up to 15 s.

@@ -217,3 +217,22 @@ func TestKeptMarkerRetainsConcurrentDeletionMark(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, mark.Extended, info.Extended)
 }
+
+func TestConcurrentDeletionsOfOneMarkerDoNotConflict(t *testing.T) {
+	var other atomic.Pointer[clientcore.Client]
+	var submitCount atomic.Int32
+	cluster := startWithSubmitHook(t, func(*object.Transaction) error {
+		submitCount.Add(1)
+		if deleter := other.Swap(nil); deleter != nil {
+			return getError(deleter.Delete(t.Context(), "d/"))
+		}
+		return nil
+	})
+	store := cluster.NewClient(t, 0)
+	require.NoError(t, getError(store.Apply(t.Context(), clientcore.Put("d/", clientcore.Value{}).WithAttributes(clientcore.Attributes{Mode: 0o40700}, 0))))
+	putObject(t, store, "d/file", nil)
+	other.Store(cluster.NewClient(t, 0))
+	submitCount.Store(0)
+	require.NoError(t, getError(store.Delete(t.Context(), "d/")))
+	expectedfailure.Run(t, "Concurrent deletes of one directory marker get ErrOverloaded", func(t require.TestingT) { require.EqualValues(t, 2, submitCount.Load()) })
+}

@@ -91,3 +91,26 @@ func TestLostLockFailsReadOfJobWhoseLauncherHasOtherDescriptor(t *testing.T) {
 	require.Equal(t, "No locks available;\n", commitResult)
 	expectedfailure.Run(t, "A detached job reads under a lost lock", func(t require.TestingT) { require.Equal(t, "No locks available", readResult) })
 }
+
+func TestWorkerCrashFencesNoProcessBesideTwoHolders(t *testing.T) {
+	m := startSiteMounts(t, 1, "-supervise")[0]
+	m.write("f", "old")
+	for range 2 {
+		m.startLockHolder("fcntl.flock(descriptor, fcntl.LOCK_SH)")
+	}
+	m.crashWorker()
+	m.open("f", unix.O_RDONLY)
+	err := unix.Mkdir(m.getPath("unrelated"), 0o755)
+	expectedfailure.Run(t, "A process that never held a lock gets ENOLCK", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+func TestUpgradeAfterWorkerCrashFencesOnlyHolder(t *testing.T) {
+	m := startSiteMounts(t, 1, "-supervise")[0]
+	m.write("f", "old")
+	m.startLockHolder("fcntl.lockf(descriptor, fcntl.LOCK_SH)")
+	m.crashWorker()
+	m.expectContent("f", "old")
+	m.handOver()
+	_, err := readAt(m.open("f", unix.O_RDONLY), 0, 3)
+	expectedfailure.Run(t, "A process that never held a lock gets ENOLCK", func(t require.TestingT) { require.NoError(t, err) })
+}

@@ -112,8 +112,7 @@ func (m *Manager) CheckRead(r *request, fileID uint64) error {
 		return nil
 	}
 	fence, err := m.findFence(r, true)
-	// A descriptor that closes during a search counts as the lock's. No search misses a holder for that reason, so
-	// the first result without a lost fence is final.
+	// A descriptor that closes during a search can make an unrelated reader count as the holder.
 	for count := 1; count < maxReaderSearchCount && fence.IsLost(); count++ {
 		fence, err = m.findFence(r, true)
 	}
