@@ -67,7 +67,7 @@ func (e leaseEnvironment) SendRenewal(call *cachelease.Call, done func(cacheleas
 
 func (e leaseEnvironment) SendWatch(call *cachelease.Call, done func(cachelease.Grant)) {
 	peer := e.pool.getNodes().grantors[call.Grantor-1].leases
-	peer.Go(transport.MethodClientWatch, &call.Renewal, timeouts.ClientLeaseCall, cachelease.DecodeGrant(done))
+	peer.Go(transport.MethodClientPollInvalidations, &call.Renewal, timeouts.ClientLeaseCall, cachelease.DecodeGrant(done))
 }
 
 func newRecordCache(nodePool *pool, cacheBytes int64) *recordCache {

@@ -158,10 +158,10 @@ type monitor struct {
 	suspectCount int
 }
 
-// hasOutageOutlasted reports whether no node has served for longer than timeout.
+// isOutageLongerThan reports whether no node has served for longer than timeout.
 // A new call then fails without waiting. Callers that run one after another, as
 // the kernel makes creates in one directory do, would otherwise each wait in full.
-func (p *pool) hasOutageOutlasted(timeout time.Duration) bool {
+func (p *pool) isOutageLongerThan(timeout time.Duration) bool {
 	// Failing at once also refuses calls until a probe has seen the outage end,
 	// so shorter outages are always waited out.
 	return time.Duration(p.monitor.outageTicks.Load())*monitorInterval >= max(timeout, DefaultTimeout)

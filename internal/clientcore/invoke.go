@@ -250,7 +250,7 @@ func (v *invocation) getBackoff() (time.Duration, bool) {
 			return 0, false
 		}
 	case v.pool.isPinned && v.backoffCount < maxPinnedRedials && attempt.IsUnanswered(v.lastErr):
-	case v.pool.isPinned || v.backoffCount == 0 && v.pool.hasOutageOutlasted(time.Until(v.deadline)):
+	case v.pool.isPinned || v.backoffCount == 0 && v.pool.isOutageLongerThan(time.Until(v.deadline)):
 		return 0, false
 	}
 	v.backoffCount++

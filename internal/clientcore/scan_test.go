@@ -103,7 +103,7 @@ func TestOtherNodeRenewsTheHoldOfAScan(t *testing.T) {
 		return page.Entries
 	}
 	_, err := store.Scan(t.Context(), "key", func(clientcore.Object) error {
-		expected, err := maintenance.DecodeHold(&listHolds()[0].Info)
+		expected, err := maintenance.DecodeBlockPin(&listHolds()[0].Info)
 		require.NoError(t, err)
 		killScanNode()
 		for range 3 {
@@ -112,7 +112,7 @@ func TestOtherNodeRenewsTheHoldOfAScan(t *testing.T) {
 			waitUntil(t, "the hold is renewed", func() bool {
 				holds := listHolds()
 				last := &holds[len(holds)-1].Info
-				actual, err := maintenance.DecodeHold(last)
+				actual, err := maintenance.DecodeBlockPin(last)
 				require.NoError(t, err)
 				return last.Version > oldestVersion && actual.CreatedAt == expected.CreatedAt
 			})

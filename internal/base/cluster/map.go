@@ -66,8 +66,8 @@ type Map struct {
 	NextPartitions [][]NodeID `json:"next_partitions,omitempty"`
 	// Roster lists the metadata nodes that may answer reads.
 	Roster []Member `json:"roster"`
-	// FoundingLogTime is the log time at which the cluster was founded. Version orders only the maps of one founding.
-	FoundingLogTime time.Duration `json:"founding_log_time,omitempty"`
+	// BootstrapLogTime is the log time at which the cluster was founded. Version orders only the maps of one founding.
+	BootstrapLogTime time.Duration `json:"founding_log_time,omitempty"`
 }
 
 // Member is one process's membership of the roster.

@@ -270,7 +270,7 @@ func (e *evaluation) applyMutation(index int) Status {
 		return status
 	}
 	record.Merge(&mutation.Attributes, mutation.Mask)
-	e.applyRehearsalRule(mutation.Key, &record)
+	e.applyNextVersionRule(mutation.Key, &record)
 	if e.isTooLarge(&record, previous, mutation.Mask) {
 		return StatusTooLarge
 	}

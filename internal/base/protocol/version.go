@@ -14,11 +14,13 @@ type Version uint8
 const (
 	// First is the version of a cluster that has recorded none.
 	First Version = 4
+	// V5 adds tagged fields to records, mutations, attributes and extents.
+	V5 Version = 5
 	// current increases by one in each release that changes a message, a format or a rule.
-	current Version = 4
+	current = V5
 
 	// Newest and Oldest bound the versions that this binary supports.
-	Newest = current + rehearsalOffset
+	Newest = current + nextVersionOffset
 	Oldest = max(First, Newest-1) //nolint:revive // The comment above covers it.
 )
 

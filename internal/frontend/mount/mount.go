@@ -168,7 +168,7 @@ func serve(config Config, connection *fusedevice.Connection, restore func(*fileS
 		prefix: string(config.scope.Prefix), accessPrefix: string(config.scope.AccessPrefix),
 		timeout:  config.Timeout,
 		limits:   divideMemory(config.MemoryLimit),
-		holds:    make(map[uint64]*hold),
+		holds:    make(map[uint64]*openFileReference),
 		holderID: config.scope.MountID,
 		files:    make(map[uint64][]*file), pendingFiles: make(map[string][]*file),
 	}

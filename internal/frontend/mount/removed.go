@@ -95,8 +95,8 @@ func (v *volume) scheduleDeletion(version clientcore.Version) {
 	v.removalVersions[0] = max(v.removalVersions[0], version)
 }
 
-// hold is a committed hold of this mount. addedAt is a clock time.
-type hold struct {
+// openFileReference is a committed hold of this mount. addedAt is a clock time.
+type openFileReference struct {
 	file    address
 	addedAt time.Duration
 }
@@ -104,7 +104,7 @@ type hold struct {
 func (v *volume) noteHold(at address) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.holds[at.fileID] = &hold{at, clock.Now()}
+	v.holds[at.fileID] = &openFileReference{at, clock.Now()}
 	v.releaseUnusedHold(at.fileID)
 }
 

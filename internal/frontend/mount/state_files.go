@@ -25,9 +25,9 @@ func (s *stateCoder) codeVolume(c *codec.Coder, v *volume) {
 		codec.String(c, key)
 		codec.Slice(c, files, s.codeFile)
 	})
-	codec.Map(c, &v.holds, func(fileID *uint64, pointer **hold) {
+	codec.Map(c, &v.holds, func(fileID *uint64, pointer **openFileReference) {
 		codec.Fixed64(c, fileID)
-		codec.Reference(s.Graph, pointer, func(held *hold) {
+		codec.Reference(s.Graph, pointer, func(held *openFileReference) {
 			s.codeAddress(c, &held.file)
 			codec.Int(c, &held.addedAt)
 		})

@@ -64,7 +64,7 @@ type volume struct {
 	// lostDescriptors is indexed by file ID, and is nil until it has an entry.
 	lostDescriptors map[uint64][]*lostDescriptor
 	// holds has this mount's holds on removed files, by FileID.
-	holds map[uint64]*hold
+	holds map[uint64]*openFileReference
 	// pendingFiles holds, by key and in order of opening, the files that were
 	// created or truncated at open and have not been committed since.
 	pendingFiles map[string][]*file

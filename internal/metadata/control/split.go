@@ -96,7 +96,7 @@ func (p *Planner) planSplit(state *State) {
 		}
 	case count != len(state.Partitions) && p.now-p.splitTimer.changedAt >= p.ReplaceAfter/splitDelayDivisor:
 		state.Format, state.NextPartitions = splitFormatVersion, make([][]cluster.NodeID, count)
-		state.FoundingPartitionCount = cmp.Or(state.FoundingPartitionCount, len(state.Partitions))
+		state.BootstrapPartitionCount = cmp.Or(state.BootstrapPartitionCount, len(state.Partitions))
 	}
 }
 

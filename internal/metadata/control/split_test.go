@@ -55,7 +55,7 @@ func TestAddedNodesSplitPartitions(t *testing.T) {
 	f.requireEqual("partition counts while the parts are copied", []int{len(f.state.Partitions), len(f.state.NextPartitions)}, []int{4, 12})
 	f.isRebuilding = false
 	f.advanceTime(time.Second)
-	f.requireEqual("partition counts", []int{len(f.state.Partitions), len(f.state.NextPartitions), f.state.FoundingPartitionCount}, []int{12, 0, 4})
+	f.requireEqual("partition counts", []int{len(f.state.Partitions), len(f.state.NextPartitions), f.state.BootstrapPartitionCount}, []int{12, 0, 4})
 	loads := make(map[cluster.NodeID]int)
 	for _, node := range slices.Concat(f.state.Partitions...) {
 		loads[node]++

@@ -35,8 +35,8 @@ type State struct {
 	Epoch uint64 `json:"epoch"`
 	// PreviousVoterIDs holds the voters before Epoch while their grants may be live.
 	PreviousVoterIDs []uint64 `json:"previous_voter_ids,omitempty"`
-	// FoundingPartitionCount is the partition count before the first split, and zero until then.
-	FoundingPartitionCount int `json:"founding_partition_count,omitempty"`
+	// BootstrapPartitionCount is the partition count before the first split, and zero until then.
+	BootstrapPartitionCount int `json:"founding_partition_count,omitempty"`
 	// RemovedNodes lists IDs that must not be used again.
 	RemovedNodes []cluster.NodeID `json:"removed_nodes,omitempty"`
 }

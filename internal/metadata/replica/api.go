@@ -67,8 +67,8 @@ type Config struct {
 	LogDirectory string
 	Logger       *slog.Logger
 	Random       *rand.Rand
-	// FoundingLogTime is the least log time at which this process founds a cluster.
-	FoundingLogTime time.Duration
+	// BootstrapLogTime is the least log time at which this process founds a cluster.
+	BootstrapLogTime time.Duration
 	// UsesGates is that of control.Planner.
 	UsesGates bool
 	// BatchInterval is the time between batches on an unloaded processor. Zero

@@ -18,8 +18,8 @@ type controller struct {
 	encodedState    []byte
 	commands        []control.Command
 	isBootstrapping bool
-	// hasRefusedFounding says that the refusal has been logged.
-	hasRefusedFounding bool
+	// hasRefusedBootstrap says that the refusal has been logged.
+	hasRefusedBootstrap bool
 	// awaitedWitness is the last of Config.Witnesses that was logged as missing.
 	awaitedWitness cluster.NodeID
 	// failoverPollAt is the earliest time of the next step of pollFailover.

@@ -48,10 +48,10 @@ func (c *consensus) bootstrapCluster() {
 		state.VoterIDs = append(state.VoterIDs, p.disk.ID)
 	}
 	if index := slices.IndexFunc(c.detector.peers, func(p *peer) bool { return p.isFounded }); index >= 0 {
-		if !c.controller.hasRefusedFounding {
+		if !c.controller.hasRefusedBootstrap {
 			c.config.Logger.Warn("waiting for the voters of the existing cluster, to which a node's disk belongs", "owner", c.detector.peers[index].id)
 		}
-		c.controller.hasRefusedFounding = true
+		c.controller.hasRefusedBootstrap = true
 		return
 	}
 	if index := slices.IndexFunc(c.config.Witnesses, func(id cluster.NodeID) bool { return c.detector.getPeer(id).report == nil }); index >= 0 {
@@ -61,7 +61,7 @@ func (c *consensus) bootstrapCluster() {
 		}
 		return
 	}
-	state.FoundingLogTime = max(c.config.FoundingLogTime, c.getLogTime())
+	state.BootstrapLogTime = max(c.config.BootstrapLogTime, c.getLogTime())
 	c.config.Logger.Info("founding the cluster", "partitions", len(state.Partitions))
 	c.controller.isBootstrapping = true
 	var updates []wal.GroupUpdate

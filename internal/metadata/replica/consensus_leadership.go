@@ -41,7 +41,7 @@ func (c *consensus) getVoterPeers(group int) (peers []stream.Peer) {
 		// A peer that cannot hear this voter gets no vote from it, however good its log.
 		if p != c.detector.self && c.detector.isConnected(p) && (p.report.Groups[group].IsVoter || slices.Contains(c.groups[group].GetBase().Voters, p.disk.ID)) {
 			peers = append(peers, stream.Peer{
-				ID: p.disk.ID, Last: p.report.Groups[group].Last, IsPreferred: c.comparePreference(group, p, c.detector.self) < 0, Standing: p.report.Groups[group].Standing,
+				ID: p.disk.ID, Last: p.report.Groups[group].Last, IsPreferred: c.comparePreference(group, p, c.detector.self) < 0, ElectionEligibility: p.report.Groups[group].ElectionEligibility,
 			})
 		}
 	}
@@ -67,7 +67,7 @@ func (c *consensus) tickGroups() {
 		}
 		group.Tick(c.now, peerView)
 		c.requestBetterLog(index)
-		c.detector.self.report.Groups[index].Standing = group.GetStanding()
+		c.detector.self.report.Groups[index].ElectionEligibility = group.GetElectionEligibility()
 	}
 }
 

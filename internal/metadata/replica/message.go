@@ -38,7 +38,7 @@ func (m *message) Code(c *codec.Coder) {
 	codec.Optional(c, &m.Command)
 	codec.Optional(c, &m.Probe)
 	codec.Optional(c, &m.Transfer)
-	codec.RehearsalField(c, m)
+	codec.NextVersionField(c, m)
 }
 
 // streamStatus is a process's progress in one stream.
@@ -101,7 +101,7 @@ type groupReport struct {
 	Term                          uint64
 	IsVoter, IsLeader, IsCaughtUp bool
 	Configuration                 stream.Configuration
-	Standing                      stream.Standing
+	ElectionEligibility           stream.ElectionEligibility
 	// Base and Header describe the base of the sender's feed.
 	Base   wal.Position
 	Header stream.Header
@@ -116,7 +116,7 @@ func (g *groupReport) Code(c *codec.Coder) {
 	codec.Bool(c, &g.IsLeader)
 	codec.Bool(c, &g.IsCaughtUp)
 	g.Configuration.Code(c)
-	g.Standing.Code(c)
+	g.ElectionEligibility.Code(c)
 	g.Base.Code(c)
 	g.Header.Code(c)
 	codec.Bool(c, &g.IsComplete)

@@ -61,9 +61,9 @@ const storeNumberBase = 100
 
 // addReplicas adds a partitionReplica for each store on the disk and each assigned partition.
 func (s *partitionSet) addReplicas() {
-	foundingCount := cmp.Or(s.state.FoundingPartitionCount, len(s.state.Partitions))
+	bootstrapCount := cmp.Or(s.state.BootstrapPartitionCount, len(s.state.Partitions))
 	for _, number := range s.storeNumbers {
-		partition := cluster.Partition{Index: number % storeNumberBase, Count: cmp.Or(number/storeNumberBase, foundingCount)}
+		partition := cluster.Partition{Index: number % storeNumberBase, Count: cmp.Or(number/storeNumberBase, bootstrapCount)}
 		if partition.Index >= 0 && partition.Index < partition.Count && partition.Count <= control.MaxPartitionCount {
 			s.hosted = append(s.hosted, &partitionReplica{partition: partition, storeNumber: number})
 		}
@@ -72,7 +72,7 @@ func (s *partitionSet) addReplicas() {
 	for partition, nodes := range s.state.IteratePartitions() {
 		if slices.Contains(nodes, s.config.Self) && s.getReplica(partition) == nil {
 			h := &partitionReplica{partition: partition, storeNumber: partition.Index}
-			if partition.Count != foundingCount {
+			if partition.Count != bootstrapCount {
 				h.storeNumber += partition.Count * storeNumberBase
 			}
 			s.hosted = append(s.hosted, h)

@@ -166,7 +166,7 @@ func (r *Replica) adoptState(data []byte) {
 	if disk := &r.consensus.disk; !disk.isFounded {
 		disk.isFounded, disk.isWriteDue = true, true
 	}
-	r.advanceLogClock(state.FoundingLogTime)
+	r.advanceLogClock(state.BootstrapLogTime)
 	r.detector.addPeers()
 	r.readLease.trackMembership()
 	r.isServingStale, r.mustWake = true, true

@@ -36,8 +36,8 @@ func (g *GateGrant) Code(c *codec.Coder) {
 // Positions holds one position per stream.
 type Positions [cluster.SiteCount]wal.Position
 
-// hold is the gate's side of the leases of one process.
-type hold struct {
+// gateLease is the gate's side of the leases of one process.
+type gateLease struct {
 	incarnation uint64
 	expiry      time.Duration
 	// requestedDuration is that of the last request that was accepted.
@@ -51,19 +51,19 @@ type hold struct {
 
 // Gate is one process's record of the short leases that may be live.
 type Gate struct {
-	holds []hold
+	leases []gateLease
 	// highestIndexes holds the highest index of any receipt of this process.
 	highestIndexes [cluster.SiteCount]uint64
 }
 
-func (g *Gate) findHold(incarnation uint64) int {
-	return slices.IndexFunc(g.holds, func(h hold) bool { return h.incarnation == incarnation })
+func (g *Gate) findLease(incarnation uint64) int {
+	return slices.IndexFunc(g.leases, func(h gateLease) bool { return h.incarnation == incarnation })
 }
 
 // Record notes the newest receipts of incarnation.
 func (g *Gate) Record(incarnation uint64, receipts Positions) {
-	if index := g.findHold(incarnation); index >= 0 {
-		g.holds[index].receipts = receipts
+	if index := g.findLease(incarnation); index >= 0 {
+		g.leases[index].receipts = receipts
 	}
 }
 
@@ -72,8 +72,8 @@ func (g *Gate) Record(incarnation uint64, receipts Positions) {
 // and a longer lease would make every commit wait for it.
 func (g *Gate) limitDuration(incarnation uint64, requested time.Duration) time.Duration {
 	durations := append(make([]time.Duration, 0, 16), requested)
-	for index := range g.holds {
-		if h := &g.holds[index]; h.incarnation != incarnation {
+	for index := range g.leases {
+		if h := &g.leases[index]; h.incarnation != incarnation {
 			durations = append(durations, h.requestedDuration)
 		}
 	}
@@ -99,11 +99,11 @@ func (g *Gate) Grant(now, leaseExpiry time.Duration, feeds []*stream.Feed, incar
 		}
 		isLevel = isLevel && shared.Index >= min(g.highestIndexes[index], feed.GetLast().Index)
 	}
-	index := g.findHold(incarnation)
+	index := g.findLease(incarnation)
 	if index < 0 {
-		index, g.holds = len(g.holds), append(g.holds, hold{incarnation: incarnation})
+		index, g.leases = len(g.leases), append(g.leases, gateLease{incarnation: incarnation})
 	}
-	h := &g.holds[index]
+	h := &g.leases[index]
 	h.receipts, h.requestedDuration, h.expiry = receipts, requested, max(h.expiry, clock.GetGrantorExpiry(now, request.Duration))
 	if !h.isLevel && isLevel {
 		// H12: a replaced entry can be restored, and the gate's old receipt then counts.
@@ -122,9 +122,9 @@ func (g *Gate) Grant(now, leaseExpiry time.Duration, feeds []*stream.Feed, incar
 // LimitReceipt returns the entry that the gate may report for a stream, given
 // that it could report candidate. It returns nil if the last receipt must stay.
 func (g *Gate) LimitReceipt(now time.Duration, index int, feed *stream.Feed, candidate *stream.Entry) *stream.Entry {
-	g.holds = slices.DeleteFunc(g.holds, func(h hold) bool { return now >= h.expiry })
-	for offset := 0; offset < len(g.holds) && candidate != nil; offset++ {
-		candidate = feed.GetEntry(min(candidate.Index, feed.FindShared(g.holds[offset].receipts[index])))
+	g.leases = slices.DeleteFunc(g.leases, func(h gateLease) bool { return now >= h.expiry })
+	for offset := 0; offset < len(g.leases) && candidate != nil; offset++ {
+		candidate = feed.GetEntry(min(candidate.Index, feed.FindShared(g.leases[offset].receipts[index])))
 	}
 	if candidate != nil {
 		g.highestIndexes[index] = max(g.highestIndexes[index], candidate.Index)

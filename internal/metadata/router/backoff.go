@@ -23,8 +23,8 @@ type submitBackoff struct {
 	endsAt atomic.Int64
 }
 
-// recordWaste notes a transaction of byteCount that was rejected or must be sent again.
-func (b *submitBackoff) recordWaste(now time.Duration, byteCount, nodeCount int) {
+// recordRejectedBytes notes a transaction of byteCount that was rejected or must be sent again.
+func (b *submitBackoff) recordRejectedBytes(now time.Duration, byteCount, nodeCount int) {
 	delay := time.Duration(float64(byteCount) * float64(nodeCount) / maxWastedBytesPerSecond * float64(time.Second))
 	for admission.IsLargeCommit(byteCount) {
 		previous := b.endsAt.Load()

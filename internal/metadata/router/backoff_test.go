@@ -18,7 +18,7 @@ func TestRejectedBytesAreBoundedWhateverTheNodeCount(t *testing.T) {
 		wastedBytes := 0
 		for now := time.Second; now < time.Second+duration; now += time.Millisecond {
 			if err := backoff.check(now, byteCount); err == nil {
-				backoff.recordWaste(now, byteCount, nodeCount)
+				backoff.recordRejectedBytes(now, byteCount, nodeCount)
 				wastedBytes += byteCount * nodeCount
 			} else if !errors.Is(err, object.ErrOverloaded) || backoff.check(now, admission.MinLargeCommitSize-1) != nil {
 				t.Fatalf("check = %v, expected ErrOverloaded for large transactions only", err)
@@ -33,7 +33,7 @@ func TestRejectedBytesAreBoundedWhateverTheNodeCount(t *testing.T) {
 func TestSubmitBackoffEnds(t *testing.T) {
 	var backoff submitBackoff
 	for range 100 {
-		backoff.recordWaste(time.Second, object.MaxTransactionSize, 900)
+		backoff.recordRejectedBytes(time.Second, object.MaxTransactionSize, 900)
 	}
 	if err := backoff.check(time.Second+maxSubmitBackoff, object.MaxTransactionSize); err != nil {
 		t.Errorf("check after %v = %v, expected nil", maxSubmitBackoff, err)

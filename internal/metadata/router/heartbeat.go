@@ -71,7 +71,7 @@ func (r *Router) GetStall() string {
 
 func (r *Router) newHeartbeat(known *cluster.Map) *heartbeatRequest {
 	mapVersion := known.Version
-	if r.hasSeenOtherFounding.Load() {
+	if r.hasSeenOtherBootstrap.Load() {
 		// The other founding may reach the same version, and would then send no update.
 		mapVersion = 0
 	}
@@ -166,11 +166,11 @@ func (r *Router) acceptHeartbeat(known *cluster.Map, payload []byte) error {
 		}
 		if response.IsServing {
 			r.discardObsoleteMap(updated)
-			r.hasSeenOtherFounding.Store(false)
-		} else if r.isOtherFounding(r.GetMap(), updated) {
-			r.hasSeenOtherFounding.Store(true)
+			r.hasSeenOtherBootstrap.Store(false)
+		} else if r.isOtherBootstrap(r.GetMap(), updated) {
+			r.hasSeenOtherBootstrap.Store(true)
 		}
-		if response.IsDelta && r.isOtherFounding(known, updated) {
+		if response.IsDelta && r.isOtherBootstrap(known, updated) {
 			return fmt.Errorf("the base of the delta is map version %d of another founding: %w", known.Version, object.ErrUnavailable)
 		}
 		r.adoptMap(updated)

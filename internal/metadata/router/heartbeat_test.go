@@ -92,22 +92,22 @@ func TestProbesAlternateSitesAndReachEveryMetadataNode(t *testing.T) {
 	}
 }
 
-func TestRouterAdoptsMapOfNewFounding(t *testing.T) {
+func TestRouterAdoptsMapOfNewBootstrap(t *testing.T) {
 	r, _ := startRouter(t, transport.MethodMetadataLookup, func(*transport.Request) {})
 	founded, previous := r.GetMap(), *r.GetMap()
 	previous.Version += 100
-	previous.FoundingLogTime++
+	previous.BootstrapLogTime++
 	r.clusterMap.Store(&previous)
 	waitUntil(t, "a replica of the new cluster answers", func() bool { return r.sendHeartbeat(t.Context()) == nil })
 	require.Equal(t, founded.Version, r.GetMap().Version)
 }
 
-func TestUpdateOfAnotherFoundingReplacesWholeMap(t *testing.T) {
+func TestUpdateOfAnotherBootstrapReplacesWholeMap(t *testing.T) {
 	const previousVersion, senderID = 20, 10
 	for _, version := range []uint64{previousVersion - 1, previousVersion, previousVersion + 1} {
 		previous, founded := newLargeState(t, 10), newLargeState(t, 10)
 		previous.Version, previous.GetNode(senderID).Incarnation = previousVersion, 1
-		founded.Version, founded.FoundingLogTime = version, time.Hour
+		founded.Version, founded.BootstrapLogTime = version, time.Hour
 		r := &Router{config: Config{Initial: &cluster.Map{}, Logger: slog.New(slog.DiscardHandler)}, incarnation: 1}
 		r.clusterMap.Store(&previous.Map)
 		var updates mapUpdates
@@ -127,11 +127,11 @@ func TestUpdateOfAnotherFoundingReplacesWholeMap(t *testing.T) {
 	}
 }
 
-func TestRouterAdoptsNewFoundingThatReachesItsVersionBeforeServing(t *testing.T) {
+func TestRouterAdoptsNewBootstrapThatReachesItsVersionBeforeServing(t *testing.T) {
 	const version, senderID = 5, 10
 	previous, founded := newLargeState(t, 10), newLargeState(t, 10)
 	previous.Version, previous.GetNode(senderID).Incarnation = version, 1
-	founded.Version, founded.FoundingLogTime = version-1, time.Hour
+	founded.Version, founded.BootstrapLogTime = version-1, time.Hour
 	r := &Router{config: Config{Initial: &cluster.Map{}, Logger: slog.New(slog.DiscardHandler)}, incarnation: 1}
 	r.clusterMap.Store(&previous.Map)
 	exchangeHeartbeat := func(isServing bool) error {

@@ -107,15 +107,15 @@ func (m *submitRequest) Code(c *codec.Coder) { codec.Bytes(c, &m.Transaction) }
 
 // awaitRequest names a transaction that another node has been sent.
 type awaitRequest struct {
-	ID       object.TransactionID
-	Deadline object.Timestamp
-	Voters   cluster.SlotSet
+	ID            object.TransactionID
+	Deadline      object.Timestamp
+	DecidingSlots cluster.SlotSet
 }
 
 func (m *awaitRequest) Code(c *codec.Coder) {
 	m.ID.Code(c)
 	codec.Uint(c, &m.Deadline)
-	codec.Uint(c, &m.Voters)
+	codec.Uint(c, &m.DecidingSlots)
 }
 
 type scanRequest struct {

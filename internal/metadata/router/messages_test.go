@@ -55,7 +55,7 @@ func FuzzUsageRequest(f *testing.F) {
 }
 
 func FuzzAwaitRequest(f *testing.F) {
-	codectest.FuzzMessage(f, awaitRequest{ID: object.TransactionID{1, 2}, Deadline: 3, Voters: 4})
+	codectest.FuzzMessage(f, awaitRequest{ID: object.TransactionID{1, 2}, Deadline: 3, DecidingSlots: 4})
 }
 
 func FuzzRemovalRequest(f *testing.F) {

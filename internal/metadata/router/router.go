@@ -65,11 +65,11 @@ type Router struct {
 
 	clusterMap    atomic.Pointer[cluster.Map]
 	lastHeartbeat atomic.Pointer[heartbeatSample]
-	// hasSeenOtherFounding is set from an update of another founding until a serving replica has sent its own.
-	hasSeenOtherFounding atomic.Bool
-	mapUpdates           mapUpdates
-	submitBackoff        submitBackoff
-	exclusiveBackoff     submitBackoff
+	// hasSeenOtherBootstrap is set from an update of another founding until a serving replica has sent its own.
+	hasSeenOtherBootstrap atomic.Bool
+	mapUpdates            mapUpdates
+	submitBackoff         submitBackoff
+	exclusiveBackoff      submitBackoff
 	// decodedSubmits admits the large transactions that other nodes submit here.
 	decodedSubmits *admission.Limiter
 	// health holds the nodes that are tried last.
@@ -198,15 +198,15 @@ func (r *Router) GetMap() *cluster.Map {
 	return r.clusterMap.Load()
 }
 
-// isOtherFounding reports whether a node without a replica has known from another founding than candidate.
-func (r *Router) isOtherFounding(known, candidate *cluster.Map) bool {
-	return r.config.GetReplica == nil && known.Version > 0 && candidate.FoundingLogTime != known.FoundingLogTime
+// isOtherBootstrap reports whether a node without a replica has known from another founding than candidate.
+func (r *Router) isOtherBootstrap(known, candidate *cluster.Map) bool {
+	return r.config.GetReplica == nil && known.Version > 0 && candidate.BootstrapLogTime != known.BootstrapLogTime
 }
 
 // discardObsoleteMap returns to Config.Initial if served, the map of a serving replica, is of another
 // founding than the known map. The next heartbeat then asks for a whole map.
 func (r *Router) discardObsoleteMap(served *cluster.Map) {
-	if known := r.clusterMap.Load(); r.isOtherFounding(known, served) && r.clusterMap.CompareAndSwap(known, r.config.Initial) {
+	if known := r.clusterMap.Load(); r.isOtherBootstrap(known, served) && r.clusterMap.CompareAndSwap(known, r.config.Initial) {
 		r.config.Logger.Warn("the cluster was founded anew; discarding the previous cluster map", "map_version", known.Version)
 	}
 }
@@ -215,7 +215,7 @@ func (r *Router) discardObsoleteMap(served *cluster.Map) {
 func (r *Router) adoptMap(candidate *cluster.Map) *cluster.Map {
 	for {
 		known := r.clusterMap.Load()
-		if candidate.Version <= known.Version || r.isOtherFounding(known, candidate) {
+		if candidate.Version <= known.Version || r.isOtherBootstrap(known, candidate) {
 			return known
 		}
 		if r.clusterMap.CompareAndSwap(known, candidate) {

@@ -68,7 +68,7 @@ func (r *Router) newSubmit(transaction *object.Transaction) (*pendingSubmit, err
 	s.identity = awaitRequest{
 		transaction.ID, transaction.Deadline, executor.GetDecidingSlots(transaction, partitionCount),
 	}
-	s.preferredSlots = s.identity.Voters
+	s.preferredSlots = s.identity.DecidingSlots
 	if len(transaction.Mutations) > 0 {
 		s.preferredSlots = cluster.GetKeySlots(transaction.Mutations[0].Key, partitionCount)
 	}
@@ -111,7 +111,7 @@ func (r *Router) StartSubmit(transaction *object.Transaction, done func(object.O
 				err = codec.Decode(payload, &outcome)
 			}
 			if errors.Is(err, object.ErrOverloaded) {
-				s.recordWaste()
+				s.recordRejectedBytes()
 			}
 			s.acceptOutcome(outcome, err)
 		})
@@ -119,7 +119,7 @@ func (r *Router) StartSubmit(transaction *object.Transaction, done func(object.O
 
 // selectCoordinator returns the node that gets the first attempt of a transaction, or zero.
 func (r *Router) selectCoordinator(local *replica.Replica, s *pendingSubmit) cluster.NodeID {
-	slots := s.identity.Voters
+	slots := s.identity.DecidingSlots
 	if s.isExclusive && r.IsServing() {
 		return r.selectNodeInOrder(0, slots, nil)
 	}
@@ -145,7 +145,7 @@ func (s *pendingSubmit) acceptOutcome(outcome object.Outcome, err error) {
 // hedgeByID asks a second replica for the outcome, in case the coordinator's executor is slow.
 func (s *pendingSubmit) hedgeByID() {
 	r := s.router
-	node := r.selectNode(s.identity.Voters, []cluster.NodeID{s.node})
+	node := r.selectNode(s.identity.DecidingSlots, []cluster.NodeID{s.node})
 	if node == 0 {
 		return
 	}
@@ -171,15 +171,15 @@ func (s *pendingSubmit) getBackoff() *submitBackoff {
 	return &s.router.submitBackoff
 }
 
-func (s *pendingSubmit) recordWaste() {
-	s.getBackoff().recordWaste(clock.Now(), len(s.request.Transaction), len(s.router.GetMap().Nodes))
+func (s *pendingSubmit) recordRejectedBytes() {
+	s.getBackoff().recordRejectedBytes(clock.Now(), len(s.request.Transaction), len(s.router.GetMap().Nodes))
 }
 
 func (s *pendingSubmit) escalate(mayHaveExecuted bool) {
-	s.recordWaste()
+	s.recordRejectedBytes()
 	var outcome object.Outcome
 	submission := &call{
-		method: transport.MethodMetadataSubmit, class: transport.ClassRequest, slots: s.identity.Voters,
+		method: transport.MethodMetadataSubmit, class: transport.ClassRequest, slots: s.identity.DecidingSlots,
 		hedgeDelay: timeouts.SlowHedge, timeout: timeouts.Request,
 		request: &s.request, accept: decodeInto(&outcome), mayHaveExecuted: mayHaveExecuted,
 	}
@@ -237,7 +237,7 @@ func decodeAndSubmit(local *replica.Replica, request *transport.Request, message
 }
 
 func serveAwaitOutcome(local *replica.Replica, request *transport.Request, message *awaitRequest) error {
-	local.AwaitOutcome(message.ID, message.Deadline, message.Voters, func(outcome object.Outcome, err error) {
+	local.AwaitOutcome(message.ID, message.Deadline, message.DecidingSlots, func(outcome object.Outcome, err error) {
 		completeRequest(request, &outcome, err)
 	})
 	return nil

@@ -68,7 +68,7 @@ func TestRejectionOfAnExpensiveTransactionDoesNotRejectPuts(t *testing.T) {
 		func(request *transport.Request) { request.Reply(new(object.Outcome)) })
 	rejected, err := r.newSubmit(newPuts(100))
 	require.NoError(t, err)
-	rejected.recordWaste()
+	rejected.recordRejectedBytes()
 	require.ErrorIs(t, rejected.getBackoff().check(rejected.startedAt, object.MaxInlineSize), object.ErrOverloaded)
 	_, err = r.Submit(t.Context(), newPuts(1))
 	require.NoError(t, err)

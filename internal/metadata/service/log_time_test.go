@@ -10,7 +10,7 @@ import (
 	"tierstore.example/tierstore/internal/metadata/router"
 )
 
-func TestNewFoundingRepeatsNoVersion(t *testing.T) {
+func TestNewBootstrapRepeatsNoVersion(t *testing.T) {
 	t.Parallel()
 	c := startServices(t)
 	c.commitWrite("key")
@@ -22,7 +22,7 @@ func TestNewFoundingRepeatsNoVersion(t *testing.T) {
 		c.startService(node.ID, vfs.NewCrashableMem())
 	}
 	c.waitUntilReady()
-	require.Greater(t, c.services[1].GetReplica().GetState().FoundingLogTime, version.GetLogTime())
+	require.Greater(t, c.services[1].GetReplica().GetState().BootstrapLogTime, version.GetLogTime())
 }
 
 // startRouters makes the running services answer heartbeats.

@@ -195,7 +195,7 @@ func (s *Service) openReplica() error {
 		Self: s.config.Self, Nodes: s.config.Initial.Nodes, Witnesses: s.config.Witnesses, PartitionCount: s.config.Tuning.Partitions,
 		Environment: s.environment, Stores: s.stores, FS: s.config.FS, LogDirectory: s.getLogDirectory(),
 		Logger: s.config.Logger, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		BatchInterval: s.config.Tuning.BatchInterval, FoundingLogTime: getFoundingLogTime(time.Now()),
+		BatchInterval: s.config.Tuning.BatchInterval, BootstrapLogTime: getBootstrapLogTime(time.Now()),
 		UsesGates: !s.config.Tuning.DisablesGates, ReplaceAfter: s.config.Tuning.ReplaceAfter, History: historyDuration, FlushInterval: flushInterval,
 		RecordCacheSize: s.config.MemoryLimit / recordCacheDivisor, InlineBudget: cmp.Or(s.config.InlineBudget, DefaultInlineBudget),
 		MaxDiskLookups: diskLookupsPerProcessor * runtime.GOMAXPROCS(0),

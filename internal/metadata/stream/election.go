@@ -35,7 +35,7 @@ type Peer struct {
 	Last wal.Position
 	// IsPreferred says that the peer should lead rather than this voter.
 	IsPreferred bool
-	Standing
+	ElectionEligibility
 }
 
 // outranks reports whether the peer campaigns before a voter whose log ends at last.

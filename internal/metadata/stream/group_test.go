@@ -109,7 +109,7 @@ func (n *network) advanceTime(duration time.Duration) {
 					n.groups[id].LearnConfiguration(other, n.groups[other].GetConfiguration())
 				}
 				if other != id {
-					peers = append(peers, Peer{ID: other, Last: n.groups[other].GetLast(), IsPreferred: other < id, Standing: n.groups[other].GetStanding()})
+					peers = append(peers, Peer{ID: other, Last: n.groups[other].GetLast(), IsPreferred: other < id, ElectionEligibility: n.groups[other].GetElectionEligibility()})
 				}
 			}
 			n.groups[id].Tick(n.now, PeerView{Peers: peers})

@@ -22,8 +22,8 @@ const Client cluster.NodeID = 0
 // The memory of an entry apart from its key, and of each of its holders.
 const entrySize, holderSize = 200, 32
 
-// maxSeparateHolds bounds the work of GetReceiptLimit after a large transaction.
-const maxSeparateHolds = 256
+// maxSeparateBarriers bounds the work of GetReceiptLimit after a large transaction.
+const maxSeparateBarriers = 256
 
 // Config configures a Directory. The zero value grants nothing.
 type Config struct {
@@ -92,8 +92,8 @@ type entry struct {
 	revocations []revocation
 }
 
-// hold keeps the receipts from timestamp on back until a time.
-type hold struct {
+// receiptBarrier keeps the receipts from timestamp on back until a time.
+type receiptBarrier struct {
 	timestamp object.Timestamp
 	until     time.Duration
 }
@@ -111,7 +111,7 @@ type Directory struct {
 	// bound lists the entries with holders, oldest first, and revoking those with revocations.
 	bound      list.List
 	revoking   []*entry
-	holds      []hold
+	barriers   []receiptBarrier
 	notified   []*session
 	isReleased bool
 	lastEpoch  uint64
@@ -252,7 +252,7 @@ func (d *Directory) Invalidate(now time.Duration, timestamp object.Timestamp, ch
 			if isAbsent || change.Kind == ChangeVersion {
 				s := d.getSlot(hash, isAbsent)
 				if leasedUntil := time.Duration(s.leasedUntil.Load()); leasedUntil > now {
-					d.addHold(hold{timestamp, leasedUntil})
+					d.addBarrier(receiptBarrier{timestamp, leasedUntil})
 				}
 				s.recordWrite(now)
 			}
@@ -260,13 +260,13 @@ func (d *Directory) Invalidate(now time.Duration, timestamp object.Timestamp, ch
 	}
 }
 
-// addHold merges the holds of one timestamp once there are many.
-func (d *Directory) addHold(added hold) {
-	if last := len(d.holds) - 1; last >= maxSeparateHolds && d.holds[last].timestamp == added.timestamp {
-		d.holds[last].until = max(d.holds[last].until, added.until)
+// addBarrier merges the holds of one timestamp once there are many.
+func (d *Directory) addBarrier(added receiptBarrier) {
+	if last := len(d.barriers) - 1; last >= maxSeparateBarriers && d.barriers[last].timestamp == added.timestamp {
+		d.barriers[last].until = max(d.barriers[last].until, added.until)
 		return
 	}
-	d.holds = append(d.holds, added)
+	d.barriers = append(d.barriers, added)
 }
 
 // Reset ends every session, when Invalidate may miss changes from now on. All
@@ -283,7 +283,7 @@ func (d *Directory) Reset(now time.Duration) {
 	for index := range d.slots {
 		until = max(until, time.Duration(d.slots[index].leasedUntil.Load()))
 	}
-	d.holds = append(d.holds, hold{timestamp: 1, until: until})
+	d.barriers = append(d.barriers, receiptBarrier{timestamp: 1, until: until})
 	d.entries, d.revoking, d.statistics.Size = make(map[string]*entry), nil, 0
 	d.bound.Init()
 }
@@ -295,14 +295,14 @@ func (d *Directory) GetReceiptLimit(now time.Duration, received object.Timestamp
 	d.mutex.Lock()
 	defer d.unlock()
 	d.closeIdleSessions(now)
-	first, isHeld := hold{timestamp: NoLimit}, false
-	include := func(h hold) {
+	first, isHeld := receiptBarrier{timestamp: NoLimit}, false
+	include := func(h receiptBarrier) {
 		if h.timestamp < first.timestamp || h.timestamp == first.timestamp && h.until > first.until {
 			first = h
 		}
 	}
-	d.holds = slices.DeleteFunc(d.holds, func(h hold) bool { return now >= h.until })
-	for _, h := range d.holds {
+	d.barriers = slices.DeleteFunc(d.barriers, func(h receiptBarrier) bool { return now >= h.until })
+	for _, h := range d.barriers {
 		isHeld = isHeld || h.timestamp <= received
 		include(h)
 	}
@@ -311,7 +311,7 @@ func (d *Directory) GetReceiptLimit(now time.Duration, received object.Timestamp
 		e.revocations = slices.DeleteFunc(e.revocations, func(r revocation) bool { return now >= r.until || r.session.acknowledged >= r.sequence })
 		d.statistics.Size -= (count - len(e.revocations)) * holderSize
 		for _, r := range e.revocations {
-			include(hold{timestamp: r.heldAt, until: r.until})
+			include(receiptBarrier{timestamp: r.heldAt, until: r.until})
 			isHeld = isHeld || r.heldAt <= received && r.session.node != Client
 		}
 		return d.releaseEntry(e)

@@ -60,15 +60,15 @@ func TestOnlyAQuietKeyGetsAValidityAboveMaxDelay(t *testing.T) {
 
 func TestMergedHoldsWaitForTheLongestValidity(t *testing.T) {
 	h := newHarness(t, newTestConfig())
-	changes := make([]Change, 2*maxSeparateHolds)
+	changes := make([]Change, 2*maxSeparateBarriers)
 	for index := range changes {
 		changes[index].Key = fmt.Sprint(index)
 		h.requestValidity(changes[index].Key)
 	}
 	h.directory.Grant(h.now, h.now, 0, changes[len(changes)-2].Key, nil, &Request{RequestedValidity: object.MaxValidity})
 	h.directory.Invalidate(h.now, 5, changes)
-	if holdCount, wait := len(h.directory.holds), h.finishWrite("0", 5); holdCount > maxSeparateHolds+1 || wait != object.MaxValidity {
-		t.Errorf("%d holds delayed the write by %v, expected at most %d and %v", holdCount, wait, maxSeparateHolds+1, object.MaxValidity)
+	if holdCount, wait := len(h.directory.barriers), h.finishWrite("0", 5); holdCount > maxSeparateBarriers+1 || wait != object.MaxValidity {
+		t.Errorf("%d holds delayed the write by %v, expected at most %d and %v", holdCount, wait, maxSeparateBarriers+1, object.MaxValidity)
 	}
 }
 

@@ -48,7 +48,7 @@ func (r *CommitRequest) Code(c *codec.Coder) {
 	codec.Int(c, &r.WallTime)
 	codec.Messages(c, &r.Conditions)
 	codec.Messages(c, &r.Mutations)
-	codec.RehearsalField(c, r)
+	codec.NextVersionField(c, r)
 }
 
 // GetSources returns the distinct sources of the mutations, in order of use.
@@ -108,7 +108,7 @@ func (r *CommitReply) Code(c *codec.Coder) {
 	codec.String(c, &r.FailedKey)
 	codec.Bool(c, &r.IsDeadlineRefused)
 	codec.Bool(c, &r.MayRetry)
-	codec.RehearsalField(c, r)
+	codec.NextVersionField(c, r)
 }
 
 // GetError returns nil if the transaction id was applied, and otherwise the cause.

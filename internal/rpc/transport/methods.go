@@ -62,7 +62,7 @@ const (
 	MethodClientScan                Method = 80 // ScanRequest, ScanReply
 	MethodClientUsage               Method = 81 // codec.Empty, object.Usage
 	MethodClientRenew               Method = 82 // binding.Renewal, binding.Grant
-	MethodClientWatch               Method = 83 // binding.Renewal, binding.Grant
+	MethodClientPollInvalidations   Method = 83 // binding.Renewal, binding.Grant
 	MethodClientDirectoryTimes      Method = 84 // object.DirectoryTimesRequest, object.DirectoryTimesReply
 	MethodClientReadLayout          Method = 85 // LayoutRequest, Value
 	MethodClientFindFile            Method = 86 // FindFileRequest, FindFileReply

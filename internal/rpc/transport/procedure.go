@@ -36,7 +36,7 @@ type envelope struct{ data []byte }
 
 func (e *envelope) Code(coder *codec.Coder) {
 	codec.Bytes(coder, &e.data)
-	codec.RehearsalField(coder, e)
+	codec.NextVersionField(coder, e)
 }
 
 // Handle serves p with handler, which runs on its own goroutine.

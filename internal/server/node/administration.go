@@ -83,7 +83,7 @@ func (n *Node) joinCluster(ctx context.Context) {
 	var joinedMap *cluster.Map
 	for interval := startupPollInterval; clock.Sleep(ctx, interval) == nil; interval = min(2*interval, credentialCheckInterval) {
 		clusterMap := n.router.GetMap()
-		if clusterMap.Version == 0 || joinedMap != nil && joinedMap.FoundingLogTime == clusterMap.FoundingLogTime {
+		if clusterMap.Version == 0 || joinedMap != nil && joinedMap.BootstrapLogTime == clusterMap.BootstrapLogTime {
 			continue
 		}
 		if clusterMap.GetNode(n.self.ID) != nil {

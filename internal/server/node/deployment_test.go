@@ -38,7 +38,7 @@ func waitUntilEveryNodeRefuses(t *testing.T, c *localcluster.Cluster, identity *
 	}
 }
 
-func TestRevocationOutlastsNewFoundingAndReachesGenerators(t *testing.T) {
+func TestRevocationOutlastsNewBootstrapAndReachesGenerators(t *testing.T) {
 	t.Parallel()
 	c := localclustertest.Start(t, localcluster.Options{})
 	configPath := runCommand(t, "credential", "create", "former", "--admin", "--dir", c.Directory)

@@ -12,7 +12,7 @@ import (
 	"tierstore.example/tierstore/internal/server/config"
 )
 
-func TestNodesJoinAndRestartAfterEveryFounderIsReplaced(t *testing.T) {
+func TestNodesJoinAndRestartAfterEveryInitialMemberIsReplaced(t *testing.T) {
 	t.Parallel()
 	c := localclustertest.Start(t, localcluster.Options{})
 	runningClient := openClient(t, c.GetClientConfigPath(0))

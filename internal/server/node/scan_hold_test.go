@@ -68,7 +68,7 @@ func TestScanRenewsItsHoldOnFullDisks(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func waitForRenewedHold(t *testing.T, store *clientcore.Client) (hold maintenance.Hold) {
+func waitForRenewedHold(t *testing.T, store *clientcore.Client) (hold maintenance.BlockPin) {
 	waitUntil(t, "the hold has a filter", func() error {
 		page, err := store.List(t.Context(), clientcore.ListRequest{Prefix: maintenance.HoldPrefix, After: maintenance.HoldPrefix})
 		if err != nil || len(page.Entries) != 1 || len(page.Entries[0].Extended) != 1 {

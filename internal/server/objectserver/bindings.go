@@ -61,7 +61,7 @@ func (s *Server) handleRenew(request *transport.Request) {
 	}
 }
 
-func (s *Server) handleWatch(request *transport.Request) {
+func (s *Server) handlePollInvalidations(request *transport.Request) {
 	var renewal cachelease.Renewal
 	if directory := s.decodeRenewal(request, &renewal); directory != nil {
 		directory.Watch(clock.Now(), cachelease.Client, &renewal, func(grant cachelease.Grant) { request.Reply(&grant) })

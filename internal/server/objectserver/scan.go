@@ -125,13 +125,13 @@ func (s *Server) sendRecords(ctx context.Context, session *scanSession, records 
 func (s *Server) renewHold(ctx context.Context, key string, createdAt object.Timestamp, filters <-chan maintenance.BlockFilter) {
 	// Most scans end before filterDelay, and then write no filter.
 	const filterDelay = time.Second
-	hold, timer := maintenance.NewHold(createdAt), time.NewTimer(holdRenewalInterval)
+	hold, timer := maintenance.NewBlockPin(createdAt), time.NewTimer(holdRenewalInterval)
 	defer timer.Stop()
 	for isEnded := false; !isEnded; {
 		var err error
 		select {
 		case filter := <-filters:
-			hold = maintenance.Hold{CreatedAt: createdAt, Filter: filter}
+			hold = maintenance.BlockPin{CreatedAt: createdAt, Filter: filter}
 			timer.Reset(filterDelay)
 			continue
 		case <-timer.C:

@@ -23,7 +23,7 @@ func getHoldKey(scan *clientwire.ScanRequest) string {
 	return fmt.Sprintf("%s%x", maintenance.HoldPrefix, digest[:16])
 }
 
-func (s *Server) putHold(ctx context.Context, key string, hold *maintenance.Hold) error {
+func (s *Server) putHold(ctx context.Context, key string, hold *maintenance.BlockPin) error {
 	_, err := s.applyMutation(ctx, &object.Mutation{Kind: object.Put, Key: key, Attributes: hold.GetAttributes()})
 	if err != nil {
 		// Full disks refuse the whole filter.
@@ -48,7 +48,7 @@ func (s *Server) renewHoldCopy(ctx context.Context, scan *clientwire.ScanRequest
 	if record == nil {
 		return fmt.Errorf("scan %x of prefix %q has no hold on garbage collection: %w", scan.ID, scan.Prefix, object.ErrExpired)
 	}
-	hold, err := maintenance.DecodeHold(&record.Info)
+	hold, err := maintenance.DecodeBlockPin(&record.Info)
 	if err != nil {
 		return err
 	}

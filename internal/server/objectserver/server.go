@@ -149,7 +149,7 @@ func New(config Config) (*Server, error) {
 	config.Network.HandleTransient(transport.MethodClientRead, transport.AccessClient, s.withYield(s.handleRead))
 	// Writes wait for the acknowledgements in these requests, so their reader does not yield.
 	config.Network.Handle(transport.MethodClientRenew, transport.AccessClient, s.handleRenew)
-	config.Network.Handle(transport.MethodClientWatch, transport.AccessClient, s.handleWatch)
+	config.Network.Handle(transport.MethodClientPollInvalidations, transport.AccessClient, s.handlePollInvalidations)
 	s.workers.Run(s.runCleanup)
 	s.workers.Run(func() { s.transfers.Run(s.ctx, config.Storage.MeasureQueueDelay) })
 	return s, nil

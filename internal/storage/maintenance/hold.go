@@ -20,7 +20,7 @@ const (
 )
 
 const (
-	// holdAttribute has the encoded Hold. An object without it is NewHold of its version.
+	// holdAttribute has the encoded BlockPin. An object without it is NewBlockPin of its version.
 	holdAttribute     = "tierstore.hold"
 	holdFormatVersion = 1
 	// maxBlockLead far exceeds the time from a hold's creation to the deadline of any block of its snapshot.
@@ -71,8 +71,8 @@ func (f *BlockFilter) mayContain(id object.BlockID) bool {
 	return true
 }
 
-// Hold describes the blocks that one or more snapshots may refer to.
-type Hold struct {
+// BlockPin describes the blocks that one or more snapshots may refer to.
+type BlockPin struct {
 	// CreatedAt precedes the snapshot.
 	CreatedAt object.Timestamp `json:",omitempty"`
 	// MaxDeadline, if not zero, keeps every block with a deadline up to it.
@@ -80,13 +80,13 @@ type Hold struct {
 	Filter      BlockFilter      `json:",omitzero"`
 }
 
-// NewHold returns the hold of a snapshot whose blocks are not known yet.
-func NewHold(createdAt object.Timestamp) Hold {
-	return Hold{CreatedAt: createdAt, MaxDeadline: createdAt.Add(maxBlockLead)}
+// NewBlockPin returns the hold of a snapshot whose blocks are not known yet.
+func NewBlockPin(createdAt object.Timestamp) BlockPin {
+	return BlockPin{CreatedAt: createdAt, MaxDeadline: createdAt.Add(maxBlockLead)}
 }
 
 // Code implements codec.Message.
-func (h *Hold) Code(c *codec.Coder) {
+func (h *BlockPin) Code(c *codec.Coder) {
 	codec.FormatVersion(c, "hold", holdFormatVersion)
 	codec.Uint(c, &h.CreatedAt)
 	codec.Uint(c, &h.MaxDeadline)
@@ -98,24 +98,24 @@ func (h *Hold) Code(c *codec.Coder) {
 }
 
 // GetAttributes returns the attributes of the hold's object. Unlike content, they never move to a block.
-func (h *Hold) GetAttributes() object.Attributes {
+func (h *BlockPin) GetAttributes() object.Attributes {
 	return object.Attributes{Extended: []object.ExtendedAttribute{{Name: holdAttribute, Value: string(codec.Append(nil, h))}}}
 }
 
-// DecodeHold returns the hold of an object under HoldPrefix.
-func DecodeHold(info *object.Info) (hold Hold, err error) {
-	hold = NewHold(info.Version)
+// DecodeBlockPin returns the hold of an object under HoldPrefix.
+func DecodeBlockPin(info *object.Info) (hold BlockPin, err error) {
+	hold = NewBlockPin(info.Version)
 	if encoded, isSet := info.GetExtended(holdAttribute); isSet {
 		err = codec.Decode([]byte(encoded), &hold)
 	}
 	return hold, err
 }
 
-func (h *Hold) keepsBlock(id object.BlockID) bool {
+func (h *BlockPin) keepsBlock(id object.BlockID) bool {
 	return h.MaxDeadline != 0 && id.Deadline <= h.MaxDeadline || h.Filter.mayContain(id)
 }
 
-func (h *Hold) mergeHold(other *Hold) {
+func (h *BlockPin) mergeHold(other *BlockPin) {
 	h.MaxDeadline, h.Filter.MaxDeadline = max(h.MaxDeadline, other.MaxDeadline), max(h.Filter.MaxDeadline, other.Filter.MaxDeadline)
 	h.Filter.mergeBits(other.Filter.Bits, filterSize)
 }
@@ -134,7 +134,7 @@ func (f *BlockFilter) mergeBits(bits []byte, size int) {
 }
 
 // FoldFilter returns a hold that full disks accept. It keeps the same blocks, and more garbage.
-func (h *Hold) FoldFilter() Hold {
+func (h *BlockPin) FoldFilter() BlockPin {
 	folded := *h
 	folded.Filter.Bits = nil
 	folded.Filter.mergeBits(h.Filter.Bits, foldedFilterSize)
@@ -143,7 +143,7 @@ func (h *Hold) FoldFilter() Hold {
 
 // loadHolds returns the union of the holds that may refer to what was garbage at timestamp. It must run
 // after the scan that found the garbage. A snapshot that still refers to it is older than the scan, and so is its hold.
-func (s *Service) loadHolds(ctx context.Context, timestamp object.Timestamp) (union Hold, _ error) {
+func (s *Service) loadHolds(ctx context.Context, timestamp object.Timestamp) (union BlockPin, _ error) {
 	request := object.ListRequest{Prefix: HoldPrefix, Limit: object.MaxListLimit}
 	for hasMore := true; hasMore; {
 		page, err := s.config.Metadata.List(ctx, request)
@@ -155,7 +155,7 @@ func (s *Service) loadHolds(ctx context.Context, timestamp object.Timestamp) (un
 			if object.IsDirectory(entry.Key) || entry.Version.Add(HoldLifetime) <= page.Timestamp {
 				continue
 			}
-			hold, err := DecodeHold(&entry.Info)
+			hold, err := DecodeBlockPin(&entry.Info)
 			if err != nil {
 				return union, fmt.Errorf("hold %q: %w", entry.Key, err)
 			}

@@ -6,4 +6,4 @@ import (
 	"tierstore.example/tierstore/internal/base/codec/codectest"
 )
 
-func FuzzHold(f *testing.F) { codectest.FuzzMessage(f, NewHold(1)) }
+func FuzzHold(f *testing.F) { codectest.FuzzMessage(f, NewBlockPin(1)) }

@@ -83,7 +83,7 @@ type stepRequest struct {
 	Step      step
 	Partition cluster.Partition
 	// Holds is the garbage that stepSweep keeps.
-	Holds Hold `json:",omitzero"`
+	Holds BlockPin `json:",omitzero"`
 }
 
 type stepReply struct {

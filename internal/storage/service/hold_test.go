@@ -13,7 +13,7 @@ import (
 // A repair that races with a sweep would restore a copy, and DeletedBlocks would count its block twice.
 func TestHoldKeepsOnlyTheBlocksOfItsSnapshot(t *testing.T) {
 	c := startCluster(t, 3, disableReconciliation)
-	putHold := func(name string, hold maintenance.Hold) {
+	putHold := func(name string, hold maintenance.BlockPin) {
 		c.submit(object.Mutation{Kind: object.Put, Key: maintenance.HoldPrefix + name, Attributes: hold.GetAttributes()})
 	}
 	collect := func() int64 {
@@ -23,7 +23,7 @@ func TestHoldKeepsOnlyTheBlocksOfItsSnapshot(t *testing.T) {
 	c.writeBlock(c.nodes[0], 2000)
 	for _, name := range []string{"first", "second"} {
 		extent := object.Extent{Block: c.writeBlock(c.nodes[0], 2000).getID(), Length: 2000}
-		hold := maintenance.Hold{CreatedAt: c.metadata.GetLogTime()}
+		hold := maintenance.BlockPin{CreatedAt: c.metadata.GetLogTime()}
 		require.NoError(t, hold.Filter.AddRecords([]object.KeyedRecord{{Key: name, Record: &object.Record{Value: object.Value{extent}}}}))
 		if name == "second" {
 			hold = hold.FoldFilter()
@@ -31,7 +31,7 @@ func TestHoldKeepsOnlyTheBlocksOfItsSnapshot(t *testing.T) {
 		putHold(name, hold)
 	}
 	// The snapshot of this hold is after the collection's.
-	putHold("later", maintenance.NewHold(c.metadata.GetLogTime().Add(time.Hour)))
+	putHold("later", maintenance.NewBlockPin(c.metadata.GetLogTime().Add(time.Hour)))
 	require.EqualValues(t, 1, collect())
 	c.submit(object.Mutation{Kind: object.Delete, Key: maintenance.HoldPrefix + "first"})
 	require.EqualValues(t, 1, collect())

@@ -28,12 +28,12 @@ import (
 var maxCommitLatencyFlag = flag.Duration("max-commit-latency", 0,
 	"on a quiet machine: fail the rolling upgrade if a booking commit takes longer")
 
-// The next release is the build with the tag rehearsal. It adds a field to four messages,
+// The next release is the build with the tag nextversion. It adds a field to four messages,
 // and has a rule that sets the group of an object under ruleProbePrefix to nextVersion.
 const (
 	currentVersion  = protocol.Newest
 	nextVersion     = currentVersion + 1
-	ruleProbePrefix = "rehearsal/"
+	ruleProbePrefix = "nextversion/"
 )
 
 // Both halves have nodes of every site.
@@ -57,7 +57,7 @@ type upgrade struct {
 
 func startUpgrade(t *testing.T, expectedDuration time.Duration) *upgrade {
 	u := &upgrade{
-		currentBinary: localclustertest.GetBinary(t), nextBinary: localclustertest.GetRehearsalBinary(t),
+		currentBinary: localclustertest.GetBinary(t), nextBinary: localclustertest.GetNextVersionBinary(t),
 		probeVersions: map[string]clientcore.Version{},
 	}
 	u.scenario = startIdleScenario(t, localcluster.Options{NodesPerSite: 3, Mount: true, HasSupervisedMounts: true})
@@ -260,7 +260,7 @@ func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 	}
 	u.reportFailures(start, append(u.selectSessions((*session).isMount), u.failover...))
 	// Two ends of the next release have not settled for the current protocol.
-	u.waitForLogLine(firstHalf[0], `decoded the rehearsal field.*\.message`)
+	u.waitForLogLine(firstHalf[0], `decoded the nextversion field.*\.message`)
 
 	u.checkDowngradeIsRefused(firstHalf[0])
 	u.auditSessions(u.failover)

@@ -21,12 +21,12 @@ func TestSiteOnOldDeviceSnapshotsLosesNoAcknowledgedWrite(t *testing.T) {
 }
 
 // The founders have the state of a new installation. See journal/bug-35-founded-twice.md.
-func TestFoundersWithOldMemberListFoundNoSecondCluster(t *testing.T) {
+func TestInitialMembersWithOldMemberListFoundNoSecondCluster(t *testing.T) {
 	t.Parallel()
 	s := scenario{newSimulator(1, getTrace()), t, 1}
 	s.createCluster(6)
 	s.waitUntilHealed()
-	founders := s.drainFounders()
+	founders := s.drainInitialMembers()
 	s.config.Witnesses = getNodeIDs(founders)
 	s.crashNodes(s.getOtherNodes(founders), untilRemoved)
 	s.wipeDisks(founders, time.Second)

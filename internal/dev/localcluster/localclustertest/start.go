@@ -43,8 +43,8 @@ func buildBinary(suffix, tags string) (string, error) {
 }
 
 var (
-	buildCurrentBinary   = sync.OnceValues(func() (string, error) { return buildBinary("", "") })
-	buildRehearsalBinary = sync.OnceValues(func() (string, error) { return buildBinary("-rehearsal", "rehearsal") })
+	buildCurrentBinary     = sync.OnceValues(func() (string, error) { return buildBinary("", "") })
+	buildNextVersionBinary = sync.OnceValues(func() (string, error) { return buildBinary("-nextversion", "nextversion") })
 )
 
 // GetBinary returns the path of the tierstore executable, which it builds once
@@ -54,10 +54,10 @@ func GetBinary(t testing.TB) string {
 	return requireBinary(t, buildCurrentBinary)
 }
 
-// GetRehearsalBinary is GetBinary for the stand-in for the next release. Its path has the suffix -rehearsal.
-func GetRehearsalBinary(t testing.TB) string {
+// GetNextVersionBinary is GetBinary for the stand-in for the next release. Its path has the suffix -nextversion.
+func GetNextVersionBinary(t testing.TB) string {
 	t.Helper()
-	return requireBinary(t, buildRehearsalBinary)
+	return requireBinary(t, buildNextVersionBinary)
 }
 
 func requireBinary(t testing.TB, build func() (string, error)) string {

@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// drainFounders moves every role from the nine founders to spares, and returns the founders.
-func (s scenario) drainFounders() []*node {
+// drainInitialMembers moves every role from the nine founders to spares, and returns the founders.
+func (s scenario) drainInitialMembers() []*node {
 	s.checkCommits(s.nodes)
 	var founders []*node
 	for _, id := range s.getNewestMap().Voters {
@@ -25,38 +25,38 @@ func (s scenario) drainFounders() []*node {
 // All nine founders get empty disks while spares vote, and start first after a full stop.
 func TestClusterIsFoundedOnce(t *testing.T) {
 	runScenario(t, 1, 6, nil, func(s scenario) {
-		founders := s.drainFounders()
+		founders := s.drainInitialMembers()
 		s.wipeDisks(founders, time.Second)
 		s.runFor(3 * time.Second)
 		s.crashNodes(s.getOtherNodes(founders), untilRemoved)
 		s.crashNodes(founders, time.Second)
 		s.runFor(4 * time.Second)
-		foundingCount := s.counts["log: founding the cluster"]
-		s.require(foundingCount == 1, "the cluster was founded %d times", foundingCount)
+		bootstrapCount := s.counts["log: founding the cluster"]
+		s.require(bootstrapCount == 1, "the cluster was founded %d times", bootstrapCount)
 	})
 }
 
 // The founders have never reached the cluster on their new disks, and only their configuration names its other nodes.
-func TestFoundingWaitsForEveryListedMetadataNode(t *testing.T) {
+func TestBootstrapWaitsForEveryListedMetadataNode(t *testing.T) {
 	runScenario(t, 1, 6, nil, func(s scenario) {
-		founders := s.drainFounders()
+		founders := s.drainInitialMembers()
 		s.crashNodes(s.getOtherNodes(founders), untilRemoved)
 		s.wipeDisks(founders, time.Second)
 		s.runFor(4 * time.Second)
-		foundingCount := s.counts["log: founding the cluster"]
-		s.require(foundingCount == 1, "the cluster was founded %d times", foundingCount)
+		bootstrapCount := s.counts["log: founding the cluster"]
+		s.require(bootstrapCount == 1, "the cluster was founded %d times", bootstrapCount)
 	})
 }
 
 // The founders' member list precedes the spares, so they have no address at which to answer them.
-func TestUnlistedNodeOfExistingClusterPreventsFounding(t *testing.T) {
+func TestUnlistedNodeOfExistingClusterPreventsBootstrap(t *testing.T) {
 	runScenario(t, 1, 6, nil, func(s scenario) {
-		founders := s.drainFounders()
+		founders := s.drainInitialMembers()
 		s.config.Witnesses = getNodeIDs(founders)
 		s.changeLinks(founders, s.getOtherNodes(founders), untilRemoved, cutLink)
 		s.wipeDisks(founders, time.Second)
 		s.runFor(4 * time.Second)
-		foundingCount := s.counts["log: founding the cluster"]
-		s.require(foundingCount == 1, "the cluster was founded %d times", foundingCount)
+		bootstrapCount := s.counts["log: founding the cluster"]
+		s.require(bootstrapCount == 1, "the cluster was founded %d times", bootstrapCount)
 	})
 }

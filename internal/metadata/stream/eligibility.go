@@ -6,8 +6,8 @@ import (
 	"tierstore.example/tierstore/internal/base/codec"
 )
 
-// Standing is what a voter can do in an election, given the peers that answer it.
-type Standing struct {
+// ElectionEligibility is what a voter can do in an election, given the peers that answer it.
+type ElectionEligibility struct {
 	// CanVote says that at most a grace period keeps the voter from voting.
 	CanVote bool
 	// CanWin says that a quorum can vote and has no better log.
@@ -17,16 +17,16 @@ type Standing struct {
 }
 
 // Code implements codec.Message.
-func (s *Standing) Code(c *codec.Coder) {
+func (s *ElectionEligibility) Code(c *codec.Coder) {
 	codec.Bool(c, &s.CanVote)
 	codec.Bool(c, &s.CanWin)
 	codec.Bool(c, &s.IsCopied)
 }
 
-// GetStanding returns the voter's standing as of the last Tick.
-func (g *Group) GetStanding() Standing {
+// GetElectionEligibility returns the voter's eligibility as of the last Tick.
+func (g *Group) GetElectionEligibility() ElectionEligibility {
 	e, base := &g.election, g.GetBase()
-	return Standing{
+	return ElectionEligibility{
 		IsCopied: g.isUnverifiedCopy(),
 		CanVote:  g.hasWitnesses() && (e.isTrusted || g.IsCaughtUp() || len(e.Peers)+1 >= Quorum),
 		CanWin:   g.hasWitnesses() && !e.IsIsolated && g.IsVoter() && g.hasSupport(base.Voters) && (len(base.OutgoingVoters) == 0 || g.hasSupport(base.OutgoingVoters)),

@@ -24,9 +24,9 @@ func (t Tuning) FitPartitions(initialMembers *cluster.Map) Tuning {
 	return t
 }
 
-// getFoundingLogTime returns the first log time of a cluster that is founded at wallTime. It follows the wall clock, so
+// getBootstrapLogTime returns the first log time of a cluster that is founded at wallTime. It follows the wall clock, so
 // that the cluster does not repeat the versions of a predecessor, by which running clients validate their caches.
-func getFoundingLogTime(wallTime time.Time) time.Duration {
+func getBootstrapLogTime(wallTime time.Time) time.Duration {
 	// A wrong clock must leave decades until a version overflows an int64.
 	const period = 20 * 365 * 24 * time.Hour
 	return wallTime.Sub(time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)).Abs() % period

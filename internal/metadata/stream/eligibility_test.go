@@ -12,7 +12,7 @@ func TestH20BetterLogCountsEvenIfItCannotWin(t *testing.T) {
 	n.startVoter(1, n.copyDisk(1))
 	restarted, last := n.groups[1], n.groups[1].GetLast()
 	for _, canWin := range []bool{true, false} {
-		peers := []Peer{{ID: 2, Last: wal.Position{Index: last.Index + 1, Term: last.Term}, Standing: Standing{CanWin: canWin}}}
+		peers := []Peer{{ID: 2, Last: wal.Position{Index: last.Index + 1, Term: last.Term}, ElectionEligibility: ElectionEligibility{CanWin: canWin}}}
 		for _, id := range allVoters[2:6] {
 			peers = append(peers, Peer{ID: id, Last: last})
 		}
@@ -34,10 +34,10 @@ func TestH21ReplacedVoterGivesNoQuorumToWinWith(t *testing.T) {
 	for fourthPeer, expected := range map[uint64]bool{6: true, 10: false} {
 		var peers []Peer
 		for _, id := range []uint64{3, 4, 5, fourthPeer} {
-			peers = append(peers, Peer{ID: id, Last: voter.GetLast(), Standing: Standing{CanVote: true}})
+			peers = append(peers, Peer{ID: id, Last: voter.GetLast(), ElectionEligibility: ElectionEligibility{CanVote: true}})
 		}
 		voter.Tick(n.now, PeerView{Peers: peers})
-		if actual := voter.GetStanding().CanWin; actual != expected {
+		if actual := voter.GetElectionEligibility().CanWin; actual != expected {
 			t.Errorf("CanWin with the peers 3, 4, 5 and %d = %t, expected %t", fourthPeer, actual, expected)
 		}
 	}

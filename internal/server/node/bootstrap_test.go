@@ -10,7 +10,7 @@ import (
 )
 
 // Each site has one storage node from the first founding, and one that was added later.
-func TestRunningStorageNodesJoinNewFounding(t *testing.T) {
+func TestRunningStorageNodesJoinNewBootstrap(t *testing.T) {
 	c := localclustertest.Start(t, localcluster.Options{NodesPerSite: 4})
 	require.NoError(t, c.Reconfigure(localclustertest.GetBinary(t), localcluster.Options{NodesPerSite: 5}))
 	require.NoError(t, c.Up(t.Context()))

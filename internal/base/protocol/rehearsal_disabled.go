@@ -1,5 +1,0 @@
-//go:build !rehearsal
-
-package protocol
-
-const rehearsalOffset = 0
