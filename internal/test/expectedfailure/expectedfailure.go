@@ -18,7 +18,7 @@ type Reporter interface {
 }
 
 // Run calls check, which asserts the correct behavior on the TestingT that it receives, and
-// fails t if every assertion holds. issue names the entry in the README's known issues.
+// fails t if every assertion holds. issue names the entry in docs/known-issues.md.
 // The setup belongs outside check, so that its failure still fails t.
 func Run(t Reporter, issue string, check func(t require.TestingT)) {
 	t.Helper()
@@ -27,7 +27,7 @@ func Run(t Reporter, issue string, check func(t require.TestingT)) {
 	group.Go(func() { check(&recorder) })
 	group.Wait()
 	if len(recorder.messages) == 0 {
-		t.Errorf("known issue %q no longer fails: make this an ordinary test and remove the issue from README.md", issue)
+		t.Errorf("known issue %q no longer fails: make this an ordinary test and remove the issue from docs/known-issues.md", issue)
 		return
 	}
 	t.Logf("known issue %q fails as expected:\n%s", issue, strings.Join(recorder.messages, "\n"))
