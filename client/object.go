@@ -3,6 +3,7 @@ package client
 import (
 	"time"
 
+	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/clientcore"
 )
 
@@ -68,6 +69,7 @@ type Attributes struct {
 	AccessTime, ModifyTime, ChangeTime int64
 	// Extended is sorted by name in the result of a read.
 	Extended []ExtendedAttribute
+	fields   codec.Fields
 }
 
 // GetExtended returns the value of the extended attribute name, and whether it exists.
@@ -85,6 +87,7 @@ type Info struct {
 	// FileID identifies the file across in-place writes and renames.
 	FileID uint64
 	Size   int64
+	fields codec.Fields
 	Attributes
 }
 

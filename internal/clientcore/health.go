@@ -123,7 +123,7 @@ func (p *pool) startProbe(e *endpoint) {
 			e.roundTrip.Store(int64(time.Since(start)))
 			p.setReserved(e, hello.IsReserved)
 			p.setHomes(e.Site, &hello, e.requests.HasSlowLink())
-			p.setLogTime(hello.LogTime)
+			p.observeCluster(&hello)
 		}
 		if e.isHealthy() && wasConnected {
 			p.adjustBacklog(e, time.Since(start))
@@ -298,7 +298,7 @@ func (p *pool) sendHello(ctx context.Context) (hello clientwire.HelloReply, err 
 	var request clientwire.HelloRequest
 	err = p.invoke(ctx, &call{method: transport.MethodClientHello, request: &request, reply: &hello})
 	if err == nil {
-		p.setLogTime(hello.LogTime)
+		p.observeCluster(&hello)
 	}
 	return hello, err
 }

@@ -144,6 +144,8 @@ type pool struct {
 	waitingCount atomic.Int64
 	budget       admission.RetryBudget
 	clock        atomic.Pointer[logClock]
+	// clusterVersion is the highest HelloReply.ClusterVersion.
+	clusterVersion atomic.Uint32
 
 	// mutex serializes changes of health, of nodes and of route.
 	mutex   sync.Mutex

@@ -31,6 +31,8 @@ type Coder struct {
 	err      error
 	// version selects the fields of an encoding.
 	version protocol.Version
+	// omitsFields leaves out every Fields list, for a reader from before protocol.V5.
+	omitsFields bool
 	// memoryLimit, unless it is zero, bounds memorySize: the bytes of the decoded slices.
 	memoryLimit, memorySize uint64
 }
@@ -47,15 +49,17 @@ func runCoder(initial Coder, message Message) ([]byte, error) {
 	return buffer, err
 }
 
-// Append appends the encoding of message to destination, in a form that the previous release decodes.
+// Append appends the encoding of message to destination, in a form that every node of the cluster decodes.
+// It omits what Includes guards, and keeps every Fields list, which only a finalized cluster admits.
 func Append(destination []byte, message Message) []byte {
-	return AppendVersion(destination, message, protocol.Oldest)
+	buffer, _ := runCoder(Coder{buffer: destination, version: protocol.Oldest}, message)
+	return buffer
 }
 
-// AppendVersion is Append with the fields through version. For bytes that are stored,
+// AppendVersion is Append for a reader that supports version. For bytes that are stored,
 // relayed or forwarded, version must not exceed the cluster version.
 func AppendVersion(destination []byte, message Message, version protocol.Version) []byte {
-	buffer, _ := runCoder(Coder{buffer: destination, version: max(version, protocol.Oldest)}, message)
+	buffer, _ := runCoder(Coder{buffer: destination, version: max(version, protocol.Oldest), omitsFields: version < protocol.V5}, message)
 	return buffer
 }
 

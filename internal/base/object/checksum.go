@@ -5,6 +5,8 @@ import (
 	"math/bits"
 
 	"github.com/zeebo/xxh3"
+
+	"tierstore.example/tierstore/internal/base/codec"
 )
 
 // ErrMemoryDamaged means that bytes in this process's memory no longer match their checksum (I9).
@@ -18,6 +20,14 @@ func mixWords(checksum uint64, words ...uint64) uint64 {
 	return checksum
 }
 
+// mixFields leaves checksum unchanged for an empty list, as stores from before protocol.V5 expect.
+func mixFields(checksum uint64, fields codec.Fields) uint64 {
+	if fields == "" {
+		return checksum
+	}
+	return mixWords(checksum, xxh3.HashString(string(fields)))
+}
+
 func (v Value) computeChecksum() uint64 {
 	checksum := uint64(len(v))
 	for index := range v {
@@ -26,6 +36,7 @@ func (v Value) computeChecksum() uint64 {
 			checksum = mixWords(checksum, uint64(extent.Length), xxh3.Hash(extent.Data))
 		case extent.IsStored():
 			checksum = mixWords(checksum, uint64(extent.Length), uint64(extent.Block.Deadline), extent.Block.Random, uint64(extent.Offset))
+			checksum = mixFields(checksum, extent.Fields)
 		default:
 			checksum = mixWords(checksum, uint64(extent.Length))
 		}
@@ -41,6 +52,7 @@ func (r *Record) ComputeChecksum() uint64 {
 	}
 	checksum := mixWords(r.Value.computeChecksum(), uint64(r.Version), uint64(r.Generation), r.FileID, uint64(r.Size), uint64(r.Revision),
 		uint64(r.Mode), uint64(r.UID), uint64(r.GID), uint64(r.AccessTime), uint64(r.ModifyTime), uint64(r.ChangeTime))
+	checksum = mixFields(mixFields(checksum, r.Fields), r.Attributes.Fields)
 	for index := range r.Extended {
 		checksum = mixWords(checksum, xxh3.HashString(r.Extended[index].Name), xxh3.HashString(r.Extended[index].Value))
 	}

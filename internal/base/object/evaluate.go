@@ -269,6 +269,7 @@ func (e *evaluation) applyMutation(index int) Status {
 	if status != StatusApplied {
 		return status
 	}
+	e.updateContentHistory(&record, previous, mutation)
 	record.Merge(&mutation.Attributes, mutation.Mask)
 	e.applyNextVersionRule(mutation.Key, &record)
 	if e.isTooLarge(&record, previous, mutation.Mask) {

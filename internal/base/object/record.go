@@ -31,10 +31,13 @@ type Attributes struct {
 	AccessTime, ModifyTime, ChangeTime int64
 	// Extended is sorted by name in a record.
 	Extended []ExtendedAttribute
+	// Fields, in a mutation, replace those with the same tags.
+	Fields codec.Fields
 }
 
 // Code implements codec.Message.
 func (a *Attributes) Code(c *codec.Coder) {
+	a.Fields.Code(c)
 	codec.Uint(c, &a.Mode)
 	codec.Uint(c, &a.UID)
 	codec.Uint(c, &a.GID)
@@ -120,6 +123,9 @@ func (a *Attributes) Merge(changes *Attributes, mask AttributeMask) {
 	if len(changes.Extended) > 0 {
 		a.mergeExtended(changes.Extended)
 	}
+	for tag, value := range changes.Fields.All() {
+		a.Fields = a.Fields.With(tag, value)
+	}
 }
 
 func compareNames(a, b ExtendedAttribute) int { return strings.Compare(a.Name, b.Name) }
@@ -159,11 +165,14 @@ type Info struct {
 	// FileID identifies the file across in-place writes and renames.
 	FileID uint64
 	Size   int64
+	// Fields holds what executors record about the version. It hides the Fields of Attributes.
+	Fields codec.Fields
 	Attributes
 }
 
 // Code implements codec.Message.
 func (i *Info) Code(c *codec.Coder) {
+	i.Fields.Code(c)
 	codec.Uint(c, &i.Version)
 	codec.Uint(c, &i.Generation)
 	codec.Fixed64(c, &i.FileID)
@@ -258,6 +267,7 @@ func (r *Record) GetMemorySize() int {
 		return recordOverhead
 	}
 	size := recordOverhead + r.Value.getMemorySize() + attributeOverhead*len(r.Extended) + r.GetExtendedSize()
+	size += len(r.Fields) + len(r.Attributes.Fields)
 	if r.Tree != nil && r.Tree.revision == r.Revision {
 		size += r.Tree.addedSize
 	}

@@ -134,10 +134,13 @@ type Mutation struct {
 	// condition guards, so the deadlines of its blocks do not apply.
 	ReusesBlocks bool
 	Digest       []byte
+	// Fields holds the arguments that protocol.V5 and later versions added.
+	Fields codec.Fields
 }
 
 // Code implements codec.Message.
 func (m *Mutation) Code(c *codec.Coder) {
+	m.Fields.Code(c)
 	codec.Uint(c, &m.Kind)
 	codec.String(c, &m.Key)
 	codec.Int(c, &m.Number)

@@ -15,7 +15,7 @@ const (
 	maxPageInlineSize = 16 << 10
 
 	// The heap bytes of an ExtentTree with its Page, of an Extent and of a pointer.
-	nodeOverhead, extentOverhead, pointerSize = 128, 56, 8
+	nodeOverhead, extentOverhead, pointerSize = 128, 72, 8
 )
 
 // ExtentTree is content as a copy-on-write B-tree of extents. A change copies one path,

@@ -37,6 +37,8 @@ type Extent struct {
 	// Block and Offset locate a stored extent.
 	Block  BlockID
 	Offset int64
+	// Fields describes a stored extent, and every part of it.
+	Fields codec.Fields
 }
 
 // IsInline reports whether the extent carries its bytes.
@@ -60,6 +62,7 @@ func (e *Extent) clip(start, end int64) Extent {
 
 // Code implements codec.Message.
 func (e *Extent) Code(c *codec.Coder) {
+	e.Fields.Code(c)
 	codec.Bytes(c, &e.Data)
 	if len(e.Data) > 0 {
 		if c.IsDecoding() {

@@ -16,6 +16,7 @@ import (
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/object/objecttest"
+	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/rpc/clientconfig"
 	"tierstore.example/tierstore/internal/rpc/security"
@@ -25,6 +26,8 @@ import (
 
 // Options configures a Cluster.
 type Options struct {
+	// ClusterVersion is protocol.Newest by default.
+	ClusterVersion protocol.Version
 	// NodesPerSite defaults to 1. Node indexes count from zero, site by site.
 	NodesPerSite int
 	// CommitDelay is the time between a transaction's application and its reply.
@@ -69,6 +72,7 @@ func (c *Cluster) startServer(index int) {
 	if c.options.WrapMetadata != nil {
 		metadata = c.options.WrapMetadata(index, metadata)
 	}
+	c.network.GetNetwork(id).RaiseClusterVersion(cmp.Or(c.options.ClusterVersion, protocol.Newest))
 	var err error
 	n.server, err = objectserver.New(objectserver.Config{
 		Self: id, Network: c.network.GetNetwork(id), Metadata: blockingSubmitter{metadata}, Cluster: &c.maps, IsServing: n.isServing,

@@ -17,6 +17,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/protocol"
 )
 
 const (
@@ -91,7 +92,7 @@ func (r *record) Code(c *codec.Coder) {
 }
 
 func writeRecord(output io.Writer, r *record) error {
-	encoded := codec.Append(make([]byte, 4), r)
+	encoded := codec.AppendVersion(make([]byte, 4), r, protocol.First) // The format has no tagged fields.
 	binary.LittleEndian.PutUint32(encoded, uint32(len(encoded)-4))
 	_, err := output.Write(binary.LittleEndian.AppendUint64(encoded, xxh3.Hash(encoded[4:])))
 	return err

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
@@ -37,7 +38,8 @@ func (c channel) sendMessage(message codec.Message) error { return c.sendLargeMe
 
 // sendLargeMessage allocates expectedSize bytes at once.
 func (c channel) sendLargeMessage(message codec.Message, expectedSize int64) error {
-	frame := codec.Append(make([]byte, 8, 8+expectedSize), message)
+	// The receiver may be a release that knows no tagged fields.
+	frame := codec.AppendVersion(make([]byte, 8, 8+expectedSize), message, protocol.First)
 	binary.LittleEndian.PutUint64(frame, uint64(len(frame)-8))
 	_, err := c.Write(frame)
 	return err

@@ -56,7 +56,11 @@ func (r *Router) newSubmit(transaction *object.Transaction) (*pendingSubmit, err
 	if err := transaction.CheckAdmission(); err != nil {
 		return nil, err
 	}
-	encoded := codec.Append(nil, transaction)
+	clusterVersion := r.config.Network.GetClusterVersion()
+	if err := transaction.CheckClusterVersion(clusterVersion); err != nil {
+		return nil, err
+	}
+	encoded := codec.AppendVersion(nil, transaction, clusterVersion)
 	if len(encoded) > object.MaxTransactionSize {
 		return nil, fmt.Errorf("transaction has %d bytes, limit %d: %w", len(encoded), object.MaxTransactionSize, object.ErrTooLarge)
 	}

@@ -25,6 +25,7 @@ func (m *Mutation) Code(c *codec.Coder) {
 func (m *Mutation) Resolve(value object.Value) object.Mutation {
 	resolved := m.Mutation
 	resolved.Value, resolved.ReusesBlocks, resolved.Digest = value, false, nil
+	resolved.DropContentHistory()
 	return resolved
 }
 

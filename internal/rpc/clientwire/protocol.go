@@ -7,6 +7,7 @@ import (
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/protocol"
 )
 
 // Limits of the protocol.
@@ -79,6 +80,8 @@ type HelloReply struct {
 	Homes [][]uint64
 	// Nodes is set if it is newer than the request's KnownNodes and differs from it.
 	Nodes *NodeList
+	// ClusterVersion is zero in the reply of a node from before protocol.V5.
+	ClusterVersion protocol.Version
 }
 
 // Code implements codec.Message.
@@ -92,6 +95,9 @@ func (r *HelloReply) Code(c *codec.Coder) {
 	codec.Uint(c, &r.HomesHash)
 	codec.Slice(c, &r.Homes, func(c *codec.Coder, group *[]uint64) { codec.Slice(c, group, codec.Uint) })
 	codec.Optional(c, &r.Nodes)
+	if c.Includes(protocol.V5) {
+		codec.Uint(c, &r.ClusterVersion)
+	}
 }
 
 // SnapshotReply names a snapshot that covers every result seen so far.

@@ -146,6 +146,7 @@ func (c *fileCall) putRemovedFile(
 		Attributes: record.Attributes, Mask: object.SetAccessTime | object.SetModifyTime,
 		FileID: record.FileID, Generation: record.Generation,
 	}
+	c.server.keepContentHistory(&put, record)
 	changes := []object.ExtendedAttribute{c.getHold(), {Name: object.ReservationAttribute, Remove: true}}
 	put.Attributes.Merge(&object.Attributes{Extended: changes}, 0)
 	moveKey := clientwire.GetFileIDKey(clientwire.FileMovePrefix, movePrefix, record.FileID)

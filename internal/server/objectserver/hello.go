@@ -24,6 +24,7 @@ func (s *Server) handleHello(request *transport.Request) {
 	}
 	s.addRoutingHints(&reply, hello.HomesHash)
 	reply.Nodes = s.getNewerNodeList(hello.KnownNodes)
+	reply.ClusterVersion = s.config.Network.GetClusterVersion()
 	request.Reply(&reply)
 }
 

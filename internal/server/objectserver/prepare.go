@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 )
 
@@ -143,6 +144,9 @@ func (s *Server) resolveMutation(
 			}
 			resolved.Value = append(resolved.Value, extents...)
 			resolved.ReusesBlocks = true
+			if len(mutation.Value) == 1 {
+				s.keepContentHistory(&resolved, sources.records[segment.Source.Key])
+			}
 		}
 		if len(resolved.Value) > object.MaxExtentCount {
 			return resolved, fmt.Errorf("value has more than %d extents: %w", object.MaxExtentCount, object.ErrTooLarge)
@@ -154,6 +158,14 @@ func (s *Server) resolveMutation(
 		return resolved, fmt.Errorf("upload is past its deadline: %w", object.ErrExpired)
 	}
 	return resolved, nil
+}
+
+// keepContentHistory gives mutation, which copies from source alone, the history of source if it moves all of it.
+func (s *Server) keepContentHistory(mutation *object.Mutation, source *object.Record) {
+	isMove := mutation.Kind == object.Put && mutation.Generation == source.Generation && mutation.Value.GetSize() == source.Size
+	if isMove && s.config.Network.GetClusterVersion() >= protocol.V5 {
+		mutation.KeepContentHistory(&source.Info)
+	}
 }
 
 // spillInlineBytes moves copied inline bytes to blocks if they would overfill

@@ -13,6 +13,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/protocol"
 )
 
 // SnapshotRetention is the log time for which a snapshot stays readable.
@@ -163,6 +164,7 @@ func (m *Metadata) Submit(_ context.Context, submitted *object.Transaction) (obj
 	if outcome, isDecided := m.outcomes[transaction.ID]; isDecided {
 		return outcome, nil
 	}
+	transaction.ClusterVersion = protocol.Newest
 	outcome, writes := object.Evaluate(transaction, version, state{m})
 	if outcome.Status != object.StatusStale {
 		m.outcomes[transaction.ID] = outcome

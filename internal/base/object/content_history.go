@@ -1,0 +1,107 @@
+package object
+
+import (
+	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/base/protocol"
+)
+
+// ContentHistory says how an object's content last changed. A writer that knows an earlier version
+// learns from it what others have done since, without comparing bytes. A move keeps it,
+// unless the object is empty.
+//
+// Invariant: Generation <= OverwriteVersion <= ChangeVersion <= Version.
+type ContentHistory struct {
+	// ChangeVersion is the version of the last change of the content.
+	ChangeVersion Timestamp
+	// OverwriteVersion is the version of the last such change that was not an Append.
+	OverwriteVersion Timestamp
+	// SizeBeforeAppends is the size after that change. All later bytes were appended.
+	SizeBeforeAppends int64
+	// UnknownThrough, unless it is zero, is a version through which the changes were not recorded.
+	// The other fields then describe that version as one that overwrote the content in place.
+	UnknownThrough Timestamp
+}
+
+// Code implements codec.Message.
+func (h *ContentHistory) Code(c *codec.Coder) {
+	codec.Uint(c, &h.ChangeVersion)
+	appendDuration := h.ChangeVersion - h.OverwriteVersion
+	codec.Uint(c, &appendDuration)
+	if c.IsDecoding() {
+		h.OverwriteVersion = h.ChangeVersion - appendDuration
+	}
+	codec.Int(c, &h.SizeBeforeAppends)
+	codec.Uint(c, &h.UnknownThrough)
+}
+
+func (h ContentHistory) storeIn(fields codec.Fields) codec.Fields {
+	return fields.With(tagContentHistory, string(codec.Append(make([]byte, 0, 32), &h)))
+}
+
+func findContentHistory(fields codec.Fields) (history ContentHistory, isFound bool) {
+	encoded := fields.Get(tagContentHistory)
+	return history, encoded != "" && codec.Decode([]byte(encoded), &history) == nil
+}
+
+func newOverwriteHistory(info *Info) ContentHistory {
+	return ContentHistory{ChangeVersion: info.Version, OverwriteVersion: info.Version, SizeBeforeAppends: info.Size}
+}
+
+// GetContentHistory returns false, with UnknownThrough set, for a version that a change in place or a move
+// made before cluster version 5. The Info must be as a node returned it.
+func (i *Info) GetContentHistory() (ContentHistory, bool) {
+	if i.Fields != "" {
+		if history, isFound := findContentHistory(i.Fields); isFound {
+			return history, true
+		}
+	}
+	// An object that was only put needs no field.
+	history := newOverwriteHistory(i)
+	if i.Version != i.Generation {
+		history.UnknownThrough = i.Version
+	}
+	return history, history.UnknownThrough == 0
+}
+
+// KeepContentHistory makes m, the Put of a move, give its object the history of source.
+func (m *Mutation) KeepContentHistory(source *Info) {
+	history, _ := source.GetContentHistory()
+	m.Fields = history.storeIn(m.Fields)
+}
+
+// DropContentHistory undoes KeepContentHistory.
+func (m *Mutation) DropContentHistory() {
+	if m.Fields != "" {
+		m.Fields = m.Fields.With(tagContentHistory, "")
+	}
+}
+
+// updateContentHistory sets the history of record, which mutation has made from previous.
+func (e *evaluation) updateContentHistory(record, previous *Record, mutation *Mutation) {
+	if e.transaction.ClusterVersion < protocol.V5 {
+		return
+	}
+	history := newOverwriteHistory(&record.Info)
+	switch {
+	case mutation.Kind == Put && mutation.Generation != 0:
+		moved, isFound := findContentHistory(mutation.Fields)
+		if isFound {
+			history = moved
+		} else {
+			history.UnknownThrough = e.version
+		}
+	case mutation.Kind == Append && previous == nil:
+		history.SizeBeforeAppends = 0
+	case mutation.Kind == Append:
+		history, _ = previous.GetContentHistory()
+		history.ChangeVersion = e.version
+	case mutation.Kind == SetAttributes:
+		history, _ = previous.GetContentHistory()
+	default:
+	}
+	if record.Generation != e.version || history != newOverwriteHistory(&record.Info) {
+		record.Fields = history.storeIn(record.Fields)
+	} else if record.Fields != "" {
+		record.Fields = record.Fields.With(tagContentHistory, "")
+	}
+}

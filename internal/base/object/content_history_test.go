@@ -1,0 +1,93 @@
+package object_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tierstore.example/tierstore/internal/base/codec/codectest"
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/protocol"
+)
+
+// historyState holds one key, whose versions count from 1.
+type historyState struct {
+	record  *object.Record
+	version object.Timestamp
+}
+
+func (*historyState) OwnsKey(string) bool                           { return true }
+func (s *historyState) GetRecord(string) *object.Record             { return s.record }
+func (*historyState) IsPrefixChanged(string, object.Timestamp) bool { return false }
+
+func (s *historyState) applyMutation(t *testing.T, clusterVersion protocol.Version, mutation object.Mutation) {
+	t.Helper()
+	s.version++
+	mutation.Key = "key"
+	outcome, writes := object.Evaluate(&object.Transaction{ClusterVersion: clusterVersion, Mutations: []object.Mutation{mutation}}, s.version, s)
+	require.Equal(t, object.StatusApplied, outcome.Status)
+	s.record = writes[0].Record
+}
+
+func (s *historyState) requireHistory(t *testing.T, expected object.ContentHistory) {
+	t.Helper()
+	actual, isRecorded := s.record.GetContentHistory()
+	require.True(t, isRecorded)
+	require.Equal(t, expected, actual)
+}
+
+var twoBytes = object.NewInlineValue([]byte("ab"))
+
+func TestContentHistoryFollowsEachKindOfChange(t *testing.T) {
+	var state historyState
+	for _, step := range []struct {
+		mutation             object.Mutation
+		changed, overwritten object.Timestamp
+		sizeBeforeAppends    int64
+	}{
+		{object.Mutation{Kind: object.Append, Value: twoBytes}, 1, 1, 0},
+		{object.Mutation{Kind: object.Put, Value: twoBytes}, 2, 2, 2},
+		{object.Mutation{Kind: object.SetAttributes}, 2, 2, 2},
+		{object.Mutation{Kind: object.Append, Value: twoBytes}, 4, 2, 2},
+		{object.Mutation{Kind: object.Append, Value: twoBytes}, 5, 2, 2},
+		{object.Mutation{Kind: object.Patch, Number: 6, Value: twoBytes}, 6, 6, 8},
+		{object.Mutation{Kind: object.Truncate}, 7, 7, 0},
+		{object.Mutation{Kind: object.Add, Number: 100}, 8, 8, 3},
+		{object.Mutation{Kind: object.Append, Value: twoBytes}, 9, 8, 3},
+		{object.Mutation{Kind: object.Put, Overwrite: object.KeepAttributes, Value: twoBytes}, 10, 10, 2},
+	} {
+		state.applyMutation(t, protocol.V5, step.mutation)
+		state.requireHistory(t, object.ContentHistory{
+			ChangeVersion: step.changed, OverwriteVersion: step.overwritten, SizeBeforeAppends: step.sizeBeforeAppends,
+		})
+	}
+	require.Empty(t, state.record.Fields, "a put needs no field")
+}
+
+func TestContentHistoryMarksChangesBeforeFinalization(t *testing.T) {
+	var state historyState
+	state.applyMutation(t, protocol.First, object.Mutation{Kind: object.Put, Value: twoBytes})
+	state.applyMutation(t, protocol.First, object.Mutation{Kind: object.Append, Value: twoBytes})
+	require.Empty(t, state.record.Fields)
+	_, isRecorded := state.record.GetContentHistory()
+	require.False(t, isRecorded)
+	state.applyMutation(t, protocol.V5, object.Mutation{Kind: object.Append, Value: twoBytes})
+	state.requireHistory(t, object.ContentHistory{ChangeVersion: 3, OverwriteVersion: 2, SizeBeforeAppends: 4, UnknownThrough: 2})
+}
+
+func TestMoveKeepsContentHistoryOrMarksItUnknown(t *testing.T) {
+	var state historyState
+	state.applyMutation(t, protocol.V5, object.Mutation{Kind: object.Put, Value: twoBytes})
+	state.applyMutation(t, protocol.V5, object.Mutation{Kind: object.Append, Value: twoBytes})
+	move := object.Mutation{Kind: object.Put, Value: state.record.Value, Generation: state.record.Generation}
+	move.KeepContentHistory(&state.record.Info)
+	state.applyMutation(t, protocol.V5, move)
+	state.requireHistory(t, object.ContentHistory{ChangeVersion: 2, OverwriteVersion: 1, SizeBeforeAppends: 2})
+	move.DropContentHistory()
+	state.applyMutation(t, protocol.V5, move)
+	state.requireHistory(t, object.ContentHistory{ChangeVersion: 4, OverwriteVersion: 4, SizeBeforeAppends: 4, UnknownThrough: 4})
+}
+
+func FuzzContentHistory(f *testing.F) {
+	codectest.FuzzMessage(f, object.ContentHistory{ChangeVersion: 9, OverwriteVersion: 7, SizeBeforeAppends: 3})
+}
