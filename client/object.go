@@ -69,7 +69,7 @@ type Attributes struct {
 	AccessTime, ModifyTime, ChangeTime int64
 	// Extended is sorted by name in the result of a read.
 	Extended []ExtendedAttribute
-	fields   codec.Fields
+	fields   codec.Fields //nolint:unused // The type that convert makes of this one uses it.
 }
 
 // GetExtended returns the value of the extended attribute name, and whether it exists.
@@ -87,7 +87,7 @@ type Info struct {
 	// FileID identifies the file across in-place writes and renames.
 	FileID uint64
 	Size   int64
-	fields codec.Fields
+	fields codec.Fields //nolint:unused // The type that convert makes of this one uses it.
 	Attributes
 }
 
