@@ -3,6 +3,8 @@
 # the binary archive, the source archive, a git URL, and a module that imports the client.
 set -euo pipefail
 repository=$(cd "$(dirname "$0")/.." && pwd)
+# Release archives are made from a commit, which a source archive does not have.
+git -C "$repository" rev-parse --quiet --verify HEAD >/dev/null 2>&1 || exit 0
 directory=$(mktemp -d)
 trap '[[ ! -d $directory/cluster ]] || tierstore dev down --dir "$directory/cluster"; rm -rf "$directory"' EXIT
 cd "$directory"

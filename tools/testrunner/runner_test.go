@@ -1,0 +1,71 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestEachTestIsInOneShard(t *testing.T) {
+	tests := []string{"TestA", "TestAB", "TestB", "FuzzA", "Example"}
+	for shardCount := 1; shardCount <= len(tests)+1; shardCount++ {
+		for _, test := range tests {
+			matchCount := 0
+			for _, pattern := range divideTests(tests, shardCount) {
+				if regexp.MustCompile(pattern).MatchString(test) {
+					matchCount++
+				}
+			}
+			require.Equal(t, 1, matchCount, "%s in %d shards", test, shardCount)
+		}
+	}
+}
+
+func TestJobsShareNoCPU(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cpus := []int{0, 1, 2, 5, 6, 7}
+		var jobs, finished []*job
+		for index := range 40 {
+			jobs = append(jobs, &job{name: fmt.Sprint(index), cpuCount: []int{4, 1, allCPUs, 2}[index%4]})
+		}
+		var isBusy [8]atomic.Bool
+		scheduleJobs(jobs, cpus, func(j *job, assigned []int) *report {
+			assert.Len(t, assigned, min(j.cpuCount, len(cpus)))
+			for _, cpu := range assigned {
+				assert.False(t, isBusy[cpu].Swap(true), "CPU %d of job %s", cpu, j.name)
+				defer isBusy[cpu].Store(false)
+			}
+			time.Sleep(time.Duration(len(j.name)+len(assigned)) * time.Second)
+			return nil
+		}, func(j *job, _ *report) { finished = append(finished, j) })
+		require.ElementsMatch(t, jobs, finished)
+	})
+}
+
+func TestReportKeepsEveryKindOfFailure(t *testing.T) {
+	const passed = `{"Action":"output","Test":"TestA","Output":"quiet\n"}` + "\n" + `{"Action":"pass","Test":"TestA"}` + "\n"
+	const started = `{"Action":"output","Test":"TestB","Output":"cause\n"}` + "\n"
+	testJob, exitError := &job{name: "job", isTest: true}, errors.New("exit status 2")
+
+	require.Empty(t, parseOutput(testJob, []byte(passed), nil).failures)
+	failed := parseOutput(testJob, []byte(passed+started+`{"Action":"fail","Test":"TestB"}`), exitError)
+	require.Equal(t, []string{"TestB"}, failed.failures)
+	require.Equal(t, "cause\n", failed.output)
+	crashed := parseOutput(testJob, []byte(passed+started+"panic\n"), exitError)
+	require.Equal(t, []string{"job (exit status 2)"}, crashed.failures)
+	require.Equal(t, "cause\npanic\n", crashed.output)
+	require.Len(t, parseOutput(&job{name: "script"}, nil, exitError).failures, 1)
+}
+
+func TestListedSuitesExist(t *testing.T) {
+	for _, s := range suites {
+		require.DirExists(t, "../../"+s.directory)
+	}
+}
