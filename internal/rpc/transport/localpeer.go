@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/base/protocol"
 )
 
 // localPeer delivers a node's messages to itself.
@@ -16,7 +17,7 @@ func encodePayload(message codec.Message) []byte {
 	if message == nil {
 		return nil
 	}
-	return codec.Append(nil, message)
+	return codec.AppendVersion(nil, message, protocol.Newest)
 }
 
 func (l *localPeer) dispatch(header frameHeader, message codec.Message) {
