@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/server/admin"
 )
@@ -26,9 +28,9 @@ func newWarmupCommand() *cobra.Command {
 		Use:   "warmup PREFIX",
 		Short: "Load the objects under a prefix into the caches of the client's site",
 		Long: `Reads every object whose key starts with PREFIX, which leaves its bytes at their
-homes in the site that the configuration names. What exceeds the site's cache
-limits is evicted again. If anything was fetched, it reads the objects again to
-load the bytes whose home was briefly unresponsive.`,
+homes in the site that the configuration names. It then asks the homes, and loads
+what they lack, until they have everything. It fails if a home stays unreachable,
+or if the objects exceed the site's caches.`,
 		Example: `  tierstore warmup seatmaps/ --config deployment/client-2.yaml
   tierstore warmup '' --parallel 16`,
 		Args:              cobra.ExactArgs(1),
@@ -42,7 +44,7 @@ load the bytes whose home was briefly unresponsive.`,
 		}
 		start := time.Now()
 		job := warmup{store: store, prefix: arguments[0], bar: newByteProgressBar(command, *showsProgress)}
-		err := job.run(command.Context(), *parallelCount)
+		err := job.run(command.Context(), *parallelCount, job.readRange)
 		endProgressBar(command, job.bar, *showsProgress, err)
 		if err == nil {
 			err = job.repeatUntilCached(command.Context(), *parallelCount, newByteProgressBar(command, false))
@@ -68,31 +70,52 @@ type warmup struct {
 	prefix      string
 	bar         *progressbar.ProgressBar
 	objectCount int
-	tierBytes   [object.TierCount]atomic.Int64
+	// cutoff, unless zero, excludes the objects that changed after it from tierBytes.
+	cutoff    object.Timestamp
+	tierBytes [object.TierCount]atomic.Int64
 }
 
 func (w *warmup) getFetchedBytes() int64 {
 	return w.tierBytes[object.TierRemote].Load() + w.tierBytes[object.TierDurable].Load()
 }
 
-// repeatUntilCached reads the objects again, because a segment whose home was
-// suspected was cached on another node. A pass that does not halve the fetched
-// bytes is the last: the objects exceed the caches.
+// repeatUntilCached returns nil after a pass in which no home lacked a byte of an object that
+// has not changed meanwhile. A read may have used a substitute for a silent home, and a cache
+// may have refused or evicted the bytes.
 func (w *warmup) repeatUntilCached(ctx context.Context, parallelCount int, bar *progressbar.ProgressBar) error {
-	const maxRepeatCount = 3
-	fetchedBytes := w.getFetchedBytes()
-	for count := 0; count < maxRepeatCount && fetchedBytes > 0; count++ {
-		pass := warmup{store: w.store, prefix: w.prefix, bar: bar}
-		if err := pass.run(ctx, parallelCount); err != nil || pass.getFetchedBytes() > fetchedBytes/2 {
+	// The command fails after maxSlowPassCount passes that each reduce the missing bytes by less than a quarter.
+	const maxSlowPassCount = 3
+	clusterVersion, err := w.store.GetClusterVersion(ctx)
+	if err != nil {
+		return err
+	}
+	cutoff, err := w.store.GetLogTime(ctx)
+	if err != nil {
+		return err
+	}
+	previousBytes := int64(math.MaxInt64)
+	for slowPassCount := 0; slowPassCount < maxSlowPassCount; {
+		pass := warmup{store: w.store, prefix: w.prefix, bar: bar, cutoff: cutoff}
+		load := pass.loadHomes
+		if clusterVersion < protocol.V5 {
+			load = pass.readRange
+		}
+		err := pass.run(ctx, parallelCount, load)
+		missingBytes := pass.getFetchedBytes()
+		if err != nil || missingBytes == 0 {
 			return err
 		}
-		fetchedBytes = pass.getFetchedBytes()
+		if missingBytes > previousBytes/4*3 {
+			slowPassCount++
+		}
+		previousBytes = missingBytes
 	}
-	return nil
+	return fmt.Errorf("the site's caches do not keep %s of prefix %q; choose a narrower prefix, or raise memory_cache or disk_cache",
+		admin.FormatBytes(previousBytes), w.prefix)
 }
 
 // run lists twice, first for the total, so that its memory does not grow with the keys.
-func (w *warmup) run(ctx context.Context, parallelCount int) error {
+func (w *warmup) run(ctx context.Context, parallelCount int, load func(ctx context.Context, key string, offset int64) error) error {
 	var totalBytes int64
 	for entry, err := range w.store.ListAll(ctx, clientcore.ListRequest{Prefix: w.prefix}) {
 		if err != nil {
@@ -111,20 +134,30 @@ func (w *warmup) run(ctx context.Context, parallelCount int) error {
 			w.objectCount++
 		}
 		for offset := int64(0); offset < entry.Size && ctx.Err() == nil; offset += warmupRangeSize {
-			group.Go(func() error { return w.readRange(ctx, entry.Key, offset) })
+			group.Go(func() error {
+				return clientcore.RetryOverloaded(ctx, func() error { return load(ctx, entry.Key, offset) })
+			})
 		}
 	}
 	return group.Wait()
 }
 
 func (w *warmup) readRange(ctx context.Context, key string, offset int64) error {
-	return clientcore.RetryOverloaded(ctx, func() error {
-		result, err := w.store.GetRange(ctx, key, offset, warmupRangeSize)
-		if errors.Is(err, clientcore.ErrNotFound) {
-			return nil // The object was deleted after it was listed.
-		}
+	result, err := w.store.GetRange(ctx, key, offset, warmupRangeSize)
+	if errors.Is(err, clientcore.ErrNotFound) {
+		return nil // The object was deleted after it was listed.
+	}
+	if w.cutoff == 0 || result.Version <= w.cutoff {
 		w.tierBytes[result.Tier].Add(int64(len(result.Data)))
-		_ = w.bar.Add(len(result.Data)) // An object that grew only overfills the bar.
-		return err
-	})
+	}
+	_ = w.bar.Add(len(result.Data)) // An object that grew only overfills the bar.
+	return err
+}
+
+func (w *warmup) loadHomes(ctx context.Context, key string, offset int64) error {
+	reply, err := w.store.LoadHomes(ctx, key, offset, warmupRangeSize)
+	if reply.Revision <= w.cutoff {
+		w.tierBytes[object.TierDurable].Add(reply.MissingBytes)
+	}
+	return err
 }

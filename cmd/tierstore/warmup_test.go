@@ -4,18 +4,19 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"tierstore.example/tierstore/internal/base/yamlfile"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
 	"tierstore.example/tierstore/internal/dev/localcluster"
 	"tierstore.example/tierstore/internal/dev/localcluster/localclustertest"
 	storage "tierstore.example/tierstore/internal/storage/service"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 	"tierstore.example/tierstore/internal/test/polltest"
 )
 
@@ -104,11 +105,22 @@ func TestWarmupLoadsHomeThatMissedFirstPass(t *testing.T) {
 	require.Equal(t, homeCount, cachedCount, "objects that the home caches")
 }
 
-// The second pass hits the copies that the first left on s0n0, so it never reaches the home.
+// A second read would hit the copies that the first left on s0n0, and never reach the home.
 func TestWarmupThroughOtherNodeLoadsHomeThatMissedFirstPass(t *testing.T) {
 	t.Parallel()
 	homeCount, cachedCount := warmUpWithPausedHome(t, "--prefer-node", "s0n0")
-	expectedfailure.Run(t, "warmup succeeds although a home lacks its bytes", func(t require.TestingT) {
-		require.Equal(t, homeCount, cachedCount, "objects that the home caches")
-	})
+	require.Equal(t, homeCount, cachedCount, "objects that the home caches")
+}
+
+func TestWarmupFailsIfTheObjectsExceedTheCaches(t *testing.T) {
+	t.Parallel()
+	var options localcluster.Options
+	options.Settings.MemoryCache, options.Settings.DiskCache = new(yamlfile.Size(1<<20)), new(yamlfile.Size(1<<20))
+	c := localclustertest.Start(t, options)
+	objectShell{t, c.GetClientConfigPath(0)}.runCommand(nil, strings.Repeat("content.", 2<<20), "put", "key", "--timeout", "1m")
+	root := newRootCommand()
+	root.SetArgs([]string{"warmup", "", "--timeout", "1m", "--config", c.GetClientConfigPath(0)})
+	root.SetOut(io.Discard)
+	root.SetErr(io.Discard)
+	require.ErrorContains(t, root.ExecuteContext(t.Context()), "caches do not keep")
 }

@@ -79,6 +79,11 @@ func (s *Storage) Locate(context.Context, string, object.Value) (locations stora
 	return locations, nil
 }
 
+// LoadHomes implements objectserver.Storage. No node has a cache.
+func (s *Storage) LoadHomes(context.Context, string, object.Value, int64, int64) (missingBytes int64, _ error) {
+	return 0, nil
+}
+
 // MeasureQueueDelay implements objectserver.Storage. It returns QueueDelay.
 func (s *Storage) MeasureQueueDelay(context.Context) (time.Duration, bool) {
 	return time.Duration(s.QueueDelay.Load()), true

@@ -66,6 +66,7 @@ const (
 	MethodClientDirectoryTimes      Method = 84 // object.DirectoryTimesRequest, object.DirectoryTimesReply
 	MethodClientReadLayout          Method = 85 // LayoutRequest, Value
 	MethodClientFindFile            Method = 86 // FindFileRequest, FindFileReply
+	MethodClientLoadHomes           Method = 94 // Read, LoadHomesReply
 	MethodClientRetainBlocks        Method = 95 // Value, codec.Empty
 )
 

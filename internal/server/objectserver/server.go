@@ -138,6 +138,7 @@ func New(config Config) (*Server, error) {
 		transport.MethodClientAcquireAdvisoryLock: s.handleAcquireAdvisoryLock,
 		transport.MethodClientReleaseAdvisoryLock: s.handleReleaseAdvisoryLock,
 		transport.MethodClientLocate:              newHandler(s, s.reads, s.locateObject),
+		transport.MethodClientLoadHomes:           newHandler(s, s.downloads, s.loadHomes),
 		transport.MethodClientScan:                newHandler(s, s.reads, s.continueScan),
 		transport.MethodClientUsage:               newHandler(s, s.reads, s.getUsage),
 		transport.MethodClientFindFile:            newHandler(s, s.reads, s.findFile),

@@ -15,6 +15,7 @@ type Storage interface {
 	TryRead(value object.Value, offset, length int64) ([]byte, bool)
 	StartRead(key string, value object.Value, offset, length int64, done func([]byte, object.Tier, error)) bool
 	Locate(ctx context.Context, key string, value object.Value) (storage.Locations, error)
+	LoadHomes(ctx context.Context, key string, value object.Value, offset, length int64) (missingBytes int64, _ error)
 	MeasureQueueDelay(ctx context.Context) (delay time.Duration, isMeasured bool)
 	PauseCacheWrites()
 	RetainBlocks(ids []object.BlockID) error

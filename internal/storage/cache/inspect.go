@@ -49,6 +49,10 @@ func (c *Cache) Inspect(ctx context.Context, node cluster.NodeID, key string, va
 			stored.value = append(stored.value, extent)
 		}
 	}
+	return c.inspectExtents(ctx, node, stored)
+}
+
+func (c *Cache) inspectExtents(ctx context.Context, node cluster.NodeID, stored inspectRequest) (Residency, error) {
 	var residency Residency
 	call := blockstore.Call{
 		Node: node, Class: transport.ClassBulk, Method: transport.MethodCacheInspect, Request: &stored,

@@ -180,6 +180,11 @@ func (s *Store) StartRead(key string, value object.Value, offset, length int64, 
 	return s.cache.StartRead(key, value, offset, length, done)
 }
 
+// LoadHomes is cache.Cache.LoadHomes.
+func (s *Store) LoadHomes(ctx context.Context, key string, value object.Value, offset, length int64) (missingBytes int64, _ error) {
+	return s.cache.LoadHomes(ctx, key, value, offset, length)
+}
+
 // MeasureQueueDelay is blockstore.Store.MeasureQueueDelay.
 func (s *Store) MeasureQueueDelay(ctx context.Context) (time.Duration, bool) {
 	return s.blocks.MeasureQueueDelay(ctx)
