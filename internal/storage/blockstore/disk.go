@@ -234,7 +234,7 @@ func (d *disk) publishFile(temporaryPath string, info BlockInfo) error {
 	d.files.Forget(info)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.setEntry(localBlock{BlockInfo: info, storedAt: time.Now(), generation: generation})
+	d.setEntry(localBlock{BlockInfo: info, storedAt: time.Now(), generation: generation, isLengthKnown: true})
 	return nil
 }
 
@@ -292,6 +292,11 @@ func (d *disk) readFramesFrom(isDevice bool, r Range, use func(frames []byte)) e
 	block, found := d.getBlock(r.Block)
 	if !found {
 		return object.ErrNotFound
+	}
+	if r.Offset+r.Length > block.Length {
+		// A copy that stays too short fails the read.
+		_, _, _ = d.checkLength(r.Block)
+		block, _ = d.getBlock(r.Block)
 	}
 	if r.Offset+r.Length > block.Length {
 		return fmt.Errorf("read %v: the block has %d bytes: %w", r, block.Length, object.ErrInvalid)

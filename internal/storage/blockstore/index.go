@@ -14,6 +14,8 @@ type localBlock struct {
 	isDamaged bool
 	// isUnrepairable marks a damaged copy whose repair found no intact one.
 	isUnrepairable bool
+	// isLengthKnown says that this process wrote the file, so that Length does not rest on its name.
+	isLengthKnown bool
 	// generation counts the names of the block that could not be replaced. A file system
 	// refuses to rename over, or unlink, a name whose inode is damaged.
 	generation uint16

@@ -5,7 +5,19 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/base/diskio"
+	"tierstore.example/tierstore/internal/base/object"
 )
+
+// No checksum covers the length in a file's name. So a node compares it with the file's content before
+// it asks another node to copy that many bytes, and before it drops or replaces the file.
+
+// lengthRange holds the block lengths that end in the last intact frame of a file. They differ only by
+// trailing zeros. It is zero for a file without an intact frame.
+type lengthRange struct{ least, greatest uint32 }
+
+func (r lengthRange) contains(length uint32) bool {
+	return length > 0 && r.least <= length && length <= r.greatest
+}
 
 // hasWholeBlock reports whether the disk has an intact copy of at least expected.Length bytes.
 func (d *disk) hasWholeBlock(expected BlockInfo) bool {
@@ -13,44 +25,85 @@ func (d *disk) hasWholeBlock(expected BlockInfo) bool {
 	return found && isIntact(&block) && block.Length >= expected.Length
 }
 
-// correctLength renames the local copy of expected if its content fits the length that
-// another holder names, and not its own. No checksum covers the length in a file's name.
-func (d *disk) correctLength(expected BlockInfo) {
-	if block, found := d.getBlock(expected.ID); !found || expected.Length == 0 || block.Length == expected.Length {
-		return
+// checkLength returns block id with a length that covers every intact byte of the local copy. isWhole
+// says that the copy's name has that length. Otherwise the name is too long or the file has lost
+// its end, and a new copy of that length could be truncated.
+func (d *disk) checkLength(id object.BlockID) (info BlockInfo, isWhole bool, _ error) {
+	block, found := d.getBlock(id)
+	if !found {
+		return info, false, object.ErrNotFound
 	}
-	defer d.stalls.StartOperation(writeStallTimeout)()
-	defer d.lockName(expected.ID).Unlock()
-	block, _ := d.getBlock(expected.ID)
-	// Lengths that differ only by trailing zeros both fit, and the longer one serves every read.
-	if block.Length >= expected.Length && d.fitsLength(block.BlockInfo, block.Length) {
-		return
+	if !block.isDamaged && block.isLengthKnown {
+		return block.BlockInfo, true, nil
 	}
-	if !d.fitsLength(block.BlockInfo, expected.Length) {
-		return
+	if !block.isDamaged && block.Length > 0 {
+		// The last frame and the one after it decide for an undamaged file.
+		lengths, err := d.measureContent(block.BlockInfo, countFrames(int(block.Length))-1, 2)
+		if err != nil || lengths.contains(block.Length) {
+			return block.BlockInfo, err == nil, err
+		}
 	}
-	// The rename is not synced: the holders check again after a restart.
-	if d.fs.Rename(d.getGenerationPath(block.BlockInfo, block.generation), d.getGenerationPath(expected, block.generation)) != nil {
-		return
+	block, lengths, err := d.correctLength(BlockInfo{ID: id})
+	if err != nil || block.Length <= lengths.greatest {
+		return block.BlockInfo, err == nil, err
 	}
-	d.files.Forget(block.BlockInfo)
-	d.mutex.Lock()
-	d.setEntry(localBlock{BlockInfo: expected, storedAt: time.Now(), generation: block.generation})
-	d.mutex.Unlock()
-	d.markSuspect()
+	d.markDamaged(block)
+	return BlockInfo{id, lengths.least}, false, nil
 }
 
-// fitsLength reports whether the file of indexed has the intact frames of length bytes, and only padding after them.
-func (d *disk) fitsLength(indexed BlockInfo, length uint32) bool {
-	buffer := acquireBuffer(diskio.AlignUp(countFrames(MaxBlockSize) * frameSize))
-	defer buffer.release()
-	content, frameCount := buffer.data[:diskio.AlignUp(countFrames(MaxBlockSize)*frameSize)], countFrames(int(length))
-	clear(content)
-	frames := content[:frameCount*frameSize]
-	if length == 0 || d.readDevice(indexed, content, 0, len(frames)) != nil || verifyFrames(Range{Block: indexed.ID, Length: length}, frames) != nil {
-		return false
+// correctLength renames the local copy of hint.ID if its content contradicts its name. hint.Length,
+// which may be zero, is the length that another node knows. It returns the index entry afterwards.
+//
+// A name that fits the content never grows: the zeros at the end of a truncated copy are not the block's bytes.
+func (d *disk) correctLength(hint BlockInfo) (localBlock, lengthRange, error) {
+	defer d.stalls.StartOperation(writeStallTimeout)()
+	defer d.lockName(hint.ID).Unlock()
+	block, found := d.getBlock(hint.ID)
+	if !found {
+		return block, lengthRange{}, object.ErrNotFound
 	}
-	isPadding := func(data []byte) bool { return len(bytes.TrimLeft(data, "\x00")) == 0 }
-	lastChunk := frames[len(frames)-frameSize:][:chunkSize]
-	return isPadding(lastChunk[int(length)-(frameCount-1)*chunkSize:]) && isPadding(content[len(frames):])
+	lengths, err := d.measureContent(block.BlockInfo, 0, countFrames(MaxBlockSize))
+	switch {
+	case err != nil || lengths.contains(block.Length):
+		return block, lengths, err
+	case lengths.contains(hint.Length):
+	case block.Length < lengths.least:
+		hint.Length = lengths.greatest
+	default:
+		return block, lengths, nil
+	}
+	// The rename is not synced: the holders check again after a restart.
+	if err := d.fs.Rename(d.getGenerationPath(block.BlockInfo, block.generation), d.getGenerationPath(hint, block.generation)); err != nil {
+		d.markDamaged(block)
+		return block, lengths, err
+	}
+	d.files.Forget(block.BlockInfo)
+	block = localBlock{BlockInfo: hint, storedAt: time.Now(), generation: block.generation}
+	d.mutex.Lock()
+	d.setEntry(block)
+	d.mutex.Unlock()
+	d.verifyBlock(block.ID)
+	d.markSuspect()
+	return block, lengths, nil
+}
+
+// measureContent examines frameCount frames from firstFrame of the file of indexed. It fails only with a transient error.
+func (d *disk) measureContent(indexed BlockInfo, firstFrame, frameCount int) (lengthRange, error) {
+	defer d.stalls.StartOperation(readStallTimeout)()
+	skip := firstFrame * frameSize % diskio.Alignment
+	size := diskio.AlignUp(skip + frameCount*frameSize)
+	buffer := acquireBuffer(size)
+	defer buffer.release()
+	content := buffer.data[:size]
+	clear(content)
+	if err := d.readDevice(indexed, content, int64(firstFrame*frameSize-skip), size); isTransient(err) {
+		return lengthRange{}, err
+	}
+	for index := frameCount - 1; index >= 0; index-- {
+		frame, offset := content[skip+index*frameSize:][:frameSize], uint32((firstFrame+index)*chunkSize)
+		if verifyFrames(Range{indexed.ID, offset, chunkSize}, frame) == nil {
+			return lengthRange{offset + uint32(max(1, len(bytes.TrimRight(frame[:chunkSize], "\x00")))), offset + chunkSize}, nil
+		}
+	}
+	return lengthRange{}, nil
 }

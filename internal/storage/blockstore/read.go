@@ -161,13 +161,6 @@ func (q *search) wait(ctx context.Context) ([]byte, bool, error) {
 			if err == nil {
 				return data, reply.Peer == nil, nil
 			}
-			if errors.Is(err, object.ErrInvalid) {
-				// One copy may have a damaged length.
-				if q.invalidErr != nil || reply.Peer == nil {
-					return nil, false, err
-				}
-				q.invalidErr = err
-			}
 			q.recordFailure(reply.Peer, err)
 			// Once the likely holders have failed, the search widens.
 			for range 1 + q.failureCount/(2*nearbyCandidateCount) {
@@ -292,6 +285,11 @@ func (q *search) decode(reply reply) ([]byte, error) {
 
 func (q *search) recordFailure(node *cluster.Node, err error) {
 	q.failureCount++
+	if errors.Is(err, object.ErrInvalid) {
+		// The copy is too short, and another may be whole.
+		q.invalidErr = err
+		return
+	}
 	if node == nil || errors.Is(err, object.ErrNotFound) {
 		return
 	}

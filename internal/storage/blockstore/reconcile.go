@@ -2,11 +2,13 @@ package blockstore
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/object"
 )
 
 const (
@@ -100,19 +102,25 @@ func (s *Store) reconcileBlocks(ctx context.Context, m *cluster.Map, isFull bool
 		case isTarget:
 			placed = append(placed, block.BlockInfo)
 		default:
-			misplaced = append(misplaced, block.BlockInfo)
+			// The targets must hold every byte that the local copy could supply.
+			if checked, _, err := s.disk.checkLength(block.ID); err == nil {
+				misplaced = append(misplaced, checked)
+			} else if !errors.Is(err, object.ErrNotFound) {
+				result.unsettledCount++
+				result.misplacedCount++
+			}
 		}
 	}
 	var droppable []BlockInfo
 	for batch := range slices.Chunk(slices.Concat(placed, misplaced), maxCheckLength) {
-		for index, answers := range s.surveyBlocks(ctx, current, batch, CheckOptions{Repair: true}) {
+		for index, answers := range s.offerBlocks(ctx, current, batch) {
 			if s.assessBlock(current, batch[index], &answers, result) {
 				droppable = append(droppable, batch[index])
 			}
 		}
 	}
 	for batch := range slices.Chunk(droppable, maxDiskBatchLength) {
-		for index, answers := range s.surveyBlocks(ctx, current, batch, CheckOptions{Repair: true, Verify: true}) {
+		for index, answers := range s.surveyBlocks(ctx, current, batch, CheckOptions{Verify: true}) {
 			if s.dropSurplusCopy(current, batch[index], &answers) {
 				result.unsettledCount--
 				result.misplacedCount--
@@ -122,6 +130,22 @@ func (s *Store) reconcileBlocks(ctx context.Context, m *cluster.Map, isFull bool
 		}
 	}
 	return result
+}
+
+// offerBlocks surveys blocks, and has the live targets that lack one fetch it.
+func (s *Store) offerBlocks(ctx context.Context, current placement, blocks []BlockInfo) []survey {
+	surveys := s.surveyBlocks(ctx, current, blocks, CheckOptions{})
+	var missing []BlockInfo
+	for index, answers := range surveys {
+		isLacking := func(node *cluster.Node) bool { return s.peers.IsLive(node) && answers.isMissingOn(node) }
+		if len(answers.refusers) > 0 || slices.ContainsFunc(answers.targets, isLacking) {
+			if checked, isWhole, _ := s.disk.checkLength(blocks[index].ID); isWhole {
+				missing = append(missing, checked)
+			}
+		}
+	}
+	s.surveyBlocks(ctx, current, missing, CheckOptions{Repair: true})
+	return surveys
 }
 
 // assessBlock adds a block to result, and reports whether the local copy is surplus.

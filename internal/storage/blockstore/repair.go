@@ -114,6 +114,14 @@ func (s *Store) runRepairWorker(ctx context.Context) {
 }
 
 func (s *Store) repairBlock(ctx context.Context, block BlockInfo) error {
+	if _, found := s.disk.getBlock(block.ID); found {
+		// The new copy replaces this one, so it must not be shorter.
+		local, _, err := s.disk.checkLength(block.ID)
+		if err != nil && !errors.Is(err, object.ErrNotFound) {
+			return err
+		}
+		block.Length = max(block.Length, local.Length)
+	}
 	if s.disk.hasWholeBlock(block) || s.repairs.isCanceled(block.ID) {
 		return nil
 	}

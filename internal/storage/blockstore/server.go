@@ -107,7 +107,9 @@ func (s *Store) handleCheck(request *transport.Request) {
 		reply := checkReply{mapVersion: m.Version, isHeld: make([]bool, len(check.blocks))}
 		reply.wasSenderDamaged = s.witness.recordSender(request.From, check.sender)
 		for index, block := range check.blocks {
-			s.disk.correctLength(block)
+			if local, found := s.disk.getBlock(block.ID); found && block.Length > 0 && local.Length != block.Length {
+				_, _, _ = s.disk.correctLength(block) // A copy that stays too short does not count.
+			}
 			isHeld := s.disk.hasWholeBlock(block) && (!check.Verify || s.disk.verifyBlock(block.ID))
 			if !isHeld && check.Repair && block.Length > 0 && (check.isForSubstitute || containsNode(current.getTargets(block.ID), s.config.Self)) {
 				s.repairs.add(block)

@@ -132,7 +132,8 @@ func (s *Service) checkOwnedBlocks(r *round, options blockstore.CheckOptions) (r
 			}
 		}
 		if !blockstore.IsDurable(holders) {
-			degraded = append(degraded, &degradedBlock{blockstore.BlockInfo{ID: id, Length: block.length}, block.key, holders})
+			length := max(block.length, block.end)
+			degraded = append(degraded, &degradedBlock{blockstore.BlockInfo{ID: id, Length: length}, block.key, holders})
 		}
 	})
 	slices.SortFunc(degraded, func(a, b *degradedBlock) int { return cmp.Compare(a.key, b.key) })

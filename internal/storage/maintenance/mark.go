@@ -84,7 +84,11 @@ func (s *Service) newShuffle(request *stepRequest) *shuffle {
 
 // add sums the byte counts of entries for the same block.
 func (h *shuffle) add(ctx context.Context, entry blockEntry) {
-	entry.byteCount += h.entries[entry.id].byteCount
+	previous := h.entries[entry.id]
+	entry.byteCount += previous.byteCount
+	if previous.end > entry.end {
+		entry.end, entry.key = previous.end, previous.key
+	}
 	h.entries[entry.id] = entry
 	if len(h.entries) == maxBufferedEntries {
 		h.flush(ctx)
@@ -156,7 +160,8 @@ func (s *Service) markPartition(ctx context.Context, request *stepRequest) (fail
 			key = ""
 		}
 		if request.Shard.Contains(extent.Block) {
-			references.add(ctx, blockEntry{id: extent.Block, byteCount: extent.Length, key: key})
+			end := uint32(min(extent.Offset+extent.Length, blockstore.MaxBlockSize))
+			references.add(ctx, blockEntry{id: extent.Block, byteCount: extent.Length, key: key, end: end})
 		}
 	})
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/storage/blockstore"
 )
 
@@ -123,6 +124,8 @@ type blockEntry struct {
 	key string
 	// isDamaged describes the sender's copy in stepReport.
 	isDamaged bool
+	// end is the highest offset after a referenced byte in stepMark. Protocol version 4 omits it.
+	end uint32
 }
 
 func (e *blockEntry) Code(c *codec.Coder) {
@@ -146,4 +149,9 @@ func (d *delivery) Code(c *codec.Coder) {
 	codec.Uint(c, &d.step)
 	codec.Uint(c, &d.partitions)
 	codec.Messages(c, &d.entries)
+	if d.step == stepMark && c.Includes(protocol.V5) {
+		for index := range d.entries {
+			codec.Uint(c, &d.entries[index].end)
+		}
+	}
 }

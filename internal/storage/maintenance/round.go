@@ -28,8 +28,10 @@ type ownedBlock struct {
 	liveBytes int64
 	// partitions has a bit for the index of each partition that refers to the block.
 	partitions uint64
-	key        string
-	// holders have an intact copy.
+	// end is the highest offset after a referenced byte, and key an object that refers to that byte.
+	end uint32
+	key string
+	// holders have an intact copy of at least end bytes.
 	holders, damagedHolders []cluster.NodeID
 	// length is zero if no node reported a copy.
 	length uint32
@@ -206,11 +208,20 @@ func (r *round) recordDelivery(from cluster.NodeID, message *delivery) {
 		}
 		switch {
 		case message.step == stepMark:
-			block.liveBytes, block.partitions, block.key = block.liveBytes+entry.byteCount, block.partitions|message.partitions, entry.key
-		case entry.isDamaged:
-			block.length, block.damagedHolders = uint32(entry.byteCount), append(block.damagedHolders, from)
+			block.liveBytes, block.partitions = block.liveBytes+entry.byteCount, block.partitions|message.partitions
+			if entry.end >= block.end {
+				block.end, block.key = entry.end, entry.key
+			}
+		case entry.isDamaged || entry.byteCount < int64(block.end):
+			block.damagedHolders = append(block.damagedHolders, from)
+			if len(block.holders) == 0 {
+				block.length = uint32(entry.byteCount)
+			}
 		default:
-			block.length, block.holders = uint32(entry.byteCount), append(block.holders, from)
+			if len(block.holders) == 0 {
+				block.length = 0
+			}
+			block.length, block.holders = max(block.length, uint32(entry.byteCount)), append(block.holders, from)
 		}
 	}
 }

@@ -1,8 +1,9 @@
 package service
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,7 +13,8 @@ import (
 
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/diskio"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/storage/blockstore"
 )
 
 func TestDamagedLengthInFileNameIsCorrected(t *testing.T) {
@@ -39,9 +41,122 @@ func TestDrainDropsCopyWithDamagedLength(t *testing.T) {
 	require.NoError(t, node.fs.Rename(path, strings.Replace(path, "-300000.", "-700000.", 1)))
 	c.restart(node)
 	c.checkReads(node, blocks)
-	// That is the time of 100 passes of the reconciler.
-	time.Sleep(2 * time.Second)
-	expectedfailure.Run(t, "A drain does not end", func(t require.TestingT) { require.False(t, slices.Contains(c.findHolders(blocks[0].getID()), node)) })
+	c.waitUntilSettled(blocks)
+}
+
+// truncateCopy replaces the copy of a stopped node by one of length bytes with valid checksums.
+func (c *testCluster) truncateCopy(node *testNode, block testBlock, length int) {
+	const chunkSize, frameSize = 1024, 1028
+	var frames []byte
+	for offset := 0; offset < length; offset += chunkSize {
+		chunk := make([]byte, chunkSize, frameSize)
+		copy(chunk, block.data[offset:length])
+		checksum := blockstore.Range{Block: block.getID(), Offset: uint32(offset), Length: chunkSize}.ComputeChecksum(chunk)
+		frames = append(frames, binary.LittleEndian.AppendUint32(chunk, checksum)...)
+	}
+	file, err := node.fs.Create(c.renameCopy(node, block, length), vfs.WriteCategoryUnspecified)
+	require.NoError(c.t, err)
+	_, err = file.Write(frames)
+	require.NoError(c.t, errors.Join(err, file.Sync(), file.Close()))
+}
+
+// renameCopy changes the length in the name of the copy of a stopped node, and returns the new path.
+func (c *testCluster) renameCopy(node *testNode, block testBlock, length int) string {
+	path := findBlockFile(node, block.getID())
+	renamed := strings.Replace(path, fmt.Sprintf("-%d.", len(block.data)), fmt.Sprintf("-%d.", length), 1)
+	require.NoError(c.t, node.fs.Rename(path, renamed))
+	return renamed
+}
+
+// putBlock writes a block of 300000 bytes that ends with zeroCount zeros, and commits it as "key".
+func (c *testCluster) putBlock(zeroCount int) testBlock {
+	data := append(c.generateBytes(300000-zeroCount), make([]byte, zeroCount)...)
+	extent, err := c.nodes[0].WriteBlock(c.t.Context(), data, c.metadata.GetLogTime().Add(time.Minute))
+	require.NoError(c.t, err)
+	c.submit(object.Mutation{Kind: object.Put, Key: "key", Value: object.Value{extent}})
+	return testBlock{object.Value{extent}, data}
+}
+
+var verifyRequest = CheckRequest{CheckOptions: blockstore.CheckOptions{Verify: true}}
+
+func TestCheckReportsCopiesThatAreShorterThanAReference(t *testing.T) {
+	for _, truncatedCount := range []int{1, 2, 3} {
+		for _, length := range []int{102400, 299999} {
+			t.Run(fmt.Sprintf("%d copies of %d bytes", truncatedCount, length), func(t *testing.T) {
+				c := startCluster(t, 1, disableReconciliation)
+				block := c.putBlock(0)
+				c.crash(c.nodes...)
+				for _, node := range c.nodes[:truncatedCount] {
+					c.truncateCopy(node, block, length)
+				}
+				c.restart(c.nodes...)
+				for _, request := range []CheckRequest{{}, verifyRequest} {
+					result := c.check(request)
+					require.EqualValues(t, truncatedCount, result.DamagedCopies, "%+v", result)
+					require.Equal(t, truncatedCount == 3, result.MissingBlocks == 1, "the block counts as missing")
+					require.Equal(t, "key", result.Problems[0].Key)
+				}
+				if truncatedCount < 3 {
+					c.checkRead(c.nodes[0], block)
+				}
+			})
+		}
+	}
+}
+
+func TestEmptyNodesGetWholeCopiesFromAHolderWithAShortName(t *testing.T) {
+	for _, testCase := range []struct{ length, zeroCount int }{{102400, 0}, {200000, 0}, {299999, 0}, {200000, 5000}, {0, 0}} {
+		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
+			c := startCluster(t, 1, nil)
+			block := c.putBlock(testCase.zeroCount)
+			c.wipe(c.nodes[:2]...)
+			c.crash(c.nodes[2])
+			c.renameCopy(c.nodes[2], block, testCase.length)
+			c.restart(c.nodes...)
+			c.waitUntilSettled([]testBlock{block})
+			result := c.check(verifyRequest)
+			require.True(t, result.IsHealthy(), "%+v", result)
+			c.checkSoleCopies([]testBlock{block})
+		})
+	}
+}
+
+// The zeros that pad the last frame of a truncated copy must not become content.
+func TestCopyThatIsTruncatedInsideItsLastFrameIsReplaced(t *testing.T) {
+	c := startCluster(t, 1, nil)
+	block, node := c.putBlock(0), c.nodes[0]
+	c.crash(node)
+	c.truncateCopy(node, block, 299990)
+	c.restart(node)
+	c.waitUntil("the name has the whole length", func() bool { return strings.Contains(findBlockFile(node, block.getID()), "-300000.") })
+	c.checkSoleCopies([]testBlock{block})
+}
+
+func TestDrainKeepsTheOnlyCopyOfABlocksEnd(t *testing.T) {
+	for name, damage := range map[string]func(*testCluster, *testNode, testBlock){
+		"short name": func(c *testCluster, node *testNode, block testBlock) { c.renameCopy(node, block, 102400) },
+		"flipped byte": func(c *testCluster, node *testNode, block testBlock) {
+			c.flipByte(node, findBlockFile(node, block.getID()), 0)
+		},
+		"short name and flipped byte": func(c *testCluster, node *testNode, block testBlock) {
+			c.flipByte(node, c.renameCopy(node, block, 102400), 0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 2, nil)
+			block := c.putBlock(0)
+			holders := c.findHolders(block.getID())
+			c.crash(holders...)
+			damage(c, holders[0], block)
+			for _, node := range holders[1:] {
+				c.truncateCopy(node, block, 102400)
+			}
+			c.editMap(func(node *cluster.Node) { node.Draining = true }, holders[0])
+			c.restart(holders...)
+			c.waitUntilSettled([]testBlock{block})
+			c.checkRead(c.nodes[0], block)
+		})
+	}
 }
 
 // An empty node stores such a copy if a holder offers it a damaged length.

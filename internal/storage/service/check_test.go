@@ -1,13 +1,14 @@
 package service
 
 import (
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/base/object"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestCheckReportsAMissingBlockExactlyIfItIsStillReferenced(t *testing.T) {
@@ -65,20 +66,31 @@ func TestStatusNoticesWidespreadDamageThatNoClientHasRead(t *testing.T) {
 	c.checkSoleCopies(blocks)
 }
 
-func TestStatusNoticesOneDamagedCopyThatNothingHasRead(t *testing.T) {
-	c := startCluster(t, 1, nil)
-	blocks := c.writeBlocks(c.nodes[0], 400, 100)
-	c.waitUntilSettled(blocks)
-	isAlwaysNoticed := true
-	// A sample contains the copy with a probability of 2%.
-	for attempt := 0; isAlwaysNoticed && attempt < 12; attempt++ {
-		node := c.nodes[attempt%len(c.nodes)]
-		c.waitUntil("redundancy is full", c.isRedundancyFull)
-		repairedCount := node.GetStatus().RepairedBlocks
-		c.flipByte(node, findBlockFile(node, blocks[attempt].getID()), 0)
-		node.ProbeDisk(t.Context())
-		status := node.GetStatus()
-		isAlwaysNoticed = !status.IsRedundancyFull || status.RepairedBlocks > repairedCount
+// As on a local disk, damage is known once the bytes have been read.
+func TestOneDamagedCopyIsFoundByAVerifyingCheckAndByTheScrubber(t *testing.T) {
+	for _, finder := range []string{"check", "scrubber"} {
+		t.Run(finder, func(t *testing.T) {
+			c := startCluster(t, 1, func(config *Config) {
+				if finder == "scrubber" {
+					config.Tuning.Blocks.ScrubInterval = time.Second
+				}
+			})
+			block, node := c.putBlock(0), c.nodes[0]
+			c.waitUntilSettled(append(c.writeBlocks(node, 400, 100), block))
+			node.setDiskHook(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpCreate {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+			c.flipByte(node, findBlockFile(node, block.getID()), 0)
+			if finder == "check" {
+				require.EqualValues(t, 1, c.check(verifyRequest).DamagedCopies)
+			}
+			c.waitUntil("the status reports the damage", func() bool {
+				status := node.GetStatus()
+				return status.DamagedBlocks == 1 && !status.IsRedundancyFull
+			})
+		})
 	}
-	expectedfailure.Run(t, "`status --check` passes despite damage", func(t require.TestingT) { require.True(t, isAlwaysNoticed) })
 }
