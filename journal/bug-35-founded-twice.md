@@ -22,6 +22,4 @@ A node that the list omits vetoes a founding with any packet, although the found
 **What remains.** If all nodes of a member list are empty, they have exactly the state of a new installation. So a founder that gets a list
 from before the spares were added does not wait for them, and is stopped only by one that is running.
 A tester (a model) showed that on real processes
-(`grown_cluster_founded_twice`), after adding nodes as the manual said. The manual now installs the new list on the founders, with which that script's control passes. The bug
-stays open: a fix needs the fact of a founding outside the data directories, such as an explicit founding command, and was not tried.
-`TestFoundersWithOldMemberListFoundNoSecondCluster` is expected to fail.
+(`grown_cluster_founded_twice`), after adding nodes as the manual said. The manual now installs the new list on the founders, with which that script's control passes. [An explicit bootstrap](bootstrap.md) closed that case.

@@ -3,6 +3,7 @@
 #
 #   scripts/scale.sh DIRECTORY plan SETTINGS     once; then copy DIRECTORY to the same path on each host
 #   scripts/scale.sh DIRECTORY start HOST        on each host: starts its nodes
+#   scripts/scale.sh DIRECTORY bootstrap         once: creates the cluster, and waits until it serves
 #   scripts/scale.sh DIRECTORY generate HOST     on each host, once the cluster serves: its mount and generators
 #   scripts/scale.sh DIRECTORY bench WORKLOAD [FLAG...]
 #   scripts/scale.sh DIRECTORY kill [NAME]       kills this host's processes whose names start with NAME
@@ -57,6 +58,10 @@ run_start() {
 	done
 }
 
+run_bootstrap() {
+	"$tierstore" cluster bootstrap --dir "$deployment"
+}
+
 run_generate() {
 	while read -r host site _ _ client_weight mount_weight; do
 		[ "$host" = "${1:?expected a host}" ] || continue
@@ -97,9 +102,9 @@ run_kill() {
 }
 
 case ${2:-} in
-plan | start | generate | bench | kill) "run_$2" "${@:3}" ;;
+plan | start | bootstrap | generate | bench | kill) "run_$2" "${@:3}" ;;
 *)
-	echo "the command is '${2:-}', expected plan, start, generate, bench or kill" >&2
+	echo "the command is '${2:-}', expected plan, start, bootstrap, generate, bench or kill" >&2
 	exit 2
 	;;
 esac

@@ -23,7 +23,7 @@ const (
 func newClusterCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "cluster",
-		Short: "Drain and remove nodes, and finalize an upgrade",
+		Short: "Bootstrap a cluster, drain and remove nodes, and finalize an upgrade",
 		Long: `A target is the name of a node, or a shell-style pattern such as '10.1.0.*'.
 
 To replace a node or a site, add the new nodes to the topology file, run init
@@ -32,7 +32,7 @@ again and start them. Then drain and remove the old ones.`,
   tierstore cluster remove 10.0.0.4`,
 	}
 	addDeploymentFlag(command, new(string))
-	command.AddCommand(newDrainCommand(), newFinalizeCommand(), &cobra.Command{
+	command.AddCommand(newBootstrapCommand(), newDrainCommand(), newFinalizeCommand(), &cobra.Command{
 		Use:   "remove TARGET...",
 		Short: "Take drained or lost nodes out of the cluster for good",
 		Long: `Removes the nodes from the cluster map and revokes their certificates. A node

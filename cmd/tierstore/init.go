@@ -19,7 +19,8 @@ func newInitCommand() *cobra.Command {
 cannot survive the loss of a site plus a node. To add nodes or change settings,
 edit the file and run the command again on the same directory: existing nodes
 keep their identity, and a new node joins the cluster when it first starts.
-A node can leave the file only after cluster remove.
+A node can leave the file only after cluster remove. Once the nodes of a new
+deployment run, create the cluster with cluster bootstrap.
 
 The directory holds the key of the cluster's certificate authority. Keep it
 private, and copy only nodes/NAME to each host.`,
@@ -48,7 +49,8 @@ private, and copy only nodes/NAME to each host.`,
 			for _, node := range deployment.GetNodes() {
 				fmt.Fprintf(output, "site %d, %s: tierstore node --config %s\n", node.Site, node.Address, deployment.GetNodeConfigPath(node.Name))
 			}
-			fmt.Fprintf(output, "Copy each node's directory to its host and start it, then run: tierstore status --config %s\n", deployment.GetAdminConfigPath())
+			fmt.Fprintf(output, "Copy each node's directory to its host and start it. For a new cluster, then run once: tierstore cluster bootstrap --dir %s\n", directory)
+			fmt.Fprintf(output, "Check it with: tierstore status --config %s\n", deployment.GetAdminConfigPath())
 			return nil
 		},
 	}

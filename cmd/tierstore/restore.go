@@ -103,7 +103,7 @@ func openBackupInput(command *cobra.Command, path string) (_ io.Reader, closeInp
 }
 
 // restoreRevocations gives the cluster the revoked certificates that an administrator's credential lists.
-// The cluster may have been founded anew under the same authority, from node files that lack them.
+// The cluster may have been bootstrapped again under the same authority, from node files that lack them.
 func restoreRevocations(command *cobra.Command) error {
 	configPath := command.Flag("config").Value.String()
 	identity, err := target.LoadIdentity(configPath)

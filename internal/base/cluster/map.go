@@ -66,7 +66,7 @@ type Map struct {
 	NextPartitions [][]NodeID `json:"next_partitions,omitempty"`
 	// Roster lists the metadata nodes that may answer reads.
 	Roster []Member `json:"roster"`
-	// BootstrapLogTime is the log time at which the cluster was founded. Version orders only the maps of one founding.
+	// BootstrapLogTime is the log time at which the cluster was bootstrapped. Version orders only the maps of one bootstrap.
 	BootstrapLogTime time.Duration `json:"founding_log_time,omitempty"`
 }
 

@@ -4,7 +4,7 @@ import "time"
 
 // Timestamp is a position in the merged log. From the highest bit it holds 52
 // bits of log time in microseconds, 3 bits of stream index and 9 bits of index
-// within the batch. Log time starts at a value that the cluster's founder
+// within the batch. Log time starts at a value that the cluster's bootstrap
 // chooses, and then follows the nodes' monotonic clocks.
 type Timestamp uint64
 

@@ -7,9 +7,17 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"tierstore.example/tierstore/internal/base/cluster"
 )
 
 func (c *Cluster) getDiskCopyDirectory(name string) string { return c.GetDataDirectory(name) + ".copy" }
+
+// hasMetadata reports whether the disk of node may hold a metadata log.
+func (c *Cluster) hasMetadata(node cluster.Node) bool {
+	_, err := os.Stat(filepath.Join(c.GetDataDirectory(node.Name), "metadata"))
+	return !errors.Is(err, fs.ErrNotExist)
+}
 
 // copyDisks pauses the nodes while it copies their directories.
 func (c *Cluster) copyDisks(ctx context.Context, s *state, names []string) error {

@@ -103,6 +103,12 @@ func getMaxProcs(sharerCount int) int {
 
 // startNodes starts those of nodes that are not running and that no fault keeps down.
 func (c *Cluster) startNodes(s *state, nodes []cluster.Node) error {
+	// Every disk is on this machine, so no node that is down can hold an existing cluster.
+	if !slices.ContainsFunc(c.Nodes, c.hasMetadata) {
+		if err := c.IssueBootstrapToken(); err != nil {
+			return err
+		}
+	}
 	for _, node := range nodes {
 		if s.Processes[node.Name].isAlive() || s.hasFault(node.Name, stoppingActions...) {
 			continue

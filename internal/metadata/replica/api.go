@@ -57,7 +57,7 @@ type Config struct {
 	Self cluster.NodeID
 	// Nodes and PartitionCount describe the cluster until a replicated map is known.
 	Nodes []cluster.Node
-	// Witnesses lists the metadata nodes that must answer before a founding, founding nodes or not.
+	// Witnesses lists the metadata nodes that must answer before a bootstrap, initial members or not.
 	Witnesses      []cluster.NodeID
 	PartitionCount int
 	Environment    Environment
@@ -67,7 +67,7 @@ type Config struct {
 	LogDirectory string
 	Logger       *slog.Logger
 	Random       *rand.Rand
-	// BootstrapLogTime is the least log time at which this process founds a cluster.
+	// BootstrapLogTime is the least log time at which this process bootstraps a cluster.
 	BootstrapLogTime time.Duration
 	// UsesGates is that of control.Planner.
 	UsesGates bool

@@ -22,6 +22,7 @@ type consensus struct {
 	disk        diskState
 	replication replicationProgress
 	controller  controller
+	bootstrap   bootstrap
 	stamps      [streamCount]stamp
 	// committedState is the last control state that the control group has committed, until it is adopted.
 	committedState []byte

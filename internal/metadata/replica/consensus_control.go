@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/metadata/control"
 	"tierstore.example/tierstore/internal/metadata/stream"
 )
@@ -14,14 +13,9 @@ const maxCommandCount = 1024
 
 // controller is this process's part in the control group.
 type controller struct {
-	planner         control.Planner
-	encodedState    []byte
-	commands        []control.Command
-	isBootstrapping bool
-	// hasRefusedBootstrap says that the refusal has been logged.
-	hasRefusedBootstrap bool
-	// awaitedWitness is the last of Config.Witnesses that was logged as missing.
-	awaitedWitness cluster.NodeID
+	planner      control.Planner
+	encodedState []byte
+	commands     []control.Command
 	// failoverPollAt is the earliest time of the next step of pollFailover.
 	failoverPollAt time.Duration
 	// votedAt is the last heartbeat at which the map had this process as a voter.

@@ -31,8 +31,8 @@ type diskState struct {
 	keptUpAt time.Duration
 	// isStalled makes the process leave the roster and hand its groups over.
 	isStalled bool
-	// isFounded says that this disk has belonged to a founded cluster.
-	isFounded bool
+	// isBootstrapped says that this disk has belonged to a cluster.
+	isBootstrapped bool
 	// isCopied is that of wal.Update.
 	isCopied bool
 	// afterQueued and afterWriting run once those updates are durable.
@@ -69,8 +69,8 @@ func (c *consensus) recoverDisk() error {
 		return err
 	}
 	c.disk.log, c.detector.knownDisks, c.disk.bootSequence = log, recovered.Peers, recovered.Self.Sequence
-	c.disk.isFounded = c.disk.isFounded || recovered.IsFounded
-	c.disk.isCopied = recovered.IsCopied && c.disk.isFounded
+	c.disk.isBootstrapped = c.disk.isBootstrapped || recovered.IsBootstrapped
+	c.disk.isCopied = recovered.IsCopied && c.disk.isBootstrapped
 	if c.disk.isCopied {
 		c.config.Logger.Warn("the metadata log is a copy and may be old; it votes once five voters with original logs, or all nine, answer", "directory", c.config.LogDirectory)
 	}
@@ -112,7 +112,7 @@ func (c *consensus) startWrite() {
 		return
 	}
 	d.isWriteDue, d.queuedSize, d.writeStartedAt = false, 0, c.now
-	update := &wal.Update{Self: c.detector.self.disk, Groups: d.queued, IsFounded: d.isFounded, IsCopied: d.isCopied}
+	update := &wal.Update{Self: c.detector.self.disk, Groups: d.queued, IsBootstrapped: d.isBootstrapped, IsCopied: d.isCopied}
 	// Remembering peers is no progress, or two idle disks would write for ever.
 	if len(update.Groups) > 0 {
 		update.Self.Sequence++

@@ -7,15 +7,10 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"tierstore.example/tierstore/internal/base/cluster"
-	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/metadata/control"
 	"tierstore.example/tierstore/internal/metadata/stream"
 	"tierstore.example/tierstore/internal/metadata/wal"
 )
-
-// genesis is the base of every group's first log.
-var genesis = wal.Position{Index: 1, Term: 1}
 
 func (c *consensus) startGroup(recovered *wal.GroupUpdate) (err error) {
 	config := stream.GroupConfig{
@@ -30,58 +25,6 @@ func (c *consensus) startGroup(recovered *wal.GroupUpdate) (err error) {
 	}
 	c.groups[recovered.Group], err = stream.NewGroup(config, recovered, c.now)
 	return err
-}
-
-// bootstrapCluster creates the groups once all nine founding voters have empty logs, and every other
-// metadata node has said that its disk has belonged to no cluster. The first founder does it, and the others receive them as snapshots.
-func (c *consensus) bootstrapCluster() {
-	if c.state.Version > 0 || c.state.Voters[0] != c.config.Self || c.controller.isBootstrapping {
-		return
-	}
-	state := *c.state
-	state.Version, state.Epoch, state.ClusterVersion = 1, 1, protocol.Newest
-	for _, id := range state.Voters {
-		p := c.detector.getPeer(id)
-		if !c.detector.isLive(p) || p.mapVersion > 0 || slices.ContainsFunc(p.report.Groups[:], func(g groupReport) bool { return g.Last.Index > 0 }) {
-			return
-		}
-		state.VoterIDs = append(state.VoterIDs, p.disk.ID)
-	}
-	if index := slices.IndexFunc(c.detector.peers, func(p *peer) bool { return p.isFounded }); index >= 0 {
-		if !c.controller.hasRefusedBootstrap {
-			c.config.Logger.Warn("waiting for the voters of the existing cluster, to which a node's disk belongs", "owner", c.detector.peers[index].id)
-		}
-		c.controller.hasRefusedBootstrap = true
-		return
-	}
-	if index := slices.IndexFunc(c.config.Witnesses, func(id cluster.NodeID) bool { return c.detector.getPeer(id).report == nil }); index >= 0 {
-		if id := c.config.Witnesses[index]; id != c.controller.awaitedWitness {
-			c.controller.awaitedWitness = id
-			c.config.Logger.Info("founding waits for a metadata node, whose disk may belong to an existing cluster", "awaited", id)
-		}
-		return
-	}
-	state.BootstrapLogTime = max(c.config.BootstrapLogTime, c.getLogTime())
-	c.config.Logger.Info("founding the cluster", "partitions", len(state.Partitions))
-	c.controller.isBootstrapping = true
-	var updates []wal.GroupUpdate
-	for group := range groupCount {
-		base := &wal.Base{Position: genesis, Voters: state.VoterIDs}
-		if group == controlGroup {
-			base.Summary = state.Encode()
-		}
-		updates = append(updates, wal.GroupUpdate{Group: group, Term: genesis.Term, Commit: genesis.Index, Base: base})
-	}
-	c.disk.queued, c.disk.isWriteDue = append(c.disk.queued, updates...), true
-	c.runWhenDurable(func() {
-		for group := range updates {
-			if err := c.startGroup(&updates[group]); err != nil {
-				c.stop(err)
-				return
-			}
-			c.groups[group].Campaign()
-		}
-	})
 }
 
 // processGroup carries out a group's pending work.

@@ -19,6 +19,11 @@ func TestClusterIsBootstrappedOnceAllVotersAnswerAndTheLogIsDurable(t *testing.T
 	for _, p := range s.detector.peers {
 		p.mapVersion = 0
 	}
+	s.consensus.bootstrapCluster()
+	s.consensus.startWrite()
+	require.Empty(t, s.tasks, "without a permission")
+
+	s.consensus.bootstrap.permittedUntil = s.now + time.Minute
 	s.advanceTime(time.Second, 9)
 	s.consensus.bootstrapCluster()
 	s.consensus.startWrite()

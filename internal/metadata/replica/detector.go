@@ -56,8 +56,8 @@ type peer struct {
 	status                 status
 	receipts               roster.Receipts
 	granted, received      roster.Grant
-	// isFounded says that the process has a cluster's map or disk. It is known even if the process cannot be answered.
-	isFounded bool
+	// isBootstrapped says that the process has a cluster's map or disk. It is known even if the process cannot be answered.
+	isBootstrapped bool
 	// reportLogTime is the log time at which the peer sent report.
 	reportLogTime time.Duration
 	// probedAt is the time at which this process sent the last linkProbe that the peer answered.

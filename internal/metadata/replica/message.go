@@ -138,8 +138,8 @@ type report struct {
 	Health  control.Health
 	Request roster.Grant
 	Groups  [groupCount]groupReport
-	// IsFounded is that of the sender's wal.Update.
-	IsFounded bool
+	// IsBootstrapped is that of the sender's wal.Update.
+	IsBootstrapped bool
 	// RelayedHeartbeats goes to the control leader only.
 	RelayedHeartbeats []relayedHeartbeat
 }
@@ -150,7 +150,7 @@ func (r *report) Code(c *codec.Coder) {
 	for index := range r.Groups {
 		r.Groups[index].Code(c)
 	}
-	codec.Bool(c, &r.IsFounded)
+	codec.Bool(c, &r.IsBootstrapped)
 	codec.Messages(c, &r.RelayedHeartbeats)
 }
 

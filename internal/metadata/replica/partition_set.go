@@ -56,7 +56,7 @@ func (s *partitionSet) getReplica(partition cluster.Partition) *partitionReplica
 }
 
 // storeNumberBase separates a partition's count from its index in the number of
-// its store. A partition that the cluster was founded with is numbered by its index.
+// its store. A partition that the cluster was bootstrapped with is numbered by its index.
 const storeNumberBase = 100
 
 // addReplicas adds a partitionReplica for each store on the disk and each assigned partition.

@@ -78,7 +78,7 @@ func New(config Config) (*Replica, error) {
 	r.setInterval()
 	r.partitions.storeNumbers, err = config.Stores.List()
 	if err == nil {
-		r.consensus.disk.isFounded = len(r.partitions.storeNumbers) > 0
+		r.consensus.disk.isBootstrapped = len(r.partitions.storeNumbers) > 0
 		err = r.consensus.recoverDisk()
 	}
 	if err != nil {

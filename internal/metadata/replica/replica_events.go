@@ -163,8 +163,8 @@ func (r *Replica) adoptState(data []byte) {
 		}
 	}
 	r.state, r.detector.self.mapVersion, r.consensus.controller.encodedState = state, state.Version, slices.Clone(data)
-	if disk := &r.consensus.disk; !disk.isFounded {
-		disk.isFounded, disk.isWriteDue = true, true
+	if disk := &r.consensus.disk; !disk.isBootstrapped {
+		disk.isBootstrapped, disk.isWriteDue = true, true
 	}
 	r.advanceLogClock(state.BootstrapLogTime)
 	r.detector.addPeers()

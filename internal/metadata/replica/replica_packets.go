@@ -39,7 +39,7 @@ func (r *Replica) handlePacket(p *peer, received *packet) {
 	if !r.detector.acceptSender(p, received) {
 		return
 	}
-	p.isFounded = p.isFounded || received.MapVersion > 0 || received.Report != nil && received.Report.IsFounded
+	p.isBootstrapped = p.isBootstrapped || received.MapVersion > 0 || received.Report != nil && received.Report.IsBootstrapped
 	isNewest := received.SentAt > p.echo
 	if isNewest {
 		p.echo, p.echoedAt = received.SentAt, r.now

@@ -205,7 +205,7 @@ func (r *Replica) reviewRequests() {
 }
 
 func (r *Replica) buildReport() *report {
-	built := &report{Request: r.readLease.lease.request, IsFounded: r.consensus.disk.isFounded}
+	built := &report{Request: r.readLease.lease.request, IsBootstrapped: r.consensus.disk.isBootstrapped}
 	built.Request.RequestedAt = r.now
 	built.Health = r.getHealth()
 	for index, group := range r.consensus.groups {

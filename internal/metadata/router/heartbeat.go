@@ -72,7 +72,7 @@ func (r *Router) GetStall() string {
 func (r *Router) newHeartbeat(known *cluster.Map) *heartbeatRequest {
 	mapVersion := known.Version
 	if r.hasSeenOtherBootstrap.Load() {
-		// The other founding may reach the same version, and would then send no update.
+		// The other bootstrap may reach the same version, and would then send no update.
 		mapVersion = 0
 	}
 	return &heartbeatRequest{
@@ -171,7 +171,7 @@ func (r *Router) acceptHeartbeat(known *cluster.Map, payload []byte) error {
 			r.hasSeenOtherBootstrap.Store(true)
 		}
 		if response.IsDelta && r.isOtherBootstrap(known, updated) {
-			return fmt.Errorf("the base of the delta is map version %d of another founding: %w", known.Version, object.ErrUnavailable)
+			return fmt.Errorf("the base of the delta is map version %d of another bootstrap: %w", known.Version, object.ErrUnavailable)
 		}
 		r.adoptMap(updated)
 	}
@@ -186,7 +186,7 @@ func (r *Router) acceptHeartbeat(known *cluster.Map, payload []byte) error {
 }
 
 // needsMapUpdate reports whether the map of sender, which is nil if m omits it, is older than m or may be of
-// another founding. A heartbeat does not name its founding, so the sender compares that of the update.
+// another bootstrap. A heartbeat does not name its bootstrap, so the sender compares that of the update.
 func needsMapUpdate(m *cluster.Map, sender *cluster.Node, message *heartbeatRequest) bool {
 	if m.Version == 0 || sender != nil && sender.Metadata {
 		return message.MapVersion < m.Version
@@ -206,7 +206,7 @@ func (r *Router) serveHeartbeat(local *replica.Replica, request *transport.Reque
 		request.Reply(response)
 		return nil
 	}
-	// A sender that is ahead gets an empty delta, which names the founding.
+	// A sender that is ahead gets an empty delta, which names the bootstrap.
 	knownVersion := min(message.MapVersion, state.Version)
 	go func() {
 		update := r.mapUpdates.getUpdate(state, knownVersion)

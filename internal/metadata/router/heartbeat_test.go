@@ -94,58 +94,58 @@ func TestProbesAlternateSitesAndReachEveryMetadataNode(t *testing.T) {
 
 func TestRouterAdoptsMapOfNewBootstrap(t *testing.T) {
 	r, _ := startRouter(t, transport.MethodMetadataLookup, func(*transport.Request) {})
-	founded, previous := r.GetMap(), *r.GetMap()
+	bootstrapped, previous := r.GetMap(), *r.GetMap()
 	previous.Version += 100
 	previous.BootstrapLogTime++
 	r.clusterMap.Store(&previous)
 	waitUntil(t, "a replica of the new cluster answers", func() bool { return r.sendHeartbeat(t.Context()) == nil })
-	require.Equal(t, founded.Version, r.GetMap().Version)
+	require.Equal(t, bootstrapped.Version, r.GetMap().Version)
 }
 
 func TestUpdateOfAnotherBootstrapReplacesWholeMap(t *testing.T) {
 	const previousVersion, senderID = 20, 10
 	for _, version := range []uint64{previousVersion - 1, previousVersion, previousVersion + 1} {
-		previous, founded := newLargeState(t, 10), newLargeState(t, 10)
+		previous, bootstrapped := newLargeState(t, 10), newLargeState(t, 10)
 		previous.Version, previous.GetNode(senderID).Incarnation = previousVersion, 1
-		founded.Version, founded.BootstrapLogTime = version, time.Hour
+		bootstrapped.Version, bootstrapped.BootstrapLogTime = version, time.Hour
 		r := &Router{config: Config{Initial: &cluster.Map{}, Logger: slog.New(slog.DiscardHandler)}, incarnation: 1}
 		r.clusterMap.Store(&previous.Map)
 		var updates mapUpdates
 		exchangeHeartbeat := func(isServing bool) error {
 			known := r.GetMap()
-			require.True(t, needsMapUpdate(&founded.Map, founded.GetNode(senderID), r.newHeartbeat(known)))
-			update := updates.getUpdate(founded, min(known.Version, version))
+			require.True(t, needsMapUpdate(&bootstrapped.Map, bootstrapped.GetNode(senderID), r.newHeartbeat(known)))
+			update := updates.getUpdate(bootstrapped, min(known.Version, version))
 			return r.acceptHeartbeat(known, codec.Append(nil, &heartbeatResponse{IsServing: isServing, State: update.state, IsDelta: update.isDelta}))
 		}
 		require.Error(t, exchangeHeartbeat(false))
 		require.Same(t, &previous.Map, r.GetMap(), "after a response of a replica that does not serve")
 		require.Equal(t, version > previousVersion, exchangeHeartbeat(true) == nil, "only a whole map is accepted")
 		require.NoError(t, exchangeHeartbeat(true))
-		require.Equal(t, &founded.Map, r.GetMap())
-		founded.GetNode(senderID).Incarnation = r.incarnation
-		require.False(t, needsMapUpdate(&founded.Map, founded.GetNode(senderID), r.newHeartbeat(r.GetMap())))
+		require.Equal(t, &bootstrapped.Map, r.GetMap())
+		bootstrapped.GetNode(senderID).Incarnation = r.incarnation
+		require.False(t, needsMapUpdate(&bootstrapped.Map, bootstrapped.GetNode(senderID), r.newHeartbeat(r.GetMap())))
 	}
 }
 
 func TestRouterAdoptsNewBootstrapThatReachesItsVersionBeforeServing(t *testing.T) {
 	const version, senderID = 5, 10
-	previous, founded := newLargeState(t, 10), newLargeState(t, 10)
+	previous, bootstrapped := newLargeState(t, 10), newLargeState(t, 10)
 	previous.Version, previous.GetNode(senderID).Incarnation = version, 1
-	founded.Version, founded.BootstrapLogTime = version-1, time.Hour
+	bootstrapped.Version, bootstrapped.BootstrapLogTime = version-1, time.Hour
 	r := &Router{config: Config{Initial: &cluster.Map{}, Logger: slog.New(slog.DiscardHandler)}, incarnation: 1}
 	r.clusterMap.Store(&previous.Map)
 	exchangeHeartbeat := func(isServing bool) error {
 		known := r.GetMap()
 		request, response := r.newHeartbeat(known), &heartbeatResponse{IsServing: isServing}
-		if needsMapUpdate(&founded.Map, founded.GetNode(senderID), request) {
-			update := new(mapUpdates).getUpdate(founded, min(request.MapVersion, founded.Version))
+		if needsMapUpdate(&bootstrapped.Map, bootstrapped.GetNode(senderID), request) {
+			update := new(mapUpdates).getUpdate(bootstrapped, min(request.MapVersion, bootstrapped.Version))
 			response.State, response.IsDelta = update.state, update.isDelta
 		}
 		return r.acceptHeartbeat(known, codec.Append(nil, response))
 	}
 	require.Error(t, exchangeHeartbeat(false))
-	founded.Version, founded.GetNode(senderID).Incarnation = version, r.incarnation
+	bootstrapped.Version, bootstrapped.GetNode(senderID).Incarnation = version, r.incarnation
 	require.NoError(t, exchangeHeartbeat(true))
-	require.Equal(t, &founded.Map, r.GetMap())
+	require.Equal(t, &bootstrapped.Map, r.GetMap())
 	require.EqualValues(t, version, r.newHeartbeat(r.GetMap()).MapVersion)
 }

@@ -34,7 +34,7 @@ type Config struct {
 	Self cluster.NodeID
 	// Initial lists the nodes to contact until the cluster map is known.
 	Initial *cluster.Map
-	// IsJoined says that the node was added after the founding, so that the Initial of older nodes lacks it.
+	// IsJoined says that the node was added after the bootstrap, so that the Initial of older nodes lacks it.
 	IsJoined bool
 	Network  *transport.Network
 	// GetReplica returns the local replica, or nil while it restarts. It is nil on a node
@@ -65,7 +65,7 @@ type Router struct {
 
 	clusterMap    atomic.Pointer[cluster.Map]
 	lastHeartbeat atomic.Pointer[heartbeatSample]
-	// hasSeenOtherBootstrap is set from an update of another founding until a serving replica has sent its own.
+	// hasSeenOtherBootstrap is set from an update of another bootstrap until a serving replica has sent its own.
 	hasSeenOtherBootstrap atomic.Bool
 	mapUpdates            mapUpdates
 	submitBackoff         submitBackoff
@@ -198,16 +198,16 @@ func (r *Router) GetMap() *cluster.Map {
 	return r.clusterMap.Load()
 }
 
-// isOtherBootstrap reports whether a node without a replica has known from another founding than candidate.
+// isOtherBootstrap reports whether a node without a replica has known from another bootstrap than candidate.
 func (r *Router) isOtherBootstrap(known, candidate *cluster.Map) bool {
 	return r.config.GetReplica == nil && known.Version > 0 && candidate.BootstrapLogTime != known.BootstrapLogTime
 }
 
 // discardObsoleteMap returns to Config.Initial if served, the map of a serving replica, is of another
-// founding than the known map. The next heartbeat then asks for a whole map.
+// bootstrap than the known map. The next heartbeat then asks for a whole map.
 func (r *Router) discardObsoleteMap(served *cluster.Map) {
 	if known := r.clusterMap.Load(); r.isOtherBootstrap(known, served) && r.clusterMap.CompareAndSwap(known, r.config.Initial) {
-		r.config.Logger.Warn("the cluster was founded anew; discarding the previous cluster map", "map_version", known.Version)
+		r.config.Logger.Warn("the cluster was bootstrapped again; discarding the previous cluster map", "map_version", known.Version)
 	}
 }
 

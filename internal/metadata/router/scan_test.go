@@ -26,6 +26,7 @@ func startServices(t *testing.T, tuning metadata.Tuning) (services []*metadata.S
 			t.Fatal(err)
 		}
 		t.Cleanup(service.Close)
+		service.GetReplica().PermitBootstrap(time.Hour)
 		services, routers = append(services, service), append(routers, New(Config{Self: node.ID, Initial: testCluster.Map, Network: network, GetReplica: service.GetReplica}))
 		t.Cleanup(routers[len(routers)-1].Close)
 	}

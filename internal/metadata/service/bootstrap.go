@@ -24,7 +24,7 @@ func (t Tuning) FitPartitions(initialMembers *cluster.Map) Tuning {
 	return t
 }
 
-// getBootstrapLogTime returns the first log time of a cluster that is founded at wallTime. It follows the wall clock, so
+// getBootstrapLogTime returns the first log time of a cluster that is bootstrapped at wallTime. It follows the wall clock, so
 // that the cluster does not repeat the versions of a predecessor, by which running clients validate their caches.
 func getBootstrapLogTime(wallTime time.Time) time.Duration {
 	// A wrong clock must leave decades until a version overflows an int64.

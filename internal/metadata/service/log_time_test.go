@@ -2,6 +2,7 @@ package service
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -21,6 +22,7 @@ func TestNewBootstrapRepeatsNoVersion(t *testing.T) {
 	for _, node := range c.networks.Map.Nodes {
 		c.startService(node.ID, vfs.NewCrashableMem())
 	}
+	c.services[1].GetReplica().PermitBootstrap(time.Hour)
 	c.waitUntilReady()
 	require.Greater(t, c.services[1].GetReplica().GetState().BootstrapLogTime, version.GetLogTime())
 }

@@ -37,7 +37,7 @@ const (
 // Config configures a Service.
 type Config struct {
 	Self cluster.NodeID
-	// Initial lists the founding nodes.
+	// Initial lists the initial members.
 	Initial *cluster.Map
 	// Witnesses is that of replica.Config.
 	Witnesses []cluster.NodeID

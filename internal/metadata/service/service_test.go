@@ -42,6 +42,7 @@ func startServices(t *testing.T) *serviceCluster {
 	for _, node := range c.networks.Map.Nodes {
 		c.startService(node.ID, vfs.NewCrashableMem())
 	}
+	c.services[1].GetReplica().PermitBootstrap(time.Hour)
 	c.waitUntilReady()
 	return c
 }

@@ -316,7 +316,7 @@ func (g *Group) StepDown() {
 	}
 }
 
-// Campaign starts an election at once, for the founder of a new group.
+// Campaign starts an election at once, for the voter that creates a group.
 func (g *Group) Campaign() {
 	g.election.isTrusted = true
 	_ = g.node.Campaign()

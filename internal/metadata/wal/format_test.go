@@ -14,7 +14,7 @@ func TestFramesWithNewFieldsHaveNewVersion(t *testing.T) {
 	directory := t.TempDir()
 	log, _, err := Open(vfs.Default, directory, 1<<20)
 	require.NoError(t, err)
-	require.NoError(t, log.Write(&Update{Self: Disk{ID: 1}, IsFounded: true}))
+	require.NoError(t, log.Write(&Update{Self: Disk{ID: 1}, IsBootstrapped: true}))
 	require.NoError(t, log.Close())
 	data, err := os.ReadFile(filepath.Join(directory, log.segments[0].name+segmentSuffix))
 	require.NoError(t, err)

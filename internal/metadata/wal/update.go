@@ -146,8 +146,8 @@ type Update struct {
 	// Peers, if not empty, replaces what is remembered of other nodes' disks.
 	Peers  []Disk
 	Groups []GroupUpdate
-	// IsFounded says that the disk has belonged to a founded cluster, even if it has no group.
-	IsFounded bool
+	// IsBootstrapped says that the disk has belonged to a cluster, even if it has no group.
+	IsBootstrapped bool
 	// IsCopied says that the log's files are a copy, which may be old, and that their owner has not caught up since.
 	IsCopied bool
 	// fileIdentity is, in the first frame of a segment, the identity of the file that it was written to.
@@ -162,8 +162,8 @@ func (u *Update) Code(c *codec.Coder) {
 	// The remaining fields are omitted if they are zero, as in format version 2.
 	hasBase := slices.ContainsFunc(u.Groups, func(g GroupUpdate) bool { return g.Base != nil && len(g.Base.TermStarts) > 0 })
 	hasExtension := hasBase || u.IsCopied || u.fileIdentity != 0
-	if u.IsFounded || hasExtension || c.IsDecoding() && !c.IsAtEnd() {
-		codec.Bool(c, &u.IsFounded)
+	if u.IsBootstrapped || hasExtension || c.IsDecoding() && !c.IsAtEnd() {
+		codec.Bool(c, &u.IsBootstrapped)
 	}
 	if hasExtension || c.IsDecoding() && !c.IsAtEnd() {
 		codec.Bool(c, &u.IsCopied)
@@ -188,7 +188,7 @@ func (u *Update) GetGroup(group int) *GroupUpdate {
 }
 
 func (u *Update) merge(update *Update, keepsEntries bool) {
-	u.Self, u.IsFounded, u.IsCopied = update.Self, u.IsFounded || update.IsFounded, update.IsCopied
+	u.Self, u.IsBootstrapped, u.IsCopied = update.Self, u.IsBootstrapped || update.IsBootstrapped, update.IsCopied
 	if len(update.Peers) > 0 {
 		// The caller of Open changes its peers while a write encodes the summary.
 		u.Peers = slices.Clone(update.Peers)

@@ -81,6 +81,7 @@ const (
 	MethodAdminRemoveNode        Method = 116
 	MethodAdminRevoke            Method = 117
 	MethodAdminFinalizeUpgrade   Method = 118
+	MethodAdminBootstrap         Method = 119
 	MethodAdminConfirmRedundancy Method = 130
 	MethodAdminPing              Method = 139 // The reader goroutine answers it with an empty reply.
 )

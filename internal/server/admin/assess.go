@@ -32,7 +32,7 @@ func Assess(clusterMap *cluster.Map, reports []NodeReport, now time.Time) *Clust
 		status.addNode(report)
 	}
 	if clusterMap.Version == 0 && !status.IsServing {
-		status.Risks = append(status.Risks, "the reporting node has no cluster map yet; a new cluster forms once all nine founding voters reach each other")
+		status.Risks = append(status.Risks, "the reporting node has no cluster map yet; start the other nodes, and if the deployment is new, run `tierstore cluster bootstrap`")
 	}
 	status.assessUpgrade(clusterMap.GetClusterVersion())
 	status.assessDisks()

@@ -24,6 +24,12 @@ type DrainRequest struct {
 	IsDraining bool           `json:"draining"`
 }
 
+// BootstrapStatus answers Bootstrap.
+type BootstrapStatus struct {
+	// Existing says how the node knows that a cluster exists. It is empty if the node is creating one.
+	Existing string `json:"existing,omitempty"`
+}
+
 // The procedures.
 var (
 	CheckReady    = transport.NewProcedure[None, None](transport.MethodAdminCheckReady, transport.AccessObserver)
@@ -42,6 +48,8 @@ var (
 	ConfirmRedundancy = transport.NewProcedure[uint64, None](transport.MethodAdminConfirmRedundancy, transport.AccessNode)
 	// Revoke takes certificate serials, and returns all that are revoked.
 	Revoke = transport.NewProcedure[[]string, []string](transport.MethodAdminRevoke, transport.AccessAdmin)
+	// Bootstrap takes the deployment's metadata nodes, and creates the cluster if all of them have reported an empty disk.
+	Bootstrap = transport.NewProcedure[[]cluster.NodeID, BootstrapStatus](transport.MethodAdminBootstrap, transport.AccessAdmin)
 	// FinalizeUpgrade raises the cluster version to the target, and returns the status before that.
 	FinalizeUpgrade = transport.NewProcedure[None, UpgradeStatus](
 		transport.MethodAdminFinalizeUpgrade, transport.AccessAdmin)

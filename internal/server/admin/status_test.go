@@ -74,8 +74,8 @@ func TestAssessmentExplainsAClusterThatHasNotFormed(t *testing.T) {
 	for index := range reports {
 		reports[index].Status = &NodeStatus{}
 	}
-	if risks := Assess(&cluster.Map{Nodes: clusterMap.Nodes}, reports, time.Now()).Risks; !strings.Contains(risks[0], "all nine founding voters") {
-		t.Errorf("risks are %q, expected the first to name the founding voters", risks)
+	if risks := Assess(&cluster.Map{Nodes: clusterMap.Nodes}, reports, time.Now()).Risks; !strings.Contains(risks[0], "tierstore cluster bootstrap") {
+		t.Errorf("risks are %q, expected the first to name the bootstrap command", risks)
 	}
 }
 

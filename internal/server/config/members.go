@@ -28,7 +28,7 @@ type Member struct {
 	Site     int            `yaml:"site"`
 	Address  string         `yaml:"address"`
 	Metadata bool           `yaml:"metadata,omitempty"`
-	// Joined says that the node was added after the cluster was founded.
+	// Joined says that the node was added after the cluster was bootstrapped.
 	Joined bool `yaml:"joined,omitempty"`
 	// Removed says that the topology no longer lists the node. Its ID stays reserved.
 	Removed bool `yaml:"removed,omitempty"`
@@ -66,4 +66,14 @@ func (m *Members) BuildMap(include func(*Member) bool) *cluster.Map {
 		}
 	}
 	return initial
+}
+
+// GetMetadataNodes returns the metadata nodes that have not been removed.
+func (m *Members) GetMetadataNodes() (ids []cluster.NodeID) {
+	for _, member := range m.Nodes {
+		if member.Metadata && !member.Removed {
+			ids = append(ids, member.ID)
+		}
+	}
+	return ids
 }

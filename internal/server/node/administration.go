@@ -53,6 +53,10 @@ func (n *Node) startAdministration() error {
 	n.runInBackground(n.checkCredentials)
 	n.runInBackground(n.runAssessor)
 	n.runInBackground(n.watchClusterVersion)
+	if n.self.Metadata {
+		admin.Bootstrap.Handle(n.network, n.handleBootstrap)
+		n.runInBackground(n.bootstrapWithToken)
+	}
 	if n.self.Joined {
 		n.runInBackground(n.joinCluster)
 	}
@@ -77,7 +81,7 @@ func (n *Node) checkCredentials(ctx context.Context) {
 	}
 }
 
-// joinCluster adds the node to the cluster map, once for each founding. A removed node cannot return
+// joinCluster adds the node to the cluster map, once for each bootstrap. A removed node cannot return
 // this way, because its certificate is revoked.
 func (n *Node) joinCluster(ctx context.Context) {
 	var joinedMap *cluster.Map

@@ -9,7 +9,7 @@ import (
 	"tierstore.example/tierstore/internal/dev/localcluster/localclustertest"
 )
 
-// Each site has one storage node from the first founding, and one that was added later.
+// Each site has one storage node from the first bootstrap, and one that was added later.
 func TestRunningStorageNodesJoinNewBootstrap(t *testing.T) {
 	c := localclustertest.Start(t, localcluster.Options{NodesPerSite: 4})
 	require.NoError(t, c.Reconfigure(localclustertest.GetBinary(t), localcluster.Options{NodesPerSite: 5}))

@@ -64,7 +64,7 @@ func TestRevocationOutlastsNewBootstrapAndReachesGenerators(t *testing.T) {
 	require.ErrorContains(t, callGenerator(address, revoked), "certificate")
 	require.NoError(t, callGenerator(address, current))
 
-	foundAnew := func() {
+	bootstrapAgain := func() {
 		localclustertest.InjectFault(t, c, localcluster.ActionWipe, "all")
 		require.NoError(t, c.Heal(t.Context()))
 	}
@@ -75,11 +75,11 @@ func TestRevocationOutlastsNewBootstrapAndReachesGenerators(t *testing.T) {
 			require.NoError(t, os.WriteFile(path, bundle, 0o600))
 		}
 	}
-	foundAnew()
+	bootstrapAgain()
 	waitUntilEveryNodeRefuses(t, c, revoked)
 
 	require.NoError(t, os.WriteFile(currentPath, installedBundles[currentPath], 0o600))
-	foundAnew()
+	bootstrapAgain()
 	runCommand(t, "restore", backupPath, "--config", c.GetAdminConfigPath())
 	waitUntilEveryNodeRefuses(t, c, revoked)
 }
@@ -98,7 +98,7 @@ func callGenerator(address string, identity *security.Identity) error {
 	return client.Call("Generator.ReadClock", true, new(time.Duration))
 }
 
-// writeTopology writes the topology of c's founders with one more node, which never listens.
+// writeTopology writes the topology of c's initial members with one more node, which never listens.
 func writeTopology(t *testing.T, c *localcluster.Cluster, addedName string) string {
 	description := topology.Topology{DataDirectory: "data", AllowSharedHosts: true, Sites: make([]topology.Site, 3)}
 	for _, node := range c.Nodes {

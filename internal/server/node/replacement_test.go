@@ -17,14 +17,14 @@ func TestNodesJoinAndRestartAfterEveryInitialMemberIsReplaced(t *testing.T) {
 	c := localclustertest.Start(t, localcluster.Options{})
 	runningClient := openClient(t, c.GetClientConfigPath(0))
 	writeObjects(t, runningClient, "before/", objectCount)
-	founders := c.Nodes
+	initialMembers := c.Nodes
 	localclustertest.AddMetadataNodes(t, c, 6)
 	runCommand(t, "cluster", "drain", "s?n[012]", "--dir", c.Directory)
 	runCommand(t, "cluster", "remove", "s?n[012]", "--dir", c.Directory)
-	for _, founder := range founders {
-		localclustertest.InjectFault(t, c, localcluster.ActionKill, "node:"+founder.Name)
+	for _, initialMember := range initialMembers {
+		localclustertest.InjectFault(t, c, localcluster.ActionKill, "node:"+initialMember.Name)
 	}
-	// This client's configuration lists only founders.
+	// This client's configuration lists only initial members.
 	waitUntil(t, "the running client reaches the new nodes", func() error { return checkObject(t.Context(), runningClient, "before/", 0) })
 
 	c, err := localcluster.Open(c.Directory)
@@ -39,7 +39,7 @@ func TestNodesJoinAndRestartAfterEveryInitialMemberIsReplaced(t *testing.T) {
 		require.NoError(t, err)
 		for index := range members.Nodes {
 			if member := &members.Nodes[index]; member.Joined && member.Name != name {
-				member.Address = founders[0].Address
+				member.Address = initialMembers[0].Address
 			}
 		}
 		require.NoError(t, yamlfile.Save(path, members))

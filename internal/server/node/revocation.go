@@ -87,7 +87,7 @@ func (l *revocationList) refresh(ctx context.Context, metadata object.Metadata) 
 }
 
 // publishMissing adds to the cluster's list what only this node's directory or credential file has, as
-// after a new founding under the same authority. It follows a refresh.
+// after a new bootstrap under the same authority. It follows a refresh.
 func (l *revocationList) publishMissing(ctx context.Context, metadata object.Metadata) error {
 	l.mutex.Lock()
 	missing := slices.DeleteFunc(slices.AppendSeq(l.identity.GetEmbeddedSerials(), maps.Keys(l.serials)), func(serial string) bool {

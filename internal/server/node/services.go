@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
-	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/metadata/replica"
 	"tierstore.example/tierstore/internal/metadata/router"
@@ -32,14 +31,8 @@ func (n *Node) startServices() error {
 	diskDamage := make(chan struct{}, 1)
 	var getReplica func() *replica.Replica
 	if n.self.Metadata {
-		var witnesses []cluster.NodeID
-		for _, member := range n.members.Nodes {
-			if member.Metadata && !member.Removed {
-				witnesses = append(witnesses, member.ID)
-			}
-		}
 		n.service, err = metadata.Start(metadata.Config{
-			Self: n.self.ID, Initial: initialMembers, Witnesses: witnesses, Directory: filepath.Join(n.config.DataDirectory, "metadata"),
+			Self: n.self.ID, Initial: initialMembers, Witnesses: n.members.GetMetadataNodes(), Directory: filepath.Join(n.config.DataDirectory, "metadata"),
 			FS:      n.fs,
 			Network: n.network, Logger: n.logger, Registerer: n.registry,
 			Tuning:       n.config.Metadata.FitPartitions(initialMembers),
@@ -54,7 +47,7 @@ func (n *Node) startServices() error {
 	}
 	// Records, which include small values, get a quarter of the memory tier.
 	recordCacheBytes := n.config.GetMemoryCache() / 4
-	// The founders may all have been replaced.
+	// The initial members may all have been replaced.
 	seedMembers := n.members.BuildMap(func(member *config.Member) bool { return !member.Joined || !member.Removed })
 	// The router starts before the store.
 	var openedStore atomic.Pointer[storage.Store]

@@ -86,7 +86,7 @@ func (d *Deployment) GetNodes() []cluster.Node {
 	return d.Members.BuildMap(func(member *config.Member) bool { return !member.Removed }).Nodes
 }
 
-// Generate writes the files of topology to directory. If directory already
+// Generate writes the files of topology to directory, and for a new deployment a bootstrap token. If directory already
 // holds a deployment, its nodes keep their IDs and certificates, and further
 // nodes are configured to join the running cluster. It refuses to drop a node that has not been removed.
 func Generate(topology *Topology, directory string) (*Deployment, error) {
@@ -98,6 +98,7 @@ func Generate(topology *Topology, directory string) (*Deployment, error) {
 	if err != nil {
 		return nil, err
 	}
+	isNew := len(d.Members.Nodes) == 0
 	if err := d.assignIDs(nodes); err != nil {
 		return nil, err
 	}
@@ -111,7 +112,10 @@ func Generate(topology *Topology, directory string) (*Deployment, error) {
 		group.Go(func() error { return d.writeNodeFiles(node) })
 	}
 	group.Go(d.writeClientFiles)
-	return d, group.Wait()
+	if err := group.Wait(); err != nil || !isNew {
+		return d, err
+	}
+	return d, d.IssueBootstrapToken()
 }
 
 func isMissing(path string) bool {
@@ -143,7 +147,7 @@ func openOrCreate(clusterName, directory string) (*Deployment, error) {
 
 // assignIDs sets the Member of each node, and updates d.Members.
 func (d *Deployment) assignIDs(nodes []resolvedNode) error {
-	isFounded := len(d.Members.Nodes) > 0
+	isExisting := len(d.Members.Nodes) > 0
 	previous := make(map[string]config.Member)
 	for _, member := range d.Members.Nodes {
 		// Release 2ecec51 marked every node that a topology omitted. One with a certificate may still run, and can return.
@@ -162,7 +166,7 @@ func (d *Deployment) assignIDs(nodes []resolvedNode) error {
 		case !isKnown && (node.Name == clientName || node.Name == adminName || !isMissing(d.getPath(issuedDirectoryName, node.Name))):
 			return fmt.Errorf("node %s has the name of a credential: %w", node.Name, object.ErrInvalid)
 		case !isKnown:
-			node.ID, node.Joined = cluster.NodeID(len(d.Members.Nodes)+1), isFounded
+			node.ID, node.Joined = cluster.NodeID(len(d.Members.Nodes)+1), isExisting
 			d.Members.Nodes = append(d.Members.Nodes, node.Member)
 		case member.Removed:
 			return fmt.Errorf("node %s has been removed; delete it from the topology, or give its successor another name: %w", node.Name, object.ErrInvalid)

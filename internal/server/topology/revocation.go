@@ -17,7 +17,7 @@ const (
 	// revokedNodesFileName lists the revoked node certificates, which every client credential refuses.
 	revokedNodesFileName = "revoked-nodes"
 	// revokedFileName lists all revoked certificates. The credentials of nodes and administrators
-	// carry them, so that a cluster which is founded anew under the same authority learns of them.
+	// carry them, so that a cluster which is bootstrapped again under the same authority learns of them.
 	revokedFileName = "revoked"
 )
 

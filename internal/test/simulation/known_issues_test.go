@@ -20,22 +20,6 @@ func TestSiteOnOldDeviceSnapshotsLosesNoAcknowledgedWrite(t *testing.T) {
 	})
 }
 
-// The founders have the state of a new installation. See journal/bug-35-founded-twice.md.
-func TestInitialMembersWithOldMemberListFoundNoSecondCluster(t *testing.T) {
-	t.Parallel()
-	s := scenario{newSimulator(1, getTrace()), t, 1}
-	s.createCluster(6)
-	s.waitUntilHealed()
-	founders := s.drainInitialMembers()
-	s.config.Witnesses = getNodeIDs(founders)
-	s.crashNodes(s.getOtherNodes(founders), untilRemoved)
-	s.wipeDisks(founders, time.Second)
-	s.runFor(4 * time.Second)
-	expectedfailure.Run(t, "A second cluster is founded", func(t require.TestingT) {
-		require.Equal(t, 1, s.counts["log: founding the cluster"])
-	})
-}
-
 // A restarted voter delays its vote until it has caught up. See journal/bug-stall-after-successive-site-losses.md.
 func TestSiteLossDuringRestartOfOtherSiteStallsWritesBriefly(t *testing.T) {
 	runScenario(t, 4, 3, useDefaultInterval, func(s scenario) {

@@ -90,8 +90,8 @@ func getUnreadyReason(nodes []*node) string {
 	return ""
 }
 
-// getUnfoundedReason returns "" if every node has joined the roster.
-func (s *simulator) getUnfoundedReason() string {
+// getUnjoinedReason returns "" if every node has joined the roster.
+func (s *simulator) getUnjoinedReason() string {
 	for _, n := range s.nodes {
 		if n.process == nil || !n.process.replica.IsServing() {
 			return n.Name + " does not serve"

@@ -17,6 +17,9 @@ import (
 // maxDrift is just under the clock rate error that leases allow (I5).
 const maxDrift = 0.0095
 
+// bootstrapLogLine counts the bootstraps in simulator.counts.
+const bootstrapLogLine = "log: bootstrapping the cluster"
+
 type node struct {
 	cluster.Node
 	disk *disk
@@ -164,6 +167,10 @@ func (s *simulator) startNode(n *node) {
 		return
 	}
 	n.process = p
+	// The operator repeats the command until the first cluster exists.
+	if s.counts[bootstrapLogLine] == 0 || s.repeatsBootstrap {
+		p.replica.PermitBootstrap(time.Hour)
+	}
 	p.Wake()
 }
 

@@ -94,6 +94,8 @@ type simulator struct {
 	hasFilledDisk bool
 	// isBiased enables biasedFaults in every round, and ends each round with a lasting partition.
 	isBiased bool
+	// repeatsBootstrap says that the operator wrongly asks every process that starts for a bootstrap.
+	repeatsBootstrap bool
 }
 
 // Run simulates seed and returns the first failed check or panic. If trace is
@@ -114,7 +116,7 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	// Packets grow with the square of the node count, so large clusters are rare.
 	s.createCluster(chooseOne(s, 3, 3, 3, 3, 4, 4, 4, 5, 5, chooseOne(s, 6, 6, 6, 9)))
 	// A large cluster goes on to split its partitions during the first faults.
-	s.waitUntilSteady(s.getUnfoundedReason)
+	s.waitUntilSteady(s.getUnjoinedReason)
 	s.startClients()
 	s.startHolders()
 	for round := 0; round < roundCount && s.err == nil; round++ {
