@@ -34,12 +34,14 @@ func newChannel(socket *os.File) (channel, error) {
 	return channel{unixConnection}, err
 }
 
-func (c channel) sendMessage(message codec.Message) error { return c.sendLargeMessage(message, 0) }
+// sendMessage omits tagged fields, which the receiver's release may not know.
+func (c channel) sendMessage(message codec.Message) error {
+	return c.sendLargeMessage(message, protocol.First, 0)
+}
 
 // sendLargeMessage allocates expectedSize bytes at once.
-func (c channel) sendLargeMessage(message codec.Message, expectedSize int64) error {
-	// The receiver may be a release that knows no tagged fields.
-	frame := codec.AppendVersion(make([]byte, 8, 8+expectedSize), message, protocol.First)
+func (c channel) sendLargeMessage(message codec.Message, version protocol.Version, expectedSize int64) error {
+	frame := codec.AppendVersion(make([]byte, 8, 8+expectedSize), message, version)
 	binary.LittleEndian.PutUint64(frame, uint64(len(frame)-8))
 	_, err := c.Write(frame)
 	return err

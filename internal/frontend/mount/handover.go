@@ -18,7 +18,7 @@ import (
 
 // A worker hands over to a successor in these steps (journal/mount-handover.md):
 //
-//  1. The successor reaches the cluster and sends its format version.
+//  1. The successor reaches the cluster and sends the newest format version that both support.
 //  2. The worker defers new requests, finishes the running ones and sends its state.
 //  3. The successor decodes the state and confirms that. It has changed nothing so far.
 //  4. The worker reports success to the supervisor. After any earlier failure it continues to serve.
@@ -45,8 +45,12 @@ type handoverStatus struct {
 	isReplaced bool
 }
 
-func codeHandoverVersion(c *codec.Coder) {
-	codec.FormatVersion(c, "the new executable's handover", handoverFormatVersion)
+func (s *stateCoder) codeFormatVersion(c *codec.Coder) {
+	codec.Uint(c, &s.formatVersion)
+	if s.formatVersion != handoverFormatVersion && s.formatVersion != previousHandoverFormatVersion {
+		c.Fail(fmt.Sprintf("the new executable's handover has format version %d, expected %d or %d",
+			s.formatVersion, previousHandoverFormatVersion, handoverFormatVersion))
+	}
 }
 
 // serveHandovers receives the socket of each successor from the supervisor.
@@ -71,7 +75,8 @@ func (fs *fileSystem) serveHandovers(supervisor channel) {
 // handOver returns an error if this worker continues to serve.
 func (fs *fileSystem) handOver(successor, supervisor channel) error {
 	_ = successor.SetDeadline(time.Now().Add(successorStartTimeout))
-	err := successor.receiveMessage(codec.Func(codeHandoverVersion))
+	state := &stateCoder{fs: fs}
+	err := successor.receiveMessage(codec.Func(state.codeFormatVersion))
 	if err != nil {
 		return fmt.Errorf("start the new worker, whose errors are in the mount's log: %w", err)
 	}
@@ -83,7 +88,7 @@ func (fs *fileSystem) handOver(successor, supervisor channel) error {
 	}
 	_ = successor.SetDeadline(time.Now().Add(stateTransferTimeout))
 	contentSize := max(0, fs.volume.dirtyMemory.Load()+fs.volume.readMemory.size.Load())
-	err = successor.sendLargeMessage(&stateCoder{fs: fs}, contentSize+expectedMetadataSize)
+	err = successor.sendLargeMessage(state, state.getProtocolVersion(), contentSize+expectedMetadataSize)
 	if err == nil {
 		err = successor.receiveResult()
 	}
@@ -200,8 +205,9 @@ func (fs *fileSystem) getWriteBuffers() (writeBuffers []*writeBuffer) {
 	return writeBuffers
 }
 
-// takeOver is the successor's side. The caller must serve at once if it returns nil.
-func (fs *fileSystem) takeOver(predecessor channel) error {
+// takeOver is the successor's side. The caller must serve at once if it returns nil. announcedVersion
+// is the newest format that the predecessor supports, or zero.
+func (fs *fileSystem) takeOver(predecessor channel, announcedVersion uint8) error {
 	defer predecessor.Close()
 	access, err := fs.volume.client.GetAccess(fs.volume.ctx)
 	if err != nil {
@@ -211,8 +217,8 @@ func (fs *fileSystem) takeOver(predecessor channel) error {
 		return fmt.Errorf("the new credential (prefix %q, read-only %t) allows less than that of the mount (prefix %q): %w",
 			access.Prefix, access.IsReadOnly, fs.volume.accessPrefix, unix.EACCES)
 	}
-	state := &stateCoder{fs: fs}
-	err = predecessor.sendMessage(codec.Func(codeHandoverVersion))
+	state := &stateCoder{fs: fs, formatVersion: min(max(announcedVersion, previousHandoverFormatVersion), handoverFormatVersion)}
+	err = predecessor.sendMessage(codec.Func(state.codeFormatVersion))
 	if err == nil {
 		err = predecessor.receiveMessage(state)
 	}

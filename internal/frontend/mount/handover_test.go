@@ -199,6 +199,7 @@ func TestFailedHandoverLeavesPreviousWorkerServing(t *testing.T) {
 		{"#!/bin/sh\nexit 1", "start the new worker"},
 		{newSuccessorScript(99), "format version 99"},
 		{newSuccessorScript(handoverFormatVersion), "pass the state"},
+		{newSuccessorScript(previousHandoverFormatVersion), "pass the state"},
 	} {
 		require.ErrorContains(t, m.handOverToProgram(testCase.program), testCase.expectedError)
 		require.Equal(t, workerID, m.getStatistics().PID)
@@ -207,7 +208,7 @@ func TestFailedHandoverLeavesPreviousWorkerServing(t *testing.T) {
 	m.handOver()
 	check(t, errors.Join(writer.Close(), holder.Close()))
 	check(t, <-granted)
-	m.expectContent("f", "xxxx")
+	m.expectContent("f", "xxxxx")
 }
 
 func TestHandoverNeedsOwnerAndSupervisor(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/frontend/directformat"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
@@ -20,7 +21,10 @@ import (
 // handoverFormatVersion covers all that passes between two executables: the encodings of the files
 // state*.go and of what they call, the messages of handover.go, supervisorState, scope and
 // the inherited descriptors. A release that changes it must also read and write the previous one.
-const handoverFormatVersion = 1
+const handoverFormatVersion = 2
+
+// previousHandoverFormatVersion lacks tagged fields, and all that stateCoder.isExtended guards.
+const previousHandoverFormatVersion = 1
 
 // stateCoder encodes a frozen file system, or decodes into a new one. It omits caches,
 // predictions and counters.
@@ -29,6 +33,18 @@ type stateCoder struct {
 	fs *fileSystem
 	// starters begin the background work of the decoded state.
 	starters []func()
+	// formatVersion is the newest that both workers support.
+	formatVersion uint8
+}
+
+// isExtended reports whether the encoding has the fields that handoverFormatVersion has added.
+func (s *stateCoder) isExtended() bool { return s.formatVersion >= handoverFormatVersion }
+
+func (s *stateCoder) getProtocolVersion() protocol.Version {
+	if s.isExtended() {
+		return protocol.V5
+	}
+	return protocol.First
 }
 
 // Code implements codec.Message.

@@ -35,6 +35,8 @@ type workerParameters struct {
 	// Nodes is what the supervisor's client has learned since it read the configuration.
 	Nodes   *clientwire.NodeList
 	Cluster clientcore.ClusterIdentity
+	// HandoverFormatVersion is that of the supervisor, whose worker is never of an earlier release. It is zero for version 1.
+	HandoverFormatVersion uint8
 }
 
 // worker is the supervisor's view of a serving process.
@@ -95,6 +97,7 @@ func getDescriptorPath(descriptor uintptr) string { return fmt.Sprint("/proc/sel
 func (s *supervisor) startWorker(w *worker, device int, executable, predecessor *os.File) error {
 	parameters, err := json.Marshal(workerParameters{
 		s.config.scope, predecessor != nil, s.config.Client.ExportNodes(), clientcore.GetClusterIdentity(s.config.Client),
+		handoverFormatVersion,
 	})
 	if err != nil {
 		return err
@@ -158,7 +161,7 @@ func serveAsWorker(ctx context.Context, config Config, encodedParameters string)
 		return err
 	}
 	connection := &fusedevice.Connection{Device: os.NewFile(workerDeviceDescriptor, "FUSE device")}
-	m, err := serve(config, connection, func(fs *fileSystem) error { return fs.restoreState(parameters.HasPredecessor) })
+	m, err := serve(config, connection, func(fs *fileSystem) error { return fs.restoreState(&parameters) })
 	if err != nil {
 		return err
 	}
@@ -169,15 +172,15 @@ func serveAsWorker(ctx context.Context, config Config, encodedParameters string)
 	return m.wait(ctx, func() error { return nil })
 }
 
-// restoreState continues the previous worker, which has crashed unless hasPredecessor.
-func (fs *fileSystem) restoreState(hasPredecessor bool) error {
+// restoreState continues the previous worker, which has crashed unless parameters.HasPredecessor.
+func (fs *fileSystem) restoreState(parameters *workerParameters) error {
 	err := errors.Join(fs.nodes.restoreNodes(os.NewFile(workerJournalDescriptor, "directory journal")),
 		fs.transactions.restoreViews(os.NewFile(workerViewsDescriptor, "view records")),
 		fs.restoreDescriptors(os.NewFile(workerRecordsDescriptor, "descriptor records")))
 	if err != nil {
 		return err
 	}
-	if !hasPredecessor {
+	if !parameters.HasPredecessor {
 		go fs.dropRestoredPages()
 		return nil
 	}
@@ -185,5 +188,5 @@ func (fs *fileSystem) restoreState(hasPredecessor bool) error {
 	if err != nil {
 		return err
 	}
-	return fs.takeOver(predecessor)
+	return fs.takeOver(predecessor, parameters.HandoverFormatVersion)
 }
