@@ -109,6 +109,9 @@ func planJobs(o *options) ([]*job, error) {
 // compileDependencies fills the build cache, which concurrent builds would each fill by themselves.
 func compileDependencies(selected []suite, isQuick bool) error {
 	commands := [][]string{{"go", "build", "./..."}, {"go", "build", "-tags", "nextversion", "./internal/...", "./client"}, {"go", "tool", "-n", "test2json"}}
+	if _, err := os.Stat(".git"); err == nil && !isQuick {
+		commands = append(commands, []string{"scripts/build-previous.sh"})
+	}
 	race := []string{"go", "build", "-race"}
 	for _, s := range selected {
 		if s.hasRace && !isQuick {

@@ -14,7 +14,7 @@ import (
 	"tierstore.example/tierstore/internal/dev/localcluster/localclustertest"
 )
 
-var recordedName = flag.String("record", "", "write testdata/NAME"+archiveSuffix+" with the binary under test")
+var recordedName = flag.String("record", "", "write testdata/NAME"+archiveSuffix+" and a backup with the binary under test")
 
 func connect(t *testing.T, c *localcluster.Cluster, site int) *clientcore.Client {
 	t.Helper()
@@ -22,6 +22,12 @@ func connect(t *testing.T, c *localcluster.Cluster, site int) *clientcore.Client
 	require.NoError(t, err)
 	t.Cleanup(func() { store.Close() })
 	return store
+}
+
+func runCommand(t *testing.T, arguments ...string) {
+	t.Helper()
+	output, err := exec.CommandContext(t.Context(), localclustertest.GetBinary(t), arguments...).CombinedOutput()
+	require.NoError(t, err, "%v printed:\n%s", arguments, output)
 }
 
 func getEagerDestageOptions() (options localcluster.Options) {
@@ -52,12 +58,13 @@ func TestRecordRelease(t *testing.T) {
 	if *recordedName == "" {
 		t.Skip("needs -record NAME")
 	}
-	c := createCluster(t, getEagerDestageOptions())
+	c, backupPath := createCluster(t, getEagerDestageOptions()), filepath.Join(t.TempDir(), "backup")
 	require.NoError(t, c.Up(t.Context()))
 	store := connect(t, c, 0)
 	writeContents(t, store, destagedPrefix)
 	waitUntilDestaged(t, store)
 	restartCluster(t, c, localcluster.Options{})
+	runCommand(t, "backup", "--config", c.GetAdminConfigPath(), "--prefix", destagedPrefix, backupPath)
 	writeContents(t, store, checkpointedPrefix)
 	// Reading fills the disk caches of site 0, and executors flush every 5 s.
 	verifyContents(t, store, destagedPrefix)
@@ -67,6 +74,7 @@ func TestRecordRelease(t *testing.T) {
 		localclustertest.InjectFault(t, c, "kill", site)
 	}
 	writeArchive(t, c, filepath.Join("testdata", *recordedName+archiveSuffix))
+	writeCompressedCopy(t, backupPath, filepath.Join("testdata", *recordedName+backupSuffix))
 }
 
 func TestReleasedDataOpensWhole(t *testing.T) {
@@ -89,11 +97,21 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 		// The current code now destages the old records and reopens what it wrote.
 		restartCluster(t, c, getEagerDestageOptions())
 		waitUntilDestaged(t, stores[0])
-		command := exec.CommandContext(t.Context(), localclustertest.GetBinary(t), "fsck", "--verify", "--collect", "--config", c.GetAdminConfigPath())
-		if output, err := command.CombinedOutput(); err != nil {
-			t.Errorf("fsck: %v\n%s", err, output)
+		verifyStored := func(prefixes ...string) {
+			t.Helper()
+			runCommand(t, "fsck", "--verify", "--collect", "--config", c.GetAdminConfigPath())
+			require.NoError(t, c.ClearCaches(t.Context()))
+			verifyAll(append(prefixes, recordedPrefixes...)...)
 		}
-		require.NoError(t, c.ClearCaches(t.Context()))
-		verifyAll(append([]string{"new/"}, recordedPrefixes...)...)
+		verifyStored("new/")
+
+		// Finalization starts the migrations of stored formats.
+		waitUntil(t, "the upgrade is finalized", func() bool {
+			return exec.CommandContext(t.Context(), localclustertest.GetBinary(t), "cluster", "finalize", "--dir", c.Directory).Run() == nil
+		})
+		writeContents(t, stores[2], "finalized/")
+		waitUntilDestaged(t, stores[0])
+		restartCluster(t, c, localcluster.Options{})
+		verifyStored("new/", "finalized/")
 	})
 }

@@ -28,13 +28,40 @@ import (
 var maxCommitLatencyFlag = flag.Duration("max-commit-latency", 0,
 	"on a quiet machine: fail the rolling upgrade if a booking commit takes longer")
 
-// The next release is the build with the tag nextversion. It adds a field to four messages,
-// and has a rule that sets the group of an object under ruleProbePrefix to nextVersion.
-const (
-	currentVersion  = protocol.Newest
-	nextVersion     = currentVersion + 1
-	ruleProbePrefix = "nextversion/"
-)
+const ruleProbePrefix = "nextversion/"
+
+// releases is the two ends of an upgrade.
+type releases struct {
+	currentBinary, nextBinary string
+	// current is the protocol versions of currentBinary.
+	current     protocol.Range
+	nextVersion protocol.Version
+	// hasNextRule reports whether an append under ruleProbePrefix created the object under the rules of nextVersion.
+	hasNextRule func(*clientcore.Info) bool
+	// mixedLogPattern, unless it is empty, matches a line that a node of the next release must log.
+	mixedLogPattern string
+}
+
+// getPreviousAndThisRelease returns the upgrade that users make. Its new rule records the history of the content.
+func getPreviousAndThisRelease(t *testing.T) releases {
+	return releases{
+		currentBinary: localclustertest.GetPreviousBinary(t), nextBinary: localclustertest.GetBinary(t),
+		current: protocol.Range{Oldest: protocol.First, Newest: protocol.First}, nextVersion: protocol.Newest,
+		hasNextRule: func(info *clientcore.Info) bool { return info.Fields != "" },
+	}
+}
+
+// getThisAndNextRelease returns an upgrade to the build with the tag nextversion. It adds a field to four
+// messages, and has a rule that sets the group of an object under ruleProbePrefix to its version.
+func getThisAndNextRelease(t *testing.T) releases {
+	return releases{
+		currentBinary: localclustertest.GetBinary(t), nextBinary: localclustertest.GetNextVersionBinary(t),
+		current: protocol.GetSupported(), nextVersion: protocol.Newest + 1,
+		hasNextRule: func(info *clientcore.Info) bool { return info.GID == uint32(protocol.Newest+1) },
+		// Two ends of the next release have not settled for the current protocol.
+		mixedLogPattern: `decoded the nextversion field.*\.message`,
+	}
+}
 
 // Both halves have nodes of every site.
 var (
@@ -42,12 +69,12 @@ var (
 	secondHalf = []string{"s0n1", "s2n0", "s2n2", "s1n1", "s1n2"}
 )
 
-// upgrade is a scenario with two releases. The test's own clients are of the current
-// release, and the Go clients of the booking workload of the next.
+// upgrade is a scenario with two releases. The test's own clients are of this
+// release, and the Go clients of the booking workload of the other one.
 type upgrade struct {
 	*scenario
-	currentBinary, nextBinary string
-	stopBooking               func() []*report.Report
+	releases
+	stopBooking func() []*report.Report
 
 	probeCount atomic.Int64
 	probeMutex sync.Mutex
@@ -55,14 +82,16 @@ type upgrade struct {
 	probeVersions map[string]clientcore.Version
 }
 
-func startUpgrade(t *testing.T, expectedDuration time.Duration) *upgrade {
-	u := &upgrade{
-		currentBinary: localclustertest.GetBinary(t), nextBinary: localclustertest.GetNextVersionBinary(t),
-		probeVersions: map[string]clientcore.Version{},
+func startUpgrade(t *testing.T, pair releases, expectedDuration time.Duration) *upgrade {
+	u := &upgrade{releases: pair, probeVersions: map[string]clientcore.Version{}}
+	options := localcluster.Options{NodesPerSite: 3, Mount: true, HasSupervisedMounts: true}
+	u.scenario = startIdleScenario(t, options, func(c *localcluster.Cluster) { c.Binary = u.currentBinary })
+	otherBinary := u.nextBinary
+	if u.nextVersion == protocol.Newest {
+		otherBinary = u.currentBinary
 	}
-	u.scenario = startIdleScenario(t, localcluster.Options{NodesPerSite: 3, Mount: true, HasSupervisedMounts: true})
 	u.startClosedLoop()
-	u.stopBooking = u.startBooking(u.nextBinary, expectedDuration)
+	u.stopBooking = u.startBooking(otherBinary, expectedDuration)
 	return u
 }
 
@@ -147,11 +176,11 @@ func (u *upgrade) checkMetrics(name string, expectedProtocol, expectedCluster pr
 // writeProbe returns the key of a new object. It is recorded if the write is acknowledged.
 func (u *upgrade) writeProbe(writer *session) string {
 	key := fmt.Sprint(ruleProbePrefix, u.probeCount.Add(1))
-	version, err := writer.driver.(clientDriver).PutBytes(u.t.Context(), key, nil)
+	result, err := writer.driver.(clientDriver).Apply(u.t.Context(), clientcore.Append(key, clientcore.Bytes([]byte{0})))
 	if err == nil {
 		u.probeMutex.Lock()
 		defer u.probeMutex.Unlock()
-		u.probeVersions[key] = version
+		u.probeVersions[key] = result.Version
 	}
 	return key
 }
@@ -170,8 +199,8 @@ func (u *upgrade) finalizeUnderProbes() {
 	u.runFinalize("The cluster version is ")
 	u.waitUntil(time.Now().Add(recoveryTimeout), func() error {
 		info, err := u.failover[0].driver.(clientDriver).Stat(u.t.Context(), u.writeProbe(u.failover[0]))
-		if err == nil && info.GID != uint32(nextVersion) {
-			err = fmt.Errorf("a probe has group %d after finalization, expected %d", info.GID, nextVersion)
+		if err == nil && !u.hasNextRule(&info) {
+			err = fmt.Errorf("probe %+v lacks the rule of version %d after finalization", info, u.nextVersion)
 		}
 		return err
 	})
@@ -196,7 +225,7 @@ func (u *upgrade) checkRuleSwitch() clientcore.Version {
 			})
 			for _, probe := range probes {
 				require.Equal(u.t, u.probeVersions[probe.Key], probe.Version, "%s on %s", probe.Key, node.Name)
-				if timestamp := probe.Version.GetPosition(0, 0); probe.GID == uint32(nextVersion) {
+				if timestamp := probe.Version.GetPosition(0, 0); u.hasNextRule(&probe.Info) {
 					firstNext = min(firstNext, timestamp)
 				} else {
 					lastCurrent = max(lastCurrent, timestamp)
@@ -213,9 +242,9 @@ func (u *upgrade) checkRuleSwitch() clientcore.Version {
 
 // checkDowngradeIsRefused starts the current release on a node's data directory, and on an empty one.
 func (u *upgrade) checkDowngradeIsRefused(name string) {
-	u.waitForLogLine(name, fmt.Sprint("recorded the cluster version.*cluster_version=", nextVersion))
-	u.checkMetrics(name, nextVersion, nextVersion)
-	refusal := protocol.GetSupported().CheckClusterVersion(nextVersion).Error()
+	u.waitForLogLine(name, fmt.Sprint("recorded the cluster version.*cluster_version=", u.nextVersion))
+	u.checkMetrics(name, u.nextVersion, u.nextVersion)
+	refusal := u.current.CheckClusterVersion(u.nextVersion).Error()
 	for _, testCase := range []struct{ action, expected string }{
 		{localcluster.ActionStop, u.cluster.GetDataDirectory(name) + ": " + refusal},
 		{localcluster.ActionWipe, "node " + name + ": " + refusal},
@@ -230,24 +259,32 @@ func (u *upgrade) checkDowngradeIsRefused(name string) {
 }
 
 func TestRollingUpgradeFailsNoRequest(t *testing.T) {
-	u := startUpgrade(t, 35*time.Second)
+	runRollingUpgrade(t, getThisAndNextRelease(t))
+}
+
+func TestRollingUpgradeFromPreviousReleaseFailsNoRequest(t *testing.T) {
+	runRollingUpgrade(t, getPreviousAndThisRelease(t))
+}
+
+func runRollingUpgrade(t *testing.T, pair releases) {
+	u := startUpgrade(t, pair, 35*time.Second)
 	start := u.getTime()
 	u.handOverMounts(u.nextBinary, 0)
 	u.restartNodes(u.nextBinary, firstHalf)
-	u.checkProgress(fmt.Sprintf("%d; 4 of 9 nodes support %d", currentVersion, nextVersion))
-	u.checkMetrics(firstHalf[0], nextVersion, currentVersion)
-	u.checkMetrics(secondHalf[0], currentVersion, currentVersion)
+	u.checkProgress(fmt.Sprintf("%d; 4 of 9 nodes support %d", u.current.Newest, u.nextVersion))
+	u.checkMetrics(firstHalf[0], u.nextVersion, u.current.Newest)
+	u.checkMetrics(secondHalf[0], u.current.Newest, u.current.Newest)
 	u.runFinalize("nodes that run an older release")
 
 	u.restartNodes(u.currentBinary, firstHalf)
 	u.handOverMounts(u.currentBinary, 0)
-	u.checkProgress(fmt.Sprint(currentVersion))
+	u.checkProgress(fmt.Sprint(u.current.Newest))
 
 	u.restartNodes(u.nextBinary, slices.Concat(firstHalf, secondHalf))
 	// The third mount stays on the current release, as a client may.
 	u.handOverMounts(u.nextBinary, 0, 1)
 	u.finalizeUnderProbes()
-	u.checkProgress(fmt.Sprint(nextVersion))
+	u.checkProgress(fmt.Sprint(u.nextVersion))
 	u.waitForProgress(u.failover...)
 	u.checkRuleSwitch()
 	for _, result := range u.stopBooking() {
@@ -259,15 +296,24 @@ func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 		}
 	}
 	u.reportFailures(start, append(u.selectSessions((*session).isMount), u.failover...))
-	// Two ends of the next release have not settled for the current protocol.
-	u.waitForLogLine(firstHalf[0], `decoded the nextversion field.*\.message`)
+	if u.mixedLogPattern != "" {
+		u.waitForLogLine(firstHalf[0], u.mixedLogPattern)
+	}
 
 	u.checkDowngradeIsRefused(firstHalf[0])
 	u.auditSessions(u.failover)
 }
 
 func TestUpgradeAcrossSiteLossKeepsEveryPromise(t *testing.T) {
-	u := startUpgrade(t, 20*time.Second)
+	runUpgradeAcrossSiteLoss(t, getThisAndNextRelease(t))
+}
+
+func TestUpgradeFromPreviousReleaseAcrossSiteLossKeepsEveryPromise(t *testing.T) {
+	runUpgradeAcrossSiteLoss(t, getPreviousAndThisRelease(t))
+}
+
+func runUpgradeAcrossSiteLoss(t *testing.T, pair releases) {
+	u := startUpgrade(t, pair, 20*time.Second)
 	u.restartNodes(u.nextBinary, firstHalf)
 	u.waitUntilRedundant()
 	site := u.injectFault(localcluster.ActionKill, "site:1")

@@ -18,17 +18,25 @@ import (
 
 const mainPackage = "tierstore.example/tierstore/cmd/tierstore"
 
+func findModuleRoot() (string, error) {
+	moduleFile, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", fmt.Errorf("go env GOMOD: %w", err)
+	}
+	return filepath.Dir(strings.TrimSpace(string(moduleFile))), nil
+}
+
 // buildBinary builds into the module's ignored bin directory, where the go
 // command skips linking if the binary is current.
 func buildBinary(suffix, tags string) (string, error) {
 	if binary := os.Getenv("TIERSTORE_TEST_BINARY"); binary != "" {
 		return binary + suffix, nil
 	}
-	moduleFile, err := exec.Command("go", "env", "GOMOD").Output()
+	root, err := findModuleRoot()
 	if err != nil {
-		return "", fmt.Errorf("go env GOMOD: %w", err)
+		return "", err
 	}
-	directory := filepath.Join(filepath.Dir(strings.TrimSpace(string(moduleFile))), "bin", "test")
+	directory := filepath.Join(root, "bin", "test")
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return "", err
 	}
@@ -58,6 +66,22 @@ func GetBinary(t testing.TB) string {
 func GetNextVersionBinary(t testing.TB) string {
 	t.Helper()
 	return requireBinary(t, buildNextVersionBinary)
+}
+
+// GetPreviousBinary is GetBinary for the previous release. It skips the test in a source archive, which has no history.
+func GetPreviousBinary(t testing.TB) string {
+	t.Helper()
+	root := requireBinary(t, findModuleRoot)
+	if _, err := os.Stat(filepath.Join(root, ".git")); err != nil {
+		t.Skipf("the previous release is built from the repository's history: %v", err)
+	}
+	command := exec.Command(filepath.Join(root, "scripts", "build-previous.sh"))
+	command.Stderr = os.Stderr
+	output, err := command.Output()
+	if err != nil {
+		t.Fatalf("%s: %v", command, err)
+	}
+	return strings.TrimSpace(string(output))
 }
 
 func requireBinary(t testing.TB, build func() (string, error)) string {
