@@ -118,13 +118,13 @@ func (r *request) readAndConfirm(readRequests ...clientcore.ReadRequest) ([]clie
 
 // copyQueryHeaders turns the parameters of a verified URL into the headers that SDKs moved
 // there while presigning. Some SDKs presign the checksum of an empty body for any content,
-// so that one is excluded.
+// so that one is excluded, with the promise of its algorithm.
 func (r *request) copyQueryHeaders() {
 	for name, values := range r.query {
 		name = http.CanonicalHeaderKey(name)
 		isHeader := strings.HasPrefix(name, "X-Amz-") || name == "Content-Type" || name == "Content-Md5"
 		// Signature V2 covers the header if there is one, and V4 always covers the parameter.
-		if isHeader && !r.query.Has("AWSAccessKeyId") && !isEmptyBodyChecksum(name, values[0]) {
+		if isHeader && !r.query.Has("AWSAccessKeyId") && !isEmptyBodyChecksum(name, values[0]) && name != sdkChecksumAlgorithmHeader {
 			r.Header[name] = values
 		}
 	}

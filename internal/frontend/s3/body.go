@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/md5"
 	"crypto/sha256"
 	"encoding/base64"
@@ -100,10 +101,16 @@ func (b *body) prepareChecksum(header http.Header, defaultAlgorithmName string) 
 		}
 		b.checksum.algorithmName, b.isInTrailer = strings.TrimPrefix(http.CanonicalHeaderKey(trailerName), checksumHeaderPrefix), true
 	}
+	if name := header.Get(sdkChecksumAlgorithmHeader); name != "" && b.checksum.algorithmName == "" {
+		return newError(codeInvalidRequest, "x-amz-sdk-checksum-algorithm is %q, but no x-amz-checksum-* header or x-amz-trailer has the checksum", name)
+	}
+	b.checksum.algorithmName = cmp.Or(b.checksum.algorithmName, header.Get(checksumAlgorithmHeader), defaultAlgorithmName)
 	if b.checksum.algorithmName == "" {
-		b.checksum.algorithmName = defaultAlgorithmName
-		if defaultAlgorithmName == "" {
-			return nil
+		return nil
+	}
+	for _, name := range []string{sdkChecksumAlgorithmHeader, checksumAlgorithmHeader} {
+		if value := header.Get(name); value != "" && !strings.EqualFold(value, b.checksum.algorithmName) {
+			return newError(codeInvalidRequest, "%s is %q, but the checksum is a %s", strings.ToLower(name), value, strings.ToUpper(b.checksum.algorithmName))
 		}
 	}
 	algorithm, err := findChecksumAlgorithm(b.checksum.algorithmName)
@@ -151,6 +158,13 @@ func (b *body) verifyDigests() error {
 	}
 	if b.expectedMD5 != nil && !bytes.Equal(b.md5Hash.Sum(nil), b.expectedMD5) {
 		return newError(codeBadDigest, "the body has MD5 %x, expected %x", b.md5Hash.Sum(nil), b.expectedMD5)
+	}
+	if b.chunks != nil {
+		for name := range b.chunks.trailer {
+			if !b.isInTrailer || !strings.EqualFold(name, checksumHeaderPrefix+b.checksum.algorithmName) {
+				return newError(codeInvalidRequest, "x-amz-trailer does not declare the trailer %.40q", strings.ToLower(name))
+			}
+		}
 	}
 	if b.checksumHash == nil {
 		return io.EOF

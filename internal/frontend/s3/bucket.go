@@ -60,6 +60,9 @@ func (r *request) listBuckets() error {
 	if err != nil {
 		return err
 	}
+	if limit == 0 {
+		return newError(codeInvalidArgument, "max-buckets is 0, expected 1 to %d", maxBucketsPerPage)
+	}
 	listRequest := clientcore.ListRequest{Prefix: r.getKeyParameter("prefix"), Delimiter: "/", Limit: limit}
 	if token := r.query.Get("continuation-token"); token != "" {
 		name, err := url.PathUnescape(token)
@@ -73,7 +76,7 @@ func (r *request) listBuckets() error {
 	if !strings.Contains(listRequest.Prefix, "/") {
 		entries, isTruncated, err = r.listVisibleEntries(listRequest, func(page *clientcore.ListPage) ([]clientcore.ListEntry, error) {
 			return slices.DeleteFunc(page.Entries, func(entry clientcore.ListEntry) bool {
-				return !entry.IsPrefix || !isBucketKey(entry.Key) || !r.isBucketVisible(entry.Key)
+				return !entry.IsPrefix || !isBucketKey(entry.Key) || !r.isBucketVisible(entry.Key) || echoKey(entry.Key) == ""
 			}), nil
 		})
 	}
@@ -86,7 +89,7 @@ func (r *request) listBuckets() error {
 		Buckets           struct{ Bucket []bucketElement }
 		ContinuationToken string `xml:",omitempty"`
 		Prefix            string `xml:",omitempty"`
-	}{Owner: clusterOwner, Prefix: escapeKey(listRequest.Prefix)}
+	}{Owner: clusterOwner, Prefix: echoKey(listRequest.Prefix)}
 	for _, entry := range entries {
 		name := escapeKey(strings.TrimSuffix(entry.Key, "/"))
 		result.Buckets.Bucket = append(result.Buckets.Bucket, bucketElement{name, formatXMLTime(entry.ModifyTime)})
@@ -122,7 +125,7 @@ func (r *request) createBucket() error {
 // objectHeaderPrefixes start the headers that a CreateBucket without a body never has.
 var objectHeaderPrefixes = []string{
 	"Content-Disposition", "Content-Encoding", "Content-Language", "Content-Md5", "X-Amz-Checksum-",
-	"X-Amz-Meta-", "X-Amz-Storage-Class", "X-Amz-Trailer",
+	"X-Amz-Meta-", storageClassHeader, "X-Amz-Trailer",
 }
 
 // checkBucketConfiguration refuses a PutObject that was routed to CreateBucket, which happens
@@ -149,12 +152,17 @@ func (r *request) checkBucketConfiguration() error {
 	var configuration struct {
 		XMLName xml.Name  `xml:"CreateBucketConfiguration"`
 		Tag     *struct{} `xml:"Tags>Tag"`
+		// Every bucket is in every region.
+		LocationConstraint string
+		Unknown            []xmlElement `xml:",any"`
 	}
 	switch {
 	case xml.Unmarshal(data, &configuration) != nil:
 		return newError(codeMalformedXML, "the body for bucket %q is no CreateBucketConfiguration; %s", r.bucket, advice)
 	case configuration.Tag != nil:
 		return newError(codeNotImplemented, "bucket tags are not supported")
+	case len(configuration.Unknown) > 0:
+		return newError(codeNotImplemented, "the element %s of CreateBucketConfiguration is not supported", configuration.Unknown[0].XMLName.Local)
 	}
 	return nil
 }

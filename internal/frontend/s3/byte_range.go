@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"errors"
 	"strconv"
 	"strings"
 )
@@ -11,7 +12,8 @@ type byteRange struct{ first, last int64 }
 
 // parseByteRange returns false for anything but one well-formed range.
 func parseByteRange(text string) (result byteRange, isValid bool) {
-	bounds, hasUnit := strings.CutPrefix(text, "bytes=")
+	bounds, hasUnit := strings.CutPrefix(strings.ToLower(text), "bytes=")
+	bounds = strings.Trim(bounds, " \t,")
 	firstText, lastText, hasHyphen := strings.Cut(bounds, "-")
 	isValid = hasUnit && hasHyphen && bounds != "-"
 	parseBound := func(text string) int64 {
@@ -19,7 +21,8 @@ func parseByteRange(text string) (result byteRange, isValid bool) {
 			return -1
 		}
 		bound, err := strconv.ParseUint(text, 10, 63)
-		isValid = isValid && err == nil
+		// A number that overflows gives the maximum, which is beyond every object.
+		isValid = isValid && (err == nil || errors.Is(err, strconv.ErrRange) && strings.Trim(text, "0123456789") == "")
 		return int64(bound)
 	}
 	result = byteRange{parseBound(firstText), parseBound(lastText)}

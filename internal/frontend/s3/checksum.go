@@ -20,8 +20,12 @@ import (
 const (
 	checksumHeaderPrefix    = "X-Amz-Checksum-"
 	checksumAlgorithmHeader = checksumHeaderPrefix + "Algorithm"
-	checksumTypeFullObject  = "FULL_OBJECT"
-	checksumTypeComposite   = "COMPOSITE"
+	checksumTypeHeader      = checksumHeaderPrefix + "Type"
+	checksumModeHeader      = checksumHeaderPrefix + "Mode"
+	// sdkChecksumAlgorithmHeader promises a checksum of its algorithm, in a header or the trailer.
+	sdkChecksumAlgorithmHeader = "X-Amz-Sdk-Checksum-Algorithm"
+	checksumTypeFullObject     = "FULL_OBJECT"
+	checksumTypeComposite      = "COMPOSITE"
 )
 
 // checksumAlgorithm is one of the algorithms of the x-amz-checksum-* headers.
@@ -48,6 +52,14 @@ func findChecksumAlgorithm(name string) (*checksumAlgorithm, error) {
 		}
 	}
 	return nil, newError(codeNotImplemented, "checksum algorithm %q is not supported", name)
+}
+
+// checkType returns an error unless a multipart object can have a checksum of checksumType.
+func (a *checksumAlgorithm) checkType(checksumType string) error {
+	if checksumType == checksumTypeFullObject && a.polynomial != 0 || checksumType == checksumTypeComposite && a.name != "CRC64NVME" {
+		return nil
+	}
+	return newError(codeInvalidRequest, "checksum type %q cannot be used with %s", checksumType, a.name)
 }
 
 // checksum is the value of an x-amz-checksum-* header. The zero value is none.
@@ -92,34 +104,28 @@ func (c checksum) getType() string {
 func (c checksum) setHeaders(header http.Header) {
 	if c.value != "" {
 		header.Set(checksumHeaderPrefix+c.algorithmName, c.value)
-		header.Set("X-Amz-Checksum-Type", c.getType())
+		header.Set(checksumTypeHeader, c.getType())
 	}
 }
 
-// checksumElement is an XML element such as ChecksumCRC32.
-type checksumElement struct {
-	XMLName xml.Name
-	Value   string `xml:",chardata"`
-}
-
-// getElement returns nil if there is no checksum.
-func (c checksum) getElement() *checksumElement {
+// getElement returns an element such as ChecksumCRC32, or nil if there is no checksum.
+func (c checksum) getElement() *xmlElement {
 	if c.value == "" {
 		return nil
 	}
-	return &checksumElement{XMLName: xml.Name{Local: "Checksum" + c.algorithmName}, Value: c.value}
+	return &xmlElement{XMLName: xml.Name{Local: "Checksum" + c.algorithmName}, Value: c.value}
 }
 
-// combineChecksums derives an object's checksum from those of its parts. It
-// returns none if a part, such as a copied one, has no checksum of algorithm.
-func combineChecksums(algorithm *checksumAlgorithm, checksumType string, parts []storedPart) checksum {
+// combineChecksums derives an object's checksum from those of its parts, which must all be of algorithm.
+func combineChecksums(algorithm *checksumAlgorithm, checksumType string, parts []storedPart) (checksum, error) {
 	composite := algorithm.newHash()
 	size := composite.Size()
 	var crc uint64
 	for _, part := range parts {
 		digest, err := base64.StdEncoding.DecodeString(part.checksum.value)
 		if err != nil || len(digest) != size || part.checksum.algorithmName != algorithm.name {
-			return checksum{}
+			return checksum{}, newError(codeInvalidRequest,
+				"part %d has no %s checksum; name the algorithm in CreateMultipartUpload", part.number, algorithm.name)
 		}
 		composite.Write(digest)
 		if checksumType == checksumTypeFullObject {
@@ -127,9 +133,9 @@ func combineChecksums(algorithm *checksumAlgorithm, checksumType string, parts [
 		}
 	}
 	if checksumType == checksumTypeFullObject {
-		return checksum{algorithm.name, base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint64(nil, crc)[8-size:])}
+		return checksum{algorithm.name, base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint64(nil, crc)[8-size:])}, nil
 	}
-	return checksum{algorithm.name, fmt.Sprintf("%s-%d", base64.StdEncoding.EncodeToString(composite.Sum(nil)), len(parts))}
+	return checksum{algorithm.name, fmt.Sprintf("%s-%d", base64.StdEncoding.EncodeToString(composite.Sum(nil)), len(parts))}, nil
 }
 
 // shiftCRC multiplies crc by x^(8*byteCount) modulo the polynomial, so that

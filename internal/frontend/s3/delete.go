@@ -20,11 +20,34 @@ const (
 
 // deletion is one key to delete, with optional preconditions.
 type deletion struct {
-	Key                          string
-	VersionID                    string `xml:"VersionId"`
-	ETag, Size, LastModifiedTime string
+	Key, VersionID, ETag, Size, LastModifiedTime string
 	// err is why the key is not deleted.
 	err error
+}
+
+// parseDeletion reads the children of an Object element. It refuses one that it would have to
+// ignore, because that may be a condition.
+func parseDeletion(elements []xmlElement) (d deletion, _ error) {
+	for _, element := range elements {
+		var field *string
+		switch element.XMLName.Local {
+		case "Key":
+			field = &d.Key
+		case "VersionId":
+			field = &d.VersionID
+		case "ETag":
+			field = &d.ETag
+		case "Size":
+			field = &d.Size
+		case "LastModifiedTime":
+			field = &d.LastModifiedTime
+		}
+		if field == nil || *field != "" || element.Value == "" && field != &d.Key && field != &d.VersionID {
+			return d, newError(codeMalformedXML, "the element %.40q of an Object is unknown, repeated or empty", element.XMLName.Local)
+		}
+		*field = element.Value
+	}
+	return d, nil
 }
 
 func (d *deletion) hasPreconditions() bool {
@@ -36,7 +59,7 @@ func (d *deletion) checkPreconditions(info *clientcore.Info) error {
 	if err != nil {
 		modifyTime, _ = time.Parse(time.RFC3339, d.LastModifiedTime) // An invalid time matches nothing.
 	}
-	if etag := getContentRecord(info).etag; d.ETag != "" && !matchETag(d.ETag, etag) ||
+	if etag := getContentRecord(info).etag; d.ETag != "" && !matchETagStrongly(d.ETag, etag) ||
 		d.Size != "" && d.Size != strconv.FormatInt(info.Size, 10) ||
 		d.LastModifiedTime != "" && modifyTime.Unix() != time.Unix(0, getLastModified(info)).Unix() {
 		return newError(codePreconditionFailed, "the object has ETag %q, size %d and time %s", etag, info.Size, formatXMLTime(getLastModified(info)))
@@ -59,7 +82,10 @@ func (r *request) deleteObject() error {
 func (r *request) deleteObjects() error {
 	var input struct {
 		Quiet  bool
-		Object []deletion
+		Object []struct {
+			Elements []xmlElement `xml:",any"`
+		}
+		Unknown []xmlElement `xml:",any"`
 	}
 	if r.access.IsReadOnly {
 		return r.authorize(r.getBucketKey(), true)
@@ -70,7 +96,17 @@ func (r *request) deleteObjects() error {
 	if len(input.Object) == 0 || len(input.Object) > maxDeleteCount {
 		return newError(codeMalformedXML, "the request names %d objects, expected 1 to %d", len(input.Object), maxDeleteCount)
 	}
-	if err := r.applyDeletions(input.Object); err != nil {
+	if len(input.Unknown) > 0 {
+		return newError(codeMalformedXML, "the element %.40q of Delete is unknown", input.Unknown[0].XMLName.Local)
+	}
+	deletions := make([]deletion, len(input.Object))
+	for index := range deletions {
+		var err error
+		if deletions[index], err = parseDeletion(input.Object[index].Elements); err != nil {
+			return err
+		}
+	}
+	if err := r.applyDeletions(deletions); err != nil {
 		return err
 	}
 	type resultElement struct {
@@ -79,7 +115,7 @@ func (r *request) deleteObjects() error {
 		Code, Message string `xml:",omitempty"`
 	}
 	var result struct{ Deleted, Error []resultElement }
-	for _, deleted := range input.Object {
+	for _, deleted := range deletions {
 		if deleted.err != nil {
 			converted := convertError(deleted.err)
 			result.Error = append(result.Error, resultElement{deleted.Key, deleted.VersionID, converted.code.name, converted.message})

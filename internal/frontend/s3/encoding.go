@@ -2,14 +2,19 @@ package s3
 
 import (
 	"bytes"
+	"compress/flate"
+	"compress/zlib"
 	"context"
 	"crypto/md5"
 	"encoding/hex"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/andybalholm/brotli"
 	"github.com/maypok86/otter/v2"
 
 	"tierstore.example/tierstore/internal/clientcore"
@@ -18,10 +23,25 @@ import (
 // With a content record of format 1, a touch and a write leave the same attributes.
 // Only the bytes then tell whether Content-Encoding still describes them.
 
-const maxCachedETagMatches = 4096
+const (
+	maxCachedEncodingChecks = 4096
+	maxDecoderWindowSize    = 16 << 20
+	maxDecodedSize          = 64 << 20
+)
 
 // encodingSignatures has the first bytes of each encoding that defines them.
 var encodingSignatures = map[string]string{"gzip": "\x1f\x8b\x08", "x-gzip": "\x1f\x8b\x08", "zstd": "\x28\xb5\x2f\xfd"}
+
+type decoderConstructor func(io.Reader) (io.Reader, error)
+
+// encodingDecoders covers the other encodings that HTTP clients decode. They accept deflate with and without a zlib header.
+var encodingDecoders = map[string][]decoderConstructor{
+	"br": {func(source io.Reader) (io.Reader, error) { return brotli.NewReader(source), nil }},
+	"deflate": {
+		func(source io.Reader) (io.Reader, error) { return zlib.NewReader(source) },
+		func(source io.Reader) (io.Reader, error) { return flate.NewReader(source), nil },
+	},
+}
 
 type objectVersion struct {
 	key     string
@@ -31,8 +51,8 @@ type objectVersion struct {
 // readCurrentAttributes is getCurrentAttributes, which also omits an encoding that the bytes of stored no longer have.
 func (r *request) readCurrentAttributes(stored *clientcore.Object) ([]clientcore.ExtendedAttribute, error) {
 	attributes := getCurrentAttributes(&stored.Info)
-	encodings, hasEncoding := stored.GetExtended(encodingAttributeName)
-	if !hasEncoding {
+	encodings, isLabeled := stored.GetExtended(encodingAttributeName)
+	if !isLabeled {
 		return attributes, nil
 	}
 	record, found := decodeContentRecord(&stored.Info)
@@ -41,7 +61,7 @@ func (r *request) readCurrentAttributes(stored *clientcore.Object) ([]clientcore
 	}
 	isEncoded, err := r.hasEncodingSignature(stored, encodings)
 	if err == nil && !isEncoded {
-		isEncoded, err = r.awaitETagMatch(*stored, &record)
+		isEncoded, err = r.awaitEncodingCheck(*stored, &record, getOutermostEncoding(encodings))
 	}
 	if err != nil || isEncoded {
 		return attributes, err
@@ -53,7 +73,7 @@ func (r *request) readCurrentAttributes(stored *clientcore.Object) ([]clientcore
 
 // hasEncodingSignature reports whether stored starts with the signature of the last of encodings, which is the outermost.
 func (r *request) hasEncodingSignature(stored *clientcore.Object, encodings string) (bool, error) {
-	expected, isKnown := encodingSignatures[strings.ToLower(strings.TrimSpace(encodings[strings.LastIndexByte(encodings, ',')+1:]))]
+	expected, isKnown := encodingSignatures[getOutermostEncoding(encodings)]
 	if !isKnown {
 		return false, nil
 	}
@@ -62,13 +82,70 @@ func (r *request) hasEncodingSignature(stored *clientcore.Object, encodings stri
 	return actual.String() == expected, err
 }
 
-// awaitETagMatch is matchesETag once for each version. The comparison outlasts the request, so that
+func getOutermostEncoding(encodings string) string {
+	return strings.ToLower(strings.TrimSpace(encodings[strings.LastIndexByte(encodings, ',')+1:]))
+}
+
+// awaitEncodingCheck is hasEncoding once for each version. The comparison outlasts the request, so that
 // the retry of a client whose timeout is too short for a large object finds the result.
-func (r *request) awaitETagMatch(stored clientcore.Object, record *contentRecord) (bool, error) {
+func (r *request) awaitEncodingCheck(stored clientcore.Object, record *contentRecord, encoding string) (bool, error) {
 	defer r.excludeFromAge(time.Now())
 	detached := &request{Request: r.WithContext(r.tasksCtx), Server: r.Server}
-	compare := func(context.Context, objectVersion) (bool, error) { return detached.matchesETag(&stored, record) }
-	return r.etagMatches.Get(r.tasksCtx, objectVersion{stored.Key, stored.Version}, otter.LoaderFunc[objectVersion, bool](compare))
+	compare := func(context.Context, objectVersion) (bool, error) {
+		return detached.hasEncoding(&stored, record, encoding)
+	}
+	return r.encodingChecks.Get(r.tasksCtx, objectVersion{stored.Key, stored.Version}, otter.LoaderFunc[objectVersion, bool](compare))
+}
+
+// hasEncoding reports whether the bytes of stored, which lack a signature of encoding, have that encoding.
+func (r *request) hasEncoding(stored *clientcore.Object, record *contentRecord, encoding string) (bool, error) {
+	isMatch, err := r.matchesETag(stored, record)
+	// The ETag of a copied part was no digest of its bytes, so the mismatch of a multipart ETag proves nothing.
+	if isMatch || err != nil || !strings.Contains(record.etag, "-") || encodingSignatures[encoding] != "" {
+		return isMatch, err
+	}
+	decoders, canDecode := encodingDecoders[encoding]
+	if !canDecode {
+		return true, nil
+	}
+	for _, newDecoder := range decoders {
+		if isValid, err := r.canDecode(stored, newDecoder); isValid || err != nil {
+			return isValid, err
+		}
+	}
+	return false, nil
+}
+
+// canDecode reports whether a decoder accepts stored up to its end, or up to maxDecodedSize bytes of output.
+func (r *request) canDecode(stored *clientcore.Object, newDecoder decoderConstructor) (bool, error) {
+	release, err := r.acquireTransferSlot(streamCost + maxDecoderWindowSize)
+	if err != nil {
+		return false, err
+	}
+	defer release()
+	reader := r.store.NewReader(r.Context(), *stored)
+	defer reader.Close()
+	reader.LimitReadAhead(0)
+	source := &errorRecordingReader{Reader: reader}
+	decoder, err := newDecoder(source)
+	if err == nil {
+		_, err = io.Copy(io.Discard, io.LimitReader(decoder, maxDecodedSize))
+	}
+	return err == nil, source.err
+}
+
+// errorRecordingReader separates a failure to read from the failure of a decoder that follows it.
+type errorRecordingReader struct {
+	io.Reader
+	err error
+}
+
+func (r *errorRecordingReader) Read(buffer []byte) (int, error) {
+	count, err := r.Reader.Read(buffer)
+	if err != nil && !errors.Is(err, io.EOF) {
+		r.err = err
+	}
+	return count, err
 }
 
 // matchesETag reports whether the bytes of stored have the ETag of record.

@@ -1,16 +1,21 @@
 package s3
 
 import (
+	"bytes"
+	"compress/flate"
+	"compress/zlib"
+	"errors"
+	"io"
 	"strings"
 	"testing"
 
+	"github.com/andybalholm/brotli"
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/clientcore"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 // putFormat1Object stores parts as 2ecec51 did, as a multipart object if there are several.
@@ -67,11 +72,28 @@ func TestEncodingOfFormat1FollowsTheBytes(t *testing.T) {
 }
 
 func TestEncodingOfCopiedPartsOfFormat1OutlastsTouch(t *testing.T) {
-	e := startEndpoint(t)
-	// The ETag of a copied part was no digest of its bytes.
-	putFormat1Object(t, e, "copied", "br", []string{"first", "last"}, func([]byte) string { return computeETag(nil) })
-	_, err := e.store.Apply(t.Context(), clientcore.SetAttributes("bucket/copied", clientcore.Attributes{ModifyTime: 2}, clientcore.SetModifyTime))
+	e, text := startEndpoint(t), strings.Repeat("plain text ", 1000)
+	var brotliBytes, zlibBytes, flateBytes bytes.Buffer
+	flateWriter, err := flate.NewWriter(&flateBytes, flate.DefaultCompression)
 	require.NoError(t, err)
-	actual := aws.ToString(e.headObject("copied").ContentEncoding)
-	expectedfailure.Run(t, "An object loses its Content-Encoding", func(t require.TestingT) { require.Equal(t, "br", actual) })
+	for _, writer := range []io.WriteCloser{brotli.NewWriter(&brotliBytes), zlib.NewWriter(&zlibBytes), flateWriter} {
+		_, err := io.WriteString(writer, text)
+		require.NoError(t, errors.Join(err, writer.Close()))
+	}
+	for _, testCase := range []struct{ encoding, content, expected string }{
+		{"br", brotliBytes.String(), "br"},
+		{"deflate", zlibBytes.String(), "deflate"},
+		{"deflate", flateBytes.String(), "deflate"},
+		{"utf-8", text, "utf-8"},
+		{"br", text, ""},
+		{"deflate", text, ""},
+		{"gzip", text, ""},
+	} {
+		// The ETag of a copied part was no digest of its bytes.
+		parts := []string{testCase.content[:5], testCase.content[5:]}
+		putFormat1Object(t, e, "copied", testCase.encoding, parts, func([]byte) string { return computeETag(nil) })
+		_, err := e.store.Apply(t.Context(), clientcore.SetAttributes("bucket/copied", clientcore.Attributes{ModifyTime: 2}, clientcore.SetModifyTime))
+		require.NoError(t, err)
+		require.Equal(t, testCase.expected, aws.ToString(e.headObject("copied").ContentEncoding), "%s of %.10q", testCase.encoding, testCase.content)
+	}
 }

@@ -46,6 +46,34 @@ func (r *request) setLastModified(info *clientcore.Info) {
 	r.writer.Header().Set("Last-Modified", time.Unix(0, getLastModified(info)).UTC().Format(http.TimeFormat))
 }
 
+// evaluateReadPreconditions sets the headers that a 304 shares with a 200 (RFC 9110, section 15.4.5).
+func (r *request) evaluateReadPreconditions(info *clientcore.Info, etag string) error {
+	r.setETag(etag)
+	r.setLastModified(info)
+	if r.isCommittedAfterDate(info) {
+		r.Header.Del("If-Modified-Since")
+	}
+	err := checkReadPreconditions(r.Header, "", info, etag, codeNotModified)
+	if hasCode(err, codeNotModified) {
+		metadata := make(http.Header)
+		r.setObjectHeaders(metadata, info.Extended)
+		for _, name := range []string{"Cache-Control", "Expires"} {
+			r.writer.Header()[name] = metadata[name]
+		}
+	}
+	return err
+}
+
+// setObjectHeaders sets the metadata in attributes, and the response-* parameters that replace it.
+func (r *request) setObjectHeaders(header http.Header, attributes []clientcore.ExtendedAttribute) {
+	setMetadataHeaders(header, attributes)
+	for _, name := range storedHeaders {
+		if len(r.query) > 0 && r.query.Has("response-"+strings.ToLower(name)) {
+			header.Set(name, r.query.Get("response-"+strings.ToLower(name)))
+		}
+	}
+}
+
 func (r *request) getObject() error {
 	plan := r.planFirstRead()
 	if err := r.reserveBuffer(plan.Length); err != nil {
@@ -56,12 +84,7 @@ func (r *request) getObject() error {
 		return err
 	}
 	record := getContentRecord(&stored.Info)
-	r.setETag(record.etag)
-	r.setLastModified(&stored.Info)
-	if r.isCommittedAfterDate(&stored.Info) {
-		r.Header.Del("If-Modified-Since")
-	}
-	if err := checkReadPreconditions(r.Header, "", &stored.Info, record.etag, codeNotModified); err != nil {
+	if err := r.evaluateReadPreconditions(&stored.Info, record.etag); err != nil {
 		return err
 	}
 	selected, err := r.selectContent(stored.Size, &record)
@@ -99,6 +122,10 @@ func (r *request) selectContent(size int64, record *contentRecord) (selection, e
 		return selection{length: size}, nil
 	}
 	offset, length := requested.resolve(size)
+	if size == 0 && requested.first < 0 && requested.last > 0 {
+		// A suffix of an empty object is satisfiable, but Content-Range cannot express it.
+		return selection{}, nil
+	}
 	if length == 0 {
 		r.writer.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", size))
 		return selection{}, newError(codeInvalidRange, "range %q is outside the object's %d bytes", r.Header.Get("Range"), size)
@@ -132,26 +159,23 @@ type objectResponse struct {
 
 func (o *objectResponse) writeHeaders() {
 	header, status := o.writer.Header(), http.StatusOK
-	setMetadataHeaders(header, o.attributes)
-	for _, name := range storedHeaders {
-		if len(o.query) > 0 && o.query.Has("response-"+strings.ToLower(name)) {
-			header.Set(name, o.query.Get("response-"+strings.ToLower(name)))
-		}
-	}
+	o.setObjectHeaders(header, o.attributes)
+	needsChecksum := o.Header.Get(checksumModeHeader) != ""
 	header.Set("Accept-Ranges", "bytes")
 	header.Set("Content-Length", strconv.FormatInt(o.length, 10))
 	header.Set(TierHeader, o.stored.Tier.String())
 	if o.partNumber > 0 {
 		header.Set("X-Amz-Mp-Parts-Count", strconv.FormatInt(o.record.countParts(), 10))
-		if part := getPartChecksum(&o.stored.Info, o.record, o.partNumber); part.value != "" && o.Header.Get("X-Amz-Checksum-Mode") == "ENABLED" {
+		if part := getPartChecksum(&o.stored.Info, o.record, o.partNumber); part.value != "" && needsChecksum {
 			part.setHeaders(header)
-			header.Set("X-Amz-Checksum-Type", o.record.checksum.getType())
+			header.Set(checksumTypeHeader, o.record.checksum.getType())
 		}
 	}
 	if o.isPartial {
 		status = http.StatusPartialContent
 		header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", o.offset, o.offset+o.length-1, o.stored.Size))
-	} else if o.Header.Get("X-Amz-Checksum-Mode") == "ENABLED" && o.length == o.stored.Size {
+	}
+	if needsChecksum && o.partNumber == 0 && o.length == o.stored.Size {
 		o.record.checksum.setHeaders(header)
 	}
 	o.writeHeader(status)

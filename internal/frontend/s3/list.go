@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"encoding/xml"
 	"strconv"
@@ -11,9 +12,10 @@ import (
 )
 
 const (
-	maxKeysPerPage = 1000
-	storageClass   = "STANDARD"
-	ownerElement   = "<Owner><ID>" + ownerName + "</ID><DisplayName>" + ownerName + "</DisplayName></Owner>"
+	maxKeysPerPage     = 1000
+	storageClass       = "STANDARD"
+	storageClassHeader = "X-Amz-Storage-Class"
+	ownerElement       = "<Owner><ID>" + ownerName + "</ID><DisplayName>" + ownerName + "</DisplayName></Owner>"
 )
 
 type prefixElement struct{ Prefix string }
@@ -51,6 +53,14 @@ func (r *request) encodeKey(key string) string {
 	return key
 }
 
+// echoKey returns the S3 form of a stored key that the request has named, or "" if XML cannot carry it.
+func echoKey(key string) string {
+	if key = escapeKey(key); !strings.ContainsFunc(key, isForbiddenInXML) {
+		return key
+	}
+	return ""
+}
+
 func isForbiddenInXML(character rune) bool {
 	return character < ' ' && !strings.ContainsRune("\t\n\r", character) || character == 0xFFFE || character == 0xFFFF
 }
@@ -69,7 +79,7 @@ type objectPage struct {
 
 // readObjectPage encodes each object as elementName, ending with constantElements.
 func (r *request) readObjectPage(marker, elementName, constantElements string) (page objectPage, err error) {
-	page.Name = escapeKey(r.bucket)
+	page.Name = echoKey(r.bucket)
 	page.listingElements, err = r.parseListing()
 	if err != nil {
 		return page, err
@@ -129,8 +139,15 @@ func writeObjectElement(buffer *bytes.Buffer, name, key string, info *clientcore
 	writeAll("<", name, "><Key>")
 	_ = xml.EscapeText(buffer, []byte(key))
 	writeAll("</Key><ETag>")
-	_ = xml.EscapeText(buffer, []byte(quoteETag(getContentRecord(info).etag)))
-	writeAll("</ETag><LastModified>", formatXMLTime(getLastModified(info)), "</LastModified><Size>", strconv.FormatInt(info.Size, 10),
+	record := getContentRecord(info)
+	_ = xml.EscapeText(buffer, []byte(quoteETag(record.etag)))
+	writeAll("</ETag>")
+	if record.checksum.value != "" {
+		writeAll("<ChecksumAlgorithm>")
+		_ = xml.EscapeText(buffer, []byte(record.checksum.algorithmName))
+		writeAll("</ChecksumAlgorithm><ChecksumType>", record.checksum.getType(), "</ChecksumType>")
+	}
+	writeAll("<LastModified>", formatXMLTime(getLastModified(info)), "</LastModified><Size>", strconv.FormatInt(info.Size, 10),
 		"</Size><StorageClass>", storageClass, "</StorageClass>", constantElements, "</", name, ">")
 }
 
@@ -140,7 +157,7 @@ func (r *request) listObjects() error {
 		return err
 	}
 	// Amazon S3 does not encode this element in version 1, and SDKs do not decode it.
-	page.Prefix = r.query.Get("prefix")
+	page.Prefix = cmp.Or(echoKey(r.getKeyParameter("prefix")), page.Prefix)
 	return r.writeResult("ListBucketResult", struct {
 		objectPage
 		Marker     string
@@ -158,7 +175,7 @@ func (r *request) listObjectsV2() error {
 		marker = string(decoded)
 	}
 	constantElements := ""
-	if r.query.Get("fetch-owner") == "true" {
+	if strings.EqualFold(r.query.Get("fetch-owner"), "true") {
 		constantElements = ownerElement
 	}
 	page, err := r.readObjectPage(marker, "Contents", constantElements)
@@ -186,9 +203,11 @@ func (r *request) listObjectVersions() error {
 	result := struct {
 		objectPage
 		KeyMarker           string
+		VersionIDMarker     string `xml:"VersionIdMarker"`
 		NextKeyMarker       string `xml:",omitempty"`
 		NextVersionIDMarker string `xml:"NextVersionIdMarker,omitempty"`
 	}{objectPage: page, KeyMarker: r.encodeKey(r.getKeyParameter("key-marker")), NextKeyMarker: r.encodeKey(page.nextMarker)}
+	result.VersionIDMarker = r.query.Get("version-id-marker")
 	if page.IsTruncated {
 		result.NextVersionIDMarker = "null"
 	}

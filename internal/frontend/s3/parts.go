@@ -71,7 +71,7 @@ func getPartChecksum(info *clientcore.Info, record *contentRecord, number int64)
 
 type objectPartElement struct {
 	PartNumber, Size int64
-	Checksum         *checksumElement
+	Checksum         *xmlElement
 }
 
 type objectPartsElement struct {
@@ -104,7 +104,7 @@ func (r *request) getObjectAttributes() error {
 		return err
 	}
 	type objectChecksumElement struct {
-		Checksum     *checksumElement
+		Checksum     *xmlElement
 		ChecksumType string
 	}
 	var result struct {
@@ -114,6 +114,9 @@ func (r *request) getObjectAttributes() error {
 		ObjectSize         *int64
 	}
 	record := getContentRecord(&stored.Info)
+	if err := r.evaluateReadPreconditions(&stored.Info, record.etag); err != nil {
+		return err
+	}
 	for name := range strings.SplitSeq(strings.Join(r.Header.Values("X-Amz-Object-Attributes"), ","), ",") {
 		switch strings.TrimSpace(name) {
 		case "ETag":
@@ -137,6 +140,5 @@ func (r *request) getObjectAttributes() error {
 	if err != nil {
 		return err
 	}
-	r.setLastModified(&stored.Info)
 	return r.writeResult("GetObjectAttributesResponse", result)
 }

@@ -3,7 +3,6 @@ package s3
 import (
 	"errors"
 	"net/http"
-	"strings"
 	"time"
 
 	"tierstore.example/tierstore/internal/clientcore"
@@ -12,17 +11,6 @@ import (
 // maxConflictAttempts bounds how often a request rereads state that changed
 // before its commit.
 const maxConflictAttempts = 16
-
-// matchETag reports whether the header value etags, a list or "*", has etag.
-func matchETag(etags, etag string) bool {
-	for candidate := range strings.SplitSeq(etags, ",") {
-		candidate = strings.Trim(candidate, `" `)
-		if candidate == "*" || candidate == etag {
-			return true
-		}
-	}
-	return false
-}
 
 // checkReadPreconditions evaluates the If-* headers that start with
 // headerPrefix in the order of RFC 9110. unchangedCode is the error for a
@@ -37,14 +25,14 @@ func checkReadPreconditions(header http.Header, headerPrefix string, info *clien
 		return time.Unix(0, getLastModified(info)).Truncate(time.Second).Compare(limit), err == nil
 	}
 	if etags := header.Get(headerPrefix + "If-Match"); etags != "" {
-		if !matchETag(etags, etag) {
+		if !matchETagStrongly(etags, etag) {
 			return newError(codePreconditionFailed, "the ETag is %q, expected %s", etag, etags)
 		}
 	} else if order, isPresent := compareModifyTime("If-Unmodified-Since"); isPresent && order > 0 {
 		return newError(codePreconditionFailed, "the object was modified after If-Unmodified-Since")
 	}
 	if etags := header.Get(headerPrefix + "If-None-Match"); etags != "" {
-		if matchETag(strings.ReplaceAll(etags, `W/"`, `"`), etag) {
+		if matchETagWeakly(etags, etag) {
 			return newError(unchangedCode, "the ETag %q is in If-None-Match", etag)
 		}
 	} else if order, isPresent := compareModifyTime("If-Modified-Since"); isPresent && order <= 0 {
@@ -53,12 +41,37 @@ func checkReadPreconditions(header http.Header, headerPrefix string, info *clien
 	return nil
 }
 
+// validateForbiddenETags refuses a malformed If-None-Match of a write, which would match nothing and so permit it.
+func validateForbiddenETags(name, etags string) error {
+	if _, isValid := parseETagList(etags); etags != "" && !isValid {
+		return newError(codeInvalidArgument, "%s is %q, expected * or a list of ETags", name, etags)
+	}
+	return nil
+}
+
+// validateCopyPreconditions refuses the malformed conditions that a read would ignore.
+func validateCopyPreconditions(header http.Header) error {
+	for _, name := range []string{copySourceHeader + "-If-Modified-Since", copySourceHeader + "-If-Unmodified-Since"} {
+		if _, err := http.ParseTime(header.Get(name)); err != nil && header[name] != nil {
+			return newError(codeInvalidArgument, "%s is %q, expected an HTTP date", name, header.Get(name))
+		}
+	}
+	return validateForbiddenETags(copySourceHeader+"-If-None-Match", header.Get(copySourceHeader+"-If-None-Match"))
+}
+
 // checkWritePreconditions evaluates If-Match and If-None-Match on the current
 // object, and returns the conditions that keep the result true at the commit.
 func (r *request) checkWritePreconditions() ([]clientcore.Condition, error) {
 	requiredETags, forbiddenETags := r.Header.Get("If-Match"), r.Header.Get("If-None-Match")
 	if requiredETags == "" && forbiddenETags == "" {
 		return nil, nil
+	}
+	if forbiddenETags == `"*"` {
+		// A client that quotes every ETag means the wildcard, and must not overwrite.
+		forbiddenETags = "*"
+	}
+	if err := validateForbiddenETags("If-None-Match", forbiddenETags); err != nil {
+		return nil, err
 	}
 	storeKey := r.getStoreKey()
 	info, err := r.store.Stat(r.Context(), storeKey)
@@ -69,9 +82,9 @@ func (r *request) checkWritePreconditions() ([]clientcore.Condition, error) {
 	switch {
 	case requiredETags != "" && !exists:
 		return nil, r.explainMissingObject(r.bucket, r.key)
-	case requiredETags != "" && !matchETag(requiredETags, etag):
+	case requiredETags != "" && !matchETagStrongly(requiredETags, etag):
 		return nil, newError(codePreconditionFailed, "the ETag is %q, expected %s", etag, requiredETags)
-	case forbiddenETags != "" && exists && matchETag(forbiddenETags, etag):
+	case forbiddenETags != "" && exists && matchETagWeakly(forbiddenETags, etag):
 		return nil, newError(codePreconditionFailed, "the object exists with ETag %q", etag)
 	}
 	return []clientcore.Condition{clientcore.IfVersion(storeKey, info.Version)}, nil

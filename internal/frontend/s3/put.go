@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"crypto/md5"
 	"encoding/base64"
 	"encoding/hex"
@@ -8,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -40,7 +42,7 @@ func (r *request) putObject() error {
 		if err := r.applyOnce(func() error { return r.copyObject(metadata) }); err != nil {
 			return err
 		}
-		return r.writeCopyResult("CopyObjectResult", &r.receipt.contentRecord, r.receipt.changeTime)
+		return r.writeCopyResult("CopyObjectResult")
 	}
 	value, record, err := r.receiveContent("", func() error {
 		_, err := r.checkWritePreconditions()
@@ -80,7 +82,7 @@ func (r *request) writeContentHeaders(record *contentRecord) {
 // names, if the access key covers it and its preconditions hold.
 func (r *request) readCopySource() (source clientcore.Object, err error) {
 	escapedPath, versionID, _ := strings.Cut(r.Header.Get(copySourceHeader), "?versionId=")
-	if err := validateVersionID(versionID); err != nil {
+	if err := cmp.Or(validateVersionID(versionID), validateCopyPreconditions(r.Header)); err != nil {
 		return source, err
 	}
 	path, unescapeErr := url.PathUnescape(escapedPath)
@@ -109,7 +111,7 @@ func (r *request) copyObject(metadata []clientcore.ExtendedAttribute) error {
 	case directive == "REPLACE":
 	case directive != "" && directive != "COPY":
 		return newError(codeInvalidArgument, "x-amz-metadata-directive is %q, expected COPY or REPLACE", directive)
-	case source.Key == r.getStoreKey() && algorithmName == "":
+	case source.Key == r.getStoreKey() && algorithmName == "" && r.Header.Get(storageClassHeader) == "":
 		return newError(codeInvalidRequest, "copying an object onto itself needs x-amz-metadata-directive: REPLACE")
 	default:
 		current, err := r.readCurrentAttributes(&source)
@@ -126,6 +128,8 @@ func (r *request) copyObject(metadata []clientcore.ExtendedAttribute) error {
 			return err
 		}
 		record.checksum = digested.checksum
+	} else if digests, found := source.GetExtended(partDigestsAttributeName); found && record.checksum.value != "" {
+		metadata = append(slices.Clip(metadata), clientcore.ExtendedAttribute{Name: partDigestsAttributeName, Value: digests})
 	}
 	access, err := r.getPrivateAccess(&source)
 	if err != nil {
@@ -189,9 +193,15 @@ func (r *request) readCopyRange(writer io.Writer, source *clientcore.Object, off
 	return r.streamRange(writer, &pinned, offset, length)
 }
 
-func (r *request) writeCopyResult(name string, record *contentRecord, modifyTime int64) error {
-	return r.writeResult(name, struct {
+// writeCopyResult answers a copy from r.receipt.
+func (r *request) writeCopyResult(name string) error {
+	result := struct {
 		ETag, LastModified string
-		Checksum           *checksumElement
-	}{quoteETag(record.etag), formatXMLTime(modifyTime), record.checksum.getElement()})
+		Checksum           *xmlElement
+		ChecksumType       string `xml:",omitempty"`
+	}{ETag: quoteETag(r.receipt.etag), LastModified: formatXMLTime(r.receipt.changeTime), Checksum: r.receipt.checksum.getElement()}
+	if r.operationName == "CopyObject" {
+		result.ChecksumType = r.receipt.checksum.getType()
+	}
+	return r.writeResult(name, result)
 }

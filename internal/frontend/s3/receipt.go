@@ -30,6 +30,9 @@ const (
 
 var errHasReceipt = errors.New("another attempt of the request has applied")
 
+// writeOptionPrefixes start the headers that change what a write does, or whether it applies.
+var writeOptionPrefixes = []string{"If-", "Content-Range", "Range", "X-Amz-If-", copySourceHeader, "X-Amz-Rename-"}
+
 // identifyingHeaderPrefixes start the headers that every attempt of a call repeats.
 var identifyingHeaderPrefixes = append([]string{invocationHeader, "X-Amz-Meta"}, writeOptionPrefixes...)
 

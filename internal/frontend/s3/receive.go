@@ -18,6 +18,12 @@ const (
 	xmlCostFactor = 32
 )
 
+// xmlElement is an element with any name and text.
+type xmlElement struct {
+	XMLName xml.Name
+	Value   string `xml:",chardata"`
+}
+
 // checkXMLComplexity bounds what decoding data allocates.
 func checkXMLComplexity(data []byte, maxEntryCount int) error {
 	if count := bytes.Count(data, []byte("<")); count > maxEntryCount*maxXMLTagsPerEntry {

@@ -55,22 +55,11 @@ var operations = map[route]operation{
 	{http.MethodDelete, levelObject, "uploadId"}: {"AbortMultipartUpload", (*request).abortMultipartUpload},
 }
 
-// ordinaryParameters are the query parameters that select no operation. Every
-// other one is a subresource, so that PUT ?acl can never run as PutObject.
-var ordinaryParameters = []string{
-	"AWSAccessKeyId", "Expires", "Signature", "bucket-region", "content-md5", "content-type", "continuation-token",
-	"delimiter", "encoding-type", "fetch-owner", "key-marker", "marker", "max-buckets", "max-keys", "max-parts",
-	"max-uploads", "part-number-marker", "partNumber", "prefix", "start-after", "upload-id-marker",
-	"version-id-marker", "versionId",
-}
+// signatureV2Parameters belong to a presigned URL of any operation.
+var signatureV2Parameters = []string{"AWSAccessKeyId", "Expires", "Signature", "content-md5", "content-type"}
 
-// unsupportedHeaderPrefixes start the headers that request a feature that does
-// not exist. Ignoring one would, for example, store plaintext for an encrypted PUT.
-var unsupportedHeaderPrefixes = []string{
-	"X-Amz-Server-Side-Encryption", "X-Amz-Copy-Source-Server-Side-Encryption", "X-Amz-Object-Lock-",
-	"X-Amz-Bucket-Object-Lock-", "X-Amz-Grant-", "X-Amz-Write-Offset-Bytes", "X-Amz-Website-Redirect-Location",
-}
-
+// getRoute takes every unknown query parameter for a subresource, so that PUT ?acl can never run as PutObject.
+// Like Amazon, it exempts names that start with "x-".
 func (r *request) getRoute() route {
 	result := route{method: r.Method, level: levelService}
 	if r.key != "" {
@@ -80,39 +69,13 @@ func (r *request) getRoute() route {
 	}
 	var subresources []string
 	for name := range r.query {
-		if !slices.Contains(ordinaryParameters, name) && !strings.HasPrefix(name, "response-") && !strings.HasPrefix(strings.ToLower(name), "x-") {
+		if !strings.HasPrefix(strings.ToLower(name), "x-") && !slices.Contains(signatureV2Parameters, name) && !isOperationParameter(name) {
 			subresources = append(subresources, name)
 		}
 	}
 	slices.Sort(subresources)
 	result.subresource = strings.Join(subresources, "&")
 	return result
-}
-
-func (r *request) rejectUnsupportedFeatures() error {
-	for name, values := range r.Header {
-		value := values[0]
-		if !strings.HasPrefix(name, "X-Amz-") || value == "" || strings.EqualFold(value, "false") {
-			continue
-		}
-		if name == "X-Amz-Tagging" || name == "X-Amz-Acl" && value != "private" && value != "bucket-owner-full-control" ||
-			hasAnyPrefix(name, unsupportedHeaderPrefixes) {
-			return newError(codeNotImplemented, "the header %s requests an unsupported feature", strings.ToLower(name))
-		}
-	}
-	return validateVersionID(r.query.Get("versionId"))
-}
-
-func hasAnyPrefix(name string, prefixes []string) bool {
-	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
-}
-
-// validateVersionID accepts the only version that an unversioned bucket has.
-func validateVersionID(versionID string) error {
-	if versionID != "" && versionID != "null" {
-		return newError(codeInvalidArgument, "version ID is %q, but buckets are not versioned", versionID)
-	}
-	return nil
 }
 
 // dispatch authenticates, authorizes and runs the request. An operation on a
@@ -127,11 +90,15 @@ func (r *request) dispatch(now time.Time) error {
 	if isSupported {
 		r.operationName = operation.name
 	}
+	// The signature of a form is in its body.
+	if !isSupported && r.Method == http.MethodPost && strings.HasPrefix(strings.ToLower(r.Header.Get("Content-Type")), "multipart/form-data") {
+		return newError(codeNotImplemented, "form uploads are not supported; use a presigned PUT")
+	}
 	if err := r.authenticate(now); err != nil {
 		return err
 	}
 	// Every GET and HEAD of an object itself starts with readWithAccessKey.
-	isWrite := r.Method != http.MethodGet && r.Method != http.MethodHead
+	isWrite := r.isWrite()
 	if isWrite || route.level != levelObject || route.subresource != "" {
 		if err := r.confirmAccessKey(); err != nil {
 			return err
@@ -141,9 +108,6 @@ func (r *request) dispatch(now time.Time) error {
 		return newError(codeNotImplemented, "%s with subresource %q is not supported on %q", r.Method, route.subresource, r.URL.Path)
 	}
 	r.copyQueryHeaders()
-	if err := r.rejectUnsupportedFeatures(); err != nil {
-		return err
-	}
 	if route.level == levelObject {
 		if err := r.authorize(r.getStoreKey(), isWrite); err != nil {
 			return err
@@ -151,10 +115,8 @@ func (r *request) dispatch(now time.Time) error {
 	} else if route.level == levelBucket && !r.isBucketVisible(r.getBucketKey()) {
 		return r.authorize(r.getBucketKey(), false)
 	}
-	if isWrite {
-		if err := r.rejectIgnoredWriteOptions(); err != nil {
-			return err
-		}
+	if err := r.rejectIgnoredOptions(); err != nil {
+		return err
 	}
 	return operation.handle(r)
 }

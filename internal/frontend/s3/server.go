@@ -56,9 +56,9 @@ type Server struct {
 	settings   Config
 	logger     *slog.Logger
 	accessKeys *otter.Cache[string, *cachedAccessKey]
-	// etagMatches has the results of matchesETag.
-	etagMatches *otter.Cache[objectVersion, bool]
-	requests    *admission.DelayLimiter
+	// encodingChecks has the results of hasEncoding.
+	encodingChecks *otter.Cache[objectVersion, bool]
+	requests       *admission.DelayLimiter
 	// transferSlots is a semaphore.
 	transferSlots chan struct{}
 	// bufferMemory and transferMemory count the bytes of requests without and with a transfer slot.
@@ -87,11 +87,11 @@ func Start(store *clientcore.Client, settings Config, logger *slog.Logger, regis
 	maxRequests := cmp.Or(settings.MaxRequests, DefaultMaxRequests)
 	s := &Server{
 		store: store, settings: settings, logger: logger, url: scheme + "://" + listener.Addr().String(),
-		bodyTimeout:   defaultBodyTimeout,
-		accessKeys:    otter.Must(&otter.Options[string, *cachedAccessKey]{MaximumSize: maxCachedAccessKeys}),
-		etagMatches:   otter.Must(&otter.Options[objectVersion, bool]{MaximumSize: maxCachedETagMatches}),
-		requests:      newRequestLimiter(int64(maxRequests)),
-		transferSlots: make(chan struct{}, cmp.Or(settings.MaxTransfers, DefaultMaxTransfers)),
+		bodyTimeout:    defaultBodyTimeout,
+		accessKeys:     otter.Must(&otter.Options[string, *cachedAccessKey]{MaximumSize: maxCachedAccessKeys}),
+		encodingChecks: otter.Must(&otter.Options[objectVersion, bool]{MaximumSize: maxCachedEncodingChecks}),
+		requests:       newRequestLimiter(int64(maxRequests)),
+		transferSlots:  make(chan struct{}, cmp.Or(settings.MaxTransfers, DefaultMaxTransfers)),
 		requestSeconds: promauto.With(registerer).NewHistogramVec(prometheus.HistogramOpts{
 			Name: "tierstore_s3_request_seconds", Help: "Duration of S3 requests by operation and HTTP status.",
 			Buckets: prometheus.ExponentialBuckets(0.00025, 4, 9),

@@ -116,10 +116,12 @@ func (r *request) readUpload() (*upload, error) {
 
 // parseUploadChecksum returns an upload with the requested algorithm and type.
 func parseUploadChecksum(header http.Header) (*upload, error) {
-	u := &upload{checksumType: header.Get("X-Amz-Checksum-Type")}
+	u := &upload{checksumType: header.Get(checksumTypeHeader)}
 	name := header.Get(checksumAlgorithmHeader)
-	if name == "" {
-		return &upload{}, nil
+	if name == "" && u.checksumType != "" {
+		return nil, newError(codeInvalidRequest, "x-amz-checksum-type=%s needs x-amz-checksum-algorithm", u.checksumType)
+	} else if name == "" {
+		return u, nil
 	}
 	algorithm, err := findChecksumAlgorithm(name)
 	if err != nil {
@@ -131,10 +133,8 @@ func parseUploadChecksum(header http.Header) (*upload, error) {
 		u.checksumType = checksumTypeFullObject
 	case u.checksumType == "":
 		u.checksumType = checksumTypeComposite
-	case u.checksumType != checksumTypeComposite && (u.checksumType != checksumTypeFullObject || algorithm.polynomial == 0):
-		return nil, newError(codeInvalidRequest, "checksum type %q cannot be used with %s", u.checksumType, algorithm.name)
 	}
-	return u, nil
+	return u, algorithm.checkType(u.checksumType)
 }
 
 func (r *request) createMultipartUpload() error {
@@ -164,12 +164,12 @@ func (r *request) createMultipartUpload() error {
 	}
 	if u.checksumAlgorithmName != "" {
 		r.writer.Header().Set(checksumAlgorithmHeader, u.checksumAlgorithmName)
-		r.writer.Header().Set("X-Amz-Checksum-Type", u.checksumType)
+		r.writer.Header().Set(checksumTypeHeader, u.checksumType)
 	}
 	return r.writeResult("InitiateMultipartUploadResult", struct {
-		Bucket, Key string
+		Bucket, Key string `xml:",omitempty"`
 		UploadID    string `xml:"UploadId"`
-	}{escapeKey(r.bucket), escapeKey(r.key), r.receipt.uploadID})
+	}{echoKey(r.bucket), echoKey(r.key), r.receipt.uploadID})
 }
 
 func (r *request) uploadPart() error {
@@ -181,7 +181,7 @@ func (r *request) uploadPart() error {
 		if err := r.applyOnce(func() error { return r.copyPart(partNumber) }); err != nil {
 			return err
 		}
-		return r.writeCopyResult("CopyPartResult", &r.receipt.contentRecord, r.receipt.changeTime)
+		return r.writeCopyResult("CopyPartResult")
 	}
 	u, err := r.readUpload()
 	if err != nil {

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"crypto/md5"
 	"encoding/hex"
 	"fmt"
@@ -20,7 +21,7 @@ const (
 type completedPart struct {
 	PartNumber int
 	ETag       string
-	Checksums  []checksumElement `xml:",any"`
+	Checksums  []xmlElement `xml:",any"`
 }
 
 func computeETag(data []byte) string {
@@ -61,11 +62,11 @@ func (r *request) completeMultipartUpload() error {
 		return err
 	}
 	return r.writeResult("CompleteMultipartUploadResult", struct {
-		Location, Bucket, Key, ETag string
-		Checksum                    *checksumElement
+		Location, Bucket, Key, ETag string `xml:",omitempty"`
+		Checksum                    *xmlElement
 		ChecksumType                string `xml:",omitempty"`
 	}{
-		escapePath("/" + r.getStoreKey()), escapeKey(r.bucket), escapeKey(r.key), quoteETag(record.etag),
+		escapePath("/" + r.getStoreKey()), echoKey(r.bucket), echoKey(r.key), quoteETag(record.etag),
 		record.checksum.getElement(), record.checksum.getType(),
 	})
 }
@@ -162,24 +163,43 @@ func (r *request) computeUploadChecksum(u *upload, parts []storedPart) (computed
 	if err != nil {
 		return computed, err
 	}
-	algorithmName, checksumType := u.checksumAlgorithmName, u.checksumType
-	if algorithmName == "" {
-		algorithmName, checksumType = declared.algorithmName, declared.getType()
-	}
-	if algorithmName == "" {
+	declaredType := r.Header.Get(checksumTypeHeader)
+	algorithmName, checksumType := cmp.Or(u.checksumAlgorithmName, declared.algorithmName), cmp.Or(u.checksumType, declaredType)
+	switch {
+	case algorithmName == "" && (declaredType == "" || declaredType == checksumTypeFullObject):
 		return computed, nil
+	case algorithmName == "":
+		return computed, newError(codeInvalidRequest, "x-amz-checksum-type is %q, but the upload has no checksum algorithm", declaredType)
+	case declaredType != "" && declaredType != checksumType:
+		return computed, newError(codeBadDigest, "x-amz-checksum-type is %q, expected the upload's %s", declaredType, checksumType)
+	case declared.value != "" && declared.algorithmName != algorithmName:
+		return computed, newError(codeInvalidRequest, "the request has a %s checksum, expected the upload's %s", declared.algorithmName, algorithmName)
 	}
 	algorithm, err := findChecksumAlgorithm(algorithmName)
 	if err != nil {
 		return computed, err
 	}
-	if algorithm.polynomial == 0 {
+	if checksumType == "" && algorithm.polynomial == 0 {
 		checksumType = checksumTypeComposite
 	}
-	computed = combineChecksums(algorithm, checksumType, parts)
-	digest, _, _ := strings.Cut(computed.value, "-")
-	if declared.value != "" && (declared.algorithmName != computed.algorithmName || declared.value != computed.value && declared.value != digest) {
-		return computed, newError(codeBadDigest, "the parts have %s %q, expected %s %q", algorithmName, computed.value, declared.algorithmName, declared.value)
+	checksumType = cmp.Or(checksumType, declared.getType())
+	// An earlier release may have started the upload with a type that is refused now.
+	if err := algorithm.checkType(checksumType); err != nil && u.checksumType == "" {
+		return computed, err
 	}
-	return computed, nil
+	// A composite checksum cannot show that a part is missing.
+	if last := parts[len(parts)-1].number; checksumType == checksumTypeComposite && last != len(parts) {
+		return computed, newError(codeInvalidPartOrder,
+			"a composite checksum needs consecutive parts from 1, but the last of %d parts has number %d", len(parts), last)
+	}
+	computed, err = combineChecksums(algorithm, checksumType, parts)
+	if err != nil && declared.value == "" {
+		// An earlier release stored copied parts without a checksum.
+		return checksum{}, nil
+	}
+	digest, _, _ := strings.Cut(computed.value, "-")
+	if err == nil && declared.value != "" && declared.value != computed.value && declared.value != digest {
+		return computed, newError(codeBadDigest, "the parts have %s %q, expected %q", algorithmName, computed.value, declared.value)
+	}
+	return computed, err
 }

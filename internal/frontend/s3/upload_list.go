@@ -29,10 +29,10 @@ func (r *request) listParts() error {
 		PartNumber         int
 		LastModified, ETag string
 		Size               int64
-		Checksum           *checksumElement
+		Checksum           *xmlElement
 	}
 	result := struct {
-		Bucket, Key, StorageClass                        string
+		Bucket, Key, StorageClass                        string `xml:",omitempty"`
 		UploadID                                         string `xml:"UploadId"`
 		ChecksumAlgorithm, ChecksumType                  string `xml:",omitempty"`
 		Initiator, Owner                                 *owner
@@ -40,7 +40,7 @@ func (r *request) listParts() error {
 		IsTruncated                                      bool
 		Part                                             []partElement
 	}{
-		escapeKey(r.bucket), escapeKey(r.key), storageClass, u.id, u.checksumAlgorithmName, u.checksumType,
+		echoKey(r.bucket), echoKey(r.key), storageClass, u.id, u.checksumAlgorithmName, u.checksumType,
 		clusterOwner, clusterOwner, marker, 0, limit, isTruncated, nil,
 	}
 	for index := range entries {
@@ -78,7 +78,7 @@ type uploadListing struct {
 
 func (r *request) listMultipartUploads() (err error) {
 	keyMarker, bucketKey := r.getKeyParameter("key-marker"), r.getBucketKey()
-	result := uploadListing{Bucket: escapeKey(r.bucket), KeyMarker: r.encodeKey(keyMarker), UploadIDMarker: r.query.Get("upload-id-marker")}
+	result := uploadListing{Bucket: echoKey(r.bucket), KeyMarker: r.encodeKey(keyMarker), UploadIDMarker: r.query.Get("upload-id-marker")}
 	result.listingElements, err = r.parseListing()
 	if err != nil {
 		return err

@@ -50,7 +50,11 @@ func TestMultipartUploadConcatenatesWithoutCopying(t *testing.T) {
 		u := e.createUpload("large", algorithm, checksumType)
 		e.uploadPart(u, 1, []byte("replaced"))
 		e.uploadPart(u, 3, []byte("unused"))
-		input := newCompleteInput(u, e.uploadPart(u, 1, content[:minPartSize]), e.uploadPart(u, 2, content[minPartSize:2*minPartSize]), e.uploadPart(u, 9, content[2*minPartSize:]))
+		e.uploadPart(u, 4, []byte("unused"))
+		// A composite checksum needs consecutive part numbers.
+		lastNumber := map[types.ChecksumType]int32{"FULL_OBJECT": 9, "COMPOSITE": 3}[checksumType]
+		input := newCompleteInput(u, e.uploadPart(u, 1, content[:minPartSize]), e.uploadPart(u, 2, content[minPartSize:2*minPartSize]),
+			e.uploadPart(u, lastNumber, content[2*minPartSize:]))
 		blockCount := e.cluster.Storage.GetBlockCount()
 		// The second call is the retry of a client that lost the reply.
 		for range 2 {
