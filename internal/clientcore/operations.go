@@ -132,6 +132,12 @@ func (m Mutation) WithFileID(fileID uint64) Mutation {
 	return m
 }
 
+// WithoutDependency says that the content of a Put does not depend on the one that it replaces. It needs cluster version 5.
+func (m Mutation) WithoutDependency() Mutation {
+	m.wire.MarkUnconditional()
+	return m
+}
+
 // WithGeneration makes a Put keep the generation of a moved file whose content is unchanged. Zero starts a new one.
 func (m Mutation) WithGeneration(generation Version) Mutation {
 	m.wire.Generation = generation

@@ -76,10 +76,35 @@ func (m *Mutation) DropContentHistory() {
 	}
 }
 
+// flagValue is the value of a field that has no content.
+const flagValue = "\x01"
+
+// MarkUnconditional says that the writer would have made m, a Put, whatever content its key has. It needs protocol.V5.
+func (m *Mutation) MarkUnconditional() { m.Fields = m.Fields.With(tagUnconditionalPut, flagValue) }
+
+// IsContentUnconditional reports whether the generation is independent of the content that it replaced.
+// The answer is valid only for a generation that began at cluster version 5 or later.
+func (i *Info) IsContentUnconditional() bool { return i.Fields.Get(tagConditionalContent) == "" }
+
+// markConditionalContent follows a mutation that has replaced the whole content of record.
+func (e *evaluation) markConditionalContent(record, previous *Record, mutation *Mutation) {
+	mayHaveRead := len(e.transaction.Conditions) > 0 && mutation.Fields.Get(tagUnconditionalPut) == ""
+	var value string
+	if mutation.Generation != 0 || previous != nil && (mayHaveRead || mutation.Kind == Add) {
+		value = flagValue
+	}
+	if record.Fields.Get(tagConditionalContent) != value {
+		record.Fields = record.Fields.With(tagConditionalContent, value)
+	}
+}
+
 // updateContentHistory sets the history of record, which mutation has made from previous.
 func (e *evaluation) updateContentHistory(record, previous *Record, mutation *Mutation) {
 	if e.transaction.ClusterVersion < protocol.V5 {
 		return
+	}
+	if mutation.Kind == Put || mutation.Kind == Add {
+		e.markConditionalContent(record, previous, mutation)
 	}
 	history := newOverwriteHistory(&record.Info)
 	switch {
@@ -101,7 +126,7 @@ func (e *evaluation) updateContentHistory(record, previous *Record, mutation *Mu
 	}
 	if record.Generation != e.version || history != newOverwriteHistory(&record.Info) {
 		record.Fields = history.storeIn(record.Fields)
-	} else if record.Fields != "" {
+	} else if record.Fields.Get(tagContentHistory) != "" {
 		record.Fields = record.Fields.With(tagContentHistory, "")
 	}
 }

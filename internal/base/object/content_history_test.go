@@ -91,3 +91,30 @@ func TestMoveKeepsContentHistoryOrMarksItUnknown(t *testing.T) {
 func FuzzContentHistory(f *testing.F) {
 	codectest.FuzzMessage(f, object.ContentHistory{ChangeVersion: 9, OverwriteVersion: 7, SizeBeforeAppends: 3})
 }
+
+func TestContentIsUnconditionalUnlessItsWriterMayHaveReadIt(t *testing.T) {
+	put, conditions := object.Mutation{Kind: object.Put, Key: "key", Overwrite: object.KeepAttributes}, []object.Condition{{Kind: object.IfExists, Key: "key"}}
+	marked, move := put, put
+	marked.MarkUnconditional()
+	move.Generation = 1
+	var state historyState
+	for index, step := range []struct {
+		conditions []object.Condition
+		mutation   object.Mutation
+		expected   bool
+	}{
+		{nil, put, true},
+		{conditions, put, false},
+		{nil, object.Mutation{Kind: object.Patch, Key: "key", Value: twoBytes}, false},
+		{conditions, marked, true},
+		{nil, object.Mutation{Kind: object.Add, Key: "key", Number: 1}, false},
+		{nil, put, true},
+		{conditions, object.Mutation{Kind: object.Append, Key: "key", Value: twoBytes}, true},
+		{nil, move, false},
+	} {
+		transaction := &object.Transaction{ClusterVersion: protocol.V5, Conditions: step.conditions, Mutations: []object.Mutation{step.mutation}}
+		_, writes := object.Evaluate(transaction, object.Timestamp(index+1), &state)
+		state.record = writes[0].Record
+		require.Equal(t, step.expected, state.record.IsContentUnconditional(), "step %d", index)
+	}
+}

@@ -56,6 +56,7 @@ func New(t testing.TB) *clientcore.Client { return Start(t, Options{}).NewClient
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	c := &Cluster{Metadata: objecttest.NewMetadata(), t: t, options: options, network: transporttest.Start(t, cmp.Or(options.NodesPerSite, 1))}
+	c.Metadata.ClusterVersion = options.ClusterVersion
 	c.Storage = &Storage{metadata: c.Metadata, blocks: make(map[object.BlockID][]byte)}
 	c.network.Map.Partitions = [][]cluster.NodeID{{1}}
 	c.maps.Store(c.network.Map)

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
 )
 
@@ -94,7 +95,7 @@ func (f *file) failWriteBuffer(err error) error {
 }
 
 func (f *file) submitWriteBuffer(w waiter) error {
-	v := f.volume
+	v, startedAt := f.volume, clock.Now()
 	if f.isPending {
 		v.mutex.Lock()
 		f.seal()
@@ -109,7 +110,7 @@ func (f *file) submitWriteBuffer(w waiter) error {
 		if f.isPending && known.Version == 0 {
 			err = f.submitCreation(w, &known)
 		} else {
-			err = f.submitChanges(w, &known)
+			err = f.submitChanges(w, &known, startedAt)
 		}
 		if !errors.Is(err, clientcore.ErrConflict) {
 			return err
@@ -122,6 +123,14 @@ func (f *file) submit(w waiter, known *entry, created *clientcore.Info, conditio
 	mutations, err := f.writeBuffer.getMutations(w, known.key, created)
 	if err != nil {
 		return err
+	}
+	if d := f.writeBuffer; created != nil && d.size == 0 && len(d.appended) > 0 {
+		// The record then tells a rewrite by another creator that it can keep these bytes.
+		empty := *d
+		empty.appended = nil
+		mutations, _ = empty.getMutations(w, known.key, created)
+		mutations = append(mutations, clientcore.Append(known.key, clientcore.Bytes(d.appended)).
+			WithAttributes(clientcore.Attributes{ModifyTime: d.attributes.ModifyTime}, clientcore.SetModifyTime))
 	}
 	info := f.writeBuffer.getInfo(known.Info)
 	if f.writeBuffer.isReplacement() {
@@ -177,11 +186,11 @@ func (f *file) submitMutations(w waiter, info clientcore.Info, transaction clien
 }
 
 // submitChanges changes an existing file. After clientcore.ErrConflict the caller must repeat it.
-func (f *file) submitChanges(w waiter, known *entry) error {
+func (f *file) submitChanges(w waiter, known *entry, startedAt time.Duration) error {
 	if isFrozen(known) {
 		return unix.ESTALE
 	} else if f.writeBuffer.isReplacement() && !f.writeBuffer.isImmediate {
-		return f.submitReplacement(w, known)
+		return f.submitReplacement(w, known, startedAt)
 	}
 	// H26: the condition keeps the changes from a file that replaced this one.
 	err := f.submit(w, known, nil, requireUnreserved(known.key, known.FileID))
@@ -231,7 +240,7 @@ func (f *file) handOverHandles() {
 }
 
 // writeBack commits in-place writes and appends that no close or fsync has
-// followed. A replacement, unless it is a log, waits for its close, so that nobody sees a part of it.
+// followed. A rewrite waits for its close, so that nobody sees a part of it, or until it is due.
 func (f *file) writeBack(w waiter) error {
 	if f.mutex.lock(w) != nil {
 		// The holder may be a read, which commits nothing.
@@ -249,12 +258,8 @@ func (f *file) writeBack(w waiter) error {
 	f.volume.mutex.Lock()
 	isRetry := f.isPending && f.isSealed
 	f.volume.mutex.Unlock()
-	if !isRetry && writeBuffer.isReplacement() {
-		f.countIdleInterval()
-	}
-	writeBuffer.pattern.intervalCount++
 	isRewrite := writeBuffer.isReplacement() || f.isPending && len(writeBuffer.appended) == 0
-	if isRewrite && !isRetry && !writeBuffer.pattern.isDueLog() {
+	if isRewrite && !isRetry && !writeBuffer.rewrite.CountInterval(writeBuffer.size) {
 		f.scheduleWriteBack()
 		return nil
 	}

@@ -69,27 +69,16 @@ func (fs *fileSystem) releaseDirectory(r *request) error {
 	return nil
 }
 
-// syncDirectory commits the new files of the directory that are only appended to. Any other
-// new file is a rewrite, of which others must see no part.
+// syncDirectory commits the new files of the directory.
 func (fs *fileSystem) syncDirectory(r *request) error {
 	n, at, err := fs.nodes.getNode(r, r.NodeId)
 	if err != nil || !n.isVolumeDirectory() {
 		return err
 	}
-	v := fs.volume
-	files := v.findUncommittedFiles(at)
-	v.mutex.Lock()
-	files = slices.DeleteFunc(files, func(f *file) bool {
-		return object.GetParent(f.key) != at.key ||
-			slices.ContainsFunc(f.handles, func(h *handle) bool { return isWritable(h.flags) && !isAppending(h.flags) })
-	})
-	v.mutex.Unlock()
-	for _, f := range files {
-		if err := f.commitInBackground(r, func(*writeBuffer) bool { return true }); err != nil {
-			return err
-		}
-	}
-	return nil
+	return commitNewFiles(r, slices.DeleteFunc(fs.volume.findUncommittedFiles(at), func(f *file) bool {
+		key, _ := f.getLocation()
+		return object.GetParent(key) != at.key
+	}))
 }
 
 func (fs *fileSystem) readDirectory(r *request) error {

@@ -16,12 +16,11 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/openfile"
 )
 
 const (
-	// writeBackDelay is how long in-place writes and appends stay uncommitted
-	// without an fsync or close.
-	writeBackDelay = 500 * time.Millisecond
+	writeBackDelay = openfile.WriteBackInterval
 	// Another descriptor waits this many intervals for a pending file's writer.
 	// Counting intervals keeps a pause of this process from ending the wait.
 	writerWaitCount, writerWaitInterval = 10, 100 * time.Millisecond

@@ -2,14 +2,16 @@ package mount
 
 import (
 	"os"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/clientcore"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
+	"tierstore.example/tierstore/internal/clientcore/clienttest"
+	"tierstore.example/tierstore/internal/frontend/mount/openfile"
 )
 
 func TestDescriptorsShareWritesAfterCreatorJoinsFile(t *testing.T) {
@@ -45,7 +47,7 @@ func TestOldChangesOfNewFileSpareOtherCreatorsBytes(t *testing.T) {
 	check(t, resizing.Truncate(4))
 	writeAt(t, disjoint, 0, "AAAA")
 	// The age of the changes is the trigger.
-	time.Sleep(raceTime)
+	time.Sleep(openfile.MaxOverlapTime)
 	for name, opened := range map[string]*os.File{"overlapping": overlapping, "resizing": resizing} {
 		b.write(name, "sold to Ada")
 		expectErrno(t, "close of "+name, opened.Close(), unix.ESTALE)
@@ -97,10 +99,7 @@ func TestRewriteDoesNotTakeLongerOverwriteForAppend(t *testing.T) {
 	if rewriting.Close() != nil {
 		expected = "10"
 	}
-	actual := string(must(os.ReadFile(b.getPath("counter"))))
-	expectedfailure.Run(t, "A rewrite ends with the tail of another's write", func(t require.TestingT) {
-		require.Equal(t, expected, actual)
-	})
+	b.expectContent("counter", expected)
 }
 
 func TestChangeOfSizeFollowsLocalRewrite(t *testing.T) {
@@ -124,17 +123,92 @@ func TestChangeOfSizeFollowsLocalRewrite(t *testing.T) {
 	}
 }
 
+// startDistantMounts returns mounts in two sites of a cluster whose commits take as long as across a WAN.
+func startDistantMounts(t *testing.T, clusterVersion protocol.Version) (first, second *testMount) {
+	cluster := clienttest.Start(t, clienttest.Options{CommitDelay: openfile.MinRemoteCommitTime, ClusterVersion: clusterVersion})
+	return startMount(t, cluster.WriteConfig(0)), startMount(t, cluster.WriteConfig(1))
+}
+
 func TestRewriteWithLaterWriteStays(t *testing.T) {
-	a, b, _ := startMounts(t)
-	waitUntil(t, "a rewrite closes before its writer counts as idle", func() bool {
+	for _, clusterVersion := range []protocol.Version{protocol.First, protocol.Newest} {
+		a, b := startDistantMounts(t, clusterVersion)
+		for _, other := range []*testMount{a, b} {
+			a.write("f", "old")
+			earlier := a.open("f", unix.O_WRONLY|unix.O_TRUNC)
+			writeAt(t, earlier, 0, "first")
+			other.write("f", "later")
+			expectErrno(t, "close of the earlier rewrite", earlier.Close(), unix.ESTALE)
+			b.expectContent("f", "later")
+		}
+	}
+}
+
+func TestIdleRewriteReplacesRewriteFromBeforeItsWrite(t *testing.T) {
+	a, b := startDistantMounts(t, protocol.Newest)
+	a.write("f", "old")
+	later := a.open("f", unix.O_WRONLY|unix.O_TRUNC)
+	b.write("f", "first")
+	// The order must be clear to both sites, and the idle time is the trigger.
+	time.Sleep(openfile.MaxOverlapTime)
+	writeAt(t, later, 0, "last")
+	time.Sleep(openfile.MinRemoteCommitTime)
+	check(t, later.Close())
+	b.expectContent("f", "last")
+}
+
+func TestRewriteBeforeFinalizationRefusesToGuess(t *testing.T) {
+	a, b := startDistantMounts(t, protocol.First)
+	for script, expected := range map[string]string{"printf + >> f": "old+", "printf other > f": "other"} {
 		a.write("f", "old")
-		earlier := a.open("f", unix.O_WRONLY|unix.O_TRUNC)
-		writeAt(t, earlier, 0, "first")
-		b.write("f", "later")
-		return earlier.Close() == nil
-	})
-	actual := string(must(os.ReadFile(b.getPath("f"))))
-	expectedfailure.Run(t, "A rewrite replaces another that was written later", func(t require.TestingT) {
-		require.Equal(t, "later", actual)
-	})
+		truncating := a.open("f", unix.O_WRONLY|unix.O_TRUNC)
+		b.runShell(script)
+		expectErrno(t, "close after "+script, truncating.Close(), unix.ESTALE)
+		b.expectContent("f", expected)
+	}
+	rewriting := a.open("f", unix.O_WRONLY|unix.O_TRUNC)
+	b.runShell("chmod 600 f; mv f moved")
+	writeAt(t, rewriting, 0, "new")
+	check(t, rewriting.Close())
+	b.expectContent("moved", "new")
+}
+
+func TestTruncationIsNotOrderedBeforeTransactionThatReadOldContent(t *testing.T) {
+	a, b := startDistantMounts(t, protocol.Newest)
+	a.write("f", "old")
+	truncating := a.open("f", unix.O_WRONLY|unix.O_TRUNC)
+	b.runShell("mkdir .txn/t && old=$(cat .txn/t/f) && printf $old+1 > .txn/t/f && echo commit > .txn/t/.ctl")
+	expectErrno(t, "close of the truncation", truncating.Close(), unix.ESTALE)
+	b.expectContent("f", "old+1")
+}
+
+func TestRewriteKeepsAppendsWhateverTheirBytes(t *testing.T) {
+	a, b, _ := startMounts(t)
+	record := strings.Repeat("\x00", 1024) + "seat"
+	a.write("log", "old")
+	rewriting := a.open("log", unix.O_WRONLY|unix.O_TRUNC)
+	must(rewriting.WriteString("header;"))
+	b.append("log", record)
+	b.runShell("chmod 600 log; mv log log.1")
+	check(t, rewriting.Close())
+	b.expectContent("log.1", "header;"+record)
+}
+
+func TestNewLogKeepsAppendsOfOtherCreator(t *testing.T) {
+	a, b, _ := startMounts(t)
+	log := a.open("log", unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC)
+	must(log.WriteString("first;"))
+	appending := b.open("log", unix.O_WRONLY|unix.O_CREAT|unix.O_APPEND)
+	must(appending.WriteString("second;"))
+	check(t, appending.Close())
+	check(t, log.Close())
+	b.expectContent("log", "first;second;")
+}
+
+func TestFileOpenedForRewriteBeforeLockSeesOtherRewrite(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("f", "old")
+	locking := a.open("f", unix.O_RDWR|unix.O_TRUNC)
+	b.write("f", "Ada")
+	check(t, flock(locking, unix.LOCK_EX))
+	expectRead(t, locking, 0, 10, "Ada")
 }

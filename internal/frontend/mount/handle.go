@@ -120,9 +120,10 @@ func (v *volume) openPending(r *request, at address, current *cachedRecord, flag
 	if flags&unix.O_TRUNC != 0 {
 		f.writeBuffer.keptSize = 0
 		f.writeBuffer.markModified()
-		f.writeBuffer.recordTruncation(nil)
-		if !f.isNew {
-			f.writeBuffer.truncated = current
+		if f.isNew {
+			f.writeBuffer.recordTruncation(r, nil)
+		} else {
+			f.writeBuffer.recordTruncation(r, current)
 			f.openerProcessID = uint32(callers.ReadStatus(r.Pid).GetNumber("Tgid", 10))
 			f.writeBuffer.dropPrivileges(&r.Caller, info.Mode)
 		}
@@ -186,7 +187,6 @@ func (v *volume) open(r *request, at address, flags uint32) (descriptor, entry, 
 		if err := v.findOpenFile(at.key, at.fileID).lockAndCommit(r); err != nil {
 			return nil, entry{}, err
 		}
-		fetch = v.fetchTruncated
 	} else if isReadable(flags) {
 		fetch = v.fetchForReading
 	}
@@ -239,9 +239,11 @@ func (v *volume) reopenPending(r *request, pending *file, flags uint32) (descrip
 	return nil, found, nil
 }
 
-// joinPendingFile returns nil if the file has been committed meanwhile.
+// joinPendingFile returns nil if the caller must open the committed file. If the writer keeps pending
+// open, that is committed so far, because every site must see what the caller is about to read.
 func (v *volume) joinPendingFile(r *request, at address, pending *file, flags uint32) (descriptor, error) {
-	isPending, err := pending.waitForWriter(r, r.Pid, isWritable(flags) && pending.isNew)
+	isSecondCreator := isWritable(flags) && pending.isNew
+	isPending, err := pending.waitForWriter(r, r.Pid, isSecondCreator)
 	if err != nil || !isPending && !pending.isUnlinked() {
 		return nil, err
 	}
@@ -249,7 +251,8 @@ func (v *volume) joinPendingFile(r *request, at address, pending *file, flags ui
 	if err != nil {
 		return nil, err
 	}
-	defer f.mutex.unlock()
+	unlock := sync.OnceFunc(f.mutex.unlock)
+	defer unlock()
 	if !f.isPending || f.writeBuffer == nil {
 		return nil, nil
 	}
@@ -257,9 +260,17 @@ func (v *volume) joinPendingFile(r *request, at address, pending *file, flags ui
 	if err := v.checkEffectiveOpen(r, &r.Caller, at, info, flags); err != nil {
 		return nil, err
 	}
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	return f.attachHandle(newHandle(r.Pid, flags)), nil
+	if isSecondCreator || f.isUnlinked() {
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		return f.attachHandle(newHandle(r.Pid, flags)), nil
+	}
+	unlock()
+	// After any other failure the writer reports a loss.
+	if err := f.commitInBackground(r, func(*writeBuffer) bool { return true }); isTransient(err) {
+		return nil, err
+	}
+	return nil, nil
 }
 
 // lockAndCommit is commitOrKeep for a caller without the mutex of f, which may be nil.

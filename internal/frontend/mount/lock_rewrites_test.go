@@ -241,11 +241,7 @@ func TestTruncationBeforeLockHidesNoLockedUpdate(t *testing.T) {
 		writeAt(t, first, 0, "1")
 		check(t, flock(locks[0], unix.LOCK_UN))
 		check(t, flock(locks[1], unix.LOCK_EX))
-		if name == "new" {
-			expectRead(t, second, 0, 10, "1")
-		} else {
-			expectErrno(t, "read after a truncation that was not committed", getError(readAt(second, 0, 10)), unix.ESTALE)
-		}
+		expectRead(t, second, 0, 10, "1")
 		check(t, flock(locks[1], unix.LOCK_UN))
 		_ = second.Close()
 		b.expectContent(name, "1")
@@ -274,7 +270,19 @@ func TestFstatUnderLockHidesNoLockedUpdate(t *testing.T) {
 	lock, rewrite := a.open("lock", unix.O_RDONLY), a.open("f", unix.O_WRONLY|unix.O_TRUNC)
 	b.write("f", "Ada")
 	check(t, flock(lock, unix.LOCK_EX))
-	expectErrno(t, "fstat after a truncation that was not committed", getError(rewrite.Stat()), unix.ESTALE)
+	require.EqualValues(t, len("Ada"), must(rewrite.Stat()).Size())
+	check(t, rewrite.Close())
+	b.expectContent("f", "Ada")
+}
+
+func TestReadUnderLockFailsIfRewriteWouldEraseLockedUpdate(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.runShell("touch lock; printf old > f")
+	lock, rewrite := a.open("lock", unix.O_RDONLY), a.open("f", unix.O_RDWR|unix.O_TRUNC)
+	writeAt(t, rewrite, 0, "header")
+	b.write("f", "Ada")
+	check(t, flock(lock, unix.LOCK_EX))
+	expectErrno(t, "read after a truncation that was not committed", getError(readAt(rewrite, 0, 10)), unix.ESTALE)
 	_ = rewrite.Close()
 	b.expectContent("f", "Ada")
 }

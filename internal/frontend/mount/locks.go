@@ -177,7 +177,7 @@ func (h *handle) commitOutdatedTruncation(r *request) error {
 	}
 	defer f.mutex.unlock()
 	d := f.writeBuffer
-	if d == nil || !d.isReplacement() || f.isUnlinked() || !fence.HasGrantAfter(d.truncatedAt) || !isReadingForUpdate(r, d) {
+	if d == nil || !d.isReplacement() || f.isUnlinked() || !fence.HasGrantAfter(d.rewrite.GetTruncationTime()) || !isReadingForUpdate(r, d) {
 		return nil
 	}
 	var current *cachedRecord
@@ -189,12 +189,11 @@ func (h *handle) commitOutdatedTruncation(r *request) error {
 	if err != nil || !current.Exists() {
 		return err
 	}
-	if d.truncated != nil && !d.truncated.isReplacedBy(current) &&
-		current.Size == d.truncated.Size && current.ModifyTime == d.truncated.ModifyTime {
+	if d.rewrite.IsBaseCurrent(&current.Info) {
 		return nil
 	}
 	// The lock orders the other changes after those of d, however recent these are.
-	d.idleIntervalCount = minIdleIntervalCount
+	d.rewrite.IsOrderedFirst = true
 	return f.commitOrKeep(r)
 }
 

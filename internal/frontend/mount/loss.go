@@ -129,7 +129,7 @@ func (h *handle) acknowledgeChanges() {
 // getChangingHandles returns the descriptors whose changes f.writeBuffer has, including the
 // truncation of an open. It requires both mutexes.
 func (f *file) getChangingHandles() (handles []*handle) {
-	if f.isPending && f.writeBuffer.getTruncatedSize() > 0 {
+	if f.isPending && f.writeBuffer.rewrite.Base.Size > 0 {
 		handles = slices.DeleteFunc(slices.Clone(f.handles), func(h *handle) bool { return h.flags&unix.O_TRUNC == 0 })
 	}
 	for _, changing := range f.writeBuffer.writers {

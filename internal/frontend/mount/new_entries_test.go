@@ -9,16 +9,20 @@ import (
 
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 	"tierstore.example/tierstore/mountfs"
 )
 
 func TestSyncOfDirectoryCommitsEntryOfOpenFile(t *testing.T) {
 	a, b, _ := startMounts(t)
-	a.open("new", unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC)
+	a.write("rewritten", "old")
+	created := a.open("new", unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC)
+	a.open("rewritten", unix.O_WRONLY|unix.O_TRUNC)
 	check(t, a.open("", unix.O_RDONLY).Sync())
-	_, err := os.Stat(b.getPath("new"))
-	expectedfailure.Run(t, "fsync of a directory does not commit a new entry", func(t require.TestingT) { require.NoError(t, err) })
+	b.expectContent("new", "")
+	b.expectContent("rewritten", "old")
+	must(created.WriteString("content"))
+	check(t, created.Close())
+	b.expectContent("new", "content")
 }
 
 func TestSyncOfDirectoryCommitsEntryOfOpenLog(t *testing.T) {

@@ -1,45 +1,9 @@
 package mount
 
-import (
-	"bytes"
-	"time"
+import "tierstore.example/tierstore/internal/clientcore"
 
-	"tierstore.example/tierstore/internal/clientcore"
-)
-
-// This file decides whether a rewrite is committed before its first fsync or close.
-
-const (
-	// logDelay is how long a log stays uncommitted.
-	logDelay = 10 * time.Second
-	// maxLineWriteSize is below the buffer sizes of stdio and its equivalents, whose writes may also end in a newline.
-	maxLineWriteSize = 2048
-	// maxFlattenedSize bounds the memory of flattenRanges.
-	maxFlattenedSize = 16 << 20
-)
-
-// writePattern tells a log that was opened with mode "w" from a file that is incomplete until its
-// close. The flags of their opens are equal, but a log is written sequentially and line by line.
-type writePattern struct {
-	writeCount, lineWriteCount, intervalCount int
-	isAtLineEnd, hasSeek                      bool
-}
-
-// recordWrite precedes a write of data at offset to a content of size bytes.
-func (p *writePattern) recordWrite(offset, size int64, data []byte) {
-	p.hasSeek = p.hasSeek || offset != size
-	p.isAtLineEnd = bytes.HasSuffix(data, []byte("\n"))
-	p.writeCount++
-	if p.isAtLineEnd && len(data) <= maxLineWriteSize {
-		p.lineWriteCount++
-	}
-}
-
-// isDueLog reports whether the content is a log that has been uncommitted for logDelay.
-func (p *writePattern) isDueLog() bool {
-	return p.intervalCount >= int(logDelay/writeBackDelay) &&
-		p.isAtLineEnd && !p.hasSeek && 2*p.lineWriteCount >= p.writeCount
-}
+// maxFlattenedSize bounds the memory of flattenRanges.
+const maxFlattenedSize = 16 << 20
 
 // canFlattenRanges reports whether flattenRanges would avoid a commit in the middle of a rewrite.
 func (d *writeBuffer) canFlattenRanges() bool {
@@ -56,6 +20,8 @@ func (d *writeBuffer) flattenRanges(w waiter) error {
 	if err != nil {
 		return err
 	}
+	rewrite := d.rewrite
+	defer func() { d.rewrite = rewrite }()
 	d.discard()
 	d.ranges, d.lower, d.lowerOffset, d.uploader, d.uploadedSize = nil, clientcore.Value{}, 0, nil, 0
 	d.isUploading, d.hasUploadBuffer = false, false

@@ -4,35 +4,35 @@ import (
 	"bytes"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"tierstore.example/tierstore/internal/test/expectedfailure"
+	"tierstore.example/tierstore/internal/frontend/mount/openfile"
 )
 
 func TestOpenLogIsCommittedAndOtherRewritesAreNot(t *testing.T) {
 	a, b, _ := startMounts(t)
 	const flags = unix.O_WRONLY | unix.O_CREAT | unix.O_TRUNC
-	incomplete := map[string]string{"document": `{"seats": `, "export": string(bytes.Repeat([]byte("row\n"), 2048))}
-	for name, content := range incomplete {
-		a.write(name, "old")
+	a.write("unwritten", "old")
+	a.open("unwritten", flags)
+	a.write("random", "old")
+	writeAt(t, a.open("random", flags), 10, "row\n")
+	logs := map[string]string{"truncated": "started\n", "created": "started\n", "block-buffered": strings.Repeat("a row\n", 1000)[:4096]}
+	a.write("truncated", "previous run\n")
+	for name, content := range logs {
 		must(a.open(name, flags).WriteString(content))
 	}
-	a.write("truncated", "previous run\n")
-	for _, name := range []string{"truncated", "created"} {
-		must(a.open(name, flags).WriteString("started\n"))
-	}
-	for _, name := range []string{"truncated", "created"} {
+	for name, expected := range logs {
 		require.Eventually(t, func() bool {
 			content, _ := os.ReadFile(b.getPath(name))
-			return string(content) == "started\n"
-		}, 6*logDelay, writeBackDelay/5, name)
+			return string(content) == expected
+		}, 6*openfile.PublicationDelay, writeBackDelay/5, name)
 	}
-	for name := range incomplete {
-		b.expectContent(name, "old")
-	}
+	b.expectContent("unwritten", "old")
+	b.expectContent("random", "old")
 }
 
 func TestRewriteWithManyRangesIsOneCommit(t *testing.T) {
@@ -87,17 +87,32 @@ func TestConditionalAttributeChangeCommitsNoPartOfRewrite(t *testing.T) {
 	require.Equal(t, 3, must(unix.Getxattr(b.getPath("f"), "user.owner", nil)))
 }
 
-func TestShellRedirectionKeepsOldContentUntilOutput(t *testing.T) {
+// A shell closes the descriptor of a redirection before the command starts.
+func TestShellRedirectionEmptiesFileAsOnLocalDisk(t *testing.T) {
 	a, b, _ := startMounts(t)
-	a.write("f", "old")
-	producer := a.newShell("exec 3>&1 > f; echo >&3; read; echo new")
-	input, output := must(producer.StdinPipe()), must(producer.StdoutPipe())
-	check(t, producer.Start())
-	must(output.Read(make([]byte, 1)))
-	actual := string(must(os.ReadFile(b.getPath("f"))))
-	must(input.Write([]byte("\n")))
-	check(t, producer.Wait())
-	expectedfailure.Run(t, "Others see a partial rewrite", func(t require.TestingT) { require.Equal(t, "old", actual) })
+	local := &testMount{t: t, directory: t.TempDir()}
+	for writer, reader := range map[*testMount]*testMount{a: b, local: local} {
+		writer.write("f", "old")
+		producer := writer.newShell("exec 3>&1 > f; echo >&3; read; echo new")
+		input, output := must(producer.StdinPipe()), must(producer.StdoutPipe())
+		check(t, producer.Start())
+		must(output.Read(make([]byte, 1)))
+		reader.expectContent("f", "")
+		must(input.Write([]byte("\n")))
+		check(t, producer.Wait())
+		reader.expectContent("f", "new\n")
+	}
+}
+
+func TestEverySiteSeesRewriteThatItsWriterHasRead(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("existing", "old")
+	for _, name := range []string{"existing", "new"} {
+		a.runShell(`python3 -c '
+import os
+os.write(os.open("` + name + `", os.O_WRONLY | os.O_CREAT | os.O_TRUNC), b"half")
+assert open("` + name + `").read() == open("` + b.getPath(name) + `").read() == "half"'`)
+	}
 }
 
 func TestChildOfWriterReadsItsRewrite(t *testing.T) {

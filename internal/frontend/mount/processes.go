@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -41,16 +40,6 @@ func isSameProcess(threadID, otherThreadID uint32) bool {
 
 func isThreadRunning(threadID uint32) bool {
 	return unix.Access(fmt.Sprintf("/proc/%d", threadID), unix.F_OK) == nil
-}
-
-// hasBlockedThread reports whether a thread of the process of threadID is in the state D, or waits for a FUSE reply.
-func hasBlockedThread(threadID uint32) bool {
-	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", threadID))
-	return slices.ContainsFunc(threads, func(thread os.DirEntry) bool {
-		id, _ := strconv.ParseUint(thread.Name(), 10, 32)
-		waitChannel, _ := os.ReadFile(fmt.Sprintf("/proc/%d/wchan", id))
-		return string(waitChannel) == "request_wait_answer" || strings.HasPrefix(callers.ReadStatus(uint32(id)).GetText("State"), "D")
-	})
 }
 
 // processActivity is the CPU time that a process had used at the previous check.

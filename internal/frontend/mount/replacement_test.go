@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/frontend/mount/openfile"
 )
 
 func TestTruncationKeepsLaterAppends(t *testing.T) {
@@ -106,17 +108,12 @@ func TestEmptyNewFileKeepsAppendOfOtherCreator(t *testing.T) {
 func TestIdleRewriteDoesNotEraseLaterRewrite(t *testing.T) {
 	a, b, _ := startMounts(t)
 	a.write("f", "old")
-	// The idle time is the trigger. It doubles until the mount has counted it.
-	for idleTime := minIdleIntervalCount*writeBackDelay + writeBackDelay/2; idleTime < 20*time.Second; idleTime *= 2 {
-		idle := a.open("f", unix.O_WRONLY|unix.O_TRUNC)
-		writeAt(t, idle, 0, "first")
-		time.Sleep(idleTime)
-		b.write("f", "later")
-		if err := idle.Close(); err != nil {
-			expectErrno(t, "close of the idle rewrite", err, unix.ESTALE)
-			break
-		}
-	}
+	idle := a.open("f", unix.O_WRONLY|unix.O_TRUNC)
+	writeAt(t, idle, 0, "first")
+	// The idle time is the trigger.
+	time.Sleep(openfile.MaxOverlapTime)
+	b.write("f", "later")
+	expectErrno(t, "close of the idle rewrite", idle.Close(), unix.ESTALE)
 	a.expectContent("f", "later")
 }
 
@@ -132,19 +129,6 @@ func TestConcurrentShellRedirectionsSucceed(t *testing.T) {
 		})
 	}
 	group.Wait()
-}
-
-func TestIdleIntervalsProtectOtherRewrite(t *testing.T) {
-	f := &file{volume: new(volume), writeBuffer: &writeBuffer{size: 5}}
-	f.writeBuffer.recordTruncation(new(cachedRecord))
-	other := new(cachedRecord)
-	other.Size = 5
-	for count := range minIdleIntervalCount + 1 {
-		if actual := f.writeBuffer.erasesLaterChanges(other, true, true); actual != (count == minIdleIntervalCount) {
-			t.Errorf("erasesLaterChanges = %t after %d idle intervals", actual, count)
-		}
-		f.countIdleInterval()
-	}
 }
 
 // A shell opens the file, closes that descriptor, and writes in place through a duplicate.

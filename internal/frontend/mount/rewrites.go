@@ -1,18 +1,25 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
 // A rewrite is private to its descriptor until its first commit. This file has the exceptions:
 // the calls on other descriptors that would otherwise lose data or miss their own writes.
+
+// maxConcurrentCreations bounds the commits of one call of commitNewFiles.
+const maxConcurrentCreations = 64
 
 // isOpenedInSequenceWith reports whether the thread opened f and is its process's only one.
 // A runtime with several threads may run concurrent rewrites on one of them.
@@ -71,6 +78,38 @@ func commitFiles(w waiter, files []*file) error {
 		}
 	}
 	return nil
+}
+
+// commitNewFiles makes the names of files durable. Their writers share one interval for closing
+// them first, so that a put beside the call stays one commit.
+func commitNewFiles(r *request, files []*file) error {
+	errs, deadline := make([]error, len(files)), clock.Now()+writerWaitInterval
+	var group sync.WaitGroup
+	task, slots := backgroundTask{r.GetContext()}, make(chan struct{}, maxConcurrentCreations)
+	for index, f := range files {
+		slots <- struct{}{}
+		group.Go(func() {
+			defer func() { <-slots }()
+			errs[index] = f.waitForSeal(task, r.Pid, deadline)
+			if errs[index] == nil {
+				errs[index] = f.commitInBackground(task, func(*writeBuffer) bool { return f.isPending && !f.isUnlinked() })
+			}
+		})
+	}
+	group.Wait()
+	return cmp.Or(errs...)
+}
+
+// waitForSeal waits until the writer of the new file f has closed it, or until the clock time deadline. It does
+// not wait for the caller itself, nor for a file that is only appended to.
+func (f *file) waitForSeal(w waiter, threadID uint32, deadline time.Duration) error {
+	f.volume.mutex.Lock()
+	isRewrite := slices.ContainsFunc(f.handles, func(h *handle) bool { return isWritable(h.flags) && !isAppending(h.flags) })
+	f.volume.mutex.Unlock()
+	if !isRewrite || f.isOpenedInSequenceWith(threadID) {
+		return nil
+	}
+	return clock.SleepUnlessWoken(w.GetContext(), deadline-clock.Now(), f.sealed)
 }
 
 // getVisibleFile returns the rewrite of the file of h that the caller sees, or else that file.
@@ -153,7 +192,7 @@ func (v *volume) truncateOwnRewrite(r *request, pending *file, flags uint32) (de
 	if err != nil {
 		return nil, f.failWriteBuffer(err)
 	}
-	f.writeBuffer.recordTruncation(truncated)
+	f.writeBuffer.recordTruncation(r, truncated)
 	f.writeBufferSize.publish(f.writeBuffer)
 	v.mutex.Lock()
 	defer v.mutex.Unlock()

@@ -221,11 +221,15 @@ func (s *stateCoder) codeWriteBuffer(c *codec.Coder, pointer **writeBuffer) {
 		hasUploader := d.uploader != nil
 		codec.Each(c, codec.Bool, &hasUploader, &d.isUploading, &d.hasUploadBuffer)
 		codec.Each(c, codec.Int, &d.keptSize, &d.size, &d.lowerOffset, &d.uploadedSize, &d.memorySize)
-		codec.Int(c, &d.truncationTime)
-		codec.Each(c, codec.Int, &d.truncatedAt, &d.firstChangeAt)
-		codec.Each(c, codec.Int, &d.idleIntervalCount, &d.pattern.writeCount, &d.pattern.lineWriteCount, &d.pattern.intervalCount)
-		codec.Each(c, codec.Bool, &d.pattern.isAtLineEnd, &d.pattern.hasSeek, &d.hasIdleContent)
-		s.codeSnapshot(c, &d.truncated)
+		d.rewrite.Code(c, s.isExtended(), &d.firstChangeAt)
+		var truncated *cachedRecord
+		if d.rewrite.Base.Version != 0 {
+			truncated = &cachedRecord{Info: d.rewrite.Base}
+		}
+		s.codeSnapshot(c, &truncated)
+		if truncated != nil {
+			d.rewrite.Base = truncated.Info
+		}
 		d.lower.CodeState(c)
 		codec.Slice(c, &d.ranges, func(_ *codec.Coder, written *dirtyRange) {
 			codec.Int(c, &written.offset)

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/unfair"
 	"tierstore.example/tierstore/internal/clientcore"
@@ -46,6 +47,7 @@ type volume struct {
 	readCount, commitCount atomic.Uint64
 	// moveCount counts the move records since the last deletion of expired ones.
 	moveCount           atomic.Int64
+	commitTimer         commitTimer
 	writeBufferEndTimes writeBufferEndTimes
 	undecided           undecidedCommits
 	// overload says that a request has just been slow.
@@ -94,7 +96,12 @@ func (v *volume) runInBackground(operation string, task func(waiter) error) {
 
 func (v *volume) commit(w waiter, transaction clientcore.Transaction) (clientcore.CommitResult, error) {
 	v.commitCount.Add(1)
-	return v.client.Commit(w.GetContext(), transaction)
+	startedAt := clock.Now()
+	result, err := v.client.Commit(w.GetContext(), transaction)
+	if err == nil && len(transaction.Mutations) > 0 {
+		v.commitTimer.recordCommit(clock.Now() - startedAt)
+	}
+	return result, err
 }
 
 func (v *volume) newEntry(at address, info clientcore.Info) entry {

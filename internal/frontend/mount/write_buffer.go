@@ -14,6 +14,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
+	"tierstore.example/tierstore/internal/frontend/mount/openfile"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 )
 
@@ -48,8 +49,10 @@ type writeBuffer struct {
 	// keptSize is the smallest size that the object was truncated to. Zero makes
 	// the write buffer a replacement of the whole content.
 	keptSize int64
-	truncation
-	pattern writePattern
+	// rewrite describes the latest truncation to zero, or the content of a new file.
+	rewrite openfile.Rewrite
+	// isImmediate says that the truncating call commits the replacement, which therefore follows all other commits.
+	isImmediate bool
 	// firstChangeAt is the clock time of the first change of the content, or zero.
 	firstChangeAt time.Duration
 	// size is the exact size if the object was truncated, and otherwise a minimum.
@@ -120,7 +123,7 @@ func (d *writeBuffer) getInfo(base clientcore.Info) clientcore.Info {
 
 func (d *writeBuffer) markModified() {
 	now := time.Now().UnixNano()
-	d.attributes.ModifyTime, d.attributes.ChangeTime, d.idleIntervalCount = now, now, 0
+	d.attributes.ModifyTime, d.attributes.ChangeTime = now, now
 	d.firstChangeAt = cmp.Or(d.firstChangeAt, clock.Now())
 	d.mask |= clientcore.SetModifyTime
 }
@@ -155,9 +158,11 @@ func (d *writeBuffer) applyChange(w waiter, c *change) error {
 }
 
 func (d *writeBuffer) truncate(w waiter, size int64) error {
+	d.rewrite.BeginChange(clock.Now(), d.size, size, 0)
 	if err := d.finishUpload(w); err != nil {
 		return err
 	}
+	d.rewrite.EndChange(clock.Now())
 	d.isUploading = d.isUploading && size >= d.lowerOffset+d.uploadedSize
 	d.lower = d.lower.Slice(0, max(0, size-d.lowerOffset))
 	for len(d.ranges) > 0 {
@@ -170,7 +175,7 @@ func (d *writeBuffer) truncate(w waiter, size int64) error {
 		}
 		d.ranges = d.ranges[:len(d.ranges)-1]
 	}
-	d.keptSize, d.size, d.pattern = min(d.keptSize, size), size, writePattern{hasSeek: size > 0}
+	d.keptSize, d.size = min(d.keptSize, size), size
 	d.markModified()
 	return nil
 }
@@ -187,7 +192,8 @@ func (d *writeBuffer) append(w waiter, data []byte) error {
 
 // write copies data. After an error the write buffer must be discarded.
 func (d *writeBuffer) write(w waiter, offset int64, data []byte) error {
-	d.pattern.recordWrite(offset, d.size, data)
+	d.rewrite.BeginChange(clock.Now(), d.size, offset, int64(len(data)))
+	defer func() { d.rewrite.EndChange(clock.Now()) }()
 	d.size = max(d.size, offset+int64(len(data)))
 	d.markModified()
 	isAfterRanges := len(d.ranges) == 0 || d.ranges[len(d.ranges)-1].getEnd() <= offset

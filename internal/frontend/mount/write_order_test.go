@@ -165,11 +165,8 @@ func TestRedirectionSucceedsAfterOtherRewrite(t *testing.T) {
 	duplicate := must(unix.FcntlInt(original.Fd(), unix.F_DUPFD_CLOEXEC, 0))
 	b.write("f", "Ada")
 	err := errors.Join(original.Close(), getError(unix.Write(duplicate, []byte("Bob"))), unix.Close(duplicate))
-	content := string(must(os.ReadFile(b.getPath("f"))))
-	expectedfailure.Run(t, "A shell's redirection fails with ESTALE", func(t require.TestingT) {
-		require.NoError(t, err)
-		require.Equal(t, "Bob", content)
-	})
+	check(t, err)
+	b.expectContent("f", "Bob")
 }
 
 func TestLateCommitDoesNotUndoCallThatChangedNothing(t *testing.T) {
@@ -211,8 +208,19 @@ func TestAppendSucceedsAfterFailedLocalRewrite(t *testing.T) {
 	a.write("log", "")
 	must(a.open("log", unix.O_WRONLY|unix.O_TRUNC).WriteString("first;"))
 	b.runShell("printf 'second;' >> log")
-	err := a.newShell("printf 'third;' >> log").Run()
-	expectedfailure.Run(t, "An append gets the ESTALE of a rewrite", func(t require.TestingT) { require.NoError(t, err) })
+	a.runShell("printf 'third;' >> log")
+	b.expectContent("log", "first;second;third;")
+}
+
+func TestLaterAppenderSucceedsAfterRefusedLocalRewrite(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("log", "old;")
+	rewriting := a.open("log", unix.O_WRONLY|unix.O_TRUNC)
+	must(rewriting.WriteString("x"))
+	b.patch("log", 0, "new;")
+	a.append("log", "record;")
+	expectErrno(t, "close of the rewrite", rewriting.Close(), unix.ESTALE)
+	b.expectContent("log", "new;record;")
 }
 
 func TestEarlierAppenderSucceedsAfterFailedLocalRewrite(t *testing.T) {
@@ -231,10 +239,6 @@ func TestRewriteOfEmptyFileKeepsRemoteAppend(t *testing.T) {
 	log := a.open("log", unix.O_WRONLY|unix.O_TRUNC)
 	must(log.WriteString("first;"))
 	b.runShell("printf 'second;' >> log")
-	err := log.Close()
-	content := b.runShell("cat log")
-	expectedfailure.Run(t, `A log opened with mode "w" fails with ESTALE`, func(t require.TestingT) {
-		require.NoError(t, err)
-		require.Equal(t, "first;second;", content)
-	})
+	check(t, log.Close())
+	b.expectContent("log", "first;second;")
 }

@@ -44,7 +44,7 @@ func (f *file) commitBeforeCondition(r *request) error {
 		return err
 	}
 	defer f.mutex.unlock()
-	if d := f.writeBuffer; d != nil && d.isReplacement() && d.truncated != nil && len(d.attributes.Extended) == 0 {
+	if d := f.writeBuffer; d != nil && d.isReplacement() && d.rewrite.Base.Version != 0 && len(d.attributes.Extended) == 0 {
 		return nil
 	}
 	return f.commitOrKeep(r)

@@ -2,6 +2,7 @@
 package objecttest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -43,6 +44,9 @@ func (h *history) getRecord(at object.Timestamp) *object.Record {
 // Metadata is an in-memory object.Metadata with one partition. It keeps every
 // outcome and every deleted key's name, so it suits short-lived tests only.
 type Metadata struct {
+	// ClusterVersion selects the rules of execution. It is protocol.Newest by default, and is set before the first call.
+	ClusterVersion protocol.Version
+
 	mutex    sync.RWMutex
 	start    time.Time
 	last     object.Timestamp
@@ -164,7 +168,7 @@ func (m *Metadata) Submit(_ context.Context, submitted *object.Transaction) (obj
 	if outcome, isDecided := m.outcomes[transaction.ID]; isDecided {
 		return outcome, nil
 	}
-	transaction.ClusterVersion = protocol.Newest
+	transaction.ClusterVersion = cmp.Or(m.ClusterVersion, protocol.Newest)
 	outcome, writes := object.Evaluate(transaction, version, state{m})
 	if outcome.Status != object.StatusStale {
 		m.outcomes[transaction.ID] = outcome

@@ -1,0 +1,26 @@
+package openfile
+
+import (
+	"time"
+
+	"tierstore.example/tierstore/internal/base/codec"
+)
+
+// The encodings of this file are part of the mount's handover format. isExtended is false for format 1.
+
+// Code encodes r without its Base, and with it firstChangeAt. Format 1 has no time of the latest change, so a
+// decoded rewrite takes the truncation's. Its commit is then refused wherever the original's would be.
+func (r *Rewrite) Code(c *codec.Coder, isExtended bool, firstChangeAt *time.Duration) {
+	// The previous release reads writtenSize as the wall time of the truncation, so it refuses to erase any change
+	// in place. Its wall time, read as writtenSize, delays a publication by one window.
+	codec.Int(c, &r.window.writtenSize)
+	codec.Each(c, codec.Int, &r.truncatedAt, firstChangeAt)
+	codec.Each(c, codec.Int, new(int64), &r.window.writeCount, new(int64), &r.window.intervalCount)
+	codec.Each(c, codec.Bool, new(bool), &r.hasSeek, &r.hasPaused)
+	if isExtended {
+		codec.Int(c, &r.changedAt)
+		codec.Each(c, codec.Bool, &r.IsHistoryRecorded, &r.IsOrderedFirst)
+	} else if c.IsDecoding() {
+		r.changedAt = r.truncatedAt
+	}
+}

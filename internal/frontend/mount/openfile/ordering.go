@@ -1,0 +1,116 @@
+package openfile
+
+import (
+	"time"
+
+	"tierstore.example/tierstore/internal/base/object"
+)
+
+// Others may have changed a file between the truncation and the commit of a rewrite. The fields of
+// the current record say what they did, and decide the content. Times only decide whether a
+// commit that would erase their changes is refused.
+//
+// Content that was written is never acknowledged without being applied. Two sites cannot tell which of
+// two writes came last, so the content that was dropped might be the later one.
+
+// Action is the next step of the commit of a rewrite.
+type Action uint8
+
+// The values of an Action.
+const (
+	// Replace commits the rewrite's content over changes that precede it or are concurrent with it.
+	Replace Action = iota
+	// KeepAppends commits the rewrite's content, followed by the bytes that Rewrite.FindAppends has found.
+	// It is valid only on the version that was examined.
+	KeepAppends
+	// KeepContent commits only attributes. The rewrite is a mere truncation, and precedes the current content.
+	KeepContent
+	// AwaitBarrier commits a transaction without changes, calls Ordering.RecordBarrier, and reads the record again.
+	AwaitBarrier
+	// Refuse drops the rewrite, because it would erase changes that a local disk keeps.
+	Refuse
+)
+
+// Ordering is the state of one commit of a rewrite, which may take several attempts.
+type Ordering struct {
+	rewrite *Rewrite
+	size    int64
+	// age and idleTime run from the truncation and from the latest change to the start of the commit.
+	age, idleTime, minCommitTime time.Duration
+	// firstVersion is the record's version at the first attempt. Later ones are concurrent with the commit.
+	firstVersion object.Timestamp
+	// hasLaterChange says that firstVersion has a change in place that may follow the truncation.
+	hasLaterChange bool
+	// changeVersion is zero until RecordBarrier. A transaction that was acknowledged before the rewrite's
+	// latest change is usually below it, and one that began afterwards is above it.
+	changeVersion object.Timestamp
+}
+
+// StartCommit begins the commit of a content of size bytes. No commit of another writer takes less than minCommitTime.
+func (r *Rewrite) StartCommit(now time.Duration, size int64, minCommitTime time.Duration) Ordering {
+	return Ordering{rewrite: r, size: size, age: now - r.truncatedAt, idleTime: now - r.changedAt, minCommitTime: minCommitTime}
+}
+
+// RecordBarrier takes the version of a transaction that has just been acknowledged. The log time of every
+// site had passed that version at least half a round trip ago.
+func (o *Ordering) RecordBarrier(now time.Duration, version object.Timestamp) {
+	o.changeVersion = version.Add(o.rewrite.changedAt - now + MinRemoteCommitTime/2)
+}
+
+// Decide returns the step for current, which is the latest version of the file.
+func (o *Ordering) Decide(current *object.Info) Action {
+	r := o.rewrite
+	isFirst := o.firstVersion == 0
+	if isFirst {
+		o.firstVersion = current.Version
+	}
+	_, hasOnlyAppends := r.FindAppends(current)
+	switch {
+	case hasOnlyAppends:
+		return KeepAppends
+	case o.size == 0 && (r.Base.Size == 0 || current.Size == 0):
+		return KeepContent
+	case o.size == 0 && r.isReplacedBy(current) && r.IsHistoryRecorded && current.IsContentUnconditional():
+		// Its writer has not read the truncated version, so nothing shows that the truncation came second.
+		return KeepContent
+	case r.IsOrderedFirst || r.hasPaused || o.idleTime > MaxOverlapTime:
+		return Refuse
+	}
+	history, _ := current.GetContentHistory()
+	if o.erasesRangeOf(current, &history) {
+		if o.age > MaxOverlapTime {
+			return Refuse
+		}
+		mayHaveAppends := !r.isReplacedBy(current) && history.UnknownThrough > r.Base.Version && current.Size > r.Base.Size
+		o.hasLaterChange = o.hasLaterChange || mayHaveAppends || isFirst && o.age >= o.minCommitTime
+	}
+	return o.orderRecentChanges(current, &history)
+}
+
+// erasesRangeOf reports whether a local disk would keep bytes of current even if the rewrite had written last.
+func (o *Ordering) erasesRangeOf(current *object.Info, history *object.ContentHistory) bool {
+	r := o.rewrite
+	if !r.isReplacedBy(current) || o.size == 0 {
+		return true
+	}
+	// The first commit of a file that is written in place is a put too.
+	mayBeInPlace := history.ChangeVersion != current.Generation || r.Base.Version == 0 && o.age > MaxOverlapTime
+	return mayBeInPlace && (current.Size > o.size || r.hasSeek)
+}
+
+// orderRecentChanges is Decide for a rewrite that has been active within MaxOverlapTime.
+func (o *Ordering) orderRecentChanges(current *object.Info, history *object.ContentHistory) Action {
+	switch {
+	case !o.hasLaterChange && o.idleTime < MinRemoteCommitTime:
+		// No whole commit fits between the latest change and this one.
+		return Replace
+	case current.Generation > o.firstVersion:
+		// A replacement that is concurrent with this commit has already erased the earlier changes.
+		return Replace
+	case o.changeVersion == 0:
+		return AwaitBarrier
+	case o.hasLaterChange || history.ChangeVersion > o.changeVersion:
+		return Refuse
+	}
+	return Replace
+}
