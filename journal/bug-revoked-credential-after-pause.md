@@ -8,6 +8,16 @@
 - **Test.** `TestResumedSiteRefusesCredentialRevokedDuringItsPause` failed 3 of 3 times without the fix.
 - **Cost.** After an outage of over 4 s, a node refuses clients until one lookup has succeeded. A request costs a reading of the clock and two map lookups.
 - **What failed.** Answering such a request with `ErrPermission` failed a write in `TestAccess`, whose client had a new certificate but an old connection. The connection is closed instead.
-- **What remains.** A node that is paused for under 6 s can accept the credential for that long, because it must serve through a pause of 3 s.
-  `TestRevocationAppliesOnTimeDuringShortOutage` is expected to fail: a node accepts the credential 2.5 s after its revocation. The test cuts the node off, because
-  after a pause the request races with the next read of the list.
+
+## From 6 s to 2 s
+
+That fix let a node accept the credential for 6 s, because one limit had two jobs: bounding the list's age, and serving through a pause of 3 s. They are now
+separate. A list admits calls for 2 s, and is read every 0.5 s. Between 2 s and 6 s a call waits for the next read, if the node reaches the metadata service, and is refused otherwise.
+
+| Option | Result |
+| --- | --- |
+| Refuse at 2 s | Fails the requests that wait for a node during a pause of 2 to 3 s, which the guarantees say are served |
+| Make `credential revoke` wait until every node has confirmed, or for 6 s | Correct after it returns, but the credential works for as long as before, and any node that is down slows the command |
+| Wait in the connection's reader | Chosen. It keeps the order of calls and needs no queue |
+
+**Cost.** Two lookups of one key per node and second instead of 0.5: 1,800 a second for 900 nodes. **Tests.** `TestRevocationAppliesOnTimeDuringShortOutage`, `TestClientGateAdmitsOnlyUnderValidList`.

@@ -27,6 +27,9 @@ type Config struct {
 	Faults LinkFaults
 	// Logger may be nil.
 	Logger *slog.Logger
+	// AdmitClient, unless it is nil, precedes each call of a client, except to AccessObserver methods and MethodAdminBootstrap.
+	// It may block the client's connection. False means that the node cannot know who is revoked, and fails the call.
+	AdmitClient func() bool
 }
 
 // Network is a node's endpoint. It is safe for concurrent use.
@@ -44,8 +47,6 @@ type Network struct {
 	peers [256]atomic.Pointer[[256][classCount]atomic.Pointer[Peer]]
 	// sentCounters is indexed by site, and its last element counts clients.
 	sentCounters [cluster.SiteCount + 1]trafficCounters
-	// clientDeadline is the argument of AdmitClientsUntil.
-	clientDeadline atomic.Int64
 	// clusterVersion is the highest argument of RaiseClusterVersion.
 	clusterVersion atomic.Uint32
 	// stripedLinks maps a cluster.NodeID to its *stripedLink.
@@ -69,13 +70,15 @@ func New(config Config) (*Network, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
+	if config.AdmitClient == nil {
+		config.AdmitClient = func() bool { return true }
+	}
 	n := &Network{config: config, self: config.Identity.GetCredential(), accepted: make(map[*connection]struct{})}
 	if n.self.Node == 0 {
 		return nil, fmt.Errorf("credential %q belongs to a client, expected a node: %w", n.self.Name, object.ErrPermission)
 	}
 	n.local.network, n.dialSlots = n, newDialSlots()
 	n.ctx, n.cancel = context.WithCancel(context.Background())
-	n.AdmitClientsUntil(noDeadline)
 	n.Handle(methodPiece, AccessNode, n.handlePiece)
 	go n.acceptConnections()
 	return n, nil

@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/rpc/security"
 )
@@ -142,7 +141,7 @@ func (n *Network) dispatch(registered *registeredHandler, header frameHeader, re
 		request.Fail(fmt.Errorf("node %s does not serve method %d: %w", n.self.Name, header.method, object.ErrUnavailable))
 	case !registered.access.Admits(sender):
 		request.Fail(fmt.Errorf("credential %q may not call method %d, which needs %s: %w", sender.Name, header.method, registered.access, object.ErrPermission))
-	case registered.access != AccessObserver && header.method != MethodAdminBootstrap && sender.Node == 0 && !n.AdmitsClients():
+	case registered.access != AccessObserver && header.method != MethodAdminBootstrap && sender.Node == 0 && !n.config.AdmitClient():
 		request.Fail(fmt.Errorf("node %s has not read the revocations from the metadata service lately; its site may be starting or cut off: %w", n.self.Name, object.ErrUnavailable))
 	case sender.Node == 0 && n.config.Identity.IsRevoked(sender):
 		// CloseUnauthorized may come too late. An error would fail a client that can redial with a rotated certificate.
@@ -153,10 +152,3 @@ func (n *Network) dispatch(registered *registeredHandler, header frameHeader, re
 		registered.handler(request)
 	}
 }
-
-// AdmitClientsUntil makes clients' calls, except to AccessObserver methods and MethodAdminBootstrap, fail with object.ErrUnavailable
-// from deadline on, a time of clock.Now. The node then cannot know who is revoked.
-func (n *Network) AdmitClientsUntil(deadline time.Duration) { n.clientDeadline.Store(int64(deadline)) }
-
-// AdmitsClients reports whether the deadline of AdmitClientsUntil is in the future.
-func (n *Network) AdmitsClients() bool { return int64(clock.Now()) < n.clientDeadline.Load() }

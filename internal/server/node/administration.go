@@ -15,8 +15,7 @@ import (
 )
 
 const (
-	// credentialCheckInterval bounds how long a revoked credential keeps working,
-	// and how long a replaced certificate file goes unnoticed.
+	// credentialCheckInterval bounds how long a replaced certificate file or an expired certificate goes unnoticed.
 	credentialCheckInterval = 2 * time.Second
 	startupPollInterval     = 50 * time.Millisecond
 	// nodeStatusTimeout is how long a cluster status waits for a silent node.
@@ -50,6 +49,7 @@ func (n *Node) startAdministration() error {
 		return n.revocations.refresh(ctx, n.router)
 	})
 	admin.FinalizeUpgrade.Handle(n.network, n.finalizeUpgrade)
+	n.runInBackground(n.refreshRevocations)
 	n.runInBackground(n.checkCredentials)
 	n.runInBackground(n.runAssessor)
 	n.runInBackground(n.watchClusterVersion)
@@ -63,19 +63,31 @@ func (n *Node) startAdministration() error {
 	return nil
 }
 
-func (n *Node) checkCredentials(ctx context.Context) {
+func (n *Node) refreshRevocations(ctx context.Context) {
 	// Nodes that share a machine would otherwise keep it busy while they wait.
 	retryInterval := max(startupPollInterval, time.Duration(len(n.members.Nodes))*time.Millisecond/2)
+	revokedCount := 0
 	for interval := retryInterval; clock.Sleep(ctx, interval) == nil; {
-		interval = retryInterval
 		start := clock.Now()
-		if _, err := n.revocations.refresh(ctx, n.router); err == nil {
-			n.network.AdmitClientsUntil(start + revocationValidity)
-			interval = max(retryInterval, start+credentialCheckInterval-clock.Now())
-			if err := n.revocations.publishMissing(ctx, n.router); err != nil && ctx.Err() == nil {
-				n.logger.Warn("cannot add this node's revoked certificates to the cluster's list", "error", err)
-			}
+		serials, err := n.revocations.refresh(ctx, n.router)
+		if err != nil {
+			interval = retryInterval
+			continue
 		}
+		n.clientGate.recordReading(start, n.router.IsServing)
+		if len(serials) > revokedCount {
+			revokedCount = len(serials)
+			n.network.CloseUnauthorized()
+		}
+		if err := n.revocations.publishMissing(ctx, n.router); err != nil && ctx.Err() == nil {
+			n.logger.Warn("cannot add this node's revoked certificates to the cluster's list", "error", err)
+		}
+		interval = max(0, start+revocationRefreshInterval-clock.Now())
+	}
+}
+
+func (n *Node) checkCredentials(ctx context.Context) {
+	for clock.Sleep(ctx, credentialCheckInterval) == nil {
 		n.Reload()
 		n.network.CloseUnauthorized()
 	}

@@ -53,6 +53,7 @@ type Node struct {
 	store       *storage.Store
 	server      *objectserver.Server
 	revocations *revocationList
+	clientGate  clientGate
 	// s3Server is nil unless an S3 endpoint is configured.
 	s3Server *s3.Server
 
@@ -143,13 +144,12 @@ func (n *Node) startNetwork() (err error) {
 	}
 	n.warnIfUnreachable(listener.Addr())
 	n.network, err = transport.New(transport.Config{
-		Identity: n.identity, Listener: listener, Faults: n.environment.Links, Logger: n.logger,
+		Identity: n.identity, Listener: listener, Faults: n.environment.Links, Logger: n.logger, AdmitClient: n.clientGate.admitClient,
 		Initial: n.members.BuildMap(func(*config.Member) bool { return true }),
 	})
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	n.network.AdmitClientsUntil(0)
 	n.network.RaiseClusterVersion(n.recordedVersion)
 	n.addCloser(n.network.Close)
 	registerTransportMetrics(n.registry, n.network, n.self.Site)
@@ -172,7 +172,7 @@ func (n *Node) checkServing() error {
 	switch {
 	case n.isLeaving.Load():
 		return fmt.Errorf("node %s is stopping: %w", n.self.Name, object.ErrUnavailable)
-	case !n.router.IsServing() || !n.network.AdmitsClients():
+	case !n.router.IsServing() || n.clientGate.isClosed():
 		return fmt.Errorf("node %s cannot reach a serving metadata service: %w", n.self.Name, object.ErrUnavailable)
 	case n.router.GetMap().GetNode(n.self.ID) == nil:
 		return fmt.Errorf("node %s is not in the cluster map: %w", n.self.Name, object.ErrUnavailable)

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/base/object"
-	"tierstore.example/tierstore/internal/base/timeouts"
 	"tierstore.example/tierstore/internal/rpc/security"
 )
 
@@ -27,8 +26,6 @@ const (
 	// revocationTimeout bounds one refresh, and the life of one transaction.
 	revocationTimeout = 5 * time.Second
 	maxSerialsPerCall = 256
-	// revocationValidity is the age of the list at which a node refuses clients. It covers the pause that a node serves through.
-	revocationValidity = credentialCheckInterval + timeouts.Request + timeouts.Failover
 )
 
 var serialPattern = regexp.MustCompile(`^[0-9a-f]{1,40}$`)
