@@ -27,15 +27,45 @@ is taken at T, sites 0 and 1 acknowledge a write, site 1 fails, and the snapshot
 start with the same bytes, inode numbers included. Promise 3 makes them serve in the first run, so they serve in the second. Only a counter outside the
 disks could tell the runs apart. `TestSiteOnOldDeviceSnapshotsLosesNoAcknowledgedWrite` is expected to fail for that reason.
 
-## What remains open
+## A copy written over the files
 
-A tester (a model) restored with `cp -a COPY/. DATA/`, which overwrites the newest segment in place and keeps its identity (`site_restored_with_cp_loses_writes`).
-That is not impossible to detect: the segment's ctime is then far after its mtime. It was not tried. `chown -R` has the same effect on every node, and so may a power
-loss after a spare's rename, and a false alarm on all nine keeps two sites from restarting. In the same runs the intact site had died just after the write, and
-dropped it with only the warning "a node has rejoined from an older disk". It could keep its log aside and report a risk then.
+A tester (a model) restored with `cp -a COPY/. DATA/`, which overwrites the newest segment in place and keeps its identity. Two signs now make such a log a copy.
+Neither changes the log's format, so the previous release still reads it.
 
-The intact site notices the loss only by terms and commit indexes. It misses it if its disk knows of no commit after the snapshot, if both histories began the
-same term at the same index, or after 64 more elections. Executors that then differ are found by their hashes.
+| Sign | Finds | False alarms |
+| --- | --- | --- |
+| After each sync, an extended attribute of the log's directory is renamed to the write's number. The highest name exceeds the log | `cp -r`, `cp -a`, `cat`, `dd`, `rsync --inplace`, and a lost last frame | None: the mark follows the sync |
+| The last segment's ctime is over 10 ms after its mtime | Every tool that restores times, so also `rsync -aX --inplace`, which deletes the newer mark | `chown`, `chmod` or a hard link while the node is stopped. The voter then waits for five others |
+
+| Rejected | Why |
+| --- | --- |
+| ctime alone | `cp` without `-a` sets both times |
+| A wall time in each frame, compared with ctime | A new format, and a pause before a torn write looks the same |
+| An empty file that is renamed at each write | `cp`, `tar` and `du` of a running node would fail on the vanished name |
+| The number in the attribute's value | `cp -a` restores values. It deletes no names |
+
+The earlier worry, a power loss after a spare's rename, is real: the rename is synced with a new ctime, and the mtimes of later overwrites are not. The log now sets both times
+before that sync. **Cost:** 6 µs for each write, whose sync takes 400 µs on this ext4 disk (414 to 466 µs with marks, 397 to 404 µs without, three runs each). **Tests:** `TestCopyOverSegmentsIsReported`, `TestSiteRestoredWithCpLosesNoAcknowledgedWrite`.
+
+One combination is not noticed: a tool that overwrites in place without restoring times, where the marks are missing. That needs a file system without
+user attributes, or a power loss within the file system's commit interval of the copy.
+
+## The outvoted site that did not know of the commit
+
+It dropped the write with only the warning "a node has rejoined from an older disk". Now a voter remembers the batches with transactions that a leader replaces, until it
+has checked the disk of every voter. If one of those is older than it remembers, before or after the replacement, it saves them in `metadata/replaced-entries-*`.
+`status --check` fails while such a file exists. `TestOutvotedSiteSavesWriteOfUnknownCommit` covers both orders, with appends and with snapshots.
+
+Stopping the replica, as for a known commit, was rejected: both signs can also meet without a loss, and three stopped voters would then cost the cluster its slack.
+
+In one simulated run with round trips of 21 to 30 ms between sites, site 1 stopped with `ErrDiverged` if it crashed 75 ms or more after the acknowledgement, saved the entries at 50 ms, and
+noticed nothing at 30 ms or less. That last case cannot be reported. Take two runs. In the first, site 1 syncs an entry, site 0 loses power before its own sync, and site 1 fails
+before its next write: the entry was never committed, and replacing it is right. In the second, site 0 syncs it, the write is acknowledged, site 1 fails at the same moment, and site 0
+is restored to a snapshot from just before that sync. All nine disks have the same bytes. A report in the second run is a report in the first, which is an ordinary failure
+from which promise 3 recovers without an operator. Only a second round of syncs before each acknowledgement would separate them, and it would not prevent the loss.
+
+The intact site also misses the loss if both histories began the same term at the same index, after 64 more elections, or if the old disks have been restarted again after
+they passed the remembered number of writes. Executors that then differ are found by their hashes.
 
 **Rejected by reasoning.** A marker file with its own inode number: `rsync` skips it, since it has not changed. For the same reason each start updates the
 segments' mtimes. Stopping on any peer that is behind its record: the last frame of a damaged log looks like that, and the stop would be false.

@@ -23,6 +23,7 @@ type consensus struct {
 	replication replicationProgress
 	controller  controller
 	bootstrap   bootstrap
+	replaced    replacedEntries
 	stamps      [streamCount]stamp
 	// committedState is the last control state that the control group has committed, until it is adopted.
 	committedState []byte

@@ -37,6 +37,7 @@ func (c *consensus) processGroup(index int) {
 		for _, m := range output.Messages {
 			c.emitMessage(index, m)
 		}
+		c.recordReplacedEntries(index, output.Replaced)
 		c.queueUpdates(output.Updates)
 		hasWork = len(output.Responses) > 0
 		if hasWork {

@@ -23,6 +23,8 @@ type failureDetector struct {
 	knownDisks []wal.Disk
 	// isKnownDirty says that the write-ahead log lacks a change of knownDisks.
 	isKnownDirty bool
+	// hasAcceptedOlderDisk says that the last acceptSender took a peer back from an older disk than knownDisks had.
+	hasAcceptedOlderDisk bool
 	// heartbeats holds the last heartbeat of each node without the metadata role.
 	heartbeats map[cluster.NodeID]control.Observation
 	stalls     control.StallMeter
@@ -123,6 +125,7 @@ func (d *failureDetector) findNearest(isSuitable func(*peer) bool) (found []*pee
 
 // acceptSender checks the sender's disk and tracks its incarnation.
 func (d *failureDetector) acceptSender(p *peer, received *packet) bool {
+	d.hasAcceptedOlderDisk = false
 	// Incarnations have no order, so a late packet may have displaced the running
 	// process. Its packets count again once the supposed successor is silent.
 	isLate := received.Disk.Incarnation == p.previousIncarnation && d.now-p.echoedAt < timeouts.Suspicion
@@ -138,6 +141,7 @@ func (d *failureDetector) acceptSender(p *peer, received *packet) bool {
 		// voters stop with ErrDiverged, and discarding this log as well could leave no quorum for ever.
 		d.config.Logger.Warn("a node has rejoined from an older disk than this node remembers", "peer", p.id)
 		d.checkDisk(received.Disk, math.MaxUint64)
+		d.hasAcceptedOlderDisk = true
 	}
 	if p.disk.Incarnation != received.Disk.Incarnation {
 		*p = peer{id: p.id, previousIncarnation: p.disk.Incarnation, heardAt: p.heardAt, roundTrip: p.roundTrip, eligibleAt: d.now}

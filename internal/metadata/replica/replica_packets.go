@@ -39,6 +39,9 @@ func (r *Replica) handlePacket(p *peer, received *packet) {
 	if !r.detector.acceptSender(p, received) {
 		return
 	}
+	if r.detector.hasAcceptedOlderDisk {
+		r.consensus.recordOlderDisk()
+	}
 	p.isBootstrapped = p.isBootstrapped || received.MapVersion > 0 || received.Report != nil && received.Report.IsBootstrapped
 	isNewest := received.SentAt > p.echo
 	if isNewest {

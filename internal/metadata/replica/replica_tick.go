@@ -158,6 +158,7 @@ func (r *Replica) runHeartbeat() *report {
 	r.handleReport(r.detector.self, r.buildReport())
 	r.lookupQuota.adjustLimit(r.detector.self.report.Health.Lag)
 	r.consensus.bootstrapCluster()
+	r.consensus.releaseReplacedEntries()
 	r.consensus.checkReplication()
 	r.consensus.tickGroups()
 	r.log.reachAheadTimestamps()

@@ -69,6 +69,8 @@ type Service struct {
 	stop         func()
 	// failure is the last error that stopped the replica or kept it from opening.
 	failure atomic.Pointer[failure]
+	// replacedEntriesPath is a recent result of findReplacedEntries.
+	replacedEntriesPath atomic.Pointer[string]
 	// lastOpened keeps log time running through a restart of the replica. Only openReplica uses it.
 	lastOpened *replica.Replica
 }
@@ -111,6 +113,7 @@ func Start(config Config) (*Service, error) {
 		s.registerPackMetrics()
 	}
 	s.measureSpace()
+	s.replacedEntriesPath.Store(new(s.findReplacedEntries()))
 	if err := s.openReplica(); err != nil {
 		s.stores.cache.Unref()
 		return nil, fmt.Errorf("open metadata replica in %s: %w", config.Directory, err)
@@ -131,6 +134,7 @@ func Start(config Config) (*Service, error) {
 	group.Go(func() { s.superviseReplica(ctx) })
 	group.Go(func() { s.governRecordCache(ctx) })
 	group.Go(func() { s.monitorSpace(ctx) })
+	group.Go(func() { s.watchReplacedEntries(ctx) })
 	s.stop = sync.OnceFunc(func() {
 		cancel()
 		group.Wait()

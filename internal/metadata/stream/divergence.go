@@ -66,3 +66,18 @@ func (g *Group) FindDivergence(message *raftpb.Message) (other wal.Position, fou
 	}
 	return other, false
 }
+
+// findReplacedByBase returns the entries that a log with base certainly lacks.
+func (g *Group) findReplacedByBase(base *wal.Base) []*raftpb.Entry {
+	entries := g.GetEntries(g.storage.base.Index)
+	first := slices.IndexFunc(entries, func(entry *raftpb.Entry) bool {
+		return entry.GetIndex() > base.Index || slices.ContainsFunc(base.TermStarts, func(start wal.Position) bool {
+			// The entry lies in a later term of that log, or precedes the start of its own.
+			return start.Index <= entry.GetIndex() && start.Term > entry.GetTerm() || start.Index > entry.GetIndex() && start.Term <= entry.GetTerm()
+		})
+	})
+	if first < 0 {
+		return nil
+	}
+	return entries[first:]
+}

@@ -241,6 +241,8 @@ type Output struct {
 	Updates []wal.GroupUpdate
 	// Responses, which include requests for votes, can be delivered once all updates so far are durable.
 	Responses []*raftpb.Message
+	// Replaced holds the entries that the leader's log has displaced.
+	Replaced []*raftpb.Entry
 }
 
 // Process performs the group's pending work and appends its effects to output.
@@ -285,9 +287,13 @@ func (g *Group) handleAppend(message *raftpb.Message, output *Output) {
 	if snapshot := message.GetSnapshot(); snapshot != nil {
 		update.Base, update.DiscardsLog, mustWrite = new(wal.Base), true, true
 		mustSucceed(codec.Decode(snapshot.GetData(), (*snapshotData)(update.Base)))
+		output.Replaced = append(output.Replaced, g.findReplacedByBase(update.Base)...)
 		g.restoreBase(*update.Base)
 	}
 	update.Entries = message.GetEntries()
+	if len(update.Entries) > 0 && update.Entries[0].GetIndex() <= g.GetLast().Index {
+		output.Replaced = append(output.Replaced, g.GetEntries(update.Entries[0].GetIndex()-1)...)
+	}
 	g.appendEntries(update.Entries)
 	if mustWrite {
 		output.Updates = append(output.Updates, update)

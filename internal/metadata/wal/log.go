@@ -40,6 +40,8 @@ type segment struct {
 	number, seed uint64
 	// fileIdentity is that of the file at recovery.
 	fileIdentity uint64
+	// hasRestoredTimes is the result of that function at recovery.
+	hasRestoredTimes bool
 	// lastIndexes holds, by group, the highest entry index in the segment.
 	lastIndexes map[int]uint64
 	// changesEntries says that an update in the segment adds or discards entries.
@@ -82,6 +84,7 @@ type Log struct {
 	// summary is the durable state without entries.
 	summary Update
 	buffer  []byte
+	marks   sequenceMarks
 }
 
 // Open recovers the log in directory, which it creates if necessary, and
@@ -122,10 +125,14 @@ func Open(fs vfs.FS, directory string, segmentSize int) (*Log, *Update, error) {
 			return nil, nil, fmt.Errorf("recover log %s: %w", directory, err)
 		}
 	}
+	if err := log.marks.open(fs, directory); err != nil {
+		return nil, nil, err
+	}
+	state.IsCopied = state.IsCopied || log.isOverwritten(state.Self)
 	if slices.Contains(names, CurrentMarkerName) {
 		state.IsCopied = false
 		if err := fs.Remove(fs.PathJoin(directory, CurrentMarkerName)); err != nil {
-			return nil, nil, err
+			return nil, nil, errors.Join(err, log.Close())
 		}
 	}
 	log.summary.merge(state, false)
@@ -180,7 +187,10 @@ func (l *Log) readDurable(s *segment) ([]byte, error) {
 		return nil, translateReadError(err)
 	}
 	defer file.Close()
-	updateModifyTime(file)
+	// Restored times must stay until a later segment records them.
+	if s.hasRestoredTimes = hasRestoredTimes(file); !s.hasRestoredTimes {
+		updateModifyTime(file)
+	}
 	err = file.Sync()
 	if err == nil {
 		s.fileIdentity, err = l.getFileIdentity(file)
@@ -264,7 +274,7 @@ func (l *Log) discardUnsyncedBytes() error {
 
 // startSegment starts the segment whose first update is by the process incarnation.
 func (l *Log) startSegment(incarnation uint64) (err error) {
-	if err := l.Close(); err != nil {
+	if err := l.closeSegment(); err != nil {
 		return err
 	}
 	if l.shouldRewriteLastSegment() {
@@ -288,6 +298,8 @@ func (l *Log) startSegment(incarnation uint64) (err error) {
 		return err
 	}
 	l.file, l.fileSize, l.segments = file, 0, append(l.segments, next)
+	// The rename has set only the change time, and a power loss may drop the times of later writes.
+	updateModifyTime(file)
 	// Under its old name a reused file would be taken for a spare.
 	if err := diskio.SyncDirectory(l.fs, l.directory); err != nil {
 		return err
@@ -333,6 +345,7 @@ func (l *Log) rewriteLastSegment() (err error) {
 	if err := l.fs.Rename(path+temporarySuffix, path); err != nil {
 		return err
 	}
+	updateModifyTime(l.file)
 	return diskio.SyncDirectory(l.fs, l.directory)
 }
 
@@ -380,6 +393,7 @@ func (l *Log) Write(update *Update) (err error) {
 	if err == nil {
 		l.segments[len(l.segments)-1].recordEntries(update)
 		l.summary.merge(update, false)
+		l.marks.replace(update.Self.Sequence)
 		err = l.reclaimSegment()
 	}
 	if err != nil {
@@ -388,8 +402,13 @@ func (l *Log) Write(update *Update) (err error) {
 	return nil
 }
 
-// Close releases the open segment.
+// Close releases the open files.
 func (l *Log) Close() error {
+	l.marks.close()
+	return l.closeSegment()
+}
+
+func (l *Log) closeSegment() error {
 	if l.file == nil {
 		return nil
 	}

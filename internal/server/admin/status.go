@@ -41,6 +41,8 @@ type NodeStatus struct {
 	IsDiskStalled bool `json:"disk_stalled,omitempty"`
 	// Failure says why the node's metadata replica or one of its executors has stopped.
 	Failure string `json:"failure,omitempty"`
+	// ReplacedEntriesPath is a file in which the node has saved writes that may have been acknowledged and then lost.
+	ReplacedEntriesPath string `json:"replaced_entries_path,omitempty"`
 	// Incarnation is that of the process, which the cluster map may not have yet.
 	Incarnation uint64 `json:"incarnation"`
 	// MapVersion is the cluster map that IsRedundancyFull refers to. IsMapAssessed says that

@@ -143,6 +143,7 @@ func (n *Node) getNodeStatus(ctx context.Context, request admin.StatusRequest) (
 		if current := n.service.GetReplica(); current != nil {
 			status.IsChangingVoters = current.IsChangingVoters()
 		}
+		status.ReplacedEntriesPath = n.service.GetReplacedEntriesPath()
 		metadataStatus := n.service.GetStatus()
 		status.Details["metadata"] = metadataStatus
 		for _, executor := range metadataStatus.Executors {

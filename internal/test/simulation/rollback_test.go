@@ -1,13 +1,23 @@
 package simulation
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/metadata/control"
 	"tierstore.example/tierstore/internal/metadata/executor"
+	"tierstore.example/tierstore/internal/metadata/replica"
+	"tierstore.example/tierstore/internal/metadata/wal"
 )
 
 // rollBackSite commits a write in sites 0 and 1, and after crashDelay crashes site 1 for an hour. It then starts site 2,
@@ -119,5 +129,75 @@ func TestOutvotedSiteStopsAndKeepsItsLog(t *testing.T) {
 			s.waitUntil(5*time.Second, "site 1 stops", func() bool { return !slices.ContainsFunc(intact, func(n *node) bool { return !n.hasDiverged }) })
 			s.requireSteadyService(others)
 		})
+	}
+}
+
+// hasSavedWrite reports whether n has saved a replaced entry with the ID of write.
+func (s scenario) hasSavedWrite(n *node, write *transaction) bool {
+	fs := n.disk.log
+	directory := fs.PathDir(s.config.LogDirectory)
+	names, err := fs.List(directory)
+	require.NoError(s.t, err)
+	return slices.ContainsFunc(names, func(name string) bool {
+		if !strings.HasPrefix(name, replica.ReplacedEntriesPrefix) {
+			return false
+		}
+		file, err := fs.Open(fs.PathJoin(directory, name))
+		require.NoError(s.t, err)
+		defer file.Close()
+		data, err := io.ReadAll(file)
+		require.NoError(s.t, err)
+		return bytes.Contains(data, codec.Append(nil, &write.ID))
+	})
+}
+
+// recordLaterWrites makes the stopped nodes remember later writes of site's disks, as the idle write of their next heartbeat would have.
+func (s scenario) recordLaterWrites(nodes []*node, site int) {
+	for _, n := range nodes {
+		log, recovered, err := wal.Open(n.disk.getFS(), s.config.LogDirectory, s.config.SegmentSize)
+		require.NoError(s.t, err)
+		for index := range recovered.Peers {
+			if peer := &recovered.Peers[index]; s.getNode(control.GetNodeID(peer.ID)).Site == site {
+				peer.Sequence += 10
+			}
+		}
+		require.NoError(s.t, errors.Join(log.Write(&wal.Update{Self: recovered.Self, Peers: recovered.Peers}), log.Close()))
+	}
+}
+
+// Site 1 fails before it learns of the commit. It hears of the old disks before or after it meets the new leaders.
+func TestOutvotedSiteSavesWriteOfUnknownCommit(t *testing.T) {
+	t.Parallel()
+	for _, isTruncated := range []bool{false, true} {
+		for _, isEvidenceLate := range []bool{false, true} {
+			t.Run(fmt.Sprint("isTruncated=", isTruncated, ",isEvidenceLate=", isEvidenceLate), func(t *testing.T) {
+				t.Parallel()
+				s, write := rollBackSite(t, 0, func(s scenario) {
+					// Packets in flight would expose the old disks to site 2.
+					s.runFor(time.Second)
+					if !isTruncated {
+						s.config.LogRetention = 64 << 20
+					}
+				})
+				intact, others := s.getSiteNodes(1), s.getOtherNodes(s.getSiteNodes(1))
+				s.waitUntilSteady(func() string { return getUnreadyReason(others) })
+				if isTruncated {
+					s.startWriteLoad(others, 20*time.Millisecond)
+					s.runFor(10 * time.Second)
+				}
+				for _, n := range intact {
+					n.isOutvoted, n.mayDiverge = true, true
+				}
+				if isEvidenceLate {
+					s.changeLinks(intact, s.getSiteNodes(0), 3*time.Second, cutLink)
+					s.changeLinks(s.getSiteNodes(0), intact, 3*time.Second, cutLink)
+				}
+				s.recordLaterWrites(intact, 0)
+				s.restartNodes(intact)
+				s.waitUntil(6*time.Second, "site 1 keeps the write", func() bool {
+					return !slices.ContainsFunc(intact, func(n *node) bool { return !s.hasSavedWrite(n, write) })
+				})
+			})
+		}
 	}
 }
