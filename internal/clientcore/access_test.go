@@ -34,7 +34,6 @@ func TestCredentialRestrictionsApplyToEveryMethod(t *testing.T) {
 		"list an area":     getError(limited.List(ctx, clientcore.ListRequest{Prefix: ".tierstore/locks/"})),
 		"scan":             getError(limited.Scan(ctx, "", func(clientcore.Object) error { return nil })),
 		"locate":           getError(limited.Locate(ctx, "other/secret")),
-		"usage":            getError(limited.GetUsage(ctx)),
 		"put":              getError(limited.PutBytes(ctx, "other/key", nil)),
 		"put in an area":   getError(limited.PutBytes(ctx, ".tierstore/locks/other/key", nil)),
 		"copy":             getError(limited.Apply(ctx, clientcore.Put("mine/copy", clientcore.CopyOf("other/secret", secret)))),

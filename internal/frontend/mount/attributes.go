@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
@@ -303,8 +304,10 @@ func (fs *fileSystem) testAccess(r *request) error {
 func (fs *fileSystem) getStatistics(r *request) error {
 	usage, err := fs.volume.client.GetUsage(r.GetContext())
 	if errors.Is(err, clientcore.ErrPermission) {
-		// The usage of the whole store is hidden from a restricted credential.
-		err = nil
+		// A node of protocol version 4 hides the usage from a credential with a prefix.
+		if version, versionErr := fs.volume.client.GetClusterVersion(r.GetContext()); versionErr == nil && version < protocol.V5 {
+			err = nil
+		}
 	}
 	const freeBlocks = reportedFreeBytes / statisticsBlockSize
 	*fusedevice.AddOutput[fuse.StatfsOut](r) = fuse.StatfsOut{

@@ -108,6 +108,10 @@ func (fs *fileSystem) lookupName(r *request, name string) error {
 	if errors.Is(err, unix.ENOENT) {
 		// A removed directory keeps its permissions.
 		removed, removalErr := fs.getRemovedDirectory(r)
+		if errors.Is(removalErr, errRemovedAttributesUnknown) {
+			// The lookup fails under any permissions.
+			removalErr = nil
+		}
 		result.at.directory.Info, err = removed.Info, cmp.Or(removalErr, err)
 	}
 	if err == nil || errors.Is(err, unix.ENOENT) {

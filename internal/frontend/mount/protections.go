@@ -72,6 +72,9 @@ func checkLookupCall(r *request, directory, child *entry) error {
 	flags, isOpen := call.GetOpenFlags()
 	fileType := child.getMode() & unix.S_IFMT
 	switch {
+	// The owner could change the mode anyway.
+	case isRestricted && child.UID != r.Uid && call.MayOpenUnseen(), isProtected && fileType != unix.S_IFLNK && call.UsesRing():
+		return unix.EPERM
 	case fileType == unix.S_IFSOCK && isRestricted && call.ConnectsSocket():
 		return checkAccess(&r.Caller, child.key, &child.Info, unix.W_OK)
 	case !isOpen || flags&(unix.O_PATH|unix.O_DIRECTORY) != 0 || flags&unix.O_CREAT != 0 && flags&unix.O_EXCL != 0:

@@ -1,18 +1,17 @@
 package mount
 
 import (
-	"errors"
+	"cmp"
+	"fmt"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 )
 
 // A process may still be in a removed directory. When a mount looks for it, a node stores its
-// attributes as a file in the removed area. After that file's grace period each mount keeps
-// the attributes that it last saw.
+// attributes as a file in the removed area. Without that file, as after its grace period,
+// the attributes are unknown, because another mount may have changed them.
 
 // getRemovedDirectory returns the state of the request's directory, which has been removed.
 func (fs *fileSystem) getRemovedDirectory(r *request) (entry, error) {
@@ -20,20 +19,23 @@ func (fs *fileSystem) getRemovedDirectory(r *request) (entry, error) {
 	return found, err
 }
 
-// findRemovedDirectory also returns the address of the stored attributes, which is zero if there are none.
+// errRemovedAttributesUnknown comes with the attributes that the mount last saw.
+var errRemovedAttributesUnknown = fmt.Errorf("the attributes of the removed directory are no longer stored: %w", clientcore.ErrExpired)
+
+// findRemovedDirectory also returns the address of the stored attributes, which is zero in a view and for the root.
 func (fs *fileSystem) findRemovedDirectory(r *request) (found entry, stored address, _ error) {
 	n, found, err := fs.nodes.getDirectory(r, r.NodeId)
 	found.isUnlinked = true
-	if err != nil || !n.isVolumeDirectory() {
+	if err != nil || !n.isVolumeDirectory() || n.id == rootNodeID {
 		return found, stored, err
 	}
 	reply, err := fs.volume.client.FindFile(r.GetContext(), clientcore.FindFileRequest{File: found.getAddress().export()})
 	if err != nil || !object.IsRemovedKey(reply.File.Key) {
-		return found, stored, err
+		return found, stored, cmp.Or(err, errRemovedAttributesUnknown)
 	}
 	current, err := fs.volume.fetch(r, reply.File.Key)
 	if err != nil || !current.Exists() {
-		return found, stored, err
+		return found, stored, cmp.Or(err, errRemovedAttributesUnknown)
 	}
 	found.Mode, found.UID, found.GID, found.Extended = current.Mode, current.UID, current.GID, current.Extended
 	fs.nodes.noteEntry(n, &found)
@@ -54,8 +56,8 @@ func (t *target) updateRemovedDirectory(r *request, edit editor) (entry, error) 
 	if stored.fileID != 0 {
 		_, err = t.fs.volume.update(r, stored, func(*entry) (change, error) { return update, nil })
 	}
-	if err != nil && !errors.Is(err, unix.ENOENT) {
-		return entry{}, err
+	if err != nil {
+		return entry{}, staleIfAbsent(err)
 	}
 	found.Merge(&update.attributes, update.mask)
 	found.ChangeTime = max(found.ChangeTime, time.Now().UnixNano())

@@ -328,6 +328,9 @@ func (t *transactionTree) add(r *request, at address, attributes clientcore.Attr
 	if observed.exists() {
 		return entry{}, unix.EEXIST
 	}
+	if err := t.checkViewName(at.key, new([]byte), content); err != nil {
+		return entry{}, err
+	}
 	info := newInfo(attributes)
 	observed.setState(&info, newWriteBuffer(t.volume))
 	observed.writeBuffer.keptSize = 0

@@ -25,12 +25,14 @@ type viewFile struct {
 	bufferedDescriptor
 	// object changes, under view.mutex, when the file is renamed or unlinked.
 	object *viewObject
+	// writtenTail is the end of the last write, for checkViewName.
+	writtenTail []byte
 }
 
 // getFile requires t.mutex.
 func (t *transactionTree) getFile(observed *viewObject) *viewFile {
 	if observed.file == nil {
-		observed.file = &viewFile{bufferedDescriptor{t}, observed}
+		observed.file = &viewFile{bufferedDescriptor: bufferedDescriptor{t}, object: observed}
 	}
 	return observed.file
 }
@@ -220,6 +222,9 @@ func (f *viewFile) write(r *request, input *fuse.WriteIn, data []byte) error {
 		return err
 	}
 	defer f.view.mutex.unlock()
+	if err := f.view.checkViewName(f.object.key, &f.writtenTail, data); err != nil {
+		return err
+	}
 	isAppend := input.Flags&unix.O_APPEND != 0
 	isReplaced := f.object.created != nil || f.object.writeBuffer != nil && f.object.writeBuffer.isReplacement()
 	if !isReplaced && isAppend != (int64(input.Offset) >= f.object.base.Size) {

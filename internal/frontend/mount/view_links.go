@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"path"
 	"path/filepath"
 	"slices"
@@ -16,9 +17,14 @@ import (
 // maxLinkCount is the kernel's limit on the symbolic links in one path.
 const maxLinkCount = 40
 
+// errOutsideBoundView is a path outside the volume, for a caller that has a view in place of the volume.
+// If that path leads back to the volume's mount point, it leads into the view.
+var errOutsideBoundView = errors.New("the path is outside the volume")
+
 // confineLink returns the target that the kernel must get for the symbolic link at key in the view t.
 // The kernel resolves targets by itself, so one that leaves the view would bypass the transaction.
-// An absolute target in this volume becomes a relative one, and any other gives EXDEV.
+// An absolute target in this volume becomes a relative one, and any other gives EXDEV, unless
+// the view is bound over the volume.
 func (fs *fileSystem) confineLink(r *request, t tree, key, target string) (string, error) {
 	linkPath := strings.TrimPrefix(key, fs.volume.prefix)
 	// A clean path has ".." only at its start, where no link precedes it.
@@ -30,11 +36,13 @@ func (fs *fileSystem) confineLink(r *request, t tree, key, target string) (strin
 	if err != nil || call.ReadsLink(path.Base(linkPath)) {
 		return target, err
 	}
-	target, err = fs.getRelativeTarget(r, key, target)
-	if err != nil {
+	relativeTarget, err := fs.getRelativeTarget(r, key, target)
+	if errors.Is(err, errOutsideBoundView) {
+		return target, nil
+	} else if err != nil {
 		return "", err
 	}
-	return target, fs.checkParentComponents(r, t, object.GetParent(key), target)
+	return relativeTarget, fs.checkParentComponents(r, t, object.GetParent(key), relativeTarget)
 }
 
 // getRelativeTarget returns the target of the link at key, relative to its directory.
@@ -79,7 +87,9 @@ func (fs *fileSystem) checkParentComponents(r *request, t tree, directory, relat
 			return err
 		}
 		target, err := fs.getRelativeTarget(r, found.key, string(stored))
-		if err != nil {
+		if errors.Is(err, errOutsideBoundView) {
+			return unix.EXDEV
+		} else if err != nil {
 			return err
 		}
 		names, linkCount = append(strings.Split(target, "/"), names...), linkCount+1
@@ -96,11 +106,20 @@ func (fs *fileSystem) getVolumePath(r *request, absolutePath string) (string, er
 	}
 	var innermost mountinfo.Info
 	var volumePath string
+	hasBoundView := false
 	for _, mount := range mounts {
+		root := mount.Root
+		if viewPath, isView := strings.CutPrefix(root, "/"+TransactionDirectoryName+"/"); isView && fs.direct.isOwnMount(mount) {
+			_, pathInView, _ := strings.Cut(viewPath, "/")
+			root, hasBoundView = "/"+pathInView, true
+		}
 		rest, hasPrefix := strings.CutPrefix(absolutePath, strings.TrimSuffix(mount.Mountpoint, "/"))
 		if hasPrefix && (rest == "" || rest[0] == '/') && len(mount.Mountpoint) >= len(innermost.Mountpoint) {
-			innermost, volumePath = *mount, "."+strings.TrimSuffix(mount.Root, "/")+rest
+			innermost, volumePath = *mount, "."+strings.TrimSuffix(root, "/")+rest
 		}
+	}
+	if !fs.direct.isOwnMount(&innermost) && hasBoundView {
+		return "", errOutsideBoundView
 	}
 	if !fs.direct.isOwnMount(&innermost) || !filepath.IsLocal(volumePath) {
 		return "", unix.EXDEV

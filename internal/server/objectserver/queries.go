@@ -79,10 +79,8 @@ func (s *Server) getSnapshot(ctx context.Context, _ *transport.Request, _ *codec
 	return &clientwire.SnapshotReply{At: at}, err
 }
 
-func (s *Server) getUsage(ctx context.Context, request *transport.Request, _ *codec.Empty) (codec.Message, error) {
-	if err := checkReadable(request, ""); err != nil {
-		return nil, err
-	}
+// getUsage gives every credential the totals of the whole store, which are all that statfs can show.
+func (s *Server) getUsage(ctx context.Context, _ *transport.Request, _ *codec.Empty) (codec.Message, error) {
 	var total object.Usage
 	for partition := range s.config.Cluster.GetMap().Partitions {
 		usage, err := s.config.Metadata.GetUsage(ctx, partition)

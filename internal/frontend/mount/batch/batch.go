@@ -26,7 +26,7 @@ const (
 )
 
 // Run runs program in a view of directory, and commits its changes if it succeeds before
-// ctx ends. After a conflict the error matches unix.ECANCELED.
+// ctx ends. If the process may mount, program has the view in place of the volume. After a conflict the error matches unix.ECANCELED.
 func Run(ctx context.Context, directory string, program *exec.Cmd) error {
 	root, relativePath, err := findVolumeRoot(directory)
 	if err == nil {
@@ -35,7 +35,13 @@ func Run(ctx context.Context, directory string, program *exec.Cmd) error {
 	if err != nil {
 		return err
 	}
-	view := filepath.Join(root, mount.TransactionDirectoryName, "batch-"+rand.Text())
+	namespace := newMountNamespace()
+	defer namespace.close()
+	viewName := "batch-" + rand.Text()
+	if namespace == nil {
+		viewName = mount.UnboundViewPrefix + rand.Text()
+	}
+	view := filepath.Join(root, mount.TransactionDirectoryName, viewName)
 	err = os.Mkdir(view, 0o700)
 	if err != nil {
 		return fmt.Errorf("begin the transaction: %w", err)
@@ -54,10 +60,20 @@ func Run(ctx context.Context, directory string, program *exec.Cmd) error {
 			_, _ = os.ReadFile(controlPath)
 		}
 	}()
-	program.Dir = filepath.Join(view, relativePath)
-	err = errors.Join(program.Run(), context.Cause(ctx))
+	if namespace == nil {
+		program.Dir = filepath.Join(view, relativePath)
+		err = program.Run()
+	} else {
+		program.Dir = filepath.Join(root, relativePath)
+		err = namespace.runWithBind(program, view, root)
+	}
+	err = errors.Join(err, context.Cause(ctx))
+	state, _ := os.ReadFile(controlPath)
+	if strings.Contains(string(state), mount.ErrViewPathStored.Error()) {
+		return fmt.Errorf("nothing was committed: %s; with CAP_SYS_ADMIN, %s runs under the path %q instead",
+			strings.TrimSpace(strings.TrimPrefix(string(state), "failed: ")), program.Args[0], filepath.Join(root, relativePath))
+	}
 	if err != nil {
-		state, _ := os.ReadFile(controlPath)
 		if strings.HasPrefix(string(state), "failed: "+clientcore.ErrConflict.Error()) {
 			err = fmt.Errorf("%w, after something that it used had changed: %w", err, unix.ECANCELED)
 		}
@@ -76,6 +92,7 @@ func Run(ctx context.Context, directory string, program *exec.Cmd) error {
 }
 
 // checkSubmounts returns EXDEV if there is a mount below root. A view would show the files that it hides.
+// It also refuses a root that is itself a view.
 func checkSubmounts(root string) error {
 	mounts, err := mountinfo.GetMounts(mountinfo.PrefixFilter(root))
 	if err != nil {
@@ -87,6 +104,9 @@ func checkSubmounts(root string) error {
 		return fmt.Errorf("get the mount ID of %q: %w", root, err)
 	}
 	for _, submount := range mounts {
+		if uint64(submount.ID) == status.Mnt_id && strings.HasPrefix(submount.Root, "/"+mount.TransactionDirectoryName+"/") {
+			return fmt.Errorf("directory %q is already in a transaction", root)
+		}
 		if uint64(submount.Parent) == status.Mnt_id {
 			return fmt.Errorf("a transaction in %q cannot include the mount %q: %w", root, submount.Mountpoint, unix.EXDEV)
 		}

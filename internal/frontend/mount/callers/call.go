@@ -31,6 +31,9 @@ const (
 	legacyReadlink, legacySymlink         = 89, 88
 )
 
+// ringThreadAddresses is the stack pointer and the program counter of a thread of io_uring, which has no user mode.
+const ringThreadAddresses = "0x0 0x0\n"
+
 type thread struct {
 	threadID uint32
 	// beforeWait precedes each step that may block.
@@ -85,6 +88,10 @@ func (t thread) parseCall(line string) (Call, error) {
 	}
 	if err != nil {
 		return Call{}, fmt.Errorf("parse the system call %q of thread %d: %w", line, t.threadID, err)
+	}
+	if rest == ringThreadAddresses {
+		// The number and the arguments are copies of those of the thread that started this one.
+		return Call{thread: t, number: unix.SYS_IO_URING_ENTER}, nil
 	}
 	if call.number >= 0 && are32BitAddresses(rest) {
 		return call.translateIf32Bit()

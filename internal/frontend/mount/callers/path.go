@@ -51,6 +51,17 @@ func (c *Call) ReadsLink(name string) bool {
 	return path == "" || slices.Index(names, name) == len(names)-1
 }
 
+// MayOpenUnseen reports whether the call may open what it has looked up with flags that it does not show,
+// or gives its caller a way to open that later without a lookup: a descriptor with O_PATH or a bind mount.
+func (c *Call) MayOpenUnseen() bool {
+	flags, isOpen := c.GetOpenFlags()
+	return isOpen && flags&(unix.O_PATH|unix.O_DIRECTORY) == unix.O_PATH || c.UsesRing() ||
+		slices.Contains([]int64{unix.SYS_MOUNT, unix.SYS_OPEN_TREE, unix.SYS_OPEN_TREE_ATTR}, c.number)
+}
+
+// UsesRing reports whether the thread runs an operation of io_uring, whose kind and arguments are unknown.
+func (c *Call) UsesRing() bool { return c.number == unix.SYS_IO_URING_ENTER }
+
 // ConnectsSocket reports whether the call connects or sends to a socket's address.
 func (c *Call) ConnectsSocket() bool {
 	return slices.Contains([]int64{unix.SYS_CONNECT, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDMMSG}, c.number)

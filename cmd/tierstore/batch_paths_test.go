@@ -1,0 +1,52 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tierstore.example/tierstore/internal/dev/localcluster"
+	"tierstore.example/tierstore/internal/dev/localcluster/localclustertest"
+)
+
+func TestBatchCommitsNoPathOfItsView(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("a mount namespace needs root")
+	}
+	c, binary := localclustertest.Start(t, localcluster.Options{Mount: true}), localclustertest.GetBinary(t)
+	local, remote := filepath.Join(c.GetMountPath(0), "d"), filepath.Join(c.GetMountPath(1), "d")
+	require.NoError(t, os.Mkdir(local, 0o755))
+	runBatch := func(launcher []string, script string) (string, error) {
+		arguments := slices.Concat(launcher, []string{binary, "batch", "-C", local, "--", "sh", "-ec", script, local, remote})
+		output, err := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...).CombinedOutput()
+		return string(output), err
+	}
+	requireContent := func(name, expected string) {
+		content, err := os.ReadFile(filepath.Join(remote, name))
+		require.NoError(t, err)
+		require.Equal(t, expected, string(content))
+	}
+
+	output, err := runBatch(nil, `pwd -P > "$0/path"; test ! -e "$1/path"
+		ln -s "$0/path" link; cat link > copy; ln -s /bin/sh shell; ./shell -c 'echo up > ../parent'; test ! -e "$1/../parent"`)
+	require.NoError(t, err, output)
+	requireContent("path", local+"\n")
+	requireContent("copy", local+"\n")
+	requireContent("../parent", "up\n")
+
+	withoutMounts := []string{"setpriv", "--bounding-set", "-sys_admin"}
+	for _, script := range []string{`pwd -P > stored || true`, `pwd -P | dd bs=7 of=stored`, `ln -s "$PWD/path" stored`} {
+		output, err = runBatch(withoutMounts, script)
+		require.Error(t, err, script)
+		require.Contains(t, output, `nothing was committed: "d/stored" would contain the temporary path`, script)
+		_, err = os.Lstat(filepath.Join(remote, "stored"))
+		require.ErrorIs(t, err, os.ErrNotExist, script)
+	}
+	output, err = runBatch(withoutMounts, "echo plain > plain")
+	require.NoError(t, err, output)
+	requireContent("plain", "plain\n")
+}

@@ -1,0 +1,25 @@
+# Answers for which the mount lacks a request or a record
+
+The manual admitted four such cases. Each is now an error, or is shown to admit none.
+
+| Case | Decision |
+| --- | --- |
+| A removed directory showed the mode that the mount last saw | `ESTALE` once its stored attributes are gone. Another mount may have changed them before or after the removal, so even a mount that has seen the stored copy cannot keep answering from it. Lookups in it still give `ENOENT` or `EACCES` |
+| io_uring opened a FIFO against its mode, and a file against `fs.protected_regular` | `EPERM` for every lookup of such a file by io_uring. The kernel opens a FIFO without a request and removes `O_CREAT` from that of a file, so only the system call has the flags, and a ring hides them. A thread of io_uring shows its creator's system call in `/proc`, with zeros for the stack pointer and the program counter. It was taken for that call before |
+| `O_PATH`, `open_tree` or a bind mount gave a way to open such a FIFO later | `EPERM`, except for its owner |
+| `df` showed no usage under a credential with a prefix | Nodes give every credential the store's totals. Usage by prefix needs counters in the executors |
+
+## No error is possible
+
+Both calls below returned within a millisecond while the mount process was stopped with `SIGSTOP` (Linux 7.3), so they send no request.
+
+- **`getcwd` after another mount has moved the directory.** The kernel builds the path from its own entries. For a paused mount, a
+  run with the rename and a run without it are the same. The only remedy is that a rename waits for every mount that has the
+  directory, and a paused mount would then block it for good.
+- **A FIFO that is reopened through `/proc/PID/fd` with wider access.** A user who may only read it opens it for reading, and
+  that must succeed. The second open sends nothing, so the mount sees the same requests with and without it.
+  `default_permissions` would make the kernel check, at 9 messages for each get instead of 6.
+
+`..` in a moved directory is different: the next component is looked up in the former parent, which is a request. It can be
+told from any other lookup in that parent only by reading the caller's path and working directory, at the first lookup of
+every call. That was not built, so it stays a known issue.
