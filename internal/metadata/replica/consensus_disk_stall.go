@@ -11,7 +11,7 @@ import (
 )
 
 // Heartbeats need no disk, so a process judges its own by the duration of its syncs. It compares that
-// with its peers', because leaving helps only if they can go on. See journal/bug-45-hung-disk.md.
+// with its peers', because leaving helps only if they can go on.
 
 // ErrDiskStalled means that a sync of the write-ahead log has not returned while those of the
 // peers have. The process must close the replica, which waits for the disk, and open it again.

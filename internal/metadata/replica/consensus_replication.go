@@ -12,7 +12,7 @@ import (
 )
 
 // A link can pass heartbeats and drop large packets. A leader behind it keeps its quorum and commits
-// nothing. A probe tells that from a large entry on a slow link. See journal/bug-48-mtu-black-hole.md.
+// nothing. A probe tells that from a large entry on a slow link.
 
 // linkProbeSize exceeds a jumbo frame.
 const linkProbeSize = 16 << 10
@@ -96,7 +96,7 @@ func (c *consensus) checkReplication() {
 }
 
 // checkBacklog makes the leader of a stream step down if its entries reach a quorum far later than those of a stream
-// that another site leads. Every commit waits for every stream. See journal/bug-slow-link-of-one-site.md.
+// that another site leads. Every commit waits for every stream.
 func (c *consensus) checkBacklog(index int, quorumIndex uint64, hasQuorum bool) {
 	const minProbation, maxProbation = 10 * time.Second, 5 * time.Minute
 	progress, oldest := &c.replication, c.log.feeds[index].GetEntry(quorumIndex+1)

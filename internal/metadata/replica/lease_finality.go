@@ -11,7 +11,7 @@ import (
 
 // A transaction's deadline bounds the timestamp of its batch, but that batch can commit any
 // time later. So a process answers reads only while they cover every batch older than
-// timeouts.Finality that can still commit. See journal/bug-34-late-unknown-outcome.md.
+// timeouts.Finality that can still commit.
 
 // renewFinality sets lease.finalityExpiry.
 func (l *readLease) renewFinality() {
