@@ -57,7 +57,7 @@ func (t *Tx) ReadMany(ctx context.Context, requests ...ReadRequest) ([]Object, e
 
 // List is Client.List, conditioned on the prefix. It does not see buffered mutations.
 func (t *Tx) List(ctx context.Context, request ListRequest) (ListPage, error) {
-	return convertResult[ListPage](t.getCore().List(ctx, clientcore.ListRequest(request)))
+	return convertResult[ListPage](t.getCore().ListNames(ctx, clientcore.ListRequest(request)))
 }
 
 // UseIfFresh conditions the transaction on the version of known, as if it had just

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -49,14 +50,18 @@ func TestMarkerIsDeletedAfterItsLastKey(t *testing.T) {
 		},
 	} {
 		for index, key := range putTree(t, store) {
-			require.Subset(t, listTree(t, store), []string{"tree/", "tree/b/", "tree/b/c/"}, name)
+			for _, directory := range []string{"tree/b/", "tree/b/c/"} {
+				require.NoError(t, getError(store.Stat(ctx, directory)), name)
+			}
+			require.Equal(t, key, listTree(t, store)[0], name)
 			info, err := store.Stat(ctx, "tree/")
 			require.NoError(t, err)
 			require.Equal(t, []uint32{0o40700, 7}, []uint32{info.Mode, info.UID}, name)
-			require.Equal(t, index > 0, len(info.Extended) == 0, name)
+			require.Equal(t, index == 0, slices.Contains(info.Extended, client.ExtendedAttribute{Name: "user.note"}), name)
 			require.NoError(t, removeKey(key), name)
 		}
 		require.Empty(t, listTree(t, store), name)
+		require.ErrorIs(t, getError(store.Stat(ctx, "tree/")), client.ErrNotFound, name)
 	}
 }
 
@@ -82,4 +87,32 @@ func TestMarkerThatIsWrittenAgainStays(t *testing.T) {
 	require.NoError(t, getError(store.PutBytes(ctx, "tree/", nil)))
 	require.NoError(t, getError(store.Apply(ctx, deletions[1:]...)))
 	require.Equal(t, []string{"tree/"}, listTree(t, store))
+}
+
+func TestDeletingFirstListedKeyEmptiesPrefix(t *testing.T) {
+	store := clienttest.New(t)
+	require.NoError(t, getError(store.PutBytes(t.Context(), "queue/new/job", nil)))
+	for range 3 {
+		page, err := store.List(t.Context(), client.ListRequest{Prefix: "queue/", Limit: 1})
+		require.NoError(t, err)
+		require.NoError(t, getError(store.Delete(t.Context(), page.Entries[0].Key)))
+	}
+	for _, key := range []string{"queue/new/job", "queue/"} {
+		require.ErrorIs(t, getError(store.Stat(t.Context(), key)), client.ErrNotFound)
+	}
+}
+
+func TestSnapshotListsADeletedDirectoryTheSameAfterItsRemoval(t *testing.T) {
+	store, ctx := clienttest.New(t), t.Context()
+	require.NoError(t, getError(store.PutBytes(ctx, "tree/file", nil)))
+	require.NoError(t, getError(store.Delete(ctx, "tree/")))
+	require.NoError(t, store.View(ctx, func(snapshot *client.Snapshot) error {
+		for range 2 {
+			page, err := snapshot.List(ctx, client.ListRequest{Prefix: "tree/", Limit: 1})
+			require.NoError(t, err)
+			require.Equal(t, "tree/file", page.Entries[0].Key)
+			require.NoError(t, getError(store.Delete(ctx, "tree/file")))
+		}
+		return nil
+	}))
 }

@@ -47,8 +47,8 @@ func Put(key string, value Value) Mutation {
 	return Mutation(clientcore.Put(key, clientcore.Value(value)))
 }
 
-// Delete removes key if it exists. The marker of a directory that still has keys loses
-// only its content and extended attributes, until the same Client deletes the last of them.
+// Delete removes key if it exists. The marker of a directory that still has keys loses its content
+// and extended attributes and is no longer listed. It disappears when a Client deletes the last of them.
 func Delete(key string) Mutation { return Mutation(clientcore.Delete(key).WithDirectoryCheck()) }
 
 // Patch writes value at offset. A gap after the end becomes a hole.

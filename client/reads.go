@@ -68,16 +68,16 @@ func (c *Client) ReadMany(ctx context.Context, requests ...ReadRequest) ([]Objec
 	return convertResult[[]Object](c.getCore().ReadMany(ctx, convert[[]clientcore.ReadRequest](requests)...))
 }
 
-// List returns one page of keys in byte order.
+// List returns one page of keys in byte order. It omits the marker of a deleted directory that still has keys.
 func (c *Client) List(ctx context.Context, request ListRequest) (ListPage, error) {
-	return convertResult[ListPage](c.getCore().List(ctx, clientcore.ListRequest(request)))
+	return convertResult[ListPage](c.getCore().ListNames(ctx, clientcore.ListRequest(request)))
 }
 
 // ListAll yields the entries of all pages, and stops after an error. Outside a
 // snapshot each page is consistent only by itself.
 func (c *Client) ListAll(ctx context.Context, request ListRequest) iter.Seq2[ListEntry, error] {
 	return func(yield func(ListEntry, error) bool) {
-		for entry, err := range c.getCore().ListAll(ctx, clientcore.ListRequest(request)) {
+		for entry, err := range c.getCore().ListAllNames(ctx, clientcore.ListRequest(request)) {
 			if !yield(convert[ListEntry](entry), err) {
 				return
 			}

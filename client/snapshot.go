@@ -48,13 +48,13 @@ func (s *Snapshot) ReadMany(ctx context.Context, requests ...ReadRequest) ([]Obj
 
 // List is Client.List on the snapshot.
 func (s *Snapshot) List(ctx context.Context, request ListRequest) (ListPage, error) {
-	return convertResult[ListPage](s.getCore().List(ctx, clientcore.ListRequest(request)))
+	return convertResult[ListPage](s.getCore().ListNames(ctx, clientcore.ListRequest(request)))
 }
 
 // ListAll is Client.ListAll on the snapshot.
 func (s *Snapshot) ListAll(ctx context.Context, request ListRequest) iter.Seq2[ListEntry, error] {
 	return func(yield func(ListEntry, error) bool) {
-		for entry, err := range s.getCore().ListAll(ctx, clientcore.ListRequest(request)) {
+		for entry, err := range s.getCore().ListAllNames(ctx, clientcore.ListRequest(request)) {
 			if !yield(convert[ListEntry](entry), err) {
 				return
 			}

@@ -38,7 +38,7 @@ func (r CommitResult) GetNumber(mutationIndex int) int64 { return r.core.GetNumb
 // condition the error is a *ConflictError; a ConditionIndex past the end of
 // transaction.Conditions means that the source of a CopyOf has changed.
 func (c *Client) Commit(ctx context.Context, transaction Transaction) (CommitResult, error) {
-	return wrapCommitResult(c.getCore().Commit(ctx, convert[clientcore.Transaction](transaction)))
+	return wrapCommitResult(c.getCore().CommitInNamespace(ctx, convert[clientcore.Transaction](transaction)))
 }
 
 // Apply commits mutations without conditions.

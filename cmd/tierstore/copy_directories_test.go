@@ -10,7 +10,7 @@ import (
 
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
-	"tierstore.example/tierstore/internal/rpc/clientwire"
+	"tierstore.example/tierstore/internal/namespace"
 )
 
 func TestCopyKeepsTimesOfDirectoriesWithEntries(t *testing.T) {
@@ -34,7 +34,7 @@ func TestCopyRevivesDirectoryThatS3HasDeleted(t *testing.T) {
 	s, store := objectShell{t, cluster.WriteConfig(0)}, cluster.NewClient(t, 0)
 	require.NoError(t, os.Mkdir(local+"/spool", 0o700))
 	s.runCommand(nil, "", "cp", "-r", local, "ts://source")
-	deleted := clientcore.Attributes{Extended: []clientcore.ExtendedAttribute{{Name: clientwire.DeletedDirectoryAttribute}}}
+	deleted := clientcore.Attributes{Extended: []clientcore.ExtendedAttribute{{Name: namespace.DeletedAttribute}}}
 	_, err := store.Apply(t.Context(), clientcore.Put("marked/spool/", clientcore.Value{}).WithAttributes(deleted, 0))
 	require.NoError(t, err)
 	for _, source := range []string{local, "ts://source", "ts://marked"} {

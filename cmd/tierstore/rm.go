@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/namespace"
 )
 
 func newRemoveCommand() *cobra.Command {
@@ -53,13 +54,13 @@ func removeKey(ctx context.Context, store *clientcore.Client, key string, isRecu
 		}
 	}
 	_, err := store.Update(ctx, func(tx *clientcore.Tx) error {
-		page, err := tx.List(ctx, clientcore.ListRequest{Prefix: directory, Limit: 2})
+		state, err := namespace.ReadDirectory(ctx, tx, directory, nil)
 		switch {
 		case err != nil:
 			return err
-		case len(page.Entries) == 0:
+		case state.IsEmpty() && state.Marker.Version == 0:
 			return fmt.Errorf("key %q: %w", key, clientcore.ErrNotFound)
-		case len(page.Entries) > 1 || page.Entries[0].Key != directory:
+		case !state.IsEmpty():
 			return fmt.Errorf("directory %q is not empty; -r deletes its entries: %w", directory, clientcore.ErrInvalid)
 		}
 		tx.Delete(directory)

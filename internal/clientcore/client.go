@@ -8,10 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"tierstore.example/tierstore/internal/base/admission"
 	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/namespace"
 	"tierstore.example/tierstore/internal/rpc/clientconfig"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 	"tierstore.example/tierstore/internal/rpc/security"
@@ -93,7 +92,7 @@ type Client struct {
 	fetchedAt    atomic.Int64
 	blockBuffers sync.Pool
 	openReaders  readerSet
-	keptMarkers  keptMarkers
+	namespace    *namespace.Namespace
 }
 
 // New returns a client. It connects lazily.
@@ -112,7 +111,7 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{pool: nodePool, identity: identity, updatedKeys: clientwire.NewRecentKeys(2 * time.Second)}
 	c.client, c.cache = c, newRecordCache(nodePool, cmp.Or(config.CacheBytes, DefaultCacheBytes))
-	c.keptMarkers.versions, c.keptMarkers.removalSlots = make(map[string]Version), semaphore.NewWeighted(maxParallelMarkerRemovals)
+	c.namespace = namespace.New(namespaceStore{c})
 	c.initializeTransferLimits()
 	return c, nil
 }

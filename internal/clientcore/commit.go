@@ -10,47 +10,34 @@ import (
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/namespace"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 	"tierstore.example/tierstore/internal/rpc/transport"
 )
 
 var errDeadlineRefused = fmt.Errorf("the transaction's deadline is out of range: %w", ErrUnavailable)
 
-// Commit applies transaction exactly once or not at all. After a failed
+// Commit sends the operations of transaction, which apply exactly once or not at all. After a failed
 // condition the error is a *ConflictError; a ConditionIndex past the end of
 // transaction.Conditions means that the source of a CopyOf has changed.
 func (c *Client) Commit(ctx context.Context, transaction Transaction) (CommitResult, error) {
-	for deadline := c.pool.getDeadline(ctx); ; {
-		recorded, keptKeys, err := c.keepOccupiedMarkers(ctx, transaction)
-		if err == nil {
-			recorded, err = c.addMoveRecords(ctx, recorded)
-		}
-		if err != nil {
-			return CommitResult{}, fmt.Errorf("commit: %w", err)
-		}
-		result, err := c.commitRecorded(ctx, &recorded)
-		if err == nil {
-			c.pruneMarkers(ctx, transaction.Mutations, keptKeys, result.Version)
-		}
-		conflict, isConflict := errors.AsType[*ConflictError](err)
-		if !isConflict || conflict.ConditionIndex < len(transaction.Conditions) || conflict.ConditionIndex >= len(recorded.Conditions) {
-			return result, err
-		}
-		if time.Now().After(deadline) {
-			return CommitResult{}, fmt.Errorf("commit: the directory %q of a move or deletion keeps changing: %w", conflict.Key, ErrOverloaded)
-		}
-	}
+	return c.commitRequest(ctx, clientwire.CommitRequest{
+		WallTime: transaction.WallTime, Conditions: transaction.Conditions, Mutations: getWireMutations(transaction.Mutations),
+	})
 }
 
-// commitRecorded is Commit for a transaction that has the records of its moves.
-func (c *Client) commitRecorded(ctx context.Context, transaction *Transaction) (CommitResult, error) {
-	request := clientwire.CommitRequest{WallTime: transaction.WallTime, Conditions: transaction.Conditions}
+func getWireMutations(mutations []Mutation) []clientwire.Mutation {
+	wireMutations := make([]clientwire.Mutation, len(mutations))
+	for index := range mutations {
+		wireMutations[index] = mutations[index].wire
+	}
+	return wireMutations
+}
+
+// commitRequest may change the values of request.Mutations.
+func (c *Client) commitRequest(ctx context.Context, request clientwire.CommitRequest) (CommitResult, error) {
 	if request.WallTime == 0 {
 		request.WallTime = time.Now().UnixNano()
-	}
-	request.Mutations = make([]clientwire.Mutation, len(transaction.Mutations))
-	for index := range transaction.Mutations {
-		request.Mutations[index] = transaction.Mutations[index].wire
 	}
 	if err := checkCommitSize(&request); err != nil {
 		return CommitResult{}, fmt.Errorf("commit: %w", err)
@@ -131,9 +118,9 @@ func (c *Client) submitTransaction(ctx context.Context, request *clientwire.Comm
 	return object.Outcome{}, true, errDeadlineRefused
 }
 
-// Apply commits mutations without conditions.
+// Apply is CommitInNamespace without conditions.
 func (c *Client) Apply(ctx context.Context, mutations ...Mutation) (CommitResult, error) {
-	return c.Commit(ctx, Transaction{Mutations: mutations})
+	return c.CommitInNamespace(ctx, Transaction{Mutations: mutations})
 }
 
 // Put replaces key by the content of reader, with bounded memory.
@@ -193,17 +180,19 @@ func (c *Client) Copy(ctx context.Context, source, destination string) (Version,
 func (c *Client) Rename(ctx context.Context, source, destination string) (Version, error) {
 	return c.deriveObject(ctx, source, destination, func(tx *Tx, info Info) (err error) {
 		if object.IsDirectory(source) {
-			page, err := tx.List(ctx, ListRequest{Prefix: source, After: source, Limit: 1})
+			directory, err := namespace.ReadDirectory(ctx, tx, source, nil)
 			if err != nil {
 				return err
-			} else if len(page.Entries) > 0 {
-				return fmt.Errorf("rename key %q: the directory contains %q: %w", source, page.Entries[0].Key, ErrInvalid)
+			} else if !directory.IsEmpty() {
+				return fmt.Errorf("rename key %q: the directory contains %q: %w", source, directory.RemainingKey, ErrInvalid)
 			}
 		}
 		if object.GetParent(source) != object.GetParent(destination) {
 			err = c.keepInheritedAccess(ctx, source, destination, &info.Attributes)
 		}
-		tx.Apply(Move(source, destination, info)...)
+		mutations := Move(source, destination, info)
+		mutations[0] = mutations[0].WithDirectoryCheck()
+		tx.Apply(mutations...)
 		return err
 	})
 }
@@ -220,8 +209,4 @@ func (c *Client) deriveObject(ctx context.Context, source, destination string, a
 		return addMutations(tx, info)
 	})
 	return result.Version, err
-}
-
-func isConflict(err error) bool {
-	return errors.Is(err, ErrConflict) && !errors.Is(err, ErrUnknownOutcome)
 }

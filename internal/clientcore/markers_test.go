@@ -2,6 +2,7 @@ package clientcore_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,9 +15,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
+	"tierstore.example/tierstore/internal/namespace"
 )
 
 // submitHookMetadata refuses a transaction for which beforeSubmit returns an error.
@@ -71,13 +73,108 @@ func TestMarkerWithKeysIsDeletedOnFullDisks(t *testing.T) {
 func TestLargestTransactionDeletesMarker(t *testing.T) {
 	store := clienttest.New(t)
 	putObject(t, store, "directory/1", nil)
-	tx := store.Begin()
-	tx.Delete("directory/")
+	mutations := []clientcore.Mutation{clientcore.Delete("directory/").WithDirectoryCheck()}
 	for index := range clientcore.MaxOperationCount - 1 {
-		tx.Delete(fmt.Sprint("directory/", index))
+		mutations = append(mutations, clientcore.Delete(fmt.Sprint("directory/", index)))
 	}
-	require.NoError(t, getError(tx.Commit(t.Context())))
+	// The condition on the directory is one more operation.
+	require.ErrorIs(t, getError(store.Apply(t.Context(), mutations...)), clientcore.ErrTooLarge)
+	require.NoError(t, getError(store.Stat(t.Context(), "directory/1")))
+	require.NoError(t, getError(store.Apply(t.Context(), mutations[:len(mutations)-1]...)))
 	require.ErrorIs(t, getError(store.Stat(t.Context(), "directory/")), clientcore.ErrNotFound)
+}
+
+func TestMergedGuardsKeepTheMarkerOfAConcurrentCreate(t *testing.T) {
+	var writer atomic.Pointer[clientcore.Client]
+	cluster := startWithSubmitHook(t, func(*object.Transaction) error {
+		if store := writer.Swap(nil); store != nil {
+			return getError(store.PutBytes(t.Context(), "root/b/file", nil))
+		}
+		return nil
+	})
+	store := cluster.NewClient(t, 0)
+	var mutations []clientcore.Mutation
+	for _, key := range []string{"root/a/", "root/b/", "root/c/"} {
+		putObject(t, store, key, nil)
+		mutations = append(mutations, clientcore.Delete(key).WithDirectoryCheck())
+	}
+	for len(mutations) < clientcore.MaxOperationCount-1 {
+		mutations = append(mutations, clientcore.Delete(fmt.Sprint(len(mutations))))
+	}
+	writer.Store(cluster.NewClient(t, 1))
+	require.NoError(t, getError(store.Apply(t.Context(), mutations...)))
+	require.Equal(t, []string{"root/", "root/b/", "root/b/file"}, listKeys(t, store.List, "root/"))
+}
+
+func TestMoveWhoseGuardDoesNotFitIsRefused(t *testing.T) {
+	store := clienttest.New(t)
+	putObject(t, store, "source", nil)
+	info, err := store.Stat(t.Context(), "source")
+	require.NoError(t, err)
+	mutations := clientcore.Move("source", "a/b/c/d/target", info)
+	// The record fits, but not the conditions on its four directories.
+	for len(mutations) < clientcore.MaxOperationCount-4 {
+		mutations = append(mutations, clientcore.Delete(fmt.Sprint(len(mutations))))
+	}
+	require.ErrorIs(t, getError(store.Apply(t.Context(), mutations...)), clientcore.ErrTooLarge)
+}
+
+func TestCommitSendsTheOperationsThatItWasGiven(t *testing.T) {
+	var sent []*object.Transaction
+	store := startWithSubmitHook(t, func(transaction *object.Transaction) error {
+		sent = append(sent, transaction)
+		return nil
+	}).NewClient(t, 0)
+	putObject(t, store, "source/", nil)
+	info, err := store.Stat(t.Context(), "source/")
+	require.NoError(t, err)
+	mutations := clientcore.Move("source/", "parent/target/", info)
+	mutations[0] = mutations[0].WithDirectoryCheck()
+	require.NoError(t, getError(store.Commit(t.Context(), clientcore.Transaction{Mutations: mutations})))
+	require.Len(t, sent, 2)
+	require.Empty(t, sent[1].Conditions)
+	require.Len(t, sent[1].Mutations, len(mutations))
+}
+
+func listKeys(t *testing.T, list func(context.Context, clientcore.ListRequest) (clientcore.ListPage, error), prefix string) (keys []string) {
+	page, err := list(t.Context(), clientcore.ListRequest{Prefix: prefix})
+	require.NoError(t, err)
+	for _, entry := range page.Entries {
+		keys = append(keys, entry.Key)
+	}
+	return keys
+}
+
+func TestAnyClientPrunesAMarkedDirectory(t *testing.T) {
+	for _, version := range []protocol.Version{protocol.First, protocol.V5} {
+		cluster := clienttest.Start(t, clienttest.Options{ClusterVersion: version})
+		first, second := cluster.NewClient(t, 0), cluster.NewClient(t, 1)
+		putObject(t, first, "kept/a/b/file", nil)
+		require.NoError(t, getError(first.Delete(t.Context(), "kept/a/")))
+		require.NoError(t, getError(first.Delete(t.Context(), "kept/a/b/")))
+		require.Equal(t, []string{"kept/", "kept/a/b/file"}, listKeys(t, second.ListNames, "kept/"))
+		require.NoError(t, getError(second.Delete(t.Context(), "kept/a/b/file")))
+		require.Equal(t, []string{"kept/"}, listKeys(t, first.List, "kept/"))
+	}
+}
+
+func TestDirectoryThatKeepsChangingIsRemoved(t *testing.T) {
+	var writer atomic.Pointer[clientcore.Client]
+	cluster := startWithSubmitHook(t, func(transaction *object.Transaction) error {
+		store := writer.Load()
+		if store == nil || transaction.Mutations[0].Key != "spool/" {
+			return nil
+		}
+		return errors.Join(getError(store.PutBytes(t.Context(), "spool/job", nil)), getError(store.Apply(t.Context(), clientcore.Delete("spool/job"))))
+	})
+	store := cluster.NewClient(t, 0)
+	putObject(t, store, "spool/", nil)
+	writer.Store(cluster.NewClient(t, 1))
+	transaction := clientcore.Transaction{Mutations: []clientcore.Mutation{clientcore.Delete("spool/").WithDirectoryCheck()}}
+	require.NoError(t, getError(store.CommitGuarded(t.Context(), transaction)))
+	writer.Store(nil)
+	require.NoError(t, store.PruneDirectories(t.Context(), transaction.Mutations, namespace.PruneRule{}))
+	require.Empty(t, listKeys(t, store.List, "spool/"))
 }
 
 func TestMarkerKeepsItsModeForAKeyOfTheSameTransaction(t *testing.T) {
@@ -101,33 +198,18 @@ func TestLongMarkersAreDeletedInOneTransaction(t *testing.T) {
 		deletion.Delete(key)
 	}
 	require.NoError(t, getError(creation.Commit(t.Context())))
-	_, err := deletion.Commit(t.Context())
-	expectedfailure.Run(t, "A transaction below 8 MiB gets ErrTooLarge", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, getError(deletion.Commit(t.Context())))
+	require.Empty(t, listKeys(t, store.List, ""))
 }
 
-func TestDeletingFirstListedKeyEmptiesPrefix(t *testing.T) {
-	store := clienttest.New(t)
-	putObject(t, store, "queue/new/job", nil)
-	for range 3 {
-		page, err := store.List(t.Context(), clientcore.ListRequest{Prefix: "queue/", Limit: 1})
-		require.NoError(t, err)
-		require.NoError(t, getError(store.Delete(t.Context(), page.Entries[0].Key)))
-	}
-	_, err := store.Stat(t.Context(), "queue/new/job")
-	expectedfailure.Run(t, "A loop that deletes the first listed key never ends", func(t require.TestingT) {
-		require.ErrorIs(t, err, clientcore.ErrNotFound)
-	})
-}
-
-// createKeptMarkers makes store keep the markers of root/ and of directoryCount directories in it. It returns the deletions of their files.
+// createKeptMarkers marks directoryCount directories in root/ as deleted. It returns the removals of their files.
 func createKeptMarkers(t *testing.T, store *clientcore.Client, directoryCount int) (deletions []clientcore.Mutation) {
 	for index := range directoryCount {
 		directory := fmt.Sprintf("root/%d/", index)
 		putObject(t, store, directory+"file", nil)
 		require.NoError(t, getError(store.Delete(t.Context(), directory)))
-		deletions = append(deletions, clientcore.Delete(directory+"file"))
+		deletions = append(deletions, clientcore.Delete(directory+"file").WithDirectoryCheck())
 	}
-	require.NoError(t, getError(store.Delete(t.Context(), "root/")))
 	return deletions
 }
 
@@ -154,9 +236,7 @@ func TestKeptMarkersArePrunedConcurrently(t *testing.T) {
 		}
 	}).NewClient(t, 0)
 	require.NoError(t, getError(store.Apply(t.Context(), createKeptMarkers(t, store, directoryCount)...)))
-	page, err := store.List(t.Context(), clientcore.ListRequest{Prefix: "root/"})
-	require.NoError(t, err)
-	require.Empty(t, page.Entries)
+	require.Equal(t, []string{"root/"}, listKeys(t, store.List, "root/"))
 }
 
 func TestFailedPruningLeavesOnlyItsOwnMarker(t *testing.T) {
@@ -193,15 +273,13 @@ func TestCallsOfOneClientShareTheLimitOfMarkerRemovals(t *testing.T) {
 	assert.EqualValues(t, removalLimit, removalCount.Load())
 	close(release)
 	calls.Wait()
-	page, err := store.List(t.Context(), clientcore.ListRequest{Prefix: "root/"})
-	require.NoError(t, err)
-	require.Empty(t, page.Entries)
+	require.Equal(t, []string{"root/"}, listKeys(t, store.List, "root/"))
 }
 
 func TestKeptMarkerRetainsConcurrentDeletionMark(t *testing.T) {
 	var other atomic.Pointer[clientcore.Client]
 	attributes := clientcore.Attributes{Mode: 0o40700}
-	mark := clientcore.Attributes{Mode: attributes.Mode, Extended: []clientcore.ExtendedAttribute{{Name: object.DeletedDirectoryAttribute}}}
+	mark := clientcore.Attributes{Mode: attributes.Mode, Extended: []clientcore.ExtendedAttribute{{Name: namespace.DeletedAttribute}}}
 	cluster := startWithSubmitHook(t, func(*object.Transaction) error {
 		if writer := other.Swap(nil); writer != nil {
 			return getError(writer.Apply(t.Context(), clientcore.Put("d/", clientcore.Value{}).WithAttributes(mark, 0)))
@@ -234,5 +312,5 @@ func TestConcurrentDeletionsOfOneMarkerDoNotConflict(t *testing.T) {
 	other.Store(cluster.NewClient(t, 0))
 	submitCount.Store(0)
 	require.NoError(t, getError(store.Delete(t.Context(), "d/")))
-	expectedfailure.Run(t, "Concurrent deletes of one directory marker get ErrOverloaded", func(t require.TestingT) { require.EqualValues(t, 2, submitCount.Load()) })
+	require.EqualValues(t, 2, submitCount.Load())
 }

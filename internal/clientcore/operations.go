@@ -109,7 +109,7 @@ func SetAttributes(key string, attributes Attributes, mask AttributeMask) Mutati
 // Move returns the mutations that rename the version of source that info
 // describes, keeping its FileID, Generation and attributes. No bytes move. The
 // transaction needs the condition IfVersion(source, info.Version). The descriptors of
-// mounts follow the file, for which Commit adds an internal record.
+// mounts follow the file, for which CommitGuarded adds an internal record.
 func Move(source, destination string, info Info) []Mutation {
 	put := Put(destination, CopyOf(source, info)).WithAttributes(info.Attributes, info.GetCopyMask()).WithFileID(info.FileID).WithGeneration(info.Generation)
 	put.isMoveTarget = true
@@ -162,18 +162,6 @@ type Transaction struct {
 	// WallTime, in nanoseconds since 1970, becomes the keys' ChangeTime. Zero
 	// means the client's current time.
 	WallTime int64
-}
-
-// countFreeOperations returns the number of conditions and mutations that Commit may add.
-func (t *Transaction) countFreeOperations() int {
-	count := MaxOperationCount - len(t.Conditions) - len(t.Mutations)
-	for index := range t.Mutations {
-		if t.Mutations[index].isMoveTarget {
-			// A node adds two conditions for the source of each move.
-			count -= 2
-		}
-	}
-	return max(0, count)
 }
 
 // CommitResult describes an applied transaction.

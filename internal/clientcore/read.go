@@ -361,9 +361,15 @@ func (v *readScope) List(ctx context.Context, request ListRequest) (page ListPag
 // ListAll yields the entries of all pages, and stops after an error. Outside a
 // snapshot each page is consistent only by itself.
 func (v *readScope) ListAll(ctx context.Context, request ListRequest) iter.Seq2[ListEntry, error] {
+	return iteratePages(ctx, request, v.List)
+}
+
+func iteratePages(
+	ctx context.Context, request ListRequest, list func(context.Context, ListRequest) (ListPage, error),
+) iter.Seq2[ListEntry, error] {
 	return func(yield func(ListEntry, error) bool) {
 		for next, hasMore := request, true; hasMore; {
-			page, err := v.List(ctx, next)
+			page, err := list(ctx, next)
 			if err != nil {
 				yield(ListEntry{}, err)
 				return

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/conflict"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 )
 
@@ -109,7 +110,7 @@ func (u *Uploader) resolveStagingCommit() error {
 func (u *Uploader) applyStagingCommit(commit *stagingCommit) error {
 	s := u.staging
 	result, err := u.client.Commit(u.ctx, commit.Transaction)
-	if isConflict(err) {
+	if conflict.IsConflict(err) {
 		var info Info
 		info, err = u.client.Stat(u.ctx, commit.key)
 		if errors.Is(err, ErrNotFound) || err == nil && (s.unresolved == nil || info.Size != commit.size) {

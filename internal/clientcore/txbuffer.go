@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"tierstore.example/tierstore/internal/base/conflict"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 )
@@ -78,7 +79,7 @@ func (t *Tx) readBuffered(ctx context.Context, request *ReadRequest, indexes []i
 	for _, index := range appliedIndexes {
 		mutation := &t.transaction.Mutations[index].wire
 		data, err := t.client.ReadValue(ctx, Value{mutation.Value})
-		if isConflict(err) {
+		if conflict.IsConflict(err) {
 			t.readConflict = err
 		}
 		if err != nil {

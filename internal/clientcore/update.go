@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/conflict"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 	"tierstore.example/tierstore/internal/rpc/transport"
@@ -31,7 +32,7 @@ func (c *Client) Update(ctx context.Context, update func(*Tx) error) (CommitResu
 		if err != nil && lastConflict != nil && errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, ErrUnknownOutcome) {
 			return result, fmt.Errorf("update timed out in attempt %d: %w", attempt, lastConflict)
 		}
-		if !isConflict(err) {
+		if !conflict.IsConflict(err) {
 			return result, err
 		}
 		lastConflict = err
@@ -56,7 +57,7 @@ func (t *Tx) runAttempt(ctx context.Context, update func(*Tx) error) (CommitResu
 	if t.readConflict != nil && !errors.Is(err, ErrUnknownOutcome) {
 		return CommitResult{}, t.readConflict
 	}
-	isFailure := isConflict(err) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrUnknownOutcome)
+	isFailure := conflict.IsConflict(err) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrUnknownOutcome)
 	if !isFailure && len(t.transaction.Conditions) > 1 {
 		if _, validationErr := t.validateReads(ctx); validationErr != nil {
 			return CommitResult{}, validationErr
@@ -113,7 +114,7 @@ func (t *Tx) Commit(ctx context.Context) (result CommitResult, err error) {
 		return result, fmt.Errorf("commit: %w: %w", err, ErrUnavailable)
 	}
 	start := time.Now()
-	result, err = t.client.Commit(ctx, t.transaction)
+	result, err = t.client.CommitInNamespace(ctx, t.transaction)
 	t.advisoryLock.commitTime = time.Since(start)
 	var conflict *ConflictError
 	if errors.As(err, &conflict) && t.getMutationIndexes(conflict.Key) != nil {
@@ -176,7 +177,7 @@ func (t *Tx) awaitAdvisoryLock(ctx context.Context, key string) error {
 		reply:  &reply,
 		target: t.advisoryLock.endpoint, deadline: deadline,
 	})
-	if isConflict(err) || err != nil && time.Until(deadline) <= 0 {
+	if conflict.IsConflict(err) || err != nil && time.Until(deadline) <= 0 {
 		return fmt.Errorf("key %q has too many contenders: %w", key, &ConflictError{Key: key, ConditionIndex: len(t.transaction.Conditions)})
 	}
 	// After any other failure the attempt proceeds without an advisory lock.

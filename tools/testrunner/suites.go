@@ -43,6 +43,7 @@ var suites = []suite{
 	withRace("internal/metadata/watermark"), withRace("internal/rpc/attempt"), withRace("internal/rpc/cachelease"),
 	withRace("internal/rpc/peerhealth"), withRace("internal/rpc/transport"), withRace("internal/server/objectserver"),
 	withRace("internal/storage/blockstore"), withRace("internal/storage/cache"), withRace("internal/storage/maintenance"),
+	withRace("internal/namespace"),
 }
 
 func withRace(directory string) suite {

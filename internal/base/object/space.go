@@ -1,16 +1,13 @@
 package object
 
-import (
-	"slices"
-	"strings"
-)
+import "strings"
 
 // maxBookkeepingSize bounds the locks, sessions, holds and revocations under
 // ReservedPrefix that full disks still accept. Reads and deletes need them.
 const maxBookkeepingSize = 4 << 10
 
-// DeletedDirectoryAttribute marks a directory that S3 has deleted while it still had keys.
-const DeletedDirectoryAttribute = "s3.deleted"
+// maxMarkLength bounds the name of the one attribute with which full disks let a directory be marked as deleted.
+const maxMarkLength = 16
 
 // SpaceUse is what a transaction does to the space on the disks.
 type SpaceUse uint8
@@ -37,10 +34,12 @@ func (n *Condition) needsPresence() bool {
 	}
 }
 
-// isDirectoryDeletion reports whether the mutation only marks a directory as deleted.
-func (m *Mutation) isDirectoryDeletion() bool {
-	return m.Kind == Put && len(m.Value) == 0 && IsDirectory(m.Key) &&
-		slices.Equal(m.Attributes.Extended, []ExtendedAttribute{{Name: DeletedDirectoryAttribute}})
+// isDirectoryMark reports whether the mutation replaces all that a marker holds by one short name.
+// Repeating it takes no more space.
+func (m *Mutation) isDirectoryMark() bool {
+	extended := m.Attributes.Extended
+	return m.isReplacing() && len(m.Value) == 0 && IsDirectory(m.Key) &&
+		len(extended) == 1 && len(extended[0].Name) <= maxMarkLength && extended[0].Value == ""
 }
 
 // GetSpaceUse returns the most that the transaction can use in any state.
@@ -61,7 +60,7 @@ func (t *Transaction) GetSpaceUse() SpaceUse {
 		case m.Kind == Relayout:
 		case strings.HasPrefix(m.Key, ReservedPrefix) && m.Value.GetSize()+attributesSize <= maxBookkeepingSize:
 		case len(m.Value) == 0 && attributesSize == 0 && (!m.Kind.IsCreating() || isPresent[m.Key]):
-		case m.isDirectoryDeletion() && isPresent[m.Key]:
+		case m.isDirectoryMark() && isPresent[m.Key]:
 		case m.Kind == Put && (m.ReusesBlocks || len(m.Value) == 0):
 			copyCount++
 		default:

@@ -12,7 +12,7 @@ func TestSpaceUseOfEachKindOfWrite(t *testing.T) {
 	small, large := object.NewInlineValue([]byte("x")), object.NewInlineValue(make([]byte, 5000))
 	extended := object.Attributes{Extended: []object.ExtendedAttribute{{Name: "user.a", Value: "b"}}}
 	copied, deleted := object.Mutation{Key: "b", Value: large, ReusesBlocks: true}, object.Mutation{Kind: object.Delete}
-	deletionMark := object.Attributes{Extended: []object.ExtendedAttribute{{Name: object.DeletedDirectoryAttribute}}}
+	deletionMark := object.Attributes{Extended: []object.ExtendedAttribute{{Name: "deleted"}}}
 	type mutations = []object.Mutation
 	for expected, cases := range map[object.SpaceUse]map[string]mutations{
 		object.AddsNothing: {
@@ -32,6 +32,7 @@ func TestSpaceUseOfEachKindOfWrite(t *testing.T) {
 			"append":               {{Kind: object.Append, Key: "present", Value: small}},
 			"put beside a delete":  {deleted, {Key: "a", Value: small}},
 			"mark a new directory": {{Key: "a/", Attributes: deletionMark}},
+			"add a mark":           {{Key: "present/", Attributes: deletionMark, Overwrite: object.KeepAttributes}},
 			"directory attribute":  {{Key: "present/", Attributes: extended}},
 			"copy":                 {copied},
 			"extended attribute":   {{Kind: object.SetAttributes, Key: "a", Attributes: extended}},

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tierstore.example/tierstore/internal/base/conflict"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/s3"
@@ -69,9 +70,10 @@ func (r *restorer) createPlaceholders(ctx context.Context, entries []pendingEntr
 	// A chunk of the longest keys fits a transaction. Sorting puts parents first.
 	const chunkLength = 250
 	for keys := range slices.Chunk(slices.Sorted(maps.Keys(isPlaceholder)), chunkLength) {
-		err := clientcore.ErrConflict
-		for errors.Is(err, clientcore.ErrConflict) && !errors.Is(err, clientcore.ErrUnknownOutcome) {
-			err = r.tryCreatePlaceholders(ctx, keys, isPlaceholder, isRestricted)
+		err := conflict.Retry(ctx, func() error { return r.tryCreatePlaceholders(ctx, keys, isPlaceholder, isRestricted) })
+		if conflict.IsConflict(err) {
+			// The other batches create directories too, so retryTransient may continue later.
+			err = fmt.Errorf("create directory %q: %s: %w", keys[0], err.Error(), clientcore.ErrOverloaded)
 		}
 		if err != nil {
 			return nil, nil, err

@@ -2,21 +2,42 @@ package mount
 
 import (
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/namespace"
 )
 
 // The prefix of a volume need not exist, and the first create makes it. Once it has existed,
 // a create must not bring it back after a removal or rename.
 
-// isLastingRoot reports whether info, that of prefix, describes a directory that only its user removes. S3 prunes one
-// below a bucket with its last key, if it has no attributes (s3.isImplicitDirectory). The next create must restore that.
+// isLastingRoot reports whether info, that of prefix, describes a directory that only its user removes.
+// An implicit one below a bucket is pruned with its last key, and the next create must restore it.
 func isLastingRoot(prefix string, info *clientcore.Info) bool {
-	isImplicit := info.Size == 0 && info.Mode == 0 && len(info.Extended) == 0
-	return info.Version != 0 && (!isImplicit || object.GetParent(prefix) == "")
+	return info.Version != 0 && (!namespace.IsImplicit(prefix, info) || object.GetParent(prefix) == "")
+}
+
+// rootObservation orders the states of the root that concurrent requests have read.
+type rootObservation struct {
+	mutex   sync.Mutex
+	version atomic.Uint64
+}
+
+// observeRoot makes hasSeenRoot follow the latest existing state of the root.
+func (v *volume) observeRoot(info *clientcore.Info) {
+	if uint64(info.Version) <= v.lastRoot.version.Load() {
+		return
+	}
+	v.lastRoot.mutex.Lock()
+	defer v.lastRoot.mutex.Unlock()
+	if uint64(info.Version) > v.lastRoot.version.Load() {
+		v.hasSeenRoot.Store(isLastingRoot(v.prefix, info))
+		v.lastRoot.version.Store(uint64(info.Version))
+	}
 }
 
 // lookUpRoot gives a new worker what its predecessor may have seen.
@@ -25,8 +46,8 @@ func (v *volume) lookUpRoot(w waiter) error {
 		return nil
 	}
 	results, err := v.client.ReadMany(w.GetContext(), clientcore.ReadRequest{Key: v.prefix})
-	if err == nil && isLastingRoot(v.prefix, &results[0].Info) {
-		v.hasSeenRoot.Store(true)
+	if err == nil {
+		v.observeRoot(&results[0].Info)
 	}
 	return err
 }

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/clientcore"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestCreateRestoresOnlyRootThatS3Prunes(t *testing.T) {
@@ -47,6 +46,19 @@ func TestCreateRestoresPrunedRootThatOnceHadAttributes(t *testing.T) {
 	m.write("first", "1")
 	must(store.Apply(t.Context(), clientcore.Delete(root+"first")))
 	must(store.Apply(t.Context(), clientcore.Delete(root)))
-	err := os.Mkdir(m.getPath("second"), 0o755)
-	expectedfailure.Run(t, "Creates in a mount's root fail with ENOENT", func(t require.TestingT) { require.NoError(t, err) })
+	check(t, os.Mkdir(m.getPath("second"), 0o755))
+}
+
+func TestCreateRestoresRootThatWasMarkedAsDeleted(t *testing.T) {
+	bucket, _, store := startMounts(t)
+	root := bucket.prefix + "outbox/"
+	check(t, os.Mkdir(bucket.getPath("outbox"), 0o755))
+	m := startMount(t, sharedCluster.cluster.GetSiteOnlyConfigPath(0), "-prefix", root)
+	m.write("first", "1")
+	must(store.Delete(t.Context(), root))
+	m.expectNames("", "first")
+	must(store.Delete(t.Context(), root+"first"))
+	bucket.expectNames("", "")
+	m.write("second", "2")
+	bucket.expectNames("outbox", "second")
 }

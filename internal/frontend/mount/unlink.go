@@ -9,6 +9,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/namespace"
 )
 
 // temporaryArea holds the large files that were unlinked before their first commit.
@@ -29,23 +30,18 @@ func (v *volume) newDirectoryRemoval(r *request, target *entry) (transaction cli
 	if len(v.findUncommittedFiles(at)) > 0 {
 		return transaction, unix.ENOTEMPTY
 	}
-	page, err := v.client.List(r.GetContext(), clientcore.ListRequest{Prefix: at.key, Limit: 2})
-	if err != nil {
-		return transaction, err
-	}
-	var marker clientcore.ListEntry
-	if len(page.Entries) > 0 && page.Entries[0].Key == at.key {
-		marker, page.Entries = page.Entries[0], page.Entries[1:]
-	}
+	directory, err := namespace.ReadDirectory(r.GetContext(), v.client, at.key, nil)
 	switch {
-	case marker.FileID != at.fileID:
+	case err != nil:
+		return transaction, err
+	case directory.Marker.FileID != at.fileID:
 		return transaction, clientcore.ErrConflict
-	case len(page.Entries) > 0:
+	case !directory.IsEmpty():
 		return transaction, unix.ENOTEMPTY
 	case at.fileID != 0:
 		transaction.Mutations = []clientcore.Mutation{clientcore.Delete(at.key), clientcore.Delete(v.getMoveKey(at))}
 	}
-	transaction.Conditions = []clientcore.Condition{clientcore.IfPrefixUnchanged(at.key, page.Timestamp)}
+	transaction.Conditions = []clientcore.Condition{directory.GetCondition()}
 	return transaction, nil
 }
 

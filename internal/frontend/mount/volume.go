@@ -29,8 +29,9 @@ type volume struct {
 	logger *slog.Logger
 	// prefix confines the volume; accessPrefix confines the credential.
 	prefix, accessPrefix string
-	// hasSeenRoot says that the directory of prefix has existed since the mount started, and met isLastingRoot.
+	// hasSeenRoot says that the directory of prefix has existed since the mount started, and last met isLastingRoot.
 	hasSeenRoot atomic.Bool
+	lastRoot    rootObservation
 	// holderID names this mount in the files that it holds.
 	holderID    uint64
 	timeout     time.Duration
@@ -107,8 +108,8 @@ func (v *volume) commit(w waiter, transaction clientcore.Transaction) (clientcor
 func (v *volume) newEntry(at address, info clientcore.Info) entry {
 	if at.key == v.prefix && info.FileID == 0 {
 		info.FileID = rootNodeID
-	} else if at.key == v.prefix && !v.hasSeenRoot.Load() && isLastingRoot(v.prefix, &info) {
-		v.hasSeenRoot.Store(true)
+	} else if at.key == v.prefix && v.prefix != "" {
+		v.observeRoot(&info)
 	}
 	return entry{tree: v, key: at.key, ancestors: at.ancestors, Info: info, isUnlinked: isUnlinkedKey(at.key)}
 }

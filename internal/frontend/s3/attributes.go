@@ -10,9 +10,8 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"tierstore.example/tierstore/internal/base/codec"
-	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
-	"tierstore.example/tierstore/internal/rpc/clientwire"
+	"tierstore.example/tierstore/internal/namespace"
 )
 
 const (
@@ -23,9 +22,6 @@ const (
 	userHeaderPrefix     = "x-amz-meta-"
 	contentFormatVersion = 2
 	maxMetadataSize      = 16 << 10
-	// deletedAttributeName marks a directory that is no longer an S3 object, and
-	// keeps its mode and owner for the keys that remain in it.
-	deletedAttributeName = clientwire.DeletedDirectoryAttribute
 )
 
 // storedHeaders are the standard headers that an object retains.
@@ -108,19 +104,9 @@ func newPutTransaction(storeKey string, value clientcore.Value, attributes clien
 	return clientcore.Transaction{WallTime: record.changeTime, Mutations: []clientcore.Mutation{clientcore.Put(storeKey, value).WithAttributes(attributes, 0)}}
 }
 
-// isImplicitDirectory reports whether the key exists only as the parent of
-// other keys. Such a marker is not an S3 object.
-func isImplicitDirectory(storeKey string, info *clientcore.Info) bool {
-	if !object.IsDirectory(storeKey) || info.Size != 0 {
-		return false
-	}
-	_, isDeleted := info.GetExtended(deletedAttributeName)
-	return isDeleted && len(info.Extended) == 1 || info.Mode == 0 && len(info.Extended) == 0
-}
-
 // isVisibleObject reports whether info, which is zero for an absent key, is an S3 object.
 func isVisibleObject(storeKey string, info *clientcore.Info) bool {
-	return info.Version != 0 && !isImplicitDirectory(storeKey, info)
+	return info.Version != 0 && !namespace.IsImplicit(storeKey, info)
 }
 
 // parseMetadata returns the stored headers and user metadata as attributes.

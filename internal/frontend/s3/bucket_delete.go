@@ -2,10 +2,12 @@ package s3
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/namespace"
 )
 
 const (
@@ -76,24 +78,22 @@ func (r *request) deleteLastDirectories() (version clientcore.Version, isDeleted
 }
 
 func (r *request) listLastDirectories() (keys []string, timestamp clientcore.Version, err error) {
-	bucketKey, blockingKey, size := r.getBucketKey(), "", 0
-	timestamp, err = r.scanSnapshot(r.Context(), clientcore.ListRequest{Prefix: bucketKey, Limit: 4}, func(entry *clientcore.ListEntry) bool {
-		if entry.Key != bucketKey && !isImplicitDirectory(entry.Key, &entry.Info) {
-			blockingKey = entry.Key
-			return false
-		}
+	bucketKey, size, isComplete := r.getBucketKey(), 0, true
+	bucket, err := namespace.ReadDirectory(r.Context(), r.store, bucketKey, func(entry *clientcore.ListEntry) bool {
 		keys, size = append(keys, entry.Key), size+len(entry.Key)
 		for size > maxPassKeySize {
-			keys, size = keys[1:], size-len(keys[0])
+			keys, size, isComplete = keys[1:], size-len(keys[0]), false
 		}
-		return true
+		return namespace.IsImplicit(entry.Key, &entry.Info)
 	})
 	switch {
 	case err != nil:
-	case blockingKey != "":
-		err = newError(codeBucketNotEmpty, "bucket %q contains %q", r.bucket, strings.TrimPrefix(blockingKey, bucketKey))
-	case len(keys) == 0 || keys[0] != bucketKey && size <= maxPassKeySize-clientcore.MaxKeyLength:
+	case !bucket.IsEmpty():
+		err = newError(codeBucketNotEmpty, "bucket %q contains %q", r.bucket, strings.TrimPrefix(bucket.RemainingKey, bucketKey))
+	case bucket.Marker.Version == 0:
 		err = newMissingBucketError(r.bucket)
+	case isComplete:
+		keys = slices.Insert(keys, 0, bucketKey)
 	}
-	return keys, timestamp, err
+	return keys, bucket.Timestamp, err
 }

@@ -10,6 +10,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/namespace"
 )
 
 const (
@@ -166,10 +167,16 @@ func (r *request) applyDeletions(deletions []deletion) error {
 	}
 	// The deletion has committed. A failure here leaves only an empty directory,
 	// which S3 listings omit.
-	if err := r.pruneDirectories(transaction.Mutations); err != nil {
+	rule := namespace.PruneRule{IncludesUnmarked: true, IsInScope: r.mayPrune}
+	if err := r.store.PruneDirectories(r.Context(), transaction.Mutations, rule); err != nil {
 		r.logger.Warn("S3 delete left empty directories", "bucket", r.bucket, "error", err)
 	}
 	return nil
+}
+
+// mayPrune reports whether directory is below the bucket and the access key covers it.
+func (r *request) mayPrune(directory string) bool {
+	return len(directory) > len(r.getBucketKey()) && r.authorize(directory, true) == nil
 }
 
 // deferConflictingBatch moves the batch with the key of conflict to the end, so that the next attempt reads it immediately before its commit.
@@ -193,7 +200,7 @@ func (r *request) planDeletions(deletions []deletion, transaction *clientcore.Tr
 		storeKeys[index] = storeKey
 		d.err = cmp.Or(object.ValidateKey(d.Key), object.ValidateKey(storeKey), validateVersionID(d.VersionID),
 			r.authorize(storeKey, true))
-		if d.err == nil && (d.hasPreconditions() || object.IsDirectory(storeKey)) {
+		if d.err == nil && d.hasPreconditions() {
 			reads = append(reads, clientcore.ReadRequest{Key: storeKey})
 		}
 	}
@@ -213,10 +220,9 @@ func (r *request) planDeletions(deletions []deletion, transaction *clientcore.Tr
 	return nil
 }
 
-// planDeletion adds d to transaction or sets d.err. It uses info only for a directory or for preconditions.
+// planDeletion adds d to transaction or sets d.err. It uses info only for preconditions.
 func planDeletion(d *deletion, storeKey string, info clientcore.Info, transaction *clientcore.Transaction) {
-	mutation := clientcore.Delete(storeKey)
-	if d.hasPreconditions() || object.IsDirectory(storeKey) {
+	if d.hasPreconditions() {
 		if isVisibleObject(storeKey, &info) {
 			d.err = d.checkPreconditions(&info)
 		} else if d.ETag != "" {
@@ -226,14 +232,6 @@ func planDeletion(d *deletion, storeKey string, info clientcore.Info, transactio
 		if d.err != nil || info.Version == 0 {
 			return
 		}
-		if object.IsDirectory(storeKey) {
-			// The marker may still be the parent of other keys, so it becomes implicit.
-			var attributes clientcore.Attributes
-			if info.Mode != 0 {
-				attributes.Extended = []clientcore.ExtendedAttribute{{Name: deletedAttributeName}}
-			}
-			mutation = clientcore.Put(storeKey, clientcore.Value{}).WithAttributes(attributes, 0)
-		}
 	}
-	transaction.Mutations = append(transaction.Mutations, mutation)
+	transaction.Mutations = append(transaction.Mutations, clientcore.Delete(storeKey).WithDirectoryCheck())
 }

@@ -8,10 +8,6 @@ import (
 	"tierstore.example/tierstore/internal/clientcore"
 )
 
-// maxConflictAttempts bounds how often a request rereads state that changed
-// before its commit.
-const maxConflictAttempts = 16
-
 // checkReadPreconditions evaluates the If-* headers that start with
 // headerPrefix in the order of RFC 9110. unchangedCode is the error for a
 // failed If-None-Match or If-Modified-Since.
@@ -123,16 +119,4 @@ func (r *request) commitInBucket(transaction clientcore.Transaction) error {
 func isConflictOnKey(err error, key string) bool {
 	conflict, isConflict := errors.AsType[*clientcore.ConflictError](err)
 	return isConflict && conflict.Key == key
-}
-
-// retryOnConflict repeats attempt, which must reread what it depends on, while
-// its commit conflicts.
-func retryOnConflict(attempt func() error) (err error) {
-	for range maxConflictAttempts {
-		err = attempt()
-		if !errors.Is(err, clientcore.ErrConflict) || errors.Is(err, clientcore.ErrUnknownOutcome) {
-			break
-		}
-	}
-	return err
 }

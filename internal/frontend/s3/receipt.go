@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/base/conflict"
 	"tierstore.example/tierstore/internal/clientcore"
 )
 
@@ -112,15 +113,15 @@ func (r *request) setReceiptContent(transaction *clientcore.Transaction, record 
 func (r *request) commitWithReceipt(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
 	key := r.getReceiptKey()
 	if key == "" {
-		return r.store.Commit(r.Context(), transaction)
+		return r.store.CommitGuarded(r.Context(), transaction)
 	}
 	transaction.Conditions = append([]clientcore.Condition{clientcore.IfAbsent(key)}, transaction.Conditions...)
 	withReceipt := transaction
 	withReceipt.Mutations = append(slices.Clip(transaction.Mutations), clientcore.Put(key, clientcore.Bytes(codec.Append(nil, &r.receipt))))
-	result, err := r.store.Commit(r.Context(), withReceipt)
+	result, err := r.store.CommitGuarded(r.Context(), withReceipt)
 	if errors.Is(err, clientcore.ErrNoSpace) && !errors.Is(err, clientcore.ErrUnknownOutcome) {
 		// Full disks accept a transaction that only deletes.
-		result, err = r.store.Commit(r.Context(), transaction)
+		result, err = r.store.CommitGuarded(r.Context(), transaction)
 	}
 	if isConflictOnKey(err, key) {
 		err = errHasReceipt
@@ -128,10 +129,10 @@ func (r *request) commitWithReceipt(transaction clientcore.Transaction) (clientc
 	return result, err
 }
 
-// applyOnce is retryOnConflict for an attempt that ends in commitWithReceipt. After nil,
+// applyOnce is conflict.Retry for an attempt that ends in commitWithReceipt. After nil,
 // r.receipt describes the write that applied.
 func (r *request) applyOnce(attempt func() error) error {
-	return r.resolveRefusal(retryOnConflict(attempt))
+	return r.resolveRefusal(conflict.Retry(r.Context(), attempt))
 }
 
 // resolveRefusal returns nil instead of a client error if another attempt of the request has applied.

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/conflict"
 	"tierstore.example/tierstore/internal/clientcore"
 )
 
@@ -105,7 +106,7 @@ func (s *Server) removeUploads(ctx context.Context, prefix string, isAbandoned f
 			}
 			return err
 		}
-		group.Go(func() error { return retryOnConflict(removeUpload) })
+		group.Go(func() error { return conflict.Retry(ctx, removeUpload) })
 	}
 	return group.Wait()
 }

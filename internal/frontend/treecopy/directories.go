@@ -2,19 +2,19 @@ package treecopy
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"tierstore.example/tierstore/internal/base/conflict"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/s3"
-	"tierstore.example/tierstore/internal/rpc/clientwire"
+	"tierstore.example/tierstore/internal/namespace"
 )
 
 // newDirectoryMerge returns a Put that keeps the FileID and the other extended attributes of an existing directory.
 func newDirectoryMerge(key string, value clientcore.Value, attributes clientcore.Attributes, mask clientcore.AttributeMask) clientcore.Mutation {
-	removal := clientcore.ExtendedAttribute{Name: clientwire.DeletedDirectoryAttribute, Remove: true}
+	removal := clientcore.ExtendedAttribute{Name: namespace.DeletedAttribute, Remove: true}
 	others := slices.DeleteFunc(slices.Clone(attributes.Extended), func(other clientcore.ExtendedAttribute) bool { return other.Name == removal.Name })
 	attributes.Extended = slices.Concat(others, []clientcore.ExtendedAttribute{removal})
 	return clientcore.Put(key, value).WithAttributes(attributes, mask).WithSameIdentity()
@@ -81,12 +81,11 @@ func (j *Job) commitDirectoryTimes(ctx context.Context) error {
 
 // setStoredTimes keeps the S3 ETags of the markers, and skips a directory that has been deleted meanwhile.
 func (j *Job) setStoredTimes(ctx context.Context, directories []copiedDirectory) error {
-	const maxAttemptCount = 16
 	reads := make([]clientcore.ReadRequest, len(directories))
 	for index := range directories {
 		reads[index].Key = directories[index].destination
 	}
-	for attemptCount := 1; ; attemptCount++ {
+	return conflict.Retry(ctx, func() error {
 		markers, err := j.Client.ReadMany(ctx, reads...)
 		if err != nil {
 			return err
@@ -100,8 +99,7 @@ func (j *Job) setStoredTimes(ctx context.Context, directories []copiedDirectory)
 				transaction.Mutations = append(transaction.Mutations, mutation)
 			}
 		}
-		if _, err := j.Client.Commit(ctx, transaction); !errors.Is(err, clientcore.ErrConflict) || attemptCount == maxAttemptCount {
-			return err
-		}
-	}
+		_, err = j.Client.Commit(ctx, transaction)
+		return err
+	})
 }

@@ -112,6 +112,3 @@ func (r *FindFileReply) Code(c *codec.Coder) {
 	r.File.Code(c)
 	codec.Uint(c, &r.Version)
 }
-
-// DeletedDirectoryAttribute is object.DeletedDirectoryAttribute.
-const DeletedDirectoryAttribute = object.DeletedDirectoryAttribute
