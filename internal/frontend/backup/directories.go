@@ -14,7 +14,7 @@ import (
 	"tierstore.example/tierstore/internal/base/conflict"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
-	"tierstore.example/tierstore/internal/frontend/s3"
+	"tierstore.example/tierstore/internal/frontend/s3record"
 )
 
 // placeholderAttribute marks a directory whose entry in the backup has not been restored yet.
@@ -148,7 +148,7 @@ func (r *restorer) restoreDirectoryTimes(ctx context.Context) error {
 		group.Go(func() error {
 			mutations, wallTime := make([]clientcore.Mutation, len(chunk)), time.Now().UnixNano()
 			for index, directory := range chunk {
-				mutations[index] = s3.NewModifyTimeMutation(directory.key, &directory.attributes, directory.attributes.ModifyTime, wallTime)
+				mutations[index] = s3record.NewModifyTimeMutation(directory.key, &directory.attributes, directory.attributes.ModifyTime, wallTime)
 			}
 			return retryTransient(ctx, r.client, chunk[0].key, func() error {
 				_, err := r.client.Commit(ctx, clientcore.Transaction{Mutations: mutations, WallTime: wallTime})

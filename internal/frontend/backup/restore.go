@@ -16,7 +16,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
-	"tierstore.example/tierstore/internal/frontend/s3"
+	"tierstore.example/tierstore/internal/frontend/s3record"
 )
 
 const (
@@ -229,7 +229,7 @@ func (r *restorer) commitEntries(ctx context.Context, entries []pendingEntry) er
 	wallTime := time.Now().UnixNano()
 	for index, entry := range entries {
 		attributes := entry.info.Attributes
-		attributes.Extended = s3.GetRestoredAttributes(&entry.info, wallTime)
+		attributes.Extended = s3record.GetRestoredAttributes(&entry.info, wallTime)
 		mask := attributes.GetCopyMask()
 		if object.GetParent(entry.key) == r.getParent() {
 			r.access.applyRules(entry.key, &attributes)

@@ -9,7 +9,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
-	"tierstore.example/tierstore/internal/frontend/s3"
+	"tierstore.example/tierstore/internal/frontend/s3record"
 )
 
 func TestRestoreKeepsTheS3ContentRecordValid(t *testing.T) {
@@ -23,7 +23,7 @@ func TestRestoreKeepsTheS3ContentRecordValid(t *testing.T) {
 	restored, err := store.Stat(t.Context(), "bucket/key")
 	require.NoError(t, err)
 	require.NotEqual(t, info.Extended, restored.Extended)
-	require.Equal(t, s3.GetRestoredAttributes(&info, restored.ChangeTime), restored.Extended)
+	require.Equal(t, s3record.GetRestoredAttributes(&info, restored.ChangeTime), restored.Extended)
 }
 
 func TestRestoreKeepsTheS3ContentRecordOfDirectoryValid(t *testing.T) {
@@ -47,6 +47,6 @@ func TestRestoreKeepsTheS3ContentRecordOfDirectoryValid(t *testing.T) {
 		restored, err := destination.Stat(t.Context(), key)
 		require.NoError(t, err)
 		require.NotEqual(t, original.Extended, restored.Extended, key)
-		require.Equal(t, s3.GetRestoredAttributes(&original, restored.ChangeTime), restored.Extended, key)
+		require.Equal(t, s3record.GetRestoredAttributes(&original, restored.ChangeTime), restored.Extended, key)
 	}
 }

@@ -14,7 +14,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
-	"tierstore.example/tierstore/internal/frontend/s3"
+	"tierstore.example/tierstore/internal/frontend/s3record"
 )
 
 // maxParallelReads hides the latency of the durable tier for small objects.
@@ -100,7 +100,7 @@ func (w *writer) flushDirectories(ctx context.Context) error {
 		directory, stored := &directories[index], directories[index].Info
 		times[index].ApplyTo(&directory.Attributes)
 		if directory.ChangeTime != stored.ChangeTime || directory.ModifyTime != stored.ModifyTime {
-			directory.Extended = s3.GetAttributesWithTimes(&stored, &directory.Attributes)
+			directory.Extended = s3record.GetAttributesWithTimes(&stored, &directory.Attributes)
 		}
 		err = w.writeObject(ctx, directories[index])
 	}

@@ -14,6 +14,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"tierstore.example/tierstore/internal/frontend/s3record"
 )
 
 // body is a decoded request body. Read returns io.EOF only after the length,
@@ -29,7 +31,7 @@ type body struct {
 	expectedMD5, expectedSHA256 []byte
 	checksumHash                hash.Hash
 	// checksum has the declared value until io.EOF, and then the computed one.
-	checksum     checksum
+	checksum     s3record.Checksum
 	isInTrailer  bool
 	hashesWriter io.Writer
 	err          error
@@ -96,26 +98,26 @@ func (b *body) prepareChecksum(header http.Header, defaultAlgorithmName string) 
 		return err
 	}
 	if trailerName := header.Get("X-Amz-Trailer"); trailerName != "" {
-		if b.chunks == nil || b.checksum.value != "" {
+		if b.chunks == nil || b.checksum.Value != "" {
 			return newError(codeInvalidRequest, "x-amz-trailer=%q needs a STREAMING payload and no checksum header", trailerName)
 		}
-		b.checksum.algorithmName, b.isInTrailer = strings.TrimPrefix(http.CanonicalHeaderKey(trailerName), checksumHeaderPrefix), true
+		b.checksum.AlgorithmName, b.isInTrailer = strings.TrimPrefix(http.CanonicalHeaderKey(trailerName), checksumHeaderPrefix), true
 	}
-	if name := header.Get(sdkChecksumAlgorithmHeader); name != "" && b.checksum.algorithmName == "" {
+	if name := header.Get(sdkChecksumAlgorithmHeader); name != "" && b.checksum.AlgorithmName == "" {
 		return newError(codeInvalidRequest, "x-amz-sdk-checksum-algorithm is %q, but no x-amz-checksum-* header or x-amz-trailer has the checksum", name)
 	}
-	b.checksum.algorithmName = cmp.Or(b.checksum.algorithmName, header.Get(checksumAlgorithmHeader), defaultAlgorithmName)
-	if b.checksum.algorithmName == "" {
+	b.checksum.AlgorithmName = cmp.Or(b.checksum.AlgorithmName, header.Get(checksumAlgorithmHeader), defaultAlgorithmName)
+	if b.checksum.AlgorithmName == "" {
 		return nil
 	}
 	for _, name := range []string{sdkChecksumAlgorithmHeader, checksumAlgorithmHeader} {
-		if value := header.Get(name); value != "" && !strings.EqualFold(value, b.checksum.algorithmName) {
-			return newError(codeInvalidRequest, "%s is %q, but the checksum is a %s", strings.ToLower(name), value, strings.ToUpper(b.checksum.algorithmName))
+		if value := header.Get(name); value != "" && !strings.EqualFold(value, b.checksum.AlgorithmName) {
+			return newError(codeInvalidRequest, "%s is %q, but the checksum is a %s", strings.ToLower(name), value, strings.ToUpper(b.checksum.AlgorithmName))
 		}
 	}
-	algorithm, err := findChecksumAlgorithm(b.checksum.algorithmName)
+	algorithm, err := findChecksumAlgorithm(b.checksum.AlgorithmName)
 	if err == nil {
-		b.checksum.algorithmName, b.checksumHash = algorithm.name, algorithm.newHash()
+		b.checksum.AlgorithmName, b.checksumHash = algorithm.name, algorithm.newHash()
 	}
 	return err
 }
@@ -161,7 +163,7 @@ func (b *body) verifyDigests() error {
 	}
 	if b.chunks != nil {
 		for name := range b.chunks.trailer {
-			if !b.isInTrailer || !strings.EqualFold(name, checksumHeaderPrefix+b.checksum.algorithmName) {
+			if !b.isInTrailer || !strings.EqualFold(name, checksumHeaderPrefix+b.checksum.AlgorithmName) {
 				return newError(codeInvalidRequest, "x-amz-trailer does not declare the trailer %.40q", strings.ToLower(name))
 			}
 		}
@@ -169,13 +171,13 @@ func (b *body) verifyDigests() error {
 	if b.checksumHash == nil {
 		return io.EOF
 	}
-	expected := b.checksum.value
+	expected := b.checksum.Value
 	if b.isInTrailer {
-		expected = b.chunks.trailer.Get(checksumHeaderPrefix + b.checksum.algorithmName)
+		expected = b.chunks.trailer.Get(checksumHeaderPrefix + b.checksum.AlgorithmName)
 	}
-	b.checksum.value = base64.StdEncoding.EncodeToString(b.checksumHash.Sum(nil))
-	if (b.isInTrailer || expected != "") && expected != b.checksum.value {
-		return newError(codeBadDigest, "the body has %s %q, expected %q", b.checksum.algorithmName, b.checksum.value, expected)
+	b.checksum.Value = base64.StdEncoding.EncodeToString(b.checksumHash.Sum(nil))
+	if (b.isInTrailer || expected != "") && expected != b.checksum.Value {
+		return newError(codeBadDigest, "the body has %s %q, expected %q", b.checksum.AlgorithmName, b.checksum.Value, expected)
 	}
 	return io.EOF
 }

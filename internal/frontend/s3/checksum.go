@@ -15,6 +15,7 @@ import (
 	"strings"
 
 	"github.com/minio/crc64nvme"
+	"tierstore.example/tierstore/internal/frontend/s3record"
 )
 
 const (
@@ -24,8 +25,6 @@ const (
 	checksumModeHeader      = checksumHeaderPrefix + "Mode"
 	// sdkChecksumAlgorithmHeader promises a checksum of its algorithm, in a header or the trailer.
 	sdkChecksumAlgorithmHeader = "X-Amz-Sdk-Checksum-Algorithm"
-	checksumTypeFullObject     = "FULL_OBJECT"
-	checksumTypeComposite      = "COMPOSITE"
 )
 
 // checksumAlgorithm is one of the algorithms of the x-amz-checksum-* headers.
@@ -56,30 +55,23 @@ func findChecksumAlgorithm(name string) (*checksumAlgorithm, error) {
 
 // checkType returns an error unless a multipart object can have a checksum of checksumType.
 func (a *checksumAlgorithm) checkType(checksumType string) error {
-	if checksumType == checksumTypeFullObject && a.polynomial != 0 || checksumType == checksumTypeComposite && a.name != "CRC64NVME" {
+	if checksumType == s3record.ChecksumTypeFullObject && a.polynomial != 0 || checksumType == s3record.ChecksumTypeComposite && a.name != "CRC64NVME" {
 		return nil
 	}
 	return newError(codeInvalidRequest, "checksum type %q cannot be used with %s", checksumType, a.name)
 }
 
-// checksum is the value of an x-amz-checksum-* header. The zero value is none.
-type checksum struct {
-	algorithmName string
-	// value is base64, followed by "-" and the part count if it is composite.
-	value string
-}
-
 // parseChecksumHeader returns the checksum that header declares, if any.
-func parseChecksumHeader(header http.Header) (result checksum, err error) {
+func parseChecksumHeader(header http.Header) (result s3record.Checksum, err error) {
 	for name, values := range header {
 		suffix, found := strings.CutPrefix(name, checksumHeaderPrefix)
 		if !found || suffix == "Algorithm" || suffix == "Type" || suffix == "Mode" {
 			continue
 		}
-		if result != (checksum{}) {
+		if result != (s3record.Checksum{}) {
 			return result, newError(codeInvalidRequest, "the request has more than one x-amz-checksum-* value")
 		}
-		result = checksum{algorithmName: strings.ToUpper(suffix), value: values[0]}
+		result = s3record.Checksum{AlgorithmName: strings.ToUpper(suffix), Value: values[0]}
 	}
 	return result, nil
 }
@@ -91,51 +83,41 @@ func isEmptyBodyChecksum(name, value string) bool {
 	})
 }
 
-func (c checksum) getType() string {
-	switch {
-	case c.value == "":
-		return ""
-	case strings.Contains(c.value, "-"):
-		return checksumTypeComposite
-	}
-	return checksumTypeFullObject
-}
-
-func (c checksum) setHeaders(header http.Header) {
-	if c.value != "" {
-		header.Set(checksumHeaderPrefix+c.algorithmName, c.value)
-		header.Set(checksumTypeHeader, c.getType())
+func setChecksumHeaders(header http.Header, c s3record.Checksum) {
+	if c.Value != "" {
+		header.Set(checksumHeaderPrefix+c.AlgorithmName, c.Value)
+		header.Set(checksumTypeHeader, c.GetType())
 	}
 }
 
-// getElement returns an element such as ChecksumCRC32, or nil if there is no checksum.
-func (c checksum) getElement() *xmlElement {
-	if c.value == "" {
+// newChecksumElement returns an element such as ChecksumCRC32, or nil if there is no checksum.
+func newChecksumElement(c s3record.Checksum) *xmlElement {
+	if c.Value == "" {
 		return nil
 	}
-	return &xmlElement{XMLName: xml.Name{Local: "Checksum" + c.algorithmName}, Value: c.value}
+	return &xmlElement{XMLName: xml.Name{Local: "Checksum" + c.AlgorithmName}, Value: c.Value}
 }
 
 // combineChecksums derives an object's checksum from those of its parts, which must all be of algorithm.
-func combineChecksums(algorithm *checksumAlgorithm, checksumType string, parts []storedPart) (checksum, error) {
+func combineChecksums(algorithm *checksumAlgorithm, checksumType string, parts []storedPart) (s3record.Checksum, error) {
 	composite := algorithm.newHash()
 	size := composite.Size()
 	var crc uint64
 	for _, part := range parts {
-		digest, err := base64.StdEncoding.DecodeString(part.checksum.value)
-		if err != nil || len(digest) != size || part.checksum.algorithmName != algorithm.name {
-			return checksum{}, newError(codeInvalidRequest,
+		digest, err := base64.StdEncoding.DecodeString(part.Checksum.Value)
+		if err != nil || len(digest) != size || part.Checksum.AlgorithmName != algorithm.name {
+			return s3record.Checksum{}, newError(codeInvalidRequest,
 				"part %d has no %s checksum; name the algorithm in CreateMultipartUpload", part.number, algorithm.name)
 		}
 		composite.Write(digest)
-		if checksumType == checksumTypeFullObject {
+		if checksumType == s3record.ChecksumTypeFullObject {
 			crc = algorithm.shiftCRC(crc, size*8, part.size) ^ binary.BigEndian.Uint64(append(make([]byte, 8-size), digest...))
 		}
 	}
-	if checksumType == checksumTypeFullObject {
-		return checksum{algorithm.name, base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint64(nil, crc)[8-size:])}, nil
+	if checksumType == s3record.ChecksumTypeFullObject {
+		return s3record.Checksum{AlgorithmName: algorithm.name, Value: base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint64(nil, crc)[8-size:])}, nil
 	}
-	return checksum{algorithm.name, fmt.Sprintf("%s-%d", base64.StdEncoding.EncodeToString(composite.Sum(nil)), len(parts))}, nil
+	return s3record.Checksum{AlgorithmName: algorithm.name, Value: fmt.Sprintf("%s-%d", base64.StdEncoding.EncodeToString(composite.Sum(nil)), len(parts))}, nil
 }
 
 // shiftCRC multiplies crc by x^(8*byteCount) modulo the polynomial, so that

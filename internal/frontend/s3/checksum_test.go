@@ -11,6 +11,7 @@ import (
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
+	"tierstore.example/tierstore/internal/frontend/s3record"
 )
 
 const crc32Header = checksumHeaderPrefix + "Crc32"
@@ -26,9 +27,9 @@ func TestInconsistentChecksumDeclarationsAreRefused(t *testing.T) {
 		e.checkRequests(requestCase{http.MethodPut, "/bucket/key", "content", headers, 400, ""})
 	}
 	for _, headers := range [][]string{
-		{checksumAlgorithmHeader, "CRC64NVME", checksumTypeHeader, checksumTypeComposite},
-		{checksumAlgorithmHeader, "SHA256", checksumTypeHeader, checksumTypeFullObject},
-		{checksumTypeHeader, checksumTypeFullObject},
+		{checksumAlgorithmHeader, "CRC64NVME", checksumTypeHeader, s3record.ChecksumTypeComposite},
+		{checksumAlgorithmHeader, "SHA256", checksumTypeHeader, s3record.ChecksumTypeFullObject},
+		{checksumTypeHeader, s3record.ChecksumTypeFullObject},
 	} {
 		e.checkRequests(requestCase{http.MethodPost, "/bucket/key?uploads", "", headers, 400, "InvalidRequest"})
 	}
@@ -54,12 +55,12 @@ func TestCompletionChecksItsChecksumDeclarations(t *testing.T) {
 	}{
 		{"CRC32", 1, nil, 200, ""},
 		{"CRC32", 2, nil, 400, "InvalidPartOrder"},
-		{"CRC32", 1, []string{checksumTypeHeader, checksumTypeFullObject}, 400, "BadDigest"},
+		{"CRC32", 1, []string{checksumTypeHeader, s3record.ChecksumTypeFullObject}, 400, "BadDigest"},
 		{"CRC32", 1, []string{crc32Header, ""}, 400, "InvalidArgument"},
 		{"CRC32C", 1, []string{crc32Header, contentCRC32}, 400, "InvalidRequest"},
 		{"", 2, nil, 200, ""},
-		{"", 1, []string{crc32Header, contentCRC32, checksumTypeHeader, checksumTypeFullObject}, 400, "InvalidRequest"},
-		{"", 1, []string{checksumTypeHeader, checksumTypeComposite}, 400, "InvalidRequest"},
+		{"", 1, []string{crc32Header, contentCRC32, checksumTypeHeader, s3record.ChecksumTypeFullObject}, 400, "InvalidRequest"},
+		{"", 1, []string{checksumTypeHeader, s3record.ChecksumTypeComposite}, 400, "InvalidRequest"},
 	} {
 		path := "/bucket/key?uploadId=" + *e.createUpload("key", c.algorithm, "").UploadId
 		part, _ := e.sendSigned(http.MethodPut, fmt.Sprint(path, "&partNumber=", c.partNumber), "content")

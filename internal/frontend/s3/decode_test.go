@@ -16,6 +16,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/codec/codectest"
+	"tierstore.example/tierstore/internal/frontend/s3record"
 )
 
 // The examples of chunked uploads in Amazon's Signature V4 documentation.
@@ -80,7 +81,7 @@ func TestChecksumTrailerIsVerified(t *testing.T) {
 }
 
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
-	for _, message := range []codec.Message{&AccessKey{}, &upload{}, &contentRecord{}} {
+	for _, message := range []codec.Message{&AccessKey{}, &upload{}, &s3record.Record{}} {
 		encoded := codec.Append(nil, message)
 		encoded[0]++
 		if err := codec.Decode(encoded, message); err == nil || !strings.Contains(err.Error(), fmt.Sprint("format version ", encoded[0])) {
@@ -134,5 +135,5 @@ func FuzzAccessKey(f *testing.F) { codectest.FuzzMessage(f, AccessKey{Name: "nam
 func FuzzUpload(f *testing.F) { codectest.FuzzMessage(f, upload{checksumAlgorithmName: "CRC32"}) }
 
 func FuzzContentRecord(f *testing.F) {
-	codectest.FuzzMessage(f, contentRecord{etag: "etag", partRuns: []partRun{{size: 5, count: 2}}})
+	codectest.FuzzMessage(f, s3record.Record{ETag: "etag", PartRuns: []s3record.PartRun{{Size: 5, Count: 2}}})
 }

@@ -10,6 +10,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/s3record"
 	"tierstore.example/tierstore/internal/namespace"
 )
 
@@ -60,7 +61,7 @@ func (d *deletion) checkPreconditions(info *clientcore.Info) error {
 	if err != nil {
 		modifyTime, _ = time.Parse(time.RFC3339, d.LastModifiedTime) // An invalid time matches nothing.
 	}
-	if etag := getContentRecord(info).etag; d.ETag != "" && !matchETagStrongly(d.ETag, etag) ||
+	if etag := s3record.GetRecord(info).ETag; d.ETag != "" && !matchETagStrongly(d.ETag, etag) ||
 		d.Size != "" && d.Size != strconv.FormatInt(info.Size, 10) ||
 		d.LastModifiedTime != "" && modifyTime.Unix() != time.Unix(0, getLastModified(info)).Unix() {
 		return newError(codePreconditionFailed, "the object has ETag %q, size %d and time %s", etag, info.Size, formatXMLTime(getLastModified(info)))

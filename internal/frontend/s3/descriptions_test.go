@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/s3record"
 )
 
 func TestDescriptionsChangeWithTheContent(t *testing.T) {
@@ -37,23 +38,23 @@ func TestDescriptionsChangeWithTheContent(t *testing.T) {
 
 func TestContentRecordOfFormat1(t *testing.T) {
 	// The record has changeTime 1 and the ETag "e".
-	record := clientcore.ExtendedAttribute{Name: contentAttributeName, Value: "\x01\x02\x01e\x00\x00\x00\x00"}
+	record := clientcore.ExtendedAttribute{Name: s3record.AttributeName, Value: "\x01\x02\x01e\x00\x00\x00\x00"}
 	info := clientcore.Info{Attributes: clientcore.Attributes{
 		ModifyTime: 1, ChangeTime: 1, Extended: []clientcore.ExtendedAttribute{record, {Name: "user.md5chksum"}},
 	}}
-	require.Equal(t, "e", getContentRecord(&info).etag)
+	require.Equal(t, "e", s3record.GetRecord(&info).ETag)
 	info.ChangeTime = 2
-	require.Equal(t, info.Extended, getCurrentAttributes(&info))
+	require.Equal(t, info.Extended, s3record.GetCurrentAttributes(&info))
 	info.ModifyTime = 2
-	require.Equal(t, info.Extended[:1], getCurrentAttributes(&info))
+	require.Equal(t, info.Extended[:1], s3record.GetCurrentAttributes(&info))
 }
 
 func TestEncodingOfFormat1OutlastsTouch(t *testing.T) {
-	record := clientcore.ExtendedAttribute{Name: contentAttributeName, Value: "\x01\x02\x01e\x00\x00\x00\x00"}
+	record := clientcore.ExtendedAttribute{Name: s3record.AttributeName, Value: "\x01\x02\x01e\x00\x00\x00\x00"}
 	touched := clientcore.Info{Attributes: clientcore.Attributes{
-		ModifyTime: 2, ChangeTime: 2, Extended: []clientcore.ExtendedAttribute{record, {Name: encodingAttributeName, Value: "gzip"}},
+		ModifyTime: 2, ChangeTime: 2, Extended: []clientcore.ExtendedAttribute{record, {Name: s3record.EncodingAttributeName, Value: "gzip"}},
 	}}
-	require.Equal(t, touched.Extended, getCurrentAttributes(&touched))
+	require.Equal(t, touched.Extended, s3record.GetCurrentAttributes(&touched))
 }
 
 func TestCopiedSyncStateIsOmitted(t *testing.T) {
@@ -76,7 +77,7 @@ func TestDescriptionsOfCopiedDirectoryOutlastItsNewTime(t *testing.T) {
 	require.NoError(t, err)
 	info, err := e.store.Stat(t.Context(), "bucket/copy/")
 	require.NoError(t, err)
-	mutations := []clientcore.Mutation{NewModifyTimeMutation("bucket/copy/", &info.Attributes, 2, 3)}
+	mutations := []clientcore.Mutation{s3record.NewModifyTimeMutation("bucket/copy/", &info.Attributes, 2, 3)}
 	_, err = e.store.Commit(t.Context(), clientcore.Transaction{Mutations: mutations, WallTime: 3})
 	require.NoError(t, err)
 	require.Equal(t, input.Metadata, e.headObject("copy/").Metadata)

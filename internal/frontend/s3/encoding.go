@@ -18,6 +18,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/s3record"
 )
 
 // With a content record of format 1, a touch and a write leave the same attributes.
@@ -48,15 +49,15 @@ type objectVersion struct {
 	version clientcore.Version
 }
 
-// readCurrentAttributes is getCurrentAttributes, which also omits an encoding that the bytes of stored no longer have.
+// readCurrentAttributes is s3record.GetCurrentAttributes, which also omits an encoding that the bytes of stored no longer have.
 func (r *request) readCurrentAttributes(stored *clientcore.Object) ([]clientcore.ExtendedAttribute, error) {
-	attributes := getCurrentAttributes(&stored.Info)
-	encodings, isLabeled := stored.GetExtended(encodingAttributeName)
+	attributes := s3record.GetCurrentAttributes(&stored.Info)
+	encodings, isLabeled := stored.GetExtended(s3record.EncodingAttributeName)
 	if !isLabeled {
 		return attributes, nil
 	}
-	record, found := decodeContentRecord(&stored.Info)
-	if !found || !record.isFormat1 || record.appliesTo(&stored.Info) || stored.ModifyTime == record.changeTime {
+	record, found := s3record.DecodeRecord(&stored.Info)
+	if !found || !record.IsFormat1 || record.AppliesTo(&stored.Info) || stored.ModifyTime == record.ChangeTime {
 		return attributes, nil
 	}
 	isEncoded, err := r.hasEncodingSignature(stored, encodings)
@@ -67,7 +68,7 @@ func (r *request) readCurrentAttributes(stored *clientcore.Object) ([]clientcore
 		return attributes, err
 	}
 	return slices.DeleteFunc(slices.Clone(attributes), func(attribute clientcore.ExtendedAttribute) bool {
-		return attribute.Name == encodingAttributeName
+		return attribute.Name == s3record.EncodingAttributeName
 	}), nil
 }
 
@@ -88,7 +89,7 @@ func getOutermostEncoding(encodings string) string {
 
 // awaitEncodingCheck is hasEncoding once for each version. The comparison outlasts the request, so that
 // the retry of a client whose timeout is too short for a large object finds the result.
-func (r *request) awaitEncodingCheck(stored clientcore.Object, record *contentRecord, encoding string) (bool, error) {
+func (r *request) awaitEncodingCheck(stored clientcore.Object, record *s3record.Record, encoding string) (bool, error) {
 	defer r.excludeFromAge(time.Now())
 	detached := &request{Request: r.WithContext(r.tasksCtx), Server: r.Server}
 	compare := func(context.Context, objectVersion) (bool, error) {
@@ -98,10 +99,10 @@ func (r *request) awaitEncodingCheck(stored clientcore.Object, record *contentRe
 }
 
 // hasEncoding reports whether the bytes of stored, which lack a signature of encoding, have that encoding.
-func (r *request) hasEncoding(stored *clientcore.Object, record *contentRecord, encoding string) (bool, error) {
+func (r *request) hasEncoding(stored *clientcore.Object, record *s3record.Record, encoding string) (bool, error) {
 	isMatch, err := r.matchesETag(stored, record)
 	// The ETag of a copied part was no digest of its bytes, so the mismatch of a multipart ETag proves nothing.
-	if isMatch || err != nil || !strings.Contains(record.etag, "-") || encodingSignatures[encoding] != "" {
+	if isMatch || err != nil || !strings.Contains(record.ETag, "-") || encodingSignatures[encoding] != "" {
 		return isMatch, err
 	}
 	decoders, canDecode := encodingDecoders[encoding]
@@ -149,24 +150,24 @@ func (r *errorRecordingReader) Read(buffer []byte) (int, error) {
 }
 
 // matchesETag reports whether the bytes of stored have the ETag of record.
-func (r *request) matchesETag(stored *clientcore.Object, record *contentRecord) (bool, error) {
-	parts := slices.Collect(record.iterateParts(0))
+func (r *request) matchesETag(stored *clientcore.Object, record *s3record.Record) (bool, error) {
+	parts := slices.Collect(record.IterateParts(0))
 	if len(parts) == 0 {
-		parts = []objectPart{{size: stored.Size}}
+		parts = []s3record.Part{{Size: stored.Size}}
 	}
-	if last := parts[len(parts)-1]; last.offset+last.size != stored.Size {
+	if last := parts[len(parts)-1]; last.Offset+last.Size != stored.Size {
 		return false, nil
 	}
 	digested := make([]completedPart, len(parts))
 	for index, part := range parts {
 		hash := md5.New()
-		if err := r.streamRange(hash, stored, part.offset, part.size); err != nil {
-			return false, fmt.Errorf("compare key %q with its ETag %s: %w", stored.Key, record.etag, err)
+		if err := r.streamRange(hash, stored, part.Offset, part.Size); err != nil {
+			return false, fmt.Errorf("compare key %q with its ETag %s: %w", stored.Key, record.ETag, err)
 		}
 		digested[index].ETag = hex.EncodeToString(hash.Sum(nil))
 	}
-	if len(record.partRuns) == 0 {
-		return digested[0].ETag == record.etag, nil
+	if len(record.PartRuns) == 0 {
+		return digested[0].ETag == record.ETag, nil
 	}
-	return computeMultipartETag(digested) == record.etag, nil
+	return computeMultipartETag(digested) == record.ETag, nil
 }

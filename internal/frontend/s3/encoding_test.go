@@ -16,29 +16,30 @@ import (
 
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/s3record"
 )
 
 // putFormat1Object stores parts as 2ecec51 did, as a multipart object if there are several.
 func putFormat1Object(t *testing.T, e *endpoint, key, encoding string, parts []string, getPartETag func([]byte) string) {
 	content := []byte(strings.Join(parts, ""))
-	record := contentRecord{changeTime: 1, etag: computeETag(content)}
+	record := s3record.Record{ChangeTime: 1, ETag: computeETag(content)}
 	if len(parts) > 1 {
 		var completed []completedPart
 		for _, part := range parts {
 			completed = append(completed, completedPart{ETag: getPartETag([]byte(part))})
-			record.partRuns = append(record.partRuns, partRun{size: int64(len(part)), count: 1})
+			record.PartRuns = append(record.PartRuns, s3record.PartRun{Size: int64(len(part)), Count: 1})
 		}
-		record.etag = computeMultipartETag(completed)
+		record.ETag = computeMultipartETag(completed)
 	}
 	// Format 2 adds two fields, which take one byte each when they are empty.
 	encoded := codec.Append(nil, &record)
 	attributes := clientcore.Attributes{Extended: []clientcore.ExtendedAttribute{
-		{Name: contentAttributeName, Value: "\x01" + string(encoded[1:len(encoded)-2])}, {Name: encodingAttributeName, Value: encoding},
+		{Name: s3record.AttributeName, Value: "\x01" + string(encoded[1:len(encoded)-2])}, {Name: s3record.EncodingAttributeName, Value: encoding},
 	}}
 	put := clientcore.Put("bucket/"+key, clientcore.Bytes(content)).WithAttributes(attributes, 0)
 	_, err := e.store.Commit(t.Context(), clientcore.Transaction{WallTime: 1, Mutations: []clientcore.Mutation{put}})
 	require.NoError(t, err)
-	require.Equal(t, quoteETag(record.etag), aws.ToString(e.headObject(key).ETag))
+	require.Equal(t, quoteETag(record.ETag), aws.ToString(e.headObject(key).ETag))
 }
 
 func TestEncodingOfFormat1FollowsTheBytes(t *testing.T) {

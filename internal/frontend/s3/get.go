@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/s3record"
 )
 
 // selection is the part of an object that a GET or HEAD returns.
@@ -83,8 +84,8 @@ func (r *request) getObject() error {
 	if err != nil {
 		return err
 	}
-	record := getContentRecord(&stored.Info)
-	if err := r.evaluateReadPreconditions(&stored.Info, record.etag); err != nil {
+	record := s3record.GetRecord(&stored.Info)
+	if err := r.evaluateReadPreconditions(&stored.Info, record.ETag); err != nil {
 		return err
 	}
 	selected, err := r.selectContent(stored.Size, &record)
@@ -109,7 +110,7 @@ func (r *request) getObject() error {
 }
 
 // selectContent applies Range or partNumber to an object of size bytes.
-func (r *request) selectContent(size int64, record *contentRecord) (selection, error) {
+func (r *request) selectContent(size int64, record *s3record.Record) (selection, error) {
 	requested, isValid := parseByteRange(r.Header.Get("Range"))
 	if r.query.Has("partNumber") {
 		if isValid {
@@ -118,7 +119,7 @@ func (r *request) selectContent(size int64, record *contentRecord) (selection, e
 		return r.selectPart(size, record)
 	}
 	// A date in If-Range is too coarse to identify a version, so it never matches.
-	if validator := r.Header.Get("If-Range"); !isValid || validator != "" && validator != quoteETag(record.etag) {
+	if validator := r.Header.Get("If-Range"); !isValid || validator != "" && validator != quoteETag(record.ETag) {
 		return selection{length: size}, nil
 	}
 	offset, length := requested.resolve(size)
@@ -133,18 +134,18 @@ func (r *request) selectContent(size int64, record *contentRecord) (selection, e
 	return selection{offset: offset, length: length, isPartial: true}, nil
 }
 
-func (r *request) selectPart(size int64, record *contentRecord) (selected selection, err error) {
+func (r *request) selectPart(size int64, record *s3record.Record) (selected selection, err error) {
 	partNumber, err := r.parsePartNumber()
 	if err != nil {
 		return selected, err
 	}
-	if len(record.partRuns) == 0 && partNumber == 1 {
+	if len(record.PartRuns) == 0 && partNumber == 1 {
 		return selection{length: size, isPartial: size > 0}, nil
 	}
-	for part := range record.iterateParts(int64(partNumber) - 1) {
-		return selection{offset: part.offset, length: part.size, isPartial: part.size > 0, partNumber: part.number}, nil
+	for part := range record.IterateParts(int64(partNumber) - 1) {
+		return selection{offset: part.Offset, length: part.Size, isPartial: part.Size > 0, partNumber: part.Number}, nil
 	}
-	return selected, newError(codeInvalidPart, "partNumber is %d, but the object has %d parts", partNumber, max(record.countParts(), 1))
+	return selected, newError(codeInvalidPart, "partNumber is %d, but the object has %d parts", partNumber, max(record.CountParts(), 1))
 }
 
 // objectResponse sends its headers with the first bytes, so that a failure to
@@ -152,7 +153,7 @@ func (r *request) selectPart(size int64, record *contentRecord) (selected select
 type objectResponse struct {
 	*request
 	stored     *clientcore.Object
-	record     *contentRecord
+	record     *s3record.Record
 	attributes []clientcore.ExtendedAttribute
 	selection
 }
@@ -165,10 +166,10 @@ func (o *objectResponse) writeHeaders() {
 	header.Set("Content-Length", strconv.FormatInt(o.length, 10))
 	header.Set(TierHeader, o.stored.Tier.String())
 	if o.partNumber > 0 {
-		header.Set("X-Amz-Mp-Parts-Count", strconv.FormatInt(o.record.countParts(), 10))
-		if part := getPartChecksum(&o.stored.Info, o.record, o.partNumber); part.value != "" && needsChecksum {
-			part.setHeaders(header)
-			header.Set(checksumTypeHeader, o.record.checksum.getType())
+		header.Set("X-Amz-Mp-Parts-Count", strconv.FormatInt(o.record.CountParts(), 10))
+		if part := getPartChecksum(&o.stored.Info, o.record, o.partNumber); part.Value != "" && needsChecksum {
+			setChecksumHeaders(header, part)
+			header.Set(checksumTypeHeader, o.record.Checksum.GetType())
 		}
 	}
 	if o.isPartial {
@@ -176,7 +177,7 @@ func (o *objectResponse) writeHeaders() {
 		header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", o.offset, o.offset+o.length-1, o.stored.Size))
 	}
 	if needsChecksum && o.partNumber == 0 && o.length == o.stored.Size {
-		o.record.checksum.setHeaders(header)
+		setChecksumHeaders(header, o.record.Checksum)
 	}
 	o.writeHeader(status)
 }

@@ -7,6 +7,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/timeouts"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/s3record"
 )
 
 const lastModifiedResolution = time.Second
@@ -26,10 +27,10 @@ func (r *request) refreshLastModified(wallTime int64) error {
 	now := time.Now().UnixNano()
 	_, err = r.store.Commit(r.tasksCtx, clientcore.Transaction{
 		Conditions: []clientcore.Condition{clientcore.IfVersion(key, info.Version)},
-		Mutations:  []clientcore.Mutation{NewModifyTimeMutation(key, &info.Attributes, info.ModifyTime, now)}, WallTime: now,
+		Mutations:  []clientcore.Mutation{s3record.NewModifyTimeMutation(key, &info.Attributes, info.ModifyTime, now)}, WallTime: now,
 	})
 	if err == nil {
-		r.receipt.changeTime = now
+		r.receipt.ChangeTime = now
 	}
 	return err
 }

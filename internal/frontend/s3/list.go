@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/s3record"
 )
 
 const (
@@ -120,10 +121,10 @@ func (r *request) selectListedEntries(page *clientcore.ListPage) ([]clientcore.L
 	entries, err := r.selectObjectsAndPrefixes(page)
 	for index := range entries {
 		entry := &entries[index]
-		if content, hasContent := entry.GetExtended(contentAttributeName); !hasContent {
+		if content, hasContent := entry.GetExtended(s3record.AttributeName); !hasContent {
 			entry.Extended = nil
 		} else if len(entry.Extended) > 1 {
-			entry.Extended = []clientcore.ExtendedAttribute{{Name: contentAttributeName, Value: content}}
+			entry.Extended = []clientcore.ExtendedAttribute{{Name: s3record.AttributeName, Value: content}}
 		}
 	}
 	return entries, err
@@ -139,13 +140,13 @@ func writeObjectElement(buffer *bytes.Buffer, name, key string, info *clientcore
 	writeAll("<", name, "><Key>")
 	_ = xml.EscapeText(buffer, []byte(key))
 	writeAll("</Key><ETag>")
-	record := getContentRecord(info)
-	_ = xml.EscapeText(buffer, []byte(quoteETag(record.etag)))
+	record := s3record.GetRecord(info)
+	_ = xml.EscapeText(buffer, []byte(quoteETag(record.ETag)))
 	writeAll("</ETag>")
-	if record.checksum.value != "" {
+	if record.Checksum.Value != "" {
 		writeAll("<ChecksumAlgorithm>")
-		_ = xml.EscapeText(buffer, []byte(record.checksum.algorithmName))
-		writeAll("</ChecksumAlgorithm><ChecksumType>", record.checksum.getType(), "</ChecksumType>")
+		_ = xml.EscapeText(buffer, []byte(record.Checksum.AlgorithmName))
+		writeAll("</ChecksumAlgorithm><ChecksumType>", record.Checksum.GetType(), "</ChecksumType>")
 	}
 	writeAll("<LastModified>", formatXMLTime(getLastModified(info)), "</LastModified><Size>", strconv.FormatInt(info.Size, 10),
 		"</Size><StorageClass>", storageClass, "</StorageClass>", constantElements, "</", name, ">")

@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+
+	"tierstore.example/tierstore/internal/frontend/s3record"
 )
 
 // One rule covers every option of a request: a query parameter, a condition, a range or an x-amz-*
@@ -70,7 +72,7 @@ var headerRules = map[string]headerRule{
 	sdkChecksumAlgorithmHeader: {bodyWrites, acceptAnyValue},
 	checksumTypeHeader: {
 		[]string{"CreateMultipartUpload", "UploadPart", "UploadPartCopy", "CompleteMultipartUpload"},
-		acceptValues(checksumTypeFullObject),
+		acceptValues(s3record.ChecksumTypeFullObject),
 	},
 	checksumModeHeader:     {isNeutral: func(_ *request, value string) bool { return strings.EqualFold(value, "ENABLED") }},
 	"X-Amz-Trailer":        {operationNames: bodyWrites},

@@ -67,7 +67,7 @@ func TestIgnoredOptionsAreRefused(t *testing.T) {
 		{post, "/bucket/key?uploads", "", []string{storageClassHeader, "STANDARD_IA"}, 501, ""},
 		{put, "/bucket/key", "", []string{"X-Amz-Future-Feature", "on"}, 501, ""},
 		{put, "/bucket/key", "", []string{"X-Amz-Tagging", "false"}, 501, ""},
-		{put, "/bucket/key", "", []string{checksumTypeHeader, checksumTypeComposite}, 501, ""},
+		{put, "/bucket/key", "", []string{checksumTypeHeader, "COMPOSITE"}, 501, ""},
 		{put, "/bucket/key", "", newCopy("X-Amz-Tagging-Directive", "MERGE"), 501, ""},
 		{put, "/bucket/key", "", newCopy("X-Amz-Checksum-Crc32", contentCRC32), 501, ""},
 		{post, "/bucket/key?uploads", "", []string{"X-Amz-Checksum-Crc32", contentCRC32}, 501, ""},

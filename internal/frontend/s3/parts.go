@@ -3,70 +3,43 @@ package s3
 import (
 	"cmp"
 	"encoding/base64"
-	"iter"
 	"slices"
 	"strconv"
 	"strings"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/s3record"
 )
 
 const (
 	// partDigestsAttributeName holds the checksums of a multipart object's parts, end
-	// to end. It is written with the contentRecord, and applies only while that does.
+	// to end. It is written with the s3record.Record, and applies only while that does.
 	partDigestsAttributeName = "s3.part-digests"
 	// maxPartDigestsSize is small because every lookup and listing carries the attributes.
 	maxPartDigestsSize = 4 << 10
 )
 
-// objectPart is a part of a completed multipart object.
-type objectPart struct {
-	number, offset, size int64
-}
-
-func (record *contentRecord) countParts() (count int64) {
-	for _, run := range record.partRuns {
-		count += run.count
-	}
-	return count
-}
-
-// iterateParts yields the parts that follow the part with number after.
-func (record *contentRecord) iterateParts(after int64) iter.Seq[objectPart] {
-	return func(yield func(objectPart) bool) {
-		var number, offset int64
-		for _, run := range record.partRuns {
-			for index := max(0, after-number); index < run.count; index++ {
-				if !yield(objectPart{number + index + 1, offset + index*run.size, run.size}) {
-					return
-				}
-			}
-			number, offset = number+run.count, offset+run.count*run.size
-		}
-	}
-}
-
 // appendPartDigests adds the attribute with the checksums of parts, if the object
 // has a checksum and they fit.
-func appendPartDigests(metadata []clientcore.ExtendedAttribute, record *contentRecord, parts []storedPart) []clientcore.ExtendedAttribute {
+func appendPartDigests(metadata []clientcore.ExtendedAttribute, record *s3record.Record, parts []storedPart) []clientcore.ExtendedAttribute {
 	var digests []byte
 	for _, part := range parts {
-		digests, _ = base64.StdEncoding.AppendDecode(digests, []byte(part.checksum.value)) // combineChecksums has decoded them.
+		digests, _ = base64.StdEncoding.AppendDecode(digests, []byte(part.Checksum.Value)) // combineChecksums has decoded them.
 	}
-	if record.checksum.value == "" || len(digests) > maxPartDigestsSize {
+	if record.Checksum.Value == "" || len(digests) > maxPartDigestsSize {
 		return metadata
 	}
 	return append(slices.Clip(metadata), clientcore.ExtendedAttribute{Name: partDigestsAttributeName, Value: string(digests)})
 }
 
 // getPartChecksum returns the checksum of the part with number, or none.
-func getPartChecksum(info *clientcore.Info, record *contentRecord, number int64) checksum {
+func getPartChecksum(info *clientcore.Info, record *s3record.Record, number int64) s3record.Checksum {
 	digests, _ := info.GetExtended(partDigestsAttributeName)
-	size := int64(len(digests)) / max(1, record.countParts())
-	if size == 0 || record.checksum.value == "" || number > record.countParts() {
-		return checksum{}
+	size := int64(len(digests)) / max(1, record.CountParts())
+	if size == 0 || record.Checksum.Value == "" || number > record.CountParts() {
+		return s3record.Checksum{}
 	}
-	return checksum{record.checksum.algorithmName, base64.StdEncoding.EncodeToString([]byte(digests[(number-1)*size:][:size]))}
+	return s3record.Checksum{AlgorithmName: record.Checksum.AlgorithmName, Value: base64.StdEncoding.EncodeToString([]byte(digests[(number-1)*size:][:size]))}
 }
 
 type objectPartElement struct {
@@ -80,20 +53,20 @@ type objectPartsElement struct {
 	Part                                                         []objectPartElement
 }
 
-func (r *request) describeParts(info *clientcore.Info, record *contentRecord) (*objectPartsElement, error) {
+func (r *request) describeParts(info *clientcore.Info, record *s3record.Record) (*objectPartsElement, error) {
 	marker, markerErr := strconv.ParseUint(cmp.Or(r.Header.Get("X-Amz-Part-Number-Marker"), "0"), 10, 31)
 	limit, limitErr := strconv.ParseUint(cmp.Or(r.Header.Get("X-Amz-Max-Parts"), strconv.Itoa(maxKeysPerPage)), 10, 31)
 	if err := cmp.Or(markerErr, limitErr); err != nil {
 		return nil, newError(codeInvalidArgument, "x-amz-part-number-marker and x-amz-max-parts must be non-negative integers: %v", err)
 	}
-	element := &objectPartsElement{PartsCount: record.countParts(), PartNumberMarker: int64(marker), MaxParts: int64(min(limit, maxKeysPerPage))}
-	for part := range record.iterateParts(element.PartNumberMarker) {
+	element := &objectPartsElement{PartsCount: record.CountParts(), PartNumberMarker: int64(marker), MaxParts: int64(min(limit, maxKeysPerPage))}
+	for part := range record.IterateParts(element.PartNumberMarker) {
 		element.IsTruncated = int64(len(element.Part)) == element.MaxParts
 		if element.IsTruncated {
 			break
 		}
-		element.NextPartNumberMarker = part.number
-		element.Part = append(element.Part, objectPartElement{part.number, part.size, getPartChecksum(info, record, part.number).getElement()})
+		element.NextPartNumberMarker = part.Number
+		element.Part = append(element.Part, objectPartElement{part.Number, part.Size, newChecksumElement(getPartChecksum(info, record, part.Number))})
 	}
 	return element, nil
 }
@@ -113,24 +86,24 @@ func (r *request) getObjectAttributes() error {
 		ObjectParts        *objectPartsElement
 		ObjectSize         *int64
 	}
-	record := getContentRecord(&stored.Info)
-	if err := r.evaluateReadPreconditions(&stored.Info, record.etag); err != nil {
+	record := s3record.GetRecord(&stored.Info)
+	if err := r.evaluateReadPreconditions(&stored.Info, record.ETag); err != nil {
 		return err
 	}
 	for name := range strings.SplitSeq(strings.Join(r.Header.Values("X-Amz-Object-Attributes"), ","), ",") {
 		switch strings.TrimSpace(name) {
 		case "ETag":
-			result.ETag = record.etag
+			result.ETag = record.ETag
 		case "StorageClass":
 			result.StorageClass = storageClass
 		case "ObjectSize":
 			result.ObjectSize = &stored.Size
 		case "Checksum":
-			if record.checksum.value != "" {
-				result.Checksum = &objectChecksumElement{record.checksum.getElement(), record.checksum.getType()}
+			if record.Checksum.Value != "" {
+				result.Checksum = &objectChecksumElement{newChecksumElement(record.Checksum), record.Checksum.GetType()}
 			}
 		case "ObjectParts":
-			if len(record.partRuns) > 0 {
+			if len(record.PartRuns) > 0 {
 				result.ObjectParts, err = r.describeParts(&stored.Info, &record)
 			}
 		default:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/s3record"
 )
 
 // checkReadPreconditions evaluates the If-* headers that start with
@@ -74,7 +75,7 @@ func (r *request) checkWritePreconditions() ([]clientcore.Condition, error) {
 	if err != nil && !errors.Is(err, clientcore.ErrNotFound) {
 		return nil, err
 	}
-	exists, etag := isVisibleObject(storeKey, &info), getContentRecord(&info).etag
+	exists, etag := isVisibleObject(storeKey, &info), s3record.GetRecord(&info).ETag
 	switch {
 	case requiredETags != "" && !exists:
 		return nil, r.explainMissingObject(r.bucket, r.key)
@@ -88,7 +89,7 @@ func (r *request) checkWritePreconditions() ([]clientcore.Condition, error) {
 
 // commitObject commits a transaction that writes the request's object, if the
 // bucket exists and the request's preconditions hold.
-func (r *request) commitObject(transaction clientcore.Transaction, record contentRecord) error {
+func (r *request) commitObject(transaction clientcore.Transaction, record s3record.Record) error {
 	r.setReceiptContent(&transaction, record)
 	preconditions, err := r.checkWritePreconditions()
 	if err != nil {

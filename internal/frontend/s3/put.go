@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/s3record"
 )
 
 const (
@@ -64,17 +65,17 @@ func (r *request) putObject() error {
 }
 
 // writeStoredContentHeaders answers an upload of record, which this attempt or an earlier one has stored.
-func (r *request) writeStoredContentHeaders(record *contentRecord) error {
-	if r.receipt.etag != record.etag {
+func (r *request) writeStoredContentHeaders(record *s3record.Record) error {
+	if r.receipt.ETag != record.ETag {
 		return newError(codeInvalidRequest, "a request with the same amz-sdk-invocation-id has stored other content")
 	}
 	r.writeContentHeaders(record)
 	return nil
 }
 
-func (r *request) writeContentHeaders(record *contentRecord) {
-	r.setETag(record.etag)
-	record.checksum.setHeaders(r.writer.Header())
+func (r *request) writeContentHeaders(record *s3record.Record) {
+	r.setETag(record.ETag)
+	setChecksumHeaders(r.writer.Header(), record.Checksum)
 	r.writeHeader(http.StatusOK)
 }
 
@@ -97,7 +98,7 @@ func (r *request) readCopySource() (source clientcore.Object, err error) {
 	if err != nil {
 		return source, err
 	}
-	return source, checkReadPreconditions(r.Header, copySourceHeader+"-", &source.Info, getContentRecord(&source.Info).etag, codePreconditionFailed)
+	return source, checkReadPreconditions(r.Header, copySourceHeader+"-", &source.Info, s3record.GetRecord(&source.Info).ETag, codePreconditionFailed)
 }
 
 // copyObject shares the source's blocks, and reads them only for a checksum that it lacks.
@@ -120,15 +121,15 @@ func (r *request) copyObject(metadata []clientcore.ExtendedAttribute) error {
 		}
 		metadata = selectMetadata(current)
 	}
-	record := getContentRecord(&source.Info)
-	record.uploadID = ""
+	record := s3record.GetRecord(&source.Info)
+	record.UploadID = ""
 	if algorithmName != "" {
 		digested, err := r.digestCopySource(&source, 0, source.Size, algorithmName, false)
 		if err != nil {
 			return err
 		}
-		record.checksum = digested.checksum
-	} else if digests, found := source.GetExtended(partDigestsAttributeName); found && record.checksum.value != "" {
+		record.Checksum = digested.Checksum
+	} else if digests, found := source.GetExtended(partDigestsAttributeName); found && record.Checksum.Value != "" {
 		metadata = append(slices.Clip(metadata), clientcore.ExtendedAttribute{Name: partDigestsAttributeName, Value: digests})
 	}
 	access, err := r.getPrivateAccess(&source)
@@ -147,12 +148,12 @@ func (r *request) copyObject(metadata []clientcore.ExtendedAttribute) error {
 
 // digestCopySource returns the checksum of a range of source unless algorithmName is empty, and
 // its MD5 as the ETag if needsMD5. It reads the bytes only for a digest that source lacks.
-func (r *request) digestCopySource(source *clientcore.Object, offset, length int64, algorithmName string, needsMD5 bool) (record contentRecord, _ error) {
-	stored, isWhole := getContentRecord(&source.Info), length == source.Size
+func (r *request) digestCopySource(source *clientcore.Object, offset, length int64, algorithmName string, needsMD5 bool) (record s3record.Record, _ error) {
+	stored, isWhole := s3record.GetRecord(&source.Info), length == source.Size
 	var md5Hash, checksumHash hash.Hash
 	var hashes []io.Writer
-	if isWhole && !strings.Contains(stored.etag, "-") {
-		record.etag = stored.etag
+	if isWhole && !strings.Contains(stored.ETag, "-") {
+		record.ETag = stored.ETag
 	} else if needsMD5 {
 		md5Hash = md5.New()
 		hashes = append(hashes, md5Hash)
@@ -162,8 +163,8 @@ func (r *request) digestCopySource(source *clientcore.Object, offset, length int
 		if err != nil {
 			return record, err
 		}
-		record.checksum = checksum{algorithm.name, stored.checksum.value}
-		if !isWhole || record.checksum != stored.checksum || stored.checksum.getType() != checksumTypeFullObject {
+		record.Checksum = s3record.Checksum{AlgorithmName: algorithm.name, Value: stored.Checksum.Value}
+		if !isWhole || record.Checksum != stored.Checksum || stored.Checksum.GetType() != s3record.ChecksumTypeFullObject {
 			checksumHash = algorithm.newHash()
 			hashes = append(hashes, checksumHash)
 		}
@@ -173,10 +174,10 @@ func (r *request) digestCopySource(source *clientcore.Object, offset, length int
 	}
 	err := r.readCopyRange(io.MultiWriter(hashes...), source, offset, length)
 	if md5Hash != nil {
-		record.etag = hex.EncodeToString(md5Hash.Sum(nil))
+		record.ETag = hex.EncodeToString(md5Hash.Sum(nil))
 	}
 	if checksumHash != nil {
-		record.checksum.value = base64.StdEncoding.EncodeToString(checksumHash.Sum(nil))
+		record.Checksum.Value = base64.StdEncoding.EncodeToString(checksumHash.Sum(nil))
 	}
 	return record, err
 }
@@ -199,9 +200,9 @@ func (r *request) writeCopyResult(name string) error {
 		ETag, LastModified string
 		Checksum           *xmlElement
 		ChecksumType       string `xml:",omitempty"`
-	}{ETag: quoteETag(r.receipt.etag), LastModified: formatXMLTime(r.receipt.changeTime), Checksum: r.receipt.checksum.getElement()}
+	}{ETag: quoteETag(r.receipt.ETag), LastModified: formatXMLTime(r.receipt.ChangeTime), Checksum: newChecksumElement(r.receipt.Checksum)}
 	if r.operationName == "CopyObject" {
-		result.ChecksumType = r.receipt.checksum.getType()
+		result.ChecksumType = r.receipt.Checksum.GetType()
 	}
 	return r.writeResult(name, result)
 }

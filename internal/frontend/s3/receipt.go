@@ -14,6 +14,7 @@ import (
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/conflict"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/s3record"
 )
 
 // An SDK sends the same invocationHeader in every attempt of a call. The commit of such a write
@@ -39,7 +40,7 @@ var identifyingHeaderPrefixes = append([]string{invocationHeader, "X-Amz-Meta"},
 
 // receipt is what the response to an applied write needs.
 type receipt struct {
-	contentRecord
+	s3record.Record
 	failures []deletionFailure
 	// isLoaded is set if the receipt is that of another attempt.
 	isLoaded bool
@@ -60,7 +61,7 @@ func (f *deletionFailure) Code(c *codec.Coder) {
 func (p *receipt) Code(c *codec.Coder) {
 	codec.FormatVersion(c, "S3 receipt", receiptFormatVersion)
 	codec.Messages(c, &p.failures)
-	p.contentRecord.Code(c)
+	p.Record.Code(c)
 }
 
 // refusalReceipt is the receipt of a call that has been refused. It keeps a delayed attempt from applying.
@@ -104,9 +105,9 @@ func (r *request) getReceiptKey() string {
 }
 
 // setReceiptContent describes the content that transaction stores.
-func (r *request) setReceiptContent(transaction *clientcore.Transaction, record contentRecord) {
-	record.changeTime, record.partRuns = transaction.WallTime, nil
-	r.receipt.contentRecord = record
+func (r *request) setReceiptContent(transaction *clientcore.Transaction, record s3record.Record) {
+	record.ChangeTime, record.PartRuns = transaction.WallTime, nil
+	r.receipt.Record = record
 }
 
 // commitWithReceipt commits transaction and r.receipt, unless another attempt has a receipt.

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/base/codec/codectest"
+	"tierstore.example/tierstore/internal/frontend/s3record"
 )
 
 func TestRetryAppliesOnceAndRepeatsItsResponse(t *testing.T) {
@@ -108,5 +109,5 @@ func TestReceiptsExpire(t *testing.T) {
 }
 
 func FuzzReceipt(f *testing.F) {
-	codectest.FuzzMessage(f, receipt{contentRecord: contentRecord{etag: "etag"}, failures: []deletionFailure{{1, codeNoSuchKey}}})
+	codectest.FuzzMessage(f, receipt{Record: s3record.Record{ETag: "etag"}, failures: []deletionFailure{{1, codeNoSuchKey}}})
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/xml"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/s3record"
 )
 
 const (
@@ -69,10 +70,10 @@ func (r *request) readXML(document any, maxEntryCount int, checksumDescribesBody
 
 // receiveContent makes the verified body ready to commit. It calls
 // checkDestination first if the body is large enough to be worth refusing early.
-func (r *request) receiveContent(defaultAlgorithmName string, checkDestination func() error) (clientcore.Value, contentRecord, error) {
+func (r *request) receiveContent(defaultAlgorithmName string, checkDestination func() error) (clientcore.Value, s3record.Record, error) {
 	b, err := r.openBody(true, defaultAlgorithmName)
 	if err != nil {
-		return clientcore.Value{}, contentRecord{}, err
+		return clientcore.Value{}, s3record.Record{}, err
 	}
 	var value clientcore.Value
 	switch {
@@ -93,7 +94,7 @@ func (r *request) receiveContent(defaultAlgorithmName string, checkDestination f
 			value, err = r.uploadBody(b)
 		}
 	}
-	return value, contentRecord{etag: hex.EncodeToString(b.md5Hash.Sum(nil)), checksum: b.checksum}, err
+	return value, s3record.Record{ETag: hex.EncodeToString(b.md5Hash.Sum(nil)), Checksum: b.checksum}, err
 }
 
 func (r *request) uploadBody(b *body) (clientcore.Value, error) {

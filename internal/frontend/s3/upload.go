@@ -13,6 +13,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/s3record"
 )
 
 // A multipart upload is the object uploadPrefix + hex(BUCKET/KEY) + "." + ID,
@@ -71,13 +72,13 @@ func getPartKey(uploadID string, partNumber int) string {
 type storedPart struct {
 	number int
 	size   int64
-	contentRecord
+	s3record.Record
 	entry *clientcore.ListEntry
 }
 
 func newStoredPart(entry *clientcore.ListEntry) storedPart {
 	number, _ := strconv.Atoi(entry.Key[strings.LastIndexByte(entry.Key, '.')+1:]) // getPartKey wrote it.
-	return storedPart{number: number, size: entry.Size, contentRecord: getContentRecord(&entry.Info), entry: entry}
+	return storedPart{number: number, size: entry.Size, Record: s3record.GetRecord(&entry.Info), entry: entry}
 }
 
 func (r *request) parsePartNumber() (int, error) {
@@ -130,9 +131,9 @@ func parseUploadChecksum(header http.Header) (*upload, error) {
 	u.checksumAlgorithmName = algorithm.name
 	switch {
 	case u.checksumType == "" && algorithm.name == "CRC64NVME":
-		u.checksumType = checksumTypeFullObject
+		u.checksumType = s3record.ChecksumTypeFullObject
 	case u.checksumType == "":
-		u.checksumType = checksumTypeComposite
+		u.checksumType = s3record.ChecksumTypeComposite
 	}
 	return u, algorithm.checkType(u.checksumType)
 }
@@ -155,7 +156,7 @@ func (r *request) createMultipartUpload() error {
 	u.id = fmt.Sprintf("%016x%s", time.Now().UnixNano(), rand.Text())[:uploadIDLength]
 	mutation := clientcore.Put(getUploadKey(r.getStoreKey(), u.id), clientcore.Bytes(codec.Append(nil, u)))
 	mutation = mutation.WithAttributes(clientcore.Attributes{Extended: metadata}, 0)
-	r.receipt.uploadID = u.id
+	r.receipt.UploadID = u.id
 	err = r.applyOnce(func() error {
 		return r.commitInBucket(clientcore.Transaction{Mutations: []clientcore.Mutation{mutation}})
 	})
@@ -169,7 +170,7 @@ func (r *request) createMultipartUpload() error {
 	return r.writeResult("InitiateMultipartUploadResult", struct {
 		Bucket, Key string `xml:",omitempty"`
 		UploadID    string `xml:"UploadId"`
-	}{echoKey(r.bucket), echoKey(r.key), r.receipt.uploadID})
+	}{echoKey(r.bucket), echoKey(r.key), r.receipt.UploadID})
 }
 
 func (r *request) uploadPart() error {
@@ -191,8 +192,8 @@ func (r *request) uploadPart() error {
 	if err != nil {
 		return err
 	}
-	if u.checksumAlgorithmName != "" && record.checksum.algorithmName != u.checksumAlgorithmName {
-		return newError(codeInvalidRequest, "the part has a %s checksum, expected the upload's %s", record.checksum.algorithmName, u.checksumAlgorithmName)
+	if u.checksumAlgorithmName != "" && record.Checksum.AlgorithmName != u.checksumAlgorithmName {
+		return newError(codeInvalidRequest, "the part has a %s checksum, expected the upload's %s", record.Checksum.AlgorithmName, u.checksumAlgorithmName)
 	}
 	transaction := newPutTransaction(getPartKey(u.id, partNumber), value, clientcore.Attributes{}, record)
 	if err := r.resolveRefusal(r.commitPart(u, transaction, record)); err != nil {
@@ -202,7 +203,7 @@ func (r *request) uploadPart() error {
 }
 
 // commitPart never leaves a part behind an upload that has ended.
-func (r *request) commitPart(u *upload, transaction clientcore.Transaction, record contentRecord) error {
+func (r *request) commitPart(u *upload, transaction clientcore.Transaction, record s3record.Record) error {
 	r.setReceiptContent(&transaction, record)
 	transaction.Conditions = append(transaction.Conditions, clientcore.IfExists(u.uploadKey))
 	_, err := r.commitWithReceipt(transaction)

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/s3record"
 )
 
 const (
@@ -47,13 +48,13 @@ func (r *request) completeMultipartUpload() error {
 		return newError(codeMalformedXML, "the request names no part")
 	}
 	err := r.applyOnce(func() error { return r.concatenateParts(input.Part) })
-	record := r.receipt.contentRecord
+	record := r.receipt.Record
 	if hasCode(err, codeNoSuchUpload) || hasCode(err, codeInvalidPart) || hasCode(err, codePreconditionFailed) {
 		// An earlier attempt of this request may have committed, even concurrently.
 		info, statErr := r.store.Stat(r.Context(), r.getStoreKey())
 		if statErr == nil {
-			record = getContentRecord(&info)
-			if record.uploadID == r.query.Get("uploadId") && record.etag == computeMultipartETag(input.Part) {
+			record = s3record.GetRecord(&info)
+			if record.UploadID == r.query.Get("uploadId") && record.ETag == computeMultipartETag(input.Part) {
 				err = nil
 			}
 		}
@@ -66,8 +67,8 @@ func (r *request) completeMultipartUpload() error {
 		Checksum                    *xmlElement
 		ChecksumType                string `xml:",omitempty"`
 	}{
-		escapePath("/" + r.getStoreKey()), echoKey(r.bucket), echoKey(r.key), quoteETag(record.etag),
-		record.checksum.getElement(), record.checksum.getType(),
+		escapePath("/" + r.getStoreKey()), echoKey(r.bucket), echoKey(r.key), quoteETag(record.ETag),
+		newChecksumElement(record.Checksum), record.Checksum.GetType(),
 	})
 }
 
@@ -86,8 +87,8 @@ func (r *request) concatenateParts(requested []completedPart) error {
 	if err != nil {
 		return err
 	}
-	record := contentRecord{etag: computeMultipartETag(requested), uploadID: u.id, partRuns: getPartRuns(parts)}
-	record.checksum, err = r.computeUploadChecksum(u, parts)
+	record := s3record.Record{ETag: computeMultipartETag(requested), UploadID: u.id, PartRuns: getPartRuns(parts)}
+	record.Checksum, err = r.computeUploadChecksum(u, parts)
 	if err != nil {
 		return err
 	}
@@ -122,14 +123,14 @@ func selectParts(storedParts []storedPart, requested []completedPart) (parts []s
 			return nil, newError(codeInvalidPartOrder, "part %d follows part %d", named.PartNumber, requested[index-1].PartNumber)
 		}
 		storedIndex, found := slices.BinarySearchFunc(storedParts, named.PartNumber, func(part storedPart, number int) int { return part.number - number })
-		if !found || storedParts[storedIndex].etag != strings.Trim(named.ETag, `"`) {
+		if !found || storedParts[storedIndex].ETag != strings.Trim(named.ETag, `"`) {
 			return nil, newError(codeInvalidPart, "part %d with ETag %s does not exist", named.PartNumber, named.ETag)
 		}
 		part := storedParts[storedIndex]
 		for _, element := range named.Checksums {
 			algorithmName, isChecksum := strings.CutPrefix(element.XMLName.Local, "Checksum")
-			if isChecksum && element.Value != "" && (checksum{algorithmName, element.Value}) != part.checksum {
-				return nil, newError(codeInvalidPart, "part %d has checksum %q, expected %q", part.number, part.checksum.value, element.Value)
+			if isChecksum && element.Value != "" && (s3record.Checksum{AlgorithmName: algorithmName, Value: element.Value}) != part.Checksum {
+				return nil, newError(codeInvalidPart, "part %d has checksum %q, expected %q", part.number, part.Checksum.Value, element.Value)
 			}
 		}
 		parts = append(parts, part)
@@ -143,12 +144,12 @@ func selectParts(storedParts []storedPart, requested []completedPart) (parts []s
 }
 
 // getPartRuns returns nil, which reads as a single part, if the sizes vary too often.
-func getPartRuns(parts []storedPart) (runs []partRun) {
+func getPartRuns(parts []storedPart) (runs []s3record.PartRun) {
 	for _, part := range parts {
-		if len(runs) == 0 || runs[len(runs)-1].size != part.size {
-			runs = append(runs, partRun{size: part.size})
+		if len(runs) == 0 || runs[len(runs)-1].Size != part.size {
+			runs = append(runs, s3record.PartRun{Size: part.size})
 		}
-		runs[len(runs)-1].count++
+		runs[len(runs)-1].Count++
 	}
 	if len(runs) > maxPartRunCount {
 		return nil
@@ -158,48 +159,48 @@ func getPartRuns(parts []storedPart) (runs []partRun) {
 
 // computeUploadChecksum combines the parts' checksums and verifies the
 // checksum that the request declares for the whole object.
-func (r *request) computeUploadChecksum(u *upload, parts []storedPart) (computed checksum, err error) {
+func (r *request) computeUploadChecksum(u *upload, parts []storedPart) (computed s3record.Checksum, err error) {
 	declared, err := parseChecksumHeader(r.Header)
 	if err != nil {
 		return computed, err
 	}
 	declaredType := r.Header.Get(checksumTypeHeader)
-	algorithmName, checksumType := cmp.Or(u.checksumAlgorithmName, declared.algorithmName), cmp.Or(u.checksumType, declaredType)
+	algorithmName, checksumType := cmp.Or(u.checksumAlgorithmName, declared.AlgorithmName), cmp.Or(u.checksumType, declaredType)
 	switch {
-	case algorithmName == "" && (declaredType == "" || declaredType == checksumTypeFullObject):
+	case algorithmName == "" && (declaredType == "" || declaredType == s3record.ChecksumTypeFullObject):
 		return computed, nil
 	case algorithmName == "":
 		return computed, newError(codeInvalidRequest, "x-amz-checksum-type is %q, but the upload has no checksum algorithm", declaredType)
 	case declaredType != "" && declaredType != checksumType:
 		return computed, newError(codeBadDigest, "x-amz-checksum-type is %q, expected the upload's %s", declaredType, checksumType)
-	case declared.value != "" && declared.algorithmName != algorithmName:
-		return computed, newError(codeInvalidRequest, "the request has a %s checksum, expected the upload's %s", declared.algorithmName, algorithmName)
+	case declared.Value != "" && declared.AlgorithmName != algorithmName:
+		return computed, newError(codeInvalidRequest, "the request has a %s checksum, expected the upload's %s", declared.AlgorithmName, algorithmName)
 	}
 	algorithm, err := findChecksumAlgorithm(algorithmName)
 	if err != nil {
 		return computed, err
 	}
 	if checksumType == "" && algorithm.polynomial == 0 {
-		checksumType = checksumTypeComposite
+		checksumType = s3record.ChecksumTypeComposite
 	}
-	checksumType = cmp.Or(checksumType, declared.getType())
+	checksumType = cmp.Or(checksumType, declared.GetType())
 	// An earlier release may have started the upload with a type that is refused now.
 	if err := algorithm.checkType(checksumType); err != nil && u.checksumType == "" {
 		return computed, err
 	}
 	// A composite checksum cannot show that a part is missing.
-	if last := parts[len(parts)-1].number; checksumType == checksumTypeComposite && last != len(parts) {
+	if last := parts[len(parts)-1].number; checksumType == s3record.ChecksumTypeComposite && last != len(parts) {
 		return computed, newError(codeInvalidPartOrder,
 			"a composite checksum needs consecutive parts from 1, but the last of %d parts has number %d", len(parts), last)
 	}
 	computed, err = combineChecksums(algorithm, checksumType, parts)
-	if err != nil && declared.value == "" {
+	if err != nil && declared.Value == "" {
 		// An earlier release stored copied parts without a checksum.
-		return checksum{}, nil
+		return s3record.Checksum{}, nil
 	}
-	digest, _, _ := strings.Cut(computed.value, "-")
-	if err == nil && declared.value != "" && declared.value != computed.value && declared.value != digest {
-		return computed, newError(codeBadDigest, "the parts have %s %q, expected %q", algorithmName, computed.value, declared.value)
+	digest, _, _ := strings.Cut(computed.Value, "-")
+	if err == nil && declared.Value != "" && declared.Value != computed.Value && declared.Value != digest {
+		return computed, newError(codeBadDigest, "the parts have %s %q, expected %q", algorithmName, computed.Value, declared.Value)
 	}
 	return computed, err
 }

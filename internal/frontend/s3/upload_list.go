@@ -46,7 +46,7 @@ func (r *request) listParts() error {
 	for index := range entries {
 		part := newStoredPart(&entries[index])
 		result.NextPartNumberMarker = part.number
-		result.Part = append(result.Part, partElement{part.number, formatXMLTime(part.entry.ModifyTime), quoteETag(part.etag), part.size, part.checksum.getElement()})
+		result.Part = append(result.Part, partElement{part.number, formatXMLTime(part.entry.ModifyTime), quoteETag(part.ETag), part.size, newChecksumElement(part.Checksum)})
 	}
 	return r.writeResult("ListPartsResult", result)
 }

@@ -8,7 +8,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/conflict"
 	"tierstore.example/tierstore/internal/clientcore"
-	"tierstore.example/tierstore/internal/frontend/s3"
+	"tierstore.example/tierstore/internal/frontend/s3record"
 	"tierstore.example/tierstore/internal/namespace"
 )
 
@@ -95,7 +95,7 @@ func (j *Job) setStoredTimes(ctx context.Context, directories []copiedDirectory)
 			marker := &markers[index]
 			transaction.Conditions = append(transaction.Conditions, clientcore.IfVersion(reads[index].Key, marker.Version))
 			if marker.Exists() {
-				mutation := s3.NewModifyTimeMutation(marker.Key, &marker.Attributes, directories[index].modifyTime, transaction.WallTime)
+				mutation := s3record.NewModifyTimeMutation(marker.Key, &marker.Attributes, directories[index].modifyTime, transaction.WallTime)
 				transaction.Mutations = append(transaction.Mutations, mutation)
 			}
 		}

@@ -1,4 +1,4 @@
-package s3
+package s3record
 
 import (
 	"slices"
@@ -11,22 +11,22 @@ import (
 // GetRestoredAttributes returns the extended attributes with which a Put of the same bytes at wallTime
 // keeps the ETag and the checksum of the object that info describes.
 func GetRestoredAttributes(info *clientcore.Info, wallTime int64) []clientcore.ExtendedAttribute {
-	record, found := decodeContentRecord(info)
-	if !found || !record.appliesTo(info) {
+	record, found := DecodeRecord(info)
+	if !found || !record.AppliesTo(info) {
 		return info.Extended
 	}
-	record.restoreTime = wallTime
+	record.RestoreTime = wallTime
 	return replaceContentRecord(info, record)
 }
 
 // replaceContentRecord returns the extended attributes of info with record, if that fits.
-func replaceContentRecord(info *clientcore.Info, record contentRecord) []clientcore.ExtendedAttribute {
+func replaceContentRecord(info *clientcore.Info, record Record) []clientcore.ExtendedAttribute {
 	restored := clientcore.Attributes{Extended: info.Extended}
 	var changes []clientcore.ExtendedAttribute
-	if record.isFormat1 {
-		changes = record.trackDescriptions(info.Extended)[len(info.Extended):]
+	if record.IsFormat1 {
+		changes = record.TrackDescriptions(info.Extended)[len(info.Extended):]
 	}
-	changes = append(slices.Clip(changes), clientcore.ExtendedAttribute{Name: contentAttributeName, Value: string(codec.Append(nil, &record))})
+	changes = append(slices.Clip(changes), clientcore.ExtendedAttribute{Name: AttributeName, Value: string(codec.Append(nil, &record))})
 	restored.Merge(&clientcore.Attributes{Extended: changes}, 0)
 	if restored.GetExtendedSize() > object.MaxAttributesSize {
 		// The object gets an ETag that derives from its version.
@@ -52,11 +52,11 @@ func NewModifyTimeMutation(key string, attributes *clientcore.Attributes, modify
 func GetAttributesWithTimes(info *clientcore.Info, times *clientcore.Attributes) []clientcore.ExtendedAttribute {
 	changed := *info
 	changed.Extended = GetRestoredAttributes(info, times.ChangeTime)
-	record, found := decodeContentRecord(&changed)
+	record, found := DecodeRecord(&changed)
 	_, isUnmodified := changed.GetExtended(object.UnmodifiedAttribute)
-	if !found || info.ModifyTime != record.changeTime || !isUnmodified && !record.isFormat1 {
+	if !found || info.ModifyTime != record.ChangeTime || !isUnmodified && !record.IsFormat1 {
 		return changed.Extended
 	}
-	record.changeTime = times.ModifyTime
+	record.ChangeTime = times.ModifyTime
 	return replaceContentRecord(&changed, record)
 }
