@@ -132,7 +132,7 @@ func (m Mutation) WithFileID(fileID uint64) Mutation {
 	return m
 }
 
-// WithoutDependency says that the content of a Put does not depend on the one that it replaces. It needs cluster version 5.
+// WithoutDependency says that the bytes of a Put or Patch do not depend on those that they replace. It needs cluster version 5.
 func (m Mutation) WithoutDependency() Mutation {
 	m.wire.MarkUnconditional()
 	return m

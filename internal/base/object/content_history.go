@@ -1,6 +1,8 @@
 package object
 
 import (
+	"encoding/binary"
+
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/protocol"
 )
@@ -76,25 +78,22 @@ func (m *Mutation) DropContentHistory() {
 	}
 }
 
-// flagValue is the value of a field that has no content.
-const flagValue = "\x01"
+// MarkUnconditional says that the writer would have made m whatever content its key has. It needs protocol.V5.
+func (m *Mutation) MarkUnconditional() { m.Fields = m.Fields.With(tagUnconditional, "\x01") }
 
-// MarkUnconditional says that the writer would have made m, a Put, whatever content its key has. It needs protocol.V5.
-func (m *Mutation) MarkUnconditional() { m.Fields = m.Fields.With(tagUnconditionalPut, flagValue) }
+// GetIndependentVersion returns the last version at which a mutation with MarkUnconditional set every byte of
+// the content, or zero.
+func (i *Info) GetIndependentVersion() Timestamp {
+	version, _ := binary.Uvarint([]byte(i.Fields.Get(tagIndependentVersion)))
+	return Timestamp(version)
+}
 
-// IsContentUnconditional reports whether the generation is independent of the content that it replaced.
-// The answer is valid only for a generation that began at cluster version 5 or later.
-func (i *Info) IsContentUnconditional() bool { return i.Fields.Get(tagConditionalContent) == "" }
-
-// markConditionalContent follows a mutation that has replaced the whole content of record.
-func (e *evaluation) markConditionalContent(record, previous *Record, mutation *Mutation) {
-	mayHaveRead := len(e.transaction.Conditions) > 0 && mutation.Fields.Get(tagUnconditionalPut) == ""
-	var value string
-	if mutation.Generation != 0 || previous != nil && (mayHaveRead || mutation.Kind == Add) {
-		value = flagValue
-	}
-	if record.Fields.Get(tagConditionalContent) != value {
-		record.Fields = record.Fields.With(tagConditionalContent, value)
+// updateIndependentVersion follows a mutation of record. It must not use the transaction's conditions,
+// of which a replica may have only a part (I2).
+func (e *evaluation) updateIndependentVersion(record *Record, mutation *Mutation) {
+	if mutation.Fields.Get(tagUnconditional) != "" &&
+		(mutation.Kind == Put || mutation.Kind == Patch && mutation.Number == 0 && mutation.Value.GetSize() == record.Size) {
+		record.Fields = record.Fields.With(tagIndependentVersion, string(binary.AppendUvarint(nil, uint64(e.version))))
 	}
 }
 
@@ -103,9 +102,7 @@ func (e *evaluation) updateContentHistory(record, previous *Record, mutation *Mu
 	if e.transaction.ClusterVersion < protocol.V5 {
 		return
 	}
-	if mutation.Kind == Put || mutation.Kind == Add {
-		e.markConditionalContent(record, previous, mutation)
-	}
+	e.updateIndependentVersion(record, mutation)
 	history := newOverwriteHistory(&record.Info)
 	switch {
 	case mutation.Kind == Put && mutation.Generation != 0:

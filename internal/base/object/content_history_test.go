@@ -92,29 +92,25 @@ func FuzzContentHistory(f *testing.F) {
 	codectest.FuzzMessage(f, object.ContentHistory{ChangeVersion: 9, OverwriteVersion: 7, SizeBeforeAppends: 3})
 }
 
-func TestContentIsUnconditionalUnlessItsWriterMayHaveReadIt(t *testing.T) {
-	put, conditions := object.Mutation{Kind: object.Put, Key: "key", Overwrite: object.KeepAttributes}, []object.Condition{{Kind: object.IfExists, Key: "key"}}
-	marked, move := put, put
-	marked.MarkUnconditional()
-	move.Generation = 1
+func TestIndependentVersionIsLastUnconditionalWriteOfEveryByte(t *testing.T) {
 	var state historyState
 	for index, step := range []struct {
-		conditions []object.Condition
-		mutation   object.Mutation
-		expected   bool
+		mutation object.Mutation
+		isMarked bool
+		expected object.Timestamp
 	}{
-		{nil, put, true},
-		{conditions, put, false},
-		{nil, object.Mutation{Kind: object.Patch, Key: "key", Value: twoBytes}, false},
-		{conditions, marked, true},
-		{nil, object.Mutation{Kind: object.Add, Key: "key", Number: 1}, false},
-		{nil, put, true},
-		{conditions, object.Mutation{Kind: object.Append, Key: "key", Value: twoBytes}, true},
-		{nil, move, false},
+		{object.Mutation{Kind: object.Put}, false, 0},
+		{object.Mutation{Kind: object.Put}, true, 2},
+		{object.Mutation{Kind: object.Patch, Value: twoBytes}, true, 3},
+		{object.Mutation{Kind: object.Patch, Value: twoBytes}, false, 3},
+		{object.Mutation{Kind: object.Patch, Value: twoBytes.Slice(0, 1)}, true, 3},
+		{object.Mutation{Kind: object.Append, Value: twoBytes}, true, 3},
+		{object.Mutation{Kind: object.Put, Overwrite: object.KeepAttributes}, false, 3},
 	} {
-		transaction := &object.Transaction{ClusterVersion: protocol.V5, Conditions: step.conditions, Mutations: []object.Mutation{step.mutation}}
-		_, writes := object.Evaluate(transaction, object.Timestamp(index+1), &state)
-		state.record = writes[0].Record
-		require.Equal(t, step.expected, state.record.IsContentUnconditional(), "step %d", index)
+		if step.isMarked {
+			step.mutation.MarkUnconditional()
+		}
+		state.applyMutation(t, protocol.V5, step.mutation)
+		require.Equal(t, step.expected, state.record.GetIndependentVersion(), "step %d", index)
 	}
 }

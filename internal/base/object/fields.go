@@ -11,15 +11,15 @@ import (
 const (
 	// tagContentHistory holds a ContentHistory, in an Info and in the Put of a move.
 	tagContentHistory codec.Tag = 1
-	// tagConditionalContent marks an Info whose generation may depend on the content that it replaced.
-	tagConditionalContent codec.Tag = 2
-	// tagUnconditionalPut marks a Put that does not, although its transaction has conditions.
-	tagUnconditionalPut codec.Tag = 3
+	// tagIndependentVersion holds the result of Info.GetIndependentVersion.
+	tagIndependentVersion codec.Tag = 2
+	// tagUnconditional marks a mutation that does not depend on the content of its key.
+	tagUnconditional codec.Tag = 3
 )
 
 // The cluster version from which a new transaction may have a tag.
 var (
-	mutationTagVersions  = map[codec.Tag]protocol.Version{tagContentHistory: protocol.V5, tagUnconditionalPut: protocol.V5}
+	mutationTagVersions  = map[codec.Tag]protocol.Version{tagContentHistory: protocol.V5, tagUnconditional: protocol.V5}
 	attributeTagVersions = map[codec.Tag]protocol.Version{}
 	extentTagVersions    = map[codec.Tag]protocol.Version{}
 )

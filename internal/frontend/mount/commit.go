@@ -124,7 +124,9 @@ func (f *file) submit(w waiter, known *entry, created *clientcore.Info, conditio
 	if err != nil {
 		return err
 	}
-	if d := f.writeBuffer; created != nil && d.size == 0 && len(d.appended) > 0 {
+	if created == nil && isHistoryRecorded(w, f.volume.client) {
+		mutations[0] = mutations[0].WithoutDependency()
+	} else if d := f.writeBuffer; created != nil && d.size == 0 && len(d.appended) > 0 {
 		// The record then tells a rewrite by another creator that it can keep these bytes.
 		empty := *d
 		empty.appended = nil

@@ -6,12 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
 	"tierstore.example/tierstore/internal/frontend/mount/openfile"
+	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestDescriptorsShareWritesAfterCreatorJoinsFile(t *testing.T) {
@@ -211,4 +213,20 @@ func TestFileOpenedForRewriteBeforeLockSeesOtherRewrite(t *testing.T) {
 	b.write("f", "Ada")
 	check(t, flock(locking, unix.LOCK_EX))
 	expectRead(t, locking, 0, 10, "Ada")
+}
+
+func TestRewriteWithLaterWriteStaysIfCommitsAreFast(t *testing.T) {
+	cluster := clienttest.Start(t, clienttest.Options{})
+	a, b := startMount(t, cluster.WriteConfig(0)), startMount(t, cluster.WriteConfig(1))
+	waitUntil(t, "a rewrite closes before its writer counts as idle", func() bool {
+		a.write("f", "old")
+		earlier := a.open("f", unix.O_WRONLY|unix.O_TRUNC)
+		writeAt(t, earlier, 0, "first")
+		b.write("f", "later")
+		return earlier.Close() == nil
+	})
+	actual := string(must(os.ReadFile(b.getPath("f"))))
+	expectedfailure.Run(t, "A rewrite replaces another that was written later", func(t require.TestingT) {
+		require.Equal(t, "later", actual)
+	})
 }

@@ -121,9 +121,9 @@ func (v *volume) openPending(r *request, at address, current *cachedRecord, flag
 		f.writeBuffer.keptSize = 0
 		f.writeBuffer.markModified()
 		if f.isNew {
-			f.writeBuffer.recordTruncation(r, nil)
+			f.writeBuffer.recordTruncation(nil)
 		} else {
-			f.writeBuffer.recordTruncation(r, current)
+			f.writeBuffer.recordTruncation(current)
 			f.openerProcessID = uint32(callers.ReadStatus(r.Pid).GetNumber("Tgid", 10))
 			f.writeBuffer.dropPrivileges(&r.Caller, info.Mode)
 		}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,29 +19,19 @@ import (
 
 // This file commits a write buffer that replaces the content. openfile.Ordering has the rules.
 
-// commitTimer keeps the shortest duration of the mount's commits.
-type commitTimer struct{ shortest atomic.Int64 }
-
-func (t *commitTimer) recordCommit(duration time.Duration) {
-	if shortest := t.shortest.Load(); shortest == 0 || int64(duration) < shortest {
-		t.shortest.CompareAndSwap(shortest, int64(duration))
-	}
-}
-
-// getMinCommitTime allows for a site whose commits are faster. It returns zero before the first commit.
-func (t *commitTimer) getMinCommitTime() time.Duration {
-	return min(time.Duration(t.shortest.Load())*3/4, openfile.MinRemoteCommitTime)
+// isHistoryRecorded reports whether the cluster records object.ContentHistory. It returns false after an error.
+func isHistoryRecorded(w waiter, client *clientcore.Client) bool {
+	clusterVersion, _ := client.GetClusterVersion(lazyContext{w})
+	return clusterVersion >= protocol.V5
 }
 
 // recordTruncation follows a truncation of d to zero. truncated is the version that it erases, or nil.
-func (d *writeBuffer) recordTruncation(w waiter, truncated *cachedRecord) {
+func (d *writeBuffer) recordTruncation(truncated *cachedRecord) {
 	var base clientcore.Info
 	if truncated != nil {
 		base = truncated.Info
 	}
-	// After an error the rewrite does without the history.
-	clusterVersion, _ := d.volume.client.GetClusterVersion(lazyContext{w})
-	d.rewrite = openfile.NewRewrite(clock.Now(), base, clusterVersion >= protocol.V5)
+	d.rewrite = openfile.NewRewrite(clock.Now(), base)
 }
 
 // resolveTruncated returns the version that a truncation to zero erases, or nil if no commit has
@@ -60,7 +49,7 @@ func (f *file) resolveTruncated(w waiter) (*cachedRecord, error) {
 // commit began at the clock time startedAt. It requires f.mutex.
 func (f *file) submitReplacement(w waiter, known *entry, startedAt time.Duration) error {
 	v, d := f.volume, f.writeBuffer
-	ordering := d.rewrite.StartCommit(startedAt, d.size, v.commitTimer.getMinCommitTime())
+	ordering := d.rewrite.StartCommit(startedAt, d.size, &v.commitTimer)
 	var reservedVersion clientcore.Version
 	for attemptCount := 1; ; attemptCount++ {
 		current, err := requireExisting(f.resolve(w, v.fetch))
@@ -187,7 +176,7 @@ func (f *file) submitContent(w waiter, known *entry, appended clientcore.Value, 
 			attributes.Extended...)
 	}
 	put := clientcore.Put(known.key, content).WithAttributes(attributes, d.mask).WithSameIdentity()
-	if d.rewrite.IsHistoryRecorded && appended.GetSize() == 0 {
+	if appended.GetSize() == 0 && isHistoryRecorded(w, f.volume.client) {
 		put = put.WithoutDependency()
 	}
 	mutations = append(mutations, put)

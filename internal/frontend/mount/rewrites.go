@@ -192,7 +192,7 @@ func (v *volume) truncateOwnRewrite(r *request, pending *file, flags uint32) (de
 	if err != nil {
 		return nil, f.failWriteBuffer(err)
 	}
-	f.writeBuffer.recordTruncation(r, truncated)
+	f.writeBuffer.recordTruncation(truncated)
 	f.writeBufferSize.publish(f.writeBuffer)
 	v.mutex.Lock()
 	defer v.mutex.Unlock()

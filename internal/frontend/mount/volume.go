@@ -17,6 +17,7 @@ import (
 	"tierstore.example/tierstore/internal/base/unfair"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
+	"tierstore.example/tierstore/internal/frontend/mount/openfile"
 	"tierstore.example/tierstore/internal/frontend/sharedcache"
 )
 
@@ -48,7 +49,7 @@ type volume struct {
 	readCount, commitCount atomic.Uint64
 	// moveCount counts the move records since the last deletion of expired ones.
 	moveCount           atomic.Int64
-	commitTimer         commitTimer
+	commitTimer         openfile.CommitTimer
 	writeBufferEndTimes writeBufferEndTimes
 	undecided           undecidedCommits
 	// overload says that a request has just been slow.
@@ -100,7 +101,7 @@ func (v *volume) commit(w waiter, transaction clientcore.Transaction) (clientcor
 	startedAt := clock.Now()
 	result, err := v.client.Commit(w.GetContext(), transaction)
 	if err == nil && len(transaction.Mutations) > 0 {
-		v.commitTimer.recordCommit(clock.Now() - startedAt)
+		v.commitTimer.RecordCommit(clock.Now() - startedAt)
 	}
 	return result, err
 }

@@ -182,7 +182,7 @@ func (f *file) updateThrough(r *request, handles []*handle, edit editor) (entry,
 	}
 	f.writeBufferSize.publish(f.writeBuffer)
 	if isTruncation {
-		f.writeBuffer.recordTruncation(r, truncated)
+		f.writeBuffer.recordTruncation(truncated)
 	}
 	previous := current.Info
 	current.Info = f.writeBuffer.getInfo(previous)

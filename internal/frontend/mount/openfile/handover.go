@@ -19,7 +19,7 @@ func (r *Rewrite) Code(c *codec.Coder, isExtended bool, firstChangeAt *time.Dura
 	codec.Each(c, codec.Bool, new(bool), &r.hasSeek, &r.hasPaused)
 	if isExtended {
 		codec.Int(c, &r.changedAt)
-		codec.Each(c, codec.Bool, &r.IsHistoryRecorded, &r.IsOrderedFirst)
+		codec.Bool(c, &r.IsOrderedFirst)
 	} else if c.IsDecoding() {
 		r.changedAt = r.truncatedAt
 	}

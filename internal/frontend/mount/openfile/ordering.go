@@ -36,7 +36,8 @@ type Ordering struct {
 	rewrite *Rewrite
 	size    int64
 	// age and idleTime run from the truncation and from the latest change to the start of the commit.
-	age, idleTime, minCommitTime time.Duration
+	age, idleTime time.Duration
+	limits        overlapLimits
 	// firstVersion is the record's version at the first attempt. Later ones are concurrent with the commit.
 	firstVersion object.Timestamp
 	// hasLaterChange says that firstVersion has a change in place that may follow the truncation.
@@ -46,9 +47,9 @@ type Ordering struct {
 	changeVersion object.Timestamp
 }
 
-// StartCommit begins the commit of a content of size bytes. No commit of another writer takes less than minCommitTime.
-func (r *Rewrite) StartCommit(now time.Duration, size int64, minCommitTime time.Duration) Ordering {
-	return Ordering{rewrite: r, size: size, age: now - r.truncatedAt, idleTime: now - r.changedAt, minCommitTime: minCommitTime}
+// StartCommit begins the commit of a content of size bytes.
+func (r *Rewrite) StartCommit(now time.Duration, size int64, timer *CommitTimer) Ordering {
+	return Ordering{rewrite: r, size: size, age: now - r.truncatedAt, idleTime: now - r.changedAt, limits: timer.getLimits()}
 }
 
 // RecordBarrier takes the version of a transaction that has just been acknowledged. The log time of every
@@ -70,8 +71,8 @@ func (o *Ordering) Decide(current *object.Info) Action {
 		return KeepAppends
 	case o.size == 0 && (r.Base.Size == 0 || current.Size == 0):
 		return KeepContent
-	case o.size == 0 && r.isReplacedBy(current) && r.IsHistoryRecorded && current.IsContentUnconditional():
-		// Its writer has not read the truncated version, so nothing shows that the truncation came second.
+	case o.size == 0 && current.GetIndependentVersion() > r.Base.Version:
+		// That version is the same if the truncation came just before it.
 		return KeepContent
 	case r.IsOrderedFirst || r.hasPaused || o.idleTime > MaxOverlapTime:
 		return Refuse
@@ -82,7 +83,7 @@ func (o *Ordering) Decide(current *object.Info) Action {
 			return Refuse
 		}
 		mayHaveAppends := !r.isReplacedBy(current) && history.UnknownThrough > r.Base.Version && current.Size > r.Base.Size
-		o.hasLaterChange = o.hasLaterChange || mayHaveAppends || isFirst && o.age >= o.minCommitTime
+		o.hasLaterChange = o.hasLaterChange || mayHaveAppends || isFirst && o.age >= o.limits.age
 	}
 	return o.orderRecentChanges(current, &history)
 }
@@ -101,8 +102,7 @@ func (o *Ordering) erasesRangeOf(current *object.Info, history *object.ContentHi
 // orderRecentChanges is Decide for a rewrite that has been active within MaxOverlapTime.
 func (o *Ordering) orderRecentChanges(current *object.Info, history *object.ContentHistory) Action {
 	switch {
-	case !o.hasLaterChange && o.idleTime < MinRemoteCommitTime:
-		// No whole commit fits between the latest change and this one.
+	case !o.hasLaterChange && o.idleTime < o.limits.idleTime:
 		return Replace
 	case current.Generation > o.firstVersion:
 		// A replacement that is concurrent with this commit has already erased the earlier changes.

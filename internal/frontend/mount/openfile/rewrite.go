@@ -9,19 +9,13 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 )
 
-const (
-	// MaxOverlapTime is the longest time for which a rewrite counts as concurrent with other writers.
-	MaxOverlapTime = time.Second
-	// MinRemoteCommitTime is the shortest round trip between sites for which the order of rewrites is exact.
-	MinRemoteCommitTime = 20 * time.Millisecond
-)
+// MaxOverlapTime is the longest time for which a rewrite counts as concurrent with other writers.
+const MaxOverlapTime = time.Second
 
 // Rewrite describes a truncation to zero that commits together with the writes that follow it.
 type Rewrite struct {
 	// Base is the version that was truncated. It is zero if no commit had created the file.
 	Base object.Info
-	// IsHistoryRecorded says that the cluster recorded object.ContentHistory at the truncation.
-	IsHistoryRecorded bool
 	// IsOrderedFirst says that a lock has ordered the changes of others after those of the rewrite.
 	IsOrderedFirst bool
 
@@ -35,8 +29,8 @@ type Rewrite struct {
 }
 
 // NewRewrite returns the state after a truncation of base.
-func NewRewrite(now time.Duration, base object.Info, isHistoryRecorded bool) Rewrite {
-	return Rewrite{Base: base, IsHistoryRecorded: isHistoryRecorded, truncatedAt: now, changedAt: now}
+func NewRewrite(now time.Duration, base object.Info) Rewrite {
+	return Rewrite{Base: base, truncatedAt: now, changedAt: now}
 }
 
 // GetTruncationTime returns the time that was passed to NewRewrite.
