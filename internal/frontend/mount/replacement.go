@@ -49,7 +49,7 @@ func (f *file) resolveTruncated(w waiter) (*cachedRecord, error) {
 // commit began at the clock time startedAt. It requires f.mutex.
 func (f *file) submitReplacement(w waiter, known *entry, startedAt time.Duration) error {
 	v, d := f.volume, f.writeBuffer
-	ordering := d.rewrite.StartCommit(startedAt, d.size, &v.commitTimer)
+	ordering := d.rewrite.StartCommit(startedAt, d.size, &v.commitHistory)
 	var reservedVersion clientcore.Version
 	for attemptCount := 1; ; attemptCount++ {
 		current, err := requireExisting(f.resolve(w, v.fetch))

@@ -49,7 +49,7 @@ type volume struct {
 	readCount, commitCount atomic.Uint64
 	// moveCount counts the move records since the last deletion of expired ones.
 	moveCount           atomic.Int64
-	commitTimer         openfile.CommitTimer
+	commitHistory       openfile.CommitHistory
 	writeBufferEndTimes writeBufferEndTimes
 	undecided           undecidedCommits
 	// overload says that a request has just been slow.
@@ -101,7 +101,7 @@ func (v *volume) commit(w waiter, transaction clientcore.Transaction) (clientcor
 	startedAt := clock.Now()
 	result, err := v.client.Commit(w.GetContext(), transaction)
 	if err == nil && len(transaction.Mutations) > 0 {
-		v.commitTimer.RecordCommit(clock.Now() - startedAt)
+		v.commitHistory.RecordCommit(clock.Now() - startedAt)
 	}
 	return result, err
 }

@@ -33,11 +33,12 @@ const (
 
 // Ordering is the state of one commit of a rewrite, which may take several attempts.
 type Ordering struct {
-	rewrite *Rewrite
-	size    int64
+	rewrite   *Rewrite
+	commits   *CommitHistory
+	size      int64
+	startedAt time.Duration
 	// age and idleTime run from the truncation and from the latest change to the start of the commit.
 	age, idleTime time.Duration
-	limits        overlapLimits
 	// firstVersion is the record's version at the first attempt. Later ones are concurrent with the commit.
 	firstVersion object.Timestamp
 	// hasLaterChange says that firstVersion has a change in place that may follow the truncation.
@@ -48,8 +49,8 @@ type Ordering struct {
 }
 
 // StartCommit begins the commit of a content of size bytes.
-func (r *Rewrite) StartCommit(now time.Duration, size int64, timer *CommitTimer) Ordering {
-	return Ordering{rewrite: r, size: size, age: now - r.truncatedAt, idleTime: now - r.changedAt, limits: timer.getLimits()}
+func (r *Rewrite) StartCommit(now time.Duration, size int64, commits *CommitHistory) Ordering {
+	return Ordering{rewrite: r, commits: commits, size: size, startedAt: now, age: now - r.truncatedAt, idleTime: now - r.changedAt}
 }
 
 // RecordBarrier takes the version of a transaction that has just been acknowledged. The log time of every
@@ -64,6 +65,8 @@ func (o *Ordering) Decide(current *object.Info) Action {
 	isFirst := o.firstVersion == 0
 	if isFirst {
 		o.firstVersion = current.Version
+	} else if current.Generation > o.firstVersion {
+		o.commits.recordRace(o.startedAt, current.FileID)
 	}
 	_, hasOnlyAppends := r.FindAppends(current)
 	switch {
@@ -78,14 +81,26 @@ func (o *Ordering) Decide(current *object.Info) Action {
 		return Refuse
 	}
 	history, _ := current.GetContentHistory()
+	limits := o.commits.getLimits(o.startedAt, current.FileID)
 	if o.erasesRangeOf(current, &history) {
 		if o.age > MaxOverlapTime {
 			return Refuse
 		}
 		mayHaveAppends := !r.isReplacedBy(current) && history.UnknownThrough > r.Base.Version && current.Size > r.Base.Size
-		o.hasLaterChange = o.hasLaterChange || mayHaveAppends || isFirst && o.age >= o.limits.age
+		o.hasLaterChange = o.hasLaterChange || mayHaveAppends || isFirst && o.age >= limits.age
 	}
-	return o.orderRecentChanges(current, &history)
+	switch {
+	case !o.hasLaterChange && o.idleTime < limits.idleTime:
+		return Replace
+	case current.Generation > o.firstVersion:
+		// A replacement that is concurrent with this commit has already erased the earlier changes.
+		return Replace
+	case o.changeVersion == 0:
+		return AwaitBarrier
+	case o.hasLaterChange || history.ChangeVersion > o.changeVersion:
+		return Refuse
+	}
+	return Replace
 }
 
 // erasesRangeOf reports whether a local disk would keep bytes of current even if the rewrite had written last.
@@ -97,20 +112,4 @@ func (o *Ordering) erasesRangeOf(current *object.Info, history *object.ContentHi
 	// The first commit of a file that is written in place is a put too.
 	mayBeInPlace := history.ChangeVersion != current.Generation || r.Base.Version == 0 && o.age > MaxOverlapTime
 	return mayBeInPlace && (current.Size > o.size || r.hasSeek)
-}
-
-// orderRecentChanges is Decide for a rewrite that has been active within MaxOverlapTime.
-func (o *Ordering) orderRecentChanges(current *object.Info, history *object.ContentHistory) Action {
-	switch {
-	case !o.hasLaterChange && o.idleTime < o.limits.idleTime:
-		return Replace
-	case current.Generation > o.firstVersion:
-		// A replacement that is concurrent with this commit has already erased the earlier changes.
-		return Replace
-	case o.changeVersion == 0:
-		return AwaitBarrier
-	case o.hasLaterChange || history.ChangeVersion > o.changeVersion:
-		return Refuse
-	}
-	return Replace
 }

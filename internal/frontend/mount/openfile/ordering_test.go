@@ -23,7 +23,7 @@ type scenario struct {
 	rewrite        Rewrite
 	size           int64
 	ordering       *Ordering
-	timer          CommitTimer
+	commits        CommitHistory
 }
 
 func (*scenario) OwnsKey(string) bool                           { return true }
@@ -43,7 +43,7 @@ func (s *scenario) commitForOther(mutation object.Mutation) {
 	s.now += commitTime
 }
 
-// runStep takes "truncate", "write DATA", "seek DATA", "wait DURATION", "fast", "lock" and "start" for
+// runStep takes "truncate", "write DATA", "seek DATA", "wait DURATION", "fast", "lock", "start" and "finish" for
 // the rewrite, and "put", "update", "append" and "patch" with their data, "chmod" and "move" for others.
 func (s *scenario) runStep(step string) {
 	verb, argument, _ := strings.Cut(step, " ")
@@ -54,7 +54,7 @@ func (s *scenario) runStep(step string) {
 		if s.record != nil {
 			base = s.record.Info
 		}
-		s.rewrite, s.size = NewRewrite(s.now, base), 0
+		s.rewrite, s.size, s.ordering = NewRewrite(s.now, base), 0, nil
 	case "write", "seek":
 		offset := s.size
 		if verb == "seek" {
@@ -67,12 +67,14 @@ func (s *scenario) runStep(step string) {
 		duration, _ := time.ParseDuration(argument)
 		s.now += duration
 	case "fast":
-		s.timer.RecordCommit(minLocalCommitTime)
+		s.commits.RecordCommit(minLocalCommitTime)
+	case "finish":
+		s.finishCommit()
 	case "lock":
 		s.rewrite.IsOrderedFirst = true
 	case "start":
 		// The steps that follow are concurrent with the commit.
-		s.ordering = new(s.rewrite.StartCommit(s.now, s.size, &s.timer))
+		s.ordering = new(s.rewrite.StartCommit(s.now, s.size, &s.commits))
 		s.ordering.Decide(&s.record.Info)
 	case "put", "patch":
 		mutation := object.Mutation{Kind: map[string]object.MutationKind{"put": object.Put, "patch": object.Patch}[verb], Value: value}
@@ -99,7 +101,7 @@ func (s *scenario) runStep(step string) {
 // finishCommit returns the final action.
 func (s *scenario) finishCommit() Action {
 	if s.ordering == nil {
-		s.ordering = new(s.rewrite.StartCommit(s.now, s.size, &s.timer))
+		s.ordering = new(s.rewrite.StartCommit(s.now, s.size, &s.commits))
 	}
 	action := s.ordering.Decide(&s.record.Info)
 	if action == AwaitBarrier {
@@ -114,7 +116,7 @@ func (s *scenario) finishCommit() Action {
 func runScript(clusterVersion protocol.Version, script string) *scenario {
 	s := &scenario{clusterVersion: clusterVersion, now: time.Hour}
 	for range minSampleCount {
-		s.timer.RecordCommit(commitTime)
+		s.commits.RecordCommit(commitTime)
 	}
 	for step := range strings.SplitSeq(script, "; ") {
 		s.runStep(step)
@@ -143,6 +145,8 @@ func TestOrderingOfScriptedRewrites(t *testing.T) {
 		{"put old; truncate; write first; put later", Refuse, Refuse},
 		{"fast; put old; truncate; write first; put later", Replace, Replace},
 		{"fast; put old; truncate; write first; put later; wait 250ms", Refuse, Refuse},
+		{"put old; truncate; write a; start; put b; finish; truncate; write first; put later", Replace, Replace},
+		{"put old; truncate; write a; start; put b; finish; wait 10s; truncate; write first; put later", Refuse, Refuse},
 		{"put old; truncate; write first; put", Refuse, Refuse},
 		{"put old; truncate; write first; put later; start; put latest", Replace, Replace},
 		{"put old; truncate; write first; start; put concurrent", Replace, Replace},
