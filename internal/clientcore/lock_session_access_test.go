@@ -45,3 +45,24 @@ func TestPrefixCredentialCannotEndLiveLockSession(t *testing.T) {
 		require.ErrorIs(t, err, clientcore.ErrPermission, name)
 	}
 }
+
+func TestPrefixCredentialReachesOnlyFileLockTablesThatItNames(t *testing.T) {
+	cluster, ctx := clienttest.Start(t, clienttest.Options{}), t.Context()
+	limited := clienttest.Connect(t, cluster.GetRestrictedConfig(0, clientcore.Access{Prefix: "mine/"}))
+	readOnly := clienttest.Connect(t, cluster.GetRestrictedConfig(0, clientcore.Access{Prefix: "mine/", IsReadOnly: true}))
+	const key = clientwire.FileLockPrefix + "1f"
+	_, err := limited.Commit(ctx, clientcore.Transaction{
+		Conditions: []clientcore.Condition{clientcore.IfAbsent(key)},
+		Mutations:  []clientcore.Mutation{clientcore.Put(key, clientcore.Bytes([]byte("table")))},
+	})
+	require.NoError(t, err)
+	require.NoError(t, getError(readOnly.Stat(ctx, key)))
+	for name, err := range map[string]error{
+		"list":            getError(limited.List(ctx, clientcore.ListRequest{Prefix: clientwire.FileLockPrefix + "1"})),
+		"other name":      getError(limited.PutBytes(ctx, clientwire.FileLockPrefix+"other/1f", nil)),
+		"append":          getError(limited.Apply(ctx, clientcore.Append(key, clientcore.Bytes([]byte("x"))))),
+		"read-only write": getError(readOnly.PutBytes(ctx, key, nil)),
+	} {
+		require.ErrorIs(t, err, clientcore.ErrPermission, name)
+	}
+}

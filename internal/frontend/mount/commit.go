@@ -65,9 +65,7 @@ func (f *file) clearWriteBuffer() {
 		f.writeBackTimer.Stop()
 	}
 	if f.writeBuffer != nil {
-		for _, fence := range f.writeBuffer.writerFences {
-			fence.RemoveWriter(f)
-		}
+		f.writeBuffer.fence.Release()
 		for _, ended := range f.writeBuffer.writers {
 			ended.handle.hasBufferedChanges.Store(false)
 		}

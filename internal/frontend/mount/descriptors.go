@@ -115,12 +115,7 @@ func (fs *fileSystem) readFile(r *request) error {
 	if input.ReadFlags&fuse.READ_LOCKOWNER == 0 {
 		return fs.readPages(r, open.node, h, int64(input.Offset), int64(input.Size))
 	}
-	err = fs.readWithoutPages(r, open.node, h, input)
-	if locks := fs.volume.locks; err == nil && locks.HasLocks() {
-		_, fileID := h.file.Load().getLocation()
-		return locks.CheckRead(r, fileID)
-	}
-	return err
+	return fs.readWithoutPages(r, open.node, h, input)
 }
 
 func (fs *fileSystem) readWithoutPages(r *request, n *node, h *handle, input *fuse.ReadIn) error {

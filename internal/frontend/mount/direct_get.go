@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -73,6 +74,12 @@ func (s *directServer) tryGet(r *request, d *directDescriptor, p *directPath, ge
 		err = unix.ENOENT
 	case get.Length > 0:
 		err = checkAccess(&r.Caller, p.key, &found.Info, unix.R_OK)
+	}
+	if !isMiss && s.volume.locks.MayHaveLostLocks() {
+		if isSuspendable {
+			return new(missError)
+		}
+		err = cmp.Or(s.volume.locks.CheckCaller(r), err)
 	}
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/clientcore"
@@ -67,9 +68,9 @@ func TestDirectCommitIsFencedByALostLock(t *testing.T) {
 	m.write("held", "")
 	files := m.openDirect("")
 	check(t, errors.Join(flock(m.open("held", unix.O_RDONLY), unix.LOCK_EX), files.WriteFile("f", []byte("1"), 0o644)))
-	m.crashWorker()
+	m.crashWorkerWithLostWrite()
 	expectErrno(t, "commit under a lost lock", files.WriteFile("f", []byte("2"), 0o644), unix.ENOLCK)
-	expectDirectContent(t, files, "f", "1")
+	require.Equal(t, "1", m.runUnrelatedShell("cat f"))
 }
 
 func TestOutcomesLastAsLongAsTheirEpoch(t *testing.T) {

@@ -96,7 +96,8 @@ func (s *directServer) publish(segment *directSegment, p *directPath, file *dire
 	}
 	s.volume.segments.Publish(segment.Segment, p.base.name, file, data, func() []sharedcache.Dependency {
 		// A later write buffer invalidates the entry, and an earlier one that has committed has changed the version.
-		if len(s.volume.findDirtyFiles(p.key, file.FileID)) > 0 {
+		// So does a later loss of a lock.
+		if len(s.volume.findDirtyFiles(p.key, file.FileID)) > 0 || s.volume.locks.MayHaveLostLocks() {
 			return nil
 		}
 		dependencies := s.getDependencies(p, clientcore.Version(file.Version))

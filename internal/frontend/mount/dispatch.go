@@ -57,6 +57,16 @@ func newNameChange(run func(*fileSystem, *request) error) operation {
 	}}
 }
 
+// fenceRead returns an operation that fails if its result may show the writes of a lost lock's next holder.
+func fenceRead(read func(*fileSystem, *request) error) func(*fileSystem, *request) error {
+	return func(fs *fileSystem, r *request) error {
+		if err := read(fs, r); err != nil {
+			return err
+		}
+		return fs.volume.locks.CheckCaller(r)
+	}
+}
+
 // operations is indexed by opcode. The kernel has a fallback or a suitable errno
 // for each missing one, and stops sending it.
 var operations = [fusedevice.OpcodeCount]operation{
@@ -67,7 +77,7 @@ var operations = [fusedevice.OpcodeCount]operation{
 	fusedevice.OpSetAttr:     {run: (*fileSystem).setAttributes, isMutation: true},
 	fusedevice.OpAccess:      {run: (*fileSystem).testAccess},
 	fusedevice.OpStatfs:      {run: (*fileSystem).getStatistics},
-	fusedevice.OpReadlink:    {run: (*fileSystem).readLink},
+	fusedevice.OpReadlink:    {run: fenceRead((*fileSystem).readLink)},
 	fusedevice.OpSymlink:     newNameChange((*fileSystem).makeSymlink),
 	fusedevice.OpMknod:       newNameChange((*fileSystem).makeNode),
 	fusedevice.OpMkdir:       newNameChange((*fileSystem).makeDirectory),
@@ -79,7 +89,7 @@ var operations = [fusedevice.OpcodeCount]operation{
 	fusedevice.OpIoctl:       {run: (*fileSystem).serveIoctl},
 	fusedevice.OpCreate:      newNameChange((*fileSystem).createFile),
 	fusedevice.OpOpen:        {run: (*fileSystem).openFile},
-	fusedevice.OpRead:        {run: (*fileSystem).readFile},
+	fusedevice.OpRead:        {run: fenceRead((*fileSystem).readFile)},
 	fusedevice.OpWrite:       {run: (*fileSystem).writeFile, isMutation: true},
 	fusedevice.OpFallocate:   {run: (*fileSystem).allocateFile, isMutation: true},
 	fusedevice.OpFlush:       {run: (*fileSystem).flushFile},
@@ -89,7 +99,7 @@ var operations = [fusedevice.OpcodeCount]operation{
 	fusedevice.OpSetLock:     {run: (*fileSystem).setLock},
 	fusedevice.OpSetLockWait: {run: (*fileSystem).setLock},
 	fusedevice.OpOpenDir:     {run: (*fileSystem).openDirectory},
-	fusedevice.OpReadDir:     {run: (*fileSystem).readDirectory},
+	fusedevice.OpReadDir:     {run: fenceRead((*fileSystem).readDirectory)},
 	fusedevice.OpFsyncDir:    {run: (*fileSystem).syncDirectory},
 	fusedevice.OpReleaseDir:  {run: (*fileSystem).releaseDirectory},
 	fusedevice.OpGetXattr:    {run: (*fileSystem).getExtendedAttribute},

@@ -120,13 +120,13 @@ func TestLockHolderIsFencedAfterWorkerCrash(t *testing.T) {
 	m.runShell("touch held released data")
 	held, released, data := m.open("held", unix.O_RDONLY), m.open("released", unix.O_RDONLY), m.open("data", unix.O_WRONLY)
 	check(t, errors.Join(flock(held, unix.LOCK_EX), flock(released, unix.LOCK_EX), flock(released, unix.LOCK_UN)))
-	m.crashWorker()
+	m.crashWorkerWithLostWrite()
 	writeAt(t, data, 0, "late")
 	expectErrno(t, "write under a lost lock", data.Sync(), unix.ENOLCK)
-	m.expectOnlyDescendantsFenced()
-	expectRead(t, released, 0, 10, "")
+	m.expectOnlyOtherCgroupsUnfenced()
 	_ = held.Close()
 	waitUntil(t, "the close has removed the fence", func() bool { return os.WriteFile(m.getPath("data"), nil, 0) == nil })
+	expectRead(t, released, 0, 10, "")
 }
 
 // overloadedMetadata rejects the lookups of keys with the prefix in rejectedPrefix.

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -36,11 +35,8 @@ type handle struct {
 	record *descriptorRecord
 	// volume.mutex guards node, which is nil until the kernel knows the descriptor.
 	node *node
-	// These belong to AddLockCount.
-	lockCount int
-	lockGroup int64
-	// locker does not pass to the next executable in an upgrade.
-	locker filelock.Locker
+	// locks changes only in RecordLocks, under volume.mutex.
+	locks *filelock.Record
 
 	// loss is permanent once changes made through the descriptor have been dropped.
 	// foreignLoss is the latest loss in the file since the descriptor's last fsync.
@@ -104,11 +100,8 @@ func (v *volume) openPending(r *request, at address, current *cachedRecord, flag
 			return nil, entry{}, err
 		}
 	}
-	fence, fenceErr := v.locks.GetFence(r)
-	writerFences, writerErr := v.findWriterFences(r, fence, true)
-	if fenceErr != nil || writerErr != nil {
-		return nil, entry{}, cmp.Or(fenceErr, writerErr)
-	} else if fence.IsLost() {
+	fence := v.locks.GetFence(r)
+	if fence.IsLost() {
 		// The next holder would see the name or the truncation before its commit is refused.
 		return nil, entry{}, unix.ENOLCK
 	}
@@ -128,21 +121,21 @@ func (v *volume) openPending(r *request, at address, current *cachedRecord, flag
 			f.writeBuffer.dropPrivileges(&r.Caller, info.Mode)
 		}
 	}
-	f.writeBuffer.fence = fence
+	// An unlock may ask for a commit as soon as the file has its fence.
+	f.mutex.tryLock()
+	f.writeBuffer.fence = f.writeBuffer.fence.Add(fence, f)
 	f.writeBuffer.isImmediate = isImmediate
 	f.lastInfo = f.writeBuffer.getInfo(info)
 	if f.writeBuffer.isReplacement() {
-		f.mutex.tryLock()
 		f.scheduleWriteBack()
-		f.mutex.unlock()
 	}
 	v.mutex.Lock()
 	v.pendingFiles[at.key] = append(v.pendingFiles[at.key], f)
 	v.files[at.fileID] = append(v.files[at.fileID], f)
 	v.noteRewrites(at.fileID)
-	f.addWriterFences(writerFences)
 	h, opened := f.attachHandle(newHandle(r.Pid, flags)), v.newEntry(at, f.lastInfo)
 	v.mutex.Unlock()
+	f.mutex.unlock()
 	if !isImmediate {
 		return h, opened, nil
 	}

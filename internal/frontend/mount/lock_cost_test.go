@@ -9,12 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestWriteBesideUnrelatedLockDoesNotInspectEveryDescriptor(t *testing.T) {
-	const descriptorCount, writeCount = 500, 40
+	const descriptorCount, writeCount = 2000, 40
 	a, _, _ := startMounts(t)
 	a.write("lock", "")
 	check(t, unix.Flock(int(a.open("lock", unix.O_RDONLY).Fd()), unix.LOCK_EX))
@@ -27,7 +25,5 @@ func TestWriteBesideUnrelatedLockDoesNotInspectEveryDescriptor(t *testing.T) {
 others, log = [open("/dev/null") for _ in range(%d)], open("log", "ab", buffering=0)
 for _ in range(%d): log.write(b"line")'`, descriptorCount, writeCount))
 	callCount := countReadCalls() - initialCount
-	expectedfailure.Run(t, "Writes on a mount take 0.1 s or far more", func(t require.TestingT) {
-		require.Less(t, callCount, descriptorCount*writeCount/2)
-	})
+	require.Less(t, callCount, descriptorCount, "read calls of the mount")
 }

@@ -1,13 +1,10 @@
 package mount
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 // openInExitedThread is Python code that sets descriptor to an open of f by a thread that has exited.
@@ -30,21 +27,13 @@ for call in lambda: open("f").read(), lambda: os.mkdir("late"):
 print()'`)
 }
 
-func TestWorkerCrashFencesOnlyHolderWhoseOpenerThreadHasExited(t *testing.T) {
+func TestWorkerCrashFencesHolderWhoseOpenerThreadHasExited(t *testing.T) {
 	for _, function := range []string{"lockf", "flock"} {
 		m := startSiteMounts(t, 1, "-supervise")[0]
 		m.write("f", "old")
 		resume := m.startLockHolder("fcntl." + function + "(descriptor, fcntl.LOCK_SH)")
-		if function == "lockf" {
-			// The holder of a process lock is identified even beside a description whose opener is unknown.
-			m.startLockHolder("")
-		}
-		m.crashWorker()
-		opened := m.open("f", unix.O_RDWR)
-		check(t, unix.FcntlFlock(opened.Fd(), unix.F_SETLKW, &unix.Flock_t{Type: unix.F_WRLCK, Start: 100, Len: 1}))
-		expectRead(t, opened, 0, 3, "old")
-		writeAt(t, opened, 0, "new")
-		check(t, opened.Sync())
+		m.crashWorkerWithLostWrite()
+		m.runUnrelatedShell("printf new > unrelated")
 		require.Equal(t, "No locks available;No locks available;\n", resume())
 		m.expectAbsent("late")
 	}
@@ -69,7 +58,7 @@ func TestWorkerCrashFencesJobWhoseLauncherHasOtherLostDescriptor(t *testing.T) {
 	m := startSiteMounts(t, 1, "-supervise")[0]
 	m.write("f", "old")
 	resume := m.startDetachedJob("fcntl.lockf(descriptor, fcntl.LOCK_SH, 1, 100)")
-	m.crashWorker()
+	m.crashWorkerWithLostWrite()
 	require.Contains(t, resume(), ";No locks available;\n")
 	m.expectAbsent("late")
 }
@@ -87,9 +76,7 @@ func TestLostLockFailsReadOfJobWhoseLauncherHasOtherDescriptor(t *testing.T) {
 	a.write("f", "old")
 	resume := a.startDetachedJob("pass")
 	a.takeOverLock(b, "f")
-	readResult, commitResult, _ := strings.Cut(resume(), ";")
-	require.Equal(t, "No locks available;\n", commitResult)
-	expectedfailure.Run(t, "A detached job reads under a lost lock", func(t require.TestingT) { require.Equal(t, "No locks available", readResult) })
+	require.Equal(t, "No locks available;No locks available;\n", resume())
 }
 
 func TestWorkerCrashFencesNoProcessBesideTwoHolders(t *testing.T) {
@@ -100,8 +87,7 @@ func TestWorkerCrashFencesNoProcessBesideTwoHolders(t *testing.T) {
 	}
 	m.crashWorker()
 	m.open("f", unix.O_RDONLY)
-	err := unix.Mkdir(m.getPath("unrelated"), 0o755)
-	expectedfailure.Run(t, "A process that never held a lock gets ENOLCK", func(t require.TestingT) { require.NoError(t, err) })
+	check(t, unix.Mkdir(m.getPath("unrelated"), 0o755))
 }
 
 func TestUpgradeAfterWorkerCrashFencesOnlyHolder(t *testing.T) {
@@ -111,6 +97,5 @@ func TestUpgradeAfterWorkerCrashFencesOnlyHolder(t *testing.T) {
 	m.crashWorker()
 	m.expectContent("f", "old")
 	m.handOver()
-	_, err := readAt(m.open("f", unix.O_RDONLY), 0, 3)
-	expectedfailure.Run(t, "A process that never held a lock gets ENOLCK", func(t require.TestingT) { require.NoError(t, err) })
+	expectRead(t, m.open("f", unix.O_RDONLY), 0, 3, "old")
 }

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/timeouts"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 // takeOverLock pauses m until a descriptor of other holds the lock of name, and returns that descriptor.
@@ -93,14 +92,17 @@ func TestReadUnderExpiredLeaseSucceedsIfNobodyTookTheLock(t *testing.T) {
 
 func TestLostLockFailsReadOfOtherFile(t *testing.T) {
 	a, b, _ := startMounts(t)
-	a.runShell("touch lock; printf old > data")
+	a.runShell("touch lock; printf old > data; ln -s data link")
 	check(t, flock(a.open("lock", unix.O_RDWR), unix.LOCK_SH))
 	a.takeOverLock(b, "lock")
 	b.write("data", "new")
-	content, _ := os.ReadFile(a.getPath("data"))
-	expectedfailure.Run(t, "A reader under a lock file sees another holder's writes", func(t require.TestingT) {
-		require.NotEqual(t, "new", string(content))
-	})
+	expectErrno(t, "read", getError(os.ReadFile(a.getPath("data"))), unix.ENOLCK)
+	expectErrno(t, "listing", getError(os.ReadDir(a.getPath(""))), unix.ENOLCK)
+	expectErrno(t, "readlink", getError(os.Readlink(a.getPath("link"))), unix.ENOLCK)
+	expectErrno(t, "getxattr", getError(unix.Getxattr(a.getPath("data"), "user.name", nil)), unix.ENOLCK)
+	lost := must(ReadStatistics(a.directory)).LostLocks
+	require.Len(t, lost, 1)
+	require.EqualValues(t, os.Getpid(), lost[0].PID)
 }
 
 func TestNextHolderSeesNoChangeOfFormerHolder(t *testing.T) {

@@ -6,8 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestLocksExcludeAcrossCredentialPrefixes(t *testing.T) {
@@ -56,8 +54,25 @@ func TestLockOfMovedFile(t *testing.T) {
 	expectLocked(t, restricted.open("e/f", unix.O_RDWR), "the holder's next lock", true)
 
 	b.rename("e/f", "d/f")
-	err := lockBytes(restricted.open("d/f", unix.O_RDWR), unix.F_WRLCK, 0, 1)
-	expectedfailure.Run(t, "a lock does not follow a move for another prefix", func(t require.TestingT) {
-		require.ErrorIs(t, err, unix.EAGAIN)
-	})
+	other := restricted.open("d/f", unix.O_RDWR)
+	expectErrno(t, "lock after a move", lockBytes(other, unix.F_WRLCK, 0, 1), unix.EAGAIN)
+	check(t, os.Remove(b.getPath("d/f")))
+	expectErrno(t, "lock after an unlink", lockBytes(other, unix.F_WRLCK, 0, 1), unix.EAGAIN)
+	check(t, holder.Close())
+	check(t, lockBytes(other, unix.F_WRLCK, 0, 1))
+}
+
+func TestLockOfNarrowerCredentialFollowsRenamedDirectory(t *testing.T) {
+	m := startSiteMounts(t, 1)[0]
+	m.runShell("mkdir -p inner/d other; touch inner/d/f")
+	holder := startRestrictedMount(t, m.prefix+"inner/", false).open("d/f", unix.O_RDWR)
+	sibling := startRestrictedMount(t, m.prefix+"other/", false)
+	check(t, flock(holder, unix.LOCK_EX))
+	m.rename("inner/d", "other/d")
+	expectErrno(t, "lock of a wider credential", flock(m.open("other/d/f", unix.O_RDWR), unix.LOCK_EX|unix.LOCK_NB), unix.EAGAIN)
+	successor := sibling.open("d/f", unix.O_RDWR)
+	// This credential may not read the holder's session, so it cannot tell whether that is alive.
+	expectErrno(t, "lock of a disjoint credential", flock(successor, unix.LOCK_EX|unix.LOCK_NB), unix.ENOLCK)
+	check(t, holder.Close())
+	waitUntil(t, "the lock is free", func() bool { return flock(successor, unix.LOCK_EX|unix.LOCK_NB) == nil })
 }

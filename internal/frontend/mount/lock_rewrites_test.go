@@ -24,14 +24,6 @@ func (m *testMount) startPausingScript(script string) (resume func() (string, er
 	}
 }
 
-// expectOnlyDescendantsFenced requires that this process has lost a lock. Both writers have another process group.
-func (m *testMount) expectOnlyDescendantsFenced() {
-	output, _ := m.newShell("LC_ALL=C mkdir descendant").CombinedOutput()
-	require.Contains(m.t, string(output), "No locks available")
-	m.runShell(`(id=$BASHPID; while grep -qx "PPid:.$$" /proc/$id/status; do sleep 0.01; done; echo orphan > unrelated) &`)
-	m.expectContent("unrelated", "orphan\n")
-}
-
 func TestUnlockCommitsOpenRewrite(t *testing.T) {
 	a, b, _ := startMounts(t)
 	for index, testCase := range []struct {
@@ -112,13 +104,14 @@ func TestDescendantsAreFencedAfterWorkerCrash(t *testing.T) {
 	m := startSiteMounts(t, 1, "-supervise")[0]
 	for _, options := range []string{"", "--close"} {
 		resume := m.startPausingScript("flock " + options + " lock" + options + " timeout 60 sh -c 'echo ready; read line; mkdir late'")
-		m.crashWorker()
+		m.crashWorkerWithLostWrite()
 		m.handOver()
 		m.crashWorker()
 		message, err := resume()
 		require.Error(t, err, options)
 		require.Contains(t, message, "No locks available")
 	}
+	m.waitUntilUnfenced()
 	m.runShell("mkdir late")
 }
 
@@ -137,9 +130,9 @@ func TestOtherDescriptionOfLockedFileIsNoHolder(t *testing.T) {
 	// The orphan has inherited the description, but is no descendant of its opener.
 	resume := a.startPausingScript(`exec 9< lock 8<&0; flock -s 9
 		setsid --fork sh -c 'echo ready; read line <&8; mkdir late; echo done' | cat`)
-	a.crashWorker()
+	a.crashWorkerWithLostWrite()
 	a.handOver()
-	a.write("unrelated", "data")
+	a.runUnrelatedShell("printf data > unrelated")
 	require.Contains(t, must(resume()), "No locks available")
 }
 
@@ -151,7 +144,7 @@ func TestDetachedHolderIsFencedAfterItsOpenerReopensTheFile(t *testing.T) {
 	resume := m.startPausingScript(fmt.Sprintf(`cd %[1]s; mkfifo reopened done; cd -  >/dev/null; exec 9< lock 8<&0; flock 9
 		setsid --fork sh -c 'read line < %[1]s/reopened; echo ready; read line <&8; mkdir late; echo > %[1]s/done'
 		exec 9< lock; echo > %[1]s/reopened; read line < %[1]s/done`, signals))
-	m.crashWorker()
+	m.crashWorkerWithLostWrite()
 	m.handOver()
 	require.Contains(t, must(resume()), "No locks available")
 }
@@ -184,7 +177,7 @@ func TestDetachedHolderIsFencedIfItsOpenerInheritedOtherDescription(t *testing.T
 	resume := m.startPausingScript(fmt.Sprintf(`mkfifo %[1]s/closed %[1]s/done; exec 7< lock 8<&0; (exec 9< lock; flock 9
 		setsid --fork sh -c 'read line < %[1]s/closed; echo ready; read line <&8; mkdir late; echo > %[1]s/done' 7<&-
 		exec 9<&-; echo > %[1]s/closed; read line < %[1]s/done); true`, t.TempDir()))
-	m.crashWorker()
+	m.crashWorkerWithLostWrite()
 	m.handOver()
 	require.Contains(t, must(resume()), "No locks available")
 }
@@ -195,7 +188,7 @@ func TestDetachedHolderOfDaemonIsFenced(t *testing.T) {
 	resume := m.startPausingScript(fmt.Sprintf(`mkfifo %[1]s/closed %[1]s/done; exec 7< lock 8<&0; setsid --fork sh -c "exec 9< lock; flock 9
 		setsid --fork sh -c 'read line < %[1]s/closed; echo ready; read line <&8; mkdir late; echo > %[1]s/done' 7<&-
 		exec 9<&-; echo > %[1]s/closed; read line < %[1]s/done" | cat`, t.TempDir()))
-	m.crashWorker()
+	m.crashWorkerWithLostWrite()
 	m.handOver()
 	require.Contains(t, must(resume()), "No locks available")
 }

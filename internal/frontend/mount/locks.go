@@ -23,23 +23,15 @@ func (fs *fileSystem) newLockManager() *filelock.Manager {
 	return filelock.NewManager(&filelock.Volume{
 		Context: v.ctx, Client: v.client, Timeout: v.timeout,
 		AccessPrefix: v.accessPrefix, Commit: v.commit, RunInBackground: v.runInBackground,
-		WaitForReleases: fs.waitForReleases, ListOpenerThreads: v.listOpenerThreads,
+		WaitForReleases: fs.waitForReleases, ReportLostLock: v.reportLostLock,
 	})
 }
 
-// listOpenerThreads implements filelock.Volume.ListOpenerThreads.
-func (v *volume) listOpenerThreads(fileID uint64) (threadIDs []uint32) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	for _, f := range v.files[fileID] {
-		for _, h := range f.handles {
-			threadIDs = append(threadIDs, h.openerThreadID)
-		}
-	}
-	for _, d := range v.lostDescriptors[fileID] {
-		threadIDs = append(threadIDs, d.openerThreadID)
-	}
-	return threadIDs
+// reportLostLock implements filelock.Volume.ReportLostLock.
+func (v *volume) reportLostLock(locker filelock.Locker) {
+	v.segments.InvalidateAll()
+	v.logger.Warn("lost a file lock; until it is unlocked or closed, callers that may rely on it get ENOLCK",
+		"inode", locker.FileID, "pid", locker.ProcessID, "opener_pid", locker.OpenerProcessID)
 }
 
 // waitForReleases implements filelock.Volume.WaitForReleases.
@@ -102,7 +94,7 @@ func (fs *fileSystem) setLock(r *request) error {
 	switch {
 	case input.Lk.Typ == unix.F_UNLCK && h != nil:
 		// The lock is freed even if the writes under it have failed.
-		return cmp.Or(err, fs.volume.locks.Unlock(r, fileID))
+		return cmp.Or(err, fs.volume.locks.Unlock(r, fileID, h))
 	case err != nil:
 		return err
 	}
@@ -121,43 +113,6 @@ func (fs *fileSystem) getLock(r *request) error {
 	return fs.volume.locks.GetLock(r, fileID, h)
 }
 
-// findWriterFences returns the fences whose locks must not pass on before the commit of a change by r.
-// fence is the result of GetFence. A pending file needs more than the holder's process group,
-// because its commit would expose the partial rewrite of an unrelated process.
-func (v *volume) findWriterFences(r *request, fence *filelock.Fence, isPending bool) ([]*filelock.Fence, error) {
-	switch {
-	case fence == nil:
-		return nil, nil
-	case isPending:
-		return v.locks.AppendHolderFences(r, nil)
-	}
-	return v.locks.AppendHolderFences(r, []*filelock.Fence{fence})
-}
-
-// addWriterFences requires f.mutex, or volume.mutex while it publishes a new f.
-func (f *file) addWriterFences(fences []*filelock.Fence) {
-	for _, fence := range fences {
-		if !slices.Contains(f.writeBuffer.writerFences, fence) {
-			fence.AddWriter(f)
-			f.writeBuffer.writerFences = append(f.writeBuffer.writerFences, fence)
-		}
-	}
-}
-
-// applyFence precedes a change of f.writeBuffer by r, for which GetFence has returned fence. It requires f.mutex.
-func (f *file) applyFence(r *request, fence *filelock.Fence) error {
-	if fence == nil {
-		return nil
-	}
-	f.writeBuffer.fence = fence
-	if slices.Contains(f.writeBuffer.writerFences, fence) {
-		return nil
-	}
-	fences, err := f.volume.findWriterFences(r, fence, f.isPending)
-	f.addWriterFences(fences)
-	return err
-}
-
 // commitOutdatedTruncation precedes a read or stat. If the caller has taken a lock since it truncated
 // the file, an earlier holder may have written to it, which the uncommitted truncation would hide.
 // The commit then keeps those writes, or fails with ESTALE.
@@ -167,17 +122,16 @@ func (h *handle) commitOutdatedTruncation(r *request) error {
 		return nil
 	}
 	v := f.volume
-	fence, err := v.locks.GetFence(r)
-	if fence == nil {
-		return err
+	if !v.locks.HasGrantAfter(r, 0) {
+		return nil
 	}
-	f, err = f.lock(r)
+	f, err := f.lock(r)
 	if err != nil {
 		return err
 	}
 	defer f.mutex.unlock()
 	d := f.writeBuffer
-	if d == nil || !d.isReplacement() || f.isUnlinked() || !fence.HasGrantAfter(d.rewrite.GetTruncationTime()) || !isReadingForUpdate(r, d) {
+	if d == nil || !d.isReplacement() || f.isUnlinked() || !v.locks.HasGrantAfter(r, d.rewrite.GetTruncationTime()) || !isReadingForUpdate(r, d) {
 		return nil
 	}
 	var current *cachedRecord
@@ -204,6 +158,18 @@ func isReadingForUpdate(r *request, d *writeBuffer) bool { return namesDescripto
 // CommitWrites implements filelock.Writer. The descriptors that wrote report a failed commit.
 func (f *file) CommitWrites(w waiter, release filelock.Release) error {
 	if !f.isDirty.Load() {
+		return nil
+	}
+	f.volume.mutex.Lock()
+	isPrivate := f.isPrivate
+	f.volume.mutex.Unlock()
+	if isPrivate && release.Relation != filelock.HolderWriter {
+		return nil
+	} else if release.Relation == filelock.OtherWriter {
+		err := f.commitInBackground(w, func(d *writeBuffer) bool { return !d.isReplacement() })
+		if err != nil && f.isDirty.Load() && (isTransient(err) || w.GetContext().Err() != nil) {
+			return err
+		}
 		return nil
 	}
 	err := f.waitForConcurrentRewrite(w, release)
@@ -264,12 +230,6 @@ func (h *handle) GetOpenerThreadID() uint32 { return h.openerThreadID }
 
 // IsReadOnly implements filelock.Descriptor.
 func (h *handle) IsReadOnly() bool { return !canChangeFile(h.flags) }
-
-// TakesProcessLock implements filelock.Descriptor.
-func (*handle) TakesProcessLock(r *request) bool {
-	call, err := getCall(r)
-	return err == nil && call.TakesProcessLock()
-}
 
 // FindReadOnlyDescriptors implements filelock.Descriptor.
 func (h *handle) FindReadOnlyDescriptors(r *request, processID uint32) ([]callers.Descriptor, error) {

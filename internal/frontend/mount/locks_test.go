@@ -135,7 +135,7 @@ func TestPausedHolderLosesLockAndItsWritesAreRefused(t *testing.T) {
 	writeAt(t, paused, 0, "expired")
 	expectErrno(t, "late write", paused.Sync(), unix.ENOLCK)
 	expectErrno(t, "late write to another file", os.WriteFile(a.getPath("g"), []byte("x"), 0o644), unix.ENOLCK)
-	a.expectOnlyDescendantsFenced()
+	a.expectOnlyOtherCgroupsUnfenced()
 	b.expectContent("f", "current")
 	b.expectAbsent("g")
 	check(t, errors.Join(flock(paused, unix.LOCK_UN), flock(paused, unix.LOCK_EX)))

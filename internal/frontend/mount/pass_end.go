@@ -14,20 +14,15 @@ func (h *handle) getContinuedVersion(offset int64) *cachedRecord {
 
 // expirePassAfterLock makes the pass count as idle if the caller's process group has taken a
 // lock since the latest read. That lock may guard this file, whichever file it is on.
-func (h *handle) expirePassAfterLock(r *request) error {
-	fence, err := h.file.Load().volume.locks.GetFence(r)
-	if err != nil {
-		return err
-	}
+func (h *handle) expirePassAfterLock(r *request) {
 	h.passMutex.Lock()
 	lastReadAt := h.pass.lastReadAt
 	h.passMutex.Unlock()
-	if fence.HasGrantAfter(lastReadAt) && !h.isStreamingBesideThreads(r) {
+	if h.file.Load().volume.locks.HasGrantAfter(r, lastReadAt) && !h.isStreamingBesideThreads(r) {
 		h.passMutex.Lock()
 		defer h.passMutex.Unlock()
 		h.pass.lastReadAt = 0
 	}
-	return nil
 }
 
 // isStreamingBesideThreads reports whether r reads a read-only descriptor at its position in a process with

@@ -360,9 +360,7 @@ func (h *handle) read(r *request, input *fuse.ReadIn) error {
 	}
 	source, err := h.readInCall(r, offset, length, func(current *cachedRecord) (*cachedRecord, error) {
 		if version := h.getContinuedVersion(offset); version != nil && version.isReplacedBy(current) {
-			if err := h.expirePassAfterLock(r); err != nil {
-				return nil, err
-			}
+			h.expirePassAfterLock(r)
 		}
 		h.passMutex.Lock()
 		defer h.passMutex.Unlock()
@@ -485,9 +483,7 @@ func (h *handle) readFromBuffer(r *request, f *file, requested byteRange, choose
 		source.writeBuffer = f.writeBuffer
 	} else if !f.isPending {
 		if f.writeBuffer.isReplacement() && h.getContinuedVersion(offset) != nil {
-			if err := h.expirePassAfterLock(r); err != nil {
-				return false, err
-			}
+			h.expirePassAfterLock(r)
 		}
 		h.passMutex.Lock()
 		// A descriptor that has not written is not torn by a local ftruncate to zero.

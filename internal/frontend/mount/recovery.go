@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"sync/atomic"
@@ -25,13 +26,11 @@ type descriptorRecord struct {
 	// handleID is zero while the record is free or being filled.
 	handleID atomic.Uint64
 	// isDirty says that a crash would lose changes that the caller has not been
-	// told about, and isMoving that the address is being written.
+	// told about, and isMoving that the address or locks is being written.
 	isDirty, isMoving atomic.Bool
 	// mayHaveApplied is handle.hasUnacknowledgedCommit, and is also set during a commit.
 	mayHaveApplied atomic.Bool
-	// lockGroup is 1 + the process group that holds locks through the descriptor, or zero.
-	lockGroup      atomic.Int64
-	locker         filelock.Locker
+	locks          filelock.Record
 	nodeID, fileID uint64
 	// content, reportedContent, reportedSize and outdatedSize are those of the readPass.
 	content, reportedContent contentID
@@ -80,8 +79,7 @@ func (v *volume) recordHandle(h *handle, handleID uint64, n *node) {
 	h.record = v.records.allocate()
 	if h.record != nil {
 		h.record.nodeID, h.record.flags, h.record.openerThreadID = n.id, h.flags, h.openerThreadID
-		h.record.locker = h.locker
-		h.record.lockGroup.Store(h.lockGroup)
+		h.record.locks = *cmp.Or(h.locks, new(filelock.Record))
 		h.recordPass()
 		f := h.file.Load()
 		h.record.mayHaveApplied.Store(h.hasUnacknowledgedCommit.Load())
@@ -135,29 +133,20 @@ func (f *file) recordHandles() {
 	}
 }
 
-// AddLockCount implements filelock.Descriptor.
-func (h *handle) AddLockCount(delta, groupID int, locker filelock.Locker) {
-	if delta < 0 {
-		locker = h.locker
-	} else if h.lockCount > 0 && locker != h.locker {
-		locker.HasOnlyProcessLocks = false
-	}
-	h.lockCount += delta
-	lockGroup := int64(groupID) + 1
-	if h.lockCount == 0 {
-		lockGroup = 0
-	}
-	if lockGroup == h.lockGroup && locker == h.locker {
+// RecordLocks implements filelock.Descriptor.
+func (h *handle) RecordLocks(locks *filelock.Record) {
+	if h.locks != nil && *h.locks == *locks {
 		return
 	}
-	h.lockGroup, h.locker = lockGroup, locker
 	// The descriptor's locks may be freed after its record.
 	v := h.file.Load().volume
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if h.record != nil {
-		h.record.locker = locker
-		h.record.lockGroup.Store(lockGroup)
+	h.locks = locks
+	if record := h.record; record != nil {
+		record.isMoving.Store(true)
+		record.locks = *locks
+		record.isMoving.Store(false)
 	}
 }
 
@@ -176,18 +165,25 @@ func (fs *fileSystem) restoreDescriptors(memory *os.File) error {
 	records := &fs.volume.records
 	records.used = unsafe.Slice((*descriptorRecord)(unsafe.Pointer(&mapping[0])), maxDescriptorRecords)[:0]
 	// A record that has ever been used has a node.
+	hasLostChanges := false
 	for count := 0; count < cap(records.used) && records.used[:count+1][count].nodeID != 0; count++ {
 		records.used = records.used[:count+1]
-		if record := &records.used[count]; record.handleID.Load() != 0 {
-			fs.restoreDescriptor(record)
+		record := &records.used[count]
+		hasLostChanges = hasLostChanges || record.handleID.Load() != 0 && record.isDirty.Load()
+	}
+	for index := range records.used {
+		if record := &records.used[index]; record.handleID.Load() != 0 {
+			fs.restoreDescriptor(record, hasLostChanges)
 		} else {
 			records.release(record)
 		}
 	}
+	fs.volume.locks.StartRecovery()
 	return nil
 }
 
-func (fs *fileSystem) restoreDescriptor(record *descriptorRecord) {
+// restoreDescriptor loses the descriptor's locks if hasLostChanges, because those may have been made under any of them.
+func (fs *fileSystem) restoreDescriptor(record *descriptorRecord, hasLostChanges bool) {
 	v := fs.volume
 	ancestors := newAncestry(record.ancestors[:record.ancestorCount], nil)
 	at := address{string(record.key[:record.keyLength]), record.fileID, ancestors}
@@ -198,8 +194,12 @@ func (fs *fileSystem) restoreDescriptor(record *descriptorRecord) {
 	n.size = unknownSize
 	open := &openFile{id: record.handleID.Load(), node: n, flags: record.flags}
 	fs.nodes.files[open.id], n.openFiles = open, append(n.openFiles, open)
-	if lockGroup := record.lockGroup.Load(); lockGroup != 0 || record.isDirty.Load() || record.isMoving.Load() {
-		lost := v.newLostDescriptor(record, lockGroup, record.fileID, record.openerThreadID)
+	hasLocks := record.locks.RangeCount > 0
+	// The crash may have interrupted a synchronous write, which its caller must not repeat as if it had failed.
+	hasLostChanges = hasLostChanges || record.mayHaveApplied.Load()
+	hasLostLocks := hasLocks && (hasLostChanges || isUnlinkedKey(at.key) || !v.locks.CanRestore(&record.locks))
+	if hasLostLocks || record.isDirty.Load() || record.isMoving.Load() {
+		lost := v.newLostDescriptor(record, &record.locks, record.fileID, record.openerThreadID)
 		lost.mayHaveApplied, open.descriptor = record.mayHaveApplied.Load(), lost
 		return
 	}
@@ -216,13 +216,17 @@ func (fs *fileSystem) restoreDescriptor(record *descriptorRecord) {
 		h.pass.cursor = cursor{version: version, end: unknownPassEnd, isActive: true, outdatedSize: record.outdatedSize}
 	}
 	h.record, h.node, open.descriptor = record, n, h
+	if hasLocks {
+		h.lockedFileID.Store(record.locks.Locker.FileID)
+		v.locks.RestoreLocks(record.locks, h, object.GetParent(at.key))
+	}
 }
 
 // lostDescriptor had unacknowledged changes or locks when its worker crashed.
 type lostDescriptor struct {
 	volume         *volume
 	record         *descriptorRecord
-	lockGroup      int64
+	locks          filelock.Record
 	fileID         uint64
 	openerThreadID uint32
 	removeFence    func()
@@ -231,20 +235,15 @@ type lostDescriptor struct {
 }
 
 // newLostDescriptor takes the fields of a descriptorRecord. It runs before the worker serves.
-func (v *volume) newLostDescriptor(record *descriptorRecord, lockGroup int64, fileID uint64, openerThreadID uint32) *lostDescriptor {
-	d := &lostDescriptor{
-		volume: v, record: record, lockGroup: lockGroup, fileID: fileID, openerThreadID: openerThreadID, removeFence: func() {},
+func (v *volume) newLostDescriptor(record *descriptorRecord, locks *filelock.Record, fileID uint64, openerThreadID uint32) *lostDescriptor {
+	d := &lostDescriptor{volume: v, record: record, fileID: fileID, openerThreadID: openerThreadID, removeFence: func() {}}
+	if locks.RangeCount > 0 {
+		d.locks = filelock.Record{Locker: locks.Locker, RangeCount: 1}
+		d.removeFence = v.locks.AddLostLock(locks.Locker)
 	}
-	if v.lostDescriptors == nil {
-		v.lostDescriptors = make(map[uint64][]*lostDescriptor)
-	}
-	v.lostDescriptors[fileID] = append(v.lostDescriptors[fileID], d)
-	if lockGroup != 0 {
-		var locker filelock.Locker
-		if record != nil {
-			locker = record.locker
-		}
-		d.removeFence = v.locks.AddLostFence(int(lockGroup-1), fileID, openerThreadID, locker)
+	if record != nil {
+		// The next worker must not take the locks back.
+		record.locks = d.locks
 	}
 	return d
 }
@@ -262,10 +261,9 @@ func (fs *fileSystem) recordState() {
 			d.record = v.records.allocate()
 			if d.record != nil {
 				d.record.nodeID, d.record.flags, d.record.fileID = open.node.id, open.flags, d.fileID
-				d.record.openerThreadID, d.record.locker = d.openerThreadID, filelock.Locker{}
+				d.record.openerThreadID, d.record.locks = d.openerThreadID, d.locks
 				d.record.isDirty.Store(true)
 				d.record.mayHaveApplied.Store(d.mayHaveApplied)
-				d.record.lockGroup.Store(d.lockGroup)
 				d.record.handleID.Store(id)
 			}
 		}
@@ -296,5 +294,4 @@ func (d *lostDescriptor) release() {
 	d.volume.mutex.Lock()
 	defer d.volume.mutex.Unlock()
 	d.volume.records.release(d.record)
-	removeFromIndex(d.volume.lostDescriptors, d.fileID, d)
 }

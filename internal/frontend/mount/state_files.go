@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 
 	"tierstore.example/tierstore/internal/base/codec"
@@ -95,16 +96,29 @@ func (s *stateCoder) codeLostDescriptor(c *codec.Coder, pointer **lostDescriptor
 	var lockGroup int64
 	var fileID uint64
 	var openerThreadID uint32
-	if !c.IsDecoding() {
-		lockGroup, fileID, openerThreadID = (*pointer).lockGroup, (*pointer).fileID, (*pointer).openerThreadID
+	if d := *pointer; !c.IsDecoding() {
+		lockGroup, fileID, openerThreadID = getEncodedLockGroup(&d.locks), d.fileID, d.openerThreadID
 	}
 	codec.Int(c, &lockGroup)
 	codec.Fixed64(c, &fileID)
 	codec.Uint(c, &openerThreadID)
 	if c.IsDecoding() {
-		*pointer = s.fs.volume.newLostDescriptor(nil, lockGroup, fileID, openerThreadID)
+		var locks filelock.Record
+		if lockGroup != 0 {
+			locks.RangeCount, locks.Locker = 1, s.fs.volume.locks.NewLocker(fileID, openerThreadID, openerThreadID)
+			locks.Locker.GroupID = int(lockGroup - 1)
+		}
+		*pointer = s.fs.volume.newLostDescriptor(nil, &locks, fileID, openerThreadID)
 	}
 	codec.Bool(c, &(*pointer).mayHaveApplied)
+}
+
+// getEncodedLockGroup returns 1 + the process group that holds locks, or zero.
+func getEncodedLockGroup(locks *filelock.Record) int64 {
+	if locks.RangeCount == 0 {
+		return 0
+	}
+	return int64(locks.Locker.GroupID) + 1
 }
 
 func (s *stateCoder) codeHandle(c *codec.Coder, pointer **handle) {
@@ -113,8 +127,10 @@ func (s *stateCoder) codeHandle(c *codec.Coder, pointer **handle) {
 		codec.Atomic(c, codec.Bool, &h.isClosed, &h.isBypassing, &h.isSwitched, &h.hasBufferedChanges,
 			&h.hasUnacknowledgedCommit)
 		codec.Atomic(c, codec.Uint[uint64], &h.lockedFileID, &h.lastLockOwner)
-		codec.Int(c, &h.lockCount)
-		codec.Int(c, &h.lockGroup)
+		// The lock manager derives these again.
+		locks := cmp.Or(h.locks, new(filelock.Record))
+		codec.Int(c, new(locks.RangeCount))
+		codec.Int(c, new(getEncodedLockGroup(locks)))
 		codec.Atomic(c, s.codeLoss, &h.loss, &h.foreignLoss)
 		codec.Atomic(c, s.codeFile, &h.file)
 		codec.Reference(s.Graph, &h.partial, s.codePartialAppend)
@@ -206,14 +222,8 @@ func (f *file) finishDecoding(v *volume, wasPending bool) {
 		close(f.sealed)
 	}
 	if f.writeBuffer != nil {
-		for _, fence := range f.writeBuffer.writerFences {
-			fence.AddWriter(f)
-		}
+		f.writeBuffer.fence.SetWriter(f)
 	}
-}
-
-func (s *stateCoder) codeFence(_ *codec.Coder, pointer **filelock.Fence) {
-	filelock.CodeFence(s.Graph, pointer)
 }
 
 func (s *stateCoder) codeWriteBuffer(c *codec.Coder, pointer **writeBuffer) {
@@ -238,8 +248,7 @@ func (s *stateCoder) codeWriteBuffer(c *codec.Coder, pointer **writeBuffer) {
 		codec.Bytes(c, &d.appended)
 		d.attributes.Code(c)
 		codec.Uint(c, &d.mask)
-		s.codeFence(c, &d.fence)
-		codec.Slice(c, &d.writerFences, s.codeFence)
+		s.fs.volume.locks.CodeFence(s.Graph, &d.fence)
 		codec.Slice(c, &d.writers, func(_ *codec.Coder, w *writer) {
 			s.codeHandle(c, &w.handle)
 			codec.Uint(c, &w.lockOwner)

@@ -25,8 +25,26 @@ type Statistics struct {
 	// Handovers counts since the mount's start or latest crash.
 	Handovers            uint64  `json:"handovers"`
 	HandoverPauseSeconds float64 `json:"handover_pause_seconds"`
+	// LostLocks lists some of the locks that fence the mount until they are unlocked or closed.
+	LostLocks []LostLock `json:"lost_locks,omitempty"`
 	// Failures counts requests by the name of each of countedErrnos.
 	Failures map[string]uint64 `json:"failures"`
+}
+
+// LostLock names a locked file, and the processes that took the lock and opened its descriptor. An unknown ID is zero.
+type LostLock struct {
+	Inode     uint64 `json:"inode"`
+	PID       uint32 `json:"pid"`
+	OpenerPID uint32 `json:"opener_pid"`
+}
+
+func (fs *fileSystem) listLostLocks() (locks []LostLock) {
+	const maxListedCount = 8
+	lockers := fs.volume.locks.ListLostLocks()
+	for _, locker := range lockers[:min(len(lockers), maxListedCount)] {
+		locks = append(locks, LostLock{locker.FileID, locker.ProcessID, locker.OpenerProcessID})
+	}
+	return locks
 }
 
 func (fs *fileSystem) collectStatistics() Statistics {
@@ -34,13 +52,14 @@ func (fs *fileSystem) collectStatistics() Statistics {
 	for index, errno := range countedErrnos {
 		failures[unix.ErrnoName(errno)] = fs.failureCounts[index].Load()
 	}
+	lostLocks := fs.listLostLocks()
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	return Statistics{
 		PID: unix.Getpid(), Requests: fs.server.GetRequestCount(),
 		Reads: v.readCount.Load(), Commits: v.commitCount.Load(), OpenFiles: len(v.files) + len(v.pendingFiles),
 		DirtyBytes: v.dirtyMemory.Load(), ReadBytes: v.readMemory.size.Load() + v.viewContentMemory.Load(),
-		Version: fs.version, ControlSocket: fs.controlSocket, Failures: failures,
+		Version: fs.version, ControlSocket: fs.controlSocket, Failures: failures, LostLocks: lostLocks,
 		Handovers: fs.handover.count, HandoverPauseSeconds: fs.handover.lastPause.Seconds(),
 	}
 }

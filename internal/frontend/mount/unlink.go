@@ -56,7 +56,7 @@ func (v *volume) remove(r *request, target *entry) error {
 	}
 	uncommitted := v.findUncommittedFiles(at)
 	if target.Version == 0 {
-		if err := v.locks.CheckFence(r); err != nil {
+		if err := v.locks.CheckCaller(r); err != nil {
 			return err
 		}
 		if !v.unlinkPendingFiles(uncommitted) {

@@ -7,7 +7,6 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
-	"tierstore.example/tierstore/internal/frontend/mount/filelock"
 )
 
 // commit requires t.mutex. A repeated call returns the first outcome.
@@ -16,10 +15,6 @@ func (t *transactionTree) commit(r *request) error {
 		return t.outcome
 	}
 	transaction, err := t.buildTransaction(r)
-	var fence *filelock.Fence
-	if err == nil {
-		fence, err = t.volume.locks.GetFence(r)
-	}
 	targets := getCommitTargets(transaction.Mutations)
 	if err == nil {
 		err = t.volume.cancelUndecidedCommits(r, targets...)
@@ -29,7 +24,13 @@ func (t *transactionTree) commit(r *request) error {
 	}
 	if err == nil {
 		var result clientcore.CommitResult
-		result, err = t.volume.locks.CommitFenced(r, fence, transaction, func(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
+		locks, isSubmitted := t.volume.locks, false
+		result, err = locks.CommitFenced(r, locks.GetFence(r), transaction, func(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
+			if isSubmitted {
+				// The client's transaction has ended with the condition on a session that has been replaced.
+				return clientcore.CommitResult{}, clientcore.ErrConflict
+			}
+			isSubmitted = true
 			t.tx.Require(transaction.Conditions...)
 			t.tx.Require(t.volume.requireRoot(transaction.Mutations)...)
 			t.tx.Apply(transaction.Mutations...)

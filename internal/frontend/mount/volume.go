@@ -65,8 +65,6 @@ type volume struct {
 	// files holds the open files by FileID. Each pending file is separate, and so are the
 	// copies of a file that an earlier release restored from a backup.
 	files map[uint64][]*file
-	// lostDescriptors is indexed by file ID, and is nil until it has an entry.
-	lostDescriptors map[uint64][]*lostDescriptor
 	// holds has this mount's holds on removed files, by FileID.
 	holds map[uint64]*openFileReference
 	// pendingFiles holds, by key and in order of opening, the files that were
@@ -257,11 +255,7 @@ func requireFreeName(at address) []clientcore.Condition {
 
 // commitForCaller commits a change of the namespace under the caller's locks.
 func (v *volume) commitForCaller(r *request, transaction clientcore.Transaction) (clientcore.CommitResult, error) {
-	fence, err := v.locks.GetFence(r)
-	if err != nil {
-		return clientcore.CommitResult{}, err
-	}
-	return v.commitFenced(r, transaction, fence)
+	return v.commitFenced(r, transaction, v.locks.GetFence(r))
 }
 
 func (v *volume) commitFenced(w waiter, transaction clientcore.Transaction, fence *filelock.Fence) (clientcore.CommitResult, error) {

@@ -259,10 +259,7 @@ func (f *file) prepareWriteBuffer(r *request, isPositional bool) error {
 			return f.failWriteBuffer(err)
 		}
 	}
-	fence, err := f.volume.locks.GetFence(r)
-	if err != nil {
-		return err
-	}
+	fence := f.volume.locks.GetFence(r)
 	if f.writeBuffer != nil && (f.mustCommitWriteBuffer(isPositional) || !fence.IsCompatibleWith(f.writeBuffer.fence)) {
 		err := f.commitOrKeepInPlace(r)
 		if err != nil {
@@ -282,7 +279,8 @@ func (f *file) prepareWriteBuffer(r *request, isPositional bool) error {
 	if f.writeBackTimer == nil {
 		f.scheduleWriteBack()
 	}
-	return cmp.Or(f.applyFence(r, fence), f.volume.checkDirtyMemory(f.volume.limits.dirty))
+	f.writeBuffer.fence = f.writeBuffer.fence.Add(fence, f)
+	return f.volume.checkDirtyMemory(f.volume.limits.dirty)
 }
 
 // scheduleWriteBack requires f.mutex.

@@ -77,8 +77,6 @@ type writeBuffer struct {
 	memorySize int64
 	// fence is the lock session that the commit depends on, if any.
 	fence *filelock.Fence
-	// writerFences commit the write buffer when one of their locks is freed.
-	writerFences []*filelock.Fence
 	// writers have been told that their changes were accepted.
 	writers []writer
 }

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -48,7 +49,8 @@ func (fs *fileSystem) readExtendedAttributes(r *request) (entry, error) {
 			return entry{}, err
 		}
 	}
-	return subject.stat(r)
+	found, err := subject.stat(r)
+	return found, cmp.Or(err, fs.volume.locks.CheckCaller(r))
 }
 
 func (fs *fileSystem) getExtendedAttribute(r *request) error {

@@ -95,6 +95,17 @@ func (p *Publisher) Invalidate(key string) {
 	}
 }
 
+// InvalidateAll drops every entry.
+func (p *Publisher) InvalidateAll() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, s := range p.segments {
+		for _, e := range s.slots {
+			p.dropEntry(e)
+		}
+	}
+}
+
 // ExtendLease raises the deadline of the entries under lease.
 func (p *Publisher) ExtendLease(lease cachelease.Lease) {
 	if p.segmentCount.Load() == 0 {

@@ -8,3 +8,9 @@ const (
 	LockInquirySuffix = "-inquiry"
 	LockAnswerSuffix  = "-answer"
 )
+
+// The key of the lock table that all credentials share for one file is FileLockPrefix and the hexadecimal FileID.
+const (
+	FileLockArea   = "file-locks"
+	FileLockPrefix = ReservedPrefix + FileLockArea + "/"
+)

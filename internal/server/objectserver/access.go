@@ -60,7 +60,7 @@ func checkRead(request *transport.Request, read *clientwire.Read) error {
 	if read.Length == 0 && !read.NeedsLayout && isAbovePrefix(read.Key, request.Credential.Prefix) {
 		return nil
 	}
-	if parseWiderSessionKey(read.Key, request.Credential.Prefix) != "" {
+	if parseWiderSessionKey(read.Key, request.Credential.Prefix) != "" || isFileLockKey(read.Key) {
 		return object.ValidateKey(read.Key)
 	}
 	return checkKey(request, read.Key)
@@ -95,6 +95,9 @@ func checkCommit(request *transport.Request, commit *clientwire.CommitRequest, n
 		if condition.Kind == object.IfPrefixUnchanged && condition.Number != 0 {
 			return fmt.Errorf("condition %d: number %d is reserved for nodes: %w", index, condition.Number, object.ErrInvalid)
 		}
+		if condition.Kind == object.IfVersion && isFileLockKey(condition.Key) {
+			continue
+		}
 		if err := checkReadable(request, condition.Key); err != nil {
 			return err
 		}
@@ -107,7 +110,7 @@ func checkCommit(request *transport.Request, commit *clientwire.CommitRequest, n
 		if err := checkWritable(request); err != nil {
 			return err
 		}
-		if err := checkReadable(request, mutation.Key); err != nil {
+		if err := checkReadable(request, mutation.Key); err != nil && !isFileLockChange(mutation) {
 			return err
 		}
 		for _, segment := range mutation.Value {

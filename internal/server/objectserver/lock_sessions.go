@@ -11,7 +11,24 @@ import (
 )
 
 // A mount with a wider credential may lock a file inside the caller's prefix. The caller then needs that
-// mount's lock session, whose random ID it has from the file's lock table. See journal/bug-29-locks-that-do-not-exclude.md.
+// mount's lock session, whose random ID it has from the file's lock table.
+
+// isFileLockKey reports whether key is that of the lock table that all credentials share for one file. A caller can name
+// it only if it has the file's random FileID, and cannot list these keys.
+func isFileLockKey(key string) bool {
+	name, hasPrefix := strings.CutPrefix(key, clientwire.FileLockPrefix)
+	if !hasPrefix {
+		return false
+	}
+	_, err := strconv.ParseUint(name, 16, 64)
+	return err == nil
+}
+
+// isFileLockChange reports whether mutation only replaces or deletes such a table.
+func isFileLockChange(mutation *clientwire.Mutation) bool {
+	return isFileLockKey(mutation.Key) && (mutation.Kind == object.Put || mutation.Kind == object.Delete) &&
+		mutation.FileID == 0 && len(mutation.Attributes.Extended) == 0
+}
 
 // parseWiderSessionKey returns the session that key belongs to, or "" unless that is of a prefix above callerPrefix.
 func parseWiderSessionKey(key, callerPrefix string) (sessionKey string) {

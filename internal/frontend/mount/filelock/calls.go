@@ -2,7 +2,6 @@ package filelock
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -26,6 +25,7 @@ func (m *Manager) withLockedFile(w waiter, fileID uint64, use func(*lockedFile) 
 		return err
 	}
 	defer m.releaseFile(f)
+	m.followSession(f)
 	err = m.applyCloses(w, f)
 	if err != nil {
 		return err
@@ -34,10 +34,12 @@ func (m *Manager) withLockedFile(w waiter, fileID uint64, use func(*lockedFile) 
 }
 
 // Unlock serves a SETLK or SETLKW request of type F_UNLCK.
-func (m *Manager) Unlock(r *request, fileID uint64) error {
-	if m.findFile(fileID) == nil {
+func (m *Manager) Unlock(r *request, fileID uint64, descriptor Descriptor) error {
+	f := m.findFile(fileID)
+	if f == nil {
 		return nil
 	}
+	m.noteReleaser(r, f, descriptor)
 	return m.withLockedFile(r, fileID, func(f *lockedFile) error {
 		return m.reduceLocks(r, f, unlockRange(f.locks, getLockRange(fusedevice.GetInput[fuse.LkIn](r))))
 	})
@@ -47,8 +49,7 @@ func (m *Manager) Unlock(r *request, fileID uint64) error {
 func (m *Manager) Lock(r *request, fileID uint64, descriptor Descriptor) (err error) {
 	input := fusedevice.GetInput[fuse.LkIn](r)
 	requested := getLockRange(input)
-	requested.holder = &lockHolder{descriptor: descriptor, processID: input.Lk.Pid, groupID: getProcessGroup(r.Pid)}
-	requested.holder.isInheritable = requested.isFlock || !descriptor.TakesProcessLock(r)
+	requested.holder = &lockHolder{descriptor: descriptor, Locker: m.NewLocker(fileID, r.Pid, descriptor.GetOpenerThreadID())}
 	isBlocking := r.Opcode == fusedevice.OpSetLockWait
 	// The kernel may not report the close of a read-only descriptor before it returns.
 	requested.isClosing = !requested.isFlock && descriptor.IsReadOnly()
@@ -102,44 +103,6 @@ func waitForObstacle(r *request, blocking *obstacle, isBlocking bool) error {
 	return clock.SleepUnlessWoken(r.GetContext(), delay, blocking.changed)
 }
 
-// maxReaderSearchCount bounds the searches for the holder that one read makes.
-const maxReaderSearchCount = 8
-
-// CheckRead follows a read of a file. It returns ENOLCK if the thread's lock on that
-// file has been lost, since others may have written meanwhile.
-func (m *Manager) CheckRead(r *request, fileID uint64) error {
-	if !m.hasExpiredLock(fileID) {
-		return nil
-	}
-	fence, err := m.findFence(r, true)
-	// A descriptor that closes during a search can make an unrelated reader count as the holder.
-	for count := 1; count < maxReaderSearchCount && fence.IsLost(); count++ {
-		fence, err = m.findFence(r, true)
-	}
-	if fence != nil && !fence.session.isLost.Load() {
-		_, err = m.getSession(r)
-	}
-	if fence.IsLost() {
-		return unix.ENOLCK
-	}
-	return err
-}
-
-func (m *Manager) hasExpiredLock(fileID uint64) bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, origin := range m.lostFences {
-		if origin.fileID == fileID {
-			return true
-		}
-	}
-	f := m.files[fileID]
-	return f != nil && slices.ContainsFunc(f.locks, func(held lockRange) bool { return !held.holder.fence.session.isValid() })
-}
-
-// HasLocks reports whether any file has locks or lock calls.
-func (m *Manager) HasLocks() bool { return m.fileCount.Load() > 0 }
-
 // GetLock serves a GETLK request.
 func (m *Manager) GetLock(r *request, fileID uint64, descriptor Descriptor) (err error) {
 	requested := getLockRange(fusedevice.GetInput[fuse.LkIn](r))
@@ -154,6 +117,7 @@ func (m *Manager) GetLock(r *request, fileID uint64, descriptor Descriptor) (err
 				if _, err := m.getSession(r); err != nil {
 					return err
 				}
+				m.followSession(f)
 				requested.sessionID = f.session.id
 			}
 			blocking, _, err = m.findObstacle(r, f, call, &requested)
@@ -185,7 +149,7 @@ func describeObstacle(blocking *obstacle) fuse.FileLock {
 		result.Typ = unix.F_WRLCK
 	}
 	if blocking.lock.holder != nil {
-		result.Pid = blocking.lock.holder.processID
+		result.Pid = blocking.lock.holder.ProcessID
 	}
 	return result
 }

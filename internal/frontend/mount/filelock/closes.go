@@ -131,7 +131,7 @@ func (f *lockedFile) findDescriptorsToWatch(r *request, requested *lockRange) ([
 		requested.isClosing = f.locks[index].isClosing
 		return nil, nil
 	}
-	descriptors, err := requested.holder.descriptor.FindReadOnlyDescriptors(r, requested.holder.processID)
+	descriptors, err := requested.holder.descriptor.FindReadOnlyDescriptors(r, requested.holder.ProcessID)
 	if err != nil {
 		return nil, unix.ENOLCK
 	}
@@ -170,6 +170,7 @@ func (m *Manager) ReleaseOwner(r *request, fileID uint64, descriptor Descriptor,
 	if f == nil {
 		return
 	}
+	m.noteReleaser(r, f, descriptor)
 	f.closes.addEvent(closeEvent{descriptor: descriptor, owner: owner})
 	err := m.finishCloses(r, f)
 	if err != nil {

@@ -2,194 +2,165 @@ package filelock
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
 )
 
-// Fence makes a commit depend on the session under which its process group holds
-// locks. A nil fence commits unconditionally.
+// Fence makes the commit of changes depend on the session under which the mount held locks when they were made,
+// whoever made them. A nil fence commits unconditionally.
 type Fence struct {
+	manager *Manager
+
+	mutex sync.Mutex
+	// session is nil once all of its locks have been freed and it has ended.
 	session *session
-	// lockCount is the number of the group's locks. Manager.mutex guards changes.
-	lockCount atomic.Int32
-	// isBroken says that the session was lost while lockCount was positive.
-	isBroken atomic.Bool
-	// grantedAt is the clock time of the latest grant of a lock.
-	grantedAt atomic.Int64
-	// writers has a key for each Writer with uncommitted writes of the group.
-	writers sync.Map
+	isLost  bool
+	// changes has the latest change of each process, by its ID.
+	changes map[uint32]change
+	// writer is nil unless the changes are buffered.
+	writer Writer
+	// encodedGroups belongs to the handover.
+	encodedGroups []*encodedGroup
 }
 
-// HasGrantAfter reports whether the group has taken a lock after the clock time since. f may be nil.
-func (f *Fence) HasGrantAfter(since time.Duration) bool {
-	return f != nil && f.grantedAt.Load() > int64(since)
+type change struct {
+	process *process
+	// madeAt is a clock time.
+	madeAt time.Duration
 }
 
-// AddWriter makes the release of any of the group's locks commit the writes of writer.
-func (f *Fence) AddWriter(writer Writer) { f.writers.Store(writer, nil) }
-
-// RemoveWriter undoes AddWriter.
-func (f *Fence) RemoveWriter(writer Writer) { f.writers.Delete(writer) }
-
-// commitWrites omits the writers that are added during the call.
-func (f *Fence) commitWrites(w waiter, release Release) error {
-	var writers []Writer
-	for writer := range f.writers.Range {
-		writers = append(writers, writer.(Writer))
+// GetFence returns the fence of a change that r is about to make, or nil if the mount has no locks.
+func (m *Manager) GetFence(r *request) *Fence {
+	// In this order a lock that is being lost is seen by isFenced or by followSession.
+	var s *session
+	if m.hasLiveLocks.Load() {
+		s = m.session.Load()
+	} else if !m.hasLostLocks.Load() {
+		return nil
 	}
-	for _, writer := range writers {
-		if err := writer.CommitWrites(w, release); err != nil {
-			return err
+	caller := m.processes.getProcess(r.Pid)
+	return &Fence{manager: m, session: s, isLost: m.isFenced(r), changes: map[uint32]change{caller.id: {caller, clock.Now()}}}
+}
+
+// followSession returns the session that the commit depends on now.
+func (f *Fence) followSession() (_ *session, isLost bool) {
+	if f == nil {
+		return nil, false
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for !f.isLost && f.session != nil {
+		end := f.session.end.Load()
+		if end == nil {
+			break
+		}
+		f.session, f.isLost = end.successor, !f.isUnrelatedTo(end.lostLockers)
+	}
+	return f.session, f.isLost
+}
+
+// isUnrelatedTo requires f.mutex.
+func (f *Fence) isUnrelatedTo(lockers []Locker) bool {
+	for _, made := range f.changes {
+		if !made.process.isUnrelatedTo(lockers) {
+			return false
 		}
 	}
-	return nil
-}
-
-func getProcessGroup(threadID uint32) int {
-	groupID, _ := unix.Getpgid(int(threadID))
-	return groupID
-}
-
-// IsCompatibleWith reports whether one commit can carry both fences.
-func (f *Fence) IsCompatibleWith(other *Fence) bool {
-	if other == nil {
-		return !f.IsLost()
-	}
-	return f != nil && f.session == other.session || f == nil && !other.session.isLost.Load()
+	return true
 }
 
 // IsLost reports whether every commit under f, which may be nil, is refused.
 func (f *Fence) IsLost() bool {
-	return f != nil && f.session.isLost.Load() && (f.lockCount.Load() > 0 || f.isBroken.Load())
+	_, isLost := f.followSession()
+	return isLost
 }
 
-// CommitFenced returns ENOLCK if the session of f has been lost.
+// IsCompatibleWith reports whether the change of f may join the buffered changes of other. Both may be nil.
+func (f *Fence) IsCompatibleWith(other *Fence) bool { return f.IsLost() == other.IsLost() }
+
+// Add returns the fence of the changes that writer buffers, which was f before the change of added. Both may be nil.
+// No lock of the mount passes on before those changes have been offered to writer for a commit, or Release has been called.
+func (f *Fence) Add(added *Fence, writer Writer) *Fence {
+	if added == nil {
+		return f
+	}
+	if f == nil {
+		f = &Fence{manager: added.manager, changes: make(map[uint32]change)}
+		f.SetWriter(writer)
+	}
+	s, isLost := added.followSession()
+	f.followSession()
+	f.mutex.Lock()
+	maps.Copy(f.changes, added.changes)
+	if s != nil {
+		f.session = s
+	}
+	f.isLost = f.isLost || isLost
+	f.mutex.Unlock()
+	f.manager.giveUpLocksIfLost(f)
+	return f
+}
+
+// SetWriter attaches a decoded fence, which may be nil, to its buffer.
+func (f *Fence) SetWriter(writer Writer) {
+	if f != nil {
+		f.writer = writer
+		f.manager.mutex.Lock()
+		defer f.manager.mutex.Unlock()
+		f.manager.fences[f] = true
+	}
+}
+
+// Release follows the commit or the loss of the buffered changes. f may be nil.
+func (f *Fence) Release() {
+	if f != nil {
+		f.manager.giveUpLocksIfLost(f)
+		f.manager.mutex.Lock()
+		defer f.manager.mutex.Unlock()
+		delete(f.manager.fences, f)
+	}
+}
+
+// listFences returns the fences of all buffered changes.
+func (m *Manager) listFences() []*Fence {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.Collect(maps.Keys(m.fences))
+}
+
+// CommitFenced calls submit with the condition of f added to transaction, and calls it again if only that has failed
+// and the locks have been taken back. It returns ENOLCK if f is lost.
 func (m *Manager) CommitFenced(
 	w waiter, f *Fence, transaction clientcore.Transaction, submit func(clientcore.Transaction) (clientcore.CommitResult, error),
 ) (clientcore.CommitResult, error) {
-	if f == nil || f.session.isLost.Load() && !f.IsLost() {
-		return submit(transaction)
-	}
-	if f.session.isLost.Load() {
-		return clientcore.CommitResult{}, unix.ENOLCK
-	}
-	if err := f.session.cancelUndecidedCommits(w, m.volume.Client); err != nil {
-		return clientcore.CommitResult{}, err
-	}
-	transaction.Conditions = append([]clientcore.Condition{clientcore.IfExists(f.session.key)}, transaction.Conditions...)
-	result, err := submit(transaction)
-	f.session.recordOutcome(err)
-	if f.session.isMissingIn(err) {
-		return result, unix.ENOLCK
-	}
-	return result, err
-}
-
-// GetFence returns the fence of the thread's process group, else that of a lock whose descriptor
-// the thread may have inherited, else nil. The group stands for the holder, because a script takes
-// a lock in one process and writes in another. A lost session takes precedence over both.
-func (m *Manager) GetFence(r *request) (*Fence, error) { return m.findFence(r, false) }
-
-// findFence implements GetFence. isForRead is that of holderSearch.
-func (m *Manager) findFence(r *request, isForRead bool) (*Fence, error) {
-	if m.fileCount.Load() == 0 {
-		return nil, nil
-	}
-	var fences []*Fence
-	fence := m.getGroupFence(getProcessGroup(r.Pid))
-	if fence != nil {
-		if fence.session.isLost.Load() || !m.hasLostFence() {
-			return fence, nil
+	for {
+		s, isLost := f.followSession()
+		switch {
+		case isLost:
+			return clientcore.CommitResult{}, unix.ENOLCK
+		case s == nil:
+			return submit(transaction)
+		case !s.isValid():
+			if err := m.refreshSession(w, s); err != nil {
+				return clientcore.CommitResult{}, err
+			}
+			continue
 		}
-		fences = append(fences, fence)
-	}
-	origins := m.getLockOrigins(fences)
-	maps.DeleteFunc(origins, func(origin lockOrigin, _ bool) bool { return fence != nil && m.replacesLock(fence, origin) })
-	fences, err := m.appendOriginFences(r, fences, origins, isForRead)
-	if len(fences) == 0 {
-		return nil, err
-	}
-	return fences[max(0, slices.IndexFunc(fences, func(f *Fence) bool { return f.session.isLost.Load() }))], nil
-}
-
-// replacesLock reports whether the group of fence has locked the whole file of origin exclusively, with
-// the same kind of lock. It then does not rely on that of an ancestor.
-func (m *Manager) replacesLock(fence *Fence, origin lockOrigin) bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	f := m.files[origin.fileID]
-	return f != nil && slices.ContainsFunc(f.locks, func(held lockRange) bool {
-		return held.holder.fence == fence && held.isFlock != origin.isFcntl && held.isExclusive && held.start == 0 && held.end >= math.MaxInt64
-	})
-}
-
-// CheckFence returns ENOLCK if the thread is the holder of a lost lock.
-func (m *Manager) CheckFence(r *request) error {
-	if m.fileCount.Load() == 0 || !m.hasLostFence() {
-		return nil
-	}
-	fence, err := m.GetFence(r)
-	if fence.IsLost() {
-		return unix.ENOLCK
-	}
-	return err
-}
-
-func (m *Manager) hasLostFence() bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, fences := range m.fences {
-		if slices.ContainsFunc(fences, (*Fence).IsLost) {
-			return true
+		if err := s.cancelUndecidedCommits(w, m.volume.Client); err != nil {
+			return clientcore.CommitResult{}, err
 		}
-	}
-	return false
-}
-
-func (m *Manager) getGroupFence(groupID int) *Fence {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if fences := m.fences[groupID]; len(fences) > 0 {
-		return fences[0]
-	}
-	return nil
-}
-
-// releaseFence removes one lock from a fence. It requires m.mutex.
-func (m *Manager) releaseFence(released *Fence, groupID int) {
-	if released.lockCount.Add(-1) == 0 {
-		m.fences[groupID] = slices.DeleteFunc(m.fences[groupID], func(other *Fence) bool { return other == released })
-		if len(m.fences[groupID]) == 0 {
-			delete(m.fences, groupID)
+		fenced := transaction
+		fenced.Conditions = append([]clientcore.Condition{clientcore.IfExists(s.key)}, transaction.Conditions...)
+		result, err := submit(fenced)
+		s.recordOutcome(err)
+		if !s.isMissingIn(err) {
+			return result, err
 		}
-	}
-}
-
-// AddLostFence refuses the commits of the holders of a lock on fileID that was lost in a
-// crash, until remove is called.
-func (m *Manager) AddLostFence(groupID int, fileID uint64, openerThreadID uint32, locker Locker) (remove func()) {
-	lost := &Fence{session: new(session)}
-	lost.session.isLost.Store(true)
-	lost.isBroken.Store(true)
-	lost.lockCount.Store(1)
-	m.fences[groupID] = append(m.fences[groupID], lost)
-	m.lostFences[lost] = lockOrigin{
-		fence: lost, fileID: fileID, processID: locker.ProcessID, openerThreadID: openerThreadID,
-		isInheritable: !locker.HasOnlyProcessLocks,
-	}
-	m.fileCount.Add(1)
-	return func() {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		m.releaseFence(lost, groupID)
-		delete(m.lostFences, lost)
-		m.fileCount.Add(-1)
 	}
 }

@@ -1,9 +1,13 @@
 package filelock
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"time"
+	"weak"
 
+	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
@@ -16,7 +20,7 @@ import (
 func (m *Manager) IsIdle() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if s := m.session.Load(); s != nil && !s.isLost.Load() && s.hasUndecidedCommits() {
+	if s := m.session.Load(); s != nil && s.end.Load() == nil && (s.isLost.Load() || s.hasUndecidedCommits()) {
 		return false
 	}
 	for _, f := range m.files {
@@ -36,19 +40,123 @@ func codeSession(g *codec.Graph, pointer **session) {
 		codec.String(g.Coder, &s.key)
 		codec.Atomic(g.Coder, codec.Int[int64], &s.validUntil)
 		codec.Atomic(g.Coder, codec.Bool, &s.isLost)
+		if g.IsDecoding() && s.isLost.Load() {
+			// The format does not say whether writes under the session have been dropped.
+			s.end.Store(new(sessionEnd))
+		}
 	})
 }
 
-// CodeFence omits the writers, which must call AddWriter again.
-func CodeFence(g *codec.Graph, pointer **Fence) {
-	codec.Reference(g, pointer, func(f *Fence) {
-		codeSession(g, &f.session)
-		codec.Atomic(g.Coder, codec.Bool, &f.isBroken)
-		codec.Atomic(g.Coder, codec.Int[int64], &f.grantedAt)
-		lockCount := int(f.lockCount.Load())
-		codec.Int(g.Coder, &lockCount)
-		f.lockCount.Store(int32(lockCount))
+// encodedGroup stands for the locks that one process group has in one session, or for the session of a Fence.
+type encodedGroup struct {
+	session *session
+	// isBroken says that the session was lost while lockCount was positive.
+	isBroken  bool
+	grantedAt time.Duration
+	lockCount int
+}
+
+func codeGroup(g *codec.Graph, pointer **encodedGroup) {
+	codec.Reference(g, pointer, func(group *encodedGroup) {
+		codeSession(g, &group.session)
+		codec.Bool(g.Coder, &group.isBroken)
+		codec.Int(g.Coder, &group.grantedAt)
+		codec.Int(g.Coder, &group.lockCount)
 	})
+}
+
+// listHolders omits those of AddLostLock. It requires m.mutex.
+func (m *Manager) listHolders() []*lockHolder {
+	holders := slices.AppendSeq(slices.Collect(maps.Keys(m.lostHolders)), maps.Keys(m.liveHolders))
+	return slices.DeleteFunc(holders, func(holder *lockHolder) bool { return holder.descriptor == nil })
+}
+
+// groupHolders prepares the encoding into g, once. It requires m.mutex.
+func (m *Manager) groupHolders(g *codec.Graph) {
+	if g.IsDecoding() || m.encodedGraph.Value() == g {
+		return
+	}
+	m.encodedGraph = weak.Make(g)
+	type groupKey struct {
+		groupID int
+		session *session
+	}
+	groups := make(map[groupKey]*encodedGroup)
+	for _, holder := range m.listHolders() {
+		key := groupKey{holder.GroupID, holder.session}
+		if groups[key] == nil {
+			groups[key] = &encodedGroup{session: holder.session}
+		}
+		group := groups[key]
+		group.grantedAt, group.lockCount = max(group.grantedAt, holder.grantedAt), group.lockCount+holder.rangeCount
+		holder.encodedGroup = group
+	}
+}
+
+// CodeFence codes the fence of buffered changes. A decoded one needs Fence.SetWriter.
+func (m *Manager) CodeFence(g *codec.Graph, pointer **Fence) {
+	var condition *encodedGroup
+	var holderGroups []*encodedGroup
+	if f := *pointer; f != nil {
+		condition, holderGroups = f.encode(g)
+	}
+	codeGroup(g, &condition)
+	codec.Slice(g.Coder, &holderGroups, func(_ *codec.Coder, group **encodedGroup) { codeGroup(g, group) })
+	if !g.IsDecoding() || condition == nil || condition.session == nil {
+		return
+	}
+	*pointer = &Fence{
+		manager: m, session: condition.session, encodedGroups: holderGroups,
+		isLost: condition.session.isLost.Load() && (condition.lockCount > 0 || condition.isBroken),
+		// The process without an ID may be anyone.
+		changes: map[uint32]change{0: {process: new(process)}},
+	}
+}
+
+// encode returns the session of f, and the groups whose release must commit its changes.
+func (f *Fence) encode(g *codec.Graph) (condition *encodedGroup, holderGroups []*encodedGroup) {
+	s, isLost := f.followSession()
+	if isLost {
+		s = newEndedSession()
+	} else if s == nil {
+		return nil, nil
+	}
+	m := f.manager
+	m.mutex.Lock()
+	m.groupHolders(g)
+	holders := m.listHolders()
+	m.mutex.Unlock()
+	for _, holder := range holders {
+		if f.getRelation(holder, nil) == HolderWriter && !slices.Contains(holderGroups, holder.encodedGroup) {
+			holderGroups = append(holderGroups, holder.encodedGroup)
+		}
+	}
+	return &encodedGroup{session: s, lockCount: 1}, holderGroups
+}
+
+// finishDecoding derives what the format lacks.
+func (m *Manager) finishDecoding() {
+	for _, f := range m.files {
+		f.hasUnpublishedRelease.Store(f.isInTable && !f.isPublished && len(m.fences) > 0)
+		for _, held := range f.locks {
+			holder := held.holder
+			found := m.NewLocker(f.id, holder.ProcessID, holder.descriptor.GetOpenerThreadID())
+			holder.FileID, holder.OpenerProcessID = f.id, found.OpenerProcessID
+			// A shell's lock is taken by a command that has exited.
+			holder.CgroupHash = cmp.Or(found.CgroupHash, callers.ReadCgroupHash(found.OpenerProcessID))
+			holder.session, holder.grantedAt = holder.encodedGroup.session, holder.encodedGroup.grantedAt
+		}
+		m.addHolders(f.locks, nil)
+		recordLocks(nil, f.locks)
+	}
+	for fence := range m.fences {
+		for _, holder := range m.listHolders() {
+			if slices.Contains(fence.encodedGroups, holder.encodedGroup) {
+				locker := &process{lineage: []uint32{holder.ProcessID}}
+				fence.changes[holder.ProcessID] = change{locker, clock.Now()}
+			}
+		}
+	}
 }
 
 func (l *lockRange) codeWithOwner(c *codec.Coder) {
@@ -57,18 +165,27 @@ func (l *lockRange) codeWithOwner(c *codec.Coder) {
 }
 
 // Code decodes into a new manager, and returns the function that starts its background work.
-// It omits the fences of AddLostFence.
+// It omits the locks of AddLostLock.
 func (m *Manager) Code(g *codec.Graph, codeDescriptor func(*Descriptor)) (start func()) {
+	for _, f := range m.files {
+		m.followSession(f)
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	c := g.Coder
 	codec.Atomic(c, func(_ *codec.Coder, s **session) { codeSession(g, s) }, &m.session)
 	codec.Atomic(c, codec.Int[int64], &m.lastUsedAt)
-	codec.Map(c, &m.fences, func(groupID *int, fences *[]*Fence) {
+	m.groupHolders(g)
+	// The lost locks of a group come first.
+	groups := make(map[int][]*encodedGroup)
+	for _, holder := range m.listHolders() {
+		if !slices.Contains(groups[holder.GroupID], holder.encodedGroup) {
+			groups[holder.GroupID] = append(groups[holder.GroupID], holder.encodedGroup)
+		}
+	}
+	codec.Map(c, &groups, func(groupID *int, encoded *[]*encodedGroup) {
 		codec.Int(c, groupID)
-		kept := slices.DeleteFunc(slices.Clone(*fences), func(f *Fence) bool { return f.session.id == 0 })
-		codec.Slice(c, &kept, func(_ *codec.Coder, f **Fence) { CodeFence(g, f) })
-		*fences = slices.Concat(m.fences[*groupID], kept)
+		codec.Slice(c, encoded, func(_ *codec.Coder, group **encodedGroup) { codeGroup(g, group) })
 	})
 	codec.Map(c, &m.files, func(id *uint64, f **lockedFile) {
 		codec.Fixed64(c, id)
@@ -80,6 +197,9 @@ func (m *Manager) Code(g *codec.Graph, codeDescriptor func(*Descriptor)) (start 
 	})
 	calls := m.codeInterruptedCalls(c)
 	return func() {
+		m.mutex.Lock()
+		m.finishDecoding()
+		m.mutex.Unlock()
 		for identity, call := range calls {
 			m.endCall(identity, call, true)
 		}
@@ -95,10 +215,11 @@ func (f *lockedFile) code(g *codec.Graph, codeDescriptor func(*Descriptor)) {
 		held.codeWithOwner(c)
 		codec.Reference(g, &held.holder, func(holder *lockHolder) {
 			codeDescriptor(&holder.descriptor)
-			codec.Uint(c, &holder.processID)
-			codec.Int(c, &holder.groupID)
-			codec.Bool(c, &holder.isInheritable)
-			CodeFence(g, &holder.fence)
+			codec.Uint(c, &holder.ProcessID)
+			codec.Int(c, &holder.GroupID)
+			// The lock may belong to its open file description.
+			codec.Bool(c, new(true))
+			codeGroup(g, &holder.encodedGroup)
 		})
 	})
 	codec.Atomic(c, codec.Bool, &f.hasFailedPublication)
@@ -138,7 +259,7 @@ func (m *Manager) startMaintenance() {
 		m.releaseFile(f)
 		go m.watchCloses(f)
 	}
-	if s == nil {
+	if s == nil || s.isLost.Load() {
 		return
 	}
 	go v.RunInBackground("renew lock session", func(w waiter) error { return s.renew(w, v, clientcore.IfExists(s.key)) })

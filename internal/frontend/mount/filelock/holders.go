@@ -2,154 +2,183 @@ package filelock
 
 import (
 	"slices"
+	"sync/atomic"
+	"time"
 
-	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/clock"
 )
 
-// lockOrigin has what /proc needs to find the open file description of a lock. It does not show FUSE locks.
-type lockOrigin struct {
-	fence  *Fence
-	fileID uint64
-	// processID took the lock, and is zero if that is unknown.
-	processID, openerThreadID uint32
-	isInheritable             bool
-	// isFcntl is false after a crash of the worker.
-	isFcntl bool
+// lockHolder is one grant of a lock on this mount. Manager.mutex guards the fields that change.
+type lockHolder struct {
+	Locker
+	// descriptor is nil for a lock of AddLostLock.
+	descriptor Descriptor
+	// heldSince is the clock time since which the owner has had a lock on the file.
+	grantedAt, heldSince time.Duration
+	// lock is one of the rangeCount ranges that remain of the grant.
+	lock       lockRange
+	rangeCount int
+	// session has ended if the lock is lost. formerSession is the one that the lock was taken back from.
+	session, formerSession *session
+	// releaser has made the latest unlock or close of descriptor. The kernel does not say who makes the last close.
+	releaser atomic.Pointer[process]
+	// encodedGroup belongs to the handover.
+	encodedGroup *encodedGroup
 }
 
-// getLockOrigins omits the locks of the fences in excluded.
-func (m *Manager) getLockOrigins(excluded []*Fence) map[lockOrigin]bool {
+// setLocks replaces the local locks of f.
+func (m *Manager) setLocks(f *lockedFile, locks []lockRange) {
+	f.closes.removeUnusedWatches(locks)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	origins := make(map[lockOrigin]bool)
-	addOrigin := func(origin lockOrigin) {
-		if !slices.Contains(excluded, origin.fence) {
-			origins[origin] = true
+	m.addHolders(locks, f.session)
+	for _, held := range f.locks {
+		m.removeHolderRange(held.holder)
+	}
+	recordLocks(f.locks, locks)
+	close(f.changed)
+	f.locks, f.changed, f.changedAt, f.isPublished = locks, make(chan struct{}), clock.Now(), false
+}
+
+// addHolders counts locks, and gives the new ones the session s. It requires m.mutex.
+func (m *Manager) addHolders(locks []lockRange, s *session) {
+	for _, held := range locks {
+		holder := held.holder
+		holder.lock = held
+		holder.rangeCount++
+		if holder.rangeCount > 1 {
+			continue
+		}
+		if holder.session == nil {
+			holder.session, holder.grantedAt = s, clock.Now()
+		}
+		m.liveHolders[holder] = true
+		m.followHolderSession(holder)
+	}
+	m.publishHolderCounts()
+}
+
+// removeHolderRange requires m.mutex.
+func (m *Manager) removeHolderRange(holder *lockHolder) {
+	holder.rangeCount--
+	if holder.rangeCount == 0 {
+		delete(m.liveHolders, holder)
+		delete(m.lostHolders, holder)
+		m.publishHolderCounts()
+	}
+}
+
+func (m *Manager) publishHolderCounts() {
+	// Readers test the flags in the opposite order.
+	m.hasLostLocks.Store(len(m.lostHolders) > 0)
+	m.hasLiveLocks.Store(len(m.liveHolders) > 0)
+}
+
+// markLost requires m.mutex.
+func (m *Manager) markLost(holder *lockHolder) {
+	delete(m.liveHolders, holder)
+	m.lostHolders[holder] = true
+	m.publishHolderCounts()
+	m.volume.ReportLostLock(holder.Locker)
+}
+
+// AddLostLock fences the mount for a lock that a crash has lost, until remove is called.
+func (m *Manager) AddLostLock(locker Locker) (remove func()) {
+	// Of all locks, this one conflicts with the fewest.
+	lost := getWholeFile(0)
+	lost.isFlock, lost.holder = true, &lockHolder{Locker: locker}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.addHolders([]lockRange{lost}, newEndedSession())
+	return func() {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.removeHolderRange(lost.holder)
+	}
+}
+
+// ListLostLocks returns the locks that fence the mount.
+func (m *Manager) ListLostLocks() []Locker {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return listLockers(m.lostHolders)
+}
+
+func listLockers(holders map[*lockHolder]bool) (lockers []Locker) {
+	for holder := range holders {
+		lockers = append(lockers, holder.Locker)
+	}
+	return lockers
+}
+
+// isFenced reports whether the caller of r may rely on a lost lock.
+func (m *Manager) isFenced(r *request) bool {
+	if !m.hasLostLocks.Load() {
+		return false
+	}
+	r.GetContext()
+	caller := m.processes.getProcess(r.Pid)
+	var lockers []Locker
+	m.mutex.Lock()
+	for lost := range m.lostHolders {
+		if !m.isSucceededBy(lost, caller.groupID) {
+			lockers = append(lockers, lost.Locker)
 		}
 	}
-	for fileID, f := range m.files {
-		for _, held := range f.locks {
-			holder := held.holder
-			addOrigin(lockOrigin{holder.fence, fileID, holder.processID, holder.descriptor.GetOpenerThreadID(), holder.isInheritable, !held.isFlock})
-		}
-	}
-	for _, origin := range m.lostFences {
-		addOrigin(origin)
-	}
-	return origins
+	m.mutex.Unlock()
+	return !caller.isUnrelatedTo(lockers)
 }
 
-// holderSearch keeps the descriptors that one request has read, by thread and inode number.
-type holderSearch struct {
-	r      *request
-	volume *Volume
-	files  map[uint32]map[uint64][]int32
-	// processIDs is indexed by thread ID, and has zero for a thread that has exited.
-	processIDs map[uint32]uint32
-	// isForRead says that the result fences no commit.
-	isForRead bool
+// isSucceededBy reports whether another process group holds a lock that conflicts with lost. A group that relied on
+// lost would not have asked for that. It requires m.mutex.
+func (m *Manager) isSucceededBy(lost *lockHolder, groupID int) bool {
+	f := m.files[lost.FileID]
+	return f != nil && groupID != lost.GroupID && slices.ContainsFunc(f.locks, func(held lockRange) bool {
+		return held.holder.GroupID == groupID && m.liveHolders[held.holder] &&
+			held.overlaps(&lost.lock) && (held.isExclusive || lost.lock.isExclusive)
+	})
 }
 
-func (s *holderSearch) getProcessID(threadID uint32) uint32 {
-	processID, isKnown := s.processIDs[threadID]
-	if !isKnown {
-		processID = uint32(callers.ReadStatus(threadID).GetNumber("Tgid", 10))
-		s.processIDs[threadID] = processID
-	}
-	return processID
+// MayHaveLostLocks is false if every lock of the mount is under a valid lease. It does not block.
+func (m *Manager) MayHaveLostLocks() bool {
+	return m.hasLiveLocks.Load() && !m.session.Load().isValid() || m.hasLostLocks.Load()
 }
 
-// listLineage returns threadID and then its ancestors.
-func listLineage(threadID uint32) (ids []uint32) {
-	for id := threadID; id != 0; id = uint32(callers.ReadStatus(id).GetNumber("PPid", 10)) {
-		ids = append(ids, id)
-	}
-	return ids
-}
-
-func (s *holderSearch) getDescriptors(threadID uint32, fileID uint64) (_ []int32, err error) {
-	if s.files[threadID] == nil {
-		s.files[threadID], err = callers.ListOpenFiles(s.r.GetContext(), threadID)
-	}
-	return s.files[threadID][fileID], err
-}
-
-// hasKeptDescription reports whether the thread, which took the lock or opened it, still has the lock's
-// description among numbers: it has more descriptions of the file than the other opens can account for.
-func (s *holderSearch) hasKeptDescription(threadID uint32, numbers []int32, origin lockOrigin) (bool, error) {
-	processID, openerIDs := s.getProcessID(threadID), s.volume.ListOpenerThreads(origin.fileID)
-	if index := slices.Index(openerIDs, origin.openerThreadID); index >= 0 {
-		openerIDs = slices.Delete(openerIDs, index, index+1)
-	}
-	surplusCount := callers.CountDescriptions(threadID, numbers)
-	for _, openerID := range openerIDs {
-		if s.getProcessID(openerID) == processID {
-			surplusCount--
-		} else if origin.isInheritable {
-			openerNumbers, err := s.getDescriptors(openerID, origin.fileID)
-			if err != nil {
-				return false, err
+// CheckCaller returns ENOLCK if the caller may rely on a lock that has been lost. It must follow a read, which may
+// otherwise show the writes of the next holder.
+func (m *Manager) CheckCaller(r *request) error {
+	if m.hasLiveLocks.Load() && !m.session.Load().isValid() {
+		r.GetContext()
+		m.mutex.Lock()
+		lockers := listLockers(m.liveHolders)
+		m.mutex.Unlock()
+		if !m.processes.getProcess(r.Pid).isUnrelatedTo(lockers) {
+			if _, err := m.getSession(r); err != nil {
+				return err
 			}
-			if s.isForRead {
-				// Each reader's description is listed from its close until its RELEASE request.
-				if callers.SharesDescription(threadID, numbers, openerID, openerNumbers) {
-					surplusCount--
-				}
-			} else if len(openerNumbers) == 0 || callers.MayShareDescription(threadID, numbers, openerID, openerNumbers) {
-				surplusCount--
-			}
 		}
 	}
-	return surplusCount > 0, nil
+	if m.isFenced(r) {
+		return unix.ENOLCK
+	}
+	return nil
 }
 
-// hasDescription reports whether the thread shares a description of the locked file with the process that
-// took the lock or opened it. If neither is known to have the lock's description, each one may be that.
-func (s *holderSearch) hasDescription(threadID uint32, origin lockOrigin) (bool, error) {
-	numbers, err := s.getDescriptors(threadID, origin.fileID)
-	if len(numbers) == 0 {
-		return false, err
+// HasGrantAfter reports whether the process group of the caller, or an ancestor, holds a lock that
+// was granted after the clock time since.
+func (m *Manager) HasGrantAfter(r *request, since time.Duration) bool {
+	if !m.hasLiveLocks.Load() {
+		return false
 	}
-	isComparable := false
-	for _, otherID := range []uint32{origin.processID, origin.openerThreadID} {
-		otherNumbers, err := s.getDescriptors(otherID, origin.fileID)
-		if err != nil || callers.MayShareDescription(threadID, numbers, otherID, otherNumbers) {
-			return err == nil, err
-		}
-		if !isComparable && len(otherNumbers) > 0 {
-			isComparable, err = s.hasKeptDescription(otherID, otherNumbers, origin)
-			if err != nil {
-				return false, err
-			}
+	caller := m.processes.getProcess(r.Pid)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for holder := range m.liveHolders {
+		if holder.grantedAt > since && (holder.GroupID == caller.groupID || caller.descendsFrom(&holder.Locker)) {
+			return true
 		}
 	}
-	return !isComparable, nil
-}
-
-// AppendHolderFences adds to fences those of the locks whose description is open in the thread of r
-// or in one of its ancestors.
-func (m *Manager) AppendHolderFences(r *request, fences []*Fence) ([]*Fence, error) {
-	return m.appendOriginFences(r, fences, m.getLockOrigins(fences), false)
-}
-
-func (m *Manager) appendOriginFences(r *request, fences []*Fence, origins map[lockOrigin]bool, isForRead bool) ([]*Fence, error) {
-	if len(origins) == 0 {
-		return fences, nil
-	}
-	search := holderSearch{r, m.volume, make(map[uint32]map[uint64][]int32), make(map[uint32]uint32), isForRead}
-	for _, id := range listLineage(r.Pid) {
-		for origin := range origins {
-			if !slices.Contains(fences, origin.fence) {
-				isHolder, err := search.hasDescription(id, origin)
-				if err != nil {
-					return nil, err
-				} else if !isHolder {
-					continue
-				}
-				fences = append(fences, origin.fence)
-			}
-			delete(origins, origin)
-		}
-	}
-	return fences, nil
+	return false
 }

@@ -8,11 +8,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"weak"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/clientcore"
 )
 
@@ -31,16 +33,6 @@ const (
 	maxLockedFiles = 65536
 )
 
-// lockHolder is the local origin of a lock.
-type lockHolder struct {
-	descriptor Descriptor
-	processID  uint32
-	groupID    int
-	fence      *Fence
-	// isInheritable says that the lock may belong to its open file description.
-	isInheritable bool
-}
-
 // lockedFile is this mount's locks in one file.
 type lockedFile struct {
 	id uint64
@@ -50,8 +42,11 @@ type lockedFile struct {
 	isWatched atomic.Bool
 	// hasFailedPublication says that the table may name locks that have been freed.
 	hasFailedPublication atomic.Bool
+	// hasUnpublishedRelease says that a lock has been freed, and that writes which were made under it may be uncommitted.
+	hasUnpublishedRelease atomic.Bool
 
-	mutex   *semaphore.Weighted
+	mutex *semaphore.Weighted
+	// Changes of session, directory and locks also require Manager.mutex.
 	session *session
 	// directory is the prefix of the second table at the latest write.
 	directory string
@@ -77,15 +72,22 @@ type Manager struct {
 	sessionMutex *semaphore.Weighted
 	session      atomic.Pointer[session]
 	lastUsedAt   atomic.Int64
-	// fileCount is len(files) plus the number of lost fences.
-	fileCount atomic.Int32
+	recovery     *recovery
+	processes    processCache
+	// fileCount is len(files). The flags say that liveHolders and lostHolders are not empty.
+	fileCount                  atomic.Int32
+	hasLiveLocks, hasLostLocks atomic.Bool
+	// hasFileTables says that the cluster's version has reached protocol.V5.
+	hasFileTables atomic.Bool
+	// encodedGraph is the handover for which each lockHolder.encodedGroup has been set.
+	encodedGraph weak.Pointer[codec.Graph]
 
 	mutex sync.Mutex
 	files map[uint64]*lockedFile
-	// fences holds, by process group, the oldest fence that still has locks.
-	fences map[int][]*Fence
-	// lostFences has the fences of AddLostFence.
-	lostFences map[*Fence]lockOrigin
+	// A lost holder fences the mount until its lock is freed.
+	liveHolders, lostHolders map[*lockHolder]bool
+	// fences has those of buffered changes.
+	fences map[*Fence]bool
 	// observations is indexed by the key of a session.
 	observations map[string]observation
 	// interruptedCalls maps a lockCallIdentity to its *queuedCall.
@@ -96,7 +98,8 @@ type Manager struct {
 func NewManager(v *Volume) *Manager {
 	return &Manager{
 		volume: v, sessionMutex: semaphore.NewWeighted(1), files: make(map[uint64]*lockedFile),
-		fences: make(map[int][]*Fence), lostFences: make(map[*Fence]lockOrigin),
+		liveHolders: make(map[*lockHolder]bool), lostHolders: make(map[*lockHolder]bool),
+		fences: make(map[*Fence]bool), processes: newProcessCache(),
 		observations: make(map[string]observation),
 	}
 }
@@ -187,38 +190,8 @@ func (m *Manager) maintainFile(f *lockedFile) {
 	}
 }
 
-// setLocks replaces the local locks of f and updates the fences.
-func (m *Manager) setLocks(f *lockedFile, locks []lockRange) {
-	f.closes.removeUnusedWatches(locks)
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, held := range locks {
-		holder := held.holder
-		if holder.fence == nil {
-			fences := m.fences[holder.groupID]
-			if len(fences) == 0 || fences[len(fences)-1].session != f.session {
-				fences = append(fences, &Fence{session: f.session})
-			}
-			m.fences[holder.groupID], holder.fence = fences, fences[len(fences)-1]
-			holder.fence.grantedAt.Store(int64(clock.Now()))
-		}
-		holder.fence.lockCount.Add(1)
-		holder.descriptor.AddLockCount(1, holder.groupID, Locker{holder.processID, !holder.isInheritable})
-	}
-	for _, held := range f.locks {
-		holder := held.holder
-		if holder.fence.session.isLost.Load() {
-			holder.fence.isBroken.Store(true)
-		}
-		m.releaseFence(holder.fence, holder.groupID)
-		holder.descriptor.AddLockCount(-1, holder.groupID, Locker{})
-	}
-	close(f.changed)
-	f.locks, f.changed, f.changedAt, f.isPublished = locks, make(chan struct{}), clock.Now(), false
-}
-
 // getLiveLocks returns the locks of f's session. Those of a lost session stay in
-// f.locks until their holders unlock, so that their writes stay fenced.
+// f.locks until their holders unlock, so that the mount stays fenced.
 func (f *lockedFile) getLiveLocks(locks []lockRange) []lockRange {
 	return slices.DeleteFunc(slices.Clone(locks), func(held lockRange) bool { return held.sessionID != f.session.id })
 }
@@ -227,7 +200,16 @@ func (f *lockedFile) getLiveLocks(locks []lockRange) []lockRange {
 func (m *Manager) publishLocks(w waiter, f *lockedFile) (err error) {
 	defer func() { f.hasFailedPublication.Store(err != nil) }()
 	f.isDelegated = false
-	for f.isInTable && !f.isPublished && !f.session.isLost.Load() {
+	for m.followSession(f); f.isInTable && !f.isPublished; m.followSession(f) {
+		if f.session.isLost.Load() {
+			if err := m.refreshSession(w, f.session); err != nil {
+				return err
+			}
+			continue
+		}
+		if err := m.commitOtherWrites(w, f); err != nil {
+			return err
+		}
 		tables, err := m.readTables(w, f, nil)
 		if err != nil {
 			return err
@@ -240,7 +222,6 @@ func (m *Manager) publishLocks(w waiter, f *lockedFile) (err error) {
 			return err
 		}
 	}
-	f.isInTable = f.isInTable && !f.session.isLost.Load()
 	return nil
 }
 
@@ -308,8 +289,9 @@ func (m *Manager) tryLock(r *request, f *lockedFile, call *queuedCall, requested
 		if err != nil {
 			return nil, err
 		}
-		if f.session != s {
-			f.session, f.isInTable, f.isDelegated = s, false, false
+		m.followSession(f)
+		if !m.joinSession(f, s) {
+			continue
 		}
 		requested.sessionID = s.id
 		if slices.ContainsFunc(f.locks, func(held lockRange) bool {
@@ -329,13 +311,17 @@ func (m *Manager) tryLock(r *request, f *lockedFile, call *queuedCall, requested
 		if err != nil {
 			return nil, err
 		}
+		requested.holder.heldSince = f.getHeldSince(requested)
 		locks := addRange(f.locks, *requested)
 		if len(locks) > maxLocksPerFile {
 			return nil, unix.ENOLCK
 		}
 		if !requested.isExclusive {
 			// The lock may replace an exclusive one.
-			err = f.commitWrites(r, locks)
+			err = m.commitHolderWrites(r, f, locks)
+		}
+		if err == nil && tables != nil {
+			err = m.commitOtherWrites(r, f)
 		}
 		if err != nil {
 			return nil, err
@@ -351,6 +337,28 @@ func (m *Manager) tryLock(r *request, f *lockedFile, call *queuedCall, requested
 		}
 		return nil, nil
 	}
+}
+
+// joinSession makes s the session of f, unless it has been lost meanwhile.
+func (m *Manager) joinSession(f *lockedFile, s *session) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if s.isLost.Load() {
+		return false
+	}
+	f.session = s
+	return true
+}
+
+// getHeldSince returns the clock time since which the owner of requested has had a lock on f, or the current time.
+func (f *lockedFile) getHeldSince(requested *lockRange) time.Duration {
+	since := clock.Now()
+	for _, held := range f.locks {
+		if held.hasSameOwner(requested) {
+			since = min(since, held.holder.heldSince)
+		}
+	}
+	return since
 }
 
 // grantLock gives f the locks that result from requested. tables is nil if f is delegated. After an error the tables
@@ -395,39 +403,13 @@ func (f *lockedFile) addLocksOrDelegate(tables *tableSet, locks []lockRange) boo
 	return true
 }
 
-// commitWrites commits the writes that were made under those of f.locks that remaining lacks.
-// A lock may protect other files than its own.
-func (f *lockedFile) commitWrites(w waiter, remaining []lockRange) error {
-	isRemaining := make(map[lockRange]bool, len(remaining))
-	for _, held := range remaining {
-		held.isClosing = false
-		isRemaining[held] = true
-	}
-	release := Release{FileID: f.id, StartedAt: clock.Now()}
-	for _, held := range f.locks {
-		held.isClosing = false
-		if isRemaining[held] {
-			continue
-		}
-		release.ProcessID, release.IsExclusive = held.holder.processID, held.isExclusive
-		err := held.holder.descriptor.CommitWrites(w, release)
-		if err == nil {
-			err = held.holder.fence.commitWrites(w, release)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // reduceLocks frees the local locks that remaining lacks, or none after an error. A publication
 // that fails is repeated in the background.
 func (m *Manager) reduceLocks(w waiter, f *lockedFile, remaining []lockRange) error {
 	if slices.Equal(remaining, f.locks) {
 		return nil
 	}
-	err := f.commitWrites(w, remaining)
+	err := m.commitHolderWrites(w, f, remaining)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package filelock
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -30,7 +31,9 @@ type session struct {
 	key string
 	// validUntil is the clock time before which no other mount deletes the object.
 	validUntil atomic.Int64
-	isLost     atomic.Bool
+	// isLost says that the object has been or will be deleted, and end is set once the recovery has dealt with its locks.
+	isLost atomic.Bool
+	end    atomic.Pointer[sessionEnd]
 	// undecided has a key for each *clientcore.UndecidedCommitError that has not been cancelled.
 	undecided sync.Map
 }
@@ -61,27 +64,69 @@ func (s *session) renew(w waiter, v *Volume, conditions ...clientcore.Condition)
 // getSession returns a session under a valid lease.
 func (m *Manager) getSession(w waiter) (*session, error) {
 	m.lastUsedAt.Store(int64(clock.Now()))
-	if s := m.session.Load(); s.isValid() {
-		return s, nil
-	}
-	if err := acquireMutex(w, m.sessionMutex); err != nil {
-		return nil, err
-	}
-	defer m.sessionMutex.Release(1)
-	for s := m.session.Load(); s != nil && !s.isLost.Load(); {
+	for {
+		s := m.session.Load()
 		if s.isValid() {
 			return s, nil
 		}
-		if err := s.renew(w, m.volume, clientcore.IfExists(s.key)); err != nil && !s.isLost.Load() {
+		if err := m.ensureSession(w, s); err != nil {
 			return nil, toLockError(err)
 		}
 	}
-	s := &session{id: rand.Uint64() | 1}
-	s.key = getInternalKey(SessionArea, m.volume.AccessPrefix, s.id)
-	if err := s.renew(w, m.volume); err != nil {
-		return nil, toLockError(err)
+}
+
+// ensureSession is refreshSession, but replaces an s that is nil or has ended without a successor.
+func (m *Manager) ensureSession(w waiter, s *session) error {
+	if s != nil && s.end.Load() == nil {
+		return m.refreshSession(w, s)
 	}
-	m.session.Store(s)
+	if err := acquireMutex(w, m.sessionMutex); err != nil {
+		return err
+	}
+	defer m.sessionMutex.Release(1)
+	if m.session.Load() != s {
+		return nil
+	}
+	created, err := m.createSession(w)
+	if err == nil {
+		m.session.Store(created)
+	}
+	return err
+}
+
+// refreshSession renews the expired lease of s, or ends s if it is lost. It has no effect on the caller's files, so
+// it never reports an unknown outcome.
+func (m *Manager) refreshSession(w waiter, s *session) error {
+	if err := acquireMutex(w, m.sessionMutex); err != nil {
+		return err
+	}
+	defer m.sessionMutex.Release(1)
+	var err error
+	if !s.isValid() && !s.isLost.Load() {
+		err = s.renew(w, m.volume, clientcore.IfExists(s.key))
+	}
+	if s.isLost.Load() {
+		err = nil
+		if s.end.Load() == nil {
+			err = m.recoverLocks(w, s)
+		}
+	}
+	if errors.Is(err, clientcore.ErrUnknownOutcome) {
+		return fmt.Errorf("refresh lock session %x: %s: %w", s.id, err.Error(), clientcore.ErrUnavailable)
+	}
+	return err
+}
+
+func (m *Manager) newSession(id uint64) *session {
+	return &session{id: id, key: getInternalKey(SessionArea, m.volume.AccessPrefix, id)}
+}
+
+// createSession returns a new session, which is renewed until it is lost or idle.
+func (m *Manager) createSession(w waiter) (*session, error) {
+	s := m.newSession(rand.Uint64() | 1)
+	if err := s.renew(w, m.volume); err != nil {
+		return nil, err
+	}
 	go m.maintainSession(s)
 	go m.answerInquiries(s)
 	return s, nil
@@ -104,11 +149,14 @@ func (m *Manager) maintainSession(s *session) {
 			s.isLost.Store(true)
 		}
 		m.mutex.Unlock()
+		if !s.isLost.Load() {
+			v.RunInBackground("renew lock session", func(w waiter) error { return s.renew(w, v, clientcore.IfExists(s.key)) })
+		}
 		if s.isLost.Load() {
+			m.recoverInBackground(s)
 			v.RunInBackground("end lock session", func(w waiter) error { return m.deleteSession(w, s) })
 			return
 		}
-		v.RunInBackground("renew lock session", func(w waiter) error { return s.renew(w, v, clientcore.IfExists(s.key)) })
 		if s.hasUndecidedCommits() {
 			go v.RunInBackground("cancel commits under locks", func(w waiter) error { return s.cancelUndecidedCommits(w, v.Client) })
 		}
@@ -128,6 +176,8 @@ func (m *Manager) deleteSession(w waiter, s *session) error {
 // EndSession frees all locks of the mount.
 func (m *Manager) EndSession(w waiter) error {
 	if s := m.session.Load(); s != nil {
+		// The locks must not be taken back.
+		s.end.CompareAndSwap(nil, &sessionEnd{lostLockers: []Locker{{}}})
 		return m.deleteSession(w, s)
 	}
 	return nil
@@ -156,7 +206,8 @@ func (m *Manager) checkSession(w waiter, key string) (sessionState, error) {
 	if errors.Is(err, clientcore.ErrNotFound) {
 		return sessionDead, nil
 	} else if err != nil {
-		return sessionAlive, err
+		// A credential cannot read the session of one whose prefix is disjoint.
+		return sessionAlive, toLockError(err)
 	}
 	now := clock.Now()
 	m.mutex.Lock()

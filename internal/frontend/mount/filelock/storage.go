@@ -1,7 +1,9 @@
 package filelock
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -9,11 +11,15 @@ import (
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/rpc/clientwire"
 )
 
-// A mount records each lock in two tables, in one commit. The one under its credential's prefix stays
-// valid through renames. Every credential that reaches the file also reaches the one under its directory.
+// A mount records each lock in up to three tables, in one commit. The file table is named by the FileID alone, so every
+// credential finds it wherever the file moves. It needs protocol.V5. The two others, under the prefix of the mount's
+// credential and under the file's directory, are all that older mounts read. They are also out of reach of a
+// credential that knows the FileID but has no access to the file.
 const tableArea, queueArea = "locks", "lock-queues"
 
 func getInternalKey(area, prefix string, id uint64) string {
@@ -27,10 +33,17 @@ type storedTable struct {
 	version clientcore.Version
 }
 
+func (t *storedTable) getKey(fileID uint64) string {
+	if t.isFileTable {
+		return getInternalKey(clientwire.FileLockArea, "", fileID)
+	}
+	return getInternalKey(tableArea, t.prefix, fileID)
+}
+
 func (t *storedTable) getSessionKey(sessionID uint64) string {
 	prefix := t.prefix
-	if index := slices.IndexFunc(t.widerSessions, func(s widerSession) bool { return s.id == sessionID }); index >= 0 {
-		prefix = prefix[:min(len(prefix), int(t.widerSessions[index].prefixLength))]
+	if index := slices.IndexFunc(t.sessions, func(s tableSession) bool { return s.id == sessionID }); index >= 0 {
+		prefix = cmp.Or(t.sessions[index].prefix, prefix[:min(len(prefix), int(t.sessions[index].prefixLength))])
 	}
 	return getInternalKey(SessionArea, prefix, sessionID)
 }
@@ -79,45 +92,79 @@ func (m *Manager) locateCall(w waiter, f *lockedFile, call *queuedCall) error {
 	return nil
 }
 
+// newTableSet returns the unread tables that must record this mount's locks on a file in directory.
+func (m *Manager) newTableSet(w waiter, directory string) (*tableSet, error) {
+	if !m.hasFileTables.Load() {
+		version, err := m.volume.Client.GetClusterVersion(w.GetContext())
+		if err != nil {
+			return nil, err
+		}
+		m.hasFileTables.CompareAndSwap(false, version >= protocol.V5)
+	}
+	set := new(tableSet)
+	if m.hasFileTables.Load() {
+		set.current = append(set.current, &storedTable{lockTable: lockTable{isFileTable: true}})
+	}
+	set.current = append(set.current, &storedTable{prefix: m.volume.AccessPrefix})
+	if directory != m.volume.AccessPrefix {
+		set.current = append(set.current, &storedTable{prefix: directory})
+	}
+	return set, nil
+}
+
+// fetchTables fills set, and returns the results of otherReads.
+func (m *Manager) fetchTables(w waiter, fileID uint64, set *tableSet, otherReads ...clientcore.ReadRequest) ([]clientcore.Object, error) {
+	tables := set.getTables()
+	var reads []clientcore.ReadRequest
+	for _, table := range tables {
+		reads = append(reads, clientcore.ReadRequest{Key: table.getKey(fileID), Length: clientcore.ToEnd})
+	}
+	results, err := m.volume.Client.ReadMany(w.GetContext(), append(reads, otherReads...)...)
+	if err != nil {
+		return nil, err
+	}
+	for index, table := range tables {
+		table.version = results[index].Version
+		if !results[index].Exists() {
+			continue
+		}
+		isFileTable := table.isFileTable
+		if err := codec.Decode(results[index].Data, &table.lockTable); err != nil {
+			return nil, fmt.Errorf("decode lock table %q: %w", reads[index].Key, err)
+		}
+		table.isFileTable = isFileTable
+	}
+	return results[len(tables):], nil
+}
+
 // readTables returns the locks of the other sessions. It also reads the queue of call, unless that is nil.
 func (m *Manager) readTables(w waiter, f *lockedFile, call *queuedCall) (*tableSet, error) {
-	accessPrefix, directory := m.volume.AccessPrefix, f.directory
+	directory := f.directory
+	var queueReads []clientcore.ReadRequest
 	if call != nil {
 		if err := m.locateCall(w, f, call); err != nil {
 			return nil, err
 		}
-		directory = call.directory
+		directory, queueReads = call.directory, []clientcore.ReadRequest{{Key: call.key, Length: queueSlotCount * queueSlotSize}}
 	}
-	set := &tableSet{current: []*storedTable{{prefix: accessPrefix}}}
-	if directory != accessPrefix {
-		set.current = append(set.current, &storedTable{prefix: directory})
+	set, err := m.newTableSet(w, directory)
+	if err != nil {
+		return nil, err
 	}
 	for _, former := range append([]string{f.directory}, f.formerDirectories...) {
-		if !slices.ContainsFunc(set.getTables(), func(table *storedTable) bool { return table.prefix == former }) {
+		if !slices.ContainsFunc(set.getTables(), func(table *storedTable) bool { return !table.isFileTable && table.prefix == former }) {
 			set.previous = append(set.previous, &storedTable{prefix: former})
 		}
 	}
-	tables := set.getTables()
-	var reads []clientcore.ReadRequest
-	for _, table := range tables {
-		reads = append(reads, clientcore.ReadRequest{Key: getInternalKey(tableArea, table.prefix, f.id), Length: clientcore.ToEnd})
-	}
-	if call != nil {
-		reads = append(reads, clientcore.ReadRequest{Key: call.key, Length: queueSlotCount * queueSlotSize})
-	}
-	results, err := m.volume.Client.ReadMany(w.GetContext(), reads...)
+	queues, err := m.fetchTables(w, f.id, set, queueReads...)
 	if err != nil {
 		return nil, err
 	}
 	if call != nil {
-		call.waiters = decodeLockQueue(results[len(tables)].Data)
+		call.waiters = decodeLockQueue(queues[0].Data)
 	}
 	isContended := call != nil && len(call.waiters) > 0
-	for index, table := range tables {
-		table.version = results[index].Version
-		if results[index].Exists() {
-			err = errors.Join(err, codec.Decode(results[index].Data, &table.lockTable))
-		}
+	for _, table := range set.getTables() {
 		if f.session != nil {
 			table.removeSession(f.session.id)
 		}
@@ -126,20 +173,21 @@ func (m *Manager) readTables(w waiter, f *lockedFile, call *queuedCall) (*tableS
 	if isContended {
 		f.contendedAt = clock.Now()
 	}
-	return set, err
+	return set, nil
 }
 
-// writeTables returns clientcore.ErrConflict if one of them has changed since it was read.
-func (m *Manager) writeTables(w waiter, f *lockedFile, set *tableSet) error {
-	if err := f.session.cancelUndecidedCommits(w, m.volume.Client); err != nil {
+// commitTables returns clientcore.ErrConflict if one of them has changed since it was read, or s is lost.
+func (m *Manager) commitTables(w waiter, fileID uint64, s *session, set *tableSet) error {
+	if err := s.cancelUndecidedCommits(w, m.volume.Client); err != nil {
 		return err
 	}
-	transaction := clientcore.Transaction{Conditions: []clientcore.Condition{clientcore.IfExists(f.session.key)}}
+	accessPrefix := m.volume.AccessPrefix
+	transaction := clientcore.Transaction{Conditions: []clientcore.Condition{clientcore.IfExists(s.key)}}
 	for _, table := range set.getTables() {
-		if table.prefix != m.volume.AccessPrefix && table.hasSession(f.session.id) {
-			table.widerSessions = append(table.widerSessions, widerSession{f.session.id, uint16(len(m.volume.AccessPrefix))})
+		if table.prefix != accessPrefix && table.hasSession(s.id) {
+			table.sessions = append(table.sessions, tableSession{s.id, uint16(len(accessPrefix)), accessPrefix})
 		}
-		key := getInternalKey(tableArea, table.prefix, f.id)
+		key := table.getKey(fileID)
 		mutation := clientcore.Delete(key)
 		if !table.isEmpty() {
 			mutation = clientcore.Put(key, clientcore.Bytes(codec.Append(nil, &table.lockTable)))
@@ -148,11 +196,20 @@ func (m *Manager) writeTables(w waiter, f *lockedFile, set *tableSet) error {
 		transaction.Mutations = append(transaction.Mutations, mutation)
 	}
 	_, err := m.volume.Commit(w, transaction)
-	f.session.recordOutcome(err)
+	s.recordOutcome(err)
+	return err
+}
+
+// writeTables is commitTables for the session of f. It must follow commitOtherWrites.
+func (m *Manager) writeTables(w waiter, f *lockedFile, set *tableSet) error {
+	err := m.commitTables(w, f.id, f.session, set)
 	directory := set.current[len(set.current)-1].prefix
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	switch {
 	case err == nil:
 		f.directory, f.formerDirectories = directory, nil
+		f.hasUnpublishedRelease.Store(false)
 	case errors.Is(err, clientcore.ErrUnknownOutcome):
 		// The tables may name locks that nobody holds, until the next publication.
 		if directory != f.directory {

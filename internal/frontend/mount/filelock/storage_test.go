@@ -23,7 +23,7 @@ func TestEarlierTableFormatsNameSessionsOfTheirOwnPrefix(t *testing.T) {
 		require.NoError(t, codec.Decode([]byte{version, 0x1f, 0}, &table.lockTable))
 		require.Equal(t, ".tierstore/sessions/a/1f", table.getSessionKey(table.delegateID))
 	}
-	require.ErrorContains(t, codec.Decode([]byte{lockFormatVersion + 1, 0, 0, 0}, new(lockTable)), "format version")
+	require.ErrorContains(t, codec.Decode([]byte{fileTableFormatVersion + 1, 0, 0, 0}, new(lockTable)), "format version")
 }
 
 type descriptorInDirectory struct {
@@ -41,7 +41,7 @@ func TestTablesOfLongestPathsHaveValidKeys(t *testing.T) {
 		call := &queuedCall{descriptor: descriptorInDirectory{directory: directory}}
 		tables, err := m.readTables(testWaiter{t}, m.newLockedFile(1<<63), call)
 		require.NoError(t, err)
-		require.Len(t, tables.current, 2)
+		require.Len(t, tables.current, 3)
 	}
 }
 

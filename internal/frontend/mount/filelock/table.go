@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// lockFormatVersion 1 lacks lockKindClosing, and 2 lacks lockTable.widerSessions.
+	// lockFormatVersion 1 lacks lockKindClosing, and 2 lacks lockTable.sessions.
 	lockFormatVersion = 3
+	// fileTableFormatVersion has the whole prefix of each session. Only the table of a FileID uses it.
+	fileTableFormatVersion = 4
 	// maxLocksPerFile bounds the ranges that one mount holds in one file.
 	maxLocksPerFile = 1024
 )
@@ -124,28 +126,40 @@ type lockTable struct {
 	// other session then has or gets any, until it publishes them.
 	delegateID uint64
 	locks      []lockRange
-	// widerSessions lists the sessions whose credential's prefix is shorter than that of the table.
-	widerSessions []widerSession
+	// sessions lists those whose credential's prefix is not that of the table.
+	sessions []tableSession
+	// isFileTable selects fileTableFormatVersion.
+	isFileTable bool
 }
 
-type widerSession struct {
+// tableSession has the prefix of a session's credential. Outside a file table, that is a part of the table's prefix.
+type tableSession struct {
 	id           uint64
 	prefixLength uint16
+	prefix       string
 }
 
 // Code implements codec.Message.
 func (t *lockTable) Code(c *codec.Coder) {
 	version := uint8(lockFormatVersion)
-	codec.Uint(c, &version)
-	if version == 0 || version > lockFormatVersion {
-		c.Fail(fmt.Sprintf("lock table has format version %d, expected %d", version, lockFormatVersion))
+	if t.isFileTable {
+		version = fileTableFormatVersion
 	}
+	codec.Uint(c, &version)
+	if version == 0 || version > fileTableFormatVersion {
+		c.Fail(fmt.Sprintf("lock table has format version %d, expected 1 to %d", version, fileTableFormatVersion))
+	}
+	t.isFileTable = version == fileTableFormatVersion
 	codec.Uint(c, &t.delegateID)
 	codec.Messages(c, &t.locks)
 	if version >= 3 {
-		codec.Slice(c, &t.widerSessions, func(c *codec.Coder, s *widerSession) {
+		codec.Slice(c, &t.sessions, func(c *codec.Coder, s *tableSession) {
 			codec.Fixed64(c, &s.id)
-			codec.Uint(c, &s.prefixLength)
+			if t.isFileTable {
+				codec.String(c, &s.prefix)
+			} else {
+				codec.Uint(c, &s.prefixLength)
+			}
 		})
 	}
 }
@@ -161,5 +175,19 @@ func (t *lockTable) removeSession(sessionID uint64) {
 		t.delegateID = 0
 	}
 	t.locks = slices.DeleteFunc(t.locks, func(held lockRange) bool { return held.sessionID == sessionID })
-	t.widerSessions = slices.DeleteFunc(t.widerSessions, func(s widerSession) bool { return s.id == sessionID })
+	t.sessions = slices.DeleteFunc(t.sessions, func(s tableSession) bool { return s.id == sessionID })
+}
+
+// replaceSessions gives the locks and the delegation of formerIDs to sessionID. It returns false if there are none.
+func (t *lockTable) replaceSessions(formerIDs []uint64, sessionID uint64) bool {
+	if slices.Contains(formerIDs, t.delegateID) {
+		t.delegateID = sessionID
+	}
+	for index := range t.locks {
+		if slices.Contains(formerIDs, t.locks[index].sessionID) {
+			t.locks[index].sessionID = sessionID
+		}
+	}
+	t.sessions = slices.DeleteFunc(t.sessions, func(s tableSession) bool { return slices.Contains(formerIDs, s.id) })
+	return t.hasSession(sessionID)
 }

@@ -29,8 +29,8 @@ type Volume struct {
 	RunInBackground func(operation string, task func(waiter) error)
 	// WaitForReleases returns nil once each earlier last close has reached Manager.ReleaseDescriptor.
 	WaitForReleases func(waiter) error
-	// ListOpenerThreads returns the thread that opened each description of a file, including those that a crash has lost.
-	ListOpenerThreads func(fileID uint64) []uint32
+	// ReportLostLock must not block or call the Manager.
+	ReportLostLock func(Locker)
 }
 
 // Release describes the freeing of a lock.
@@ -41,14 +41,22 @@ type Release struct {
 	IsExclusive bool
 	// StartedAt is a clock time.
 	StartedAt time.Duration
+	Relation  Relation
 }
 
-// Locker describes the process that has locked a descriptor. The zero value means that it is unknown.
-type Locker struct {
-	ProcessID uint32
-	// HasOnlyProcessLocks says that each lock of the descriptor belongs to ProcessID, and cannot be inherited.
-	HasOnlyProcessLocks bool
-}
+// Relation says who has made the changes that a Writer buffers.
+type Relation uint8
+
+const (
+	// OtherWriter is not known to be related to the lock. Only in-place writes must be committed, and none may be
+	// dropped after a transient failure.
+	OtherWriter Relation = iota
+	// GroupWriter shares the holder's process group, as all jobs of a script do. A file that has had no commit since
+	// its creation or truncation at open must stay private.
+	GroupWriter
+	// HolderWriter has opened, taken or freed the lock, or descends from a process that has. All changes must be committed.
+	HolderWriter
+)
 
 // Writer buffers writes that must be committed before a lock passes on.
 type Writer interface {
@@ -63,10 +71,8 @@ type Descriptor interface {
 	GetOpenerThreadID() uint32
 	// GetDirectory returns the key of the directory that the file is in now, unless it has been removed.
 	GetDirectory(w waiter) (directory string, isLinked bool, _ error)
-	// TakesProcessLock reports whether r is known to take a lock that no other process can inherit.
-	TakesProcessLock(r *request) bool
 	// FindReadOnlyDescriptors returns those whose close frees the lock that r takes.
 	FindReadOnlyDescriptors(r *request, processID uint32) ([]callers.Descriptor, error)
-	// AddLockCount records that a process group has gained or lost locks. Its calls never overlap.
-	AddLockCount(delta, groupID int, locker Locker)
+	// RecordLocks follows each change of the descriptor's locks. Its calls never overlap.
+	RecordLocks(record *Record)
 }

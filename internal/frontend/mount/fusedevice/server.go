@@ -316,7 +316,8 @@ func (s *Server) answerRequest(request *Request) bool {
 		s.finishCall(request)
 	default:
 		errno := unix.ECONNABORTED
-		if request.Unique&resentFlag == 0 {
+		// Nobody repeats a RELEASE, whose descriptor would keep its locks.
+		if request.Unique&resentFlag == 0 || request.Opcode == OpRelease {
 			errno = s.handler(request)
 		}
 		for ; errno == Deferred; errno = s.handler(request) {

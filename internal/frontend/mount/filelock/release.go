@@ -1,0 +1,105 @@
+package filelock
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"tierstore.example/tierstore/internal/base/clock"
+)
+
+// maxConcurrentCommits bounds the commits of one release or recovery.
+const maxConcurrentCommits = 64
+
+// contextWaiter lets several goroutines share the context of a request.
+type contextWaiter struct{ ctx context.Context }
+
+func (w contextWaiter) GetContext() context.Context { return w.ctx }
+
+// runConcurrently calls task for each item, and returns the first error.
+func runConcurrently[T any](w waiter, items []T, task func(waiter, T) error) error {
+	var tasks errgroup.Group
+	tasks.SetLimit(maxConcurrentCommits)
+	for _, item := range items {
+		shared := contextWaiter{w.GetContext()}
+		tasks.Go(func() error { return task(shared, item) })
+	}
+	return tasks.Wait()
+}
+
+// getRelation returns how close the processes that have changed the buffer of f under holder's lock are to holder.
+// releaser frees the lock, and is nil if it is unknown.
+func (f *Fence) getRelation(holder *lockHolder, releaser *process) Relation {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	relation := OtherWriter
+	for _, made := range f.changes {
+		p := made.process
+		if made.madeAt < holder.heldSince {
+			continue
+		}
+		// The descriptor has passed to a job that its opener's lineage does not cover.
+		isInheritingGroup := p.groupID == holder.GroupID && holder.OpenerProcessID == 0 ||
+			releaser != nil && p.groupID == releaser.groupID && p.groupID != holder.GroupID
+		if p.descendsFrom(&holder.Locker) || isInheritingGroup || releaser != nil && slices.Contains(p.lineage, releaser.id) {
+			return HolderWriter
+		} else if p.groupID == holder.GroupID {
+			relation = GroupWriter
+		}
+	}
+	return relation
+}
+
+// commitHolderWrites commits what may have been written by the holders of those of f.locks that remaining lacks.
+// A lock may protect other files than its own. The other writes of the mount wait for commitOtherWrites.
+func (m *Manager) commitHolderWrites(w waiter, f *lockedFile, remaining []lockRange) error {
+	isRemaining := make(map[lockRange]bool, len(remaining))
+	for _, held := range remaining {
+		held.isClosing = false
+		isRemaining[held] = true
+	}
+	release := Release{FileID: f.id, StartedAt: clock.Now()}
+	for _, held := range f.locks {
+		held.isClosing = false
+		if isRemaining[held] {
+			continue
+		}
+		release.ProcessID, release.IsExclusive, release.Relation = held.holder.ProcessID, held.isExclusive, HolderWriter
+		if err := held.holder.descriptor.CommitWrites(w, release); err != nil {
+			return err
+		}
+		for _, fence := range m.listFences() {
+			release.Relation = fence.getRelation(held.holder, held.holder.releaser.Load())
+			if release.Relation == OtherWriter {
+				f.hasUnpublishedRelease.Store(true)
+			} else if err := fence.writer.CommitWrites(w, release); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// commitOtherWrites must precede a change of the tables that lets another mount take a lock that has been freed.
+// Until then the next holder can only be on this mount, where it sees buffered in-place writes.
+func (m *Manager) commitOtherWrites(w waiter, f *lockedFile) error {
+	if !f.hasUnpublishedRelease.Load() {
+		return nil
+	}
+	return runConcurrently(w, m.listFences(), func(w waiter, fence *Fence) error {
+		return fence.writer.CommitWrites(w, Release{FileID: f.id, Relation: OtherWriter})
+	})
+}
+
+// noteReleaser records that the caller of r unlocks or closes descriptor.
+func (m *Manager) noteReleaser(r *request, f *lockedFile, descriptor Descriptor) {
+	m.mutex.Lock()
+	locks := f.locks
+	m.mutex.Unlock()
+	for _, held := range locks {
+		if held.holder.descriptor == descriptor {
+			held.holder.releaser.Store(m.processes.getProcess(r.Pid))
+		}
+	}
+}
