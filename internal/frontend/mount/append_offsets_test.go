@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestLookupKeepsTheAppendOffsetOfARewrite(t *testing.T) {
@@ -120,11 +119,26 @@ func TestStatDuringRewriteKeepsTheAppendOffset(t *testing.T) {
 	expectAppendOffset(t, appending, "new")
 }
 
-// While the mount is stopped, the kernel gives each append the size of its own inode, unless they share the inode's lock.
 func TestConcurrentAppendsAfterTransferHaveDistinctOffsets(t *testing.T) {
 	m := startSiteMounts(t, 1)[0]
 	m.runShell(`touch log; echo asset > asset; python3 -c 'import os; os.sendfile(1, os.open("asset", os.O_RDONLY), 0, 9)'`)
-	logs := []*os.File{m.open("log", unix.O_WRONLY|unix.O_APPEND), m.open("log", unix.O_WRONLY|unix.O_APPEND)}
+	first := m.open("log", unix.O_RDWR|unix.O_APPEND)
+	m.open("log", unix.O_RDONLY)
+	m.expectDistinctAppendOffsets(t, first, m.open("log", unix.O_WRONLY|unix.O_APPEND))
+}
+
+func TestConcurrentAppendsAfterRewriteHaveDistinctOffsets(t *testing.T) {
+	m := startSiteMounts(t, 1)[0]
+	m.write("log", "old")
+	first := m.open("log", unix.O_WRONLY|unix.O_APPEND)
+	m.open("log", unix.O_RDONLY)
+	m.write("log", "")
+	m.expectDistinctAppendOffsets(t, first, m.open("log", unix.O_WRONLY|unix.O_APPEND))
+}
+
+// expectDistinctAppendOffsets takes two descriptors of an empty file. While the mount is stopped, the kernel
+// gives each append the size of its own inode, unless they share the inode's lock.
+func (m *testMount) expectDistinctAppendOffsets(t *testing.T, logs ...*os.File) {
 	threadIDs, offsets := make(chan int), make(chan int64)
 	for _, log := range logs {
 		must(log.WriteString("x"))
@@ -144,5 +158,5 @@ func TestConcurrentAppendsAfterTransferHaveDistinctOffsets(t *testing.T) {
 	}
 	check(t, m.process.Signal(unix.SIGCONT))
 	actual := []int64{<-offsets, <-offsets}
-	expectedfailure.Run(t, "calls that the kernel hides", func(t require.TestingT) { require.ElementsMatch(t, []int64{3, 4}, actual) })
+	require.ElementsMatch(t, []int64{3, 4}, actual)
 }

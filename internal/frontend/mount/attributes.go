@@ -3,7 +3,6 @@ package mount
 import (
 	"errors"
 	"math"
-	"slices"
 	"strconv"
 	"time"
 
@@ -129,65 +128,6 @@ func (fs *fileSystem) getEntry(r *request) (entry, error) {
 		return entry{}, err
 	}
 	return subject.stat(r)
-}
-
-func (fs *fileSystem) getAttributes(r *request) error {
-	input := fusedevice.GetInput[fuse.GetAttrIn](r)
-	subject, err := fs.getTarget(r, input.Flags()&fuse.FUSE_GETATTR_FH != 0, input.Fh())
-	if err != nil {
-		return err
-	}
-	resizeCount := subject.node.resizeCount.Load()
-	found, err := fs.statWithTimes(r, &subject)
-	var identified *handle
-	if input.Flags()&fuse.FUSE_GETATTR_FH != 0 && subject.open != nil {
-		identified, _ = subject.open.descriptor.(*handle)
-	} else if err == nil {
-		identified, err = subject.identifyStat(r, &found)
-	}
-	for err == nil && fs.waitForOlderMappers(r, subject.node, &found) {
-		found, err = fs.statWithTimes(r, &subject)
-	}
-	if err != nil {
-		return err
-	}
-	err = subject.node.pages.Load().waitForOutdatedPages(r, &found)
-	if err != nil {
-		return err
-	}
-	fillAttributes(&fusedevice.AddOutput[fuse.AttrOut](r).Attr, &found)
-	// A request with a descriptor is for a seek, which needs the kernel's size.
-	if input.Flags()&fuse.FUSE_GETATTR_FH != 0 && subject.open != nil {
-		err = fs.syncSizeAtSeek(r, subject.open, &found)
-	} else if subject.node.fileType == unix.S_IFREG {
-		fs.syncSizeAtStat(r, &subject, &found, resizeCount)
-		subject.bypassOutdatedMappings(r, &found)
-	}
-	if err != nil || fs.volume.isSizeHidden(r, &found) {
-		return err
-	}
-	if identified != nil {
-		fs.nodes.noteDescriptorStat(subject.open, &found)
-		identified.noteStat(&found)
-		identified.clearOtherSizes()
-		return nil
-	}
-	err = fs.volume.noteIndirectStat(r, &subject, &found)
-	if err != nil {
-		return err
-	}
-	return fs.nodes.noteAttributes(subject.node, &found, subject.open, r.Pid, subject.showsChangeByPath(r, &found))
-}
-
-// showsChangeByPath reports whether r is a stat by path, and found is new to a descriptor that another thread has opened.
-func (t *target) showsChangeByPath(r *request, found *entry) bool {
-	if t.node.fileType != unix.S_IFREG || !slices.ContainsFunc(t.fs.nodes.getReaders(t.node, nil), func(h *handle) bool {
-		return h.openerThreadID != r.Pid && (!h.hasSeenContent(&found.Info) || !h.hasSeenSize(found.Size))
-	}) {
-		return false
-	}
-	call, err := getCall(r)
-	return err == nil && call.StatsPath()
 }
 
 func (fs *fileSystem) setAttributes(r *request) error {

@@ -8,6 +8,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
+	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 )
 
@@ -36,7 +37,7 @@ func (fs *fileSystem) cleanUp() {
 	v.backgroundMutex.RLock()
 	defer v.backgroundMutex.RUnlock()
 	fs.transactions.removeIdleViews()
-	fs.reclaimReadMemory(v.limits.read/8, maxPassIdleTime)
+	v.readMemory.Reclaim(fs.nodes.listPasses, isThreadRunning, v.limits.read/8, readpass.MaxIdleTime)
 	v.runInBackground("hold unlinked files", v.holdRemovedFiles)
 	v.runInBackground("delete unlinked files", v.deleteExpiredFiles)
 	if v.moveCount.Load() >= fileMovesPerDeletion {

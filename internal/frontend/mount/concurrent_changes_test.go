@@ -17,7 +17,6 @@ import (
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 	"tierstore.example/tierstore/mountfs"
 )
 
@@ -87,7 +86,7 @@ func TestStatOfPathIgnoresLaterChangeOfRenamedFile(t *testing.T) {
 		check(t, view.commit())
 	})
 	size := must(os.Stat(m.getPath("f"))).Size()
-	expectedfailure.Run(t, "stat of a path shows a renamed file", func(t require.TestingT) { require.EqualValues(t, 4, size) })
+	require.EqualValues(t, 4, size)
 }
 
 // observedMetadata calls onCommit before it answers a transaction.

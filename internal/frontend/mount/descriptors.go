@@ -13,7 +13,7 @@ import (
 
 // replyWithHandle registers opened, or releases it after an error.
 func (fs *fileSystem) replyWithHandle(r *request, n *node, opened descriptor, found *entry, flags uint32) error {
-	id, err := fs.nodes.addFile(n, opened, found, flags)
+	id, err := fs.nodes.addFile(r.Pid, n, opened, found, flags)
 	if err != nil {
 		opened.release()
 		return err
@@ -35,7 +35,10 @@ func (fs *fileSystem) replyWithHandle(r *request, n *node, opened descriptor, fo
 	} else if isHandle {
 		fs.syncOtherNodes(r, &openFile{descriptor: h, node: n, flags: flags})
 	}
-	if isHandle && found.Size == 0 && flags&unix.O_ACCMODE == unix.O_RDONLY {
+	if isHandle && flags&openForExecution != 0 {
+		fs.nodes.waitForReplay(r, found.FileID)
+	}
+	if isHandle && (found.Size == 0 && flags&unix.O_ACCMODE == unix.O_RDONLY || canTransfer(flags) && !h.file.Load().isDirty.Load() && fs.nodes.hasRewrite(n)) {
 		go fs.bypassPageCacheAfterOpen(h, id, found.FileID)
 	}
 	hasLocks := fs.volume.locks.PrepareOpen(found.FileID)
@@ -54,7 +57,7 @@ func (fs *fileSystem) openFile(r *request) error {
 	if fs.isReadOnly && canChangeFile(flags) {
 		return unix.EROFS
 	}
-	n, at, err := fs.nodes.getNode(r, r.NodeId)
+	n, at, err := fs.nodes.getOpenedNode(r)
 	if err != nil {
 		return err
 	}
@@ -65,15 +68,15 @@ func (fs *fileSystem) openFile(r *request) error {
 		}
 		defer fs.largeFiles.endRequest()
 	}
-	if isRewriting(flags) {
-		if err := fs.beginRewrite(r, n); err != nil {
+	if flags&unix.O_TRUNC != 0 {
+		if err := fs.beginTruncation(r, n, flags); err != nil {
 			return err
 		}
-		defer fs.nodes.endRewrite(n)
+		defer fs.nodes.endTruncation(n, flags)
 	}
 	opened, found, err := n.tree.open(r, at, flags)
 	if err != nil {
-		return staleIfAbsent(err)
+		return fs.nodes.failOpen(n, r.Pid, flags, staleIfAbsent(err))
 	}
 	return fs.replyWithHandle(r, n, opened, &found, flags)
 }
@@ -89,7 +92,9 @@ func (fs *fileSystem) createFile(r *request) error {
 	if err != nil {
 		return err
 	}
-	return fs.replyWithHandle(r, fs.addEntry(r, &at, &created), opened, &created, input.Flags)
+	n := fs.addEntry(r, &at, &created)
+	fs.nodes.noteOpen(n, r.Pid)
+	return fs.replyWithHandle(r, n, opened, &created, input.Flags)
 }
 
 func (fs *fileSystem) readFile(r *request) error {
@@ -101,7 +106,7 @@ func (fs *fileSystem) readFile(r *request) error {
 	h, isHandle := open.descriptor.(*handle)
 	if input.Offset > 1<<62 {
 		if isHandle && input.Offset >= directformat.SeenSizeOffset {
-			h.setReportedSize(int64(input.Offset - directformat.SeenSizeOffset))
+			h.pass.SetShownSize(int64(input.Offset - directformat.SeenSizeOffset))
 		}
 		return nil
 	}
@@ -113,20 +118,9 @@ func (fs *fileSystem) readFile(r *request) error {
 	}
 	defer fs.limitReadMemory(h)
 	if input.ReadFlags&fuse.READ_LOCKOWNER == 0 {
-		return fs.readPages(r, open.node, h, int64(input.Offset), int64(input.Size))
+		return fs.readPages(r, open.node, h)
 	}
-	return fs.readWithoutPages(r, open.node, h, input)
-}
-
-func (fs *fileSystem) readWithoutPages(r *request, n *node, h *handle, input *fuse.ReadIn) error {
-	if input.Flags&^h.flags&unix.O_DIRECT != 0 {
-		call, err := getCall(r)
-		transfer, isTransfer := call.GetTransfer()
-		if err == nil && isTransfer {
-			return fs.readForTransfer(r, n, h, &transfer)
-		}
-	}
-	return h.read(r, input)
+	return fs.readWithoutPages(r, open.node, h)
 }
 
 func (fs *fileSystem) writeFile(r *request) error {

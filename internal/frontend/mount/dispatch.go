@@ -25,7 +25,7 @@ type fileSystem struct {
 	mountPoint   string
 	isReadOnly   bool
 	walks        walkTable
-	mountPoints  mountPointSet
+	mountPoints  mountPointCache
 	// hiddenDirectories has, by key, the FileID of each directory that was recently shown under an alias.
 	hiddenDirectories *otter.Cache[string, uint64]
 	cleanup           cleanupSchedule
@@ -120,10 +120,13 @@ func (fs *fileSystem) handleRequest(r *request) unix.Errno {
 		return toErrno(err)
 	}
 	run := operations[r.Opcode].run
-	if isDirectRequest(r) {
+	switch {
+	case isDirectRequest(r):
 		run = (*fileSystem).serveDirect
-	} else if isRefreshRequest(r) {
+	case isRefreshRequest(r):
 		run = (*fileSystem).serveRefresh
+	case fs.isReplayRequest(r) && r.Opcode != fusedevice.OpLookup:
+		run = (*fileSystem).serveReplay
 	}
 	if r.Opcode == fusedevice.OpWrite {
 		err = fs.runChargedWrite(r, run)

@@ -7,6 +7,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
 const (
@@ -24,12 +25,10 @@ func (s *cachedRecord) getObject() *clientcore.Object { return (*clientcore.Obje
 // Exists reports whether the key was found.
 func (s *cachedRecord) Exists() bool { return s.getObject().Exists() }
 
-func (s *cachedRecord) getMemorySize() int64 { return s.getObject().GetMemorySize() }
-
 // hasContent reports whether the bytes are readable without another lookup.
-func (s *cachedRecord) hasContent() bool { return s.getObject().IsPinned() || s.isComplete() }
+func (s *cachedRecord) hasContent() bool { return readpass.HasContent(s.getObject()) }
 
-func (s *cachedRecord) isComplete() bool { return int64(len(s.Data)) == s.Size }
+func (s *cachedRecord) isComplete() bool { return readpass.IsComplete(s.getObject()) }
 
 // getCached returns the latest result for key, or nil, and whether it is still current (I4).
 func (v *volume) getCached(key string) (_ *cachedRecord, isFresh bool) {

@@ -19,6 +19,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/object/objecttest"
+	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
 func TestOpenStatAndReadAreFresh(t *testing.T) {
@@ -96,7 +97,7 @@ func TestPassFinishesOnReplacedFile(t *testing.T) {
 		a.write("f", first)
 		finishing, idle, seeking := b.open("f", unix.O_RDONLY), b.open("f", unix.O_RDONLY), b.open("f", unix.O_RDONLY)
 		expectRead(t, idle, 0, half, first[:half])
-		time.Sleep(maxPassIdleTime)
+		time.Sleep(readpass.MaxIdleTime)
 		expectRead(t, finishing, 0, half, first[:half])
 		expectRead(t, seeking, 0, half, first[:half])
 		check(t, os.Chmod(b.getPath("f"), 0o600))

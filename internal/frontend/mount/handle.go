@@ -12,6 +12,7 @@ import (
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
+	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
 // handle is a descriptor of the volume.
@@ -52,8 +53,7 @@ type handle struct {
 	// file.mutex guards partial.
 	partial *partialAppend
 
-	passMutex sync.Mutex
-	pass      readPass
+	pass readpass.Pass
 }
 
 func newHandle(threadID, flags uint32) *handle {
@@ -74,16 +74,11 @@ func (v *volume) openCommitted(
 	r *request, at address, current *cachedRecord, flags uint32, openedAt time.Duration,
 ) (descriptor, entry, error) {
 	f, h := v.newCommittedFile(at, &current.Info), newHandle(r.Pid, flags)
-	h.pass.start(current)
-	h.pass.openedAt = openedAt
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	f = v.shareFile(f)
+	h.pass.Start(current.getObject(), f.applyWriteBufferSize(current.Info).Size, openedAt)
 	f.attachHandle(h)
-	if f.isDirty.Load() {
-		// H28 concerns the size that a stat would have shown.
-		h.pass.reportedSize = f.writeBufferSize.apply(current.Size)
-	}
 	return h, v.newEntry(at, current.Info), nil
 }
 
@@ -280,9 +275,9 @@ func (f *file) lockAndCommit(w waiter) error {
 }
 
 func (h *handle) release() {
-	h.closeReader()
 	f := h.file.Load()
 	v := f.volume
+	v.readMemory.Release(&h.pass)
 	v.releaseRecord(h)
 	v.mutex.Lock()
 	f = h.file.Load()

@@ -87,7 +87,7 @@ func (fs *fileSystem) handOver(successor, supervisor channel) error {
 		return err
 	}
 	_ = successor.SetDeadline(time.Now().Add(stateTransferTimeout))
-	contentSize := max(0, fs.volume.dirtyMemory.Load()+fs.volume.readMemory.size.Load())
+	contentSize := max(0, fs.volume.dirtyMemory.Load()+fs.volume.readMemory.GetSize())
 	err = successor.sendLargeMessage(state, state.getProtocolVersion(), contentSize+expectedMetadataSize)
 	if err == nil {
 		err = successor.receiveResult()

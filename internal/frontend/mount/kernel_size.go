@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
 )
 
@@ -28,6 +29,18 @@ func (fs *fileSystem) syncSize(w waiter, n *node, f *file, current *clientcore.I
 		return
 	}
 	w.GetContext()
+	if current.Generation == 0 {
+		fs.resize(w, n, writer, current, isTooSmall)
+		return
+	}
+	_ = fs.nodes.resizeForReader(n, func() error {
+		fs.resize(w, n, writer, current, isTooSmall)
+		return nil
+	})
+}
+
+// resize gives n the size of current. It can lower that size only if writer is not nil.
+func (fs *fileSystem) resize(w waiter, n *node, writer *openFile, current *clientcore.Info, isTooSmall bool) {
 	if fs.keepMappedContent(w, n, current) {
 		if isTooSmall {
 			fs.notifySize(n, current.Size)
@@ -146,14 +159,17 @@ func (fs *fileSystem) syncSizeAtStat(r *request, subject *target, found *entry, 
 	n, f := subject.node, subject.open.getFile()
 	pages := n.pages.Load()
 	isWithheld := subject.open == nil && fs.nodes.hasOtherWriteBufferSize(n, found.Size) || fs.nodes.hasLaterCommit(n, found)
-	if pages != nil && !isWithheld {
+	if !isWithheld && found.writeBuffer == nil && fs.nodes.hasRewrite(n) {
+		// The kernel might apply the reply during a seek of the rewrite.
+		fs.syncSize(r, n, nil, &found.Info)
+		isWithheld = true
+	} else if pages != nil && !isWithheld {
 		current := f.markReplacement(found.Info)
 		fs.syncSize(r, n, f, &current)
 		isWithheld = fs.keepMappedContent(r, n, &current) || !fs.canResizePages(n, found.Size)
 	}
 	if isWithheld {
-		r.GetContext()
-		n.getPages().runNotification(func() { fs.server.InvalidateAttributes(n.id) })
+		fs.withholdAttributes(r, n)
 		return
 	}
 	fs.nodes.mutex.Lock()
@@ -162,6 +178,42 @@ func (fs *fileSystem) syncSizeAtStat(r *request, subject *target, found *entry, 
 	if n.resizeCount.Load() == resizeCount {
 		n.setSize(found.Size)
 	}
+}
+
+// withholdAttributes makes the kernel pass the reply to the caller without caching it.
+func (fs *fileSystem) withholdAttributes(w waiter, n *node) {
+	w.GetContext()
+	n.getPages().runNotification(func() { fs.server.InvalidateAttributes(n.id) })
+}
+
+// A rewrite can share a node with readers of the committed content, if no lookup precedes an open or
+// the name must keep its node. Their copy_file_range needs the committed size. But the kernel answers a
+// seek from the cached size after the reply, so from its first seek the rewrite alone has that size.
+
+// resizeForReader calls resize, which gives n a committed size, or returns ESTALE if a rewrite has claimed the size.
+func (t *nodeTable) resizeForReader(n *node, resize func() error) error {
+	t.mutex.Lock()
+	isClaimed := n.isSizeClaimed && n.hasRewrite()
+	if !isClaimed {
+		n.readerResizeCount.Add(1)
+	}
+	t.mutex.Unlock()
+	if isClaimed {
+		return unix.ESTALE
+	}
+	defer n.readerResizeCount.Add(-1)
+	return resize()
+}
+
+// claimSize returns once resizeForReader has no effect.
+func (t *nodeTable) claimSize(w waiter, n *node) (err error) {
+	t.mutex.Lock()
+	n.isSizeClaimed = true
+	t.mutex.Unlock()
+	for err == nil && n.readerResizeCount.Load() > 0 {
+		err = clock.Sleep(w.GetContext(), minPageLifetime)
+	}
+	return err
 }
 
 // getWrittenFiles returns the files of the writable descriptors of n, if found would lower its cached size.
@@ -191,6 +243,9 @@ func (t *nodeTable) hasLaterWrites(n *node, found *entry) bool {
 func (fs *fileSystem) syncSizeAtSeek(r *request, open *openFile, found *entry) (err error) {
 	n, f := open.node, open.getFile()
 	err = n.poll.cancelPoll(r)
+	if err == nil && found.writeBuffer != nil && fs.nodes.hasRewrite(n) {
+		err = fs.nodes.claimSize(r, n)
+	}
 	if err != nil {
 		return err
 	}

@@ -28,17 +28,3 @@ func TestNotificationsAndShortReadsExcludeEachOther(t *testing.T) {
 		check(t, pages.beginShrink())
 	})
 }
-
-func TestTransferResumesAtFormerKernelSize(t *testing.T) {
-	var pages pageCache
-	pages.recordGrowth(700)
-	pages.recordGrowth(5000)
-	position := cursor{end: 90_000, kernelSize: 90_000, isFromPages: true}
-	for start, expected := range map[int64]bool{700: true, 701: false, 5000: true} {
-		requested := byteRange{start, 1 << 20}
-		read := transferRead{byteRange: requested, call: requested, isAtFormerSize: pages.hasGrownFrom(start)}
-		if position.isResumedBy(&read) != expected {
-			t.Errorf("isResumedBy(start=%d) = %t, expected %t", start, !expected, expected)
-		}
-	}
-}

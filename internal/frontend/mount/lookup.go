@@ -130,6 +130,7 @@ func (fs *fileSystem) lookupName(r *request, name string) error {
 	at, found := &result.at, &result.found
 	if result.err != nil {
 		fs.nodes.removeName(at.parent, name)
+		fs.nodes.endRedirection(r.Pid)
 		at.parent.history.didLookupFindFile.Store(false)
 		return result.err
 	}

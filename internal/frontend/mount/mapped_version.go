@@ -12,6 +12,7 @@ import (
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
 // The mappings of a node share its pages, so they show one content. They keep it through a
@@ -52,19 +53,18 @@ func (p *pageRead) pinVersion(r *request, f *file, current *cachedRecord) (versi
 
 // findKeptVersion returns a version that current has replaced and the mappings need, or nil.
 func (p *pageRead) findKeptVersion(r *request, mapped *cachedRecord, current *clientcore.Info) *cachedRecord {
-	p.handle.passMutex.Lock()
-	pass := p.handle.pass
-	p.handle.passMutex.Unlock()
+	pass := p.handle.pass.GetState()
+	opened := (*cachedRecord)(pass.Version)
 	p.fs.nodes.mutex.Lock()
-	seenVersion := max(p.node.reportedVersion, pass.reportedVersion)
+	seenVersion := max(p.node.reportedVersion, pass.SeenVersion)
 	p.fs.nodes.mutex.Unlock()
-	if pass.version != nil {
-		seenVersion = max(seenVersion, pass.version.Version)
+	if opened != nil {
+		seenVersion = max(seenVersion, opened.Version)
 	}
 	// A descriptor from before a crash may have mapped pages of a content that is not in memory.
-	isRestored := pass.end == unknownPassEnd
+	isRestored := pass.IsRestored
 	isNeeded := func(version *cachedRecord) bool {
-		if version == nil || getContentID(&version.Info) == getContentID(current) {
+		if version == nil || readpass.GetContentID(&version.Info) == readpass.GetContentID(current) {
 			return false
 		}
 		if !version.hasContent() {
@@ -77,9 +77,9 @@ func (p *pageRead) findKeptVersion(r *request, mapped *cachedRecord, current *cl
 		return mapped
 	}
 	// The length of a new mapping is usually the size from fstat, which only that version fills.
-	isMeasured := pass.version != nil && pass.hasStat && !pass.hasWritten && pass.version.Version >= seenVersion
-	if mapped == nil && isMeasured && (isRestored || pass.version.Size != current.Size) && isNeeded(pass.version) {
-		return pass.version
+	isMeasured := opened != nil && pass.HasStat && !pass.HasWritten && opened.Version >= seenVersion
+	if mapped == nil && isMeasured && (isRestored || opened.Size != current.Size) && isNeeded(opened) {
+		return opened
 	}
 	return nil
 }
@@ -152,7 +152,7 @@ func (p *pageRead) dropOtherPages(r *request) {
 
 // waitForOlderMappers precedes the reply to an fstat that shows found, and reports whether it has
 // waited. The caller's mmap would move the mappings of other threads that have just opened the node
-// and seen an older content, so those get up to maxPassIdleTime from their open to finish.
+// and seen an older content, so those get up to readpass.MaxIdleTime from their open to finish.
 func (fs *fileSystem) waitForOlderMappers(r *request, n *node, found *entry) (hasWaited bool) {
 	pages := n.pages.Load()
 	if pages == nil || !pages.wasMapped() {
@@ -169,10 +169,8 @@ func (fs *fileSystem) waitForOlderMappers(r *request, n *node, found *entry) (ha
 	setWaiting(true)
 	defer setWaiting(false)
 	isOlder := func(h *handle) bool {
-		h.passMutex.Lock()
-		defer h.passMutex.Unlock()
-		return !h.isStatWaiting.Load() && h.pass.hasStat && h.pass.reportedContent.generation < found.Generation &&
-			clock.Now()-h.pass.openedAt < maxPassIdleTime
+		pass := h.pass.GetState()
+		return !h.isStatWaiting.Load() && pass.HasStat && pass.SeenVersion < found.Generation && clock.Now()-pass.OpenedAt < readpass.MaxIdleTime
 	}
 	for slices.ContainsFunc(fs.nodes.getReaders(n, nil), isOlder) {
 		if clock.Sleep(r.GetContext(), minPageLifetime) != nil {

@@ -9,6 +9,7 @@ import (
 
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
 // maxDuplicatedSize bounds the files whose mappers get pages of their own before any rewrite.
@@ -24,8 +25,8 @@ func (p *pageRead) addMapper(r *request, fileID uint64) {
 	p.pages.mappers[p.handle] = r.Pid
 	p.pages.mutex.Unlock()
 	p.fs.nodes.mutex.Lock()
-	if p.node.parent != nil {
-		p.node.parent.directory.hasMappings.Store(true)
+	if p.node.lastParent != nil {
+		p.node.lastParent.hasMappings.Store(true)
 	}
 	isSmallDataFile := p.node.size <= maxDuplicatedSize && !strings.Contains(p.node.name, ".so")
 	p.fs.nodes.mutex.Unlock()
@@ -47,10 +48,11 @@ func (h *handle) bypassPageCache(w waiter, threadID uint32, fileID uint64, isMap
 		return true
 	}
 	w.GetContext()
-	count, err := callers.BypassPageCache(threadID, fileID)
+	bypass, err := callers.BypassPageCache(threadID, fileID)
+	count := bypass.FoundCount
 	if threadID != h.openerThreadID {
-		openerCount, _ := callers.BypassPageCache(h.openerThreadID, fileID)
-		count += openerCount
+		bypass, _ = callers.BypassPageCache(h.openerThreadID, fileID)
+		count += bypass.FoundCount
 	}
 	if err == nil && (count > 0 || isMapped) {
 		h.isSwitched.Store(count > 0)
@@ -60,10 +62,11 @@ func (h *handle) bypassPageCache(w waiter, threadID uint32, fileID uint64, isMap
 }
 
 // bypassOutdatedMappings precedes the reply to an fstat that shows found. If mapped pages may be
-// older, it sets the O_DIRECT again that F_SETFL may have cleared.
+// older, or the cached size may be that of a rewrite, it sets O_DIRECT, which F_SETFL may have cleared.
 func (t *target) bypassOutdatedMappings(r *request, found *entry) {
 	mapped := t.node.getMappedVersion()
-	if t.node.pages.Load().hasMappers() && (mapped == nil || mapped.Version != found.Version || t.open.isDirty()) {
+	hasOutdatedPages := t.node.pages.Load().hasMappers() && (mapped == nil || mapped.Version != found.Version || t.open.isDirty())
+	if hasOutdatedPages || t.open != nil && found.writeBuffer == nil && t.fs.nodes.hasRewrite(t.node) {
 		r.GetContext()
 		_, _ = callers.BypassPageCache(r.Pid, found.FileID)
 	}
@@ -82,9 +85,10 @@ func (p *pageRead) readForMapping(r *request) error {
 	}
 	version, isKept := p.pinVersion(r, f, current)
 	if !isKept && (isDirty || version == nil) {
-		_, err = h.readChosen(r, p.start, p.end-p.start, func(committed *cachedRecord) (*cachedRecord, error) {
-			p.setVersion(committed, committed)
-			return requireExisting(committed, nil)
+		_, err = h.readChosen(r, &p.read, func(committed *clientcore.Object) (*clientcore.Object, error) {
+			p.setVersion((*cachedRecord)(committed), (*cachedRecord)(committed))
+			_, err := requireExisting((*cachedRecord)(committed), nil)
+			return committed, err
 		})
 		return err
 	}
@@ -92,7 +96,7 @@ func (p *pageRead) readForMapping(r *request) error {
 		return unix.ESTALE
 	}
 	p.setVersion(version, current)
-	r.Data, err = h.readVersion(r, version, p.start, p.end-p.start)
+	r.Data, err = h.readVersion(lazyContext{r}, r, version, p.read.Range)
 	length := min(p.end, p.fs.nodes.getSize(p.node)) - p.start
 	if isKept && int64(len(r.Data)) < length && version.Size < f.applyWriteBufferSize(current.Info).Size {
 		// A short read would lower the cached size, which is that of the current content.
@@ -114,14 +118,14 @@ func (n *node) getMappedVersion() *cachedRecord {
 // isMappedTo reports whether the mappings of n show a content that found has replaced.
 func (n *node) isMappedTo(found *entry) bool {
 	mapped := n.getMappedVersion()
-	return mapped != nil && getContentID(&mapped.Info) != getContentID(&found.Info)
+	return mapped != nil && readpass.GetContentID(&mapped.Info) != readpass.GetContentID(&found.Info)
 }
 
 // keepMappedContent reports whether the mappings of n stay on a content that current has
 // replaced. It unpins a content that they do not need.
 func (fs *fileSystem) keepMappedContent(w waiter, n *node, current *clientcore.Info) bool {
 	mapped := n.getMappedVersion()
-	if mapped == nil || getContentID(&mapped.Info) == getContentID(current) {
+	if mapped == nil || readpass.GetContentID(&mapped.Info) == readpass.GetContentID(current) {
 		return false
 	}
 	w.GetContext()

@@ -172,6 +172,7 @@ func serve(config Config, connection *fusedevice.Connection, restore func(*fileS
 		holderID: config.scope.MountID,
 		files:    make(map[uint64][]*file), pendingFiles: make(map[string][]*file),
 	}
+	v.readMemory.Limit = v.limits.read
 	v.hasSeenRoot.Store(config.scope.HasRoot)
 	v.unbufferedUploads = make(waitMutex, maxUnbufferedUploads)
 	fs := &fileSystem{volume: v, transactions: newTransactionDirectory(v), isReadOnly: config.scope.IsReadOnly}

@@ -15,7 +15,6 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/directformat"
-	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
@@ -44,10 +43,8 @@ type location struct {
 	directory entry
 	name      string
 	// path is the key that a file of this name has.
-	path string
-	use  nodeUse
-	// mayAttachMount is set by getNodeUse, in a directory with transfers.
-	mayAttachMount bool
+	path  string
+	facts lookupFacts
 	// original is the node for which a lookup must return a substitute, or nil.
 	original *node
 }
@@ -158,13 +155,10 @@ func (fs *fileSystem) addEntry(r *request, at *location, found *entry) *node {
 	// view's root repeats the check of the volume's root, which .txn bypasses.
 	isCached := found.tree == tree(fs.transactions) ||
 		found.tree != tree(fs.volume) && at.directory.getMode()&0o111 == 0o111 && !needsLookupCheck(&at.directory, found)
-	at.use = fs.nodes.getNodeUse(r, at, found)
-	if at.use != sharedUse && at.use != separateRewrite && !fs.nodes.mayBeMapped(at) && fs.isMountPoint(r, at) {
-		at.use = sharedUse
-	}
 	n, size := fs.nodes.addLookup(r.Pid, at, found, isCached)
-	if at.mayAttachMount {
-		n.getPages().mountLookup.Store(&mountLookup{callers.GetMountNamespace(r.Pid), clock.Now()})
+	for n == nil {
+		fs.findMissingFact(r, at)
+		n, size = fs.nodes.addLookup(r.Pid, at, found, isCached)
 	}
 	output := fusedevice.AddOutput[fuse.EntryOut](r)
 	output.NodeId = n.id

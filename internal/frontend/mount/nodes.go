@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -41,9 +42,9 @@ type node struct {
 	name        string
 	children    map[string]*node
 	lookupCount uint64
-	// openCount counts the opens that have followed a lookup.
-	openCount uint64
-	openFiles []*openFile
+	// unopenedLookupCount counts the lookups that no open has followed. A mount or an inotify watch needs one.
+	unopenedLookupCount uint64
+	openFiles           []*openFile
 	// isCached says that a path can reach the node without a new lookup.
 	isCached bool
 	// The content and size that the kernel was last told.
@@ -55,7 +56,17 @@ type node struct {
 	reportedVersion clientcore.Version
 	// openingRewriteCount counts the opens with O_TRUNC that have not reached addFile.
 	openingRewriteCount int32
-	isSeparateRewrite   bool
+	// reservedThreadID, unless zero, is the only thread whose lookups may return the node, until its open.
+	reservedThreadID uint32
+	// contendedAt is the clock time of the latest conflict of an open under this name, and displacedAt that
+	// at which the node has taken the name from another of the same file. Either may be zero.
+	contendedAt, displacedAt time.Duration
+	// lastParent is the state of parent, and stays when the name is lost.
+	lastParent *directoryState
+	// isSizeClaimed says that the latest rewrite has sought the end.
+	isSizeClaimed bool
+	// readerResizeCount counts the running calls of resizeForReader. Lowering or reading it needs no mutex.
+	readerResizeCount atomic.Int32
 	// resizeCount counts the local changes of size. Reading it needs no mutex.
 	resizeCount atomic.Uint32
 }
@@ -146,6 +157,9 @@ type nodeTable struct {
 	// latestLookups is indexed by the thread ID.
 	latestLookups [latestLookupCount]latestLookup
 	redirections  redirectionTable
+	// appendNodes has, by FileID, the node of the file's appending descriptors. They share the kernel's lock and size.
+	appendNodes map[uint64]*node
+	replay      closeReplay
 	// journal is nil unless a supervisor may start a successor.
 	journal *nodeJournal
 	// viewHistories is indexed by a hash of the key, because a view is too short-lived to learn.
@@ -159,7 +173,7 @@ func newNodeTable(v *volume, transactions *transactionDirectory) *nodeTable {
 	return &nodeTable{
 		lastID: rand.Uint64()>>2 | 1<<32, nodes: map[uint64]*node{rootNodeID: root, transactionsNodeID: views},
 		files: make(map[uint64]*openFile), directories: make(map[uint64]*openDirectory),
-		directoryNodes: make(map[uint64]*node),
+		directoryNodes: make(map[uint64]*node), appendNodes: make(map[uint64]*node),
 	}
 }
 
@@ -238,7 +252,7 @@ func (n *node) attach(parent *node, name string) {
 	if previous := parent.children[name]; previous != nil {
 		previous.parent = nil
 	}
-	n.parent, n.name, parent.children[name] = parent, name, n
+	n.parent, n.lastParent, n.name, parent.children[name] = parent, parent.directory, name, n
 	if n.directory != nil && !n.isAncestorOf(parent) {
 		n.directory.lastParent = parent
 	}
@@ -262,22 +276,6 @@ func (n *node) detach() {
 // isSameObject reports whether n stands for found.
 func (n *node) isSameObject(found *entry) bool {
 	return n.tree == found.tree && n.fileID == found.FileID && n.fileType == found.getMode()&unix.S_IFMT
-}
-
-// isReusableFor reports whether a lookup of found may return n. A rewritten file that is
-// still open keeps its node, and thus its mapped pages.
-func (n *node) isReusableFor(found *entry) bool {
-	if !n.isSameObject(found) {
-		return false
-	}
-	// The kernel would zero the rest of the last page, which a socket may still hold.
-	if found.Size < n.maxSize && n.pages.Load() != nil && !n.hasDirtyFile() {
-		return false
-	}
-	if n.generation == found.Generation || n.generation == 0 {
-		return true
-	}
-	return !slices.ContainsFunc(n.openFiles, func(open *openFile) bool { return isReadable(open.flags) })
 }
 
 // findMovedDirectory returns a node with the FileID of found and an outdated position in the
@@ -347,6 +345,7 @@ func (t *nodeTable) hasMoveFailed(d *directoryState, threadID uint32) bool {
 }
 
 // addLookup counts one reference of the kernel to found, and returns the node and the size to cache.
+// It returns no node if the choice needs a fact that at.facts lacks.
 func (t *nodeTable) addLookup(threadID uint32, at *location, found *entry, isCached bool) (*node, int64) {
 	parent, name := at.parent, at.name
 	t.mutex.Lock()
@@ -364,38 +363,51 @@ func (t *nodeTable) addLookup(threadID uint32, at *location, found *entry, isCac
 		created = found.newNode()
 		t.mutex.Lock()
 	}
-	n := parent.children[name]
-	isAvailable := n != nil && n.isAvailableFor(at.use, threadID)
-	if !isAvailable || !n.isReusableFor(found) || t.hasMoveFailed(n.directory, threadID) {
+	named := parent.children[name]
+	choice := t.chooseNode(threadID, named, found, &at.facts)
+	if at.facts.missing != noFact {
+		return nil, 0
+	}
+	n := choice.node
+	if n == nil || t.hasMoveFailed(n.directory, threadID) {
 		if created == nil {
 			created = found.newNode()
 		}
-		t.lastID++
-		n, created.id = created, t.lastID
-		if _, isView := n.tree.(*transactionTree); isView && n.history != nil {
-			n.history = &t.viewHistories[xxh3.HashString(n.key)%viewHistoryCount]
-		}
-		if at.original != nil {
-			n.directory.original = at.original
-		}
-		t.addNode(n)
-		if strings.HasSuffix(n.key, name) {
-			// Most nodes are idle files, and each object of theirs lengthens a collection.
-			name = n.key[len(n.key)-len(name):]
-		}
+		n = created
+		t.addNamedNode(n, at)
+	} else if n != named {
+		n.detach()
 		n.attach(parent, name)
-		t.journal.recordNode(t, n)
 	}
-	t.latestLookups[threadID%latestLookupCount] = latestLookup{threadID, n}
-	n.recordUse(at.use, threadID)
+	t.recordChoice(threadID, named, n, found, &choice)
 	n.lookupCount++
 	parent.history.recordLookup(n)
 	t.updateAddress(n, found)
-	n.isCached, n.generation = n.isCached || isCached, found.Generation
-	if n != outdated && !n.keepsSizeAtLookup() {
+	n.isCached = n.isCached || isCached
+	if n != outdated && !n.keepsSizeAtLookup() && (!choice.isForced || !n.hasPagesBeyond(found.Size)) {
 		n.setSize(found.Size)
 	}
 	return n, n.size
+}
+
+// addNamedNode gives the new node n an ID and the name at. It requires t.mutex.
+func (t *nodeTable) addNamedNode(n *node, at *location) {
+	t.lastID++
+	n.id = t.lastID
+	if _, isView := n.tree.(*transactionTree); isView && n.history != nil {
+		n.history = &t.viewHistories[xxh3.HashString(n.key)%viewHistoryCount]
+	}
+	if at.original != nil {
+		n.directory.original = at.original
+	}
+	t.addNode(n)
+	name := at.name
+	if strings.HasSuffix(n.key, name) {
+		// Most nodes are idle files, and each object of theirs lengthens a collection.
+		name = n.key[len(n.key)-len(name):]
+	}
+	n.attach(at.parent, name)
+	t.journal.recordNode(t, n)
 }
 
 // addNode requires t.mutex.
@@ -414,6 +426,7 @@ func (t *nodeTable) forget(id, count uint64) {
 		if n.lookupCount == 0 {
 			n.detach()
 			delete(t.nodes, id)
+			t.replay.removeDisplaced(n)
 			if t.directoryNodes[n.fileID] == n {
 				delete(t.directoryNodes, n.fileID)
 			}
@@ -465,58 +478,20 @@ func (t *nodeTable) findDescriptor(n *node, threadID uint32) *openFile {
 	return n.openFiles[len(n.openFiles)-1]
 }
 
-// noteAttributes records what the kernel is about to be told of n. It returns
-// ESTALE if a path led to n and needs another node.
-func (t *nodeTable) noteAttributes(n *node, found *entry, through *openFile, threadID uint32, isByPath bool) error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if through == nil && (n.fileType != found.getMode()&unix.S_IFMT || n.isMappedTo(found)) {
-		return unix.ESTALE
-	}
-	n.raiseReportedVersion(found, through)
-	for _, open := range n.openFiles {
-		h, isHandle := open.descriptor.(*handle)
-		if !isHandle || len(n.openFiles) > 1 && h.openerThreadID != threadID {
-			continue
-		}
-		if isByPath && h.openerThreadID != threadID {
-			continue
-		}
-		// Another process's stat does not tell the descriptor's user of a rewrite.
-		if h.hasSeenContent(&found.Info) || isSameProcess(threadID, h.openerThreadID) {
-			h.noteStat(found)
-		}
-	}
-	return nil
-}
-
-// noteDescriptorStat is noteAttributes for a request that is known to have come through open.
-func (t *nodeTable) noteDescriptorStat(open *openFile, found *entry) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	open.node.raiseReportedVersion(found, open)
-}
-
-// raiseReportedVersion requires nodeTable.mutex. through may be nil.
-func (n *node) raiseReportedVersion(found *entry, through *openFile) {
-	n.reportedVersion = max(n.reportedVersion, found.Version)
-	if through.isDirty() && isReadable(through.flags) {
-		n.reportedVersion = max(n.reportedVersion, found.Version+1)
-	}
-}
-
 // addFile returns ESTALE if the kernel must look the path up again first.
-func (t *nodeTable) addFile(n *node, opened descriptor, found *entry, flags uint32) (uint64, error) {
+func (t *nodeTable) addFile(threadID uint32, n *node, opened descriptor, found *entry, flags uint32) (uint64, error) {
 	open := &openFile{descriptor: opened, node: n, flags: flags}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	// The kernel maps a program by the size that it has cached.
 	if n.isMappedTo(found) || flags&openForExecution != 0 && n.size > found.Size {
+		t.redirectOpen(n, threadID, flags)
 		return 0, unix.ESTALE
 	}
 	if h, isHandle := opened.(*handle); isHandle && !t.admitOpen(n, h) {
 		return 0, unix.ESTALE
 	}
+	t.redirections.remove(threadID)
 	t.lastID++
 	if n.parent != nil {
 		n.parent.history.recordOpen(flags)
@@ -524,7 +499,7 @@ func (t *nodeTable) addFile(n *node, opened descriptor, found *entry, flags uint
 			n.parent.directory.lock.recordChange(0)
 		}
 	}
-	open.id, n.openCount = t.lastID, min(n.openCount+1, n.lookupCount)
+	open.id, n.reservedThreadID = t.lastID, 0
 	if _, isControl := opened.(*controlFile); isControl {
 		open.id |= controlHandleBit
 	}
@@ -566,6 +541,13 @@ func (t *nodeTable) removeFile(id uint64) *openFile {
 		if len(open.node.openFiles) == 0 {
 			open.node.openFiles = nil
 		}
+		t.noteRelease(open)
 	}
 	return open
+}
+
+func (t *nodeTable) getOpenFiles() []*openFile {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Collect(maps.Values(t.files))
 }

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -11,8 +12,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
 // Transfers (sendfile, splice and copy_file_range) and mappings use the kernel's page
@@ -28,16 +31,14 @@ const (
 	maxShrinkWait, mappingShrinkWait = time.Second, 20 * time.Millisecond
 )
 
-// byteRange is [start, end).
-type byteRange struct{ start, end int64 }
+var pageSize = int64(os.Getpagesize())
 
 // pageCache is what the mount knows of a node's pages in the kernel.
 type pageCache struct {
 	// mapped is the version that the node's mappings show, or nil.
 	mapped atomic.Pointer[cachedRecord]
-	users  nodeUsers
-	// mountLookup is the node's latest, or nil.
-	mountLookup atomic.Pointer[mountLookup]
+	// bypassedVersion is the latest version for which a poll has set O_DIRECT again.
+	bypassedVersion atomic.Uint64
 	// dropCount increases before and after each drop of pages by a notification, and at each open.
 	dropCount atomic.Uint64
 
@@ -84,13 +85,14 @@ type pageRead struct {
 	node   *node
 	pages  *pageCache
 	handle *handle
+	read   readpass.Read
 	// transfer is nil for a mapping.
 	transfer *callers.Transfer
 	threadID uint32
 	// version is nil for uncommitted content.
 	version *cachedRecord
 	// validUntil is zero if the content has no lease.
-	validUntil, requestedAt, repliedAt time.Duration
+	validUntil, repliedAt time.Duration
 	// lastHandleID is at least the ID of each descriptor that was open at the reply.
 	lastHandleID uint64
 	// dropCount is that of pages before the reply.
@@ -105,10 +107,11 @@ type pageRead struct {
 	isFinished atomic.Bool
 }
 
-func (fs *fileSystem) readPages(r *request, n *node, h *handle, offset, length int64) error {
-	read := &pageRead{byteRange: byteRange{offset, offset + length}, fs: fs, node: n, pages: n.getPages(), handle: h}
-	read.threadID, read.requestedAt = r.Pid, clock.Now()
+func (fs *fileSystem) readPages(r *request, n *node, h *handle) error {
+	read := &pageRead{fs: fs, node: n, pages: n.getPages(), handle: h, read: h.newRead(r), threadID: r.Pid}
+	read.byteRange = byteRange{read.read.Start, read.read.End}
 	read.hasDirectFlag = fusedevice.GetInput[fuse.ReadIn](r).Flags&unix.O_DIRECT != 0
+	read.read.HasDirectFlag = read.hasDirectFlag
 	read.pages.mutex.Lock()
 	read.pages.reads = append(read.pages.reads, read.byteRange)
 	read.pages.mutex.Unlock()
@@ -123,7 +126,7 @@ func (fs *fileSystem) readPages(r *request, n *node, h *handle, offset, length i
 		err = read.correctKernelSize(r)
 	}
 	read.dropCount = read.pages.dropCount.Load()
-	releaseData, replyEnd := r.ReleaseData, offset+int64(len(r.Data))
+	releaseData, replyEnd := r.ReleaseData, read.start+int64(len(r.Data))
 	if read.transfer != nil && replyEnd < read.end {
 		read.pages.addHolder(r.Pid)
 	}
@@ -156,7 +159,10 @@ func (p *pageRead) inspectCaller(r *request) error {
 }
 
 func (p *pageRead) fillReply(r *request) error {
-	err := p.inspectCaller(r)
+	err := p.read.Begin(&p.handle.pass)
+	if err == nil {
+		err = p.inspectCaller(r)
+	}
 	if err != nil {
 		return err
 	}
@@ -165,36 +171,46 @@ func (p *pageRead) fillReply(r *request) error {
 		p.addMapper(r, fileID)
 		return p.readForMapping(r)
 	}
-	p.switchDescriptors(fileID)
-	source, err := p.handle.readChosen(r, p.start, p.end-p.start, func(current *cachedRecord) (*cachedRecord, error) {
-		version, err := p.chooseForTransfer(p.pages.getSharedVersion(r, p.handle, p.start, current))
+	mayUsePages := p.switchDescriptors(fileID)
+	transfer := describeTransfer(p.transfer)
+	transfer.KernelSize = p.getKernelSize()
+	p.read.SetTransfer(transfer)
+	source, err := p.handle.readChosen(r, &p.read, func(current *clientcore.Object) (*clientcore.Object, error) {
+		version, err := p.read.Choose(current)
 		if err == nil && p.node.isMappedTo(&entry{Info: version.Info}) {
 			err = p.unpinForTransfer(r)
 		}
-		p.setVersion(version, current)
+		p.setVersion((*cachedRecord)(version), (*cachedRecord)(current))
 		return version, err
 	})
-	if err == nil && len(r.Data) > 0 {
-		p.handle.passMutex.Lock()
-		defer p.handle.passMutex.Unlock()
-		p.handle.pass.recordThreadRead(r, p.byteRange, source, true)
-		p.handle.recordPass()
+	if err != nil || len(r.Data) == 0 {
+		return err
 	}
-	return err
+	p.read.Finish(source, int64(len(r.Data)))
+	for h, mayUse := range mayUsePages {
+		if source.Version != nil {
+			h.pass.NoteSharedPages(source.Version, p.start+int64(len(r.Data)), mayUse)
+		}
+	}
+	return nil
 }
 
 // switchDescriptors precedes the read for a transfer, so that no call that begins after the read
-// can use its pages. After a failure a descriptor depends on the dropping of the pages.
-func (p *pageRead) switchDescriptors(fileID uint64) {
+// can use its pages. After a failure a descriptor depends on the dropping of the pages. The result
+// has the node's readers, and says of each whether a call that has begun may use the pages.
+func (p *pageRead) switchDescriptors(fileID uint64) map[*handle]bool {
 	p.fs.nodes.requirePrivateNodes(p.node)
 	_ = p.transfer.BypassPageCache(fileID)
-	openers := make(map[uint32]bool)
+	mayUsePages, byOpener := map[*handle]bool{p.handle: true}, make(map[uint32]bool)
 	for _, h := range p.fs.nodes.getReaders(p.node, p.handle) {
-		if !openers[h.openerThreadID] {
-			openers[h.openerThreadID] = true
-			_, _ = callers.BypassPageCache(h.openerThreadID, fileID)
+		if _, isKnown := byOpener[h.openerThreadID]; !isKnown {
+			bypass, err := callers.BypassPageCache(h.openerThreadID, fileID)
+			byOpener[h.openerThreadID] = err != nil || bypass.FoundCount == 0 || bypass.ChangedCount > 0
 		}
+		// If this call has outlasted the pages of its first request, so may another's.
+		mayUsePages[h] = byOpener[h.openerThreadID] || p.hasDirectFlag
 	}
+	return mayUsePages
 }
 
 // getReaders returns the handles of n that can read, except excluded.
@@ -217,7 +233,7 @@ func (p *pageRead) setVersion(version, current *cachedRecord) {
 	}
 }
 
-// waitForOtherContent returns once the pages of a content other than that of the reply
+// waitForOtherContent returns once the pages of a version other than that of the reply
 // have been dropped, so that the cache never holds two.
 func (p *pageRead) waitForOtherContent(r *request) error {
 	for {
@@ -225,7 +241,7 @@ func (p *pageRead) waitForOtherContent(r *request) error {
 		served, hasPages := p.pages.served, len(p.pages.undropped) > 0
 		p.pages.mutex.Unlock()
 		hasVersions := served != nil && served.version != nil && p.version != nil
-		if !hasPages || !hasVersions || !served.version.isReplacedBy(p.version) {
+		if !hasPages || !hasVersions || served.version.Version == p.version.Version {
 			return nil
 		}
 		err := clock.Sleep(r.GetContext(), minPageLifetime)
@@ -250,7 +266,7 @@ func (p *pageRead) getKernelSize() int64 {
 func (p *pageRead) correctKernelSize(r *request) error {
 	kernelSize, replyEnd := p.getKernelSize(), p.start+int64(len(r.Data))
 	if p.version != nil && p.version.Size > kernelSize {
-		return p.fs.growSizeDuringRead(r, p.node, p.version.Size)
+		return p.fs.nodes.resizeForReader(p.node, func() error { return p.fs.growSizeDuringRead(r, p.node, p.version.Size) })
 	}
 	if p.transfer == nil {
 		kernelSize = p.fs.nodes.getMaxSize(p.node)

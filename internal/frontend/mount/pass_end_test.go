@@ -3,12 +3,14 @@ package mount
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
@@ -35,7 +37,7 @@ func TestLockOfOtherFileEndsSequentialPassOfThreads(t *testing.T) {
 	a, b, _ := startMounts(t)
 	a.write("lock", "")
 	lock, seat := a.open("lock", unix.O_RDONLY), make([]byte, 4)
-	waitUntil(t, "both reads fall within maxPassIdleTime", func() bool {
+	waitUntil(t, "both reads fall within readpass.MaxIdleTime", func() bool {
 		b.write("seats", "freefree")
 		seats, startedAt := a.open("seats", unix.O_RDONLY), time.Now()
 		check(t, getError(seats.Read(seat)))
@@ -44,9 +46,9 @@ func TestLockOfOtherFileEndsSequentialPassOfThreads(t *testing.T) {
 		clear(seat)
 		_, _ = seats.Read(seat)
 		check(t, unix.Flock(int(lock.Fd()), unix.LOCK_UN))
-		return time.Since(startedAt) < maxPassIdleTime
+		return time.Since(startedAt) < readpass.MaxIdleTime
 	})
-	expectedfailure.Run(t, "A read under a lock file returns replaced content", func(t require.TestingT) { require.NotEqual(t, "free", string(seat)) })
+	require.NotEqual(t, "free", string(seat))
 }
 
 func TestLockOfOtherJobKeepsPass(t *testing.T) {
@@ -62,7 +64,7 @@ func TestEndedPassSeesLocalTruncation(t *testing.T) {
 	a, _, _ := startMounts(t)
 	a.write("lock", "")
 	for name, endPass := range map[string]func(){
-		"idle":   func() { time.Sleep(maxPassIdleTime) },
+		"idle":   func() { time.Sleep(readpass.MaxIdleTime) },
 		"locked": func() { check(t, unix.Flock(int(a.open("lock", unix.O_RDONLY).Fd()), unix.LOCK_EX)) },
 	} {
 		a.write(name, "oldold")
@@ -86,8 +88,34 @@ func TestReaderAtEndFollowsTruncatedLog(t *testing.T) {
 	check(t, os.Truncate(b.getPath("log"), 0))
 	check(t, getError(log.WriteString("one\ntwo\n")))
 	actual, err := readAt(follower, 4, 100)
-	expectedfailure.Run(t, "tail -f exits with ESTALE", func(t require.TestingT) {
-		require.NoError(t, err)
-		require.Equal(t, "two\n", actual)
-	})
+	require.NoError(t, err)
+	require.Equal(t, "two\n", actual)
+}
+
+func TestLockOfOtherFileEndsPassOfTransfer(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.runShell("touch lock; printf freefree > seats")
+	seats, lock := a.open("seats", unix.O_RDONLY), a.open("lock", unix.O_RDONLY)
+	require.Equal(t, "free", must(readBySendfile(seats, 0, 4)))
+	b.write("seats", "freesold")
+	check(t, flock(lock, unix.LOCK_EX))
+	expectErrno(t, "a transfer that continues the replaced content", getError(readBySendfile(seats, 4, 4)), unix.ESTALE)
+	require.Equal(t, "freesold", must(readBySendfile(seats, 0, 100)))
+}
+
+// tail reads up to the size that fstat shows, and so never reads the end of the file.
+func TestTailFollowsLogThatOutgrowsItsOldSize(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("log", "old\n")
+	follower := a.open("log", unix.O_RDONLY)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	for _, content := range []string{"one\ntwo\n", "one\nsix\nten\n"} {
+		size := int(must(follower.Stat()).Size())
+		must(readAt(follower, int64(size-4), 4))
+		require.EqualValues(t, size, must(follower.Stat()).Size())
+		b.write("log", content)
+		require.EqualValues(t, len(content), must(follower.Stat()).Size())
+		expectRead(t, follower, int64(size), 4, content[size:])
+	}
 }

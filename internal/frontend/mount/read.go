@@ -1,7 +1,7 @@
 package mount
 
 import (
-	"slices"
+	"context"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -11,323 +11,33 @@ import (
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
-const (
-	// maxPassIdleTime is the pause after which reads no longer continue a pass.
-	maxPassIdleTime = time.Second
-	// unknownPassEnd makes a read at any offset but zero continue the pass.
-	unknownPassEnd = -1
-)
+// callRetryInterval is the time between two attempts of finishCall.
+const callRetryInterval = 100 * time.Millisecond
 
-// contentID changes when a file is replaced, and not when it is written in place.
-type contentID struct {
-	fileID     uint64
-	generation clientcore.Version
-}
-
-func getContentID(info *clientcore.Info) contentID { return contentID{info.FileID, info.Generation} }
+// byteRange is [start, end).
+type byteRange struct{ start, end int64 }
 
 // isReplacedBy reports whether current is another file or replaced the whole content.
 func (s *cachedRecord) isReplacedBy(current *cachedRecord) bool {
-	return getContentID(&s.Info) != getContentID(&current.Info)
-}
-
-// cursor is the position of a pass: a run of contiguous reads. A pass stays on its
-// content when that is replaced, like the body of a streamed GET.
-type cursor struct {
-	// version was current at the latest read, or at open before the first.
-	version *cachedRecord
-	// firstOffset is that of the first read, and end the offset after the latest, or zero.
-	firstOffset, end int64
-	lastReadAt       time.Duration
-	isActive         bool
-	// isFromPages says that the latest read went to the page cache.
-	isFromPages bool
-	// isFromBuffer says that the latest read included uncommitted changes, which version lacks.
-	isFromBuffer bool
-	// kernelSize is that of the latest transferRead.
-	kernelSize int64
-	// outdatedSize is an offset at which no read of this pass may end, or zero.
-	outdatedSize int64
-}
-
-func (c *cursor) isContinuedAt(offset int64) bool {
-	return offset > 0 && (offset == c.end || c.end == unknownPassEnd)
-}
-
-// chooseVersion returns the version that serves a read, given the current one. The time
-// since requestedAt is the mount's own wait, during which the caller is not idle.
-func (c *cursor) chooseVersion(current *cachedRecord, offset int64, requestedAt time.Duration) (*cachedRecord, error) {
-	if c.version != nil && c.isContinuedAt(offset) && c.version.isReplacedBy(current) {
-		switch {
-		case c.isActive && requestedAt-c.lastReadAt < maxPassIdleTime && c.version.hasContent() && !c.isFromBuffer:
-			current = c.version
-		case c.isActive || offset < max(current.Size, c.version.Size):
-			return nil, unix.ESTALE
-		}
-	}
-	if !current.Exists() {
-		return nil, unix.ESTALE
-	}
-	return current, nil
-}
-
-func (c *cursor) advance(version *cachedRecord, offset, length int64) {
-	c.version = version
-	if !c.isContinuedAt(offset) {
-		c.firstOffset = offset
-	}
-	c.end, c.isActive = offset+length, length > 0
-	if c.isActive {
-		c.lastReadAt = clock.Now()
-	}
-}
-
-// readPass is what a descriptor has seen of its file.
-type readPass struct {
-	cursor
-	transfers cursorTable
-	// threadReads is indexed by thread ID.
-	threadReads map[uint32]threadRead
-	// lostCallVersion is getOldestCallVersion of a worker that has crashed, or zero. It never changes.
-	lostCallVersion clientcore.Version
-	// reader serves a large readerVersion.
-	reader        *clientcore.Reader
-	readerVersion *cachedRecord
-	// memorySize is the descriptor's part of readMemory.size.
-	memorySize int64
-	// openedAt is zero once a read has found the end.
-	openedAt time.Duration
-	// hasRead counts from the latest fstat.
-	hasRead, hasStat, hasWritten bool
-	// hasOutdatedTransfer says that a transfer has had an outdatedSize.
-	hasOutdatedTransfer bool
-	// reportedSize is the size that the caller has seen, and reportedContent the
-	// content that it belongs to.
-	reportedSize    int64
-	reportedContent contentID
-	reportedVersion clientcore.Version
-	// reportedWriteBuffer, if not nil, has the uncommitted changes that reportedSize includes.
-	reportedWriteBuffer *writeBuffer
-	// otherSizes has those that the caller may use instead of reportedSize, until it reads.
-	otherSizes []seenSize
-}
-
-func (p *readPass) start(version *cachedRecord) {
-	p.version, p.reportedSize, p.reportedContent = version, version.Size, getContentID(&version.Info)
-}
-
-// choose is chooseVersion for a call that reads no more than length.
-func (p *readPass) choose(current *cachedRecord, offset, length int64, requestedAt time.Duration) (*cachedRecord, error) {
-	current, err := p.chooseVersion(current, offset, requestedAt)
-	if err != nil {
-		return nil, err
-	}
-	if !p.isContinuedAt(offset) {
-		p.outdatedSize = 0
-		if offset == 0 && !p.hasRead {
-			p.outdatedSize = p.findOutdatedSize(current, length)
-		}
-	}
-	// H28: a caller that stops at the old size would take a part for the whole.
-	if offset+length == p.outdatedSize {
-		p.hasRead = true
-		return nil, unix.ESTALE
-	}
-	return current, nil
+	return readpass.IsReplacedBy(s.getObject(), current.getObject())
 }
 
 // endPass lets the next read see the current version at any offset.
-func (h *handle) endPass() {
-	h.passMutex.Lock()
-	defer h.passMutex.Unlock()
-	h.pass.end, h.pass.isActive, h.pass.hasRead = 0, false, true
-	h.pass.hasWritten, h.pass.transfers = true, cursorTable{}
-}
+func (h *handle) endPass() { h.pass.End() }
 
 // interruptPass ends the pass at a lock call, and still refuses to mix two files.
-func (h *handle) interruptPass() {
-	h.passMutex.Lock()
-	defer h.passMutex.Unlock()
-	h.pass.isActive, h.pass.transfers = false, cursorTable{}
-}
-
-// stat moves a descriptor that has not read yet to the content that it reports, which
-// a transfer or a mapping of that size will need.
-func (h *handle) stat(r *request) (entry, error) {
-	if err := h.commitOutdatedTruncation(r); err != nil {
-		return entry{}, err
-	}
-	f := h.getVisibleFile(r)
-	found, err := f.stat(r)
-	if err != nil || !isReadable(h.flags) || f.isDirty.Load() {
-		return found, err
-	}
-	h.passMutex.Lock()
-	opened := h.pass.version
-	isOutdated := opened != nil && h.pass.end == 0 && getContentID(&opened.Info) != getContentID(&found.Info)
-	h.passMutex.Unlock()
-	if !isOutdated {
-		return found, nil
-	}
-	current, err := h.fetchCurrent(r, f)
-	if err != nil {
-		return entry{}, err
-	}
-	h.passMutex.Lock()
-	defer h.passMutex.Unlock()
-	if current.Exists() && h.pass.end == 0 {
-		h.pass.version, found.Info = current, current.Info
-	}
-	return found, nil
-}
-
-// noteStat records a size that the caller may read exactly.
-func (h *handle) noteStat(found *entry) {
-	h.passMutex.Lock()
-	defer h.passMutex.Unlock()
-	info := &found.Info
-	if h.pass.hasRead {
-		h.pass.otherSizes = nil
-	}
-	h.pass.reportedWriteBuffer = found.writeBuffer
-	h.pass.reportedSize, h.pass.reportedContent, h.pass.hasRead = info.Size, getContentID(info), false
-	h.pass.hasStat, h.pass.reportedVersion = true, info.Version
-	if h.file.Load().isDirty.Load() {
-		// The caller has seen changes that this version lacks.
-		h.pass.reportedVersion++
-	}
-	h.recordPass()
-}
-
-// noteCommittedRewrite attributes the sizes that callers have seen of the write buffer of f to its commit.
-func (f *file) noteCommittedRewrite(committed *clientcore.Info) {
-	var readers []*handle
-	f.volume.mutex.Lock()
-	for _, other := range f.volume.files[f.fileID] {
-		for _, h := range other.handles {
-			if isReadable(h.flags) {
-				readers = append(readers, h)
-			}
-		}
-	}
-	f.volume.mutex.Unlock()
-	for _, h := range readers {
-		h.passMutex.Lock()
-		if h.pass.reportedWriteBuffer == f.writeBuffer {
-			h.pass.reportedContent, h.pass.reportedWriteBuffer = getContentID(committed), nil
-			h.recordPass()
-		}
-		h.passMutex.Unlock()
-	}
-}
-
-// setReportedSize replaces the size at open with one that the caller saw earlier.
-func (h *handle) setReportedSize(size int64) {
-	h.passMutex.Lock()
-	defer h.passMutex.Unlock()
-	h.pass.reportedSize = size
-	h.recordPass()
-}
-
-func (h *handle) hasSeenContent(info *clientcore.Info) bool {
-	h.passMutex.Lock()
-	defer h.passMutex.Unlock()
-	return h.pass.reportedContent == getContentID(info)
-}
-
-func (h *handle) hasSeenSize(size int64) bool {
-	h.passMutex.Lock()
-	defer h.passMutex.Unlock()
-	return h.pass.reportedSize == size
-}
-
-// isSizeHidden reports whether a size that is new to one of the thread's descriptors reaches
-// only the kernel, which asks for the attributes in an access with X_OK.
-func (v *volume) isSizeHidden(r *request, found *entry) bool {
-	v.mutex.Lock()
-	isNew := slices.ContainsFunc(v.files[found.FileID], func(f *file) bool {
-		return slices.ContainsFunc(f.handles, func(h *handle) bool {
-			return h.openerThreadID == r.Pid && isReadable(h.flags) && !h.hasSeenSize(found.Size)
-		})
-	})
-	v.mutex.Unlock()
-	if !isNew {
-		return false
-	}
-	call, err := getCall(r)
-	return err == nil && call.TestsAccess()
-}
-
-// noteIndirectStat is noteStat for a descriptor that the thread has inherited, and for its
-// own on other nodes of the file: a server that caches descriptors keeps one if stat shows
-// the same inode number.
-func (v *volume) noteIndirectStat(r *request, subject *target, found *entry) error {
-	if subject.node.tree != tree(v) || subject.node.fileType != unix.S_IFREG {
-		return nil
-	}
-	v.notePathStat(r, found)
-	err := subject.noteInheritedStat(r, found)
-	if err != nil || subject.open.getFile() != nil && subject.open.descriptor.(*handle).openerThreadID == r.Pid {
-		return err
-	}
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	for _, f := range v.files[found.FileID] {
-		for _, h := range f.handles {
-			if h.openerThreadID == r.Pid {
-				h.noteStat(found)
-			}
-		}
-	}
-	return nil
-}
-
-// noteInheritedStat is noteStat for each descriptor of the node that an fstat by another
-// process may have used. The request does not name it.
-func (t *target) noteInheritedStat(r *request, found *entry) error {
-	if t.open == nil {
-		return nil
-	}
-	for _, h := range t.fs.nodes.getReaders(t.node, nil) {
-		if h.openerThreadID == r.Pid || h.hasSeenContent(&found.Info) && h.hasSeenSize(found.Size) {
-			continue
-		}
-		call, err := getCall(r)
-		if err != nil || !call.StatsDescriptor() {
-			return err
-		}
-		if t.open.descriptor == descriptor(h) || mayInheritFrom(r.Pid, h.openerThreadID) && !t.isOnlyDescriptor(r, found) {
-			h.noteStat(found)
-		}
-	}
-	return nil
-}
-
-// isOnlyDescriptor reports whether the caller has opened t.open, and has no other descriptor of the file.
-func (t *target) isOnlyDescriptor(r *request, found *entry) bool {
-	h, isHandle := t.open.descriptor.(*handle)
-	return isHandle && h.openerThreadID == r.Pid && callers.CountDescriptors(r.Pid, found.FileID) == 1
-}
-
-func (h *handle) closeReader() {
-	h.passMutex.Lock()
-	defer h.passMutex.Unlock()
-	if h.pass.reader != nil {
-		_ = h.pass.reader.Close()
-	}
-	h.setMemorySize(0)
-}
+func (h *handle) interruptPass() { h.pass.Interrupt() }
 
 func (h *handle) fetchCurrent(r *request, f *file) (*cachedRecord, error) {
-	h.passMutex.Lock()
-	known, isActive := h.pass.version, h.pass.isActive
-	h.passMutex.Unlock()
+	pass := h.pass.GetState()
+	known := (*cachedRecord)(pass.Version)
 	current, err := f.resolve(r, func(w waiter, key string) (*cachedRecord, error) {
 		return f.volume.fetchContent(w, key, known)
 	})
-	if err == nil && isActive && known != nil && known.hasContent() && !known.isComplete() && known.isReplacedBy(current) {
+	if err == nil && pass.IsActive && known != nil && known.hasContent() && !known.isComplete() && known.isReplacedBy(current) {
 		// The pass may outlast the nodes' history. After a failure, the read that needs the layout reports it.
 		_ = h.getReader(known).HoldLayout(lazyContext{r})
 	}
@@ -335,93 +45,130 @@ func (h *handle) fetchCurrent(r *request, f *file) (*cachedRecord, error) {
 }
 
 func (h *handle) getReader(version *cachedRecord) *clientcore.Reader {
-	h.passMutex.Lock()
-	defer h.passMutex.Unlock()
-	if h.pass.readerVersion == nil || h.pass.readerVersion.Version != version.Version {
-		// Concurrent reads may still use the previous reader, whose read-ahead is bounded.
-		v := h.file.Load().volume
-		h.pass.reader, h.pass.readerVersion = v.client.NewReader(v.ctx, *version.getObject()), version
-	}
-	return h.pass.reader
+	v := h.file.Load().volume
+	return h.pass.GetReader(version.getObject(), func() *clientcore.Reader { return v.client.NewReader(v.ctx, *version.getObject()) })
 }
 
-func (h *handle) read(r *request, input *fuse.ReadIn) error {
-	if err := h.commitOutdatedTruncation(r); err != nil {
+// newRead describes the READ request r.
+func (h *handle) newRead(r *request) readpass.Read {
+	input := fusedevice.GetInput[fuse.ReadIn](r)
+	offset := int64(input.Offset)
+	return readpass.Read{
+		Range: readpass.Range{Start: offset, End: offset + int64(input.Size)}, Caller: caller{r}, Locks: lockGrants{h.file.Load().volume},
+		IsPageRead: input.ReadFlags&fuse.READ_LOCKOWNER == 0, HasDirectFlag: input.Flags&^h.flags&unix.O_DIRECT != 0,
+	}
+}
+
+func (h *handle) read(r *request, _ *fuse.ReadIn) error {
+	read := h.newRead(r)
+	_, err := h.readDirectly(r, &read)
+	return err
+}
+
+// readWithoutPages serves a request that bypasses the page cache.
+func (fs *fileSystem) readWithoutPages(r *request, n *node, h *handle) error {
+	read := h.newRead(r)
+	read.IsAtFormerSize = n.pages.Load().hasGrownFrom(read.Start)
+	source, err := h.readDirectly(r, &read)
+	transfer := read.GetTransfer()
+	if err != nil || transfer == nil || !transfer.IsLimitedBySize {
 		return err
 	}
-	offset, length := int64(input.Offset), int64(input.Size)
-	requestedAt := clock.Now()
-	h.passMutex.Lock()
-	endsAtOutdatedSize := h.pass.isContinuedAt(offset) && offset+length == h.pass.outdatedSize
-	h.passMutex.Unlock()
-	if endsAtOutdatedSize {
-		// H28 also applies to a later request of one call, for which readInCall does not call choose.
-		return unix.ESTALE
+	if source.Version != nil && source.Buffer == nil && source.Version.Size > transfer.KernelSize {
+		// The next call would otherwise find the end of the file.
+		r.GetContext()
+		return fs.nodes.resizeForReader(n, func() error {
+			fs.growSize(n, source.Version.Size)
+			return nil
+		})
 	}
-	source, err := h.readInCall(r, offset, length, func(current *cachedRecord) (*cachedRecord, error) {
-		if version := h.getContinuedVersion(offset); version != nil && version.isReplacedBy(current) {
-			h.expirePassAfterLock(r)
-		}
-		h.passMutex.Lock()
-		defer h.passMutex.Unlock()
-		return h.pass.choose(current, offset, length, requestedAt)
-	})
-	h.passMutex.Lock()
-	defer h.passMutex.Unlock()
-	if err != nil {
-		if h.pass.lastReadAt < requestedAt {
-			// The caller may repeat the read, and has not been idle.
-			h.pass.lastReadAt += clock.Now() - requestedAt
-		}
-		return err
-	}
-	h.pass.recordThreadRead(r, byteRange{offset, offset + length}, source, false)
-	if source.version == nil {
-		return nil
-	}
-	if len(r.Data) == 0 && h.pass.openedAt != 0 && source.version.isComplete() {
-		h.pass.openedAt = 0
-	}
-	h.pass.advance(source.version, offset, int64(len(r.Data)))
-	h.pass.hasRead, h.pass.isFromBuffer = true, source.writeBuffer != nil
-	h.recordPass()
 	return nil
 }
 
+func (h *handle) readDirectly(r *request, read *readpass.Read) (source readpass.Source, err error) {
+	err = h.commitOutdatedTruncation(r)
+	if err == nil {
+		err = read.Begin(&h.pass)
+	}
+	if err != nil {
+		return source, err
+	}
+	if source.Version = read.GetLikelyCallVersion(); source.Version != nil {
+		r.Data, err = h.readVersion(lazyContext{r}, r, (*cachedRecord)(source.Version), read.Range)
+	} else {
+		source, err = h.readChosen(r, read, read.Choose)
+	}
+	if isTransient(err) && read.GetTransfer() == nil {
+		if version := read.GetCallVersion(); version != nil {
+			source, err = readpass.Source{Version: version}, h.finishCall(r, (*cachedRecord)(version), read.Range)
+		}
+	}
+	if err != nil {
+		read.Fail()
+		return source, err
+	}
+	read.Finish(source, int64(len(r.Data)))
+	return source, nil
+}
+
+// finishCall serves a later request of a read. The kernel would turn its error into a short count, which means
+// the end of the file to many programs. So it waits through signals and outages, until the caller is killed.
+func (h *handle) finishCall(r *request, version *cachedRecord, requested readpass.Range) (err error) {
+	stopped := r.BlockWithoutLimit()
+	for {
+		if r.ReleaseData != nil {
+			r.ReleaseData()
+			r.ReleaseData = nil
+		}
+		ctx, cancel := context.WithTimeout(h.file.Load().volume.ctx, callRetryInterval)
+		r.Data, err = h.readVersion(ctx, r, version, requested)
+		if isTransient(err) {
+			_ = clock.SleepUnlessWoken(ctx, callRetryInterval, stopped)
+		}
+		cancel()
+		select {
+		case <-stopped:
+			return err
+		default:
+		}
+		if !isTransient(err) || callers.IsExiting(r.Pid) {
+			return err
+		}
+	}
+}
+
 // versionChooser returns the version that serves a request, given the current one.
-type versionChooser func(current *cachedRecord) (*cachedRecord, error)
+type versionChooser func(current *clientcore.Object) (*clientcore.Object, error)
 
 // readChosen sets r.Data from the version that choose returns, and from the uncommitted changes of that version.
-func (h *handle) readChosen(r *request, offset, length int64, choose versionChooser) (readSource, error) {
-	f := h.getFileToRead(r, offset)
+func (h *handle) readChosen(r *request, read *readpass.Read, choose versionChooser) (source readpass.Source, _ error) {
+	f := h.getFileToRead(r, read.Start)
 	if f.isDirty.Load() {
-		var source readSource
-		isDone, err := h.readFromBuffer(r, f, byteRange{offset, offset + length}, choose, &source)
+		isDone, err := h.readFromBuffer(r, f, read, choose, &source)
 		if isDone || err != nil {
 			return source, err
 		}
 		f = h.file.Load()
 	}
-	version, err := h.fetchCurrent(r, f)
+	current, err := h.fetchCurrent(r, f)
 	if err == nil {
-		version, err = choose(version)
+		source.Version, err = choose(current.getObject())
 	}
 	if err == nil {
-		r.Data, err = h.readVersion(r, version, offset, length)
+		r.Data, err = h.readVersion(lazyContext{r}, r, (*cachedRecord)(source.Version), read.Range)
 	}
-	return readSource{version: version}, err
+	return source, err
 }
 
 // readVersion returns the part of a range that lies inside version. It copies
 // only a range that spans two of the reader's fetches.
-func (h *handle) readVersion(r *request, version *cachedRecord, offset, length int64) ([]byte, error) {
-	length = min(length, version.Size-offset)
+func (h *handle) readVersion(ctx context.Context, r *request, version *cachedRecord, requested readpass.Range) ([]byte, error) {
+	offset, length := requested.Start, min(requested.End, version.Size)-requested.Start
 	if length <= 0 || offset+length <= int64(len(version.Data)) {
 		return getRange(version.Data, offset, max(length, 0)), nil
 	}
-	v, ctx := h.file.Load().volume, lazyContext{r}
 	reader := h.getReader(version)
-	reader.LimitReadAhead(v.getReadAheadLimit())
+	reader.LimitReadAhead(h.file.Load().volume.readMemory.GetReadAheadLimit())
 	data, release, err := reader.BorrowAt(ctx, offset, length)
 	r.ReleaseData = release
 	if err == nil && int64(len(data)) < length {
@@ -432,8 +179,7 @@ func (h *handle) readVersion(r *request, version *cachedRecord, offset, length i
 }
 
 // readFromBuffer sets source, or returns false if the file has no uncommitted changes after all.
-func (h *handle) readFromBuffer(r *request, f *file, requested byteRange, choose versionChooser, source *readSource) (bool, error) {
-	offset, length, requestedAt := requested.start, requested.end-requested.start, clock.Now()
+func (h *handle) readFromBuffer(r *request, f *file, read *readpass.Read, choose versionChooser, source *readpass.Source) (bool, error) {
 	f, err := f.lock(r)
 	if err != nil {
 		return false, err
@@ -459,51 +205,109 @@ func (h *handle) readFromBuffer(r *request, f *file, requested byteRange, choose
 			return false, nil
 		}
 	}
-	isPageRead := r.Opcode != fusedevice.OpRead || fusedevice.GetInput[fuse.ReadIn](r).ReadFlags&fuse.READ_LOCKOWNER == 0
-	if !f.isPending && !f.writeBuffer.isReplacement() && !f.isUnlinked() && !isPageRead && maySplitCall(r, length) {
+	isInPlace := func() bool { return !f.isPending && !f.writeBuffer.isReplacement() && !read.IsPageRead }
+	if isInPlace() && !f.isUnlinked() && read.MayBeSplit() {
 		// The call may send further requests, and a write buffer that commits between them leaves no version to continue on.
 		err = f.commitForRead(r)
 	} else {
-		err = f.commitAppends(r, base.Size, offset+length)
+		err = f.commitAppends(r, base.Size, read.End)
 	}
 	if err != nil || f.writeBuffer == nil {
 		return false, err
 	}
-	if !f.isPending && !f.writeBuffer.isReplacement() && !isPageRead {
-		base = h.getCallBase(r, f.writeBuffer, base, offset)
-		source.version, err = choose(base)
+	if isInPlace() {
+		base = (*cachedRecord)(read.GetBufferBase(f.writeBuffer, base.getObject()))
+		source.Version, err = choose(base.getObject())
 		if err != nil {
 			return false, err
 		}
-		if source.version != base {
+		if source.Version != base.getObject() {
 			// The write buffer applies to the content that has replaced that of the pass.
-			r.Data, err = h.readVersion(r, source.version, offset, length)
+			r.Data, err = h.readVersion(lazyContext{r}, r, (*cachedRecord)(source.Version), read.Range)
 			return true, err
 		}
-		source.writeBuffer = f.writeBuffer
+		source.Buffer = f.writeBuffer
 	} else if !f.isPending {
-		if f.writeBuffer.isReplacement() && h.getContinuedVersion(offset) != nil {
-			h.expirePassAfterLock(r)
-		}
-		h.passMutex.Lock()
 		// A descriptor that has not written is not torn by a local ftruncate to zero.
-		isTorn := f.writeBuffer.isReplacement() && h.pass.isActive && offset == h.pass.end
-		isIdle := requestedAt-h.pass.lastReadAt >= maxPassIdleTime
-		if !isTorn {
-			h.pass.version, h.pass.end, h.pass.isActive = base, 0, false
-			h.recordPass()
-		}
-		h.passMutex.Unlock()
-		if isTorn && isIdle && !isPageRead {
-			return false, unix.ESTALE
-		} else if isTorn {
-			return false, nil
+		isContinued, err := read.ChooseBesideReplacement(base.getObject(), f.writeBuffer.isReplacement())
+		if isContinued || err != nil {
+			return false, err
 		}
 	}
-	r.Data, err = f.writeBuffer.read(r, offset, length, base.Size, func(buffer []byte) error {
-		data, err := h.readVersion(r, base, offset, int64(len(buffer)))
+	r.Data, err = f.writeBuffer.read(r, read.Start, read.GetLength(), base.Size, func(buffer []byte) error {
+		data, err := h.readVersion(lazyContext{r}, r, base, readpass.Range{Start: read.Start, End: read.Start + int64(len(buffer))})
 		copy(buffer, data)
 		return err
 	})
 	return true, err
+}
+
+// getVisibleFile returns the rewrite of the file of h that the caller sees, or else that file.
+func (h *handle) getVisibleFile(r *request) *file {
+	f := h.file.Load()
+	rewrites := f.findRewrites()
+	for _, rewrite := range rewrites {
+		if rewrite.isOpenedInSequenceWith(r.Pid) {
+			return rewrite
+		}
+	}
+	if len(rewrites) > 0 && h.isUsedByAppender(r) {
+		// The kernel has one size for the descriptor's reads and for the offset of its next append.
+		return rewrites[len(rewrites)-1]
+	}
+	return f
+}
+
+// namesDescriptor is false for the request of a stat or fstat, and true for those of a read or lseek.
+func namesDescriptor(r *request) bool {
+	return r.Opcode != fusedevice.OpGetAttr || fusedevice.GetInput[fuse.GetAttrIn](r).Flags()&fuse.FUSE_GETATTR_FH != 0
+}
+
+// isUsedByAppender reports whether r came through h, and h appends.
+func (h *handle) isUsedByAppender(r *request) bool {
+	if !isAppending(h.flags) {
+		return false
+	}
+	if namesDescriptor(r) {
+		return true
+	}
+	call, err := getCall(r)
+	return err == nil && call.StatsWritableDescriptor()
+}
+
+// getFileToRead is getVisibleFile, except that a pass and a mapping keep their content.
+func (h *handle) getFileToRead(r *request, offset int64) *file {
+	visible, f := h.getVisibleFile(r), h.file.Load()
+	if visible == f || r.Opcode != fusedevice.OpRead {
+		return f
+	}
+	isPageRead := fusedevice.GetInput[fuse.ReadIn](r).ReadFlags&fuse.READ_LOCKOWNER == 0
+	if isPageRead {
+		call, _ := getCall(r)
+		_, isTransfer := call.GetTransfer()
+		if !isTransfer {
+			return f
+		}
+	}
+	if h.pass.IsContinuedAt(offset) {
+		return f
+	}
+	h.pass.End()
+	return visible
+}
+
+// limitReadMemory follows an open or a read of h.
+func (fs *fileSystem) limitReadMemory(h *handle) {
+	if memory := &fs.volume.readMemory; memory.Charge(&h.pass) {
+		memory.EnforceLimit(fs.nodes.listPasses, isThreadRunning)
+	}
+}
+
+// listPasses implements iter.Seq.
+func (t *nodeTable) listPasses(yield func(*readpass.Pass) bool) {
+	for _, open := range t.getOpenFiles() {
+		if h, isHandle := open.descriptor.(*handle); isHandle && !yield(&h.pass) {
+			return
+		}
+	}
 }

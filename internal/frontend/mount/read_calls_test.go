@@ -13,11 +13,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
 // sendWithStall makes one sendfile call into a small socket, and runs onStall between two of its requests.
@@ -47,7 +50,7 @@ func TestStalledTransferReturnsOneWholeVersion(t *testing.T) {
 	for name, change := range map[string]func(name string){
 		"rewritten": func(name string) {
 			a.write(name, strings.Repeat("c", 512))
-			time.Sleep(maxPassIdleTime)
+			time.Sleep(readpass.MaxIdleTime)
 		},
 		"patched": func(name string) { a.patch(name, 0, strings.Repeat("c", len(expected))) },
 	} {
@@ -186,7 +189,7 @@ func TestOutageDoesNotEndPass(t *testing.T) {
 	go func() {
 		err := os.WriteFile(a.getPath("f"), []byte("b"), 0o644)
 		setServing(false)
-		time.Sleep(maxPassIdleTime + 2*object.MaxValidity)
+		time.Sleep(readpass.MaxIdleTime + 2*object.MaxValidity)
 		setServing(true)
 		rewritten <- err
 	}()
@@ -197,16 +200,6 @@ func TestOutageDoesNotEndPass(t *testing.T) {
 		}
 		return <-rewritten
 	}))
-}
-
-func TestRepeatedReadKeepsSizeCheck(t *testing.T) {
-	var pass readPass
-	pass.start(&cachedRecord{Info: clientcore.Info{FileID: 1, Version: 1, Generation: 1, Size: 8}})
-	longer := &cachedRecord{Info: clientcore.Info{FileID: 1, Version: 2, Generation: 2, Size: 20}}
-	// The first attempt fails after the choice of its version.
-	must(pass.choose(longer, 0, 4, 0))
-	pass.advance(must(pass.choose(longer, 0, 4, 0)), 0, 4)
-	expectErrno(t, "a read that ends at the former size", getError(pass.choose(longer, 4, 4, 0)), unix.ESTALE)
 }
 
 // runOnOtherThread requires a caller that is locked to its thread.
@@ -284,4 +277,50 @@ func TestConditionalAttributeChangeOfOpenFileHasOneWinner(t *testing.T) {
 			}
 		}
 	}
+}
+
+// startMountWithFailingBlocks returns a mount whose file f has size bytes. Only the first read of its blocks succeeds
+// before repair is called, and hasFailed reports whether there has been another.
+func startMountWithFailingBlocks(t *testing.T, size int, timeout string) (m *testMount, hasFailed func() bool, repair func()) {
+	cluster := clienttest.Start(t, clienttest.Options{})
+	must(cluster.NewClient(t, 0).PutBytes(t.Context(), "f", make([]byte, size)))
+	var readCount atomic.Int32
+	cluster.Storage.BeforeTransfer.Store(new(func(bool) error {
+		if readCount.Add(1) > 1 {
+			return object.ErrUnavailable
+		}
+		return nil
+	}))
+	m = startMount(t, cluster.WriteConfig(0), "-timeout", timeout)
+	return m, func() bool { return readCount.Load() > 1 }, func() { cluster.Storage.BeforeTransfer.Store(nil) }
+}
+
+func TestLargeReadIsNotShortenedBySignalOrOutage(t *testing.T) {
+	const size = 3 << 20
+	for _, timeout := range []string{"1s", "30s"} {
+		m, hasFailed, repair := startMountWithFailingBlocks(t, size, timeout)
+		descriptor, threadIDs, counts := int(m.open("f", unix.O_RDONLY).Fd()), make(chan int), make(chan int, 1)
+		go func() {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			threadIDs <- unix.Gettid()
+			count, _ := unix.Pread(descriptor, make([]byte, size), 0)
+			counts <- count
+		}()
+		threadID := <-threadIDs
+		waitUntil(t, "a later request of the read has failed", hasFailed)
+		check(t, unix.Tgkill(os.Getpid(), threadID, unix.SIGURG))
+		time.Sleep(fusedevice.InterruptDelay * 3 / 2)
+		repair()
+		require.Equal(t, size, <-counts)
+	}
+}
+
+func TestKilledCallerOfLargeReadExitsDuringOutage(t *testing.T) {
+	m, hasFailed, _ := startMountWithFailingBlocks(t, 3<<20, "30s")
+	reader := m.newShell("exec dd if=f of=/dev/null bs=3M count=1")
+	check(t, reader.Start())
+	waitUntil(t, "a later request of the read has failed", hasFailed)
+	check(t, reader.Process.Kill())
+	require.ErrorContains(t, reader.Wait(), "killed")
 }

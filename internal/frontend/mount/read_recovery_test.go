@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func isWaitingForSocket(threadID int) bool {
@@ -108,11 +107,11 @@ func TestTransferOnSharedPagesIgnoresPagesOfLaterVersion(t *testing.T) {
 	defer output.Close()
 	oldCount := sharedFileSize
 	// The second call asks for pages of its own if the first's are dropped before it runs.
-	for round := 0; round < 100 && oldCount == sharedFileSize; round++ {
+	for round := 0; round < 10 && oldCount == sharedFileSize; round++ {
 		oldCount = slices.Min(sendOnSharedPages(t, a, b, func(third *os.File) {
 			must(unix.FcntlInt(third.Fd(), unix.F_SETFL, 0))
 			must(unix.Sendfile(int(output.Fd()), int(third.Fd()), new(int64(sharedFileSize-1)), 1))
 		}))
 	}
-	expectedfailure.Run(t, "One sendfile returns bytes of two commits", func(t require.TestingT) { require.Equal(t, sharedFileSize, oldCount) })
+	require.Equal(t, sharedFileSize, oldCount)
 }

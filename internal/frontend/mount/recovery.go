@@ -13,6 +13,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
+	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
 // maxDescriptorRecords bounds the descriptors that can outlive a crash. A record
@@ -29,19 +30,15 @@ type descriptorRecord struct {
 	// told about, and isMoving that the address or locks is being written.
 	isDirty, isMoving atomic.Bool
 	// mayHaveApplied is handle.hasUnacknowledgedCommit, and is also set during a commit.
-	mayHaveApplied atomic.Bool
-	locks          filelock.Record
-	nodeID, fileID uint64
-	// content, reportedContent, reportedSize and outdatedSize are those of the readPass.
-	content, reportedContent contentID
-	reportedSize             int64
-	outdatedSize             int64
-	oldestCallVersion        clientcore.Version
-	openerThreadID           uint32
-	flags, keyLength         uint32
-	ancestorCount            int
-	ancestors                [object.MaxKeyDepth]uint64
-	key                      [clientcore.MaxKeyLength]byte
+	mayHaveApplied   atomic.Bool
+	locks            filelock.Record
+	nodeID, fileID   uint64
+	pass             readpass.Record
+	openerThreadID   uint32
+	flags, keyLength uint32
+	ancestorCount    int
+	ancestors        [object.MaxKeyDepth]uint64
+	key              [clientcore.MaxKeyLength]byte
 }
 
 // descriptorRecords allocates records. volume.mutex guards it. The zero value,
@@ -74,13 +71,11 @@ func (v *volume) recordHandle(h *handle, handleID uint64, n *node) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	h.node = n
-	h.passMutex.Lock()
-	defer h.passMutex.Unlock()
 	h.record = v.records.allocate()
 	if h.record != nil {
 		h.record.nodeID, h.record.flags, h.record.openerThreadID = n.id, h.flags, h.openerThreadID
 		h.record.locks = *cmp.Or(h.locks, new(filelock.Record))
-		h.recordPass()
+		h.pass.SetRecord(&h.record.pass)
 		f := h.file.Load()
 		h.record.mayHaveApplied.Store(h.hasUnacknowledgedCommit.Load())
 		h.recordFile(f, false)
@@ -94,17 +89,6 @@ func (v *volume) releaseRecord(h *handle) {
 	defer v.mutex.Unlock()
 	v.records.release(h.record)
 	h.record = nil
-}
-
-// recordPass requires h.passMutex.
-func (h *handle) recordPass() {
-	if p := &h.pass; h.record != nil {
-		h.record.reportedContent, h.record.reportedSize, h.record.content = p.reportedContent, p.reportedSize, (contentID{})
-		h.record.outdatedSize, h.record.oldestCallVersion = p.outdatedSize, p.getOldestCallVersion()
-		if p.version != nil {
-			h.record.content = getContentID(&p.version.Info)
-		}
-	}
 }
 
 // recordAddress requires volume.mutex.
@@ -203,18 +187,9 @@ func (fs *fileSystem) restoreDescriptor(record *descriptorRecord, hasLostChanges
 		lost.mayHaveApplied, open.descriptor = record.mayHaveApplied.Load(), lost
 		return
 	}
-	// The size marks the version as one whose content is not in memory.
-	version := &cachedRecord{
-		Info: clientcore.Info{FileID: record.content.fileID, Generation: record.content.generation, Size: 1},
-	}
 	f := v.shareFile(v.newCommittedFile(at, &clientcore.Info{FileID: record.fileID}))
 	h := f.attachHandle(newHandle(record.openerThreadID, record.flags))
-	h.pass = readPass{
-		hasStat: true, reportedSize: record.reportedSize, reportedContent: record.reportedContent, lostCallVersion: record.oldestCallVersion,
-	}
-	if record.content != (contentID{}) {
-		h.pass.cursor = cursor{version: version, end: unknownPassEnd, isActive: true, outdatedSize: record.outdatedSize}
-	}
+	h.pass.Restore(&record.pass)
 	h.record, h.node, open.descriptor = record, n, h
 	if hasLocks {
 		h.lockedFileID.Store(record.locks.Locker.FileID)
@@ -256,7 +231,7 @@ func (fs *fileSystem) recordState() {
 		switch d := open.descriptor.(type) {
 		case *handle:
 			v.recordHandle(d, id, open.node)
-			d.chargeMemory()
+			v.readMemory.Charge(&d.pass)
 		case *lostDescriptor:
 			d.record = v.records.allocate()
 			if d.record != nil {

@@ -22,6 +22,10 @@ const latestLookupCount = 256
 type latestLookup struct {
 	threadID uint32
 	node     *node
+	// key is that of the node at the lookup.
+	key string
+	// isPending says that no open has followed. isDisplacing says that the reply makes the kernel repeat the lookup.
+	isPending, isDisplacing bool
 }
 
 // mayBeSource takes the lookup of a rename's target, which follows that of its source. Several

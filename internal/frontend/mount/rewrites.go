@@ -7,12 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
-	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
 // A rewrite is private to its descriptor until its first commit. This file has the exceptions:
@@ -110,63 +108,6 @@ func (f *file) waitForSeal(w waiter, threadID uint32, deadline time.Duration) er
 		return nil
 	}
 	return clock.SleepUnlessWoken(w.GetContext(), deadline-clock.Now(), f.sealed)
-}
-
-// getVisibleFile returns the rewrite of the file of h that the caller sees, or else that file.
-func (h *handle) getVisibleFile(r *request) *file {
-	f := h.file.Load()
-	rewrites := f.findRewrites()
-	for _, rewrite := range rewrites {
-		if rewrite.isOpenedInSequenceWith(r.Pid) {
-			return rewrite
-		}
-	}
-	if len(rewrites) > 0 && h.isUsedByAppender(r) {
-		// The kernel has one size for the descriptor's reads and for the offset of its next append.
-		return rewrites[len(rewrites)-1]
-	}
-	return f
-}
-
-// namesDescriptor is false for the request of a stat or fstat, and true for those of a read or lseek.
-func namesDescriptor(r *request) bool {
-	return r.Opcode != fusedevice.OpGetAttr || fusedevice.GetInput[fuse.GetAttrIn](r).Flags()&fuse.FUSE_GETATTR_FH != 0
-}
-
-// isUsedByAppender reports whether r came through h, and h appends.
-func (h *handle) isUsedByAppender(r *request) bool {
-	if !isAppending(h.flags) {
-		return false
-	}
-	if namesDescriptor(r) {
-		return true
-	}
-	call, err := getCall(r)
-	return err == nil && call.StatsWritableDescriptor()
-}
-
-// getFileToRead is getVisibleFile, except that a pass and a mapping keep their content.
-func (h *handle) getFileToRead(r *request, offset int64) *file {
-	visible, f := h.getVisibleFile(r), h.file.Load()
-	if visible == f || r.Opcode != fusedevice.OpRead {
-		return f
-	}
-	isPageRead := fusedevice.GetInput[fuse.ReadIn](r).ReadFlags&fuse.READ_LOCKOWNER == 0
-	if isPageRead {
-		call, _ := getCall(r)
-		_, isTransfer := call.GetTransfer()
-		if !isTransfer {
-			return f
-		}
-	}
-	h.passMutex.Lock()
-	isInPass := h.pass.isActive && h.pass.isContinuedAt(offset)
-	h.passMutex.Unlock()
-	if isInPass {
-		return f
-	}
-	h.endPass()
-	return visible
 }
 
 // truncateOwnRewrite serves a second open with O_TRUNC. It returns nil if pending has been committed.

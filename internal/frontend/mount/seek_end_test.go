@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"strings"
@@ -10,8 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 // repeatInBackground calls each of steps in a loop until stop is called.
@@ -88,15 +87,6 @@ func TestRewriteOfOpenFileKeepsInodesOfOtherFiles(t *testing.T) {
 	require.Equal(t, a.getPath("other"), strings.TrimSpace(link))
 }
 
-func TestEachThreadIsRedirectedOnlyOnce(t *testing.T) {
-	var table nodeTable
-	for _, isExpected := range []bool{true, false} {
-		for threadID := range uint32(1000) {
-			require.Equal(t, isExpected, table.redirectOpen(new(node), threadID))
-		}
-	}
-}
-
 func TestInheritedReaderKeepsItsSizeBesideRewriteOfParent(t *testing.T) {
 	a, _, _ := startMounts(t)
 	a.write("source", "content")
@@ -110,5 +100,24 @@ if os.fork():
 else:
     os.read(receiver, 1)
     os.sendfile(1, reader.fileno(), 0, 100)'`)
-	expectedfailure.Run(t, "A reader and a local rewrite share one size", func(t require.TestingT) { require.Equal(t, "content", output) })
+	require.Equal(t, "content", output)
+}
+
+func TestRewriteAndReaderOfOneNodeKeepTheirSizes(t *testing.T) {
+	a, _, _ := startMounts(t)
+	content := strings.Repeat("old", 10_000)
+	a.write("records", content)
+	reader := a.open("records", unix.O_RDONLY)
+	// The rewrite cannot get another node through this path.
+	path := fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), reader.Fd())
+	finish := a.startPausingScript(`exec python3 -uc '
+import os, sys
+file = open("` + path + `", "wb", buffering=0)
+print("ready"); sys.stdin.read()
+print([index for index in range(2000) if (os.pwrite(file.fileno(), b"x", index), file.seek(0, os.SEEK_END)) != (1, index + 1)], end="")'`)
+	require.Equal(t, content, must(readBySendfile(reader, 0, 2*len(content))))
+	require.EqualValues(t, len(content), must(reader.Stat()).Size())
+	require.Equal(t, content, must(a.readByCopyFileRange(reader, 0, 2*len(content))))
+	defer repeatInBackground(func() { _, _ = reader.Stat() }, func() { _, _ = reader.Seek(0, io.SeekEnd) })()
+	require.Equal(t, "[]", must(finish()))
 }

@@ -8,6 +8,8 @@ import (
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
 // The kernel answers a page fault, an asynchronous read, a copy_file_range or a descriptor's first
@@ -61,6 +63,7 @@ func (fs *fileSystem) watchSizes() {
 			fs.pollSizes(due[:count])
 			due = slices.Delete(due, 0, count)
 		}
+		fs.replayCloses()
 		fs.volume.backgroundMutex.RUnlock()
 	}
 }
@@ -100,9 +103,32 @@ func (fs *fileSystem) pollSizes(due []*openFile) {
 		if _, fileID := f.getLocation(); result.FileID != fileID && !f.isDirty.Load() {
 			// The next poll uses the new key of a file that has moved.
 			_, _ = f.resolve(backgroundTask{v.ctx}, v.fetch)
-		} else if !f.isDirty.Load() && result.Size > fs.nodes.getSize(n) {
+			continue
+		}
+		fs.checkMappings(n, &result.Info)
+		if !f.isDirty.Load() && result.Size > fs.nodes.getSize(n) {
 			n.poll.applyResult(func() { fs.syncSize(backgroundTask{v.ctx}, n, f, &result.Info) })
 			due[index].sizeWatch = sizeWatch{changedAt: clock.Now()}
+		}
+	}
+}
+
+// checkMappings takes the polled state of the file of n. Neither mmap nor F_SETFL sends a request, so
+// only this bounds how long their order relative to a change stays unknown.
+func (fs *fileSystem) checkMappings(n *node, current *clientcore.Info) {
+	mapped, pages := n.getMappedVersion(), n.pages.Load()
+	hasOutdatedPages := mapped != nil && mapped.Version < current.Version &&
+		pages.bypassedVersion.Swap(uint64(current.Version)) != uint64(current.Version)
+	for _, h := range fs.nodes.getReaders(n, nil) {
+		if hasOutdatedPages {
+			_, _ = callers.BypassPageCache(h.openerThreadID, current.FileID)
+		}
+		pass := h.pass.GetState()
+		if opened := pass.Version; mapped == nil && opened != nil && pass.HasStat && opened.Version >= pass.SeenVersion &&
+			opened.Generation < current.Generation && clock.Now()-pass.OpenedAt >= readpass.MaxIdleTime {
+			if _, isMapped := callers.GetMappedEnd(h.openerThreadID, current.FileID); !isMapped {
+				h.pass.DropUnmappedVersion(opened)
+			}
 		}
 	}
 }

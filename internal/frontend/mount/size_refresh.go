@@ -75,6 +75,9 @@ func isRefreshRequest(r *request) bool {
 // serveRefresh answers the lookup of refreshSize.
 func (fs *fileSystem) serveRefresh(r *request) error {
 	name, _ := cutName(fusedevice.GetPayload[fuse.InHeader](r))
+	if fs.isReplayRequest(r) {
+		return fs.lookUpDisplaced(r, name[len(refreshPrefix):])
+	}
 	handleID, _ := strconv.ParseUint(name[len(refreshPrefix):], 10, 64)
 	open, err := fs.nodes.getFile(handleID)
 	if err != nil || open.getFile() == nil {

@@ -4,6 +4,9 @@ import (
 	"bytes"
 
 	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
 // These describe the header of an SQLite database.
@@ -22,8 +25,9 @@ func (h *handle) refuseSwitchToWAL(r *request, offset uint64, data []byte) error
 		return nil
 	}
 	var previous [sqliteCookieEnd]byte
-	_, err := h.readChosen(r, 0, sqliteCookieEnd,
-		func(current *cachedRecord) (*cachedRecord, error) { return current, nil })
+	read := readpass.Read{Range: readpass.Range{End: sqliteCookieEnd}, Caller: caller{r}, IsPageRead: true}
+	_ = read.Begin(&h.pass) // Only a direct read can fail.
+	_, err := h.readChosen(r, &read, func(current *clientcore.Object) (*clientcore.Object, error) { return current, nil })
 	copy(previous[:], r.Data)
 	r.Data = nil
 	isSameSchema := bytes.Equal(previous[sqliteCookieOffset:], data[sqliteCookieOffset:sqliteCookieEnd])

@@ -101,6 +101,12 @@ func (s *stateCoder) codeNodeTable(c *codec.Coder, t *nodeTable) {
 		}
 		(*d).code(c)
 	})
+	if s.isExtended() {
+		t.redirections.code(c)
+	}
+	if c.IsDecoding() {
+		t.indexNodes()
+	}
 }
 
 // codeAddress is address.Code, and keeps the ancestors shared.
@@ -150,6 +156,13 @@ func (s *stateCoder) codeNode(c *codec.Coder, pointer **node) {
 		codec.Slice(c, &n.openFiles, s.codeOpenFile)
 		codec.Atomic(c, s.codePages, &n.pages)
 		codec.Atomic(c, s.codeProtectedLink, &n.protectedLink)
+		if s.isExtended() {
+			codec.Uint(c, &n.unopenedLookupCount)
+			codec.Uint(c, &n.reservedThreadID)
+			codec.Bool(c, &n.isSizeClaimed)
+		} else if c.IsDecoding() {
+			n.unopenedLookupCount = 1
+		}
 		if c.IsDecoding() {
 			n.finishDecoding()
 		}
@@ -199,9 +212,13 @@ func (s *stateCoder) codeProtectedLink(c *codec.Coder, pointer **protectedLink) 
 func (s *stateCoder) codePages(c *codec.Coder, pointer **pageCache) {
 	codec.Reference(s.Graph, pointer, func(p *pageCache) {
 		codec.Atomic(c, s.codeSnapshot, &p.mapped)
-		codec.Int(c, &p.users.openedAt)
-		codec.Uint(c, &p.users.openerThreadID)
-		codec.Each(c, codec.Bool, &p.users.hasOtherCalls, &p.isNotified)
+		if !s.isExtended() {
+			// Format 1 has the node's latest opener.
+			codec.Int(c, new(int64))
+			codec.Uint(c, new(uint32))
+			codec.Bool(c, new(bool))
+		}
+		codec.Bool(c, &p.isNotified)
 		codec.Atomic(c, codec.Uint[uint64], &p.dropCount)
 		codec.Uint(c, &p.mappedDropCount)
 		codec.Map(c, &p.mappers, func(h **handle, threadID *uint32) {

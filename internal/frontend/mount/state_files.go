@@ -5,8 +5,8 @@ import (
 	"context"
 
 	"tierstore.example/tierstore/internal/base/codec"
-	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
+	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
 // The encoded types of descriptor.
@@ -134,7 +134,7 @@ func (s *stateCoder) codeHandle(c *codec.Coder, pointer **handle) {
 		codec.Atomic(c, s.codeLoss, &h.loss, &h.foreignLoss)
 		codec.Atomic(c, s.codeFile, &h.file)
 		codec.Reference(s.Graph, &h.partial, s.codePartialAppend)
-		s.codePass(c, &h.pass)
+		h.pass.Code(s.Graph, s.isExtended())
 	})
 }
 
@@ -155,33 +155,10 @@ func (s *stateCoder) codeLoss(c *codec.Coder, pointer **dataLoss) {
 	})
 }
 
-func (s *stateCoder) codePass(c *codec.Coder, p *readPass) {
-	s.codeCursor(c, &p.cursor)
-	s.codeThreadReads(c, &p.threadReads)
-	for _, cursors := range []*cursorMap{&p.transfers.recent, &p.transfers.older} {
-		codec.Map(c, cursors, func(output *callers.Output, position *cursor) {
-			codec.Uint(c, &output.Inode)
-			codec.Bool(c, &output.IsSocket)
-			s.codeCursor(c, position)
-		})
-	}
-	codec.Each(c, codec.Int, &p.transfers.recentSize, &p.transfers.olderSize, &p.reportedSize)
-	codec.Each(c, codec.Int, &p.transfers.rotatedAt, &p.openedAt)
-	codec.Each(c, codec.Uint, &p.transfers.newestVersion, &p.reportedVersion, &p.reportedContent.generation, &p.lostCallVersion)
-	codec.Fixed64(c, &p.reportedContent.fileID)
-	codec.Slice(c, &p.otherSizes, codeSeenSize)
-	codec.Each(c, codec.Bool, &p.hasRead, &p.hasStat, &p.hasWritten, &p.hasOutdatedTransfer)
-}
-
-func (s *stateCoder) codeCursor(c *codec.Coder, position *cursor) {
-	s.codeSnapshot(c, &position.version)
-	codec.Each(c, codec.Int, &position.firstOffset, &position.end, &position.kernelSize, &position.outdatedSize)
-	codec.Int(c, &position.lastReadAt)
-	codec.Each(c, codec.Bool, &position.isActive, &position.isFromPages, &position.isFromBuffer)
-}
-
-func (s *stateCoder) codeSnapshot(c *codec.Coder, pointer **cachedRecord) {
-	codec.Reference(s.Graph, pointer, func(version *cachedRecord) { version.getObject().CodeState(c) })
+func (s *stateCoder) codeSnapshot(_ *codec.Coder, pointer **cachedRecord) {
+	version := (*pointer).getObject()
+	readpass.CodeVersion(s.Graph, &version)
+	*pointer = (*cachedRecord)(version)
 }
 
 func (s *stateCoder) codeFile(c *codec.Coder, pointer **file) {

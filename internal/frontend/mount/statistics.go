@@ -58,7 +58,7 @@ func (fs *fileSystem) collectStatistics() Statistics {
 	return Statistics{
 		PID: unix.Getpid(), Requests: fs.server.GetRequestCount(),
 		Reads: v.readCount.Load(), Commits: v.commitCount.Load(), OpenFiles: len(v.files) + len(v.pendingFiles),
-		DirtyBytes: v.dirtyMemory.Load(), ReadBytes: v.readMemory.size.Load() + v.viewContentMemory.Load(),
+		DirtyBytes: v.dirtyMemory.Load(), ReadBytes: v.readMemory.GetSize() + v.viewContentMemory.Load(),
 		Version: fs.version, ControlSocket: fs.controlSocket, Failures: failures, LostLocks: lostLocks,
 		Handovers: fs.handover.count, HandoverPauseSeconds: fs.handover.lastPause.Seconds(),
 	}

@@ -13,27 +13,40 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 )
 
-// mountPointLifetime is the age up to which a mountPointSet stands for the mount namespaces of other processes.
-const mountPointLifetime = time.Second
+// Only the tables of all mount namespaces tell whether a mount covers a name, and reading them takes
+// milliseconds. A lookup gets a new listing while those take at most 1/listingCostFactor of the time,
+// after a burst. Beyond that it uses one that is up to mountPointLifetime old.
+const (
+	mountPointLifetime = time.Second
+	listingCostFactor  = 100
+	// maxListingDebt is the burst, times listingCostFactor. The names that change their node often get half of it.
+	maxListingDebt = 20 * time.Second
+)
 
-// mountPointSet has the results of listMountPoints for all mount namespaces.
-type mountPointSet struct {
-	mutex     sync.Mutex
-	paths     []string
-	expiresAt time.Duration
+// mountPointCache has the results of listMountPoints for all mount namespaces.
+type mountPointCache struct {
+	// mutex is held during a listing.
+	mutex sync.Mutex
+	paths []string
+	// These are clock times. The listings so far are paid for at paidAt.
+	listedAt, paidAt time.Duration
 }
 
-// mountLookup is a lookup by a mount call, or by an open with O_PATH, whose descriptor can be the target of one.
-type mountLookup struct {
-	namespace string
-	// repliedAt is a clock time. The mount is taken to be attached within mountPointLifetime of it.
-	repliedAt time.Duration
-}
-
-// mayLackMountOn reports whether s may predate a mount on n that threadID does not see. It requires s.mutex.
-func (s *mountPointSet) mayLackMountOn(n *node, threadID uint32) bool {
-	lookup, listedAt := n.getPages().mountLookup.Load(), s.expiresAt-mountPointLifetime
-	return lookup != nil && listedAt < lookup.repliedAt+mountPointLifetime && lookup.namespace != callers.GetMountNamespace(threadID)
+// contains calls list unless the latest listing has begun after this call, or another would cost too much.
+func (c *mountPointCache) contains(coveredPath string, isContended bool, list func() []string) bool {
+	calledAt, maxDebt := clock.Now(), maxListingDebt
+	if isContended {
+		maxDebt /= 2
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := clock.Now()
+	isUsable := c.listedAt > calledAt || isWithin(mountPointLifetime, c.listedAt) && (c.paidAt-now > maxDebt || slices.Contains(c.paths, coveredPath))
+	if !isUsable {
+		c.paths, c.listedAt = list(), now
+		c.paidAt = min(max(c.paidAt, now)+(clock.Now()-now)*listingCostFactor, now+2*maxListingDebt)
+	}
+	return slices.Contains(c.paths, coveredPath)
 }
 
 // listMountPoints returns the location.path of each name on which the thread sees another mount.
@@ -56,29 +69,13 @@ func (fs *fileSystem) listMountPoints(threadID uint32) (paths []string, _ error)
 
 // isMountPoint reports whether a mount covers the file at. The kernel detaches it if a lookup returns another node.
 func (fs *fileSystem) isMountPoint(r *request, at *location) bool {
-	fs.nodes.mutex.Lock()
-	n := at.parent.children[at.name]
-	// No open follows the lookup that attaches a mount.
-	mayBeCovered := n != nil && n.lookupCount > n.openCount
-	fs.nodes.mutex.Unlock()
-	if !mayBeCovered {
-		return false
-	}
 	r.GetContext()
-	// A process whose table is unreadable has exited.
-	if paths, _ := fs.listMountPoints(r.Pid); slices.Contains(paths, at.path) {
-		return true
-	}
-	all := &fs.mountPoints
-	all.mutex.Lock()
-	defer all.mutex.Unlock()
-	if clock.Now() >= all.expiresAt || all.mayLackMountOn(n, r.Pid) {
-		all.paths = nil
+	return fs.mountPoints.contains(at.path, at.facts.isContended, func() (paths []string) {
 		for _, processID := range callers.ListMountNamespaces() {
-			paths, _ := fs.listMountPoints(processID)
-			all.paths = append(all.paths, paths...)
+			// A process whose table is unreadable has exited.
+			visible, _ := fs.listMountPoints(processID)
+			paths = append(paths, visible...)
 		}
-		all.expiresAt = clock.Now() + mountPointLifetime
-	}
-	return slices.Contains(all.paths, at.path)
+		return paths
+	})
 }

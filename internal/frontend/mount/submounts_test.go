@@ -7,8 +7,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
-	"tierstore.example/tierstore/internal/test/expectedfailure"
+	"tierstore.example/tierstore/internal/base/clock"
 )
 
 // startContainer mounts a file on config in a new mount namespace. readConfig returns what is at that path there.
@@ -39,17 +40,58 @@ func TestTransferKeepsBindMountOnOtherFile(t *testing.T) {
 
 func TestRewriteOfOpenFileKeepsBindMountOnIt(t *testing.T) {
 	skipWithoutRoot(t)
+	const transfer = `python3 -c 'import os; os.sendfile(1, os.open("config", os.O_RDONLY), 0, 9)' > /dev/null; `
+	for name, rewrite := range map[string]func(local, remote *testMount){
+		"local": func(local, _ *testMount) {
+			reader := local.open("config", unix.O_RDONLY)
+			local.runShell(`python3 -c 'open("config", "w").write("new")'`)
+			expectRead(t, reader, 0, 10, "new")
+		},
+		"remote": func(local, remote *testMount) {
+			local.open("config", unix.O_RDONLY)
+			remote.write("config", "new")
+		},
+		"shorter after a transfer": func(local, remote *testMount) {
+			local.runShell(transfer)
+			remote.write("config", "new")
+		},
+	} {
+		t.Log(name)
+		a, b, _ := startMounts(t)
+		a.write("config", "covered\n")
+		readConfig := a.startContainer()
+		rewrite(a, b)
+		a.expectContent("config", "new")
+		transferCall(readBySendfile).expectContent(t, a.open("config", unix.O_RDONLY), 0, "new")
+		require.Equal(t, "bound\n", readConfig())
+	}
+}
+
+func TestTruncationOfMappedFileUnderBindMountIsRefused(t *testing.T) {
+	skipWithoutRoot(t)
 	m := startSiteMounts(t, 1)[0]
 	m.write("config", "covered\n")
 	readConfig := m.startContainer()
-	require.Equal(t, "covered", m.runShell(`python3 -c '
+	require.Equal(t, "Text file busy covered", m.runShell(`python3 -c '
 import mmap
 reader = open("config")
 mapping = mmap.mmap(reader.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
 mapping[0]
-with open("config", "w") as writer: print(mapping[:].decode()); print("new", file=writer)'`))
-	actual := readConfig()
-	expectedfailure.Run(t, "A bind mount on a file is detached", func(t require.TestingT) { require.Equal(t, "bound\n", actual) })
+try: open("config", "w")
+except OSError as error: print(error.strerror, mapping[:].decode())'`))
+	require.Equal(t, "bound\n", readConfig())
+}
+
+func TestMountPointListingsAreExactWithinTheirBudget(t *testing.T) {
+	var cache mountPointCache
+	var paths []string
+	list := func() []string { return paths }
+	require.False(t, cache.contains("f", false, list))
+	paths = []string{"f"}
+	require.True(t, cache.contains("f", false, list))
+	paths, cache.listedAt, cache.paidAt = []string{"f", "g"}, clock.Now(), clock.Now()+maxListingDebt*9/10
+	require.False(t, cache.contains("g", true, list), "a contended name has used the share of the others")
+	require.True(t, cache.contains("g", false, list))
 }
 
 func TestReadKeepsNewBindMountOfOtherNamespace(t *testing.T) {

@@ -12,12 +12,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/object/objecttest"
-	"tierstore.example/tierstore/internal/clientcore"
-	"tierstore.example/tierstore/internal/frontend/mount/callers"
 )
 
 // transferCall makes one system call that moves up to length bytes at offset, and returns them.
@@ -374,22 +373,22 @@ func TestTransferIsFreshAfterDirectFlagIsCleared(t *testing.T) {
 	}
 }
 
-func TestRepeatedPageReadKeepsVersionOnlyWithinOneCall(t *testing.T) {
-	newVersion := func(version clientcore.Version, content string) *cachedRecord {
-		info := clientcore.Info{FileID: 1, Version: version, Generation: version, Size: int64(len(content))}
-		return &cachedRecord{Info: info, Data: []byte(content)}
-	}
-	first, second := newVersion(1, "the first"), newVersion(2, "second")
-	for hasDirectFlag, expected := range map[bool]*cachedRecord{true: first, false: second} {
-		read := &pageRead{byteRange: byteRange{0, pageSize}, fs: &fileSystem{nodes: new(nodeTable)}}
-		read.node, read.pages, read.handle = new(node), new(pageCache), new(handle)
-		read.transfer = &callers.Transfer{Length: pageSize}
-		read.handle.pass.start(first)
-		must(read.chooseForTransfer(first))
-		read.hasDirectFlag = hasDirectFlag
-		actual := must(read.chooseForTransfer(second))
-		if actual != expected {
-			t.Errorf("hasDirectFlag=%t: the second read got %q, expected %q", hasDirectFlag, actual.Data, expected.Data)
+// The requests of a descriptor that was opened with O_DIRECT equal those of a kernel whose splice bypasses the page cache.
+func TestTransferWithoutPageCacheKeepsItsVersion(t *testing.T) {
+	a, b, _ := startMounts(t)
+	const size = 300_000
+	first, second := objecttest.GenerateBytes(1, size), objecttest.GenerateBytes(2, size)
+	for _, hasLateDownload := range []bool{false, true} {
+		a.write("f", string(first))
+		opened, early, late := b.open("f", unix.O_RDONLY|unix.O_DIRECT), startDownload(t, size), startDownload(t, size)
+		early.sendPart(opened)
+		early.sendPart(opened)
+		a.write("f", string(second))
+		for isActive := true; isActive; {
+			isActive = hasLateDownload && late.sendPart(opened)
+			isActive = early.sendPart(opened) || isActive
 		}
+		require.True(t, bytes.Equal(early.received, first), "the early download has mixed versions")
+		require.True(t, !hasLateDownload || bytes.Equal(late.received, second), "the late download lacks the second version")
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
 	"tierstore.example/tierstore/internal/frontend/mount/openfile"
+	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 	"tierstore.example/tierstore/internal/frontend/sharedcache"
 )
 
@@ -40,7 +41,7 @@ type volume struct {
 	sharedReads sharedReadTable
 	limits      memoryLimits
 	dirtyMemory atomic.Int64
-	readMemory  readMemory
+	readMemory  readpass.Memory
 	// viewContentMemory is the size of each viewObject.content that this worker has read.
 	viewContentMemory atomic.Int64
 	// unbufferedUploads is a semaphore.

@@ -175,9 +175,6 @@ func (c *Call) UsesWritableDescriptor() bool {
 	return c.isDescriptorWritable()
 }
 
-// TestsAccess reports whether the call is access or one of its kind.
-func (c *Call) TestsAccess() bool { return c.TestsRealUser() || c.number == unix.SYS_FACCESSAT2 }
-
 // TestsRealUser reports whether the call is access, or faccessat without AT_EACCESS.
 func (c *Call) TestsRealUser() bool {
 	return hasLegacyCalls && c.number == legacyAccess || c.number == unix.SYS_FACCESSAT ||
@@ -201,10 +198,15 @@ func (c *Call) GetOpenFlags() (flags uint32, isOpen bool) {
 	return 0, false
 }
 
-// StatsPath reports whether a call that asks for attributes has named a path. That of io_uring is unknown.
+// StatsPath reports whether the call is stat or one of its kind, with a path.
 func (c *Call) StatsPath() bool {
-	return c.number > 0 && c.number != unix.SYS_IO_URING_ENTER && !c.StatsDescriptor()
+	isStat := c.number == unix.SYS_NEWFSTATAT || c.number == unix.SYS_STATX ||
+		hasLegacyCalls && (c.number == legacyStat || c.number == legacyLstat)
+	return isStat && !c.StatsDescriptor()
 }
+
+// IsKnown is false for a page fault and for io_uring, whose requests may belong to any operation.
+func (c *Call) IsKnown() bool { return c.number > 0 && c.number != unix.SYS_IO_URING_ENTER }
 
 // StatsDescriptor reports whether the call is fstat or an equivalent, or lseek.
 func (c *Call) StatsDescriptor() bool {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
 )
 
 // ReadMounts returns the mounts that a thread sees, with paths relative to its root directory.
@@ -17,15 +16,6 @@ func ReadMounts(threadID uint32) ([]*mountinfo.Info, error) {
 		return nil, err
 	}
 	return mountinfo.GetMountsFromReader(strings.NewReader(string(table)), nil)
-}
-
-// IsMount reports whether the call is mount or move_mount.
-func (c *Call) IsMount() bool { return c.number == unix.SYS_MOUNT || c.number == unix.SYS_MOVE_MOUNT }
-
-// GetMountNamespace returns the name of a thread's mount namespace, or "" if that is unreadable.
-func GetMountNamespace(threadID uint32) string {
-	name, _ := os.Readlink(fmt.Sprintf("/proc/%d/ns/mnt", threadID))
-	return name
 }
 
 // ListMountNamespaces returns the ID of one process in each visible mount namespace, by the name of the namespace.

@@ -69,3 +69,9 @@ func IsExitBlocked(processID uint32) (hasBlockedThread bool) {
 	}
 	return hasBlockedThread
 }
+
+// IsExiting reports whether the thread is gone, has begun to exit, or has been killed.
+func IsExiting(threadID uint32) bool {
+	state, _, isExiting := readStat(fmt.Sprintf("%d/task/%d", threadID, threadID))
+	return state == "" || isExiting
+}

@@ -3,6 +3,7 @@ package callers
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"golang.org/x/sys/unix"
 )
@@ -31,19 +32,19 @@ func (c *Call) GetReadOffset() (int64, error) {
 	return int64(info.GetNumber("pos", 10)), err
 }
 
-// ReadsAtPosition reports whether the call is read or readv.
-func (c *Call) ReadsAtPosition() bool { return c.number == unix.SYS_READ || c.number == unix.SYS_READV }
-
-// MayReadBeyond reports whether the call is a transfer, or a vectored read of more than length bytes.
-func (c *Call) MayReadBeyond(length int64) bool {
-	if _, isTransfer := c.GetTransfer(); isTransfer {
-		return true
+// GetReadLength returns the bytes that a call of the read family or a transfer asks for. Any other
+// call gives errors.ErrUnsupported.
+func (c *Call) GetReadLength() (int64, error) {
+	if transfer, isTransfer := c.GetTransfer(); isTransfer {
+		return int64(min(uint64(transfer.Length), math.MaxInt64)), nil
 	}
-	if c.number != unix.SYS_READV && c.number != unix.SYS_PREADV && c.number != unix.SYS_PREADV2 {
-		return false
+	switch c.number {
+	case unix.SYS_READ, unix.SYS_PREAD64:
+		return int64(c.arguments[2]), nil
+	case unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2:
+		return c.getVectorLength()
 	}
-	callLength, err := c.getVectorLength()
-	return err != nil || callLength > length
+	return 0, errors.ErrUnsupported
 }
 
 // UsesDescriptor reports whether the call reads or changes the attributes of the descriptor in its first argument.

@@ -89,22 +89,35 @@ func (t *Transfer) GetOutput() Output {
 // BypassPageCache sets O_DIRECT on the input, if that has the inode number. The
 // kernel then serves the rest of this transfer, and all later ones, by reads.
 func (t *Transfer) BypassPageCache(inode uint64) error {
-	return setDirect(t.threadID, t.input, inode)
+	_, err := setDirect(t.threadID, t.input, inode)
+	return err
+}
+
+// Bypass counts the descriptors of one call of BypassPageCache.
+type Bypass struct {
+	FoundCount int
+	// ChangedCount of them lacked O_DIRECT.
+	ChangedCount int
 }
 
 // BypassPageCache is Transfer.BypassPageCache for all descriptors of the inode number that
-// the thread's process has, or its descendants, which may have inherited one. It returns their count.
-func BypassPageCache(threadID uint32, inode uint64) (count int, _ error) {
+// the thread's process has, or its descendants, which may have inherited one.
+func BypassPageCache(threadID uint32, inode uint64) (result Bypass, _ error) {
 	descriptors, err := findDescriptors(threadID, inode)
+	result.FoundCount = len(descriptors)
 	for _, descriptor := range descriptors {
-		err = errors.Join(err, setDirect(threadID, descriptor, inode))
+		wasSet, setErr := setDirect(threadID, descriptor, inode)
+		if !wasSet {
+			result.ChangedCount++
+		}
+		err = errors.Join(err, setErr)
 	}
 	for _, childID := range listChildren(threadID) {
 		// The child may have exited.
-		childCount, _ := BypassPageCache(childID, inode)
-		count += childCount
+		child, _ := BypassPageCache(childID, inode)
+		result.FoundCount, result.ChangedCount = result.FoundCount+child.FoundCount, result.ChangedCount+child.ChangedCount
 	}
-	return count + len(descriptors), err
+	return result, err
 }
 
 // CountDescriptors returns how many descriptors of the inode number the thread's process has.
@@ -209,25 +222,26 @@ func closeCopy(descriptor int, closed chan struct{}) {
 	close(closed)
 }
 
-func setDirect(threadID uint32, descriptor int32, inode uint64) error {
+func setDirect(threadID uint32, descriptor int32, inode uint64) (wasSet bool, _ error) {
 	closed := make(chan struct{})
 	openCopies.Store(closed, nil)
 	duplicate, err := copyDescriptor(threadID, descriptor)
 	// A close may wait for a lock whose holder waits for the caller's reply.
 	defer func() { go closeCopy(duplicate, closed) }()
 	if err != nil {
-		return fmt.Errorf("copy descriptor %d of thread %d: %w", descriptor, threadID, err)
+		return false, fmt.Errorf("copy descriptor %d of thread %d: %w", descriptor, threadID, err)
 	}
 	// Another thread may have reused the number.
 	var stat unix.Statx_t
 	_ = unix.Statx(duplicate, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
 	if stat.Ino != inode {
-		return fmt.Errorf("descriptor %d of thread %d has inode %d, expected %d: %w",
+		return false, fmt.Errorf("descriptor %d of thread %d has inode %d, expected %d: %w",
 			descriptor, threadID, stat.Ino, inode, unix.EBADF)
 	}
 	flags, err := unix.FcntlInt(uintptr(duplicate), unix.F_GETFL, 0)
-	if err == nil {
+	wasSet = err == nil && flags&unix.O_DIRECT != 0
+	if err == nil && !wasSet {
 		_, err = unix.FcntlInt(uintptr(duplicate), unix.F_SETFL, flags|unix.O_DIRECT)
 	}
-	return err
+	return wasSet, err
 }

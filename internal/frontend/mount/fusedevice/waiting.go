@@ -117,6 +117,16 @@ func (r *Request) GetContext() context.Context {
 	return ctx
 }
 
+// BlockWithoutLimit precedes a wait that outlasts the request's context, even if that has ended at
+// once. The wait must end when stopped is closed.
+func (r *Request) BlockWithoutLimit() (stopped <-chan struct{}) {
+	r.GetContext()
+	if r.reader != nil {
+		r.server.releaseReader(r)
+	}
+	return r.server.stopped
+}
+
 // GetWaitTime returns the time since the request first blocked or was suspended, or zero.
 func (r *Request) GetWaitTime() time.Duration {
 	if r.call == nil {

@@ -1,0 +1,53 @@
+package mount
+
+import (
+	"time"
+
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/readpass"
+)
+
+// caller implements readpass.Caller for a FUSE request.
+type caller struct{ *request }
+
+func (c caller) GetThreadID() uint32 { return c.Pid }
+
+func (c caller) GetReadOffset() (int64, error) {
+	call, err := getCall(c.request)
+	if err != nil {
+		return 0, err
+	}
+	return call.GetReadOffset()
+}
+
+func (c caller) GetReadLength() (int64, error) {
+	call, err := getCall(c.request)
+	if err != nil {
+		return 0, err
+	}
+	return call.GetReadLength()
+}
+
+func (c caller) GetTransfer() (*readpass.Transfer, error) {
+	call, err := getCall(c.request)
+	transfer, isTransfer := call.GetTransfer()
+	if err != nil || !isTransfer {
+		return nil, err
+	}
+	return describeTransfer(&transfer), nil
+}
+
+func describeTransfer(transfer *callers.Transfer) *readpass.Transfer {
+	result := &readpass.Transfer{Output: readpass.Output(transfer.GetOutput()), Length: transfer.Length, IsLimitedBySize: transfer.IsLimitedBySize}
+	if transfer.IsLimitedBySize {
+		result.KernelSize, _ = transfer.GetInputSize()
+	}
+	return result
+}
+
+// lockGrants implements readpass.Locks.
+type lockGrants struct{ volume *volume }
+
+func (g lockGrants) HasGrantAfter(c readpass.Caller, since time.Duration) bool {
+	return g.volume.locks.HasGrantAfter(c.(caller).request, since)
+}

@@ -1,0 +1,459 @@
+package mount
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
+)
+
+// A kernel inode has one size and one set of pages, so a node has one content. This file keeps
+// descriptors of different contents on different nodes:
+//
+//   - An open that conflicts with the descriptors of its node gets ESTALE. The kernel repeats it
+//     once, and that thread's lookup returns a node of its own.
+//   - A lookup returns a new node if the readers or pages of the usual one have a replaced content.
+//
+// A repeated open is always served. It shares its node if its path has no lookup, as with /proc/self/fd,
+// or if a mount covers the name, because the kernel would detach that.
+//
+// The two periods only predict conflicts, and choose no content.
+const (
+	// The mount does not see a transfer use the pages of another. So for transferPeriod after a transfer, or a
+	// page fault on a shared node, any two readers of a file in that directory conflict.
+	transferPeriod = 10 * time.Minute
+	// For contentionPeriod after a conflict, lookups avoid a node that has a rewrite.
+	contentionPeriod = 30 * time.Second
+)
+
+func isWithin(period, startedAt time.Duration) bool {
+	return startedAt != 0 && clock.Now()-startedAt < period
+}
+
+// isRewriting omits a truncation for appending, which commits at once.
+func isRewriting(flags uint32) bool { return flags&(unix.O_TRUNC|unix.O_APPEND) == unix.O_TRUNC }
+
+func (t *nodeTable) requirePrivateNodes(n *node) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if n.lastParent != nil {
+		n.lastParent.transferredAt.Store(int64(clock.Now()))
+	}
+}
+
+// The methods of node in this file require nodeTable.mutex.
+
+func (n *node) hasOpenFile(isMatch func(flags uint32) bool) bool {
+	return slices.ContainsFunc(n.openFiles, func(open *openFile) bool { return isMatch(open.flags) })
+}
+
+// hasRewriteBeside reports whether n has an uncommitted rewrite other than f, which may be nil.
+func (n *node) hasRewriteBeside(f *file) bool {
+	return n.openingRewriteCount > 0 || slices.ContainsFunc(n.openFiles, func(open *openFile) bool {
+		return isRewriting(open.flags) && open.isDirty() && open.getFile() != f
+	})
+}
+
+func (n *node) hasRewrite() bool { return n.hasRewriteBeside(nil) }
+
+func (t *nodeTable) hasRewrite(n *node) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return n.hasRewrite()
+}
+
+func (n *node) expectsTransfers() bool {
+	return n.lastParent != nil && isWithin(transferPeriod, time.Duration(n.lastParent.transferredAt.Load()))
+}
+
+// hasPagesBeyond reports whether the kernel, when it learns size, may zero a part of a page that a socket holds.
+func (n *node) hasPagesBeyond(size int64) bool {
+	return size < n.maxSize && n.pages.Load() != nil && !n.hasDirtyFile()
+}
+
+// hasOtherContent reports whether found would damage the pages of n, or its readers may have mapped a replaced content.
+func (n *node) hasOtherContent(found *entry) bool {
+	return n.hasPagesBeyond(found.Size) || n.generation != found.Generation && n.generation != 0 && n.hasOpenFile(isReadable)
+}
+
+// conflictsWithTruncation reports whether an open with flags, which include O_TRUNC, would change what a
+// descriptor of n sees. Those that exemptThreadID has opened see the rewrite anyway.
+func (n *node) conflictsWithTruncation(flags, exemptThreadID uint32) bool {
+	// The kernel truncates the pages of mappings.
+	if n.hasOpenFile(isReadable) && n.lastParent != nil && (n.lastParent.hasMappings.Load() || n.expectsTransfers()) {
+		return true
+	}
+	return isRewriting(flags) && slices.ContainsFunc(n.openFiles, func(open *openFile) bool {
+		h, isHandle := open.descriptor.(*handle)
+		return isHandle && !isAppending(open.flags) && h.openerThreadID != exemptThreadID
+	})
+}
+
+// conflictsWithReader reports whether an open with flags could use the pages of a transfer on n, or the reverse.
+func (n *node) conflictsWithReader(flags uint32) bool {
+	return canTransfer(flags) && !isAppending(flags) && n.hasOpenFile(canTransfer) && n.expectsTransfers()
+}
+
+// findAppendNode returns the node on which an open of the file of n with flags must append, or nil. It requires t.mutex.
+func (t *nodeTable) findAppendNode(n *node, flags uint32) *node {
+	if !isAppending(flags) {
+		return nil
+	}
+	shared := t.appendNodes[n.fileID]
+	if shared == nil || shared.tree != n.tree || shared.key != n.key || shared.getMappedVersion() != nil ||
+		flags&unix.O_TRUNC != 0 && shared.conflictsWithTruncation(flags, 0) {
+		return nil
+	}
+	return shared
+}
+
+func (t *nodeTable) hasOtherAppendNode(n *node, flags uint32) bool {
+	shared := t.findAppendNode(n, flags)
+	return shared != nil && shared != n
+}
+
+// redirection is a call that has got ESTALE, and that the kernel is repeating.
+type redirection struct {
+	// flags are those of an open.
+	flags  uint32
+	isStat bool
+	// isCovered says that the lookup has kept its node because of a mount.
+	isCovered bool
+	// found is the result of the repeated lookup of a stat, or nil.
+	found *entry
+}
+
+// redirectionTable is indexed by thread ID. nodeTable.mutex guards it.
+type redirectionTable struct {
+	byThread map[uint32]*redirection
+	// pruneCount is the length at which the entries of exited threads are deleted.
+	pruneCount int
+}
+
+func (d *redirectionTable) add(threadID uint32, added *redirection) {
+	const minPruneCount = 1024
+	if d.byThread == nil {
+		d.byThread = make(map[uint32]*redirection)
+	} else if len(d.byThread) >= max(d.pruneCount, minPruneCount) {
+		maps.DeleteFunc(d.byThread, func(threadID uint32, _ *redirection) bool { return !isThreadRunning(threadID) })
+		d.pruneCount = 2 * len(d.byThread)
+	}
+	d.byThread[threadID] = added
+}
+
+func (d *redirectionTable) remove(threadID uint32) { delete(d.byThread, threadID) }
+
+// findOpen returns nil unless the thread is repeating an open.
+func (d *redirectionTable) findOpen(threadID uint32) *redirection {
+	if repeated := d.byThread[threadID]; repeated != nil && !repeated.isStat {
+		return repeated
+	}
+	return nil
+}
+
+func (d *redirectionTable) code(c *codec.Coder) {
+	codec.Map(c, &d.byThread, func(threadID *uint32, repeated **redirection) {
+		if c.IsDecoding() {
+			*repeated = new(redirection)
+		}
+		codec.Uint(c, threadID)
+		codec.Uint(c, &(*repeated).flags)
+		codec.Each(c, codec.Bool, &(*repeated).isStat, &(*repeated).isCovered)
+	})
+}
+
+func (t *nodeTable) endRedirection(threadID uint32) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.redirections.remove(threadID)
+}
+
+// redirectOpen reports whether the thread's open of n may get ESTALE, which a repeated one must not. It requires t.mutex.
+func (t *nodeTable) redirectOpen(n *node, threadID, flags uint32) bool {
+	if t.redirections.findOpen(threadID) != nil {
+		t.redirections.remove(threadID)
+		return false
+	}
+	t.redirections.add(threadID, &redirection{flags: flags})
+	n.contendedAt = clock.Now()
+	return true
+}
+
+// failOpen returns err. After ESTALE for any reason, the next open is the kernel's last attempt.
+func (t *nodeTable) failOpen(n *node, threadID, flags uint32, err error) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if errors.Is(err, unix.ESTALE) {
+		t.redirectOpen(n, threadID, flags)
+	} else {
+		t.redirections.remove(threadID)
+	}
+	return err
+}
+
+// getOpenedNode is getNode for an OPEN.
+func (t *nodeTable) getOpenedNode(r *request) (*node, address, error) {
+	n, at, err := t.getNode(r, r.NodeId)
+	if err == nil {
+		t.noteOpen(n, r.Pid)
+	}
+	return n, at, err
+}
+
+func (t *nodeTable) noteOpen(n *node, threadID uint32) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if latest := &t.latestLookups[threadID%latestLookupCount]; latest.threadID == threadID && latest.node == n && latest.isPending {
+		latest.isPending = false
+		n.unopenedLookupCount--
+	}
+}
+
+// beginTruncation precedes an open of n with O_TRUNC, which cannot be undone. Unless it fails, endTruncation must follow addFile.
+func (fs *fileSystem) beginTruncation(r *request, n *node, flags uint32) error {
+	t := fs.nodes
+	isAdmitted, isContended := t.tryBeginTruncation(n, flags, 0)
+	if isAdmitted {
+		return nil
+	}
+	if !isContended {
+		// The descriptors of a process with one thread see its rewrite.
+		var exemptThreadID uint32
+		if callers.ReadStatus(r.Pid).GetNumber("Threads", 10) == 1 {
+			exemptThreadID = r.Pid
+		}
+		// After an error, a descriptor that is already closed only causes a needless node.
+		_ = fs.waitForReleases(r)
+		isAdmitted, _ = t.tryBeginTruncation(n, flags, exemptThreadID)
+	}
+	if !isAdmitted {
+		if err := t.forceTruncation(n, r.Pid, flags); err != nil {
+			return err
+		}
+	}
+	// The kernel is about to cache the size zero, at which a transfer without O_DIRECT ends.
+	for _, h := range t.getReaders(n, nil) {
+		h.bypassPageCache(r, h.openerThreadID, n.fileID, false)
+	}
+	return nil
+}
+
+func (t *nodeTable) tryBeginTruncation(n *node, flags, exemptThreadID uint32) (isAdmitted, isContended bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if n.conflictsWithTruncation(flags, exemptThreadID) || t.hasOtherAppendNode(n, flags) {
+		return false, isWithin(contentionPeriod, n.contendedAt)
+	}
+	n.beginTruncation(flags)
+	return true, false
+}
+
+// forceTruncation takes an open that conflicts.
+func (t *nodeTable) forceTruncation(n *node, threadID, flags uint32) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	repeated := t.redirections.findOpen(threadID)
+	if repeated == nil {
+		t.redirectOpen(n, threadID, flags)
+		return unix.ESTALE
+	}
+	if repeated.isCovered && n.pages.Load().hasMappers() {
+		// This node would give its mappers SIGBUS, and another would detach the mount.
+		t.redirections.remove(threadID)
+		return unix.ETXTBSY
+	}
+	n.beginTruncation(flags)
+	return nil
+}
+
+func (n *node) beginTruncation(flags uint32) {
+	if isRewriting(flags) {
+		n.isSizeClaimed = n.isSizeClaimed && n.hasRewrite()
+		n.openingRewriteCount++
+	}
+}
+
+func (t *nodeTable) endTruncation(n *node, flags uint32) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if isRewriting(flags) {
+		n.openingRewriteCount--
+	}
+}
+
+// admitOpen reports whether h may join n. It requires t.mutex.
+func (t *nodeTable) admitOpen(n *node, h *handle) bool {
+	if h.flags&unix.O_TRUNC == 0 {
+		hidesRewrite := !isAppending(h.flags) && n.hasRewriteBeside(h.file.Load())
+		if (hidesRewrite || n.conflictsWithReader(h.flags) || t.hasOtherAppendNode(n, h.flags)) && t.redirectOpen(n, h.openerThreadID, h.flags) {
+			return false
+		}
+	}
+	if isAppending(h.flags) && t.appendNodes[n.fileID] == nil {
+		t.appendNodes[n.fileID] = n
+	}
+	if canTransfer(h.flags) && n.expectsTransfers() {
+		// From now on no stat lowers the size under a transfer.
+		n.getPages()
+	}
+	return true
+}
+
+// noteRelease follows the removal of open from its node. It requires t.mutex.
+func (t *nodeTable) noteRelease(open *openFile) {
+	n := open.node
+	if isAppending(open.flags) && t.appendNodes[n.fileID] == n && !n.hasOpenFile(isAppending) {
+		delete(t.appendNodes, n.fileID)
+	}
+	if isWritable(open.flags) && open.getFile() != nil {
+		t.replay.noteClose(n)
+	}
+}
+
+// indexNodes fills the indexes of a decoded table.
+func (t *nodeTable) indexNodes() {
+	for _, n := range t.nodes {
+		if n.fileType != unix.S_IFREG {
+			continue
+		}
+		if _, isVolume := n.tree.(*volume); isVolume && n.hasOpenFile(isAppending) {
+			t.appendNodes[n.fileID] = n
+		}
+		if n.parent == nil {
+			t.replay.addDisplaced(n)
+		} else {
+			n.lastParent = n.parent.directory
+		}
+	}
+}
+
+// lookupFact is a fact that the choice of a node rarely needs, and that takes time to find.
+type lookupFact uint8
+
+const (
+	noFact lookupFact = iota
+	// factOpensReader says that the caller opens the file for reading.
+	factOpensReader
+	// factCovered says that a mount covers the name in some namespace.
+	factCovered
+	factCount
+)
+
+type lookupFacts struct {
+	isKnown, isTrue [factCount]bool
+	// missing is the fact that chooseNode has asked for.
+	missing lookupFact
+	// isContended says that the name has recently needed another node.
+	isContended bool
+}
+
+func (f *lookupFacts) test(fact lookupFact) bool {
+	if !f.isKnown[fact] && f.missing == noFact {
+		f.missing = fact
+	}
+	return f.isTrue[fact]
+}
+
+func (fs *fileSystem) findMissingFact(r *request, at *location) {
+	facts := &at.facts
+	if facts.missing == factCovered {
+		facts.isTrue[factCovered] = fs.isMountPoint(r, at)
+	} else {
+		// After an error the open finds the conflict.
+		call, _ := getCall(r)
+		flags, isOpen := call.GetOpenFlags()
+		facts.isTrue[factOpensReader] = isOpen && canTransfer(flags) && !isAppending(flags) && flags&unix.O_PATH == 0
+	}
+	facts.isKnown[facts.missing], facts.missing = true, noFact
+}
+
+// nodeChoice is the answer to a lookup.
+type nodeChoice struct {
+	// node is nil for a new one.
+	node *node
+	// isReserved says that the new node is only for the thread's open.
+	isReserved bool
+	// isForced says that node is returned although it may have another content.
+	isForced bool
+}
+
+// chooseNode takes named, the node that the name has, or nil. The result is void if it sets facts.missing. It requires t.mutex.
+func (t *nodeTable) chooseNode(threadID uint32, named *node, found *entry, facts *lookupFacts) (choice nodeChoice) {
+	repeated := t.redirections.findOpen(threadID)
+	choice.isReserved = repeated != nil && found.getMode()&unix.S_IFMT == unix.S_IFREG
+	switch {
+	case named == nil || !named.isSameObject(found):
+		return choice
+	case named.fileType != unix.S_IFREG:
+		return nodeChoice{node: named}
+	}
+	facts.isContended = isWithin(contentionPeriod, named.displacedAt)
+	switch {
+	case repeated != nil:
+		if shared := t.findAppendNode(named, repeated.flags); shared != nil {
+			choice = nodeChoice{node: shared, isForced: true}
+		} else if named.reservedThreadID == threadID && !named.hasOtherContent(found) {
+			choice.node = named
+		}
+	case named.reservedThreadID != 0 && named.reservedThreadID != threadID, named.hasOtherContent(found):
+	case named.contendedAt != 0 && named.hasRewrite() && isWithin(contentionPeriod, named.contendedAt):
+	case named.conflictsWithReader(unix.O_RDONLY) && facts.test(factOpensReader):
+		choice.isReserved = true
+	default:
+		choice.node = named
+	}
+	if choice.node != named && named.unopenedLookupCount > 0 && facts.test(factCovered) {
+		if repeated != nil {
+			repeated.isCovered = true
+		}
+		return nodeChoice{node: named, isForced: true}
+	}
+	return choice
+}
+
+// recordChoice follows a lookup that returns n instead of named. It requires t.mutex.
+func (t *nodeTable) recordChoice(threadID uint32, named, n *node, found *entry, choice *nodeChoice) {
+	latest := &t.latestLookups[threadID%latestLookupCount]
+	if latest.threadID != threadID || latest.node != n || !latest.isDisplacing || !latest.isPending {
+		n.unopenedLookupCount++
+	}
+	*latest = latestLookup{threadID: threadID, node: n, key: found.key, isPending: true, isDisplacing: named != nil && named != n}
+	if !choice.isForced {
+		n.generation = found.Generation
+	}
+	if choice.isReserved && n != named {
+		n.reservedThreadID = threadID
+	}
+	if repeated := t.redirections.byThread[threadID]; repeated != nil && repeated.isStat {
+		repeated.found = new(*found)
+	}
+	if named != nil && named != n && named.fileType == unix.S_IFREG && named.isSameObject(found) {
+		n.contendedAt, n.displacedAt = named.contendedAt, clock.Now()
+		t.replay.removeDisplaced(n)
+		t.replay.addDisplaced(named)
+	}
+}
+
+// takeStatContext returns the lookup that may precede a stat of the thread. repeated is nil unless the stat is a repetition.
+func (t *nodeTable) takeStatContext(threadID uint32) (_ latestLookup, repeated *redirection) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if repeated = t.redirections.byThread[threadID]; repeated != nil && repeated.isStat {
+		t.redirections.remove(threadID)
+	} else {
+		repeated = nil
+	}
+	return t.latestLookups[threadID%latestLookupCount], repeated
+}
+
+func (t *nodeTable) redirectStat(threadID uint32) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.redirections.add(threadID, &redirection{isStat: true})
+}

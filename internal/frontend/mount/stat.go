@@ -1,0 +1,225 @@
+package mount
+
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/readpass"
+)
+
+// statRequest is a GETATTR of a node that is not a directory. The kernel sends the same request for
+// stat and for fstat, and names a descriptor only for a seek.
+type statRequest struct {
+	target
+	found  entry
+	isSeek bool
+	// own is the handle that the call is known to have used, or nil.
+	own *handle
+	// isByPath says that the call is known to have used none, and isHidden that it does not return the size.
+	isByPath, isHidden bool
+	// mayFollowLookup is false if the call has not looked the name up.
+	mayFollowLookup bool
+}
+
+func (fs *fileSystem) getAttributes(r *request) (err error) {
+	input := fusedevice.GetInput[fuse.GetAttrIn](r)
+	var s statRequest
+	s.target, err = fs.getTarget(r, input.Flags()&fuse.FUSE_GETATTR_FH != 0, input.Fh())
+	if err != nil {
+		return err
+	}
+	s.isSeek = input.Flags()&fuse.FUSE_GETATTR_FH != 0 && s.open != nil
+	resizeCount := s.node.resizeCount.Load()
+	s.found, err = fs.statWithTimes(r, &s.target)
+	if err == nil && s.node.directory == nil && !s.isSeek {
+		var named *entry
+		named, err = s.findStateAtLookup(r)
+		if named != nil {
+			fs.withholdAttributes(r, s.node)
+			fillAttributes(&fusedevice.AddOutput[fuse.AttrOut](r).Attr, named)
+			return nil
+		}
+	}
+	if err == nil && s.node.fileType == unix.S_IFREG {
+		err = s.prepareReply(r, resizeCount)
+	}
+	if err == nil && s.open == nil && (s.node.fileType != s.found.getMode()&unix.S_IFMT || s.node.isMappedTo(&s.found)) {
+		// The path needs another node.
+		err = unix.ESTALE
+	}
+	if err == nil {
+		fillAttributes(&fusedevice.AddOutput[fuse.AttrOut](r).Attr, &s.found)
+	}
+	return err
+}
+
+// prepareReply brings the kernel's size and pages, and the passes, in line with s.found.
+func (s *statRequest) prepareReply(r *request, resizeCount uint32) error {
+	fs := s.fs
+	err := s.identify(r)
+	for err == nil && fs.waitForOlderMappers(r, s.node, &s.found) {
+		s.found, err = s.stat(r)
+	}
+	if err == nil && s.own != nil {
+		err = s.own.followStat(r, &s.found)
+	}
+	if err == nil {
+		err = s.node.pages.Load().waitForOutdatedPages(r, &s.found)
+	}
+	if err != nil {
+		return err
+	}
+	if s.isSeek {
+		err = fs.syncSizeAtSeek(r, s.open, &s.found)
+	} else {
+		fs.syncSizeAtStat(r, &s.target, &s.found, resizeCount)
+		s.bypassOutdatedMappings(r, &s.found)
+	}
+	if err == nil && s.node.tree == tree(fs.volume) && !s.isHidden {
+		s.noteShownSize(r)
+	}
+	return err
+}
+
+// getRelation returns the closest relation that the stat may have to h, and false if it concerns h in no case.
+func (s *statRequest) getRelation(h *handle, threadID uint32) (readpass.Relation, bool) {
+	switch {
+	case s.own != nil:
+		return readpass.Own, h == s.own
+	case h.node == s.node && !s.isByPath:
+		return readpass.Own, true
+	case h.node == s.node || h.openerThreadID == threadID:
+		return readpass.ByPath, h.node == s.node || s.mayFollowLookup
+	}
+	return readpass.Unrelated, s.mayFollowLookup
+}
+
+// identify finds out which call has sent r. It inspects the caller only if the reply is new to a descriptor.
+func (s *statRequest) identify(r *request) (err error) {
+	if s.isSeek {
+		s.own, _ = s.open.descriptor.(*handle)
+		return nil
+	} else if s.node.tree != tree(s.fs.volume) {
+		return nil
+	}
+	isNeeded := false
+	s.fs.volume.visitReaders(s.found.FileID, func(h *handle) {
+		closest, isConcerned := s.getRelation(h, r.Pid)
+		isNeeded = isNeeded || isConcerned && h.pass.NeedsRelation(&s.found.Info, closest)
+	})
+	if !isNeeded {
+		return nil
+	}
+	// Doubt can only cause a refusal, so a caller that cannot be inspected needs no error.
+	call, inspectionErr := getCall(r)
+	if inspectionErr != nil || !call.StatsDescriptor() {
+		s.isByPath = inspectionErr == nil && call.IsKnown()
+		s.isHidden = s.isByPath && !call.StatsPath()
+		return nil //nolint:nilerr // See above.
+	}
+	s.mayFollowLookup = false
+	open := s.open
+	if s.fs.nodes.getOpenCount(s.node) > 1 {
+		open, _ = s.fs.identifyDescriptor(r, s.node)
+	}
+	if open.getFile() == nil {
+		return nil
+	}
+	s.own = open.descriptor.(*handle)
+	if open != s.open {
+		s.open = open
+		s.found, err = s.stat(r)
+	}
+	return err
+}
+
+func (t *nodeTable) getOpenCount(n *node) int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(n.openFiles)
+}
+
+func (h *handle) stat(r *request) (entry, error) {
+	if err := h.commitOutdatedTruncation(r); err != nil {
+		return entry{}, err
+	}
+	return h.getVisibleFile(r).stat(r)
+}
+
+// followStat moves a descriptor that is between two passes to the content that its fstat shows. It updates found.
+func (h *handle) followStat(r *request, found *entry) error {
+	if found.writeBuffer != nil || !isReadable(h.flags) || !h.pass.IsBehind(&found.Info) {
+		return nil
+	}
+	current, err := h.fetchCurrent(r, h.file.Load())
+	if err != nil || !current.Exists() {
+		return err
+	}
+	h.pass.MoveTo(current.getObject())
+	found.Info = current.Info
+	return found.inheritAccess(r)
+}
+
+// noteShownSize gives the size to each descriptor of the file whose user may read exactly that much.
+func (s *statRequest) noteShownSize(r *request) {
+	stat := readpass.Stat{Info: &s.found.Info, ThreadID: r.Pid}
+	if s.found.writeBuffer != nil {
+		stat.Buffer = s.found.writeBuffer
+	}
+	s.fs.volume.visitReaders(s.found.FileID, func(h *handle) {
+		relation, isConcerned := s.getRelation(h, r.Pid)
+		if relation == readpass.Own && s.own == nil {
+			relation = readpass.Possible
+		}
+		if isConcerned {
+			h.pass.NoteStat(stat, relation)
+		}
+	})
+	s.fs.nodes.mutex.Lock()
+	defer s.fs.nodes.mutex.Unlock()
+	s.node.reportedVersion = max(s.node.reportedVersion, s.found.Version)
+	if s.open.isDirty() && isReadable(s.open.flags) {
+		s.node.reportedVersion = max(s.node.reportedVersion, s.found.Version+1)
+	}
+}
+
+// visitReaders calls visit, which must not block, for each readable handle of a file.
+func (v *volume) visitReaders(fileID uint64, visit func(*handle)) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for _, f := range v.files[fileID] {
+		for _, h := range f.handles {
+			if isReadable(h.flags) {
+				visit(h)
+			}
+		}
+	}
+}
+
+// noteCommittedRewrite attributes the sizes that callers have seen of the write buffer of f to its commit.
+func (f *file) noteCommittedRewrite(committed *clientcore.Info) {
+	_, fileID := f.getLocation()
+	f.volume.visitReaders(fileID, func(h *handle) { h.pass.NoteCommit(f.writeBuffer, committed) })
+}
+
+// findStateAtLookup returns nil unless r is a stat by path, and the file has lost
+// its name since the lookup. The path may then never have had s.found. The first result is ESTALE,
+// and the kernel repeats the call. That of the repetition is the state at its lookup.
+func (s *statRequest) findStateAtLookup(r *request) (*entry, error) {
+	latest, repeated := s.fs.nodes.takeStatContext(r.Pid)
+	isAfterLookup := latest.threadID == r.Pid && latest.node == s.node && latest.isPending
+	s.mayFollowLookup = isAfterLookup || latest.threadID != r.Pid
+	if !isAfterLookup || s.node.tree != tree(s.fs.volume) || latest.key == s.found.key && !s.found.isUnlinked {
+		return nil, nil
+	} else if repeated != nil {
+		// The state is nil for a path without a lookup, such as /proc/self/fd/3.
+		return repeated.found, nil
+	}
+	if call, err := getCall(r); err != nil || !call.StatsPath() {
+		return nil, nil //nolint:nilerr // The call may be an fstat, which the kernel does not repeat.
+	}
+	s.fs.nodes.redirectStat(r.Pid)
+	return nil, unix.ESTALE
+}
