@@ -33,6 +33,8 @@ type Coder struct {
 	version protocol.Version
 	// omitsFields leaves out every Fields list, for a reader from before protocol.V5.
 	omitsFields bool
+	// isHashing replaces long byte strings by their hashes, for ComputeChecksum.
+	isHashing bool
 	// memoryLimit, unless it is zero, bounds memorySize: the bytes of the decoded slices.
 	memoryLimit, memorySize uint64
 }
@@ -183,6 +185,10 @@ func Bool(c *Coder, value *bool) {
 func Bytes(c *Coder, value *[]byte) {
 	if c.decoding {
 		*value = c.readBytes(c.readUvarint())
+		return
+	}
+	if c.isHashing && len(*value) > maxCopiedSize {
+		c.appendHash(*value)
 		return
 	}
 	c.buffer = append(binary.AppendUvarint(c.buffer, uint64(len(*value))), *value...)

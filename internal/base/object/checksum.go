@@ -2,6 +2,7 @@ package object
 
 import (
 	"errors"
+	"fmt"
 	"math/bits"
 
 	"github.com/zeebo/xxh3"
@@ -64,3 +65,30 @@ func (r *Record) ComputeChecksum() uint64 {
 
 // isDamaged reports whether page, which is the tree's page in memory, has changed since its creation.
 func (t *ExtentTree) isDamaged(page *Page) bool { return page.extents.computeChecksum() != t.checksum }
+
+// ComputeChecksum returns a nonzero checksum of the encoded fields. meter may be nil.
+func (t *Transaction) ComputeChecksum(meter CostMeter) uint64 {
+	checksum := mixWords(codec.ComputeChecksum(&t.ID), uint64(t.Deadline), uint64(t.WallTime))
+	return mixMessages(mixMessages(mixMessages(checksum, t.Conditions, meter), t.Mutations, meter), t.Hints, meter) | 1
+}
+
+func mixMessages[T any, P codec.MessagePointer[T]](checksum uint64, messages []T, meter CostMeter) uint64 {
+	// messageCost is in the unit of Transaction.GetCost.
+	const messageCost = 256
+	for index := range messages {
+		if meter != nil {
+			meter.SpendCost(messageCost)
+		}
+		checksum = mixWords(checksum, codec.ComputeChecksum(P(&messages[index])))
+	}
+	return mixWords(checksum, uint64(len(messages)))
+}
+
+// IsDamaged reports whether the transaction has a Checksum that it no longer matches. Code that copies or encodes a
+// transaction gives the result its own checksum and then asks this, so that one of the two always covers the bytes (I9).
+func (t *Transaction) IsDamaged() bool {
+	return t.Checksum != 0 && t.ComputeChecksum(nil) != t.Checksum
+}
+
+// ErrDamagedTransaction refuses a transaction before it is submitted, so that its writer sends it again.
+var ErrDamagedTransaction = fmt.Errorf("transaction does not match its checksum: %w: %w", ErrMemoryDamaged, ErrUnavailable)

@@ -194,6 +194,8 @@ type Transaction struct {
 	IsLegacy bool
 	// ClusterVersion selects the rules of execution. It follows from the position in the log, and is not encoded.
 	ClusterVersion protocol.Version
+	// Checksum is a result of ComputeChecksum, or zero for none. It is not encoded. Whoever changes another field must replace it.
+	Checksum uint64
 }
 
 // Code implements codec.Message.

@@ -14,6 +14,15 @@ import (
 // DecodeBatch returns the transactions of entry, which may be filtered. After an error no executor
 // may pass the entry (H32): another replica, or another release, may be able to apply it.
 func DecodeBatch(entry *stream.Entry, streamIndex, partitionCount int) ([]Ordered, error) {
+	transactions, err := decodeTransactions(entry, streamIndex, partitionCount)
+	// The check follows the decoding, whose results have their own checksums from here on.
+	if stream.IsDamaged(entry.Raft) {
+		return nil, fmt.Errorf("batch does not match its checksum: %w", object.ErrMemoryDamaged)
+	}
+	return transactions, err
+}
+
+func decodeTransactions(entry *stream.Entry, streamIndex, partitionCount int) ([]Ordered, error) {
 	var batch stream.Batch
 	err := codec.Decode(entry.GetBatch(), &batch)
 	if err != nil {
@@ -30,7 +39,7 @@ func DecodeBatch(entry *stream.Entry, streamIndex, partitionCount int) ([]Ordere
 	}
 	for index := range d.transactions {
 		transaction := &d.transactions[index]
-		transaction.ClusterVersion = entry.ClusterVersion
+		transaction.ClusterVersion, transaction.checksum = entry.ClusterVersion, transaction.computeChecksum(nil)
 		if transaction.parents == nil {
 			err = transaction.CheckExecutable()
 		}

@@ -2,6 +2,7 @@ package executor
 
 import (
 	"cmp"
+	"fmt"
 	"math/bits"
 	"slices"
 	"time"
@@ -95,11 +96,11 @@ func (x *execution) allocateTask() *task {
 
 func (x *execution) freeTask(t *task) {
 	const maxFreeTaskCount, maxKeptLength = 256, 16
-	if len(x.freeTasks) < maxFreeTaskCount && max(len(t.heldKeys), len(t.installed), len(t.dependents)) <= maxKeptLength {
+	if len(x.freeTasks) < maxFreeTaskCount && max(len(t.heldKeys), len(t.installed), len(t.dependents), cap(t.writeSeals)) <= maxKeptLength {
 		clear(t.heldKeys)
 		clear(t.installed)
 		clear(t.dependents)
-		*t = task{heldKeys: t.heldKeys[:0], installed: t.installed[:0], dependents: t.dependents[:0]}
+		*t = task{heldKeys: t.heldKeys[:0], installed: t.installed[:0], dependents: t.dependents[:0], writeSeals: t.writeSeals[:0]}
 		x.freeTasks = append(x.freeTasks, t)
 	}
 }
@@ -161,8 +162,13 @@ func (e *Executor) evaluateTask(t *task) {
 	case isDecided && !t.isCheck: // I7
 		verdict.Outcome = decided
 	default:
-		verdict.Outcome, t.writes = object.Evaluate(&t.Transaction, t.Version, t)
+		var writes []object.KeyedRecord
+		verdict.Outcome, writes = object.Evaluate(&t.Transaction, t.Version, t)
+		t.sealWrites(writes)
 		t.restoreIndexes(&verdict.Outcome)
+	}
+	if err := t.verify(t); err != nil {
+		x.err = err
 	}
 	if x.err != nil {
 		return
@@ -197,9 +203,10 @@ func (e *Executor) finishTask(t *task) {
 	t.applyChecks()
 	outcome := t.tally.outcome
 	if outcome.Version == t.Version && outcome.Status == object.StatusApplied {
-		e.installWrites(t, t.writes)
+		e.installWrites(t)
 		if slices.ContainsFunc(t.heldKeys, object.IsDirectory) {
-			e.installWrites(t, object.CreateParents(&t.Transaction, t.Creations, t.Version, t))
+			t.sealWrites(object.CreateParents(&t.Transaction, t.Creations, t.Version, t))
+			e.installWrites(t)
 		}
 	}
 	if t.isDeciding() {
@@ -220,14 +227,17 @@ func (e *Executor) finishTask(t *task) {
 	}
 }
 
-func (e *Executor) installWrites(t *task, writes []object.KeyedRecord) {
-	t.installed = slices.Grow(t.installed, len(writes))
+func (e *Executor) installWrites(t *task) {
+	t.installed = slices.Grow(t.installed, len(t.writes))
 	filter := object.RemovalFilter{Transaction: &t.Transaction}
-	for _, write := range writes {
+	for index, write := range t.writes {
 		t.spendKeyCost(write.Key)
-		written := revision{t.Version, write.Record, seal{write.Record.ComputeChecksum(), t.ClusterVersion >= protocol.First}}
+		written := revision{t.Version, write.Record, seal{t.writeSeals[index].recordChecksum, t.ClusterVersion >= protocol.First}}
 		e.mutex.Lock()
 		found, err := e.loadEntry(write.Key)
+		if err == nil && found.keyChecksum != t.writeSeals[index].keyChecksum {
+			err = fmt.Errorf("key %q of a write: %w", write.Key, object.ErrMemoryDamaged)
+		}
 		if err != nil {
 			e.mutex.Unlock()
 			e.execution.err = err

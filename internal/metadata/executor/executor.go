@@ -111,9 +111,10 @@ func Open(config Config) (*Executor, error) {
 	e := &Executor{
 		config: config, slots: config.Partition.GetSlots(), pending: pendingSet{marks: make(map[string]pendingMark)},
 		table:    table{entries: make(map[string]*entry), modifiedByChecksum: make(map[uint32]*entry), cacheLimit: config.CacheSize},
-		sessions: make(map[uint64]*session), execution: newExecution(), index: keyIndex{tree: newEntryTree()},
+		sessions: make(map[uint64]*session), execution: newExecution(),
 		earlyReads: admission.NewLimiter("reads of a snapshot that has not arrived", maxEarlyReadCount, 0),
 	}
+	e.index.tree = e.newEntryTree()
 	if err := e.loadCheckpoint(); err != nil {
 		return nil, fmt.Errorf("open partition %v: %w", config.Partition, err)
 	}

@@ -3,6 +3,7 @@ package executor
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -61,6 +62,47 @@ func (e *Executor) readRevision(n *entry, at object.Timestamp) (revision, error)
 		return revision{}, err
 	}
 	return found, nil
+}
+
+// computeChecksum covers the operations of a transaction, or the directories of a summary. meter may be nil.
+func (o *Ordered) computeChecksum(meter object.CostMeter) uint64 {
+	checksum := o.ComputeChecksum(meter)
+	if o.parents != nil {
+		for index, creators := range o.parents.creators {
+			checksum = xxh3.HashSeed(creators, xxh3.HashStringSeed(o.Creations[index].Directory, checksum))
+		}
+	}
+	return checksum
+}
+
+// verify returns an error if o has changed since its decoding. It follows the use of o, and precedes every effect of that.
+func (o *Ordered) verify(meter object.CostMeter) error {
+	if o.checksum == 0 || o.computeChecksum(meter) == o.checksum {
+		return nil
+	}
+	return fmt.Errorf("transaction at version %d: %w", o.Version, object.ErrMemoryDamaged)
+}
+
+// writeSeal holds the checksums of a write from its evaluation, since its task may then wait for verdicts.
+type writeSeal struct {
+	recordChecksum uint64
+	keyChecksum    uint32
+}
+
+func (t *task) sealWrites(writes []object.KeyedRecord) {
+	t.writes, t.writeSeals = writes, slices.Grow(t.writeSeals[:0], len(writes))
+	for _, write := range writes {
+		t.spendKeyCost(write.Key)
+		t.writeSeals = append(t.writeSeals, writeSeal{write.Record.ComputeChecksum(), computeKeyChecksum(write.Key)})
+	}
+}
+
+// checkKey returns the key of n, which a search is about to rely on. If that is damaged, the executor fails, and the search with it.
+func (e *Executor) checkKey(n *entry) string {
+	if err := n.verifyKey(); err != nil {
+		_ = e.wrapReadError(err)
+	}
+	return n.key
 }
 
 // A stored value starts with storedMagic, an overlong varint with which no record of format 2 starts. Then

@@ -96,6 +96,7 @@ func (e *Executor) admitInOrder(next *Ordered) {
 		if e.mayLackParent(next) && x.err == nil {
 			x.creators, x.err = decodeCreators(next)
 		}
+		x.err = cmp.Or(next.verify(nil), x.err)
 	case len(x.creators) > 0 && x.creators[0].Version == next.Version:
 		// Other executors share next.
 		merged := *next

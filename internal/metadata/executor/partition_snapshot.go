@@ -23,9 +23,10 @@ type keyIndex struct {
 	count int
 }
 
-func newEntryTree() *btree.BTreeG[*entry] {
+// newEntryTree returns a tree that checks every key that it compares, since a damaged one would mislead a search for others.
+func (e *Executor) newEntryTree() *btree.BTreeG[*entry] {
 	const degree = 16
-	return btree.NewG(degree, func(a, b *entry) bool { return a.key < b.key })
+	return btree.NewG(degree, func(a, b *entry) bool { return e.checkKey(a) < e.checkKey(b) })
 }
 
 // partitionSnapshot is the partition at one applied timestamp: a snapshot of the store, and
@@ -65,6 +66,14 @@ func (v *partitionSnapshot) checkRetained() error {
 	return v.executor.checkRetained(v.timestamp)
 }
 
+// checkKeys ends a search of entries. It returns an error if checkKey has failed.
+func (v *partitionSnapshot) checkKeys() error {
+	if err := v.executor.GetReadFailure(); err != nil {
+		return v.executor.wrapReadError(err)
+	}
+	return nil
+}
+
 func (v *partitionSnapshot) readEntry(n *entry) (revision, error) {
 	v.executor.mutex.Lock()
 	defer v.executor.mutex.Unlock()
@@ -77,9 +86,9 @@ func (e *Executor) openFrozenSnapshot(prefix string, at object.Timestamp) (*part
 	if err != nil {
 		return nil, err
 	}
-	frozen := newEntryTree()
-	v.entries.AscendGreaterOrEqual(&entry{key: prefix}, func(n *entry) bool {
-		if !strings.HasPrefix(n.key, prefix) {
+	frozen := e.newEntryTree()
+	v.entries.AscendGreaterOrEqual(&entry{key: prefix, keyChecksum: computeKeyChecksum(prefix)}, func(n *entry) bool {
+		if !strings.HasPrefix(e.checkKey(n), prefix) {
 			return false
 		}
 		var read revision
@@ -88,7 +97,7 @@ func (e *Executor) openFrozenSnapshot(prefix string, at object.Timestamp) (*part
 		v.frozenSize += getRevisionSize(n, read.record)
 		return err == nil
 	})
-	if err := cmp.Or(err, v.checkRetained()); err != nil {
+	if err := cmp.Or(err, v.checkKeys(), v.checkRetained()); err != nil {
 		v.snapshot.Close()
 		return nil, err
 	}
@@ -98,7 +107,7 @@ func (e *Executor) openFrozenSnapshot(prefix string, at object.Timestamp) (*part
 
 // entryCursor moves forward through a partition snapshot's entries, and searches the tree once for several of them.
 type entryCursor struct {
-	entries *btree.BTreeG[*entry]
+	source *partitionSnapshot
 	// ahead holds the entries from the last result, in buffer.
 	ahead  []*entry
 	buffer [16]*entry
@@ -107,12 +116,12 @@ type entryCursor struct {
 
 // seekEntry returns the first entry from key start, or nil. start must not decrease.
 func (c *entryCursor) seekEntry(start string) *entry {
-	for len(c.ahead) > 0 && c.ahead[0].key < start {
+	for len(c.ahead) > 0 && c.source.executor.checkKey(c.ahead[0]) < start {
 		c.ahead = c.ahead[1:]
 	}
 	if len(c.ahead) == 0 {
-		c.ahead, c.pivot.key = c.buffer[:0], start
-		c.entries.AscendGreaterOrEqual(&c.pivot, func(n *entry) bool {
+		c.ahead, c.pivot.key, c.pivot.keyChecksum = c.buffer[:0], start, computeKeyChecksum(start)
+		c.source.entries.AscendGreaterOrEqual(&c.pivot, func(n *entry) bool {
 			c.ahead = append(c.ahead, n)
 			return len(c.ahead) < len(c.buffer)
 		})
@@ -120,6 +129,7 @@ func (c *entryCursor) seekEntry(start string) *entry {
 	if len(c.ahead) == 0 {
 		return nil
 	}
+	c.source.executor.checkKey(c.ahead[0])
 	return c.ahead[0]
 }
 
@@ -152,7 +162,7 @@ func (v *partitionSnapshot) walk(
 	end := object.GetPrefixEnd(prefix)
 	upper := []byte(object.GetPrefixEnd(recordPrefix + prefix))
 	err = v.snapshot.Read(getStoreKey(recordPrefix, prefix), upper, func(iterator Iterator) error {
-		next, cursor := max(start, prefix), &entryCursor{entries: v.entries}
+		next, cursor := max(start, prefix), &entryCursor{source: v}
 		item, isValid := cursor.seekEntry(next), iterator.SeekGE(getStoreKey(recordPrefix, next))
 		getStoredKey := func() []byte { return iterator.Key()[len(recordPrefix):] }
 		for count := 1; ; count++ {
@@ -196,5 +206,5 @@ func (v *partitionSnapshot) walk(
 			}
 		}
 	})
-	return seen, err
+	return seen, cmp.Or(err, v.checkKeys())
 }

@@ -109,7 +109,7 @@ func (e *Executor) ScanInline(after string, maxSize int) (records []object.Keyed
 		}
 	}
 	// The store's index of inline keys lacks the writes since the last checkpoint.
-	cursor := &entryCursor{entries: v.entries}
+	cursor := &entryCursor{source: v}
 	modified := cursor.seekEntry(after + "\x00")
 	var damageErr error
 	addModified := func() {
@@ -144,5 +144,5 @@ func (e *Executor) ScanInline(after string, maxSize int) (records []object.Keyed
 	for maxSize > 0 && modified != nil {
 		addModified()
 	}
-	return records, damageErr
+	return records, cmp.Or(damageErr, v.checkKeys())
 }

@@ -52,6 +52,8 @@ type Ordered struct {
 	checkUses []checkUse
 	// parents, if not nil, makes this a summary of the batch's parent directories and no transaction.
 	parents *batchParents
+	// checksum is the result of computeChecksum at the decoding, or zero.
+	checksum uint64
 }
 
 // SetRoute computes Route and Creations of a whole transaction that uses no check.

@@ -100,7 +100,7 @@ func EncodeSubmission(transaction *object.Transaction, partitionCount int) []byt
 		}
 	}
 	s.addCreations(transaction, partitionCount)
-	return appendOperations(codec.Append(make([]byte, 0, size), &s), transaction, s.decidingSlots, partitionCount)
+	return appendOperations(codec.Append(make([]byte, 0, size+stream.ChecksumSize), &s), transaction, s.decidingSlots, partitionCount)
 }
 
 // addCreations hashes only the markers that a path does not share with the previous one (I10).

@@ -65,7 +65,9 @@ type task struct {
 	// verdict has no recipients until the task is evaluated.
 	verdict Verdict
 	tally   tally
-	writes  []object.KeyedRecord
+	// writes awaits installWrites, and writeSeals is parallel to it.
+	writes     []object.KeyedRecord
+	writeSeals []writeSeal
 	// installed lists the revisions that the finished task added.
 	installed []historyItem
 	// checkUsers await a task that is a directory check. The other fields describe the task's own checks.

@@ -137,8 +137,13 @@ func (p *Packer) submitPack(written *pack, block object.BlockID, err error) {
 
 	var offset int64
 	for _, m := range written.members {
-		if err == nil {
-			m.transaction, offset = replaceValues(m.transaction, block, offset)
+		if original := m.transaction; err == nil {
+			m.transaction, offset = replaceValues(original, block, offset)
+			m.transaction.Checksum = m.transaction.ComputeChecksum(nil)
+			if original.IsDamaged() {
+				m.done(object.Outcome{}, object.ErrDamagedTransaction)
+				continue
+			}
 		}
 		p.submit(m.transaction, m.done)
 	}

@@ -195,3 +195,19 @@ func TestLimitsAreSharedAmongLiveCoordinators(t *testing.T) {
 	require.Equal(t, Limits{defaultMaxLogRate / 4, 16 * time.Millisecond}, Limits{}.GetShare(m, 1, true))
 	require.Equal(t, Limits{100, time.Millisecond}, Limits{400, time.Millisecond}.GetShare(m, 1, false))
 }
+
+func TestValueDamagedBeforeItsPackIsNotSubmitted(t *testing.T) {
+	f := newFixture()
+	damaged, intact := newPuts(300), newPuts(400)
+	damaged.Checksum, intact.Checksum = damaged.ComputeChecksum(nil), intact.ComputeChecksum(nil)
+	var err error
+	require.True(t, f.packer.TryAdd(f.limits, damaged, func() bool { return true }, func(_ object.Outcome, cause error) { err = cause }))
+	require.True(t, f.tryAdd(intact))
+	damaged.Mutations[0].Value[0].Data[0] ^= 1
+	f.advanceTime(0)
+	f.writes[0].done(f.writes[0].block, nil)
+	require.ErrorIs(t, err, object.ErrDamagedTransaction)
+	require.Len(t, f.submitted, 1)
+	require.False(t, f.submitted[0].IsDamaged())
+	require.EqualValues(t, 300, f.submitted[0].Mutations[0].Value[0].Offset)
+}

@@ -13,6 +13,9 @@ import (
 )
 
 func (c *consensus) startGroup(recovered *wal.GroupUpdate) (err error) {
+	if err := checkRecoveredEntries(recovered); err != nil {
+		return err
+	}
 	config := stream.GroupConfig{
 		ID: c.detector.self.disk.ID, Incarnation: c.detector.self.disk.Incarnation, SummarySize: stream.HeaderSize, Random: c.config.Random,
 		IsCopied: c.disk.isCopied,

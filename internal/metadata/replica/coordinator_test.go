@@ -8,6 +8,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/metadata/executor"
+	"tierstore.example/tierstore/internal/metadata/stream"
 )
 
 func TestCoordinatorSendsAgainInNewTermAndAnswersOnceStable(t *testing.T) {
@@ -44,7 +45,7 @@ func TestHeldTransactionsPassOnlyThroughARoot(t *testing.T) {
 	s := newScript(t, 4, 9)
 	s.coordinator.setRoute(route{leader: leader, term: 1}, [streamCount]uint64{})
 	s.getPeer(relay).status.Parent = leader
-	expected := [][]byte{[]byte("transaction")}
+	expected := [][]byte{stream.AppendSubmissionChecksum([]byte("transaction"))}
 	releaseTo := func(parent *peer) (toParent packet) {
 		s.tree.parent, s.deferred = parent, nil
 		require.True(t, s.coordinator.forwarder.holdTransaction(expected[0]))

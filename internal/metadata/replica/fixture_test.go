@@ -120,7 +120,7 @@ func newPut(key string) *object.Transaction {
 func (s *script) appendRound(logTime time.Duration, transactions ...*object.Transaction) object.Timestamp {
 	var queue stream.Queue
 	for _, transaction := range transactions {
-		queue.Add(executor.EncodeSubmission(transaction, 1))
+		queue.Add(stream.AppendSubmissionChecksum(executor.EncodeSubmission(transaction, 1)))
 	}
 	queue.Seal(executor.AssembleBatch)
 	header := stream.Header{Timestamp: object.NewTimestamp(logTime), MapVersion: 1}

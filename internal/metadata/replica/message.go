@@ -8,6 +8,7 @@ import (
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/metadata/control"
 	"tierstore.example/tierstore/internal/metadata/executor"
 	"tierstore.example/tierstore/internal/metadata/roster"
@@ -27,6 +28,7 @@ type message struct {
 	Command  *control.Command
 	Probe    *linkProbe
 	Transfer *logTransfer
+	Damage   *damageReport
 }
 
 func (m *message) Code(c *codec.Coder) {
@@ -38,6 +40,12 @@ func (m *message) Code(c *codec.Coder) {
 	codec.Optional(c, &m.Command)
 	codec.Optional(c, &m.Probe)
 	codec.Optional(c, &m.Transfer)
+	// The presence of this field also says that the submissions have their checksums.
+	if c.Includes(protocol.V5) {
+		codec.Optional(c, &m.Damage)
+	} else if c.IsDecoding() {
+		m.addSubmissionChecksums()
+	}
 	codec.NextVersionField(c, m)
 }
 
@@ -234,7 +242,7 @@ func (p *packet) Code(c *codec.Coder) {
 	codec.Bytes(c, &p.State)
 	codec.Messages(c, &p.Raft)
 	codec.Messages(c, &p.Chunks)
-	codec.Slice(c, &p.Transactions, codec.Bytes)
+	codec.Slice(c, &p.Transactions, codeSubmission)
 }
 
 // forward takes transactions to a stream's leader.
@@ -245,7 +253,7 @@ type forward struct {
 
 func (f *forward) Code(c *codec.Coder) {
 	codec.Uint(c, &f.Stream)
-	codec.Slice(c, &f.Transactions, codec.Bytes)
+	codec.Slice(c, &f.Transactions, codeSubmission)
 }
 
 // verdictBatch carries the verdicts of the executor of Source.

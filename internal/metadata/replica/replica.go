@@ -162,6 +162,11 @@ func (r *Replica) Receive(from cluster.NodeID, payload []byte) {
 		r.config.Logger.Error("dropping a malformed message", "from", from, "error", err)
 		return
 	}
+	if damage := m.findDamage(); damage != nil {
+		r.config.Logger.Error("dropping a message with a damaged log entry", "from", from, "stream", damage.Stream, "index", damage.Index)
+		r.send(from, ClassControl, &message{Damage: damage})
+		return
+	}
 	r.dispatch(from, &m)
 }
 
@@ -191,6 +196,8 @@ func (r *Replica) dispatch(from cluster.NodeID, m *message) {
 		r.partitions.handlePage(from, m.Page)
 	case m.Command != nil:
 		r.consensus.queueCommand(m.Command)
+	case m.Damage != nil:
+		r.consensus.checkReportedEntry(from, m.Damage)
 	case m.Probe != nil:
 		r.consensus.handleLinkProbe(r.detector.getPeer(from), m.Probe)
 	case m.Transfer != nil:

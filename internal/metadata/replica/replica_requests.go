@@ -30,6 +30,12 @@ func (r *Replica) encodeAndSubmit(transaction *object.Transaction, done func(obj
 
 // SubmitEncoded is Submit for a caller that has the result of executor.EncodeSubmission.
 func (r *Replica) SubmitEncoded(transaction *object.Transaction, encoded []byte, done func(object.Outcome, error)) {
+	encoded = stream.AppendSubmissionChecksum(encoded)
+	if transaction.IsDamaged() {
+		r.config.Logger.Error("refusing a transaction", "error", object.ErrDamagedTransaction)
+		done(object.Outcome{}, object.ErrDamagedTransaction)
+		return
+	}
 	r.coordinator.submitTransaction(transaction, encoded, done)
 }
 

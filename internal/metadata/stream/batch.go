@@ -24,17 +24,17 @@ type Header struct {
 	ClusterVersion protocol.Version
 }
 
-// mapVersionBits leaves the highest byte of a header to ClusterVersion.
-const mapVersionBits = 56
+// The highest byte of a header is ClusterVersion, and the bit below it is checksumFlag.
+const mapVersionBits, clusterVersionShift = 55, 56
 
 func (h *Header) setVersions(packed uint64) {
-	h.MapVersion, h.ClusterVersion = packed&(1<<mapVersionBits-1), protocol.Version(packed>>mapVersionBits)
+	h.MapVersion, h.ClusterVersion = packed&(1<<mapVersionBits-1), protocol.Version(packed>>clusterVersionShift)
 }
 
 // Code implements codec.Message.
 func (h *Header) Code(c *codec.Coder) {
 	codec.Fixed64(c, &h.Timestamp)
-	packed := uint64(h.ClusterVersion)<<mapVersionBits | h.MapVersion
+	packed := uint64(h.ClusterVersion)<<clusterVersionShift | h.MapVersion
 	codec.Fixed64(c, &packed)
 	if c.IsDecoding() {
 		h.setVersions(packed)
@@ -45,7 +45,7 @@ func (h *Header) Code(c *codec.Coder) {
 // timestamp. A cleared lowest bit marks it, so that no clock follows it.
 func NewAheadBatch(header Header) []byte {
 	header.Timestamp &^= 1
-	return codec.Append(nil, &Batch{Header: header})
+	return appendEmptyBatch(nil, header)
 }
 
 func isAhead(batch []byte) bool { return len(batch) == HeaderSize+1 && batch[0]&1 == 0 }
@@ -63,7 +63,7 @@ func ReadHeader(data []byte) Header {
 // batchFormatVersion follows the empty list of transactions of format 1, which had no version.
 const batchFormatVersion = 2
 
-// Batch is the data of one log entry. An empty one is the same in both formats.
+// Batch is the data of one log entry, without its checksum. An empty one is the same in both formats.
 type Batch struct {
 	Header
 	// LegacyTransactions holds the encoded transactions of a batch of format 1.

@@ -32,7 +32,7 @@ func (e *Entry) GetBatch() []byte {
 	if !IsBatch(e.Raft) {
 		return nil
 	}
-	return e.Raft.GetData()
+	return trimChecksum(e.Raft.GetData())
 }
 
 // IsBatch reports whether a stream's entry holds a batch.
@@ -45,7 +45,7 @@ func (e *Entry) HasTransactions() bool { return HasTransactions(e.Raft) }
 
 // HasTransactions reports whether a stream's entry is a non-empty batch.
 func HasTransactions(entry *raftpb.Entry) bool {
-	return IsBatch(entry) && len(entry.GetData()) > HeaderSize+1
+	return IsBatch(entry) && len(trimChecksum(entry.GetData())) > HeaderSize+1
 }
 
 // Feed is a process's in-memory copy of one stream. It is filled from the local

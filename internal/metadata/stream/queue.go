@@ -20,12 +20,32 @@ const (
 // sealedBatch is an encoded Batch whose header is not set yet.
 type sealedBatch struct {
 	data        []byte
+	bodyHash    uint64
 	submissions [][]byte
 	// size is the bytes of submissions.
 	size int
 }
 
-// Queue holds the submissions that a leader has yet to propose. Add and AddAlone may be
+// sealBatch assembles the submissions that are intact. The coordinators of the others send them again.
+func sealBatch(submissions [][]byte, assemble func(submissions [][]byte) []byte) sealedBatch {
+	batch := sealedBatch{submissions: submissions}
+	encodings := make([][]byte, len(submissions))
+	for index, submission := range submissions {
+		encodings[index], batch.size = submission[:max(0, len(submission)-ChecksumSize)], batch.size+len(submission)
+	}
+	for hasDamage := true; hasDamage; {
+		batch.data, hasDamage = slices.Grow(assemble(encodings), ChecksumSize), false
+		batch.bodyHash = hashBody(batch.data)
+		for index, submission := range submissions {
+			if encodings[index] != nil && VerifySubmission(submission) == nil {
+				encodings[index], hasDamage = nil, true
+			}
+		}
+	}
+	return batch
+}
+
+// Queue holds the submissions, with their checksums, that a leader has yet to propose. Add and AddAlone may be
 // called concurrently with any method, and the others by one goroutine at a time.
 type Queue struct {
 	sealed []sealedBatch
@@ -52,8 +72,7 @@ func FillsBatch(submission []byte) bool { return len(submission) >= targetBatchS
 
 // AddAlone is Add that first assembles a batch of submission alone, so that Seal does not delay the stream for it.
 func (q *Queue) AddAlone(submission []byte, assemble func(submissions [][]byte) []byte) {
-	submissions := [][]byte{submission}
-	batch := sealedBatch{assemble(submissions), submissions, len(submission)}
+	batch := sealBatch([][]byte{submission}, assemble)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.size < maxQueueSize {
@@ -62,7 +81,7 @@ func (q *Queue) AddAlone(submission []byte, assemble func(submissions [][]byte) 
 }
 
 // Seal makes batches of the submissions so far, so that Cut need not copy them.
-// assemble returns an encoded Batch with any header.
+// assemble takes submissions without their checksums, omits the nil ones, and returns an encoded Batch with any header.
 func (q *Queue) Seal(assemble func(submissions [][]byte) []byte) {
 	q.mutex.Lock()
 	submissions := q.unsealed
@@ -75,7 +94,7 @@ func (q *Queue) Seal(assemble func(submissions [][]byte) []byte) {
 			size += len(submissions[count])
 			count++
 		}
-		q.sealed = append(q.sealed, sealedBatch{assemble(submissions[:count]), submissions[:count], size})
+		q.sealed = append(q.sealed, sealBatch(submissions[:count], assemble))
 		submissions = submissions[count:]
 	}
 }
@@ -105,11 +124,16 @@ func (q *Queue) IsOverfull() bool { return len(q.sealed) > 1 }
 // Cut passes the oldest sealed batch, or an empty one, to propose, and removes it if that returns true.
 func (q *Queue) Cut(header Header, propose func([]byte) bool) bool {
 	if len(q.sealed) == 0 {
-		return propose(codec.Append(nil, &Batch{Header: header}))
+		return propose(appendEmptyBatch(nil, header))
 	}
 	batch := q.sealed[0]
 	codec.Append(batch.data[:0], &header)
-	if !propose(batch.data) {
+	data := appendBatchChecksum(batch.data, 0, batch.bodyHash)
+	if hashBody(batch.data) != batch.bodyHash {
+		// Its coordinators send its submissions again.
+		data = appendEmptyBatch(nil, header)
+	}
+	if !propose(data) {
 		return false
 	}
 	q.sealed = slices.Delete(q.sealed, 0, 1)

@@ -17,10 +17,10 @@ func concatenateSubmissions(submissions [][]byte) []byte {
 func TestQueueSplitsAndRetainsRefusedBatches(t *testing.T) {
 	var queue Queue
 	for range maxBatchSubmissionCount + 1 {
-		queue.Add([]byte{1})
+		queue.Add(AppendSubmissionChecksum([]byte{1}))
 	}
 	queue.Seal(concatenateSubmissions)
-	queue.Add([]byte{2})
+	queue.Add(AppendSubmissionChecksum([]byte{2}))
 	queue.Cut(Header{Timestamp: 1}, func([]byte) bool { return false })
 	for _, expected := range []int{maxBatchSubmissionCount, 1, 0} {
 		var batch Batch
@@ -36,10 +36,10 @@ func TestQueueSplitsAndRetainsRefusedBatches(t *testing.T) {
 
 func TestQueueAssemblesALoneSubmissionBeforeSeal(t *testing.T) {
 	var queue Queue
-	queue.AddAlone([]byte{1, 2}, concatenateSubmissions)
+	queue.AddAlone(AppendSubmissionChecksum([]byte{1, 2}), concatenateSubmissions)
 	requireEqual(t, "IsEmpty", queue.IsEmpty(), false)
 	queue.Seal(nil)
-	queue.AddAlone([]byte{3}, concatenateSubmissions)
+	queue.AddAlone(AppendSubmissionChecksum([]byte{3}), concatenateSubmissions)
 	var batch Batch
 	queue.Cut(Header{Timestamp: 1}, func(data []byte) bool { return codec.Decode(data, &batch) == nil })
 	requireEqual(t, "batch length", len(batch.Ranges), 2)

@@ -48,20 +48,33 @@ func ReadRange(ranges []byte) (slots cluster.SlotSet, content, remainder []byte,
 	return 0, nil, nil, errMalformedRange
 }
 
-// AppendFilteredBatch appends the batch data with only the ranges that slots need. It appends all of
-// a batch that has no ranges or that it cannot read, so the receiver applies that or stops (H32).
+// AppendFilteredBatch appends the data of an entry with only the ranges that slots need. It appends all of a batch
+// that has no ranges, is damaged or cannot be read, so the receiver applies that, refuses it or stops (H32).
 func AppendFilteredBatch(buffer, data []byte, slots cluster.SlotSet) []byte {
+	start := len(buffer)
+	filtered, ok := appendRanges(buffer, trimChecksum(data), slots)
+	if ok {
+		filtered = appendBatchChecksum(filtered, start, hashBody(filtered[start:]))
+	}
+	if !ok || isBatchDamaged(data) {
+		return append(buffer, data...)
+	}
+	return filtered
+}
+
+// appendRanges appends the encoded Batch data with only the ranges that slots need, or returns false.
+func appendRanges(buffer, data []byte, slots cluster.SlotSet) (_ []byte, ok bool) {
 	var batch Batch
 	err := codec.Decode(data, &batch)
 	if err != nil || len(batch.Ranges) == 0 {
-		return append(buffer, data...)
+		return nil, false
 	}
-	filtered := append(buffer, data[:len(data)-len(batch.Ranges)]...) //nolint:gocritic // buffer is the fallback.
+	filtered := append(buffer, data[:len(data)-len(batch.Ranges)]...) //nolint:gocritic // An empty batch starts from buffer again.
 	prefixEnd := len(filtered)
 	for ranges := batch.Ranges; len(ranges) > 0; {
 		rangeSlots, _, remainder, err := ReadRange(ranges)
 		if err != nil {
-			return append(buffer, data...)
+			return nil, false
 		}
 		if rangeSlots.Overlaps(slots) {
 			filtered = append(filtered, ranges[:len(ranges)-len(remainder)]...)
@@ -69,7 +82,7 @@ func AppendFilteredBatch(buffer, data []byte, slots cluster.SlotSet) []byte {
 		ranges = remainder
 	}
 	if len(filtered) == prefixEnd {
-		return codec.Append(buffer, &Batch{Header: batch.Header})
+		return codec.Append(buffer, &Batch{Header: batch.Header}), true
 	}
-	return filtered
+	return filtered, true
 }

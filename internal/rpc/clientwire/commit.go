@@ -5,6 +5,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/protocol"
 )
 
 // Mutation is an object.Mutation whose content a node has yet to resolve.
@@ -36,6 +37,8 @@ type CommitRequest struct {
 	WallTime   int64
 	Conditions []object.Condition
 	Mutations  []Mutation
+	// checksum is that of the writer in a decoded request, or from before protocol.V5 that of the decoding.
+	checksum uint64
 }
 
 // maxCommitMemory has room for the most operations and extents of a transaction.
@@ -44,12 +47,32 @@ const maxCommitMemory = 48 << 20
 // Code implements codec.Message.
 func (r *CommitRequest) Code(c *codec.Coder) {
 	c.LimitMemory(maxCommitMemory)
+	(*commitFields)(r).Code(c)
+	switch hasChecksum := c.Includes(protocol.V5); {
+	case hasChecksum && c.IsDecoding():
+		codec.Fixed64(c, &r.checksum)
+	case hasChecksum:
+		codec.Fixed64(c, new(codec.ComputeChecksum((*commitFields)(r))))
+	case c.IsDecoding():
+		r.checksum = codec.ComputeChecksum((*commitFields)(r))
+	}
+	codec.NextVersionField(c, r)
+}
+
+// IsDamaged reports whether a decoded request no longer matches its checksum (I9).
+func (r *CommitRequest) IsDamaged() bool {
+	return codec.ComputeChecksum((*commitFields)(r)) != r.checksum
+}
+
+// commitFields is the part of a CommitRequest that its checksum covers.
+type commitFields CommitRequest
+
+func (r *commitFields) Code(c *codec.Coder) {
 	r.ID.Code(c)
 	codec.Uint(c, &r.Deadline)
 	codec.Int(c, &r.WallTime)
 	codec.Messages(c, &r.Conditions)
 	codec.Messages(c, &r.Mutations)
-	codec.NextVersionField(c, r)
 }
 
 // GetSources returns the distinct sources of the mutations, in order of use.

@@ -48,7 +48,7 @@ func (s *Server) handleCommit(request *transport.Request) {
 			return
 		}
 		if len(s.getMissingBytes(transaction, false)) == 0 {
-			s.config.Metadata.StartSubmit(transaction, func(outcome object.Outcome, err error) {
+			call.startSubmit(transaction, func(outcome object.Outcome, err error) {
 				call.finishSubmission(transaction, outcome, err)
 			})
 			return
@@ -71,6 +71,17 @@ func (c *commitCall) decode(request *transport.Request) (refusal codec.Message, 
 		return &clientwire.CommitReply{IsDeadlineRefused: true}, nil
 	}
 	return nil, nil
+}
+
+// startSubmit passes the request's checksum on to transaction, which has been prepared from it.
+func (c *commitCall) startSubmit(transaction *object.Transaction, done func(object.Outcome, error)) {
+	transaction.Checksum = transaction.ComputeChecksum(nil)
+	if c.request.IsDamaged() {
+		c.server.config.Logger.Error("refusing a commit", "error", object.ErrDamagedTransaction)
+		done(object.Outcome{}, object.ErrDamagedTransaction)
+		return
+	}
+	c.server.config.Metadata.StartSubmit(transaction, done)
 }
 
 var errClosedAfterSubmission = fmt.Errorf("node stopped after it had submitted the transaction: %w", object.ErrUnknownOutcome)
@@ -137,7 +148,7 @@ func (c *commitCall) submit(ctx context.Context, transaction *object.Transaction
 		err     error
 	}
 	results := make(chan result, 1)
-	c.server.config.Metadata.StartSubmit(transaction, func(outcome object.Outcome, err error) {
+	c.startSubmit(transaction, func(outcome object.Outcome, err error) {
 		results <- result{outcome, err}
 	})
 	select {

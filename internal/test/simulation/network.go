@@ -49,6 +49,9 @@ func (q *sendQueue) addMessage(now time.Duration, size int) time.Duration {
 }
 
 type network struct {
+	// inspectMessage and inspectPayload, unless they are nil, get the memory of a node that is about to send, or has just received.
+	inspectMessage func(*node, any)
+	inspectPayload func(*node, any)
 	// latencies holds the one-way delay between sites.
 	latencies [cluster.SiteCount][cluster.SiteCount]time.Duration
 	// links has room for node IDs up to nodeLimit.
@@ -105,7 +108,12 @@ func (s *simulator) sendMessage(from, to *node, trafficClass replica.TrafficClas
 		s.fail("message storm: %d bytes in one second, the last %d from %s to %s", s.network.byteCount, len(payload), from.Name, to.Name)
 	}
 	s.transmitBytes(&from.egress, from, to, trafficClass, len(payload),
-		func(p *process) { p.replica.Receive(from.ID, payload) })
+		func(p *process) {
+			p.replica.Receive(from.ID, payload)
+			if s.network.inspectPayload != nil {
+				s.network.inspectPayload(to, payload)
+			}
+		})
 }
 
 // transmitBytes calls receive with the process that runs on to when a message of size arrives, unless that is lost.

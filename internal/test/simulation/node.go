@@ -11,6 +11,7 @@ import (
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/metadata/replica"
 )
 
@@ -87,7 +88,10 @@ func (p *process) Now() time.Duration {
 // Send implements replica.Environment.
 func (p *process) Send(to cluster.NodeID, trafficClass replica.TrafficClass, message codec.Message) {
 	s := p.simulator
-	s.network.encodeBuffer = codec.Append(s.network.encodeBuffer[:0], message)
+	if s.network.inspectMessage != nil {
+		s.network.inspectMessage(p.node, message)
+	}
+	s.network.encodeBuffer = codec.AppendVersion(s.network.encodeBuffer[:0], message, protocol.Newest)
 	s.sendMessage(p.node, s.getNode(to), trafficClass, slices.Clone(s.network.encodeBuffer))
 }
 
