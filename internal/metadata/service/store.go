@@ -107,6 +107,7 @@ func (s *pebbleStores) Open(partition int) (executor.Store, error) {
 	options.Levels[0].BlockSize, options.TargetFileSizes[0] = blockSize, levelZeroFileSize
 	options.Experimental.ValueSeparationPolicy = s.getValueSeparation
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	store.verifyCachedBlocks(options)
 	err := checkBlobFiles(s.getPath(partition), options)
 	if err == nil {
 		store.database, err = pebble.Open(s.getPath(partition), options)
@@ -169,6 +170,8 @@ type pebbleStore struct {
 	failWrites context.CancelCauseFunc
 	files      *fencedFS
 	operations sync.WaitGroup
+	// hasDamagedBlock fails every read that ends after it is set.
+	hasDamagedBlock atomic.Bool
 
 	mutex     sync.Mutex
 	isClosed  bool
@@ -185,11 +188,12 @@ func (s *pebbleStore) beginOperation() bool {
 	return !s.isClosed
 }
 
-func (s *pebbleStore) Get(key []byte) ([]byte, error) {
+func (s *pebbleStore) Get(key []byte) (value []byte, err error) {
 	if !s.beginOperation() {
 		return nil, errClosed
 	}
 	defer s.operations.Done()
+	defer s.reportDamagedBlock(&err)
 	value, closer, err := s.database.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
@@ -298,11 +302,12 @@ func (s *pebbleSnapshot) newIterator(lower, upper []byte) (*pebble.Iterator, err
 	return s.snapshot.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 }
 
-func (s *pebbleSnapshot) Read(lower, upper []byte, read func(executor.Iterator) error) error {
+func (s *pebbleSnapshot) Read(lower, upper []byte, read func(executor.Iterator) error) (err error) {
 	if !s.store.beginOperation() {
 		return errClosed
 	}
 	defer s.store.operations.Done()
+	defer s.store.reportDamagedBlock(&err)
 	iterator, err := s.newIterator(lower, upper)
 	if err != nil {
 		return s.store.translateError(err)
