@@ -22,7 +22,4 @@
 
 **What failed.** Two zero bytes as the mark of a stored checksum: a test's legacy record starts so. The mark is now an overlong varint.
 
-**What remains.** Bytes in transit have no checksum of the writer: a flip in a request, in a log entry before its execution, or in a client's own cache is not noticed
-there. If it hits one replica, the hashes find it after the next write, except in a tree, whose shape differs between replicas.
-
-The keys got their checksum [later](bug-key-damaged-in-memory.md).
+Requests and log entries got [their checksums](request-checksums.md) later. The keys got their checksum [later](bug-key-damaged-in-memory.md).

@@ -4,6 +4,7 @@ import (
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/metadata/executor"
 	"tierstore.example/tierstore/internal/metadata/replica"
 	"tierstore.example/tierstore/internal/rpc/cachelease"
@@ -101,9 +102,16 @@ func (m *listRequest) Code(c *codec.Coder) {
 type submitRequest struct {
 	// Transaction is an encoded object.Transaction.
 	Transaction []byte
+	// Checksum is that of the transaction.
+	Checksum uint64
 }
 
-func (m *submitRequest) Code(c *codec.Coder) { codec.Bytes(c, &m.Transaction) }
+func (m *submitRequest) Code(c *codec.Coder) {
+	codec.Bytes(c, &m.Transaction)
+	if c.Includes(protocol.V5) {
+		codec.Fixed64(c, &m.Checksum)
+	}
+}
 
 // awaitRequest names a transaction that another node has been sent.
 type awaitRequest struct {

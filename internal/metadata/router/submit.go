@@ -68,7 +68,7 @@ func (r *Router) newSubmit(transaction *object.Transaction) (*pendingSubmit, err
 	if err != nil {
 		return nil, err
 	}
-	s := &pendingSubmit{router: r, request: submitRequest{Transaction: encoded}}
+	s := &pendingSubmit{router: r, request: submitRequest{encoded, transaction.Checksum}}
 	s.identity = awaitRequest{
 		transaction.ID, transaction.Deadline, executor.GetDecidingSlots(transaction, partitionCount),
 	}
@@ -230,7 +230,7 @@ func (r *Router) serveSubmit(local *replica.Replica, request *transport.Request,
 }
 
 func decodeAndSubmit(local *replica.Replica, request *transport.Request, message *submitRequest) error {
-	transaction := new(object.Transaction)
+	transaction := &object.Transaction{Checksum: message.Checksum}
 	if err := codec.Decode(message.Transaction, transaction); err != nil {
 		return fmt.Errorf("%w: %w", err, object.ErrInvalid)
 	}
