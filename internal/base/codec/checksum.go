@@ -12,6 +12,9 @@ import (
 // maxCopiedSize is the longest byte string that ComputeChecksum hashes with the other fields.
 const maxCopiedSize = 128
 
+// maxUnhashedSize is the size from which ComputeChecksum replaces the encoding so far by its hash, after an element of a list.
+const maxUnhashedSize = 16 << 10
+
 var checksumBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // ComputeChecksum returns a nonzero checksum of the fields that Append encodes. It is part of the wire protocol.

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"unsafe"
 
+	"github.com/zeebo/xxh3"
+
 	"tierstore.example/tierstore/internal/base/protocol"
 )
 
@@ -33,7 +35,7 @@ type Coder struct {
 	version protocol.Version
 	// omitsFields leaves out every Fields list, for a reader from before protocol.V5.
 	omitsFields bool
-	// isHashing replaces long byte strings by their hashes, for ComputeChecksum.
+	// isHashing replaces long byte strings and lists by their hashes, for ComputeChecksum.
 	isHashing bool
 	// memoryLimit, unless it is zero, bounds memorySize: the bytes of the decoded slices.
 	memoryLimit, memorySize uint64
@@ -222,6 +224,9 @@ func Slice[S ~[]T, T any](c *Coder, values *S, codeElement func(*Coder, *T)) {
 		c.buffer = binary.AppendUvarint(c.buffer, uint64(len(*values)))
 		for index := range *values {
 			codeElement(c, &(*values)[index])
+			if c.isHashing && len(c.buffer) > maxUnhashedSize {
+				c.buffer = binary.LittleEndian.AppendUint64(c.buffer[:0], xxh3.Hash(c.buffer))
+			}
 		}
 		return
 	}

@@ -64,7 +64,7 @@ func (s scenario) writeWithFlippedBit(isSender bool, messageNumber int) {
 	}
 	writer := s.getExecutorNode(0)
 	write := s.newTransaction(writer.process, []int{0}, nil)
-	expected := append(write.Mutations[0].Value[0].Data[:8:8], pattern...)
+	expected := slices.Concat(write.Mutations[0].Value[0].Data[:8], pattern)
 	write.Mutations[0].Value = object.NewInlineValue(slices.Clone(expected))
 	s.retryTransaction(writer.process, write)
 	readCount := 0
