@@ -69,19 +69,24 @@ func (t *ExtentTree) isDamaged(page *Page) bool { return page.extents.computeChe
 // ComputeChecksum returns a nonzero checksum of the encoded fields. meter may be nil.
 func (t *Transaction) ComputeChecksum(meter CostMeter) uint64 {
 	checksum := mixWords(codec.ComputeChecksum(&t.ID), uint64(t.Deadline), uint64(t.WallTime))
-	return mixMessages(mixMessages(mixMessages(checksum, t.Conditions, meter), t.Mutations, meter), t.Hints, meter) | 1
-}
-
-func mixMessages[T any, P codec.MessagePointer[T]](checksum uint64, messages []T, meter CostMeter) uint64 {
-	// messageCost is in the unit of Transaction.GetCost.
-	const messageCost = 256
-	for index := range messages {
+	mixMessage := func(message codec.Message, extentCount int) {
+		// These are in the unit of GetCost.
+		const messageHashCost, extentHashCost = 256, 32
 		if meter != nil {
-			meter.SpendCost(messageCost)
+			meter.SpendCost(int64(messageHashCost + extentHashCost*extentCount))
 		}
-		checksum = mixWords(checksum, codec.ComputeChecksum(P(&messages[index])))
+		checksum = mixWords(checksum, codec.ComputeChecksum(message))
 	}
-	return mixWords(checksum, uint64(len(messages)))
+	for index := range t.Conditions {
+		mixMessage(&t.Conditions[index], 0)
+	}
+	for index := range t.Mutations {
+		mixMessage(&t.Mutations[index], len(t.Mutations[index].Value))
+	}
+	for index := range t.Hints {
+		mixMessage(&t.Hints[index], 0)
+	}
+	return checksum | 1
 }
 
 // IsDamaged reports whether the transaction has a Checksum that it no longer matches. Code that copies or encodes a

@@ -296,8 +296,9 @@ func (e *Executor) recordTask(t *task) {
 		x.history.addItem(item)
 		x.summary.add(&item.delta)
 		if item.isNewVersion {
-			appendItem(&x.journal[changeLog], t.Version, item.entry.key)
-			x.prefixes.changes.addKey(item.entry.key, t.Version)
+			// Both hold every key of the transaction, so they double at about the same key, and must do so in separate slices.
+			t.SpendCost(int64(appendItem(&x.journal[changeLog], t.Version, item.entry.key)))
+			t.SpendCost(int64(x.prefixes.changes.addKey(item.entry.key, t.Version)))
 			x.longKeys.addKey(item.entry.key, t.Version, t.isSliced)
 		}
 	}

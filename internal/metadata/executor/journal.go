@@ -41,7 +41,8 @@ type versionLog struct {
 	segments []segment
 }
 
-func appendItem[T string | []byte](l *versionLog, version object.Timestamp, payload T) {
+// appendItem returns the bytes by which the segment has grown in memory.
+func appendItem[T string | []byte](l *versionLog, version object.Timestamp, payload T) (growth int) {
 	if count := len(l.segments); count == 0 || len(l.segments[count-1].data) >= segmentSize && l.segments[count-1].last != version {
 		const slack = 2 << 10
 		if count > 0 {
@@ -50,9 +51,10 @@ func appendItem[T string | []byte](l *versionLog, version object.Timestamp, payl
 		l.segments = append(l.segments, segment{data: make([]byte, 0, segmentSize+slack)})
 	}
 	tail := &l.segments[len(l.segments)-1]
-	tail.last = version
+	tail.last, growth = version, -cap(tail.data)
 	tail.data = reserveBytes(tail.data, 2*binary.MaxVarintLen64+len(payload))
 	tail.data = append(binary.AppendUvarint(binary.LittleEndian.AppendUint64(tail.data, uint64(version)), uint64(len(payload))), payload...)
+	return growth + cap(tail.data)
 }
 
 // restoreSegment appends a segment that getRange once returned.

@@ -32,24 +32,31 @@ const maxPendingKeyBytes = 64 << 10
 const treeInterval = 4 * time.Second
 
 // addKey records a version of key that is not below any that was added before.
-func (p *prefixIndex) addKey(key string, version object.Timestamp) {
+// addKey returns the result of insertPending, if it calls that.
+func (p *prefixIndex) addKey(key string, version object.Timestamp) (growth int) {
 	p.pending = append(p.pending, pendingKey{key, version})
 	p.pendingKeyBytes += len(key)
 	if p.pendingKeyBytes >= maxPendingKeyBytes {
-		p.insertPending()
+		return p.insertPending()
 	}
+	return 0
 }
 
-func (p *prefixIndex) insertPending() {
+// insertPending returns the bytes by which the trees' keys have grown in memory.
+func (p *prefixIndex) insertPending() (growth int) {
 	for _, added := range p.pending {
 		count := len(p.trees)
 		if count == 0 || added.version > p.trees[count-1].end {
 			p.startTree(added.version)
 		}
-		p.trees[len(p.trees)-1].addKey(added.key, added.version)
+		tree := &p.trees[len(p.trees)-1]
+		growth -= cap(tree.keys)
+		tree.addKey(added.key, added.version)
+		growth += cap(tree.keys)
 	}
 	clear(p.pending)
 	p.pending, p.pendingKeyBytes = p.pending[:0], 0
+	return growth
 }
 
 // startTree allocates a little more than the previous tree needed, which saves the copies of growing.
