@@ -114,8 +114,7 @@ func (c *recordCache) prepareReads(r *readCall, requests []ReadRequest) {
 
 func (c *recordCache) prepareRead(r *readCall, fill *cacheFill, read *clientwire.Read) {
 	e := r.firstChoice
-	isBindable := e != nil && e.Site == c.pool.site && e.runsExecutor(read.Key) && !e.isUnlisted.Load() &&
-		!c.IsSuspended(r.startTime, e.grantorID)
+	isBindable := e != nil && e.Site == c.pool.site && e.runsExecutor(read.Key) && !e.isUnlisted.Load()
 	if isBindable {
 		read.Binding = fill.policy
 		c.addRenewal(r)

@@ -102,11 +102,10 @@ const (
 
 // Leases of caches and file locks.
 const (
-	// CacheLease is the lease of a node's cached records, by which a silent node delays a write.
+	// CacheLease is the lease of cached records on a fast network, by which a silent holder delays a write.
 	CacheLease = 4 * time.Millisecond
-	// MaxCacheLease bounds that lease on a slow network. A larger value keeps the hits there, and raises the
-	// documented delay by a paused holder. See journal/bug-94-contradictions.md.
-	MaxCacheLease = 4 * time.Millisecond
+	// MaxCacheLease bounds that lease, which lasts three round trips on a slow network or at a busy executor.
+	MaxCacheLease = 24 * time.Millisecond
 	// ClientCacheLease is CacheLease for a client, which acknowledges invalidations.
 	ClientCacheLease = 4 * time.Millisecond
 	// ClientLeaseCall bounds a client's renewal or watch, and so ends the watch of one that has stopped reading.

@@ -18,6 +18,9 @@ import (
 	"tierstore.example/tierstore/internal/rpc/transport"
 )
 
+// maxSharedRoundTrip is the longest round trip of lookups at which a lease still lasts three of them.
+const maxSharedRoundTrip = timeouts.MaxCacheLease / 3
+
 type recordHit = cachelease.Hit[*object.Record]
 
 // leaseEnvironment implements cachelease.Environment.
@@ -29,9 +32,13 @@ type leaseEnvironment struct {
 func (e leaseEnvironment) SendRenewal(call *cachelease.Call, done func(cachelease.Grant)) {
 	e.router.renewalCount.Inc()
 	accept := cachelease.DecodeGrant(done)
-	// A renewal shares the packets of the lookups, whose rate limits an executor.
-	e.router.config.Network.Go(call.Grantor, transport.ClassRequest, transport.MethodMetadataRenew, &call.Renewal,
-		timeouts.ReadHedge, accept)
+	// A renewal shares the packets of the lookups, whose rate limits an executor, unless their queue
+	// would use up its lease (I8).
+	class := transport.ClassRequest
+	if call.RoundTrip > maxSharedRoundTrip {
+		class = transport.ClassControl
+	}
+	e.router.config.Network.Go(call.Grantor, class, transport.MethodMetadataRenew, &call.Renewal, timeouts.ReadHedge, accept)
 }
 
 func (e leaseEnvironment) SendWatch(call *cachelease.Call, done func(cachelease.Grant)) {

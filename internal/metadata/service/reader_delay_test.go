@@ -11,8 +11,9 @@ import (
 
 func TestLeasesOfHoldersAreAsDocumented(t *testing.T) {
 	config := getBindingConfig("pull", 1<<20)
-	require.LessOrEqual(t, max(config.LeaseDuration, config.MaxLeaseDuration, config.ClientLeaseDuration), 4*time.Millisecond)
+	require.LessOrEqual(t, max(config.LeaseDuration, config.ClientLeaseDuration), 4*time.Millisecond)
+	require.Equal(t, 24*time.Millisecond, config.MaxLeaseDuration)
 	expectedfailure.Run(t, "A write waits up to 120 ms for a reader", func(t require.TestingT) {
-		require.LessOrEqual(t, config.Validity, 20*time.Millisecond)
+		require.LessOrEqual(t, config.Validity, config.MaxLeaseDuration)
 	})
 }

@@ -2,6 +2,7 @@ package cachelease
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -103,7 +104,7 @@ func TestIdleSessionEnds(t *testing.T) {
 
 func TestH17WriteWaitsForTheLeaseOfASlowNetwork(t *testing.T) {
 	for roundTrip, expected := range map[time.Duration]time.Duration{
-		-time.Second: testLease, 0: testLease, testLease / 2: testLease * 3 / 2, testLease: 2 * testLease, 2 * testLease: 0,
+		-time.Second: testLease, 0: testLease, testLease / 2: testLease * 3 / 2, testLease: 2 * testLease, math.MaxInt64: 2 * testLease,
 	} {
 		config := newTestConfig()
 		config.MaxLeaseDuration = 2 * testLease

@@ -11,14 +11,8 @@ import (
 	"tierstore.example/tierstore/internal/base/codec"
 )
 
-const (
-	// If for maxLateTime every renewal arrives with less than half of it left, the grantor
-	// is too far away or too busy. Bindings would then delay writes and answer few
-	// reads, so the cache asks for none during suspensionTime.
-	maxLateTime, suspensionTime = 250 * time.Millisecond, 2 * time.Second
-	// entryOverheadBytes is a table's memory for one key.
-	entryOverheadBytes = 128
-)
+// entryOverheadBytes is a table's memory for one key.
+const entryOverheadBytes = 128
 
 // NewTable returns a Table that holds about maxBytes.
 func NewTable[R comparable](maxBytes int64, getRecordSize func(R) int) *otter.Cache[string, Entry[R]] {
@@ -64,9 +58,7 @@ type Cache[R comparable] struct {
 type grantor struct {
 	id                     cluster.NodeID
 	isWatching, isRenewing atomic.Bool
-	// lateSince is zero if the last renewal arrived in time.
-	lateSince, suspendedUntil atomic.Int64
-	// roundTrip follows the median of the samples of RecordRoundTrip.
+	// roundTrip follows the median of the samples of recordRoundTrip.
 	roundTrip atomic.Int64
 }
 
@@ -91,14 +83,18 @@ func (c *Cache[R]) NewCall(now time.Duration, id cluster.NodeID) Call {
 	return call
 }
 
-// RecordRoundTrip takes a sample from reply, which has just arrived from call.Grantor. The
-// estimate moves by a fixed fraction, so that a handshake or a pause hardly changes it.
+// recordRoundTrip moves the estimate toward sample by a fixed fraction, so that a handshake or a
+// pause hardly changes it. The estimate stays at most maxRoundTrip, so that it falls soon after an overload.
+func (g *grantor) recordRoundTrip(sample time.Duration) {
+	const minStep, maxRoundTrip = 50 * time.Microsecond, 100 * time.Millisecond
+	estimate := time.Duration(g.roundTrip.Load())
+	step := max(estimate/8, minStep)
+	g.roundTrip.Store(int64(max(0, estimate-step, min(sample, estimate+step, maxRoundTrip))))
+}
+
+// RecordRoundTrip takes a sample from reply, which has just arrived from call.Grantor and has a Wait.
 func (c *Cache[R]) RecordRoundTrip(call *Call, reply *Reply) {
-	const minStep = 50 * time.Microsecond
-	roundTrip := &c.getGrantor(call.Grantor).roundTrip
-	step := max(call.RoundTrip/8, minStep)
-	sample := c.environment.Now() - call.SentAt - reply.Wait
-	roundTrip.Store(int64(max(0, call.RoundTrip-step, min(sample, call.RoundTrip+step))))
+	c.getGrantor(call.Grantor).recordRoundTrip(c.environment.Now() - call.SentAt - reply.Wait)
 }
 
 // Get is Holder.Get, and sends the renewal.
@@ -113,58 +109,46 @@ func (c *Cache[R]) Get(now time.Duration, key string, requestedValidity time.Dur
 // AcceptLookup is Holder.AcceptLookup, and sends the calls that its lease needs.
 func (c *Cache[R]) AcceptLookup(call *Call, reply *Reply, key string, cached, record R) {
 	c.Holder.AcceptLookup(call, reply, key, cached, record)
-	isLate := c.followGrant(call, &reply.Grant)
-	if isLate {
+	if reply.Duration <= 0 {
+		return
+	}
+	g, elapsed := c.getGrantor(call.Grantor), c.environment.Now()-call.SentAt-reply.Wait
+	c.followGrant(g, &reply.Grant)
+	switch {
+	case elapsed > reply.Duration/2:
 		// Lookups that queue cannot keep the lease, and without it still more of them would queue.
-		c.StartRenewal(call.Grantor)
+		if c.NewCall(c.environment.Now(), call.Grantor).NeedsRenewal {
+			c.StartRenewal(call.Grantor)
+		}
+	case reply.IsPushed && elapsed < call.RoundTrip:
+		// A client's reply has no Wait, so elapsed is only an upper bound of the round trip.
+		g.recordRoundTrip(elapsed)
 	}
 }
 
-// IsSuspended reports whether lookups should ask the grantor id for no binding.
-func (c *Cache[R]) IsSuspended(now time.Duration, id cluster.NodeID) bool {
-	return c.getGrantor(id).isSuspended(now)
-}
-
-func (g *grantor) isSuspended(now time.Duration) bool { return int64(now) < g.suspendedUntil.Load() }
-
-func (g *grantor) recordRenewal(now time.Duration, isLate bool) {
-	switch lateSince := time.Duration(g.lateSince.Load()); {
-	case !isLate:
-		g.lateSince.Store(0)
-	case lateSince == 0:
-		g.lateSince.Store(int64(now))
-	case now-lateSince > maxLateTime:
-		g.lateSince.Store(0)
-		g.suspendedUntil.Store(int64(now + suspensionTime))
-	}
-}
-
-// followGrant starts the watch that grant, the accepted reply to call, asks for. It reports
-// whether the grant arrived with less than half of its lease left.
-func (c *Cache[R]) followGrant(call *Call, grant *Grant) (isLate bool) {
-	if !grant.IsPushed || grant.Duration == 0 {
-		return false
-	}
-	g := c.getGrantor(call.Grantor)
-	if !g.isWatching.Load() && g.isWatching.CompareAndSwap(false, true) {
+// followGrant starts the watch that an accepted grant asks for.
+func (c *Cache[R]) followGrant(g *grantor, grant *Grant) {
+	if grant.IsPushed && grant.Duration > 0 && !g.isWatching.Load() && g.isWatching.CompareAndSwap(false, true) {
 		c.startWatch(g)
 	}
-	return c.environment.Now() > call.SentAt+grant.Duration/2
 }
 
 // StartRenewal extends the lease of the grantor id, unless a renewal is in flight. If that
 // fails, lookups take over.
 func (c *Cache[R]) StartRenewal(id cluster.NodeID) {
-	g, now := c.getGrantor(id), c.environment.Now()
-	if g.isRenewing.Load() || g.isSuspended(now) || !g.isRenewing.CompareAndSwap(false, true) {
+	g := c.getGrantor(id)
+	if g.isRenewing.Load() || !g.isRenewing.CompareAndSwap(false, true) {
 		return
 	}
-	call := c.NewCall(now, id)
+	call := c.NewCall(c.environment.Now(), id)
 	c.environment.SendRenewal(&call, func(grant Grant) {
+		if grant.IsPushed {
+			g.recordRoundTrip(c.environment.Now() - call.SentAt)
+		}
 		// The first hit under the new lease may already ask for the next renewal.
 		g.isRenewing.Store(false)
 		c.AcceptGrant(&call, &grant)
-		g.recordRenewal(c.environment.Now(), c.followGrant(&call, &grant))
+		c.followGrant(g, &grant)
 	})
 }
 

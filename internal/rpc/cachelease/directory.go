@@ -39,7 +39,7 @@ type Config struct {
 	MaxSize int
 	// SlotCount is the size of the table that holds validities.
 	SlotCount int
-	// MaxLeaseDuration is how far a node's lease grows with its round trip. At a high write rate
+	// MaxLeaseDuration is how far a lease grows with its round trip. At a high write rate
 	// nearly every receipt waits for a lease or its acknowledgement. See journal/packet-budget.md.
 	MaxLeaseDuration time.Duration
 	// MaxDelay bounds the validity of a key that is frequently written. If zero, Validity is the
@@ -143,7 +143,7 @@ func (d *Directory) SetRosterExpiry(expiry time.Duration) { d.rosterExpiry.Store
 // It registers a lease first and then checks the key. Invalidate runs after the
 // key is marked as pending, so at least one of the two sees the other (H15).
 func (d *Directory) Grant(arrivedAt, now time.Duration, node cluster.NodeID, key string, record *object.Record, request *Request) (reply Reply) {
-	if request.Holder != 0 && d.isLeaseUseful(node, &request.Renewal) {
+	if request.Holder != 0 && d.getLeaseDuration(node, 0) > 0 {
 		reply.Grant = d.bindKey(now, node, key, record == nil, &request.Renewal)
 	}
 	reply.Wait = now - arrivedAt

@@ -256,7 +256,8 @@ func (h *Holder[R]) acceptGrant(call *Call, grant *Grant, key string, offered En
 	if expiry := clock.GetHolderExpiry(call.SentAt, grant.Duration); grant.Duration > 0 && int64(expiry) > l.expiry.Load() {
 		previousExpiry := time.Duration(l.expiry.Swap(int64(expiry)))
 		l.isRenewedOften.Store(expiry-previousExpiry < grant.Duration/4)
-		l.renewAt.Store(int64(call.SentAt + grant.Duration - max(grant.Duration/4, 2*call.RoundTrip)))
+		// A holder whose lookups queue for longer than its lease sends at most three renewals per lease.
+		l.renewAt.Store(int64(call.SentAt + max(grant.Duration/3, grant.Duration-max(grant.Duration/4, 2*call.RoundTrip))))
 		h.notifyExtension(l)
 	}
 	return isBound

@@ -28,7 +28,7 @@ type Renewal struct {
 	// Processed counts the invalidations that the holder has applied (H16), and
 	// Acknowledged those for which all validity that it passed on has ended too.
 	Processed, Acknowledged uint64
-	// RoundTrip is the holder's estimate, or zero. It selects the length of a node's lease.
+	// RoundTrip is the holder's estimate, or zero. It selects the length of the lease.
 	RoundTrip time.Duration
 }
 

@@ -83,17 +83,14 @@ func (s *session) getInvalidations() Grant {
 	return Grant{Epoch: s.epoch, Invalidated: slices.Clip(s.queue), Sequence: s.sequence}
 }
 
+// getLeaseDuration follows roundTrip. However long that is, the holder gets a lease: the cause may be
+// a queue of lookups, which only hits can shorten.
 func (d *Directory) getLeaseDuration(node cluster.NodeID, roundTrip time.Duration) time.Duration {
+	shortest := d.config.LeaseDuration
 	if node == Client {
-		return d.config.ClientLeaseDuration
+		shortest = d.config.ClientLeaseDuration
 	}
-	return max(d.config.LeaseDuration, min(roundTripsPerLease*roundTrip, d.config.MaxLeaseDuration))
-}
-
-// isLeaseUseful reports whether a quarter of a lease would be left on its arrival. Otherwise a
-// binding would delay writes and answer few reads.
-func (d *Directory) isLeaseUseful(node cluster.NodeID, renewal *Renewal) bool {
-	return max(renewal.RoundTrip, 0) < d.getLeaseDuration(node, renewal.RoundTrip)*3/4
+	return max(shortest, min(roundTripsPerLease*min(max(roundTrip, 0), time.Hour), d.config.MaxLeaseDuration))
 }
 
 // renewLease grants a lease that ends within the process's roster lease.

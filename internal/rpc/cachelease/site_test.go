@@ -8,8 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/timeouts"
 )
 
 // The model is one executor and its homes, in simulated time, at their share of 750,000 reads
@@ -63,15 +65,21 @@ type modelKey struct {
 type siteModel struct {
 	random    *rand.Rand
 	roundTrip time.Duration
-	now       time.Duration
+	// lookupQueueTime is the wait of each lookup at the executor's connection.
+	lookupQueueTime time.Duration
+	// hasClients makes the holders clients, whose renewals and watches have their own connection.
+	hasClients bool
+	now        time.Duration
 	// isSpread sends each read to any home of the group, as clients on slow links do together.
 	isSpread bool
 	// events is indexed by the number of the step.
 	events    map[time.Duration][]func()
 	directory *Directory
 	homes     []*Cache[*object.Record]
-	keys      []*modelKey
-	keyByName map[string]*modelKey
+	// pausedUntil holds the time until which each of homes neither reads nor receives.
+	pausedUntil []time.Duration
+	keys        []*modelKey
+	keyByName   map[string]*modelKey
 	// readSums and writeSums hold the cumulative rates of keys.
 	readSums, writeSums []float64
 
@@ -83,7 +91,33 @@ type siteModel struct {
 // modelHome implements Environment.
 type modelHome struct {
 	*siteModel
-	id cluster.NodeID
+	index int
+}
+
+func (h modelHome) getNode() cluster.NodeID {
+	if h.hasClients {
+		return Client
+	}
+	return cluster.NodeID(h.index + 2)
+}
+
+// sendReply is sendMessage to h, which may be paused.
+func (h modelHome) sendReply(deliver func()) {
+	h.sendMessage(func() {
+		if remaining := h.pausedUntil[h.index] - h.now; remaining > 0 {
+			h.AfterFunc(remaining, deliver)
+		} else {
+			deliver()
+		}
+	})
+}
+
+// addHolders raises the number of holders to holderCount.
+func (m *siteModel) addHolders(holderCount int) {
+	for index := len(m.homes); index < holderCount; index++ {
+		table := NewTable(64<<20, (*object.Record).GetMemorySize)
+		m.homes, m.pausedUntil = append(m.homes, NewCache(uint64(index+2), table, modelHome{m, index})), append(m.pausedUntil, 0)
+	}
 }
 
 func newSiteModel(config Config, roundTrip time.Duration, seed uint64) *siteModel {
@@ -94,10 +128,7 @@ func newSiteModel(config Config, roundTrip time.Duration, seed uint64) *siteMode
 	config.MaxSize, config.SlotCount = 64<<20, 1<<17
 	m.directory = NewDirectory(config, m, 1<<20)
 	m.directory.SetRosterExpiry(time.Hour)
-	for id := range cluster.NodeID(modelHomeCount) {
-		table := NewTable(64<<20, (*object.Record).GetMemorySize)
-		m.homes = append(m.homes, NewCache(uint64(id+2), table, modelHome{m, id + 2}))
-	}
+	m.addHolders(modelHomeCount)
 	var readSum, writeSum float64
 	for _, dataset := range modelDatasets {
 		readRates := getZipfRates(dataset.keyCount, dataset.readTheta, dataset.readRate)
@@ -134,12 +165,16 @@ func (m *siteModel) sendMessage(deliver func()) {
 func (h modelHome) SendRenewal(call *Call, done func(Grant)) {
 	h.callCount++
 	h.sendMessage(func() {
-		grant := h.directory.Renew(h.now, h.id, &call.Renewal)
-		h.sendMessage(func() { done(grant) })
+		grant := h.directory.Renew(h.now, h.getNode(), &call.Renewal)
+		h.sendReply(func() { done(grant) })
 	})
 }
 
-func (h modelHome) SendWatch(*Call, func(Grant)) { panic("the model has no pushed invalidations") }
+func (h modelHome) SendWatch(call *Call, done func(Grant)) {
+	h.sendMessage(func() {
+		h.directory.Watch(h.now, h.getNode(), &call.Renewal, func(grant Grant) { h.sendReply(func() { done(grant) }) })
+	})
+}
 
 // visitKeys draws the operations of one step.
 func (m *siteModel) visitKeys(sums []float64, duration time.Duration, visit func(index int)) {
@@ -151,12 +186,15 @@ func (m *siteModel) visitKeys(sums []float64, duration time.Duration, visit func
 }
 
 func (m *siteModel) readKey(index int) {
-	key, homeIndex := m.keys[index], index%modelHomeCount
+	key, holder := m.keys[index], modelHome{m, index % len(m.homes)}
 	if m.isSpread || m.random.Float64()*(key.readRate+modelHotRate) < key.readRate {
-		homeIndex = m.random.IntN(modelHomeCount)
+		holder.index = m.random.IntN(len(m.homes))
+	}
+	if m.now < m.pausedUntil[holder.index] {
+		return
 	}
 	m.readCount++
-	home := m.homes[homeIndex]
+	home := m.homes[holder.index]
 	hit := home.Get(m.now, key.name, 0)
 	if hit.IsFresh {
 		m.hitCount++
@@ -164,16 +202,34 @@ func (m *siteModel) readKey(index int) {
 	}
 	m.callCount++
 	call := home.NewCall(m.now, grantorNode)
-	m.sendMessage(func() {
+	lookUp := func() {
 		arrivedAt, record := m.now, key.record
 		m.AfterFunc(key.stableAt-m.now, func() {
-			reply := m.directory.Grant(arrivedAt, m.now, cluster.NodeID(homeIndex+2), key.name, record, &call.Request)
-			m.sendMessage(func() {
-				home.RecordRoundTrip(&call, &reply)
+			reply := m.directory.Grant(arrivedAt, m.now, holder.getNode(), key.name, record, &call.Request)
+			holder.sendReply(func() {
+				if m.hasClients {
+					reply.Wait = 0
+				} else {
+					home.RecordRoundTrip(&call, &reply)
+				}
 				home.AcceptLookup(&call, &reply, key.name, hit.Record, record)
 			})
 		})
-	})
+	}
+	if m.lookupQueueTime > 0 {
+		m.AfterFunc(m.lookupQueueTime, func() { m.sendMessage(lookUp) })
+	} else {
+		m.sendMessage(lookUp)
+	}
+}
+
+// pauseHolders keeps about the fraction pausedShare of the holders paused, each for pauseTime.
+func (m *siteModel) pauseHolders(pausedShare float64, pauseTime time.Duration) {
+	const interval = time.Millisecond
+	for range int(pausedShare*float64(len(m.homes))*float64(interval)/float64(pauseTime) + m.random.Float64()) {
+		m.pausedUntil[m.random.IntN(len(m.homes))] = m.now + pauseTime
+	}
+	m.AfterFunc(interval, func() { m.pauseHolders(pausedShare, pauseTime) })
 }
 
 func (m *siteModel) receiveBatch() {
@@ -216,7 +272,9 @@ func (m *siteModel) getHitPercentage() float64 {
 }
 
 func newModelConfig() Config {
-	return Config{LeaseDuration: 4 * time.Millisecond, MaxLeaseDuration: 24 * time.Millisecond}
+	return Config{
+		LeaseDuration: timeouts.CacheLease, ClientLeaseDuration: timeouts.ClientCacheLease, MaxLeaseDuration: timeouts.MaxCacheLease,
+	}
 }
 
 func TestSlowNetworkKeepsTheHitsWithinMaxDelay(t *testing.T) {
@@ -243,20 +301,85 @@ func TestQueueingAtTheExecutorKeepsTheHits(t *testing.T) {
 	}
 }
 
-func BenchmarkSiteAtPeak(b *testing.B) {
+func TestLookupsThatQueueForLongerThanALeaseKeepTheHits(t *testing.T) {
+	for _, hasClients := range []bool{false, true} {
+		m := newSiteModel(newModelConfig(), 200*time.Microsecond, 1)
+		m.hasClients, m.lookupQueueTime = hasClients, 3*timeouts.MaxCacheLease
+		m.runFor(2 * time.Second)
+		m.runFor(time.Second)
+		if m.getHitPercentage() < 55 {
+			t.Errorf("hasClients=%t: %.0f%% hits, expected 55%%", hasClients, m.getHitPercentage())
+		}
+	}
+}
+
+func TestLeaseOfAClientFollowsItsRoundTrip(t *testing.T) {
+	m := newSiteModel(newModelConfig(), 6*time.Millisecond, 1)
+	m.hasClients = true
+	m.runFor(2 * time.Second)
+	m.runFor(time.Second)
+	if m.getHitPercentage() < 65 {
+		t.Errorf("round trip %v: %.0f%% hits, expected 65%%", m.roundTrip, m.getHitPercentage())
+	}
+	m.roundTrip = 200 * time.Microsecond
+	m.runFor(500 * time.Millisecond)
+	m.pauseHolders(0.1, 100*time.Millisecond)
+	m.runFor(500 * time.Millisecond)
+	if actual, expected := slices.Max(m.receiptDelays), timeouts.ClientCacheLease*105/100; actual > expected {
+		t.Errorf("a paused client delayed a receipt by %v after the round trip fell, expected at most %v", actual, expected)
+	}
+}
+
+// newCrowdedModel returns a model of holderCount holders, a twentieth of which are always paused.
+func newCrowdedModel(roundTrip time.Duration, holderCount int, hasClients bool, seed uint64) *siteModel {
+	m := newSiteModel(newModelConfig(), roundTrip, seed)
+	m.isSpread, m.hasClients = true, hasClients
+	m.addHolders(holderCount)
+	m.pauseHolders(0.05, 200*time.Millisecond)
+	return m
+}
+
+func TestThousandsOfHoldersDelayAWriteByOneLease(t *testing.T) {
+	m := newCrowdedModel(20*time.Millisecond, 2000, false, 1)
+	m.runFor(3 * time.Second)
+	actual, expected := slices.Max(m.receiptDelays), clock.GetGrantorExpiry(modelStep, timeouts.MaxCacheLease)
+	if actual > expected || actual < expected/2 {
+		t.Errorf("the longest receipt delay is %v, expected one lease of up to %v", actual, expected)
+	}
+}
+
+func BenchmarkPausedHolders(b *testing.B) {
+	for _, roundTrip := range []time.Duration{200 * time.Microsecond, 3 * time.Millisecond, 10 * time.Millisecond} {
+		for _, holderCount := range []int{modelHomeCount, 2000} {
+			for _, hasClients := range []bool{false, true} {
+				b.Run(fmt.Sprintf("%v/holders=%d/clients=%t", roundTrip, holderCount, hasClients), func(b *testing.B) {
+					for b.Loop() {
+						newCrowdedModel(roundTrip, holderCount, hasClients, rand.Uint64()).reportMetrics(b)
+					}
+				})
+			}
+		}
+	}
+}
+
+func (m *siteModel) reportMetrics(b *testing.B) {
 	const warmup, duration = 10 * time.Second, 3 * time.Second
+	m.runFor(warmup)
+	m.runFor(duration)
+	b.ReportMetric(m.getHitPercentage(), "hit-%")
+	b.ReportMetric(float64(m.callCount)/duration.Seconds(), "calls/s")
+	b.ReportMetric(m.receiptDelays[len(m.receiptDelays)/2].Seconds()*1000, "delay-p50-ms")
+	b.ReportMetric(slices.Max(m.receiptDelays).Seconds()*1000, "delay-max-ms")
+}
+
+func BenchmarkSiteAtPeak(b *testing.B) {
 	for _, microseconds := range []time.Duration{200, 1000, 3000, 5000, 7000, 10_000, 14_000} {
 		roundTrip := microseconds * time.Microsecond
 		b.Run(roundTrip.String(), func(b *testing.B) {
 			for b.Loop() {
 				m := newSiteModel(newModelConfig(), roundTrip, rand.Uint64())
 				m.isSpread = roundTrip >= time.Millisecond
-				m.runFor(warmup)
-				m.runFor(duration)
-				b.ReportMetric(m.getHitPercentage(), "hit-%")
-				b.ReportMetric(float64(m.callCount)/duration.Seconds(), "calls/s")
-				b.ReportMetric(m.receiptDelays[len(m.receiptDelays)/2].Seconds()*1000, "delay-p50-ms")
-				b.ReportMetric(slices.Max(m.receiptDelays).Seconds()*1000, "delay-max-ms")
+				m.reportMetrics(b)
 			}
 		})
 	}
