@@ -17,8 +17,8 @@ import (
 )
 
 // Health is judged per node rather than per request: a request moves on when
-// its node falls silent, not when it is slow. So an overloaded node, which keeps
-// answering, attracts no duplicate requests.
+// its node falls silent, not when it is slow. A node that is short of processor time
+// is silent too, so the retry budget pays for that until the node is known to be down.
 //
 // Durations are counted in ticks, so that a pause of the client's own process is
 // not mistaken for the silence of a node.
@@ -59,12 +59,28 @@ type health struct {
 	longSilences [len(bulkSilenceTicks)]atomic.Pointer[chan struct{}]
 	// hasReplied and wasUsed are set by requests and cleared by the monitor.
 	hasReplied, wasUsed, isProbing atomic.Bool
+	// probeEnded is closed and replaced when a probe has ended.
+	probeEnded atomic.Pointer[chan struct{}]
 	// The monitor owns these.
 	silentTicks, ticksSinceProbe, probeAgeTicks int
 	sentCountAtTick, sentCountAtProbe           int64
 }
 
 func (h *health) isHealthy() bool { return h.status.GetCause() == nil }
+
+// getDownSignal returns a channel that is closed while the node has been silent for longer than overload explains.
+func (h *health) getDownSignal() <-chan struct{} { return *h.longSilences[bulkCommit].Load() }
+
+// isKnownDown reports whether the node refuses to serve, is unreachable, or has been silent for a second.
+func (h *health) isKnownDown() bool {
+	select {
+	case <-h.getDownSignal():
+		return true
+	default:
+		cause := h.status.GetCause()
+		return cause != nil && !errors.Is(cause, errSilent)
+	}
+}
 
 // setFlag avoids writing to a cache line that every request reads.
 func setFlag(flag *atomic.Bool) {
@@ -109,8 +125,9 @@ func (p *pool) startProbe(e *endpoint) {
 		request.KnownNodes = &clientwire.NodeList{MapVersion: nodes.mapVersion, Hash: nodes.hash}
 	}
 	start, sequence, wasConnected := time.Now(), e.backlog.Add(), e.hasAnsweredProbe()
+	startTick := p.monitor.tickCount.Load()
 	e.requests.Go(transport.MethodClientHello, &request, probeTimeout, func(payload []byte, err error) {
-		defer e.isProbing.Store(false)
+		defer e.endProbe()
 		var hello clientwire.HelloReply
 		if err == nil {
 			err = codec.Decode(payload, &hello)
@@ -126,7 +143,8 @@ func (p *pool) startProbe(e *endpoint) {
 			p.observeCluster(&hello)
 		}
 		if e.isHealthy() && wasConnected {
-			p.adjustBacklog(e, time.Since(start))
+			// A pause of this process adds one tick, and is no queue at the node.
+			p.adjustBacklog(e, min(time.Since(start), time.Duration(p.monitor.tickCount.Load()-startTick+1)*monitorInterval))
 		}
 		e.backlog.Remove(sequence)
 		// A late probe proves nothing while other replies arrive; the monitor judges silence.
@@ -134,6 +152,11 @@ func (p *pool) startProbe(e *endpoint) {
 			p.setHealth(e, err)
 		}
 	})
+}
+
+func (h *health) endProbe() {
+	h.isProbing.Store(false)
+	close(*h.probeEnded.Swap(new(make(chan struct{}))))
 }
 
 // adjustBacklog applies the round trip of a probe. A probe waits behind the
@@ -150,12 +173,38 @@ func (p *pool) adjustBacklog(e *endpoint, roundTrip time.Duration) {
 // monitor probes nodes while the client is in use.
 type monitor struct {
 	isRunning, wasUsed atomic.Bool
+	tickCount          atomic.Int64
+	// tickedAt is the uptime of the last tick, and resumedAt that of the last tick after a pause of the process.
+	tickedAt, resumedAt atomic.Int64
 	// sheddingTicks counts down from the last call that a full window failed.
 	sheddingTicks atomic.Int64
 	// outageTicks counts the consecutive ticks at which no node was healthy.
 	outageTicks atomic.Int64
 	// suspectCount is the number of nodes that have recently become silent in the client's site. The monitor owns it.
 	suspectCount int
+}
+
+// A tick that follows the last after minPauseTime shows a pause of the process. The calls that fell due
+// during it start within resumptionTime.
+const minPauseTime, resumptionTime = 2 * monitorInterval, 500 * time.Millisecond
+
+func (m *monitor) recordTick() {
+	now := int64(clock.GetUptime())
+	if time.Duration(now-m.tickedAt.Load()) >= minPauseTime {
+		m.resumedAt.Store(now)
+	}
+	m.tickedAt.Store(now)
+	m.tickCount.Add(1)
+}
+
+// isResuming reports whether the process has just been paused. Its calls may run before the monitor does.
+func (m *monitor) isResuming() bool {
+	now := clock.GetUptime()
+	if now-time.Duration(m.tickedAt.Load()) >= minPauseTime {
+		return true
+	}
+	resumedAt := time.Duration(m.resumedAt.Load())
+	return resumedAt != 0 && now-resumedAt < resumptionTime
 }
 
 // isOutageLongerThan reports whether no node has served for longer than timeout.
@@ -170,12 +219,14 @@ func (p *pool) isOutageLongerThan(timeout time.Duration) bool {
 func (p *pool) ensureMonitor() {
 	setFlag(&p.monitor.wasUsed)
 	if !p.monitor.isRunning.Load() && p.monitor.isRunning.CompareAndSwap(false, true) {
+		p.monitor.tickedAt.Store(int64(clock.GetUptime()))
 		go p.runMonitor()
 	}
 }
 
 func (p *pool) runMonitor() {
 	for quietTicks := 0; clock.Sleep(p.ctx, monitorInterval) == nil; quietTicks++ {
+		p.monitor.recordTick()
 		isBusy := p.checkEndpoints()
 		if isBusy {
 			quietTicks = 0

@@ -14,6 +14,8 @@ import (
 const (
 	// maxHomeDialCount bounds the handshakes with homes that are in progress.
 	maxHomeDialCount = 8
+	// maxHomeDialsPerTick spreads the handshakes that a rise of the load causes over seconds.
+	maxHomeDialsPerTick = 1
 	// A tick of the monitor dials one home for each requestsPerHomeDial requests since the
 	// last. A client with under about 100 requests a second thus stays with its candidates.
 	requestsPerHomeDial = 8
@@ -131,6 +133,7 @@ func (p *pool) dialHomes(requestCount int64) {
 			allowedCount--
 		}
 	}
+	allowedCount = min(allowedCount, maxHomeDialsPerTick)
 	// Clients that start together must not all dial the same node first.
 	offset := rand.N(len(endpoints))
 	for step := 0; step < len(endpoints) && allowedCount > 0; step++ {

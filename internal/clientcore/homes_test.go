@@ -3,11 +3,14 @@ package clientcore
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
+	"tierstore.example/tierstore/internal/rpc/transport"
 )
 
 // newLargePool returns a pool that is connected to all 300 nodes of its site, and their homes.
@@ -107,4 +110,26 @@ func TestClientsOnSlowLinksUseFewHomesAndDifferentOnes(t *testing.T) {
 		require.Len(t, used, slowLinkHomeCount*len(homes.Groups))
 	}
 	require.Greater(t, len(usedByAny), 285/2)
+}
+
+func TestRiseOfTheLoadDialsHomesGradually(t *testing.T) {
+	p, _ := newLargePool(t)
+	var dialCount int
+	for _, e := range p.getNodes().endpoints {
+		e.nodeID.Store(0)
+		e.needsDial.Store(true)
+		e.requests = countingPeer{e.requests, &dialCount}
+	}
+	p.dialHomes(1_000_000)
+	require.Equal(t, 1, dialCount)
+}
+
+// countingPeer counts its calls, and answers none.
+type countingPeer struct {
+	peer
+	callCount *int
+}
+
+func (p countingPeer) Go(transport.Method, codec.Message, time.Duration, func([]byte, error)) {
+	*p.callCount++
 }

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"tierstore.example/tierstore/internal/base/admission"
+	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/rpc/attempt"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
@@ -27,7 +27,7 @@ const (
 	// it does when a superseded certificate is revoked.
 	maxPinnedRedials = 2
 	// maxWaitingCount bounds the calls of one client that wait out an outage.
-	maxWaitingCount = 8192
+	maxWaitingCount = 1 << 15
 	minBackoff      = 4 * time.Millisecond
 	maxBackoff      = 250 * time.Millisecond
 )
@@ -37,6 +37,12 @@ var (
 	errClosed     = fmt.Errorf("client is closed: %w", ErrUnavailable)
 	errTimeout    = fmt.Errorf("%w: %w", context.DeadlineExceeded, ErrUnavailable)
 )
+
+var closedSignal = func() <-chan struct{} {
+	signal := make(chan struct{})
+	close(signal)
+	return signal
+}()
 
 // call is one idempotent request with its retries.
 type call struct {
@@ -72,6 +78,10 @@ type invocation struct {
 	// awaited is the newest pending attempt's node, unless that has failed since.
 	awaited       *endpoint
 	awaitedFailed <-chan struct{}
+	// unpaid is the newest attempt's node, until the budget has paid for leaving it.
+	unpaid *endpoint
+	// isBudgetEmpty says that the budget refused the last call of startAttempt.
+	isBudgetEmpty bool
 	lastErr       error
 	backoffCount  int
 	rejectCount   int
@@ -79,13 +89,13 @@ type invocation struct {
 	isWaiting bool
 }
 
-var invocationPool = sync.Pool{New: func() any {
+func newInvocation() any {
 	return &invocation{attempts: attempt.NewScheduler[*endpoint](maxPendingAttempts)}
-}}
+}
 
 // invoke sends the call to one node after another until one answers it.
 func (p *pool) invoke(ctx context.Context, c *call) error {
-	v, _ := invocationPool.Get().(*invocation)
+	v, _ := p.invocations.Get().(*invocation)
 	v.call, v.pool = *c, p
 	if v.deadline.IsZero() {
 		v.deadline = p.getDeadline(ctx)
@@ -101,7 +111,7 @@ func (p *pool) invoke(ctx context.Context, c *call) error {
 	if !v.attempts.HasPending() {
 		v.attempts.Reset()
 		*v = invocation{attempts: v.attempts}
-		invocationPool.Put(v)
+		p.invocations.Put(v)
 	}
 	if err != nil && c.mayBeSubmitted {
 		return newUnknownOutcomeError(ctx, err.Error())
@@ -130,6 +140,9 @@ func (v *invocation) run(ctx context.Context) error {
 				triggers.Signal = v.awaitedFailed
 			} else if delay, shouldRetry := v.getBackoff(); shouldRetry {
 				triggers = attempt.Triggers{Timer: time.After(min(delay, time.Until(v.deadline))), Signal: routeReplaced}
+				if v.isBudgetEmpty {
+					triggers.Signal = v.unpaid.getDownSignal()
+				}
 				if !v.isWaiting {
 					v.isWaiting = true
 					v.pool.waitingCount.Add(1)
@@ -141,7 +154,7 @@ func (v *invocation) run(ctx context.Context) error {
 		result, event := v.attempts.Wait(ctx, triggers)
 		switch {
 		case event == attempt.Delivered:
-			isFinal, err := v.handleResult(result)
+			isFinal, err := v.handleResult(ctx, result)
 			if isFinal {
 				return err
 			}
@@ -178,9 +191,15 @@ func (v *invocation) checkAlive(ctx context.Context) error {
 	return fmt.Errorf("%w: %w", err, ErrUnavailable)
 }
 
-// startAttempt sends the request to a node not yet tried, if there is one.
+// startAttempt sends the request to a node not yet tried, if there is one and the budget allows it.
 func (v *invocation) startAttempt() bool {
 	v.pool.ensureMonitor()
+	v.isBudgetEmpty = false
+	if e := v.unpaid; e != nil && v.attempts.IsPending(e) && e.isHealthy() && !e.isKnownDown() {
+		// The node has answered others since its silence, so it will answer this request too.
+		v.awaitNode(e)
+		return true
+	}
 	for !v.attempts.IsFull() {
 		e, tried := v.target, v.attempts.GetTried()
 		// Overload stays inside its site; spilling it would overload the others.
@@ -199,6 +218,10 @@ func (v *invocation) startAttempt() bool {
 		if e == nil {
 			break
 		}
+		if !v.payForAttempt() {
+			v.isBudgetEmpty = true
+			break
+		}
 		v.attempts.MarkTried(e)
 		sequence, isAcquired := e.tryAcquire(v.traffic)
 		if isAcquired {
@@ -210,18 +233,43 @@ func (v *invocation) startAttempt() bool {
 	return false
 }
 
-func (v *invocation) sendRequest(e *endpoint, sequence int64) {
-	v.attempts.Start(e)
-	v.awaited = e
-	timeout := max(time.Until(cmp.Or(v.replyDeadline, v.deadline)), time.Millisecond)
+// payForAttempt reports whether another attempt may start. Leaving a node that is known to be down is free.
+func (v *invocation) payForAttempt() (isPaid bool) {
+	switch e := v.unpaid; {
+	case e == nil || e.isKnownDown():
+		isPaid = true
+	case v.attempts.IsPending(e):
+		isPaid = v.pool.budget.TrySpend()
+	default:
+		isPaid = v.pool.budget.TrySpendWithOverdraft()
+	}
+	if isPaid {
+		v.unpaid = nil
+	}
+	return isPaid
+}
+
+// awaitNode makes the call wait for its pending attempt at e, until e is suspected.
+func (v *invocation) awaitNode(e *endpoint) {
+	v.awaited, v.awaitedFailed = e, nil
 	if v.bulkKind != bulkNone && !v.pool.isPinned {
 		v.awaitedFailed = *e.longSilences[v.bulkKind].Load()
 	} else if !v.pool.isPinned || v.traffic == trafficAdvisoryLock {
 		v.awaitedFailed = e.status.GetFailureSignal()
 		if v.awaitedFailed == nil && v.target == nil {
-			v.awaited = nil
+			v.awaitedFailed = closedSignal
 		}
 	}
+}
+
+func (v *invocation) sendRequest(e *endpoint, sequence int64) {
+	v.attempts.Start(e)
+	v.awaitNode(e)
+	// Transfers of blocks wait for slots, so their retries replace other attempts and add none.
+	if v.traffic != trafficBulk {
+		v.unpaid = e
+	}
+	timeout := max(time.Until(cmp.Or(v.replyDeadline, v.deadline)), time.Millisecond)
 	if v.traffic != trafficBulk && v.target == nil && !v.pool.isPinned {
 		timeout = min(timeout, maxAttemptTime)
 	}
@@ -240,13 +288,14 @@ func (v *invocation) getBackoff() (time.Duration, bool) {
 	}
 	switch {
 	case v.attempts.IsUndecided(v.isCommit) && v.target == nil:
-	case v.target != nil || errors.Is(v.lastErr, ErrPermission) || errors.Is(v.lastErr, ErrInvalid):
+		// Waiting costs the nodes nothing, and a commit would otherwise end with an unknown outcome.
+	case v.isBudgetEmpty || v.target != nil || errors.Is(v.lastErr, ErrPermission) || errors.Is(v.lastErr, ErrInvalid):
 		return 0, false
 	case !v.isWaiting && v.pool.waitingCount.Load() >= maxWaitingCount:
 		return 0, false
 	case v.mayAwaitWindow():
 	case errors.Is(v.lastErr, ErrOverloaded):
-		if !v.spendRetry() {
+		if !v.countRejection() {
 			return 0, false
 		}
 	case v.pool.isPinned && v.backoffCount < maxPinnedRedials && attempt.IsUnanswered(v.lastErr):
@@ -260,13 +309,15 @@ func (v *invocation) getBackoff() (time.Duration, bool) {
 // mayAwaitWindow lets a burst of calls wait about a second for a full window,
 // which costs the nodes nothing. Once one of them has had to give up, the
 // overload is sustained, waiting would only add latency, and calls fail at once.
+// The burst that follows a pause of this process may be as large as the pause was long.
 func (v *invocation) mayAwaitWindow() bool {
 	const maxWindowWaiters, maxWindowBackoffs, sheddingTicks = 1024, 10, 20
 	if !errors.Is(v.lastErr, errWindowFull) {
 		return false
 	}
 	ticks := v.pool.monitor.sheddingTicks.Load()
-	if ticks == 0 && v.backoffCount < maxWindowBackoffs && (v.isWaiting || v.pool.waitingCount.Load() < maxWindowWaiters) {
+	hasRoom := v.isWaiting || v.pool.waitingCount.Load() < maxWindowWaiters || v.pool.monitor.isResuming()
+	if ticks == 0 && v.backoffCount < maxWindowBackoffs && hasRoom {
 		return true
 	}
 	if ticks != sheddingTicks {
@@ -280,18 +331,18 @@ func getBackoffDelay(retryCount int) time.Duration {
 	return limit/2 + rand.N(limit/2)
 }
 
-// spendRetry reports whether a rejected request may be sent again. Fetches are
+// countRejection reports whether a rejected request may be sent again. Fetches are
 // already bounded by their slots, and retry until the timeout. uploadBlock retries itself.
-func (v *invocation) spendRetry() bool {
+func (v *invocation) countRejection() (mayRetry bool) {
 	if v.traffic == trafficBulk {
 		return v.method != transport.MethodClientUpload
 	}
 	v.rejectCount++
-	return v.rejectCount <= maxOverloadRetries && v.pool.budget.TrySpend()
+	return v.rejectCount <= maxOverloadRetries
 }
 
 // handleResult reports whether the call ends, and how.
-func (v *invocation) handleResult(result attempt.Result[*endpoint]) (isFinal bool, _ error) {
+func (v *invocation) handleResult(ctx context.Context, result attempt.Result[*endpoint]) (isFinal bool, _ error) {
 	e, err := result.Peer, result.Err
 	v.attempts.Finish(e, err)
 	if e == v.awaited {
@@ -311,21 +362,35 @@ func (v *invocation) handleResult(result attempt.Result[*endpoint]) (isFinal boo
 		err = errDeadlineRefused
 	}
 	v.lastErr = fmt.Errorf("node %s: %w", e.Name, err)
+	if e == v.unpaid && attempt.IsConnectionLost(err) {
+		v.unpaid = nil
+	}
 	switch {
 	case attempt.IsOutcomeUnknown(err):
-		v.pool.startProbe(e)
+		v.checkNode(ctx, e)
 	case errors.Is(err, ErrOverloaded):
 		v.recordSlowRejection()
-		return !v.attempts.IsUndecided(v.isCommit) && !v.spendRetry(), v.lastErr
+		return !v.attempts.IsUndecided(v.isCommit) && !v.countRejection(), v.lastErr
 	case errors.Is(err, transport.ErrNotSent) && errors.Is(err, ErrTooLarge):
 		return true, fmt.Errorf("the request exceeds the limit of %d bytes: %w", transport.MaxPayloadBytes, ErrTooLarge)
 	case errors.Is(err, transport.ErrNotSent):
 		v.pool.setHealth(e, err)
 	case errors.Is(err, ErrUnavailable):
-		v.pool.startProbe(e)
+		v.checkNode(ctx, e)
 	default:
 		// A pending attempt of a commit may still report the outcome.
 		return !v.isCommit || !v.attempts.HasPending(), err
 	}
 	return false, nil
+}
+
+// checkNode probes e after a failure. If the next attempt would cost budget, it waits for the
+// probe: a node that stops serving fails all its requests at once, before any probe has shown that.
+func (v *invocation) checkNode(ctx context.Context, e *endpoint) {
+	probeEnded := *e.probeEnded.Load()
+	v.pool.startProbe(e)
+	if e == v.unpaid && v.target == nil && e.isHealthy() {
+		// The loop of run handles the end of ctx.
+		_ = clock.SleepUnlessWoken(ctx, min(localSilenceTicks*monitorInterval, time.Until(v.deadline)), probeEnded)
+	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/admission"
 	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 	"tierstore.example/tierstore/internal/rpc/security"
@@ -40,10 +41,19 @@ const (
 	trafficCount
 )
 
+// peer is a *transport.Peer, except in a simulation.
+type peer interface {
+	Go(method transport.Method, request codec.Message, timeout time.Duration, done func(payload []byte, err error))
+	Call(ctx context.Context, method transport.Method, request, response codec.Message) error
+	Send(method transport.Method, message codec.Message) bool
+	HasSlowLink() bool
+	Close()
+}
+
 // endpoint is the client's state for one node.
 type endpoint struct {
 	Node
-	requests *transport.Peer
+	requests peer
 	// leases is a connection of its own, because writes wait for its acknowledgements.
 	leases *transport.Peer
 	// grantorID is one more than the node's index in nodeSet.grantors.
@@ -88,6 +98,7 @@ func newEndpoint(node Node, identity *security.Identity) *endpoint {
 		e.windows[kind] = admission.NewLimiter("requests to one node", maxWindow, 0)
 	}
 	e.backlog = admission.NewBacklog(minBacklog, initialBacklog)
+	e.probeEnded.Store(new(make(chan struct{})))
 	e.countSilence(true)
 	return e
 }
@@ -95,8 +106,8 @@ func newEndpoint(node Node, identity *security.Identity) *endpoint {
 func (e *endpoint) close() {
 	e.requests.Close()
 	e.leases.Close()
-	for _, peer := range e.bulk {
-		peer.Close()
+	for _, connection := range e.bulk {
+		connection.Close()
 	}
 }
 
@@ -107,7 +118,7 @@ func (e *endpoint) runsExecutor(key string) bool {
 
 func (e *endpoint) hasAnsweredProbe() bool { return e.nodeID.Load() != 0 }
 
-func (e *endpoint) getPeer(kind traffic) *transport.Peer {
+func (e *endpoint) getPeer(kind traffic) peer {
 	if kind == trafficBulk {
 		return e.bulk[int(e.bulkCount.Add(1))%len(e.bulk)]
 	}
@@ -142,10 +153,14 @@ type pool struct {
 	route atomic.Pointer[route]
 	// waitingCount is the number of calls that wait for a node to try.
 	waitingCount atomic.Int64
-	budget       admission.RetryBudget
-	clock        atomic.Pointer[logClock]
+	// budget pays for every hedge and retry of the client.
+	budget admission.RetryBudget
+	clock  atomic.Pointer[logClock]
 	// clusterVersion is the highest HelloReply.ClusterVersion.
 	clusterVersion atomic.Uint32
+
+	// invocations holds unused values of *invocation.
+	invocations sync.Pool
 
 	// mutex serializes changes of health, of nodes and of route.
 	mutex   sync.Mutex
@@ -170,6 +185,7 @@ func newPool(config *Config, identity *security.Identity) (*pool, error) {
 		timeout: config.Timeout, site: config.Site, siteSeed: rand.Uint64(), identity: identity,
 		isPinned: len(config.PinnedNodes) > 0, isSiteConfigured: make(map[int]bool),
 	}
+	p.invocations.New = newInvocation
 	p.hasStaticNodes = config.HasStaticNodes || p.isPinned
 	configured := new(nodeSet)
 	for _, node := range config.Nodes {

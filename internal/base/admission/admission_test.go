@@ -3,6 +3,7 @@ package admission
 import (
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tierstore.example/tierstore/internal/base/object"
@@ -58,19 +59,47 @@ func TestBacklogIgnoresRequestsBeforeAnAnsweredOne(t *testing.T) {
 	}
 }
 
+func countAttempts(trySpend func() bool) (count int) {
+	for trySpend() {
+		count++
+	}
+	return count
+}
+
 func TestRetryBudgetFollowsSuccesses(t *testing.T) {
 	var budget RetryBudget
-	countRetries := func() (count int) {
-		for budget.TrySpend() {
-			count++
-		}
-		return count
-	}
-	burst := countRetries()
+	burst := countAttempts(budget.TrySpend)
 	for range 5 * successesPerRetry {
 		budget.RecordSuccess()
 	}
-	if earned := countRetries(); burst != retryBurst || earned != 5 {
+	if earned := countAttempts(budget.TrySpend); burst != retryBurst || earned != 5 {
 		t.Errorf("allowed %d and then %d retries, expected %d and 5", burst, earned, retryBurst)
 	}
+}
+
+func TestRetryBudgetSavesHalfASecondOfRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rate = 2000
+		var budget RetryBudget
+		for range 30 * rate {
+			budget.RecordSuccess()
+			time.Sleep(time.Second / rate)
+		}
+		if count := countAttempts(budget.TrySpend); count < rate*45/100 || count > rate*55/100 {
+			t.Errorf("allowed %d hedges at %d requests a second, expected about %d", count, rate, rate/2)
+		}
+	})
+}
+
+func TestOnlyTheOverdraftOfARetryBudgetRefillsWithTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var budget RetryBudget
+		burst := countAttempts(budget.TrySpendWithOverdraft)
+		time.Sleep(time.Second)
+		refill := countAttempts(budget.TrySpendWithOverdraft)
+		time.Sleep(time.Hour)
+		if burst != retryBurst+retryOverdraft || refill != overdraftRefillRate || budget.TrySpend() {
+			t.Errorf("allowed %d and then %d retries, expected %d, %d and no hedge", burst, refill, retryBurst+retryOverdraft, overdraftRefillRate)
+		}
+	})
 }

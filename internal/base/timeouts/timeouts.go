@@ -85,8 +85,6 @@ const (
 	SlowHedge = 700 * time.Millisecond
 	// Request bounds a call with all its hedges.
 	Request = 3 * time.Second
-	// MaxHedgePostponement leaves a postponed hedge a second of Request.
-	MaxHedgePostponement = Request - time.Second
 	// CoordinatorProbe is the silence after which a coordinator of slow commits seems lost.
 	CoordinatorProbe = 300 * time.Millisecond
 	// Resend is how far the log may pass a submission before it is presumed lost. It

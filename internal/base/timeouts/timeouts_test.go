@@ -38,7 +38,6 @@ func TestTimeoutsAreOrdered(t *testing.T) {
 		{"a successor ends its probation during a handover", TransferProbation + 3*roundTrip, LeaderHandover},
 		{"a coordinator resends before the router hedges", Resend + 3*roundTrip, SlowHedge},
 		{"a normal commit causes no probe", 3 * roundTrip, SlowHedge - CoordinatorProbe},
-		{"a hedge is due before its postponement ends", SlowHedge, MaxHedgePostponement},
 		{"a queued transaction outlasts a failover", Failover, SubmitQueue},
 		{"a queued transaction has the time for its commit", SubmitQueue + SlowHedge, Request},
 		{"a page can be hedged at both other sites", 3*ScanPageHedge + Request, ScanPage},

@@ -28,25 +28,30 @@ const (
 // firstAttempt is a lookup or commit at the preferred replica, which needs no
 // goroutine or timer. Only if it fails or is slow does the call go through route.
 type firstAttempt struct {
-	state     atomic.Int32
-	hasFailed atomic.Bool
-	hedgeTarget
+	state              atomic.Int32
+	hasFailed          atomic.Bool
+	node               cluster.NodeID
 	startedAt, hedgeAt time.Duration
 	owner              escalator
 }
 
 type escalator interface {
-	// escalate finishes the call through route. mayHaveExecuted describes the first attempt.
-	escalate(mayHaveExecuted bool)
+	// escalate finishes the call through route.
+	escalate(escalation)
+}
+
+// escalation describes the first attempt of a call that needs another. Its fields are those of call.
+type escalation struct {
+	mayHaveExecuted, isRetryUnpaid bool
 }
 
 // finish reports whether the caller is the first to have the call's result.
 func (a *firstAttempt) finish() bool { return a.state.Swap(attemptFinished) != attemptFinished }
 
-func (a *firstAttempt) startEscalation(mayHaveExecuted bool) bool {
+func (a *firstAttempt) startEscalation(cause escalation) bool {
 	isStarted := a.state.CompareAndSwap(attemptPending, attemptEscalated)
 	if isStarted {
-		go a.owner.escalate(mayHaveExecuted)
+		go a.owner.escalate(cause)
 	}
 	return isStarted
 }
@@ -59,17 +64,17 @@ func (r *Router) failAttempt(a *firstAttempt, err error) bool {
 	r.failoverCount.Inc()
 	a.hasFailed.Store(true)
 	r.avoidFailedNode(a.node, err)
-	a.startEscalation(attempt.IsOutcomeUnknown(err))
+	a.startEscalation(escalation{mayHaveExecuted: attempt.IsOutcomeUnknown(err), isRetryUnpaid: !isFailoverFree(err)})
 	return false
 }
 
 // routeAfter runs c after the first attempt a, and reports whether its result is the call's.
-func (r *Router) routeAfter(a *firstAttempt, c *call) (node cluster.NodeID, isFirst bool, err error) {
-	c.tried, c.elapsed = a.node, clock.Now()-a.startedAt
+func (r *Router) routeAfter(a *firstAttempt, cause escalation, c *call) (node cluster.NodeID, isFirst bool, err error) {
+	c.first, c.mayHaveExecuted, c.isRetryUnpaid = a, cause.mayHaveExecuted, cause.isRetryUnpaid
 	node, err = r.route(r.ctx, c)
 	isFirst = a.finish()
 	if isFirst && a.node != 0 && node != a.node && !a.hasFailed.Load() {
-		r.avoidSlowNodes(c, a.node)
+		r.avoidSlowNodes(c, node, a.node)
 	}
 	return node, isFirst, err
 }
@@ -101,20 +106,23 @@ func (l *attemptList) add(a *firstAttempt) {
 // reviewAttempt reports whether the pending attempt a must be escalated now. A commit is
 // sent again only if its coordinator seems lost, since every copy is appended to the log
 // and adds to the congestion that delays the first. Otherwise its hedge carries only its ID.
-func (r *Router) reviewAttempt(now time.Duration, a *firstAttempt, policy *hedgePolicy) bool {
-	s, isSubmit := a.owner.(*pendingSubmit)
-	if !isSubmit {
-		return policy.shouldHedge(now, a)
-	}
+func (r *Router) reviewAttempt(now time.Duration, a *firstAttempt, probes coordinatorProbes) bool {
 	age := now - a.startedAt
-	if age < timeouts.SlowHedge-timeouts.CoordinatorProbe {
+	s, isSubmit := a.owner.(*pendingSubmit)
+	switch {
+	case age >= timeouts.Request:
+		return true
+	case !isSubmit:
+		return now >= a.hedgeAt && r.payForHedge(now, a.node, a.startedAt)
+	case age < timeouts.SlowHedge-timeouts.CoordinatorProbe:
 		return false
 	}
-	isLost := r.probeCoordinator(now, a.node, policy) || !r.GetMap().IsActive(a.node)
-	if age >= timeouts.Request || isLost && now >= a.hedgeAt {
-		return true
-	}
-	if !s.isHedged && policy.shouldHedge(now, a) {
+	isLost := r.probeCoordinator(now, a.node, probes) || !r.GetMap().IsActive(a.node)
+	switch {
+	case now < a.hedgeAt:
+	case isLost:
+		return r.payForHedge(now, a.node, a.startedAt)
+	case !s.isHedged && r.budget.TrySpend():
 		s.isHedged = true
 		s.hedgeByID()
 	}
@@ -122,8 +130,11 @@ func (r *Router) reviewAttempt(now time.Duration, a *firstAttempt, policy *hedge
 }
 
 // probeCoordinator sends node a heartbeat if one is due, and reports whether the last one failed.
-func (r *Router) probeCoordinator(now time.Duration, node cluster.NodeID, policy *hedgePolicy) bool {
-	probe := policy.getProbe(node)
+func (r *Router) probeCoordinator(now time.Duration, node cluster.NodeID, probes coordinatorProbes) bool {
+	if probes[node] == nil {
+		probes[node] = new(coordinatorProbe)
+	}
+	probe := probes[node]
 	if now-probe.sentAt >= timeouts.CoordinatorProbe {
 		probe.sentAt = now
 		heartbeat := r.newHeartbeat(r.GetMap())
@@ -138,7 +149,7 @@ func (r *Router) probeCoordinator(now time.Duration, node cluster.NodeID, policy
 func (r *Router) hedgeAttempts(ctx context.Context) {
 	list := &r.firstAttempts
 	var watched []*firstAttempt
-	var policy hedgePolicy
+	probes := make(coordinatorProbes)
 	for {
 		if len(watched) == 0 {
 			select {
@@ -155,13 +166,11 @@ func (r *Router) hedgeAttempts(ctx context.Context) {
 		list.mutex.Unlock()
 		now := clock.Now()
 		watched = slices.DeleteFunc(watched, func(a *firstAttempt) bool {
-			switch state := a.state.Load(); {
-			case state == attemptFinished && !a.hasFailed.Load():
-				policy.recordAnswer(now, a.hedgeTarget)
-			case state != attemptPending:
-			case ctx.Err() == nil && !r.reviewAttempt(now, a, &policy):
+			switch {
+			case a.state.Load() != attemptPending:
+			case ctx.Err() == nil && !r.reviewAttempt(now, a, probes):
 				return false
-			case a.startEscalation(true):
+			case a.startEscalation(escalation{mayHaveExecuted: true}):
 				r.hedgeCount.Inc()
 			}
 			return true

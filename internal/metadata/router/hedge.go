@@ -1,13 +1,20 @@
 package router
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 
-	"tierstore.example/tierstore/internal/base/admission"
+	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/timeouts"
+	"tierstore.example/tierstore/internal/rpc/attempt"
+	"tierstore.example/tierstore/internal/rpc/transport"
 )
+
+// Router.budget pays for every attempt after a call's first, unless the previous one's node is known to
+// be down: it has refused, is unreachable, is evicted, or has been silent for timeouts.Failover.
 
 // coordinatorProbe is the last heartbeat to a coordinator of slow commits.
 type coordinatorProbe struct {
@@ -15,45 +22,44 @@ type coordinatorProbe struct {
 	hasFailed atomic.Bool
 }
 
-// hedgeTarget separates lookups from commits, because a replica that cannot
-// commit still answers most lookups.
-type hedgeTarget struct {
-	node     cluster.NodeID
-	isSubmit bool
+// coordinatorProbes belongs to hedgeAttempts.
+type coordinatorProbes map[cluster.NodeID]*coordinatorProbe
+
+// isRefusal reports whether err is the reply of a node that does not serve the request at present.
+func isRefusal(err error) bool {
+	return errors.Is(err, object.ErrUnavailable) && !attempt.IsUnanswered(err)
 }
 
-// hedgePolicy limits the hedges of calls to a replica that answers others. Such a
-// call usually waits for a slow write, as it would at any replica, and its copy
-// only adds to the load. The zero value is ready. It is not safe for concurrent use.
-type hedgePolicy struct {
-	budget     admission.RetryBudget
-	answeredAt map[hedgeTarget]time.Duration
-	probes     map[cluster.NodeID]*coordinatorProbe
+// isFailoverFree reports whether an attempt that has failed with err shows that its node is down.
+func isFailoverFree(err error) bool { return isRefusal(err) || attempt.IsConnectionLost(err) }
+
+// isKnownDown reports whether node, which has a pending attempt since startedAt, will not answer it.
+func (r *Router) isKnownDown(now time.Duration, node cluster.NodeID, startedAt time.Duration) bool {
+	if !r.GetMap().IsActive(node) {
+		return true
+	}
+	return node != r.config.Self && r.getLookupTarget(node).measureSilence(now, startedAt) >= timeouts.Failover
 }
 
-func (p *hedgePolicy) getProbe(node cluster.NodeID) *coordinatorProbe {
-	if p.probes == nil {
-		p.probes = make(map[cluster.NodeID]*coordinatorProbe)
-	}
-	if p.probes[node] == nil {
-		p.probes[node] = new(coordinatorProbe)
-	}
-	return p.probes[node]
+// payForHedge reports whether another attempt may start beside the one that node has had since startedAt.
+func (r *Router) payForHedge(now time.Duration, node cluster.NodeID, startedAt time.Duration) bool {
+	return r.isKnownDown(now, node, startedAt) || r.budget.TrySpend()
 }
 
-func (p *hedgePolicy) recordAnswer(now time.Duration, target hedgeTarget) {
-	if p.answeredAt == nil {
-		p.answeredAt = make(map[hedgeTarget]time.Duration)
+// recordReply notes the end of an attempt at node with err.
+func (r *Router) recordReply(node cluster.NodeID, method transport.Method, slots cluster.SlotSet, err error) {
+	// Heartbeats have their own connection, and are how a router learns that a replica serves again.
+	if attempt.IsUnanswered(err) || method == transport.MethodMetadataHeartbeat {
+		return
 	}
-	p.answeredAt[target] = now
-	p.budget.RecordSuccess()
-}
-
-// shouldHedge reports whether the pending attempt a gets its hedge now.
-func (p *hedgePolicy) shouldHedge(now time.Duration, a *firstAttempt) bool {
-	if now < a.hedgeAt {
-		return false
+	now := clock.Now()
+	r.getLookupTarget(node).repliedAt.Store(int64(now))
+	if err == nil {
+		r.budget.RecordSuccess()
 	}
-	isSilent := now-p.answeredAt[a.hedgeTarget] >= timeouts.ReadHedge
-	return isSilent || now-a.startedAt >= timeouts.MaxHedgePostponement || p.budget.TrySpend()
+	if key := r.getBreakerKey(node, method, slots); isRefusal(err) {
+		r.breakers.recordRefusal(now, key)
+	} else {
+		r.breakers.recordAnswer(key)
+	}
 }

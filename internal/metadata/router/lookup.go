@@ -60,6 +60,7 @@ func (r *Router) StartLookup(request object.LookupRequest, done func(object.Look
 type pendingLookup struct {
 	firstAttempt
 	router   *Router
+	slots    cluster.SlotSet
 	request  lookupRequest
 	response lookupResponse
 	cached   *object.Record
@@ -119,13 +120,13 @@ func (l *pendingLookup) sendRemote() {
 	clusterMap := r.GetMap()
 	l.startedAt = clock.Now()
 	l.lease.SentAt = l.startedAt
-	slots := clusterMap.GetKeySlots(key)
-	l.node = r.selectPeer(slots)
+	l.slots = clusterMap.GetKeySlots(key)
+	l.node = r.selectPeer(transport.MethodMetadataLookup, l.slots)
 	if l.node == 0 {
-		l.startEscalation(false)
+		l.startEscalation(escalation{})
 		return
 	}
-	l.node = r.admitLookup(l.startedAt, slots, l.node)
+	l.node = r.admitLookup(l.startedAt, l.slots, l.node)
 	if l.node == 0 {
 		l.fail(errLookupThrottled)
 		return
@@ -156,12 +157,14 @@ func (l *pendingLookup) acceptLocal(record *object.Record, reply cachelease.Repl
 	if err != nil {
 		l.fail(err)
 	} else if l.finish() {
+		l.router.budget.RecordSuccess()
 		l.deliverResult(object.LookupResult{Record: record, Validity: reply.Validity}, nil)
 	}
 }
 
 func (l *pendingLookup) acceptRemote(payload []byte, err error) {
 	l.router.getLookupTarget(l.node).recordResult(l.startedAt, clock.Now(), err)
+	l.router.recordReply(l.node, transport.MethodMetadataLookup, l.slots, err)
 	if err == nil {
 		err = codec.Decode(payload, &l.response)
 	}
@@ -190,11 +193,11 @@ func (l *pendingLookup) acceptResponse(node cluster.NodeID, response *lookupResp
 }
 
 // escalate asks for no binding, because a lease belongs to one grantor.
-func (l *pendingLookup) escalate(bool) {
+func (l *pendingLookup) escalate(cause escalation) {
 	var response lookupResponse
 	request := l.request
 	request.Request = cachelease.Request{RequestedValidity: request.RequestedValidity}
-	node, isFirst, err := l.router.routeAfter(&l.firstAttempt,
+	node, isFirst, err := l.router.routeAfter(&l.firstAttempt, cause,
 		newReadCall(transport.MethodMetadataLookup, l.router.GetMap().GetKeySlots(request.Key), &request, &response))
 	if isFirst && err != nil {
 		l.deliverResult(object.LookupResult{}, err)

@@ -25,6 +25,10 @@ type lookupTarget struct {
 	throttle admission.Throttle
 	// promptUntil is a clock time shortly after its last answer within promptLookupTime.
 	promptUntil atomic.Int64
+	// repliedAt is the clock time of its last reply to any call.
+	repliedAt atomic.Int64
+	// silentSince, if it is after repliedAt, is a time since which an attempt has been pending.
+	silentSince atomic.Int64
 	// The node has refused from firstRefusalAt to lastRefusalAt. A successful lookup clears the latter.
 	firstRefusalAt, lastRefusalAt atomic.Int64
 }
@@ -49,6 +53,16 @@ func (t *lookupTarget) recordResult(startedAt, now time.Duration, err error) {
 	}
 }
 
+// measureSilence returns how long the node has owed a reply and sent none. An attempt is pending since startedAt.
+func (t *lookupTarget) measureSilence(now, startedAt time.Duration) time.Duration {
+	repliedAt, since := t.repliedAt.Load(), t.silentSince.Load()
+	if since <= repliedAt {
+		since = max(int64(startedAt), repliedAt+1)
+		t.silentSince.Store(since)
+	}
+	return now - time.Duration(since)
+}
+
 // recordRefusal returns how long to avoid the node. That grows with the time for which it has
 // refused, because one that copies its partition does so for seconds.
 func (t *lookupTarget) recordRefusal(now time.Duration) time.Duration {
@@ -64,14 +78,22 @@ func (t *lookupTarget) getAvoidance(refusedAt time.Duration) time.Duration {
 	return min(max(refusingTime/4, refusalAvoidanceDuration), avoidanceDuration)
 }
 
-// avoidSlowNodes avoids the nodes that a hedge of c has overtaken. It spares those that answer other lookups
-// promptly: this one only waited for a write, and in another site the rest would get no leases.
-func (r *Router) avoidSlowNodes(c *call, nodes ...cluster.NodeID) {
+// avoidSlowNodes avoids the nodes that a hedge of c to winner, which may be zero, has overtaken. It spares those
+// that answer other lookups promptly: this one only waited for a write. Slowness moves no lookups out of the
+// site, because elsewhere they would get no leases, and would spread the overload.
+func (r *Router) avoidSlowNodes(c *call, winner cluster.NodeID, nodes ...cluster.NodeID) {
+	now, clusterMap := clock.Now(), r.GetMap()
 	for _, node := range nodes {
-		if c.method != transport.MethodMetadataLookup ||
-			int64(clock.Now()) >= r.getLookupTarget(node).promptUntil.Load() {
-			r.health.SuspectFor(node, avoidanceDuration)
+		isLeavingSite := r.getTier(clusterMap, node) == object.TierNeighbor && r.getTier(clusterMap, winner) == object.TierRemote
+		switch {
+		case c.method != transport.MethodMetadataLookup:
+		case int64(now) < r.getLookupTarget(node).promptUntil.Load(), isLeavingSite && !r.isKnownDown(now, node, now):
+			continue
+		case winner != 0:
+			// Two slow nodes overtake each other in turn, and one of them must stay preferred.
+			r.health.SetSuspected(winner, false)
 		}
+		r.health.SuspectFor(node, avoidanceDuration)
 	}
 }
 
@@ -82,7 +104,7 @@ func (r *Router) admitLookup(now time.Duration, slots cluster.SlotSet, preferred
 	if r.getLookupTarget(preferred).throttle.Admit(now) {
 		return preferred
 	}
-	partner := r.selectNode(slots, []cluster.NodeID{r.config.Self, preferred})
+	partner := r.selectAvailableNode(transport.MethodMetadataLookup, slots, []cluster.NodeID{r.config.Self, preferred})
 	if r.getTier(r.GetMap(), partner) == object.TierNeighbor && r.getLookupTarget(partner).throttle.Admit(now) {
 		return partner
 	}

@@ -18,7 +18,7 @@ func TestShedLookupsGoToThePartner(t *testing.T) {
 	r, testCluster := startRouter(t, transport.MethodMetadataLookup, func(request *transport.Request) {
 		replyToLookup(request, newRecord(1))
 	})
-	shedding := testCluster.GetNetwork(r.selectPeer(cluster.AllSlots))
+	shedding := testCluster.GetNetwork(r.selectNode(cluster.AllSlots, nil))
 	shedding.Handle(transport.MethodMetadataLookup, transport.AccessNode, func(request *transport.Request) {
 		rejectedCount.Add(1)
 		request.Fail(object.ErrOverloaded)

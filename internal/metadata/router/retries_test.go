@@ -1,58 +1,15 @@
 package router
 
 import (
-	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/base/cluster"
-	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/rpc/transport"
 )
-
-func TestFewLookupsRepeatWhileEveryReplicaRefuses(t *testing.T) {
-	const lookupCount, replicaCount, passCount = 50, 6, 5
-	var isServing atomic.Bool
-	var attemptCounts [lookupCount]atomic.Int32
-	r, _ := startRouter(t, transport.MethodMetadataLookup, func(request *transport.Request) {
-		var message lookupRequest
-		if isServing.Load() || codec.Decode(request.Payload, &message) != nil {
-			replyToLookup(request, newRecord(1))
-			return
-		}
-		attemptCounts[message.At-1].Add(1)
-		request.Fail(object.ErrUnavailable)
-	})
-	countLookupsAbove := func(attemptCount int32) (count int) {
-		for index := range attemptCounts {
-			if attemptCounts[index].Load() > attemptCount {
-				count++
-			}
-		}
-		return count
-	}
-	var lookups sync.WaitGroup
-	for index := range lookupCount {
-		lookups.Go(func() {
-			_, _, err := object.Lookup(t.Context(), r, "key", object.Timestamp(index+1))
-			if err != nil {
-				t.Errorf("lookup %d: %v, expected success once a replica serves", index, err)
-			}
-		})
-	}
-	waitUntil(t, "a lookup has made several passes", func() bool {
-		return countLookupsAbove(passCount*replicaCount) > 0
-	})
-	repeatingCount := countLookupsAbove(replicaCount)
-	isServing.Store(true)
-	lookups.Wait()
-	if repeatingCount > maxRepeatingLookupCount {
-		t.Errorf("%d lookups made a second pass, expected at most %d", repeatingCount, maxRepeatingLookupCount)
-	}
-}
 
 func TestExecutorsOutsideRosterGetNoLookups(t *testing.T) {
 	const refusalCount = 3

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -18,8 +19,8 @@ import (
 )
 
 const (
-	// retryInterval separates two passes over the candidates.
-	retryInterval = 25 * time.Millisecond
+	// The wait between two passes over the candidates doubles from retryInterval to maxRetryInterval.
+	retryInterval, maxRetryInterval = 25 * time.Millisecond, 200 * time.Millisecond
 	// avoidanceDuration is how long a node that failed is tried last.
 	avoidanceDuration = time.Second
 	// refusalAvoidanceDuration applies instead to a node of this site that answered
@@ -28,7 +29,11 @@ const (
 	refusalAvoidanceDuration = 20 * time.Millisecond
 )
 
-var errNotServing = fmt.Errorf("node cannot reach a metadata replica that has a roster lease: %w", object.ErrUnavailable)
+var (
+	errNotServing = fmt.Errorf("node cannot reach a metadata replica that has a roster lease: %w", object.ErrUnavailable)
+	errNoReplica  = errors.New("no replica in the roster replied")
+	errAnswered   = errors.New("the first attempt has been answered")
+)
 
 // call is an idempotent request that any of several replicas can answer.
 type call struct {
@@ -42,10 +47,10 @@ type call struct {
 	// accept handles a reply on the caller's goroutine. Its error counts as the attempt's.
 	accept func(payload []byte) error
 
-	// tried, if not zero, has had the first attempt, and is skipped in the first pass.
-	tried cluster.NodeID
-	// elapsed is the part of timeout that the first attempt has used.
-	elapsed time.Duration
+	// first, if not nil, is the first attempt, whose node the first pass skips.
+	first *firstAttempt
+	// isRetryUnpaid says that the first attempt has failed, and that the budget must pay for the next.
+	isRetryUnpaid bool
 
 	// mayHaveExecuted is set by route if an attempt has an unknown result (H1).
 	mayHaveExecuted bool
@@ -58,6 +63,20 @@ func decodeInto(response codec.Message) func([]byte) error {
 // maxPendingAttempts bounds the attempts of one call that are in flight.
 const maxPendingAttempts = 6
 
+// routing is the progress of a call in route.
+type routing struct {
+	*call
+	router   *Router
+	attempts attempt.Scheduler[cluster.NodeID]
+	deadline time.Time
+	// newest is the node of the last attempt, which began at startedAt, or zero once the next attempt is paid.
+	newest    cluster.NodeID
+	startedAt time.Duration
+	// passInterval is the wait after the next pass that finds no node.
+	passInterval time.Duration
+	lastError    error
+}
+
 // route sends c to one candidate after another and returns the node that
 // answered. A slow attempt stays in flight while the next candidate is tried,
 // because a read of a key that is being written may wait for a failover.
@@ -65,84 +84,128 @@ func (r *Router) route(ctx context.Context, c *call) (cluster.NodeID, error) {
 	if err := ctx.Err(); err != nil {
 		return 0, fmt.Errorf("metadata request not sent: %w: %w", err, object.ErrUnavailable)
 	}
-	deadline := time.Now().Add(c.timeout - c.elapsed)
-	timer := attempt.StartTimer(c.timeout)
-	defer attempt.ReleaseTimer(timer)
-	attempts := attempt.NewScheduler[cluster.NodeID](maxPendingAttempts)
-	attempts.MarkTried(c.tried)
-	if c.mayHaveExecuted {
-		attempts.RecordUnknownOutcome()
-	}
-	defer func() { c.mayHaveExecuted = attempts.MayHaveExecuted() }()
-	lastError := errors.New("no replica in the roster replied")
-	// A lookup sends nothing while awaitedPermit is set.
-	var awaitedPermit, heldPermit chan struct{}
-	defer func() {
-		if heldPermit != nil {
-			<-heldPermit
+	s := r.newRouting(c)
+	defer func() { c.mayHaveExecuted = s.attempts.MayHaveExecuted() }()
+	timer := time.NewTimer(c.timeout)
+	defer timer.Stop()
+	for {
+		delay, err := s.startAttempt()
+		if err != nil {
+			return 0, err
 		}
-	}()
-	for hedgeDelay := c.hedgeDelay; ; {
-		remaining, delay := time.Until(deadline), retryInterval
-		canSend := r.canSend(c.method)
-		if remaining <= 0 {
-			r.avoidSlowNodes(c, attempts.GetPending()...)
-			return 0, fmt.Errorf("metadata request timed out after %v (%s): %w", c.timeout, lastError.Error(), object.ErrUnavailable)
-		}
-		if !canSend && !attempts.HasPending() {
-			return 0, errNotServing
-		}
-		if canSend && !attempts.IsFull() && awaitedPermit == nil {
-			if node := r.selectNode(c.slots, attempts.GetTried()); node != 0 {
-				if attempts.HasPending() {
-					r.hedgeCount.Inc()
-					hedgeDelay *= 2
-				}
-				delay = hedgeDelay
-				if node == r.config.Self {
-					delay = max(delay, timeouts.SlowHedge)
-				}
-				attempts.MarkTried(node)
-				attempts.Start(node)
-				r.config.Network.Go(node, c.class, c.method, c.request, remaining, func(payload []byte, err error) {
-					attempts.Deliver(attempt.Result[cluster.NodeID]{Peer: node, Payload: payload, Err: err})
-				})
-			} else if c.method == transport.MethodMetadataHeartbeat && !attempts.HasPending() {
-				return 0, errNotServing
-			} else {
-				attempts.StartPass()
-				if c.method == transport.MethodMetadataLookup && heldPermit == nil {
-					awaitedPermit = r.repeats.getSemaphore(c.slots)
-				}
-			}
-		}
-		if awaitedPermit != nil {
-			delay = remaining
-		}
-		timer.Reset(min(delay, remaining))
-		result, event := attempts.Wait(ctx, attempt.Triggers{Timer: timer.C, Semaphore: awaitedPermit})
-		switch event {
+		timer.Reset(min(delay, time.Until(s.deadline)))
+		switch result, event := s.attempts.Wait(ctx, attempt.Triggers{Timer: timer.C}); event {
 		case attempt.Canceled:
-			return 0, fmt.Errorf("metadata request ended (%s): %w: %w", lastError.Error(), ctx.Err(), object.ErrUnavailable)
-		case attempt.TimerExpired:
-		case attempt.SemaphoreAcquired:
-			awaitedPermit, heldPermit = nil, awaitedPermit
+			return 0, fmt.Errorf("metadata request ended (%s): %w: %w", s.lastError.Error(), ctx.Err(), object.ErrUnavailable)
 		case attempt.Delivered:
-			lastError = result.Err
-			if lastError == nil {
-				lastError = c.accept(result.Payload)
+			if s.handleResult(result) {
+				return result.Peer, s.lastError
 			}
-			if pending := attempts.GetPending(); lastError == nil {
-				r.avoidSlowNodes(c, pending[:slices.Index(pending, result.Peer)]...)
-			}
-			attempts.Finish(result.Peer, lastError)
-			if !shouldRetry(lastError, attempts.IsUndecided(c.method == transport.MethodMetadataSubmit)) {
-				return result.Peer, lastError
-			}
-			r.failoverCount.Inc()
-			r.avoidFailedNode(result.Peer, lastError)
+		default:
 		}
 	}
+}
+
+func (r *Router) newRouting(c *call) *routing {
+	s := &routing{
+		call: c, router: r, attempts: attempt.NewScheduler[cluster.NodeID](maxPendingAttempts),
+		deadline: time.Now().Add(c.timeout), passInterval: retryInterval, lastError: errNoReplica,
+	}
+	if c.first != nil {
+		s.deadline = s.deadline.Add(c.first.startedAt - clock.Now())
+		s.attempts.MarkTried(c.first.node)
+		if c.isRetryUnpaid {
+			s.newest = c.first.node
+		}
+	}
+	if c.mayHaveExecuted {
+		s.attempts.RecordUnknownOutcome()
+	}
+	return s
+}
+
+// startAttempt sends the next attempt if it can, and returns the time until the one after, or the call's error.
+func (s *routing) startAttempt() (delay time.Duration, _ error) {
+	r, remaining := s.router, time.Until(s.deadline)
+	canSend := r.canSend(s.method)
+	switch {
+	case s.first != nil && s.first.state.Load() == attemptFinished:
+		return 0, errAnswered
+	case remaining <= 0:
+		r.avoidSlowNodes(s.call, 0, s.attempts.GetPending()...)
+		return 0, fmt.Errorf("metadata request timed out after %v (%s): %w", s.timeout, s.lastError.Error(), object.ErrUnavailable)
+	case !canSend && !s.attempts.HasPending():
+		return 0, errNotServing
+	case !canSend || s.attempts.IsFull():
+		return retryInterval, nil
+	}
+	node := r.selectAvailableNode(s.method, s.slots, s.attempts.GetTried())
+	switch {
+	case node == 0 && s.method == transport.MethodMetadataHeartbeat && !s.attempts.HasPending():
+		return 0, errNotServing
+	case node == 0:
+		s.attempts.StartPass()
+		delay, s.passInterval = s.passInterval, min(2*s.passInterval, maxRetryInterval)
+		return delay/2 + rand.N(delay/2), nil
+	case s.payForAttempt():
+		return s.sendRequest(node, remaining), nil
+	case s.attempts.HasPending():
+		return timeouts.ReadHedge, nil
+	}
+	return 0, fmt.Errorf("metadata request failed (%s), and the node's retry budget is empty: %w", s.lastError.Error(), object.ErrOverloaded)
+}
+
+// payForAttempt reports whether another attempt may start. A node that gave up a heartbeat would stop
+// serving, and commands are an operator's, so both are free.
+func (s *routing) payForAttempt() bool {
+	switch {
+	case s.newest == 0 || s.method == transport.MethodMetadataHeartbeat || s.method == transport.MethodMetadataPropose:
+		return true
+	case s.attempts.IsPending(s.newest):
+		return s.router.payForHedge(clock.Now(), s.newest, s.startedAt)
+	}
+	return s.router.budget.TrySpendWithOverdraft()
+}
+
+// sendRequest returns the delay of the next hedge.
+func (s *routing) sendRequest(node cluster.NodeID, timeout time.Duration) time.Duration {
+	r := s.router
+	if s.attempts.HasPending() {
+		r.hedgeCount.Inc()
+		s.hedgeDelay *= 2
+	}
+	s.newest, s.startedAt = node, clock.Now()
+	s.attempts.MarkTried(node)
+	s.attempts.Start(node)
+	r.config.Network.Go(node, s.class, s.method, s.request, timeout, func(payload []byte, err error) {
+		r.recordReply(node, s.method, s.slots, err)
+		s.attempts.Deliver(attempt.Result[cluster.NodeID]{Peer: node, Payload: payload, Err: err})
+	})
+	if node == r.config.Self {
+		return max(s.hedgeDelay, timeouts.SlowHedge)
+	}
+	return s.hedgeDelay
+}
+
+// handleResult sets lastError, and reports whether that is the call's result.
+func (s *routing) handleResult(result attempt.Result[cluster.NodeID]) (isFinal bool) {
+	s.lastError = result.Err
+	if s.lastError == nil {
+		s.lastError = s.accept(result.Payload)
+	}
+	if pending := s.attempts.GetPending(); s.lastError == nil {
+		s.router.avoidSlowNodes(s.call, result.Peer, pending[:slices.Index(pending, result.Peer)]...)
+	}
+	s.attempts.Finish(result.Peer, s.lastError)
+	if !shouldRetry(s.lastError, s.attempts.IsUndecided(s.method == transport.MethodMetadataSubmit)) {
+		return true
+	}
+	if result.Peer == s.newest && isFailoverFree(s.lastError) {
+		s.newest = 0
+	}
+	s.router.failoverCount.Inc()
+	s.router.avoidFailedNode(result.Peer, s.lastError)
+	return false
 }
 
 // canSend reports whether route starts another attempt. A transaction that is not sent has a known outcome.
@@ -175,19 +238,29 @@ func (r *Router) avoidFailedNode(id cluster.NodeID, err error) {
 // recordFailure returns the time for which node id is avoided after it has failed with err.
 func (r *Router) recordFailure(id cluster.NodeID, err error) time.Duration {
 	clusterMap, duration := r.GetMap(), avoidanceDuration
-	isRefusal := errors.Is(err, object.ErrUnavailable) && !attempt.IsUnanswered(err)
-	if node := clusterMap.GetNode(id); isRefusal && node != nil && node.Site == r.getSite(clusterMap) {
+	if node := clusterMap.GetNode(id); isRefusal(err) && node != nil && node.Site == r.getSite(clusterMap) {
 		duration = r.getLookupTarget(id).recordRefusal(clock.Now())
 	}
 	return duration
 }
 
 // selectPeer returns the other node that a first attempt goes to, or zero.
-func (r *Router) selectPeer(slots cluster.SlotSet) cluster.NodeID {
+func (r *Router) selectPeer(method transport.Method, slots cluster.SlotSet) cluster.NodeID {
 	if !r.IsServing() {
 		return 0
 	}
-	return r.selectNode(slots, []cluster.NodeID{r.config.Self})
+	return r.selectAvailableNode(method, slots, []cluster.NodeID{r.config.Self})
+}
+
+// selectAvailableNode is selectNode among the nodes whose circuit breaker admits a request.
+func (r *Router) selectAvailableNode(method transport.Method, slots cluster.SlotSet, excluded []cluster.NodeID) cluster.NodeID {
+	for {
+		node := r.selectNode(slots, excluded)
+		if node == 0 || r.breakers.admit(clock.Now(), r.getBreakerKey(node, method, slots)) {
+			return node
+		}
+		excluded = append(slices.Clip(excluded), node)
+	}
 }
 
 // selectNode returns the best node for slots that is not excluded, or zero.

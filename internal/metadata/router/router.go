@@ -19,6 +19,7 @@ import (
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/base/timeouts"
 	"tierstore.example/tierstore/internal/metadata/control"
 	"tierstore.example/tierstore/internal/metadata/replica"
@@ -29,6 +30,19 @@ import (
 
 const commandTimeout = 10 * time.Second
 
+// Network is a *transport.Network, except in a simulation.
+type Network interface {
+	GetClusterVersion() protocol.Version
+	Handle(method transport.Method, access transport.Access, handler transport.Handler)
+	HandleTransient(method transport.Method, access transport.Access, handler transport.Handler)
+	Send(to cluster.NodeID, class transport.TrafficClass, method transport.Method, message codec.Message) bool
+	Go(
+		to cluster.NodeID, class transport.TrafficClass, method transport.Method, request codec.Message, timeout time.Duration,
+		done func(payload []byte, err error),
+	)
+	Call(ctx context.Context, to cluster.NodeID, class transport.TrafficClass, method transport.Method, request, response codec.Message) error
+}
+
 // Config configures a Router.
 type Config struct {
 	Self cluster.NodeID
@@ -36,7 +50,7 @@ type Config struct {
 	Initial *cluster.Map
 	// IsJoined says that the node was added after the bootstrap, so that the Initial of older nodes lacks it.
 	IsJoined bool
-	Network  *transport.Network
+	Network  Network
 	// GetReplica returns the local replica, or nil while it restarts. It is nil on a node
 	// without the metadata role.
 	GetReplica func() *replica.Replica
@@ -57,9 +71,11 @@ type Router struct {
 	cache         *otter.Cache[string, cachelease.Entry[*object.Record]]
 	holder        *cachelease.Cache[*object.Record]
 	firstAttempts attemptList
-	repeats       repeatPermits
-	lookupSlots   lookupSlots
-	readLimits    readLimits
+	// budget pays for the hedges and retries of all calls.
+	budget      admission.RetryBudget
+	breakers    circuitBreakers
+	lookupSlots lookupSlots
+	readLimits  readLimits
 	// scanRenewalInterval is the constant of that name, except in tests.
 	scanRenewalInterval time.Duration
 

@@ -76,7 +76,7 @@ func (r *Router) newSubmit(transaction *object.Transaction) (*pendingSubmit, err
 	if len(transaction.Mutations) > 0 {
 		s.preferredSlots = cluster.GetKeySlots(transaction.Mutations[0].Key, partitionCount)
 	}
-	s.owner, s.startedAt, s.isSubmit = s, clock.Now(), true
+	s.owner, s.startedAt = s, clock.Now()
 	s.isExclusive = admission.IsPaced(transaction) && transaction.GetCost() > admission.MaxConcurrentExecutionCost
 	s.hedgeAt = s.startedAt + timeouts.SlowHedge
 	return s, nil
@@ -94,11 +94,11 @@ func (r *Router) StartSubmit(transaction *object.Transaction, done func(object.O
 	local := r.getReplica()
 	s.node = r.selectCoordinator(local, s)
 	if s.node == 0 {
-		s.startEscalation(false)
+		s.startEscalation(escalation{})
 		return
 	}
 	if s.node == r.config.Self && local != nil {
-		local.Submit(transaction, s.acceptOutcome)
+		local.Submit(transaction, s.acceptLocalOutcome)
 		return
 	}
 	// The destagers, which end a full inline budget, submit locally and never get here.
@@ -110,6 +110,7 @@ func (r *Router) StartSubmit(transaction *object.Transaction, done func(object.O
 	}
 	r.config.Network.Go(s.node, transport.ClassRequest, transport.MethodMetadataSubmit, &s.request, timeouts.Request,
 		func(payload []byte, err error) {
+			r.recordReply(s.node, transport.MethodMetadataSubmit, s.preferredSlots, err)
 			var outcome object.Outcome
 			if err == nil {
 				err = codec.Decode(payload, &outcome)
@@ -132,7 +133,14 @@ func (r *Router) selectCoordinator(local *replica.Replica, s *pendingSubmit) clu
 			return r.config.Self
 		}
 	}
-	return r.selectPeer(s.preferredSlots)
+	return r.selectPeer(transport.MethodMetadataSubmit, s.preferredSlots)
+}
+
+func (s *pendingSubmit) acceptLocalOutcome(outcome object.Outcome, err error) {
+	if err == nil {
+		s.router.budget.RecordSuccess()
+	}
+	s.acceptOutcome(outcome, err)
 }
 
 func (s *pendingSubmit) acceptOutcome(outcome object.Outcome, err error) {
@@ -179,15 +187,15 @@ func (s *pendingSubmit) recordRejectedBytes() {
 	s.getBackoff().recordRejectedBytes(clock.Now(), len(s.request.Transaction), len(s.router.GetMap().Nodes))
 }
 
-func (s *pendingSubmit) escalate(mayHaveExecuted bool) {
+func (s *pendingSubmit) escalate(cause escalation) {
 	s.recordRejectedBytes()
 	var outcome object.Outcome
 	submission := &call{
 		method: transport.MethodMetadataSubmit, class: transport.ClassRequest, slots: s.identity.DecidingSlots,
 		hedgeDelay: timeouts.SlowHedge, timeout: timeouts.Request,
-		request: &s.request, accept: decodeInto(&outcome), mayHaveExecuted: mayHaveExecuted,
+		request: &s.request, accept: decodeInto(&outcome),
 	}
-	_, isFirst, err := s.router.routeAfter(&s.firstAttempt, submission)
+	_, isFirst, err := s.router.routeAfter(&s.firstAttempt, cause, submission)
 	if err == nil && submission.mayHaveExecuted && !isRecorded(&outcome) {
 		err = fmt.Errorf("a duplicate submission ended with status %d", outcome.Status)
 	}

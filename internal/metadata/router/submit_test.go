@@ -47,7 +47,7 @@ func TestValueIsSentAgainOnlyIfItsCoordinatorIsSilentOrEvicted(t *testing.T) {
 					})
 			}
 			if state == "silent" {
-				coordinator := testCluster.GetNetwork(r.selectPeer(cluster.AllSlots))
+				coordinator := testCluster.GetNetwork(r.selectNode(cluster.AllSlots, nil))
 				coordinator.Handle(transport.MethodMetadataHeartbeat, transport.AccessNode, func(*transport.Request) {})
 			}
 			put := object.Mutation{Kind: object.Put, Key: "key", Value: object.NewInlineValue(make([]byte, 1024))}

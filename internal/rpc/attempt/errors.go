@@ -1,6 +1,7 @@
 package attempt
 
 import (
+	"context"
 	"errors"
 
 	"tierstore.example/tierstore/internal/base/codec"
@@ -18,4 +19,10 @@ func IsOutcomeUnknown(err error) bool {
 // IsUnanswered reports whether err comes from the transport and is not the peer's reply.
 func IsUnanswered(err error) bool {
 	return errors.Is(err, transport.ErrNotSent) || errors.Is(err, transport.ErrNoReply)
+}
+
+// IsConnectionLost reports whether err shows that the peer is down or unreachable, and not merely slow.
+func IsConnectionLost(err error) bool {
+	return errors.Is(err, transport.ErrNotSent) && !errors.Is(err, object.ErrOverloaded) ||
+		errors.Is(err, transport.ErrNoReply) && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, transport.ErrReplyDropped)
 }

@@ -57,6 +57,9 @@ func (s *Scheduler[Peer]) GetPending() []Peer { return s.pending }
 // HasPending reports whether any attempt is unfinished.
 func (s *Scheduler[Peer]) HasPending() bool { return len(s.pending) > 0 }
 
+// IsPending reports whether an attempt at peer is unfinished.
+func (s *Scheduler[Peer]) IsPending(peer Peer) bool { return slices.Contains(s.pending, peer) }
+
 // MarkTried excludes peer from the rest of the current pass over the peers.
 func (s *Scheduler[Peer]) MarkTried(peer Peer) { s.tried = append(s.tried, peer) }
 
@@ -83,8 +86,6 @@ func (s *Scheduler[Peer]) IsUndecided(isCommit bool) bool {
 type Triggers struct {
 	Timer  <-chan time.Time
 	Signal <-chan struct{}
-	// Semaphore is acquired by sending to it.
-	Semaphore chan<- struct{}
 }
 
 // Event is the reason for which Wait returned.
@@ -95,7 +96,6 @@ const (
 	Delivered Event = iota
 	TimerExpired
 	Signaled
-	SemaphoreAcquired
 	Canceled
 )
 
@@ -108,8 +108,6 @@ func (s *Scheduler[Peer]) Wait(ctx context.Context, triggers Triggers) (result R
 		return result, TimerExpired
 	case <-triggers.Signal:
 		return result, Signaled
-	case triggers.Semaphore <- struct{}{}:
-		return result, SemaphoreAcquired
 	case <-ctx.Done():
 		return result, Canceled
 	}

@@ -68,9 +68,8 @@ func TestWaitReportsItsTrigger(t *testing.T) {
 	defer ReleaseTimer(timer)
 	s := NewScheduler[int](1)
 	for expected, triggers := range map[Event]Triggers{
-		TimerExpired:      {Timer: timer.C},
-		Signaled:          {Signal: canceled.Done()},
-		SemaphoreAcquired: {Semaphore: make(chan struct{}, 1)},
+		TimerExpired: {Timer: timer.C},
+		Signaled:     {Signal: canceled.Done()},
 	} {
 		_, event := s.Wait(t.Context(), triggers)
 		require.Equal(t, expected, event)

@@ -22,7 +22,6 @@ const (
 
 var (
 	errCallTimeout  = fmt.Errorf("%w: %w", ErrNoReply, context.DeadlineExceeded)
-	errReplyDropped = fmt.Errorf("%w: the peer's send queue was full", ErrNoReply)
 	errTooManyCalls = fmt.Errorf("%w: %d calls are pending: %w", ErrNotSent, maxPendingCalls, object.ErrOverloaded)
 )
 
@@ -126,7 +125,7 @@ func (t *callTable) complete(kind frameKind, id uint32, payload []byte) {
 		}
 		done(nil, remote)
 	default:
-		done(nil, errReplyDropped)
+		done(nil, ErrReplyDropped)
 	}
 }
 

@@ -67,6 +67,8 @@ var (
 	ErrNotSent = fmt.Errorf("request not sent: %w", object.ErrUnavailable)
 	// ErrNoReply means that the request may have been delivered.
 	ErrNoReply = fmt.Errorf("no reply: %w", object.ErrUnavailable)
+	// ErrReplyDropped is the ErrNoReply of a peer that runs, and has more replies than its link carries.
+	ErrReplyDropped = fmt.Errorf("%w: the peer's send queue was full", ErrNoReply)
 )
 
 // Handler serves a request on the connection's reader goroutine and must not
