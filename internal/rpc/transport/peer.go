@@ -13,6 +13,7 @@ import (
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/rpc/security"
 )
 
@@ -21,6 +22,9 @@ const (
 	// Control and log connections are few, and recovery waits for them.
 	maxUrgentRedialInterval = 100 * time.Millisecond
 	maxRedialInterval       = 500 * time.Millisecond
+	// maxRejectedRedialInterval applies while the peer rejects this node's credential, as all do once it
+	// is removed. The interval is about a fifth of the time for which that has lasted.
+	maxRejectedRedialInterval = time.Minute
 	// redialIntervalPerNode sets a floor under the interval in a large cluster,
 	// so that all nodes together dial a slow node about 500 times a second.
 	redialIntervalPerNode = 2 * time.Millisecond
@@ -55,6 +59,9 @@ type Peer struct {
 	// downErr is set while redial runs, and after Close.
 	downErr     error
 	lastUseTime time.Duration
+	// rejectedInterval is the redial interval that the last attempt left if it was rejected, and otherwise zero.
+	// Only dialFirst and redial use it, and one of those runs at a time.
+	rejectedInterval time.Duration
 }
 
 // NewPeer returns a client's connection to the node at address. A client that
@@ -177,6 +184,9 @@ func (p *Peer) dialFirst(c *connection) {
 		time.Sleep(cutPollInterval)
 		established, err = p.dial(dialFirstAttempt)
 	}
+	if !errors.Is(err, object.ErrPermission) {
+		p.rejectedInterval = 0
+	}
 	p.isDialing.Store(false)
 	if err != nil {
 		c.close(err)
@@ -213,7 +223,7 @@ func (p *Peer) drawMinInterval() time.Duration {
 }
 
 func (p *Peer) redial() {
-	for interval := minRedialInterval; ; {
+	for interval := max(minRedialInterval, p.rejectedInterval); ; {
 		select {
 		case <-p.ctx.Done():
 			return
@@ -221,10 +231,7 @@ func (p *Peer) redial() {
 		case <-time.After(max(interval, p.drawMinInterval())):
 		}
 		established, err := p.dial(dialBackground)
-		interval = min(interval*5/4, p.maxInterval)
-		if errors.Is(err, errLinkCut) {
-			interval = min(interval, maxUrgentRedialInterval)
-		}
+		interval = p.getNextInterval(interval, err)
 		c, isFinished := p.recordAttempt(err)
 		switch {
 		case c != nil && c.attach(established):
@@ -236,6 +243,19 @@ func (p *Peer) redial() {
 			return
 		}
 	}
+}
+
+// getNextInterval returns the wait after an attempt that followed interval and has ended with err.
+func (p *Peer) getNextInterval(interval time.Duration, err error) time.Duration {
+	interval, p.rejectedInterval = interval*5/4, 0
+	switch {
+	case p.network != nil && errors.Is(err, object.ErrPermission):
+		p.rejectedInterval = min(interval, maxRejectedRedialInterval)
+		return p.rejectedInterval
+	case errors.Is(err, errLinkCut):
+		return min(interval, p.maxInterval, maxUrgentRedialInterval)
+	}
+	return min(interval, p.maxInterval)
 }
 
 // recordAttempt returns the new connection after a successful background attempt.
