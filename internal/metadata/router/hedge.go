@@ -14,7 +14,7 @@ import (
 )
 
 // Router.budget pays for every attempt after a call's first, unless the previous one's node is known to
-// be down: it has refused, is unreachable, is evicted, or has been silent for timeouts.Failover.
+// be down: it has refused, is unreachable, is evicted, or has been silent for timeouts.Failover. See journal/retry-budget.md.
 
 // coordinatorProbe is the last heartbeat to a coordinator of slow commits.
 type coordinatorProbe struct {

@@ -40,7 +40,7 @@ type Config struct {
 	// SlotCount is the size of the table that holds validities.
 	SlotCount int
 	// MaxLeaseDuration is how far a lease grows with its round trip. At a high write rate
-	// nearly every receipt waits for a lease or its acknowledgement. See journal/packet-budget.md.
+	// nearly every receipt waits for a lease or its acknowledgement. See journal/lease-length.md.
 	MaxLeaseDuration time.Duration
 	// MaxDelay bounds the validity of a key that is frequently written. If zero, Validity is the
 	// only bound. See journal/read-routing.md.

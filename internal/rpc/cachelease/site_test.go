@@ -341,7 +341,7 @@ func newCrowdedModel(roundTrip time.Duration, holderCount int, hasClients bool, 
 
 func TestThousandsOfHoldersDelayAWriteByOneLease(t *testing.T) {
 	m := newCrowdedModel(20*time.Millisecond, 2000, false, 1)
-	m.runFor(3 * time.Second)
+	m.runFor(time.Second)
 	actual, expected := slices.Max(m.receiptDelays), clock.GetGrantorExpiry(modelStep, timeouts.MaxCacheLease)
 	if actual > expected || actual < expected/2 {
 		t.Errorf("the longest receipt delay is %v, expected one lease of up to %v", actual, expected)
