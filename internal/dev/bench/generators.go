@@ -27,7 +27,7 @@ func (r *run) configureGenerators(ctx context.Context) error {
 		weight := int64(link.role.Weight)
 		configs[index] = load.Config{
 			ProtocolVersion: load.ProtocolVersion, WorkloadText: r.WorkloadText, Overrides: r.Overrides,
-			KeyRoot: r.KeyRoot, ReportsProgress: r.LogsEverySecond, Index: index, Count: len(r.links),
+			KeyRoot: r.KeyRoot, ReportsProgress: r.LogsEverySecond, Index: index, Count: len(r.links), ClientCount: r.ClientCount,
 			KeyShare:  load.Share{Offset: totalWeight, Weight: weight},
 			SiteShare: load.Share{Offset: siteWeights[link.role.Site], Weight: weight},
 		}

@@ -55,6 +55,8 @@ type Options struct {
 	Overrides    workload.Overrides
 	// KeyRoot precedes every key.
 	KeyRoot string
+	// ClientCount is that of load.Config.
+	ClientCount int
 	// StartAt, unless zero, is the wall-clock time at which the warmup ends.
 	StartAt time.Time
 	// CheckTimeout bounds the checker. Zero is history.DefaultTimeout.
@@ -95,7 +97,7 @@ func Run(ctx context.Context, target Target, links []*Link, options Options) (*r
 	r := &run{Options: options, workload: definition, target: target, links: links, report: &report.Report{
 		FormatVersion: report.FormatVersion, Workload: definition.Name, Store: target.GetName(), Interface: definition.Interface,
 		Seed: definition.Seed, Rate: definition.Rate, DurationSeconds: definition.Duration.Seconds(), NodeCount: len(target.GetNodes()),
-		Faults: []report.Fault{}, Notes: []string{},
+		ClientsPerSite: options.ClientCount, Faults: []report.Fault{}, Notes: []string{},
 	}}
 	for _, step := range []func(context.Context) error{r.validateFaults, r.configureGenerators, r.preload, r.offerLoad, r.audit, r.check} {
 		if err := step(ctx); err != nil {

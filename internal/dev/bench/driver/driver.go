@@ -112,6 +112,8 @@ type Site struct {
 	MaxInFlightCount int64
 	// Load takes the measured operations, and may fail over to other sites.
 	Load Store
+	// ConnectClients, unless nil, returns a replacement for Load that has clientCount separate clients.
+	ConnectClients func(clientCount int) (Store, error)
 	// Isolated takes them while the site is cut off or paused, and must not.
 	Isolated Store
 	// Setup uses only this site.

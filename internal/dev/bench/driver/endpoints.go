@@ -70,6 +70,6 @@ func (e Endpoints) Connect(interfaceName string, site int) (stores Site, err err
 		closeLoad()
 		closeSDK()
 	}
-	stores.Isolated, stores.RatePerProcessor = stores.Load, 0
+	stores.Isolated, stores.RatePerProcessor, stores.ConnectClients = stores.Load, 0, nil
 	return stores, nil
 }

@@ -35,6 +35,13 @@ func ConnectSDK(config clientcore.Config) (Site, error) {
 		site.Nodes[node.Name] = connect([]clientcore.Node{node}, node.Name)
 	}
 	site.Isolated = connect(localNodes, names...)
+	site.ConnectClients = func(clientCount int) (Store, error) {
+		stores := randomStore{site.Load}
+		for len(stores) < clientCount && failure == nil {
+			stores = append(stores, connect(config.Nodes))
+		}
+		return stores, failure
+	}
 	site.Close = func() {
 		for _, connected := range clients {
 			_ = connected.Close()

@@ -24,7 +24,7 @@ import (
 )
 
 // ProtocolVersion changes with any type that crosses between processes.
-const ProtocolVersion = 2
+const ProtocolVersion = 3
 
 // AllSites is the site of a generator that drives every site.
 const AllSites = -1
@@ -46,6 +46,8 @@ type Config struct {
 	Index, Count int
 	// SiteShare is its share of the operations of its site, and KeyShare that of all created keys.
 	SiteShare, KeyShare Share
+	// ClientCount is the number of separate clients in each site, over all generators. Zero is one for each generator.
+	ClientCount int
 	// Routing applies until AddRouting replaces it.
 	Routing Routing
 	// ReportsProgress enables TakeProgress.
@@ -174,13 +176,25 @@ func (g *Generator) Configure(config Config, _ *None) (err error) {
 	debug.SetMaxThreads(10_000 + workload.SiteCount*driver.MaxMountCallCount)
 	for site := range g.sites {
 		if g.drivesSite(site) {
-			g.sites[site], err = g.connect(g.workload.Interface, site)
-			if err != nil {
+			if err := g.connectSite(site); err != nil {
 				return fmt.Errorf("connect to site %d: %w", site, err)
 			}
 		}
 	}
 	return nil
+}
+
+func (g *Generator) connectSite(site int) (err error) {
+	stores := &g.sites[site]
+	*stores, err = g.connect(g.workload.Interface, site)
+	switch {
+	case err != nil || g.config.ClientCount == 0:
+	case stores.ConnectClients != nil:
+		stores.Load, err = stores.ConnectClients(g.config.SiteShare.divideCount(g.config.ClientCount))
+	case g.role.Interface == "":
+		err = fmt.Errorf("--clients needs tierstore's interface %s, and the run has %s: %w", workload.InterfaceSDK, g.workload.Interface, object.ErrInvalid)
+	}
+	return err
 }
 
 func (g *Generator) drivesSite(site int) bool { return g.role.Site == AllSites || g.role.Site == site }

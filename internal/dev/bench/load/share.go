@@ -22,3 +22,8 @@ func (s Share) getNumber(position int64) int64 {
 }
 
 func (s Share) getFraction() float64 { return float64(s.Weight) / float64(s.Total) }
+
+// divideCount returns the share's part of count. The parts of all shares add up to count.
+func (s Share) divideCount(count int) int {
+	return int(int64(count)*(s.Offset+s.Weight)/s.Total - int64(count)*s.Offset/s.Total)
+}

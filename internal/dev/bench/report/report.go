@@ -19,6 +19,7 @@ type Report struct {
 	Workload        string  `json:"workload"`
 	Store           string  `json:"store"`
 	Interface       string  `json:"interface"`
+	ClientsPerSite  int     `json:"clients_per_site,omitempty"`
 	Seed            int64   `json:"seed"`
 	Rate            float64 `json:"rate"`
 	DurationSeconds float64 `json:"duration_seconds"`

@@ -44,6 +44,9 @@ func (r *Report) WriteText(output io.Writer) error {
 		fmt.Fprintf(&text, "%-12s %s\n", label, fmt.Sprintf(format, arguments...))
 	}
 	addLine("Workload", "%q on %s through %s: %.0f ops/s for %g s, %d nodes, seed %d", r.Workload, r.Store, r.Interface, r.Rate, r.DurationSeconds, r.NodeCount, r.Seed)
+	if r.ClientsPerSite > 0 {
+		addLine("Clients", "%d in each site", r.ClientsPerSite)
+	}
 	addLine("Round trips", "%.1f ms under load, %.1f ms idle", r.MeasuredRTTMs, r.IdleRTTMs)
 	addLine("Operations", "%v; %d conflicts retried", r.Counts, r.Conflicts)
 	if r.FaultWindows.Offered > 0 {
