@@ -108,6 +108,12 @@ func (s *clientSimulation) changeSites(change func(*loadsim.Behavior), sites ...
 	}
 }
 
+func (s *clientSimulation) emptyBudget() {
+	for hasBudget := true; hasBudget; {
+		hasBudget = s.pool.budget.TrySpendWithOverdraft()
+	}
+}
+
 func (s *clientSimulation) requireNormalService(t *testing.T, rate float64) {
 	t.Helper()
 	result := s.RunPhase(rate, time.Second)
@@ -155,7 +161,8 @@ func TestSimulatedSiteLossFailsNoCall(t *testing.T) {
 					const rate = 1000
 					s := newClientSimulation(t, seed)
 					s.RunPhase(rate, 4*time.Second)
-					for !hasBudget && s.pool.budget.TrySpendWithOverdraft() {
+					if !hasBudget {
+						s.emptyBudget()
 					}
 					time.AfterFunc(50*time.Millisecond, func() { s.changeSites(func(b *loadsim.Behavior) { b.State = state }, 0) })
 					result := s.RunPhase(rate, 1500*time.Millisecond)
@@ -196,8 +203,7 @@ func TestSimulatedRejectionWithAnEmptyBudgetFailsAtOnce(t *testing.T) {
 	loadsim.RunSeeds(t, func(t *testing.T, seed uint64) {
 		s := newClientSimulation(t, seed)
 		s.requireNormalService(t, 100)
-		for s.pool.budget.TrySpendWithOverdraft() {
-		}
+		s.emptyBudget()
 		s.changeSites(func(b *loadsim.Behavior) { b.Err = ErrOverloaded }, 0)
 		s.AttemptCount.Store(0)
 		start := time.Now()
@@ -213,8 +219,7 @@ func TestSimulatedCommitThatMayHaveBeenSentOutlastsRejections(t *testing.T) {
 		s := newClientSimulation(t, seed)
 		setError := func(err error) { s.changeSites(func(b *loadsim.Behavior) { b.Err = err }, 0, 1, 2) }
 		for overloadTime, expected := range map[time.Duration]error{time.Second: nil, 2 * DefaultTimeout: ErrUnknownOutcome} {
-			for s.pool.budget.TrySpendWithOverdraft() {
-			}
+			s.emptyBudget()
 			setError(ErrUnknownOutcome)
 			time.AfterFunc(time.Millisecond, func() { setError(ErrOverloaded) })
 			time.AfterFunc(overloadTime, func() { setError(nil) })

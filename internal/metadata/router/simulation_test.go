@@ -113,7 +113,8 @@ func (s *routerSimulation) changeExecutors(change func(*loadsim.Behavior), sites
 }
 
 func (s *routerSimulation) emptyBudget() {
-	for s.router.budget.TrySpendWithOverdraft() {
+	for hasBudget := true; hasBudget; {
+		hasBudget = s.router.budget.TrySpendWithOverdraft()
 	}
 }
 
