@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // Other interfaces can write keys that are no path, such as "d//f", or "a/b" beside the
@@ -47,7 +48,7 @@ func (v *volume) resolveAlias(r *request, directory, name string) (string, error
 		return "", unix.ENOENT
 	case formatAlias(head) == name:
 		return head, nil
-	case !isHashed || isDirectoryKey(head):
+	case !isHashed || fstree.IsDirectoryKey(head):
 		return "", unix.ENOENT
 	case r.State != nil:
 		return "", new(missError)
@@ -64,7 +65,7 @@ func (v *volume) resolveAlias(r *request, directory, name string) (string, error
 }
 
 // isUsableName reports whether name in directory can stand for an object.
-func (fs *fileSystem) isUsableName(owner tree, directory, name string) bool {
+func (fs *fileSystem) isUsableName(owner fstree.Tree, directory, name string) bool {
 	if t, isView := owner.(*transactionTree); isView && t.isControlKey(directory+name) {
 		return false
 	}
@@ -72,44 +73,44 @@ func (fs *fileSystem) isUsableName(owner tree, directory, name string) bool {
 }
 
 // findAliased returns the entry that a listing shows under the alias at.name, or ENOENT.
-func (fs *fileSystem) findAliased(r *request, at *location) (entry, error) {
+func (fs *fileSystem) findAliased(r *request, at *location) (fstree.Entry, error) {
 	owner, directory := at.parent.tree, strings.TrimSuffix(at.path, at.name)
-	if !strings.HasPrefix(at.name, aliasPrefix) || owner == tree(fs.transactions) {
-		return entry{}, unix.ENOENT
+	if !strings.HasPrefix(at.name, aliasPrefix) || owner == fstree.Tree(fs.transactions) {
+		return fstree.Entry{}, unix.ENOENT
 	}
 	relativeKey, err := fs.volume.resolveAlias(r, directory, at.name)
 	if err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
 	key, aliased := directory+relativeKey, at.getAddress()
-	aliased.key = key
+	aliased.Key = key
 	if key == clientcore.ReservedPrefix {
-		return entry{}, unix.ENOENT
+		return fstree.Entry{}, unix.ENOENT
 	}
-	if !isDirectoryKey(key) {
+	if !fstree.IsDirectoryKey(key) {
 		if fs.isUsableName(owner, directory, relativeKey) {
-			return entry{}, unix.ENOENT
+			return fstree.Entry{}, unix.ENOENT
 		}
-		var found entry
+		var found fstree.Entry
 		if t, isView := owner.(*transactionTree); isView {
 			found, err = t.lookupObject(r, key, true)
 		} else {
-			found, err = owner.lookup(r, aliased, true)
+			found, err = owner.Lookup(r, aliased, true)
 		}
-		if err == nil && found.key != key {
-			return entry{}, unix.ENOENT
+		if err == nil && found.Key != key {
+			return fstree.Entry{}, unix.ENOENT
 		}
 		return found, err
 	}
-	marker, err := requireExisting(fs.volume.fetchOrMiss(r, key))
+	marker, err := fstree.RequireExisting(fs.volume.fetchOrMiss(r, key))
 	if err == nil && fs.isUsableName(owner, directory, strings.TrimSuffix(relativeKey, "/")) {
 		err = fs.checkHidden(r, key, marker.FileID)
 	}
 	if err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
-	aliased.fileID = marker.FileID
-	return owner.getDirectory(r, aliased)
+	aliased.FileID = marker.FileID
+	return owner.GetDirectory(r, aliased)
 }
 
 func newHiddenDirectoryCache() *otter.Cache[string, uint64] {
@@ -124,7 +125,7 @@ func (fs *fileSystem) checkHidden(r *request, key string, fileID uint64) error {
 	if hiddenID, isFound := fs.hiddenDirectories.GetIfPresent(key); isFound && hiddenID == fileID {
 		return nil
 	}
-	_, err := requireExisting(fs.volume.fetchOrMiss(r, strings.TrimSuffix(key, "/")))
+	_, err := fstree.RequireExisting(fs.volume.fetchOrMiss(r, strings.TrimSuffix(key, "/")))
 	if err == nil {
 		fs.hiddenDirectories.Set(key, fileID)
 	}

@@ -6,7 +6,9 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/permission"
 )
 
 // allocateFile extends a file by a hole. No space is reserved, because every write goes
@@ -20,7 +22,7 @@ func (fs *fileSystem) allocateFile(r *request) error {
 	if input.Mode&^unix.FALLOC_FL_KEEP_SIZE != 0 {
 		return unix.EOPNOTSUPP
 	}
-	err = checkFileSize(input.Offset + input.Length)
+	err = fstree.CheckFileSize(input.Offset + input.Length)
 	if err == nil {
 		err = removePrivileges(r, open)
 	}
@@ -32,34 +34,34 @@ func (fs *fileSystem) allocateFile(r *request) error {
 	if err == nil {
 		fs.nodes.raiseSize(open.node, size)
 		// The stat publishes the new size. After an error the next poll does that.
-		_, _ = open.stat(r)
+		_, _ = open.Stat(r)
 		fs.syncOtherNodes(r, open)
 	}
 	return err
 }
 
 func extendFile(r *request, open *openFile, size int64) error {
-	if h, isHandle := open.descriptor.(*handle); isHandle {
+	if h, isHandle := open.Descriptor.(*handle); isHandle {
 		isDone, err := h.extendCommitted(r, size)
 		if isDone || err != nil {
 			return err
 		}
 	}
-	_, err := open.update(r, func(current *entry) (change, error) {
-		_, isView := open.descriptor.(*viewFile)
-		return change{isResize: true, size: max(size, current.Size), isConditional: isView}, nil
+	_, err := open.Update(r, func(current *fstree.Entry) (fstree.Change, error) {
+		_, isView := open.Descriptor.(*viewFile)
+		return fstree.Change{IsResize: true, Size: max(size, current.Size), IsConditional: isView}, nil
 	})
 	return err
 }
 
 // removePrivileges does what WRITE_KILL_SUIDGID asks of a write. FALLOCATE has no such flag.
 func removePrivileges(r *request, open *openFile) error {
-	found, err := open.stat(r)
-	if err != nil || object.DropPrivileges(found.Mode) == found.Mode || hasCapability(&r.Caller, unix.CAP_FSETID, nil) {
+	found, err := open.Stat(r)
+	if err != nil || object.DropPrivileges(found.Mode) == found.Mode || permission.HasCapability(&r.Caller, unix.CAP_FSETID, nil) {
 		return err
 	}
-	_, err = open.update(r, func(current *entry) (change, error) {
-		return change{attributes: clientcore.Attributes{Mode: object.DropPrivileges(current.Mode)}, mask: clientcore.SetMode}, nil
+	_, err = open.Update(r, func(current *fstree.Entry) (fstree.Change, error) {
+		return fstree.Change{Attributes: clientcore.Attributes{Mode: object.DropPrivileges(current.Mode)}, Mask: clientcore.SetMode}, nil
 	})
 	return err
 }
@@ -87,9 +89,9 @@ func (h *handle) extendCommitted(r *request, size int64) (isDone bool, _ error) 
 		return true, err
 	}
 	return true, f.volume.retryConflicts(func() error {
-		current, err := requireExisting(f.resolve(r, f.volume.fetch))
+		current, err := fstree.RequireExisting(f.resolve(r, f.volume.fetch))
 		if err != nil || current.Size >= size {
-			return staleIfAbsent(err)
+			return fstree.StaleIfAbsent(err)
 		}
 		if isFrozen(new(f.getPublishedEntry())) {
 			return unix.ESTALE

@@ -8,6 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // The kernel hides two things about a write: the flags RWF_APPEND and RWF_NOAPPEND,
@@ -16,7 +18,7 @@ import (
 // inspectWrite returns whether r appends, and the length of its whole call, or zero
 // if that is unknown.
 func inspectWrite(r *request, input *fuse.WriteIn) (isAppend bool, callLength int64, _ error) {
-	call, err := getCall(r)
+	call, err := callers.Inspect(r)
 	if err != nil {
 		return false, 0, err
 	}
@@ -102,7 +104,7 @@ func (f *file) lockForWrite(r *request) (*file, error) {
 	if err != nil || f.readCommitEndedAt <= requestedAt {
 		return f, err
 	}
-	f.mutex.unlock()
+	f.mutex.Unlock()
 	if err := clock.Sleep(r.GetContext(), yieldTime); err != nil {
 		return nil, err
 	}
@@ -114,7 +116,7 @@ func (f *file) lockForWrite(r *request) (*file, error) {
 func (fs *fileSystem) syncAppendOffsets(r *request, h *handle) {
 	f := h.file.Load()
 	fs.volume.mutex.Lock()
-	hasAppender := slices.ContainsFunc(f.handles, func(other *handle) bool { return isAppending(other.flags) })
+	hasAppender := slices.ContainsFunc(f.handles, func(other *handle) bool { return fstree.IsAppending(other.flags) })
 	fs.volume.mutex.Unlock()
 	if !hasAppender {
 		return

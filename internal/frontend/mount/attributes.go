@@ -12,7 +12,9 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/permission"
 )
 
 const (
@@ -34,12 +36,12 @@ func joinTime(seconds uint64, nanoseconds uint32) int64 {
 	return max(-maxSeconds, min(int64(seconds), maxSeconds))*int64(time.Second) + int64(nanoseconds)
 }
 
-func fillAttributes(output *fuse.Attr, found *entry) {
+func fillAttributes(output *fuse.Attr, found *fstree.Entry) {
 	*output = fuse.Attr{
-		Ino: found.FileID, Size: uint64(found.Size), Blocks: uint64(found.Size+511) / 512, Mode: found.getMode(),
+		Ino: found.FileID, Size: uint64(found.Size), Blocks: uint64(found.Size+511) / 512, Mode: found.GetMode(),
 		Nlink: 1, Owner: fuse.Owner{Uid: found.UID, Gid: found.GID}, Blksize: preferredTransferSize,
 	}
-	if found.isUnlinked {
+	if found.IsUnlinked {
 		output.Nlink = 0
 	}
 	output.Atime, output.Atimensec = splitTime(found.AccessTime)
@@ -55,7 +57,7 @@ func fillAttributes(output *fuse.Attr, found *entry) {
 type target struct {
 	fs      *fileSystem
 	node    *node
-	address address
+	address fstree.Address
 	// open is nil if the request came by path.
 	open *openFile
 }
@@ -74,40 +76,40 @@ func (fs *fileSystem) getTarget(r *request, hasHandle bool, handleID uint64) (re
 	return result, err
 }
 
-func (t *target) stat(r *request) (found entry, err error) {
+func (t *target) stat(r *request) (found fstree.Entry, err error) {
 	if t.open != nil {
-		found, err = t.open.stat(r)
+		found, err = t.open.Stat(r)
 	} else {
 		found, err = t.statNode(r)
 	}
 	if err == nil {
-		err = found.inheritAccess(r)
+		err = found.ResolveAccess(r)
 	}
 	return found, err
 }
 
-func (t *target) statNode(r *request) (entry, error) {
-	found, err := t.node.tree.stat(r, t.address)
+func (t *target) statNode(r *request) (fstree.Entry, error) {
+	found, err := t.node.tree.Stat(r, t.address)
 	if errors.Is(err, unix.ENOENT) && t.node.directory != nil {
 		return t.fs.getRemovedDirectory(r)
 	}
-	if err == nil && found.key != t.address.key {
+	if err == nil && found.Key != t.address.Key {
 		t.fs.nodes.noteEntry(t.node, &found)
 	}
-	return found, staleIfAbsent(err)
+	return found, fstree.StaleIfAbsent(err)
 }
 
-func (t *target) update(r *request, edit editor) (entry, error) {
+func (t *target) update(r *request, edit fstree.Editor) (fstree.Entry, error) {
 	edit = withInheritedAccess(r, edit)
 	if f := t.open.getFile(); f != nil && isConditionalChange(r) && !f.isUnlinked() {
 		return f.updateConditionally(r, edit)
 	}
 	if t.open != nil {
-		return t.open.update(r, edit)
+		return t.open.Update(r, edit)
 	}
-	found, err := t.node.tree.update(r, t.address, func(current *entry) (change, error) {
-		if current.getMode()&unix.S_IFMT != t.node.fileType {
-			return change{}, unix.ESTALE
+	found, err := t.node.tree.Update(r, t.address, func(current *fstree.Entry) (fstree.Change, error) {
+		if current.GetMode()&unix.S_IFMT != t.node.fileType {
+			return fstree.Change{}, unix.ESTALE
 		}
 		return edit(current)
 	})
@@ -118,14 +120,14 @@ func (t *target) update(r *request, edit editor) (entry, error) {
 		// After a removal the node may be alone in having these attributes.
 		t.fs.nodes.noteEntry(t.node, &found)
 	}
-	return found, staleIfAbsent(err)
+	return found, fstree.StaleIfAbsent(err)
 }
 
 // getEntry returns the state of the request's node.
-func (fs *fileSystem) getEntry(r *request) (entry, error) {
+func (fs *fileSystem) getEntry(r *request) (fstree.Entry, error) {
 	subject, err := fs.getTarget(r, false, 0)
 	if err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
 	return subject.stat(r)
 }
@@ -139,14 +141,14 @@ func (fs *fileSystem) setAttributes(r *request) error {
 	if input.Valid&fuse.FATTR_SIZE != 0 {
 		fs.unpinMappings(r, subject.node)
 	}
-	found, err := subject.update(r, func(current *entry) (change, error) {
+	found, err := subject.update(r, func(current *fstree.Entry) (fstree.Change, error) {
 		return getRequestedChange(&r.Caller, input, current)
 	})
 	if err != nil {
 		return err
 	}
-	err = found.inheritAccess(r)
-	if err != nil && subject.node.tree == tree(fs.volume) {
+	err = found.ResolveAccess(r)
+	if err != nil && subject.node.tree == fstree.Tree(fs.volume) {
 		// Any other errno would deny the change.
 		return errors.Join(clientcore.ErrUnknownOutcome, err)
 	} else if err != nil {
@@ -155,80 +157,80 @@ func (fs *fileSystem) setAttributes(r *request) error {
 	fillAttributes(&fusedevice.AddOutput[fuse.AttrOut](r).Attr, &found)
 	subject.node.resizeCount.Add(1)
 	fs.nodes.setSize(subject.node, found.Size)
-	if input.Valid&fuse.FATTR_SIZE != 0 && subject.node.tree == tree(fs.volume) {
+	if input.Valid&fuse.FATTR_SIZE != 0 && subject.node.tree == fstree.Tree(fs.volume) {
 		fs.syncFileNodes(r, subject.node, subject.open.getFile(), &found.Info)
 	}
 	return nil
 }
 
 // getRequestedChange applies the permission rules of chmod, chown, truncate and utimes.
-func getRequestedChange(caller *fuse.Caller, input *fuse.SetAttrIn, current *entry) (result change, err error) {
+func getRequestedChange(caller *fuse.Caller, input *fuse.SetAttrIn, current *fstree.Entry) (result fstree.Change, err error) {
 	has := func(flags uint32) bool { return input.Valid&flags != 0 }
-	mode, gid := current.getMode(), current.GID
-	canChangeOwner := func() bool { return hasCapability(caller, unix.CAP_CHOWN, &current.Info) }
+	mode, gid := current.GetMode(), current.GID
+	canChangeOwner := func() bool { return permission.HasCapability(caller, unix.CAP_CHOWN, &current.Info) }
 	if has(fuse.FATTR_UID) {
 		if (caller.Uid != current.UID || input.Uid != current.UID) && !canChangeOwner() {
 			return result, unix.EPERM
 		}
-		result.attributes.UID, result.mask = input.Uid, result.mask|clientcore.SetUID
+		result.Attributes.UID, result.Mask = input.Uid, result.Mask|clientcore.SetUID
 	}
 	if has(fuse.FATTR_GID) {
-		if (caller.Uid != current.UID || input.Gid != gid && !isInGroup(caller, input.Gid)) && !canChangeOwner() {
+		if (caller.Uid != current.UID || input.Gid != gid && !permission.IsInGroup(caller, input.Gid)) && !canChangeOwner() {
 			return result, unix.EPERM
 		}
-		gid, result.attributes.GID, result.mask = input.Gid, input.Gid, result.mask|clientcore.SetGID
+		gid, result.Attributes.GID, result.Mask = input.Gid, input.Gid, result.Mask|clientcore.SetGID
 	}
 	if has(fuse.FATTR_SIZE) {
-		err = checkFileSize(input.Size)
+		err = fstree.CheckFileSize(input.Size)
 		if err == nil && !has(fuse.FATTR_FH) {
-			err = checkAccess(caller, current.key, &current.Info, unix.W_OK)
+			err = permission.CheckAccess(caller, current.Key, &current.Info, unix.W_OK)
 		}
 		if err != nil {
 			return result, err
 		}
-		result.isResize, result.size = true, int64(input.Size)
+		result.IsResize, result.Size = true, int64(input.Size)
 	}
-	if has(fuse.FATTR_KILL_SUIDGID) && !isDirectoryKey(current.key) {
+	if has(fuse.FATTR_KILL_SUIDGID) && !fstree.IsDirectoryKey(current.Key) {
 		mode = object.DropPrivileges(mode)
 	}
 	if has(fuse.FATTR_MODE) {
-		if !isOwner(caller, &current.Info) {
+		if !permission.IsOwner(caller, &current.Info) {
 			return result, unix.EPERM
 		}
 		mode = mode&unix.S_IFMT | input.Mode&0o7777
-		if mode&unix.S_ISGID != 0 && !canKeepSetGID(caller, gid, &current.Info) {
+		if mode&unix.S_ISGID != 0 && !permission.CanKeepSetGID(caller, gid, &current.Info) {
 			mode &^= unix.S_ISGID
 		}
 	}
-	if has(fuse.FATTR_MODE) || mode != current.getMode() {
-		result.attributes.Mode, result.mask = mode, result.mask|clientcore.SetMode
+	if has(fuse.FATTR_MODE) || mode != current.GetMode() {
+		result.Attributes.Mode, result.Mask = mode, result.Mask|clientcore.SetMode
 	}
-	if !has(fuse.FATTR_ATIME|fuse.FATTR_MTIME) || result.isResize {
+	if !has(fuse.FATTR_ATIME|fuse.FATTR_MTIME) || result.IsResize {
 		return result, nil
 	}
 	return result, addTimes(&result, caller, input, current)
 }
 
-func addTimes(result *change, caller *fuse.Caller, input *fuse.SetAttrIn, current *entry) error {
+func addTimes(result *fstree.Change, caller *fuse.Caller, input *fuse.SetAttrIn, current *fstree.Entry) error {
 	const bothNow = fuse.FATTR_ATIME_NOW | fuse.FATTR_MTIME_NOW
-	if !isOwner(caller, &current.Info) {
+	if !permission.IsOwner(caller, &current.Info) {
 		if input.Valid&bothNow != bothNow {
 			return unix.EPERM
 		}
-		if err := checkAccess(caller, current.key, &current.Info, unix.W_OK); err != nil {
+		if err := permission.CheckAccess(caller, current.Key, &current.Info, unix.W_OK); err != nil {
 			return err
 		}
 	}
 	// The kernel has put the current time into the fields marked as now.
 	if input.Valid&fuse.FATTR_ATIME != 0 {
-		result.attributes.AccessTime, result.mask = joinTime(input.Atime, input.Atimensec), result.mask|clientcore.SetAccessTime
+		result.Attributes.AccessTime, result.Mask = joinTime(input.Atime, input.Atimensec), result.Mask|clientcore.SetAccessTime
 	}
 	if input.Valid&fuse.FATTR_MTIME != 0 {
-		result.attributes.ModifyTime, result.mask = joinTime(input.Mtime, input.Mtimensec), result.mask|clientcore.SetModifyTime
+		result.Attributes.ModifyTime, result.Mask = joinTime(input.Mtime, input.Mtimensec), result.Mask|clientcore.SetModifyTime
 	}
 	if input.Valid&fuse.FATTR_MTIME_NOW != 0 {
 		// The kernel's time is up to a tick old, and could precede a recent write.
-		result.attributes.ModifyTime = time.Now().UnixNano()
+		result.Attributes.ModifyTime = time.Now().UnixNano()
 	}
 	return nil
 }
@@ -238,7 +240,7 @@ func (fs *fileSystem) testAccess(r *request) error {
 	if err != nil {
 		return err
 	}
-	return checkAccess(&r.Caller, found.key, &found.Info, fusedevice.GetInput[fuse.AccessIn](r).Mask)
+	return permission.CheckAccess(&r.Caller, found.Key, &found.Info, fusedevice.GetInput[fuse.AccessIn](r).Mask)
 }
 
 func (fs *fileSystem) getStatistics(r *request) error {

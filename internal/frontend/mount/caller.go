@@ -10,10 +10,8 @@ import (
 // caller implements readpass.Caller for a FUSE request.
 type caller struct{ *request }
 
-func (c caller) GetThreadID() uint32 { return c.Pid }
-
 func (c caller) GetReadOffset() (int64, error) {
-	call, err := getCall(c.request)
+	call, err := callers.Inspect(c.request)
 	if err != nil {
 		return 0, err
 	}
@@ -21,7 +19,7 @@ func (c caller) GetReadOffset() (int64, error) {
 }
 
 func (c caller) GetReadLength() (int64, error) {
-	call, err := getCall(c.request)
+	call, err := callers.Inspect(c.request)
 	if err != nil {
 		return 0, err
 	}
@@ -29,7 +27,7 @@ func (c caller) GetReadLength() (int64, error) {
 }
 
 func (c caller) GetTransfer() (*readpass.Transfer, error) {
-	call, err := getCall(c.request)
+	call, err := callers.Inspect(c.request)
 	transfer, isTransfer := call.GetTransfer()
 	if err != nil || !isTransfer {
 		return nil, err

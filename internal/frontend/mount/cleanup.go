@@ -7,7 +7,9 @@ import (
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 )
@@ -37,7 +39,7 @@ func (fs *fileSystem) cleanUp() {
 	v.backgroundMutex.RLock()
 	defer v.backgroundMutex.RUnlock()
 	fs.transactions.removeIdleViews()
-	v.readMemory.Reclaim(fs.nodes.listPasses, isThreadRunning, v.limits.read/8, readpass.MaxIdleTime)
+	v.readMemory.Reclaim(fs.nodes.listPasses, callers.IsThreadRunning, v.limits.read/8, readpass.MaxIdleTime)
 	v.runInBackground("hold unlinked files", v.holdRemovedFiles)
 	v.runInBackground("delete unlinked files", v.deleteExpiredFiles)
 	if v.moveCount.Load() >= fileMovesPerDeletion {
@@ -57,10 +59,10 @@ func (fs *fileSystem) cleanUp() {
 func (v *volume) renewUnlinkedFiles(w waiter) (err error) {
 	for _, open := range v.getOpenFiles() {
 		known := open.getPublishedEntry()
-		if object.IsRemovedKey(known.key) {
-			err = errors.Join(err, v.commitHold(w, known.getAddress(), false))
-		} else if known.isUnlinked && known.Version != 0 {
-			_, renewalErr := v.client.Apply(w.GetContext(), clientcore.SetAttributes(known.key, clientcore.Attributes{}, 0))
+		if object.IsRemovedKey(known.Key) {
+			err = errors.Join(err, v.commitHold(w, known.GetAddress(), false))
+		} else if known.IsUnlinked && known.Version != 0 {
+			_, renewalErr := v.client.Apply(w.GetContext(), clientcore.SetAttributes(known.Key, clientcore.Attributes{}, 0))
 			err = errors.Join(err, renewalErr)
 		}
 	}
@@ -85,7 +87,7 @@ func (v *volume) deleteInternalObjects(
 		page, err := v.client.List(w.GetContext(), request)
 		var transaction clientcore.Transaction
 		for _, candidate := range page.Entries {
-			if !isDirectoryKey(candidate.Key) && isSelected(&candidate.Info, page.Timestamp.GetLogTime()-candidate.Version.GetLogTime()) {
+			if !fstree.IsDirectoryKey(candidate.Key) && isSelected(&candidate.Info, page.Timestamp.GetLogTime()-candidate.Version.GetLogTime()) {
 				transaction.Conditions = append(transaction.Conditions, clientcore.IfVersion(candidate.Key, candidate.Version))
 				transaction.Mutations = append(transaction.Mutations, clientcore.Delete(candidate.Key))
 			}
@@ -112,11 +114,11 @@ func (v *volume) shutDown(w waiter) (err error) {
 		key, _ := open.getLocation()
 		if open.isUnlinked() && open.getPublishedInfo().Version != 0 {
 			v.deleteTemporary(key)
-		} else if open.isDirty.Load() && open.mutex.lock(w) == nil {
+		} else if open.isDirty.Load() && open.mutex.Lock(w) == nil {
 			if open.writeBuffer != nil && !open.isPending && !open.writeBuffer.isReplacement() {
 				err = errors.Join(err, open.commit(w))
 			}
-			open.mutex.unlock()
+			open.mutex.Unlock()
 		}
 	}
 	return errors.Join(err, v.releaseAllHolds(w), v.locks.EndSession(w))

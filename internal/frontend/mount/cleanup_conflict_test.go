@@ -8,13 +8,14 @@ import (
 
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 func TestCleanupContinuesAfterConcurrentDeletion(t *testing.T) {
 	v := &volume{client: clienttest.New(t)}
 	must(v.client.PutBytes(t.Context(), "area/first", nil))
 	must(v.client.PutBytes(t.Context(), "area/second", nil))
-	check(t, v.deleteInternalObjects(backgroundTask{t.Context()}, "area/", func(*clientcore.Info, time.Duration) bool {
+	check(t, v.deleteInternalObjects(fstree.BackgroundTask{Ctx: t.Context()}, "area/", func(*clientcore.Info, time.Duration) bool {
 		must(v.client.Delete(t.Context(), "area/first"))
 		return true
 	}))

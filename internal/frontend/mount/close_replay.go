@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
@@ -39,7 +40,7 @@ func (c *closeReplay) addDisplaced(n *node) {
 	if c.displaced == nil {
 		c.displaced = make(map[uint64][]*node)
 	}
-	nodes := c.displaced[n.fileID]
+	nodes := c.displaced[n.FileID]
 	if len(nodes) == maxDisplacedCount {
 		// Watches tend to be on the oldest nodes, and writers on the newest.
 		index := slices.IndexFunc(nodes[:maxDisplacedCount/2], func(other *node) bool { return !mayBeWatched(other) })
@@ -48,12 +49,12 @@ func (c *closeReplay) addDisplaced(n *node) {
 		}
 		nodes = slices.Delete(nodes, index, index+1)
 	}
-	c.displaced[n.fileID] = append(nodes, n)
+	c.displaced[n.FileID] = append(nodes, n)
 }
 
 func (c *closeReplay) removeDisplaced(n *node) {
-	if slices.Contains(c.displaced[n.fileID], n) {
-		removeFromIndex(c.displaced, n.fileID, n)
+	if slices.Contains(c.displaced[n.FileID], n) {
+		removeFromIndex(c.displaced, n.FileID, n)
 	}
 }
 
@@ -62,14 +63,14 @@ func mayBeWatched(n *node) bool { return n.unopenedLookupCount > 0 }
 
 // noteClose follows the last close of a writable descriptor of n.
 func (c *closeReplay) noteClose(n *node) {
-	if !slices.ContainsFunc(c.displaced[n.fileID], func(other *node) bool { return other == n || mayBeWatched(other) }) {
+	if !slices.ContainsFunc(c.displaced[n.FileID], func(other *node) bool { return other == n || mayBeWatched(other) }) {
 		return
 	}
 	if c.writers == nil {
 		c.writers = make(map[uint64]*node)
 	}
-	if n.parent == nil || c.writers[n.fileID] == nil {
-		c.writers[n.fileID] = n
+	if n.parent == nil || c.writers[n.FileID] == nil {
+		c.writers[n.FileID] = n
 	}
 }
 
@@ -82,8 +83,8 @@ func (t *nodeTable) takeReplayPaths(prefix string) map[uint64][]string {
 	}
 	paths := make(map[uint64][]string)
 	for fileID, writer := range t.replay.writers {
-		if writer.parent == nil && strings.HasPrefix(writer.key, prefix) {
-			paths[fileID] = append(paths[fileID], writer.key[len(prefix):])
+		if writer.parent == nil && strings.HasPrefix(writer.Key, prefix) {
+			paths[fileID] = append(paths[fileID], writer.Key[len(prefix):])
 		}
 		for _, n := range t.replay.displaced[fileID] {
 			if mayBeWatched(n) {
@@ -99,7 +100,7 @@ func (t *nodeTable) takeReplayPaths(prefix string) map[uint64][]string {
 func (fs *fileSystem) replayCloses() {
 	replay := &fs.nodes.replay
 	for fileID, paths := range fs.nodes.takeReplayPaths(fs.volume.prefix) {
-		_ = fs.callKernel(backgroundTask{fs.volume.ctx}, func(context.Context) error {
+		_ = fs.callKernel(fstree.BackgroundTask{Ctx: fs.volume.ctx}, func(context.Context) error {
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
 			if !replay.threadID.CompareAndSwap(0, uint32(unix.Gettid())) {
@@ -110,7 +111,7 @@ func (fs *fileSystem) replayCloses() {
 			defer replay.fileID.Store(0)
 			// While a descriptor can write, the kernel refuses to run its file.
 			isRunning := false
-			fs.volume.visitReaders(fileID, func(h *handle) { isRunning = isRunning || h.flags&openForExecution != 0 })
+			fs.volume.visitReaders(fileID, func(h *handle) { isRunning = isRunning || h.flags&fstree.OpenForExecution != 0 })
 			for index := 0; index < len(paths) && !isRunning; index++ {
 				_ = causeWriteEvents(filepath.Join(fs.mountPoint, paths[index]), fs.direct.deviceNumber, fileID)
 			}
@@ -189,9 +190,9 @@ func (fs *fileSystem) lookUpDisplaced(r *request, nodeID string) error {
 	if err != nil {
 		return unix.ENOENT
 	}
-	found, err := n.tree.stat(r, at)
+	found, err := n.tree.Stat(r, at)
 	if err == nil {
-		err = found.inheritAccess(r)
+		err = found.ResolveAccess(r)
 	}
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // The methods of this file, except writeBack and commitInBackground, require file.mutex.
@@ -40,7 +41,7 @@ func (f *file) mergeAndUnlock(w waiter) {
 		// The writers' next fsync or close reports a failure.
 		_ = f.commitOrKeep(w)
 	}
-	f.mutex.unlock()
+	f.mutex.Unlock()
 }
 
 // commitOrKeepInPlace is commitOrKeep for a caller that goes on using f, and ends with mergeAndUnlock.
@@ -52,7 +53,7 @@ func (f *file) commitOrKeepInPlace(w waiter) error {
 	switch {
 	case err == nil:
 		f.clearWriteBuffer()
-	case !isTransient(err) || f.writeBuffer.uploader != nil || f.isAbandoned.Load():
+	case !fstree.IsTransient(err) || f.writeBuffer.uploader != nil || f.isAbandoned.Load():
 		return f.failWriteBuffer(err)
 	default:
 		f.scheduleWriteBack()
@@ -117,8 +118,8 @@ func (f *file) submitWriteBuffer(w waiter) error {
 }
 
 // submit commits the write buffer to the file known, which created describes if it is new.
-func (f *file) submit(w waiter, known *entry, created *clientcore.Info, conditions ...clientcore.Condition) error {
-	mutations, err := f.writeBuffer.getMutations(w, known.key, created)
+func (f *file) submit(w waiter, known *fstree.Entry, created *clientcore.Info, conditions ...clientcore.Condition) error {
+	mutations, err := f.writeBuffer.getMutations(w, known.Key, created)
 	if err != nil {
 		return err
 	}
@@ -128,8 +129,8 @@ func (f *file) submit(w waiter, known *entry, created *clientcore.Info, conditio
 		// The record then tells a rewrite by another creator that it can keep these bytes.
 		empty := *d
 		empty.appended = nil
-		mutations, _ = empty.getMutations(w, known.key, created)
-		mutations = append(mutations, clientcore.Append(known.key, clientcore.Bytes(d.appended)).
+		mutations, _ = empty.getMutations(w, known.Key, created)
+		mutations = append(mutations, clientcore.Append(known.Key, clientcore.Bytes(d.appended)).
 			WithAttributes(clientcore.Attributes{ModifyTime: d.attributes.ModifyTime}, clientcore.SetModifyTime))
 	}
 	info := f.writeBuffer.getInfo(known.Info)
@@ -170,13 +171,13 @@ func (f *file) submitMutations(w waiter, info clientcore.Info, transaction clien
 		f.noteCommittedRewrite(&info)
 	}
 	if isCreation {
-		v.noteCreation(known.getAddress(), &info)
+		v.noteCreation(known.GetAddress(), &info)
 	}
 	v.mutex.Lock()
 	f.publishIfNewer(&info)
 	if isNewContent {
 		// The lost changes would have been replaced too.
-		v.removeUnseenLoss(f.fileID)
+		v.removeUnseenLoss(f.FileID)
 	}
 	v.mutex.Unlock()
 	if f.isPending {
@@ -186,32 +187,32 @@ func (f *file) submitMutations(w waiter, info clientcore.Info, transaction clien
 }
 
 // submitChanges changes an existing file. After clientcore.ErrConflict the caller must repeat it.
-func (f *file) submitChanges(w waiter, known *entry, startedAt time.Duration) error {
+func (f *file) submitChanges(w waiter, known *fstree.Entry, startedAt time.Duration) error {
 	if isFrozen(known) {
 		return unix.ESTALE
 	} else if f.writeBuffer.isReplacement() && !f.writeBuffer.isImmediate {
 		return f.submitReplacement(w, known, startedAt)
 	}
 	// H26: the condition keeps the changes from a file that replaced this one.
-	err := f.submit(w, known, nil, requireUnreserved(known.key, known.FileID))
+	err := f.submit(w, known, nil, fstree.RequireUnreserved(known.Key, known.FileID))
 	if !errors.Is(err, clientcore.ErrConflict) {
 		return err
 	}
-	_, err = requireExisting(f.resolve(w, f.volume.fetch))
-	return cmp.Or(staleIfAbsent(err), clientcore.ErrConflict)
+	_, err = fstree.RequireExisting(f.resolve(w, f.volume.fetch))
+	return cmp.Or(fstree.StaleIfAbsent(err), clientcore.ErrConflict)
 }
 
 // submitCreation creates the file. After clientcore.ErrConflict the caller must submit the write buffer again.
-func (f *file) submitCreation(w waiter, known *entry) error {
-	conditions := append(requireFreeName(known.getAddress()), clientcore.IfAbsent(known.key))
+func (f *file) submitCreation(w waiter, known *fstree.Entry) error {
+	conditions := append(requireFreeName(known.GetAddress()), clientcore.IfAbsent(known.Key))
 	err := f.submit(w, known, &known.Info, conditions...)
 	if !errors.Is(err, clientcore.ErrConflict) {
 		return err
 	}
 	switch getConflictKey(err) {
-	case known.key + "/":
+	case known.Key + "/":
 		return unix.EISDIR
-	case known.key:
+	case known.Key:
 		err = f.adoptExisting(w)
 	default:
 		_, err = f.followParent(w)
@@ -225,8 +226,8 @@ func (f *file) handOverHandles() {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	f.isDuplicate = false
-	for _, other := range v.files[f.fileID] {
-		if other == f || other.isPrivate || other.isDuplicate || other.key != f.key {
+	for _, other := range v.files[f.FileID] {
+		if other == f || other.isPrivate || other.isDuplicate || other.Key != f.Key {
 			continue
 		}
 		for _, h := range f.handles {
@@ -234,7 +235,7 @@ func (f *file) handOverHandles() {
 		}
 		other.publishIfNewer(&f.lastInfo)
 		other.handles, f.handles, f.successor = append(other.handles, f.handles...), nil, other
-		removeFromIndex(v.files, f.fileID, f)
+		removeFromIndex(v.files, f.FileID, f)
 		return
 	}
 }
@@ -242,14 +243,14 @@ func (f *file) handOverHandles() {
 // writeBack commits in-place writes and appends that no close or fsync has
 // followed. A rewrite waits for its close, so that nobody sees a part of it, or until it is due.
 func (f *file) writeBack(w waiter) error {
-	if f.mutex.lock(w) != nil {
+	if f.mutex.Lock(w) != nil {
 		// The holder may be a read, which commits nothing.
 		if f.volume.ctx.Err() == nil {
 			go f.volume.runInBackground("write back", f.writeBack)
 		}
 		return nil //nolint:nilerr
 	}
-	defer f.mutex.unlock()
+	defer f.mutex.Unlock()
 	f.dropAbandonedBuffer()
 	writeBuffer := f.writeBuffer
 	if writeBuffer == nil || f.writeBackTimer == nil || f.isUnlinked() {
@@ -276,7 +277,7 @@ func (f *file) commitInBackground(w waiter, shouldCommit func(*writeBuffer) bool
 		if err != nil {
 			return err
 		}
-		defer locked.mutex.unlock()
+		defer locked.mutex.Unlock()
 		if locked.writeBuffer == nil || !shouldCommit(locked.writeBuffer) {
 			return nil
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
@@ -31,7 +32,7 @@ func (fs *fileSystem) serveIoctl(r *request) error {
 // identifyDescriptor returns the open file of n that the system call of r uses. It returns nil for
 // a call by path, through O_PATH or through a stacked file system.
 func (fs *fileSystem) identifyDescriptor(r *request, n *node) (*openFile, error) {
-	call, err := getCall(r)
+	call, err := callers.Inspect(r)
 	if err != nil || !call.UsesDescriptor() {
 		return nil, err
 	}

@@ -8,14 +8,15 @@ import (
 
 	"tierstore.example/tierstore/internal/frontend/directformat"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
 // replyWithHandle registers opened, or releases it after an error.
-func (fs *fileSystem) replyWithHandle(r *request, n *node, opened descriptor, found *entry, flags uint32) error {
+func (fs *fileSystem) replyWithHandle(r *request, n *node, opened fstree.Descriptor, found *fstree.Entry, flags uint32) error {
 	id, err := fs.nodes.addFile(r.Pid, n, opened, found, flags)
 	if err != nil {
-		opened.release()
+		opened.Release()
 		return err
 	}
 	output := fusedevice.AddOutput[fuse.OpenOut](r)
@@ -27,34 +28,30 @@ func (fs *fileSystem) replyWithHandle(r *request, n *node, opened descriptor, fo
 		fs.limitReadMemory(h)
 	}
 	if isHandle && flags&(unix.O_CREAT|unix.O_TRUNC) != 0 {
-		fs.volume.hideSharedFile(found.key, found.FileID)
+		fs.volume.hideSharedFile(found.Key, found.FileID)
 	}
 	if isHandle && flags&unix.O_TRUNC == 0 {
 		f := h.file.Load()
 		fs.syncSize(r, n, f, new(f.getVisibleInfo()))
 	} else if isHandle {
-		fs.syncOtherNodes(r, &openFile{descriptor: h, node: n, flags: flags})
+		fs.syncOtherNodes(r, &openFile{Descriptor: h, node: n, flags: flags})
 	}
-	if isHandle && flags&openForExecution != 0 {
+	if isHandle && flags&fstree.OpenForExecution != 0 {
 		fs.nodes.waitForReplay(r, found.FileID)
 	}
-	if isHandle && (found.Size == 0 && flags&unix.O_ACCMODE == unix.O_RDONLY || canTransfer(flags) && !h.file.Load().isDirty.Load() && fs.nodes.hasRewrite(n)) {
+	if isHandle && (found.Size == 0 && flags&unix.O_ACCMODE == unix.O_RDONLY || fstree.CanTransfer(flags) && !h.file.Load().isDirty.Load() && fs.nodes.hasRewrite(n)) {
 		go fs.bypassPageCacheAfterOpen(h, id, found.FileID)
 	}
 	hasLocks := fs.volume.locks.PrepareOpen(found.FileID)
-	if !isHandle || !canChangeFile(flags) && !hasLocks {
+	if !isHandle || !fstree.CanChangeFile(flags) && !hasLocks {
 		output.OpenFlags |= fuse.FOPEN_NOFLUSH
 	}
 	return nil
 }
 
-func canChangeFile(flags uint32) bool {
-	return isWritable(flags) || flags&(unix.O_CREAT|unix.O_TRUNC) != 0
-}
-
 func (fs *fileSystem) openFile(r *request) error {
 	flags := fusedevice.GetInput[fuse.OpenIn](r).Flags
-	if fs.isReadOnly && canChangeFile(flags) {
+	if fs.isReadOnly && fstree.CanChangeFile(flags) {
 		return unix.EROFS
 	}
 	n, at, err := fs.nodes.getOpenedNode(r)
@@ -74,9 +71,9 @@ func (fs *fileSystem) openFile(r *request) error {
 		}
 		defer fs.nodes.endTruncation(n, flags)
 	}
-	opened, found, err := n.tree.open(r, at, flags)
+	opened, found, err := n.tree.Open(r, at, flags)
 	if err != nil {
-		return fs.nodes.failOpen(n, r.Pid, flags, staleIfAbsent(err))
+		return fs.nodes.failOpen(n, r.Pid, flags, fstree.StaleIfAbsent(err))
 	}
 	return fs.replyWithHandle(r, n, opened, &found, flags)
 }
@@ -88,7 +85,7 @@ func (fs *fileSystem) createFile(r *request) error {
 	if err != nil {
 		return err
 	}
-	opened, created, err := at.parent.tree.create(r, at.getAddress(), getNewAttributes(r, &at, unix.S_IFREG|input.Mode&0o7777), input.Flags)
+	opened, created, err := at.parent.tree.Create(r, at.getAddress(), getNewAttributes(r, &at, unix.S_IFREG|input.Mode&0o7777), input.Flags)
 	if err != nil {
 		return err
 	}
@@ -103,7 +100,7 @@ func (fs *fileSystem) readFile(r *request) error {
 	if err != nil {
 		return err
 	}
-	h, isHandle := open.descriptor.(*handle)
+	h, isHandle := open.Descriptor.(*handle)
 	if input.Offset > 1<<62 {
 		if isHandle && input.Offset >= directformat.SeenSizeOffset {
 			h.pass.SetShownSize(int64(input.Offset - directformat.SeenSizeOffset))
@@ -114,7 +111,7 @@ func (fs *fileSystem) readFile(r *request) error {
 		defer fs.largeFiles.endRequest()
 	}
 	if !isHandle {
-		return open.read(r, input)
+		return open.Read(r, input)
 	}
 	defer fs.limitReadMemory(h)
 	if input.ReadFlags&fuse.READ_LOCKOWNER == 0 {
@@ -127,7 +124,7 @@ func (fs *fileSystem) writeFile(r *request) error {
 	input := fusedevice.GetInput[fuse.WriteIn](r)
 	open, err := fs.nodes.getFile(input.Fh)
 	if err == nil {
-		err = checkFileSize(input.Offset + uint64(input.Size))
+		err = fstree.CheckFileSize(input.Offset + uint64(input.Size))
 	}
 	if err != nil {
 		return err
@@ -145,7 +142,7 @@ func (fs *fileSystem) writeFile(r *request) error {
 	// commit first would make it ignore the size in the reply to the caller's next seek.
 	end := int64(input.Offset) + int64(input.Size)
 	previousSize := fs.nodes.raiseSize(open.node, end)
-	err = open.write(r, input, fusedevice.GetPayload[fuse.WriteIn](r))
+	err = open.Write(r, input, fusedevice.GetPayload[fuse.WriteIn](r))
 	if err != nil {
 		fs.nodes.setSize(open.node, previousSize)
 	} else {
@@ -161,18 +158,18 @@ func (fs *fileSystem) flushFile(r *request) error {
 	if err != nil {
 		return err
 	}
-	if callers.HasOpenCopies() && isSameProcess(uint32(os.Getpid()), r.Pid) {
+	if callers.HasOpenCopies() && callers.IsSameProcess(uint32(os.Getpid()), r.Pid) {
 		// This process has closed the copy by which it set O_DIRECT.
 		return nil
 	}
 	if fs.largeFiles.countRequest(open, 0) {
 		defer fs.largeFiles.endRequest()
 	}
-	if canChangeFile(open.flags) {
+	if fstree.CanChangeFile(open.flags) {
 		defer fs.syncOtherNodes(r, open)
 	}
-	err = open.flush(r, input.LockOwner)
-	if h, isHandle := open.descriptor.(*handle); isHandle {
+	err = open.Flush(r, input.LockOwner)
+	if h, isHandle := open.Descriptor.(*handle); isHandle {
 		_, fileID := h.file.Load().getLocation()
 		fs.volume.locks.ReleaseOwner(r, fileID, h, input.LockOwner)
 	}
@@ -187,20 +184,20 @@ func (fs *fileSystem) syncFile(r *request) error {
 	if fs.largeFiles.countRequest(open, 0) {
 		defer fs.largeFiles.endRequest()
 	}
-	if canChangeFile(open.flags) {
+	if fstree.CanChangeFile(open.flags) {
 		defer fs.syncOtherNodes(r, open)
 	}
-	return open.sync(r)
+	return open.Sync(r)
 }
 
 func (fs *fileSystem) releaseFile(r *request) error {
 	open := fs.nodes.removeFile(fusedevice.GetInput[fuse.ReleaseIn](r).Fh)
 	if open != nil {
-		if h, isHandle := open.descriptor.(*handle); isHandle {
+		if h, isHandle := open.Descriptor.(*handle); isHandle {
 			fs.volume.locks.ReleaseDescriptor(h.lockedFileID.Load(), h)
 			fs.releasePages(open.node, h)
 		}
-		open.release()
+		open.Release()
 	}
 	return nil
 }

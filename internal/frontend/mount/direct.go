@@ -14,6 +14,7 @@ import (
 
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/directformat"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 	"tierstore.example/tierstore/internal/frontend/sharedcache"
 	"tierstore.example/tierstore/internal/rpc/cachelease"
@@ -40,7 +41,7 @@ type directServer struct {
 	peek         func(key string) (*clientcore.Object, cachelease.Lease)
 	grants       *otter.Cache[string, grant]
 	// parents holds the directories that handles name, by FileID.
-	parents      *otter.Cache[uint64, address]
+	parents      *otter.Cache[uint64, fstree.Address]
 	handleKey    []byte
 	handleCipher cipher.Block
 }
@@ -59,7 +60,7 @@ func newDirectServer(fs *fileSystem, deviceNumber uint64) *directServer {
 	s.grants = otter.Must(&otter.Options[string, grant]{
 		MaximumSize: maxGrantCount, ExpiryCalculator: otter.ExpiryCreating[string, grant](grantLifetime),
 	})
-	s.parents = otter.Must(&otter.Options[uint64, address]{MaximumSize: maxParentCount})
+	s.parents = otter.Must(&otter.Options[uint64, fstree.Address]{MaximumSize: maxParentCount})
 	// Neither call can fail with a key of this length.
 	s.handleKey = make([]byte, 16)
 	_, _ = rand.Read(s.handleKey)
@@ -141,12 +142,12 @@ func (s *directServer) serveOpen(r *request) error {
 	if r.NodeId&segmentNodeBits == segmentNodeBits {
 		return s.openSegment(r)
 	}
-	if s.isReadOnly && isWritable(fusedevice.GetInput[fuse.OpenIn](r).Flags) {
+	if s.isReadOnly && fstree.IsWritable(fusedevice.GetInput[fuse.OpenIn](r).Flags) {
 		return unix.EROFS
 	}
 	_, directory, err := s.nodes.getNode(r, r.NodeId&^directNodeBit)
 	if err == nil {
-		err = s.checkSubmounts(r, directory.key)
+		err = s.checkSubmounts(r, directory.Key)
 	}
 	if err != nil {
 		return err

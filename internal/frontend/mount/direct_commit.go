@@ -10,7 +10,9 @@ import (
 
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/directformat"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/permission"
 )
 
 func (s *directServer) serveCommit(r *request, payload []byte) error {
@@ -41,7 +43,7 @@ func (s *directServer) serveCommit(r *request, payload []byte) error {
 }
 
 func isPathRefusal(err error) bool {
-	return slices.Contains([]unix.Errno{unix.ENOENT, unix.EACCES, unix.EPERM, unix.EISDIR, unix.ENOTDIR, unix.EXDEV}, toErrno(err))
+	return slices.Contains([]unix.Errno{unix.ENOENT, unix.EACCES, unix.EPERM, unix.EISDIR, unix.ENOTDIR, unix.EXDEV}, fstree.ToErrno(err))
 }
 
 func (s *directServer) commitRecords(r *request, records []directformat.Record) error {
@@ -64,7 +66,7 @@ type directTarget struct {
 	path directPath
 	// committed is the state before the transaction, and current that after the records so far.
 	// The FileID of an absent file is zero.
-	committed, current entry
+	committed, current fstree.Entry
 	// isPinned says that the transaction is conditioned on the identity of committed.
 	isPinned bool
 }
@@ -160,11 +162,11 @@ func (t *directTransaction) pinTarget(target *directTarget) {
 	target.isPinned = true
 	key, directory := target.path.key, &target.path.directory
 	if target.committed.FileID != 0 {
-		t.Conditions = append(t.Conditions, requireUnreserved(key, target.committed.FileID))
+		t.Conditions = append(t.Conditions, fstree.RequireUnreserved(key, target.committed.FileID))
 		return
 	}
-	if directory.key != t.server.volume.prefix {
-		t.Conditions = append(t.Conditions, requireUnreserved(directory.key, directory.FileID))
+	if directory.Key != t.server.volume.prefix {
+		t.Conditions = append(t.Conditions, fstree.RequireUnreserved(directory.Key, directory.FileID))
 	}
 	t.Conditions = append(t.Conditions, clientcore.IfAbsent(key+"/"), clientcore.IfAbsent(key))
 }
@@ -179,15 +181,15 @@ func (t *directTransaction) addRecord(r *request, record *directformat.Record, t
 		if record.Operand != uint64(committed.Version) {
 			return unix.ECANCELED
 		} else if record.Operand != 0 {
-			t.Conditions = append(t.Conditions, clientcore.IfVersion(committed.key, committed.Version))
+			t.Conditions = append(t.Conditions, clientcore.IfVersion(committed.Key, committed.Version))
 		}
 		return nil
 	case directformat.IfBytes:
 		if committed.FileID == 0 || int64(record.Operand) > committed.Size {
 			return unix.ECANCELED
 		}
-		t.Conditions = append(t.Conditions, clientcore.IfBytes(committed.key, int64(record.Operand), record.Data))
-		return checkAccess(&r.Caller, committed.key, &committed.Info, unix.R_OK)
+		t.Conditions = append(t.Conditions, clientcore.IfBytes(committed.Key, int64(record.Operand), record.Data))
+		return permission.CheckAccess(&r.Caller, committed.Key, &committed.Info, unix.R_OK)
 	case directformat.Remove:
 		return t.addRemoval(r, target)
 	}
@@ -206,25 +208,25 @@ func (t *directTransaction) addCreation(r *request, record *directformat.Record,
 		return unix.ENOENT
 	}
 	attributes := getNewAttributes(r, &location{directory: *directory}, unix.S_IFREG|uint32(record.Operand))
-	target.current.Info = newInfo(attributes)
+	target.current.Info = fstree.NewInfo(attributes)
 	put := clientcore.Put(target.path.key, clientcore.Bytes(record.Data))
 	t.Mutations = append(t.Mutations, put.WithAttributes(attributes, 0).WithFileID(target.current.FileID))
-	return checkAccess(&r.Caller, directory.key, &directory.Info, unix.W_OK|unix.X_OK)
+	return permission.CheckAccess(&r.Caller, directory.Key, &directory.Info, unix.W_OK|unix.X_OK)
 }
 
-func (t *directTransaction) addWrite(r *request, record *directformat.Record, file *entry) error {
+func (t *directTransaction) addWrite(r *request, record *directformat.Record, file *fstree.Entry) error {
 	var mutation clientcore.Mutation
 	switch record.Kind {
 	case directformat.Put:
-		mutation = clientcore.Put(file.key, clientcore.Bytes(record.Data)).WithSameIdentity()
+		mutation = clientcore.Put(file.Key, clientcore.Bytes(record.Data)).WithSameIdentity()
 	case directformat.Append:
-		mutation = clientcore.Append(file.key, clientcore.Bytes(record.Data))
+		mutation = clientcore.Append(file.Key, clientcore.Bytes(record.Data))
 	default:
-		err := checkFileSize(record.Operand + uint64(len(record.Data)))
+		err := fstree.CheckFileSize(record.Operand + uint64(len(record.Data)))
 		if err != nil {
 			return err
 		}
-		mutation = clientcore.Patch(file.key, int64(record.Operand), clientcore.Bytes(record.Data))
+		mutation = clientcore.Patch(file.Key, int64(record.Operand), clientcore.Bytes(record.Data))
 	}
 	var changes writeBuffer
 	changes.markModified()
@@ -235,7 +237,7 @@ func (t *directTransaction) addWrite(r *request, record *directformat.Record, fi
 		// The transaction has created the file.
 		return nil
 	}
-	return checkAccess(&r.Caller, file.key, &file.Info, unix.W_OK)
+	return permission.CheckAccess(&r.Caller, file.Key, &file.Info, unix.W_OK)
 }
 
 func (t *directTransaction) addRemoval(r *request, target *directTarget) error {
@@ -244,6 +246,6 @@ func (t *directTransaction) addRemoval(r *request, target *directTarget) error {
 		return nil
 	}
 	target.current.Info = clientcore.Info{}
-	t.Mutations = append(t.Mutations, clientcore.Delete(file.key))
-	return checkRemoval(&r.Caller, &target.path.directory, &file)
+	t.Mutations = append(t.Mutations, clientcore.Delete(file.Key))
+	return permission.CheckRemoval(&r.Caller, &target.path.directory, &file)
 }

@@ -11,7 +11,9 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/directformat"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/permission"
 )
 
 // serveGet replies with up to replySize bytes. Like a lookup, it waits for a read without a goroutine.
@@ -39,7 +41,7 @@ func (s *directServer) serveGet(r *request, d *directDescriptor, get directforma
 			return err
 		}
 		s.volume.suspend(r, get.Length > 0 && len(miss.keys) == 1 && miss.keys[0] == p.key, miss.keys)
-		for key := object.GetParent(p.key); len(key) > len(p.base.directory.key); key = object.GetParent(key) {
+		for key := object.GetParent(p.key); len(key) > len(p.base.directory.Key); key = object.GetParent(key) {
 			s.volume.prefetchPredicted([]string{key})
 		}
 		return fusedevice.Suspended
@@ -66,14 +68,14 @@ func (s *directServer) tryGet(r *request, d *directDescriptor, p *directPath, ge
 	switch {
 	case isMiss:
 		// The later runs use this state of the file, and states of its directories from after it.
-		r.State = &suspension{startedAt: clock.Now(), results: append([]*cachedRecord{file}, state.results...)}
+		r.State = &suspension{startedAt: clock.Now(), results: append([]*fstree.Record{file}, state.results...)}
 	case err != nil:
 	case hasWriteBuffer:
 		err = unix.EXDEV
 	case found.Version == 0:
 		err = unix.ENOENT
 	case get.Length > 0:
-		err = checkAccess(&r.Caller, p.key, &found.Info, unix.R_OK)
+		err = permission.CheckAccess(&r.Caller, p.key, &found.Info, unix.R_OK)
 	}
 	if !isMiss && s.volume.locks.MayHaveLostLocks() {
 		if isSuspendable {
@@ -91,7 +93,7 @@ func (s *directServer) tryGet(r *request, d *directDescriptor, p *directPath, ge
 		reply.SegmentID = segment.ID
 		// Most files that had to be fetched are not read again soon, and would displace hot ones.
 		isHit := state == notSuspended
-		isWorthSharing := (isHit || get.WillRepeat) && file.isComplete() && file.Size <= smallFileSize
+		isWorthSharing := (isHit || get.WillRepeat) && file.IsComplete() && file.Size <= smallFileSize
 		if isWorthSharing && get.Length > 0 && segment.owner == r.Owner {
 			s.publish(segment, p, &reply.File, file.Data, isHit)
 		}
@@ -105,12 +107,12 @@ func (s *directServer) tryGet(r *request, d *directDescriptor, p *directPath, ge
 }
 
 // readRange returns the current state of key and the bytes that get asks for.
-func (s *directServer) readRange(r *request, key string, get *directformat.Get) (*cachedRecord, []byte, error) {
+func (s *directServer) readRange(r *request, key string, get *directformat.Get) (*fstree.Record, []byte, error) {
 	v := s.volume
 	file, isFresh := v.getFresh(r, key)
 	switch {
-	case isFresh && (get.Length == 0 || file.isComplete()):
-		return file, getRange(file.Data, get.Offset, get.Length), nil
+	case isFresh && (get.Length == 0 || file.IsComplete()):
+		return file, fstree.GetRange(file.Data, get.Offset, get.Length), nil
 	case r.State == nil:
 	case !isFresh || r.State == notSuspended && file.Size <= smallFileSize:
 		return nil, nil, &missError{[]string{key}}
@@ -123,13 +125,13 @@ func (s *directServer) readRange(r *request, key string, get *directformat.Get) 
 	if err != nil && !errors.Is(err, clientcore.ErrNotFound) {
 		return nil, nil, err
 	}
-	return (*cachedRecord)(&result), result.Data, nil
+	return (*fstree.Record)(&result), result.Data, nil
 }
 
-func describeFile(found *entry) directformat.File {
+func describeFile(found *fstree.Entry) directformat.File {
 	return directformat.File{
 		Version: uint64(found.Version), Generation: uint64(found.Generation), FileID: found.FileID, Size: found.Size,
 		AccessTime: found.AccessTime, ModifyTime: found.ModifyTime, ChangeTime: found.ChangeTime,
-		Mode: found.getMode(), UID: found.UID, GID: found.GID,
+		Mode: found.GetMode(), UID: found.UID, GID: found.GID,
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/frontend/directformat"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
@@ -24,7 +25,7 @@ type grant struct {
 	userID      uint32
 	directoryID uint64
 	segment     *directSegment
-	at          address
+	at          fstree.Address
 }
 
 func (s *directServer) addGrant(r *request, g grant) string {
@@ -42,9 +43,9 @@ func (s *directServer) lookupGrant(r *request, at *location) error {
 		replyWithDirectNode(r, g.segment.ID|segmentNodeBits)
 		return nil
 	}
-	found, err := s.volume.stat(r, g.at)
+	found, err := s.volume.Stat(r, g.at)
 	if err == nil {
-		err = found.inheritAccess(r)
+		err = found.ResolveAccess(r)
 	}
 	if err == nil {
 		s.addEntry(r, at, &found)
@@ -53,16 +54,16 @@ func (s *directServer) lookupGrant(r *request, at *location) error {
 }
 
 // newHandle encrypts the FileIDs of found and of its directory, and remembers where that is.
-func (s *directServer) newHandle(found *entry) (handle directformat.Handle) {
-	at := found.getAddress()
-	if at.ancestors != nil {
-		_, isKnown := s.parents.GetIfPresent(at.getParentID())
+func (s *directServer) newHandle(found *fstree.Entry) (handle directformat.Handle) {
+	at := found.GetAddress()
+	if at.Ancestors != nil {
+		_, isKnown := s.parents.GetIfPresent(at.GetParentID())
 		if !isKnown {
-			s.parents.Set(at.getParentID(), at.getParent())
+			s.parents.Set(at.GetParentID(), at.GetParent())
 		}
 	}
-	binary.LittleEndian.PutUint64(handle[:], at.fileID)
-	binary.LittleEndian.PutUint64(handle[8:], at.getParentID())
+	binary.LittleEndian.PutUint64(handle[:], at.FileID)
+	binary.LittleEndian.PutUint64(handle[8:], at.GetParentID())
 	s.handleCipher.Encrypt(handle[:], handle[:])
 	return handle
 }
@@ -74,17 +75,17 @@ func (s *directServer) serveReopen(r *request, payload []byte) error {
 	}
 	s.handleCipher.Decrypt(reopen.Handle[:], reopen.Handle[:])
 	name := reopen.Path[len(object.GetParent(reopen.Path)):]
-	at := address{key: s.volume.prefix + name, fileID: binary.LittleEndian.Uint64(reopen.Handle[:])}
-	if at.fileID != reopen.FileID {
+	at := fstree.Address{Key: s.volume.prefix + name, FileID: binary.LittleEndian.Uint64(reopen.Handle[:])}
+	if at.FileID != reopen.FileID {
 		return unix.ESTALE
 	}
 	parent, isKnown := s.parents.GetIfPresent(binary.LittleEndian.Uint64(reopen.Handle[8:]))
 	if isKnown {
-		at.key, at.ancestors = parent.key+name, &ancestry{parent.fileID, parent.ancestors}
+		at.Key, at.Ancestors = parent.Key+name, &fstree.Ancestry{FileID: parent.FileID, Parent: parent.Ancestors}
 	}
-	_, err = requireExisting(s.volume.resolve(r, &at, s.volume.fetch))
+	_, err = fstree.RequireExisting(s.volume.resolve(r, &at, s.volume.fetch))
 	if err != nil {
-		return staleIfAbsent(err)
+		return fstree.StaleIfAbsent(err)
 	}
 	replyToIoctl(r, []byte(s.addGrant(r, grant{at: at})))
 	return nil

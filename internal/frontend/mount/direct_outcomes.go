@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // An epoch is current for epochDuration or maxEpochCommits, and accepted for as long again.
@@ -98,7 +99,7 @@ func (t *outcomeTable) runOnce(w waiter, epochID uint64, id commitID, commit fun
 	err = commit()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if err == nil || toErrno(err) == unix.EIO {
+	if err == nil || fstree.ToErrno(err) == unix.EIO {
 		epoch.isApplied[id] = err == nil
 	}
 	close(t.running[id])

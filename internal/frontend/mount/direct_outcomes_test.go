@@ -14,6 +14,7 @@ import (
 
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/directformat"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/mountfs"
 )
 
@@ -75,9 +76,9 @@ func TestDirectCommitIsFencedByALostLock(t *testing.T) {
 
 func TestOutcomesLastAsLongAsTheirEpoch(t *testing.T) {
 	var table outcomeTable
-	epoch, w := table.getEpoch(), backgroundTask{t.Context()}
+	epoch, w := table.getEpoch(), fstree.BackgroundTask{Ctx: t.Context()}
 	run := func(result error) error {
-		return toErrno(table.runOnce(w, epoch, commitID{}, func() error { return result }))
+		return fstree.ToErrno(table.runOnce(w, epoch, commitID{}, func() error { return result }))
 	}
 	expectErrno(t, "rejected commit", run(clientcore.ErrOverloaded), unix.EBUSY)
 	expectErrno(t, "its repetition", run(clientcore.ErrUnknownOutcome), unix.EIO)

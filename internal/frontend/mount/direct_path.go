@@ -9,6 +9,8 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/permission"
 )
 
 // directPath resolves the path of a direct call as the kernel's lookups would.
@@ -17,7 +19,7 @@ type directPath struct {
 	base location
 	key  string
 	// directory is the innermost directory that has been found, with inherited access.
-	directory entry
+	directory fstree.Entry
 	// versions holds those of the directories below base, outermost first.
 	versions []clientcore.Version
 }
@@ -30,7 +32,7 @@ func (s *directServer) newPath(r *request, path string) (directPath, error) {
 	if object.ValidateKey(base.path+"/") != nil {
 		return directPath{}, unix.ENAMETOOLONG
 	}
-	end := len(base.directory.key)
+	end := len(base.directory.Key)
 	for name := range strings.SplitSeq(path, "/") {
 		end += len(name) + 1
 		if strings.HasPrefix(name, aliasPrefix) || s.isReserved(s.volume, base.path[:end-1]) {
@@ -41,15 +43,15 @@ func (s *directServer) newPath(r *request, path string) (directPath, error) {
 }
 
 // getAddress returns the address of key, which lies under p.directory.
-func (p *directPath) getAddress(key string) address {
+func (p *directPath) getAddress(key string) fstree.Address {
 	if len(p.versions) == 0 {
-		return address{key: key, ancestors: p.base.getAddress().ancestors}
+		return fstree.Address{Key: key, Ancestors: p.base.getAddress().Ancestors}
 	}
-	return address{key: key, ancestors: &ancestry{p.directory.FileID, p.directory.ancestors}}
+	return fstree.Address{Key: key, Ancestors: &fstree.Ancestry{FileID: p.directory.FileID, Parent: p.directory.Ancestors}}
 }
 
 // hasParent reports whether every directory of the path exists.
-func (p *directPath) hasParent() bool { return p.directory.key == object.GetParent(p.key) }
+func (p *directPath) hasParent() bool { return p.directory.Key == object.GetParent(p.key) }
 
 // checkBase returns clientcore.ErrConflict if the base of p may have moved since it was last read.
 func (s *directServer) checkBase(r *request, p *directPath) error {
@@ -64,7 +66,7 @@ func (s *directServer) checkBase(r *request, p *directPath) error {
 // subdirectories under the key of the base, which a rename may have changed since checkBase.
 func (s *directServer) confirmRefusal(r *request, p *directPath) error {
 	switch {
-	case p.base.parent.id == rootNodeID || object.GetParent(p.key) == p.base.directory.key:
+	case p.base.parent.id == rootNodeID || object.GetParent(p.key) == p.base.directory.Key:
 		return nil
 	case r.State != nil:
 		// A suspension would answer with its earlier state of the base.
@@ -80,12 +82,12 @@ func (s *directServer) walk(r *request, p *directPath) error {
 	}
 	p.directory = p.base.directory
 	for {
-		err := checkAccess(&r.Caller, p.directory.key, &p.directory.Info, unix.X_OK)
-		nameLength := strings.IndexByte(p.key[len(p.directory.key):], '/')
+		err := permission.CheckAccess(&r.Caller, p.directory.Key, &p.directory.Info, unix.X_OK)
+		nameLength := strings.IndexByte(p.key[len(p.directory.Key):], '/')
 		if err != nil || nameLength < 0 {
 			return err
 		}
-		path := p.key[:len(p.directory.key)+nameLength]
+		path := p.key[:len(p.directory.Key)+nameLength]
 		found, err := s.volume.fetchPath(r, path, false)
 		switch {
 		case errors.Is(err, unix.ENOENT) && len(s.volume.findDirtyFiles(path, 0)) > 0:
@@ -95,32 +97,32 @@ func (s *directServer) walk(r *request, p *directPath) error {
 			return nil
 		case err != nil:
 			return err
-		case getMode(found.Key, &found.Info)&unix.S_IFMT == unix.S_IFLNK:
+		case fstree.GetMode(found.Key, &found.Info)&unix.S_IFMT == unix.S_IFLNK:
 			return unix.EXDEV
-		case !isDirectoryKey(found.Key):
+		case !fstree.IsDirectoryKey(found.Key):
 			return unix.ENOTDIR
 		}
 		child := s.volume.newEntry(p.getAddress(found.Key), found.Info)
-		child.InheritAccess(child.key, &p.directory.Attributes)
+		child.InheritAccess(child.Key, &p.directory.Attributes)
 		p.directory, p.versions = child, append(p.versions, found.Version)
 	}
 }
 
 // resolvePath returns the entry of file, a state of p.key that was read before this call. Its
 // Version is zero if it is absent. After clientcore.ErrConflict the caller must start again.
-func (s *directServer) resolvePath(r *request, p *directPath, file *clientcore.Info) (entry, error) {
+func (s *directServer) resolvePath(r *request, p *directPath, file *clientcore.Info) (fstree.Entry, error) {
 	err := s.walk(r, p)
 	if err == nil && !p.hasParent() || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.EACCES) {
 		err = cmp.Or(s.confirmRefusal(r, p), err)
 	}
 	switch {
 	case err != nil:
-		return entry{}, err
+		return fstree.Entry{}, err
 	case !p.hasParent():
-		return entry{tree: s.volume, key: p.key}, nil
+		return fstree.Entry{Tree: s.volume, Key: p.key}, nil
 	case file.Version == 0:
 		err = s.refuseDirectory(r, p.key)
-	case getMode(p.key, file)&unix.S_IFMT != unix.S_IFREG:
+	case fstree.GetMode(p.key, file)&unix.S_IFMT != unix.S_IFREG:
 		err = unix.EXDEV
 	default:
 		err = s.confirmFile(r, p, file.Version)

@@ -17,6 +17,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/directformat"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 	"tierstore.example/tierstore/internal/frontend/sharedcache"
 )
@@ -62,7 +63,7 @@ func (s *directServer) openSegment(r *request) error {
 	}
 	segment := found.(*directSegment)
 	flags := fusedevice.GetInput[fuse.OpenIn](r).Flags
-	if canChangeFile(flags) || r.Owner != segment.owner || segment.isOpened.Swap(true) {
+	if fstree.CanChangeFile(flags) || r.Owner != segment.owner || segment.isOpened.Swap(true) {
 		return unix.EACCES
 	}
 	output := fusedevice.AddOutput[fuse.OpenOut](r)
@@ -152,7 +153,7 @@ func (s *directServer) getDependencies(p *directPath, version clientcore.Version
 	base := *addKey(key)
 	for base.Mode == 0 && key != "" {
 		key = object.GetParent(key)
-		base.InheritAccess(p.base.directory.key, &addKey(key).Attributes)
+		base.InheritAccess(p.base.directory.Key, &addKey(key).Attributes)
 	}
 	if !isLeased || base.Version != p.base.directory.Version || !base.HasSameAccess(&p.base.directory.Attributes) {
 		return nil

@@ -10,6 +10,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // writeBufferEndTimes holds the clock time at which a write buffer last ended, by its FileID and by a hash of its key.
@@ -20,8 +21,8 @@ func (t *writeBufferEndTimes) getTime(hash uint64) *atomic.Int64 { return &t[has
 // noteWriteBufferEnd must precede the change after which hasWriteBuffer would not find f. It requires v.mutex.
 func (v *volume) noteWriteBufferEnd(f *file) {
 	now := int64(clock.Now())
-	v.writeBufferEndTimes.getTime(f.fileID).Store(now)
-	v.writeBufferEndTimes.getTime(xxh3.HashString(f.key)).Store(now)
+	v.writeBufferEndTimes.getTime(f.FileID).Store(now)
+	v.writeBufferEndTimes.getTime(xxh3.HashString(f.Key)).Store(now)
 }
 
 // findDirtyFiles returns the open files that have uncommitted changes of key or fileID.
@@ -31,7 +32,7 @@ func (v *volume) findDirtyFiles(key string, fileID uint64) []*file {
 	files := slices.Clone(v.pendingFiles[key])
 	for _, f := range v.files[fileID] {
 		// A pending file keeps its old key after a rename by another mount.
-		if f.isDirty.Load() && (!f.isPrivate || f.key != key) {
+		if f.isDirty.Load() && (!f.isPrivate || f.Key != key) {
 			files = append(files, f)
 		}
 	}
@@ -49,8 +50,8 @@ func (v *volume) hasWriteBuffer(key string, fileID uint64, startedAt time.Durati
 // settleWriteBuffers orders the earlier writes of descriptors before a direct commit. It returns
 // clientcore.ErrConflict if it has committed any, and EXDEV while a writer keeps a new file open.
 // A replacement is private until its close, and so is ordered after the commit.
-func (v *volume) settleWriteBuffers(r *request, found *entry) (result error) {
-	for _, f := range v.findDirtyFiles(found.key, found.FileID) {
+func (v *volume) settleWriteBuffers(r *request, found *fstree.Entry) (result error) {
+	for _, f := range v.findDirtyFiles(found.Key, found.FileID) {
 		v.mutex.Lock()
 		isPending := f.isPrivate
 		v.mutex.Unlock()

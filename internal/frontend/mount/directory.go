@@ -10,7 +10,9 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/permission"
 )
 
 // Pages grow, so that reading the first entries is cheap and reading a million is fast.
@@ -18,7 +20,7 @@ const firstPageLimit, maxPageLimit = 256, 4096
 
 // openDirectory reads a directory in key order and holds one page of it.
 type openDirectory struct {
-	mutex   waitMutex
+	mutex   fstree.WaitMutex
 	fileID  uint64
 	offsets directoryOffsets
 	// page starts with the latest reply, which had replyCount entries. The kernel
@@ -32,7 +34,7 @@ type openDirectory struct {
 }
 
 func (fs *fileSystem) newOpenDirectory(fileID uint64) *openDirectory {
-	return &openDirectory{mutex: newWaitMutex(), fileID: fileID, offsets: directoryOffsets{totalSize: &fs.offsetMemory}}
+	return &openDirectory{mutex: fstree.NewWaitMutex(), fileID: fileID, offsets: directoryOffsets{totalSize: &fs.offsetMemory}}
 }
 
 func (fs *fileSystem) openDirectory(r *request) error {
@@ -45,7 +47,7 @@ func (fs *fileSystem) openDirectory(r *request) error {
 		found, err = fs.getRemovedDirectory(r)
 	}
 	if err == nil {
-		err = checkAccess(&r.Caller, found.key, &found.Info, unix.R_OK)
+		err = permission.CheckAccess(&r.Caller, found.Key, &found.Info, unix.R_OK)
 	}
 	if err != nil {
 		return err
@@ -77,7 +79,7 @@ func (fs *fileSystem) syncDirectory(r *request) error {
 	}
 	return commitNewFiles(r, slices.DeleteFunc(fs.volume.findUncommittedFiles(at), func(f *file) bool {
 		key, _ := f.getLocation()
-		return object.GetParent(key) != at.key
+		return object.GetParent(key) != at.Key
 	}))
 }
 
@@ -94,10 +96,10 @@ func (fs *fileSystem) readDirectory(r *request) error {
 	if d == nil {
 		return unix.ESTALE
 	}
-	if err := d.mutex.lock(r); err != nil {
+	if err := d.mutex.Lock(r); err != nil {
 		return err
 	}
-	defer d.mutex.unlock()
+	defer d.mutex.Unlock()
 	if err := d.seek(input.Offset); err != nil {
 		return err
 	}
@@ -136,11 +138,11 @@ func (fs *fileSystem) loadPage(r *request, d *openDirectory) error {
 	if err != nil {
 		return err
 	}
-	children, err := n.tree.list(r, at, d.end.after, d.limit)
+	children, err := n.tree.List(r, at, d.end.after, d.limit)
 	if err != nil {
 		return err
 	}
-	key := children.key
+	key := children.Key
 	start := d.end.clone()
 	var relativeKeys []string
 	addEntry := func(relativeKey string, child fuse.DirEntry) {
@@ -155,8 +157,8 @@ func (fs *fileSystem) loadPage(r *request, d *openDirectory) error {
 	for _, name := range dotNames[start.dotCount:] {
 		addEntry(name, fuse.DirEntry{Name: name, Mode: unix.S_IFDIR, Ino: dotInodes[name]})
 	}
-	for index := range children.entries {
-		child := &children.entries[index]
+	for index := range children.Entries {
+		child := &children.Entries[index]
 		relativeKey := child.Key[len(key):]
 		name := strings.TrimSuffix(relativeKey, "/")
 		if !fs.isUsableName(n.tree, key, name) {
@@ -174,10 +176,10 @@ func (fs *fileSystem) loadPage(r *request, d *openDirectory) error {
 			}
 		}
 		if child.Key != clientcore.ReservedPrefix {
-			addEntry(relativeKey, fuse.DirEntry{Name: name, Mode: getMode(child.Key, &child.Info), Ino: child.FileID})
+			addEntry(relativeKey, fuse.DirEntry{Name: name, Mode: fstree.GetMode(child.Key, &child.Info), Ino: child.FileID})
 		}
 	}
-	d.end.after, d.hasMore = strings.TrimPrefix(children.next, key), children.next != ""
+	d.end.after, d.hasMore = strings.TrimPrefix(children.Next, key), children.Next != ""
 	d.limit = min(4*d.limit, maxPageLimit)
 	if len(d.page) > 0 {
 		firstOffset := d.offsets.addPage(start, relativeKeys)

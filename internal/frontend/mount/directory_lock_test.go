@@ -12,6 +12,7 @@ import (
 
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // startChanges makes directories in "d" on threadCount threads until the test ends. It returns
@@ -81,7 +82,7 @@ func TestCongestedLockAdmitsOneCreatingOpenPerQueue(t *testing.T) {
 	lock := directoryLock{stall: make(chan struct{})}
 	lock.markCongested()
 	tryAcquirePermit := func(threadID uint32) bool {
-		return lock.waitForPermit(backgroundTask{t.Context()}, threadID, callers.CreatingUse, 0)
+		return lock.waitForPermit(fstree.BackgroundTask{Ctx: t.Context()}, threadID, callers.CreatingUse, 0)
 	}
 	for threadID := range uint32(openQueueCount) {
 		if !tryAcquirePermit(threadID) || tryAcquirePermit(threadID+openQueueCount) {

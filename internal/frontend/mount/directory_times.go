@@ -5,25 +5,26 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // statWithTimes is stat with the times of a directory's entries. The kernel caches no
 // attributes, so each stat call sends GETATTR, and a path lookup can do without them.
-func (fs *fileSystem) statWithTimes(r *request, subject *target) (entry, error) {
+func (fs *fileSystem) statWithTimes(r *request, subject *target) (fstree.Entry, error) {
 	const maxAttemptCount = 4
 	found, err := subject.stat(r)
-	for count := 1; err == nil && subject.node.directory != nil && found.tree != tree(fs.transactions); count++ {
+	for count := 1; err == nil && subject.node.directory != nil && found.Tree != fstree.Tree(fs.transactions); count++ {
 		previous := found
 		var times []clientcore.DirectoryTimes
 		// A pending file is looked for first, because it may commit during the request.
-		pendingTime := fs.volume.getLastPendingCreation(found.getAddress())
-		times, err = fs.volume.client.GetDirectoryTimes(r.GetContext(), found.key)
+		pendingTime := fs.volume.getLastPendingCreation(found.GetAddress())
+		times, err = fs.volume.client.GetDirectoryTimes(r.GetContext(), found.Key)
 		if err != nil {
 			break
 		}
 		// The times are those of a key, which a rename may have taken from the directory meanwhile.
 		found, err = subject.stat(r)
-		isSame := found.key == previous.key && found.Version == previous.Version && found.isUnlinked == previous.isUnlinked
+		isSame := found.Key == previous.Key && found.Version == previous.Version && found.IsUnlinked == previous.IsUnlinked
 		if isSame || count == maxAttemptCount {
 			pendingTime = max(pendingTime, fs.nodes.applyTimes(subject.node, times[0], &found))
 			if pendingTime > found.ChangeTime {
@@ -32,7 +33,7 @@ func (fs *fileSystem) statWithTimes(r *request, subject *target) (entry, error) 
 			break
 		}
 	}
-	if t, isView := found.tree.(*transactionTree); isView && err == nil && subject.node.directory != nil {
+	if t, isView := found.Tree.(*transactionTree); isView && err == nil && subject.node.directory != nil {
 		err = t.applyDirectoryTimes(r, &found)
 	}
 	return found, err
@@ -59,13 +60,13 @@ func (t *transactionTree) noteEntryChange(key string) {
 	}
 }
 
-func (t *transactionTree) applyDirectoryTimes(r *request, directory *entry) error {
-	err := t.mutex.lock(r)
+func (t *transactionTree) applyDirectoryTimes(r *request, directory *fstree.Entry) error {
+	err := t.mutex.Lock(r)
 	if err != nil {
 		return err
 	}
-	defer t.mutex.unlock()
-	if times, isChanged := t.directoryTimes[directory.key]; isChanged {
+	defer t.mutex.Unlock()
+	if times, isChanged := t.directoryTimes[directory.Key]; isChanged {
 		directory.ModifyTime, directory.ChangeTime = times.modifyTime, max(times.changeTime, directory.ChangeTime)
 	}
 	return nil
@@ -81,7 +82,7 @@ type lastDirectoryTimes struct {
 }
 
 // notePendingRemoval precedes the removal of target from the directory n.
-func (t *nodeTable) notePendingRemoval(n *node, target *entry) {
+func (t *nodeTable) notePendingRemoval(n *node, target *fstree.Entry) {
 	if target.Version == 0 && n.isVolumeDirectory() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
@@ -90,11 +91,11 @@ func (t *nodeTable) notePendingRemoval(n *node, target *entry) {
 }
 
 // applyTimes puts times, which were just read for the key of directory n, into found.
-func (t *nodeTable) applyTimes(n *node, times clientcore.DirectoryTimes, found *entry) (pendingRemovalTime int64) {
+func (t *nodeTable) applyTimes(n *node, times clientcore.DirectoryTimes, found *fstree.Entry) (pendingRemovalTime int64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	last := &n.directory.times
-	if !found.isUnlinked {
+	if !found.IsUnlinked {
 		last.DirectoryTimes, last.isFinal = times, false
 	} else if !last.isFinal {
 		last.Merge(times)
@@ -105,9 +106,9 @@ func (t *nodeTable) applyTimes(n *node, times clientcore.DirectoryTimes, found *
 }
 
 // getLastPendingCreation returns the time at which the last uncommitted file in directory was created, or zero.
-func (v *volume) getLastPendingCreation(directory address) (last int64) {
+func (v *volume) getLastPendingCreation(directory fstree.Address) (last int64) {
 	for _, pending := range v.findUncommittedFiles(directory) {
-		if key, _ := pending.getLocation(); object.GetParent(key) == directory.key {
+		if key, _ := pending.getLocation(); object.GetParent(key) == directory.Key {
 			last = max(last, pending.getPublishedInfo().ChangeTime)
 		}
 	}
@@ -119,7 +120,7 @@ func (v *volume) applyDirectoryTimes(w waiter, entries []clientcore.ListEntry) e
 	var keys []string
 	var attributes []*clientcore.Attributes
 	for index := range entries {
-		if listed := &entries[index]; isDirectoryKey(listed.Key) {
+		if listed := &entries[index]; fstree.IsDirectoryKey(listed.Key) {
 			keys, attributes = append(keys, listed.Key), append(attributes, &listed.Attributes)
 		}
 	}

@@ -2,6 +2,8 @@ package mount
 
 import (
 	"errors"
+	"log/slog"
+	"sync"
 	"sync/atomic"
 	"unsafe"
 
@@ -9,6 +11,7 @@ import (
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sys/unix"
 
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
@@ -117,7 +120,7 @@ func (fs *fileSystem) handleRequest(r *request) unix.Errno {
 	}
 	err := checkCallerVisible(r)
 	if err != nil {
-		return toErrno(err)
+		return fstree.ToErrno(err)
 	}
 	run := operations[r.Opcode].run
 	switch {
@@ -137,7 +140,7 @@ func (fs *fileSystem) handleRequest(r *request) unix.Errno {
 		// Another goroutine may finish r.
 		return fusedevice.Suspended
 	}
-	errno := toErrno(err)
+	errno := fstree.ToErrno(err)
 	if errno != 0 || r.Opcode != fusedevice.OpLookup {
 		fs.walks.endWalk(r.Pid)
 	}
@@ -148,7 +151,7 @@ func (fs *fileSystem) handleRequest(r *request) unix.Errno {
 		// A caller may repeat a call after EINTR, but a failed flush has dropped its data.
 		isRepeatable := r.Opcode != fusedevice.OpFlush && r.Opcode != fusedevice.OpFsync && r.Opcode != fusedevice.OpWrite
 		if errors.Is(cause, unix.EBUSY) || errors.Is(cause, unix.EINTR) && isRepeatable {
-			return toErrno(cause)
+			return fstree.ToErrno(cause)
 		}
 	case unix.EIO:
 		fs.volume.logger.Warn("request failed with EIO", "opcode", r.Opcode, "error", err)
@@ -173,4 +176,24 @@ func (fs *fileSystem) forgetBatch(r *request) error {
 		fs.nodes.forget(record.nodeID, record.count)
 	}
 	return nil
+}
+
+var invisibleCallerWarning sync.Once
+
+// checkCallerVisible refuses a thread outside the mount's PID namespace. All of those have
+// the ID zero, so their groups, descriptors and lock fences could not be told apart.
+func checkCallerVisible(r *request) error {
+	if r.Pid != 0 || r.Opcode == fusedevice.OpGetAttr && r.NodeId == rootNodeID {
+		return nil
+	}
+	switch r.Opcode {
+	case fusedevice.OpForget, fusedevice.OpBatchForget, fusedevice.OpRelease, fusedevice.OpReleaseDir,
+		fusedevice.OpFlush, fusedevice.OpStatfs:
+		return nil
+	}
+	invisibleCallerWarning.Do(func() {
+		slog.Warn("refusing callers outside the mount's PID namespace with EPERM; " +
+			"run the mount in theirs (in Docker, --pid host; in Kubernetes, hostPID)")
+	})
+	return unix.EPERM
 }

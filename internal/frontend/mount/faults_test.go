@@ -15,6 +15,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 func TestErrnoTable(t *testing.T) {
@@ -30,7 +31,7 @@ func TestErrnoTable(t *testing.T) {
 		{clientcore.ErrCorrupt, unix.EIO},
 		{unix.ENOTEMPTY, unix.ENOTEMPTY},
 	} {
-		if actual := toErrno(testCase.err); actual != testCase.expected {
+		if actual := fstree.ToErrno(testCase.err); actual != testCase.expected {
 			t.Errorf("toErrno(%v) = %v, expected %v", testCase.err, actual, testCase.expected)
 		}
 	}

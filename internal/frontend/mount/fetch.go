@@ -3,11 +3,9 @@ package mount
 import (
 	"errors"
 
-	"golang.org/x/sys/unix"
-
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
-	"tierstore.example/tierstore/internal/frontend/mount/readpass"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 const (
@@ -17,23 +15,10 @@ const (
 	maxPrefetchSize = 32 << 10
 )
 
-// cachedRecord is the result of reading one key. It may belong to the client's cache, and does not change.
-type cachedRecord clientcore.Object
-
-func (s *cachedRecord) getObject() *clientcore.Object { return (*clientcore.Object)(s) }
-
-// Exists reports whether the key was found.
-func (s *cachedRecord) Exists() bool { return s.getObject().Exists() }
-
-// hasContent reports whether the bytes are readable without another lookup.
-func (s *cachedRecord) hasContent() bool { return readpass.HasContent(s.getObject()) }
-
-func (s *cachedRecord) isComplete() bool { return readpass.IsComplete(s.getObject()) }
-
 // getCached returns the latest result for key, or nil, and whether it is still current (I4).
-func (v *volume) getCached(key string) (_ *cachedRecord, isFresh bool) {
+func (v *volume) getCached(key string) (_ *fstree.Record, isFresh bool) {
 	cached, isFresh := v.client.GetCached(v.getStoredKey(key))
-	return (*cachedRecord)(cached), isFresh
+	return (*fstree.Record)(cached), isFresh
 }
 
 // getStoredKey maps the root of the whole store, which has no marker, to an
@@ -46,7 +31,7 @@ func (v *volume) getStoredKey(key string) string {
 }
 
 // fetch returns the current state of key, which may be absent.
-func (v *volume) fetch(w waiter, key string) (*cachedRecord, error) {
+func (v *volume) fetch(w waiter, key string) (*fstree.Record, error) {
 	recent, isFresh := v.getCached(key)
 	if isFresh {
 		return recent, nil
@@ -56,7 +41,7 @@ func (v *volume) fetch(w waiter, key string) (*cachedRecord, error) {
 
 // getOpenLength returns the length to read of a file whose latest result is recent,
 // which may be nil.
-func getOpenLength(recent *cachedRecord) int64 {
+func getOpenLength(recent *fstree.Record) int64 {
 	if recent != nil && recent.Size > smallFileSize {
 		return 0
 	}
@@ -65,18 +50,18 @@ func getOpenLength(recent *cachedRecord) int64 {
 
 // fetchContent is a linearizable fetch that also gets all of a small file and
 // the layout of a large one. known is a version that the caller holds, or nil.
-func (v *volume) fetchContent(w waiter, key string, known *cachedRecord) (*cachedRecord, error) {
+func (v *volume) fetchContent(w waiter, key string, known *fstree.Record) (*fstree.Record, error) {
 	recent, isFresh := v.getCached(key)
-	hasKnownContent := known != nil && known.Key == key && known.hasContent()
+	hasKnownContent := known != nil && known.Key == key && known.HasContent()
 	switch {
 	case isFresh && hasKnownContent && known.Version == recent.Version:
 		return known, nil
-	case isFresh && recent.isComplete():
+	case isFresh && recent.IsComplete():
 		return recent, nil
 	}
 	read := clientcore.ReadRequest{Key: v.getStoredKey(key), Length: getOpenLength(recent), Pin: true, IsShared: true}
 	// A descriptor whose file is being patched must not fetch a long layout after each patch.
-	read.IsPinLazy = known != nil && known.hasContent()
+	read.IsPinLazy = known != nil && known.HasContent()
 	if hasKnownContent && (recent == nil || recent.Version <= known.Version) {
 		read.KnownVersion, read.Length = known.Version, getOpenLength(known)
 	}
@@ -88,17 +73,17 @@ func (v *volume) fetchContent(w waiter, key string, known *cachedRecord) (*cache
 }
 
 // fetchForReading is fetchContent without a known version.
-func (v *volume) fetchForReading(w waiter, key string) (*cachedRecord, error) {
+func (v *volume) fetchForReading(w waiter, key string) (*fstree.Record, error) {
 	return v.fetchContent(w, key, nil)
 }
 
-func (v *volume) read(w waiter, read clientcore.ReadRequest) (*cachedRecord, error) {
+func (v *volume) read(w waiter, read clientcore.ReadRequest) (*fstree.Record, error) {
 	v.readCount.Add(1)
 	result, err := v.client.Read(w.GetContext(), read)
 	if err != nil && !errors.Is(err, clientcore.ErrNotFound) {
 		return nil, err
 	}
-	return (*cachedRecord)(&result), nil
+	return (*fstree.Record)(&result), nil
 }
 
 // newPrefetches returns the reads of a lookup. The content saves the open that usually
@@ -108,7 +93,7 @@ func (v *volume) newPrefetches(keys []string) []clientcore.ReadRequest {
 	for index, key := range keys {
 		read := &reads[index]
 		read.Key, read.IsShared = v.getStoredKey(key), true
-		if isDirectoryKey(key) {
+		if fstree.IsDirectoryKey(key) {
 			// Every path needs its directories, so a validity bridges the gaps between their leases.
 			recent, _ := v.getCached(key)
 			read.NeedsValidity = recent != nil && (recent.Exists() || len(key) <= len(v.prefix))
@@ -123,21 +108,21 @@ func (v *volume) newPrefetches(keys []string) []clientcore.ReadRequest {
 }
 
 // prefetchAll reads keys in one round trip, or returns a missError.
-func (v *volume) prefetchAll(r *request, keys ...string) ([]*cachedRecord, error) {
+func (v *volume) prefetchAll(r *request, keys ...string) ([]*fstree.Record, error) {
 	if r.State != nil {
 		return nil, &missError{keys}
 	}
 	v.readCount.Add(1)
 	objects, err := v.client.ReadMany(r.GetContext(), v.newPrefetches(keys)...)
-	results := make([]*cachedRecord, len(objects))
+	results := make([]*fstree.Record, len(objects))
 	for index := range objects {
-		results[index] = (*cachedRecord)(&objects[index])
+		results[index] = (*fstree.Record)(&objects[index])
 	}
 	return results, err
 }
 
 // fetchOrMiss is fetch for a request that may be suspendable.
-func (v *volume) fetchOrMiss(r *request, key string) (*cachedRecord, error) {
+func (v *volume) fetchOrMiss(r *request, key string) (*fstree.Record, error) {
 	if recent, isFresh := v.getFresh(r, key); isFresh {
 		return recent, nil
 	}
@@ -150,7 +135,7 @@ func (v *volume) fetchOrMiss(r *request, key string) (*cachedRecord, error) {
 
 // fetchPath returns the file at path, or else the directory, or ENOENT. A file
 // hides a directory of the same name.
-func (v *volume) fetchPath(r *request, path string, isProbablyFile bool) (*cachedRecord, error) {
+func (v *volume) fetchPath(r *request, path string, isProbablyFile bool) (*fstree.Record, error) {
 	file, isFileFresh := v.getFresh(r, path)
 	if !isFileFresh && isProbablyFile {
 		results, err := v.prefetchAll(r, path)
@@ -164,7 +149,7 @@ func (v *volume) fetchPath(r *request, path string, isProbablyFile bool) (*cache
 	}
 	directory, isDirectoryFresh := v.getFresh(r, path+"/")
 	if isFileFresh && isDirectoryFresh {
-		return requireExisting(directory, nil)
+		return fstree.RequireExisting(directory, nil)
 	}
 	results, err := v.prefetchAll(r, path+"/", path)
 	if err != nil {
@@ -172,12 +157,5 @@ func (v *volume) fetchPath(r *request, path string, isProbablyFile bool) (*cache
 	} else if results[1].Exists() {
 		return results[1], nil
 	}
-	return requireExisting(results[0], nil)
-}
-
-func requireExisting(result *cachedRecord, err error) (*cachedRecord, error) {
-	if err == nil && !result.Exists() {
-		return nil, unix.ENOENT
-	}
-	return result, err
+	return fstree.RequireExisting(results[0], nil)
 }

@@ -16,7 +16,9 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/openfile"
+	"tierstore.example/tierstore/internal/frontend/mount/permission"
 )
 
 const (
@@ -57,7 +59,7 @@ type file struct {
 	unsyncedRecord *atomic.Uint64
 
 	// volume.mutex guards these fields.
-	address
+	fstree.Address
 	handles []*handle
 	// These back handles and the list in volume.files while each has one element.
 	handleStorage [1]*handle
@@ -78,7 +80,7 @@ type file struct {
 	// isGone says that the file was removed and cannot get a hold.
 	isGone bool
 
-	mutex       waitMutex
+	mutex       fstree.WaitMutex
 	writeBuffer *writeBuffer
 	isPending   bool
 	// successor is the file that took over the handles after a pending file's commit.
@@ -93,14 +95,14 @@ type file struct {
 func (f *file) getLocation() (key string, id uint64) {
 	f.volume.mutex.Lock()
 	defer f.volume.mutex.Unlock()
-	return f.key, f.fileID
+	return f.Key, f.FileID
 }
 
 // getPublishedEntry returns the address and lastInfo.
-func (f *file) getPublishedEntry() entry {
+func (f *file) getPublishedEntry() fstree.Entry {
 	f.volume.mutex.Lock()
 	defer f.volume.mutex.Unlock()
-	return f.volume.newEntry(f.address, f.lastInfo)
+	return f.volume.newEntry(f.Address, f.lastInfo)
 }
 
 // isUncommitted reports whether no commit has created the file. It requires volume.mutex.
@@ -128,20 +130,20 @@ func (f *file) isUnlinked() bool {
 // isVisibleTo reports whether a thread may see the state of a pending file.
 func (f *file) isVisibleTo(threadID uint32) bool {
 	f.volume.mutex.Lock()
-	isPublic, isInherited, fileID := !f.isPrivate || f.isRedirected, f.isInherited, f.fileID
+	isPublic, isInherited, fileID := !f.isPrivate || f.isRedirected, f.isInherited, f.FileID
 	f.volume.mutex.Unlock()
 	openerID := cmp.Or(f.openerProcessID, f.opener.Pid)
-	if f.isNew || isPublic || threadID == f.opener.Pid || isSameProcess(threadID, openerID) {
+	if f.isNew || isPublic || threadID == f.opener.Pid || callers.IsSameProcess(threadID, openerID) {
 		return true
 	}
 	// A child that has not called exec has closed no descriptor, which is what sets isInherited.
-	return mayInheritFrom(threadID, openerID) && (isInherited || callers.MayShareFile(threadID, openerID, fileID))
+	return callers.MayInheritFrom(threadID, openerID) && (isInherited || callers.MayShareFile(threadID, openerID, fileID))
 }
 
 // noteRedirection follows a write by a thread. The redirected output of a child is visible on
 // this mount, as it is after a shell's redirection. It requires f.mutex.
 func (f *file) noteRedirection(threadID uint32) {
-	if f.isPending && f.isInherited && !f.isRedirected && !isSameProcess(threadID, f.opener.Pid) {
+	if f.isPending && f.isInherited && !f.isRedirected && !callers.IsSameProcess(threadID, f.opener.Pid) {
 		f.volume.mutex.Lock()
 		defer f.volume.mutex.Unlock()
 		f.isRedirected = true
@@ -167,8 +169,8 @@ func (f *file) isWriterDelayed(callerThreadID uint32) bool {
 	}
 	v.mutex.Lock()
 	// The kernel locks the inode during each write that extends it, whichever thread makes that.
-	isWriting := func(other *file) bool { return !other.isSealed && other.mutex.isLocked() }
-	hasWrite := f.mutex.isLocked() || slices.ContainsFunc(v.files[f.fileID], isWriting)
+	isWriting := func(other *file) bool { return !other.isSealed && other.mutex.IsLocked() }
+	hasWrite := f.mutex.IsLocked() || slices.ContainsFunc(v.files[f.FileID], isWriting)
 	v.mutex.Unlock()
 	return hasWrite ||
 		callerThreadID != f.opener.Pid && strings.HasPrefix(callers.ReadStatus(f.opener.Pid).GetText("State"), "D")
@@ -177,7 +179,7 @@ func (f *file) isWriterDelayed(callerThreadID uint32) bool {
 // waitForWriter gives the writer of a pending file time to close it. It returns
 // true if the file stays open, so that the caller must use its uncommitted state.
 func (f *file) waitForWriter(r waiter, threadID uint32, isImmediate bool) (bool, error) {
-	var activity processActivity
+	var activity callers.ProcessActivity
 	for count, idleCount := 0, 0; ; count++ {
 		if count > 0 && f.isWriterDelayed(threadID) {
 			count, idleCount = 0, 0
@@ -185,7 +187,7 @@ func (f *file) waitForWriter(r waiter, threadID uint32, isImmediate bool) (bool,
 		if count > 0 && f.volume.pause.isActive() {
 			// A deferred writer is not idle.
 			count--
-		} else if count > 0 && (!isSameProcess(threadID, f.opener.Pid) || activity.isIdle(threadID)) {
+		} else if count > 0 && (!callers.IsSameProcess(threadID, f.opener.Pid) || activity.IsIdle(threadID)) {
 			idleCount++
 		}
 		f.volume.mutex.Lock()
@@ -211,33 +213,33 @@ func (f *file) waitForWriter(r waiter, threadID uint32, isImmediate bool) (bool,
 
 // waitForCommit waits for a commit in flight, and reports whether f is still pending under its name.
 func (f *file) waitForCommit(w waiter) (isPending bool, _ error) {
-	if err := f.mutex.lock(w); err != nil {
+	if err := f.mutex.Lock(w); err != nil {
 		return false, err
 	}
-	defer f.mutex.unlock()
+	defer f.mutex.Unlock()
 	return f.isPending && f.writeBuffer != nil && !f.isUnlinked(), nil
 }
 
 // lock locks and returns f or its successor.
 func (f *file) lock(w waiter) (*file, error) {
 	for ; ; f = f.successor {
-		if err := f.mutex.lock(w); err != nil {
+		if err := f.mutex.Lock(w); err != nil {
 			return nil, err
 		}
 		if f.successor == nil {
 			f.dropAbandonedBuffer()
 			return f, nil
 		}
-		f.mutex.unlock()
+		f.mutex.Unlock()
 	}
 }
 
 // resolve returns the committed state of the file, wherever it has moved. That is
 // absent if the file is gone.
-func (f *file) resolve(w waiter, fetch fetchFunction) (*cachedRecord, error) {
+func (f *file) resolve(w waiter, fetch fstree.FetchFunction) (*fstree.Record, error) {
 	v := f.volume
 	v.mutex.Lock()
-	source := f.address
+	source := f.Address
 	v.mutex.Unlock()
 	target := source
 	current, err := v.resolve(w, &target, fetch)
@@ -256,10 +258,10 @@ func (f *file) resolve(w waiter, fetch fetchFunction) (*cachedRecord, error) {
 // ENOENT if the directory is gone.
 func (f *file) followParent(w waiter) (isMoved bool, _ error) {
 	known := f.getPublishedEntry()
-	target := known.getAddress()
+	target := known.GetAddress()
 	err := f.volume.followParent(w, &target)
-	f.volume.moveOpenFiles(known.getAddress(), target)
-	return target.key != known.key, err
+	f.volume.moveOpenFiles(known.GetAddress(), target)
+	return target.Key != known.Key, err
 }
 
 // adoptExisting gives an uncommitted file the identity of the file that another
@@ -267,10 +269,10 @@ func (f *file) followParent(w waiter) (isMoved bool, _ error) {
 func (f *file) adoptExisting(w waiter) error {
 	v := f.volume
 	known := f.getPublishedEntry()
-	if known.Version != 0 || known.isUnlinked {
+	if known.Version != 0 || known.IsUnlinked {
 		return nil
 	}
-	current, err := v.fetch(w, known.key)
+	current, err := v.fetch(w, known.Key)
 	if err != nil || !current.Exists() {
 		return err
 	}
@@ -285,12 +287,12 @@ func (f *file) adoptExisting(w waiter) error {
 		return f.adoptExisting(w)
 	}
 	if current.FileID == known.FileID {
-		v.noteCreation(known.getAddress(), &current.Info)
+		v.noteCreation(known.GetAddress(), &current.Info)
 		return nil
 	}
 	err = f.checkAdoption(w, known, current.Info)
 	if err == nil {
-		err = f.checkAdoptedContent(w, known.key)
+		err = f.checkAdoptedContent(w, known.Key)
 	}
 	if err != nil {
 		return err
@@ -298,40 +300,40 @@ func (f *file) adoptExisting(w waiter) error {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	f.lastInfo = current.Info
-	v.relocateFile(f, address{f.key, current.FileID, f.ancestors})
+	v.relocateFile(f, fstree.Address{Key: f.Key, FileID: current.FileID, Ancestors: f.Ancestors})
 	return nil
 }
 
 // checkAdoption tests whether the creator of requested may use the file info instead. Its open
 // has reported an owner and a mode, so the data must not reach a user whom those exclude.
-func (f *file) checkAdoption(w waiter, requested entry, info clientcore.Info) error {
+func (f *file) checkAdoption(w waiter, requested fstree.Entry, info clientcore.Info) error {
 	v := f.volume
-	existing := v.newEntry(requested.getAddress(), info)
-	err := v.inheritAccess(w, requested.getAddress(), &existing.Attributes)
+	existing := v.newEntry(requested.GetAddress(), info)
+	err := v.inheritAccess(w, requested.GetAddress(), &existing.Attributes)
 	if err != nil {
 		return err
 	}
 	if existing.UID != f.opener.Uid &&
-		(f.writeBuffer.mask&object.SetAccess != 0 || isWiderAccess(&existing, &requested)) {
+		(f.writeBuffer.mask&object.SetAccess != 0 || permission.IsWiderAccess(&existing, &requested)) {
 		return unix.EACCES
 	}
 	v.mutex.Lock()
-	hasReader := slices.ContainsFunc(f.handles, func(h *handle) bool { return isReadable(h.flags) })
+	hasReader := slices.ContainsFunc(f.handles, func(h *handle) bool { return fstree.IsReadable(h.flags) })
 	v.mutex.Unlock()
 	if hasReader {
-		return checkOpen(&f.opener, existing.key, &existing.Info, unix.O_RDWR)
+		return permission.CheckOpen(&f.opener, existing.Key, &existing.Info, unix.O_RDWR)
 	}
-	return checkOpen(&f.opener, existing.key, &existing.Info, unix.O_WRONLY)
+	return permission.CheckOpen(&f.opener, existing.Key, &existing.Info, unix.O_WRONLY)
 }
 
 // noteCreation makes the pending files of the uncommitted file at stand for the object info.
-func (v *volume) noteCreation(at address, info *clientcore.Info) {
+func (v *volume) noteCreation(at fstree.Address, info *clientcore.Info) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	for _, f := range slices.Clone(v.files[at.fileID]) {
-		if f.isUncommitted() && f.key == at.key {
+	for _, f := range slices.Clone(v.files[at.FileID]) {
+		if f.isUncommitted() && f.Key == at.Key {
 			f.lastInfo = *info
-			v.relocateFile(f, address{at.key, info.FileID, at.ancestors})
+			v.relocateFile(f, fstree.Address{Key: at.Key, FileID: info.FileID, Ancestors: at.Ancestors})
 		}
 	}
 }
@@ -355,61 +357,61 @@ func (f *file) endPending() {
 	defer f.volume.mutex.Unlock()
 	f.volume.removePendingFile(f)
 	f.seal()
-	f.isDuplicate = slices.ContainsFunc(f.volume.files[f.fileID], func(other *file) bool {
-		return other.key == f.key && !other.isPrivate
+	f.isDuplicate = slices.ContainsFunc(f.volume.files[f.FileID], func(other *file) bool {
+		return other.Key == f.Key && !other.isPrivate
 	})
 	f.isPending, f.isPrivate = false, false
-	f.volume.noteRewrites(f.fileID)
+	f.volume.noteRewrites(f.FileID)
 }
 
 // getEntry returns the state with the write buffer applied. It requires f.mutex.
-func (f *file) getEntry(w waiter) (entry, error) {
+func (f *file) getEntry(w waiter) (fstree.Entry, error) {
 	if err := f.joinExisting(w); err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
 	result := f.getPublishedEntry()
 	if !f.isPending {
 		var err error
 		result, err = f.getCommittedEntry(w)
 		if err != nil {
-			return entry{}, err
+			return fstree.Entry{}, err
 		}
 	}
 	if f.writeBuffer != nil {
-		result.Info, result.writeBuffer = f.writeBuffer.getInfo(result.Info), f.writeBuffer
+		result.Info, result.WriteBuffer = f.writeBuffer.getInfo(result.Info), f.writeBuffer
 	}
 	return result, nil
 }
 
 // getCommittedEntry returns the committed state, or the last one of a file that is gone.
-func (f *file) getCommittedEntry(w waiter) (entry, error) {
+func (f *file) getCommittedEntry(w waiter) (fstree.Entry, error) {
 	current, err := f.resolve(w, f.volume.fetch)
 	if err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
 	result := f.getPublishedEntry()
 	if current.Exists() {
 		result.Info = current.Info
 	} else {
-		result.isUnlinked = true
+		result.IsUnlinked = true
 	}
 	return result, nil
 }
 
-func (f *file) stat(r *request) (entry, error) {
+func (f *file) stat(r *request) (fstree.Entry, error) {
 	if !f.isDirty.Load() {
 		return f.getCommittedEntry(r)
 	}
 	f, err := f.lock(r)
 	if err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
 	defer f.mergeAndUnlock(r)
 	if f.isPending && f.getPublishedInfo().Version != 0 {
 		// Another site may have removed the file that is being rewritten.
 		_, err = f.resolve(r, f.volume.fetch)
 		if err != nil {
-			return entry{}, err
+			return fstree.Entry{}, err
 		}
 	}
 	return f.getEntry(r)

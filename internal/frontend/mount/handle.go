@@ -12,6 +12,7 @@ import (
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
@@ -65,26 +66,26 @@ func (f *file) attachHandle(h *handle) *handle {
 	h.file.Store(f)
 	f.handles = append(f.handles, h)
 	if !f.isPrivate {
-		h.foreignLoss.Store(f.volume.unseenLosses[f.fileID])
+		h.foreignLoss.Store(f.volume.unseenLosses[f.FileID])
 	}
 	return h
 }
 
 func (v *volume) openCommitted(
-	r *request, at address, current *cachedRecord, flags uint32, openedAt time.Duration,
-) (descriptor, entry, error) {
+	r *request, at fstree.Address, current *fstree.Record, flags uint32, openedAt time.Duration,
+) (fstree.Descriptor, fstree.Entry, error) {
 	f, h := v.newCommittedFile(at, &current.Info), newHandle(r.Pid, flags)
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	f = v.shareFile(f)
-	h.pass.Start(current.getObject(), f.applyWriteBufferSize(current.Info).Size, openedAt)
+	h.pass.Start(current.GetObject(), f.applyWriteBufferSize(current.Info).Size, openedAt)
 	f.attachHandle(h)
 	return h, v.newEntry(at, current.Info), nil
 }
 
-func (v *volume) openPending(r *request, at address, current *cachedRecord, flags uint32) (descriptor, entry, error) {
+func (v *volume) openPending(r *request, at fstree.Address, current *fstree.Record, flags uint32) (fstree.Descriptor, fstree.Entry, error) {
 	info := current.Info
-	at.fileID = info.FileID
+	at.FileID = info.FileID
 	isImmediate := flags&unix.O_TRUNC != 0 && flags&unix.O_APPEND != 0
 	if isImmediate {
 		// Their later commits would undo this truncation.
@@ -92,17 +93,17 @@ func (v *volume) openPending(r *request, at address, current *cachedRecord, flag
 		rewrites := v.findRewrites(at)
 		v.mutex.Unlock()
 		if err := commitFiles(r, rewrites); err != nil {
-			return nil, entry{}, err
+			return nil, fstree.Entry{}, err
 		}
 	}
 	fence := v.locks.GetFence(r)
 	if fence.IsLost() {
 		// The next holder would see the name or the truncation before its commit is refused.
-		return nil, entry{}, unix.ENOLCK
+		return nil, fstree.Entry{}, unix.ENOLCK
 	}
 	f := &file{
 		volume: v, opener: r.Caller, isNew: info.Version == 0, sealed: make(chan struct{}),
-		address: at, mutex: newWaitMutex(), writeBuffer: newWriteBuffer(v), isPending: true, isPrivate: true,
+		Address: at, mutex: fstree.NewWaitMutex(), writeBuffer: newWriteBuffer(v), isPending: true, isPrivate: true,
 	}
 	f.isDirty.Store(true)
 	if flags&unix.O_TRUNC != 0 {
@@ -117,7 +118,7 @@ func (v *volume) openPending(r *request, at address, current *cachedRecord, flag
 		}
 	}
 	// An unlock may ask for a commit as soon as the file has its fence.
-	f.mutex.tryLock()
+	f.mutex.TryLock()
 	f.writeBuffer.fence = f.writeBuffer.fence.Add(fence, f)
 	f.writeBuffer.isImmediate = isImmediate
 	f.lastInfo = f.writeBuffer.getInfo(info)
@@ -125,41 +126,41 @@ func (v *volume) openPending(r *request, at address, current *cachedRecord, flag
 		f.scheduleWriteBack()
 	}
 	v.mutex.Lock()
-	v.pendingFiles[at.key] = append(v.pendingFiles[at.key], f)
-	v.files[at.fileID] = append(v.files[at.fileID], f)
-	v.noteRewrites(at.fileID)
+	v.pendingFiles[at.Key] = append(v.pendingFiles[at.Key], f)
+	v.files[at.FileID] = append(v.files[at.FileID], f)
+	v.noteRewrites(at.FileID)
 	h, opened := f.attachHandle(newHandle(r.Pid, flags)), v.newEntry(at, f.lastInfo)
 	v.mutex.Unlock()
-	f.mutex.unlock()
+	f.mutex.Unlock()
 	if !isImmediate {
 		return h, opened, nil
 	}
 	// A log is shared, so a later truncation would drop the appends of other descriptors.
-	err := h.sync(r)
+	err := h.Sync(r)
 	if err != nil {
-		h.release()
-		return nil, entry{}, err
+		h.Release()
+		return nil, fstree.Entry{}, err
 	}
 	return h, f.getPublishedEntry(), nil
 }
 
-func (v *volume) create(r *request, at address, attributes clientcore.Attributes, flags uint32) (descriptor, entry, error) {
+func (v *volume) Create(r *request, at fstree.Address, attributes clientcore.Attributes, flags uint32) (fstree.Descriptor, fstree.Entry, error) {
 	if flags&unix.O_EXCL == 0 {
-		return v.openPending(r, at, &cachedRecord{Info: newInfo(attributes)}, flags)
+		return v.openPending(r, at, &fstree.Record{Info: fstree.NewInfo(attributes)}, flags)
 	}
 	// H25: only a commit decides which of two exclusive creators succeeds.
-	created, err := v.add(r, at, attributes, nil)
+	created, err := v.Add(r, at, attributes, nil)
 	if err != nil {
-		return nil, entry{}, err
+		return nil, fstree.Entry{}, err
 	}
-	current := &cachedRecord{Key: created.key, Info: created.Info}
-	return v.openCommitted(r, created.getAddress(), current, flags, 0)
+	current := &fstree.Record{Key: created.Key, Info: created.Info}
+	return v.openCommitted(r, created.GetAddress(), current, flags, 0)
 }
 
-func (v *volume) open(r *request, at address, flags uint32) (descriptor, entry, error) {
+func (v *volume) Open(r *request, at fstree.Address, flags uint32) (fstree.Descriptor, fstree.Entry, error) {
 	pending, err := v.findPendingFile(r, at)
 	if err != nil {
-		return nil, entry{}, err
+		return nil, fstree.Entry{}, err
 	}
 	if pending != nil {
 		opened, found, err := v.reopenPending(r, pending, flags)
@@ -167,37 +168,37 @@ func (v *volume) open(r *request, at address, flags uint32) (descriptor, entry, 
 			return opened, found, err
 		}
 		// The commit of a new file may have adopted another creator's FileID.
-		at = found.getAddress()
+		at = found.GetAddress()
 	}
 	isTruncating, fetch := flags&unix.O_TRUNC != 0, v.fetch
 	if isTruncating {
 		// Earlier in-place writes must not land on top of the replacement.
-		if err := v.findOpenFile(at.key, at.fileID).lockAndCommit(r); err != nil {
-			return nil, entry{}, err
+		if err := v.findOpenFile(at.Key, at.FileID).lockAndCommit(r); err != nil {
+			return nil, fstree.Entry{}, err
 		}
-	} else if isReadable(flags) {
+	} else if fstree.IsReadable(flags) {
 		fetch = v.fetchForReading
 	}
 	// A late unlink or rename would take the name from the file that the caller is about to write.
-	hasUndecidedCommit := canChangeFile(flags) && v.undecided.hasKey(at.key)
+	hasUndecidedCommit := fstree.CanChangeFile(flags) && v.undecided.hasKey(at.Key)
 	if hasUndecidedCommit {
-		if err := v.cancelUndecidedCommits(r, commitTarget{key: at.key}); err != nil {
-			return nil, entry{}, err
+		if err := v.cancelUndecidedCommits(r, commitTarget{key: at.Key}); err != nil {
+			return nil, fstree.Entry{}, err
 		}
 	}
-	key, openedAt := at.key, clock.Now()
-	current, err := requireExisting(v.resolve(r, &at, fetch))
+	key, openedAt := at.Key, clock.Now()
+	current, err := fstree.RequireExisting(v.resolve(r, &at, fetch))
 	switch {
 	case err != nil:
-		return nil, entry{}, err
-	case at.key != key && hasUndecidedCommit:
+		return nil, fstree.Entry{}, err
+	case at.Key != key && hasUndecidedCommit:
 		// The kernel repeats the lookup.
-		return nil, entry{}, unix.ESTALE
-	case at.key != key:
-		return v.open(r, at, flags)
+		return nil, fstree.Entry{}, unix.ESTALE
+	case at.Key != key:
+		return v.Open(r, at, flags)
 	}
 	if err := v.checkEffectiveOpen(r, &r.Caller, at, current.Info, flags); err != nil {
-		return nil, entry{}, err
+		return nil, fstree.Entry{}, err
 	}
 	if !isTruncating {
 		return v.openCommitted(r, at, current, flags, openedAt)
@@ -206,31 +207,31 @@ func (v *volume) open(r *request, at address, flags uint32) (descriptor, entry, 
 }
 
 // reopenPending returns no descriptor if the caller must open the committed file.
-func (v *volume) reopenPending(r *request, pending *file, flags uint32) (descriptor, entry, error) {
+func (v *volume) reopenPending(r *request, pending *file, flags uint32) (fstree.Descriptor, fstree.Entry, error) {
 	found := pending.getPublishedEntry()
 	switch isTruncating := flags&unix.O_TRUNC != 0; {
 	case !isTruncating && pending.isVisibleTo(r.Pid):
-		opened, err := v.joinPendingFile(r, found.getAddress(), pending, flags)
+		opened, err := v.joinPendingFile(r, found.GetAddress(), pending, flags)
 		return opened, pending.getPublishedEntry(), err
 	case isTruncating && flags&unix.O_APPEND == 0 && pending.isOpenedInSequenceWith(r.Pid):
 		opened, err := v.truncateOwnRewrite(r, pending, flags)
 		found = pending.getPublishedEntry()
 		found.Size = 0
 		return opened, found, err
-	case isTruncating && found.Version == 0 && !found.isUnlinked:
-		err := v.checkEffectiveOpen(r, &r.Caller, found.getAddress(), found.Info, flags)
+	case isTruncating && found.Version == 0 && !found.IsUnlinked:
+		err := v.checkEffectiveOpen(r, &r.Caller, found.GetAddress(), found.Info, flags)
 		if err != nil {
 			return nil, found, err
 		}
-		return v.openPending(r, found.getAddress(), &cachedRecord{Info: found.Info}, flags)
+		return v.openPending(r, found.GetAddress(), &fstree.Record{Info: found.Info}, flags)
 	}
 	return nil, found, nil
 }
 
 // joinPendingFile returns nil if the caller must open the committed file. If the writer keeps pending
 // open, that is committed so far, because every site must see what the caller is about to read.
-func (v *volume) joinPendingFile(r *request, at address, pending *file, flags uint32) (descriptor, error) {
-	isSecondCreator := isWritable(flags) && pending.isNew
+func (v *volume) joinPendingFile(r *request, at fstree.Address, pending *file, flags uint32) (fstree.Descriptor, error) {
+	isSecondCreator := fstree.IsWritable(flags) && pending.isNew
 	isPending, err := pending.waitForWriter(r, r.Pid, isSecondCreator)
 	if err != nil || !isPending && !pending.isUnlinked() {
 		return nil, err
@@ -239,7 +240,7 @@ func (v *volume) joinPendingFile(r *request, at address, pending *file, flags ui
 	if err != nil {
 		return nil, err
 	}
-	unlock := sync.OnceFunc(f.mutex.unlock)
+	unlock := sync.OnceFunc(f.mutex.Unlock)
 	defer unlock()
 	if !f.isPending || f.writeBuffer == nil {
 		return nil, nil
@@ -255,7 +256,7 @@ func (v *volume) joinPendingFile(r *request, at address, pending *file, flags ui
 	}
 	unlock()
 	// After any other failure the writer reports a loss.
-	if err := f.commitInBackground(r, func(*writeBuffer) bool { return true }); isTransient(err) {
+	if err := f.commitInBackground(r, func(*writeBuffer) bool { return true }); fstree.IsTransient(err) {
 		return nil, err
 	}
 	return nil, nil
@@ -270,11 +271,11 @@ func (f *file) lockAndCommit(w waiter) error {
 	if err != nil {
 		return err
 	}
-	defer f.mutex.unlock()
+	defer f.mutex.Unlock()
 	return f.commitOrKeep(w)
 }
 
-func (h *handle) release() {
+func (h *handle) Release() {
 	f := h.file.Load()
 	v := f.volume
 	v.readMemory.Release(&h.pass)
@@ -296,11 +297,11 @@ func (h *handle) release() {
 			defer v.mutex.Unlock()
 			v.detachHandle(h)
 		}()
-		f, _ := f.lock(backgroundTask{v.ctx})
+		f, _ := f.lock(fstree.BackgroundTask{Ctx: v.ctx})
 		if f == nil {
 			return nil
 		}
-		defer f.mutex.unlock()
+		defer f.mutex.Unlock()
 		if f.isUnlinked() {
 			f.clearWriteBuffer()
 			return nil
@@ -317,9 +318,9 @@ func (v *volume) detachHandle(h *handle) {
 	if len(f.handles) > 0 {
 		return
 	}
-	removeFromIndex(v.files, f.fileID, f)
+	removeFromIndex(v.files, f.FileID, f)
 	if f.isTemporary && !f.isPrivate {
-		go v.deleteTemporary(f.key)
+		go v.deleteTemporary(f.Key)
 	}
-	v.releaseUnusedHold(f.fileID)
+	v.releaseUnusedHold(f.FileID)
 }

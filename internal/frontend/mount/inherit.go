@@ -5,6 +5,8 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/permission"
 )
 
 // An object that was written without a mode shows the owner and permissions of its
@@ -13,12 +15,12 @@ import (
 
 // inheritAccess completes attributes, which are those of at, from the committed directories.
 // It follows a directory that has been renamed since the object was read.
-func (v *volume) inheritAccess(w waiter, at address, attributes *clientcore.Attributes) error {
-	key, reader := at.key, ancestorReader{volume: v}
-	for attributes.Mode == 0 && at.ancestors != nil {
-		at = at.getParent()
-		directory, err := reader.fetchAncestor(w, at.key)
-		if err == nil && directory.FileID != at.fileID {
+func (v *volume) inheritAccess(w waiter, at fstree.Address, attributes *clientcore.Attributes) error {
+	key, reader := at.Key, ancestorReader{volume: v}
+	for attributes.Mode == 0 && at.Ancestors != nil {
+		at = at.GetParent()
+		directory, err := reader.fetchAncestor(w, at.Key)
+		if err == nil && directory.FileID != at.FileID {
 			if r, isRequest := w.(*request); isRequest && r.State != nil {
 				return new(missError)
 			}
@@ -34,14 +36,14 @@ func (v *volume) inheritAccess(w waiter, at address, attributes *clientcore.Attr
 		}
 		attributes.InheritAccess(key, &directory.Attributes)
 	}
-	return reader.inheritAccessAbove(w, at.key, key, attributes)
+	return reader.inheritAccessAbove(w, at.Key, key, attributes)
 }
 
 // ancestorReader serves one walk toward the root.
 type ancestorReader struct {
 	volume *volume
 	// results has its latest round trip, whose leases may have ended before the reply arrived.
-	results []*cachedRecord
+	results []*fstree.Record
 }
 
 // inheritAccessAbove considers only the ancestors of start, which is key or an ancestor of it.
@@ -58,7 +60,7 @@ func (a *ancestorReader) inheritAccessAbove(w waiter, start, key string, attribu
 }
 
 // fetchAncestor is fetchOrMiss, and uses a round trip for the directories above key too.
-func (a *ancestorReader) fetchAncestor(w waiter, key string) (*cachedRecord, error) {
+func (a *ancestorReader) fetchAncestor(w waiter, key string) (*fstree.Record, error) {
 	v := a.volume
 	r, isRequest := w.(*request)
 	if !isRequest {
@@ -105,66 +107,62 @@ func (t *transactionTree) inheritAccess(r *request, key string, attributes *clie
 	return reader.inheritAccessAbove(r, start, key, attributes)
 }
 
-// inheritAccess completes an entry that its tree has returned.
-func (e *entry) inheritAccess(r *request) error {
-	if e.Mode != 0 {
-		return nil
-	}
-	switch owner := e.tree.(type) {
-	case *volume:
-		return owner.inheritAccess(r, e.getAddress(), &e.Attributes)
-	case *transactionTree:
-		err := owner.lock(r)
-		if err != nil {
-			return err
-		}
-		defer owner.mutex.unlock()
-		if owner.isFinished {
-			return owner.volume.inheritAccess(r, e.getAddress(), &e.Attributes)
-		}
-		return owner.inheritAccess(r, e.key, &e.Attributes)
-	}
-	return nil
+func (v *volume) CompleteAccess(r *request, found *fstree.Entry) error {
+	return v.inheritAccess(r, found.GetAddress(), &found.Attributes)
 }
 
+func (t *transactionTree) CompleteAccess(r *request, found *fstree.Entry) error {
+	err := t.lock(r)
+	if err != nil {
+		return err
+	}
+	defer t.mutex.Unlock()
+	if t.isFinished {
+		return t.volume.CompleteAccess(r, found)
+	}
+	return t.inheritAccess(r, found.Key, &found.Attributes)
+}
+
+func (*transactionDirectory) CompleteAccess(*request, *fstree.Entry) error { return nil }
+
 // getEffectiveDirectory is tree.getDirectory with inherited access.
-func getEffectiveDirectory(r *request, owner tree, at address) (entry, error) {
-	directory, err := owner.getDirectory(r, at)
+func getEffectiveDirectory(r *request, owner fstree.Tree, at fstree.Address) (fstree.Entry, error) {
+	directory, err := owner.GetDirectory(r, at)
 	if err == nil {
-		err = directory.inheritAccess(r)
+		err = directory.ResolveAccess(r)
 	}
 	return directory, err
 }
 
-// checkEffectiveOpen is checkOpen with inherited access.
-func (v *volume) checkEffectiveOpen(w waiter, caller *fuse.Caller, at address, info clientcore.Info, flags uint32) error {
+// checkEffectiveOpen is CheckOpen with inherited access.
+func (v *volume) checkEffectiveOpen(w waiter, caller *fuse.Caller, at fstree.Address, info clientcore.Info, flags uint32) error {
 	err := v.inheritAccess(w, at, &info.Attributes)
 	if err != nil {
 		return err
 	}
-	return checkOpen(caller, at.key, &info, flags)
+	return permission.CheckOpen(caller, at.Key, &info, flags)
 }
 
 // withInheritedAccess returns an editor that gives edit the inherited owner and mode, and
 // stores both if edit changes either. A view calls it with its mutex held.
-func withInheritedAccess(r *request, edit editor) editor {
-	return func(current *entry) (result change, err error) {
+func withInheritedAccess(r *request, edit fstree.Editor) fstree.Editor {
+	return func(current *fstree.Entry) (result fstree.Change, err error) {
 		effective := *current
-		switch owner := current.tree.(type) {
+		switch owner := current.Tree.(type) {
 		case *volume:
-			err = owner.inheritAccess(r, current.getAddress(), &effective.Attributes)
+			err = owner.inheritAccess(r, current.GetAddress(), &effective.Attributes)
 		case *transactionTree:
-			err = owner.inheritAccess(r, current.key, &effective.Attributes)
+			err = owner.inheritAccess(r, current.Key, &effective.Attributes)
 		}
 		if err != nil {
 			return result, err
 		}
 		result, err = edit(&effective)
-		if current.Mode == 0 && result.mask&object.SetAccess != 0 {
-			effective.Mode = effective.getMode()
+		if current.Mode == 0 && result.Mask&object.SetAccess != 0 {
+			effective.Mode = effective.GetMode()
 			inherited := clientcore.Attributes{Mode: effective.Mode, UID: effective.UID, GID: effective.GID}
-			result.attributes.Merge(&inherited, object.SetAccess&^result.mask)
-			result.mask |= object.SetAccess
+			result.Attributes.Merge(&inherited, object.SetAccess&^result.Mask)
+			result.Mask |= object.SetAccess
 		}
 		return result, err
 	}

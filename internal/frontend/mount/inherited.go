@@ -1,6 +1,11 @@
 package mount
 
-import "golang.org/x/sys/unix"
+import (
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+)
 
 // findCallersDescriptor returns the open file of n that serves r, which names no descriptor, or
 // nil. A replacement that is not yet committed is visible to another process only through the
@@ -16,7 +21,7 @@ func (fs *fileSystem) findCallersDescriptor(r *request, n *node) (*openFile, err
 			return identified, err
 		}
 	}
-	h, isHandle := open.descriptor.(*handle)
+	h, isHandle := open.Descriptor.(*handle)
 	if isHandle && open.flags&unix.O_TRUNC != 0 {
 		reader, err := fs.findStatingReader(r, n)
 		if reader != nil || err != nil {
@@ -29,7 +34,7 @@ func (fs *fileSystem) findCallersDescriptor(r *request, n *node) (*openFile, err
 	var hidden *openFile
 	writers := fs.nodes.getChangingFiles(n)
 	for _, writer := range writers {
-		if writer.flags&unix.O_TRUNC != 0 && !writer.descriptor.(*handle).file.Load().isVisibleTo(r.Pid) {
+		if writer.flags&unix.O_TRUNC != 0 && !writer.Descriptor.(*handle).file.Load().isVisibleTo(r.Pid) {
 			hidden = writer
 			if writer == open {
 				open = nil
@@ -40,11 +45,11 @@ func (fs *fileSystem) findCallersDescriptor(r *request, n *node) (*openFile, err
 		return open, nil
 	}
 	for _, writer := range writers {
-		if isSameProcess(r.Pid, writer.descriptor.(*handle).openerThreadID) {
+		if callers.IsSameProcess(r.Pid, writer.Descriptor.(*handle).openerThreadID) {
 			return writer, nil
 		}
 	}
-	call, err := getCall(r)
+	call, err := callers.Inspect(r)
 	if err == nil && (call.StatsWritableDescriptor() || call.UsesWritableDescriptor()) {
 		return hidden, nil
 	}
@@ -56,7 +61,7 @@ func (fs *fileSystem) findCallersDescriptor(r *request, n *node) (*openFile, err
 func (fs *fileSystem) findStatingReader(r *request, n *node) (reader *openFile, _ error) {
 	fs.nodes.mutex.Lock()
 	for _, open := range n.openFiles {
-		if !canChangeFile(open.flags) {
+		if !fstree.CanChangeFile(open.flags) {
 			reader = open
 		}
 	}
@@ -64,7 +69,7 @@ func (fs *fileSystem) findStatingReader(r *request, n *node) (reader *openFile, 
 	if reader == nil {
 		return nil, nil
 	}
-	call, err := getCall(r)
+	call, err := callers.Inspect(r)
 	if err != nil || !call.StatsDescriptor() || call.StatsWritableDescriptor() {
 		return nil, err
 	}
@@ -76,7 +81,7 @@ func (t *nodeTable) getChangingFiles(n *node) (files []*openFile) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, open := range n.openFiles {
-		if _, isHandle := open.descriptor.(*handle); isHandle && canChangeFile(open.flags) {
+		if _, isHandle := open.Descriptor.(*handle); isHandle && fstree.CanChangeFile(open.flags) {
 			files = append(files, open)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 const (
@@ -34,7 +35,7 @@ type nodeJournal struct {
 type journalRecord struct {
 	id, parentID uint64
 	name         string
-	address      address
+	address      fstree.Address
 }
 
 // Code implements codec.Message.
@@ -50,7 +51,7 @@ func isJournaled(n *node) bool { return n.isVolumeDirectory() && n.id != rootNod
 
 func (j *nodeJournal) appendRecord(buffer []byte, n *node) []byte {
 	j.recordCount++
-	fields := journalRecord{id: n.id, address: n.address}
+	fields := journalRecord{id: n.id, address: n.Address}
 	if n.directory.lastParent != nil {
 		fields.parentID = n.directory.lastParent.id
 	}
@@ -94,7 +95,7 @@ func (j *nodeJournal) writeRecords(records []byte) {
 
 // restoreNode adds a node of the previous worker. The kernel's reference count is
 // unknown, so the node is never forgotten.
-func (t *nodeTable) restoreNode(id uint64, fileType uint32, at address) *node {
+func (t *nodeTable) restoreNode(id uint64, fileType uint32, at fstree.Address) *node {
 	n := newNode(id, t.nodes[rootNodeID].tree, fileType, at)
 	n.lookupCount = math.MaxInt64
 	t.addNode(n)

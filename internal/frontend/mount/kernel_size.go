@@ -8,6 +8,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // The kernel uses the cached size of a node without a request: transfers end there, mappings
@@ -61,7 +62,7 @@ func (fs *fileSystem) resize(w waiter, n *node, writer *openFile, current *clien
 	if isTooSmall && n.getPages().beginGrowth(current.Size) {
 		fs.growSize(n, current.Size)
 		n.getPages().endGrowth(current.Size)
-		if pages.hasMappers() && !n.isMappedTo(&entry{Info: *current}) {
+		if pages.hasMappers() && !n.isMappedTo(&fstree.Entry{Info: *current}) {
 			// The last page ends in zeros.
 			fs.dropAllPages(w, n)
 		}
@@ -73,7 +74,7 @@ func (t *nodeTable) getSizeAndWriter(n *node, f *file) (int64, *openFile) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, open := range n.openFiles {
-		if f != nil && open.getFile() == f && isWritable(open.flags) {
+		if f != nil && open.getFile() == f && fstree.IsWritable(open.flags) {
 			return n.size, open
 		}
 	}
@@ -82,7 +83,7 @@ func (t *nodeTable) getSizeAndWriter(n *node, f *file) (int64, *openFile) {
 
 // syncOtherNodes follows a change through open, which the kernel applies only to its own node.
 func (fs *fileSystem) syncOtherNodes(r *request, open *openFile) {
-	switch changer := open.descriptor.(type) {
+	switch changer := open.Descriptor.(type) {
 	case *handle:
 		f, changed := changer.file.Load(), open.node
 		if open.flags&unix.O_TRUNC != 0 && !f.isDirty.Load() {
@@ -94,7 +95,7 @@ func (fs *fileSystem) syncOtherNodes(r *request, open *openFile) {
 		fs.syncFileNodes(r, changed, f, new(f.getPublishedInfo()))
 	case *controlFile:
 		for _, changed := range changer.takeChangedFiles() {
-			fs.syncCommittedFile(r, changed.key, changed.fileID)
+			fs.syncCommittedFile(r, changed.Key, changed.FileID)
 		}
 	}
 }
@@ -106,7 +107,7 @@ func (fs *fileSystem) syncAppendingNodes(r *request, changed *node, rewrite *fil
 	fs.volume.mutex.Lock()
 	for _, f := range fs.volume.files[current.FileID] {
 		for _, h := range f.handles {
-			if !f.isPrivate && isAppending(h.flags) && h.node != nil && h.node != changed {
+			if !f.isPrivate && fstree.IsAppending(h.flags) && h.node != nil && h.node != changed {
 				appending[h.node] = f
 			}
 		}
@@ -116,8 +117,6 @@ func (fs *fileSystem) syncAppendingNodes(r *request, changed *node, rewrite *fil
 		fs.syncSize(r, n, f, &current)
 	}
 }
-
-func isAppending(flags uint32) bool { return flags&unix.O_APPEND != 0 && isWritable(flags) }
 
 // syncCommittedFile follows a transaction that has changed the file. After an error the next poll does its work.
 func (fs *fileSystem) syncCommittedFile(r *request, key string, fileID uint64) {
@@ -155,11 +154,11 @@ func (fs *fileSystem) syncFileNodes(w waiter, changed *node, source *file, commi
 // syncSizeAtStat precedes the reply to a stat that shows found. It makes the kernel ignore the
 // size in that reply, which the caller still gets, unless the node can have it. resizeCount
 // is that of the node from before found was read.
-func (fs *fileSystem) syncSizeAtStat(r *request, subject *target, found *entry, resizeCount uint32) {
+func (fs *fileSystem) syncSizeAtStat(r *request, subject *target, found *fstree.Entry, resizeCount uint32) {
 	n, f := subject.node, subject.open.getFile()
 	pages := n.pages.Load()
 	isWithheld := subject.open == nil && fs.nodes.hasOtherWriteBufferSize(n, found.Size) || fs.nodes.hasLaterCommit(n, found)
-	if !isWithheld && found.writeBuffer == nil && fs.nodes.hasRewrite(n) {
+	if !isWithheld && found.WriteBuffer == nil && fs.nodes.hasRewrite(n) {
 		// The kernel might apply the reply during a seek of the rewrite.
 		fs.syncSize(r, n, nil, &found.Info)
 		isWithheld = true
@@ -217,11 +216,11 @@ func (t *nodeTable) claimSize(w waiter, n *node) (err error) {
 }
 
 // getWrittenFiles returns the files of the writable descriptors of n, if found would lower its cached size.
-func (t *nodeTable) getWrittenFiles(n *node, found *entry) (files []*file) {
+func (t *nodeTable) getWrittenFiles(n *node, found *fstree.Entry) (files []*file) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for index := 0; found.Size < n.size && index < len(n.openFiles); index++ {
-		if open := n.openFiles[index]; isWritable(open.flags) && open.getFile() != nil {
+		if open := n.openFiles[index]; fstree.IsWritable(open.flags) && open.getFile() != nil {
 			files = append(files, open.getFile())
 		}
 	}
@@ -229,21 +228,21 @@ func (t *nodeTable) getWrittenFiles(n *node, found *entry) (files []*file) {
 }
 
 // hasLaterCommit reports whether found would take back from a writer on n the growth of a newer version.
-func (t *nodeTable) hasLaterCommit(n *node, found *entry) bool {
+func (t *nodeTable) hasLaterCommit(n *node, found *fstree.Entry) bool {
 	return slices.ContainsFunc(t.getWrittenFiles(n, found), func(f *file) bool { return f.getPublishedInfo().Version > found.Version })
 }
 
 // hasLaterWrites adds uncommitted writes to hasLaterCommit. It tests them first, because they may commit meanwhile.
-func (t *nodeTable) hasLaterWrites(n *node, found *entry) bool {
+func (t *nodeTable) hasLaterWrites(n *node, found *fstree.Entry) bool {
 	return slices.ContainsFunc(t.getWrittenFiles(n, found), func(f *file) bool { return f.isDirty.Load() }) || t.hasLaterCommit(n, found)
 }
 
 // syncSizeAtSeek precedes the reply to a seek from the end, which returns the cached size. So
 // that size must be exact, whatever pages the node has.
-func (fs *fileSystem) syncSizeAtSeek(r *request, open *openFile, found *entry) (err error) {
+func (fs *fileSystem) syncSizeAtSeek(r *request, open *openFile, found *fstree.Entry) (err error) {
 	n, f := open.node, open.getFile()
 	err = n.poll.cancelPoll(r)
-	if err == nil && found.writeBuffer != nil && fs.nodes.hasRewrite(n) {
+	if err == nil && found.WriteBuffer != nil && fs.nodes.hasRewrite(n) {
 		err = fs.nodes.claimSize(r, n)
 	}
 	if err != nil {
@@ -286,7 +285,7 @@ func (t *nodeTable) hasOtherWriteBufferSize(n *node, size int64) bool {
 
 func (open *openFile) seesCommittedSize() bool {
 	f := open.getFile()
-	return f == nil || !f.isDirty.Load() && (!isAppending(open.flags) || len(f.findRewrites()) == 0)
+	return f == nil || !f.isDirty.Load() && (!fstree.IsAppending(open.flags) || len(f.findRewrites()) == 0)
 }
 
 // raiseSize records a growth that the kernel applies by itself, and returns the previous size.
@@ -332,7 +331,7 @@ func (open *openFile) getFile() *file {
 	if open == nil {
 		return nil
 	}
-	h, isHandle := open.descriptor.(*handle)
+	h, isHandle := open.Descriptor.(*handle)
 	if !isHandle {
 		return nil
 	}

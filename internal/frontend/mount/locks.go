@@ -15,6 +15,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
@@ -64,7 +65,7 @@ func (fs *fileSystem) prepareLockCall(r *request, input *fuse.LkIn) (*handle, ui
 	if err != nil {
 		return nil, 0, err
 	}
-	h, isHandle := open.descriptor.(*handle)
+	h, isHandle := open.Descriptor.(*handle)
 	if !isHandle {
 		return nil, 0, unix.ENOLCK
 	}
@@ -80,7 +81,7 @@ func (fs *fileSystem) prepareLockCall(r *request, input *fuse.LkIn) (*handle, ui
 		} else if !f.isUnlinked() {
 			err = f.commitOrKeep(r)
 		}
-		f.mutex.unlock()
+		f.mutex.Unlock()
 	}
 	if _, id := h.file.Load().getLocation(); err == nil {
 		h.lockedFileID.CompareAndSwap(0, id)
@@ -129,14 +130,14 @@ func (h *handle) commitOutdatedTruncation(r *request) error {
 	if err != nil {
 		return err
 	}
-	defer f.mutex.unlock()
+	defer f.mutex.Unlock()
 	d := f.writeBuffer
 	if d == nil || !d.isReplacement() || f.isUnlinked() || !v.locks.HasGrantAfter(r, d.rewrite.GetTruncationTime()) || !isReadingForUpdate(r, d) {
 		return nil
 	}
-	var current *cachedRecord
+	var current *fstree.Record
 	if known := f.getPublishedEntry(); known.Version == 0 {
-		current, err = v.fetch(r, known.key)
+		current, err = v.fetch(r, known.Key)
 	} else {
 		current, err = f.resolve(r, v.fetch)
 	}
@@ -167,7 +168,7 @@ func (f *file) CommitWrites(w waiter, release filelock.Release) error {
 		return nil
 	} else if release.Relation == filelock.OtherWriter {
 		err := f.commitInBackground(w, func(d *writeBuffer) bool { return !d.isReplacement() })
-		if err != nil && f.isDirty.Load() && (isTransient(err) || w.GetContext().Err() != nil) {
+		if err != nil && f.isDirty.Load() && (fstree.IsTransient(err) || w.GetContext().Err() != nil) {
 			return err
 		}
 		return nil
@@ -180,7 +181,7 @@ func (f *file) CommitWrites(w waiter, release filelock.Release) error {
 	if err != nil {
 		return err
 	}
-	defer f.mutex.unlock()
+	defer f.mutex.Unlock()
 	if !f.isUnlinked() {
 		_ = f.commit(w)
 	}
@@ -192,14 +193,14 @@ func (f *file) CommitWrites(w waiter, release filelock.Release) error {
 func (f *file) waitForConcurrentRewrite(w waiter, release filelock.Release) error {
 	v := f.volume
 	v.mutex.Lock()
-	mustWait := f.isPrivate && !f.isSealed && (f.fileID != release.FileID || !release.IsExclusive)
+	mustWait := f.isPrivate && !f.isSealed && (f.FileID != release.FileID || !release.IsExclusive)
 	v.mutex.Unlock()
 	if !mustWait || f.isOpenedInSequenceWith(release.ProcessID) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(w.GetContext(), release.StartedAt+v.timeout/2-clock.Now())
 	defer cancel()
-	_, err := f.waitForWriter(backgroundTask{ctx}, f.opener.Pid, false)
+	_, err := f.waitForWriter(fstree.BackgroundTask{Ctx: ctx}, f.opener.Pid, false)
 	if err != nil {
 		// The kernel restarts an interrupted unlock, which must not wait again.
 		v.mutex.Lock()
@@ -222,21 +223,21 @@ func (h *handle) GetDirectory(w waiter) (directory string, isLinked bool, _ erro
 		return "", false, nil
 	}
 	current, err := f.getCommittedEntry(w)
-	return object.GetParent(current.key), !current.isUnlinked, err
+	return object.GetParent(current.Key), !current.IsUnlinked, err
 }
 
 // GetOpenerThreadID implements filelock.Descriptor.
 func (h *handle) GetOpenerThreadID() uint32 { return h.openerThreadID }
 
 // IsReadOnly implements filelock.Descriptor.
-func (h *handle) IsReadOnly() bool { return !canChangeFile(h.flags) }
+func (h *handle) IsReadOnly() bool { return !fstree.CanChangeFile(h.flags) }
 
 // FindReadOnlyDescriptors implements filelock.Descriptor.
 func (h *handle) FindReadOnlyDescriptors(r *request, processID uint32) ([]callers.Descriptor, error) {
 	if !h.file.Load().volume.hasReadOnlyHandle(h.lockedFileID.Load()) {
 		return nil, nil
 	}
-	call, err := getCall(r)
+	call, err := callers.Inspect(r)
 	if err != nil {
 		return nil, err
 	}

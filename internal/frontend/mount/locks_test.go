@@ -17,6 +17,7 @@ import (
 	"tierstore.example/tierstore/internal/base/codec/codectest"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 func flock(opened *os.File, operation int) error {
@@ -161,10 +162,12 @@ func TestSignalEndsLockWait(t *testing.T) {
 	}
 }
 
-func FuzzMoveRecord(f *testing.F) { codectest.FuzzMessage(f, address{"a/b/", 3, &ancestry{fileID: 5}}) }
+func FuzzMoveRecord(f *testing.F) {
+	codectest.FuzzMessage(f, fstree.Address{Key: "a/b/", FileID: 3, Ancestors: &fstree.Ancestry{FileID: 5}})
+}
 
 func FuzzJournalRecord(f *testing.F) {
-	codectest.FuzzMessage(f, journalRecord{2, 1, "a", address{key: "a/", fileID: 3}})
+	codectest.FuzzMessage(f, journalRecord{2, 1, "a", fstree.Address{Key: "a/", FileID: 3}})
 }
 
 func TestOpenFileDescriptionLockEndsWithClose(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
@@ -20,7 +21,7 @@ const overloadRetryDelay = 100 * time.Millisecond
 // lookupResult is the state of a name, before its directory has been validated.
 type lookupResult struct {
 	at    location
-	found entry
+	found fstree.Entry
 	// err is nil or ENOENT.
 	err error
 }
@@ -31,8 +32,8 @@ func (fs *fileSystem) lookup(r *request) error {
 	if err != nil {
 		return err
 	}
-	if r.State == nil && r.CanSuspend() && parent.tree != tree(fs.transactions) {
-		err = fs.startLookup(r, parent, directory.key, name)
+	if r.State == nil && r.CanSuspend() && parent.tree != fstree.Tree(fs.transactions) {
+		err = fs.startLookup(r, parent, directory.Key, name)
 	} else {
 		err = fs.lookupWithRetries(r, parent, name)
 	}
@@ -40,14 +41,14 @@ func (fs *fileSystem) lookup(r *request) error {
 	if !isMiss {
 		return err
 	}
-	if len(miss.keys) > 0 && !strings.HasPrefix(directory.key, miss.keys[len(miss.keys)-1]) {
+	if len(miss.keys) > 0 && !strings.HasPrefix(directory.Key, miss.keys[len(miss.keys)-1]) {
 		// The directory shares the round trip of the name, and its validity usually outlasts that.
 		_, err = getEffectiveDirectory(r, parent.tree, directory)
 		if directoryMiss, isMiss := errors.AsType[*missError](err); isMiss {
 			miss.keys = slices.Concat(directoryMiss.keys, miss.keys)
 		}
 	}
-	fs.volume.suspend(r, parent.tree != tree(fs.volume) || parent.history.predictRead(), miss.keys)
+	fs.volume.suspend(r, parent.tree != fstree.Tree(fs.volume) || parent.history.predictRead(), miss.keys)
 	return fusedevice.Suspended
 }
 
@@ -119,7 +120,7 @@ func (fs *fileSystem) lookupName(r *request, name string) error {
 	}
 	if errors.Is(err, unix.ENOENT) {
 		// A removed directory lies under no other.
-		result.at.directory.ancestors = nil
+		result.at.directory.Ancestors = nil
 	}
 	if err == nil || errors.Is(err, unix.ENOENT) {
 		err = cmp.Or(fs.bypassFormerAncestors(r, &result.at), err)
@@ -134,7 +135,7 @@ func (fs *fileSystem) lookupName(r *request, name string) error {
 		at.parent.history.didLookupFindFile.Store(false)
 		return result.err
 	}
-	if found.tree == tree(fs.volume) && isDirectoryKey(found.key) {
+	if found.Tree == fstree.Tree(fs.volume) && fstree.IsDirectoryKey(found.Key) {
 		err = fs.reuseMovedDirectory(r, at, found)
 	} else {
 		err = checkLookupCall(r, &at.directory, found)
@@ -142,7 +143,7 @@ func (fs *fileSystem) lookupName(r *request, name string) error {
 	if err != nil {
 		return err
 	}
-	if found.getMode()&unix.S_IFMT == unix.S_IFLNK {
+	if found.GetMode()&unix.S_IFMT == unix.S_IFLNK {
 		fs.addLinkEntry(r, at, found)
 	} else {
 		fs.addEntry(r, at, found)
@@ -191,7 +192,7 @@ func (fs *fileSystem) findUnderKnownKey(r *request, name string) (result lookupR
 
 // reuseMovedDirectory gives the name at the node that the directory found had before
 // another mount renamed it.
-func (fs *fileSystem) reuseMovedDirectory(r *request, at *location, found *entry) error {
+func (fs *fileSystem) reuseMovedDirectory(r *request, at *location, found *fstree.Entry) error {
 	n, known := fs.nodes.findMovedDirectory(at, found, r.Pid)
 	if n == nil {
 		return nil
@@ -199,8 +200,8 @@ func (fs *fileSystem) reuseMovedDirectory(r *request, at *location, found *entry
 		return new(missError)
 	}
 	// The node may stand for a restored copy that has the same FileID.
-	current, err := fs.volume.getDirectory(r, known)
-	if err == nil && current.key == found.key {
+	current, err := fs.volume.GetDirectory(r, known)
+	if err == nil && current.Key == found.Key {
 		fs.nodes.noteEntry(n, found)
 		if canMoveEntry(r, at.name) {
 			fs.nodes.offerMovedDirectory(n, at)

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // A loss belongs to the file, as with errseq in Linux. It fails one fsync of each descriptor that
@@ -73,7 +74,7 @@ func (f *file) publishLoss(cause error) {
 	v, loss := f.volume, &dataLoss{cause: cause}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	for _, other := range v.files[f.fileID] {
+	for _, other := range v.files[f.FileID] {
 		if other == f || !other.isPrivate {
 			for _, h := range other.handles {
 				h.foreignLoss.Store(loss)
@@ -81,7 +82,7 @@ func (f *file) publishLoss(cause error) {
 		}
 	}
 	if !f.isUncommitted() {
-		v.addUnseenLoss(f.fileID, loss)
+		v.addUnseenLoss(f.FileID, loss)
 	}
 }
 
@@ -113,8 +114,8 @@ func (h *handle) reportForeignLoss() error {
 	v := f.volume
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if v.unseenLosses[f.fileID] == loss {
-		v.removeUnseenLoss(f.fileID)
+	if v.unseenLosses[f.FileID] == loss {
+		v.removeUnseenLoss(f.FileID)
 	}
 	return fmt.Errorf("changes of the file were dropped: %w: %w", loss.cause, clientcore.ErrUnknownOutcome)
 }
@@ -174,7 +175,7 @@ func (f *file) abandonWriteBuffer(waitErr error) error {
 		go f.volume.runInBackground("drop a write buffer", func(w waiter) error {
 			locked, err := f.lock(w)
 			if err == nil {
-				locked.mutex.unlock()
+				locked.mutex.Unlock()
 			}
 			return err
 		})
@@ -197,5 +198,5 @@ func (f *file) dropAbandonedBuffer() {
 func (f *file) withAbandonment(w waiter) (waiter, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(w.GetContext())
 	f.cancelWriteBack.Store(&cancel)
-	return backgroundTask{ctx}, cancel
+	return fstree.BackgroundTask{Ctx: ctx}, cancel
 }

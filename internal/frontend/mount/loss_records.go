@@ -75,7 +75,7 @@ func (v *volume) recordDecodedLosses() {
 	}
 	for _, f := range v.getOpenFiles() {
 		if f.writeBuffer != nil {
-			f.unsyncedRecord = v.unsynced.addEntry(f.fileID)
+			f.unsyncedRecord = v.unsynced.addEntry(f.FileID)
 		}
 	}
 }
@@ -91,7 +91,7 @@ func (f *file) recordUnsynced() error {
 	if v.unsynced.isFull() {
 		return unix.EBUSY
 	}
-	f.unsyncedRecord = v.unsynced.addEntry(f.fileID)
+	f.unsyncedRecord = v.unsynced.addEntry(f.FileID)
 	return nil
 }
 

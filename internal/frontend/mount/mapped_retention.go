@@ -23,14 +23,14 @@ func (fs *fileSystem) runMappedRetention() {
 		needed := make(map[versionID]*clientcore.Reader)
 		for _, open := range fs.nodes.getOpenFiles() {
 			mapped := open.node.getMappedVersion()
-			if mapped == nil || mapped.isComplete() || !mapped.hasContent() {
+			if mapped == nil || mapped.IsComplete() || !mapped.HasContent() {
 				continue
 			}
 			id := versionID{mapped.FileID, mapped.Version}
 			if readers[id] != nil {
 				needed[id] = readers[id]
 			} else if needed[id] == nil {
-				needed[id] = v.client.NewReader(v.ctx, *mapped.getObject())
+				needed[id] = v.client.NewReader(v.ctx, *mapped.GetObject())
 			}
 		}
 		for id, reader := range readers {

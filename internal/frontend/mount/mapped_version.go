@@ -12,6 +12,7 @@ import (
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
@@ -25,7 +26,7 @@ const maxMappedOffsets = 8
 
 // pinVersion chooses the version of the node's mappings, which is nil for an uncommitted content.
 // isKept says that it has been replaced.
-func (p *pageRead) pinVersion(r *request, f *file, current *cachedRecord) (version *cachedRecord, isKept bool) {
+func (p *pageRead) pinVersion(r *request, f *file, current *fstree.Record) (version *fstree.Record, isKept bool) {
 	for {
 		mapped := p.pages.mapped.Load()
 		if mapped != nil && current.Exists() && mapped.Version > current.Version {
@@ -35,7 +36,7 @@ func (p *pageRead) pinVersion(r *request, f *file, current *cachedRecord) (versi
 		visible := f.applyWriteBufferSize(current.Info)
 		version = p.findKeptVersion(r, mapped, &visible)
 		isKept = version != nil
-		if isKept && !version.hasContent() {
+		if isKept && !version.HasContent() {
 			return version, true
 		} else if !isKept && visible.Generation != 0 {
 			version = current
@@ -43,7 +44,7 @@ func (p *pageRead) pinVersion(r *request, f *file, current *cachedRecord) (versi
 		if !p.pages.mapped.CompareAndSwap(mapped, version) {
 			continue
 		}
-		isSameContent := mapped == version || mapped != nil && version != nil && !mapped.isReplacedBy(version)
+		isSameContent := mapped == version || mapped != nil && version != nil && !mapped.IsReplacedBy(version)
 		if !isSameContent && p.pages.clearMappedOffsets() {
 			p.dropOtherPages(r)
 		}
@@ -52,9 +53,9 @@ func (p *pageRead) pinVersion(r *request, f *file, current *cachedRecord) (versi
 }
 
 // findKeptVersion returns a version that current has replaced and the mappings need, or nil.
-func (p *pageRead) findKeptVersion(r *request, mapped *cachedRecord, current *clientcore.Info) *cachedRecord {
+func (p *pageRead) findKeptVersion(r *request, mapped *fstree.Record, current *clientcore.Info) *fstree.Record {
 	pass := p.handle.pass.GetState()
-	opened := (*cachedRecord)(pass.Version)
+	opened := (*fstree.Record)(pass.Version)
 	p.fs.nodes.mutex.Lock()
 	seenVersion := max(p.node.reportedVersion, pass.SeenVersion)
 	p.fs.nodes.mutex.Unlock()
@@ -63,11 +64,11 @@ func (p *pageRead) findKeptVersion(r *request, mapped *cachedRecord, current *cl
 	}
 	// A descriptor from before a crash may have mapped pages of a content that is not in memory.
 	isRestored := pass.IsRestored
-	isNeeded := func(version *cachedRecord) bool {
+	isNeeded := func(version *fstree.Record) bool {
 		if version == nil || readpass.GetContentID(&version.Info) == readpass.GetContentID(current) {
 			return false
 		}
-		if !version.hasContent() {
+		if !version.HasContent() {
 			return isRestored
 		}
 		return current.Size <= version.Size || version == mapped && p.end <= version.Size ||
@@ -86,7 +87,7 @@ func (p *pageRead) findKeptVersion(r *request, mapped *cachedRecord, current *cl
 
 // fitsMappings is needsContent during a page fault. Another thread's mmap may lock the address
 // space until the fault is answered, and then the result is true.
-func (p *pageRead) fitsMappings(r *request, version *cachedRecord, currentSize int64) bool {
+func (p *pageRead) fitsMappings(r *request, version *fstree.Record, currentSize int64) bool {
 	err := p.fs.callKernel(r, func(context.Context) error {
 		if p.pages.needsContent(version, currentSize) {
 			return nil
@@ -103,7 +104,7 @@ func (p *pageRead) mayHaveNewMapping(r *request, fileID uint64, isNewerVersionSe
 	if len(others) > 0 {
 		// Later opens must not make each other's mappings move.
 		p.fs.nodes.requirePrivateNodes(p.node)
-	} else if !canTransfer(p.handle.flags) {
+	} else if !fstree.CanTransfer(p.handle.flags) {
 		return false
 	}
 	p.pages.mutex.Lock()
@@ -130,7 +131,7 @@ func (p *pageRead) unpinForTransfer(r *request) error {
 	p.pages.mutex.Lock()
 	mappers := slices.Collect(maps.Keys(p.pages.mappers))
 	p.pages.mutex.Unlock()
-	if slices.ContainsFunc(mappers, func(h *handle) bool { return !canTransfer(h.flags) }) {
+	if slices.ContainsFunc(mappers, func(h *handle) bool { return !fstree.CanTransfer(h.flags) }) {
 		return unix.ESTALE
 	}
 	p.pages.mapped.Store(nil)
@@ -153,7 +154,7 @@ func (p *pageRead) dropOtherPages(r *request) {
 // waitForOlderMappers precedes the reply to an fstat that shows found, and reports whether it has
 // waited. The caller's mmap would move the mappings of other threads that have just opened the node
 // and seen an older content, so those get up to readpass.MaxIdleTime from their open to finish.
-func (fs *fileSystem) waitForOlderMappers(r *request, n *node, found *entry) (hasWaited bool) {
+func (fs *fileSystem) waitForOlderMappers(r *request, n *node, found *fstree.Entry) (hasWaited bool) {
 	pages := n.pages.Load()
 	if pages == nil || !pages.wasMapped() {
 		return false

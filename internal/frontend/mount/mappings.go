@@ -9,6 +9,7 @@ import (
 
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
@@ -31,7 +32,7 @@ func (p *pageRead) addMapper(r *request, fileID uint64) {
 	isSmallDataFile := p.node.size <= maxDuplicatedSize && !strings.Contains(p.node.name, ".so")
 	p.fs.nodes.mutex.Unlock()
 	others := p.fs.nodes.getReaders(p.node, p.handle)
-	if len(others) > 0 && isSmallDataFile && canTransfer(p.handle.flags) {
+	if len(others) > 0 && isSmallDataFile && fstree.CanTransfer(p.handle.flags) {
 		// After a rewrite one descriptor's new mapping would move those of the others.
 		p.fs.nodes.requirePrivateNodes(p.node)
 	}
@@ -44,7 +45,7 @@ func (p *pageRead) addMapper(r *request, fileID uint64) {
 // bypassPageCache switches the descriptors of the file that the thread, the opener of h or their
 // descendants have to O_DIRECT, and reports whether that covers h. A mapped h may have been closed.
 func (h *handle) bypassPageCache(w waiter, threadID uint32, fileID uint64, isMapped bool) bool {
-	if !canTransfer(h.flags) || h.isBypassing.Load() {
+	if !fstree.CanTransfer(h.flags) || h.isBypassing.Load() {
 		return true
 	}
 	w.GetContext()
@@ -63,10 +64,10 @@ func (h *handle) bypassPageCache(w waiter, threadID uint32, fileID uint64, isMap
 
 // bypassOutdatedMappings precedes the reply to an fstat that shows found. If mapped pages may be
 // older, or the cached size may be that of a rewrite, it sets O_DIRECT, which F_SETFL may have cleared.
-func (t *target) bypassOutdatedMappings(r *request, found *entry) {
+func (t *target) bypassOutdatedMappings(r *request, found *fstree.Entry) {
 	mapped := t.node.getMappedVersion()
 	hasOutdatedPages := t.node.pages.Load().hasMappers() && (mapped == nil || mapped.Version != found.Version || t.open.isDirty())
-	if hasOutdatedPages || t.open != nil && found.writeBuffer == nil && t.fs.nodes.hasRewrite(t.node) {
+	if hasOutdatedPages || t.open != nil && found.WriteBuffer == nil && t.fs.nodes.hasRewrite(t.node) {
 		r.GetContext()
 		_, _ = callers.BypassPageCache(r.Pid, found.FileID)
 	}
@@ -75,7 +76,7 @@ func (t *target) bypassOutdatedMappings(r *request, found *entry) {
 // readForMapping sets r.Data for a page fault.
 func (p *pageRead) readForMapping(r *request) error {
 	h, f := p.handle, p.handle.file.Load()
-	isDirty, current := f.isDirty.Load(), new(cachedRecord)
+	isDirty, current := f.isDirty.Load(), new(fstree.Record)
 	var err error
 	if !isDirty || f.getPublishedInfo().Version != 0 {
 		current, err = h.fetchCurrent(r, f)
@@ -86,17 +87,17 @@ func (p *pageRead) readForMapping(r *request) error {
 	version, isKept := p.pinVersion(r, f, current)
 	if !isKept && (isDirty || version == nil) {
 		_, err = h.readChosen(r, &p.read, func(committed *clientcore.Object) (*clientcore.Object, error) {
-			p.setVersion((*cachedRecord)(committed), (*cachedRecord)(committed))
-			_, err := requireExisting((*cachedRecord)(committed), nil)
+			p.setVersion((*fstree.Record)(committed), (*fstree.Record)(committed))
+			_, err := fstree.RequireExisting((*fstree.Record)(committed), nil)
 			return committed, err
 		})
 		return err
 	}
-	if isKept && !version.hasContent() {
+	if isKept && !version.HasContent() {
 		return unix.ESTALE
 	}
 	p.setVersion(version, current)
-	r.Data, err = h.readVersion(lazyContext{r}, r, version, p.read.Range)
+	r.Data, err = h.readVersion(fstree.LazyContext{Waiter: r}, r, version, p.read.Range)
 	length := min(p.end, p.fs.nodes.getSize(p.node)) - p.start
 	if isKept && int64(len(r.Data)) < length && version.Size < f.applyWriteBufferSize(current.Info).Size {
 		// A short read would lower the cached size, which is that of the current content.
@@ -107,7 +108,7 @@ func (p *pageRead) readForMapping(r *request) error {
 }
 
 // getMappedVersion returns nil if n has no mappings.
-func (n *node) getMappedVersion() *cachedRecord {
+func (n *node) getMappedVersion() *fstree.Record {
 	pages := n.pages.Load()
 	if pages == nil {
 		return nil
@@ -116,7 +117,7 @@ func (n *node) getMappedVersion() *cachedRecord {
 }
 
 // isMappedTo reports whether the mappings of n show a content that found has replaced.
-func (n *node) isMappedTo(found *entry) bool {
+func (n *node) isMappedTo(found *fstree.Entry) bool {
 	mapped := n.getMappedVersion()
 	return mapped != nil && readpass.GetContentID(&mapped.Info) != readpass.GetContentID(&found.Info)
 }
@@ -138,13 +139,13 @@ func (fs *fileSystem) keepMappedContent(w waiter, n *node, current *clientcore.I
 
 // needsContent reports whether a process has a mapping that mapped can serve. One that has
 // pages beyond its end would get SIGBUS, and needs the current content if that is longer.
-func (c *pageCache) needsContent(mapped *cachedRecord, currentSize int64) bool {
+func (c *pageCache) needsContent(mapped *fstree.Record, currentSize int64) bool {
 	c.mutex.Lock()
 	threadIDs := slices.Collect(maps.Values(c.mappers))
 	c.mutex.Unlock()
 	return slices.ContainsFunc(threadIDs, func(threadID uint32) bool {
 		end, isMapped := callers.GetMappedEnd(threadID, mapped.FileID)
-		return !isThreadRunning(threadID) || isMapped && (end-pageSize < mapped.Size || currentSize <= mapped.Size)
+		return !callers.IsThreadRunning(threadID) || isMapped && (end-pageSize < mapped.Size || currentSize <= mapped.Size)
 	})
 }
 

@@ -24,6 +24,7 @@ import (
 	"tierstore.example/tierstore/internal/base/yamlfile"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
@@ -174,7 +175,7 @@ func serve(config Config, connection *fusedevice.Connection, restore func(*fileS
 	}
 	v.readMemory.Limit = v.limits.read
 	v.hasSeenRoot.Store(config.scope.HasRoot)
-	v.unbufferedUploads = make(waitMutex, maxUnbufferedUploads)
+	v.unbufferedUploads = make(fstree.WaitMutex, maxUnbufferedUploads)
 	fs := &fileSystem{volume: v, transactions: newTransactionDirectory(v), isReadOnly: config.scope.IsReadOnly}
 	v.locks, fs.hiddenDirectories = fs.newLockManager(), newHiddenDirectoryCache()
 	fs.cleanup = cleanupSchedule{nextCheckAt: clock.Now() + openFileCheckInterval, nextRenewalAt: clock.Now() + firstRenewalTime}

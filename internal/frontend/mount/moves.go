@@ -9,38 +9,36 @@ import (
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 )
 
 // A mount deletes the expired move records of files after writing this many.
 const fileMovesPerDeletion = 8192
 
-func (v *volume) getMoveKey(moved address) string {
-	return clientwire.GetFileIDKey(clientwire.GetMovePrefix(moved.key), v.accessPrefix, moved.fileID)
+func (v *volume) getMoveKey(moved fstree.Address) string {
+	return clientwire.GetFileIDKey(clientwire.GetMovePrefix(moved.Key), v.accessPrefix, moved.FileID)
 }
 
 // recordMove returns the mutation that lets every mount find the object at target.
-func (v *volume) recordMove(target address) clientcore.Mutation {
+func (v *volume) recordMove(target fstree.Address) clientcore.Mutation {
 	v.moveCount.Add(1)
-	return v.client.RecordMove(target.export())
+	return v.client.RecordMove(target.Export())
 }
-
-// fetchFunction is volume.fetch or a variant of it.
-type fetchFunction func(w waiter, key string) (*cachedRecord, error)
 
 // resolve returns the current state of the object that at identifies, and updates at. The
 // state is absent if the object is gone: it never describes another object at the same key.
-func (v *volume) resolve(w waiter, at *address, fetch fetchFunction) (*cachedRecord, error) {
+func (v *volume) resolve(w waiter, at *fstree.Address, fetch fstree.FetchFunction) (*fstree.Record, error) {
 	for candidate := *at; ; {
-		current, err := fetch(w, candidate.key)
+		current, err := fetch(w, candidate.Key)
 		if err != nil {
 			return nil, err
 		}
-		if current.FileID == at.fileID {
+		if current.FileID == at.FileID {
 			*at = candidate
 			return current, nil
 		}
-		found, err := v.client.FindFile(w.GetContext(), clientcore.FindFileRequest{File: candidate.export()})
+		found, err := v.client.FindFile(w.GetContext(), clientcore.FindFileRequest{File: candidate.Export()})
 		if err != nil {
 			return nil, err
 		}
@@ -48,10 +46,10 @@ func (v *volume) resolve(w waiter, at *address, fetch fetchFunction) (*cachedRec
 		if isRemoved {
 			v.scheduleDeletion(found.Version)
 		}
-		if found.Version == 0 || isRemoved && isDirectoryKey(at.key) {
-			return &cachedRecord{Key: at.key}, nil
+		if found.Version == 0 || isRemoved && fstree.IsDirectoryKey(at.Key) {
+			return &fstree.Record{Key: at.Key}, nil
 		}
-		candidate = importAddress(found.File, v.prefix)
+		candidate = fstree.ImportAddress(found.File, v.prefix)
 	}
 }
 
@@ -72,7 +70,7 @@ func (v *volume) deleteOrphanedDirectoryMoves(w waiter) error {
 		Delimiter: "/", Limit: pageLimit,
 	})
 	for index := 0; err == nil && index < len(page.Entries); index++ {
-		if key := page.Entries[index].Key; !isDirectoryKey(key) {
+		if key := page.Entries[index].Key; !fstree.IsDirectoryKey(key) {
 			err = v.deleteMoveIfOrphaned(w, key)
 		}
 	}
@@ -84,7 +82,7 @@ func (v *volume) deleteMoveIfOrphaned(w waiter, key string) error {
 	if err != nil || !record.Exists() {
 		return err
 	}
-	var target address
+	var target fstree.Address
 	err = codec.Decode(record.Data, &target)
 	if err != nil {
 		return fmt.Errorf("decode move record %q: %w", key, err)

@@ -15,7 +15,9 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/directformat"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/permission"
 )
 
 const (
@@ -40,7 +42,7 @@ func cutName(payload []byte) (string, []byte) {
 // location is a name in a directory that the caller may search.
 type location struct {
 	parent    *node
-	directory entry
+	directory fstree.Entry
 	name      string
 	// path is the key that a file of this name has.
 	path  string
@@ -50,16 +52,16 @@ type location struct {
 }
 
 // getAddress returns the address of the name.
-func (at *location) getAddress() address {
+func (at *location) getAddress() fstree.Address {
 	if at.parent.id == rootNodeID || !at.parent.isVolumeDirectory() {
-		return address{key: at.path}
+		return fstree.Address{Key: at.path}
 	}
-	return address{key: at.path, ancestors: at.parent.directory.getAncestry(&at.directory)}
+	return fstree.Address{Key: at.path, Ancestors: at.parent.directory.getAncestry(&at.directory)}
 }
 
 // checkName tests the caller's access to the directory, and the name.
 func (fs *fileSystem) checkName(r *request, at *location, access uint32) error {
-	err := checkAccess(&r.Caller, at.directory.key, &at.directory.Info, access)
+	err := permission.CheckAccess(&r.Caller, at.directory.Key, &at.directory.Info, access)
 	switch {
 	case err != nil:
 		return err
@@ -76,31 +78,31 @@ func (at *location) isTooLong() bool {
 }
 
 // isReserved reports whether path stands for no object.
-func (fs *fileSystem) isReserved(owner tree, path string) bool {
+func (fs *fileSystem) isReserved(owner fstree.Tree, path string) bool {
 	if strings.HasPrefix(path[strings.LastIndexByte(path, '/')+1:], directformat.FileName) {
 		return true
 	}
 	name, _ := strings.CutPrefix(path, fs.volume.prefix)
-	return owner != tree(fs.transactions) && (name == TransactionDirectoryName || path+"/" == clientcore.ReservedPrefix)
+	return owner != fstree.Tree(fs.transactions) && (name == TransactionDirectoryName || path+"/" == clientcore.ReservedPrefix)
 }
 
 // getKnownLocation returns a name under the latest known state of the directory parentID.
 func (fs *fileSystem) getKnownLocation(r *request, parentID uint64, name string) (location, error) {
 	parent, directory, err := fs.nodes.getDirectory(r, parentID)
-	return location{parent: parent, directory: directory, name: name, path: directory.key + name}, err
+	return location{parent: parent, directory: directory, name: name, path: directory.Key + name}, err
 }
 
 // updateLocation reads the directory of at. If it is unchanged, it has been at its key
 // ever since at.directory was read.
 func (fs *fileSystem) updateLocation(r *request, at *location) (isChanged bool, _ error) {
-	directory, err := getEffectiveDirectory(r, at.parent.tree, at.directory.getAddress())
+	directory, err := getEffectiveDirectory(r, at.parent.tree, at.directory.GetAddress())
 	if err != nil {
 		return false, err
 	}
 	isChanged = directory.Version != at.directory.Version && at.parent.id != rootNodeID && at.parent.isVolumeDirectory()
 	at.directory = directory
 	if isChanged {
-		at.path = directory.key + at.name
+		at.path = directory.Key + at.name
 		fs.nodes.noteEntry(at.parent, &directory)
 	}
 	return isChanged, nil
@@ -119,42 +121,42 @@ func (fs *fileSystem) locate(r *request, parentID uint64, name string) (location
 }
 
 // findInDirectory is find, and returns clientcore.ErrConflict if the directory may have moved meanwhile.
-func (fs *fileSystem) findInDirectory(r *request, at *location, isProbablyFile bool) (entry, error) {
+func (fs *fileSystem) findInDirectory(r *request, at *location, isProbablyFile bool) (fstree.Entry, error) {
 	found, findErr := fs.find(r, at, isProbablyFile)
 	if findErr != nil && !errors.Is(findErr, unix.ENOENT) || !at.parent.isVolumeDirectory() {
 		return found, findErr
 	}
 	isChanged, err := fs.updateLocation(r, at)
 	if isChanged || errors.Is(err, unix.ENOENT) {
-		return entry{}, clientcore.ErrConflict
+		return fstree.Entry{}, clientcore.ErrConflict
 	}
 	return found, cmp.Or(err, findErr)
 }
 
-func (fs *fileSystem) find(r *request, at *location, isProbablyFile bool) (entry, error) {
+func (fs *fileSystem) find(r *request, at *location, isProbablyFile bool) (fstree.Entry, error) {
 	if !fs.isReserved(at.parent.tree, at.path) {
-		found, err := at.parent.tree.lookup(r, at.getAddress(), isProbablyFile)
+		found, err := at.parent.tree.Lookup(r, at.getAddress(), isProbablyFile)
 		if errors.Is(err, unix.ENOENT) {
 			found, err = fs.findAliased(r, at)
 		}
 		if err == nil {
-			err = found.inheritAccess(r)
+			err = found.ResolveAccess(r)
 		}
 		return found, err
 	}
 	if at.parent.id == rootNodeID && at.name == TransactionDirectoryName {
-		return fs.transactions.stat(r, address{})
+		return fs.transactions.Stat(r, fstree.Address{})
 	}
-	return entry{}, unix.ENOENT
+	return fstree.Entry{}, unix.ENOENT
 }
 
 // addEntry replies with found. A name in the volume gets no timeout: one would
 // start when the reply arrives, so a paused mount could extend it at will.
-func (fs *fileSystem) addEntry(r *request, at *location, found *entry) *node {
+func (fs *fileSystem) addEntry(r *request, at *location, found *fstree.Entry) *node {
 	// A cached name in a view would bypass the check of search permission. The
 	// view's root repeats the check of the volume's root, which .txn bypasses.
-	isCached := found.tree == tree(fs.transactions) ||
-		found.tree != tree(fs.volume) && at.directory.getMode()&0o111 == 0o111 && !needsLookupCheck(&at.directory, found)
+	isCached := found.Tree == fstree.Tree(fs.transactions) ||
+		found.Tree != fstree.Tree(fs.volume) && at.directory.GetMode()&0o111 == 0o111 && !needsLookupCheck(&at.directory, found)
 	n, size := fs.nodes.addLookup(r.Pid, at, found, isCached)
 	for n == nil {
 		fs.findMissingFact(r, at)
@@ -177,7 +179,7 @@ func getNewAttributes(r *request, at *location, mode uint32) clientcore.Attribut
 		attributes.GID = at.directory.GID
 		if mode&unix.S_IFMT == unix.S_IFDIR {
 			attributes.Mode |= unix.S_ISGID
-		} else if mode&unix.S_ISGID != 0 && !canKeepSetGID(&r.Caller, attributes.GID, &at.directory.Info) {
+		} else if mode&unix.S_ISGID != 0 && !permission.CanKeepSetGID(&r.Caller, attributes.GID, &at.directory.Info) {
 			attributes.Mode &^= unix.S_ISGID
 		}
 	}
@@ -192,9 +194,9 @@ func (fs *fileSystem) addObject(r *request, name string, mode uint32, content []
 	target, attributes := at.getAddress(), getNewAttributes(r, &at, mode)
 	attributes.Extended = extended
 	if mode&unix.S_IFMT == unix.S_IFDIR {
-		target.key += "/"
+		target.Key += "/"
 	}
-	created, err := at.parent.tree.add(r, target, attributes, content)
+	created, err := at.parent.tree.Add(r, target, attributes, content)
 	if err == nil {
 		fs.addEntry(r, &at, &created)
 	}
@@ -227,11 +229,11 @@ func (fs *fileSystem) readLink(r *request) error {
 		err = checkLinkCall(r, n)
 	}
 	if err == nil {
-		r.Data, err = n.tree.readLink(r, at)
+		r.Data, err = n.tree.ReadLink(r, at)
 	}
-	if err == nil && n.tree != tree(fs.volume) {
+	if err == nil && n.tree != fstree.Tree(fs.volume) {
 		var target string
-		target, err = fs.confineLink(r, n.tree, at.key, string(r.Data))
+		target, err = fs.confineLink(r, n.tree, at.Key, string(r.Data))
 		if err != nil {
 			// ENOENT is that of the target.
 			return err
@@ -241,7 +243,7 @@ func (fs *fileSystem) readLink(r *request) error {
 	if len(r.Data) >= unix.PathMax {
 		return unix.ENAMETOOLONG
 	}
-	return staleIfAbsent(err)
+	return fstree.StaleIfAbsent(err)
 }
 
 // retryConflicts repeats attempt while it finds its reads outdated. It gives up before the
@@ -257,9 +259,9 @@ func (v *volume) retryConflicts(attempt func() error) error {
 	return unix.EBUSY
 }
 
-func checkType(found *entry, isDirectory bool) error {
+func checkType(found *fstree.Entry, isDirectory bool) error {
 	switch {
-	case isDirectoryKey(found.key) == isDirectory:
+	case fstree.IsDirectoryKey(found.Key) == isDirectory:
 		return nil
 	case isDirectory:
 		return unix.ENOTDIR
@@ -279,14 +281,14 @@ func (fs *fileSystem) removeName(r *request) error {
 		if err != nil {
 			return err
 		}
-		if err := checkRemoval(&r.Caller, &at.directory, &target); err != nil {
+		if err := permission.CheckRemoval(&r.Caller, &at.directory, &target); err != nil {
 			return err
 		}
 		if err := checkType(&target, isDirectory); err != nil {
 			return err
 		}
 		fs.nodes.notePendingRemoval(at.parent, &target)
-		if err := at.parent.tree.remove(r, &target); err != nil {
+		if err := at.parent.tree.Remove(r, &target); err != nil {
 			return err
 		}
 		fs.nodes.removeName(at.parent, name)
@@ -304,7 +306,7 @@ func (fs *fileSystem) rename(r *request) error {
 	}
 	name, rest := cutName(payload)
 	newName, _ := cutName(rest)
-	var c contention
+	var c fstree.Contention
 	return fs.volume.retryConflicts(func() error {
 		from, sourceErr := fs.locate(r, r.NodeId, name)
 		if sourceErr != nil && !errors.Is(sourceErr, unix.EACCES) {
@@ -328,7 +330,7 @@ func (fs *fileSystem) rename(r *request) error {
 	})
 }
 
-func (fs *fileSystem) moveEntry(r *request, from, to *location, isExclusive bool, c *contention) error {
+func (fs *fileSystem) moveEntry(r *request, from, to *location, isExclusive bool, c *fstree.Contention) error {
 	source, err := fs.findInDirectory(r, from, fs.nodes.predictFile(from.parent, from.name))
 	if err != nil {
 		return err
@@ -341,39 +343,39 @@ func (fs *fileSystem) moveEntry(r *request, from, to *location, isExclusive bool
 		fs.nodes.moveName(from, to, &source)
 		return nil
 	}
-	isDirectory := isDirectoryKey(source.key)
-	if err := checkRemoval(&r.Caller, &from.directory, &source); err != nil {
+	isDirectory := fstree.IsDirectoryKey(source.Key)
+	if err := permission.CheckRemoval(&r.Caller, &from.directory, &source); err != nil {
 		return err
 	}
 	target, err := fs.findInDirectory(r, to, false)
 	switch {
 	case errors.Is(err, unix.ENOENT):
-		target, err = entry{tree: source.tree, key: to.path, ancestors: to.getAddress().ancestors}, nil
+		target, err = fstree.Entry{Tree: source.Tree, Key: to.path, Ancestors: to.getAddress().Ancestors}, nil
 		if isDirectory {
-			target.key += "/"
+			target.Key += "/"
 		}
 	case err != nil:
 	case isExclusive:
 		err = unix.EEXIST
 	default:
-		err = checkRemoval(&r.Caller, &to.directory, &target)
+		err = permission.CheckRemoval(&r.Caller, &to.directory, &target)
 		if err == nil {
 			err = checkType(&target, isDirectory)
 		}
 	}
-	if err == nil && isDirectory && from.directory.key != to.directory.key {
-		err = checkAccess(&r.Caller, source.key, &source.Info, unix.W_OK)
+	if err == nil && isDirectory && from.directory.Key != to.directory.Key {
+		err = permission.CheckAccess(&r.Caller, source.Key, &source.Info, unix.W_OK)
 	}
 	if err != nil {
 		return err
 	}
-	if isAtOrUnder(target.key, source.key) {
+	if fstree.IsAtOrUnder(target.Key, source.Key) {
 		return unix.EINVAL
 	}
-	if err := from.parent.tree.rename(r, &source, &target, c); err != nil {
+	if err := from.parent.tree.Rename(r, &source, &target, c); err != nil {
 		return err
 	}
-	source.key, source.ancestors = target.key, target.ancestors
+	source.Key, source.Ancestors = target.Key, target.Ancestors
 	fs.nodes.moveName(from, to, &source)
 	return nil
 }

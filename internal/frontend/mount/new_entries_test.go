@@ -9,6 +9,7 @@ import (
 
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/mountfs"
 )
 
@@ -66,7 +67,7 @@ func TestCreateInDeletedRootFailsAfterWorkerCrash(t *testing.T) {
 func TestNewWorkerLearnsOfRoot(t *testing.T) {
 	v := &volume{ctx: t.Context(), client: clienttest.New(t), prefix: "volume/"}
 	for _, isExpected := range []bool{false, true} {
-		check(t, v.lookUpRoot(backgroundTask{v.ctx}))
+		check(t, v.lookUpRoot(fstree.BackgroundTask{Ctx: v.ctx}))
 		require.Equal(t, isExpected, v.hasSeenRoot.Load())
 		must(v.client.PutBytes(v.ctx, "volume/f", nil))
 	}

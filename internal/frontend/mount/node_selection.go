@@ -11,6 +11,7 @@ import (
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // A kernel inode has one size and one set of pages, so a node has one content. This file keeps
@@ -36,9 +37,6 @@ func isWithin(period, startedAt time.Duration) bool {
 	return startedAt != 0 && clock.Now()-startedAt < period
 }
 
-// isRewriting omits a truncation for appending, which commits at once.
-func isRewriting(flags uint32) bool { return flags&(unix.O_TRUNC|unix.O_APPEND) == unix.O_TRUNC }
-
 func (t *nodeTable) requirePrivateNodes(n *node) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -56,7 +54,7 @@ func (n *node) hasOpenFile(isMatch func(flags uint32) bool) bool {
 // hasRewriteBeside reports whether n has an uncommitted rewrite other than f, which may be nil.
 func (n *node) hasRewriteBeside(f *file) bool {
 	return n.openingRewriteCount > 0 || slices.ContainsFunc(n.openFiles, func(open *openFile) bool {
-		return isRewriting(open.flags) && open.isDirty() && open.getFile() != f
+		return fstree.IsRewriting(open.flags) && open.isDirty() && open.getFile() != f
 	})
 }
 
@@ -78,35 +76,35 @@ func (n *node) hasPagesBeyond(size int64) bool {
 }
 
 // hasOtherContent reports whether found would damage the pages of n, or its readers may have mapped a replaced content.
-func (n *node) hasOtherContent(found *entry) bool {
-	return n.hasPagesBeyond(found.Size) || n.generation != found.Generation && n.generation != 0 && n.hasOpenFile(isReadable)
+func (n *node) hasOtherContent(found *fstree.Entry) bool {
+	return n.hasPagesBeyond(found.Size) || n.generation != found.Generation && n.generation != 0 && n.hasOpenFile(fstree.IsReadable)
 }
 
 // conflictsWithTruncation reports whether an open with flags, which include O_TRUNC, would change what a
 // descriptor of n sees. Those that exemptThreadID has opened see the rewrite anyway.
 func (n *node) conflictsWithTruncation(flags, exemptThreadID uint32) bool {
 	// The kernel truncates the pages of mappings.
-	if n.hasOpenFile(isReadable) && n.lastParent != nil && (n.lastParent.hasMappings.Load() || n.expectsTransfers()) {
+	if n.hasOpenFile(fstree.IsReadable) && n.lastParent != nil && (n.lastParent.hasMappings.Load() || n.expectsTransfers()) {
 		return true
 	}
-	return isRewriting(flags) && slices.ContainsFunc(n.openFiles, func(open *openFile) bool {
-		h, isHandle := open.descriptor.(*handle)
-		return isHandle && !isAppending(open.flags) && h.openerThreadID != exemptThreadID
+	return fstree.IsRewriting(flags) && slices.ContainsFunc(n.openFiles, func(open *openFile) bool {
+		h, isHandle := open.Descriptor.(*handle)
+		return isHandle && !fstree.IsAppending(open.flags) && h.openerThreadID != exemptThreadID
 	})
 }
 
 // conflictsWithReader reports whether an open with flags could use the pages of a transfer on n, or the reverse.
 func (n *node) conflictsWithReader(flags uint32) bool {
-	return canTransfer(flags) && !isAppending(flags) && n.hasOpenFile(canTransfer) && n.expectsTransfers()
+	return fstree.CanTransfer(flags) && !fstree.IsAppending(flags) && n.hasOpenFile(fstree.CanTransfer) && n.expectsTransfers()
 }
 
 // findAppendNode returns the node on which an open of the file of n with flags must append, or nil. It requires t.mutex.
 func (t *nodeTable) findAppendNode(n *node, flags uint32) *node {
-	if !isAppending(flags) {
+	if !fstree.IsAppending(flags) {
 		return nil
 	}
-	shared := t.appendNodes[n.fileID]
-	if shared == nil || shared.tree != n.tree || shared.key != n.key || shared.getMappedVersion() != nil ||
+	shared := t.appendNodes[n.FileID]
+	if shared == nil || shared.tree != n.tree || shared.Key != n.Key || shared.getMappedVersion() != nil ||
 		flags&unix.O_TRUNC != 0 && shared.conflictsWithTruncation(flags, 0) {
 		return nil
 	}
@@ -126,7 +124,7 @@ type redirection struct {
 	// isCovered says that the lookup has kept its node because of a mount.
 	isCovered bool
 	// found is the result of the repeated lookup of a stat, or nil.
-	found *entry
+	found *fstree.Entry
 }
 
 // redirectionTable is indexed by thread ID. nodeTable.mutex guards it.
@@ -141,7 +139,7 @@ func (d *redirectionTable) add(threadID uint32, added *redirection) {
 	if d.byThread == nil {
 		d.byThread = make(map[uint32]*redirection)
 	} else if len(d.byThread) >= max(d.pruneCount, minPruneCount) {
-		maps.DeleteFunc(d.byThread, func(threadID uint32, _ *redirection) bool { return !isThreadRunning(threadID) })
+		maps.DeleteFunc(d.byThread, func(threadID uint32, _ *redirection) bool { return !callers.IsThreadRunning(threadID) })
 		d.pruneCount = 2 * len(d.byThread)
 	}
 	d.byThread[threadID] = added
@@ -198,7 +196,7 @@ func (t *nodeTable) failOpen(n *node, threadID, flags uint32, err error) error {
 }
 
 // getOpenedNode is getNode for an OPEN.
-func (t *nodeTable) getOpenedNode(r *request) (*node, address, error) {
+func (t *nodeTable) getOpenedNode(r *request) (*node, fstree.Address, error) {
 	n, at, err := t.getNode(r, r.NodeId)
 	if err == nil {
 		t.noteOpen(n, r.Pid)
@@ -239,7 +237,7 @@ func (fs *fileSystem) beginTruncation(r *request, n *node, flags uint32) error {
 	}
 	// The kernel is about to cache the size zero, at which a transfer without O_DIRECT ends.
 	for _, h := range t.getReaders(n, nil) {
-		h.bypassPageCache(r, h.openerThreadID, n.fileID, false)
+		h.bypassPageCache(r, h.openerThreadID, n.FileID, false)
 	}
 	return nil
 }
@@ -273,7 +271,7 @@ func (t *nodeTable) forceTruncation(n *node, threadID, flags uint32) error {
 }
 
 func (n *node) beginTruncation(flags uint32) {
-	if isRewriting(flags) {
+	if fstree.IsRewriting(flags) {
 		n.isSizeClaimed = n.isSizeClaimed && n.hasRewrite()
 		n.openingRewriteCount++
 	}
@@ -282,7 +280,7 @@ func (n *node) beginTruncation(flags uint32) {
 func (t *nodeTable) endTruncation(n *node, flags uint32) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if isRewriting(flags) {
+	if fstree.IsRewriting(flags) {
 		n.openingRewriteCount--
 	}
 }
@@ -290,15 +288,15 @@ func (t *nodeTable) endTruncation(n *node, flags uint32) {
 // admitOpen reports whether h may join n. It requires t.mutex.
 func (t *nodeTable) admitOpen(n *node, h *handle) bool {
 	if h.flags&unix.O_TRUNC == 0 {
-		hidesRewrite := !isAppending(h.flags) && n.hasRewriteBeside(h.file.Load())
+		hidesRewrite := !fstree.IsAppending(h.flags) && n.hasRewriteBeside(h.file.Load())
 		if (hidesRewrite || n.conflictsWithReader(h.flags) || t.hasOtherAppendNode(n, h.flags)) && t.redirectOpen(n, h.openerThreadID, h.flags) {
 			return false
 		}
 	}
-	if isAppending(h.flags) && t.appendNodes[n.fileID] == nil {
-		t.appendNodes[n.fileID] = n
+	if fstree.IsAppending(h.flags) && t.appendNodes[n.FileID] == nil {
+		t.appendNodes[n.FileID] = n
 	}
-	if canTransfer(h.flags) && n.expectsTransfers() {
+	if fstree.CanTransfer(h.flags) && n.expectsTransfers() {
 		// From now on no stat lowers the size under a transfer.
 		n.getPages()
 	}
@@ -308,10 +306,10 @@ func (t *nodeTable) admitOpen(n *node, h *handle) bool {
 // noteRelease follows the removal of open from its node. It requires t.mutex.
 func (t *nodeTable) noteRelease(open *openFile) {
 	n := open.node
-	if isAppending(open.flags) && t.appendNodes[n.fileID] == n && !n.hasOpenFile(isAppending) {
-		delete(t.appendNodes, n.fileID)
+	if fstree.IsAppending(open.flags) && t.appendNodes[n.FileID] == n && !n.hasOpenFile(fstree.IsAppending) {
+		delete(t.appendNodes, n.FileID)
 	}
-	if isWritable(open.flags) && open.getFile() != nil {
+	if fstree.IsWritable(open.flags) && open.getFile() != nil {
 		t.replay.noteClose(n)
 	}
 }
@@ -322,8 +320,8 @@ func (t *nodeTable) indexNodes() {
 		if n.fileType != unix.S_IFREG {
 			continue
 		}
-		if _, isVolume := n.tree.(*volume); isVolume && n.hasOpenFile(isAppending) {
-			t.appendNodes[n.fileID] = n
+		if _, isVolume := n.tree.(*volume); isVolume && n.hasOpenFile(fstree.IsAppending) {
+			t.appendNodes[n.FileID] = n
 		}
 		if n.parent == nil {
 			t.replay.addDisplaced(n)
@@ -366,9 +364,9 @@ func (fs *fileSystem) findMissingFact(r *request, at *location) {
 		facts.isTrue[factCovered] = fs.isMountPoint(r, at)
 	} else {
 		// After an error the open finds the conflict.
-		call, _ := getCall(r)
+		call, _ := callers.Inspect(r)
 		flags, isOpen := call.GetOpenFlags()
-		facts.isTrue[factOpensReader] = isOpen && canTransfer(flags) && !isAppending(flags) && flags&unix.O_PATH == 0
+		facts.isTrue[factOpensReader] = isOpen && fstree.CanTransfer(flags) && !fstree.IsAppending(flags) && flags&unix.O_PATH == 0
 	}
 	facts.isKnown[facts.missing], facts.missing = true, noFact
 }
@@ -384,9 +382,9 @@ type nodeChoice struct {
 }
 
 // chooseNode takes named, the node that the name has, or nil. The result is void if it sets facts.missing. It requires t.mutex.
-func (t *nodeTable) chooseNode(threadID uint32, named *node, found *entry, facts *lookupFacts) (choice nodeChoice) {
+func (t *nodeTable) chooseNode(threadID uint32, named *node, found *fstree.Entry, facts *lookupFacts) (choice nodeChoice) {
 	repeated := t.redirections.findOpen(threadID)
-	choice.isReserved = repeated != nil && found.getMode()&unix.S_IFMT == unix.S_IFREG
+	choice.isReserved = repeated != nil && found.GetMode()&unix.S_IFMT == unix.S_IFREG
 	switch {
 	case named == nil || !named.isSameObject(found):
 		return choice
@@ -418,12 +416,12 @@ func (t *nodeTable) chooseNode(threadID uint32, named *node, found *entry, facts
 }
 
 // recordChoice follows a lookup that returns n instead of named. It requires t.mutex.
-func (t *nodeTable) recordChoice(threadID uint32, named, n *node, found *entry, choice *nodeChoice) {
+func (t *nodeTable) recordChoice(threadID uint32, named, n *node, found *fstree.Entry, choice *nodeChoice) {
 	latest := &t.latestLookups[threadID%latestLookupCount]
 	if latest.threadID != threadID || latest.node != n || !latest.isDisplacing || !latest.isPending {
 		n.unopenedLookupCount++
 	}
-	*latest = latestLookup{threadID: threadID, node: n, key: found.key, isPending: true, isDisplacing: named != nil && named != n}
+	*latest = latestLookup{threadID: threadID, node: n, key: found.Key, isPending: true, isDisplacing: named != nil && named != n}
 	if !choice.isForced {
 		n.generation = found.Generation
 	}

@@ -15,6 +15,7 @@ import (
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/unfair"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // These nodes are permanent. The kernel caches /.txn across a crash of the worker.
@@ -24,7 +25,7 @@ const rootNodeID, transactionsNodeID = fuse.FUSE_ROOT_ID, fuse.FUSE_ROOT_ID + 1
 // A file can have several nodes.
 type node struct {
 	id       uint64
-	tree     tree
+	tree     fstree.Tree
 	fileType uint32
 	// history and directory are nil unless the node is a directory.
 	history   *lookupHistory
@@ -35,7 +36,7 @@ type node struct {
 	protectedLink atomic.Pointer[protectedLink]
 
 	// nodeTable.mutex guards these fields.
-	address
+	fstree.Address
 	// parent and name are the kernel's, which follow another mount's rename only at a lookup.
 	// parent is nil for the root, and once the name belongs to another file.
 	parent      *node
@@ -94,14 +95,14 @@ type directoryState struct {
 	// hasMappings says that an entry has been mapped. Neither field needs the mutex.
 	hasMappings atomic.Bool
 	// ancestry is the latest result of getAncestry, and needs no mutex.
-	ancestry atomic.Pointer[ancestry]
+	ancestry atomic.Pointer[fstree.Ancestry]
 	// lock has its own mutex.
 	lock directoryLock
 }
 
 // getAncestry returns the ancestors of the entries of directory. They share one list.
-func (d *directoryState) getAncestry(directory *entry) *ancestry {
-	list, expected := d.ancestry.Load(), ancestry{directory.FileID, directory.ancestors}
+func (d *directoryState) getAncestry(directory *fstree.Entry) *fstree.Ancestry {
+	list, expected := d.ancestry.Load(), fstree.Ancestry{FileID: directory.FileID, Parent: directory.Ancestors}
 	if list == nil || *list != expected {
 		list = new(expected)
 		d.ancestry.Store(list)
@@ -109,16 +110,18 @@ func (d *directoryState) getAncestry(directory *entry) *ancestry {
 	return list
 }
 
-func newNode(id uint64, owner tree, fileType uint32, at address) *node {
-	n := &node{id: id, tree: owner, fileType: fileType, address: at}
+func newNode(id uint64, owner fstree.Tree, fileType uint32, at fstree.Address) *node {
+	n := &node{id: id, tree: owner, fileType: fileType, Address: at}
 	if fileType == unix.S_IFDIR {
 		n.history, n.directory = new(lookupHistory), new(directoryState)
 	}
 	return n
 }
 
-// newNode returns a node without an ID.
-func (e *entry) newNode() *node { return newNode(0, e.tree, e.getMode()&unix.S_IFMT, e.getAddress()) }
+// newEntryNode returns a node without an ID.
+func newEntryNode(e *fstree.Entry) *node {
+	return newNode(0, e.Tree, e.GetMode()&unix.S_IFMT, e.GetAddress())
+}
 
 func (n *node) isVolumeDirectory() bool {
 	_, isVolume := n.tree.(*volume)
@@ -127,7 +130,7 @@ func (n *node) isVolumeDirectory() bool {
 
 // openFile is a file handle of the kernel.
 type openFile struct {
-	descriptor
+	fstree.Descriptor
 	id        uint64
 	node      *node
 	flags     uint32
@@ -167,8 +170,8 @@ type nodeTable struct {
 }
 
 func newNodeTable(v *volume, transactions *transactionDirectory) *nodeTable {
-	root := newNode(rootNodeID, v, unix.S_IFDIR, address{key: v.prefix})
-	views := newNode(transactionsNodeID, transactions, unix.S_IFDIR, address{fileID: transactions.info.FileID})
+	root := newNode(rootNodeID, v, unix.S_IFDIR, fstree.Address{Key: v.prefix})
+	views := newNode(transactionsNodeID, transactions, unix.S_IFDIR, fstree.Address{FileID: transactions.info.FileID})
 	views.attach(root, TransactionDirectoryName)
 	return &nodeTable{
 		lastID: rand.Uint64()>>2 | 1<<32, nodes: map[uint64]*node{rootNodeID: root, transactionsNodeID: views},
@@ -178,14 +181,14 @@ func newNodeTable(v *volume, transactions *transactionDirectory) *nodeTable {
 }
 
 // getNode returns a node that r uses, and its address.
-func (t *nodeTable) getNode(r *request, id uint64) (*node, address, error) {
+func (t *nodeTable) getNode(r *request, id uint64) (*node, fstree.Address, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	n := t.useNode(r, id)
 	if n == nil {
-		return nil, address{}, unix.ESTALE
+		return nil, fstree.Address{}, unix.ESTALE
 	}
-	return n, n.address, nil
+	return n, n.Address, nil
 }
 
 // useNode returns nil for an unknown id. It requires t.mutex.
@@ -198,41 +201,41 @@ func (t *nodeTable) useNode(r *request, id uint64) *node {
 }
 
 // getDirectory returns the node of a directory that r uses, and its latest known state.
-func (t *nodeTable) getDirectory(r *request, id uint64) (*node, entry, error) {
+func (t *nodeTable) getDirectory(r *request, id uint64) (*node, fstree.Entry, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	n := t.useNode(r, id)
 	if n == nil || n.directory == nil {
-		return nil, entry{}, unix.ESTALE
+		return nil, fstree.Entry{}, unix.ESTALE
 	}
 	return n, n.getKnownDirectory(), nil
 }
 
 // getKnownDirectory requires nodeTable.mutex.
-func (n *node) getKnownDirectory() entry {
-	known := entry{tree: n.tree, key: n.key, ancestors: n.ancestors, Info: n.directory.info}
-	known.FileID = n.fileID
+func (n *node) getKnownDirectory() fstree.Entry {
+	known := fstree.Entry{Tree: n.tree, Key: n.Key, Ancestors: n.Ancestors, Info: n.directory.info}
+	known.FileID = n.FileID
 	return known
 }
 
 // noteEntry records where the object of n has been found.
-func (t *nodeTable) noteEntry(n *node, found *entry) {
+func (t *nodeTable) noteEntry(n *node, found *fstree.Entry) {
 	t.mutex.Lock()
-	source := n.address
+	source := n.Address
 	t.updateAddress(n, found)
 	t.mutex.Unlock()
-	if n.isVolumeDirectory() && source.key != found.key {
-		n.tree.(*volume).moveOpenFiles(source, found.getAddress())
+	if n.isVolumeDirectory() && source.Key != found.Key {
+		n.tree.(*volume).moveOpenFiles(source, found.GetAddress())
 	}
 }
 
 // updateAddress requires t.mutex.
-func (t *nodeTable) updateAddress(n *node, found *entry) {
-	if n.key != found.key {
+func (t *nodeTable) updateAddress(n *node, found *fstree.Entry) {
+	if n.Key != found.Key {
 		// An equal key is kept, because name may share its memory.
-		n.key = found.key
+		n.Key = found.Key
 	}
-	n.ancestors = found.ancestors
+	n.Ancestors = found.Ancestors
 	if n.directory != nil {
 		n.directory.info = found.Info
 	}
@@ -274,13 +277,13 @@ func (n *node) detach() {
 }
 
 // isSameObject reports whether n stands for found.
-func (n *node) isSameObject(found *entry) bool {
-	return n.tree == found.tree && n.fileID == found.FileID && n.fileType == found.getMode()&unix.S_IFMT
+func (n *node) isSameObject(found *fstree.Entry) bool {
+	return n.tree == found.Tree && n.FileID == found.FileID && n.fileType == found.GetMode()&unix.S_IFMT
 }
 
 // findMovedDirectory returns a node with the FileID of found and an outdated position in the
 // kernel's tree, and its address.
-func (t *nodeTable) findMovedDirectory(at *location, found *entry, threadID uint32) (*node, address) {
+func (t *nodeTable) findMovedDirectory(at *location, found *fstree.Entry, threadID uint32) (*node, fstree.Address) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	n, named := t.directoryNodes[found.FileID], at.parent.children[at.name]
@@ -288,16 +291,16 @@ func (t *nodeTable) findMovedDirectory(at *location, found *entry, threadID uint
 	if isNamed {
 		n = named
 	} else if n == nil {
-		return nil, address{}
+		return nil, fstree.Address{}
 	}
 	if original := n.directory.original; original != nil && t.nodes[original.id] == original {
-		return original, original.address
+		return original, original.Address
 	}
 	n.directory.original = nil
 	if _, isRenaming := n.directory.renamingThreads[threadID]; isNamed && !isRenaming {
-		return nil, address{}
+		return nil, fstree.Address{}
 	}
-	return n, n.address
+	return n, n.Address
 }
 
 // offerMovedDirectory makes the next lookup of at return n. The kernel then moves its
@@ -318,10 +321,10 @@ func (t *nodeTable) offerMovedDirectory(n *node, at *location) {
 	// The kernel would fail the lookup of an ancestor with ELOOP.
 	if t.nodes[n.id] == n && !n.isAncestorOf(at.parent) {
 		n.directory.isMoving = n.directory.isMoving || n.directory.lastParent != at.parent
-		n.directory.isReplacingEntry = n.directory.isMoving && named != nil && named.fileID == n.fileID
+		n.directory.isReplacingEntry = n.directory.isMoving && named != nil && named.FileID == n.FileID
 		n.detach()
 		n.attach(at.parent, at.name)
-		t.directoryNodes[n.fileID] = n
+		t.directoryNodes[n.FileID] = n
 		t.journal.recordNode(t, n)
 	}
 }
@@ -346,7 +349,7 @@ func (t *nodeTable) hasMoveFailed(d *directoryState, threadID uint32) bool {
 
 // addLookup counts one reference of the kernel to found, and returns the node and the size to cache.
 // It returns no node if the choice needs a fact that at.facts lacks.
-func (t *nodeTable) addLookup(threadID uint32, at *location, found *entry, isCached bool) (*node, int64) {
+func (t *nodeTable) addLookup(threadID uint32, at *location, found *fstree.Entry, isCached bool) (*node, int64) {
 	parent, name := at.parent, at.name
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -360,7 +363,7 @@ func (t *nodeTable) addLookup(threadID uint32, at *location, found *entry, isCac
 	} else if known == nil {
 		// An allocation may take a page fault or assist a collection.
 		t.mutex.Unlock()
-		created = found.newNode()
+		created = newEntryNode(found)
 		t.mutex.Lock()
 	}
 	named := parent.children[name]
@@ -371,7 +374,7 @@ func (t *nodeTable) addLookup(threadID uint32, at *location, found *entry, isCac
 	n := choice.node
 	if n == nil || t.hasMoveFailed(n.directory, threadID) {
 		if created == nil {
-			created = found.newNode()
+			created = newEntryNode(found)
 		}
 		n = created
 		t.addNamedNode(n, at)
@@ -395,16 +398,16 @@ func (t *nodeTable) addNamedNode(n *node, at *location) {
 	t.lastID++
 	n.id = t.lastID
 	if _, isView := n.tree.(*transactionTree); isView && n.history != nil {
-		n.history = &t.viewHistories[xxh3.HashString(n.key)%viewHistoryCount]
+		n.history = &t.viewHistories[xxh3.HashString(n.Key)%viewHistoryCount]
 	}
 	if at.original != nil {
 		n.directory.original = at.original
 	}
 	t.addNode(n)
 	name := at.name
-	if strings.HasSuffix(n.key, name) {
+	if strings.HasSuffix(n.Key, name) {
 		// Most nodes are idle files, and each object of theirs lengthens a collection.
-		name = n.key[len(n.key)-len(name):]
+		name = n.Key[len(n.Key)-len(name):]
 	}
 	n.attach(at.parent, name)
 	t.journal.recordNode(t, n)
@@ -414,7 +417,7 @@ func (t *nodeTable) addNamedNode(n *node, at *location) {
 func (t *nodeTable) addNode(n *node) {
 	t.nodes[n.id] = n
 	if n.isVolumeDirectory() {
-		t.directoryNodes[n.fileID] = n
+		t.directoryNodes[n.FileID] = n
 	}
 }
 
@@ -427,8 +430,8 @@ func (t *nodeTable) forget(id, count uint64) {
 			n.detach()
 			delete(t.nodes, id)
 			t.replay.removeDisplaced(n)
-			if t.directoryNodes[n.fileID] == n {
-				delete(t.directoryNodes, n.fileID)
+			if t.directoryNodes[n.FileID] == n {
+				delete(t.directoryNodes, n.FileID)
 			}
 		}
 	}
@@ -444,7 +447,7 @@ func (t *nodeTable) removeName(parent *node, name string) {
 
 // moveName follows the kernel's entry after a rename whose result is moved. The nodes
 // under a directory get their addresses when they are next used.
-func (t *nodeTable) moveName(from, to *location, moved *entry) {
+func (t *nodeTable) moveName(from, to *location, moved *fstree.Entry) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	n := from.parent.children[from.name]
@@ -471,7 +474,7 @@ func (t *nodeTable) findDescriptor(n *node, threadID uint32) *openFile {
 		return nil
 	}
 	for _, open := range slices.Backward(n.openFiles) {
-		if h, isHandle := open.descriptor.(*handle); isHandle && h.openerThreadID == threadID {
+		if h, isHandle := open.Descriptor.(*handle); isHandle && h.openerThreadID == threadID {
 			return open
 		}
 	}
@@ -479,12 +482,12 @@ func (t *nodeTable) findDescriptor(n *node, threadID uint32) *openFile {
 }
 
 // addFile returns ESTALE if the kernel must look the path up again first.
-func (t *nodeTable) addFile(threadID uint32, n *node, opened descriptor, found *entry, flags uint32) (uint64, error) {
-	open := &openFile{descriptor: opened, node: n, flags: flags}
+func (t *nodeTable) addFile(threadID uint32, n *node, opened fstree.Descriptor, found *fstree.Entry, flags uint32) (uint64, error) {
+	open := &openFile{Descriptor: opened, node: n, flags: flags}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	// The kernel maps a program by the size that it has cached.
-	if n.isMappedTo(found) || flags&openForExecution != 0 && n.size > found.Size {
+	if n.isMappedTo(found) || flags&fstree.OpenForExecution != 0 && n.size > found.Size {
 		t.redirectOpen(n, threadID, flags)
 		return 0, unix.ESTALE
 	}
@@ -495,7 +498,7 @@ func (t *nodeTable) addFile(threadID uint32, n *node, opened descriptor, found *
 	t.lastID++
 	if n.parent != nil {
 		n.parent.history.recordOpen(flags)
-		if canChangeFile(flags) {
+		if fstree.CanChangeFile(flags) {
 			n.parent.directory.lock.recordChange(0)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // This file maintains volume.files and volume.pendingFiles.
@@ -20,7 +21,7 @@ func removeFromIndex[Key, Value comparable](index map[Key][]Value, key Key, remo
 // removePendingFile requires v.mutex.
 func (v *volume) removePendingFile(f *file) {
 	v.noteWriteBufferEnd(f)
-	removeFromIndex(v.pendingFiles, f.key, f)
+	removeFromIndex(v.pendingFiles, f.Key, f)
 }
 
 func (v *volume) getOpenFiles() (result []*file) {
@@ -36,7 +37,7 @@ func (v *volume) getOpenFiles() (result []*file) {
 // It requires v.mutex.
 func (v *volume) findSharedFile(key string, fileID uint64) *file {
 	for _, f := range v.files[fileID] {
-		if f.key == key && !f.isPrivate {
+		if f.Key == key && !f.isPrivate {
 			return f
 		}
 	}
@@ -51,19 +52,19 @@ func (v *volume) findOpenFile(key string, fileID uint64) *file {
 
 // newCommittedFile precedes the lock for shareFile, because an allocation may take a page fault or
 // assist a collection.
-func (v *volume) newCommittedFile(at address, info *clientcore.Info) *file {
-	f := &file{volume: v, address: at, lastInfo: *info, mutex: newWaitMutex()}
+func (v *volume) newCommittedFile(at fstree.Address, info *clientcore.Info) *file {
+	f := &file{volume: v, Address: at, lastInfo: *info, mutex: fstree.NewWaitMutex()}
 	f.handles = f.handleStorage[:0]
 	return f
 }
 
 // shareFile returns the result of findSharedFile, or else adds created. It requires v.mutex.
 func (v *volume) shareFile(created *file) *file {
-	f := v.findSharedFile(created.key, created.fileID)
+	f := v.findSharedFile(created.Key, created.FileID)
 	if f == nil {
 		f = created
-		v.files[f.fileID] = appendWithStorage(v.files[f.fileID], f, &f.indexStorage)
-		v.noteRewrites(f.fileID)
+		v.files[f.FileID] = appendWithStorage(v.files[f.FileID], f, &f.indexStorage)
+		v.noteRewrites(f.FileID)
 	} else if created.lastInfo.Version >= f.lastInfo.Version {
 		// The state that a commit has published lacks the concurrent changes of other mounts.
 		f.lastInfo = created.lastInfo
@@ -81,7 +82,7 @@ func appendWithStorage[T any](list []T, element T, storage *[1]T) []T {
 
 // findPendingFile returns the latest pending file with the identity at, or nil. It first
 // locates the open files that another mount may have renamed to at.
-func (v *volume) findPendingFile(w waiter, at address) (*file, error) {
+func (v *volume) findPendingFile(w waiter, at fstree.Address) (*file, error) {
 	pending, elsewhere := v.matchOpenFiles(at)
 	if len(elsewhere) == 0 {
 		return pending, nil
@@ -96,13 +97,13 @@ func (v *volume) findPendingFile(w waiter, at address) (*file, error) {
 	return pending, nil
 }
 
-func (v *volume) matchOpenFiles(at address) (pending *file, elsewhere []*file) {
+func (v *volume) matchOpenFiles(at fstree.Address) (pending *file, elsewhere []*file) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	for _, f := range v.files[at.fileID] {
-		if f.key != at.key && !f.isUncommitted() {
+	for _, f := range v.files[at.FileID] {
+		if f.Key != at.Key && !f.isUncommitted() {
 			elsewhere = append(elsewhere, f)
-		} else if f.isPrivate && (f.isTemporary || slices.Contains(v.pendingFiles[f.key], f)) {
+		} else if f.isPrivate && (f.isTemporary || slices.Contains(v.pendingFiles[f.Key], f)) {
 			pending = f
 		}
 	}
@@ -110,12 +111,12 @@ func (v *volume) matchOpenFiles(at address) (pending *file, elsewhere []*file) {
 }
 
 // findUncommittedFiles returns the new files that have the name at, or lie under the directory at.
-func (v *volume) findUncommittedFiles(at address) (result []*file) {
+func (v *volume) findUncommittedFiles(at fstree.Address) (result []*file) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if !isDirectoryKey(at.key) {
-		for _, f := range v.pendingFiles[at.key] {
-			if f.isUncommitted() && f.getParentID() == at.getParentID() {
+	if !fstree.IsDirectoryKey(at.Key) {
+		for _, f := range v.pendingFiles[at.Key] {
+			if f.isUncommitted() && f.GetParentID() == at.GetParentID() {
 				result = append(result, f)
 			}
 		}
@@ -123,8 +124,8 @@ func (v *volume) findUncommittedFiles(at address) (result []*file) {
 	}
 	for _, files := range v.pendingFiles {
 		for _, f := range files {
-			_, isUnder := f.applyMove(at, at)
-			if f.isUncommitted() && (isUnder || at.key == v.prefix) {
+			_, isUnder := f.ApplyMove(at, at)
+			if f.isUncommitted() && (isUnder || at.Key == v.prefix) {
 				result = append(result, f)
 			}
 		}
@@ -133,18 +134,18 @@ func (v *volume) findUncommittedFiles(at address) (result []*file) {
 }
 
 // relocateFile requires v.mutex.
-func (v *volume) relocateFile(f *file, at address) {
-	if at.key != f.key && slices.Contains(v.pendingFiles[f.key], f) {
+func (v *volume) relocateFile(f *file, at fstree.Address) {
+	if at.Key != f.Key && slices.Contains(v.pendingFiles[f.Key], f) {
 		v.removePendingFile(f)
-		v.pendingFiles[at.key] = append(v.pendingFiles[at.key], f)
+		v.pendingFiles[at.Key] = append(v.pendingFiles[at.Key], f)
 	}
-	if at.fileID != f.fileID && len(f.handles) > 0 {
-		removeFromIndex(v.files, f.fileID, f)
-		v.files[at.fileID] = append(v.files[at.fileID], f)
+	if at.FileID != f.FileID && len(f.handles) > 0 {
+		removeFromIndex(v.files, f.FileID, f)
+		v.files[at.FileID] = append(v.files[at.FileID], f)
 	}
-	f.address = at
+	f.Address = at
 	if f.unsyncedRecord != nil {
-		f.unsyncedRecord.Store(at.fileID)
+		f.unsyncedRecord.Store(at.FileID)
 	}
 	for _, h := range f.handles {
 		h.recordAddress(at)
@@ -152,19 +153,19 @@ func (v *volume) relocateFile(f *file, at address) {
 }
 
 // moveOpenFiles relocates the files at or under source, which has moved to target.
-func (v *volume) moveOpenFiles(source, target address) {
-	if source.key == target.key {
+func (v *volume) moveOpenFiles(source, target fstree.Address) {
+	if source.Key == target.Key {
 		return
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	candidates := v.files
-	if !isDirectoryKey(source.key) {
-		candidates = map[uint64][]*file{source.fileID: v.files[source.fileID]}
+	if !fstree.IsDirectoryKey(source.Key) {
+		candidates = map[uint64][]*file{source.FileID: v.files[source.FileID]}
 	}
 	for _, files := range candidates {
 		for _, f := range files {
-			moved, isMoved := f.applyMove(source, target)
+			moved, isMoved := f.ApplyMove(source, target)
 			if isMoved {
 				v.relocateFile(f, moved)
 			}

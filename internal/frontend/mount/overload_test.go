@@ -9,11 +9,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 func TestLargeOpenIsShedOnlyBehindShortOperations(t *testing.T) {
 	limiter := largeFileLimiter{maxRequestCount: 32}
-	task := backgroundTask{t.Context()}
+	task := fstree.BackgroundTask{Ctx: t.Context()}
 	small, old, recent := new(openFile), &openFile{countedUntil: 1}, &openFile{countedUntil: clock.Now() + time.Hour}
 	for range limiter.maxRequestCount - 1 {
 		limiter.countRequest(small, 0)
@@ -25,7 +26,7 @@ func TestLargeOpenIsShedOnlyBehindShortOperations(t *testing.T) {
 	expectErrno(t, "open above the limit", limiter.admitOpen(task, time.Millisecond), unix.EBUSY)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	err := limiter.admitOpen(backgroundTask{ctx}, time.Hour)
+	err := limiter.admitOpen(fstree.BackgroundTask{Ctx: ctx}, time.Hour)
 	if !errors.Is(err, context.Canceled) {
 		t.Errorf("interrupted open: error = %v, expected that of its context", err)
 	}

@@ -14,6 +14,7 @@ import (
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
@@ -36,7 +37,7 @@ var pageSize = int64(os.Getpagesize())
 // pageCache is what the mount knows of a node's pages in the kernel.
 type pageCache struct {
 	// mapped is the version that the node's mappings show, or nil.
-	mapped atomic.Pointer[cachedRecord]
+	mapped atomic.Pointer[fstree.Record]
 	// bypassedVersion is the latest version for which a poll has set O_DIRECT again.
 	bypassedVersion atomic.Uint64
 	// dropCount increases before and after each drop of pages by a notification, and at each open.
@@ -90,7 +91,7 @@ type pageRead struct {
 	transfer *callers.Transfer
 	threadID uint32
 	// version is nil for uncommitted content.
-	version *cachedRecord
+	version *fstree.Record
 	// validUntil is zero if the content has no lease.
 	validUntil, repliedAt time.Duration
 	// lastHandleID is at least the ID of each descriptor that was open at the reply.
@@ -145,12 +146,12 @@ func (p *pageRead) inspectCaller(r *request) error {
 		// F_SETFL has cleared the flag.
 		p.handle.isBypassing.Store(false)
 	}
-	if !canTransfer(p.handle.flags) || p.handle.isBypassing.Load() {
+	if !fstree.CanTransfer(p.handle.flags) || p.handle.isBypassing.Load() {
 		return nil
 	}
 	// Inspecting the caller may block.
 	r.GetContext()
-	call, err := getCall(r)
+	call, err := callers.Inspect(r)
 	transfer, isTransfer := call.GetTransfer()
 	if err == nil && isTransfer {
 		p.transfer = &transfer
@@ -177,10 +178,10 @@ func (p *pageRead) fillReply(r *request) error {
 	p.read.SetTransfer(transfer)
 	source, err := p.handle.readChosen(r, &p.read, func(current *clientcore.Object) (*clientcore.Object, error) {
 		version, err := p.read.Choose(current)
-		if err == nil && p.node.isMappedTo(&entry{Info: version.Info}) {
+		if err == nil && p.node.isMappedTo(&fstree.Entry{Info: version.Info}) {
 			err = p.unpinForTransfer(r)
 		}
-		p.setVersion((*cachedRecord)(version), (*cachedRecord)(current))
+		p.setVersion((*fstree.Record)(version), (*fstree.Record)(current))
 		return version, err
 	})
 	if err != nil || len(r.Data) == 0 {
@@ -218,15 +219,15 @@ func (t *nodeTable) getReaders(n *node, excluded *handle) (readers []*handle) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, open := range n.openFiles {
-		h, isHandle := open.descriptor.(*handle)
-		if isHandle && h != excluded && canTransfer(open.flags) {
+		h, isHandle := open.Descriptor.(*handle)
+		if isHandle && h != excluded && fstree.CanTransfer(open.flags) {
 			readers = append(readers, h)
 		}
 	}
 	return readers
 }
 
-func (p *pageRead) setVersion(version, current *cachedRecord) {
+func (p *pageRead) setVersion(version, current *fstree.Record) {
 	p.version = version
 	if version == current && !p.isPermanent {
 		p.validUntil = p.fs.volume.client.ReserveValidity(current.Key, current.Version)
@@ -437,7 +438,7 @@ func (c *pageCache) excludeReads(whole byteRange) []byteRange {
 
 // waitForOutdatedPages precedes the reply to a stat that shows found, so that no later
 // transfer uses older pages whose drop is late.
-func (c *pageCache) waitForOutdatedPages(w waiter, found *entry) error {
+func (c *pageCache) waitForOutdatedPages(w waiter, found *fstree.Entry) error {
 	if c == nil {
 		return nil
 	}
@@ -480,7 +481,7 @@ func (fs *fileSystem) dropAllPages(w waiter, n *node) {
 func (fs *fileSystem) dropRestoredPages() {
 	nodeIDs := make(map[uint64]bool)
 	for _, open := range fs.nodes.getOpenFiles() {
-		nodeIDs[open.node.id] = nodeIDs[open.node.id] || canTransfer(open.flags)
+		nodeIDs[open.node.id] = nodeIDs[open.node.id] || fstree.CanTransfer(open.flags)
 	}
 	for id, isReadable := range nodeIDs {
 		if isReadable {
@@ -488,9 +489,6 @@ func (fs *fileSystem) dropRestoredPages() {
 		}
 	}
 }
-
-// canTransfer reports whether an open with flags yields a descriptor that can read.
-func canTransfer(flags uint32) bool { return isReadable(flags) && flags&openForExecution == 0 }
 
 func (t *nodeTable) getLastID() uint64 {
 	t.mutex.Lock()
@@ -503,6 +501,6 @@ func (t *nodeTable) hasDescriptorUpTo(n *node, lastID uint64) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return slices.ContainsFunc(n.openFiles, func(open *openFile) bool {
-		return open.id <= lastID && canTransfer(open.flags)
+		return open.id <= lastID && fstree.CanTransfer(open.flags)
 	})
 }

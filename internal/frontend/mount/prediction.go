@@ -4,6 +4,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // The kernel sends a path one name at a time, and does not say what it is for. The
@@ -35,7 +37,7 @@ func (h *lookupHistory) recordLookup(child *node) {
 }
 
 func (h *lookupHistory) recordOpen(flags uint32) {
-	if canChangeFile(flags) {
+	if fstree.CanChangeFile(flags) {
 		h.addReadScore(-writeLoss)
 	} else {
 		h.addReadScore(readGain)

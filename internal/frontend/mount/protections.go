@@ -7,6 +7,10 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/permission"
 )
 
 // FUSE hides the sticky bit from the kernel (fuse_change_attributes_common in fs/fuse/inode.c),
@@ -27,17 +31,17 @@ func readProtectionLevel(name string) int {
 }
 
 // isInSharedDirectory reports whether directory is sticky, has any of writeBits, and has another owner than child.
-func isInSharedDirectory(directory, child *entry, writeBits uint32) bool {
+func isInSharedDirectory(directory, child *fstree.Entry, writeBits uint32) bool {
 	return directory.Mode&unix.S_ISVTX != 0 && directory.Mode&writeBits != 0 && child.UID != directory.UID
 }
 
 // isProtectedFromCreate reports whether userID may not open child with O_CREAT (may_create_in_sticky).
-func isProtectedFromCreate(userID uint32, directory, child *entry) bool {
+func isProtectedFromCreate(userID uint32, directory, child *fstree.Entry) bool {
 	if !isInSharedDirectory(directory, child, unix.S_IWGRP|unix.S_IWOTH) || child.UID == userID {
 		return false
 	}
 	level := 1
-	switch child.getMode() & unix.S_IFMT {
+	switch child.GetMode() & unix.S_IFMT {
 	case unix.S_IFDIR:
 		return false
 	case unix.S_IFREG:
@@ -48,41 +52,41 @@ func isProtectedFromCreate(userID uint32, directory, child *entry) bool {
 	return level > 1 || level == 1 && directory.Mode&unix.S_IWOTH != 0
 }
 
-func isOpenedByKernel(found *entry) bool {
-	fileType := found.getMode() & unix.S_IFMT
+func isOpenedByKernel(found *fstree.Entry) bool {
+	fileType := found.GetMode() & unix.S_IFMT
 	return fileType == unix.S_IFIFO || fileType == unix.S_IFSOCK
 }
 
 // needsLookupCheck reports whether checkLookupCall may deny a call, so that the kernel must not cache child.
-func needsLookupCheck(directory, child *entry) bool {
+func needsLookupCheck(directory, child *fstree.Entry) bool {
 	return isOpenedByKernel(child) || isInSharedDirectory(directory, child, unix.S_IWGRP|unix.S_IWOTH)
 }
 
 // checkLookupCall tests the system call that has looked up child.
-func checkLookupCall(r *request, directory, child *entry) error {
+func checkLookupCall(r *request, directory, child *fstree.Entry) error {
 	isProtected := isProtectedFromCreate(r.Uid, directory, child)
-	isRestricted := isOpenedByKernel(child) && checkAccess(&r.Caller, child.key, &child.Info, unix.R_OK|unix.W_OK) != nil
+	isRestricted := isOpenedByKernel(child) && permission.CheckAccess(&r.Caller, child.Key, &child.Info, unix.R_OK|unix.W_OK) != nil
 	if !isProtected && !isRestricted {
 		return nil
 	}
-	call, err := getCall(r)
+	call, err := callers.Inspect(r)
 	if err != nil {
 		return err
 	}
 	flags, isOpen := call.GetOpenFlags()
-	fileType := child.getMode() & unix.S_IFMT
+	fileType := child.GetMode() & unix.S_IFMT
 	switch {
 	// The owner could change the mode anyway.
 	case isRestricted && child.UID != r.Uid && call.MayOpenUnseen(), isProtected && fileType != unix.S_IFLNK && call.UsesRing():
 		return unix.EPERM
 	case fileType == unix.S_IFSOCK && isRestricted && call.ConnectsSocket():
-		return checkAccess(&r.Caller, child.key, &child.Info, unix.W_OK)
+		return permission.CheckAccess(&r.Caller, child.Key, &child.Info, unix.W_OK)
 	case !isOpen || flags&(unix.O_PATH|unix.O_DIRECTORY) != 0 || flags&unix.O_CREAT != 0 && flags&unix.O_EXCL != 0:
-	case fileType == unix.S_IFLNK && (flags&unix.O_NOFOLLOW == 0 || !call.MayEndAtLink(filepath.Base(child.key))):
+	case fileType == unix.S_IFLNK && (flags&unix.O_NOFOLLOW == 0 || !call.MayEndAtLink(filepath.Base(child.Key))):
 	case isProtected && flags&unix.O_CREAT != 0:
 		return unix.EACCES
 	case isRestricted:
-		return checkAccess(&r.Caller, child.key, &child.Info, getOpenAccess(flags))
+		return permission.CheckAccess(&r.Caller, child.Key, &child.Info, permission.GetOpenAccess(flags))
 	}
 	return nil
 }
@@ -95,7 +99,7 @@ type protectedLink struct {
 
 // addLinkEntry is addEntry for a symbolic link. A node stays protected, because its owner could
 // move the link between another user's lookup and READLINK.
-func (fs *fileSystem) addLinkEntry(r *request, at *location, found *entry) {
+func (fs *fileSystem) addLinkEntry(r *request, at *location, found *fstree.Entry) {
 	if isInSharedDirectory(&at.directory, found, unix.S_IWOTH) {
 		fs.addEntry(r, at, found).protectedLink.Store(&protectedLink{at.name, found.UID})
 		return
@@ -114,7 +118,7 @@ func checkLinkCall(r *request, n *node) error {
 	if link == nil || link.ownerID == r.Uid || readProtectionLevel("protected_symlinks") == 0 {
 		return nil
 	}
-	call, err := getCall(r)
+	call, err := callers.Inspect(r)
 	if err == nil && call.MayEndAtLink(link.name) {
 		return unix.EACCES
 	}

@@ -10,6 +10,7 @@ import (
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
@@ -20,33 +21,28 @@ const callRetryInterval = 100 * time.Millisecond
 // byteRange is [start, end).
 type byteRange struct{ start, end int64 }
 
-// isReplacedBy reports whether current is another file or replaced the whole content.
-func (s *cachedRecord) isReplacedBy(current *cachedRecord) bool {
-	return readpass.IsReplacedBy(s.getObject(), current.getObject())
-}
-
 // endPass lets the next read see the current version at any offset.
 func (h *handle) endPass() { h.pass.End() }
 
 // interruptPass ends the pass at a lock call, and still refuses to mix two files.
 func (h *handle) interruptPass() { h.pass.Interrupt() }
 
-func (h *handle) fetchCurrent(r *request, f *file) (*cachedRecord, error) {
+func (h *handle) fetchCurrent(r *request, f *file) (*fstree.Record, error) {
 	pass := h.pass.GetState()
-	known := (*cachedRecord)(pass.Version)
-	current, err := f.resolve(r, func(w waiter, key string) (*cachedRecord, error) {
+	known := (*fstree.Record)(pass.Version)
+	current, err := f.resolve(r, func(w waiter, key string) (*fstree.Record, error) {
 		return f.volume.fetchContent(w, key, known)
 	})
-	if err == nil && pass.IsActive && known != nil && known.hasContent() && !known.isComplete() && known.isReplacedBy(current) {
+	if err == nil && pass.IsActive && known != nil && known.HasContent() && !known.IsComplete() && known.IsReplacedBy(current) {
 		// The pass may outlast the nodes' history. After a failure, the read that needs the layout reports it.
-		_ = h.getReader(known).HoldLayout(lazyContext{r})
+		_ = h.getReader(known).HoldLayout(fstree.LazyContext{Waiter: r})
 	}
 	return current, err
 }
 
-func (h *handle) getReader(version *cachedRecord) *clientcore.Reader {
+func (h *handle) getReader(version *fstree.Record) *clientcore.Reader {
 	v := h.file.Load().volume
-	return h.pass.GetReader(version.getObject(), func() *clientcore.Reader { return v.client.NewReader(v.ctx, *version.getObject()) })
+	return h.pass.GetReader(version.GetObject(), func() *clientcore.Reader { return v.client.NewReader(v.ctx, *version.GetObject()) })
 }
 
 // newRead describes the READ request r.
@@ -59,7 +55,7 @@ func (h *handle) newRead(r *request) readpass.Read {
 	}
 }
 
-func (h *handle) read(r *request, _ *fuse.ReadIn) error {
+func (h *handle) Read(r *request, _ *fuse.ReadIn) error {
 	read := h.newRead(r)
 	_, err := h.readDirectly(r, &read)
 	return err
@@ -94,13 +90,13 @@ func (h *handle) readDirectly(r *request, read *readpass.Read) (source readpass.
 		return source, err
 	}
 	if source.Version = read.GetLikelyCallVersion(); source.Version != nil {
-		r.Data, err = h.readVersion(lazyContext{r}, r, (*cachedRecord)(source.Version), read.Range)
+		r.Data, err = h.readVersion(fstree.LazyContext{Waiter: r}, r, (*fstree.Record)(source.Version), read.Range)
 	} else {
 		source, err = h.readChosen(r, read, read.Choose)
 	}
-	if isTransient(err) && read.GetTransfer() == nil {
+	if fstree.IsTransient(err) && read.GetTransfer() == nil {
 		if version := read.GetCallVersion(); version != nil {
-			source, err = readpass.Source{Version: version}, h.finishCall(r, (*cachedRecord)(version), read.Range)
+			source, err = readpass.Source{Version: version}, h.finishCall(r, (*fstree.Record)(version), read.Range)
 		}
 	}
 	if err != nil {
@@ -113,7 +109,7 @@ func (h *handle) readDirectly(r *request, read *readpass.Read) (source readpass.
 
 // finishCall serves a later request of a read. The kernel would turn its error into a short count, which means
 // the end of the file to many programs. So it waits through signals and outages, until the caller is killed.
-func (h *handle) finishCall(r *request, version *cachedRecord, requested readpass.Range) (err error) {
+func (h *handle) finishCall(r *request, version *fstree.Record, requested readpass.Range) (err error) {
 	stopped := r.BlockWithoutLimit()
 	for {
 		if r.ReleaseData != nil {
@@ -122,7 +118,7 @@ func (h *handle) finishCall(r *request, version *cachedRecord, requested readpas
 		}
 		ctx, cancel := context.WithTimeout(h.file.Load().volume.ctx, callRetryInterval)
 		r.Data, err = h.readVersion(ctx, r, version, requested)
-		if isTransient(err) {
+		if fstree.IsTransient(err) {
 			_ = clock.SleepUnlessWoken(ctx, callRetryInterval, stopped)
 		}
 		cancel()
@@ -131,7 +127,7 @@ func (h *handle) finishCall(r *request, version *cachedRecord, requested readpas
 			return err
 		default:
 		}
-		if !isTransient(err) || callers.IsExiting(r.Pid) {
+		if !fstree.IsTransient(err) || callers.IsExiting(r.Pid) {
 			return err
 		}
 	}
@@ -152,20 +148,20 @@ func (h *handle) readChosen(r *request, read *readpass.Read, choose versionChoos
 	}
 	current, err := h.fetchCurrent(r, f)
 	if err == nil {
-		source.Version, err = choose(current.getObject())
+		source.Version, err = choose(current.GetObject())
 	}
 	if err == nil {
-		r.Data, err = h.readVersion(lazyContext{r}, r, (*cachedRecord)(source.Version), read.Range)
+		r.Data, err = h.readVersion(fstree.LazyContext{Waiter: r}, r, (*fstree.Record)(source.Version), read.Range)
 	}
 	return source, err
 }
 
 // readVersion returns the part of a range that lies inside version. It copies
 // only a range that spans two of the reader's fetches.
-func (h *handle) readVersion(ctx context.Context, r *request, version *cachedRecord, requested readpass.Range) ([]byte, error) {
+func (h *handle) readVersion(ctx context.Context, r *request, version *fstree.Record, requested readpass.Range) ([]byte, error) {
 	offset, length := requested.Start, min(requested.End, version.Size)-requested.Start
 	if length <= 0 || offset+length <= int64(len(version.Data)) {
-		return getRange(version.Data, offset, max(length, 0)), nil
+		return fstree.GetRange(version.Data, offset, max(length, 0)), nil
 	}
 	reader := h.getReader(version)
 	reader.LimitReadAhead(h.file.Load().volume.readMemory.GetReadAheadLimit())
@@ -194,7 +190,7 @@ func (h *handle) readFromBuffer(r *request, f *file, read *readpass.Read, choose
 	if err := f.joinExisting(r); err != nil {
 		return false, err
 	}
-	base := &cachedRecord{}
+	base := &fstree.Record{}
 	if !f.isPending {
 		base, err = h.fetchCurrent(r, f)
 		if err != nil {
@@ -216,26 +212,26 @@ func (h *handle) readFromBuffer(r *request, f *file, read *readpass.Read, choose
 		return false, err
 	}
 	if isInPlace() {
-		base = (*cachedRecord)(read.GetBufferBase(f.writeBuffer, base.getObject()))
-		source.Version, err = choose(base.getObject())
+		base = (*fstree.Record)(read.GetBufferBase(f.writeBuffer, base.GetObject()))
+		source.Version, err = choose(base.GetObject())
 		if err != nil {
 			return false, err
 		}
-		if source.Version != base.getObject() {
+		if source.Version != base.GetObject() {
 			// The write buffer applies to the content that has replaced that of the pass.
-			r.Data, err = h.readVersion(lazyContext{r}, r, (*cachedRecord)(source.Version), read.Range)
+			r.Data, err = h.readVersion(fstree.LazyContext{Waiter: r}, r, (*fstree.Record)(source.Version), read.Range)
 			return true, err
 		}
 		source.Buffer = f.writeBuffer
 	} else if !f.isPending {
 		// A descriptor that has not written is not torn by a local ftruncate to zero.
-		isContinued, err := read.ChooseBesideReplacement(base.getObject(), f.writeBuffer.isReplacement())
+		isContinued, err := read.ChooseBesideReplacement(base.GetObject(), f.writeBuffer.isReplacement())
 		if isContinued || err != nil {
 			return false, err
 		}
 	}
 	r.Data, err = f.writeBuffer.read(r, read.Start, read.GetLength(), base.Size, func(buffer []byte) error {
-		data, err := h.readVersion(lazyContext{r}, r, base, readpass.Range{Start: read.Start, End: read.Start + int64(len(buffer))})
+		data, err := h.readVersion(fstree.LazyContext{Waiter: r}, r, base, readpass.Range{Start: read.Start, End: read.Start + int64(len(buffer))})
 		copy(buffer, data)
 		return err
 	})
@@ -265,13 +261,13 @@ func namesDescriptor(r *request) bool {
 
 // isUsedByAppender reports whether r came through h, and h appends.
 func (h *handle) isUsedByAppender(r *request) bool {
-	if !isAppending(h.flags) {
+	if !fstree.IsAppending(h.flags) {
 		return false
 	}
 	if namesDescriptor(r) {
 		return true
 	}
-	call, err := getCall(r)
+	call, err := callers.Inspect(r)
 	return err == nil && call.StatsWritableDescriptor()
 }
 
@@ -283,7 +279,7 @@ func (h *handle) getFileToRead(r *request, offset int64) *file {
 	}
 	isPageRead := fusedevice.GetInput[fuse.ReadIn](r).ReadFlags&fuse.READ_LOCKOWNER == 0
 	if isPageRead {
-		call, _ := getCall(r)
+		call, _ := callers.Inspect(r)
 		_, isTransfer := call.GetTransfer()
 		if !isTransfer {
 			return f
@@ -299,14 +295,14 @@ func (h *handle) getFileToRead(r *request, offset int64) *file {
 // limitReadMemory follows an open or a read of h.
 func (fs *fileSystem) limitReadMemory(h *handle) {
 	if memory := &fs.volume.readMemory; memory.Charge(&h.pass) {
-		memory.EnforceLimit(fs.nodes.listPasses, isThreadRunning)
+		memory.EnforceLimit(fs.nodes.listPasses, callers.IsThreadRunning)
 	}
 }
 
 // listPasses implements iter.Seq.
 func (t *nodeTable) listPasses(yield func(*readpass.Pass) bool) {
 	for _, open := range t.getOpenFiles() {
-		if h, isHandle := open.descriptor.(*handle); isHandle && !yield(&h.pass) {
+		if h, isHandle := open.Descriptor.(*handle); isHandle && !yield(&h.pass) {
 			return
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
@@ -79,7 +80,7 @@ func (v *volume) recordHandle(h *handle, handleID uint64, n *node) {
 		f := h.file.Load()
 		h.record.mayHaveApplied.Store(h.hasUnacknowledgedCommit.Load())
 		h.recordFile(f, false)
-		h.recordAddress(f.address)
+		h.recordAddress(f.Address)
 		h.record.handleID.Store(handleID)
 	}
 }
@@ -92,11 +93,11 @@ func (v *volume) releaseRecord(h *handle) {
 }
 
 // recordAddress requires volume.mutex.
-func (h *handle) recordAddress(at address) {
+func (h *handle) recordAddress(at fstree.Address) {
 	if record := h.record; record != nil {
 		record.isMoving.Store(true)
-		record.fileID, record.keyLength = at.fileID, uint32(copy(record.key[:], at.key))
-		record.ancestorCount = copy(record.ancestors[:], at.ancestors.appendFileIDs(record.ancestors[:0]))
+		record.fileID, record.keyLength = at.FileID, uint32(copy(record.key[:], at.Key))
+		record.ancestorCount = copy(record.ancestors[:], at.Ancestors.AppendFileIDs(record.ancestors[:0]))
 		record.isMoving.Store(false)
 	}
 }
@@ -169,8 +170,8 @@ func (fs *fileSystem) restoreDescriptors(memory *os.File) error {
 // restoreDescriptor loses the descriptor's locks if hasLostChanges, because those may have been made under any of them.
 func (fs *fileSystem) restoreDescriptor(record *descriptorRecord, hasLostChanges bool) {
 	v := fs.volume
-	ancestors := newAncestry(record.ancestors[:record.ancestorCount], nil)
-	at := address{string(record.key[:record.keyLength]), record.fileID, ancestors}
+	ancestors := fstree.NewAncestry(record.ancestors[:record.ancestorCount], nil)
+	at := fstree.Address{Key: string(record.key[:record.keyLength]), FileID: record.fileID, Ancestors: ancestors}
 	n := fs.nodes.nodes[record.nodeID]
 	if n == nil {
 		n = fs.nodes.restoreNode(record.nodeID, unix.S_IFREG, at)
@@ -181,19 +182,19 @@ func (fs *fileSystem) restoreDescriptor(record *descriptorRecord, hasLostChanges
 	hasLocks := record.locks.RangeCount > 0
 	// The crash may have interrupted a synchronous write, which its caller must not repeat as if it had failed.
 	hasLostChanges = hasLostChanges || record.mayHaveApplied.Load()
-	hasLostLocks := hasLocks && (hasLostChanges || isUnlinkedKey(at.key) || !v.locks.CanRestore(&record.locks))
+	hasLostLocks := hasLocks && (hasLostChanges || isUnlinkedKey(at.Key) || !v.locks.CanRestore(&record.locks))
 	if hasLostLocks || record.isDirty.Load() || record.isMoving.Load() {
 		lost := v.newLostDescriptor(record, &record.locks, record.fileID, record.openerThreadID)
-		lost.mayHaveApplied, open.descriptor = record.mayHaveApplied.Load(), lost
+		lost.mayHaveApplied, open.Descriptor = record.mayHaveApplied.Load(), lost
 		return
 	}
 	f := v.shareFile(v.newCommittedFile(at, &clientcore.Info{FileID: record.fileID}))
 	h := f.attachHandle(newHandle(record.openerThreadID, record.flags))
 	h.pass.Restore(&record.pass)
-	h.record, h.node, open.descriptor = record, n, h
+	h.record, h.node, open.Descriptor = record, n, h
 	if hasLocks {
 		h.lockedFileID.Store(record.locks.Locker.FileID)
-		v.locks.RestoreLocks(record.locks, h, object.GetParent(at.key))
+		v.locks.RestoreLocks(record.locks, h, object.GetParent(at.Key))
 	}
 }
 
@@ -228,7 +229,7 @@ func (fs *fileSystem) recordState() {
 	v := fs.volume
 	fs.nodes.journal.rewrite(fs.nodes)
 	for id, open := range fs.nodes.files {
-		switch d := open.descriptor.(type) {
+		switch d := open.Descriptor.(type) {
 		case *handle:
 			v.recordHandle(d, id, open.node)
 			v.readMemory.Charge(&d.pass)
@@ -249,22 +250,24 @@ func (fs *fileSystem) recordState() {
 	v.recordDecodedLosses()
 }
 
-func (*lostDescriptor) read(*request, *fuse.ReadIn) error      { return unix.ESTALE }
-func (*lostDescriptor) stat(*request) (entry, error)           { return entry{}, unix.ESTALE }
-func (*lostDescriptor) update(*request, editor) (entry, error) { return entry{}, unix.ESTALE }
-func (d *lostDescriptor) flush(r *request, _ uint64) error     { return d.sync(r) }
+func (*lostDescriptor) Read(*request, *fuse.ReadIn) error   { return unix.ESTALE }
+func (*lostDescriptor) Stat(*request) (fstree.Entry, error) { return fstree.Entry{}, unix.ESTALE }
+func (*lostDescriptor) Update(*request, fstree.Editor) (fstree.Entry, error) {
+	return fstree.Entry{}, unix.ESTALE
+}
+func (d *lostDescriptor) Flush(r *request, _ uint64) error { return d.Sync(r) }
 
-// write may repeat a call that the crash has interrupted, whose error the caller then discards.
-func (d *lostDescriptor) write(r *request, _ *fuse.WriteIn, _ []byte) error { return d.sync(r) }
+// Write may repeat a call that the crash has interrupted, whose error the caller then discards.
+func (d *lostDescriptor) Write(r *request, _ *fuse.WriteIn, _ []byte) error { return d.Sync(r) }
 
-func (d *lostDescriptor) sync(*request) error {
+func (d *lostDescriptor) Sync(*request) error {
 	if d.mayHaveApplied {
 		return unix.EIO
 	}
 	return unix.ESTALE
 }
 
-func (d *lostDescriptor) release() {
+func (d *lostDescriptor) Release() {
 	d.removeFence()
 	d.volume.mutex.Lock()
 	defer d.volume.mutex.Unlock()

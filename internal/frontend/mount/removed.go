@@ -11,6 +11,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/workerpool"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 )
 
@@ -24,25 +25,25 @@ const (
 	openFileCheckInterval, graceCheckCount = 5 * time.Second, 3
 )
 
-func (v *volume) getRemovedAddress(fileID uint64) address {
-	return address{key: clientwire.GetFileIDKey(object.RemovedPrefix, v.accessPrefix, fileID), fileID: fileID}
+func (v *volume) getRemovedAddress(fileID uint64) fstree.Address {
+	return fstree.Address{Key: clientwire.GetFileIDKey(object.RemovedPrefix, v.accessPrefix, fileID), FileID: fileID}
 }
 
-func isFrozen(found *entry) bool {
+func isFrozen(found *fstree.Entry) bool {
 	_, hasAttribute := found.GetExtended(clientwire.FrozenAttribute)
-	return hasAttribute && found.isUnlinked
+	return hasAttribute && found.IsUnlinked
 }
 
 // moveToRemovedArea returns the mutations that remove the version of target, and the condition that they need.
-func (v *volume) moveToRemovedArea(target *entry, isHeld bool) clientcore.Transaction {
+func (v *volume) moveToRemovedArea(target *fstree.Entry, isHeld bool) clientcore.Transaction {
 	removed := target.Info
-	removed.Merge(&clientcore.Attributes{Mode: target.getMode(), Extended: []clientcore.ExtendedAttribute{
+	removed.Merge(&clientcore.Attributes{Mode: target.GetMode(), Extended: []clientcore.ExtendedAttribute{
 		{Name: clientwire.GetHoldAttribute(v.holderID), Remove: !isHeld},
-		{Name: clientwire.OriginAttribute, Value: object.GetParent(target.key)},
+		{Name: clientwire.OriginAttribute, Value: object.GetParent(target.Key)},
 	}}, clientcore.SetMode)
 	return clientcore.Transaction{
-		Conditions: []clientcore.Condition{clientcore.IfVersion(target.key, target.Version)},
-		Mutations:  moveObject(target.key, v.getRemovedAddress(target.FileID).key, removed),
+		Conditions: []clientcore.Condition{clientcore.IfVersion(target.Key, target.Version)},
+		Mutations:  moveObject(target.Key, v.getRemovedAddress(target.FileID).Key, removed),
 	}
 }
 
@@ -53,7 +54,7 @@ func joinTransactions(first, second clientcore.Transaction) clientcore.Transacti
 }
 
 // removeFile unlinks a committed file, and applies rest in the same commit.
-func (v *volume) removeFile(r *request, target *entry, rest clientcore.Transaction) error {
+func (v *volume) removeFile(r *request, target *fstree.Entry, rest clientcore.Transaction) error {
 	v.mutex.Lock()
 	isOpen := len(v.files[target.FileID]) > 0
 	v.mutex.Unlock()
@@ -61,14 +62,14 @@ func (v *volume) removeFile(r *request, target *entry, rest clientcore.Transacti
 		result, err := v.commitForCaller(r, joinTransactions(v.moveToRemovedArea(target, isOpen), rest))
 		if err == nil {
 			v.scheduleDeletion(result.Version)
-			v.moveOpenFiles(target.getAddress(), v.getRemovedAddress(target.FileID))
+			v.moveOpenFiles(target.GetAddress(), v.getRemovedAddress(target.FileID))
 		}
 		if err == nil && isOpen {
 			v.noteHold(v.getRemovedAddress(target.FileID))
 		}
 		if errors.Is(err, clientcore.ErrTooLarge) || errors.Is(err, clientcore.ErrNoSpace) {
 			break
-		} else if getConflictKey(err) != target.key {
+		} else if getConflictKey(err) != target.Key {
 			return err
 		}
 		if attempt < unreservedAttemptCount {
@@ -81,8 +82,8 @@ func (v *volume) removeFile(r *request, target *entry, rest clientcore.Transacti
 		}
 	}
 	_, err := v.commitForCaller(r, joinTransactions(clientcore.Transaction{
-		Conditions: []clientcore.Condition{clientcore.IfFileID(target.key, target.FileID)},
-		Mutations:  []clientcore.Mutation{clientcore.Delete(target.key)},
+		Conditions: []clientcore.Condition{clientcore.IfFileID(target.Key, target.FileID)},
+		Mutations:  []clientcore.Mutation{clientcore.Delete(target.Key)},
 	}, rest))
 	return err
 }
@@ -97,15 +98,15 @@ func (v *volume) scheduleDeletion(version clientcore.Version) {
 
 // openFileReference is a committed hold of this mount. addedAt is a clock time.
 type openFileReference struct {
-	file    address
+	file    fstree.Address
 	addedAt time.Duration
 }
 
-func (v *volume) noteHold(at address) {
+func (v *volume) noteHold(at fstree.Address) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.holds[at.fileID] = &openFileReference{at, clock.Now()}
-	v.releaseUnusedHold(at.fileID)
+	v.holds[at.FileID] = &openFileReference{at, clock.Now()}
+	v.releaseUnusedHold(at.FileID)
 }
 
 // releaseUnusedHold requires v.mutex.
@@ -117,8 +118,8 @@ func (v *volume) releaseUnusedHold(fileID uint64) {
 }
 
 // commitHold adds, renews or releases this mount's hold on a removed file.
-func (v *volume) commitHold(w waiter, at address, isRelease bool) error {
-	request := clientcore.FindFileRequest{File: at.export(), HolderID: v.holderID, IsRelease: isRelease}
+func (v *volume) commitHold(w waiter, at fstree.Address, isRelease bool) error {
+	request := clientcore.FindFileRequest{File: at.Export(), HolderID: v.holderID, IsRelease: isRelease}
 	found, err := v.client.FindFile(w.GetContext(), request)
 	if err == nil && isRelease {
 		v.scheduleDeletion(found.Version)
@@ -126,7 +127,7 @@ func (v *volume) commitHold(w waiter, at address, isRelease bool) error {
 	return err
 }
 
-func (v *volume) releaseHold(at address) {
+func (v *volume) releaseHold(at fstree.Address) {
 	v.runInBackground("release unlinked file", func(w waiter) error { return v.commitHold(w, at, true) })
 }
 
@@ -138,7 +139,7 @@ func (v *volume) holdRemovedFiles(w waiter) error {
 	for fileID, sameFiles := range v.files {
 		for _, open := range sameFiles {
 			if v.holds[fileID] == nil && !open.isUncommitted() && !open.isTemporary && !open.isGone {
-				files, reads = append(files, open), append(reads, clientcore.ReadRequest{Key: open.key})
+				files, reads = append(files, open), append(reads, clientcore.ReadRequest{Key: open.Key})
 			}
 		}
 	}
@@ -150,7 +151,7 @@ func (v *volume) holdRemovedFiles(w waiter) error {
 	holdErr := workerpool.ForEach(w.GetContext(), len(results), maxParallelHolds, func(ctx context.Context, index int) error {
 		_, fileID := files[index].getLocation()
 		if results[index].FileID != fileID || object.IsRemovedKey(reads[index].Key) {
-			failures[index] = v.holdIfRemoved(backgroundTask{ctx}, files[index])
+			failures[index] = v.holdIfRemoved(fstree.BackgroundTask{Ctx: ctx}, files[index])
 		}
 		return nil
 	})
@@ -168,7 +169,7 @@ func (v *volume) holdIfRemoved(w waiter, open *file) error {
 		open.isGone = true
 		return nil
 	}
-	at := address{key: current.Key, fileID: current.FileID}
+	at := fstree.Address{Key: current.Key, FileID: current.FileID}
 	err = v.commitHold(w, at, false)
 	if err == nil {
 		v.noteHold(at)

@@ -7,6 +7,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // A process may still be in a removed directory. When a mount looks for it, a node stores its
@@ -14,7 +15,7 @@ import (
 // the attributes are unknown, because another mount may have changed them.
 
 // getRemovedDirectory returns the state of the request's directory, which has been removed.
-func (fs *fileSystem) getRemovedDirectory(r *request) (entry, error) {
+func (fs *fileSystem) getRemovedDirectory(r *request) (fstree.Entry, error) {
 	found, _, err := fs.findRemovedDirectory(r)
 	return found, err
 }
@@ -23,13 +24,13 @@ func (fs *fileSystem) getRemovedDirectory(r *request) (entry, error) {
 var errRemovedAttributesUnknown = fmt.Errorf("the attributes of the removed directory are no longer stored: %w", clientcore.ErrExpired)
 
 // findRemovedDirectory also returns the address of the stored attributes, which is zero in a view and for the root.
-func (fs *fileSystem) findRemovedDirectory(r *request) (found entry, stored address, _ error) {
+func (fs *fileSystem) findRemovedDirectory(r *request) (found fstree.Entry, stored fstree.Address, _ error) {
 	n, found, err := fs.nodes.getDirectory(r, r.NodeId)
-	found.isUnlinked = true
+	found.IsUnlinked = true
 	if err != nil || !n.isVolumeDirectory() || n.id == rootNodeID {
 		return found, stored, err
 	}
-	reply, err := fs.volume.client.FindFile(r.GetContext(), clientcore.FindFileRequest{File: found.getAddress().export()})
+	reply, err := fs.volume.client.FindFile(r.GetContext(), clientcore.FindFileRequest{File: found.GetAddress().Export()})
 	if err != nil || !object.IsRemovedKey(reply.File.Key) {
 		return found, stored, cmp.Or(err, errRemovedAttributesUnknown)
 	}
@@ -39,27 +40,27 @@ func (fs *fileSystem) findRemovedDirectory(r *request) (found entry, stored addr
 	}
 	found.Mode, found.UID, found.GID, found.Extended = current.Mode, current.UID, current.GID, current.Extended
 	fs.nodes.noteEntry(n, &found)
-	return found, address{key: reply.File.Key, fileID: found.FileID}, nil
+	return found, fstree.Address{Key: reply.File.Key, FileID: found.FileID}, nil
 }
 
-func (t *target) updateRemovedDirectory(r *request, edit editor) (entry, error) {
+func (t *target) updateRemovedDirectory(r *request, edit fstree.Editor) (fstree.Entry, error) {
 	found, stored, err := t.fs.findRemovedDirectory(r)
 	if err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
 	// It has no ancestor to inherit a mode from.
-	found.Mode = found.getMode()
+	found.Mode = found.GetMode()
 	update, err := edit(&found)
 	if err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
-	if stored.fileID != 0 {
-		_, err = t.fs.volume.update(r, stored, func(*entry) (change, error) { return update, nil })
+	if stored.FileID != 0 {
+		_, err = t.fs.volume.Update(r, stored, func(*fstree.Entry) (fstree.Change, error) { return update, nil })
 	}
 	if err != nil {
-		return entry{}, staleIfAbsent(err)
+		return fstree.Entry{}, fstree.StaleIfAbsent(err)
 	}
-	found.Merge(&update.attributes, update.mask)
+	found.Merge(&update.Attributes, update.Mask)
 	found.ChangeTime = max(found.ChangeTime, time.Now().UnixNano())
 	t.fs.nodes.noteEntry(t.node, &found)
 	return found, nil

@@ -8,6 +8,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // MaxRenameEntries is the largest number of objects that the rename of a
@@ -16,8 +17,8 @@ const MaxRenameEntries = 8000
 
 // commitOpenFiles commits what a rename of source must carry along. It returns
 // clientcore.ErrConflict if that made source outdated.
-func (v *volume) commitOpenFiles(r *request, source *entry) error {
-	files := v.findUncommittedFiles(source.getAddress())
+func (v *volume) commitOpenFiles(r *request, source *fstree.Entry) error {
+	files := v.findUncommittedFiles(source.GetAddress())
 	v.mutex.Lock()
 	files = append(files, v.files[source.FileID]...)
 	v.mutex.Unlock()
@@ -27,13 +28,13 @@ func (v *volume) commitOpenFiles(r *request, source *entry) error {
 			return err
 		}
 	}
-	if len(files) == 0 || isDirectoryKey(source.key) {
+	if len(files) == 0 || fstree.IsDirectoryKey(source.Key) {
 		return nil
 	}
 	return v.refreshEntry(r, source)
 }
 
-func (v *volume) rename(r *request, source, target *entry, c *contention) error {
+func (v *volume) Rename(r *request, source, target *fstree.Entry, c *fstree.Contention) error {
 	if err := v.commitOpenFiles(r, source); err != nil {
 		return err
 	}
@@ -41,31 +42,31 @@ func (v *volume) rename(r *request, source, target *entry, c *contention) error 
 		return clientcore.ErrConflict
 	}
 	var err error
-	isContended := c.sourceConflictCount >= unreservedAttemptCount
-	if isContended && isDirectoryKey(source.key) {
-		err = v.reserveSubtree(r, source.key)
+	isContended := c.SourceConflictCount >= unreservedAttemptCount
+	if isContended && fstree.IsDirectoryKey(source.Key) {
+		err = v.reserveSubtree(r, source.Key)
 	} else if isContended {
 		err = v.reserveFile(r, source)
 	}
 	if err != nil {
 		return err
 	}
-	moved := address{target.key, source.FileID, target.ancestors}
-	replacedFiles := v.findUncommittedFiles(target.getAddress())
+	moved := fstree.Address{Key: target.Key, FileID: source.FileID, Ancestors: target.Ancestors}
+	replacedFiles := v.findUncommittedFiles(target.GetAddress())
 	transaction := clientcore.Transaction{
 		Conditions: requireFreeName(moved), Mutations: []clientcore.Mutation{v.recordMove(moved)},
 	}
-	if target.Version != 0 && !isDirectoryKey(target.key) {
+	if target.Version != 0 && !fstree.IsDirectoryKey(target.Key) {
 		// The name exists already, possibly beside a directory that another interface has created.
-		transaction.Conditions = moved.requireParent()
+		transaction.Conditions = moved.RequireParent()
 	}
-	if isDirectoryKey(source.key) {
+	if fstree.IsDirectoryKey(source.Key) {
 		err = v.renameDirectory(r, source, target, transaction)
 	} else {
 		err = v.renameFile(r, source, target, transaction, c)
 	}
-	if isAtOrUnder(getConflictKey(err), source.key) {
-		c.sourceConflictCount++
+	if fstree.IsAtOrUnder(getConflictKey(err), source.Key) {
+		c.SourceConflictCount++
 	}
 	if errors.Is(err, clientcore.ErrTooLarge) {
 		return unix.EXDEV
@@ -73,15 +74,15 @@ func (v *volume) rename(r *request, source, target *entry, c *contention) error 
 		return err
 	}
 	v.unlinkPendingFiles(replacedFiles)
-	v.moveOpenFiles(source.getAddress(), moved)
+	v.moveOpenFiles(source.GetAddress(), moved)
 	return nil
 }
 
-func (v *volume) renameFile(r *request, source, target *entry, transaction clientcore.Transaction, c *contention) error {
-	transaction.Conditions = append(transaction.Conditions, clientcore.IfVersion(source.key, source.Version))
-	transaction.Mutations = append(transaction.Mutations, moveObject(source.key, target.key, source.Info)...)
+func (v *volume) renameFile(r *request, source, target *fstree.Entry, transaction clientcore.Transaction, c *fstree.Contention) error {
+	transaction.Conditions = append(transaction.Conditions, clientcore.IfVersion(source.Key, source.Version))
+	transaction.Mutations = append(transaction.Mutations, moveObject(source.Key, target.Key, source.Info)...)
 	if target.Version == 0 {
-		transaction.Conditions = append(transaction.Conditions, clientcore.IfAbsent(target.key))
+		transaction.Conditions = append(transaction.Conditions, clientcore.IfAbsent(target.Key))
 	}
 	if target.Version == 0 {
 		_, err := v.commitForCaller(r, transaction)
@@ -93,32 +94,32 @@ func (v *volume) renameFile(r *request, source, target *entry, transaction clien
 	}
 	err = v.removeFile(r, target, transaction)
 	// A conflict names no key if the target's name has another file.
-	c.isTargetContended = c.isTargetContended || getConflictKey(err) == ""
+	c.IsTargetContended = c.IsTargetContended || getConflictKey(err) == ""
 	return err
 }
 
-func (v *volume) renameDirectory(r *request, source, target *entry, transaction clientcore.Transaction) error {
+func (v *volume) renameDirectory(r *request, source, target *fstree.Entry, transaction clientcore.Transaction) error {
 	removal, err := v.newDirectoryRemoval(r, target)
 	if err != nil {
 		return err
 	}
-	objects, timestamp, err := v.listSubtree(r, source.key)
+	objects, timestamp, err := v.listSubtree(r, source.Key)
 	if err != nil {
 		return err
 	}
-	if len(objects) == 0 || objects[0].Key != source.key || objects[0].FileID != source.FileID {
+	if len(objects) == 0 || objects[0].Key != source.Key || objects[0].FileID != source.FileID {
 		return clientcore.ErrConflict
 	}
-	if object.GetParent(source.key) != object.GetParent(target.key) {
-		err = v.inheritAccess(r, source.getAddress(), &objects[0].Attributes)
+	if object.GetParent(source.Key) != object.GetParent(target.Key) {
+		err = v.inheritAccess(r, source.GetAddress(), &objects[0].Attributes)
 	}
 	if err != nil {
 		return err
 	}
 	transaction = joinTransactions(removal, transaction)
-	transaction.Conditions = append(transaction.Conditions, clientcore.IfPrefixUnchanged(source.key, timestamp))
+	transaction.Conditions = append(transaction.Conditions, clientcore.IfPrefixUnchanged(source.Key, timestamp))
 	for _, child := range objects {
-		move := moveObject(child.Key, target.key+child.Key[len(source.key):], child.Info)
+		move := moveObject(child.Key, target.Key+child.Key[len(source.Key):], child.Info)
 		transaction.Mutations = append(transaction.Mutations, move...)
 	}
 	_, err = v.commitForCaller(r, transaction)

@@ -36,7 +36,7 @@ func (t *nodeTable) mayBeSource(n *node, threadID uint32, sourceName string) boo
 }
 
 func getRename(r *request) callers.Rename {
-	call, err := getCall(r)
+	call, err := callers.Inspect(r)
 	if err != nil {
 		return callers.Rename{}
 	}
@@ -46,7 +46,7 @@ func getRename(r *request) callers.Rename {
 // canMoveEntry reports whether the caller survives a failed move of the kernel's entry to name.
 // mkdir, mknod and symlink do not repeat the lookup of their new name after ESTALE.
 func canMoveEntry(r *request, name string) bool {
-	call, err := getCall(r)
+	call, err := callers.Inspect(r)
 	if err != nil {
 		return true
 	}
@@ -61,11 +61,11 @@ func (t *nodeTable) findFormerAncestors(at *location) (result []*node) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	expected := at.directory.ancestors
+	expected := at.directory.Ancestors
 	for n := at.parent.directory.lastParent; n != nil && n.id != rootNodeID; n = n.directory.lastParent {
-		if expected != nil && expected.fileID == n.fileID {
-			expected = expected.parent
-		} else if n.parent != nil && !slices.Contains(at.directory.ancestors.appendFileIDs(nil), n.fileID) {
+		if expected != nil && expected.FileID == n.FileID {
+			expected = expected.Parent
+		} else if n.parent != nil && !slices.Contains(at.directory.Ancestors.AppendFileIDs(nil), n.FileID) {
 			result = append(result, n)
 		}
 	}

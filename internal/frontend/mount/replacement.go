@@ -14,6 +14,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/openfile"
 )
 
@@ -21,12 +22,12 @@ import (
 
 // isHistoryRecorded reports whether the cluster records object.ContentHistory. It returns false after an error.
 func isHistoryRecorded(w waiter, client *clientcore.Client) bool {
-	clusterVersion, _ := client.GetClusterVersion(lazyContext{w})
+	clusterVersion, _ := client.GetClusterVersion(fstree.LazyContext{Waiter: w})
 	return clusterVersion >= protocol.V5
 }
 
 // recordTruncation follows a truncation of d to zero. truncated is the version that it erases, or nil.
-func (d *writeBuffer) recordTruncation(truncated *cachedRecord) {
+func (d *writeBuffer) recordTruncation(truncated *fstree.Record) {
 	var base clientcore.Info
 	if truncated != nil {
 		base = truncated.Info
@@ -36,7 +37,7 @@ func (d *writeBuffer) recordTruncation(truncated *cachedRecord) {
 
 // resolveTruncated returns the version that a truncation to zero erases, or nil if no commit has
 // created the file. It requires f.mutex.
-func (f *file) resolveTruncated(w waiter) (*cachedRecord, error) {
+func (f *file) resolveTruncated(w waiter) (*fstree.Record, error) {
 	if f.isPending && f.writeBuffer != nil {
 		if err := f.adoptExisting(w); err != nil || f.getPublishedInfo().Version == 0 {
 			return nil, err
@@ -47,23 +48,23 @@ func (f *file) resolveTruncated(w waiter) (*cachedRecord, error) {
 
 // submitReplacement is submitChanges for a write buffer that replaces the content, and whose
 // commit began at the clock time startedAt. It requires f.mutex.
-func (f *file) submitReplacement(w waiter, known *entry, startedAt time.Duration) error {
+func (f *file) submitReplacement(w waiter, known *fstree.Entry, startedAt time.Duration) error {
 	v, d := f.volume, f.writeBuffer
 	ordering := d.rewrite.StartCommit(startedAt, d.size, &v.commitHistory)
 	var reservedVersion clientcore.Version
 	for attemptCount := 1; ; attemptCount++ {
-		current, err := requireExisting(f.resolve(w, v.fetch))
+		current, err := fstree.RequireExisting(f.resolve(w, v.fetch))
 		if err != nil {
-			return staleIfAbsent(err)
+			return fstree.StaleIfAbsent(err)
 		}
 		*known = f.getPublishedEntry()
-		known.key, known.Info = current.Key, current.Info
+		known.Key, known.Info = current.Key, current.Info
 		if isFrozen(known) {
 			return unix.ESTALE
 		}
-		condition := requireUnreserved(known.key, known.FileID)
+		condition := fstree.RequireUnreserved(known.Key, known.FileID)
 		if current.Version == reservedVersion {
-			condition = clientcore.IfFileID(known.key, known.FileID)
+			condition = clientcore.IfFileID(known.Key, known.FileID)
 		}
 		action := ordering.Decide(&current.Info)
 		switch action {
@@ -85,8 +86,8 @@ func (f *file) submitReplacement(w waiter, known *entry, startedAt time.Duration
 		if action == openfile.KeepAppends && attemptCount >= unreservedAttemptCount && !current.IsReserved(current.Version) {
 			// Steady appends would defeat every attempt.
 			result, err := v.commitFenced(w, clientcore.Transaction{
-				Conditions: []clientcore.Condition{requireUnreserved(known.key, known.FileID)},
-				Mutations:  []clientcore.Mutation{newReservation(known.key, known.Version)},
+				Conditions: []clientcore.Condition{fstree.RequireUnreserved(known.Key, known.FileID)},
+				Mutations:  []clientcore.Mutation{newReservation(known.Key, known.Version)},
 			}, d.fence)
 			if err != nil && !errors.Is(err, clientcore.ErrConflict) {
 				return err
@@ -97,11 +98,11 @@ func (f *file) submitReplacement(w waiter, known *entry, startedAt time.Duration
 }
 
 // awaitBarrier serves openfile.AwaitBarrier.
-func (f *file) awaitBarrier(w waiter, known *entry, ordering *openfile.Ordering) error {
-	result, err := f.volume.commit(w, clientcore.Transaction{Conditions: []clientcore.Condition{clientcore.IfFileID(known.key, known.FileID)}})
+func (f *file) awaitBarrier(w waiter, known *fstree.Entry, ordering *openfile.Ordering) error {
+	result, err := f.volume.commit(w, clientcore.Transaction{Conditions: []clientcore.Condition{clientcore.IfFileID(known.Key, known.FileID)}})
 	if errors.Is(err, clientcore.ErrUnknownOutcome) {
 		// Nothing can have been applied.
-		return fmt.Errorf("order the rewrite of key %q: %s: %w", known.key, err.Error(), clientcore.ErrUnavailable)
+		return fmt.Errorf("order the rewrite of key %q: %s: %w", known.Key, err.Error(), clientcore.ErrUnavailable)
 	} else if err == nil {
 		ordering.RecordBarrier(clock.Now(), result.Version)
 	}
@@ -117,23 +118,23 @@ func (d *writeBuffer) raiseTimes(current *clientcore.Info) {
 }
 
 // submitAttributes commits the write buffer without its content.
-func (f *file) submitAttributes(w waiter, known *entry, condition clientcore.Condition) error {
+func (f *file) submitAttributes(w waiter, known *fstree.Entry, condition clientcore.Condition) error {
 	d := f.writeBuffer
 	info := known.Info
 	info.Merge(&d.attributes, d.mask)
 	return f.submitMutations(w, info, clientcore.Transaction{
 		Conditions: []clientcore.Condition{condition},
-		Mutations:  []clientcore.Mutation{clientcore.SetAttributes(known.key, d.attributes, d.mask)},
+		Mutations:  []clientcore.Mutation{clientcore.SetAttributes(known.Key, d.attributes, d.mask)},
 	})
 }
 
 // submitWithAppends serves openfile.KeepAppends.
-func (f *file) submitWithAppends(w waiter, known *entry, condition clientcore.Condition) error {
+func (f *file) submitWithAppends(w waiter, known *fstree.Entry, condition clientcore.Condition) error {
 	var appended clientcore.Value
 	if offset, _ := f.writeBuffer.rewrite.FindAppends(&known.Info); offset < known.Size {
 		f.writeBuffer.raiseTimes(&known.Info)
-		appended = clientcore.CopyOf(known.key, known.Info).Slice(offset, known.Size-offset)
-		if object.IsRemovedKey(known.key) {
+		appended = clientcore.CopyOf(known.Key, known.Info).Slice(offset, known.Size-offset)
+		if object.IsRemovedKey(known.Key) {
 			// Nodes refuse a removed file as the source of a copy.
 			var err error
 			if appended, err = uploadSuffix(w, f.volume, known, offset); err != nil {
@@ -141,16 +142,16 @@ func (f *file) submitWithAppends(w waiter, known *entry, condition clientcore.Co
 			}
 		}
 	}
-	return f.submitContent(w, known, appended, condition, clientcore.IfVersion(known.key, known.Version))
+	return f.submitContent(w, known, appended, condition, clientcore.IfVersion(known.Key, known.Version))
 }
 
 // uploadSuffix stores a copy of the bytes of known from offset on. It returns clientcore.ErrConflict if known is outdated.
-func uploadSuffix(w waiter, v *volume, known *entry, offset int64) (clientcore.Value, error) {
-	current, err := v.fetchForReading(w, known.key)
+func uploadSuffix(w waiter, v *volume, known *fstree.Entry, offset int64) (clientcore.Value, error) {
+	current, err := v.fetchForReading(w, known.Key)
 	if err != nil || current.Version != known.Version {
 		return clientcore.Value{}, cmp.Or(err, clientcore.ErrConflict)
 	}
-	reader, uploader := v.client.NewReader(w.GetContext(), *current.getObject()), v.client.NewUploader(w.GetContext())
+	reader, uploader := v.client.NewReader(w.GetContext(), *current.GetObject()), v.client.NewUploader(w.GetContext())
 	defer reader.Close()
 	defer uploader.Close()
 	if _, err := uploader.ReadFrom(io.NewSectionReader(reader, offset, known.Size-offset)); err != nil {
@@ -160,7 +161,7 @@ func uploadSuffix(w waiter, v *volume, known *entry, offset int64) (clientcore.V
 }
 
 // submitContent replaces the content of known by that of the write buffer, followed by appended.
-func (f *file) submitContent(w waiter, known *entry, appended clientcore.Value, conditions ...clientcore.Condition) error {
+func (f *file) submitContent(w waiter, known *fstree.Entry, appended clientcore.Value, conditions ...clientcore.Condition) error {
 	d := f.writeBuffer
 	err := d.finishUpload(w)
 	if err != nil {
@@ -171,11 +172,11 @@ func (f *file) submitContent(w waiter, known *entry, appended clientcore.Value, 
 	if known.IsReserved(known.Version) {
 		// A reservation would defer the Put, so an expired one replaces it first.
 		expired := clientcore.Attributes{Extended: []clientcore.ExtendedAttribute{object.NewReservation(0)}}
-		mutations = append(mutations, clientcore.SetAttributes(known.key, expired, 0))
+		mutations = append(mutations, clientcore.SetAttributes(known.Key, expired, 0))
 		attributes.Extended = append([]clientcore.ExtendedAttribute{{Name: object.ReservationAttribute, Remove: true}},
 			attributes.Extended...)
 	}
-	put := clientcore.Put(known.key, content).WithAttributes(attributes, d.mask).WithSameIdentity()
+	put := clientcore.Put(known.Key, content).WithAttributes(attributes, d.mask).WithSameIdentity()
 	if appended.GetSize() == 0 && isHistoryRecorded(w, f.volume.client) {
 		put = put.WithoutDependency()
 	}
@@ -202,7 +203,7 @@ func (f *file) checkAdoptedContent(w waiter, key string) error {
 	for _, dirty := range d.ranges {
 		written = append(written, byteRange{dirty.offset, dirty.getEnd()})
 	}
-	reader := f.volume.client.NewReader(w.GetContext(), *current.getObject())
+	reader := f.volume.client.NewReader(w.GetContext(), *current.GetObject())
 	defer reader.Close()
 	for _, overwritten := range written {
 		end := min(overwritten.end, current.Size)

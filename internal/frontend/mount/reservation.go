@@ -8,6 +8,7 @@ import (
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // A move is conditioned on the versions that it copies, so steady writers would defeat every
@@ -19,32 +20,23 @@ const (
 	reservationPollInterval = 5 * time.Millisecond
 )
 
-// contention is what the earlier attempts of one rename have met.
-type contention struct {
-	sourceConflictCount int
-	// isTargetContended says that another rename has taken the target's name first.
-	isTargetContended bool
-	// reservedVersion is the version that this rename's reservation gave to the target.
-	reservedVersion clientcore.Version
-}
-
 // awaitTarget orders the renames of several mounts onto one name. It returns
 // clientcore.ErrConflict if the caller must read target again.
-func (v *volume) awaitTarget(r *request, target *entry, c *contention) error {
+func (v *volume) awaitTarget(r *request, target *fstree.Entry, c *fstree.Contention) error {
 	isReserved := target.IsReserved(target.Version) && time.Since(time.Unix(0, target.ChangeTime)).Abs() < reservationTime
 	switch {
-	case target.Version == c.reservedVersion || !isReserved && !c.isTargetContended:
+	case target.Version == c.ReservedVersion || !isReserved && !c.IsTargetContended:
 		return nil
 	case isReserved:
 		return cmp.Or(clock.Sleep(r.GetContext(), reservationPollInterval), clientcore.ErrConflict)
 	}
 	// Without a condition, this reserves whichever file has the name by then.
-	reservation := newReservation(target.key, target.Version)
+	reservation := newReservation(target.Key, target.Version)
 	result, err := v.commitForCaller(r, clientcore.Transaction{Mutations: []clientcore.Mutation{reservation}})
 	if err != nil && !errors.Is(err, clientcore.ErrNotFound) {
 		return err
 	}
-	c.reservedVersion = result.Version
+	c.ReservedVersion = result.Version
 	return clientcore.ErrConflict
 }
 
@@ -62,10 +54,10 @@ func moveObject(source, target string, info clientcore.Info) []clientcore.Mutati
 }
 
 // reserveFile takes a file that has just been written, and updates it.
-func (v *volume) reserveFile(r *request, found *entry) error {
+func (v *volume) reserveFile(r *request, found *fstree.Entry) error {
 	_, err := v.commitForCaller(r, clientcore.Transaction{
-		Conditions: []clientcore.Condition{clientcore.IfFileID(found.key, found.FileID)},
-		Mutations:  []clientcore.Mutation{newReservation(found.key, found.Version)},
+		Conditions: []clientcore.Condition{clientcore.IfFileID(found.Key, found.FileID)},
+		Mutations:  []clientcore.Mutation{newReservation(found.Key, found.Version)},
 	})
 	if err != nil {
 		return err
@@ -74,15 +66,15 @@ func (v *volume) reserveFile(r *request, found *entry) error {
 }
 
 // refreshEntry reads a file again. It returns clientcore.ErrConflict if its key has lost it.
-func (v *volume) refreshEntry(r *request, found *entry) error {
-	current, err := v.fetch(r, found.key)
+func (v *volume) refreshEntry(r *request, found *fstree.Entry) error {
+	current, err := v.fetch(r, found.Key)
 	if err != nil {
 		return err
 	} else if current.FileID != found.FileID {
 		return clientcore.ErrConflict
 	}
 	found.Info = current.Info
-	return found.inheritAccess(r)
+	return found.ResolveAccess(r)
 }
 
 // reserveSubtree reserves the directories at and under key, so that no file is added, and then the files.
@@ -91,7 +83,7 @@ func (v *volume) reserveSubtree(r *request, key string) error {
 		objects, timestamp, err := v.listSubtree(r, key)
 		var transaction clientcore.Transaction
 		for _, listed := range objects {
-			if isDirectoryKey(listed.Key) == isDirectory {
+			if fstree.IsDirectoryKey(listed.Key) == isDirectory {
 				transaction.Mutations = append(transaction.Mutations, newReservation(listed.Key, timestamp))
 			}
 		}
@@ -105,9 +97,4 @@ func (v *volume) reserveSubtree(r *request, key string) error {
 		}
 	}
 	return nil
-}
-
-// requireUnreserved is clientcore.IfFileID for a change that must wait for a reserved move.
-func requireUnreserved(key string, fileID uint64) clientcore.Condition {
-	return clientcore.Condition{Kind: object.IfUnreserved, Key: key, Number: int64(fileID)}
 }

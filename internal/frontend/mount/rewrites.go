@@ -11,6 +11,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // A rewrite is private to its descriptor until its first commit. This file has the exceptions:
@@ -34,8 +35,8 @@ func (f *file) findRewrites() []*file {
 	v := f.volume
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	rewrites := v.findRewrites(f.address)
-	for _, other := range v.files[f.fileID] {
+	rewrites := v.findRewrites(f.Address)
+	for _, other := range v.files[f.FileID] {
 		if other != f && other.isDuplicate {
 			rewrites = append(rewrites, other)
 		}
@@ -45,8 +46,8 @@ func (f *file) findRewrites() []*file {
 }
 
 // findRewrites returns the pending files of the file at, oldest first. It requires v.mutex.
-func (v *volume) findRewrites(at address) []*file {
-	return slices.DeleteFunc(slices.Clone(v.pendingFiles[at.key]), func(other *file) bool { return other.fileID != at.fileID })
+func (v *volume) findRewrites(at fstree.Address) []*file {
+	return slices.DeleteFunc(slices.Clone(v.pendingFiles[at.Key]), func(other *file) bool { return other.FileID != at.FileID })
 }
 
 // noteRewrites follows an addition to v.files[fileID], or the end of a pending file. It requires v.mutex.
@@ -83,7 +84,7 @@ func commitFiles(w waiter, files []*file) error {
 func commitNewFiles(r *request, files []*file) error {
 	errs, deadline := make([]error, len(files)), clock.Now()+writerWaitInterval
 	var group sync.WaitGroup
-	task, slots := backgroundTask{r.GetContext()}, make(chan struct{}, maxConcurrentCreations)
+	task, slots := fstree.BackgroundTask{Ctx: r.GetContext()}, make(chan struct{}, maxConcurrentCreations)
 	for index, f := range files {
 		slots <- struct{}{}
 		group.Go(func() {
@@ -102,7 +103,7 @@ func commitNewFiles(r *request, files []*file) error {
 // not wait for the caller itself, nor for a file that is only appended to.
 func (f *file) waitForSeal(w waiter, threadID uint32, deadline time.Duration) error {
 	f.volume.mutex.Lock()
-	isRewrite := slices.ContainsFunc(f.handles, func(h *handle) bool { return isWritable(h.flags) && !isAppending(h.flags) })
+	isRewrite := slices.ContainsFunc(f.handles, func(h *handle) bool { return fstree.IsWritable(h.flags) && !fstree.IsAppending(h.flags) })
 	f.volume.mutex.Unlock()
 	if !isRewrite || f.isOpenedInSequenceWith(threadID) {
 		return nil
@@ -111,17 +112,17 @@ func (f *file) waitForSeal(w waiter, threadID uint32, deadline time.Duration) er
 }
 
 // truncateOwnRewrite serves a second open with O_TRUNC. It returns nil if pending has been committed.
-func (v *volume) truncateOwnRewrite(r *request, pending *file, flags uint32) (descriptor, error) {
+func (v *volume) truncateOwnRewrite(r *request, pending *file, flags uint32) (fstree.Descriptor, error) {
 	f, err := pending.lock(r)
 	if err != nil {
 		return nil, err
 	}
-	defer f.mutex.unlock()
+	defer f.mutex.Unlock()
 	if !f.isPending || f.writeBuffer == nil || len(f.writeBuffer.appended) > 0 {
 		return nil, f.commitIfLinked(r)
 	}
 	found := f.getPublishedEntry()
-	err = v.checkEffectiveOpen(r, &r.Caller, found.getAddress(), f.writeBuffer.getInfo(found.Info), flags)
+	err = v.checkEffectiveOpen(r, &r.Caller, found.GetAddress(), f.writeBuffer.getInfo(found.Info), flags)
 	if err != nil {
 		return nil, err
 	}

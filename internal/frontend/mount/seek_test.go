@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 func TestSeekFindsEndDespiteNotifications(t *testing.T) {
@@ -42,7 +44,7 @@ func TestSeekCancelsOnlyAnEarlierPoll(t *testing.T) {
 	var poll pollState
 	appliedCount := 0
 	poll.beginRead()
-	check(t, poll.cancelPoll(backgroundTask{t.Context()}))
+	check(t, poll.cancelPoll(fstree.BackgroundTask{Ctx: t.Context()}))
 	poll.applyResult(func() { t.Error("a size from before the seek was applied") })
 	poll.beginRead()
 	poll.applyResult(func() { appliedCount++ })

@@ -19,6 +19,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object/objecttest"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 )
 
@@ -54,7 +55,7 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 				check(t, opened.Sync())
 				b.expectContent(name, string(model))
 			default:
-				expectRead(t, opened, int64(offset), len(data), string(getRange(model, int64(offset), int64(len(data)))))
+				expectRead(t, opened, int64(offset), len(data), string(fstree.GetRange(model, int64(offset), int64(len(data)))))
 			}
 			if size := must(opened.Stat()).Size(); size != int64(len(model)) || t.Failed() {
 				t.Fatalf("seed %d, step %d: size = %d, expected %d", seed, step, size, len(model))

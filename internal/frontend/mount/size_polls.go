@@ -9,6 +9,7 @@ import (
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
@@ -72,9 +73,9 @@ func (fs *fileSystem) watchSizes() {
 func (fs *fileSystem) findDuePolls() (due []*openFile) {
 	now := clock.Now()
 	for _, open := range fs.nodes.getOpenFiles() {
-		_, isHandle := open.descriptor.(*handle)
+		_, isHandle := open.Descriptor.(*handle)
 		watch := &open.sizeWatch
-		if !isHandle || !canTransfer(open.flags) || now < watch.dueAt {
+		if !isHandle || !fstree.CanTransfer(open.flags) || now < watch.dueAt {
 			continue
 		}
 		pages := open.node.pages.Load()
@@ -94,7 +95,7 @@ func (fs *fileSystem) pollSizes(due []*openFile) {
 	files, reads := make([]*file, len(due)), make([]clientcore.ReadRequest, len(due))
 	for index, open := range due {
 		open.node.poll.beginRead()
-		files[index] = open.descriptor.(*handle).file.Load()
+		files[index] = open.Descriptor.(*handle).file.Load()
 		reads[index].Key, _ = files[index].getLocation()
 	}
 	results, _ := v.client.ReadMany(v.ctx, reads...)
@@ -102,12 +103,12 @@ func (fs *fileSystem) pollSizes(due []*openFile) {
 		f, n := files[index], due[index].node
 		if _, fileID := f.getLocation(); result.FileID != fileID && !f.isDirty.Load() {
 			// The next poll uses the new key of a file that has moved.
-			_, _ = f.resolve(backgroundTask{v.ctx}, v.fetch)
+			_, _ = f.resolve(fstree.BackgroundTask{Ctx: v.ctx}, v.fetch)
 			continue
 		}
 		fs.checkMappings(n, &result.Info)
 		if !f.isDirty.Load() && result.Size > fs.nodes.getSize(n) {
-			n.poll.applyResult(func() { fs.syncSize(backgroundTask{v.ctx}, n, f, &result.Info) })
+			n.poll.applyResult(func() { fs.syncSize(fstree.BackgroundTask{Ctx: v.ctx}, n, f, &result.Info) })
 			due[index].sizeWatch = sizeWatch{changedAt: clock.Now()}
 		}
 	}
@@ -136,7 +137,7 @@ func (fs *fileSystem) checkMappings(n *node, current *clientcore.Info) {
 // bypassPageCacheAfterOpen is for an empty file, whose transfers would send no request.
 // The descriptor appears only after the reply to its open.
 func (fs *fileSystem) bypassPageCacheAfterOpen(h *handle, handleID, fileID uint64) {
-	task := backgroundTask{fs.volume.ctx}
+	task := fstree.BackgroundTask{Ctx: fs.volume.ctx}
 	for delay := time.Millisecond / 2; delay < maxPollInterval; delay *= 4 {
 		time.Sleep(delay)
 		_, err := fs.nodes.getFile(handleID)

@@ -13,6 +13,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
@@ -85,14 +86,14 @@ func (fs *fileSystem) serveRefresh(r *request) error {
 	}
 	f := open.getFile()
 	rewrites := f.findRewrites()
-	needsOldSize := func(reader *handle) bool { return !isAppending(reader.flags) }
+	needsOldSize := func(reader *handle) bool { return !fstree.IsAppending(reader.flags) }
 	if len(rewrites) > 0 && !slices.ContainsFunc(fs.nodes.getReaders(open.node, nil), needsOldSize) {
 		// The node's next write commits them.
 		f = rewrites[len(rewrites)-1]
 	}
 	found, err := f.stat(r)
 	if err == nil {
-		err = found.inheritAccess(r)
+		err = found.ResolveAccess(r)
 	}
 	if err != nil {
 		return err

@@ -5,6 +5,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
@@ -13,7 +15,7 @@ import (
 // stat and for fstat, and names a descriptor only for a seek.
 type statRequest struct {
 	target
-	found  entry
+	found  fstree.Entry
 	isSeek bool
 	// own is the handle that the call is known to have used, or nil.
 	own *handle
@@ -34,7 +36,7 @@ func (fs *fileSystem) getAttributes(r *request) (err error) {
 	resizeCount := s.node.resizeCount.Load()
 	s.found, err = fs.statWithTimes(r, &s.target)
 	if err == nil && s.node.directory == nil && !s.isSeek {
-		var named *entry
+		var named *fstree.Entry
 		named, err = s.findStateAtLookup(r)
 		if named != nil {
 			fs.withholdAttributes(r, s.node)
@@ -45,7 +47,7 @@ func (fs *fileSystem) getAttributes(r *request) (err error) {
 	if err == nil && s.node.fileType == unix.S_IFREG {
 		err = s.prepareReply(r, resizeCount)
 	}
-	if err == nil && s.open == nil && (s.node.fileType != s.found.getMode()&unix.S_IFMT || s.node.isMappedTo(&s.found)) {
+	if err == nil && s.open == nil && (s.node.fileType != s.found.GetMode()&unix.S_IFMT || s.node.isMappedTo(&s.found)) {
 		// The path needs another node.
 		err = unix.ESTALE
 	}
@@ -77,7 +79,7 @@ func (s *statRequest) prepareReply(r *request, resizeCount uint32) error {
 		fs.syncSizeAtStat(r, &s.target, &s.found, resizeCount)
 		s.bypassOutdatedMappings(r, &s.found)
 	}
-	if err == nil && s.node.tree == tree(fs.volume) && !s.isHidden {
+	if err == nil && s.node.tree == fstree.Tree(fs.volume) && !s.isHidden {
 		s.noteShownSize(r)
 	}
 	return err
@@ -99,9 +101,9 @@ func (s *statRequest) getRelation(h *handle, threadID uint32) (readpass.Relation
 // identify finds out which call has sent r. It inspects the caller only if the reply is new to a descriptor.
 func (s *statRequest) identify(r *request) (err error) {
 	if s.isSeek {
-		s.own, _ = s.open.descriptor.(*handle)
+		s.own, _ = s.open.Descriptor.(*handle)
 		return nil
-	} else if s.node.tree != tree(s.fs.volume) {
+	} else if s.node.tree != fstree.Tree(s.fs.volume) {
 		return nil
 	}
 	isNeeded := false
@@ -113,7 +115,7 @@ func (s *statRequest) identify(r *request) (err error) {
 		return nil
 	}
 	// Doubt can only cause a refusal, so a caller that cannot be inspected needs no error.
-	call, inspectionErr := getCall(r)
+	call, inspectionErr := callers.Inspect(r)
 	if inspectionErr != nil || !call.StatsDescriptor() {
 		s.isByPath = inspectionErr == nil && call.IsKnown()
 		s.isHidden = s.isByPath && !call.StatsPath()
@@ -127,7 +129,7 @@ func (s *statRequest) identify(r *request) (err error) {
 	if open.getFile() == nil {
 		return nil
 	}
-	s.own = open.descriptor.(*handle)
+	s.own = open.Descriptor.(*handle)
 	if open != s.open {
 		s.open = open
 		s.found, err = s.stat(r)
@@ -141,33 +143,30 @@ func (t *nodeTable) getOpenCount(n *node) int {
 	return len(n.openFiles)
 }
 
-func (h *handle) stat(r *request) (entry, error) {
+func (h *handle) Stat(r *request) (fstree.Entry, error) {
 	if err := h.commitOutdatedTruncation(r); err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
 	return h.getVisibleFile(r).stat(r)
 }
 
 // followStat moves a descriptor that is between two passes to the content that its fstat shows. It updates found.
-func (h *handle) followStat(r *request, found *entry) error {
-	if found.writeBuffer != nil || !isReadable(h.flags) || !h.pass.IsBehind(&found.Info) {
+func (h *handle) followStat(r *request, found *fstree.Entry) error {
+	if found.WriteBuffer != nil || !fstree.IsReadable(h.flags) || !h.pass.IsBehind(&found.Info) {
 		return nil
 	}
 	current, err := h.fetchCurrent(r, h.file.Load())
 	if err != nil || !current.Exists() {
 		return err
 	}
-	h.pass.MoveTo(current.getObject())
+	h.pass.MoveTo(current.GetObject())
 	found.Info = current.Info
-	return found.inheritAccess(r)
+	return found.ResolveAccess(r)
 }
 
 // noteShownSize gives the size to each descriptor of the file whose user may read exactly that much.
 func (s *statRequest) noteShownSize(r *request) {
-	stat := readpass.Stat{Info: &s.found.Info, ThreadID: r.Pid}
-	if s.found.writeBuffer != nil {
-		stat.Buffer = s.found.writeBuffer
-	}
+	stat := readpass.Stat{Info: &s.found.Info, Buffer: s.found.WriteBuffer, ThreadID: r.Pid}
 	s.fs.volume.visitReaders(s.found.FileID, func(h *handle) {
 		relation, isConcerned := s.getRelation(h, r.Pid)
 		if relation == readpass.Own && s.own == nil {
@@ -180,7 +179,7 @@ func (s *statRequest) noteShownSize(r *request) {
 	s.fs.nodes.mutex.Lock()
 	defer s.fs.nodes.mutex.Unlock()
 	s.node.reportedVersion = max(s.node.reportedVersion, s.found.Version)
-	if s.open.isDirty() && isReadable(s.open.flags) {
+	if s.open.isDirty() && fstree.IsReadable(s.open.flags) {
 		s.node.reportedVersion = max(s.node.reportedVersion, s.found.Version+1)
 	}
 }
@@ -191,7 +190,7 @@ func (v *volume) visitReaders(fileID uint64, visit func(*handle)) {
 	defer v.mutex.Unlock()
 	for _, f := range v.files[fileID] {
 		for _, h := range f.handles {
-			if isReadable(h.flags) {
+			if fstree.IsReadable(h.flags) {
 				visit(h)
 			}
 		}
@@ -207,17 +206,17 @@ func (f *file) noteCommittedRewrite(committed *clientcore.Info) {
 // findStateAtLookup returns nil unless r is a stat by path, and the file has lost
 // its name since the lookup. The path may then never have had s.found. The first result is ESTALE,
 // and the kernel repeats the call. That of the repetition is the state at its lookup.
-func (s *statRequest) findStateAtLookup(r *request) (*entry, error) {
+func (s *statRequest) findStateAtLookup(r *request) (*fstree.Entry, error) {
 	latest, repeated := s.fs.nodes.takeStatContext(r.Pid)
 	isAfterLookup := latest.threadID == r.Pid && latest.node == s.node && latest.isPending
 	s.mayFollowLookup = isAfterLookup || latest.threadID != r.Pid
-	if !isAfterLookup || s.node.tree != tree(s.fs.volume) || latest.key == s.found.key && !s.found.isUnlinked {
+	if !isAfterLookup || s.node.tree != fstree.Tree(s.fs.volume) || latest.key == s.found.Key && !s.found.IsUnlinked {
 		return nil, nil
 	} else if repeated != nil {
 		// The state is nil for a path without a lookup, such as /proc/self/fd/3.
 		return repeated.found, nil
 	}
-	if call, err := getCall(r); err != nil || !call.StatsPath() {
+	if call, err := callers.Inspect(r); err != nil || !call.StatsPath() {
 		return nil, nil //nolint:nilerr // The call may be an fstat, which the kernel does not repeat.
 	}
 	s.fs.nodes.redirectStat(r.Pid)

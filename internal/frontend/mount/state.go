@@ -3,19 +3,18 @@ package mount
 import (
 	"bytes"
 	"crypto/aes"
-	"errors"
 	"maps"
 	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/maypok86/otter/v2"
-	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/frontend/directformat"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // handoverFormatVersion covers all that passes between two executables: the encodings of the files
@@ -110,20 +109,20 @@ func (s *stateCoder) codeNodeTable(c *codec.Coder, t *nodeTable) {
 }
 
 // codeAddress is address.Code, and keeps the ancestors shared.
-func (s *stateCoder) codeAddress(c *codec.Coder, at *address) {
-	codec.String(c, &at.key)
-	codec.Fixed64(c, &at.fileID)
-	s.codeAncestry(c, &at.ancestors)
+func (s *stateCoder) codeAddress(c *codec.Coder, at *fstree.Address) {
+	codec.String(c, &at.Key)
+	codec.Fixed64(c, &at.FileID)
+	s.codeAncestry(c, &at.Ancestors)
 }
 
-func (s *stateCoder) codeAncestry(c *codec.Coder, pointer **ancestry) {
-	codec.Reference(s.Graph, pointer, func(a *ancestry) {
-		codec.Fixed64(c, &a.fileID)
-		s.codeAncestry(c, &a.parent)
+func (s *stateCoder) codeAncestry(c *codec.Coder, pointer **fstree.Ancestry) {
+	codec.Reference(s.Graph, pointer, func(a *fstree.Ancestry) {
+		codec.Fixed64(c, &a.FileID)
+		s.codeAncestry(c, &a.Parent)
 	})
 }
 
-func (s *stateCoder) codeTree(c *codec.Coder, owner *tree) {
+func (s *stateCoder) codeTree(c *codec.Coder, owner *fstree.Tree) {
 	t, _ := (*owner).(*transactionTree)
 	_, isVolume := (*owner).(*volume)
 	codec.Bool(c, &isVolume)
@@ -149,7 +148,7 @@ func (s *stateCoder) codeNode(c *codec.Coder, pointer **node) {
 		codec.Each(c, codec.Int, &n.size, &n.maxSize)
 		codec.Bool(c, &n.isCached)
 		codec.String(c, &n.name)
-		s.codeAddress(c, &n.address)
+		s.codeAddress(c, &n.Address)
 		s.codeTree(c, &n.tree)
 		s.codeNode(c, &n.parent)
 		codec.Reference(s.Graph, &n.directory, s.codeDirectoryState)
@@ -173,8 +172,8 @@ func (n *node) finishDecoding() {
 	if n.directory != nil {
 		n.history = new(lookupHistory)
 	}
-	if strings.HasSuffix(n.key, n.name) {
-		n.name = n.key[len(n.key)-len(n.name):]
+	if strings.HasSuffix(n.Key, n.name) {
+		n.name = n.Key[len(n.Key)-len(n.name):]
 	}
 	if n.parent == nil {
 		return
@@ -272,7 +271,7 @@ func (p *listingPosition) code(c *codec.Coder) {
 func (s *stateCoder) codeDirectServer(c *codec.Coder, d *directServer) {
 	codec.Bytes(c, &d.handleKey)
 	codec.Each(c, s.codeEpoch, &d.outcomes.current, &d.outcomes.previous)
-	codeCache(c, d.parents, func(fileID *uint64, at *address) {
+	codeCache(c, d.parents, func(fileID *uint64, at *fstree.Address) {
 		codec.Fixed64(c, fileID)
 		s.codeAddress(c, at)
 	})
@@ -342,38 +341,4 @@ func codeCache[K comparable, V any](c *codec.Coder, cache *otter.Cache[K, V], co
 			cache.Set(*key, *value)
 		}
 	})
-}
-
-// decodedError has the text and the errno of an error of the previous worker.
-type decodedError struct {
-	message string
-	errno   unix.Errno
-}
-
-func (e *decodedError) Error() string { return e.message }
-
-func codeError(c *codec.Coder, err *error) {
-	errno, message := uint32(toErrno(*err)), ""
-	if *err != nil {
-		message = (*err).Error()
-	}
-	codec.Uint(c, &errno)
-	codec.String(c, &message)
-	switch {
-	case !c.IsDecoding() || errno == 0:
-	case message == unix.Errno(errno).Error():
-		*err = unix.Errno(errno)
-	default:
-		*err = &decodedError{message, unix.Errno(errno)}
-	}
-}
-
-// Is matches the first error of errnoTable that has e's errno.
-func (e *decodedError) Is(target error) bool {
-	for _, row := range errnoTable {
-		if row.errno == e.errno {
-			return errors.Is(row.err, target)
-		}
-	}
-	return false
 }

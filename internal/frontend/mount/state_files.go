@@ -6,6 +6,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
@@ -49,11 +50,11 @@ func (s *stateCoder) codeOpenFile(c *codec.Coder, pointer **openFile) {
 		codec.Uint(c, &open.flags)
 		codec.Atomic(c, codec.Int[int64], &open.refreshedSize)
 		s.codeNode(c, &open.node)
-		s.codeDescriptor(c, &open.descriptor)
+		s.codeDescriptor(c, &open.Descriptor)
 	})
 }
 
-func getDescriptorType(opened descriptor) uint8 {
+func getDescriptorType(opened fstree.Descriptor) uint8 {
 	switch opened.(type) {
 	case *viewFile:
 		return descriptorViewFile
@@ -65,7 +66,7 @@ func getDescriptorType(opened descriptor) uint8 {
 	return descriptorHandle
 }
 
-func (s *stateCoder) codeDescriptor(c *codec.Coder, opened *descriptor) {
+func (s *stateCoder) codeDescriptor(c *codec.Coder, opened *fstree.Descriptor) {
 	descriptorType := getDescriptorType(*opened)
 	codec.Uint(c, &descriptorType)
 	switch descriptorType {
@@ -84,7 +85,7 @@ func (s *stateCoder) codeDescriptor(c *codec.Coder, opened *descriptor) {
 	}
 }
 
-func codeDescriptorAs[T descriptor](c *codec.Coder, opened *descriptor, codeValue func(*codec.Coder, *T)) {
+func codeDescriptorAs[T fstree.Descriptor](c *codec.Coder, opened *fstree.Descriptor, codeValue func(*codec.Coder, *T)) {
 	value, _ := (*opened).(T)
 	codeValue(c, &value)
 	if c.IsDecoding() {
@@ -151,14 +152,14 @@ func (s *stateCoder) codePartialAppend(p *partialAppend) {
 
 func (s *stateCoder) codeLoss(c *codec.Coder, pointer **dataLoss) {
 	codec.Reference(s.Graph, pointer, func(loss *dataLoss) {
-		codeError(c, &loss.cause)
+		fstree.CodeError(c, &loss.cause)
 	})
 }
 
-func (s *stateCoder) codeSnapshot(_ *codec.Coder, pointer **cachedRecord) {
-	version := (*pointer).getObject()
+func (s *stateCoder) codeSnapshot(_ *codec.Coder, pointer **fstree.Record) {
+	version := (*pointer).GetObject()
 	readpass.CodeVersion(s.Graph, &version)
-	*pointer = (*cachedRecord)(version)
+	*pointer = (*fstree.Record)(version)
 }
 
 func (s *stateCoder) codeFile(c *codec.Coder, pointer **file) {
@@ -170,9 +171,9 @@ func (s *stateCoder) codeFile(c *codec.Coder, pointer **file) {
 		codec.Atomic(c, codec.Int[int64], &f.writeBufferSize.keptSize, &f.writeBufferSize.size,
 			&f.writeBufferSize.appendedSize)
 		codec.Each(c, codec.Uint, &f.opener.Uid, &f.opener.Gid, &f.opener.Pid, &f.openerProcessID)
-		s.codeAddress(c, &f.address)
+		s.codeAddress(c, &f.Address)
 		f.lastInfo.Code(c)
-		codeError(c, &f.failure)
+		fstree.CodeError(c, &f.failure)
 		codec.Slice(c, &f.handles, s.codeHandle)
 		s.codeFile(c, &f.successor)
 		s.codeWriteBuffer(c, &f.writeBuffer)
@@ -182,8 +183,8 @@ func (s *stateCoder) codeFile(c *codec.Coder, pointer **file) {
 		f.finishDecoding(s.fs.volume, wasPending)
 		if hasTimer {
 			s.starters = append(s.starters, func() {
-				f.mutex.tryLock()
-				defer f.mutex.unlock()
+				f.mutex.TryLock()
+				defer f.mutex.Unlock()
 				f.scheduleWriteBack()
 			})
 		}
@@ -191,7 +192,7 @@ func (s *stateCoder) codeFile(c *codec.Coder, pointer **file) {
 }
 
 func (f *file) finishDecoding(v *volume, wasPending bool) {
-	f.volume, f.mutex = v, newWaitMutex()
+	f.volume, f.mutex = v, fstree.NewWaitMutex()
 	if wasPending {
 		f.sealed = make(chan struct{})
 	}
@@ -209,9 +210,9 @@ func (s *stateCoder) codeWriteBuffer(c *codec.Coder, pointer **writeBuffer) {
 		codec.Each(c, codec.Bool, &hasUploader, &d.isUploading, &d.hasUploadBuffer)
 		codec.Each(c, codec.Int, &d.keptSize, &d.size, &d.lowerOffset, &d.uploadedSize, &d.memorySize)
 		d.rewrite.Code(c, s.isExtended(), &d.firstChangeAt)
-		var truncated *cachedRecord
+		var truncated *fstree.Record
 		if d.rewrite.Base.Version != 0 {
-			truncated = &cachedRecord{Info: d.rewrite.Base}
+			truncated = &fstree.Record{Info: d.rewrite.Base}
 		}
 		s.codeSnapshot(c, &truncated)
 		if truncated != nil {
@@ -252,7 +253,7 @@ func (d *writeBuffer) finishDecoding(v *volume, hasUploader bool) {
 func (s *stateCoder) codeView(c *codec.Coder, pointer **transactionTree) {
 	codec.Reference(s.Graph, pointer, func(t *transactionTree) {
 		if c.IsDecoding() {
-			t.volume, t.mutex, t.tx = s.fs.volume, newWaitMutex(), s.fs.volume.client.Begin()
+			t.volume, t.mutex, t.tx = s.fs.volume, fstree.NewWaitMutex(), s.fs.volume.client.Begin()
 			t.objects = make(map[string]*viewObject)
 		}
 		codec.String(c, &t.name)
@@ -270,7 +271,7 @@ func (s *stateCoder) codeView(c *codec.Coder, pointer **transactionTree) {
 		})
 		codec.Int(c, &t.conditionBytes)
 		codec.Each(c, codec.Bool, &t.isFinished, &t.isLost, &t.isStrict)
-		codeError(c, &t.outcome)
+		fstree.CodeError(c, &t.outcome)
 		codec.Uint(c, &t.version)
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // The kernel locks a directory during the lookup of an uncached name, so the
@@ -25,7 +26,7 @@ type suspension struct {
 	// startedAt is a clock time inside the caller's system call.
 	startedAt time.Duration
 	// results were current at some time after startedAt.
-	results []*cachedRecord
+	results []*fstree.Record
 	pending *file
 	// lookup is set once only the validation of the directory remains.
 	lookup *lookupResult
@@ -35,7 +36,7 @@ type suspension struct {
 func (s *suspension) addResults(results []clientcore.Object, sentAt time.Duration) {
 	for index := range results {
 		if s.startedAt <= sentAt || s.startedAt < results[index].ValidUntil {
-			s.results = slices.Insert(s.results, 0, (*cachedRecord)(&results[index]))
+			s.results = slices.Insert(s.results, 0, (*fstree.Record)(&results[index]))
 		}
 	}
 }
@@ -73,7 +74,7 @@ func keepPendingFile(r *request, pending *file) *file {
 var notSuspended = new(suspension)
 
 // getFresh returns the latest result for key, which may be nil, and whether it may answer r.
-func (v *volume) getFresh(r *request, key string) (*cachedRecord, bool) {
+func (v *volume) getFresh(r *request, key string) (*fstree.Record, bool) {
 	if state, isSuspendable := r.State.(*suspension); isSuspendable {
 		for _, result := range state.results {
 			if result.Key == v.getStoredKey(key) {
@@ -162,8 +163,8 @@ func (v *volume) prefetchPredicted(keys []string) {
 	for _, key := range keys {
 		switch _, isFresh := v.getCached(key); {
 		case isFresh:
-		case isDirectoryKey(key):
-			v.startRead(nil, false, key, getOtherTypeKey(key))
+		case fstree.IsDirectoryKey(key):
+			v.startRead(nil, false, key, fstree.GetOtherTypeKey(key))
 		default:
 			v.startRead(nil, false, key)
 		}

@@ -12,6 +12,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 const (
@@ -35,65 +36,65 @@ type transactionDirectory struct {
 }
 
 func newTransactionDirectory(v *volume) *transactionDirectory {
-	return &transactionDirectory{volume: v, info: newInfo(clientcore.Attributes{
+	return &transactionDirectory{volume: v, info: fstree.NewInfo(clientcore.Attributes{
 		Mode: unix.S_IFDIR | 0o1777,
 	}), views: make(map[string]*transactionTree)}
 }
 
-func (d *transactionDirectory) lookup(r *request, at address, _ bool) (entry, error) {
+func (d *transactionDirectory) Lookup(r *request, at fstree.Address, _ bool) (fstree.Entry, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if t := d.views[at.key]; t != nil {
-		return t.stat(r, address{key: d.volume.prefix})
+	if t := d.views[at.Key]; t != nil {
+		return t.Stat(r, fstree.Address{Key: d.volume.prefix})
 	}
-	return entry{}, unix.ENOENT
+	return fstree.Entry{}, unix.ENOENT
 }
 
-func (d *transactionDirectory) getDirectory(*request, address) (entry, error) {
-	return entry{tree: d, Info: d.info}, nil
+func (d *transactionDirectory) GetDirectory(*request, fstree.Address) (fstree.Entry, error) {
+	return fstree.Entry{Tree: d, Info: d.info}, nil
 }
 
-func (d *transactionDirectory) stat(r *request, at address) (entry, error) {
-	return d.getDirectory(r, at)
+func (d *transactionDirectory) Stat(r *request, at fstree.Address) (fstree.Entry, error) {
+	return d.GetDirectory(r, at)
 }
 
-func (d *transactionDirectory) list(*request, address, string, int) (result listing, _ error) {
+func (d *transactionDirectory) List(*request, fstree.Address, string, int) (result fstree.Listing, _ error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for name, t := range d.views {
-		result.entries = append(result.entries, clientcore.ListEntry{Key: name + "/", Info: t.root})
+		result.Entries = append(result.Entries, clientcore.ListEntry{Key: name + "/", Info: t.root})
 	}
-	slices.SortFunc(result.entries, func(a, b clientcore.ListEntry) int { return strings.Compare(a.Key, b.Key) })
+	slices.SortFunc(result.Entries, func(a, b clientcore.ListEntry) int { return strings.Compare(a.Key, b.Key) })
 	return result, nil
 }
 
-func (d *transactionDirectory) add(r *request, at address, attributes clientcore.Attributes, _ []byte) (entry, error) {
-	name, isDirectory := strings.CutSuffix(at.key, "/")
+func (d *transactionDirectory) Add(r *request, at fstree.Address, attributes clientcore.Attributes, _ []byte) (fstree.Entry, error) {
+	name, isDirectory := strings.CutSuffix(at.Key, "/")
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	switch {
 	case !isDirectory:
-		return entry{}, unix.EPERM
+		return fstree.Entry{}, unix.EPERM
 	case d.views[name] != nil:
-		return entry{}, unix.EEXIST
+		return fstree.Entry{}, unix.EEXIST
 	case len(d.views) >= maxViewCount && !d.evictLostView():
-		return entry{}, unix.EBUSY
+		return fstree.Entry{}, unix.EBUSY
 	}
 	attributes.Mode = viewRootMode
 	t := newTransactionTree(d.volume, name, attributes)
 	if err := d.addView(t); err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
-	return t.stat(r, address{key: d.volume.prefix})
+	return t.Stat(r, fstree.Address{Key: d.volume.prefix})
 }
 
-// remove aborts the transaction unless it has committed.
-func (d *transactionDirectory) remove(r *request, target *entry) error {
-	t := target.tree.(*transactionTree)
+// Remove aborts the transaction unless it has committed.
+func (d *transactionDirectory) Remove(r *request, target *fstree.Entry) error {
+	t := target.Tree.(*transactionTree)
 	if err := t.lock(r); err != nil {
 		return err
 	}
-	defer t.mutex.unlock()
+	defer t.mutex.Unlock()
 	t.finish(unix.ECANCELED)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -111,7 +112,7 @@ func (d *transactionDirectory) deleteView(t *transactionTree) {
 
 // tryLockIdle locks t.mutex if no call has used the view for maxViewIdleTime.
 func (t *transactionTree) tryLockIdle() bool {
-	return clock.Now()-time.Duration(t.lastUsedAt.Load()) > maxViewIdleTime && t.mutex.tryLock()
+	return clock.Now()-time.Duration(t.lastUsedAt.Load()) > maxViewIdleTime && t.mutex.TryLock()
 }
 
 // removeIdleViews aborts the open ones, which keep their names until rmdir.
@@ -127,7 +128,7 @@ func (d *transactionDirectory) removeIdleViews() {
 		if !t.isLost {
 			d.deleteView(t)
 		}
-		t.mutex.unlock()
+		t.mutex.Unlock()
 	}
 }
 
@@ -139,25 +140,29 @@ func (d *transactionDirectory) evictLostView() bool {
 	if !oldest.tryLockIdle() {
 		return false
 	}
-	defer oldest.mutex.unlock()
+	defer oldest.mutex.Unlock()
 	if oldest.isLost {
 		d.deleteView(oldest)
 	}
 	return oldest.isLost
 }
 
-func (*transactionDirectory) open(*request, address, uint32) (descriptor, entry, error) {
-	return nil, entry{}, unix.EPERM
+func (*transactionDirectory) Open(*request, fstree.Address, uint32) (fstree.Descriptor, fstree.Entry, error) {
+	return nil, fstree.Entry{}, unix.EPERM
 }
 
-func (*transactionDirectory) create(*request, address, clientcore.Attributes, uint32) (descriptor, entry, error) {
-	return nil, entry{}, unix.EPERM
+func (*transactionDirectory) Create(*request, fstree.Address, clientcore.Attributes, uint32) (fstree.Descriptor, fstree.Entry, error) {
+	return nil, fstree.Entry{}, unix.EPERM
 }
 
-func (*transactionDirectory) readLink(*request, address) ([]byte, error) { return nil, unix.EINVAL }
-
-func (*transactionDirectory) update(*request, address, editor) (entry, error) {
-	return entry{}, unix.EPERM
+func (*transactionDirectory) ReadLink(*request, fstree.Address) ([]byte, error) {
+	return nil, unix.EINVAL
 }
 
-func (*transactionDirectory) rename(*request, *entry, *entry, *contention) error { return unix.EPERM }
+func (*transactionDirectory) Update(*request, fstree.Address, fstree.Editor) (fstree.Entry, error) {
+	return fstree.Entry{}, unix.EPERM
+}
+
+func (*transactionDirectory) Rename(*request, *fstree.Entry, *fstree.Entry, *fstree.Contention) error {
+	return unix.EPERM
+}

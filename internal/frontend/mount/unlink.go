@@ -9,6 +9,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/namespace"
 )
 
@@ -25,29 +26,29 @@ func isUnlinkedKey(key string) bool {
 }
 
 // newDirectoryRemoval returns the transaction that removes target, which may be absent, if it is empty.
-func (v *volume) newDirectoryRemoval(r *request, target *entry) (transaction clientcore.Transaction, _ error) {
-	at := target.getAddress()
+func (v *volume) newDirectoryRemoval(r *request, target *fstree.Entry) (transaction clientcore.Transaction, _ error) {
+	at := target.GetAddress()
 	if len(v.findUncommittedFiles(at)) > 0 {
 		return transaction, unix.ENOTEMPTY
 	}
-	directory, err := namespace.ReadDirectory(r.GetContext(), v.client, at.key, nil)
+	directory, err := namespace.ReadDirectory(r.GetContext(), v.client, at.Key, nil)
 	switch {
 	case err != nil:
 		return transaction, err
-	case directory.Marker.FileID != at.fileID:
+	case directory.Marker.FileID != at.FileID:
 		return transaction, clientcore.ErrConflict
 	case !directory.IsEmpty():
 		return transaction, unix.ENOTEMPTY
-	case at.fileID != 0:
-		transaction.Mutations = []clientcore.Mutation{clientcore.Delete(at.key), clientcore.Delete(v.getMoveKey(at))}
+	case at.FileID != 0:
+		transaction.Mutations = []clientcore.Mutation{clientcore.Delete(at.Key), clientcore.Delete(v.getMoveKey(at))}
 	}
 	transaction.Conditions = []clientcore.Condition{directory.GetCondition()}
 	return transaction, nil
 }
 
-func (v *volume) remove(r *request, target *entry) error {
-	at := target.getAddress()
-	if isDirectoryKey(at.key) {
+func (v *volume) Remove(r *request, target *fstree.Entry) error {
+	at := target.GetAddress()
+	if fstree.IsDirectoryKey(at.Key) {
 		transaction, err := v.newDirectoryRemoval(r, target)
 		if err == nil {
 			_, err = v.commitForCaller(r, transaction)
@@ -74,10 +75,10 @@ func (v *volume) remove(r *request, target *entry) error {
 // waitForCommits returns clientcore.ErrConflict once files have no commit in flight.
 func (v *volume) waitForCommits(r *request, files []*file) error {
 	for _, open := range files {
-		if err := open.mutex.lock(r); err != nil {
+		if err := open.mutex.Lock(r); err != nil {
 			return err
 		}
-		open.mutex.unlock()
+		open.mutex.Unlock()
 	}
 	return clientcore.ErrConflict
 }
@@ -94,7 +95,7 @@ func (v *volume) unlinkPendingFiles(files []*file) bool {
 			continue
 		}
 		v.removePendingFile(pending)
-		pending.key, pending.ancestors, pending.isTemporary = v.newTemporaryKey(), nil, true
+		pending.Key, pending.Ancestors, pending.isTemporary = v.newTemporaryKey(), nil, true
 		pending.seal()
 	}
 	return isComplete

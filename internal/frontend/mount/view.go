@@ -11,6 +11,8 @@ import (
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/permission"
 )
 
 const (
@@ -65,7 +67,7 @@ func (o *viewObject) setState(created *clientcore.Info, changes *writeBuffer) {
 // buffers changes until "commit" is written to its control file.
 type transactionTree struct {
 	// changedFiles is set by a commit.
-	changedFiles atomic.Pointer[[]address]
+	changedFiles atomic.Pointer[[]fstree.Address]
 
 	volume *volume
 	name   string
@@ -76,7 +78,7 @@ type transactionTree struct {
 	// lastUsedAt is a clock time.
 	lastUsedAt atomic.Int64
 
-	mutex   waitMutex
+	mutex   fstree.WaitMutex
 	tx      *clientcore.Tx
 	objects map[string]*viewObject
 	// unlinked holds the files that were opened and then lost their name.
@@ -99,7 +101,7 @@ type transactionTree struct {
 
 func newTransactionTree(v *volume, name string, owner clientcore.Attributes) *transactionTree {
 	t := &transactionTree{
-		volume: v, name: name, root: newInfo(owner), mutex: newWaitMutex(), tx: v.client.Begin(), objects: make(map[string]*viewObject),
+		volume: v, name: name, root: fstree.NewInfo(owner), mutex: fstree.NewWaitMutex(), tx: v.client.Begin(), objects: make(map[string]*viewObject),
 	}
 	t.lastUsedAt.Store(int64(clock.Now()))
 	return t
@@ -107,13 +109,13 @@ func newTransactionTree(v *volume, name string, owner clientcore.Attributes) *tr
 
 // lock admits only the user who began the transaction.
 func (t *transactionTree) lock(r *request) error {
-	if !isOwner(&r.Caller, &t.root) {
+	if !permission.IsOwner(&r.Caller, &t.root) {
 		return unix.EACCES
 	}
 	t.lastUsedAt.Store(int64(clock.Now()))
 	if r.State == nil {
-		return t.mutex.lock(r)
-	} else if !t.mutex.tryLock() {
+		return t.mutex.Lock(r)
+	} else if !t.mutex.TryLock() {
 		return new(missError)
 	}
 	return nil
@@ -123,7 +125,7 @@ func (t *transactionTree) lock(r *request) error {
 func (t *transactionTree) lockUnfinished(r *request) error {
 	err := t.lock(r)
 	if err == nil && t.isFinished {
-		t.mutex.unlock()
+		t.mutex.Unlock()
 		return unix.ECANCELED
 	}
 	return err
@@ -180,43 +182,43 @@ func (t *transactionTree) getExistingObject(r *request, key string) (*viewObject
 }
 
 // lockExistingObject holds t.mutex on return, unless it returns an error.
-func (t *transactionTree) lockExistingObject(r *request, at address) (*viewObject, error) {
+func (t *transactionTree) lockExistingObject(r *request, at fstree.Address) (*viewObject, error) {
 	if err := t.lockUnfinished(r); err != nil {
 		return nil, err
 	}
-	observed, err := t.getExistingObject(r, at.key)
-	if err == nil && observed.getBase().FileID != at.fileID {
+	observed, err := t.getExistingObject(r, at.Key)
+	if err == nil && observed.getBase().FileID != at.FileID {
 		err = unix.ENOENT
 	}
 	if err == nil {
 		err = t.validatePath(r, observed)
 	}
 	if err != nil {
-		t.mutex.unlock()
+		t.mutex.Unlock()
 	}
 	return observed, err
 }
 
-func (t *transactionTree) newEntry(observed *viewObject) entry {
+func (t *transactionTree) newEntry(observed *viewObject) fstree.Entry {
 	info := observed.getBase()
 	if observed.writeBuffer != nil {
 		info = observed.writeBuffer.getInfo(info)
 	}
-	return entry{tree: t, key: observed.key, Info: info}
+	return fstree.Entry{Tree: t, Key: observed.key, Info: info}
 }
 
-func (t *transactionTree) lookup(r *request, at address, isProbablyFile bool) (entry, error) {
-	if t.isControlKey(at.key) {
+func (t *transactionTree) Lookup(r *request, at fstree.Address, isProbablyFile bool) (fstree.Entry, error) {
+	if t.isControlKey(at.Key) {
 		return t.getControlEntry(), nil
 	}
-	return t.lookupObject(r, at.key, isProbablyFile)
+	return t.lookupObject(r, at.Key, isProbablyFile)
 }
 
-func (t *transactionTree) lookupObject(r *request, path string, isProbablyFile bool) (entry, error) {
+func (t *transactionTree) lookupObject(r *request, path string, isProbablyFile bool) (fstree.Entry, error) {
 	if err := t.lockUnfinished(r); err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
-	defer t.mutex.unlock()
+	defer t.mutex.Unlock()
 	for _, key := range [2]string{path, path + "/"} {
 		if observed := t.objects[key]; observed != nil && observed.exists() {
 			return t.newEntry(observed), nil
@@ -233,7 +235,7 @@ func (t *transactionTree) lookupObject(r *request, path string, isProbablyFile b
 			}
 		}
 		if err != nil {
-			return entry{}, err
+			return fstree.Entry{}, err
 		}
 		if current != nil {
 			return t.newEntry(t.objects[current.Key]), nil
@@ -244,66 +246,66 @@ func (t *transactionTree) lookupObject(r *request, path string, isProbablyFile b
 		observed, err = t.getExistingObject(r, path+"/")
 	}
 	if err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
 	return t.newEntry(observed), nil
 }
 
-func (t *transactionTree) getDirectory(r *request, at address) (entry, error) {
-	if at.key == t.volume.prefix {
-		root, err := t.volume.getDirectory(r, at)
-		root.tree = t
+func (t *transactionTree) GetDirectory(r *request, at fstree.Address) (fstree.Entry, error) {
+	if at.Key == t.volume.prefix {
+		root, err := t.volume.GetDirectory(r, at)
+		root.Tree = t
 		return root, err
 	}
-	return t.stat(r, at)
+	return t.Stat(r, at)
 }
 
-func (t *transactionTree) stat(r *request, at address) (entry, error) {
-	if at.key == t.volume.prefix {
-		return entry{tree: t, key: at.key, Info: t.root}, nil
+func (t *transactionTree) Stat(r *request, at fstree.Address) (fstree.Entry, error) {
+	if at.Key == t.volume.prefix {
+		return fstree.Entry{Tree: t, Key: at.Key, Info: t.root}, nil
 	} else if t.isControl(at) {
 		return t.getControlEntry(), nil
 	}
 	observed, err := t.lockExistingObject(r, at)
 	if err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
-	defer t.mutex.unlock()
+	defer t.mutex.Unlock()
 	return t.statObject(observed), nil
 }
 
-func (t *transactionTree) statObject(observed *viewObject) entry {
+func (t *transactionTree) statObject(observed *viewObject) fstree.Entry {
 	isResized := observed.writeBuffer != nil && observed.writeBuffer.keptSize != notTruncated
-	if !isDirectoryKey(observed.key) && observed.created == nil && !isResized {
+	if !fstree.IsDirectoryKey(observed.key) && observed.created == nil && !isResized {
 		observed.isSizeObserved, observed.isVersionObserved = true, observed.isVersionObserved || t.isStrict
 		observed.statVersion = cmp.Or(observed.statVersion, observed.base.Version)
 	}
 	return t.newEntry(observed)
 }
 
-func (t *transactionTree) list(r *request, at address, after string, limit int) (listing, error) {
+func (t *transactionTree) List(r *request, at fstree.Address, after string, limit int) (fstree.Listing, error) {
 	if err := t.lock(r); err != nil {
-		return listing{}, err
+		return fstree.Listing{}, err
 	}
-	defer t.mutex.unlock()
+	defer t.mutex.Unlock()
 	if t.isFinished {
-		return listing{}, nil
+		return fstree.Listing{}, nil
 	}
-	if at.key == t.volume.prefix {
-		return t.listLocked(r, at.key, at.key+after, limit)
+	if at.Key == t.volume.prefix {
+		return t.listLocked(r, at.Key, at.Key+after, limit)
 	}
-	observed := t.objects[at.key]
-	if !observed.exists() || observed.getBase().FileID != at.fileID {
-		return listing{}, unix.ENOENT
+	observed := t.objects[at.Key]
+	if !observed.exists() || observed.getBase().FileID != at.FileID {
+		return fstree.Listing{}, unix.ENOENT
 	}
-	children, err := t.listLocked(r, at.key, at.key+after, limit)
+	children, err := t.listLocked(r, at.Key, at.Key+after, limit)
 	if err == nil {
 		err = t.validatePath(r, observed)
 	}
 	return children, err
 }
 
-func (t *transactionTree) listLocked(r *request, key, after string, limit int) (listing, error) {
+func (t *transactionTree) listLocked(r *request, key, after string, limit int) (fstree.Listing, error) {
 	page, err := t.tx.List(r.GetContext(), clientcore.ListRequest{Prefix: key, After: after, Delimiter: "/", Limit: limit})
 	var uncommitted []clientcore.ListEntry
 	for _, observed := range t.objects {
@@ -313,28 +315,28 @@ func (t *transactionTree) listLocked(r *request, key, after string, limit int) (
 			uncommitted = append(uncommitted, clientcore.ListEntry{Key: observed.key})
 		}
 	}
-	return newListing(key, after, page, uncommitted), err
+	return fstree.NewListing(key, after, page, uncommitted), err
 }
 
-func (t *transactionTree) add(r *request, at address, attributes clientcore.Attributes, content []byte) (entry, error) {
+func (t *transactionTree) Add(r *request, at fstree.Address, attributes clientcore.Attributes, content []byte) (fstree.Entry, error) {
 	if err := t.lockUnfinished(r); err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
-	defer t.mutex.unlock()
-	observed, err := t.getObject(r, at.key)
+	defer t.mutex.Unlock()
+	observed, err := t.getObject(r, at.Key)
 	if err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
 	if observed.exists() {
-		return entry{}, unix.EEXIST
+		return fstree.Entry{}, unix.EEXIST
 	}
-	if err := t.checkViewName(at.key, new([]byte), content); err != nil {
-		return entry{}, err
+	if err := t.checkViewName(at.Key, new([]byte), content); err != nil {
+		return fstree.Entry{}, err
 	}
-	info := newInfo(attributes)
+	info := fstree.NewInfo(attributes)
 	observed.setState(&info, newWriteBuffer(t.volume))
 	observed.writeBuffer.keptSize = 0
-	t.noteEntryChange(at.key)
+	t.noteEntryChange(at.Key)
 	if len(content) > 0 {
 		err = observed.writeBuffer.write(r, 0, content)
 	}
@@ -371,57 +373,57 @@ func (t *transactionTree) checkWrite(err error) error {
 	return err
 }
 
-func (t *transactionTree) update(r *request, at address, edit editor) (entry, error) {
+func (t *transactionTree) Update(r *request, at fstree.Address, edit fstree.Editor) (fstree.Entry, error) {
 	if t.isControl(at) {
 		return t.getControlEntry(), nil
-	} else if at.key == t.volume.prefix {
-		return entry{}, unix.EPERM
+	} else if at.Key == t.volume.prefix {
+		return fstree.Entry{}, unix.EPERM
 	}
 	observed, err := t.lockExistingObject(r, at)
 	if err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
-	defer t.mutex.unlock()
+	defer t.mutex.Unlock()
 	return t.updateObject(r, observed, edit)
 }
 
-func (t *transactionTree) updateObject(r *request, observed *viewObject, edit editor) (entry, error) {
+func (t *transactionTree) updateObject(r *request, observed *viewObject, edit fstree.Editor) (fstree.Entry, error) {
 	current := t.newEntry(observed)
 	update, err := edit(&current)
 	// A refusal reveals the state too.
-	observed.isVersionObserved = observed.isVersionObserved || update.isConditional
+	observed.isVersionObserved = observed.isVersionObserved || update.IsConditional
 	if err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
-	changes, err := t.prepareWriteBuffer(r, observed, update.isResize)
+	changes, err := t.prepareWriteBuffer(r, observed, update.IsResize)
 	if err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
 	if err := t.checkWrite(changes.applyChange(r, &update)); err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
-	if isDirectoryKey(observed.key) && update.mask&clientcore.SetModifyTime != 0 {
-		t.setDirectoryTime(observed.key, update.attributes.ModifyTime)
+	if fstree.IsDirectoryKey(observed.key) && update.Mask&clientcore.SetModifyTime != 0 {
+		t.setDirectoryTime(observed.key, update.Attributes.ModifyTime)
 	}
 	return t.newEntry(observed), nil
 }
 
-func (t *transactionTree) remove(r *request, target *entry) error {
-	if t.isControl(target.getAddress()) {
+func (t *transactionTree) Remove(r *request, target *fstree.Entry) error {
+	if t.isControl(target.GetAddress()) {
 		return unix.EPERM
 	}
-	observed, err := t.lockExistingObject(r, target.getAddress())
+	observed, err := t.lockExistingObject(r, target.GetAddress())
 	if err != nil {
 		return err
 	}
-	defer t.mutex.unlock()
-	for after := target.key; isDirectoryKey(target.key) && after != ""; {
-		children, err := t.listLocked(r, target.key, after, clientcore.DefaultListLimit)
+	defer t.mutex.Unlock()
+	for after := target.Key; fstree.IsDirectoryKey(target.Key) && after != ""; {
+		children, err := t.listLocked(r, target.Key, after, clientcore.DefaultListLimit)
 		if err != nil {
 			return err
 		}
-		after = children.next
-		if len(children.entries) > 0 {
+		after = children.Next
+		if len(children.Entries) > 0 {
 			return unix.ENOTEMPTY
 		}
 	}
@@ -443,23 +445,23 @@ func (t *transactionTree) unlinkObject(observed *viewObject) error {
 	return nil
 }
 
-func (t *transactionTree) rename(r *request, source, target *entry, _ *contention) error {
-	if t.isControl(source.getAddress()) || t.isControl(target.getAddress()) {
+func (t *transactionTree) Rename(r *request, source, target *fstree.Entry, _ *fstree.Contention) error {
+	if t.isControl(source.GetAddress()) || t.isControl(target.GetAddress()) {
 		return unix.EPERM
-	} else if isDirectoryKey(source.key) {
+	} else if fstree.IsDirectoryKey(source.Key) {
 		return unix.EXDEV
 	}
-	from, err := t.lockExistingObject(r, source.getAddress())
+	from, err := t.lockExistingObject(r, source.GetAddress())
 	if err != nil {
 		return err
 	}
-	defer t.mutex.unlock()
-	to, err := t.getObject(r, target.key)
+	defer t.mutex.Unlock()
+	to, err := t.getObject(r, target.Key)
 	if err != nil {
 		return err
 	}
 	info, changes := t.newEntry(from).Info, from.writeBuffer
-	err = t.inheritAccess(r, source.key, &info.Attributes)
+	err = t.inheritAccess(r, source.Key, &info.Attributes)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,8 @@ import (
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/permission"
 )
 
 // validatePath ends the transaction with a conflict if observed or a directory above it has
@@ -14,7 +16,7 @@ import (
 func (t *transactionTree) validatePath(r *request, observed *viewObject) error {
 	v := t.volume
 	key := observed.key
-	if !isDirectoryKey(key) && clock.Now()-observed.observedAt < maxViewFileAge {
+	if !fstree.IsDirectoryKey(key) && clock.Now()-observed.observedAt < maxViewFileAge {
 		key = object.GetParent(key)
 	}
 	var missingKeys []string
@@ -41,11 +43,11 @@ func (t *transactionTree) validatePath(r *request, observed *viewObject) error {
 			return err
 		}
 	}
-	root, err := getEffectiveDirectory(r, v, address{key: v.prefix})
+	root, err := getEffectiveDirectory(r, v, fstree.Address{Key: v.prefix})
 	if err != nil {
 		return err
 	}
-	return checkAccess(&r.Caller, root.key, &root.Info, unix.X_OK)
+	return permission.CheckAccess(&r.Caller, root.Key, &root.Info, unix.X_OK)
 }
 
 // validateAccess compares observed with current, a later state of its key.
@@ -60,7 +62,7 @@ func (t *transactionTree) validateAccess(observed *viewObject, current *clientco
 
 // observeExtendedAttributes conditions the transaction on the version of subject.
 func (t *transactionTree) observeExtendedAttributes(r *request, subject *target) error {
-	key := subject.address.key
+	key := subject.address.Key
 	if key == t.volume.prefix {
 		// The view's root does not show the attributes of the volume's root.
 		return unix.EOPNOTSUPP
@@ -71,10 +73,10 @@ func (t *transactionTree) observeExtendedAttributes(r *request, subject *target)
 	if err != nil {
 		return err
 	}
-	defer t.mutex.unlock()
+	defer t.mutex.Unlock()
 	observed := t.objects[key]
 	if subject.open != nil {
-		if opened, isFile := subject.open.descriptor.(*viewFile); isFile {
+		if opened, isFile := subject.open.Descriptor.(*viewFile); isFile {
 			observed = opened.object
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // commit requires t.mutex. A repeated call returns the first outcome.
@@ -51,10 +52,10 @@ func (t *transactionTree) commit(r *request) error {
 }
 
 func (t *transactionTree) recordChangedFiles() {
-	var changed []address
+	var changed []fstree.Address
 	for key, observed := range t.objects {
 		if observed.writeBuffer != nil && observed.base.Version != 0 {
-			changed = append(changed, address{key: key, fileID: observed.base.FileID})
+			changed = append(changed, fstree.Address{Key: key, FileID: observed.base.FileID})
 		}
 	}
 	t.changedFiles.Store(&changed)
@@ -134,11 +135,11 @@ func (t *transactionTree) buildRemovals(unnamed []*viewObject) (mutations []clie
 }
 
 // getAddress returns the address that the existing object at key has after the commit.
-func (t *transactionTree) getAddress(key string) address {
+func (t *transactionTree) getAddress(key string) fstree.Address {
 	var fileIDs []uint64
 	for current := key; len(current) > len(t.volume.prefix) && t.objects[current] != nil; {
 		fileIDs = append(fileIDs, t.objects[current].getBase().FileID)
 		current = object.GetParent(current)
 	}
-	return address{key, fileIDs[0], newAncestry(fileIDs[1:], nil)}
+	return fstree.Address{Key: key, FileID: fileIDs[0], Ancestors: fstree.NewAncestry(fileIDs[1:], nil)}
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // ControlName is the file that commits or aborts its view.
@@ -25,7 +26,7 @@ var errLostControlFile = fmt.Errorf("the descriptor of %s predates a crash of th
 type controlFile struct{ bufferedDescriptor }
 
 // takeChangedFiles returns, once, the existing files that the view's commit has changed.
-func (f *controlFile) takeChangedFiles() []address {
+func (f *controlFile) takeChangedFiles() []fstree.Address {
 	changed := f.view.changedFiles.Swap(nil)
 	if changed == nil {
 		return nil
@@ -39,14 +40,14 @@ func (t *transactionTree) isControlKey(key string) bool {
 }
 
 // isControl tells the control file from a stored object of its name, which has an alias.
-func (t *transactionTree) isControl(at address) bool {
-	return t.isControlKey(at.key) && at.fileID == t.getControlEntry().FileID
+func (t *transactionTree) isControl(at fstree.Address) bool {
+	return t.isControlKey(at.Key) && at.FileID == t.getControlEntry().FileID
 }
 
-func (t *transactionTree) getControlEntry() entry {
+func (t *transactionTree) getControlEntry() fstree.Entry {
 	info := t.root
 	info.FileID, info.Mode = info.FileID+1, unix.S_IFREG|0o600
-	return entry{tree: t, key: t.volume.prefix + ControlName, Info: info}
+	return fstree.Entry{Tree: t, Key: t.volume.prefix + ControlName, Info: info}
 }
 
 // isOutcomeUnknown reports whether the commit has failed and may have applied. It requires t.mutex.
@@ -54,16 +55,16 @@ func (t *transactionTree) isOutcomeUnknown() bool {
 	return errors.Is(t.outcome, clientcore.ErrUnknownOutcome)
 }
 
-func (f *controlFile) stat(*request) (entry, error) { return f.view.getControlEntry(), nil }
+func (f *controlFile) Stat(*request) (fstree.Entry, error) { return f.view.getControlEntry(), nil }
 
-func (f *controlFile) update(r *request, _ editor) (entry, error) { return f.stat(r) }
+func (f *controlFile) Update(r *request, _ fstree.Editor) (fstree.Entry, error) { return f.Stat(r) }
 
-func (f *controlFile) read(r *request, input *fuse.ReadIn) error {
+func (f *controlFile) Read(r *request, input *fuse.ReadIn) error {
 	t := f.view
 	if err := t.lock(r); err != nil {
 		return err
 	}
-	defer t.mutex.unlock()
+	defer t.mutex.Unlock()
 	state := "open\n"
 	switch {
 	case t.isOutcomeUnknown():
@@ -73,16 +74,16 @@ func (f *controlFile) read(r *request, input *fuse.ReadIn) error {
 	case t.isFinished:
 		state = fmt.Sprintf("committed %d\n", t.version)
 	}
-	r.Data = getRange([]byte(state), int64(input.Offset), int64(input.Size))
+	r.Data = fstree.GetRange([]byte(state), int64(input.Offset), int64(input.Size))
 	return nil
 }
 
-func (f *controlFile) write(r *request, _ *fuse.WriteIn, data []byte) error {
+func (f *controlFile) Write(r *request, _ *fuse.WriteIn, data []byte) error {
 	t := f.view
 	if err := t.lock(r); err != nil {
 		return err
 	}
-	defer t.mutex.unlock()
+	defer t.mutex.Unlock()
 	switch command := bytes.TrimSpace(data); {
 	case bytes.EqualFold(command, []byte("commit")):
 		return t.commit(r)

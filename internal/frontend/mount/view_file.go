@@ -7,6 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/permission"
 )
 
 // maxConditionBytes bounds a transaction's byte-range conditions. Further reads
@@ -16,9 +19,9 @@ const maxConditionBytes = 256 << 10
 // bufferedDescriptor has the methods of a descriptor whose close commits nothing.
 type bufferedDescriptor struct{ view *transactionTree }
 
-func (*bufferedDescriptor) flush(*request, uint64) error { return nil }
-func (*bufferedDescriptor) sync(*request) error          { return nil }
-func (*bufferedDescriptor) release()                     {}
+func (*bufferedDescriptor) Flush(*request, uint64) error { return nil }
+func (*bufferedDescriptor) Sync(*request) error          { return nil }
+func (*bufferedDescriptor) Release()                     {}
 
 // viewFile is all descriptors of one file in a transaction.
 type viewFile struct {
@@ -37,23 +40,23 @@ func (t *transactionTree) getFile(observed *viewObject) *viewFile {
 	return observed.file
 }
 
-func (t *transactionTree) open(r *request, at address, flags uint32) (descriptor, entry, error) {
-	key := at.key
+func (t *transactionTree) Open(r *request, at fstree.Address, flags uint32) (fstree.Descriptor, fstree.Entry, error) {
+	key := at.Key
 	if t.isControl(at) {
 		return &controlFile{bufferedDescriptor{t}}, t.getControlEntry(), nil
 	}
 	observed, err := t.lockExistingObject(r, at)
 	if err != nil {
-		return nil, entry{}, err
+		return nil, fstree.Entry{}, err
 	}
-	defer t.mutex.unlock()
+	defer t.mutex.Unlock()
 	current := t.newEntry(observed)
 	err = t.inheritAccess(r, key, &current.Attributes)
 	if err != nil {
-		return nil, entry{}, err
+		return nil, fstree.Entry{}, err
 	}
-	if err := checkOpen(&r.Caller, key, &current.Info, flags); err != nil {
-		return nil, entry{}, err
+	if err := permission.CheckOpen(&r.Caller, key, &current.Info, flags); err != nil {
+		return nil, fstree.Entry{}, err
 	}
 	if flags&unix.O_TRUNC != 0 {
 		changes, err := t.prepareWriteBuffer(r, observed, true)
@@ -62,7 +65,7 @@ func (t *transactionTree) open(r *request, at address, flags uint32) (descriptor
 			err = t.checkWrite(changes.truncate(r, 0))
 		}
 		if err != nil {
-			return nil, entry{}, err
+			return nil, fstree.Entry{}, err
 		}
 	}
 	if current.Size == 0 && flags&unix.O_ACCMODE != unix.O_WRONLY {
@@ -72,27 +75,27 @@ func (t *transactionTree) open(r *request, at address, flags uint32) (descriptor
 	return t.getFile(observed), current, nil
 }
 
-func (t *transactionTree) create(
-	r *request, at address, attributes clientcore.Attributes, _ uint32,
-) (descriptor, entry, error) {
-	created, err := t.add(r, at, attributes, nil)
+func (t *transactionTree) Create(
+	r *request, at fstree.Address, attributes clientcore.Attributes, _ uint32,
+) (fstree.Descriptor, fstree.Entry, error) {
+	created, err := t.Add(r, at, attributes, nil)
 	if err == nil {
 		err = t.lockUnfinished(r)
 	}
 	if err != nil {
-		return nil, entry{}, err
+		return nil, fstree.Entry{}, err
 	}
-	defer t.mutex.unlock()
-	observed := t.objects[at.key]
+	defer t.mutex.Unlock()
+	observed := t.objects[at.Key]
 	return t.getFile(observed), created, nil
 }
 
-func (t *transactionTree) readLink(r *request, at address) ([]byte, error) {
+func (t *transactionTree) ReadLink(r *request, at fstree.Address) ([]byte, error) {
 	observed, err := t.lockExistingObject(r, at)
 	if err != nil {
 		return nil, err
 	}
-	defer t.mutex.unlock()
+	defer t.mutex.Unlock()
 	return t.readObject(r, observed, 0, unix.PathMax)
 }
 
@@ -101,14 +104,14 @@ func (t *transactionTree) readCommitted(
 	r *request, key string, offset, length int64, isRangeCondition bool,
 ) (clientcore.Object, error) {
 	recent, isFresh := t.volume.getCached(key)
-	if isFresh && recent.Exists() && recent.isComplete() {
-		result := *recent.getObject()
-		result.Data = getRange(recent.Data, offset, length)
+	if isFresh && recent.Exists() && recent.IsComplete() {
+		result := *recent.GetObject()
+		result.Data = fstree.GetRange(recent.Data, offset, length)
 		if isRangeCondition && length > 0 && int64(len(result.Data)) == length {
 			t.tx.Require(clientcore.IfBytes(key, offset, result.Data))
 			return result, nil
 		}
-		isUsed, err := t.tx.UseIfFresh(lazyContext{r}, recent.getObject())
+		isUsed, err := t.tx.UseIfFresh(fstree.LazyContext{Waiter: r}, recent.GetObject())
 		if isUsed || err != nil {
 			return result, err
 		}
@@ -124,7 +127,7 @@ func (t *transactionTree) readCommitted(
 // range if it lies inside the file, and otherwise on the version.
 func (t *transactionTree) readBase(r *request, observed *viewObject, offset, length int64) ([]byte, error) {
 	if observed.content != nil {
-		return getRange(observed.content, offset, length), nil
+		return fstree.GetRange(observed.content, offset, length), nil
 	}
 	isInside := offset+length <= observed.base.Size && t.conditionBytes+length <= maxConditionBytes
 	if isInside {
@@ -166,7 +169,7 @@ func (t *transactionTree) tryChargeContent(size int64) bool {
 
 // mayBeTransfer is also true if the caller cannot be inspected.
 func mayBeTransfer(r *request) bool {
-	call, err := getCall(r)
+	call, err := callers.Inspect(r)
 	_, isTransfer := call.GetTransfer()
 	return isTransfer || err != nil
 }
@@ -190,38 +193,38 @@ func (t *transactionTree) readObject(r *request, observed *viewObject, offset, l
 	})
 }
 
-func (f *viewFile) stat(r *request) (entry, error) {
+func (f *viewFile) Stat(r *request) (fstree.Entry, error) {
 	if err := f.view.lockUnfinished(r); err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
-	defer f.view.mutex.unlock()
+	defer f.view.mutex.Unlock()
 	found := f.view.statObject(f.object)
-	found.isUnlinked = f.view.objects[found.key] != f.object
+	found.IsUnlinked = f.view.objects[found.Key] != f.object
 	return found, nil
 }
 
-func (f *viewFile) update(r *request, edit editor) (entry, error) {
+func (f *viewFile) Update(r *request, edit fstree.Editor) (fstree.Entry, error) {
 	if err := f.view.lockUnfinished(r); err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
-	defer f.view.mutex.unlock()
+	defer f.view.mutex.Unlock()
 	return f.view.updateObject(r, f.object, edit)
 }
 
-func (f *viewFile) read(r *request, input *fuse.ReadIn) (err error) {
+func (f *viewFile) Read(r *request, input *fuse.ReadIn) (err error) {
 	if err := f.view.lockUnfinished(r); err != nil {
 		return err
 	}
-	defer f.view.mutex.unlock()
+	defer f.view.mutex.Unlock()
 	r.Data, err = f.view.readObject(r, f.object, int64(input.Offset), int64(input.Size))
 	return err
 }
 
-func (f *viewFile) write(r *request, input *fuse.WriteIn, data []byte) error {
+func (f *viewFile) Write(r *request, input *fuse.WriteIn, data []byte) error {
 	if err := f.view.lockUnfinished(r); err != nil {
 		return err
 	}
-	defer f.view.mutex.unlock()
+	defer f.view.mutex.Unlock()
 	if err := f.view.checkViewName(f.object.key, &f.writtenTail, data); err != nil {
 		return err
 	}

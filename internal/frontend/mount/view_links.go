@@ -12,6 +12,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // maxLinkCount is the kernel's limit on the symbolic links in one path.
@@ -25,14 +26,14 @@ var errOutsideBoundView = errors.New("the path is outside the volume")
 // The kernel resolves targets by itself, so one that leaves the view would bypass the transaction.
 // An absolute target in this volume becomes a relative one, and any other gives EXDEV, unless
 // the view is bound over the volume.
-func (fs *fileSystem) confineLink(r *request, t tree, key, target string) (string, error) {
+func (fs *fileSystem) confineLink(r *request, t fstree.Tree, key, target string) (string, error) {
 	linkPath := strings.TrimPrefix(key, fs.volume.prefix)
 	// A clean path has ".." only at its start, where no link precedes it.
 	isClean := !strings.Contains(target, "..") || target == path.Clean(target)
 	if !path.IsAbs(target) && isClean && filepath.IsLocal(path.Join(path.Dir(linkPath), target)) {
 		return target, nil
 	}
-	call, err := getCall(r)
+	call, err := callers.Inspect(r)
 	if err != nil || call.ReadsLink(path.Base(linkPath)) {
 		return target, err
 	}
@@ -56,7 +57,7 @@ func (fs *fileSystem) getRelativeTarget(r *request, key, target string) (string,
 
 // checkParentComponents follows relativePath from directory in the view t up to its last "..", and
 // returns EXDEV if one of those leaves the root.
-func (fs *fileSystem) checkParentComponents(r *request, t tree, directory, relativePath string) error {
+func (fs *fileSystem) checkParentComponents(r *request, t fstree.Tree, directory, relativePath string) error {
 	names := strings.Split(relativePath, "/")
 	for linkCount := 0; slices.Contains(names, ".."); {
 		name := names[0]
@@ -70,23 +71,23 @@ func (fs *fileSystem) checkParentComponents(r *request, t tree, directory, relat
 			directory = object.GetParent(directory)
 			continue
 		}
-		found, err := t.lookup(r, address{key: directory + name}, false)
+		found, err := t.Lookup(r, fstree.Address{Key: directory + name}, false)
 		switch {
 		case err != nil:
 			return err
-		case isDirectoryKey(found.key):
-			directory = found.key
+		case fstree.IsDirectoryKey(found.Key):
+			directory = found.Key
 			continue
-		case found.getMode()&unix.S_IFMT != unix.S_IFLNK:
+		case found.GetMode()&unix.S_IFMT != unix.S_IFLNK:
 			return unix.ENOTDIR
 		case linkCount == maxLinkCount:
 			return unix.ELOOP
 		}
-		stored, err := t.readLink(r, found.getAddress())
+		stored, err := t.ReadLink(r, found.GetAddress())
 		if err != nil {
 			return err
 		}
-		target, err := fs.getRelativeTarget(r, found.key, string(stored))
+		target, err := fs.getRelativeTarget(r, found.Key, string(stored))
 		if errors.Is(err, errOutsideBoundView) {
 			return unix.EXDEV
 		} else if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 const (
@@ -75,7 +76,7 @@ func (r *viewRecords) writeSlot(index int, record []byte) error {
 
 // recordOutcome sets the outcome that the view has after a crash. It requires t.mutex.
 func (t *transactionTree) recordOutcome(outcome error) error {
-	record := viewRecord{t.name, t.root.UID, t.root.GID, uint32(toErrno(outcome)), t.version}
+	record := viewRecord{t.name, t.root.UID, t.root.GID, uint32(fstree.ToErrno(outcome)), t.version}
 	return t.records.writeSlot(t.slotIndex, codec.Append(nil, &record))
 }
 

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // A view reads and changes committed state. The in-place writes of its mount commit before its lookup of
@@ -25,15 +26,15 @@ func (f *file) precedesView(threadID uint32) bool {
 	handles := slices.Clone(f.handles)
 	f.volume.mutex.Unlock()
 	return slices.ContainsFunc(handles, func(h *handle) bool {
-		return h.hasBufferedChanges.Load() && isSameProcess(threadID, h.openerThreadID)
+		return h.hasBufferedChanges.Load() && callers.IsSameProcess(threadID, h.openerThreadID)
 	})
 }
 
 // fetchPathForView is fetchPath after the commit of the file's in-place writes.
-func (v *volume) fetchPathForView(r *request, path string, isProbablyFile bool) (*cachedRecord, error) {
+func (v *volume) fetchPathForView(r *request, path string, isProbablyFile bool) (*fstree.Record, error) {
 	current, err := v.fetchPath(r, path, isProbablyFile)
 	var fileID uint64
-	if err == nil && !isDirectoryKey(current.Key) {
+	if err == nil && !fstree.IsDirectoryKey(current.Key) {
 		fileID = current.FileID
 	} else if !errors.Is(err, unix.ENOENT) {
 		return current, err
@@ -53,7 +54,7 @@ func (v *volume) fetchPathForView(r *request, path string, isProbablyFile bool) 
 		}
 		// After any other failure the writers report a loss.
 		// The writer may have truncated the file since precedesView.
-		if err := f.commitInBackground(r, func(d *writeBuffer) bool { return !d.isReplacement() }); isTransient(err) {
+		if err := f.commitInBackground(r, func(d *writeBuffer) bool { return !d.isReplacement() }); fstree.IsTransient(err) {
 			return nil, err
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +16,7 @@ import (
 	"tierstore.example/tierstore/internal/base/unfair"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/openfile"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 	"tierstore.example/tierstore/internal/frontend/sharedcache"
@@ -45,7 +45,7 @@ type volume struct {
 	// viewContentMemory is the size of each viewObject.content that this worker has read.
 	viewContentMemory atomic.Int64
 	// unbufferedUploads is a semaphore.
-	unbufferedUploads waitMutex
+	unbufferedUploads fstree.WaitMutex
 	// readCount counts the round trips of lookups and small reads.
 	readCount, commitCount atomic.Uint64
 	// moveCount counts the move records since the last deletion of expired ones.
@@ -90,7 +90,7 @@ func (v *volume) runInBackground(operation string, task func(waiter) error) {
 	defer v.backgroundMutex.RUnlock()
 	ctx, cancel := context.WithTimeout(v.ctx, v.timeout)
 	defer cancel()
-	if err := task(backgroundTask{ctx}); err != nil && v.ctx.Err() == nil {
+	if err := task(fstree.BackgroundTask{Ctx: ctx}); err != nil && v.ctx.Err() == nil {
 		v.logger.Warn("background operation failed", "operation", operation, "error", err)
 	}
 }
@@ -105,84 +105,84 @@ func (v *volume) commit(w waiter, transaction clientcore.Transaction) (clientcor
 	return result, err
 }
 
-func (v *volume) newEntry(at address, info clientcore.Info) entry {
-	if at.key == v.prefix && info.FileID == 0 {
+func (v *volume) newEntry(at fstree.Address, info clientcore.Info) fstree.Entry {
+	if at.Key == v.prefix && info.FileID == 0 {
 		info.FileID = rootNodeID
-	} else if at.key == v.prefix && v.prefix != "" {
+	} else if at.Key == v.prefix && v.prefix != "" {
 		v.observeRoot(&info)
 	}
-	return entry{tree: v, key: at.key, ancestors: at.ancestors, Info: info, isUnlinked: isUnlinkedKey(at.key)}
+	return fstree.Entry{Tree: v, Key: at.Key, Ancestors: at.Ancestors, Info: info, IsUnlinked: isUnlinkedKey(at.Key)}
 }
 
-func (v *volume) lookup(r *request, at address, isProbablyFile bool) (entry, error) {
+func (v *volume) Lookup(r *request, at fstree.Address, isProbablyFile bool) (fstree.Entry, error) {
 	// A pending file is looked for first, because it may commit during the fetch.
 	var pending *file
 	if files := v.findUncommittedFiles(at); len(files) > 0 {
 		pending = files[len(files)-1]
 	}
 	pending = keepPendingFile(r, pending)
-	result, err := v.fetchPath(r, at.key, isProbablyFile)
+	result, err := v.fetchPath(r, at.Key, isProbablyFile)
 	if errors.Is(err, unix.ENOENT) && pending != nil {
 		return v.newEntry(at, pending.getPublishedInfo()), nil
 	} else if err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
-	at.key = result.Key
+	at.Key = result.Key
 	return v.newEntry(at, result.Info), nil
 }
 
-func (v *volume) getDirectory(r *request, at address) (entry, error) {
+func (v *volume) GetDirectory(r *request, at fstree.Address) (fstree.Entry, error) {
 	reader := ancestorReader{volume: v}
-	result, err := reader.fetchAncestor(r, at.key)
-	if err == nil && result.FileID != at.fileID && at.key != v.prefix {
+	result, err := reader.fetchAncestor(r, at.Key)
+	if err == nil && result.FileID != at.FileID && at.Key != v.prefix {
 		if r.State != nil {
-			return entry{}, new(missError)
+			return fstree.Entry{}, new(missError)
 		}
-		result, err = requireExisting(v.resolve(r, &at, v.fetch))
+		result, err = fstree.RequireExisting(v.resolve(r, &at, v.fetch))
 	}
 	if err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
 	return v.newEntry(at, result.Info), nil
 }
 
 // followParent updates at, the address of a name, after a rename of its directory.
-func (v *volume) followParent(w waiter, at *address) error {
-	if at.ancestors == nil {
+func (v *volume) followParent(w waiter, at *fstree.Address) error {
+	if at.Ancestors == nil {
 		return nil
 	}
-	parent := at.getParent()
-	_, err := requireExisting(v.resolve(w, &parent, v.fetch))
-	*at, _ = at.applyMove(at.getParent(), parent)
+	parent := at.GetParent()
+	_, err := fstree.RequireExisting(v.resolve(w, &parent, v.fetch))
+	*at, _ = at.ApplyMove(at.GetParent(), parent)
 	return err
 }
 
 // findFile returns the committed state of a file and the open file that holds the
 // caller's view of it, if any. It updates at.
-func (v *volume) findFile(r *request, at *address) (*cachedRecord, *file, error) {
+func (v *volume) findFile(r *request, at *fstree.Address) (*fstree.Record, *file, error) {
 	for {
 		pending, err := v.findPendingFile(r, *at)
 		if err != nil || pending != nil && pending.isVisibleTo(r.Pid) {
 			return nil, pending, err
 		}
-		key := at.key
-		result, err := requireExisting(v.resolve(r, at, v.fetch))
+		key := at.Key
+		result, err := fstree.RequireExisting(v.resolve(r, at, v.fetch))
 		if err != nil {
 			return nil, nil, err
 		}
-		if at.key == key {
+		if at.Key == key {
 			return result, v.findOpenFile(key, result.FileID), nil
 		}
 	}
 }
 
-func (v *volume) stat(r *request, at address) (entry, error) {
-	if isDirectoryKey(at.key) {
-		return v.getDirectory(r, at)
+func (v *volume) Stat(r *request, at fstree.Address) (fstree.Entry, error) {
+	if fstree.IsDirectoryKey(at.Key) {
+		return v.GetDirectory(r, at)
 	}
 	result, open, err := v.findFile(r, &at)
 	if err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
 	if open != nil && (result == nil || open.isDirty.Load()) {
 		return open.stat(r)
@@ -190,30 +190,30 @@ func (v *volume) stat(r *request, at address) (entry, error) {
 	return v.newEntry(at, result.Info), nil
 }
 
-func (v *volume) list(r *request, at address, after string, limit int) (listing, error) {
-	var result listing
+func (v *volume) List(r *request, at fstree.Address, after string, limit int) (fstree.Listing, error) {
+	var result fstree.Listing
 	var listedVersion clientcore.Version
 	for isFirst := true; ; isFirst = false {
-		directory, err := v.getDirectory(r, at)
+		directory, err := v.GetDirectory(r, at)
 		// An unchanged marker shows that the directory stayed at its key during the listing.
 		if err != nil || !isFirst && directory.Version == listedVersion {
 			return result, err
 		}
-		v.moveOpenFiles(at, directory.getAddress())
-		at, listedVersion = directory.getAddress(), directory.Version
-		result, err = v.listKeys(r, at, at.key+after, limit)
-		if err != nil || at.key == v.prefix {
+		v.moveOpenFiles(at, directory.GetAddress())
+		at, listedVersion = directory.GetAddress(), directory.Version
+		result, err = v.listKeys(r, at, at.Key+after, limit)
+		if err != nil || at.Key == v.prefix {
 			return result, err
 		}
 	}
 }
 
-func (v *volume) listKeys(r *request, at address, after string, limit int) (listing, error) {
+func (v *volume) listKeys(r *request, at fstree.Address, after string, limit int) (fstree.Listing, error) {
 	var uncommitted []clientcore.ListEntry
 	// The writers of all new files share one wait.
 	waitDeadline := time.Now().Add(writerWaitCount * writerWaitInterval)
 	for _, pending := range v.findUncommittedFiles(at) {
-		if pendingKey, _ := pending.getLocation(); object.GetParent(pendingKey) == at.key {
+		if pendingKey, _ := pending.getLocation(); object.GetParent(pendingKey) == at.Key {
 			var err error
 			var isPending bool
 			if time.Now().Before(waitDeadline) {
@@ -222,27 +222,27 @@ func (v *volume) listKeys(r *request, at address, after string, limit int) (list
 				isPending, err = pending.waitForCommit(r)
 			}
 			if err != nil {
-				return listing{}, err
+				return fstree.Listing{}, err
 			}
 			if isPending {
 				uncommitted = append(uncommitted, clientcore.ListEntry{Key: pendingKey, Info: pending.getPublishedInfo()})
 			}
 		}
 	}
-	query := clientcore.ListRequest{Prefix: at.key, After: after, Delimiter: "/", Limit: limit}
+	query := clientcore.ListRequest{Prefix: at.Key, After: after, Delimiter: "/", Limit: limit}
 	page, err := v.client.List(r.GetContext(), query)
-	return newListing(at.key, after, page, uncommitted), err
+	return fstree.NewListing(at.Key, after, page, uncommitted), err
 }
 
-func (v *volume) readLink(r *request, at address) ([]byte, error) {
-	result, err := requireExisting(v.resolve(r, &at, v.fetchForReading))
+func (v *volume) ReadLink(r *request, at fstree.Address) ([]byte, error) {
+	result, err := fstree.RequireExisting(v.resolve(r, &at, v.fetchForReading))
 	if err != nil {
 		return nil, err
 	}
-	if getMode(at.key, &result.Info)&unix.S_IFMT != unix.S_IFLNK {
+	if fstree.GetMode(at.Key, &result.Info)&unix.S_IFMT != unix.S_IFLNK {
 		return nil, unix.ESTALE
 	}
-	if !result.isComplete() {
+	if !result.IsComplete() {
 		return nil, unix.ENAMETOOLONG
 	}
 	return result.Data, nil
@@ -250,8 +250,8 @@ func (v *volume) readLink(r *request, at address) ([]byte, error) {
 
 // requireFreeName returns the conditions for creating the name at, apart from its own
 // absence. That of the directory is first, so a conflict names it whenever it fails.
-func requireFreeName(at address) []clientcore.Condition {
-	return append(at.requireParent(), clientcore.IfAbsent(getOtherTypeKey(at.key)))
+func requireFreeName(at fstree.Address) []clientcore.Condition {
+	return append(at.RequireParent(), clientcore.IfAbsent(fstree.GetOtherTypeKey(at.Key)))
 }
 
 // commitForCaller commits a change of the namespace under the caller's locks.
@@ -280,12 +280,12 @@ func getConflictKey(err error) string {
 	return ""
 }
 
-func (v *volume) add(r *request, at address, attributes clientcore.Attributes, content []byte) (entry, error) {
-	info := newInfo(attributes)
+func (v *volume) Add(r *request, at fstree.Address, attributes clientcore.Attributes, content []byte) (fstree.Entry, error) {
+	info := fstree.NewInfo(attributes)
 	for {
-		put := clientcore.Put(at.key, clientcore.Bytes(content)).WithAttributes(attributes, 0).WithFileID(info.FileID)
+		put := clientcore.Put(at.Key, clientcore.Bytes(content)).WithAttributes(attributes, 0).WithFileID(info.FileID)
 		result, err := v.commitForCaller(r, clientcore.Transaction{
-			Conditions: append(requireFreeName(at), clientcore.IfAbsent(at.key)),
+			Conditions: append(requireFreeName(at), clientcore.IfAbsent(at.Key)),
 			Mutations:  []clientcore.Mutation{put},
 			WallTime:   info.ChangeTime,
 		})
@@ -294,23 +294,23 @@ func (v *volume) add(r *request, at address, attributes clientcore.Attributes, c
 			info.Version, info.Generation, info.Size = result.Version, result.Version, int64(len(content))
 			return v.newEntry(at, info), nil
 		case !errors.Is(err, clientcore.ErrConflict):
-			return entry{}, err
-		case getConflictKey(err) != object.GetParent(at.key):
-			return entry{}, unix.EEXIST
+			return fstree.Entry{}, err
+		case getConflictKey(err) != object.GetParent(at.Key):
+			return fstree.Entry{}, unix.EEXIST
 		}
 		err = v.followParent(r, &at)
 		if err != nil {
-			return entry{}, err
+			return fstree.Entry{}, err
 		}
 	}
 }
 
-func (v *volume) update(r *request, at address, edit editor) (entry, error) {
+func (v *volume) Update(r *request, at fstree.Address, edit fstree.Editor) (fstree.Entry, error) {
 	for {
-		if !isDirectoryKey(at.key) {
+		if !fstree.IsDirectoryKey(at.Key) {
 			_, open, err := v.findFile(r, &at)
 			if err != nil {
-				return entry{}, err
+				return fstree.Entry{}, err
 			}
 			if open != nil {
 				return open.update(r, edit)
@@ -324,54 +324,49 @@ func (v *volume) update(r *request, at address, edit editor) (entry, error) {
 }
 
 // updateClosed commits a change of an object that is not open on this mount.
-func (v *volume) updateClosed(r *request, at address, edit editor) (entry, error) {
-	current, err := v.stat(r, at)
+func (v *volume) updateClosed(r *request, at fstree.Address, edit fstree.Editor) (fstree.Entry, error) {
+	current, err := v.Stat(r, at)
 	if err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
 	update, err := edit(&current)
 	if err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
 	return v.updateCommitted(r, current, update)
 }
 
 // updateCommitted returns clientcore.ErrConflict if current is outdated.
-func (v *volume) updateCommitted(r *request, current entry, update change) (entry, error) {
-	storedKey := v.getStoredKey(current.key)
-	if update.keepsOwnerAndMode(&current) && !v.undecided.hasKey(storedKey) {
+func (v *volume) updateCommitted(r *request, current fstree.Entry, update fstree.Change) (fstree.Entry, error) {
+	storedKey := v.getStoredKey(current.Key)
+	if update.KeepsOwnerAndMode(&current) && !v.undecided.hasKey(storedKey) {
 		return current, nil
 	}
 	changes := newWriteBuffer(v)
 	if err := changes.applyChange(r, &update); err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
-	condition, created := requireUnreserved(storedKey, current.FileID), (*clientcore.Info)(nil)
+	condition, created := fstree.RequireUnreserved(storedKey, current.FileID), (*clientcore.Info)(nil)
 	// A chown that stores the inherited mode must not undo a concurrent chmod.
-	storesAccess := current.Mode == 0 && update.mask&clientcore.SetMode != 0
-	if update.isConditional || storesAccess || current.Version == 0 {
+	storesAccess := current.Mode == 0 && update.Mask&clientcore.SetMode != 0
+	if update.IsConditional || storesAccess || current.Version == 0 {
 		condition = clientcore.IfVersion(storedKey, current.Version)
 	}
-	if current.Version == 0 && current.key == v.prefix {
-		info := newInfo(clientcore.Attributes{})
+	if current.Version == 0 && current.Key == v.prefix {
+		info := fstree.NewInfo(clientcore.Attributes{})
 		created = &info
 	}
 	mutations, err := changes.getMutations(r, storedKey, created)
 	if err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
 	err = v.cancelUndecidedCommits(r, commitTarget{fileID: current.FileID})
 	if err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
 	_, err = v.commitForCaller(r, clientcore.Transaction{
 		Conditions: []clientcore.Condition{condition}, Mutations: mutations, WallTime: changes.attributes.ChangeTime,
 	})
 	v.undecided.recordCommit(err, commitTarget{fileID: current.FileID})
-	return v.newEntry(current.getAddress(), changes.getInfo(current.Info)), err
-}
-
-// isAtOrUnder reports whether key is root or lies in the directory root.
-func isAtOrUnder(key, root string) bool {
-	return key == root || isDirectoryKey(root) && strings.HasPrefix(key, root)
+	return v.newEntry(current.GetAddress(), changes.getInfo(current.Info)), err
 }

@@ -12,6 +12,7 @@ import (
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // The kernel sends a path one name at a time, and locks a directory while it looks up an uncached
@@ -31,7 +32,7 @@ type walk struct {
 	path         string
 	walkedLength int
 	// results has the state of the last name, or is empty. at has that of its directory from before.
-	results []*cachedRecord
+	results []*fstree.Record
 	at      location
 }
 
@@ -115,7 +116,7 @@ func (fs *fileSystem) startWalk(r *request, parent *node, directoryKey, name str
 		return nil //nolint:nilerr // The lookup may need no read.
 	}
 	// The zero call of a thread that cannot be inspected has no paths.
-	call, _ := getCall(r)
+	call, _ := callers.Inspect(r)
 	paths, use := call.GetPaths()
 	for _, path := range paths {
 		names := findNames(path, name)
@@ -158,7 +159,7 @@ func (fs *fileSystem) readAhead(r *request, w *walk, parent *node, directoryKey 
 		lastKeys = lastKeys[1:]
 	}
 	flags, isOpen := w.call.GetOpenFlags()
-	needsContent := isOpen && isReadable(flags) && flags&unix.O_TRUNC == 0
+	needsContent := isOpen && fstree.IsReadable(flags) && flags&unix.O_TRUNC == 0
 	results := v.getFreshPath(w.path)
 	if results == nil {
 		results = v.prefetchPath(r, v.getDirectoryKeys(directoryKey, names[:len(names)-1]), lastKeys, needsContent)
@@ -166,8 +167,8 @@ func (fs *fileSystem) readAhead(r *request, w *walk, parent *node, directoryKey 
 	if len(results) == 1 && !results[0].Exists() {
 		results = v.prefetchPath(r, nil, []string{w.path + "/", w.path}, needsContent)
 	}
-	hasOtherType := slices.ContainsFunc(results, func(result *cachedRecord) bool {
-		return result.Exists() && getMode(result.Key, &result.Info)&unix.S_IFMT != unix.S_IFREG
+	hasOtherType := slices.ContainsFunc(results, func(result *fstree.Record) bool {
+		return result.Exists() && fstree.GetMode(result.Key, &result.Info)&unix.S_IFMT != unix.S_IFREG
 	})
 	if isReusable && !hasOtherType {
 		w.results = results
@@ -175,10 +176,10 @@ func (fs *fileSystem) readAhead(r *request, w *walk, parent *node, directoryKey 
 }
 
 // getFreshPath returns the result of prefetchPath if the cache has a current file at path, or nil.
-func (v *volume) getFreshPath(path string) []*cachedRecord {
+func (v *volume) getFreshPath(path string) []*fstree.Record {
 	file, isFresh := v.getCached(path)
 	if isFresh && file.Exists() {
-		return []*cachedRecord{file}
+		return []*fstree.Record{file}
 	}
 	return nil
 }
@@ -197,7 +198,7 @@ func (v *volume) getDirectoryKeys(directoryKey string, names []string) (keys []s
 		if cached == nil || cached.ValidUntil < clock.Now()+object.MaxRemoteValidity/2 {
 			keys = append(keys, key)
 			if len(key) > len(v.prefix) {
-				keys = append(keys, getOtherTypeKey(key))
+				keys = append(keys, fstree.GetOtherTypeKey(key))
 			}
 		}
 		if key == "" {
@@ -209,7 +210,7 @@ func (v *volume) getDirectoryKeys(directoryKey string, names []string) (keys []s
 // prefetchPath returns the states of lastKeys, which end with that of a file, or nil after a failure.
 func (v *volume) prefetchPath(
 	r *request, directoryKeys, lastKeys []string, needsContent bool,
-) (results []*cachedRecord) {
+) (results []*fstree.Record) {
 	reads := v.newPrefetches(slices.Concat(directoryKeys, lastKeys))
 	for index := range directoryKeys {
 		reads[index].NeedsValidity = true
@@ -223,14 +224,14 @@ func (v *volume) prefetchPath(
 	v.readCount.Add(1)
 	objects, _ := v.client.ReadMany(r.GetContext(), reads...)
 	for index := len(directoryKeys); index < len(objects); index++ {
-		results = append(results, (*cachedRecord)(&objects[index]))
+		results = append(results, (*fstree.Record)(&objects[index]))
 	}
 	return results
 }
 
 // getWalkResults returns the states that answer r, the lookup of name, or nil. They may have any age,
 // because they were read inside the same system call: a wait for the lock outlasts a lease.
-func (fs *fileSystem) getWalkResults(r *request, w *walk, name string) []*cachedRecord {
+func (fs *fileSystem) getWalkResults(r *request, w *walk, name string) []*fstree.Record {
 	if w == nil || len(w.results) == 0 || w.at.parent.id != r.NodeId || w.at.name != name {
 		return nil
 	}
@@ -238,12 +239,12 @@ func (fs *fileSystem) getWalkResults(r *request, w *walk, name string) []*cached
 	file := results[len(results)-1]
 	latest, _ := fs.volume.getCached(w.path)
 	if file.Exists() && latest != nil && latest.FileID == file.FileID && latest.Version > file.Version {
-		file, results = latest, []*cachedRecord{latest}
+		file, results = latest, []*fstree.Record{latest}
 	}
 	if clock.Now()-w.startedAt > fs.volume.timeout || !fs.nodes.acceptsEarlierState(&w.at, file) {
 		return nil
 	}
-	call, err := getCall(r)
+	call, err := callers.Inspect(r)
 	if err != nil || !call.HasSameArguments(&w.call) {
 		return nil
 	}
@@ -252,7 +253,7 @@ func (fs *fileSystem) getWalkResults(r *request, w *walk, name string) []*cached
 
 // acceptsEarlierState reports whether the directory of at has kept its version, and a lookup
 // that finds file takes nothing back from the descriptors of that name.
-func (t *nodeTable) acceptsEarlierState(at *location, file *cachedRecord) bool {
+func (t *nodeTable) acceptsEarlierState(at *location, file *fstree.Record) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	n := at.parent.children[at.name]
@@ -262,7 +263,7 @@ func (t *nodeTable) acceptsEarlierState(at *location, file *cachedRecord) bool {
 	case n == nil:
 		return true
 	}
-	return n.fileID == file.FileID && (len(n.openFiles) == 0 || n.generation == file.Generation && n.size == file.Size)
+	return n.FileID == file.FileID && (len(n.openFiles) == 0 || n.generation == file.Generation && n.size == file.Size)
 }
 
 // findLocation returns the last of names under the latest known state of its directory, or the
@@ -276,5 +277,5 @@ func (t *nodeTable) findLocation(parent *node, names []string) location {
 	if parent == nil || !parent.isVolumeDirectory() {
 		return location{}
 	}
-	return location{parent: parent, directory: parent.getKnownDirectory(), name: names[0], path: parent.key + names[0]}
+	return location{parent: parent, directory: parent.getKnownDirectory(), name: names[0], path: parent.Key + names[0]}
 }

@@ -10,16 +10,18 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
 // appendOffset stands for the end of the file.
 const appendOffset = -1
 
-func (h *handle) write(r *request, input *fuse.WriteIn, data []byte) error {
+func (h *handle) Write(r *request, input *fuse.WriteIn, data []byte) error {
 	err := h.refuseSwitchToWAL(r, input.Offset, data)
 	if err == nil {
-		err = h.file.Load().commitRewrites(r, isAppending(input.Flags))
+		err = h.file.Load().commitRewrites(r, fstree.IsAppending(input.Flags))
 	}
 	if err != nil {
 		return err
@@ -122,20 +124,20 @@ func (f *file) writeToBuffer(r *request, offset int64, data []byte) error {
 	return nil
 }
 
-func (h *handle) update(r *request, edit editor) (entry, error) {
+func (h *handle) Update(r *request, edit fstree.Editor) (fstree.Entry, error) {
 	// Only ftruncate names its descriptor. Other changes may come from any process.
 	if r.Opcode != fusedevice.OpSetAttr || fusedevice.GetInput[fuse.SetAttrIn](r).Valid&fuse.FATTR_FH == 0 {
 		return h.file.Load().update(r, edit)
 	}
 	err := h.reportLoss()
 	if err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
 	h.endPass()
 	return h.file.Load().updateThrough(r, []*handle{h}, edit)
 }
 
-func (f *file) update(r *request, edit editor) (entry, error) {
+func (f *file) update(r *request, edit fstree.Editor) (fstree.Entry, error) {
 	f.volume.mutex.Lock()
 	handles := slices.Clone(f.handles)
 	f.volume.mutex.Unlock()
@@ -145,40 +147,40 @@ func (f *file) update(r *request, edit editor) (entry, error) {
 // updateThrough commits a change at once, unless the caller's process has opened one
 // of handles for writing, and uses a descriptor or has not committed the file yet. Then
 // the change shares the commit of its close.
-func (f *file) updateThrough(r *request, handles []*handle, edit editor) (entry, error) {
+func (f *file) updateThrough(r *request, handles []*handle, edit fstree.Editor) (fstree.Entry, error) {
 	if r.Opcode == fusedevice.OpSetAttr && fusedevice.GetInput[fuse.SetAttrIn](r).Valid&fuse.FATTR_SIZE != 0 {
 		if err := f.commitRewrites(r, false); err != nil {
-			return entry{}, err
+			return fstree.Entry{}, err
 		}
 	}
 	f, err := f.lock(r)
 	if err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
 	defer f.mergeAndUnlock(r)
 	current, err := f.getEntry(r)
 	if err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
 	update, err := edit(&current)
 	if err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
-	var truncated *cachedRecord
+	var truncated *fstree.Record
 	committedMask, err := f.commitAccess(r, &update)
-	isTruncation := update.isResize && update.size == 0
+	isTruncation := update.IsResize && update.Size == 0
 	if err == nil && isTruncation {
 		truncated, err = f.prepareTruncation(r)
 	}
 	if err == nil {
-		err = f.prepareWriteBuffer(r, update.isResize)
+		err = f.prepareWriteBuffer(r, update.IsResize)
 	}
 	if err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
 	err = f.writeBuffer.applyChange(r, &update)
 	if err != nil {
-		return entry{}, f.failWriteBuffer(err)
+		return fstree.Entry{}, f.failWriteBuffer(err)
 	}
 	f.writeBufferSize.publish(f.writeBuffer)
 	if isTruncation {
@@ -192,18 +194,18 @@ func (f *file) updateThrough(r *request, handles []*handle, edit editor) (entry,
 	f.writeBuffer.mask &^= committedMask
 	// An open checks the committed mode and owner.
 	changesAccess := !previous.HasSameAccess(&current.Attributes)
-	if update.isResize {
-		current.Size = update.size
+	if update.IsResize {
+		current.Size = update.Size
 	}
 	handles = slices.DeleteFunc(handles, func(h *handle) bool {
-		return !isWritable(h.flags) || h.isClosed.Load() || h.loss.Load() != nil ||
-			!isSameProcess(r.Pid, h.openerThreadID)
+		return !fstree.IsWritable(h.flags) || h.isClosed.Load() || h.loss.Load() != nil ||
+			!callers.IsSameProcess(r.Pid, h.openerThreadID)
 	})
 	// Only a truncation to zero can keep later commits of others, and a log is expected to get them.
-	isSharedResize := update.isResize && (!f.writeBuffer.isReplacement() ||
-		slices.ContainsFunc(handles, func(h *handle) bool { return isAppending(h.flags) }))
-	if update.isConditional || len(handles) == 0 ||
-		!f.isPending && (changesAccess || isSharedResize || !usesWritableDescriptor(r)) {
+	isSharedResize := update.IsResize && (!f.writeBuffer.isReplacement() ||
+		slices.ContainsFunc(handles, func(h *handle) bool { return fstree.IsAppending(h.flags) }))
+	if update.IsConditional || len(handles) == 0 ||
+		!f.isPending && (changesAccess || isSharedResize || !callers.UsesWritableDescriptor(r)) {
 		f.writeBuffer.isImmediate = isTruncation
 		return current, f.commit(r)
 	}
@@ -215,7 +217,7 @@ func (f *file) updateThrough(r *request, handles []*handle, edit editor) (entry,
 
 // prepareTruncation returns the version that a truncation to zero erases, or nil for an
 // uncommitted file. It requires f.mutex.
-func (f *file) prepareTruncation(r *request) (*cachedRecord, error) {
+func (f *file) prepareTruncation(r *request) (*fstree.Record, error) {
 	if f.writeBuffer != nil {
 		// This may commit earlier writes.
 		if err := f.prepareWriteBuffer(r, true); err != nil {
@@ -227,22 +229,22 @@ func (f *file) prepareTruncation(r *request) (*cachedRecord, error) {
 
 // commitAccess applies a chmod or chown by path to the content that f, if it is a rewrite, will replace.
 // It then takes effect at once and exposes no part of the rewrite. It requires f.mutex.
-func (f *file) commitAccess(r *request, update *change) (committedMask clientcore.AttributeMask, _ error) {
+func (f *file) commitAccess(r *request, update *fstree.Change) (committedMask clientcore.AttributeMask, _ error) {
 	const accessMask = clientcore.SetMode | clientcore.SetUID | clientcore.SetGID
-	if !f.isPending || f.isNew || update.isResize || update.mask&accessMask == 0 || usesWritableDescriptor(r) {
+	if !f.isPending || f.isNew || update.IsResize || update.Mask&accessMask == 0 || callers.UsesWritableDescriptor(r) {
 		return 0, nil
 	}
 	err := f.volume.retryConflicts(func() error {
 		committed, err := f.getCommittedEntry(r)
-		if err != nil || committed.isUnlinked {
+		if err != nil || committed.IsUnlinked {
 			return err
 		}
 		_, err = f.volume.updateCommitted(r, committed, *update)
 		if err == nil {
-			committedMask = update.mask & accessMask
+			committedMask = update.Mask & accessMask
 			f.volume.mutex.Lock()
 			defer f.volume.mutex.Unlock()
-			f.lastInfo.Merge(&update.attributes, committedMask)
+			f.lastInfo.Merge(&update.Attributes, committedMask)
 		}
 		return err
 	})
@@ -311,8 +313,8 @@ func (f *file) commitIfLinked(r *request) error {
 	return f.commit(r)
 }
 
-// sync commits the changes of all descriptors of the file.
-func (h *handle) sync(r *request) error {
+// Sync commits the changes of all descriptors of the file.
+func (h *handle) Sync(r *request) error {
 	var rewriteErr error
 	for _, rewrite := range h.file.Load().findRewrites() {
 		rewriteErr = cmp.Or(rewriteErr, rewrite.syncRewrite(r))
@@ -321,7 +323,7 @@ func (h *handle) sync(r *request) error {
 	if err != nil {
 		return h.file.Load().abandonWriteBuffer(err)
 	}
-	defer f.mutex.unlock()
+	defer f.mutex.Unlock()
 	h.endPartialAppend(r, f)
 	if h.loss.Load() == nil {
 		err = f.commitIfLinked(r)
@@ -342,22 +344,22 @@ func (f *file) syncRewrite(r *request) error {
 	if err != nil {
 		return f.abandonWriteBuffer(err)
 	}
-	defer locked.mutex.unlock()
+	defer locked.mutex.Unlock()
 	return locked.commitIfLinked(r)
 }
 
-// flush commits on every close of a descriptor with changes (H27), except by a
+// Flush commits on every close of a descriptor with changes (H27), except by a
 // process that has only inherited it. The kernel discards the result of a close at
 // exec or exit, so that one must not drop data (H30), nor commit half a replacement.
-func (h *handle) flush(r *request, lockOwner uint64) error {
-	if !canChangeFile(h.flags) {
+func (h *handle) Flush(r *request, lockOwner uint64) error {
+	if !fstree.CanChangeFile(h.flags) {
 		return nil
 	}
 	f, err := h.file.Load().lock(r)
 	if err != nil {
 		return h.abandonChanges(r, lockOwner, err)
 	}
-	defer f.mutex.unlock()
+	defer f.mutex.Unlock()
 	if h.partial != nil && h.partial.lockOwner == lockOwner {
 		h.endPartialAppend(r, f)
 	}
@@ -392,7 +394,7 @@ func (h *handle) abandonChanges(r *request, lockOwner uint64, waitErr error) err
 	switch {
 	case !hasChanges:
 		return h.reportLoss()
-	case h.lastLockOwner.Load() != lockOwner && !isSameProcess(r.Pid, h.openerThreadID):
+	case h.lastLockOwner.Load() != lockOwner && !callers.IsSameProcess(r.Pid, h.openerThreadID):
 		// The caller has only inherited the descriptor.
 		return errors.Join(clientcore.ErrUnknownOutcome, waitErr)
 	}
@@ -404,7 +406,7 @@ func (h *handle) abandonChanges(r *request, lockOwner uint64, waitErr error) err
 func (f *file) hasAttributeChangesOf(threadID uint32) bool {
 	return f.writeBuffer != nil && !f.isPending && !f.writeBuffer.isReplacement() &&
 		slices.ContainsFunc(f.writeBuffer.writers, func(other writer) bool {
-			return other.lockOwner == openerProcess && isSameProcess(threadID, other.handle.openerThreadID)
+			return other.lockOwner == openerProcess && callers.IsSameProcess(threadID, other.handle.openerThreadID)
 		})
 }
 
@@ -415,11 +417,11 @@ func (h *handle) isInheritedBy(f *file, threadID uint32, lockOwner uint64) bool 
 	if f.writeBuffer != nil {
 		writers = f.writeBuffer.writers
 	}
-	if slices.Contains(writers, writer{h, lockOwner}) || isSameProcess(threadID, h.openerThreadID) {
+	if slices.Contains(writers, writer{h, lockOwner}) || callers.IsSameProcess(threadID, h.openerThreadID) {
 		return false
 	}
 	hasOtherWriter := slices.ContainsFunc(writers, func(other writer) bool {
 		return other.handle == h && other.lockOwner != openerProcess
 	})
-	return hasOtherWriter || isThreadRunning(h.openerThreadID)
+	return hasOtherWriter || callers.IsThreadRunning(h.openerThreadID)
 }

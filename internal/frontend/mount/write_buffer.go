@@ -8,13 +8,16 @@ import (
 	"sort"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/openfile"
+	"tierstore.example/tierstore/internal/frontend/mount/permission"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 )
 
@@ -134,23 +137,23 @@ func (d *writeBuffer) getKeptGeneration(base *clientcore.Info) clientcore.Versio
 	return base.Generation
 }
 
-func (d *writeBuffer) applyChange(w waiter, c *change) error {
-	if c.isResize {
-		if err := d.truncate(w, c.size); err != nil {
+func (d *writeBuffer) applyChange(w waiter, c *fstree.Change) error {
+	if c.IsResize {
+		if err := d.truncate(w, c.Size); err != nil {
 			return err
 		}
 	}
 	// Removals stay in the list, which is applied in order.
 	extended := slices.DeleteFunc(slices.Clone(d.attributes.Extended), func(earlier clientcore.ExtendedAttribute) bool {
-		return slices.ContainsFunc(c.attributes.Extended,
+		return slices.ContainsFunc(c.Attributes.Extended,
 			func(later clientcore.ExtendedAttribute) bool { return later.Name == earlier.Name })
 	})
-	d.attributes.Merge(&c.attributes, c.mask)
-	d.attributes.Extended = slices.Concat(extended, c.attributes.Extended)
-	if c.mask&clientcore.SetMode != 0 {
+	d.attributes.Merge(&c.Attributes, c.Mask)
+	d.attributes.Extended = slices.Concat(extended, c.Attributes.Extended)
+	if c.Mask&clientcore.SetMode != 0 {
 		d.mask &^= object.ClearPrivileges
 	}
-	d.mask |= c.mask
+	d.mask |= c.Mask
 	d.attributes.ChangeTime = time.Now().UnixNano()
 	return nil
 }
@@ -228,11 +231,11 @@ func (d *writeBuffer) continuesUpload(offset int64) bool {
 
 // uploadUnbuffered waits until data has been stored.
 func (d *writeBuffer) uploadUnbuffered(w waiter, data []byte) error {
-	err := d.volume.unbufferedUploads.lock(w)
+	err := d.volume.unbufferedUploads.Lock(w)
 	if err != nil {
 		return unix.EBUSY
 	}
-	defer d.volume.unbufferedUploads.unlock()
+	defer d.volume.unbufferedUploads.Unlock()
 	err = d.upload(w, data)
 	if err != nil {
 		return err
@@ -302,7 +305,7 @@ func (d *writeBuffer) read(r *request, offset, length, baseSize int64, readBase 
 	size := d.getInfo(clientcore.Info{Size: baseSize}).Size
 	buffer := r.GetBuffer(int(max(0, min(length, size-offset))))
 	clear(buffer)
-	if base := getRange(buffer, 0, max(0, min(baseSize, d.keptSize)-offset)); len(base) > 0 {
+	if base := fstree.GetRange(buffer, 0, max(0, min(baseSize, d.keptSize)-offset)); len(base) > 0 {
 		if err := readBase(base); err != nil {
 			return nil, err
 		}
@@ -311,7 +314,7 @@ func (d *writeBuffer) read(r *request, offset, length, baseSize int64, readBase 
 		if start < offset {
 			data, start = data[min(offset-start, int64(len(data))):], offset
 		}
-		copy(getRange(buffer, start-offset, int64(len(data))), data)
+		copy(fstree.GetRange(buffer, start-offset, int64(len(data))), data)
 	}
 	end := offset + int64(len(buffer))
 	if start := max(offset, d.lowerOffset); start < min(end, d.lowerOffset+max(d.uploadedSize, d.lower.GetSize())) {
@@ -386,4 +389,16 @@ func (d *writeBuffer) getMutations(w waiter, key string, created *clientcore.Inf
 	}
 	mutations[len(mutations)-1] = mutations[len(mutations)-1].WithAttributes(d.attributes, d.mask)
 	return mutations, nil
+}
+
+// dropPrivileges clears the bits that a write by caller clears in a file that has mode,
+// or that gets them before the commit.
+func (d *writeBuffer) dropPrivileges(caller *fuse.Caller, mode uint32) {
+	keepsBits := caller.Uid == 0
+	if object.DropPrivileges(mode) != mode {
+		keepsBits = permission.HasCapability(caller, unix.CAP_FSETID, nil)
+	}
+	if !keepsBits {
+		d.mask |= object.ClearPrivileges
+	}
 }

@@ -8,7 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/permission"
 )
 
 // attributeInput is the input of GETXATTR, LISTXATTR and SETXATTR.
@@ -38,15 +40,15 @@ func replyWithValue(r *request, value []byte) error {
 }
 
 // readExtendedAttributes is getEntry for a caller that will see the extended attributes.
-func (fs *fileSystem) readExtendedAttributes(r *request) (entry, error) {
+func (fs *fileSystem) readExtendedAttributes(r *request) (fstree.Entry, error) {
 	subject, err := fs.getTarget(r, false, 0)
 	if err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
 	if view, isView := subject.node.tree.(*transactionTree); isView {
 		err = view.observeExtendedAttributes(r, &subject)
 		if err != nil {
-			return entry{}, err
+			return fstree.Entry{}, err
 		}
 	}
 	found, err := subject.stat(r)
@@ -62,7 +64,7 @@ func (fs *fileSystem) getExtendedAttribute(r *request) error {
 	}
 	found, err := fs.readExtendedAttributes(r)
 	if err == nil {
-		err = checkAccess(&r.Caller, found.key, &found.Info, unix.R_OK)
+		err = permission.CheckAccess(&r.Caller, found.Key, &found.Info, unix.R_OK)
 	}
 	if err != nil {
 		return err
@@ -81,7 +83,7 @@ func (fs *fileSystem) listExtendedAttributes(r *request) error {
 	var names []byte
 	for _, attribute := range found.Extended {
 		isVisible := strings.HasPrefix(attribute.Name, "user.") ||
-			isSupportedAttribute(attribute.Name) && hasCapability(&r.Caller, unix.CAP_SYS_ADMIN, nil)
+			isSupportedAttribute(attribute.Name) && permission.HasCapability(&r.Caller, unix.CAP_SYS_ADMIN, nil)
 		if isVisible && isValidName(attribute.Name) {
 			names = append(append(names, attribute.Name...), 0)
 		}
@@ -107,15 +109,15 @@ func (fs *fileSystem) changeExtendedAttribute(r *request, attribute clientcore.E
 	if err != nil {
 		return err
 	}
-	_, err = subject.update(r, func(current *entry) (change, error) {
-		result := change{attributes: clientcore.Attributes{Extended: []clientcore.ExtendedAttribute{attribute}}, isConditional: flags != 0}
+	_, err = subject.update(r, func(current *fstree.Entry) (fstree.Change, error) {
+		result := fstree.Change{Attributes: clientcore.Attributes{Extended: []clientcore.ExtendedAttribute{attribute}}, IsConditional: flags != 0}
 		_, isPresent := current.GetExtended(attribute.Name)
 		merged := current.Attributes
-		merged.Merge(&result.attributes, 0)
-		err := checkAccess(&r.Caller, current.key, &current.Info, unix.W_OK)
-		isSticky := isDirectoryKey(current.key) && current.Mode&unix.S_ISVTX != 0
+		merged.Merge(&result.Attributes, 0)
+		err := permission.CheckAccess(&r.Caller, current.Key, &current.Info, unix.W_OK)
+		isSticky := fstree.IsDirectoryKey(current.Key) && current.Mode&unix.S_ISVTX != 0
 		switch {
-		case isSticky && strings.HasPrefix(attribute.Name, "user.") && !isOwner(&r.Caller, &current.Info):
+		case isSticky && strings.HasPrefix(attribute.Name, "user.") && !permission.IsOwner(&r.Caller, &current.Info):
 			err = unix.EPERM
 		case err != nil:
 		case isPresent && flags&unix.XATTR_CREATE != 0:

@@ -1,6 +1,9 @@
 package mount
 
-import "tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+import (
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+)
 
 // isConditionalChange reports whether r changes an extended attribute only if that is present, or absent.
 func isConditionalChange(r *request) bool {
@@ -10,7 +13,7 @@ func isConditionalChange(r *request) bool {
 
 // updateConditionally commits the change of edit by itself, on the version that edit has seen. The
 // commit of a write buffer has no such condition.
-func (f *file) updateConditionally(r *request, edit editor) (entry, error) {
+func (f *file) updateConditionally(r *request, edit fstree.Editor) (fstree.Entry, error) {
 	current, err := f.stat(r)
 	if err == nil {
 		// A call that fails commits nothing.
@@ -20,7 +23,7 @@ func (f *file) updateConditionally(r *request, edit editor) (entry, error) {
 		err = f.commitBeforeCondition(r)
 	}
 	if err != nil {
-		return entry{}, err
+		return fstree.Entry{}, err
 	}
 	err = f.volume.retryConflicts(func() error {
 		committed, err := f.getCommittedEntry(r)
@@ -43,7 +46,7 @@ func (f *file) commitBeforeCondition(r *request) error {
 	if err != nil {
 		return err
 	}
-	defer f.mutex.unlock()
+	defer f.mutex.Unlock()
 	if d := f.writeBuffer; d != nil && d.isReplacement() && d.rewrite.Base.Version != 0 && len(d.attributes.Extended) == 0 {
 		return nil
 	}

@@ -101,6 +101,9 @@ func (r *Request) copyMessage(message []byte) {
 	r.setMessage(r.messageCopy)
 }
 
+// GetThreadID returns the ID of the thread that waits for the reply, or zero.
+func (r *Request) GetThreadID() uint32 { return r.Pid }
+
 // GetMessageMemory returns the size of the buffer that the message occupies until the reply.
 func (r *Request) GetMessageMemory() int64 {
 	if r.inputBuffer != nil {

@@ -1,4 +1,4 @@
-package mount
+package permission
 
 import (
 	"fmt"
@@ -13,10 +13,10 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 )
 
-// hasCapability reports whether the caller has a capability over the object that
+// HasCapability reports whether the caller has a capability over the object that
 // info describes or, if info is nil, in the mount's own user namespace. It makes system
 // calls, so call it only after the mode bits or the owner have denied the call.
-func hasCapability(caller *fuse.Caller, capability int, info *clientcore.Info) bool {
+func HasCapability(caller *fuse.Caller, capability int, info *clientcore.Info) bool {
 	return hasAnyCapability(caller, 1<<capability, info)
 }
 

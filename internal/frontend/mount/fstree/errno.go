@@ -1,4 +1,4 @@
-package mount
+package fstree
 
 import (
 	"context"
@@ -31,9 +31,9 @@ var errnoTable = []struct {
 	{clientcore.ErrExpired, unix.ESTALE},
 }
 
-// toErrno converts err. The table takes precedence over a wrapped errno, which
+// ToErrno converts err. The table takes precedence over a wrapped errno, which
 // may come from a socket.
-func toErrno(err error) unix.Errno {
+func ToErrno(err error) unix.Errno {
 	if err == nil {
 		return 0
 	}
@@ -51,16 +51,16 @@ func toErrno(err error) unix.Errno {
 	return unix.EIO
 }
 
-// isTransient reports whether err means that nothing was applied and that the
+// IsTransient reports whether err means that nothing was applied and that the
 // same request may succeed later.
-func isTransient(err error) bool {
-	errno := toErrno(err)
+func IsTransient(err error) bool {
+	errno := ToErrno(err)
 	return errno == unix.EBUSY || errno == unix.EHOSTUNREACH || errno == unix.EINTR
 }
 
-// staleIfAbsent is for a node whose name the kernel has cached: ESTALE makes it
+// StaleIfAbsent is for a node whose name the kernel has cached: ESTALE makes it
 // resolve the whole path again.
-func staleIfAbsent(err error) error {
+func StaleIfAbsent(err error) error {
 	if errors.Is(err, unix.ENOENT) {
 		return unix.ESTALE
 	}
