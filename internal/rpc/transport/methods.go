@@ -39,6 +39,7 @@ const (
 	MethodBlockGetSize            Method = 44
 	MethodBlockDelete             Method = 45
 	MethodBlockReplicate          Method = 46 // A writeRequest, which is answered once the block satisfies I1.
+	MethodBlockReserve            Method = 47 // codec.Empty, reservationReply
 	MethodCacheFetch              Method = 50
 	MethodCacheInspect            Method = 51
 	MethodMaintenanceStep         Method = 55 // stepRequest and stepReply, as JSON.

@@ -172,7 +172,7 @@ func (n *Node) checkBlocksReady(ctx context.Context) error {
 		isAssessed := self != nil && self.State == cluster.NodeUp && status.IsMapAssessed()
 		n.safety.hasFetchedBlocks.Store(isAssessed && n.store.GetStatus().PendingRepairs == 0)
 	}
-	if !n.safety.hasFetchedBlocks.Load() || n.store.GetStatus().IsDiskSuspect {
+	if stored := n.store.GetStatus(); !n.safety.hasFetchedBlocks.Load() || stored.IsDiskSuspect && !stored.IsDamageIsolated {
 		return fmt.Errorf("node %s is fetching or verifying its blocks: %w", n.self.Name, object.ErrUnavailable)
 	}
 	return nil

@@ -26,7 +26,7 @@ func TestBlocksOfAStorageNodeWithAHungDiskAreRebuilt(t *testing.T) {
 		_, err := writer.PutBytes(t.Context(), fmt.Sprint("data/", index), make([]byte, 66000))
 		require.NoError(t, err)
 		waitUntilRedundant(t, c)
-		paths, err = filepath.Glob(filepath.Join(c.Directory, "nodes/s0n3/data/blocks/*.v1"))
+		paths, err = filepath.Glob(filepath.Join(c.Directory, "nodes/s0n3/data/blocks/*/*.v1"))
 		require.NoError(t, err)
 	}
 	// Opening a FIFO blocks until it has a writer.
@@ -41,7 +41,7 @@ func TestBlocksOfAStorageNodeWithAHungDiskAreRebuilt(t *testing.T) {
 		return nil
 	})
 	waitUntil(t, "another node of the site has the block", func() error {
-		copies, err := filepath.Glob(filepath.Join(c.Directory, "nodes/s0n[0-2]/data/blocks", filepath.Base(path)))
+		copies, err := filepath.Glob(filepath.Join(c.Directory, "nodes/s0n[0-2]/data/blocks/*", filepath.Base(path)))
 		if len(copies) == 0 {
 			return errors.Join(err, os.ErrNotExist)
 		}

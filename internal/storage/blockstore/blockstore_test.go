@@ -27,18 +27,19 @@ func FuzzReadRequest(f *testing.F) {
 }
 func FuzzFramesReply(f *testing.F) { codectest.FuzzMessage(f, framesReply{[]byte("x")}) }
 func FuzzCheckRequest(f *testing.F) {
-	codectest.FuzzMessage(f, checkRequest{blocks: []BlockInfo{testBlock}})
+	codectest.FuzzMessage(f, checkRequest{blocks: []BlockInfo{testBlock}, ranges: []blockRange{{digest: 1}}, urgency: urgencyMove})
 }
 func FuzzCheckReply(f *testing.F) {
-	codectest.FuzzMessage(f, checkReply{mapVersion: 3, isHeld: []bool{true}})
+	codectest.FuzzMessage(f, checkReply{mapVersion: 3, isHeld: []bool{true}, matches: []rangeMatch{matchAll}, isRefused: []bool{true}})
 }
-func FuzzSizeReply(f *testing.F) { codectest.FuzzMessage(f, Size{1, 2, true}) }
-func FuzzBlockList(f *testing.F) { codectest.FuzzMessage(f, blockList{[]BlockInfo{testBlock}}) }
+func FuzzSizeReply(f *testing.F)        { codectest.FuzzMessage(f, Size{1, 2, true}) }
+func FuzzReservationReply(f *testing.F) { codectest.FuzzMessage(f, reservationReply{1}) }
+func FuzzBlockList(f *testing.F)        { codectest.FuzzMessage(f, blockList{[]BlockInfo{testBlock}}) }
 
 func FuzzFileName(f *testing.F) {
-	f.Add(formatFileName(testBlock, formatVersion))
+	f.Add(formatFileName(localBlock{ID: testBlock.ID, Length: 5000, generation: 2}))
 	f.Fuzz(func(t *testing.T, name string) {
-		if info, version, isBlock := parseFileName(name); isBlock && formatFileName(info, version) != name {
+		if info, version, isBlock := parseFileName(name); isBlock && string(appendFileName(nil, info, version)) != name {
 			t.Errorf("parseFileName(%q) = %+v, version %d, which has another name", name, info, version)
 		}
 	})
@@ -179,7 +180,7 @@ func TestFileCacheBoundsItsDescriptors(t *testing.T) {
 
 // The released version wrote files without padding.
 func TestLargeBlocksAreReadFromPaddedAndUnpaddedFiles(t *testing.T) {
-	d, err := openDisk(vfs.Default, t.TempDir())
+	d, err := openDevice(vfs.Default, t.TempDir(), permitSubdirectories)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -198,9 +199,9 @@ func TestLargeBlocksAreReadFromPaddedAndUnpaddedFiles(t *testing.T) {
 					t.Fatalf("read of %v = %d bytes, %v; expected the bytes written", r, len(actual), err)
 				}
 			}
-			err = os.Truncate(d.getPath(block), int64(len(frames)))
+			err = os.Truncate(d.getIndexedPath(block.ID), int64(len(frames)))
 		}
-		if err := os.Truncate(d.getPath(block), int64(len(frames)-1)); err != nil || d.verifyBlock(block.ID) || d.hasIntactBlock(block.ID) {
+		if err := os.Truncate(d.getIndexedPath(block.ID), int64(len(frames)-1)); err != nil || d.verifyBlock(block.ID) || d.index.hasIntactBlock(block.ID) {
 			t.Errorf("a block of %d bytes counts as intact after Truncate = %v removed a byte", length, err)
 		}
 	}
@@ -215,7 +216,7 @@ func (f *delayedFS) IsDelayed() bool { return f.isDelayed }
 
 func TestReadFromThePageCacheDeclinesDamageAndInjectedDelays(t *testing.T) {
 	fileSystem := &delayedFS{FS: vfs.Default}
-	d, err := openDisk(fileSystem, t.TempDir())
+	d, err := openDevice(fileSystem, t.TempDir(), permitSubdirectories)
 	frames := encodeFrames(nil, testBlock.ID, make([]byte, testBlock.Length))
 	if err != nil || d.storeBlock(testBlock, frames, OriginDestage) != nil || d.readFrames(testBlock.getRange(), func([]byte) {}) != nil {
 		t.Fatalf("storing a block failed; openDisk = %v", err)
@@ -230,7 +231,7 @@ func TestReadFromThePageCacheDeclinesDamageAndInjectedDelays(t *testing.T) {
 		t.Error("tryReadFrames bypassed the injected delay")
 	}
 	fileSystem.isDelayed, frames[10] = false, 1
-	if err := os.WriteFile(d.getPath(testBlock), frames, 0o600); err != nil || tryRead() {
+	if err := os.WriteFile(d.getIndexedPath(testBlock.ID), frames, 0o600); err != nil || tryRead() {
 		t.Errorf("tryReadFrames accepted a damaged copy; WriteFile = %v", err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/base/diskio/disktest"
@@ -14,7 +15,7 @@ import (
 
 func TestVerifyBlockReadsTheDevice(t *testing.T) {
 	loop := disktest.MountLoopDisk(t)
-	d, err := openDisk(vfs.Default, filepath.Join(loop.Directory, "blocks"))
+	d, err := openDevice(vfs.Default, filepath.Join(loop.Directory, "blocks"), permitSubdirectories)
 	require.NoError(t, err)
 	defer d.files.Close()
 	pattern := []byte("PACKDATA")
@@ -26,7 +27,7 @@ func TestVerifyBlockReadsTheDevice(t *testing.T) {
 	loop.EraseFromDevice(t, pattern)
 	require.NoError(t, d.readFrames(info.getRange(), func([]byte) {}), "read from the page cache")
 	require.False(t, d.verifyBlock(info.ID), "verifyBlock after the damage")
-	require.False(t, d.hasIntactBlock(info.ID), "hasIntactBlock after the verification")
+	require.False(t, d.index.hasIntactBlock(info.ID), "hasIntactBlock after the verification")
 }
 
 func TestBlocksLeaveTheReserveFree(t *testing.T) {
@@ -42,9 +43,33 @@ func TestBlocksLeaveTheReserveFree(t *testing.T) {
 		{OriginCompaction, 128<<20 - 1, object.ErrNoSpace},
 	} {
 		usage := vfs.DiskUsage{TotalBytes: 10 << 30, AvailBytes: testCase.freeBytes}
-		d, err := openDisk(disktest.FixedUsageFS{FS: vfs.NewMem(), Usage: usage}, "/data/blocks")
+		d, err := openDevice(disktest.FixedUsageFS{FS: vfs.NewMem(), Usage: usage}, "/data/blocks", permitSubdirectories)
 		require.NoError(t, err)
 		err = d.storeBlock(testBlock, encodeFrames(nil, testBlock.ID, make([]byte, testBlock.Length)), testCase.origin)
 		require.ErrorIs(t, err, testCase.expected, "%+v", testCase)
 	}
+}
+
+func permitSubdirectories() bool { return true }
+
+func (d *Device) getIndexedPath(id object.BlockID) string {
+	block, _ := d.index.getBlock(id)
+	return d.getPath(block)
+}
+
+func TestCopyIsReadOnceForTheDropsUnderOneMap(t *testing.T) {
+	memory, ids := createFlatBlocks(t)
+	var hook func(errorfs.Op) error
+	d, readCount := openHookedDevice(t, memory, &hook), 0
+	hook = newObserver(func(op errorfs.Op) {
+		if op.Kind == errorfs.OpFileReadAt {
+			readCount++
+		}
+	})
+	for _, mapVersion := range []uint64{1, 1, 2, 2} {
+		require.True(t, d.verifyForDrop(t.Context(), ids[0], mapVersion))
+		require.EqualValues(t, mapVersion, readCount)
+	}
+	require.NoError(t, memory.Remove(d.getIndexedPath(ids[0])))
+	require.False(t, d.verifyForDrop(t.Context(), ids[0], 3))
 }

@@ -1,139 +1,411 @@
 package blockstore
 
 import (
+	"cmp"
+	"iter"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 
+	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
 )
 
-// localBlock is the index entry of a block that is fsynced on this node.
-type localBlock struct {
-	BlockInfo
-	// isDamaged marks a copy that failed a read. It is kept until it is replaced,
+// maxPageLength bounds the entries that are copied under one acquisition of the index's mutex.
+const maxPageLength = 1024
+
+type blockFlags uint8
+
+const (
+	// flagDamaged marks a copy that failed a read. It is kept until it is replaced,
 	// because its other chunks may be the last intact ones.
-	isDamaged bool
-	// isUnrepairable marks a damaged copy whose repair found no intact one.
-	isUnrepairable bool
-	// isLengthKnown says that this process wrote the file, so that Length does not rest on its name.
-	isLengthKnown bool
+	flagDamaged blockFlags = 1 << iota
+	// flagUnrepairable marks a damaged copy whose repair found no intact one.
+	flagUnrepairable
+	// flagLengthKnown says that this process wrote the file, or has compared its name with its content.
+	flagLengthKnown
+	// flagSettled says that every target confirmed a copy under blockGroup.placementHash.
+	flagSettled
+	// flagVerified says that the copy was read for a drop under blockGroup.verifiedMapVersion.
+	flagVerified
+	// flagFlat says that the file is in the block directory itself, and not in a subdirectory.
+	flagFlat
+)
+
+// localBlock is the index entry of a block that is fsynced on this node. It has 24 bytes and no pointer.
+type localBlock struct {
+	ID     object.BlockID
+	Length uint32
 	// generation counts the names of the block that could not be replaced. A file system
 	// refuses to rename over, or unlink, a name whose inode is damaged.
 	generation uint16
-	// settledHash is the groupPlacement.hash under which every target confirmed a
-	// copy, or zero.
-	settledHash uint64
-	storedAt    time.Time
+	// revision changes when the file is replaced or renamed.
+	revision uint8
+	flags    blockFlags
 }
 
-// setEntry and deleteEntry need d.mutex.
-func (d *disk) setEntry(block localBlock) {
-	d.deleteEntry(block.ID)
-	d.blocks[block.ID], d.unsettled[block.ID] = block, struct{}{}
-	d.byteCount += int64(block.Length)
-	d.changeCount++
-	if block.isDamaged {
-		d.damagedCount++
+func (b localBlock) getInfo() BlockInfo { return BlockInfo{b.ID, b.Length} }
+
+func (b localBlock) hasFlag(flag blockFlags) bool { return b.flags&flag != 0 }
+
+func (b localBlock) isDamaged() bool { return b.hasFlag(flagDamaged) }
+
+func compareIDs(a, b object.BlockID) int {
+	if a.Deadline != b.Deadline {
+		return cmp.Compare(a.Deadline, b.Deadline)
+	}
+	return cmp.Compare(a.Random, b.Random)
+}
+
+// blockGroup holds the entries of one placement group.
+type blockGroup struct {
+	// blocks is sorted by ID and not empty. IDs start with a deadline, so most insertions are near the end.
+	blocks []localBlock
+	// Every entry below firstUnsettled has flagSettled, and unsettledCount entries lack it.
+	firstUnsettled                    object.BlockID
+	unsettledCount                    int
+	placementHash, verifiedMapVersion uint64
+}
+
+func (g *blockGroup) findBlock(id object.BlockID) (position int, found bool) {
+	if g == nil {
+		return 0, false
+	}
+	return slices.BinarySearchFunc(g.blocks, id, func(block localBlock, id object.BlockID) int { return compareIDs(block.ID, id) })
+}
+
+// getRange returns the entries from ID first through ID last.
+func (g *blockGroup) getRange(first, last object.BlockID) []localBlock {
+	start, _ := g.findBlock(first)
+	end, found := g.findBlock(last)
+	if found {
+		end++
+	}
+	if start >= end {
+		return nil
+	}
+	return g.blocks[start:end]
+}
+
+func (g *blockGroup) clearFlags(flags blockFlags) {
+	for position := range g.blocks {
+		g.blocks[position].flags &^= flags
 	}
 }
 
-func (d *disk) deleteEntry(id object.BlockID) {
-	block := d.blocks[id]
-	delete(d.blocks, id)
-	delete(d.unsettled, id)
-	d.byteCount -= int64(block.Length)
-	if block.isDamaged {
-		d.damagedCount--
+// resize keeps the unused capacity below a quarter, which append and slices.Delete do not.
+func (g *blockGroup) resize(length int) {
+	if spare := cap(g.blocks) - length; spare < 0 || spare > length/4+1 {
+		g.blocks = append(make([]localBlock, 0, length+length/8), g.blocks...)
 	}
 }
 
-func (d *disk) getBlock(id object.BlockID) (localBlock, bool) {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	block, found := d.blocks[id]
-	return block, found
+// indexTotals summarizes an index.
+type indexTotals struct {
+	blockCount, byteCount, damagedCount, flatCount int64
+	// changeCount rises whenever a block is stored or found damaged.
+	changeCount uint64
 }
 
-func (d *disk) hasIntactBlock(id object.BlockID) bool {
-	block, found := d.getBlock(id)
-	return found && !block.isDamaged
+// blockIndex lists the blocks of a Device. No method copies or locks more than one group's entries at a time.
+type blockIndex struct {
+	mutex  sync.RWMutex
+	groups [cluster.GroupCount]*blockGroup
+	totals indexTotals
+	// storedAt has the blocks that were stored since the latest cutoff of listRecentBlocks.
+	storedAt map[object.BlockID]time.Time
 }
 
-// visitBlocks visits the index in random order. visit must not block.
-func (d *disk) visitBlocks(visit func(*localBlock)) {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	var block localBlock
-	visitedCount := 0
-	for _, block = range d.blocks {
-		visit(&block)
-		// A waiting writer would otherwise hold up every read until the pass ends.
-		visitedCount++
-		if visitedCount%1024 == 0 {
-			d.mutex.RUnlock()
-			d.mutex.RLock()
+// countBlock adds sign, which is 1 or -1, times block to the counters. It needs x.mutex.
+func (x *blockIndex) countBlock(group *blockGroup, block localBlock, sign int64) {
+	x.totals.blockCount += sign
+	x.totals.byteCount += sign * int64(block.Length)
+	if block.isDamaged() {
+		x.totals.damagedCount += sign
+	}
+	if block.hasFlag(flagFlat) {
+		x.totals.flatCount += sign
+	}
+	if !block.hasFlag(flagSettled) {
+		if group.unsettledCount == 0 || compareIDs(block.ID, group.firstUnsettled) < 0 {
+			group.firstUnsettled = block.ID
 		}
+		group.unsettledCount += int(sign)
 	}
 }
 
-// listBlocks returns, in random order, the blocks that isSelected accepts.
-func (d *disk) listBlocks(isSelected func(*localBlock) bool) (blocks []localBlock) {
-	d.visitBlocks(func(block *localBlock) {
-		if isSelected(block) {
-			blocks = append(blocks, *block)
-		}
-	})
-	return blocks
-}
-
-// sampleBlocks returns up to count blocks, from a random position of the index.
-func (d *disk) sampleBlocks(count int) (blocks []BlockInfo) {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	for _, block := range d.blocks {
-		if len(blocks) == count {
-			break
-		}
-		blocks = append(blocks, block.BlockInfo)
+// loadGroup installs the sorted entries of a group that has none.
+func (x *blockIndex) loadGroup(blocks []localBlock) {
+	group := &blockGroup{blocks: slices.Clone(blocks)}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.groups[getGroup(blocks[0].ID)] = group
+	for _, block := range blocks {
+		x.countBlock(group, block, 1)
 	}
-	return blocks
+	x.totals.changeCount++
 }
 
-// setSettledHash records that every target holds block id, or with zero that it must be checked.
-func (d *disk) setSettledHash(id object.BlockID, hash uint64) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	block, found := d.blocks[id]
-	if !found || block.isDamaged {
+// putBlock adds or replaces the entry of a file that has just got its name, and returns it.
+func (x *blockIndex) putBlock(block localBlock) localBlock {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	group := x.groups[getGroup(block.ID)]
+	if group == nil {
+		group = new(blockGroup)
+		x.groups[getGroup(block.ID)] = group
+	}
+	x.totals.changeCount++
+	block.revision = uint8(x.totals.changeCount)
+	if position, found := group.findBlock(block.ID); found {
+		block.revision = group.blocks[position].revision + 1
+		x.countBlock(group, group.blocks[position], -1)
+		group.blocks[position] = block
+	} else {
+		group.resize(len(group.blocks) + 1)
+		group.blocks = slices.Insert(group.blocks, position, block)
+	}
+	x.countBlock(group, block, 1)
+	if x.storedAt == nil {
+		x.storedAt = make(map[object.BlockID]time.Time)
+	}
+	x.storedAt[block.ID] = time.Now()
+	return block
+}
+
+func (x *blockIndex) deleteBlock(id object.BlockID) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	group := x.groups[getGroup(id)]
+	position, found := group.findBlock(id)
+	if !found {
 		return
 	}
-	block.settledHash = hash
-	d.blocks[id] = block
-	if hash == 0 {
-		d.unsettled[id] = struct{}{}
-	} else {
-		delete(d.unsettled, id)
+	x.countBlock(group, group.blocks[position], -1)
+	group.blocks = slices.Delete(group.blocks, position, position+1)
+	group.resize(len(group.blocks))
+	if len(group.blocks) == 0 {
+		x.groups[getGroup(id)] = nil
 	}
 }
 
-// markUnrepairable reports whether block id has a damaged copy that was not yet marked.
-func (d *disk) markUnrepairable(id object.BlockID) bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	block := d.blocks[id]
-	if !block.isDamaged || block.isUnrepairable {
+// updateBlock calls update for the entry of block id, if there is one. update must not block.
+func (x *blockIndex) updateBlock(id object.BlockID, update func(*localBlock)) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	group := x.groups[getGroup(id)]
+	if position, found := group.findBlock(id); found {
+		x.updateEntry(group, &group.blocks[position], update)
+	}
+}
+
+func (x *blockIndex) updateEntry(group *blockGroup, block *localBlock, update func(*localBlock)) {
+	wasDamaged := block.isDamaged()
+	x.countBlock(group, *block, -1)
+	update(block)
+	x.countBlock(group, *block, 1)
+	if block.isDamaged() != wasDamaged {
+		x.totals.changeCount++
+	}
+}
+
+// setFlag sets flag on the entry of block, unless its file has been replaced.
+func (x *blockIndex) setFlag(block localBlock, flag blockFlags) {
+	x.updateBlock(block.ID, func(current *localBlock) {
+		if current.revision == block.revision {
+			current.flags |= flag
+		}
+	})
+}
+
+func (x *blockIndex) getBlock(id object.BlockID) (localBlock, bool) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	group := x.groups[getGroup(id)]
+	if position, found := group.findBlock(id); found {
+		return group.blocks[position], true
+	}
+	return localBlock{}, false
+}
+
+func (x *blockIndex) hasIntactBlock(id object.BlockID) bool {
+	block, found := x.getBlock(id)
+	return found && !block.isDamaged()
+}
+
+// hasWholeBlock reports whether the index has an intact copy of at least expected.Length bytes.
+func (x *blockIndex) hasWholeBlock(expected BlockInfo) bool {
+	block, found := x.getBlock(expected.ID)
+	return found && !block.isDamaged() && block.Length >= expected.Length
+}
+
+func (x *blockIndex) getTotals() indexTotals {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return x.totals
+}
+
+// getFirstDeadline returns the lowest deadline of a block, or the maximum without a block.
+func (x *blockIndex) getFirstDeadline() object.Timestamp {
+	first := object.Timestamp(math.MaxUint64)
+	x.listGroups(func(_ uint64, group *blockGroup) bool {
+		first = min(first, group.blocks[0].ID.Deadline)
 		return false
-	}
-	block.isUnrepairable = true
-	d.blocks[id] = block
-	return true
+	})
+	return first
 }
 
-func (d *disk) listUnsettledBlocks() []localBlock {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	blocks := make([]localBlock, 0, len(d.unsettled))
-	for id := range d.unsettled {
-		blocks = append(blocks, d.blocks[id])
+// listGroups returns, in order, the groups with blocks that isSelected accepts. nil accepts all. isSelected must not block.
+func (x *blockIndex) listGroups(isSelected func(number uint64, group *blockGroup) bool) (numbers []uint64) {
+	for start := 0; start < len(x.groups); start += maxPageLength {
+		x.mutex.RLock()
+		for offset, group := range x.groups[start : start+maxPageLength] {
+			if number := uint64(start + offset); group != nil && (isSelected == nil || isSelected(number, group)) {
+				numbers = append(numbers, number)
+			}
+		}
+		x.mutex.RUnlock()
 	}
+	return numbers
+}
+
+// iteratePages yields copies of the entries of a group from ID first on, in order. A page is
+// valid until the next one. Entries that are added or deleted meanwhile may be missed or included.
+func (x *blockIndex) iteratePages(number uint64, first object.BlockID) iter.Seq[[]localBlock] {
+	return func(yield func([]localBlock) bool) {
+		var page []localBlock
+		for hasMore := true; hasMore; {
+			x.mutex.RLock()
+			page, hasMore = page[:0], false
+			if group := x.groups[number]; group != nil {
+				start, _ := group.findBlock(first)
+				end := min(start+maxPageLength, len(group.blocks))
+				page, hasMore = append(page, group.blocks[start:end]...), end < len(group.blocks)
+				if hasMore {
+					first = group.blocks[end].ID
+				}
+			}
+			x.mutex.RUnlock()
+			if len(page) > 0 && !yield(page) {
+				return
+			}
+		}
+	}
+}
+
+// iterateBlocks yields the entries of the groups with numbers.
+func (x *blockIndex) iterateBlocks(numbers []uint64) iter.Seq[localBlock] {
+	return func(yield func(localBlock) bool) {
+		for _, number := range numbers {
+			for page := range x.iteratePages(number, object.BlockID{}) {
+				for _, block := range page {
+					if !yield(block) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// sampleBlocks returns count evenly spaced entries from a random offset, or all if there are fewer.
+func (x *blockIndex) sampleBlocks(count int) (blocks []localBlock) {
+	stride := max(1, float64(x.getTotals().blockCount)/float64(count))
+	position := rand.Float64() * stride
+	x.listGroups(func(_ uint64, group *blockGroup) bool {
+		for ; int(position) < len(group.blocks) && len(blocks) < count; position += stride {
+			blocks = append(blocks, group.blocks[int(position)])
+		}
+		position -= float64(len(group.blocks))
+		if len(blocks) == count {
+			position = math.MaxInt32
+		}
+		return false
+	})
+	rand.Shuffle(len(blocks), func(i, j int) { blocks[i], blocks[j] = blocks[j], blocks[i] })
 	return blocks
+}
+
+// listRecentBlocks returns the blocks that were stored after cutoff, each with that time, and forgets the others.
+func (x *blockIndex) listRecentBlocks(cutoff time.Time) map[object.BlockID]time.Time {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	// A map keeps the memory of deleted entries.
+	maps.DeleteFunc(x.storedAt, func(_ object.BlockID, storedAt time.Time) bool { return storedAt.Before(cutoff) })
+	x.storedAt = maps.Collect(maps.All(x.storedAt))
+	return maps.Clone(x.storedAt)
+}
+
+// setPlacement records the groupPlacement.hash of a group, and unsettles its blocks if that has changed or
+// isForced. It returns the ID from which blocks may be unsettled, and false if none is.
+func (x *blockIndex) setPlacement(number, hash uint64, isForced bool) (first object.BlockID, hasUnsettled bool) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	group := x.groups[number]
+	if group == nil {
+		return first, false
+	}
+	if isForced || group.placementHash != hash {
+		group.clearFlags(flagSettled | flagVerified)
+		group.placementHash, group.firstUnsettled, group.unsettledCount = hash, object.BlockID{}, len(group.blocks)
+	}
+	if group.unsettledCount > 0 {
+		position, _ := group.findBlock(group.firstUnsettled)
+		for group.blocks[position].hasFlag(flagSettled) {
+			position++
+		}
+		group.firstUnsettled = group.blocks[position].ID
+	}
+	return group.firstUnsettled, group.unsettledCount > 0
+}
+
+// settleRange records that every target holds the blocks of confirmed, unless those have changed since.
+func (x *blockIndex) settleRange(confirmed blockRange) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	group := x.groups[getGroup(confirmed.first)]
+	blocks := group.getRange(confirmed.first, confirmed.last)
+	if computeDigest(blocks) != confirmed.digest {
+		return
+	}
+	for position := range blocks {
+		if !blocks[position].isDamaged() {
+			x.updateEntry(group, &blocks[position], func(block *localBlock) { block.flags |= flagSettled })
+		}
+	}
+}
+
+// listRange returns the entries between the bounds of r.
+func (x *blockIndex) listRange(r blockRange) []localBlock {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return slices.Clone(x.groups[getGroup(r.first)].getRange(r.first, r.last))
+}
+
+// compareRange compares the intact entries between the bounds of r with its digest.
+func (x *blockIndex) compareRange(r blockRange) rangeMatch {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	blocks := x.groups[getGroup(r.first)].getRange(r.first, r.last)
+	switch {
+	case len(blocks) == 0:
+		return matchNone
+	case len(blocks) <= maxPageLength && computeDigest(blocks) == r.digest:
+		return matchAll
+	}
+	return matchUnknown
+}
+
+// startVerification returns the entry of block id, which has flagVerified only if that was set under mapVersion.
+func (x *blockIndex) startVerification(id object.BlockID, mapVersion uint64) (localBlock, bool) {
+	x.mutex.Lock()
+	if group := x.groups[getGroup(id)]; group != nil && group.verifiedMapVersion != mapVersion {
+		group.clearFlags(flagVerified)
+		group.verifiedMapVersion = mapVersion
+	}
+	x.mutex.Unlock()
+	return x.getBlock(id)
 }

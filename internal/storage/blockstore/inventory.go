@@ -32,15 +32,24 @@ func (s *Store) callNode(ctx context.Context, node cluster.NodeID, method transp
 	}, response)
 }
 
+// FindDeletedCopies marks the copies of shard whose files are missing as damaged.
+func (s *Store) FindDeletedCopies(shard Shard) { s.device.markMissingFiles(s.listGroups(shard), false) }
+
+func (s *Store) listGroups(shard Shard) []uint64 {
+	return s.device.index.listGroups(func(number uint64, _ *blockGroup) bool { return shard.Contains(object.BlockID{Random: number}) })
+}
+
 // IterateCopies yields this node's blocks of shard, each with whether its copy is
 // intact. With verify, it reads each copy first.
 func (s *Store) IterateCopies(shard Shard, verify bool) iter.Seq2[BlockInfo, bool] {
 	return func(yield func(BlockInfo, bool) bool) {
-		blocks := s.disk.listBlocks(func(block *localBlock) bool { return shard.Contains(block.ID) })
-		s.disk.markMissingFiles(blocks)
-		for _, listed := range blocks {
-			isReadable := !verify || s.disk.verifyBlock(listed.ID)
-			if block, found := s.disk.getBlock(listed.ID); found && !yield(block.BlockInfo, isReadable && !block.isDamaged) {
+		for block := range s.device.index.iterateBlocks(s.listGroups(shard)) {
+			isIntact, found := !block.isDamaged(), true
+			if verify {
+				isIntact = s.device.verifyBlock(block.ID)
+				block, found = s.device.index.getBlock(block.ID)
+			}
+			if found && !yield(block.getInfo(), isIntact) {
 				return
 			}
 		}
@@ -106,10 +115,11 @@ func (s *Store) CheckBlocks(ctx context.Context, node cluster.NodeID, blocks []B
 
 func (s *Store) checkBatch(ctx context.Context, node cluster.NodeID, request checkRequest) (checkReply, error) {
 	var reply checkReply
-	request.sender = senderState{s.processID, s.disk.verification.isMarkerStale.Load()}
+	s.listedCount.Add(int64(len(request.blocks)))
+	request.sender = senderState{s.processID, s.device.verification.isMarkerStale.Load()}
 	err := s.callNode(ctx, node, transport.MethodBlockCheck, &request, &reply)
 	if reply.wasSenderDamaged {
-		s.disk.markSuspect()
+		s.device.markSuspect()
 	}
 	if err == nil && len(reply.isHeld) != len(request.blocks) {
 		err = fmt.Errorf("the reply has %d entries: %w", len(reply.isHeld), object.ErrInvalid)

@@ -2,7 +2,8 @@ package blockstore
 
 import (
 	"bytes"
-	"time"
+	"errors"
+	"io/fs"
 
 	"tierstore.example/tierstore/internal/base/diskio"
 	"tierstore.example/tierstore/internal/base/object"
@@ -19,35 +20,32 @@ func (r lengthRange) contains(length uint32) bool {
 	return length > 0 && r.least <= length && length <= r.greatest
 }
 
-// hasWholeBlock reports whether the disk has an intact copy of at least expected.Length bytes.
-func (d *disk) hasWholeBlock(expected BlockInfo) bool {
-	block, found := d.getBlock(expected.ID)
-	return found && isIntact(&block) && block.Length >= expected.Length
-}
-
 // checkLength returns block id with a length that covers every intact byte of the local copy. isWhole
 // says that the copy's name has that length. Otherwise the name is too long or the file has lost
 // its end, and a new copy of that length could be truncated.
-func (d *disk) checkLength(id object.BlockID) (info BlockInfo, isWhole bool, _ error) {
-	block, found := d.getBlock(id)
+func (d *Device) checkLength(id object.BlockID) (info BlockInfo, isWhole bool, _ error) {
+	block, found := d.index.getBlock(id)
 	if !found {
 		return info, false, object.ErrNotFound
 	}
-	if !block.isDamaged && block.isLengthKnown {
-		return block.BlockInfo, true, nil
+	if !block.isDamaged() && block.hasFlag(flagLengthKnown) {
+		return block.getInfo(), true, nil
 	}
-	if !block.isDamaged && block.Length > 0 {
+	if !block.isDamaged() && block.Length > 0 {
 		// The last frame and the one after it decide for an undamaged file.
-		lengths, err := d.measureContent(block.BlockInfo, countFrames(int(block.Length))-1, 2)
+		lengths, err := d.measureContent(block, countFrames(int(block.Length))-1, 2)
+		if lengths.contains(block.Length) {
+			d.index.setFlag(block, flagLengthKnown)
+		}
 		if err != nil || lengths.contains(block.Length) {
-			return block.BlockInfo, err == nil, err
+			return block.getInfo(), err == nil, err
 		}
 	}
 	block, lengths, err := d.correctLength(BlockInfo{ID: id})
 	if err != nil || block.Length <= lengths.greatest {
-		return block.BlockInfo, err == nil, err
+		return block.getInfo(), err == nil, err
 	}
-	d.markDamaged(block)
+	d.markDamaged(block, true)
 	return BlockInfo{id, lengths.least}, false, nil
 }
 
@@ -55,14 +53,14 @@ func (d *disk) checkLength(id object.BlockID) (info BlockInfo, isWhole bool, _ e
 // which may be zero, is the length that another node knows. It returns the index entry afterwards.
 //
 // A name that fits the content never grows: the zeros at the end of a truncated copy are not the block's bytes.
-func (d *disk) correctLength(hint BlockInfo) (localBlock, lengthRange, error) {
+func (d *Device) correctLength(hint BlockInfo) (localBlock, lengthRange, error) {
 	defer d.stalls.StartOperation(writeStallTimeout)()
 	defer d.lockName(hint.ID).Unlock()
-	block, found := d.getBlock(hint.ID)
+	block, found := d.index.getBlock(hint.ID)
 	if !found {
 		return block, lengthRange{}, object.ErrNotFound
 	}
-	lengths, err := d.measureContent(block.BlockInfo, 0, countFrames(MaxBlockSize))
+	lengths, err := d.measureContent(block, 0, countFrames(MaxBlockSize))
 	switch {
 	case err != nil || lengths.contains(block.Length):
 		return block, lengths, err
@@ -72,23 +70,21 @@ func (d *disk) correctLength(hint BlockInfo) (localBlock, lengthRange, error) {
 	default:
 		return block, lengths, nil
 	}
+	renamed := localBlock{ID: hint.ID, Length: hint.Length, generation: block.generation, flags: block.flags & flagFlat}
 	// The rename is not synced: the holders check again after a restart.
-	if err := d.fs.Rename(d.getGenerationPath(block.BlockInfo, block.generation), d.getGenerationPath(hint, block.generation)); err != nil {
-		d.markDamaged(block)
+	if err := d.fs.Rename(d.getPath(block), d.getPath(renamed)); err != nil {
+		d.markDamaged(block, true)
 		return block, lengths, err
 	}
-	d.files.Forget(block.BlockInfo)
-	block = localBlock{BlockInfo: hint, storedAt: time.Now(), generation: block.generation}
-	d.mutex.Lock()
-	d.setEntry(block)
-	d.mutex.Unlock()
+	d.files.Forget(block.getInfo())
+	block = d.index.putBlock(renamed)
 	d.verifyBlock(block.ID)
 	d.markSuspect()
 	return block, lengths, nil
 }
 
 // measureContent examines frameCount frames from firstFrame of the file of indexed. It fails only with a transient error.
-func (d *disk) measureContent(indexed BlockInfo, firstFrame, frameCount int) (lengthRange, error) {
+func (d *Device) measureContent(indexed localBlock, firstFrame, frameCount int) (lengthRange, error) {
 	defer d.stalls.StartOperation(readStallTimeout)()
 	skip := firstFrame * frameSize % diskio.Alignment
 	size := diskio.AlignUp(skip + frameCount*frameSize)
@@ -96,8 +92,10 @@ func (d *disk) measureContent(indexed BlockInfo, firstFrame, frameCount int) (le
 	defer buffer.release()
 	content := buffer.data[:size]
 	clear(content)
-	if err := d.readDevice(indexed, content, int64(firstFrame*frameSize-skip), size); isTransient(err) {
+	if err := d.readFileUncached(indexed, content, int64(firstFrame*frameSize-skip), size); isTransient(err) {
 		return lengthRange{}, err
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return lengthRange{}, nil
 	}
 	for index := frameCount - 1; index >= 0; index-- {
 		frame, offset := content[skip+index*frameSize:][:frameSize], uint32((firstFrame+index)*chunkSize)

@@ -14,10 +14,10 @@ import (
 const completeSuffix = ".complete"
 
 // loadLossState precedes a sync of the parent directory. The index of a disk with known damage omits the files that were deleted.
-func (d *disk) loadLossState(wasVerified bool) {
+func (d *Device) loadLossState(wasVerified bool) {
 	path := d.directory + completeSuffix
 	_, err := d.fs.Stat(path)
-	d.mayHaveLostBlocks.Store(err != nil || len(d.blocks) == 0 || !wasVerified)
+	d.mayHaveLostBlocks.Store(err != nil || d.index.getTotals().blockCount == 0 || !wasVerified)
 	if d.mayHaveLostBlocks.Load() && !errors.Is(err, fs.ErrNotExist) {
 		// A disk that cannot unlink cannot gain blocks or its other marker either.
 		_ = d.fs.Remove(path)
@@ -26,14 +26,14 @@ func (d *disk) loadLossState(wasVerified bool) {
 
 // ConfirmRedundancy records that the cluster has been fully redundant since this process started.
 func (s *Store) ConfirmRedundancy() {
-	if d := s.disk; d.mayHaveLostBlocks.Swap(false) {
+	if d := s.device; d.mayHaveLostBlocks.Swap(false) {
 		// A marker that is lost only costs a check of the references.
 		d.createMarker(d.directory + completeSuffix)
 	}
 }
 
 // createMarker reports whether it created an empty file beside the block directory.
-func (d *disk) createMarker(path string) bool {
+func (d *Device) createMarker(path string) bool {
 	marker, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err == nil {
 		_ = errors.Join(marker.Close(), diskio.SyncDirectory(d.fs, d.fs.PathDir(d.directory)))

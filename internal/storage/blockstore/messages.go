@@ -3,6 +3,7 @@ package blockstore
 import (
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/protocol"
 )
 
 // Code implements codec.Message.
@@ -53,6 +54,9 @@ type checkRequest struct {
 	sender senderState
 	// isForSubstitute extends Repair to blocks that the receiver is no target of.
 	isForSubstitute bool
+	// Protocol version 4 omits the fields below. urgency applies to Repair.
+	ranges  []blockRange
+	urgency urgency
 }
 
 // senderState is the input of the receiver's damageWitness.
@@ -68,6 +72,13 @@ func (r *checkRequest) Code(c *codec.Coder) {
 	codec.Fixed64(c, &r.sender.processID)
 	codec.Bool(c, &r.sender.hasUnrecordedDamage)
 	codec.Bool(c, &r.isForSubstitute)
+	if c.Includes(protocol.V5) {
+		codec.Messages(c, &r.ranges)
+		codec.Uint(c, &r.urgency)
+	}
+	if r.urgency >= urgencyCount {
+		c.Fail("unknown urgency")
+	}
 }
 
 type checkReply struct {
@@ -78,6 +89,10 @@ type checkReply struct {
 	wasSenderDamaged bool
 	// isUnwritable says that the node failed to store its latest block.
 	isUnwritable bool
+	// Protocol version 4 omits the fields below. matches is parallel to the request's ranges.
+	matches []rangeMatch
+	// isRefused marks the blocks for which the repair queue had no room. It is empty without Repair.
+	isRefused []bool
 }
 
 func (r *checkReply) Code(c *codec.Coder) {
@@ -85,6 +100,10 @@ func (r *checkReply) Code(c *codec.Coder) {
 	codec.Slice(c, &r.isHeld, codec.Bool)
 	codec.Bool(c, &r.wasSenderDamaged)
 	codec.Bool(c, &r.isUnwritable)
+	if c.Includes(protocol.V5) {
+		codec.Slice(c, &r.matches, codec.Uint)
+		codec.Slice(c, &r.isRefused, codec.Bool)
+	}
 }
 
 // Size describes the blocks of a node or of the cluster. It is the reply to transport.MethodBlockGetSize.

@@ -56,7 +56,7 @@ func (s *Store) StartRead(ctx context.Context, r Range, options ReadOptions, don
 		go finish()
 		return
 	}
-	if q.first.ID == s.config.Self && s.disk.tryReadFrames(r, func(frames []byte) {
+	if q.first.ID == s.config.Self && s.device.tryReadFrames(r, func(frames []byte) {
 		s.servedReadCount.Add(1)
 		done(copyContent(r, frames), false, nil)
 	}) {

@@ -2,8 +2,8 @@ package blockstore
 
 import (
 	"context"
-	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"tierstore.example/tierstore/internal/base/clock"
@@ -17,12 +17,22 @@ const (
 	maxReconcileBackoff = 16
 	// fullPassInterval is the period of passes that recheck settled blocks too.
 	fullPassInterval = time.Hour
+	// A pass starts no more offers, or drops, once it has spent maxPassWorkTime on them. The
+	// next one continues, so the status stays current and a last copy does not wait behind a drain.
+	maxPassWorkTime = 4 * time.Second
+	// While the map is unchanged, the reconciler idles for idleTimePerBlock for each block that stays
+	// unsettled, as all do while a site is down. That is several times the cost of comparing it.
+	idleTimePerBlock = time.Microsecond
+	// minRangeLength is the number of blocks from which a digest is shorter than their list.
+	minRangeLength = 3
+	// maxParallelDrops batches are verified at once.
+	maxParallelDrops = 4
 )
 
 // passResult is what one reconciliation pass found.
 type passResult struct {
-	layout, changeCount                  uint64
-	underReplicatedCount, misplacedCount int64
+	layout, changeCount                                 uint64
+	underReplicatedCount, deferredCount, misplacedCount int64
 	// layoutSeenAt is the start of the first pass under layout. unassessedCount counts the
 	// blocks stored before it that the pass skipped, which may have lost a copy in the change.
 	layoutSeenAt    time.Time
@@ -31,6 +41,7 @@ type passResult struct {
 	unsettledCount int64
 	// isWaitingForLive says that some of those wait for a node that answers.
 	isWaitingForLive bool
+	isAwaited        [cluster.SiteCount]bool
 }
 
 // runReconciler restores the placement of this node's blocks. Holders drive
@@ -42,28 +53,34 @@ type passResult struct {
 func (s *Store) runReconciler(ctx context.Context) {
 	interval := s.config.Tuning.ReconcileInterval
 	lastFullPass, backoff, skippedCount := time.Now(), 1, 0
-	for clock.Sleep(ctx, interval) == nil {
+	var outages siteOutages
+	for idleUntil := time.Now(); clock.Sleep(ctx, interval) == nil; {
 		m := s.config.Cluster.GetMap()
 		if m.Version == 0 {
 			continue
 		}
-		last := s.lastPass.Load()
-		s.disk.mutex.RLock()
-		changeCount := s.disk.changeCount
-		s.disk.mutex.RUnlock()
+		last, changeCount := s.lastPass.Load(), s.device.index.getTotals().changeCount
+		isAwaited := outages.update(m, time.Now(), s.config.Tuning.SiteRestoreAfter)
 		isFull := time.Since(lastFullPass) > fullPassInterval
 		skippedCount++
 		switch {
 		case isFull:
 			lastFullPass = time.Now()
-		case computeLayoutHash(m) != last.layout || last.isWaitingForLive:
+		case computeLayoutHash(m) != last.layout || isAwaited != last.isAwaited:
+			backoff = 1
+		case time.Now().Before(idleUntil):
+			continue
+		case last.isWaitingForLive:
 			backoff = 1
 		case changeCount == last.changeCount && last.unsettledCount == 0, skippedCount < backoff:
 			continue
 		}
-		result := s.reconcileBlocks(ctx, m, isFull)
+		pass := s.newPass(m, isAwaited)
+		pass.run(ctx, isFull)
+		result := pass.result
 		result.changeCount, skippedCount = changeCount, 0
-		s.lastPass.Store(result)
+		s.lastPass.Store(&result)
+		idleUntil = time.Now().Add(time.Duration(result.unsettledCount) * idleTimePerBlock)
 		backoff = min(2*backoff, maxReconcileBackoff)
 		if result.unsettledCount == 0 {
 			backoff = 1
@@ -71,137 +88,268 @@ func (s *Store) runReconciler(ctx context.Context) {
 	}
 }
 
-func (s *Store) reconcileBlocks(ctx context.Context, m *cluster.Map, isFull bool) *passResult {
-	result := &passResult{layout: computeLayoutHash(m), layoutSeenAt: time.Now()}
-	if last := s.lastPass.Load(); last.layout == result.layout {
-		result.layoutSeenAt = last.layoutSeenAt
-	}
-	current := newPlacement(m)
-	if isFull || result.layout != s.lastPass.Load().layout {
-		// Only the blocks that share a target with a changed node are checked again.
-		for _, block := range s.disk.listBlocks(func(block *localBlock) bool {
-			return block.settledHash != 0 && (isFull || block.settledHash != current.getGroup(block.ID).hash)
-		}) {
-			s.disk.setSettledHash(block.ID, 0)
-		}
-	}
-	var placed, misplaced []BlockInfo
-	for _, block := range s.disk.listUnsettledBlocks() {
-		isTarget := containsNode(current.getTargets(block.ID), s.config.Self)
-		if block.isDamaged {
-			s.repairs.add(block.BlockInfo)
-		}
-		switch {
-		case time.Since(block.storedAt) < s.config.Tuning.ReconcileInterval:
-			// The writer's other copies may still be in flight.
-			result.unsettledCount++
-			result.isWaitingForLive = true
-			if block.storedAt.Before(result.layoutSeenAt) {
-				result.unassessedCount++
-			}
-		case isTarget:
-			placed = append(placed, block.BlockInfo)
-		default:
-			// The targets must hold every byte that the local copy could supply.
-			if checked, _, err := s.disk.checkLength(block.ID); err == nil {
-				misplaced = append(misplaced, checked)
-			} else if !errors.Is(err, object.ErrNotFound) {
-				result.unsettledCount++
-				result.misplacedCount++
-			}
-		}
-	}
-	var droppable []BlockInfo
-	for batch := range slices.Chunk(slices.Concat(placed, misplaced), maxCheckLength) {
-		for index, answers := range s.offerBlocks(ctx, current, batch) {
-			if s.assessBlock(current, batch[index], &answers, result) {
-				droppable = append(droppable, batch[index])
-			}
-		}
-	}
-	for batch := range slices.Chunk(droppable, maxDiskBatchLength) {
-		for index, answers := range s.surveyBlocks(ctx, current, batch, CheckOptions{Verify: true}) {
-			if s.dropSurplusCopy(current, batch[index], &answers) {
-				result.unsettledCount--
-				result.misplacedCount--
-			} else {
-				result.isWaitingForLive = true
-			}
-		}
-	}
-	return result
+// pass compares the unsettled blocks with their other copies. It holds a few thousand of them at a time.
+type pass struct {
+	store  *Store
+	layout *Layout
+	// self is nil if the map does not list this node.
+	self   *cluster.Node
+	result passResult
+	// recent holds the blocks whose other copies may still be in flight.
+	recent              map[object.BlockID]time.Time
+	surveys             []*survey
+	offers              *offerQueue
+	droppable           []object.BlockID
+	damagedCount        int
+	offerTime, dropTime time.Duration
 }
 
-// offerBlocks surveys blocks, and has the live targets that lack one fetch it.
-func (s *Store) offerBlocks(ctx context.Context, current placement, blocks []BlockInfo) []survey {
-	surveys := s.surveyBlocks(ctx, current, blocks, CheckOptions{})
-	var missing []BlockInfo
-	for index, answers := range surveys {
-		isLacking := func(node *cluster.Node) bool { return s.peers.IsLive(node) && answers.isMissingOn(node) }
-		if len(answers.refusers) > 0 || slices.ContainsFunc(answers.targets, isLacking) {
-			if checked, isWhole, _ := s.disk.checkLength(blocks[index].ID); isWhole {
-				missing = append(missing, checked)
-			}
-		}
+func (s *Store) newPass(m *cluster.Map, isAwaited [cluster.SiteCount]bool) *pass {
+	p := &pass{
+		store: s, layout: newLayout(m), self: m.GetNode(s.config.Self), offers: newOfferQueue(s),
+		result: passResult{layout: computeLayoutHash(m), layoutSeenAt: time.Now(), isAwaited: isAwaited},
+		recent: s.device.index.listRecentBlocks(time.Now().Add(-s.config.Tuning.ReconcileInterval)),
 	}
-	s.surveyBlocks(ctx, current, missing, CheckOptions{Repair: true})
-	return surveys
+	p.layout.isAwaited = isAwaited
+	if last := s.lastPass.Load(); last.layout == p.result.layout {
+		p.result.layoutSeenAt = last.layoutSeenAt
+	}
+	return p
 }
 
-// assessBlock adds a block to result, and reports whether the local copy is surplus.
-func (s *Store) assessBlock(current placement, block BlockInfo, answers *survey, result *passResult) bool {
-	isTarget := containsNode(current.getTargets(block.ID), s.config.Self)
-	if isTarget && len(answers.refusers) == 0 && answers.isComplete() {
-		s.disk.setSettledHash(block.ID, current.getGroup(block.ID).hash)
-		return false
+func (p *pass) run(ctx context.Context, isFull bool) {
+	index := &p.store.device.index
+	includesSettled := isFull || p.result.layout != p.store.lastPass.Load().layout
+	for _, number := range index.listGroups(func(_ uint64, group *blockGroup) bool { return includesSettled || group.unsettledCount > 0 }) {
+		// Only the groups that share a target with a changed node are checked again.
+		first, hasUnsettled := index.setPlacement(number, p.layout.getGroup(object.BlockID{Random: number}).hash, isFull)
+		if !hasUnsettled || ctx.Err() != nil {
+			continue
+		}
+		for page := range index.iteratePages(number, first) {
+			p.addPage(ctx, page)
+		}
 	}
-	if _, found := s.disk.getBlock(block.ID); !found {
-		return false
+	for len(p.surveys) > 0 {
+		p.flushSurveys(ctx)
 	}
-	result.unsettledCount++
-	for _, target := range answers.targets {
-		result.isWaitingForLive = result.isWaitingForLive || s.peers.IsLive(target) && answers.isMissingOn(target)
+	p.flushOffers(ctx)
+	p.flushDrops(ctx)
+}
+
+// addPage starts a survey of each run of unsettled blocks in page.
+func (p *pass) addPage(ctx context.Context, page []localBlock) {
+	for len(page) > 0 {
+		count := slices.IndexFunc(page, func(block localBlock) bool {
+			_, isRecent := p.recent[block.ID]
+			return isRecent || block.hasFlag(flagSettled|flagDamaged)
+		})
+		if count < 0 {
+			count = len(page)
+		}
+		if count >= minRangeLength {
+			p.surveys = append(p.surveys, &survey{BlockInfo: page[0].getInfo(), blockRange: newBlockRange(page[:count]), blockCount: count})
+		} else {
+			count = 1
+			p.addBlock(page[0])
+		}
+		page = page[count:]
+		for len(p.surveys) >= maxCheckLength {
+			p.flushSurveys(ctx)
+		}
 	}
-	holders := answers.holders
+}
+
+func (p *pass) addBlock(block localBlock) {
+	if block.hasFlag(flagSettled) {
+		return
+	}
+	info, isTarget := block.getInfo(), p.layout.isTarget(block.ID, p.store.config.Self)
+	storedAt, isRecent := p.recent[block.ID]
+	if block.isDamaged() {
+		p.store.repairs.addBlock(repair{info, true}, urgencyRestore)
+		p.damagedCount++
+	}
+	switch {
+	case isRecent:
+		p.result.unsettledCount++
+		p.result.isWaitingForLive = true
+		if storedAt.Before(p.result.layoutSeenAt) {
+			p.result.unassessedCount++
+		}
+		return
+	case !block.isDamaged():
+	case p.damagedCount > maxCheckLength:
+		// Each damaged copy costs a read, and has its repair already.
+		p.result.unsettledCount++
+		p.result.underReplicatedCount++
+		p.result.isWaitingForLive = true
+		return
+	case !isTarget:
+		// The length in its name may be one that no target can have.
+		if checked, _, err := p.store.device.checkLength(block.ID); err == nil {
+			info = checked
+		}
+	}
+	p.surveys = append(p.surveys, newSurvey(info))
+}
+
+// flushSurveys completes up to maxCheckLength surveys. One of a range that is mixed adds one for each of its blocks.
+func (p *pass) flushSurveys(ctx context.Context) {
+	surveys := p.surveys[:min(len(p.surveys), maxCheckLength)]
+	p.surveys = slices.Clone(p.surveys[len(surveys):])
+	p.store.runSurveys(ctx, p.layout, surveys, false)
+	for _, answers := range surveys {
+		if !answers.isMixed {
+			p.assessSurvey(ctx, answers)
+			continue
+		}
+		for _, block := range p.store.device.index.listRange(answers.blockRange) {
+			p.addBlock(block)
+		}
+		for len(p.surveys) >= maxCheckLength {
+			p.flushSurveys(ctx)
+		}
+	}
+}
+
+// listBlocks returns the entries that answers is about and that still exist.
+func (p *pass) listBlocks(answers *survey) []localBlock {
+	if answers.blockCount == 1 {
+		return p.store.device.index.listRange(blockRange{first: answers.ID, last: answers.ID})
+	}
+	return p.store.device.index.listRange(answers.blockRange)
+}
+
+// assessSurvey settles the surveyed blocks, or counts them and starts their repairs or drops.
+func (p *pass) assessSurvey(ctx context.Context, answers *survey) {
+	s, result, count := p.store, &p.result, int64(answers.blockCount)
+	isTarget := p.layout.isTarget(answers.ID, s.config.Self)
+	if isTarget && len(answers.refusers) == 0 && p.layout.isComplete(answers) {
+		if count == 1 {
+			answers.blockRange = newBlockRange([]localBlock{{ID: answers.ID, Length: answers.Length}})
+		}
+		s.device.index.settleRange(answers.blockRange)
+		return
+	}
+	if _, found := s.device.index.getBlock(answers.ID); !found && count == 1 {
+		return
+	}
+	plan := p.layout.planRepair(answers, p.self)
+	result.unsettledCount += count
+	if plan.urgency != urgencyMove {
+		result.underReplicatedCount += count
+	}
+	if plan.isDeferred {
+		result.deferredCount += count
+	}
 	if !isTarget {
-		result.misplacedCount++
-		if self := current.m.GetNode(s.config.Self); self != nil && answers.isMissingOn(self) {
-			holders = append(slices.Clip(holders), self)
-		}
+		result.misplacedCount += count
 	}
-	if !IsDurable(holders) {
-		result.underReplicatedCount++
+	for _, target := range answers.targets {
+		isDeferred := plan.isDeferred && !slices.ContainsFunc(plan.steps, func(step repairStep) bool { return step.node == target })
+		result.isWaitingForLive = result.isWaitingForLive || s.peers.IsLive(target) && answers.isMissingOn(target) && !isDeferred
 	}
-	return s.isSurplus(current, block, answers)
+	p.offerBlocks(ctx, answers, plan)
+	if !p.layout.isSurplus(answers, s.config.Self) {
+		return
+	}
+	if p.dropTime >= maxPassWorkTime {
+		result.isWaitingForLive = true
+		return
+	}
+	for _, block := range p.listBlocks(answers) {
+		p.droppable = append(p.droppable, block.ID)
+	}
+	if len(p.droppable) >= maxParallelDrops*maxDiskBatchLength {
+		p.flushDrops(ctx)
+	}
 }
 
-// isSurplus reports whether the copies in answers replace the local one. Substitutes
-// replace only the copy of a node that cannot be a substitute itself.
-func (s *Store) isSurplus(current placement, block BlockInfo, answers *survey) bool {
-	self := current.m.GetNode(s.config.Self)
-	canBeSubstitute := self != nil && getTargetFilter(current.m)(self)
-	return !containsNode(current.getTargets(block.ID), s.config.Self) && answers.isComplete() &&
-		(len(answers.refusers) == 0 || !canBeSubstitute)
+func (p *pass) offerBlocks(ctx context.Context, answers *survey, plan repairPlan) {
+	if !p.offers.hasRoom(plan) || p.offerTime >= maxPassWorkTime && plan.urgency != urgencyLastCopy {
+		return
+	}
+	start := time.Now()
+	for _, block := range p.listBlocks(answers) {
+		if block.isDamaged() && plan.urgency == urgencyLastCopy {
+			p.store.repairs.addBlock(repair{block.getInfo(), true}, plan.urgency)
+		}
+		if checked, isWhole, _ := p.store.device.checkLength(block.ID); isWhole {
+			p.offers.addBlock(checked, plan)
+		}
+	}
+	p.offerTime += time.Since(start)
+	if p.offers.length >= maxCheckLength {
+		p.flushOffers(ctx)
+	}
+}
+
+func (p *pass) flushOffers(ctx context.Context) {
+	start := time.Now()
+	p.offers.flush(ctx)
+	p.offerTime += time.Since(start)
+}
+
+// flushDrops has the targets verify their copies of the droppable blocks, and drops those that they confirm.
+func (p *pass) flushDrops(ctx context.Context) {
+	for ids := range slices.Chunk(p.droppable, maxParallelDrops*maxDiskBatchLength) {
+		start, droppedCounts := time.Now(), [maxParallelDrops]int{}
+		var drops sync.WaitGroup
+		for index, batch := range slices.Collect(slices.Chunk(ids, maxDiskBatchLength)) {
+			if p.dropTime < maxPassWorkTime {
+				drops.Go(func() { droppedCounts[index] = p.store.dropSurplusCopies(ctx, newLayout(p.layout.m), batch) })
+			}
+		}
+		drops.Wait()
+		p.dropTime += time.Since(start)
+		keptCount := len(ids)
+		for _, count := range droppedCounts {
+			keptCount -= count
+			p.result.unsettledCount -= int64(count)
+			p.result.misplacedCount -= int64(count)
+		}
+		p.result.isWaitingForLive = p.result.isWaitingForLive || keptCount > 0
+	}
+	p.droppable = nil
+}
+
+// dropSurplusCopies returns the number of the blocks ids that it has dropped.
+func (s *Store) dropSurplusCopies(ctx context.Context, layout *Layout, ids []object.BlockID) (droppedCount int) {
+	var surveys []*survey
+	for _, id := range ids {
+		// The targets must hold every byte that the local copy could supply.
+		if checked, _, err := s.device.checkLength(id); err == nil {
+			surveys = append(surveys, newSurvey(checked))
+		}
+	}
+	s.runSurveys(ctx, layout, surveys, true)
+	for _, answers := range surveys {
+		if s.dropSurplusCopy(layout, answers) {
+			droppedCount++
+		}
+	}
+	return droppedCount
 }
 
 // dropSurplusCopy deletes the local copy of a block that this node is no target
 // of, if every target verified its own copy under the same map version (I1).
 //
 // Two nodes must not each drop a copy on the strength of the other's. A node
-// drops only while current.m is its newest map, and confirms under a newer map only
+// drops only while layout.m is its newest map, and confirms under a newer map only
 // after such a drop has ended (dropMutex). Take the highest version under which a copy
 // was dropped: its targets confirmed their copies and cannot have dropped them. A
 // substitute that confirmed can drop under that version only once all targets have.
-func (s *Store) dropSurplusCopy(current placement, block BlockInfo, answers *survey) bool {
-	if !s.isSurplus(current, block, answers) {
+func (s *Store) dropSurplusCopy(layout *Layout, answers *survey) bool {
+	if !layout.isSurplus(answers, s.config.Self) {
 		return false
 	}
 	s.dropMutex.Lock()
 	defer s.dropMutex.Unlock()
-	if s.config.Cluster.GetMap().Version != current.m.Version {
+	if s.config.Cluster.GetMap().Version != layout.m.Version {
 		return false
 	}
-	if err := s.disk.deleteBlock(block.ID); err != nil {
+	if err := s.device.deleteBlock(answers.ID); err != nil {
 		s.config.Logger.Warn("dropping a surplus copy failed", "error", err)
 	}
 	s.droppedCount.Add(1)

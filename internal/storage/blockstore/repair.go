@@ -3,146 +3,93 @@ package blockstore
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
-
+	"tierstore.example/tierstore/internal/base/admission"
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
 )
 
 const (
-	// Each repair waits for a round trip between sites, so short blocks need many workers.
-	// Together, their buffers are limited to those of maxLongRepairs blocks of MaxBlockSize.
-	repairWorkerCount = 64
-	maxLongRepairs    = 8
-	// maxRepairWrites bounds the syncs of repairs, which compete with those of the log and of clients.
-	maxRepairWrites = 8
 	// An unwritable disk tries one repair per writeProbeIntervals times ReconcileInterval.
 	writeProbeIntervals = 4
-	// maxPendingRepairs bounds the queue. Holders offer a dropped entry again.
-	maxPendingRepairs = 1 << 14
 	// repairPieceSize keeps a reply short enough not to delay others for long.
 	repairPieceSize = 1 << 20
 )
 
-// repairQueue holds, without duplicates, the blocks that this node will fetch.
-type repairQueue struct {
-	blocks       chan BlockInfo
-	limiter      *rate.Limiter
-	bufferBytes  *semaphore.Weighted
-	writeSlots   *semaphore.Weighted
-	unrepairable chan struct{}
+// repairWorkerCounts is indexed by urgency. Each repair waits for a round trip between sites, so short
+// blocks need many workers. The counts also divide the bandwidth among the urgencies.
+var repairWorkerCounts = [urgencyCount]int{urgencyLastCopy: 64, urgencyRestore: 64, urgencyMove: 16}
 
-	mutex sync.Mutex
-	// pending holds the blocks that are queued or being fetched. Its value is false after cancel.
-	pending map[object.BlockID]bool
-}
-
-func newRepairQueue(bytesPerSecond int) *repairQueue {
-	return &repairQueue{
-		blocks:       make(chan BlockInfo, maxPendingRepairs),
-		limiter:      rate.NewLimiter(rate.Limit(bytesPerSecond), MaxBlockSize),
-		bufferBytes:  semaphore.NewWeighted(maxLongRepairs * int64(bufferSizes[len(bufferSizes)-1])),
-		writeSlots:   semaphore.NewWeighted(maxRepairWrites),
-		unrepairable: make(chan struct{}, 1),
-		pending:      make(map[object.BlockID]bool),
-	}
-}
-
-func (q *repairQueue) add(block BlockInfo) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if _, found := q.pending[block.ID]; !found && len(q.pending) < maxPendingRepairs {
-		q.pending[block.ID] = true
-		q.blocks <- block
-	}
-}
-
-// cancel spares a collected block the search of every node, behind which live blocks would wait.
-func (q *repairQueue) cancel(id object.BlockID) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.pending[id] {
-		q.pending[id] = false
-	}
-}
-
-func (q *repairQueue) isCanceled(id object.BlockID) bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	isNeeded, found := q.pending[id]
-	return found && !isNeeded
-}
-
-func (q *repairQueue) finish(id object.BlockID) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	delete(q.pending, id)
-}
-
-func (q *repairQueue) getLength() int64 {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return int64(len(q.pending))
-}
-
-func (s *Store) runRepairWorker(ctx context.Context) {
+func (s *Store) runRepairWorker(ctx context.Context, repairUrgency urgency) {
 	for backoff := time.Duration(1); ; {
-		var block BlockInfo
-		select {
-		case block = <-s.repairs.blocks:
-		case <-ctx.Done():
+		next, err := s.repairs.takeBlock(ctx, repairUrgency)
+		if err != nil {
 			return
 		}
 		// ErrExpired means that the block was collected after it was offered.
-		err := s.repairBlock(ctx, block)
+		err = s.repairBlock(ctx, next, repairUrgency)
 		hasFailed := err != nil && ctx.Err() == nil && !errors.Is(err, object.ErrExpired)
 		if hasFailed {
-			s.config.Logger.Warn("repairing a block failed", "block", block.ID, "error", err)
+			s.config.Logger.Warn("repairing a block failed", "block", next.ID, "error", err)
 		}
-		if hasFailed && !s.disk.isUnwritable.Load() {
+		if hasFailed && !s.device.isUnwritable.Load() {
 			_ = clock.Sleep(ctx, backoff*s.config.Tuning.ReconcileInterval)
 			backoff = min(2*backoff, maxReconcileBackoff)
 		} else {
 			backoff = 1
 		}
-		s.repairs.finish(block.ID)
+		s.repairs.finish(next.BlockInfo, repairUrgency)
 	}
 }
 
-func (s *Store) repairBlock(ctx context.Context, block BlockInfo) error {
-	if _, found := s.disk.getBlock(block.ID); found {
-		// The new copy replaces this one, so it must not be shorter.
-		local, _, err := s.disk.checkLength(block.ID)
-		if err != nil && !errors.Is(err, object.ErrNotFound) {
+// isNeeded reports whether the reason for a queued repair still holds.
+func (s *Store) isNeeded(next repair, repairUrgency urgency) bool {
+	return !s.device.index.hasWholeBlock(next.BlockInfo) && !s.repairs.isCanceled(next.ID, repairUrgency) &&
+		(next.ignoresPlacement || containsNode(GetTargets(s.config.Cluster.GetMap(), next.ID), s.config.Self))
+}
+
+func (s *Store) repairBlock(ctx context.Context, next repair, repairUrgency urgency) error {
+	// A full or broken disk would otherwise fetch blocks for ever at the full rate.
+	if !s.isNeeded(next, repairUrgency) || s.device.isUnwritable.Load() && !s.writeProbes.Allow() {
+		return nil
+	}
+	// The new copy replaces a local one, so it must not be shorter.
+	local, _, err := s.device.checkLength(next.ID)
+	if err != nil && !errors.Is(err, object.ErrNotFound) {
+		return err
+	}
+	next.Length = max(next.Length, local.Length)
+	if repairUrgency != urgencyLastCopy {
+		if err := s.spendSiteBudget(ctx, next.Length); err != nil {
 			return err
 		}
-		block.Length = max(block.Length, local.Length)
 	}
-	if s.disk.hasWholeBlock(block) || s.repairs.isCanceled(block.ID) {
-		return nil
-	}
-	framesSize := countFrames(int(block.Length)) * frameSize
-	bufferSize := int64(bufferSizes[getBufferClass(framesSize)])
-	if err := s.repairs.bufferBytes.Acquire(ctx, bufferSize); err != nil {
+	if err := s.repairs.limiter.WaitN(ctx, int(next.Length)); err != nil {
 		return err
 	}
-	defer s.repairs.bufferBytes.Release(bufferSize)
-	// A full or broken disk would otherwise fetch blocks for ever at the full rate.
-	if s.disk.isUnwritable.Load() && !s.writeProbes.Allow() {
-		return nil
-	}
-	if err := s.repairs.limiter.WaitN(ctx, int(block.Length)); err != nil {
+	bufferSize := int64(bufferSizes[getBufferClass(countFrames(int(next.Length))*frameSize)])
+	if err := s.repairs.fetches.Acquire(ctx, bufferSize, admission.NoMaxWait); err != nil {
 		return err
 	}
-	content, frames := acquireBuffer(int(block.Length)), acquireBuffer(framesSize)
+	defer s.repairs.fetches.Release(bufferSize)
+	if _, isRunning := s.repairs.running.LoadOrStore(next.ID, nil); isRunning {
+		return nil
+	}
+	defer s.repairs.running.Delete(next.ID)
+	if !s.isNeeded(next, repairUrgency) {
+		return nil
+	}
+	return s.copyBlock(ctx, next.BlockInfo)
+}
+
+// copyBlock fetches block from the nearest holders and stores it.
+func (s *Store) copyBlock(ctx context.Context, block BlockInfo) error {
+	content, frames := acquireBuffer(int(block.Length)), acquireBuffer(countFrames(int(block.Length))*frameSize)
 	defer content.release()
 	defer frames.release()
 	data, err := s.appendRange(ctx, content.data[:0], block.getRange())
-	if errors.Is(err, object.ErrCorrupt) && s.disk.markUnrepairable(block.ID) {
+	if errors.Is(err, object.ErrCorrupt) && s.device.markUnrepairable(block.ID) {
 		signal(s.repairs.unrepairable)
 	}
 	if err != nil {
@@ -152,12 +99,14 @@ func (s *Store) repairBlock(ctx context.Context, block BlockInfo) error {
 		return err
 	}
 	defer s.repairs.writeSlots.Release(1)
-	if err := s.disk.storeBlock(block, encodeFrames(frames.data, block.ID, data), OriginUpload); err != nil {
-		return err
+	err = s.device.runInBackground(ctx, block.Length, func() error {
+		return s.device.storeBlock(block, encodeFrames(frames.data, block.ID, data), OriginUpload)
+	})
+	if err == nil {
+		s.repairedCount.Add(1)
+		s.repairedBytes.Add(int64(block.Length))
 	}
-	s.repairedCount.Add(1)
-	s.repairedBytes.Add(int64(block.Length))
-	return nil
+	return err
 }
 
 // GetUnrepairableSignal returns a channel that is ready after a repair of a damaged

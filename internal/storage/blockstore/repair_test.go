@@ -9,14 +9,16 @@ import (
 )
 
 func TestCancellationAppliesOnlyToTheQueuedRepair(t *testing.T) {
-	queue, block := newRepairQueue(1), BlockInfo{ID: object.BlockID{Deadline: 1}}
+	queue, block := newRepairQueue(Tuning{}.applyDefaults()), BlockInfo{ID: object.BlockID{Deadline: 1}}
 	queue.cancel(block.ID)
 	require.Zero(t, queue.getLength())
 	for range 2 {
-		queue.add(block)
-		require.False(t, queue.isCanceled(block.ID))
+		queue.addBlock(repair{BlockInfo: block}, urgencyRestore)
+		require.False(t, queue.isCanceled(block.ID, urgencyRestore))
 		queue.cancel(block.ID)
-		require.True(t, queue.isCanceled((<-queue.blocks).ID))
-		queue.finish(block.ID)
+		next, err := queue.takeBlock(t.Context(), urgencyRestore)
+		require.NoError(t, err)
+		require.True(t, queue.isCanceled(next.ID, urgencyRestore))
+		queue.finish(block, urgencyRestore)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/object"
 )
 
 // ProbeDisk idles for probeIdleFactor times as long as the last probe took, at most for maxProbeIdleTime.
@@ -20,34 +22,50 @@ const (
 
 const (
 	probeSampleCount = 8
+	maxListedBlocks  = 1 << 15
 	// ProbeDisk waits for sampleWaitTimeout, by which a read that hangs has exceeded sampleStallTimeout.
 	sampleStallTimeout = 800 * time.Millisecond
 	sampleWaitTimeout  = time.Second
 )
 
-// runScrubber verifies every local copy once per ScrubInterval, evenly paced. The
-// order is random, so a node that restarts often does not recheck the same blocks.
+// runScrubber verifies every local copy once per ScrubInterval, evenly paced. The wall
+// clock selects the first group, so a node that restarts continues about where it was.
 func (s *Store) runScrubber(ctx context.Context) {
-	interval := s.config.Tuning.ScrubInterval
-	for clock.Sleep(ctx, min(interval, time.Minute)) == nil {
-		blocks := s.disk.listBlocks(isIntact)
-		for _, block := range blocks {
+	interval, index := s.config.Tuning.ScrubInterval, &s.device.index
+	if clock.Sleep(ctx, min(interval, time.Minute)) != nil {
+		return
+	}
+	firstGroup := uint64(float64(time.Now().UnixNano()%int64(interval)) / float64(interval) * cluster.GroupCount)
+	for dueAt := time.Now(); ; {
+		numbers := index.listGroups(nil)
+		position, _ := slices.BinarySearch(numbers, firstGroup)
+		for block := range index.iterateBlocks(slices.Concat(numbers[position:], numbers[:position])) {
 			// The cap keeps a pass over few blocks from hiding those stored after it began.
-			if clock.Sleep(ctx, min(interval/time.Duration(len(blocks)), time.Minute)) != nil {
+			dueAt = dueAt.Add(min(interval/time.Duration(max(1, index.getTotals().blockCount)), time.Minute))
+			if clock.Sleep(ctx, time.Until(dueAt)) != nil {
 				return
 			}
-			s.scrubBlock(block.BlockInfo)
+			// Only the end of ctx fails it, which the next sleep reports.
+			_ = s.device.runInBackground(ctx, block.Length, func() error {
+				s.scrubBlock(readUncached, block.ID)
+				return nil
+			})
 		}
+		if len(numbers) == 0 && clock.Sleep(ctx, min(interval, time.Minute)) != nil {
+			return
+		}
+		dueAt = time.Now()
 	}
 }
 
-func isIntact(block *localBlock) bool { return !block.isDamaged }
-
 // scrubBlock reports whether the copy was read and is intact.
-func (s *Store) scrubBlock(block BlockInfo) bool {
-	isVerified := s.disk.verifyBlock(block.ID)
-	if current, _ := s.disk.getBlock(block.ID); !isVerified && current.isDamaged {
-		s.config.Logger.Warn("scrub found a damaged block", "block", block.ID)
+func (s *Store) scrubBlock(mode readMode, id object.BlockID) bool {
+	if !s.device.index.hasIntactBlock(id) {
+		return false
+	}
+	isVerified := s.device.verifyBlockWith(mode, id)
+	if current, _ := s.device.index.getBlock(id); !isVerified && current.isDamaged() {
+		s.config.Logger.Warn("scrub found a damaged block", "block", id)
 	}
 	s.scrubCount.Add(1)
 	return isVerified
@@ -95,9 +113,9 @@ func runProber(ctx context.Context, requests <-chan chan struct{}, probe func() 
 // verifySample reads random copies from the device, up to probeSampleCount or about MaxBlockSize bytes.
 func (s *Store) verifySample() (maxIdleTime time.Duration) {
 	byteCount := 0
-	for _, block := range s.disk.sampleBlocks(probeSampleCount) {
+	for _, block := range s.device.index.sampleBlocks(probeSampleCount) {
 		finish := s.sampleStalls.StartOperation(sampleStallTimeout)
-		s.disk.verifyBlock(block.ID)
+		s.device.verifyBlock(block.ID)
 		finish()
 		if byteCount += int(block.Length); byteCount >= MaxBlockSize {
 			break
@@ -106,24 +124,23 @@ func (s *Store) verifySample() (maxIdleTime time.Duration) {
 	return maxIdleTimePerSampledMiB * time.Duration(byteCount) >> 20
 }
 
+// findDeletedFiles lists the next subdirectories in turn, until they cover maxListedBlocks or all have been listed.
 func (s *Store) findDeletedFiles() (maxIdleTime time.Duration) {
-	blocks := s.disk.listBlocks(isIntact)
-	s.disk.markMissingFiles(blocks)
-	return maxIdleTimePerListedBlock * time.Duration(len(blocks))
-}
-
-// markMissingFiles marks those of blocks as damaged that the directory does not list.
-func (d *disk) markMissingFiles(blocks []localBlock) {
-	finish := d.stalls.StartOperation(writeStallTimeout + time.Duration(len(blocks))*listTimeoutPerBlock)
-	names, _ := d.fs.List(d.directory) // After an error, each file is opened instead.
-	finish()
-	slices.Sort(names)
-	for _, block := range blocks {
-		// A listing can miss a name that is being replaced, so the read decides.
-		if _, found := slices.BinarySearch(names, formatGenerationName(block.BlockInfo, block.generation)); !found {
-			d.verifyBlock(block.ID)
-		}
+	index := &s.device.index
+	var counts [subdirectoryCount]int
+	numbers := index.listGroups(func(number uint64, group *blockGroup) bool {
+		counts[number%subdirectoryCount] += len(group.blocks)
+		return true
+	})
+	var isListed [subdirectoryCount]bool
+	listedCount := 0
+	for ; listedCount < maxListedBlocks && !isListed[s.nextListedSubdirectory]; s.nextListedSubdirectory++ {
+		isListed[s.nextListedSubdirectory] = true
+		listedCount += counts[s.nextListedSubdirectory]
 	}
+	numbers = slices.DeleteFunc(numbers, func(number uint64) bool { return !isListed[number%subdirectoryCount] })
+	s.device.markMissingFiles(numbers, index.getTotals().flatCount > maxListedBlocks)
+	return maxIdleTimePerListedBlock * time.Duration(listedCount)
 }
 
 // signal makes a channel with a capacity of one ready.

@@ -1,12 +1,13 @@
 package blockstore
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"math"
+	"time"
 
+	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/codec"
-	"tierstore.example/tierstore/internal/base/diskio"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/rpc/transport"
 )
@@ -35,7 +36,7 @@ func (s *Store) registerHandlers() {
 		transport.MethodBlockWrite: s.handleWrite, transport.MethodBlockRead: s.handleRead,
 		transport.MethodBlockCheck:   s.handleCheck,
 		transport.MethodBlockGetSize: s.handleGetSize, transport.MethodBlockDelete: s.handleDelete,
-		transport.MethodBlockReplicate: s.handleReplicate,
+		transport.MethodBlockReplicate: s.handleReplicate, transport.MethodBlockReserve: s.handleReserve,
 	} {
 		s.config.Network.Handle(method, transport.AccessNode, handler)
 	}
@@ -54,8 +55,10 @@ func (s *Store) handleWrite(request *transport.Request) {
 	if !DecodeRequest(request, &write) {
 		return
 	}
+	start := time.Now()
 	s.writes.Submit(PriorityClient, request, func() {
-		Respond(request, &codec.Empty{}, s.disk.storeBlock(write.BlockInfo, write.frames, write.origin))
+		defer s.device.pacer.recordClient(start, write.Length)
+		Respond(request, &codec.Empty{}, s.device.storeBlock(write.BlockInfo, write.frames, write.origin))
 	})
 }
 
@@ -71,15 +74,26 @@ func (s *Store) handleRead(request *transport.Request) {
 		request.Reply(&framesReply{frames})
 	}
 	// Handing a read to a worker costs more than copying it from the page cache.
-	if read.priority == PriorityClient && s.disk.tryReadFrames(read.Range, sendFrames) {
+	if read.priority == PriorityClient && s.device.tryReadFrames(read.Range, sendFrames) {
 		return
 	}
-	if _, found := s.disk.getBlock(read.Block); !found {
+	if _, found := s.device.index.getBlock(read.Block); !found {
 		request.Fail(object.ErrNotFound)
 		return
 	}
+	start := time.Now()
 	s.reads.Submit(read.priority, request, func() {
-		if err := s.disk.readFrames(read.Range, sendFrames); err != nil {
+		var err error
+		if read.priority == PriorityBackground {
+			err = s.device.runInBackground(s.lifetime, read.Length, func() error { return s.device.readFrames(read.Range, sendFrames) })
+		} else {
+			err = s.device.readFrames(read.Range, sendFrames)
+			s.device.pacer.recordClient(start, read.Length)
+		}
+		if errors.Is(err, context.Canceled) {
+			err = fmt.Errorf("read block: the node is stopping: %w", object.ErrUnavailable)
+		}
+		if err != nil {
 			request.Fail(err)
 		}
 	})
@@ -100,36 +114,38 @@ func (s *Store) handleCheck(request *transport.Request) {
 		priority = PriorityBackground
 	}
 	s.checks.Submit(priority, request, func() {
-		s.dropMutex.Lock()
-		m := s.config.Cluster.GetMap()
-		s.dropMutex.Unlock()
-		current := newPlacement(m)
-		reply := checkReply{mapVersion: m.Version, isHeld: make([]bool, len(check.blocks))}
-		reply.wasSenderDamaged = s.witness.recordSender(request.From, check.sender)
-		for index, block := range check.blocks {
-			if local, found := s.disk.getBlock(block.ID); found && block.Length > 0 && local.Length != block.Length {
-				_, _, _ = s.disk.correctLength(block) // A copy that stays too short does not count.
-			}
-			isHeld := s.disk.hasWholeBlock(block) && (!check.Verify || s.disk.verifyBlock(block.ID))
-			if !isHeld && check.Repair && block.Length > 0 && (check.isForSubstitute || containsNode(current.getTargets(block.ID), s.config.Self)) {
-				s.repairs.add(block)
-			}
-			reply.isHeld[index] = isHeld
-		}
-		reply.isUnwritable = s.disk.isUnwritable.Load()
-		request.Reply(&reply)
+		request.Reply(s.checkCopies(request.From, &check))
 	})
+}
+
+func (s *Store) checkCopies(sender cluster.NodeID, check *checkRequest) *checkReply {
+	s.dropMutex.Lock()
+	m := s.config.Cluster.GetMap()
+	s.dropMutex.Unlock()
+	layout, index := newLayout(m), &s.device.index
+	reply := &checkReply{mapVersion: m.Version, wasSenderDamaged: s.witness.recordSender(sender, check.sender)}
+	for _, r := range check.ranges {
+		reply.matches = append(reply.matches, index.compareRange(r))
+	}
+	for _, block := range check.blocks {
+		if local, found := index.getBlock(block.ID); found && block.Length > 0 && local.Length != block.Length {
+			_, _, _ = s.device.correctLength(block) // A copy that stays too short does not count.
+		}
+		isHeld := index.hasWholeBlock(block) && (!check.Verify || s.device.verifyForDrop(s.lifetime, block.ID, m.Version))
+		reply.isHeld = append(reply.isHeld, isHeld)
+		if check.Repair {
+			isNeeded := !isHeld && block.Length > 0 && (check.isForSubstitute || layout.isTarget(block.ID, s.config.Self))
+			reply.isRefused = append(reply.isRefused, isNeeded && !s.repairs.addBlock(repair{block, check.isForSubstitute}, check.urgency))
+		}
+	}
+	reply.isUnwritable = s.device.isUnwritable.Load()
+	return reply
 }
 
 func (s *Store) handleGetSize(request *transport.Request) {
 	s.checks.Submit(PriorityBulk, request, func() {
-		reply := Size{FirstDeadline: math.MaxUint64}
-		reply.HasFullDisk = diskio.GetSpace(s.disk.fs, s.disk.directory).GetFullness(0) != diskio.NotFull
-		s.disk.visitBlocks(func(block *localBlock) {
-			reply.ByteCount += int64(block.Length)
-			reply.FirstDeadline = min(reply.FirstDeadline, block.ID.Deadline)
-		})
-		request.Reply(&reply)
+		index := &s.device.index
+		request.Reply(&Size{ByteCount: index.getTotals().byteCount, FirstDeadline: index.getFirstDeadline(), HasFullDisk: s.device.isFull()})
 	})
 }
 
@@ -142,7 +158,7 @@ func (s *Store) handleDelete(request *transport.Request) {
 		var err error
 		for _, block := range list.blocks {
 			s.repairs.cancel(block.ID)
-			err = errors.Join(err, s.disk.deleteBlock(block.ID))
+			err = errors.Join(err, s.device.deleteBlock(block.ID))
 		}
 		Respond(request, &codec.Empty{}, err)
 	})

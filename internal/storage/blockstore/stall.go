@@ -38,4 +38,4 @@ func (m *StallMonitor) IsStalled() bool { return m.overdueCount.Load() > 0 }
 
 // IsDiskStalled reports whether an operation on the block directory is overdue. The node then
 // fails pings, so that reads and writes try it last. If all disks stall, they wait for one.
-func (s *Store) IsDiskStalled() bool { return s.disk.stalls.IsStalled() }
+func (s *Store) IsDiskStalled() bool { return s.device.stalls.IsStalled() }

@@ -16,9 +16,15 @@ type Status struct {
 	MayHaveLostBlocks bool `json:"may_have_lost_blocks"`
 	// IsDiskSuspect says that the node is verifying its blocks, at its start or after damage.
 	IsDiskSuspect bool `json:"is_disk_suspect"`
+	// IsDamageIsolated says that a large sample has been intact since the latest damage, although the verification goes on.
+	IsDamageIsolated bool `json:"is_damage_isolated"`
 	// IsDiskStalled says that an operation on the block directory is overdue.
 	IsDiskStalled         bool  `json:"is_disk_stalled"`
 	UnderReplicatedBlocks int64 `json:"under_replicated_blocks"`
+	// DeferredBlocks counts those of them that wait for Tuning.SiteRestoreAfter.
+	DeferredBlocks int64 `json:"deferred_blocks"`
+	// FlatBlocks counts the files that are not yet in a subdirectory.
+	FlatBlocks int64 `json:"flat_blocks"`
 	// MisplacedBlocks counts the copies that are waiting to move to other nodes.
 	MisplacedBlocks int64 `json:"misplaced_blocks"`
 	DamagedBlocks   int64 `json:"damaged_blocks"`
@@ -27,6 +33,8 @@ type Status struct {
 	RepairedBytes   int64 `json:"repaired_bytes"`
 	DroppedCopies   int64 `json:"dropped_copies"`
 	ScrubbedBlocks  int64 `json:"scrubbed_blocks"`
+	// ListedBlocks counts the blocks that this node has named to others, where a digest did not suffice.
+	ListedBlocks int64 `json:"listed_blocks"`
 	// ServedReads counts the ranges that this node's disk supplied to clients.
 	ServedReads    int64 `json:"served_reads"`
 	RejectedReads  int64 `json:"rejected_reads"`
@@ -38,21 +46,20 @@ type Status struct {
 func (s *Store) GetStatus() Status {
 	pass := s.lastPass.Load()
 	status := Status{
-		UnderReplicatedBlocks: pass.underReplicatedCount, MisplacedBlocks: pass.misplacedCount,
+		UnderReplicatedBlocks: pass.underReplicatedCount, DeferredBlocks: pass.deferredCount, MisplacedBlocks: pass.misplacedCount,
 		PendingRepairs: s.repairs.getLength(), RepairedBlocks: s.repairedCount.Load(), RepairedBytes: s.repairedBytes.Load(),
-		DroppedCopies: s.droppedCount.Load(), ScrubbedBlocks: s.scrubCount.Load(),
+		DroppedCopies: s.droppedCount.Load(), ScrubbedBlocks: s.scrubCount.Load(), ListedBlocks: s.listedCount.Load(),
 		ServedReads: s.servedReadCount.Load(), RejectedReads: s.reads.GetRejectedCount(),
 		HedgedReads: s.hedgedReadCount.Load(), FallbackWrites: s.fallbackWriteCount.Load(),
 	}
 	// A damaged copy is counted before the suspicion ends, so the suspicion is read first.
-	status.IsDiskSuspect = s.disk.verification.isSuspect.Load()
+	status.IsDiskSuspect = s.device.verification.isSuspect.Load()
 	status.IsDiskStalled = s.IsDiskStalled() || s.sampleStalls.IsStalled()
-	s.disk.mutex.RLock()
-	status.BlockCount, status.BlockBytes = int64(len(s.disk.blocks)), s.disk.byteCount
-	status.DamagedBlocks = int64(s.disk.damagedCount)
-	s.disk.mutex.RUnlock()
+	status.IsDamageIsolated = status.IsDiskSuspect && s.device.verification.cleanCount.Load() >= cleanSampleCount
+	totals := s.device.index.getTotals()
+	status.BlockCount, status.BlockBytes, status.DamagedBlocks, status.FlatBlocks = totals.blockCount, totals.byteCount, totals.damagedCount, totals.flatCount
 	m := s.config.Cluster.GetMap()
-	status.MapVersion, status.MayHaveLostBlocks = m.Version, s.disk.mayHaveLostBlocks.Load()
+	status.MapVersion, status.MayHaveLostBlocks = m.Version, s.device.mayHaveLostBlocks.Load()
 	status.IsMapAssessed = status.BlockCount == 0 || pass.layout == computeLayoutHash(m) && pass.unassessedCount == 0
 	status.IsRedundancyFull = status.IsMapAssessed && !status.IsDiskSuspect && !status.IsDiskStalled &&
 		status.UnderReplicatedBlocks == 0 && status.DamagedBlocks == 0

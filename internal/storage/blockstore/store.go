@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +18,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/admission"
 	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/rpc/transport"
 )
 
@@ -28,8 +28,13 @@ type Tuning struct {
 	MaxRunningReads int `yaml:"max_running_reads,omitempty"`
 	// MaxQueuedReads bounds the reads of each priority that wait for the disk.
 	MaxQueuedReads int `yaml:"max_queued_reads,omitempty"`
-	// RepairMiBPerSecond bounds the rate at which this node fetches missing copies.
+	// RepairMiBPerSecond, unless zero, bounds the rate at which this node fetches missing copies and verifies
+	// a damaged disk. The latency of clients always does.
 	RepairMiBPerSecond int `yaml:"repair_mib_per_second,omitempty"`
+	// SiteRepairMiBPerSecond bounds the rate at which all nodes of a site fetch blocks that have more than one copy.
+	SiteRepairMiBPerSecond int `yaml:"site_repair_mib_per_second,omitempty"`
+	// SiteRestoreAfter is the outage of a site after which the others make a second copy of each block.
+	SiteRestoreAfter time.Duration `yaml:"site_restore_after,omitempty"`
 	// ScrubInterval is the time over which every local copy is verified once.
 	ScrubInterval time.Duration `yaml:"scrub_interval,omitempty"`
 	// ReconcileInterval is the delay before a node checks the other copies of its
@@ -40,12 +45,16 @@ type Tuning struct {
 	SuspectAfter time.Duration `yaml:"suspect_after,omitempty"`
 	// MinHedgeDelay raises the delay before a read is hedged. Only tests that assert a read's source set it.
 	MinHedgeDelay time.Duration `yaml:"-"`
+	// MaxPendingRepairBytes bounds the queued repairs of each urgency. Only tests set it.
+	MaxPendingRepairBytes int64 `yaml:"-"`
 }
 
 func (t Tuning) applyDefaults() Tuning {
 	t.MaxRunningReads = cmp.Or(t.MaxRunningReads, 48)
 	t.MaxQueuedReads = cmp.Or(t.MaxQueuedReads, 1024)
-	t.RepairMiBPerSecond = cmp.Or(t.RepairMiBPerSecond, 64)
+	t.SiteRepairMiBPerSecond = cmp.Or(t.SiteRepairMiBPerSecond, 4096)
+	t.SiteRestoreAfter = cmp.Or(t.SiteRestoreAfter, time.Hour)
+	t.MaxPendingRepairBytes = cmp.Or(t.MaxPendingRepairBytes, defaultPendingRepairBytes)
 	t.ScrubInterval = cmp.Or(t.ScrubInterval, 7*24*time.Hour)
 	t.ReconcileInterval = cmp.Or(t.ReconcileInterval, time.Second)
 	t.SuspectAfter = cmp.Or(t.SuspectAfter, defaultSuspicionDelay)
@@ -69,7 +78,7 @@ type Config struct {
 // Store is one node's share of the durable tier, and its client of the others.
 type Store struct {
 	config Config
-	disk   *disk
+	device *Device
 	peers  *Peers
 	// The admissions bound the requests that this node serves.
 	reads, writes, delegations, checks *Admission
@@ -80,6 +89,7 @@ type Store struct {
 	// hedgeBudget grows only with prompt reads, so hedges stop when the whole tier is slow.
 	hedgeBudget admission.RetryBudget
 	repairs     *repairQueue
+	budget      *siteBudget
 	// writeProbes paces the repairs of an unwritable disk.
 	writeProbes *rate.Limiter
 	// dropMutex orders the dropping of surplus copies with confirmations to other
@@ -91,12 +101,16 @@ type Store struct {
 	witness   damageWitness
 	// Each of the requests carries a channel that runProber closes.
 	listRequests, sampleRequests chan chan struct{}
+	// nextListedSubdirectory belongs to findDeletedFiles, and wraps at subdirectoryCount.
+	nextListedSubdirectory uint8
 	// sampleStalls has a shorter timeout than the disk's monitor, and affects only the status.
 	sampleStalls StallMonitor
 
 	servedReadCount, hedgedReadCount, fallbackWriteCount   atomic.Int64
+	listedCount                                            atomic.Int64
 	repairedCount, repairedBytes, droppedCount, scrubCount atomic.Int64
 
+	lifetime   context.Context
 	stop       context.CancelFunc
 	background sync.WaitGroup
 }
@@ -104,13 +118,14 @@ type Store struct {
 // Open loads the local blocks, registers the handlers and starts repair and scrub.
 func Open(config Config) (*Store, error) {
 	config.Tuning = config.Tuning.applyDefaults()
-	disk, err := openDisk(config.FS, config.Directory)
+	// From version 5 on, no node that reads only flat files can open the directory again.
+	device, err := openDevice(config.FS, config.Directory, func() bool { return config.Cluster.GetMap().GetClusterVersion() >= protocol.V5 })
 	if err != nil {
 		return nil, fmt.Errorf("open block directory %q: %w", config.Directory, err)
 	}
 	s := &Store{
-		config: config, disk: disk,
-		peers:          &Peers{self: config.Self, network: config.Network, source: config.Cluster, stalls: &disk.stalls, minSuspicionDelay: config.Tuning.SuspectAfter},
+		config: config, device: device,
+		peers:          &Peers{self: config.Self, network: config.Network, source: config.Cluster, stalls: &device.stalls, minSuspicionDelay: config.Tuning.SuspectAfter},
 		reads:          NewAdmission("read block", config.Tuning.MaxRunningReads, config.Tuning.MaxQueuedReads),
 		writes:         NewAdmission("write block", 16, 64),
 		delegations:    NewAdmission("replicate pack", 128, 64),
@@ -121,21 +136,26 @@ func Open(config Config) (*Store, error) {
 		sampleRequests: make(chan chan struct{}),
 		writeSlots:     make(chan struct{}, maxRunningWrites),
 		writeProbes:    rate.NewLimiter(rate.Every(writeProbeIntervals*config.Tuning.ReconcileInterval), 1),
-		repairs:        newRepairQueue(config.Tuning.RepairMiBPerSecond << 20),
+		repairs:        newRepairQueue(config.Tuning),
+		budget:         newSiteBudget(config.Tuning.SiteRepairMiBPerSecond << 20),
 	}
 	s.lastPass.Store(&passResult{})
-	sample := disk.listBlocks(isIntact)
-	sample = slices.Clone(sample[:min(len(sample), startupSampleCount)])
-	s.registerHandlers()
+	sample := device.index.sampleBlocks(startupSampleCount)
 	ctx, stop := context.WithCancel(context.Background())
-	s.stop = stop
+	s.lifetime, s.stop = ctx, stop
+	s.registerHandlers()
+	s.background.Go(func() { device.runPacer(ctx) })
+	s.background.Go(func() { s.repairs.fetches.Run(ctx, s.MeasureQueueDelay) })
+	s.background.Go(func() { s.runMigration(ctx) })
 	s.background.Go(func() { s.runReconciler(ctx) })
 	s.background.Go(func() { s.runScrubber(ctx) })
 	s.background.Go(func() { runProber(ctx, s.listRequests, s.findDeletedFiles) })
 	s.background.Go(func() { runProber(ctx, s.sampleRequests, s.verifySample) })
 	s.background.Go(func() { s.runVerifier(ctx, sample) })
-	for range repairWorkerCount {
-		s.background.Go(func() { s.runRepairWorker(ctx) })
+	for repairUrgency, count := range repairWorkerCounts {
+		for range count {
+			s.background.Go(func() { s.runRepairWorker(ctx, urgency(repairUrgency)) })
+		}
 	}
 	return s, nil
 }
@@ -149,7 +169,7 @@ func (s *Store) Close() {
 	s.delegations.Close()
 	s.writes.Close()
 	s.checks.Close()
-	s.disk.files.Close()
+	s.device.files.Close()
 }
 
 // GetPeers returns the store's failure detector.

@@ -8,11 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/diskio"
+	"tierstore.example/tierstore/internal/base/object"
 )
 
 const (
@@ -23,12 +25,18 @@ const (
 	markerSuffix = ".verified"
 	// verifierRetryInterval follows a transient read error or a failed update of the marker.
 	verifierRetryInterval = time.Second
+	// After cleanSampleCount intact copies in a row, less than 0.12% are damaged, with a confidence of 99%.
+	cleanSampleCount = 4096
+	// verifierWorkerCount copies are read at once, if the device's pacer admits them.
+	verifierWorkerCount = 8
 )
 
 // verificationState says whether copies that have not been read may be damaged.
 type verificationState struct {
 	// isSuspect holds from the start of the process, or from damage, until the verifier is idle.
 	isSuspect atomic.Bool
+	// cleanCount counts the copies that the verifier has found intact since the latest damage.
+	cleanCount atomic.Int64
 	// requests is ready when all copies must be verified.
 	requests chan struct{}
 	// isMarkerStale says that damage was found and the marker could not be removed.
@@ -39,14 +47,14 @@ type verificationState struct {
 	hasMarker bool
 }
 
-func (d *disk) getMarkerPath() string { return d.directory + markerSuffix }
+func (d *Device) getMarkerPath() string { return d.directory + markerSuffix }
 
-func (d *disk) loadVerificationState() {
+func (d *Device) loadVerificationState() {
 	_, err := d.fs.Stat(d.getMarkerPath())
 	d.verification.hasMarker = err == nil
 	d.loadLossState(err == nil)
 	d.verification.isSuspect.Store(true)
-	if len(d.blocks) == 0 {
+	if d.index.getTotals().blockCount == 0 {
 		d.finishVerification()
 	} else if err != nil {
 		signal(d.verification.requests)
@@ -54,7 +62,7 @@ func (d *disk) loadVerificationState() {
 }
 
 // removeMarker needs verification.mutex.
-func (d *disk) removeMarker() {
+func (d *Device) removeMarker() {
 	defer d.stalls.StartOperation(writeStallTimeout)()
 	err := d.fs.Remove(d.getMarkerPath())
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
@@ -65,7 +73,8 @@ func (d *disk) removeMarker() {
 }
 
 // markSuspect requests a verification of the whole disk.
-func (d *disk) markSuspect() {
+func (d *Device) markSuspect() {
+	d.verification.cleanCount.Store(0)
 	d.verification.isSuspect.Store(true)
 	d.verification.mutex.Lock()
 	defer d.verification.mutex.Unlock()
@@ -76,28 +85,40 @@ func (d *disk) markSuspect() {
 	}
 }
 
-// markDamaged marks the copy that block describes, unless it has been replaced.
-// It reports whether the index still has the block.
-func (d *disk) markDamaged(block localBlock) bool {
-	isNewDamage := func(current localBlock) bool { return current.storedAt.Equal(block.storedAt) && !current.isDamaged }
-	d.mutex.Lock()
-	current, found := d.blocks[block.ID]
-	if !found || !isNewDamage(current) {
-		d.mutex.Unlock()
-		return found
+// markDamaged marks the copy that block describes, and reports whether that is still the indexed one.
+// New damage may be newer than a running verification, so with requestsVerification it starts another.
+func (d *Device) markDamaged(block localBlock, requestsVerification bool) (isCurrent bool) {
+	isNew := false
+	d.index.updateBlock(block.ID, func(current *localBlock) {
+		isCurrent = current.revision == block.revision
+		isNew = isCurrent && !current.isDamaged()
+		if isNew {
+			// A repair may end before markSuspect runs.
+			d.verification.cleanCount.Store(0)
+			d.verification.isSuspect.Store(true)
+			current.flags = current.flags&^(flagSettled|flagVerified) | flagDamaged
+		}
+	})
+	if isNew && requestsVerification {
+		d.markSuspect()
 	}
-	// A repair may end before markSuspect runs.
-	d.verification.isSuspect.Store(true)
-	current.isDamaged, current.settledHash = true, 0
-	d.setEntry(current)
-	d.mutex.Unlock()
-	d.markSuspect()
-	return true
+	return isCurrent
+}
+
+// markUnrepairable reports whether block id has a damaged copy that was not yet marked.
+func (d *Device) markUnrepairable(id object.BlockID) (isNew bool) {
+	d.index.updateBlock(id, func(block *localBlock) {
+		isNew = block.isDamaged() && !block.hasFlag(flagUnrepairable)
+		if isNew {
+			block.flags |= flagUnrepairable
+		}
+	})
+	return isNew
 }
 
 // finishVerification ends the suspicion unless another verification is requested, and
 // creates the marker once every damaged copy is replaced.
-func (d *disk) finishVerification() {
+func (d *Device) finishVerification() {
 	state := &d.verification
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
@@ -107,10 +128,11 @@ func (d *disk) finishVerification() {
 	if len(state.requests) > 0 {
 		return
 	}
-	d.mutex.RLock()
-	hasDamage := d.damagedCount > 0
+	// The index's mutex orders this with markDamaged.
+	d.index.mutex.RLock()
+	hasDamage := d.index.totals.damagedCount > 0
 	state.isSuspect.Store(hasDamage)
-	d.mutex.RUnlock()
+	d.index.mutex.RUnlock()
 	if state.hasMarker || hasDamage {
 		return
 	}
@@ -123,19 +145,19 @@ func (d *disk) finishVerification() {
 // would count toward redundancy until the scrubber reached them.
 func (s *Store) runVerifier(ctx context.Context, sample []localBlock) {
 	for _, block := range sample {
-		s.scrubBlock(block.BlockInfo)
+		s.scrubBlock(readUncached, block.ID)
 	}
 	ticker := time.NewTicker(verifierRetryInterval)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		if len(s.config.DiskDamage) == 0 {
-			s.disk.finishVerification()
+			s.device.finishVerification()
 		}
 		select {
-		case <-s.disk.verification.requests:
+		case <-s.device.verification.requests:
 			s.verifyAllBlocks(ctx)
 		case <-s.config.DiskDamage:
-			s.disk.markSuspect()
+			s.device.markSuspect()
 		case <-ticker.C:
 		case <-ctx.Done():
 		}
@@ -143,26 +165,50 @@ func (s *Store) runVerifier(ctx context.Context, sample []localBlock) {
 }
 
 // verifyAllBlocks returns when each copy is verified or marked as damaged, or ctx ends.
+// On a large device it starts with a sample, which soon shows whether the damage is isolated.
 func (s *Store) verifyAllBlocks(ctx context.Context) {
-	blocks := s.disk.listBlocks(isIntact)
-	s.config.Logger.Warn("the disk may have damaged files; verifying every block", "blocks", len(blocks))
+	index := &s.device.index
+	count := index.getTotals().blockCount
+	s.config.Logger.Warn("the disk may have damaged files; verifying every block", "blocks", count)
 	limiter := rate.NewLimiter(s.repairs.limiter.Limit(), MaxBlockSize)
-	requests := s.disk.verification.requests
-	for _, block := range blocks {
-		if limiter.WaitN(ctx, int(block.Length)) != nil {
-			return
-		}
-		wasRequested := len(requests) > 0
-		for !s.scrubBlock(block.BlockInfo) && s.disk.hasIntactBlock(block.ID) {
-			if clock.Sleep(ctx, verifierRetryInterval) != nil {
-				return
+	var group errgroup.Group
+	group.SetLimit(verifierWorkerCount)
+	startVerification := func(block localBlock) {
+		group.Go(func() error {
+			if err := limiter.WaitN(ctx, int(block.Length)); err != nil {
+				return err
 			}
-		}
-		// Damage that others find may be newer than this pass, and needs another. Its own does not.
-		if !wasRequested && len(requests) > 0 && !s.disk.hasIntactBlock(block.ID) {
-			<-requests
+			return s.device.runInBackground(ctx, block.Length, func() error { return s.verifyUntilDecided(ctx, block.ID) })
+		})
+	}
+	if count > 2*cleanSampleCount {
+		for _, block := range index.sampleBlocks(cleanSampleCount) {
+			startVerification(block)
 		}
 	}
+	for block := range index.iterateBlocks(index.listGroups(nil)) {
+		if ctx.Err() != nil {
+			break
+		}
+		if !block.isDamaged() {
+			startVerification(block)
+		}
+	}
+	_ = group.Wait() // Only the end of ctx fails a verification.
+}
+
+// verifyUntilDecided repeats a read that fails with a transient error.
+func (s *Store) verifyUntilDecided(ctx context.Context, id object.BlockID) error {
+	for !s.scrubBlock(readForVerification, id) {
+		if !s.device.index.hasIntactBlock(id) {
+			return nil
+		}
+		if err := clock.Sleep(ctx, verifierRetryInterval); err != nil {
+			return err
+		}
+	}
+	s.device.verification.cleanCount.Add(1)
+	return nil
 }
 
 // damageWitness remembers the damage of nodes whose disks, being read-only, cannot record it.

@@ -121,12 +121,30 @@ func (c *testCluster) sumStatus(nodes []*testNode, getField func(Status) int64) 
 	return total
 }
 
-// findBlockFile returns the path of the copy of block id on node, or "".
-func findBlockFile(node *testNode, id object.BlockID) string {
+// listBlockFiles returns the paths of the files in the block directory of node and in its subdirectories.
+func listBlockFiles(node *testNode) (paths []string) {
 	names, _ := node.fs.List(blockDirectory)
 	for _, name := range names {
-		if strings.HasPrefix(name, id.String()) && !strings.HasSuffix(name, ".tmp") {
-			return node.fs.PathJoin(blockDirectory, name)
+		path := node.fs.PathJoin(blockDirectory, name)
+		children, err := node.fs.List(path)
+		if err != nil {
+			paths = append(paths, path)
+		}
+		for _, child := range children {
+			paths = append(paths, node.fs.PathJoin(path, child))
+		}
+	}
+	return paths
+}
+
+// findBlockFile returns the path of the copy of block id on node, or "".
+func findBlockFile(node *testNode, id object.BlockID) string {
+	for _, directory := range []string{blockDirectory, fmt.Sprintf("%s/%02x", blockDirectory, uint8(id.Random))} {
+		names, _ := node.fs.List(directory)
+		for _, name := range names {
+			if strings.HasPrefix(name, id.String()) && !strings.HasSuffix(name, ".tmp") {
+				return node.fs.PathJoin(directory, name)
+			}
 		}
 	}
 	return ""

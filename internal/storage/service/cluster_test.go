@@ -17,6 +17,7 @@ import (
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/object/objecttest"
+	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/rpc/transport/transporttest"
 	"tierstore.example/tierstore/internal/storage/blockstore"
 	"tierstore.example/tierstore/internal/test/polltest"
@@ -125,7 +126,7 @@ func startCluster(t testing.TB, nodesPerSite int, configure func(*Config)) *test
 	if configure != nil {
 		configure(&c.config)
 	}
-	m := &cluster.Map{Version: 1, Nodes: slices.Clone(c.network.Map.Nodes), Partitions: make([][]cluster.NodeID, 1)}
+	m := &cluster.Map{Version: 1, ClusterVersion: protocol.V5, Nodes: slices.Clone(c.network.Map.Nodes), Partitions: make([][]cluster.NodeID, 1)}
 	for _, node := range m.Nodes {
 		c.nodes = append(c.nodes, &testNode{id: node.ID, site: node.Site, fs: vfs.NewCrashableMem(), sharedMap: &c.sharedMap})
 		if node.Metadata {

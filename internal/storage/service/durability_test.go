@@ -108,7 +108,7 @@ func TestFullDisksRefuseWritesAndStillServeReads(t *testing.T) {
 	}
 	for _, node := range c.nodes {
 		c.checkReads(node, blocks)
-		if names, _ := node.fs.List(blockDirectory); slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".tmp") }) {
+		if names := listBlockFiles(node); slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".tmp") }) {
 			t.Errorf("node %d kept a temporary file: %v", node.id, names)
 		}
 	}
@@ -126,7 +126,7 @@ func TestRepairRestoresRedundancy(t *testing.T) {
 		"lost site plus node": func(c *testCluster) { c.wipe(c.nodes[3:7]...); c.setState(cluster.NodeOut, c.nodes[3:7]...) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, 3, nil)
+			c := startCluster(t, 3, func(config *Config) { config.Tuning.Blocks.SiteRestoreAfter = 100 * time.Millisecond })
 			blocks := c.writeBlocks(c.nodes[0], 40, 20000)
 			c.waitUntilSettled(blocks)
 			injectFault(c)
@@ -339,7 +339,7 @@ func TestPowerLossAtEachStepOfAWrite(t *testing.T) {
 		c.restart(node)
 		isIntact := maps.Collect(node.blocks.IterateCopies(blockstore.Shard{}, true))
 		listed := slices.Collect(maps.Keys(isIntact))
-		names, _ := node.fs.List(blockDirectory)
+		names := listBlockFiles(node)
 		if slices.Contains(slices.Collect(maps.Values(isIntact)), false) || len(names) != len(listed) {
 			t.Errorf("image %d: files %v, intact %v; expected only intact blocks", index, names, isIntact)
 		}

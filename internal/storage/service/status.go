@@ -51,6 +51,8 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"blocks", gauge, status.BlockCount, "Blocks on this node."},
 		{"block_bytes", gauge, status.BlockBytes, "Content bytes of the blocks on this node."},
 		{"under_replicated_blocks", gauge, status.UnderReplicatedBlocks, "Local blocks that would not survive a site plus a node."},
+		{"deferred_blocks", gauge, status.DeferredBlocks, "Under-replicated blocks that wait for the return of a site."},
+		{"flat_blocks", gauge, status.FlatBlocks, "Block files that are not yet in a subdirectory."},
 		{"misplaced_blocks", gauge, status.MisplacedBlocks, "Local blocks waiting to move to other nodes."},
 		{"damaged_blocks", gauge, status.DamagedBlocks, "Local blocks that failed a checksum and await repair."},
 		{"pending_repairs", gauge, status.PendingRepairs, "Blocks that this node is to fetch."},

@@ -45,6 +45,8 @@ func (t *Tuning) Validate() error {
 		{"max_running_reads", t.Blocks.MaxRunningReads, t.Blocks.MaxRunningReads < 0},
 		{"max_queued_reads", t.Blocks.MaxQueuedReads, t.Blocks.MaxQueuedReads < 0},
 		{"repair_mib_per_second", t.Blocks.RepairMiBPerSecond, t.Blocks.RepairMiBPerSecond < 0},
+		{"site_repair_mib_per_second", t.Blocks.SiteRepairMiBPerSecond, t.Blocks.SiteRepairMiBPerSecond < 0},
+		{"site_restore_after", t.Blocks.SiteRestoreAfter, t.Blocks.SiteRestoreAfter < 0},
 		{"scrub_interval", t.Blocks.ScrubInterval, t.Blocks.ScrubInterval < 0},
 		{"reconcile_interval", t.Blocks.ReconcileInterval, t.Blocks.ReconcileInterval < 0},
 		{"destage_age", t.Maintenance.DestageAge, t.Maintenance.DestageAge < 0},

@@ -122,7 +122,9 @@ func TestReadsAreEqualWithAnyCacheSize(t *testing.T) {
 func sumFileSizes(fs vfs.FS, directory string) (total int64) {
 	names, _ := fs.List(directory)
 	for _, name := range names {
-		if info, err := fs.Stat(fs.PathJoin(directory, name)); err == nil {
+		if info, err := fs.Stat(fs.PathJoin(directory, name)); err == nil && info.IsDir() {
+			total += sumFileSizes(fs, fs.PathJoin(directory, name))
+		} else if err == nil {
 			total += info.Size()
 		}
 	}
@@ -387,7 +389,7 @@ func TestLocateNamesEveryHolder(t *testing.T) {
 }
 
 func TestLongReadsShareOneDurableReadPerSpanAndCacheItsSegments(t *testing.T) {
-	c := startCluster(t, 5, disableReconciliation)
+	c := startCluster(t, 5, keepReadsOnFirstSource)
 	large, site := c.writeLargeObject(1), c.getSiteNodes(0)
 	// The unaligned ends leave 6 whole spans.
 	c.readConcurrently(site[1:], []testBlock{{large.value.Slice(1000, MaxBlockSize-2000), large.data[1000 : MaxBlockSize-1000]}})

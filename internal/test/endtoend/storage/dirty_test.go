@@ -43,7 +43,7 @@ func startLoad(ctx context.Context, workerCount int, operation func(worker, iter
 }
 
 func (c testCluster) listBlockFiles(name string) []string {
-	names, _ := filepath.Glob(filepath.Join(c.GetDataDirectory(name), "blocks", "*.*"))
+	names, _ := filepath.Glob(filepath.Join(c.GetDataDirectory(name), "blocks", "*", "*.*"))
 	return names
 }
 

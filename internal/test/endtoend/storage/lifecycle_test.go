@@ -117,6 +117,7 @@ func TestLostNodeAndSiteAreRebuiltAndScrubRepairs(t *testing.T) {
 	t.Parallel()
 	options := getUncachedOptions()
 	options.NodesPerSite, options.Settings.Metadata.ReplaceAfter = 4, 3*time.Second
+	options.Settings.Storage.Blocks.SiteRestoreAfter = 5 * time.Second
 	c, objects := startCluster(t, options), dataset{prefix: "objects/", count: 100, length: 70000}
 	objects.write(t, c.connect(0, uploadNodeName))
 	stop := c.startChurn(objects, 0, 1)
