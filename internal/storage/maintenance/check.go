@@ -117,23 +117,24 @@ func (s *Service) checkOwnedBlocks(r *round, options blockstore.CheckOptions) (r
 	m, report := s.config.Cluster.GetMap(), &reply.Check
 	var degraded []*degradedBlock
 	r.visitBlocks(func(id object.BlockID, block *ownedBlock) {
-		report.DiskBytes += int64(block.length) * int64(len(block.holders)+len(block.damagedHolders))
+		holderIDs, damagedCount := r.table.listHolders(id), len(r.table.damagedHolders[id])
+		report.DiskBytes += int64(block.length) * int64(len(holderIDs)+damagedCount)
 		if block.liveBytes == 0 {
 			report.UnreferencedBlocks++
 			return
 		}
 		report.ReferencedBlocks++
-		report.LiveBytes += min(block.liveBytes, int64(block.length))
-		report.DamagedCopies += int64(len(block.damagedHolders))
+		report.LiveBytes += block.getUsedBytes()
+		report.DamagedCopies += int64(damagedCount)
 		var holders []*cluster.Node
-		for _, holder := range block.holders {
+		for _, holder := range holderIDs {
 			if node := m.GetNode(holder); node != nil {
 				holders = append(holders, node)
 			}
 		}
 		if !blockstore.IsDurable(holders) {
 			length := max(block.length, block.end)
-			degraded = append(degraded, &degradedBlock{blockstore.BlockInfo{ID: id, Length: length}, block.key, holders})
+			degraded = append(degraded, &degradedBlock{blockstore.BlockInfo{ID: id, Length: length}, r.table.keys[id], holders})
 		}
 	})
 	slices.SortFunc(degraded, func(a, b *degradedBlock) int { return cmp.Compare(a.key, b.key) })
@@ -175,7 +176,7 @@ func (r *round) reportMissingBlocks() (report CheckReport) {
 	r.visitBlocks(func(id object.BlockID, block *ownedBlock) {
 		if block.hasNoCopy && block.liveBytes > 0 {
 			report.MissingBlocks++
-			report.addProblem(Problem{Block: id.String(), Key: block.key})
+			report.addProblem(Problem{Block: id.String(), Key: r.table.keys[id]})
 		}
 	})
 	return report
@@ -185,7 +186,9 @@ func (r *round) reportMissingBlocks() (report CheckReport) {
 func (r *round) markWithoutCopy(id object.BlockID) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.blocks[id].hasNoCopy, r.blocks[id].liveBytes = true, 0
+	block := r.table.blocks[id]
+	block.hasNoCopy, block.liveBytes, block.end = true, 0, 0
+	r.table.blocks[id] = block
 }
 
 func (b *degradedBlock) getProblem() Problem {

@@ -23,7 +23,8 @@ const (
 	// estimate too low, so one also starts after forcedScanFactor intervals.
 	garbagePercent   = 10
 	forcedScanFactor = 30
-	// The collector idles for idleFactor times as long as its scans took, with their pauses.
+	// The next marking starts after idleFactor times as long as the last one took, with its pauses.
+	// Compaction and the sweep use that time.
 	idleFactor = 3
 )
 
@@ -70,11 +71,12 @@ func (s *Service) runCollector(ctx context.Context) {
 		if !hasGarbage && skippedCount < forcedScanFactor {
 			continue
 		}
+		start := time.Now()
 		report, err := s.Collect(ctx)
 		if err != nil && ctx.Err() == nil {
 			s.config.Logger.Warn("garbage collection failed and will be retried", "error", err)
 		}
-		wastedBytes, skippedCount, delay = report.wastedBytes, 0, max(interval, idleFactor*report.scanDuration)
+		wastedBytes, skippedCount, delay = report.wastedBytes, 0, max(interval, (1+idleFactor)*report.scanDuration-time.Since(start))
 	}
 }
 
@@ -85,7 +87,9 @@ func (s *Service) Collect(ctx context.Context) (report CollectReport, err error)
 	defer s.collectMutex.Unlock()
 	start := time.Now()
 	err = s.runRounds(ctx, purposeCollect, blockstore.CheckOptions{}, func(c *coordinator) error {
-		report.scanDuration += time.Since(start)
+		scanDuration := time.Since(start)
+		report.scanDuration += scanDuration
+		c.plan.CompactionBytes = getCompactionBytes(scanDuration, s.config.Tuning.CompactMiBPerSecond)
 		defer func() { start = time.Now() }()
 		return c.collect(ctx, &report)
 	})
@@ -140,14 +144,14 @@ func (s *Service) planCollection(r *round, request *stepRequest) (reply stepRepl
 	var partlyLive []sparseBlock
 	var liveBytes int64
 	r.visitBlocks(func(id object.BlockID, block *ownedBlock) {
-		liveBytes += min(block.liveBytes, int64(block.length))
+		liveBytes += block.getUsedBytes()
 		if isGarbage(id, block, request.Timestamp) {
 			reply.Collection.DeletedBlocks++
-		} else if block.liveBytes < int64(block.length) && id.Deadline < request.Timestamp {
-			partlyLive = append(partlyLive, sparseBlock{blockstore.BlockInfo{ID: id, Length: block.length}, block.liveBytes, block.partitions})
+		} else if block.liveBytes < block.length && id.Deadline < request.Timestamp {
+			partlyLive = append(partlyLive, sparseBlock{blockstore.BlockInfo{ID: id, Length: block.length}, int64(block.liveBytes), block.partitions})
 		}
 	})
-	sparse, wastedBytes := selectSparseBlocks(partlyLive, liveBytes)
+	sparse, wastedBytes := selectSparseBlocks(partlyLive, liveBytes, request.getOwnerCompactionBytes())
 	reply.Collection.CompactedBlocks, reply.WastedBytes = int64(len(sparse)), wastedBytes
 	entries := make(map[int][]blockEntry)
 	for _, block := range sparse {
@@ -169,7 +173,7 @@ func (s *Service) deleteBlocks(r *round, isSelected func(object.BlockID, *ownedB
 	r.visitBlocks(func(id object.BlockID, block *ownedBlock) {
 		if isSelected(id, block) {
 			report.DeletedBlocks, report.DeletedBytes = report.DeletedBlocks+1, report.DeletedBytes+int64(block.length)
-			for _, holder := range slices.Concat(block.holders, block.damagedHolders) {
+			for _, holder := range slices.Concat(r.table.listHolders(id), r.table.damagedHolders[id]) {
 				garbage[holder] = append(garbage[holder], blockstore.BlockInfo{ID: id, Length: block.length})
 			}
 		}

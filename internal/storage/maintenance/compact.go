@@ -5,12 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/storage/blockstore"
 )
@@ -20,10 +21,13 @@ const (
 	// are at most maxWastePercent of the live bytes. It always takes a block that is mostly
 	// unreferenced, which frees more than it copies.
 	maxWastePercent = 10
-	// One collection rewrites at most this much of a partition, which bounds its
-	// memory and keeps it from delaying the next.
-	maxCompactedBytes   = 4 << 30
-	maxCompactedExtents = 1 << 20
+	// The next sweep waits for a round's compaction, so that may take compactionTimeFactor times as long as the
+	// round's marking, or move minCompactionBytes of a partition. However large the store, most of a cycle can compact.
+	compactionTimeFactor = 6
+	minCompactionBytes   = 4 << 30
+	// These bound a marker's memory: the sparse blocks of a partition, and the extents that its scan collects before it moves them.
+	maxSparseBlocks              = 1 << 22
+	defaultCompactionBatchLength = 1 << 20
 	// Each moved extent is a write for six executors. A partition's extents are spread
 	// over the grace period, but move at minCompactionRate per second or more.
 	minCompactionRate = 1000
@@ -31,6 +35,15 @@ const (
 	maxCompactionGap       = 8 << 10
 	maxCompactionReadCount = 64
 )
+
+func getCompactionBytes(scanDuration time.Duration, mibPerSecond int) int64 {
+	return int64(compactionTimeFactor*scanDuration.Seconds()) * int64(mibPerSecond) << 20
+}
+
+// getOwnerCompactionBytes returns an owner's share of the live bytes that the round moves.
+func (p *roundPlan) getOwnerCompactionBytes() int64 {
+	return max(minCompactionBytes, p.CompactionBytes*int64(len(p.Markers))/int64(max(1, len(slices.Concat(p.Owners[:]...)))))
+}
 
 // sparseBlock is a block of which only liveBytes are referenced, by partitions.
 type sparseBlock struct {
@@ -41,7 +54,8 @@ type sparseBlock struct {
 
 // selectSparseBlocks returns the candidates to compact, sparsest first, and the
 // unreferenced bytes that are tolerated in the others. liveBytes covers full blocks too.
-func selectSparseBlocks(candidates []sparseBlock, liveBytes int64) (sparse []sparseBlock, wastedBytes int64) {
+// The selection ends once its live bytes reach maxBytes.
+func selectSparseBlocks(candidates []sparseBlock, liveBytes, maxBytes int64) (sparse []sparseBlock, wastedBytes int64) {
 	for _, block := range candidates {
 		wastedBytes += int64(block.Length) - block.liveBytes
 	}
@@ -50,71 +64,93 @@ func selectSparseBlocks(candidates []sparseBlock, liveBytes int64) (sparse []spa
 	})
 	toleratedBytes := liveBytes * maxWastePercent / 100
 	count := 0
-	for byteCount := int64(0); count < len(candidates) && byteCount < maxCompactedBytes; count++ {
+	for byteCount := int64(0); count < len(candidates) && byteCount < maxBytes; count++ {
 		if wastedBytes <= toleratedBytes && 2*candidates[count].liveBytes >= int64(candidates[count].Length) {
 			break
 		}
-		byteCount += int64(candidates[count].Length)
+		byteCount += candidates[count].liveBytes
 		wastedBytes -= int64(candidates[count].Length) - candidates[count].liveBytes
 	}
 	return candidates[:count], min(wastedBytes, toleratedBytes)
 }
 
 // compactionQueue holds the sparse blocks that one partition refers to.
-type compactionQueue struct {
-	blocks []object.BlockID
-	// byteCount estimates the partition's live bytes in blocks.
-	byteCount int64
+type compactionQueue struct{ blocks []queuedBlock }
+
+type queuedBlock struct {
+	id object.BlockID
+	// liveBytes estimates the partition's share.
+	liveBytes int64
 }
 
-// add leaves the blocks beyond the limits to the next collection.
+// add leaves the blocks beyond the limit to the next collection.
 func (q *compactionQueue) add(block object.BlockID, liveBytes int64) {
-	if q.byteCount < maxCompactedBytes && len(q.blocks) < maxCompactedExtents {
-		q.blocks, q.byteCount = append(q.blocks, block), q.byteCount+liveBytes
+	if len(q.blocks) < maxSparseBlocks {
+		q.blocks = append(q.blocks, queuedBlock{block, liveBytes})
 	}
 }
 
-// compactPartition copies the ranges of the sparse blocks that partition refers to
-// into new packs.
-func (s *Service) compactPartition(r *round, partition cluster.Partition) (report CollectReport, err error) {
+// selectBlocks returns the first blocks, until their live bytes reach maxBytes.
+func (q *compactionQueue) selectBlocks(maxBytes int64) map[object.BlockID]struct{} {
+	selected := make(map[object.BlockID]struct{})
+	for _, block := range q.blocks {
+		if maxBytes <= 0 {
+			break
+		}
+		selected[block.id], maxBytes = struct{}{}, maxBytes-block.liveBytes
+	}
+	return selected
+}
+
+// compactPartition copies the ranges of the sparse blocks that a partition refers to into new
+// packs. One scan finds them all, and pauses whenever it has a batch to move.
+func (s *Service) compactPartition(r *round, request *stepRequest) (report CollectReport, err error) {
 	r.mutex.Lock()
-	ctx, blocks := r.ctx, r.getCompactionQueue(partition.Index).blocks
+	sparse := r.getCompactionQueue(request.Partition.Index).selectBlocks(max(minCompactionBytes, request.CompactionBytes))
 	r.mutex.Unlock()
-	if len(blocks) == 0 {
+	if len(sparse) == 0 {
 		return report, nil
 	}
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
 	timestamp, err := s.config.Metadata.AdvanceSnapshot(ctx)
 	if err != nil {
 		return report, err
 	}
-	references := make(map[object.BlockID][]rewrite, len(blocks))
-	for _, block := range blocks {
-		references[block] = nil
-	}
-	extentCount := 0
-	err = s.scanExtents(ctx, r.id.Purpose, partition, timestamp, func(key string, offset int64, extent *object.Extent) {
-		if rewrites, isSparse := references[extent.Block]; isSparse && len(rewrites) < maxCompactedExtents {
-			references[extent.Block] = append(rewrites, rewrite{key, offset, object.Value{*extent}})
-			extentCount++
+	batch, extentCount := make(map[object.BlockID][]rewrite), 0
+	moveBatch := func() {
+		size, moveErr := s.moveExtents(ctx, s.planReads(batch), extentCount)
+		report.CompactedBytes, err = report.CompactedBytes+size, cmp.Or(err, moveErr)
+		batch, extentCount = make(map[object.BlockID][]rewrite), 0
+		// Without space or a commit, the sweep must come first.
+		if moveErr != nil && size == 0 {
+			cancel()
 		}
-		// Only a block whose extents all move is freed, so whole blocks are given up.
-		for ; extentCount > maxCompactedExtents && len(blocks) > 1; blocks = blocks[:len(blocks)-1] {
-			extentCount -= len(references[blocks[len(blocks)-1]])
-			delete(references, blocks[len(blocks)-1])
+	}
+	scanErr := s.scanExtents(ctx, r.id.Purpose, request.Partition, timestamp, func(key string, offset int64, extent *object.Extent) {
+		if _, isSparse := sparse[extent.Block]; !isSparse || ctx.Err() != nil {
+			return
+		}
+		batch[extent.Block] = append(batch[extent.Block], rewrite{key, offset, object.Value{*extent}})
+		if extentCount++; extentCount == s.config.Tuning.CompactionBatchLength {
+			moveBatch()
 		}
 	})
-	if err != nil {
-		return report, err
+	if scanErr == nil {
+		moveBatch()
+		report.CompactedBlocks = int64(len(sparse))
 	}
-	var reads []compactionRead
+	return report, cmp.Or(err, scanErr)
+}
+
+func (s *Service) planReads(batch map[object.BlockID][]rewrite) (reads []compactionRead) {
+	blocks := slices.Collect(maps.Keys(batch))
 	// Reads from one node share their packets.
 	s.config.Blocks.SortByHolder(blocks)
 	for _, block := range blocks {
-		reads = appendCompactionReads(reads, references[block])
+		reads = appendCompactionReads(reads, batch[block])
 	}
-	report.CompactedBlocks = int64(len(blocks))
-	report.CompactedBytes, err = s.moveExtents(ctx, reads, extentCount)
-	return report, err
+	return reads
 }
 
 // compactionRead is a range of a block, and the rewrites whose only extent lies in it.

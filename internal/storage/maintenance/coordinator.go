@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/rpc/transport"
 	"tierstore.example/tierstore/internal/storage/blockstore"
 )
@@ -20,6 +22,10 @@ import (
 const (
 	beginTimeout  = 10 * time.Second
 	maxShardCount = 4096
+	// An owner takes about 80 bytes for each block of a round, and 200 in a check, which has a key for each.
+	maxCollectedBlocks, maxCheckedBlocks = 6 << 20, 2 << 20
+	// version4ShardMiB is the default of CollectShardMiB while some nodes may not report their blocks.
+	version4ShardMiB = 1 << 20
 )
 
 // coordinator runs one round: it divides the blocks among owners, has each
@@ -37,7 +43,7 @@ type coordinator struct {
 	failures map[cluster.NodeID]error
 }
 
-// measureStoredBytes returns the objects' bytes that are not inline, and the number
+// measureStoredBytes returns the objects' bytes that are not inline, and the least number
 // of shards to divide their blocks into.
 func (s *Service) measureStoredBytes(ctx context.Context, m *cluster.Map) (byteCount int64, shardCount uint32, err error) {
 	for partition := range m.Partitions {
@@ -48,7 +54,20 @@ func (s *Service) measureStoredBytes(ctx context.Context, m *cluster.Map) (byteC
 		byteCount += usage.ObjectBytes - usage.InlineBytes
 	}
 	mibPerNode := byteCount >> 20 / int64(max(1, len(m.Nodes)))
-	return byteCount, uint32(min(1+mibPerNode/s.config.Tuning.CollectShardMiB, maxShardCount)), nil
+	shardMiB := s.config.Tuning.CollectShardMiB
+	if m.GetClusterVersion() < protocol.V5 {
+		shardMiB = cmp.Or(shardMiB, version4ShardMiB)
+	}
+	return byteCount, uint32(min(1+mibPerNode/cmp.Or(shardMiB, math.MaxInt64), maxShardCount)), nil
+}
+
+// countShards returns the number of rounds in which ownerCount nodes can cover copyCount copies.
+func countShards(roundPurpose purpose, copyCount int64, ownerCount int) uint32 {
+	maxBlocks := int64(maxCollectedBlocks)
+	if roundPurpose.needsKeys() {
+		maxBlocks = maxCheckedBlocks
+	}
+	return uint32(min(1+copyCount/cluster.SiteCount/int64(ownerCount)/maxBlocks, maxShardCount))
 }
 
 // runRounds fills the owners' tables for each shard in turn, and calls conclude.
@@ -60,6 +79,7 @@ func (s *Service) runRounds(ctx context.Context, roundPurpose purpose, options b
 		}}
 		s.coordinatedRounds.Store(c.plan.Round, nil)
 		err = c.fillTables(ctx)
+		shardCount = c.plan.Shard.Count
 		if err == nil {
 			err = conclude(c)
 		}
@@ -93,7 +113,7 @@ func (c *coordinator) markReferences(ctx context.Context) (err error) {
 	return c.runOnMarkers(ctx, stepMark, func(*stepReply) {})
 }
 
-// begin chooses the owners and the markers among the nodes that answer.
+// begin chooses the owners and the markers among the nodes that answer. The first round also fixes the number of shards.
 func (c *coordinator) begin(ctx context.Context) error {
 	var candidates []cluster.NodeID
 	for _, node := range c.m.Nodes {
@@ -103,7 +123,8 @@ func (c *coordinator) begin(ctx context.Context) error {
 	}
 	beginCtx, cancel := context.WithTimeout(ctx, beginTimeout)
 	defer cancel()
-	c.runOnNodes(beginCtx, candidates, stepBegin, func(*stepReply) {})
+	var copyCount int64
+	c.runOnNodes(beginCtx, candidates, stepBegin, func(reply *stepReply) { copyCount += reply.CopyCount })
 	c.members = c.removeFailed(candidates)
 	for _, id := range c.members {
 		if node := c.m.GetNode(id); !node.Draining {
@@ -115,6 +136,9 @@ func (c *coordinator) begin(ctx context.Context) error {
 	}
 	if len(c.getOwners()) == 0 || len(c.plan.Markers) == 0 {
 		return fmt.Errorf("%d of %d nodes answer, and %d partitions are known: %w", len(c.members), len(candidates), len(c.plan.Markers), object.ErrUnavailable)
+	}
+	if c.plan.Shard.Index == 0 {
+		c.plan.Shard.Count = max(c.plan.Shard.Count, countShards(c.plan.Round.Purpose, copyCount, len(c.getOwners())))
 	}
 	return nil
 }

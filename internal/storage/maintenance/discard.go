@@ -13,8 +13,8 @@ import (
 // isFailedUpload reports whether a block is unreferenced, has no intact copy, and
 // has too few damaged ones to have been acknowledged. If its writer did get an
 // acknowledgement, the copies that count are on nodes that did not report.
-func isFailedUpload(_ object.BlockID, block *ownedBlock) bool {
-	return block.liveBytes == 0 && len(block.holders) == 0 && len(block.damagedHolders) < cluster.SiteCount
+func (t *blockTable) isFailedUpload(id object.BlockID, block *ownedBlock) bool {
+	return block.liveBytes == 0 && block.holderCount == 0 && len(t.damagedHolders[id]) < cluster.SiteCount
 }
 
 // runDiscarder looks for references when a local copy cannot be repaired. The only

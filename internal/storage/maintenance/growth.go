@@ -3,6 +3,7 @@ package maintenance
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -22,6 +23,9 @@ const (
 	// grownInlineSize is the inline size from which an examined key is destaged.
 	grownInlineSize = object.MaxRecordInlineSize / 8
 )
+
+// errDefragmenting says that a round has left an object near its limit of extents, and that another follows.
+var errDefragmenting = fmt.Errorf("the object has more than %d extents, which are being merged: %w", maxToleratedExtentCount, object.ErrOverloaded)
 
 // growthTracker finds the keys that appends and patches could push to a
 // per-record limit long before their partition's destager would reach them.
@@ -55,7 +59,10 @@ func (s *Service) runGrowthWorker(ctx context.Context) {
 	for {
 		select {
 		case key := <-s.growth.grownKeys:
-			if err := s.destageKey(ctx, key, grownInlineSize); err != nil && ctx.Err() == nil {
+			switch err := s.destageKey(ctx, key, grownInlineSize); {
+			case errors.Is(err, errDefragmenting):
+				s.NoteGrowth(key, growthCheckSize)
+			case err != nil && ctx.Err() == nil && !errors.Is(err, object.ErrTooLarge):
 				s.config.Logger.Warn("destaging a growing object failed", "error", err)
 			}
 		case <-ctx.Done():
@@ -65,7 +72,8 @@ func (s *Service) runGrowthWorker(ctx context.Context) {
 }
 
 // DestageKey moves the inline bytes of key to the block store and merges its short
-// extents, so that a write that hit a per-record limit can be retried.
+// extents, so that a write that hit a per-record limit can be retried. It fails with ErrOverloaded
+// while the merging goes on, and with ErrTooLarge if no extents are short enough.
 func (s *Service) DestageKey(ctx context.Context, key string) error {
 	return s.destageKey(ctx, key, 1)
 }
@@ -122,12 +130,31 @@ func (s *Service) rewriteKey(ctx context.Context, key string, minInlineSize int6
 	return nil
 }
 
+// defragmentKey runs one round, and has a growth worker start the next if that is needed.
 func (s *Service) defragmentKey(ctx context.Context, key string) error {
 	record, err := s.config.Metadata.Peek(ctx, key)
 	if err != nil || !isFragmented(record) {
 		return err
 	}
-	return s.commitPlan(ctx, key, record, object.SelectDensest, planDefragment)
+	rewriteCount := 0
+	err = s.commitPlan(ctx, key, record, object.SelectDensest, func(key string, record *object.Record, span object.Span) []rewrite {
+		rewrites := planDefragment(key, record, span)
+		rewriteCount += len(rewrites)
+		return rewrites
+	})
+	if err != nil {
+		return err
+	}
+	if rewriteCount == 0 {
+		return fmt.Errorf("no two adjacent ones of %d extents fit a block: %w", record.GetExtentCount(), object.ErrTooLarge)
+	}
+	// A flight that has not ended would absorb the next round.
+	s.defragmentFlights.Forget(key)
+	s.NoteGrowth(key, growthCheckSize)
+	if record.GetExtentCount() > maxToleratedExtentCount {
+		return errDefragmenting
+	}
+	return nil
 }
 
 func (s *Service) commitPlan(

@@ -37,11 +37,13 @@ type Tuning struct {
 	CollectInterval time.Duration `yaml:"collect_interval,omitempty"`
 	// CollectGrace is how long an unreferenced block stays for running readers.
 	CollectGrace time.Duration `yaml:"collect_grace,omitempty"`
-	// CollectShardMiB is the amount of stored bytes per node that one round of the
-	// collector or of a check covers. A round takes about 200 bytes of memory per block.
+	// CollectShardMiB, unless zero, bounds the stored bytes per node that one round of the
+	// collector or of a check covers. The number of blocks always does.
 	CollectShardMiB int64 `yaml:"collect_shard_mib,omitempty"`
 	// CompactMiBPerSecond bounds the rate at which compaction reads sparse blocks.
 	CompactMiBPerSecond int `yaml:"compact_mib_per_second,omitempty"`
+	// CompactionBatchLength is the number of extents that compaction moves at a time. Only tests set it.
+	CompactionBatchLength int `yaml:"-"`
 	// DisableDestage stops all destaging by age and by pressure, so that writers are
 	// refused once the inline budget is used up. It gains nothing in service. Turn
 	// it on only to measure that; see journal/destage.md.
@@ -52,7 +54,7 @@ func (t Tuning) applyDefaults() Tuning {
 	t.DestageAge = cmp.Or(t.DestageAge, 10*time.Minute)
 	t.CollectInterval = cmp.Or(t.CollectInterval, 30*time.Second)
 	t.CollectGrace = cmp.Or(t.CollectGrace, time.Minute)
-	t.CollectShardMiB = cmp.Or(t.CollectShardMiB, 1<<20)
+	t.CompactionBatchLength = cmp.Or(t.CompactionBatchLength, defaultCompactionBatchLength)
 	t.CompactMiBPerSecond = cmp.Or(t.CompactMiBPerSecond, 32)
 	return t
 }

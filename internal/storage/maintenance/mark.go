@@ -156,7 +156,7 @@ func (s *Service) scanExtents(ctx context.Context, roundPurpose purpose, partiti
 func (s *Service) markPartition(ctx context.Context, request *stepRequest) (failedOwners []cluster.NodeID, err error) {
 	references := s.newShuffle(request)
 	err = s.scanExtents(ctx, request.Round.Purpose, request.Partition, request.Timestamp, func(key string, _ int64, extent *object.Extent) {
-		if request.Round.Purpose != purposeCheck && request.Round.Purpose != purposeAssess {
+		if !request.Round.Purpose.needsKeys() {
 			key = ""
 		}
 		if request.Shard.Contains(extent.Block) {
@@ -193,6 +193,10 @@ func (s *Service) reportCopiesUntilStall(ctx context.Context, request *stepReque
 
 func (s *Service) reportCopies(ctx context.Context, request *stepRequest) (failedOwners []cluster.NodeID, err error) {
 	copies := s.newShuffle(request)
+	// A collection may take a deleted file for a copy.
+	if request.Round.Purpose != purposeCollect {
+		s.config.Blocks.FindDeletedCopies(request.Shard)
+	}
 	for block, isIntact := range s.config.Blocks.IterateCopies(request.Shard, request.Options.Verify) {
 		copies.add(ctx, blockEntry{id: block.ID, byteCount: int64(block.Length), isDamaged: !isIntact})
 		if ctx.Err() != nil {

@@ -52,6 +52,8 @@ const (
 	purposeAssess
 )
 
+func (p purpose) needsKeys() bool { return p == purposeCheck || p == purposeAssess }
+
 // roundID names a round. A coordinator runs at most one for each purpose.
 type roundID struct {
 	Coordinator cluster.NodeID
@@ -77,6 +79,8 @@ type roundPlan struct {
 	Markers []cluster.NodeID
 	// Timestamp is the snapshot that every partition is scanned at (H24).
 	Timestamp object.Timestamp
+	// CompactionBytes bounds the live bytes that the round moves in each partition, unless it is below minCompactionBytes.
+	CompactionBytes int64 `json:",omitempty"`
 }
 
 type stepRequest struct {
@@ -96,6 +100,8 @@ type stepReply struct {
 	WastedBytes int64 `json:",omitempty"`
 	// NeedsRecheck says that stepCheck found a referenced block without a copy.
 	NeedsRecheck bool `json:",omitempty"`
+	// CopyCount is the result of stepBegin: the number of blocks on the node.
+	CopyCount int64 `json:",omitempty"`
 	// HasEnded is the result of stepPoll.
 	HasEnded bool `json:",omitempty"`
 }

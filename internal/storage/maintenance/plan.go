@@ -20,12 +20,14 @@ const (
 	// cancels it, so short runs succeed even in a file that is being patched.
 	maxRunLength = object.MaxRelayoutExtentCount
 	// An object is defragmented if its extents are shorter than minMeanExtentLength on
-	// average, or more than maxToleratedExtentCount.
+	// average, or more than maxToleratedExtentCount, which leaves room for any transaction's patches.
 	minMeanExtentLength     = 16 << 10
-	maxToleratedExtentCount = object.MaxExtentCount * 7 / 8
+	maxToleratedExtentCount = object.MaxExtentCount - 2*object.MaxOperationCount
+	// A round merges the shortest extents that remove 1/defragmentDivisor of those in its span.
+	defragmentDivisor = 4
 	// These bound one round of defragmentation.
-	maxDefragmentRewrites = 128
-	maxDefragmentBytes    = 16 << 20
+	maxDefragmentRewrites = 2048
+	maxDefragmentBytes    = 32 << 20
 )
 
 // rewrite is a range of an object that is to become one extent of a new block.
@@ -80,9 +82,19 @@ func isFragmented(record *object.Record) bool {
 
 // planDefragment returns the rewrites in a span of record that remove the most extents per byte.
 func planDefragment(key string, record *object.Record, span object.Span) []rewrite {
-	// Above the limit, three quarters of the extents are shorter than this.
-	shortLength := min(max(4*record.Size/getExtentLimit(record.Size), mergeLength), blockstore.MaxBlockSize/2)
-	runs := slices.DeleteFunc(findRuns(key, span, shortLength), func(run rewrite) bool { return len(run.source) < 2 })
+	// An object at the limit of extents rewrites the least that it can, since its writers wait. A smaller one merges more, for its readers.
+	shortLength := int64(mergeLength)
+	if getExtentLimit(record.Size) == maxToleratedExtentCount {
+		shortLength = minMeanExtentLength / 4
+	}
+	var runs []rewrite
+	for removedCount := 0; removedCount*defragmentDivisor < len(span.Value) && shortLength <= blockstore.MaxBlockSize; {
+		runs, removedCount = slices.DeleteFunc(findRuns(key, span, shortLength), func(run rewrite) bool { return len(run.source) < 2 }), 0
+		for _, run := range runs {
+			removedCount += len(run.source) - 1
+		}
+		shortLength += shortLength / 4
+	}
 	getCost := func(run rewrite) int64 { return run.source.GetSize() / int64(len(run.source)-1) }
 	slices.SortFunc(runs, func(a, b rewrite) int { return cmp.Compare(getCost(a), getCost(b)) })
 	var total int64

@@ -82,7 +82,7 @@ func TestCompactionTakesTheSparsestBlocksUntilLittleIsWasted(t *testing.T) {
 	for _, live := range []int64{900, 100, 950, 500} {
 		candidates = append(candidates, sparseBlock{BlockInfo: blockstore.BlockInfo{ID: object.BlockID{Random: uint64(live)}, Length: 1000}, liveBytes: live})
 	}
-	sparse, wastedBytes := selectSparseBlocks(candidates, 4450)
+	sparse, wastedBytes := selectSparseBlocks(candidates, 4450, minCompactionBytes)
 	if len(sparse) != 2 || sparse[0].ID.Random != 100 || sparse[1].ID.Random != 500 || wastedBytes != 150 {
 		t.Errorf("selectSparseBlocks = %v, %d; expected the blocks with 100 and 500 live bytes, and 150", sparse, wastedBytes)
 	}
@@ -107,4 +107,19 @@ func TestCompactionReadsOnlyTheRangesOfItsPartition(t *testing.T) {
 		{newExtent(100, 1100+maxCompactionGap), rewrites[:3]}, {newExtent(distantOffset, 50), rewrites[3:]},
 	}
 	require.Equal(t, expected, actual)
+}
+
+func TestDefragmentationOfASparseObjectFillsItsShortestHoles(t *testing.T) {
+	const writeCount, meanGap = 4096, 60_000
+	random := rand.New(rand.NewPCG(1, 0))
+	var value object.Value
+	for range writeCount {
+		value = append(value, object.Extent{Length: 512, Block: object.BlockID{Deadline: 1}}, object.Extent{Length: 1 + int64(random.ExpFloat64()*meanGap)})
+	}
+	var size, removedCount int64
+	for _, next := range planDefragment("key", newRecord(object.Value{{Length: 8 << 30}}), object.Span{Value: value}) {
+		size, removedCount = size+next.source.GetSize(), removedCount+int64(len(next.source)-1)
+	}
+	require.GreaterOrEqual(t, removedCount, int64(len(value)/defragmentDivisor))
+	require.Less(t, size/removedCount, int64(meanGap/10), "bytes rewritten for each extent that is removed")
 }

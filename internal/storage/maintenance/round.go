@@ -23,31 +23,15 @@ const (
 	roundPollInterval = 3 * time.Second
 )
 
-// ownedBlock is what a round has learned of a block.
-type ownedBlock struct {
-	liveBytes int64
-	// partitions has a bit for the index of each partition that refers to the block.
-	partitions uint64
-	// end is the highest offset after a referenced byte, and key an object that refers to that byte.
-	end uint32
-	key string
-	// holders have an intact copy of at least end bytes.
-	holders, damagedHolders []cluster.NodeID
-	// length is zero if no node reported a copy.
-	length uint32
-	// hasNoCopy is set by stepCheck.
-	hasNoCopy bool
-}
-
 // round is one node's part of a collection or a check. A block's owner is normally
-// one of its holders, so blocks is smaller than the node's own index of copies.
+// one of its holders, so table has a third as many blocks as the node.
 type round struct {
 	id     roundID
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	mutex  sync.Mutex
-	blocks map[object.BlockID]*ownedBlock
+	mutex sync.Mutex
+	table blockTable
 	// sparse holds, by partition index, the blocks that this node is to compact.
 	sparse map[int]*compactionQueue
 }
@@ -78,7 +62,7 @@ func (s *Service) beginRound(id roundID) error {
 	if len(s.rounds.rounds) >= maxRoundCount {
 		return fmt.Errorf("node %d takes part in %d collections and checks: %w", s.config.Self, maxRoundCount, object.ErrOverloaded)
 	}
-	r := &round{id: id, blocks: make(map[object.BlockID]*ownedBlock), sparse: make(map[int]*compactionQueue)}
+	r := &round{id: id, table: newBlockTable(), sparse: make(map[int]*compactionQueue)}
 	r.ctx, r.cancel = context.WithCancel(s.lifetime)
 	s.rounds.rounds[id] = r
 	s.background.Go(func() { s.watchCoordinator(r) })
@@ -139,7 +123,7 @@ func (s *Service) handleStep(request *transport.Request) {
 		return
 	}
 	if next.Step == stepBegin {
-		blockstore.Respond(request, &jsonMessage{&stepReply{}}, s.beginRound(next.Round))
+		blockstore.Respond(request, &jsonMessage{&stepReply{CopyCount: s.config.Blocks.GetStatus().BlockCount}}, s.beginRound(next.Round))
 		return
 	}
 	if next.Step == stepPoll {
@@ -168,13 +152,13 @@ func (s *Service) runStep(r *round, next *stepRequest) (reply stepReply, err err
 	case stepPlan:
 		reply = s.planCollection(r, next)
 	case stepCompact:
-		reply.Collection, err = s.compactPartition(r, next.Partition)
+		reply.Collection, err = s.compactPartition(r, next)
 	case stepSweep:
 		reply.Collection, err = s.deleteBlocks(r, func(id object.BlockID, block *ownedBlock) bool {
 			return isGarbage(id, block, next.Timestamp) && !next.Holds.keepsBlock(id)
 		})
 	case stepDiscard:
-		reply.Collection, err = s.deleteBlocks(r, isFailedUpload)
+		reply.Collection, err = s.deleteBlocks(r, r.table.isFailedUpload)
 	case stepEnd:
 		r.cancel()
 	default:
@@ -197,31 +181,13 @@ func (r *round) recordDelivery(from cluster.NodeID, message *delivery) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, entry := range message.entries {
-		if message.step == stepPlan {
+		switch message.step {
+		case stepPlan:
 			r.getCompactionQueue(bits.TrailingZeros64(message.partitions)).add(entry.id, entry.byteCount)
-			continue
-		}
-		block := r.blocks[entry.id]
-		if block == nil {
-			block = new(ownedBlock)
-			r.blocks[entry.id] = block
-		}
-		switch {
-		case message.step == stepMark:
-			block.liveBytes, block.partitions = block.liveBytes+entry.byteCount, block.partitions|message.partitions
-			if entry.end >= block.end {
-				block.end, block.key = entry.end, entry.key
-			}
-		case entry.isDamaged || entry.byteCount < int64(block.end):
-			block.damagedHolders = append(block.damagedHolders, from)
-			if len(block.holders) == 0 {
-				block.length = uint32(entry.byteCount)
-			}
+		case stepMark:
+			r.table.addReference(entry, message.partitions)
 		default:
-			if len(block.holders) == 0 {
-				block.length = 0
-			}
-			block.length, block.holders = max(block.length, uint32(entry.byteCount)), append(block.holders, from)
+			r.table.addCopy(entry, from)
 		}
 	}
 }
@@ -238,7 +204,9 @@ func (r *round) getCompactionQueue(partitionIndex int) *compactionQueue {
 func (r *round) visitBlocks(visit func(object.BlockID, *ownedBlock)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for id, block := range r.blocks {
-		visit(id, block)
+	var block ownedBlock
+	var id object.BlockID
+	for id, block = range r.table.blocks {
+		visit(id, &block)
 	}
 }

@@ -146,3 +146,15 @@ func TestOnlyUnreferencedBlocksWithoutAnIntactCopyAreDiscarded(t *testing.T) {
 		t.Errorf("the referenced block has %d copies, expected its damaged one", len(holders))
 	}
 }
+
+func TestOneCollectionCompactsMoreExtentsThanABatch(t *testing.T) {
+	c := startCluster(t, 3, func(config *Config) { config.Tuning.Maintenance.CompactionBatchLength = 70 })
+	contents := c.putObjects("key", 2000, 2000)
+	c.destageAll()
+	c.deleteObjects(contents, 4)
+	if compactedBytes := c.collectAfterDeadlines().Collection.CompactedBytes; compactedBytes != 500*2000 {
+		t.Errorf("the collection moved %d bytes, expected all %d live ones", compactedBytes, 500*2000)
+	}
+	c.collectAfterDeadlines()
+	c.checkObjects(c.nodes[5], contents)
+}
