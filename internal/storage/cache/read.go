@@ -53,9 +53,16 @@ func (c *Cache) Read(ctx context.Context, key string, value object.Value, offset
 		return make([]byte, length), object.TierMemory, nil
 	}
 	var isUsed [object.TierCount]atomic.Bool
-	err = runInParallel(ctx, c.mergeSpans(stored), func(ctx context.Context, next piece) error {
-		data, tier, err := c.readPiece(ctx, next)
-		copy(result[next.position:], data)
+	covers, stored := findCovers(stored)
+	stored = c.mergeSpans(stored)
+	err = workerpool.ForEach(ctx, len(stored)+len(covers), maxParallelFills, func(ctx context.Context, index int) error {
+		if index >= len(stored) {
+			tier, err := c.readCover(ctx, covers[index-len(stored)], result)
+			isUsed[tier].Store(true)
+			return err
+		}
+		data, tier, err := c.readPiece(ctx, stored[index])
+		copy(result[stored[index].position:], data)
 		isUsed[tier].Store(true)
 		return err
 	})

@@ -20,12 +20,11 @@ func (c *Cache) LoadHomes(ctx context.Context, key string, value object.Value, o
 	isEligible := func(node *cluster.Node) bool { return !node.Draining && node.State != cluster.NodeOut }
 	var homes []*cluster.Node
 	extents := make(map[*cluster.Node]object.Value)
-	var position int64
-	for _, extent := range value {
-		position += extent.Length
-		if !extent.IsStored() || position <= offset || position-extent.Length >= offset+length {
-			continue
-		}
+	stored, err := listReadExtents(value, offset, length)
+	if err != nil {
+		return 0, err
+	}
+	for _, extent := range stored {
 		// All segments of an extent have one home.
 		first := getSegmentKey(&extent, 0)
 		first.objectKey = key
@@ -39,7 +38,7 @@ func (c *Cache) LoadHomes(ctx context.Context, key string, value object.Value, o
 		extents[home] = append(extents[home], extent)
 	}
 	var missingBytes atomic.Int64
-	err := workerpool.ForEach(ctx, len(homes), maxParallelFills, func(ctx context.Context, index int) error {
+	err = workerpool.ForEach(ctx, len(homes), maxParallelFills, func(ctx context.Context, index int) error {
 		home := homes[index]
 		if err := c.loadHome(ctx, home.ID, inspectRequest{key, extents[home]}, &missingBytes); err != nil {
 			return fmt.Errorf("load the cache of node %s: %w", home.Name, err)
@@ -47,6 +46,32 @@ func (c *Cache) LoadHomes(ctx context.Context, key string, value object.Value, o
 		return nil
 	})
 	return missingBytes.Load(), err
+}
+
+// listReadExtents returns extents whose segments include those that Read uses for a range of value.
+func listReadExtents(value object.Value, offset, length int64) (extents object.Value, _ error) {
+	length, err := clampRange(value, offset, length)
+	var short []piece
+	for next := range iteratePieces("", value, offset, length) {
+		if next.isStored() && !next.key.isBulk {
+			short = append(short, next)
+		}
+	}
+	covers, short := findCovers(short)
+	for _, next := range covers {
+		short = append(short, piece{key: next.key})
+	}
+	for _, next := range short {
+		extents = append(extents, object.Extent{Block: next.key.Block, Offset: int64(next.key.Offset), Length: int64(next.key.Length)})
+	}
+	var end int64
+	for _, extent := range value {
+		end += extent.Length
+		if extent.IsStored() && extent.Length > SegmentSize && end > offset && end-extent.Length < offset+length {
+			extents = append(extents, extent)
+		}
+	}
+	return extents, err
 }
 
 func (c *Cache) loadHome(ctx context.Context, home cluster.NodeID, stored inspectRequest, missingBytes *atomic.Int64) error {
