@@ -1,6 +1,8 @@
 package clientcore
 
 import (
+	"time"
+
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 )
@@ -132,9 +134,10 @@ func (m Mutation) WithFileID(fileID uint64) Mutation {
 	return m
 }
 
-// WithoutDependency says that the bytes of a Put or Patch do not depend on those that they replace. It needs cluster version 5.
-func (m Mutation) WithoutDependency() Mutation {
-	m.wire.MarkUnconditional()
+// WithoutDependency says that the bytes of a Put or Patch do not depend on those that they replace, and
+// that the last of them was written writeAge ago or earlier. It needs cluster version 5.
+func (m Mutation) WithoutDependency(writeAge time.Duration) Mutation {
+	m.wire.MarkUnconditional(writeAge)
 	return m
 }
 

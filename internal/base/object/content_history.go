@@ -2,6 +2,8 @@ package object
 
 import (
 	"encoding/binary"
+	"math"
+	"time"
 
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/protocol"
@@ -78,22 +80,28 @@ func (m *Mutation) DropContentHistory() {
 	}
 }
 
-// MarkUnconditional says that the writer would have made m whatever content its key has. It needs protocol.V5.
-func (m *Mutation) MarkUnconditional() { m.Fields = m.Fields.With(tagUnconditional, "\x01") }
-
-// GetIndependentVersion returns the last version at which a mutation with MarkUnconditional set every byte of
-// the content, or zero.
-func (i *Info) GetIndependentVersion() Timestamp {
-	version, _ := binary.Uvarint([]byte(i.Fields.Get(tagIndependentVersion)))
-	return Timestamp(version)
+// MarkUnconditional says that the writer would have made m whatever content its key has, and
+// that it wrote the last byte at least writeAge before it sent m. It needs protocol.V5.
+func (m *Mutation) MarkUnconditional(writeAge time.Duration) {
+	m.Fields = m.Fields.With(tagUnconditional, string(binary.AppendUvarint(nil, uint64(max(writeAge.Microseconds(), 0)))))
 }
 
-// updateIndependentVersion follows a mutation of record. It must not use the transaction's conditions,
+// GetIndependentWrite returns the last version at which a mutation with MarkUnconditional set every byte of
+// the content, or zero, and the writeAge of that mutation.
+func (i *Info) GetIndependentWrite() (_ Timestamp, writeAge time.Duration) {
+	encoded := []byte(i.Fields.Get(tagIndependentWrite))
+	version, length := binary.Uvarint(encoded)
+	microseconds, _ := binary.Uvarint(encoded[max(length, 0):])
+	return Timestamp(version), time.Duration(min(microseconds, math.MaxUint32)) * time.Microsecond
+}
+
+// updateIndependentWrite follows a mutation of record. It must not use the transaction's conditions,
 // of which a replica may have only a part (I2).
-func (e *evaluation) updateIndependentVersion(record *Record, mutation *Mutation) {
-	if mutation.Fields.Get(tagUnconditional) != "" &&
-		(mutation.Kind == Put || mutation.Kind == Patch && mutation.Number == 0 && mutation.Value.GetSize() == record.Size) {
-		record.Fields = record.Fields.With(tagIndependentVersion, string(binary.AppendUvarint(nil, uint64(e.version))))
+func (e *evaluation) updateIndependentWrite(record *Record, mutation *Mutation) {
+	writeAge := mutation.Fields.Get(tagUnconditional)
+	setsEveryByte := mutation.Kind == Put || mutation.Kind == Patch && mutation.Number == 0 && mutation.Value.GetSize() == record.Size
+	if writeAge != "" && len(writeAge) <= binary.MaxVarintLen64 && setsEveryByte {
+		record.Fields = record.Fields.With(tagIndependentWrite, string(binary.AppendUvarint(nil, uint64(e.version)))+writeAge)
 	}
 }
 
@@ -102,7 +110,7 @@ func (e *evaluation) updateContentHistory(record, previous *Record, mutation *Mu
 	if e.transaction.ClusterVersion < protocol.V5 {
 		return
 	}
-	e.updateIndependentVersion(record, mutation)
+	e.updateIndependentWrite(record, mutation)
 	history := newOverwriteHistory(&record.Info)
 	switch {
 	case mutation.Kind == Put && mutation.Generation != 0:

@@ -2,6 +2,7 @@ package object_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -108,9 +109,11 @@ func TestIndependentVersionIsLastUnconditionalWriteOfEveryByte(t *testing.T) {
 		{object.Mutation{Kind: object.Put, Overwrite: object.KeepAttributes}, false, 3},
 	} {
 		if step.isMarked {
-			step.mutation.MarkUnconditional()
+			step.mutation.MarkUnconditional(time.Duration(index+1) * time.Millisecond)
 		}
 		state.applyMutation(t, protocol.V5, step.mutation)
-		require.Equal(t, step.expected, state.record.GetIndependentVersion(), "step %d", index)
+		version, writeAge := state.record.GetIndependentWrite()
+		require.Equal(t, step.expected, version, "step %d", index)
+		require.Equal(t, time.Duration(version)*time.Millisecond, writeAge, "step %d", index)
 	}
 }

@@ -11,8 +11,8 @@ import (
 const (
 	// tagContentHistory holds a ContentHistory, in an Info and in the Put of a move.
 	tagContentHistory codec.Tag = 1
-	// tagIndependentVersion holds the result of Info.GetIndependentVersion.
-	tagIndependentVersion codec.Tag = 2
+	// tagIndependentWrite holds the results of Info.GetIndependentWrite.
+	tagIndependentWrite codec.Tag = 2
 	// tagUnconditional marks a mutation that does not depend on the content of its key.
 	tagUnconditional codec.Tag = 3
 )

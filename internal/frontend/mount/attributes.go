@@ -102,7 +102,7 @@ func (t *target) statNode(r *request) (fstree.Entry, error) {
 func (t *target) update(r *request, edit fstree.Editor) (fstree.Entry, error) {
 	edit = withInheritedAccess(r, edit)
 	if f := t.open.getFile(); f != nil && isConditionalChange(r) && !f.isUnlinked() {
-		return f.updateConditionally(r, edit)
+		return updateConditionally(r, f, edit)
 	}
 	if t.open != nil {
 		return t.open.Update(r, edit)

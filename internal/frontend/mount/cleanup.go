@@ -115,7 +115,7 @@ func (v *volume) shutDown(w waiter) (err error) {
 		if open.isUnlinked() && open.getPublishedInfo().Version != 0 {
 			v.deleteTemporary(key)
 		} else if open.isDirty.Load() && open.mutex.Lock(w) == nil {
-			if open.writeBuffer != nil && !open.isPending && !open.writeBuffer.isReplacement() {
+			if open.writeBuffer != nil && !open.isPending() && !open.writeBuffer.isReplacement() {
 				err = errors.Join(err, open.commit(w))
 			}
 			open.mutex.Unlock()

@@ -32,7 +32,7 @@ func (v *volume) findDirtyFiles(key string, fileID uint64) []*file {
 	files := slices.Clone(v.pendingFiles[key])
 	for _, f := range v.files[fileID] {
 		// A pending file keeps its old key after a rename by another mount.
-		if f.isDirty.Load() && (!f.isPrivate || f.Key != key) {
+		if f.isDirty.Load() && (!f.isPending() || f.Key != key) {
 			files = append(files, f)
 		}
 	}
@@ -52,9 +52,7 @@ func (v *volume) hasWriteBuffer(key string, fileID uint64, startedAt time.Durati
 // A replacement is private until its close, and so is ordered after the commit.
 func (v *volume) settleWriteBuffers(r *request, found *fstree.Entry) (result error) {
 	for _, f := range v.findDirtyFiles(found.Key, found.FileID) {
-		v.mutex.Lock()
-		isPending := f.isPrivate
-		v.mutex.Unlock()
+		isPending := f.isPending()
 		var err error
 		switch {
 		case !isPending:

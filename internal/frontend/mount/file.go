@@ -3,39 +3,18 @@ package mount
 import (
 	"cmp"
 	"context"
-	"errors"
-	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
-	"tierstore.example/tierstore/internal/base/clock"
-	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/openfile"
-	"tierstore.example/tierstore/internal/frontend/mount/permission"
 )
 
-const (
-	writeBackDelay = openfile.WriteBackInterval
-	// Another descriptor waits this many intervals for a pending file's writer.
-	// Counting intervals keeps a pause of this process from ending the wait.
-	writerWaitCount, writerWaitInterval = 10, 100 * time.Millisecond
-	// Within one process, only the intervals in which it is idle count, up to
-	// maxWriterWaitCount in all: a busy one may just not have scheduled its writer.
-	maxWriterWaitCount = 50
-)
-
-// file is the state that the descriptors of one file share on this mount.
-//
-// A file that was created or truncated at open is pending until its first
-// commit. It is then a separate file for each such open, so that concurrent
-// replacements neither mix nor show partial content.
+// file is the state that the descriptors of one file share on this mount, or a pending file of one open.
 type file struct {
 	volume *volume
 	// opener is the caller that opened a pending file, and isNew says that the
@@ -44,7 +23,9 @@ type file struct {
 	isNew  bool
 	// openerProcessID outlasts the thread of opener. It is zero for a new file.
 	openerProcessID uint32
-	// sealed is closed when a pending file can receive no more writes.
+	// The phase of state changes under volume.mutex. Only the step to openfile.Sealed does not also need mutex.
+	state openfile.Machine
+	// sealed is closed at the end of the phase openfile.Private. It is nil if the file never had that.
 	sealed  chan struct{}
 	isDirty atomic.Bool
 	// mayHaveRewrites is false if findRewrites would find none.
@@ -66,29 +47,15 @@ type file struct {
 	indexStorage  [1]*file
 	// lastInfo is the most recent state, or a pending file's state at open.
 	lastInfo clientcore.Info
-	// isPrivate is isPending for a caller without f.mutex.
-	isPrivate bool
-	isSealed  bool
-	// isShared says that other descriptors may use a pending file without waiting,
-	// isInherited that another process has had its descriptor, and isRedirected that one has written to it.
-	isShared, isInherited, isRedirected bool
-	// isTemporary says that the file was unlinked before its first commit.
-	isTemporary bool
-	// isDuplicate says that the file has ceased to be pending, and has yet to hand its descriptors
-	// over to the shared one. Changing it requires both mutexes.
-	isDuplicate bool
-	// isGone says that the file was removed and cannot get a hold.
-	isGone bool
 
 	mutex       fstree.WaitMutex
 	writeBuffer *writeBuffer
-	isPending   bool
-	// successor is the file that took over the handles after a pending file's commit.
+	// successor has taken over the handles, in the phase openfile.Merged.
 	successor      *file
 	writeBackTimer *time.Timer
 	// readCommitEndedAt is the clock time at which the latest commitForRead ended.
 	readCommitEndedAt time.Duration
-	// failure is the permanent failure of a pending file.
+	// failure is the cause of the phase openfile.Failed.
 	failure error
 }
 
@@ -106,7 +73,7 @@ func (f *file) getPublishedEntry() fstree.Entry {
 }
 
 // isUncommitted reports whether no commit has created the file. It requires volume.mutex.
-func (f *file) isUncommitted() bool { return f.isPrivate && f.lastInfo.Version == 0 }
+func (f *file) isUncommitted() bool { return f.isPending() && f.lastInfo.Version == 0 }
 
 func (f *file) getPublishedInfo() clientcore.Info {
 	f.volume.mutex.Lock()
@@ -121,103 +88,29 @@ func (f *file) publishIfNewer(committed *clientcore.Info) {
 	}
 }
 
-func (f *file) isUnlinked() bool {
-	f.volume.mutex.Lock()
-	defer f.volume.mutex.Unlock()
-	return f.isTemporary
+func (f *file) isPending() bool { return f.state.GetState().IsPending() }
+
+// isUnlinked reports whether f lost its name before its first commit.
+func (f *file) isUnlinked() bool { return f.state.GetState().Link == openfile.Temporary }
+
+// handleEvent also wakes those who wait for the writer.
+func (f *file) handleEvent(event openfile.Event) {
+	if f.state.HandleEvent(event) {
+		close(f.sealed)
+	}
 }
 
 // isVisibleTo reports whether a thread may see the state of a pending file.
 func (f *file) isVisibleTo(threadID uint32) bool {
-	f.volume.mutex.Lock()
-	isPublic, isInherited, fileID := !f.isPrivate || f.isRedirected, f.isInherited, f.FileID
-	f.volume.mutex.Unlock()
+	state := f.state.GetState()
+	_, fileID := f.getLocation()
+	isPublic, isInherited := !state.IsPending() || state.Audience == openfile.Everyone, state.Audience == openfile.Descendants
 	openerID := cmp.Or(f.openerProcessID, f.opener.Pid)
 	if f.isNew || isPublic || threadID == f.opener.Pid || callers.IsSameProcess(threadID, openerID) {
 		return true
 	}
 	// A child that has not called exec has closed no descriptor, which is what sets isInherited.
 	return callers.MayInheritFrom(threadID, openerID) && (isInherited || callers.MayShareFile(threadID, openerID, fileID))
-}
-
-// noteRedirection follows a write by a thread. The redirected output of a child is visible on
-// this mount, as it is after a shell's redirection. It requires f.mutex.
-func (f *file) noteRedirection(threadID uint32) {
-	if f.isPending && f.isInherited && !f.isRedirected && !callers.IsSameProcess(threadID, f.opener.Pid) {
-		f.volume.mutex.Lock()
-		defer f.volume.mutex.Unlock()
-		f.isRedirected = true
-	}
-}
-
-// seal requires volume.mutex.
-func (f *file) seal() {
-	if f.sealed != nil && !f.isSealed {
-		f.isSealed = true
-		close(f.sealed)
-	}
-}
-
-// isWriterDelayed reports whether the mount may be delaying the writer of a pending file, in a
-// request or behind another's on a kernel lock. Overload must not expose partial content.
-func (f *file) isWriterDelayed(callerThreadID uint32) bool {
-	v := f.volume
-	if v.overload.isActive() {
-		return true
-	} else if f.isNew {
-		return false
-	}
-	v.mutex.Lock()
-	// The kernel locks the inode during each write that extends it, whichever thread makes that.
-	isWriting := func(other *file) bool { return !other.isSealed && other.mutex.IsLocked() }
-	hasWrite := f.mutex.IsLocked() || slices.ContainsFunc(v.files[f.FileID], isWriting)
-	v.mutex.Unlock()
-	return hasWrite ||
-		callerThreadID != f.opener.Pid && strings.HasPrefix(callers.ReadStatus(f.opener.Pid).GetText("State"), "D")
-}
-
-// waitForWriter gives the writer of a pending file time to close it. It returns
-// true if the file stays open, so that the caller must use its uncommitted state.
-func (f *file) waitForWriter(r waiter, threadID uint32, isImmediate bool) (bool, error) {
-	var activity callers.ProcessActivity
-	for count, idleCount := 0, 0; ; count++ {
-		if count > 0 && f.isWriterDelayed(threadID) {
-			count, idleCount = 0, 0
-		}
-		if count > 0 && f.volume.pause.isActive() {
-			// A deferred writer is not idle.
-			count--
-		} else if count > 0 && (!callers.IsSameProcess(threadID, f.opener.Pid) || activity.IsIdle(threadID)) {
-			idleCount++
-		}
-		f.volume.mutex.Lock()
-		f.isShared = f.isShared || isImmediate || idleCount == writerWaitCount || count == min(maxWriterWaitCount, int(f.volume.timeout/2/writerWaitInterval))
-		isSealed, isShared := f.isSealed, f.isShared
-		f.volume.mutex.Unlock()
-		if isSealed {
-			break
-		}
-		if isShared {
-			return true, nil
-		}
-		if err := clock.SleepUnlessWoken(r.GetContext(), writerWaitInterval, f.sealed); err != nil {
-			return false, err
-		}
-	}
-	// The kernel has been told that a new file exists, so its commit must finish.
-	if f.isNew {
-		return f.waitForCommit(r)
-	}
-	return false, nil
-}
-
-// waitForCommit waits for a commit in flight, and reports whether f is still pending under its name.
-func (f *file) waitForCommit(w waiter) (isPending bool, _ error) {
-	if err := f.mutex.Lock(w); err != nil {
-		return false, err
-	}
-	defer f.mutex.Unlock()
-	return f.isPending && f.writeBuffer != nil && !f.isUnlinked(), nil
 }
 
 // lock locks and returns f or its successor.
@@ -264,103 +157,16 @@ func (f *file) followParent(w waiter) (isMoved bool, _ error) {
 	return target.Key != known.Key, err
 }
 
-// adoptExisting gives an uncommitted file the identity of the file that another
-// creator has committed under its name, if there is one. It requires f.mutex.
-func (f *file) adoptExisting(w waiter) error {
-	v := f.volume
-	known := f.getPublishedEntry()
-	if known.Version != 0 || known.IsUnlinked {
-		return nil
-	}
-	current, err := v.fetch(w, known.Key)
-	if err != nil || !current.Exists() {
-		return err
-	}
-	isMoved, err := f.followParent(w)
-	switch {
-	case errors.Is(err, unix.ENOENT):
-		// The commit reports that.
-		return nil
-	case err != nil:
-		return err
-	case isMoved:
-		return f.adoptExisting(w)
-	}
-	if current.FileID == known.FileID {
-		v.noteCreation(known.GetAddress(), &current.Info)
-		return nil
-	}
-	err = f.checkAdoption(w, known, current.Info)
-	if err == nil {
-		err = f.checkAdoptedContent(w, known.Key)
-	}
-	if err != nil {
-		return err
-	}
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	f.lastInfo = current.Info
-	v.relocateFile(f, fstree.Address{Key: f.Key, FileID: current.FileID, Ancestors: f.Ancestors})
-	return nil
-}
-
-// checkAdoption tests whether the creator of requested may use the file info instead. Its open
-// has reported an owner and a mode, so the data must not reach a user whom those exclude.
-func (f *file) checkAdoption(w waiter, requested fstree.Entry, info clientcore.Info) error {
-	v := f.volume
-	existing := v.newEntry(requested.GetAddress(), info)
-	err := v.inheritAccess(w, requested.GetAddress(), &existing.Attributes)
-	if err != nil {
-		return err
-	}
-	if existing.UID != f.opener.Uid &&
-		(f.writeBuffer.mask&object.SetAccess != 0 || permission.IsWiderAccess(&existing, &requested)) {
-		return unix.EACCES
-	}
-	v.mutex.Lock()
-	hasReader := slices.ContainsFunc(f.handles, func(h *handle) bool { return fstree.IsReadable(h.flags) })
-	v.mutex.Unlock()
-	if hasReader {
-		return permission.CheckOpen(&f.opener, existing.Key, &existing.Info, unix.O_RDWR)
-	}
-	return permission.CheckOpen(&f.opener, existing.Key, &existing.Info, unix.O_WRONLY)
-}
-
-// noteCreation makes the pending files of the uncommitted file at stand for the object info.
-func (v *volume) noteCreation(at fstree.Address, info *clientcore.Info) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	for _, f := range slices.Clone(v.files[at.FileID]) {
-		if f.isUncommitted() && f.Key == at.Key {
-			f.lastInfo = *info
-			v.relocateFile(f, fstree.Address{Key: at.Key, FileID: info.FileID, Ancestors: at.Ancestors})
-		}
-	}
-}
-
-// joinExisting turns a file that was created without O_TRUNC into in-place writes
-// if another mount has created it too. It requires f.mutex.
-func (f *file) joinExisting(w waiter) error {
-	if !f.isPending || f.writeBuffer == nil || f.writeBuffer.isReplacement() || f.isUnlinked() {
-		return nil
-	}
-	err := f.adoptExisting(w)
-	if err == nil && f.getPublishedInfo().Version != 0 {
-		f.endPending()
-	}
-	return err
-}
-
 // endPending requires f.mutex.
 func (f *file) endPending() {
 	f.volume.mutex.Lock()
 	defer f.volume.mutex.Unlock()
 	f.volume.removePendingFile(f)
-	f.seal()
-	f.isDuplicate = slices.ContainsFunc(f.volume.files[f.FileID], func(other *file) bool {
-		return other.Key == f.Key && !other.isPrivate
-	})
-	f.isPending, f.isPrivate = false, false
+	if f.volume.findSharedFile(f.Key, f.FileID) != nil {
+		f.handleEvent(openfile.FinishDuplicate)
+	} else {
+		f.handleEvent(openfile.FinishCommit)
+	}
 	f.volume.noteRewrites(f.FileID)
 }
 
@@ -370,7 +176,7 @@ func (f *file) getEntry(w waiter) (fstree.Entry, error) {
 		return fstree.Entry{}, err
 	}
 	result := f.getPublishedEntry()
-	if !f.isPending {
+	if !f.isPending() {
 		var err error
 		result, err = f.getCommittedEntry(w)
 		if err != nil {
@@ -407,7 +213,7 @@ func (f *file) stat(r *request) (fstree.Entry, error) {
 		return fstree.Entry{}, err
 	}
 	defer f.mergeAndUnlock(r)
-	if f.isPending && f.getPublishedInfo().Version != 0 {
+	if f.isPending() && f.getPublishedInfo().Version != 0 {
 		// Another site may have removed the file that is being rewritten.
 		_, err = f.resolve(r, f.volume.fetch)
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 
 func TestReaderDoesNotShareReplacementThatTheMountDelays(t *testing.T) {
 	f := &file{volume: &volume{timeout: 4 * writerWaitInterval}, mutex: fstree.NewWaitMutex(), sealed: make(chan struct{})}
+	f.state.StartPrivate()
 	check(t, f.mutex.Lock(fstree.BackgroundTask{Ctx: t.Context()}))
 	ctx, cancel := context.WithTimeout(t.Context(), 2*f.volume.timeout)
 	defer cancel()
@@ -35,6 +36,7 @@ func TestOverloadDoesNotExposeAPendingFile(t *testing.T) {
 	} {
 		// With this timeout a writer that is not delayed gets one interval.
 		f := &file{volume: &volume{timeout: 2 * writerWaitInterval}, sealed: make(chan struct{}), mutex: fstree.NewWaitMutex()}
+		f.state.StartPrivate()
 		delayWriter(f.volume)
 		ctx, cancel := context.WithTimeout(t.Context(), 4*writerWaitInterval)
 		isShared, err := f.waitForWriter(fstree.BackgroundTask{Ctx: ctx}, 0, false)

@@ -230,3 +230,24 @@ func TestRewriteWithLaterWriteStaysIfCommitsAreFast(t *testing.T) {
 		require.Equal(t, "later", actual)
 	})
 }
+
+func TestRewritesThatCloseInTheOrderOfTheirWritesSucceed(t *testing.T) {
+	a, b := startDistantMounts(t, protocol.Newest)
+	a.write("existing", "old")
+	for name, other := range map[string]*testMount{"existing": a, "new": a, "remote": b} {
+		const flags = unix.O_WRONLY | unix.O_CREAT | unix.O_TRUNC
+		if other == b {
+			a.write(name, "old")
+		}
+		earlier, later := other.open(name, flags), a.open(name, flags)
+		writeAt(t, earlier, 0, "first")
+		if other == b {
+			// The order must be clear to both sites.
+			time.Sleep(openfile.MaxOverlapTime / 2)
+		}
+		writeAt(t, later, 0, "later")
+		check(t, earlier.Close())
+		check(t, later.Close())
+		b.expectContent(name, "later")
+	}
+}

@@ -65,7 +65,7 @@ func newHandle(threadID, flags uint32) *handle {
 func (f *file) attachHandle(h *handle) *handle {
 	h.file.Store(f)
 	f.handles = append(f.handles, h)
-	if !f.isPrivate {
+	if !f.isPending() {
 		h.foreignLoss.Store(f.volume.unseenLosses[f.FileID])
 	}
 	return h
@@ -103,8 +103,9 @@ func (v *volume) openPending(r *request, at fstree.Address, current *fstree.Reco
 	}
 	f := &file{
 		volume: v, opener: r.Caller, isNew: info.Version == 0, sealed: make(chan struct{}),
-		Address: at, mutex: fstree.NewWaitMutex(), writeBuffer: newWriteBuffer(v), isPending: true, isPrivate: true,
+		Address: at, mutex: fstree.NewWaitMutex(), writeBuffer: newWriteBuffer(v),
 	}
+	f.state.StartPrivate()
 	f.isDirty.Store(true)
 	if flags&unix.O_TRUNC != 0 {
 		f.writeBuffer.keptSize = 0
@@ -242,7 +243,7 @@ func (v *volume) joinPendingFile(r *request, at fstree.Address, pending *file, f
 	}
 	unlock := sync.OnceFunc(f.mutex.Unlock)
 	defer unlock()
-	if !f.isPending || f.writeBuffer == nil {
+	if !f.isPending() || f.writeBuffer == nil {
 		return nil, nil
 	}
 	info := f.writeBuffer.getInfo(f.getPublishedInfo())
@@ -319,7 +320,7 @@ func (v *volume) detachHandle(h *handle) {
 		return
 	}
 	removeFromIndex(v.files, f.FileID, f)
-	if f.isTemporary && !f.isPrivate {
+	if f.isUnlinked() && !f.isPending() {
 		go v.deleteTemporary(f.Key)
 	}
 	v.releaseUnusedHold(f.FileID)

@@ -107,7 +107,7 @@ func (fs *fileSystem) syncAppendingNodes(r *request, changed *node, rewrite *fil
 	fs.volume.mutex.Lock()
 	for _, f := range fs.volume.files[current.FileID] {
 		for _, h := range f.handles {
-			if !f.isPrivate && fstree.IsAppending(h.flags) && h.node != nil && h.node != changed {
+			if !f.isPending() && fstree.IsAppending(h.flags) && h.node != nil && h.node != changed {
 				appending[h.node] = f
 			}
 		}
@@ -135,7 +135,7 @@ func (fs *fileSystem) syncFileNodes(w waiter, changed *node, source *file, commi
 	others := make(map[*node]*file)
 	fs.volume.mutex.Lock()
 	for _, f := range fs.volume.files[committed.FileID] {
-		if f != source && (f.isPrivate || source != nil && source.isPrivate) {
+		if f != source && (f.isPending() || source != nil && source.isPending()) {
 			continue
 		}
 		f.publishIfNewer(committed)

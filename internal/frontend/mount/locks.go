@@ -161,10 +161,7 @@ func (f *file) CommitWrites(w waiter, release filelock.Release) error {
 	if !f.isDirty.Load() {
 		return nil
 	}
-	f.volume.mutex.Lock()
-	isPrivate := f.isPrivate
-	f.volume.mutex.Unlock()
-	if isPrivate && release.Relation != filelock.HolderWriter {
+	if f.isPending() && release.Relation != filelock.HolderWriter {
 		return nil
 	} else if release.Relation == filelock.OtherWriter {
 		err := f.commitInBackground(w, func(d *writeBuffer) bool { return !d.isReplacement() })
@@ -173,7 +170,7 @@ func (f *file) CommitWrites(w waiter, release filelock.Release) error {
 		}
 		return nil
 	}
-	err := f.waitForConcurrentRewrite(w, release)
+	err := waitForConcurrentRewrite(w, f, release)
 	if err != nil {
 		return err
 	}
@@ -186,29 +183,6 @@ func (f *file) CommitWrites(w waiter, release filelock.Release) error {
 		_ = f.commit(w)
 	}
 	return nil
-}
-
-// waitForConcurrentRewrite gives another thread or process of the holder time to close f, if that is pending.
-// The waits of one release last at most half of the mount's timeout.
-func (f *file) waitForConcurrentRewrite(w waiter, release filelock.Release) error {
-	v := f.volume
-	v.mutex.Lock()
-	mustWait := f.isPrivate && !f.isSealed && (f.FileID != release.FileID || !release.IsExclusive)
-	v.mutex.Unlock()
-	if !mustWait || f.isOpenedInSequenceWith(release.ProcessID) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(w.GetContext(), release.StartedAt+v.timeout/2-clock.Now())
-	defer cancel()
-	_, err := f.waitForWriter(fstree.BackgroundTask{Ctx: ctx}, f.opener.Pid, false)
-	if err != nil {
-		// The kernel restarts an interrupted unlock, which must not wait again.
-		v.mutex.Lock()
-		f.isShared = true
-		v.mutex.Unlock()
-	}
-	// The commit follows whether or not the writer has closed f.
-	return context.Cause(w.GetContext())
 }
 
 // CommitWrites implements filelock.Descriptor.

@@ -49,7 +49,7 @@ func (f *file) recordLoss(cause error) {
 	for _, lost := range f.writeBuffer.writers {
 		lost.handle.setLoss(cause)
 	}
-	if f.isPending {
+	if f.isPending() {
 		f.failure = cause
 		f.volume.mutex.Lock()
 		for _, h := range f.handles {
@@ -57,7 +57,7 @@ func (f *file) recordLoss(cause error) {
 		}
 		f.volume.mutex.Unlock()
 	}
-	if f.isPending || len(f.writeBuffer.writers) > 0 {
+	if f.isPending() || len(f.writeBuffer.writers) > 0 {
 		f.publishLoss(cause)
 	}
 }
@@ -75,7 +75,7 @@ func (f *file) publishLoss(cause error) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	for _, other := range v.files[f.FileID] {
-		if other == f || !other.isPrivate {
+		if other == f || !other.isPending() {
 			for _, h := range other.handles {
 				h.foreignLoss.Store(loss)
 			}
@@ -124,43 +124,6 @@ func (h *handle) reportForeignLoss() error {
 func (h *handle) acknowledgeChanges() {
 	if h.hasUnacknowledgedCommit.Swap(false) && h.record != nil {
 		h.record.mayHaveApplied.Store(false)
-	}
-}
-
-// getChangingHandles returns the descriptors whose changes f.writeBuffer has, including the
-// truncation of an open. It requires both mutexes.
-func (f *file) getChangingHandles() (handles []*handle) {
-	if f.isPending && f.writeBuffer.rewrite.Base.Size > 0 {
-		handles = slices.DeleteFunc(slices.Clone(f.handles), func(h *handle) bool { return h.flags&unix.O_TRUNC == 0 })
-	}
-	for _, changing := range f.writeBuffer.writers {
-		handles = append(handles, changing.handle)
-	}
-	return handles
-}
-
-// recordSubmission precedes a commit of f.writeBuffer. It requires f.mutex.
-func (f *file) recordSubmission() {
-	f.volume.mutex.Lock()
-	defer f.volume.mutex.Unlock()
-	for _, h := range f.getChangingHandles() {
-		if record := h.record; record != nil {
-			record.mayHaveApplied.Store(true)
-		}
-	}
-}
-
-// recordOutcome follows a commit of f.writeBuffer that has returned err. It requires f.mutex.
-func (f *file) recordOutcome(err error) {
-	f.volume.mutex.Lock()
-	defer f.volume.mutex.Unlock()
-	for _, h := range f.getChangingHandles() {
-		if err == nil || errors.Is(err, clientcore.ErrUnknownOutcome) {
-			h.hasUnacknowledgedCommit.Store(true)
-		}
-		if h.record != nil {
-			h.record.mayHaveApplied.Store(h.hasUnacknowledgedCommit.Load())
-		}
 	}
 }
 

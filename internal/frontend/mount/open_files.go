@@ -37,7 +37,7 @@ func (v *volume) getOpenFiles() (result []*file) {
 // It requires v.mutex.
 func (v *volume) findSharedFile(key string, fileID uint64) *file {
 	for _, f := range v.files[fileID] {
-		if f.Key == key && !f.isPrivate {
+		if f.Key == key && !f.isPending() {
 			return f
 		}
 	}
@@ -103,7 +103,7 @@ func (v *volume) matchOpenFiles(at fstree.Address) (pending *file, elsewhere []*
 	for _, f := range v.files[at.FileID] {
 		if f.Key != at.Key && !f.isUncommitted() {
 			elsewhere = append(elsewhere, f)
-		} else if f.isPrivate && (f.isTemporary || slices.Contains(v.pendingFiles[f.Key], f)) {
+		} else if f.isPending() && (f.isUnlinked() || slices.Contains(v.pendingFiles[f.Key], f)) {
 			pending = f
 		}
 	}

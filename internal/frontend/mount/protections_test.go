@@ -108,12 +108,12 @@ func TestConcurrentCreationByAnotherUserWidensNoAccess(t *testing.T) {
 		var created *os.File
 		runAsUser(1000, func() {
 			created = must(os.OpenFile(a.getPath(testCase.name), testCase.flags|os.O_CREATE|os.O_TRUNC, testCase.mode))
-			writeAt(t, created, 0, "first")
 			if testCase.changesMode {
 				check(t, created.Chmod(0o777))
 			}
 		})
 		runAsUser(2000, func() { check(t, os.WriteFile(b.getPath(testCase.name), []byte("other"), testCase.otherMode)) })
+		runAsUser(1000, func() { writeAt(t, created, 0, "first") })
 		expectDenial(t, "close of "+testCase.name, created.Close(), testCase.isDenied)
 		b.expectContent(testCase.name, map[bool]string{false: "first", true: "other"}[testCase.isDenied])
 		b.expectAccess(testCase.name, fmt.Sprintf("%o:2000:2000", testCase.otherMode))

@@ -18,9 +18,6 @@ import (
 // callRetryInterval is the time between two attempts of finishCall.
 const callRetryInterval = 100 * time.Millisecond
 
-// byteRange is [start, end).
-type byteRange struct{ start, end int64 }
-
 // endPass lets the next read see the current version at any offset.
 func (h *handle) endPass() { h.pass.End() }
 
@@ -181,7 +178,7 @@ func (h *handle) readFromBuffer(r *request, f *file, read *readpass.Read, choose
 		return false, err
 	}
 	defer f.mergeAndUnlock(r)
-	if f.isPending && f.failure != nil {
+	if f.failure != nil {
 		return false, f.failure
 	}
 	if f.writeBuffer == nil {
@@ -191,7 +188,7 @@ func (h *handle) readFromBuffer(r *request, f *file, read *readpass.Read, choose
 		return false, err
 	}
 	base := &fstree.Record{}
-	if !f.isPending {
+	if !f.isPending() {
 		base, err = h.fetchCurrent(r, f)
 		if err != nil {
 			return false, err
@@ -201,7 +198,7 @@ func (h *handle) readFromBuffer(r *request, f *file, read *readpass.Read, choose
 			return false, nil
 		}
 	}
-	isInPlace := func() bool { return !f.isPending && !f.writeBuffer.isReplacement() && !read.IsPageRead }
+	isInPlace := func() bool { return !f.isPending() && !f.writeBuffer.isReplacement() && !read.IsPageRead }
 	if isInPlace() && !f.isUnlinked() && read.MayBeSplit() {
 		// The call may send further requests, and a write buffer that commits between them leaves no version to continue on.
 		err = f.commitForRead(r)
@@ -223,7 +220,7 @@ func (h *handle) readFromBuffer(r *request, f *file, read *readpass.Read, choose
 			return true, err
 		}
 		source.Buffer = f.writeBuffer
-	} else if !f.isPending {
+	} else if !f.isPending() {
 		// A descriptor that has not written is not torn by a local ftruncate to zero.
 		isContinued, err := read.ChooseBesideReplacement(base.GetObject(), f.writeBuffer.isReplacement())
 		if isContinued || err != nil {

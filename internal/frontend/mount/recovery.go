@@ -105,7 +105,7 @@ func (h *handle) recordAddress(at fstree.Address) {
 // recordFile requires volume.mutex.
 func (h *handle) recordFile(f *file, hasChanges bool) {
 	if record := h.record; record != nil {
-		record.isDirty.Store(hasChanges || f.isPrivate)
+		record.isDirty.Store(hasChanges || f.isPending())
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"tierstore.example/tierstore/internal/base/workerpool"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/openfile"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 )
 
@@ -138,7 +139,7 @@ func (v *volume) holdRemovedFiles(w waiter) error {
 	v.mutex.Lock()
 	for fileID, sameFiles := range v.files {
 		for _, open := range sameFiles {
-			if v.holds[fileID] == nil && !open.isUncommitted() && !open.isTemporary && !open.isGone {
+			if v.holds[fileID] == nil && !open.isUncommitted() && open.state.GetState().Link == openfile.Linked {
 				files, reads = append(files, open), append(reads, clientcore.ReadRequest{Key: open.Key})
 			}
 		}
@@ -164,9 +165,7 @@ func (v *volume) holdIfRemoved(w waiter, open *file) error {
 		return err
 	}
 	if !current.Exists() {
-		v.mutex.Lock()
-		defer v.mutex.Unlock()
-		open.isGone = true
+		open.handleEvent(openfile.LoseFile)
 		return nil
 	}
 	at := fstree.Address{Key: current.Key, FileID: current.FileID}

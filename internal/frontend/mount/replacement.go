@@ -5,14 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
-	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/openfile"
@@ -20,63 +17,36 @@ import (
 
 // This file commits a write buffer that replaces the content. openfile.Ordering has the rules.
 
-// isHistoryRecorded reports whether the cluster records object.ContentHistory. It returns false after an error.
-func isHistoryRecorded(w waiter, client *clientcore.Client) bool {
-	clusterVersion, _ := client.GetClusterVersion(fstree.LazyContext{Waiter: w})
-	return clusterVersion >= protocol.V5
-}
-
-// recordTruncation follows a truncation of d to zero. truncated is the version that it erases, or nil.
-func (d *writeBuffer) recordTruncation(truncated *fstree.Record) {
-	var base clientcore.Info
-	if truncated != nil {
-		base = truncated.Info
-	}
-	d.rewrite = openfile.NewRewrite(clock.Now(), base)
-}
-
-// resolveTruncated returns the version that a truncation to zero erases, or nil if no commit has
-// created the file. It requires f.mutex.
-func (f *file) resolveTruncated(w waiter) (*fstree.Record, error) {
-	if f.isPending && f.writeBuffer != nil {
-		if err := f.adoptExisting(w); err != nil || f.getPublishedInfo().Version == 0 {
-			return nil, err
-		}
-	}
-	return f.resolve(w, f.volume.fetch)
-}
-
-// submitReplacement is submitChanges for a write buffer that replaces the content, and whose
-// commit began at the clock time startedAt. It requires f.mutex.
-func (f *file) submitReplacement(w waiter, known *fstree.Entry, startedAt time.Duration) error {
-	v, d := f.volume, f.writeBuffer
-	ordering := d.rewrite.StartCommit(startedAt, d.size, &v.commitHistory)
+// submitReplacement is submitChanges for a write buffer that replaces the content.
+func (s *submission) submitReplacement() error {
+	v, d := s.volume, s.buffer
+	s.ordering = d.rewrite.StartCommit(s.startedAt, d.size, &v.commitHistory)
 	var reservedVersion clientcore.Version
 	for attemptCount := 1; ; attemptCount++ {
-		current, err := fstree.RequireExisting(f.resolve(w, v.fetch))
+		current, err := fstree.RequireExisting(s.file.resolve(s.waiter, v.fetch))
 		if err != nil {
 			return fstree.StaleIfAbsent(err)
 		}
-		*known = f.getPublishedEntry()
-		known.Key, known.Info = current.Key, current.Info
-		if isFrozen(known) {
+		s.known = s.file.getPublishedEntry()
+		s.known.Key, s.known.Info = current.Key, current.Info
+		if isFrozen(&s.known) {
 			return unix.ESTALE
 		}
-		condition := fstree.RequireUnreserved(known.Key, known.FileID)
+		condition := fstree.RequireUnreserved(s.known.Key, s.known.FileID)
 		if current.Version == reservedVersion {
-			condition = clientcore.IfFileID(known.Key, known.FileID)
+			condition = clientcore.IfFileID(s.known.Key, s.known.FileID)
 		}
-		action := ordering.Decide(&current.Info)
+		action := s.ordering.Decide(&current.Info)
 		switch action {
 		case openfile.Replace:
-			err = f.submitContent(w, known, clientcore.Value{}, condition)
+			err = s.submitContent(clientcore.Value{}, condition)
 		case openfile.KeepAppends:
-			err = f.submitWithAppends(w, known, condition)
+			err = s.submitWithAppends(condition)
 		case openfile.KeepContent:
 			d.raiseTimes(&current.Info)
-			err = f.submitAttributes(w, known, condition)
+			err = s.submitAttributes(condition)
 		case openfile.AwaitBarrier:
-			err = cmp.Or(f.awaitBarrier(w, known, &ordering), clientcore.ErrConflict)
+			err = cmp.Or(s.awaitBarrier(), clientcore.ErrConflict)
 		case openfile.Refuse:
 			err = unix.ESTALE
 		}
@@ -85,9 +55,9 @@ func (f *file) submitReplacement(w waiter, known *fstree.Entry, startedAt time.D
 		}
 		if action == openfile.KeepAppends && attemptCount >= unreservedAttemptCount && !current.IsReserved(current.Version) {
 			// Steady appends would defeat every attempt.
-			result, err := v.commitFenced(w, clientcore.Transaction{
-				Conditions: []clientcore.Condition{fstree.RequireUnreserved(known.Key, known.FileID)},
-				Mutations:  []clientcore.Mutation{newReservation(known.Key, known.Version)},
+			result, err := v.commitFenced(s.waiter, clientcore.Transaction{
+				Conditions: []clientcore.Condition{fstree.RequireUnreserved(s.known.Key, s.known.FileID)},
+				Mutations:  []clientcore.Mutation{newReservation(s.known.Key, s.known.Version)},
 			}, d.fence)
 			if err != nil && !errors.Is(err, clientcore.ErrConflict) {
 				return err
@@ -98,51 +68,43 @@ func (f *file) submitReplacement(w waiter, known *fstree.Entry, startedAt time.D
 }
 
 // awaitBarrier serves openfile.AwaitBarrier.
-func (f *file) awaitBarrier(w waiter, known *fstree.Entry, ordering *openfile.Ordering) error {
-	result, err := f.volume.commit(w, clientcore.Transaction{Conditions: []clientcore.Condition{clientcore.IfFileID(known.Key, known.FileID)}})
+func (s *submission) awaitBarrier() error {
+	result, err := s.volume.commit(s.waiter, clientcore.Transaction{Conditions: []clientcore.Condition{clientcore.IfFileID(s.known.Key, s.known.FileID)}})
 	if errors.Is(err, clientcore.ErrUnknownOutcome) {
 		// Nothing can have been applied.
-		return fmt.Errorf("order the rewrite of key %q: %s: %w", known.Key, err.Error(), clientcore.ErrUnavailable)
+		return fmt.Errorf("order the rewrite of key %q: %s: %s.waiter", s.known.Key, err.Error(), clientcore.ErrUnavailable)
 	} else if err == nil {
-		ordering.RecordBarrier(clock.Now(), result.Version)
+		s.ordering.RecordBarrier(clock.Now(), result.Version)
 	}
 	return err
 }
 
-// raiseTimes precedes a commit that keeps the changes of current, which may be later than those of d.
-func (d *writeBuffer) raiseTimes(current *clientcore.Info) {
-	if d.attributes.ModifyTime == d.attributes.ChangeTime {
-		d.attributes.ModifyTime = max(d.attributes.ModifyTime, current.ModifyTime)
-	}
-	d.attributes.ChangeTime = max(d.attributes.ChangeTime, current.ChangeTime)
-}
-
 // submitAttributes commits the write buffer without its content.
-func (f *file) submitAttributes(w waiter, known *fstree.Entry, condition clientcore.Condition) error {
-	d := f.writeBuffer
-	info := known.Info
+func (s *submission) submitAttributes(condition clientcore.Condition) error {
+	d := s.buffer
+	info := s.known.Info
 	info.Merge(&d.attributes, d.mask)
-	return f.submitMutations(w, info, clientcore.Transaction{
+	return s.submitMutations(info, clientcore.Transaction{
 		Conditions: []clientcore.Condition{condition},
-		Mutations:  []clientcore.Mutation{clientcore.SetAttributes(known.Key, d.attributes, d.mask)},
+		Mutations:  []clientcore.Mutation{clientcore.SetAttributes(s.known.Key, d.attributes, d.mask)},
 	})
 }
 
 // submitWithAppends serves openfile.KeepAppends.
-func (f *file) submitWithAppends(w waiter, known *fstree.Entry, condition clientcore.Condition) error {
+func (s *submission) submitWithAppends(condition clientcore.Condition) error {
 	var appended clientcore.Value
-	if offset, _ := f.writeBuffer.rewrite.FindAppends(&known.Info); offset < known.Size {
-		f.writeBuffer.raiseTimes(&known.Info)
-		appended = clientcore.CopyOf(known.Key, known.Info).Slice(offset, known.Size-offset)
-		if object.IsRemovedKey(known.Key) {
+	if offset, _ := s.buffer.rewrite.FindAppends(&s.known.Info); offset < s.known.Size {
+		s.buffer.raiseTimes(&s.known.Info)
+		appended = clientcore.CopyOf(s.known.Key, s.known.Info).Slice(offset, s.known.Size-offset)
+		if object.IsRemovedKey(s.known.Key) {
 			// Nodes refuse a removed file as the source of a copy.
 			var err error
-			if appended, err = uploadSuffix(w, f.volume, known, offset); err != nil {
+			if appended, err = uploadSuffix(s.waiter, s.volume, &s.known, offset); err != nil {
 				return err
 			}
 		}
 	}
-	return f.submitContent(w, known, appended, condition, clientcore.IfVersion(known.Key, known.Version))
+	return s.submitContent(appended, condition, clientcore.IfVersion(s.known.Key, s.known.Version))
 }
 
 // uploadSuffix stores a copy of the bytes of known from offset on. It returns clientcore.ErrConflict if known is outdated.
@@ -160,63 +122,28 @@ func uploadSuffix(w waiter, v *volume, known *fstree.Entry, offset int64) (clien
 	return uploader.Flush()
 }
 
-// submitContent replaces the content of known by that of the write buffer, followed by appended.
-func (f *file) submitContent(w waiter, known *fstree.Entry, appended clientcore.Value, conditions ...clientcore.Condition) error {
-	d := f.writeBuffer
-	err := d.finishUpload(w)
+// submitContent replaces the content of the file by that of the write buffer, followed by appended.
+func (s *submission) submitContent(appended clientcore.Value, conditions ...clientcore.Condition) error {
+	d := s.buffer
+	err := d.finishUpload(s.waiter)
 	if err != nil {
 		return err
 	}
 	content, attributes := clientcore.Concat(d.getValue(clientcore.Value{}), appended), d.attributes
 	var mutations []clientcore.Mutation
-	if known.IsReserved(known.Version) {
+	if s.known.IsReserved(s.known.Version) {
 		// A reservation would defer the Put, so an expired one replaces it first.
 		expired := clientcore.Attributes{Extended: []clientcore.ExtendedAttribute{object.NewReservation(0)}}
-		mutations = append(mutations, clientcore.SetAttributes(known.Key, expired, 0))
+		mutations = append(mutations, clientcore.SetAttributes(s.known.Key, expired, 0))
 		attributes.Extended = append([]clientcore.ExtendedAttribute{{Name: object.ReservationAttribute, Remove: true}},
 			attributes.Extended...)
 	}
-	put := clientcore.Put(known.Key, content).WithAttributes(attributes, d.mask).WithSameIdentity()
-	if appended.GetSize() == 0 && isHistoryRecorded(w, f.volume.client) {
-		put = put.WithoutDependency()
+	put := clientcore.Put(s.known.Key, content).WithAttributes(attributes, d.mask).WithSameIdentity()
+	if appended.GetSize() == 0 && isHistoryRecorded(s.waiter, s.volume.client) {
+		put = put.WithoutDependency(s.ordering.GetIdleTime())
 	}
 	mutations = append(mutations, put)
-	info := d.getInfo(known.Info)
+	info := d.getInfo(s.known.Info)
 	info.Size, info.Generation = content.GetSize(), 0
-	return f.submitMutations(w, info, clientcore.Transaction{Conditions: conditions, Mutations: mutations})
-}
-
-// checkAdoptedContent returns ESTALE if the in-place changes of a new file would cut or overwrite
-// bytes that another creator may have committed under key after them. It requires f.mutex.
-func (f *file) checkAdoptedContent(w waiter, key string) error {
-	d := f.writeBuffer
-	if d.isReplacement() || d.firstChangeAt == 0 || clock.Now()-d.firstChangeAt <= openfile.MaxOverlapTime {
-		return nil
-	}
-	current, err := f.volume.fetchForReading(w, key)
-	if err != nil || !current.Exists() {
-		return err
-	} else if current.Size > d.keptSize {
-		return unix.ESTALE
-	}
-	written := []byteRange{{d.lowerOffset, d.lowerOffset + max(d.uploadedSize, d.lower.GetSize())}}
-	for _, dirty := range d.ranges {
-		written = append(written, byteRange{dirty.offset, dirty.getEnd()})
-	}
-	reader := f.volume.client.NewReader(w.GetContext(), *current.GetObject())
-	defer reader.Close()
-	for _, overwritten := range written {
-		end := min(overwritten.end, current.Size)
-		for offset := overwritten.start; offset < end; offset += uploadBufferSize {
-			data := make([]byte, min(end-offset, uploadBufferSize))
-			if _, err := reader.ReadAt(data, offset); err != nil {
-				return err
-			}
-			// Zeros are the holes that a writer of other ranges leaves.
-			if slices.Max(data) != 0 {
-				return unix.ESTALE
-			}
-		}
-	}
-	return nil
+	return s.submitMutations(info, clientcore.Transaction{Conditions: conditions, Mutations: mutations})
 }

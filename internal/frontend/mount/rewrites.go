@@ -5,13 +5,13 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/openfile"
 )
 
 // A rewrite is private to its descriptor until its first commit. This file has the exceptions:
@@ -37,7 +37,7 @@ func (f *file) findRewrites() []*file {
 	defer v.mutex.Unlock()
 	rewrites := v.findRewrites(f.Address)
 	for _, other := range v.files[f.FileID] {
-		if other != f && other.isDuplicate {
+		if other != f && other.state.GetState().Phase == openfile.Duplicate {
 			rewrites = append(rewrites, other)
 		}
 	}
@@ -54,7 +54,7 @@ func (v *volume) findRewrites(at fstree.Address) []*file {
 func (v *volume) noteRewrites(fileID uint64) {
 	files := v.files[fileID]
 	for _, f := range files {
-		f.mayHaveRewrites.Store(!f.isPrivate && len(files) > 1)
+		f.mayHaveRewrites.Store(!f.isPending() && len(files) > 1)
 	}
 }
 
@@ -89,26 +89,14 @@ func commitNewFiles(r *request, files []*file) error {
 		slots <- struct{}{}
 		group.Go(func() {
 			defer func() { <-slots }()
-			errs[index] = f.waitForSeal(task, r.Pid, deadline)
+			errs[index] = waitForSeal(task, f, r.Pid, deadline)
 			if errs[index] == nil {
-				errs[index] = f.commitInBackground(task, func(*writeBuffer) bool { return f.isPending && !f.isUnlinked() })
+				errs[index] = f.commitInBackground(task, func(*writeBuffer) bool { return f.isPending() && !f.isUnlinked() })
 			}
 		})
 	}
 	group.Wait()
 	return cmp.Or(errs...)
-}
-
-// waitForSeal waits until the writer of the new file f has closed it, or until the clock time deadline. It does
-// not wait for the caller itself, nor for a file that is only appended to.
-func (f *file) waitForSeal(w waiter, threadID uint32, deadline time.Duration) error {
-	f.volume.mutex.Lock()
-	isRewrite := slices.ContainsFunc(f.handles, func(h *handle) bool { return fstree.IsWritable(h.flags) && !fstree.IsAppending(h.flags) })
-	f.volume.mutex.Unlock()
-	if !isRewrite || f.isOpenedInSequenceWith(threadID) {
-		return nil
-	}
-	return clock.SleepUnlessWoken(w.GetContext(), deadline-clock.Now(), f.sealed)
 }
 
 // truncateOwnRewrite serves a second open with O_TRUNC. It returns nil if pending has been committed.
@@ -118,7 +106,7 @@ func (v *volume) truncateOwnRewrite(r *request, pending *file, flags uint32) (fs
 		return nil, err
 	}
 	defer f.mutex.Unlock()
-	if !f.isPending || f.writeBuffer == nil || len(f.writeBuffer.appended) > 0 {
+	if !f.isPending() || f.writeBuffer == nil || len(f.writeBuffer.appended) > 0 {
 		return nil, f.commitIfLinked(r)
 	}
 	found := f.getPublishedEntry()

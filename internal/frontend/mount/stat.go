@@ -4,7 +4,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
@@ -195,12 +194,6 @@ func (v *volume) visitReaders(fileID uint64, visit func(*handle)) {
 			}
 		}
 	}
-}
-
-// noteCommittedRewrite attributes the sizes that callers have seen of the write buffer of f to its commit.
-func (f *file) noteCommittedRewrite(committed *clientcore.Info) {
-	_, fileID := f.getLocation()
-	f.volume.visitReaders(fileID, func(h *handle) { h.pass.NoteCommit(f.writeBuffer, committed) })
 }
 
 // findStateAtLookup returns nil unless r is a stat by path, and the file has lost

@@ -7,6 +7,7 @@ import (
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/openfile"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
@@ -165,8 +166,8 @@ func (s *stateCoder) codeSnapshot(_ *codec.Coder, pointer **fstree.Record) {
 func (s *stateCoder) codeFile(c *codec.Coder, pointer **file) {
 	codec.Reference(s.Graph, pointer, func(f *file) {
 		wasPending, hasTimer := f.sealed != nil, f.writeBackTimer != nil
-		codec.Each(c, codec.Bool, &wasPending, &hasTimer, &f.isNew, &f.isPrivate, &f.isSealed, &f.isShared,
-			&f.isInherited, &f.isRedirected, &f.isDuplicate, &f.isTemporary, &f.isGone, &f.isPending)
+		codec.Each(c, codec.Bool, &wasPending, &hasTimer, &f.isNew)
+		f.state.Code(c, wasPending)
 		codec.Atomic(c, codec.Bool, &f.isDirty, &f.mayHaveRewrites, &f.isAbandoned)
 		codec.Atomic(c, codec.Int[int64], &f.writeBufferSize.keptSize, &f.writeBufferSize.size,
 			&f.writeBufferSize.appendedSize)
@@ -180,7 +181,7 @@ func (s *stateCoder) codeFile(c *codec.Coder, pointer **file) {
 		if !c.IsDecoding() {
 			return
 		}
-		f.finishDecoding(s.fs.volume, wasPending)
+		finishDecodedFile(f, s.fs.volume, wasPending)
 		if hasTimer {
 			s.starters = append(s.starters, func() {
 				f.mutex.TryLock()
@@ -191,13 +192,18 @@ func (s *stateCoder) codeFile(c *codec.Coder, pointer **file) {
 	})
 }
 
-func (f *file) finishDecoding(v *volume, wasPending bool) {
+func finishDecodedFile(f *file, v *volume, wasPending bool) {
 	f.volume, f.mutex = v, fstree.NewWaitMutex()
 	if wasPending {
 		f.sealed = make(chan struct{})
 	}
-	if wasPending && f.isSealed {
+	if wasPending && f.state.GetState().Phase != openfile.Private {
 		close(f.sealed)
+	}
+	if f.failure != nil {
+		f.handleEvent(openfile.DropChanges)
+	} else if f.successor != nil {
+		f.handleEvent(openfile.Merge)
 	}
 	if f.writeBuffer != nil {
 		f.writeBuffer.fence.SetWriter(f)
@@ -219,10 +225,7 @@ func (s *stateCoder) codeWriteBuffer(c *codec.Coder, pointer **writeBuffer) {
 			d.rewrite.Base = truncated.Info
 		}
 		d.lower.CodeState(c)
-		codec.Slice(c, &d.ranges, func(_ *codec.Coder, written *dirtyRange) {
-			codec.Int(c, &written.offset)
-			codec.Bytes(c, &written.data)
-		})
+		d.ranges.Code(c)
 		codec.Bytes(c, &d.appended)
 		d.attributes.Code(c)
 		codec.Uint(c, &d.mask)

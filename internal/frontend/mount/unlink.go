@@ -10,6 +10,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/openfile"
 	"tierstore.example/tierstore/internal/namespace"
 )
 
@@ -90,13 +91,13 @@ func (v *volume) unlinkPendingFiles(files []*file) bool {
 	defer v.mutex.Unlock()
 	isComplete := len(files) > 0
 	for _, pending := range files {
-		if pending.isSealed || pending.isTemporary {
+		if pending.state.GetState().Phase != openfile.Private {
 			isComplete = false
 			continue
 		}
 		v.removePendingFile(pending)
-		pending.Key, pending.Ancestors, pending.isTemporary = v.newTemporaryKey(), nil, true
-		pending.seal()
+		pending.Key, pending.Ancestors = v.newTemporaryKey(), nil
+		pending.handleEvent(openfile.Unlink)
 	}
 	return isComplete
 }

@@ -16,7 +16,7 @@ import (
 
 // precedesView reports whether the changes of f must commit before the thread's view uses the file. A rewrite, or another
 // process's new file, must not be exposed in part. Another process's appends overwrite nothing, and their commits would starve views.
-func (f *file) precedesView(threadID uint32) bool {
+func precedesView(f *file, threadID uint32) bool {
 	keptSize := f.writeBufferSize.keptSize.Load()
 	if keptSize != notTruncated || f.writeBufferSize.size.Load() > 0 {
 		known := f.getPublishedInfo()
@@ -39,7 +39,7 @@ func (v *volume) fetchPathForView(r *request, path string, isProbablyFile bool) 
 	} else if !errors.Is(err, unix.ENOENT) {
 		return current, err
 	}
-	files := slices.DeleteFunc(v.findDirtyFiles(path, fileID), func(f *file) bool { return !f.precedesView(r.Pid) })
+	files := slices.DeleteFunc(v.findDirtyFiles(path, fileID), func(f *file) bool { return !precedesView(f, r.Pid) })
 	switch {
 	case len(files) == 0:
 		return current, err

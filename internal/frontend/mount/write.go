@@ -12,7 +12,7 @@ import (
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
-	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/openfile"
 )
 
 // appendOffset stands for the end of the file.
@@ -31,7 +31,7 @@ func (h *handle) Write(r *request, input *fuse.WriteIn, data []byte) error {
 		return err
 	}
 	defer f.mergeAndUnlock(r)
-	offset, callLength, err := f.locateWrite(r, input)
+	offset, callLength, err := locateWrite(r, f, input)
 	if err != nil {
 		return err
 	}
@@ -66,12 +66,12 @@ func (h *handle) Write(r *request, input *fuse.WriteIn, data []byte) error {
 
 // locateWrite returns the request's offset or appendOffset, and the length of an append
 // that must stay whole, or zero. It requires f.mutex.
-func (f *file) locateWrite(r *request, input *fuse.WriteIn) (offset, callLength int64, err error) {
+func locateWrite(r *request, f *file, input *fuse.WriteIn) (offset, callLength int64, err error) {
 	offset = int64(input.Offset)
 	isAppend := input.Flags&unix.O_APPEND != 0
 	// No flag matters to a write at the end of a file that only this write buffer has content of.
 	isPrivate := f.writeBuffer != nil &&
-		(f.writeBuffer.isReplacement() && (f.isPending || !isAppend) || f.isPending && !isAppend)
+		(f.writeBuffer.isReplacement() && (f.isPending() || !isAppend) || f.isPending() && !isAppend)
 	if !isPrivate || offset != f.writeBuffer.size || isAppend && input.Flags&unix.O_DSYNC != 0 {
 		isAppend, callLength, err = inspectWrite(r, input)
 	}
@@ -90,7 +90,9 @@ func (h *handle) applyWrite(r *request, f *file, input *fuse.WriteIn, offset int
 	if err != nil {
 		return err
 	}
-	f.noteRedirection(r.Pid)
+	if state := f.state.GetState(); state.GetNext(openfile.WriteInherited) != state && !callers.IsSameProcess(r.Pid, f.opener.Pid) {
+		f.handleEvent(openfile.WriteInherited)
+	}
 	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		f.writeBuffer.dropPrivileges(&r.Caller, f.writeBuffer.getInfo(f.getPublishedInfo()).Mode)
 	}
@@ -124,136 +126,9 @@ func (f *file) writeToBuffer(r *request, offset int64, data []byte) error {
 	return nil
 }
 
-func (h *handle) Update(r *request, edit fstree.Editor) (fstree.Entry, error) {
-	// Only ftruncate names its descriptor. Other changes may come from any process.
-	if r.Opcode != fusedevice.OpSetAttr || fusedevice.GetInput[fuse.SetAttrIn](r).Valid&fuse.FATTR_FH == 0 {
-		return h.file.Load().update(r, edit)
-	}
-	err := h.reportLoss()
-	if err != nil {
-		return fstree.Entry{}, err
-	}
-	h.endPass()
-	return h.file.Load().updateThrough(r, []*handle{h}, edit)
-}
-
-func (f *file) update(r *request, edit fstree.Editor) (fstree.Entry, error) {
-	f.volume.mutex.Lock()
-	handles := slices.Clone(f.handles)
-	f.volume.mutex.Unlock()
-	return f.updateThrough(r, handles, edit)
-}
-
-// updateThrough commits a change at once, unless the caller's process has opened one
-// of handles for writing, and uses a descriptor or has not committed the file yet. Then
-// the change shares the commit of its close.
-func (f *file) updateThrough(r *request, handles []*handle, edit fstree.Editor) (fstree.Entry, error) {
-	if r.Opcode == fusedevice.OpSetAttr && fusedevice.GetInput[fuse.SetAttrIn](r).Valid&fuse.FATTR_SIZE != 0 {
-		if err := f.commitRewrites(r, false); err != nil {
-			return fstree.Entry{}, err
-		}
-	}
-	f, err := f.lock(r)
-	if err != nil {
-		return fstree.Entry{}, err
-	}
-	defer f.mergeAndUnlock(r)
-	current, err := f.getEntry(r)
-	if err != nil {
-		return fstree.Entry{}, err
-	}
-	update, err := edit(&current)
-	if err != nil {
-		return fstree.Entry{}, err
-	}
-	var truncated *fstree.Record
-	committedMask, err := f.commitAccess(r, &update)
-	isTruncation := update.IsResize && update.Size == 0
-	if err == nil && isTruncation {
-		truncated, err = f.prepareTruncation(r)
-	}
-	if err == nil {
-		err = f.prepareWriteBuffer(r, update.IsResize)
-	}
-	if err != nil {
-		return fstree.Entry{}, err
-	}
-	err = f.writeBuffer.applyChange(r, &update)
-	if err != nil {
-		return fstree.Entry{}, f.failWriteBuffer(err)
-	}
-	f.writeBufferSize.publish(f.writeBuffer)
-	if isTruncation {
-		f.writeBuffer.recordTruncation(truncated)
-	}
-	previous := current.Info
-	current.Info = f.writeBuffer.getInfo(previous)
-	// The previous size already includes the write buffer's appends.
-	current.Size = previous.Size
-	// A second commit would undo the later changes of others.
-	f.writeBuffer.mask &^= committedMask
-	// An open checks the committed mode and owner.
-	changesAccess := !previous.HasSameAccess(&current.Attributes)
-	if update.IsResize {
-		current.Size = update.Size
-	}
-	handles = slices.DeleteFunc(handles, func(h *handle) bool {
-		return !fstree.IsWritable(h.flags) || h.isClosed.Load() || h.loss.Load() != nil ||
-			!callers.IsSameProcess(r.Pid, h.openerThreadID)
-	})
-	// Only a truncation to zero can keep later commits of others, and a log is expected to get them.
-	isSharedResize := update.IsResize && (!f.writeBuffer.isReplacement() ||
-		slices.ContainsFunc(handles, func(h *handle) bool { return fstree.IsAppending(h.flags) }))
-	if update.IsConditional || len(handles) == 0 ||
-		!f.isPending && (changesAccess || isSharedResize || !callers.UsesWritableDescriptor(r)) {
-		f.writeBuffer.isImmediate = isTruncation
-		return current, f.commit(r)
-	}
-	for _, h := range handles {
-		f.writeBuffer.addWriter(writer{h, openerProcess})
-	}
-	return current, nil
-}
-
-// prepareTruncation returns the version that a truncation to zero erases, or nil for an
-// uncommitted file. It requires f.mutex.
-func (f *file) prepareTruncation(r *request) (*fstree.Record, error) {
-	if f.writeBuffer != nil {
-		// This may commit earlier writes.
-		if err := f.prepareWriteBuffer(r, true); err != nil {
-			return nil, err
-		}
-	}
-	return f.resolveTruncated(r)
-}
-
-// commitAccess applies a chmod or chown by path to the content that f, if it is a rewrite, will replace.
-// It then takes effect at once and exposes no part of the rewrite. It requires f.mutex.
-func (f *file) commitAccess(r *request, update *fstree.Change) (committedMask clientcore.AttributeMask, _ error) {
-	const accessMask = clientcore.SetMode | clientcore.SetUID | clientcore.SetGID
-	if !f.isPending || f.isNew || update.IsResize || update.Mask&accessMask == 0 || callers.UsesWritableDescriptor(r) {
-		return 0, nil
-	}
-	err := f.volume.retryConflicts(func() error {
-		committed, err := f.getCommittedEntry(r)
-		if err != nil || committed.IsUnlinked {
-			return err
-		}
-		_, err = f.volume.updateCommitted(r, committed, *update)
-		if err == nil {
-			committedMask = update.Mask & accessMask
-			f.volume.mutex.Lock()
-			defer f.volume.mutex.Unlock()
-			f.lastInfo.Merge(&update.Attributes, committedMask)
-		}
-		return err
-	})
-	return committedMask, err
-}
-
 // prepareWriteBuffer makes f.writeBuffer ready for a change. It requires f.mutex.
 func (f *file) prepareWriteBuffer(r *request, isPositional bool) error {
-	if f.isPending && f.failure != nil {
+	if f.failure != nil {
 		return f.failure
 	}
 	if isPositional && f.writeBuffer != nil && f.writeBuffer.canFlattenRanges() && !f.isUnlinked() {
@@ -262,7 +137,7 @@ func (f *file) prepareWriteBuffer(r *request, isPositional bool) error {
 		}
 	}
 	fence := f.volume.locks.GetFence(r)
-	if f.writeBuffer != nil && (f.mustCommitWriteBuffer(isPositional) || !fence.IsCompatibleWith(f.writeBuffer.fence)) {
+	if f.writeBuffer != nil && (mustCommitWriteBuffer(f, isPositional) || !fence.IsCompatibleWith(f.writeBuffer.fence)) {
 		err := f.commitOrKeepInPlace(r)
 		if err != nil {
 			return err
@@ -295,12 +170,12 @@ func (f *file) scheduleWriteBack() {
 }
 
 // mustCommitWriteBuffer reports whether f.writeBuffer cannot take another change.
-func (f *file) mustCommitWriteBuffer(isPositional bool) bool {
+func mustCommitWriteBuffer(f *file, isPositional bool) bool {
 	d := f.writeBuffer
-	if isPositional && len(d.appended) > 0 || !isPositional && d.isReplacement() && !f.isPending || d.isFull() {
+	if isPositional && len(d.appended) > 0 || !isPositional && d.isReplacement() && !f.isPending() || d.isFull() {
 		return true
 	}
-	isInPlace := !f.isPending && !d.isReplacement()
+	isInPlace := !f.isPending() && !d.isReplacement()
 	isOverShare := d.memorySize >= reducedWriteBufferMemory && !d.hasUploadBuffer && d.isMemoryLow()
 	return isOverShare && (isInPlace || len(d.appended) > 0)
 }
@@ -364,18 +239,16 @@ func (h *handle) Flush(r *request, lockOwner uint64) error {
 		h.endPartialAppend(r, f)
 	}
 	earlier := h.loss.Load()
-	hasChanges := f.writeBuffer != nil && (f.isPending || h.hasBufferedChanges.Load())
+	hasChanges := f.writeBuffer != nil && (f.isPending() || h.hasBufferedChanges.Load())
 	if (hasChanges || earlier != nil) && h.isInheritedBy(f, r.Pid, lockOwner) {
 		if earlier != nil {
 			return earlier.cause
 		}
-		f.volume.mutex.Lock()
-		defer f.volume.mutex.Unlock()
-		f.isInherited = true
+		f.handleEvent(openfile.CloseInherited)
 		return nil
 	}
 	h.isClosed.Store(true)
-	if hasChanges || f.hasAttributeChangesOf(r.Pid) {
+	if hasChanges || hasAttributeChangesOf(f, r.Pid) {
 		err = f.commitIfLinked(r)
 	}
 	err = cmp.Or(h.reportLoss(), err)
@@ -388,11 +261,8 @@ func (h *handle) Flush(r *request, lockOwner uint64) error {
 // abandonChanges serves a close whose wait for the file's mutex has ended with waitErr.
 func (h *handle) abandonChanges(r *request, lockOwner uint64, waitErr error) error {
 	f := h.file.Load()
-	f.volume.mutex.Lock()
-	hasChanges := f.isPrivate || h.hasBufferedChanges.Load()
-	f.volume.mutex.Unlock()
 	switch {
-	case !hasChanges:
+	case !f.isPending() && !h.hasBufferedChanges.Load():
 		return h.reportLoss()
 	case h.lastLockOwner.Load() != lockOwner && !callers.IsSameProcess(r.Pid, h.openerThreadID):
 		// The caller has only inherited the descriptor.
@@ -403,8 +273,8 @@ func (h *handle) abandonChanges(r *request, lockOwner uint64, waitErr error) err
 
 // hasAttributeChangesOf reports whether the thread's process has changed attributes in place. Such a
 // request names no descriptor, so any of that process may have made it. It requires f.mutex.
-func (f *file) hasAttributeChangesOf(threadID uint32) bool {
-	return f.writeBuffer != nil && !f.isPending && !f.writeBuffer.isReplacement() &&
+func hasAttributeChangesOf(f *file, threadID uint32) bool {
+	return f.writeBuffer != nil && !f.isPending() && !f.writeBuffer.isReplacement() &&
 		slices.ContainsFunc(f.writeBuffer.writers, func(other writer) bool {
 			return other.lockOwner == openerProcess && callers.IsSameProcess(threadID, other.handle.openerThreadID)
 		})

@@ -5,7 +5,6 @@ import (
 	"context"
 	"math"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -38,13 +37,6 @@ const (
 	notTruncated         = math.MaxInt64
 )
 
-type dirtyRange struct {
-	offset int64
-	data   []byte
-}
-
-func (r *dirtyRange) getEnd() int64 { return r.offset + int64(len(r.data)) }
-
 // writeBuffer is the uncommitted changes of one object. From lowest to highest its
 // layers are the committed bytes below keptSize, lower, ranges and appended.
 type writeBuffer struct {
@@ -70,8 +62,7 @@ type writeBuffer struct {
 	isUploading  bool
 	// hasUploadBuffer says that memorySize includes uploadBufferSize.
 	hasUploadBuffer bool
-	// ranges are sorted and disjoint.
-	ranges []dirtyRange
+	ranges          openfile.Ranges
 	// appended goes to wherever the end is at commit. It is empty if the object
 	// was truncated, and no positional change may follow it.
 	appended   []byte
@@ -166,16 +157,7 @@ func (d *writeBuffer) truncate(w waiter, size int64) error {
 	d.rewrite.EndChange(clock.Now())
 	d.isUploading = d.isUploading && size >= d.lowerOffset+d.uploadedSize
 	d.lower = d.lower.Slice(0, max(0, size-d.lowerOffset))
-	for len(d.ranges) > 0 {
-		last := &d.ranges[len(d.ranges)-1]
-		keptLength := min(max(0, size-last.offset), int64(len(last.data)))
-		d.addMemory(keptLength - int64(len(last.data)))
-		last.data = last.data[:keptLength]
-		if keptLength > 0 {
-			break
-		}
-		d.ranges = d.ranges[:len(d.ranges)-1]
-	}
+	d.addMemory(-d.ranges.Truncate(size))
 	d.keptSize, d.size = min(d.keptSize, size), size
 	d.markModified()
 	return nil
@@ -197,32 +179,32 @@ func (d *writeBuffer) write(w waiter, offset int64, data []byte) error {
 	defer func() { d.rewrite.EndChange(clock.Now()) }()
 	d.size = max(d.size, offset+int64(len(data)))
 	d.markModified()
-	isAfterRanges := len(d.ranges) == 0 || d.ranges[len(d.ranges)-1].getEnd() <= offset
-	if d.hasUploadBuffer && isAfterRanges && d.continuesUpload(offset) {
+	if d.hasUploadBuffer && d.ranges.GetEnd() <= offset && d.continuesUpload(offset) {
 		return d.upload(w, data)
 	}
-	index := d.insertRange(offset, data)
+	index, addedSize := d.ranges.Write(offset, data)
+	d.addMemory(addedSize)
 	written := d.ranges[index]
-	isLong := len(written.data) >= uploadThreshold || len(written.data) >= reducedWriteBufferMemory && d.isMemoryLow()
+	isLong := len(written.Data) >= uploadThreshold || len(written.Data) >= reducedWriteBufferMemory && d.isMemoryLow()
 	startsUpload := d.uploader == nil && d.lower.GetSize() == 0
-	if !isLong || !startsUpload && !d.continuesUpload(written.offset) {
+	if !isLong || !startsUpload && !d.continuesUpload(written.Offset) {
 		return nil
 	}
 	if startsUpload {
 		var ctx context.Context
 		ctx, d.cancelUpload = context.WithCancel(d.volume.ctx)
-		d.uploader, d.isUploading, d.lowerOffset = d.volume.client.NewUploader(ctx), true, written.offset
+		d.uploader, d.isUploading, d.lowerOffset = d.volume.client.NewUploader(ctx), true, written.Offset
 	}
 	d.ranges = slices.Delete(d.ranges, index, index+1)
-	defer d.addMemory(-int64(len(written.data)))
+	defer d.addMemory(-int64(len(written.Data)))
 	if !d.hasUploadBuffer && d.isMemoryLow() {
-		return d.uploadUnbuffered(w, written.data)
+		return d.uploadUnbuffered(w, written.Data)
 	}
 	if !d.hasUploadBuffer {
 		d.hasUploadBuffer = true
 		d.addMemory(uploadBufferSize)
 	}
-	return d.upload(w, written.data)
+	return d.upload(w, written.Data)
 }
 
 func (d *writeBuffer) continuesUpload(offset int64) bool {
@@ -241,32 +223,6 @@ func (d *writeBuffer) uploadUnbuffered(w waiter, data []byte) error {
 		return err
 	}
 	return d.finishUpload(w)
-}
-
-// insertRange overwrites the dirty bytes that data overlaps and fills the gaps
-// between them. It returns the index of the range that holds the last byte.
-func (d *writeBuffer) insertRange(offset int64, data []byte) int {
-	index := sort.Search(len(d.ranges), func(index int) bool { return d.ranges[index].getEnd() > offset })
-	for len(data) > 0 {
-		length := len(data)
-		if index < len(d.ranges) && d.ranges[index].offset <= offset {
-			length = copy(d.ranges[index].data[offset-d.ranges[index].offset:], data)
-			index++
-		} else {
-			if index < len(d.ranges) {
-				length = int(min(int64(length), d.ranges[index].offset-offset))
-			}
-			if index > 0 && d.ranges[index-1].getEnd() == offset {
-				d.ranges[index-1].data = append(d.ranges[index-1].data, data[:length]...)
-			} else {
-				d.ranges = slices.Insert(d.ranges, index, dirtyRange{offset, slices.Clone(data[:length])})
-				index++
-			}
-			d.addMemory(int64(length))
-		}
-		offset, data = offset+int64(length), data[length:]
-	}
-	return index - 1
 }
 
 // abortUploadWith ends the upload, which outlives single requests, if w's
@@ -310,12 +266,6 @@ func (d *writeBuffer) read(r *request, offset, length, baseSize int64, readBase 
 			return nil, err
 		}
 	}
-	overlay := func(start int64, data []byte) {
-		if start < offset {
-			data, start = data[min(offset-start, int64(len(data))):], offset
-		}
-		copy(fstree.GetRange(buffer, start-offset, int64(len(data))), data)
-	}
 	end := offset + int64(len(buffer))
 	if start := max(offset, d.lowerOffset); start < min(end, d.lowerOffset+max(d.uploadedSize, d.lower.GetSize())) {
 		if err := d.finishUpload(r); err != nil {
@@ -325,13 +275,11 @@ func (d *writeBuffer) read(r *request, offset, length, baseSize int64, readBase 
 		if err != nil {
 			return nil, err
 		}
-		overlay(start, data)
+		copy(buffer[start-offset:], data)
 	}
-	index := sort.Search(len(d.ranges), func(index int) bool { return d.ranges[index].getEnd() > offset })
-	for ; index < len(d.ranges) && d.ranges[index].offset < end; index++ {
-		overlay(d.ranges[index].offset, d.ranges[index].data)
-	}
-	overlay(size-int64(len(d.appended)), d.appended)
+	d.ranges.CopyTo(buffer, offset)
+	appended := openfile.Range{Offset: size - int64(len(d.appended)), Data: d.appended}
+	appended.CopyTo(buffer, offset)
 	return buffer, nil
 }
 
@@ -345,8 +293,8 @@ func (d *writeBuffer) getValue(base clientcore.Value) clientcore.Value {
 	}
 	parts, position := make([]clientcore.Value, 0, 2*len(d.ranges)+2), int64(0)
 	for _, written := range d.ranges {
-		parts = append(parts, base.Slice(position, written.offset-position), clientcore.Bytes(written.data))
-		position = written.getEnd()
+		parts = append(parts, base.Slice(position, written.Offset-position), clientcore.Bytes(written.Data))
+		position = written.GetEnd()
 	}
 	return clientcore.Concat(append(parts, base.Slice(position, size-position), clientcore.Bytes(d.appended))...)
 }
@@ -379,7 +327,7 @@ func (d *writeBuffer) getMutations(w waiter, key string, created *clientcore.Inf
 		mutations = append(mutations, clientcore.Patch(key, d.lowerOffset, d.lower))
 	}
 	for _, written := range d.ranges {
-		mutations = append(mutations, clientcore.Patch(key, written.offset, clientcore.Bytes(written.data)))
+		mutations = append(mutations, clientcore.Patch(key, written.Offset, clientcore.Bytes(written.Data)))
 	}
 	if len(d.appended) > 0 {
 		mutations = append(mutations, clientcore.Append(key, clientcore.Bytes(d.appended)))
@@ -389,6 +337,23 @@ func (d *writeBuffer) getMutations(w waiter, key string, created *clientcore.Inf
 	}
 	mutations[len(mutations)-1] = mutations[len(mutations)-1].WithAttributes(d.attributes, d.mask)
 	return mutations, nil
+}
+
+// recordTruncation follows a truncation of d to zero. truncated is the version that it erases, or nil.
+func (d *writeBuffer) recordTruncation(truncated *fstree.Record) {
+	var base clientcore.Info
+	if truncated != nil {
+		base = truncated.Info
+	}
+	d.rewrite = openfile.NewRewrite(clock.Now(), base)
+}
+
+// raiseTimes precedes a commit that keeps the changes of current, which may be later than those of d.
+func (d *writeBuffer) raiseTimes(current *clientcore.Info) {
+	if d.attributes.ModifyTime == d.attributes.ChangeTime {
+		d.attributes.ModifyTime = max(d.attributes.ModifyTime, current.ModifyTime)
+	}
+	d.attributes.ChangeTime = max(d.attributes.ChangeTime, current.ChangeTime)
 }
 
 // dropPrivileges clears the bits that a write by caller clears in a file that has mode,
@@ -402,3 +367,29 @@ func (d *writeBuffer) dropPrivileges(caller *fuse.Caller, mode uint32) {
 		d.mask |= object.ClearPrivileges
 	}
 }
+
+// canFlattenRanges reports whether flattenRanges would avoid a commit in the middle of a rewrite.
+func (d *writeBuffer) canFlattenRanges() bool {
+	return d.isReplacement() && len(d.ranges) >= maxWriteBufferRanges && d.size <= maxFlattenedSize && !d.isMemoryLow()
+}
+
+// flattenRanges stores the content of a replacement as one write. After an error the write buffer must be discarded.
+func (d *writeBuffer) flattenRanges(w waiter) error {
+	err := d.finishUpload(w)
+	if err != nil {
+		return err
+	}
+	content, err := d.volume.client.ReadValue(w.GetContext(), d.getValue(clientcore.Value{}))
+	if err != nil {
+		return err
+	}
+	rewrite := d.rewrite
+	defer func() { d.rewrite = rewrite }()
+	d.discard()
+	d.ranges, d.lower, d.lowerOffset, d.uploader, d.uploadedSize = nil, clientcore.Value{}, 0, nil, 0
+	d.isUploading, d.hasUploadBuffer = false, false
+	return d.write(w, 0, content)
+}
+
+// maxFlattenedSize bounds the memory of flattenRanges.
+const maxFlattenedSize = 16 << 20

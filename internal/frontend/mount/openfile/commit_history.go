@@ -3,6 +3,8 @@ package openfile
 import (
 	"sync"
 	"time"
+
+	"tierstore.example/tierstore/internal/base/object"
 )
 
 const (
@@ -24,14 +26,17 @@ type CommitHistory struct {
 	mutex    sync.Mutex
 	shortest time.Duration
 	count    int64
-	// races is indexed by the FileID. A collision only makes a refusal more likely.
-	races [1021]race
+	// files is indexed by the FileID. A collision only makes a refusal more likely.
+	files [1021]fileHistory
 }
 
-// race says that another writer replaced a file during the commit of a rewrite.
-type race struct {
-	fileID    uint64
-	expiresAt time.Duration
+type fileHistory struct {
+	fileID uint64
+	// version is that of the mount's latest rewrite, and changedAt the time of its last change.
+	version   object.Timestamp
+	changedAt time.Duration
+	// raceExpiresAt follows a replacement by another writer during the commit of a rewrite.
+	raceExpiresAt time.Duration
 }
 
 // RecordCommit takes the duration of a successful commit.
@@ -43,10 +48,27 @@ func (h *CommitHistory) RecordCommit(duration time.Duration) {
 	}
 }
 
-func (h *CommitHistory) recordRace(now time.Duration, fileID uint64) {
+// getEntry requires h.mutex.
+func (h *CommitHistory) getEntry(fileID uint64) *fileHistory {
+	return &h.files[fileID%uint64(len(h.files))]
+}
+
+func (h *CommitHistory) updateFile(fileID uint64, update func(*fileHistory)) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.races[fileID%uint64(len(h.races))] = race{fileID, now + raceRetention}
+	f := h.getEntry(fileID)
+	if f.fileID != fileID {
+		*f = fileHistory{fileID: fileID}
+	}
+	update(f)
+}
+
+// isWrittenBefore reports whether version is a rewrite by this mount whose last change preceded changedAt.
+func (h *CommitHistory) isWrittenBefore(fileID uint64, version object.Timestamp, changedAt time.Duration) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	f := h.getEntry(fileID)
+	return f.fileID == fileID && f.version == version && f.changedAt < changedAt
 }
 
 // overlapLimits has the values of Ordering.age and Ordering.idleTime below which the commits of others are concurrent.
@@ -60,7 +82,7 @@ func (h *CommitHistory) getLimits(now time.Duration, fileID uint64) overlapLimit
 	if !isFast && h.count >= minSampleCount {
 		limits.age = MinRemoteCommitTime
 	}
-	if latest := h.races[fileID%uint64(len(h.races))]; latest.fileID == fileID && now < latest.expiresAt {
+	if f := h.getEntry(fileID); f.fileID == fileID && now < f.raceExpiresAt {
 		limits.idleTime = MaxOverlapTime
 	} else if isFast {
 		limits.idleTime = maxSchedulingDelay

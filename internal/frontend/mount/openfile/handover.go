@@ -24,3 +24,42 @@ func (r *Rewrite) Code(c *codec.Coder, isExtended bool, firstChangeAt *time.Dura
 		r.changedAt = r.truncatedAt
 	}
 }
+
+// Code encodes the state. wasPending says that the file began as Private. The format has no flags for the phases
+// Failed and Merged. They are decoded as Sealed and Shared, and the caller repeats DropChanges or Merge.
+func (m *Machine) Code(c *codec.Coder, wasPending bool) {
+	s := m.GetState()
+	isPending, isSealed, isDuplicate := s.IsPending(), wasPending && s.Phase != Private, s.Phase == Duplicate
+	isInherited, isRedirected, isTemporary, isGone := s.Audience >= Descendants, s.Audience == Everyone, s.Link == Temporary, s.Link == Gone
+	codec.Each(c, codec.Bool, &isPending, &isSealed, &s.IsWaitOver, &isInherited, &isRedirected, &isDuplicate, &isTemporary, &isGone, &isPending)
+	if !c.IsDecoding() {
+		return
+	}
+	switch {
+	case isPending && isSealed:
+		s.Phase = Sealed
+	case isPending:
+		s.Phase = Private
+	case isDuplicate:
+		s.Phase = Duplicate
+	}
+	if isRedirected {
+		s.Audience = Everyone
+	} else if isInherited {
+		s.Audience = Descendants
+	}
+	if isTemporary {
+		s.Link = Temporary
+	} else if isGone {
+		s.Link = Gone
+	}
+	m.packed.Store(packState(s))
+}
+
+// Code implements codec.Message.
+func (r *Ranges) Code(c *codec.Coder) {
+	codec.Slice(c, (*[]Range)(r), func(_ *codec.Coder, written *Range) {
+		codec.Int(c, &written.Offset)
+		codec.Bytes(c, &written.Data)
+	})
+}

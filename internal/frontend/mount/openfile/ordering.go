@@ -53,6 +53,18 @@ func (r *Rewrite) StartCommit(now time.Duration, size int64, commits *CommitHist
 	return Ordering{rewrite: r, commits: commits, size: size, startedAt: now, age: now - r.truncatedAt, idleTime: now - r.changedAt}
 }
 
+// GetIdleTime returns the time from the rewrite's latest change to the start of its commit.
+func (o *Ordering) GetIdleTime() time.Duration { return o.idleTime }
+
+// FinishCommit follows a commit that has given the file the rewrite's content, and no other bytes, at version.
+func (r *Rewrite) FinishCommit(commits *CommitHistory, fileID uint64, version object.Timestamp) {
+	commits.updateFile(fileID, func(f *fileHistory) {
+		if version > f.version {
+			f.version, f.changedAt = version, r.changedAt
+		}
+	})
+}
+
 // RecordBarrier takes the version of a transaction that has just been acknowledged. The log time of every
 // site had passed that version at least half a round trip ago.
 func (o *Ordering) RecordBarrier(now time.Duration, version object.Timestamp) {
@@ -66,15 +78,16 @@ func (o *Ordering) Decide(current *object.Info) Action {
 	if isFirst {
 		o.firstVersion = current.Version
 	} else if current.Generation > o.firstVersion {
-		o.commits.recordRace(o.startedAt, current.FileID)
+		o.commits.updateFile(current.FileID, func(f *fileHistory) { f.raceExpiresAt = o.startedAt + raceRetention })
 	}
 	_, hasOnlyAppends := r.FindAppends(current)
+	independentVersion, _ := current.GetIndependentWrite()
 	switch {
 	case hasOnlyAppends:
 		return KeepAppends
 	case o.size == 0 && (r.Base.Size == 0 || current.Size == 0):
 		return KeepContent
-	case o.size == 0 && current.GetIndependentVersion() > r.Base.Version:
+	case o.size == 0 && independentVersion > r.Base.Version:
 		// That version is the same if the truncation came just before it.
 		return KeepContent
 	case r.IsOrderedFirst || r.hasPaused || o.idleTime > MaxOverlapTime:
@@ -95,12 +108,23 @@ func (o *Ordering) Decide(current *object.Info) Action {
 	case current.Generation > o.firstVersion:
 		// A replacement that is concurrent with this commit has already erased the earlier changes.
 		return Replace
+	case !o.hasLaterChange && o.commits.isWrittenBefore(current.FileID, history.ChangeVersion, r.changedAt):
+		return Replace
 	case o.changeVersion == 0:
 		return AwaitBarrier
-	case o.hasLaterChange || history.ChangeVersion > o.changeVersion:
+	case o.hasLaterChange || getWriteVersion(current) > o.changeVersion:
 		return Refuse
 	}
 	return Replace
+}
+
+// getWriteVersion returns an upper bound for the log time at which the last byte of current was written.
+func getWriteVersion(current *object.Info) object.Timestamp {
+	history, _ := current.GetContentHistory()
+	if version, writeAge := current.GetIndependentWrite(); version == history.ChangeVersion {
+		return version.Add(-writeAge)
+	}
+	return history.ChangeVersion
 }
 
 // erasesRangeOf reports whether a local disk would keep bytes of current even if the rewrite had written last.

@@ -1,6 +1,7 @@
 package openfile
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -23,7 +24,9 @@ type scenario struct {
 	rewrite        Rewrite
 	size           int64
 	ordering       *Ordering
-	commits        CommitHistory
+	// otherWriteAt, unless zero, is when the bytes of the next put were written.
+	otherWriteAt time.Duration
+	commits      CommitHistory
 }
 
 func (*scenario) OwnsKey(string) bool                           { return true }
@@ -44,7 +47,8 @@ func (s *scenario) commitForOther(mutation object.Mutation) {
 }
 
 // runStep takes "truncate", "write DATA", "seek DATA", "wait DURATION", "fast", "lock", "start" and "finish" for
-// the rewrite, and "put", "update", "append" and "patch" with their data, "chmod" and "move" for others.
+// the rewrite, and "put", "update", "append" and "patch" with their data, "chmod" and "move" for others. "local" is a
+// put on the same mount, and "buffer" the last write of a later put.
 func (s *scenario) runStep(step string) {
 	verb, argument, _ := strings.Cut(step, " ")
 	value, length := object.NewInlineValue([]byte(argument)), int64(len(argument))
@@ -78,8 +82,16 @@ func (s *scenario) runStep(step string) {
 		s.ordering.Decide(&s.record.Info)
 	case "put", "patch":
 		mutation := object.Mutation{Kind: map[string]object.MutationKind{"put": object.Put, "patch": object.Patch}[verb], Value: value}
-		mutation.MarkUnconditional()
+		mutation.MarkUnconditional(s.now - cmp.Or(s.otherWriteAt, s.now))
+		s.otherWriteAt = 0
 		s.commitForOther(mutation)
+	case "buffer":
+		s.otherWriteAt = s.now
+		s.now += time.Microsecond
+	case "local":
+		other := NewRewrite(cmp.Or(s.otherWriteAt, s.now), object.Info{})
+		s.runStep("put " + argument)
+		other.FinishCommit(&s.commits, s.record.FileID, s.record.Version)
 	case "update":
 		s.commitForOther(object.Mutation{Kind: object.Put, Value: value})
 	case "append":
@@ -147,6 +159,10 @@ func TestOrderingOfScriptedRewrites(t *testing.T) {
 		{"fast; put old; truncate; write first; put later; wait 250ms", Refuse, Refuse},
 		{"put old; truncate; write a; start; put b; finish; truncate; write first; put later", Replace, Replace},
 		{"put old; truncate; write a; start; put b; finish; wait 10s; truncate; write first; put later", Refuse, Refuse},
+		{"put old; buffer; truncate; write later; put first", Refuse, Refuse},
+		{"put old; buffer; wait 20ms; truncate; write later; put first", Replace, Refuse},
+		{"put old; buffer; truncate; write later; local first", Replace, Replace},
+		{"put old; truncate; write first; local later", Refuse, Refuse},
 		{"put old; truncate; write first; put", Refuse, Refuse},
 		{"put old; truncate; write first; put later; start; put latest", Replace, Replace},
 		{"put old; truncate; write first; start; put concurrent", Replace, Replace},

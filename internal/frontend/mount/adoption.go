@@ -1,0 +1,140 @@
+package mount
+
+import (
+	"errors"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/openfile"
+	"tierstore.example/tierstore/internal/frontend/mount/permission"
+)
+
+// adoptExisting gives an uncommitted file the identity of the file that another
+// creator has committed under its name, if there is one. It requires f.mutex.
+func (f *file) adoptExisting(w waiter) error {
+	v := f.volume
+	known := f.getPublishedEntry()
+	if known.Version != 0 || known.IsUnlinked {
+		return nil
+	}
+	current, err := v.fetch(w, known.Key)
+	if err != nil || !current.Exists() {
+		return err
+	}
+	isMoved, err := f.followParent(w)
+	switch {
+	case errors.Is(err, unix.ENOENT):
+		// The commit reports that.
+		return nil
+	case err != nil:
+		return err
+	case isMoved:
+		return f.adoptExisting(w)
+	}
+	if current.FileID == known.FileID {
+		v.noteCreation(known.GetAddress(), &current.Info)
+		return nil
+	}
+	err = checkAdoption(w, f, known, current.Info)
+	if err == nil {
+		err = checkAdoptedContent(w, f, known.Key)
+	}
+	if err != nil {
+		return err
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	f.lastInfo = current.Info
+	v.relocateFile(f, fstree.Address{Key: f.Key, FileID: current.FileID, Ancestors: f.Ancestors})
+	return nil
+}
+
+// joinExisting turns a file that was created without O_TRUNC into in-place writes
+// if another mount has created it too. It requires f.mutex.
+func (f *file) joinExisting(w waiter) error {
+	if !f.isPending() || f.writeBuffer == nil || f.writeBuffer.isReplacement() || f.isUnlinked() {
+		return nil
+	}
+	err := f.adoptExisting(w)
+	if err == nil && f.getPublishedInfo().Version != 0 {
+		f.endPending()
+	}
+	return err
+}
+
+// checkAdoption tests whether the creator of requested may use the file info instead. Its open
+// has reported an owner and a mode, so the data must not reach a user whom those exclude.
+func checkAdoption(w waiter, f *file, requested fstree.Entry, info clientcore.Info) error {
+	v := f.volume
+	existing := v.newEntry(requested.GetAddress(), info)
+	err := v.inheritAccess(w, requested.GetAddress(), &existing.Attributes)
+	if err != nil {
+		return err
+	}
+	if existing.UID != f.opener.Uid &&
+		(f.writeBuffer.mask&object.SetAccess != 0 || permission.IsWiderAccess(&existing, &requested)) {
+		return unix.EACCES
+	}
+	v.mutex.Lock()
+	hasReader := slices.ContainsFunc(f.handles, func(h *handle) bool { return fstree.IsReadable(h.flags) })
+	v.mutex.Unlock()
+	if hasReader {
+		return permission.CheckOpen(&f.opener, existing.Key, &existing.Info, unix.O_RDWR)
+	}
+	return permission.CheckOpen(&f.opener, existing.Key, &existing.Info, unix.O_WRONLY)
+}
+
+// checkAdoptedContent returns ESTALE if the in-place changes of a new file would cut or overwrite
+// bytes that another creator may have committed under key after them. It requires f.mutex.
+func checkAdoptedContent(w waiter, f *file, key string) error {
+	d := f.writeBuffer
+	if d.isReplacement() || d.firstChangeAt == 0 || clock.Now()-d.firstChangeAt <= openfile.MaxOverlapTime {
+		return nil
+	}
+	current, err := f.volume.fetchForReading(w, key)
+	if err != nil || !current.Exists() {
+		return err
+	} else if current.Size > d.keptSize {
+		return unix.ESTALE
+	}
+	written := []byteRange{{d.lowerOffset, d.lowerOffset + max(d.uploadedSize, d.lower.GetSize())}}
+	for _, dirty := range d.ranges {
+		written = append(written, byteRange{dirty.Offset, dirty.GetEnd()})
+	}
+	reader := f.volume.client.NewReader(w.GetContext(), *current.GetObject())
+	defer reader.Close()
+	for _, overwritten := range written {
+		end := min(overwritten.end, current.Size)
+		for offset := overwritten.start; offset < end; offset += uploadBufferSize {
+			data := make([]byte, min(end-offset, uploadBufferSize))
+			if _, err := reader.ReadAt(data, offset); err != nil {
+				return err
+			}
+			// Zeros are the holes that a writer of other ranges leaves.
+			if slices.Max(data) != 0 {
+				return unix.ESTALE
+			}
+		}
+	}
+	return nil
+}
+
+// byteRange is [start, end).
+type byteRange struct{ start, end int64 }
+
+// noteCreation makes the pending files of the uncommitted file at stand for the object info.
+func (v *volume) noteCreation(at fstree.Address, info *clientcore.Info) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for _, f := range slices.Clone(v.files[at.FileID]) {
+		if f.isUncommitted() && f.Key == at.Key {
+			f.lastInfo = *info
+			v.relocateFile(f, fstree.Address{Key: at.Key, FileID: info.FileID, Ancestors: at.Ancestors})
+		}
+	}
+}

@@ -1,0 +1,210 @@
+package mount
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/protocol"
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/openfile"
+)
+
+// submission is one commit of a file's write buffer, with all of its attempts. Its methods require file.mutex.
+type submission struct {
+	volume *volume
+	file   *file
+	buffer *writeBuffer
+	waiter waiter
+	// known is the state of the file that the current attempt changes.
+	known fstree.Entry
+	// startedAt is a clock time.
+	startedAt time.Duration
+	// ordering belongs to submitReplacement.
+	ordering openfile.Ordering
+}
+
+// submitWriteBuffer requires f.mutex.
+func submitWriteBuffer(w waiter, f *file) error {
+	s := submission{volume: f.volume, file: f, buffer: f.writeBuffer, waiter: w, startedAt: clock.Now()}
+	if f.isPending() {
+		s.volume.mutex.Lock()
+		f.handleEvent(openfile.StartCommit)
+		s.volume.mutex.Unlock()
+	}
+	for {
+		if f.isAbandoned.Load() {
+			return errAbandoned
+		}
+		s.known = f.getPublishedEntry()
+		var err error
+		if f.isPending() && s.known.Version == 0 {
+			err = s.submitCreation()
+		} else {
+			err = s.submitChanges()
+		}
+		if !errors.Is(err, clientcore.ErrConflict) {
+			return err
+		}
+	}
+}
+
+// submitCreation creates the file. After clientcore.ErrConflict the caller must submit the write buffer again.
+func (s *submission) submitCreation() error {
+	conditions := append(requireFreeName(s.known.GetAddress()), clientcore.IfAbsent(s.known.Key))
+	err := s.submit(&s.known.Info, conditions...)
+	if !errors.Is(err, clientcore.ErrConflict) {
+		return err
+	}
+	switch getConflictKey(err) {
+	case s.known.Key + "/":
+		return unix.EISDIR
+	case s.known.Key:
+		err = s.file.adoptExisting(s.waiter)
+	default:
+		_, err = s.file.followParent(s.waiter)
+	}
+	return cmp.Or(err, clientcore.ErrConflict)
+}
+
+// submitChanges changes an existing file. After clientcore.ErrConflict the caller must repeat it.
+func (s *submission) submitChanges() error {
+	if isFrozen(&s.known) {
+		return unix.ESTALE
+	} else if s.buffer.isReplacement() && !s.buffer.isImmediate {
+		return s.submitReplacement()
+	}
+	// H26: the condition keeps the changes from a file that replaced this one.
+	err := s.submit(nil, fstree.RequireUnreserved(s.known.Key, s.known.FileID))
+	if !errors.Is(err, clientcore.ErrConflict) {
+		return err
+	}
+	_, err = fstree.RequireExisting(s.file.resolve(s.waiter, s.volume.fetch))
+	return cmp.Or(fstree.StaleIfAbsent(err), clientcore.ErrConflict)
+}
+
+// submit commits the write buffer to the file, which created describes if it is new.
+func (s *submission) submit(created *clientcore.Info, conditions ...clientcore.Condition) error {
+	mutations, err := s.buffer.getMutations(s.waiter, s.known.Key, created)
+	if err != nil {
+		return err
+	}
+	if created == nil && isHistoryRecorded(s.waiter, s.volume.client) {
+		mutations[0] = mutations[0].WithoutDependency(0)
+	} else if d := s.buffer; created != nil && d.size == 0 && len(d.appended) > 0 {
+		// The record then tells a rewrite by another creator that it can keep these bytes.
+		empty := *d
+		empty.appended = nil
+		mutations, _ = empty.getMutations(s.waiter, s.known.Key, created)
+		mutations = append(mutations, clientcore.Append(s.known.Key, clientcore.Bytes(d.appended)).
+			WithAttributes(clientcore.Attributes{ModifyTime: d.attributes.ModifyTime}, clientcore.SetModifyTime))
+	}
+	info := s.buffer.getInfo(s.known.Info)
+	if s.buffer.isReplacement() {
+		info.Generation = 0
+	}
+	return s.submitMutations(info, clientcore.Transaction{Conditions: conditions, Mutations: mutations})
+}
+
+// maxChangeTimeAge is the resolution of S3's Last-Modified. An older ctime could precede that of
+// another site's change, and a conditional GET would then miss the commit.
+const maxChangeTimeAge = time.Second
+
+// submitMutations commits transaction, which stands for the write buffer, and publishes the resulting info.
+// In that, Version is zero for a new file, and Generation for a new content.
+func (s *submission) submitMutations(info clientcore.Info, transaction clientcore.Transaction) error {
+	v, known := s.volume, s.file.getPublishedEntry()
+	if now := time.Now(); now.Sub(time.Unix(0, s.buffer.attributes.ChangeTime)) > maxChangeTimeAge {
+		s.buffer.attributes.ChangeTime, info.ChangeTime = now.UnixNano(), now.UnixNano()
+	}
+	transaction.WallTime = s.buffer.attributes.ChangeTime
+	err := v.cancelUndecidedCommits(s.waiter, commitTarget{fileID: known.FileID})
+	if err != nil {
+		return err
+	}
+	s.recordSubmission()
+	result, err := v.commitFenced(s.waiter, transaction, s.buffer.fence)
+	v.undecided.recordCommit(err, commitTarget{fileID: known.FileID})
+	s.recordOutcome(err)
+	if err != nil {
+		return err
+	}
+	isCreation := info.Version == 0
+	info.Version = result.Version
+	isNewContent := info.Generation == 0 && (isCreation || s.buffer.isReplacement())
+	if isNewContent {
+		info.Generation = result.Version
+		s.noteCommittedRewrite(&info)
+		if info.Size == s.buffer.size {
+			s.buffer.rewrite.FinishCommit(&v.commitHistory, info.FileID, info.Version)
+		}
+	}
+	if isCreation {
+		v.noteCreation(known.GetAddress(), &info)
+	}
+	v.mutex.Lock()
+	s.file.publishIfNewer(&info)
+	if isNewContent {
+		// The lost changes would have been replaced too.
+		v.removeUnseenLoss(s.file.FileID)
+	}
+	v.mutex.Unlock()
+	if s.file.isPending() {
+		s.file.endPending()
+	}
+	return nil
+}
+
+// noteCommittedRewrite attributes the sizes that callers have seen of the write buffer of f to its commit.
+func (s *submission) noteCommittedRewrite(committed *clientcore.Info) {
+	_, fileID := s.file.getLocation()
+	s.volume.visitReaders(fileID, func(h *handle) { h.pass.NoteCommit(s.buffer, committed) })
+}
+
+// getChangingHandles returns the descriptors whose changes the write buffer has, including the
+// truncation of an open. It also requires volume.mutex.
+func (s *submission) getChangingHandles() (handles []*handle) {
+	if s.file.isPending() && s.buffer.rewrite.Base.Size > 0 {
+		handles = slices.DeleteFunc(slices.Clone(s.file.handles), func(h *handle) bool { return h.flags&unix.O_TRUNC == 0 })
+	}
+	for _, changing := range s.buffer.writers {
+		handles = append(handles, changing.handle)
+	}
+	return handles
+}
+
+// recordSubmission precedes a commit of the write buffer.
+func (s *submission) recordSubmission() {
+	s.volume.mutex.Lock()
+	defer s.volume.mutex.Unlock()
+	for _, h := range s.getChangingHandles() {
+		if record := h.record; record != nil {
+			record.mayHaveApplied.Store(true)
+		}
+	}
+}
+
+// recordOutcome follows a commit of the write buffer that has returned err.
+func (s *submission) recordOutcome(err error) {
+	s.volume.mutex.Lock()
+	defer s.volume.mutex.Unlock()
+	for _, h := range s.getChangingHandles() {
+		if err == nil || errors.Is(err, clientcore.ErrUnknownOutcome) {
+			h.hasUnacknowledgedCommit.Store(true)
+		}
+		if h.record != nil {
+			h.record.mayHaveApplied.Store(h.hasUnacknowledgedCommit.Load())
+		}
+	}
+}
+
+// isHistoryRecorded reports whether the cluster records object.ContentHistory. It returns false after an error.
+func isHistoryRecorded(w waiter, client *clientcore.Client) bool {
+	clusterVersion, _ := client.GetClusterVersion(fstree.LazyContext{Waiter: w})
+	return clusterVersion >= protocol.V5
+}

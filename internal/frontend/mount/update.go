@@ -1,0 +1,240 @@
+package mount
+
+import (
+	"slices"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+)
+
+// Update implements fstree.Descriptor.
+func (h *handle) Update(r *request, edit fstree.Editor) (fstree.Entry, error) {
+	// Only ftruncate names its descriptor. Other changes may come from any process.
+	if r.Opcode != fusedevice.OpSetAttr || fusedevice.GetInput[fuse.SetAttrIn](r).Valid&fuse.FATTR_FH == 0 {
+		return h.file.Load().update(r, edit)
+	}
+	err := h.reportLoss()
+	if err != nil {
+		return fstree.Entry{}, err
+	}
+	h.endPass()
+	return h.file.Load().updateThrough(r, []*handle{h}, edit)
+}
+
+func (f *file) update(r *request, edit fstree.Editor) (fstree.Entry, error) {
+	f.volume.mutex.Lock()
+	handles := slices.Clone(f.handles)
+	f.volume.mutex.Unlock()
+	return f.updateThrough(r, handles, edit)
+}
+
+// updateThrough commits a change at once, unless the caller's process has opened one
+// of handles for writing, and uses a descriptor or has not committed the file yet. Then
+// the change shares the commit of its close.
+func (f *file) updateThrough(r *request, handles []*handle, edit fstree.Editor) (fstree.Entry, error) {
+	if r.Opcode == fusedevice.OpSetAttr && fusedevice.GetInput[fuse.SetAttrIn](r).Valid&fuse.FATTR_SIZE != 0 {
+		if err := f.commitRewrites(r, false); err != nil {
+			return fstree.Entry{}, err
+		}
+	}
+	f, err := f.lock(r)
+	if err != nil {
+		return fstree.Entry{}, err
+	}
+	defer f.mergeAndUnlock(r)
+	current, err := f.getEntry(r)
+	if err != nil {
+		return fstree.Entry{}, err
+	}
+	update, err := edit(&current)
+	if err != nil {
+		return fstree.Entry{}, err
+	}
+	var truncated *fstree.Record
+	committedMask, err := commitAccess(r, f, &update)
+	isTruncation := update.IsResize && update.Size == 0
+	if err == nil && isTruncation {
+		truncated, err = prepareTruncation(r, f)
+	}
+	if err == nil {
+		err = f.prepareWriteBuffer(r, update.IsResize)
+	}
+	if err != nil {
+		return fstree.Entry{}, err
+	}
+	err = f.writeBuffer.applyChange(r, &update)
+	if err != nil {
+		return fstree.Entry{}, f.failWriteBuffer(err)
+	}
+	f.writeBufferSize.publish(f.writeBuffer)
+	if isTruncation {
+		f.writeBuffer.recordTruncation(truncated)
+	}
+	previous := current.Info
+	current.Info = f.writeBuffer.getInfo(previous)
+	// The previous size already includes the write buffer's appends.
+	current.Size = previous.Size
+	// A second commit would undo the later changes of others.
+	f.writeBuffer.mask &^= committedMask
+	// An open checks the committed mode and owner.
+	changesAccess := !previous.HasSameAccess(&current.Attributes)
+	if update.IsResize {
+		current.Size = update.Size
+	}
+	handles = slices.DeleteFunc(handles, func(h *handle) bool {
+		return !fstree.IsWritable(h.flags) || h.isClosed.Load() || h.loss.Load() != nil ||
+			!callers.IsSameProcess(r.Pid, h.openerThreadID)
+	})
+	// Only a truncation to zero can keep later commits of others, and a log is expected to get them.
+	isSharedResize := update.IsResize && (!f.writeBuffer.isReplacement() ||
+		slices.ContainsFunc(handles, func(h *handle) bool { return fstree.IsAppending(h.flags) }))
+	if update.IsConditional || len(handles) == 0 ||
+		!f.isPending() && (changesAccess || isSharedResize || !callers.UsesWritableDescriptor(r)) {
+		f.writeBuffer.isImmediate = isTruncation
+		return current, f.commit(r)
+	}
+	for _, h := range handles {
+		f.writeBuffer.addWriter(writer{h, openerProcess})
+	}
+	return current, nil
+}
+
+// prepareTruncation returns the version that a truncation to zero erases, or nil for an
+// uncommitted file. It requires f.mutex.
+func prepareTruncation(r *request, f *file) (*fstree.Record, error) {
+	if f.writeBuffer != nil {
+		// This may commit earlier writes.
+		if err := f.prepareWriteBuffer(r, true); err != nil {
+			return nil, err
+		}
+	}
+	return f.resolveTruncated(r)
+}
+
+// resolveTruncated returns the version that a truncation to zero erases, or nil if no commit has
+// created the file. It requires f.mutex.
+func (f *file) resolveTruncated(w waiter) (*fstree.Record, error) {
+	if f.isPending() && f.writeBuffer != nil {
+		if err := f.adoptExisting(w); err != nil || f.getPublishedInfo().Version == 0 {
+			return nil, err
+		}
+	}
+	return f.resolve(w, f.volume.fetch)
+}
+
+// commitAccess applies a chmod or chown by path to the content that f, if it is a rewrite, will replace.
+// It then takes effect at once and exposes no part of the rewrite. It requires f.mutex.
+func commitAccess(r *request, f *file, update *fstree.Change) (committedMask clientcore.AttributeMask, _ error) {
+	const accessMask = clientcore.SetMode | clientcore.SetUID | clientcore.SetGID
+	if !f.isPending() || f.isNew || update.IsResize || update.Mask&accessMask == 0 || callers.UsesWritableDescriptor(r) {
+		return 0, nil
+	}
+	err := f.volume.retryConflicts(func() error {
+		committed, err := f.getCommittedEntry(r)
+		if err != nil || committed.IsUnlinked {
+			return err
+		}
+		_, err = f.volume.updateCommitted(r, committed, *update)
+		if err == nil {
+			committedMask = update.Mask & accessMask
+			f.volume.mutex.Lock()
+			defer f.volume.mutex.Unlock()
+			f.lastInfo.Merge(&update.Attributes, committedMask)
+		}
+		return err
+	})
+	return committedMask, err
+}
+
+// updateConditionally commits the change of edit by itself, on the version that edit has seen. The
+// commit of a write buffer has no such condition.
+func updateConditionally(r *request, f *file, edit fstree.Editor) (fstree.Entry, error) {
+	current, err := f.stat(r)
+	if err == nil {
+		// A call that fails commits nothing.
+		_, err = edit(&current)
+	}
+	if err == nil {
+		err = commitBeforeCondition(r, f)
+	}
+	if err != nil {
+		return fstree.Entry{}, err
+	}
+	err = f.volume.retryConflicts(func() error {
+		committed, err := f.getCommittedEntry(r)
+		if err != nil {
+			return err
+		}
+		update, err := edit(&committed)
+		if err == nil {
+			current, err = f.volume.updateCommitted(r, committed, update)
+		}
+		return err
+	})
+	return current, err
+}
+
+// commitBeforeCondition commits the write buffer, unless that is a rewrite of an existing file which
+// changes no extended attribute. Its later commit keeps those of the committed version.
+func commitBeforeCondition(r *request, f *file) error {
+	f, err := f.lock(r)
+	if err != nil {
+		return err
+	}
+	defer f.mutex.Unlock()
+	if d := f.writeBuffer; d != nil && d.isReplacement() && d.rewrite.Base.Version != 0 && len(d.attributes.Extended) == 0 {
+		return nil
+	}
+	return f.commitOrKeep(r)
+}
+
+// isConditionalChange reports whether r changes an extended attribute only if that is present, or absent.
+func isConditionalChange(r *request) bool {
+	return r.Opcode == fusedevice.OpRemoveXattr ||
+		r.Opcode == fusedevice.OpSetXattr && fusedevice.GetInput[attributeInput](r).flags != 0
+}
+
+// extendCommitted returns false if no other site can change the size of the content.
+func (h *handle) extendCommitted(r *request, size int64) (isDone bool, _ error) {
+	if err := h.file.Load().commitRewrites(r, false); err != nil {
+		return false, err
+	}
+	f, err := h.file.Load().lock(r)
+	if err != nil {
+		return false, err
+	}
+	defer f.mergeAndUnlock(r)
+	err = h.reportLoss()
+	if err != nil || f.isUnlinked() || f.writeBuffer != nil && f.writeBuffer.isReplacement() {
+		return false, err
+	}
+	current, err := f.getEntry(r)
+	if err != nil || current.Size >= size {
+		return true, err
+	}
+	err = f.commitOrKeepInPlace(r)
+	if err != nil {
+		return true, err
+	}
+	return true, f.volume.retryConflicts(func() error {
+		current, err := fstree.RequireExisting(f.resolve(r, f.volume.fetch))
+		if err != nil || current.Size >= size {
+			return fstree.StaleIfAbsent(err)
+		}
+		if isFrozen(new(f.getPublishedEntry())) {
+			return unix.ESTALE
+		}
+		_, err = f.volume.commitForCaller(r, clientcore.Transaction{
+			Conditions: []clientcore.Condition{
+				clientcore.IfFileID(current.Key, current.FileID), clientcore.IfSize(current.Key, current.Size),
+			},
+			Mutations: []clientcore.Mutation{clientcore.Truncate(current.Key, size)},
+		})
+		return err
+	})
+}
