@@ -99,7 +99,7 @@ func (o *Outcome) GetError(transaction *Transaction) error {
 		return fmt.Errorf("key %q would exceed %d bytes, %d extents, %d attributes or %d attribute bytes: %w",
 			key, int64(MaxObjectSize), MaxExtentCount, MaxAttributeCount, MaxAttributesSize, ErrTooLarge)
 	case StatusBusy:
-		return fmt.Errorf("key %q would have more than %d bytes awaiting destaging: %w", key, MaxRecordInlineSize, ErrOverloaded)
+		return fmt.Errorf("key %q would have more than %d bytes awaiting destaging, or too many extents awaiting defragmentation: %w", key, MaxRecordInlineSize, ErrOverloaded)
 	case StatusUploadExpired:
 		return fmt.Errorf("upload for key %q is past its deadline: %w", key, ErrExpired)
 	default:

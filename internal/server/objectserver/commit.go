@@ -170,7 +170,7 @@ func (c *commitCall) newReply(ctx context.Context, transaction *object.Transacti
 			reply.FailedKey = transaction.Conditions[outcome.Index].Key
 		} else if index >= 0 && index < len(transaction.Mutations) {
 			reply.FailedKey = transaction.Mutations[index].Key
-			reply.MayRetry = s.destageAfterRefusal(ctx, &transaction.Mutations[index], outcome.Status)
+			reply.Outcome.Status, reply.MayRetry = s.destageAfterRefusal(ctx, &transaction.Mutations[index], outcome.Status)
 		}
 		return reply
 	}
@@ -179,26 +179,11 @@ func (c *commitCall) newReply(ctx context.Context, transaction *object.Transacti
 		mutation := &transaction.Mutations[index]
 		size := mutation.Value.GetInlineSize()
 		s.metrics.writtenBytes.Add(float64(size))
-		if isInPlace(mutation) {
-			s.config.Storage.NoteGrowth(mutation.Key, int(size))
-		}
+		s.noteGrowth(mutation, size)
 	}
 	return reply
 }
 
 func isInPlace(mutation *object.Mutation) bool {
 	return mutation.Kind == object.Append || mutation.Kind == object.Patch
-}
-
-// destageAfterRefusal destages an object that had too many inline bytes or extents for
-// mutation, and reports whether a new transaction may succeed.
-func (s *Server) destageAfterRefusal(ctx context.Context, mutation *object.Mutation, status object.Status) bool {
-	if status != object.StatusBusy && (status != object.StatusTooLarge || !isInPlace(mutation)) {
-		return false
-	}
-	// The outcome must reach the client in time even if destaging is stuck.
-	deadline, _ := ctx.Deadline()
-	ctx, cancel := context.WithTimeout(ctx, time.Until(deadline)/2)
-	defer cancel()
-	return s.config.Storage.DestageKey(ctx, mutation.Key) == nil || status == object.StatusBusy
 }
