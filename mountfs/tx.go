@@ -39,54 +39,69 @@ func (tx *Tx) ReadRange(name string, offset, length int64) ([]byte, error) {
 	if offset < 0 || length < 0 {
 		return nil, newRangeError(name, offset, length)
 	}
-	if !slices.ContainsFunc(tx.changes, func(change directformat.Record) bool { return change.Path == name }) {
-		data, err := tx.readCommitted(name, offset, length)
-		return data, newPathError("read", name, err)
-	}
-	data, err := tx.readChanged(name)
-	data = data[min(offset, int64(len(data))):]
-	return data[:min(length, int64(len(data)))], newPathError("read", name, err)
+	data, err := tx.readRange(name, offset, min(length, math.MaxInt64-offset))
+	return data, newPathError("read", name, err)
 }
 
-func (tx *Tx) readCommitted(name string, offset, length int64) ([]byte, error) {
+// readCommitted returns a range of the committed file and its size. It records the condition under which the range, or the
+// error, stays the same. That covers the size only if the range is short.
+func (tx *Tx) readCommitted(name string, offset, length int64) (data []byte, size int64, _ error) {
 	const maxConditionLength = 4 << 10
 	request := directformat.Get{Path: name, Offset: offset, Length: length, IsCommitted: true}
 	file, data, err := tx.fs.get([]byte{}, request)
-	tx.hasConflict = tx.hasConflict || errors.Is(err, ErrConflict)
-	if err != nil && !errors.Is(err, unix.ENOENT) {
-		return nil, err
-	}
 	condition := directformat.Record{Kind: directformat.IfVersion, Path: name, Operand: file.Version}
-	if length > 0 && length <= maxConditionLength && int64(len(data)) == length {
+	errno, _ := errors.AsType[unix.Errno](err)
+	switch {
+	case err == nil && length > 0 && length <= maxConditionLength && int64(len(data)) == length:
 		condition.Kind, condition.Operand, condition.Data = directformat.IfBytes, uint64(offset), slices.Clone(data)
+	case err == nil || errno == unix.ENOENT:
+	case directformat.IsRefusal(errno) && validateName(name) == nil:
+		condition.Kind, condition.Operand = directformat.IfRefused, uint64(errno)
+	default:
+		// No other error says anything about the file.
+		tx.hasConflict = tx.hasConflict || errors.Is(err, ErrConflict)
+		return nil, 0, err
 	}
 	tx.conditions = append(tx.conditions, condition)
-	return data, err
+	return data, file.Size, err
 }
 
-// readChanged returns the content of a file after the buffered changes.
-func (tx *Tx) readChanged(name string) (data []byte, err error) {
-	isReplaced := slices.ContainsFunc(tx.changes, func(change directformat.Record) bool {
-		return change.Path == name && (change.Kind == directformat.Put || change.Kind == directformat.Remove)
-	})
+// readRange returns a range of a file after the buffered changes.
+func (tx *Tx) readRange(name string, offset, length int64) (data []byte, err error) {
+	var changes []directformat.Record
+	isReplaced := false
+	for _, change := range tx.changes {
+		if change.Path == name {
+			changes = append(changes, change)
+			isReplaced = isReplaced || change.Kind == directformat.Put || change.Kind == directformat.Remove
+		}
+	}
+	var size int64
 	if !isReplaced {
-		data, err = tx.readCommitted(name, 0, math.MaxInt64)
+		data, size, err = tx.readCommitted(name, offset, length)
 		if err != nil && !errors.Is(err, unix.ENOENT) {
 			return nil, err
 		}
 	}
-	for _, change := range tx.changes {
-		switch {
-		case change.Path != name:
-		case change.Kind == directformat.Remove:
-			data, err = nil, unix.ENOENT
-		case change.Kind == directformat.Put:
-			data, err = append(data[:0], change.Data...), nil
-		case change.Kind == directformat.Append:
-			data, err = append(data, change.Data...), nil
-		case err == nil:
-			data = append(data, make([]byte, max(0, int(change.Operand)+len(change.Data)-len(data)))...)
-			copy(data[change.Operand:], change.Data)
+	for _, change := range changes {
+		position := int64(change.Operand)
+		switch change.Kind {
+		case directformat.Remove:
+			data, size, err = nil, 0, unix.ENOENT
+			continue
+		case directformat.Put:
+			data, size, position, err = []byte{}, 0, 0, nil
+		case directformat.Append:
+			position, err = size, nil
+		}
+		if err != nil {
+			continue
+		}
+		end := position + int64(len(change.Data))
+		size = max(size, end)
+		data = append(data, make([]byte, max(0, min(length, size-offset)-int64(len(data))))...)
+		if start := max(position, offset); start < end && start-offset < int64(len(data)) {
+			copy(data[start-offset:], change.Data[start-position:])
 		}
 	}
 	return data, err
@@ -132,5 +147,12 @@ func (tx *Tx) Commit() error {
 	if err != nil || len(tx.changes) == 0 && len(tx.conditions) <= 1 {
 		return err
 	}
-	return newPathError("commit", tx.fs.path, tx.fs.commit(slices.Concat(tx.conditions, tx.changes)))
+	records := slices.Concat(tx.conditions, tx.changes)
+	err = tx.fs.commit(records)
+	isRefusal := func(record directformat.Record) bool { return record.Kind == directformat.IfRefused }
+	if errors.Is(err, unix.EINVAL) && slices.ContainsFunc(records, isRefusal) {
+		// The mount runs the previous release, which lacks that condition.
+		err = tx.fs.commit(slices.DeleteFunc(records, isRefusal))
+	}
+	return newPathError("commit", tx.fs.path, err)
 }

@@ -14,6 +14,12 @@ import (
 // or renamed. Its method ApplyTo(*Attributes) puts them into the attributes of the directory's marker.
 type DirectoryTimes = object.DirectoryTimes
 
+// IfEntriesUnchanged holds if no name has been added to directory, removed from it or given to another file after since.
+// That is the ListPage.Timestamp, at most 30 seconds old, of a listing from after the cluster reached protocol.V5.
+func IfEntriesUnchanged(directory string, since Version) Condition {
+	return Condition{Kind: object.IfPrefixUnchanged, Key: directory, Version: since, Number: object.CoversOnlyEntries}
+}
+
 // GetDirectoryTimes returns the current times of directories, each a key that ends in
 // a slash, or "" for the root. Unlike Stat, it asks every partition.
 func (c *Client) GetDirectoryTimes(ctx context.Context, directories ...string) (times []DirectoryTimes, err error) {

@@ -16,6 +16,11 @@ const (
 	// DeletesDirectoryTimes is a Number of an IfPrefixUnchanged condition that makes every partition
 	// delete the DirectoryTimes of its Key if the transaction is applied. It is reserved for nodes.
 	DeletesDirectoryTimes = 1
+	// CoversOnlyEntries is a Number of an IfPrefixUnchanged condition on a directory. Only a change that satisfies
+	// ChangesEntry, of a key directly under it and outside ReservedPrefix, fails that. It needs protocol.V5.
+	CoversOnlyEntries = 2
+	// entryChangePrefix starts the results of GetEntryChangeKey.
+	entryChangePrefix = "\x00entries\x00"
 )
 
 // changeClock is the time of the last of a set of changes. Both fields are maxima, so
@@ -115,6 +120,19 @@ func GetMarkedDirectory(key string) (directory string, isMarker bool) {
 func ChangesEntry(before, after *Record) bool {
 	return before == nil || after == nil || before.FileID != after.FileID
 }
+
+// GetEntryChangeKey returns a key that State.IsPrefixChanged must report as changed with each entry of directory. No object
+// is stored under it. If one were, its changes would only fail more conditions.
+func GetEntryChangeKey(directory string) string { return entryChangePrefix + directory + "\x00" }
+
+// ParseEntryChangeKey reverses GetEntryChangeKey.
+func ParseEntryChangeKey(key string) (directory string, isEntryChangeKey bool) {
+	directory, isEntryChangeKey = strings.CutPrefix(key, entryChangePrefix)
+	return strings.TrimSuffix(directory, "\x00"), isEntryChangeKey
+}
+
+// GetEntriesVersion returns the position of the last change of an entry, or zero.
+func (d *DirectoryTimes) GetEntriesVersion() Timestamp { return d.modified.version }
 
 // RecordWrite records the new version of key that the transaction wrote at version.
 func (t *Transaction) RecordWrite(recorder DirectoryRecorder, version Timestamp, key string, changesEntry bool) {

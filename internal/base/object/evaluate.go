@@ -111,7 +111,11 @@ func requireTrue(holds bool, failure Status) Status {
 func (e *evaluation) checkCondition(condition *Condition) Status {
 	if condition.Kind == IfPrefixUnchanged {
 		isRetained := condition.Version >= e.version.Add(-MaxTransactionLifetime)
-		return requireTrue(isRetained && !e.state.IsPrefixChanged(condition.Key, condition.Version), StatusConflict)
+		prefix := condition.Key
+		if condition.Number == CoversOnlyEntries {
+			prefix = GetEntryChangeKey(prefix)
+		}
+		return requireTrue(isRetained && !e.state.IsPrefixChanged(prefix, condition.Version), StatusConflict)
 	}
 	if !e.state.OwnsKey(condition.Key) {
 		return StatusApplied

@@ -27,6 +27,11 @@ var (
 // CheckClusterVersion returns an error unless every node of a cluster at clusterVersion can execute
 // the transaction. It applies at admission, so executors need no version to use what passed it.
 func (t *Transaction) CheckClusterVersion(clusterVersion protocol.Version) error {
+	for index := range t.Conditions {
+		if n := &t.Conditions[index]; clusterVersion < protocol.V5 && n.Kind == IfPrefixUnchanged && n.Number == CoversOnlyEntries {
+			return NewNotFinalizedError(fmt.Sprintf("condition %d, on the entries of a directory,", index), protocol.V5, clusterVersion)
+		}
+	}
 	for index := range t.Mutations {
 		if err := t.Mutations[index].checkClusterVersion(clusterVersion); err != nil {
 			return fmt.Errorf("mutation %d: %w", index, err)

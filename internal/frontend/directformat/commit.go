@@ -24,16 +24,22 @@ const (
 	Patch
 	Append
 	Remove
+	IfRefused
 )
 
 // IsCondition reports whether a record of this kind changes nothing.
-func (k RecordKind) IsCondition() bool { return k == IfVersion || k == IfBytes }
+func (k RecordKind) IsCondition() bool { return k == IfVersion || k == IfBytes || k == IfRefused }
+
+// IsRefusal reports whether a get that fails with errno has observed something of its path, which IfRefused can require.
+func IsRefusal(errno unix.Errno) bool {
+	return errno == unix.EISDIR || errno == unix.ENOTDIR || errno == unix.EACCES || errno == unix.EXDEV
+}
 
 // Record is a condition or a change of one file.
 type Record struct {
 	Kind RecordKind
 	Path string
-	// Operand is a version, an offset, or the permission bits of a new file.
+	// Operand is a version, an offset, an errno, or the permission bits of a new file.
 	Operand uint64
 	Data    []byte
 }
@@ -47,6 +53,8 @@ func (r *Record) validate() error {
 		isValid = r.Operand <= math.MaxInt64
 	case Put, Append:
 		isValid = r.Operand <= 0o777
+	case IfRefused:
+		isValid = IsRefusal(unix.Errno(r.Operand)) && len(r.Data) == 0
 	case Remove:
 		isValid = r.Operand == 0 && len(r.Data) == 0
 	}

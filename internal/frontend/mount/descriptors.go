@@ -42,6 +42,9 @@ func (fs *fileSystem) replyWithHandle(r *request, n *node, opened fstree.Descrip
 	if isHandle && (found.Size == 0 && flags&unix.O_ACCMODE == unix.O_RDONLY || fstree.CanTransfer(flags) && !h.file.Load().isDirty.Load() && fs.nodes.hasRewrite(n)) {
 		go fs.bypassPageCacheAfterOpen(h, id, found.FileID)
 	}
+	if f, isView := opened.(*viewFile); isView && f.view.opensStream(flags, &found.Info) {
+		output.OpenFlags |= fuse.FOPEN_NONSEEKABLE
+	}
 	hasLocks := fs.volume.locks.PrepareOpen(found.FileID)
 	if !isHandle || !fstree.CanChangeFile(flags) && !hasLocks {
 		output.OpenFlags |= fuse.FOPEN_NOFLUSH

@@ -47,14 +47,22 @@ func isPathRefusal(err error) bool {
 }
 
 func (s *directServer) commitRecords(r *request, records []directformat.Record) error {
-	t := directTransaction{server: s, records: records}
+	t := directTransaction{server: s}
+	for _, record := range records {
+		if record.Kind == directformat.IfRefused {
+			t.refusals = append(t.refusals, record)
+		} else {
+			t.records = append(t.records, record)
+		}
+	}
 	return s.volume.retryConflicts(func() error { return t.attempt(r) })
 }
 
 // directTransaction translates the records of a commit, with the checks of the equivalent calls.
 type directTransaction struct {
-	server  *directServer
-	records []directformat.Record
+	server *directServer
+	// refusals has the records of kind IfRefused, and records the others.
+	records, refusals []directformat.Record
 	// settledFileIDs lists the files whose writes from before the call have been committed.
 	settledFileIDs []uint64
 	// Transaction belongs to one attempt.
@@ -78,6 +86,13 @@ func (t *directTransaction) attempt(r *request) error {
 		return err
 	}
 	t.Transaction = clientcore.Transaction{WallTime: time.Now().UnixNano()}
+	for index := range t.refusals {
+		conditions, err := t.server.requireRefusal(r, &t.refusals[index])
+		if err != nil {
+			return err
+		}
+		t.Conditions = append(t.Conditions, conditions...)
+	}
 	for index := range t.records {
 		err = t.addRecord(r, &t.records[index], targets[t.records[index].Path])
 		if err != nil {

@@ -22,6 +22,8 @@ type directPath struct {
 	directory fstree.Entry
 	// versions holds those of the directories below base, outermost first.
 	versions []clientcore.Version
+	// isRestricted says that some user may not search one of those directories, or base.
+	isRestricted bool
 }
 
 func (s *directServer) newPath(r *request, path string) (directPath, error) {
@@ -83,6 +85,7 @@ func (s *directServer) walk(r *request, p *directPath) error {
 	p.directory = p.base.directory
 	for {
 		err := permission.CheckAccess(&r.Caller, p.directory.Key, &p.directory.Info, unix.X_OK)
+		p.isRestricted = p.isRestricted || p.directory.GetMode()&0o111 != 0o111
 		nameLength := strings.IndexByte(p.key[len(p.directory.Key):], '/')
 		if err != nil || nameLength < 0 {
 			return err

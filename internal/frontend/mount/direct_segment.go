@@ -17,6 +17,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/directformat"
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 	"tierstore.example/tierstore/internal/frontend/sharedcache"
@@ -29,6 +30,8 @@ const segmentNodeBits = directNodeBit | 1<<62
 type directSegment struct {
 	*sharedcache.Segment
 	owner fuse.Owner
+	// mayDropPrivileges limits the segment to the files that every user may read, because a hit checks no credentials.
+	mayDropPrivileges bool
 	// backingID is zero if the kernel cannot pass the segment through.
 	backingID int32
 	isOpened  atomic.Bool
@@ -41,7 +44,7 @@ func (s *directServer) serveAttach(r *request, d *directDescriptor) error {
 	if err != nil {
 		return err
 	}
-	segment := &directSegment{Segment: shared, owner: r.Owner}
+	segment := &directSegment{Segment: shared, owner: r.Owner, mayDropPrivileges: callers.MayDropPrivileges(r.Pid)}
 	// Only those who may trace this process can open the path in /proc.
 	path := fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), shared.Descriptor)
 	segment.backingID, err = s.server.AddBackingFile(shared.Descriptor)
@@ -90,6 +93,9 @@ func (s *directServer) closeSegment(segment *directSegment) {
 
 // publish copies a file that the segment's owner has just been allowed to read through p.
 func (s *directServer) publish(segment *directSegment, p *directPath, file *directformat.File, data []byte, isHit bool) {
+	if segment.mayDropPrivileges && (p.isRestricted || file.Mode&0o444 != 0o444) {
+		return
+	}
 	_, lease := s.peek(p.key)
 	if lease.ID == 0 && !isHit {
 		// A validity ends before most files are read again.

@@ -11,6 +11,9 @@ import (
 // statWithTimes is stat with the times of a directory's entries. The kernel caches no
 // attributes, so each stat call sends GETATTR, and a path lookup can do without them.
 func (fs *fileSystem) statWithTimes(r *request, subject *target) (fstree.Entry, error) {
+	if t, isView := subject.node.tree.(*transactionTree); isView {
+		return t.statForCaller(r, subject)
+	}
 	const maxAttemptCount = 4
 	found, err := subject.stat(r)
 	for count := 1; err == nil && subject.node.directory != nil && found.Tree != fstree.Tree(fs.transactions); count++ {
@@ -33,43 +36,7 @@ func (fs *fileSystem) statWithTimes(r *request, subject *target) (fstree.Entry, 
 			break
 		}
 	}
-	if t, isView := found.Tree.(*transactionTree); isView && err == nil && subject.node.directory != nil {
-		err = t.applyDirectoryTimes(r, &found)
-	}
 	return found, err
-}
-
-// viewTimes is the result of a view's latest change of a directory's entries or mtime.
-type viewTimes struct{ modifyTime, changeTime int64 }
-
-// setDirectoryTime requires t.mutex.
-func (t *transactionTree) setDirectoryTime(key string, modifyTime int64) {
-	if t.directoryTimes == nil {
-		t.directoryTimes = make(map[string]viewTimes)
-	}
-	t.directoryTimes[key] = viewTimes{modifyTime, time.Now().UnixNano()}
-}
-
-// noteEntryChange requires t.mutex.
-func (t *transactionTree) noteEntryChange(key string) {
-	parentKey, now := object.GetParent(key), time.Now().UnixNano()
-	t.setDirectoryTime(parentKey, now)
-	parent := t.objects[parentKey]
-	if parent != nil && parent.writeBuffer != nil && parent.writeBuffer.mask&clientcore.SetModifyTime != 0 {
-		parent.writeBuffer.attributes.ModifyTime = now
-	}
-}
-
-func (t *transactionTree) applyDirectoryTimes(r *request, directory *fstree.Entry) error {
-	err := t.mutex.Lock(r)
-	if err != nil {
-		return err
-	}
-	defer t.mutex.Unlock()
-	if times, isChanged := t.directoryTimes[directory.Key]; isChanged {
-		directory.ModifyTime, directory.ChangeTime = times.modifyTime, max(times.changeTime, directory.ChangeTime)
-	}
-	return nil
 }
 
 // lastDirectoryTimes serves a removed directory that a process still holds. The

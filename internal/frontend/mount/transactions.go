@@ -33,6 +33,7 @@ type transactionDirectory struct {
 	mutex   sync.Mutex
 	views   map[string]*transactionTree
 	records viewRecords
+	cohorts cohortTable
 }
 
 func newTransactionDirectory(v *volume) *transactionDirectory {

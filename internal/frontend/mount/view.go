@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"cmp"
 	"errors"
 	"sync/atomic"
 	"time"
@@ -16,8 +15,8 @@ import (
 )
 
 const (
-	// maxViewObjects bounds the keys that one transaction touches.
-	maxViewObjects = clientcore.MaxOperationCount / 2
+	// maxViewNames bounds the names that one transaction touches. A name has a key as a file and one as a directory.
+	maxViewNames = clientcore.MaxOperationCount / 2
 	// maxViewFileAge is the time for which a view opens a file by the mode that it has observed.
 	// The read or the commit that follows validates that mode.
 	maxViewFileAge = object.MaxValidity
@@ -30,11 +29,7 @@ type viewObject struct {
 	base clientcore.Info
 	// observedAt is the clock time of the latest comparison of base with the committed state.
 	observedAt time.Duration
-	// Every observed key is conditioned on its identity, mode and owner, or on being
-	// absent. These flags record the stronger conditions.
-	isSizeObserved, isVersionObserved bool
-	// statVersion is the version that the first stat has shown, or zero. A read may advance base.
-	statVersion clientcore.Version
+	observations
 	// hasOtherSize says that a read has replaced the base.Size that the kernel got from the lookup.
 	hasOtherSize bool
 	// content is all of base, once that has been read.
@@ -77,10 +72,14 @@ type transactionTree struct {
 	slotIndex int
 	// lastUsedAt is a clock time.
 	lastUsedAt atomic.Int64
+	// mode is a viewMode.
+	mode atomic.Uint32
 
 	mutex   fstree.WaitMutex
 	tx      *clientcore.Tx
 	objects map[string]*viewObject
+	// nameCount counts the names of objects.
+	nameCount int
 	// unlinked holds the files that were opened and then lost their name.
 	unlinked []*viewObject
 	// directoryTimes holds, by key, the times that the transaction has given to directories.
@@ -89,9 +88,10 @@ type transactionTree struct {
 	conditionBytes int64
 	// contentSize is the view's part of volume.viewContentMemory.
 	contentSize int64
-	// isStrict makes stat of a file a condition on its version.
-	isStrict   bool
-	isFinished bool
+	// cohorts has those that the view has joined in cohortTable.
+	cohortTable *cohortTable
+	cohorts     []*cohort
+	isFinished  bool
 	// isLost says that the view ended without a commit or abort by its user, who may go on using its name.
 	isLost bool
 	// outcome is the result of the commit, or the error that prevents one.
@@ -146,17 +146,23 @@ func (t *transactionTree) finish(outcome error) {
 	for _, observed := range t.unlinked {
 		observed.setState(nil, nil)
 	}
-	t.objects, t.unlinked = nil, nil
+	for _, joined := range t.cohorts {
+		t.cohortTable.leave(joined)
+	}
+	t.objects, t.unlinked, t.cohorts = nil, nil, nil
 	t.volume.viewContentMemory.Add(-t.contentSize)
 }
 
-// observe records info as the state of key unless there is an earlier observation.
-func (t *transactionTree) observe(key string, info clientcore.Info) (*viewObject, error) {
+// addObject records info as the state of key unless there is an earlier observation.
+func (t *transactionTree) addObject(key string, info clientcore.Info) (*viewObject, error) {
 	if observed := t.objects[key]; observed != nil {
 		return observed, nil
 	}
-	if len(t.objects) >= maxViewObjects {
-		return nil, unix.E2BIG
+	if t.objects[fstree.GetOtherTypeKey(key)] == nil {
+		if t.nameCount >= maxViewNames {
+			return nil, unix.E2BIG
+		}
+		t.nameCount++
 	}
 	t.objects[key] = &viewObject{key: key, base: info, observedAt: clock.Now()}
 	return t.objects[key], nil
@@ -170,7 +176,7 @@ func (t *transactionTree) getObject(r *request, key string) (*viewObject, error)
 	if err != nil {
 		return nil, err
 	}
-	return t.observe(key, current.Info)
+	return t.addObject(key, current.Info)
 }
 
 func (t *transactionTree) getExistingObject(r *request, key string) (*viewObject, error) {
@@ -225,13 +231,13 @@ func (t *transactionTree) lookupObject(r *request, path string, isProbablyFile b
 		}
 	}
 	if t.objects[path] == nil && t.objects[path+"/"] == nil {
-		current, err := t.volume.fetchPathForView(r, path, isProbablyFile)
+		current, err := t.fetchPath(r, path, isProbablyFile)
 		if err == nil {
-			_, err = t.observe(current.Key, current.Info)
+			_, err = t.addObject(current.Key, current.Info)
 		} else if errors.Is(err, unix.ENOENT) {
-			_, err = t.observe(path, clientcore.Info{})
+			_, err = t.addObject(path, clientcore.Info{})
 			if err == nil {
-				_, err = t.observe(path+"/", clientcore.Info{})
+				_, err = t.addObject(path+"/", clientcore.Info{})
 			}
 		}
 		if err != nil {
@@ -271,16 +277,7 @@ func (t *transactionTree) Stat(r *request, at fstree.Address) (fstree.Entry, err
 		return fstree.Entry{}, err
 	}
 	defer t.mutex.Unlock()
-	return t.statObject(observed), nil
-}
-
-func (t *transactionTree) statObject(observed *viewObject) fstree.Entry {
-	isResized := observed.writeBuffer != nil && observed.writeBuffer.keptSize != notTruncated
-	if !fstree.IsDirectoryKey(observed.key) && observed.created == nil && !isResized {
-		observed.isSizeObserved, observed.isVersionObserved = true, observed.isVersionObserved || t.isStrict
-		observed.statVersion = cmp.Or(observed.statVersion, observed.base.Version)
-	}
-	return t.newEntry(observed)
+	return t.newEntry(observed), nil
 }
 
 func (t *transactionTree) List(r *request, at fstree.Address, after string, limit int) (fstree.Listing, error) {
@@ -306,7 +303,7 @@ func (t *transactionTree) List(r *request, at fstree.Address, after string, limi
 }
 
 func (t *transactionTree) listLocked(r *request, key, after string, limit int) (fstree.Listing, error) {
-	page, err := t.tx.List(r.GetContext(), clientcore.ListRequest{Prefix: key, After: after, Delimiter: "/", Limit: limit})
+	page, err := t.listCommitted(r, clientcore.ListRequest{Prefix: key, After: after, Delimiter: "/", Limit: limit})
 	var uncommitted []clientcore.ListEntry
 	for _, observed := range t.objects {
 		if observed.created != nil {
@@ -355,7 +352,8 @@ func (t *transactionTree) prepareWriteBuffer(
 		return nil, unix.E2BIG
 	}
 	if appended := changes.appended; isPositional && len(appended) > 0 {
-		observed.isSizeObserved, changes.appended = true, nil
+		t.observe(observed, useSize)
+		changes.appended = nil
 		changes.addMemory(-int64(len(appended)))
 		if err := t.checkWrite(changes.write(r, changes.getInfo(observed.base).Size, appended)); err != nil {
 			return nil, err
@@ -391,7 +389,9 @@ func (t *transactionTree) updateObject(r *request, observed *viewObject, edit fs
 	current := t.newEntry(observed)
 	update, err := edit(&current)
 	// A refusal reveals the state too.
-	observed.isVersionObserved = observed.isVersionObserved || update.IsConditional
+	if update.IsConditional {
+		t.observe(observed, useVersion)
+	}
 	if err != nil {
 		return fstree.Entry{}, err
 	}
@@ -433,7 +433,7 @@ func (t *transactionTree) Remove(r *request, target *fstree.Entry) error {
 // unlinkObject removes the name of observed. Its descriptors keep the file.
 func (t *transactionTree) unlinkObject(observed *viewObject) error {
 	if observed.file != nil {
-		if len(t.unlinked) >= maxViewObjects {
+		if len(t.unlinked) >= maxViewNames {
 			return unix.E2BIG
 		}
 		observed.file.object = new(*observed)
@@ -472,7 +472,7 @@ func (t *transactionTree) Rename(r *request, source, target *fstree.Entry, _ *fs
 	if err != nil {
 		return err
 	}
-	from.isVersionObserved = from.isVersionObserved || from.created == nil
+	t.observe(from, useVersion)
 	if from.created == nil && (changes == nil || changes.uploader == nil) {
 		// The new object is a copy of the committed one with the write buffer applied.
 		value := clientcore.CopyOf(from.key, from.base)

@@ -71,7 +71,6 @@ func (t *transactionTree) buildTransaction(r *request) (clientcore.Transaction, 
 	transaction := clientcore.Transaction{Mutations: t.buildRemovals(unnamed)}
 	for _, key := range slices.Sorted(maps.Keys(t.objects)) {
 		observed := t.objects[key]
-		transaction.Conditions = observed.appendConditions(transaction.Conditions)
 		if observed.writeBuffer != nil {
 			mutations, err := observed.writeBuffer.getMutations(r, key, observed.created)
 			if err != nil {
@@ -80,29 +79,9 @@ func (t *transactionTree) buildTransaction(r *request) (clientcore.Transaction, 
 			transaction.Mutations = append(transaction.Mutations, mutations...)
 		}
 	}
-	for _, observed := range t.unlinked {
-		if observed.isSizeObserved || observed.isVersionObserved {
-			transaction.Conditions = observed.appendConditions(transaction.Conditions)
-		}
-	}
-	return transaction, nil
-}
-
-func (o *viewObject) appendConditions(conditions []clientcore.Condition) []clientcore.Condition {
-	// The times that stat has shown may be the reason for which the content is discarded.
-	isDiscarded := o.isDeleted || o.writeBuffer != nil && o.writeBuffer.isReplacement()
-	switch {
-	case isDiscarded && o.statVersion != 0:
-		return append(conditions, clientcore.IfVersion(o.key, o.statVersion))
-	case o.content != nil:
-		// The client's transaction has the version condition.
-		return conditions
-	case o.isVersionObserved || o.base.Version == 0:
-		return append(conditions, clientcore.IfVersion(o.key, o.base.Version))
-	case o.isSizeObserved:
-		conditions = append(conditions, clientcore.IfSize(o.key, o.base.Size))
-	}
-	return append(conditions, clientcore.IfAccess(o.key, o.base))
+	var err error
+	transaction.Conditions, err = t.buildConditions(r)
+	return transaction, err
 }
 
 // buildRemovals takes the committed objects of unnamed from their keys, and records the

@@ -15,7 +15,6 @@ import (
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 	"tierstore.example/tierstore/mountfs"
 )
 
@@ -155,8 +154,7 @@ func TestViewConflictsWithModifyTimeOfUnchangedFile(t *testing.T) {
 	view := a.begin("t")
 	view.runShell("stat -c %y hold > report")
 	b.write("hold", "Bob")
-	err := view.commit()
-	expectedfailure.Run(t, "a view ignores a changed mtime", func(t require.TestingT) { require.ErrorIs(t, err, unix.ECANCELED) })
+	expectErrno(t, "commit", view.commit(), unix.ECANCELED)
 }
 
 func TestStrictViewConflictsWithModifyTime(t *testing.T) {
@@ -175,6 +173,7 @@ func TestInnerReadsOfViewAllowAppends(t *testing.T) {
 	a, b, _ := startMounts(t)
 	b.write("log", "abcdef")
 	view := a.begin("t")
+	view.write(ControlName, "relaxed")
 	descriptor := must(unix.Open(view.getPath("log"), unix.O_RDONLY|unix.O_CLOEXEC, 0))
 	defer unix.Close(descriptor)
 	for range 2 {
@@ -190,6 +189,7 @@ func TestTransferInViewConflictsWithEarlierAppend(t *testing.T) {
 	a, b, _ := startMounts(t)
 	b.write("queue", "Ada;")
 	view := a.begin("t")
+	view.write(ControlName, "relaxed")
 	source := must(unix.Open(view.getPath("queue"), unix.O_RDONLY|unix.O_CLOEXEC, 0))
 	defer unix.Close(source)
 	target := view.open("archive", unix.O_WRONLY|unix.O_CREAT)
@@ -267,10 +267,7 @@ func TestTransferFromEndOfFileInViewIsCondition(t *testing.T) {
 	target, offset := view.open("archive", unix.O_WRONLY|unix.O_CREAT), int64(len("Ada;"))
 	require.Zero(t, must(unix.CopyFileRange(source, &offset, int(target.Fd()), nil, 1<<20, 0)))
 	b.runShell("echo Grace >> queue")
-	err := view.commit()
-	expectedfailure.Run(t, "a view misses a transfer that starts at the end", func(t require.TestingT) {
-		require.ErrorIs(t, err, unix.ECANCELED)
-	})
+	expectErrno(t, "commit", view.commit(), unix.ECANCELED)
 }
 
 func TestReadInViewKeepsConditionOfStat(t *testing.T) {
@@ -293,6 +290,10 @@ func TestRootListingInViewIgnoresLocks(t *testing.T) {
 	view := m.begin("t")
 	view.expectNames("", "lock")
 	check(t, flock(m.open("lock", unix.O_RDONLY), unix.LOCK_EX))
-	err := view.commit()
-	expectedfailure.Run(t, "A view that lists the root conflicts with any lock", func(t require.TestingT) { require.NoError(t, err) })
+	check(t, view.commit())
+
+	view = m.begin("t")
+	view.expectNames("", "lock")
+	m.write("new", "")
+	expectErrno(t, "commit after a create", view.commit(), unix.ECANCELED)
 }

@@ -22,7 +22,7 @@ const controlHandleBit = 1 << 63
 // errLostControlFile does not deny the commit, because a runtime repeats a failed write at its close.
 var errLostControlFile = fmt.Errorf("the descriptor of %s predates a crash of the worker: %w", ControlName, clientcore.ErrUnknownOutcome)
 
-// controlFile accepts "commit", "abort" and "strict", and reads as the transaction's state.
+// controlFile accepts "commit", "abort", "strict" and "relaxed", and reads as the transaction's state.
 type controlFile struct{ bufferedDescriptor }
 
 // takeChangedFiles returns, once, the existing files that the view's commit has changed.
@@ -93,7 +93,10 @@ func (f *controlFile) Write(r *request, _ *fuse.WriteIn, data []byte) error {
 		t.finish(unix.ECANCELED)
 		return nil
 	case bytes.EqualFold(command, []byte("strict")):
-		t.isStrict = true
+		t.mode.Store(uint32(strictMode))
+		return nil
+	case bytes.EqualFold(command, []byte("relaxed")):
+		t.mode.Store(uint32(relaxedMode))
 		return nil
 	case len(command) == 0:
 		return nil

@@ -68,10 +68,13 @@ func (t *transactionTree) Open(r *request, at fstree.Address, flags uint32) (fst
 			return nil, fstree.Entry{}, err
 		}
 	}
-	if current.Size == 0 && flags&unix.O_ACCMODE != unix.O_WRONLY {
-		// The kernel ends a transfer from an empty file without a request.
-		t.statObject(observed)
+	call := openToRead
+	if t.opensStream(flags, &current.Info) {
+		call = openAsStream
+	} else if flags&unix.O_ACCMODE == unix.O_WRONLY {
+		call = openToSeek
 	}
+	t.observe(observed, call)
 	return t.getFile(observed), current, nil
 }
 
@@ -133,13 +136,17 @@ func (t *transactionTree) readBase(r *request, observed *viewObject, offset, len
 	if isInside {
 		t.conditionBytes += length
 	}
+	if isInside && length < observed.base.Size {
+		t.observe(observed, readPart)
+	}
 	result, err := t.readCommitted(r, observed.key, offset, length, isInside)
 	isResized := observed.hasOtherSize || result.Size != observed.base.Size
 	// The kernel ends a transfer at the size from the lookup, without a request.
-	isTransfer := err == nil && (isResized || offset+length == observed.base.Size) && mayBeTransfer(r)
-	observed.isSizeObserved = observed.isSizeObserved || isTransfer
-	isChanged := observed.isVersionObserved && result.Version != observed.base.Version ||
-		observed.isSizeObserved && result.Size != observed.base.Size || isTransfer && isResized
+	isTransfer := err == nil && t.getMode() == relaxedMode && (isResized || offset+length == observed.base.Size) && mayBeTransfer(r)
+	if isTransfer {
+		t.observe(observed, useSize)
+	}
+	isChanged := observed.isOutdatedBy(&result.Info) || isTransfer && isResized
 	if errors.Is(err, clientcore.ErrNotFound) || errors.Is(err, clientcore.ErrConflict) || err == nil && isChanged {
 		return nil, t.checkWrite(clientcore.ErrConflict)
 	} else if err != nil {
@@ -151,7 +158,8 @@ func (t *transactionTree) readBase(r *request, observed *viewObject, offset, len
 	}
 	observed.base, observed.hasOtherSize = result.Info, isResized
 	if !isInside && offset == 0 && int64(len(result.Data)) == result.Size && result.Size <= smallFileSize && t.tryChargeContent(result.Size) {
-		observed.content, observed.isVersionObserved = append([]byte{}, result.Data...), true
+		observed.content = append([]byte{}, result.Data...)
+		t.observe(observed, useVersion)
 	}
 	return result.Data, nil
 }
@@ -198,7 +206,7 @@ func (f *viewFile) Stat(r *request) (fstree.Entry, error) {
 		return fstree.Entry{}, err
 	}
 	defer f.view.mutex.Unlock()
-	found := f.view.statObject(f.object)
+	found := f.view.newEntry(f.object)
 	found.IsUnlinked = f.view.objects[found.Key] != f.object
 	return found, nil
 }
@@ -246,6 +254,7 @@ func (f *viewFile) Write(r *request, input *fuse.WriteIn, data []byte) error {
 		changes.dropPrivileges(&r.Caller, f.view.newEntry(f.object).Mode)
 	}
 	if isAppend {
+		f.view.observe(f.object, appendData)
 		return f.view.checkWrite(changes.append(r, data))
 	}
 	return f.view.checkWrite(changes.write(r, int64(input.Offset), data))

@@ -82,7 +82,7 @@ func (t *transactionTree) recordOutcome(outcome error) error {
 
 // addView requires d.mutex, and that no request uses t.
 func (d *transactionDirectory) addView(t *transactionTree) error {
-	t.records, t.slotIndex = &d.records, d.records.allocateSlot()
+	t.records, t.slotIndex, t.cohortTable = &d.records, d.records.allocateSlot(), &d.cohorts
 	outcome := t.outcome
 	if !t.isFinished {
 		outcome = unix.ECANCELED

@@ -30,8 +30,9 @@ func precedesView(f *file, threadID uint32) bool {
 	})
 }
 
-// fetchPathForView is fetchPath after the commit of the file's in-place writes.
-func (v *volume) fetchPathForView(r *request, path string, isProbablyFile bool) (*fstree.Record, error) {
+// fetchPath is volume.fetchPath after the commit of the file's in-place writes. It requires t.mutex.
+func (t *transactionTree) fetchPath(r *request, path string, isProbablyFile bool) (*fstree.Record, error) {
+	v := t.volume
 	current, err := v.fetchPath(r, path, isProbablyFile)
 	var fileID uint64
 	if err == nil && !fstree.IsDirectoryKey(current.Key) {
@@ -46,17 +47,23 @@ func (v *volume) fetchPathForView(r *request, path string, isProbablyFile bool) 
 	case r.State != nil:
 		return nil, new(missError)
 	}
-	for _, f := range files {
+	joined := t.cohortTable.join(path)
+	t.cohorts = append(t.cohorts, joined)
+	err = t.cohortTable.commitFiles(r, joined, files, func(f *file) error {
 		if f.isNew && !f.isOpenedInSequenceWith(r.Pid) {
 			if _, err := f.waitForWriter(r, r.Pid, false); err != nil {
-				return nil, err
+				return err
 			}
 		}
 		// After any other failure the writers report a loss.
 		// The writer may have truncated the file since precedesView.
 		if err := f.commitInBackground(r, func(d *writeBuffer) bool { return !d.isReplacement() }); fstree.IsTransient(err) {
-			return nil, err
+			return err
 		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	return v.fetchPath(r, path, isProbablyFile)
 }

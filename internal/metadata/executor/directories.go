@@ -64,6 +64,7 @@ func (d *directoryTable) recordTask(t *task) {
 			})
 		}
 	}
+	t.recordEntryChanges()
 	for index := range t.installed {
 		item := &t.installed[index]
 		if !item.isNewVersion {

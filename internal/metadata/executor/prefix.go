@@ -2,6 +2,7 @@ package executor
 
 import (
 	"sort"
+	"strings"
 
 	"tierstore.example/tierstore/internal/base/object"
 )
@@ -63,6 +64,26 @@ func (t *task) resumePrefixReaders() {
 	for _, reader := range t.prefixReaders {
 		reader.dependencyCount--
 		t.executor.runTasks(reader)
+	}
+}
+
+// recordEntryChanges adds to the journal what a condition with object.CoversOnlyEntries needs. A client sends one only
+// for a snapshot at which every replica has run this code.
+func (t *task) recordEntryChanges() {
+	x := &t.executor.execution
+	lastDirectory, hasLast := "", false
+	for index := range t.installed {
+		item := &t.installed[index]
+		if !item.isNewVersion || !item.changesEntry || strings.HasPrefix(item.entry.key, object.ReservedPrefix) {
+			continue
+		}
+		if directory := object.GetParent(item.entry.key); !hasLast || directory != lastDirectory {
+			lastDirectory, hasLast = directory, true
+			key := object.GetEntryChangeKey(directory)
+			t.spendKeyCost(key)
+			appendItem(&x.journal[changeLog], t.Version, key)
+			x.prefixes.changes.addKey(key, t.Version)
+		}
 	}
 }
 

@@ -92,7 +92,7 @@ func checkCommit(request *transport.Request, commit *clientwire.CommitRequest, n
 		if condition.Kind == object.IfRevision {
 			return fmt.Errorf("condition %d: kind %d is reserved for nodes: %w", index, condition.Kind, object.ErrInvalid)
 		}
-		if condition.Kind == object.IfPrefixUnchanged && condition.Number != 0 {
+		if condition.Kind == object.IfPrefixUnchanged && condition.Number != 0 && condition.Number != object.CoversOnlyEntries {
 			return fmt.Errorf("condition %d: number %d is reserved for nodes: %w", index, condition.Number, object.ErrInvalid)
 		}
 		if condition.Kind == object.IfVersion && isFileLockKey(condition.Key) {

@@ -116,6 +116,10 @@ func (state) OwnsKey(string) bool { return true }
 func (s state) GetRecord(key string) *object.Record { return s.getRecord(key, 0) }
 
 func (s state) IsPrefixChanged(prefix string, since object.Timestamp) (isChanged bool) {
+	if directory, isEntryChangeKey := object.ParseEntryChangeKey(prefix); isEntryChangeKey {
+		times := s.times[directory]
+		return times.GetEntriesVersion() > since
+	}
 	s.visitKeys(prefix, "", func(h *history) bool {
 		last := h.revisions[len(h.revisions)-1]
 		isChanged = last.record.GetVersion() > since || last.record == nil && last.at > since

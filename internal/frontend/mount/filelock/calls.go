@@ -39,10 +39,7 @@ func (m *Manager) Unlock(r *request, fileID uint64, descriptor Descriptor) error
 	if f == nil {
 		return nil
 	}
-	m.noteReleaser(r, f, descriptor)
-	return m.withLockedFile(r, fileID, func(f *lockedFile) error {
-		return m.reduceLocks(r, f, unlockRange(f.locks, getLockRange(fusedevice.GetInput[fuse.LkIn](r))))
-	})
+	return m.release(r, f, closeEvent{descriptor: descriptor, unlocked: new(getLockRange(fusedevice.GetInput[fuse.LkIn](r)))})
 }
 
 // Lock serves any other SETLK or SETLKW request.

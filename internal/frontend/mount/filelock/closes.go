@@ -18,16 +18,19 @@ import (
 // that holds an fcntl lock: at this interval, and before each lock call and open of the file.
 const descriptorCheckInterval = 15 * time.Millisecond
 
-// closeEvent is one close by owner or, if isLast, the end of descriptor.
+// closeEvent is one close by owner, an unlock if unlocked is not nil or, if isLast, the end of descriptor.
 type closeEvent struct {
 	descriptor Descriptor
 	owner      uint64
 	isLast     bool
+	unlocked   *lockRange
 }
 
 // applyTo returns the locks that remain. It may modify locks.
 func (e closeEvent) applyTo(locks []lockRange) []lockRange {
-	if e.isLast {
+	if e.unlocked != nil {
+		return unlockRange(locks, *e.unlocked)
+	} else if e.isLast {
 		return slices.DeleteFunc(locks, func(held lockRange) bool { return held.holder.descriptor == e.descriptor })
 	}
 	locks = unlockRange(locks, getWholeFile(e.owner))
@@ -41,7 +44,7 @@ func (e closeEvent) applyTo(locks []lockRange) []lockRange {
 }
 
 // closeQueue keeps the closes of a file until their locks have been freed, because a caller
-// cannot repeat a close that has failed or was interrupted.
+// cannot repeat a close that has failed or was interrupted, and rarely checks an unlock.
 type closeQueue struct {
 	mutex  sync.Mutex
 	events []closeEvent
@@ -170,12 +173,18 @@ func (m *Manager) ReleaseOwner(r *request, fileID uint64, descriptor Descriptor,
 	if f == nil {
 		return
 	}
-	m.noteReleaser(r, f, descriptor)
-	f.closes.addEvent(closeEvent{descriptor: descriptor, owner: owner})
+	_ = m.release(r, f, closeEvent{descriptor: descriptor, owner: owner})
+}
+
+// release applies event. After an error that happens in the background.
+func (m *Manager) release(r *request, f *lockedFile, event closeEvent) error {
+	m.noteReleaser(r, f, event.descriptor)
+	f.closes.addEvent(event)
 	err := m.finishCloses(r, f)
 	if err != nil {
 		go m.watchCloses(f)
 	}
+	return err
 }
 
 // ReleaseDescriptor frees the locks that were taken through descriptor. It does not block.

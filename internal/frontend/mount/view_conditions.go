@@ -1,0 +1,237 @@
+package mount
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/protocol"
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+// This file turns what a view shows its caller into conditions. A lookup observes a key's identity, mode and owner, or its
+// absence. Reads and listings add their conditions to the client's transaction. Everything else goes through observe.
+
+// viewMode selects the conditions of the calls whose caller may or may not use what they reveal.
+type viewMode uint32
+
+const (
+	// defaultMode conditions on all that a call reveals, but for the fstat that a library makes at an open.
+	defaultMode viewMode = iota
+	// strictMode has no exception, so every descriptor can seek.
+	strictMode
+	// relaxedMode omits times, and the sizes that the kernel reveals without a request.
+	relaxedMode
+)
+
+// viewCall is a call that reveals more of a committed file than its lookup has.
+type viewCall uint8
+
+const (
+	// openToRead lets the caller learn the size without a request, by FIONREAD or by a transfer that starts at the end.
+	openToRead viewCall = iota
+	// openToSeek is that of a write-only descriptor whose offset shows the size after an append.
+	openToSeek
+	// openAsStream is that of a write-only descriptor that refuses lseek.
+	openAsStream
+	appendData
+	// useSize is a seek from the end, or a change that depends on the size.
+	useSize
+	statFile
+	// testTerminal is isatty, and readPart a read of less than the file that lies inside it.
+	testTerminal
+	readPart
+	// useVersion is a call that depends on the whole record.
+	useVersion
+)
+
+// observations is what a view has revealed of one committed object.
+type observations struct {
+	isSizeObserved, isVersionObserved bool
+	// sizeStatCount counts the stat calls that have shown the committed size, and statCount those of them that have also
+	// shown the times of statVersion. A read may have advanced the object's base since.
+	sizeStatCount, statCount int
+	statVersion              clientcore.Version
+	// canSeek says that a descriptor has an offset that the caller can read.
+	canSeek bool
+	// isJustOpened says that the file has had no read or isatty since its latest open, but probeStatCount stat calls.
+	isJustOpened, hasProbeShownTimes bool
+	probeStatCount                   int
+	// directoryTimesVersion is that of the times that stat has shown, if hasDirectoryTimes.
+	hasDirectoryTimes     bool
+	directoryTimesVersion clientcore.Version
+}
+
+func (t *transactionTree) getMode() viewMode { return viewMode(t.mode.Load()) }
+
+// opensStream reports whether a descriptor of an existing file must refuse lseek, so that its appends depend on nothing.
+func (t *transactionTree) opensStream(flags uint32, opened *clientcore.Info) bool {
+	isAppendOnly := flags&(unix.O_ACCMODE|unix.O_APPEND|unix.O_TRUNC) == unix.O_WRONLY|unix.O_APPEND
+	return isAppendOnly && opened.Version != 0 && t.getMode() == defaultMode
+}
+
+// observe records a call on o. It requires t.mutex.
+func (t *transactionTree) observe(o *viewObject, call viewCall) {
+	if o.created != nil {
+		return
+	}
+	changes, isRelaxed := o.writeBuffer, t.getMode() == relaxedMode
+	hasOwnSize := changes != nil && changes.keptSize != notTruncated
+	hasOwnTimes := changes != nil && changes.mask&clientcore.SetModifyTime != 0
+	showsSize := false
+	switch call {
+	case openToRead, openToSeek, openAsStream:
+		o.isJustOpened, o.probeStatCount, o.canSeek = true, 0, o.canSeek || call != openAsStream
+		// The kernel ends every transfer from an empty file without a request.
+		showsSize = call == openToRead && (!isRelaxed || o.base.Size == 0)
+	case appendData:
+		showsSize = o.canSeek && !isRelaxed
+	case useSize:
+		showsSize = true
+	case statFile:
+		if hasOwnSize {
+			break
+		}
+		o.sizeStatCount, o.probeStatCount, o.hasProbeShownTimes = o.sizeStatCount+1, o.probeStatCount+1, !hasOwnTimes
+		if !hasOwnTimes {
+			o.statCount, o.statVersion = o.statCount+1, cmp.Or(o.statVersion, o.base.Version)
+		}
+	case testTerminal, readPart:
+		// Runtimes call fstat at each open, to choose a buffer or to check a range. If its times were a condition, their
+		// appends, and their changes of different ranges, would always conflict. The open of a reader covers the size.
+		if o.isJustOpened && o.probeStatCount == 1 && t.getMode() == defaultMode {
+			o.sizeStatCount--
+			if o.hasProbeShownTimes {
+				o.statCount--
+			}
+		}
+		o.isJustOpened = false
+	case useVersion:
+		o.isVersionObserved = true
+	}
+	o.isSizeObserved = o.isSizeObserved || showsSize && !hasOwnSize
+}
+
+// observeDirectoryTimes records that stat has shown times, those of the directory o. It requires t.mutex.
+func (t *transactionTree) observeDirectoryTimes(o *viewObject, times *clientcore.DirectoryTimes) {
+	if o.created == nil && !o.hasDirectoryTimes && t.getMode() != relaxedMode {
+		o.hasDirectoryTimes, o.directoryTimesVersion, o.isVersionObserved = true, times.GetVersion(), true
+	}
+}
+
+func (o *observations) dependsOnSize() bool { return o.isSizeObserved || o.sizeStatCount > 0 }
+
+// isOutdatedBy reports whether current, a later state of the key, contradicts an observation.
+func (o *viewObject) isOutdatedBy(current *clientcore.Info) bool {
+	return o.isVersionObserved && current.Version != o.base.Version ||
+		o.dependsOnSize() && current.Size != o.base.Size
+}
+
+func (o *viewObject) appendConditions(conditions []clientcore.Condition, mode viewMode) []clientcore.Condition {
+	// The times that stat has shown may be the reason for which the content is discarded.
+	isDiscarded := o.isDeleted || o.writeBuffer != nil && o.writeBuffer.isReplacement()
+	switch {
+	case o.statCount > 0 && mode != relaxedMode || o.statVersion != 0 && isDiscarded:
+		return append(conditions, clientcore.IfVersion(o.key, o.statVersion))
+	case o.content != nil:
+		// The client's transaction has the version condition.
+		return conditions
+	case o.isVersionObserved || o.base.Version == 0:
+		return append(conditions, clientcore.IfVersion(o.key, o.base.Version))
+	case o.dependsOnSize():
+		conditions = append(conditions, clientcore.IfSize(o.key, o.base.Size))
+	}
+	return append(conditions, clientcore.IfAccess(o.key, o.base))
+}
+
+// buildConditions must immediately precede the commit. It returns clientcore.ErrConflict if it finds an outdated observation.
+func (t *transactionTree) buildConditions(w waiter) (conditions []clientcore.Condition, _ error) {
+	// A new file has two absent keys. Beyond this count, a condition on each directory replaces theirs.
+	groupsAbsentKeys := len(t.objects) > maxViewNames
+	var absentKeys, statedDirectories []string
+	for _, key := range slices.Sorted(maps.Keys(t.objects)) {
+		o := t.objects[key]
+		if o.base.Version == 0 && groupsAbsentKeys {
+			absentKeys = append(absentKeys, key)
+			continue
+		} else if o.hasDirectoryTimes {
+			statedDirectories = append(statedDirectories, key)
+		}
+		conditions = o.appendConditions(conditions, t.getMode())
+	}
+	for _, o := range t.unlinked {
+		if o.dependsOnSize() || o.isVersionObserved {
+			conditions = o.appendConditions(conditions, t.getMode())
+		}
+	}
+	if len(absentKeys)+len(statedDirectories) == 0 {
+		return conditions, nil
+	}
+	directoryConditions, err := t.validateDirectories(w, absentKeys, statedDirectories)
+	return append(conditions, directoryConditions...), err
+}
+
+// validateDirectories checks that absentKeys are still absent, and that statedDirectories still have the times that were
+// observed. It returns the conditions under which that holds until the commit.
+func (t *transactionTree) validateDirectories(w waiter, absentKeys, statedDirectories []string) (conditions []clientcore.Condition, _ error) {
+	client, ctx := t.volume.client, w.GetContext()
+	snapshot, err := client.List(ctx, clientcore.ListRequest{Prefix: t.volume.prefix, Limit: 1})
+	if err != nil {
+		return nil, err
+	}
+	directories, reads := slices.Clone(statedDirectories), make([]clientcore.ReadRequest, len(absentKeys))
+	for index, key := range absentKeys {
+		reads[index].Key, directories = key, append(directories, object.GetParent(key))
+	}
+	current, err := client.ReadMany(ctx, reads...)
+	if err != nil {
+		return nil, err
+	}
+	times, err := client.GetDirectoryTimes(ctx, statedDirectories...)
+	if err != nil {
+		return nil, err
+	}
+	for index, key := range statedDirectories {
+		if times[index].GetVersion() != t.objects[key].directoryTimesVersion {
+			return nil, &clientcore.ConflictError{Key: key}
+		}
+	}
+	if index := slices.IndexFunc(current, func(found clientcore.Object) bool { return found.Exists() }); index >= 0 {
+		return nil, &clientcore.ConflictError{Key: absentKeys[index]}
+	}
+	slices.Sort(directories)
+	return t.requireSameEntries(w, snapshot.Timestamp, slices.Compact(directories)...)
+}
+
+// requireSameEntries returns conditions that fail if a name has been added to or removed from one of directories after since.
+func (t *transactionTree) requireSameEntries(
+	w waiter, since clientcore.Version, directories ...string,
+) (conditions []clientcore.Condition, _ error) {
+	version, err := t.volume.client.GetClusterVersion(w.GetContext())
+	newCondition := clientcore.IfEntriesUnchanged
+	if version < protocol.V5 {
+		newCondition = clientcore.IfPrefixUnchanged
+	}
+	for _, directory := range directories {
+		conditions = append(conditions, newCondition(directory, since))
+	}
+	return conditions, err
+}
+
+// listCommitted is a listing that becomes a condition.
+func (t *transactionTree) listCommitted(w waiter, request clientcore.ListRequest) (clientcore.ListPage, error) {
+	if request.Prefix != "" {
+		return t.tx.List(w.GetContext(), request)
+	}
+	// The keys under the store's root include the internal ones, which change all the time.
+	page, err := t.volume.client.List(w.GetContext(), request)
+	if err != nil {
+		return page, err
+	}
+	conditions, err := t.requireSameEntries(w, page.Timestamp, "")
+	t.tx.Require(conditions...)
+	return page, err
+}

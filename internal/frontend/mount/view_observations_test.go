@@ -1,0 +1,107 @@
+package mount
+
+import (
+	"fmt"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/protocol"
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/clientcore/clienttest"
+)
+
+// newPythonScript isolates the interpreter, whose imports would otherwise list the working directory.
+func newPythonScript(statements string) string {
+	return "python3 -Ic 'import fcntl, os, termios; " + statements + "'"
+}
+
+func TestEachObservationOfViewIsCondition(t *testing.T) {
+	mounts := startSiteMounts(t, 2, "-supervise")
+	a, b := mounts[0], mounts[1]
+	const patch, appendLine = "printf B | dd of=d/f conv=notrunc status=none", "echo Grace >> d/f"
+	for _, testCase := range []struct {
+		mode, inView, elsewhere string
+		hasConflict             bool
+	}{
+		{"", "stat d/f", "touch d/f", true},
+		{"", newPythonScript(`os.fstat(os.open("d/f", os.O_RDONLY))`), patch, true},
+		{"", newPythonScript(`f = open("d/f", "ab"); os.fstat(f.fileno())`), appendLine, true},
+		{"", newPythonScript(`os.stat("d/f"); open("d/f", "ab")`), appendLine, true},
+		{"", newPythonScript(`fcntl.ioctl(os.open("d/f", os.O_RDONLY), termios.FIONREAD, bytes(4))`), appendLine, true},
+		{"", newPythonScript(`os.write(os.open("d/f", os.O_RDWR | os.O_APPEND), b"x")`), appendLine, true},
+		{"", newPythonScript(`f = os.open("d/f", os.O_WRONLY); fcntl.fcntl(f, fcntl.F_SETFL, os.O_APPEND); os.write(f, b"x")`), appendLine, true},
+		{"strict", newPythonScript(`f = open("d/f", "ab"); f.write(b"x"); assert f.tell() == 5`), appendLine, true},
+		{"", newPythonScript(`f = os.open("d/f", os.O_RDONLY); os.read(f, os.fstat(f).st_size)`), "touch d/f", true},
+		{"", newPythonScript(`f = os.open("d/f", os.O_RDONLY); os.pread(f, 1, 1); os.fstat(f)`), patch, true},
+		{"", newPythonScript(`f = os.open("d/f", os.O_RDONLY); os.fstat(f); os.pread(f, 1, 1)`), patch, false},
+		{"strict", newPythonScript(`f = os.open("d/f", os.O_RDONLY); os.fstat(f); os.pread(f, 1, 1)`), patch, true},
+		{"", "stat d", "touch d/new", true},
+		{"", "stat d", "touch d/new; rm d/new", true},
+		{"", "stat d", "touch d", true},
+		{"", "stat d", patch + "; touch d/e/new", false},
+		{"", "stat .", "touch other", false},
+		{"", newPythonScript(`os.write(os.open("d/f", os.O_WRONLY | os.O_APPEND), b"x")`), appendLine, false},
+		{"", newPythonScript(`open("d/f", "ab").write(b"x"); open("d/f", "a").write("y")`), appendLine, false},
+		{"", newPythonScript(`open("d/f", "r+b").close(); os.access("d/f", os.R_OK)`), patch, false},
+		{"relaxed", "stat d d/f", patch + "; touch d/new", false},
+		{"relaxed", "stat d/f", appendLine, true},
+	} {
+		b.runShell("rm -rf d result; mkdir -p d/e; echo Ada > d/f")
+		view := a.begin("t")
+		view.write(ControlName, testCase.mode)
+		view.runShell(testCase.inView + "; touch result")
+		a.handOver()
+		b.runShell(testCase.elsewhere)
+		if err := view.commit(); testCase.hasConflict {
+			expectErrno(t, fmt.Sprintf("%+v", testCase), err, unix.ECANCELED)
+		} else {
+			require.NoError(t, err, "%+v", testCase)
+		}
+	}
+}
+
+func TestAppendingDescriptorInViewShowsNoOffset(t *testing.T) {
+	m := startSiteMounts(t, 1)[0]
+	m.write("log", "Ada;")
+	view := m.begin("t")
+	log := view.open("log", unix.O_WRONLY|unix.O_APPEND)
+	must(log.WriteString("Grace;"))
+	expectErrno(t, "lseek", getError(unix.Seek(int(log.Fd()), 0, unix.SEEK_CUR)), unix.ESPIPE)
+	check(t, view.commit())
+	m.expectContent("log", "Ada;Grace;")
+}
+
+func TestTimesOfDirectoryAreConditionBeforeFinalization(t *testing.T) {
+	m := startMount(t, clienttest.Start(t, clienttest.Options{ClusterVersion: protocol.First}).WriteConfig(0))
+	m.runShell("mkdir d")
+	for _, expected := range []error{nil, unix.ECANCELED} {
+		view := m.begin("t")
+		view.runShell("stat d > report")
+		if expected != nil {
+			m.write("d/new", "")
+		}
+		require.ErrorIs(t, view.commit(), expected)
+	}
+}
+
+func TestViewCreatesAsManyFilesAsItHasNames(t *testing.T) {
+	cluster := clienttest.Start(t, clienttest.Options{})
+	m, store := startMount(t, cluster.WriteConfig(0)), cluster.NewClient(t, 0)
+	m.runShell("mkdir d")
+	// The directory has one name.
+	const fileCount = maxViewNames - 1
+	conflicting, view := m.begin("conflicting"), m.begin("t")
+	for _, creator := range []*testMount{conflicting, view} {
+		for index := range fileCount {
+			check(t, unix.Mknod(creator.getPath("d/"+strconv.Itoa(index)), unix.S_IFREG|0o644, 0))
+		}
+	}
+	expectErrno(t, "one more name", unix.Mkdir(view.getPath("other"), 0o755), unix.E2BIG)
+	check(t, view.commit())
+	must(store.Stat(t.Context(), "d/"+strconv.Itoa(fileCount-1)))
+	must(store.Apply(t.Context(), clientcore.Delete("d/0")))
+	expectErrno(t, "commit of the same names", conflicting.commit(), unix.ECANCELED)
+}
