@@ -1,8 +1,6 @@
 package mount
 
 import (
-	"time"
-
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
@@ -41,11 +39,4 @@ func describeTransfer(transfer *callers.Transfer) *readpass.Transfer {
 		result.KernelSize, _ = transfer.GetInputSize()
 	}
 	return result
-}
-
-// lockGrants implements readpass.Locks.
-type lockGrants struct{ volume *volume }
-
-func (g lockGrants) HasGrantAfter(c readpass.Caller, since time.Duration) bool {
-	return g.volume.locks.HasGrantAfter(c.(caller).request, since)
 }

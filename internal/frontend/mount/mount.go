@@ -173,6 +173,7 @@ func serve(config Config, connection *fusedevice.Connection, restore func(*fileS
 		holderID: config.scope.MountID,
 		files:    make(map[uint64][]*file), pendingFiles: make(map[string][]*file),
 	}
+	v.repliedGrantAt.Store(int64(clock.Now()))
 	v.readMemory.Limit = v.limits.read
 	v.hasSeenRoot.Store(config.scope.HasRoot)
 	v.unbufferedUploads = make(fstree.WaitMutex, maxUnbufferedUploads)

@@ -135,6 +135,8 @@ type openFile struct {
 	node      *node
 	flags     uint32
 	sizeWatch sizeWatch
+	// openedAt is a clock time, or zero for a descriptor of the previous worker.
+	openedAt time.Duration
 	// countedUntil is the clock time until which largeFileLimiter counts the requests, or zero.
 	countedUntil time.Duration
 	// refreshedSize is the size in the latest reply to refreshSize.
@@ -483,7 +485,7 @@ func (t *nodeTable) findDescriptor(n *node, threadID uint32) *openFile {
 
 // addFile returns ESTALE if the kernel must look the path up again first.
 func (t *nodeTable) addFile(threadID uint32, n *node, opened fstree.Descriptor, found *fstree.Entry, flags uint32) (uint64, error) {
-	open := &openFile{Descriptor: opened, node: n, flags: flags}
+	open := &openFile{Descriptor: opened, node: n, flags: flags, openedAt: clock.Now()}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	// The kernel maps a program by the size that it has cached.

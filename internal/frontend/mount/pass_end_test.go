@@ -1,9 +1,12 @@
 package mount
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -117,5 +120,40 @@ func TestTailFollowsLogThatOutgrowsItsOldSize(t *testing.T) {
 		b.write("log", content)
 		require.EqualValues(t, len(content), must(follower.Stat()).Size())
 		expectRead(t, follower, int64(size), 4, content[size:])
+	}
+}
+
+func TestLoadsOfRewrittenFileSucceedBesideLocksOfOtherThreads(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("lock", "")
+	getContent := func(letter byte) string { return strings.Repeat(string(letter), 1000+int(letter)) }
+	a.write("f", getContent('a'))
+	lock := a.open("lock", unix.O_RDONLY)
+	stop := runUntilStopped(t, func() error {
+		err := flock(lock, unix.LOCK_EX)
+		time.Sleep(5 * time.Millisecond)
+		return errors.Join(err, flock(lock, unix.LOCK_UN))
+	}, func() error {
+		opened, err := os.Open(a.getPath("f"))
+		if err != nil {
+			return err
+		}
+		defer opened.Close()
+		startedAt, head := time.Now(), make([]byte, 100)
+		_, err = opened.Read(head)
+		time.Sleep(20 * time.Millisecond)
+		tail, tailErr := io.ReadAll(opened)
+		if err = errors.Join(err, tailErr); err == nil && string(head)+string(tail) != getContent(head[0]) {
+			return errors.New("a load has mixed two versions")
+		} else if time.Since(startedAt) >= readpass.MaxIdleTime/2 {
+			// A grant waits no longer.
+			return nil
+		}
+		return err
+	})
+	defer stop()
+	for letter := byte('b'); letter <= 'z'; letter++ {
+		b.write("f", getContent(letter))
+		time.Sleep(10 * time.Millisecond)
 	}
 }

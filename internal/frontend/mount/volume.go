@@ -42,6 +42,8 @@ type volume struct {
 	limits      memoryLimits
 	dirtyMemory atomic.Int64
 	readMemory  readpass.Memory
+	// repliedGrantAt is the latest clock time of a grant whose lock call has returned.
+	repliedGrantAt atomic.Int64
 	// viewContentMemory is the size of each viewObject.content that this worker has read.
 	viewContentMemory atomic.Int64
 	// unbufferedUploads is a semaphore.

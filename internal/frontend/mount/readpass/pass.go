@@ -118,6 +118,9 @@ type Pass struct {
 	seenVersion clientcore.Version
 	// openedAt is zero once a read has found the end.
 	openedAt time.Duration
+	// confirmedContent was still current after the clock time confirmedAt.
+	confirmedContent ContentID
+	confirmedAt      time.Duration
 	// lastThreadID made the latest read.
 	lastThreadID uint32
 	// hasRead counts from the latest stat.
@@ -156,6 +159,34 @@ func (p *Pass) Interrupt() {
 	defer p.mutex.Unlock()
 	p.isActive = false
 	p.transfers.visitCursors(func(position *cursor) { position.isActive = false })
+}
+
+// Expire makes the passes of the descriptor count as idle.
+func (p *Pass) Expire() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.lastReadAt = 0
+	p.transfers.visitCursors(func(position *cursor) { position.lastReadAt = 0 })
+}
+
+// IsLoading reports whether the descriptor has just been opened, and is being read from its start.
+func (p *Pass) IsLoading() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := clock.Now()
+	return p.isActive && p.firstOffset == 0 && now-p.openedAt < MaxIdleTime && now-p.lastReadAt < MaxIdleTime/2
+}
+
+// ConfirmContent takes the state of the file after the clock time since. If the pass is on that content,
+// it returns true, and no earlier grant ends the pass.
+func (p *Pass) ConfirmContent(current *clientcore.Info, since time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	isCurrent := p.version != nil && GetContentID(&p.version.Info) == GetContentID(current)
+	if isCurrent && since > p.confirmedAt {
+		p.confirmedContent, p.confirmedAt = GetContentID(current), since
+	}
+	return isCurrent
 }
 
 // IsContinuedAt reports whether a read at offset would continue an active pass.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/clientcore"
 )
@@ -19,7 +20,7 @@ type fakeCaller struct {
 	threadID        uint32
 	call            Range
 	transfer        *Transfer
-	hasGrant        bool
+	grantedAt       time.Duration
 	inspectionCount int
 }
 
@@ -40,7 +41,7 @@ func (c *fakeCaller) GetTransfer() (*Transfer, error) {
 	return c.transfer, nil
 }
 
-func (c *fakeCaller) HasGrantAfter(Caller, time.Duration) bool { return c.hasGrant }
+func (c *fakeCaller) HasGrantAfter(_ Caller, since time.Duration) bool { return c.grantedAt > since }
 
 // descriptor is an open file, the file and its caller. Each byte of a version is its generation.
 type descriptor struct {
@@ -128,21 +129,28 @@ func TestScripts(t *testing.T) {
 		"an idle pass is refused": func(d *descriptor, expect func(int, int)) {
 			d.read(0, 40)
 			d.rewrite(200)
-			time.Sleep(MaxIdleTime)
+			d.lastReadAt -= MaxIdleTime
 			expect(refused, d.read(40, 80))
 		},
 		"a grant ends a pass": func(d *descriptor, expect func(int, int)) {
 			d.read(0, 40)
 			d.rewrite(100)
-			d.hasGrant = true
+			d.grantedAt = clock.Now() + 1
 			expect(refused, d.read(40, 80))
-			d.hasGrant = false
+			d.grantedAt = 0
 			expect(refused, d.read(40, 80))
+		},
+		"a grant before the rewrite keeps a pass": func(d *descriptor, expect func(int, int)) {
+			d.read(0, 40)
+			d.grantedAt = clock.Now()
+			d.ConfirmContent(&d.current.Info, d.grantedAt)
+			d.rewrite(100)
+			expect(1, d.read(40, 80))
 		},
 		"a grant does not refuse the end of both contents": func(d *descriptor, expect func(int, int)) {
 			d.read(0, 500)
 			d.rewrite(100)
-			d.hasGrant = true
+			d.grantedAt = clock.Now() + 1
 			expect(2, d.read(100, 500))
 		},
 		"a failed attempt keeps the size check": func(d *descriptor, expect func(int, int)) {
@@ -221,8 +229,6 @@ func TestScripts(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			// The mount's clock ignores virtual time.
-			t.Parallel()
 			script(openDescriptor(100), func(expected, actual int) {
 				t.Helper()
 				require.Equal(t, expected, actual, "generation that has served the read")

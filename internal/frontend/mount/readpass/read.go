@@ -93,7 +93,7 @@ func (r *Read) Choose(current *clientcore.Object) (*clientcore.Object, error) {
 	p.mutex.Lock()
 	position := p.cursor
 	p.mutex.Unlock()
-	hasGrant := r.followsGrant(&position, current)
+	hasGrant := r.followsGrant(&position, current, r.Start)
 	callEnd := r.findCallEnd(current)
 	p.mutex.Lock()
 	defer p.unlockAndRecord()
@@ -111,8 +111,17 @@ func (r *Read) Choose(current *clientcore.Object) (*clientcore.Object, error) {
 
 // followsGrant reports whether the request continues replaced content under a lock that is newer than the
 // previous read. That lock may guard this file, whichever file it is on.
-func (r *Read) followsGrant(position *cursor, current *clientcore.Object) bool {
-	return position.isActive && position.continuesReplaced(current, r.Start) && r.Locks.HasGrantAfter(r.Caller, position.lastReadAt)
+func (r *Read) followsGrant(position *cursor, current *clientcore.Object, start int64) bool {
+	if !position.isActive || !position.continuesReplaced(current, start) {
+		return false
+	}
+	p, since := r.pass, position.lastReadAt
+	p.mutex.Lock()
+	if p.confirmedContent == GetContentID(&position.version.Info) {
+		since = max(since, p.confirmedAt)
+	}
+	p.mutex.Unlock()
+	return r.Locks.HasGrantAfter(r.Caller, since)
 }
 
 // followsLog reports whether a read at offset polls the end of a file that has been emptied and then appended to.

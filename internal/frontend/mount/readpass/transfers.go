@@ -183,8 +183,8 @@ func (r *Read) chooseForTransfer(current *clientcore.Object) (*clientcore.Object
 	position := r.findPosition(current)
 	p.mutex.Unlock()
 	isLaterRequest := r.IsPageRead && read.call.Start < read.Start
-	if !isLaterRequest && position.isActive && position.continuesReplaced(current, read.Start) {
-		position.isActive = !r.Locks.HasGrantAfter(r.Caller, position.lastReadAt)
+	if !isLaterRequest && r.followsGrant(&position, current, read.Start) {
+		position.isActive = false
 	}
 	p.mutex.Lock()
 	defer p.unlockAndRecord()

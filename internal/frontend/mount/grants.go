@@ -1,0 +1,84 @@
+package mount
+
+import (
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/readpass"
+)
+
+// A lock may guard any file, so a grant ends the passes of its process group over replaced content.
+// But a server loads files while its other threads take unrelated locks. Its grant therefore first
+// waits for the loads that it would end. The wait only avoids refusals.
+
+// loadPollInterval is the time between two checks of such a load.
+const loadPollInterval = time.Millisecond
+
+// lockGrants implements readpass.Locks.
+type lockGrants struct{ volume *volume }
+
+// HasGrantAfter ignores a grant whose reply is still waiting for loads.
+func (g lockGrants) HasGrantAfter(c readpass.Caller, since time.Duration) bool {
+	return g.volume.repliedGrantAt.Load() > int64(since) && g.volume.locks.HasGrantAfter(c.(caller).request, since)
+}
+
+func (fs *fileSystem) setLockAfterLoads(r *request) error {
+	err := fs.setLock(r)
+	if err != nil || fusedevice.GetInput[fuse.LkIn](r).Lk.Typ == unix.F_UNLCK {
+		return err
+	}
+	grantedAt := clock.Now()
+	for _, open := range fs.findLoads(r) {
+		fs.waitForLoad(r, open, grantedAt)
+	}
+	for latest := &fs.volume.repliedGrantAt; ; {
+		if previous := latest.Load(); previous >= int64(grantedAt) || latest.CompareAndSwap(previous, int64(grantedAt)) {
+			return nil
+		}
+	}
+}
+
+// findLoads returns the read-only descriptors that other threads of the caller's process may be reading for the first time.
+func (fs *fileSystem) findLoads(r *request) (loads []*openFile) {
+	for _, open := range fs.nodes.getRecentReaders(clock.Now() - readpass.MaxIdleTime) {
+		if h := open.Descriptor.(*handle); h.pass.IsLoading() && callers.IsSameProcess(r.Pid, h.openerThreadID) {
+			loads = append(loads, open)
+		}
+	}
+	if len(loads) > 0 && callers.ReadStatus(r.Pid).GetNumber("Threads", 10) == 1 {
+		return nil
+	}
+	return loads
+}
+
+// getRecentReaders returns the read-only descriptors of the volume that were opened after the clock time since.
+func (t *nodeTable) getRecentReaders(since time.Duration) (readers []*openFile) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, open := range t.files {
+		if open.openedAt > since && open.flags&unix.O_ACCMODE == unix.O_RDONLY && open.getFile() != nil {
+			readers = append(readers, open)
+		}
+	}
+	return readers
+}
+
+// waitForLoad returns once the pass of open cannot return content that was replaced before grantedAt.
+func (fs *fileSystem) waitForLoad(r *request, open *openFile, grantedAt time.Duration) {
+	h := open.Descriptor.(*handle)
+	current, err := open.getFile().stat(r)
+	if err == nil && current.WriteBuffer == nil && h.pass.ConfirmContent(&current.Info, grantedAt) {
+		return
+	}
+	for h.pass.IsLoading() && clock.Sleep(r.GetContext(), loadPollInterval) == nil {
+		if _, err := fs.nodes.getFile(open.id); err != nil {
+			return
+		}
+	}
+	h.pass.Expire()
+}
