@@ -25,7 +25,7 @@ Pebble verifies a block only when it reads it from the disk. A key that was dama
 | No block cache | 34 to 142 µs for a read of 1.5 million keys instead of 14 to 31 µs (two runs each on a busy machine, level 0 empty). Without filters and with 4 KiB blocks, 53 to 84 µs |
 | Wrap the key schema | Chosen. Pebble calls it when a data block enters the cache and whenever an iterator enters the block, so it can store and verify a checksum. No format changes |
 
-After a mismatch every read of the store fails, the file system is fenced so that no compaction persists the block, and the replica restarts from its disk. BLOCKCOST
+After a mismatch every read of the store fails, the file system is fenced so that no compaction persists the block, and the replica restarts from its disk. A cached read takes 6.2 to 7.8 µs with the check and 6.8 to 7.0 µs without (four runs each).
 The test is `TestKeyDamagedInBlockCacheFailsReadsAndStaysOffTheDisk`.
 
 **What remains.** Pebble has no such call for a checkpoint between its write and its flush, for index blocks (one key of each 16 KiB block) and filters, or for the bounds of its files. Damage there still

@@ -29,10 +29,14 @@ If the damage had reached its log, it rejoins as a new voter, like any node with
 | A magic number marks the trailer | A value at the end of a version 4 batch could imitate it |
 | The sender verifies each entry that it sends | Eight more passes, and a race with the encoding remains |
 
-**Cost.** 8 bytes for each batch, submission and commit request, and about ten XXH3 passes over a value between the client and one executor. COSTS
+**Cost.** 8 bytes for each batch, submission and commit request, and about ten XXH3 passes over a value between the client and one executor. One pass over a transaction with a condition and two puts of
+1.1 KiB in all takes 0.4 to 0.7 µs. The effect on the peak commit rate was not measured.
 
 **Not covered.** The writer's own memory before it sends a request, answers on their way back, verdicts, Raft's indexes and terms, and the cluster map. Until `cluster finalize`, batches have no checksum.
 A voter whose copy is damaged between its check and its write acknowledges an entry that it will discard, which counts as one lost disk.
+
+**What failed.** Hashing a mutation's whole encoding allocated it within one time slice, so long lists are hashed in steps. The new work also moved the slices' boundaries, which put two
+doublings of 14 MB into one slice and failed `TestI10UnrelatedTransactionsFinishDuringAnExpensiveOne`. That growth is now charged to the slice.
 
 **Tests.** `TestFlippedBitOnTheWayToTheExecutorsChangesNoAnswer` flips a bit in the memory of a sender or receiver in the simulator. `TestEveryFlippedBitOfBatchIsDetected` tries every bit of each kind of batch.
 Each other stage has a test with `Damaged` or `Checksum` in its name.

@@ -32,7 +32,7 @@ const maxPendingKeyBytes = 64 << 10
 const treeInterval = 4 * time.Second
 
 // addKey records a version of key that is not below any that was added before.
-// addKey returns the result of insertPending, if it calls that.
+// It returns the result of insertPending, if it calls that.
 func (p *prefixIndex) addKey(key string, version object.Timestamp) (growth int) {
 	p.pending = append(p.pending, pendingKey{key, version})
 	p.pendingKeyBytes += len(key)

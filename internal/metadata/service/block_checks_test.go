@@ -23,7 +23,8 @@ func damageKey(t *testing.T, store executor.Store, key string, distance int) {
 	before := unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(&value[0]), -distance)), distance)
 	offset := bytes.LastIndex(before, []byte(key))
 	require.GreaterOrEqual(t, offset, 0, "the key is not in %q", before)
-	before[offset+len(key)-1] ^= 1
+	// This bit keeps the key within the bounds of its table, which Pebble checks by itself.
+	before[offset+len(key)-1] ^= 2
 	require.NoError(t, closer.Close())
 }
 
@@ -43,7 +44,7 @@ func TestKeyDamagedInBlockCacheFailsReadsAndStaysOffTheDisk(t *testing.T) {
 			})
 		},
 		"compaction": func(store *pebbleStore) error {
-			require.NoError(t, errors.Join(store.Write([]executor.Pair{{Key: []byte("kez"), Value: []byte("value")}}), store.Flush()))
+			require.NoError(t, errors.Join(store.Write([]executor.Pair{{Key: []byte("keys"), Value: []byte("value")}}), store.Flush()))
 			// Pebble may or may not notice that its output has been ignored.
 			_ = store.database.Compact(store.writable, []byte{0}, []byte{0xff}, false)
 			return store.Flush()
