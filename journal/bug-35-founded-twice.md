@@ -15,7 +15,7 @@ the cluster on their new disks founded another while the spares were down.
 
 A node that the list omits vetoes a founding with any packet, although the founder cannot answer it. That was a lead of the upgrade tester (a model).
 
-**Tests.** `TestClusterIsFoundedOnce`, `TestUnlistedNodeOfExistingClusterPreventsFounding` and `TestFoundingWaitsForEveryListedMetadataNode`.
+**Tests.** `TestClusterIsBootstrappedOnce`, `TestUnlistedNodeOfExistingClusterPreventsBootstrap` and `TestBootstrapWaitsForEveryListedMetadataNode`.
 
 **Cost.** To found a cluster, every listed metadata node must run, on an empty disk.
 

@@ -9,7 +9,7 @@ import (
 	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
-// No node can tell a restored snapshot of a device from a power loss. See journal/bug-36-rolled-back-site.md.
+// No node can tell a restored snapshot of a device from a power loss.
 func TestSiteOnOldDeviceSnapshotsLosesNoAcknowledgedWrite(t *testing.T) {
 	t.Parallel()
 	s, write := rollBackSite(t, 0, nil)
