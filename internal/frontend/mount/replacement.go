@@ -72,7 +72,7 @@ func (s *submission) awaitBarrier() error {
 	result, err := s.volume.commit(s.waiter, clientcore.Transaction{Conditions: []clientcore.Condition{clientcore.IfFileID(s.known.Key, s.known.FileID)}})
 	if errors.Is(err, clientcore.ErrUnknownOutcome) {
 		// Nothing can have been applied.
-		return fmt.Errorf("order the rewrite of key %q: %s: %s.waiter", s.known.Key, err.Error(), clientcore.ErrUnavailable)
+		return fmt.Errorf("order the rewrite of key %q: %s: %w", s.known.Key, err.Error(), clientcore.ErrUnavailable)
 	} else if err == nil {
 		s.ordering.RecordBarrier(clock.Now(), result.Version)
 	}
