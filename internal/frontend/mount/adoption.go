@@ -9,6 +9,7 @@ import (
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/openfile"
 	"tierstore.example/tierstore/internal/frontend/mount/permission"
@@ -22,7 +23,7 @@ func (f *file) adoptExisting(w waiter) error {
 	if known.Version != 0 || known.IsUnlinked {
 		return nil
 	}
-	current, err := v.fetch(w, known.Key)
+	current, err := v.store.Fetch(w, known.Key)
 	if err != nil || !current.Exists() {
 		return err
 	}
@@ -57,7 +58,7 @@ func (f *file) adoptExisting(w waiter) error {
 // joinExisting turns a file that was created without O_TRUNC into in-place writes
 // if another mount has created it too. It requires f.mutex.
 func (f *file) joinExisting(w waiter) error {
-	if !f.isPending() || f.writeBuffer == nil || f.writeBuffer.isReplacement() || f.isUnlinked() {
+	if !f.isPending() || f.writeBuffer == nil || f.writeBuffer.IsReplacement() || f.isUnlinked() {
 		return nil
 	}
 	err := f.adoptExisting(w)
@@ -72,12 +73,12 @@ func (f *file) joinExisting(w waiter) error {
 func checkAdoption(w waiter, f *file, requested fstree.Entry, info clientcore.Info) error {
 	v := f.volume
 	existing := v.newEntry(requested.GetAddress(), info)
-	err := v.inheritAccess(w, requested.GetAddress(), &existing.Attributes)
+	err := v.store.InheritAccess(w, requested.GetAddress(), &existing.Attributes)
 	if err != nil {
 		return err
 	}
 	if existing.UID != f.opener.Uid &&
-		(f.writeBuffer.mask&object.SetAccess != 0 || permission.IsWiderAccess(&existing, &requested)) {
+		(f.writeBuffer.Mask&object.SetAccess != 0 || permission.IsWiderAccess(&existing, &requested)) {
 		return unix.EACCES
 	}
 	v.mutex.Lock()
@@ -93,25 +94,25 @@ func checkAdoption(w waiter, f *file, requested fstree.Entry, info clientcore.In
 // bytes that another creator may have committed under key after them. It requires f.mutex.
 func checkAdoptedContent(w waiter, f *file, key string) error {
 	d := f.writeBuffer
-	if d.isReplacement() || d.firstChangeAt == 0 || clock.Now()-d.firstChangeAt <= openfile.MaxOverlapTime {
+	if d.IsReplacement() || d.FirstChangeAt == 0 || clock.Now()-d.FirstChangeAt <= openfile.MaxOverlapTime {
 		return nil
 	}
-	current, err := f.volume.fetchForReading(w, key)
+	current, err := f.volume.store.FetchForReading(w, key)
 	if err != nil || !current.Exists() {
 		return err
-	} else if current.Size > d.keptSize {
+	} else if current.Size > d.KeptSize {
 		return unix.ESTALE
 	}
-	written := []byteRange{{d.lowerOffset, d.lowerOffset + max(d.uploadedSize, d.lower.GetSize())}}
-	for _, dirty := range d.ranges {
+	written := []byteRange{{d.LowerOffset, d.LowerOffset + max(d.UploadedSize, d.Lower.GetSize())}}
+	for _, dirty := range d.Ranges {
 		written = append(written, byteRange{dirty.Offset, dirty.GetEnd()})
 	}
-	reader := f.volume.client.NewReader(w.GetContext(), *current.GetObject())
+	reader := f.volume.store.Client.NewReader(w.GetContext(), *current.GetObject())
 	defer reader.Close()
 	for _, overwritten := range written {
 		end := min(overwritten.end, current.Size)
-		for offset := overwritten.start; offset < end; offset += uploadBufferSize {
-			data := make([]byte, min(end-offset, uploadBufferSize))
+		for offset := overwritten.start; offset < end; offset += backend.UploadBufferSize {
+			data := make([]byte, min(end-offset, backend.UploadBufferSize))
 			if _, err := reader.ReadAt(data, offset); err != nil {
 				return err
 			}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
@@ -40,7 +41,7 @@ func formatAlias(relativeKey string) string {
 }
 
 // resolveAlias is the inverse of formatAlias. It returns ENOENT if name is no alias.
-func (v *volume) resolveAlias(r *request, directory, name string) (string, error) {
+func resolveAlias(r *request, v *volume, directory, name string) (string, error) {
 	encoded, _, isHashed := strings.Cut(strings.TrimPrefix(name, aliasPrefix), aliasHashSeparator)
 	head, err := url.PathUnescape(encoded)
 	switch {
@@ -51,9 +52,9 @@ func (v *volume) resolveAlias(r *request, directory, name string) (string, error
 	case !isHashed || fstree.IsDirectoryKey(head):
 		return "", unix.ENOENT
 	case r.State != nil:
-		return "", new(missError)
+		return "", new(backend.MissError)
 	}
-	for child, err := range v.client.ListAll(r.GetContext(), clientcore.ListRequest{Prefix: directory + head, Delimiter: "/"}) {
+	for child, err := range v.store.Client.ListAll(r.GetContext(), clientcore.ListRequest{Prefix: directory + head, Delimiter: "/"}) {
 		if err != nil {
 			return "", err
 		}
@@ -78,7 +79,7 @@ func (fs *fileSystem) findAliased(r *request, at *location) (fstree.Entry, error
 	if !strings.HasPrefix(at.name, aliasPrefix) || owner == fstree.Tree(fs.transactions) {
 		return fstree.Entry{}, unix.ENOENT
 	}
-	relativeKey, err := fs.volume.resolveAlias(r, directory, at.name)
+	relativeKey, err := resolveAlias(r, fs.volume, directory, at.name)
 	if err != nil {
 		return fstree.Entry{}, err
 	}
@@ -102,7 +103,7 @@ func (fs *fileSystem) findAliased(r *request, at *location) (fstree.Entry, error
 		}
 		return found, err
 	}
-	marker, err := fstree.RequireExisting(fs.volume.fetchOrMiss(r, key))
+	marker, err := fstree.RequireExisting(fs.volume.store.FetchOrMiss(r, key))
 	if err == nil && fs.isUsableName(owner, directory, strings.TrimSuffix(relativeKey, "/")) {
 		err = fs.checkHidden(r, key, marker.FileID)
 	}
@@ -125,7 +126,7 @@ func (fs *fileSystem) checkHidden(r *request, key string, fileID uint64) error {
 	if hiddenID, isFound := fs.hiddenDirectories.GetIfPresent(key); isFound && hiddenID == fileID {
 		return nil
 	}
-	_, err := fstree.RequireExisting(fs.volume.fetchOrMiss(r, strings.TrimSuffix(key, "/")))
+	_, err := fstree.RequireExisting(fs.volume.store.FetchOrMiss(r, strings.TrimSuffix(key, "/")))
 	if err == nil {
 		fs.hiddenDirectories.Set(key, fileID)
 	}

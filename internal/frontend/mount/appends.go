@@ -44,7 +44,7 @@ func (h *handle) collectAppend(r *request, lockOwner uint64, data []byte, callLe
 	}
 	if h.partial == nil {
 		h.partial = &partialAppend{make([]byte, 0, callLength), r.Pid, lockOwner, callLength}
-		h.file.Load().volume.dirtyMemory.Add(callLength)
+		h.file.Load().volume.store.DirtyMemory.Add(callLength)
 	}
 	h.partial.data = append(h.partial.data, data...)
 	if int64(len(h.partial.data)) < callLength {
@@ -55,7 +55,7 @@ func (h *handle) collectAppend(r *request, lockOwner uint64, data []byte, callLe
 
 func (h *handle) takePartialAppend() []byte {
 	data := h.partial.data
-	h.file.Load().volume.dirtyMemory.Add(-h.partial.callLength)
+	h.file.Load().volume.store.DirtyMemory.Add(-h.partial.callLength)
 	h.partial = nil
 	return data
 }
@@ -76,14 +76,14 @@ func (h *handle) endPartialAppend(r *request, f *file) {
 		f.recordUnbufferedLoss(h, err)
 		return
 	}
-	f.writeBuffer.addWriter(writer{h, lockOwner})
+	f.addWriter(writer{h, lockOwner})
 }
 
 // commitAppends precedes a read that ends at end. An append has no offset before its
 // commit, because another site's may come first. It requires f.mutex.
 func (f *file) commitAppends(r *request, baseSize, end int64) error {
 	d := f.writeBuffer
-	if len(d.appended) == 0 || end <= max(baseSize, d.size) || f.isUnlinked() {
+	if len(d.Appended) == 0 || end <= max(baseSize, d.Size) || f.isUnlinked() {
 		return nil
 	}
 	return f.commitForRead(r)
@@ -121,7 +121,7 @@ func (fs *fileSystem) syncAppendOffsets(r *request, h *handle) {
 	if !hasAppender {
 		return
 	}
-	current, err := f.resolve(r, fs.volume.fetch)
+	current, err := f.resolve(r, fs.volume.store.Fetch)
 	if err == nil && current.Exists() {
 		fs.syncFileNodes(r, nil, nil, &current.Info)
 	}

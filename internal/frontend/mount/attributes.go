@@ -244,10 +244,10 @@ func (fs *fileSystem) testAccess(r *request) error {
 }
 
 func (fs *fileSystem) getStatistics(r *request) error {
-	usage, err := fs.volume.client.GetUsage(r.GetContext())
+	usage, err := fs.volume.store.Client.GetUsage(r.GetContext())
 	if errors.Is(err, clientcore.ErrPermission) {
 		// A node of protocol version 4 hides the usage from a credential with a prefix.
-		if version, versionErr := fs.volume.client.GetClusterVersion(r.GetContext()); versionErr == nil && version < protocol.V5 {
+		if version, versionErr := fs.volume.store.Client.GetClusterVersion(r.GetContext()); versionErr == nil && version < protocol.V5 {
 			err = nil
 		}
 	}

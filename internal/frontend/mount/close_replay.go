@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
@@ -54,7 +55,7 @@ func (c *closeReplay) addDisplaced(n *node) {
 
 func (c *closeReplay) removeDisplaced(n *node) {
 	if slices.Contains(c.displaced[n.FileID], n) {
-		removeFromIndex(c.displaced, n.FileID, n)
+		backend.RemoveFromIndex(c.displaced, n.FileID, n)
 	}
 }
 
@@ -99,8 +100,8 @@ func (t *nodeTable) takeReplayPaths(prefix string) map[uint64][]string {
 // replayCloses ignores errors: the file has been removed or is running, or the cluster is unreachable.
 func (fs *fileSystem) replayCloses() {
 	replay := &fs.nodes.replay
-	for fileID, paths := range fs.nodes.takeReplayPaths(fs.volume.prefix) {
-		_ = fs.callKernel(fstree.BackgroundTask{Ctx: fs.volume.ctx}, func(context.Context) error {
+	for fileID, paths := range fs.nodes.takeReplayPaths(fs.volume.store.Prefix) {
+		_ = fs.callKernel(fstree.BackgroundTask{Ctx: fs.volume.store.Context}, func(context.Context) error {
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
 			if !replay.threadID.CompareAndSwap(0, uint32(unix.Gettid())) {

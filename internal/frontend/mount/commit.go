@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/openfile"
 )
@@ -47,7 +48,7 @@ func (f *file) commitOrKeepInPlace(w waiter) error {
 	switch {
 	case err == nil:
 		f.clearWriteBuffer()
-	case !fstree.IsTransient(err) || f.writeBuffer.uploader != nil || f.isAbandoned.Load():
+	case !fstree.IsTransient(err) || f.writeBuffer.Uploader != nil || f.isAbandoned.Load():
 		return f.failWriteBuffer(err)
 	default:
 		f.scheduleWriteBack()
@@ -60,13 +61,13 @@ func (f *file) clearWriteBuffer() {
 		f.writeBackTimer.Stop()
 	}
 	if f.writeBuffer != nil {
-		f.writeBuffer.fence.Release()
-		for _, ended := range f.writeBuffer.writers {
+		f.writeBuffer.Fence.Release()
+		for _, ended := range f.writers {
 			ended.handle.hasBufferedChanges.Store(false)
 		}
-		f.writeBuffer.discard()
+		f.writeBuffer.Discard()
 	}
-	f.writeBuffer, f.writeBackTimer = nil, nil
+	f.writeBuffer, f.writers, f.writeBackTimer = nil, nil, nil
 	f.volume.mutex.Lock()
 	f.volume.noteWriteBufferEnd(f)
 	f.volume.unsynced.removeEntry(f.unsyncedRecord)
@@ -101,7 +102,7 @@ func (f *file) handOverHandles() {
 		}
 		other.publishIfNewer(&f.lastInfo)
 		other.handles, f.handles, f.successor = append(other.handles, f.handles...), nil, other
-		removeFromIndex(v.files, f.FileID, f)
+		backend.RemoveFromIndex(v.files, f.FileID, f)
 		f.handleEvent(openfile.Merge)
 		return
 	}
@@ -113,8 +114,8 @@ func (f *file) handOverHandles() {
 func (f *file) writeBack(w waiter) error {
 	if f.mutex.Lock(w) != nil {
 		// The holder may be a read, which commits nothing.
-		if f.volume.ctx.Err() == nil {
-			go f.volume.runInBackground("write back", f.writeBack)
+		if f.volume.store.Context.Err() == nil {
+			go f.volume.store.RunInBackground("write back", f.writeBack)
 		}
 		return nil //nolint:nilerr
 	}
@@ -125,8 +126,8 @@ func (f *file) writeBack(w waiter) error {
 		return nil
 	}
 	isRetry := f.state.GetState().Phase == openfile.Sealed
-	isRewrite := writeBuffer.isReplacement() || f.isPending() && len(writeBuffer.appended) == 0
-	if isRewrite && !isRetry && !writeBuffer.rewrite.CountInterval(writeBuffer.size) {
+	isRewrite := writeBuffer.IsReplacement() || f.isPending() && len(writeBuffer.Appended) == 0
+	if isRewrite && !isRetry && !writeBuffer.Rewrite.CountInterval(writeBuffer.Size) {
 		f.scheduleWriteBack()
 		return nil
 	}
@@ -137,7 +138,7 @@ func (f *file) writeBack(w waiter) error {
 
 // commitInBackground commits the write buffer if shouldCommit returns true for it under f.mutex. The end
 // of w's context ends only the wait, because a cancelled commit can drop the writes of other processes.
-func (f *file) commitInBackground(w waiter, shouldCommit func(*writeBuffer) bool) error {
+func (f *file) commitInBackground(w waiter, shouldCommit func(*backend.WriteBuffer) bool) error {
 	commit := func(task waiter) error {
 		locked, err := f.lock(task)
 		if err != nil {
@@ -152,7 +153,7 @@ func (f *file) commitInBackground(w waiter, shouldCommit func(*writeBuffer) bool
 		return locked.commitOrKeep(task)
 	}
 	ctx, result := w.GetContext(), make(chan error, 1)
-	go f.volume.runInBackground("commit for another caller", func(task waiter) error {
+	go f.volume.store.RunInBackground("commit for another caller", func(task waiter) error {
 		result <- commit(task)
 		return nil
 	})

@@ -45,7 +45,7 @@ func (fs *fileSystem) replyWithHandle(r *request, n *node, opened fstree.Descrip
 	if f, isView := opened.(*viewFile); isView && f.view.opensStream(flags, &found.Info) {
 		output.OpenFlags |= fuse.FOPEN_NONSEEKABLE
 	}
-	hasLocks := fs.volume.locks.PrepareOpen(found.FileID)
+	hasLocks := fs.volume.store.Locks.PrepareOpen(found.FileID)
 	if !isHandle || !fstree.CanChangeFile(flags) && !hasLocks {
 		output.OpenFlags |= fuse.FOPEN_NOFLUSH
 	}
@@ -62,7 +62,7 @@ func (fs *fileSystem) openFile(r *request) error {
 		return err
 	}
 	if fs.nodes.getSize(n) >= minLargeFileSize {
-		err = fs.largeFiles.admitOpen(r, fs.volume.timeout/2)
+		err = fs.largeFiles.admitOpen(r, fs.volume.store.Timeout/2)
 		if err != nil {
 			return err
 		}
@@ -174,7 +174,7 @@ func (fs *fileSystem) flushFile(r *request) error {
 	err = open.Flush(r, input.LockOwner)
 	if h, isHandle := open.Descriptor.(*handle); isHandle {
 		_, fileID := h.file.Load().getLocation()
-		fs.volume.locks.ReleaseOwner(r, fileID, h, input.LockOwner)
+		fs.volume.store.Locks.ReleaseOwner(r, fileID, h, input.LockOwner)
 	}
 	return err
 }
@@ -197,7 +197,7 @@ func (fs *fileSystem) releaseFile(r *request) error {
 	open := fs.nodes.removeFile(fusedevice.GetInput[fuse.ReleaseIn](r).Fh)
 	if open != nil {
 		if h, isHandle := open.Descriptor.(*handle); isHandle {
-			fs.volume.locks.ReleaseDescriptor(h.lockedFileID.Load(), h)
+			fs.volume.store.Locks.ReleaseDescriptor(h.lockedFileID.Load(), h)
 			fs.releasePages(open.node, h)
 		}
 		open.Release()

@@ -10,6 +10,7 @@ import (
 
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/directformat"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 	"tierstore.example/tierstore/internal/frontend/mount/permission"
@@ -55,7 +56,7 @@ func (s *directServer) commitRecords(r *request, records []directformat.Record) 
 			t.records = append(t.records, record)
 		}
 	}
-	return s.volume.retryConflicts(func() error { return t.attempt(r) })
+	return s.volume.store.RetryConflicts(func() error { return t.attempt(r) })
 }
 
 // directTransaction translates the records of a commit, with the checks of the equivalent calls.
@@ -99,14 +100,14 @@ func (t *directTransaction) attempt(r *request) error {
 			return err
 		}
 	}
-	_, err = t.server.volume.commitForCaller(r, t.Transaction)
+	_, err = t.server.volume.store.CommitForCaller(r, t.Transaction)
 	if err == nil {
 		for _, target := range targets {
 			t.server.syncCommittedFile(r, target.path.key, target.current.FileID)
 		}
 		return nil
 	}
-	conflictKey := getConflictKey(err)
+	conflictKey := backend.GetConflictKey(err)
 	for _, record := range t.records {
 		if record.Kind.IsCondition() && targets[record.Path].path.key == conflictKey {
 			return unix.ECANCELED
@@ -133,12 +134,12 @@ func (t *directTransaction) resolveTargets(r *request) (map[string]*directTarget
 			return nil, err
 		}
 		// The state decides which mutations are needed, so it must be final.
-		if err := v.cancelUndecidedCommits(r, commitTarget{key: path.key}); err != nil {
+		if err := v.store.CancelUndecidedCommits(r, backend.CommitTarget{Key: path.key}); err != nil {
 			return nil, err
 		}
 		target := &directTarget{path: path}
 		targets[record.Path], ordered = target, append(ordered, target)
-		cached, isFresh := v.getFresh(r, path.key)
+		cached, isFresh := v.store.GetFresh(r, path.key)
 		if isFresh {
 			target.committed.Info = cached.Info
 		} else {
@@ -146,7 +147,7 @@ func (t *directTransaction) resolveTargets(r *request) (map[string]*directTarget
 			unread, reads = append(unread, target), append(reads, clientcore.ReadRequest{Key: path.key})
 		}
 	}
-	files, err := v.client.ReadMany(r.GetContext(), reads...)
+	files, err := v.store.Client.ReadMany(r.GetContext(), reads...)
 	if err != nil {
 		return nil, err
 	}
@@ -156,7 +157,7 @@ func (t *directTransaction) resolveTargets(r *request) (map[string]*directTarget
 	for _, target := range ordered {
 		target.committed, err = s.resolvePath(r, &target.path, &target.committed.Info)
 		if fileID := target.committed.FileID; err == nil && !slices.Contains(t.settledFileIDs, fileID) {
-			err = v.settleWriteBuffers(r, &target.committed)
+			err = settleWriteBuffers(r, v, &target.committed)
 			if fileID != 0 && errors.Is(err, clientcore.ErrConflict) {
 				t.settledFileIDs = append(t.settledFileIDs, fileID)
 			}
@@ -180,7 +181,7 @@ func (t *directTransaction) pinTarget(target *directTarget) {
 		t.Conditions = append(t.Conditions, fstree.RequireUnreserved(key, target.committed.FileID))
 		return
 	}
-	if directory.Key != t.server.volume.prefix {
+	if directory.Key != t.server.volume.store.Prefix {
 		t.Conditions = append(t.Conditions, fstree.RequireUnreserved(directory.Key, directory.FileID))
 	}
 	t.Conditions = append(t.Conditions, clientcore.IfAbsent(key+"/"), clientcore.IfAbsent(key))
@@ -243,11 +244,11 @@ func (t *directTransaction) addWrite(r *request, record *directformat.Record, fi
 		}
 		mutation = clientcore.Patch(file.Key, int64(record.Operand), clientcore.Bytes(record.Data))
 	}
-	var changes writeBuffer
-	changes.markModified()
-	changes.dropPrivileges(&r.Caller, file.Mode)
-	changes.attributes.ModifyTime = t.WallTime
-	t.Mutations = append(t.Mutations, mutation.WithAttributes(changes.attributes, changes.mask))
+	var changes backend.WriteBuffer
+	changes.MarkModified()
+	changes.DropPrivileges(&r.Caller, file.Mode)
+	changes.Attributes.ModifyTime = t.WallTime
+	t.Mutations = append(t.Mutations, mutation.WithAttributes(changes.Attributes, changes.Mask))
 	if file.Version == 0 {
 		// The transaction has created the file.
 		return nil

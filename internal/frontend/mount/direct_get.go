@@ -11,6 +11,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/directformat"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 	"tierstore.example/tierstore/internal/frontend/mount/permission"
@@ -23,7 +24,7 @@ func (s *directServer) serveGet(r *request, d *directDescriptor, get directforma
 	}
 	get.Length = min(get.Length, int64(replySize-directformat.ReplyHeaderSize))
 	if r.State == nil && r.CanSuspend() {
-		r.State = notSuspended
+		r.State = backend.NotSuspended
 	}
 	for {
 		p, err := s.newPath(r, get.Path)
@@ -34,15 +35,15 @@ func (s *directServer) serveGet(r *request, d *directDescriptor, get directforma
 			if r.State == nil {
 				continue
 			}
-			err = new(missError)
+			err = new(backend.MissError)
 		}
-		miss, isMiss := errors.AsType[*missError](err)
+		miss, isMiss := errors.AsType[*backend.MissError](err)
 		if !isMiss {
 			return err
 		}
-		s.volume.suspend(r, get.Length > 0 && len(miss.keys) == 1 && miss.keys[0] == p.key, miss.keys)
+		s.volume.store.Suspend(r, get.Length > 0 && len(miss.Keys) == 1 && miss.Keys[0] == p.key, miss.Keys)
 		for key := object.GetParent(p.key); len(key) > len(p.base.directory.Key); key = object.GetParent(key) {
-			s.volume.prefetchPredicted([]string{key})
+			s.volume.store.PrefetchPredicted([]string{key})
 		}
 		return fusedevice.Suspended
 	}
@@ -51,9 +52,9 @@ func (s *directServer) serveGet(r *request, d *directDescriptor, get directforma
 func (s *directServer) tryGet(r *request, d *directDescriptor, p *directPath, get *directformat.Get) error {
 	now := clock.Now()
 	startedAt := now
-	state, isSuspendable := r.State.(*suspension)
-	if isSuspendable && state != notSuspended {
-		startedAt = state.startedAt
+	state, isSuspendable := r.State.(*backend.Suspension)
+	if isSuspendable && state != backend.NotSuspended {
+		startedAt = state.StartedAt
 	}
 	file, data, err := s.readRange(r, p.key, get)
 	if err != nil {
@@ -61,14 +62,14 @@ func (s *directServer) tryGet(r *request, d *directDescriptor, p *directPath, ge
 	}
 	hasWriteBuffer := !get.IsCommitted && s.volume.hasWriteBuffer(p.key, file.FileID, startedAt)
 	if hasWriteBuffer && isSuspendable {
-		return new(missError)
+		return new(backend.MissError)
 	}
 	found, err := s.resolvePath(r, p, &file.Info)
-	_, isMiss := errors.AsType[*missError](err)
+	_, isMiss := errors.AsType[*backend.MissError](err)
 	switch {
 	case isMiss:
 		// The later runs use this state of the file, and states of its directories from after it.
-		r.State = &suspension{startedAt: clock.Now(), results: append([]*fstree.Record{file}, state.results...)}
+		r.State = &backend.Suspension{StartedAt: clock.Now(), Results: append([]*fstree.Record{file}, state.Results...)}
 	case err != nil:
 	case hasWriteBuffer:
 		err = unix.EXDEV
@@ -77,11 +78,11 @@ func (s *directServer) tryGet(r *request, d *directDescriptor, p *directPath, ge
 	case get.Length > 0:
 		err = permission.CheckAccess(&r.Caller, p.key, &found.Info, unix.R_OK)
 	}
-	if !isMiss && s.volume.locks.MayHaveLostLocks() {
+	if !isMiss && s.volume.store.Locks.MayHaveLostLocks() {
 		if isSuspendable {
-			return new(missError)
+			return new(backend.MissError)
 		}
-		err = cmp.Or(s.volume.locks.CheckCaller(r), err)
+		err = cmp.Or(s.volume.store.Locks.CheckCaller(r), err)
 	}
 	if err != nil {
 		return err
@@ -92,8 +93,8 @@ func (s *directServer) tryGet(r *request, d *directDescriptor, p *directPath, ge
 	if segment != nil {
 		reply.SegmentID = segment.ID
 		// Most files that had to be fetched are not read again soon, and would displace hot ones.
-		isHit := state == notSuspended
-		isWorthSharing := (isHit || get.WillRepeat) && file.IsComplete() && file.Size <= smallFileSize
+		isHit := state == backend.NotSuspended
+		isWorthSharing := (isHit || get.WillRepeat) && file.IsComplete() && file.Size <= backend.SmallFileSize
 		if isWorthSharing && get.Length > 0 && segment.owner == r.Owner {
 			s.publish(segment, p, &reply.File, file.Data, isHit)
 		}
@@ -109,19 +110,19 @@ func (s *directServer) tryGet(r *request, d *directDescriptor, p *directPath, ge
 // readRange returns the current state of key and the bytes that get asks for.
 func (s *directServer) readRange(r *request, key string, get *directformat.Get) (*fstree.Record, []byte, error) {
 	v := s.volume
-	file, isFresh := v.getFresh(r, key)
+	file, isFresh := v.store.GetFresh(r, key)
 	switch {
 	case isFresh && (get.Length == 0 || file.IsComplete()):
 		return file, fstree.GetRange(file.Data, get.Offset, get.Length), nil
 	case r.State == nil:
-	case !isFresh || r.State == notSuspended && file.Size <= smallFileSize:
-		return nil, nil, &missError{[]string{key}}
+	case !isFresh || r.State == backend.NotSuspended && file.Size <= backend.SmallFileSize:
+		return nil, nil, &backend.MissError{Keys: []string{key}}
 	default:
-		return nil, nil, new(missError)
+		return nil, nil, new(backend.MissError)
 	}
-	v.readCount.Add(1)
+	v.store.ReadCount.Add(1)
 	read := clientcore.ReadRequest{Key: key, Offset: min(get.Offset, clientcore.MaxObjectSize), Length: get.Length}
-	result, err := v.client.Read(r.GetContext(), read)
+	result, err := v.store.Client.Read(r.GetContext(), read)
 	if err != nil && !errors.Is(err, clientcore.ErrNotFound) {
 		return nil, nil, err
 	}

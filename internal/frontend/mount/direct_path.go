@@ -9,6 +9,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/permission"
 )
@@ -72,7 +73,7 @@ func (s *directServer) confirmRefusal(r *request, p *directPath) error {
 		return nil
 	case r.State != nil:
 		// A suspension would answer with its earlier state of the base.
-		return new(missError)
+		return new(backend.MissError)
 	}
 	return s.checkBase(r, p)
 }
@@ -91,7 +92,7 @@ func (s *directServer) walk(r *request, p *directPath) error {
 			return err
 		}
 		path := p.key[:len(p.directory.Key)+nameLength]
-		found, err := s.volume.fetchPath(r, path, false)
+		found, err := s.volume.store.FetchPath(r, path, false)
 		switch {
 		case errors.Is(err, unix.ENOENT) && len(s.volume.findDirtyFiles(path, 0)) > 0:
 			// A lookup would find a new file that is not yet committed.
@@ -136,7 +137,7 @@ func (s *directServer) resolvePath(r *request, p *directPath, file *clientcore.I
 }
 
 func (s *directServer) refuseDirectory(r *request, key string) error {
-	directory, err := s.volume.fetchOrMiss(r, key+"/")
+	directory, err := s.volume.store.FetchOrMiss(r, key+"/")
 	if err == nil && directory.Exists() {
 		return unix.EISDIR
 	}
@@ -150,13 +151,13 @@ func (s *directServer) confirmFile(r *request, p *directPath, version clientcore
 		if directoryVersion <= version {
 			continue
 		}
-		current, isFresh := s.volume.getCached(p.key)
+		current, isFresh := s.volume.store.GetCached(p.key)
 		if !isFresh {
 			if r.State != nil {
-				return new(missError)
+				return new(backend.MissError)
 			}
 			var err error
-			current, err = s.volume.fetch(r, p.key)
+			current, err = s.volume.store.Fetch(r, p.key)
 			if err != nil {
 				return err
 			}

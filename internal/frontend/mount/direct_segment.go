@@ -78,7 +78,7 @@ func (s *directServer) openSegment(r *request) error {
 
 func (s *directServer) removeSegmentNode(segment *directSegment) {
 	_, exists := s.segmentNodes.LoadAndDelete(segment.ID | segmentNodeBits)
-	if exists && s.volume.ctx.Err() == nil {
+	if exists && s.volume.store.Context.Err() == nil {
 		s.server.RemoveBackingFile(segment.backingID)
 	}
 }
@@ -104,7 +104,7 @@ func (s *directServer) publish(segment *directSegment, p *directPath, file *dire
 	s.volume.segments.Publish(segment.Segment, p.base.name, file, data, func() []sharedcache.Dependency {
 		// A later write buffer invalidates the entry, and an earlier one that has committed has changed the version.
 		// So does a later loss of a lock.
-		if len(s.volume.findDirtyFiles(p.key, file.FileID)) > 0 || s.volume.locks.MayHaveLostLocks() {
+		if len(s.volume.findDirtyFiles(p.key, file.FileID)) > 0 || s.volume.store.Locks.MayHaveLostLocks() {
 			return nil
 		}
 		dependencies := s.getDependencies(p, clientcore.Version(file.Version))
@@ -134,7 +134,7 @@ func (s *directServer) getDependencies(p *directPath, version clientcore.Version
 	dependencies := make([]sharedcache.Dependency, 0, 3+2*len(p.versions))
 	isLeased, now := true, clock.Now()
 	addKey := func(key string) *clientcore.Info {
-		key = s.volume.getStoredKey(key)
+		key = s.volume.store.GetStoredKey(key)
 		record, lease := s.peek(key)
 		if record == nil {
 			record = new(clientcore.Object)

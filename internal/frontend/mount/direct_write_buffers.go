@@ -50,7 +50,7 @@ func (v *volume) hasWriteBuffer(key string, fileID uint64, startedAt time.Durati
 // settleWriteBuffers orders the earlier writes of descriptors before a direct commit. It returns
 // clientcore.ErrConflict if it has committed any, and EXDEV while a writer keeps a new file open.
 // A replacement is private until its close, and so is ordered after the commit.
-func (v *volume) settleWriteBuffers(r *request, found *fstree.Entry) (result error) {
+func settleWriteBuffers(r *request, v *volume, found *fstree.Entry) (result error) {
 	for _, f := range v.findDirtyFiles(found.Key, found.FileID) {
 		isPending := f.isPending()
 		var err error

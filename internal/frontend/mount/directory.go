@@ -166,7 +166,7 @@ func (fs *fileSystem) loadPage(r *request, d *openDirectory) error {
 		}
 		if slices.Contains(start.hidingFiles, name) {
 			// An earlier page had a file of this name. Unless that remains, the directory has replaced it.
-			file, err := fs.volume.fetch(r, key+name)
+			file, err := fs.volume.store.Fetch(r, key+name)
 			if err != nil {
 				d.page, d.end = nil, start
 				return err

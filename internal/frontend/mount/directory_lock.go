@@ -134,7 +134,7 @@ func (fs *fileSystem) trackChange(r *request, nodeID uint64) (finish func()) {
 		defer lock.mutex.Unlock()
 		if !isFinished && lock.stall == nil {
 			lock.stall = make(chan struct{})
-			fs.markContended(lock, fs.volume.timeout)
+			fs.markContended(lock, fs.volume.store.Timeout)
 		}
 	})
 	return func() {
@@ -158,12 +158,12 @@ func (fs *fileSystem) waitBeforeLock(r *request, directory *node, name string, u
 	stall := lock.getStall()
 	switch {
 	case use == callers.NameChange || use == callers.CreatingUse && lock.congestion.isActive():
-		if !lock.waitForPermit(r, r.Pid, use, fs.volume.timeout*3/4) {
+		if !lock.waitForPermit(r, r.Pid, use, fs.volume.store.Timeout*3/4) {
 			// The call's next request fails with EBUSY.
-			startedAt -= fs.volume.timeout
+			startedAt -= fs.volume.store.Timeout
 		}
 	case stall != nil && fs.nodes.getChild(directory, name) == nil:
-		_ = clock.SleepUnlessWoken(r.GetContext(), fs.volume.timeout*3/4, stall) // startWalk reports a signal.
+		_ = clock.SleepUnlessWoken(r.GetContext(), fs.volume.store.Timeout*3/4, stall) // startWalk reports a signal.
 	default:
 		return
 	}

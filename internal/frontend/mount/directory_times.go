@@ -20,8 +20,8 @@ func (fs *fileSystem) statWithTimes(r *request, subject *target) (fstree.Entry, 
 		previous := found
 		var times []clientcore.DirectoryTimes
 		// A pending file is looked for first, because it may commit during the request.
-		pendingTime := fs.volume.getLastPendingCreation(found.GetAddress())
-		times, err = fs.volume.client.GetDirectoryTimes(r.GetContext(), found.Key)
+		pendingTime := getLastPendingCreation(fs.volume, found.GetAddress())
+		times, err = fs.volume.store.Client.GetDirectoryTimes(r.GetContext(), found.Key)
 		if err != nil {
 			break
 		}
@@ -73,27 +73,11 @@ func (t *nodeTable) applyTimes(n *node, times clientcore.DirectoryTimes, found *
 }
 
 // getLastPendingCreation returns the time at which the last uncommitted file in directory was created, or zero.
-func (v *volume) getLastPendingCreation(directory fstree.Address) (last int64) {
+func getLastPendingCreation(v *volume, directory fstree.Address) (last int64) {
 	for _, pending := range v.findUncommittedFiles(directory) {
 		if key, _ := pending.getLocation(); object.GetParent(key) == directory.Key {
 			last = max(last, pending.getPublishedInfo().ChangeTime)
 		}
 	}
 	return last
-}
-
-// applyDirectoryTimes puts the current times into the directories among entries, so that a move keeps them.
-func (v *volume) applyDirectoryTimes(w waiter, entries []clientcore.ListEntry) error {
-	var keys []string
-	var attributes []*clientcore.Attributes
-	for index := range entries {
-		if listed := &entries[index]; fstree.IsDirectoryKey(listed.Key) {
-			keys, attributes = append(keys, listed.Key), append(attributes, &listed.Attributes)
-		}
-	}
-	times, err := v.client.GetDirectoryTimes(w.GetContext(), keys...)
-	for index := range times {
-		times[index].ApplyTo(attributes[index])
-	}
-	return err
 }

@@ -66,7 +66,7 @@ func fenceRead(read func(*fileSystem, *request) error) func(*fileSystem, *reques
 		if err := read(fs, r); err != nil {
 			return err
 		}
-		return fs.volume.locks.CheckCaller(r)
+		return fs.volume.store.Locks.CheckCaller(r)
 	}
 }
 
@@ -144,7 +144,7 @@ func (fs *fileSystem) handleRequest(r *request) unix.Errno {
 	if errno != 0 || r.Opcode != fusedevice.OpLookup {
 		fs.walks.endWalk(r.Pid)
 	}
-	fs.volume.noteRequestEnd(r)
+	noteRequestEnd(r, fs.volume)
 	switch errno {
 	case unix.EHOSTUNREACH:
 		cause := r.GetAbortCause()
@@ -154,7 +154,7 @@ func (fs *fileSystem) handleRequest(r *request) unix.Errno {
 			return fstree.ToErrno(cause)
 		}
 	case unix.EIO:
-		fs.volume.logger.Warn("request failed with EIO", "opcode", r.Opcode, "error", err)
+		fs.volume.store.Logger.Warn("request failed with EIO", "opcode", r.Opcode, "error", err)
 	}
 	return errno
 }

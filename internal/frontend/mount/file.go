@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/openfile"
@@ -49,7 +50,9 @@ type file struct {
 	lastInfo clientcore.Info
 
 	mutex       fstree.WaitMutex
-	writeBuffer *writeBuffer
+	writeBuffer *backend.WriteBuffer
+	// writers have been told that their changes of writeBuffer were accepted.
+	writers []writer
 	// successor has taken over the handles, in the phase openfile.Merged.
 	successor      *file
 	writeBackTimer *time.Timer
@@ -135,7 +138,7 @@ func (f *file) resolve(w waiter, fetch fstree.FetchFunction) (*fstree.Record, er
 	source := f.Address
 	v.mutex.Unlock()
 	target := source
-	current, err := v.resolve(w, &target, fetch)
+	current, err := v.store.Resolve(w, &target, fetch)
 	if err != nil || !current.Exists() {
 		return current, err
 	}
@@ -152,7 +155,7 @@ func (f *file) resolve(w waiter, fetch fstree.FetchFunction) (*fstree.Record, er
 func (f *file) followParent(w waiter) (isMoved bool, _ error) {
 	known := f.getPublishedEntry()
 	target := known.GetAddress()
-	err := f.volume.followParent(w, &target)
+	err := f.volume.store.FollowParent(w, &target)
 	f.volume.moveOpenFiles(known.GetAddress(), target)
 	return target.Key != known.Key, err
 }
@@ -184,14 +187,14 @@ func (f *file) getEntry(w waiter) (fstree.Entry, error) {
 		}
 	}
 	if f.writeBuffer != nil {
-		result.Info, result.WriteBuffer = f.writeBuffer.getInfo(result.Info), f.writeBuffer
+		result.Info, result.WriteBuffer = f.writeBuffer.GetInfo(result.Info), f.writeBuffer
 	}
 	return result, nil
 }
 
 // getCommittedEntry returns the committed state, or the last one of a file that is gone.
 func (f *file) getCommittedEntry(w waiter) (fstree.Entry, error) {
-	current, err := f.resolve(w, f.volume.fetch)
+	current, err := f.resolve(w, f.volume.store.Fetch)
 	if err != nil {
 		return fstree.Entry{}, err
 	}
@@ -215,7 +218,7 @@ func (f *file) stat(r *request) (fstree.Entry, error) {
 	defer f.mergeAndUnlock(r)
 	if f.isPending() && f.getPublishedInfo().Version != 0 {
 		// Another site may have removed the file that is being rewritten.
-		_, err = f.resolve(r, f.volume.fetch)
+		_, err = f.resolve(r, f.volume.store.Fetch)
 		if err != nil {
 			return fstree.Entry{}, err
 		}

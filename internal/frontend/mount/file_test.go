@@ -5,14 +5,15 @@ import (
 	"testing"
 	"time"
 
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 func TestReaderDoesNotShareReplacementThatTheMountDelays(t *testing.T) {
-	f := &file{volume: &volume{timeout: 4 * writerWaitInterval}, mutex: fstree.NewWaitMutex(), sealed: make(chan struct{})}
+	f := &file{volume: &volume{store: &backend.Store{Timeout: 4 * writerWaitInterval}}, mutex: fstree.NewWaitMutex(), sealed: make(chan struct{})}
 	f.state.StartPrivate()
 	check(t, f.mutex.Lock(fstree.BackgroundTask{Ctx: t.Context()}))
-	ctx, cancel := context.WithTimeout(t.Context(), 2*f.volume.timeout)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*f.volume.store.Timeout)
 	defer cancel()
 	isShared, err := f.waitForWriter(fstree.BackgroundTask{Ctx: ctx}, 0, false)
 	if isShared || err == nil {
@@ -35,7 +36,7 @@ func TestOverloadDoesNotExposeAPendingFile(t *testing.T) {
 		},
 	} {
 		// With this timeout a writer that is not delayed gets one interval.
-		f := &file{volume: &volume{timeout: 2 * writerWaitInterval}, sealed: make(chan struct{}), mutex: fstree.NewWaitMutex()}
+		f := &file{volume: &volume{store: &backend.Store{Timeout: 2 * writerWaitInterval}}, sealed: make(chan struct{}), mutex: fstree.NewWaitMutex()}
 		f.state.StartPrivate()
 		delayWriter(f.volume)
 		ctx, cancel := context.WithTimeout(t.Context(), 4*writerWaitInterval)

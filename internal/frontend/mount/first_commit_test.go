@@ -12,6 +12,7 @@ import (
 	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/openfile"
 	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
@@ -33,8 +34,8 @@ func TestDescriptorsShareWritesAfterCommitInMiddleOfRewrite(t *testing.T) {
 	a, b, _ := startMounts(t)
 	a.write("f", "old")
 	syncing, rewriting := a.open("f", unix.O_RDONLY), a.open("f", unix.O_WRONLY|unix.O_TRUNC)
-	for index := range int64(maxWriteBufferRanges + 1) {
-		writeAt(t, rewriting, maxFlattenedSize+2*index, "x")
+	for index := range int64(backend.MaxWriteBufferRanges + 1) {
+		writeAt(t, rewriting, backend.MaxFlattenedSize+2*index, "x")
 	}
 	writeAt(t, rewriting, 0, "sold")
 	check(t, syncing.Sync())

@@ -24,7 +24,7 @@ type lockGrants struct{ volume *volume }
 
 // HasGrantAfter ignores a grant whose reply is still waiting for loads.
 func (g lockGrants) HasGrantAfter(c readpass.Caller, since time.Duration) bool {
-	return g.volume.repliedGrantAt.Load() > int64(since) && g.volume.locks.HasGrantAfter(c.(caller).request, since)
+	return g.volume.repliedGrantAt.Load() > int64(since) && g.volume.store.Locks.HasGrantAfter(c.(caller).request, since)
 }
 
 func (fs *fileSystem) setLockAfterLoads(r *request) error {

@@ -10,6 +10,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
@@ -96,34 +97,34 @@ func (v *volume) openPending(r *request, at fstree.Address, current *fstree.Reco
 			return nil, fstree.Entry{}, err
 		}
 	}
-	fence := v.locks.GetFence(r)
+	fence := v.store.Locks.GetFence(r)
 	if fence.IsLost() {
 		// The next holder would see the name or the truncation before its commit is refused.
 		return nil, fstree.Entry{}, unix.ENOLCK
 	}
 	f := &file{
 		volume: v, opener: r.Caller, isNew: info.Version == 0, sealed: make(chan struct{}),
-		Address: at, mutex: fstree.NewWaitMutex(), writeBuffer: newWriteBuffer(v),
+		Address: at, mutex: fstree.NewWaitMutex(), writeBuffer: backend.NewWriteBuffer(v.store),
 	}
 	f.state.StartPrivate()
 	f.isDirty.Store(true)
 	if flags&unix.O_TRUNC != 0 {
-		f.writeBuffer.keptSize = 0
-		f.writeBuffer.markModified()
+		f.writeBuffer.KeptSize = 0
+		f.writeBuffer.MarkModified()
 		if f.isNew {
-			f.writeBuffer.recordTruncation(nil)
+			f.writeBuffer.RecordTruncation(nil)
 		} else {
-			f.writeBuffer.recordTruncation(current)
+			f.writeBuffer.RecordTruncation(current)
 			f.openerProcessID = uint32(callers.ReadStatus(r.Pid).GetNumber("Tgid", 10))
-			f.writeBuffer.dropPrivileges(&r.Caller, info.Mode)
+			f.writeBuffer.DropPrivileges(&r.Caller, info.Mode)
 		}
 	}
 	// An unlock may ask for a commit as soon as the file has its fence.
 	f.mutex.TryLock()
-	f.writeBuffer.fence = f.writeBuffer.fence.Add(fence, f)
-	f.writeBuffer.isImmediate = isImmediate
-	f.lastInfo = f.writeBuffer.getInfo(info)
-	if f.writeBuffer.isReplacement() {
+	f.writeBuffer.Fence = f.writeBuffer.Fence.Add(fence, f)
+	f.writeBuffer.IsImmediate = isImmediate
+	f.lastInfo = f.writeBuffer.GetInfo(info)
+	if f.writeBuffer.IsReplacement() {
 		f.scheduleWriteBack()
 	}
 	v.mutex.Lock()
@@ -171,24 +172,24 @@ func (v *volume) Open(r *request, at fstree.Address, flags uint32) (fstree.Descr
 		// The commit of a new file may have adopted another creator's FileID.
 		at = found.GetAddress()
 	}
-	isTruncating, fetch := flags&unix.O_TRUNC != 0, v.fetch
+	isTruncating, fetch := flags&unix.O_TRUNC != 0, v.store.Fetch
 	if isTruncating {
 		// Earlier in-place writes must not land on top of the replacement.
 		if err := v.findOpenFile(at.Key, at.FileID).lockAndCommit(r); err != nil {
 			return nil, fstree.Entry{}, err
 		}
 	} else if fstree.IsReadable(flags) {
-		fetch = v.fetchForReading
+		fetch = v.store.FetchForReading
 	}
 	// A late unlink or rename would take the name from the file that the caller is about to write.
-	hasUndecidedCommit := fstree.CanChangeFile(flags) && v.undecided.hasKey(at.Key)
+	hasUndecidedCommit := fstree.CanChangeFile(flags) && v.store.Undecided.HasKey(at.Key)
 	if hasUndecidedCommit {
-		if err := v.cancelUndecidedCommits(r, commitTarget{key: at.Key}); err != nil {
+		if err := v.store.CancelUndecidedCommits(r, backend.CommitTarget{Key: at.Key}); err != nil {
 			return nil, fstree.Entry{}, err
 		}
 	}
 	key, openedAt := at.Key, clock.Now()
-	current, err := fstree.RequireExisting(v.resolve(r, &at, fetch))
+	current, err := fstree.RequireExisting(v.store.Resolve(r, &at, fetch))
 	switch {
 	case err != nil:
 		return nil, fstree.Entry{}, err
@@ -198,7 +199,7 @@ func (v *volume) Open(r *request, at fstree.Address, flags uint32) (fstree.Descr
 	case at.Key != key:
 		return v.Open(r, at, flags)
 	}
-	if err := v.checkEffectiveOpen(r, &r.Caller, at, current.Info, flags); err != nil {
+	if err := v.store.CheckEffectiveOpen(r, &r.Caller, at, current.Info, flags); err != nil {
 		return nil, fstree.Entry{}, err
 	}
 	if !isTruncating {
@@ -220,7 +221,7 @@ func (v *volume) reopenPending(r *request, pending *file, flags uint32) (fstree.
 		found.Size = 0
 		return opened, found, err
 	case isTruncating && found.Version == 0 && !found.IsUnlinked:
-		err := v.checkEffectiveOpen(r, &r.Caller, found.GetAddress(), found.Info, flags)
+		err := v.store.CheckEffectiveOpen(r, &r.Caller, found.GetAddress(), found.Info, flags)
 		if err != nil {
 			return nil, found, err
 		}
@@ -246,8 +247,8 @@ func (v *volume) joinPendingFile(r *request, at fstree.Address, pending *file, f
 	if !f.isPending() || f.writeBuffer == nil {
 		return nil, nil
 	}
-	info := f.writeBuffer.getInfo(f.getPublishedInfo())
-	if err := v.checkEffectiveOpen(r, &r.Caller, at, info, flags); err != nil {
+	info := f.writeBuffer.GetInfo(f.getPublishedInfo())
+	if err := v.store.CheckEffectiveOpen(r, &r.Caller, at, info, flags); err != nil {
 		return nil, err
 	}
 	if isSecondCreator || f.isUnlinked() {
@@ -257,7 +258,7 @@ func (v *volume) joinPendingFile(r *request, at fstree.Address, pending *file, f
 	}
 	unlock()
 	// After any other failure the writer reports a loss.
-	if err := f.commitInBackground(r, func(*writeBuffer) bool { return true }); fstree.IsTransient(err) {
+	if err := f.commitInBackground(r, func(*backend.WriteBuffer) bool { return true }); fstree.IsTransient(err) {
 		return nil, err
 	}
 	return nil, nil
@@ -292,13 +293,13 @@ func (h *handle) Release() {
 		return
 	}
 	// No caller waits for a release, so neither may the limit on requests.
-	go v.runInBackground("commit at release", func(w waiter) error {
+	go v.store.RunInBackground("commit at release", func(w waiter) error {
 		defer func() {
 			v.mutex.Lock()
 			defer v.mutex.Unlock()
 			v.detachHandle(h)
 		}()
-		f, _ := f.lock(fstree.BackgroundTask{Ctx: v.ctx})
+		f, _ := f.lock(fstree.BackgroundTask{Ctx: v.store.Context})
 		if f == nil {
 			return nil
 		}
@@ -319,9 +320,9 @@ func (v *volume) detachHandle(h *handle) {
 	if len(f.handles) > 0 {
 		return
 	}
-	removeFromIndex(v.files, f.FileID, f)
+	backend.RemoveFromIndex(v.files, f.FileID, f)
 	if f.isUnlinked() && !f.isPending() {
-		go v.deleteTemporary(f.Key)
+		go v.store.DeleteTemporary(f.Key)
 	}
 	v.releaseUnusedHold(f.FileID)
 }

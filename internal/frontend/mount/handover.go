@@ -13,6 +13,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
@@ -87,7 +88,7 @@ func (fs *fileSystem) handOver(successor, supervisor channel) error {
 		return err
 	}
 	_ = successor.SetDeadline(time.Now().Add(stateTransferTimeout))
-	contentSize := max(0, fs.volume.dirtyMemory.Load()+fs.volume.readMemory.GetSize())
+	contentSize := max(0, fs.volume.store.DirtyMemory.Load()+fs.volume.readMemory.GetSize())
 	err = successor.sendLargeMessage(state, state.getProtocolVersion(), contentSize+expectedMetadataSize)
 	if err == nil {
 		err = successor.receiveResult()
@@ -138,7 +139,7 @@ func (fs *fileSystem) freeze() (pausedAt time.Duration, thaw func(), _ error) {
 			}
 		}
 		fs.server.Unpause()
-		fs.volume.logger.Warn("running requests delay the handover", "timeout", timeout)
+		fs.volume.store.Logger.Warn("running requests delay the handover", "timeout", timeout)
 		time.Sleep(drainRetryDelay)
 	}
 	return 0, nil, fmt.Errorf("requests were still running after each of %d pauses of up to %v: %w",
@@ -148,10 +149,10 @@ func (fs *fileSystem) freeze() (pausedAt time.Duration, thaw func(), _ error) {
 // tryFreeze returns nil if a request or a background task is running or due.
 func (fs *fileSystem) tryFreeze() (thaw func()) {
 	v := fs.volume
-	if !v.backgroundMutex.TryLock() {
+	if !v.store.BackgroundMutex.TryLock() {
 		return nil
 	}
-	thawSteps := []func(){v.backgroundMutex.Unlock}
+	thawSteps := []func(){v.store.BackgroundMutex.Unlock}
 	thaw = func() {
 		for _, step := range slices.Backward(thawSteps) {
 			step()
@@ -163,11 +164,11 @@ func (fs *fileSystem) tryFreeze() (thaw func()) {
 		}
 		return step != nil
 	}
-	isUploading := func(d *writeBuffer) bool {
-		return d != nil && d.uploader != nil &&
-			!addStep(d.uploader.TryFreeze())
+	isUploading := func(d *backend.WriteBuffer) bool {
+		return d != nil && d.Uploader != nil &&
+			!addStep(d.Uploader.TryFreeze())
 	}
-	isIdle := addStep(fs.server.TryFreeze()) && v.locks.IsIdle() && !fs.hasDueWork()
+	isIdle := addStep(fs.server.TryFreeze()) && v.store.Locks.IsIdle() && !fs.hasDueWork()
 	if !isIdle || slices.ContainsFunc(fs.getWriteBuffers(), isUploading) {
 		thaw()
 		return nil
@@ -193,7 +194,7 @@ func (fs *fileSystem) hasDueWork() bool {
 }
 
 // getWriteBuffers requires a frozen server. The result may include nil.
-func (fs *fileSystem) getWriteBuffers() (writeBuffers []*writeBuffer) {
+func (fs *fileSystem) getWriteBuffers() (writeBuffers []*backend.WriteBuffer) {
 	for _, f := range fs.volume.getOpenFiles() {
 		writeBuffers = append(writeBuffers, f.writeBuffer)
 	}
@@ -209,13 +210,13 @@ func (fs *fileSystem) getWriteBuffers() (writeBuffers []*writeBuffer) {
 // is the newest format that the predecessor supports, or zero.
 func (fs *fileSystem) takeOver(predecessor channel, announcedVersion uint8) error {
 	defer predecessor.Close()
-	access, err := fs.volume.client.GetAccess(fs.volume.ctx)
+	access, err := fs.volume.store.Client.GetAccess(fs.volume.store.Context)
 	if err != nil {
 		return fmt.Errorf("reach the cluster: %w", err)
 	}
-	if !strings.HasPrefix(fs.volume.accessPrefix, access.Prefix) || access.IsReadOnly && !fs.isReadOnly {
+	if !strings.HasPrefix(fs.volume.store.AccessPrefix, access.Prefix) || access.IsReadOnly && !fs.isReadOnly {
 		return fmt.Errorf("the new credential (prefix %q, read-only %t) allows less than that of the mount (prefix %q): %w",
-			access.Prefix, access.IsReadOnly, fs.volume.accessPrefix, unix.EACCES)
+			access.Prefix, access.IsReadOnly, fs.volume.store.AccessPrefix, unix.EACCES)
 	}
 	state := &stateCoder{fs: fs, formatVersion: min(max(announcedVersion, previousHandoverFormatVersion), handoverFormatVersion)}
 	err = predecessor.sendMessage(codec.Func(state.codeFormatVersion))

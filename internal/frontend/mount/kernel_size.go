@@ -8,6 +8,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
@@ -123,7 +124,7 @@ func (fs *fileSystem) syncCommittedFile(r *request, key string, fileID uint64) {
 	if fs.volume.findOpenFile(key, fileID) == nil {
 		return
 	}
-	current, err := fs.volume.fetch(r, key)
+	current, err := fs.volume.store.Fetch(r, key)
 	if err == nil {
 		fs.syncFileNodes(r, nil, nil, &current.Info)
 	}
@@ -346,10 +347,10 @@ func (open *openFile) isDirty() bool {
 // writeBufferSize is what a write buffer does to the size. The zero value is a write buffer that is empty so far.
 type writeBufferSize struct{ keptSize, size, appendedSize atomic.Int64 }
 
-func (s *writeBufferSize) publish(d *writeBuffer) {
-	s.keptSize.Store(d.keptSize)
-	s.size.Store(d.size)
-	s.appendedSize.Store(int64(len(d.appended)))
+func (s *writeBufferSize) publish(d *backend.WriteBuffer) {
+	s.keptSize.Store(d.KeptSize)
+	s.size.Store(d.Size)
+	s.appendedSize.Store(int64(len(d.Appended)))
 }
 
 func (s *writeBufferSize) apply(committedSize int64) int64 {

@@ -13,6 +13,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
@@ -22,8 +23,8 @@ import (
 func (fs *fileSystem) newLockManager() *filelock.Manager {
 	v := fs.volume
 	return filelock.NewManager(&filelock.Volume{
-		Context: v.ctx, Client: v.client, Timeout: v.timeout,
-		AccessPrefix: v.accessPrefix, Commit: v.commit, RunInBackground: v.runInBackground,
+		Context: v.store.Context, Client: v.store.Client, Timeout: v.store.Timeout,
+		AccessPrefix: v.store.AccessPrefix, Commit: v.store.Commit, RunInBackground: v.store.RunInBackground,
 		WaitForReleases: fs.waitForReleases, ReportLostLock: v.reportLostLock,
 	})
 }
@@ -31,7 +32,7 @@ func (fs *fileSystem) newLockManager() *filelock.Manager {
 // reportLostLock implements filelock.Volume.ReportLostLock.
 func (v *volume) reportLostLock(locker filelock.Locker) {
 	v.segments.InvalidateAll()
-	v.logger.Warn("lost a file lock; until it is unlocked or closed, callers that may rely on it get ENOLCK",
+	v.store.Logger.Warn("lost a file lock; until it is unlocked or closed, callers that may rely on it get ENOLCK",
 		"inode", locker.FileID, "pid", locker.ProcessID, "opener_pid", locker.OpenerProcessID)
 }
 
@@ -95,11 +96,11 @@ func (fs *fileSystem) setLock(r *request) error {
 	switch {
 	case input.Lk.Typ == unix.F_UNLCK && h != nil:
 		// The lock is freed even if the writes under it have failed.
-		return cmp.Or(err, fs.volume.locks.Unlock(r, fileID, h))
+		return cmp.Or(err, fs.volume.store.Locks.Unlock(r, fileID, h))
 	case err != nil:
 		return err
 	}
-	err = fs.volume.locks.Lock(r, fileID, h)
+	err = fs.volume.store.Locks.Lock(r, fileID, h)
 	if err == nil {
 		fs.syncAppendOffsets(r, h)
 	}
@@ -111,7 +112,7 @@ func (fs *fileSystem) getLock(r *request) error {
 	if err != nil {
 		return err
 	}
-	return fs.volume.locks.GetLock(r, fileID, h)
+	return fs.volume.store.Locks.GetLock(r, fileID, h)
 }
 
 // commitOutdatedTruncation precedes a read or stat. If the caller has taken a lock since it truncated
@@ -123,7 +124,7 @@ func (h *handle) commitOutdatedTruncation(r *request) error {
 		return nil
 	}
 	v := f.volume
-	if !v.locks.HasGrantAfter(r, 0) {
+	if !v.store.Locks.HasGrantAfter(r, 0) {
 		return nil
 	}
 	f, err := f.lock(r)
@@ -132,29 +133,31 @@ func (h *handle) commitOutdatedTruncation(r *request) error {
 	}
 	defer f.mutex.Unlock()
 	d := f.writeBuffer
-	if d == nil || !d.isReplacement() || f.isUnlinked() || !v.locks.HasGrantAfter(r, d.rewrite.GetTruncationTime()) || !isReadingForUpdate(r, d) {
+	if d == nil || !d.IsReplacement() || f.isUnlinked() || !v.store.Locks.HasGrantAfter(r, d.Rewrite.GetTruncationTime()) || !isReadingForUpdate(r, d) {
 		return nil
 	}
 	var current *fstree.Record
 	if known := f.getPublishedEntry(); known.Version == 0 {
-		current, err = v.fetch(r, known.Key)
+		current, err = v.store.Fetch(r, known.Key)
 	} else {
-		current, err = f.resolve(r, v.fetch)
+		current, err = f.resolve(r, v.store.Fetch)
 	}
 	if err != nil || !current.Exists() {
 		return err
 	}
-	if d.rewrite.IsBaseCurrent(&current.Info) {
+	if d.Rewrite.IsBaseCurrent(&current.Info) {
 		return nil
 	}
 	// The lock orders the other changes after those of d, however recent these are.
-	d.rewrite.IsOrderedFirst = true
+	d.Rewrite.IsOrderedFirst = true
 	return f.commitOrKeep(r)
 }
 
 // isReadingForUpdate reports whether the caller of a read or stat may base a write to d on the answer. Libraries
 // also call fstat in the course of a plain rewrite, which must then neither commit in part nor fail.
-func isReadingForUpdate(r *request, d *writeBuffer) bool { return namesDescriptor(r) || d.size == 0 }
+func isReadingForUpdate(r *request, d *backend.WriteBuffer) bool {
+	return namesDescriptor(r) || d.Size == 0
+}
 
 // CommitWrites implements filelock.Writer. The descriptors that wrote report a failed commit.
 func (f *file) CommitWrites(w waiter, release filelock.Release) error {
@@ -164,7 +167,7 @@ func (f *file) CommitWrites(w waiter, release filelock.Release) error {
 	if f.isPending() && release.Relation != filelock.HolderWriter {
 		return nil
 	} else if release.Relation == filelock.OtherWriter {
-		err := f.commitInBackground(w, func(d *writeBuffer) bool { return !d.isReplacement() })
+		err := f.commitInBackground(w, func(d *backend.WriteBuffer) bool { return !d.IsReplacement() })
 		if err != nil && f.isDirty.Load() && (fstree.IsTransient(err) || w.GetContext().Err() != nil) {
 			return err
 		}
@@ -193,7 +196,7 @@ func (h *handle) CommitWrites(w waiter, release filelock.Release) error {
 // GetDirectory implements filelock.Descriptor.
 func (h *handle) GetDirectory(w waiter) (directory string, isLinked bool, _ error) {
 	f := h.file.Load()
-	if key, _ := f.getLocation(); isUnlinkedKey(key) {
+	if key, _ := f.getLocation(); backend.IsUnlinkedKey(key) {
 		return "", false, nil
 	}
 	current, err := f.getCommittedEntry(w)

@@ -12,6 +12,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
@@ -37,18 +38,18 @@ func (fs *fileSystem) lookup(r *request) error {
 	} else {
 		err = fs.lookupWithRetries(r, parent, name)
 	}
-	miss, isMiss := errors.AsType[*missError](err)
+	miss, isMiss := errors.AsType[*backend.MissError](err)
 	if !isMiss {
 		return err
 	}
-	if len(miss.keys) > 0 && !strings.HasPrefix(directory.Key, miss.keys[len(miss.keys)-1]) {
+	if len(miss.Keys) > 0 && !strings.HasPrefix(directory.Key, miss.Keys[len(miss.Keys)-1]) {
 		// The directory shares the round trip of the name, and its validity usually outlasts that.
 		_, err = getEffectiveDirectory(r, parent.tree, directory)
-		if directoryMiss, isMiss := errors.AsType[*missError](err); isMiss {
-			miss.keys = slices.Concat(directoryMiss.keys, miss.keys)
+		if directoryMiss, isMiss := errors.AsType[*backend.MissError](err); isMiss {
+			miss.Keys = slices.Concat(directoryMiss.Keys, miss.Keys)
 		}
 	}
-	fs.volume.suspend(r, parent.tree != fstree.Tree(fs.volume) || parent.history.predictRead(), miss.keys)
+	fs.volume.store.Suspend(r, parent.tree != fstree.Tree(fs.volume) || parent.history.predictRead(), miss.Keys)
 	return fusedevice.Suspended
 }
 
@@ -58,13 +59,13 @@ func (fs *fileSystem) startLookup(r *request, parent *node, directoryKey, name s
 	if err != nil {
 		return err
 	}
-	err = fs.lookupWithState(r, parent, name, notSuspended)
-	miss, isMiss := errors.AsType[*missError](err)
-	if !isMiss || len(miss.keys) == 0 {
+	err = fs.lookupWithState(r, parent, name, backend.NotSuspended)
+	miss, isMiss := errors.AsType[*backend.MissError](err)
+	if !isMiss || len(miss.Keys) == 0 {
 		return err
 	}
 	results := fs.getWalkResults(r, current, name)
-	if results == nil && fs.volume.client.IsFailedOver() {
+	if results == nil && fs.volume.store.Client.IsFailedOver() {
 		r.State = nil
 		err = fs.startWalk(r, parent, directoryKey, name)
 		if err != nil {
@@ -73,11 +74,11 @@ func (fs *fileSystem) startLookup(r *request, parent *node, directoryKey, name s
 	} else if results == nil && r.CanSuspend() {
 		return err
 	}
-	return fs.lookupWithState(r, parent, name, &suspension{startedAt: clock.Now(), results: results})
+	return fs.lookupWithState(r, parent, name, &backend.Suspension{StartedAt: clock.Now(), Results: results})
 }
 
 // lookupWithState ignores state if r has blocked.
-func (fs *fileSystem) lookupWithState(r *request, parent *node, name string, state *suspension) error {
+func (fs *fileSystem) lookupWithState(r *request, parent *node, name string, state *backend.Suspension) error {
 	r.State = nil
 	if r.CanSuspend() {
 		r.State = state
@@ -161,7 +162,7 @@ func (fs *fileSystem) findValidated(r *request, name string) (lookupResult, erro
 		}
 		isOrdered := result.at.parent.isVolumeDirectory() && r.NodeId != rootNodeID
 		if isOrdered {
-			dropEarlierResults(r)
+			backend.DropEarlierResults(r)
 		}
 		isChanged, err := fs.updateLocation(r, &result.at)
 		if isOrdered && err != nil {
@@ -170,14 +171,14 @@ func (fs *fileSystem) findValidated(r *request, name string) (lookupResult, erro
 		if !isChanged {
 			return result, err
 		} else if r.State != nil {
-			return result, new(missError)
+			return result, new(backend.MissError)
 		}
 	}
 }
 
 func (fs *fileSystem) findUnderKnownKey(r *request, name string) (result lookupResult, err error) {
-	if state, isSuspendable := r.State.(*suspension); isSuspendable && state.lookup != nil {
-		return *state.lookup, nil
+	if state, isSuspendable := r.State.(*backend.Suspension); isSuspendable && state.Lookup != nil {
+		return *state.Lookup.(*lookupResult), nil
 	}
 	result.at, err = fs.getKnownLocation(r, r.NodeId, name)
 	if err != nil || result.at.isTooLong() {
@@ -197,7 +198,7 @@ func (fs *fileSystem) reuseMovedDirectory(r *request, at *location, found *fstre
 	if n == nil {
 		return nil
 	} else if r.State != nil {
-		return new(missError)
+		return new(backend.MissError)
 	}
 	// The node may stand for a restored copy that has the same FileID.
 	current, err := fs.volume.GetDirectory(r, known)
@@ -213,4 +214,12 @@ func (fs *fileSystem) reuseMovedDirectory(r *request, at *location, found *fstre
 		return nil
 	}
 	return err
+}
+
+// keepLookupResult saves result for the later runs of a suspendable lookup. They
+// use only states that are current after this call.
+func keepLookupResult(r *request, result *lookupResult) {
+	if state, isSuspendable := r.State.(*backend.Suspension); isSuspendable && state.Lookup == nil {
+		r.State = &backend.Suspension{StartedAt: clock.Now(), Lookup: new(*result)}
+	}
 }

@@ -36,17 +36,18 @@ type dataLoss struct {
 	record *atomic.Uint64
 }
 
-func (d *writeBuffer) addWriter(added writer) {
-	if !slices.Contains(d.writers, added) {
-		d.writers = append(d.writers, added)
+// addWriter requires f.mutex.
+func (f *file) addWriter(added writer) {
+	if !slices.Contains(f.writers, added) {
+		f.writers = append(f.writers, added)
 		added.handle.hasBufferedChanges.Store(true)
 		added.handle.file.Load().recordHandles()
 	}
 }
 
-// recordLoss precedes the dropping of f.writeBuffer. It requires f.mutex.
+// recordLoss precedes the dropping of f.WriteBuffer. It requires f.mutex.
 func (f *file) recordLoss(cause error) {
-	for _, lost := range f.writeBuffer.writers {
+	for _, lost := range f.writers {
 		lost.handle.setLoss(cause)
 	}
 	if f.isPending() {
@@ -57,7 +58,7 @@ func (f *file) recordLoss(cause error) {
 		}
 		f.volume.mutex.Unlock()
 	}
-	if f.isPending() || len(f.writeBuffer.writers) > 0 {
+	if f.isPending() || len(f.writers) > 0 {
 		f.publishLoss(cause)
 	}
 }
@@ -135,7 +136,7 @@ func (f *file) abandonWriteBuffer(waitErr error) error {
 		(*cancel)()
 	}
 	if isFirst {
-		go f.volume.runInBackground("drop a write buffer", func(w waiter) error {
+		go f.volume.store.RunInBackground("drop a write buffer", func(w waiter) error {
 			locked, err := f.lock(w)
 			if err == nil {
 				locked.mutex.Unlock()
@@ -152,7 +153,7 @@ func (f *file) abandonWriteBuffer(waitErr error) error {
 func (f *file) dropAbandonedBuffer() {
 	if f.isAbandoned.Load() && f.isAbandoned.Swap(false) && f.writeBuffer != nil {
 		_ = f.failWriteBuffer(errAbandoned)
-	} else if f.writeBuffer != nil && f.writeBuffer.fence.IsLost() && !f.isUnlinked() {
+	} else if f.writeBuffer != nil && f.writeBuffer.Fence.IsLost() && !f.isUnlinked() {
 		_ = f.failWriteBuffer(unix.ENOLCK)
 	}
 }

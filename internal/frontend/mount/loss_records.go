@@ -80,7 +80,7 @@ func (v *volume) recordDecodedLosses() {
 	}
 }
 
-// recordUnsynced precedes a change of f.writeBuffer. It requires f.mutex.
+// recordUnsynced precedes a change of f.WriteBuffer. It requires f.mutex.
 func (f *file) recordUnsynced() error {
 	if f.unsyncedRecord != nil || f.volume.unsynced.table == nil {
 		return nil
@@ -106,7 +106,7 @@ func (v *volume) addUnseenLoss(fileID uint64, loss *dataLoss) {
 		if len(v.unseenLosses) < maxUnseenLosses {
 			break
 		}
-		v.logger.Error("too many files have lost writes that no fsync has reported; forgetting one", "inode", evictedID)
+		v.store.Logger.Error("too many files have lost writes that no fsync has reported; forgetting one", "inode", evictedID)
 		v.removeUnseenLoss(evictedID)
 	}
 	v.unseenLosses[fileID] = loss

@@ -19,7 +19,7 @@ func (fs *fileSystem) runMappedRetention() {
 	}
 	v := fs.volume
 	var readers map[versionID]*clientcore.Reader
-	for clock.Sleep(v.ctx, mappedRetentionInterval) == nil {
+	for clock.Sleep(v.store.Context, mappedRetentionInterval) == nil {
 		needed := make(map[versionID]*clientcore.Reader)
 		for _, open := range fs.nodes.getOpenFiles() {
 			mapped := open.node.getMappedVersion()
@@ -30,7 +30,7 @@ func (fs *fileSystem) runMappedRetention() {
 			if readers[id] != nil {
 				needed[id] = readers[id]
 			} else if needed[id] == nil {
-				needed[id] = v.client.NewReader(v.ctx, *mapped.GetObject())
+				needed[id] = v.store.Client.NewReader(v.store.Context, *mapped.GetObject())
 			}
 		}
 		for id, reader := range readers {
@@ -41,7 +41,7 @@ func (fs *fileSystem) runMappedRetention() {
 		readers = needed
 		for _, reader := range readers {
 			// After a failure, the page fault that needs the layout reports it.
-			_ = reader.ShareLayout(v.ctx)
+			_ = reader.ShareLayout(v.store.Context)
 		}
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"tierstore.example/tierstore/internal/base/runtimeconfig"
 	"tierstore.example/tierstore/internal/base/yamlfile"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
@@ -56,7 +57,7 @@ type Config struct {
 type scope struct {
 	Prefix, AccessPrefix []byte
 	IsReadOnly           bool
-	// HasRoot says that the directory of Prefix met isLastingRoot at the start. A release that lacks the field ignores it.
+	// HasRoot says that the directory of Prefix met IsLastingRoot at the start. A release that lacks the field ignores it.
 	HasRoot bool
 	// MountID is the same in all workers of a mount.
 	MountID       uint64
@@ -149,7 +150,7 @@ func resolveScope(ctx context.Context, config *Config) (scope, error) {
 		return scope{}, fmt.Errorf("reach the cluster: %w", err)
 	}
 	return scope{
-		Prefix: []byte(prefix), AccessPrefix: []byte(access.Prefix), HasRoot: err == nil && isLastingRoot(prefix, &root),
+		Prefix: []byte(prefix), AccessPrefix: []byte(access.Prefix), HasRoot: err == nil && backend.IsLastingRoot(prefix, &root),
 		IsReadOnly: config.IsReadOnly || access.IsReadOnly, MountID: rand.Uint64(),
 	}, nil
 }
@@ -165,33 +166,31 @@ func serve(config Config, connection *fusedevice.Connection, restore func(*fileS
 	runtimeconfig.LimitMountProcessors()
 	ctx, cancel := context.WithCancel(context.Background())
 	v := &volume{
-		ctx: ctx, client: config.Client, logger: config.Logger,
-		prefix: string(config.scope.Prefix), accessPrefix: string(config.scope.AccessPrefix),
-		timeout:  config.Timeout,
-		limits:   divideMemory(config.MemoryLimit),
-		holds:    make(map[uint64]*openFileReference),
-		holderID: config.scope.MountID,
-		files:    make(map[uint64][]*file), pendingFiles: make(map[string][]*file),
+		store: &backend.Store{
+			Context: ctx, Client: config.Client, Logger: config.Logger, HolderID: config.scope.MountID,
+			Prefix: string(config.scope.Prefix), AccessPrefix: string(config.scope.AccessPrefix),
+			Timeout: config.Timeout, Limits: backend.DivideMemory(config.MemoryLimit),
+		},
+		holds: make(map[uint64]*openFileReference), files: make(map[uint64][]*file), pendingFiles: make(map[string][]*file),
 	}
-	v.repliedGrantAt.Store(int64(clock.Now()))
-	v.readMemory.Limit = v.limits.read
-	v.hasSeenRoot.Store(config.scope.HasRoot)
-	v.unbufferedUploads = make(fstree.WaitMutex, maxUnbufferedUploads)
+	v.readMemory.Limit = v.store.Limits.Read
+	v.store.HasSeenRoot.Store(config.scope.HasRoot)
+	v.store.UnbufferedUploads = make(fstree.WaitMutex, backend.MaxUnbufferedUploads)
 	fs := &fileSystem{volume: v, transactions: newTransactionDirectory(v), isReadOnly: config.scope.IsReadOnly}
-	v.locks, fs.hiddenDirectories = fs.newLockManager(), newHiddenDirectoryCache()
-	fs.cleanup = cleanupSchedule{nextCheckAt: clock.Now() + openFileCheckInterval, nextRenewalAt: clock.Now() + firstRenewalTime}
+	v.store.Locks, fs.hiddenDirectories = fs.newLockManager(), newHiddenDirectoryCache()
+	fs.cleanup = cleanupSchedule{nextCheckAt: clock.Now() + backend.OpenFileCheckInterval, nextRenewalAt: clock.Now() + backend.FirstRenewalTime}
 	fs.nodes = newNodeTable(v, fs.transactions)
-	fs.largeFiles.maxRequestCount = int32(v.limits.read / readMemoryPerLargeRequest)
+	fs.largeFiles.maxRequestCount = int32(v.store.Limits.Read / readMemoryPerLargeRequest)
 	fs.mountPoint, fs.version, fs.controlSocket = config.mountPoint, config.Version, config.scope.ControlSocket
 	fs.direct = newDirectServer(fs, config.scope.DeviceNumber)
 	var err error
-	fs.server, err = fusedevice.NewServer(connection.Device, v.timeout, fs.handleAndCountRequest)
+	fs.server, err = fusedevice.NewServer(connection.Device, v.store.Timeout, fs.handleAndCountRequest)
 	if err != nil {
 		cancel()
 		return nil, err
 	}
 	runtimeconfig.AddMountProcessors()
-	runtimeconfig.LimitMountHeap(v.limits.heap)
+	runtimeconfig.LimitMountHeap(v.store.Limits.Heap)
 	err = restore(fs)
 	if err != nil {
 		cancel()
@@ -201,7 +200,7 @@ func serve(config Config, connection *fusedevice.Connection, restore func(*fileS
 		go ServeMetrics(ctx, config.MetricsAddress, fs.collectMetrics)
 	}
 	m := &mounted{fs: fs, done: make(chan error, 1)}
-	go v.runInBackground("look up the root", v.lookUpRoot)
+	go v.store.RunInBackground("look up the root", v.store.LookUpRoot)
 	go fs.runCleanup()
 	go fs.runMappedRetention()
 	go fs.watchSizes()
@@ -212,7 +211,7 @@ func serve(config Config, connection *fusedevice.Connection, restore func(*fileS
 		fs.handover.mutex.Lock()
 		defer fs.handover.mutex.Unlock()
 		if !fs.handover.isReplaced {
-			v.runInBackground("shut down", v.shutDown)
+			v.store.RunInBackground("shut down", v.shutDown)
 		}
 		m.done <- err
 	}()

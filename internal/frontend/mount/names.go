@@ -11,7 +11,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/directformat"
@@ -82,7 +81,7 @@ func (fs *fileSystem) isReserved(owner fstree.Tree, path string) bool {
 	if strings.HasPrefix(path[strings.LastIndexByte(path, '/')+1:], directformat.FileName) {
 		return true
 	}
-	name, _ := strings.CutPrefix(path, fs.volume.prefix)
+	name, _ := strings.CutPrefix(path, fs.volume.store.Prefix)
 	return owner != fstree.Tree(fs.transactions) && (name == TransactionDirectoryName || path+"/" == clientcore.ReservedPrefix)
 }
 
@@ -246,19 +245,6 @@ func (fs *fileSystem) readLink(r *request) error {
 	return fstree.StaleIfAbsent(err)
 }
 
-// retryConflicts repeats attempt while it finds its reads outdated. It gives up before the
-// timeout could leave the outcome of a commit unknown.
-func (v *volume) retryConflicts(attempt func() error) error {
-	deadline := clock.Now() + v.timeout*3/4
-	for clock.Now() < deadline {
-		err := attempt()
-		if !errors.Is(err, clientcore.ErrConflict) {
-			return err
-		}
-	}
-	return unix.EBUSY
-}
-
 func checkType(found *fstree.Entry, isDirectory bool) error {
 	switch {
 	case fstree.IsDirectoryKey(found.Key) == isDirectory:
@@ -272,7 +258,7 @@ func checkType(found *fstree.Entry, isDirectory bool) error {
 func (fs *fileSystem) removeName(r *request) error {
 	name, _ := cutName(fusedevice.GetPayload[fuse.InHeader](r))
 	isDirectory := r.Opcode == fusedevice.OpRmdir
-	return fs.volume.retryConflicts(func() error {
+	return fs.volume.store.RetryConflicts(func() error {
 		at, err := fs.locate(r, r.NodeId, name)
 		if err != nil {
 			return err
@@ -307,7 +293,7 @@ func (fs *fileSystem) rename(r *request) error {
 	name, rest := cutName(payload)
 	newName, _ := cutName(rest)
 	var c fstree.Contention
-	return fs.volume.retryConflicts(func() error {
+	return fs.volume.store.RetryConflicts(func() error {
 		from, sourceErr := fs.locate(r, r.NodeId, name)
 		if sourceErr != nil && !errors.Is(sourceErr, unix.EACCES) {
 			return sourceErr

@@ -9,6 +9,7 @@ import (
 
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/mountfs"
 )
@@ -65,10 +66,10 @@ func TestCreateInDeletedRootFailsAfterWorkerCrash(t *testing.T) {
 }
 
 func TestNewWorkerLearnsOfRoot(t *testing.T) {
-	v := &volume{ctx: t.Context(), client: clienttest.New(t), prefix: "volume/"}
+	v := &volume{store: &backend.Store{Context: t.Context(), Client: clienttest.New(t), Prefix: "volume/"}}
 	for _, isExpected := range []bool{false, true} {
-		check(t, v.lookUpRoot(fstree.BackgroundTask{Ctx: v.ctx}))
-		require.Equal(t, isExpected, v.hasSeenRoot.Load())
-		must(v.client.PutBytes(v.ctx, "volume/f", nil))
+		check(t, v.store.LookUpRoot(fstree.BackgroundTask{Ctx: v.store.Context}))
+		require.Equal(t, isExpected, v.store.HasSeenRoot.Load())
+		must(v.store.Client.PutBytes(v.store.Context, "volume/f", nil))
 	}
 }

@@ -172,7 +172,7 @@ type nodeTable struct {
 }
 
 func newNodeTable(v *volume, transactions *transactionDirectory) *nodeTable {
-	root := newNode(rootNodeID, v, unix.S_IFDIR, fstree.Address{Key: v.prefix})
+	root := newNode(rootNodeID, v, unix.S_IFDIR, fstree.Address{Key: v.store.Prefix})
 	views := newNode(transactionsNodeID, transactions, unix.S_IFDIR, fstree.Address{FileID: transactions.info.FileID})
 	views.attach(root, TransactionDirectoryName)
 	return &nodeTable{

@@ -4,24 +4,16 @@ import (
 	"slices"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // This file maintains volume.files and volume.pendingFiles.
 
-func removeFromIndex[Key, Value comparable](index map[Key][]Value, key Key, removed Value) {
-	values := slices.DeleteFunc(index[key], func(other Value) bool { return other == removed })
-	if len(values) > 0 {
-		index[key] = values
-	} else {
-		delete(index, key)
-	}
-}
-
 // removePendingFile requires v.mutex.
 func (v *volume) removePendingFile(f *file) {
 	v.noteWriteBufferEnd(f)
-	removeFromIndex(v.pendingFiles, f.Key, f)
+	backend.RemoveFromIndex(v.pendingFiles, f.Key, f)
 }
 
 func (v *volume) getOpenFiles() (result []*file) {
@@ -88,7 +80,7 @@ func (v *volume) findPendingFile(w waiter, at fstree.Address) (*file, error) {
 		return pending, nil
 	}
 	for _, f := range elsewhere {
-		_, err := f.resolve(w, v.fetch)
+		_, err := f.resolve(w, v.store.Fetch)
 		if err != nil {
 			return nil, err
 		}
@@ -125,7 +117,7 @@ func (v *volume) findUncommittedFiles(at fstree.Address) (result []*file) {
 	for _, files := range v.pendingFiles {
 		for _, f := range files {
 			_, isUnder := f.ApplyMove(at, at)
-			if f.isUncommitted() && (isUnder || at.Key == v.prefix) {
+			if f.isUncommitted() && (isUnder || at.Key == v.store.Prefix) {
 				result = append(result, f)
 			}
 		}
@@ -140,7 +132,7 @@ func (v *volume) relocateFile(f *file, at fstree.Address) {
 		v.pendingFiles[at.Key] = append(v.pendingFiles[at.Key], f)
 	}
 	if at.FileID != f.FileID && len(f.handles) > 0 {
-		removeFromIndex(v.files, f.FileID, f)
+		backend.RemoveFromIndex(v.files, f.FileID, f)
 		v.files[at.FileID] = append(v.files[at.FileID], f)
 	}
 	f.Address = at

@@ -20,12 +20,12 @@ const (
 	// nor those of a descriptor that is older than maxCountedAge.
 	minLargeFileSize, maxCountedOffset      = 256 << 10, 4 << 20
 	maxCountedAge, largeRequestPollInterval = 10 * time.Second, time.Millisecond
-	// readMemoryPerLargeRequest is the share of memoryLimits.read for each of those requests.
+	// readMemoryPerLargeRequest is the share of backend.MemoryLimits.read for each of those requests.
 	readMemoryPerLargeRequest = 2 << 20
 )
 
 // noteRequestEnd precedes the reply to r.
-func (v *volume) noteRequestEnd(r *request) {
+func noteRequestEnd(r *request, v *volume) {
 	switch r.Opcode {
 	case fusedevice.OpLookup, fusedevice.OpRead, fusedevice.OpWrite:
 		// These never wait for another program.

@@ -230,7 +230,7 @@ func (t *nodeTable) getReaders(n *node, excluded *handle) (readers []*handle) {
 func (p *pageRead) setVersion(version, current *fstree.Record) {
 	p.version = version
 	if version == current && !p.isPermanent {
-		p.validUntil = p.fs.volume.client.ReserveValidity(current.Key, current.Version)
+		p.validUntil = p.fs.volume.store.Client.ReserveValidity(current.Key, current.Version)
 	}
 }
 

@@ -28,7 +28,7 @@ func (h *handle) fetchCurrent(r *request, f *file) (*fstree.Record, error) {
 	pass := h.pass.GetState()
 	known := (*fstree.Record)(pass.Version)
 	current, err := f.resolve(r, func(w waiter, key string) (*fstree.Record, error) {
-		return f.volume.fetchContent(w, key, known)
+		return f.volume.store.FetchContent(w, key, known)
 	})
 	if err == nil && pass.IsActive && known != nil && known.HasContent() && !known.IsComplete() && known.IsReplacedBy(current) {
 		// The pass may outlast the nodes' history. After a failure, the read that needs the layout reports it.
@@ -39,7 +39,7 @@ func (h *handle) fetchCurrent(r *request, f *file) (*fstree.Record, error) {
 
 func (h *handle) getReader(version *fstree.Record) *clientcore.Reader {
 	v := h.file.Load().volume
-	return h.pass.GetReader(version.GetObject(), func() *clientcore.Reader { return v.client.NewReader(v.ctx, *version.GetObject()) })
+	return h.pass.GetReader(version.GetObject(), func() *clientcore.Reader { return v.store.Client.NewReader(v.store.Context, *version.GetObject()) })
 }
 
 // newRead describes the READ request r.
@@ -113,7 +113,7 @@ func (h *handle) finishCall(r *request, version *fstree.Record, requested readpa
 			r.ReleaseData()
 			r.ReleaseData = nil
 		}
-		ctx, cancel := context.WithTimeout(h.file.Load().volume.ctx, callRetryInterval)
+		ctx, cancel := context.WithTimeout(h.file.Load().volume.store.Context, callRetryInterval)
 		r.Data, err = h.readVersion(ctx, r, version, requested)
 		if fstree.IsTransient(err) {
 			_ = clock.SleepUnlessWoken(ctx, callRetryInterval, stopped)
@@ -198,7 +198,7 @@ func (h *handle) readFromBuffer(r *request, f *file, read *readpass.Read, choose
 			return false, nil
 		}
 	}
-	isInPlace := func() bool { return !f.isPending() && !f.writeBuffer.isReplacement() && !read.IsPageRead }
+	isInPlace := func() bool { return !f.isPending() && !f.writeBuffer.IsReplacement() && !read.IsPageRead }
 	if isInPlace() && !f.isUnlinked() && read.MayBeSplit() {
 		// The call may send further requests, and a write buffer that commits between them leaves no version to continue on.
 		err = f.commitForRead(r)
@@ -222,12 +222,12 @@ func (h *handle) readFromBuffer(r *request, f *file, read *readpass.Read, choose
 		source.Buffer = f.writeBuffer
 	} else if !f.isPending() {
 		// A descriptor that has not written is not torn by a local ftruncate to zero.
-		isContinued, err := read.ChooseBesideReplacement(base.GetObject(), f.writeBuffer.isReplacement())
+		isContinued, err := read.ChooseBesideReplacement(base.GetObject(), f.writeBuffer.IsReplacement())
 		if isContinued || err != nil {
 			return false, err
 		}
 	}
-	r.Data, err = f.writeBuffer.read(r, read.Start, read.GetLength(), base.Size, func(buffer []byte) error {
+	r.Data, err = f.writeBuffer.Read(r, read.Start, read.GetLength(), base.Size, func(buffer []byte) error {
 		data, err := h.readVersion(fstree.LazyContext{Waiter: r}, r, base, readpass.Range{Start: read.Start, End: read.Start + int64(len(buffer))})
 		copy(buffer, data)
 		return err

@@ -12,6 +12,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
@@ -109,7 +110,7 @@ func (h *handle) recordFile(f *file, hasChanges bool) {
 	}
 }
 
-// recordHandles follows a change of f.writeBuffer. It requires f.mutex.
+// recordHandles follows a change of f.WriteBuffer. It requires f.mutex.
 func (f *file) recordHandles() {
 	f.volume.mutex.Lock()
 	defer f.volume.mutex.Unlock()
@@ -163,7 +164,7 @@ func (fs *fileSystem) restoreDescriptors(memory *os.File) error {
 			records.release(record)
 		}
 	}
-	fs.volume.locks.StartRecovery()
+	fs.volume.store.Locks.StartRecovery()
 	return nil
 }
 
@@ -182,7 +183,7 @@ func (fs *fileSystem) restoreDescriptor(record *descriptorRecord, hasLostChanges
 	hasLocks := record.locks.RangeCount > 0
 	// The crash may have interrupted a synchronous write, which its caller must not repeat as if it had failed.
 	hasLostChanges = hasLostChanges || record.mayHaveApplied.Load()
-	hasLostLocks := hasLocks && (hasLostChanges || isUnlinkedKey(at.Key) || !v.locks.CanRestore(&record.locks))
+	hasLostLocks := hasLocks && (hasLostChanges || backend.IsUnlinkedKey(at.Key) || !v.store.Locks.CanRestore(&record.locks))
 	if hasLostLocks || record.isDirty.Load() || record.isMoving.Load() {
 		lost := v.newLostDescriptor(record, &record.locks, record.fileID, record.openerThreadID)
 		lost.mayHaveApplied, open.Descriptor = record.mayHaveApplied.Load(), lost
@@ -194,7 +195,7 @@ func (fs *fileSystem) restoreDescriptor(record *descriptorRecord, hasLostChanges
 	h.record, h.node, open.Descriptor = record, n, h
 	if hasLocks {
 		h.lockedFileID.Store(record.locks.Locker.FileID)
-		v.locks.RestoreLocks(record.locks, h, object.GetParent(at.Key))
+		v.store.Locks.RestoreLocks(record.locks, h, object.GetParent(at.Key))
 	}
 }
 
@@ -215,7 +216,7 @@ func (v *volume) newLostDescriptor(record *descriptorRecord, locks *filelock.Rec
 	d := &lostDescriptor{volume: v, record: record, fileID: fileID, openerThreadID: openerThreadID, removeFence: func() {}}
 	if locks.RangeCount > 0 {
 		d.locks = filelock.Record{Locker: locks.Locker, RangeCount: 1}
-		d.removeFence = v.locks.AddLostLock(locks.Locker)
+		d.removeFence = v.store.Locks.AddLostLock(locks.Locker)
 	}
 	if record != nil {
 		// The next worker must not take the locks back.

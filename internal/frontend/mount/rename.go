@@ -8,12 +8,9 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
-
-// MaxRenameEntries is the largest number of objects that the rename of a
-// directory moves. Above it the result is EXDEV, and mv copies.
-const MaxRenameEntries = 8000
 
 // commitOpenFiles commits what a rename of source must carry along. It returns
 // clientcore.ErrConflict if that made source outdated.
@@ -31,7 +28,7 @@ func (v *volume) commitOpenFiles(r *request, source *fstree.Entry) error {
 	if len(files) == 0 || fstree.IsDirectoryKey(source.Key) {
 		return nil
 	}
-	return v.refreshEntry(r, source)
+	return v.store.RefreshEntry(r, source)
 }
 
 func (v *volume) Rename(r *request, source, target *fstree.Entry, c *fstree.Contention) error {
@@ -42,11 +39,11 @@ func (v *volume) Rename(r *request, source, target *fstree.Entry, c *fstree.Cont
 		return clientcore.ErrConflict
 	}
 	var err error
-	isContended := c.SourceConflictCount >= unreservedAttemptCount
+	isContended := c.SourceConflictCount >= backend.UnreservedAttemptCount
 	if isContended && fstree.IsDirectoryKey(source.Key) {
-		err = v.reserveSubtree(r, source.Key)
+		err = v.store.ReserveSubtree(r, source.Key)
 	} else if isContended {
-		err = v.reserveFile(r, source)
+		err = v.store.ReserveFile(r, source)
 	}
 	if err != nil {
 		return err
@@ -54,7 +51,7 @@ func (v *volume) Rename(r *request, source, target *fstree.Entry, c *fstree.Cont
 	moved := fstree.Address{Key: target.Key, FileID: source.FileID, Ancestors: target.Ancestors}
 	replacedFiles := v.findUncommittedFiles(target.GetAddress())
 	transaction := clientcore.Transaction{
-		Conditions: requireFreeName(moved), Mutations: []clientcore.Mutation{v.recordMove(moved)},
+		Conditions: backend.RequireFreeName(moved), Mutations: []clientcore.Mutation{v.store.RecordMove(moved)},
 	}
 	if target.Version != 0 && !fstree.IsDirectoryKey(target.Key) {
 		// The name exists already, possibly beside a directory that another interface has created.
@@ -65,7 +62,7 @@ func (v *volume) Rename(r *request, source, target *fstree.Entry, c *fstree.Cont
 	} else {
 		err = v.renameFile(r, source, target, transaction, c)
 	}
-	if fstree.IsAtOrUnder(getConflictKey(err), source.Key) {
+	if fstree.IsAtOrUnder(backend.GetConflictKey(err), source.Key) {
 		c.SourceConflictCount++
 	}
 	if errors.Is(err, clientcore.ErrTooLarge) {
@@ -80,21 +77,21 @@ func (v *volume) Rename(r *request, source, target *fstree.Entry, c *fstree.Cont
 
 func (v *volume) renameFile(r *request, source, target *fstree.Entry, transaction clientcore.Transaction, c *fstree.Contention) error {
 	transaction.Conditions = append(transaction.Conditions, clientcore.IfVersion(source.Key, source.Version))
-	transaction.Mutations = append(transaction.Mutations, moveObject(source.Key, target.Key, source.Info)...)
+	transaction.Mutations = append(transaction.Mutations, backend.MoveObject(source.Key, target.Key, source.Info)...)
 	if target.Version == 0 {
 		transaction.Conditions = append(transaction.Conditions, clientcore.IfAbsent(target.Key))
 	}
 	if target.Version == 0 {
-		_, err := v.commitForCaller(r, transaction)
+		_, err := v.store.CommitForCaller(r, transaction)
 		return err
 	}
-	err := v.awaitTarget(r, target, c)
+	err := v.store.AwaitTarget(r, target, c)
 	if err != nil {
 		return err
 	}
 	err = v.removeFile(r, target, transaction)
 	// A conflict names no key if the target's name has another file.
-	c.IsTargetContended = c.IsTargetContended || getConflictKey(err) == ""
+	c.IsTargetContended = c.IsTargetContended || backend.GetConflictKey(err) == ""
 	return err
 }
 
@@ -103,7 +100,7 @@ func (v *volume) renameDirectory(r *request, source, target *fstree.Entry, trans
 	if err != nil {
 		return err
 	}
-	objects, timestamp, err := v.listSubtree(r, source.Key)
+	objects, timestamp, err := v.store.ListSubtree(r, source.Key)
 	if err != nil {
 		return err
 	}
@@ -111,43 +108,17 @@ func (v *volume) renameDirectory(r *request, source, target *fstree.Entry, trans
 		return clientcore.ErrConflict
 	}
 	if object.GetParent(source.Key) != object.GetParent(target.Key) {
-		err = v.inheritAccess(r, source.GetAddress(), &objects[0].Attributes)
+		err = v.store.InheritAccess(r, source.GetAddress(), &objects[0].Attributes)
 	}
 	if err != nil {
 		return err
 	}
-	transaction = joinTransactions(removal, transaction)
+	transaction = backend.JoinTransactions(removal, transaction)
 	transaction.Conditions = append(transaction.Conditions, clientcore.IfPrefixUnchanged(source.Key, timestamp))
 	for _, child := range objects {
-		move := moveObject(child.Key, target.Key+child.Key[len(source.Key):], child.Info)
+		move := backend.MoveObject(child.Key, target.Key+child.Key[len(source.Key):], child.Info)
 		transaction.Mutations = append(transaction.Mutations, move...)
 	}
-	_, err = v.commitForCaller(r, transaction)
+	_, err = v.store.CommitForCaller(r, transaction)
 	return err
-}
-
-// listSubtree returns the objects at and under the directory key, and the timestamp of the first page.
-func (v *volume) listSubtree(r *request, key string) (objects []clientcore.ListEntry, timestamp clientcore.Version, _ error) {
-	query := clientcore.ListRequest{Prefix: key, Limit: MaxRenameEntries + 1}
-	for {
-		page, err := v.client.List(r.GetContext(), query)
-		if err == nil {
-			err = v.applyDirectoryTimes(r, page.Entries)
-		}
-		if err != nil {
-			return nil, 0, err
-		}
-		if timestamp == 0 {
-			timestamp = page.Timestamp
-		}
-		objects = append(objects, page.Entries...)
-		switch {
-		case len(objects) > MaxRenameEntries:
-			return nil, 0, unix.EXDEV
-		case !page.HasMore:
-			return objects, timestamp, nil
-		case len(objects) > 0:
-			query.After = objects[len(objects)-1].Key
-		}
-	}
 }

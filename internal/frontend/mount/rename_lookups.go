@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 )
 
@@ -79,7 +80,7 @@ func (fs *fileSystem) bypassFormerAncestors(r *request, at *location) error {
 	if len(ancestors) == 0 {
 		return nil
 	} else if r.State != nil {
-		return new(missError)
+		return new(backend.MissError)
 	}
 	rename := getRename(r)
 	fs.nodes.mutex.Lock()

@@ -11,6 +11,7 @@ import (
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/openfile"
 )
@@ -20,16 +21,16 @@ import (
 // submitReplacement is submitChanges for a write buffer that replaces the content.
 func (s *submission) submitReplacement() error {
 	v, d := s.volume, s.buffer
-	s.ordering = d.rewrite.StartCommit(s.startedAt, d.size, &v.commitHistory)
+	s.ordering = d.Rewrite.StartCommit(s.startedAt, d.Size, &v.store.CommitHistory)
 	var reservedVersion clientcore.Version
 	for attemptCount := 1; ; attemptCount++ {
-		current, err := fstree.RequireExisting(s.file.resolve(s.waiter, v.fetch))
+		current, err := fstree.RequireExisting(s.file.resolve(s.waiter, v.store.Fetch))
 		if err != nil {
 			return fstree.StaleIfAbsent(err)
 		}
 		s.known = s.file.getPublishedEntry()
 		s.known.Key, s.known.Info = current.Key, current.Info
-		if isFrozen(&s.known) {
+		if backend.IsFrozen(&s.known) {
 			return unix.ESTALE
 		}
 		condition := fstree.RequireUnreserved(s.known.Key, s.known.FileID)
@@ -43,7 +44,7 @@ func (s *submission) submitReplacement() error {
 		case openfile.KeepAppends:
 			err = s.submitWithAppends(condition)
 		case openfile.KeepContent:
-			d.raiseTimes(&current.Info)
+			d.RaiseTimes(&current.Info)
 			err = s.submitAttributes(condition)
 		case openfile.AwaitBarrier:
 			err = cmp.Or(s.awaitBarrier(), clientcore.ErrConflict)
@@ -53,12 +54,12 @@ func (s *submission) submitReplacement() error {
 		if !errors.Is(err, clientcore.ErrConflict) {
 			return err
 		}
-		if action == openfile.KeepAppends && attemptCount >= unreservedAttemptCount && !current.IsReserved(current.Version) {
+		if action == openfile.KeepAppends && attemptCount >= backend.UnreservedAttemptCount && !current.IsReserved(current.Version) {
 			// Steady appends would defeat every attempt.
-			result, err := v.commitFenced(s.waiter, clientcore.Transaction{
+			result, err := v.store.CommitFenced(s.waiter, clientcore.Transaction{
 				Conditions: []clientcore.Condition{fstree.RequireUnreserved(s.known.Key, s.known.FileID)},
-				Mutations:  []clientcore.Mutation{newReservation(s.known.Key, s.known.Version)},
-			}, d.fence)
+				Mutations:  []clientcore.Mutation{backend.NewReservation(s.known.Key, s.known.Version)},
+			}, d.Fence)
 			if err != nil && !errors.Is(err, clientcore.ErrConflict) {
 				return err
 			}
@@ -69,7 +70,7 @@ func (s *submission) submitReplacement() error {
 
 // awaitBarrier serves openfile.AwaitBarrier.
 func (s *submission) awaitBarrier() error {
-	result, err := s.volume.commit(s.waiter, clientcore.Transaction{Conditions: []clientcore.Condition{clientcore.IfFileID(s.known.Key, s.known.FileID)}})
+	result, err := s.volume.store.Commit(s.waiter, clientcore.Transaction{Conditions: []clientcore.Condition{clientcore.IfFileID(s.known.Key, s.known.FileID)}})
 	if errors.Is(err, clientcore.ErrUnknownOutcome) {
 		// Nothing can have been applied.
 		return fmt.Errorf("order the rewrite of key %q: %s: %w", s.known.Key, err.Error(), clientcore.ErrUnavailable)
@@ -83,18 +84,18 @@ func (s *submission) awaitBarrier() error {
 func (s *submission) submitAttributes(condition clientcore.Condition) error {
 	d := s.buffer
 	info := s.known.Info
-	info.Merge(&d.attributes, d.mask)
+	info.Merge(&d.Attributes, d.Mask)
 	return s.submitMutations(info, clientcore.Transaction{
 		Conditions: []clientcore.Condition{condition},
-		Mutations:  []clientcore.Mutation{clientcore.SetAttributes(s.known.Key, d.attributes, d.mask)},
+		Mutations:  []clientcore.Mutation{clientcore.SetAttributes(s.known.Key, d.Attributes, d.Mask)},
 	})
 }
 
 // submitWithAppends serves openfile.KeepAppends.
 func (s *submission) submitWithAppends(condition clientcore.Condition) error {
 	var appended clientcore.Value
-	if offset, _ := s.buffer.rewrite.FindAppends(&s.known.Info); offset < s.known.Size {
-		s.buffer.raiseTimes(&s.known.Info)
+	if offset, _ := s.buffer.Rewrite.FindAppends(&s.known.Info); offset < s.known.Size {
+		s.buffer.RaiseTimes(&s.known.Info)
 		appended = clientcore.CopyOf(s.known.Key, s.known.Info).Slice(offset, s.known.Size-offset)
 		if object.IsRemovedKey(s.known.Key) {
 			// Nodes refuse a removed file as the source of a copy.
@@ -109,11 +110,11 @@ func (s *submission) submitWithAppends(condition clientcore.Condition) error {
 
 // uploadSuffix stores a copy of the bytes of known from offset on. It returns clientcore.ErrConflict if known is outdated.
 func uploadSuffix(w waiter, v *volume, known *fstree.Entry, offset int64) (clientcore.Value, error) {
-	current, err := v.fetchForReading(w, known.Key)
+	current, err := v.store.FetchForReading(w, known.Key)
 	if err != nil || current.Version != known.Version {
 		return clientcore.Value{}, cmp.Or(err, clientcore.ErrConflict)
 	}
-	reader, uploader := v.client.NewReader(w.GetContext(), *current.GetObject()), v.client.NewUploader(w.GetContext())
+	reader, uploader := v.store.Client.NewReader(w.GetContext(), *current.GetObject()), v.store.Client.NewUploader(w.GetContext())
 	defer reader.Close()
 	defer uploader.Close()
 	if _, err := uploader.ReadFrom(io.NewSectionReader(reader, offset, known.Size-offset)); err != nil {
@@ -125,11 +126,11 @@ func uploadSuffix(w waiter, v *volume, known *fstree.Entry, offset int64) (clien
 // submitContent replaces the content of the file by that of the write buffer, followed by appended.
 func (s *submission) submitContent(appended clientcore.Value, conditions ...clientcore.Condition) error {
 	d := s.buffer
-	err := d.finishUpload(s.waiter)
+	err := d.FinishUpload(s.waiter)
 	if err != nil {
 		return err
 	}
-	content, attributes := clientcore.Concat(d.getValue(clientcore.Value{}), appended), d.attributes
+	content, attributes := clientcore.Concat(d.GetValue(clientcore.Value{}), appended), d.Attributes
 	var mutations []clientcore.Mutation
 	if s.known.IsReserved(s.known.Version) {
 		// A reservation would defer the Put, so an expired one replaces it first.
@@ -138,12 +139,12 @@ func (s *submission) submitContent(appended clientcore.Value, conditions ...clie
 		attributes.Extended = append([]clientcore.ExtendedAttribute{{Name: object.ReservationAttribute, Remove: true}},
 			attributes.Extended...)
 	}
-	put := clientcore.Put(s.known.Key, content).WithAttributes(attributes, d.mask).WithSameIdentity()
-	if appended.GetSize() == 0 && isHistoryRecorded(s.waiter, s.volume.client) {
+	put := clientcore.Put(s.known.Key, content).WithAttributes(attributes, d.Mask).WithSameIdentity()
+	if appended.GetSize() == 0 && isHistoryRecorded(s.waiter, s.volume.store.Client) {
 		put = put.WithoutDependency(s.ordering.GetIdleTime())
 	}
 	mutations = append(mutations, put)
-	info := d.getInfo(s.known.Info)
+	info := d.GetInfo(s.known.Info)
 	info.Size, info.Generation = content.GetSize(), 0
 	return s.submitMutations(info, clientcore.Transaction{Conditions: conditions, Mutations: mutations})
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/openfile"
@@ -91,7 +92,7 @@ func commitNewFiles(r *request, files []*file) error {
 			defer func() { <-slots }()
 			errs[index] = waitForSeal(task, f, r.Pid, deadline)
 			if errs[index] == nil {
-				errs[index] = f.commitInBackground(task, func(*writeBuffer) bool { return f.isPending() && !f.isUnlinked() })
+				errs[index] = f.commitInBackground(task, func(*backend.WriteBuffer) bool { return f.isPending() && !f.isUnlinked() })
 			}
 		})
 	}
@@ -106,11 +107,11 @@ func (v *volume) truncateOwnRewrite(r *request, pending *file, flags uint32) (fs
 		return nil, err
 	}
 	defer f.mutex.Unlock()
-	if !f.isPending() || f.writeBuffer == nil || len(f.writeBuffer.appended) > 0 {
+	if !f.isPending() || f.writeBuffer == nil || len(f.writeBuffer.Appended) > 0 {
 		return nil, f.commitIfLinked(r)
 	}
 	found := f.getPublishedEntry()
-	err = v.checkEffectiveOpen(r, &r.Caller, found.GetAddress(), f.writeBuffer.getInfo(found.Info), flags)
+	err = v.store.CheckEffectiveOpen(r, &r.Caller, found.GetAddress(), f.writeBuffer.GetInfo(found.Info), flags)
 	if err != nil {
 		return nil, err
 	}
@@ -118,11 +119,11 @@ func (v *volume) truncateOwnRewrite(r *request, pending *file, flags uint32) (fs
 	if err != nil {
 		return nil, err
 	}
-	err = f.writeBuffer.truncate(r, 0)
+	err = f.writeBuffer.Truncate(r, 0)
 	if err != nil {
 		return nil, f.failWriteBuffer(err)
 	}
-	f.writeBuffer.recordTruncation(truncated)
+	f.writeBuffer.RecordTruncation(truncated)
 	f.writeBufferSize.publish(f.writeBuffer)
 	v.mutex.Lock()
 	defer v.mutex.Unlock()

@@ -19,6 +19,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object/objecttest"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 )
@@ -147,7 +148,7 @@ func TestUnlinkedFileLivesUntilClose(t *testing.T) {
 	a, b, store := startMounts(t)
 	// Other tests of the shared cluster may have left temporary objects.
 	countTemporaries := func() int {
-		prefix := clientcore.ReservedPrefix + temporaryArea + "/"
+		prefix := clientcore.ReservedPrefix + backend.TemporaryArea + "/"
 		return len(must(store.List(t.Context(), clientcore.ListRequest{Prefix: prefix, After: prefix})).Entries)
 	}
 	initialCount := countTemporaries()
@@ -162,7 +163,7 @@ func TestUnlinkedFileLivesUntilClose(t *testing.T) {
 			t.Errorf("an unlinked file has %d links", links)
 		}
 		// A full write buffer is committed, which puts an uncommitted file into the temporary area.
-		for index := range int64(maxWriteBufferRanges + 1) {
+		for index := range int64(backend.MaxWriteBufferRanges + 1) {
 			writeAt(t, opened, 100+2*index, "x")
 		}
 		if count := countTemporaries(); flags == unix.O_TRUNC && count != initialCount+1 {
@@ -224,7 +225,7 @@ func TestDirectoryOperations(t *testing.T) {
 	a.expectNames("empty", "f")
 
 	var mutations []clientcore.Mutation
-	for index := range MaxRenameEntries {
+	for index := range backend.MaxRenameEntries {
 		mutations = append(mutations, clientcore.Put(a.prefix+fmt.Sprintf("big/%05d", index), clientcore.Value{}))
 	}
 	for _, key := range []string{"odd/a", "odd/a.b", "odd/a/hidden", "odd//empty", "odd/../up", "odd/z/visible"} {
@@ -232,8 +233,8 @@ func TestDirectoryOperations(t *testing.T) {
 	}
 	must(store.Apply(t.Context(), mutations...))
 	b.expectNames("odd", "%key=%2F %key=..%2F %key=a%2F a a.b z")
-	if count := len(must(os.ReadDir(b.getPath("big")))); count != MaxRenameEntries {
-		t.Errorf("listed %d entries, expected %d", count, MaxRenameEntries)
+	if count := len(must(os.ReadDir(b.getPath("big")))); count != backend.MaxRenameEntries {
+		t.Errorf("listed %d entries, expected %d", count, backend.MaxRenameEntries)
 	}
 	expectErrno(t, "rename above the limit", unix.Rename(b.getPath("big"), b.getPath("huge")), unix.EXDEV)
 	check(t, os.Remove(b.getPath("big/00000")))

@@ -54,8 +54,8 @@ func (s *pollState) cancelPoll(w waiter) (err error) {
 
 func (fs *fileSystem) watchSizes() {
 	var due []*openFile
-	for clock.Sleep(fs.volume.ctx, minPollInterval) == nil {
-		fs.volume.backgroundMutex.RLock()
+	for clock.Sleep(fs.volume.store.Context, minPollInterval) == nil {
+		fs.volume.store.BackgroundMutex.RLock()
 		if len(due) == 0 {
 			due = fs.findDuePolls()
 		}
@@ -65,7 +65,7 @@ func (fs *fileSystem) watchSizes() {
 			due = slices.Delete(due, 0, count)
 		}
 		fs.replayCloses()
-		fs.volume.backgroundMutex.RUnlock()
+		fs.volume.store.BackgroundMutex.RUnlock()
 	}
 }
 
@@ -98,17 +98,17 @@ func (fs *fileSystem) pollSizes(due []*openFile) {
 		files[index] = open.Descriptor.(*handle).file.Load()
 		reads[index].Key, _ = files[index].getLocation()
 	}
-	results, _ := v.client.ReadMany(v.ctx, reads...)
+	results, _ := v.store.Client.ReadMany(v.store.Context, reads...)
 	for index, result := range results {
 		f, n := files[index], due[index].node
 		if _, fileID := f.getLocation(); result.FileID != fileID && !f.isDirty.Load() {
 			// The next poll uses the new key of a file that has moved.
-			_, _ = f.resolve(fstree.BackgroundTask{Ctx: v.ctx}, v.fetch)
+			_, _ = f.resolve(fstree.BackgroundTask{Ctx: v.store.Context}, v.store.Fetch)
 			continue
 		}
 		fs.checkMappings(n, &result.Info)
 		if !f.isDirty.Load() && result.Size > fs.nodes.getSize(n) {
-			n.poll.applyResult(func() { fs.syncSize(fstree.BackgroundTask{Ctx: v.ctx}, n, f, &result.Info) })
+			n.poll.applyResult(func() { fs.syncSize(fstree.BackgroundTask{Ctx: v.store.Context}, n, f, &result.Info) })
 			due[index].sizeWatch = sizeWatch{changedAt: clock.Now()}
 		}
 	}
@@ -137,7 +137,7 @@ func (fs *fileSystem) checkMappings(n *node, current *clientcore.Info) {
 // bypassPageCacheAfterOpen is for an empty file, whose transfers would send no request.
 // The descriptor appears only after the reply to its open.
 func (fs *fileSystem) bypassPageCacheAfterOpen(h *handle, handleID, fileID uint64) {
-	task := fstree.BackgroundTask{Ctx: fs.volume.ctx}
+	task := fstree.BackgroundTask{Ctx: fs.volume.store.Context}
 	for delay := time.Millisecond / 2; delay < maxPollInterval; delay *= 4 {
 		time.Sleep(delay)
 		_, err := fs.nodes.getFile(handleID)

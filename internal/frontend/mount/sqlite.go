@@ -36,6 +36,6 @@ func (h *handle) refuseSwitchToWAL(r *request, offset uint64, data []byte) error
 	}
 	f := h.file.Load()
 	key, _ := f.getLocation()
-	f.volume.logger.Warn("refused SQLite's journal_mode=wal, which needs a shared mapping", "key", key)
+	f.volume.store.Logger.Warn("refused SQLite's journal_mode=wal, which needs a shared mapping", "key", key)
 	return unix.EOPNOTSUPP
 }

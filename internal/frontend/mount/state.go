@@ -65,7 +65,7 @@ func (s *stateCoder) Code(c *codec.Coder) {
 		codec.String(c, key)
 		codec.Fixed64(c, fileID)
 	})
-	startLocks := s.fs.volume.locks.Code(s.Graph, func(descriptor *filelock.Descriptor) {
+	startLocks := s.fs.volume.store.Locks.Code(s.Graph, func(descriptor *filelock.Descriptor) {
 		h, _ := (*descriptor).(*handle)
 		s.codeHandle(c, &h)
 		*descriptor = h

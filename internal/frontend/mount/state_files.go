@@ -2,9 +2,9 @@ package mount
 
 import (
 	"cmp"
-	"context"
 
 	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/openfile"
@@ -39,10 +39,10 @@ func (s *stateCoder) codeVolume(c *codec.Coder, v *volume) {
 		codec.Fixed64(c, fileID)
 		s.codeLoss(c, loss)
 	})
-	for index := range v.removalVersions {
-		codec.Uint(c, &v.removalVersions[index])
+	for index := range v.store.RemovalVersions {
+		codec.Uint(c, &v.store.RemovalVersions[index])
 	}
-	codec.Atomic(c, codec.Int[int64], &v.moveCount)
+	codec.Atomic(c, codec.Int[int64], &v.store.MoveCount)
 }
 
 func (s *stateCoder) codeOpenFile(c *codec.Coder, pointer **openFile) {
@@ -107,7 +107,7 @@ func (s *stateCoder) codeLostDescriptor(c *codec.Coder, pointer **lostDescriptor
 	if c.IsDecoding() {
 		var locks filelock.Record
 		if lockGroup != 0 {
-			locks.RangeCount, locks.Locker = 1, s.fs.volume.locks.NewLocker(fileID, openerThreadID, openerThreadID)
+			locks.RangeCount, locks.Locker = 1, s.fs.volume.store.Locks.NewLocker(fileID, openerThreadID, openerThreadID)
 			locks.Locker.GroupID = int(lockGroup - 1)
 		}
 		*pointer = s.fs.volume.newLostDescriptor(nil, &locks, fileID, openerThreadID)
@@ -147,7 +147,7 @@ func (s *stateCoder) codePartialAppend(p *partialAppend) {
 	codec.Uint(c, &p.lockOwner)
 	codec.Int(c, &p.callLength)
 	if c.IsDecoding() {
-		s.fs.volume.dirtyMemory.Add(p.callLength)
+		s.fs.volume.store.DirtyMemory.Add(p.callLength)
 	}
 }
 
@@ -177,7 +177,12 @@ func (s *stateCoder) codeFile(c *codec.Coder, pointer **file) {
 		fstree.CodeError(c, &f.failure)
 		codec.Slice(c, &f.handles, s.codeHandle)
 		s.codeFile(c, &f.successor)
-		s.codeWriteBuffer(c, &f.writeBuffer)
+		s.fs.volume.store.CodeWriteBuffer(s.Graph, s.isExtended(), &f.writeBuffer, func(*codec.Coder) {
+			codec.Slice(c, &f.writers, func(_ *codec.Coder, w *writer) {
+				s.codeHandle(c, &w.handle)
+				codec.Uint(c, &w.lockOwner)
+			})
+		})
 		if !c.IsDecoding() {
 			return
 		}
@@ -206,49 +211,11 @@ func finishDecodedFile(f *file, v *volume, wasPending bool) {
 		f.handleEvent(openfile.Merge)
 	}
 	if f.writeBuffer != nil {
-		f.writeBuffer.fence.SetWriter(f)
+		f.writeBuffer.Fence.SetWriter(f)
 	}
 }
 
-func (s *stateCoder) codeWriteBuffer(c *codec.Coder, pointer **writeBuffer) {
-	codec.Reference(s.Graph, pointer, func(d *writeBuffer) {
-		hasUploader := d.uploader != nil
-		codec.Each(c, codec.Bool, &hasUploader, &d.isUploading, &d.hasUploadBuffer)
-		codec.Each(c, codec.Int, &d.keptSize, &d.size, &d.lowerOffset, &d.uploadedSize, &d.memorySize)
-		d.rewrite.Code(c, s.isExtended(), &d.firstChangeAt)
-		var truncated *fstree.Record
-		if d.rewrite.Base.Version != 0 {
-			truncated = &fstree.Record{Info: d.rewrite.Base}
-		}
-		s.codeSnapshot(c, &truncated)
-		if truncated != nil {
-			d.rewrite.Base = truncated.Info
-		}
-		d.lower.CodeState(c)
-		d.ranges.Code(c)
-		codec.Bytes(c, &d.appended)
-		d.attributes.Code(c)
-		codec.Uint(c, &d.mask)
-		s.fs.volume.locks.CodeFence(s.Graph, &d.fence)
-		codec.Slice(c, &d.writers, func(_ *codec.Coder, w *writer) {
-			s.codeHandle(c, &w.handle)
-			codec.Uint(c, &w.lockOwner)
-		})
-		if c.IsDecoding() {
-			d.finishDecoding(s.fs.volume, hasUploader)
-		}
-		if hasUploader {
-			d.uploader.CodeState(c)
-		}
-	})
-}
-
-func (d *writeBuffer) finishDecoding(v *volume, hasUploader bool) {
-	d.volume = v
-	v.dirtyMemory.Add(d.memorySize)
-	if hasUploader {
-		var ctx context.Context
-		ctx, d.cancelUpload = context.WithCancel(v.ctx)
-		d.uploader = v.client.NewUploader(ctx)
-	}
+// codeWriteBuffer is for the buffer of a view, which has no writers.
+func (s *stateCoder) codeWriteBuffer(_ *codec.Coder, pointer **backend.WriteBuffer) {
+	s.fs.volume.store.CodeWriteBuffer(s.Graph, s.isExtended(), pointer, func(c *codec.Coder) { codec.Slice(c, new([]uint8), codec.Uint) })
 }

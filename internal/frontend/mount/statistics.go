@@ -40,7 +40,7 @@ type LostLock struct {
 
 func (fs *fileSystem) listLostLocks() (locks []LostLock) {
 	const maxListedCount = 8
-	lockers := fs.volume.locks.ListLostLocks()
+	lockers := fs.volume.store.Locks.ListLostLocks()
 	for _, locker := range lockers[:min(len(lockers), maxListedCount)] {
 		locks = append(locks, LostLock{locker.FileID, locker.ProcessID, locker.OpenerProcessID})
 	}
@@ -57,8 +57,8 @@ func (fs *fileSystem) collectStatistics() Statistics {
 	defer v.mutex.Unlock()
 	return Statistics{
 		PID: unix.Getpid(), Requests: fs.server.GetRequestCount(),
-		Reads: v.readCount.Load(), Commits: v.commitCount.Load(), OpenFiles: len(v.files) + len(v.pendingFiles),
-		DirtyBytes: v.dirtyMemory.Load(), ReadBytes: v.readMemory.GetSize() + v.viewContentMemory.Load(),
+		Reads: v.store.ReadCount.Load(), Commits: v.store.CommitCount.Load(), OpenFiles: len(v.files) + len(v.pendingFiles),
+		DirtyBytes: v.store.DirtyMemory.Load(), ReadBytes: v.readMemory.GetSize() + v.viewContentMemory.Load(),
 		Version: fs.version, ControlSocket: fs.controlSocket, Failures: failures, LostLocks: lostLocks,
 		Handovers: fs.handover.count, HandoverPauseSeconds: fs.handover.lastPause.Seconds(),
 	}

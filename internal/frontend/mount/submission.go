@@ -11,6 +11,7 @@ import (
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/openfile"
 )
@@ -19,7 +20,7 @@ import (
 type submission struct {
 	volume *volume
 	file   *file
-	buffer *writeBuffer
+	buffer *backend.WriteBuffer
 	waiter waiter
 	// known is the state of the file that the current attempt changes.
 	known fstree.Entry
@@ -56,12 +57,12 @@ func submitWriteBuffer(w waiter, f *file) error {
 
 // submitCreation creates the file. After clientcore.ErrConflict the caller must submit the write buffer again.
 func (s *submission) submitCreation() error {
-	conditions := append(requireFreeName(s.known.GetAddress()), clientcore.IfAbsent(s.known.Key))
+	conditions := append(backend.RequireFreeName(s.known.GetAddress()), clientcore.IfAbsent(s.known.Key))
 	err := s.submit(&s.known.Info, conditions...)
 	if !errors.Is(err, clientcore.ErrConflict) {
 		return err
 	}
-	switch getConflictKey(err) {
+	switch backend.GetConflictKey(err) {
 	case s.known.Key + "/":
 		return unix.EISDIR
 	case s.known.Key:
@@ -74,9 +75,9 @@ func (s *submission) submitCreation() error {
 
 // submitChanges changes an existing file. After clientcore.ErrConflict the caller must repeat it.
 func (s *submission) submitChanges() error {
-	if isFrozen(&s.known) {
+	if backend.IsFrozen(&s.known) {
 		return unix.ESTALE
-	} else if s.buffer.isReplacement() && !s.buffer.isImmediate {
+	} else if s.buffer.IsReplacement() && !s.buffer.IsImmediate {
 		return s.submitReplacement()
 	}
 	// H26: the condition keeps the changes from a file that replaced this one.
@@ -84,28 +85,28 @@ func (s *submission) submitChanges() error {
 	if !errors.Is(err, clientcore.ErrConflict) {
 		return err
 	}
-	_, err = fstree.RequireExisting(s.file.resolve(s.waiter, s.volume.fetch))
+	_, err = fstree.RequireExisting(s.file.resolve(s.waiter, s.volume.store.Fetch))
 	return cmp.Or(fstree.StaleIfAbsent(err), clientcore.ErrConflict)
 }
 
 // submit commits the write buffer to the file, which created describes if it is new.
 func (s *submission) submit(created *clientcore.Info, conditions ...clientcore.Condition) error {
-	mutations, err := s.buffer.getMutations(s.waiter, s.known.Key, created)
+	mutations, err := s.buffer.GetMutations(s.waiter, s.known.Key, created)
 	if err != nil {
 		return err
 	}
-	if created == nil && isHistoryRecorded(s.waiter, s.volume.client) {
+	if created == nil && isHistoryRecorded(s.waiter, s.volume.store.Client) {
 		mutations[0] = mutations[0].WithoutDependency(0)
-	} else if d := s.buffer; created != nil && d.size == 0 && len(d.appended) > 0 {
+	} else if d := s.buffer; created != nil && d.Size == 0 && len(d.Appended) > 0 {
 		// The record then tells a rewrite by another creator that it can keep these bytes.
 		empty := *d
-		empty.appended = nil
-		mutations, _ = empty.getMutations(s.waiter, s.known.Key, created)
-		mutations = append(mutations, clientcore.Append(s.known.Key, clientcore.Bytes(d.appended)).
-			WithAttributes(clientcore.Attributes{ModifyTime: d.attributes.ModifyTime}, clientcore.SetModifyTime))
+		empty.Appended = nil
+		mutations, _ = empty.GetMutations(s.waiter, s.known.Key, created)
+		mutations = append(mutations, clientcore.Append(s.known.Key, clientcore.Bytes(d.Appended)).
+			WithAttributes(clientcore.Attributes{ModifyTime: d.Attributes.ModifyTime}, clientcore.SetModifyTime))
 	}
-	info := s.buffer.getInfo(s.known.Info)
-	if s.buffer.isReplacement() {
+	info := s.buffer.GetInfo(s.known.Info)
+	if s.buffer.IsReplacement() {
 		info.Generation = 0
 	}
 	return s.submitMutations(info, clientcore.Transaction{Conditions: conditions, Mutations: mutations})
@@ -119,29 +120,29 @@ const maxChangeTimeAge = time.Second
 // In that, Version is zero for a new file, and Generation for a new content.
 func (s *submission) submitMutations(info clientcore.Info, transaction clientcore.Transaction) error {
 	v, known := s.volume, s.file.getPublishedEntry()
-	if now := time.Now(); now.Sub(time.Unix(0, s.buffer.attributes.ChangeTime)) > maxChangeTimeAge {
-		s.buffer.attributes.ChangeTime, info.ChangeTime = now.UnixNano(), now.UnixNano()
+	if now := time.Now(); now.Sub(time.Unix(0, s.buffer.Attributes.ChangeTime)) > maxChangeTimeAge {
+		s.buffer.Attributes.ChangeTime, info.ChangeTime = now.UnixNano(), now.UnixNano()
 	}
-	transaction.WallTime = s.buffer.attributes.ChangeTime
-	err := v.cancelUndecidedCommits(s.waiter, commitTarget{fileID: known.FileID})
+	transaction.WallTime = s.buffer.Attributes.ChangeTime
+	err := v.store.CancelUndecidedCommits(s.waiter, backend.CommitTarget{FileID: known.FileID})
 	if err != nil {
 		return err
 	}
 	s.recordSubmission()
-	result, err := v.commitFenced(s.waiter, transaction, s.buffer.fence)
-	v.undecided.recordCommit(err, commitTarget{fileID: known.FileID})
+	result, err := v.store.CommitFenced(s.waiter, transaction, s.buffer.Fence)
+	v.store.Undecided.RecordCommit(err, backend.CommitTarget{FileID: known.FileID})
 	s.recordOutcome(err)
 	if err != nil {
 		return err
 	}
 	isCreation := info.Version == 0
 	info.Version = result.Version
-	isNewContent := info.Generation == 0 && (isCreation || s.buffer.isReplacement())
+	isNewContent := info.Generation == 0 && (isCreation || s.buffer.IsReplacement())
 	if isNewContent {
 		info.Generation = result.Version
 		s.noteCommittedRewrite(&info)
-		if info.Size == s.buffer.size {
-			s.buffer.rewrite.FinishCommit(&v.commitHistory, info.FileID, info.Version)
+		if info.Size == s.buffer.Size {
+			s.buffer.Rewrite.FinishCommit(&v.store.CommitHistory, info.FileID, info.Version)
 		}
 	}
 	if isCreation {
@@ -169,10 +170,10 @@ func (s *submission) noteCommittedRewrite(committed *clientcore.Info) {
 // getChangingHandles returns the descriptors whose changes the write buffer has, including the
 // truncation of an open. It also requires volume.mutex.
 func (s *submission) getChangingHandles() (handles []*handle) {
-	if s.file.isPending() && s.buffer.rewrite.Base.Size > 0 {
+	if s.file.isPending() && s.buffer.Rewrite.Base.Size > 0 {
 		handles = slices.DeleteFunc(slices.Clone(s.file.handles), func(h *handle) bool { return h.flags&unix.O_TRUNC == 0 })
 	}
-	for _, changing := range s.buffer.writers {
+	for _, changing := range s.file.writers {
 		handles = append(handles, changing.handle)
 	}
 	return handles

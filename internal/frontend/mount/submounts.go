@@ -61,7 +61,7 @@ func (fs *fileSystem) listMountPoints(threadID uint32) (paths []string, _ error)
 	for _, mount := range mounts {
 		if parent := ownMounts[mount.Parent]; parent != nil && mount.Mountpoint != parent.Mountpoint {
 			coveredPath := path.Join("/", parent.Root, strings.TrimPrefix(mount.Mountpoint, parent.Mountpoint))
-			paths = append(paths, fs.volume.prefix+coveredPath[1:])
+			paths = append(paths, fs.volume.store.Prefix+coveredPath[1:])
 		}
 	}
 	return paths, err

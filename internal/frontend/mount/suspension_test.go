@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 )
 
 func TestH14EarlierReadAnswersOnlyUnderItsLease(t *testing.T) {
@@ -18,10 +19,10 @@ func TestH14EarlierReadAnswersOnlyUnderItsLease(t *testing.T) {
 		{startedAt - 1, startedAt, 0},
 		{startedAt - 1, startedAt + 1, 1},
 	} {
-		state := suspension{startedAt: startedAt}
-		state.addResults([]clientcore.Object{{ValidUntil: testCase.validUntil}}, testCase.sentAt)
-		if len(state.results) != testCase.expectedCount {
-			t.Errorf("%+v: the request has %d results", testCase, len(state.results))
+		state := backend.Suspension{StartedAt: startedAt}
+		state.AddResults([]clientcore.Object{{ValidUntil: testCase.validUntil}}, testCase.sentAt)
+		if len(state.Results) != testCase.expectedCount {
+			t.Errorf("%+v: the request has %d results", testCase, len(state.Results))
 		}
 	}
 }

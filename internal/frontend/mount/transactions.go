@@ -46,7 +46,7 @@ func (d *transactionDirectory) Lookup(r *request, at fstree.Address, _ bool) (fs
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if t := d.views[at.Key]; t != nil {
-		return t.Stat(r, fstree.Address{Key: d.volume.prefix})
+		return t.Stat(r, fstree.Address{Key: d.volume.store.Prefix})
 	}
 	return fstree.Entry{}, unix.ENOENT
 }
@@ -86,7 +86,7 @@ func (d *transactionDirectory) Add(r *request, at fstree.Address, attributes cli
 	if err := d.addView(t); err != nil {
 		return fstree.Entry{}, err
 	}
-	return t.Stat(r, fstree.Address{Key: d.volume.prefix})
+	return t.Stat(r, fstree.Address{Key: d.volume.store.Prefix})
 }
 
 // Remove aborts the transaction unless it has committed.

@@ -1,30 +1,13 @@
 package mount
 
 import (
-	"math/rand/v2"
-	"strconv"
-	"strings"
-
 	"golang.org/x/sys/unix"
 
-	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/openfile"
 	"tierstore.example/tierstore/internal/namespace"
 )
-
-// temporaryArea holds the large files that were unlinked before their first commit.
-const temporaryArea = "unlinked"
-
-func (v *volume) newTemporaryKey() string {
-	return v.getInternalKey(temporaryArea, strconv.FormatUint(rand.Uint64(), 16))
-}
-
-// isUnlinkedKey reports whether key is that of a file without a name.
-func isUnlinkedKey(key string) bool {
-	return strings.HasPrefix(key, clientcore.ReservedPrefix+temporaryArea+"/") || object.IsRemovedKey(key)
-}
 
 // newDirectoryRemoval returns the transaction that removes target, which may be absent, if it is empty.
 func (v *volume) newDirectoryRemoval(r *request, target *fstree.Entry) (transaction clientcore.Transaction, _ error) {
@@ -32,7 +15,7 @@ func (v *volume) newDirectoryRemoval(r *request, target *fstree.Entry) (transact
 	if len(v.findUncommittedFiles(at)) > 0 {
 		return transaction, unix.ENOTEMPTY
 	}
-	directory, err := namespace.ReadDirectory(r.GetContext(), v.client, at.Key, nil)
+	directory, err := namespace.ReadDirectory(r.GetContext(), v.store.Client, at.Key, nil)
 	switch {
 	case err != nil:
 		return transaction, err
@@ -41,7 +24,7 @@ func (v *volume) newDirectoryRemoval(r *request, target *fstree.Entry) (transact
 	case !directory.IsEmpty():
 		return transaction, unix.ENOTEMPTY
 	case at.FileID != 0:
-		transaction.Mutations = []clientcore.Mutation{clientcore.Delete(at.Key), clientcore.Delete(v.getMoveKey(at))}
+		transaction.Mutations = []clientcore.Mutation{clientcore.Delete(at.Key), clientcore.Delete(v.store.GetMoveKey(at))}
 	}
 	transaction.Conditions = []clientcore.Condition{directory.GetCondition()}
 	return transaction, nil
@@ -52,13 +35,13 @@ func (v *volume) Remove(r *request, target *fstree.Entry) error {
 	if fstree.IsDirectoryKey(at.Key) {
 		transaction, err := v.newDirectoryRemoval(r, target)
 		if err == nil {
-			_, err = v.commitForCaller(r, transaction)
+			_, err = v.store.CommitForCaller(r, transaction)
 		}
 		return err
 	}
 	uncommitted := v.findUncommittedFiles(at)
 	if target.Version == 0 {
-		if err := v.locks.CheckCaller(r); err != nil {
+		if err := v.store.Locks.CheckCaller(r); err != nil {
 			return err
 		}
 		if !v.unlinkPendingFiles(uncommitted) {
@@ -96,15 +79,8 @@ func (v *volume) unlinkPendingFiles(files []*file) bool {
 			continue
 		}
 		v.removePendingFile(pending)
-		pending.Key, pending.Ancestors = v.newTemporaryKey(), nil
+		pending.Key, pending.Ancestors = v.store.NewTemporaryKey(), nil
 		pending.handleEvent(openfile.Unlink)
 	}
 	return isComplete
-}
-
-func (v *volume) deleteTemporary(key string) {
-	v.runInBackground("delete unlinked file", func(w waiter) error {
-		_, err := v.commit(w, clientcore.Transaction{Mutations: []clientcore.Mutation{clientcore.Delete(key)}})
-		return err
-	})
 }

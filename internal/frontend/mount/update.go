@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
@@ -67,20 +68,20 @@ func (f *file) updateThrough(r *request, handles []*handle, edit fstree.Editor) 
 	if err != nil {
 		return fstree.Entry{}, err
 	}
-	err = f.writeBuffer.applyChange(r, &update)
+	err = f.writeBuffer.ApplyChange(r, &update)
 	if err != nil {
 		return fstree.Entry{}, f.failWriteBuffer(err)
 	}
 	f.writeBufferSize.publish(f.writeBuffer)
 	if isTruncation {
-		f.writeBuffer.recordTruncation(truncated)
+		f.writeBuffer.RecordTruncation(truncated)
 	}
 	previous := current.Info
-	current.Info = f.writeBuffer.getInfo(previous)
+	current.Info = f.writeBuffer.GetInfo(previous)
 	// The previous size already includes the write buffer's appends.
 	current.Size = previous.Size
 	// A second commit would undo the later changes of others.
-	f.writeBuffer.mask &^= committedMask
+	f.writeBuffer.Mask &^= committedMask
 	// An open checks the committed mode and owner.
 	changesAccess := !previous.HasSameAccess(&current.Attributes)
 	if update.IsResize {
@@ -91,15 +92,15 @@ func (f *file) updateThrough(r *request, handles []*handle, edit fstree.Editor) 
 			!callers.IsSameProcess(r.Pid, h.openerThreadID)
 	})
 	// Only a truncation to zero can keep later commits of others, and a log is expected to get them.
-	isSharedResize := update.IsResize && (!f.writeBuffer.isReplacement() ||
+	isSharedResize := update.IsResize && (!f.writeBuffer.IsReplacement() ||
 		slices.ContainsFunc(handles, func(h *handle) bool { return fstree.IsAppending(h.flags) }))
 	if update.IsConditional || len(handles) == 0 ||
 		!f.isPending() && (changesAccess || isSharedResize || !callers.UsesWritableDescriptor(r)) {
-		f.writeBuffer.isImmediate = isTruncation
+		f.writeBuffer.IsImmediate = isTruncation
 		return current, f.commit(r)
 	}
 	for _, h := range handles {
-		f.writeBuffer.addWriter(writer{h, openerProcess})
+		f.addWriter(writer{h, openerProcess})
 	}
 	return current, nil
 }
@@ -124,7 +125,7 @@ func (f *file) resolveTruncated(w waiter) (*fstree.Record, error) {
 			return nil, err
 		}
 	}
-	return f.resolve(w, f.volume.fetch)
+	return f.resolve(w, f.volume.store.Fetch)
 }
 
 // commitAccess applies a chmod or chown by path to the content that f, if it is a rewrite, will replace.
@@ -134,7 +135,7 @@ func commitAccess(r *request, f *file, update *fstree.Change) (committedMask cli
 	if !f.isPending() || f.isNew || update.IsResize || update.Mask&accessMask == 0 || callers.UsesWritableDescriptor(r) {
 		return 0, nil
 	}
-	err := f.volume.retryConflicts(func() error {
+	err := f.volume.store.RetryConflicts(func() error {
 		committed, err := f.getCommittedEntry(r)
 		if err != nil || committed.IsUnlinked {
 			return err
@@ -165,7 +166,7 @@ func updateConditionally(r *request, f *file, edit fstree.Editor) (fstree.Entry,
 	if err != nil {
 		return fstree.Entry{}, err
 	}
-	err = f.volume.retryConflicts(func() error {
+	err = f.volume.store.RetryConflicts(func() error {
 		committed, err := f.getCommittedEntry(r)
 		if err != nil {
 			return err
@@ -187,7 +188,7 @@ func commitBeforeCondition(r *request, f *file) error {
 		return err
 	}
 	defer f.mutex.Unlock()
-	if d := f.writeBuffer; d != nil && d.isReplacement() && d.rewrite.Base.Version != 0 && len(d.attributes.Extended) == 0 {
+	if d := f.writeBuffer; d != nil && d.IsReplacement() && d.Rewrite.Base.Version != 0 && len(d.Attributes.Extended) == 0 {
 		return nil
 	}
 	return f.commitOrKeep(r)
@@ -210,7 +211,7 @@ func (h *handle) extendCommitted(r *request, size int64) (isDone bool, _ error) 
 	}
 	defer f.mergeAndUnlock(r)
 	err = h.reportLoss()
-	if err != nil || f.isUnlinked() || f.writeBuffer != nil && f.writeBuffer.isReplacement() {
+	if err != nil || f.isUnlinked() || f.writeBuffer != nil && f.writeBuffer.IsReplacement() {
 		return false, err
 	}
 	current, err := f.getEntry(r)
@@ -221,15 +222,15 @@ func (h *handle) extendCommitted(r *request, size int64) (isDone bool, _ error) 
 	if err != nil {
 		return true, err
 	}
-	return true, f.volume.retryConflicts(func() error {
-		current, err := fstree.RequireExisting(f.resolve(r, f.volume.fetch))
+	return true, f.volume.store.RetryConflicts(func() error {
+		current, err := fstree.RequireExisting(f.resolve(r, f.volume.store.Fetch))
 		if err != nil || current.Size >= size {
 			return fstree.StaleIfAbsent(err)
 		}
-		if isFrozen(new(f.getPublishedEntry())) {
+		if backend.IsFrozen(new(f.getPublishedEntry())) {
 			return unix.ESTALE
 		}
-		_, err = f.volume.commitForCaller(r, clientcore.Transaction{
+		_, err = f.volume.store.CommitForCaller(r, clientcore.Transaction{
 			Conditions: []clientcore.Condition{
 				clientcore.IfFileID(current.Key, current.FileID), clientcore.IfSize(current.Key, current.Size),
 			},

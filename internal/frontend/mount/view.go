@@ -10,6 +10,7 @@ import (
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/permission"
 )
@@ -37,7 +38,7 @@ type viewObject struct {
 	// isDeleted hides base. created describes an object that takes its place.
 	isDeleted   bool
 	created     *clientcore.Info
-	writeBuffer *writeBuffer
+	writeBuffer *backend.WriteBuffer
 	// file is nil until the file under this name is opened.
 	file *viewFile
 }
@@ -51,9 +52,9 @@ func (o *viewObject) getBase() clientcore.Info {
 	return o.base
 }
 
-func (o *viewObject) setState(created *clientcore.Info, changes *writeBuffer) {
+func (o *viewObject) setState(created *clientcore.Info, changes *backend.WriteBuffer) {
 	if o.writeBuffer != nil {
-		o.writeBuffer.discard()
+		o.writeBuffer.Discard()
 	}
 	o.isDeleted, o.created, o.writeBuffer = true, created, changes
 }
@@ -101,7 +102,7 @@ type transactionTree struct {
 
 func newTransactionTree(v *volume, name string, owner clientcore.Attributes) *transactionTree {
 	t := &transactionTree{
-		volume: v, name: name, root: fstree.NewInfo(owner), mutex: fstree.NewWaitMutex(), tx: v.client.Begin(), objects: make(map[string]*viewObject),
+		volume: v, name: name, root: fstree.NewInfo(owner), mutex: fstree.NewWaitMutex(), tx: v.store.Client.Begin(), objects: make(map[string]*viewObject),
 	}
 	t.lastUsedAt.Store(int64(clock.Now()))
 	return t
@@ -116,7 +117,7 @@ func (t *transactionTree) lock(r *request) error {
 	if r.State == nil {
 		return t.mutex.Lock(r)
 	} else if !t.mutex.TryLock() {
-		return new(missError)
+		return new(backend.MissError)
 	}
 	return nil
 }
@@ -172,7 +173,7 @@ func (t *transactionTree) getObject(r *request, key string) (*viewObject, error)
 	if observed := t.objects[key]; observed != nil {
 		return observed, nil
 	}
-	current, err := t.volume.fetchOrMiss(r, key)
+	current, err := t.volume.store.FetchOrMiss(r, key)
 	if err != nil {
 		return nil, err
 	}
@@ -208,7 +209,7 @@ func (t *transactionTree) lockExistingObject(r *request, at fstree.Address) (*vi
 func (t *transactionTree) newEntry(observed *viewObject) fstree.Entry {
 	info := observed.getBase()
 	if observed.writeBuffer != nil {
-		info = observed.writeBuffer.getInfo(info)
+		info = observed.writeBuffer.GetInfo(info)
 	}
 	return fstree.Entry{Tree: t, Key: observed.key, Info: info}
 }
@@ -258,7 +259,7 @@ func (t *transactionTree) lookupObject(r *request, path string, isProbablyFile b
 }
 
 func (t *transactionTree) GetDirectory(r *request, at fstree.Address) (fstree.Entry, error) {
-	if at.Key == t.volume.prefix {
+	if at.Key == t.volume.store.Prefix {
 		root, err := t.volume.GetDirectory(r, at)
 		root.Tree = t
 		return root, err
@@ -267,7 +268,7 @@ func (t *transactionTree) GetDirectory(r *request, at fstree.Address) (fstree.En
 }
 
 func (t *transactionTree) Stat(r *request, at fstree.Address) (fstree.Entry, error) {
-	if at.Key == t.volume.prefix {
+	if at.Key == t.volume.store.Prefix {
 		return fstree.Entry{Tree: t, Key: at.Key, Info: t.root}, nil
 	} else if t.isControl(at) {
 		return t.getControlEntry(), nil
@@ -288,7 +289,7 @@ func (t *transactionTree) List(r *request, at fstree.Address, after string, limi
 	if t.isFinished {
 		return fstree.Listing{}, nil
 	}
-	if at.Key == t.volume.prefix {
+	if at.Key == t.volume.store.Prefix {
 		return t.listLocked(r, at.Key, at.Key+after, limit)
 	}
 	observed := t.objects[at.Key]
@@ -331,11 +332,11 @@ func (t *transactionTree) Add(r *request, at fstree.Address, attributes clientco
 		return fstree.Entry{}, err
 	}
 	info := fstree.NewInfo(attributes)
-	observed.setState(&info, newWriteBuffer(t.volume))
-	observed.writeBuffer.keptSize = 0
+	observed.setState(&info, backend.NewWriteBuffer(t.volume.store))
+	observed.writeBuffer.KeptSize = 0
 	t.noteEntryChange(at.Key)
 	if len(content) > 0 {
-		err = observed.writeBuffer.write(r, 0, content)
+		err = observed.writeBuffer.Write(r, 0, content)
 	}
 	return t.newEntry(observed), err
 }
@@ -343,23 +344,23 @@ func (t *transactionTree) Add(r *request, at fstree.Address, attributes clientco
 // prepareWriteBuffer returns the write buffer of an existing object, ready for a change.
 func (t *transactionTree) prepareWriteBuffer(
 	r *request, observed *viewObject, isPositional bool,
-) (*writeBuffer, error) {
+) (*backend.WriteBuffer, error) {
 	if observed.writeBuffer == nil {
-		observed.writeBuffer = newWriteBuffer(t.volume)
+		observed.writeBuffer = backend.NewWriteBuffer(t.volume.store)
 	}
 	changes := observed.writeBuffer
-	if changes.isFull() {
+	if changes.IsFull() {
 		return nil, unix.E2BIG
 	}
-	if appended := changes.appended; isPositional && len(appended) > 0 {
+	if appended := changes.Appended; isPositional && len(appended) > 0 {
 		t.observe(observed, useSize)
-		changes.appended = nil
-		changes.addMemory(-int64(len(appended)))
-		if err := t.checkWrite(changes.write(r, changes.getInfo(observed.base).Size, appended)); err != nil {
+		changes.Appended = nil
+		changes.AddMemory(-int64(len(appended)))
+		if err := t.checkWrite(changes.Write(r, changes.GetInfo(observed.base).Size, appended)); err != nil {
 			return nil, err
 		}
 	}
-	return changes, t.volume.checkDirtyMemory(t.volume.limits.viewDirty)
+	return changes, t.volume.store.CheckDirtyMemory(t.volume.store.Limits.ViewDirty)
 }
 
 // checkWrite ends the transaction if a change was applied in part.
@@ -374,7 +375,7 @@ func (t *transactionTree) checkWrite(err error) error {
 func (t *transactionTree) Update(r *request, at fstree.Address, edit fstree.Editor) (fstree.Entry, error) {
 	if t.isControl(at) {
 		return t.getControlEntry(), nil
-	} else if at.Key == t.volume.prefix {
+	} else if at.Key == t.volume.store.Prefix {
 		return fstree.Entry{}, unix.EPERM
 	}
 	observed, err := t.lockExistingObject(r, at)
@@ -399,7 +400,7 @@ func (t *transactionTree) updateObject(r *request, observed *viewObject, edit fs
 	if err != nil {
 		return fstree.Entry{}, err
 	}
-	if err := t.checkWrite(changes.applyChange(r, &update)); err != nil {
+	if err := t.checkWrite(changes.ApplyChange(r, &update)); err != nil {
 		return fstree.Entry{}, err
 	}
 	if fstree.IsDirectoryKey(observed.key) && update.Mask&clientcore.SetModifyTime != 0 {
@@ -465,7 +466,7 @@ func (t *transactionTree) Rename(r *request, source, target *fstree.Entry, _ *fs
 	if err != nil {
 		return err
 	}
-	if from.created == nil && changes != nil && changes.uploader != nil && !changes.isReplacement() {
+	if from.created == nil && changes != nil && changes.Uploader != nil && !changes.IsReplacement() {
 		return unix.EXDEV
 	}
 	err = t.unlinkObject(to)
@@ -473,16 +474,16 @@ func (t *transactionTree) Rename(r *request, source, target *fstree.Entry, _ *fs
 		return err
 	}
 	t.observe(from, useVersion)
-	if from.created == nil && (changes == nil || changes.uploader == nil) {
+	if from.created == nil && (changes == nil || changes.Uploader == nil) {
 		// The new object is a copy of the committed one with the write buffer applied.
 		value := clientcore.CopyOf(from.key, from.base)
-		info.Generation = changes.getKeptGeneration(&from.base)
+		info.Generation = changes.GetKeptGeneration(&from.base)
 		if changes != nil {
-			value = changes.getValue(value)
-			changes.discard()
+			value = changes.GetValue(value)
+			changes.Discard()
 		}
-		changes = newWriteBuffer(t.volume)
-		changes.keptSize, changes.size, changes.lower = 0, info.Size, value
+		changes = backend.NewWriteBuffer(t.volume.store)
+		changes.KeptSize, changes.Size, changes.Lower = 0, info.Size, value
 	}
 	from.writeBuffer = nil
 	from.setState(nil, nil)

@@ -7,6 +7,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
@@ -16,16 +17,16 @@ func (t *transactionTree) commit(r *request) error {
 		return t.outcome
 	}
 	transaction, err := t.buildTransaction(r)
-	targets := getCommitTargets(transaction.Mutations)
+	targets := backend.GetCommitTargets(transaction.Mutations)
 	if err == nil {
-		err = t.volume.cancelUndecidedCommits(r, targets...)
+		err = t.volume.store.CancelUndecidedCommits(r, targets...)
 	}
 	if err == nil {
 		err = t.recordOutcome(clientcore.ErrUnknownOutcome)
 	}
 	if err == nil {
 		var result clientcore.CommitResult
-		locks, isSubmitted := t.volume.locks, false
+		locks, isSubmitted := t.volume.store.Locks, false
 		result, err = locks.CommitFenced(r, locks.GetFence(r), transaction, func(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
 			if isSubmitted {
 				// The client's transaction has ended with the condition on a session that has been replaced.
@@ -33,13 +34,13 @@ func (t *transactionTree) commit(r *request) error {
 			}
 			isSubmitted = true
 			t.tx.Require(transaction.Conditions...)
-			t.tx.Require(t.volume.requireRoot(transaction.Mutations)...)
+			t.tx.Require(t.volume.store.RequireRoot(transaction.Mutations)...)
 			t.tx.Apply(transaction.Mutations...)
-			t.volume.commitCount.Add(1)
+			t.volume.store.CommitCount.Add(1)
 			return t.tx.Commit(r.GetContext())
 		})
-		t.volume.undecided.recordCommit(err, targets...)
-		t.version, err = result.Version, t.volume.explainRootConflict(r, err)
+		t.volume.store.Undecided.RecordCommit(err, targets...)
+		t.version, err = result.Version, t.volume.store.ExplainRootConflict(r, err)
 	}
 	if errors.Is(err, clientcore.ErrNotFound) {
 		err = clientcore.ErrConflict
@@ -72,7 +73,7 @@ func (t *transactionTree) buildTransaction(r *request) (clientcore.Transaction, 
 	for _, key := range slices.Sorted(maps.Keys(t.objects)) {
 		observed := t.objects[key]
 		if observed.writeBuffer != nil {
-			mutations, err := observed.writeBuffer.getMutations(r, key, observed.created)
+			mutations, err := observed.writeBuffer.GetMutations(r, key, observed.created)
 			if err != nil {
 				return transaction, err
 			}
@@ -106,7 +107,7 @@ func (t *transactionTree) buildRemovals(unnamed []*viewObject) (mutations []clie
 		}
 		if isRenamed && freeCount > 0 {
 			freeCount--
-			mutations = append(mutations, t.volume.recordMove(t.getAddress(newKey)))
+			mutations = append(mutations, t.volume.store.RecordMove(t.getAddress(newKey)))
 		}
 		mutations = append(mutations, deletion)
 	}
@@ -116,7 +117,7 @@ func (t *transactionTree) buildRemovals(unnamed []*viewObject) (mutations []clie
 // getAddress returns the address that the existing object at key has after the commit.
 func (t *transactionTree) getAddress(key string) fstree.Address {
 	var fileIDs []uint64
-	for current := key; len(current) > len(t.volume.prefix) && t.objects[current] != nil; {
+	for current := key; len(current) > len(t.volume.store.Prefix) && t.objects[current] != nil; {
 		fileIDs = append(fileIDs, t.objects[current].getBase().FileID)
 		current = object.GetParent(current)
 	}

@@ -10,6 +10,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 )
 
 // This file turns what a view shows its caller into conditions. A lookup observes a key's identity, mode and owner, or its
@@ -79,8 +80,8 @@ func (t *transactionTree) observe(o *viewObject, call viewCall) {
 		return
 	}
 	changes, isRelaxed := o.writeBuffer, t.getMode() == relaxedMode
-	hasOwnSize := changes != nil && changes.keptSize != notTruncated
-	hasOwnTimes := changes != nil && changes.mask&clientcore.SetModifyTime != 0
+	hasOwnSize := changes != nil && changes.KeptSize != backend.NotTruncated
+	hasOwnTimes := changes != nil && changes.Mask&clientcore.SetModifyTime != 0
 	showsSize := false
 	switch call {
 	case openToRead, openToSeek, openAsStream:
@@ -132,7 +133,7 @@ func (o *viewObject) isOutdatedBy(current *clientcore.Info) bool {
 
 func (o *viewObject) appendConditions(conditions []clientcore.Condition, mode viewMode) []clientcore.Condition {
 	// The times that stat has shown may be the reason for which the content is discarded.
-	isDiscarded := o.isDeleted || o.writeBuffer != nil && o.writeBuffer.isReplacement()
+	isDiscarded := o.isDeleted || o.writeBuffer != nil && o.writeBuffer.IsReplacement()
 	switch {
 	case o.statCount > 0 && mode != relaxedMode || o.statVersion != 0 && isDiscarded:
 		return append(conditions, clientcore.IfVersion(o.key, o.statVersion))
@@ -177,8 +178,8 @@ func (t *transactionTree) buildConditions(w waiter) (conditions []clientcore.Con
 // validateDirectories checks that absentKeys are still absent, and that statedDirectories still have the times that were
 // observed. It returns the conditions under which that holds until the commit.
 func (t *transactionTree) validateDirectories(w waiter, absentKeys, statedDirectories []string) (conditions []clientcore.Condition, _ error) {
-	client, ctx := t.volume.client, w.GetContext()
-	snapshot, err := client.List(ctx, clientcore.ListRequest{Prefix: t.volume.prefix, Limit: 1})
+	client, ctx := t.volume.store.Client, w.GetContext()
+	snapshot, err := client.List(ctx, clientcore.ListRequest{Prefix: t.volume.store.Prefix, Limit: 1})
 	if err != nil {
 		return nil, err
 	}
@@ -210,7 +211,7 @@ func (t *transactionTree) validateDirectories(w waiter, absentKeys, statedDirect
 func (t *transactionTree) requireSameEntries(
 	w waiter, since clientcore.Version, directories ...string,
 ) (conditions []clientcore.Condition, _ error) {
-	version, err := t.volume.client.GetClusterVersion(w.GetContext())
+	version, err := t.volume.store.Client.GetClusterVersion(w.GetContext())
 	newCondition := clientcore.IfEntriesUnchanged
 	if version < protocol.V5 {
 		newCondition = clientcore.IfPrefixUnchanged
@@ -227,7 +228,7 @@ func (t *transactionTree) listCommitted(w waiter, request clientcore.ListRequest
 		return t.tx.List(w.GetContext(), request)
 	}
 	// The keys under the store's root include the internal ones, which change all the time.
-	page, err := t.volume.client.List(w.GetContext(), request)
+	page, err := t.volume.store.Client.List(w.GetContext(), request)
 	if err != nil {
 		return page, err
 	}

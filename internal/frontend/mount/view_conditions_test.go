@@ -14,6 +14,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 	"tierstore.example/tierstore/mountfs"
 )
@@ -200,7 +201,7 @@ func TestTransferInViewConflictsWithEarlierAppend(t *testing.T) {
 }
 
 func TestIdleViewThatFailedEarlyKeepsItsName(t *testing.T) {
-	directory := newTransactionDirectory(&volume{client: clienttest.New(t)})
+	directory := newTransactionDirectory(&volume{store: &backend.Store{Client: clienttest.New(t)}})
 	view := newTransactionTree(directory.volume, "t", clientcore.Attributes{})
 	check(t, directory.addView(view))
 	require.Error(t, view.checkWrite(clientcore.ErrConflict))

@@ -35,7 +35,7 @@ func (f *controlFile) takeChangedFiles() []fstree.Address {
 }
 
 func (t *transactionTree) isControlKey(key string) bool {
-	name, isInside := strings.CutPrefix(key, t.volume.prefix)
+	name, isInside := strings.CutPrefix(key, t.volume.store.Prefix)
 	return isInside && name == ControlName
 }
 
@@ -47,7 +47,7 @@ func (t *transactionTree) isControl(at fstree.Address) bool {
 func (t *transactionTree) getControlEntry() fstree.Entry {
 	info := t.root
 	info.FileID, info.Mode = info.FileID+1, unix.S_IFREG|0o600
-	return fstree.Entry{Tree: t, Key: t.volume.prefix + ControlName, Info: info}
+	return fstree.Entry{Tree: t, Key: t.volume.store.Prefix + ControlName, Info: info}
 }
 
 // isOutcomeUnknown reports whether the commit has failed and may have applied. It requires t.mutex.

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/permission"
@@ -61,8 +62,8 @@ func (t *transactionTree) Open(r *request, at fstree.Address, flags uint32) (fst
 	if flags&unix.O_TRUNC != 0 {
 		changes, err := t.prepareWriteBuffer(r, observed, true)
 		if err == nil {
-			changes.dropPrivileges(&r.Caller, current.Mode)
-			err = t.checkWrite(changes.truncate(r, 0))
+			changes.DropPrivileges(&r.Caller, current.Mode)
+			err = t.checkWrite(changes.Truncate(r, 0))
 		}
 		if err != nil {
 			return nil, fstree.Entry{}, err
@@ -106,7 +107,7 @@ func (t *transactionTree) ReadLink(r *request, at fstree.Address) ([]byte, error
 func (t *transactionTree) readCommitted(
 	r *request, key string, offset, length int64, isRangeCondition bool,
 ) (clientcore.Object, error) {
-	recent, isFresh := t.volume.getCached(key)
+	recent, isFresh := t.volume.store.GetCached(key)
 	if isFresh && recent.Exists() && recent.IsComplete() {
 		result := *recent.GetObject()
 		result.Data = fstree.GetRange(recent.Data, offset, length)
@@ -119,7 +120,7 @@ func (t *transactionTree) readCommitted(
 			return result, err
 		}
 	}
-	t.volume.readCount.Add(1)
+	t.volume.store.ReadCount.Add(1)
 	if isRangeCondition {
 		return t.tx.GetRange(r.GetContext(), key, offset, length)
 	}
@@ -157,7 +158,7 @@ func (t *transactionTree) readBase(r *request, observed *viewObject, offset, len
 		return nil, err
 	}
 	observed.base, observed.hasOtherSize = result.Info, isResized
-	if !isInside && offset == 0 && int64(len(result.Data)) == result.Size && result.Size <= smallFileSize && t.tryChargeContent(result.Size) {
+	if !isInside && offset == 0 && int64(len(result.Data)) == result.Size && result.Size <= backend.SmallFileSize && t.tryChargeContent(result.Size) {
 		observed.content = append([]byte{}, result.Data...)
 		t.observe(observed, useVersion)
 	}
@@ -167,7 +168,7 @@ func (t *transactionTree) readBase(r *request, observed *viewObject, offset, len
 // tryChargeContent reports whether t may keep size more bytes of content. It requires t.mutex.
 func (t *transactionTree) tryChargeContent(size int64) bool {
 	v := t.volume
-	if v.viewContentMemory.Add(size) > v.limits.read {
+	if v.viewContentMemory.Add(size) > v.store.Limits.Read {
 		v.viewContentMemory.Add(-size)
 		return false
 	}
@@ -188,14 +189,14 @@ func (t *transactionTree) readObject(r *request, observed *viewObject, offset, l
 		return t.readBase(r, observed, offset, length)
 	}
 	var base []byte
-	if offset < changes.keptSize {
+	if offset < changes.KeptSize {
 		var err error
-		base, err = t.readBase(r, observed, offset, min(length, changes.keptSize-offset))
+		base, err = t.readBase(r, observed, offset, min(length, changes.KeptSize-offset))
 		if err != nil {
 			return nil, err
 		}
 	}
-	return changes.read(r, offset, length, observed.base.Size, func(buffer []byte) error {
+	return changes.Read(r, offset, length, observed.base.Size, func(buffer []byte) error {
 		copy(buffer, base)
 		return nil
 	})
@@ -237,7 +238,7 @@ func (f *viewFile) Write(r *request, input *fuse.WriteIn, data []byte) error {
 		return err
 	}
 	isAppend := input.Flags&unix.O_APPEND != 0
-	isReplaced := f.object.created != nil || f.object.writeBuffer != nil && f.object.writeBuffer.isReplacement()
+	isReplaced := f.object.created != nil || f.object.writeBuffer != nil && f.object.writeBuffer.IsReplacement()
 	if !isReplaced && isAppend != (int64(input.Offset) >= f.object.base.Size) {
 		var err error
 		isAppend, _, err = inspectWrite(r, input)
@@ -251,11 +252,11 @@ func (f *viewFile) Write(r *request, input *fuse.WriteIn, data []byte) error {
 		return f.view.checkWrite(err)
 	}
 	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
-		changes.dropPrivileges(&r.Caller, f.view.newEntry(f.object).Mode)
+		changes.DropPrivileges(&r.Caller, f.view.newEntry(f.object).Mode)
 	}
 	if isAppend {
 		f.view.observe(f.object, appendData)
-		return f.view.checkWrite(changes.append(r, data))
+		return f.view.checkWrite(changes.Append(r, data))
 	}
-	return f.view.checkWrite(changes.write(r, int64(input.Offset), data))
+	return f.view.checkWrite(changes.Write(r, int64(input.Offset), data))
 }

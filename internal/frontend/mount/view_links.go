@@ -27,7 +27,7 @@ var errOutsideBoundView = errors.New("the path is outside the volume")
 // An absolute target in this volume becomes a relative one, and any other gives EXDEV, unless
 // the view is bound over the volume.
 func (fs *fileSystem) confineLink(r *request, t fstree.Tree, key, target string) (string, error) {
-	linkPath := strings.TrimPrefix(key, fs.volume.prefix)
+	linkPath := strings.TrimPrefix(key, fs.volume.store.Prefix)
 	// A clean path has ".." only at its start, where no link precedes it.
 	isClean := !strings.Contains(target, "..") || target == path.Clean(target)
 	if !path.IsAbs(target) && isClean && filepath.IsLocal(path.Join(path.Dir(linkPath), target)) {
@@ -52,7 +52,7 @@ func (fs *fileSystem) getRelativeTarget(r *request, key, target string) (string,
 		return target, nil
 	}
 	volumePath, err := fs.getVolumePath(r, target)
-	return strings.Repeat("../", strings.Count(key[len(fs.volume.prefix):], "/")) + volumePath, err
+	return strings.Repeat("../", strings.Count(key[len(fs.volume.store.Prefix):], "/")) + volumePath, err
 }
 
 // checkParentComponents follows relativePath from directory in the view t up to its last "..", and
@@ -65,7 +65,7 @@ func (fs *fileSystem) checkParentComponents(r *request, t fstree.Tree, directory
 		switch {
 		case name == "" || name == ".":
 			continue
-		case name == ".." && directory == fs.volume.prefix:
+		case name == ".." && directory == fs.volume.store.Prefix:
 			return unix.EXDEV
 		case name == "..":
 			directory = object.GetParent(directory)

@@ -13,6 +13,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 )
 
 func (m *testMount) readState() string { return string(must(os.ReadFile(m.getPath(ControlName)))) }
@@ -40,7 +41,7 @@ func TestViewStaysFailedAfterWorkerCrash(t *testing.T) {
 }
 
 func TestIdleViewKeepsItsNameAndStaysFailed(t *testing.T) {
-	directory := newTransactionDirectory(&volume{client: clienttest.New(t)})
+	directory := newTransactionDirectory(&volume{store: &backend.Store{Client: clienttest.New(t)}})
 	for _, name := range []string{"open", "committed", "recent"} {
 		view := newTransactionTree(directory.volume, name, clientcore.Attributes{})
 		check(t, directory.addView(view))

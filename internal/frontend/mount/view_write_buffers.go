@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
@@ -18,7 +19,7 @@ import (
 // process's new file, must not be exposed in part. Another process's appends overwrite nothing, and their commits would starve views.
 func precedesView(f *file, threadID uint32) bool {
 	keptSize := f.writeBufferSize.keptSize.Load()
-	if keptSize != notTruncated || f.writeBufferSize.size.Load() > 0 {
+	if keptSize != backend.NotTruncated || f.writeBufferSize.size.Load() > 0 {
 		known := f.getPublishedInfo()
 		return keptSize != 0 && (known.Version != 0 || callers.CountDescriptors(threadID, known.FileID) > 0)
 	}
@@ -33,7 +34,7 @@ func precedesView(f *file, threadID uint32) bool {
 // fetchPath is volume.fetchPath after the commit of the file's in-place writes. It requires t.mutex.
 func (t *transactionTree) fetchPath(r *request, path string, isProbablyFile bool) (*fstree.Record, error) {
 	v := t.volume
-	current, err := v.fetchPath(r, path, isProbablyFile)
+	current, err := v.store.FetchPath(r, path, isProbablyFile)
 	var fileID uint64
 	if err == nil && !fstree.IsDirectoryKey(current.Key) {
 		fileID = current.FileID
@@ -45,7 +46,7 @@ func (t *transactionTree) fetchPath(r *request, path string, isProbablyFile bool
 	case len(files) == 0:
 		return current, err
 	case r.State != nil:
-		return nil, new(missError)
+		return nil, new(backend.MissError)
 	}
 	joined := t.cohortTable.join(path)
 	t.cohorts = append(t.cohorts, joined)
@@ -57,7 +58,7 @@ func (t *transactionTree) fetchPath(r *request, path string, isProbablyFile bool
 		}
 		// After any other failure the writers report a loss.
 		// The writer may have truncated the file since precedesView.
-		if err := f.commitInBackground(r, func(d *writeBuffer) bool { return !d.isReplacement() }); fstree.IsTransient(err) {
+		if err := f.commitInBackground(r, func(d *backend.WriteBuffer) bool { return !d.IsReplacement() }); fstree.IsTransient(err) {
 			return err
 		}
 		return nil
@@ -65,5 +66,5 @@ func (t *transactionTree) fetchPath(r *request, path string, isProbablyFile bool
 	if err != nil {
 		return nil, err
 	}
-	return v.fetchPath(r, path, isProbablyFile)
+	return v.store.FetchPath(r, path, isProbablyFile)
 }

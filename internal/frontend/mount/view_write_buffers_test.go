@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 )
 
 func TestViewFollowsEarlierWritesOfItsMount(t *testing.T) {
@@ -63,7 +64,7 @@ func TestViewExposesNoNewFileOfOtherProcess(t *testing.T) {
 func TestViewRenamesFileAfterLargeRewrite(t *testing.T) {
 	a, b, _ := startMounts(t)
 	a.write("source", "old")
-	view, content := a.begin("t"), strings.Repeat("new", uploadThreshold)
+	view, content := a.begin("t"), strings.Repeat("new", backend.UploadThreshold)
 	view.write("source", content)
 	check(t, os.Rename(view.getPath("source"), view.getPath("target")))
 	check(t, view.commit())

@@ -1,11 +1,7 @@
 package mount
 
 import (
-	"context"
 	"errors"
-	"log/slog"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,9 +11,8 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/unfair"
 	"tierstore.example/tierstore/internal/clientcore"
-	"tierstore.example/tierstore/internal/frontend/mount/filelock"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
-	"tierstore.example/tierstore/internal/frontend/mount/openfile"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 	"tierstore.example/tierstore/internal/frontend/sharedcache"
 )
@@ -25,44 +20,19 @@ import (
 // volume is the tree of committed objects under a prefix, with the files that
 // are open on this mount.
 type volume struct {
-	// ctx ends when the mount does.
-	ctx    context.Context
-	client *clientcore.Client
-	logger *slog.Logger
-	// prefix confines the volume; accessPrefix confines the credential.
-	prefix, accessPrefix string
-	// hasSeenRoot says that the directory of prefix has existed since the mount started, and last met isLastingRoot.
-	hasSeenRoot atomic.Bool
-	lastRoot    rootObservation
-	// holderID names this mount in the files that it holds.
-	holderID    uint64
-	timeout     time.Duration
-	locks       *filelock.Manager
-	sharedReads sharedReadTable
-	limits      memoryLimits
-	dirtyMemory atomic.Int64
-	readMemory  readpass.Memory
+	store      *backend.Store
+	readMemory readpass.Memory
 	// repliedGrantAt is the latest clock time of a grant whose lock call has returned.
 	repliedGrantAt atomic.Int64
 	// viewContentMemory is the size of each viewObject.content that this worker has read.
-	viewContentMemory atomic.Int64
-	// unbufferedUploads is a semaphore.
-	unbufferedUploads fstree.WaitMutex
-	// readCount counts the round trips of lookups and small reads.
-	readCount, commitCount atomic.Uint64
-	// moveCount counts the move records since the last deletion of expired ones.
-	moveCount           atomic.Int64
-	commitHistory       openfile.CommitHistory
+	viewContentMemory   atomic.Int64
 	writeBufferEndTimes writeBufferEndTimes
-	undecided           undecidedCommits
 	// overload says that a request has just been slow.
 	overload expiringFlag
 	// pause says that a handover may be deferring requests.
 	pause expiringFlag
 	// segments takes mutex under its own.
 	segments *sharedcache.Publisher
-	// Background tasks hold backgroundMutex for reading. A handover only tries to lock it, so they may nest.
-	backgroundMutex sync.RWMutex
 
 	mutex unfair.Mutex
 	// files holds the open files by FileID. Each pending file is separate, and so are the
@@ -76,44 +46,16 @@ type volume struct {
 	// unseenLosses has, by FileID, the latest loss if no fsync has reported it.
 	unseenLosses map[uint64]*dataLoss
 	unsynced     unsyncedFiles
-	// removalVersions holds, by age in check intervals, the latest commit that
-	// left a file in the removed area without a hold.
-	removalVersions [graceCheckCount + 1]clientcore.Version
-	records         descriptorRecords
-}
-
-func (v *volume) getInternalKey(area, name string) string {
-	return clientcore.ReservedPrefix + area + "/" + v.accessPrefix + name
-}
-
-// runInBackground calls task under the mount's timeout and logs its failure.
-func (v *volume) runInBackground(operation string, task func(waiter) error) {
-	v.backgroundMutex.RLock()
-	defer v.backgroundMutex.RUnlock()
-	ctx, cancel := context.WithTimeout(v.ctx, v.timeout)
-	defer cancel()
-	if err := task(fstree.BackgroundTask{Ctx: ctx}); err != nil && v.ctx.Err() == nil {
-		v.logger.Warn("background operation failed", "operation", operation, "error", err)
-	}
-}
-
-func (v *volume) commit(w waiter, transaction clientcore.Transaction) (clientcore.CommitResult, error) {
-	v.commitCount.Add(1)
-	startedAt := clock.Now()
-	result, err := v.client.Commit(w.GetContext(), transaction)
-	if err == nil && len(transaction.Mutations) > 0 {
-		v.commitHistory.RecordCommit(clock.Now() - startedAt)
-	}
-	return result, err
+	records      descriptorRecords
 }
 
 func (v *volume) newEntry(at fstree.Address, info clientcore.Info) fstree.Entry {
-	if at.Key == v.prefix && info.FileID == 0 {
+	if at.Key == v.store.Prefix && info.FileID == 0 {
 		info.FileID = rootNodeID
-	} else if at.Key == v.prefix && v.prefix != "" {
-		v.observeRoot(&info)
+	} else if at.Key == v.store.Prefix && v.store.Prefix != "" {
+		v.store.ObserveRoot(&info)
 	}
-	return fstree.Entry{Tree: v, Key: at.Key, Ancestors: at.Ancestors, Info: info, IsUnlinked: isUnlinkedKey(at.Key)}
+	return fstree.Entry{Tree: v, Key: at.Key, Ancestors: at.Ancestors, Info: info, IsUnlinked: backend.IsUnlinkedKey(at.Key)}
 }
 
 func (v *volume) Lookup(r *request, at fstree.Address, isProbablyFile bool) (fstree.Entry, error) {
@@ -123,7 +65,7 @@ func (v *volume) Lookup(r *request, at fstree.Address, isProbablyFile bool) (fst
 		pending = files[len(files)-1]
 	}
 	pending = keepPendingFile(r, pending)
-	result, err := v.fetchPath(r, at.Key, isProbablyFile)
+	result, err := v.store.FetchPath(r, at.Key, isProbablyFile)
 	if errors.Is(err, unix.ENOENT) && pending != nil {
 		return v.newEntry(at, pending.getPublishedInfo()), nil
 	} else if err != nil {
@@ -134,29 +76,18 @@ func (v *volume) Lookup(r *request, at fstree.Address, isProbablyFile bool) (fst
 }
 
 func (v *volume) GetDirectory(r *request, at fstree.Address) (fstree.Entry, error) {
-	reader := ancestorReader{volume: v}
-	result, err := reader.fetchAncestor(r, at.Key)
-	if err == nil && result.FileID != at.FileID && at.Key != v.prefix {
+	reader := backend.AncestorReader{Store: v.store}
+	result, err := reader.FetchAncestor(r, at.Key)
+	if err == nil && result.FileID != at.FileID && at.Key != v.store.Prefix {
 		if r.State != nil {
-			return fstree.Entry{}, new(missError)
+			return fstree.Entry{}, new(backend.MissError)
 		}
-		result, err = fstree.RequireExisting(v.resolve(r, &at, v.fetch))
+		result, err = fstree.RequireExisting(v.store.Resolve(r, &at, v.store.Fetch))
 	}
 	if err != nil {
 		return fstree.Entry{}, err
 	}
 	return v.newEntry(at, result.Info), nil
-}
-
-// followParent updates at, the address of a name, after a rename of its directory.
-func (v *volume) followParent(w waiter, at *fstree.Address) error {
-	if at.Ancestors == nil {
-		return nil
-	}
-	parent := at.GetParent()
-	_, err := fstree.RequireExisting(v.resolve(w, &parent, v.fetch))
-	*at, _ = at.ApplyMove(at.GetParent(), parent)
-	return err
 }
 
 // findFile returns the committed state of a file and the open file that holds the
@@ -168,7 +99,7 @@ func (v *volume) findFile(r *request, at *fstree.Address) (*fstree.Record, *file
 			return nil, pending, err
 		}
 		key := at.Key
-		result, err := fstree.RequireExisting(v.resolve(r, at, v.fetch))
+		result, err := fstree.RequireExisting(v.store.Resolve(r, at, v.store.Fetch))
 		if err != nil {
 			return nil, nil, err
 		}
@@ -204,7 +135,7 @@ func (v *volume) List(r *request, at fstree.Address, after string, limit int) (f
 		v.moveOpenFiles(at, directory.GetAddress())
 		at, listedVersion = directory.GetAddress(), directory.Version
 		result, err = v.listKeys(r, at, at.Key+after, limit)
-		if err != nil || at.Key == v.prefix {
+		if err != nil || at.Key == v.store.Prefix {
 			return result, err
 		}
 	}
@@ -232,12 +163,12 @@ func (v *volume) listKeys(r *request, at fstree.Address, after string, limit int
 		}
 	}
 	query := clientcore.ListRequest{Prefix: at.Key, After: after, Delimiter: "/", Limit: limit}
-	page, err := v.client.List(r.GetContext(), query)
+	page, err := v.store.Client.List(r.GetContext(), query)
 	return fstree.NewListing(at.Key, after, page, uncommitted), err
 }
 
 func (v *volume) ReadLink(r *request, at fstree.Address) ([]byte, error) {
-	result, err := fstree.RequireExisting(v.resolve(r, &at, v.fetchForReading))
+	result, err := fstree.RequireExisting(v.store.Resolve(r, &at, v.store.FetchForReading))
 	if err != nil {
 		return nil, err
 	}
@@ -250,44 +181,12 @@ func (v *volume) ReadLink(r *request, at fstree.Address) ([]byte, error) {
 	return result.Data, nil
 }
 
-// requireFreeName returns the conditions for creating the name at, apart from its own
-// absence. That of the directory is first, so a conflict names it whenever it fails.
-func requireFreeName(at fstree.Address) []clientcore.Condition {
-	return append(at.RequireParent(), clientcore.IfAbsent(fstree.GetOtherTypeKey(at.Key)))
-}
-
-// commitForCaller commits a change of the namespace under the caller's locks.
-func (v *volume) commitForCaller(r *request, transaction clientcore.Transaction) (clientcore.CommitResult, error) {
-	return v.commitFenced(r, transaction, v.locks.GetFence(r))
-}
-
-func (v *volume) commitFenced(w waiter, transaction clientcore.Transaction, fence *filelock.Fence) (clientcore.CommitResult, error) {
-	targets := getCommitTargets(transaction.Mutations)
-	if err := v.cancelUndecidedCommits(w, targets...); err != nil {
-		return clientcore.CommitResult{}, err
-	}
-	transaction.Conditions = append(slices.Clip(transaction.Conditions), v.requireRoot(transaction.Mutations)...)
-	result, err := v.locks.CommitFenced(w, fence, transaction, func(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
-		return v.commit(w, transaction)
-	})
-	v.undecided.recordCommit(err, targets...)
-	return result, v.explainRootConflict(w, err)
-}
-
-// getConflictKey returns the key of the condition that failed, or "".
-func getConflictKey(err error) string {
-	if conflict, isConflict := errors.AsType[*clientcore.ConflictError](err); isConflict {
-		return conflict.Key
-	}
-	return ""
-}
-
 func (v *volume) Add(r *request, at fstree.Address, attributes clientcore.Attributes, content []byte) (fstree.Entry, error) {
 	info := fstree.NewInfo(attributes)
 	for {
 		put := clientcore.Put(at.Key, clientcore.Bytes(content)).WithAttributes(attributes, 0).WithFileID(info.FileID)
-		result, err := v.commitForCaller(r, clientcore.Transaction{
-			Conditions: append(requireFreeName(at), clientcore.IfAbsent(at.Key)),
+		result, err := v.store.CommitForCaller(r, clientcore.Transaction{
+			Conditions: append(backend.RequireFreeName(at), clientcore.IfAbsent(at.Key)),
 			Mutations:  []clientcore.Mutation{put},
 			WallTime:   info.ChangeTime,
 		})
@@ -297,10 +196,10 @@ func (v *volume) Add(r *request, at fstree.Address, attributes clientcore.Attrib
 			return v.newEntry(at, info), nil
 		case !errors.Is(err, clientcore.ErrConflict):
 			return fstree.Entry{}, err
-		case getConflictKey(err) != object.GetParent(at.Key):
+		case backend.GetConflictKey(err) != object.GetParent(at.Key):
 			return fstree.Entry{}, unix.EEXIST
 		}
-		err = v.followParent(r, &at)
+		err = v.store.FollowParent(r, &at)
 		if err != nil {
 			return fstree.Entry{}, err
 		}
@@ -340,12 +239,12 @@ func (v *volume) updateClosed(r *request, at fstree.Address, edit fstree.Editor)
 
 // updateCommitted returns clientcore.ErrConflict if current is outdated.
 func (v *volume) updateCommitted(r *request, current fstree.Entry, update fstree.Change) (fstree.Entry, error) {
-	storedKey := v.getStoredKey(current.Key)
-	if update.KeepsOwnerAndMode(&current) && !v.undecided.hasKey(storedKey) {
+	storedKey := v.store.GetStoredKey(current.Key)
+	if update.KeepsOwnerAndMode(&current) && !v.store.Undecided.HasKey(storedKey) {
 		return current, nil
 	}
-	changes := newWriteBuffer(v)
-	if err := changes.applyChange(r, &update); err != nil {
+	changes := backend.NewWriteBuffer(v.store)
+	if err := changes.ApplyChange(r, &update); err != nil {
 		return fstree.Entry{}, err
 	}
 	condition, created := fstree.RequireUnreserved(storedKey, current.FileID), (*clientcore.Info)(nil)
@@ -354,21 +253,38 @@ func (v *volume) updateCommitted(r *request, current fstree.Entry, update fstree
 	if update.IsConditional || storesAccess || current.Version == 0 {
 		condition = clientcore.IfVersion(storedKey, current.Version)
 	}
-	if current.Version == 0 && current.Key == v.prefix {
+	if current.Version == 0 && current.Key == v.store.Prefix {
 		info := fstree.NewInfo(clientcore.Attributes{})
 		created = &info
 	}
-	mutations, err := changes.getMutations(r, storedKey, created)
+	mutations, err := changes.GetMutations(r, storedKey, created)
 	if err != nil {
 		return fstree.Entry{}, err
 	}
-	err = v.cancelUndecidedCommits(r, commitTarget{fileID: current.FileID})
+	err = v.store.CancelUndecidedCommits(r, backend.CommitTarget{FileID: current.FileID})
 	if err != nil {
 		return fstree.Entry{}, err
 	}
-	_, err = v.commitForCaller(r, clientcore.Transaction{
-		Conditions: []clientcore.Condition{condition}, Mutations: mutations, WallTime: changes.attributes.ChangeTime,
+	_, err = v.store.CommitForCaller(r, clientcore.Transaction{
+		Conditions: []clientcore.Condition{condition}, Mutations: mutations, WallTime: changes.Attributes.ChangeTime,
 	})
-	v.undecided.recordCommit(err, commitTarget{fileID: current.FileID})
-	return v.newEntry(current.GetAddress(), changes.getInfo(current.Info)), err
+	v.store.Undecided.RecordCommit(err, backend.CommitTarget{FileID: current.FileID})
+	return v.newEntry(current.GetAddress(), changes.GetInfo(current.Info)), err
+}
+
+// keepPendingFile returns the pending file that any run of a lookup has found. It
+// may commit after the lookup's read.
+func keepPendingFile(r *request, pending *file) *file {
+	state, isSuspendable := r.State.(*backend.Suspension)
+	if !isSuspendable || state == backend.NotSuspended && pending == nil {
+		return pending
+	} else if state == backend.NotSuspended {
+		state = &backend.Suspension{StartedAt: clock.Now()}
+		r.State = state
+	}
+	if pending != nil {
+		state.Pending = pending
+	}
+	kept, _ := state.Pending.(*file)
+	return kept
 }

@@ -11,6 +11,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
@@ -81,7 +82,7 @@ func (t *walkTable) continueWalk(threadID uint32, directoryKey, name string) *wa
 func (fs *fileSystem) followWalk(r *request, parent *node, directoryKey, name string) (*walk, error) {
 	fs.noteLockedLookup(r, parent, name)
 	current := fs.walks.continueWalk(r.Pid, directoryKey, name)
-	isFailedOver := fs.volume.client.IsFailedOver()
+	isFailedOver := fs.volume.store.Client.IsFailedOver()
 	if !isFailedOver && !fs.contention.isActive() {
 		return current, nil
 	}
@@ -127,7 +128,7 @@ func (fs *fileSystem) startWalk(r *request, parent *node, directoryKey, name str
 		if len(names) == 2 {
 			fs.waitBeforeLock(r, fs.nodes.getChild(parent, name), names[1], use)
 		}
-		if use == callers.NameChange && !fs.volume.client.IsFailedOver() {
+		if use == callers.NameChange && !fs.volume.store.Client.IsFailedOver() {
 			continue
 		}
 		started := &walk{threadID: r.Pid, call: call, startedAt: clock.Now(), path: key}
@@ -155,17 +156,17 @@ func (fs *fileSystem) readAhead(r *request, w *walk, parent *node, directoryKey 
 	// A pending file is looked for first, as in volume.lookup.
 	isReusable := w.at.path == w.path && len(v.findUncommittedFiles(w.at.getAddress())) == 0
 	lastKeys := []string{w.path + "/", w.path}
-	if isReusable && !v.client.IsFailedOver() && fs.nodes.predictFile(w.at.parent, w.at.name) {
+	if isReusable && !v.store.Client.IsFailedOver() && fs.nodes.predictFile(w.at.parent, w.at.name) {
 		lastKeys = lastKeys[1:]
 	}
 	flags, isOpen := w.call.GetOpenFlags()
 	needsContent := isOpen && fstree.IsReadable(flags) && flags&unix.O_TRUNC == 0
-	results := v.getFreshPath(w.path)
+	results := getFreshPath(v, w.path)
 	if results == nil {
-		results = v.prefetchPath(r, v.getDirectoryKeys(directoryKey, names[:len(names)-1]), lastKeys, needsContent)
+		results = prefetchPath(r, v, getDirectoryKeys(v, directoryKey, names[:len(names)-1]), lastKeys, needsContent)
 	}
 	if len(results) == 1 && !results[0].Exists() {
-		results = v.prefetchPath(r, nil, []string{w.path + "/", w.path}, needsContent)
+		results = prefetchPath(r, v, nil, []string{w.path + "/", w.path}, needsContent)
 	}
 	hasOtherType := slices.ContainsFunc(results, func(result *fstree.Record) bool {
 		return result.Exists() && fstree.GetMode(result.Key, &result.Info)&unix.S_IFMT != unix.S_IFREG
@@ -176,8 +177,8 @@ func (fs *fileSystem) readAhead(r *request, w *walk, parent *node, directoryKey 
 }
 
 // getFreshPath returns the result of prefetchPath if the cache has a current file at path, or nil.
-func (v *volume) getFreshPath(path string) []*fstree.Record {
-	file, isFresh := v.getCached(path)
+func getFreshPath(v *volume, path string) []*fstree.Record {
+	file, isFresh := v.store.GetCached(path)
 	if isFresh && file.Exists() {
 		return []*fstree.Record{file}
 	}
@@ -186,18 +187,18 @@ func (v *volume) getFreshPath(path string) []*fstree.Record {
 
 // getDirectoryKeys returns the keys that a walk from directoryKey through the directories names
 // needs from another site. It includes the directories above whose validity will end soon.
-func (v *volume) getDirectoryKeys(directoryKey string, names []string) (keys []string) {
-	if !v.client.IsFailedOver() {
+func getDirectoryKeys(v *volume, directoryKey string, names []string) (keys []string) {
+	if !v.store.Client.IsFailedOver() {
 		return nil
 	}
 	for _, name := range names {
 		directoryKey += name + "/"
 	}
 	for key := directoryKey; ; key = object.GetParent(key) {
-		cached, _ := v.getCached(key)
+		cached, _ := v.store.GetCached(key)
 		if cached == nil || cached.ValidUntil < clock.Now()+object.MaxRemoteValidity/2 {
 			keys = append(keys, key)
-			if len(key) > len(v.prefix) {
+			if len(key) > len(v.store.Prefix) {
 				keys = append(keys, fstree.GetOtherTypeKey(key))
 			}
 		}
@@ -208,21 +209,21 @@ func (v *volume) getDirectoryKeys(directoryKey string, names []string) (keys []s
 }
 
 // prefetchPath returns the states of lastKeys, which end with that of a file, or nil after a failure.
-func (v *volume) prefetchPath(
-	r *request, directoryKeys, lastKeys []string, needsContent bool,
+func prefetchPath(
+	r *request, v *volume, directoryKeys, lastKeys []string, needsContent bool,
 ) (results []*fstree.Record) {
-	reads := v.newPrefetches(slices.Concat(directoryKeys, lastKeys))
+	reads := v.store.NewPrefetches(slices.Concat(directoryKeys, lastKeys))
 	for index := range directoryKeys {
 		reads[index].NeedsValidity = true
 	}
 	last := &reads[len(reads)-1]
 	last.Length, last.IsOptional = 0, false
 	if needsContent {
-		recent, _ := v.getCached(last.Key)
-		last.Length = getOpenLength(recent)
+		recent, _ := v.store.GetCached(last.Key)
+		last.Length = backend.GetOpenLength(recent)
 	}
-	v.readCount.Add(1)
-	objects, _ := v.client.ReadMany(r.GetContext(), reads...)
+	v.store.ReadCount.Add(1)
+	objects, _ := v.store.Client.ReadMany(r.GetContext(), reads...)
 	for index := len(directoryKeys); index < len(objects); index++ {
 		results = append(results, (*fstree.Record)(&objects[index]))
 	}
@@ -237,11 +238,11 @@ func (fs *fileSystem) getWalkResults(r *request, w *walk, name string) []*fstree
 	}
 	results := w.results
 	file := results[len(results)-1]
-	latest, _ := fs.volume.getCached(w.path)
+	latest, _ := fs.volume.store.GetCached(w.path)
 	if file.Exists() && latest != nil && latest.FileID == file.FileID && latest.Version > file.Version {
 		file, results = latest, []*fstree.Record{latest}
 	}
-	if clock.Now()-w.startedAt > fs.volume.timeout || !fs.nodes.acceptsEarlierState(&w.at, file) {
+	if clock.Now()-w.startedAt > fs.volume.store.Timeout || !fs.nodes.acceptsEarlierState(&w.at, file) {
 		return nil
 	}
 	call, err := callers.Inspect(r)

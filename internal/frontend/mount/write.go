@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/openfile"
@@ -40,7 +41,7 @@ func (h *handle) Write(r *request, input *fuse.WriteIn, data []byte) error {
 	}
 	err = h.reportLoss()
 	if err == nil && h.partial == nil && callLength > int64(len(data)) {
-		err = f.volume.checkDirtyMemory(f.volume.limits.dirty - callLength)
+		err = f.volume.store.CheckDirtyMemory(f.volume.store.Limits.Dirty - callLength)
 	}
 	if err != nil {
 		return err
@@ -71,14 +72,14 @@ func locateWrite(r *request, f *file, input *fuse.WriteIn) (offset, callLength i
 	isAppend := input.Flags&unix.O_APPEND != 0
 	// No flag matters to a write at the end of a file that only this write buffer has content of.
 	isPrivate := f.writeBuffer != nil &&
-		(f.writeBuffer.isReplacement() && (f.isPending() || !isAppend) || f.isPending() && !isAppend)
-	if !isPrivate || offset != f.writeBuffer.size || isAppend && input.Flags&unix.O_DSYNC != 0 {
+		(f.writeBuffer.IsReplacement() && (f.isPending() || !isAppend) || f.isPending() && !isAppend)
+	if !isPrivate || offset != f.writeBuffer.Size || isAppend && input.Flags&unix.O_DSYNC != 0 {
 		isAppend, callLength, err = inspectWrite(r, input)
 	}
 	switch {
 	case !isAppend:
 		return offset, 0, err
-	case callLength > maxAppendSize:
+	case callLength > backend.MaxAppendSize:
 		return appendOffset, 0, nil
 	}
 	return appendOffset, callLength, nil
@@ -94,7 +95,7 @@ func (h *handle) applyWrite(r *request, f *file, input *fuse.WriteIn, offset int
 		f.handleEvent(openfile.WriteInherited)
 	}
 	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
-		f.writeBuffer.dropPrivileges(&r.Caller, f.writeBuffer.getInfo(f.getPublishedInfo()).Mode)
+		f.writeBuffer.DropPrivileges(&r.Caller, f.writeBuffer.GetInfo(f.getPublishedInfo()).Mode)
 	}
 	if input.Flags&unix.O_DSYNC != 0 {
 		if record := h.record; record != nil {
@@ -104,7 +105,7 @@ func (h *handle) applyWrite(r *request, f *file, input *fuse.WriteIn, offset int
 		// The data of a write that returns an error is no loss for the descriptor.
 		return f.commitIfLinked(r)
 	}
-	f.writeBuffer.addWriter(writer{h, input.LockOwner})
+	f.addWriter(writer{h, input.LockOwner})
 	return nil
 }
 
@@ -115,9 +116,9 @@ func (f *file) writeToBuffer(r *request, offset int64, data []byte) error {
 		return err
 	}
 	if offset == appendOffset {
-		err = f.writeBuffer.append(r, data)
+		err = f.writeBuffer.Append(r, data)
 	} else {
-		err = f.writeBuffer.write(r, offset, data)
+		err = f.writeBuffer.Write(r, offset, data)
 	}
 	if err != nil {
 		return f.failWriteBuffer(err)
@@ -126,18 +127,18 @@ func (f *file) writeToBuffer(r *request, offset int64, data []byte) error {
 	return nil
 }
 
-// prepareWriteBuffer makes f.writeBuffer ready for a change. It requires f.mutex.
+// prepareWriteBuffer makes f.WriteBuffer ready for a change. It requires f.mutex.
 func (f *file) prepareWriteBuffer(r *request, isPositional bool) error {
 	if f.failure != nil {
 		return f.failure
 	}
-	if isPositional && f.writeBuffer != nil && f.writeBuffer.canFlattenRanges() && !f.isUnlinked() {
-		if err := f.writeBuffer.flattenRanges(r); err != nil {
+	if isPositional && f.writeBuffer != nil && f.writeBuffer.CanFlattenRanges() && !f.isUnlinked() {
+		if err := f.writeBuffer.FlattenRanges(r); err != nil {
 			return f.failWriteBuffer(err)
 		}
 	}
-	fence := f.volume.locks.GetFence(r)
-	if f.writeBuffer != nil && (mustCommitWriteBuffer(f, isPositional) || !fence.IsCompatibleWith(f.writeBuffer.fence)) {
+	fence := f.volume.store.Locks.GetFence(r)
+	if f.writeBuffer != nil && (mustCommitWriteBuffer(f, isPositional) || !fence.IsCompatibleWith(f.writeBuffer.Fence)) {
 		err := f.commitOrKeepInPlace(r)
 		if err != nil {
 			return err
@@ -147,7 +148,7 @@ func (f *file) prepareWriteBuffer(r *request, isPositional bool) error {
 		return err
 	}
 	if f.writeBuffer == nil {
-		f.writeBuffer = newWriteBuffer(f.volume)
+		f.writeBuffer = backend.NewWriteBuffer(f.volume.store)
 		f.writeBufferSize.publish(f.writeBuffer)
 		f.isDirty.Store(true)
 		f.volume.hideSharedFile(f.getLocation())
@@ -156,8 +157,8 @@ func (f *file) prepareWriteBuffer(r *request, isPositional bool) error {
 	if f.writeBackTimer == nil {
 		f.scheduleWriteBack()
 	}
-	f.writeBuffer.fence = f.writeBuffer.fence.Add(fence, f)
-	return f.volume.checkDirtyMemory(f.volume.limits.dirty)
+	f.writeBuffer.Fence = f.writeBuffer.Fence.Add(fence, f)
+	return f.volume.store.CheckDirtyMemory(f.volume.store.Limits.Dirty)
 }
 
 // scheduleWriteBack requires f.mutex.
@@ -166,18 +167,18 @@ func (f *file) scheduleWriteBack() {
 		f.writeBackTimer.Reset(writeBackDelay)
 		return
 	}
-	f.writeBackTimer = time.AfterFunc(writeBackDelay, func() { f.volume.runInBackground("write back", f.writeBack) })
+	f.writeBackTimer = time.AfterFunc(writeBackDelay, func() { f.volume.store.RunInBackground("write back", f.writeBack) })
 }
 
-// mustCommitWriteBuffer reports whether f.writeBuffer cannot take another change.
+// mustCommitWriteBuffer reports whether f.WriteBuffer cannot take another change.
 func mustCommitWriteBuffer(f *file, isPositional bool) bool {
 	d := f.writeBuffer
-	if isPositional && len(d.appended) > 0 || !isPositional && d.isReplacement() && !f.isPending() || d.isFull() {
+	if isPositional && len(d.Appended) > 0 || !isPositional && d.IsReplacement() && !f.isPending() || d.IsFull() {
 		return true
 	}
-	isInPlace := !f.isPending() && !d.isReplacement()
-	isOverShare := d.memorySize >= reducedWriteBufferMemory && !d.hasUploadBuffer && d.isMemoryLow()
-	return isOverShare && (isInPlace || len(d.appended) > 0)
+	isInPlace := !f.isPending() && !d.IsReplacement()
+	isOverShare := d.MemorySize >= backend.ReducedWriteBufferMemory && !d.HasUploadBuffer && d.IsMemoryLow()
+	return isOverShare && (isInPlace || len(d.Appended) > 0)
 }
 
 // commitIfLinked requires f.mutex.
@@ -274,8 +275,8 @@ func (h *handle) abandonChanges(r *request, lockOwner uint64, waitErr error) err
 // hasAttributeChangesOf reports whether the thread's process has changed attributes in place. Such a
 // request names no descriptor, so any of that process may have made it. It requires f.mutex.
 func hasAttributeChangesOf(f *file, threadID uint32) bool {
-	return f.writeBuffer != nil && !f.isPending() && !f.writeBuffer.isReplacement() &&
-		slices.ContainsFunc(f.writeBuffer.writers, func(other writer) bool {
+	return f.writeBuffer != nil && !f.isPending() && !f.writeBuffer.IsReplacement() &&
+		slices.ContainsFunc(f.writers, func(other writer) bool {
 			return other.lockOwner == openerProcess && callers.IsSameProcess(threadID, other.handle.openerThreadID)
 		})
 }
@@ -283,14 +284,10 @@ func hasAttributeChangesOf(f *file, threadID uint32) bool {
 // isInheritedBy reports whether a process has neither opened h nor changed the write buffer
 // through it, while one that has will still close it. It requires f.mutex.
 func (h *handle) isInheritedBy(f *file, threadID uint32, lockOwner uint64) bool {
-	var writers []writer
-	if f.writeBuffer != nil {
-		writers = f.writeBuffer.writers
-	}
-	if slices.Contains(writers, writer{h, lockOwner}) || callers.IsSameProcess(threadID, h.openerThreadID) {
+	if slices.Contains(f.writers, writer{h, lockOwner}) || callers.IsSameProcess(threadID, h.openerThreadID) {
 		return false
 	}
-	hasOtherWriter := slices.ContainsFunc(writers, func(other writer) bool {
+	hasOtherWriter := slices.ContainsFunc(f.writers, func(other writer) bool {
 		return other.handle == h && other.lockOwner != openerProcess
 	})
 	return hasOtherWriter || callers.IsThreadRunning(h.openerThreadID)

@@ -12,6 +12,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 )
 
 // commitFaults refuses commits, and lets reads through.
@@ -209,7 +210,7 @@ func TestWriteBackRunsWhileWritesFollowLargeWrite(t *testing.T) {
 	a, b, _ := startMounts(t)
 	a.write("f", "old")
 	writing, reading := a.open("f", unix.O_WRONLY), b.open("f", unix.O_RDONLY)
-	writeAt(t, writing, 100, strings.Repeat("x", 2*uploadThreshold))
+	writeAt(t, writing, 100, strings.Repeat("x", 2*backend.UploadThreshold))
 	waitUntil(t, "another mount reads the write", func() bool {
 		writeAt(t, writing, 0, "new")
 		return must(readAt(reading, 0, 3)) == "new"

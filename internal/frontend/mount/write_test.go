@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/object/objecttest"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 )
 
 func (m *testMount) append(name, content string) {
@@ -130,7 +131,7 @@ func TestSQLiteStaysUsableAfterRequestForWAL(t *testing.T) {
 
 func TestReadMemoryIsBounded(t *testing.T) {
 	m := startSiteMounts(t, 1)[0]
-	readLimit := int(divideMemory(DefaultMemoryLimit).read)
+	readLimit := int(backend.DivideMemory(DefaultMemoryLimit).Read)
 	for _, shape := range []struct{ size, readSize, count int }{{16 << 20, 1 << 20, 150}, {60_000, 10, 5000}} {
 		content := string(objecttest.GenerateBytes(1, shape.size))
 		m.write("f", content)
@@ -155,16 +156,16 @@ func TestReadMemoryIsBounded(t *testing.T) {
 func TestManyWritersShareWriteMemory(t *testing.T) {
 	m := startSiteMounts(t, 1)[0]
 	const partSize, partCount = 300_000, 4
-	lowDirty := int(divideMemory(DefaultMemoryLimit).lowDirty)
+	lowDirty := int(backend.DivideMemory(DefaultMemoryLimit).LowDirty)
 	content := string(objecttest.GenerateBytes(1, partCount*partSize))
-	descriptors := make([]*os.File, lowDirty/uploadBufferSize+10)
+	descriptors := make([]*os.File, lowDirty/backend.UploadBufferSize+10)
 	for index := range descriptors {
 		descriptors[index] = m.open(fmt.Sprint(index), unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC)
 		for part := range partCount {
 			must(descriptors[index].WriteString(content[part*partSize:][:partSize]))
 		}
 	}
-	if size := m.getStatistics().DirtyBytes; size < lowDirty/2 || size > lowDirty+uploadBufferSize {
+	if size := m.getStatistics().DirtyBytes; size < lowDirty/2 || size > lowDirty+backend.UploadBufferSize {
 		t.Errorf("%d writers hold %d bytes, expected about %d", len(descriptors), size, lowDirty)
 	}
 	for index, opened := range descriptors {
@@ -176,9 +177,9 @@ func TestManyWritersShareWriteMemory(t *testing.T) {
 
 func TestContentOfViewsIsBounded(t *testing.T) {
 	m := startSiteMounts(t, 1, "-memory-limit", fmt.Sprint(MinMemoryLimit))[0]
-	readLimit, content := divideMemory(MinMemoryLimit).read, string(objecttest.GenerateBytes(1, smallFileSize))
+	readLimit, content := backend.DivideMemory(MinMemoryLimit).Read, string(objecttest.GenerateBytes(1, backend.SmallFileSize))
 	m.write("f", content)
-	views := make([]*testMount, readLimit/smallFileSize+10)
+	views := make([]*testMount, readLimit/backend.SmallFileSize+10)
 	for index := range views {
 		views[index] = m.begin(fmt.Sprint(index))
 		views[index].expectContent("f", content)

@@ -58,7 +58,7 @@ func (f *file) waitForWriter(r waiter, threadID uint32, isImmediate bool) (bool,
 		} else if count > 0 && (!callers.IsSameProcess(threadID, f.opener.Pid) || activity.IsIdle(threadID)) {
 			idleCount++
 		}
-		if isImmediate || idleCount == writerWaitCount || count == min(maxWriterWaitCount, int(f.volume.timeout/2/writerWaitInterval)) {
+		if isImmediate || idleCount == writerWaitCount || count == min(maxWriterWaitCount, int(f.volume.store.Timeout/2/writerWaitInterval)) {
 			f.handleEvent(openfile.EndWait)
 		}
 		if state := f.state.GetState(); state.Phase != openfile.Private {
@@ -107,7 +107,7 @@ func waitForConcurrentRewrite(w waiter, f *file, release filelock.Release) error
 	if !mustWait || f.isOpenedInSequenceWith(release.ProcessID) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(w.GetContext(), release.StartedAt+v.timeout/2-clock.Now())
+	ctx, cancel := context.WithTimeout(w.GetContext(), release.StartedAt+v.store.Timeout/2-clock.Now())
 	defer cancel()
 	_, err := f.waitForWriter(fstree.BackgroundTask{Ctx: ctx}, f.opener.Pid, false)
 	if err != nil {

@@ -1,4 +1,4 @@
-package mount
+package backend
 
 import (
 	"cmp"
@@ -15,14 +15,14 @@ import (
 // attempt. After a few conflicts it reserves its objects: the writes of every interface and
 // the creates of mounts then wait until the move has committed or the reservation has expired.
 const (
-	unreservedAttemptCount  = 2
+	UnreservedAttemptCount  = 2
 	reservationTime         = 2 * time.Second
 	reservationPollInterval = 5 * time.Millisecond
 )
 
-// awaitTarget orders the renames of several mounts onto one name. It returns
+// AwaitTarget orders the renames of several mounts onto one name. It returns
 // clientcore.ErrConflict if the caller must read target again.
-func (v *volume) awaitTarget(r *request, target *fstree.Entry, c *fstree.Contention) error {
+func (s *Store) AwaitTarget(r *request, target *fstree.Entry, c *fstree.Contention) error {
 	isReserved := target.IsReserved(target.Version) && time.Since(time.Unix(0, target.ChangeTime)).Abs() < reservationTime
 	switch {
 	case target.Version == c.ReservedVersion || !isReserved && !c.IsTargetContended:
@@ -31,8 +31,8 @@ func (v *volume) awaitTarget(r *request, target *fstree.Entry, c *fstree.Content
 		return cmp.Or(clock.Sleep(r.GetContext(), reservationPollInterval), clientcore.ErrConflict)
 	}
 	// Without a condition, this reserves whichever file has the name by then.
-	reservation := newReservation(target.Key, target.Version)
-	result, err := v.commitForCaller(r, clientcore.Transaction{Mutations: []clientcore.Mutation{reservation}})
+	reservation := NewReservation(target.Key, target.Version)
+	result, err := s.CommitForCaller(r, clientcore.Transaction{Mutations: []clientcore.Mutation{reservation}})
 	if err != nil && !errors.Is(err, clientcore.ErrNotFound) {
 		return err
 	}
@@ -40,34 +40,34 @@ func (v *volume) awaitTarget(r *request, target *fstree.Entry, c *fstree.Content
 	return clientcore.ErrConflict
 }
 
-// newReservation takes a recent timestamp.
-func newReservation(key string, now clientcore.Version) clientcore.Mutation {
+// NewReservation takes a recent timestamp.
+func NewReservation(key string, now clientcore.Version) clientcore.Mutation {
 	reservation := object.NewReservation(now.Add(reservationTime))
 	return clientcore.SetAttributes(key, clientcore.Attributes{Extended: []clientcore.ExtendedAttribute{reservation}}, 0)
 }
 
-// moveObject is clientcore.Move, and ends a reservation.
-func moveObject(source, target string, info clientcore.Info) []clientcore.Mutation {
+// MoveObject is clientcore.Move, and ends a reservation.
+func MoveObject(source, target string, info clientcore.Info) []clientcore.Mutation {
 	removal := clientcore.ExtendedAttribute{Name: object.ReservationAttribute, Remove: true}
 	info.Merge(&clientcore.Attributes{Extended: []clientcore.ExtendedAttribute{removal}}, 0)
 	return clientcore.Move(source, target, info)
 }
 
-// reserveFile takes a file that has just been written, and updates it.
-func (v *volume) reserveFile(r *request, found *fstree.Entry) error {
-	_, err := v.commitForCaller(r, clientcore.Transaction{
+// ReserveFile takes a file that has just been written, and updates it.
+func (s *Store) ReserveFile(r *request, found *fstree.Entry) error {
+	_, err := s.CommitForCaller(r, clientcore.Transaction{
 		Conditions: []clientcore.Condition{clientcore.IfFileID(found.Key, found.FileID)},
-		Mutations:  []clientcore.Mutation{newReservation(found.Key, found.Version)},
+		Mutations:  []clientcore.Mutation{NewReservation(found.Key, found.Version)},
 	})
 	if err != nil {
 		return err
 	}
-	return v.refreshEntry(r, found)
+	return s.RefreshEntry(r, found)
 }
 
-// refreshEntry reads a file again. It returns clientcore.ErrConflict if its key has lost it.
-func (v *volume) refreshEntry(r *request, found *fstree.Entry) error {
-	current, err := v.fetch(r, found.Key)
+// RefreshEntry reads a file again. It returns clientcore.ErrConflict if its key has lost it.
+func (s *Store) RefreshEntry(r *request, found *fstree.Entry) error {
+	current, err := s.Fetch(r, found.Key)
 	if err != nil {
 		return err
 	} else if current.FileID != found.FileID {
@@ -77,18 +77,18 @@ func (v *volume) refreshEntry(r *request, found *fstree.Entry) error {
 	return found.ResolveAccess(r)
 }
 
-// reserveSubtree reserves the directories at and under key, so that no file is added, and then the files.
-func (v *volume) reserveSubtree(r *request, key string) error {
+// ReserveSubtree reserves the directories at and under key, so that no file is added, and then the files.
+func (s *Store) ReserveSubtree(r *request, key string) error {
 	for _, isDirectory := range []bool{true, false} {
-		objects, timestamp, err := v.listSubtree(r, key)
+		objects, timestamp, err := s.ListSubtree(r, key)
 		var transaction clientcore.Transaction
 		for _, listed := range objects {
 			if fstree.IsDirectoryKey(listed.Key) == isDirectory {
-				transaction.Mutations = append(transaction.Mutations, newReservation(listed.Key, timestamp))
+				transaction.Mutations = append(transaction.Mutations, NewReservation(listed.Key, timestamp))
 			}
 		}
 		if len(transaction.Mutations) > 0 {
-			_, err = v.commitForCaller(r, transaction)
+			_, err = s.CommitForCaller(r, transaction)
 		}
 		if errors.Is(err, clientcore.ErrNotFound) {
 			return clientcore.ErrConflict
