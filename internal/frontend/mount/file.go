@@ -52,7 +52,8 @@ type file struct {
 	mutex       fstree.WaitMutex
 	writeBuffer *backend.WriteBuffer
 	// writers have been told that their changes of writeBuffer were accepted.
-	writers []writer
+	writers    []writer
+	rangeLimit openfile.RangeLimit
 	// successor has taken over the handles, in the phase openfile.Merged.
 	successor      *file
 	writeBackTimer *time.Timer

@@ -34,7 +34,7 @@ func TestDescriptorsShareWritesAfterCommitInMiddleOfRewrite(t *testing.T) {
 	a, b, _ := startMounts(t)
 	a.write("f", "old")
 	syncing, rewriting := a.open("f", unix.O_RDONLY), a.open("f", unix.O_WRONLY|unix.O_TRUNC)
-	for index := range int64(backend.MaxWriteBufferRanges + 1) {
+	for index := range int64(openfile.MaxRangeCount + 1) {
 		writeAt(t, rewriting, backend.MaxFlattenedSize+2*index, "x")
 	}
 	writeAt(t, rewriting, 0, "sold")

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/openfile"
 )
 
@@ -42,7 +41,7 @@ func TestRewriteWithManyRangesIsOneCommit(t *testing.T) {
 	for _, stride := range []int{8, 300} {
 		a.write("f", "old")
 		rewriting := a.open("f", unix.O_WRONLY|unix.O_TRUNC)
-		const count = 2*backend.MaxWriteBufferRanges + 10
+		const count = 2*openfile.MaxRangeCount + 10
 		expected := make([]byte, stride*(count-1)+3)
 		for index := range count {
 			// The multiplier is coprime to count, so the writes are a permutation.

@@ -21,6 +21,7 @@ import (
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/openfile"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 )
 
@@ -163,7 +164,7 @@ func TestUnlinkedFileLivesUntilClose(t *testing.T) {
 			t.Errorf("an unlinked file has %d links", links)
 		}
 		// A full write buffer is committed, which puts an uncommitted file into the temporary area.
-		for index := range int64(backend.MaxWriteBufferRanges + 1) {
+		for index := range int64(openfile.MaxRangeCount + 1) {
 			writeAt(t, opened, 100+2*index, "x")
 		}
 		if count := countTemporaries(); flags == unix.O_TRUNC && count != initialCount+1 {

@@ -37,6 +37,10 @@ func submitWriteBuffer(w waiter, f *file) error {
 		s.volume.mutex.Lock()
 		f.handleEvent(openfile.StartCommit)
 		s.volume.mutex.Unlock()
+	} else if !s.buffer.IsReplacement() {
+		defer func() {
+			f.rangeLimit.RecordCommit(len(s.buffer.Ranges), clock.Now()-s.startedAt, s.volume.store.Timeout)
+		}()
 	}
 	for {
 		if f.isAbandoned.Load() {

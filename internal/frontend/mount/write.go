@@ -177,6 +177,9 @@ func mustCommitWriteBuffer(f *file, isPositional bool) bool {
 		return true
 	}
 	isInPlace := !f.isPending() && !d.IsReplacement()
+	if isInPlace && len(d.Ranges) >= f.rangeLimit.GetCount() {
+		return true
+	}
 	isOverShare := d.MemorySize >= backend.ReducedWriteBufferMemory && !d.HasUploadBuffer && d.IsMemoryLow()
 	return isOverShare && (isInPlace || len(d.Appended) > 0)
 }

@@ -24,8 +24,7 @@ const (
 	// UploadThreshold is the length from which a sequential write is streamed
 	// to the block store instead of being kept in memory.
 	UploadThreshold = 1 << 20
-	// MaxWriteBufferRanges and maxWriteBufferMemory are the limits at which a write buffer is committed.
-	MaxWriteBufferRanges = 4096
+	// maxWriteBufferMemory is the size at which a write buffer is committed.
 	maxWriteBufferMemory = 64 << 20
 	// MaxAppendSize is the size at which buffered appends are committed.
 	MaxAppendSize = 16 << 20
@@ -85,7 +84,7 @@ func (d *WriteBuffer) IsReplacement() bool { return d.KeptSize == 0 }
 
 // IsFull reports whether the buffer must commit before another change.
 func (d *WriteBuffer) IsFull() bool {
-	return d.MemorySize >= maxWriteBufferMemory || len(d.Ranges) >= MaxWriteBufferRanges ||
+	return d.MemorySize >= maxWriteBufferMemory || len(d.Ranges) >= openfile.MaxRangeCount ||
 		len(d.Appended) >= MaxAppendSize
 }
 
@@ -385,7 +384,7 @@ func (d *WriteBuffer) DropPrivileges(caller *fuse.Caller, mode uint32) {
 
 // CanFlattenRanges reports whether FlattenRanges would avoid a commit in the middle of a rewrite.
 func (d *WriteBuffer) CanFlattenRanges() bool {
-	return d.IsReplacement() && len(d.Ranges) >= MaxWriteBufferRanges && d.Size <= MaxFlattenedSize && !d.IsMemoryLow()
+	return d.IsReplacement() && len(d.Ranges) >= openfile.MaxRangeCount && d.Size <= MaxFlattenedSize && !d.IsMemoryLow()
 }
 
 // FlattenRanges stores the content of a replacement as one write. After an error the write buffer must be discarded.

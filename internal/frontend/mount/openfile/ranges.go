@@ -3,6 +3,7 @@ package openfile
 import (
 	"slices"
 	"sort"
+	"time"
 )
 
 // Range is bytes that were written at an offset.
@@ -81,5 +82,28 @@ func (r *Ranges) Truncate(size int64) (removedSize int64) {
 func (r Ranges) CopyTo(buffer []byte, offset int64) {
 	for index := r.findRange(offset); index < len(r) && r[index].Offset < offset+int64(len(buffer)); index++ {
 		r[index].CopyTo(buffer, offset)
+	}
+}
+
+// MaxRangeCount is the number of ranges at which a file's writes are committed.
+const MaxRangeCount = 4096
+
+// RangeLimit lowers that number for writes in place whose commits are slow. Near its limit of extents, a large
+// file takes each range only after the nodes have merged others. The zero value is MaxRangeCount.
+type RangeLimit struct{ halvingCount uint8 }
+
+// GetCount returns the limit.
+func (l RangeLimit) GetCount() int { return MaxRangeCount >> l.halvingCount }
+
+// RecordCommit follows a commit of rangeCount ranges in place, which took duration of its timeout.
+func (l *RangeLimit) RecordCommit(rangeCount int, duration, timeout time.Duration) {
+	const minCount = 16
+	switch {
+	case duration > timeout/8 && rangeCount > minCount:
+		for l.GetCount() > max(rangeCount/2, minCount) {
+			l.halvingCount++
+		}
+	case duration < timeout/32 && rangeCount >= l.GetCount() && l.halvingCount > 0:
+		l.halvingCount--
 	}
 }

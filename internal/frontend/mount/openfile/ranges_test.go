@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -32,5 +33,21 @@ func TestRangesMatchByteArray(t *testing.T) {
 			require.Equal(t, expected[start:][:len(actual)], actual, "seed %d, step %d", seed, step)
 			require.EqualValues(t, len(expected)-bytes.Count(expected[:], []byte{0}), memorySize, "seed %d, step %d", seed, step)
 		}
+	}
+}
+
+func TestRangeLimitFollowsDurationOfCommits(t *testing.T) {
+	const timeout, slow, moderate, fast = 10 * time.Second, 2 * time.Second, time.Second, 100 * time.Millisecond
+	var limit RangeLimit
+	for index, step := range []struct {
+		rangeCount int
+		duration   time.Duration
+		expected   int
+	}{
+		{4096, fast, 4096}, {1, slow, 4096}, {4096, slow, 2048}, {2048, moderate, 2048}, {300, slow, 128},
+		{1, fast, 128}, {17, slow, 16}, {16, slow, 16}, {16, fast, 32},
+	} {
+		limit.RecordCommit(step.rangeCount, step.duration, timeout)
+		require.Equal(t, step.expected, limit.GetCount(), "step %d", index)
 	}
 }
