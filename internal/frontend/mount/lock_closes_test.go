@@ -157,3 +157,29 @@ func TestClosedLockIsFreeOnBusyMount(t *testing.T) {
 	}
 	threads.Wait()
 }
+
+func TestClosedLockIsFreeBehindManyReleases(t *testing.T) {
+	const descriptorCount = 10_000
+	a, b, _ := startMounts(t)
+	a.runShell("touch f; mkdir other")
+	holder := a.open("f", unix.O_RDONLY)
+	check(t, flock(holder, unix.LOCK_EX))
+	var others []*os.File
+	for range descriptorCount {
+		others = append(others, a.open("other", unix.O_RDONLY))
+	}
+	local, remote := a.open("f", unix.O_RDONLY), b.open("f", unix.O_RDONLY)
+	expectErrno(t, "lock before the close", flock(remote, unix.LOCK_SH|unix.LOCK_NB), unix.EAGAIN)
+	// The mount cannot reach its own mount point either.
+	if os.Getuid() == 0 {
+		check(t, unix.Mount("tmpfs", a.directory, "tmpfs", 0, ""))
+		defer func() { check(t, unix.Unmount(a.directory, 0)) }()
+	}
+	check(t, a.process.Signal(unix.SIGSTOP))
+	for _, opened := range append(others, holder) {
+		check(t, opened.Close())
+	}
+	resumed := make(chan error)
+	time.AfterFunc(100*time.Millisecond, func() { resumed <- a.process.Signal(unix.SIGCONT) })
+	check(t, errors.Join(flock(local, unix.LOCK_SH|unix.LOCK_NB), <-resumed, flock(remote, unix.LOCK_SH|unix.LOCK_NB)))
+}

@@ -3,15 +3,11 @@ package mount
 import (
 	"cmp"
 	"context"
-	"errors"
-	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
@@ -38,24 +34,19 @@ func (v *volume) reportLostLock(locker filelock.Locker) {
 
 // waitForReleases implements filelock.Volume.WaitForReleases.
 func (fs *fileSystem) waitForReleases(w waiter) error {
-	path := filepath.Join(fs.mountPoint, TransactionDirectoryName)
-	err := fs.callKernel(w, func(context.Context) error {
-		callers.WaitForCopies()
-		return fs.server.WaitForReleases(func() error {
-			for {
-				err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_FORCE_SYNC, unix.STATX_SIZE, new(unix.Statx_t))
-				if !errors.Is(err, unix.EINTR) {
-					return err
-				}
-			}
-		})
-	})
-	if isUnreachable(err) {
-		// The mount cannot send itself a request, so it can only allow time for the delivery.
-		const deliveryTime = 20 * time.Millisecond
-		return clock.Sleep(w.GetContext(), deliveryTime)
+	var nodeIDs []uint64
+	for _, open := range fs.nodes.getOpenFiles() {
+		if h, isHandle := open.Descriptor.(*handle); isHandle && h.lockedFileID.Load() != 0 {
+			nodeIDs = append(nodeIDs, open.node.id)
+		}
 	}
-	return err
+	return fs.callKernel(w, func(ctx context.Context) error {
+		callers.WaitForCopies()
+		if fs.server.WaitForReleases(ctx, nodeIDs) != nil {
+			return unix.EBUSY
+		}
+		return nil
+	})
 }
 
 // prepareLockCall returns the descriptor's handle and the ID of its file, which

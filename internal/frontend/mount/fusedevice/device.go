@@ -217,7 +217,6 @@ func (c *Connection) negotiateProtocol(descriptor int) error {
 	// Without CAP_ASYNC_READ a thread waits for its read-ahead, so its call can be inspected.
 	const optionalFlags = fuse.CAP_BIG_WRITES | fuse.CAP_PARALLEL_DIROPS | fuse.CAP_MAX_PAGES |
 		fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_INIT_EXT | fuse.CAP_PASSTHROUGH
-	const maxBackgroundRequests = 4096
 	buffer := make([]byte, inputBufferSize)
 	_, err := unix.Read(descriptor, buffer)
 	for errors.Is(err, unix.EINTR) {

@@ -40,19 +40,29 @@ func (s *Server) GrowSize(nodeID uint64, size int64) {
 	sendNotification(s, notifyStore, &fuse.NotifyStoreOut{Nodeid: nodeID, Offset: uint64(size - 1), Size: 1}, 1)
 }
 
-// HasPage reports whether the kernel has cached the node's page at offset. It returns true if ctx ends first.
+// HasPage reports whether the kernel has cached the node's page at offset. It returns true if ctx ends first, or if it cannot ask.
 func (s *Server) HasPage(ctx context.Context, nodeID uint64, offset int64) bool {
+	hasPage, errno := s.retrieve(ctx, nodeID, offset)
+	return hasPage || errno != 0
+}
+
+// retrieve makes the kernel queue a request, and waits for that or for the end of ctx.
+func (s *Server) retrieve(ctx context.Context, nodeID uint64, offset int64) (hasPage bool, errno unix.Errno) {
 	// An odd ID would mean an interrupt.
 	id, answer := retrievalIDFlag|rand.Uint64N(retrievalIDFlag)&^1, make(chan bool, 1)
 	s.retrievals.Store(id, answer)
 	defer s.retrievals.Delete(id)
 	retrieval := fuse.NotifyRetrieveOut{NotifyUnique: id, Nodeid: nodeID, Offset: uint64(offset), Size: 1}
-	sendNotification(s, notifyRetrieve, &retrieval, 0)
+	errno = unix.ENOTCONN
+	s.CallKernel(func() { errno = writeNotification(s.device, notifyRetrieve, &retrieval, 0) })
+	if errno != 0 {
+		return false, errno
+	}
 	select {
 	case hasPage := <-answer:
-		return hasPage
+		return hasPage, 0
 	case <-ctx.Done():
-		return true
+		return true, 0
 	}
 }
 

@@ -76,9 +76,11 @@ type Server struct {
 	// tasks counts the workers and the suspended requests.
 	tasks        sync.WaitGroup
 	requestCount atomic.Uint64
-	queues       queueEstimator
-	readLocks    [maxReaders + 1]readLock
-	pause        pauseState
+	// backgroundCount counts the background requests that have been answered.
+	backgroundCount atomic.Uint64
+	queues          queueEstimator
+	readLocks       [maxReaders + 1]readLock
+	pause           pauseState
 
 	// mutex also guards the closing of stopEvent.
 	mutex           unfair.Mutex
