@@ -29,3 +29,5 @@ A rewrite now gets one wait (`TestUnlockWithOpenRewriteOutlastsSignals`).
 
 **Cost.** A program with threads that unlocks before it closes waits 1 to 5 s, once for each rewrite. A slower rewrite in a process
 that frees a lock becomes visible in parts. Opening a rewrite under a lock reads the process's descriptors in `/proc`.
+
+Superseded by [mount-holds-its-locks.md](mount-holds-its-locks.md).

@@ -40,3 +40,5 @@ In Linux's `fs/fuse/dir.c` (read at commit 006ff7498fe8), `fuse_init_dir` gives 
 `flock` call and `vfs_lock_file` use the file system's operation if there is one, and otherwise the kernel's local lists. So the
 mount gets no request: it can neither delay nor refuse the call. It could only refuse `opendir`, which every listing needs, or treat
 each open of a directory as a lock, which would let one `ls` block all sites. Watching `/proc/locks` would come after the grant.
+
+Superseded by [mount-holds-its-locks.md](mount-holds-its-locks.md).

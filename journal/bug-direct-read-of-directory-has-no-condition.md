@@ -5,3 +5,5 @@
 - **Cause.** The call format has conditions only on a file's version, bytes or absence.
 - **Not fixed.** It needs a new kind of condition in that format, which was not built.
 - **Rejected.** Failing every commit after such a read: a program that skips the directories of a listing could never commit.
+
+Superseded by [view-observations.md](view-observations.md).

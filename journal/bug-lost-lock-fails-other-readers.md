@@ -12,3 +12,5 @@
 - **A gap,** shown by a tester (a model) with `lost_lock_fails_threaded_readers`: 11 to 20% of the reads of a process with four threads still failed. A descriptor that closes during
   the search counts as the lock's. A read now searches up to 8 times before it fails; `TestLostLockFailsNoReadOfProcessThatClosesDescriptors`. Taking a closed descriptor for another
   description was rejected, since it could miss a holder.
+
+Superseded by [mount-holds-its-locks.md](mount-holds-its-locks.md).

@@ -8,3 +8,5 @@
 - **What failed.** The first version also refused a child that had taken the same lock anew. An exclusive lock of the whole file now replaces an ancestor's,
   but only one of its own kind (`fcntl_lock_unfences_holder_of_lost_flock`).
 - **Cost.** While a lost lock is not unlocked, the writes of other holders read their callers' descriptors.
+
+Superseded by [mount-holds-its-locks.md](mount-holds-its-locks.md).

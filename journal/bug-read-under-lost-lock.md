@@ -9,3 +9,5 @@
 - **Cost.** Such a read waits for a commit, or fails, once renewals have failed for 4 s.
 - **Open.** Page faults, a descriptor's first transfer, and reads of other files (`TestLostLockFailsReadOfOtherFile`). Failing the holder's reads of whatever changed after the last renewal
   was designed and not built: the mount cannot tell which files a lock guards, and `expectOnlyDescendantsFenced` requires such a read of an unrelated file to succeed.
+
+Superseded by [mount-holds-its-locks.md](mount-holds-its-locks.md).

@@ -5,3 +5,5 @@
 - **Cause.** `IfPrefixUnchanged("")` includes `.tierstore/`, where each lock session is renewed once a second.
 - **No fix was built.** Excluding that prefix changes the verdicts of executors, and so needs a cluster version. Enumerating its complement takes about 2,800 conditions.
 - **Test.** `TestRootListingInViewIgnoresLocks` is expected to fail.
+
+Superseded by [view-observations.md](view-observations.md).

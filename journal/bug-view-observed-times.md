@@ -12,3 +12,5 @@
 - Cost: more conflicts for `rm` and for `batch`.
 - Follow-up: a read after the `stat` advanced the version in that condition (script `view_read_drops_condition_of_stat`, same finder).
   The view now keeps the version of the first `stat` (`TestReadInViewKeepsConditionOfStat`).
+
+Superseded by [view-observations.md](view-observations.md).

@@ -11,3 +11,5 @@
 - Test: `TestEndOfTransferInViewIsCondition`, `TestTransferInViewConflictsWithEarlierAppend`,
   `TestInnerReadsOfViewAllowAppends`.
 - Cost: such a read inspects the caller's system call.
+
+Superseded by [view-observations.md](view-observations.md).

@@ -181,15 +181,23 @@ func TestLockPassesOnOnlyAfterInPlaceWritesOfUnknownHolder(t *testing.T) {
 	b.expectContent("data", "new")
 }
 
-func TestCloseByDetachedJobCommitsItsRewrite(t *testing.T) {
+// readAfterCloseByDetachedJob returns what the next holder reads of a job's open rewrite. redirection opens the job's lock.
+func readAfterCloseByDetachedJob(t *testing.T, redirection string) string {
 	a, b, _ := startMounts(t)
 	a.runShell("touch lock; printf old > data")
-	resume := a.startJob(`(exec 9<> lock; flock 9; setsid --fork python3 -uc '
-import os
+	resume := a.startJob(`(exec 9` + redirection + ` lock; flock 9; setsid --fork python3 -uc '
+import os, sys, time
+while os.path.exists(f"/proc/{sys.argv[1]}"): time.sleep(0.01)
 print(); input()
 os.write(os.open("data", os.O_WRONLY | os.O_TRUNC), b"new"); os.close(9)
-print(); input()')`)
+print(); input()' $BASHPID; true)`)
 	resume()
 	check(t, flock(b.open("lock", unix.O_RDONLY), unix.LOCK_EX))
-	b.expectContent("data", "new")
+	return string(must(os.ReadFile(b.getPath("data"))))
+}
+
+func TestCloseByDetachedJobCommitsItsRewrite(t *testing.T) {
+	for _, redirection := range []string{"<>", "<"} {
+		require.Equal(t, "new", readAfterCloseByDetachedJob(t, redirection), redirection)
+	}
 }

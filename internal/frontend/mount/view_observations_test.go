@@ -11,6 +11,7 @@ import (
 	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
+	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 // newPythonScript isolates the interpreter, whose imports would otherwise list the working directory.
@@ -61,6 +62,20 @@ func TestEachObservationOfViewIsCondition(t *testing.T) {
 			require.NoError(t, err, "%+v", testCase)
 		}
 	}
+}
+
+func TestViewConflictsWithTimeFromFirstStatOfDescriptor(t *testing.T) {
+	a, b, _ := startMounts(t)
+	b.write("f", "Ada")
+	view := a.begin("t")
+	opened := view.open("f", unix.O_RDONLY)
+	view.write("report", must(opened.Stat()).ModTime().String())
+	expectRead(t, opened, 0, 1, "A")
+	b.patch("f", 2, "m")
+	err := view.commit()
+	expectedfailure.Run(t, "A view commits although a time that fstat showed has changed", func(t require.TestingT) {
+		require.ErrorIs(t, err, unix.ECANCELED)
+	})
 }
 
 func TestAppendingDescriptorInViewShowsNoOffset(t *testing.T) {

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -92,6 +94,18 @@ func MayHaveFileOpen(processID uint32, inodes []uint64) bool {
 		}
 		return slices.Contains(inodes, info.GetNumber("ino", 10)) && info.GetNumber("flags", 8)&unix.O_PATH == 0
 	})
+}
+
+// ReadStartTime returns a time on CLOCK_BOOTTIME just after the start of a process, or zero if it has exited.
+func ReadStartTime(processID uint32) time.Duration {
+	const startTimeIndex, tick = 19, 10 * time.Millisecond
+	stat, _ := readFields(processID, "stat")
+	fields := strings.Fields(string(stat[strings.LastIndexByte(string(stat), ')')+1:]))
+	if len(fields) <= startTimeIndex {
+		return 0
+	}
+	tickCount, _ := strconv.ParseInt(fields[startTimeIndex], 10, 64)
+	return time.Duration(tickCount+1) * tick
 }
 
 // ReadCgroupHash identifies the cgroups of a process in all hierarchies. It is zero if they are unknown.

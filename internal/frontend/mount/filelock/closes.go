@@ -31,7 +31,10 @@ func (e closeEvent) applyTo(locks []lockRange) []lockRange {
 	if e.unlocked != nil {
 		return unlockRange(locks, *e.unlocked)
 	} else if e.isLast {
-		return slices.DeleteFunc(locks, func(held lockRange) bool { return held.holder.descriptor == e.descriptor })
+		return slices.DeleteFunc(locks, func(held lockRange) bool {
+			held.holder.isClosed = held.holder.isClosed || held.holder.descriptor == e.descriptor
+			return held.holder.descriptor == e.descriptor
+		})
 	}
 	locks = unlockRange(locks, getWholeFile(e.owner))
 	for index, held := range locks {

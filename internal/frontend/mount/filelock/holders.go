@@ -24,6 +24,8 @@ type lockHolder struct {
 	session, formerSession *session
 	// releaser has made the latest unlock or close of descriptor. The kernel does not say who makes the last close.
 	releaser atomic.Pointer[process]
+	// isClosed says that the last close has happened. lockedFile.mutex guards it.
+	isClosed bool
 	// encodedGroup belongs to the handover.
 	encodedGroup *encodedGroup
 }

@@ -28,6 +28,10 @@ type process struct {
 	// lineage has id and the IDs of the process's ancestors.
 	lineage       []uint32
 	getCgroupHash func() uint64
+	sessionID     int
+	// detachedAt is the clock time at which the last process of lineage started whose parent is in another session.
+	// That may be an orphan, whose first ancestors lineage lacks.
+	detachedAt time.Duration
 }
 
 type processCache struct {
@@ -47,12 +51,17 @@ func (c processCache) getProcess(threadID uint32) *process {
 	}
 	status := callers.ReadStatus(threadID)
 	p := &process{id: uint32(status.GetNumber("Tgid", 10)), groupID: groupID}
+	p.sessionID, _ = unix.Getsid(int(threadID))
 	p.getCgroupHash = sync.OnceValue(func() uint64 { return callers.ReadCgroupHash(p.id) })
 	if p.id != 0 {
 		p.lineage = []uint32{p.id}
 	}
 	if parentID := uint32(status.GetNumber("PPid", 10)); parentID != 0 {
-		p.lineage = append(p.lineage, c.getProcess(parentID).lineage...)
+		parent := c.getProcess(parentID)
+		p.lineage, p.detachedAt = append(p.lineage, parent.lineage...), parent.detachedAt
+		if parent.sessionID != p.sessionID {
+			p.detachedAt = callers.ReadStartTime(p.id)
+		}
 	}
 	c.processes.Set(threadID, p)
 	return p

@@ -39,16 +39,25 @@ func (f *Fence) getRelation(holder *lockHolder, releaser *process) Relation {
 		if made.madeAt < holder.heldSince {
 			continue
 		}
-		// The descriptor has passed to a job that its opener's lineage does not cover.
-		isInheritingGroup := p.groupID == holder.GroupID && holder.OpenerProcessID == 0 ||
-			releaser != nil && p.groupID == releaser.groupID && p.groupID != holder.GroupID
-		if p.descendsFrom(&holder.Locker) || isInheritingGroup || releaser != nil && slices.Contains(p.lineage, releaser.id) {
+		if p.descendsFrom(&holder.Locker) || p.mayHaveInherited(holder, releaser) {
 			return HolderWriter
 		} else if p.groupID == holder.GroupID {
 			relation = GroupWriter
 		}
 	}
 	return relation
+}
+
+// mayHaveInherited reports whether p may have got the descriptor of holder, although it does not descend from its opener.
+func (p *process) mayHaveInherited(holder *lockHolder, releaser *process) bool {
+	switch {
+	case holder.OpenerProcessID == 0 && p.groupID == holder.GroupID:
+		return true
+	case releaser != nil:
+		return slices.Contains(p.lineage, releaser.id) || p.groupID == releaser.groupID && p.groupID != holder.GroupID
+	}
+	// The kernel does not say who has closed a read-only descriptor.
+	return holder.isClosed && p.detachedAt > holder.heldSince && p.getCgroupHash() == holder.CgroupHash
 }
 
 // commitHolderWrites commits what may have been written by the holders of those of f.locks that remaining lacks.

@@ -1,0 +1,47 @@
+# What a transaction has shown is a condition
+
+## Problem
+
+Conditions were added at eight call sites, and four kinds of observation had none: times from `stat`, the size that the kernel reveals without a request (`FIONREAD`, a transfer that starts at the
+end, the offset after an append), a directory's times, and a refused `mountfs` read. Meanwhile one condition was too strong: Python's `open(path, "ab")` calls `fstat` and `lseek`, so its appends always conflicted.
+
+## Decision
+
+`observe` in the package `view` maps each call to what it reveals, and one function builds the conditions. Where the mount cannot see whether the caller uses something, it assumes so. `relaxed` keeps the former rules.
+
+| Observation | Fix | Options that lost, by reasoning |
+| --- | --- | --- |
+| Size without a request | `open` for reading is a condition on the size | Reporting a larger size makes every transfer send a read, but makes `FIONREAD` wrong. A condition only on descriptors without a read misses a queue's header followed by a transfer from its end |
+| Offset after an append | A write-only appending descriptor is `FOPEN_NONSEEKABLE`. Other appends are a condition on the size | A condition on every append ends commuting appends. Offsets that count from zero are silently wrong. Failing only `SEEK_END` leaves `SEEK_CUR`, which the kernel answers |
+| Times of a file | `stat` is a condition on the version | Failing `fstat` breaks `cat` and Java. Constant times break `make` and `cp -p` |
+| Times of a directory | The commit reads them again, and adds the new condition `IfEntriesUnchanged` for the time until it applies | `IfPrefixUnchanged` from the `stat` fails after 30 s. From the commit, it starves beside a busy subtree; it is the fallback before finalization |
+| Refused `mountfs` read | The record "if refused": the mount repeats the lookup and pins each name of the path | Failing the commit would stop a program that skips directories |
+
+`IfEntriesUnchanged` is a prefix condition on a synthetic key that executors add to their change log with each change of an entry. It also ends two other bugs. A listing of the store's root no longer
+sees the internal keys. And a view above 16,384 keys replaces the two absence conditions of each new file by one for its directory, so it can create 16,383 files instead of 8,191.
+
+**Wrong guess.** The first version did not charge those keys to the task's budget, and `TestI10UnrelatedTransactionsFinishDuringAnExpensiveOne` failed.
+
+## What cannot be told apart
+
+These two programs send the same requests, because `GETATTR` does not say which fields its caller reads:
+
+```
+fd = open(seats); size = fstat(fd).st_size;  pread(fd, one seat); pwrite(...)
+fd = open(seats); time = fstat(fd).st_mtime; pread(fd, one seat); pwrite(...)
+```
+
+The first is the booking example, and the manual and `TestTransactionConflicts` promise that it does not conflict with another seat. The second needs that conflict. The same holds for Python's `open`
+(`fstat`, `isatty`) and a program that makes those two calls and uses the result. **The first version made every `fstat` a condition, and failed that test.** So exactly one `fstat` after an `open` is
+withdrawn when `isatty` or a partial read follows. Any other `fstat`, and every one in a strict view, is a condition. An error is possible here, at the price of that promise, so this is a choice and
+not a limit of Linux. Python 3.14 is said to omit that `isatty`; its appends would then conflict, which is safe.
+
+## Views beside a local in-place writer
+
+Each view's lookup committed the writer's buffer, which failed the views that had read the previous version. Views now form cohorts: a commit waits up to 0.5 s for the views of the previous one, and all
+that arrive meanwhile share it. With a write every millisecond, 100 of 100 views of four workers commit. Letting a view read the older version instead would hide a write that has returned.
+
+## Shared memory after a process drops privileges
+
+Checking the thread's user, groups and capabilities takes four system calls for each hit, in every client library. Instead, a thread that could drop privileges when it attaches gets only files that
+every user may read. That also keeps the others out of its memory. The cost is one call for each of root's gets of a private file.
