@@ -43,7 +43,7 @@ var suites = []suite{
 	withRace("internal/metadata/watermark"), withRace("internal/rpc/attempt"), withRace("internal/rpc/cachelease"),
 	withRace("internal/rpc/peerhealth"), withRace("internal/rpc/transport"), withRace("internal/server/objectserver"),
 	withRace("internal/storage/blockstore"), withRace("internal/storage/cache"), withRace("internal/storage/maintenance"),
-	withRace("internal/namespace"),
+	withRace("internal/namespace"), withRace("internal/frontend/mount/kernelcache"), withRace("internal/frontend/mount/throttle"),
 }
 
 func withRace(directory string) suite {

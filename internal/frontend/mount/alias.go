@@ -13,6 +13,7 @@ import (
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 )
 
 // Other interfaces can write keys that are no path, such as "d//f", or "a/b" beside the
@@ -21,7 +22,7 @@ import (
 const (
 	// aliasPrefix is followed by the percent-encoded entry, with its slash if it is a directory.
 	aliasPrefix = "%key="
-	// An alias that would exceed maxNameLength has only the first aliasHeadLength bytes of
+	// An alias that would exceed fstree.MaxNameLength has only the first aliasHeadLength bytes of
 	// the entry, then aliasHashSeparator, which the encoding escapes, and a hash.
 	aliasHeadLength    = 64
 	aliasHashSeparator = ","
@@ -33,7 +34,7 @@ const (
 // formatAlias takes a key relative to its directory.
 func formatAlias(relativeKey string) string {
 	alias := aliasPrefix + url.PathEscape(relativeKey)
-	if len(alias) <= maxNameLength {
+	if len(alias) <= fstree.MaxNameLength {
 		return alias
 	}
 	head := url.PathEscape(relativeKey[:aliasHeadLength])
@@ -74,16 +75,16 @@ func (fs *fileSystem) isUsableName(owner fstree.Tree, directory, name string) bo
 }
 
 // findAliased returns the entry that a listing shows under the alias at.name, or ENOENT.
-func (fs *fileSystem) findAliased(r *request, at *location) (fstree.Entry, error) {
-	owner, directory := at.parent.tree, strings.TrimSuffix(at.path, at.name)
-	if !strings.HasPrefix(at.name, aliasPrefix) || owner == fstree.Tree(fs.transactions) {
+func (fs *fileSystem) findAliased(r *request, at *kernelcache.Location) (fstree.Entry, error) {
+	owner, directory := at.Parent.Tree, strings.TrimSuffix(at.Path, at.Name)
+	if !strings.HasPrefix(at.Name, aliasPrefix) || owner == fstree.Tree(fs.transactions) {
 		return fstree.Entry{}, unix.ENOENT
 	}
-	relativeKey, err := resolveAlias(r, fs.volume, directory, at.name)
+	relativeKey, err := resolveAlias(r, fs.volume, directory, at.Name)
 	if err != nil {
 		return fstree.Entry{}, err
 	}
-	key, aliased := directory+relativeKey, at.getAddress()
+	key, aliased := directory+relativeKey, at.GetAddress()
 	aliased.Key = key
 	if key == clientcore.ReservedPrefix {
 		return fstree.Entry{}, unix.ENOENT

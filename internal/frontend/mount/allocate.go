@@ -8,6 +8,7 @@ import (
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 	"tierstore.example/tierstore/internal/frontend/mount/permission"
 )
 
@@ -15,7 +16,7 @@ import (
 // to new blocks. Without it, posix_fallocate would write one byte to each 4 KiB.
 func (fs *fileSystem) allocateFile(r *request) error {
 	input := fusedevice.GetInput[fuse.FallocateIn](r)
-	open, err := fs.nodes.getFile(input.Fh)
+	open, err := fs.nodes.GetFile(input.Fh)
 	if err != nil {
 		return err
 	}
@@ -32,7 +33,7 @@ func (fs *fileSystem) allocateFile(r *request) error {
 	size := int64(input.Offset + input.Length)
 	err = extendFile(r, open, size)
 	if err == nil {
-		fs.nodes.raiseSize(open.node, size)
+		fs.nodes.RaiseSize(open.Node, size)
 		// The stat publishes the new size. After an error the next poll does that.
 		_, _ = open.Stat(r)
 		fs.syncOtherNodes(r, open)
@@ -40,7 +41,7 @@ func (fs *fileSystem) allocateFile(r *request) error {
 	return err
 }
 
-func extendFile(r *request, open *openFile, size int64) error {
+func extendFile(r *request, open *kernelcache.OpenFile, size int64) error {
 	if h, isHandle := open.Descriptor.(*handle); isHandle {
 		isDone, err := h.extendCommitted(r, size)
 		if isDone || err != nil {
@@ -55,7 +56,7 @@ func extendFile(r *request, open *openFile, size int64) error {
 }
 
 // removePrivileges does what WRITE_KILL_SUIDGID asks of a write. FALLOCATE has no such flag.
-func removePrivileges(r *request, open *openFile) error {
+func removePrivileges(r *request, open *kernelcache.OpenFile) error {
 	found, err := open.Stat(r)
 	if err != nil || object.DropPrivileges(found.Mode) == found.Mode || permission.HasCapability(&r.Caller, unix.CAP_FSETID, nil) {
 		return err

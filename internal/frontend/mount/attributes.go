@@ -14,6 +14,7 @@ import (
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 	"tierstore.example/tierstore/internal/frontend/mount/permission"
 )
 
@@ -56,20 +57,20 @@ func fillAttributes(output *fuse.Attr, found *fstree.Entry) {
 // target is the subject of a request that names a node and perhaps a descriptor.
 type target struct {
 	fs      *fileSystem
-	node    *node
+	node    *kernelcache.Node
 	address fstree.Address
 	// open is nil if the request came by path.
-	open *openFile
+	open *kernelcache.OpenFile
 }
 
 func (fs *fileSystem) getTarget(r *request, hasHandle bool, handleID uint64) (result target, err error) {
 	result.fs = fs
-	result.node, result.address, err = fs.nodes.getNode(r, r.NodeId)
-	if err != nil || result.node.fileType != unix.S_IFREG {
+	result.node, result.address, err = fs.nodes.GetNode(r.Pid, r.NodeId)
+	if err != nil || result.node.FileType != unix.S_IFREG {
 		return result, err
 	}
 	if hasHandle {
-		result.open, err = fs.nodes.getFile(handleID)
+		result.open, err = fs.nodes.GetFile(handleID)
 		return result, err
 	}
 	result.open, err = fs.findCallersDescriptor(r, result.node)
@@ -89,36 +90,36 @@ func (t *target) stat(r *request) (found fstree.Entry, err error) {
 }
 
 func (t *target) statNode(r *request) (fstree.Entry, error) {
-	found, err := t.node.tree.Stat(r, t.address)
-	if errors.Is(err, unix.ENOENT) && t.node.directory != nil {
+	found, err := t.node.Tree.Stat(r, t.address)
+	if errors.Is(err, unix.ENOENT) && t.node.Directory != nil {
 		return t.fs.getRemovedDirectory(r)
 	}
 	if err == nil && found.Key != t.address.Key {
-		t.fs.nodes.noteEntry(t.node, &found)
+		t.fs.nodes.NoteEntry(t.node, &found)
 	}
 	return found, fstree.StaleIfAbsent(err)
 }
 
 func (t *target) update(r *request, edit fstree.Editor) (fstree.Entry, error) {
 	edit = withInheritedAccess(r, edit)
-	if f := t.open.getFile(); f != nil && isConditionalChange(r) && !f.isUnlinked() {
+	if f := getOpenedFile(t.open); f != nil && isConditionalChange(r) && !f.isUnlinked() {
 		return updateConditionally(r, f, edit)
 	}
 	if t.open != nil {
 		return t.open.Update(r, edit)
 	}
-	found, err := t.node.tree.Update(r, t.address, func(current *fstree.Entry) (fstree.Change, error) {
-		if current.GetMode()&unix.S_IFMT != t.node.fileType {
+	found, err := t.node.Tree.Update(r, t.address, func(current *fstree.Entry) (fstree.Change, error) {
+		if current.GetMode()&unix.S_IFMT != t.node.FileType {
 			return fstree.Change{}, unix.ESTALE
 		}
 		return edit(current)
 	})
-	if errors.Is(err, unix.ENOENT) && t.node.directory != nil {
+	if errors.Is(err, unix.ENOENT) && t.node.Directory != nil {
 		return t.updateRemovedDirectory(r, edit)
 	}
-	if err == nil && t.node.isVolumeDirectory() {
+	if err == nil && t.node.IsVolumeDirectory() {
 		// After a removal the node may be alone in having these attributes.
-		t.fs.nodes.noteEntry(t.node, &found)
+		t.fs.nodes.NoteEntry(t.node, &found)
 	}
 	return found, fstree.StaleIfAbsent(err)
 }
@@ -139,7 +140,7 @@ func (fs *fileSystem) setAttributes(r *request) error {
 		return err
 	}
 	if input.Valid&fuse.FATTR_SIZE != 0 {
-		fs.unpinMappings(r, subject.node)
+		fs.cache.UnpinMappings(r, subject.node)
 	}
 	found, err := subject.update(r, func(current *fstree.Entry) (fstree.Change, error) {
 		return getRequestedChange(&r.Caller, input, current)
@@ -148,17 +149,16 @@ func (fs *fileSystem) setAttributes(r *request) error {
 		return err
 	}
 	err = found.ResolveAccess(r)
-	if err != nil && subject.node.tree == fstree.Tree(fs.volume) {
+	if err != nil && subject.node.Tree == fstree.Tree(fs.volume) {
 		// Any other errno would deny the change.
 		return errors.Join(clientcore.ErrUnknownOutcome, err)
 	} else if err != nil {
 		return err
 	}
 	fillAttributes(&fusedevice.AddOutput[fuse.AttrOut](r).Attr, &found)
-	subject.node.resizeCount.Add(1)
-	fs.nodes.setSize(subject.node, found.Size)
-	if input.Valid&fuse.FATTR_SIZE != 0 && subject.node.tree == fstree.Tree(fs.volume) {
-		fs.syncFileNodes(r, subject.node, subject.open.getFile(), &found.Info)
+	fs.nodes.NoteResize(subject.node, found.Size)
+	if input.Valid&fuse.FATTR_SIZE != 0 && subject.node.Tree == fstree.Tree(fs.volume) {
+		fs.syncFileNodes(r, subject.node, getOpenedFile(subject.open), &found.Info)
 	}
 	return nil
 }
@@ -255,7 +255,7 @@ func (fs *fileSystem) getStatistics(r *request) error {
 	*fusedevice.AddOutput[fuse.StatfsOut](r) = fuse.StatfsOut{
 		Blocks: freeBlocks + uint64(usage.ObjectBytes+statisticsBlockSize-1)/statisticsBlockSize, Bfree: freeBlocks, Bavail: freeBlocks,
 		Files: reportedFreeFiles + uint64(usage.ObjectCount), Ffree: reportedFreeFiles,
-		Bsize: statisticsBlockSize, Frsize: statisticsBlockSize, NameLen: maxNameLength,
+		Bsize: statisticsBlockSize, Frsize: statisticsBlockSize, NameLen: fstree.MaxNameLength,
 	}
 	return err
 }

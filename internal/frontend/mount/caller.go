@@ -2,10 +2,11 @@ package mount
 
 import (
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
-// caller implements readpass.Caller for a FUSE request.
+// caller implements kernelcache.Caller for a FUSE request.
 type caller struct{ *request }
 
 func (c caller) GetReadOffset() (int64, error) {
@@ -30,13 +31,7 @@ func (c caller) GetTransfer() (*readpass.Transfer, error) {
 	if err != nil || !isTransfer {
 		return nil, err
 	}
-	return describeTransfer(&transfer), nil
+	return kernelcache.DescribeTransfer(&transfer), nil
 }
 
-func describeTransfer(transfer *callers.Transfer) *readpass.Transfer {
-	result := &readpass.Transfer{Output: readpass.Output(transfer.GetOutput()), Length: transfer.Length, IsLimitedBySize: transfer.IsLimitedBySize}
-	if transfer.IsLimitedBySize {
-		result.KernelSize, _ = transfer.GetInputSize()
-	}
-	return result
-}
+func (c caller) GetCall() (callers.Call, error) { return callers.Inspect(c.request) }

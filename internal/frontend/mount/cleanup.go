@@ -27,7 +27,7 @@ func (fs *fileSystem) cleanUp() {
 	v.store.BackgroundMutex.RLock()
 	defer v.store.BackgroundMutex.RUnlock()
 	fs.transactions.removeIdleViews()
-	v.readMemory.Reclaim(fs.nodes.listPasses, callers.IsThreadRunning, v.store.Limits.Read/8, readpass.MaxIdleTime)
+	v.readMemory.Reclaim(fs.nodes.ListPasses, callers.IsThreadRunning, v.store.Limits.Read/8, readpass.MaxIdleTime)
 	v.store.RunInBackground("hold unlinked files", v.holdRemovedFiles)
 	v.store.RunInBackground("delete unlinked files", v.store.DeleteExpiredFiles)
 	if v.store.MoveCount.Load() >= backend.FileMovesPerDeletion {

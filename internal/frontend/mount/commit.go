@@ -102,7 +102,7 @@ func (f *file) handOverHandles() {
 		}
 		other.publishIfNewer(&f.lastInfo)
 		other.handles, f.handles, f.successor = append(other.handles, f.handles...), nil, other
-		backend.RemoveFromIndex(v.files, f.FileID, f)
+		fstree.RemoveFromIndex(v.files, f.FileID, f)
 		f.handleEvent(openfile.Merge)
 		return
 	}

@@ -3,7 +3,6 @@ package mount
 import (
 	"context"
 	"errors"
-	"slices"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -11,6 +10,7 @@ import (
 
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 )
 
 // The requests of fstat, futimens and their kind name no handle, but that of an ioctl does. So
@@ -32,13 +32,13 @@ func (fs *fileSystem) serveIoctl(r *request) error {
 
 // identifyDescriptor returns the open file of n that the system call of r uses. It returns nil for
 // a call by path, through O_PATH or through a stacked file system.
-func (fs *fileSystem) identifyDescriptor(r *request, n *node) (*openFile, error) {
+func (fs *fileSystem) identifyDescriptor(r *request, n *kernelcache.Node) (*kernelcache.OpenFile, error) {
 	call, err := callers.Inspect(r)
 	if err != nil || !call.UsesDescriptor() {
 		return nil, err
 	}
 	handleID := new(uint64)
-	err = fs.callKernel(r, func(context.Context) error {
+	err = fs.cache.CallKernel(r, func(context.Context) error {
 		return call.UseDescriptorCopy(func(descriptor int) error {
 			errno := unix.EINTR
 			for errno == unix.EINTR {
@@ -58,15 +58,8 @@ func (fs *fileSystem) identifyDescriptor(r *request, n *node) (*openFile, error)
 	case err != nil:
 		return nil, unix.EBUSY
 	}
-	if open, _ := fs.nodes.getFile(*handleID); open != nil && open.node == n {
+	if open, _ := fs.nodes.GetFile(*handleID); open != nil && open.Node == n {
 		return open, nil
 	}
 	return nil, nil
-}
-
-// hasDivergentDescriptors reports whether the descriptors of n may see different attributes.
-func (t *nodeTable) hasDivergentDescriptors(n *node) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return slices.ContainsFunc(n.openFiles, func(open *openFile) bool { return open.getFile() != n.openFiles[0].getFile() })
 }

@@ -123,7 +123,7 @@ func (s *directServer) serveLookup(r *request) error {
 	if err != nil {
 		return err
 	}
-	if !at.parent.isVolumeDirectory() {
+	if !at.Parent.IsVolumeDirectory() {
 		return unix.ENOENT
 	} else if name != directformat.FileName {
 		return s.lookupGrant(r, &at)
@@ -145,18 +145,15 @@ func (s *directServer) serveOpen(r *request) error {
 	if s.isReadOnly && fstree.IsWritable(fusedevice.GetInput[fuse.OpenIn](r).Flags) {
 		return unix.EROFS
 	}
-	_, directory, err := s.nodes.getNode(r, r.NodeId&^directNodeBit)
+	_, directory, err := s.nodes.GetNode(r.Pid, r.NodeId&^directNodeBit)
 	if err == nil {
 		err = s.checkSubmounts(r, directory.Key)
 	}
 	if err != nil {
 		return err
 	}
-	s.nodes.mutex.Lock()
-	defer s.nodes.mutex.Unlock()
-	s.nodes.lastID++
 	output := fusedevice.AddOutput[fuse.OpenOut](r)
-	output.Fh = s.nodes.lastID
+	output.Fh = s.nodes.NewHandleID()
 	output.OpenFlags = fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES | fuse.FOPEN_NOFLUSH
 	return nil
 }

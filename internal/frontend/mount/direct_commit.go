@@ -13,6 +13,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 	"tierstore.example/tierstore/internal/frontend/mount/permission"
 )
 
@@ -223,7 +224,7 @@ func (t *directTransaction) addCreation(r *request, record *directformat.Record,
 	if record.Kind == directformat.Patch || !target.path.hasParent() {
 		return unix.ENOENT
 	}
-	attributes := getNewAttributes(r, &location{directory: *directory}, unix.S_IFREG|uint32(record.Operand))
+	attributes := getNewAttributes(r, &kernelcache.Location{Directory: *directory}, unix.S_IFREG|uint32(record.Operand))
 	target.current.Info = fstree.NewInfo(attributes)
 	put := clientcore.Put(target.path.key, clientcore.Bytes(record.Data))
 	t.Mutations = append(t.Mutations, put.WithAttributes(attributes, 0).WithFileID(target.current.FileID))

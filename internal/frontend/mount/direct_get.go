@@ -42,7 +42,7 @@ func (s *directServer) serveGet(r *request, d *directDescriptor, get directforma
 			return err
 		}
 		s.volume.store.Suspend(r, get.Length > 0 && len(miss.Keys) == 1 && miss.Keys[0] == p.key, miss.Keys)
-		for key := object.GetParent(p.key); len(key) > len(p.base.directory.Key); key = object.GetParent(key) {
+		for key := object.GetParent(p.key); len(key) > len(p.base.Directory.Key); key = object.GetParent(key) {
 			s.volume.store.PrefetchPredicted([]string{key})
 		}
 		return fusedevice.Suspended

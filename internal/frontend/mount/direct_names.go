@@ -12,6 +12,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/directformat"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 )
 
 const (
@@ -35,8 +36,8 @@ func (s *directServer) addGrant(r *request, g grant) string {
 	return name
 }
 
-func (s *directServer) lookupGrant(r *request, at *location) error {
-	g, exists := s.grants.GetIfPresent(at.name)
+func (s *directServer) lookupGrant(r *request, at *kernelcache.Location) error {
+	g, exists := s.grants.GetIfPresent(at.Name)
 	if !exists || g.userID != r.Uid || g.directoryID != r.NodeId {
 		return unix.ENOENT
 	} else if g.segment != nil {

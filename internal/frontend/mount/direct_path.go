@@ -11,13 +11,14 @@ import (
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 	"tierstore.example/tierstore/internal/frontend/mount/permission"
 )
 
 // directPath resolves the path of a direct call as the kernel's lookups would.
 type directPath struct {
 	// base is the directory of the call file.
-	base location
+	base kernelcache.Location
 	key  string
 	// directory is the innermost directory that has been found, with inherited access.
 	directory fstree.Entry
@@ -32,23 +33,23 @@ func (s *directServer) newPath(r *request, path string) (directPath, error) {
 	if err != nil {
 		return directPath{}, err
 	}
-	if object.ValidateKey(base.path+"/") != nil {
+	if object.ValidateKey(base.Path+"/") != nil {
 		return directPath{}, unix.ENAMETOOLONG
 	}
-	end := len(base.directory.Key)
+	end := len(base.Directory.Key)
 	for name := range strings.SplitSeq(path, "/") {
 		end += len(name) + 1
-		if strings.HasPrefix(name, aliasPrefix) || s.isReserved(s.volume, base.path[:end-1]) {
+		if strings.HasPrefix(name, aliasPrefix) || s.isReserved(s.volume, base.Path[:end-1]) {
 			return directPath{}, unix.EXDEV
 		}
 	}
-	return directPath{base: base, key: base.path}, nil
+	return directPath{base: base, key: base.Path}, nil
 }
 
 // getAddress returns the address of key, which lies under p.directory.
 func (p *directPath) getAddress(key string) fstree.Address {
 	if len(p.versions) == 0 {
-		return fstree.Address{Key: key, Ancestors: p.base.getAddress().Ancestors}
+		return fstree.Address{Key: key, Ancestors: p.base.GetAddress().Ancestors}
 	}
 	return fstree.Address{Key: key, Ancestors: &fstree.Ancestry{FileID: p.directory.FileID, Parent: p.directory.Ancestors}}
 }
@@ -69,7 +70,7 @@ func (s *directServer) checkBase(r *request, p *directPath) error {
 // subdirectories under the key of the base, which a rename may have changed since checkBase.
 func (s *directServer) confirmRefusal(r *request, p *directPath) error {
 	switch {
-	case p.base.parent.id == rootNodeID || object.GetParent(p.key) == p.base.directory.Key:
+	case p.base.Parent.ID == kernelcache.RootNodeID || object.GetParent(p.key) == p.base.Directory.Key:
 		return nil
 	case r.State != nil:
 		// A suspension would answer with its earlier state of the base.
@@ -83,7 +84,7 @@ func (s *directServer) walk(r *request, p *directPath) error {
 	if err := s.checkBase(r, p); err != nil {
 		return err
 	}
-	p.directory = p.base.directory
+	p.directory = p.base.Directory
 	for {
 		err := permission.CheckAccess(&r.Caller, p.directory.Key, &p.directory.Info, unix.X_OK)
 		p.isRestricted = p.isRestricted || p.directory.GetMode()&0o111 != 0o111

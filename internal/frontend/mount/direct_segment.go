@@ -101,7 +101,7 @@ func (s *directServer) publish(segment *directSegment, p *directPath, file *dire
 		// A validity ends before most files are read again.
 		return
 	}
-	s.volume.segments.Publish(segment.Segment, p.base.name, file, data, func() []sharedcache.Dependency {
+	s.volume.segments.Publish(segment.Segment, p.base.Name, file, data, func() []sharedcache.Dependency {
 		// A later write buffer invalidates the entry, and an earlier one that has committed has changed the version.
 		// So does a later loss of a lock.
 		if len(s.volume.findDirtyFiles(p.key, file.FileID)) > 0 || s.volume.store.Locks.MayHaveLostLocks() {
@@ -159,9 +159,9 @@ func (s *directServer) getDependencies(p *directPath, version clientcore.Version
 	base := *addKey(key)
 	for base.Mode == 0 && key != "" {
 		key = object.GetParent(key)
-		base.InheritAccess(p.base.directory.Key, &addKey(key).Attributes)
+		base.InheritAccess(p.base.Directory.Key, &addKey(key).Attributes)
 	}
-	if !isLeased || base.Version != p.base.directory.Version || !base.HasSameAccess(&p.base.directory.Attributes) {
+	if !isLeased || base.Version != p.base.Directory.Version || !base.HasSameAccess(&p.base.Directory.Attributes) {
 		return nil
 	}
 	return dependencies

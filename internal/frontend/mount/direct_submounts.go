@@ -12,7 +12,7 @@ import (
 // calls would reach the files that it hides or makes read-only.
 func (s *directServer) checkSubmounts(r *request, key string) error {
 	r.GetContext()
-	paths, err := s.listMountPoints(r.Pid)
+	paths, err := s.cache.ListMountPoints(r.Pid)
 	if slices.ContainsFunc(paths, func(path string) bool { return strings.HasPrefix(path, key) }) {
 		return unix.EXDEV
 	}

@@ -38,11 +38,11 @@ func (fs *fileSystem) newOpenDirectory(fileID uint64) *openDirectory {
 }
 
 func (fs *fileSystem) openDirectory(r *request) error {
-	n, at, err := fs.nodes.getNode(r, r.NodeId)
+	n, at, err := fs.nodes.GetNode(r.Pid, r.NodeId)
 	if err != nil {
 		return err
 	}
-	found, err := getEffectiveDirectory(r, n.tree, at)
+	found, err := getEffectiveDirectory(r, n.Tree, at)
 	if errors.Is(err, unix.ENOENT) {
 		found, err = fs.getRemovedDirectory(r)
 	}
@@ -52,29 +52,28 @@ func (fs *fileSystem) openDirectory(r *request) error {
 	if err != nil {
 		return err
 	}
-	fs.nodes.mutex.Lock()
-	defer fs.nodes.mutex.Unlock()
-	fs.nodes.lastID++
-	fs.nodes.directories[fs.nodes.lastID] = fs.newOpenDirectory(found.FileID)
-	fusedevice.AddOutput[fuse.OpenOut](r).Fh = fs.nodes.lastID
+	fs.directoryMutex.Lock()
+	defer fs.directoryMutex.Unlock()
+	id := fs.nodes.NewHandleID()
+	fs.directories[id], fusedevice.AddOutput[fuse.OpenOut](r).Fh = fs.newOpenDirectory(found.FileID), id
 	return nil
 }
 
 func (fs *fileSystem) releaseDirectory(r *request) error {
-	fs.nodes.mutex.Lock()
-	defer fs.nodes.mutex.Unlock()
+	fs.directoryMutex.Lock()
+	defer fs.directoryMutex.Unlock()
 	id := fusedevice.GetInput[fuse.ReleaseIn](r).Fh
-	if d := fs.nodes.directories[id]; d != nil {
+	if d := fs.directories[id]; d != nil {
 		fs.offsetMemory.Add(-d.offsets.size)
-		delete(fs.nodes.directories, id)
+		delete(fs.directories, id)
 	}
 	return nil
 }
 
 // syncDirectory commits the new files of the directory.
 func (fs *fileSystem) syncDirectory(r *request) error {
-	n, at, err := fs.nodes.getNode(r, r.NodeId)
-	if err != nil || !n.isVolumeDirectory() {
+	n, at, err := fs.nodes.GetNode(r.Pid, r.NodeId)
+	if err != nil || !n.IsVolumeDirectory() {
 		return err
 	}
 	return commitNewFiles(r, slices.DeleteFunc(fs.volume.findUncommittedFiles(at), func(f *file) bool {
@@ -85,14 +84,14 @@ func (fs *fileSystem) syncDirectory(r *request) error {
 
 func (fs *fileSystem) readDirectory(r *request) error {
 	input := fusedevice.GetInput[fuse.ReadIn](r)
-	fs.nodes.mutex.Lock()
-	d := fs.nodes.directories[input.Fh]
+	fs.directoryMutex.Lock()
+	d := fs.directories[input.Fh]
 	if d == nil && input.Offset == 0 {
 		// The descriptor is from before a crash, and has no position to lose.
 		d = fs.newOpenDirectory(0)
-		fs.nodes.directories[input.Fh] = d
+		fs.directories[input.Fh] = d
 	}
-	fs.nodes.mutex.Unlock()
+	fs.directoryMutex.Unlock()
 	if d == nil {
 		return unix.ESTALE
 	}
@@ -134,11 +133,11 @@ func (d *openDirectory) seek(offset uint64) error {
 
 // loadPage lists the entries after d.end.
 func (fs *fileSystem) loadPage(r *request, d *openDirectory) error {
-	n, at, err := fs.nodes.getNode(r, r.NodeId)
+	n, at, err := fs.nodes.GetNode(r.Pid, r.NodeId)
 	if err != nil {
 		return err
 	}
-	children, err := n.tree.List(r, at, d.end.after, d.limit)
+	children, err := n.Tree.List(r, at, d.end.after, d.limit)
 	if err != nil {
 		return err
 	}
@@ -161,7 +160,7 @@ func (fs *fileSystem) loadPage(r *request, d *openDirectory) error {
 		child := &children.Entries[index]
 		relativeKey := child.Key[len(key):]
 		name := strings.TrimSuffix(relativeKey, "/")
-		if !fs.isUsableName(n.tree, key, name) {
+		if !fs.isUsableName(n.Tree, key, name) {
 			name = formatAlias(relativeKey)
 		}
 		if slices.Contains(start.hidingFiles, name) {

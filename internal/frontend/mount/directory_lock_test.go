@@ -12,7 +12,6 @@ import (
 
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
-	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // startChanges makes directories in "d" on threadCount threads until the test ends. It returns
@@ -74,26 +73,5 @@ func TestContendedDirectoryIsNeverStale(t *testing.T) {
 		m.write(name, "own")
 		m.expectContent(name, "own")
 		must(store.Commit(t.Context(), clientcore.Transaction{Mutations: []clientcore.Mutation{clientcore.Delete(m.prefix + name)}}))
-	}
-}
-
-func TestCongestedLockAdmitsOneCreatingOpenPerQueue(t *testing.T) {
-	// The stall keeps permits from timing out.
-	lock := directoryLock{stall: make(chan struct{})}
-	lock.markCongested()
-	tryAcquirePermit := func(threadID uint32) bool {
-		return lock.waitForPermit(fstree.BackgroundTask{Ctx: t.Context()}, threadID, callers.CreatingUse, 0)
-	}
-	for threadID := range uint32(openQueueCount) {
-		if !tryAcquirePermit(threadID) || tryAcquirePermit(threadID+openQueueCount) {
-			t.Fatalf("expected a permit for thread %d, and none for the next of its queue", threadID)
-		}
-	}
-	for threadID := range uint32(openQueueCount) {
-		lock.recordArrival(threadID, 0)
-		if !tryAcquirePermit(threadID + openQueueCount) {
-			t.Errorf("the lookup of thread %d did not end its permit", threadID)
-		}
-		lock.recordArrival(threadID+openQueueCount, 0)
 	}
 }

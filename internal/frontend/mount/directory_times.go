@@ -1,8 +1,6 @@
 package mount
 
 import (
-	"time"
-
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
@@ -11,12 +9,12 @@ import (
 // statWithTimes is stat with the times of a directory's entries. The kernel caches no
 // attributes, so each stat call sends GETATTR, and a path lookup can do without them.
 func (fs *fileSystem) statWithTimes(r *request, subject *target) (fstree.Entry, error) {
-	if t, isView := subject.node.tree.(*transactionTree); isView {
+	if t, isView := subject.node.Tree.(*transactionTree); isView {
 		return t.statForCaller(r, subject)
 	}
 	const maxAttemptCount = 4
 	found, err := subject.stat(r)
-	for count := 1; err == nil && subject.node.directory != nil && found.Tree != fstree.Tree(fs.transactions); count++ {
+	for count := 1; err == nil && subject.node.Directory != nil && found.Tree != fstree.Tree(fs.transactions); count++ {
 		previous := found
 		var times []clientcore.DirectoryTimes
 		// A pending file is looked for first, because it may commit during the request.
@@ -29,7 +27,7 @@ func (fs *fileSystem) statWithTimes(r *request, subject *target) (fstree.Entry, 
 		found, err = subject.stat(r)
 		isSame := found.Key == previous.Key && found.Version == previous.Version && found.IsUnlinked == previous.IsUnlinked
 		if isSame || count == maxAttemptCount {
-			pendingTime = max(pendingTime, fs.nodes.applyTimes(subject.node, times[0], &found))
+			pendingTime = max(pendingTime, fs.nodes.ApplyTimes(subject.node, times[0], &found))
 			if pendingTime > found.ChangeTime {
 				found.ModifyTime, found.ChangeTime = pendingTime, pendingTime
 			}
@@ -37,39 +35,6 @@ func (fs *fileSystem) statWithTimes(r *request, subject *target) (fstree.Entry, 
 		}
 	}
 	return found, err
-}
-
-// lastDirectoryTimes serves a removed directory that a process still holds. The
-// store deletes its times, or continues them for a new directory of the same name.
-type lastDirectoryTimes struct {
-	clientcore.DirectoryTimes
-	isFinal bool
-	// pendingRemovalTime is the wall time of the last unlink of an uncommitted file, which the store never sees.
-	pendingRemovalTime int64
-}
-
-// notePendingRemoval precedes the removal of target from the directory n.
-func (t *nodeTable) notePendingRemoval(n *node, target *fstree.Entry) {
-	if target.Version == 0 && n.isVolumeDirectory() {
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		n.directory.times.pendingRemovalTime = time.Now().UnixNano()
-	}
-}
-
-// applyTimes puts times, which were just read for the key of directory n, into found.
-func (t *nodeTable) applyTimes(n *node, times clientcore.DirectoryTimes, found *fstree.Entry) (pendingRemovalTime int64) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	last := &n.directory.times
-	if !found.IsUnlinked {
-		last.DirectoryTimes, last.isFinal = times, false
-	} else if !last.isFinal {
-		last.Merge(times)
-		last.isFinal = true
-	}
-	last.ApplyTo(&found.Attributes)
-	return last.pendingRemovalTime
 }
 
 // getLastPendingCreation returns the time at which the last uncommitted file in directory was created, or zero.

@@ -13,6 +13,8 @@ import (
 
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
+	"tierstore.example/tierstore/internal/frontend/mount/throttle"
 )
 
 // fileSystem translates the kernel's requests into calls of a tree.
@@ -22,21 +24,22 @@ type fileSystem struct {
 
 	volume       *volume
 	transactions *transactionDirectory
-	nodes        *nodeTable
+	nodes        *kernelcache.Table
 	server       *fusedevice.Server
 	direct       *directServer
 	mountPoint   string
 	isReadOnly   bool
 	walks        walkTable
-	mountPoints  mountPointCache
 	// hiddenDirectories has, by key, the FileID of each directory that was recently shown under an alias.
 	hiddenDirectories *otter.Cache[string, uint64]
 	cleanup           cleanupSchedule
-	// contention is active while that of any directoryLock is.
-	contention expiringFlag
-	largeFiles largeFileLimiter
-	// undroppedReadCount is the total length of each pageCache.undropped.
-	undroppedReadCount atomic.Int64
+	// contention is active while that of any DirectoryLock is.
+	contention throttle.ExpiringFlag
+	largeFiles throttle.LargeFileLimiter
+	cache      *kernelcache.Cache
+	// directoryMutex guards directories, which is indexed by handle ID.
+	directoryMutex sync.Mutex
+	directories    map[uint64]*openDirectory
 
 	version, controlSocket string
 	handover               handoverStatus
@@ -126,9 +129,9 @@ func (fs *fileSystem) handleRequest(r *request) unix.Errno {
 	switch {
 	case isDirectRequest(r):
 		run = (*fileSystem).serveDirect
-	case isRefreshRequest(r):
-		run = (*fileSystem).serveRefresh
-	case fs.isReplayRequest(r) && r.Opcode != fusedevice.OpLookup:
+	case isPrivateLookup(r):
+		run = (*fileSystem).lookUpPrivateName
+	case fs.nodes.IsReplayThread(r.Pid) && r.Opcode != fusedevice.OpLookup:
 		run = (*fileSystem).serveReplay
 	}
 	if r.Opcode == fusedevice.OpWrite {
@@ -160,7 +163,7 @@ func (fs *fileSystem) handleRequest(r *request) unix.Errno {
 }
 
 func (fs *fileSystem) forget(r *request) error {
-	fs.nodes.forget(r.NodeId, fusedevice.GetInput[fuse.ForgetIn](r).Nlookup)
+	fs.nodes.Forget(r.NodeId, fusedevice.GetInput[fuse.ForgetIn](r).Nlookup)
 	return nil
 }
 
@@ -173,7 +176,7 @@ func (fs *fileSystem) forgetBatch(r *request) error {
 	payload := fusedevice.GetPayload[batchInput](r)
 	count := len(payload) / int(unsafe.Sizeof(forgetRecord{}))
 	for _, record := range unsafe.Slice((*forgetRecord)(unsafe.Pointer(unsafe.SliceData(payload))), count) {
-		fs.nodes.forget(record.nodeID, record.count)
+		fs.nodes.Forget(record.nodeID, record.count)
 	}
 	return nil
 }
@@ -183,7 +186,7 @@ var invisibleCallerWarning sync.Once
 // checkCallerVisible refuses a thread outside the mount's PID namespace. All of those have
 // the ID zero, so their groups, descriptors and lock fences could not be told apart.
 func checkCallerVisible(r *request) error {
-	if r.Pid != 0 || r.Opcode == fusedevice.OpGetAttr && r.NodeId == rootNodeID {
+	if r.Pid != 0 || r.Opcode == fusedevice.OpGetAttr && r.NodeId == kernelcache.RootNodeID {
 		return nil
 	}
 	switch r.Opcode {

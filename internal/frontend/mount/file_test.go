@@ -28,7 +28,7 @@ func TestReaderDoesNotShareReplacementThatTheMountDelays(t *testing.T) {
 
 func TestOverloadDoesNotExposeAPendingFile(t *testing.T) {
 	for name, delayWriter := range map[string]func(*volume){
-		"slow requests": func(v *volume) { v.overload.activate(time.Hour) },
+		"slow requests": func(v *volume) { v.overload.Activate(time.Hour) },
 		"another write of the inode": func(v *volume) {
 			other := &file{mutex: fstree.NewWaitMutex()}
 			other.mutex.TryLock()

@@ -9,6 +9,7 @@ import (
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
@@ -44,8 +45,8 @@ func (fs *fileSystem) setLockAfterLoads(r *request) error {
 }
 
 // findLoads returns the read-only descriptors that other threads of the caller's process may be reading for the first time.
-func (fs *fileSystem) findLoads(r *request) (loads []*openFile) {
-	for _, open := range fs.nodes.getRecentReaders(clock.Now() - readpass.MaxIdleTime) {
+func (fs *fileSystem) findLoads(r *request) (loads []*kernelcache.OpenFile) {
+	for _, open := range fs.nodes.GetRecentReaders(clock.Now() - readpass.MaxIdleTime) {
 		if h := open.Descriptor.(*handle); h.pass.IsLoading() && callers.IsSameProcess(r.Pid, h.openerThreadID) {
 			loads = append(loads, open)
 		}
@@ -56,27 +57,15 @@ func (fs *fileSystem) findLoads(r *request) (loads []*openFile) {
 	return loads
 }
 
-// getRecentReaders returns the read-only descriptors of the volume that were opened after the clock time since.
-func (t *nodeTable) getRecentReaders(since time.Duration) (readers []*openFile) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, open := range t.files {
-		if open.openedAt > since && open.flags&unix.O_ACCMODE == unix.O_RDONLY && open.getFile() != nil {
-			readers = append(readers, open)
-		}
-	}
-	return readers
-}
-
 // waitForLoad returns once the pass of open cannot return content that was replaced before grantedAt.
-func (fs *fileSystem) waitForLoad(r *request, open *openFile, grantedAt time.Duration) {
+func (fs *fileSystem) waitForLoad(r *request, open *kernelcache.OpenFile, grantedAt time.Duration) {
 	h := open.Descriptor.(*handle)
-	current, err := open.getFile().stat(r)
+	current, err := getOpenedFile(open).stat(r)
 	if err == nil && current.WriteBuffer == nil && h.pass.ConfirmContent(&current.Info, grantedAt) {
 		return
 	}
 	for h.pass.IsLoading() && clock.Sleep(r.GetContext(), loadPollInterval) == nil {
-		if _, err := fs.nodes.getFile(open.id); err != nil {
+		if _, err := fs.nodes.GetFile(open.ID); err != nil {
 			return
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
@@ -23,13 +24,8 @@ type handle struct {
 	flags          uint32
 	openerThreadID uint32
 	// isClosed says that the latest call was a close. Duplicates may remain.
-	isClosed atomic.Bool
-	// isBypassing says that the descriptor cannot read the pages of a mapping.
-	isBypassing atomic.Bool
-	// isSwitched says that this depends on the O_DIRECT that the mount has set.
-	isSwitched atomic.Bool
-	// isStatWaiting says that its opener is in waitForOlderMappers.
-	isStatWaiting atomic.Bool
+	isClosed  atomic.Bool
+	pageState kernelcache.PageState
 	// lockedFileID is the file that lock calls have used, or zero.
 	lockedFileID atomic.Uint64
 
@@ -37,7 +33,7 @@ type handle struct {
 	// before the kernel knows the descriptor and at its release, under volume.mutex.
 	record *descriptorRecord
 	// volume.mutex guards node, which is nil until the kernel knows the descriptor.
-	node *node
+	node *kernelcache.Node
 	// locks changes only in RecordLocks, under volume.mutex.
 	locks *filelock.Record
 
@@ -320,7 +316,7 @@ func (v *volume) detachHandle(h *handle) {
 	if len(f.handles) > 0 {
 		return
 	}
-	backend.RemoveFromIndex(v.files, f.FileID, f)
+	fstree.RemoveFromIndex(v.files, f.FileID, f)
 	if f.isUnlinked() && !f.isPending() {
 		go v.store.DeleteTemporary(f.Key)
 	}

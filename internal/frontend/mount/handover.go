@@ -130,7 +130,7 @@ func (e *handoverEnd) Code(c *codec.Coder) {
 func (fs *fileSystem) freeze() (pausedAt time.Duration, thaw func(), _ error) {
 	for attempt := range drainAttemptCount {
 		timeout := min(minDrainTimeout<<attempt, maxDrainTimeout)
-		fs.volume.pause.activate(timeout)
+		fs.volume.pause.Activate(timeout)
 		fs.server.Pause()
 		for pausedAt = clock.Now(); clock.Now()-pausedAt < timeout; time.Sleep(drainPollInterval) {
 			thaw = fs.tryFreeze()
@@ -178,15 +178,15 @@ func (fs *fileSystem) tryFreeze() (thaw func()) {
 
 // hasDueWork reports whether pages have yet to be dropped, or a released descriptor has yet to commit.
 func (fs *fileSystem) hasDueWork() bool {
-	if fs.undroppedReadCount.Load() > 0 {
+	if fs.cache.HasUndroppedPages() {
 		return true
 	}
 	releasedCount := 0
 	for _, f := range fs.volume.getOpenFiles() {
 		releasedCount += len(f.handles)
 	}
-	for _, open := range fs.nodes.getOpenFiles() {
-		if open.getFile() != nil {
+	for _, open := range fs.nodes.GetOpenFiles() {
+		if getOpenedFile(open) != nil {
 			releasedCount--
 		}
 	}

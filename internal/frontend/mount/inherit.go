@@ -45,7 +45,7 @@ func (t *transactionTree) CompleteAccess(r *request, found *fstree.Entry) error 
 
 func (*transactionDirectory) CompleteAccess(*request, *fstree.Entry) error { return nil }
 
-// getEffectiveDirectory is tree.getDirectory with inherited access.
+// getEffectiveDirectory is tree.GetDirectory with inherited access.
 func getEffectiveDirectory(r *request, owner fstree.Tree, at fstree.Address) (fstree.Entry, error) {
 	directory, err := owner.GetDirectory(r, at)
 	if err == nil {

@@ -5,24 +5,25 @@ import (
 
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 )
 
 // findCallersDescriptor returns the open file of n that serves r, which names no descriptor, or
 // nil. A replacement that is not yet committed is visible to another process only through the
 // descriptor that it has inherited.
-func (fs *fileSystem) findCallersDescriptor(r *request, n *node) (*openFile, error) {
-	open := fs.nodes.findDescriptor(n, r.Pid)
+func (fs *fileSystem) findCallersDescriptor(r *request, n *kernelcache.Node) (*kernelcache.OpenFile, error) {
+	open := fs.nodes.FindDescriptor(n, r.Pid)
 	if open == nil {
 		return nil, nil
 	}
-	if fs.nodes.hasDivergentDescriptors(n) {
+	if fs.nodes.HasDivergentDescriptors(n) {
 		identified, err := fs.identifyDescriptor(r, n)
 		if identified != nil || err != nil {
 			return identified, err
 		}
 	}
 	h, isHandle := open.Descriptor.(*handle)
-	if isHandle && open.flags&unix.O_TRUNC != 0 {
+	if isHandle && open.Flags&unix.O_TRUNC != 0 {
 		reader, err := fs.findStatingReader(r, n)
 		if reader != nil || err != nil {
 			return reader, err
@@ -31,10 +32,10 @@ func (fs *fileSystem) findCallersDescriptor(r *request, n *node) (*openFile, err
 	if !isHandle || h.openerThreadID == r.Pid {
 		return open, nil
 	}
-	var hidden *openFile
-	writers := fs.nodes.getChangingFiles(n)
+	var hidden *kernelcache.OpenFile
+	writers := fs.nodes.FindOpenFiles(n, fstree.CanChangeFile)
 	for _, writer := range writers {
-		if writer.flags&unix.O_TRUNC != 0 && !writer.Descriptor.(*handle).file.Load().isVisibleTo(r.Pid) {
+		if writer.Flags&unix.O_TRUNC != 0 && !writer.Descriptor.(*handle).file.Load().isVisibleTo(r.Pid) {
 			hidden = writer
 			if writer == open {
 				open = nil
@@ -58,32 +59,14 @@ func (fs *fileSystem) findCallersDescriptor(r *request, n *node) (*openFile, err
 
 // findStatingReader returns a read-only open file of n if r is an fstat on such a descriptor.
 // Its reads do not see another descriptor's uncommitted replacement, so its size must not.
-func (fs *fileSystem) findStatingReader(r *request, n *node) (reader *openFile, _ error) {
-	fs.nodes.mutex.Lock()
-	for _, open := range n.openFiles {
-		if !fstree.CanChangeFile(open.flags) {
-			reader = open
-		}
-	}
-	fs.nodes.mutex.Unlock()
-	if reader == nil {
+func (fs *fileSystem) findStatingReader(r *request, n *kernelcache.Node) (*kernelcache.OpenFile, error) {
+	readers := fs.nodes.FindOpenFiles(n, func(flags uint32) bool { return !fstree.CanChangeFile(flags) })
+	if len(readers) == 0 {
 		return nil, nil
 	}
 	call, err := callers.Inspect(r)
 	if err != nil || !call.StatsDescriptor() || call.StatsWritableDescriptor() {
 		return nil, err
 	}
-	return reader, nil
-}
-
-// getChangingFiles returns the open files of n whose handle can change it.
-func (t *nodeTable) getChangingFiles(n *node) (files []*openFile) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, open := range n.openFiles {
-		if _, isHandle := open.Descriptor.(*handle); isHandle && fstree.CanChangeFile(open.flags) {
-			files = append(files, open)
-		}
-	}
-	return files
+	return readers[len(readers)-1], nil
 }

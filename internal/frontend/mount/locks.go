@@ -2,7 +2,6 @@ package mount
 
 import (
 	"cmp"
-	"context"
 	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -35,25 +34,19 @@ func (v *volume) reportLostLock(locker filelock.Locker) {
 // waitForReleases implements filelock.Volume.WaitForReleases.
 func (fs *fileSystem) waitForReleases(w waiter) error {
 	var nodeIDs []uint64
-	for _, open := range fs.nodes.getOpenFiles() {
+	for _, open := range fs.nodes.GetOpenFiles() {
 		if h, isHandle := open.Descriptor.(*handle); isHandle && h.lockedFileID.Load() != 0 {
-			nodeIDs = append(nodeIDs, open.node.id)
+			nodeIDs = append(nodeIDs, open.Node.ID)
 		}
 	}
-	return fs.callKernel(w, func(ctx context.Context) error {
-		callers.WaitForCopies()
-		if fs.server.WaitForReleases(ctx, nodeIDs) != nil {
-			return unix.EBUSY
-		}
-		return nil
-	})
+	return fs.cache.WaitForReleases(w, nodeIDs...)
 }
 
 // prepareLockCall returns the descriptor's handle and the ID of its file, which
 // it commits first: a new file needs a cluster-wide identity, and writes must
 // not outlast the lock that they were made under.
 func (fs *fileSystem) prepareLockCall(r *request, input *fuse.LkIn) (*handle, uint64, error) {
-	open, err := fs.nodes.getFile(input.Fh)
+	open, err := fs.nodes.GetFile(input.Fh)
 	if err != nil {
 		return nil, 0, err
 	}

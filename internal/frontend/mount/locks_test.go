@@ -166,10 +166,6 @@ func FuzzMoveRecord(f *testing.F) {
 	codectest.FuzzMessage(f, fstree.Address{Key: "a/b/", FileID: 3, Ancestors: &fstree.Ancestry{FileID: 5}})
 }
 
-func FuzzJournalRecord(f *testing.F) {
-	codectest.FuzzMessage(f, journalRecord{2, 1, "a", fstree.Address{Key: "a/", FileID: 3}})
-}
-
 func TestOpenFileDescriptionLockEndsWithClose(t *testing.T) {
 	a, b, _ := startMounts(t)
 	a.write("f", "content")

@@ -13,15 +13,17 @@ import (
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 )
 
 const overloadRetryDelay = 100 * time.Millisecond
 
 // lookupResult is the state of a name, before its directory has been validated.
 type lookupResult struct {
-	at    location
+	at    kernelcache.Location
 	found fstree.Entry
 	// err is nil or ENOENT.
 	err error
@@ -29,11 +31,11 @@ type lookupResult struct {
 
 func (fs *fileSystem) lookup(r *request) error {
 	name, _ := cutName(fusedevice.GetPayload[fuse.InHeader](r))
-	parent, directory, err := fs.nodes.getNode(r, r.NodeId)
+	parent, directory, err := fs.nodes.GetNode(r.Pid, r.NodeId)
 	if err != nil {
 		return err
 	}
-	if r.State == nil && r.CanSuspend() && parent.tree != fstree.Tree(fs.transactions) {
+	if r.State == nil && r.CanSuspend() && parent.Tree != fstree.Tree(fs.transactions) {
 		err = fs.startLookup(r, parent, directory.Key, name)
 	} else {
 		err = fs.lookupWithRetries(r, parent, name)
@@ -44,17 +46,17 @@ func (fs *fileSystem) lookup(r *request) error {
 	}
 	if len(miss.Keys) > 0 && !strings.HasPrefix(directory.Key, miss.Keys[len(miss.Keys)-1]) {
 		// The directory shares the round trip of the name, and its validity usually outlasts that.
-		_, err = getEffectiveDirectory(r, parent.tree, directory)
+		_, err = getEffectiveDirectory(r, parent.Tree, directory)
 		if directoryMiss, isMiss := errors.AsType[*backend.MissError](err); isMiss {
 			miss.Keys = slices.Concat(directoryMiss.Keys, miss.Keys)
 		}
 	}
-	fs.volume.store.Suspend(r, parent.tree != fstree.Tree(fs.volume) || parent.history.predictRead(), miss.Keys)
+	fs.volume.store.Suspend(r, parent.Tree != fstree.Tree(fs.volume) || parent.History.PredictRead(), miss.Keys)
 	return fusedevice.Suspended
 }
 
 // startLookup is the first run of a lookup that can be suspended.
-func (fs *fileSystem) startLookup(r *request, parent *node, directoryKey, name string) error {
+func (fs *fileSystem) startLookup(r *request, parent *kernelcache.Node, directoryKey, name string) error {
 	current, err := fs.followWalk(r, parent, directoryKey, name)
 	if err != nil {
 		return err
@@ -78,7 +80,7 @@ func (fs *fileSystem) startLookup(r *request, parent *node, directoryKey, name s
 }
 
 // lookupWithState ignores state if r has blocked.
-func (fs *fileSystem) lookupWithState(r *request, parent *node, name string, state *backend.Suspension) error {
+func (fs *fileSystem) lookupWithState(r *request, parent *kernelcache.Node, name string, state *backend.Suspension) error {
 	r.State = nil
 	if r.CanSuspend() {
 		r.State = state
@@ -88,14 +90,14 @@ func (fs *fileSystem) lookupWithState(r *request, parent *node, name string, sta
 
 // lookupWithRetries is lookupName. After a failed lookup the kernel drops every name below a
 // directory and detaches the mounts there, so that of a known directory is retried in an overload.
-func (fs *fileSystem) lookupWithRetries(r *request, parent *node, name string) error {
+func (fs *fileSystem) lookupWithRetries(r *request, parent *kernelcache.Node, name string) error {
 	for {
 		err := fs.lookupName(r, name)
 		if !errors.Is(err, clientcore.ErrOverloaded) {
 			return err
 		}
-		child := fs.nodes.getChild(parent, name)
-		if child == nil || child.directory == nil {
+		child := fs.nodes.GetChild(parent, name)
+		if child == nil || child.Directory == nil {
 			return err
 		}
 		sleepErr := clock.Sleep(r.GetContext(), overloadRetryDelay)
@@ -114,14 +116,14 @@ func (fs *fileSystem) lookupName(r *request, name string) error {
 			// The lookup fails under any permissions.
 			removalErr = nil
 		}
-		result.at.directory.Info, err = removed.Info, cmp.Or(removalErr, err)
+		result.at.Directory.Info, err = removed.Info, cmp.Or(removalErr, err)
 	}
 	if err == nil || errors.Is(err, unix.ENOENT) {
 		err = cmp.Or(fs.checkName(r, &result.at, unix.X_OK), err)
 	}
 	if errors.Is(err, unix.ENOENT) {
 		// A removed directory lies under no other.
-		result.at.directory.Ancestors = nil
+		result.at.Directory.Ancestors = nil
 	}
 	if err == nil || errors.Is(err, unix.ENOENT) {
 		err = cmp.Or(fs.bypassFormerAncestors(r, &result.at), err)
@@ -131,15 +133,15 @@ func (fs *fileSystem) lookupName(r *request, name string) error {
 	}
 	at, found := &result.at, &result.found
 	if result.err != nil {
-		fs.nodes.removeName(at.parent, name)
-		fs.nodes.endRedirection(r.Pid)
-		at.parent.history.didLookupFindFile.Store(false)
+		fs.nodes.RemoveName(at.Parent, name)
+		fs.nodes.EndRedirection(r.Pid)
+		at.Parent.History.RecordMiss()
 		return result.err
 	}
 	if found.Tree == fstree.Tree(fs.volume) && fstree.IsDirectoryKey(found.Key) {
 		err = fs.reuseMovedDirectory(r, at, found)
 	} else {
-		err = checkLookupCall(r, &at.directory, found)
+		err = checkLookupCall(r, &at.Directory, found)
 	}
 	if err != nil {
 		return err
@@ -160,7 +162,7 @@ func (fs *fileSystem) findValidated(r *request, name string) (lookupResult, erro
 		if err != nil {
 			return result, err
 		}
-		isOrdered := result.at.parent.isVolumeDirectory() && r.NodeId != rootNodeID
+		isOrdered := result.at.Parent.IsVolumeDirectory() && r.NodeId != kernelcache.RootNodeID
 		if isOrdered {
 			backend.DropEarlierResults(r)
 		}
@@ -181,10 +183,10 @@ func (fs *fileSystem) findUnderKnownKey(r *request, name string) (result lookupR
 		return *state.Lookup.(*lookupResult), nil
 	}
 	result.at, err = fs.getKnownLocation(r, r.NodeId, name)
-	if err != nil || result.at.isTooLong() {
+	if err != nil || result.at.IsTooLong() {
 		return result, err
 	}
-	result.found, result.err = fs.find(r, &result.at, fs.nodes.predictFile(result.at.parent, name))
+	result.found, result.err = fs.find(r, &result.at, fs.nodes.PredictFile(result.at.Parent, name))
 	if errors.Is(result.err, unix.ENOENT) {
 		return result, nil
 	}
@@ -193,8 +195,8 @@ func (fs *fileSystem) findUnderKnownKey(r *request, name string) (result lookupR
 
 // reuseMovedDirectory gives the name at the node that the directory found had before
 // another mount renamed it.
-func (fs *fileSystem) reuseMovedDirectory(r *request, at *location, found *fstree.Entry) error {
-	n, known := fs.nodes.findMovedDirectory(at, found, r.Pid)
+func (fs *fileSystem) reuseMovedDirectory(r *request, at *kernelcache.Location, found *fstree.Entry) error {
+	n, known := fs.nodes.FindMovedDirectory(at, found, r.Pid)
 	if n == nil {
 		return nil
 	} else if r.State != nil {
@@ -203,11 +205,11 @@ func (fs *fileSystem) reuseMovedDirectory(r *request, at *location, found *fstre
 	// The node may stand for a restored copy that has the same FileID.
 	current, err := fs.volume.GetDirectory(r, known)
 	if err == nil && current.Key == found.Key {
-		fs.nodes.noteEntry(n, found)
-		if canMoveEntry(r, at.name) {
-			fs.nodes.offerMovedDirectory(n, at)
+		fs.nodes.NoteEntry(n, found)
+		if canMoveEntry(r, at.Name) {
+			fs.nodes.OfferMovedDirectory(n, at)
 		} else {
-			fs.nodes.requireSubstitute(n, at, r.Pid)
+			fs.nodes.RequireSubstitute(n, at, r.Pid)
 		}
 	}
 	if errors.Is(err, unix.ENOENT) {
@@ -222,4 +224,35 @@ func keepLookupResult(r *request, result *lookupResult) {
 	if state, isSuspendable := r.State.(*backend.Suspension); isSuspendable && state.Lookup == nil {
 		r.State = &backend.Suspension{StartedAt: clock.Now(), Lookup: new(*result)}
 	}
+}
+
+func getRename(r *request) callers.Rename {
+	call, err := callers.Inspect(r)
+	if err != nil {
+		return callers.Rename{}
+	}
+	return call.GetRename()
+}
+
+// canMoveEntry reports whether the caller survives a failed move of the kernel's entry to name.
+// mkdir, mknod and symlink do not repeat the lookup of their new name after ESTALE.
+func canMoveEntry(r *request, name string) bool {
+	call, err := callers.Inspect(r)
+	if err != nil {
+		return true
+	}
+	rename := call.GetRename()
+	return name != rename.SourceName && name != rename.TargetName && name != call.GetCreatedName()
+}
+
+// bypassFormerAncestors takes a lookup of at. If that belongs to a rename of a former ancestor, or
+// onto one, the ancestor gets a substitute. ESTALE makes the kernel repeat the source's lookup.
+func (fs *fileSystem) bypassFormerAncestors(r *request, at *kernelcache.Location) error {
+	ancestors := fs.nodes.FindFormerAncestors(at)
+	if len(ancestors) == 0 {
+		return nil
+	} else if r.State != nil {
+		return new(backend.MissError)
+	}
+	return fs.nodes.SubstituteAncestors(r.Pid, at, ancestors, getRename(r))
 }

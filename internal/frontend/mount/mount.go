@@ -27,6 +27,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 )
 
 // Config describes a mount.
@@ -173,14 +174,15 @@ func serve(config Config, connection *fusedevice.Connection, restore func(*fileS
 		},
 		holds: make(map[uint64]*openFileReference), files: make(map[uint64][]*file), pendingFiles: make(map[string][]*file),
 	}
+	v.repliedGrantAt.Store(int64(clock.Now()))
 	v.readMemory.Limit = v.store.Limits.Read
 	v.store.HasSeenRoot.Store(config.scope.HasRoot)
 	v.store.UnbufferedUploads = make(fstree.WaitMutex, backend.MaxUnbufferedUploads)
 	fs := &fileSystem{volume: v, transactions: newTransactionDirectory(v), isReadOnly: config.scope.IsReadOnly}
 	v.store.Locks, fs.hiddenDirectories = fs.newLockManager(), newHiddenDirectoryCache()
 	fs.cleanup = cleanupSchedule{nextCheckAt: clock.Now() + backend.OpenFileCheckInterval, nextRenewalAt: clock.Now() + backend.FirstRenewalTime}
-	fs.nodes = newNodeTable(v, fs.transactions)
-	fs.largeFiles.maxRequestCount = int32(v.store.Limits.Read / readMemoryPerLargeRequest)
+	fs.nodes, fs.directories = kernelcache.NewTable(fs.getTrees()), make(map[uint64]*openDirectory)
+	fs.largeFiles.MaxRequestCount = int32(v.store.Limits.Read / readMemoryPerLargeRequest)
 	fs.mountPoint, fs.version, fs.controlSocket = config.mountPoint, config.Version, config.scope.ControlSocket
 	fs.direct = newDirectServer(fs, config.scope.DeviceNumber)
 	var err error
@@ -189,6 +191,10 @@ func serve(config Config, connection *fusedevice.Connection, restore func(*fileS
 		cancel()
 		return nil, err
 	}
+	fs.cache = kernelcache.New(fs.nodes, kernelcache.Config{
+		Context: ctx, Client: v.store.Client, Kernel: fs.server, BackgroundMutex: &v.store.BackgroundMutex,
+		MountPoint: config.mountPoint, DeviceNumber: config.scope.DeviceNumber,
+	})
 	runtimeconfig.AddMountProcessors()
 	runtimeconfig.LimitMountHeap(v.store.Limits.Heap)
 	err = restore(fs)
@@ -202,8 +208,8 @@ func serve(config Config, connection *fusedevice.Connection, restore func(*fileS
 	m := &mounted{fs: fs, done: make(chan error, 1)}
 	go v.store.RunInBackground("look up the root", v.store.LookUpRoot)
 	go fs.runCleanup()
-	go fs.runMappedRetention()
-	go fs.watchSizes()
+	go fs.cache.RunMappedRetention()
+	go fs.cache.RunPolls()
 	go runtimeconfig.PaceCollections(ctx, fs.server.GetRequestCount)
 	go func() {
 		defer cancel()

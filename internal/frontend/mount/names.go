@@ -11,11 +11,11 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/directformat"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 	"tierstore.example/tierstore/internal/frontend/mount/permission"
 )
 
@@ -23,13 +23,12 @@ const (
 	// localEntryTimeout is for /.txn and the names in a transaction, which only
 	// this mount changes.
 	localEntryTimeout = time.Minute
-	maxNameLength     = 255
 	// deviceAttribute holds the device number of a device file.
 	deviceAttribute = "tierstore.device"
 )
 
 func isValidName(name string) bool {
-	return name != "" && name != "." && name != ".." && len(name) <= maxNameLength && !strings.Contains(name, "\x00")
+	return name != "" && name != "." && name != ".." && len(name) <= fstree.MaxNameLength && !strings.Contains(name, "\x00")
 }
 
 // cutName splits a NUL-terminated name from payload.
@@ -38,42 +37,18 @@ func cutName(payload []byte) (string, []byte) {
 	return string(name), rest
 }
 
-// location is a name in a directory that the caller may search.
-type location struct {
-	parent    *node
-	directory fstree.Entry
-	name      string
-	// path is the key that a file of this name has.
-	path  string
-	facts lookupFacts
-	// original is the node for which a lookup must return a substitute, or nil.
-	original *node
-}
-
-// getAddress returns the address of the name.
-func (at *location) getAddress() fstree.Address {
-	if at.parent.id == rootNodeID || !at.parent.isVolumeDirectory() {
-		return fstree.Address{Key: at.path}
-	}
-	return fstree.Address{Key: at.path, Ancestors: at.parent.directory.getAncestry(&at.directory)}
-}
-
 // checkName tests the caller's access to the directory, and the name.
-func (fs *fileSystem) checkName(r *request, at *location, access uint32) error {
-	err := permission.CheckAccess(&r.Caller, at.directory.Key, &at.directory.Info, access)
+func (fs *fileSystem) checkName(r *request, at *kernelcache.Location, access uint32) error {
+	err := permission.CheckAccess(&r.Caller, at.Directory.Key, &at.Directory.Info, access)
 	switch {
 	case err != nil:
 		return err
-	case at.isTooLong():
+	case at.IsTooLong():
 		return unix.ENAMETOOLONG
-	case access&unix.W_OK != 0 && fs.isReserved(at.parent.tree, at.path):
+	case access&unix.W_OK != 0 && fs.isReserved(at.Parent.Tree, at.Path):
 		return unix.EPERM
 	}
 	return nil
-}
-
-func (at *location) isTooLong() bool {
-	return len(at.name) > maxNameLength || object.ValidateKey(at.path+"/") != nil
 }
 
 // isReserved reports whether path stands for no object.
@@ -86,29 +61,29 @@ func (fs *fileSystem) isReserved(owner fstree.Tree, path string) bool {
 }
 
 // getKnownLocation returns a name under the latest known state of the directory parentID.
-func (fs *fileSystem) getKnownLocation(r *request, parentID uint64, name string) (location, error) {
-	parent, directory, err := fs.nodes.getDirectory(r, parentID)
-	return location{parent: parent, directory: directory, name: name, path: directory.Key + name}, err
+func (fs *fileSystem) getKnownLocation(r *request, parentID uint64, name string) (kernelcache.Location, error) {
+	parent, directory, err := fs.nodes.GetDirectory(r.Pid, parentID)
+	return kernelcache.Location{Parent: parent, Directory: directory, Name: name, Path: directory.Key + name}, err
 }
 
 // updateLocation reads the directory of at. If it is unchanged, it has been at its key
 // ever since at.directory was read.
-func (fs *fileSystem) updateLocation(r *request, at *location) (isChanged bool, _ error) {
-	directory, err := getEffectiveDirectory(r, at.parent.tree, at.directory.GetAddress())
+func (fs *fileSystem) updateLocation(r *request, at *kernelcache.Location) (isChanged bool, _ error) {
+	directory, err := getEffectiveDirectory(r, at.Parent.Tree, at.Directory.GetAddress())
 	if err != nil {
 		return false, err
 	}
-	isChanged = directory.Version != at.directory.Version && at.parent.id != rootNodeID && at.parent.isVolumeDirectory()
-	at.directory = directory
+	isChanged = directory.Version != at.Directory.Version && at.Parent.ID != kernelcache.RootNodeID && at.Parent.IsVolumeDirectory()
+	at.Directory = directory
 	if isChanged {
-		at.path = directory.Key + at.name
-		fs.nodes.noteEntry(at.parent, &directory)
+		at.Path = directory.Key + at.Name
+		fs.nodes.NoteEntry(at.Parent, &directory)
 	}
 	return isChanged, nil
 }
 
 // locate checks that the caller may change the entries of the directory parentID.
-func (fs *fileSystem) locate(r *request, parentID uint64, name string) (location, error) {
+func (fs *fileSystem) locate(r *request, parentID uint64, name string) (kernelcache.Location, error) {
 	at, err := fs.getKnownLocation(r, parentID, name)
 	if err == nil {
 		_, err = fs.updateLocation(r, &at)
@@ -120,9 +95,9 @@ func (fs *fileSystem) locate(r *request, parentID uint64, name string) (location
 }
 
 // findInDirectory is find, and returns clientcore.ErrConflict if the directory may have moved meanwhile.
-func (fs *fileSystem) findInDirectory(r *request, at *location, isProbablyFile bool) (fstree.Entry, error) {
+func (fs *fileSystem) findInDirectory(r *request, at *kernelcache.Location, isProbablyFile bool) (fstree.Entry, error) {
 	found, findErr := fs.find(r, at, isProbablyFile)
-	if findErr != nil && !errors.Is(findErr, unix.ENOENT) || !at.parent.isVolumeDirectory() {
+	if findErr != nil && !errors.Is(findErr, unix.ENOENT) || !at.Parent.IsVolumeDirectory() {
 		return found, findErr
 	}
 	isChanged, err := fs.updateLocation(r, at)
@@ -132,9 +107,9 @@ func (fs *fileSystem) findInDirectory(r *request, at *location, isProbablyFile b
 	return found, cmp.Or(err, findErr)
 }
 
-func (fs *fileSystem) find(r *request, at *location, isProbablyFile bool) (fstree.Entry, error) {
-	if !fs.isReserved(at.parent.tree, at.path) {
-		found, err := at.parent.tree.Lookup(r, at.getAddress(), isProbablyFile)
+func (fs *fileSystem) find(r *request, at *kernelcache.Location, isProbablyFile bool) (fstree.Entry, error) {
+	if !fs.isReserved(at.Parent.Tree, at.Path) {
+		found, err := at.Parent.Tree.Lookup(r, at.GetAddress(), isProbablyFile)
 		if errors.Is(err, unix.ENOENT) {
 			found, err = fs.findAliased(r, at)
 		}
@@ -143,7 +118,7 @@ func (fs *fileSystem) find(r *request, at *location, isProbablyFile bool) (fstre
 		}
 		return found, err
 	}
-	if at.parent.id == rootNodeID && at.name == TransactionDirectoryName {
+	if at.Parent.ID == kernelcache.RootNodeID && at.Name == TransactionDirectoryName {
 		return fs.transactions.Stat(r, fstree.Address{})
 	}
 	return fstree.Entry{}, unix.ENOENT
@@ -151,18 +126,14 @@ func (fs *fileSystem) find(r *request, at *location, isProbablyFile bool) (fstre
 
 // addEntry replies with found. A name in the volume gets no timeout: one would
 // start when the reply arrives, so a paused mount could extend it at will.
-func (fs *fileSystem) addEntry(r *request, at *location, found *fstree.Entry) *node {
+func (fs *fileSystem) addEntry(r *request, at *kernelcache.Location, found *fstree.Entry) *kernelcache.Node {
 	// A cached name in a view would bypass the check of search permission. The
 	// view's root repeats the check of the volume's root, which .txn bypasses.
 	isCached := found.Tree == fstree.Tree(fs.transactions) ||
-		found.Tree != fstree.Tree(fs.volume) && at.directory.GetMode()&0o111 == 0o111 && !needsLookupCheck(&at.directory, found)
-	n, size := fs.nodes.addLookup(r.Pid, at, found, isCached)
-	for n == nil {
-		fs.findMissingFact(r, at)
-		n, size = fs.nodes.addLookup(r.Pid, at, found, isCached)
-	}
+		found.Tree != fstree.Tree(fs.volume) && at.Directory.GetMode()&0o111 == 0o111 && !needsLookupCheck(&at.Directory, found)
+	n, size := fs.cache.AddLookup(caller{r}, at, found, isCached)
 	output := fusedevice.AddOutput[fuse.EntryOut](r)
-	output.NodeId = n.id
+	output.NodeId = n.ID
 	if isCached {
 		output.SetEntryTimeout(localEntryTimeout)
 	}
@@ -172,13 +143,13 @@ func (fs *fileSystem) addEntry(r *request, at *location, found *fstree.Entry) *n
 }
 
 // getNewAttributes returns the owner and mode of an object that the caller creates.
-func getNewAttributes(r *request, at *location, mode uint32) clientcore.Attributes {
+func getNewAttributes(r *request, at *kernelcache.Location, mode uint32) clientcore.Attributes {
 	attributes := clientcore.Attributes{Mode: mode, UID: r.Uid, GID: r.Gid}
-	if at.directory.Mode&unix.S_ISGID != 0 {
-		attributes.GID = at.directory.GID
+	if at.Directory.Mode&unix.S_ISGID != 0 {
+		attributes.GID = at.Directory.GID
 		if mode&unix.S_IFMT == unix.S_IFDIR {
 			attributes.Mode |= unix.S_ISGID
-		} else if mode&unix.S_ISGID != 0 && !permission.CanKeepSetGID(&r.Caller, attributes.GID, &at.directory.Info) {
+		} else if mode&unix.S_ISGID != 0 && !permission.CanKeepSetGID(&r.Caller, attributes.GID, &at.Directory.Info) {
 			attributes.Mode &^= unix.S_ISGID
 		}
 	}
@@ -190,12 +161,12 @@ func (fs *fileSystem) addObject(r *request, name string, mode uint32, content []
 	if err != nil {
 		return err
 	}
-	target, attributes := at.getAddress(), getNewAttributes(r, &at, mode)
+	target, attributes := at.GetAddress(), getNewAttributes(r, &at, mode)
 	attributes.Extended = extended
 	if mode&unix.S_IFMT == unix.S_IFDIR {
 		target.Key += "/"
 	}
-	created, err := at.parent.tree.Add(r, target, attributes, content)
+	created, err := at.Parent.Tree.Add(r, target, attributes, content)
 	if err == nil {
 		fs.addEntry(r, &at, &created)
 	}
@@ -223,16 +194,16 @@ func (fs *fileSystem) makeSymlink(r *request) error {
 }
 
 func (fs *fileSystem) readLink(r *request) error {
-	n, at, err := fs.nodes.getNode(r, r.NodeId)
+	n, at, err := fs.nodes.GetNode(r.Pid, r.NodeId)
 	if err == nil {
 		err = checkLinkCall(r, n)
 	}
 	if err == nil {
-		r.Data, err = n.tree.ReadLink(r, at)
+		r.Data, err = n.Tree.ReadLink(r, at)
 	}
-	if err == nil && n.tree != fstree.Tree(fs.volume) {
+	if err == nil && n.Tree != fstree.Tree(fs.volume) {
 		var target string
-		target, err = fs.confineLink(r, n.tree, at.Key, string(r.Data))
+		target, err = fs.confineLink(r, n.Tree, at.Key, string(r.Data))
 		if err != nil {
 			// ENOENT is that of the target.
 			return err
@@ -267,17 +238,17 @@ func (fs *fileSystem) removeName(r *request) error {
 		if err != nil {
 			return err
 		}
-		if err := permission.CheckRemoval(&r.Caller, &at.directory, &target); err != nil {
+		if err := permission.CheckRemoval(&r.Caller, &at.Directory, &target); err != nil {
 			return err
 		}
 		if err := checkType(&target, isDirectory); err != nil {
 			return err
 		}
-		fs.nodes.notePendingRemoval(at.parent, &target)
-		if err := at.parent.tree.Remove(r, &target); err != nil {
+		fs.nodes.NotePendingRemoval(at.Parent, &target)
+		if err := at.Parent.Tree.Remove(r, &target); err != nil {
 			return err
 		}
-		fs.nodes.removeName(at.parent, name)
+		fs.nodes.RemoveName(at.Parent, name)
 		return nil
 	})
 }
@@ -302,41 +273,41 @@ func (fs *fileSystem) rename(r *request) error {
 		to, err := fs.locate(r, fusedevice.GetInput[fusedevice.RenameInput](r).NewDirectory, newName)
 		err = cmp.Or(err, sourceErr)
 		isLocated := err == nil || errors.Is(err, unix.EACCES)
-		if isLocated && from.parent.tree == to.parent.tree && strings.HasPrefix(to.path, from.path+"/") {
+		if isLocated && from.Parent.Tree == to.Parent.Tree && strings.HasPrefix(to.Path, from.Path+"/") {
 			return unix.EINVAL
 		}
 		// The rename of a name onto itself needs no write permission.
-		if err != nil && (!isLocated || from.path != to.path) {
+		if err != nil && (!isLocated || from.Path != to.Path) {
 			return err
 		}
-		if from.parent.tree != to.parent.tree {
+		if from.Parent.Tree != to.Parent.Tree {
 			return unix.EXDEV
 		}
 		return fs.moveEntry(r, &from, &to, flags != 0, &c)
 	})
 }
 
-func (fs *fileSystem) moveEntry(r *request, from, to *location, isExclusive bool, c *fstree.Contention) error {
-	source, err := fs.findInDirectory(r, from, fs.nodes.predictFile(from.parent, from.name))
+func (fs *fileSystem) moveEntry(r *request, from, to *kernelcache.Location, isExclusive bool, c *fstree.Contention) error {
+	source, err := fs.findInDirectory(r, from, fs.nodes.PredictFile(from.Parent, from.Name))
 	if err != nil {
 		return err
 	}
-	if from.path == to.path {
+	if from.Path == to.Path {
 		if isExclusive {
 			return unix.EEXIST
 		}
 		// The kernel has two entries for the name, and moves one onto the other.
-		fs.nodes.moveName(from, to, &source)
+		fs.nodes.MoveName(from, to, &source)
 		return nil
 	}
 	isDirectory := fstree.IsDirectoryKey(source.Key)
-	if err := permission.CheckRemoval(&r.Caller, &from.directory, &source); err != nil {
+	if err := permission.CheckRemoval(&r.Caller, &from.Directory, &source); err != nil {
 		return err
 	}
 	target, err := fs.findInDirectory(r, to, false)
 	switch {
 	case errors.Is(err, unix.ENOENT):
-		target, err = fstree.Entry{Tree: source.Tree, Key: to.path, Ancestors: to.getAddress().Ancestors}, nil
+		target, err = fstree.Entry{Tree: source.Tree, Key: to.Path, Ancestors: to.GetAddress().Ancestors}, nil
 		if isDirectory {
 			target.Key += "/"
 		}
@@ -344,12 +315,12 @@ func (fs *fileSystem) moveEntry(r *request, from, to *location, isExclusive bool
 	case isExclusive:
 		err = unix.EEXIST
 	default:
-		err = permission.CheckRemoval(&r.Caller, &to.directory, &target)
+		err = permission.CheckRemoval(&r.Caller, &to.Directory, &target)
 		if err == nil {
 			err = checkType(&target, isDirectory)
 		}
 	}
-	if err == nil && isDirectory && from.directory.Key != to.directory.Key {
+	if err == nil && isDirectory && from.Directory.Key != to.Directory.Key {
 		err = permission.CheckAccess(&r.Caller, source.Key, &source.Info, unix.W_OK)
 	}
 	if err != nil {
@@ -358,10 +329,10 @@ func (fs *fileSystem) moveEntry(r *request, from, to *location, isExclusive bool
 	if fstree.IsAtOrUnder(target.Key, source.Key) {
 		return unix.EINVAL
 	}
-	if err := from.parent.tree.Rename(r, &source, &target, c); err != nil {
+	if err := from.Parent.Tree.Rename(r, &source, &target, c); err != nil {
 		return err
 	}
 	source.Key, source.Ancestors = target.Key, target.Ancestors
-	fs.nodes.moveName(from, to, &source)
+	fs.nodes.MoveName(from, to, &source)
 	return nil
 }

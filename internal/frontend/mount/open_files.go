@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"tierstore.example/tierstore/internal/clientcore"
-	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
@@ -13,7 +12,7 @@ import (
 // removePendingFile requires v.mutex.
 func (v *volume) removePendingFile(f *file) {
 	v.noteWriteBufferEnd(f)
-	backend.RemoveFromIndex(v.pendingFiles, f.Key, f)
+	fstree.RemoveFromIndex(v.pendingFiles, f.Key, f)
 }
 
 func (v *volume) getOpenFiles() (result []*file) {
@@ -55,21 +54,13 @@ func (v *volume) shareFile(created *file) *file {
 	f := v.findSharedFile(created.Key, created.FileID)
 	if f == nil {
 		f = created
-		v.files[f.FileID] = appendWithStorage(v.files[f.FileID], f, &f.indexStorage)
+		v.files[f.FileID] = fstree.AppendWithStorage(v.files[f.FileID], f, &f.indexStorage)
 		v.noteRewrites(f.FileID)
 	} else if created.lastInfo.Version >= f.lastInfo.Version {
 		// The state that a commit has published lacks the concurrent changes of other mounts.
 		f.lastInfo = created.lastInfo
 	}
 	return f
-}
-
-// appendWithStorage is append, and uses storage instead of an allocation if list is empty.
-func appendWithStorage[T any](list []T, element T, storage *[1]T) []T {
-	if len(list) == 0 {
-		list = storage[:0]
-	}
-	return append(list, element)
 }
 
 // findPendingFile returns the latest pending file with the identity at, or nil. It first
@@ -132,7 +123,7 @@ func (v *volume) relocateFile(f *file, at fstree.Address) {
 		v.pendingFiles[at.Key] = append(v.pendingFiles[at.Key], f)
 	}
 	if at.FileID != f.FileID && len(f.handles) > 0 {
-		backend.RemoveFromIndex(v.files, f.FileID, f)
+		fstree.RemoveFromIndex(v.files, f.FileID, f)
 		v.files[at.FileID] = append(v.files[at.FileID], f)
 	}
 	f.Address = at

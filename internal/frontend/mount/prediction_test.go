@@ -8,28 +8,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestContentIsAwaitedOnlyWhereLookupsLeadToReads(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		openFlags []uint32
-		expected  bool
-	}{
-		"reads":            {[]uint32{unix.O_RDONLY}, true},
-		"stat":             {nil, false},
-		"reads and writes": {[]uint32{unix.O_RDONLY, unix.O_WRONLY}, false},
-	} {
-		var history lookupHistory
-		for round := range 100 {
-			history.recordLookup(&node{fileType: unix.S_IFREG})
-			if testCase.openFlags != nil {
-				history.recordOpen(testCase.openFlags[round%len(testCase.openFlags)])
-			}
-		}
-		if actual := history.predictRead(); actual != testCase.expected {
-			t.Errorf("%s: predictRead = %t, expected %t", name, actual, testCase.expected)
-		}
-	}
-}
-
 func TestReadInViewSharesRoundTripOfItsLookupAndIsValidated(t *testing.T) {
 	a, b, _ := startMounts(t)
 	for _, length := range []int{2, 100} {

@@ -10,6 +10,7 @@ import (
 
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 	"tierstore.example/tierstore/internal/frontend/mount/permission"
 )
 
@@ -91,35 +92,25 @@ func checkLookupCall(r *request, directory, child *fstree.Entry) error {
 	return nil
 }
 
-// protectedLink is a symbolic link that only its owner may follow under fs.protected_symlinks.
-type protectedLink struct {
-	name    string
-	ownerID uint32
-}
-
 // addLinkEntry is addEntry for a symbolic link. A node stays protected, because its owner could
 // move the link between another user's lookup and READLINK.
-func (fs *fileSystem) addLinkEntry(r *request, at *location, found *fstree.Entry) {
-	if isInSharedDirectory(&at.directory, found, unix.S_IWOTH) {
-		fs.addEntry(r, at, found).protectedLink.Store(&protectedLink{at.name, found.UID})
+func (fs *fileSystem) addLinkEntry(r *request, at *kernelcache.Location, found *fstree.Entry) {
+	if isInSharedDirectory(&at.Directory, found, unix.S_IWOTH) {
+		fs.addEntry(r, at, found).ProtectedLink.Store(&kernelcache.ProtectedLink{Name: at.Name, OwnerID: found.UID})
 		return
 	}
-	fs.nodes.mutex.Lock()
-	if n := at.parent.children[at.name]; n != nil && n.protectedLink.Load() != nil {
-		n.detach()
-	}
-	fs.nodes.mutex.Unlock()
+	fs.nodes.DetachProtectedLink(at)
 	fs.addEntry(r, at, found)
 }
 
 // checkLinkCall tests the system call that reads the link n (may_follow_link).
-func checkLinkCall(r *request, n *node) error {
-	link := n.protectedLink.Load()
-	if link == nil || link.ownerID == r.Uid || readProtectionLevel("protected_symlinks") == 0 {
+func checkLinkCall(r *request, n *kernelcache.Node) error {
+	link := n.ProtectedLink.Load()
+	if link == nil || link.OwnerID == r.Uid || readProtectionLevel("protected_symlinks") == 0 {
 		return nil
 	}
 	call, err := callers.Inspect(r)
-	if err == nil && call.MayEndAtLink(link.name) {
+	if err == nil && call.MayEndAtLink(link.Name) {
 		return unix.EACCES
 	}
 	return err

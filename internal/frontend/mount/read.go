@@ -12,6 +12,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
@@ -59,21 +60,16 @@ func (h *handle) Read(r *request, _ *fuse.ReadIn) error {
 }
 
 // readWithoutPages serves a request that bypasses the page cache.
-func (fs *fileSystem) readWithoutPages(r *request, n *node, h *handle) error {
+func (fs *fileSystem) readWithoutPages(r *request, n *kernelcache.Node, h *handle) error {
 	read := h.newRead(r)
-	read.IsAtFormerSize = n.pages.Load().hasGrownFrom(read.Start)
+	read.IsAtFormerSize = n.HasGrownFrom(read.Start)
 	source, err := h.readDirectly(r, &read)
 	transfer := read.GetTransfer()
 	if err != nil || transfer == nil || !transfer.IsLimitedBySize {
 		return err
 	}
 	if source.Version != nil && source.Buffer == nil && source.Version.Size > transfer.KernelSize {
-		// The next call would otherwise find the end of the file.
-		r.GetContext()
-		return fs.nodes.resizeForReader(n, func() error {
-			fs.growSize(n, source.Version.Size)
-			return nil
-		})
+		return fs.cache.GrowForCopy(r, n, source.Version.Size)
 	}
 	return nil
 }
@@ -131,7 +127,7 @@ func (h *handle) finishCall(r *request, version *fstree.Record, requested readpa
 }
 
 // versionChooser returns the version that serves a request, given the current one.
-type versionChooser func(current *clientcore.Object) (*clientcore.Object, error)
+type versionChooser = func(current *clientcore.Object) (*clientcore.Object, error)
 
 // readChosen sets r.Data from the version that choose returns, and from the uncommitted changes of that version.
 func (h *handle) readChosen(r *request, read *readpass.Read, choose versionChooser) (source readpass.Source, _ error) {
@@ -292,15 +288,6 @@ func (h *handle) getFileToRead(r *request, offset int64) *file {
 // limitReadMemory follows an open or a read of h.
 func (fs *fileSystem) limitReadMemory(h *handle) {
 	if memory := &fs.volume.readMemory; memory.Charge(&h.pass) {
-		memory.EnforceLimit(fs.nodes.listPasses, callers.IsThreadRunning)
-	}
-}
-
-// listPasses implements iter.Seq.
-func (t *nodeTable) listPasses(yield func(*readpass.Pass) bool) {
-	for _, open := range t.getOpenFiles() {
-		if h, isHandle := open.Descriptor.(*handle); isHandle && !yield(&h.pass) {
-			return
-		}
+		memory.EnforceLimit(fs.nodes.ListPasses, callers.IsThreadRunning)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
@@ -69,13 +70,13 @@ func (d *descriptorRecords) release(record *descriptorRecord) {
 }
 
 // recordHandle gives h a record before the kernel learns its ID.
-func (v *volume) recordHandle(h *handle, handleID uint64, n *node) {
+func (v *volume) recordHandle(h *handle, handleID uint64, n *kernelcache.Node) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	h.node = n
 	h.record = v.records.allocate()
 	if h.record != nil {
-		h.record.nodeID, h.record.flags, h.record.openerThreadID = n.id, h.flags, h.openerThreadID
+		h.record.nodeID, h.record.flags, h.record.openerThreadID = n.ID, h.flags, h.openerThreadID
 		h.record.locks = *cmp.Or(h.locks, new(filelock.Record))
 		h.pass.SetRecord(&h.record.pass)
 		f := h.file.Load()
@@ -173,26 +174,23 @@ func (fs *fileSystem) restoreDescriptor(record *descriptorRecord, hasLostChanges
 	v := fs.volume
 	ancestors := fstree.NewAncestry(record.ancestors[:record.ancestorCount], nil)
 	at := fstree.Address{Key: string(record.key[:record.keyLength]), FileID: record.fileID, Ancestors: ancestors}
-	n := fs.nodes.nodes[record.nodeID]
-	if n == nil {
-		n = fs.nodes.restoreNode(record.nodeID, unix.S_IFREG, at)
+	restore := func(opened fstree.Descriptor) *kernelcache.Node {
+		return fs.nodes.RestoreFile(record.handleID.Load(), record.nodeID, at, record.flags, opened)
 	}
-	n.size = unknownSize
-	open := &openFile{id: record.handleID.Load(), node: n, flags: record.flags}
-	fs.nodes.files[open.id], n.openFiles = open, append(n.openFiles, open)
 	hasLocks := record.locks.RangeCount > 0
 	// The crash may have interrupted a synchronous write, which its caller must not repeat as if it had failed.
 	hasLostChanges = hasLostChanges || record.mayHaveApplied.Load()
 	hasLostLocks := hasLocks && (hasLostChanges || backend.IsUnlinkedKey(at.Key) || !v.store.Locks.CanRestore(&record.locks))
 	if hasLostLocks || record.isDirty.Load() || record.isMoving.Load() {
 		lost := v.newLostDescriptor(record, &record.locks, record.fileID, record.openerThreadID)
-		lost.mayHaveApplied, open.Descriptor = record.mayHaveApplied.Load(), lost
+		lost.mayHaveApplied = record.mayHaveApplied.Load()
+		restore(lost)
 		return
 	}
 	f := v.shareFile(v.newCommittedFile(at, &clientcore.Info{FileID: record.fileID}))
 	h := f.attachHandle(newHandle(record.openerThreadID, record.flags))
 	h.pass.Restore(&record.pass)
-	h.record, h.node, open.Descriptor = record, n, h
+	h.record, h.node = record, restore(h)
 	if hasLocks {
 		h.lockedFileID.Store(record.locks.Locker.FileID)
 		v.store.Locks.RestoreLocks(record.locks, h, object.GetParent(at.Key))
@@ -228,16 +226,17 @@ func (v *volume) newLostDescriptor(record *descriptorRecord, locks *filelock.Rec
 // recordState fills the empty journal and records of a worker that has decoded its predecessor's state.
 func (fs *fileSystem) recordState() {
 	v := fs.volume
-	fs.nodes.journal.rewrite(fs.nodes)
-	for id, open := range fs.nodes.files {
+	fs.nodes.RewriteJournal()
+	for _, open := range fs.nodes.GetOpenFiles() {
+		id := open.ID
 		switch d := open.Descriptor.(type) {
 		case *handle:
-			v.recordHandle(d, id, open.node)
+			v.recordHandle(d, id, open.Node)
 			v.readMemory.Charge(&d.pass)
 		case *lostDescriptor:
 			d.record = v.records.allocate()
 			if d.record != nil {
-				d.record.nodeID, d.record.flags, d.record.fileID = open.node.id, open.flags, d.fileID
+				d.record.nodeID, d.record.flags, d.record.fileID = open.Node.ID, open.Flags, d.fileID
 				d.record.openerThreadID, d.record.locks = d.openerThreadID, d.locks
 				d.record.isDirty.Store(true)
 				d.record.mayHaveApplied.Store(d.mayHaveApplied)

@@ -8,6 +8,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 )
 
 // A process may still be in a removed directory. When a mount looks for it, a node stores its
@@ -25,9 +26,9 @@ var errRemovedAttributesUnknown = fmt.Errorf("the attributes of the removed dire
 
 // findRemovedDirectory also returns the address of the stored attributes, which is zero in a view and for the root.
 func (fs *fileSystem) findRemovedDirectory(r *request) (found fstree.Entry, stored fstree.Address, _ error) {
-	n, found, err := fs.nodes.getDirectory(r, r.NodeId)
+	n, found, err := fs.nodes.GetDirectory(r.Pid, r.NodeId)
 	found.IsUnlinked = true
-	if err != nil || !n.isVolumeDirectory() || n.id == rootNodeID {
+	if err != nil || !n.IsVolumeDirectory() || n.ID == kernelcache.RootNodeID {
 		return found, stored, err
 	}
 	reply, err := fs.volume.store.Client.FindFile(r.GetContext(), clientcore.FindFileRequest{File: found.GetAddress().Export()})
@@ -39,7 +40,7 @@ func (fs *fileSystem) findRemovedDirectory(r *request) (found fstree.Entry, stor
 		return found, stored, cmp.Or(err, errRemovedAttributesUnknown)
 	}
 	found.Mode, found.UID, found.GID, found.Extended = current.Mode, current.UID, current.GID, current.Extended
-	fs.nodes.noteEntry(n, &found)
+	fs.nodes.NoteEntry(n, &found)
 	return found, fstree.Address{Key: reply.File.Key, FileID: found.FileID}, nil
 }
 
@@ -62,6 +63,6 @@ func (t *target) updateRemovedDirectory(r *request, edit fstree.Editor) (fstree.
 	}
 	found.Merge(&update.Attributes, update.Mask)
 	found.ChangeTime = max(found.ChangeTime, time.Now().UnixNano())
-	t.fs.nodes.noteEntry(t.node, &found)
+	t.fs.nodes.NoteEntry(t.node, &found)
 	return found, nil
 }

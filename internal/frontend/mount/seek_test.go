@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
-
-	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 func TestSeekFindsEndDespiteNotifications(t *testing.T) {
@@ -37,18 +35,5 @@ func TestSeekFindsEndDespiteNotifications(t *testing.T) {
 		if actual := must(opened.Seek(0, io.SeekEnd)); actual != int64(expected) {
 			t.Errorf("round %d: lseek(SEEK_END) = %d, expected %d", round, actual, expected)
 		}
-	}
-}
-
-func TestSeekCancelsOnlyAnEarlierPoll(t *testing.T) {
-	var poll pollState
-	appliedCount := 0
-	poll.beginRead()
-	check(t, poll.cancelPoll(fstree.BackgroundTask{Ctx: t.Context()}))
-	poll.applyResult(func() { t.Error("a size from before the seek was applied") })
-	poll.beginRead()
-	poll.applyResult(func() { appliedCount++ })
-	if appliedCount != 1 {
-		t.Errorf("a later poll was applied %d times, expected once", appliedCount)
 	}
 }

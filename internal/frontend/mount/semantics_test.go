@@ -266,7 +266,7 @@ func TestAttributesReachOtherSites(t *testing.T) {
 	expectErrno(t, "oversized attribute", unix.Setxattr(b.getPath("g"), "user.big", make([]byte, 65536), 0), unix.ENOSPC)
 	var usage unix.Statfs_t
 	check(t, unix.Statfs(b.directory, &usage))
-	if usage.Bavail == 0 || usage.Namelen != maxNameLength {
+	if usage.Bavail == 0 || usage.Namelen != fstree.MaxNameLength {
 		t.Errorf("statfs = %+v", usage)
 	}
 }

@@ -32,21 +32,21 @@ func (fs *fileSystem) getAttributes(r *request) (err error) {
 		return err
 	}
 	s.isSeek = input.Flags()&fuse.FUSE_GETATTR_FH != 0 && s.open != nil
-	resizeCount := s.node.resizeCount.Load()
+	resizeCount := s.node.GetResizeCount()
 	s.found, err = fs.statWithTimes(r, &s.target)
-	if err == nil && s.node.directory == nil && !s.isSeek {
+	if err == nil && s.node.Directory == nil && !s.isSeek {
 		var named *fstree.Entry
 		named, err = s.findStateAtLookup(r)
 		if named != nil {
-			fs.withholdAttributes(r, s.node)
+			fs.cache.WithholdAttributes(r, s.node)
 			fillAttributes(&fusedevice.AddOutput[fuse.AttrOut](r).Attr, named)
 			return nil
 		}
 	}
-	if err == nil && s.node.fileType == unix.S_IFREG {
+	if err == nil && s.node.FileType == unix.S_IFREG {
 		err = s.prepareReply(r, resizeCount)
 	}
-	if err == nil && s.open == nil && (s.node.fileType != s.found.GetMode()&unix.S_IFMT || s.node.isMappedTo(&s.found)) {
+	if err == nil && s.open == nil && (s.node.FileType != s.found.GetMode()&unix.S_IFMT || s.node.IsMappedTo(&s.found)) {
 		// The path needs another node.
 		err = unix.ESTALE
 	}
@@ -60,25 +60,24 @@ func (fs *fileSystem) getAttributes(r *request) (err error) {
 func (s *statRequest) prepareReply(r *request, resizeCount uint32) error {
 	fs := s.fs
 	err := s.identify(r)
-	for err == nil && fs.waitForOlderMappers(r, s.node, &s.found) {
+	for err == nil && fs.cache.WaitForOlderMappers(caller{r}, s.node, &s.found) {
 		s.found, err = s.stat(r)
 	}
 	if err == nil && s.own != nil {
 		err = s.own.followStat(r, &s.found)
 	}
 	if err == nil {
-		err = s.node.pages.Load().waitForOutdatedPages(r, &s.found)
+		err = s.node.WaitForOutdatedPages(r, &s.found)
 	}
 	if err != nil {
 		return err
 	}
 	if s.isSeek {
-		err = fs.syncSizeAtSeek(r, s.open, &s.found)
+		err = fs.cache.SyncSizeAtSeek(r, s.open, &s.found)
 	} else {
-		fs.syncSizeAtStat(r, &s.target, &s.found, resizeCount)
-		s.bypassOutdatedMappings(r, &s.found)
+		fs.cache.SyncSizeAtStat(caller{r}, s.node, s.open, &s.found, resizeCount)
 	}
-	if err == nil && s.node.tree == fstree.Tree(fs.volume) && !s.isHidden {
+	if err == nil && s.node.Tree == fstree.Tree(fs.volume) && !s.isHidden {
 		s.noteShownSize(r)
 	}
 	return err
@@ -102,7 +101,7 @@ func (s *statRequest) identify(r *request) (err error) {
 	if s.isSeek {
 		s.own, _ = s.open.Descriptor.(*handle)
 		return nil
-	} else if s.node.tree != fstree.Tree(s.fs.volume) {
+	} else if s.node.Tree != fstree.Tree(s.fs.volume) {
 		return nil
 	}
 	isNeeded := false
@@ -122,10 +121,10 @@ func (s *statRequest) identify(r *request) (err error) {
 	}
 	s.mayFollowLookup = false
 	open := s.open
-	if s.fs.nodes.getOpenCount(s.node) > 1 {
+	if s.fs.nodes.GetOpenCount(s.node) > 1 {
 		open, _ = s.fs.identifyDescriptor(r, s.node)
 	}
-	if open.getFile() == nil {
+	if getOpenedFile(open) == nil {
 		return nil
 	}
 	s.own = open.Descriptor.(*handle)
@@ -134,12 +133,6 @@ func (s *statRequest) identify(r *request) (err error) {
 		s.found, err = s.stat(r)
 	}
 	return err
-}
-
-func (t *nodeTable) getOpenCount(n *node) int {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return len(n.openFiles)
 }
 
 func (h *handle) Stat(r *request) (fstree.Entry, error) {
@@ -175,12 +168,7 @@ func (s *statRequest) noteShownSize(r *request) {
 			h.pass.NoteStat(stat, relation)
 		}
 	})
-	s.fs.nodes.mutex.Lock()
-	defer s.fs.nodes.mutex.Unlock()
-	s.node.reportedVersion = max(s.node.reportedVersion, s.found.Version)
-	if s.open.isDirty() && fstree.IsReadable(s.open.flags) {
-		s.node.reportedVersion = max(s.node.reportedVersion, s.found.Version+1)
-	}
+	s.fs.cache.NoteShownVersion(s.node, s.open, s.found.Version)
 }
 
 // visitReaders calls visit, which must not block, for each readable handle of a file.
@@ -200,18 +188,16 @@ func (v *volume) visitReaders(fileID uint64, visit func(*handle)) {
 // its name since the lookup. The path may then never have had s.found. The first result is ESTALE,
 // and the kernel repeats the call. That of the repetition is the state at its lookup.
 func (s *statRequest) findStateAtLookup(r *request) (*fstree.Entry, error) {
-	latest, repeated := s.fs.nodes.takeStatContext(r.Pid)
-	isAfterLookup := latest.threadID == r.Pid && latest.node == s.node && latest.isPending
-	s.mayFollowLookup = isAfterLookup || latest.threadID != r.Pid
-	if !isAfterLookup || s.node.tree != fstree.Tree(s.fs.volume) || latest.key == s.found.Key && !s.found.IsUnlinked {
+	preceding := s.fs.nodes.TakeStatContext(r.Pid, s.node, &s.found)
+	s.mayFollowLookup = preceding.MayFollowLookup
+	if !preceding.HasLeftName {
 		return nil, nil
-	} else if repeated != nil {
-		// The state is nil for a path without a lookup, such as /proc/self/fd/3.
-		return repeated.found, nil
+	} else if preceding.IsRepeated {
+		return preceding.FoundAtLookup, nil
 	}
 	if call, err := callers.Inspect(r); err != nil || !call.StatsPath() {
 		return nil, nil //nolint:nilerr // The call may be an fstat, which the kernel does not repeat.
 	}
-	s.fs.nodes.redirectStat(r.Pid)
+	s.fs.nodes.RedirectStat(r.Pid)
 	return nil, unix.ESTALE
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/aes"
 	"maps"
-	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/maypok86/otter/v2"
@@ -12,9 +11,9 @@ import (
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/frontend/directformat"
-	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 )
 
 // handoverFormatVersion covers all that passes between two executables: the encodings of the files
@@ -57,7 +56,17 @@ func (s *stateCoder) Code(c *codec.Coder) {
 	if c.IsDecoding() && s.fs.transactions.recordViews() != nil {
 		c.Fail("cannot record the views")
 	}
-	s.codeNodeTable(c, s.fs.nodes)
+	s.fs.nodes.Code(kernelcache.StateCodec{
+		Graph: s.Graph, IsExtended: s.isExtended(), CodeTree: s.codeTree, CodeDescriptor: s.codeDescriptor,
+		CodeHandle: func(c *codec.Coder, opened *fstree.Descriptor) { codeDescriptorAs(c, opened, s.codeHandle) },
+	})
+	codec.Map(c, &s.fs.directories, func(id *uint64, d **openDirectory) {
+		codec.Fixed64(c, id)
+		if c.IsDecoding() {
+			*d = s.fs.newOpenDirectory(0)
+		}
+		(*d).code(c)
+	})
 	s.codeVolume(c, s.fs.volume)
 	s.codeDirectServer(c, s.fs.direct)
 	codec.Each(c, codec.Int, &s.fs.cleanup.nextCheckAt, &s.fs.cleanup.nextRenewalAt)
@@ -71,55 +80,6 @@ func (s *stateCoder) Code(c *codec.Coder) {
 		*descriptor = h
 	})
 	s.starters = append(s.starters, startLocks)
-}
-
-func (s *stateCoder) codeNodeTable(c *codec.Coder, t *nodeTable) {
-	if c.IsDecoding() {
-		clear(t.nodes)
-	}
-	codec.Uint(c, &t.lastID)
-	codeEntry := func(id *uint64, n **node) {
-		codec.Fixed64(c, id)
-		s.codeNode(c, n)
-	}
-	codec.Map(c, &t.nodes, codeEntry)
-	codec.Map(c, &t.directoryNodes, codeEntry)
-	codec.Int(c, &t.nextMoveAt)
-	for index := range t.latestLookups {
-		codec.Uint(c, &t.latestLookups[index].threadID)
-		s.codeNode(c, &t.latestLookups[index].node)
-	}
-	codec.Map(c, &t.files, func(id *uint64, open **openFile) {
-		codec.Fixed64(c, id)
-		s.codeOpenFile(c, open)
-	})
-	codec.Map(c, &t.directories, func(id *uint64, d **openDirectory) {
-		codec.Fixed64(c, id)
-		if c.IsDecoding() {
-			*d = s.fs.newOpenDirectory(0)
-		}
-		(*d).code(c)
-	})
-	if s.isExtended() {
-		t.redirections.code(c)
-	}
-	if c.IsDecoding() {
-		t.indexNodes()
-	}
-}
-
-// codeAddress is address.Code, and keeps the ancestors shared.
-func (s *stateCoder) codeAddress(c *codec.Coder, at *fstree.Address) {
-	codec.String(c, &at.Key)
-	codec.Fixed64(c, &at.FileID)
-	s.codeAncestry(c, &at.Ancestors)
-}
-
-func (s *stateCoder) codeAncestry(c *codec.Coder, pointer **fstree.Ancestry) {
-	codec.Reference(s.Graph, pointer, func(a *fstree.Ancestry) {
-		codec.Fixed64(c, &a.FileID)
-		s.codeAncestry(c, &a.Parent)
-	})
 }
 
 func (s *stateCoder) codeTree(c *codec.Coder, owner *fstree.Tree) {
@@ -138,107 +98,6 @@ func (s *stateCoder) codeTree(c *codec.Coder, owner *fstree.Tree) {
 	default:
 		*owner = s.fs.transactions
 	}
-}
-
-func (s *stateCoder) codeNode(c *codec.Coder, pointer **node) {
-	codec.Reference(s.Graph, pointer, func(n *node) {
-		codec.Each(c, codec.Uint, &n.id, &n.lookupCount)
-		codec.Uint(c, &n.fileType)
-		codec.Each(c, codec.Uint, &n.generation, &n.reportedVersion)
-		codec.Each(c, codec.Int, &n.size, &n.maxSize)
-		codec.Bool(c, &n.isCached)
-		codec.String(c, &n.name)
-		s.codeAddress(c, &n.Address)
-		s.codeTree(c, &n.tree)
-		s.codeNode(c, &n.parent)
-		codec.Reference(s.Graph, &n.directory, s.codeDirectoryState)
-		codec.Slice(c, &n.openFiles, s.codeOpenFile)
-		codec.Atomic(c, s.codePages, &n.pages)
-		codec.Atomic(c, s.codeProtectedLink, &n.protectedLink)
-		if s.isExtended() {
-			codec.Uint(c, &n.unopenedLookupCount)
-			codec.Uint(c, &n.reservedThreadID)
-			codec.Bool(c, &n.isSizeClaimed)
-		} else if c.IsDecoding() {
-			n.unopenedLookupCount = 1
-		}
-		if c.IsDecoding() {
-			n.finishDecoding()
-		}
-	})
-}
-
-func (n *node) finishDecoding() {
-	if n.directory != nil {
-		n.history = new(lookupHistory)
-	}
-	if strings.HasSuffix(n.Key, n.name) {
-		n.name = n.Key[len(n.Key)-len(n.name):]
-	}
-	if n.parent == nil {
-		return
-	}
-	if n.parent.children == nil {
-		n.parent.children = make(map[string]*node)
-	}
-	n.parent.children[n.name] = n
-}
-
-func (s *stateCoder) codeDirectoryState(d *directoryState) {
-	c := s.Coder
-	d.info.Code(c)
-	d.times.Code(c)
-	codec.Int(c, &d.times.pendingRemovalTime)
-	codec.Each(c, codec.Bool, &d.times.isFinal, &d.isMoving, &d.isReplacingEntry)
-	codec.Each(c, s.codeNode, &d.lastParent, &d.original)
-	codec.Slice(c, &d.movingThreadIDs, codec.Uint)
-	codec.Map(c, &d.renamingThreads, func(threadID *uint32, isRepeated *bool) {
-		codec.Uint(c, threadID)
-		codec.Bool(c, isRepeated)
-	})
-	codec.Atomic(c, codec.Int[int64], &d.transferredAt)
-	codec.Atomic(c, codec.Bool, &d.hasMappings)
-}
-
-func (s *stateCoder) codeProtectedLink(c *codec.Coder, pointer **protectedLink) {
-	codec.Reference(s.Graph, pointer, func(link *protectedLink) {
-		codec.String(c, &link.name)
-		codec.Uint(c, &link.ownerID)
-	})
-}
-
-// codePages requires that no page has yet to be dropped.
-func (s *stateCoder) codePages(c *codec.Coder, pointer **pageCache) {
-	codec.Reference(s.Graph, pointer, func(p *pageCache) {
-		codec.Atomic(c, s.codeSnapshot, &p.mapped)
-		if !s.isExtended() {
-			// Format 1 has the node's latest opener.
-			codec.Int(c, new(int64))
-			codec.Uint(c, new(uint32))
-			codec.Bool(c, new(bool))
-		}
-		codec.Bool(c, &p.isNotified)
-		codec.Atomic(c, codec.Uint[uint64], &p.dropCount)
-		codec.Uint(c, &p.mappedDropCount)
-		codec.Map(c, &p.mappers, func(h **handle, threadID *uint32) {
-			s.codeHandle(c, h)
-			codec.Uint(c, threadID)
-		})
-		codec.Slice(c, &p.mappedOffsets, codec.Int)
-		codec.Int(c, &p.servedEnd)
-		for index := range p.formerSizes {
-			codec.Int(c, &p.formerSizes[index])
-		}
-		codec.Reference(s.Graph, &p.served, func(read *pageRead) {
-			s.codeSnapshot(c, &read.version)
-			codec.Int(c, &read.repliedAt)
-			codec.Uint(c, &read.lastHandleID)
-		})
-		codec.Map(c, &p.holders, func(threadID *uint32, progress **callers.Progress) {
-			codec.Uint(c, threadID)
-			*progress = new(callers.Progress)
-		})
-	})
 }
 
 func (d *openDirectory) code(c *codec.Coder) {
@@ -273,7 +132,7 @@ func (s *stateCoder) codeDirectServer(c *codec.Coder, d *directServer) {
 	codec.Each(c, s.codeEpoch, &d.outcomes.current, &d.outcomes.previous)
 	codeCache(c, d.parents, func(fileID *uint64, at *fstree.Address) {
 		codec.Fixed64(c, fileID)
-		s.codeAddress(c, at)
+		fstree.CodeAddress(s.Graph, at)
 	})
 	codeCache(c, d.grants, func(name *string, g *grant) {
 		if g.segment != nil {
@@ -283,7 +142,7 @@ func (s *stateCoder) codeDirectServer(c *codec.Coder, d *directServer) {
 		codec.String(c, name)
 		codec.Uint(c, &g.userID)
 		codec.Uint(c, &g.directoryID)
-		s.codeAddress(c, &g.at)
+		fstree.CodeAddress(s.Graph, &g.at)
 	})
 	gets := make(map[uint64]*directformat.Get)
 	for handleID, descriptor := range d.descriptors.Range {

@@ -8,7 +8,6 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/openfile"
-	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
 // The encoded types of descriptor.
@@ -31,7 +30,7 @@ func (s *stateCoder) codeVolume(c *codec.Coder, v *volume) {
 	codec.Map(c, &v.holds, func(fileID *uint64, pointer **openFileReference) {
 		codec.Fixed64(c, fileID)
 		codec.Reference(s.Graph, pointer, func(held *openFileReference) {
-			s.codeAddress(c, &held.file)
+			fstree.CodeAddress(s.Graph, &held.file)
 			codec.Int(c, &held.addedAt)
 		})
 	})
@@ -43,16 +42,6 @@ func (s *stateCoder) codeVolume(c *codec.Coder, v *volume) {
 		codec.Uint(c, &v.store.RemovalVersions[index])
 	}
 	codec.Atomic(c, codec.Int[int64], &v.store.MoveCount)
-}
-
-func (s *stateCoder) codeOpenFile(c *codec.Coder, pointer **openFile) {
-	codec.Reference(s.Graph, pointer, func(open *openFile) {
-		codec.Uint(c, &open.id)
-		codec.Uint(c, &open.flags)
-		codec.Atomic(c, codec.Int[int64], &open.refreshedSize)
-		s.codeNode(c, &open.node)
-		s.codeDescriptor(c, &open.Descriptor)
-	})
 }
 
 func getDescriptorType(opened fstree.Descriptor) uint8 {
@@ -126,7 +115,9 @@ func getEncodedLockGroup(locks *filelock.Record) int64 {
 func (s *stateCoder) codeHandle(c *codec.Coder, pointer **handle) {
 	codec.Reference(s.Graph, pointer, func(h *handle) {
 		codec.Each(c, codec.Uint, &h.flags, &h.openerThreadID)
-		codec.Atomic(c, codec.Bool, &h.isClosed, &h.isBypassing, &h.isSwitched, &h.hasBufferedChanges,
+		codec.Atomic(c, codec.Bool, &h.isClosed)
+		h.pageState.Code(c)
+		codec.Atomic(c, codec.Bool, &h.hasBufferedChanges,
 			&h.hasUnacknowledgedCommit)
 		codec.Atomic(c, codec.Uint[uint64], &h.lockedFileID, &h.lastLockOwner)
 		// The lock manager derives these again.
@@ -157,12 +148,6 @@ func (s *stateCoder) codeLoss(c *codec.Coder, pointer **dataLoss) {
 	})
 }
 
-func (s *stateCoder) codeSnapshot(_ *codec.Coder, pointer **fstree.Record) {
-	version := (*pointer).GetObject()
-	readpass.CodeVersion(s.Graph, &version)
-	*pointer = (*fstree.Record)(version)
-}
-
 func (s *stateCoder) codeFile(c *codec.Coder, pointer **file) {
 	codec.Reference(s.Graph, pointer, func(f *file) {
 		wasPending, hasTimer := f.sealed != nil, f.writeBackTimer != nil
@@ -172,7 +157,7 @@ func (s *stateCoder) codeFile(c *codec.Coder, pointer **file) {
 		codec.Atomic(c, codec.Int[int64], &f.writeBufferSize.keptSize, &f.writeBufferSize.size,
 			&f.writeBufferSize.appendedSize)
 		codec.Each(c, codec.Uint, &f.opener.Uid, &f.opener.Gid, &f.opener.Pid, &f.openerProcessID)
-		s.codeAddress(c, &f.Address)
+		fstree.CodeAddress(s.Graph, &f.Address)
 		f.lastInfo.Code(c)
 		fstree.CodeError(c, &f.failure)
 		codec.Slice(c, &f.handles, s.codeHandle)

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 )
 
 // startContainer mounts a file on config in a new mount namespace. readConfig returns what is at that path there.
@@ -31,7 +31,7 @@ func TestTransferKeepsBindMountOnOtherFile(t *testing.T) {
 			}
 			readConfig := m.startContainer()
 			require.Equal(t, "bound\n", readConfig())
-			time.Sleep(mountPointLifetime)
+			time.Sleep(kernelcache.MountPointLifetime)
 			require.Equal(t, "asset\ncovered\ncovered", m.runShell(transfer+"; cat config; cat config"))
 			require.Equal(t, "bound\nbound\n", readConfig()+readConfig())
 		})
@@ -80,18 +80,6 @@ mapping[0]
 try: open("config", "w")
 except OSError as error: print(error.strerror, mapping[:].decode())'`))
 	require.Equal(t, "bound\n", readConfig())
-}
-
-func TestMountPointListingsAreExactWithinTheirBudget(t *testing.T) {
-	var cache mountPointCache
-	var paths []string
-	list := func() []string { return paths }
-	require.False(t, cache.contains("f", false, list))
-	paths = []string{"f"}
-	require.True(t, cache.contains("f", false, list))
-	paths, cache.listedAt, cache.paidAt = []string{"f", "g"}, clock.Now(), clock.Now()+maxListingDebt*9/10
-	require.False(t, cache.contains("g", true, list), "a contended name has used the share of the others")
-	require.True(t, cache.contains("g", false, list))
 }
 
 func TestReadKeepsNewBindMountOfOtherNamespace(t *testing.T) {

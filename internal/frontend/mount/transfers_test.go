@@ -253,14 +253,6 @@ func TestMappingKeepsContentAfterOpenAndLongerRewrite(t *testing.T) {
 	}
 }
 
-func TestExcludeReads(t *testing.T) {
-	pages := pageCache{reads: []byteRange{{0, 20}, {40, 50}, {45, 60}, {200, 300}}}
-	actual := fmt.Sprint(pages.excludeReads(byteRange{10, 100}))
-	if actual != "[{20 40} {60 100}]" {
-		t.Errorf("excludeReads({10 100}) = %s, expected [{20 40} {60 100}]", actual)
-	}
-}
-
 func TestLocalRewriteDoesNotEmptyTransfersOrMappings(t *testing.T) {
 	m := startSiteMounts(t, 1)[0]
 	m.write("f", "old")

@@ -96,7 +96,7 @@ func (t *transactionTree) observeExtendedAttributes(r *request, subject *target)
 
 // statForCaller answers a GETATTR request.
 func (t *transactionTree) statForCaller(r *request, subject *target) (fstree.Entry, error) {
-	if subject.node.directory == nil {
+	if subject.node.Directory == nil {
 		call := statFile
 		if fusedevice.GetInput[fuse.GetAttrIn](r).Flags()&fuse.FUSE_GETATTR_FH != 0 {
 			call = useSize
@@ -169,7 +169,7 @@ func (fs *fileSystem) observeIoctl(r *request) {
 		return
 	}
 	if subject, err := fs.getTarget(r, true, input.Fh); err == nil && subject.open != nil {
-		if t, isView := subject.node.tree.(*transactionTree); isView {
+		if t, isView := subject.node.Tree.(*transactionTree); isView {
 			// After a failure the view keeps a condition that it does not need.
 			_ = t.observeTarget(r, &subject, testTerminal)
 		}

@@ -16,12 +16,6 @@ import (
 // ControlName is the file that commits or aborts its view.
 const ControlName = ".ctl"
 
-// controlHandleBit marks the handle ID of a controlFile, which the next worker has no record of.
-const controlHandleBit = 1 << 63
-
-// errLostControlFile does not deny the commit, because a runtime repeats a failed write at its close.
-var errLostControlFile = fmt.Errorf("the descriptor of %s predates a crash of the worker: %w", ControlName, clientcore.ErrUnknownOutcome)
-
 // controlFile accepts "commit", "abort", "strict" and "relaxed", and reads as the transaction's state.
 type controlFile struct{ bufferedDescriptor }
 

@@ -13,7 +13,9 @@ import (
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
+	"tierstore.example/tierstore/internal/frontend/mount/throttle"
 	"tierstore.example/tierstore/internal/frontend/sharedcache"
 )
 
@@ -28,9 +30,9 @@ type volume struct {
 	viewContentMemory   atomic.Int64
 	writeBufferEndTimes writeBufferEndTimes
 	// overload says that a request has just been slow.
-	overload expiringFlag
+	overload throttle.ExpiringFlag
 	// pause says that a handover may be deferring requests.
-	pause expiringFlag
+	pause throttle.ExpiringFlag
 	// segments takes mutex under its own.
 	segments *sharedcache.Publisher
 
@@ -51,7 +53,7 @@ type volume struct {
 
 func (v *volume) newEntry(at fstree.Address, info clientcore.Info) fstree.Entry {
 	if at.Key == v.store.Prefix && info.FileID == 0 {
-		info.FileID = rootNodeID
+		info.FileID = kernelcache.RootNodeID
 	} else if at.Key == v.store.Prefix && v.store.Prefix != "" {
 		v.store.ObserveRoot(&info)
 	}

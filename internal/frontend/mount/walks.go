@@ -14,6 +14,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 )
 
 // The kernel sends a path one name at a time, and locks a directory while it looks up an uncached
@@ -34,7 +35,7 @@ type walk struct {
 	walkedLength int
 	// results has the state of the last name, or is empty. at has that of its directory from before.
 	results []*fstree.Record
-	at      location
+	at      kernelcache.Location
 }
 
 // walkTable is indexed by thread ID.
@@ -79,18 +80,18 @@ func (t *walkTable) continueWalk(threadID uint32, directoryKey, name string) *wa
 }
 
 // followWalk precedes the lookup of name. It returns nil unless the path has been read ahead.
-func (fs *fileSystem) followWalk(r *request, parent *node, directoryKey, name string) (*walk, error) {
+func (fs *fileSystem) followWalk(r *request, parent *kernelcache.Node, directoryKey, name string) (*walk, error) {
 	fs.noteLockedLookup(r, parent, name)
 	current := fs.walks.continueWalk(r.Pid, directoryKey, name)
 	isFailedOver := fs.volume.store.Client.IsFailedOver()
-	if !isFailedOver && !fs.contention.isActive() {
+	if !isFailedOver && !fs.contention.IsActive() {
 		return current, nil
 	}
-	child := fs.nodes.getChild(parent, name)
-	if child == nil || !child.isVolumeDirectory() {
+	child := fs.nodes.GetChild(parent, name)
+	if child == nil || !child.IsVolumeDirectory() {
 		return current, nil
 	}
-	isContended := child.directory.lock.contention.isActive()
+	isContended := child.Directory.Lock.IsContended()
 	if isContended || isFailedOver && current == nil {
 		return nil, fs.startWalk(r, parent, directoryKey, name)
 	}
@@ -112,7 +113,7 @@ func findNames(path, name string) []string {
 
 // startWalk blocks r, the lookup of name, until the later lookups of its call need not wait.
 // It fails only with EINTR: after any other error the kernel would drop a cached directory.
-func (fs *fileSystem) startWalk(r *request, parent *node, directoryKey, name string) error {
+func (fs *fileSystem) startWalk(r *request, parent *kernelcache.Node, directoryKey, name string) error {
 	if r.GetContext().Err() != nil {
 		return nil //nolint:nilerr // The lookup may need no read.
 	}
@@ -126,7 +127,7 @@ func (fs *fileSystem) startWalk(r *request, parent *node, directoryKey, name str
 			continue
 		}
 		if len(names) == 2 {
-			fs.waitBeforeLock(r, fs.nodes.getChild(parent, name), names[1], use)
+			fs.waitBeforeLock(r, fs.nodes.GetChild(parent, name), names[1], use)
 		}
 		if use == callers.NameChange && !fs.volume.store.Client.IsFailedOver() {
 			continue
@@ -150,13 +151,13 @@ func (fs *fileSystem) startWalk(r *request, parent *node, directoryKey, name str
 
 // readAhead reads names, which start in parent, in one round trip. After a failure, the
 // lookups' own reads report it.
-func (fs *fileSystem) readAhead(r *request, w *walk, parent *node, directoryKey string, names []string) {
+func (fs *fileSystem) readAhead(r *request, w *walk, parent *kernelcache.Node, directoryKey string, names []string) {
 	v := fs.volume
-	w.at = fs.nodes.findLocation(parent, names)
+	w.at = fs.nodes.FindLocation(parent, names)
 	// A pending file is looked for first, as in volume.lookup.
-	isReusable := w.at.path == w.path && len(v.findUncommittedFiles(w.at.getAddress())) == 0
+	isReusable := w.at.Path == w.path && len(v.findUncommittedFiles(w.at.GetAddress())) == 0
 	lastKeys := []string{w.path + "/", w.path}
-	if isReusable && !v.store.Client.IsFailedOver() && fs.nodes.predictFile(w.at.parent, w.at.name) {
+	if isReusable && !v.store.Client.IsFailedOver() && fs.nodes.PredictFile(w.at.Parent, w.at.Name) {
 		lastKeys = lastKeys[1:]
 	}
 	flags, isOpen := w.call.GetOpenFlags()
@@ -233,7 +234,7 @@ func prefetchPath(
 // getWalkResults returns the states that answer r, the lookup of name, or nil. They may have any age,
 // because they were read inside the same system call: a wait for the lock outlasts a lease.
 func (fs *fileSystem) getWalkResults(r *request, w *walk, name string) []*fstree.Record {
-	if w == nil || len(w.results) == 0 || w.at.parent.id != r.NodeId || w.at.name != name {
+	if w == nil || len(w.results) == 0 || w.at.Parent.ID != r.NodeId || w.at.Name != name {
 		return nil
 	}
 	results := w.results
@@ -242,7 +243,7 @@ func (fs *fileSystem) getWalkResults(r *request, w *walk, name string) []*fstree
 	if file.Exists() && latest != nil && latest.FileID == file.FileID && latest.Version > file.Version {
 		file, results = latest, []*fstree.Record{latest}
 	}
-	if clock.Now()-w.startedAt > fs.volume.store.Timeout || !fs.nodes.acceptsEarlierState(&w.at, file) {
+	if clock.Now()-w.startedAt > fs.volume.store.Timeout || !fs.nodes.AcceptsEarlierState(&w.at, file) {
 		return nil
 	}
 	call, err := callers.Inspect(r)
@@ -252,31 +253,25 @@ func (fs *fileSystem) getWalkResults(r *request, w *walk, name string) []*fstree
 	return results
 }
 
-// acceptsEarlierState reports whether the directory of at has kept its version, and a lookup
-// that finds file takes nothing back from the descriptors of that name.
-func (t *nodeTable) acceptsEarlierState(at *location, file *fstree.Record) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	n := at.parent.children[at.name]
-	switch {
-	case at.parent.directory.info.Version != at.directory.Version:
-		return false
-	case n == nil:
-		return true
+// noteLockedLookup takes the arrival of r, the lookup of name, which may hold the lock of parent.
+func (fs *fileSystem) noteLockedLookup(r *request, parent *kernelcache.Node, name string) {
+	if parent.IsVolumeDirectory() {
+		parent.Directory.Lock.NoteLookup(r, &fs.contention, func() bool { return fs.nodes.GetChild(parent, name) != nil })
 	}
-	return n.FileID == file.FileID && (len(n.openFiles) == 0 || n.generation == file.Generation && n.size == file.Size)
 }
 
-// findLocation returns the last of names under the latest known state of its directory, or the
-// zero location unless the kernel has that as a directory of the volume.
-func (t *nodeTable) findLocation(parent *node, names []string) location {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for ; len(names) > 1 && parent != nil; names = names[1:] {
-		parent = parent.children[names[0]]
+// trackChange is throttle.DirectoryLock.TrackChange for the directory nodeID.
+func (fs *fileSystem) trackChange(r *request, nodeID uint64) (finish func()) {
+	n, _, err := fs.nodes.GetNode(r.Pid, nodeID)
+	if err != nil || !n.IsVolumeDirectory() {
+		return func() {}
 	}
-	if parent == nil || !parent.isVolumeDirectory() {
-		return location{}
+	return n.Directory.Lock.TrackChange(&fs.contention, fs.volume.store.Timeout)
+}
+
+// waitBeforeLock delays r, the lookup of directory, whose call goes on to name. directory may be nil.
+func (fs *fileSystem) waitBeforeLock(r *request, directory *kernelcache.Node, name string, use callers.PathUse) {
+	if directory != nil && directory.IsVolumeDirectory() && !r.HasReportedWait() {
+		directory.Directory.Lock.WaitBefore(r, directory.ID, use, fs.volume.store.Timeout, func() bool { return fs.nodes.GetChild(directory, name) != nil })
 	}
-	return location{parent: parent, directory: parent.getKnownDirectory(), name: names[0], path: parent.Key + names[0]}
 }

@@ -174,14 +174,14 @@ func serveAsWorker(ctx context.Context, config Config, encodedParameters string)
 
 // restoreState continues the previous worker, which has crashed unless parameters.HasPredecessor.
 func (fs *fileSystem) restoreState(parameters *workerParameters) error {
-	err := errors.Join(fs.nodes.restoreNodes(os.NewFile(workerJournalDescriptor, "directory journal")),
+	err := errors.Join(fs.nodes.RestoreNodes(os.NewFile(workerJournalDescriptor, "directory journal")),
 		fs.transactions.restoreViews(os.NewFile(workerViewsDescriptor, "view records")),
 		fs.restoreDescriptors(os.NewFile(workerRecordsDescriptor, "descriptor records")))
 	if err != nil {
 		return err
 	}
 	if !parameters.HasPredecessor {
-		go fs.dropRestoredPages()
+		go fs.cache.DropRestoredPages()
 		return nil
 	}
 	predecessor, err := newChannel(os.NewFile(workerPredecessorDescriptor, "predecessor"))

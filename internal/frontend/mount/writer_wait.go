@@ -27,7 +27,7 @@ const (
 // request or behind another's on a kernel lock. Overload must not expose partial content.
 func isWriterDelayed(f *file, callerThreadID uint32) bool {
 	v := f.volume
-	if v.overload.isActive() {
+	if v.overload.IsActive() {
 		return true
 	} else if f.isNew {
 		return false
@@ -52,7 +52,7 @@ func (f *file) waitForWriter(r waiter, threadID uint32, isImmediate bool) (bool,
 		if count > 0 && isWriterDelayed(f, threadID) {
 			count, idleCount = 0, 0
 		}
-		if count > 0 && f.volume.pause.isActive() {
+		if count > 0 && f.volume.pause.IsActive() {
 			// A deferred writer is not idle.
 			count--
 		} else if count > 0 && (!callers.IsSameProcess(threadID, f.opener.Pid) || activity.IsIdle(threadID)) {

@@ -45,7 +45,7 @@ func (fs *fileSystem) readExtendedAttributes(r *request) (fstree.Entry, error) {
 	if err != nil {
 		return fstree.Entry{}, err
 	}
-	if view, isView := subject.node.tree.(*transactionTree); isView {
+	if view, isView := subject.node.Tree.(*transactionTree); isView {
 		err = view.observeExtendedAttributes(r, &subject)
 		if err != nil {
 			return fstree.Entry{}, err

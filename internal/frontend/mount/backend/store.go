@@ -167,13 +167,3 @@ func DivideMemory(limit int64) MemoryLimits {
 		Segments: min(limit/16, 256<<20),
 	}
 }
-
-// RemoveFromIndex removes a value from the list of key, and an empty list from index.
-func RemoveFromIndex[Key, Value comparable](index map[Key][]Value, key Key, removed Value) {
-	values := slices.DeleteFunc(index[key], func(other Value) bool { return other == removed })
-	if len(values) > 0 {
-		index[key] = values
-	} else {
-		delete(index, key)
-	}
-}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // A commit with an unknown outcome is cancelled before the next one that it could overwrite.
@@ -58,7 +59,7 @@ func (u *undecidedCommits) RecordCommit(err error, targets ...CommitTarget) {
 		u.mutex.Lock()
 		defer u.mutex.Unlock()
 		for _, target := range targets {
-			RemoveFromIndex(u.byTarget, target, commit)
+			fstree.RemoveFromIndex(u.byTarget, target, commit)
 		}
 	})
 }

@@ -9,6 +9,9 @@ import (
 	"tierstore.example/tierstore/internal/clientcore"
 )
 
+// MaxNameLength bounds one component of a path, in bytes.
+const MaxNameLength = 255
+
 // Address is the identity of a file or directory, and where it was last seen. fileID
 // decides which object is meant; key and ancestors only help to find it.
 type Address struct {

@@ -1,4 +1,4 @@
-package mount
+package kernelcache
 
 import (
 	"context"
@@ -26,14 +26,14 @@ const maxMappedOffsets = 8
 
 // pinVersion chooses the version of the node's mappings, which is nil for an uncommitted content.
 // isKept says that it has been replaced.
-func (p *pageRead) pinVersion(r *request, f *file, current *fstree.Record) (version *fstree.Record, isKept bool) {
+func (p *pageRead) pinVersion(r Caller, f Content, current *fstree.Record) (version *fstree.Record, isKept bool) {
 	for {
 		mapped := p.pages.mapped.Load()
 		if mapped != nil && current.Exists() && mapped.Version > current.Version {
 			// A concurrent fault has fetched a later version.
 			current = mapped
 		}
-		visible := f.applyWriteBufferSize(current.Info)
+		visible := f.ApplyChanges(current.Info)
 		version = p.findKeptVersion(r, mapped, &visible)
 		isKept = version != nil
 		if isKept && !version.HasContent() {
@@ -53,12 +53,12 @@ func (p *pageRead) pinVersion(r *request, f *file, current *fstree.Record) (vers
 }
 
 // findKeptVersion returns a version that current has replaced and the mappings need, or nil.
-func (p *pageRead) findKeptVersion(r *request, mapped *fstree.Record, current *clientcore.Info) *fstree.Record {
+func (p *pageRead) findKeptVersion(r Caller, mapped *fstree.Record, current *clientcore.Info) *fstree.Record {
 	pass := p.handle.pass.GetState()
 	opened := (*fstree.Record)(pass.Version)
-	p.fs.nodes.mutex.Lock()
+	p.cache.nodes.mutex.Lock()
 	seenVersion := max(p.node.reportedVersion, pass.SeenVersion)
-	p.fs.nodes.mutex.Unlock()
+	p.cache.nodes.mutex.Unlock()
 	if opened != nil {
 		seenVersion = max(seenVersion, opened.Version)
 	}
@@ -71,7 +71,7 @@ func (p *pageRead) findKeptVersion(r *request, mapped *fstree.Record, current *c
 		if !version.HasContent() {
 			return isRestored
 		}
-		return current.Size <= version.Size || version == mapped && p.end <= version.Size ||
+		return current.Size <= version.Size || version == mapped && p.End <= version.Size ||
 			p.fitsMappings(r, version, current.Size)
 	}
 	if isNeeded(mapped) && !p.mayHaveNewMapping(r, mapped.FileID, seenVersion > mapped.Version) {
@@ -87,8 +87,8 @@ func (p *pageRead) findKeptVersion(r *request, mapped *fstree.Record, current *c
 
 // fitsMappings is needsContent during a page fault. Another thread's mmap may lock the address
 // space until the fault is answered, and then the result is true.
-func (p *pageRead) fitsMappings(r *request, version *fstree.Record, currentSize int64) bool {
-	err := p.fs.callKernel(r, func(context.Context) error {
+func (p *pageRead) fitsMappings(r Caller, version *fstree.Record, currentSize int64) bool {
+	err := p.cache.CallKernel(r, func(context.Context) error {
 		if p.pages.needsContent(version, currentSize) {
 			return nil
 		}
@@ -99,12 +99,12 @@ func (p *pageRead) fitsMappings(r *request, version *fstree.Record, currentSize 
 
 // mayHaveNewMapping reports whether the node's pages have been dropped, and either a caller has
 // seen a newer version or nothing but an mmap by this caller explains the drop.
-func (p *pageRead) mayHaveNewMapping(r *request, fileID uint64, isNewerVersionSeen bool) bool {
-	others := p.fs.nodes.getReaders(p.node, p.handle)
+func (p *pageRead) mayHaveNewMapping(r Caller, fileID uint64, isNewerVersionSeen bool) bool {
+	others := p.cache.nodes.getReaders(p.node, p.handle)
 	if len(others) > 0 {
 		// Later opens must not make each other's mappings move.
-		p.fs.nodes.requirePrivateNodes(p.node)
-	} else if !fstree.CanTransfer(p.handle.flags) {
+		p.cache.nodes.requirePrivateNodes(p.node)
+	} else if !fstree.CanTransfer(p.handle.Flags) {
 		return false
 	}
 	p.pages.mutex.Lock()
@@ -113,25 +113,25 @@ func (p *pageRead) mayHaveNewMapping(r *request, fileID uint64, isNewerVersionSe
 	hasOtherCause := p.pages.notificationCount > 0
 	p.pages.mutex.Unlock()
 	hasOtherCause = hasOtherCause ||
-		slices.ContainsFunc(others, func(h *handle) bool { return h.openerThreadID != p.handle.openerThreadID })
+		slices.ContainsFunc(others, func(h *OpenFile) bool { return h.openerThreadID != p.handle.openerThreadID })
 	if len(offsets) == 0 || hasOtherCause && !isNewerVersionSeen {
 		return false
 	}
 	hasPages := slices.ContainsFunc(offsets, func(offset int64) bool {
-		isRequested := len(p.pages.excludeReads(byteRange{offset, offset + 1})) == 0
-		return !isRequested && p.fs.server.HasPage(r.GetContext(), p.node.id, offset)
+		isRequested := len(p.pages.excludeReads(readpass.Range{Start: offset, End: offset + 1})) == 0
+		return !isRequested && p.cache.config.Kernel.HasPage(r.GetContext(), p.node.ID, offset)
 	})
 	return !hasPages &&
-		(isNewerVersionSeen || p.pages.dropCount.Load() == mappedDropCount && callers.CountDescriptors(r.Pid, fileID) > 0)
+		(isNewerVersionSeen || p.pages.dropCount.Load() == mappedDropCount && callers.CountDescriptors(r.GetThreadID(), fileID) > 0)
 }
 
 // unpinForTransfer moves the mappings to the content of a transfer that needs the node's pages.
 // It returns ESTALE if one belongs to a running program.
-func (p *pageRead) unpinForTransfer(r *request) error {
+func (p *pageRead) unpinForTransfer(r Caller) error {
 	p.pages.mutex.Lock()
 	mappers := slices.Collect(maps.Keys(p.pages.mappers))
 	p.pages.mutex.Unlock()
-	if slices.ContainsFunc(mappers, func(h *handle) bool { return !fstree.CanTransfer(h.flags) }) {
+	if slices.ContainsFunc(mappers, func(h *OpenFile) bool { return !fstree.CanTransfer(h.Flags) }) {
 		return unix.ESTALE
 	}
 	p.pages.mapped.Store(nil)
@@ -142,38 +142,38 @@ func (p *pageRead) unpinForTransfer(r *request) error {
 }
 
 // dropOtherPages drops the pages that no unanswered read covers.
-func (p *pageRead) dropOtherPages(r *request) {
+func (p *pageRead) dropOtherPages(r Caller) {
 	// A read-ahead of several requests has locked the pages of the later ones.
 	// The drop then ends after the reply.
-	_ = p.fs.callKernel(r, func(context.Context) error {
-		p.dropRange(byteRange{0, math.MaxInt64})
+	_ = p.cache.CallKernel(r, func(context.Context) error {
+		p.dropRange(readpass.Range{Start: 0, End: math.MaxInt64})
 		return nil
 	})
 }
 
-// waitForOlderMappers precedes the reply to an fstat that shows found, and reports whether it has
+// WaitForOlderMappers precedes the reply to an fstat that shows found, and reports whether it has
 // waited. The caller's mmap would move the mappings of other threads that have just opened the node
 // and seen an older content, so those get up to readpass.MaxIdleTime from their open to finish.
-func (fs *fileSystem) waitForOlderMappers(r *request, n *node, found *fstree.Entry) (hasWaited bool) {
+func (c *Cache) WaitForOlderMappers(r Caller, n *Node, found *fstree.Entry) (hasWaited bool) {
 	pages := n.pages.Load()
 	if pages == nil || !pages.wasMapped() {
 		return false
 	}
 	// Two callers must not wait for each other.
 	setWaiting := func(isWaiting bool) {
-		for _, h := range fs.nodes.getReaders(n, nil) {
-			if h.openerThreadID == r.Pid {
-				h.isStatWaiting.Store(isWaiting)
+		for _, h := range c.nodes.getReaders(n, nil) {
+			if h.openerThreadID == r.GetThreadID() {
+				h.pageState.isStatWaiting.Store(isWaiting)
 			}
 		}
 	}
 	setWaiting(true)
 	defer setWaiting(false)
-	isOlder := func(h *handle) bool {
+	isOlder := func(h *OpenFile) bool {
 		pass := h.pass.GetState()
-		return !h.isStatWaiting.Load() && pass.HasStat && pass.SeenVersion < found.Generation && clock.Now()-pass.OpenedAt < readpass.MaxIdleTime
+		return !h.pageState.isStatWaiting.Load() && pass.HasStat && pass.SeenVersion < found.Generation && clock.Now()-pass.OpenedAt < readpass.MaxIdleTime
 	}
-	for slices.ContainsFunc(fs.nodes.getReaders(n, nil), isOlder) {
+	for slices.ContainsFunc(c.nodes.getReaders(n, nil), isOlder) {
 		if clock.Sleep(r.GetContext(), minPageLifetime) != nil {
 			return false
 		}
@@ -186,4 +186,14 @@ func (c *pageCache) wasMapped() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.mappers != nil
+}
+
+// NoteShownVersion follows a stat of n, through open unless that is nil. No later mapping may show an older version.
+func (c *Cache) NoteShownVersion(n *Node, open *OpenFile, version clientcore.Version) {
+	if open.IsDirty() && fstree.IsReadable(open.Flags) {
+		version++
+	}
+	c.nodes.mutex.Lock()
+	defer c.nodes.mutex.Unlock()
+	n.reportedVersion = max(n.reportedVersion, version)
 }

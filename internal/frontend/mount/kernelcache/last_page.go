@@ -1,4 +1,4 @@
-package mount
+package kernelcache
 
 import (
 	"maps"
@@ -9,6 +9,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // A transfer takes its pages first and reads the cached size afterwards (filemap_splice_read).
@@ -31,7 +32,7 @@ func (c *pageCache) addHolder(threadID uint32) {
 func (c *pageCache) hasTransientPages() bool { return len(c.reads) > 0 || len(c.undropped) > 0 }
 
 // isIdle reports whether no transfer can be using a page.
-func (c *pageCache) isIdle(w waiter) bool {
+func (c *pageCache) isIdle(w fstree.Waiter) bool {
 	c.mutex.Lock()
 	hasPages, holders := c.hasTransientPages(), maps.Clone(c.holders)
 	c.mutex.Unlock()
@@ -51,7 +52,7 @@ func (c *pageCache) isIdle(w waiter) bool {
 }
 
 // waitUntilIdle returns false after maxIdleWait.
-func (c *pageCache) waitUntilIdle(w waiter) bool {
+func (c *pageCache) waitUntilIdle(w fstree.Waiter) bool {
 	deadline := clock.Now() + maxIdleWait
 	for !c.isIdle(w) {
 		if clock.Now() > deadline || clock.Sleep(w.GetContext(), minPageLifetime) != nil {
@@ -81,7 +82,7 @@ func (c *pageCache) endGrowth(size int64) {
 
 // waitForGrowth returns once the kernel has the size of each growth that began before the
 // read. The notification itself may go on waiting for the reply.
-func (p *pageRead) waitForGrowth(r *request) error {
+func (p *pageRead) waitForGrowth(r Caller) error {
 	for {
 		p.pages.mutex.Lock()
 		size := slices.Max(append([]int64{0}, p.pages.growingSizes...))

@@ -1,4 +1,4 @@
-package mount
+package kernelcache
 
 import (
 	"sync/atomic"
@@ -28,8 +28,8 @@ func (h *lookupHistory) addReadScore(delta int32) {
 	h.readScore.Store(min(max(h.readScore.Load()+delta, -maxReadScore), maxReadScore))
 }
 
-func (h *lookupHistory) recordLookup(child *node) {
-	isFile := child.fileType != unix.S_IFDIR
+func (h *lookupHistory) recordLookup(child *Node) {
+	isFile := child.FileType != unix.S_IFDIR
 	h.didLookupFindFile.Store(isFile)
 	if isFile {
 		h.addReadScore(-1)
@@ -44,15 +44,18 @@ func (h *lookupHistory) recordOpen(flags uint32) {
 	}
 }
 
-// predictRead guesses whether a read will follow the lookup of a file.
-func (h *lookupHistory) predictRead() bool { return h.readScore.Load() > 0 }
+// PredictRead guesses whether a read will follow the lookup of a file.
+func (h *lookupHistory) PredictRead() bool { return h.readScore.Load() > 0 }
 
-// predictFile guesses whether name is an existing file.
-func (t *nodeTable) predictFile(parent *node, name string) bool {
+// PredictFile guesses whether name is an existing file.
+func (t *Table) PredictFile(parent *Node, name string) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if child := parent.children[name]; child != nil {
-		return child.fileType != unix.S_IFDIR
+		return child.FileType != unix.S_IFDIR
 	}
-	return parent.history.didLookupFindFile.Load()
+	return parent.History.didLookupFindFile.Load()
 }
+
+// RecordMiss follows a lookup of an absent name.
+func (h *lookupHistory) RecordMiss() { h.didLookupFindFile.Store(false) }

@@ -1,4 +1,4 @@
-package mount
+package throttle
 
 import (
 	"context"
@@ -18,7 +18,7 @@ const sheddingTime = 2 * time.Second
 // the overload. Unlike admission.Semaphore it never rejects early: a file system's threads would
 // return at once, and their failed calls would take the processors.
 type permitQueue struct {
-	shedding expiringFlag
+	shedding ExpiringFlag
 	// current changes under mutex, and is nil only if waiting is empty.
 	current atomic.Pointer[permit]
 	mutex   sync.Mutex
@@ -46,7 +46,7 @@ func (q *permitQueue) waitForPermit(ctx context.Context, threadID uint32, maxWai
 	}
 	q.waiting = slices.Delete(q.waiting, index, index+1)
 	if err == nil {
-		q.shedding.activate(sheddingTime)
+		q.shedding.Activate(sheddingTime)
 	}
 	return nil
 }
@@ -59,7 +59,7 @@ func (q *permitQueue) releasePermit(ended *permit) {
 		return
 	}
 	index := 0
-	if q.shedding.isActive() {
+	if q.shedding.IsActive() {
 		index = len(q.waiting) - 1
 	}
 	next := q.waiting[index]

@@ -1,4 +1,4 @@
-package mount
+package kernelcache
 
 import (
 	"context"
@@ -10,13 +10,10 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
-	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
-	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
 // inotify reports a write only on the writer's node, and with IN_EXCL_UNLINK only while that has the name.
@@ -26,25 +23,25 @@ import (
 // maxDisplacedCount bounds the nodes of one file in closeReplay.displaced.
 const maxDisplacedCount = 64
 
-// closeReplay has the closes that are due. nodeTable.mutex guards its maps.
+// closeReplay has the closes that are due. Table.mutex guards its maps.
 type closeReplay struct {
 	// displaced has, by FileID, the nodes that have lost their name to another node of the same file.
-	displaced map[uint64][]*node
+	displaced map[uint64][]*Node
 	// writers has, by FileID, the node of a close. One without the name takes precedence.
-	writers map[uint64]*node
+	writers map[uint64]*Node
 	// threadID replays the closes of fileID. Both are zero between replays.
 	threadID atomic.Uint32
 	fileID   atomic.Uint64
 }
 
-func (c *closeReplay) addDisplaced(n *node) {
+func (c *closeReplay) addDisplaced(n *Node) {
 	if c.displaced == nil {
-		c.displaced = make(map[uint64][]*node)
+		c.displaced = make(map[uint64][]*Node)
 	}
 	nodes := c.displaced[n.FileID]
 	if len(nodes) == maxDisplacedCount {
 		// Watches tend to be on the oldest nodes, and writers on the newest.
-		index := slices.IndexFunc(nodes[:maxDisplacedCount/2], func(other *node) bool { return !mayBeWatched(other) })
+		index := slices.IndexFunc(nodes[:maxDisplacedCount/2], func(other *Node) bool { return !mayBeWatched(other) })
 		if index < 0 {
 			index = maxDisplacedCount / 2
 		}
@@ -53,22 +50,22 @@ func (c *closeReplay) addDisplaced(n *node) {
 	c.displaced[n.FileID] = append(nodes, n)
 }
 
-func (c *closeReplay) removeDisplaced(n *node) {
+func (c *closeReplay) removeDisplaced(n *Node) {
 	if slices.Contains(c.displaced[n.FileID], n) {
-		backend.RemoveFromIndex(c.displaced, n.FileID, n)
+		fstree.RemoveFromIndex(c.displaced, n.FileID, n)
 	}
 }
 
 // mayBeWatched takes a displaced node.
-func mayBeWatched(n *node) bool { return n.unopenedLookupCount > 0 }
+func mayBeWatched(n *Node) bool { return n.unopenedLookupCount > 0 }
 
 // noteClose follows the last close of a writable descriptor of n.
-func (c *closeReplay) noteClose(n *node) {
-	if !slices.ContainsFunc(c.displaced[n.FileID], func(other *node) bool { return other == n || mayBeWatched(other) }) {
+func (c *closeReplay) noteClose(n *Node) {
+	if !slices.ContainsFunc(c.displaced[n.FileID], func(other *Node) bool { return other == n || mayBeWatched(other) }) {
 		return
 	}
 	if c.writers == nil {
-		c.writers = make(map[uint64]*node)
+		c.writers = make(map[uint64]*Node)
 	}
 	if n.parent == nil || c.writers[n.FileID] == nil {
 		c.writers[n.FileID] = n
@@ -76,20 +73,20 @@ func (c *closeReplay) noteClose(n *node) {
 }
 
 // takeReplayPaths returns, by FileID, the paths of the nodes that have missed a close, relative to the mount point.
-func (t *nodeTable) takeReplayPaths(prefix string) map[uint64][]string {
+func (t *Table) takeReplayPaths() map[uint64][]string {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if len(t.replay.writers) == 0 {
 		return nil
 	}
-	paths := make(map[uint64][]string)
+	paths, prefix := make(map[uint64][]string), t.trees.Prefix
 	for fileID, writer := range t.replay.writers {
 		if writer.parent == nil && strings.HasPrefix(writer.Key, prefix) {
 			paths[fileID] = append(paths[fileID], writer.Key[len(prefix):])
 		}
 		for _, n := range t.replay.displaced[fileID] {
 			if mayBeWatched(n) {
-				paths[fileID] = append(paths[fileID], filepath.Join(TransactionDirectoryName, refreshPrefix+strconv.FormatUint(n.id, 10)))
+				paths[fileID] = append(paths[fileID], filepath.Join(t.trees.ViewsName, refreshPrefix+strconv.FormatUint(n.ID, 10)))
 			}
 		}
 	}
@@ -98,10 +95,10 @@ func (t *nodeTable) takeReplayPaths(prefix string) map[uint64][]string {
 }
 
 // replayCloses ignores errors: the file has been removed or is running, or the cluster is unreachable.
-func (fs *fileSystem) replayCloses() {
-	replay := &fs.nodes.replay
-	for fileID, paths := range fs.nodes.takeReplayPaths(fs.volume.store.Prefix) {
-		_ = fs.callKernel(fstree.BackgroundTask{Ctx: fs.volume.store.Context}, func(context.Context) error {
+func (c *Cache) replayCloses() {
+	replay := &c.nodes.replay
+	for fileID, paths := range c.nodes.takeReplayPaths() {
+		_ = c.CallKernel(fstree.BackgroundTask{Ctx: c.config.Context}, func(context.Context) error {
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
 			if !replay.threadID.CompareAndSwap(0, uint32(unix.Gettid())) {
@@ -111,16 +108,15 @@ func (fs *fileSystem) replayCloses() {
 			replay.fileID.Store(fileID)
 			defer replay.fileID.Store(0)
 			// While a descriptor can write, the kernel refuses to run its file.
-			isRunning := false
-			fs.volume.visitReaders(fileID, func(h *handle) { isRunning = isRunning || h.flags&fstree.OpenForExecution != 0 })
+			isRunning := c.nodes.isRunning(fileID)
 			for index := 0; index < len(paths) && !isRunning; index++ {
-				_ = causeWriteEvents(filepath.Join(fs.mountPoint, paths[index]), fs.direct.deviceNumber, fileID)
+				_ = causeWriteEvents(filepath.Join(c.config.MountPoint, paths[index]), c.config.DeviceNumber, fileID)
 			}
 			replay.threadID.Store(0)
 			for _, path := range paths {
-				if strings.HasPrefix(path, TransactionDirectoryName+"/") {
+				if strings.HasPrefix(path, c.nodes.trees.ViewsName+"/") {
 					// This lookup fails, so the kernel drops the private name, which would keep the node.
-					_ = unix.Access(filepath.Join(fs.mountPoint, path), unix.F_OK)
+					_ = unix.Access(filepath.Join(c.config.MountPoint, path), unix.F_OK)
 				}
 			}
 			return nil
@@ -140,7 +136,7 @@ func causeWriteEvents(path string, deviceNumber, fileID uint64) error {
 	if err != nil || unix.Mkdev(stat.Dev_major, stat.Dev_minor) != deviceNumber || stat.Ino != fileID || stat.Mode&unix.S_IFMT != unix.S_IFREG {
 		return err
 	}
-	writable, err := openWithoutInterrupt(getDescriptorPath(uintptr(found)), unix.O_WRONLY|unix.O_NONBLOCK)
+	writable, err := openWithoutInterrupt("/proc/self/fd/"+strconv.Itoa(found), unix.O_WRONLY|unix.O_NONBLOCK)
 	if err != nil {
 		return err
 	}
@@ -157,7 +153,7 @@ func openWithoutInterrupt(path string, flags int) (int, error) {
 }
 
 // waitForReplay precedes the reply to an open for execution.
-func (t *nodeTable) waitForReplay(w waiter, fileID uint64) {
+func (t *Table) waitForReplay(w fstree.Waiter, fileID uint64) {
 	for t.replay.fileID.Load() == fileID {
 		if clock.Sleep(w.GetContext(), minPageLifetime) != nil {
 			return
@@ -165,48 +161,29 @@ func (t *nodeTable) waitForReplay(w waiter, fileID uint64) {
 	}
 }
 
-func (fs *fileSystem) isReplayRequest(r *request) bool {
-	return r.Pid != 0 && r.Pid == fs.nodes.replay.threadID.Load()
+func (t *Table) isRunning(fileID uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, open := range t.files {
+		if open.Flags&fstree.OpenForExecution != 0 && open.Node.FileID == fileID {
+			return true
+		}
+	}
+	return false
 }
 
-// serveReplay answers each request of causeWriteEvents but a lookup. No open file has the handle zero.
-func (fs *fileSystem) serveReplay(r *request) error {
-	switch r.Opcode {
-	case fusedevice.OpOpen:
-		_, _, err := fs.nodes.getOpenedNode(r)
-		fusedevice.AddOutput[fuse.OpenOut](r).OpenFlags = fuse.FOPEN_DIRECT_IO | fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH
-		return err
-	case fusedevice.OpFallocate, fusedevice.OpFlush:
-		return nil
-	case fusedevice.OpGetXattr:
-		return unix.ENODATA
-	}
-	return unix.EPERM
+// IsReplayThread reports whether the thread is replaying closes. Its requests must have no effect.
+func (t *Table) IsReplayThread(threadID uint32) bool {
+	return threadID != 0 && threadID == t.replay.threadID.Load()
 }
 
-// lookUpDisplaced answers the lookup of a private name that ends in nodeID.
-func (fs *fileSystem) lookUpDisplaced(r *request, nodeID string) error {
-	id, _ := strconv.ParseUint(nodeID, 10, 64)
-	n, at, err := fs.nodes.getNode(r, id)
-	if err != nil {
-		return unix.ENOENT
-	}
-	found, err := n.tree.Stat(r, at)
-	if err == nil {
-		err = found.ResolveAccess(r)
-	}
-	if err != nil {
-		return err
-	}
-	fs.nodes.mutex.Lock()
-	defer fs.nodes.mutex.Unlock()
-	if fs.nodes.nodes[id] != n || n.size == unknownSize {
-		return unix.ENOENT
+// AddDisplacedLookup counts a lookup of n under its private name, and returns the size to cache, or ENOENT.
+func (t *Table) AddDisplacedLookup(n *Node) (int64, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.nodes[n.ID] != n || n.size == unknownSize {
+		return 0, unix.ENOENT
 	}
 	n.lookupCount++
-	output := fusedevice.AddOutput[fuse.EntryOut](r)
-	output.NodeId = id
-	fillAttributes(&output.Attr, &found)
-	output.Size = uint64(n.size)
-	return nil
+	return n.size, nil
 }

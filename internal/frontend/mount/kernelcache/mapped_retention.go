@@ -1,4 +1,4 @@
-package mount
+package kernelcache
 
 import (
 	"time"
@@ -10,19 +10,18 @@ import (
 // mappedRetentionInterval is far below the time for which the nodes keep a replaced version's blocks.
 const mappedRetentionInterval = 2 * time.Second
 
-// runMappedRetention keeps a reader open on each version that a mapping shows, so that
+// RunMappedRetention keeps a reader open on each version that a mapping shows, so that
 // its blocks outlast a rewrite. A descriptor's own reader is dropped when memory is short.
-func (fs *fileSystem) runMappedRetention() {
+func (c *Cache) RunMappedRetention() {
 	type versionID struct {
 		fileID  uint64
 		version clientcore.Version
 	}
-	v := fs.volume
 	var readers map[versionID]*clientcore.Reader
-	for clock.Sleep(v.store.Context, mappedRetentionInterval) == nil {
+	for clock.Sleep(c.config.Context, mappedRetentionInterval) == nil {
 		needed := make(map[versionID]*clientcore.Reader)
-		for _, open := range fs.nodes.getOpenFiles() {
-			mapped := open.node.getMappedVersion()
+		for _, open := range c.nodes.GetOpenFiles() {
+			mapped := open.Node.GetMappedVersion()
 			if mapped == nil || mapped.IsComplete() || !mapped.HasContent() {
 				continue
 			}
@@ -30,7 +29,7 @@ func (fs *fileSystem) runMappedRetention() {
 			if readers[id] != nil {
 				needed[id] = readers[id]
 			} else if needed[id] == nil {
-				needed[id] = v.store.Client.NewReader(v.store.Context, *mapped.GetObject())
+				needed[id] = c.config.Client.NewReader(c.config.Context, *mapped.GetObject())
 			}
 		}
 		for id, reader := range readers {
@@ -41,7 +40,7 @@ func (fs *fileSystem) runMappedRetention() {
 		readers = needed
 		for _, reader := range readers {
 			// After a failure, the page fault that needs the layout reports it.
-			_ = reader.ShareLayout(v.store.Context)
+			_ = reader.ShareLayout(c.config.Context)
 		}
 	}
 }

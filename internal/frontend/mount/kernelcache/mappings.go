@@ -1,4 +1,4 @@
-package mount
+package kernelcache
 
 import (
 	"maps"
@@ -18,34 +18,29 @@ const maxDuplicatedSize = 64 << 20
 
 // addMapper records a page fault. The pages of a mapping stay in the cache if every
 // descriptor of the node bypasses it.
-func (p *pageRead) addMapper(r *request, fileID uint64) {
-	p.pages.mutex.Lock()
-	if p.pages.mappers == nil {
-		p.pages.mappers = make(map[*handle]uint32)
-	}
-	p.pages.mappers[p.handle] = r.Pid
-	p.pages.mutex.Unlock()
-	p.fs.nodes.mutex.Lock()
+func (p *pageRead) addMapper(r Caller, fileID uint64) {
+	p.pages.addMapper(p.handle, r.GetThreadID())
+	p.cache.nodes.mutex.Lock()
 	if p.node.lastParent != nil {
 		p.node.lastParent.hasMappings.Store(true)
 	}
 	isSmallDataFile := p.node.size <= maxDuplicatedSize && !strings.Contains(p.node.name, ".so")
-	p.fs.nodes.mutex.Unlock()
-	others := p.fs.nodes.getReaders(p.node, p.handle)
-	if len(others) > 0 && isSmallDataFile && fstree.CanTransfer(p.handle.flags) {
+	p.cache.nodes.mutex.Unlock()
+	others := p.cache.nodes.getReaders(p.node, p.handle)
+	if len(others) > 0 && isSmallDataFile && fstree.CanTransfer(p.handle.Flags) {
 		// After a rewrite one descriptor's new mapping would move those of the others.
-		p.fs.nodes.requirePrivateNodes(p.node)
+		p.cache.nodes.requirePrivateNodes(p.node)
 	}
-	p.isPermanent = p.handle.bypassPageCache(r, r.Pid, fileID, true) &&
-		!slices.ContainsFunc(others, func(h *handle) bool {
+	p.isPermanent = p.handle.bypassPageCache(r, r.GetThreadID(), fileID, true) &&
+		!slices.ContainsFunc(others, func(h *OpenFile) bool {
 			return !h.bypassPageCache(r, h.openerThreadID, fileID, false)
 		})
 }
 
 // bypassPageCache switches the descriptors of the file that the thread, the opener of h or their
 // descendants have to O_DIRECT, and reports whether that covers h. A mapped h may have been closed.
-func (h *handle) bypassPageCache(w waiter, threadID uint32, fileID uint64, isMapped bool) bool {
-	if !fstree.CanTransfer(h.flags) || h.isBypassing.Load() {
+func (h *OpenFile) bypassPageCache(w fstree.Waiter, threadID uint32, fileID uint64, isMapped bool) bool {
+	if !fstree.CanTransfer(h.Flags) || h.pageState.isBypassing.Load() {
 		return true
 	}
 	w.GetContext()
@@ -56,37 +51,37 @@ func (h *handle) bypassPageCache(w waiter, threadID uint32, fileID uint64, isMap
 		count += bypass.FoundCount
 	}
 	if err == nil && (count > 0 || isMapped) {
-		h.isSwitched.Store(count > 0)
-		h.isBypassing.Store(true)
+		h.pageState.isSwitched.Store(count > 0)
+		h.pageState.isBypassing.Store(true)
 	}
-	return h.isBypassing.Load()
+	return h.pageState.isBypassing.Load()
 }
 
 // bypassOutdatedMappings precedes the reply to an fstat that shows found. If mapped pages may be
 // older, or the cached size may be that of a rewrite, it sets O_DIRECT, which F_SETFL may have cleared.
-func (t *target) bypassOutdatedMappings(r *request, found *fstree.Entry) {
-	mapped := t.node.getMappedVersion()
-	hasOutdatedPages := t.node.pages.Load().hasMappers() && (mapped == nil || mapped.Version != found.Version || t.open.isDirty())
-	if hasOutdatedPages || t.open != nil && found.WriteBuffer == nil && t.fs.nodes.hasRewrite(t.node) {
+func (c *Cache) bypassOutdatedMappings(r Caller, n *Node, open *OpenFile, found *fstree.Entry) {
+	mapped := n.GetMappedVersion()
+	hasOutdatedPages := n.pages.Load().hasMappers() && (mapped == nil || mapped.Version != found.Version || open.IsDirty())
+	if hasOutdatedPages || open != nil && found.WriteBuffer == nil && c.nodes.hasRewrite(n) {
 		r.GetContext()
-		_, _ = callers.BypassPageCache(r.Pid, found.FileID)
+		_, _ = callers.BypassPageCache(r.GetThreadID(), found.FileID)
 	}
 }
 
-// readForMapping sets r.Data for a page fault.
-func (p *pageRead) readForMapping(r *request) error {
-	h, f := p.handle, p.handle.file.Load()
-	isDirty, current := f.isDirty.Load(), new(fstree.Record)
+// readForMapping sets p.data for a page fault.
+func (p *pageRead) readForMapping(r Caller) error {
+	f := p.handle.getContent()
+	isDirty, current := f.IsDirty(), new(fstree.Record)
 	var err error
-	if !isDirty || f.getPublishedInfo().Version != 0 {
-		current, err = h.fetchCurrent(r, f)
+	if !isDirty || f.GetPublishedInfo().Version != 0 {
+		current, err = p.source.FetchCurrent()
 	}
 	if err != nil {
 		return err
 	}
 	version, isKept := p.pinVersion(r, f, current)
 	if !isKept && (isDirty || version == nil) {
-		_, err = h.readChosen(r, &p.read, func(committed *clientcore.Object) (*clientcore.Object, error) {
+		p.data, _, err = p.source.ReadChosen(&p.read, func(committed *clientcore.Object) (*clientcore.Object, error) {
 			p.setVersion((*fstree.Record)(committed), (*fstree.Record)(committed))
 			_, err := fstree.RequireExisting((*fstree.Record)(committed), nil)
 			return committed, err
@@ -97,18 +92,18 @@ func (p *pageRead) readForMapping(r *request) error {
 		return unix.ESTALE
 	}
 	p.setVersion(version, current)
-	r.Data, err = h.readVersion(fstree.LazyContext{Waiter: r}, r, version, p.read.Range)
-	length := min(p.end, p.fs.nodes.getSize(p.node)) - p.start
-	if isKept && int64(len(r.Data)) < length && version.Size < f.applyWriteBufferSize(current.Info).Size {
+	p.data, err = p.source.ReadVersion(version, p.read.Range)
+	length := min(p.End, p.cache.nodes.GetSize(p.node)) - p.Start
+	if isKept && int64(len(p.data)) < length && version.Size < f.ApplyChanges(current.Info).Size {
 		// A short read would lower the cached size, which is that of the current content.
 		// No mapping reaches the padding.
-		r.Data = append(slices.Clip(r.Data), make([]byte, length-int64(len(r.Data)))...)
+		p.data = append(slices.Clip(p.data), make([]byte, length-int64(len(p.data)))...)
 	}
 	return err
 }
 
-// getMappedVersion returns nil if n has no mappings.
-func (n *node) getMappedVersion() *fstree.Record {
+// GetMappedVersion returns nil if n has no mappings.
+func (n *Node) GetMappedVersion() *fstree.Record {
 	pages := n.pages.Load()
 	if pages == nil {
 		return nil
@@ -116,16 +111,16 @@ func (n *node) getMappedVersion() *fstree.Record {
 	return pages.mapped.Load()
 }
 
-// isMappedTo reports whether the mappings of n show a content that found has replaced.
-func (n *node) isMappedTo(found *fstree.Entry) bool {
-	mapped := n.getMappedVersion()
+// IsMappedTo reports whether the mappings of n show a content that found has replaced.
+func (n *Node) IsMappedTo(found *fstree.Entry) bool {
+	mapped := n.GetMappedVersion()
 	return mapped != nil && readpass.GetContentID(&mapped.Info) != readpass.GetContentID(&found.Info)
 }
 
 // keepMappedContent reports whether the mappings of n stay on a content that current has
 // replaced. It unpins a content that they do not need.
-func (fs *fileSystem) keepMappedContent(w waiter, n *node, current *clientcore.Info) bool {
-	mapped := n.getMappedVersion()
+func (c *Cache) keepMappedContent(w fstree.Waiter, n *Node, current *clientcore.Info) bool {
+	mapped := n.GetMappedVersion()
 	if mapped == nil || readpass.GetContentID(&mapped.Info) == readpass.GetContentID(current) {
 		return false
 	}
@@ -133,7 +128,7 @@ func (fs *fileSystem) keepMappedContent(w waiter, n *node, current *clientcore.I
 	if n.getPages().needsContent(mapped, current.Size) {
 		return true
 	}
-	fs.unpinMappings(w, n)
+	c.UnpinMappings(w, n)
 	return false
 }
 
@@ -159,15 +154,15 @@ func (c *pageCache) hasMappers() bool {
 	return len(c.mappers) > 0
 }
 
-// unpinMappings moves the mappings of n to the current content.
-func (fs *fileSystem) unpinMappings(w waiter, n *node) {
+// UnpinMappings moves the mappings of n to the current content.
+func (c *Cache) UnpinMappings(w fstree.Waiter, n *Node) {
 	pages := n.pages.Load()
 	if pages == nil {
 		return
 	}
 	pages.mapped.Store(nil)
 	if pages.clearMappedOffsets() {
-		fs.dropAllPages(w, n)
+		c.dropAllPages(w, n)
 	}
 }
 
@@ -180,15 +175,16 @@ func (c *pageCache) clearMappedOffsets() bool {
 	return hasPages
 }
 
-// releasePages follows the release of h, whose mappings have all ended.
-func (fs *fileSystem) releasePages(n *node, h *handle) {
+// ReleasePages follows the release of h, whose mappings have all ended.
+func (c *Cache) ReleasePages(h *OpenFile) {
+	n := h.Node
 	pages := n.pages.Load()
 	if pages == nil {
 		return
 	}
 	pages.mutex.Lock()
 	defer pages.mutex.Unlock()
-	if pages.served != nil && !fs.nodes.hasDescriptorUpTo(n, pages.served.lastHandleID) {
+	if pages.served != nil && !c.nodes.hasDescriptorUpTo(n, pages.served.lastHandleID) {
 		pages.served = nil
 	}
 	delete(pages.mappers, h)
@@ -196,4 +192,13 @@ func (fs *fileSystem) releasePages(n *node, h *handle) {
 		pages.mapped.Store(nil)
 		pages.mappedOffsets = nil
 	}
+}
+
+func (c *pageCache) addMapper(h *OpenFile, threadID uint32) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.mappers == nil {
+		c.mappers = make(map[*OpenFile]uint32)
+	}
+	c.mappers[h] = threadID
 }

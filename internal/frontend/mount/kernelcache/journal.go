@@ -1,4 +1,4 @@
-package mount
+package kernelcache
 
 import (
 	"encoding/binary"
@@ -47,13 +47,13 @@ func (j *journalRecord) Code(c *codec.Coder) {
 	j.address.Code(c)
 }
 
-func isJournaled(n *node) bool { return n.isVolumeDirectory() && n.id != rootNodeID }
+func isJournaled(n *Node) bool { return n.IsVolumeDirectory() && n.ID != RootNodeID }
 
-func (j *nodeJournal) appendRecord(buffer []byte, n *node) []byte {
+func (j *nodeJournal) appendRecord(buffer []byte, n *Node) []byte {
 	j.recordCount++
-	fields := journalRecord{id: n.id, address: n.Address}
-	if n.directory.lastParent != nil {
-		fields.parentID = n.directory.lastParent.id
+	fields := journalRecord{id: n.ID, address: n.Address}
+	if n.Directory.lastParent != nil {
+		fields.parentID = n.Directory.lastParent.ID
 	}
 	if n.parent != nil {
 		fields.name = n.name
@@ -63,7 +63,7 @@ func (j *nodeJournal) appendRecord(buffer []byte, n *node) []byte {
 }
 
 // recordNode requires table.mutex. A failed write costs only ESTALE after a crash.
-func (j *nodeJournal) recordNode(table *nodeTable, n *node) {
+func (j *nodeJournal) recordNode(table *Table, n *Node) {
 	if j == nil || !isJournaled(n) {
 		return
 	}
@@ -75,7 +75,7 @@ func (j *nodeJournal) recordNode(table *nodeTable, n *node) {
 }
 
 // rewrite replaces the file's content by the current nodes.
-func (j *nodeJournal) rewrite(table *nodeTable) {
+func (j *nodeJournal) rewrite(table *Table) {
 	var records []byte
 	j.size, j.recordCount = 0, 0
 	for _, n := range table.nodes {
@@ -95,8 +95,8 @@ func (j *nodeJournal) writeRecords(records []byte) {
 
 // restoreNode adds a node of the previous worker. The kernel's reference count is
 // unknown, so the node is never forgotten.
-func (t *nodeTable) restoreNode(id uint64, fileType uint32, at fstree.Address) *node {
-	n := newNode(id, t.nodes[rootNodeID].tree, fileType, at)
+func (t *Table) restoreNode(id uint64, fileType uint32, at fstree.Address) *Node {
+	n := t.newNode(id, t.trees.Volume, fileType, at)
 	n.lookupCount = math.MaxInt64
 	t.addNode(n)
 	// Later IDs must exceed those of the previous worker, including the ones without a record.
@@ -104,8 +104,8 @@ func (t *nodeTable) restoreNode(id uint64, fileType uint32, at fstree.Address) *
 	return n
 }
 
-// restoreNodes adds the directories of the previous worker, and continues file.
-func (t *nodeTable) restoreNodes(file *os.File) error {
+// RestoreNodes adds the directories of the previous worker, and continues file.
+func (t *Table) RestoreNodes(file *os.File) error {
 	data, err := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
 	if err != nil {
 		return fmt.Errorf("read the directory journal: %w", err)
@@ -138,3 +138,6 @@ func (t *nodeTable) restoreNodes(file *os.File) error {
 	}
 	return nil
 }
+
+// RewriteJournal fills the empty journal of a worker that has decoded its predecessor's state.
+func (t *Table) RewriteJournal() { t.journal.rewrite(t) }

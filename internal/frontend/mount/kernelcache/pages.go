@@ -1,4 +1,4 @@
-package mount
+package kernelcache
 
 import (
 	"os"
@@ -8,14 +8,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
-	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
@@ -45,13 +43,13 @@ type pageCache struct {
 
 	mutex sync.Mutex
 	// mappers has the thread of each handle's latest page fault.
-	mappers map[*handle]uint32
+	mappers map[*OpenFile]uint32
 	// mappedOffsets has the offsets of the latest pages that mappings have got, and mappedDropCount
 	// is pageRead.dropCount of the last.
 	mappedOffsets   []int64
 	mappedDropCount uint64
 	// reads are unanswered, so the kernel has locked their pages.
-	reads []byteRange
+	reads []readpass.Range
 	// undropped has the answered reads whose pages have yet to be dropped.
 	undropped []*pageRead
 	// servedEnd is the end of the content that those reads, or ones of closed descriptors, have left.
@@ -72,7 +70,7 @@ type pageCache struct {
 }
 
 // getPages allocates the state at its first use, since few nodes need it.
-func (n *node) getPages() *pageCache {
+func (n *Node) getPages() *pageCache {
 	if n.pages.Load() == nil {
 		n.pages.CompareAndSwap(nil, new(pageCache))
 	}
@@ -81,12 +79,15 @@ func (n *node) getPages() *pageCache {
 
 // pageRead is one READ request that fills the page cache.
 type pageRead struct {
-	byteRange
-	fs     *fileSystem
-	node   *node
+	readpass.Range
+	cache  *Cache
+	node   *Node
 	pages  *pageCache
-	handle *handle
+	handle *OpenFile
+	// These three are valid until the reply.
 	read   readpass.Read
+	source PageSource
+	data   []byte
 	// transfer is nil for a mapping.
 	transfer *callers.Transfer
 	threadID uint32
@@ -108,15 +109,16 @@ type pageRead struct {
 	isFinished atomic.Bool
 }
 
-func (fs *fileSystem) readPages(r *request, n *node, h *handle) error {
-	read := &pageRead{fs: fs, node: n, pages: n.getPages(), handle: h, read: h.newRead(r), threadID: r.Pid}
-	read.byteRange = byteRange{read.read.Start, read.read.End}
-	read.hasDirectFlag = fusedevice.GetInput[fuse.ReadIn](r).Flags&unix.O_DIRECT != 0
-	read.read.HasDirectFlag = read.hasDirectFlag
+// ReadPages answers request, which fills the page cache. finish must follow the reply, even after an error.
+func (c *Cache) ReadPages(r Caller, open *OpenFile, request *readpass.Read, source PageSource) (data []byte, finish func(), err error) {
+	read := &pageRead{
+		Range: request.Range, cache: c, node: open.Node, pages: open.Node.getPages(),
+		handle: open, read: *request, source: source, threadID: r.GetThreadID(), hasDirectFlag: request.HasDirectFlag,
+	}
 	read.pages.mutex.Lock()
-	read.pages.reads = append(read.pages.reads, read.byteRange)
+	read.pages.reads = append(read.pages.reads, read.Range)
 	read.pages.mutex.Unlock()
-	err := read.fillReply(r)
+	err = read.fillReply(r)
 	if err == nil {
 		err = read.waitForOtherContent(r)
 	}
@@ -127,31 +129,26 @@ func (fs *fileSystem) readPages(r *request, n *node, h *handle) error {
 		err = read.correctKernelSize(r)
 	}
 	read.dropCount = read.pages.dropCount.Load()
-	releaseData, replyEnd := r.ReleaseData, read.start+int64(len(r.Data))
-	if read.transfer != nil && replyEnd < read.end {
-		read.pages.addHolder(r.Pid)
+	data, read.data, read.source, read.read = read.data, nil, nil, readpass.Read{}
+	replyEnd, isServed := read.Start+int64(len(data)), err == nil
+	if read.transfer != nil && replyEnd < read.End {
+		read.pages.addHolder(read.threadID)
 	}
-	r.ReleaseData = func() {
-		if releaseData != nil {
-			releaseData()
-		}
-		read.finish(err == nil, replyEnd)
-	}
-	return err
+	return data, func() { read.finish(isServed, replyEnd) }, err
 }
 
 // inspectCaller sets p.transfer if r belongs to a transfer.
-func (p *pageRead) inspectCaller(r *request) error {
-	if !p.hasDirectFlag && p.handle.isSwitched.Swap(false) {
+func (p *pageRead) inspectCaller(r Caller) error {
+	if !p.hasDirectFlag && p.handle.pageState.isSwitched.Swap(false) {
 		// F_SETFL has cleared the flag.
-		p.handle.isBypassing.Store(false)
+		p.handle.pageState.isBypassing.Store(false)
 	}
-	if !fstree.CanTransfer(p.handle.flags) || p.handle.isBypassing.Load() {
+	if !fstree.CanTransfer(p.handle.Flags) || p.handle.pageState.isBypassing.Load() {
 		return nil
 	}
 	// Inspecting the caller may block.
 	r.GetContext()
-	call, err := callers.Inspect(r)
+	call, err := r.GetCall()
 	transfer, isTransfer := call.GetTransfer()
 	if err == nil && isTransfer {
 		p.transfer = &transfer
@@ -159,38 +156,39 @@ func (p *pageRead) inspectCaller(r *request) error {
 	return err
 }
 
-func (p *pageRead) fillReply(r *request) error {
-	err := p.read.Begin(&p.handle.pass)
+func (p *pageRead) fillReply(r Caller) error {
+	err := p.read.Begin(p.handle.pass)
 	if err == nil {
 		err = p.inspectCaller(r)
 	}
 	if err != nil {
 		return err
 	}
-	_, fileID := p.handle.file.Load().getLocation()
+	_, fileID := p.handle.getContent().GetLocation()
 	if p.transfer == nil {
 		p.addMapper(r, fileID)
 		return p.readForMapping(r)
 	}
 	mayUsePages := p.switchDescriptors(fileID)
-	transfer := describeTransfer(p.transfer)
+	transfer := DescribeTransfer(p.transfer)
 	transfer.KernelSize = p.getKernelSize()
 	p.read.SetTransfer(transfer)
-	source, err := p.handle.readChosen(r, &p.read, func(current *clientcore.Object) (*clientcore.Object, error) {
+	var source readpass.Source
+	p.data, source, err = p.source.ReadChosen(&p.read, func(current *clientcore.Object) (*clientcore.Object, error) {
 		version, err := p.read.Choose(current)
-		if err == nil && p.node.isMappedTo(&fstree.Entry{Info: version.Info}) {
+		if err == nil && p.node.IsMappedTo(&fstree.Entry{Info: version.Info}) {
 			err = p.unpinForTransfer(r)
 		}
 		p.setVersion((*fstree.Record)(version), (*fstree.Record)(current))
 		return version, err
 	})
-	if err != nil || len(r.Data) == 0 {
+	if err != nil || len(p.data) == 0 {
 		return err
 	}
-	p.read.Finish(source, int64(len(r.Data)))
+	p.read.Finish(source, int64(len(p.data)))
 	for h, mayUse := range mayUsePages {
 		if source.Version != nil {
-			h.pass.NoteSharedPages(source.Version, p.start+int64(len(r.Data)), mayUse)
+			h.pass.NoteSharedPages(source.Version, p.Start+int64(len(p.data)), mayUse)
 		}
 	}
 	return nil
@@ -199,11 +197,11 @@ func (p *pageRead) fillReply(r *request) error {
 // switchDescriptors precedes the read for a transfer, so that no call that begins after the read
 // can use its pages. After a failure a descriptor depends on the dropping of the pages. The result
 // has the node's readers, and says of each whether a call that has begun may use the pages.
-func (p *pageRead) switchDescriptors(fileID uint64) map[*handle]bool {
-	p.fs.nodes.requirePrivateNodes(p.node)
+func (p *pageRead) switchDescriptors(fileID uint64) map[*OpenFile]bool {
+	p.cache.nodes.requirePrivateNodes(p.node)
 	_ = p.transfer.BypassPageCache(fileID)
-	mayUsePages, byOpener := map[*handle]bool{p.handle: true}, make(map[uint32]bool)
-	for _, h := range p.fs.nodes.getReaders(p.node, p.handle) {
+	mayUsePages, byOpener := map[*OpenFile]bool{p.handle: true}, make(map[uint32]bool)
+	for _, h := range p.cache.nodes.getReaders(p.node, p.handle) {
 		if _, isKnown := byOpener[h.openerThreadID]; !isKnown {
 			bypass, err := callers.BypassPageCache(h.openerThreadID, fileID)
 			byOpener[h.openerThreadID] = err != nil || bypass.FoundCount == 0 || bypass.ChangedCount > 0
@@ -215,13 +213,12 @@ func (p *pageRead) switchDescriptors(fileID uint64) map[*handle]bool {
 }
 
 // getReaders returns the handles of n that can read, except excluded.
-func (t *nodeTable) getReaders(n *node, excluded *handle) (readers []*handle) {
+func (t *Table) getReaders(n *Node, excluded *OpenFile) (readers []*OpenFile) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, open := range n.openFiles {
-		h, isHandle := open.Descriptor.(*handle)
-		if isHandle && h != excluded && fstree.CanTransfer(open.flags) {
-			readers = append(readers, h)
+		if open.handle != nil && open != excluded && fstree.CanTransfer(open.Flags) {
+			readers = append(readers, open)
 		}
 	}
 	return readers
@@ -230,13 +227,13 @@ func (t *nodeTable) getReaders(n *node, excluded *handle) (readers []*handle) {
 func (p *pageRead) setVersion(version, current *fstree.Record) {
 	p.version = version
 	if version == current && !p.isPermanent {
-		p.validUntil = p.fs.volume.store.Client.ReserveValidity(current.Key, current.Version)
+		p.validUntil = p.cache.config.Client.ReserveValidity(current.Key, current.Version)
 	}
 }
 
 // waitForOtherContent returns once the pages of a version other than that of the reply
 // have been dropped, so that the cache never holds two.
-func (p *pageRead) waitForOtherContent(r *request) error {
+func (p *pageRead) waitForOtherContent(r Caller) error {
 	for {
 		p.pages.mutex.Lock()
 		served, hasPages := p.pages.served, len(p.pages.undropped) > 0
@@ -259,27 +256,27 @@ func (p *pageRead) getKernelSize() int64 {
 			return size
 		}
 	}
-	return p.fs.nodes.getSize(p.node)
+	return p.cache.nodes.GetSize(p.node)
 }
 
 // correctKernelSize precedes the reply. The kernel ends a transfer at its cached size,
 // and pads a reply that ends earlier with zeros unless it lowers that size.
-func (p *pageRead) correctKernelSize(r *request) error {
-	kernelSize, replyEnd := p.getKernelSize(), p.start+int64(len(r.Data))
+func (p *pageRead) correctKernelSize(r Caller) error {
+	kernelSize, replyEnd := p.getKernelSize(), p.Start+int64(len(p.data))
 	if p.version != nil && p.version.Size > kernelSize {
-		return p.fs.nodes.resizeForReader(p.node, func() error { return p.fs.growSizeDuringRead(r, p.node, p.version.Size) })
+		return p.cache.nodes.resizeForReader(p.node, func() error { return p.cache.growSizeDuringRead(r, p.node, p.version.Size) })
 	}
 	if p.transfer == nil {
-		kernelSize = p.fs.nodes.getMaxSize(p.node)
+		kernelSize = p.cache.nodes.getMaxSize(p.node)
 	}
-	if p.isPermanent && replyEnd < min(p.end, p.fs.nodes.getSize(p.node)) {
+	if p.isPermanent && replyEnd < min(p.End, p.cache.nodes.GetSize(p.node)) {
 		// The fault repeats a failed read-ahead page by page. Zeros would replace its SIGBUS.
-		if p.end-replyEnd >= pageSize && p.pages.takeNotification() {
+		if p.End-replyEnd >= pageSize && p.pages.takeNotification() {
 			return unix.ESTALE
 		}
-		p.fs.nodes.setSize(p.node, replyEnd)
+		p.cache.nodes.SetSize(p.node, replyEnd)
 	}
-	p.isShrinking = !p.isPermanent && replyEnd < min(p.end, kernelSize)
+	p.isShrinking = !p.isPermanent && replyEnd < min(p.End, kernelSize)
 	if !p.isShrinking {
 		return nil
 	}
@@ -288,7 +285,7 @@ func (p *pageRead) correctKernelSize(r *request) error {
 
 // growSizeDuringRead returns once the kernel has the size. The notification itself
 // may go on waiting for the reply to r.
-func (fs *fileSystem) growSizeDuringRead(r *request, n *node, size int64) error {
+func (c *Cache) growSizeDuringRead(r Caller, n *Node, size int64) error {
 	var threadID atomic.Uint32
 	var isDone atomic.Bool
 	go func() {
@@ -296,11 +293,11 @@ func (fs *fileSystem) growSizeDuringRead(r *request, n *node, size int64) error 
 		defer runtime.UnlockOSThread()
 		threadID.Store(uint32(unix.Gettid()))
 		dropCount := n.getPages().dropCount.Load()
-		fs.notifySize(n, size)
+		c.notifySize(n, size)
 		isDone.Store(true)
 		if n.getPages().dropCount.Load() != dropCount {
 			// The page of r may have been dropped before the notification got its lock.
-			fs.dropEmptyPage(n, size)
+			c.dropEmptyPage(n, size)
 		}
 	}()
 	for !isDone.Load() && !callers.IsBlockedIn(threadID.Load(), unix.SYS_WRITEV) {
@@ -312,22 +309,22 @@ func (fs *fileSystem) growSizeDuringRead(r *request, n *node, size int64) error 
 	return nil
 }
 
-func (fs *fileSystem) growSize(n *node, size int64) {
-	fs.notifySize(n, size)
-	fs.dropEmptyPage(n, size)
+func (c *Cache) growSize(n *Node, size int64) {
+	c.notifySize(n, size)
+	c.dropEmptyPage(n, size)
 }
 
 // dropEmptyPage drops the page that notifySize leaves, for which the kernel
 // would skip the read-ahead that correctKernelSize may fail.
-func (fs *fileSystem) dropEmptyPage(n *node, size int64) {
-	n.getPages().runDrop(func() { fs.server.InvalidatePages(n.id, size-1, 1) })
+func (c *Cache) dropEmptyPage(n *Node, size int64) {
+	n.getPages().runDrop(func() { c.config.Kernel.InvalidatePages(n.ID, size-1, 1) })
 }
 
-func (fs *fileSystem) notifySize(n *node, size int64) {
+func (c *Cache) notifySize(n *Node, size int64) {
 	n.getPages().runNotification(func() {
-		n.getPages().recordGrowth(fs.nodes.getSize(n))
-		fs.nodes.setSize(n, size)
-		fs.server.GrowSize(n.id, size)
+		n.getPages().recordGrowth(c.nodes.GetSize(n))
+		c.nodes.SetSize(n, size)
+		c.config.Kernel.GrowSize(n.ID, size)
 	})
 }
 
@@ -360,28 +357,28 @@ func (c *pageCache) isEmpty() bool {
 
 // finish follows the reply.
 func (p *pageRead) finish(isServed bool, replyEnd int64) {
-	p.repliedAt, p.lastHandleID = clock.Now(), p.fs.nodes.getLastID()
+	p.repliedAt, p.lastHandleID = clock.Now(), p.cache.nodes.getLastID()
 	p.pages.mutex.Lock()
 	defer p.pages.mutex.Unlock()
-	index := slices.Index(p.pages.reads, p.byteRange)
+	index := slices.Index(p.pages.reads, p.Range)
 	p.pages.reads = slices.Delete(p.pages.reads, index, index+1)
-	if isServed && p.transfer == nil && replyEnd > p.start {
-		offsets := slices.Concat(p.pages.mappedOffsets, []int64{p.start})
+	if isServed && p.transfer == nil && replyEnd > p.Start {
+		offsets := slices.Concat(p.pages.mappedOffsets, []int64{p.Start})
 		p.pages.mappedOffsets, p.pages.mappedDropCount = offsets[max(len(offsets)-maxMappedOffsets, 0):], p.dropCount
 	}
 	if !isServed || p.isPermanent {
 		return
 	}
 	p.pages.undropped = append(p.pages.undropped, p)
-	p.fs.undroppedReadCount.Add(1)
+	p.cache.undroppedReadCount.Add(1)
 	p.pages.served, p.pages.servedEnd = p, max(p.pages.servedEnd, replyEnd)
 	time.AfterFunc(max(p.validUntil-dropMargin-clock.Now(), minPageLifetime), func() { p.dropPages(replyEnd) })
 }
 
 func (p *pageRead) dropPages(replyEnd int64) {
-	defer p.fs.undroppedReadCount.Add(-1)
+	defer p.cache.undroppedReadCount.Add(-1)
 	// The kernel drops the pages for each later open by itself.
-	isReadable := func() bool { return p.fs.nodes.hasDescriptorUpTo(p.node, p.lastHandleID) }
+	isReadable := func() bool { return p.cache.nodes.hasDescriptorUpTo(p.node, p.lastHandleID) }
 	deadline := p.repliedAt + maxShrinkWait
 	if p.transfer == nil {
 		deadline = p.repliedAt + mappingShrinkWait
@@ -394,12 +391,12 @@ func (p *pageRead) dropPages(replyEnd int64) {
 		time.Sleep(minPageLifetime)
 	}
 	if p.isShrinking {
-		p.fs.nodes.setSize(p.node, replyEnd)
+		p.cache.nodes.SetSize(p.node, replyEnd)
 		p.pages.endShrink()
 	}
 	isDropped := isReadable()
 	if isDropped {
-		p.dropRange(p.byteRange)
+		p.dropRange(p.Range)
 	}
 	p.pages.mutex.Lock()
 	defer p.pages.mutex.Unlock()
@@ -410,35 +407,35 @@ func (p *pageRead) dropPages(replyEnd int64) {
 	}
 }
 
-func (p *pageRead) dropRange(whole byteRange) {
+func (p *pageRead) dropRange(whole readpass.Range) {
 	p.pages.runDrop(func() {
 		for _, part := range p.pages.excludeReads(whole) {
-			p.fs.server.InvalidatePages(p.node.id, part.start, part.end-part.start)
+			p.cache.config.Kernel.InvalidatePages(p.node.ID, part.Start, part.End-part.Start)
 		}
 	})
 }
 
 // excludeReads returns the parts of whole that no unanswered read covers. The others
 // have been dropped already, and a notification would wait for their new content.
-func (c *pageCache) excludeReads(whole byteRange) []byteRange {
+func (c *pageCache) excludeReads(whole readpass.Range) []readpass.Range {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	parts := []byteRange{whole}
+	parts := []readpass.Range{whole}
 	for _, read := range c.reads {
-		var remaining []byteRange
+		var remaining []readpass.Range
 		for _, part := range parts {
-			before := byteRange{part.start, min(part.end, read.start)}
-			after := byteRange{max(part.start, read.end), part.end}
+			before := readpass.Range{Start: part.Start, End: min(part.End, read.Start)}
+			after := readpass.Range{Start: max(part.Start, read.End), End: part.End}
 			remaining = append(remaining, before, after)
 		}
-		parts = slices.DeleteFunc(remaining, func(part byteRange) bool { return part.start >= part.end })
+		parts = slices.DeleteFunc(remaining, func(part readpass.Range) bool { return part.Start >= part.End })
 	}
 	return parts
 }
 
 // waitForOutdatedPages precedes the reply to a stat that shows found, so that no later
 // transfer uses older pages whose drop is late.
-func (c *pageCache) waitForOutdatedPages(w waiter, found *fstree.Entry) error {
+func (c *pageCache) waitForOutdatedPages(w fstree.Waiter, found *fstree.Entry) error {
 	if c == nil {
 		return nil
 	}
@@ -460,47 +457,76 @@ func (c *pageCache) waitForOutdatedPages(w waiter, found *fstree.Entry) error {
 // canResizePages reports whether the kernel may apply size to n, which has a page state. A smaller
 // size makes it zero the rest of the last page in place, even if a transfer holds that page, and a
 // larger one exposes the zeros of that page. A short read lowers the size without damage.
-func (fs *fileSystem) canResizePages(n *node, size int64) bool {
+func (c *Cache) canResizePages(n *Node, size int64) bool {
 	pages := n.getPages()
 	pages.mutex.Lock()
 	servedEnd, isReading := pages.servedEnd, len(pages.reads) > 0
 	pages.mutex.Unlock()
-	return size <= max(fs.nodes.getSize(n), 0) && size >= servedEnd && (!isReading || size >= fs.nodes.getMaxSize(n))
+	return size <= max(c.nodes.GetSize(n), 0) && size >= servedEnd && (!isReading || size >= c.nodes.getMaxSize(n))
 }
 
 // dropAllPages waits for the node's unanswered reads.
-func (fs *fileSystem) dropAllPages(w waiter, n *node) {
+func (c *Cache) dropAllPages(w fstree.Waiter, n *Node) {
 	pages := n.pages.Load()
 	if pages != nil {
 		w.GetContext()
-		pages.runDrop(func() { fs.server.InvalidatePages(n.id, 0, 0) })
+		pages.runDrop(func() { c.config.Kernel.InvalidatePages(n.ID, 0, 0) })
 	}
 }
 
-// dropRestoredPages drops the pages that a previous worker has served.
-func (fs *fileSystem) dropRestoredPages() {
+// DropRestoredPages drops the pages that a previous worker has served.
+func (c *Cache) DropRestoredPages() {
 	nodeIDs := make(map[uint64]bool)
-	for _, open := range fs.nodes.getOpenFiles() {
-		nodeIDs[open.node.id] = nodeIDs[open.node.id] || fstree.CanTransfer(open.flags)
+	for _, open := range c.nodes.GetOpenFiles() {
+		nodeIDs[open.Node.ID] = nodeIDs[open.Node.ID] || fstree.CanTransfer(open.Flags)
 	}
 	for id, isReadable := range nodeIDs {
 		if isReadable {
-			fs.server.InvalidatePages(id, 0, 0)
+			c.config.Kernel.InvalidatePages(id, 0, 0)
 		}
 	}
 }
 
-func (t *nodeTable) getLastID() uint64 {
+func (t *Table) getLastID() uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.lastID
 }
 
 // hasDescriptorUpTo reports whether n has a readable descriptor with an ID of at most lastID.
-func (t *nodeTable) hasDescriptorUpTo(n *node, lastID uint64) bool {
+func (t *Table) hasDescriptorUpTo(n *Node, lastID uint64) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return slices.ContainsFunc(n.openFiles, func(open *openFile) bool {
-		return open.id <= lastID && fstree.CanTransfer(open.flags)
+	return slices.ContainsFunc(n.openFiles, func(open *OpenFile) bool {
+		return open.ID <= lastID && fstree.CanTransfer(open.Flags)
 	})
 }
+
+// DescribeTransfer returns what a pass needs to know of transfer.
+func DescribeTransfer(transfer *callers.Transfer) *readpass.Transfer {
+	result := &readpass.Transfer{Output: readpass.Output(transfer.GetOutput()), Length: transfer.Length, IsLimitedBySize: transfer.IsLimitedBySize}
+	if transfer.IsLimitedBySize {
+		result.KernelSize, _ = transfer.GetInputSize()
+	}
+	return result
+}
+
+// WaitForOutdatedPages precedes the reply to a stat that shows found. It returns once no older page is due to be dropped.
+func (n *Node) WaitForOutdatedPages(w fstree.Waiter, found *fstree.Entry) error {
+	return n.pages.Load().waitForOutdatedPages(w, found)
+}
+
+// HasGrownFrom reports whether a call that began before a growth of the cached size may have ended at size.
+func (n *Node) HasGrownFrom(size int64) bool { return n.pages.Load().hasGrownFrom(size) }
+
+// GrowForCopy follows a read for copy_file_range from a version of size bytes. The next call would otherwise end at the cached size.
+func (c *Cache) GrowForCopy(w fstree.Waiter, n *Node, size int64) error {
+	w.GetContext()
+	return c.nodes.resizeForReader(n, func() error {
+		c.growSize(n, size)
+		return nil
+	})
+}
+
+// HasUndroppedPages reports whether the drop of any page is due.
+func (c *Cache) HasUndroppedPages() bool { return c.undroppedReadCount.Load() > 0 }

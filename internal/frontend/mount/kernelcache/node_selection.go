@@ -1,4 +1,4 @@
-package mount
+package kernelcache
 
 import (
 	"errors"
@@ -37,7 +37,7 @@ func isWithin(period, startedAt time.Duration) bool {
 	return startedAt != 0 && clock.Now()-startedAt < period
 }
 
-func (t *nodeTable) requirePrivateNodes(n *node) {
+func (t *Table) requirePrivateNodes(n *Node) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if n.lastParent != nil {
@@ -45,73 +45,72 @@ func (t *nodeTable) requirePrivateNodes(n *node) {
 	}
 }
 
-// The methods of node in this file require nodeTable.mutex.
+// The methods of node in this file require Table.mutex.
 
-func (n *node) hasOpenFile(isMatch func(flags uint32) bool) bool {
-	return slices.ContainsFunc(n.openFiles, func(open *openFile) bool { return isMatch(open.flags) })
+func (n *Node) hasOpenFile(isMatch func(flags uint32) bool) bool {
+	return slices.ContainsFunc(n.openFiles, func(open *OpenFile) bool { return isMatch(open.Flags) })
 }
 
 // hasRewriteBeside reports whether n has an uncommitted rewrite other than f, which may be nil.
-func (n *node) hasRewriteBeside(f *file) bool {
-	return n.openingRewriteCount > 0 || slices.ContainsFunc(n.openFiles, func(open *openFile) bool {
-		return fstree.IsRewriting(open.flags) && open.isDirty() && open.getFile() != f
+func (n *Node) hasRewriteBeside(f Content) bool {
+	return n.openingRewriteCount > 0 || slices.ContainsFunc(n.openFiles, func(open *OpenFile) bool {
+		return fstree.IsRewriting(open.Flags) && open.IsDirty() && open.getContent() != f
 	})
 }
 
-func (n *node) hasRewrite() bool { return n.hasRewriteBeside(nil) }
+func (n *Node) hasRewrite() bool { return n.hasRewriteBeside(nil) }
 
-func (t *nodeTable) hasRewrite(n *node) bool {
+func (t *Table) hasRewrite(n *Node) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return n.hasRewrite()
 }
 
-func (n *node) expectsTransfers() bool {
+func (n *Node) expectsTransfers() bool {
 	return n.lastParent != nil && isWithin(transferPeriod, time.Duration(n.lastParent.transferredAt.Load()))
 }
 
 // hasPagesBeyond reports whether the kernel, when it learns size, may zero a part of a page that a socket holds.
-func (n *node) hasPagesBeyond(size int64) bool {
+func (n *Node) hasPagesBeyond(size int64) bool {
 	return size < n.maxSize && n.pages.Load() != nil && !n.hasDirtyFile()
 }
 
 // hasOtherContent reports whether found would damage the pages of n, or its readers may have mapped a replaced content.
-func (n *node) hasOtherContent(found *fstree.Entry) bool {
+func (n *Node) hasOtherContent(found *fstree.Entry) bool {
 	return n.hasPagesBeyond(found.Size) || n.generation != found.Generation && n.generation != 0 && n.hasOpenFile(fstree.IsReadable)
 }
 
 // conflictsWithTruncation reports whether an open with flags, which include O_TRUNC, would change what a
 // descriptor of n sees. Those that exemptThreadID has opened see the rewrite anyway.
-func (n *node) conflictsWithTruncation(flags, exemptThreadID uint32) bool {
+func (n *Node) conflictsWithTruncation(flags, exemptThreadID uint32) bool {
 	// The kernel truncates the pages of mappings.
 	if n.hasOpenFile(fstree.IsReadable) && n.lastParent != nil && (n.lastParent.hasMappings.Load() || n.expectsTransfers()) {
 		return true
 	}
-	return fstree.IsRewriting(flags) && slices.ContainsFunc(n.openFiles, func(open *openFile) bool {
-		h, isHandle := open.Descriptor.(*handle)
-		return isHandle && !fstree.IsAppending(open.flags) && h.openerThreadID != exemptThreadID
+	return fstree.IsRewriting(flags) && slices.ContainsFunc(n.openFiles, func(open *OpenFile) bool {
+		return open.handle != nil && !fstree.IsAppending(open.Flags) && open.openerThreadID != exemptThreadID
 	})
 }
 
 // conflictsWithReader reports whether an open with flags could use the pages of a transfer on n, or the reverse.
-func (n *node) conflictsWithReader(flags uint32) bool {
+func (n *Node) conflictsWithReader(flags uint32) bool {
 	return fstree.CanTransfer(flags) && !fstree.IsAppending(flags) && n.hasOpenFile(fstree.CanTransfer) && n.expectsTransfers()
 }
 
 // findAppendNode returns the node on which an open of the file of n with flags must append, or nil. It requires t.mutex.
-func (t *nodeTable) findAppendNode(n *node, flags uint32) *node {
+func (t *Table) findAppendNode(n *Node, flags uint32) *Node {
 	if !fstree.IsAppending(flags) {
 		return nil
 	}
 	shared := t.appendNodes[n.FileID]
-	if shared == nil || shared.tree != n.tree || shared.Key != n.Key || shared.getMappedVersion() != nil ||
+	if shared == nil || shared.Tree != n.Tree || shared.Key != n.Key || shared.GetMappedVersion() != nil ||
 		flags&unix.O_TRUNC != 0 && shared.conflictsWithTruncation(flags, 0) {
 		return nil
 	}
 	return shared
 }
 
-func (t *nodeTable) hasOtherAppendNode(n *node, flags uint32) bool {
+func (t *Table) hasOtherAppendNode(n *Node, flags uint32) bool {
 	shared := t.findAppendNode(n, flags)
 	return shared != nil && shared != n
 }
@@ -127,7 +126,7 @@ type redirection struct {
 	found *fstree.Entry
 }
 
-// redirectionTable is indexed by thread ID. nodeTable.mutex guards it.
+// redirectionTable is indexed by thread ID. Table.mutex guards it.
 type redirectionTable struct {
 	byThread map[uint32]*redirection
 	// pruneCount is the length at which the entries of exited threads are deleted.
@@ -166,14 +165,15 @@ func (d *redirectionTable) code(c *codec.Coder) {
 	})
 }
 
-func (t *nodeTable) endRedirection(threadID uint32) {
+// EndRedirection follows a lookup that has ended the thread's call.
+func (t *Table) EndRedirection(threadID uint32) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.redirections.remove(threadID)
 }
 
 // redirectOpen reports whether the thread's open of n may get ESTALE, which a repeated one must not. It requires t.mutex.
-func (t *nodeTable) redirectOpen(n *node, threadID, flags uint32) bool {
+func (t *Table) redirectOpen(n *Node, threadID, flags uint32) bool {
 	if t.redirections.findOpen(threadID) != nil {
 		t.redirections.remove(threadID)
 		return false
@@ -183,8 +183,8 @@ func (t *nodeTable) redirectOpen(n *node, threadID, flags uint32) bool {
 	return true
 }
 
-// failOpen returns err. After ESTALE for any reason, the next open is the kernel's last attempt.
-func (t *nodeTable) failOpen(n *node, threadID, flags uint32, err error) error {
+// FailOpen returns err. After ESTALE for any reason, the next open is the kernel's last attempt.
+func (t *Table) FailOpen(n *Node, threadID, flags uint32, err error) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if errors.Is(err, unix.ESTALE) {
@@ -195,16 +195,17 @@ func (t *nodeTable) failOpen(n *node, threadID, flags uint32, err error) error {
 	return err
 }
 
-// getOpenedNode is getNode for an OPEN.
-func (t *nodeTable) getOpenedNode(r *request) (*node, fstree.Address, error) {
-	n, at, err := t.getNode(r, r.NodeId)
+// GetOpenedNode is GetNode for an OPEN.
+func (t *Table) GetOpenedNode(threadID uint32, id uint64) (*Node, fstree.Address, error) {
+	n, at, err := t.GetNode(threadID, id)
 	if err == nil {
-		t.noteOpen(n, r.Pid)
+		t.NoteOpen(n, threadID)
 	}
 	return n, at, err
 }
 
-func (t *nodeTable) noteOpen(n *node, threadID uint32) {
+// NoteOpen records that the thread's latest lookup, if that has returned n, was for an open.
+func (t *Table) NoteOpen(n *Node, threadID uint32) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if latest := &t.latestLookups[threadID%latestLookupCount]; latest.threadID == threadID && latest.node == n && latest.isPending {
@@ -213,9 +214,9 @@ func (t *nodeTable) noteOpen(n *node, threadID uint32) {
 	}
 }
 
-// beginTruncation precedes an open of n with O_TRUNC, which cannot be undone. Unless it fails, endTruncation must follow addFile.
-func (fs *fileSystem) beginTruncation(r *request, n *node, flags uint32) error {
-	t := fs.nodes
+// BeginTruncation precedes an open of n with O_TRUNC, which cannot be undone. Unless it fails, EndTruncation must follow AddFile.
+func (c *Cache) BeginTruncation(r Caller, n *Node, flags uint32) error {
+	t := c.nodes
 	isAdmitted, isContended := t.tryBeginTruncation(n, flags, 0)
 	if isAdmitted {
 		return nil
@@ -223,15 +224,15 @@ func (fs *fileSystem) beginTruncation(r *request, n *node, flags uint32) error {
 	if !isContended {
 		// The descriptors of a process with one thread see its rewrite.
 		var exemptThreadID uint32
-		if callers.ReadStatus(r.Pid).GetNumber("Threads", 10) == 1 {
-			exemptThreadID = r.Pid
+		if callers.ReadStatus(r.GetThreadID()).GetNumber("Threads", 10) == 1 {
+			exemptThreadID = r.GetThreadID()
 		}
 		// After an error, a descriptor that is already closed only causes a needless node.
-		_ = fs.waitForReleases(r)
+		_ = c.WaitForReleases(r, n.ID)
 		isAdmitted, _ = t.tryBeginTruncation(n, flags, exemptThreadID)
 	}
 	if !isAdmitted {
-		if err := t.forceTruncation(n, r.Pid, flags); err != nil {
+		if err := t.forceTruncation(n, r.GetThreadID(), flags); err != nil {
 			return err
 		}
 	}
@@ -242,7 +243,7 @@ func (fs *fileSystem) beginTruncation(r *request, n *node, flags uint32) error {
 	return nil
 }
 
-func (t *nodeTable) tryBeginTruncation(n *node, flags, exemptThreadID uint32) (isAdmitted, isContended bool) {
+func (t *Table) tryBeginTruncation(n *Node, flags, exemptThreadID uint32) (isAdmitted, isContended bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if n.conflictsWithTruncation(flags, exemptThreadID) || t.hasOtherAppendNode(n, flags) {
@@ -253,7 +254,7 @@ func (t *nodeTable) tryBeginTruncation(n *node, flags, exemptThreadID uint32) (i
 }
 
 // forceTruncation takes an open that conflicts.
-func (t *nodeTable) forceTruncation(n *node, threadID, flags uint32) error {
+func (t *Table) forceTruncation(n *Node, threadID, flags uint32) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	repeated := t.redirections.findOpen(threadID)
@@ -270,14 +271,15 @@ func (t *nodeTable) forceTruncation(n *node, threadID, flags uint32) error {
 	return nil
 }
 
-func (n *node) beginTruncation(flags uint32) {
+func (n *Node) beginTruncation(flags uint32) {
 	if fstree.IsRewriting(flags) {
 		n.isSizeClaimed = n.isSizeClaimed && n.hasRewrite()
 		n.openingRewriteCount++
 	}
 }
 
-func (t *nodeTable) endTruncation(n *node, flags uint32) {
+// EndTruncation undoes BeginTruncation.
+func (t *Table) EndTruncation(n *Node, flags uint32) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if fstree.IsRewriting(flags) {
@@ -285,18 +287,19 @@ func (t *nodeTable) endTruncation(n *node, flags uint32) {
 	}
 }
 
-// admitOpen reports whether h may join n. It requires t.mutex.
-func (t *nodeTable) admitOpen(n *node, h *handle) bool {
-	if h.flags&unix.O_TRUNC == 0 {
-		hidesRewrite := !fstree.IsAppending(h.flags) && n.hasRewriteBeside(h.file.Load())
-		if (hidesRewrite || n.conflictsWithReader(h.flags) || t.hasOtherAppendNode(n, h.flags)) && t.redirectOpen(n, h.openerThreadID, h.flags) {
+// admitOpen reports whether h may join its node. It requires t.mutex.
+func (t *Table) admitOpen(h *OpenFile) bool {
+	n := h.Node
+	if h.Flags&unix.O_TRUNC == 0 {
+		hidesRewrite := !fstree.IsAppending(h.Flags) && n.hasRewriteBeside(h.getContent())
+		if (hidesRewrite || n.conflictsWithReader(h.Flags) || t.hasOtherAppendNode(n, h.Flags)) && t.redirectOpen(n, h.openerThreadID, h.Flags) {
 			return false
 		}
 	}
-	if fstree.IsAppending(h.flags) && t.appendNodes[n.FileID] == nil {
+	if fstree.IsAppending(h.Flags) && t.appendNodes[n.FileID] == nil {
 		t.appendNodes[n.FileID] = n
 	}
-	if fstree.CanTransfer(h.flags) && n.expectsTransfers() {
+	if fstree.CanTransfer(h.Flags) && n.expectsTransfers() {
 		// From now on no stat lowers the size under a transfer.
 		n.getPages()
 	}
@@ -304,30 +307,40 @@ func (t *nodeTable) admitOpen(n *node, h *handle) bool {
 }
 
 // noteRelease follows the removal of open from its node. It requires t.mutex.
-func (t *nodeTable) noteRelease(open *openFile) {
-	n := open.node
-	if fstree.IsAppending(open.flags) && t.appendNodes[n.FileID] == n && !n.hasOpenFile(fstree.IsAppending) {
+func (t *Table) noteRelease(open *OpenFile) {
+	n := open.Node
+	if fstree.IsAppending(open.Flags) && t.appendNodes[n.FileID] == n && !n.hasOpenFile(fstree.IsAppending) {
 		delete(t.appendNodes, n.FileID)
 	}
-	if fstree.IsWritable(open.flags) && open.getFile() != nil {
+	if fstree.IsWritable(open.Flags) && open.getContent() != nil {
 		t.replay.noteClose(n)
 	}
 }
 
-// indexNodes fills the indexes of a decoded table.
-func (t *nodeTable) indexNodes() {
-	for _, n := range t.nodes {
-		if n.fileType != unix.S_IFREG {
-			continue
+// indexNode adds a decoded node to the indexes.
+func (t *Table) indexNode(n *Node) {
+	if n.FileType != unix.S_IFREG {
+		return
+	}
+	if n.isInVolume && n.hasOpenFile(fstree.IsAppending) {
+		t.appendNodes[n.FileID] = n
+	}
+	if n.parent == nil {
+		t.replay.addDisplaced(n)
+	} else {
+		n.lastParent = n.parent.Directory
+	}
+}
+
+// AddLookup counts one reference of the kernel to found, and returns its node and the size to cache. isCached
+// says that the kernel may use the name without another lookup.
+func (c *Cache) AddLookup(r Caller, at *Location, found *fstree.Entry, isCached bool) (*Node, int64) {
+	for {
+		n, size := c.nodes.addLookup(r.GetThreadID(), at, found, isCached)
+		if n != nil {
+			return n, size
 		}
-		if _, isVolume := n.tree.(*volume); isVolume && n.hasOpenFile(fstree.IsAppending) {
-			t.appendNodes[n.FileID] = n
-		}
-		if n.parent == nil {
-			t.replay.addDisplaced(n)
-		} else {
-			n.lastParent = n.parent.directory
-		}
+		c.findMissingFact(r, at)
 	}
 }
 
@@ -358,13 +371,13 @@ func (f *lookupFacts) test(fact lookupFact) bool {
 	return f.isTrue[fact]
 }
 
-func (fs *fileSystem) findMissingFact(r *request, at *location) {
+func (c *Cache) findMissingFact(r Caller, at *Location) {
 	facts := &at.facts
 	if facts.missing == factCovered {
-		facts.isTrue[factCovered] = fs.isMountPoint(r, at)
+		facts.isTrue[factCovered] = c.isMountPoint(r, at)
 	} else {
 		// After an error the open finds the conflict.
-		call, _ := callers.Inspect(r)
+		call, _ := r.GetCall()
 		flags, isOpen := call.GetOpenFlags()
 		facts.isTrue[factOpensReader] = isOpen && fstree.CanTransfer(flags) && !fstree.IsAppending(flags) && flags&unix.O_PATH == 0
 	}
@@ -374,7 +387,7 @@ func (fs *fileSystem) findMissingFact(r *request, at *location) {
 // nodeChoice is the answer to a lookup.
 type nodeChoice struct {
 	// node is nil for a new one.
-	node *node
+	node *Node
 	// isReserved says that the new node is only for the thread's open.
 	isReserved bool
 	// isForced says that node is returned although it may have another content.
@@ -382,13 +395,13 @@ type nodeChoice struct {
 }
 
 // chooseNode takes named, the node that the name has, or nil. The result is void if it sets facts.missing. It requires t.mutex.
-func (t *nodeTable) chooseNode(threadID uint32, named *node, found *fstree.Entry, facts *lookupFacts) (choice nodeChoice) {
+func (t *Table) chooseNode(threadID uint32, named *Node, found *fstree.Entry, facts *lookupFacts) (choice nodeChoice) {
 	repeated := t.redirections.findOpen(threadID)
 	choice.isReserved = repeated != nil && found.GetMode()&unix.S_IFMT == unix.S_IFREG
 	switch {
 	case named == nil || !named.isSameObject(found):
 		return choice
-	case named.fileType != unix.S_IFREG:
+	case named.FileType != unix.S_IFREG:
 		return nodeChoice{node: named}
 	}
 	facts.isContended = isWithin(contentionPeriod, named.displacedAt)
@@ -416,7 +429,7 @@ func (t *nodeTable) chooseNode(threadID uint32, named *node, found *fstree.Entry
 }
 
 // recordChoice follows a lookup that returns n instead of named. It requires t.mutex.
-func (t *nodeTable) recordChoice(threadID uint32, named, n *node, found *fstree.Entry, choice *nodeChoice) {
+func (t *Table) recordChoice(threadID uint32, named, n *Node, found *fstree.Entry, choice *nodeChoice) {
 	latest := &t.latestLookups[threadID%latestLookupCount]
 	if latest.threadID != threadID || latest.node != n || !latest.isDisplacing || !latest.isPending {
 		n.unopenedLookupCount++
@@ -431,26 +444,41 @@ func (t *nodeTable) recordChoice(threadID uint32, named, n *node, found *fstree.
 	if repeated := t.redirections.byThread[threadID]; repeated != nil && repeated.isStat {
 		repeated.found = new(*found)
 	}
-	if named != nil && named != n && named.fileType == unix.S_IFREG && named.isSameObject(found) {
+	if named != nil && named != n && named.FileType == unix.S_IFREG && named.isSameObject(found) {
 		n.contendedAt, n.displacedAt = named.contendedAt, clock.Now()
 		t.replay.removeDisplaced(n)
 		t.replay.addDisplaced(named)
 	}
 }
 
-// takeStatContext returns the lookup that may precede a stat of the thread. repeated is nil unless the stat is a repetition.
-func (t *nodeTable) takeStatContext(threadID uint32) (_ latestLookup, repeated *redirection) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if repeated = t.redirections.byThread[threadID]; repeated != nil && repeated.isStat {
-		t.redirections.remove(threadID)
-	} else {
-		repeated = nil
-	}
-	return t.latestLookups[threadID%latestLookupCount], repeated
+// StatContext is what has preceded a request for attributes on its thread.
+type StatContext struct {
+	// MayFollowLookup is false if the call has not looked the name up.
+	MayFollowLookup bool
+	// HasLeftName says that the file has been renamed or removed since the thread's lookup.
+	HasLeftName bool
+	// IsRepeated says that the call follows RedirectStat. FoundAtLookup is then nil for a path without a lookup, such as /proc/self/fd/3.
+	IsRepeated    bool
+	FoundAtLookup *fstree.Entry
 }
 
-func (t *nodeTable) redirectStat(threadID uint32) {
+// TakeStatContext takes a stat of n that shows found. It ends the redirection of a stat.
+func (t *Table) TakeStatContext(threadID uint32, n *Node, found *fstree.Entry) (result StatContext) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if repeated := t.redirections.byThread[threadID]; repeated != nil && repeated.isStat {
+		t.redirections.remove(threadID)
+		result.IsRepeated, result.FoundAtLookup = true, repeated.found
+	}
+	latest := &t.latestLookups[threadID%latestLookupCount]
+	isAfterLookup := latest.threadID == threadID && latest.node == n && latest.isPending
+	result.MayFollowLookup = isAfterLookup || latest.threadID != threadID
+	result.HasLeftName = isAfterLookup && n.isInVolume && (latest.key != found.Key || found.IsUnlinked)
+	return result
+}
+
+// RedirectStat precedes an ESTALE that makes the kernel repeat the thread's stat.
+func (t *Table) RedirectStat(threadID uint32) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.redirections.add(threadID, &redirection{isStat: true})

@@ -1,4 +1,4 @@
-package mount
+package kernelcache
 
 import (
 	"path"
@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
@@ -15,15 +16,15 @@ import (
 
 // Only the tables of all mount namespaces tell whether a mount covers a name, and reading them takes
 // milliseconds. A lookup gets a new listing while those take at most 1/listingCostFactor of the time,
-// after a burst. Beyond that it uses one that is up to mountPointLifetime old.
+// after a burst. Beyond that it uses one that is up to MountPointLifetime old.
 const (
-	mountPointLifetime = time.Second
+	MountPointLifetime = time.Second
 	listingCostFactor  = 100
 	// maxListingDebt is the burst, times listingCostFactor. The names that change their node often get half of it.
 	maxListingDebt = 20 * time.Second
 )
 
-// mountPointCache has the results of listMountPoints for all mount namespaces.
+// mountPointCache has the results of ListMountPoints for all mount namespaces.
 type mountPointCache struct {
 	// mutex is held during a listing.
 	mutex sync.Mutex
@@ -41,7 +42,7 @@ func (c *mountPointCache) contains(coveredPath string, isContended bool, list fu
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := clock.Now()
-	isUsable := c.listedAt > calledAt || isWithin(mountPointLifetime, c.listedAt) && (c.paidAt-now > maxDebt || slices.Contains(c.paths, coveredPath))
+	isUsable := c.listedAt > calledAt || isWithin(MountPointLifetime, c.listedAt) && (c.paidAt-now > maxDebt || slices.Contains(c.paths, coveredPath))
 	if !isUsable {
 		c.paths, c.listedAt = list(), now
 		c.paidAt = min(max(c.paidAt, now)+(clock.Now()-now)*listingCostFactor, now+2*maxListingDebt)
@@ -49,31 +50,31 @@ func (c *mountPointCache) contains(coveredPath string, isContended bool, list fu
 	return slices.Contains(c.paths, coveredPath)
 }
 
-// listMountPoints returns the location.path of each name on which the thread sees another mount.
-func (fs *fileSystem) listMountPoints(threadID uint32) (paths []string, _ error) {
+// ListMountPoints returns the location.path of each name on which the thread sees another mount.
+func (c *Cache) ListMountPoints(threadID uint32) (paths []string, _ error) {
 	mounts, err := callers.ReadMounts(threadID)
 	ownMounts := make(map[int]*mountinfo.Info)
 	for _, mount := range mounts {
-		if fs.direct.isOwnMount(mount) {
+		if unix.Mkdev(uint32(mount.Major), uint32(mount.Minor)) == c.config.DeviceNumber {
 			ownMounts[mount.ID] = mount
 		}
 	}
 	for _, mount := range mounts {
 		if parent := ownMounts[mount.Parent]; parent != nil && mount.Mountpoint != parent.Mountpoint {
 			coveredPath := path.Join("/", parent.Root, strings.TrimPrefix(mount.Mountpoint, parent.Mountpoint))
-			paths = append(paths, fs.volume.store.Prefix+coveredPath[1:])
+			paths = append(paths, c.nodes.trees.Prefix+coveredPath[1:])
 		}
 	}
 	return paths, err
 }
 
 // isMountPoint reports whether a mount covers the file at. The kernel detaches it if a lookup returns another node.
-func (fs *fileSystem) isMountPoint(r *request, at *location) bool {
+func (c *Cache) isMountPoint(r Caller, at *Location) bool {
 	r.GetContext()
-	return fs.mountPoints.contains(at.path, at.facts.isContended, func() (paths []string) {
+	return c.mountPoints.contains(at.Path, at.facts.isContended, func() (paths []string) {
 		for _, processID := range callers.ListMountNamespaces() {
 			// A process whose table is unreadable has exited.
-			visible, _ := fs.listMountPoints(processID)
+			visible, _ := c.ListMountPoints(processID)
 			paths = append(paths, visible...)
 		}
 		return paths

@@ -1,10 +1,12 @@
-package mount
+package kernelcache
 
 import (
 	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
@@ -25,7 +27,7 @@ const (
 	maxPollCount = 16
 )
 
-// sizeWatch schedules the polls for a descriptor. Only watchSizes uses it.
+// sizeWatch schedules the polls for a descriptor. Only RunPolls uses it.
 type sizeWatch struct{ changedAt, dueAt time.Duration }
 
 // pollState keeps a size that was read before a seek from reaching the kernel during it.
@@ -44,7 +46,7 @@ func (s *pollState) applyResult(apply func()) {
 }
 
 // cancelPoll returns once no earlier read can change the cached size.
-func (s *pollState) cancelPoll(w waiter) (err error) {
+func (s *pollState) cancelPoll(w fstree.Waiter) (err error) {
 	s.phase.CompareAndSwap(pollReading, pollIdle)
 	for err == nil && s.phase.Load() == pollApplying {
 		err = clock.Sleep(w.GetContext(), minPageLifetime)
@@ -52,63 +54,62 @@ func (s *pollState) cancelPoll(w waiter) (err error) {
 	return err
 }
 
-func (fs *fileSystem) watchSizes() {
-	var due []*openFile
-	for clock.Sleep(fs.volume.store.Context, minPollInterval) == nil {
-		fs.volume.store.BackgroundMutex.RLock()
+// RunPolls polls the open files and replays closes until the mount ends.
+func (c *Cache) RunPolls() {
+	var due []*OpenFile
+	for clock.Sleep(c.config.Context, minPollInterval) == nil {
+		c.config.BackgroundMutex.RLock()
 		if len(due) == 0 {
-			due = fs.findDuePolls()
+			due = c.findDuePolls()
 		}
 		count := min(len(due), maxPollCount)
 		if count > 0 {
-			fs.pollSizes(due[:count])
+			c.pollSizes(due[:count])
 			due = slices.Delete(due, 0, count)
 		}
-		fs.replayCloses()
-		fs.volume.store.BackgroundMutex.RUnlock()
+		c.replayCloses()
+		c.config.BackgroundMutex.RUnlock()
 	}
 }
 
 // findDuePolls returns one descriptor for each node.
-func (fs *fileSystem) findDuePolls() (due []*openFile) {
+func (c *Cache) findDuePolls() (due []*OpenFile) {
 	now := clock.Now()
-	for _, open := range fs.nodes.getOpenFiles() {
-		_, isHandle := open.Descriptor.(*handle)
+	for _, open := range c.nodes.GetOpenFiles() {
 		watch := &open.sizeWatch
-		if !isHandle || !fstree.CanTransfer(open.flags) || now < watch.dueAt {
+		if open.handle == nil || !fstree.CanTransfer(open.Flags) || now < watch.dueAt {
 			continue
 		}
-		pages := open.node.pages.Load()
+		pages := open.Node.pages.Load()
 		if watch.changedAt != 0 && (pages.isEmpty() || pages.hasMappers()) {
 			due = append(due, open)
 		}
 		watch.changedAt = cmp.Or(watch.changedAt, now)
 		watch.dueAt = now + min((now-watch.changedAt)/pollBackoffDivisor, maxPollInterval)
 	}
-	slices.SortFunc(due, func(a, b *openFile) int { return cmp.Compare(a.node.id, b.node.id) })
-	return slices.CompactFunc(due, func(a, b *openFile) bool { return a.node == b.node })
+	slices.SortFunc(due, func(a, b *OpenFile) int { return cmp.Compare(a.Node.ID, b.Node.ID) })
+	return slices.CompactFunc(due, func(a, b *OpenFile) bool { return a.Node == b.Node })
 }
 
 // pollSizes ignores errors, since the next round repeats it.
-func (fs *fileSystem) pollSizes(due []*openFile) {
-	v := fs.volume
-	files, reads := make([]*file, len(due)), make([]clientcore.ReadRequest, len(due))
+func (c *Cache) pollSizes(due []*OpenFile) {
+	files, reads := make([]Content, len(due)), make([]clientcore.ReadRequest, len(due))
 	for index, open := range due {
-		open.node.poll.beginRead()
-		files[index] = open.Descriptor.(*handle).file.Load()
-		reads[index].Key, _ = files[index].getLocation()
+		open.Node.poll.beginRead()
+		files[index] = open.getContent()
+		reads[index].Key, _ = files[index].GetLocation()
 	}
-	results, _ := v.store.Client.ReadMany(v.store.Context, reads...)
+	results, _ := c.config.Client.ReadMany(c.config.Context, reads...)
 	for index, result := range results {
-		f, n := files[index], due[index].node
-		if _, fileID := f.getLocation(); result.FileID != fileID && !f.isDirty.Load() {
+		f, n := files[index], due[index].Node
+		if _, fileID := f.GetLocation(); result.FileID != fileID && !f.IsDirty() {
 			// The next poll uses the new key of a file that has moved.
-			_, _ = f.resolve(fstree.BackgroundTask{Ctx: v.store.Context}, v.store.Fetch)
+			f.FollowRename(fstree.BackgroundTask{Ctx: c.config.Context})
 			continue
 		}
-		fs.checkMappings(n, &result.Info)
-		if !f.isDirty.Load() && result.Size > fs.nodes.getSize(n) {
-			n.poll.applyResult(func() { fs.syncSize(fstree.BackgroundTask{Ctx: v.store.Context}, n, f, &result.Info) })
+		c.checkMappings(n, &result.Info)
+		if !f.IsDirty() && result.Size > c.nodes.GetSize(n) {
+			n.poll.applyResult(func() { c.SyncSize(fstree.BackgroundTask{Ctx: c.config.Context}, n, f, &result.Info) })
 			due[index].sizeWatch = sizeWatch{changedAt: clock.Now()}
 		}
 	}
@@ -116,11 +117,11 @@ func (fs *fileSystem) pollSizes(due []*openFile) {
 
 // checkMappings takes the polled state of the file of n. Neither mmap nor F_SETFL sends a request, so
 // only this bounds how long their order relative to a change stays unknown.
-func (fs *fileSystem) checkMappings(n *node, current *clientcore.Info) {
-	mapped, pages := n.getMappedVersion(), n.pages.Load()
+func (c *Cache) checkMappings(n *Node, current *clientcore.Info) {
+	mapped, pages := n.GetMappedVersion(), n.pages.Load()
 	hasOutdatedPages := mapped != nil && mapped.Version < current.Version &&
 		pages.bypassedVersion.Swap(uint64(current.Version)) != uint64(current.Version)
-	for _, h := range fs.nodes.getReaders(n, nil) {
+	for _, h := range c.nodes.getReaders(n, nil) {
 		if hasOutdatedPages {
 			_, _ = callers.BypassPageCache(h.openerThreadID, current.FileID)
 		}
@@ -134,15 +135,30 @@ func (fs *fileSystem) checkMappings(n *node, current *clientcore.Info) {
 	}
 }
 
-// bypassPageCacheAfterOpen is for an empty file, whose transfers would send no request.
+// bypassPageCacheAfterOpen is for a cached size that may be zero, at which a transfer sends no request.
 // The descriptor appears only after the reply to its open.
-func (fs *fileSystem) bypassPageCacheAfterOpen(h *handle, handleID, fileID uint64) {
-	task := fstree.BackgroundTask{Ctx: fs.volume.store.Context}
+func (c *Cache) bypassPageCacheAfterOpen(h *OpenFile, fileID uint64) {
+	task := fstree.BackgroundTask{Ctx: c.config.Context}
 	for delay := time.Millisecond / 2; delay < maxPollInterval; delay *= 4 {
 		time.Sleep(delay)
-		_, err := fs.nodes.getFile(handleID)
+		_, err := c.nodes.GetFile(h.ID)
 		if err != nil || h.bypassPageCache(task, h.openerThreadID, fileID, false) {
 			return
 		}
+	}
+}
+
+// FinishOpen precedes the reply to the open of h, a descriptor of the volume whose file was found.
+func (c *Cache) FinishOpen(w fstree.Waiter, h *OpenFile, found *fstree.Entry) {
+	content := h.getContent()
+	if h.Flags&unix.O_TRUNC == 0 {
+		c.SyncSize(w, h.Node, content, new(content.ApplyChanges(content.GetPublishedInfo())))
+	}
+	if h.Flags&fstree.OpenForExecution != 0 {
+		c.nodes.waitForReplay(w, found.FileID)
+	}
+	isEmpty := found.Size == 0 && h.Flags&unix.O_ACCMODE == unix.O_RDONLY
+	if isEmpty || fstree.CanTransfer(h.Flags) && !content.IsDirty() && c.nodes.hasRewrite(h.Node) {
+		go c.bypassPageCacheAfterOpen(h, found.FileID)
 	}
 }
