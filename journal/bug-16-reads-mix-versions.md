@@ -12,3 +12,5 @@ Found by the histories tester (a model).
 **Cost.** One inspection of the caller for each further MiB of a large read; not measured. The call of a hidden caller, of `io_submit` and of io_uring has no visible offset. After a request of 1 MiB, their next contiguous one gets `ESTALE` if the file has changed in place. A vector of over 256 small buffers from such a caller can still span two commits.
 
 **Open.** Only a descriptor's first read after `open` or `fstat` has the size check (`TestSecondReadOfOldSizeReturnsNoPrefix`, an expected failure). Applying it to later reads would fail a program that polls a header of that length, which succeeds on a local disk.
+
+The mechanism was replaced later, which settled what is open above: [mount-inodes-and-passes.md](mount-inodes-and-passes.md).

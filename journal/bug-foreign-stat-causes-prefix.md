@@ -13,3 +13,5 @@
   `TestStatByPathInOpenerThreadCausesNoPrefixRead`.
 - **Remains:** Only a first `read` is checked against all of them. A pass of several reads, a transfer, and a read after a crash of
   the worker are checked against one.
+
+The mechanism was replaced later, which settled what is open above: [mount-inodes-and-passes.md](mount-inodes-and-passes.md).

@@ -8,3 +8,5 @@
 - **Cost.** For one second, each such lookup lists all processes and reads the mount table of each namespace.
 - **Rejected.** Renewing the list after any lookup without an `open`, which would do so after each `stat`.
 - **Limit,** from reading the code. The old window remains if the directory's first transfer follows the bind mount within a second, if the target's descriptor is over a second old or lacks `O_PATH`, and for a 32-bit caller of `mount`.
+
+The mechanism was replaced later, which settled what is open above: [mount-inodes-and-passes.md](mount-inodes-and-passes.md).

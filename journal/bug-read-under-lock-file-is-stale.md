@@ -9,3 +9,5 @@
 - **Open.** Transfers, and `read` of a read-only descriptor in a process with several threads (`TestLockOfOtherFileEndsSequentialPassOfThreads`).
   The mount cannot tell these from a server that loads a file while another thread locks something else, as the fault tests' application does.
   Comparing threads does not help, because Go and Node move one task between them.
+
+The mechanism was replaced later, which settled what is open above: [mount-inodes-and-passes.md](mount-inodes-and-passes.md).

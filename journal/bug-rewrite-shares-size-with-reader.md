@@ -16,3 +16,5 @@
 - **Regressions that stay,** because the corruption was worse; a later tester (a model) found them. A directory watch with `IN_EXCL_UNLINK` misses the events of a rewrite
   whose inode has lost the name (`directory_watch_misses_rewrite`, `TestDirectoryWatchSeesCloseOfRewriteBesideReader`). Appenders from before and after the rewrite of an
   empty file no longer share an inode, so concurrent ones get wrong offsets (`truncated_log_breaks_append_offsets`); `TestConcurrentAppendsAfterTransferHaveDistinctOffsets` shows it with a transfer.
+
+The mechanism was replaced later, which settled what is open above: [mount-inodes-and-passes.md](mount-inodes-and-passes.md).

@@ -1,4 +1,4 @@
-# tail -f exits after a truncation (open)
+# tail -f exits after a truncation
 
 - **Found by** the mount tester (a model). Script: `tail_exits_after_copytruncate`.
 - **Symptom.** `ESTALE`, if the log is emptied and outgrows its old size between two polls.
@@ -7,3 +7,5 @@
   stops at the size without reading the end. Allowing it for such a reader too would append a part of a shell's `>` output to the old content
   for any reader that pauses. The attempt was removed.
 - **Test.** `TestReaderAtEndFollowsTruncatedLog` is expected to fail.
+
+The mechanism was replaced later, which settled what is open above: [mount-inodes-and-passes.md](mount-inodes-and-passes.md).

@@ -11,3 +11,5 @@
 - **Rejected.** Private nodes by file instead of by directory, which would repeat the race of the first transfer for every file.
 - **Open.** A rewrite of the covered file beside a reader still needs a new node (`rewrite_of_covered_file_detaches_bind_mount`,
   `TestRewriteOfOpenFileKeepsBindMountOnIt`). Keeping the node there gave its mappers `SIGBUS` (`rewrite_of_covered_file_kills_mapper`).
+
+The mechanism was replaced later, which settled what is open above: [mount-inodes-and-passes.md](mount-inodes-and-passes.md).

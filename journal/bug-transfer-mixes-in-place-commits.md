@@ -1,4 +1,4 @@
-# One transfer mixed two in-place commits (open in part)
+# One transfer mixed two in-place commits
 
 - **Found by** a tester of other fixes (a model). Scripts: `concurrent_sendfile_mixes_commits`, `sendfile_across_worker_crash_mixes_commits`.
 - **Symptom.** In up to 2% of first transfers, 4 to 64 KiB were of one commit and the rest of a later one.
@@ -13,3 +13,5 @@
 
 `TestCallAcrossWorkerCrashReadsOneVersion` failed 2 of 150 times under load, because the crash hit a request in flight and the call was short. Its first
 transfer now waits for the stall that it assumed, and passed 300 times. A reviewer (a model) objected to that wait in the shared helper, so the other transfers do without it.
+
+The mechanism was replaced later, which settled what is open above: [mount-inodes-and-passes.md](mount-inodes-and-passes.md).

@@ -1,7 +1,7 @@
 // Package mount serves a prefix of the store as a FUSE file system.
 //
 // Every open, stat and read reaches this process, which answers from a linearizable
-// read. The kernel caches no attributes or names, and content only as pages.go allows.
+// read. The kernel caches no attributes or names, and content only as package kernelcache allows.
 // docs/filesystem.md has the semantics.
 package mount
 

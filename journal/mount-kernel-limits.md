@@ -1,0 +1,90 @@
+# Wrong answers of the mount that no reply can prevent
+
+Each case below stays in the known issues. The claim is always the same: the call that returns the wrong answer sends no request, or
+sends one that a correct run sends too. So the mount can neither answer it rightly nor fail it alone.
+
+The tests ran on Linux 7.3, whose exact tree was not available. The source that was read is `fs/fuse/dir.c` of upstream commit b2128290, a
+stored `fs/fuse/file.c` of the 6.x series, `setfl` in `fs/fcntl.c`, and `generic_copy_file_checks` as quoted in patches.
+
+## 1. A false end of file after growth elsewhere
+
+`TestCopyFindsRemoteGrowthWithoutStat`. `generic_copy_file_checks` reads `i_size_read(inode_in)`, and sets the count to 0 if the offset is not below it.
+That is before any method of the file system. The test shows it without the source: the mount is stopped by `SIGSTOP`, and the call still
+returns. A call that returns while the mount is stopped cannot be failed by it. The first transfer, an asynchronous direct read and a page fault past the
+size behave alike (`page-cache.md`).
+
+The only lever is the cached size itself, and it must be set before the other site writes.
+
+| Option | Why not |
+| --- | --- |
+| Cache a huge size | The offset after an append, `FIONREAD` and the mapping of a program use the cached size, so three other answers become wrong, with no remote change at all |
+| Make the remote writer wait for this mount's notification | A paused mount would block every site's appends. After any timeout the case is back |
+
+A poll bounds it while the mount runs.
+
+## 2. The offset after an append
+
+`TestAppendOffsetFollowsRemoteTruncationWithoutLock`. `fuse_direct_write_iter` takes the offset from `generic_write_checks`, that is from the cached size,
+before it sends `WRITE`. The reply has only a count, and `fuse_direct_io` adds that to the same offset. The wrong answer is then given by
+`lseek(SEEK_CUR)`, for which `fuse_file_llseek` calls `generic_file_llseek` and sends nothing.
+
+Two runs: another site appends, then this program appends, and it either asks for its offset or does not. The mount gets the same requests. It could fail the
+`write` in both, but the second run is every log that two sites share, and its results are right today. Without `O_SYNC` the mount does not even
+know the offset when it replies: the append lands at its commit, after those of other sites.
+
+Moving the offset through a copy of the descriptor was rejected by reasoning. The kernel stores the position when the `write` returns, after the
+reply, and the caller can read it before the mount has run again.
+
+## 3. Concurrent local appends on two inodes: fixed
+
+Appenders now share one inode, and so its lock and size. `TestConcurrentAppendsAfterTransferHaveDistinctOffsets`,
+`TestConcurrentAppendsAfterRewriteHaveDistinctOffsets`. An appender still gets another inode if the shared one is mapped, or if it opens with `O_TRUNC` beside a
+reader that may have pages. The offsets are then as in case 2.
+
+## 4. A mapping that is made after a rewrite
+
+`TestMappingAfterRewriteIsFreshWithoutSecondStat`. `fuse_file_mmap` calls `invalidate_inode_pages2` and `generic_file_mmap`, and sends nothing.
+
+| Run | Calls | Right answer |
+| --- | --- | --- |
+| A | `fstat`, `mmap` of that size, remote rewrite to another size, first page fault | The old content. The new one would be a prefix, or end in zeros and `SIGBUS` |
+| B | `fstat`, remote rewrite, `mmap`, first page fault | The new content |
+
+If the mount does not run between the `fstat` and the fault, both runs give it one `GETATTR` and one `READ`. `/proc/PID/maps` has the same line, in whole pages, and no time.
+
+This case is a choice between two promises, not a pure limit. The new content in both runs is what a local disk gives, but it tears every
+program that maps what it has just measured: 4,268 such copies beside 15 rewrites a second were all whole. `SIGBUS` in both runs would kill those programs. Run B needs a program that maps
+a length it did not get from its last `fstat`, or got long ago. The design keeps run A's result.
+
+What could be removed is the unbounded age. When a poll finds the rewrite and the opener has no mapping of the file, run A is excluded, and a later mapping gets the current
+content (`TestMappingIsFreshOnceAPollHasFoundTheRewrite`). The check starts one second after the `open`.
+
+## 5. A transfer after `F_SETFL` has cleared `O_DIRECT`
+
+`TestTransferOfMappedFileIsFreshAfterDirectFlagIsCleared`. `setfl` calls only `f_op->check_flags` and `f_op->fasync`, and FUSE sends no request for it.
+`fuse_splice_read` then calls `filemap_splice_read`, which finds the mapping's pages and sends nothing either. The test stops the mount before the change, and the transfer
+still returns the old bytes.
+
+The pages cannot be dropped in advance: a mapping needs them, and a stopped mount drops nothing. A poll now sets the flag again once the file has changed
+(`TestPollRestoresDirectFlagBesideOutdatedMapping`). The upstream patch that sends `FOPEN_DIRECT_IO` to `copy_splice_read` ends the case.
+
+## `RWF_APPEND` through io_uring
+
+`fuse_write_flags` sends the descriptor's flags, `O_DSYNC` and `O_SYNC`, and omits `IOCB_APPEND`. The request equals that of a write at the cached size, and the thread's
+system call does not show the operation.
+
+## A short read
+
+`fuse_direct_io` ends with `return res > 0 ? res : err`, so an error after the first request becomes a short count. The mount now gives no such error while waiting can help.
+Two causes remain. If the bytes are lost, a local disk returns a short count too. If the worker dies, the kernel fails its requests by itself.
+
+## A reader on the inode of a rewrite
+
+The kernel sets the cached size to 0 when an `open` with `O_TRUNC` returns, and `copy_file_range` ends there (case 1). If the path has no lookup, as with `/proc/self/fd` or the file's own bind mount,
+the mount cannot choose another inode. The reader's answer is then that of a local disk, where the truncation has happened. It is described in `docs/mount-reads.md`, and is not a known issue.
+
+## A mount that is attached during a lookup
+
+`fuse_dentry_revalidate` invalidates the name when a lookup returns another node, and that detaches its mounts. `mount` sends only a `LOOKUP`, and through an `O_PATH` descriptor nothing. So the mount reads the
+tables of all namespaces before it changes a node. A mount that is attached between that listing and the kernel's invalidation is lost. This window is not a pure limit: it
+is the milliseconds of one listing, but grows to one second while listings exceed 1% of the time, which takes many rewrites of open files that were also looked up without an `open`.
