@@ -10,6 +10,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/yamlfile"
 	"tierstore.example/tierstore/internal/rpc/security"
 	"tierstore.example/tierstore/internal/server/admin"
 	"tierstore.example/tierstore/internal/server/topology"
@@ -41,7 +42,7 @@ from a service's start script.`,
 			return err
 		}),
 	}
-	command.Flags().DurationVar(&timeout, "timeout", 2*time.Minute, "how long to wait for the nodes")
+	command.Flags().Var(yamlfile.NewDurationFlag(&timeout, 2*time.Minute), "timeout", "how long to wait for the nodes")
 	return command
 }
 
