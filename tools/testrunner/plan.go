@@ -153,7 +153,7 @@ func buildSuite(s suite, isRace bool) (jobs []*job, err error) {
 	}
 	for index, pattern := range patterns {
 		j := &job{name: name, directory: s.directory, cpuCount: s.cpuCount, isTest: true, command: []string{
-			"go", "tool", "test2json", binary, "-test.v=test2json", "-test.paniconexit0", "-test.timeout=60m", "-test.run", pattern,
+			"go", "tool", "test2json", "-t", binary, "-test.v=test2json", "-test.paniconexit0", "-test.timeout=60m", "-test.run", pattern,
 		}}
 		if len(patterns) > 1 {
 			j.name += fmt.Sprintf(" %d/%d", index+1, len(patterns))

@@ -25,7 +25,8 @@ import (
 )
 
 const (
-	coresPerScenario = 10
+	// coresPerScenario leaves room for bursts. A scenario uses about five on average.
+	coresPerScenario = 8
 	// rebuildTimeout bounds the return to full redundancy.
 	rebuildTimeout = time.Minute
 )
