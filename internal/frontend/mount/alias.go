@@ -14,6 +14,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 // Other interfaces can write keys that are no path, such as "d//f", or "a/b" beside the
@@ -42,7 +43,7 @@ func formatAlias(relativeKey string) string {
 }
 
 // resolveAlias is the inverse of formatAlias. It returns ENOENT if name is no alias.
-func resolveAlias(r *request, v *volume, directory, name string) (string, error) {
+func resolveAlias(r *request, v *volume.Volume, directory, name string) (string, error) {
 	encoded, _, isHashed := strings.Cut(strings.TrimPrefix(name, aliasPrefix), aliasHashSeparator)
 	head, err := url.PathUnescape(encoded)
 	switch {
@@ -55,7 +56,7 @@ func resolveAlias(r *request, v *volume, directory, name string) (string, error)
 	case r.State != nil:
 		return "", new(backend.MissError)
 	}
-	for child, err := range v.store.Client.ListAll(r.GetContext(), clientcore.ListRequest{Prefix: directory + head, Delimiter: "/"}) {
+	for child, err := range v.Store.Client.ListAll(r.GetContext(), clientcore.ListRequest{Prefix: directory + head, Delimiter: "/"}) {
 		if err != nil {
 			return "", err
 		}
@@ -104,7 +105,7 @@ func (fs *fileSystem) findAliased(r *request, at *kernelcache.Location) (fstree.
 		}
 		return found, err
 	}
-	marker, err := fstree.RequireExisting(fs.volume.store.FetchOrMiss(r, key))
+	marker, err := fstree.RequireExisting(fs.volume.Store.FetchOrMiss(r, key))
 	if err == nil && fs.isUsableName(owner, directory, strings.TrimSuffix(relativeKey, "/")) {
 		err = fs.checkHidden(r, key, marker.FileID)
 	}
@@ -127,7 +128,7 @@ func (fs *fileSystem) checkHidden(r *request, key string, fileID uint64) error {
 	if hiddenID, isFound := fs.hiddenDirectories.GetIfPresent(key); isFound && hiddenID == fileID {
 		return nil
 	}
-	_, err := fstree.RequireExisting(fs.volume.store.FetchOrMiss(r, strings.TrimSuffix(key, "/")))
+	_, err := fstree.RequireExisting(fs.volume.Store.FetchOrMiss(r, strings.TrimSuffix(key, "/")))
 	if err == nil {
 		fs.hiddenDirectories.Set(key, fileID)
 	}

@@ -10,6 +10,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 	"tierstore.example/tierstore/internal/frontend/mount/permission"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 // allocateFile extends a file by a hole. No space is reserved, because every write goes
@@ -42,8 +43,8 @@ func (fs *fileSystem) allocateFile(r *request) error {
 }
 
 func extendFile(r *request, open *kernelcache.OpenFile, size int64) error {
-	if h, isHandle := open.Descriptor.(*handle); isHandle {
-		isDone, err := h.extendCommitted(r, size)
+	if h, isHandle := open.Descriptor.(*volume.Handle); isHandle {
+		isDone, err := h.ExtendCommitted(r, size)
 		if isDone || err != nil {
 			return err
 		}

@@ -16,6 +16,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 	"tierstore.example/tierstore/internal/frontend/mount/permission"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 const (
@@ -102,8 +103,8 @@ func (t *target) statNode(r *request) (fstree.Entry, error) {
 
 func (t *target) update(r *request, edit fstree.Editor) (fstree.Entry, error) {
 	edit = withInheritedAccess(r, edit)
-	if f := getOpenedFile(t.open); f != nil && isConditionalChange(r) && !f.isUnlinked() {
-		return updateConditionally(r, f, edit)
+	if f := volume.GetOpenedFile(t.open); f != nil && isConditionalChange(r) && !f.IsUnlinked() {
+		return volume.UpdateConditionally(r, f, edit)
 	}
 	if t.open != nil {
 		return t.open.Update(r, edit)
@@ -158,7 +159,7 @@ func (fs *fileSystem) setAttributes(r *request) error {
 	fillAttributes(&fusedevice.AddOutput[fuse.AttrOut](r).Attr, &found)
 	fs.nodes.NoteResize(subject.node, found.Size)
 	if input.Valid&fuse.FATTR_SIZE != 0 && subject.node.Tree == fstree.Tree(fs.volume) {
-		fs.syncFileNodes(r, subject.node, getOpenedFile(subject.open), &found.Info)
+		fs.sizes.SyncFileNodes(r, subject.node, volume.GetOpenedFile(subject.open), &found.Info)
 	}
 	return nil
 }
@@ -244,10 +245,10 @@ func (fs *fileSystem) testAccess(r *request) error {
 }
 
 func (fs *fileSystem) getStatistics(r *request) error {
-	usage, err := fs.volume.store.Client.GetUsage(r.GetContext())
+	usage, err := fs.volume.Store.Client.GetUsage(r.GetContext())
 	if errors.Is(err, clientcore.ErrPermission) {
 		// A node of protocol version 4 hides the usage from a credential with a prefix.
-		if version, versionErr := fs.volume.store.Client.GetClusterVersion(r.GetContext()); versionErr == nil && version < protocol.V5 {
+		if version, versionErr := fs.volume.Store.Client.GetClusterVersion(r.GetContext()); versionErr == nil && version < protocol.V5 {
 			err = nil
 		}
 	}
@@ -258,4 +259,10 @@ func (fs *fileSystem) getStatistics(r *request) error {
 		Bsize: statisticsBlockSize, Frsize: statisticsBlockSize, NameLen: fstree.MaxNameLength,
 	}
 	return err
+}
+
+// isConditionalChange reports whether r changes an extended attribute only if that is present, or absent.
+func isConditionalChange(r *request) bool {
+	return r.Opcode == fusedevice.OpRemoveXattr ||
+		r.Opcode == fusedevice.OpSetXattr && fusedevice.GetInput[attributeInput](r).flags != 0
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 func TestOldRewriteCommitsWithCurrentChangeTime(t *testing.T) {
@@ -12,7 +14,7 @@ func TestOldRewriteCommitsWithCurrentChangeTime(t *testing.T) {
 	a.write("f", "old")
 	writer := a.open("f", unix.O_WRONLY|unix.O_TRUNC)
 	must(writer.WriteString("new"))
-	time.Sleep(maxChangeTimeAge)
+	time.Sleep(volume.MaxChangeTimeAge)
 	closeTime := time.Now().UnixNano()
 	check(t, writer.Close())
 	if info := must(store.Stat(t.Context(), a.prefix+"f")); info.ChangeTime < closeTime || info.ModifyTime >= closeTime {

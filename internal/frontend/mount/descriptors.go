@@ -12,6 +12,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 	"tierstore.example/tierstore/internal/frontend/mount/throttle"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 // replyWithHandle registers opened, or releases it after an error.
@@ -24,13 +25,13 @@ func (fs *fileSystem) replyWithHandle(r *request, n *kernelcache.Node, opened fs
 	output := fusedevice.AddOutput[fuse.OpenOut](r)
 	output.Fh, output.OpenFlags = open.ID, fuse.FOPEN_DIRECT_IO|fuse.FOPEN_PARALLEL_DIRECT_WRITES
 	// A close needs no message unless it commits or frees the process's locks.
-	h, isHandle := opened.(*handle)
+	h, isHandle := opened.(*volume.Handle)
 	if isHandle {
-		fs.volume.recordHandle(h, open.ID, n)
+		fs.volume.RecordHandle(h, open.ID, n)
 		fs.limitReadMemory(h)
 	}
 	if isHandle && flags&(unix.O_CREAT|unix.O_TRUNC) != 0 {
-		fs.volume.hideSharedFile(found.Key, found.FileID)
+		fs.volume.HideSharedFile(found.Key, found.FileID)
 	}
 	if isHandle {
 		fs.cache.FinishOpen(r, open, found)
@@ -41,7 +42,7 @@ func (fs *fileSystem) replyWithHandle(r *request, n *kernelcache.Node, opened fs
 	if f, isView := opened.(*viewFile); isView && f.view.opensStream(flags, &found.Info) {
 		output.OpenFlags |= fuse.FOPEN_NONSEEKABLE
 	}
-	hasLocks := fs.volume.store.Locks.PrepareOpen(found.FileID)
+	hasLocks := fs.volume.Store.Locks.PrepareOpen(found.FileID)
 	if !isHandle || !fstree.CanChangeFile(flags) && !hasLocks {
 		output.OpenFlags |= fuse.FOPEN_NOFLUSH
 	}
@@ -58,14 +59,14 @@ func (fs *fileSystem) openFile(r *request) error {
 		return err
 	}
 	if fs.nodes.GetSize(n) >= throttle.MinLargeFileSize {
-		err = fs.largeFiles.AdmitOpen(r, fs.volume.store.Timeout/2)
+		err = fs.largeFiles.AdmitOpen(r, fs.volume.Store.Timeout/2)
 		if err != nil {
 			return err
 		}
 		defer fs.largeFiles.EndRequest()
 	}
 	if flags&unix.O_TRUNC != 0 {
-		if err := fs.cache.BeginTruncation(caller{r}, n, flags); err != nil {
+		if err := fs.cache.BeginTruncation(volume.Caller{Request: r}, n, flags); err != nil {
 			return err
 		}
 		defer fs.nodes.EndTruncation(n, flags)
@@ -99,10 +100,10 @@ func (fs *fileSystem) readFile(r *request) error {
 	if err != nil {
 		return err
 	}
-	h, isHandle := open.Descriptor.(*handle)
+	h, isHandle := open.Descriptor.(*volume.Handle)
 	if input.Offset > 1<<62 {
 		if isHandle && input.Offset >= directformat.SeenSizeOffset {
-			h.pass.SetShownSize(int64(input.Offset - directformat.SeenSizeOffset))
+			h.Pass.SetShownSize(int64(input.Offset - directformat.SeenSizeOffset))
 		}
 		return nil
 	}
@@ -114,9 +115,9 @@ func (fs *fileSystem) readFile(r *request) error {
 	}
 	defer fs.limitReadMemory(h)
 	if input.ReadFlags&fuse.READ_LOCKOWNER == 0 {
-		return fs.fillPages(r, open, h)
+		return h.FillPages(r, fs.cache, open)
 	}
-	return fs.readWithoutPages(r, open.Node, h)
+	return h.ReadWithoutPages(r, fs.cache, open.Node)
 }
 
 func (fs *fileSystem) writeFile(r *request) error {
@@ -168,9 +169,9 @@ func (fs *fileSystem) flushFile(r *request) error {
 		defer fs.syncOtherNodes(r, open)
 	}
 	err = open.Flush(r, input.LockOwner)
-	if h, isHandle := open.Descriptor.(*handle); isHandle {
-		_, fileID := h.file.Load().getLocation()
-		fs.volume.store.Locks.ReleaseOwner(r, fileID, h, input.LockOwner)
+	if h, isHandle := open.Descriptor.(*volume.Handle); isHandle {
+		_, fileID := h.File.Load().GetLocation()
+		fs.volume.Store.Locks.ReleaseOwner(r, fileID, h, input.LockOwner)
 	}
 	return err
 }
@@ -192,11 +193,43 @@ func (fs *fileSystem) syncFile(r *request) error {
 func (fs *fileSystem) releaseFile(r *request) error {
 	open := fs.nodes.RemoveFile(fusedevice.GetInput[fuse.ReleaseIn](r).Fh)
 	if open != nil {
-		if h, isHandle := open.Descriptor.(*handle); isHandle {
-			fs.volume.store.Locks.ReleaseDescriptor(h.lockedFileID.Load(), h)
+		if h, isHandle := open.Descriptor.(*volume.Handle); isHandle {
+			fs.volume.Store.Locks.ReleaseDescriptor(h.LockedFileID.Load(), h)
 			fs.cache.ReleasePages(open)
 		}
 		open.Release()
 	}
 	return nil
+}
+
+// limitReadMemory follows an open or a read of h.
+func (fs *fileSystem) limitReadMemory(h *volume.Handle) {
+	if memory := &fs.volume.ReadMemory; memory.Charge(&h.Pass) {
+		memory.EnforceLimit(fs.nodes.ListPasses, callers.IsThreadRunning)
+	}
+}
+
+// syncOtherNodes follows a change through open, which the kernel applies only to its own node.
+func (fs *fileSystem) syncOtherNodes(r *request, open *kernelcache.OpenFile) {
+	switch changer := open.Descriptor.(type) {
+	case *volume.Handle:
+		fs.sizes.SyncChange(r, open, changer)
+	case *controlFile:
+		for _, changed := range changer.takeChangedFiles() {
+			fs.sizes.SyncCommittedFile(r, changed.Key, changed.FileID)
+		}
+	}
+}
+
+func (fs *fileSystem) getTrees() kernelcache.Trees {
+	return kernelcache.Trees{
+		Volume: fs.volume, Views: fs.transactions,
+		Prefix: fs.volume.Store.Prefix, ViewsName: volume.TransactionDirectoryName, ViewsFileID: fs.transactions.info.FileID,
+		OnDirectoryMove: fs.volume.MoveOpenFiles,
+		AdaptHandle:     volume.AdaptHandle,
+		IsControlFile: func(opened fstree.Descriptor) bool {
+			_, isControl := opened.(*controlFile)
+			return isControl
+		},
+	}
 }

@@ -55,8 +55,8 @@ type directDescriptor struct {
 
 func newDirectServer(fs *fileSystem, deviceNumber uint64) *directServer {
 	s := &directServer{fileSystem: fs, deviceNumber: deviceNumber}
-	fs.volume.segments = sharedcache.NewPublisher(int(fs.volume.store.Limits.Segments))
-	s.peek = fs.volume.store.Client.ObserveCache(fs.volume.segments)
+	fs.volume.Segments = sharedcache.NewPublisher(int(fs.volume.Store.Limits.Segments))
+	s.peek = fs.volume.Store.Client.ObserveCache(fs.volume.Segments)
 	s.grants = otter.Must(&otter.Options[string, grant]{
 		MaximumSize: maxGrantCount, ExpiryCalculator: otter.ExpiryCreating[string, grant](grantLifetime),
 	})

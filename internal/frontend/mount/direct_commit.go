@@ -15,6 +15,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 	"tierstore.example/tierstore/internal/frontend/mount/permission"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 func (s *directServer) serveCommit(r *request, payload []byte) error {
@@ -57,7 +58,7 @@ func (s *directServer) commitRecords(r *request, records []directformat.Record) 
 			t.records = append(t.records, record)
 		}
 	}
-	return s.volume.store.RetryConflicts(func() error { return t.attempt(r) })
+	return s.volume.Store.RetryConflicts(func() error { return t.attempt(r) })
 }
 
 // directTransaction translates the records of a commit, with the checks of the equivalent calls.
@@ -101,10 +102,10 @@ func (t *directTransaction) attempt(r *request) error {
 			return err
 		}
 	}
-	_, err = t.server.volume.store.CommitForCaller(r, t.Transaction)
+	_, err = t.server.volume.Store.CommitForCaller(r, t.Transaction)
 	if err == nil {
 		for _, target := range targets {
-			t.server.syncCommittedFile(r, target.path.key, target.current.FileID)
+			t.server.sizes.SyncCommittedFile(r, target.path.key, target.current.FileID)
 		}
 		return nil
 	}
@@ -135,12 +136,12 @@ func (t *directTransaction) resolveTargets(r *request) (map[string]*directTarget
 			return nil, err
 		}
 		// The state decides which mutations are needed, so it must be final.
-		if err := v.store.CancelUndecidedCommits(r, backend.CommitTarget{Key: path.key}); err != nil {
+		if err := v.Store.CancelUndecidedCommits(r, backend.CommitTarget{Key: path.key}); err != nil {
 			return nil, err
 		}
 		target := &directTarget{path: path}
 		targets[record.Path], ordered = target, append(ordered, target)
-		cached, isFresh := v.store.GetFresh(r, path.key)
+		cached, isFresh := v.Store.GetFresh(r, path.key)
 		if isFresh {
 			target.committed.Info = cached.Info
 		} else {
@@ -148,7 +149,7 @@ func (t *directTransaction) resolveTargets(r *request) (map[string]*directTarget
 			unread, reads = append(unread, target), append(reads, clientcore.ReadRequest{Key: path.key})
 		}
 	}
-	files, err := v.store.Client.ReadMany(r.GetContext(), reads...)
+	files, err := v.Store.Client.ReadMany(r.GetContext(), reads...)
 	if err != nil {
 		return nil, err
 	}
@@ -158,7 +159,7 @@ func (t *directTransaction) resolveTargets(r *request) (map[string]*directTarget
 	for _, target := range ordered {
 		target.committed, err = s.resolvePath(r, &target.path, &target.committed.Info)
 		if fileID := target.committed.FileID; err == nil && !slices.Contains(t.settledFileIDs, fileID) {
-			err = settleWriteBuffers(r, v, &target.committed)
+			err = volume.SettleWriteBuffers(r, v, &target.committed)
 			if fileID != 0 && errors.Is(err, clientcore.ErrConflict) {
 				t.settledFileIDs = append(t.settledFileIDs, fileID)
 			}
@@ -182,7 +183,7 @@ func (t *directTransaction) pinTarget(target *directTarget) {
 		t.Conditions = append(t.Conditions, fstree.RequireUnreserved(key, target.committed.FileID))
 		return
 	}
-	if directory.Key != t.server.volume.store.Prefix {
+	if directory.Key != t.server.volume.Store.Prefix {
 		t.Conditions = append(t.Conditions, fstree.RequireUnreserved(directory.Key, directory.FileID))
 	}
 	t.Conditions = append(t.Conditions, clientcore.IfAbsent(key+"/"), clientcore.IfAbsent(key))

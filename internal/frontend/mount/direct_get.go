@@ -41,9 +41,9 @@ func (s *directServer) serveGet(r *request, d *directDescriptor, get directforma
 		if !isMiss {
 			return err
 		}
-		s.volume.store.Suspend(r, get.Length > 0 && len(miss.Keys) == 1 && miss.Keys[0] == p.key, miss.Keys)
+		s.volume.Store.Suspend(r, get.Length > 0 && len(miss.Keys) == 1 && miss.Keys[0] == p.key, miss.Keys)
 		for key := object.GetParent(p.key); len(key) > len(p.base.Directory.Key); key = object.GetParent(key) {
-			s.volume.store.PrefetchPredicted([]string{key})
+			s.volume.Store.PrefetchPredicted([]string{key})
 		}
 		return fusedevice.Suspended
 	}
@@ -60,7 +60,7 @@ func (s *directServer) tryGet(r *request, d *directDescriptor, p *directPath, ge
 	if err != nil {
 		return err
 	}
-	hasWriteBuffer := !get.IsCommitted && s.volume.hasWriteBuffer(p.key, file.FileID, startedAt)
+	hasWriteBuffer := !get.IsCommitted && s.volume.HasWriteBuffer(p.key, file.FileID, startedAt)
 	if hasWriteBuffer && isSuspendable {
 		return new(backend.MissError)
 	}
@@ -78,11 +78,11 @@ func (s *directServer) tryGet(r *request, d *directDescriptor, p *directPath, ge
 	case get.Length > 0:
 		err = permission.CheckAccess(&r.Caller, p.key, &found.Info, unix.R_OK)
 	}
-	if !isMiss && s.volume.store.Locks.MayHaveLostLocks() {
+	if !isMiss && s.volume.Store.Locks.MayHaveLostLocks() {
 		if isSuspendable {
 			return new(backend.MissError)
 		}
-		err = cmp.Or(s.volume.store.Locks.CheckCaller(r), err)
+		err = cmp.Or(s.volume.Store.Locks.CheckCaller(r), err)
 	}
 	if err != nil {
 		return err
@@ -110,7 +110,7 @@ func (s *directServer) tryGet(r *request, d *directDescriptor, p *directPath, ge
 // readRange returns the current state of key and the bytes that get asks for.
 func (s *directServer) readRange(r *request, key string, get *directformat.Get) (*fstree.Record, []byte, error) {
 	v := s.volume
-	file, isFresh := v.store.GetFresh(r, key)
+	file, isFresh := v.Store.GetFresh(r, key)
 	switch {
 	case isFresh && (get.Length == 0 || file.IsComplete()):
 		return file, fstree.GetRange(file.Data, get.Offset, get.Length), nil
@@ -120,9 +120,9 @@ func (s *directServer) readRange(r *request, key string, get *directformat.Get) 
 	default:
 		return nil, nil, new(backend.MissError)
 	}
-	v.store.ReadCount.Add(1)
+	v.Store.ReadCount.Add(1)
 	read := clientcore.ReadRequest{Key: key, Offset: min(get.Offset, clientcore.MaxObjectSize), Length: get.Length}
-	result, err := v.store.Client.Read(r.GetContext(), read)
+	result, err := v.Store.Client.Read(r.GetContext(), read)
 	if err != nil && !errors.Is(err, clientcore.ErrNotFound) {
 		return nil, nil, err
 	}

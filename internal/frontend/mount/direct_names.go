@@ -76,7 +76,7 @@ func (s *directServer) serveReopen(r *request, payload []byte) error {
 	}
 	s.handleCipher.Decrypt(reopen.Handle[:], reopen.Handle[:])
 	name := reopen.Path[len(object.GetParent(reopen.Path)):]
-	at := fstree.Address{Key: s.volume.store.Prefix + name, FileID: binary.LittleEndian.Uint64(reopen.Handle[:])}
+	at := fstree.Address{Key: s.volume.Store.Prefix + name, FileID: binary.LittleEndian.Uint64(reopen.Handle[:])}
 	if at.FileID != reopen.FileID {
 		return unix.ESTALE
 	}
@@ -84,7 +84,7 @@ func (s *directServer) serveReopen(r *request, payload []byte) error {
 	if isKnown {
 		at.Key, at.Ancestors = parent.Key+name, &fstree.Ancestry{FileID: parent.FileID, Parent: parent.Ancestors}
 	}
-	_, err = fstree.RequireExisting(s.volume.store.Resolve(r, &at, s.volume.store.Fetch))
+	_, err = fstree.RequireExisting(s.volume.Store.Resolve(r, &at, s.volume.Store.Fetch))
 	if err != nil {
 		return fstree.StaleIfAbsent(err)
 	}

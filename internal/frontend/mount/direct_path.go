@@ -93,9 +93,9 @@ func (s *directServer) walk(r *request, p *directPath) error {
 			return err
 		}
 		path := p.key[:len(p.directory.Key)+nameLength]
-		found, err := s.volume.store.FetchPath(r, path, false)
+		found, err := s.volume.Store.FetchPath(r, path, false)
 		switch {
-		case errors.Is(err, unix.ENOENT) && len(s.volume.findDirtyFiles(path, 0)) > 0:
+		case errors.Is(err, unix.ENOENT) && len(s.volume.FindDirtyFiles(path, 0)) > 0:
 			// A lookup would find a new file that is not yet committed.
 			return unix.EXDEV
 		case errors.Is(err, unix.ENOENT):
@@ -107,7 +107,7 @@ func (s *directServer) walk(r *request, p *directPath) error {
 		case !fstree.IsDirectoryKey(found.Key):
 			return unix.ENOTDIR
 		}
-		child := s.volume.newEntry(p.getAddress(found.Key), found.Info)
+		child := s.volume.NewEntry(p.getAddress(found.Key), found.Info)
 		child.InheritAccess(child.Key, &p.directory.Attributes)
 		p.directory, p.versions = child, append(p.versions, found.Version)
 	}
@@ -132,13 +132,13 @@ func (s *directServer) resolvePath(r *request, p *directPath, file *clientcore.I
 	default:
 		err = s.confirmFile(r, p, file.Version)
 	}
-	found := s.volume.newEntry(p.getAddress(p.key), *file)
+	found := s.volume.NewEntry(p.getAddress(p.key), *file)
 	found.InheritAccess(p.key, &p.directory.Attributes)
 	return found, err
 }
 
 func (s *directServer) refuseDirectory(r *request, key string) error {
-	directory, err := s.volume.store.FetchOrMiss(r, key+"/")
+	directory, err := s.volume.Store.FetchOrMiss(r, key+"/")
 	if err == nil && directory.Exists() {
 		return unix.EISDIR
 	}
@@ -152,13 +152,13 @@ func (s *directServer) confirmFile(r *request, p *directPath, version clientcore
 		if directoryVersion <= version {
 			continue
 		}
-		current, isFresh := s.volume.store.GetCached(p.key)
+		current, isFresh := s.volume.Store.GetCached(p.key)
 		if !isFresh {
 			if r.State != nil {
 				return new(backend.MissError)
 			}
 			var err error
-			current, err = s.volume.store.Fetch(r, p.key)
+			current, err = s.volume.Store.Fetch(r, p.key)
 			if err != nil {
 				return err
 			}

@@ -40,12 +40,12 @@ func (s *directServer) requireRefusal(r *request, record *directformat.Record) (
 // requireSamePath returns conditions on the type, mode and owner of each name of p, and the state of p.key.
 func (s *directServer) requireSamePath(r *request, p *directPath) (conditions []clientcore.Condition, file *clientcore.Info, _ error) {
 	key := p.base.Directory.Key
-	reads := []clientcore.ReadRequest{{Key: s.volume.store.GetStoredKey(key)}}
+	reads := []clientcore.ReadRequest{{Key: s.volume.Store.GetStoredKey(key)}}
 	for name := range strings.SplitSeq(p.key[len(key):], "/") {
 		reads = append(reads, clientcore.ReadRequest{Key: key + name + "/"}, clientcore.ReadRequest{Key: key + name})
 		key += name + "/"
 	}
-	results, err := s.volume.store.Client.ReadMany(r.GetContext(), reads...)
+	results, err := s.volume.Store.Client.ReadMany(r.GetContext(), reads...)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -20,6 +19,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 	"tierstore.example/tierstore/internal/frontend/sharedcache"
 )
 
@@ -40,7 +40,7 @@ type directSegment struct {
 func (s *directServer) serveAttach(r *request, d *directDescriptor) error {
 	r.GetContext()
 	s.closeSegment(d.segment.Swap(nil))
-	shared, err := s.volume.segments.NewSegment(rand.Uint64()>>2 | 1)
+	shared, err := s.volume.Segments.NewSegment(rand.Uint64()>>2 | 1)
 	if err != nil {
 		return err
 	}
@@ -78,7 +78,7 @@ func (s *directServer) openSegment(r *request) error {
 
 func (s *directServer) removeSegmentNode(segment *directSegment) {
 	_, exists := s.segmentNodes.LoadAndDelete(segment.ID | segmentNodeBits)
-	if exists && s.volume.store.Context.Err() == nil {
+	if exists && s.volume.Store.Context.Err() == nil {
 		s.server.RemoveBackingFile(segment.backingID)
 	}
 }
@@ -87,7 +87,7 @@ func (s *directServer) removeSegmentNode(segment *directSegment) {
 func (s *directServer) closeSegment(segment *directSegment) {
 	if segment != nil {
 		s.removeSegmentNode(segment)
-		s.volume.segments.CloseSegment(segment.Segment)
+		s.volume.Segments.CloseSegment(segment.Segment)
 	}
 }
 
@@ -101,10 +101,10 @@ func (s *directServer) publish(segment *directSegment, p *directPath, file *dire
 		// A validity ends before most files are read again.
 		return
 	}
-	s.volume.segments.Publish(segment.Segment, p.base.Name, file, data, func() []sharedcache.Dependency {
+	s.volume.Segments.Publish(segment.Segment, p.base.Name, file, data, func() []sharedcache.Dependency {
 		// A later write buffer invalidates the entry, and an earlier one that has committed has changed the version.
 		// So does a later loss of a lock.
-		if len(s.volume.findDirtyFiles(p.key, file.FileID)) > 0 || s.volume.store.Locks.MayHaveLostLocks() {
+		if len(s.volume.FindDirtyFiles(p.key, file.FileID)) > 0 || s.volume.Store.Locks.MayHaveLostLocks() {
 			return nil
 		}
 		dependencies := s.getDependencies(p, clientcore.Version(file.Version))
@@ -112,20 +112,9 @@ func (s *directServer) publish(segment *directSegment, p *directPath, file *dire
 			return nil
 		}
 		identity := dependencies[0]
-		identity.Key = getIdentityKey(file.FileID)
+		identity.Key = volume.GetIdentityKey(file.FileID)
 		return append(dependencies, identity)
 	})
-}
-
-// getIdentityKey names a file among the dependencies. A descriptor may know it under a former key.
-func getIdentityKey(fileID uint64) string {
-	return string(binary.LittleEndian.AppendUint64(nil, fileID))
-}
-
-// hideSharedFile must follow the start of a write buffer, and precede the reply to the call that started it.
-func (v *volume) hideSharedFile(key string, fileID uint64) {
-	v.segments.Invalidate(key)
-	v.segments.Invalidate(getIdentityKey(fileID))
 }
 
 // getDependencies returns the leases of all that a get of p has checked, or nil if the
@@ -134,7 +123,7 @@ func (s *directServer) getDependencies(p *directPath, version clientcore.Version
 	dependencies := make([]sharedcache.Dependency, 0, 3+2*len(p.versions))
 	isLeased, now := true, clock.Now()
 	addKey := func(key string) *clientcore.Info {
-		key = s.volume.store.GetStoredKey(key)
+		key = s.volume.Store.GetStoredKey(key)
 		record, lease := s.peek(key)
 		if record == nil {
 			record = new(clientcore.Object)

@@ -13,6 +13,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 	"tierstore.example/tierstore/internal/frontend/mount/permission"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 // Pages grow, so that reading the first entries is cheap and reading a million is fast.
@@ -76,8 +77,8 @@ func (fs *fileSystem) syncDirectory(r *request) error {
 	if err != nil || !n.IsVolumeDirectory() {
 		return err
 	}
-	return commitNewFiles(r, slices.DeleteFunc(fs.volume.findUncommittedFiles(at), func(f *file) bool {
-		key, _ := f.getLocation()
+	return volume.CommitNewFiles(r, slices.DeleteFunc(fs.volume.FindUncommittedFiles(at), func(f *volume.File) bool {
+		key, _ := f.GetLocation()
 		return object.GetParent(key) != at.Key
 	}))
 }
@@ -165,7 +166,7 @@ func (fs *fileSystem) loadPage(r *request, d *openDirectory) error {
 		}
 		if slices.Contains(start.hidingFiles, name) {
 			// An earlier page had a file of this name. Unless that remains, the directory has replaced it.
-			file, err := fs.volume.store.Fetch(r, key+name)
+			file, err := fs.volume.Store.Fetch(r, key+name)
 			if err != nil {
 				d.page, d.end = nil, start
 				return err

@@ -4,6 +4,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 // statWithTimes is stat with the times of a directory's entries. The kernel caches no
@@ -19,7 +20,7 @@ func (fs *fileSystem) statWithTimes(r *request, subject *target) (fstree.Entry, 
 		var times []clientcore.DirectoryTimes
 		// A pending file is looked for first, because it may commit during the request.
 		pendingTime := getLastPendingCreation(fs.volume, found.GetAddress())
-		times, err = fs.volume.store.Client.GetDirectoryTimes(r.GetContext(), found.Key)
+		times, err = fs.volume.Store.Client.GetDirectoryTimes(r.GetContext(), found.Key)
 		if err != nil {
 			break
 		}
@@ -38,10 +39,10 @@ func (fs *fileSystem) statWithTimes(r *request, subject *target) (fstree.Entry, 
 }
 
 // getLastPendingCreation returns the time at which the last uncommitted file in directory was created, or zero.
-func getLastPendingCreation(v *volume, directory fstree.Address) (last int64) {
-	for _, pending := range v.findUncommittedFiles(directory) {
-		if key, _ := pending.getLocation(); object.GetParent(key) == directory.Key {
-			last = max(last, pending.getPublishedInfo().ChangeTime)
+func getLastPendingCreation(v *volume.Volume, directory fstree.Address) (last int64) {
+	for _, pending := range v.FindUncommittedFiles(directory) {
+		if key, _ := pending.GetLocation(); object.GetParent(key) == directory.Key {
+			last = max(last, pending.GetPublishedInfo().ChangeTime)
 		}
 	}
 	return last

@@ -15,14 +15,16 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 	"tierstore.example/tierstore/internal/frontend/mount/throttle"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 // fileSystem translates the kernel's requests into calls of a tree.
 type fileSystem struct {
+	sizes volume.NodeSizes
 	// offsetMemory is the size of all directoryOffsets.
 	offsetMemory atomic.Int64
 
-	volume       *volume
+	volume       *volume.Volume
 	transactions *transactionDirectory
 	nodes        *kernelcache.Table
 	server       *fusedevice.Server
@@ -69,7 +71,7 @@ func fenceRead(read func(*fileSystem, *request) error) func(*fileSystem, *reques
 		if err := read(fs, r); err != nil {
 			return err
 		}
-		return fs.volume.store.Locks.CheckCaller(r)
+		return fs.volume.Store.Locks.CheckCaller(r)
 	}
 }
 
@@ -157,7 +159,7 @@ func (fs *fileSystem) handleRequest(r *request) unix.Errno {
 			return fstree.ToErrno(cause)
 		}
 	case unix.EIO:
-		fs.volume.store.Logger.Warn("request failed with EIO", "opcode", r.Opcode, "error", err)
+		fs.volume.Store.Logger.Warn("request failed with EIO", "opcode", r.Opcode, "error", err)
 	}
 	return errno
 }

@@ -20,6 +20,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/object/objecttest"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 func TestOpenStatAndReadAreFresh(t *testing.T) {
@@ -143,7 +144,7 @@ func TestReplacementIsOneCommitAndNeverPartial(t *testing.T) {
 	a.expectCommits("replacement by a large file", 1, func() {
 		writer := a.open("plain", unix.O_RDWR|unix.O_TRUNC)
 		writeAt(t, writer, 0, large)
-		time.Sleep(2 * writeBackDelay)
+		time.Sleep(2 * volume.WriteBackDelay)
 		b.expectContent("plain", "new")
 		expectRead(t, writer, 5<<20, 100, large[5<<20:][:100])
 		check(t, writer.Close())
@@ -279,7 +280,7 @@ func TestBusyProcessDoesNotReadItsDelayedReplacement(t *testing.T) {
 	defer group.Wait()
 	group.Go(func() {
 		// The loop stands for the other work of an overloaded program.
-		for start := time.Now(); time.Since(start) < 2*writerWaitCount*writerWaitInterval; {
+		for start := time.Now(); time.Since(start) < 2*volume.WriterWaitCount*volume.WriterWaitInterval; {
 			runtime.Gosched()
 		}
 		if err := errors.Join(getError(writer.WriteString("new")), writer.Close()); err != nil {

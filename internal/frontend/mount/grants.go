@@ -11,6 +11,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 // A lock may guard any file, so a grant ends the passes of its process group over replaced content.
@@ -19,14 +20,6 @@ import (
 
 // loadPollInterval is the time between two checks of such a load.
 const loadPollInterval = time.Millisecond
-
-// lockGrants implements readpass.Locks.
-type lockGrants struct{ volume *volume }
-
-// HasGrantAfter ignores a grant whose reply is still waiting for loads.
-func (g lockGrants) HasGrantAfter(c readpass.Caller, since time.Duration) bool {
-	return g.volume.repliedGrantAt.Load() > int64(since) && g.volume.store.Locks.HasGrantAfter(c.(caller).request, since)
-}
 
 func (fs *fileSystem) setLockAfterLoads(r *request) error {
 	err := fs.setLock(r)
@@ -37,7 +30,7 @@ func (fs *fileSystem) setLockAfterLoads(r *request) error {
 	for _, open := range fs.findLoads(r) {
 		fs.waitForLoad(r, open, grantedAt)
 	}
-	for latest := &fs.volume.repliedGrantAt; ; {
+	for latest := &fs.volume.RepliedGrantAt; ; {
 		if previous := latest.Load(); previous >= int64(grantedAt) || latest.CompareAndSwap(previous, int64(grantedAt)) {
 			return nil
 		}
@@ -47,7 +40,7 @@ func (fs *fileSystem) setLockAfterLoads(r *request) error {
 // findLoads returns the read-only descriptors that other threads of the caller's process may be reading for the first time.
 func (fs *fileSystem) findLoads(r *request) (loads []*kernelcache.OpenFile) {
 	for _, open := range fs.nodes.GetRecentReaders(clock.Now() - readpass.MaxIdleTime) {
-		if h := open.Descriptor.(*handle); h.pass.IsLoading() && callers.IsSameProcess(r.Pid, h.openerThreadID) {
+		if h := open.Descriptor.(*volume.Handle); h.Pass.IsLoading() && callers.IsSameProcess(r.Pid, h.OpenerThreadID) {
 			loads = append(loads, open)
 		}
 	}
@@ -59,15 +52,15 @@ func (fs *fileSystem) findLoads(r *request) (loads []*kernelcache.OpenFile) {
 
 // waitForLoad returns once the pass of open cannot return content that was replaced before grantedAt.
 func (fs *fileSystem) waitForLoad(r *request, open *kernelcache.OpenFile, grantedAt time.Duration) {
-	h := open.Descriptor.(*handle)
-	current, err := getOpenedFile(open).stat(r)
-	if err == nil && current.WriteBuffer == nil && h.pass.ConfirmContent(&current.Info, grantedAt) {
+	h := open.Descriptor.(*volume.Handle)
+	current, err := volume.GetOpenedFile(open).Stat(r)
+	if err == nil && current.WriteBuffer == nil && h.Pass.ConfirmContent(&current.Info, grantedAt) {
 		return
 	}
-	for h.pass.IsLoading() && clock.Sleep(r.GetContext(), loadPollInterval) == nil {
+	for h.Pass.IsLoading() && clock.Sleep(r.GetContext(), loadPollInterval) == nil {
 		if _, err := fs.nodes.GetFile(open.ID); err != nil {
 			return
 		}
 	}
-	h.pass.Expire()
+	h.Pass.Expire()
 }

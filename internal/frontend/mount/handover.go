@@ -15,6 +15,7 @@ import (
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 // A worker hands over to a successor in these steps (journal/mount-handover.md):
@@ -88,7 +89,7 @@ func (fs *fileSystem) handOver(successor, supervisor channel) error {
 		return err
 	}
 	_ = successor.SetDeadline(time.Now().Add(stateTransferTimeout))
-	contentSize := max(0, fs.volume.store.DirtyMemory.Load()+fs.volume.readMemory.GetSize())
+	contentSize := max(0, fs.volume.Store.DirtyMemory.Load()+fs.volume.ReadMemory.GetSize())
 	err = successor.sendLargeMessage(state, state.getProtocolVersion(), contentSize+expectedMetadataSize)
 	if err == nil {
 		err = successor.receiveResult()
@@ -130,7 +131,7 @@ func (e *handoverEnd) Code(c *codec.Coder) {
 func (fs *fileSystem) freeze() (pausedAt time.Duration, thaw func(), _ error) {
 	for attempt := range drainAttemptCount {
 		timeout := min(minDrainTimeout<<attempt, maxDrainTimeout)
-		fs.volume.pause.Activate(timeout)
+		fs.volume.Pause.Activate(timeout)
 		fs.server.Pause()
 		for pausedAt = clock.Now(); clock.Now()-pausedAt < timeout; time.Sleep(drainPollInterval) {
 			thaw = fs.tryFreeze()
@@ -139,7 +140,7 @@ func (fs *fileSystem) freeze() (pausedAt time.Duration, thaw func(), _ error) {
 			}
 		}
 		fs.server.Unpause()
-		fs.volume.store.Logger.Warn("running requests delay the handover", "timeout", timeout)
+		fs.volume.Store.Logger.Warn("running requests delay the handover", "timeout", timeout)
 		time.Sleep(drainRetryDelay)
 	}
 	return 0, nil, fmt.Errorf("requests were still running after each of %d pauses of up to %v: %w",
@@ -149,10 +150,10 @@ func (fs *fileSystem) freeze() (pausedAt time.Duration, thaw func(), _ error) {
 // tryFreeze returns nil if a request or a background task is running or due.
 func (fs *fileSystem) tryFreeze() (thaw func()) {
 	v := fs.volume
-	if !v.store.BackgroundMutex.TryLock() {
+	if !v.Store.BackgroundMutex.TryLock() {
 		return nil
 	}
-	thawSteps := []func(){v.store.BackgroundMutex.Unlock}
+	thawSteps := []func(){v.Store.BackgroundMutex.Unlock}
 	thaw = func() {
 		for _, step := range slices.Backward(thawSteps) {
 			step()
@@ -168,7 +169,7 @@ func (fs *fileSystem) tryFreeze() (thaw func()) {
 		return d != nil && d.Uploader != nil &&
 			!addStep(d.Uploader.TryFreeze())
 	}
-	isIdle := addStep(fs.server.TryFreeze()) && v.store.Locks.IsIdle() && !fs.hasDueWork()
+	isIdle := addStep(fs.server.TryFreeze()) && v.Store.Locks.IsIdle() && !fs.hasDueWork()
 	if !isIdle || slices.ContainsFunc(fs.getWriteBuffers(), isUploading) {
 		thaw()
 		return nil
@@ -182,11 +183,11 @@ func (fs *fileSystem) hasDueWork() bool {
 		return true
 	}
 	releasedCount := 0
-	for _, f := range fs.volume.getOpenFiles() {
-		releasedCount += len(f.handles)
+	for _, f := range fs.volume.GetOpenFiles() {
+		releasedCount += len(f.Handles)
 	}
 	for _, open := range fs.nodes.GetOpenFiles() {
-		if getOpenedFile(open) != nil {
+		if volume.GetOpenedFile(open) != nil {
 			releasedCount--
 		}
 	}
@@ -195,8 +196,8 @@ func (fs *fileSystem) hasDueWork() bool {
 
 // getWriteBuffers requires a frozen server. The result may include nil.
 func (fs *fileSystem) getWriteBuffers() (writeBuffers []*backend.WriteBuffer) {
-	for _, f := range fs.volume.getOpenFiles() {
-		writeBuffers = append(writeBuffers, f.writeBuffer)
+	for _, f := range fs.volume.GetOpenFiles() {
+		writeBuffers = append(writeBuffers, f.WriteBuffer)
 	}
 	for _, t := range fs.transactions.views {
 		for _, observed := range slices.AppendSeq(slices.Clone(t.unlinked), maps.Values(t.objects)) {
@@ -210,13 +211,13 @@ func (fs *fileSystem) getWriteBuffers() (writeBuffers []*backend.WriteBuffer) {
 // is the newest format that the predecessor supports, or zero.
 func (fs *fileSystem) takeOver(predecessor channel, announcedVersion uint8) error {
 	defer predecessor.Close()
-	access, err := fs.volume.store.Client.GetAccess(fs.volume.store.Context)
+	access, err := fs.volume.Store.Client.GetAccess(fs.volume.Store.Context)
 	if err != nil {
 		return fmt.Errorf("reach the cluster: %w", err)
 	}
-	if !strings.HasPrefix(fs.volume.store.AccessPrefix, access.Prefix) || access.IsReadOnly && !fs.isReadOnly {
+	if !strings.HasPrefix(fs.volume.Store.AccessPrefix, access.Prefix) || access.IsReadOnly && !fs.isReadOnly {
 		return fmt.Errorf("the new credential (prefix %q, read-only %t) allows less than that of the mount (prefix %q): %w",
-			access.Prefix, access.IsReadOnly, fs.volume.store.AccessPrefix, unix.EACCES)
+			access.Prefix, access.IsReadOnly, fs.volume.Store.AccessPrefix, unix.EACCES)
 	}
 	state := &stateCoder{fs: fs, formatVersion: min(max(announcedVersion, previousHandoverFormatVersion), handoverFormatVersion)}
 	err = predecessor.sendMessage(codec.Func(state.codeFormatVersion))
@@ -224,7 +225,7 @@ func (fs *fileSystem) takeOver(predecessor channel, announcedVersion uint8) erro
 		err = predecessor.receiveMessage(state)
 	}
 	if err == nil {
-		fs.recordState()
+		fs.volume.RecordState(fs.nodes)
 	}
 	var end handoverEnd
 	err = errors.Join(err, predecessor.sendResult(err))

@@ -5,6 +5,7 @@ import (
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 // An object that was written without a mode shows the owner and permissions of its
@@ -14,7 +15,7 @@ import (
 // inheritAccess uses the directories as the transaction sees them. It requires t.mutex.
 func (t *transactionTree) inheritAccess(r *request, key string, attributes *clientcore.Attributes) error {
 	start := key
-	for attributes.Mode == 0 && len(object.GetParent(start)) > len(t.volume.store.Prefix) {
+	for attributes.Mode == 0 && len(object.GetParent(start)) > len(t.volume.Store.Prefix) {
 		start = object.GetParent(start)
 		observed, err := t.getObject(r, start)
 		if err != nil {
@@ -23,12 +24,8 @@ func (t *transactionTree) inheritAccess(r *request, key string, attributes *clie
 		directory := t.newEntry(observed)
 		attributes.InheritAccess(key, &directory.Attributes)
 	}
-	reader := backend.AncestorReader{Store: t.volume.store}
+	reader := backend.AncestorReader{Store: t.volume.Store}
 	return reader.InheritAccessAbove(r, start, key, attributes)
-}
-
-func (v *volume) CompleteAccess(r *request, found *fstree.Entry) error {
-	return v.store.InheritAccess(r, found.GetAddress(), &found.Attributes)
 }
 
 func (t *transactionTree) CompleteAccess(r *request, found *fstree.Entry) error {
@@ -60,8 +57,8 @@ func withInheritedAccess(r *request, edit fstree.Editor) fstree.Editor {
 	return func(current *fstree.Entry) (result fstree.Change, err error) {
 		effective := *current
 		switch owner := current.Tree.(type) {
-		case *volume:
-			err = owner.store.InheritAccess(r, current.GetAddress(), &effective.Attributes)
+		case *volume.Volume:
+			err = owner.Store.InheritAccess(r, current.GetAddress(), &effective.Attributes)
 		case *transactionTree:
 			err = owner.inheritAccess(r, current.Key, &effective.Attributes)
 		}

@@ -6,6 +6,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 // findCallersDescriptor returns the open file of n that serves r, which names no descriptor, or
@@ -22,20 +23,20 @@ func (fs *fileSystem) findCallersDescriptor(r *request, n *kernelcache.Node) (*k
 			return identified, err
 		}
 	}
-	h, isHandle := open.Descriptor.(*handle)
+	h, isHandle := open.Descriptor.(*volume.Handle)
 	if isHandle && open.Flags&unix.O_TRUNC != 0 {
 		reader, err := fs.findStatingReader(r, n)
 		if reader != nil || err != nil {
 			return reader, err
 		}
 	}
-	if !isHandle || h.openerThreadID == r.Pid {
+	if !isHandle || h.OpenerThreadID == r.Pid {
 		return open, nil
 	}
 	var hidden *kernelcache.OpenFile
 	writers := fs.nodes.FindOpenFiles(n, fstree.CanChangeFile)
 	for _, writer := range writers {
-		if writer.Flags&unix.O_TRUNC != 0 && !writer.Descriptor.(*handle).file.Load().isVisibleTo(r.Pid) {
+		if writer.Flags&unix.O_TRUNC != 0 && !writer.Descriptor.(*volume.Handle).File.Load().IsVisibleTo(r.Pid) {
 			hidden = writer
 			if writer == open {
 				open = nil
@@ -46,7 +47,7 @@ func (fs *fileSystem) findCallersDescriptor(r *request, n *kernelcache.Node) (*k
 		return open, nil
 	}
 	for _, writer := range writers {
-		if callers.IsSameProcess(r.Pid, writer.Descriptor.(*handle).openerThreadID) {
+		if callers.IsSameProcess(r.Pid, writer.Descriptor.(*volume.Handle).OpenerThreadID) {
 			return writer, nil
 		}
 	}

@@ -51,7 +51,7 @@ func (fs *fileSystem) lookup(r *request) error {
 			miss.Keys = slices.Concat(directoryMiss.Keys, miss.Keys)
 		}
 	}
-	fs.volume.store.Suspend(r, parent.Tree != fstree.Tree(fs.volume) || parent.History.PredictRead(), miss.Keys)
+	fs.volume.Store.Suspend(r, parent.Tree != fstree.Tree(fs.volume) || parent.History.PredictRead(), miss.Keys)
 	return fusedevice.Suspended
 }
 
@@ -67,7 +67,7 @@ func (fs *fileSystem) startLookup(r *request, parent *kernelcache.Node, director
 		return err
 	}
 	results := fs.getWalkResults(r, current, name)
-	if results == nil && fs.volume.store.Client.IsFailedOver() {
+	if results == nil && fs.volume.Store.Client.IsFailedOver() {
 		r.State = nil
 		err = fs.startWalk(r, parent, directoryKey, name)
 		if err != nil {

@@ -21,8 +21,8 @@ func GetCacheBytes(memoryLimit int64) int64 { return min(memoryLimit/16, clientc
 // runChargedWrite counts the message of a write request as dirty memory while run serves it.
 func (fs *fileSystem) runChargedWrite(r *request, run func(*fileSystem, *request) error) error {
 	v, size := fs.volume, r.GetMessageMemory()
-	defer v.store.DirtyMemory.Add(-size)
-	isOverLimit := v.store.DirtyMemory.Add(size) > v.store.Limits.Dirty
+	defer v.Store.DirtyMemory.Add(-size)
+	isOverLimit := v.Store.DirtyMemory.Add(size) > v.Store.Limits.Dirty
 	// An append is checked by handle.write, which knows whether r continues a call.
 	if isOverLimit && fusedevice.GetInput[fuse.WriteIn](r).Flags&unix.O_APPEND == 0 {
 		return unix.EBUSY

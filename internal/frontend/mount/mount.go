@@ -28,6 +28,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 // Config describes a mount.
@@ -166,37 +167,33 @@ type mounted struct {
 func serve(config Config, connection *fusedevice.Connection, restore func(*fileSystem) error) (*mounted, error) {
 	runtimeconfig.LimitMountProcessors()
 	ctx, cancel := context.WithCancel(context.Background())
-	v := &volume{
-		store: &backend.Store{
-			Context: ctx, Client: config.Client, Logger: config.Logger, HolderID: config.scope.MountID,
-			Prefix: string(config.scope.Prefix), AccessPrefix: string(config.scope.AccessPrefix),
-			Timeout: config.Timeout, Limits: backend.DivideMemory(config.MemoryLimit),
-		},
-		holds: make(map[uint64]*openFileReference), files: make(map[uint64][]*file), pendingFiles: make(map[string][]*file),
-	}
-	v.repliedGrantAt.Store(int64(clock.Now()))
-	v.readMemory.Limit = v.store.Limits.Read
-	v.store.HasSeenRoot.Store(config.scope.HasRoot)
-	v.store.UnbufferedUploads = make(fstree.WaitMutex, backend.MaxUnbufferedUploads)
+	v := volume.New(&backend.Store{
+		Context: ctx, Client: config.Client, Logger: config.Logger, HolderID: config.scope.MountID,
+		Prefix: string(config.scope.Prefix), AccessPrefix: string(config.scope.AccessPrefix),
+		Timeout: config.Timeout, Limits: backend.DivideMemory(config.MemoryLimit),
+	})
+	v.Store.HasSeenRoot.Store(config.scope.HasRoot)
+	v.Store.UnbufferedUploads = make(fstree.WaitMutex, backend.MaxUnbufferedUploads)
 	fs := &fileSystem{volume: v, transactions: newTransactionDirectory(v), isReadOnly: config.scope.IsReadOnly}
-	v.store.Locks, fs.hiddenDirectories = fs.newLockManager(), newHiddenDirectoryCache()
+	v.Store.Locks, fs.hiddenDirectories = fs.newLockManager(), newHiddenDirectoryCache()
 	fs.cleanup = cleanupSchedule{nextCheckAt: clock.Now() + backend.OpenFileCheckInterval, nextRenewalAt: clock.Now() + backend.FirstRenewalTime}
 	fs.nodes, fs.directories = kernelcache.NewTable(fs.getTrees()), make(map[uint64]*openDirectory)
-	fs.largeFiles.MaxRequestCount = int32(v.store.Limits.Read / readMemoryPerLargeRequest)
+	fs.largeFiles.MaxRequestCount = int32(v.Store.Limits.Read / readMemoryPerLargeRequest)
 	fs.mountPoint, fs.version, fs.controlSocket = config.mountPoint, config.Version, config.scope.ControlSocket
 	fs.direct = newDirectServer(fs, config.scope.DeviceNumber)
 	var err error
-	fs.server, err = fusedevice.NewServer(connection.Device, v.store.Timeout, fs.handleAndCountRequest)
+	fs.server, err = fusedevice.NewServer(connection.Device, v.Store.Timeout, fs.handleAndCountRequest)
 	if err != nil {
 		cancel()
 		return nil, err
 	}
 	fs.cache = kernelcache.New(fs.nodes, kernelcache.Config{
-		Context: ctx, Client: v.store.Client, Kernel: fs.server, BackgroundMutex: &v.store.BackgroundMutex,
+		Context: ctx, Client: v.Store.Client, Kernel: fs.server, BackgroundMutex: &v.Store.BackgroundMutex,
 		MountPoint: config.mountPoint, DeviceNumber: config.scope.DeviceNumber,
 	})
+	fs.sizes = volume.NodeSizes{Volume: v, Cache: fs.cache}
 	runtimeconfig.AddMountProcessors()
-	runtimeconfig.LimitMountHeap(v.store.Limits.Heap)
+	runtimeconfig.LimitMountHeap(v.Store.Limits.Heap)
 	err = restore(fs)
 	if err != nil {
 		cancel()
@@ -206,7 +203,7 @@ func serve(config Config, connection *fusedevice.Connection, restore func(*fileS
 		go ServeMetrics(ctx, config.MetricsAddress, fs.collectMetrics)
 	}
 	m := &mounted{fs: fs, done: make(chan error, 1)}
-	go v.store.RunInBackground("look up the root", v.store.LookUpRoot)
+	go v.Store.RunInBackground("look up the root", v.Store.LookUpRoot)
 	go fs.runCleanup()
 	go fs.cache.RunMappedRetention()
 	go fs.cache.RunPolls()
@@ -217,7 +214,7 @@ func serve(config Config, connection *fusedevice.Connection, restore func(*fileS
 		fs.handover.mutex.Lock()
 		defer fs.handover.mutex.Unlock()
 		if !fs.handover.isReplaced {
-			v.store.RunInBackground("shut down", v.shutDown)
+			v.Store.RunInBackground("shut down", v.ShutDown)
 		}
 		m.done <- err
 	}()

@@ -17,6 +17,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 	"tierstore.example/tierstore/internal/frontend/mount/permission"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 const (
@@ -56,8 +57,8 @@ func (fs *fileSystem) isReserved(owner fstree.Tree, path string) bool {
 	if strings.HasPrefix(path[strings.LastIndexByte(path, '/')+1:], directformat.FileName) {
 		return true
 	}
-	name, _ := strings.CutPrefix(path, fs.volume.store.Prefix)
-	return owner != fstree.Tree(fs.transactions) && (name == TransactionDirectoryName || path+"/" == clientcore.ReservedPrefix)
+	name, _ := strings.CutPrefix(path, fs.volume.Store.Prefix)
+	return owner != fstree.Tree(fs.transactions) && (name == volume.TransactionDirectoryName || path+"/" == clientcore.ReservedPrefix)
 }
 
 // getKnownLocation returns a name under the latest known state of the directory parentID.
@@ -118,7 +119,7 @@ func (fs *fileSystem) find(r *request, at *kernelcache.Location, isProbablyFile 
 		}
 		return found, err
 	}
-	if at.Parent.ID == kernelcache.RootNodeID && at.Name == TransactionDirectoryName {
+	if at.Parent.ID == kernelcache.RootNodeID && at.Name == volume.TransactionDirectoryName {
 		return fs.transactions.Stat(r, fstree.Address{})
 	}
 	return fstree.Entry{}, unix.ENOENT
@@ -131,7 +132,7 @@ func (fs *fileSystem) addEntry(r *request, at *kernelcache.Location, found *fstr
 	// view's root repeats the check of the volume's root, which .txn bypasses.
 	isCached := found.Tree == fstree.Tree(fs.transactions) ||
 		found.Tree != fstree.Tree(fs.volume) && at.Directory.GetMode()&0o111 == 0o111 && !needsLookupCheck(&at.Directory, found)
-	n, size := fs.cache.AddLookup(caller{r}, at, found, isCached)
+	n, size := fs.cache.AddLookup(volume.Caller{Request: r}, at, found, isCached)
 	output := fusedevice.AddOutput[fuse.EntryOut](r)
 	output.NodeId = n.ID
 	if isCached {
@@ -229,7 +230,7 @@ func checkType(found *fstree.Entry, isDirectory bool) error {
 func (fs *fileSystem) removeName(r *request) error {
 	name, _ := cutName(fusedevice.GetPayload[fuse.InHeader](r))
 	isDirectory := r.Opcode == fusedevice.OpRmdir
-	return fs.volume.store.RetryConflicts(func() error {
+	return fs.volume.Store.RetryConflicts(func() error {
 		at, err := fs.locate(r, r.NodeId, name)
 		if err != nil {
 			return err
@@ -264,7 +265,7 @@ func (fs *fileSystem) rename(r *request) error {
 	name, rest := cutName(payload)
 	newName, _ := cutName(rest)
 	var c fstree.Contention
-	return fs.volume.store.RetryConflicts(func() error {
+	return fs.volume.Store.RetryConflicts(func() error {
 		from, sourceErr := fs.locate(r, r.NodeId, name)
 		if sourceErr != nil && !errors.Is(sourceErr, unix.EACCES) {
 			return sourceErr

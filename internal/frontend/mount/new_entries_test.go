@@ -11,6 +11,7 @@ import (
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 	"tierstore.example/tierstore/mountfs"
 )
 
@@ -66,10 +67,10 @@ func TestCreateInDeletedRootFailsAfterWorkerCrash(t *testing.T) {
 }
 
 func TestNewWorkerLearnsOfRoot(t *testing.T) {
-	v := &volume{store: &backend.Store{Context: t.Context(), Client: clienttest.New(t), Prefix: "volume/"}}
+	v := volume.New(&backend.Store{Context: t.Context(), Client: clienttest.New(t), Prefix: "volume/"})
 	for _, isExpected := range []bool{false, true} {
-		check(t, v.store.LookUpRoot(fstree.BackgroundTask{Ctx: v.store.Context}))
-		require.Equal(t, isExpected, v.store.HasSeenRoot.Load())
-		must(v.store.Client.PutBytes(v.store.Context, "volume/f", nil))
+		check(t, v.Store.LookUpRoot(fstree.BackgroundTask{Ctx: v.Store.Context}))
+		require.Equal(t, isExpected, v.Store.HasSeenRoot.Load())
+		must(v.Store.Client.PutBytes(v.Store.Context, "volume/f", nil))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 const (
@@ -14,12 +15,12 @@ const (
 )
 
 // noteRequestEnd precedes the reply to r.
-func noteRequestEnd(r *request, v *volume) {
+func noteRequestEnd(r *request, v *volume.Volume) {
 	switch r.Opcode {
 	case fusedevice.OpLookup, fusedevice.OpRead, fusedevice.OpWrite:
 		// These never wait for another program.
 		if r.GetWaitTime() > slowRequestTime {
-			v.overload.Activate(overloadTime)
+			v.Overload.Activate(overloadTime)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/frontend/mount/openfile"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 func TestOpenLogIsCommittedAndOtherRewritesAreNot(t *testing.T) {
@@ -29,7 +30,7 @@ func TestOpenLogIsCommittedAndOtherRewritesAreNot(t *testing.T) {
 		require.Eventually(t, func() bool {
 			content, _ := os.ReadFile(b.getPath(name))
 			return string(content) == expected
-		}, 6*openfile.PublicationDelay, writeBackDelay/5, name)
+		}, 6*openfile.PublicationDelay, volume.WriteBackDelay/5, name)
 	}
 	b.expectContent("unwritten", "old")
 	b.expectContent("random", "old")

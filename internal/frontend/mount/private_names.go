@@ -7,6 +7,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 // The mount sends itself requests to set the size of a node, and to cause inotify events. This file answers them.
@@ -42,16 +43,16 @@ func (fs *fileSystem) lookUpPrivateName(r *request) error {
 // findRefreshed returns the node of a handle, and the state that the handle sees.
 func (fs *fileSystem) findRefreshed(r *request, handleID uint64) (_ *kernelcache.Node, found fstree.Entry, err error) {
 	open, _ := fs.nodes.GetFile(handleID)
-	f := getOpenedFile(open)
+	f := volume.GetOpenedFile(open)
 	if f == nil {
 		return nil, found, unix.ENOENT
 	}
 	needsOldSize := func(flags uint32) bool { return fstree.CanTransfer(flags) && !fstree.IsAppending(flags) }
-	if rewrites := f.findRewrites(); len(rewrites) > 0 && len(fs.nodes.FindOpenFiles(open.Node, needsOldSize)) == 0 {
+	if rewrites := f.FindRewrites(); len(rewrites) > 0 && len(fs.nodes.FindOpenFiles(open.Node, needsOldSize)) == 0 {
 		// The node's next write commits them.
 		f = rewrites[len(rewrites)-1]
 	}
-	found, err = f.stat(r)
+	found, err = f.Stat(r)
 	if err == nil {
 		err = found.ResolveAccess(r)
 	}

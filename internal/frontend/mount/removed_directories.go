@@ -31,11 +31,11 @@ func (fs *fileSystem) findRemovedDirectory(r *request) (found fstree.Entry, stor
 	if err != nil || !n.IsVolumeDirectory() || n.ID == kernelcache.RootNodeID {
 		return found, stored, err
 	}
-	reply, err := fs.volume.store.Client.FindFile(r.GetContext(), clientcore.FindFileRequest{File: found.GetAddress().Export()})
+	reply, err := fs.volume.Store.Client.FindFile(r.GetContext(), clientcore.FindFileRequest{File: found.GetAddress().Export()})
 	if err != nil || !object.IsRemovedKey(reply.File.Key) {
 		return found, stored, cmp.Or(err, errRemovedAttributesUnknown)
 	}
-	current, err := fs.volume.store.Fetch(r, reply.File.Key)
+	current, err := fs.volume.Store.Fetch(r, reply.File.Key)
 	if err != nil || !current.Exists() {
 		return found, stored, cmp.Or(err, errRemovedAttributesUnknown)
 	}

@@ -8,6 +8,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 // statRequest is a GETATTR of a node that is not a directory. The kernel sends the same request for
@@ -17,7 +18,7 @@ type statRequest struct {
 	found  fstree.Entry
 	isSeek bool
 	// own is the handle that the call is known to have used, or nil.
-	own *handle
+	own *volume.Handle
 	// isByPath says that the call is known to have used none, and isHidden that it does not return the size.
 	isByPath, isHidden bool
 	// mayFollowLookup is false if the call has not looked the name up.
@@ -60,11 +61,11 @@ func (fs *fileSystem) getAttributes(r *request) (err error) {
 func (s *statRequest) prepareReply(r *request, resizeCount uint32) error {
 	fs := s.fs
 	err := s.identify(r)
-	for err == nil && fs.cache.WaitForOlderMappers(caller{r}, s.node, &s.found) {
+	for err == nil && fs.cache.WaitForOlderMappers(volume.Caller{Request: r}, s.node, &s.found) {
 		s.found, err = s.stat(r)
 	}
 	if err == nil && s.own != nil {
-		err = s.own.followStat(r, &s.found)
+		err = s.own.FollowStat(r, &s.found)
 	}
 	if err == nil {
 		err = s.node.WaitForOutdatedPages(r, &s.found)
@@ -75,7 +76,7 @@ func (s *statRequest) prepareReply(r *request, resizeCount uint32) error {
 	if s.isSeek {
 		err = fs.cache.SyncSizeAtSeek(r, s.open, &s.found)
 	} else {
-		fs.cache.SyncSizeAtStat(caller{r}, s.node, s.open, &s.found, resizeCount)
+		fs.cache.SyncSizeAtStat(volume.Caller{Request: r}, s.node, s.open, &s.found, resizeCount)
 	}
 	if err == nil && s.node.Tree == fstree.Tree(fs.volume) && !s.isHidden {
 		s.noteShownSize(r)
@@ -84,14 +85,14 @@ func (s *statRequest) prepareReply(r *request, resizeCount uint32) error {
 }
 
 // getRelation returns the closest relation that the stat may have to h, and false if it concerns h in no case.
-func (s *statRequest) getRelation(h *handle, threadID uint32) (readpass.Relation, bool) {
+func (s *statRequest) getRelation(h *volume.Handle, threadID uint32) (readpass.Relation, bool) {
 	switch {
 	case s.own != nil:
 		return readpass.Own, h == s.own
-	case h.node == s.node && !s.isByPath:
+	case h.Node == s.node && !s.isByPath:
 		return readpass.Own, true
-	case h.node == s.node || h.openerThreadID == threadID:
-		return readpass.ByPath, h.node == s.node || s.mayFollowLookup
+	case h.Node == s.node || h.OpenerThreadID == threadID:
+		return readpass.ByPath, h.Node == s.node || s.mayFollowLookup
 	}
 	return readpass.Unrelated, s.mayFollowLookup
 }
@@ -99,15 +100,15 @@ func (s *statRequest) getRelation(h *handle, threadID uint32) (readpass.Relation
 // identify finds out which call has sent r. It inspects the caller only if the reply is new to a descriptor.
 func (s *statRequest) identify(r *request) (err error) {
 	if s.isSeek {
-		s.own, _ = s.open.Descriptor.(*handle)
+		s.own, _ = s.open.Descriptor.(*volume.Handle)
 		return nil
 	} else if s.node.Tree != fstree.Tree(s.fs.volume) {
 		return nil
 	}
 	isNeeded := false
-	s.fs.volume.visitReaders(s.found.FileID, func(h *handle) {
+	s.fs.volume.VisitReaders(s.found.FileID, func(h *volume.Handle) {
 		closest, isConcerned := s.getRelation(h, r.Pid)
-		isNeeded = isNeeded || isConcerned && h.pass.NeedsRelation(&s.found.Info, closest)
+		isNeeded = isNeeded || isConcerned && h.Pass.NeedsRelation(&s.found.Info, closest)
 	})
 	if !isNeeded {
 		return nil
@@ -124,10 +125,10 @@ func (s *statRequest) identify(r *request) (err error) {
 	if s.fs.nodes.GetOpenCount(s.node) > 1 {
 		open, _ = s.fs.identifyDescriptor(r, s.node)
 	}
-	if getOpenedFile(open) == nil {
+	if volume.GetOpenedFile(open) == nil {
 		return nil
 	}
-	s.own = open.Descriptor.(*handle)
+	s.own = open.Descriptor.(*volume.Handle)
 	if open != s.open {
 		s.open = open
 		s.found, err = s.stat(r)
@@ -135,53 +136,19 @@ func (s *statRequest) identify(r *request) (err error) {
 	return err
 }
 
-func (h *handle) Stat(r *request) (fstree.Entry, error) {
-	if err := h.commitOutdatedTruncation(r); err != nil {
-		return fstree.Entry{}, err
-	}
-	return h.getVisibleFile(r).stat(r)
-}
-
-// followStat moves a descriptor that is between two passes to the content that its fstat shows. It updates found.
-func (h *handle) followStat(r *request, found *fstree.Entry) error {
-	if found.WriteBuffer != nil || !fstree.IsReadable(h.flags) || !h.pass.IsBehind(&found.Info) {
-		return nil
-	}
-	current, err := h.fetchCurrent(r, h.file.Load())
-	if err != nil || !current.Exists() {
-		return err
-	}
-	h.pass.MoveTo(current.GetObject())
-	found.Info = current.Info
-	return found.ResolveAccess(r)
-}
-
 // noteShownSize gives the size to each descriptor of the file whose user may read exactly that much.
 func (s *statRequest) noteShownSize(r *request) {
 	stat := readpass.Stat{Info: &s.found.Info, Buffer: s.found.WriteBuffer, ThreadID: r.Pid}
-	s.fs.volume.visitReaders(s.found.FileID, func(h *handle) {
+	s.fs.volume.VisitReaders(s.found.FileID, func(h *volume.Handle) {
 		relation, isConcerned := s.getRelation(h, r.Pid)
 		if relation == readpass.Own && s.own == nil {
 			relation = readpass.Possible
 		}
 		if isConcerned {
-			h.pass.NoteStat(stat, relation)
+			h.Pass.NoteStat(stat, relation)
 		}
 	})
 	s.fs.cache.NoteShownVersion(s.node, s.open, s.found.Version)
-}
-
-// visitReaders calls visit, which must not block, for each readable handle of a file.
-func (v *volume) visitReaders(fileID uint64, visit func(*handle)) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	for _, f := range v.files[fileID] {
-		for _, h := range f.handles {
-			if fstree.IsReadable(h.flags) {
-				visit(h)
-			}
-		}
-	}
 }
 
 // findStateAtLookup returns nil unless r is a stat by path, and the file has lost

@@ -11,9 +11,11 @@ import (
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/frontend/directformat"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 // handoverFormatVersion covers all that passes between two executables: the encodings of the files
@@ -28,7 +30,8 @@ const previousHandoverFormatVersion = 1
 // predictions and counters.
 type stateCoder struct {
 	*codec.Graph
-	fs *fileSystem
+	fs    *fileSystem
+	files *volume.StateCoder
 	// starters begin the background work of the decoded state.
 	starters []func()
 	// formatVersion is the newest that both workers support.
@@ -48,6 +51,7 @@ func (s *stateCoder) getProtocolVersion() protocol.Version {
 // Code implements codec.Message.
 func (s *stateCoder) Code(c *codec.Coder) {
 	s.Graph = codec.NewGraph(c)
+	s.files = volume.NewStateCoder(s.Graph, s.fs.volume, s.isExtended())
 	s.fs.transactions.info.Code(c)
 	codec.Map(c, &s.fs.transactions.views, func(name *string, t **transactionTree) {
 		codec.String(c, name)
@@ -58,7 +62,7 @@ func (s *stateCoder) Code(c *codec.Coder) {
 	}
 	s.fs.nodes.Code(kernelcache.StateCodec{
 		Graph: s.Graph, IsExtended: s.isExtended(), CodeTree: s.codeTree, CodeDescriptor: s.codeDescriptor,
-		CodeHandle: func(c *codec.Coder, opened *fstree.Descriptor) { codeDescriptorAs(c, opened, s.codeHandle) },
+		CodeHandle: func(c *codec.Coder, opened *fstree.Descriptor) { codeDescriptorAs(c, opened, s.files.CodeHandle) },
 	})
 	codec.Map(c, &s.fs.directories, func(id *uint64, d **openDirectory) {
 		codec.Fixed64(c, id)
@@ -67,24 +71,24 @@ func (s *stateCoder) Code(c *codec.Coder) {
 		}
 		(*d).code(c)
 	})
-	s.codeVolume(c, s.fs.volume)
+	s.files.CodeVolume(c)
 	s.codeDirectServer(c, s.fs.direct)
 	codec.Each(c, codec.Int, &s.fs.cleanup.nextCheckAt, &s.fs.cleanup.nextRenewalAt)
 	codeCache(c, s.fs.hiddenDirectories, func(key *string, fileID *uint64) {
 		codec.String(c, key)
 		codec.Fixed64(c, fileID)
 	})
-	startLocks := s.fs.volume.store.Locks.Code(s.Graph, func(descriptor *filelock.Descriptor) {
-		h, _ := (*descriptor).(*handle)
-		s.codeHandle(c, &h)
+	startLocks := s.fs.volume.Store.Locks.Code(s.Graph, func(descriptor *filelock.Descriptor) {
+		h, _ := (*descriptor).(*volume.Handle)
+		s.files.CodeHandle(c, &h)
 		*descriptor = h
 	})
-	s.starters = append(s.starters, startLocks)
+	s.starters = append(s.starters, s.files.StartDecodedFiles, startLocks)
 }
 
 func (s *stateCoder) codeTree(c *codec.Coder, owner *fstree.Tree) {
 	t, _ := (*owner).(*transactionTree)
-	_, isVolume := (*owner).(*volume)
+	_, isVolume := (*owner).(*volume.Volume)
 	codec.Bool(c, &isVolume)
 	if !isVolume {
 		s.codeView(c, &t)
@@ -200,4 +204,56 @@ func codeCache[K comparable, V any](c *codec.Coder, cache *otter.Cache[K, V], co
 			cache.Set(*key, *value)
 		}
 	})
+}
+
+// The encoded types of descriptor.
+const (
+	descriptorHandle uint8 = iota
+	descriptorViewFile
+	descriptorControlFile
+	descriptorLost
+)
+
+func getDescriptorType(opened fstree.Descriptor) uint8 {
+	switch opened.(type) {
+	case *viewFile:
+		return descriptorViewFile
+	case *controlFile:
+		return descriptorControlFile
+	case *volume.LostDescriptor:
+		return descriptorLost
+	}
+	return descriptorHandle
+}
+
+func (s *stateCoder) codeDescriptor(c *codec.Coder, opened *fstree.Descriptor) {
+	descriptorType := getDescriptorType(*opened)
+	codec.Uint(c, &descriptorType)
+	switch descriptorType {
+	case descriptorHandle:
+		codeDescriptorAs(c, opened, s.files.CodeHandle)
+	case descriptorViewFile:
+		codeDescriptorAs(c, opened, s.codeViewFile)
+	case descriptorControlFile:
+		codeDescriptorAs(c, opened, func(_ *codec.Coder, pointer **controlFile) {
+			codec.Reference(s.Graph, pointer, func(f *controlFile) { s.codeView(c, &f.view) })
+		})
+	case descriptorLost:
+		codeDescriptorAs(c, opened, s.files.CodeLostDescriptor)
+	default:
+		c.Fail("unknown type of descriptor")
+	}
+}
+
+func codeDescriptorAs[T fstree.Descriptor](c *codec.Coder, opened *fstree.Descriptor, codeValue func(*codec.Coder, *T)) {
+	value, _ := (*opened).(T)
+	codeValue(c, &value)
+	if c.IsDecoding() {
+		*opened = value
+	}
+}
+
+// codeWriteBuffer is for the buffer of a view, which has no writers.
+func (s *stateCoder) codeWriteBuffer(_ *codec.Coder, pointer **backend.WriteBuffer) {
+	s.fs.volume.Store.CodeWriteBuffer(s.Graph, s.isExtended(), pointer, func(c *codec.Coder) { codec.Slice(c, new([]uint8), codec.Uint) })
 }

@@ -40,7 +40,7 @@ type LostLock struct {
 
 func (fs *fileSystem) listLostLocks() (locks []LostLock) {
 	const maxListedCount = 8
-	lockers := fs.volume.store.Locks.ListLostLocks()
+	lockers := fs.volume.Store.Locks.ListLostLocks()
 	for _, locker := range lockers[:min(len(lockers), maxListedCount)] {
 		locks = append(locks, LostLock{locker.FileID, locker.ProcessID, locker.OpenerProcessID})
 	}
@@ -53,12 +53,10 @@ func (fs *fileSystem) collectStatistics() Statistics {
 		failures[unix.ErrnoName(errno)] = fs.failureCounts[index].Load()
 	}
 	lostLocks := fs.listLostLocks()
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
 	return Statistics{
 		PID: unix.Getpid(), Requests: fs.server.GetRequestCount(),
-		Reads: v.store.ReadCount.Load(), Commits: v.store.CommitCount.Load(), OpenFiles: len(v.files) + len(v.pendingFiles),
-		DirtyBytes: v.store.DirtyMemory.Load(), ReadBytes: v.readMemory.GetSize() + v.viewContentMemory.Load(),
+		Reads: v.Store.ReadCount.Load(), Commits: v.Store.CommitCount.Load(), OpenFiles: v.CountFiles(),
+		DirtyBytes: v.Store.DirtyMemory.Load(), ReadBytes: v.ReadMemory.GetSize() + v.ViewContentMemory.Load(),
 		Version: fs.version, ControlSocket: fs.controlSocket, Failures: failures, LostLocks: lostLocks,
 		Handovers: fs.handover.count, HandoverPauseSeconds: fs.handover.lastPause.Seconds(),
 	}

@@ -13,22 +13,13 @@ import (
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
-)
-
-const (
-	// TransactionDirectoryName is the directory of views in the root.
-	TransactionDirectoryName = ".txn"
-	// maxViewCount bounds the transactions of one mount.
-	maxViewCount = 16384
-	// maxViewIdleTime is when an abandoned transaction is aborted.
-	maxViewIdleTime = 5 * time.Minute
-	viewRootMode    = unix.S_IFDIR | 0o700
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 // transactionDirectory is the tree of /.txn. Its children are the roots of the
 // views. It is local to the mount, so nothing in it costs a commit.
 type transactionDirectory struct {
-	volume  *volume
+	volume  *volume.Volume
 	info    clientcore.Info
 	mutex   sync.Mutex
 	views   map[string]*transactionTree
@@ -36,7 +27,7 @@ type transactionDirectory struct {
 	cohorts cohortTable
 }
 
-func newTransactionDirectory(v *volume) *transactionDirectory {
+func newTransactionDirectory(v *volume.Volume) *transactionDirectory {
 	return &transactionDirectory{volume: v, info: fstree.NewInfo(clientcore.Attributes{
 		Mode: unix.S_IFDIR | 0o1777,
 	}), views: make(map[string]*transactionTree)}
@@ -46,7 +37,7 @@ func (d *transactionDirectory) Lookup(r *request, at fstree.Address, _ bool) (fs
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if t := d.views[at.Key]; t != nil {
-		return t.Stat(r, fstree.Address{Key: d.volume.store.Prefix})
+		return t.Stat(r, fstree.Address{Key: d.volume.Store.Prefix})
 	}
 	return fstree.Entry{}, unix.ENOENT
 }
@@ -78,15 +69,15 @@ func (d *transactionDirectory) Add(r *request, at fstree.Address, attributes cli
 		return fstree.Entry{}, unix.EPERM
 	case d.views[name] != nil:
 		return fstree.Entry{}, unix.EEXIST
-	case len(d.views) >= maxViewCount && !d.evictLostView():
+	case len(d.views) >= volume.MaxViewCount && !d.evictLostView():
 		return fstree.Entry{}, unix.EBUSY
 	}
-	attributes.Mode = viewRootMode
+	attributes.Mode = volume.ViewRootMode
 	t := newTransactionTree(d.volume, name, attributes)
 	if err := d.addView(t); err != nil {
 		return fstree.Entry{}, err
 	}
-	return t.Stat(r, fstree.Address{Key: d.volume.store.Prefix})
+	return t.Stat(r, fstree.Address{Key: d.volume.Store.Prefix})
 }
 
 // Remove aborts the transaction unless it has committed.
@@ -111,9 +102,9 @@ func (d *transactionDirectory) deleteView(t *transactionTree) {
 	}
 }
 
-// tryLockIdle locks t.mutex if no call has used the view for maxViewIdleTime.
+// tryLockIdle locks t.mutex if no call has used the view for MaxViewIdleTime.
 func (t *transactionTree) tryLockIdle() bool {
-	return clock.Now()-time.Duration(t.lastUsedAt.Load()) > maxViewIdleTime && t.mutex.TryLock()
+	return clock.Now()-time.Duration(t.lastUsedAt.Load()) > volume.MaxViewIdleTime && t.mutex.TryLock()
 }
 
 // removeIdleViews aborts the open ones, which keep their names until rmdir.

@@ -13,6 +13,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/permission"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 const (
@@ -65,7 +66,7 @@ type transactionTree struct {
 	// changedFiles is set by a commit.
 	changedFiles atomic.Pointer[[]fstree.Address]
 
-	volume *volume
+	volume *volume.Volume
 	name   string
 	root   clientcore.Info
 	// slotIndex is the view's slot in records.
@@ -87,7 +88,7 @@ type transactionTree struct {
 	directoryTimes map[string]viewTimes
 	// conditionBytes counts the bytes in byte-range conditions.
 	conditionBytes int64
-	// contentSize is the view's part of volume.viewContentMemory.
+	// contentSize is the view's part of volume.ViewContentMemory.
 	contentSize int64
 	// cohorts has those that the view has joined in cohortTable.
 	cohortTable *cohortTable
@@ -100,9 +101,9 @@ type transactionTree struct {
 	version clientcore.Version
 }
 
-func newTransactionTree(v *volume, name string, owner clientcore.Attributes) *transactionTree {
+func newTransactionTree(v *volume.Volume, name string, owner clientcore.Attributes) *transactionTree {
 	t := &transactionTree{
-		volume: v, name: name, root: fstree.NewInfo(owner), mutex: fstree.NewWaitMutex(), tx: v.store.Client.Begin(), objects: make(map[string]*viewObject),
+		volume: v, name: name, root: fstree.NewInfo(owner), mutex: fstree.NewWaitMutex(), tx: v.Store.Client.Begin(), objects: make(map[string]*viewObject),
 	}
 	t.lastUsedAt.Store(int64(clock.Now()))
 	return t
@@ -151,7 +152,7 @@ func (t *transactionTree) finish(outcome error) {
 		t.cohortTable.leave(joined)
 	}
 	t.objects, t.unlinked, t.cohorts = nil, nil, nil
-	t.volume.viewContentMemory.Add(-t.contentSize)
+	t.volume.ViewContentMemory.Add(-t.contentSize)
 }
 
 // addObject records info as the state of key unless there is an earlier observation.
@@ -173,7 +174,7 @@ func (t *transactionTree) getObject(r *request, key string) (*viewObject, error)
 	if observed := t.objects[key]; observed != nil {
 		return observed, nil
 	}
-	current, err := t.volume.store.FetchOrMiss(r, key)
+	current, err := t.volume.Store.FetchOrMiss(r, key)
 	if err != nil {
 		return nil, err
 	}
@@ -259,7 +260,7 @@ func (t *transactionTree) lookupObject(r *request, path string, isProbablyFile b
 }
 
 func (t *transactionTree) GetDirectory(r *request, at fstree.Address) (fstree.Entry, error) {
-	if at.Key == t.volume.store.Prefix {
+	if at.Key == t.volume.Store.Prefix {
 		root, err := t.volume.GetDirectory(r, at)
 		root.Tree = t
 		return root, err
@@ -268,7 +269,7 @@ func (t *transactionTree) GetDirectory(r *request, at fstree.Address) (fstree.En
 }
 
 func (t *transactionTree) Stat(r *request, at fstree.Address) (fstree.Entry, error) {
-	if at.Key == t.volume.store.Prefix {
+	if at.Key == t.volume.Store.Prefix {
 		return fstree.Entry{Tree: t, Key: at.Key, Info: t.root}, nil
 	} else if t.isControl(at) {
 		return t.getControlEntry(), nil
@@ -289,7 +290,7 @@ func (t *transactionTree) List(r *request, at fstree.Address, after string, limi
 	if t.isFinished {
 		return fstree.Listing{}, nil
 	}
-	if at.Key == t.volume.store.Prefix {
+	if at.Key == t.volume.Store.Prefix {
 		return t.listLocked(r, at.Key, at.Key+after, limit)
 	}
 	observed := t.objects[at.Key]
@@ -332,7 +333,7 @@ func (t *transactionTree) Add(r *request, at fstree.Address, attributes clientco
 		return fstree.Entry{}, err
 	}
 	info := fstree.NewInfo(attributes)
-	observed.setState(&info, backend.NewWriteBuffer(t.volume.store))
+	observed.setState(&info, backend.NewWriteBuffer(t.volume.Store))
 	observed.writeBuffer.KeptSize = 0
 	t.noteEntryChange(at.Key)
 	if len(content) > 0 {
@@ -346,7 +347,7 @@ func (t *transactionTree) prepareWriteBuffer(
 	r *request, observed *viewObject, isPositional bool,
 ) (*backend.WriteBuffer, error) {
 	if observed.writeBuffer == nil {
-		observed.writeBuffer = backend.NewWriteBuffer(t.volume.store)
+		observed.writeBuffer = backend.NewWriteBuffer(t.volume.Store)
 	}
 	changes := observed.writeBuffer
 	if changes.IsFull() {
@@ -360,7 +361,7 @@ func (t *transactionTree) prepareWriteBuffer(
 			return nil, err
 		}
 	}
-	return changes, t.volume.store.CheckDirtyMemory(t.volume.store.Limits.ViewDirty)
+	return changes, t.volume.Store.CheckDirtyMemory(t.volume.Store.Limits.ViewDirty)
 }
 
 // checkWrite ends the transaction if a change was applied in part.
@@ -375,7 +376,7 @@ func (t *transactionTree) checkWrite(err error) error {
 func (t *transactionTree) Update(r *request, at fstree.Address, edit fstree.Editor) (fstree.Entry, error) {
 	if t.isControl(at) {
 		return t.getControlEntry(), nil
-	} else if at.Key == t.volume.store.Prefix {
+	} else if at.Key == t.volume.Store.Prefix {
 		return fstree.Entry{}, unix.EPERM
 	}
 	observed, err := t.lockExistingObject(r, at)
@@ -482,7 +483,7 @@ func (t *transactionTree) Rename(r *request, source, target *fstree.Entry, _ *fs
 			value = changes.GetValue(value)
 			changes.Discard()
 		}
-		changes = backend.NewWriteBuffer(t.volume.store)
+		changes = backend.NewWriteBuffer(t.volume.Store)
 		changes.KeptSize, changes.Size, changes.Lower = 0, info.Size, value
 	}
 	from.writeBuffer = nil

@@ -24,11 +24,11 @@ func (t *transactionTree) validatePath(r *request, observed *viewObject) error {
 		key = object.GetParent(key)
 	}
 	var missingKeys []string
-	for ; len(key) > len(v.store.Prefix); key = object.GetParent(key) {
+	for ; len(key) > len(v.Store.Prefix); key = object.GetParent(key) {
 		if onPath := t.objects[key]; onPath == nil || onPath.created != nil {
 			continue
 		}
-		recent, isFresh := v.store.GetFresh(r, key)
+		recent, isFresh := v.Store.GetFresh(r, key)
 		if !isFresh {
 			missingKeys = append(missingKeys, key)
 			continue
@@ -39,7 +39,7 @@ func (t *transactionTree) validatePath(r *request, observed *viewObject) error {
 		}
 	}
 	if len(missingKeys) > 0 {
-		results, err := v.store.PrefetchAll(r, missingKeys...)
+		results, err := v.Store.PrefetchAll(r, missingKeys...)
 		for index := 0; err == nil && index < len(results); index++ {
 			err = t.validateAccess(t.objects[missingKeys[index]], &results[index].Info)
 		}
@@ -47,7 +47,7 @@ func (t *transactionTree) validatePath(r *request, observed *viewObject) error {
 			return err
 		}
 	}
-	root, err := getEffectiveDirectory(r, v, fstree.Address{Key: v.store.Prefix})
+	root, err := getEffectiveDirectory(r, v, fstree.Address{Key: v.Store.Prefix})
 	if err != nil {
 		return err
 	}
@@ -66,7 +66,7 @@ func (t *transactionTree) validateAccess(observed *viewObject, current *clientco
 
 // observeTarget is observe for the subject of a request. The view's root and its control file have no committed state.
 func (t *transactionTree) observeTarget(r *request, subject *target, call viewCall) error {
-	if subject.address.Key == t.volume.store.Prefix || t.isControl(subject.address) {
+	if subject.address.Key == t.volume.Store.Prefix || t.isControl(subject.address) {
 		return nil
 	}
 	if err := t.lockUnfinished(r); err != nil {
@@ -87,7 +87,7 @@ func (t *transactionTree) observeTarget(r *request, subject *target, call viewCa
 
 // observeExtendedAttributes conditions the transaction on the version of subject.
 func (t *transactionTree) observeExtendedAttributes(r *request, subject *target) error {
-	if subject.address.Key == t.volume.store.Prefix {
+	if subject.address.Key == t.volume.Store.Prefix {
 		// The view's root does not show the attributes of the volume's root.
 		return unix.EOPNOTSUPP
 	}
@@ -149,7 +149,7 @@ func (t *transactionTree) applyDirectoryTimes(r *request, directory *fstree.Entr
 	} else if observed == nil || !observed.exists() || observed.created != nil {
 		return nil
 	}
-	times, err := t.volume.store.Client.GetDirectoryTimes(r.GetContext(), directory.Key)
+	times, err := t.volume.Store.Client.GetDirectoryTimes(r.GetContext(), directory.Key)
 	if err != nil {
 		return err
 	}

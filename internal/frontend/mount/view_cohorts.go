@@ -7,6 +7,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 // cohort is the views that share one commit of a file's buffered writes. The next cohort's commit would fail them, so
@@ -22,7 +23,7 @@ type cohort struct {
 	ended chan struct{}
 	// commitMutex guards committed, the files whose writes from before the start have been committed.
 	commitMutex fstree.WaitMutex
-	committed   []*file
+	committed   []*volume.File
 }
 
 // cohortTable has the latest cohort of each key.
@@ -38,7 +39,7 @@ func (t *cohortTable) join(key string) *cohort {
 	c := t.cohorts[key]
 	if c == nil || c.hasStarted {
 		// By the deadline the write-back would fail the previous cohort anyway.
-		c = &cohort{key: key, previous: c, deadline: clock.Now() + writeBackDelay, ended: make(chan struct{}), commitMutex: fstree.NewWaitMutex()}
+		c = &cohort{key: key, previous: c, deadline: clock.Now() + volume.WriteBackDelay, ended: make(chan struct{}), commitMutex: fstree.NewWaitMutex()}
 		if t.cohorts == nil {
 			t.cohorts = make(map[string]*cohort)
 		}
@@ -62,7 +63,7 @@ func (t *cohortTable) leave(c *cohort) {
 }
 
 // commitFiles calls commit for those of files that no other member of c has committed.
-func (t *cohortTable) commitFiles(w waiter, c *cohort, files []*file, commit func(*file) error) error {
+func (t *cohortTable) commitFiles(w waiter, c *cohort, files []*volume.File, commit func(*volume.File) error) error {
 	t.mutex.Lock()
 	previous := c.previous
 	t.mutex.Unlock()

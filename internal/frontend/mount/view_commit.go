@@ -19,14 +19,14 @@ func (t *transactionTree) commit(r *request) error {
 	transaction, err := t.buildTransaction(r)
 	targets := backend.GetCommitTargets(transaction.Mutations)
 	if err == nil {
-		err = t.volume.store.CancelUndecidedCommits(r, targets...)
+		err = t.volume.Store.CancelUndecidedCommits(r, targets...)
 	}
 	if err == nil {
 		err = t.recordOutcome(clientcore.ErrUnknownOutcome)
 	}
 	if err == nil {
 		var result clientcore.CommitResult
-		locks, isSubmitted := t.volume.store.Locks, false
+		locks, isSubmitted := t.volume.Store.Locks, false
 		result, err = locks.CommitFenced(r, locks.GetFence(r), transaction, func(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
 			if isSubmitted {
 				// The client's transaction has ended with the condition on a session that has been replaced.
@@ -34,13 +34,13 @@ func (t *transactionTree) commit(r *request) error {
 			}
 			isSubmitted = true
 			t.tx.Require(transaction.Conditions...)
-			t.tx.Require(t.volume.store.RequireRoot(transaction.Mutations)...)
+			t.tx.Require(t.volume.Store.RequireRoot(transaction.Mutations)...)
 			t.tx.Apply(transaction.Mutations...)
-			t.volume.store.CommitCount.Add(1)
+			t.volume.Store.CommitCount.Add(1)
 			return t.tx.Commit(r.GetContext())
 		})
-		t.volume.store.Undecided.RecordCommit(err, targets...)
-		t.version, err = result.Version, t.volume.store.ExplainRootConflict(r, err)
+		t.volume.Store.Undecided.RecordCommit(err, targets...)
+		t.version, err = result.Version, t.volume.Store.ExplainRootConflict(r, err)
 	}
 	if errors.Is(err, clientcore.ErrNotFound) {
 		err = clientcore.ErrConflict
@@ -107,7 +107,7 @@ func (t *transactionTree) buildRemovals(unnamed []*viewObject) (mutations []clie
 		}
 		if isRenamed && freeCount > 0 {
 			freeCount--
-			mutations = append(mutations, t.volume.store.RecordMove(t.getAddress(newKey)))
+			mutations = append(mutations, t.volume.Store.RecordMove(t.getAddress(newKey)))
 		}
 		mutations = append(mutations, deletion)
 	}
@@ -117,7 +117,7 @@ func (t *transactionTree) buildRemovals(unnamed []*viewObject) (mutations []clie
 // getAddress returns the address that the existing object at key has after the commit.
 func (t *transactionTree) getAddress(key string) fstree.Address {
 	var fileIDs []uint64
-	for current := key; len(current) > len(t.volume.store.Prefix) && t.objects[current] != nil; {
+	for current := key; len(current) > len(t.volume.Store.Prefix) && t.objects[current] != nil; {
 		fileIDs = append(fileIDs, t.objects[current].getBase().FileID)
 		current = object.GetParent(current)
 	}

@@ -178,8 +178,8 @@ func (t *transactionTree) buildConditions(w waiter) (conditions []clientcore.Con
 // validateDirectories checks that absentKeys are still absent, and that statedDirectories still have the times that were
 // observed. It returns the conditions under which that holds until the commit.
 func (t *transactionTree) validateDirectories(w waiter, absentKeys, statedDirectories []string) (conditions []clientcore.Condition, _ error) {
-	client, ctx := t.volume.store.Client, w.GetContext()
-	snapshot, err := client.List(ctx, clientcore.ListRequest{Prefix: t.volume.store.Prefix, Limit: 1})
+	client, ctx := t.volume.Store.Client, w.GetContext()
+	snapshot, err := client.List(ctx, clientcore.ListRequest{Prefix: t.volume.Store.Prefix, Limit: 1})
 	if err != nil {
 		return nil, err
 	}
@@ -211,7 +211,7 @@ func (t *transactionTree) validateDirectories(w waiter, absentKeys, statedDirect
 func (t *transactionTree) requireSameEntries(
 	w waiter, since clientcore.Version, directories ...string,
 ) (conditions []clientcore.Condition, _ error) {
-	version, err := t.volume.store.Client.GetClusterVersion(w.GetContext())
+	version, err := t.volume.Store.Client.GetClusterVersion(w.GetContext())
 	newCondition := clientcore.IfEntriesUnchanged
 	if version < protocol.V5 {
 		newCondition = clientcore.IfPrefixUnchanged
@@ -228,7 +228,7 @@ func (t *transactionTree) listCommitted(w waiter, request clientcore.ListRequest
 		return t.tx.List(w.GetContext(), request)
 	}
 	// The keys under the store's root include the internal ones, which change all the time.
-	page, err := t.volume.store.Client.List(w.GetContext(), request)
+	page, err := t.volume.Store.Client.List(w.GetContext(), request)
 	if err != nil {
 		return page, err
 	}

@@ -15,6 +15,7 @@ import (
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 	"tierstore.example/tierstore/mountfs"
 )
@@ -201,11 +202,11 @@ func TestTransferInViewConflictsWithEarlierAppend(t *testing.T) {
 }
 
 func TestIdleViewThatFailedEarlyKeepsItsName(t *testing.T) {
-	directory := newTransactionDirectory(&volume{store: &backend.Store{Client: clienttest.New(t)}})
+	directory := newTransactionDirectory(volume.New(&backend.Store{Client: clienttest.New(t)}))
 	view := newTransactionTree(directory.volume, "t", clientcore.Attributes{})
 	check(t, directory.addView(view))
 	require.Error(t, view.checkWrite(clientcore.ErrConflict))
-	view.lastUsedAt.Add(-2 * int64(maxViewIdleTime))
+	view.lastUsedAt.Add(-2 * int64(volume.MaxViewIdleTime))
 	directory.removeIdleViews()
 	require.Len(t, directory.views, 1)
 }

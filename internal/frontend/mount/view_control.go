@@ -29,7 +29,7 @@ func (f *controlFile) takeChangedFiles() []fstree.Address {
 }
 
 func (t *transactionTree) isControlKey(key string) bool {
-	name, isInside := strings.CutPrefix(key, t.volume.store.Prefix)
+	name, isInside := strings.CutPrefix(key, t.volume.Store.Prefix)
 	return isInside && name == ControlName
 }
 
@@ -41,7 +41,7 @@ func (t *transactionTree) isControl(at fstree.Address) bool {
 func (t *transactionTree) getControlEntry() fstree.Entry {
 	info := t.root
 	info.FileID, info.Mode = info.FileID+1, unix.S_IFREG|0o600
-	return fstree.Entry{Tree: t, Key: t.volume.store.Prefix + ControlName, Info: info}
+	return fstree.Entry{Tree: t, Key: t.volume.Store.Prefix + ControlName, Info: info}
 }
 
 // isOutcomeUnknown reports whether the commit has failed and may have applied. It requires t.mutex.

@@ -11,6 +11,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/permission"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 // maxConditionBytes bounds a transaction's byte-range conditions. Further reads
@@ -107,7 +108,7 @@ func (t *transactionTree) ReadLink(r *request, at fstree.Address) ([]byte, error
 func (t *transactionTree) readCommitted(
 	r *request, key string, offset, length int64, isRangeCondition bool,
 ) (clientcore.Object, error) {
-	recent, isFresh := t.volume.store.GetCached(key)
+	recent, isFresh := t.volume.Store.GetCached(key)
 	if isFresh && recent.Exists() && recent.IsComplete() {
 		result := *recent.GetObject()
 		result.Data = fstree.GetRange(recent.Data, offset, length)
@@ -120,7 +121,7 @@ func (t *transactionTree) readCommitted(
 			return result, err
 		}
 	}
-	t.volume.store.ReadCount.Add(1)
+	t.volume.Store.ReadCount.Add(1)
 	if isRangeCondition {
 		return t.tx.GetRange(r.GetContext(), key, offset, length)
 	}
@@ -168,8 +169,8 @@ func (t *transactionTree) readBase(r *request, observed *viewObject, offset, len
 // tryChargeContent reports whether t may keep size more bytes of content. It requires t.mutex.
 func (t *transactionTree) tryChargeContent(size int64) bool {
 	v := t.volume
-	if v.viewContentMemory.Add(size) > v.store.Limits.Read {
-		v.viewContentMemory.Add(-size)
+	if v.ViewContentMemory.Add(size) > v.Store.Limits.Read {
+		v.ViewContentMemory.Add(-size)
 		return false
 	}
 	t.contentSize += size
@@ -241,7 +242,7 @@ func (f *viewFile) Write(r *request, input *fuse.WriteIn, data []byte) error {
 	isReplaced := f.object.created != nil || f.object.writeBuffer != nil && f.object.writeBuffer.IsReplacement()
 	if !isReplaced && isAppend != (int64(input.Offset) >= f.object.base.Size) {
 		var err error
-		isAppend, _, err = inspectWrite(r, input)
+		isAppend, _, err = volume.InspectWrite(r, input)
 		if err != nil {
 			return f.view.checkWrite(err)
 		}

@@ -13,6 +13,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 // maxLinkCount is the kernel's limit on the symbolic links in one path.
@@ -27,7 +28,7 @@ var errOutsideBoundView = errors.New("the path is outside the volume")
 // An absolute target in this volume becomes a relative one, and any other gives EXDEV, unless
 // the view is bound over the volume.
 func (fs *fileSystem) confineLink(r *request, t fstree.Tree, key, target string) (string, error) {
-	linkPath := strings.TrimPrefix(key, fs.volume.store.Prefix)
+	linkPath := strings.TrimPrefix(key, fs.volume.Store.Prefix)
 	// A clean path has ".." only at its start, where no link precedes it.
 	isClean := !strings.Contains(target, "..") || target == path.Clean(target)
 	if !path.IsAbs(target) && isClean && filepath.IsLocal(path.Join(path.Dir(linkPath), target)) {
@@ -52,7 +53,7 @@ func (fs *fileSystem) getRelativeTarget(r *request, key, target string) (string,
 		return target, nil
 	}
 	volumePath, err := fs.getVolumePath(r, target)
-	return strings.Repeat("../", strings.Count(key[len(fs.volume.store.Prefix):], "/")) + volumePath, err
+	return strings.Repeat("../", strings.Count(key[len(fs.volume.Store.Prefix):], "/")) + volumePath, err
 }
 
 // checkParentComponents follows relativePath from directory in the view t up to its last "..", and
@@ -65,7 +66,7 @@ func (fs *fileSystem) checkParentComponents(r *request, t fstree.Tree, directory
 		switch {
 		case name == "" || name == ".":
 			continue
-		case name == ".." && directory == fs.volume.store.Prefix:
+		case name == ".." && directory == fs.volume.Store.Prefix:
 			return unix.EXDEV
 		case name == "..":
 			directory = object.GetParent(directory)
@@ -110,7 +111,7 @@ func (fs *fileSystem) getVolumePath(r *request, absolutePath string) (string, er
 	hasBoundView := false
 	for _, mount := range mounts {
 		root := mount.Root
-		if viewPath, isView := strings.CutPrefix(root, "/"+TransactionDirectoryName+"/"); isView && fs.direct.isOwnMount(mount) {
+		if viewPath, isView := strings.CutPrefix(root, "/"+volume.TransactionDirectoryName+"/"); isView && fs.direct.isOwnMount(mount) {
 			_, pathInView, _ := strings.Cut(viewPath, "/")
 			root, hasBoundView = "/"+pathInView, true
 		}

@@ -27,5 +27,5 @@ func (t *transactionTree) checkViewName(key string, tail *[]byte, data []byte) e
 	if !bytes.Contains(text, []byte(t.name)) {
 		return nil
 	}
-	return t.checkWrite(fmt.Errorf("%q %w: %w", strings.TrimPrefix(key, t.volume.store.Prefix), ErrViewPathStored, clientcore.ErrInvalid))
+	return t.checkWrite(fmt.Errorf("%q %w: %w", strings.TrimPrefix(key, t.volume.Store.Prefix), ErrViewPathStored, clientcore.ErrInvalid))
 }

@@ -14,6 +14,7 @@ import (
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 func (m *testMount) readState() string { return string(must(os.ReadFile(m.getPath(ControlName)))) }
@@ -41,12 +42,12 @@ func TestViewStaysFailedAfterWorkerCrash(t *testing.T) {
 }
 
 func TestIdleViewKeepsItsNameAndStaysFailed(t *testing.T) {
-	directory := newTransactionDirectory(&volume{store: &backend.Store{Client: clienttest.New(t)}})
+	directory := newTransactionDirectory(volume.New(&backend.Store{Client: clienttest.New(t)}))
 	for _, name := range []string{"open", "committed", "recent"} {
 		view := newTransactionTree(directory.volume, name, clientcore.Attributes{})
 		check(t, directory.addView(view))
 		if name != "recent" {
-			view.lastUsedAt.Add(-2 * int64(maxViewIdleTime))
+			view.lastUsedAt.Add(-2 * int64(volume.MaxViewIdleTime))
 		}
 	}
 	directory.views["committed"].finish(nil)

@@ -8,7 +8,7 @@ import (
 func (s *stateCoder) codeView(c *codec.Coder, pointer **transactionTree) {
 	codec.Reference(s.Graph, pointer, func(t *transactionTree) {
 		if c.IsDecoding() {
-			t.volume, t.mutex, t.tx = s.fs.volume, fstree.NewWaitMutex(), s.fs.volume.store.Client.Begin()
+			t.volume, t.mutex, t.tx = s.fs.volume, fstree.NewWaitMutex(), s.fs.volume.Store.Client.Begin()
 			t.objects = make(map[string]*viewObject)
 		}
 		codec.String(c, &t.name)

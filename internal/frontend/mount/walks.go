@@ -15,6 +15,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 // The kernel sends a path one name at a time, and locks a directory while it looks up an uncached
@@ -83,7 +84,7 @@ func (t *walkTable) continueWalk(threadID uint32, directoryKey, name string) *wa
 func (fs *fileSystem) followWalk(r *request, parent *kernelcache.Node, directoryKey, name string) (*walk, error) {
 	fs.noteLockedLookup(r, parent, name)
 	current := fs.walks.continueWalk(r.Pid, directoryKey, name)
-	isFailedOver := fs.volume.store.Client.IsFailedOver()
+	isFailedOver := fs.volume.Store.Client.IsFailedOver()
 	if !isFailedOver && !fs.contention.IsActive() {
 		return current, nil
 	}
@@ -129,7 +130,7 @@ func (fs *fileSystem) startWalk(r *request, parent *kernelcache.Node, directoryK
 		if len(names) == 2 {
 			fs.waitBeforeLock(r, fs.nodes.GetChild(parent, name), names[1], use)
 		}
-		if use == callers.NameChange && !fs.volume.store.Client.IsFailedOver() {
+		if use == callers.NameChange && !fs.volume.Store.Client.IsFailedOver() {
 			continue
 		}
 		started := &walk{threadID: r.Pid, call: call, startedAt: clock.Now(), path: key}
@@ -155,9 +156,9 @@ func (fs *fileSystem) readAhead(r *request, w *walk, parent *kernelcache.Node, d
 	v := fs.volume
 	w.at = fs.nodes.FindLocation(parent, names)
 	// A pending file is looked for first, as in volume.lookup.
-	isReusable := w.at.Path == w.path && len(v.findUncommittedFiles(w.at.GetAddress())) == 0
+	isReusable := w.at.Path == w.path && len(v.FindUncommittedFiles(w.at.GetAddress())) == 0
 	lastKeys := []string{w.path + "/", w.path}
-	if isReusable && !v.store.Client.IsFailedOver() && fs.nodes.PredictFile(w.at.Parent, w.at.Name) {
+	if isReusable && !v.Store.Client.IsFailedOver() && fs.nodes.PredictFile(w.at.Parent, w.at.Name) {
 		lastKeys = lastKeys[1:]
 	}
 	flags, isOpen := w.call.GetOpenFlags()
@@ -178,8 +179,8 @@ func (fs *fileSystem) readAhead(r *request, w *walk, parent *kernelcache.Node, d
 }
 
 // getFreshPath returns the result of prefetchPath if the cache has a current file at path, or nil.
-func getFreshPath(v *volume, path string) []*fstree.Record {
-	file, isFresh := v.store.GetCached(path)
+func getFreshPath(v *volume.Volume, path string) []*fstree.Record {
+	file, isFresh := v.Store.GetCached(path)
 	if isFresh && file.Exists() {
 		return []*fstree.Record{file}
 	}
@@ -188,18 +189,18 @@ func getFreshPath(v *volume, path string) []*fstree.Record {
 
 // getDirectoryKeys returns the keys that a walk from directoryKey through the directories names
 // needs from another site. It includes the directories above whose validity will end soon.
-func getDirectoryKeys(v *volume, directoryKey string, names []string) (keys []string) {
-	if !v.store.Client.IsFailedOver() {
+func getDirectoryKeys(v *volume.Volume, directoryKey string, names []string) (keys []string) {
+	if !v.Store.Client.IsFailedOver() {
 		return nil
 	}
 	for _, name := range names {
 		directoryKey += name + "/"
 	}
 	for key := directoryKey; ; key = object.GetParent(key) {
-		cached, _ := v.store.GetCached(key)
+		cached, _ := v.Store.GetCached(key)
 		if cached == nil || cached.ValidUntil < clock.Now()+object.MaxRemoteValidity/2 {
 			keys = append(keys, key)
-			if len(key) > len(v.store.Prefix) {
+			if len(key) > len(v.Store.Prefix) {
 				keys = append(keys, fstree.GetOtherTypeKey(key))
 			}
 		}
@@ -211,20 +212,20 @@ func getDirectoryKeys(v *volume, directoryKey string, names []string) (keys []st
 
 // prefetchPath returns the states of lastKeys, which end with that of a file, or nil after a failure.
 func prefetchPath(
-	r *request, v *volume, directoryKeys, lastKeys []string, needsContent bool,
+	r *request, v *volume.Volume, directoryKeys, lastKeys []string, needsContent bool,
 ) (results []*fstree.Record) {
-	reads := v.store.NewPrefetches(slices.Concat(directoryKeys, lastKeys))
+	reads := v.Store.NewPrefetches(slices.Concat(directoryKeys, lastKeys))
 	for index := range directoryKeys {
 		reads[index].NeedsValidity = true
 	}
 	last := &reads[len(reads)-1]
 	last.Length, last.IsOptional = 0, false
 	if needsContent {
-		recent, _ := v.store.GetCached(last.Key)
+		recent, _ := v.Store.GetCached(last.Key)
 		last.Length = backend.GetOpenLength(recent)
 	}
-	v.store.ReadCount.Add(1)
-	objects, _ := v.store.Client.ReadMany(r.GetContext(), reads...)
+	v.Store.ReadCount.Add(1)
+	objects, _ := v.Store.Client.ReadMany(r.GetContext(), reads...)
 	for index := len(directoryKeys); index < len(objects); index++ {
 		results = append(results, (*fstree.Record)(&objects[index]))
 	}
@@ -239,11 +240,11 @@ func (fs *fileSystem) getWalkResults(r *request, w *walk, name string) []*fstree
 	}
 	results := w.results
 	file := results[len(results)-1]
-	latest, _ := fs.volume.store.GetCached(w.path)
+	latest, _ := fs.volume.Store.GetCached(w.path)
 	if file.Exists() && latest != nil && latest.FileID == file.FileID && latest.Version > file.Version {
 		file, results = latest, []*fstree.Record{latest}
 	}
-	if clock.Now()-w.startedAt > fs.volume.store.Timeout || !fs.nodes.AcceptsEarlierState(&w.at, file) {
+	if clock.Now()-w.startedAt > fs.volume.Store.Timeout || !fs.nodes.AcceptsEarlierState(&w.at, file) {
 		return nil
 	}
 	call, err := callers.Inspect(r)
@@ -266,12 +267,12 @@ func (fs *fileSystem) trackChange(r *request, nodeID uint64) (finish func()) {
 	if err != nil || !n.IsVolumeDirectory() {
 		return func() {}
 	}
-	return n.Directory.Lock.TrackChange(&fs.contention, fs.volume.store.Timeout)
+	return n.Directory.Lock.TrackChange(&fs.contention, fs.volume.Store.Timeout)
 }
 
 // waitBeforeLock delays r, the lookup of directory, whose call goes on to name. directory may be nil.
 func (fs *fileSystem) waitBeforeLock(r *request, directory *kernelcache.Node, name string, use callers.PathUse) {
 	if directory != nil && directory.IsVolumeDirectory() && !r.HasReportedWait() {
-		directory.Directory.Lock.WaitBefore(r, directory.ID, use, fs.volume.store.Timeout, func() bool { return fs.nodes.GetChild(directory, name) != nil })
+		directory.Directory.Lock.WaitBefore(r, directory.ID, use, fs.volume.Store.Timeout, func() bool { return fs.nodes.GetChild(directory, name) != nil })
 	}
 }

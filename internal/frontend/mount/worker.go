@@ -176,7 +176,7 @@ func serveAsWorker(ctx context.Context, config Config, encodedParameters string)
 func (fs *fileSystem) restoreState(parameters *workerParameters) error {
 	err := errors.Join(fs.nodes.RestoreNodes(os.NewFile(workerJournalDescriptor, "directory journal")),
 		fs.transactions.restoreViews(os.NewFile(workerViewsDescriptor, "view records")),
-		fs.restoreDescriptors(os.NewFile(workerRecordsDescriptor, "descriptor records")))
+		fs.volume.RestoreDescriptors(os.NewFile(workerRecordsDescriptor, "descriptor records"), fs.nodes))
 	if err != nil {
 		return err
 	}

@@ -52,7 +52,7 @@ func (fs *fileSystem) readExtendedAttributes(r *request) (fstree.Entry, error) {
 		}
 	}
 	found, err := subject.stat(r)
-	return found, cmp.Or(err, fs.volume.store.Locks.CheckCaller(r))
+	return found, cmp.Or(err, fs.volume.Store.Locks.CheckCaller(r))
 }
 
 func (fs *fileSystem) getExtendedAttribute(r *request) error {

@@ -18,6 +18,7 @@ import (
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 const (
@@ -41,7 +42,7 @@ func Run(ctx context.Context, directory string, program *exec.Cmd) error {
 	if namespace == nil {
 		viewName = mount.UnboundViewPrefix + rand.Text()
 	}
-	view := filepath.Join(root, mount.TransactionDirectoryName, viewName)
+	view := filepath.Join(root, volume.TransactionDirectoryName, viewName)
 	err = os.Mkdir(view, 0o700)
 	if err != nil {
 		return fmt.Errorf("begin the transaction: %w", err)
@@ -104,7 +105,7 @@ func checkSubmounts(root string) error {
 		return fmt.Errorf("get the mount ID of %q: %w", root, err)
 	}
 	for _, submount := range mounts {
-		if uint64(submount.ID) == status.Mnt_id && strings.HasPrefix(submount.Root, "/"+mount.TransactionDirectoryName+"/") {
+		if uint64(submount.ID) == status.Mnt_id && strings.HasPrefix(submount.Root, "/"+volume.TransactionDirectoryName+"/") {
 			return fmt.Errorf("directory %q is already in a transaction", root)
 		}
 		if uint64(submount.Parent) == status.Mnt_id {
@@ -127,13 +128,13 @@ func findVolumeRoot(directory string) (root, relativePath string, _ error) {
 		root = filepath.Dir(root)
 	}
 	var fileSystem unix.Statfs_t
-	err = unix.Statfs(filepath.Join(root, mount.TransactionDirectoryName), &fileSystem)
+	err = unix.Statfs(filepath.Join(root, volume.TransactionDirectoryName), &fileSystem)
 	if errors.Is(err, unix.ENOENT) || err == nil && fileSystem.Type != unix.FUSE_SUPER_MAGIC {
 		return "", "", fmt.Errorf("directory %q is not under the root of a tierstore mount", path)
 	} else if err != nil {
 		return "", "", fmt.Errorf("examine the mount %q: %w", root, err)
 	}
-	pathInViews, _ := filepath.Rel(filepath.Join(root, mount.TransactionDirectoryName), path)
+	pathInViews, _ := filepath.Rel(filepath.Join(root, volume.TransactionDirectoryName), path)
 	if filepath.IsLocal(pathInViews) {
 		return "", "", fmt.Errorf("directory %q is already in a transaction", path)
 	}

@@ -1,4 +1,4 @@
-package mount
+package volume
 
 import (
 	"cmp"
@@ -15,47 +15,47 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/openfile"
 )
 
-// file is the state that the descriptors of one file share on this mount, or a pending file of one open.
-type file struct {
-	volume *volume
-	// opener is the caller that opened a pending file, and isNew says that the
+// File is the state that the descriptors of one file share on this mount, or a pending file of one open.
+type File struct {
+	volume *Volume
+	// opener is the caller that opened a pending file, and IsNew says that the
 	// key was absent then.
 	opener fuse.Caller
-	isNew  bool
+	IsNew  bool
 	// openerProcessID outlasts the thread of opener. It is zero for a new file.
 	openerProcessID uint32
-	// The phase of state changes under volume.mutex. Only the step to openfile.Sealed does not also need mutex.
+	// The phase of state changes under Volume.mutex. Only the step to openfile.Sealed does not also need mutex.
 	state openfile.Machine
 	// sealed is closed at the end of the phase openfile.Private. It is nil if the file never had that.
 	sealed  chan struct{}
 	isDirty atomic.Bool
-	// mayHaveRewrites is false if findRewrites would find none.
+	// mayHaveRewrites is false if FindRewrites would find none.
 	mayHaveRewrites atomic.Bool
-	// writeBufferSize describes writeBuffer to those who cannot wait for mutex.
+	// writeBufferSize describes WriteBuffer to those who cannot wait for mutex.
 	writeBufferSize writeBufferSize
-	// isAbandoned says that the next holder of mutex must drop writeBuffer.
+	// isAbandoned says that the next holder of mutex must drop WriteBuffer.
 	isAbandoned atomic.Bool
 	// cancelWriteBack ends the latest write-back.
 	cancelWriteBack atomic.Pointer[context.CancelFunc]
-	// unsyncedRecord is the entry in volume.unsynced, or nil. Changing it requires both mutexes.
+	// unsyncedRecord is the entry in lossTable.unsynced, or nil. Changing it requires both mutexes.
 	unsyncedRecord *atomic.Uint64
 
-	// volume.mutex guards these fields.
+	// Volume.mutex guards these fields.
 	fstree.Address
-	handles []*handle
-	// These back handles and the list in volume.files while each has one element.
-	handleStorage [1]*handle
-	indexStorage  [1]*file
+	Handles []*Handle
+	// These back handles and the list in Volume.files while each has one element.
+	handleStorage [1]*Handle
+	indexStorage  [1]*File
 	// lastInfo is the most recent state, or a pending file's state at open.
 	lastInfo clientcore.Info
 
 	mutex       fstree.WaitMutex
-	writeBuffer *backend.WriteBuffer
-	// writers have been told that their changes of writeBuffer were accepted.
+	WriteBuffer *backend.WriteBuffer
+	// writers have been told that their changes of WriteBuffer were accepted.
 	writers    []writer
 	rangeLimit openfile.RangeLimit
 	// successor has taken over the handles, in the phase openfile.Merged.
-	successor      *file
+	successor      *File
 	writeBackTimer *time.Timer
 	// readCommitEndedAt is the clock time at which the latest commitForRead ended.
 	readCommitEndedAt time.Duration
@@ -63,54 +63,56 @@ type file struct {
 	failure error
 }
 
-func (f *file) getLocation() (key string, id uint64) {
+// GetLocation returns the key under which the file was last seen, and its FileID.
+func (f *File) GetLocation() (key string, id uint64) {
 	f.volume.mutex.Lock()
 	defer f.volume.mutex.Unlock()
 	return f.Key, f.FileID
 }
 
 // getPublishedEntry returns the address and lastInfo.
-func (f *file) getPublishedEntry() fstree.Entry {
+func (f *File) getPublishedEntry() fstree.Entry {
 	f.volume.mutex.Lock()
 	defer f.volume.mutex.Unlock()
-	return f.volume.newEntry(f.Address, f.lastInfo)
+	return f.volume.NewEntry(f.Address, f.lastInfo)
 }
 
-// isUncommitted reports whether no commit has created the file. It requires volume.mutex.
-func (f *file) isUncommitted() bool { return f.isPending() && f.lastInfo.Version == 0 }
+// isUncommitted reports whether no commit has created the file. It requires Volume.mutex.
+func (f *File) isUncommitted() bool { return f.isPending() && f.lastInfo.Version == 0 }
 
-func (f *file) getPublishedInfo() clientcore.Info {
+// GetPublishedInfo returns the latest known committed state, or that of a pending file at its open.
+func (f *File) GetPublishedInfo() clientcore.Info {
 	f.volume.mutex.Lock()
 	defer f.volume.mutex.Unlock()
 	return f.lastInfo
 }
 
-// publishIfNewer requires volume.mutex.
-func (f *file) publishIfNewer(committed *clientcore.Info) {
+// publishIfNewer requires Volume.mutex.
+func (f *File) publishIfNewer(committed *clientcore.Info) {
 	if committed.Version > f.lastInfo.Version {
 		f.lastInfo = *committed
 	}
 }
 
-func (f *file) isPending() bool { return f.state.GetState().IsPending() }
+func (f *File) isPending() bool { return f.state.GetState().IsPending() }
 
-// isUnlinked reports whether f lost its name before its first commit.
-func (f *file) isUnlinked() bool { return f.state.GetState().Link == openfile.Temporary }
+// IsUnlinked reports whether f lost its name before its first commit.
+func (f *File) IsUnlinked() bool { return f.state.GetState().Link == openfile.Temporary }
 
 // handleEvent also wakes those who wait for the writer.
-func (f *file) handleEvent(event openfile.Event) {
+func (f *File) handleEvent(event openfile.Event) {
 	if f.state.HandleEvent(event) {
 		close(f.sealed)
 	}
 }
 
-// isVisibleTo reports whether a thread may see the state of a pending file.
-func (f *file) isVisibleTo(threadID uint32) bool {
+// IsVisibleTo reports whether a thread may see the state of a pending file.
+func (f *File) IsVisibleTo(threadID uint32) bool {
 	state := f.state.GetState()
-	_, fileID := f.getLocation()
+	_, fileID := f.GetLocation()
 	isPublic, isInherited := !state.IsPending() || state.Audience == openfile.Everyone, state.Audience == openfile.Descendants
 	openerID := cmp.Or(f.openerProcessID, f.opener.Pid)
-	if f.isNew || isPublic || threadID == f.opener.Pid || callers.IsSameProcess(threadID, openerID) {
+	if f.IsNew || isPublic || threadID == f.opener.Pid || callers.IsSameProcess(threadID, openerID) {
 		return true
 	}
 	// A child that has not called exec has closed no descriptor, which is what sets isInherited.
@@ -118,7 +120,7 @@ func (f *file) isVisibleTo(threadID uint32) bool {
 }
 
 // lock locks and returns f or its successor.
-func (f *file) lock(w waiter) (*file, error) {
+func (f *File) lock(w waiter) (*File, error) {
 	for ; ; f = f.successor {
 		if err := f.mutex.Lock(w); err != nil {
 			return nil, err
@@ -133,18 +135,18 @@ func (f *file) lock(w waiter) (*file, error) {
 
 // resolve returns the committed state of the file, wherever it has moved. That is
 // absent if the file is gone.
-func (f *file) resolve(w waiter, fetch fstree.FetchFunction) (*fstree.Record, error) {
+func (f *File) resolve(w waiter, fetch fstree.FetchFunction) (*fstree.Record, error) {
 	v := f.volume
 	v.mutex.Lock()
 	source := f.Address
 	v.mutex.Unlock()
 	target := source
-	current, err := v.store.Resolve(w, &target, fetch)
+	current, err := v.Store.Resolve(w, &target, fetch)
 	if err != nil || !current.Exists() {
 		return current, err
 	}
 	// A pending file and the file that it will join move together.
-	v.moveOpenFiles(source, target)
+	v.MoveOpenFiles(source, target)
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	f.lastInfo = current.Info
@@ -153,16 +155,16 @@ func (f *file) resolve(w waiter, fetch fstree.FetchFunction) (*fstree.Record, er
 
 // followParent relocates an uncommitted file after a rename of its directory. It returns
 // ENOENT if the directory is gone.
-func (f *file) followParent(w waiter) (isMoved bool, _ error) {
+func (f *File) followParent(w waiter) (isMoved bool, _ error) {
 	known := f.getPublishedEntry()
 	target := known.GetAddress()
-	err := f.volume.store.FollowParent(w, &target)
-	f.volume.moveOpenFiles(known.GetAddress(), target)
+	err := f.volume.Store.FollowParent(w, &target)
+	f.volume.MoveOpenFiles(known.GetAddress(), target)
 	return target.Key != known.Key, err
 }
 
 // endPending requires f.mutex.
-func (f *file) endPending() {
+func (f *File) endPending() {
 	f.volume.mutex.Lock()
 	defer f.volume.mutex.Unlock()
 	f.volume.removePendingFile(f)
@@ -175,7 +177,7 @@ func (f *file) endPending() {
 }
 
 // getEntry returns the state with the write buffer applied. It requires f.mutex.
-func (f *file) getEntry(w waiter) (fstree.Entry, error) {
+func (f *File) getEntry(w waiter) (fstree.Entry, error) {
 	if err := f.joinExisting(w); err != nil {
 		return fstree.Entry{}, err
 	}
@@ -187,15 +189,15 @@ func (f *file) getEntry(w waiter) (fstree.Entry, error) {
 			return fstree.Entry{}, err
 		}
 	}
-	if f.writeBuffer != nil {
-		result.Info, result.WriteBuffer = f.writeBuffer.GetInfo(result.Info), f.writeBuffer
+	if f.WriteBuffer != nil {
+		result.Info, result.WriteBuffer = f.WriteBuffer.GetInfo(result.Info), f.WriteBuffer
 	}
 	return result, nil
 }
 
 // getCommittedEntry returns the committed state, or the last one of a file that is gone.
-func (f *file) getCommittedEntry(w waiter) (fstree.Entry, error) {
-	current, err := f.resolve(w, f.volume.store.Fetch)
+func (f *File) getCommittedEntry(w waiter) (fstree.Entry, error) {
+	current, err := f.resolve(w, f.volume.Store.Fetch)
 	if err != nil {
 		return fstree.Entry{}, err
 	}
@@ -208,7 +210,8 @@ func (f *file) getCommittedEntry(w waiter) (fstree.Entry, error) {
 	return result, nil
 }
 
-func (f *file) stat(r *request) (fstree.Entry, error) {
+// Stat returns the current state with the uncommitted changes.
+func (f *File) Stat(r *request) (fstree.Entry, error) {
 	if !f.isDirty.Load() {
 		return f.getCommittedEntry(r)
 	}
@@ -217,9 +220,9 @@ func (f *file) stat(r *request) (fstree.Entry, error) {
 		return fstree.Entry{}, err
 	}
 	defer f.mergeAndUnlock(r)
-	if f.isPending() && f.getPublishedInfo().Version != 0 {
+	if f.isPending() && f.GetPublishedInfo().Version != 0 {
 		// Another site may have removed the file that is being rewritten.
-		_, err = f.resolve(r, f.volume.store.Fetch)
+		_, err = f.resolve(r, f.volume.Store.Fetch)
 		if err != nil {
 			return fstree.Entry{}, err
 		}

@@ -1,4 +1,4 @@
-package mount
+package volume
 
 import (
 	"errors"
@@ -17,13 +17,13 @@ import (
 
 // adoptExisting gives an uncommitted file the identity of the file that another
 // creator has committed under its name, if there is one. It requires f.mutex.
-func (f *file) adoptExisting(w waiter) error {
+func (f *File) adoptExisting(w waiter) error {
 	v := f.volume
 	known := f.getPublishedEntry()
 	if known.Version != 0 || known.IsUnlinked {
 		return nil
 	}
-	current, err := v.store.Fetch(w, known.Key)
+	current, err := v.Store.Fetch(w, known.Key)
 	if err != nil || !current.Exists() {
 		return err
 	}
@@ -57,12 +57,12 @@ func (f *file) adoptExisting(w waiter) error {
 
 // joinExisting turns a file that was created without O_TRUNC into in-place writes
 // if another mount has created it too. It requires f.mutex.
-func (f *file) joinExisting(w waiter) error {
-	if !f.isPending() || f.writeBuffer == nil || f.writeBuffer.IsReplacement() || f.isUnlinked() {
+func (f *File) joinExisting(w waiter) error {
+	if !f.isPending() || f.WriteBuffer == nil || f.WriteBuffer.IsReplacement() || f.IsUnlinked() {
 		return nil
 	}
 	err := f.adoptExisting(w)
-	if err == nil && f.getPublishedInfo().Version != 0 {
+	if err == nil && f.GetPublishedInfo().Version != 0 {
 		f.endPending()
 	}
 	return err
@@ -70,19 +70,19 @@ func (f *file) joinExisting(w waiter) error {
 
 // checkAdoption tests whether the creator of requested may use the file info instead. Its open
 // has reported an owner and a mode, so the data must not reach a user whom those exclude.
-func checkAdoption(w waiter, f *file, requested fstree.Entry, info clientcore.Info) error {
+func checkAdoption(w waiter, f *File, requested fstree.Entry, info clientcore.Info) error {
 	v := f.volume
-	existing := v.newEntry(requested.GetAddress(), info)
-	err := v.store.InheritAccess(w, requested.GetAddress(), &existing.Attributes)
+	existing := v.NewEntry(requested.GetAddress(), info)
+	err := v.Store.InheritAccess(w, requested.GetAddress(), &existing.Attributes)
 	if err != nil {
 		return err
 	}
 	if existing.UID != f.opener.Uid &&
-		(f.writeBuffer.Mask&object.SetAccess != 0 || permission.IsWiderAccess(&existing, &requested)) {
+		(f.WriteBuffer.Mask&object.SetAccess != 0 || permission.IsWiderAccess(&existing, &requested)) {
 		return unix.EACCES
 	}
 	v.mutex.Lock()
-	hasReader := slices.ContainsFunc(f.handles, func(h *handle) bool { return fstree.IsReadable(h.flags) })
+	hasReader := slices.ContainsFunc(f.Handles, func(h *Handle) bool { return fstree.IsReadable(h.flags) })
 	v.mutex.Unlock()
 	if hasReader {
 		return permission.CheckOpen(&f.opener, existing.Key, &existing.Info, unix.O_RDWR)
@@ -92,12 +92,12 @@ func checkAdoption(w waiter, f *file, requested fstree.Entry, info clientcore.In
 
 // checkAdoptedContent returns ESTALE if the in-place changes of a new file would cut or overwrite
 // bytes that another creator may have committed under key after them. It requires f.mutex.
-func checkAdoptedContent(w waiter, f *file, key string) error {
-	d := f.writeBuffer
+func checkAdoptedContent(w waiter, f *File, key string) error {
+	d := f.WriteBuffer
 	if d.IsReplacement() || d.FirstChangeAt == 0 || clock.Now()-d.FirstChangeAt <= openfile.MaxOverlapTime {
 		return nil
 	}
-	current, err := f.volume.store.FetchForReading(w, key)
+	current, err := f.volume.Store.FetchForReading(w, key)
 	if err != nil || !current.Exists() {
 		return err
 	} else if current.Size > d.KeptSize {
@@ -107,7 +107,7 @@ func checkAdoptedContent(w waiter, f *file, key string) error {
 	for _, dirty := range d.Ranges {
 		written = append(written, byteRange{dirty.Offset, dirty.GetEnd()})
 	}
-	reader := f.volume.store.Client.NewReader(w.GetContext(), *current.GetObject())
+	reader := f.volume.Store.Client.NewReader(w.GetContext(), *current.GetObject())
 	defer reader.Close()
 	for _, overwritten := range written {
 		end := min(overwritten.end, current.Size)
@@ -129,7 +129,7 @@ func checkAdoptedContent(w waiter, f *file, key string) error {
 type byteRange struct{ start, end int64 }
 
 // noteCreation makes the pending files of the uncommitted file at stand for the object info.
-func (v *volume) noteCreation(at fstree.Address, info *clientcore.Info) {
+func (v *Volume) noteCreation(at fstree.Address, info *clientcore.Info) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	for _, f := range slices.Clone(v.files[at.FileID]) {

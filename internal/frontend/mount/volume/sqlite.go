@@ -1,4 +1,4 @@
-package mount
+package volume
 
 import (
 	"bytes"
@@ -19,14 +19,14 @@ const (
 // refuseSwitchToWAL fails the write by which SQLite puts a database into WAL mode. SQLite
 // would find out only afterwards that shared mappings are refused, and then could not even
 // switch back. A copy takes no lock and a backup changes the schema cookie, so those pass.
-func (h *handle) refuseSwitchToWAL(r *request, offset uint64, data []byte) error {
+func (h *Handle) refuseSwitchToWAL(r *request, offset uint64, data []byte) error {
 	isHeader := offset == 0 && len(data) >= sqliteCookieEnd && bytes.HasPrefix(data, []byte(sqliteMagic))
-	if !isHeader || data[sqliteModeOffset] != sqliteWALMode || h.lockedFileID.Load() == 0 {
+	if !isHeader || data[sqliteModeOffset] != sqliteWALMode || h.LockedFileID.Load() == 0 {
 		return nil
 	}
 	var previous [sqliteCookieEnd]byte
-	read := readpass.Read{Range: readpass.Range{End: sqliteCookieEnd}, Caller: caller{r}, IsPageRead: true}
-	_ = read.Begin(&h.pass) // Only a direct read can fail.
+	read := readpass.Read{Range: readpass.Range{End: sqliteCookieEnd}, Caller: Caller{r}, IsPageRead: true}
+	_ = read.Begin(&h.Pass) // Only a direct read can fail.
 	_, err := h.readChosen(r, &read, func(current *clientcore.Object) (*clientcore.Object, error) { return current, nil })
 	copy(previous[:], r.Data)
 	r.Data = nil
@@ -34,8 +34,8 @@ func (h *handle) refuseSwitchToWAL(r *request, offset uint64, data []byte) error
 	if err != nil || previous[sqliteModeOffset] == sqliteWALMode || !isSameSchema {
 		return err
 	}
-	f := h.file.Load()
-	key, _ := f.getLocation()
-	f.volume.store.Logger.Warn("refused SQLite's journal_mode=wal, which needs a shared mapping", "key", key)
+	f := h.File.Load()
+	key, _ := f.GetLocation()
+	f.volume.Store.Logger.Warn("refused SQLite's journal_mode=wal, which needs a shared mapping", "key", key)
 	return unix.EOPNOTSUPP
 }

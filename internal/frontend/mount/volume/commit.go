@@ -1,4 +1,4 @@
-package mount
+package volume
 
 import (
 	"context"
@@ -8,12 +8,12 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/openfile"
 )
 
-// The methods of this file, except writeBack and commitInBackground, require file.mutex.
+// The methods of this file, except writeBack and CommitInBackground, require File.mutex.
 
 // commit makes the write buffer durable, or drops it and records the failure.
-func (f *file) commit(w waiter) error {
+func (f *File) commit(w waiter) error {
 	err := f.commitOrKeep(w)
-	if err != nil && f.writeBuffer != nil {
+	if err != nil && f.WriteBuffer != nil {
 		return f.failWriteBuffer(err)
 	}
 	return err
@@ -21,9 +21,9 @@ func (f *file) commit(w waiter) error {
 
 // commitOrKeep is commit for a caller that does not tell the writers of a failure. After a
 // transient one it keeps the write buffer for the write-back.
-func (f *file) commitOrKeep(w waiter) error {
+func (f *File) commitOrKeep(w waiter) error {
 	err := f.commitOrKeepInPlace(w)
-	if f.state.GetState().Phase == openfile.Duplicate && f.writeBuffer == nil {
+	if f.state.GetState().Phase == openfile.Duplicate && f.WriteBuffer == nil {
 		f.handOverHandles()
 	}
 	return err
@@ -31,7 +31,7 @@ func (f *file) commitOrKeep(w waiter) error {
 
 // mergeAndUnlock unlocks f.mutex after a call that may have ended a pending file. The descriptors of
 // one file must share a write buffer, so it first commits what a duplicate has buffered since.
-func (f *file) mergeAndUnlock(w waiter) {
+func (f *File) mergeAndUnlock(w waiter) {
 	if f.state.GetState().Phase == openfile.Duplicate {
 		// The writers' next fsync or close reports a failure.
 		_ = f.commitOrKeep(w)
@@ -40,15 +40,15 @@ func (f *file) mergeAndUnlock(w waiter) {
 }
 
 // commitOrKeepInPlace is commitOrKeep for a caller that goes on using f, and ends with mergeAndUnlock.
-func (f *file) commitOrKeepInPlace(w waiter) error {
-	if f.writeBuffer == nil {
+func (f *File) commitOrKeepInPlace(w waiter) error {
+	if f.WriteBuffer == nil {
 		return nil
 	}
 	err := submitWriteBuffer(w, f)
 	switch {
 	case err == nil:
 		f.clearWriteBuffer()
-	case !fstree.IsTransient(err) || f.writeBuffer.Uploader != nil || f.isAbandoned.Load():
+	case !fstree.IsTransient(err) || f.WriteBuffer.Uploader != nil || f.isAbandoned.Load():
 		return f.failWriteBuffer(err)
 	default:
 		f.scheduleWriteBack()
@@ -56,21 +56,21 @@ func (f *file) commitOrKeepInPlace(w waiter) error {
 	return err
 }
 
-func (f *file) clearWriteBuffer() {
+func (f *File) clearWriteBuffer() {
 	if f.writeBackTimer != nil {
 		f.writeBackTimer.Stop()
 	}
-	if f.writeBuffer != nil {
-		f.writeBuffer.Fence.Release()
+	if f.WriteBuffer != nil {
+		f.WriteBuffer.Fence.Release()
 		for _, ended := range f.writers {
 			ended.handle.hasBufferedChanges.Store(false)
 		}
-		f.writeBuffer.Discard()
+		f.WriteBuffer.Discard()
 	}
-	f.writeBuffer, f.writers, f.writeBackTimer = nil, nil, nil
+	f.WriteBuffer, f.writers, f.writeBackTimer = nil, nil, nil
 	f.volume.mutex.Lock()
 	f.volume.noteWriteBufferEnd(f)
-	f.volume.unsynced.removeEntry(f.unsyncedRecord)
+	f.volume.losses.unsynced.removeEntry(f.unsyncedRecord)
 	f.unsyncedRecord = nil
 	f.volume.mutex.Unlock()
 	f.isDirty.Store(f.isPending())
@@ -78,7 +78,7 @@ func (f *file) clearWriteBuffer() {
 }
 
 // failWriteBuffer drops the write buffer, so that it cannot apply after its error was reported.
-func (f *file) failWriteBuffer(err error) error {
+func (f *File) failWriteBuffer(err error) error {
 	f.recordLoss(err)
 	f.clearWriteBuffer()
 	f.volume.mutex.Lock()
@@ -89,7 +89,7 @@ func (f *file) failWriteBuffer(err error) error {
 }
 
 // handOverHandles merges a pending file that has committed into the open file with its FileID.
-func (f *file) handOverHandles() {
+func (f *File) handOverHandles() {
 	v := f.volume
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
@@ -97,11 +97,11 @@ func (f *file) handOverHandles() {
 		if other == f || other.state.GetState().Phase != openfile.Shared || other.Key != f.Key {
 			continue
 		}
-		for _, h := range f.handles {
-			h.file.Store(other)
+		for _, h := range f.Handles {
+			h.File.Store(other)
 		}
 		other.publishIfNewer(&f.lastInfo)
-		other.handles, f.handles, f.successor = append(other.handles, f.handles...), nil, other
+		other.Handles, f.Handles, f.successor = append(other.Handles, f.Handles...), nil, other
 		fstree.RemoveFromIndex(v.files, f.FileID, f)
 		f.handleEvent(openfile.Merge)
 		return
@@ -111,18 +111,18 @@ func (f *file) handOverHandles() {
 
 // writeBack commits in-place writes and appends that no close or fsync has
 // followed. A rewrite waits for its close, so that nobody sees a part of it, or until it is due.
-func (f *file) writeBack(w waiter) error {
+func (f *File) writeBack(w waiter) error {
 	if f.mutex.Lock(w) != nil {
 		// The holder may be a read, which commits nothing.
-		if f.volume.store.Context.Err() == nil {
-			go f.volume.store.RunInBackground("write back", f.writeBack)
+		if f.volume.Store.Context.Err() == nil {
+			go f.volume.Store.RunInBackground("write back", f.writeBack)
 		}
 		return nil //nolint:nilerr
 	}
 	defer f.mutex.Unlock()
 	f.dropAbandonedBuffer()
-	writeBuffer := f.writeBuffer
-	if writeBuffer == nil || f.writeBackTimer == nil || f.isUnlinked() {
+	writeBuffer := f.WriteBuffer
+	if writeBuffer == nil || f.writeBackTimer == nil || f.IsUnlinked() {
 		return nil
 	}
 	isRetry := f.state.GetState().Phase == openfile.Sealed
@@ -136,16 +136,16 @@ func (f *file) writeBack(w waiter) error {
 	return f.commitOrKeep(w)
 }
 
-// commitInBackground commits the write buffer if shouldCommit returns true for it under f.mutex. The end
+// CommitInBackground commits the write buffer if shouldCommit returns true for it under f.mutex. The end
 // of w's context ends only the wait, because a cancelled commit can drop the writes of other processes.
-func (f *file) commitInBackground(w waiter, shouldCommit func(*backend.WriteBuffer) bool) error {
+func (f *File) CommitInBackground(w waiter, shouldCommit func(*backend.WriteBuffer) bool) error {
 	commit := func(task waiter) error {
 		locked, err := f.lock(task)
 		if err != nil {
 			return err
 		}
 		defer locked.mutex.Unlock()
-		if locked.writeBuffer == nil || !shouldCommit(locked.writeBuffer) {
+		if locked.WriteBuffer == nil || !shouldCommit(locked.WriteBuffer) {
 			return nil
 		}
 		task, cancel := locked.withAbandonment(task)
@@ -153,7 +153,7 @@ func (f *file) commitInBackground(w waiter, shouldCommit func(*backend.WriteBuff
 		return locked.commitOrKeep(task)
 	}
 	ctx, result := w.GetContext(), make(chan error, 1)
-	go f.volume.store.RunInBackground("commit for another caller", func(task waiter) error {
+	go f.volume.Store.RunInBackground("commit for another caller", func(task waiter) error {
 		result <- commit(task)
 		return nil
 	})

@@ -1,4 +1,4 @@
-package mount
+package volume
 
 import (
 	"slices"
@@ -7,15 +7,16 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
-// This file maintains volume.files and volume.pendingFiles.
+// This file maintains Volume.files and Volume.pendingFiles.
 
 // removePendingFile requires v.mutex.
-func (v *volume) removePendingFile(f *file) {
+func (v *Volume) removePendingFile(f *File) {
 	v.noteWriteBufferEnd(f)
 	fstree.RemoveFromIndex(v.pendingFiles, f.Key, f)
 }
 
-func (v *volume) getOpenFiles() (result []*file) {
+// GetOpenFiles returns every file that has a descriptor.
+func (v *Volume) GetOpenFiles() (result []*File) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	for _, files := range v.files {
@@ -26,7 +27,7 @@ func (v *volume) getOpenFiles() (result []*file) {
 
 // findSharedFile returns the state that the descriptors of a committed file share, or nil.
 // It requires v.mutex.
-func (v *volume) findSharedFile(key string, fileID uint64) *file {
+func (v *Volume) findSharedFile(key string, fileID uint64) *File {
 	for _, f := range v.files[fileID] {
 		if f.Key == key && !f.isPending() {
 			return f
@@ -35,7 +36,7 @@ func (v *volume) findSharedFile(key string, fileID uint64) *file {
 	return nil
 }
 
-func (v *volume) findOpenFile(key string, fileID uint64) *file {
+func (v *Volume) findOpenFile(key string, fileID uint64) *File {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	return v.findSharedFile(key, fileID)
@@ -43,14 +44,14 @@ func (v *volume) findOpenFile(key string, fileID uint64) *file {
 
 // newCommittedFile precedes the lock for shareFile, because an allocation may take a page fault or
 // assist a collection.
-func (v *volume) newCommittedFile(at fstree.Address, info *clientcore.Info) *file {
-	f := &file{volume: v, Address: at, lastInfo: *info, mutex: fstree.NewWaitMutex()}
-	f.handles = f.handleStorage[:0]
+func newCommittedFile(v *Volume, at fstree.Address, info *clientcore.Info) *File {
+	f := &File{volume: v, Address: at, lastInfo: *info, mutex: fstree.NewWaitMutex()}
+	f.Handles = f.handleStorage[:0]
 	return f
 }
 
 // shareFile returns the result of findSharedFile, or else adds created. It requires v.mutex.
-func (v *volume) shareFile(created *file) *file {
+func (v *Volume) shareFile(created *File) *File {
 	f := v.findSharedFile(created.Key, created.FileID)
 	if f == nil {
 		f = created
@@ -65,13 +66,13 @@ func (v *volume) shareFile(created *file) *file {
 
 // findPendingFile returns the latest pending file with the identity at, or nil. It first
 // locates the open files that another mount may have renamed to at.
-func (v *volume) findPendingFile(w waiter, at fstree.Address) (*file, error) {
+func (v *Volume) findPendingFile(w waiter, at fstree.Address) (*File, error) {
 	pending, elsewhere := v.matchOpenFiles(at)
 	if len(elsewhere) == 0 {
 		return pending, nil
 	}
 	for _, f := range elsewhere {
-		_, err := f.resolve(w, v.store.Fetch)
+		_, err := f.resolve(w, v.Store.Fetch)
 		if err != nil {
 			return nil, err
 		}
@@ -80,21 +81,21 @@ func (v *volume) findPendingFile(w waiter, at fstree.Address) (*file, error) {
 	return pending, nil
 }
 
-func (v *volume) matchOpenFiles(at fstree.Address) (pending *file, elsewhere []*file) {
+func (v *Volume) matchOpenFiles(at fstree.Address) (pending *File, elsewhere []*File) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	for _, f := range v.files[at.FileID] {
 		if f.Key != at.Key && !f.isUncommitted() {
 			elsewhere = append(elsewhere, f)
-		} else if f.isPending() && (f.isUnlinked() || slices.Contains(v.pendingFiles[f.Key], f)) {
+		} else if f.isPending() && (f.IsUnlinked() || slices.Contains(v.pendingFiles[f.Key], f)) {
 			pending = f
 		}
 	}
 	return pending, elsewhere
 }
 
-// findUncommittedFiles returns the new files that have the name at, or lie under the directory at.
-func (v *volume) findUncommittedFiles(at fstree.Address) (result []*file) {
+// FindUncommittedFiles returns the new files that have the name at, or lie under the directory at.
+func (v *Volume) FindUncommittedFiles(at fstree.Address) (result []*File) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if !fstree.IsDirectoryKey(at.Key) {
@@ -108,7 +109,7 @@ func (v *volume) findUncommittedFiles(at fstree.Address) (result []*file) {
 	for _, files := range v.pendingFiles {
 		for _, f := range files {
 			_, isUnder := f.ApplyMove(at, at)
-			if f.isUncommitted() && (isUnder || at.Key == v.store.Prefix) {
+			if f.isUncommitted() && (isUnder || at.Key == v.Store.Prefix) {
 				result = append(result, f)
 			}
 		}
@@ -117,12 +118,12 @@ func (v *volume) findUncommittedFiles(at fstree.Address) (result []*file) {
 }
 
 // relocateFile requires v.mutex.
-func (v *volume) relocateFile(f *file, at fstree.Address) {
+func (v *Volume) relocateFile(f *File, at fstree.Address) {
 	if at.Key != f.Key && slices.Contains(v.pendingFiles[f.Key], f) {
 		v.removePendingFile(f)
 		v.pendingFiles[at.Key] = append(v.pendingFiles[at.Key], f)
 	}
-	if at.FileID != f.FileID && len(f.handles) > 0 {
+	if at.FileID != f.FileID && len(f.Handles) > 0 {
 		fstree.RemoveFromIndex(v.files, f.FileID, f)
 		v.files[at.FileID] = append(v.files[at.FileID], f)
 	}
@@ -130,13 +131,13 @@ func (v *volume) relocateFile(f *file, at fstree.Address) {
 	if f.unsyncedRecord != nil {
 		f.unsyncedRecord.Store(at.FileID)
 	}
-	for _, h := range f.handles {
+	for _, h := range f.Handles {
 		h.recordAddress(at)
 	}
 }
 
-// moveOpenFiles relocates the files at or under source, which has moved to target.
-func (v *volume) moveOpenFiles(source, target fstree.Address) {
+// MoveOpenFiles relocates the files at or under source, which has moved to target.
+func (v *Volume) MoveOpenFiles(source, target fstree.Address) {
 	if source.Key == target.Key {
 		return
 	}
@@ -144,7 +145,7 @@ func (v *volume) moveOpenFiles(source, target fstree.Address) {
 	defer v.mutex.Unlock()
 	candidates := v.files
 	if !fstree.IsDirectoryKey(source.Key) {
-		candidates = map[uint64][]*file{source.FileID: v.files[source.FileID]}
+		candidates = map[uint64][]*File{source.FileID: v.files[source.FileID]}
 	}
 	for _, files := range candidates {
 		for _, f := range files {
@@ -154,4 +155,11 @@ func (v *volume) moveOpenFiles(source, target fstree.Address) {
 			}
 		}
 	}
+}
+
+// CountFiles returns the number of open files, in which a pending file counts twice.
+func (v *Volume) CountFiles() int {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return len(v.files) + len(v.pendingFiles)
 }

@@ -1,4 +1,4 @@
-package mount
+package volume
 
 import (
 	"cmp"
@@ -21,10 +21,10 @@ import (
 // submitReplacement is submitChanges for a write buffer that replaces the content.
 func (s *submission) submitReplacement() error {
 	v, d := s.volume, s.buffer
-	s.ordering = d.Rewrite.StartCommit(s.startedAt, d.Size, &v.store.CommitHistory)
+	s.ordering = d.Rewrite.StartCommit(s.startedAt, d.Size, &v.Store.CommitHistory)
 	var reservedVersion clientcore.Version
 	for attemptCount := 1; ; attemptCount++ {
-		current, err := fstree.RequireExisting(s.file.resolve(s.waiter, v.store.Fetch))
+		current, err := fstree.RequireExisting(s.file.resolve(s.waiter, v.Store.Fetch))
 		if err != nil {
 			return fstree.StaleIfAbsent(err)
 		}
@@ -56,7 +56,7 @@ func (s *submission) submitReplacement() error {
 		}
 		if action == openfile.KeepAppends && attemptCount >= backend.UnreservedAttemptCount && !current.IsReserved(current.Version) {
 			// Steady appends would defeat every attempt.
-			result, err := v.store.CommitFenced(s.waiter, clientcore.Transaction{
+			result, err := v.Store.CommitFenced(s.waiter, clientcore.Transaction{
 				Conditions: []clientcore.Condition{fstree.RequireUnreserved(s.known.Key, s.known.FileID)},
 				Mutations:  []clientcore.Mutation{backend.NewReservation(s.known.Key, s.known.Version)},
 			}, d.Fence)
@@ -70,7 +70,7 @@ func (s *submission) submitReplacement() error {
 
 // awaitBarrier serves openfile.AwaitBarrier.
 func (s *submission) awaitBarrier() error {
-	result, err := s.volume.store.Commit(s.waiter, clientcore.Transaction{Conditions: []clientcore.Condition{clientcore.IfFileID(s.known.Key, s.known.FileID)}})
+	result, err := s.volume.Store.Commit(s.waiter, clientcore.Transaction{Conditions: []clientcore.Condition{clientcore.IfFileID(s.known.Key, s.known.FileID)}})
 	if errors.Is(err, clientcore.ErrUnknownOutcome) {
 		// Nothing can have been applied.
 		return fmt.Errorf("order the rewrite of key %q: %s: %w", s.known.Key, err.Error(), clientcore.ErrUnavailable)
@@ -109,12 +109,12 @@ func (s *submission) submitWithAppends(condition clientcore.Condition) error {
 }
 
 // uploadSuffix stores a copy of the bytes of known from offset on. It returns clientcore.ErrConflict if known is outdated.
-func uploadSuffix(w waiter, v *volume, known *fstree.Entry, offset int64) (clientcore.Value, error) {
-	current, err := v.store.FetchForReading(w, known.Key)
+func uploadSuffix(w waiter, v *Volume, known *fstree.Entry, offset int64) (clientcore.Value, error) {
+	current, err := v.Store.FetchForReading(w, known.Key)
 	if err != nil || current.Version != known.Version {
 		return clientcore.Value{}, cmp.Or(err, clientcore.ErrConflict)
 	}
-	reader, uploader := v.store.Client.NewReader(w.GetContext(), *current.GetObject()), v.store.Client.NewUploader(w.GetContext())
+	reader, uploader := v.Store.Client.NewReader(w.GetContext(), *current.GetObject()), v.Store.Client.NewUploader(w.GetContext())
 	defer reader.Close()
 	defer uploader.Close()
 	if _, err := uploader.ReadFrom(io.NewSectionReader(reader, offset, known.Size-offset)); err != nil {
@@ -140,7 +140,7 @@ func (s *submission) submitContent(appended clientcore.Value, conditions ...clie
 			attributes.Extended...)
 	}
 	put := clientcore.Put(s.known.Key, content).WithAttributes(attributes, d.Mask).WithSameIdentity()
-	if appended.GetSize() == 0 && isHistoryRecorded(s.waiter, s.volume.store.Client) {
+	if appended.GetSize() == 0 && isHistoryRecorded(s.waiter, s.volume.Store.Client) {
 		put = put.WithoutDependency(s.ordering.GetIdleTime())
 	}
 	mutations = append(mutations, put)

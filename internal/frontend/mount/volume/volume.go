@@ -1,4 +1,4 @@
-package mount
+package volume
 
 import (
 	"errors"
@@ -19,89 +19,98 @@ import (
 	"tierstore.example/tierstore/internal/frontend/sharedcache"
 )
 
-// volume is the tree of committed objects under a prefix, with the files that
+// Volume is the tree of committed objects under a prefix, with the files that
 // are open on this mount.
-type volume struct {
-	store      *backend.Store
-	readMemory readpass.Memory
-	// repliedGrantAt is the latest clock time of a grant whose lock call has returned.
-	repliedGrantAt atomic.Int64
-	// viewContentMemory is the size of each viewObject.content that this worker has read.
-	viewContentMemory   atomic.Int64
+type Volume struct {
+	Store      *backend.Store
+	ReadMemory readpass.Memory
+	// RepliedGrantAt is the latest clock time of a grant whose lock call has returned.
+	RepliedGrantAt atomic.Int64
+	// ViewContentMemory is the size of each viewObject.content that this worker has read.
+	ViewContentMemory   atomic.Int64
 	writeBufferEndTimes writeBufferEndTimes
-	// overload says that a request has just been slow.
-	overload throttle.ExpiringFlag
-	// pause says that a handover may be deferring requests.
-	pause throttle.ExpiringFlag
-	// segments takes mutex under its own.
-	segments *sharedcache.Publisher
+	// Overload says that a request has just been slow.
+	Overload throttle.ExpiringFlag
+	// Pause says that a handover may be deferring requests.
+	Pause throttle.ExpiringFlag
+	// Segments takes mutex under its own.
+	Segments *sharedcache.Publisher
 
 	mutex unfair.Mutex
 	// files holds the open files by FileID. Each pending file is separate, and so are the
 	// copies of a file that an earlier release restored from a backup.
-	files map[uint64][]*file
-	// holds has this mount's holds on removed files, by FileID.
-	holds map[uint64]*openFileReference
+	files map[uint64][]*File
 	// pendingFiles holds, by key and in order of opening, the files that were
 	// created or truncated at open and have not been committed since.
-	pendingFiles map[string][]*file
-	// unseenLosses has, by FileID, the latest loss if no fsync has reported it.
-	unseenLosses map[uint64]*dataLoss
-	unsynced     unsyncedFiles
+	pendingFiles map[string][]*File
 	records      descriptorRecords
+	Removed      holdTable
+	losses       lossTable
 }
 
-func (v *volume) newEntry(at fstree.Address, info clientcore.Info) fstree.Entry {
-	if at.Key == v.store.Prefix && info.FileID == 0 {
+// New returns a volume without open files.
+func New(store *backend.Store) *Volume {
+	v := &Volume{Store: store, files: make(map[uint64][]*File), pendingFiles: make(map[string][]*File)}
+	v.Removed = holdTable{volume: v, holds: make(map[uint64]*openFileReference)}
+	v.losses.logger, v.ReadMemory.Limit = store.Logger, store.Limits.Read
+	v.RepliedGrantAt.Store(int64(clock.Now()))
+	return v
+}
+
+// NewEntry returns the entry of the object info at an address.
+func (v *Volume) NewEntry(at fstree.Address, info clientcore.Info) fstree.Entry {
+	if at.Key == v.Store.Prefix && info.FileID == 0 {
 		info.FileID = kernelcache.RootNodeID
-	} else if at.Key == v.store.Prefix && v.store.Prefix != "" {
-		v.store.ObserveRoot(&info)
+	} else if at.Key == v.Store.Prefix && v.Store.Prefix != "" {
+		v.Store.ObserveRoot(&info)
 	}
 	return fstree.Entry{Tree: v, Key: at.Key, Ancestors: at.Ancestors, Info: info, IsUnlinked: backend.IsUnlinkedKey(at.Key)}
 }
 
-func (v *volume) Lookup(r *request, at fstree.Address, isProbablyFile bool) (fstree.Entry, error) {
+// Lookup implements fstree.Tree.
+func (v *Volume) Lookup(r *request, at fstree.Address, isProbablyFile bool) (fstree.Entry, error) {
 	// A pending file is looked for first, because it may commit during the fetch.
-	var pending *file
-	if files := v.findUncommittedFiles(at); len(files) > 0 {
+	var pending *File
+	if files := v.FindUncommittedFiles(at); len(files) > 0 {
 		pending = files[len(files)-1]
 	}
 	pending = keepPendingFile(r, pending)
-	result, err := v.store.FetchPath(r, at.Key, isProbablyFile)
+	result, err := v.Store.FetchPath(r, at.Key, isProbablyFile)
 	if errors.Is(err, unix.ENOENT) && pending != nil {
-		return v.newEntry(at, pending.getPublishedInfo()), nil
+		return v.NewEntry(at, pending.GetPublishedInfo()), nil
 	} else if err != nil {
 		return fstree.Entry{}, err
 	}
 	at.Key = result.Key
-	return v.newEntry(at, result.Info), nil
+	return v.NewEntry(at, result.Info), nil
 }
 
-func (v *volume) GetDirectory(r *request, at fstree.Address) (fstree.Entry, error) {
-	reader := backend.AncestorReader{Store: v.store}
+// GetDirectory implements fstree.Tree.
+func (v *Volume) GetDirectory(r *request, at fstree.Address) (fstree.Entry, error) {
+	reader := backend.AncestorReader{Store: v.Store}
 	result, err := reader.FetchAncestor(r, at.Key)
-	if err == nil && result.FileID != at.FileID && at.Key != v.store.Prefix {
+	if err == nil && result.FileID != at.FileID && at.Key != v.Store.Prefix {
 		if r.State != nil {
 			return fstree.Entry{}, new(backend.MissError)
 		}
-		result, err = fstree.RequireExisting(v.store.Resolve(r, &at, v.store.Fetch))
+		result, err = fstree.RequireExisting(v.Store.Resolve(r, &at, v.Store.Fetch))
 	}
 	if err != nil {
 		return fstree.Entry{}, err
 	}
-	return v.newEntry(at, result.Info), nil
+	return v.NewEntry(at, result.Info), nil
 }
 
 // findFile returns the committed state of a file and the open file that holds the
 // caller's view of it, if any. It updates at.
-func (v *volume) findFile(r *request, at *fstree.Address) (*fstree.Record, *file, error) {
+func (v *Volume) findFile(r *request, at *fstree.Address) (*fstree.Record, *File, error) {
 	for {
 		pending, err := v.findPendingFile(r, *at)
-		if err != nil || pending != nil && pending.isVisibleTo(r.Pid) {
+		if err != nil || pending != nil && pending.IsVisibleTo(r.Pid) {
 			return nil, pending, err
 		}
 		key := at.Key
-		result, err := fstree.RequireExisting(v.store.Resolve(r, at, v.store.Fetch))
+		result, err := fstree.RequireExisting(v.Store.Resolve(r, at, v.Store.Fetch))
 		if err != nil {
 			return nil, nil, err
 		}
@@ -111,7 +120,8 @@ func (v *volume) findFile(r *request, at *fstree.Address) (*fstree.Record, *file
 	}
 }
 
-func (v *volume) Stat(r *request, at fstree.Address) (fstree.Entry, error) {
+// Stat implements fstree.Tree.
+func (v *Volume) Stat(r *request, at fstree.Address) (fstree.Entry, error) {
 	if fstree.IsDirectoryKey(at.Key) {
 		return v.GetDirectory(r, at)
 	}
@@ -120,12 +130,13 @@ func (v *volume) Stat(r *request, at fstree.Address) (fstree.Entry, error) {
 		return fstree.Entry{}, err
 	}
 	if open != nil && (result == nil || open.isDirty.Load()) {
-		return open.stat(r)
+		return open.Stat(r)
 	}
-	return v.newEntry(at, result.Info), nil
+	return v.NewEntry(at, result.Info), nil
 }
 
-func (v *volume) List(r *request, at fstree.Address, after string, limit int) (fstree.Listing, error) {
+// List implements fstree.Tree.
+func (v *Volume) List(r *request, at fstree.Address, after string, limit int) (fstree.Listing, error) {
 	var result fstree.Listing
 	var listedVersion clientcore.Version
 	for isFirst := true; ; isFirst = false {
@@ -134,25 +145,25 @@ func (v *volume) List(r *request, at fstree.Address, after string, limit int) (f
 		if err != nil || !isFirst && directory.Version == listedVersion {
 			return result, err
 		}
-		v.moveOpenFiles(at, directory.GetAddress())
+		v.MoveOpenFiles(at, directory.GetAddress())
 		at, listedVersion = directory.GetAddress(), directory.Version
 		result, err = v.listKeys(r, at, at.Key+after, limit)
-		if err != nil || at.Key == v.store.Prefix {
+		if err != nil || at.Key == v.Store.Prefix {
 			return result, err
 		}
 	}
 }
 
-func (v *volume) listKeys(r *request, at fstree.Address, after string, limit int) (fstree.Listing, error) {
+func (v *Volume) listKeys(r *request, at fstree.Address, after string, limit int) (fstree.Listing, error) {
 	var uncommitted []clientcore.ListEntry
 	// The writers of all new files share one wait.
-	waitDeadline := time.Now().Add(writerWaitCount * writerWaitInterval)
-	for _, pending := range v.findUncommittedFiles(at) {
-		if pendingKey, _ := pending.getLocation(); object.GetParent(pendingKey) == at.Key {
+	waitDeadline := time.Now().Add(WriterWaitCount * WriterWaitInterval)
+	for _, pending := range v.FindUncommittedFiles(at) {
+		if pendingKey, _ := pending.GetLocation(); object.GetParent(pendingKey) == at.Key {
 			var err error
 			var isPending bool
 			if time.Now().Before(waitDeadline) {
-				isPending, err = pending.waitForWriter(r, r.Pid, false)
+				isPending, err = pending.WaitForWriter(r, r.Pid, false)
 			} else {
 				isPending, err = pending.waitForCommit(r)
 			}
@@ -160,17 +171,18 @@ func (v *volume) listKeys(r *request, at fstree.Address, after string, limit int
 				return fstree.Listing{}, err
 			}
 			if isPending {
-				uncommitted = append(uncommitted, clientcore.ListEntry{Key: pendingKey, Info: pending.getPublishedInfo()})
+				uncommitted = append(uncommitted, clientcore.ListEntry{Key: pendingKey, Info: pending.GetPublishedInfo()})
 			}
 		}
 	}
 	query := clientcore.ListRequest{Prefix: at.Key, After: after, Delimiter: "/", Limit: limit}
-	page, err := v.store.Client.List(r.GetContext(), query)
+	page, err := v.Store.Client.List(r.GetContext(), query)
 	return fstree.NewListing(at.Key, after, page, uncommitted), err
 }
 
-func (v *volume) ReadLink(r *request, at fstree.Address) ([]byte, error) {
-	result, err := fstree.RequireExisting(v.store.Resolve(r, &at, v.store.FetchForReading))
+// ReadLink implements fstree.Tree.
+func (v *Volume) ReadLink(r *request, at fstree.Address) ([]byte, error) {
+	result, err := fstree.RequireExisting(v.Store.Resolve(r, &at, v.Store.FetchForReading))
 	if err != nil {
 		return nil, err
 	}
@@ -183,11 +195,12 @@ func (v *volume) ReadLink(r *request, at fstree.Address) ([]byte, error) {
 	return result.Data, nil
 }
 
-func (v *volume) Add(r *request, at fstree.Address, attributes clientcore.Attributes, content []byte) (fstree.Entry, error) {
+// Add implements fstree.Tree.
+func (v *Volume) Add(r *request, at fstree.Address, attributes clientcore.Attributes, content []byte) (fstree.Entry, error) {
 	info := fstree.NewInfo(attributes)
 	for {
 		put := clientcore.Put(at.Key, clientcore.Bytes(content)).WithAttributes(attributes, 0).WithFileID(info.FileID)
-		result, err := v.store.CommitForCaller(r, clientcore.Transaction{
+		result, err := v.Store.CommitForCaller(r, clientcore.Transaction{
 			Conditions: append(backend.RequireFreeName(at), clientcore.IfAbsent(at.Key)),
 			Mutations:  []clientcore.Mutation{put},
 			WallTime:   info.ChangeTime,
@@ -195,20 +208,21 @@ func (v *volume) Add(r *request, at fstree.Address, attributes clientcore.Attrib
 		switch {
 		case err == nil:
 			info.Version, info.Generation, info.Size = result.Version, result.Version, int64(len(content))
-			return v.newEntry(at, info), nil
+			return v.NewEntry(at, info), nil
 		case !errors.Is(err, clientcore.ErrConflict):
 			return fstree.Entry{}, err
 		case backend.GetConflictKey(err) != object.GetParent(at.Key):
 			return fstree.Entry{}, unix.EEXIST
 		}
-		err = v.store.FollowParent(r, &at)
+		err = v.Store.FollowParent(r, &at)
 		if err != nil {
 			return fstree.Entry{}, err
 		}
 	}
 }
 
-func (v *volume) Update(r *request, at fstree.Address, edit fstree.Editor) (fstree.Entry, error) {
+// Update implements fstree.Tree.
+func (v *Volume) Update(r *request, at fstree.Address, edit fstree.Editor) (fstree.Entry, error) {
 	for {
 		if !fstree.IsDirectoryKey(at.Key) {
 			_, open, err := v.findFile(r, &at)
@@ -227,7 +241,7 @@ func (v *volume) Update(r *request, at fstree.Address, edit fstree.Editor) (fstr
 }
 
 // updateClosed commits a change of an object that is not open on this mount.
-func (v *volume) updateClosed(r *request, at fstree.Address, edit fstree.Editor) (fstree.Entry, error) {
+func (v *Volume) updateClosed(r *request, at fstree.Address, edit fstree.Editor) (fstree.Entry, error) {
 	current, err := v.Stat(r, at)
 	if err != nil {
 		return fstree.Entry{}, err
@@ -240,12 +254,12 @@ func (v *volume) updateClosed(r *request, at fstree.Address, edit fstree.Editor)
 }
 
 // updateCommitted returns clientcore.ErrConflict if current is outdated.
-func (v *volume) updateCommitted(r *request, current fstree.Entry, update fstree.Change) (fstree.Entry, error) {
-	storedKey := v.store.GetStoredKey(current.Key)
-	if update.KeepsOwnerAndMode(&current) && !v.store.Undecided.HasKey(storedKey) {
+func (v *Volume) updateCommitted(r *request, current fstree.Entry, update fstree.Change) (fstree.Entry, error) {
+	storedKey := v.Store.GetStoredKey(current.Key)
+	if update.KeepsOwnerAndMode(&current) && !v.Store.Undecided.HasKey(storedKey) {
 		return current, nil
 	}
-	changes := backend.NewWriteBuffer(v.store)
+	changes := backend.NewWriteBuffer(v.Store)
 	if err := changes.ApplyChange(r, &update); err != nil {
 		return fstree.Entry{}, err
 	}
@@ -255,7 +269,7 @@ func (v *volume) updateCommitted(r *request, current fstree.Entry, update fstree
 	if update.IsConditional || storesAccess || current.Version == 0 {
 		condition = clientcore.IfVersion(storedKey, current.Version)
 	}
-	if current.Version == 0 && current.Key == v.store.Prefix {
+	if current.Version == 0 && current.Key == v.Store.Prefix {
 		info := fstree.NewInfo(clientcore.Attributes{})
 		created = &info
 	}
@@ -263,20 +277,20 @@ func (v *volume) updateCommitted(r *request, current fstree.Entry, update fstree
 	if err != nil {
 		return fstree.Entry{}, err
 	}
-	err = v.store.CancelUndecidedCommits(r, backend.CommitTarget{FileID: current.FileID})
+	err = v.Store.CancelUndecidedCommits(r, backend.CommitTarget{FileID: current.FileID})
 	if err != nil {
 		return fstree.Entry{}, err
 	}
-	_, err = v.store.CommitForCaller(r, clientcore.Transaction{
+	_, err = v.Store.CommitForCaller(r, clientcore.Transaction{
 		Conditions: []clientcore.Condition{condition}, Mutations: mutations, WallTime: changes.Attributes.ChangeTime,
 	})
-	v.store.Undecided.RecordCommit(err, backend.CommitTarget{FileID: current.FileID})
-	return v.newEntry(current.GetAddress(), changes.GetInfo(current.Info)), err
+	v.Store.Undecided.RecordCommit(err, backend.CommitTarget{FileID: current.FileID})
+	return v.NewEntry(current.GetAddress(), changes.GetInfo(current.Info)), err
 }
 
 // keepPendingFile returns the pending file that any run of a lookup has found. It
 // may commit after the lookup's read.
-func keepPendingFile(r *request, pending *file) *file {
+func keepPendingFile(r *request, pending *File) *File {
 	state, isSuspendable := r.State.(*backend.Suspension)
 	if !isSuspendable || state == backend.NotSuspended && pending == nil {
 		return pending
@@ -287,6 +301,28 @@ func keepPendingFile(r *request, pending *file) *file {
 	if pending != nil {
 		state.Pending = pending
 	}
-	kept, _ := state.Pending.(*file)
+	kept, _ := state.Pending.(*File)
 	return kept
+}
+
+// ShutDown commits buffered in-place writes and frees the locks and unlinked
+// files. A pending file that was never closed is dropped.
+func (v *Volume) ShutDown(w waiter) (err error) {
+	for _, open := range v.GetOpenFiles() {
+		key, _ := open.GetLocation()
+		if open.IsUnlinked() && open.GetPublishedInfo().Version != 0 {
+			v.Store.DeleteTemporary(key)
+		} else if open.isDirty.Load() && open.mutex.Lock(w) == nil {
+			if open.WriteBuffer != nil && !open.isPending() && !open.WriteBuffer.IsReplacement() {
+				err = errors.Join(err, open.commit(w))
+			}
+			open.mutex.Unlock()
+		}
+	}
+	return errors.Join(err, v.Removed.releaseAllHolds(w), v.Store.Locks.EndSession(w))
+}
+
+// CompleteAccess implements fstree.Tree.
+func (v *Volume) CompleteAccess(r *request, found *fstree.Entry) error {
+	return v.Store.InheritAccess(r, found.GetAddress(), &found.Attributes)
 }

@@ -1,4 +1,4 @@
-package mount
+package volume
 
 import (
 	"context"
@@ -20,16 +20,16 @@ import (
 const callRetryInterval = 100 * time.Millisecond
 
 // endPass lets the next read see the current version at any offset.
-func (h *handle) endPass() { h.pass.End() }
+func (h *Handle) endPass() { h.Pass.End() }
 
 // interruptPass ends the pass at a lock call, and still refuses to mix two files.
-func (h *handle) interruptPass() { h.pass.Interrupt() }
+func (h *Handle) interruptPass() { h.Pass.Interrupt() }
 
-func (h *handle) fetchCurrent(r *request, f *file) (*fstree.Record, error) {
-	pass := h.pass.GetState()
+func (h *Handle) fetchCurrent(r *request, f *File) (*fstree.Record, error) {
+	pass := h.Pass.GetState()
 	known := (*fstree.Record)(pass.Version)
 	current, err := f.resolve(r, func(w waiter, key string) (*fstree.Record, error) {
-		return f.volume.store.FetchContent(w, key, known)
+		return f.volume.Store.FetchContent(w, key, known)
 	})
 	if err == nil && pass.IsActive && known != nil && known.HasContent() && !known.IsComplete() && known.IsReplacedBy(current) {
 		// The pass may outlast the nodes' history. After a failure, the read that needs the layout reports it.
@@ -38,29 +38,30 @@ func (h *handle) fetchCurrent(r *request, f *file) (*fstree.Record, error) {
 	return current, err
 }
 
-func (h *handle) getReader(version *fstree.Record) *clientcore.Reader {
-	v := h.file.Load().volume
-	return h.pass.GetReader(version.GetObject(), func() *clientcore.Reader { return v.store.Client.NewReader(v.store.Context, *version.GetObject()) })
+func (h *Handle) getReader(version *fstree.Record) *clientcore.Reader {
+	v := h.File.Load().volume
+	return h.Pass.GetReader(version.GetObject(), func() *clientcore.Reader { return v.Store.Client.NewReader(v.Store.Context, *version.GetObject()) })
 }
 
 // newRead describes the READ request r.
-func (h *handle) newRead(r *request) readpass.Read {
+func (h *Handle) newRead(r *request) readpass.Read {
 	input := fusedevice.GetInput[fuse.ReadIn](r)
 	offset := int64(input.Offset)
 	return readpass.Read{
-		Range: readpass.Range{Start: offset, End: offset + int64(input.Size)}, Caller: caller{r}, Locks: lockGrants{h.file.Load().volume},
+		Range: readpass.Range{Start: offset, End: offset + int64(input.Size)}, Caller: Caller{r}, Locks: lockGrants{h.File.Load().volume},
 		IsPageRead: input.ReadFlags&fuse.READ_LOCKOWNER == 0, HasDirectFlag: input.Flags&^h.flags&unix.O_DIRECT != 0,
 	}
 }
 
-func (h *handle) Read(r *request, _ *fuse.ReadIn) error {
+// Read implements fstree.Descriptor.
+func (h *Handle) Read(r *request, _ *fuse.ReadIn) error {
 	read := h.newRead(r)
 	_, err := h.readDirectly(r, &read)
 	return err
 }
 
-// readWithoutPages serves a request that bypasses the page cache.
-func (fs *fileSystem) readWithoutPages(r *request, n *kernelcache.Node, h *handle) error {
+// ReadWithoutPages serves a request that bypasses the page cache.
+func (h *Handle) ReadWithoutPages(r *request, cache *kernelcache.Cache, n *kernelcache.Node) error {
 	read := h.newRead(r)
 	read.IsAtFormerSize = n.HasGrownFrom(read.Start)
 	source, err := h.readDirectly(r, &read)
@@ -69,15 +70,15 @@ func (fs *fileSystem) readWithoutPages(r *request, n *kernelcache.Node, h *handl
 		return err
 	}
 	if source.Version != nil && source.Buffer == nil && source.Version.Size > transfer.KernelSize {
-		return fs.cache.GrowForCopy(r, n, source.Version.Size)
+		return cache.GrowForCopy(r, n, source.Version.Size)
 	}
 	return nil
 }
 
-func (h *handle) readDirectly(r *request, read *readpass.Read) (source readpass.Source, err error) {
+func (h *Handle) readDirectly(r *request, read *readpass.Read) (source readpass.Source, err error) {
 	err = h.commitOutdatedTruncation(r)
 	if err == nil {
-		err = read.Begin(&h.pass)
+		err = read.Begin(&h.Pass)
 	}
 	if err != nil {
 		return source, err
@@ -102,14 +103,14 @@ func (h *handle) readDirectly(r *request, read *readpass.Read) (source readpass.
 
 // finishCall serves a later request of a read. The kernel would turn its error into a short count, which means
 // the end of the file to many programs. So it waits through signals and outages, until the caller is killed.
-func (h *handle) finishCall(r *request, version *fstree.Record, requested readpass.Range) (err error) {
+func (h *Handle) finishCall(r *request, version *fstree.Record, requested readpass.Range) (err error) {
 	stopped := r.BlockWithoutLimit()
 	for {
 		if r.ReleaseData != nil {
 			r.ReleaseData()
 			r.ReleaseData = nil
 		}
-		ctx, cancel := context.WithTimeout(h.file.Load().volume.store.Context, callRetryInterval)
+		ctx, cancel := context.WithTimeout(h.File.Load().volume.Store.Context, callRetryInterval)
 		r.Data, err = h.readVersion(ctx, r, version, requested)
 		if fstree.IsTransient(err) {
 			_ = clock.SleepUnlessWoken(ctx, callRetryInterval, stopped)
@@ -130,14 +131,14 @@ func (h *handle) finishCall(r *request, version *fstree.Record, requested readpa
 type versionChooser = func(current *clientcore.Object) (*clientcore.Object, error)
 
 // readChosen sets r.Data from the version that choose returns, and from the uncommitted changes of that version.
-func (h *handle) readChosen(r *request, read *readpass.Read, choose versionChooser) (source readpass.Source, _ error) {
+func (h *Handle) readChosen(r *request, read *readpass.Read, choose versionChooser) (source readpass.Source, _ error) {
 	f := h.getFileToRead(r, read.Start)
 	if f.isDirty.Load() {
 		isDone, err := h.readFromBuffer(r, f, read, choose, &source)
 		if isDone || err != nil {
 			return source, err
 		}
-		f = h.file.Load()
+		f = h.File.Load()
 	}
 	current, err := h.fetchCurrent(r, f)
 	if err == nil {
@@ -151,13 +152,13 @@ func (h *handle) readChosen(r *request, read *readpass.Read, choose versionChoos
 
 // readVersion returns the part of a range that lies inside version. It copies
 // only a range that spans two of the reader's fetches.
-func (h *handle) readVersion(ctx context.Context, r *request, version *fstree.Record, requested readpass.Range) ([]byte, error) {
+func (h *Handle) readVersion(ctx context.Context, r *request, version *fstree.Record, requested readpass.Range) ([]byte, error) {
 	offset, length := requested.Start, min(requested.End, version.Size)-requested.Start
 	if length <= 0 || offset+length <= int64(len(version.Data)) {
 		return fstree.GetRange(version.Data, offset, max(length, 0)), nil
 	}
 	reader := h.getReader(version)
-	reader.LimitReadAhead(h.file.Load().volume.readMemory.GetReadAheadLimit())
+	reader.LimitReadAhead(h.File.Load().volume.ReadMemory.GetReadAheadLimit())
 	data, release, err := reader.BorrowAt(ctx, offset, length)
 	r.ReleaseData = release
 	if err == nil && int64(len(data)) < length {
@@ -168,7 +169,7 @@ func (h *handle) readVersion(ctx context.Context, r *request, version *fstree.Re
 }
 
 // readFromBuffer sets source, or returns false if the file has no uncommitted changes after all.
-func (h *handle) readFromBuffer(r *request, f *file, read *readpass.Read, choose versionChooser, source *readpass.Source) (bool, error) {
+func (h *Handle) readFromBuffer(r *request, f *File, read *readpass.Read, choose versionChooser, source *readpass.Source) (bool, error) {
 	f, err := f.lock(r)
 	if err != nil {
 		return false, err
@@ -177,7 +178,7 @@ func (h *handle) readFromBuffer(r *request, f *file, read *readpass.Read, choose
 	if f.failure != nil {
 		return false, f.failure
 	}
-	if f.writeBuffer == nil {
+	if f.WriteBuffer == nil {
 		return false, nil
 	}
 	if err := f.joinExisting(r); err != nil {
@@ -189,23 +190,23 @@ func (h *handle) readFromBuffer(r *request, f *file, read *readpass.Read, choose
 		if err != nil {
 			return false, err
 		}
-		if _, id := f.getLocation(); base.FileID != id {
+		if _, id := f.GetLocation(); base.FileID != id {
 			// The write buffer belongs to a file that is gone, and its commit will fail.
 			return false, nil
 		}
 	}
-	isInPlace := func() bool { return !f.isPending() && !f.writeBuffer.IsReplacement() && !read.IsPageRead }
-	if isInPlace() && !f.isUnlinked() && read.MayBeSplit() {
+	isInPlace := func() bool { return !f.isPending() && !f.WriteBuffer.IsReplacement() && !read.IsPageRead }
+	if isInPlace() && !f.IsUnlinked() && read.MayBeSplit() {
 		// The call may send further requests, and a write buffer that commits between them leaves no version to continue on.
 		err = f.commitForRead(r)
 	} else {
 		err = f.commitAppends(r, base.Size, read.End)
 	}
-	if err != nil || f.writeBuffer == nil {
+	if err != nil || f.WriteBuffer == nil {
 		return false, err
 	}
 	if isInPlace() {
-		base = (*fstree.Record)(read.GetBufferBase(f.writeBuffer, base.GetObject()))
+		base = (*fstree.Record)(read.GetBufferBase(f.WriteBuffer, base.GetObject()))
 		source.Version, err = choose(base.GetObject())
 		if err != nil {
 			return false, err
@@ -215,15 +216,15 @@ func (h *handle) readFromBuffer(r *request, f *file, read *readpass.Read, choose
 			r.Data, err = h.readVersion(fstree.LazyContext{Waiter: r}, r, (*fstree.Record)(source.Version), read.Range)
 			return true, err
 		}
-		source.Buffer = f.writeBuffer
+		source.Buffer = f.WriteBuffer
 	} else if !f.isPending() {
 		// A descriptor that has not written is not torn by a local ftruncate to zero.
-		isContinued, err := read.ChooseBesideReplacement(base.GetObject(), f.writeBuffer.IsReplacement())
+		isContinued, err := read.ChooseBesideReplacement(base.GetObject(), f.WriteBuffer.IsReplacement())
 		if isContinued || err != nil {
 			return false, err
 		}
 	}
-	r.Data, err = f.writeBuffer.Read(r, read.Start, read.GetLength(), base.Size, func(buffer []byte) error {
+	r.Data, err = f.WriteBuffer.Read(r, read.Start, read.GetLength(), base.Size, func(buffer []byte) error {
 		data, err := h.readVersion(fstree.LazyContext{Waiter: r}, r, base, readpass.Range{Start: read.Start, End: read.Start + int64(len(buffer))})
 		copy(buffer, data)
 		return err
@@ -232,11 +233,11 @@ func (h *handle) readFromBuffer(r *request, f *file, read *readpass.Read, choose
 }
 
 // getVisibleFile returns the rewrite of the file of h that the caller sees, or else that file.
-func (h *handle) getVisibleFile(r *request) *file {
-	f := h.file.Load()
-	rewrites := f.findRewrites()
+func (h *Handle) getVisibleFile(r *request) *File {
+	f := h.File.Load()
+	rewrites := f.FindRewrites()
 	for _, rewrite := range rewrites {
-		if rewrite.isOpenedInSequenceWith(r.Pid) {
+		if rewrite.IsOpenedInSequenceWith(r.Pid) {
 			return rewrite
 		}
 	}
@@ -253,7 +254,7 @@ func namesDescriptor(r *request) bool {
 }
 
 // isUsedByAppender reports whether r came through h, and h appends.
-func (h *handle) isUsedByAppender(r *request) bool {
+func (h *Handle) isUsedByAppender(r *request) bool {
 	if !fstree.IsAppending(h.flags) {
 		return false
 	}
@@ -265,8 +266,8 @@ func (h *handle) isUsedByAppender(r *request) bool {
 }
 
 // getFileToRead is getVisibleFile, except that a pass and a mapping keep their content.
-func (h *handle) getFileToRead(r *request, offset int64) *file {
-	visible, f := h.getVisibleFile(r), h.file.Load()
+func (h *Handle) getFileToRead(r *request, offset int64) *File {
+	visible, f := h.getVisibleFile(r), h.File.Load()
 	if visible == f || r.Opcode != fusedevice.OpRead {
 		return f
 	}
@@ -278,16 +279,44 @@ func (h *handle) getFileToRead(r *request, offset int64) *file {
 			return f
 		}
 	}
-	if h.pass.IsContinuedAt(offset) {
+	if h.Pass.IsContinuedAt(offset) {
 		return f
 	}
-	h.pass.End()
+	h.Pass.End()
 	return visible
 }
 
-// limitReadMemory follows an open or a read of h.
-func (fs *fileSystem) limitReadMemory(h *handle) {
-	if memory := &fs.volume.readMemory; memory.Charge(&h.pass) {
-		memory.EnforceLimit(fs.nodes.ListPasses, callers.IsThreadRunning)
+// Stat implements fstree.Descriptor.
+func (h *Handle) Stat(r *request) (fstree.Entry, error) {
+	if err := h.commitOutdatedTruncation(r); err != nil {
+		return fstree.Entry{}, err
+	}
+	return h.getVisibleFile(r).Stat(r)
+}
+
+// FollowStat moves a descriptor that is between two passes to the content that its fstat shows. It updates found.
+func (h *Handle) FollowStat(r *request, found *fstree.Entry) error {
+	if found.WriteBuffer != nil || !fstree.IsReadable(h.flags) || !h.Pass.IsBehind(&found.Info) {
+		return nil
+	}
+	current, err := h.fetchCurrent(r, h.File.Load())
+	if err != nil || !current.Exists() {
+		return err
+	}
+	h.Pass.MoveTo(current.GetObject())
+	found.Info = current.Info
+	return found.ResolveAccess(r)
+}
+
+// VisitReaders calls visit, which must not block, for each readable handle of a file.
+func (v *Volume) VisitReaders(fileID uint64, visit func(*Handle)) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for _, f := range v.files[fileID] {
+		for _, h := range f.Handles {
+			if fstree.IsReadable(h.flags) {
+				visit(h)
+			}
+		}
 	}
 }

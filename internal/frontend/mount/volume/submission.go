@@ -1,4 +1,4 @@
-package mount
+package volume
 
 import (
 	"cmp"
@@ -16,10 +16,10 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/openfile"
 )
 
-// submission is one commit of a file's write buffer, with all of its attempts. Its methods require file.mutex.
+// submission is one commit of a file's write buffer, with all of its attempts. Its methods require File.mutex.
 type submission struct {
-	volume *volume
-	file   *file
+	volume *Volume
+	file   *File
 	buffer *backend.WriteBuffer
 	waiter waiter
 	// known is the state of the file that the current attempt changes.
@@ -31,15 +31,15 @@ type submission struct {
 }
 
 // submitWriteBuffer requires f.mutex.
-func submitWriteBuffer(w waiter, f *file) error {
-	s := submission{volume: f.volume, file: f, buffer: f.writeBuffer, waiter: w, startedAt: clock.Now()}
+func submitWriteBuffer(w waiter, f *File) error {
+	s := submission{volume: f.volume, file: f, buffer: f.WriteBuffer, waiter: w, startedAt: clock.Now()}
 	if f.isPending() {
 		s.volume.mutex.Lock()
 		f.handleEvent(openfile.StartCommit)
 		s.volume.mutex.Unlock()
 	} else if !s.buffer.IsReplacement() {
 		defer func() {
-			f.rangeLimit.RecordCommit(len(s.buffer.Ranges), clock.Now()-s.startedAt, s.volume.store.Timeout)
+			f.rangeLimit.RecordCommit(len(s.buffer.Ranges), clock.Now()-s.startedAt, s.volume.Store.Timeout)
 		}()
 	}
 	for {
@@ -89,7 +89,7 @@ func (s *submission) submitChanges() error {
 	if !errors.Is(err, clientcore.ErrConflict) {
 		return err
 	}
-	_, err = fstree.RequireExisting(s.file.resolve(s.waiter, s.volume.store.Fetch))
+	_, err = fstree.RequireExisting(s.file.resolve(s.waiter, s.volume.Store.Fetch))
 	return cmp.Or(fstree.StaleIfAbsent(err), clientcore.ErrConflict)
 }
 
@@ -99,7 +99,7 @@ func (s *submission) submit(created *clientcore.Info, conditions ...clientcore.C
 	if err != nil {
 		return err
 	}
-	if created == nil && isHistoryRecorded(s.waiter, s.volume.store.Client) {
+	if created == nil && isHistoryRecorded(s.waiter, s.volume.Store.Client) {
 		mutations[0] = mutations[0].WithoutDependency(0)
 	} else if d := s.buffer; created != nil && d.Size == 0 && len(d.Appended) > 0 {
 		// The record then tells a rewrite by another creator that it can keep these bytes.
@@ -116,25 +116,25 @@ func (s *submission) submit(created *clientcore.Info, conditions ...clientcore.C
 	return s.submitMutations(info, clientcore.Transaction{Conditions: conditions, Mutations: mutations})
 }
 
-// maxChangeTimeAge is the resolution of S3's Last-Modified. An older ctime could precede that of
+// MaxChangeTimeAge is the resolution of S3's Last-Modified. An older ctime could precede that of
 // another site's change, and a conditional GET would then miss the commit.
-const maxChangeTimeAge = time.Second
+const MaxChangeTimeAge = time.Second
 
 // submitMutations commits transaction, which stands for the write buffer, and publishes the resulting info.
 // In that, Version is zero for a new file, and Generation for a new content.
 func (s *submission) submitMutations(info clientcore.Info, transaction clientcore.Transaction) error {
 	v, known := s.volume, s.file.getPublishedEntry()
-	if now := time.Now(); now.Sub(time.Unix(0, s.buffer.Attributes.ChangeTime)) > maxChangeTimeAge {
+	if now := time.Now(); now.Sub(time.Unix(0, s.buffer.Attributes.ChangeTime)) > MaxChangeTimeAge {
 		s.buffer.Attributes.ChangeTime, info.ChangeTime = now.UnixNano(), now.UnixNano()
 	}
 	transaction.WallTime = s.buffer.Attributes.ChangeTime
-	err := v.store.CancelUndecidedCommits(s.waiter, backend.CommitTarget{FileID: known.FileID})
+	err := v.Store.CancelUndecidedCommits(s.waiter, backend.CommitTarget{FileID: known.FileID})
 	if err != nil {
 		return err
 	}
 	s.recordSubmission()
-	result, err := v.store.CommitFenced(s.waiter, transaction, s.buffer.Fence)
-	v.store.Undecided.RecordCommit(err, backend.CommitTarget{FileID: known.FileID})
+	result, err := v.Store.CommitFenced(s.waiter, transaction, s.buffer.Fence)
+	v.Store.Undecided.RecordCommit(err, backend.CommitTarget{FileID: known.FileID})
 	s.recordOutcome(err)
 	if err != nil {
 		return err
@@ -146,7 +146,7 @@ func (s *submission) submitMutations(info clientcore.Info, transaction clientcor
 		info.Generation = result.Version
 		s.noteCommittedRewrite(&info)
 		if info.Size == s.buffer.Size {
-			s.buffer.Rewrite.FinishCommit(&v.store.CommitHistory, info.FileID, info.Version)
+			s.buffer.Rewrite.FinishCommit(&v.Store.CommitHistory, info.FileID, info.Version)
 		}
 	}
 	if isCreation {
@@ -156,7 +156,7 @@ func (s *submission) submitMutations(info clientcore.Info, transaction clientcor
 	s.file.publishIfNewer(&info)
 	if isNewContent {
 		// The lost changes would have been replaced too.
-		v.removeUnseenLoss(s.file.FileID)
+		v.losses.removeUnseenLoss(s.file.FileID)
 	}
 	v.mutex.Unlock()
 	if s.file.isPending() {
@@ -167,15 +167,15 @@ func (s *submission) submitMutations(info clientcore.Info, transaction clientcor
 
 // noteCommittedRewrite attributes the sizes that callers have seen of the write buffer of f to its commit.
 func (s *submission) noteCommittedRewrite(committed *clientcore.Info) {
-	_, fileID := s.file.getLocation()
-	s.volume.visitReaders(fileID, func(h *handle) { h.pass.NoteCommit(s.buffer, committed) })
+	_, fileID := s.file.GetLocation()
+	s.volume.VisitReaders(fileID, func(h *Handle) { h.Pass.NoteCommit(s.buffer, committed) })
 }
 
 // getChangingHandles returns the descriptors whose changes the write buffer has, including the
-// truncation of an open. It also requires volume.mutex.
-func (s *submission) getChangingHandles() (handles []*handle) {
+// truncation of an open. It also requires Volume.mutex.
+func (s *submission) getChangingHandles() (handles []*Handle) {
 	if s.file.isPending() && s.buffer.Rewrite.Base.Size > 0 {
-		handles = slices.DeleteFunc(slices.Clone(s.file.handles), func(h *handle) bool { return h.flags&unix.O_TRUNC == 0 })
+		handles = slices.DeleteFunc(slices.Clone(s.file.Handles), func(h *Handle) bool { return h.flags&unix.O_TRUNC == 0 })
 	}
 	for _, changing := range s.file.writers {
 		handles = append(handles, changing.handle)

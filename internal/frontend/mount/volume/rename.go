@@ -1,4 +1,4 @@
-package mount
+package volume
 
 import (
 	"errors"
@@ -14,12 +14,12 @@ import (
 
 // commitOpenFiles commits what a rename of source must carry along. It returns
 // clientcore.ErrConflict if that made source outdated.
-func (v *volume) commitOpenFiles(r *request, source *fstree.Entry) error {
-	files := v.findUncommittedFiles(source.GetAddress())
+func (v *Volume) commitOpenFiles(r *request, source *fstree.Entry) error {
+	files := v.FindUncommittedFiles(source.GetAddress())
 	v.mutex.Lock()
 	files = append(files, v.files[source.FileID]...)
 	v.mutex.Unlock()
-	files = slices.DeleteFunc(files, func(open *file) bool { return !open.isDirty.Load() })
+	files = slices.DeleteFunc(files, func(open *File) bool { return !open.isDirty.Load() })
 	for _, open := range files {
 		if err := open.lockAndCommit(r); err != nil {
 			return err
@@ -28,10 +28,11 @@ func (v *volume) commitOpenFiles(r *request, source *fstree.Entry) error {
 	if len(files) == 0 || fstree.IsDirectoryKey(source.Key) {
 		return nil
 	}
-	return v.store.RefreshEntry(r, source)
+	return v.Store.RefreshEntry(r, source)
 }
 
-func (v *volume) Rename(r *request, source, target *fstree.Entry, c *fstree.Contention) error {
+// Rename implements fstree.Tree.
+func (v *Volume) Rename(r *request, source, target *fstree.Entry, c *fstree.Contention) error {
 	if err := v.commitOpenFiles(r, source); err != nil {
 		return err
 	}
@@ -41,17 +42,17 @@ func (v *volume) Rename(r *request, source, target *fstree.Entry, c *fstree.Cont
 	var err error
 	isContended := c.SourceConflictCount >= backend.UnreservedAttemptCount
 	if isContended && fstree.IsDirectoryKey(source.Key) {
-		err = v.store.ReserveSubtree(r, source.Key)
+		err = v.Store.ReserveSubtree(r, source.Key)
 	} else if isContended {
-		err = v.store.ReserveFile(r, source)
+		err = v.Store.ReserveFile(r, source)
 	}
 	if err != nil {
 		return err
 	}
 	moved := fstree.Address{Key: target.Key, FileID: source.FileID, Ancestors: target.Ancestors}
-	replacedFiles := v.findUncommittedFiles(target.GetAddress())
+	replacedFiles := v.FindUncommittedFiles(target.GetAddress())
 	transaction := clientcore.Transaction{
-		Conditions: backend.RequireFreeName(moved), Mutations: []clientcore.Mutation{v.store.RecordMove(moved)},
+		Conditions: backend.RequireFreeName(moved), Mutations: []clientcore.Mutation{v.Store.RecordMove(moved)},
 	}
 	if target.Version != 0 && !fstree.IsDirectoryKey(target.Key) {
 		// The name exists already, possibly beside a directory that another interface has created.
@@ -71,21 +72,21 @@ func (v *volume) Rename(r *request, source, target *fstree.Entry, c *fstree.Cont
 		return err
 	}
 	v.unlinkPendingFiles(replacedFiles)
-	v.moveOpenFiles(source.GetAddress(), moved)
+	v.MoveOpenFiles(source.GetAddress(), moved)
 	return nil
 }
 
-func (v *volume) renameFile(r *request, source, target *fstree.Entry, transaction clientcore.Transaction, c *fstree.Contention) error {
+func (v *Volume) renameFile(r *request, source, target *fstree.Entry, transaction clientcore.Transaction, c *fstree.Contention) error {
 	transaction.Conditions = append(transaction.Conditions, clientcore.IfVersion(source.Key, source.Version))
 	transaction.Mutations = append(transaction.Mutations, backend.MoveObject(source.Key, target.Key, source.Info)...)
 	if target.Version == 0 {
 		transaction.Conditions = append(transaction.Conditions, clientcore.IfAbsent(target.Key))
 	}
 	if target.Version == 0 {
-		_, err := v.store.CommitForCaller(r, transaction)
+		_, err := v.Store.CommitForCaller(r, transaction)
 		return err
 	}
-	err := v.store.AwaitTarget(r, target, c)
+	err := v.Store.AwaitTarget(r, target, c)
 	if err != nil {
 		return err
 	}
@@ -95,12 +96,12 @@ func (v *volume) renameFile(r *request, source, target *fstree.Entry, transactio
 	return err
 }
 
-func (v *volume) renameDirectory(r *request, source, target *fstree.Entry, transaction clientcore.Transaction) error {
+func (v *Volume) renameDirectory(r *request, source, target *fstree.Entry, transaction clientcore.Transaction) error {
 	removal, err := v.newDirectoryRemoval(r, target)
 	if err != nil {
 		return err
 	}
-	objects, timestamp, err := v.store.ListSubtree(r, source.Key)
+	objects, timestamp, err := v.Store.ListSubtree(r, source.Key)
 	if err != nil {
 		return err
 	}
@@ -108,7 +109,7 @@ func (v *volume) renameDirectory(r *request, source, target *fstree.Entry, trans
 		return clientcore.ErrConflict
 	}
 	if object.GetParent(source.Key) != object.GetParent(target.Key) {
-		err = v.store.InheritAccess(r, source.GetAddress(), &objects[0].Attributes)
+		err = v.Store.InheritAccess(r, source.GetAddress(), &objects[0].Attributes)
 	}
 	if err != nil {
 		return err
@@ -119,6 +120,6 @@ func (v *volume) renameDirectory(r *request, source, target *fstree.Entry, trans
 		move := backend.MoveObject(child.Key, target.Key+child.Key[len(source.Key):], child.Info)
 		transaction.Mutations = append(transaction.Mutations, move...)
 	}
-	_, err = v.store.CommitForCaller(r, transaction)
+	_, err = v.Store.CommitForCaller(r, transaction)
 	return err
 }

@@ -1,4 +1,4 @@
-package mount
+package volume
 
 import (
 	"slices"
@@ -14,22 +14,22 @@ import (
 )
 
 // Update implements fstree.Descriptor.
-func (h *handle) Update(r *request, edit fstree.Editor) (fstree.Entry, error) {
+func (h *Handle) Update(r *request, edit fstree.Editor) (fstree.Entry, error) {
 	// Only ftruncate names its descriptor. Other changes may come from any process.
 	if r.Opcode != fusedevice.OpSetAttr || fusedevice.GetInput[fuse.SetAttrIn](r).Valid&fuse.FATTR_FH == 0 {
-		return h.file.Load().update(r, edit)
+		return h.File.Load().update(r, edit)
 	}
 	err := h.reportLoss()
 	if err != nil {
 		return fstree.Entry{}, err
 	}
 	h.endPass()
-	return h.file.Load().updateThrough(r, []*handle{h}, edit)
+	return h.File.Load().updateThrough(r, []*Handle{h}, edit)
 }
 
-func (f *file) update(r *request, edit fstree.Editor) (fstree.Entry, error) {
+func (f *File) update(r *request, edit fstree.Editor) (fstree.Entry, error) {
 	f.volume.mutex.Lock()
-	handles := slices.Clone(f.handles)
+	handles := slices.Clone(f.Handles)
 	f.volume.mutex.Unlock()
 	return f.updateThrough(r, handles, edit)
 }
@@ -37,7 +37,7 @@ func (f *file) update(r *request, edit fstree.Editor) (fstree.Entry, error) {
 // updateThrough commits a change at once, unless the caller's process has opened one
 // of handles for writing, and uses a descriptor or has not committed the file yet. Then
 // the change shares the commit of its close.
-func (f *file) updateThrough(r *request, handles []*handle, edit fstree.Editor) (fstree.Entry, error) {
+func (f *File) updateThrough(r *request, handles []*Handle, edit fstree.Editor) (fstree.Entry, error) {
 	if r.Opcode == fusedevice.OpSetAttr && fusedevice.GetInput[fuse.SetAttrIn](r).Valid&fuse.FATTR_SIZE != 0 {
 		if err := f.commitRewrites(r, false); err != nil {
 			return fstree.Entry{}, err
@@ -68,35 +68,35 @@ func (f *file) updateThrough(r *request, handles []*handle, edit fstree.Editor) 
 	if err != nil {
 		return fstree.Entry{}, err
 	}
-	err = f.writeBuffer.ApplyChange(r, &update)
+	err = f.WriteBuffer.ApplyChange(r, &update)
 	if err != nil {
 		return fstree.Entry{}, f.failWriteBuffer(err)
 	}
-	f.writeBufferSize.publish(f.writeBuffer)
+	f.writeBufferSize.publish(f.WriteBuffer)
 	if isTruncation {
-		f.writeBuffer.RecordTruncation(truncated)
+		f.WriteBuffer.RecordTruncation(truncated)
 	}
 	previous := current.Info
-	current.Info = f.writeBuffer.GetInfo(previous)
+	current.Info = f.WriteBuffer.GetInfo(previous)
 	// The previous size already includes the write buffer's appends.
 	current.Size = previous.Size
 	// A second commit would undo the later changes of others.
-	f.writeBuffer.Mask &^= committedMask
+	f.WriteBuffer.Mask &^= committedMask
 	// An open checks the committed mode and owner.
 	changesAccess := !previous.HasSameAccess(&current.Attributes)
 	if update.IsResize {
 		current.Size = update.Size
 	}
-	handles = slices.DeleteFunc(handles, func(h *handle) bool {
+	handles = slices.DeleteFunc(handles, func(h *Handle) bool {
 		return !fstree.IsWritable(h.flags) || h.isClosed.Load() || h.loss.Load() != nil ||
-			!callers.IsSameProcess(r.Pid, h.openerThreadID)
+			!callers.IsSameProcess(r.Pid, h.OpenerThreadID)
 	})
 	// Only a truncation to zero can keep later commits of others, and a log is expected to get them.
-	isSharedResize := update.IsResize && (!f.writeBuffer.IsReplacement() ||
-		slices.ContainsFunc(handles, func(h *handle) bool { return fstree.IsAppending(h.flags) }))
+	isSharedResize := update.IsResize && (!f.WriteBuffer.IsReplacement() ||
+		slices.ContainsFunc(handles, func(h *Handle) bool { return fstree.IsAppending(h.flags) }))
 	if update.IsConditional || len(handles) == 0 ||
 		!f.isPending() && (changesAccess || isSharedResize || !callers.UsesWritableDescriptor(r)) {
-		f.writeBuffer.IsImmediate = isTruncation
+		f.WriteBuffer.IsImmediate = isTruncation
 		return current, f.commit(r)
 	}
 	for _, h := range handles {
@@ -107,8 +107,8 @@ func (f *file) updateThrough(r *request, handles []*handle, edit fstree.Editor) 
 
 // prepareTruncation returns the version that a truncation to zero erases, or nil for an
 // uncommitted file. It requires f.mutex.
-func prepareTruncation(r *request, f *file) (*fstree.Record, error) {
-	if f.writeBuffer != nil {
+func prepareTruncation(r *request, f *File) (*fstree.Record, error) {
+	if f.WriteBuffer != nil {
 		// This may commit earlier writes.
 		if err := f.prepareWriteBuffer(r, true); err != nil {
 			return nil, err
@@ -119,23 +119,23 @@ func prepareTruncation(r *request, f *file) (*fstree.Record, error) {
 
 // resolveTruncated returns the version that a truncation to zero erases, or nil if no commit has
 // created the file. It requires f.mutex.
-func (f *file) resolveTruncated(w waiter) (*fstree.Record, error) {
-	if f.isPending() && f.writeBuffer != nil {
-		if err := f.adoptExisting(w); err != nil || f.getPublishedInfo().Version == 0 {
+func (f *File) resolveTruncated(w waiter) (*fstree.Record, error) {
+	if f.isPending() && f.WriteBuffer != nil {
+		if err := f.adoptExisting(w); err != nil || f.GetPublishedInfo().Version == 0 {
 			return nil, err
 		}
 	}
-	return f.resolve(w, f.volume.store.Fetch)
+	return f.resolve(w, f.volume.Store.Fetch)
 }
 
 // commitAccess applies a chmod or chown by path to the content that f, if it is a rewrite, will replace.
 // It then takes effect at once and exposes no part of the rewrite. It requires f.mutex.
-func commitAccess(r *request, f *file, update *fstree.Change) (committedMask clientcore.AttributeMask, _ error) {
+func commitAccess(r *request, f *File, update *fstree.Change) (committedMask clientcore.AttributeMask, _ error) {
 	const accessMask = clientcore.SetMode | clientcore.SetUID | clientcore.SetGID
-	if !f.isPending() || f.isNew || update.IsResize || update.Mask&accessMask == 0 || callers.UsesWritableDescriptor(r) {
+	if !f.isPending() || f.IsNew || update.IsResize || update.Mask&accessMask == 0 || callers.UsesWritableDescriptor(r) {
 		return 0, nil
 	}
-	err := f.volume.store.RetryConflicts(func() error {
+	err := f.volume.Store.RetryConflicts(func() error {
 		committed, err := f.getCommittedEntry(r)
 		if err != nil || committed.IsUnlinked {
 			return err
@@ -152,10 +152,10 @@ func commitAccess(r *request, f *file, update *fstree.Change) (committedMask cli
 	return committedMask, err
 }
 
-// updateConditionally commits the change of edit by itself, on the version that edit has seen. The
+// UpdateConditionally commits the change of edit by itself, on the version that edit has seen. The
 // commit of a write buffer has no such condition.
-func updateConditionally(r *request, f *file, edit fstree.Editor) (fstree.Entry, error) {
-	current, err := f.stat(r)
+func UpdateConditionally(r *request, f *File, edit fstree.Editor) (fstree.Entry, error) {
+	current, err := f.Stat(r)
 	if err == nil {
 		// A call that fails commits nothing.
 		_, err = edit(&current)
@@ -166,7 +166,7 @@ func updateConditionally(r *request, f *file, edit fstree.Editor) (fstree.Entry,
 	if err != nil {
 		return fstree.Entry{}, err
 	}
-	err = f.volume.store.RetryConflicts(func() error {
+	err = f.volume.Store.RetryConflicts(func() error {
 		committed, err := f.getCommittedEntry(r)
 		if err != nil {
 			return err
@@ -182,36 +182,30 @@ func updateConditionally(r *request, f *file, edit fstree.Editor) (fstree.Entry,
 
 // commitBeforeCondition commits the write buffer, unless that is a rewrite of an existing file which
 // changes no extended attribute. Its later commit keeps those of the committed version.
-func commitBeforeCondition(r *request, f *file) error {
+func commitBeforeCondition(r *request, f *File) error {
 	f, err := f.lock(r)
 	if err != nil {
 		return err
 	}
 	defer f.mutex.Unlock()
-	if d := f.writeBuffer; d != nil && d.IsReplacement() && d.Rewrite.Base.Version != 0 && len(d.Attributes.Extended) == 0 {
+	if d := f.WriteBuffer; d != nil && d.IsReplacement() && d.Rewrite.Base.Version != 0 && len(d.Attributes.Extended) == 0 {
 		return nil
 	}
 	return f.commitOrKeep(r)
 }
 
-// isConditionalChange reports whether r changes an extended attribute only if that is present, or absent.
-func isConditionalChange(r *request) bool {
-	return r.Opcode == fusedevice.OpRemoveXattr ||
-		r.Opcode == fusedevice.OpSetXattr && fusedevice.GetInput[attributeInput](r).flags != 0
-}
-
-// extendCommitted returns false if no other site can change the size of the content.
-func (h *handle) extendCommitted(r *request, size int64) (isDone bool, _ error) {
-	if err := h.file.Load().commitRewrites(r, false); err != nil {
+// ExtendCommitted returns false if no other site can change the size of the content.
+func (h *Handle) ExtendCommitted(r *request, size int64) (isDone bool, _ error) {
+	if err := h.File.Load().commitRewrites(r, false); err != nil {
 		return false, err
 	}
-	f, err := h.file.Load().lock(r)
+	f, err := h.File.Load().lock(r)
 	if err != nil {
 		return false, err
 	}
 	defer f.mergeAndUnlock(r)
 	err = h.reportLoss()
-	if err != nil || f.isUnlinked() || f.writeBuffer != nil && f.writeBuffer.IsReplacement() {
+	if err != nil || f.IsUnlinked() || f.WriteBuffer != nil && f.WriteBuffer.IsReplacement() {
 		return false, err
 	}
 	current, err := f.getEntry(r)
@@ -222,15 +216,15 @@ func (h *handle) extendCommitted(r *request, size int64) (isDone bool, _ error) 
 	if err != nil {
 		return true, err
 	}
-	return true, f.volume.store.RetryConflicts(func() error {
-		current, err := fstree.RequireExisting(f.resolve(r, f.volume.store.Fetch))
+	return true, f.volume.Store.RetryConflicts(func() error {
+		current, err := fstree.RequireExisting(f.resolve(r, f.volume.Store.Fetch))
 		if err != nil || current.Size >= size {
 			return fstree.StaleIfAbsent(err)
 		}
 		if backend.IsFrozen(new(f.getPublishedEntry())) {
 			return unix.ESTALE
 		}
-		_, err = f.volume.store.CommitForCaller(r, clientcore.Transaction{
+		_, err = f.volume.Store.CommitForCaller(r, clientcore.Transaction{
 			Conditions: []clientcore.Condition{
 				clientcore.IfFileID(current.Key, current.FileID), clientcore.IfSize(current.Key, current.Size),
 			},

@@ -1,7 +1,6 @@
-package mount
+package volume
 
 import (
-	"slices"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -9,15 +8,14 @@ import (
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
-	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // The kernel hides two things about a write: the flags RWF_APPEND and RWF_NOAPPEND,
 // and whether it has split the call, which it does after 256 pages or buffers.
 
-// inspectWrite returns whether r appends, and the length of its whole call, or zero
+// InspectWrite returns whether r appends, and the length of its whole call, or zero
 // if that is unknown.
-func inspectWrite(r *request, input *fuse.WriteIn) (isAppend bool, callLength int64, _ error) {
+func InspectWrite(r *request, input *fuse.WriteIn) (isAppend bool, callLength int64, _ error) {
 	call, err := callers.Inspect(r)
 	if err != nil {
 		return false, 0, err
@@ -37,14 +35,14 @@ type partialAppend struct {
 }
 
 // collectAppend returns the data of the whole call, or nil if more is to come. It
-// requires file.mutex.
-func (h *handle) collectAppend(r *request, lockOwner uint64, data []byte, callLength int64) []byte {
+// requires File.mutex.
+func (h *Handle) collectAppend(r *request, lockOwner uint64, data []byte, callLength int64) []byte {
 	if h.partial == nil && int64(len(data)) >= callLength {
 		return data
 	}
 	if h.partial == nil {
 		h.partial = &partialAppend{make([]byte, 0, callLength), r.Pid, lockOwner, callLength}
-		h.file.Load().volume.store.DirtyMemory.Add(callLength)
+		h.File.Load().volume.Store.DirtyMemory.Add(callLength)
 	}
 	h.partial.data = append(h.partial.data, data...)
 	if int64(len(h.partial.data)) < callLength {
@@ -53,16 +51,16 @@ func (h *handle) collectAppend(r *request, lockOwner uint64, data []byte, callLe
 	return h.takePartialAppend()
 }
 
-func (h *handle) takePartialAppend() []byte {
+func (h *Handle) takePartialAppend() []byte {
 	data := h.partial.data
-	h.file.Load().volume.store.DirtyMemory.Add(-h.partial.callLength)
+	h.File.Load().volume.Store.DirtyMemory.Add(-h.partial.callLength)
 	h.partial = nil
 	return data
 }
 
 // endPartialAppend adds to the write buffer what remains of a call that has returned a short
 // count. It requires f.mutex.
-func (h *handle) endPartialAppend(r *request, f *file) {
+func (h *Handle) endPartialAppend(r *request, f *File) {
 	if h.partial == nil {
 		return
 	}
@@ -81,23 +79,23 @@ func (h *handle) endPartialAppend(r *request, f *file) {
 
 // commitAppends precedes a read that ends at end. An append has no offset before its
 // commit, because another site's may come first. It requires f.mutex.
-func (f *file) commitAppends(r *request, baseSize, end int64) error {
-	d := f.writeBuffer
-	if len(d.Appended) == 0 || end <= max(baseSize, d.Size) || f.isUnlinked() {
+func (f *File) commitAppends(r *request, baseSize, end int64) error {
+	d := f.WriteBuffer
+	if len(d.Appended) == 0 || end <= max(baseSize, d.Size) || f.IsUnlinked() {
 		return nil
 	}
 	return f.commitForRead(r)
 }
 
 // commitForRead requires f.mutex.
-func (f *file) commitForRead(r *request) error {
+func (f *File) commitForRead(r *request) error {
 	defer func() { f.readCommitEndedAt = clock.Now() }()
 	return f.commitOrKeepInPlace(r)
 }
 
 // lockForWrite is lock for a write. One that has waited for a read's commit yields to that reader's
 // next call, which would otherwise find another append to commit, and never the end of the file.
-func (f *file) lockForWrite(r *request) (*file, error) {
+func (f *File) lockForWrite(r *request) (*File, error) {
 	const yieldTime = 10 * time.Millisecond
 	requestedAt := clock.Now()
 	f, err := f.lock(r)
@@ -109,20 +107,4 @@ func (f *file) lockForWrite(r *request) (*file, error) {
 		return nil, err
 	}
 	return f.lock(r)
-}
-
-// syncAppendOffsets follows the grant of a lock through h. The kernel computes the offset after an
-// append from its cached size, which the lock's previous holder may have outdated.
-func (fs *fileSystem) syncAppendOffsets(r *request, h *handle) {
-	f := h.file.Load()
-	fs.volume.mutex.Lock()
-	hasAppender := slices.ContainsFunc(f.handles, func(other *handle) bool { return fstree.IsAppending(other.flags) })
-	fs.volume.mutex.Unlock()
-	if !hasAppender {
-		return
-	}
-	current, err := f.resolve(r, fs.volume.store.Fetch)
-	if err == nil && current.Exists() {
-		fs.syncFileNodes(r, nil, nil, &current.Info)
-	}
 }

@@ -1,4 +1,4 @@
-package mount
+package volume
 
 import (
 	"cmp"
@@ -19,15 +19,16 @@ import (
 // appendOffset stands for the end of the file.
 const appendOffset = -1
 
-func (h *handle) Write(r *request, input *fuse.WriteIn, data []byte) error {
+// Write implements fstree.Descriptor.
+func (h *Handle) Write(r *request, input *fuse.WriteIn, data []byte) error {
 	err := h.refuseSwitchToWAL(r, input.Offset, data)
 	if err == nil {
-		err = h.file.Load().commitRewrites(r, fstree.IsAppending(input.Flags))
+		err = h.File.Load().commitRewrites(r, fstree.IsAppending(input.Flags))
 	}
 	if err != nil {
 		return err
 	}
-	f, err := h.file.Load().lockForWrite(r)
+	f, err := h.File.Load().lockForWrite(r)
 	if err != nil {
 		return err
 	}
@@ -41,7 +42,7 @@ func (h *handle) Write(r *request, input *fuse.WriteIn, data []byte) error {
 	}
 	err = h.reportLoss()
 	if err == nil && h.partial == nil && callLength > int64(len(data)) {
-		err = f.volume.store.CheckDirtyMemory(f.volume.store.Limits.Dirty - callLength)
+		err = f.volume.Store.CheckDirtyMemory(f.volume.Store.Limits.Dirty - callLength)
 	}
 	if err != nil {
 		return err
@@ -67,14 +68,14 @@ func (h *handle) Write(r *request, input *fuse.WriteIn, data []byte) error {
 
 // locateWrite returns the request's offset or appendOffset, and the length of an append
 // that must stay whole, or zero. It requires f.mutex.
-func locateWrite(r *request, f *file, input *fuse.WriteIn) (offset, callLength int64, err error) {
+func locateWrite(r *request, f *File, input *fuse.WriteIn) (offset, callLength int64, err error) {
 	offset = int64(input.Offset)
 	isAppend := input.Flags&unix.O_APPEND != 0
 	// No flag matters to a write at the end of a file that only this write buffer has content of.
-	isPrivate := f.writeBuffer != nil &&
-		(f.writeBuffer.IsReplacement() && (f.isPending() || !isAppend) || f.isPending() && !isAppend)
-	if !isPrivate || offset != f.writeBuffer.Size || isAppend && input.Flags&unix.O_DSYNC != 0 {
-		isAppend, callLength, err = inspectWrite(r, input)
+	isPrivate := f.WriteBuffer != nil &&
+		(f.WriteBuffer.IsReplacement() && (f.isPending() || !isAppend) || f.isPending() && !isAppend)
+	if !isPrivate || offset != f.WriteBuffer.Size || isAppend && input.Flags&unix.O_DSYNC != 0 {
+		isAppend, callLength, err = InspectWrite(r, input)
 	}
 	switch {
 	case !isAppend:
@@ -86,7 +87,7 @@ func locateWrite(r *request, f *file, input *fuse.WriteIn) (offset, callLength i
 }
 
 // applyWrite requires f.mutex.
-func (h *handle) applyWrite(r *request, f *file, input *fuse.WriteIn, offset int64, data []byte) error {
+func (h *Handle) applyWrite(r *request, f *File, input *fuse.WriteIn, offset int64, data []byte) error {
 	err := f.writeToBuffer(r, offset, data)
 	if err != nil {
 		return err
@@ -95,7 +96,7 @@ func (h *handle) applyWrite(r *request, f *file, input *fuse.WriteIn, offset int
 		f.handleEvent(openfile.WriteInherited)
 	}
 	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
-		f.writeBuffer.DropPrivileges(&r.Caller, f.writeBuffer.GetInfo(f.getPublishedInfo()).Mode)
+		f.WriteBuffer.DropPrivileges(&r.Caller, f.WriteBuffer.GetInfo(f.GetPublishedInfo()).Mode)
 	}
 	if input.Flags&unix.O_DSYNC != 0 {
 		if record := h.record; record != nil {
@@ -110,35 +111,35 @@ func (h *handle) applyWrite(r *request, f *file, input *fuse.WriteIn, offset int
 }
 
 // writeToBuffer requires f.mutex.
-func (f *file) writeToBuffer(r *request, offset int64, data []byte) error {
+func (f *File) writeToBuffer(r *request, offset int64, data []byte) error {
 	err := f.prepareWriteBuffer(r, offset != appendOffset)
 	if err != nil {
 		return err
 	}
 	if offset == appendOffset {
-		err = f.writeBuffer.Append(r, data)
+		err = f.WriteBuffer.Append(r, data)
 	} else {
-		err = f.writeBuffer.Write(r, offset, data)
+		err = f.WriteBuffer.Write(r, offset, data)
 	}
 	if err != nil {
 		return f.failWriteBuffer(err)
 	}
-	f.writeBufferSize.publish(f.writeBuffer)
+	f.writeBufferSize.publish(f.WriteBuffer)
 	return nil
 }
 
 // prepareWriteBuffer makes f.WriteBuffer ready for a change. It requires f.mutex.
-func (f *file) prepareWriteBuffer(r *request, isPositional bool) error {
+func (f *File) prepareWriteBuffer(r *request, isPositional bool) error {
 	if f.failure != nil {
 		return f.failure
 	}
-	if isPositional && f.writeBuffer != nil && f.writeBuffer.CanFlattenRanges() && !f.isUnlinked() {
-		if err := f.writeBuffer.FlattenRanges(r); err != nil {
+	if isPositional && f.WriteBuffer != nil && f.WriteBuffer.CanFlattenRanges() && !f.IsUnlinked() {
+		if err := f.WriteBuffer.FlattenRanges(r); err != nil {
 			return f.failWriteBuffer(err)
 		}
 	}
-	fence := f.volume.store.Locks.GetFence(r)
-	if f.writeBuffer != nil && (mustCommitWriteBuffer(f, isPositional) || !fence.IsCompatibleWith(f.writeBuffer.Fence)) {
+	fence := f.volume.Store.Locks.GetFence(r)
+	if f.WriteBuffer != nil && (mustCommitWriteBuffer(f, isPositional) || !fence.IsCompatibleWith(f.WriteBuffer.Fence)) {
 		err := f.commitOrKeepInPlace(r)
 		if err != nil {
 			return err
@@ -147,32 +148,32 @@ func (f *file) prepareWriteBuffer(r *request, isPositional bool) error {
 	if err := f.recordUnsynced(); err != nil {
 		return err
 	}
-	if f.writeBuffer == nil {
-		f.writeBuffer = backend.NewWriteBuffer(f.volume.store)
-		f.writeBufferSize.publish(f.writeBuffer)
+	if f.WriteBuffer == nil {
+		f.WriteBuffer = backend.NewWriteBuffer(f.volume.Store)
+		f.writeBufferSize.publish(f.WriteBuffer)
 		f.isDirty.Store(true)
-		f.volume.hideSharedFile(f.getLocation())
+		f.volume.HideSharedFile(f.GetLocation())
 		f.recordHandles()
 	}
 	if f.writeBackTimer == nil {
 		f.scheduleWriteBack()
 	}
-	f.writeBuffer.Fence = f.writeBuffer.Fence.Add(fence, f)
-	return f.volume.store.CheckDirtyMemory(f.volume.store.Limits.Dirty)
+	f.WriteBuffer.Fence = f.WriteBuffer.Fence.Add(fence, f)
+	return f.volume.Store.CheckDirtyMemory(f.volume.Store.Limits.Dirty)
 }
 
 // scheduleWriteBack requires f.mutex.
-func (f *file) scheduleWriteBack() {
+func (f *File) scheduleWriteBack() {
 	if f.writeBackTimer != nil {
-		f.writeBackTimer.Reset(writeBackDelay)
+		f.writeBackTimer.Reset(WriteBackDelay)
 		return
 	}
-	f.writeBackTimer = time.AfterFunc(writeBackDelay, func() { f.volume.store.RunInBackground("write back", f.writeBack) })
+	f.writeBackTimer = time.AfterFunc(WriteBackDelay, func() { f.volume.Store.RunInBackground("write back", f.writeBack) })
 }
 
 // mustCommitWriteBuffer reports whether f.WriteBuffer cannot take another change.
-func mustCommitWriteBuffer(f *file, isPositional bool) bool {
-	d := f.writeBuffer
+func mustCommitWriteBuffer(f *File, isPositional bool) bool {
+	d := f.WriteBuffer
 	if isPositional && len(d.Appended) > 0 || !isPositional && d.IsReplacement() && !f.isPending() || d.IsFull() {
 		return true
 	}
@@ -185,22 +186,22 @@ func mustCommitWriteBuffer(f *file, isPositional bool) bool {
 }
 
 // commitIfLinked requires f.mutex.
-func (f *file) commitIfLinked(r *request) error {
-	if f.isUnlinked() {
+func (f *File) commitIfLinked(r *request) error {
+	if f.IsUnlinked() {
 		return nil
 	}
 	return f.commit(r)
 }
 
 // Sync commits the changes of all descriptors of the file.
-func (h *handle) Sync(r *request) error {
+func (h *Handle) Sync(r *request) error {
 	var rewriteErr error
-	for _, rewrite := range h.file.Load().findRewrites() {
+	for _, rewrite := range h.File.Load().FindRewrites() {
 		rewriteErr = cmp.Or(rewriteErr, rewrite.syncRewrite(r))
 	}
-	f, err := h.file.Load().lock(r)
+	f, err := h.File.Load().lock(r)
 	if err != nil {
-		return h.file.Load().abandonWriteBuffer(err)
+		return h.File.Load().abandonWriteBuffer(err)
 	}
 	defer f.mutex.Unlock()
 	h.endPartialAppend(r, f)
@@ -218,7 +219,7 @@ func (h *handle) Sync(r *request) error {
 }
 
 // syncRewrite serves an fsync on a descriptor that has had another write buffer of the same file.
-func (f *file) syncRewrite(r *request) error {
+func (f *File) syncRewrite(r *request) error {
 	locked, err := f.lock(r)
 	if err != nil {
 		return f.abandonWriteBuffer(err)
@@ -230,11 +231,11 @@ func (f *file) syncRewrite(r *request) error {
 // Flush commits on every close of a descriptor with changes (H27), except by a
 // process that has only inherited it. The kernel discards the result of a close at
 // exec or exit, so that one must not drop data (H30), nor commit half a replacement.
-func (h *handle) Flush(r *request, lockOwner uint64) error {
+func (h *Handle) Flush(r *request, lockOwner uint64) error {
 	if !fstree.CanChangeFile(h.flags) {
 		return nil
 	}
-	f, err := h.file.Load().lock(r)
+	f, err := h.File.Load().lock(r)
 	if err != nil {
 		return h.abandonChanges(r, lockOwner, err)
 	}
@@ -243,7 +244,7 @@ func (h *handle) Flush(r *request, lockOwner uint64) error {
 		h.endPartialAppend(r, f)
 	}
 	earlier := h.loss.Load()
-	hasChanges := f.writeBuffer != nil && (f.isPending() || h.hasBufferedChanges.Load())
+	hasChanges := f.WriteBuffer != nil && (f.isPending() || h.hasBufferedChanges.Load())
 	if (hasChanges || earlier != nil) && h.isInheritedBy(f, r.Pid, lockOwner) {
 		if earlier != nil {
 			return earlier.cause
@@ -263,12 +264,12 @@ func (h *handle) Flush(r *request, lockOwner uint64) error {
 }
 
 // abandonChanges serves a close whose wait for the file's mutex has ended with waitErr.
-func (h *handle) abandonChanges(r *request, lockOwner uint64, waitErr error) error {
-	f := h.file.Load()
+func (h *Handle) abandonChanges(r *request, lockOwner uint64, waitErr error) error {
+	f := h.File.Load()
 	switch {
 	case !f.isPending() && !h.hasBufferedChanges.Load():
 		return h.reportLoss()
-	case h.lastLockOwner.Load() != lockOwner && !callers.IsSameProcess(r.Pid, h.openerThreadID):
+	case h.lastLockOwner.Load() != lockOwner && !callers.IsSameProcess(r.Pid, h.OpenerThreadID):
 		// The caller has only inherited the descriptor.
 		return errors.Join(clientcore.ErrUnknownOutcome, waitErr)
 	}
@@ -277,21 +278,21 @@ func (h *handle) abandonChanges(r *request, lockOwner uint64, waitErr error) err
 
 // hasAttributeChangesOf reports whether the thread's process has changed attributes in place. Such a
 // request names no descriptor, so any of that process may have made it. It requires f.mutex.
-func hasAttributeChangesOf(f *file, threadID uint32) bool {
-	return f.writeBuffer != nil && !f.isPending() && !f.writeBuffer.IsReplacement() &&
+func hasAttributeChangesOf(f *File, threadID uint32) bool {
+	return f.WriteBuffer != nil && !f.isPending() && !f.WriteBuffer.IsReplacement() &&
 		slices.ContainsFunc(f.writers, func(other writer) bool {
-			return other.lockOwner == openerProcess && callers.IsSameProcess(threadID, other.handle.openerThreadID)
+			return other.lockOwner == openerProcess && callers.IsSameProcess(threadID, other.handle.OpenerThreadID)
 		})
 }
 
 // isInheritedBy reports whether a process has neither opened h nor changed the write buffer
 // through it, while one that has will still close it. It requires f.mutex.
-func (h *handle) isInheritedBy(f *file, threadID uint32, lockOwner uint64) bool {
-	if slices.Contains(f.writers, writer{h, lockOwner}) || callers.IsSameProcess(threadID, h.openerThreadID) {
+func (h *Handle) isInheritedBy(f *File, threadID uint32, lockOwner uint64) bool {
+	if slices.Contains(f.writers, writer{h, lockOwner}) || callers.IsSameProcess(threadID, h.OpenerThreadID) {
 		return false
 	}
 	hasOtherWriter := slices.ContainsFunc(f.writers, func(other writer) bool {
 		return other.handle == h && other.lockOwner != openerProcess
 	})
-	return hasOtherWriter || callers.IsThreadRunning(h.openerThreadID)
+	return hasOtherWriter || callers.IsThreadRunning(h.OpenerThreadID)
 }

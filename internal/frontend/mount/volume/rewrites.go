@@ -1,4 +1,4 @@
-package mount
+package volume
 
 import (
 	"cmp"
@@ -18,18 +18,18 @@ import (
 // A rewrite is private to its descriptor until its first commit. This file has the exceptions:
 // the calls on other descriptors that would otherwise lose data or miss their own writes.
 
-// maxConcurrentCreations bounds the commits of one call of commitNewFiles.
+// maxConcurrentCreations bounds the commits of one call of CommitNewFiles.
 const maxConcurrentCreations = 64
 
-// isOpenedInSequenceWith reports whether the thread opened f and is its process's only one.
+// IsOpenedInSequenceWith reports whether the thread opened f and is its process's only one.
 // A runtime with several threads may run concurrent rewrites on one of them.
-func (f *file) isOpenedInSequenceWith(threadID uint32) bool {
+func (f *File) IsOpenedInSequenceWith(threadID uint32) bool {
 	return f.opener.Pid == threadID && callers.ReadStatus(threadID).GetNumber("Threads", 10) == 1
 }
 
-// findRewrites returns the pending files that will replace the content of f, oldest first, and then
+// FindRewrites returns the pending files that will replace the content of f, oldest first, and then
 // the duplicates whose commit in mergeAndUnlock has failed.
-func (f *file) findRewrites() []*file {
+func (f *File) FindRewrites() []*File {
 	if !f.mayHaveRewrites.Load() {
 		return nil
 	}
@@ -47,12 +47,12 @@ func (f *file) findRewrites() []*file {
 }
 
 // findRewrites returns the pending files of the file at, oldest first. It requires v.mutex.
-func (v *volume) findRewrites(at fstree.Address) []*file {
-	return slices.DeleteFunc(slices.Clone(v.pendingFiles[at.Key]), func(other *file) bool { return other.FileID != at.FileID })
+func (v *Volume) findRewrites(at fstree.Address) []*File {
+	return slices.DeleteFunc(slices.Clone(v.pendingFiles[at.Key]), func(other *File) bool { return other.FileID != at.FileID })
 }
 
 // noteRewrites follows an addition to v.files[fileID], or the end of a pending file. It requires v.mutex.
-func (v *volume) noteRewrites(fileID uint64) {
+func (v *Volume) noteRewrites(fileID uint64) {
 	files := v.files[fileID]
 	for _, f := range files {
 		f.mayHaveRewrites.Store(!f.isPending() && len(files) > 1)
@@ -61,8 +61,8 @@ func (v *volume) noteRewrites(fileID uint64) {
 
 // commitRewrites precedes a write to f or a change of its size, which their later commit would drop. Their descriptors
 // then share f. An append has no offset that could depend on a rewrite, so it proceeds if one has been dropped.
-func (f *file) commitRewrites(w waiter, isAppend bool) error {
-	for _, rewrite := range f.findRewrites() {
+func (f *File) commitRewrites(w waiter, isAppend bool) error {
+	for _, rewrite := range f.FindRewrites() {
 		if err := rewrite.lockAndCommit(w); err != nil && (!isAppend || !errors.Is(err, unix.ESTALE)) {
 			return err
 		}
@@ -70,7 +70,7 @@ func (f *file) commitRewrites(w waiter, isAppend bool) error {
 	return nil
 }
 
-func commitFiles(w waiter, files []*file) error {
+func commitFiles(w waiter, files []*File) error {
 	for _, f := range files {
 		err := f.lockAndCommit(w)
 		if err != nil {
@@ -80,10 +80,10 @@ func commitFiles(w waiter, files []*file) error {
 	return nil
 }
 
-// commitNewFiles makes the names of files durable. Their writers share one interval for closing
+// CommitNewFiles makes the names of files durable. Their writers share one interval for closing
 // them first, so that a put beside the call stays one commit.
-func commitNewFiles(r *request, files []*file) error {
-	errs, deadline := make([]error, len(files)), clock.Now()+writerWaitInterval
+func CommitNewFiles(r *request, files []*File) error {
+	errs, deadline := make([]error, len(files)), clock.Now()+WriterWaitInterval
 	var group sync.WaitGroup
 	task, slots := fstree.BackgroundTask{Ctx: r.GetContext()}, make(chan struct{}, maxConcurrentCreations)
 	for index, f := range files {
@@ -92,7 +92,7 @@ func commitNewFiles(r *request, files []*file) error {
 			defer func() { <-slots }()
 			errs[index] = waitForSeal(task, f, r.Pid, deadline)
 			if errs[index] == nil {
-				errs[index] = f.commitInBackground(task, func(*backend.WriteBuffer) bool { return f.isPending() && !f.isUnlinked() })
+				errs[index] = f.CommitInBackground(task, func(*backend.WriteBuffer) bool { return f.isPending() && !f.IsUnlinked() })
 			}
 		})
 	}
@@ -101,17 +101,17 @@ func commitNewFiles(r *request, files []*file) error {
 }
 
 // truncateOwnRewrite serves a second open with O_TRUNC. It returns nil if pending has been committed.
-func (v *volume) truncateOwnRewrite(r *request, pending *file, flags uint32) (fstree.Descriptor, error) {
+func (v *Volume) truncateOwnRewrite(r *request, pending *File, flags uint32) (fstree.Descriptor, error) {
 	f, err := pending.lock(r)
 	if err != nil {
 		return nil, err
 	}
 	defer f.mutex.Unlock()
-	if !f.isPending() || f.writeBuffer == nil || len(f.writeBuffer.Appended) > 0 {
+	if !f.isPending() || f.WriteBuffer == nil || len(f.WriteBuffer.Appended) > 0 {
 		return nil, f.commitIfLinked(r)
 	}
 	found := f.getPublishedEntry()
-	err = v.store.CheckEffectiveOpen(r, &r.Caller, found.GetAddress(), f.writeBuffer.GetInfo(found.Info), flags)
+	err = v.Store.CheckEffectiveOpen(r, &r.Caller, found.GetAddress(), f.WriteBuffer.GetInfo(found.Info), flags)
 	if err != nil {
 		return nil, err
 	}
@@ -119,12 +119,12 @@ func (v *volume) truncateOwnRewrite(r *request, pending *file, flags uint32) (fs
 	if err != nil {
 		return nil, err
 	}
-	err = f.writeBuffer.Truncate(r, 0)
+	err = f.WriteBuffer.Truncate(r, 0)
 	if err != nil {
 		return nil, f.failWriteBuffer(err)
 	}
-	f.writeBuffer.RecordTruncation(truncated)
-	f.writeBufferSize.publish(f.writeBuffer)
+	f.WriteBuffer.RecordTruncation(truncated)
+	f.writeBufferSize.publish(f.WriteBuffer)
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	return f.attachHandle(newHandle(r.Pid, flags)), nil

@@ -1,4 +1,4 @@
-package mount
+package volume
 
 import (
 	"slices"
@@ -18,23 +18,23 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
-// handle is a descriptor of the volume.
-type handle struct {
-	file           atomic.Pointer[file]
+// Handle is a descriptor of the volume.
+type Handle struct {
+	File           atomic.Pointer[File]
 	flags          uint32
-	openerThreadID uint32
+	OpenerThreadID uint32
 	// isClosed says that the latest call was a close. Duplicates may remain.
 	isClosed  atomic.Bool
 	pageState kernelcache.PageState
-	// lockedFileID is the file that lock calls have used, or zero.
-	lockedFileID atomic.Uint64
+	// LockedFileID is the file that lock calls have used, or zero.
+	LockedFileID atomic.Uint64
 
 	// record is nil if the descriptor cannot outlive a crash. It changes only
-	// before the kernel knows the descriptor and at its release, under volume.mutex.
+	// before the kernel knows the descriptor and at its release, under Volume.mutex.
 	record *descriptorRecord
-	// volume.mutex guards node, which is nil until the kernel knows the descriptor.
-	node *kernelcache.Node
-	// locks changes only in RecordLocks, under volume.mutex.
+	// Volume.mutex guards node, which is nil until the kernel knows the descriptor.
+	Node *kernelcache.Node
+	// locks changes only in RecordLocks, under Volume.mutex.
 	locks *filelock.Record
 
 	// loss is permanent once changes made through the descriptor have been dropped.
@@ -48,39 +48,39 @@ type handle struct {
 	// successful fsync or close have been applied, or may have been.
 	hasUnacknowledgedCommit atomic.Bool
 
-	// file.mutex guards partial.
+	// File.mutex guards partial.
 	partial *partialAppend
 
-	pass readpass.Pass
+	Pass readpass.Pass
 }
 
-func newHandle(threadID, flags uint32) *handle {
-	return &handle{flags: flags, openerThreadID: threadID}
+func newHandle(threadID, flags uint32) *Handle {
+	return &Handle{flags: flags, OpenerThreadID: threadID}
 }
 
-// attachHandle returns h. It requires volume.mutex.
-func (f *file) attachHandle(h *handle) *handle {
-	h.file.Store(f)
-	f.handles = append(f.handles, h)
+// attachHandle returns h. It requires Volume.mutex.
+func (f *File) attachHandle(h *Handle) *Handle {
+	h.File.Store(f)
+	f.Handles = append(f.Handles, h)
 	if !f.isPending() {
-		h.foreignLoss.Store(f.volume.unseenLosses[f.FileID])
+		h.foreignLoss.Store(f.volume.losses.unseenLosses[f.FileID])
 	}
 	return h
 }
 
-func (v *volume) openCommitted(
+func (v *Volume) openCommitted(
 	r *request, at fstree.Address, current *fstree.Record, flags uint32, openedAt time.Duration,
 ) (fstree.Descriptor, fstree.Entry, error) {
-	f, h := v.newCommittedFile(at, &current.Info), newHandle(r.Pid, flags)
+	f, h := newCommittedFile(v, at, &current.Info), newHandle(r.Pid, flags)
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	f = v.shareFile(f)
-	h.pass.Start(current.GetObject(), f.applyWriteBufferSize(current.Info).Size, openedAt)
+	h.Pass.Start(current.GetObject(), f.applyWriteBufferSize(current.Info).Size, openedAt)
 	f.attachHandle(h)
-	return h, v.newEntry(at, current.Info), nil
+	return h, v.NewEntry(at, current.Info), nil
 }
 
-func (v *volume) openPending(r *request, at fstree.Address, current *fstree.Record, flags uint32) (fstree.Descriptor, fstree.Entry, error) {
+func (v *Volume) openPending(r *request, at fstree.Address, current *fstree.Record, flags uint32) (fstree.Descriptor, fstree.Entry, error) {
 	info := current.Info
 	at.FileID = info.FileID
 	isImmediate := flags&unix.O_TRUNC != 0 && flags&unix.O_APPEND != 0
@@ -93,41 +93,41 @@ func (v *volume) openPending(r *request, at fstree.Address, current *fstree.Reco
 			return nil, fstree.Entry{}, err
 		}
 	}
-	fence := v.store.Locks.GetFence(r)
+	fence := v.Store.Locks.GetFence(r)
 	if fence.IsLost() {
 		// The next holder would see the name or the truncation before its commit is refused.
 		return nil, fstree.Entry{}, unix.ENOLCK
 	}
-	f := &file{
-		volume: v, opener: r.Caller, isNew: info.Version == 0, sealed: make(chan struct{}),
-		Address: at, mutex: fstree.NewWaitMutex(), writeBuffer: backend.NewWriteBuffer(v.store),
+	f := &File{
+		volume: v, opener: r.Caller, IsNew: info.Version == 0, sealed: make(chan struct{}),
+		Address: at, mutex: fstree.NewWaitMutex(), WriteBuffer: backend.NewWriteBuffer(v.Store),
 	}
 	f.state.StartPrivate()
 	f.isDirty.Store(true)
 	if flags&unix.O_TRUNC != 0 {
-		f.writeBuffer.KeptSize = 0
-		f.writeBuffer.MarkModified()
-		if f.isNew {
-			f.writeBuffer.RecordTruncation(nil)
+		f.WriteBuffer.KeptSize = 0
+		f.WriteBuffer.MarkModified()
+		if f.IsNew {
+			f.WriteBuffer.RecordTruncation(nil)
 		} else {
-			f.writeBuffer.RecordTruncation(current)
+			f.WriteBuffer.RecordTruncation(current)
 			f.openerProcessID = uint32(callers.ReadStatus(r.Pid).GetNumber("Tgid", 10))
-			f.writeBuffer.DropPrivileges(&r.Caller, info.Mode)
+			f.WriteBuffer.DropPrivileges(&r.Caller, info.Mode)
 		}
 	}
 	// An unlock may ask for a commit as soon as the file has its fence.
 	f.mutex.TryLock()
-	f.writeBuffer.Fence = f.writeBuffer.Fence.Add(fence, f)
-	f.writeBuffer.IsImmediate = isImmediate
-	f.lastInfo = f.writeBuffer.GetInfo(info)
-	if f.writeBuffer.IsReplacement() {
+	f.WriteBuffer.Fence = f.WriteBuffer.Fence.Add(fence, f)
+	f.WriteBuffer.IsImmediate = isImmediate
+	f.lastInfo = f.WriteBuffer.GetInfo(info)
+	if f.WriteBuffer.IsReplacement() {
 		f.scheduleWriteBack()
 	}
 	v.mutex.Lock()
 	v.pendingFiles[at.Key] = append(v.pendingFiles[at.Key], f)
 	v.files[at.FileID] = append(v.files[at.FileID], f)
 	v.noteRewrites(at.FileID)
-	h, opened := f.attachHandle(newHandle(r.Pid, flags)), v.newEntry(at, f.lastInfo)
+	h, opened := f.attachHandle(newHandle(r.Pid, flags)), v.NewEntry(at, f.lastInfo)
 	v.mutex.Unlock()
 	f.mutex.Unlock()
 	if !isImmediate {
@@ -142,7 +142,8 @@ func (v *volume) openPending(r *request, at fstree.Address, current *fstree.Reco
 	return h, f.getPublishedEntry(), nil
 }
 
-func (v *volume) Create(r *request, at fstree.Address, attributes clientcore.Attributes, flags uint32) (fstree.Descriptor, fstree.Entry, error) {
+// Create implements fstree.Tree.
+func (v *Volume) Create(r *request, at fstree.Address, attributes clientcore.Attributes, flags uint32) (fstree.Descriptor, fstree.Entry, error) {
 	if flags&unix.O_EXCL == 0 {
 		return v.openPending(r, at, &fstree.Record{Info: fstree.NewInfo(attributes)}, flags)
 	}
@@ -155,7 +156,8 @@ func (v *volume) Create(r *request, at fstree.Address, attributes clientcore.Att
 	return v.openCommitted(r, created.GetAddress(), current, flags, 0)
 }
 
-func (v *volume) Open(r *request, at fstree.Address, flags uint32) (fstree.Descriptor, fstree.Entry, error) {
+// Open implements fstree.Tree.
+func (v *Volume) Open(r *request, at fstree.Address, flags uint32) (fstree.Descriptor, fstree.Entry, error) {
 	pending, err := v.findPendingFile(r, at)
 	if err != nil {
 		return nil, fstree.Entry{}, err
@@ -168,24 +170,24 @@ func (v *volume) Open(r *request, at fstree.Address, flags uint32) (fstree.Descr
 		// The commit of a new file may have adopted another creator's FileID.
 		at = found.GetAddress()
 	}
-	isTruncating, fetch := flags&unix.O_TRUNC != 0, v.store.Fetch
+	isTruncating, fetch := flags&unix.O_TRUNC != 0, v.Store.Fetch
 	if isTruncating {
 		// Earlier in-place writes must not land on top of the replacement.
 		if err := v.findOpenFile(at.Key, at.FileID).lockAndCommit(r); err != nil {
 			return nil, fstree.Entry{}, err
 		}
 	} else if fstree.IsReadable(flags) {
-		fetch = v.store.FetchForReading
+		fetch = v.Store.FetchForReading
 	}
 	// A late unlink or rename would take the name from the file that the caller is about to write.
-	hasUndecidedCommit := fstree.CanChangeFile(flags) && v.store.Undecided.HasKey(at.Key)
+	hasUndecidedCommit := fstree.CanChangeFile(flags) && v.Store.Undecided.HasKey(at.Key)
 	if hasUndecidedCommit {
-		if err := v.store.CancelUndecidedCommits(r, backend.CommitTarget{Key: at.Key}); err != nil {
+		if err := v.Store.CancelUndecidedCommits(r, backend.CommitTarget{Key: at.Key}); err != nil {
 			return nil, fstree.Entry{}, err
 		}
 	}
 	key, openedAt := at.Key, clock.Now()
-	current, err := fstree.RequireExisting(v.store.Resolve(r, &at, fetch))
+	current, err := fstree.RequireExisting(v.Store.Resolve(r, &at, fetch))
 	switch {
 	case err != nil:
 		return nil, fstree.Entry{}, err
@@ -195,7 +197,7 @@ func (v *volume) Open(r *request, at fstree.Address, flags uint32) (fstree.Descr
 	case at.Key != key:
 		return v.Open(r, at, flags)
 	}
-	if err := v.store.CheckEffectiveOpen(r, &r.Caller, at, current.Info, flags); err != nil {
+	if err := v.Store.CheckEffectiveOpen(r, &r.Caller, at, current.Info, flags); err != nil {
 		return nil, fstree.Entry{}, err
 	}
 	if !isTruncating {
@@ -205,19 +207,19 @@ func (v *volume) Open(r *request, at fstree.Address, flags uint32) (fstree.Descr
 }
 
 // reopenPending returns no descriptor if the caller must open the committed file.
-func (v *volume) reopenPending(r *request, pending *file, flags uint32) (fstree.Descriptor, fstree.Entry, error) {
+func (v *Volume) reopenPending(r *request, pending *File, flags uint32) (fstree.Descriptor, fstree.Entry, error) {
 	found := pending.getPublishedEntry()
 	switch isTruncating := flags&unix.O_TRUNC != 0; {
-	case !isTruncating && pending.isVisibleTo(r.Pid):
+	case !isTruncating && pending.IsVisibleTo(r.Pid):
 		opened, err := v.joinPendingFile(r, found.GetAddress(), pending, flags)
 		return opened, pending.getPublishedEntry(), err
-	case isTruncating && flags&unix.O_APPEND == 0 && pending.isOpenedInSequenceWith(r.Pid):
+	case isTruncating && flags&unix.O_APPEND == 0 && pending.IsOpenedInSequenceWith(r.Pid):
 		opened, err := v.truncateOwnRewrite(r, pending, flags)
 		found = pending.getPublishedEntry()
 		found.Size = 0
 		return opened, found, err
 	case isTruncating && found.Version == 0 && !found.IsUnlinked:
-		err := v.store.CheckEffectiveOpen(r, &r.Caller, found.GetAddress(), found.Info, flags)
+		err := v.Store.CheckEffectiveOpen(r, &r.Caller, found.GetAddress(), found.Info, flags)
 		if err != nil {
 			return nil, found, err
 		}
@@ -228,10 +230,10 @@ func (v *volume) reopenPending(r *request, pending *file, flags uint32) (fstree.
 
 // joinPendingFile returns nil if the caller must open the committed file. If the writer keeps pending
 // open, that is committed so far, because every site must see what the caller is about to read.
-func (v *volume) joinPendingFile(r *request, at fstree.Address, pending *file, flags uint32) (fstree.Descriptor, error) {
-	isSecondCreator := fstree.IsWritable(flags) && pending.isNew
-	isPending, err := pending.waitForWriter(r, r.Pid, isSecondCreator)
-	if err != nil || !isPending && !pending.isUnlinked() {
+func (v *Volume) joinPendingFile(r *request, at fstree.Address, pending *File, flags uint32) (fstree.Descriptor, error) {
+	isSecondCreator := fstree.IsWritable(flags) && pending.IsNew
+	isPending, err := pending.WaitForWriter(r, r.Pid, isSecondCreator)
+	if err != nil || !isPending && !pending.IsUnlinked() {
 		return nil, err
 	}
 	f, err := pending.lock(r)
@@ -240,28 +242,28 @@ func (v *volume) joinPendingFile(r *request, at fstree.Address, pending *file, f
 	}
 	unlock := sync.OnceFunc(f.mutex.Unlock)
 	defer unlock()
-	if !f.isPending() || f.writeBuffer == nil {
+	if !f.isPending() || f.WriteBuffer == nil {
 		return nil, nil
 	}
-	info := f.writeBuffer.GetInfo(f.getPublishedInfo())
-	if err := v.store.CheckEffectiveOpen(r, &r.Caller, at, info, flags); err != nil {
+	info := f.WriteBuffer.GetInfo(f.GetPublishedInfo())
+	if err := v.Store.CheckEffectiveOpen(r, &r.Caller, at, info, flags); err != nil {
 		return nil, err
 	}
-	if isSecondCreator || f.isUnlinked() {
+	if isSecondCreator || f.IsUnlinked() {
 		v.mutex.Lock()
 		defer v.mutex.Unlock()
 		return f.attachHandle(newHandle(r.Pid, flags)), nil
 	}
 	unlock()
 	// After any other failure the writer reports a loss.
-	if err := f.commitInBackground(r, func(*backend.WriteBuffer) bool { return true }); fstree.IsTransient(err) {
+	if err := f.CommitInBackground(r, func(*backend.WriteBuffer) bool { return true }); fstree.IsTransient(err) {
 		return nil, err
 	}
 	return nil, nil
 }
 
 // lockAndCommit is commitOrKeep for a caller without the mutex of f, which may be nil.
-func (f *file) lockAndCommit(w waiter) error {
+func (f *File) lockAndCommit(w waiter) error {
 	if f == nil || !f.isDirty.Load() {
 		return nil
 	}
@@ -273,14 +275,15 @@ func (f *file) lockAndCommit(w waiter) error {
 	return f.commitOrKeep(w)
 }
 
-func (h *handle) Release() {
-	f := h.file.Load()
+// Release implements fstree.Descriptor.
+func (h *Handle) Release() {
+	f := h.File.Load()
 	v := f.volume
-	v.readMemory.Release(&h.pass)
-	v.releaseRecord(h)
+	v.ReadMemory.Release(&h.Pass)
+	releaseRecord(v, h)
 	v.mutex.Lock()
-	f = h.file.Load()
-	needsCommit := f.isDirty.Load() && len(f.handles) == 1
+	f = h.File.Load()
+	needsCommit := f.isDirty.Load() && len(f.Handles) == 1
 	if !needsCommit {
 		v.detachHandle(h)
 	}
@@ -289,18 +292,18 @@ func (h *handle) Release() {
 		return
 	}
 	// No caller waits for a release, so neither may the limit on requests.
-	go v.store.RunInBackground("commit at release", func(w waiter) error {
+	go v.Store.RunInBackground("commit at release", func(w waiter) error {
 		defer func() {
 			v.mutex.Lock()
 			defer v.mutex.Unlock()
 			v.detachHandle(h)
 		}()
-		f, _ := f.lock(fstree.BackgroundTask{Ctx: v.store.Context})
+		f, _ := f.lock(fstree.BackgroundTask{Ctx: v.Store.Context})
 		if f == nil {
 			return nil
 		}
 		defer f.mutex.Unlock()
-		if f.isUnlinked() {
+		if f.IsUnlinked() {
 			f.clearWriteBuffer()
 			return nil
 		}
@@ -309,16 +312,16 @@ func (h *handle) Release() {
 }
 
 // detachHandle requires v.mutex.
-func (v *volume) detachHandle(h *handle) {
-	f := h.file.Load()
-	index := slices.Index(f.handles, h)
-	f.handles = slices.Delete(f.handles, index, index+1)
-	if len(f.handles) > 0 {
+func (v *Volume) detachHandle(h *Handle) {
+	f := h.File.Load()
+	index := slices.Index(f.Handles, h)
+	f.Handles = slices.Delete(f.Handles, index, index+1)
+	if len(f.Handles) > 0 {
 		return
 	}
 	fstree.RemoveFromIndex(v.files, f.FileID, f)
-	if f.isUnlinked() && !f.isPending() {
-		go v.store.DeleteTemporary(f.Key)
+	if f.IsUnlinked() && !f.isPending() {
+		go v.Store.DeleteTemporary(f.Key)
 	}
-	v.releaseUnusedHold(f.FileID)
+	v.Removed.releaseUnusedHold(f.FileID)
 }

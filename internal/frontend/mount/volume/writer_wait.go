@@ -1,4 +1,4 @@
-package mount
+package volume
 
 import (
 	"context"
@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	writeBackDelay = openfile.WriteBackInterval
+	WriteBackDelay = openfile.WriteBackInterval
 	// Another descriptor waits this many intervals for a pending file's writer.
 	// Counting intervals keeps a pause of this process from ending the wait.
-	writerWaitCount, writerWaitInterval = 10, 100 * time.Millisecond
+	WriterWaitCount, WriterWaitInterval = 10, 100 * time.Millisecond
 	// Within one process, only the intervals in which it is idle count, up to
 	// maxWriterWaitCount in all: a busy one may just not have scheduled its writer.
 	maxWriterWaitCount = 50
@@ -25,16 +25,16 @@ const (
 
 // isWriterDelayed reports whether the mount may be delaying the writer of a pending file, in a
 // request or behind another's on a kernel lock. Overload must not expose partial content.
-func isWriterDelayed(f *file, callerThreadID uint32) bool {
+func isWriterDelayed(f *File, callerThreadID uint32) bool {
 	v := f.volume
-	if v.overload.IsActive() {
+	if v.Overload.IsActive() {
 		return true
-	} else if f.isNew {
+	} else if f.IsNew {
 		return false
 	}
 	v.mutex.Lock()
 	// The kernel locks the inode during each write that extends it, whichever thread makes that.
-	isWriting := func(other *file) bool {
+	isWriting := func(other *File) bool {
 		phase := other.state.GetState().Phase
 		return (phase == openfile.Private || phase == openfile.Shared) && other.mutex.IsLocked()
 	}
@@ -44,21 +44,21 @@ func isWriterDelayed(f *file, callerThreadID uint32) bool {
 		callerThreadID != f.opener.Pid && strings.HasPrefix(callers.ReadStatus(f.opener.Pid).GetText("State"), "D")
 }
 
-// waitForWriter gives the writer of a pending file time to close it. It returns
+// WaitForWriter gives the writer of a pending file time to close it. It returns
 // true if the file stays open, so that the caller must use its uncommitted state.
-func (f *file) waitForWriter(r waiter, threadID uint32, isImmediate bool) (bool, error) {
+func (f *File) WaitForWriter(r waiter, threadID uint32, isImmediate bool) (bool, error) {
 	var activity callers.ProcessActivity
 	for count, idleCount := 0, 0; ; count++ {
 		if count > 0 && isWriterDelayed(f, threadID) {
 			count, idleCount = 0, 0
 		}
-		if count > 0 && f.volume.pause.IsActive() {
+		if count > 0 && f.volume.Pause.IsActive() {
 			// A deferred writer is not idle.
 			count--
 		} else if count > 0 && (!callers.IsSameProcess(threadID, f.opener.Pid) || activity.IsIdle(threadID)) {
 			idleCount++
 		}
-		if isImmediate || idleCount == writerWaitCount || count == min(maxWriterWaitCount, int(f.volume.store.Timeout/2/writerWaitInterval)) {
+		if isImmediate || idleCount == WriterWaitCount || count == min(maxWriterWaitCount, int(f.volume.Store.Timeout/2/WriterWaitInterval)) {
 			f.handleEvent(openfile.EndWait)
 		}
 		if state := f.state.GetState(); state.Phase != openfile.Private {
@@ -66,33 +66,33 @@ func (f *file) waitForWriter(r waiter, threadID uint32, isImmediate bool) (bool,
 		} else if state.IsWaitOver {
 			return true, nil
 		}
-		if err := clock.SleepUnlessWoken(r.GetContext(), writerWaitInterval, f.sealed); err != nil {
+		if err := clock.SleepUnlessWoken(r.GetContext(), WriterWaitInterval, f.sealed); err != nil {
 			return false, err
 		}
 	}
 	// The kernel has been told that a new file exists, so its commit must finish.
-	if f.isNew {
+	if f.IsNew {
 		return f.waitForCommit(r)
 	}
 	return false, nil
 }
 
 // waitForCommit waits for a commit in flight, and reports whether f is still pending under its name.
-func (f *file) waitForCommit(w waiter) (isPending bool, _ error) {
+func (f *File) waitForCommit(w waiter) (isPending bool, _ error) {
 	if err := f.mutex.Lock(w); err != nil {
 		return false, err
 	}
 	defer f.mutex.Unlock()
-	return f.isPending() && f.writeBuffer != nil && !f.isUnlinked(), nil
+	return f.isPending() && f.WriteBuffer != nil && !f.IsUnlinked(), nil
 }
 
 // waitForSeal waits until the writer of the new file f has closed it, or until the clock time deadline. It does
 // not wait for the caller itself, nor for a file that is only appended to.
-func waitForSeal(w waiter, f *file, threadID uint32, deadline time.Duration) error {
+func waitForSeal(w waiter, f *File, threadID uint32, deadline time.Duration) error {
 	f.volume.mutex.Lock()
-	isRewrite := slices.ContainsFunc(f.handles, func(h *handle) bool { return fstree.IsWritable(h.flags) && !fstree.IsAppending(h.flags) })
+	isRewrite := slices.ContainsFunc(f.Handles, func(h *Handle) bool { return fstree.IsWritable(h.flags) && !fstree.IsAppending(h.flags) })
 	f.volume.mutex.Unlock()
-	if !isRewrite || f.isOpenedInSequenceWith(threadID) {
+	if !isRewrite || f.IsOpenedInSequenceWith(threadID) {
 		return nil
 	}
 	return clock.SleepUnlessWoken(w.GetContext(), deadline-clock.Now(), f.sealed)
@@ -100,16 +100,16 @@ func waitForSeal(w waiter, f *file, threadID uint32, deadline time.Duration) err
 
 // waitForConcurrentRewrite gives another thread or process of the holder time to close f, if that is pending.
 // The waits of one release last at most half of the mount's timeout.
-func waitForConcurrentRewrite(w waiter, f *file, release filelock.Release) error {
+func waitForConcurrentRewrite(w waiter, f *File, release filelock.Release) error {
 	v := f.volume
-	_, fileID := f.getLocation()
+	_, fileID := f.GetLocation()
 	mustWait := f.state.GetState().Phase == openfile.Private && (fileID != release.FileID || !release.IsExclusive)
-	if !mustWait || f.isOpenedInSequenceWith(release.ProcessID) {
+	if !mustWait || f.IsOpenedInSequenceWith(release.ProcessID) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(w.GetContext(), release.StartedAt+v.store.Timeout/2-clock.Now())
+	ctx, cancel := context.WithTimeout(w.GetContext(), release.StartedAt+v.Store.Timeout/2-clock.Now())
 	defer cancel()
-	_, err := f.waitForWriter(fstree.BackgroundTask{Ctx: ctx}, f.opener.Pid, false)
+	_, err := f.WaitForWriter(fstree.BackgroundTask{Ctx: ctx}, f.opener.Pid, false)
 	if err != nil {
 		// The kernel restarts an interrupted unlock, which must not wait again.
 		f.handleEvent(openfile.EndWait)

@@ -1,4 +1,4 @@
-package mount
+package volume
 
 import (
 	"cmp"
@@ -44,7 +44,7 @@ type descriptorRecord struct {
 	key              [clientcore.MaxKeyLength]byte
 }
 
-// descriptorRecords allocates records. volume.mutex guards it. The zero value,
+// descriptorRecords allocates records. Volume.mutex guards it. The zero value,
 // for a mount without a supervisor, has none.
 type descriptorRecords struct {
 	// used is a prefix of the mapping, and free lists the free records in it.
@@ -69,17 +69,17 @@ func (d *descriptorRecords) release(record *descriptorRecord) {
 	}
 }
 
-// recordHandle gives h a record before the kernel learns its ID.
-func (v *volume) recordHandle(h *handle, handleID uint64, n *kernelcache.Node) {
+// RecordHandle gives h a record before the kernel learns its ID.
+func (v *Volume) RecordHandle(h *Handle, handleID uint64, n *kernelcache.Node) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	h.node = n
+	h.Node = n
 	h.record = v.records.allocate()
 	if h.record != nil {
-		h.record.nodeID, h.record.flags, h.record.openerThreadID = n.ID, h.flags, h.openerThreadID
+		h.record.nodeID, h.record.flags, h.record.openerThreadID = n.ID, h.flags, h.OpenerThreadID
 		h.record.locks = *cmp.Or(h.locks, new(filelock.Record))
-		h.pass.SetRecord(&h.record.pass)
-		f := h.file.Load()
+		h.Pass.SetRecord(&h.record.pass)
+		f := h.File.Load()
 		h.record.mayHaveApplied.Store(h.hasUnacknowledgedCommit.Load())
 		h.recordFile(f, false)
 		h.recordAddress(f.Address)
@@ -87,15 +87,15 @@ func (v *volume) recordHandle(h *handle, handleID uint64, n *kernelcache.Node) {
 	}
 }
 
-func (v *volume) releaseRecord(h *handle) {
+func releaseRecord(v *Volume, h *Handle) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.records.release(h.record)
 	h.record = nil
 }
 
-// recordAddress requires volume.mutex.
-func (h *handle) recordAddress(at fstree.Address) {
+// recordAddress requires Volume.mutex.
+func (h *Handle) recordAddress(at fstree.Address) {
 	if record := h.record; record != nil {
 		record.isMoving.Store(true)
 		record.fileID, record.keyLength = at.FileID, uint32(copy(record.key[:], at.Key))
@@ -104,29 +104,29 @@ func (h *handle) recordAddress(at fstree.Address) {
 	}
 }
 
-// recordFile requires volume.mutex.
-func (h *handle) recordFile(f *file, hasChanges bool) {
+// recordFile requires Volume.mutex.
+func (h *Handle) recordFile(f *File, hasChanges bool) {
 	if record := h.record; record != nil {
 		record.isDirty.Store(hasChanges || f.isPending())
 	}
 }
 
 // recordHandles follows a change of f.WriteBuffer. It requires f.mutex.
-func (f *file) recordHandles() {
+func (f *File) recordHandles() {
 	f.volume.mutex.Lock()
 	defer f.volume.mutex.Unlock()
-	for _, h := range f.handles {
+	for _, h := range f.Handles {
 		h.recordFile(f, h.hasBufferedChanges.Load() || h.loss.Load() != nil || h.partial != nil)
 	}
 }
 
 // RecordLocks implements filelock.Descriptor.
-func (h *handle) RecordLocks(locks *filelock.Record) {
+func (h *Handle) RecordLocks(locks *filelock.Record) {
 	if h.locks != nil && *h.locks == *locks {
 		return
 	}
 	// The descriptor's locks may be freed after its record.
-	v := h.file.Load().volume
+	v := h.File.Load().volume
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	h.locks = locks
@@ -137,8 +137,8 @@ func (h *handle) RecordLocks(locks *filelock.Record) {
 	}
 }
 
-// restoreDescriptors adds the descriptors of the previous worker, and continues memory.
-func (fs *fileSystem) restoreDescriptors(memory *os.File) error {
+// RestoreDescriptors adds the descriptors of the previous worker, and continues memory.
+func (v *Volume) RestoreDescriptors(memory *os.File, nodes *kernelcache.Table) error {
 	const tableOffset = maxDescriptorRecords * int(unsafe.Sizeof(descriptorRecord{}))
 	const size = tableOffset + int(unsafe.Sizeof(unsyncedFileTable{}))
 	if err := memory.Truncate(int64(size)); err != nil {
@@ -148,8 +148,8 @@ func (fs *fileSystem) restoreDescriptors(memory *os.File) error {
 	if err != nil {
 		return fmt.Errorf("map %d bytes of descriptor records: %w", size, err)
 	}
-	fs.volume.restoreLosses((*unsyncedFileTable)(unsafe.Pointer(&mapping[tableOffset])))
-	records := &fs.volume.records
+	v.losses.restoreLosses((*unsyncedFileTable)(unsafe.Pointer(&mapping[tableOffset])))
+	records := &v.records
 	records.used = unsafe.Slice((*descriptorRecord)(unsafe.Pointer(&mapping[0])), maxDescriptorRecords)[:0]
 	// A record that has ever been used has a node.
 	hasLostChanges := false
@@ -160,46 +160,45 @@ func (fs *fileSystem) restoreDescriptors(memory *os.File) error {
 	}
 	for index := range records.used {
 		if record := &records.used[index]; record.handleID.Load() != 0 {
-			fs.restoreDescriptor(record, hasLostChanges)
+			restoreDescriptor(v, nodes, record, hasLostChanges)
 		} else {
 			records.release(record)
 		}
 	}
-	fs.volume.store.Locks.StartRecovery()
+	v.Store.Locks.StartRecovery()
 	return nil
 }
 
 // restoreDescriptor loses the descriptor's locks if hasLostChanges, because those may have been made under any of them.
-func (fs *fileSystem) restoreDescriptor(record *descriptorRecord, hasLostChanges bool) {
-	v := fs.volume
+func restoreDescriptor(v *Volume, nodes *kernelcache.Table, record *descriptorRecord, hasLostChanges bool) {
 	ancestors := fstree.NewAncestry(record.ancestors[:record.ancestorCount], nil)
 	at := fstree.Address{Key: string(record.key[:record.keyLength]), FileID: record.fileID, Ancestors: ancestors}
 	restore := func(opened fstree.Descriptor) *kernelcache.Node {
-		return fs.nodes.RestoreFile(record.handleID.Load(), record.nodeID, at, record.flags, opened)
+		return nodes.RestoreFile(record.handleID.Load(), record.nodeID, at, record.flags, opened)
 	}
 	hasLocks := record.locks.RangeCount > 0
 	// The crash may have interrupted a synchronous write, which its caller must not repeat as if it had failed.
 	hasLostChanges = hasLostChanges || record.mayHaveApplied.Load()
-	hasLostLocks := hasLocks && (hasLostChanges || backend.IsUnlinkedKey(at.Key) || !v.store.Locks.CanRestore(&record.locks))
+	hasLostLocks := hasLocks && (hasLostChanges || backend.IsUnlinkedKey(at.Key) || !v.Store.Locks.CanRestore(&record.locks))
 	if hasLostLocks || record.isDirty.Load() || record.isMoving.Load() {
-		lost := v.newLostDescriptor(record, &record.locks, record.fileID, record.openerThreadID)
+		lost := newLostDescriptor(v, record, &record.locks, record.fileID, record.openerThreadID)
 		lost.mayHaveApplied = record.mayHaveApplied.Load()
 		restore(lost)
 		return
 	}
-	f := v.shareFile(v.newCommittedFile(at, &clientcore.Info{FileID: record.fileID}))
+	f := v.shareFile(newCommittedFile(v, at, &clientcore.Info{FileID: record.fileID}))
 	h := f.attachHandle(newHandle(record.openerThreadID, record.flags))
-	h.pass.Restore(&record.pass)
-	h.record, h.node = record, restore(h)
+	h.Pass.Restore(&record.pass)
+	h.record, h.Node = record, restore(h)
 	if hasLocks {
-		h.lockedFileID.Store(record.locks.Locker.FileID)
-		v.store.Locks.RestoreLocks(record.locks, h, object.GetParent(at.Key))
+		h.LockedFileID.Store(record.locks.Locker.FileID)
+		v.Store.Locks.RestoreLocks(record.locks, h, object.GetParent(at.Key))
 	}
 }
 
-// lostDescriptor had unacknowledged changes or locks when its worker crashed.
-type lostDescriptor struct {
-	volume         *volume
+// LostDescriptor had unacknowledged changes or locks when its worker crashed.
+type LostDescriptor struct {
+	volume         *Volume
 	record         *descriptorRecord
 	locks          filelock.Record
 	fileID         uint64
@@ -210,11 +209,11 @@ type lostDescriptor struct {
 }
 
 // newLostDescriptor takes the fields of a descriptorRecord. It runs before the worker serves.
-func (v *volume) newLostDescriptor(record *descriptorRecord, locks *filelock.Record, fileID uint64, openerThreadID uint32) *lostDescriptor {
-	d := &lostDescriptor{volume: v, record: record, fileID: fileID, openerThreadID: openerThreadID, removeFence: func() {}}
+func newLostDescriptor(v *Volume, record *descriptorRecord, locks *filelock.Record, fileID uint64, openerThreadID uint32) *LostDescriptor {
+	d := &LostDescriptor{volume: v, record: record, fileID: fileID, openerThreadID: openerThreadID, removeFence: func() {}}
 	if locks.RangeCount > 0 {
 		d.locks = filelock.Record{Locker: locks.Locker, RangeCount: 1}
-		d.removeFence = v.store.Locks.AddLostLock(locks.Locker)
+		d.removeFence = v.Store.Locks.AddLostLock(locks.Locker)
 	}
 	if record != nil {
 		// The next worker must not take the locks back.
@@ -223,17 +222,16 @@ func (v *volume) newLostDescriptor(record *descriptorRecord, locks *filelock.Rec
 	return d
 }
 
-// recordState fills the empty journal and records of a worker that has decoded its predecessor's state.
-func (fs *fileSystem) recordState() {
-	v := fs.volume
-	fs.nodes.RewriteJournal()
-	for _, open := range fs.nodes.GetOpenFiles() {
+// RecordState fills the empty journal and records of a worker that has decoded its predecessor's state.
+func (v *Volume) RecordState(nodes *kernelcache.Table) {
+	nodes.RewriteJournal()
+	for _, open := range nodes.GetOpenFiles() {
 		id := open.ID
 		switch d := open.Descriptor.(type) {
-		case *handle:
-			v.recordHandle(d, id, open.Node)
-			v.readMemory.Charge(&d.pass)
-		case *lostDescriptor:
+		case *Handle:
+			v.RecordHandle(d, id, open.Node)
+			v.ReadMemory.Charge(&d.Pass)
+		case *LostDescriptor:
 			d.record = v.records.allocate()
 			if d.record != nil {
 				d.record.nodeID, d.record.flags, d.record.fileID = open.Node.ID, open.Flags, d.fileID
@@ -244,30 +242,39 @@ func (fs *fileSystem) recordState() {
 			}
 		}
 	}
-	for _, f := range v.getOpenFiles() {
+	for _, f := range v.GetOpenFiles() {
 		f.recordHandles()
 	}
-	v.recordDecodedLosses()
+	recordDecodedLosses(v)
 }
 
-func (*lostDescriptor) Read(*request, *fuse.ReadIn) error   { return unix.ESTALE }
-func (*lostDescriptor) Stat(*request) (fstree.Entry, error) { return fstree.Entry{}, unix.ESTALE }
-func (*lostDescriptor) Update(*request, fstree.Editor) (fstree.Entry, error) {
+// Read implements fstree.Descriptor.
+func (*LostDescriptor) Read(*request, *fuse.ReadIn) error { return unix.ESTALE }
+
+// Stat implements fstree.Descriptor.
+func (*LostDescriptor) Stat(*request) (fstree.Entry, error) { return fstree.Entry{}, unix.ESTALE }
+
+// Update implements fstree.Descriptor.
+func (*LostDescriptor) Update(*request, fstree.Editor) (fstree.Entry, error) {
 	return fstree.Entry{}, unix.ESTALE
 }
-func (d *lostDescriptor) Flush(r *request, _ uint64) error { return d.Sync(r) }
+
+// Flush implements fstree.Descriptor.
+func (d *LostDescriptor) Flush(r *request, _ uint64) error { return d.Sync(r) }
 
 // Write may repeat a call that the crash has interrupted, whose error the caller then discards.
-func (d *lostDescriptor) Write(r *request, _ *fuse.WriteIn, _ []byte) error { return d.Sync(r) }
+func (d *LostDescriptor) Write(r *request, _ *fuse.WriteIn, _ []byte) error { return d.Sync(r) }
 
-func (d *lostDescriptor) Sync(*request) error {
+// Sync implements fstree.Descriptor.
+func (d *LostDescriptor) Sync(*request) error {
 	if d.mayHaveApplied {
 		return unix.EIO
 	}
 	return unix.ESTALE
 }
 
-func (d *lostDescriptor) Release() {
+// Release implements fstree.Descriptor.
+func (d *LostDescriptor) Release() {
 	d.removeFence()
 	d.volume.mutex.Lock()
 	defer d.volume.mutex.Unlock()

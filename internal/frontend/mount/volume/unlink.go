@@ -1,4 +1,4 @@
-package mount
+package volume
 
 import (
 	"golang.org/x/sys/unix"
@@ -10,12 +10,12 @@ import (
 )
 
 // newDirectoryRemoval returns the transaction that removes target, which may be absent, if it is empty.
-func (v *volume) newDirectoryRemoval(r *request, target *fstree.Entry) (transaction clientcore.Transaction, _ error) {
+func (v *Volume) newDirectoryRemoval(r *request, target *fstree.Entry) (transaction clientcore.Transaction, _ error) {
 	at := target.GetAddress()
-	if len(v.findUncommittedFiles(at)) > 0 {
+	if len(v.FindUncommittedFiles(at)) > 0 {
 		return transaction, unix.ENOTEMPTY
 	}
-	directory, err := namespace.ReadDirectory(r.GetContext(), v.store.Client, at.Key, nil)
+	directory, err := namespace.ReadDirectory(r.GetContext(), v.Store.Client, at.Key, nil)
 	switch {
 	case err != nil:
 		return transaction, err
@@ -24,28 +24,29 @@ func (v *volume) newDirectoryRemoval(r *request, target *fstree.Entry) (transact
 	case !directory.IsEmpty():
 		return transaction, unix.ENOTEMPTY
 	case at.FileID != 0:
-		transaction.Mutations = []clientcore.Mutation{clientcore.Delete(at.Key), clientcore.Delete(v.store.GetMoveKey(at))}
+		transaction.Mutations = []clientcore.Mutation{clientcore.Delete(at.Key), clientcore.Delete(v.Store.GetMoveKey(at))}
 	}
 	transaction.Conditions = []clientcore.Condition{directory.GetCondition()}
 	return transaction, nil
 }
 
-func (v *volume) Remove(r *request, target *fstree.Entry) error {
+// Remove implements fstree.Tree.
+func (v *Volume) Remove(r *request, target *fstree.Entry) error {
 	at := target.GetAddress()
 	if fstree.IsDirectoryKey(at.Key) {
 		transaction, err := v.newDirectoryRemoval(r, target)
 		if err == nil {
-			_, err = v.store.CommitForCaller(r, transaction)
+			_, err = v.Store.CommitForCaller(r, transaction)
 		}
 		return err
 	}
-	uncommitted := v.findUncommittedFiles(at)
+	uncommitted := v.FindUncommittedFiles(at)
 	if target.Version == 0 {
-		if err := v.store.Locks.CheckCaller(r); err != nil {
+		if err := v.Store.Locks.CheckCaller(r); err != nil {
 			return err
 		}
 		if !v.unlinkPendingFiles(uncommitted) {
-			return v.waitForCommits(r, uncommitted)
+			return waitForCommits(r, v, uncommitted)
 		}
 		return nil
 	}
@@ -57,7 +58,7 @@ func (v *volume) Remove(r *request, target *fstree.Entry) error {
 }
 
 // waitForCommits returns clientcore.ErrConflict once files have no commit in flight.
-func (v *volume) waitForCommits(r *request, files []*file) error {
+func waitForCommits(r *request, v *Volume, files []*File) error {
 	for _, open := range files {
 		if err := open.mutex.Lock(r); err != nil {
 			return err
@@ -69,7 +70,7 @@ func (v *volume) waitForCommits(r *request, files []*file) error {
 
 // unlinkPendingFiles keeps files from being committed under their name. It
 // returns false if that is too late for one of them, or if there is none.
-func (v *volume) unlinkPendingFiles(files []*file) bool {
+func (v *Volume) unlinkPendingFiles(files []*File) bool {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	isComplete := len(files) > 0
@@ -79,7 +80,7 @@ func (v *volume) unlinkPendingFiles(files []*file) bool {
 			continue
 		}
 		v.removePendingFile(pending)
-		pending.Key, pending.Ancestors = v.store.NewTemporaryKey(), nil
+		pending.Key, pending.Ancestors = v.Store.NewTemporaryKey(), nil
 		pending.handleEvent(openfile.Unlink)
 	}
 	return isComplete

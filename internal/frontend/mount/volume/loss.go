@@ -1,4 +1,4 @@
-package mount
+package volume
 
 import (
 	"context"
@@ -25,35 +25,35 @@ var errAbandoned = fmt.Errorf("a call failed while it waited for a commit of the
 
 // writer is a process that has changed a write buffer, and the descriptor that it used.
 type writer struct {
-	handle    *handle
+	handle    *Handle
 	lockOwner uint64
 }
 
 // dataLoss is the failure of one write buffer.
 type dataLoss struct {
 	cause error
-	// record is the entry in volume.unsynced while the loss is in volume.unseenLosses.
+	// record is the entry in lossTable.unsynced while the loss is in lossTable.unseenLosses.
 	record *atomic.Uint64
 }
 
 // addWriter requires f.mutex.
-func (f *file) addWriter(added writer) {
+func (f *File) addWriter(added writer) {
 	if !slices.Contains(f.writers, added) {
 		f.writers = append(f.writers, added)
 		added.handle.hasBufferedChanges.Store(true)
-		added.handle.file.Load().recordHandles()
+		added.handle.File.Load().recordHandles()
 	}
 }
 
 // recordLoss precedes the dropping of f.WriteBuffer. It requires f.mutex.
-func (f *file) recordLoss(cause error) {
+func (f *File) recordLoss(cause error) {
 	for _, lost := range f.writers {
 		lost.handle.setLoss(cause)
 	}
 	if f.isPending() {
 		f.failure = cause
 		f.volume.mutex.Lock()
-		for _, h := range f.handles {
+		for _, h := range f.Handles {
 			h.setLoss(cause)
 		}
 		f.volume.mutex.Unlock()
@@ -64,31 +64,31 @@ func (f *file) recordLoss(cause error) {
 }
 
 // recordUnbufferedLoss is for accepted data of h that did not reach the write buffer. It requires f.mutex.
-func (f *file) recordUnbufferedLoss(h *handle, cause error) {
+func (f *File) recordUnbufferedLoss(h *Handle, cause error) {
 	h.setLoss(cause)
 	f.publishLoss(cause)
 	f.recordHandles()
 }
 
 // publishLoss makes the next fsync of each descriptor of the file fail, except in other rewrites.
-func (f *file) publishLoss(cause error) {
+func (f *File) publishLoss(cause error) {
 	v, loss := f.volume, &dataLoss{cause: cause}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	for _, other := range v.files[f.FileID] {
 		if other == f || !other.isPending() {
-			for _, h := range other.handles {
+			for _, h := range other.Handles {
 				h.foreignLoss.Store(loss)
 			}
 		}
 	}
 	if !f.isUncommitted() {
-		v.addUnseenLoss(f.FileID, loss)
+		v.losses.addUnseenLoss(f.FileID, loss)
 	}
 }
 
 // setLoss makes h fail permanently.
-func (h *handle) setLoss(cause error) {
+func (h *Handle) setLoss(cause error) {
 	if h.hasUnacknowledgedCommit.Load() {
 		cause = fmt.Errorf("only a part of the unacknowledged changes was applied: %w: %w", cause, clientcore.ErrUnknownOutcome)
 	}
@@ -97,7 +97,7 @@ func (h *handle) setLoss(cause error) {
 
 // reportLoss returns the cause of a loss of the descriptor's changes, or nil. It does
 // not clear the loss, because the caller may never see the result (H30).
-func (h *handle) reportLoss() error {
+func (h *Handle) reportLoss() error {
 	if loss := h.loss.Load(); loss != nil {
 		return loss.cause
 	}
@@ -106,23 +106,23 @@ func (h *handle) reportLoss() error {
 
 // reportForeignLoss returns a loss in the file once. Only fsync calls it, because the result of a
 // close is often discarded. The errno is EIO, as any other would deny that the changes of h were applied.
-func (h *handle) reportForeignLoss() error {
+func (h *Handle) reportForeignLoss() error {
 	loss := h.foreignLoss.Swap(nil)
 	if loss == nil {
 		return nil
 	}
-	f := h.file.Load()
+	f := h.File.Load()
 	v := f.volume
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if v.unseenLosses[f.FileID] == loss {
-		v.removeUnseenLoss(f.FileID)
+	if v.losses.unseenLosses[f.FileID] == loss {
+		v.losses.removeUnseenLoss(f.FileID)
 	}
 	return fmt.Errorf("changes of the file were dropped: %w: %w", loss.cause, clientcore.ErrUnknownOutcome)
 }
 
 // acknowledgeChanges precedes a reply that tells the caller that the changes of h are committed.
-func (h *handle) acknowledgeChanges() {
+func (h *Handle) acknowledgeChanges() {
 	if h.hasUnacknowledgedCommit.Swap(false) && h.record != nil {
 		h.record.mayHaveApplied.Store(false)
 	}
@@ -130,13 +130,13 @@ func (h *handle) acknowledgeChanges() {
 
 // abandonWriteBuffer is for a call that had to commit f, and whose wait for f.mutex has ended with
 // waitErr. It returns the error for that call. No commit of the write buffer starts afterwards.
-func (f *file) abandonWriteBuffer(waitErr error) error {
+func (f *File) abandonWriteBuffer(waitErr error) error {
 	isFirst := !f.isAbandoned.Swap(true)
 	if cancel := f.cancelWriteBack.Load(); cancel != nil {
 		(*cancel)()
 	}
 	if isFirst {
-		go f.volume.store.RunInBackground("drop a write buffer", func(w waiter) error {
+		go f.volume.Store.RunInBackground("drop a write buffer", func(w waiter) error {
 			locked, err := f.lock(w)
 			if err == nil {
 				locked.mutex.Unlock()
@@ -150,16 +150,16 @@ func (f *file) abandonWriteBuffer(waitErr error) error {
 
 // dropAbandonedBuffer completes abandonWriteBuffer. It also keeps the writes under a lost lock
 // from the reads of the next holder. It requires f.mutex.
-func (f *file) dropAbandonedBuffer() {
-	if f.isAbandoned.Load() && f.isAbandoned.Swap(false) && f.writeBuffer != nil {
+func (f *File) dropAbandonedBuffer() {
+	if f.isAbandoned.Load() && f.isAbandoned.Swap(false) && f.WriteBuffer != nil {
 		_ = f.failWriteBuffer(errAbandoned)
-	} else if f.writeBuffer != nil && f.writeBuffer.Fence.IsLost() && !f.isUnlinked() {
+	} else if f.WriteBuffer != nil && f.WriteBuffer.Fence.IsLost() && !f.IsUnlinked() {
 		_ = f.failWriteBuffer(unix.ENOLCK)
 	}
 }
 
 // withAbandonment returns a waiter that abandonWriteBuffer also ends. It requires f.mutex.
-func (f *file) withAbandonment(w waiter) (waiter, context.CancelFunc) {
+func (f *File) withAbandonment(w waiter) (waiter, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(w.GetContext())
 	f.cancelWriteBack.Store(&cancel)
 	return fstree.BackgroundTask{Ctx: ctx}, cancel
