@@ -63,8 +63,8 @@ which such a mutation set every byte.
   replicas diverged. The simulator found it within minutes.
 - It also marked only puts. A shell's output is a patch, and 7 of 48 loaded runs of `TestConcurrentShellRedirectionsSucceed` failed.
 - The Go client and S3 do not mark their puts, which would add about 12 bytes to each record. A truncation that meets one still gets `ESTALE`.
-- If the other rewrite wrote before the truncation and closed after it, a local disk ends empty, and the mount keeps that rewrite. These are runs 1 and 2
-  again. Here the choice erases nothing that was written, and `ESTALE` would fail the shell.
+- If the other rewrite wrote before the truncation and closed after it, a local disk ends empty. So does the mount if the other was its own, or had been
+  idle for longer than the truncation has lasted. Otherwise it keeps that rewrite: these are runs 1 and 2 again. Here the choice erases nothing that was written, and `ESTALE` would fail the shell.
 
 ## Logs and partial files
 
@@ -75,3 +75,8 @@ A shell's `>` shows an empty file, as on a local disk (`TestShellRedirectionEmpt
 request as the last close of `: > file`, which must commit. The script `replacement_committed_in_the_middle` expects the old content, and keeps failing in that variant.
 
 `fsync` of a directory commits its new files. Committing only the names would need a second kind of pending file, and a local disk shows the content too.
+
+## Until an upgrade is finalized
+
+The record has no history then, so growth of the same generation gives `ESTALE`, although the previous release kept appends. Committing the truncation of such
+a file at once would avoid the error, and would silently make its rewrites visible in part. It was rejected.

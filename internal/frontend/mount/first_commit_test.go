@@ -252,3 +252,24 @@ func TestRewritesThatCloseInTheOrderOfTheirWritesSucceed(t *testing.T) {
 		b.expectContent(name, "later")
 	}
 }
+
+func TestTruncationErasesRewriteThatWasWrittenEarlierAndClosedLater(t *testing.T) {
+	a, _ := startDistantMounts(t, protocol.Newest)
+	a.write("f", "old")
+	earlier := a.open("f", unix.O_WRONLY|unix.O_TRUNC)
+	writeAt(t, earlier, 0, "first")
+	truncating := a.open("f", unix.O_WRONLY|unix.O_TRUNC)
+	check(t, earlier.Close())
+	check(t, truncating.Close())
+	a.expectContent("f", "")
+}
+
+func TestSyncOfDirectorySucceedsIfOtherCreatorHasTakenName(t *testing.T) {
+	a, b := startDistantMounts(t, protocol.Newest)
+	refused := a.open("f", unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC)
+	writeAt(t, refused, 0, "first")
+	b.write("f", "later")
+	check(t, a.open("", unix.O_RDONLY).Sync())
+	expectErrno(t, "close of the earlier creation", refused.Close(), unix.ESTALE)
+	b.expectContent("f", "later")
+}

@@ -81,19 +81,24 @@ func (o *Ordering) Decide(current *object.Info) Action {
 		o.commits.updateFile(current.FileID, func(f *fileHistory) { f.raceExpiresAt = o.startedAt + raceRetention })
 	}
 	_, hasOnlyAppends := r.FindAppends(current)
-	independentVersion, _ := current.GetIndependentWrite()
+	history, _ := current.GetContentHistory()
+	independentVersion, writeAge := current.GetIndependentWrite()
+	// A version that the first attempt has seen was sent before the commit started.
+	isWrittenFirst := independentVersion <= o.firstVersion && writeAge > o.age ||
+		o.commits.isWrittenBefore(current.FileID, independentVersion, r.truncatedAt)
 	switch {
 	case hasOnlyAppends:
 		return KeepAppends
 	case o.size == 0 && (r.Base.Size == 0 || current.Size == 0):
 		return KeepContent
-	case o.size == 0 && independentVersion > r.Base.Version:
+	case o.size == 0 && isWrittenFirst && independentVersion == history.ChangeVersion && !r.IsOrderedFirst:
+		return Replace
+	case o.size == 0 && independentVersion > r.Base.Version && (!isWrittenFirst || r.IsOrderedFirst):
 		// That version is the same if the truncation came just before it.
 		return KeepContent
 	case r.IsOrderedFirst || r.hasPaused || o.idleTime > MaxOverlapTime:
 		return Refuse
 	}
-	history, _ := current.GetContentHistory()
 	limits := o.commits.getLimits(o.startedAt, current.FileID)
 	if o.erasesRangeOf(current, &history) {
 		if o.age > MaxOverlapTime {

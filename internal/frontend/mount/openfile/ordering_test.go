@@ -180,6 +180,11 @@ func TestOrderingOfScriptedRewrites(t *testing.T) {
 
 		{"put old; truncate; put other; wait 1h", KeepContent, Refuse},
 		{"put old; truncate; put other; patch x; lock", KeepContent, Refuse},
+		{"put old; buffer; truncate; local first", Replace, Refuse},
+		{"put old; truncate; local later", KeepContent, Refuse},
+		{"put old; buffer; wait 1s; truncate; put first", Replace, Refuse},
+		{"put old; buffer; wait 1s; truncate; put first; append +", Refuse, Refuse},
+		{"put old; truncate; buffer; wait 1s; put later", KeepContent, Refuse},
 		{"put old; truncate; update other", Refuse, Refuse},
 		{"put old; truncate; update other; put blind", KeepContent, Refuse},
 		{"put old; truncate; patch x", Refuse, Refuse},

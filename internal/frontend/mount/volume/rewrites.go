@@ -94,6 +94,10 @@ func CommitNewFiles(r *request, files []*File) error {
 			if errs[index] == nil {
 				errs[index] = f.CommitInBackground(task, func(*backend.WriteBuffer) bool { return f.isPending() && !f.IsUnlinked() })
 			}
+			if errors.Is(errs[index], unix.ESTALE) || errors.Is(errs[index], unix.EACCES) {
+				// Another creator has committed the name, and the writer reports its own loss.
+				errs[index] = nil
+			}
 		})
 	}
 	group.Wait()
