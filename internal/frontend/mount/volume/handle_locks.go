@@ -21,7 +21,8 @@ const (
 	MaxViewCount = 16384
 	// MaxViewIdleTime is when an abandoned transaction is aborted.
 	MaxViewIdleTime = 5 * time.Minute
-	ViewRootMode    = unix.S_IFDIR | 0o700
+	// ViewRootMode is the mode of the directory of a view.
+	ViewRootMode = unix.S_IFDIR | 0o700
 )
 
 // ReportLostLock implements filelock.Volume.ReportLostLock.

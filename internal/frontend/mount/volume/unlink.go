@@ -46,7 +46,7 @@ func (v *Volume) Remove(r *request, target *fstree.Entry) error {
 			return err
 		}
 		if !v.unlinkPendingFiles(uncommitted) {
-			return waitForCommits(r, v, uncommitted)
+			return waitForCommits(r, uncommitted)
 		}
 		return nil
 	}
@@ -58,7 +58,7 @@ func (v *Volume) Remove(r *request, target *fstree.Entry) error {
 }
 
 // waitForCommits returns clientcore.ErrConflict once files have no commit in flight.
-func waitForCommits(r *request, v *Volume, files []*File) error {
+func waitForCommits(r *request, files []*File) error {
 	for _, open := range files {
 		if err := open.mutex.Lock(r); err != nil {
 			return err

@@ -14,10 +14,13 @@ import (
 )
 
 const (
+	// WriteBackDelay is how long in-place writes and appends stay uncommitted without an fsync or close.
 	WriteBackDelay = openfile.WriteBackInterval
-	// Another descriptor waits this many intervals for a pending file's writer.
+	// WriterWaitCount is the number of intervals for which another descriptor waits for a pending file's writer.
 	// Counting intervals keeps a pause of this process from ending the wait.
-	WriterWaitCount, WriterWaitInterval = 10, 100 * time.Millisecond
+	WriterWaitCount = 10
+	// WriterWaitInterval is the length of each.
+	WriterWaitInterval = 100 * time.Millisecond
 	// Within one process, only the intervals in which it is idle count, up to
 	// maxWriterWaitCount in all: a busy one may just not have scheduled its writer.
 	maxWriterWaitCount = 50
