@@ -43,5 +43,6 @@ that arrive meanwhile share it. With a write every millisecond, 100 of 100 views
 
 ## Shared memory after a process drops privileges
 
-Checking the thread's user, groups and capabilities takes four system calls for each hit, in every client library. Instead, a thread that could drop privileges when it attaches gets only files that
-every user may read. That also keeps the others out of its memory. The cost is one call for each of root's gets of a private file.
+Checking the thread's user, groups and capabilities would take four system calls for each hit. The first fix gave a thread that can drop privileges only files that every user may read.
+That cost root every hit on a volume with private modes, and failed two tests that rely on those. Such files are now stored under a name that older readers never look up, and a hit on one takes
+one `capget`. Hits on public files, and those of unprivileged processes, take no call.

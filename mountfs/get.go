@@ -2,6 +2,7 @@ package mountfs
 
 import (
 	"errors"
+	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -24,7 +25,7 @@ func needsOrdinaryCalls(err error) bool {
 // needs several calls and the file changes between them.
 func (f *FS) get(data []byte, request directformat.Get) (directformat.File, []byte, error) {
 	segment := f.segment.Load()
-	if segment != nil {
+	if segment != nil && !strings.HasPrefix(request.Path, directformat.RestrictedPrefix) {
 		file, data, isHit := segment.Read(data, &request)
 		if isHit {
 			return file, data, nil
@@ -33,6 +34,13 @@ func (f *FS) get(data []byte, request directformat.Get) (directformat.File, []by
 	err := validateName(request.Path)
 	if err != nil {
 		return directformat.File{}, nil, err
+	}
+	if segment != nil {
+		restricted := request
+		restricted.Path = directformat.RestrictedPrefix + request.Path
+		if file, data, isHit := segment.Read(data, &restricted); isHit && canReadAnyFile() {
+			return file, data, nil
+		}
 	}
 	first, data, err := f.getByIoctl(data, &request)
 	request.Length = min(request.Length, first.Size-request.Offset)

@@ -26,6 +26,13 @@ func (f *FS) followSegment(status directformat.Status, sentAt time.Duration) {
 	}
 }
 
+// canReadAnyFile reports whether the calling thread has a capability that overrides the permission to read.
+func canReadAnyFile() bool {
+	var sets [2]unix.CapUserData
+	err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0])
+	return err == nil && sets[0].Effective&(1<<unix.CAP_DAC_OVERRIDE|1<<unix.CAP_DAC_READ_SEARCH) != 0
+}
+
 // attachSegment returns nil if the mount cannot share memory with this process.
 func (f *FS) attachSegment() *sharedcache.Reader {
 	buffer := make([]byte, 256)

@@ -13,6 +13,10 @@ const (
 	commitHeaderSize, recordHeaderSize = 32, 16
 )
 
+// RestrictedPrefix precedes the path of a segment's entry that only a thread with a capability to read any file may use.
+// No valid path has it.
+const RestrictedPrefix = "/"
+
 // RecordKind identifies a condition or a change.
 type RecordKind uint16
 

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"bytes"
+	"io/fs"
 	"math/rand/v2"
 	"testing"
 
@@ -92,13 +93,14 @@ func TestDirectRangesMatchModelOfBufferedChanges(t *testing.T) {
 func TestSharedMemoryServesNoFileAfterPrivilegesAreDropped(t *testing.T) {
 	skipWithoutRoot(t)
 	m := startSiteMounts(t, 1)[0]
-	m.runShell("printf text | tee public > secret; chmod 600 secret; mkdir -m 700 private; printf text > private/f")
+	m.runShell("printf text > secret; chmod 600 secret; mkdir -m 700 private; printf text > private/f")
 	files := m.openDirect("")
-	m.waitUntilShared(files, "public")
-	for range 100 {
-		for _, name := range []string{"secret", "private/f"} {
+	for _, name := range []string{"secret", "private/f"} {
+		m.waitUntilShared(files, name)
+		for range 100 {
 			expectDirectContent(t, files, name, "text")
 			runAsUser(1000, func() { require.ErrorIs(t, getError(files.ReadFile(name)), unix.EACCES, name) })
 		}
+		require.ErrorIs(t, getError(files.ReadFile("/"+name)), fs.ErrInvalid)
 	}
 }

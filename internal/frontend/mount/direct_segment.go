@@ -30,7 +30,7 @@ const segmentNodeBits = directNodeBit | 1<<62
 type directSegment struct {
 	*sharedcache.Segment
 	owner fuse.Owner
-	// mayDropPrivileges limits the segment to the files that every user may read, because a hit checks no credentials.
+	// mayDropPrivileges makes a file that not every user may read a restricted entry, whose reader must check its capabilities.
 	mayDropPrivileges bool
 	// backingID is zero if the kernel cannot pass the segment through.
 	backingID int32
@@ -93,15 +93,16 @@ func (s *directServer) closeSegment(segment *directSegment) {
 
 // publish copies a file that the segment's owner has just been allowed to read through p.
 func (s *directServer) publish(segment *directSegment, p *directPath, file *directformat.File, data []byte, isHit bool) {
+	path := p.base.Name
 	if segment.mayDropPrivileges && (p.isRestricted || file.Mode&0o444 != 0o444) {
-		return
+		path = directformat.RestrictedPrefix + path
 	}
 	_, lease := s.peek(p.key)
 	if lease.ID == 0 && !isHit {
 		// A validity ends before most files are read again.
 		return
 	}
-	s.volume.Segments.Publish(segment.Segment, p.base.Name, file, data, func() []sharedcache.Dependency {
+	s.volume.Segments.Publish(segment.Segment, path, file, data, func() []sharedcache.Dependency {
 		// A later write buffer invalidates the entry, and an earlier one that has committed has changed the version.
 		// So does a later loss of a lock.
 		if len(s.volume.FindDirtyFiles(p.key, file.FileID)) > 0 || s.volume.Store.Locks.MayHaveLostLocks() {

@@ -146,6 +146,7 @@ func TestSegmentHoldsOnlyWhatItsUserHasRead(t *testing.T) {
 			_, _ = callIoctl(callFile, (&directformat.Get{Path: path, Length: length}).Append(nil))
 		}
 	}
+	m.waitUntilShared(m.openDirect(""), "secret")
 	getRepeatedly("secret", 100)
 	runAsUser(1000, func() {
 		expectErrno(t, "open for writing", getError(os.OpenFile(m.getPath(name), os.O_RDWR, 0)), unix.EACCES)

@@ -11,7 +11,6 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/permission"
-	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 // maxConditionBytes bounds a transaction's byte-range conditions. Further reads
@@ -238,14 +237,15 @@ func (f *viewFile) Write(r *request, input *fuse.WriteIn, data []byte) error {
 	if err := f.view.checkViewName(f.object.key, &f.writtenTail, data); err != nil {
 		return err
 	}
-	isAppend := input.Flags&unix.O_APPEND != 0
+	isAppend, keepsOffset := input.Flags&unix.O_APPEND != 0, false
 	isReplaced := f.object.created != nil || f.object.writeBuffer != nil && f.object.writeBuffer.IsReplacement()
 	if !isReplaced && isAppend != (int64(input.Offset) >= f.object.base.Size) {
-		var err error
-		isAppend, _, err = volume.InspectWrite(r, input)
+		call, err := callers.Inspect(r)
 		if err != nil {
 			return f.view.checkWrite(err)
 		}
+		write, _ := call.GetWrite()
+		isAppend, keepsOffset = write.IsAppend(input.Flags), write.KeepsOffset
 	}
 	changes, err := f.view.prepareWriteBuffer(r, f.object, !isAppend)
 	if err != nil {
@@ -255,8 +255,10 @@ func (f *viewFile) Write(r *request, input *fuse.WriteIn, data []byte) error {
 	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		changes.DropPrivileges(&r.Caller, f.view.newEntry(f.object).Mode)
 	}
-	if isAppend {
+	if isAppend && !keepsOffset {
 		f.view.observe(f.object, appendData)
+	}
+	if isAppend {
 		return f.view.checkWrite(changes.Append(r, data))
 	}
 	return f.view.checkWrite(changes.Write(r, int64(input.Offset), data))

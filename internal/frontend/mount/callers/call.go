@@ -120,6 +120,13 @@ type Write struct {
 	Length int64
 	// Flags holds the RWF_ flags of pwritev2.
 	Flags uint32
+	// KeepsOffset says that a pwritev2 leaves the offset of its descriptor alone.
+	KeepsOffset bool
+}
+
+// IsAppend reports whether the call appends, on a descriptor with openFlags.
+func (w *Write) IsAppend(openFlags uint32) bool {
+	return openFlags&unix.O_APPEND != 0 && w.Flags&unix.RWF_NOAPPEND == 0 || w.Flags&unix.RWF_APPEND != 0
 }
 
 // GetWrite returns errors.ErrUnsupported for any other kind of call.
@@ -130,7 +137,7 @@ func (c *Call) GetWrite() (Write, error) {
 		return Write{Length: int64(c.arguments[2])}, nil
 	case unix.SYS_WRITEV, unix.SYS_PWRITEV:
 	case unix.SYS_PWRITEV2:
-		write.Flags = uint32(c.arguments[5])
+		write.Flags, write.KeepsOffset = uint32(c.arguments[5]), int32(c.arguments[3]) != -1
 	default:
 		return Write{}, errors.ErrUnsupported
 	}
