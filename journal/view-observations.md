@@ -3,7 +3,7 @@
 ## Problem
 
 Conditions were added at eight call sites, and four kinds of observation had none: times from `stat`, the size that the kernel reveals without a request (`FIONREAD`, a transfer that starts at the
-end, the offset after an append), a directory's times, and a refused `mountfs` read. Meanwhile one condition was too strong: Python's `open(path, "ab")` calls `fstat` and `lseek`, so its appends always conflicted.
+end, the offset after an append), a directory's times, and a refused `mountfs` read.
 
 ## Decision
 
@@ -12,7 +12,7 @@ end, the offset after an append), a directory's times, and a refused `mountfs` r
 | Observation | Fix | Options that lost, by reasoning |
 | --- | --- | --- |
 | Size without a request | `open` for reading is a condition on the size | Reporting a larger size makes every transfer send a read, but makes `FIONREAD` wrong. A condition only on descriptors without a read misses a queue's header followed by a transfer from its end |
-| Offset after an append | A write-only appending descriptor is `FOPEN_NONSEEKABLE`. Other appends are a condition on the size | A condition on every append ends commuting appends. Offsets that count from zero are silently wrong. Failing only `SEEK_END` leaves `SEEK_CUR`, which the kernel answers |
+| Offset after an append | A condition on the size in a strict view, or with a readable descriptor | See below |
 | Times of a file | `stat` is a condition on the version | Failing `fstat` breaks `cat` and Java. Constant times break `make` and `cp -p` |
 | Times of a directory | The commit reads them again, and adds the new condition `IfEntriesUnchanged` for the time until it applies | `IfPrefixUnchanged` from the `stat` fails after 30 s. From the commit, it starves beside a busy subtree; it is the fallback before finalization |
 | Refused `mountfs` read | The record "if refused": the mount repeats the lookup and pins each name of the path | Failing the commit would stop a program that skips directories |
@@ -32,9 +32,26 @@ fd = open(seats); time = fstat(fd).st_mtime; pread(fd, one seat); pwrite(...)
 ```
 
 The first is the booking example, and the manual and `TestTransactionConflicts` promise that it does not conflict with another seat. The second needs that conflict. The same holds for Python's `open`
-(`fstat`, `isatty`) and a program that makes those two calls and uses the result. **The first version made every `fstat` a condition, and failed that test.** So exactly one `fstat` after an `open` is
+(`fstat`, `isatty`) and a program that makes those two calls and uses the result. **The first version made every `fstat` a condition, and failed that test.** So the times of exactly one `fstat` after an `open` are
 withdrawn when `isatty` or a partial read follows. Any other `fstat`, and every one in a strict view, is a condition. An error is possible here, at the price of that promise, so this is a choice and
-not a limit of Linux. Python 3.14 is said to omit that `isatty`; its appends would then conflict, which is safe.
+not a limit of Linux.
+
+Appends have two such pairs, because the kernel answers `lseek(SEEK_CUR)` itself:
+
+```
+write(fd, record)                              open(path, "ab").write(record)
+write(fd, record); at = lseek(fd, 0, SEEK_CUR)  f = open(path, "ab"); at = f.tell(); f.write(record)
+```
+
+In each column the first program must not conflict with another append, and the second must. On the left, commuting appends are a documented result, so the offset is no condition outside strict views. On the
+right, Python's `open` sends `SEEK_END`, whose answer is a condition today. Dropping it would add a wrong answer, so those appends still conflict.
+
+| Attempt to get both | Result |
+| --- | --- |
+| **`FOPEN_NONSEEKABLE` on write-only appending descriptors** (commit e640017) | Python's appends commuted, and `tell` failed explicitly. But `pwrite` failed too, which the history checker uses. A tester (a model) also saw that Python writes a byte-order mark into the middle of a file that cannot seek. Reverted |
+| The same, only for a process that has sent `SEEK_END` before | The same byte-order mark, and `tell` would work only once. By reasoning |
+| Answering `SEEK_END` with the size after the mount's other open views | Correct, but each view then waits for the previous one's commit, which is the rate that conflicts give. By reasoning |
+| Taking that `SEEK_END` as a condition only on whether the file is empty | Covers headers and byte-order marks, but makes a stored `tell` silently wrong. By reasoning |
 
 ## Views beside a local in-place writer
 

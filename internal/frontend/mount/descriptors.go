@@ -39,9 +39,6 @@ func (fs *fileSystem) replyWithHandle(r *request, n *kernelcache.Node, opened fs
 	if isHandle && flags&unix.O_TRUNC != 0 {
 		fs.syncOtherNodes(r, open)
 	}
-	if f, isView := opened.(*viewFile); isView && f.view.opensStream(flags, &found.Info) {
-		output.OpenFlags |= fuse.FOPEN_NONSEEKABLE
-	}
 	hasLocks := fs.volume.Store.Locks.PrepareOpen(found.FileID)
 	if !isHandle || !fstree.CanChangeFile(flags) && !hasLocks {
 		output.OpenFlags |= fuse.FOPEN_NOFLUSH

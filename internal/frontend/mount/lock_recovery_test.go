@@ -105,6 +105,21 @@ func TestLockIsNotTakenBackAfterOtherHolderHasFreedIt(t *testing.T) {
 	expectErrno(t, "mkdir", os.Mkdir(a.getPath("late"), 0o755), unix.ENOLCK)
 }
 
+func TestLockIsNotTakenBackAfterItWasReportedFree(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("lock", "")
+	check(t, lockBytes(a.open("lock", unix.O_RDWR), unix.F_WRLCK, 0, 0))
+	observer := b.open("lock", unix.O_RDWR)
+	check(t, a.process.Signal(unix.SIGSTOP))
+	defer func() { check(t, a.process.Signal(unix.SIGCONT)) }()
+	waitUntil(t, "the lock is reported free", func() bool {
+		query := unix.Flock_t{Type: unix.F_WRLCK}
+		return unix.FcntlFlock(observer.Fd(), unix.F_GETLK, &query) == nil && query.Type == unix.F_UNLCK
+	})
+	check(t, a.process.Signal(unix.SIGCONT))
+	expectErrno(t, "mkdir", os.Mkdir(a.getPath("late"), 0o755), unix.ENOLCK)
+}
+
 func TestLockIsNotKeptAfterDroppedWrite(t *testing.T) {
 	a, b, _ := startMounts(t)
 	a.runShell("touch leader job; printf old > data")

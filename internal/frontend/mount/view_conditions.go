@@ -5,8 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"golang.org/x/sys/unix"
-
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/clientcore"
@@ -20,9 +18,10 @@ import (
 type viewMode uint32
 
 const (
-	// defaultMode conditions on all that a call reveals, but for the fstat that a library makes at an open.
+	// defaultMode conditions on all that a call reveals, but for the offset after an append, and for the
+	// times of the fstat that a runtime makes at an open.
 	defaultMode viewMode = iota
-	// strictMode has no exception, so every descriptor can seek.
+	// strictMode has no exception.
 	strictMode
 	// relaxedMode omits times, and the sizes that the kernel reveals without a request.
 	relaxedMode
@@ -34,10 +33,8 @@ type viewCall uint8
 const (
 	// openToRead lets the caller learn the size without a request, by FIONREAD or by a transfer that starts at the end.
 	openToRead viewCall = iota
-	// openToSeek is that of a write-only descriptor whose offset shows the size after an append.
-	openToSeek
-	// openAsStream is that of a write-only descriptor that refuses lseek.
-	openAsStream
+	openToWrite
+	// appendData lets the caller learn the size from the offset, without a request.
 	appendData
 	// useSize is a seek from the end, or a change that depends on the size.
 	useSize
@@ -52,27 +49,18 @@ const (
 // observations is what a view has revealed of one committed object.
 type observations struct {
 	isSizeObserved, isVersionObserved bool
-	// sizeStatCount counts the stat calls that have shown the committed size, and statCount those of them that have also
-	// shown the times of statVersion. A read may have advanced the object's base since.
-	sizeStatCount, statCount int
-	statVersion              clientcore.Version
-	// canSeek says that a descriptor has an offset that the caller can read.
-	canSeek bool
-	// isJustOpened says that the file has had no read or isatty since its latest open, but probeStatCount stat calls.
-	isJustOpened, hasProbeShownTimes bool
-	probeStatCount                   int
+	// statCount counts the calls that have shown the times of statVersion. A read may have advanced the object's base since.
+	statCount   int
+	statVersion clientcore.Version
+	// isJustOpened says that the file has had no read or isatty since its latest open, but probeStatCount of those calls.
+	isJustOpened   bool
+	probeStatCount int
 	// directoryTimesVersion is that of the times that stat has shown, if hasDirectoryTimes.
 	hasDirectoryTimes     bool
 	directoryTimesVersion clientcore.Version
 }
 
 func (t *transactionTree) getMode() viewMode { return viewMode(t.mode.Load()) }
-
-// opensStream reports whether a descriptor of an existing file must refuse lseek, so that its appends depend on nothing.
-func (t *transactionTree) opensStream(flags uint32, opened *clientcore.Info) bool {
-	isAppendOnly := flags&(unix.O_ACCMODE|unix.O_APPEND|unix.O_TRUNC) == unix.O_WRONLY|unix.O_APPEND
-	return isAppendOnly && opened.Version != 0 && t.getMode() == defaultMode
-}
 
 // observe records a call on o. It requires t.mutex.
 func (t *transactionTree) observe(o *viewObject, call viewCall) {
@@ -84,30 +72,24 @@ func (t *transactionTree) observe(o *viewObject, call viewCall) {
 	hasOwnTimes := changes != nil && changes.Mask&clientcore.SetModifyTime != 0
 	showsSize := false
 	switch call {
-	case openToRead, openToSeek, openAsStream:
-		o.isJustOpened, o.probeStatCount, o.canSeek = true, 0, o.canSeek || call != openAsStream
+	case openToRead, openToWrite:
+		o.isJustOpened, o.probeStatCount = true, 0
 		// The kernel ends every transfer from an empty file without a request.
 		showsSize = call == openToRead && (!isRelaxed || o.base.Size == 0)
 	case appendData:
-		showsSize = o.canSeek && !isRelaxed
+		showsSize = t.getMode() == strictMode
 	case useSize:
 		showsSize = true
 	case statFile:
-		if hasOwnSize {
-			break
-		}
-		o.sizeStatCount, o.probeStatCount, o.hasProbeShownTimes = o.sizeStatCount+1, o.probeStatCount+1, !hasOwnTimes
-		if !hasOwnTimes {
-			o.statCount, o.statVersion = o.statCount+1, cmp.Or(o.statVersion, o.base.Version)
+		showsSize = true
+		if !hasOwnTimes && !hasOwnSize {
+			o.statCount, o.probeStatCount, o.statVersion = o.statCount+1, o.probeStatCount+1, cmp.Or(o.statVersion, o.base.Version)
 		}
 	case testTerminal, readPart:
 		// Runtimes call fstat at each open, to choose a buffer or to check a range. If its times were a condition, their
-		// appends, and their changes of different ranges, would always conflict. The open of a reader covers the size.
+		// changes of different ranges would always conflict.
 		if o.isJustOpened && o.probeStatCount == 1 && t.getMode() == defaultMode {
-			o.sizeStatCount--
-			if o.hasProbeShownTimes {
-				o.statCount--
-			}
+			o.statCount--
 		}
 		o.isJustOpened = false
 	case useVersion:
@@ -123,12 +105,10 @@ func (t *transactionTree) observeDirectoryTimes(o *viewObject, times *clientcore
 	}
 }
 
-func (o *observations) dependsOnSize() bool { return o.isSizeObserved || o.sizeStatCount > 0 }
-
 // isOutdatedBy reports whether current, a later state of the key, contradicts an observation.
 func (o *viewObject) isOutdatedBy(current *clientcore.Info) bool {
 	return o.isVersionObserved && current.Version != o.base.Version ||
-		o.dependsOnSize() && current.Size != o.base.Size
+		o.isSizeObserved && current.Size != o.base.Size
 }
 
 func (o *viewObject) appendConditions(conditions []clientcore.Condition, mode viewMode) []clientcore.Condition {
@@ -142,7 +122,7 @@ func (o *viewObject) appendConditions(conditions []clientcore.Condition, mode vi
 		return conditions
 	case o.isVersionObserved || o.base.Version == 0:
 		return append(conditions, clientcore.IfVersion(o.key, o.base.Version))
-	case o.dependsOnSize():
+	case o.isSizeObserved:
 		conditions = append(conditions, clientcore.IfSize(o.key, o.base.Size))
 	}
 	return append(conditions, clientcore.IfAccess(o.key, o.base))
@@ -164,7 +144,7 @@ func (t *transactionTree) buildConditions(w waiter) (conditions []clientcore.Con
 		conditions = o.appendConditions(conditions, t.getMode())
 	}
 	for _, o := range t.unlinked {
-		if o.dependsOnSize() || o.isVersionObserved {
+		if o.isSizeObserved || o.isVersionObserved {
 			conditions = o.appendConditions(conditions, t.getMode())
 		}
 	}

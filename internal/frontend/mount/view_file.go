@@ -70,10 +70,8 @@ func (t *transactionTree) Open(r *request, at fstree.Address, flags uint32) (fst
 		}
 	}
 	call := openToRead
-	if t.opensStream(flags, &current.Info) {
-		call = openAsStream
-	} else if flags&unix.O_ACCMODE == unix.O_WRONLY {
-		call = openToSeek
+	if !fstree.IsReadable(flags) {
+		call = openToWrite
 	}
 	t.observe(observed, call)
 	return t.getFile(observed), current, nil

@@ -29,12 +29,10 @@ func TestEachObservationOfViewIsCondition(t *testing.T) {
 	}{
 		{"", "stat d/f", "touch d/f", true},
 		{"", newPythonScript(`os.fstat(os.open("d/f", os.O_RDONLY))`), patch, true},
-		{"", newPythonScript(`f = open("d/f", "ab"); os.fstat(f.fileno())`), appendLine, true},
-		{"", newPythonScript(`os.stat("d/f"); open("d/f", "ab")`), appendLine, true},
+		{"", newPythonScript(`f = open("d/f", "ab"); assert f.tell() == 4`), appendLine, true},
 		{"", newPythonScript(`fcntl.ioctl(os.open("d/f", os.O_RDONLY), termios.FIONREAD, bytes(4))`), appendLine, true},
 		{"", newPythonScript(`os.write(os.open("d/f", os.O_RDWR | os.O_APPEND), b"x")`), appendLine, true},
-		{"", newPythonScript(`f = os.open("d/f", os.O_WRONLY); fcntl.fcntl(f, fcntl.F_SETFL, os.O_APPEND); os.write(f, b"x")`), appendLine, true},
-		{"strict", newPythonScript(`f = open("d/f", "ab"); f.write(b"x"); assert f.tell() == 5`), appendLine, true},
+		{"strict", newPythonScript(`os.write(os.open("d/f", os.O_WRONLY | os.O_APPEND), b"x")`), appendLine, true},
 		{"", newPythonScript(`f = os.open("d/f", os.O_RDONLY); os.read(f, os.fstat(f).st_size)`), "touch d/f", true},
 		{"", newPythonScript(`f = os.open("d/f", os.O_RDONLY); os.pread(f, 1, 1); os.fstat(f)`), patch, true},
 		{"", newPythonScript(`f = os.open("d/f", os.O_RDONLY); os.fstat(f); os.pread(f, 1, 1)`), patch, false},
@@ -45,7 +43,7 @@ func TestEachObservationOfViewIsCondition(t *testing.T) {
 		{"", "stat d", patch + "; touch d/e/new", false},
 		{"", "stat .", "touch other", false},
 		{"", newPythonScript(`os.write(os.open("d/f", os.O_WRONLY | os.O_APPEND), b"x")`), appendLine, false},
-		{"", newPythonScript(`open("d/f", "ab").write(b"x"); open("d/f", "a").write("y")`), appendLine, false},
+		{"", newPythonScript(`os.pwrite(os.open("d/f", os.O_WRONLY | os.O_CREAT | os.O_APPEND), b"x", 0)`), appendLine, false},
 		{"", newPythonScript(`open("d/f", "r+b").close(); os.access("d/f", os.R_OK)`), patch, false},
 		{"relaxed", "stat d d/f", patch + "; touch d/new", false},
 		{"relaxed", "stat d/f", appendLine, true},
@@ -78,15 +76,32 @@ func TestViewConflictsWithTimeFromFirstStatOfDescriptor(t *testing.T) {
 	})
 }
 
-func TestAppendingDescriptorInViewShowsNoOffset(t *testing.T) {
-	m := startSiteMounts(t, 1)[0]
-	m.write("log", "Ada;")
-	view := m.begin("t")
+func TestOffsetAfterAppendInViewIsCondition(t *testing.T) {
+	a, b, _ := startMounts(t)
+	b.write("log", "Ada;")
+	view := a.begin("t")
 	log := view.open("log", unix.O_WRONLY|unix.O_APPEND)
-	must(log.WriteString("Grace;"))
-	expectErrno(t, "lseek", getError(unix.Seek(int(log.Fd()), 0, unix.SEEK_CUR)), unix.ESPIPE)
-	check(t, view.commit())
-	m.expectContent("log", "Ada;Grace;")
+	must(log.WriteString("Bob;"))
+	view.write("index", strconv.FormatInt(must(unix.Seek(int(log.Fd()), 0, unix.SEEK_CUR)), 10))
+	b.append("log", "Grace;")
+	err := view.commit()
+	expectedfailure.Run(t, "A view commits although the offset after its append is outdated", func(t require.TestingT) {
+		require.ErrorIs(t, err, unix.ECANCELED)
+	})
+}
+
+func TestAppendsOfPythonFileObjectsInViewsCommute(t *testing.T) {
+	m := startSiteMounts(t, 1)[0]
+	m.runShell(newPythonScript(`open("log", "w", encoding="utf-8-sig").write("a")`))
+	first, second := m.begin("first"), m.begin("second")
+	for _, view := range []*testMount{first, second} {
+		view.runShell(newPythonScript(`open("log", "a", encoding="utf-8-sig").write("b")`))
+	}
+	check(t, first.commit())
+	// Python writes a second byte-order mark to a descriptor that cannot seek.
+	m.expectContent("log", "\ufeffab")
+	err := second.commit()
+	expectedfailure.Run(t, "Two views that append to one file conflict", func(t require.TestingT) { require.NoError(t, err) })
 }
 
 func TestTimesOfDirectoryAreConditionBeforeFinalization(t *testing.T) {

@@ -56,7 +56,7 @@ func (s *stateCoder) codeViewObject(c *codec.Coder, pointer **viewObject) {
 	codec.Reference(s.Graph, pointer, func(o *viewObject) {
 		hasContent, observed := o.content != nil, o.observations
 		if !s.isExtended() {
-			observed.isSizeObserved, observed.isVersionObserved = o.dependsOnSize(), o.isVersionObserved || o.statCount > 0
+			observed.isVersionObserved = o.isVersionObserved || o.statCount > 0
 		}
 		codec.Each(c, codec.Bool, &hasContent, &observed.isSizeObserved, &observed.isVersionObserved, &o.isDeleted, &o.hasOtherSize)
 		codec.String(c, &o.key)
@@ -71,8 +71,8 @@ func (s *stateCoder) codeViewObject(c *codec.Coder, pointer **viewObject) {
 		s.codeWriteBuffer(c, &o.writeBuffer)
 		s.codeViewFile(c, &o.file)
 		if s.isExtended() {
-			codec.Each(c, codec.Int, &observed.sizeStatCount, &observed.statCount, &observed.probeStatCount)
-			codec.Each(c, codec.Bool, &observed.canSeek, &observed.isJustOpened, &observed.hasProbeShownTimes, &observed.hasDirectoryTimes)
+			codec.Each(c, codec.Int, &observed.statCount, &observed.probeStatCount)
+			codec.Each(c, codec.Bool, &observed.isJustOpened, &observed.hasDirectoryTimes)
 			codec.Uint(c, &observed.directoryTimesVersion)
 		} else if observed.statVersion != 0 {
 			observed.statCount = 1

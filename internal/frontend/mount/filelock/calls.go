@@ -108,6 +108,7 @@ func (m *Manager) GetLock(r *request, fileID uint64, descriptor Descriptor) (err
 	defer call.finish()
 	for check := m.newReleaseCheck(); err == nil; {
 		var blocking *obstacle
+		hasPurged := false
 		err = m.withLockedFile(r, fileID, func(f *lockedFile) (err error) {
 			if f.session != nil {
 				// A delegation counts only under a valid lease.
@@ -117,11 +118,16 @@ func (m *Manager) GetLock(r *request, fileID uint64, descriptor Descriptor) (err
 				m.followSession(f)
 				requested.sessionID = f.session.id
 			}
-			blocking, _, err = m.findObstacle(r, f, call, &requested)
+			var tables *tableSet
+			blocking, tables, err = m.findObstacle(r, f, call, &requested)
+			if tables != nil {
+				// The caller may act on the answer that a lock is free.
+				hasPurged, err = m.purgeDeadSessions(r, fileID, tables)
+			}
 			return err
 		})
 		switch {
-		case err != nil:
+		case err != nil || hasPurged:
 		case blocking != nil && blocking.lock == nil:
 			// An entry keeps the other mount from renewing its delegation.
 			call.enqueue(r, requested)

@@ -279,6 +279,7 @@ func (m *Manager) findTableObstacle(w waiter, table *storedTable, requested *loc
 			return &obstacle{lock: held, sessionKey: sessionKey}, nil
 		}
 		table.removeSession(sessionID)
+		table.deadSessionIDs = append(table.deadSessionIDs, sessionID)
 	}
 }
 

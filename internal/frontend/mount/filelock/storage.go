@@ -31,6 +31,8 @@ type storedTable struct {
 	lockTable
 	prefix  string
 	version clientcore.Version
+	// deadSessionIDs has the sessions that have been removed from this copy because they are dead.
+	deadSessionIDs []uint64
 }
 
 func (t *storedTable) getKey(fileID uint64) string {
@@ -38,6 +40,17 @@ func (t *storedTable) getKey(fileID uint64) string {
 		return getInternalKey(clientwire.FileLockArea, "", fileID)
 	}
 	return getInternalKey(tableArea, t.prefix, fileID)
+}
+
+// addWrite makes transaction store t, unless that has changed since it was read.
+func (t *storedTable) addWrite(transaction *clientcore.Transaction, fileID uint64) {
+	key := t.getKey(fileID)
+	mutation := clientcore.Delete(key)
+	if !t.isEmpty() {
+		mutation = clientcore.Put(key, clientcore.Bytes(codec.Append(nil, &t.lockTable)))
+	}
+	transaction.Conditions = append(transaction.Conditions, clientcore.IfVersion(key, t.version))
+	transaction.Mutations = append(transaction.Mutations, mutation)
 }
 
 func (t *storedTable) getSessionKey(sessionID uint64) string {
@@ -187,13 +200,7 @@ func (m *Manager) commitTables(w waiter, fileID uint64, s *session, set *tableSe
 		if table.prefix != accessPrefix && table.hasSession(s.id) {
 			table.sessions = append(table.sessions, tableSession{s.id, uint16(len(accessPrefix)), accessPrefix})
 		}
-		key := table.getKey(fileID)
-		mutation := clientcore.Delete(key)
-		if !table.isEmpty() {
-			mutation = clientcore.Put(key, clientcore.Bytes(codec.Append(nil, &table.lockTable)))
-		}
-		transaction.Conditions = append(transaction.Conditions, clientcore.IfVersion(key, table.version))
-		transaction.Mutations = append(transaction.Mutations, mutation)
+		table.addWrite(&transaction, fileID)
 	}
 	_, err := m.volume.Commit(w, transaction)
 	s.recordOutcome(err)
@@ -221,6 +228,35 @@ func (m *Manager) writeTables(w waiter, f *lockedFile, set *tableSet) error {
 		f.contendedAt = clock.Now()
 	}
 	return err
+}
+
+// purgeDeadSessions stores the removal of the dead sessions from set, so that they cannot take their locks back. It reports
+// whether there were any, in which case the caller must read the tables again.
+func (m *Manager) purgeDeadSessions(w waiter, fileID uint64, set *tableSet) (hasPurged bool, _ error) {
+	for _, table := range set.getTables() {
+		if len(table.deadSessionIDs) == 0 {
+			continue
+		}
+		// The copy in set lacks the locks of this mount.
+		stored := &storedTable{lockTable: lockTable{isFileTable: table.isFileTable}, prefix: table.prefix}
+		if _, err := m.fetchTables(w, fileID, &tableSet{current: []*storedTable{stored}}); err != nil {
+			return false, err
+		}
+		for _, sessionID := range table.deadSessionIDs {
+			stored.removeSession(sessionID)
+		}
+		var transaction clientcore.Transaction
+		stored.addWrite(&transaction, fileID)
+		_, err := m.volume.Commit(w, transaction)
+		if errors.Is(err, clientcore.ErrPermission) {
+			// A read-only credential has not ended the session either.
+			return false, nil
+		} else if err != nil && !errors.Is(err, clientcore.ErrConflict) {
+			return false, toLockError(err)
+		}
+		hasPurged = true
+	}
+	return hasPurged, nil
 }
 
 // DeleteMarkers deletes the directory markers that the store has created above tables and queues. Nothing reads them.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
@@ -21,8 +20,7 @@ func InspectWrite(r *request, input *fuse.WriteIn) (isAppend bool, callLength in
 		return false, 0, err
 	}
 	write, _ := call.GetWrite()
-	isAppend = input.Flags&unix.O_APPEND != 0 && write.Flags&unix.RWF_NOAPPEND == 0
-	return isAppend || write.Flags&unix.RWF_APPEND != 0, write.Length, nil
+	return write.IsAppend(input.Flags), write.Length, nil
 }
 
 // partialAppend is the first requests of a split call. They stay out of the write buffer, so
