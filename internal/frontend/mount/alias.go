@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"tierstore.example/tierstore/internal/frontend/mount/view"
+
 	"github.com/maypok86/otter/v2"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -69,7 +71,7 @@ func resolveAlias(r *request, v *volume.Volume, directory, name string) (string,
 
 // isUsableName reports whether name in directory can stand for an object.
 func (fs *fileSystem) isUsableName(owner fstree.Tree, directory, name string) bool {
-	if t, isView := owner.(*transactionTree); isView && t.isControlKey(directory+name) {
+	if t, isView := owner.(*view.Transaction); isView && t.IsControlKey(directory+name) {
 		return false
 	}
 	return isValidName(name) && !fs.isReserved(owner, directory+name)
@@ -95,8 +97,8 @@ func (fs *fileSystem) findAliased(r *request, at *kernelcache.Location) (fstree.
 			return fstree.Entry{}, unix.ENOENT
 		}
 		var found fstree.Entry
-		if t, isView := owner.(*transactionTree); isView {
-			found, err = t.lookupObject(r, key, true)
+		if t, isView := owner.(*view.Transaction); isView {
+			found, err = t.LookupObject(r, key, true)
 		} else {
 			found, err = owner.Lookup(r, aliased, true)
 		}

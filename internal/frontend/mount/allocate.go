@@ -4,6 +4,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"tierstore.example/tierstore/internal/frontend/mount/view"
+
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
@@ -50,7 +52,7 @@ func extendFile(r *request, open *kernelcache.OpenFile, size int64) error {
 		}
 	}
 	_, err := open.Update(r, func(current *fstree.Entry) (fstree.Change, error) {
-		_, isView := open.Descriptor.(*viewFile)
+		_, isView := open.Descriptor.(*view.File)
 		return fstree.Change{IsResize: true, Size: max(size, current.Size), IsConditional: isView}, nil
 	})
 	return err

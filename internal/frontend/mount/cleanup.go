@@ -23,7 +23,7 @@ func (fs *fileSystem) cleanUp() {
 	// A successor must not repeat a check, which counts toward the grace of removed files.
 	v.Store.BackgroundMutex.RLock()
 	defer v.Store.BackgroundMutex.RUnlock()
-	fs.transactions.removeIdleViews()
+	fs.transactions.RemoveIdleViews()
 	v.ReadMemory.Reclaim(fs.nodes.ListPasses, callers.IsThreadRunning, v.Store.Limits.Read/8, readpass.MaxIdleTime)
 	v.Store.RunInBackground("hold unlinked files", v.Removed.HoldRemovedFiles)
 	v.Store.RunInBackground("delete unlinked files", v.Store.DeleteExpiredFiles)

@@ -3,6 +3,8 @@ package mount
 import (
 	"os"
 
+	"tierstore.example/tierstore/internal/frontend/mount/view"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
@@ -77,7 +79,7 @@ func (fs *fileSystem) openFile(r *request) error {
 
 func (fs *fileSystem) createFile(r *request) error {
 	input := fusedevice.GetInput[fuse.CreateIn](r)
-	name, _ := cutName(fusedevice.GetPayload[fuse.CreateIn](r))
+	name, _ := fusedevice.CutName(fusedevice.GetPayload[fuse.CreateIn](r))
 	at, err := fs.locate(r, r.NodeId, name)
 	if err != nil {
 		return err
@@ -211,8 +213,8 @@ func (fs *fileSystem) syncOtherNodes(r *request, open *kernelcache.OpenFile) {
 	switch changer := open.Descriptor.(type) {
 	case *volume.Handle:
 		fs.sizes.SyncChange(r, open, changer)
-	case *controlFile:
-		for _, changed := range changer.takeChangedFiles() {
+	case *view.ControlFile:
+		for _, changed := range changer.TakeChangedFiles() {
 			fs.sizes.SyncCommittedFile(r, changed.Key, changed.FileID)
 		}
 	}
@@ -221,11 +223,11 @@ func (fs *fileSystem) syncOtherNodes(r *request, open *kernelcache.OpenFile) {
 func (fs *fileSystem) getTrees() kernelcache.Trees {
 	return kernelcache.Trees{
 		Volume: fs.volume, Views: fs.transactions,
-		Prefix: fs.volume.Store.Prefix, ViewsName: volume.TransactionDirectoryName, ViewsFileID: fs.transactions.info.FileID,
+		Prefix: fs.volume.Store.Prefix, ViewsName: volume.TransactionDirectoryName, ViewsFileID: fs.transactions.GetFileID(),
 		OnDirectoryMove: fs.volume.MoveOpenFiles,
 		AdaptHandle:     volume.AdaptHandle,
 		IsControlFile: func(opened fstree.Descriptor) bool {
-			_, isControl := opened.(*controlFile)
+			_, isControl := opened.(*view.ControlFile)
 			return isControl
 		},
 	}

@@ -1,98 +1,48 @@
 package mount
 
 import (
-	"crypto/rand"
-	"encoding/binary"
-	"time"
+	"strings"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
-
-	"tierstore.example/tierstore/internal/base/object"
-	"tierstore.example/tierstore/internal/frontend/directformat"
+	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 )
 
-const (
-	grantLifetime = 10 * time.Second
-	// These bound directServer.grants and directServer.parents.
-	maxGrantCount, maxParentCount = 1 << 14, 1 << 16
-)
+// directNames implements direct.Names.
+type directNames struct{ fs *fileSystem }
 
-// grant is what a secret name lets one user open: a segment, or else the file at.
-type grant struct {
-	userID      uint32
-	directoryID uint64
-	segment     *directSegment
-	at          fstree.Address
+func (n directNames) GetKnownLocation(r *request, parentID uint64, path string) (kernelcache.Location, error) {
+	return n.fs.getKnownLocation(r, parentID, path)
 }
 
-func (s *directServer) addGrant(r *request, g grant) string {
-	g.userID, g.directoryID = r.Uid, r.NodeId&^directNodeBit
-	name := directformat.FileName + "." + rand.Text()
-	s.grants.Set(name, g)
-	return name
+func (n directNames) UpdateLocation(r *request, at *kernelcache.Location) (isChanged bool, _ error) {
+	return n.fs.updateLocation(r, at)
 }
 
-func (s *directServer) lookupGrant(r *request, at *kernelcache.Location) error {
-	g, exists := s.grants.GetIfPresent(at.Name)
-	if !exists || g.userID != r.Uid || g.directoryID != r.NodeId {
-		return unix.ENOENT
-	} else if g.segment != nil {
-		replyWithDirectNode(r, g.segment.ID|segmentNodeBits)
-		return nil
-	}
-	found, err := s.volume.Stat(r, g.at)
-	if err == nil {
-		err = found.ResolveAccess(r)
-	}
-	if err == nil {
-		s.addEntry(r, at, &found)
-	}
-	return err
+func (n directNames) CheckName(r *request, at *kernelcache.Location, access uint32) error {
+	return n.fs.checkName(r, at, access)
 }
 
-// newHandle encrypts the FileIDs of found and of its directory, and remembers where that is.
-func (s *directServer) newHandle(found *fstree.Entry) (handle directformat.Handle) {
-	at := found.GetAddress()
-	if at.Ancestors != nil {
-		_, isKnown := s.parents.GetIfPresent(at.GetParentID())
-		if !isKnown {
-			s.parents.Set(at.GetParentID(), at.GetParent())
-		}
-	}
-	binary.LittleEndian.PutUint64(handle[:], at.FileID)
-	binary.LittleEndian.PutUint64(handle[8:], at.GetParentID())
-	s.handleCipher.Encrypt(handle[:], handle[:])
-	return handle
+func (n directNames) AddEntry(r *request, at *kernelcache.Location, found *fstree.Entry) {
+	n.fs.addEntry(r, at, found)
 }
 
-func (s *directServer) serveReopen(r *request, payload []byte) error {
-	reopen, err := directformat.DecodeReopen(payload)
-	if err != nil {
-		return err
-	}
-	s.handleCipher.Decrypt(reopen.Handle[:], reopen.Handle[:])
-	name := reopen.Path[len(object.GetParent(reopen.Path)):]
-	at := fstree.Address{Key: s.volume.Store.Prefix + name, FileID: binary.LittleEndian.Uint64(reopen.Handle[:])}
-	if at.FileID != reopen.FileID {
-		return unix.ESTALE
-	}
-	parent, isKnown := s.parents.GetIfPresent(binary.LittleEndian.Uint64(reopen.Handle[8:]))
-	if isKnown {
-		at.Key, at.Ancestors = parent.Key+name, &fstree.Ancestry{FileID: parent.FileID, Parent: parent.Ancestors}
-	}
-	_, err = fstree.RequireExisting(s.volume.Store.Resolve(r, &at, s.volume.Store.Fetch))
-	if err != nil {
-		return fstree.StaleIfAbsent(err)
-	}
-	replyToIoctl(r, []byte(s.addGrant(r, grant{at: at})))
-	return nil
+func (n directNames) IsSpecial(path, name string) bool {
+	return strings.HasPrefix(name, aliasPrefix) || n.fs.isReserved(n.fs.volume, path)
 }
 
-func replyToIoctl(r *request, reply []byte) {
-	fusedevice.AddOutput[fuse.IoctlOut](r).Result = int32(len(reply))
-	r.Data = reply
+func (directNames) GetNewAttributes(r *request, directory *fstree.Entry, mode uint32) clientcore.Attributes {
+	return getNewAttributes(r, &kernelcache.Location{Directory: *directory}, mode)
+}
+
+func (directNames) IsProtectedFromCreate(userID uint32, directory, child *fstree.Entry) bool {
+	return isProtectedFromCreate(userID, directory, child)
+}
+
+func (fs *fileSystem) serveDirect(r *request) error {
+	if r.Opcode == fusedevice.OpStatfs {
+		return fs.getStatistics(r)
+	}
+	return fs.direct.Serve(r)
 }

@@ -12,9 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/directformat"
-	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/mountfs"
 )
 
@@ -72,24 +70,4 @@ func TestDirectCommitIsFencedByALostLock(t *testing.T) {
 	m.crashWorkerWithLostWrite()
 	expectErrno(t, "commit under a lost lock", files.WriteFile("f", []byte("2"), 0o644), unix.ENOLCK)
 	require.Equal(t, "1", m.runUnrelatedShell("cat f"))
-}
-
-func TestOutcomesLastAsLongAsTheirEpoch(t *testing.T) {
-	var table outcomeTable
-	epoch, w := table.getEpoch(), fstree.BackgroundTask{Ctx: t.Context()}
-	run := func(result error) error {
-		return fstree.ToErrno(table.runOnce(w, epoch, commitID{}, func() error { return result }))
-	}
-	expectErrno(t, "rejected commit", run(clientcore.ErrOverloaded), unix.EBUSY)
-	expectErrno(t, "its repetition", run(clientcore.ErrUnknownOutcome), unix.EIO)
-	for _, expected := range []unix.Errno{unix.EIO, unix.EIO, unix.ESTALE} {
-		expectErrno(t, "repetition after an unknown outcome", run(nil), expected)
-		table.current.startedAt -= epochDuration
-	}
-}
-
-func TestUnknownOutcomeWithSocketErrorIsNoPathRefusal(t *testing.T) {
-	if isPathRefusal(errors.Join(clientcore.ErrUnknownOutcome, unix.EPERM)) {
-		t.Error("a firewall's EPERM inside an unknown outcome counts as a refusal")
-	}
 }

@@ -43,7 +43,7 @@ func (fs *fileSystem) openDirectory(r *request) error {
 	if err != nil {
 		return err
 	}
-	found, err := getEffectiveDirectory(r, n.Tree, at)
+	found, err := fstree.GetEffectiveDirectory(r, n.Tree, at)
 	if errors.Is(err, unix.ENOENT) {
 		found, err = fs.getRemovedDirectory(r)
 	}

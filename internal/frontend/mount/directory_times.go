@@ -4,14 +4,15 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/view"
 	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 // statWithTimes is stat with the times of a directory's entries. The kernel caches no
 // attributes, so each stat call sends GETATTR, and a path lookup can do without them.
 func (fs *fileSystem) statWithTimes(r *request, subject *target) (fstree.Entry, error) {
-	if t, isView := subject.node.Tree.(*transactionTree); isView {
-		return t.statForCaller(r, subject)
+	if t, isView := subject.node.Tree.(*view.Transaction); isView {
+		return subject.statInView(r, t)
 	}
 	const maxAttemptCount = 4
 	found, err := subject.stat(r)

@@ -7,6 +7,9 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"tierstore.example/tierstore/internal/frontend/mount/direct"
+	"tierstore.example/tierstore/internal/frontend/mount/view"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sys/unix"
@@ -25,10 +28,12 @@ type fileSystem struct {
 	offsetMemory atomic.Int64
 
 	volume       *volume.Volume
-	transactions *transactionDirectory
+	transactions *view.Directory
 	nodes        *kernelcache.Table
 	server       *fusedevice.Server
-	direct       *directServer
+	direct       *direct.Server
+	// deviceNumber identifies the file system in mount tables.
+	deviceNumber uint64
 	mountPoint   string
 	isReadOnly   bool
 	walks        walkTable
@@ -129,7 +134,7 @@ func (fs *fileSystem) handleRequest(r *request) unix.Errno {
 	}
 	run := operations[r.Opcode].run
 	switch {
-	case isDirectRequest(r):
+	case direct.IsRequest(r):
 		run = (*fileSystem).serveDirect
 	case isPrivateLookup(r):
 		run = (*fileSystem).lookUpPrivateName

@@ -3,7 +3,6 @@ package mount
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -104,9 +103,7 @@ func (fs *fileSystem) handOver(successor, supervisor channel) error {
 	}
 	fs.handover.isReplaced = true
 	// The successor could not hide its write buffers from the readers of these segments.
-	for _, d := range fs.direct.descriptors.Range {
-		fs.direct.closeSegment(d.(*directDescriptor).segment.Load())
-	}
+	fs.direct.CloseSegments()
 	_ = successor.SetDeadline(time.Time{})
 	// A failure is a crash of the successor, which the supervisor handles.
 	_ = successor.sendMessage(&handoverEnd{*fs.server.Release(), pausedAt, fs.handover.count + 1})
@@ -199,12 +196,7 @@ func (fs *fileSystem) getWriteBuffers() (writeBuffers []*backend.WriteBuffer) {
 	for _, f := range fs.volume.GetOpenFiles() {
 		writeBuffers = append(writeBuffers, f.WriteBuffer)
 	}
-	for _, t := range fs.transactions.views {
-		for _, observed := range slices.AppendSeq(slices.Clone(t.unlinked), maps.Values(t.objects)) {
-			writeBuffers = append(writeBuffers, observed.writeBuffer)
-		}
-	}
-	return writeBuffers
+	return fs.transactions.AppendWriteBuffers(writeBuffers)
 }
 
 // takeOver is the successor's side. The caller must serve at once if it returns nil. announcedVersion

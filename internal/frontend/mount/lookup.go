@@ -30,7 +30,7 @@ type lookupResult struct {
 }
 
 func (fs *fileSystem) lookup(r *request) error {
-	name, _ := cutName(fusedevice.GetPayload[fuse.InHeader](r))
+	name, _ := fusedevice.CutName(fusedevice.GetPayload[fuse.InHeader](r))
 	parent, directory, err := fs.nodes.GetNode(r.Pid, r.NodeId)
 	if err != nil {
 		return err
@@ -46,7 +46,7 @@ func (fs *fileSystem) lookup(r *request) error {
 	}
 	if len(miss.Keys) > 0 && !strings.HasPrefix(directory.Key, miss.Keys[len(miss.Keys)-1]) {
 		// The directory shares the round trip of the name, and its validity usually outlasts that.
-		_, err = getEffectiveDirectory(r, parent.Tree, directory)
+		_, err = fstree.GetEffectiveDirectory(r, parent.Tree, directory)
 		if directoryMiss, isMiss := errors.AsType[*backend.MissError](err); isMiss {
 			miss.Keys = slices.Concat(directoryMiss.Keys, miss.Keys)
 		}

@@ -18,6 +18,9 @@ import (
 	"strings"
 	"time"
 
+	"tierstore.example/tierstore/internal/frontend/mount/direct"
+	"tierstore.example/tierstore/internal/frontend/mount/view"
+
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/runtimeconfig"
@@ -174,13 +177,13 @@ func serve(config Config, connection *fusedevice.Connection, restore func(*fileS
 	})
 	v.Store.HasSeenRoot.Store(config.scope.HasRoot)
 	v.Store.UnbufferedUploads = make(fstree.WaitMutex, backend.MaxUnbufferedUploads)
-	fs := &fileSystem{volume: v, transactions: newTransactionDirectory(v), isReadOnly: config.scope.IsReadOnly}
+	fs := &fileSystem{volume: v, transactions: view.NewDirectory(v), isReadOnly: config.scope.IsReadOnly}
 	v.Store.Locks, fs.hiddenDirectories = fs.newLockManager(), newHiddenDirectoryCache()
 	fs.cleanup = cleanupSchedule{nextCheckAt: clock.Now() + backend.OpenFileCheckInterval, nextRenewalAt: clock.Now() + backend.FirstRenewalTime}
 	fs.nodes, fs.directories = kernelcache.NewTable(fs.getTrees()), make(map[uint64]*openDirectory)
 	fs.largeFiles.MaxRequestCount = int32(v.Store.Limits.Read / readMemoryPerLargeRequest)
 	fs.mountPoint, fs.version, fs.controlSocket = config.mountPoint, config.Version, config.scope.ControlSocket
-	fs.direct = newDirectServer(fs, config.scope.DeviceNumber)
+	fs.deviceNumber = config.scope.DeviceNumber
 	var err error
 	fs.server, err = fusedevice.NewServer(connection.Device, v.Store.Timeout, fs.handleAndCountRequest)
 	if err != nil {
@@ -192,6 +195,9 @@ func serve(config Config, connection *fusedevice.Connection, restore func(*fileS
 		MountPoint: config.mountPoint, DeviceNumber: config.scope.DeviceNumber,
 	})
 	fs.sizes = volume.NodeSizes{Volume: v, Cache: fs.cache}
+	fs.direct = direct.NewServer(direct.Config{
+		Volume: v, Names: directNames{fs}, Nodes: fs.nodes, Cache: fs.cache, Device: fs.server, IsReadOnly: fs.isReadOnly,
+	})
 	runtimeconfig.AddMountProcessors()
 	runtimeconfig.LimitMountHeap(v.Store.Limits.Heap)
 	err = restore(fs)

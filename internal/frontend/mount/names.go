@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"strconv"
@@ -30,12 +29,6 @@ const (
 
 func isValidName(name string) bool {
 	return name != "" && name != "." && name != ".." && len(name) <= fstree.MaxNameLength && !strings.Contains(name, "\x00")
-}
-
-// cutName splits a NUL-terminated name from payload.
-func cutName(payload []byte) (string, []byte) {
-	name, rest, _ := bytes.Cut(payload, []byte{0})
-	return string(name), rest
 }
 
 // checkName tests the caller's access to the directory, and the name.
@@ -70,7 +63,7 @@ func (fs *fileSystem) getKnownLocation(r *request, parentID uint64, name string)
 // updateLocation reads the directory of at. If it is unchanged, it has been at its key
 // ever since at.directory was read.
 func (fs *fileSystem) updateLocation(r *request, at *kernelcache.Location) (isChanged bool, _ error) {
-	directory, err := getEffectiveDirectory(r, at.Parent.Tree, at.Directory.GetAddress())
+	directory, err := fstree.GetEffectiveDirectory(r, at.Parent.Tree, at.Directory.GetAddress())
 	if err != nil {
 		return false, err
 	}
@@ -175,13 +168,13 @@ func (fs *fileSystem) addObject(r *request, name string, mode uint32, content []
 }
 
 func (fs *fileSystem) makeDirectory(r *request) error {
-	name, _ := cutName(fusedevice.GetPayload[fuse.MkdirIn](r))
+	name, _ := fusedevice.CutName(fusedevice.GetPayload[fuse.MkdirIn](r))
 	return fs.addObject(r, name, unix.S_IFDIR|fusedevice.GetInput[fuse.MkdirIn](r).Mode&0o7777, nil)
 }
 
 func (fs *fileSystem) makeNode(r *request) error {
 	input := fusedevice.GetInput[fuse.MknodIn](r)
-	name, _ := cutName(fusedevice.GetPayload[fuse.MknodIn](r))
+	name, _ := fusedevice.CutName(fusedevice.GetPayload[fuse.MknodIn](r))
 	if fileType := input.Mode & unix.S_IFMT; fileType == unix.S_IFCHR || fileType == unix.S_IFBLK {
 		return fs.addObject(r, name, input.Mode, nil, clientcore.ExtendedAttribute{Name: deviceAttribute, Value: strconv.FormatUint(uint64(input.Rdev), 10)})
 	}
@@ -189,8 +182,8 @@ func (fs *fileSystem) makeNode(r *request) error {
 }
 
 func (fs *fileSystem) makeSymlink(r *request) error {
-	name, rest := cutName(fusedevice.GetPayload[fuse.InHeader](r))
-	target, _ := cutName(rest)
+	name, rest := fusedevice.CutName(fusedevice.GetPayload[fuse.InHeader](r))
+	target, _ := fusedevice.CutName(rest)
 	return fs.addObject(r, name, unix.S_IFLNK|0o777, []byte(target))
 }
 
@@ -228,7 +221,7 @@ func checkType(found *fstree.Entry, isDirectory bool) error {
 }
 
 func (fs *fileSystem) removeName(r *request) error {
-	name, _ := cutName(fusedevice.GetPayload[fuse.InHeader](r))
+	name, _ := fusedevice.CutName(fusedevice.GetPayload[fuse.InHeader](r))
 	isDirectory := r.Opcode == fusedevice.OpRmdir
 	return fs.volume.Store.RetryConflicts(func() error {
 		at, err := fs.locate(r, r.NodeId, name)
@@ -262,8 +255,8 @@ func (fs *fileSystem) rename(r *request) error {
 	if flags&^unix.RENAME_NOREPLACE != 0 {
 		return unix.EINVAL
 	}
-	name, rest := cutName(payload)
-	newName, _ := cutName(rest)
+	name, rest := fusedevice.CutName(payload)
+	newName, _ := fusedevice.CutName(rest)
 	var c fstree.Contention
 	return fs.volume.Store.RetryConflicts(func() error {
 		from, sourceErr := fs.locate(r, r.NodeId, name)

@@ -13,7 +13,7 @@ import (
 // The mount sends itself requests to set the size of a node, and to cause inotify events. This file answers them.
 
 func getPrivateID(r *request) (id uint64, isPrivate bool) {
-	name, _ := cutName(fusedevice.GetPayload[fuse.InHeader](r))
+	name, _ := fusedevice.CutName(fusedevice.GetPayload[fuse.InHeader](r))
 	return kernelcache.ParsePrivateName(name)
 }
 

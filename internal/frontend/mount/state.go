@@ -1,17 +1,12 @@
 package mount
 
 import (
-	"bytes"
-	"crypto/aes"
-	"maps"
+	"tierstore.example/tierstore/internal/frontend/mount/view"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"github.com/maypok86/otter/v2"
 
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/protocol"
-	"tierstore.example/tierstore/internal/frontend/directformat"
-	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
@@ -31,6 +26,7 @@ const previousHandoverFormatVersion = 1
 type stateCoder struct {
 	*codec.Graph
 	fs    *fileSystem
+	views *view.StateCoder
 	files *volume.StateCoder
 	// starters begin the background work of the decoded state.
 	starters []func()
@@ -52,14 +48,8 @@ func (s *stateCoder) getProtocolVersion() protocol.Version {
 func (s *stateCoder) Code(c *codec.Coder) {
 	s.Graph = codec.NewGraph(c)
 	s.files = volume.NewStateCoder(s.Graph, s.fs.volume, s.isExtended())
-	s.fs.transactions.info.Code(c)
-	codec.Map(c, &s.fs.transactions.views, func(name *string, t **transactionTree) {
-		codec.String(c, name)
-		s.codeView(c, t)
-	})
-	if c.IsDecoding() && s.fs.transactions.recordViews() != nil {
-		c.Fail("cannot record the views")
-	}
+	s.views = view.NewStateCoder(s.Graph, s.fs.transactions, s.isExtended())
+	s.views.CodeDirectory(c)
 	s.fs.nodes.Code(kernelcache.StateCodec{
 		Graph: s.Graph, IsExtended: s.isExtended(), CodeTree: s.codeTree, CodeDescriptor: s.codeDescriptor,
 		CodeHandle: func(c *codec.Coder, opened *fstree.Descriptor) { codeDescriptorAs(c, opened, s.files.CodeHandle) },
@@ -72,9 +62,9 @@ func (s *stateCoder) Code(c *codec.Coder) {
 		(*d).code(c)
 	})
 	s.files.CodeVolume(c)
-	s.codeDirectServer(c, s.fs.direct)
+	s.fs.direct.Code(s.Graph)
 	codec.Each(c, codec.Int, &s.fs.cleanup.nextCheckAt, &s.fs.cleanup.nextRenewalAt)
-	codeCache(c, s.fs.hiddenDirectories, func(key *string, fileID *uint64) {
+	fstree.CodeCache(c, s.fs.hiddenDirectories, func(key *string, fileID *uint64) {
 		codec.String(c, key)
 		codec.Fixed64(c, fileID)
 	})
@@ -87,11 +77,11 @@ func (s *stateCoder) Code(c *codec.Coder) {
 }
 
 func (s *stateCoder) codeTree(c *codec.Coder, owner *fstree.Tree) {
-	t, _ := (*owner).(*transactionTree)
+	t, _ := (*owner).(*view.Transaction)
 	_, isVolume := (*owner).(*volume.Volume)
 	codec.Bool(c, &isVolume)
 	if !isVolume {
-		s.codeView(c, &t)
+		s.views.CodeTransaction(c, &t)
 	}
 	switch {
 	case !c.IsDecoding():
@@ -130,82 +120,6 @@ func (p *listingPosition) code(c *codec.Coder) {
 	codec.Slice(c, &p.hidingFiles, codec.String)
 }
 
-// codeDirectServer omits the segments, which are caches. Their readers attach new ones.
-func (s *stateCoder) codeDirectServer(c *codec.Coder, d *directServer) {
-	codec.Bytes(c, &d.handleKey)
-	codec.Each(c, s.codeEpoch, &d.outcomes.current, &d.outcomes.previous)
-	codeCache(c, d.parents, func(fileID *uint64, at *fstree.Address) {
-		codec.Fixed64(c, fileID)
-		fstree.CodeAddress(s.Graph, at)
-	})
-	codeCache(c, d.grants, func(name *string, g *grant) {
-		if g.segment != nil {
-			// No directory has this ID.
-			g.directoryID = 0
-		}
-		codec.String(c, name)
-		codec.Uint(c, &g.userID)
-		codec.Uint(c, &g.directoryID)
-		fstree.CodeAddress(s.Graph, &g.at)
-	})
-	gets := make(map[uint64]*directformat.Get)
-	for handleID, descriptor := range d.descriptors.Range {
-		if get := descriptor.(*directDescriptor).writtenGet.Load(); get != nil {
-			gets[handleID.(uint64)] = get
-		}
-	}
-	codec.Map(c, &gets, func(handleID *uint64, get **directformat.Get) {
-		codec.Uint(c, handleID)
-		codeGet(c, get)
-		d.getDescriptor(*handleID).writtenGet.Store(*get)
-	})
-	if c.IsDecoding() {
-		d.handleKey = bytes.Clone(d.handleKey)
-		d.handleCipher, _ = aes.NewCipher(d.handleKey)
-		d.outcomes.running = make(map[commitID]chan struct{})
-	}
-}
-
-func codeGet(c *codec.Coder, get **directformat.Get) {
-	var encoded []byte
-	if !c.IsDecoding() {
-		encoded = (*get).Append(nil)
-	}
-	codec.Bytes(c, &encoded)
-	decoded, err := directformat.DecodeGet(encoded)
-	if err != nil {
-		c.Fail("invalid direct get")
-	}
-	*get = &decoded
-}
-
-func (s *stateCoder) codeEpoch(c *codec.Coder, pointer **commitEpoch) {
-	codec.Reference(s.Graph, pointer, func(epoch *commitEpoch) {
-		codec.Fixed64(c, &epoch.id)
-		codec.Int(c, &epoch.startedAt)
-		if c.IsDecoding() {
-			epoch.isApplied = make(map[commitID]bool)
-		}
-		codec.Map(c, &epoch.isApplied, func(id *commitID, isApplied *bool) {
-			random := id.random[:]
-			codec.Bytes(c, &random)
-			copy(id.random[:], random)
-			codec.Uint(c, &id.userID)
-			codec.Bool(c, isApplied)
-		})
-	})
-}
-
-func codeCache[K comparable, V any](c *codec.Coder, cache *otter.Cache[K, V], codeEntry func(*K, *V)) {
-	entries := maps.Collect(cache.All())
-	codec.Map(c, &entries, func(key *K, value *V) {
-		codeEntry(key, value)
-		if c.IsDecoding() {
-			cache.Set(*key, *value)
-		}
-	})
-}
-
 // The encoded types of descriptor.
 const (
 	descriptorHandle uint8 = iota
@@ -216,9 +130,9 @@ const (
 
 func getDescriptorType(opened fstree.Descriptor) uint8 {
 	switch opened.(type) {
-	case *viewFile:
+	case *view.File:
 		return descriptorViewFile
-	case *controlFile:
+	case *view.ControlFile:
 		return descriptorControlFile
 	case *volume.LostDescriptor:
 		return descriptorLost
@@ -233,11 +147,9 @@ func (s *stateCoder) codeDescriptor(c *codec.Coder, opened *fstree.Descriptor) {
 	case descriptorHandle:
 		codeDescriptorAs(c, opened, s.files.CodeHandle)
 	case descriptorViewFile:
-		codeDescriptorAs(c, opened, s.codeViewFile)
+		codeDescriptorAs(c, opened, s.views.CodeFile)
 	case descriptorControlFile:
-		codeDescriptorAs(c, opened, func(_ *codec.Coder, pointer **controlFile) {
-			codec.Reference(s.Graph, pointer, func(f *controlFile) { s.codeView(c, &f.view) })
-		})
+		codeDescriptorAs(c, opened, s.views.CodeControlFile)
 	case descriptorLost:
 		codeDescriptorAs(c, opened, s.files.CodeLostDescriptor)
 	default:
@@ -251,9 +163,4 @@ func codeDescriptorAs[T fstree.Descriptor](c *codec.Coder, opened *fstree.Descri
 	if c.IsDecoding() {
 		*opened = value
 	}
-}
-
-// codeWriteBuffer is for the buffer of a view, which has no writers.
-func (s *stateCoder) codeWriteBuffer(_ *codec.Coder, pointer **backend.WriteBuffer) {
-	s.fs.volume.Store.CodeWriteBuffer(s.Graph, s.isExtended(), pointer, func(c *codec.Coder) { codec.Slice(c, new([]uint8), codec.Uint) })
 }

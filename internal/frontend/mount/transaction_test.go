@@ -9,10 +9,14 @@ import (
 	"sync"
 	"testing"
 
+	"tierstore.example/tierstore/internal/frontend/mount/view"
+
 	"golang.org/x/sys/unix"
 )
 
 // begin returns the view of a new transaction.
+const controlName = view.ControlName
+
 func (m *testMount) begin(name string) *testMount {
 	view := &testMount{t: m.t, directory: m.getPath(".txn/" + name), process: m.process}
 	check(m.t, os.Mkdir(view.directory, 0o700))

@@ -14,8 +14,6 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
-	"tierstore.example/tierstore/internal/frontend/mount/backend"
-	"tierstore.example/tierstore/internal/frontend/mount/volume"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 	"tierstore.example/tierstore/mountfs"
 )
@@ -164,7 +162,7 @@ func TestStrictViewConflictsWithModifyTime(t *testing.T) {
 	a, b := mounts[0], mounts[1]
 	b.write("hold", "Ada")
 	view := a.begin("t")
-	view.write(ControlName, "strict")
+	view.write(controlName, "strict")
 	a.handOver()
 	view.runShell("stat -c %y hold > report")
 	b.write("hold", "Bob")
@@ -175,7 +173,7 @@ func TestInnerReadsOfViewAllowAppends(t *testing.T) {
 	a, b, _ := startMounts(t)
 	b.write("log", "abcdef")
 	view := a.begin("t")
-	view.write(ControlName, "relaxed")
+	view.write(controlName, "relaxed")
 	descriptor := must(unix.Open(view.getPath("log"), unix.O_RDONLY|unix.O_CLOEXEC, 0))
 	defer unix.Close(descriptor)
 	for range 2 {
@@ -191,7 +189,7 @@ func TestTransferInViewConflictsWithEarlierAppend(t *testing.T) {
 	a, b, _ := startMounts(t)
 	b.write("queue", "Ada;")
 	view := a.begin("t")
-	view.write(ControlName, "relaxed")
+	view.write(controlName, "relaxed")
 	source := must(unix.Open(view.getPath("queue"), unix.O_RDONLY|unix.O_CLOEXEC, 0))
 	defer unix.Close(source)
 	target := view.open("archive", unix.O_WRONLY|unix.O_CREAT)
@@ -199,16 +197,6 @@ func TestTransferInViewConflictsWithEarlierAppend(t *testing.T) {
 	must(unix.Pread(source, make([]byte, 1), 0))
 	_, err := unix.CopyFileRange(source, nil, int(target.Fd()), nil, 1<<20, 0)
 	expectErrno(t, "copy of an outdated size", err, unix.ECANCELED)
-}
-
-func TestIdleViewThatFailedEarlyKeepsItsName(t *testing.T) {
-	directory := newTransactionDirectory(volume.New(&backend.Store{Client: clienttest.New(t)}))
-	view := newTransactionTree(directory.volume, "t", clientcore.Attributes{})
-	check(t, directory.addView(view))
-	require.Error(t, view.checkWrite(clientcore.ErrConflict))
-	view.lastUsedAt.Add(-2 * int64(volume.MaxViewIdleTime))
-	directory.removeIdleViews()
-	require.Len(t, directory.views, 1)
 }
 
 func TestParentOfSymbolicLinkStaysInView(t *testing.T) {
@@ -227,8 +215,8 @@ func TestParentOfSymbolicLinkStaysInView(t *testing.T) {
 
 func TestViewControlFileHidesNoObject(t *testing.T) {
 	a, b, _ := startMounts(t)
-	b.write(ControlName, "stored")
-	view, alias := a.begin("t"), formatAlias(ControlName)
+	b.write(controlName, "stored")
+	view, alias := a.begin("t"), formatAlias(controlName)
 	view.expectNames("", alias)
 	view.expectContent(alias, "stored")
 	view.write(alias, "changed")

@@ -111,7 +111,7 @@ func (fs *fileSystem) getVolumePath(r *request, absolutePath string) (string, er
 	hasBoundView := false
 	for _, mount := range mounts {
 		root := mount.Root
-		if viewPath, isView := strings.CutPrefix(root, "/"+volume.TransactionDirectoryName+"/"); isView && fs.direct.isOwnMount(mount) {
+		if viewPath, isView := strings.CutPrefix(root, "/"+volume.TransactionDirectoryName+"/"); isView && fs.isOwnMount(mount) {
 			_, pathInView, _ := strings.Cut(viewPath, "/")
 			root, hasBoundView = "/"+pathInView, true
 		}
@@ -120,11 +120,15 @@ func (fs *fileSystem) getVolumePath(r *request, absolutePath string) (string, er
 			innermost, volumePath = *mount, "."+strings.TrimSuffix(root, "/")+rest
 		}
 	}
-	if !fs.direct.isOwnMount(&innermost) && hasBoundView {
+	if !fs.isOwnMount(&innermost) && hasBoundView {
 		return "", errOutsideBoundView
 	}
-	if !fs.direct.isOwnMount(&innermost) || !filepath.IsLocal(volumePath) {
+	if !fs.isOwnMount(&innermost) || !filepath.IsLocal(volumePath) {
 		return "", unix.EXDEV
 	}
 	return volumePath, nil
+}
+
+func (fs *fileSystem) isOwnMount(mount *mountinfo.Info) bool {
+	return unix.Mkdev(uint32(mount.Major), uint32(mount.Minor)) == fs.deviceNumber
 }

@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"testing"
 
+	"tierstore.example/tierstore/internal/frontend/mount/view"
+
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -50,7 +52,7 @@ func TestEachObservationOfViewIsCondition(t *testing.T) {
 	} {
 		b.runShell("rm -rf d result; mkdir -p d/e; echo Ada > d/f")
 		view := a.begin("t")
-		view.write(ControlName, testCase.mode)
+		view.write(controlName, testCase.mode)
 		view.runShell(testCase.inView + "; touch result")
 		a.handOver()
 		b.runShell(testCase.elsewhere)
@@ -122,7 +124,7 @@ func TestViewCreatesAsManyFilesAsItHasNames(t *testing.T) {
 	m, store := startMount(t, cluster.WriteConfig(0)), cluster.NewClient(t, 0)
 	m.runShell("mkdir d")
 	// The directory has one name.
-	const fileCount = maxViewNames - 1
+	const fileCount = view.MaxNameCount - 1
 	conflicting, view := m.begin("conflicting"), m.begin("t")
 	for _, creator := range []*testMount{conflicting, view} {
 		for index := range fileCount {

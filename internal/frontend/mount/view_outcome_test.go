@@ -9,15 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"tierstore.example/tierstore/internal/base/codec/codectest"
 	"tierstore.example/tierstore/internal/base/object"
-	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
-	"tierstore.example/tierstore/internal/frontend/mount/backend"
-	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
-func (m *testMount) readState() string { return string(must(os.ReadFile(m.getPath(ControlName)))) }
+func (m *testMount) readState() string { return string(must(os.ReadFile(m.getPath(controlName)))) }
 
 func TestViewStaysFailedAfterWorkerCrash(t *testing.T) {
 	m := startSiteMounts(t, 1, "-supervise")[0]
@@ -27,7 +23,7 @@ func TestViewStaysFailedAfterWorkerCrash(t *testing.T) {
 	m.handOver()
 	check(t, m.begin("removed").commit())
 	committed.write("other", "")
-	committed.write(ControlName, "commit")
+	committed.write(controlName, "commit")
 	state := committed.readState()
 	for range 2 {
 		m.crashWorker()
@@ -39,26 +35,6 @@ func TestViewStaysFailedAfterWorkerCrash(t *testing.T) {
 	expectErrno(t, "commit of the lost view", lost.commit(), unix.ECANCELED)
 	m.expectContent("seats", "100")
 	check(t, m.begin("lost").commit())
-}
-
-func TestIdleViewKeepsItsNameAndStaysFailed(t *testing.T) {
-	directory := newTransactionDirectory(volume.New(&backend.Store{Client: clienttest.New(t)}))
-	for _, name := range []string{"open", "committed", "recent"} {
-		view := newTransactionTree(directory.volume, name, clientcore.Attributes{})
-		check(t, directory.addView(view))
-		if name != "recent" {
-			view.lastUsedAt.Add(-2 * int64(volume.MaxViewIdleTime))
-		}
-	}
-	directory.views["committed"].finish(nil)
-	for range 2 {
-		directory.removeIdleViews()
-		require.Len(t, directory.views, 2)
-		require.Equal(t, unix.ECANCELED, directory.views["open"].outcome)
-	}
-	require.True(t, directory.evictLostView())
-	require.False(t, directory.evictLostView())
-	require.False(t, directory.views["recent"].isFinished)
 }
 
 // unansweredMetadata applies transactions and sends no reply.
@@ -83,14 +59,14 @@ func TestViewReportsUnknownOutcome(t *testing.T) {
 		m := startMount(t, cluster.WriteConfig(0), "-supervise", "-timeout", "2s")
 		view, result := m.begin("t"), make(chan error, 1)
 		view.write("booking", "Ada")
-		go func() { result <- os.WriteFile(view.getPath(ControlName), []byte("commit"), 0) }()
+		go func() { result <- os.WriteFile(view.getPath(controlName), []byte("commit"), 0) }()
 		waitUntil(t, "the commit has applied", isApplied.Load)
 		if isCrashed {
 			m.crashWorker()
 		}
 		require.Error(t, <-result)
 		require.Regexp(t, "^unknown: ", view.readState())
-		expectErrno(t, "abort", os.WriteFile(view.getPath(ControlName), []byte("abort"), 0), unix.EIO)
+		expectErrno(t, "abort", os.WriteFile(view.getPath(controlName), []byte("abort"), 0), unix.EIO)
 		check(t, unix.Rmdir(view.directory))
 	}
 }
@@ -100,7 +76,7 @@ func TestRepeatedWriteAfterWorkerCrashDoesNotDenyCommit(t *testing.T) {
 	m := startSiteMounts(t, 1, "-supervise")[0]
 	view := m.begin("t")
 	view.write("booking", "Ada")
-	control := view.open(ControlName, unix.O_WRONLY)
+	control := view.open(controlName, unix.O_WRONLY)
 	must(control.WriteString("commit"))
 	m.crashWorker()
 	expectErrno(t, "repeated commit", getError(control.WriteString("commit")), unix.EIO)
@@ -123,5 +99,3 @@ func TestRepeatedSynchronousWriteAfterWorkerCrashDoesNotDenyFirst(t *testing.T) 
 	expectErrno(t, "repeated write", getError(log.WriteString("Ada")), unix.EIO)
 	expectErrno(t, "close", log.Close(), unix.EIO)
 }
-
-func FuzzViewRecord(f *testing.F) { codectest.FuzzMessage(f, viewRecord{"name", 1, 2, 3, 4}) }

@@ -140,7 +140,7 @@ for number in itertools.count():
 				must(0, os.Mkdir(path, 0o700))
 				content, err := os.ReadFile(path + "/f")
 				err = errors.Join(err, os.WriteFile(path+"/output"+strconv.Itoa(index), content, 0o644))
-				if errors.Join(err, os.WriteFile(path+"/"+ControlName, []byte("commit"), 0)) == nil {
+				if errors.Join(err, os.WriteFile(path+"/"+controlName, []byte("commit"), 0)) == nil {
 					committedCount.Add(1)
 				}
 				must(0, unix.Rmdir(path))

@@ -175,7 +175,7 @@ func serveAsWorker(ctx context.Context, config Config, encodedParameters string)
 // restoreState continues the previous worker, which has crashed unless parameters.HasPredecessor.
 func (fs *fileSystem) restoreState(parameters *workerParameters) error {
 	err := errors.Join(fs.nodes.RestoreNodes(os.NewFile(workerJournalDescriptor, "directory journal")),
-		fs.transactions.restoreViews(os.NewFile(workerViewsDescriptor, "view records")),
+		fs.transactions.RestoreViews(os.NewFile(workerViewsDescriptor, "view records")),
 		fs.volume.RestoreDescriptors(os.NewFile(workerRecordsDescriptor, "descriptor records"), fs.nodes))
 	if err != nil {
 		return err

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"strings"
 
+	"tierstore.example/tierstore/internal/frontend/mount/view"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
@@ -45,18 +47,19 @@ func (fs *fileSystem) readExtendedAttributes(r *request) (fstree.Entry, error) {
 	if err != nil {
 		return fstree.Entry{}, err
 	}
-	if view, isView := subject.node.Tree.(*transactionTree); isView {
-		err = view.observeExtendedAttributes(r, &subject)
-		if err != nil {
-			return fstree.Entry{}, err
-		}
+	if _, isView := subject.node.Tree.(*view.Transaction); isView && subject.address.Key == fs.volume.Store.Prefix {
+		// A view's root does not show the attributes of the volume's root.
+		return fstree.Entry{}, unix.EOPNOTSUPP
+	}
+	if err := subject.observeInView(r, view.UseVersion); err != nil {
+		return fstree.Entry{}, err
 	}
 	found, err := subject.stat(r)
 	return found, cmp.Or(err, fs.volume.Store.Locks.CheckCaller(r))
 }
 
 func (fs *fileSystem) getExtendedAttribute(r *request) error {
-	name, _ := cutName(fusedevice.GetPayload[attributeInput](r))
+	name, _ := fusedevice.CutName(fusedevice.GetPayload[attributeInput](r))
 	if name == statisticsAttribute {
 		return replyWithValue(r, fs.encodeStatistics())
 	} else if !isSupportedAttribute(name) {
@@ -92,12 +95,12 @@ func (fs *fileSystem) listExtendedAttributes(r *request) error {
 }
 
 func (fs *fileSystem) setExtendedAttribute(r *request) error {
-	name, value := cutName(fusedevice.GetPayload[attributeInput](r))
+	name, value := fusedevice.CutName(fusedevice.GetPayload[attributeInput](r))
 	return fs.changeExtendedAttribute(r, clientcore.ExtendedAttribute{Name: name, Value: string(value)}, fusedevice.GetInput[attributeInput](r).flags)
 }
 
 func (fs *fileSystem) removeExtendedAttribute(r *request) error {
-	name, _ := cutName(fusedevice.GetPayload[fuse.InHeader](r))
+	name, _ := fusedevice.CutName(fusedevice.GetPayload[fuse.InHeader](r))
 	return fs.changeExtendedAttribute(r, clientcore.ExtendedAttribute{Name: name, Remove: true}, unix.XATTR_REPLACE)
 }
 

@@ -12,12 +12,13 @@ import (
 	"strings"
 	"time"
 
+	"tierstore.example/tierstore/internal/frontend/mount/view"
+
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
-	"tierstore.example/tierstore/internal/frontend/mount"
 	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
@@ -40,15 +41,15 @@ func Run(ctx context.Context, directory string, program *exec.Cmd) error {
 	defer namespace.close()
 	viewName := "batch-" + rand.Text()
 	if namespace == nil {
-		viewName = mount.UnboundViewPrefix + rand.Text()
+		viewName = view.UnboundViewPrefix + rand.Text()
 	}
-	view := filepath.Join(root, volume.TransactionDirectoryName, viewName)
-	err = os.Mkdir(view, 0o700)
+	viewPath := filepath.Join(root, volume.TransactionDirectoryName, viewName)
+	err = os.Mkdir(viewPath, 0o700)
 	if err != nil {
 		return fmt.Errorf("begin the transaction: %w", err)
 	}
-	defer unix.Rmdir(view) //nolint:errcheck // The mount aborts an idle view by itself.
-	controlPath := filepath.Join(view, mount.ControlName)
+	defer unix.Rmdir(viewPath) //nolint:errcheck // The mount aborts an idle view by itself.
+	controlPath := filepath.Join(viewPath, view.ControlName)
 	// Programs such as make and rsync decide by modification times.
 	err = os.WriteFile(controlPath, []byte("strict"), 0)
 	if err != nil {
@@ -62,15 +63,15 @@ func Run(ctx context.Context, directory string, program *exec.Cmd) error {
 		}
 	}()
 	if namespace == nil {
-		program.Dir = filepath.Join(view, relativePath)
+		program.Dir = filepath.Join(viewPath, relativePath)
 		err = program.Run()
 	} else {
 		program.Dir = filepath.Join(root, relativePath)
-		err = namespace.runWithBind(program, view, root)
+		err = namespace.runWithBind(program, viewPath, root)
 	}
 	err = errors.Join(err, context.Cause(ctx))
 	state, _ := os.ReadFile(controlPath)
-	if strings.Contains(string(state), mount.ErrViewPathStored.Error()) {
+	if strings.Contains(string(state), view.ErrViewPathStored.Error()) {
 		return fmt.Errorf("nothing was committed: %s; with CAP_SYS_ADMIN, %s runs under the path %q instead",
 			strings.TrimSpace(strings.TrimPrefix(string(state), "failed: ")), program.Args[0], filepath.Join(root, relativePath))
 	}

@@ -1,6 +1,10 @@
 package fstree
 
 import (
+	"maps"
+
+	"github.com/maypok86/otter/v2"
+
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
@@ -24,4 +28,15 @@ func CodeRecord(g *codec.Graph, pointer **Record) {
 	version := (*pointer).GetObject()
 	readpass.CodeVersion(g, &version)
 	*pointer = (*Record)(version)
+}
+
+// CodeCache codes the entries of cache, without their ages.
+func CodeCache[K comparable, V any](c *codec.Coder, cache *otter.Cache[K, V], codeEntry func(*K, *V)) {
+	entries := maps.Collect(cache.All())
+	codec.Map(c, &entries, func(key *K, value *V) {
+		codeEntry(key, value)
+		if c.IsDecoding() {
+			cache.Set(*key, *value)
+		}
+	})
 }

@@ -195,3 +195,12 @@ func GetMode(key string, info *clientcore.Info) uint32 {
 	}
 	return unix.S_IFREG | info.Mode&0o7777
 }
+
+// GetEffectiveDirectory is Tree.GetDirectory with inherited access.
+func GetEffectiveDirectory(r *request, owner Tree, at Address) (Entry, error) {
+	directory, err := owner.GetDirectory(r, at)
+	if err == nil {
+		err = directory.ResolveAccess(r)
+	}
+	return directory, err
+}

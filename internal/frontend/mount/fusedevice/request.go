@@ -1,6 +1,7 @@
 package fusedevice
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 	"unsafe"
@@ -187,4 +188,10 @@ func (r *Request) releaseBuffers() {
 		transferBuffers.Put(r.outputBuffer)
 	}
 	r.InHeader, r.message, r.Data, r.inputBuffer, r.outputBuffer, r.State = nil, nil, nil, nil, nil, nil
+}
+
+// CutName splits a NUL-terminated name from payload.
+func CutName(payload []byte) (string, []byte) {
+	name, rest, _ := bytes.Cut(payload, []byte{0})
+	return string(name), rest
 }

@@ -1,4 +1,4 @@
-package mount
+package view
 
 import (
 	"errors"
@@ -16,7 +16,7 @@ import (
 // concurrent with the view.
 
 // fetchPath is volume.fetchPath after the commit of the file's in-place writes. It requires t.mutex.
-func (t *transactionTree) fetchPath(r *request, path string, isProbablyFile bool) (*fstree.Record, error) {
+func (t *Transaction) fetchPath(r *request, path string, isProbablyFile bool) (*fstree.Record, error) {
 	v := t.volume
 	current, err := v.Store.FetchPath(r, path, isProbablyFile)
 	var fileID uint64

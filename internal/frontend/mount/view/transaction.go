@@ -1,4 +1,6 @@
-package mount
+// Package view implements the transactions that programs make with file calls under /.txn. A view shows the volume,
+// turns what it has shown into conditions, and buffers changes until its control file commits them.
+package view
 
 import (
 	"errors"
@@ -12,13 +14,19 @@ import (
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 	"tierstore.example/tierstore/internal/frontend/mount/permission"
 	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
+type (
+	request = fusedevice.Request
+	waiter  = fstree.Waiter
+)
+
 const (
-	// maxViewNames bounds the names that one transaction touches. A name has a key as a file and one as a directory.
-	maxViewNames = clientcore.MaxOperationCount / 2
+	// MaxNameCount bounds the names that one transaction touches. A name has a key as a file and one as a directory.
+	MaxNameCount = clientcore.MaxOperationCount / 2
 	// maxViewFileAge is the time for which a view opens a file by the mode that it has observed.
 	// The read or the commit that follows validates that mode.
 	maxViewFileAge = object.MaxValidity
@@ -41,7 +49,7 @@ type viewObject struct {
 	created     *clientcore.Info
 	writeBuffer *backend.WriteBuffer
 	// file is nil until the file under this name is opened.
-	file *viewFile
+	file *File
 }
 
 func (o *viewObject) exists() bool { return o.created != nil || o.base.Version != 0 && !o.isDeleted }
@@ -60,9 +68,9 @@ func (o *viewObject) setState(created *clientcore.Info, changes *backend.WriteBu
 	o.isDeleted, o.created, o.writeBuffer = true, created, changes
 }
 
-// transactionTree is the view of one transaction: it records reads as conditions and
+// Transaction is the view of one transaction: it records reads as conditions and
 // buffers changes until "commit" is written to its control file.
-type transactionTree struct {
+type Transaction struct {
 	// changedFiles is set by a commit.
 	changedFiles atomic.Pointer[[]fstree.Address]
 
@@ -101,8 +109,8 @@ type transactionTree struct {
 	version clientcore.Version
 }
 
-func newTransactionTree(v *volume.Volume, name string, owner clientcore.Attributes) *transactionTree {
-	t := &transactionTree{
+func newTransaction(v *volume.Volume, name string, owner clientcore.Attributes) *Transaction {
+	t := &Transaction{
 		volume: v, name: name, root: fstree.NewInfo(owner), mutex: fstree.NewWaitMutex(), tx: v.Store.Client.Begin(), objects: make(map[string]*viewObject),
 	}
 	t.lastUsedAt.Store(int64(clock.Now()))
@@ -110,7 +118,7 @@ func newTransactionTree(v *volume.Volume, name string, owner clientcore.Attribut
 }
 
 // lock admits only the user who began the transaction.
-func (t *transactionTree) lock(r *request) error {
+func (t *Transaction) lock(r *request) error {
 	if !permission.IsOwner(&r.Caller, &t.root) {
 		return unix.EACCES
 	}
@@ -124,7 +132,7 @@ func (t *transactionTree) lock(r *request) error {
 }
 
 // lockUnfinished is lock for a call that reads or changes objects.
-func (t *transactionTree) lockUnfinished(r *request) error {
+func (t *Transaction) lockUnfinished(r *request) error {
 	err := t.lock(r)
 	if err == nil && t.isFinished {
 		t.mutex.Unlock()
@@ -134,7 +142,7 @@ func (t *transactionTree) lockUnfinished(r *request) error {
 }
 
 // finish requires t.mutex.
-func (t *transactionTree) finish(outcome error) {
+func (t *Transaction) finish(outcome error) {
 	if t.isFinished {
 		return
 	}
@@ -156,12 +164,12 @@ func (t *transactionTree) finish(outcome error) {
 }
 
 // addObject records info as the state of key unless there is an earlier observation.
-func (t *transactionTree) addObject(key string, info clientcore.Info) (*viewObject, error) {
+func (t *Transaction) addObject(key string, info clientcore.Info) (*viewObject, error) {
 	if observed := t.objects[key]; observed != nil {
 		return observed, nil
 	}
 	if t.objects[fstree.GetOtherTypeKey(key)] == nil {
-		if t.nameCount >= maxViewNames {
+		if t.nameCount >= MaxNameCount {
 			return nil, unix.E2BIG
 		}
 		t.nameCount++
@@ -170,7 +178,7 @@ func (t *transactionTree) addObject(key string, info clientcore.Info) (*viewObje
 	return t.objects[key], nil
 }
 
-func (t *transactionTree) getObject(r *request, key string) (*viewObject, error) {
+func (t *Transaction) getObject(r *request, key string) (*viewObject, error) {
 	if observed := t.objects[key]; observed != nil {
 		return observed, nil
 	}
@@ -181,7 +189,7 @@ func (t *transactionTree) getObject(r *request, key string) (*viewObject, error)
 	return t.addObject(key, current.Info)
 }
 
-func (t *transactionTree) getExistingObject(r *request, key string) (*viewObject, error) {
+func (t *Transaction) getExistingObject(r *request, key string) (*viewObject, error) {
 	observed, err := t.getObject(r, key)
 	if err == nil && !observed.exists() {
 		return nil, unix.ENOENT
@@ -190,7 +198,7 @@ func (t *transactionTree) getExistingObject(r *request, key string) (*viewObject
 }
 
 // lockExistingObject holds t.mutex on return, unless it returns an error.
-func (t *transactionTree) lockExistingObject(r *request, at fstree.Address) (*viewObject, error) {
+func (t *Transaction) lockExistingObject(r *request, at fstree.Address) (*viewObject, error) {
 	if err := t.lockUnfinished(r); err != nil {
 		return nil, err
 	}
@@ -207,7 +215,7 @@ func (t *transactionTree) lockExistingObject(r *request, at fstree.Address) (*vi
 	return observed, err
 }
 
-func (t *transactionTree) newEntry(observed *viewObject) fstree.Entry {
+func (t *Transaction) newEntry(observed *viewObject) fstree.Entry {
 	info := observed.getBase()
 	if observed.writeBuffer != nil {
 		info = observed.writeBuffer.GetInfo(info)
@@ -215,14 +223,15 @@ func (t *transactionTree) newEntry(observed *viewObject) fstree.Entry {
 	return fstree.Entry{Tree: t, Key: observed.key, Info: info}
 }
 
-func (t *transactionTree) Lookup(r *request, at fstree.Address, isProbablyFile bool) (fstree.Entry, error) {
-	if t.isControlKey(at.Key) {
+func (t *Transaction) Lookup(r *request, at fstree.Address, isProbablyFile bool) (fstree.Entry, error) {
+	if t.IsControlKey(at.Key) {
 		return t.getControlEntry(), nil
 	}
-	return t.lookupObject(r, at.Key, isProbablyFile)
+	return t.LookupObject(r, at.Key, isProbablyFile)
 }
 
-func (t *transactionTree) lookupObject(r *request, path string, isProbablyFile bool) (fstree.Entry, error) {
+// LookupObject is Lookup without the control file.
+func (t *Transaction) LookupObject(r *request, path string, isProbablyFile bool) (fstree.Entry, error) {
 	if err := t.lockUnfinished(r); err != nil {
 		return fstree.Entry{}, err
 	}
@@ -259,7 +268,7 @@ func (t *transactionTree) lookupObject(r *request, path string, isProbablyFile b
 	return t.newEntry(observed), nil
 }
 
-func (t *transactionTree) GetDirectory(r *request, at fstree.Address) (fstree.Entry, error) {
+func (t *Transaction) GetDirectory(r *request, at fstree.Address) (fstree.Entry, error) {
 	if at.Key == t.volume.Store.Prefix {
 		root, err := t.volume.GetDirectory(r, at)
 		root.Tree = t
@@ -268,7 +277,7 @@ func (t *transactionTree) GetDirectory(r *request, at fstree.Address) (fstree.En
 	return t.Stat(r, at)
 }
 
-func (t *transactionTree) Stat(r *request, at fstree.Address) (fstree.Entry, error) {
+func (t *Transaction) Stat(r *request, at fstree.Address) (fstree.Entry, error) {
 	if at.Key == t.volume.Store.Prefix {
 		return fstree.Entry{Tree: t, Key: at.Key, Info: t.root}, nil
 	} else if t.isControl(at) {
@@ -282,7 +291,7 @@ func (t *transactionTree) Stat(r *request, at fstree.Address) (fstree.Entry, err
 	return t.newEntry(observed), nil
 }
 
-func (t *transactionTree) List(r *request, at fstree.Address, after string, limit int) (fstree.Listing, error) {
+func (t *Transaction) List(r *request, at fstree.Address, after string, limit int) (fstree.Listing, error) {
 	if err := t.lock(r); err != nil {
 		return fstree.Listing{}, err
 	}
@@ -304,7 +313,7 @@ func (t *transactionTree) List(r *request, at fstree.Address, after string, limi
 	return children, err
 }
 
-func (t *transactionTree) listLocked(r *request, key, after string, limit int) (fstree.Listing, error) {
+func (t *Transaction) listLocked(r *request, key, after string, limit int) (fstree.Listing, error) {
 	page, err := t.listCommitted(r, clientcore.ListRequest{Prefix: key, After: after, Delimiter: "/", Limit: limit})
 	var uncommitted []clientcore.ListEntry
 	for _, observed := range t.objects {
@@ -317,7 +326,7 @@ func (t *transactionTree) listLocked(r *request, key, after string, limit int) (
 	return fstree.NewListing(key, after, page, uncommitted), err
 }
 
-func (t *transactionTree) Add(r *request, at fstree.Address, attributes clientcore.Attributes, content []byte) (fstree.Entry, error) {
+func (t *Transaction) Add(r *request, at fstree.Address, attributes clientcore.Attributes, content []byte) (fstree.Entry, error) {
 	if err := t.lockUnfinished(r); err != nil {
 		return fstree.Entry{}, err
 	}
@@ -343,7 +352,7 @@ func (t *transactionTree) Add(r *request, at fstree.Address, attributes clientco
 }
 
 // prepareWriteBuffer returns the write buffer of an existing object, ready for a change.
-func (t *transactionTree) prepareWriteBuffer(
+func (t *Transaction) prepareWriteBuffer(
 	r *request, observed *viewObject, isPositional bool,
 ) (*backend.WriteBuffer, error) {
 	if observed.writeBuffer == nil {
@@ -354,7 +363,7 @@ func (t *transactionTree) prepareWriteBuffer(
 		return nil, unix.E2BIG
 	}
 	if appended := changes.Appended; isPositional && len(appended) > 0 {
-		t.observe(observed, useSize)
+		t.observe(observed, UseSize)
 		changes.Appended = nil
 		changes.AddMemory(-int64(len(appended)))
 		if err := t.checkWrite(changes.Write(r, changes.GetInfo(observed.base).Size, appended)); err != nil {
@@ -365,7 +374,7 @@ func (t *transactionTree) prepareWriteBuffer(
 }
 
 // checkWrite ends the transaction if a change was applied in part.
-func (t *transactionTree) checkWrite(err error) error {
+func (t *Transaction) checkWrite(err error) error {
 	if err != nil {
 		t.isLost = t.isLost || !t.isFinished
 		t.finish(err)
@@ -373,7 +382,7 @@ func (t *transactionTree) checkWrite(err error) error {
 	return err
 }
 
-func (t *transactionTree) Update(r *request, at fstree.Address, edit fstree.Editor) (fstree.Entry, error) {
+func (t *Transaction) Update(r *request, at fstree.Address, edit fstree.Editor) (fstree.Entry, error) {
 	if t.isControl(at) {
 		return t.getControlEntry(), nil
 	} else if at.Key == t.volume.Store.Prefix {
@@ -387,12 +396,12 @@ func (t *transactionTree) Update(r *request, at fstree.Address, edit fstree.Edit
 	return t.updateObject(r, observed, edit)
 }
 
-func (t *transactionTree) updateObject(r *request, observed *viewObject, edit fstree.Editor) (fstree.Entry, error) {
+func (t *Transaction) updateObject(r *request, observed *viewObject, edit fstree.Editor) (fstree.Entry, error) {
 	current := t.newEntry(observed)
 	update, err := edit(&current)
 	// A refusal reveals the state too.
 	if update.IsConditional {
-		t.observe(observed, useVersion)
+		t.observe(observed, UseVersion)
 	}
 	if err != nil {
 		return fstree.Entry{}, err
@@ -410,7 +419,7 @@ func (t *transactionTree) updateObject(r *request, observed *viewObject, edit fs
 	return t.newEntry(observed), nil
 }
 
-func (t *transactionTree) Remove(r *request, target *fstree.Entry) error {
+func (t *Transaction) Remove(r *request, target *fstree.Entry) error {
 	if t.isControl(target.GetAddress()) {
 		return unix.EPERM
 	}
@@ -433,9 +442,9 @@ func (t *transactionTree) Remove(r *request, target *fstree.Entry) error {
 }
 
 // unlinkObject removes the name of observed. Its descriptors keep the file.
-func (t *transactionTree) unlinkObject(observed *viewObject) error {
+func (t *Transaction) unlinkObject(observed *viewObject) error {
 	if observed.file != nil {
-		if len(t.unlinked) >= maxViewNames {
+		if len(t.unlinked) >= MaxNameCount {
 			return unix.E2BIG
 		}
 		observed.file.object = new(*observed)
@@ -447,7 +456,7 @@ func (t *transactionTree) unlinkObject(observed *viewObject) error {
 	return nil
 }
 
-func (t *transactionTree) Rename(r *request, source, target *fstree.Entry, _ *fstree.Contention) error {
+func (t *Transaction) Rename(r *request, source, target *fstree.Entry, _ *fstree.Contention) error {
 	if t.isControl(source.GetAddress()) || t.isControl(target.GetAddress()) {
 		return unix.EPERM
 	} else if fstree.IsDirectoryKey(source.Key) {
@@ -463,7 +472,7 @@ func (t *transactionTree) Rename(r *request, source, target *fstree.Entry, _ *fs
 		return err
 	}
 	info, changes := t.newEntry(from).Info, from.writeBuffer
-	err = t.inheritAccess(r, source.Key, &info.Attributes)
+	err = t.InheritAccess(r, source.Key, &info.Attributes)
 	if err != nil {
 		return err
 	}
@@ -474,7 +483,7 @@ func (t *transactionTree) Rename(r *request, source, target *fstree.Entry, _ *fs
 	if err != nil {
 		return err
 	}
-	t.observe(from, useVersion)
+	t.observe(from, UseVersion)
 	if from.created == nil && (changes == nil || changes.Uploader == nil) {
 		// The new object is a copy of the committed one with the write buffer applied.
 		value := clientcore.CopyOf(from.key, from.base)

@@ -1,4 +1,4 @@
-package mount
+package view
 
 import (
 	"errors"
@@ -12,7 +12,7 @@ import (
 )
 
 // commit requires t.mutex. A repeated call returns the first outcome.
-func (t *transactionTree) commit(r *request) error {
+func (t *Transaction) commit(r *request) error {
 	if t.isFinished {
 		return t.outcome
 	}
@@ -52,7 +52,7 @@ func (t *transactionTree) commit(r *request) error {
 	return err
 }
 
-func (t *transactionTree) recordChangedFiles() {
+func (t *Transaction) recordChangedFiles() {
 	var changed []fstree.Address
 	for key, observed := range t.objects {
 		if observed.writeBuffer != nil && observed.base.Version != 0 {
@@ -62,7 +62,7 @@ func (t *transactionTree) recordChangedFiles() {
 	t.changedFiles.Store(&changed)
 }
 
-func (t *transactionTree) buildTransaction(r *request) (clientcore.Transaction, error) {
+func (t *Transaction) buildTransaction(r *request) (clientcore.Transaction, error) {
 	var unnamed []*viewObject
 	for _, observed := range t.objects {
 		if observed.isDeleted && observed.base.Version != 0 {
@@ -87,7 +87,7 @@ func (t *transactionTree) buildTransaction(r *request) (clientcore.Transaction, 
 
 // buildRemovals takes the committed objects of unnamed from their keys, and records the
 // moves among them for the descriptors of all mounts.
-func (t *transactionTree) buildRemovals(unnamed []*viewObject) (mutations []clientcore.Mutation) {
+func (t *Transaction) buildRemovals(unnamed []*viewObject) (mutations []clientcore.Mutation) {
 	if len(unnamed) == 0 {
 		return nil
 	}
@@ -115,7 +115,7 @@ func (t *transactionTree) buildRemovals(unnamed []*viewObject) (mutations []clie
 }
 
 // getAddress returns the address that the existing object at key has after the commit.
-func (t *transactionTree) getAddress(key string) fstree.Address {
+func (t *Transaction) getAddress(key string) fstree.Address {
 	var fileIDs []uint64
 	for current := key; len(current) > len(t.volume.Store.Prefix) && t.objects[current] != nil; {
 		fileIDs = append(fileIDs, t.objects[current].getBase().FileID)

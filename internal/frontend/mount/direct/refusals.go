@@ -1,4 +1,4 @@
-package mount
+package direct
 
 import (
 	"errors"
@@ -14,7 +14,7 @@ import (
 
 // requireRefusal returns the conditions under which a read of the record's path fails with the errno in its operand,
 // or ECANCELED if it no longer does.
-func (s *directServer) requireRefusal(r *request, record *directformat.Record) (conditions []clientcore.Condition, _ error) {
+func (s *Server) requireRefusal(r *request, record *directformat.Record) (conditions []clientcore.Condition, _ error) {
 	p, err := s.newPath(r, record.Path)
 	if err == nil {
 		var file *clientcore.Info
@@ -38,14 +38,14 @@ func (s *directServer) requireRefusal(r *request, record *directformat.Record) (
 }
 
 // requireSamePath returns conditions on the type, mode and owner of each name of p, and the state of p.key.
-func (s *directServer) requireSamePath(r *request, p *directPath) (conditions []clientcore.Condition, file *clientcore.Info, _ error) {
+func (s *Server) requireSamePath(r *request, p *resolvedPath) (conditions []clientcore.Condition, file *clientcore.Info, _ error) {
 	key := p.base.Directory.Key
-	reads := []clientcore.ReadRequest{{Key: s.volume.Store.GetStoredKey(key)}}
+	reads := []clientcore.ReadRequest{{Key: s.config.Volume.Store.GetStoredKey(key)}}
 	for name := range strings.SplitSeq(p.key[len(key):], "/") {
 		reads = append(reads, clientcore.ReadRequest{Key: key + name + "/"}, clientcore.ReadRequest{Key: key + name})
 		key += name + "/"
 	}
-	results, err := s.volume.Store.Client.ReadMany(r.GetContext(), reads...)
+	results, err := s.config.Volume.Store.Client.ReadMany(r.GetContext(), reads...)
 	if err != nil {
 		return nil, nil, err
 	}

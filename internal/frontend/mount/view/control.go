@@ -1,4 +1,4 @@
-package mount
+package view
 
 import (
 	"bytes"
@@ -16,11 +16,11 @@ import (
 // ControlName is the file that commits or aborts its view.
 const ControlName = ".ctl"
 
-// controlFile accepts "commit", "abort", "strict" and "relaxed", and reads as the transaction's state.
-type controlFile struct{ bufferedDescriptor }
+// ControlFile accepts "commit", "abort", "strict" and "relaxed", and reads as the transaction's state.
+type ControlFile struct{ bufferedDescriptor }
 
-// takeChangedFiles returns, once, the existing files that the view's commit has changed.
-func (f *controlFile) takeChangedFiles() []fstree.Address {
+// TakeChangedFiles returns, once, the existing files that the view's commit has changed.
+func (f *ControlFile) TakeChangedFiles() []fstree.Address {
 	changed := f.view.changedFiles.Swap(nil)
 	if changed == nil {
 		return nil
@@ -28,32 +28,33 @@ func (f *controlFile) takeChangedFiles() []fstree.Address {
 	return *changed
 }
 
-func (t *transactionTree) isControlKey(key string) bool {
+// IsControlKey reports whether key is that of the control file, which hides a stored object.
+func (t *Transaction) IsControlKey(key string) bool {
 	name, isInside := strings.CutPrefix(key, t.volume.Store.Prefix)
 	return isInside && name == ControlName
 }
 
 // isControl tells the control file from a stored object of its name, which has an alias.
-func (t *transactionTree) isControl(at fstree.Address) bool {
-	return t.isControlKey(at.Key) && at.FileID == t.getControlEntry().FileID
+func (t *Transaction) isControl(at fstree.Address) bool {
+	return t.IsControlKey(at.Key) && at.FileID == t.getControlEntry().FileID
 }
 
-func (t *transactionTree) getControlEntry() fstree.Entry {
+func (t *Transaction) getControlEntry() fstree.Entry {
 	info := t.root
 	info.FileID, info.Mode = info.FileID+1, unix.S_IFREG|0o600
 	return fstree.Entry{Tree: t, Key: t.volume.Store.Prefix + ControlName, Info: info}
 }
 
 // isOutcomeUnknown reports whether the commit has failed and may have applied. It requires t.mutex.
-func (t *transactionTree) isOutcomeUnknown() bool {
+func (t *Transaction) isOutcomeUnknown() bool {
 	return errors.Is(t.outcome, clientcore.ErrUnknownOutcome)
 }
 
-func (f *controlFile) Stat(*request) (fstree.Entry, error) { return f.view.getControlEntry(), nil }
+func (f *ControlFile) Stat(*request) (fstree.Entry, error) { return f.view.getControlEntry(), nil }
 
-func (f *controlFile) Update(r *request, _ fstree.Editor) (fstree.Entry, error) { return f.Stat(r) }
+func (f *ControlFile) Update(r *request, _ fstree.Editor) (fstree.Entry, error) { return f.Stat(r) }
 
-func (f *controlFile) Read(r *request, input *fuse.ReadIn) error {
+func (f *ControlFile) Read(r *request, input *fuse.ReadIn) error {
 	t := f.view
 	if err := t.lock(r); err != nil {
 		return err
@@ -72,7 +73,7 @@ func (f *controlFile) Read(r *request, input *fuse.ReadIn) error {
 	return nil
 }
 
-func (f *controlFile) Write(r *request, _ *fuse.WriteIn, data []byte) error {
+func (f *ControlFile) Write(r *request, _ *fuse.WriteIn, data []byte) error {
 	t := f.view
 	if err := t.lock(r); err != nil {
 		return err

@@ -1,4 +1,4 @@
-package mount
+package view
 
 import (
 	"bytes"
@@ -18,7 +18,7 @@ var ErrViewPathStored = errors.New("would contain the temporary path of the tran
 
 // checkViewName fails the view if data, which follows tail in the file at key, has the view's name.
 // It advances tail, and requires t.mutex.
-func (t *transactionTree) checkViewName(key string, tail *[]byte, data []byte) error {
+func (t *Transaction) checkViewName(key string, tail *[]byte, data []byte) error {
 	if !strings.HasPrefix(t.name, UnboundViewPrefix) {
 		return nil
 	}

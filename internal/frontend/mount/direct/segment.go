@@ -1,4 +1,4 @@
-package mount
+package direct
 
 import (
 	"fmt"
@@ -26,8 +26,8 @@ import (
 // The node of a segment is its ID with segmentNodeBits.
 const segmentNodeBits = directNodeBit | 1<<62
 
-// directSegment is the shared memory of one call file.
-type directSegment struct {
+// sharedSegment is the shared memory of one call file.
+type sharedSegment struct {
 	*sharedcache.Segment
 	owner fuse.Owner
 	// mayDropPrivileges makes a file that not every user may read a restricted entry, whose reader must check its capabilities.
@@ -37,17 +37,17 @@ type directSegment struct {
 	isOpened  atomic.Bool
 }
 
-func (s *directServer) serveAttach(r *request, d *directDescriptor) error {
+func (s *Server) serveAttach(r *request, d *callFile) error {
 	r.GetContext()
 	s.closeSegment(d.segment.Swap(nil))
-	shared, err := s.volume.Segments.NewSegment(rand.Uint64()>>2 | 1)
+	shared, err := s.config.Volume.Segments.NewSegment(rand.Uint64()>>2 | 1)
 	if err != nil {
 		return err
 	}
-	segment := &directSegment{Segment: shared, owner: r.Owner, mayDropPrivileges: callers.MayDropPrivileges(r.Pid)}
+	segment := &sharedSegment{Segment: shared, owner: r.Owner, mayDropPrivileges: callers.MayDropPrivileges(r.Pid)}
 	// Only those who may trace this process can open the path in /proc.
 	path := fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), shared.Descriptor)
-	segment.backingID, err = s.server.AddBackingFile(shared.Descriptor)
+	segment.backingID, err = s.config.Device.AddBackingFile(shared.Descriptor)
 	if err == nil {
 		s.segmentNodes.Store(shared.ID|segmentNodeBits, segment)
 		path = s.addGrant(r, grant{segment: segment})
@@ -59,12 +59,12 @@ func (s *directServer) serveAttach(r *request, d *directDescriptor) error {
 }
 
 // openSegment admits one read-only descriptor.
-func (s *directServer) openSegment(r *request) error {
+func (s *Server) openSegment(r *request) error {
 	found, exists := s.segmentNodes.Load(r.NodeId)
 	if !exists {
 		return unix.EACCES
 	}
-	segment := found.(*directSegment)
+	segment := found.(*sharedSegment)
 	flags := fusedevice.GetInput[fuse.OpenIn](r).Flags
 	if fstree.CanChangeFile(flags) || r.Owner != segment.owner || segment.isOpened.Swap(true) {
 		return unix.EACCES
@@ -76,23 +76,30 @@ func (s *directServer) openSegment(r *request) error {
 	return nil
 }
 
-func (s *directServer) removeSegmentNode(segment *directSegment) {
+func (s *Server) removeSegmentNode(segment *sharedSegment) {
 	_, exists := s.segmentNodes.LoadAndDelete(segment.ID | segmentNodeBits)
-	if exists && s.volume.Store.Context.Err() == nil {
-		s.server.RemoveBackingFile(segment.backingID)
+	if exists && s.config.Volume.Store.Context.Err() == nil {
+		s.config.Device.RemoveBackingFile(segment.backingID)
+	}
+}
+
+// CloseSegments sends every reader back to calls.
+func (s *Server) CloseSegments() {
+	for _, d := range s.descriptors.Range {
+		s.closeSegment(d.(*callFile).segment.Load())
 	}
 }
 
 // closeSegment accepts nil.
-func (s *directServer) closeSegment(segment *directSegment) {
+func (s *Server) closeSegment(segment *sharedSegment) {
 	if segment != nil {
 		s.removeSegmentNode(segment)
-		s.volume.Segments.CloseSegment(segment.Segment)
+		s.config.Volume.Segments.CloseSegment(segment.Segment)
 	}
 }
 
 // publish copies a file that the segment's owner has just been allowed to read through p.
-func (s *directServer) publish(segment *directSegment, p *directPath, file *directformat.File, data []byte, isHit bool) {
+func (s *Server) publish(segment *sharedSegment, p *resolvedPath, file *directformat.File, data []byte, isHit bool) {
 	path := p.base.Name
 	if segment.mayDropPrivileges && (p.isRestricted || file.Mode&0o444 != 0o444) {
 		path = directformat.RestrictedPrefix + path
@@ -102,10 +109,10 @@ func (s *directServer) publish(segment *directSegment, p *directPath, file *dire
 		// A validity ends before most files are read again.
 		return
 	}
-	s.volume.Segments.Publish(segment.Segment, path, file, data, func() []sharedcache.Dependency {
+	s.config.Volume.Segments.Publish(segment.Segment, path, file, data, func() []sharedcache.Dependency {
 		// A later write buffer invalidates the entry, and an earlier one that has committed has changed the version.
 		// So does a later loss of a lock.
-		if len(s.volume.FindDirtyFiles(p.key, file.FileID)) > 0 || s.volume.Store.Locks.MayHaveLostLocks() {
+		if len(s.config.Volume.FindDirtyFiles(p.key, file.FileID)) > 0 || s.config.Volume.Store.Locks.MayHaveLostLocks() {
 			return nil
 		}
 		dependencies := s.getDependencies(p, clientcore.Version(file.Version))
@@ -120,11 +127,11 @@ func (s *directServer) publish(segment *directSegment, p *directPath, file *dire
 
 // getDependencies returns the leases of all that a get of p has checked, or nil if the
 // cache has another state of any of it.
-func (s *directServer) getDependencies(p *directPath, version clientcore.Version) []sharedcache.Dependency {
+func (s *Server) getDependencies(p *resolvedPath, version clientcore.Version) []sharedcache.Dependency {
 	dependencies := make([]sharedcache.Dependency, 0, 3+2*len(p.versions))
 	isLeased, now := true, clock.Now()
 	addKey := func(key string) *clientcore.Info {
-		key = s.volume.Store.GetStoredKey(key)
+		key = s.config.Volume.Store.GetStoredKey(key)
 		record, lease := s.peek(key)
 		if record == nil {
 			record = new(clientcore.Object)

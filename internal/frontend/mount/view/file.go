@@ -1,4 +1,4 @@
-package mount
+package view
 
 import (
 	"errors"
@@ -18,14 +18,14 @@ import (
 const maxConditionBytes = 256 << 10
 
 // bufferedDescriptor has the methods of a descriptor whose close commits nothing.
-type bufferedDescriptor struct{ view *transactionTree }
+type bufferedDescriptor struct{ view *Transaction }
 
 func (*bufferedDescriptor) Flush(*request, uint64) error { return nil }
 func (*bufferedDescriptor) Sync(*request) error          { return nil }
 func (*bufferedDescriptor) Release()                     {}
 
-// viewFile is all descriptors of one file in a transaction.
-type viewFile struct {
+// File is all descriptors of one file in a transaction.
+type File struct {
 	bufferedDescriptor
 	// object changes, under view.mutex, when the file is renamed or unlinked.
 	object *viewObject
@@ -34,17 +34,17 @@ type viewFile struct {
 }
 
 // getFile requires t.mutex.
-func (t *transactionTree) getFile(observed *viewObject) *viewFile {
+func (t *Transaction) getFile(observed *viewObject) *File {
 	if observed.file == nil {
-		observed.file = &viewFile{bufferedDescriptor: bufferedDescriptor{t}, object: observed}
+		observed.file = &File{bufferedDescriptor: bufferedDescriptor{t}, object: observed}
 	}
 	return observed.file
 }
 
-func (t *transactionTree) Open(r *request, at fstree.Address, flags uint32) (fstree.Descriptor, fstree.Entry, error) {
+func (t *Transaction) Open(r *request, at fstree.Address, flags uint32) (fstree.Descriptor, fstree.Entry, error) {
 	key := at.Key
 	if t.isControl(at) {
-		return &controlFile{bufferedDescriptor{t}}, t.getControlEntry(), nil
+		return &ControlFile{bufferedDescriptor{t}}, t.getControlEntry(), nil
 	}
 	observed, err := t.lockExistingObject(r, at)
 	if err != nil {
@@ -52,7 +52,7 @@ func (t *transactionTree) Open(r *request, at fstree.Address, flags uint32) (fst
 	}
 	defer t.mutex.Unlock()
 	current := t.newEntry(observed)
-	err = t.inheritAccess(r, key, &current.Attributes)
+	err = t.InheritAccess(r, key, &current.Attributes)
 	if err != nil {
 		return nil, fstree.Entry{}, err
 	}
@@ -77,7 +77,7 @@ func (t *transactionTree) Open(r *request, at fstree.Address, flags uint32) (fst
 	return t.getFile(observed), current, nil
 }
 
-func (t *transactionTree) Create(
+func (t *Transaction) Create(
 	r *request, at fstree.Address, attributes clientcore.Attributes, _ uint32,
 ) (fstree.Descriptor, fstree.Entry, error) {
 	created, err := t.Add(r, at, attributes, nil)
@@ -92,7 +92,7 @@ func (t *transactionTree) Create(
 	return t.getFile(observed), created, nil
 }
 
-func (t *transactionTree) ReadLink(r *request, at fstree.Address) ([]byte, error) {
+func (t *Transaction) ReadLink(r *request, at fstree.Address) ([]byte, error) {
 	observed, err := t.lockExistingObject(r, at)
 	if err != nil {
 		return nil, err
@@ -102,7 +102,7 @@ func (t *transactionTree) ReadLink(r *request, at fstree.Address) ([]byte, error
 }
 
 // readCommitted takes the bytes from the file's lookup while that is fresh.
-func (t *transactionTree) readCommitted(
+func (t *Transaction) readCommitted(
 	r *request, key string, offset, length int64, isRangeCondition bool,
 ) (clientcore.Object, error) {
 	recent, isFresh := t.volume.Store.GetCached(key)
@@ -127,7 +127,7 @@ func (t *transactionTree) readCommitted(
 
 // readBase reads committed bytes and conditions the transaction on them: on the
 // range if it lies inside the file, and otherwise on the version.
-func (t *transactionTree) readBase(r *request, observed *viewObject, offset, length int64) ([]byte, error) {
+func (t *Transaction) readBase(r *request, observed *viewObject, offset, length int64) ([]byte, error) {
 	if observed.content != nil {
 		return fstree.GetRange(observed.content, offset, length), nil
 	}
@@ -143,7 +143,7 @@ func (t *transactionTree) readBase(r *request, observed *viewObject, offset, len
 	// The kernel ends a transfer at the size from the lookup, without a request.
 	isTransfer := err == nil && t.getMode() == relaxedMode && (isResized || offset+length == observed.base.Size) && mayBeTransfer(r)
 	if isTransfer {
-		t.observe(observed, useSize)
+		t.observe(observed, UseSize)
 	}
 	isChanged := observed.isOutdatedBy(&result.Info) || isTransfer && isResized
 	if errors.Is(err, clientcore.ErrNotFound) || errors.Is(err, clientcore.ErrConflict) || err == nil && isChanged {
@@ -158,13 +158,13 @@ func (t *transactionTree) readBase(r *request, observed *viewObject, offset, len
 	observed.base, observed.hasOtherSize = result.Info, isResized
 	if !isInside && offset == 0 && int64(len(result.Data)) == result.Size && result.Size <= backend.SmallFileSize && t.tryChargeContent(result.Size) {
 		observed.content = append([]byte{}, result.Data...)
-		t.observe(observed, useVersion)
+		t.observe(observed, UseVersion)
 	}
 	return result.Data, nil
 }
 
 // tryChargeContent reports whether t may keep size more bytes of content. It requires t.mutex.
-func (t *transactionTree) tryChargeContent(size int64) bool {
+func (t *Transaction) tryChargeContent(size int64) bool {
 	v := t.volume
 	if v.ViewContentMemory.Add(size) > v.Store.Limits.Read {
 		v.ViewContentMemory.Add(-size)
@@ -181,7 +181,7 @@ func mayBeTransfer(r *request) bool {
 	return isTransfer || err != nil
 }
 
-func (t *transactionTree) readObject(r *request, observed *viewObject, offset, length int64) ([]byte, error) {
+func (t *Transaction) readObject(r *request, observed *viewObject, offset, length int64) ([]byte, error) {
 	changes := observed.writeBuffer
 	if changes == nil {
 		return t.readBase(r, observed, offset, length)
@@ -200,7 +200,7 @@ func (t *transactionTree) readObject(r *request, observed *viewObject, offset, l
 	})
 }
 
-func (f *viewFile) Stat(r *request) (fstree.Entry, error) {
+func (f *File) Stat(r *request) (fstree.Entry, error) {
 	if err := f.view.lockUnfinished(r); err != nil {
 		return fstree.Entry{}, err
 	}
@@ -210,7 +210,7 @@ func (f *viewFile) Stat(r *request) (fstree.Entry, error) {
 	return found, nil
 }
 
-func (f *viewFile) Update(r *request, edit fstree.Editor) (fstree.Entry, error) {
+func (f *File) Update(r *request, edit fstree.Editor) (fstree.Entry, error) {
 	if err := f.view.lockUnfinished(r); err != nil {
 		return fstree.Entry{}, err
 	}
@@ -218,7 +218,7 @@ func (f *viewFile) Update(r *request, edit fstree.Editor) (fstree.Entry, error) 
 	return f.view.updateObject(r, f.object, edit)
 }
 
-func (f *viewFile) Read(r *request, input *fuse.ReadIn) (err error) {
+func (f *File) Read(r *request, input *fuse.ReadIn) (err error) {
 	if err := f.view.lockUnfinished(r); err != nil {
 		return err
 	}
@@ -227,7 +227,7 @@ func (f *viewFile) Read(r *request, input *fuse.ReadIn) (err error) {
 	return err
 }
 
-func (f *viewFile) Write(r *request, input *fuse.WriteIn, data []byte) error {
+func (f *File) Write(r *request, input *fuse.WriteIn, data []byte) error {
 	if err := f.view.lockUnfinished(r); err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-package mount
+package direct
 
 import (
 	"cmp"
@@ -18,7 +18,7 @@ import (
 )
 
 // serveGet replies with up to replySize bytes. Like a lookup, it waits for a read without a goroutine.
-func (s *directServer) serveGet(r *request, d *directDescriptor, get directformat.Get, replySize int) error {
+func (s *Server) serveGet(r *request, d *callFile, get directformat.Get, replySize int) error {
 	if replySize < directformat.ReplyHeaderSize {
 		return unix.EINVAL
 	}
@@ -41,15 +41,15 @@ func (s *directServer) serveGet(r *request, d *directDescriptor, get directforma
 		if !isMiss {
 			return err
 		}
-		s.volume.Store.Suspend(r, get.Length > 0 && len(miss.Keys) == 1 && miss.Keys[0] == p.key, miss.Keys)
+		s.config.Volume.Store.Suspend(r, get.Length > 0 && len(miss.Keys) == 1 && miss.Keys[0] == p.key, miss.Keys)
 		for key := object.GetParent(p.key); len(key) > len(p.base.Directory.Key); key = object.GetParent(key) {
-			s.volume.Store.PrefetchPredicted([]string{key})
+			s.config.Volume.Store.PrefetchPredicted([]string{key})
 		}
 		return fusedevice.Suspended
 	}
 }
 
-func (s *directServer) tryGet(r *request, d *directDescriptor, p *directPath, get *directformat.Get) error {
+func (s *Server) tryGet(r *request, d *callFile, p *resolvedPath, get *directformat.Get) error {
 	now := clock.Now()
 	startedAt := now
 	state, isSuspendable := r.State.(*backend.Suspension)
@@ -60,7 +60,7 @@ func (s *directServer) tryGet(r *request, d *directDescriptor, p *directPath, ge
 	if err != nil {
 		return err
 	}
-	hasWriteBuffer := !get.IsCommitted && s.volume.HasWriteBuffer(p.key, file.FileID, startedAt)
+	hasWriteBuffer := !get.IsCommitted && s.config.Volume.HasWriteBuffer(p.key, file.FileID, startedAt)
 	if hasWriteBuffer && isSuspendable {
 		return new(backend.MissError)
 	}
@@ -78,11 +78,11 @@ func (s *directServer) tryGet(r *request, d *directDescriptor, p *directPath, ge
 	case get.Length > 0:
 		err = permission.CheckAccess(&r.Caller, p.key, &found.Info, unix.R_OK)
 	}
-	if !isMiss && s.volume.Store.Locks.MayHaveLostLocks() {
+	if !isMiss && s.config.Volume.Store.Locks.MayHaveLostLocks() {
 		if isSuspendable {
 			return new(backend.MissError)
 		}
-		err = cmp.Or(s.volume.Store.Locks.CheckCaller(r), err)
+		err = cmp.Or(s.config.Volume.Store.Locks.CheckCaller(r), err)
 	}
 	if err != nil {
 		return err
@@ -108,8 +108,8 @@ func (s *directServer) tryGet(r *request, d *directDescriptor, p *directPath, ge
 }
 
 // readRange returns the current state of key and the bytes that get asks for.
-func (s *directServer) readRange(r *request, key string, get *directformat.Get) (*fstree.Record, []byte, error) {
-	v := s.volume
+func (s *Server) readRange(r *request, key string, get *directformat.Get) (*fstree.Record, []byte, error) {
+	v := s.config.Volume
 	file, isFresh := v.Store.GetFresh(r, key)
 	switch {
 	case isFresh && (get.Length == 0 || file.IsComplete()):

@@ -1,4 +1,4 @@
-package mount
+package direct
 
 import (
 	"cmp"
@@ -15,8 +15,8 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/permission"
 )
 
-// directPath resolves the path of a direct call as the kernel's lookups would.
-type directPath struct {
+// resolvedPath resolves the path of a direct call as the kernel's lookups would.
+type resolvedPath struct {
 	// base is the directory of the call file.
 	base kernelcache.Location
 	key  string
@@ -28,26 +28,26 @@ type directPath struct {
 	isRestricted bool
 }
 
-func (s *directServer) newPath(r *request, path string) (directPath, error) {
-	base, err := s.getKnownLocation(r, r.NodeId&^directNodeBit, path)
+func (s *Server) newPath(r *request, path string) (resolvedPath, error) {
+	base, err := s.config.Names.GetKnownLocation(r, r.NodeId&^directNodeBit, path)
 	if err != nil {
-		return directPath{}, err
+		return resolvedPath{}, err
 	}
 	if object.ValidateKey(base.Path+"/") != nil {
-		return directPath{}, unix.ENAMETOOLONG
+		return resolvedPath{}, unix.ENAMETOOLONG
 	}
 	end := len(base.Directory.Key)
 	for name := range strings.SplitSeq(path, "/") {
 		end += len(name) + 1
-		if strings.HasPrefix(name, aliasPrefix) || s.isReserved(s.volume, base.Path[:end-1]) {
-			return directPath{}, unix.EXDEV
+		if s.config.Names.IsSpecial(base.Path[:end-1], name) {
+			return resolvedPath{}, unix.EXDEV
 		}
 	}
-	return directPath{base: base, key: base.Path}, nil
+	return resolvedPath{base: base, key: base.Path}, nil
 }
 
 // getAddress returns the address of key, which lies under p.directory.
-func (p *directPath) getAddress(key string) fstree.Address {
+func (p *resolvedPath) getAddress(key string) fstree.Address {
 	if len(p.versions) == 0 {
 		return fstree.Address{Key: key, Ancestors: p.base.GetAddress().Ancestors}
 	}
@@ -55,11 +55,11 @@ func (p *directPath) getAddress(key string) fstree.Address {
 }
 
 // hasParent reports whether every directory of the path exists.
-func (p *directPath) hasParent() bool { return p.directory.Key == object.GetParent(p.key) }
+func (p *resolvedPath) hasParent() bool { return p.directory.Key == object.GetParent(p.key) }
 
 // checkBase returns clientcore.ErrConflict if the base of p may have moved since it was last read.
-func (s *directServer) checkBase(r *request, p *directPath) error {
-	isChanged, err := s.updateLocation(r, &p.base)
+func (s *Server) checkBase(r *request, p *resolvedPath) error {
+	isChanged, err := s.config.Names.UpdateLocation(r, &p.base)
 	if isChanged {
 		return clientcore.ErrConflict
 	}
@@ -68,7 +68,7 @@ func (s *directServer) checkBase(r *request, p *directPath) error {
 
 // confirmRefusal follows a walk that has not found the file of p. The walk has looked for
 // subdirectories under the key of the base, which a rename may have changed since checkBase.
-func (s *directServer) confirmRefusal(r *request, p *directPath) error {
+func (s *Server) confirmRefusal(r *request, p *resolvedPath) error {
 	switch {
 	case p.base.Parent.ID == kernelcache.RootNodeID || object.GetParent(p.key) == p.base.Directory.Key:
 		return nil
@@ -80,7 +80,7 @@ func (s *directServer) confirmRefusal(r *request, p *directPath) error {
 }
 
 // walk checks the directories of p, as far as they exist.
-func (s *directServer) walk(r *request, p *directPath) error {
+func (s *Server) walk(r *request, p *resolvedPath) error {
 	if err := s.checkBase(r, p); err != nil {
 		return err
 	}
@@ -93,9 +93,9 @@ func (s *directServer) walk(r *request, p *directPath) error {
 			return err
 		}
 		path := p.key[:len(p.directory.Key)+nameLength]
-		found, err := s.volume.Store.FetchPath(r, path, false)
+		found, err := s.config.Volume.Store.FetchPath(r, path, false)
 		switch {
-		case errors.Is(err, unix.ENOENT) && len(s.volume.FindDirtyFiles(path, 0)) > 0:
+		case errors.Is(err, unix.ENOENT) && len(s.config.Volume.FindDirtyFiles(path, 0)) > 0:
 			// A lookup would find a new file that is not yet committed.
 			return unix.EXDEV
 		case errors.Is(err, unix.ENOENT):
@@ -107,7 +107,7 @@ func (s *directServer) walk(r *request, p *directPath) error {
 		case !fstree.IsDirectoryKey(found.Key):
 			return unix.ENOTDIR
 		}
-		child := s.volume.NewEntry(p.getAddress(found.Key), found.Info)
+		child := s.config.Volume.NewEntry(p.getAddress(found.Key), found.Info)
 		child.InheritAccess(child.Key, &p.directory.Attributes)
 		p.directory, p.versions = child, append(p.versions, found.Version)
 	}
@@ -115,7 +115,7 @@ func (s *directServer) walk(r *request, p *directPath) error {
 
 // resolvePath returns the entry of file, a state of p.key that was read before this call. Its
 // Version is zero if it is absent. After clientcore.ErrConflict the caller must start again.
-func (s *directServer) resolvePath(r *request, p *directPath, file *clientcore.Info) (fstree.Entry, error) {
+func (s *Server) resolvePath(r *request, p *resolvedPath, file *clientcore.Info) (fstree.Entry, error) {
 	err := s.walk(r, p)
 	if err == nil && !p.hasParent() || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.EACCES) {
 		err = cmp.Or(s.confirmRefusal(r, p), err)
@@ -124,7 +124,7 @@ func (s *directServer) resolvePath(r *request, p *directPath, file *clientcore.I
 	case err != nil:
 		return fstree.Entry{}, err
 	case !p.hasParent():
-		return fstree.Entry{Tree: s.volume, Key: p.key}, nil
+		return fstree.Entry{Tree: s.config.Volume, Key: p.key}, nil
 	case file.Version == 0:
 		err = s.refuseDirectory(r, p.key)
 	case fstree.GetMode(p.key, file)&unix.S_IFMT != unix.S_IFREG:
@@ -132,13 +132,13 @@ func (s *directServer) resolvePath(r *request, p *directPath, file *clientcore.I
 	default:
 		err = s.confirmFile(r, p, file.Version)
 	}
-	found := s.volume.NewEntry(p.getAddress(p.key), *file)
+	found := s.config.Volume.NewEntry(p.getAddress(p.key), *file)
 	found.InheritAccess(p.key, &p.directory.Attributes)
 	return found, err
 }
 
-func (s *directServer) refuseDirectory(r *request, key string) error {
-	directory, err := s.volume.Store.FetchOrMiss(r, key+"/")
+func (s *Server) refuseDirectory(r *request, key string) error {
+	directory, err := s.config.Volume.Store.FetchOrMiss(r, key+"/")
 	if err == nil && directory.Exists() {
 		return unix.EISDIR
 	}
@@ -147,18 +147,18 @@ func (s *directServer) refuseDirectory(r *request, key string) error {
 
 // confirmFile shows that the file had version under the directories that p has checked. One that
 // is older than the file was there when the file was read. A newer one needs a second read.
-func (s *directServer) confirmFile(r *request, p *directPath, version clientcore.Version) error {
+func (s *Server) confirmFile(r *request, p *resolvedPath, version clientcore.Version) error {
 	for _, directoryVersion := range p.versions {
 		if directoryVersion <= version {
 			continue
 		}
-		current, isFresh := s.volume.Store.GetCached(p.key)
+		current, isFresh := s.config.Volume.Store.GetCached(p.key)
 		if !isFresh {
 			if r.State != nil {
 				return new(backend.MissError)
 			}
 			var err error
-			current, err = s.volume.Store.Fetch(r, p.key)
+			current, err = s.config.Volume.Store.Fetch(r, p.key)
 			if err != nil {
 				return err
 			}

@@ -1,4 +1,6 @@
-package mount
+// Package direct serves the call files of a mount, through which one system call gets a file or commits a whole
+// transaction, and fills their segments of shared memory. docs/direct-format.md specifies both.
+package direct
 
 import (
 	"bytes"
@@ -16,8 +18,15 @@ import (
 	"tierstore.example/tierstore/internal/frontend/directformat"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 	"tierstore.example/tierstore/internal/frontend/sharedcache"
 	"tierstore.example/tierstore/internal/rpc/cachelease"
+)
+
+type (
+	request = fusedevice.Request
+	waiter  = fstree.Waiter
 )
 
 const (
@@ -28,15 +37,38 @@ const (
 	callFileSize = 1 << 30
 )
 
-// directServer serves the call files. See docs/direct-format.md and journal/direct-calls.md.
-type directServer struct {
-	*fileSystem
-	// deviceNumber identifies the file system in mount tables.
-	deviceNumber uint64
-	outcomes     outcomeTable
-	// descriptors maps a file handle to its *directDescriptor, if it needs one.
+// Names is the part of the mount that resolves and creates names.
+type Names interface {
+	// GetKnownLocation returns the location of a relative path by what the mount remembers of the directory parentID.
+	GetKnownLocation(r *request, parentID uint64, path string) (kernelcache.Location, error)
+	// UpdateLocation reads the directory of at, and reports whether it has changed.
+	UpdateLocation(r *request, at *kernelcache.Location) (isChanged bool, _ error)
+	CheckName(r *request, at *kernelcache.Location, access uint32) error
+	// AddEntry answers a lookup.
+	AddEntry(r *request, at *kernelcache.Location, found *fstree.Entry)
+	// IsSpecial reports whether name, the last of path, does not stand for the object with that key.
+	IsSpecial(path, name string) bool
+	GetNewAttributes(r *request, directory *fstree.Entry, mode uint32) clientcore.Attributes
+	IsProtectedFromCreate(userID uint32, directory, child *fstree.Entry) bool
+}
+
+// Config has the parts of the mount that a Server uses.
+type Config struct {
+	Volume     *volume.Volume
+	Names      Names
+	Nodes      *kernelcache.Table
+	Cache      *kernelcache.Cache
+	Device     *fusedevice.Server
+	IsReadOnly bool
+}
+
+// Server serves the call files.
+type Server struct {
+	config   Config
+	outcomes outcomeTable
+	// descriptors maps a file handle to its *callFile, if it needs one.
 	descriptors sync.Map
-	// segmentNodes maps a node to the *directSegment that it passes through.
+	// segmentNodes maps a node to the *sharedSegment that it passes through.
 	segmentNodes sync.Map
 	peek         func(key string) (*clientcore.Object, cachelease.Lease)
 	grants       *otter.Cache[string, grant]
@@ -46,17 +78,18 @@ type directServer struct {
 	handleCipher cipher.Block
 }
 
-// directDescriptor is the state of an open call file.
-type directDescriptor struct {
+// callFile is the state of an open call file.
+type callFile struct {
 	// writtenGet waits for its pread.
 	writtenGet atomic.Pointer[directformat.Get]
-	segment    atomic.Pointer[directSegment]
+	segment    atomic.Pointer[sharedSegment]
 }
 
-func newDirectServer(fs *fileSystem, deviceNumber uint64) *directServer {
-	s := &directServer{fileSystem: fs, deviceNumber: deviceNumber}
-	fs.volume.Segments = sharedcache.NewPublisher(int(fs.volume.Store.Limits.Segments))
-	s.peek = fs.volume.Store.Client.ObserveCache(fs.volume.Segments)
+// NewServer also sets config.Volume.Segments.
+func NewServer(config Config) *Server {
+	s := &Server{config: config}
+	config.Volume.Segments = sharedcache.NewPublisher(int(config.Volume.Store.Limits.Segments))
+	s.peek = config.Volume.Store.Client.ObserveCache(config.Volume.Segments)
 	s.grants = otter.Must(&otter.Options[string, grant]{
 		MaximumSize: maxGrantCount, ExpiryCalculator: otter.ExpiryCreating[string, grant](grantLifetime),
 	})
@@ -68,15 +101,16 @@ func newDirectServer(fs *fileSystem, deviceNumber uint64) *directServer {
 	return s
 }
 
-func isDirectRequest(r *request) bool {
+// IsRequest reports whether r is for a call file, a segment or the name of one.
+func IsRequest(r *request) bool {
 	if r.Opcode == fusedevice.OpLookup {
 		return bytes.HasPrefix(fusedevice.GetPayload[fuse.InHeader](r), []byte(directformat.FileName))
 	}
 	return r.NodeId&directNodeBit != 0
 }
 
-func (fs *fileSystem) serveDirect(r *request) error {
-	s := fs.direct
+// Serve answers a request that satisfies IsRequest, except STATFS.
+func (s *Server) Serve(r *request) error {
 	switch r.Opcode {
 	case fusedevice.OpIoctl:
 		return s.serveIoctl(r)
@@ -88,14 +122,12 @@ func (fs *fileSystem) serveDirect(r *request) error {
 		return s.serveLookup(r)
 	case fusedevice.OpOpen:
 		return s.serveOpen(r)
-	case fusedevice.OpStatfs:
-		return fs.getStatistics(r)
 	case fusedevice.OpGetAttr:
 		fusedevice.AddOutput[fuse.AttrOut](r).Attr = getDirectAttributes(r.NodeId)
 	case fusedevice.OpRelease:
 		released, exists := s.descriptors.LoadAndDelete(fusedevice.GetInput[fuse.ReleaseIn](r).Fh)
 		if exists {
-			go s.closeSegment(released.(*directDescriptor).segment.Load())
+			go s.closeSegment(released.(*callFile).segment.Load())
 		}
 	case fusedevice.OpFlush, fusedevice.OpFsync, fusedevice.OpForget, fusedevice.OpAccess:
 	default:
@@ -111,14 +143,14 @@ func getDirectAttributes(nodeID uint64) fuse.Attr {
 	return fuse.Attr{Ino: nodeID, Size: callFileSize, Mode: unix.S_IFREG | 0o666, Nlink: 1}
 }
 
-func (s *directServer) serveLookup(r *request) error {
-	name, _ := cutName(fusedevice.GetPayload[fuse.InHeader](r))
-	at, err := s.getKnownLocation(r, r.NodeId, name)
+func (s *Server) serveLookup(r *request) error {
+	name, _ := fusedevice.CutName(fusedevice.GetPayload[fuse.InHeader](r))
+	at, err := s.config.Names.GetKnownLocation(r, r.NodeId, name)
 	if err == nil {
-		_, err = s.updateLocation(r, &at)
+		_, err = s.config.Names.UpdateLocation(r, &at)
 	}
 	if err == nil {
-		err = s.checkName(r, &at, unix.X_OK)
+		err = s.config.Names.CheckName(r, &at, unix.X_OK)
 	}
 	if err != nil {
 		return err
@@ -138,14 +170,14 @@ func replyWithDirectNode(r *request, nodeID uint64) {
 }
 
 // serveOpen relies on the kernel to refuse a writable descriptor on a read-only bind mount.
-func (s *directServer) serveOpen(r *request) error {
+func (s *Server) serveOpen(r *request) error {
 	if r.NodeId&segmentNodeBits == segmentNodeBits {
 		return s.openSegment(r)
 	}
-	if s.isReadOnly && fstree.IsWritable(fusedevice.GetInput[fuse.OpenIn](r).Flags) {
+	if s.config.IsReadOnly && fstree.IsWritable(fusedevice.GetInput[fuse.OpenIn](r).Flags) {
 		return unix.EROFS
 	}
-	_, directory, err := s.nodes.GetNode(r.Pid, r.NodeId&^directNodeBit)
+	_, directory, err := s.config.Nodes.GetNode(r.Pid, r.NodeId&^directNodeBit)
 	if err == nil {
 		err = s.checkSubmounts(r, directory.Key)
 	}
@@ -153,20 +185,20 @@ func (s *directServer) serveOpen(r *request) error {
 		return err
 	}
 	output := fusedevice.AddOutput[fuse.OpenOut](r)
-	output.Fh = s.nodes.NewHandleID()
+	output.Fh = s.config.Nodes.NewHandleID()
 	output.OpenFlags = fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES | fuse.FOPEN_NOFLUSH
 	return nil
 }
 
-func (s *directServer) getDescriptor(handleID uint64) *directDescriptor {
+func (s *Server) getDescriptor(handleID uint64) *callFile {
 	found, exists := s.descriptors.Load(handleID)
 	if !exists {
-		found, _ = s.descriptors.LoadOrStore(handleID, new(directDescriptor))
+		found, _ = s.descriptors.LoadOrStore(handleID, new(callFile))
 	}
-	return found.(*directDescriptor)
+	return found.(*callFile)
 }
 
-func (s *directServer) serveIoctl(r *request) error {
+func (s *Server) serveIoctl(r *request) error {
 	input, payload := fusedevice.GetInput[fuse.IoctlIn](r), fusedevice.GetPayload[fuse.IoctlIn](r)
 	if input.Cmd != directformat.GetIoctlCommand(len(payload)) || r.NodeId&segmentNodeBits == segmentNodeBits {
 		return unix.ENOTTY
@@ -193,7 +225,7 @@ func (s *directServer) serveIoctl(r *request) error {
 	return unix.EINVAL
 }
 
-func (s *directServer) serveWrite(r *request) error {
+func (s *Server) serveWrite(r *request) error {
 	input, payload := fusedevice.GetInput[fuse.WriteIn](r), fusedevice.GetPayload[fuse.WriteIn](r)
 	fusedevice.AddOutput[fuse.WriteOut](r).Size = input.Size
 	kind, err := directformat.DecodeKind(payload)
@@ -213,7 +245,7 @@ func (s *directServer) serveWrite(r *request) error {
 	return unix.EINVAL
 }
 
-func (s *directServer) serveRead(r *request) error {
+func (s *Server) serveRead(r *request) error {
 	input := fusedevice.GetInput[fuse.ReadIn](r)
 	switch {
 	case input.Offset == 0 && input.Size >= 8:

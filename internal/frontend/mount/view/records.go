@@ -1,4 +1,4 @@
-package mount
+package view
 
 import (
 	"encoding/binary"
@@ -46,7 +46,7 @@ func (r *viewRecord) Code(c *codec.Coder) {
 type viewRecords struct {
 	// file is nil without a supervisor.
 	file *os.File
-	// transactionDirectory.mutex guards these.
+	// Directory.mutex guards these.
 	slotCount   int
 	freeIndexes []int
 }
@@ -76,13 +76,13 @@ func (r *viewRecords) writeSlot(index int, record []byte) error {
 }
 
 // recordOutcome sets the outcome that the view has after a crash. It requires t.mutex.
-func (t *transactionTree) recordOutcome(outcome error) error {
+func (t *Transaction) recordOutcome(outcome error) error {
 	record := viewRecord{t.name, t.root.UID, t.root.GID, uint32(fstree.ToErrno(outcome)), t.version}
 	return t.records.writeSlot(t.slotIndex, codec.Append(nil, &record))
 }
 
 // addView requires d.mutex, and that no request uses t.
-func (d *transactionDirectory) addView(t *transactionTree) error {
+func (d *Directory) addView(t *Transaction) error {
 	t.records, t.slotIndex, t.cohortTable = &d.records, d.records.allocateSlot(), &d.cohorts
 	outcome := t.outcome
 	if !t.isFinished {
@@ -98,7 +98,7 @@ func (d *transactionDirectory) addView(t *transactionTree) error {
 }
 
 // recordViews fills the empty records of a worker that has decoded its predecessor's state.
-func (d *transactionDirectory) recordViews() (err error) {
+func (d *Directory) recordViews() (err error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, t := range d.views {
@@ -107,8 +107,8 @@ func (d *transactionDirectory) recordViews() (err error) {
 	return err
 }
 
-// restoreViews adds the views of the previous worker as finished ones, and continues file.
-func (d *transactionDirectory) restoreViews(file *os.File) error {
+// RestoreViews adds the views of the previous worker as finished ones, and continues file.
+func (d *Directory) RestoreViews(file *os.File) error {
 	data, err := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
 	if err != nil {
 		return fmt.Errorf("read the view records: %w", err)
@@ -126,7 +126,7 @@ func (d *transactionDirectory) restoreViews(file *os.File) error {
 		if err != nil {
 			return fmt.Errorf("decode view record %d: %w", index, err)
 		}
-		t := newTransactionTree(d.volume, record.name, clientcore.Attributes{Mode: volume.ViewRootMode, UID: record.uid, GID: record.gid})
+		t := newTransaction(d.volume, record.name, clientcore.Attributes{Mode: volume.ViewRootMode, UID: record.uid, GID: record.gid})
 		t.records, t.slotIndex, t.version, t.isLost = &d.records, index, record.version, record.errno != 0
 		t.finish(record.getOutcome())
 		d.views[t.name] = t

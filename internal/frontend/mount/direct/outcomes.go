@@ -1,4 +1,4 @@
-package mount
+package direct
 
 import (
 	"math/rand/v2"

@@ -1,4 +1,4 @@
-package mount
+package direct
 
 import (
 	"cmp"
@@ -13,12 +13,11 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
-	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 	"tierstore.example/tierstore/internal/frontend/mount/permission"
 	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
-func (s *directServer) serveCommit(r *request, payload []byte) error {
+func (s *Server) serveCommit(r *request, payload []byte) error {
 	commit, err := directformat.DecodeCommit(slices.Clone(payload))
 	if err != nil {
 		return err
@@ -49,8 +48,8 @@ func isPathRefusal(err error) bool {
 	return slices.Contains([]unix.Errno{unix.ENOENT, unix.EACCES, unix.EPERM, unix.EISDIR, unix.ENOTDIR, unix.EXDEV}, fstree.ToErrno(err))
 }
 
-func (s *directServer) commitRecords(r *request, records []directformat.Record) error {
-	t := directTransaction{server: s}
+func (s *Server) commitRecords(r *request, records []directformat.Record) error {
+	t := transaction{server: s}
 	for _, record := range records {
 		if record.Kind == directformat.IfRefused {
 			t.refusals = append(t.refusals, record)
@@ -58,12 +57,12 @@ func (s *directServer) commitRecords(r *request, records []directformat.Record) 
 			t.records = append(t.records, record)
 		}
 	}
-	return s.volume.Store.RetryConflicts(func() error { return t.attempt(r) })
+	return s.config.Volume.Store.RetryConflicts(func() error { return t.attempt(r) })
 }
 
-// directTransaction translates the records of a commit, with the checks of the equivalent calls.
-type directTransaction struct {
-	server *directServer
+// transaction translates the records of a commit, with the checks of the equivalent calls.
+type transaction struct {
+	server *Server
 	// refusals has the records of kind IfRefused, and records the others.
 	records, refusals []directformat.Record
 	// settledFileIDs lists the files whose writes from before the call have been committed.
@@ -72,9 +71,9 @@ type directTransaction struct {
 	clientcore.Transaction
 }
 
-// directTarget is a path of a transaction.
-type directTarget struct {
-	path directPath
+// commitTarget is a path of a transaction.
+type commitTarget struct {
+	path resolvedPath
 	// committed is the state before the transaction, and current that after the records so far.
 	// The FileID of an absent file is zero.
 	committed, current fstree.Entry
@@ -83,7 +82,7 @@ type directTarget struct {
 }
 
 // attempt returns clientcore.ErrConflict if the state that it has read is outdated.
-func (t *directTransaction) attempt(r *request) error {
+func (t *transaction) attempt(r *request) error {
 	targets, err := t.resolveTargets(r)
 	if err != nil {
 		return err
@@ -102,10 +101,11 @@ func (t *directTransaction) attempt(r *request) error {
 			return err
 		}
 	}
-	_, err = t.server.volume.Store.CommitForCaller(r, t.Transaction)
+	_, err = t.server.config.Volume.Store.CommitForCaller(r, t.Transaction)
 	if err == nil {
+		sizes := volume.NodeSizes{Volume: t.server.config.Volume, Cache: t.server.config.Cache}
 		for _, target := range targets {
-			t.server.sizes.SyncCommittedFile(r, target.path.key, target.current.FileID)
+			sizes.SyncCommittedFile(r, target.path.key, target.current.FileID)
 		}
 		return nil
 	}
@@ -122,10 +122,10 @@ func (t *directTransaction) attempt(r *request) error {
 }
 
 // resolveTargets returns the targets by path. It reads all of their files in one round trip.
-func (t *directTransaction) resolveTargets(r *request) (map[string]*directTarget, error) {
-	s, v := t.server, t.server.volume
-	targets := make(map[string]*directTarget, len(t.records))
-	var ordered, unread []*directTarget
+func (t *transaction) resolveTargets(r *request) (map[string]*commitTarget, error) {
+	s, v := t.server, t.server.config.Volume
+	targets := make(map[string]*commitTarget, len(t.records))
+	var ordered, unread []*commitTarget
 	var reads []clientcore.ReadRequest
 	for _, record := range t.records {
 		if targets[record.Path] != nil {
@@ -139,7 +139,7 @@ func (t *directTransaction) resolveTargets(r *request) (map[string]*directTarget
 		if err := v.Store.CancelUndecidedCommits(r, backend.CommitTarget{Key: path.key}); err != nil {
 			return nil, err
 		}
-		target := &directTarget{path: path}
+		target := &commitTarget{path: path}
 		targets[record.Path], ordered = target, append(ordered, target)
 		cached, isFresh := v.Store.GetFresh(r, path.key)
 		if isFresh {
@@ -173,7 +173,7 @@ func (t *directTransaction) resolveTargets(r *request) (map[string]*directTarget
 }
 
 // pinTarget keeps the transaction from reaching a file or directory other than the one that was checked.
-func (t *directTransaction) pinTarget(target *directTarget) {
+func (t *transaction) pinTarget(target *commitTarget) {
 	if target.isPinned {
 		return
 	}
@@ -183,13 +183,13 @@ func (t *directTransaction) pinTarget(target *directTarget) {
 		t.Conditions = append(t.Conditions, fstree.RequireUnreserved(key, target.committed.FileID))
 		return
 	}
-	if directory.Key != t.server.volume.Store.Prefix {
+	if directory.Key != t.server.config.Volume.Store.Prefix {
 		t.Conditions = append(t.Conditions, fstree.RequireUnreserved(directory.Key, directory.FileID))
 	}
 	t.Conditions = append(t.Conditions, clientcore.IfAbsent(key+"/"), clientcore.IfAbsent(key))
 }
 
-func (t *directTransaction) addRecord(r *request, record *directformat.Record, target *directTarget) error {
+func (t *transaction) addRecord(r *request, record *directformat.Record, target *commitTarget) error {
 	committed := &target.committed
 	if record.Kind != directformat.IfVersion || record.Operand == 0 {
 		t.pinTarget(target)
@@ -214,25 +214,25 @@ func (t *directTransaction) addRecord(r *request, record *directformat.Record, t
 	if target.current.FileID == 0 {
 		return t.addCreation(r, record, target)
 	}
-	if record.Kind != directformat.Patch && isProtectedFromCreate(r.Uid, &target.path.directory, &target.current) {
+	if record.Kind != directformat.Patch && t.server.config.Names.IsProtectedFromCreate(r.Uid, &target.path.directory, &target.current) {
 		return unix.EACCES
 	}
 	return t.addWrite(r, record, &target.current)
 }
 
-func (t *directTransaction) addCreation(r *request, record *directformat.Record, target *directTarget) error {
+func (t *transaction) addCreation(r *request, record *directformat.Record, target *commitTarget) error {
 	directory := &target.path.directory
 	if record.Kind == directformat.Patch || !target.path.hasParent() {
 		return unix.ENOENT
 	}
-	attributes := getNewAttributes(r, &kernelcache.Location{Directory: *directory}, unix.S_IFREG|uint32(record.Operand))
+	attributes := t.server.config.Names.GetNewAttributes(r, directory, unix.S_IFREG|uint32(record.Operand))
 	target.current.Info = fstree.NewInfo(attributes)
 	put := clientcore.Put(target.path.key, clientcore.Bytes(record.Data))
 	t.Mutations = append(t.Mutations, put.WithAttributes(attributes, 0).WithFileID(target.current.FileID))
 	return permission.CheckAccess(&r.Caller, directory.Key, &directory.Info, unix.W_OK|unix.X_OK)
 }
 
-func (t *directTransaction) addWrite(r *request, record *directformat.Record, file *fstree.Entry) error {
+func (t *transaction) addWrite(r *request, record *directformat.Record, file *fstree.Entry) error {
 	var mutation clientcore.Mutation
 	switch record.Kind {
 	case directformat.Put:
@@ -258,7 +258,7 @@ func (t *directTransaction) addWrite(r *request, record *directformat.Record, fi
 	return permission.CheckAccess(&r.Caller, file.Key, &file.Info, unix.W_OK)
 }
 
-func (t *directTransaction) addRemoval(r *request, target *directTarget) error {
+func (t *transaction) addRemoval(r *request, target *commitTarget) error {
 	file := target.current
 	if file.FileID == 0 {
 		return nil

@@ -1,4 +1,4 @@
-package mount
+package view
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
 // This file turns what a view shows its caller into conditions. A lookup observes a key's identity, mode and owner, or its
@@ -27,23 +28,25 @@ const (
 	relaxedMode
 )
 
-// viewCall is a call that reveals more of a committed file than its lookup has.
-type viewCall uint8
+// Call is a call that reveals more of a committed file than its lookup has.
+type Call uint8
 
 const (
 	// openToRead lets the caller learn the size without a request, by FIONREAD or by a transfer that starts at the end.
-	openToRead viewCall = iota
+	openToRead Call = iota
 	openToWrite
 	// appendData lets the caller learn the size from the offset, without a request.
 	appendData
-	// useSize is a seek from the end, or a change that depends on the size.
-	useSize
-	statFile
-	// testTerminal is isatty, and readPart a read of less than the file that lies inside it.
-	testTerminal
+	// UseSize is a seek from the end, or a change that depends on the size.
+	UseSize
+	// StatFile is stat or fstat.
+	StatFile
+	// TestTerminal is isatty.
+	TestTerminal
+	// readPart is a read of less than the file that lies inside it.
 	readPart
-	// useVersion is a call that depends on the whole record.
-	useVersion
+	// UseVersion is a call that depends on the whole record.
+	UseVersion
 )
 
 // observations is what a view has revealed of one committed object.
@@ -60,10 +63,10 @@ type observations struct {
 	directoryTimesVersion clientcore.Version
 }
 
-func (t *transactionTree) getMode() viewMode { return viewMode(t.mode.Load()) }
+func (t *Transaction) getMode() viewMode { return viewMode(t.mode.Load()) }
 
 // observe records a call on o. It requires t.mutex.
-func (t *transactionTree) observe(o *viewObject, call viewCall) {
+func (t *Transaction) observe(o *viewObject, call Call) {
 	if o.created != nil {
 		return
 	}
@@ -78,28 +81,48 @@ func (t *transactionTree) observe(o *viewObject, call viewCall) {
 		showsSize = call == openToRead && (!isRelaxed || o.base.Size == 0)
 	case appendData:
 		showsSize = t.getMode() == strictMode
-	case useSize:
+	case UseSize:
 		showsSize = true
-	case statFile:
+	case StatFile:
 		showsSize = true
 		if !hasOwnTimes && !hasOwnSize {
 			o.statCount, o.probeStatCount, o.statVersion = o.statCount+1, o.probeStatCount+1, cmp.Or(o.statVersion, o.base.Version)
 		}
-	case testTerminal, readPart:
+	case TestTerminal, readPart:
 		// Runtimes call fstat at each open, to choose a buffer or to check a range. If its times were a condition, their
 		// changes of different ranges would always conflict.
 		if o.isJustOpened && o.probeStatCount == 1 && t.getMode() == defaultMode {
 			o.statCount--
 		}
 		o.isJustOpened = false
-	case useVersion:
+	case UseVersion:
 		o.isVersionObserved = true
 	}
 	o.isSizeObserved = o.isSizeObserved || showsSize && !hasOwnSize
 }
 
+// Observe records a call on the file at, or on opened unless that is nil. The view's root and its control file
+// have no committed state.
+func (t *Transaction) Observe(r *request, at fstree.Address, opened fstree.Descriptor, call Call) error {
+	if at.Key == t.volume.Store.Prefix || t.isControl(at) {
+		return nil
+	}
+	if err := t.lockUnfinished(r); err != nil {
+		return err
+	}
+	defer t.mutex.Unlock()
+	observed := t.objects[at.Key]
+	if f, isFile := opened.(*File); isFile {
+		observed = f.object
+	}
+	if observed != nil {
+		t.observe(observed, call)
+	}
+	return nil
+}
+
 // observeDirectoryTimes records that stat has shown times, those of the directory o. It requires t.mutex.
-func (t *transactionTree) observeDirectoryTimes(o *viewObject, times *clientcore.DirectoryTimes) {
+func (t *Transaction) observeDirectoryTimes(o *viewObject, times *clientcore.DirectoryTimes) {
 	if o.created == nil && !o.hasDirectoryTimes && t.getMode() != relaxedMode {
 		o.hasDirectoryTimes, o.directoryTimesVersion, o.isVersionObserved = true, times.GetVersion(), true
 	}
@@ -129,9 +152,9 @@ func (o *viewObject) appendConditions(conditions []clientcore.Condition, mode vi
 }
 
 // buildConditions must immediately precede the commit. It returns clientcore.ErrConflict if it finds an outdated observation.
-func (t *transactionTree) buildConditions(w waiter) (conditions []clientcore.Condition, _ error) {
+func (t *Transaction) buildConditions(w waiter) (conditions []clientcore.Condition, _ error) {
 	// A new file has two absent keys. Beyond this count, a condition on each directory replaces theirs.
-	groupsAbsentKeys := len(t.objects) > maxViewNames
+	groupsAbsentKeys := len(t.objects) > MaxNameCount
 	var absentKeys, statedDirectories []string
 	for _, key := range slices.Sorted(maps.Keys(t.objects)) {
 		o := t.objects[key]
@@ -157,7 +180,7 @@ func (t *transactionTree) buildConditions(w waiter) (conditions []clientcore.Con
 
 // validateDirectories checks that absentKeys are still absent, and that statedDirectories still have the times that were
 // observed. It returns the conditions under which that holds until the commit.
-func (t *transactionTree) validateDirectories(w waiter, absentKeys, statedDirectories []string) (conditions []clientcore.Condition, _ error) {
+func (t *Transaction) validateDirectories(w waiter, absentKeys, statedDirectories []string) (conditions []clientcore.Condition, _ error) {
 	client, ctx := t.volume.Store.Client, w.GetContext()
 	snapshot, err := client.List(ctx, clientcore.ListRequest{Prefix: t.volume.Store.Prefix, Limit: 1})
 	if err != nil {
@@ -184,14 +207,14 @@ func (t *transactionTree) validateDirectories(w waiter, absentKeys, statedDirect
 		return nil, &clientcore.ConflictError{Key: absentKeys[index]}
 	}
 	slices.Sort(directories)
-	return t.requireSameEntries(w, snapshot.Timestamp, slices.Compact(directories)...)
+	return requireSameEntries(w, client, snapshot.Timestamp, slices.Compact(directories)...)
 }
 
 // requireSameEntries returns conditions that fail if a name has been added to or removed from one of directories after since.
-func (t *transactionTree) requireSameEntries(
-	w waiter, since clientcore.Version, directories ...string,
+func requireSameEntries(
+	w waiter, client *clientcore.Client, since clientcore.Version, directories ...string,
 ) (conditions []clientcore.Condition, _ error) {
-	version, err := t.volume.Store.Client.GetClusterVersion(w.GetContext())
+	version, err := client.GetClusterVersion(w.GetContext())
 	newCondition := clientcore.IfEntriesUnchanged
 	if version < protocol.V5 {
 		newCondition = clientcore.IfPrefixUnchanged
@@ -203,7 +226,7 @@ func (t *transactionTree) requireSameEntries(
 }
 
 // listCommitted is a listing that becomes a condition.
-func (t *transactionTree) listCommitted(w waiter, request clientcore.ListRequest) (clientcore.ListPage, error) {
+func (t *Transaction) listCommitted(w waiter, request clientcore.ListRequest) (clientcore.ListPage, error) {
 	if request.Prefix != "" {
 		return t.tx.List(w.GetContext(), request)
 	}
@@ -212,7 +235,7 @@ func (t *transactionTree) listCommitted(w waiter, request clientcore.ListRequest
 	if err != nil {
 		return page, err
 	}
-	conditions, err := t.requireSameEntries(w, page.Timestamp, "")
+	conditions, err := requireSameEntries(w, t.volume.Store.Client, page.Timestamp, "")
 	t.tx.Require(conditions...)
 	return page, err
 }

@@ -1,4 +1,4 @@
-package mount
+package view
 
 import (
 	"cmp"
@@ -12,28 +12,30 @@ import (
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
-// transactionDirectory is the tree of /.txn. Its children are the roots of the
+// Directory is the tree of /.txn. Its children are the roots of the
 // views. It is local to the mount, so nothing in it costs a commit.
-type transactionDirectory struct {
+type Directory struct {
 	volume  *volume.Volume
 	info    clientcore.Info
 	mutex   sync.Mutex
-	views   map[string]*transactionTree
+	views   map[string]*Transaction
 	records viewRecords
 	cohorts cohortTable
 }
 
-func newTransactionDirectory(v *volume.Volume) *transactionDirectory {
-	return &transactionDirectory{volume: v, info: fstree.NewInfo(clientcore.Attributes{
+// NewDirectory returns a directory without views.
+func NewDirectory(v *volume.Volume) *Directory {
+	return &Directory{volume: v, info: fstree.NewInfo(clientcore.Attributes{
 		Mode: unix.S_IFDIR | 0o1777,
-	}), views: make(map[string]*transactionTree)}
+	}), views: make(map[string]*Transaction)}
 }
 
-func (d *transactionDirectory) Lookup(r *request, at fstree.Address, _ bool) (fstree.Entry, error) {
+func (d *Directory) Lookup(r *request, at fstree.Address, _ bool) (fstree.Entry, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if t := d.views[at.Key]; t != nil {
@@ -42,15 +44,15 @@ func (d *transactionDirectory) Lookup(r *request, at fstree.Address, _ bool) (fs
 	return fstree.Entry{}, unix.ENOENT
 }
 
-func (d *transactionDirectory) GetDirectory(*request, fstree.Address) (fstree.Entry, error) {
+func (d *Directory) GetDirectory(*request, fstree.Address) (fstree.Entry, error) {
 	return fstree.Entry{Tree: d, Info: d.info}, nil
 }
 
-func (d *transactionDirectory) Stat(r *request, at fstree.Address) (fstree.Entry, error) {
+func (d *Directory) Stat(r *request, at fstree.Address) (fstree.Entry, error) {
 	return d.GetDirectory(r, at)
 }
 
-func (d *transactionDirectory) List(*request, fstree.Address, string, int) (result fstree.Listing, _ error) {
+func (d *Directory) List(*request, fstree.Address, string, int) (result fstree.Listing, _ error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for name, t := range d.views {
@@ -60,7 +62,7 @@ func (d *transactionDirectory) List(*request, fstree.Address, string, int) (resu
 	return result, nil
 }
 
-func (d *transactionDirectory) Add(r *request, at fstree.Address, attributes clientcore.Attributes, _ []byte) (fstree.Entry, error) {
+func (d *Directory) Add(r *request, at fstree.Address, attributes clientcore.Attributes, _ []byte) (fstree.Entry, error) {
 	name, isDirectory := strings.CutSuffix(at.Key, "/")
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -73,7 +75,7 @@ func (d *transactionDirectory) Add(r *request, at fstree.Address, attributes cli
 		return fstree.Entry{}, unix.EBUSY
 	}
 	attributes.Mode = volume.ViewRootMode
-	t := newTransactionTree(d.volume, name, attributes)
+	t := newTransaction(d.volume, name, attributes)
 	if err := d.addView(t); err != nil {
 		return fstree.Entry{}, err
 	}
@@ -81,8 +83,8 @@ func (d *transactionDirectory) Add(r *request, at fstree.Address, attributes cli
 }
 
 // Remove aborts the transaction unless it has committed.
-func (d *transactionDirectory) Remove(r *request, target *fstree.Entry) error {
-	t := target.Tree.(*transactionTree)
+func (d *Directory) Remove(r *request, target *fstree.Entry) error {
+	t := target.Tree.(*Transaction)
 	if err := t.lock(r); err != nil {
 		return err
 	}
@@ -95,7 +97,7 @@ func (d *transactionDirectory) Remove(r *request, target *fstree.Entry) error {
 }
 
 // deleteView frees the name of a finished view. It requires d.mutex.
-func (d *transactionDirectory) deleteView(t *transactionTree) {
+func (d *Directory) deleteView(t *Transaction) {
 	if d.views[t.name] == t {
 		delete(d.views, t.name)
 		d.records.releaseSlot(t.slotIndex)
@@ -103,12 +105,12 @@ func (d *transactionDirectory) deleteView(t *transactionTree) {
 }
 
 // tryLockIdle locks t.mutex if no call has used the view for MaxViewIdleTime.
-func (t *transactionTree) tryLockIdle() bool {
+func (t *Transaction) tryLockIdle() bool {
 	return clock.Now()-time.Duration(t.lastUsedAt.Load()) > volume.MaxViewIdleTime && t.mutex.TryLock()
 }
 
-// removeIdleViews aborts the open ones, which keep their names until rmdir.
-func (d *transactionDirectory) removeIdleViews() {
+// RemoveIdleViews aborts the open ones, which keep their names until rmdir.
+func (d *Directory) RemoveIdleViews() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, t := range d.views {
@@ -125,8 +127,8 @@ func (d *transactionDirectory) removeIdleViews() {
 }
 
 // evictLostView deletes the least recently used view if it is lost and idle. It requires d.mutex.
-func (d *transactionDirectory) evictLostView() bool {
-	oldest := slices.MinFunc(slices.Collect(maps.Values(d.views)), func(a, b *transactionTree) int {
+func (d *Directory) evictLostView() bool {
+	oldest := slices.MinFunc(slices.Collect(maps.Values(d.views)), func(a, b *Transaction) int {
 		return cmp.Compare(a.lastUsedAt.Load(), b.lastUsedAt.Load())
 	})
 	if !oldest.tryLockIdle() {
@@ -139,22 +141,35 @@ func (d *transactionDirectory) evictLostView() bool {
 	return oldest.isLost
 }
 
-func (*transactionDirectory) Open(*request, fstree.Address, uint32) (fstree.Descriptor, fstree.Entry, error) {
+func (*Directory) Open(*request, fstree.Address, uint32) (fstree.Descriptor, fstree.Entry, error) {
 	return nil, fstree.Entry{}, unix.EPERM
 }
 
-func (*transactionDirectory) Create(*request, fstree.Address, clientcore.Attributes, uint32) (fstree.Descriptor, fstree.Entry, error) {
+func (*Directory) Create(*request, fstree.Address, clientcore.Attributes, uint32) (fstree.Descriptor, fstree.Entry, error) {
 	return nil, fstree.Entry{}, unix.EPERM
 }
 
-func (*transactionDirectory) ReadLink(*request, fstree.Address) ([]byte, error) {
+func (*Directory) ReadLink(*request, fstree.Address) ([]byte, error) {
 	return nil, unix.EINVAL
 }
 
-func (*transactionDirectory) Update(*request, fstree.Address, fstree.Editor) (fstree.Entry, error) {
+func (*Directory) Update(*request, fstree.Address, fstree.Editor) (fstree.Entry, error) {
 	return fstree.Entry{}, unix.EPERM
 }
 
-func (*transactionDirectory) Rename(*request, *fstree.Entry, *fstree.Entry, *fstree.Contention) error {
+func (*Directory) Rename(*request, *fstree.Entry, *fstree.Entry, *fstree.Contention) error {
 	return unix.EPERM
+}
+
+// GetFileID returns the inode number of the directory.
+func (d *Directory) GetFileID() uint64 { return d.info.FileID }
+
+// AppendWriteBuffers requires that no request is running. The result may include nil.
+func (d *Directory) AppendWriteBuffers(writeBuffers []*backend.WriteBuffer) []*backend.WriteBuffer {
+	for _, t := range d.views {
+		for _, observed := range slices.AppendSeq(slices.Clone(t.unlinked), maps.Values(t.objects)) {
+			writeBuffers = append(writeBuffers, observed.writeBuffer)
+		}
+	}
+	return writeBuffers
 }
