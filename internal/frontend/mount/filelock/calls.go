@@ -51,10 +51,12 @@ func (m *Manager) Lock(r *request, fileID uint64, descriptor Descriptor) (err er
 	// The kernel may not report the close of a read-only descriptor before it returns.
 	requested.isClosing = !requested.isFlock && descriptor.IsReadOnly()
 	identity := lockCallIdentity{fileID, r.Pid, getLockRange(input)}
-	call := m.resumeCall(identity)
+	call := m.calls.resumeCall(identity)
 	call.descriptor = descriptor
-	defer func() { m.endCall(identity, call, errors.Is(err, unix.EINTR) || errors.Is(err, fusedevice.Deferred)) }()
-	for check := m.newReleaseCheck(); ; {
+	defer func() {
+		m.calls.endCall(identity, call, errors.Is(err, unix.EINTR) || errors.Is(err, fusedevice.Deferred))
+	}()
+	for check := newReleaseCheck(m); ; {
 		var blocking *obstacle
 		err := m.withLockedFile(r, fileID, func(f *lockedFile) (err error) {
 			blocking, err = m.tryLock(r, f, call, &requested)
@@ -106,7 +108,7 @@ func (m *Manager) GetLock(r *request, fileID uint64, descriptor Descriptor) (err
 	call := newQueuedCall(m.volume)
 	call.descriptor = descriptor
 	defer call.finish()
-	for check := m.newReleaseCheck(); err == nil; {
+	for check := newReleaseCheck(m); err == nil; {
 		var blocking *obstacle
 		hasPurged := false
 		err = m.withLockedFile(r, fileID, func(f *lockedFile) (err error) {
@@ -122,7 +124,7 @@ func (m *Manager) GetLock(r *request, fileID uint64, descriptor Descriptor) (err
 			blocking, tables, err = m.findObstacle(r, f, call, &requested)
 			if tables != nil {
 				// The caller may act on the answer that a lock is free.
-				hasPurged, err = m.purgeDeadSessions(r, fileID, tables)
+				hasPurged, err = m.tables.purgeDeadSessions(r, fileID, tables)
 			}
 			return err
 		})

@@ -39,9 +39,9 @@ type change struct {
 func (m *Manager) GetFence(r *request) *Fence {
 	// In this order a lock that is being lost is seen by isFenced or by followSession.
 	var s *session
-	if m.hasLiveLocks.Load() {
+	if m.holders.hasLiveLocks.Load() {
 		s = m.session.Load()
-	} else if !m.hasLostLocks.Load() {
+	} else if !m.holders.hasLostLocks.Load() {
 		return nil
 	}
 	caller := m.processes.getProcess(r.Pid)
@@ -103,7 +103,7 @@ func (f *Fence) Add(added *Fence, writer Writer) *Fence {
 	}
 	f.isLost = f.isLost || isLost
 	f.mutex.Unlock()
-	f.manager.giveUpLocksIfLost(f)
+	f.giveUpLocksIfLost()
 	return f
 }
 
@@ -120,7 +120,7 @@ func (f *Fence) SetWriter(writer Writer) {
 // Release follows the commit or the loss of the buffered changes. f may be nil.
 func (f *Fence) Release() {
 	if f != nil {
-		f.manager.giveUpLocksIfLost(f)
+		f.giveUpLocksIfLost()
 		f.manager.mutex.Lock()
 		defer f.manager.mutex.Unlock()
 		delete(f.manager.fences, f)

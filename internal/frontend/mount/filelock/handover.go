@@ -65,24 +65,24 @@ func codeGroup(g *codec.Graph, pointer **encodedGroup) {
 	})
 }
 
-// listHolders omits those of AddLostLock. It requires m.mutex.
-func (m *Manager) listHolders() []*lockHolder {
-	holders := slices.AppendSeq(slices.Collect(maps.Keys(m.lostHolders)), maps.Keys(m.liveHolders))
+// listHolders omits those of AddLostLock.
+func (h *holderSet) listHolders() []*lockHolder {
+	holders := slices.AppendSeq(slices.Collect(maps.Keys(h.lost)), maps.Keys(h.live))
 	return slices.DeleteFunc(holders, func(holder *lockHolder) bool { return holder.descriptor == nil })
 }
 
-// groupHolders prepares the encoding into g, once. It requires m.mutex.
-func (m *Manager) groupHolders(g *codec.Graph) {
-	if g.IsDecoding() || m.encodedGraph.Value() == g {
+// groupHolders prepares the encoding into g, once.
+func (h *holderSet) groupHolders(g *codec.Graph) {
+	if g.IsDecoding() || h.encodedGraph.Value() == g {
 		return
 	}
-	m.encodedGraph = weak.Make(g)
+	h.encodedGraph = weak.Make(g)
 	type groupKey struct {
 		groupID int
 		session *session
 	}
 	groups := make(map[groupKey]*encodedGroup)
-	for _, holder := range m.listHolders() {
+	for _, holder := range h.listHolders() {
 		key := groupKey{holder.GroupID, holder.session}
 		if groups[key] == nil {
 			groups[key] = &encodedGroup{session: holder.session}
@@ -123,8 +123,8 @@ func (f *Fence) encode(g *codec.Graph) (condition *encodedGroup, holderGroups []
 	}
 	m := f.manager
 	m.mutex.Lock()
-	m.groupHolders(g)
-	holders := m.listHolders()
+	m.holders.groupHolders(g)
+	holders := m.holders.listHolders()
 	m.mutex.Unlock()
 	for _, holder := range holders {
 		if f.getRelation(holder, nil) == HolderWriter && !slices.Contains(holderGroups, holder.encodedGroup) {
@@ -146,11 +146,11 @@ func (m *Manager) finishDecoding() {
 			holder.CgroupHash = cmp.Or(found.CgroupHash, callers.ReadCgroupHash(found.OpenerProcessID))
 			holder.session, holder.grantedAt = holder.encodedGroup.session, holder.encodedGroup.grantedAt
 		}
-		m.addHolders(f.locks, nil)
+		m.holders.addHolders(f.locks, nil)
 		recordLocks(nil, f.locks)
 	}
 	for fence := range m.fences {
-		for _, holder := range m.listHolders() {
+		for _, holder := range m.holders.listHolders() {
 			if slices.Contains(fence.encodedGroups, holder.encodedGroup) {
 				locker := &process{lineage: []uint32{holder.ProcessID}}
 				fence.changes[holder.ProcessID] = change{locker, clock.Now()}
@@ -175,10 +175,10 @@ func (m *Manager) Code(g *codec.Graph, codeDescriptor func(*Descriptor)) (start 
 	c := g.Coder
 	codec.Atomic(c, func(_ *codec.Coder, s **session) { codeSession(g, s) }, &m.session)
 	codec.Atomic(c, codec.Int[int64], &m.lastUsedAt)
-	m.groupHolders(g)
+	m.holders.groupHolders(g)
 	// The lost locks of a group come first.
 	groups := make(map[int][]*encodedGroup)
-	for _, holder := range m.listHolders() {
+	for _, holder := range m.holders.listHolders() {
 		if !slices.Contains(groups[holder.GroupID], holder.encodedGroup) {
 			groups[holder.GroupID] = append(groups[holder.GroupID], holder.encodedGroup)
 		}
@@ -190,18 +190,18 @@ func (m *Manager) Code(g *codec.Graph, codeDescriptor func(*Descriptor)) (start 
 	codec.Map(c, &m.files, func(id *uint64, f **lockedFile) {
 		codec.Fixed64(c, id)
 		if c.IsDecoding() {
-			*f = m.newLockedFile(*id)
+			*f = m.volume.newLockedFile(*id)
 			m.fileCount.Add(1)
 		}
 		(*f).code(g, codeDescriptor)
 	})
-	calls := m.codeInterruptedCalls(c)
+	calls := m.calls.codeInterruptedCalls(c)
 	return func() {
 		m.mutex.Lock()
 		m.finishDecoding()
 		m.mutex.Unlock()
 		for identity, call := range calls {
-			m.endCall(identity, call, true)
+			m.calls.endCall(identity, call, true)
 		}
 		m.startMaintenance()
 	}
@@ -232,9 +232,9 @@ func (f *lockedFile) code(g *codec.Graph, codeDescriptor func(*Descriptor)) {
 }
 
 // codeInterruptedCalls keeps the queue positions of the calls that the pause has deferred.
-func (m *Manager) codeInterruptedCalls(c *codec.Coder) map[lockCallIdentity]*queuedCall {
+func (t *callTable) codeInterruptedCalls(c *codec.Coder) map[lockCallIdentity]*queuedCall {
 	calls := make(map[lockCallIdentity]*queuedCall)
-	for identity, call := range m.interruptedCalls.Range {
+	for identity, call := range t.interruptedCalls.Range {
 		calls[identity.(lockCallIdentity)] = call.(*queuedCall)
 	}
 	codec.Map(c, &calls, func(identity *lockCallIdentity, call **queuedCall) {
@@ -242,7 +242,7 @@ func (m *Manager) codeInterruptedCalls(c *codec.Coder) map[lockCallIdentity]*que
 		codec.Uint(c, &identity.threadID)
 		identity.requested.codeWithOwner(c)
 		if c.IsDecoding() {
-			*call = newQueuedCall(m.volume)
+			*call = newQueuedCall(t.volume)
 		}
 		codec.Each(c, codec.String, &(*call).key, &(*call).directory)
 		codec.Fixed64(c, &(*call).ticket)

@@ -4,10 +4,12 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+	"weak"
 
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/codec"
 )
 
 // lockHolder is one grant of a lock on this mount. Manager.mutex guards the fields that change.
@@ -30,22 +32,32 @@ type lockHolder struct {
 	encodedGroup *encodedGroup
 }
 
+// holderSet has the holders of all locks of a mount. Manager.mutex guards it, but for the flags.
+type holderSet struct {
+	volume *Volume
+	// A lost holder fences the mount until its lock is freed. The flags say that the maps are not empty.
+	live, lost                 map[*lockHolder]bool
+	hasLiveLocks, hasLostLocks atomic.Bool
+	// encodedGraph is the handover for which each lockHolder.encodedGroup has been set.
+	encodedGraph weak.Pointer[codec.Graph]
+}
+
 // setLocks replaces the local locks of f.
 func (m *Manager) setLocks(f *lockedFile, locks []lockRange) {
 	f.closes.removeUnusedWatches(locks)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.addHolders(locks, f.session)
+	m.holders.addHolders(locks, f.session)
 	for _, held := range f.locks {
-		m.removeHolderRange(held.holder)
+		m.holders.removeHolderRange(held.holder)
 	}
 	recordLocks(f.locks, locks)
 	close(f.changed)
 	f.locks, f.changed, f.changedAt, f.isPublished = locks, make(chan struct{}), clock.Now(), false
 }
 
-// addHolders counts locks, and gives the new ones the session s. It requires m.mutex.
-func (m *Manager) addHolders(locks []lockRange, s *session) {
+// addHolders counts locks, and gives the new ones the session s.
+func (h *holderSet) addHolders(locks []lockRange, s *session) {
 	for _, held := range locks {
 		holder := held.holder
 		holder.lock = held
@@ -56,34 +68,32 @@ func (m *Manager) addHolders(locks []lockRange, s *session) {
 		if holder.session == nil {
 			holder.session, holder.grantedAt = s, clock.Now()
 		}
-		m.liveHolders[holder] = true
-		m.followHolderSession(holder)
+		h.live[holder] = true
+		h.followHolderSession(holder)
 	}
-	m.publishHolderCounts()
+	h.publishHolderCounts()
 }
 
-// removeHolderRange requires m.mutex.
-func (m *Manager) removeHolderRange(holder *lockHolder) {
+func (h *holderSet) removeHolderRange(holder *lockHolder) {
 	holder.rangeCount--
 	if holder.rangeCount == 0 {
-		delete(m.liveHolders, holder)
-		delete(m.lostHolders, holder)
-		m.publishHolderCounts()
+		delete(h.live, holder)
+		delete(h.lost, holder)
+		h.publishHolderCounts()
 	}
 }
 
-func (m *Manager) publishHolderCounts() {
+func (h *holderSet) publishHolderCounts() {
 	// Readers test the flags in the opposite order.
-	m.hasLostLocks.Store(len(m.lostHolders) > 0)
-	m.hasLiveLocks.Store(len(m.liveHolders) > 0)
+	h.hasLostLocks.Store(len(h.lost) > 0)
+	h.hasLiveLocks.Store(len(h.live) > 0)
 }
 
-// markLost requires m.mutex.
-func (m *Manager) markLost(holder *lockHolder) {
-	delete(m.liveHolders, holder)
-	m.lostHolders[holder] = true
-	m.publishHolderCounts()
-	m.volume.ReportLostLock(holder.Locker)
+func (h *holderSet) markLost(holder *lockHolder) {
+	delete(h.live, holder)
+	h.lost[holder] = true
+	h.publishHolderCounts()
+	h.volume.ReportLostLock(holder.Locker)
 }
 
 // AddLostLock fences the mount for a lock that a crash has lost, until remove is called.
@@ -93,11 +103,11 @@ func (m *Manager) AddLostLock(locker Locker) (remove func()) {
 	lost.isFlock, lost.holder = true, &lockHolder{Locker: locker}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.addHolders([]lockRange{lost}, newEndedSession())
+	m.holders.addHolders([]lockRange{lost}, newEndedSession())
 	return func() {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		m.removeHolderRange(lost.holder)
+		m.holders.removeHolderRange(lost.holder)
 	}
 }
 
@@ -105,7 +115,7 @@ func (m *Manager) AddLostLock(locker Locker) (remove func()) {
 func (m *Manager) ListLostLocks() []Locker {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return listLockers(m.lostHolders)
+	return listLockers(m.holders.lost)
 }
 
 func listLockers(holders map[*lockHolder]bool) (lockers []Locker) {
@@ -117,15 +127,15 @@ func listLockers(holders map[*lockHolder]bool) (lockers []Locker) {
 
 // isFenced reports whether the caller of r may rely on a lost lock.
 func (m *Manager) isFenced(r *request) bool {
-	if !m.hasLostLocks.Load() {
+	if !m.holders.hasLostLocks.Load() {
 		return false
 	}
 	r.GetContext()
 	caller := m.processes.getProcess(r.Pid)
 	var lockers []Locker
 	m.mutex.Lock()
-	for lost := range m.lostHolders {
-		if !m.isSucceededBy(lost, caller.groupID) {
+	for lost := range m.holders.lost {
+		if !m.holders.isSucceededBy(lost, m.files[lost.FileID], caller.groupID) {
 			lockers = append(lockers, lost.Locker)
 		}
 	}
@@ -134,27 +144,26 @@ func (m *Manager) isFenced(r *request) bool {
 }
 
 // isSucceededBy reports whether another process group holds a lock that conflicts with lost. A group that relied on
-// lost would not have asked for that. It requires m.mutex.
-func (m *Manager) isSucceededBy(lost *lockHolder, groupID int) bool {
-	f := m.files[lost.FileID]
+// lost would not have asked for that. f is the file of lost, or nil.
+func (h *holderSet) isSucceededBy(lost *lockHolder, f *lockedFile, groupID int) bool {
 	return f != nil && groupID != lost.GroupID && slices.ContainsFunc(f.locks, func(held lockRange) bool {
-		return held.holder.GroupID == groupID && m.liveHolders[held.holder] &&
+		return held.holder.GroupID == groupID && h.live[held.holder] &&
 			held.overlaps(&lost.lock) && (held.isExclusive || lost.lock.isExclusive)
 	})
 }
 
 // MayHaveLostLocks is false if every lock of the mount is under a valid lease. It does not block.
 func (m *Manager) MayHaveLostLocks() bool {
-	return m.hasLiveLocks.Load() && !m.session.Load().isValid() || m.hasLostLocks.Load()
+	return m.holders.hasLiveLocks.Load() && !m.session.Load().isValid() || m.holders.hasLostLocks.Load()
 }
 
 // CheckCaller returns ENOLCK if the caller may rely on a lock that has been lost. It must follow a read, which may
 // otherwise show the writes of the next holder.
 func (m *Manager) CheckCaller(r *request) error {
-	if m.hasLiveLocks.Load() && !m.session.Load().isValid() {
+	if m.holders.hasLiveLocks.Load() && !m.session.Load().isValid() {
 		r.GetContext()
 		m.mutex.Lock()
-		lockers := listLockers(m.liveHolders)
+		lockers := listLockers(m.holders.live)
 		m.mutex.Unlock()
 		if !m.processes.getProcess(r.Pid).isUnrelatedTo(lockers) {
 			if _, err := m.getSession(r); err != nil {
@@ -171,13 +180,13 @@ func (m *Manager) CheckCaller(r *request) error {
 // HasGrantAfter reports whether the process group of the caller, or an ancestor, holds a lock that
 // was granted after the clock time since.
 func (m *Manager) HasGrantAfter(r *request, since time.Duration) bool {
-	if !m.hasLiveLocks.Load() {
+	if !m.holders.hasLiveLocks.Load() {
 		return false
 	}
 	caller := m.processes.getProcess(r.Pid)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for holder := range m.liveHolders {
+	for holder := range m.holders.live {
 		if holder.grantedAt > since && (holder.GroupID == caller.groupID || caller.descendsFrom(&holder.Locker)) {
 			return true
 		}

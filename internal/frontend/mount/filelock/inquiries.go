@@ -37,7 +37,7 @@ type inquiry struct {
 	isAnswered bool
 }
 
-func (m *Manager) newReleaseCheck() *releaseCheck {
+func newReleaseCheck(m *Manager) *releaseCheck {
 	return &releaseCheck{manager: m, startedAt: clock.Now(), inquiries: make(map[uint64]inquiry)}
 }
 

@@ -8,13 +8,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-	"weak"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
-	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/clientcore"
 )
 
@@ -74,31 +72,26 @@ type Manager struct {
 	lastUsedAt   atomic.Int64
 	recovery     *recovery
 	processes    processCache
-	// fileCount is len(files). The flags say that liveHolders and lostHolders are not empty.
-	fileCount                  atomic.Int32
-	hasLiveLocks, hasLostLocks atomic.Bool
-	// hasFileTables says that the cluster's version has reached protocol.V5.
-	hasFileTables atomic.Bool
-	// encodedGraph is the handover for which each lockHolder.encodedGroup has been set.
-	encodedGraph weak.Pointer[codec.Graph]
+	tables       tableStore
+	calls        callTable
+	// fileCount is len(files).
+	fileCount atomic.Int32
 
-	mutex sync.Mutex
-	files map[uint64]*lockedFile
-	// A lost holder fences the mount until its lock is freed.
-	liveHolders, lostHolders map[*lockHolder]bool
+	mutex   sync.Mutex
+	files   map[uint64]*lockedFile
+	holders holderSet
 	// fences has those of buffered changes.
 	fences map[*Fence]bool
 	// observations is indexed by the key of a session.
 	observations map[string]observation
-	// interruptedCalls maps a lockCallIdentity to its *queuedCall.
-	interruptedCalls sync.Map
 }
 
 // NewManager returns a manager without locks.
 func NewManager(v *Volume) *Manager {
 	return &Manager{
 		volume: v, sessionMutex: semaphore.NewWeighted(1), files: make(map[uint64]*lockedFile),
-		liveHolders: make(map[*lockHolder]bool), lostHolders: make(map[*lockHolder]bool),
+		holders: holderSet{volume: v, live: make(map[*lockHolder]bool), lost: make(map[*lockHolder]bool)},
+		tables:  tableStore{volume: v}, calls: callTable{volume: v},
 		fences: make(map[*Fence]bool), processes: newProcessCache(),
 		observations: make(map[string]observation),
 	}
@@ -122,9 +115,9 @@ func (m *Manager) findFile(fileID uint64) *lockedFile {
 	return m.files[fileID]
 }
 
-func (m *Manager) newLockedFile(fileID uint64) *lockedFile {
+func (v *Volume) newLockedFile(fileID uint64) *lockedFile {
 	return &lockedFile{
-		id: fileID, directory: m.volume.AccessPrefix,
+		id: fileID, directory: v.AccessPrefix,
 		mutex: semaphore.NewWeighted(1), changed: make(chan struct{}), contendedAt: -contentionTime,
 	}
 }
@@ -138,7 +131,7 @@ func (m *Manager) acquireFile(w waiter, fileID uint64) (*lockedFile, error) {
 			m.mutex.Unlock()
 			return nil, unix.ENOLCK
 		}
-		f = m.newLockedFile(fileID)
+		f = m.volume.newLockedFile(fileID)
 		m.files[fileID] = f
 		m.fileCount.Add(1)
 	}
@@ -210,7 +203,7 @@ func (m *Manager) publishLocks(w waiter, f *lockedFile) (err error) {
 		if err := m.commitOtherWrites(w, f); err != nil {
 			return err
 		}
-		tables, err := m.readTables(w, f, nil)
+		tables, err := m.tables.readTables(w, f, nil)
 		if err != nil {
 			return err
 		}
@@ -246,7 +239,7 @@ func (m *Manager) findObstacle(w waiter, f *lockedFile, call *queuedCall, reques
 			return &obstacle{lock: held, changed: f.changed}, nil, nil
 		}
 	}
-	tables, err := m.readTables(w, f, call)
+	tables, err := m.tables.readTables(w, f, call)
 	if err != nil {
 		return nil, nil, err
 	}

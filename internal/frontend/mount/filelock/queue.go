@@ -3,6 +3,7 @@ package filelock
 import (
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"tierstore.example/tierstore/internal/base/clock"
@@ -76,28 +77,35 @@ type lockCallIdentity struct {
 	requested lockRange
 }
 
+// callTable keeps the positions of interrupted calls.
+type callTable struct {
+	volume *Volume
+	// interruptedCalls maps a lockCallIdentity to its *queuedCall.
+	interruptedCalls sync.Map
+}
+
 // resumeCall returns the position of the interrupted call with identity, or else a new one.
-func (m *Manager) resumeCall(identity lockCallIdentity) *queuedCall {
-	interrupted, _ := m.interruptedCalls.LoadAndDelete(identity)
+func (t *callTable) resumeCall(identity lockCallIdentity) *queuedCall {
+	interrupted, _ := t.interruptedCalls.LoadAndDelete(identity)
 	call, isFound := interrupted.(*queuedCall)
 	if isFound && call.expiry.Stop() {
 		return call
 	}
-	return newQueuedCall(m.volume)
+	return newQueuedCall(t.volume)
 }
 
 // endCall leaves the queue, but keeps the position of an interrupted call for callRestartTime.
 // Otherwise a process with a periodic signal would never reach the front.
-func (m *Manager) endCall(identity lockCallIdentity, call *queuedCall, isInterrupted bool) {
+func (t *callTable) endCall(identity lockCallIdentity, call *queuedCall, isInterrupted bool) {
 	if !isInterrupted {
 		call.finish()
 		return
 	}
 	call.expiry = time.AfterFunc(callRestartTime, func() {
-		m.interruptedCalls.CompareAndDelete(identity, call)
+		t.interruptedCalls.CompareAndDelete(identity, call)
 		call.finish()
 	})
-	m.interruptedCalls.Store(identity, call)
+	t.interruptedCalls.Store(identity, call)
 }
 
 func (c *queuedCall) findWaiter(ticket uint64) int {

@@ -54,13 +54,13 @@ func (m *Manager) CanRestore(record *Record) bool {
 // recovery that StartRecovery begins has taken them back or lost them. directory is the key of the file's directory.
 func (m *Manager) RestoreLocks(record Record, descriptor Descriptor, directory string) {
 	if m.session.Load() == nil {
-		s := m.newSession(record.sessionID)
+		s := m.volume.newSession(record.sessionID)
 		s.isLost.Store(true)
 		m.session.Store(s)
 	}
 	f := m.files[record.Locker.FileID]
 	if f == nil {
-		f = m.newLockedFile(record.Locker.FileID)
+		f = m.volume.newLockedFile(record.Locker.FileID)
 		f.session, f.directory, f.isInTable = m.session.Load(), directory, true
 		m.files[f.id] = f
 		m.fileCount.Add(1)

@@ -60,7 +60,7 @@ func (m *Manager) recoverInBackground(s *session) {
 // recoverLocks ends the mount's session, which is lost. After an error the next call continues.
 func (m *Manager) recoverLocks(w waiter, lost *session) error {
 	if m.recovery == nil {
-		m.recovery = &recovery{sessionIDs: []uint64{lost.id}, directories: m.getTableDirectories(lost)}
+		m.recovery = newRecovery(m, lost)
 	}
 	r := m.recovery
 	fileIDs := slices.Collect(maps.Keys(r.directories))
@@ -73,10 +73,10 @@ func (m *Manager) recoverLocks(w waiter, lost *session) error {
 			r.successor, r.sessionIDs = successor, append(r.sessionIDs, successor.id)
 			r.verdicts.Clear()
 		}
-		err := runConcurrently(w, fileIDs, func(w waiter, fileID uint64) error { return m.takeBackFile(w, r, fileID) })
+		err := runConcurrently(w, fileIDs, func(w waiter, fileID uint64) error { return m.tables.takeBackFile(w, r, fileID) })
 		if err == nil {
 			// After a crash the object still exists, and so a commit of the previous worker could still apply.
-			err = m.deleteSession(w, lost)
+			err = m.volume.deleteSession(w, lost)
 		}
 		if err != nil {
 			return err
@@ -91,32 +91,32 @@ func (m *Manager) recoverLocks(w waiter, lost *session) error {
 	return nil
 }
 
-// getTableDirectories covers the files in which s has locks, or has freed one before its writes were committed.
-func (m *Manager) getTableDirectories(s *session) map[uint64]string {
+// newRecovery covers the files in which s has locks, or has freed one before its writes were committed.
+func newRecovery(m *Manager, s *session) *recovery {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	directories := make(map[uint64]string)
 	for _, f := range m.files {
-		isLive := func(held lockRange) bool { return m.liveHolders[held.holder] }
+		isLive := func(held lockRange) bool { return m.holders.live[held.holder] }
 		if f.getTableSession() == s && (f.hasUnpublishedRelease.Load() || slices.ContainsFunc(f.locks, isLive)) {
 			directories[f.id] = f.directory
 		}
 	}
-	return directories
+	return &recovery{sessionIDs: []uint64{s.id}, directories: directories}
 }
 
 // takeBackFile records a verdict, unless it returns an error or r.successor is lost.
-func (m *Manager) takeBackFile(w waiter, r *recovery, fileID uint64) error {
+func (t *tableStore) takeBackFile(w waiter, r *recovery, fileID uint64) error {
 	for _, hasVerdict := r.verdicts.Load(fileID); !hasVerdict && !r.successor.isLost.Load(); {
-		tables, err := m.newTableSet(w, r.directories[fileID])
+		tables, err := t.newTableSet(w, r.directories[fileID])
 		if err == nil {
-			_, err = m.fetchTables(w, fileID, tables)
+			_, err = t.fetchTables(w, fileID, tables)
 		}
 		isKept := err == nil && !slices.ContainsFunc(tables.current, func(table *storedTable) bool {
 			return !table.replaceSessions(r.sessionIDs, r.successor.id)
 		})
 		if isKept {
-			err = m.commitTables(w, fileID, r.successor, tables)
+			err = t.commitTables(w, fileID, r.successor, tables)
 		}
 		if err == nil {
 			r.verdicts.Store(fileID, isKept)
@@ -131,7 +131,7 @@ func (m *Manager) takeBackFile(w waiter, r *recovery, fileID uint64) error {
 // endSession completes end, and applies it to the holders and the fences.
 func (m *Manager) endSession(lost *session, end *sessionEnd) {
 	m.mutex.Lock()
-	for holder := range m.liveHolders {
+	for holder := range m.holders.live {
 		if !end.isKept[holder.FileID] {
 			end.lostLockers = append(end.lostLockers, holder.Locker)
 		}
@@ -142,12 +142,12 @@ func (m *Manager) endSession(lost *session, end *sessionEnd) {
 		}
 	}
 	lost.end.Store(end)
-	for holder := range m.liveHolders {
-		m.followHolderSession(holder)
+	for holder := range m.holders.live {
+		m.holders.followHolderSession(holder)
 	}
 	m.mutex.Unlock()
 	for _, fence := range m.listFences() {
-		m.giveUpLocksIfLost(fence)
+		fence.giveUpLocksIfLost()
 	}
 	if end.successor != nil {
 		m.session.Store(end.successor)
@@ -160,37 +160,38 @@ func (m *Manager) endSession(lost *session, end *sessionEnd) {
 	}
 }
 
-// followHolderSession applies the end of a live holder's session. It requires m.mutex.
-func (m *Manager) followHolderSession(holder *lockHolder) {
+// followHolderSession applies the end of a live holder's session.
+func (h *holderSet) followHolderSession(holder *lockHolder) {
 	for end := holder.session.end.Load(); end != nil; end = holder.session.end.Load() {
 		if !end.isKept[holder.FileID] {
-			m.markLost(holder)
+			h.markLost(holder)
 			return
 		}
 		holder.formerSession, holder.session = holder.session, end.successor
 	}
 }
 
-// giveUpLocksIfLost loses the locks that were taken back, if the buffered changes of fence will be dropped and may have
+// giveUpLocksIfLost loses the locks that were taken back, if the buffered changes of f will be dropped and may have
 // been made under them. Their holders could otherwise commit the rest of an update whose beginning is missing.
-func (m *Manager) giveUpLocksIfLost(fence *Fence) {
-	if !fence.IsLost() {
+func (f *Fence) giveUpLocksIfLost() {
+	m := f.manager
+	if !f.IsLost() {
 		return
 	}
 	m.mutex.Lock()
-	holders := slices.DeleteFunc(slices.Collect(maps.Keys(m.liveHolders)), func(holder *lockHolder) bool {
+	holders := slices.DeleteFunc(slices.Collect(maps.Keys(m.holders.live)), func(holder *lockHolder) bool {
 		return holder.formerSession == nil
 	})
 	m.mutex.Unlock()
-	fence.mutex.Lock()
-	holders = slices.DeleteFunc(holders, func(holder *lockHolder) bool { return fence.isUnrelatedTo([]Locker{holder.Locker}) })
-	fence.mutex.Unlock()
+	f.mutex.Lock()
+	holders = slices.DeleteFunc(holders, func(holder *lockHolder) bool { return f.isUnrelatedTo([]Locker{holder.Locker}) })
+	f.mutex.Unlock()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, holder := range holders {
-		if m.liveHolders[holder] {
+		if m.holders.live[holder] {
 			holder.session = holder.formerSession
-			m.markLost(holder)
+			m.holders.markLost(holder)
 			go m.updateFile(holder.FileID)
 		}
 	}

@@ -117,13 +117,13 @@ func (m *Manager) refreshSession(w waiter, s *session) error {
 	return err
 }
 
-func (m *Manager) newSession(id uint64) *session {
-	return &session{id: id, key: getInternalKey(SessionArea, m.volume.AccessPrefix, id)}
+func (v *Volume) newSession(id uint64) *session {
+	return &session{id: id, key: getInternalKey(SessionArea, v.AccessPrefix, id)}
 }
 
 // createSession returns a new session, which is renewed until it is lost or idle.
 func (m *Manager) createSession(w waiter) (*session, error) {
-	s := m.newSession(rand.Uint64() | 1)
+	s := m.volume.newSession(rand.Uint64() | 1)
 	if err := s.renew(w, m.volume); err != nil {
 		return nil, err
 	}
@@ -154,7 +154,7 @@ func (m *Manager) maintainSession(s *session) {
 		}
 		if s.isLost.Load() {
 			m.recoverInBackground(s)
-			v.RunInBackground("end lock session", func(w waiter) error { return m.deleteSession(w, s) })
+			v.RunInBackground("end lock session", func(w waiter) error { return m.volume.deleteSession(w, s) })
 			return
 		}
 		if s.hasUndecidedCommits() {
@@ -167,9 +167,9 @@ func newSessionDeletion(key string) []clientcore.Mutation {
 	return []clientcore.Mutation{clientcore.Delete(key), clientcore.Delete(key + inquirySuffix), clientcore.Delete(key + answerSuffix)}
 }
 
-func (m *Manager) deleteSession(w waiter, s *session) error {
+func (v *Volume) deleteSession(w waiter, s *session) error {
 	s.isLost.Store(true)
-	_, err := m.volume.Client.Commit(w.GetContext(), clientcore.Transaction{Mutations: newSessionDeletion(s.key)})
+	_, err := v.Client.Commit(w.GetContext(), clientcore.Transaction{Mutations: newSessionDeletion(s.key)})
 	return err
 }
 
@@ -178,7 +178,7 @@ func (m *Manager) EndSession(w waiter) error {
 	if s := m.session.Load(); s != nil {
 		// The locks must not be taken back.
 		s.end.CompareAndSwap(nil, &sessionEnd{lostLockers: []Locker{{}}})
-		return m.deleteSession(w, s)
+		return m.volume.deleteSession(w, s)
 	}
 	return nil
 }

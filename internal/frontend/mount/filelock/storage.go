@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"sync/atomic"
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/codec"
@@ -24,6 +25,13 @@ const tableArea, queueArea = "locks", "lock-queues"
 
 func getInternalKey(area, prefix string, id uint64) string {
 	return clientcore.ReservedPrefix + area + "/" + prefix + strconv.FormatUint(id, 16)
+}
+
+// tableStore reads and writes the tables.
+type tableStore struct {
+	volume *Volume
+	// hasFileTables says that the cluster's version has reached protocol.V5.
+	hasFileTables atomic.Bool
 }
 
 // storedTable is the table under prefix, without the locks of this mount.
@@ -86,13 +94,13 @@ func (s *tableSet) addLocks(locks []lockRange) {
 }
 
 // locateCall sets call.directory, and chooses the queue at the first attempt.
-func (m *Manager) locateCall(w waiter, f *lockedFile, call *queuedCall) error {
+func (t *tableStore) locateCall(w waiter, f *lockedFile, call *queuedCall) error {
 	directory, isLinked, err := call.descriptor.GetDirectory(w)
 	if err != nil {
 		return err
 	}
 	if isLinked {
-		for len(directory) > len(m.volume.AccessPrefix) && object.ValidateKey(getInternalKey(queueArea, directory, math.MaxUint64)) != nil {
+		for len(directory) > len(t.volume.AccessPrefix) && object.ValidateKey(getInternalKey(queueArea, directory, math.MaxUint64)) != nil {
 			directory = object.GetParent(directory)
 		}
 		call.directory = directory
@@ -106,33 +114,33 @@ func (m *Manager) locateCall(w waiter, f *lockedFile, call *queuedCall) error {
 }
 
 // newTableSet returns the unread tables that must record this mount's locks on a file in directory.
-func (m *Manager) newTableSet(w waiter, directory string) (*tableSet, error) {
-	if !m.hasFileTables.Load() {
-		version, err := m.volume.Client.GetClusterVersion(w.GetContext())
+func (t *tableStore) newTableSet(w waiter, directory string) (*tableSet, error) {
+	if !t.hasFileTables.Load() {
+		version, err := t.volume.Client.GetClusterVersion(w.GetContext())
 		if err != nil {
 			return nil, err
 		}
-		m.hasFileTables.CompareAndSwap(false, version >= protocol.V5)
+		t.hasFileTables.CompareAndSwap(false, version >= protocol.V5)
 	}
 	set := new(tableSet)
-	if m.hasFileTables.Load() {
+	if t.hasFileTables.Load() {
 		set.current = append(set.current, &storedTable{lockTable: lockTable{isFileTable: true}})
 	}
-	set.current = append(set.current, &storedTable{prefix: m.volume.AccessPrefix})
-	if directory != m.volume.AccessPrefix {
+	set.current = append(set.current, &storedTable{prefix: t.volume.AccessPrefix})
+	if directory != t.volume.AccessPrefix {
 		set.current = append(set.current, &storedTable{prefix: directory})
 	}
 	return set, nil
 }
 
 // fetchTables fills set, and returns the results of otherReads.
-func (m *Manager) fetchTables(w waiter, fileID uint64, set *tableSet, otherReads ...clientcore.ReadRequest) ([]clientcore.Object, error) {
+func (t *tableStore) fetchTables(w waiter, fileID uint64, set *tableSet, otherReads ...clientcore.ReadRequest) ([]clientcore.Object, error) {
 	tables := set.getTables()
 	var reads []clientcore.ReadRequest
 	for _, table := range tables {
 		reads = append(reads, clientcore.ReadRequest{Key: table.getKey(fileID), Length: clientcore.ToEnd})
 	}
-	results, err := m.volume.Client.ReadMany(w.GetContext(), append(reads, otherReads...)...)
+	results, err := t.volume.Client.ReadMany(w.GetContext(), append(reads, otherReads...)...)
 	if err != nil {
 		return nil, err
 	}
@@ -151,16 +159,16 @@ func (m *Manager) fetchTables(w waiter, fileID uint64, set *tableSet, otherReads
 }
 
 // readTables returns the locks of the other sessions. It also reads the queue of call, unless that is nil.
-func (m *Manager) readTables(w waiter, f *lockedFile, call *queuedCall) (*tableSet, error) {
+func (t *tableStore) readTables(w waiter, f *lockedFile, call *queuedCall) (*tableSet, error) {
 	directory := f.directory
 	var queueReads []clientcore.ReadRequest
 	if call != nil {
-		if err := m.locateCall(w, f, call); err != nil {
+		if err := t.locateCall(w, f, call); err != nil {
 			return nil, err
 		}
 		directory, queueReads = call.directory, []clientcore.ReadRequest{{Key: call.key, Length: queueSlotCount * queueSlotSize}}
 	}
-	set, err := m.newTableSet(w, directory)
+	set, err := t.newTableSet(w, directory)
 	if err != nil {
 		return nil, err
 	}
@@ -169,7 +177,7 @@ func (m *Manager) readTables(w waiter, f *lockedFile, call *queuedCall) (*tableS
 			set.previous = append(set.previous, &storedTable{prefix: former})
 		}
 	}
-	queues, err := m.fetchTables(w, f.id, set, queueReads...)
+	queues, err := t.fetchTables(w, f.id, set, queueReads...)
 	if err != nil {
 		return nil, err
 	}
@@ -190,11 +198,11 @@ func (m *Manager) readTables(w waiter, f *lockedFile, call *queuedCall) (*tableS
 }
 
 // commitTables returns clientcore.ErrConflict if one of them has changed since it was read, or s is lost.
-func (m *Manager) commitTables(w waiter, fileID uint64, s *session, set *tableSet) error {
-	if err := s.cancelUndecidedCommits(w, m.volume.Client); err != nil {
+func (t *tableStore) commitTables(w waiter, fileID uint64, s *session, set *tableSet) error {
+	if err := s.cancelUndecidedCommits(w, t.volume.Client); err != nil {
 		return err
 	}
-	accessPrefix := m.volume.AccessPrefix
+	accessPrefix := t.volume.AccessPrefix
 	transaction := clientcore.Transaction{Conditions: []clientcore.Condition{clientcore.IfExists(s.key)}}
 	for _, table := range set.getTables() {
 		if table.prefix != accessPrefix && table.hasSession(s.id) {
@@ -202,14 +210,14 @@ func (m *Manager) commitTables(w waiter, fileID uint64, s *session, set *tableSe
 		}
 		table.addWrite(&transaction, fileID)
 	}
-	_, err := m.volume.Commit(w, transaction)
+	_, err := t.volume.Commit(w, transaction)
 	s.recordOutcome(err)
 	return err
 }
 
 // writeTables is commitTables for the session of f. It must follow commitOtherWrites.
 func (m *Manager) writeTables(w waiter, f *lockedFile, set *tableSet) error {
-	err := m.commitTables(w, f.id, f.session, set)
+	err := m.tables.commitTables(w, f.id, f.session, set)
 	directory := set.current[len(set.current)-1].prefix
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -232,14 +240,14 @@ func (m *Manager) writeTables(w waiter, f *lockedFile, set *tableSet) error {
 
 // purgeDeadSessions stores the removal of the dead sessions from set, so that they cannot take their locks back. It reports
 // whether there were any, in which case the caller must read the tables again.
-func (m *Manager) purgeDeadSessions(w waiter, fileID uint64, set *tableSet) (hasPurged bool, _ error) {
+func (t *tableStore) purgeDeadSessions(w waiter, fileID uint64, set *tableSet) (hasPurged bool, _ error) {
 	for _, table := range set.getTables() {
 		if len(table.deadSessionIDs) == 0 {
 			continue
 		}
 		// The copy in set lacks the locks of this mount.
 		stored := &storedTable{lockTable: lockTable{isFileTable: table.isFileTable}, prefix: table.prefix}
-		if _, err := m.fetchTables(w, fileID, &tableSet{current: []*storedTable{stored}}); err != nil {
+		if _, err := t.fetchTables(w, fileID, &tableSet{current: []*storedTable{stored}}); err != nil {
 			return false, err
 		}
 		for _, sessionID := range table.deadSessionIDs {
@@ -247,7 +255,7 @@ func (m *Manager) purgeDeadSessions(w waiter, fileID uint64, set *tableSet) (has
 		}
 		var transaction clientcore.Transaction
 		stored.addWrite(&transaction, fileID)
-		_, err := m.volume.Commit(w, transaction)
+		_, err := t.volume.Commit(w, transaction)
 		if errors.Is(err, clientcore.ErrPermission) {
 			// A read-only credential has not ended the session either.
 			return false, nil

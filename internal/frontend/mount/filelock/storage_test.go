@@ -39,7 +39,7 @@ func TestTablesOfLongestPathsHaveValidKeys(t *testing.T) {
 	m := NewManager(&Volume{Client: clienttest.New(t)})
 	for _, directory := range []string{strings.Repeat("d/", object.MaxKeyDepth), strings.Repeat(strings.Repeat("d", 88)+"/", 46)} {
 		call := &queuedCall{descriptor: descriptorInDirectory{directory: directory}}
-		tables, err := m.readTables(testWaiter{t}, m.newLockedFile(1<<63), call)
+		tables, err := m.tables.readTables(testWaiter{t}, m.volume.newLockedFile(1<<63), call)
 		require.NoError(t, err)
 		require.Len(t, tables.current, 3)
 	}
