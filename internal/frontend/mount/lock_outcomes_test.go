@@ -4,10 +4,12 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/object"
@@ -123,4 +125,52 @@ func TestDowngradeWithUnknownOutcomeMatchesItsResult(t *testing.T) {
 			expectErrno(t, "exclusive lock", lockBytes(other, unix.F_WRLCK, 0, 10), unix.EAGAIN)
 		})
 	}
+}
+
+// blockingMetadata holds the commits of the key "data" until released is closed, and reports each on started.
+type blockingMetadata struct {
+	object.Metadata
+	isEnabled         *atomic.Bool
+	started, released chan struct{}
+}
+
+func (m blockingMetadata) Submit(ctx context.Context, transaction *object.Transaction) (object.Outcome, error) {
+	if m.isEnabled.Load() && slices.ContainsFunc(transaction.Mutations, func(m object.Mutation) bool { return m.Key == "data" }) {
+		select {
+		case m.started <- struct{}{}:
+		default:
+		}
+		<-m.released
+	}
+	return m.Metadata.Submit(ctx, transaction)
+}
+
+func TestFailedUnlockFreesLockLater(t *testing.T) {
+	blocker := blockingMetadata{isEnabled: new(atomic.Bool), started: make(chan struct{}, 1), released: make(chan struct{})}
+	cluster := clienttest.Start(t, clienttest.Options{WrapMetadata: func(_ int, metadata object.Metadata) object.Metadata {
+		return blockingMetadata{metadata, blocker.isEnabled, blocker.started, blocker.released}
+	}})
+	release := sync.OnceFunc(func() { close(blocker.released) })
+	defer release()
+	m := startMount(t, cluster.WriteConfig(0), "-timeout", "1m")
+	m.runShell("touch lock; printf old > data")
+	successor := m.open("lock", unix.O_RDONLY)
+	blocker.isEnabled.Store(true)
+	// The signal ends the unlock, which waits for the write-back.
+	resume := m.startJob(`exec python3 -uc '
+import fcntl, os, signal
+fcntl.flock(lock := os.open("lock", os.O_RDONLY), fcntl.LOCK_EX)
+os.write(os.open("data", os.O_WRONLY), b"new")
+print(); input()
+signal.signal(signal.SIGALRM, lambda *_: 1 / 0)
+signal.siginterrupt(signal.SIGALRM, True)
+signal.alarm(1)
+try: fcntl.flock(lock, fcntl.LOCK_UN)
+except (ZeroDivisionError, InterruptedError): print("interrupted")
+os.read(0, 1)'`)
+	<-blocker.started
+	require.Equal(t, "interrupted\n", resume())
+	release()
+	waitUntil(t, "the lock is free", func() bool { return flock(successor, unix.LOCK_EX|unix.LOCK_NB) == nil })
+	m.expectContent("data", "new")
 }
