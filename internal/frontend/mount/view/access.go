@@ -77,6 +77,7 @@ func (t *Transaction) InheritAccess(r *request, key string, attributes *clientco
 	return reader.InheritAccessAbove(r, start, key, attributes)
 }
 
+// CompleteAccess implements fstree.Tree.
 func (t *Transaction) CompleteAccess(r *request, found *fstree.Entry) error {
 	err := t.lock(r)
 	if err != nil {
@@ -89,4 +90,5 @@ func (t *Transaction) CompleteAccess(r *request, found *fstree.Entry) error {
 	return t.InheritAccess(r, found.Key, &found.Attributes)
 }
 
+// CompleteAccess implements fstree.Tree.
 func (*Directory) CompleteAccess(*request, *fstree.Entry) error { return nil }

@@ -50,10 +50,13 @@ func (t *Transaction) isOutcomeUnknown() bool {
 	return errors.Is(t.outcome, clientcore.ErrUnknownOutcome)
 }
 
+// Stat implements fstree.Descriptor.
 func (f *ControlFile) Stat(*request) (fstree.Entry, error) { return f.view.getControlEntry(), nil }
 
+// Update implements fstree.Descriptor.
 func (f *ControlFile) Update(r *request, _ fstree.Editor) (fstree.Entry, error) { return f.Stat(r) }
 
+// Read implements fstree.Descriptor.
 func (f *ControlFile) Read(r *request, input *fuse.ReadIn) error {
 	t := f.view
 	if err := t.lock(r); err != nil {
@@ -73,6 +76,7 @@ func (f *ControlFile) Read(r *request, input *fuse.ReadIn) error {
 	return nil
 }
 
+// Write implements fstree.Descriptor.
 func (f *ControlFile) Write(r *request, _ *fuse.WriteIn, data []byte) error {
 	t := f.view
 	if err := t.lock(r); err != nil {

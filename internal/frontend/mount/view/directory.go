@@ -17,6 +17,14 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
+const (
+	// maxViewCount bounds the transactions of one mount.
+	maxViewCount = 16384
+	// maxViewIdleTime is when an abandoned transaction is aborted.
+	maxViewIdleTime = 5 * time.Minute
+	viewRootMode    = unix.S_IFDIR | 0o700
+)
+
 // Directory is the tree of /.txn. Its children are the roots of the
 // views. It is local to the mount, so nothing in it costs a commit.
 type Directory struct {
@@ -35,6 +43,7 @@ func NewDirectory(v *volume.Volume) *Directory {
 	}), views: make(map[string]*Transaction)}
 }
 
+// Lookup implements fstree.Tree.
 func (d *Directory) Lookup(r *request, at fstree.Address, _ bool) (fstree.Entry, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -44,14 +53,17 @@ func (d *Directory) Lookup(r *request, at fstree.Address, _ bool) (fstree.Entry,
 	return fstree.Entry{}, unix.ENOENT
 }
 
+// GetDirectory implements fstree.Tree.
 func (d *Directory) GetDirectory(*request, fstree.Address) (fstree.Entry, error) {
 	return fstree.Entry{Tree: d, Info: d.info}, nil
 }
 
+// Stat implements fstree.Tree.
 func (d *Directory) Stat(r *request, at fstree.Address) (fstree.Entry, error) {
 	return d.GetDirectory(r, at)
 }
 
+// List implements fstree.Tree.
 func (d *Directory) List(*request, fstree.Address, string, int) (result fstree.Listing, _ error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -62,6 +74,7 @@ func (d *Directory) List(*request, fstree.Address, string, int) (result fstree.L
 	return result, nil
 }
 
+// Add implements fstree.Tree.
 func (d *Directory) Add(r *request, at fstree.Address, attributes clientcore.Attributes, _ []byte) (fstree.Entry, error) {
 	name, isDirectory := strings.CutSuffix(at.Key, "/")
 	d.mutex.Lock()
@@ -71,10 +84,10 @@ func (d *Directory) Add(r *request, at fstree.Address, attributes clientcore.Att
 		return fstree.Entry{}, unix.EPERM
 	case d.views[name] != nil:
 		return fstree.Entry{}, unix.EEXIST
-	case len(d.views) >= volume.MaxViewCount && !d.evictLostView():
+	case len(d.views) >= maxViewCount && !d.evictLostView():
 		return fstree.Entry{}, unix.EBUSY
 	}
-	attributes.Mode = volume.ViewRootMode
+	attributes.Mode = viewRootMode
 	t := newTransaction(d.volume, name, attributes)
 	if err := d.addView(t); err != nil {
 		return fstree.Entry{}, err
@@ -104,9 +117,9 @@ func (d *Directory) deleteView(t *Transaction) {
 	}
 }
 
-// tryLockIdle locks t.mutex if no call has used the view for MaxViewIdleTime.
+// tryLockIdle locks t.mutex if no call has used the view for maxViewIdleTime.
 func (t *Transaction) tryLockIdle() bool {
-	return clock.Now()-time.Duration(t.lastUsedAt.Load()) > volume.MaxViewIdleTime && t.mutex.TryLock()
+	return clock.Now()-time.Duration(t.lastUsedAt.Load()) > maxViewIdleTime && t.mutex.TryLock()
 }
 
 // RemoveIdleViews aborts the open ones, which keep their names until rmdir.
@@ -141,22 +154,27 @@ func (d *Directory) evictLostView() bool {
 	return oldest.isLost
 }
 
+// Open implements fstree.Tree.
 func (*Directory) Open(*request, fstree.Address, uint32) (fstree.Descriptor, fstree.Entry, error) {
 	return nil, fstree.Entry{}, unix.EPERM
 }
 
+// Create implements fstree.Tree.
 func (*Directory) Create(*request, fstree.Address, clientcore.Attributes, uint32) (fstree.Descriptor, fstree.Entry, error) {
 	return nil, fstree.Entry{}, unix.EPERM
 }
 
+// ReadLink implements fstree.Tree.
 func (*Directory) ReadLink(*request, fstree.Address) ([]byte, error) {
 	return nil, unix.EINVAL
 }
 
+// Update implements fstree.Tree.
 func (*Directory) Update(*request, fstree.Address, fstree.Editor) (fstree.Entry, error) {
 	return fstree.Entry{}, unix.EPERM
 }
 
+// Rename implements fstree.Tree.
 func (*Directory) Rename(*request, *fstree.Entry, *fstree.Entry, *fstree.Contention) error {
 	return unix.EPERM
 }

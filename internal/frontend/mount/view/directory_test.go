@@ -18,7 +18,7 @@ func TestIdleViewThatFailedEarlyKeepsItsName(t *testing.T) {
 	view := newTransaction(directory.volume, "t", clientcore.Attributes{})
 	require.NoError(t, directory.addView(view))
 	require.Error(t, view.checkWrite(clientcore.ErrConflict))
-	view.lastUsedAt.Add(-2 * int64(volume.MaxViewIdleTime))
+	view.lastUsedAt.Add(-2 * int64(maxViewIdleTime))
 	directory.RemoveIdleViews()
 	require.Len(t, directory.views, 1)
 }
@@ -29,7 +29,7 @@ func TestIdleViewKeepsItsNameAndStaysFailed(t *testing.T) {
 		view := newTransaction(directory.volume, name, clientcore.Attributes{})
 		require.NoError(t, directory.addView(view))
 		if name != "recent" {
-			view.lastUsedAt.Add(-2 * int64(volume.MaxViewIdleTime))
+			view.lastUsedAt.Add(-2 * int64(maxViewIdleTime))
 		}
 	}
 	directory.views["committed"].finish(nil)

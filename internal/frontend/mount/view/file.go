@@ -41,6 +41,7 @@ func (t *Transaction) getFile(observed *viewObject) *File {
 	return observed.file
 }
 
+// Open implements fstree.Tree.
 func (t *Transaction) Open(r *request, at fstree.Address, flags uint32) (fstree.Descriptor, fstree.Entry, error) {
 	key := at.Key
 	if t.isControl(at) {
@@ -77,6 +78,7 @@ func (t *Transaction) Open(r *request, at fstree.Address, flags uint32) (fstree.
 	return t.getFile(observed), current, nil
 }
 
+// Create implements fstree.Tree.
 func (t *Transaction) Create(
 	r *request, at fstree.Address, attributes clientcore.Attributes, _ uint32,
 ) (fstree.Descriptor, fstree.Entry, error) {
@@ -92,6 +94,7 @@ func (t *Transaction) Create(
 	return t.getFile(observed), created, nil
 }
 
+// ReadLink implements fstree.Tree.
 func (t *Transaction) ReadLink(r *request, at fstree.Address) ([]byte, error) {
 	observed, err := t.lockExistingObject(r, at)
 	if err != nil {
@@ -200,6 +203,7 @@ func (t *Transaction) readObject(r *request, observed *viewObject, offset, lengt
 	})
 }
 
+// Stat implements fstree.Descriptor.
 func (f *File) Stat(r *request) (fstree.Entry, error) {
 	if err := f.view.lockUnfinished(r); err != nil {
 		return fstree.Entry{}, err
@@ -210,6 +214,7 @@ func (f *File) Stat(r *request) (fstree.Entry, error) {
 	return found, nil
 }
 
+// Update implements fstree.Descriptor.
 func (f *File) Update(r *request, edit fstree.Editor) (fstree.Entry, error) {
 	if err := f.view.lockUnfinished(r); err != nil {
 		return fstree.Entry{}, err
@@ -218,6 +223,7 @@ func (f *File) Update(r *request, edit fstree.Editor) (fstree.Entry, error) {
 	return f.view.updateObject(r, f.object, edit)
 }
 
+// Read implements fstree.Descriptor.
 func (f *File) Read(r *request, input *fuse.ReadIn) (err error) {
 	if err := f.view.lockUnfinished(r); err != nil {
 		return err
@@ -227,6 +233,7 @@ func (f *File) Read(r *request, input *fuse.ReadIn) (err error) {
 	return err
 }
 
+// Write implements fstree.Descriptor.
 func (f *File) Write(r *request, input *fuse.WriteIn, data []byte) error {
 	if err := f.view.lockUnfinished(r); err != nil {
 		return err

@@ -14,7 +14,6 @@ import (
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
-	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 const (
@@ -126,7 +125,7 @@ func (d *Directory) RestoreViews(file *os.File) error {
 		if err != nil {
 			return fmt.Errorf("decode view record %d: %w", index, err)
 		}
-		t := newTransaction(d.volume, record.name, clientcore.Attributes{Mode: volume.ViewRootMode, UID: record.uid, GID: record.gid})
+		t := newTransaction(d.volume, record.name, clientcore.Attributes{Mode: viewRootMode, UID: record.uid, GID: record.gid})
 		t.records, t.slotIndex, t.version, t.isLost = &d.records, index, record.version, record.errno != 0
 		t.finish(record.getOutcome())
 		d.views[t.name] = t

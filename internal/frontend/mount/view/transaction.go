@@ -223,6 +223,7 @@ func (t *Transaction) newEntry(observed *viewObject) fstree.Entry {
 	return fstree.Entry{Tree: t, Key: observed.key, Info: info}
 }
 
+// Lookup implements fstree.Tree.
 func (t *Transaction) Lookup(r *request, at fstree.Address, isProbablyFile bool) (fstree.Entry, error) {
 	if t.IsControlKey(at.Key) {
 		return t.getControlEntry(), nil
@@ -268,6 +269,7 @@ func (t *Transaction) LookupObject(r *request, path string, isProbablyFile bool)
 	return t.newEntry(observed), nil
 }
 
+// GetDirectory implements fstree.Tree.
 func (t *Transaction) GetDirectory(r *request, at fstree.Address) (fstree.Entry, error) {
 	if at.Key == t.volume.Store.Prefix {
 		root, err := t.volume.GetDirectory(r, at)
@@ -277,6 +279,7 @@ func (t *Transaction) GetDirectory(r *request, at fstree.Address) (fstree.Entry,
 	return t.Stat(r, at)
 }
 
+// Stat implements fstree.Tree.
 func (t *Transaction) Stat(r *request, at fstree.Address) (fstree.Entry, error) {
 	if at.Key == t.volume.Store.Prefix {
 		return fstree.Entry{Tree: t, Key: at.Key, Info: t.root}, nil
@@ -291,6 +294,7 @@ func (t *Transaction) Stat(r *request, at fstree.Address) (fstree.Entry, error) 
 	return t.newEntry(observed), nil
 }
 
+// List implements fstree.Tree.
 func (t *Transaction) List(r *request, at fstree.Address, after string, limit int) (fstree.Listing, error) {
 	if err := t.lock(r); err != nil {
 		return fstree.Listing{}, err
@@ -326,6 +330,7 @@ func (t *Transaction) listLocked(r *request, key, after string, limit int) (fstr
 	return fstree.NewListing(key, after, page, uncommitted), err
 }
 
+// Add implements fstree.Tree.
 func (t *Transaction) Add(r *request, at fstree.Address, attributes clientcore.Attributes, content []byte) (fstree.Entry, error) {
 	if err := t.lockUnfinished(r); err != nil {
 		return fstree.Entry{}, err
@@ -382,6 +387,7 @@ func (t *Transaction) checkWrite(err error) error {
 	return err
 }
 
+// Update implements fstree.Tree.
 func (t *Transaction) Update(r *request, at fstree.Address, edit fstree.Editor) (fstree.Entry, error) {
 	if t.isControl(at) {
 		return t.getControlEntry(), nil
@@ -419,6 +425,7 @@ func (t *Transaction) updateObject(r *request, observed *viewObject, edit fstree
 	return t.newEntry(observed), nil
 }
 
+// Remove implements fstree.Tree.
 func (t *Transaction) Remove(r *request, target *fstree.Entry) error {
 	if t.isControl(target.GetAddress()) {
 		return unix.EPERM
@@ -456,6 +463,7 @@ func (t *Transaction) unlinkObject(observed *viewObject) error {
 	return nil
 }
 
+// Rename implements fstree.Tree.
 func (t *Transaction) Rename(r *request, source, target *fstree.Entry, _ *fstree.Contention) error {
 	if t.isControl(source.GetAddress()) || t.isControl(target.GetAddress()) {
 		return unix.EPERM
