@@ -1,4 +1,4 @@
-# Bug 85: the log fills before the copies end (open)
+# Bug 85: the log fills before the copies end
 
 **Found by** reading the documented limits.
 
@@ -17,3 +17,5 @@ killed, 6 MB/s of writes filled the log in 8 s. Every write then failed with `Er
 
 **Copying faster was then tried,** with a build whose source never pauses, on 730 MiB of inline values and five cores, one run each. The two copies took 3.4 and 3.5 s with the pauses, and 1.3 and 3.6 s
 without. The log waits for the slower one, so that was not kept. Reading old entries back from disk was not built.
+
+**Fixed** by [reading old entries from the disk](log-on-disk.md). The test is an ordinary one.

@@ -2,8 +2,10 @@ package control
 
 import (
 	"slices"
+	"time"
 
 	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/base/timeouts"
 )
 
@@ -14,6 +16,25 @@ const dedicatedVoterNodeCount = 9
 // HasDedicatedVoters reports whether the voters of site should run no executors.
 func (s *State) HasDedicatedVoters(site int) bool {
 	return s.countMetadataNodes(site) >= dedicatedVoterNodeCount
+}
+
+// thirdReplicaNodeCount is the number of metadata nodes in a site from which a partition has three executors
+// there. The voters then send half as much again inside the site, which pays where a copy takes many minutes.
+const thirdReplicaNodeCount = 18
+
+// chooseReplicaCount returns the number of executors of a partition in a site of nodeCount metadata nodes.
+// In a large site the third keeps the partition durable when a site is down and another node fails,
+// so nothing has to be copied. A leader of the previous release would remove it.
+func chooseReplicaCount(nodeCount int, version protocol.Version) int {
+	if nodeCount >= thirdReplicaNodeCount && version >= protocol.V5 {
+		return minReplicaCount + 1
+	}
+	return minReplicaCount
+}
+
+// GetReplicaCount returns the number of executors that each partition should have in site.
+func (s *State) GetReplicaCount(site int) int {
+	return chooseReplicaCount(s.countMetadataNodes(site), s.GetClusterVersion())
 }
 
 // getVoterLoad returns the number of executors that being a voter counts as in site.
@@ -30,10 +51,11 @@ func (p *Planner) planExecutors(state *State, site int) {
 	p.planLayout(state, state.NextPartitions, site)
 }
 
-// planLayout keeps two executors of each partition of layout in site (H7) and evens
+// planLayout keeps the executors of each partition of layout in site (H7) and evens
 // out the load. An executor moves by adding its successor first.
 func (p *Planner) planLayout(state *State, layout [][]cluster.NodeID, site int) {
 	candidates := slices.DeleteFunc(state.getCandidates(site), func(node cluster.NodeID) bool { return p.getHealth(node) == nil })
+	replicaCount := state.GetReplicaCount(site)
 	loads := make(map[cluster.NodeID]int)
 	for _, node := range state.Voters {
 		loads[node] = state.getVoterLoad(site)
@@ -68,12 +90,12 @@ func (p *Planner) planLayout(state *State, layout [][]cluster.NodeID, site int) 
 			return !p.isReady(state, node, cluster.Partition{Index: partition, Count: len(layout)})
 		})
 		switch target := findTarget(partition); {
-		case target != 0 && (len(kept) < replicasPerSite || len(layout) == len(state.Partitions) && p.needsCopy(state, partition, site)):
+		case target != 0 && (len(kept) < replicaCount || len(layout) == len(state.Partitions) && p.needsCopy(state, partition, site)):
 			addExecutor(partition, target)
-		case len(kept) < replicasPerSite || !areReady:
+		case len(kept) < replicaCount || !areReady:
 		case len(leaving) > 0:
 			removeExecutor(partition, leaving[0])
-		case len(kept) > replicasPerSite:
+		case len(kept) > replicaCount:
 			removeExecutor(partition, slices.MaxFunc(kept, compareLoads))
 		default:
 			continue
@@ -92,11 +114,17 @@ func (p *Planner) planLayout(state *State, layout [][]cluster.NodeID, site int) 
 	}
 }
 
+// copyDelay is how long after an eviction the log alone keeps a partition durable. A node that
+// was paused for a second has returned by then. The previous release has too short a log to wait.
+const copyDelay = time.Second
+
 // needsCopy reports whether too few executors of a current partition work to truncate
 // the log, and site has fewer than its share. Waiting until the others are out
 // would let the log fill and refuse all writes (H7).
 func (p *Planner) needsCopy(state *State, partition, site int) bool {
 	var counts [cluster.SiteCount]int
+	// evictedSites has the site of each executor that was evicted within copyDelay.
+	var evictedSites []int
 	for _, id := range state.Partitions[partition] {
 		health := p.getHealth(id)
 		if health != nil {
@@ -108,9 +136,15 @@ func (p *Planner) needsCopy(state *State, partition, site int) bool {
 		if node := state.GetNode(id); node.State == cluster.NodeUp &&
 			(state.IsActive(id) || health != nil && hearsQuorum(state, health, timeouts.Eviction) && !p.isCutFromMember(state, id, timeouts.Eviction)) {
 			counts[node.Site]++
+		} else if history := p.candidacies[id]; history != nil && history.evictedAt != 0 && p.now-history.evictedAt < copyDelay {
+			evictedSites = append(evictedSites, node.Site)
 		}
 	}
-	return !cluster.IsDurable(counts) && counts[site] < replicasPerSite
+	// A pause takes one node at a time.
+	if len(evictedSites) == 1 && state.GetClusterVersion() >= protocol.V5 {
+		counts[evictedSites[0]]++
+	}
+	return !cluster.IsDurable(counts) && counts[site] < minReplicaCount
 }
 
 // splitReplicas returns those of nodes in site that may stay, and the others.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/protocol"
 )
 
 const (
@@ -19,8 +20,7 @@ const (
 
 // getBalance returns the mean number of executors per node over the highest, or
 // zero if a node would have none.
-func getBalance(partitionCount, nodeCount int) float64 {
-	executorCount := partitionCount * replicasPerSite
+func getBalance(executorCount, nodeCount int) float64 {
 	if executorCount < nodeCount {
 		return 0
 	}
@@ -32,16 +32,21 @@ func getBalance(partitionCount, nodeCount int) float64 {
 // a site's nodeCount metadata nodes, and otherwise the multiple to split into. The
 // smallest cluster keeps its count, because each of its nodes has the whole log anyway.
 func ChoosePartitionCount(current, nodeCount int) int {
+	return choosePartitionCount(current, nodeCount, protocol.Newest)
+}
+
+func choosePartitionCount(current, nodeCount int, version protocol.Version) int {
+	replicaCount := chooseReplicaCount(nodeCount, version)
 	if nodeCount >= dedicatedVoterNodeCount {
 		nodeCount -= VotersPerSite
 	}
-	if nodeCount <= VotersPerSite || getBalance(current, nodeCount) >= minBalance {
+	if nodeCount <= VotersPerSite || getBalance(current*replicaCount, nodeCount) >= minBalance {
 		return current
 	}
 	groupCount := cluster.GetSlotGroupCount(current)
 	for count := 2 * current; count < groupCount; count += current {
 		// With several executors per node, those of a lost node spread over several others.
-		if groupCount%count == 0 && count >= nodeCount && getBalance(count, nodeCount) >= targetBalance {
+		if groupCount%count == 0 && count >= nodeCount && getBalance(count*replicaCount, nodeCount) >= targetBalance {
 			return count
 		}
 	}
@@ -71,7 +76,7 @@ func (s *State) getMedianNodeCount() int {
 
 // IsSplitting reports whether a split is in progress or due.
 func (s *State) IsSplitting() bool {
-	return len(s.NextPartitions) > 0 || ChoosePartitionCount(len(s.Partitions), s.getMedianNodeCount()) != len(s.Partitions)
+	return len(s.NextPartitions) > 0 || choosePartitionCount(len(s.Partitions), s.getMedianNodeCount(), s.GetClusterVersion()) != len(s.Partitions)
 }
 
 // splitTimer measures how long the node count has been constant.
@@ -89,7 +94,7 @@ func (p *Planner) planSplit(state *State) {
 	if nodeCount != p.splitTimer.nodeCount {
 		p.splitTimer = splitTimer{nodeCount, p.now}
 	}
-	switch count := ChoosePartitionCount(len(state.Partitions), nodeCount); {
+	switch count := choosePartitionCount(len(state.Partitions), nodeCount, state.GetClusterVersion()); {
 	case len(state.NextPartitions) > 0:
 		if p.isSplitComplete(state) {
 			state.Partitions, state.NextPartitions = state.NextPartitions, nil
@@ -115,7 +120,7 @@ func (p *Planner) isSplitComplete(state *State) bool {
 	for index := range state.NextPartitions {
 		counts := p.countReady(state, cluster.Partition{Index: index, Count: len(state.NextPartitions)})
 		for site, count := range p.countReady(state, state.GetPartition(index%len(state.Partitions))) {
-			if counts[site] < min(count, replicasPerSite) || !cluster.IsDurable(counts) {
+			if counts[site] < min(count, state.GetReplicaCount(site)) || !cluster.IsDurable(counts) {
 				return false
 			}
 		}

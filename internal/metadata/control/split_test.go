@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/protocol"
 )
 
 func TestChoosePartitionCount(t *testing.T) {
@@ -85,4 +86,18 @@ func TestExecutorsMoveToSeveralNodesAtOnce(t *testing.T) {
 	}
 	f.requireEqual("most moves at a time", highestCount-executorCount, 3)
 	f.requireQuiescent()
+}
+
+func TestLargeSitesGetAThirdExecutorFromClusterVersion5(t *testing.T) {
+	f := newFixture(t)
+	f.addMetadataNodes(thirdReplicaNodeCount-4, 0, 1, 2)
+	for offset, version := range []protocol.Version{protocol.V5 - 1, protocol.V5} {
+		expected := minReplicaCount + offset
+		f.state.ClusterVersion = version
+		f.advanceTime(2 * replaceAfter)
+		for _, executors := range f.state.Partitions {
+			f.requireEqual("executors by site", f.countBySite(executors), [3]int{expected, expected, expected})
+		}
+		f.requireQuiescent()
+	}
 }

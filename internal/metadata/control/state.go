@@ -18,8 +18,8 @@ const (
 	splitFormatVersion = 2
 	// VotersPerSite is the number of voters in each site.
 	VotersPerSite = 3
-	// replicasPerSite is the number of executors of a partition in each site.
-	replicasPerSite = 2
+	// minReplicaCount is the number of executors of a partition that two sites each need for I1.
+	minReplicaCount = 2
 	// MaxPartitionCount is the largest number of partitions.
 	MaxPartitionCount = cluster.MaxSlotGroupCount
 )
@@ -63,11 +63,12 @@ func NewInitialState(nodes []cluster.Node, partitionCount int) (*State, error) {
 			return nil, fmt.Errorf("site %d has %d metadata nodes, minimum %d: %w", site, len(candidates), VotersPerSite, object.ErrInvalid)
 		}
 		state.Voters = append(state.Voters, candidates[:VotersPerSite]...)
+		replicaCount := chooseReplicaCount(len(candidates), protocol.Newest)
 		if len(candidates) >= dedicatedVoterNodeCount {
 			candidates = candidates[VotersPerSite:]
 		}
-		for index := range partitionCount * replicasPerSite {
-			replicas := &state.Partitions[index/replicasPerSite]
+		for index := range partitionCount * replicaCount {
+			replicas := &state.Partitions[index/replicaCount]
 			*replicas = append(*replicas, candidates[index%len(candidates)])
 		}
 	}

@@ -95,9 +95,11 @@ type Config struct {
 	// Packs, unless it is nil, stores the values that PackLimits, which are the cluster's, keep out of the log.
 	Packs      packing.Environment
 	PackLimits packing.Limits
-	// LogRetention is the bytes of log that are kept for lagging executors.
-	// Writes are refused at four times as much.
+	// LogRetention is the bytes of log that are always kept for lagging executors. Memory holds
+	// four times as much at most, and older entries are read from the disk.
 	LogRetention int64
+	// MaxLogLength bounds the entries of a log that exceeds memory, each of which keeps a stub there.
+	MaxLogLength int
 	// SegmentSize is the size in bytes of a write-ahead log segment.
 	SegmentSize int
 }
@@ -106,7 +108,7 @@ type Config struct {
 // lacks. The process must discard the log and start again as a new voter (H21).
 var ErrRolledBack = errors.New("disk is older than its peers remember")
 
-// GetLogLimit returns the size of the log in bytes above which writes are refused.
+// GetLogLimit returns the size of the log in memory, in bytes, above which writes are refused.
 func (c *Config) GetLogLimit() int64 { return 4 * c.LogRetention }
 
 // ErrDiverged means that other voters have replaced entries that this one knows to be committed. The replica must stay stopped.

@@ -25,6 +25,7 @@ type consensus struct {
 	bootstrap   bootstrap
 	replaced    replacedEntries
 	stamps      [streamCount]stamp
+	spiller     logSpiller
 	// committedState is the last control state that the control group has committed, until it is adopted.
 	committedState []byte
 	output         raftOutput
@@ -44,6 +45,7 @@ type raftOutput struct {
 
 func newConsensus(e *event, detector *failureDetector, log *mergedLog) *consensus {
 	c := &consensus{event: e, detector: detector, log: log}
+	c.spiller = logSpiller{event: e, log: log, groups: &c.groups}
 	c.controller.planner = control.Planner{
 		Self: e.config.Self, Logger: e.config.Logger, ReplaceAfter: e.config.ReplaceAfter, UsesGates: e.config.UsesGates,
 		Observe: detector.observe, IsReconfigured: c.isReconfigured,

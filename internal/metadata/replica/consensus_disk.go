@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/metadata/control"
+	"tierstore.example/tierstore/internal/metadata/stream"
 	"tierstore.example/tierstore/internal/metadata/wal"
 )
 
@@ -64,10 +65,14 @@ func (d *diskState) close() {
 
 // recoverDisk opens the log, formats it if it is empty, and starts the voters.
 func (c *consensus) recoverDisk() error {
-	log, recovered, err := wal.Open(c.config.FS, c.config.LogDirectory, c.config.SegmentSize)
+	if err := c.config.FS.RemoveAll(getSpillDirectory(&c.config)); err != nil {
+		return fmt.Errorf("remove the spilled log entries of an earlier process: %w", err)
+	}
+	log, recovered, err := wal.OpenReducing(c.config.FS, c.config.LogDirectory, c.config.SegmentSize, newRecoverySpiller(c.config.getSpillThreshold()))
 	if err != nil {
 		return err
 	}
+	c.spiller.indexes[stream.InVoterLog] = log.GetIndex()
 	c.disk.log, c.detector.knownDisks, c.disk.bootSequence = log, recovered.Peers, recovered.Self.Sequence
 	c.disk.isBootstrapped = c.disk.isBootstrapped || recovered.IsBootstrapped
 	c.disk.isCopied = recovered.IsCopied && c.disk.isBootstrapped

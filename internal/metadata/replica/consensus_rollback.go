@@ -37,7 +37,14 @@ func (c *consensus) handleLogTransfer(p *peer, transfer *logTransfer) {
 	if group := c.groups[transfer.Group]; transfer.Suffix != nil {
 		group.AdoptLog(transfer.Suffix)
 	} else if transfer.Request != nil {
-		if suffix := group.ReadLog(transfer.Request); suffix != nil {
+		suffix := group.ReadLog(transfer.Request)
+		if suffix == nil {
+			return
+		}
+		// The voter asks again for the entries that are still being read.
+		entries := suffix.Raft.GetEntries()
+		suffix.Raft.Entries = entries[:c.spiller.loadEntries(int(transfer.Group), entries)]
+		if len(entries) == 0 || len(suffix.Raft.GetEntries()) > 0 {
 			c.sendLater(p.id, ClassLog, &message{Transfer: &logTransfer{Group: transfer.Group, Suffix: suffix}})
 		}
 	}

@@ -114,7 +114,7 @@ func (c *consensus) refillVoter(index int, isFedByTree bool) {
 	}
 	last, end := group.GetLast(), feed.GetLast().Position
 	if leader, term := group.GetLeader(); leader == 0 || end.Term != term || !feed.Contains(last) || !feed.IsCompleteAfter(last.Index) ||
-		int64(c.disk.queuedSize)+feed.GetSize(last.Index, end.Index) > maxRelayedSize {
+		feed.GetSpilledIndex() > last.Index || int64(c.disk.queuedSize)+feed.GetSize(last.Index, end.Index) > maxRelayedSize {
 		return
 	}
 	if last.Index < end.Index {

@@ -51,11 +51,16 @@ func (m *message) addSubmissionChecksums() {
 	}
 }
 
-func findDamagedEntry(group int, entries []*raftpb.Entry) *damageReport {
+// isOwnEntryDamaged is stream.IsDamaged for an entry of this process. The data of a stub is verified when it is read.
+func isOwnEntryDamaged(entry *raftpb.Entry) bool {
+	return !stream.IsStub(entry) && stream.IsDamaged(entry)
+}
+
+func findDamagedEntry(group int, entries []*raftpb.Entry, isDamaged func(*raftpb.Entry) bool) *damageReport {
 	if group == controlGroup {
 		return nil
 	}
-	if offset := slices.IndexFunc(entries, stream.IsDamaged); offset >= 0 {
+	if offset := slices.IndexFunc(entries, isDamaged); offset >= 0 {
 		return &damageReport{uint8(group), entries[offset].GetIndex()}
 	}
 	return nil
@@ -64,14 +69,14 @@ func findDamagedEntry(group int, entries []*raftpb.Entry) *damageReport {
 // findDamage returns the report of an entry in m that does not match its checksum, or nil.
 func (m *message) findDamage() (found *damageReport) {
 	if m.Transfer != nil && m.Transfer.Suffix != nil {
-		found = findDamagedEntry(int(m.Transfer.Group), m.Transfer.Suffix.Raft.GetEntries())
+		found = findDamagedEntry(int(m.Transfer.Group), m.Transfer.Suffix.Raft.GetEntries(), stream.IsDamaged)
 	}
 	if p := m.Packet; p != nil {
 		for index := 0; index < len(p.Raft) && found == nil; index++ {
-			found = findDamagedEntry(p.Raft[index].Group, p.Raft[index].Raft.GetEntries())
+			found = findDamagedEntry(p.Raft[index].Group, p.Raft[index].Raft.GetEntries(), stream.IsDamaged)
 		}
 		for index := 0; index < len(p.Chunks) && found == nil; index++ {
-			found = findDamagedEntry(int(p.Chunks[index].Stream), p.Chunks[index].Entries)
+			found = findDamagedEntry(int(p.Chunks[index].Stream), p.Chunks[index].Entries, stream.IsDamaged)
 		}
 	}
 	return found
@@ -83,14 +88,14 @@ func (c *consensus) checkReportedEntry(from cluster.NodeID, report *damageReport
 		return
 	}
 	entry := c.log.feeds[report.Stream].GetEntry(report.Index)
-	if stream.IsDamaged(c.groups[report.Stream].GetEntry(report.Index)) || entry != nil && stream.IsDamaged(entry.Raft) {
+	if isOwnEntryDamaged(c.groups[report.Stream].GetEntry(report.Index)) || entry != nil && isOwnEntryDamaged(entry.Raft) {
 		c.stop(fmt.Errorf("entry %d of stream %d, which node %d has refused: %w", report.Index, report.Stream, from, object.ErrMemoryDamaged))
 	}
 }
 
 // checkRecoveredEntries finds an entry that was damaged before it was written, and so has a valid frame.
 func checkRecoveredEntries(recovered *wal.GroupUpdate) error {
-	if damage := findDamagedEntry(recovered.Group, recovered.Entries); damage != nil {
+	if damage := findDamagedEntry(recovered.Group, recovered.Entries, isOwnEntryDamaged); damage != nil {
 		return fmt.Errorf("entry %d of stream %d in the log does not match its checksum: %w", damage.Index, damage.Stream, object.ErrCorrupt)
 	}
 	return nil

@@ -187,6 +187,31 @@ func (l *mergedLog) getLogSize() (size int64) {
 	return size
 }
 
+// getResidentSize returns the part of getLogSize that is in memory.
+func (l *mergedLog) getResidentSize() (size int64) {
+	for _, feed := range l.feeds {
+		size += feed.GetSize(feed.GetSpilledIndex(), feed.GetLast().Index)
+	}
+	return size
+}
+
+// getSpilledThrough returns the highest timestamp of a batch that is only on the disk, or zero.
+func (l *mergedLog) getSpilledThrough() (through object.Timestamp) {
+	for _, feed := range l.feeds {
+		if index := feed.GetSpilledIndex(); index > feed.GetBase().Index {
+			through = max(through, feed.GetEntry(index).Timestamp)
+		}
+	}
+	return through
+}
+
+func (l *mergedLog) getLogLength() (length int) {
+	for _, feed := range l.feeds {
+		length += int(feed.GetLast().Index - feed.GetBase().Index)
+	}
+	return length
+}
+
 // getLogBase returns the timestamp after which the feeds have every batch.
 func (l *mergedLog) getLogBase() (base object.Timestamp) {
 	for _, feed := range l.feeds {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"time"
 
 	"tierstore.example/tierstore/internal/metadata/executor"
 	"tierstore.example/tierstore/internal/metadata/stream"
@@ -53,7 +54,15 @@ func (s *partitionSet) feedExecutors() {
 		}
 		var batches [][]executor.Ordered
 		var err error
-		through := stream.Merge(s.log.feeds, h.executor.GetEnqueued(), closed, func(index int, entry *stream.Entry) bool {
+		loaded := s.spiller.loadBatches(h.executor.GetEnqueued(), closed)
+		if loaded <= h.executor.GetEnqueued() {
+			continue
+		}
+		through := stream.Merge(s.log.feeds, h.executor.GetEnqueued(), loaded, func(index int, entry *stream.Entry) bool {
+			if stream.IsStub(entry.Raft) {
+				entry = new(*entry)
+				entry.Raft = s.spiller.loadEntry(index, entry.Raft)
+			}
 			transactions, decodeErr := s.decodeBatch(index, entry)
 			version := stream.GetClusterVersion(s.log.feeds, entry.Timestamp)
 			transactions, versionErr := executor.SelectRules(transactions, version)
@@ -68,4 +77,16 @@ func (s *partitionSet) feedExecutors() {
 		h.executor.Enqueue(batches, through)
 		s.runExecutor(h)
 	}
+}
+
+// getApplyLag returns the most log time that a ready executor has yet to apply while it has work to run.
+// One that only waits for another partition's verdicts gains nothing from fewer lookups.
+func (s *partitionSet) getApplyLag() (lag time.Duration) {
+	closed := stream.GetClosed(s.log.feeds)
+	for _, h := range s.hosted {
+		if h.isReady && h.isRunning {
+			lag = max(lag, closed.GetLogTime()-h.executor.GetApplied().GetLogTime())
+		}
+	}
+	return lag
 }

@@ -48,6 +48,24 @@ func (s *partitionSet) decodeBatch(index int, entry *stream.Entry) ([]executor.O
 	return batch.transactions, batch.err
 }
 
+// isBehindMemory reports whether the executor of h needs entries that are only on the disk.
+func (s *partitionSet) isBehindMemory(h *partitionReplica) bool {
+	return h.executor.GetEnqueued() < s.log.getSpilledThrough()
+}
+
+// prepareMarks reports whether h has an executor that must mark the keys of entry. One that has never
+// answered and is far behind must instead apply entry before it does.
+func (s *partitionSet) prepareMarks(h *partitionReplica, entry *stream.Entry) bool {
+	if h.executor == nil {
+		return false
+	}
+	h.isMarking = h.isMarking || !s.isBehindMemory(h)
+	if !h.isMarking {
+		h.attachedThrough = max(h.attachedThrough, entry.Timestamp)
+	}
+	return h.isMarking
+}
+
 // receiveEntry makes each executor mark the keys of a new entry as pending. One that
 // cannot must stop answering before a receipt covers the entry (H13, H32).
 func (s *partitionSet) receiveEntry(index int, entry *stream.Entry) {
@@ -57,7 +75,7 @@ func (s *partitionSet) receiveEntry(index int, entry *stream.Entry) {
 	}
 	for _, h := range s.hosted {
 		e := h.executor
-		if e == nil {
+		if !s.prepareMarks(h, entry) {
 			continue
 		}
 		transactions, err := s.decodeBatch(index, entry)
@@ -75,7 +93,7 @@ func (s *partitionSet) receiveEntry(index int, entry *stream.Entry) {
 func (s *partitionSet) receiveLargeEntry(index int, entry stream.Entry) {
 	var receivers []executorRun
 	for _, h := range s.hosted {
-		if h.executor != nil {
+		if s.prepareMarks(h, &entry) {
 			receivers = append(receivers, executorRun{h, h.executor})
 		}
 	}

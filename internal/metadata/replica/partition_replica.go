@@ -32,8 +32,10 @@ type partitionReplica struct {
 	// attachedThrough covers the batches received before the executor was
 	// opened. They carry no pending marks, so it must apply them before it serves.
 	attachedThrough object.Timestamp
-	lag             lagTracker
-	lagTarget       object.Timestamp
+	// isMarking says that the executor has been ready or has marked a batch. From then on it must mark them all.
+	isMarking bool
+	lag       lagTracker
+	lagTarget object.Timestamp
 	// copyAfter, if not zero, says that the store must be replaced by a copy at
 	// or after that timestamp.
 	copyAfter object.Timestamp

@@ -6,6 +6,7 @@ import (
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/diskio"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/metadata/control"
 )
 
@@ -48,6 +49,7 @@ func (s *partitionSet) getProtected(partition cluster.Partition) (protected, nee
 		}
 		switch {
 		case s.state.GetNode(id).State == cluster.NodeOut: // H7
+		case health != nil && health.HasFailed && s.log.getLogSize() >= s.config.LogRetention:
 		case health == nil:
 			needed = 0
 		default:
@@ -65,17 +67,43 @@ func (s *partitionSet) getProtected(partition cluster.Partition) (protected, nee
 	return 0, needed
 }
 
-// getTruncationPoint returns the timestamp through which executors protect the log. It
-// leaves entries for lagging executors until the log exceeds its retention.
+// hasLogRoom reports whether the log could be factor times as long as it is. Nodes of the previous release
+// keep all of it in memory. The log leaves the disk as many bytes as it takes, because copies need them.
+func (s *partitionSet) hasLogRoom(factor int) bool {
+	if s.state.GetClusterVersion() < protocol.V5 || factor*s.log.getLogLength() > s.config.MaxLogLength {
+		return false
+	}
+	for _, id := range s.state.Voters {
+		if p := s.detector.getPeer(id); s.detector.isLive(p) && p.report.Health.Fullness != diskio.NotFull {
+			return false
+		}
+	}
+	if s.config.GetDiskSpace == nil {
+		return true
+	}
+	space := s.config.GetDiskSpace()
+	return space == diskio.Space{} || int64(factor)*s.log.getLogSize() < space.FreeBytes-space.ReserveBytes
+}
+
+// isLogFull reports whether this process must refuse writes.
+func (s *partitionSet) isLogFull() bool {
+	limit := s.config.GetLogLimit()
+	return s.log.getLogSize() > limit && (s.log.getResidentSize() > limit || !s.hasLogRoom(1))
+}
+
+// getTruncationPoint returns the timestamp through which executors protect the log. It leaves
+// entries for lagging executors, which would otherwise need a copy, while the log has room to spare.
 func (s *partitionSet) getTruncationPoint() object.Timestamp {
+	const retentionRoomFactor = 2
 	through := s.reads.stable.Get()
+	isRetained := s.log.getLogSize() < s.config.LogRetention || s.hasLogRoom(retentionRoomFactor)
 	for partition := range s.state.IteratePartitions() {
 		protected, needed := s.getProtected(partition)
 		// Until a split is complete, the current partitions protect the state.
 		if partition.Count == len(s.state.Partitions) {
 			through = min(through, protected)
 		}
-		if s.log.getLogSize() < s.config.LogRetention {
+		if isRetained {
 			through = min(through, needed)
 		}
 	}

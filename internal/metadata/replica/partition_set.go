@@ -30,6 +30,7 @@ type partitionSet struct {
 	*event
 	detector *failureDetector
 	log      *mergedLog
+	spiller  *logSpiller
 	reads    *readService
 
 	hosted []*partitionReplica
@@ -41,9 +42,9 @@ type partitionSet struct {
 	exporter exporter
 }
 
-func newPartitionSet(e *event, detector *failureDetector, log *mergedLog, reads *readService) *partitionSet {
+func newPartitionSet(e *event, detector *failureDetector, log *mergedLog, spiller *logSpiller, reads *readService) *partitionSet {
 	decoded := make(map[wal.Position]*[streamCount]decodedBatch)
-	return &partitionSet{event: e, detector: detector, log: log, reads: reads, decoded: decoded}
+	return &partitionSet{event: e, detector: detector, log: log, spiller: spiller, reads: reads, decoded: decoded}
 }
 
 func (s *partitionSet) getReplica(partition cluster.Partition) *partitionReplica {
@@ -115,6 +116,7 @@ func (s *partitionSet) openExecutor(h *partitionReplica) {
 			return
 		}
 		h.executor, h.attachedThrough, h.lag, h.pull = opened, s.log.highest, lagTracker{}, pullState{}
+		h.isMarking = false
 		s.detachStaleExecutors()
 		s.isServingStale, s.mustAdvance = true, true
 	})
@@ -194,6 +196,7 @@ func (s *partitionSet) managePartitions(awaitsOutcome func(slots cluster.SlotSet
 			s.openExecutor(h)
 		}
 	}
+	enqueued = max(enqueued, s.log.getSpilledThrough())
 	maps.DeleteFunc(s.decoded, func(_ wal.Position, batches *[streamCount]decodedBatch) bool {
 		return max(batches[0].timestamp, batches[1].timestamp, batches[2].timestamp) <= enqueued
 	})
@@ -237,6 +240,12 @@ func (s *partitionSet) maintainExecutor(h *partitionReplica) {
 		h.lag, h.lagTarget = lagTracker{setAt: s.now}, stream.GetClosed(s.log.feeds)
 	}
 	h.isReady = e.GetApplied() >= h.attachedThrough && h.lag.getLag(s.now) < maxReadyLag
+	if h.isMarking && !h.isReady && e.GetProgress().Backlog >= maxBacklog && s.isBehindMemory(h) {
+		// Its marks would keep in memory the entries that the log has spilled.
+		s.detachExecutor(h)
+		return
+	}
+	h.isMarking = h.isMarking || h.isReady
 	if err := s.checkDivergence(h); err != nil {
 		s.failExecutor(h, err)
 		return

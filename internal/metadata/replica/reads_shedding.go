@@ -8,7 +8,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 )
 
-// An executor that is evicted for its lag leaves all its lookups to its partner, which then lags
+// An executor that is evicted or unready for its lag leaves all its lookups to its partner, which then lags
 // too. So it sheds lookups first. See journal/packet-budget.md.
 const (
 	// Shedding starts after sheddingHeartbeatCount heartbeats in a row with sheddingLag, which a
@@ -30,7 +30,7 @@ type lookupQuota struct {
 	laggingCount int
 }
 
-// adjustLimit runs at each heartbeat with its control.Health.Lag.
+// adjustLimit runs at each heartbeat with the longer of the lags in receiving and in applying the log.
 func (q *lookupQuota) adjustLimit(lag time.Duration) {
 	offeredCount, limit := q.offeredCount.Swap(0), q.limit.Load()
 	q.laggingCount++

@@ -69,7 +69,7 @@ func New(config Config) (*Replica, error) {
 	r.packer = packing.NewPacker(config.Packs, r.encodeAndSubmit, r.coordinator.flushHeld)
 	r.log = newMergedLog(e, &r.stable)
 	r.consensus = newConsensus(e, r.detector, r.log)
-	r.partitions = newPartitionSet(e, r.detector, r.log, r.readService)
+	r.partitions = newPartitionSet(e, r.detector, r.log, &r.consensus.spiller, r.readService)
 	r.tree = &relayTree{event: e, detector: r.detector, log: r.log, consensus: r.consensus, partitions: r.partitions}
 	r.readLease = &readLease{
 		event: e, detector: r.detector, log: r.log, consensus: r.consensus, tree: r.tree, reads: r.readService,
@@ -248,5 +248,7 @@ func (r *Replica) Close() {
 	for _, h := range hosted {
 		h.close()
 	}
+	// The next start removes what remains.
+	_ = r.consensus.spiller.spillLog.remove(&r.config, true)
 	r.consensus.disk.close()
 }

@@ -68,7 +68,7 @@ func (r *Replica) publishIfStale() {
 func (r *Replica) publishServing() {
 	next := &servingState{state: r.state, stall: r.findStall()}
 	if r.err == nil {
-		next.lease, next.membership, next.isLogFull = r.readLease.lease.getReadable(), r.readLease.lease, r.log.getLogSize() > r.config.GetLogLimit()
+		next.lease, next.membership, next.isLogFull = r.readLease.lease.getReadable(), r.readLease.lease, r.partitions.isLogFull()
 	}
 	for _, h := range r.partitions.hosted {
 		if h.executor != nil {
@@ -124,6 +124,9 @@ type Status struct {
 	MapVersion uint64           `json:"map_version"`
 	Stable     object.Timestamp `json:"stable"`
 	LogBytes   int64            `json:"log_bytes"`
+	// ResidentLogBytes is the part of LogBytes that is in memory. IsLogFull says that the node refuses writes for either.
+	ResidentLogBytes int64 `json:"resident_log_bytes"`
+	IsLogFull        bool  `json:"log_full,omitempty"`
 	// SyncDelay and IsSendStalled are those of control.Health.
 	SyncDelay     time.Duration `json:"sync_delay_ns"`
 	IsSendStalled bool          `json:"send_stalled,omitempty"`
@@ -152,6 +155,7 @@ func (r *Replica) GetStatus() Status {
 	defer r.unlock()
 	r.lock()
 	status := Status{IsServing: r.IsServing(), MapVersion: r.state.Version, Stable: r.stable.Get(), LogBytes: r.log.getLogSize(), Executors: r.partitions.getExecutorHealth()}
+	status.ResidentLogBytes, status.IsLogFull = r.log.getResidentSize(), r.partitions.isLogFull()
 	status.LockTime, status.Packing = r.lockTime, r.packer.GetStatus()
 	status.SyncDelay, status.IsSendStalled = r.consensus.disk.getSyncDelay(r.now), r.consensus.replication.isSendStalled
 	status.IsReady = status.IsServing && r.state.IsActive(r.config.Self) && r.GetStall() == "" &&

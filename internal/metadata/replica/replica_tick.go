@@ -156,7 +156,7 @@ func (r *Replica) runHeartbeat() *report {
 	r.leaseGrace.Store(int64(2 * sharedTolerance))
 	r.consensus.checkDiskProgress()
 	r.handleReport(r.detector.self, r.buildReport())
-	r.lookupQuota.adjustLimit(r.detector.self.report.Health.Lag)
+	r.lookupQuota.adjustLimit(max(r.detector.self.report.Health.Lag, r.partitions.getApplyLag()))
 	r.consensus.bootstrapCluster()
 	r.consensus.releaseReplacedEntries()
 	r.consensus.checkReplication()

@@ -65,7 +65,13 @@ func (t *relayTree) releaseAppends(p *peer) {
 		c, count := &p.catchUps[index], 0
 		for ; count < len(c.appends); count++ {
 			m := c.appends[count]
-			if entryCount := uint64(len(m.GetEntries())); entryCount > 0 && !t.admitEntries(p, index, m.GetIndex(), m.GetIndex()+entryCount) {
+			entries := m.GetEntries()
+			if m.GetIndex() < t.consensus.groups[index].GetBase().Index && slices.ContainsFunc(entries, stream.IsStub) {
+				// Raft takes the message for lost, and continues with a snapshot.
+				continue
+			}
+			if len(entries) > 0 && (t.consensus.spiller.loadEntries(index, entries) < len(entries) ||
+				!t.admitEntries(p, index, m.GetIndex(), m.GetIndex()+uint64(len(entries)))) {
 				break
 			}
 			p.outbox.addAppend(stream.Message{Group: index, Raft: m})

@@ -190,8 +190,12 @@ func (t *relayTree) cutChunks(p *peer) (chunks []chunk) {
 		}
 		var entries []*raftpb.Entry
 		for ; s.next <= feed.GetLast().Index && feed.GetSize(s.LastIndex, s.next-1) < window &&
-			feed.GetSize(previous.Index, s.next-1) < maxChunkSize && t.admitEntries(p, index, s.next-1, s.next); s.next++ {
-			entries = append(entries, feed.GetEntry(s.next).Raft)
+			feed.GetSize(previous.Index, s.next-1) < maxChunkSize; s.next++ {
+			entry := t.consensus.spiller.loadEntry(index, feed.GetEntry(s.next).Raft)
+			if entry == nil || !t.admitEntries(p, index, s.next-1, s.next) {
+				break
+			}
+			entries = append(entries, entry)
 		}
 		if len(entries) > 0 {
 			commit := feed.GetEntry(min(feed.GetCommitted().Index, s.next-1)).Position
@@ -229,4 +233,5 @@ func (t *relayTree) handleChunk(p *peer, received *chunk) {
 func (t *relayTree) dropProtectedEntries() {
 	t.consensus.truncateLogs(t.partitions.getTruncationPoint())
 	t.partitions.detachStaleExecutors()
+	t.consensus.spiller.spillOldEntries(t.detector.self.disk)
 }

@@ -205,7 +205,8 @@ func (s *Service) openReplica() error {
 		MaxDiskLookups: diskLookupsPerProcessor * runtime.GOMAXPROCS(0),
 		Bindings:       getBindingConfig(s.config.Tuning.CacheCoherence, s.config.MemoryLimit/64),
 		LogRetention:   min(max(s.config.MemoryLimit/16, minLogRetention), maxLogRetention), SegmentSize: segmentSize, PageSize: pageSize,
-		Pause: func() { time.Sleep(backgroundPause) }, GetDiskSpace: s.stores.getDiskSpace,
+		MaxLogLength: int(s.config.MemoryLimit / memoryPerLogEntry),
+		Pause:        func() { time.Sleep(backgroundPause) }, GetDiskSpace: s.stores.getDiskSpace,
 		Packs: &s.packs,
 		PackLimits: packing.Limits{
 			MaxLogRate: int64(s.config.Tuning.MaxLogRate), Interval: s.config.Tuning.PackInterval,

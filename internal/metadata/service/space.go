@@ -45,5 +45,5 @@ func estimateDeletionSpace(status replica.Status, reserveBytes int64) int64 {
 		usage := &status.Executors[index].Usage
 		storeBytes += usage.InlineBytes + recordBytes*usage.ObjectCount
 	}
-	return reserveBytes/8 + status.LogBytes + min(storeBytes, reserveBytes/2)
+	return reserveBytes/8 + status.ResidentLogBytes + min(storeBytes, reserveBytes/2)
 }

@@ -45,7 +45,9 @@ const (
 
 	historyDuration = 5 * time.Second
 	flushInterval   = 5 * time.Second
-	// The retention follows the memory limit, because the log is held in memory.
+	// memoryPerLogEntry gives the stubs of a log on the disk about an eighth of the memory limit.
+	memoryPerLogEntry = 2 << 10
+	// The retention follows the memory limit, because that much of the log is held in memory.
 	minLogRetention, maxLogRetention = object.MaxTransactionSize, 256 << 20
 	pageSize                         = 2 << 20
 	segmentSize                      = 16 << 20

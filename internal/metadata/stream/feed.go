@@ -17,7 +17,7 @@ type Entry struct {
 	// Header is the effective header, computed from the entries before it (H2).
 	// An entry without a batch repeats the previous header.
 	Header
-	// Raft is the entry as the group stores it. It is nil in a feed's base.
+	// Raft is the entry as the group stores it. It is nil in a feed's base, and may be a stub.
 	Raft *raftpb.Entry
 	// IsFiltered says that Raft lacks transactions that this process does not need.
 	IsFiltered bool
@@ -60,6 +60,8 @@ type Feed struct {
 	knownCommit wal.Position
 	// filteredIndex is the highest index of a filtered entry.
 	filteredIndex uint64
+	// spilledIndex is the highest index of an entry that may be a stub.
+	spilledIndex uint64
 	// replacedThrough is the highest timestamp of any entry that was discarded
 	// before it was known to be committed.
 	replacedThrough object.Timestamp
@@ -71,6 +73,7 @@ func (f *Feed) Reset(base wal.Position, header Header) {
 		f.replacedThrough = max(f.replacedThrough, f.GetLast().Timestamp)
 	}
 	f.entries, f.commitIndex, f.filteredIndex = []Entry{{Position: base, Header: header}}, base.Index, 0
+	f.spilledIndex = 0
 	f.Commit(base)
 }
 
@@ -93,6 +96,9 @@ func (f *Feed) Complete(group *Group) {
 			return
 		}
 		entry.Raft, entry.IsFiltered = source, false
+		if IsStub(source) {
+			f.spilledIndex = max(f.spilledIndex, entry.Index)
+		}
 	}
 }
 
@@ -148,8 +154,8 @@ func (f *Feed) Contains(position wal.Position) bool {
 	return entry != nil && entry.Term == position.Term
 }
 
-// entryOverhead approximates the memory of an entry apart from its data.
-const entryOverhead = 256
+// EntryOverhead approximates the memory of an entry apart from its data.
+const EntryOverhead = 256
 
 // Append adds the entries that follow previous in some replica's log, and calls
 // receive for each one that is new. It returns false if previous is missing.
@@ -176,13 +182,16 @@ func (f *Feed) AppendFiltered(previous wal.Position, entries []*raftpb.Entry, si
 		if position.Index <= f.GetLast().Index {
 			f.replacedThrough = max(f.replacedThrough, f.GetLast().Timestamp)
 		}
-		f.entries = f.entries[:position.Index-f.GetBase().Index]
-		last, size := f.GetLast(), len(source.GetData())
+		f.entries, f.spilledIndex = f.entries[:position.Index-f.GetBase().Index], min(f.spilledIndex, position.Index-1)
+		last, size := f.GetLast(), getDataSize(source)
+		if IsStub(source) {
+			f.spilledIndex = position.Index
+		}
 		isFiltered := offset < len(sizes) && sizes[offset] > size
 		if isFiltered {
 			size, f.filteredIndex = sizes[offset], position.Index
 		}
-		entry := Entry{position, last.Header, source, isFiltered, last.IsAhead, last.endOffset + int64(size+entryOverhead)}
+		entry := Entry{position, last.Header, source, isFiltered, last.IsAhead, last.endOffset + int64(size+EntryOverhead)}
 		if batch := entry.GetBatch(); batch != nil {
 			header := ReadHeader(batch)
 			entry.Timestamp, entry.IsAhead = max(header.Timestamp, last.Timestamp.Add(time.Microsecond)), isAhead(batch)

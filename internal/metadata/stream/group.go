@@ -2,7 +2,6 @@ package stream
 
 import (
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -46,7 +45,7 @@ type GroupConfig struct {
 // voter therefore receives every entry that is not yet truncated (I1), although
 // the change that added it follows those entries.
 type storage struct {
-	*raft.MemoryStorage
+	spilledStorage
 	base wal.Base
 }
 
@@ -86,7 +85,7 @@ type Group struct {
 // NewGroup starts a voter from its recovered state, which may be empty.
 func NewGroup(config GroupConfig, recovered *wal.GroupUpdate, now time.Duration) (*Group, error) {
 	g := &Group{
-		config: config, storage: &storage{MemoryStorage: raft.NewMemoryStorage()},
+		config: config, storage: &storage{spilledStorage: spilledStorage{MemoryStorage: raft.NewMemoryStorage()}},
 		hardState:       wal.GroupUpdate{Group: recovered.Group, Term: recovered.Term, Vote: recovered.Vote, Commit: recovered.Commit},
 		snapshotsSentAt: make(map[uint64]time.Duration),
 	}
@@ -96,6 +95,7 @@ func NewGroup(config GroupConfig, recovered *wal.GroupUpdate, now time.Duration)
 		g.restoreBase(*recovered.Base)
 	}
 	g.appendEntries(recovered.Entries)
+	g.adoptStubs(recovered.Entries)
 	mustSucceed(g.storage.SetHardState(&raftpb.HardState{Term: new(recovered.Term), Vote: new(recovered.Vote), Commit: new(recovered.Commit)}))
 	var err error
 	g.node, err = raft.NewRawNode(&raft.Config{
@@ -160,20 +160,12 @@ func (g *Group) GetEntry(index uint64) *raftpb.Entry {
 	if index <= g.storage.base.Index || index > g.GetLast().Index {
 		return nil
 	}
-	entries, err := g.storage.Entries(index, index+1, math.MaxUint64)
-	mustSucceed(err)
-	return entries[0]
+	return g.storage.getEntries(index, index+1)[0]
 }
 
-// GetEntries returns the entries after index, which the log must contain.
+// GetEntries returns the entries after index, which the log must contain. Old ones may be stubs.
 func (g *Group) GetEntries(index uint64) []*raftpb.Entry {
-	last := g.GetLast().Index
-	if index == last {
-		return nil
-	}
-	entries, err := g.storage.Entries(index+1, last+1, math.MaxUint64)
-	mustSucceed(err)
-	return entries
+	return g.storage.getEntries(index+1, g.GetLast().Index+1)
 }
 
 // IsVoter reports whether this process is in its own view of the configuration.

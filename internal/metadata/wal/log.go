@@ -76,6 +76,7 @@ type Log struct {
 	directory   string
 	segmentSize int
 	segments    []segment
+	index       *Index
 	// spares holds the paths of dropped segments. Overwriting such a file changes
 	// no file system metadata, which halves the time of a sync.
 	spares   []string
@@ -91,6 +92,12 @@ type Log struct {
 // returns its state. The error matches object.ErrCorrupt if synced data is
 // damaged or unreadable. A damaged last frame is taken for an interrupted write.
 func Open(fs vfs.FS, directory string, segmentSize int) (*Log, *Update, error) {
+	return OpenReducing(fs, directory, segmentSize, func(*Update) {})
+}
+
+// OpenReducing is Open, and passes the state to reduce after each segment. The data of entries is
+// part of their segment's, and reduce may replace it to free that memory.
+func OpenReducing(fs vfs.FS, directory string, segmentSize int, reduce func(state *Update)) (*Log, *Update, error) {
 	if err := fs.MkdirAll(directory, 0o700); err != nil {
 		return nil, nil, fmt.Errorf("create log directory: %w", err)
 	}
@@ -103,6 +110,7 @@ func Open(fs vfs.FS, directory string, segmentSize int) (*Log, *Update, error) {
 	}
 	slices.Sort(names)
 	log := &Log{fs: fs, directory: directory, segmentSize: segmentSize}
+	log.index = &Index{fs: fs, extentSize: segmentSize / extentsPerSegment}
 	state := new(Update)
 	for _, name := range names {
 		if strings.HasSuffix(name, spareSuffix) {
@@ -119,6 +127,7 @@ func Open(fs vfs.FS, directory string, segmentSize int) (*Log, *Update, error) {
 		if err := log.replaySegment(current, state); err != nil {
 			return nil, nil, fmt.Errorf("replay log segment %s: %w", log.getPath(&current), err)
 		}
+		reduce(state)
 	}
 	for index := range state.Groups {
 		if err := state.Groups[index].trim(); err != nil {
@@ -143,7 +152,11 @@ func (l *Log) getPath(s *segment) string { return l.fs.PathJoin(l.directory, s.n
 
 // readFrame returns the payload of the frame at offset, or nil unless it is intact.
 func readFrame(data []byte, offset int, seed uint64) []byte {
-	data = data[offset:]
+	return parseFrame(data[offset:], offset, seed)
+}
+
+// parseFrame is readFrame for data that starts at offset of its segment.
+func parseFrame(data []byte, offset int, seed uint64) []byte {
 	if len(data) <= frameHeaderSize || binary.LittleEndian.Uint32(data[4:]) != uint32(offset) {
 		return nil
 	}
@@ -233,6 +246,7 @@ func (l *Log) replaySegment(current segment, state *Update) error {
 				update.Self.Sequence, state.Self.Sequence, object.ErrCorrupt)
 		}
 		current.recordEntries(&update)
+		l.index.addFrame(l.getPath(&current), current.seed, offset, offset+frameHeaderSize+len(payload), &update)
 		state.merge(&update, true)
 		// The owner of a copy continues in a new segment, whose frames say when it has caught up.
 		isCopied = isCopied || update.fileIdentity != 0 && update.fileIdentity != current.fileIdentity
@@ -372,6 +386,7 @@ func (l *Log) reclaimSegment() error {
 	if len(l.segments) <= 1 || !l.isTruncated(&l.segments[0]) {
 		return nil
 	}
+	l.index.dropSegment(l.getPath(&l.segments[0]))
 	spare := l.fs.PathJoin(l.directory, l.segments[0].name+spareSuffix)
 	err := l.fs.Rename(l.getPath(&l.segments[0]), spare)
 	if err != nil {
@@ -391,7 +406,9 @@ func (l *Log) Write(update *Update) (err error) {
 		err = l.writeFrame(update)
 	}
 	if err == nil {
-		l.segments[len(l.segments)-1].recordEntries(update)
+		last := &l.segments[len(l.segments)-1]
+		last.recordEntries(update)
+		l.index.addFrame(l.getPath(last), last.seed, l.fileSize-len(l.buffer), l.fileSize, update)
 		l.summary.merge(update, false)
 		l.marks.replace(update.Self.Sequence)
 		err = l.reclaimSegment()

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/metadata/replica"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 // The delayed pages stand for a partition that takes long to copy.
@@ -38,5 +37,5 @@ func TestWritesContinueDuringALongCopyAfterLossOfSiteAndNode(t *testing.T) {
 	commitCount := countCommits(2 * time.Second)
 	require.Positive(t, countCommits(15*time.Second), "commits after the copy")
 	s.requireNoFailure()
-	expectedfailure.Run(t, "Writes fail with `ErrOverloaded` until a copy ends", func(t require.TestingT) { require.Positive(t, commitCount) })
+	require.Positive(t, commitCount, "commits during the copy")
 }

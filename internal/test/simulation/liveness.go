@@ -119,8 +119,12 @@ func (s *simulator) getUnhealedReason() string {
 		if state.IsSplitting() {
 			return n.Name + " sees a split"
 		}
+		expectedCount := 0
+		for site := range cluster.SiteCount {
+			expectedCount += state.GetReplicaCount(site)
+		}
 		for partition, replicas := range state.Partitions {
-			if len(replicas) != 2*cluster.SiteCount {
+			if len(replicas) != expectedCount {
 				return fmt.Sprintf("%s sees partition %d on nodes %v", n.Name, partition, replicas)
 			}
 		}
@@ -175,9 +179,9 @@ func (s *simulator) checkCommits(nodes []*node) {
 	}
 	transactions := make([]*transaction, len(nodes))
 	for index, n := range nodes {
-		if size := n.process.replica.GetStatus().LogBytes; size > s.config.GetLogLimit() {
+		if status := n.process.replica.GetStatus(); status.IsLogFull {
 			s.traceStatus()
-			s.fail("%s has been ready for %v and has a full log of %d bytes", n.Name, healedDuration, size)
+			s.fail("%s has been ready for %v and has a full log of %d bytes", n.Name, healedDuration, status.LogBytes)
 		}
 		transactions[index] = s.submitLocalWrite(n)
 	}

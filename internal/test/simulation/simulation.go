@@ -148,7 +148,9 @@ func newSimulator(seed uint64, trace io.Writer) *simulator {
 		PageSize:        chooseOne(s, 8<<10, 2<<20),
 		RecordCacheSize: chooseOne[int64](s, 0, 8<<10, 1<<20),
 		LogRetention:    chooseOne[int64](s, 256<<10, 512<<10, 2<<20),
-		SegmentSize:     chooseOne(s, 4<<10, 16<<10, 64<<10),
+		// The last choice is shorter than any log that exceeds memory.
+		MaxLogLength: []int{1 << 20, 1 << 20, 1 << 20, 1 << 20, 0}[seed%5],
+		SegmentSize:  chooseOne(s, 4<<10, 16<<10, 64<<10),
 	}
 	s.blocks = make(map[object.BlockID]*block)
 	return s
