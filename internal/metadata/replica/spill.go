@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/timeouts"
 	"tierstore.example/tierstore/internal/metadata/stream"
 	"tierstore.example/tierstore/internal/metadata/wal"
@@ -188,13 +189,19 @@ func (s *logSpiller) spillOldEntries(self wal.Disk) {
 	}
 }
 
+// restartReplica does not wrap cause, because after object.ErrCorrupt the node would discard its write-ahead log,
+// which may be intact and one of the last five. The next start reads that log whole, and decides.
+func (s *logSpiller) restartReplica(operation string, cause error) {
+	s.stop(fmt.Errorf("%s: %s: %w", operation, cause.Error(), object.ErrUnavailable))
+}
+
 func (s *logSpiller) runSpillWork(work func() error, finish func()) {
 	s.isWriting = true
 	var err error
 	s.spawn(func() { err = work() }, func() {
 		s.isWriting = false
 		if err != nil {
-			s.stop(fmt.Errorf("keep old log entries on the disk: %w", err))
+			s.restartReplica("keep old log entries on the disk", err)
 			return
 		}
 		finish()

@@ -113,7 +113,7 @@ func readIntactEntries(source *wal.Index, key entryKey) ([]wal.GroupUpdate, erro
 	return updates, err
 }
 
-// handleReadFailure stops the replica, whose next start reads the whole log, unless a truncation explains err.
+// handleReadFailure restarts the replica unless a truncation explains err.
 func (s *logSpiller) handleReadFailure(key entryKey, err error) {
 	feed, baseIndex := s.log.feeds[key.stream], s.groups[key.stream].GetBase().Index
 	switch {
@@ -125,7 +125,7 @@ func (s *logSpiller) handleReadFailure(key entryKey, err error) {
 			s.log.hasSkipped = true
 		}
 	default:
-		s.stop(fmt.Errorf("read an old log entry: %w", err))
+		s.restartReplica("read an old log entry", err)
 	}
 }
 
