@@ -43,6 +43,7 @@ removed, not the previous release.
 - I measured a node's silence from each attempt's start. With an empty budget every lookup then waited 1 s for each silent executor, and most timed out. Silence now belongs to the node.
 - Replies to heartbeats ended that silence, although they use another connection.
 - Two slow executors overtook each other in turn, both were suspected, and all lookups left the site. A winner is now cleared.
+- Under the race detector, calls left a silent site's first node before the same tick had suspected the others, and spent the budget on those. They now wait for the end of the tick.
 
 By reading: a router went on hedging a call whose first attempt had been answered. And a client whose chosen node was suspected just before the send waited 4 s for it.
 

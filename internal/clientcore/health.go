@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -174,6 +175,8 @@ func (p *pool) adjustBacklog(e *endpoint, roundTrip time.Duration) {
 type monitor struct {
 	isRunning, wasUsed atomic.Bool
 	tickCount          atomic.Int64
+	// tickMutex is held while a tick judges the nodes.
+	tickMutex sync.RWMutex
 	// tickedAt is the uptime of the last tick, and resumedAt that of the last tick after a pause of the process.
 	tickedAt, resumedAt atomic.Int64
 	// sheddingTicks counts down from the last call that a full window failed.
@@ -195,6 +198,13 @@ func (m *monitor) recordTick() {
 	}
 	m.tickedAt.Store(now)
 	m.tickCount.Add(1)
+}
+
+// waitForTick returns once the current tick, if any, has ended. The nodes of a lost site are suspected in
+// one tick, and a call that left the first at once would spend the budget on the others.
+func (m *monitor) waitForTick() {
+	m.tickMutex.RLock()
+	defer m.tickMutex.RUnlock()
 }
 
 // isResuming reports whether the process has just been paused. Its calls may run before the monitor does.
@@ -269,6 +279,8 @@ func (h *health) countSilence(isEnded bool) {
 
 // checkEndpoints runs one tick and reports whether any request is in flight.
 func (p *pool) checkEndpoints() (isBusy bool) {
+	p.monitor.tickMutex.Lock()
+	defer p.monitor.tickMutex.Unlock()
 	sentCount, suspectCount := int64(0), 0
 	for _, e := range p.getNodes().endpoints {
 		isBusy = p.checkEndpoint(e) || isBusy

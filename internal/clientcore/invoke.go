@@ -164,6 +164,7 @@ func (v *invocation) run(ctx context.Context) error {
 				return v.lastErr
 			}
 			v.awaited, v.awaitedFailed = nil, nil
+			v.pool.monitor.waitForTick()
 		case event == attempt.TimerExpired:
 			v.attempts.StartPass()
 		case event == attempt.Canceled:
