@@ -45,7 +45,7 @@ func (h *Header) Code(c *codec.Coder) {
 // timestamp. A cleared lowest bit marks it, so that no clock follows it.
 func NewAheadBatch(header Header) []byte {
 	header.Timestamp &^= 1
-	return appendEmptyBatch(nil, header)
+	return newEmptyBatch(header)
 }
 
 func isAhead(batch []byte) bool { return len(batch) == HeaderSize+1 && batch[0]&1 == 0 }

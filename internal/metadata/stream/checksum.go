@@ -59,11 +59,10 @@ func appendBatchChecksum(buffer []byte, start int, bodyHash uint64) []byte {
 	return binary.LittleEndian.AppendUint64(buffer, xxh3.Hash(header)^bodyHash)
 }
 
-// appendEmptyBatch appends the data of an entry without transactions.
-func appendEmptyBatch(buffer []byte, header Header) []byte {
-	start := len(buffer)
-	buffer = codec.Append(buffer, &Batch{Header: header})
-	return appendBatchChecksum(buffer, start, hashBody(buffer[start:]))
+// newEmptyBatch returns the data of an entry without transactions.
+func newEmptyBatch(header Header) []byte {
+	batch := codec.Append(nil, &Batch{Header: header})
+	return appendBatchChecksum(batch, 0, hashBody(batch))
 }
 
 // IsDamaged reports whether a stream's entry, which may be nil, holds a batch that does not match its checksum.

@@ -124,14 +124,14 @@ func (q *Queue) IsOverfull() bool { return len(q.sealed) > 1 }
 // Cut passes the oldest sealed batch, or an empty one, to propose, and removes it if that returns true.
 func (q *Queue) Cut(header Header, propose func([]byte) bool) bool {
 	if len(q.sealed) == 0 {
-		return propose(appendEmptyBatch(nil, header))
+		return propose(newEmptyBatch(header))
 	}
 	batch := q.sealed[0]
 	codec.Append(batch.data[:0], &header)
 	data := appendBatchChecksum(batch.data, 0, batch.bodyHash)
 	if hashBody(batch.data) != batch.bodyHash {
 		// Its coordinators send its submissions again.
-		data = appendEmptyBatch(nil, header)
+		data = newEmptyBatch(header)
 	}
 	if !propose(data) {
 		return false

@@ -14,7 +14,7 @@ import (
 // The checksum of an empty batch is where a stub has its marker.
 func TestNoEmptyBatchIsAStub(t *testing.T) {
 	for timestamp := range object.Timestamp(4096) {
-		entry := &raftpb.Entry{Data: appendEmptyBatch(nil, Header{Timestamp: timestamp, ClusterVersion: protocol.V5})}
+		entry := &raftpb.Entry{Data: newEmptyBatch(Header{Timestamp: timestamp, ClusterVersion: protocol.V5})}
 		require.False(t, IsStub(entry))
 		require.Equal(t, entry.GetData(), NewStub(entry, InSpillLog).GetData())
 	}
