@@ -20,7 +20,8 @@ outside the lock. Four readers wait for that: executors, subscribers, Raft's app
 - **A leaked stub is harmless.** It has no valid checksum or format version, so a peer refuses it and an executor stops.
 - **Raft gets placeholders of the real length.** With stubs it would put a thousand messages of any size in flight. A window of my own would have blocked the empty append that recovers lost ones.
 - **An empty batch's checksum sits where a stub has its marker,** so one in 256 would have been taken for a stub. I noticed that while merging, and it has a test.
-- **An executor far behind marks no new batch** until it has caught up, or its marks would keep the entries in memory. One that has already marked is reopened if its backlog is full. No test reaches that reopening.
+- **A failed read must not report corruption.** The node would discard its write-ahead log, perhaps one of the last five, for a damaged scratch file. It restarts, and recovery decides.
+- **An executor far behind marks no new batch** until it has caught up, or its marks would keep the entries in memory. One that has already marked is reopened if its backlog is full.
 
 Writes are refused when the log exceeds the old limit and also one of these: the node's free disk space, one entry for each 2 KiB of `memory_limit`
 (46 minutes of 4 ms batches at the default), or a voter's disk is full. Entries are kept for absent and lagging executors up to half of that. Nodes of the
@@ -47,6 +48,15 @@ Those clusters pay the same bandwidth, and need links sized for it. That thresho
 An executor shed lookups only by its lag in receiving the log, and refused all at 2 s of lag in applying it. It now sheds by either. Lag counts only while
 it has work to run: one stalled partition would otherwise make all those that await its verdicts shed too.
 
-## Not shown
+## On real processes
 
-All of this ran in the simulator and in the fault tests' small clusters. No run had a log of gigabytes, or the peak's rate.
+Twelve metadata nodes with `memory_limit` 128 MiB on four cores of a machine with a load average of 100 to 440. 480 puts of 12 KiB a second. A site is killed for 20 s,
+and meanwhile a non-voter is paused for 1 s. No history had a violation.
+
+| Binary | Partition copies | Log at about 20 s, MiB; in memory | Failed of 18,000 |
+| --- | --- | --- | --- |
+| This one, two runs | 0, 0 | 113, 120; 24 | 1,791, 793 |
+| e1d72aa, one run | 41 | 18 | 1,084 |
+
+In the two runs with a progress log, calls failed only after the site had returned, while it caught up or copied on the same four cores. This binary's failures were
+`ErrOverloaded` in the run that I read. So a returning site still costs commits where processors are short. No run had a log of gigabytes, or the peak's rate.
