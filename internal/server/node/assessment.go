@@ -170,7 +170,8 @@ func (n *Node) checkBlocksReady(ctx context.Context) error {
 		}
 		self := status.FindNode(n.self.Name)
 		isAssessed := self != nil && self.State == cluster.NodeUp && status.IsMapAssessed()
-		n.safety.hasFetchedBlocks.Store(isAssessed && n.store.GetStatus().PendingRepairs == 0)
+		stored := n.store.GetStatus()
+		n.safety.hasFetchedBlocks.Store(isAssessed && stored.PendingRepairs == 0 && !stored.HasRepairBacklog)
 	}
 	if stored := n.store.GetStatus(); !n.safety.hasFetchedBlocks.Load() || stored.IsDiskSuspect && !stored.IsDamageIsolated {
 		return fmt.Errorf("node %s is fetching or verifying its blocks: %w", n.self.Name, object.ErrUnavailable)

@@ -187,7 +187,7 @@ func (l *Layout) planRepair(answers *survey, holder *cluster.Node) (plan repairP
 		default:
 			step := repairStep{node: node, isSubstitute: !l.isTarget(answers.ID, node.ID)}
 			helper := l.getAlternates(answers.ID, node).helper
-			if plan.urgency != urgencyMove && slices.Contains(answers.lackers, helper) && !slices.Contains(answers.targets, helper) {
+			if plan.urgency != urgencyMove && slices.Contains(answers.lackers, helper) {
 				step.helper = helper
 			}
 			plan.steps = append(plan.steps, step)

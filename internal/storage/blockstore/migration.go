@@ -24,9 +24,10 @@ func (s *Store) runMigration(ctx context.Context) {
 			continue
 		}
 		s.config.Logger.Info("moving block files into subdirectories", "blocks", count)
-		if err := s.device.moveFlatFiles(ctx); err != nil && ctx.Err() == nil {
+		err := s.device.moveFlatFiles(ctx)
+		if count := s.device.index.getTotals().flatCount; count > 0 && ctx.Err() == nil {
 			delay = min(2*delay+s.config.Tuning.ReconcileInterval, maxMigrationDelay)
-			s.config.Logger.Warn("moving block files failed and will be retried", "blocks", s.device.index.getTotals().flatCount, "error", err)
+			s.config.Logger.Warn("some block files are damaged or could not be moved, and will be tried again", "blocks", count, "error", err)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package blockstore
 import (
 	"context"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -19,6 +20,8 @@ const (
 	// A lane holds the work of a few seconds. Holders offer the rest to other nodes, or later.
 	maxPendingRepairs         = 1 << 14
 	defaultPendingRepairBytes = 2 << 30
+	// backlogLifetime exceeds the time after which a holder repeats a refused offer.
+	backlogLifetime = time.Minute
 )
 
 // repair is a block that this node will fetch.
@@ -46,8 +49,9 @@ type repairQueue struct {
 	running         sync.Map
 	maxPendingBytes int64
 
-	mutex sync.Mutex
-	lanes [urgencyCount]repairLane
+	mutex     sync.Mutex
+	lanes     [urgencyCount]repairLane
+	refusedAt time.Time
 }
 
 func newRepairQueue(tuning Tuning) *repairQueue {
@@ -76,6 +80,7 @@ func (q *repairQueue) addBlock(next repair, repairUrgency urgency) bool {
 		return true
 	}
 	if len(lane.pending) == maxPendingRepairs || lane.pendingBytes >= q.maxPendingBytes {
+		q.refusedAt = time.Now()
 		return false
 	}
 	lane.pending[next.ID], lane.pendingBytes = true, lane.pendingBytes+int64(next.Length)
@@ -125,4 +130,11 @@ func (q *repairQueue) getLength() (length int64) {
 		length += int64(len(q.lanes[index].pending))
 	}
 	return length
+}
+
+// hasBacklog reports whether a holder may still have repairs for which a lane had no room.
+func (q *repairQueue) hasBacklog() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return time.Since(q.refusedAt) < backlogLifetime
 }

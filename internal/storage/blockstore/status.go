@@ -18,6 +18,8 @@ type Status struct {
 	IsDiskSuspect bool `json:"is_disk_suspect"`
 	// IsDamageIsolated says that a large sample has been intact since the latest damage, although the verification goes on.
 	IsDamageIsolated bool `json:"is_damage_isolated"`
+	// HasRepairBacklog says that more blocks than PendingRepairs may have to be fetched.
+	HasRepairBacklog bool `json:"has_repair_backlog"`
 	// IsDiskStalled says that an operation on the block directory is overdue.
 	IsDiskStalled         bool  `json:"is_disk_stalled"`
 	UnderReplicatedBlocks int64 `json:"under_replicated_blocks"`
@@ -56,6 +58,7 @@ func (s *Store) GetStatus() Status {
 	status.IsDiskSuspect = s.device.verification.isSuspect.Load()
 	status.IsDiskStalled = s.IsDiskStalled() || s.sampleStalls.IsStalled()
 	status.IsDamageIsolated = status.IsDiskSuspect && s.device.verification.cleanCount.Load() >= cleanSampleCount
+	status.HasRepairBacklog = s.repairs.hasBacklog()
 	totals := s.device.index.getTotals()
 	status.BlockCount, status.BlockBytes, status.DamagedBlocks, status.FlatBlocks = totals.blockCount, totals.byteCount, totals.damagedCount, totals.flatCount
 	m := s.config.Cluster.GetMap()

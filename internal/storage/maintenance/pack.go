@@ -12,6 +12,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/workerpool"
 	"tierstore.example/tierstore/internal/storage/blockstore"
 )
 
@@ -21,6 +22,8 @@ const (
 	packSize        = 1 << 20
 	maxPackRewrites = 512
 	maxRunningPacks = 8
+	// maxPackReads rewrites of one pack read their stored extents at once.
+	maxPackReads = 8
 	// Executors apply a transaction in one step while every commit waits, and most of
 	// these records are cold. So a pack that is not urgent is committed in transactions
 	// of pacedRewriteCount rewrites, pacedInterval apart. See journal/background-work.md.
@@ -65,6 +68,9 @@ func (s *Service) newPacker(ctx context.Context, isUrgent bool) *packer {
 // maxRunningPacks packs are being committed.
 func (p *packer) add(next rewrite, content []byte) {
 	length := next.source.GetSize()
+	if content == nil && len(next.source) == 1 {
+		content = next.source[0].Data // It is nil unless the extent is inline.
+	}
 	if p.size+length > blockstore.MaxBlockSize {
 		p.flush()
 	}
@@ -115,22 +121,31 @@ func (p *packer) finish() error {
 
 // readPack returns the content of rewrites. It omits those with a lost block, which would otherwise end every pass at the same key.
 func (p *packer) readPack(rewrites []rewrite, contents [][]byte, size int64) (pack []byte, included []rewrite, _ error) {
-	pack = make([]byte, 0, size)
-	for index, next := range rewrites {
+	err := workerpool.ForEach(p.ctx, len(rewrites), maxPackReads, func(ctx context.Context, index int) error {
 		if contents[index] != nil {
-			pack, included = append(pack, contents[index]...), append(included, next)
-			continue
+			return nil
 		}
-		extended, err := p.service.appendContent(p.ctx, pack, next.source)
+		next := &rewrites[index]
+		content, err := p.service.appendContent(ctx, make([]byte, 0, next.source.GetSize()), next.source)
 		if err == nil {
-			pack, included = extended, append(included, next)
-			continue
+			contents[index] = content
+			return nil
 		}
 		err = fmt.Errorf("read key %q at offset %d: %w", next.key, next.offset, err)
 		if !errors.Is(err, object.ErrCorrupt) && !errors.Is(err, object.ErrExpired) {
-			return nil, nil, err
+			return err
 		}
 		p.unreadableErr.Store(&err)
+		return nil
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	pack = make([]byte, 0, size)
+	for index, content := range contents {
+		if content != nil {
+			pack, included = append(pack, content...), append(included, rewrites[index])
+		}
 	}
 	return pack, included, nil
 }

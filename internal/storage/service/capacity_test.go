@@ -242,6 +242,7 @@ func TestOtherNodesOfTheSiteRestoreWhatAWipedNodeHasNoRoomFor(t *testing.T) {
 		}
 	}
 	require.GreaterOrEqual(t, helperCount, 3)
+	require.True(t, wiped.GetStatus().HasRepairBacklog)
 	close(resume)
 	c.waitUntilSettled(blocks)
 }
