@@ -15,7 +15,20 @@ A small repair fits the queue and is copied once. A large one is written twice, 
 or a wiped site would spill into the other two. Holders ask the helper and a draining predecessor for their copies, so a drain or an added node counts as a move,
 and not as lost redundancy.
 
-REPAIR
+`BenchmarkRepairOfAWipedNode` gives each disk one write of 400 ms at a time, and reports the time to full redundancy as a multiple of one disk's speed:
+
+| Nodes per site | Nodes with blocks | Measured | Limit by the busiest helper, with 65,536 groups |
+| --- | --- | --- | --- |
+| 1 | 1 | 0.99 | 1 |
+| 3 | 3 | 2.1 | 2, plus the node itself |
+| 6 | 6 | 4.8 | 4.9, plus the node itself |
+| 15 | 12 | 8.7 | 10 |
+| 27 | 24 | 10.9 | 20, but the run has only 300 blocks for 23 helpers |
+| 300 | 300 | not run | 54 for the median node, 29 for the worst |
+
+**Extrapolation.** At 200 MB/s a disk, 20 TB on 300 nodes take 31 to 57 minutes, and 78 under the default budget of 4 GiB/s. That needs 34 Gbit/s into the site.
+
+**Wrong guess.** With writes of 100 ms the speed seemed to level off at 6 disks. That was the CPU: 81 nodes in one process on a machine with a load of 157.
 
 ## Deferring
 

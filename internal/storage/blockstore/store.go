@@ -1,6 +1,9 @@
 // Package blockstore is the durable tier: immutable, checksummed blocks that are
 // replicated across sites, repaired and scrubbed. Placement is computed from the
 // cluster map, so no service records where a copy is.
+//
+// A Device keeps the files of one directory, a Layout decides where copies belong and
+// which to make, and the Store carries that out over the network.
 package blockstore
 
 import (
