@@ -41,4 +41,21 @@ The ranges are a trailing field of the existing request, so an old node's silenc
 
 ## Measurements
 
-MEASUREMENTS
+`tools/blockfiles` made 15 million empty blocks on a sparse ext4 image with default features. Empty files cost as much index and as many names as full ones, and
+real content would have taken 61 GB. The machine had a load of 35 to 190 from other work, so the wall times are pessimistic.
+
+| | e1d72aa, 4.8 million | Now, 15 million |
+| --- | --- | --- |
+| Live heap of the index | 917 MiB | 373 MiB, 26 bytes a block |
+| Start | 31 CPU s, cached | 32 CPU s. A real node served after 10.8 and 10.0 s, from a fresh mount with direct I/O on a virtual disk, with all cores |
+| The same on four busy cores, block store alone, before the names were parsed with `hex.Decode` | | 19 s from a fresh mount; 7.4 and 16.6 s cached |
+| `status` | 26 CPU s | 0.08 CPU s for the probe, and 0.2 s for the command |
+| Comparison with two equal nodes | 1,170 batches of IDs | 3 CPU s a node, and no ID listed |
+
+The node's resident memory was 1.4 GiB, or 96 bytes a block, because the collector lets the heap triple while `memory_limit` has room. Only a table outside
+the Go heap would avoid that.
+
+The migration of 2 million flat files on a serving node moved about 8,000 a second, through three `SIGKILL`s, and lost none. At that rate 7.5 million take 16 minutes.
+
+**Found by this run.** Offers of last copies had no limit in time, and the other nodes neither queued nor refused the empty blocks. The first pass read every file and
+never ended. A node of the previous release never refuses either. Each urgency now has its own 4 s in a pass.

@@ -409,3 +409,9 @@ func (x *blockIndex) startVerification(id object.BlockID, mapVersion uint64) (lo
 	x.mutex.Unlock()
 	return x.getBlock(id)
 }
+
+// rotateGroups returns the sorted numbers from first on, and then the others.
+func rotateGroups(numbers []uint64, first uint64) []uint64 {
+	position, _ := slices.BinarySearch(numbers, first)
+	return slices.Concat(numbers[position:], numbers[:position])
+}

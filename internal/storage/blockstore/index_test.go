@@ -49,7 +49,6 @@ func TestIndexAgreesWithAMap(t *testing.T) {
 	}
 }
 
-// The garbage collector may double the live bytes, so they must stay below half of 64.
 func TestIndexTakesAtMost32BytesForABlock(t *testing.T) {
 	const blockCount, groupCount = 200_000, 220
 	index := new(blockIndex)

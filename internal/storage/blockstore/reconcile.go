@@ -17,12 +17,15 @@ const (
 	maxReconcileBackoff = 16
 	// fullPassInterval is the period of passes that recheck settled blocks too.
 	fullPassInterval = time.Hour
-	// A pass starts no more offers, or drops, once it has spent maxPassWorkTime on them. The
+	// A pass starts no more offers of one urgency, or drops, once it has spent maxPassWorkTime on them. The
 	// next one continues, so the status stays current and a last copy does not wait behind a drain.
 	maxPassWorkTime = 4 * time.Second
 	// While the map is unchanged, the reconciler idles for idleTimePerBlock for each block that stays
 	// unsettled, as all do while a site is down. That is several times the cost of comparing it.
 	idleTimePerBlock = time.Microsecond
+	// Passes start at another group after each rotationPeriod, so that blocks whose repair
+	// fails cannot starve the rest. A start that moved each time would leave many ranges half repaired.
+	rotationPeriod = 10 * time.Minute
 	// minRangeLength is the number of blocks from which a digest is shorter than their list.
 	minRangeLength = 3
 	// maxParallelDrops batches are verified at once.
@@ -96,12 +99,13 @@ type pass struct {
 	self   *cluster.Node
 	result passResult
 	// recent holds the blocks whose other copies may still be in flight.
-	recent              map[object.BlockID]time.Time
-	surveys             []*survey
-	offers              *offerQueue
-	droppable           []object.BlockID
-	damagedCount        int
-	offerTime, dropTime time.Duration
+	recent       map[object.BlockID]time.Time
+	surveys      []*survey
+	offers       *offerQueue
+	droppable    []object.BlockID
+	damagedCount int
+	dropTime     time.Duration
+	offerTimes   [urgencyCount]time.Duration
 }
 
 func (s *Store) newPass(m *cluster.Map, isAwaited [cluster.SiteCount]bool) *pass {
@@ -120,7 +124,8 @@ func (s *Store) newPass(m *cluster.Map, isAwaited [cluster.SiteCount]bool) *pass
 func (p *pass) run(ctx context.Context, isFull bool) {
 	index := &p.store.device.index
 	includesSettled := isFull || p.result.layout != p.store.lastPass.Load().layout
-	for _, number := range index.listGroups(func(_ uint64, group *blockGroup) bool { return includesSettled || group.unsettledCount > 0 }) {
+	numbers := index.listGroups(func(_ uint64, group *blockGroup) bool { return includesSettled || group.unsettledCount > 0 })
+	for _, number := range rotateGroups(numbers, cluster.MixBits(uint64(time.Now().UnixNano()/int64(rotationPeriod)))%cluster.GroupCount) {
 		// Only the groups that share a target with a changed node are checked again.
 		first, hasUnsettled := index.setPlacement(number, p.layout.getGroup(object.BlockID{Random: number}).hash, isFull)
 		if !hasUnsettled || ctx.Err() != nil {
@@ -133,7 +138,7 @@ func (p *pass) run(ctx context.Context, isFull bool) {
 	for len(p.surveys) > 0 {
 		p.flushSurveys(ctx)
 	}
-	p.flushOffers(ctx)
+	p.offers.flush(ctx)
 	p.flushDrops(ctx)
 }
 
@@ -267,7 +272,7 @@ func (p *pass) assessSurvey(ctx context.Context, answers *survey) {
 }
 
 func (p *pass) offerBlocks(ctx context.Context, answers *survey, plan repairPlan) {
-	if !p.offers.hasRoom(plan) || p.offerTime >= maxPassWorkTime && plan.urgency != urgencyLastCopy {
+	if !p.offers.hasRoom(plan) || p.offerTimes[plan.urgency] >= maxPassWorkTime {
 		return
 	}
 	start := time.Now()
@@ -279,16 +284,10 @@ func (p *pass) offerBlocks(ctx context.Context, answers *survey, plan repairPlan
 			p.offers.addBlock(checked, plan)
 		}
 	}
-	p.offerTime += time.Since(start)
 	if p.offers.length >= maxCheckLength {
-		p.flushOffers(ctx)
+		p.offers.flush(ctx)
 	}
-}
-
-func (p *pass) flushOffers(ctx context.Context) {
-	start := time.Now()
-	p.offers.flush(ctx)
-	p.offerTime += time.Since(start)
+	p.offerTimes[plan.urgency] += time.Since(start)
 }
 
 // flushDrops has the targets verify their copies of the droppable blocks, and drops those that they confirm.

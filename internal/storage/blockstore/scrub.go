@@ -38,8 +38,7 @@ func (s *Store) runScrubber(ctx context.Context) {
 	firstGroup := uint64(float64(time.Now().UnixNano()%int64(interval)) / float64(interval) * cluster.GroupCount)
 	for dueAt := time.Now(); ; {
 		numbers := index.listGroups(nil)
-		position, _ := slices.BinarySearch(numbers, firstGroup)
-		for block := range index.iterateBlocks(slices.Concat(numbers[position:], numbers[:position])) {
+		for block := range index.iterateBlocks(rotateGroups(numbers, firstGroup)) {
 			// The cap keeps a pass over few blocks from hiding those stored after it began.
 			dueAt = dueAt.Add(min(interval/time.Duration(max(1, index.getTotals().blockCount)), time.Minute))
 			if clock.Sleep(ctx, time.Until(dueAt)) != nil {
