@@ -53,7 +53,7 @@ func (fs *fileSystem) openFile(r *request) error {
 	if fs.isReadOnly && fstree.CanChangeFile(flags) {
 		return unix.EROFS
 	}
-	n, at, err := fs.nodes.GetOpenedNode(r.Pid, r.NodeId)
+	n, at, err := fs.nodes.Selector.GetOpenedNode(r.Pid, r.NodeId)
 	if err != nil {
 		return err
 	}
@@ -68,11 +68,11 @@ func (fs *fileSystem) openFile(r *request) error {
 		if err := fs.cache.BeginTruncation(volume.Caller{Request: r}, n, flags); err != nil {
 			return err
 		}
-		defer fs.nodes.EndTruncation(n, flags)
+		defer fs.nodes.Selector.EndTruncation(n, flags)
 	}
 	opened, found, err := n.Tree.Open(r, at, flags)
 	if err != nil {
-		return fs.nodes.FailOpen(n, r.Pid, flags, fstree.StaleIfAbsent(err))
+		return fs.nodes.Selector.FailOpen(n, r.Pid, flags, fstree.StaleIfAbsent(err))
 	}
 	return fs.replyWithHandle(r, n, opened, &found, flags)
 }
@@ -89,7 +89,7 @@ func (fs *fileSystem) createFile(r *request) error {
 		return err
 	}
 	n := fs.addEntry(r, &at, &created)
-	fs.nodes.NoteOpen(n, r.Pid)
+	fs.nodes.Selector.NoteOpen(n, r.Pid)
 	return fs.replyWithHandle(r, n, opened, &created, input.Flags)
 }
 

@@ -134,7 +134,7 @@ func (fs *fileSystem) lookupName(r *request, name string) error {
 	at, found := &result.at, &result.found
 	if result.err != nil {
 		fs.nodes.RemoveName(at.Parent, name)
-		fs.nodes.EndRedirection(r.Pid)
+		fs.nodes.Selector.EndRedirection(r.Pid)
 		at.Parent.History.RecordMiss()
 		return result.err
 	}

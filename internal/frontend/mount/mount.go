@@ -213,6 +213,7 @@ func serve(config Config, connection *fusedevice.Connection, restore func(*fileS
 	go fs.runCleanup()
 	go fs.cache.RunMappedRetention()
 	go fs.cache.RunPolls()
+	go fs.cache.RunCoverageChecks()
 	go runtimeconfig.PaceCollections(ctx, fs.server.GetRequestCount)
 	go func() {
 		defer cancel()

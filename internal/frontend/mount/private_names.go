@@ -82,7 +82,7 @@ func (fs *fileSystem) findDisplaced(r *request, nodeID uint64) (_ *kernelcache.N
 func (fs *fileSystem) serveReplay(r *request) error {
 	switch r.Opcode {
 	case fusedevice.OpOpen:
-		_, _, err := fs.nodes.GetOpenedNode(r.Pid, r.NodeId)
+		_, _, err := fs.nodes.Selector.GetOpenedNode(r.Pid, r.NodeId)
 		fusedevice.AddOutput[fuse.OpenOut](r).OpenFlags = fuse.FOPEN_DIRECT_IO | fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH
 		return err
 	case fusedevice.OpFallocate, fusedevice.OpFlush:

@@ -155,7 +155,7 @@ func (s *statRequest) noteShownSize(r *request) {
 // its name since the lookup. The path may then never have had s.found. The first result is ESTALE,
 // and the kernel repeats the call. That of the repetition is the state at its lookup.
 func (s *statRequest) findStateAtLookup(r *request) (*fstree.Entry, error) {
-	preceding := s.fs.nodes.TakeStatContext(r.Pid, s.node, &s.found)
+	preceding := s.fs.nodes.Selector.TakeStatContext(r.Pid, s.node, &s.found)
 	s.mayFollowLookup = preceding.MayFollowLookup
 	if !preceding.HasLeftName {
 		return nil, nil
@@ -165,6 +165,6 @@ func (s *statRequest) findStateAtLookup(r *request) (*fstree.Entry, error) {
 	if call, err := callers.Inspect(r); err != nil || !call.StatsPath() {
 		return nil, nil //nolint:nilerr // The call may be an fstat, which the kernel does not repeat.
 	}
-	s.fs.nodes.RedirectStat(r.Pid)
+	s.fs.nodes.Selector.RedirectStat(r.Pid)
 	return nil, unix.ESTALE
 }

@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -100,5 +102,21 @@ print(); input(); print(open("config").read(), end="")'`)
 			m.expectContent("config", "covered\n")
 			require.Equal(t, "bound\n", readConfig())
 		})
+	}
+}
+
+func TestBindMountOnFileSurvivesWorkerCrash(t *testing.T) {
+	skipWithoutRoot(t)
+	m := startSiteMounts(t, 1, "-supervise")[0]
+	m.write("config", "covered\n")
+	readConfig := m.startContainer()
+	waitUntil(t, "the journal has the covered file", func() bool {
+		journal := must(os.ReadFile(fmt.Sprintf("/proc/%d/fd/%d", m.getStatistics().PID, workerJournalDescriptor)))
+		return bytes.Contains(journal, []byte("config"))
+	})
+	for range 2 {
+		m.crashWorker()
+		m.expectContent("config", "covered\n")
+		require.Equal(t, "bound\n", readConfig())
 	}
 }

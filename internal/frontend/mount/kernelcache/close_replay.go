@@ -73,31 +73,31 @@ func (c *closeReplay) noteClose(n *Node) {
 }
 
 // takeReplayPaths returns, by FileID, the paths of the nodes that have missed a close, relative to the mount point.
-func (t *Table) takeReplayPaths() map[uint64][]string {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if len(t.replay.writers) == 0 {
+func (c *Cache) takeReplayPaths() map[uint64][]string {
+	c.nodes.mutex.Lock()
+	defer c.nodes.mutex.Unlock()
+	if len(c.nodes.replay.writers) == 0 {
 		return nil
 	}
-	paths, prefix := make(map[uint64][]string), t.trees.Prefix
-	for fileID, writer := range t.replay.writers {
+	paths, prefix := make(map[uint64][]string), c.nodes.trees.Prefix
+	for fileID, writer := range c.nodes.replay.writers {
 		if writer.parent == nil && strings.HasPrefix(writer.Key, prefix) {
 			paths[fileID] = append(paths[fileID], writer.Key[len(prefix):])
 		}
-		for _, n := range t.replay.displaced[fileID] {
+		for _, n := range c.nodes.replay.displaced[fileID] {
 			if mayBeWatched(n) {
-				paths[fileID] = append(paths[fileID], filepath.Join(t.trees.ViewsName, refreshPrefix+strconv.FormatUint(n.ID, 10)))
+				paths[fileID] = append(paths[fileID], filepath.Join(c.nodes.trees.ViewsName, refreshPrefix+strconv.FormatUint(n.ID, 10)))
 			}
 		}
 	}
-	t.replay.writers = nil
+	c.nodes.replay.writers = nil
 	return paths
 }
 
 // replayCloses ignores errors: the file has been removed or is running, or the cluster is unreachable.
 func (c *Cache) replayCloses() {
 	replay := &c.nodes.replay
-	for fileID, paths := range c.nodes.takeReplayPaths() {
+	for fileID, paths := range c.takeReplayPaths() {
 		_ = c.CallKernel(fstree.BackgroundTask{Ctx: c.config.Context}, func(context.Context) error {
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
@@ -108,7 +108,7 @@ func (c *Cache) replayCloses() {
 			replay.fileID.Store(fileID)
 			defer replay.fileID.Store(0)
 			// While a descriptor can write, the kernel refuses to run its file.
-			isRunning := c.nodes.isRunning(fileID)
+			isRunning := c.isRunning(fileID)
 			for index := 0; index < len(paths) && !isRunning; index++ {
 				_ = causeWriteEvents(filepath.Join(c.config.MountPoint, paths[index]), c.config.DeviceNumber, fileID)
 			}
@@ -153,18 +153,18 @@ func openWithoutInterrupt(path string, flags int) (int, error) {
 }
 
 // waitForReplay precedes the reply to an open for execution.
-func (t *Table) waitForReplay(w fstree.Waiter, fileID uint64) {
-	for t.replay.fileID.Load() == fileID {
+func (c *Cache) waitForReplay(w fstree.Waiter, fileID uint64) {
+	for c.nodes.replay.fileID.Load() == fileID {
 		if clock.Sleep(w.GetContext(), minPageLifetime) != nil {
 			return
 		}
 	}
 }
 
-func (t *Table) isRunning(fileID uint64) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, open := range t.files {
+func (c *Cache) isRunning(fileID uint64) bool {
+	c.nodes.mutex.Lock()
+	defer c.nodes.mutex.Unlock()
+	for _, open := range c.nodes.files {
 		if open.Flags&fstree.OpenForExecution != 0 && open.Node.FileID == fileID {
 			return true
 		}

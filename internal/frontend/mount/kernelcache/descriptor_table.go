@@ -62,13 +62,13 @@ func (t *Table) AddFile(threadID uint32, n *Node, opened fstree.Descriptor, foun
 	defer t.mutex.Unlock()
 	// The kernel maps a program by the size that it has cached.
 	if n.IsMappedTo(found) || flags&fstree.OpenForExecution != 0 && n.size > found.Size {
-		t.redirectOpen(n, threadID, flags)
+		t.Selector.redirectOpen(n, threadID, flags)
 		return nil, unix.ESTALE
 	}
-	if open.handle != nil && !t.admitOpen(open) {
+	if open.handle != nil && !t.Selector.admitOpen(open) {
 		return nil, unix.ESTALE
 	}
-	t.redirections.remove(threadID)
+	t.Selector.redirections.remove(threadID)
 	t.lastID++
 	if n.parent != nil {
 		n.parent.History.recordOpen(flags)
@@ -118,7 +118,7 @@ func (t *Table) RemoveFile(id uint64) *OpenFile {
 		if len(open.Node.openFiles) == 0 {
 			open.Node.openFiles = nil
 		}
-		t.noteRelease(open)
+		t.Selector.noteRelease(open)
 	}
 	return open
 }
@@ -231,4 +231,10 @@ func markReplacement(content Content, info clientcore.Info) clientcore.Info {
 	}
 	info.Generation = content.ApplyChanges(info).Generation
 	return info
+}
+
+func (t *Table) hasRewrite(n *Node) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return n.hasRewrite()
 }

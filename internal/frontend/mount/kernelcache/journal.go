@@ -21,9 +21,9 @@ const (
 	minJournalRewriteCount = 4096
 )
 
-// nodeJournal records the node IDs of directories in a memory file that the
-// supervisor keeps. With it, working directories and bind mounts of
-// subdirectories outlive a crash of the worker.
+// nodeJournal records the node IDs of directories and of covered files in a memory file that the
+// supervisor keeps. With it, working directories, bind mounts of subdirectories and
+// mounts on files outlive a crash of the worker.
 type nodeJournal struct {
 	file *os.File
 	size int64
@@ -47,12 +47,14 @@ func (j *journalRecord) Code(c *codec.Coder) {
 	j.address.Code(c)
 }
 
-func isJournaled(n *Node) bool { return n.IsVolumeDirectory() && n.ID != RootNodeID }
+func isJournaled(n *Node) bool { return n.IsVolumeDirectory() && n.ID != RootNodeID || n.isCovered }
 
 func (j *nodeJournal) appendRecord(buffer []byte, n *Node) []byte {
 	j.recordCount++
 	fields := journalRecord{id: n.ID, address: n.Address}
-	if n.Directory.lastParent != nil {
+	if n.isCovered && n.parent != nil {
+		fields.parentID = n.parent.ID
+	} else if n.Directory != nil && n.Directory.lastParent != nil {
 		fields.parentID = n.Directory.lastParent.ID
 	}
 	if n.parent != nil {
@@ -126,7 +128,12 @@ func (t *Table) RestoreNodes(file *os.File) error {
 	// Of two nodes with one name or FileID, the kernel uses the newer one.
 	ids := slices.Sorted(maps.Keys(records))
 	for _, id := range ids {
-		t.restoreNode(id, unix.S_IFDIR, records[id].address)
+		if at := records[id].address; fstree.IsDirectoryKey(at.Key) {
+			t.restoreNode(id, unix.S_IFDIR, at)
+		} else {
+			n := t.restoreNode(id, unix.S_IFREG, at)
+			n.isCovered, n.unopenedLookupCount, n.size = true, 1, unknownSize
+		}
 	}
 	for _, id := range ids {
 		if parent := t.nodes[records[id].parentID]; parent != nil {

@@ -103,7 +103,7 @@ func (p *pageRead) mayHaveNewMapping(r Caller, fileID uint64, isNewerVersionSeen
 	others := p.cache.nodes.getReaders(p.node, p.handle)
 	if len(others) > 0 {
 		// Later opens must not make each other's mappings move.
-		p.cache.nodes.requirePrivateNodes(p.node)
+		p.cache.nodes.Selector.requirePrivateNodes(p.node)
 	} else if !fstree.CanTransfer(p.handle.Flags) {
 		return false
 	}

@@ -29,7 +29,7 @@ func (p *pageRead) addMapper(r Caller, fileID uint64) {
 	others := p.cache.nodes.getReaders(p.node, p.handle)
 	if len(others) > 0 && isSmallDataFile && fstree.CanTransfer(p.handle.Flags) {
 		// After a rewrite one descriptor's new mapping would move those of the others.
-		p.cache.nodes.requirePrivateNodes(p.node)
+		p.cache.nodes.Selector.requirePrivateNodes(p.node)
 	}
 	p.isPermanent = p.handle.bypassPageCache(r, r.GetThreadID(), fileID, true) &&
 		!slices.ContainsFunc(others, func(h *OpenFile) bool {

@@ -1,15 +1,12 @@
 package kernelcache
 
 import (
-	"errors"
-	"maps"
 	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
-	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
@@ -33,13 +30,21 @@ const (
 	contentionPeriod = 30 * time.Second
 )
 
+// Selector chooses the nodes of regular files. Table.mutex guards it.
+type Selector struct {
+	table        *Table
+	redirections redirectionTable
+	// appendNodes has, by FileID, the node of the file's appending descriptors. They share the kernel's lock and size.
+	appendNodes map[uint64]*Node
+}
+
 func isWithin(period, startedAt time.Duration) bool {
 	return startedAt != 0 && clock.Now()-startedAt < period
 }
 
-func (t *Table) requirePrivateNodes(n *Node) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+func (s *Selector) requirePrivateNodes(n *Node) {
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
 	if n.lastParent != nil {
 		n.lastParent.transferredAt.Store(int64(clock.Now()))
 	}
@@ -59,12 +64,6 @@ func (n *Node) hasRewriteBeside(f Content) bool {
 }
 
 func (n *Node) hasRewrite() bool { return n.hasRewriteBeside(nil) }
-
-func (t *Table) hasRewrite(n *Node) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return n.hasRewrite()
-}
 
 func (n *Node) expectsTransfers() bool {
 	return n.lastParent != nil && isWithin(transferPeriod, time.Duration(n.lastParent.transferredAt.Load()))
@@ -97,12 +96,12 @@ func (n *Node) conflictsWithReader(flags uint32) bool {
 	return fstree.CanTransfer(flags) && !fstree.IsAppending(flags) && n.hasOpenFile(fstree.CanTransfer) && n.expectsTransfers()
 }
 
-// findAppendNode returns the node on which an open of the file of n with flags must append, or nil. It requires t.mutex.
-func (t *Table) findAppendNode(n *Node, flags uint32) *Node {
+// findAppendNode returns the node on which an open of the file of n with flags must append, or nil. It requires s.table.mutex.
+func (s *Selector) findAppendNode(n *Node, flags uint32) *Node {
 	if !fstree.IsAppending(flags) {
 		return nil
 	}
-	shared := t.appendNodes[n.FileID]
+	shared := s.appendNodes[n.FileID]
 	if shared == nil || shared.Tree != n.Tree || shared.Key != n.Key || shared.GetMappedVersion() != nil ||
 		flags&unix.O_TRUNC != 0 && shared.conflictsWithTruncation(flags, 0) {
 		return nil
@@ -110,114 +109,34 @@ func (t *Table) findAppendNode(n *Node, flags uint32) *Node {
 	return shared
 }
 
-func (t *Table) hasOtherAppendNode(n *Node, flags uint32) bool {
-	shared := t.findAppendNode(n, flags)
+func (s *Selector) hasOtherAppendNode(n *Node, flags uint32) bool {
+	shared := s.findAppendNode(n, flags)
 	return shared != nil && shared != n
 }
 
-// redirection is a call that has got ESTALE, and that the kernel is repeating.
-type redirection struct {
-	// flags are those of an open.
-	flags  uint32
-	isStat bool
-	// isCovered says that the lookup has kept its node because of a mount.
-	isCovered bool
-	// found is the result of the repeated lookup of a stat, or nil.
-	found *fstree.Entry
-}
-
-// redirectionTable is indexed by thread ID. Table.mutex guards it.
-type redirectionTable struct {
-	byThread map[uint32]*redirection
-	// pruneCount is the length at which the entries of exited threads are deleted.
-	pruneCount int
-}
-
-func (d *redirectionTable) add(threadID uint32, added *redirection) {
-	const minPruneCount = 1024
-	if d.byThread == nil {
-		d.byThread = make(map[uint32]*redirection)
-	} else if len(d.byThread) >= max(d.pruneCount, minPruneCount) {
-		maps.DeleteFunc(d.byThread, func(threadID uint32, _ *redirection) bool { return !callers.IsThreadRunning(threadID) })
-		d.pruneCount = 2 * len(d.byThread)
-	}
-	d.byThread[threadID] = added
-}
-
-func (d *redirectionTable) remove(threadID uint32) { delete(d.byThread, threadID) }
-
-// findOpen returns nil unless the thread is repeating an open.
-func (d *redirectionTable) findOpen(threadID uint32) *redirection {
-	if repeated := d.byThread[threadID]; repeated != nil && !repeated.isStat {
-		return repeated
-	}
-	return nil
-}
-
-func (d *redirectionTable) code(c *codec.Coder) {
-	codec.Map(c, &d.byThread, func(threadID *uint32, repeated **redirection) {
-		if c.IsDecoding() {
-			*repeated = new(redirection)
-		}
-		codec.Uint(c, threadID)
-		codec.Uint(c, &(*repeated).flags)
-		codec.Each(c, codec.Bool, &(*repeated).isStat, &(*repeated).isCovered)
-	})
-}
-
-// EndRedirection follows a lookup that has ended the thread's call.
-func (t *Table) EndRedirection(threadID uint32) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.redirections.remove(threadID)
-}
-
-// redirectOpen reports whether the thread's open of n may get ESTALE, which a repeated one must not. It requires t.mutex.
-func (t *Table) redirectOpen(n *Node, threadID, flags uint32) bool {
-	if t.redirections.findOpen(threadID) != nil {
-		t.redirections.remove(threadID)
-		return false
-	}
-	t.redirections.add(threadID, &redirection{flags: flags})
-	n.contendedAt = clock.Now()
-	return true
-}
-
-// FailOpen returns err. After ESTALE for any reason, the next open is the kernel's last attempt.
-func (t *Table) FailOpen(n *Node, threadID, flags uint32, err error) error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if errors.Is(err, unix.ESTALE) {
-		t.redirectOpen(n, threadID, flags)
-	} else {
-		t.redirections.remove(threadID)
-	}
-	return err
-}
-
 // GetOpenedNode is GetNode for an OPEN.
-func (t *Table) GetOpenedNode(threadID uint32, id uint64) (*Node, fstree.Address, error) {
-	n, at, err := t.GetNode(threadID, id)
+func (s *Selector) GetOpenedNode(threadID uint32, id uint64) (*Node, fstree.Address, error) {
+	n, at, err := s.table.GetNode(threadID, id)
 	if err == nil {
-		t.NoteOpen(n, threadID)
+		s.NoteOpen(n, threadID)
 	}
 	return n, at, err
 }
 
 // NoteOpen records that the thread's latest lookup, if that has returned n, was for an open.
-func (t *Table) NoteOpen(n *Node, threadID uint32) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if latest := &t.latestLookups[threadID%latestLookupCount]; latest.threadID == threadID && latest.node == n && latest.isPending {
+func (s *Selector) NoteOpen(n *Node, threadID uint32) {
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
+	if latest := &s.table.latestLookups[threadID%latestLookupCount]; latest.threadID == threadID && latest.node == n && latest.isPending {
 		latest.isPending = false
-		n.unopenedLookupCount--
+		s.countUnopenedLookup(n, -1)
 	}
 }
 
 // BeginTruncation precedes an open of n with O_TRUNC, which cannot be undone. Unless it fails, EndTruncation must follow AddFile.
 func (c *Cache) BeginTruncation(r Caller, n *Node, flags uint32) error {
-	t := c.nodes
-	isAdmitted, isContended := t.tryBeginTruncation(n, flags, 0)
+	s := &c.nodes.Selector
+	isAdmitted, isContended := s.tryBeginTruncation(n, flags, 0)
 	if isAdmitted {
 		return nil
 	}
@@ -229,24 +148,24 @@ func (c *Cache) BeginTruncation(r Caller, n *Node, flags uint32) error {
 		}
 		// After an error, a descriptor that is already closed only causes a needless node.
 		_ = c.WaitForReleases(r, n.ID)
-		isAdmitted, _ = t.tryBeginTruncation(n, flags, exemptThreadID)
+		isAdmitted, _ = s.tryBeginTruncation(n, flags, exemptThreadID)
 	}
 	if !isAdmitted {
-		if err := t.forceTruncation(n, r.GetThreadID(), flags); err != nil {
+		if err := s.forceTruncation(n, r.GetThreadID(), flags); err != nil {
 			return err
 		}
 	}
 	// The kernel is about to cache the size zero, at which a transfer without O_DIRECT ends.
-	for _, h := range t.getReaders(n, nil) {
+	for _, h := range c.nodes.getReaders(n, nil) {
 		h.bypassPageCache(r, h.openerThreadID, n.FileID, false)
 	}
 	return nil
 }
 
-func (t *Table) tryBeginTruncation(n *Node, flags, exemptThreadID uint32) (isAdmitted, isContended bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if n.conflictsWithTruncation(flags, exemptThreadID) || t.hasOtherAppendNode(n, flags) {
+func (s *Selector) tryBeginTruncation(n *Node, flags, exemptThreadID uint32) (isAdmitted, isContended bool) {
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
+	if n.conflictsWithTruncation(flags, exemptThreadID) || s.hasOtherAppendNode(n, flags) {
 		return false, isWithin(contentionPeriod, n.contendedAt)
 	}
 	n.beginTruncation(flags)
@@ -254,17 +173,17 @@ func (t *Table) tryBeginTruncation(n *Node, flags, exemptThreadID uint32) (isAdm
 }
 
 // forceTruncation takes an open that conflicts.
-func (t *Table) forceTruncation(n *Node, threadID, flags uint32) error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	repeated := t.redirections.findOpen(threadID)
+func (s *Selector) forceTruncation(n *Node, threadID, flags uint32) error {
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
+	repeated := s.redirections.findOpen(threadID)
 	if repeated == nil {
-		t.redirectOpen(n, threadID, flags)
+		s.redirectOpen(n, threadID, flags)
 		return unix.ESTALE
 	}
 	if repeated.isCovered && n.pages.Load().hasMappers() {
 		// This node would give its mappers SIGBUS, and another would detach the mount.
-		t.redirections.remove(threadID)
+		s.redirections.remove(threadID)
 		return unix.ETXTBSY
 	}
 	n.beginTruncation(flags)
@@ -279,25 +198,25 @@ func (n *Node) beginTruncation(flags uint32) {
 }
 
 // EndTruncation undoes BeginTruncation.
-func (t *Table) EndTruncation(n *Node, flags uint32) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+func (s *Selector) EndTruncation(n *Node, flags uint32) {
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
 	if fstree.IsRewriting(flags) {
 		n.openingRewriteCount--
 	}
 }
 
-// admitOpen reports whether h may join its node. It requires t.mutex.
-func (t *Table) admitOpen(h *OpenFile) bool {
+// admitOpen reports whether h may join its node. It requires s.table.mutex.
+func (s *Selector) admitOpen(h *OpenFile) bool {
 	n := h.Node
 	if h.Flags&unix.O_TRUNC == 0 {
 		hidesRewrite := !fstree.IsAppending(h.Flags) && n.hasRewriteBeside(h.getContent())
-		if (hidesRewrite || n.conflictsWithReader(h.Flags) || t.hasOtherAppendNode(n, h.Flags)) && t.redirectOpen(n, h.openerThreadID, h.Flags) {
+		if (hidesRewrite || n.conflictsWithReader(h.Flags) || s.hasOtherAppendNode(n, h.Flags)) && s.redirectOpen(n, h.openerThreadID, h.Flags) {
 			return false
 		}
 	}
-	if fstree.IsAppending(h.Flags) && t.appendNodes[n.FileID] == nil {
-		t.appendNodes[n.FileID] = n
+	if fstree.IsAppending(h.Flags) && s.appendNodes[n.FileID] == nil {
+		s.appendNodes[n.FileID] = n
 	}
 	if fstree.CanTransfer(h.Flags) && n.expectsTransfers() {
 		// From now on no stat lowers the size under a transfer.
@@ -306,29 +225,31 @@ func (t *Table) admitOpen(h *OpenFile) bool {
 	return true
 }
 
-// noteRelease follows the removal of open from its node. It requires t.mutex.
-func (t *Table) noteRelease(open *OpenFile) {
+// noteRelease follows the removal of open from its node. It requires s.table.mutex.
+func (s *Selector) noteRelease(open *OpenFile) {
 	n := open.Node
-	if fstree.IsAppending(open.Flags) && t.appendNodes[n.FileID] == n && !n.hasOpenFile(fstree.IsAppending) {
-		delete(t.appendNodes, n.FileID)
+	if fstree.IsAppending(open.Flags) && s.appendNodes[n.FileID] == n && !n.hasOpenFile(fstree.IsAppending) {
+		delete(s.appendNodes, n.FileID)
 	}
 	if fstree.IsWritable(open.Flags) && open.getContent() != nil {
-		t.replay.noteClose(n)
+		s.table.replay.noteClose(n)
 	}
 }
 
 // indexNode adds a decoded node to the indexes.
-func (t *Table) indexNode(n *Node) {
+func (s *Selector) indexNode(n *Node) {
 	if n.FileType != unix.S_IFREG {
 		return
 	}
 	if n.isInVolume && n.hasOpenFile(fstree.IsAppending) {
-		t.appendNodes[n.FileID] = n
+		s.appendNodes[n.FileID] = n
 	}
 	if n.parent == nil {
-		t.replay.addDisplaced(n)
+		s.table.replay.addDisplaced(n)
 	} else {
 		n.lastParent = n.parent.Directory
+		// The next listing finds the covered files for the new journal.
+		s.table.unopenedLookupCount++
 	}
 }
 
@@ -394,9 +315,9 @@ type nodeChoice struct {
 	isForced bool
 }
 
-// chooseNode takes named, the node that the name has, or nil. The result is void if it sets facts.missing. It requires t.mutex.
-func (t *Table) chooseNode(threadID uint32, named *Node, found *fstree.Entry, facts *lookupFacts) (choice nodeChoice) {
-	repeated := t.redirections.findOpen(threadID)
+// chooseNode takes named, the node that the name has, or nil. The result is void if it sets facts.missing. It requires s.table.mutex.
+func (s *Selector) chooseNode(threadID uint32, named *Node, found *fstree.Entry, facts *lookupFacts) (choice nodeChoice) {
+	repeated := s.redirections.findOpen(threadID)
 	choice.isReserved = repeated != nil && found.GetMode()&unix.S_IFMT == unix.S_IFREG
 	switch {
 	case named == nil || !named.isSameObject(found):
@@ -407,7 +328,7 @@ func (t *Table) chooseNode(threadID uint32, named *Node, found *fstree.Entry, fa
 	facts.isContended = isWithin(contentionPeriod, named.displacedAt)
 	switch {
 	case repeated != nil:
-		if shared := t.findAppendNode(named, repeated.flags); shared != nil {
+		if shared := s.findAppendNode(named, repeated.flags); shared != nil {
 			choice = nodeChoice{node: shared, isForced: true}
 		} else if named.reservedThreadID == threadID && !named.hasOtherContent(found) {
 			choice.node = named
@@ -428,11 +349,11 @@ func (t *Table) chooseNode(threadID uint32, named *Node, found *fstree.Entry, fa
 	return choice
 }
 
-// recordChoice follows a lookup that returns n instead of named. It requires t.mutex.
-func (t *Table) recordChoice(threadID uint32, named, n *Node, found *fstree.Entry, choice *nodeChoice) {
-	latest := &t.latestLookups[threadID%latestLookupCount]
+// recordChoice follows a lookup that returns n instead of named. It requires s.table.mutex.
+func (s *Selector) recordChoice(threadID uint32, named, n *Node, found *fstree.Entry, choice *nodeChoice) {
+	latest := &s.table.latestLookups[threadID%latestLookupCount]
 	if latest.threadID != threadID || latest.node != n || !latest.isDisplacing || !latest.isPending {
-		n.unopenedLookupCount++
+		s.countUnopenedLookup(n, 1)
 	}
 	*latest = latestLookup{threadID: threadID, node: n, key: found.Key, isPending: true, isDisplacing: named != nil && named != n}
 	if !choice.isForced {
@@ -441,45 +362,19 @@ func (t *Table) recordChoice(threadID uint32, named, n *Node, found *fstree.Entr
 	if choice.isReserved && n != named {
 		n.reservedThreadID = threadID
 	}
-	if repeated := t.redirections.byThread[threadID]; repeated != nil && repeated.isStat {
+	if repeated := s.redirections.byThread[threadID]; repeated != nil && repeated.isStat {
 		repeated.found = new(*found)
 	}
 	if named != nil && named != n && named.FileType == unix.S_IFREG && named.isSameObject(found) {
 		n.contendedAt, n.displacedAt = named.contendedAt, clock.Now()
-		t.replay.removeDisplaced(n)
-		t.replay.addDisplaced(named)
+		s.table.replay.removeDisplaced(n)
+		s.table.replay.addDisplaced(named)
 	}
 }
 
-// StatContext is what has preceded a request for attributes on its thread.
-type StatContext struct {
-	// MayFollowLookup is false if the call has not looked the name up.
-	MayFollowLookup bool
-	// HasLeftName says that the file has been renamed or removed since the thread's lookup.
-	HasLeftName bool
-	// IsRepeated says that the call follows RedirectStat. FoundAtLookup is then nil for a path without a lookup, such as /proc/self/fd/3.
-	IsRepeated    bool
-	FoundAtLookup *fstree.Entry
-}
-
-// TakeStatContext takes a stat of n that shows found. It ends the redirection of a stat.
-func (t *Table) TakeStatContext(threadID uint32, n *Node, found *fstree.Entry) (result StatContext) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if repeated := t.redirections.byThread[threadID]; repeated != nil && repeated.isStat {
-		t.redirections.remove(threadID)
-		result.IsRepeated, result.FoundAtLookup = true, repeated.found
+func (s *Selector) countUnopenedLookup(n *Node, delta int64) {
+	n.unopenedLookupCount += uint64(delta)
+	if n.FileType == unix.S_IFREG {
+		s.table.unopenedLookupCount += uint64(delta)
 	}
-	latest := &t.latestLookups[threadID%latestLookupCount]
-	isAfterLookup := latest.threadID == threadID && latest.node == n && latest.isPending
-	result.MayFollowLookup = isAfterLookup || latest.threadID != threadID
-	result.HasLeftName = isAfterLookup && n.isInVolume && (latest.key != found.Key || found.IsUnlinked)
-	return result
-}
-
-// RedirectStat precedes an ESTALE that makes the kernel repeat the thread's stat.
-func (t *Table) RedirectStat(threadID uint32) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.redirections.add(threadID, &redirection{isStat: true})
 }

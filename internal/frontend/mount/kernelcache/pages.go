@@ -198,7 +198,7 @@ func (p *pageRead) fillReply(r Caller) error {
 // can use its pages. After a failure a descriptor depends on the dropping of the pages. The result
 // has the node's readers, and says of each whether a call that has begun may use the pages.
 func (p *pageRead) switchDescriptors(fileID uint64) map[*OpenFile]bool {
-	p.cache.nodes.requirePrivateNodes(p.node)
+	p.cache.nodes.Selector.requirePrivateNodes(p.node)
 	_ = p.transfer.BypassPageCache(fileID)
 	mayUsePages, byOpener := map[*OpenFile]bool{p.handle: true}, make(map[uint32]bool)
 	for _, h := range p.cache.nodes.getReaders(p.node, p.handle) {
@@ -264,10 +264,10 @@ func (p *pageRead) getKernelSize() int64 {
 func (p *pageRead) correctKernelSize(r Caller) error {
 	kernelSize, replyEnd := p.getKernelSize(), p.Start+int64(len(p.data))
 	if p.version != nil && p.version.Size > kernelSize {
-		return p.cache.nodes.resizeForReader(p.node, func() error { return p.cache.growSizeDuringRead(r, p.node, p.version.Size) })
+		return p.cache.resizeForReader(p.node, func() error { return p.cache.growSizeDuringRead(r, p.node, p.version.Size) })
 	}
 	if p.transfer == nil {
-		kernelSize = p.cache.nodes.getMaxSize(p.node)
+		kernelSize = p.cache.getMaxSize(p.node)
 	}
 	if p.isPermanent && replyEnd < min(p.End, p.cache.nodes.GetSize(p.node)) {
 		// The fault repeats a failed read-ahead page by page. Zeros would replace its SIGBUS.
@@ -462,7 +462,7 @@ func (c *Cache) canResizePages(n *Node, size int64) bool {
 	pages.mutex.Lock()
 	servedEnd, isReading := pages.servedEnd, len(pages.reads) > 0
 	pages.mutex.Unlock()
-	return size <= max(c.nodes.GetSize(n), 0) && size >= servedEnd && (!isReading || size >= c.nodes.getMaxSize(n))
+	return size <= max(c.nodes.GetSize(n), 0) && size >= servedEnd && (!isReading || size >= c.getMaxSize(n))
 }
 
 // dropAllPages waits for the node's unanswered reads.
@@ -522,7 +522,7 @@ func (n *Node) HasGrownFrom(size int64) bool { return n.pages.Load().hasGrownFro
 // GrowForCopy follows a read for copy_file_range from a version of size bytes. The next call would otherwise end at the cached size.
 func (c *Cache) GrowForCopy(w fstree.Waiter, n *Node, size int64) error {
 	w.GetContext()
-	return c.nodes.resizeForReader(n, func() error {
+	return c.resizeForReader(n, func() error {
 		c.growSize(n, size)
 		return nil
 	})

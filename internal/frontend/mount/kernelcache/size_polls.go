@@ -155,7 +155,7 @@ func (c *Cache) FinishOpen(w fstree.Waiter, h *OpenFile, found *fstree.Entry) {
 		c.SyncSize(w, h.Node, content, new(content.ApplyChanges(content.GetPublishedInfo())))
 	}
 	if h.Flags&fstree.OpenForExecution != 0 {
-		c.nodes.waitForReplay(w, found.FileID)
+		c.waitForReplay(w, found.FileID)
 	}
 	isEmpty := found.Size == 0 && h.Flags&unix.O_ACCMODE == unix.O_RDONLY
 	if isEmpty || fstree.CanTransfer(h.Flags) && !content.IsDirty() && c.nodes.hasRewrite(h.Node) {

@@ -23,7 +23,7 @@ const unknownSize = -1
 
 // SyncSize restores the invariant for the descriptors of f on n, which see current. f may be nil.
 func (c *Cache) SyncSize(w fstree.Waiter, n *Node, f Content, current *clientcore.Info) {
-	cachedSize, writer := c.nodes.getSizeAndWriter(n, f)
+	cachedSize, writer := c.getSizeAndWriter(n, f)
 	isTooSmall := current.Size > max(cachedSize, 0)
 	if !isTooSmall && (writer == nil || current.Size == cachedSize) {
 		return
@@ -33,7 +33,7 @@ func (c *Cache) SyncSize(w fstree.Waiter, n *Node, f Content, current *clientcor
 		c.resize(w, n, writer, current, isTooSmall)
 		return
 	}
-	_ = c.nodes.resizeForReader(n, func() error {
+	_ = c.resizeForReader(n, func() error {
 		c.resize(w, n, writer, current, isTooSmall)
 		return nil
 	})
@@ -69,9 +69,9 @@ func (c *Cache) resize(w fstree.Waiter, n *Node, writer *OpenFile, current *clie
 }
 
 // getSizeAndWriter returns the cached size of n, and a writable descriptor of f on n or nil.
-func (t *Table) getSizeAndWriter(n *Node, f Content) (int64, *OpenFile) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+func (c *Cache) getSizeAndWriter(n *Node, f Content) (int64, *OpenFile) {
+	c.nodes.mutex.Lock()
+	defer c.nodes.mutex.Unlock()
 	for _, open := range n.openFiles {
 		if f != nil && open.getContent() == f && fstree.IsWritable(open.Flags) {
 			return n.size, open
@@ -87,7 +87,7 @@ func (c *Cache) SyncSizeAtStat(r Caller, n *Node, open *OpenFile, found *fstree.
 	defer c.bypassOutdatedMappings(r, n, open, found)
 	f := open.getContent()
 	pages := n.pages.Load()
-	isWithheld := open == nil && c.nodes.hasOtherWriteBufferSize(n, found.Size) || c.nodes.hasLaterCommit(n, found)
+	isWithheld := open == nil && c.hasOtherWriteBufferSize(n, found.Size) || c.nodes.hasLaterCommit(n, found)
 	if !isWithheld && found.WriteBuffer == nil && c.nodes.hasRewrite(n) {
 		// The kernel might apply the reply during a seek of the rewrite.
 		c.SyncSize(r, n, nil, &found.Info)
@@ -120,13 +120,13 @@ func (c *Cache) WithholdAttributes(w fstree.Waiter, n *Node) {
 // seek from the cached size after the reply, so from its first seek the rewrite alone has that size.
 
 // resizeForReader calls resize, which gives n a committed size, or returns ESTALE if a rewrite has claimed the size.
-func (t *Table) resizeForReader(n *Node, resize func() error) error {
-	t.mutex.Lock()
+func (c *Cache) resizeForReader(n *Node, resize func() error) error {
+	c.nodes.mutex.Lock()
 	isClaimed := n.isSizeClaimed && n.hasRewrite()
 	if !isClaimed {
 		n.readerResizeCount.Add(1)
 	}
-	t.mutex.Unlock()
+	c.nodes.mutex.Unlock()
 	if isClaimed {
 		return unix.ESTALE
 	}
@@ -135,10 +135,10 @@ func (t *Table) resizeForReader(n *Node, resize func() error) error {
 }
 
 // claimSize returns once resizeForReader has no effect.
-func (t *Table) claimSize(w fstree.Waiter, n *Node) (err error) {
-	t.mutex.Lock()
+func (c *Cache) claimSize(w fstree.Waiter, n *Node) (err error) {
+	c.nodes.mutex.Lock()
 	n.isSizeClaimed = true
-	t.mutex.Unlock()
+	c.nodes.mutex.Unlock()
 	for err == nil && n.readerResizeCount.Load() > 0 {
 		err = clock.Sleep(w.GetContext(), minPageLifetime)
 	}
@@ -173,7 +173,7 @@ func (c *Cache) SyncSizeAtSeek(r fstree.Waiter, open *OpenFile, found *fstree.En
 	n, f := open.Node, open.getContent()
 	err = n.poll.cancelPoll(r)
 	if err == nil && found.WriteBuffer != nil && c.nodes.hasRewrite(n) {
-		err = c.nodes.claimSize(r, n)
+		err = c.claimSize(r, n)
 	}
 	if err != nil {
 		return err
@@ -203,13 +203,13 @@ func (n *Node) keepsSizeAtLookup() bool {
 func (n *Node) hasDirtyFile() bool { return slices.ContainsFunc(n.openFiles, (*OpenFile).IsDirty) }
 
 // hasOtherWriteBufferSize reports whether all descriptors of n see write buffers, and size is not the cached one.
-func (t *Table) hasOtherWriteBufferSize(n *Node, size int64) bool {
+func (c *Cache) hasOtherWriteBufferSize(n *Node, size int64) bool {
 	var openFiles []*OpenFile
-	t.mutex.Lock()
+	c.nodes.mutex.Lock()
 	if n.size != size {
 		openFiles = slices.Clone(n.openFiles)
 	}
-	t.mutex.Unlock()
+	c.nodes.mutex.Unlock()
 	return len(openFiles) > 0 && !slices.ContainsFunc(openFiles, (*OpenFile).seesCommittedSize)
 }
 
@@ -252,9 +252,9 @@ func (n *Node) setSize(size int64) {
 	n.size, n.maxSize = size, max(size, n.maxSize)
 }
 
-func (t *Table) getMaxSize(n *Node) int64 {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+func (c *Cache) getMaxSize(n *Node) int64 {
+	c.nodes.mutex.Lock()
+	defer c.nodes.mutex.Unlock()
 	return n.maxSize
 }
 

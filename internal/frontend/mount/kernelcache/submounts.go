@@ -24,6 +24,9 @@ const (
 	maxListingDebt = 20 * time.Second
 )
 
+// coverageCheckInterval is the time between two listings for the journal, while files are looked up without an open.
+const coverageCheckInterval = 2 * time.Second
+
 // mountPointCache has the results of ListMountPoints for all mount namespaces.
 type mountPointCache struct {
 	// mutex is held during a listing.
@@ -33,8 +36,14 @@ type mountPointCache struct {
 	listedAt, paidAt time.Duration
 }
 
-// contains calls list unless the latest listing has begun after this call, or another would cost too much.
+// contains reports whether a mount covers coveredPath.
 func (c *mountPointCache) contains(coveredPath string, isContended bool, list func() []string) bool {
+	return slices.Contains(c.getPaths(coveredPath, isContended, list), coveredPath)
+}
+
+// getPaths calls list unless the latest listing has begun after this call, is recent and has
+// expectedPath, or another would cost too much.
+func (c *mountPointCache) getPaths(expectedPath string, isContended bool, list func() []string) []string {
 	calledAt, maxDebt := clock.Now(), maxListingDebt
 	if isContended {
 		maxDebt /= 2
@@ -42,12 +51,12 @@ func (c *mountPointCache) contains(coveredPath string, isContended bool, list fu
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := clock.Now()
-	isUsable := c.listedAt > calledAt || isWithin(MountPointLifetime, c.listedAt) && (c.paidAt-now > maxDebt || slices.Contains(c.paths, coveredPath))
-	if !isUsable {
+	isRecentEnough := isWithin(MountPointLifetime, c.listedAt) && (c.paidAt-now > maxDebt || slices.Contains(c.paths, expectedPath))
+	if c.listedAt <= calledAt && !isRecentEnough {
 		c.paths, c.listedAt = list(), now
 		c.paidAt = min(max(c.paidAt, now)+(clock.Now()-now)*listingCostFactor, now+2*maxListingDebt)
 	}
-	return slices.Contains(c.paths, coveredPath)
+	return c.paths
 }
 
 // ListMountPoints returns the location.path of each name on which the thread sees another mount.
@@ -68,15 +77,53 @@ func (c *Cache) ListMountPoints(threadID uint32) (paths []string, _ error) {
 	return paths, err
 }
 
+func (c *Cache) listAllMountPoints() (paths []string) {
+	for _, processID := range callers.ListMountNamespaces() {
+		// A process whose table is unreadable has exited.
+		visible, _ := c.ListMountPoints(processID)
+		paths = append(paths, visible...)
+	}
+	return paths
+}
+
 // isMountPoint reports whether a mount covers the file at. The kernel detaches it if a lookup returns another node.
 func (c *Cache) isMountPoint(r Caller, at *Location) bool {
 	r.GetContext()
-	return c.mountPoints.contains(at.Path, at.facts.isContended, func() (paths []string) {
-		for _, processID := range callers.ListMountNamespaces() {
-			// A process whose table is unreadable has exited.
-			visible, _ := c.ListMountPoints(processID)
-			paths = append(paths, visible...)
+	return c.mountPoints.contains(at.Path, at.facts.isContended, c.listAllMountPoints)
+}
+
+// RunCoverageChecks adds the covered files to the journal until the mount ends. After a crash their lookups
+// would otherwise return new nodes.
+func (c *Cache) RunCoverageChecks() {
+	t := c.nodes
+	// A mount is attached some time after its lookup, so two listings follow that.
+	var earlierCounts [2]uint64
+	for t.journal != nil && clock.Sleep(c.config.Context, coverageCheckInterval) == nil {
+		t.mutex.Lock()
+		count := t.unopenedLookupCount
+		t.mutex.Unlock()
+		isDue := earlierCounts != [2]uint64{count, count}
+		earlierCounts = [2]uint64{earlierCounts[1], count}
+		if isDue {
+			for _, coveredPath := range c.mountPoints.getPaths("", true, c.listAllMountPoints) {
+				c.recordCovered(coveredPath)
+			}
 		}
-		return paths
-	})
+	}
+}
+
+func (c *Cache) recordCovered(coveredPath string) {
+	t := c.nodes
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	n := t.nodes[RootNodeID]
+	for name := range strings.SplitSeq(strings.TrimPrefix(coveredPath, t.trees.Prefix), "/") {
+		if n = n.children[name]; n == nil {
+			return
+		}
+	}
+	if n.isInVolume && n.FileType == unix.S_IFREG && !n.isCovered {
+		n.isCovered = true
+		t.journal.recordNode(t, n)
+	}
 }

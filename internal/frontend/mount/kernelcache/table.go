@@ -67,6 +67,8 @@ type Node struct {
 	contendedAt, displacedAt time.Duration
 	// lastParent is the state of parent, and stays when the name is lost.
 	lastParent *directoryState
+	// isCovered says that a mount has been found on the file.
+	isCovered bool
 	// isSizeClaimed says that the latest rewrite has sought the end.
 	isSizeClaimed bool
 	// readerResizeCount counts the running calls of resizeForReader. Lowering or reading it needs no mutex.
@@ -145,10 +147,10 @@ type Table struct {
 	nextMoveAt time.Duration
 	// latestLookups is indexed by the thread ID.
 	latestLookups [latestLookupCount]latestLookup
-	redirections  redirectionTable
-	// appendNodes has, by FileID, the node of the file's appending descriptors. They share the kernel's lock and size.
-	appendNodes map[uint64]*Node
-	replay      closeReplay
+	Selector      Selector
+	replay        closeReplay
+	// unopenedLookupCount is the sum of that field over all regular files so far.
+	unopenedLookupCount uint64
 	// journal is nil unless a supervisor may start a successor.
 	journal *nodeJournal
 	// viewHistories is indexed by a hash of the key, because a view is too short-lived to learn.
@@ -159,8 +161,9 @@ type Table struct {
 func NewTable(trees Trees) *Table {
 	t := &Table{
 		trees: trees, lastID: rand.Uint64()>>2 | 1<<32,
-		files: make(map[uint64]*OpenFile), directoryNodes: make(map[uint64]*Node), appendNodes: make(map[uint64]*Node),
+		files: make(map[uint64]*OpenFile), directoryNodes: make(map[uint64]*Node),
 	}
+	t.Selector = Selector{table: t, appendNodes: make(map[uint64]*Node)}
 	root := t.newNode(RootNodeID, trees.Volume, unix.S_IFDIR, fstree.Address{Key: trees.Prefix})
 	views := t.newNode(ViewsNodeID, trees.Views, unix.S_IFDIR, fstree.Address{FileID: trees.ViewsFileID})
 	views.attach(root, trees.ViewsName)
@@ -355,7 +358,7 @@ func (t *Table) addLookup(threadID uint32, at *Location, found *fstree.Entry, is
 		t.mutex.Lock()
 	}
 	named := parent.children[name]
-	choice := t.chooseNode(threadID, named, found, &at.facts)
+	choice := t.Selector.chooseNode(threadID, named, found, &at.facts)
 	if at.facts.missing != noFact {
 		return nil, 0
 	}
@@ -370,7 +373,7 @@ func (t *Table) addLookup(threadID uint32, at *Location, found *fstree.Entry, is
 		n.detach()
 		n.attach(parent, name)
 	}
-	t.recordChoice(threadID, named, n, found, &choice)
+	t.Selector.recordChoice(threadID, named, n, found, &choice)
 	n.lookupCount++
 	parent.History.recordLookup(n)
 	t.updateAddress(n, found)

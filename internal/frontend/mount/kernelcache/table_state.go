@@ -48,7 +48,7 @@ func (t *Table) Code(stateCodec StateCodec) {
 		s.codeOpenFile(c, open)
 	})
 	if s.IsExtended {
-		t.redirections.code(c)
+		t.Selector.redirections.code(c)
 	}
 	if c.IsDecoding() {
 		s.finishTable(t)
@@ -190,6 +190,6 @@ func (s *tableCoder) finishTable(t *Table) {
 				pages.addMapper(open, threadID)
 			}
 		}
-		t.indexNode(n)
+		t.Selector.indexNode(n)
 	}
 }
