@@ -14,6 +14,7 @@ import (
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/supervisor"
 	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
@@ -55,29 +56,29 @@ func (s *stateCoder) codeFormatVersion(c *codec.Coder) {
 }
 
 // serveHandovers receives the socket of each successor from the supervisor.
-func (fs *fileSystem) serveHandovers(supervisor channel) {
+func (fs *fileSystem) serveHandovers(control supervisor.Channel) {
 	for {
-		socket, err := supervisor.receiveFile()
+		socket, err := control.ReceiveFile()
 		if err != nil {
 			return
 		}
-		successor, err := newChannel(socket)
+		successor, err := supervisor.NewChannel(socket)
 		if err == nil {
-			err = fs.handOver(successor, supervisor)
+			err = fs.handOver(successor, control)
 			_ = successor.Close()
 		}
 		if err == nil {
 			return
 		}
-		_ = supervisor.sendResult(err)
+		_ = control.SendResult(err)
 	}
 }
 
 // handOver returns an error if this worker continues to serve.
-func (fs *fileSystem) handOver(successor, supervisor channel) error {
+func (fs *fileSystem) handOver(successor, control supervisor.Channel) error {
 	_ = successor.SetDeadline(time.Now().Add(successorStartTimeout))
 	state := &stateCoder{fs: fs}
-	err := successor.receiveMessage(codec.Func(state.codeFormatVersion))
+	err := successor.ReceiveMessage(codec.Func(state.codeFormatVersion))
 	if err != nil {
 		return fmt.Errorf("start the new worker, whose errors are in the mount's log: %w", err)
 	}
@@ -89,12 +90,12 @@ func (fs *fileSystem) handOver(successor, supervisor channel) error {
 	}
 	_ = successor.SetDeadline(time.Now().Add(stateTransferTimeout))
 	contentSize := max(0, fs.volume.Store.DirtyMemory.Load()+fs.volume.ReadMemory.GetSize())
-	err = successor.sendLargeMessage(state, state.getProtocolVersion(), contentSize+expectedMetadataSize)
+	err = successor.SendLargeMessage(state, state.getProtocolVersion(), contentSize+expectedMetadataSize)
 	if err == nil {
-		err = successor.receiveResult()
+		err = successor.ReceiveResult()
 	}
 	if err == nil {
-		err = supervisor.sendResult(nil)
+		err = control.SendResult(nil)
 	}
 	if err != nil {
 		thaw()
@@ -106,7 +107,7 @@ func (fs *fileSystem) handOver(successor, supervisor channel) error {
 	fs.direct.CloseSegments()
 	_ = successor.SetDeadline(time.Time{})
 	// A failure is a crash of the successor, which the supervisor handles.
-	_ = successor.sendMessage(&handoverEnd{*fs.server.Release(), pausedAt, fs.handover.count + 1})
+	_ = successor.SendMessage(&handoverEnd{*fs.server.Release(), pausedAt, fs.handover.count + 1})
 	return nil
 }
 
@@ -201,7 +202,7 @@ func (fs *fileSystem) getWriteBuffers() (writeBuffers []*backend.WriteBuffer) {
 
 // takeOver is the successor's side. The caller must serve at once if it returns nil. announcedVersion
 // is the newest format that the predecessor supports, or zero.
-func (fs *fileSystem) takeOver(predecessor channel, announcedVersion uint8) error {
+func (fs *fileSystem) takeOver(predecessor supervisor.Channel, announcedVersion uint8) error {
 	defer predecessor.Close()
 	access, err := fs.volume.Store.Client.GetAccess(fs.volume.Store.Context)
 	if err != nil {
@@ -212,17 +213,17 @@ func (fs *fileSystem) takeOver(predecessor channel, announcedVersion uint8) erro
 			access.Prefix, access.IsReadOnly, fs.volume.Store.AccessPrefix, unix.EACCES)
 	}
 	state := &stateCoder{fs: fs, formatVersion: min(max(announcedVersion, previousHandoverFormatVersion), handoverFormatVersion)}
-	err = predecessor.sendMessage(codec.Func(state.codeFormatVersion))
+	err = predecessor.SendMessage(codec.Func(state.codeFormatVersion))
 	if err == nil {
-		err = predecessor.receiveMessage(state)
+		err = predecessor.ReceiveMessage(state)
 	}
 	if err == nil {
 		fs.volume.RecordState(fs.nodes)
 	}
 	var end handoverEnd
-	err = errors.Join(err, predecessor.sendResult(err))
+	err = errors.Join(err, predecessor.SendResult(err))
 	if err == nil {
-		err = predecessor.receiveMessage(&end)
+		err = predecessor.ReceiveMessage(&end)
 	}
 	if err != nil {
 		return fmt.Errorf("take over from the previous worker: %w", err)

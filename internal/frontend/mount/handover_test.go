@@ -21,6 +21,7 @@ import (
 
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
+	"tierstore.example/tierstore/internal/frontend/mount/supervisor"
 )
 
 // handOver replaces the mount's processes by the test's executable.
@@ -165,7 +166,7 @@ func TestHandoverKeepsDirectoriesMappingsAndCrashRecovery(t *testing.T) {
 
 // newSuccessorScript returns a program that only sends a handover format version.
 func newSuccessorScript(version int) string {
-	return fmt.Sprintf("#!/bin/sh\n"+`printf '\1\0\0\0\0\0\0\0\%o' >&%d`, version, workerPredecessorDescriptor)
+	return fmt.Sprintf("#!/bin/sh\n"+`printf '\1\0\0\0\0\0\0\0\%o' >&%d`, version, supervisor.WorkerPredecessorDescriptor)
 }
 
 func (m *testMount) handOverToProgram(content string) error {
@@ -179,7 +180,7 @@ func TestWorkerKilledDuringHandoverIsRestarted(t *testing.T) {
 	m.write("f", "content")
 	reader, writer := m.open("f", unix.O_RDONLY), m.open("g", unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC)
 	// The worker is frozen once its state begins to arrive.
-	kill := fmt.Sprintf("; head -c1 <&%d; kill -9 %d", workerPredecessorDescriptor, m.getStatistics().PID)
+	kill := fmt.Sprintf("; head -c1 <&%d; kill -9 %d", supervisor.WorkerPredecessorDescriptor, m.getStatistics().PID)
 	require.Error(t, m.handOverToProgram(newSuccessorScript(handoverFormatVersion)+kill))
 	expectRead(t, reader, 0, 10, "content")
 	expectErrno(t, "close after the crash", writer.Close(), unix.ESTALE)
@@ -226,7 +227,7 @@ func TestHandoverNeedsOwnerAndSupervisor(t *testing.T) {
 	defer runtime.UnlockOSThread()
 	// The raw calls change only this thread.
 	_, _, _ = unix.RawSyscall(unix.SYS_SETRESUID, 0, 1000, 0)
-	err := requestUpgrade(t.Context(), path, "/bin/sh")
+	err := supervisor.RequestUpgrade(t.Context(), path, "/bin/sh")
 	_, _, _ = unix.RawSyscall(unix.SYS_SETRESUID, 0, 0, 0)
 	require.ErrorContains(t, err, "the caller is user 1000")
 	require.Equal(t, workerID, m.getStatistics().PID)

@@ -31,6 +31,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
+	"tierstore.example/tierstore/internal/frontend/mount/supervisor"
 	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
@@ -54,21 +55,15 @@ type Config struct {
 	// MetricsAddress, unless empty, is where the mount serves /metrics. Its host defaults to 127.0.0.1.
 	MetricsAddress string
 
-	scope      scope
+	scope      supervisor.Scope
 	mountPoint string
 }
 
-// scope is Config with the credential's restrictions applied.
-type scope struct {
-	Prefix, AccessPrefix []byte
-	IsReadOnly           bool
-	// HasRoot says that the directory of Prefix met IsLastingRoot at the start. A release that lacks the field ignores it.
-	HasRoot bool
-	// MountID is the same in all workers of a mount.
-	MountID       uint64
-	DeviceNumber  uint64
-	SupervisorID  int
-	ControlSocket string
+func (c *Config) getSupervision() supervisor.Config {
+	return supervisor.Config{
+		Client: c.Client, Logger: c.Logger, Version: c.Version, HandoverFormatVersion: handoverFormatVersion,
+		ControlSocket: c.ControlSocket, MountPoint: c.mountPoint, Scope: c.scope,
+	}
 }
 
 // CheckAvailable returns an error that says why this process cannot mount.
@@ -90,11 +85,11 @@ func Run(ctx context.Context, config Config, directory string, newWorker func() 
 		return fmt.Errorf("memory limit is %v, expected at least %v: %w",
 			yamlfile.Size(config.MemoryLimit), yamlfile.Size(MinMemoryLimit), clientcore.ErrInvalid)
 	}
-	if parameters, isWorker := os.LookupEnv(workerVariable); isWorker {
+	if parameters, isWorker := os.LookupEnv(supervisor.WorkerVariable); isWorker {
 		return serveAsWorker(ctx, config, parameters)
 	}
-	if state, isUpgraded := os.LookupEnv(supervisorVariable); isUpgraded {
-		return resumeSupervisor(ctx, config, newWorker, state)
+	if state, isUpgraded := os.LookupEnv(supervisor.StateVariable); isUpgraded {
+		return supervisor.Resume(ctx, config.getSupervision(), newWorker, state)
 	}
 	err := cmp.Or(callers.CheckPermission(), CheckMetricsAddress(config.MetricsAddress))
 	if err != nil {
@@ -105,15 +100,15 @@ func Run(ctx context.Context, config Config, directory string, newWorker func() 
 		return err
 	}
 	if newWorker != nil {
-		return supervise(ctx, config, newWorker, onMounted)
+		return supervisor.Run(ctx, config.getSupervision(), newWorker, onMounted)
 	}
-	connection, err := connectKernel(config, directory)
+	connection, err := fusedevice.Mount(directory, config.scope.IsReadOnly)
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
 	config.scope.DeviceNumber = connection.DeviceNumber
-	stopWatchdog, err := startWatchdog(connection.DeviceNumber)
+	stopWatchdog, err := supervisor.StartWatchdog(connection.DeviceNumber)
 	if err != nil {
 		err = fmt.Errorf("start the watchdog that an unsupervised mount needs: %w", err)
 		return errors.Join(err, fusedevice.Unmount(directory))
@@ -127,34 +122,30 @@ func Run(ctx context.Context, config Config, directory string, newWorker func() 
 	return m.wait(ctx, func() error { return fusedevice.Unmount(directory) })
 }
 
-func connectKernel(config Config, directory string) (*fusedevice.Connection, error) {
-	return fusedevice.Mount(directory, config.scope.IsReadOnly)
-}
-
-func resolveScope(ctx context.Context, config *Config) (scope, error) {
+func resolveScope(ctx context.Context, config *Config) (supervisor.Scope, error) {
 	access, err := config.Client.GetAccess(ctx)
 	if err != nil {
-		return scope{}, fmt.Errorf("reach the cluster: %w", err)
+		return supervisor.Scope{}, fmt.Errorf("reach the cluster: %w", err)
 	}
 	prefix := strings.Trim(cmp.Or(config.Prefix, access.Prefix), "/")
 	if prefix != "" {
 		hasInvalidName := slices.ContainsFunc(strings.Split(prefix, "/"), func(name string) bool { return !isValidName(name) })
 		prefix += "/"
 		if hasInvalidName || strings.HasPrefix(prefix, clientcore.ReservedPrefix) || object.ValidateKey(prefix) != nil {
-			return scope{}, fmt.Errorf("prefix %q is not the path of a directory: %w", config.Prefix, clientcore.ErrInvalid)
+			return supervisor.Scope{}, fmt.Errorf("prefix %q is not the path of a directory: %w", config.Prefix, clientcore.ErrInvalid)
 		}
 	}
 	if !strings.HasPrefix(prefix, access.Prefix) {
-		return scope{}, fmt.Errorf("prefix %q is outside the credential's prefix %q: %w", prefix, access.Prefix, clientcore.ErrPermission)
+		return supervisor.Scope{}, fmt.Errorf("prefix %q is outside the credential's prefix %q: %w", prefix, access.Prefix, clientcore.ErrPermission)
 	}
 	var root clientcore.Info
 	if prefix != "" {
 		root, err = config.Client.Stat(ctx, prefix)
 	}
 	if err != nil && !errors.Is(err, clientcore.ErrNotFound) {
-		return scope{}, fmt.Errorf("reach the cluster: %w", err)
+		return supervisor.Scope{}, fmt.Errorf("reach the cluster: %w", err)
 	}
-	return scope{
+	return supervisor.Scope{
 		Prefix: []byte(prefix), AccessPrefix: []byte(access.Prefix), HasRoot: err == nil && backend.IsLastingRoot(prefix, &root),
 		IsReadOnly: config.IsReadOnly || access.IsReadOnly, MountID: rand.Uint64(),
 	}, nil

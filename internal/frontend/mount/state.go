@@ -14,7 +14,7 @@ import (
 )
 
 // handoverFormatVersion covers all that passes between two executables: the encodings of the files
-// state*.go and of what they call, the messages of handover.go, supervisorState, scope and
+// state*.go and of what they call, the messages of handover.go, the state and scope of package supervisor and
 // the inherited descriptors. A release that changes it must also read and write the previous one.
 const handoverFormatVersion = 2
 

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
+	"tierstore.example/tierstore/internal/frontend/mount/supervisor"
 )
 
 // startContainer mounts a file on config in a new mount namespace. readConfig returns what is at that path there.
@@ -111,7 +112,7 @@ func TestBindMountOnFileSurvivesWorkerCrash(t *testing.T) {
 	m.write("config", "covered\n")
 	readConfig := m.startContainer()
 	waitUntil(t, "the journal has the covered file", func() bool {
-		journal := must(os.ReadFile(fmt.Sprintf("/proc/%d/fd/%d", m.getStatistics().PID, workerJournalDescriptor)))
+		journal := must(os.ReadFile(fmt.Sprintf("/proc/%d/fd/%d", m.getStatistics().PID, supervisor.WorkerJournalDescriptor)))
 		return bytes.Contains(journal, []byte("config"))
 	})
 	for range 2 {

@@ -16,6 +16,7 @@ import (
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/supervisor"
 )
 
 // serveUntilRead is a worker with one file. At a read it dies inside a notification that waits
@@ -46,18 +47,18 @@ func serveUntilRead(t *testing.T, isSuccessor bool) {
 		}
 		return 0
 	}
-	server = must(fusedevice.NewServer(os.NewFile(workerDeviceDescriptor, "device"), time.Minute, handler))
+	server = must(fusedevice.NewServer(os.NewFile(supervisor.WorkerDeviceDescriptor, "device"), time.Minute, handler))
 	check(t, server.Serve())
 }
 
 func TestWorkerKilledInsideNotificationIsReplaced(t *testing.T) {
 	const successorVariable = "TIERSTORE_TEST_SUCCESSOR"
-	if os.Getenv(workerVariable) != "" {
+	if os.Getenv(supervisor.WorkerVariable) != "" {
 		serveUntilRead(t, os.Getenv(successorVariable) != "")
 		return
 	}
 	skipWithoutFUSE(t)
-	workers := make(chan *exec.Cmd, maxWorkerFailures)
+	workers := make(chan *exec.Cmd, supervisor.MaxWorkerFailures)
 	newWorker := func() *exec.Cmd {
 		worker := exec.Command("/proc/self/exe", "-test.run", "^"+t.Name()+"$")
 		if len(workers) > 0 {
@@ -70,7 +71,7 @@ func TestWorkerKilledInsideNotificationIsReplaced(t *testing.T) {
 	directory, mounted, done := t.TempDir(), make(chan struct{}), make(chan error, 1)
 	config := Config{Client: clienttest.New(t), Logger: slog.Default(), mountPoint: directory}
 	go func() {
-		done <- supervise(ctx, config, newWorker, func() { close(mounted) })
+		done <- supervisor.Run(ctx, config.getSupervision(), newWorker, func() { close(mounted) })
 	}()
 	defer func() {
 		if t.Failed() {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/supervisor"
 )
 
 // ownFileVariable names a file that the serving process opens on its own mount, as it does for a
@@ -21,7 +22,7 @@ const ownFileVariable = "TIERSTORE_TEST_OWN_FILE"
 
 func init() {
 	name := os.Getenv(ownFileVariable)
-	isSupervisor := len(os.Args) > 2 && os.Args[len(os.Args)-2] == "-supervise" && os.Getenv(workerVariable) == ""
+	isSupervisor := len(os.Args) > 2 && os.Args[len(os.Args)-2] == "-supervise" && os.Getenv(supervisor.WorkerVariable) == ""
 	if name == "" || isSupervisor {
 		return
 	}

@@ -1,4 +1,4 @@
-package mount
+package supervisor
 
 import (
 	"cmp"
@@ -15,29 +15,11 @@ import (
 
 // upgradeRequest asks a supervisor to continue with executable.
 type upgradeRequest struct {
-	requester  channel
+	requester  Channel
 	executable *os.File
 }
 
-// HandOver makes the mount at directory continue with the program at executablePath, which
-// the mount's processes need not be able to reach. After an error the previous program still serves.
-func HandOver(ctx context.Context, directory, executablePath string) error {
-	status, err := ReadStatistics(directory)
-	if err != nil {
-		return err
-	}
-	if status.ControlSocket == "" {
-		return fmt.Errorf("the mount at %s runs with --supervise=false, or its release has no handover: %w",
-			directory, errors.ErrUnsupported)
-	}
-	err = requestUpgrade(ctx, status.ControlSocket, executablePath)
-	if err != nil {
-		return fmt.Errorf("hand over %s: %w", directory, err)
-	}
-	return nil
-}
-
-func requestUpgrade(ctx context.Context, socketPath, executablePath string) error {
+func RequestUpgrade(ctx context.Context, socketPath, executablePath string) error {
 	executable, err := os.Open(executablePath)
 	if err != nil {
 		return err
@@ -51,10 +33,10 @@ func requestUpgrade(ctx context.Context, socketPath, executablePath string) erro
 	}
 	defer connection.Close()
 	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
-	supervisor := channel{connection}
+	control := Channel{connection}
 	// A refusal may close the connection before the file is sent.
-	sendErr := supervisor.sendFile(executable)
-	return cmp.Or(supervisor.receiveResult(), sendErr)
+	sendErr := control.sendFile(executable)
+	return cmp.Or(control.ReceiveResult(), sendErr)
 }
 
 func getControlSocketPath(config *Config) string {
@@ -62,7 +44,7 @@ func getControlSocketPath(config *Config) string {
 	if os.Geteuid() != 0 {
 		directory = cmp.Or(os.Getenv("XDG_RUNTIME_DIR"), fmt.Sprint("/run/user/", os.Geteuid()))
 	}
-	defaultPath := fmt.Sprintf("%s/tierstore-mounts/%d.sock", directory, unix.Minor(config.scope.DeviceNumber))
+	defaultPath := fmt.Sprintf("%s/tierstore-mounts/%d.sock", directory, unix.Minor(config.Scope.DeviceNumber))
 	path, _ := filepath.Abs(cmp.Or(config.ControlSocket, defaultPath))
 	return path
 }
@@ -90,7 +72,7 @@ func listenPrivately(path string) (*net.UnixListener, os.FileInfo, error) {
 
 // listenForUpgrades delivers the requests of the mount's owner. A mount works without the socket.
 func listenForUpgrades(config *Config) (_ <-chan upgradeRequest, stop func()) {
-	path := config.scope.ControlSocket
+	path := config.Scope.ControlSocket
 	listener, created, err := listenPrivately(path)
 	if err != nil {
 		config.Logger.Warn("the mount cannot be handed over; set --control-socket", "path", path, "error", err)
@@ -103,7 +85,7 @@ func listenForUpgrades(config *Config) (_ <-chan upgradeRequest, stop func()) {
 			if err != nil {
 				return
 			}
-			receiveUpgradeRequest(channel{connection}, requests)
+			receiveUpgradeRequest(Channel{connection}, requests)
 		}
 	}()
 	return requests, func() {
@@ -115,16 +97,16 @@ func listenForUpgrades(config *Config) (_ <-chan upgradeRequest, stop func()) {
 	}
 }
 
-func receiveUpgradeRequest(requester channel, requests chan<- upgradeRequest) {
+func receiveUpgradeRequest(requester Channel, requests chan<- upgradeRequest) {
 	const timeout = 5 * time.Second
 	_ = requester.SetReadDeadline(time.Now().Add(timeout))
 	request := upgradeRequest{requester: requester}
 	err := requester.checkPeer()
 	if err == nil {
-		request.executable, err = requester.receiveFile()
+		request.executable, err = requester.ReceiveFile()
 	}
 	if err != nil {
-		_, _ = requester.sendResult(err), requester.Close()
+		_, _ = requester.SendResult(err), requester.Close()
 		return
 	}
 	requests <- request

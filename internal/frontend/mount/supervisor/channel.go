@@ -1,4 +1,4 @@
-package mount
+package supervisor
 
 import (
 	"encoding/binary"
@@ -15,8 +15,8 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
-// channel carries messages and open files between the processes of a mount's owner.
-type channel struct{ *net.UnixConn }
+// Channel carries messages and open files between the processes of a mount's owner.
+type Channel struct{ *net.UnixConn }
 
 func newSocketPair() (first, second *os.File, _ error) {
 	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
@@ -26,28 +26,28 @@ func newSocketPair() (first, second *os.File, _ error) {
 	return os.NewFile(uintptr(sockets[0]), "socket"), os.NewFile(uintptr(sockets[1]), "socket"), nil
 }
 
-// newChannel takes ownership of socket.
-func newChannel(socket *os.File) (channel, error) {
+// NewChannel takes ownership of socket.
+func NewChannel(socket *os.File) (Channel, error) {
 	defer socket.Close()
 	connection, err := net.FileConn(socket)
 	unixConnection, _ := connection.(*net.UnixConn)
-	return channel{unixConnection}, err
+	return Channel{unixConnection}, err
 }
 
-// sendMessage omits tagged fields, which the receiver's release may not know.
-func (c channel) sendMessage(message codec.Message) error {
-	return c.sendLargeMessage(message, protocol.First, 0)
+// SendMessage omits tagged fields, which the receiver's release may not know.
+func (c Channel) SendMessage(message codec.Message) error {
+	return c.SendLargeMessage(message, protocol.First, 0)
 }
 
-// sendLargeMessage allocates expectedSize bytes at once.
-func (c channel) sendLargeMessage(message codec.Message, version protocol.Version, expectedSize int64) error {
+// SendLargeMessage allocates expectedSize bytes at once.
+func (c Channel) SendLargeMessage(message codec.Message, version protocol.Version, expectedSize int64) error {
 	frame := codec.AppendVersion(make([]byte, 8, 8+expectedSize), message, version)
 	binary.LittleEndian.PutUint64(frame, uint64(len(frame)-8))
 	_, err := c.Write(frame)
 	return err
 }
 
-func (c channel) receiveMessage(message codec.Message) error {
+func (c Channel) ReceiveMessage(message codec.Message) error {
 	var length uint64
 	err := binary.Read(c, binary.LittleEndian, &length)
 	if err != nil {
@@ -61,30 +61,30 @@ func (c channel) receiveMessage(message codec.Message) error {
 	return codec.Decode(data, message)
 }
 
-// sendResult sends the text of result, which may be nil.
-func (c channel) sendResult(result error) error {
+// SendResult sends the text of result, which may be nil.
+func (c Channel) SendResult(result error) error {
 	text := ""
 	if result != nil {
 		text = result.Error()
 	}
-	return c.sendMessage(codec.Func(func(coder *codec.Coder) { codec.String(coder, &text) }))
+	return c.SendMessage(codec.Func(func(coder *codec.Coder) { codec.String(coder, &text) }))
 }
 
-func (c channel) receiveResult() error {
+func (c Channel) ReceiveResult() error {
 	var text string
-	err := c.receiveMessage(codec.Func(func(coder *codec.Coder) { codec.String(coder, &text) }))
+	err := c.ReceiveMessage(codec.Func(func(coder *codec.Coder) { codec.String(coder, &text) }))
 	if err == nil && text != "" {
 		return errors.New(text)
 	}
 	return err
 }
 
-func (c channel) sendFile(file *os.File) error {
+func (c Channel) sendFile(file *os.File) error {
 	_, _, err := c.WriteMsgUnix([]byte{0}, unix.UnixRights(int(file.Fd())), nil)
 	return err
 }
 
-func (c channel) receiveFile() (*os.File, error) {
+func (c Channel) ReceiveFile() (*os.File, error) {
 	control := make([]byte, unix.CmsgSpace(4))
 	_, length, _, _, err := c.ReadMsgUnix(make([]byte, 1), control)
 	if err != nil {
@@ -95,7 +95,7 @@ func (c channel) receiveFile() (*os.File, error) {
 }
 
 // checkPeer requires that the other process has the effective user of this one.
-func (c channel) checkPeer() error {
+func (c Channel) checkPeer() error {
 	raw, err := c.SyscallConn()
 	if err != nil {
 		return err

@@ -1,4 +1,4 @@
-package mount
+package supervisor
 
 import (
 	"errors"
@@ -62,9 +62,9 @@ func waitForExit(processID int, wait func() error) error {
 	return errExitBlocked
 }
 
-// startWatchdog starts a process that aborts the connection of deviceNumber if the exit of
+// StartWatchdog starts a process that aborts the connection of deviceNumber if the exit of
 // this one blocks.
-func startWatchdog(deviceNumber uint64) (stop func(), _ error) {
+func StartWatchdog(deviceNumber uint64) (stop func(), _ error) {
 	abortFile, err := fusedevice.OpenAbortFile(deviceNumber)
 	if err != nil {
 		return nil, err
@@ -85,12 +85,12 @@ func startWatchdog(deviceNumber uint64) (stop func(), _ error) {
 	return func() { _, _ = input.Close(), watchdog.Wait() }, nil
 }
 
-// replaceSupervisor runs a watchdog from the death of this worker's supervisor until done is closed.
-func replaceSupervisor(config *Config, done <-chan struct{}) {
-	for os.Getppid() == config.scope.SupervisorID {
+// ReplaceSupervisor runs a watchdog from the death of this worker's supervisor until done is closed.
+func ReplaceSupervisor(config *Config, done <-chan struct{}) {
+	for os.Getppid() == config.Scope.SupervisorID {
 		time.Sleep(exitCheckInterval)
 	}
-	stop, err := startWatchdog(config.scope.DeviceNumber)
+	stop, err := StartWatchdog(config.Scope.DeviceNumber)
 	if err != nil {
 		config.Logger.Warn("the supervisor has died, and no watchdog can replace it", "error", err)
 		return

@@ -1,4 +1,4 @@
-package mount
+package supervisor
 
 import (
 	"context"
@@ -16,15 +16,15 @@ import (
 )
 
 const (
-	// supervisorVariable marks a supervisor that has replaced its executable, and holds its supervisorState.
-	supervisorVariable = "TIERSTORE_MOUNT_SUPERVISOR"
+	// StateVariable marks a supervisor that has replaced its executable, and holds its supervisorState.
+	StateVariable = "TIERSTORE_MOUNT_SUPERVISOR"
 	// replacedWorkerTimeout is how long a worker may take to exit after its handover.
 	replacedWorkerTimeout = 5 * time.Second
 )
 
 // supervisorState passes through execve. The new executable's worker has already agreed on its format.
 type supervisorState struct {
-	Scope                  scope
+	Scope                  Scope
 	WorkerID, WorkerDevice int
 	// Descriptors has the other inherited descriptors by name.
 	Descriptors map[string]int
@@ -39,8 +39,8 @@ func (s *supervisor) serveUpgrade(ctx context.Context, request upgradeRequest) {
 		err = fmt.Errorf("the new worker serves, but the supervisor keeps its executable: %w",
 			s.replaceExecutable(ctx, request.requester))
 	}
-	s.config.Logger.Warn("handover failed", "directory", s.config.mountPoint, "error", err)
-	_, _ = request.requester.sendResult(err), request.executable.Close()
+	s.config.Logger.Warn("handover failed", "directory", s.config.MountPoint, "error", err)
+	_, _ = request.requester.SendResult(err), request.executable.Close()
 }
 
 // replaceWorker leaves the current worker serving if it returns an error.
@@ -64,7 +64,7 @@ func (s *supervisor) replaceWorker(ctx context.Context, executable *os.File) err
 	if err == nil {
 		successor := spare.process
 		stop := context.AfterFunc(ctx, func() { _ = successor.Signal(unix.SIGTERM) })
-		err = s.worker.control.receiveResult()
+		err = s.worker.control.ReceiveResult()
 		stop()
 	}
 	exitTimeout := time.Duration(0)
@@ -80,8 +80,8 @@ func (s *supervisor) replaceWorker(ctx context.Context, executable *os.File) err
 }
 
 // replaceExecutable returns only after a failure. The process keeps its ID, and so its worker.
-func (s *supervisor) replaceExecutable(ctx context.Context, requester channel) error {
-	state := supervisorState{s.config.scope, s.worker.process.Pid, s.worker.device, make(map[string]int)}
+func (s *supervisor) replaceExecutable(ctx context.Context, requester Channel) error {
+	state := supervisorState{s.config.Scope, s.worker.process.Pid, s.worker.device, make(map[string]int)}
 	setFlags := func(flags int) {
 		_, _ = unix.FcntlInt(uintptr(state.WorkerDevice), unix.F_SETFD, flags)
 		for _, descriptor := range state.Descriptors {
@@ -106,18 +106,18 @@ func (s *supervisor) replaceExecutable(ctx context.Context, requester channel) e
 	}
 	setFlags(0)
 	defer setFlags(unix.FD_CLOEXEC)
-	environment := append(os.Environ(), supervisorVariable+"="+string(encoded))
+	environment := append(os.Environ(), StateVariable+"="+string(encoded))
 	return unix.Exec(getDescriptorPath(s.executable.Fd()), os.Args, environment)
 }
 
-// resumeSupervisor continues after replaceExecutable.
-func resumeSupervisor(ctx context.Context, config Config, newWorker func() *exec.Cmd, encodedState string) error {
+// Resume continues after replaceExecutable.
+func Resume(ctx context.Context, config Config, newWorker func() *exec.Cmd, encodedState string) error {
 	var state supervisorState
-	err := errors.Join(json.Unmarshal([]byte(encodedState), &state), os.Unsetenv(supervisorVariable))
+	err := errors.Join(json.Unmarshal([]byte(encodedState), &state), os.Unsetenv(StateVariable))
 	if err != nil {
-		return fmt.Errorf("decode $%s: %w", supervisorVariable, err)
+		return fmt.Errorf("decode $%s: %w", StateVariable, err)
 	}
-	setProcessName()
+	SetProcessName()
 	unix.CloseOnExec(state.WorkerDevice)
 	files := make(map[string]*os.File)
 	for name, descriptor := range state.Descriptors {
@@ -125,13 +125,13 @@ func resumeSupervisor(ctx context.Context, config Config, newWorker func() *exec
 		files[name] = os.NewFile(uintptr(descriptor), name)
 	}
 	process, processErr := os.FindProcess(state.WorkerID)
-	control, controlErr := newChannel(files["control"])
-	requester, requesterErr := newChannel(files["requester"])
+	control, controlErr := NewChannel(files["control"])
+	requester, requesterErr := NewChannel(files["requester"])
 	err = errors.Join(processErr, controlErr, requesterErr)
 	if err != nil {
-		return fmt.Errorf("resume the supervisor of %s: %w", config.mountPoint, err)
+		return fmt.Errorf("resume the supervisor of %s: %w", config.MountPoint, err)
 	}
-	config.scope = state.Scope
+	config.Scope = state.Scope
 	s := &supervisor{config: config, newWorker: newWorker}
 	s.connection = &fusedevice.Connection{Device: files["device"], DeviceNumber: state.Scope.DeviceNumber}
 	defer s.connection.Close()
@@ -141,7 +141,7 @@ func resumeSupervisor(ctx context.Context, config Config, newWorker func() *exec
 	}
 	go s.worker.watchExit()
 	return s.run(ctx, func() {
-		config.Logger.Info("the mount has been handed over", "directory", config.mountPoint, "version", config.Version)
-		_, _ = requester.sendResult(nil), requester.Close()
+		config.Logger.Info("the mount has been handed over", "directory", config.MountPoint, "version", config.Version)
+		_, _ = requester.SendResult(nil), requester.Close()
 	})
 }

@@ -1,9 +1,12 @@
-package mount
+// Package supervisor keeps the kernel connection of a mount while its serving processes crash or are
+// replaced by another executable. It does not interpret their state.
+package supervisor
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
 	"time"
@@ -11,16 +14,43 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
 const (
-	// The supervisor gives up after maxWorkerFailures workers in a row have lasted
+	// The supervisor gives up after MaxWorkerFailures workers in a row have lasted
 	// less than stableWorkerTime, so that callers get an error instead of waiting.
-	maxWorkerFailures = 20
+	MaxWorkerFailures = 20
 	stableWorkerTime  = time.Second
 	restartDelay      = 50 * time.Millisecond
 )
+
+// Config describes a mount.
+type Config struct {
+	Client *clientcore.Client
+	Logger *slog.Logger
+	// Version and HandoverFormatVersion are those of this executable.
+	Version               string
+	HandoverFormatVersion uint8
+	// ControlSocket is the path at which the supervisor accepts upgrades. The default is under /run.
+	ControlSocket string
+	MountPoint    string
+	Scope         Scope
+}
+
+// Scope is what all workers of a mount serve, with the credential's restrictions applied.
+type Scope struct {
+	Prefix, AccessPrefix []byte
+	IsReadOnly           bool
+	// HasRoot says that the directory of Prefix met IsLastingRoot at the start. A release that lacks the field ignores it.
+	HasRoot bool
+	// MountID is the same in all workers of a mount.
+	MountID       uint64
+	DeviceNumber  uint64
+	SupervisorID  int
+	ControlSocket string
+}
 
 // supervisor keeps one worker process serving a mount. The kernel connection stays open in
 // this process, so a crash of the worker breaks neither the mount point nor its bind mounts.
@@ -33,19 +63,19 @@ type supervisor struct {
 	executable *os.File
 }
 
-// supervise mounts config.mountPoint and returns when the mount has ended.
-func supervise(ctx context.Context, config Config, newWorker func() *exec.Cmd, onMounted func()) error {
-	connection, err := connectKernel(config, config.mountPoint)
+// Run mounts config.mountPoint and returns when the mount has ended.
+func Run(ctx context.Context, config Config, newWorker func() *exec.Cmd, onMounted func()) error {
+	connection, err := fusedevice.Mount(config.MountPoint, config.Scope.IsReadOnly)
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
-	config.scope.SupervisorID, config.scope.DeviceNumber = os.Getpid(), connection.DeviceNumber
-	config.scope.ControlSocket = getControlSocketPath(&config)
+	config.Scope.SupervisorID, config.Scope.DeviceNumber = os.Getpid(), connection.DeviceNumber
+	config.Scope.ControlSocket = getControlSocketPath(&config)
 	s := &supervisor{config: config, newWorker: newWorker, connection: connection}
 	s.worker, err = newWorkerMemory()
 	if err != nil {
-		return errors.Join(err, fusedevice.Unmount(config.mountPoint))
+		return errors.Join(err, fusedevice.Unmount(config.MountPoint))
 	}
 	s.restartWorker()
 	return s.run(ctx, onMounted)
@@ -53,7 +83,7 @@ func supervise(ctx context.Context, config Config, newWorker func() *exec.Cmd, o
 
 // run calls onReady once the mount can be handed over.
 func (s *supervisor) run(ctx context.Context, onReady func()) error {
-	directory, device := s.config.mountPoint, s.connection.Device
+	directory, device := s.config.MountPoint, s.connection.Device
 	requests, stopListening := listenForUpgrades(&s.config)
 	defer stopListening()
 	onReady()
@@ -63,7 +93,7 @@ func (s *supervisor) run(ctx context.Context, onReady func()) error {
 		if time.Since(start) > stableWorkerTime {
 			failureCount = 1
 		}
-		hasSuccessor := ctx.Err() == nil && failureCount < maxWorkerFailures
+		hasSuccessor := ctx.Err() == nil && failureCount < MaxWorkerFailures
 		if errors.Is(err, errExitBlocked) && (!hasSuccessor || fusedevice.AbortRequests(device) != nil) {
 			// Only the end of the whole connection releases the worker and its callers.
 			return fmt.Errorf("the worker for %s: %w", directory, errors.Join(err, s.connection.Abort()))
@@ -73,7 +103,7 @@ func (s *supervisor) run(ctx context.Context, onReady func()) error {
 			return nil
 		case ctx.Err() != nil:
 			return fusedevice.Unmount(directory)
-		case failureCount == maxWorkerFailures:
+		case failureCount == MaxWorkerFailures:
 			// The dead mount stays, so that nobody writes to the directory beneath it.
 			err = errors.Join(err, unix.ECHILD)
 			return fmt.Errorf("the worker for %s failed %d times in a row: %w", directory, failureCount, err)
