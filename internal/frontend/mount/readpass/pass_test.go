@@ -333,6 +333,14 @@ func TestSeededReadersGetOneWholeContentOrAnError(t *testing.T) {
 	require.Greater(t, successCount, seedCount*3/4)
 }
 
+func TestPreviousFormatHasTheOutdatedSizeOfAPass(t *testing.T) {
+	d := openDescriptor(100)
+	d.rewrite(200)
+	d.read(0, 40)
+	d.handOver(t, false)
+	require.EqualValues(t, 100, d.outdatedSize)
+}
+
 func TestRestoredPassRefusesReplacedContent(t *testing.T) {
 	var record Record
 	d := openDescriptor(100)

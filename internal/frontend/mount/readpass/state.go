@@ -1,6 +1,7 @@
 package readpass
 
 import (
+	"cmp"
 	"maps"
 
 	"tierstore.example/tierstore/internal/base/codec"
@@ -77,6 +78,10 @@ func CodeVersion(g *codec.Graph, pointer **clientcore.Object) {
 // Code codes p for a handover. isExtended is false for format 1, which the previous release uses.
 func (p *Pass) Code(g *codec.Graph, isExtended bool) {
 	c, t := g.Coder, &p.transfers
+	if !isExtended && !c.IsDecoding() {
+		p.setOutdatedSize(&p.cursor)
+		t.visitCursors(p.setOutdatedSize)
+	}
 	p.codeCursor(g)
 	// The write buffer of a read may have been discarded.
 	maps.DeleteFunc(p.threadReads, func(_ uint32, read threadRead) bool { return read.Buffer != nil })
@@ -114,6 +119,15 @@ func (p *Pass) Code(g *codec.Graph, isExtended bool) {
 	codec.Each(c, codec.Bool, &p.hasRead, &p.hasStat, &p.hasWritten, &t.hasOutdatedSize)
 	if isExtended {
 		p.codeExtension(g)
+	}
+}
+
+// setOutdatedSize is for the previous release, which finds that size only at the start of a pass.
+func (p *Pass) setOutdatedSize(position *cursor) {
+	for shown := range p.sizes.all {
+		if position.end > 0 && position.firstOffset == 0 && shown.size > position.end && shown.isOutdatedBy(position.version) {
+			position.outdatedSize = cmp.Or(position.outdatedSize, shown.size)
+		}
 	}
 }
 
