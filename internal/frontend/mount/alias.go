@@ -70,7 +70,7 @@ func resolveAlias(r *request, v *volume.Volume, directory, name string) (string,
 }
 
 // isUsableName reports whether name in directory can stand for an object.
-func (fs *fileSystem) isUsableName(owner fstree.Tree, directory, name string) bool {
+func (fs *nameServer) isUsableName(owner fstree.Tree, directory, name string) bool {
 	if t, isView := owner.(*view.Transaction); isView && t.IsControlKey(directory+name) {
 		return false
 	}
@@ -78,7 +78,7 @@ func (fs *fileSystem) isUsableName(owner fstree.Tree, directory, name string) bo
 }
 
 // findAliased returns the entry that a listing shows under the alias at.name, or ENOENT.
-func (fs *fileSystem) findAliased(r *request, at *kernelcache.Location) (fstree.Entry, error) {
+func (fs *nameServer) findAliased(r *request, at *kernelcache.Location) (fstree.Entry, error) {
 	owner, directory := at.Parent.Tree, strings.TrimSuffix(at.Path, at.Name)
 	if !strings.HasPrefix(at.Name, aliasPrefix) || owner == fstree.Tree(fs.transactions) {
 		return fstree.Entry{}, unix.ENOENT
@@ -126,7 +126,7 @@ func newHiddenDirectoryCache() *otter.Cache[string, uint64] {
 
 // checkHidden returns ENOENT unless a file hides the directory at key, or did when this mount recently
 // showed it. The alias must outlast that file, because rm -r has listed both.
-func (fs *fileSystem) checkHidden(r *request, key string, fileID uint64) error {
+func (fs *nameServer) checkHidden(r *request, key string, fileID uint64) error {
 	if hiddenID, isFound := fs.hiddenDirectories.GetIfPresent(key); isFound && hiddenID == fileID {
 		return nil
 	}

@@ -17,7 +17,7 @@ import (
 
 // allocateFile extends a file by a hole. No space is reserved, because every write goes
 // to new blocks. Without it, posix_fallocate would write one byte to each 4 KiB.
-func (fs *fileSystem) allocateFile(r *request) error {
+func (fs *fileServer) allocateFile(r *request) error {
 	input := fusedevice.GetInput[fuse.FallocateIn](r)
 	open, err := fs.nodes.GetFile(input.Fh)
 	if err != nil {

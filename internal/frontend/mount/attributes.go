@@ -57,14 +57,14 @@ func fillAttributes(output *fuse.Attr, found *fstree.Entry) {
 
 // target is the subject of a request that names a node and perhaps a descriptor.
 type target struct {
-	fs      *fileSystem
+	fs      *attributeServer
 	node    *kernelcache.Node
 	address fstree.Address
 	// open is nil if the request came by path.
 	open *kernelcache.OpenFile
 }
 
-func (fs *fileSystem) getTarget(r *request, hasHandle bool, handleID uint64) (result target, err error) {
+func (fs *attributeServer) getTarget(r *request, hasHandle bool, handleID uint64) (result target, err error) {
 	result.fs = fs
 	result.node, result.address, err = fs.nodes.GetNode(r.Pid, r.NodeId)
 	if err != nil || result.node.FileType != unix.S_IFREG {
@@ -93,7 +93,7 @@ func (t *target) stat(r *request) (found fstree.Entry, err error) {
 func (t *target) statNode(r *request) (fstree.Entry, error) {
 	found, err := t.node.Tree.Stat(r, t.address)
 	if errors.Is(err, unix.ENOENT) && t.node.Directory != nil {
-		return t.fs.getRemovedDirectory(r)
+		return t.fs.names.getRemovedDirectory(r)
 	}
 	if err == nil && found.Key != t.address.Key {
 		t.fs.nodes.NoteEntry(t.node, &found)
@@ -126,7 +126,7 @@ func (t *target) update(r *request, edit fstree.Editor) (fstree.Entry, error) {
 }
 
 // getEntry returns the state of the request's node.
-func (fs *fileSystem) getEntry(r *request) (fstree.Entry, error) {
+func (fs *attributeServer) getEntry(r *request) (fstree.Entry, error) {
 	subject, err := fs.getTarget(r, false, 0)
 	if err != nil {
 		return fstree.Entry{}, err
@@ -134,7 +134,7 @@ func (fs *fileSystem) getEntry(r *request) (fstree.Entry, error) {
 	return subject.stat(r)
 }
 
-func (fs *fileSystem) setAttributes(r *request) error {
+func (fs *attributeServer) setAttributes(r *request) error {
 	input := fusedevice.GetInput[fuse.SetAttrIn](r)
 	subject, err := fs.getTarget(r, input.Valid&fuse.FATTR_FH != 0, input.Fh)
 	if err != nil {
@@ -236,7 +236,7 @@ func addTimes(result *fstree.Change, caller *fuse.Caller, input *fuse.SetAttrIn,
 	return nil
 }
 
-func (fs *fileSystem) testAccess(r *request) error {
+func (fs *attributeServer) testAccess(r *request) error {
 	found, err := fs.getEntry(r)
 	if err != nil {
 		return err
@@ -244,7 +244,7 @@ func (fs *fileSystem) testAccess(r *request) error {
 	return permission.CheckAccess(&r.Caller, found.Key, &found.Info, fusedevice.GetInput[fuse.AccessIn](r).Mask)
 }
 
-func (fs *fileSystem) getStatistics(r *request) error {
+func (fs *attributeServer) getStatistics(r *request) error {
 	usage, err := fs.volume.Store.Client.GetUsage(r.GetContext())
 	if errors.Is(err, clientcore.ErrPermission) {
 		// A node of protocol version 4 hides the usage from a credential with a prefix.

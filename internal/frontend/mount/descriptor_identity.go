@@ -19,7 +19,7 @@ import (
 // handleIDCommand is _IOR(0xF5, 1, uint64).
 const handleIDCommand = 2<<30 | 8<<16 | 0xF5<<8 | 1
 
-func (fs *fileSystem) serveIoctl(r *request) error {
+func (fs *attributeServer) serveIoctl(r *request) error {
 	input := fusedevice.GetInput[fuse.IoctlIn](r)
 	if input.Cmd != handleIDCommand {
 		fs.observeIoctl(r)
@@ -32,7 +32,7 @@ func (fs *fileSystem) serveIoctl(r *request) error {
 
 // identifyDescriptor returns the open file of n that the system call of r uses. It returns nil for
 // a call by path, through O_PATH or through a stacked file system.
-func (fs *fileSystem) identifyDescriptor(r *request, n *kernelcache.Node) (*kernelcache.OpenFile, error) {
+func (fs *attributeServer) identifyDescriptor(r *request, n *kernelcache.Node) (*kernelcache.OpenFile, error) {
 	call, err := callers.Inspect(r)
 	if err != nil || !call.UsesDescriptor() {
 		return nil, err

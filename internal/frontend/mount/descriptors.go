@@ -18,7 +18,7 @@ import (
 )
 
 // replyWithHandle registers opened, or releases it after an error.
-func (fs *fileSystem) replyWithHandle(r *request, n *kernelcache.Node, opened fstree.Descriptor, found *fstree.Entry, flags uint32) error {
+func (fs *fileServer) replyWithHandle(r *request, n *kernelcache.Node, opened fstree.Descriptor, found *fstree.Entry, flags uint32) error {
 	open, err := fs.nodes.AddFile(r.Pid, n, opened, found, flags)
 	if err != nil {
 		opened.Release()
@@ -48,7 +48,7 @@ func (fs *fileSystem) replyWithHandle(r *request, n *kernelcache.Node, opened fs
 	return nil
 }
 
-func (fs *fileSystem) openFile(r *request) error {
+func (fs *fileServer) openFile(r *request) error {
 	flags := fusedevice.GetInput[fuse.OpenIn](r).Flags
 	if fs.isReadOnly && fstree.CanChangeFile(flags) {
 		return unix.EROFS
@@ -77,10 +77,10 @@ func (fs *fileSystem) openFile(r *request) error {
 	return fs.replyWithHandle(r, n, opened, &found, flags)
 }
 
-func (fs *fileSystem) createFile(r *request) error {
+func (fs *fileServer) createFile(r *request) error {
 	input := fusedevice.GetInput[fuse.CreateIn](r)
 	name, _ := fusedevice.CutName(fusedevice.GetPayload[fuse.CreateIn](r))
-	at, err := fs.locate(r, r.NodeId, name)
+	at, err := fs.names.locate(r, r.NodeId, name)
 	if err != nil {
 		return err
 	}
@@ -88,12 +88,12 @@ func (fs *fileSystem) createFile(r *request) error {
 	if err != nil {
 		return err
 	}
-	n := fs.addEntry(r, &at, &created)
+	n := fs.names.addEntry(r, &at, &created)
 	fs.nodes.Selector.NoteOpen(n, r.Pid)
 	return fs.replyWithHandle(r, n, opened, &created, input.Flags)
 }
 
-func (fs *fileSystem) readFile(r *request) error {
+func (fs *fileServer) readFile(r *request) error {
 	input := fusedevice.GetInput[fuse.ReadIn](r)
 	open, err := fs.nodes.GetFile(input.Fh)
 	if err != nil {
@@ -119,7 +119,7 @@ func (fs *fileSystem) readFile(r *request) error {
 	return h.ReadWithoutPages(r, fs.cache, open.Node)
 }
 
-func (fs *fileSystem) writeFile(r *request) error {
+func (fs *fileServer) writeFile(r *request) error {
 	input := fusedevice.GetInput[fuse.WriteIn](r)
 	open, err := fs.nodes.GetFile(input.Fh)
 	if err == nil {
@@ -151,7 +151,7 @@ func (fs *fileSystem) writeFile(r *request) error {
 	return err
 }
 
-func (fs *fileSystem) flushFile(r *request) error {
+func (fs *fileServer) flushFile(r *request) error {
 	input := fusedevice.GetInput[fuse.FlushIn](r)
 	open, err := fs.nodes.GetFile(input.Fh)
 	if err != nil {
@@ -175,7 +175,7 @@ func (fs *fileSystem) flushFile(r *request) error {
 	return err
 }
 
-func (fs *fileSystem) syncFile(r *request) error {
+func (fs *fileServer) syncFile(r *request) error {
 	open, err := fs.nodes.GetFile(fusedevice.GetInput[fuse.FsyncIn](r).Fh)
 	if err != nil {
 		return err
@@ -189,7 +189,7 @@ func (fs *fileSystem) syncFile(r *request) error {
 	return open.Sync(r)
 }
 
-func (fs *fileSystem) releaseFile(r *request) error {
+func (fs *fileServer) releaseFile(r *request) error {
 	open := fs.nodes.RemoveFile(fusedevice.GetInput[fuse.ReleaseIn](r).Fh)
 	if open != nil {
 		if h, isHandle := open.Descriptor.(*volume.Handle); isHandle {
@@ -202,14 +202,14 @@ func (fs *fileSystem) releaseFile(r *request) error {
 }
 
 // limitReadMemory follows an open or a read of h.
-func (fs *fileSystem) limitReadMemory(h *volume.Handle) {
+func (fs *fileServer) limitReadMemory(h *volume.Handle) {
 	if memory := &fs.volume.ReadMemory; memory.Charge(&h.Pass) {
 		memory.EnforceLimit(fs.nodes.ListPasses, callers.IsThreadRunning)
 	}
 }
 
 // syncOtherNodes follows a change through open, which the kernel applies only to its own node.
-func (fs *fileSystem) syncOtherNodes(r *request, open *kernelcache.OpenFile) {
+func (fs *fileServer) syncOtherNodes(r *request, open *kernelcache.OpenFile) {
 	switch changer := open.Descriptor.(type) {
 	case *volume.Handle:
 		fs.sizes.SyncChange(r, open, changer)
@@ -220,7 +220,7 @@ func (fs *fileSystem) syncOtherNodes(r *request, open *kernelcache.OpenFile) {
 	}
 }
 
-func (fs *fileSystem) getTrees() kernelcache.Trees {
+func (fs *fileServer) getTrees() kernelcache.Trees {
 	return kernelcache.Trees{
 		Volume: fs.volume, Views: fs.transactions,
 		Prefix: fs.volume.Store.Prefix, ViewsName: volume.TransactionDirectoryName, ViewsFileID: fs.transactions.GetFileID(),

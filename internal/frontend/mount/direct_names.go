@@ -10,26 +10,26 @@ import (
 )
 
 // directNames implements direct.Names.
-type directNames struct{ fs *fileSystem }
+type directNames struct{ names *nameServer }
 
 func (n directNames) GetKnownLocation(r *request, parentID uint64, path string) (kernelcache.Location, error) {
-	return n.fs.getKnownLocation(r, parentID, path)
+	return n.names.getKnownLocation(r, parentID, path)
 }
 
 func (n directNames) UpdateLocation(r *request, at *kernelcache.Location) (isChanged bool, _ error) {
-	return n.fs.updateLocation(r, at)
+	return n.names.updateLocation(r, at)
 }
 
 func (n directNames) CheckName(r *request, at *kernelcache.Location, access uint32) error {
-	return n.fs.checkName(r, at, access)
+	return n.names.checkName(r, at, access)
 }
 
 func (n directNames) AddEntry(r *request, at *kernelcache.Location, found *fstree.Entry) {
-	n.fs.addEntry(r, at, found)
+	n.names.addEntry(r, at, found)
 }
 
 func (n directNames) IsSpecial(path, name string) bool {
-	return strings.HasPrefix(name, aliasPrefix) || n.fs.isReserved(n.fs.volume, path)
+	return strings.HasPrefix(name, aliasPrefix) || n.names.isReserved(n.names.volume, path)
 }
 
 func (directNames) GetNewAttributes(r *request, directory *fstree.Entry, mode uint32) clientcore.Attributes {
@@ -42,7 +42,7 @@ func (directNames) IsProtectedFromCreate(userID uint32, directory, child *fstree
 
 func (fs *fileSystem) serveDirect(r *request) error {
 	if r.Opcode == fusedevice.OpStatfs {
-		return fs.getStatistics(r)
+		return fs.attributes.getStatistics(r)
 	}
 	return fs.direct.Serve(r)
 }

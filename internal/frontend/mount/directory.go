@@ -34,18 +34,18 @@ type openDirectory struct {
 	limit   int
 }
 
-func (fs *fileSystem) newOpenDirectory(fileID uint64) *openDirectory {
+func (fs *directoryServer) newOpenDirectory(fileID uint64) *openDirectory {
 	return &openDirectory{mutex: fstree.NewWaitMutex(), fileID: fileID, offsets: directoryOffsets{totalSize: &fs.offsetMemory}}
 }
 
-func (fs *fileSystem) openDirectory(r *request) error {
+func (fs *directoryServer) openDirectory(r *request) error {
 	n, at, err := fs.nodes.GetNode(r.Pid, r.NodeId)
 	if err != nil {
 		return err
 	}
 	found, err := fstree.GetEffectiveDirectory(r, n.Tree, at)
 	if errors.Is(err, unix.ENOENT) {
-		found, err = fs.getRemovedDirectory(r)
+		found, err = fs.names.getRemovedDirectory(r)
 	}
 	if err == nil {
 		err = permission.CheckAccess(&r.Caller, found.Key, &found.Info, unix.R_OK)
@@ -60,7 +60,7 @@ func (fs *fileSystem) openDirectory(r *request) error {
 	return nil
 }
 
-func (fs *fileSystem) releaseDirectory(r *request) error {
+func (fs *directoryServer) releaseDirectory(r *request) error {
 	fs.directoryMutex.Lock()
 	defer fs.directoryMutex.Unlock()
 	id := fusedevice.GetInput[fuse.ReleaseIn](r).Fh
@@ -72,7 +72,7 @@ func (fs *fileSystem) releaseDirectory(r *request) error {
 }
 
 // syncDirectory commits the new files of the directory.
-func (fs *fileSystem) syncDirectory(r *request) error {
+func (fs *directoryServer) syncDirectory(r *request) error {
 	n, at, err := fs.nodes.GetNode(r.Pid, r.NodeId)
 	if err != nil || !n.IsVolumeDirectory() {
 		return err
@@ -83,7 +83,7 @@ func (fs *fileSystem) syncDirectory(r *request) error {
 	}))
 }
 
-func (fs *fileSystem) readDirectory(r *request) error {
+func (fs *directoryServer) readDirectory(r *request) error {
 	input := fusedevice.GetInput[fuse.ReadIn](r)
 	fs.directoryMutex.Lock()
 	d := fs.directories[input.Fh]
@@ -133,7 +133,7 @@ func (d *openDirectory) seek(offset uint64) error {
 }
 
 // loadPage lists the entries after d.end.
-func (fs *fileSystem) loadPage(r *request, d *openDirectory) error {
+func (fs *directoryServer) loadPage(r *request, d *openDirectory) error {
 	n, at, err := fs.nodes.GetNode(r.Pid, r.NodeId)
 	if err != nil {
 		return err
@@ -149,7 +149,7 @@ func (fs *fileSystem) loadPage(r *request, d *openDirectory) error {
 		isHidden := d.end.advance(relativeKey)
 		if isHidden {
 			child.Name = formatAlias(relativeKey)
-			fs.hiddenDirectories.Set(key+relativeKey, child.Ino)
+			fs.names.hiddenDirectories.Set(key+relativeKey, child.Ino)
 		}
 		d.page, relativeKeys = append(d.page, child), append(relativeKeys, relativeKey)
 	}
@@ -161,7 +161,7 @@ func (fs *fileSystem) loadPage(r *request, d *openDirectory) error {
 		child := &children.Entries[index]
 		relativeKey := child.Key[len(key):]
 		name := strings.TrimSuffix(relativeKey, "/")
-		if !fs.isUsableName(n.Tree, key, name) {
+		if !fs.names.isUsableName(n.Tree, key, name) {
 			name = formatAlias(relativeKey)
 		}
 		if slices.Contains(start.hidingFiles, name) {

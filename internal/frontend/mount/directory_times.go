@@ -10,7 +10,7 @@ import (
 
 // statWithTimes is stat with the times of a directory's entries. The kernel caches no
 // attributes, so each stat call sends GETATTR, and a path lookup can do without them.
-func (fs *fileSystem) statWithTimes(r *request, subject *target) (fstree.Entry, error) {
+func (fs *attributeServer) statWithTimes(r *request, subject *target) (fstree.Entry, error) {
 	if t, isView := subject.node.Tree.(*view.Transaction); isView {
 		return subject.statInView(r, t)
 	}

@@ -4,147 +4,103 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"unsafe"
 
 	"tierstore.example/tierstore/internal/frontend/mount/direct"
-	"tierstore.example/tierstore/internal/frontend/mount/view"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"github.com/maypok86/otter/v2"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
-	"tierstore.example/tierstore/internal/frontend/mount/throttle"
-	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
-// fileSystem translates the kernel's requests into calls of a tree.
-type fileSystem struct {
-	sizes volume.NodeSizes
-	// offsetMemory is the size of all directoryOffsets.
-	offsetMemory atomic.Int64
-
-	volume       *volume.Volume
-	transactions *view.Directory
-	nodes        *kernelcache.Table
-	server       *fusedevice.Server
-	direct       *direct.Server
-	// deviceNumber identifies the file system in mount tables.
-	deviceNumber uint64
-	mountPoint   string
-	isReadOnly   bool
-	walks        walkTable
-	// hiddenDirectories has, by key, the FileID of each directory that was recently shown under an alias.
-	hiddenDirectories *otter.Cache[string, uint64]
-	cleanup           cleanupSchedule
-	// contention is active while that of any DirectoryLock is.
-	contention throttle.ExpiringFlag
-	largeFiles throttle.LargeFileLimiter
-	cache      *kernelcache.Cache
-	// directoryMutex guards directories, which is indexed by handle ID.
-	directoryMutex sync.Mutex
-	directories    map[uint64]*openDirectory
-
-	version, controlSocket string
-	handover               handoverStatus
-	failureCounts          [len(countedErrnos)]atomic.Uint64
-}
-
 type operation struct {
-	run func(*fileSystem, *request) error
+	run func(*request) error
 	// isMutation is refused on a read-only mount, even after a remount.
 	isMutation bool
 }
 
 // newNameChange returns an operation that the kernel sends under the locks of its directories.
-func newNameChange(run func(*fileSystem, *request) error) operation {
-	return operation{isMutation: true, run: func(fs *fileSystem, r *request) error {
-		defer fs.trackChange(r, r.NodeId)()
+func (fs *fileSystem) newNameChange(run func(*request) error) operation {
+	return operation{isMutation: true, run: func(r *request) error {
+		defer fs.names.trackChange(r, r.NodeId)()
 		if r.GetTargetNodeID() != r.NodeId {
-			defer fs.trackChange(r, r.GetTargetNodeID())()
+			defer fs.names.trackChange(r, r.GetTargetNodeID())()
 		}
-		return run(fs, r)
+		return run(r)
 	}}
 }
 
 // fenceRead returns an operation that fails if its result may show the writes of a lost lock's next holder.
-func fenceRead(read func(*fileSystem, *request) error) func(*fileSystem, *request) error {
-	return func(fs *fileSystem, r *request) error {
-		if err := read(fs, r); err != nil {
+func (fs *fileSystem) fenceRead(read func(*request) error) func(*request) error {
+	return func(r *request) error {
+		if err := read(r); err != nil {
 			return err
 		}
 		return fs.volume.Store.Locks.CheckCaller(r)
 	}
 }
 
-// operations is indexed by opcode. The kernel has a fallback or a suitable errno
+// newOperations returns the operations by opcode. The kernel has a fallback or a suitable errno
 // for each missing one, and stops sending it.
-var operations = [fusedevice.OpcodeCount]operation{
-	fusedevice.OpLookup:      {run: (*fileSystem).lookup},
-	fusedevice.OpForget:      {run: (*fileSystem).forget},
-	fusedevice.OpBatchForget: {run: (*fileSystem).forgetBatch},
-	fusedevice.OpGetAttr:     {run: (*fileSystem).getAttributes},
-	fusedevice.OpSetAttr:     {run: (*fileSystem).setAttributes, isMutation: true},
-	fusedevice.OpAccess:      {run: (*fileSystem).testAccess},
-	fusedevice.OpStatfs:      {run: (*fileSystem).getStatistics},
-	fusedevice.OpReadlink:    {run: fenceRead((*fileSystem).readLink)},
-	fusedevice.OpSymlink:     newNameChange((*fileSystem).makeSymlink),
-	fusedevice.OpMknod:       newNameChange((*fileSystem).makeNode),
-	fusedevice.OpMkdir:       newNameChange((*fileSystem).makeDirectory),
-	fusedevice.OpUnlink:      newNameChange((*fileSystem).removeName),
-	fusedevice.OpRmdir:       newNameChange((*fileSystem).removeName),
-	fusedevice.OpRename:      newNameChange((*fileSystem).rename),
-	fusedevice.OpRename2:     newNameChange((*fileSystem).rename),
-	fusedevice.OpLink:        {run: func(*fileSystem, *request) error { return unix.EPERM }},
-	fusedevice.OpIoctl:       {run: (*fileSystem).serveIoctl},
-	fusedevice.OpCreate:      newNameChange((*fileSystem).createFile),
-	fusedevice.OpOpen:        {run: (*fileSystem).openFile},
-	fusedevice.OpRead:        {run: fenceRead((*fileSystem).readFile)},
-	fusedevice.OpWrite:       {run: (*fileSystem).writeFile, isMutation: true},
-	fusedevice.OpFallocate:   {run: (*fileSystem).allocateFile, isMutation: true},
-	fusedevice.OpFlush:       {run: (*fileSystem).flushFile},
-	fusedevice.OpFsync:       {run: (*fileSystem).syncFile},
-	fusedevice.OpRelease:     {run: (*fileSystem).releaseFile},
-	fusedevice.OpGetLock:     {run: (*fileSystem).getLock},
-	fusedevice.OpSetLock:     {run: (*fileSystem).setLockAfterLoads},
-	fusedevice.OpSetLockWait: {run: (*fileSystem).setLockAfterLoads},
-	fusedevice.OpOpenDir:     {run: (*fileSystem).openDirectory},
-	fusedevice.OpReadDir:     {run: fenceRead((*fileSystem).readDirectory)},
-	fusedevice.OpFsyncDir:    {run: (*fileSystem).syncDirectory},
-	fusedevice.OpReleaseDir:  {run: (*fileSystem).releaseDirectory},
-	fusedevice.OpGetXattr:    {run: (*fileSystem).getExtendedAttribute},
-	fusedevice.OpListXattr:   {run: (*fileSystem).listExtendedAttributes},
-	fusedevice.OpSetXattr:    {run: (*fileSystem).setExtendedAttribute, isMutation: true},
-	fusedevice.OpRemoveXattr: {run: (*fileSystem).removeExtendedAttribute, isMutation: true},
+func (fs *fileSystem) newOperations() [fusedevice.OpcodeCount]operation {
+	return [fusedevice.OpcodeCount]operation{
+		fusedevice.OpLookup:      {run: fs.names.lookup},
+		fusedevice.OpForget:      {run: fs.forget},
+		fusedevice.OpBatchForget: {run: fs.forgetBatch},
+		fusedevice.OpGetAttr:     {run: fs.attributes.getAttributes},
+		fusedevice.OpSetAttr:     {run: fs.attributes.setAttributes, isMutation: true},
+		fusedevice.OpAccess:      {run: fs.attributes.testAccess},
+		fusedevice.OpStatfs:      {run: fs.attributes.getStatistics},
+		fusedevice.OpReadlink:    {run: fs.fenceRead(fs.names.readLink)},
+		fusedevice.OpSymlink:     fs.newNameChange(fs.names.makeSymlink),
+		fusedevice.OpMknod:       fs.newNameChange(fs.names.makeNode),
+		fusedevice.OpMkdir:       fs.newNameChange(fs.names.makeDirectory),
+		fusedevice.OpUnlink:      fs.newNameChange(fs.names.removeName),
+		fusedevice.OpRmdir:       fs.newNameChange(fs.names.removeName),
+		fusedevice.OpRename:      fs.newNameChange(fs.names.rename),
+		fusedevice.OpRename2:     fs.newNameChange(fs.names.rename),
+		fusedevice.OpLink:        {run: func(*request) error { return unix.EPERM }},
+		fusedevice.OpIoctl:       {run: fs.attributes.serveIoctl},
+		fusedevice.OpCreate:      fs.newNameChange(fs.files.createFile),
+		fusedevice.OpOpen:        {run: fs.files.openFile},
+		fusedevice.OpRead:        {run: fs.fenceRead(fs.files.readFile)},
+		fusedevice.OpWrite:       {run: fs.files.writeFile, isMutation: true},
+		fusedevice.OpFallocate:   {run: fs.files.allocateFile, isMutation: true},
+		fusedevice.OpFlush:       {run: fs.files.flushFile},
+		fusedevice.OpFsync:       {run: fs.files.syncFile},
+		fusedevice.OpRelease:     {run: fs.files.releaseFile},
+		fusedevice.OpGetLock:     {run: fs.files.getLock},
+		fusedevice.OpSetLock:     {run: fs.files.setLockAfterLoads},
+		fusedevice.OpSetLockWait: {run: fs.files.setLockAfterLoads},
+		fusedevice.OpOpenDir:     {run: fs.listings.openDirectory},
+		fusedevice.OpReadDir:     {run: fs.fenceRead(fs.listings.readDirectory)},
+		fusedevice.OpFsyncDir:    {run: fs.listings.syncDirectory},
+		fusedevice.OpReleaseDir:  {run: fs.listings.releaseDirectory},
+		fusedevice.OpGetXattr:    {run: fs.attributes.getExtendedAttribute},
+		fusedevice.OpListXattr:   {run: fs.attributes.listExtendedAttributes},
+		fusedevice.OpSetXattr:    {run: fs.attributes.setExtendedAttribute, isMutation: true},
+		fusedevice.OpRemoveXattr: {run: fs.attributes.removeExtendedAttribute, isMutation: true},
+	}
 }
 
 func (fs *fileSystem) handleRequest(r *request) unix.Errno {
-	if r.Opcode >= fusedevice.OpcodeCount || operations[r.Opcode].run == nil {
+	if r.Opcode >= fusedevice.OpcodeCount || fs.operations[r.Opcode].run == nil {
 		return unix.ENOSYS
 	}
-	if fs.isReadOnly && operations[r.Opcode].isMutation {
+	if fs.isReadOnly && fs.operations[r.Opcode].isMutation {
 		return unix.EROFS
 	}
 	err := checkCallerVisible(r)
 	if err != nil {
 		return fstree.ToErrno(err)
 	}
-	run := operations[r.Opcode].run
-	switch {
-	case direct.IsRequest(r):
-		run = (*fileSystem).serveDirect
-	case isPrivateLookup(r):
-		run = (*fileSystem).lookUpPrivateName
-	case fs.nodes.IsReplayThread(r.Pid) && r.Opcode != fusedevice.OpLookup:
-		run = (*fileSystem).serveReplay
-	}
 	if r.Opcode == fusedevice.OpWrite {
-		err = fs.runChargedWrite(r, run)
+		err = fs.files.runChargedWrite(r, fs.runOperation)
 	} else {
-		err = run(fs, r)
+		err = fs.runOperation(r)
 	}
 	if errors.Is(err, fusedevice.Suspended) {
 		// Another goroutine may finish r.
@@ -152,7 +108,7 @@ func (fs *fileSystem) handleRequest(r *request) unix.Errno {
 	}
 	errno := fstree.ToErrno(err)
 	if errno != 0 || r.Opcode != fusedevice.OpLookup {
-		fs.walks.endWalk(r.Pid)
+		fs.names.walks.endWalk(r.Pid)
 	}
 	noteRequestEnd(r, fs.volume)
 	switch errno {
@@ -167,6 +123,18 @@ func (fs *fileSystem) handleRequest(r *request) unix.Errno {
 		fs.volume.Store.Logger.Warn("request failed with EIO", "opcode", r.Opcode, "error", err)
 	}
 	return errno
+}
+
+func (fs *fileSystem) runOperation(r *request) error {
+	switch {
+	case direct.IsRequest(r):
+		return fs.serveDirect(r)
+	case isPrivateLookup(r):
+		return fs.files.lookUpPrivateName(r)
+	case fs.nodes.IsReplayThread(r.Pid) && r.Opcode != fusedevice.OpLookup:
+		return fs.files.serveReplay(r)
+	}
+	return fs.operations[r.Opcode].run(r)
 }
 
 func (fs *fileSystem) forget(r *request) error {

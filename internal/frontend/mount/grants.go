@@ -21,7 +21,7 @@ import (
 // loadPollInterval is the time between two checks of such a load.
 const loadPollInterval = time.Millisecond
 
-func (fs *fileSystem) setLockAfterLoads(r *request) error {
+func (fs *fileServer) setLockAfterLoads(r *request) error {
 	err := fs.setLock(r)
 	if err != nil || fusedevice.GetInput[fuse.LkIn](r).Lk.Typ == unix.F_UNLCK {
 		return err
@@ -38,7 +38,7 @@ func (fs *fileSystem) setLockAfterLoads(r *request) error {
 }
 
 // findLoads returns the read-only descriptors that other threads of the caller's process may be reading for the first time.
-func (fs *fileSystem) findLoads(r *request) (loads []*kernelcache.OpenFile) {
+func (fs *fileServer) findLoads(r *request) (loads []*kernelcache.OpenFile) {
 	for _, open := range fs.nodes.GetRecentReaders(clock.Now() - readpass.MaxIdleTime) {
 		if h := open.Descriptor.(*volume.Handle); h.Pass.IsLoading() && callers.IsSameProcess(r.Pid, h.OpenerThreadID) {
 			loads = append(loads, open)
@@ -51,7 +51,7 @@ func (fs *fileSystem) findLoads(r *request) (loads []*kernelcache.OpenFile) {
 }
 
 // waitForLoad returns once the pass of open cannot return content that was replaced before grantedAt.
-func (fs *fileSystem) waitForLoad(r *request, open *kernelcache.OpenFile, grantedAt time.Duration) {
+func (fs *fileServer) waitForLoad(r *request, open *kernelcache.OpenFile, grantedAt time.Duration) {
 	h := open.Descriptor.(*volume.Handle)
 	current, err := volume.GetOpenedFile(open).Stat(r)
 	if err == nil && current.WriteBuffer == nil && h.Pass.ConfirmContent(&current.Info, grantedAt) {

@@ -12,7 +12,7 @@ import (
 // findCallersDescriptor returns the open file of n that serves r, which names no descriptor, or
 // nil. A replacement that is not yet committed is visible to another process only through the
 // descriptor that it has inherited.
-func (fs *fileSystem) findCallersDescriptor(r *request, n *kernelcache.Node) (*kernelcache.OpenFile, error) {
+func (fs *attributeServer) findCallersDescriptor(r *request, n *kernelcache.Node) (*kernelcache.OpenFile, error) {
 	open := fs.nodes.FindDescriptor(n, r.Pid)
 	if open == nil {
 		return nil, nil
@@ -60,7 +60,7 @@ func (fs *fileSystem) findCallersDescriptor(r *request, n *kernelcache.Node) (*k
 
 // findStatingReader returns a read-only open file of n if r is an fstat on such a descriptor.
 // Its reads do not see another descriptor's uncommitted replacement, so its size must not.
-func (fs *fileSystem) findStatingReader(r *request, n *kernelcache.Node) (*kernelcache.OpenFile, error) {
+func (fs *attributeServer) findStatingReader(r *request, n *kernelcache.Node) (*kernelcache.OpenFile, error) {
 	readers := fs.nodes.FindOpenFiles(n, func(flags uint32) bool { return !fstree.CanChangeFile(flags) })
 	if len(readers) == 0 {
 		return nil, nil

@@ -11,7 +11,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
-func (fs *fileSystem) newLockManager() *filelock.Manager {
+func (fs *fileServer) newLockManager() *filelock.Manager {
 	v := fs.volume
 	return filelock.NewManager(&filelock.Volume{
 		Context: v.Store.Context, Client: v.Store.Client, Timeout: v.Store.Timeout,
@@ -21,7 +21,7 @@ func (fs *fileSystem) newLockManager() *filelock.Manager {
 }
 
 // waitForReleases implements filelock.Volume.WaitForReleases.
-func (fs *fileSystem) waitForReleases(w waiter) error {
+func (fs *fileServer) waitForReleases(w waiter) error {
 	var nodeIDs []uint64
 	for _, open := range fs.nodes.GetOpenFiles() {
 		if h, isHandle := open.Descriptor.(*volume.Handle); isHandle && h.LockedFileID.Load() != 0 {
@@ -32,7 +32,7 @@ func (fs *fileSystem) waitForReleases(w waiter) error {
 }
 
 // prepareLockCall returns the descriptor's handle and the ID of its file.
-func (fs *fileSystem) prepareLockCall(r *request, input *fuse.LkIn) (*volume.Handle, uint64, error) {
+func (fs *fileServer) prepareLockCall(r *request, input *fuse.LkIn) (*volume.Handle, uint64, error) {
 	open, err := fs.nodes.GetFile(input.Fh)
 	if err != nil {
 		return nil, 0, err
@@ -45,7 +45,7 @@ func (fs *fileSystem) prepareLockCall(r *request, input *fuse.LkIn) (*volume.Han
 	return h, fileID, err
 }
 
-func (fs *fileSystem) setLock(r *request) error {
+func (fs *fileServer) setLock(r *request) error {
 	input := fusedevice.GetInput[fuse.LkIn](r)
 	h, fileID, err := fs.prepareLockCall(r, input)
 	switch {
@@ -62,7 +62,7 @@ func (fs *fileSystem) setLock(r *request) error {
 	return err
 }
 
-func (fs *fileSystem) getLock(r *request) error {
+func (fs *fileServer) getLock(r *request) error {
 	h, fileID, err := fs.prepareLockCall(r, fusedevice.GetInput[fuse.LkIn](r))
 	if err != nil {
 		return err

@@ -29,7 +29,7 @@ type lookupResult struct {
 	err error
 }
 
-func (fs *fileSystem) lookup(r *request) error {
+func (fs *nameServer) lookup(r *request) error {
 	name, _ := fusedevice.CutName(fusedevice.GetPayload[fuse.InHeader](r))
 	parent, directory, err := fs.nodes.GetNode(r.Pid, r.NodeId)
 	if err != nil {
@@ -56,7 +56,7 @@ func (fs *fileSystem) lookup(r *request) error {
 }
 
 // startLookup is the first run of a lookup that can be suspended.
-func (fs *fileSystem) startLookup(r *request, parent *kernelcache.Node, directoryKey, name string) error {
+func (fs *nameServer) startLookup(r *request, parent *kernelcache.Node, directoryKey, name string) error {
 	current, err := fs.followWalk(r, parent, directoryKey, name)
 	if err != nil {
 		return err
@@ -80,7 +80,7 @@ func (fs *fileSystem) startLookup(r *request, parent *kernelcache.Node, director
 }
 
 // lookupWithState ignores state if r has blocked.
-func (fs *fileSystem) lookupWithState(r *request, parent *kernelcache.Node, name string, state *backend.Suspension) error {
+func (fs *nameServer) lookupWithState(r *request, parent *kernelcache.Node, name string, state *backend.Suspension) error {
 	r.State = nil
 	if r.CanSuspend() {
 		r.State = state
@@ -90,7 +90,7 @@ func (fs *fileSystem) lookupWithState(r *request, parent *kernelcache.Node, name
 
 // lookupWithRetries is lookupName. After a failed lookup the kernel drops every name below a
 // directory and detaches the mounts there, so that of a known directory is retried in an overload.
-func (fs *fileSystem) lookupWithRetries(r *request, parent *kernelcache.Node, name string) error {
+func (fs *nameServer) lookupWithRetries(r *request, parent *kernelcache.Node, name string) error {
 	for {
 		err := fs.lookupName(r, name)
 		if !errors.Is(err, clientcore.ErrOverloaded) {
@@ -107,7 +107,7 @@ func (fs *fileSystem) lookupWithRetries(r *request, parent *kernelcache.Node, na
 	}
 }
 
-func (fs *fileSystem) lookupName(r *request, name string) error {
+func (fs *nameServer) lookupName(r *request, name string) error {
 	result, err := fs.findValidated(r, name)
 	if errors.Is(err, unix.ENOENT) {
 		// A removed directory keeps its permissions.
@@ -156,7 +156,7 @@ func (fs *fileSystem) lookupName(r *request, name string) error {
 
 // findValidated reads a name and then its directory. A directory that has the version that
 // was known before has stayed at its key, so the name is one of its own.
-func (fs *fileSystem) findValidated(r *request, name string) (lookupResult, error) {
+func (fs *nameServer) findValidated(r *request, name string) (lookupResult, error) {
 	for {
 		result, err := fs.findUnderKnownKey(r, name)
 		if err != nil {
@@ -178,7 +178,7 @@ func (fs *fileSystem) findValidated(r *request, name string) (lookupResult, erro
 	}
 }
 
-func (fs *fileSystem) findUnderKnownKey(r *request, name string) (result lookupResult, err error) {
+func (fs *nameServer) findUnderKnownKey(r *request, name string) (result lookupResult, err error) {
 	if state, isSuspendable := r.State.(*backend.Suspension); isSuspendable && state.Lookup != nil {
 		return *state.Lookup.(*lookupResult), nil
 	}
@@ -195,7 +195,7 @@ func (fs *fileSystem) findUnderKnownKey(r *request, name string) (result lookupR
 
 // reuseMovedDirectory gives the name at the node that the directory found had before
 // another mount renamed it.
-func (fs *fileSystem) reuseMovedDirectory(r *request, at *kernelcache.Location, found *fstree.Entry) error {
+func (fs *nameServer) reuseMovedDirectory(r *request, at *kernelcache.Location, found *fstree.Entry) error {
 	n, known := fs.nodes.FindMovedDirectory(at, found, r.Pid)
 	if n == nil {
 		return nil
@@ -247,7 +247,7 @@ func canMoveEntry(r *request, name string) bool {
 
 // bypassFormerAncestors takes a lookup of at. If that belongs to a rename of a former ancestor, or
 // onto one, the ancestor gets a substitute. ESTALE makes the kernel repeat the source's lookup.
-func (fs *fileSystem) bypassFormerAncestors(r *request, at *kernelcache.Location) error {
+func (fs *nameServer) bypassFormerAncestors(r *request, at *kernelcache.Location) error {
 	ancestors := fs.nodes.FindFormerAncestors(at)
 	if len(ancestors) == 0 {
 		return nil

@@ -19,7 +19,7 @@ const (
 func GetCacheBytes(memoryLimit int64) int64 { return min(memoryLimit/16, clientcore.DefaultCacheBytes) }
 
 // runChargedWrite counts the message of a write request as dirty memory while run serves it.
-func (fs *fileSystem) runChargedWrite(r *request, run func(*fileSystem, *request) error) error {
+func (fs *fileServer) runChargedWrite(r *request, run func(*request) error) error {
 	v, size := fs.volume, r.GetMessageMemory()
 	defer v.Store.DirtyMemory.Add(-size)
 	isOverLimit := v.Store.DirtyMemory.Add(size) > v.Store.Limits.Dirty
@@ -27,5 +27,5 @@ func (fs *fileSystem) runChargedWrite(r *request, run func(*fileSystem, *request
 	if isOverLimit && fusedevice.GetInput[fuse.WriteIn](r).Flags&unix.O_APPEND == 0 {
 		return unix.EBUSY
 	}
-	return run(fs, r)
+	return run(r)
 }

@@ -18,10 +18,6 @@ import (
 	"strings"
 	"time"
 
-	"tierstore.example/tierstore/internal/frontend/mount/direct"
-	"tierstore.example/tierstore/internal/frontend/mount/view"
-
-	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/runtimeconfig"
 	"tierstore.example/tierstore/internal/base/yamlfile"
@@ -30,7 +26,6 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
-	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 	"tierstore.example/tierstore/internal/frontend/mount/supervisor"
 	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
@@ -168,27 +163,11 @@ func serve(config Config, connection *fusedevice.Connection, restore func(*fileS
 	})
 	v.Store.HasSeenRoot.Store(config.scope.HasRoot)
 	v.Store.UnbufferedUploads = make(fstree.WaitMutex, backend.MaxUnbufferedUploads)
-	fs := &fileSystem{volume: v, transactions: view.NewDirectory(v), isReadOnly: config.scope.IsReadOnly}
-	v.Store.Locks, fs.hiddenDirectories = fs.newLockManager(), newHiddenDirectoryCache()
-	fs.cleanup = cleanupSchedule{nextCheckAt: clock.Now() + backend.OpenFileCheckInterval, nextRenewalAt: clock.Now() + backend.FirstRenewalTime}
-	fs.nodes, fs.directories = kernelcache.NewTable(fs.getTrees()), make(map[uint64]*openDirectory)
-	fs.largeFiles.MaxRequestCount = int32(v.Store.Limits.Read / readMemoryPerLargeRequest)
-	fs.mountPoint, fs.version, fs.controlSocket = config.mountPoint, config.Version, config.scope.ControlSocket
-	fs.deviceNumber = config.scope.DeviceNumber
-	var err error
-	fs.server, err = fusedevice.NewServer(connection.Device, v.Store.Timeout, fs.handleAndCountRequest)
+	fs, err := newFileSystem(&config, v, connection.Device)
 	if err != nil {
 		cancel()
 		return nil, err
 	}
-	fs.cache = kernelcache.New(fs.nodes, kernelcache.Config{
-		Context: ctx, Client: v.Store.Client, Kernel: fs.server, BackgroundMutex: &v.Store.BackgroundMutex,
-		MountPoint: config.mountPoint, DeviceNumber: config.scope.DeviceNumber,
-	})
-	fs.sizes = volume.NodeSizes{Volume: v, Cache: fs.cache}
-	fs.direct = direct.NewServer(direct.Config{
-		Volume: v, Names: directNames{fs}, Nodes: fs.nodes, Cache: fs.cache, Device: fs.server, IsReadOnly: fs.isReadOnly,
-	})
 	runtimeconfig.AddMountProcessors()
 	runtimeconfig.LimitMountHeap(v.Store.Limits.Heap)
 	err = restore(fs)

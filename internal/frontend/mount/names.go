@@ -32,7 +32,7 @@ func isValidName(name string) bool {
 }
 
 // checkName tests the caller's access to the directory, and the name.
-func (fs *fileSystem) checkName(r *request, at *kernelcache.Location, access uint32) error {
+func (fs *nameServer) checkName(r *request, at *kernelcache.Location, access uint32) error {
 	err := permission.CheckAccess(&r.Caller, at.Directory.Key, &at.Directory.Info, access)
 	switch {
 	case err != nil:
@@ -46,7 +46,7 @@ func (fs *fileSystem) checkName(r *request, at *kernelcache.Location, access uin
 }
 
 // isReserved reports whether path stands for no object.
-func (fs *fileSystem) isReserved(owner fstree.Tree, path string) bool {
+func (fs *nameServer) isReserved(owner fstree.Tree, path string) bool {
 	if strings.HasPrefix(path[strings.LastIndexByte(path, '/')+1:], directformat.FileName) {
 		return true
 	}
@@ -55,14 +55,14 @@ func (fs *fileSystem) isReserved(owner fstree.Tree, path string) bool {
 }
 
 // getKnownLocation returns a name under the latest known state of the directory parentID.
-func (fs *fileSystem) getKnownLocation(r *request, parentID uint64, name string) (kernelcache.Location, error) {
+func (fs *nameServer) getKnownLocation(r *request, parentID uint64, name string) (kernelcache.Location, error) {
 	parent, directory, err := fs.nodes.GetDirectory(r.Pid, parentID)
 	return kernelcache.Location{Parent: parent, Directory: directory, Name: name, Path: directory.Key + name}, err
 }
 
 // updateLocation reads the directory of at. If it is unchanged, it has been at its key
 // ever since at.directory was read.
-func (fs *fileSystem) updateLocation(r *request, at *kernelcache.Location) (isChanged bool, _ error) {
+func (fs *nameServer) updateLocation(r *request, at *kernelcache.Location) (isChanged bool, _ error) {
 	directory, err := fstree.GetEffectiveDirectory(r, at.Parent.Tree, at.Directory.GetAddress())
 	if err != nil {
 		return false, err
@@ -77,7 +77,7 @@ func (fs *fileSystem) updateLocation(r *request, at *kernelcache.Location) (isCh
 }
 
 // locate checks that the caller may change the entries of the directory parentID.
-func (fs *fileSystem) locate(r *request, parentID uint64, name string) (kernelcache.Location, error) {
+func (fs *nameServer) locate(r *request, parentID uint64, name string) (kernelcache.Location, error) {
 	at, err := fs.getKnownLocation(r, parentID, name)
 	if err == nil {
 		_, err = fs.updateLocation(r, &at)
@@ -89,7 +89,7 @@ func (fs *fileSystem) locate(r *request, parentID uint64, name string) (kernelca
 }
 
 // findInDirectory is find, and returns clientcore.ErrConflict if the directory may have moved meanwhile.
-func (fs *fileSystem) findInDirectory(r *request, at *kernelcache.Location, isProbablyFile bool) (fstree.Entry, error) {
+func (fs *nameServer) findInDirectory(r *request, at *kernelcache.Location, isProbablyFile bool) (fstree.Entry, error) {
 	found, findErr := fs.find(r, at, isProbablyFile)
 	if findErr != nil && !errors.Is(findErr, unix.ENOENT) || !at.Parent.IsVolumeDirectory() {
 		return found, findErr
@@ -101,7 +101,7 @@ func (fs *fileSystem) findInDirectory(r *request, at *kernelcache.Location, isPr
 	return found, cmp.Or(err, findErr)
 }
 
-func (fs *fileSystem) find(r *request, at *kernelcache.Location, isProbablyFile bool) (fstree.Entry, error) {
+func (fs *nameServer) find(r *request, at *kernelcache.Location, isProbablyFile bool) (fstree.Entry, error) {
 	if !fs.isReserved(at.Parent.Tree, at.Path) {
 		found, err := at.Parent.Tree.Lookup(r, at.GetAddress(), isProbablyFile)
 		if errors.Is(err, unix.ENOENT) {
@@ -120,7 +120,7 @@ func (fs *fileSystem) find(r *request, at *kernelcache.Location, isProbablyFile 
 
 // addEntry replies with found. A name in the volume gets no timeout: one would
 // start when the reply arrives, so a paused mount could extend it at will.
-func (fs *fileSystem) addEntry(r *request, at *kernelcache.Location, found *fstree.Entry) *kernelcache.Node {
+func (fs *nameServer) addEntry(r *request, at *kernelcache.Location, found *fstree.Entry) *kernelcache.Node {
 	// A cached name in a view would bypass the check of search permission. The
 	// view's root repeats the check of the volume's root, which .txn bypasses.
 	isCached := found.Tree == fstree.Tree(fs.transactions) ||
@@ -150,7 +150,7 @@ func getNewAttributes(r *request, at *kernelcache.Location, mode uint32) clientc
 	return attributes
 }
 
-func (fs *fileSystem) addObject(r *request, name string, mode uint32, content []byte, extended ...clientcore.ExtendedAttribute) error {
+func (fs *nameServer) addObject(r *request, name string, mode uint32, content []byte, extended ...clientcore.ExtendedAttribute) error {
 	at, err := fs.locate(r, r.NodeId, name)
 	if err != nil {
 		return err
@@ -167,12 +167,12 @@ func (fs *fileSystem) addObject(r *request, name string, mode uint32, content []
 	return err
 }
 
-func (fs *fileSystem) makeDirectory(r *request) error {
+func (fs *nameServer) makeDirectory(r *request) error {
 	name, _ := fusedevice.CutName(fusedevice.GetPayload[fuse.MkdirIn](r))
 	return fs.addObject(r, name, unix.S_IFDIR|fusedevice.GetInput[fuse.MkdirIn](r).Mode&0o7777, nil)
 }
 
-func (fs *fileSystem) makeNode(r *request) error {
+func (fs *nameServer) makeNode(r *request) error {
 	input := fusedevice.GetInput[fuse.MknodIn](r)
 	name, _ := fusedevice.CutName(fusedevice.GetPayload[fuse.MknodIn](r))
 	if fileType := input.Mode & unix.S_IFMT; fileType == unix.S_IFCHR || fileType == unix.S_IFBLK {
@@ -181,13 +181,13 @@ func (fs *fileSystem) makeNode(r *request) error {
 	return fs.addObject(r, name, input.Mode, nil)
 }
 
-func (fs *fileSystem) makeSymlink(r *request) error {
+func (fs *nameServer) makeSymlink(r *request) error {
 	name, rest := fusedevice.CutName(fusedevice.GetPayload[fuse.InHeader](r))
 	target, _ := fusedevice.CutName(rest)
 	return fs.addObject(r, name, unix.S_IFLNK|0o777, []byte(target))
 }
 
-func (fs *fileSystem) readLink(r *request) error {
+func (fs *nameServer) readLink(r *request) error {
 	n, at, err := fs.nodes.GetNode(r.Pid, r.NodeId)
 	if err == nil {
 		err = checkLinkCall(r, n)
@@ -220,7 +220,7 @@ func checkType(found *fstree.Entry, isDirectory bool) error {
 	return unix.EISDIR
 }
 
-func (fs *fileSystem) removeName(r *request) error {
+func (fs *nameServer) removeName(r *request) error {
 	name, _ := fusedevice.CutName(fusedevice.GetPayload[fuse.InHeader](r))
 	isDirectory := r.Opcode == fusedevice.OpRmdir
 	return fs.volume.Store.RetryConflicts(func() error {
@@ -247,7 +247,7 @@ func (fs *fileSystem) removeName(r *request) error {
 	})
 }
 
-func (fs *fileSystem) rename(r *request) error {
+func (fs *nameServer) rename(r *request) error {
 	payload, flags := fusedevice.GetPayload[fusedevice.RenameInput](r), uint32(0)
 	if r.Opcode == fusedevice.OpRename2 {
 		payload, flags = fusedevice.GetPayload[fuse.RenameIn](r), fusedevice.GetInput[fuse.RenameIn](r).Flags
@@ -281,7 +281,7 @@ func (fs *fileSystem) rename(r *request) error {
 	})
 }
 
-func (fs *fileSystem) moveEntry(r *request, from, to *kernelcache.Location, isExclusive bool, c *fstree.Contention) error {
+func (fs *nameServer) moveEntry(r *request, from, to *kernelcache.Location, isExclusive bool, c *fstree.Contention) error {
 	source, err := fs.findInDirectory(r, from, fs.nodes.PredictFile(from.Parent, from.Name))
 	if err != nil {
 		return err

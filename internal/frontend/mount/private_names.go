@@ -24,7 +24,7 @@ func isPrivateLookup(r *request) (isPrivate bool) {
 	return isPrivate
 }
 
-func (fs *fileSystem) lookUpPrivateName(r *request) error {
+func (fs *fileServer) lookUpPrivateName(r *request) error {
 	find := fs.findRefreshed
 	if fs.nodes.IsReplayThread(r.Pid) {
 		find = fs.findDisplaced
@@ -41,7 +41,7 @@ func (fs *fileSystem) lookUpPrivateName(r *request) error {
 }
 
 // findRefreshed returns the node of a handle, and the state that the handle sees.
-func (fs *fileSystem) findRefreshed(r *request, handleID uint64) (_ *kernelcache.Node, found fstree.Entry, err error) {
+func (fs *fileServer) findRefreshed(r *request, handleID uint64) (_ *kernelcache.Node, found fstree.Entry, err error) {
 	open, _ := fs.nodes.GetFile(handleID)
 	f := volume.GetOpenedFile(open)
 	if f == nil {
@@ -63,7 +63,7 @@ func (fs *fileSystem) findRefreshed(r *request, handleID uint64) (_ *kernelcache
 }
 
 // findDisplaced returns a node that has lost its name, and the state of its file with the cached size.
-func (fs *fileSystem) findDisplaced(r *request, nodeID uint64) (_ *kernelcache.Node, found fstree.Entry, _ error) {
+func (fs *fileServer) findDisplaced(r *request, nodeID uint64) (_ *kernelcache.Node, found fstree.Entry, _ error) {
 	n, at, err := fs.nodes.GetNode(r.Pid, nodeID)
 	if err != nil {
 		return nil, found, unix.ENOENT
@@ -79,7 +79,7 @@ func (fs *fileSystem) findDisplaced(r *request, nodeID uint64) (_ *kernelcache.N
 }
 
 // serveReplay answers each request of a replayed close but a lookup. No open file has the handle zero.
-func (fs *fileSystem) serveReplay(r *request) error {
+func (fs *fileServer) serveReplay(r *request) error {
 	switch r.Opcode {
 	case fusedevice.OpOpen:
 		_, _, err := fs.nodes.Selector.GetOpenedNode(r.Pid, r.NodeId)

@@ -94,7 +94,7 @@ func checkLookupCall(r *request, directory, child *fstree.Entry) error {
 
 // addLinkEntry is addEntry for a symbolic link. A node stays protected, because its owner could
 // move the link between another user's lookup and READLINK.
-func (fs *fileSystem) addLinkEntry(r *request, at *kernelcache.Location, found *fstree.Entry) {
+func (fs *nameServer) addLinkEntry(r *request, at *kernelcache.Location, found *fstree.Entry) {
 	if isInSharedDirectory(&at.Directory, found, unix.S_IWOTH) {
 		fs.addEntry(r, at, found).ProtectedLink.Store(&kernelcache.ProtectedLink{Name: at.Name, OwnerID: found.UID})
 		return

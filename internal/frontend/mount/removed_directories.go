@@ -16,7 +16,7 @@ import (
 // the attributes are unknown, because another mount may have changed them.
 
 // getRemovedDirectory returns the state of the request's directory, which has been removed.
-func (fs *fileSystem) getRemovedDirectory(r *request) (fstree.Entry, error) {
+func (fs *nameServer) getRemovedDirectory(r *request) (fstree.Entry, error) {
 	found, _, err := fs.findRemovedDirectory(r)
 	return found, err
 }
@@ -25,7 +25,7 @@ func (fs *fileSystem) getRemovedDirectory(r *request) (fstree.Entry, error) {
 var errRemovedAttributesUnknown = fmt.Errorf("the attributes of the removed directory are no longer stored: %w", clientcore.ErrExpired)
 
 // findRemovedDirectory also returns the address of the stored attributes, which is zero in a view and for the root.
-func (fs *fileSystem) findRemovedDirectory(r *request) (found fstree.Entry, stored fstree.Address, _ error) {
+func (fs *nameServer) findRemovedDirectory(r *request) (found fstree.Entry, stored fstree.Address, _ error) {
 	n, found, err := fs.nodes.GetDirectory(r.Pid, r.NodeId)
 	found.IsUnlinked = true
 	if err != nil || !n.IsVolumeDirectory() || n.ID == kernelcache.RootNodeID {
@@ -45,7 +45,7 @@ func (fs *fileSystem) findRemovedDirectory(r *request) (found fstree.Entry, stor
 }
 
 func (t *target) updateRemovedDirectory(r *request, edit fstree.Editor) (fstree.Entry, error) {
-	found, stored, err := t.fs.findRemovedDirectory(r)
+	found, stored, err := t.fs.names.findRemovedDirectory(r)
 	if err != nil {
 		return fstree.Entry{}, err
 	}

@@ -25,7 +25,7 @@ type statRequest struct {
 	mayFollowLookup bool
 }
 
-func (fs *fileSystem) getAttributes(r *request) (err error) {
+func (fs *attributeServer) getAttributes(r *request) (err error) {
 	input := fusedevice.GetInput[fuse.GetAttrIn](r)
 	var s statRequest
 	s.target, err = fs.getTarget(r, input.Flags()&fuse.FUSE_GETATTR_FH != 0, input.Fh())

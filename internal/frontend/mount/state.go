@@ -54,17 +54,17 @@ func (s *stateCoder) Code(c *codec.Coder) {
 		Graph: s.Graph, IsExtended: s.isExtended(), CodeTree: s.codeTree, CodeDescriptor: s.codeDescriptor,
 		CodeHandle: func(c *codec.Coder, opened *fstree.Descriptor) { codeDescriptorAs(c, opened, s.files.CodeHandle) },
 	})
-	codec.Map(c, &s.fs.directories, func(id *uint64, d **openDirectory) {
+	codec.Map(c, &s.fs.listings.directories, func(id *uint64, d **openDirectory) {
 		codec.Fixed64(c, id)
 		if c.IsDecoding() {
-			*d = s.fs.newOpenDirectory(0)
+			*d = s.fs.listings.newOpenDirectory(0)
 		}
 		(*d).code(c)
 	})
 	s.files.CodeVolume(c)
 	s.fs.direct.Code(s.Graph)
 	codec.Each(c, codec.Int, &s.fs.cleanup.nextCheckAt, &s.fs.cleanup.nextRenewalAt)
-	fstree.CodeCache(c, s.fs.hiddenDirectories, func(key *string, fileID *uint64) {
+	fstree.CodeCache(c, s.fs.names.hiddenDirectories, func(key *string, fileID *uint64) {
 		codec.String(c, key)
 		codec.Fixed64(c, fileID)
 	})

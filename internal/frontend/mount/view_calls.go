@@ -43,7 +43,7 @@ func (t *target) statInView(r *request, transaction *view.Transaction) (fstree.E
 }
 
 // observeIoctl precedes the reply to an IOCTL request.
-func (fs *fileSystem) observeIoctl(r *request) {
+func (fs *attributeServer) observeIoctl(r *request) {
 	input := fusedevice.GetInput[fuse.IoctlIn](r)
 	if input.Cmd != unix.TCGETS && input.Cmd != unix.TCGETS2 {
 		return

@@ -27,7 +27,7 @@ var errOutsideBoundView = errors.New("the path is outside the volume")
 // The kernel resolves targets by itself, so one that leaves the view would bypass the transaction.
 // An absolute target in this volume becomes a relative one, and any other gives EXDEV, unless
 // the view is bound over the volume.
-func (fs *fileSystem) confineLink(r *request, t fstree.Tree, key, target string) (string, error) {
+func (fs *nameServer) confineLink(r *request, t fstree.Tree, key, target string) (string, error) {
 	linkPath := strings.TrimPrefix(key, fs.volume.Store.Prefix)
 	// A clean path has ".." only at its start, where no link precedes it.
 	isClean := !strings.Contains(target, "..") || target == path.Clean(target)
@@ -48,7 +48,7 @@ func (fs *fileSystem) confineLink(r *request, t fstree.Tree, key, target string)
 }
 
 // getRelativeTarget returns the target of the link at key, relative to its directory.
-func (fs *fileSystem) getRelativeTarget(r *request, key, target string) (string, error) {
+func (fs *nameServer) getRelativeTarget(r *request, key, target string) (string, error) {
 	if !path.IsAbs(target) {
 		return target, nil
 	}
@@ -58,7 +58,7 @@ func (fs *fileSystem) getRelativeTarget(r *request, key, target string) (string,
 
 // checkParentComponents follows relativePath from directory in the view t up to its last "..", and
 // returns EXDEV if one of those leaves the root.
-func (fs *fileSystem) checkParentComponents(r *request, t fstree.Tree, directory, relativePath string) error {
+func (fs *nameServer) checkParentComponents(r *request, t fstree.Tree, directory, relativePath string) error {
 	names := strings.Split(relativePath, "/")
 	for linkCount := 0; slices.Contains(names, ".."); {
 		name := names[0]
@@ -100,7 +100,7 @@ func (fs *fileSystem) checkParentComponents(r *request, t fstree.Tree, directory
 }
 
 // getVolumePath converts an absolute path of the caller into one relative to the volume's root.
-func (fs *fileSystem) getVolumePath(r *request, absolutePath string) (string, error) {
+func (fs *nameServer) getVolumePath(r *request, absolutePath string) (string, error) {
 	r.GetContext()
 	mounts, err := callers.ReadMounts(r.Pid)
 	if err != nil {
@@ -129,6 +129,6 @@ func (fs *fileSystem) getVolumePath(r *request, absolutePath string) (string, er
 	return volumePath, nil
 }
 
-func (fs *fileSystem) isOwnMount(mount *mountinfo.Info) bool {
+func (fs *nameServer) isOwnMount(mount *mountinfo.Info) bool {
 	return unix.Mkdev(uint32(mount.Major), uint32(mount.Minor)) == fs.deviceNumber
 }

@@ -81,7 +81,7 @@ func (t *walkTable) continueWalk(threadID uint32, directoryKey, name string) *wa
 }
 
 // followWalk precedes the lookup of name. It returns nil unless the path has been read ahead.
-func (fs *fileSystem) followWalk(r *request, parent *kernelcache.Node, directoryKey, name string) (*walk, error) {
+func (fs *nameServer) followWalk(r *request, parent *kernelcache.Node, directoryKey, name string) (*walk, error) {
 	fs.noteLockedLookup(r, parent, name)
 	current := fs.walks.continueWalk(r.Pid, directoryKey, name)
 	isFailedOver := fs.volume.Store.Client.IsFailedOver()
@@ -114,7 +114,7 @@ func findNames(path, name string) []string {
 
 // startWalk blocks r, the lookup of name, until the later lookups of its call need not wait.
 // It fails only with EINTR: after any other error the kernel would drop a cached directory.
-func (fs *fileSystem) startWalk(r *request, parent *kernelcache.Node, directoryKey, name string) error {
+func (fs *nameServer) startWalk(r *request, parent *kernelcache.Node, directoryKey, name string) error {
 	if r.GetContext().Err() != nil {
 		return nil //nolint:nilerr // The lookup may need no read.
 	}
@@ -152,7 +152,7 @@ func (fs *fileSystem) startWalk(r *request, parent *kernelcache.Node, directoryK
 
 // readAhead reads names, which start in parent, in one round trip. After a failure, the
 // lookups' own reads report it.
-func (fs *fileSystem) readAhead(r *request, w *walk, parent *kernelcache.Node, directoryKey string, names []string) {
+func (fs *nameServer) readAhead(r *request, w *walk, parent *kernelcache.Node, directoryKey string, names []string) {
 	v := fs.volume
 	w.at = fs.nodes.FindLocation(parent, names)
 	// A pending file is looked for first, as in volume.lookup.
@@ -234,7 +234,7 @@ func prefetchPath(
 
 // getWalkResults returns the states that answer r, the lookup of name, or nil. They may have any age,
 // because they were read inside the same system call: a wait for the lock outlasts a lease.
-func (fs *fileSystem) getWalkResults(r *request, w *walk, name string) []*fstree.Record {
+func (fs *nameServer) getWalkResults(r *request, w *walk, name string) []*fstree.Record {
 	if w == nil || len(w.results) == 0 || w.at.Parent.ID != r.NodeId || w.at.Name != name {
 		return nil
 	}
@@ -255,14 +255,14 @@ func (fs *fileSystem) getWalkResults(r *request, w *walk, name string) []*fstree
 }
 
 // noteLockedLookup takes the arrival of r, the lookup of name, which may hold the lock of parent.
-func (fs *fileSystem) noteLockedLookup(r *request, parent *kernelcache.Node, name string) {
+func (fs *nameServer) noteLockedLookup(r *request, parent *kernelcache.Node, name string) {
 	if parent.IsVolumeDirectory() {
 		parent.Directory.Lock.NoteLookup(r, &fs.contention, func() bool { return fs.nodes.GetChild(parent, name) != nil })
 	}
 }
 
 // trackChange is throttle.DirectoryLock.TrackChange for the directory nodeID.
-func (fs *fileSystem) trackChange(r *request, nodeID uint64) (finish func()) {
+func (fs *nameServer) trackChange(r *request, nodeID uint64) (finish func()) {
 	n, _, err := fs.nodes.GetNode(r.Pid, nodeID)
 	if err != nil || !n.IsVolumeDirectory() {
 		return func() {}
@@ -271,7 +271,7 @@ func (fs *fileSystem) trackChange(r *request, nodeID uint64) (finish func()) {
 }
 
 // waitBeforeLock delays r, the lookup of directory, whose call goes on to name. directory may be nil.
-func (fs *fileSystem) waitBeforeLock(r *request, directory *kernelcache.Node, name string, use callers.PathUse) {
+func (fs *nameServer) waitBeforeLock(r *request, directory *kernelcache.Node, name string, use callers.PathUse) {
 	if directory != nil && directory.IsVolumeDirectory() && !r.HasReportedWait() {
 		directory.Directory.Lock.WaitBefore(r, directory.ID, use, fs.volume.Store.Timeout, func() bool { return fs.nodes.GetChild(directory, name) != nil })
 	}

@@ -42,7 +42,7 @@ func replyWithValue(r *request, value []byte) error {
 }
 
 // readExtendedAttributes is getEntry for a caller that will see the extended attributes.
-func (fs *fileSystem) readExtendedAttributes(r *request) (fstree.Entry, error) {
+func (fs *attributeServer) readExtendedAttributes(r *request) (fstree.Entry, error) {
 	subject, err := fs.getTarget(r, false, 0)
 	if err != nil {
 		return fstree.Entry{}, err
@@ -58,7 +58,7 @@ func (fs *fileSystem) readExtendedAttributes(r *request) (fstree.Entry, error) {
 	return found, cmp.Or(err, fs.volume.Store.Locks.CheckCaller(r))
 }
 
-func (fs *fileSystem) getExtendedAttribute(r *request) error {
+func (fs *attributeServer) getExtendedAttribute(r *request) error {
 	name, _ := fusedevice.CutName(fusedevice.GetPayload[attributeInput](r))
 	if name == statisticsAttribute {
 		return replyWithValue(r, fs.encodeStatistics())
@@ -78,7 +78,7 @@ func (fs *fileSystem) getExtendedAttribute(r *request) error {
 	return unix.ENODATA
 }
 
-func (fs *fileSystem) listExtendedAttributes(r *request) error {
+func (fs *attributeServer) listExtendedAttributes(r *request) error {
 	found, err := fs.readExtendedAttributes(r)
 	if err != nil {
 		return err
@@ -94,17 +94,17 @@ func (fs *fileSystem) listExtendedAttributes(r *request) error {
 	return replyWithValue(r, names)
 }
 
-func (fs *fileSystem) setExtendedAttribute(r *request) error {
+func (fs *attributeServer) setExtendedAttribute(r *request) error {
 	name, value := fusedevice.CutName(fusedevice.GetPayload[attributeInput](r))
 	return fs.changeExtendedAttribute(r, clientcore.ExtendedAttribute{Name: name, Value: string(value)}, fusedevice.GetInput[attributeInput](r).flags)
 }
 
-func (fs *fileSystem) removeExtendedAttribute(r *request) error {
+func (fs *attributeServer) removeExtendedAttribute(r *request) error {
 	name, _ := fusedevice.CutName(fusedevice.GetPayload[fuse.InHeader](r))
 	return fs.changeExtendedAttribute(r, clientcore.ExtendedAttribute{Name: name, Remove: true}, unix.XATTR_REPLACE)
 }
 
-func (fs *fileSystem) changeExtendedAttribute(r *request, attribute clientcore.ExtendedAttribute, flags uint32) error {
+func (fs *attributeServer) changeExtendedAttribute(r *request, attribute clientcore.ExtendedAttribute, flags uint32) error {
 	if !isSupportedAttribute(attribute.Name) {
 		return unix.EOPNOTSUPP
 	}
