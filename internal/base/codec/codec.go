@@ -113,6 +113,9 @@ func (c *Coder) Fail(reason string) {
 	c.buffer = nil
 }
 
+// HasFailed reports whether the decoding has failed, so that the decoded values may be incomplete.
+func (c *Coder) HasFailed() bool { return c.err != nil }
+
 func (c *Coder) readUvarint() uint64 {
 	value, size := binary.Uvarint(c.buffer)
 	if size <= 0 {

@@ -50,7 +50,7 @@ func (t *Table) Code(stateCodec StateCodec) {
 	if s.IsExtended {
 		t.Selector.redirections.code(c)
 	}
-	if c.IsDecoding() {
+	if c.IsDecoding() && !c.HasFailed() {
 		s.finishTable(t)
 	}
 }

@@ -47,6 +47,7 @@ func (c Channel) SendLargeMessage(message codec.Message, version protocol.Versio
 	return err
 }
 
+// ReceiveMessage decodes the next message into message.
 func (c Channel) ReceiveMessage(message codec.Message) error {
 	var length uint64
 	err := binary.Read(c, binary.LittleEndian, &length)
@@ -70,6 +71,7 @@ func (c Channel) SendResult(result error) error {
 	return c.SendMessage(codec.Func(func(coder *codec.Coder) { codec.String(coder, &text) }))
 }
 
+// ReceiveResult returns the error that the peer passed to SendResult, or that of the channel.
 func (c Channel) ReceiveResult() error {
 	var text string
 	err := c.ReceiveMessage(codec.Func(func(coder *codec.Coder) { codec.String(coder, &text) }))
@@ -84,6 +86,7 @@ func (c Channel) sendFile(file *os.File) error {
 	return err
 }
 
+// ReceiveFile returns the next open file that the peer has sent.
 func (c Channel) ReceiveFile() (*os.File, error) {
 	control := make([]byte, unix.CmsgSpace(4))
 	_, length, _, _, err := c.ReadMsgUnix(make([]byte, 1), control)

@@ -19,6 +19,7 @@ type upgradeRequest struct {
 	executable *os.File
 }
 
+// RequestUpgrade makes the supervisor at socketPath continue with the executable at executablePath.
 func RequestUpgrade(ctx context.Context, socketPath, executablePath string) error {
 	executable, err := os.Open(executablePath)
 	if err != nil {

@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// The supervisor gives up after MaxWorkerFailures workers in a row have lasted
-	// less than stableWorkerTime, so that callers get an error instead of waiting.
+	// MaxWorkerFailures is the number of consecutive workers that may last less than stableWorkerTime.
+	// The supervisor then ends the mount, so that callers get an error instead of waiting.
 	MaxWorkerFailures = 20
 	stableWorkerTime  = time.Second
 	restartDelay      = 50 * time.Millisecond

@@ -27,6 +27,7 @@ const (
 	workerExecutableDescriptor
 )
 
+// WorkerParameters is what a worker needs besides the configuration and its inherited descriptors.
 type WorkerParameters struct {
 	Scope          Scope
 	HasPredecessor bool
