@@ -17,12 +17,6 @@ import (
 const (
 	// TransactionDirectoryName is the directory of views in the root.
 	TransactionDirectoryName = ".txn"
-	// MaxViewCount bounds the transactions of one mount.
-	MaxViewCount = 16384
-	// MaxViewIdleTime is when an abandoned transaction is aborted.
-	MaxViewIdleTime = 5 * time.Minute
-	// ViewRootMode is the mode of the directory of a view.
-	ViewRootMode = unix.S_IFDIR | 0o700
 )
 
 // ReportLostLock implements filelock.Volume.ReportLostLock.
