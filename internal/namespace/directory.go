@@ -7,6 +7,8 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 )
 
+const maxPageLength = 1000
+
 // Directory is the result of ReadDirectory.
 type Directory struct {
 	// Marker has the Version zero if it is absent.
@@ -52,5 +54,3 @@ func ReadDirectory(ctx context.Context, lister Lister, directory string, isRemov
 		}
 	}
 }
-
-const maxPageLength = 1000

@@ -17,6 +17,8 @@ import (
 
 const (
 	maxParallelPrunes = 64
+	// maxMarkerReadCount bounds the markers, with their attributes, that one call holds in memory.
+	maxMarkerReadCount = 64
 	// maxTreeKeySize bounds the keys that one commit prunes, in bytes.
 	maxTreeKeySize = object.MaxTransactionSize / 2
 )
@@ -80,7 +82,7 @@ func (n *Namespace) findPruneCandidates(ctx context.Context, removedKeys []strin
 		}
 	}
 	// A lookup asks one partition, and a listing all of them.
-	for directories := range slices.Chunk(slices.Collect(maps.Keys(lastKeys)), maxPageLength) {
+	for directories := range slices.Chunk(slices.Collect(maps.Keys(lastKeys)), maxMarkerReadCount) {
 		markers, err := n.store.ReadInfos(ctx, directories)
 		if err != nil {
 			return nil, err
