@@ -11,7 +11,6 @@ import (
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
 	"tierstore.example/tierstore/internal/rpc/transport"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestOversizedRequestIsNoFailureOfTheNodes(t *testing.T) {
@@ -30,5 +29,5 @@ func TestConditionsOnStoredBytesCountOnce(t *testing.T) {
 		transaction.Conditions = append(transaction.Conditions, clientcore.IfBytes("key", int64(offset), data[offset:][:object.MaxInlineSize]))
 	}
 	_, err := store.Commit(t.Context(), transaction)
-	expectedfailure.Run(t, "A transaction below 8 MiB gets ErrTooLarge", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
 }

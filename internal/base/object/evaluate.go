@@ -249,9 +249,12 @@ func (e *evaluation) applyMutation(index int) Status {
 		}
 		return StatusApplied
 	case mutation.Kind == Relayout:
+		if requested, isFound := findReadReservation(mutation.Fields); isFound {
+			return e.changeReadReservation(mutation.Key, requested, previous)
+		}
 		e.applyRelayout(mutation, previous)
 		return StatusApplied
-	case previous != nil && !e.transaction.IsLegacy && mutation.isDeferredBy(previous, e.version):
+	case previous != nil && !e.transaction.IsLegacy && mutation.isDeferredBy(previous, e.version), e.isDeferredByReader(mutation, previous):
 		return StatusStale
 	case previous == nil && !mutation.Kind.IsCreating():
 		return StatusNotFound
@@ -274,6 +277,8 @@ func (e *evaluation) applyMutation(index int) Status {
 		return status
 	}
 	e.updateContentHistory(&record, previous, mutation)
+	e.updateCommitSecond(&record, previous)
+	e.keepReadReservation(&record, previous)
 	record.Merge(&mutation.Attributes, mutation.Mask)
 	e.applyNextVersionRule(mutation.Key, &record)
 	if e.isTooLarge(&record, previous, mutation.Mask) {

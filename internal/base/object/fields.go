@@ -15,11 +15,15 @@ const (
 	tagIndependentWrite codec.Tag = 2
 	// tagUnconditional marks a mutation that does not depend on the content of its key.
 	tagUnconditional codec.Tag = 3
+	// tagCommitDelay holds the seconds by which Info.GetCommitSecond exceeds the second of ChangeTime.
+	tagCommitDelay codec.Tag = 8
+	// tagReadReservation holds a ReadReservation, in an Info and in a Relayout that changes nothing else.
+	tagReadReservation codec.Tag = 9
 )
 
 // The cluster version from which a new transaction may have a tag.
 var (
-	mutationTagVersions  = map[codec.Tag]protocol.Version{tagContentHistory: protocol.V5, tagUnconditional: protocol.V5}
+	mutationTagVersions  = map[codec.Tag]protocol.Version{tagContentHistory: protocol.V5, tagReadReservation: protocol.V5, tagUnconditional: protocol.V5}
 	attributeTagVersions = map[codec.Tag]protocol.Version{}
 	extentTagVersions    = map[codec.Tag]protocol.Version{}
 )

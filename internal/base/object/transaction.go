@@ -194,6 +194,8 @@ type Transaction struct {
 	IsLegacy bool
 	// ClusterVersion selects the rules of execution. It follows from the position in the log, and is not encoded.
 	ClusterVersion protocol.Version
+	// BatchTime is the wall time of the leader that ordered the transaction, or zero. It is part of the batch, and is not encoded.
+	BatchTime int64
 	// Checksum is a result of ComputeChecksum, or zero for none. It is not encoded. Whoever changes another field must replace it.
 	Checksum uint64
 }

@@ -23,10 +23,6 @@ const (
 // storedHeaders are the standard headers that an object retains.
 var storedHeaders = []string{"Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Type", "Expires"}
 
-// getLastModified returns the time at which the key got this version. ModifyTime can be
-// older than that of the previous version, as after a rename or cp -p.
-func getLastModified(info *clientcore.Info) int64 { return info.ChangeTime }
-
 // newPutTransaction returns a transaction that replaces storeKey by value, with
 // the attributes in metadata and a valid record.
 func newPutTransaction(storeKey string, value clientcore.Value, attributes clientcore.Attributes, record s3record.Record) clientcore.Transaction {

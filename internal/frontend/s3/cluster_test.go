@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
@@ -22,6 +23,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/base/object/objecttest"
+	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/dev/localcluster"
 	"tierstore.example/tierstore/internal/dev/localcluster/localclustertest"
 	"tierstore.example/tierstore/internal/frontend/s3"
@@ -84,6 +86,21 @@ func getStatus(err error) int {
 		return responseErr.HTTPStatusCode()
 	}
 	return 0
+}
+
+func TestLastModifiedHasTheClockOfTheLeader(t *testing.T) {
+	c, key := startCluster(t, localcluster.Options{})
+	store, err := clientcore.Open(c.GetSiteOnlyConfigPath(0))
+	require.NoError(t, err)
+	defer store.Close()
+	start := time.Now()
+	_, err = store.Commit(t.Context(), clientcore.Transaction{
+		WallTime: start.Add(-10 * time.Second).UnixNano(), Mutations: []clientcore.Mutation{clientcore.Put("bucket/key", clientcore.Value{})},
+	})
+	require.NoError(t, err)
+	head, err := connectSite(c, key, 1).HeadObject(t.Context(), &awss3.HeadObjectInput{Bucket: aws.String("bucket"), Key: aws.String("key")})
+	require.NoError(t, err)
+	require.WithinRange(t, *head.LastModified, start.Truncate(time.Second), time.Now())
 }
 
 func TestUploadContinuesInAnotherSiteAndCutOffSiteRefuses(t *testing.T) {

@@ -202,7 +202,7 @@ func (r *request) writeCopyResult(name string) error {
 		ChecksumType       string `xml:",omitempty"`
 	}{ETag: quoteETag(r.receipt.ETag), LastModified: formatXMLTime(r.receipt.ChangeTime), Checksum: newChecksumElement(r.receipt.Checksum)}
 	if r.operationName == "CopyObject" {
-		result.ChecksumType = r.receipt.Checksum.GetType()
+		result.ChecksumType, result.LastModified = r.receipt.Checksum.GetType(), formatXMLTime(r.getCopyTime())
 	}
 	return r.writeResult(name, result)
 }

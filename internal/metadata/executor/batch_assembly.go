@@ -75,7 +75,8 @@ type batchAssembly struct {
 
 // AssembleBatch returns an encoded stream.Batch, with a zero header, of at most
 // object.MaxBatchLength results of EncodeSubmission. It omits a malformed one.
-func AssembleBatch(submissions [][]byte) []byte {
+// wallTime is the current time, which becomes the BatchTime of the transactions.
+func AssembleBatch(submissions [][]byte, wallTime int64) []byte {
 	a := batchAssembly{members: make([]batchMember, len(submissions))}
 	count, size := 0, 0
 	for _, encoded := range submissions {
@@ -94,7 +95,7 @@ func AssembleBatch(submissions [][]byte) []byte {
 		return codec.Append(nil, new(stream.Batch))
 	}
 	a.members = a.members[:count]
-	a.preamble = batchPreamble{a.members[0].deadline, a.members[0].wallTime}
+	a.preamble = batchPreamble{a.members[0].deadline, wallTime}
 	a.shareConditions()
 	size += a.collectParents()
 	const fixedSize = 64

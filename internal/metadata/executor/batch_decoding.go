@@ -200,7 +200,7 @@ func (d *batchDecoder) decodeHead(decidingSlots cluster.SlotSet, index int, mess
 	added := d.addTransaction(index)
 	added.ID, added.Route = d.head.id, Route{decidingSlots, decidingSlots | d.head.markerSlots}
 	added.Deadline = d.preamble.deadline + object.Timestamp(d.head.deadlineDelta)
-	added.WallTime = d.preamble.wallTime + d.head.wallTimeDelta
+	added.WallTime, added.BatchTime = d.preamble.wallTime+d.head.wallTimeDelta, d.preamble.wallTime
 	added.numbering.conditionCount, added.checkUses = int(d.head.conditionCount), d.head.checkUses
 	return err
 }

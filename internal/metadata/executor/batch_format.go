@@ -61,6 +61,7 @@ func (m *taggedMessage) Code(c *codec.Coder) {
 // batchPreamble holds the values to which the times in a batch are relative.
 type batchPreamble struct {
 	deadline object.Timestamp
+	// wallTime is the leader's. Before protocol.V5 it may be that of the first transaction.
 	wallTime int64
 }
 

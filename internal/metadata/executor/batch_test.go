@@ -16,6 +16,9 @@ import (
 	"tierstore.example/tierstore/internal/metadata/stream"
 )
 
+// batchWallTime is shortly after the WallTime of newBookings.
+const batchWallTime = 1.8e18 + 2e6
+
 // newBatchEntry uses format 1 for legacy transactions.
 func newBatchEntry(timestamp object.Timestamp, partitionCount int, transactions ...object.Transaction) *stream.Entry {
 	var legacy stream.Batch
@@ -27,7 +30,7 @@ func newBatchEntry(timestamp object.Timestamp, partitionCount int, transactions 
 			submissions = append(submissions, executor.EncodeSubmission(&transaction, partitionCount))
 		}
 	}
-	data := executor.AssembleBatch(submissions)
+	data := executor.AssembleBatch(submissions, batchWallTime)
 	if len(submissions) == 0 {
 		data = codec.Append(nil, &legacy)
 	}
@@ -70,6 +73,7 @@ func TestWholeBatchHasTheSubmittedTransactions(t *testing.T) {
 	decoded := mustDecodeBatch(newBatchEntry(object.NewTimestamp(1e9), 12, transactions...), 12)
 	require.Len(t, decoded, 1+len(transactions))
 	for index, expected := range transactions {
+		expected.BatchTime = batchWallTime
 		require.Equal(t, expected, decoded[1+index].Transaction)
 		require.Equal(t, index, decoded[1+index].Version.GetBatchIndex())
 	}
@@ -172,6 +176,6 @@ func FuzzSubmission(f *testing.F) {
 	transaction.Conditions = append(transaction.Conditions, requireDirectory("airline/seats/", 7))
 	f.Add(executor.EncodeSubmission(&transaction, 3))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		require.NoError(t, codec.Decode(executor.AssembleBatch([][]byte{data, data}), new(stream.Batch)))
+		require.NoError(t, codec.Decode(executor.AssembleBatch([][]byte{data, data}, 0), new(stream.Batch)))
 	})
 }

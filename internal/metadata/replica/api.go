@@ -34,6 +34,8 @@ const (
 type Environment interface {
 	// Now returns a positive monotonic time that includes suspension (I5).
 	Now() time.Duration
+	// GetWallTime returns nanoseconds since 1970. Only the times that objects show depend on it (I5).
+	GetWallTime() int64
 	// Send encodes message and delivers it to Replica.Receive of another node,
 	// or loses it. The replica holds no lock during the call.
 	Send(to cluster.NodeID, trafficClass TrafficClass, message codec.Message)

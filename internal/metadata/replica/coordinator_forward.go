@@ -74,11 +74,15 @@ func (c *coordinator) enqueueTransactions(received *forward) {
 			continue
 		}
 		c.config.Environment.Spawn(func() {
-			queue.AddAlone(encoded, executor.AssembleBatch)
+			queue.AddAlone(encoded, c.assembleBatch)
 			c.signalDemand()
 		})
 	}
 	c.signalDemand()
+}
+
+func (c *coordinator) assembleBatch(submissions [][]byte) []byte {
+	return executor.AssembleBatch(submissions, c.config.Environment.GetWallTime())
 }
 
 // forwardTransaction starts a transaction on its way. The caller holds no lock.

@@ -39,6 +39,7 @@ type recordingProcess struct {
 
 func (p *recordingProcess) Now() time.Duration               { return p.now }
 func (p *recordingProcess) Spawn(work func())                { p.spawned = append(p.spawned, work) }
+func (p *recordingProcess) GetWallTime() int64               { return 0 }
 func (p *recordingProcess) Wake()                            {}
 func (p *recordingProcess) List() ([]int, error)             { return nil, nil }
 func (p *recordingProcess) Remove(int) error                 { return nil }
@@ -122,7 +123,7 @@ func (s *script) appendRound(logTime time.Duration, transactions ...*object.Tran
 	for _, transaction := range transactions {
 		queue.Add(stream.AppendSubmissionChecksum(executor.EncodeSubmission(transaction, 1)))
 	}
-	queue.Seal(executor.AssembleBatch)
+	queue.Seal(func(submissions [][]byte) []byte { return executor.AssembleBatch(submissions, 0) })
 	header := stream.Header{Timestamp: object.NewTimestamp(logTime), MapVersion: 1}
 	for index, feed := range s.log.feeds {
 		last := feed.GetLast().Position

@@ -32,6 +32,7 @@ type queuedProcess struct {
 
 func (p queuedProcess) Now() time.Duration   { return p.now }
 func (p queuedProcess) Spawn(work func())    { p.events = append(p.events, work) }
+func (p queuedProcess) GetWallTime() int64   { return 0 }
 func (p queuedProcess) Wake()                {}
 func (p queuedProcess) List() ([]int, error) { return nil, nil }
 

@@ -10,7 +10,6 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/timeouts"
 	"tierstore.example/tierstore/internal/metadata/control"
-	"tierstore.example/tierstore/internal/metadata/executor"
 	"tierstore.example/tierstore/internal/metadata/stream"
 )
 
@@ -253,7 +252,7 @@ func (r *Replica) sealBatches() time.Duration {
 	logTime := r.clock.getLogTime(r.environment.Now())
 	if r.getGridPoint(logTime) > r.schedule.lastCut {
 		for index := range r.coordinator.queues {
-			r.coordinator.queues[index].Seal(executor.AssembleBatch)
+			r.coordinator.queues[index].Seal(r.coordinator.assembleBatch)
 		}
 	}
 	return logTime

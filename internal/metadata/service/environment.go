@@ -44,6 +44,8 @@ func (e *environment) Spawn(work func()) {
 	}
 }
 
+func (*environment) GetWallTime() int64 { return time.Now().UnixNano() }
+
 func (e *environment) Wake() {
 	select {
 	case e.wakeups <- struct{}{}:

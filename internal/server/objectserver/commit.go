@@ -105,6 +105,8 @@ func (c *commitCall) finishSubmission(transaction *object.Transaction, outcome o
 
 // submitUntilDecided continues after staleCount submissions that were stale.
 func (c *commitCall) submitUntilDecided(ctx context.Context, staleCount int) (codec.Message, error) {
+	var reserver readReserver
+	defer c.releaseReads(&reserver)
 	for ; ; staleCount++ {
 		transaction, outcome, err := c.submitOnce(ctx, staleCount)
 		switch {
@@ -116,6 +118,7 @@ func (c *commitCall) submitUntilDecided(ctx context.Context, staleCount int) (co
 			// A stale submission is not recorded, so a duplicate of it may still apply.
 			return nil, fmt.Errorf("transaction %x after a stale submission: %s: %w", c.request.ID, err.Error(), object.ErrUnknownOutcome)
 		}
+		c.reserveReads(ctx, &reserver, transaction, outcome.Index)
 	}
 }
 

@@ -74,6 +74,12 @@ func (s *Server) attachHints(ctx context.Context, transaction *object.Transactio
 	if len(needs) == 0 {
 		return nil
 	}
+	if mayOverflowWithHints(transaction) {
+		if err := s.compareStoredBytes(ctx, transaction); err != nil {
+			return err
+		}
+		needs = s.getMissingBytes(transaction, wasStale)
+	}
 	if wasStale {
 		if err := s.inlineCounterBytes(ctx, transaction.Mutations); err != nil {
 			return err

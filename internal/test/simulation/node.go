@@ -112,6 +112,9 @@ func (p *process) runUnlessHung(work func()) {
 }
 
 // Wake implements replica.Environment.
+// GetWallTime implements replica.Environment. The clocks of nodes differ, which must not make replicas differ.
+func (p *process) GetWallTime() int64 { return int64(p.Now()) }
+
 func (p *process) Wake() {
 	p.scheduleTick(p.simulator.drawDuration(10*time.Microsecond, 500*time.Microsecond))
 }

@@ -173,6 +173,7 @@ func (m *Metadata) Submit(_ context.Context, submitted *object.Transaction) (obj
 		return outcome, nil
 	}
 	transaction.ClusterVersion = cmp.Or(m.ClusterVersion, protocol.Newest)
+	transaction.BatchTime = time.Now().UnixNano()
 	outcome, writes := object.Evaluate(transaction, version, state{m})
 	if outcome.Status != object.StatusStale {
 		m.outcomes[transaction.ID] = outcome
