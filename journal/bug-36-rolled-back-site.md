@@ -37,6 +37,8 @@ Neither changes the log's format, so the previous release still reads it.
 | After each sync, an extended attribute of the log's directory is renamed to the write's number. The highest name exceeds the log | `cp -r`, `cp -a`, `cat`, `dd`, `rsync --inplace`, and a lost last frame | None: the mark follows the sync |
 | The last segment's ctime is over 10 ms after its mtime | Every tool that restores times, so also `rsync -aX --inplace`, which deletes the newer mark | `chown`, `chmod` or a hard link while the node is stopped. The voter then waits for five others |
 
+Both miss `rsync -rX --inplace --delete`, which deletes the newer mark and restores no times. A tester showed the loss.
+
 | Rejected | Why |
 | --- | --- |
 | ctime alone | `cp` without `-a` sets both times |

@@ -33,12 +33,13 @@ The exit status is that of COMMAND, or 75 if the commit met a conflict.`,
 	}
 	command.Flags().SetInterspersed(false)
 	directory := command.Flags().StringP("directory", "C", ".", "working directory of COMMAND, on a mount")
+	isRelaxed := command.Flags().Bool("relaxed", false, "ignore changes of the times that COMMAND has seen, if it decides nothing by them")
 	cobra.CheckErr(command.MarkFlagDirname("directory"))
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		program := exec.CommandContext(command.Context(), arguments[0], arguments[1:]...)
 		program.Stdin, program.Stdout, program.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
 		program.Cancel = func() error { return program.Process.Signal(syscall.SIGTERM) }
-		return addBatchExitStatus(batch.Run(command.Context(), *directory, program))
+		return addBatchExitStatus(batch.Run(command.Context(), *directory, program, *isRelaxed))
 	}
 	return command
 }

@@ -52,3 +52,15 @@ func TestBatchCommitsEverythingOrNothing(t *testing.T) {
 	output, _ := exec.CommandContext(t.Context(), binary, "batch", "-C", lookalike, "true").CombinedOutput()
 	require.Contains(t, string(output), "not under the root of a tierstore mount")
 }
+
+func TestRelaxedBatchIgnoresNewEntryOfItsDirectory(t *testing.T) {
+	c, binary := localclustertest.Start(t, localcluster.Options{Mount: true}), localclustertest.GetBinary(t)
+	local, remote := filepath.Join(c.GetMountPath(0), "d"), filepath.Join(c.GetMountPath(1), "d")
+	require.NoError(t, os.Mkdir(local, 0o755))
+	for option, expectedStatus := range map[string]int{"--relaxed=false": conflictExitStatus, "--relaxed": 0} {
+		command := exec.CommandContext(t.Context(), binary, "batch", "-C", local, option, "--",
+			"sh", "-ec", `stat . > /dev/null; echo > "$0/other$1"; echo > "own$1"`, remote, option)
+		output, _ := command.CombinedOutput()
+		require.Equal(t, expectedStatus, command.ProcessState.ExitCode(), "%s: %s", option, output)
+	}
+}

@@ -29,7 +29,7 @@ const (
 
 // Run runs program in a view of directory, and commits its changes if it succeeds before
 // ctx ends. If the process may mount, program has the view in place of the volume. After a conflict the error matches unix.ECANCELED.
-func Run(ctx context.Context, directory string, program *exec.Cmd) error {
+func Run(ctx context.Context, directory string, program *exec.Cmd, isRelaxed bool) error {
 	root, relativePath, err := findVolumeRoot(directory)
 	if err == nil {
 		err = checkSubmounts(root)
@@ -51,7 +51,11 @@ func Run(ctx context.Context, directory string, program *exec.Cmd) error {
 	defer unix.Rmdir(viewPath) //nolint:errcheck // The mount aborts an idle view by itself.
 	controlPath := filepath.Join(viewPath, view.ControlName)
 	// Programs such as make and rsync decide by modification times.
-	err = os.WriteFile(controlPath, []byte("strict"), 0)
+	mode := "strict"
+	if isRelaxed {
+		mode = "relaxed"
+	}
+	err = os.WriteFile(controlPath, []byte(mode), 0)
 	if err != nil {
 		return fmt.Errorf("begin the transaction: %w", err)
 	}
