@@ -170,7 +170,7 @@ func (c *Client) Copy(ctx context.Context, source, destination string) (Version,
 		if errors.Is(err, ErrNotFound) {
 			err = c.keepInheritedAccess(ctx, source, destination, &info.Attributes)
 		}
-		tx.Apply(Put(destination, CopyOf(source, info)).WithAttributes(info.Attributes, mask))
+		tx.Apply(Put(destination, CopyOf(source, info)).WithAttributes(namespace.RemoveMark(info.Attributes), mask))
 		return err
 	})
 }

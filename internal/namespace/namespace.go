@@ -35,6 +35,12 @@ func IsImplicit(key string, info *object.Info) bool {
 	return IsMarkedDeleted(key, info) || object.IsDirectory(key) && info.Size == 0 && info.Mode == 0 && len(info.Extended) == 0
 }
 
+// RemoveMark returns attributes for a copy, which is a new directory even if its source is marked as deleted.
+func RemoveMark(attributes object.Attributes) object.Attributes {
+	attributes.Merge(&object.Attributes{Extended: []object.ExtendedAttribute{{Name: DeletedAttribute, Remove: true}}}, 0)
+	return attributes
+}
+
 // Lister reads pages of keys.
 type Lister interface {
 	List(ctx context.Context, request object.ListRequest) (object.ListPage, error)

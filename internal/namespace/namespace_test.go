@@ -128,3 +128,30 @@ func TestDeepMarkedTreeIsPrunedWithItsLastKey(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, checkTree(t, store, "d/", 10))
 }
+
+func TestRemovalCoversTheParentsOfAKeyThatItsTransactionDeletes(t *testing.T) {
+	store, private := clienttest.New(t), clientcore.Attributes{Mode: 0o40700}
+	put := clientcore.Put("a/b/c/z", clientcore.Value{})
+	remove := func(key string) clientcore.Mutation { return clientcore.Delete(key).WithDirectoryCheck() }
+	_, err := store.Apply(t.Context(), clientcore.Put("a/b/", clientcore.Value{}).WithAttributes(private, 0))
+	require.NoError(t, err)
+	_, err = store.Apply(t.Context(), put, remove("a/b/"), remove("a/b/c/z"))
+	require.NoError(t, err)
+	require.Equal(t, []string{"a/", "a/b/c/"}, checkTree(t, store, "a/", 10))
+	info, err := store.Stat(t.Context(), "a/b/")
+	require.NoError(t, err)
+	require.Equal(t, private.Mode, info.Mode)
+
+	_, err = store.Apply(t.Context(), clientcore.Put("new/z", clientcore.Value{}), remove("new/z"), remove("new/"))
+	require.NoError(t, err)
+	require.Empty(t, checkTree(t, store, "new/", 10))
+}
+
+func TestCopyOfAMarkedDirectoryIsNotMarked(t *testing.T) {
+	store := clienttest.New(t)
+	_, err := store.Apply(t.Context(), clientcore.Put("source/file", clientcore.Value{}), clientcore.Delete("source/").WithDirectoryCheck())
+	require.NoError(t, err)
+	_, err = store.Copy(t.Context(), "source/", "copy/")
+	require.NoError(t, err)
+	require.Equal(t, []string{"copy/"}, checkTree(t, store, "copy/", 10))
+}

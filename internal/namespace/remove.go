@@ -67,8 +67,9 @@ func readRemovals(ctx context.Context, lister Lister, transaction *Transaction) 
 		return nil, err
 	}
 	isWritten := make(map[string]bool)
-	for key := range lastIndexes {
-		if !isDeleted(key) {
+	for index := range mutations {
+		// The commit creates the parents even of a key that a later mutation deletes.
+		if key := mutations[index].Key; mutations[index].Kind.IsCreating() || !isDeleted(key) {
 			addAncestors(isWritten, key)
 		}
 	}
@@ -94,14 +95,19 @@ func addAncestors(directories map[string]bool, key string) {
 // It returns the condition under which its choice is right.
 func (r *removal) plan(mutations []clientwire.Mutation, isMarkForced bool) ([]clientwire.Mutation, object.Condition) {
 	marker := &r.Marker
+	ifAbsent := object.Condition{Kind: object.IfVersion, Key: marker.Key}
 	switch {
-	case marker.Version == 0:
-		return mutations, object.Condition{Kind: object.IfVersion, Key: marker.Key}
+	case marker.Version == 0 && !r.isWritten:
+		return mutations, ifAbsent
 	case r.IsEmpty() && !r.isWritten && !isMarkForced:
 		return mutations, r.GetCondition()
 	}
 	mark := newMutation(object.Put, marker.Key)
 	mark.Overwrite, mark.Attributes.Extended = object.KeepAccess, []object.ExtendedAttribute{{Name: DeletedAttribute}}
+	if marker.Version == 0 {
+		// Without a mark, the parent that the commit creates would never be pruned.
+		return append(mutations, mark), ifAbsent
+	}
 	if mutations[r.mutationIndex].FileID == 0 && !r.isRepeated {
 		// The mark depends on nothing that was read, so concurrent removals do not conflict.
 		mutations[r.mutationIndex] = mark

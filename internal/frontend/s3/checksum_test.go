@@ -58,6 +58,9 @@ func TestCompletionChecksItsChecksumDeclarations(t *testing.T) {
 		{"CRC32", 1, []string{checksumTypeHeader, s3record.ChecksumTypeFullObject}, 400, "BadDigest"},
 		{"CRC32", 1, []string{crc32Header, ""}, 400, "InvalidArgument"},
 		{"CRC32C", 1, []string{crc32Header, contentCRC32}, 400, "InvalidRequest"},
+		{"CRC32", 1, []string{checksumAlgorithmHeader, "crc32"}, 200, ""},
+		{"CRC32", 1, []string{checksumAlgorithmHeader, "SHA256"}, 400, "InvalidRequest"},
+		{"", 1, []string{checksumAlgorithmHeader, "SHA256"}, 400, "InvalidRequest"},
 		{"", 2, nil, 200, ""},
 		{"", 1, []string{crc32Header, contentCRC32, checksumTypeHeader, s3record.ChecksumTypeFullObject}, 400, "InvalidRequest"},
 		{"", 1, []string{checksumTypeHeader, s3record.ChecksumTypeComposite}, 400, "InvalidRequest"},
@@ -68,6 +71,19 @@ func TestCompletionChecksItsChecksumDeclarations(t *testing.T) {
 			c.partNumber, part.Header.Get("ETag"))
 		e.checkRequests(requestCase{http.MethodPost, path, body, c.headers, c.expectedStatus, c.expectedCode})
 	}
+}
+
+func TestPartMustNotContradictTheChecksumOfItsUpload(t *testing.T) {
+	e := startEndpoint(t)
+	e.putObjects("source")
+	path := "/bucket/key?partNumber=1&uploadId=" + *e.createUpload("key", "CRC32", "").UploadId
+	e.checkRequests([]requestCase{
+		{http.MethodPut, path, "", []string{checksumTypeHeader, "COMPOSITE", checksumAlgorithmHeader, "CRC32"}, 200, ""},
+		{http.MethodPut, path, "", []string{checksumTypeHeader, "FULL_OBJECT"}, 400, "InvalidRequest"},
+		{http.MethodPut, path, "", []string{checksumTypeHeader, "NONSENSE"}, 400, "InvalidRequest"},
+		{http.MethodPut, path, "", []string{copySourceHeader, "bucket/source", checksumAlgorithmHeader, "CRC32"}, 200, ""},
+		{http.MethodPut, path, "", []string{copySourceHeader, "bucket/source", checksumAlgorithmHeader, "SHA256"}, 400, "InvalidRequest"},
+	}...)
 }
 
 func TestCopyKeepsTheChecksumsOfParts(t *testing.T) {

@@ -66,9 +66,9 @@ var headerRules = map[string]headerRule{
 	copySourceHeader + "-Range":               {operationNames: []string{"UploadPartCopy"}},
 	"X-Amz-Metadata-Directive":                {[]string{"CopyObject"}, acceptValues("COPY", "REPLACE")},
 
-	checksumAlgorithmHeader: {operationNames: slices.Concat(bodyWrites, []string{"CopyObject", "CreateMultipartUpload"}),
-		// Clients repeat the algorithm of an upload, which decides.
-		isNeutral: func(r *request, _ string) bool { return r.query.Has("uploadId") }},
+	checksumAlgorithmHeader: {
+		operationNames: slices.Concat(bodyWrites, copies, []string{"CreateMultipartUpload", "CompleteMultipartUpload"}),
+	},
 	sdkChecksumAlgorithmHeader: {bodyWrites, acceptAnyValue},
 	checksumTypeHeader: {
 		[]string{"CreateMultipartUpload", "UploadPart", "UploadPartCopy", "CompleteMultipartUpload"},

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/hex"
@@ -115,6 +116,31 @@ func (r *request) readUpload() (*upload, error) {
 	return u, codec.Decode(stored.Data, u)
 }
 
+// readUploadOfPart is readUpload, and refuses a checksum type or algorithm that the part would not have.
+func (r *request) readUploadOfPart() (*upload, error) {
+	u, err := r.readUpload()
+	if err != nil {
+		return nil, err
+	}
+	expectedType := cmp.Or(u.checksumType, s3record.ChecksumTypeFullObject)
+	if declared := r.Header.Get(checksumTypeHeader); declared != "" && declared != expectedType {
+		return nil, newError(codeInvalidRequest, "x-amz-checksum-type is %q, expected the upload's %s", declared, expectedType)
+	}
+	if r.operationName == "UploadPartCopy" {
+		// The body of any other part decides its algorithm.
+		return u, r.requireChecksumAlgorithm(u.checksumAlgorithmName)
+	}
+	return u, nil
+}
+
+// requireChecksumAlgorithm refuses an x-amz-checksum-algorithm other than expected, which is empty for no checksum.
+func (r *request) requireChecksumAlgorithm(expected string) error {
+	if declared := r.Header.Get(checksumAlgorithmHeader); declared != "" && !strings.EqualFold(declared, expected) {
+		return newError(codeInvalidRequest, "x-amz-checksum-algorithm is %q, but the upload has the algorithm %q", declared, expected)
+	}
+	return nil
+}
+
 // parseUploadChecksum returns an upload with the requested algorithm and type.
 func parseUploadChecksum(header http.Header) (*upload, error) {
 	u := &upload{checksumType: header.Get(checksumTypeHeader)}
@@ -184,7 +210,7 @@ func (r *request) uploadPart() error {
 		}
 		return r.writeCopyResult("CopyPartResult")
 	}
-	u, err := r.readUpload()
+	u, err := r.readUploadOfPart()
 	if err != nil {
 		return err
 	}
@@ -214,7 +240,7 @@ func (r *request) commitPart(u *upload, transaction clientcore.Transaction, reco
 }
 
 func (r *request) copyPart(partNumber int) error {
-	u, err := r.readUpload()
+	u, err := r.readUploadOfPart()
 	if err != nil {
 		return err
 	}

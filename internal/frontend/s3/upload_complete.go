@@ -166,6 +166,9 @@ func (r *request) computeUploadChecksum(u *upload, parts []storedPart) (computed
 	}
 	declaredType := r.Header.Get(checksumTypeHeader)
 	algorithmName, checksumType := cmp.Or(u.checksumAlgorithmName, declared.AlgorithmName), cmp.Or(u.checksumType, declaredType)
+	if err := r.requireChecksumAlgorithm(algorithmName); err != nil {
+		return computed, err
+	}
 	switch {
 	case algorithmName == "" && (declaredType == "" || declaredType == s3record.ChecksumTypeFullObject):
 		return computed, nil
