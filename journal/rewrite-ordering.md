@@ -63,8 +63,9 @@ which such a mutation set every byte.
   replicas diverged. The simulator found it within minutes.
 - It also marked only puts. A shell's output is a patch, and 7 of 48 loaded runs of `TestConcurrentShellRedirectionsSucceed` failed.
 - The Go client and S3 do not mark their puts, which would add about 12 bytes to each record. A truncation that meets one still gets `ESTALE`.
-- If the other rewrite wrote before the truncation and closed after it, a local disk ends empty. So does the mount if the other was its own, or had been
-  idle for longer than the truncation has lasted. Otherwise it keeps that rewrite: these are runs 1 and 2 again. Here the choice erases nothing that was written, and `ESTALE` would fail the shell.
+- If the other rewrite wrote before the truncation and closed after it, a local disk ends empty. So does the mount if the other was its own, or was
+  written over about a round trip earlier. The first version ignored that, and a tester (a model) showed a lost truncation. Within a round trip the mount keeps that
+  rewrite: these are runs 1 and 2 again, and `ESTALE` would fail every shell's `>` that meets a rewrite. This stays a known issue.
 
 ## Logs and partial files
 

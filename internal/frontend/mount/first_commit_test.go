@@ -273,3 +273,17 @@ func TestSyncOfDirectorySucceedsIfOtherCreatorHasTakenName(t *testing.T) {
 	expectErrno(t, "close of the earlier creation", refused.Close(), unix.ESTALE)
 	b.expectContent("f", "later")
 }
+
+func TestTruncationErasesRewriteOfOtherSiteThatWasWrittenJustBefore(t *testing.T) {
+	a, b := startDistantMounts(t, protocol.Newest)
+	waitUntil(t, "the write and the truncation are too close for the sites to order them", func() bool {
+		a.write("f", "old")
+		earlier := b.open("f", unix.O_WRONLY|unix.O_TRUNC)
+		writeAt(t, earlier, 0, "first")
+		truncating := a.open("f", unix.O_WRONLY|unix.O_TRUNC)
+		check(t, earlier.Close())
+		return truncating.Close() == nil && len(must(os.ReadFile(a.getPath("f")))) > 0
+	})
+	actual := string(must(os.ReadFile(b.getPath("f"))))
+	expectedfailure.Run(t, "A truncation leaves a rewrite that was written just before it", func(t require.TestingT) { require.Empty(t, actual) })
+}

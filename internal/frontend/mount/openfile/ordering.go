@@ -82,21 +82,12 @@ func (o *Ordering) Decide(current *object.Info) Action {
 	}
 	_, hasOnlyAppends := r.FindAppends(current)
 	history, _ := current.GetContentHistory()
-	independentVersion, writeAge := current.GetIndependentWrite()
-	// A version that the first attempt has seen was sent before the commit started.
-	isWrittenFirst := independentVersion <= o.firstVersion && writeAge > o.age ||
-		o.commits.isWrittenBefore(current.FileID, independentVersion, r.truncatedAt)
-	switch {
-	case hasOnlyAppends:
+	if hasOnlyAppends {
 		return KeepAppends
-	case o.size == 0 && (r.Base.Size == 0 || current.Size == 0):
-		return KeepContent
-	case o.size == 0 && isWrittenFirst && independentVersion == history.ChangeVersion && !r.IsOrderedFirst:
-		return Replace
-	case o.size == 0 && independentVersion > r.Base.Version && (!isWrittenFirst || r.IsOrderedFirst):
-		// That version is the same if the truncation came just before it.
-		return KeepContent
-	case r.IsOrderedFirst || r.hasPaused || o.idleTime > MaxOverlapTime:
+	} else if action, isDecided := o.orderTruncation(current); isDecided {
+		return action
+	}
+	if r.IsOrderedFirst || r.hasPaused || o.idleTime > MaxOverlapTime {
 		return Refuse
 	}
 	limits := o.commits.getLimits(o.startedAt, current.FileID)
@@ -121,6 +112,29 @@ func (o *Ordering) Decide(current *object.Info) Action {
 		return Refuse
 	}
 	return Replace
+}
+
+// orderTruncation is Decide for a rewrite without content, if that is known to follow current or can precede it.
+func (o *Ordering) orderTruncation(current *object.Info) (_ Action, isDecided bool) {
+	r := o.rewrite
+	history, _ := current.GetContentHistory()
+	version, writeAge := current.GetIndependentWrite()
+	if o.size > 0 {
+		return 0, false
+	} else if current.Size == 0 || version <= r.Base.Version {
+		return KeepContent, current.Size == 0 || r.Base.Size == 0
+	}
+	// A version that the first attempt has seen was sent before the commit started.
+	isWrittenFirst := version <= o.firstVersion && writeAge > o.age || version.Add(-writeAge) <= o.changeVersion ||
+		o.commits.isWrittenBefore(current.FileID, version, r.truncatedAt)
+	switch {
+	case isWrittenFirst && !r.IsOrderedFirst:
+		return Replace, version == history.ChangeVersion
+	case writeAge > MinRemoteCommitTime && o.changeVersion == 0 && !r.IsOrderedFirst:
+		return AwaitBarrier, true
+	}
+	// That version is the same if the truncation came just before it.
+	return KeepContent, true
 }
 
 // getWriteVersion returns an upper bound for the log time at which the last byte of current was written.

@@ -185,6 +185,8 @@ func TestOrderingOfScriptedRewrites(t *testing.T) {
 		{"put old; buffer; wait 1s; truncate; put first", Replace, Refuse},
 		{"put old; buffer; wait 1s; truncate; put first; append +", Refuse, Refuse},
 		{"put old; truncate; buffer; wait 1s; put later", KeepContent, Refuse},
+		{"put old; buffer; wait 1s; truncate; put first; wait 1h", Replace, Refuse},
+		{"put; buffer; wait 1s; truncate; put first", Replace, KeepContent},
 		{"put old; truncate; update other", Refuse, Refuse},
 		{"put old; truncate; update other; put blind", KeepContent, Refuse},
 		{"put old; truncate; patch x", Refuse, Refuse},
