@@ -35,3 +35,10 @@ func TestWorkingDirectoryPathFollowsRemoteRename(t *testing.T) {
 		require.Equal(t, b.getPath("y/d"), path)
 	})
 }
+
+func TestParentOfWorkingDirectoryFollowsRemoteRename(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.runShell("mkdir -p x/d y; echo former > x/f; echo current > y/f")
+	content := b.runShell("cd x/d; mv " + a.getPath("x/d") + " " + a.getPath("y") + "; cat ../f")
+	expectedfailure.Run(t, ".. leads to a directory's former parent", func(t require.TestingT) { require.Equal(t, "current", content) })
+}
