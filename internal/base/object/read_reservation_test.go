@@ -11,15 +11,11 @@ import (
 	"tierstore.example/tierstore/internal/base/protocol"
 )
 
-// keyState is an object.State with the record of one key.
+// keyState is a historyState whose versions follow logTime.
 type keyState struct {
-	record  *object.Record
+	historyState
 	logTime time.Duration
 }
-
-func (*keyState) OwnsKey(string) bool                           { return true }
-func (s *keyState) GetRecord(string) *object.Record             { return s.record }
-func (*keyState) IsPrefixChanged(string, object.Timestamp) bool { return false }
 
 func (s *keyState) applyTransaction(transaction object.Transaction, mutation object.Mutation) object.Status {
 	s.logTime += time.Millisecond
