@@ -287,3 +287,13 @@ func TestTruncationErasesRewriteOfOtherSiteThatWasWrittenJustBefore(t *testing.T
 	actual := string(must(os.ReadFile(b.getPath("f"))))
 	expectedfailure.Run(t, "A truncation leaves a rewrite that was written just before it", func(t require.TestingT) { require.Empty(t, actual) })
 }
+
+func TestTruncationSucceedsAfterPutOfClient(t *testing.T) {
+	a, b, store := startMounts(t)
+	a.write("f", "old")
+	truncating := a.open("f", unix.O_WRONLY|unix.O_TRUNC)
+	must(store.PutBytes(t.Context(), a.prefix+"f", []byte("Ada")))
+	err := truncating.Close()
+	b.expectContent("f", "Ada")
+	expectedfailure.Run(t, "A truncation fails with ESTALE after a put", func(t require.TestingT) { require.NoError(t, err) })
+}
