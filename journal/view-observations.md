@@ -63,3 +63,9 @@ that arrive meanwhile share it. With a write every millisecond, 100 of 100 views
 Checking the thread's user, groups and capabilities would take four system calls for each hit. The first fix gave a thread that can drop privileges only files that every user may read.
 That cost root every hit on a volume with private modes, and failed two tests that rely on those. Such files are now stored under a name that older readers never look up, and a hit on one takes
 one `capget`. Hits on public files, and those of unprivileged processes, take no call.
+
+## Shells
+
+A tester (a model) found that `batch -- sh -c ...` now failed beside any create in its directory: a shell calls `stat` on `.` and on `$PWD`, and bash on each directory above. A shell's `stat` of those is
+therefore no condition, in any mode. Only `[ . -nt FILE ]` and its kind could use the result, and that was no condition before either. Dropping the condition whenever the view adds an entry to the directory
+was rejected, because it would miss `stat -c %y d > d/report`.

@@ -20,6 +20,7 @@ func TestBatchCommitsEverythingOrNothing(t *testing.T) {
 		expectedStatus    int
 	}{
 		{"success", `test ! -e "$REMOTE/a"`, 0},
+		{"create elsewhere", `echo > "$REMOTE/unrelated"`, 0},
 		{"failure", "exit 3", 3},
 		{"killed", "kill -9 $$", 137},
 		{"interrupted", "trap 'exit 0' TERM; kill $PPID; while :; do sleep 0.1; done", 1},

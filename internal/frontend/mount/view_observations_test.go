@@ -2,6 +2,7 @@ package mount
 
 import (
 	"fmt"
+	"os/exec"
 	"strconv"
 	"testing"
 
@@ -104,6 +105,22 @@ func TestAppendsOfPythonFileObjectsInViewsCommute(t *testing.T) {
 	m.expectContent("log", "\ufeffab")
 	err := second.commit()
 	expectedfailure.Run(t, "Two views that append to one file conflict", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+func TestShellInViewDoesNotDependOnTimesOfItsDirectories(t *testing.T) {
+	a, b, _ := startMounts(t)
+	b.runShell("mkdir -p d/e")
+	for script, expected := range map[string]error{"true": nil, "stat . > /dev/null": unix.ECANCELED} {
+		for _, shell := range []string{"sh", "bash"} {
+			view := a.begin("t")
+			command := exec.Command(shell, "-c", script+"; echo > mine")
+			// With attributes, os.StartProcess does not call stat on the directory.
+			command.Dir, command.SysProcAttr = view.getPath("d/e"), new(unix.SysProcAttr)
+			check(t, command.Run())
+			b.runShell("mktemp d/XXXXXX; mktemp d/e/XXXXXX")
+			require.ErrorIs(t, view.commit(), expected, "%s -c %s", shell, script)
+		}
+	}
 }
 
 func TestTimesOfDirectoryAreConditionBeforeFinalization(t *testing.T) {

@@ -2,6 +2,7 @@
 package batch
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -66,6 +67,8 @@ func Run(ctx context.Context, directory string, program *exec.Cmd, isRelaxed boo
 			_, _ = os.ReadFile(controlPath)
 		}
 	}()
+	// Without attributes, os.StartProcess calls stat on program.Dir, which makes its times a condition.
+	program.SysProcAttr = cmp.Or(program.SysProcAttr, new(unix.SysProcAttr))
 	if namespace == nil {
 		program.Dir = filepath.Join(viewPath, relativePath)
 		err = program.Run()

@@ -5,6 +5,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
@@ -52,6 +53,23 @@ func (t *Transaction) ApplyDirectoryTimes(r *request, directory *fstree.Entry) e
 	if observed.writeBuffer != nil {
 		directory.ChangeTime = max(directory.ChangeTime, changeTime)
 	}
-	t.observeDirectoryTimes(observed, &times[0])
+	if !t.isOnPathOfShell(r.Pid, directory.Key) {
+		t.observeDirectoryTimes(observed, &times[0])
+	}
 	return nil
+}
+
+// isOnPathOfShell reports whether the thread is a shell that works in the directory key, or below it. Each shell calls stat
+// on those at its start, to check $PWD. If that were a condition, no script could commit beside other creates.
+func (t *Transaction) isOnPathOfShell(threadID uint32, key string) bool {
+	fileID := callers.GetShellDirectory(threadID)
+	if fileID == 0 {
+		return false
+	}
+	for _, o := range t.objects {
+		if o.getBase().FileID == fileID && fstree.IsAtOrUnder(o.key, key) {
+			return true
+		}
+	}
+	return false
 }
