@@ -55,7 +55,7 @@ real content would have taken 61 GB. The machine had a load of 35 to 190 from ot
 The node's resident memory was 1.4 GiB, or 96 bytes a block, because the collector lets the heap triple while `memory_limit` has room. Only a table outside
 the Go heap would avoid that.
 
-The migration of 2 million flat files on a serving node moved about 8,000 a second, through three `SIGKILL`s, and lost none. At that rate 7.5 million take 16 minutes.
+The migration of 2 million flat files on a serving node moved about 8,000 a second, through six `SIGKILL`s, and lost none. At that rate 7.5 million take 16 minutes.
 
 **Found by this run.** Offers of last copies had no limit in time, and the other nodes neither queued nor refused the empty blocks. The first pass read every file and
 never ended. A node of the previous release never refuses either. Each urgency now has its own 4 s in a pass.

@@ -46,6 +46,11 @@ func TestDrainDropsCopyWithDamagedLength(t *testing.T) {
 
 // truncateCopy replaces the copy of a stopped node by one of length bytes with valid checksums.
 func (c *testCluster) truncateCopy(node *testNode, block testBlock, length int) {
+	c.writeCopy(node, c.renameCopy(node, block, length), block, length)
+}
+
+// writeCopy creates a synced file at path with the first length bytes of block.
+func (c *testCluster) writeCopy(node *testNode, path string, block testBlock, length int) {
 	const chunkSize, frameSize = 1024, 1028
 	var frames []byte
 	for offset := 0; offset < length; offset += chunkSize {
@@ -54,7 +59,7 @@ func (c *testCluster) truncateCopy(node *testNode, block testBlock, length int) 
 		checksum := blockstore.Range{Block: block.getID(), Offset: uint32(offset), Length: chunkSize}.ComputeChecksum(chunk)
 		frames = append(frames, binary.LittleEndian.AppendUint32(chunk, checksum)...)
 	}
-	file, err := node.fs.Create(c.renameCopy(node, block, length), vfs.WriteCategoryUnspecified)
+	file, err := node.fs.Create(path, vfs.WriteCategoryUnspecified)
 	require.NoError(c.t, err)
 	_, err = file.Write(frames)
 	require.NoError(c.t, errors.Join(err, file.Sync(), file.Close()))

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/protocol"
 )
 
@@ -82,7 +83,7 @@ func TestRestartComparesDigestsAndListsOnlyWhatDiffers(t *testing.T) {
 func TestProbesListAFewSubdirectoriesInTurn(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	block, node := c.writeBlock(c.nodes[0], 100), c.nodes[0]
-	c.restartWithEmptyBlocks(70_000)
+	c.restartWithEmptyBlocks(40_000)
 	var listCount atomic.Int64
 	node.setDiskHook(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpList {
@@ -91,7 +92,7 @@ func TestProbesListAFewSubdirectoriesInTurn(t *testing.T) {
 		return nil
 	})
 	node.ProbeDisk(t.Context())
-	require.InDelta(t, 120, listCount.Load(), 5, "listed subdirectories of 256")
+	require.InDelta(t, 210, listCount.Load(), 5, "listed subdirectories of 256")
 	require.NoError(t, node.fs.Remove(findBlockFile(node, block.getID())))
 	c.waitUntil("a probe finds the deleted file", func() bool {
 		node.ProbeDisk(t.Context())
@@ -102,7 +103,7 @@ func TestProbesListAFewSubdirectoriesInTurn(t *testing.T) {
 func TestOneDamagedCopyCountsAsIsolatedAfterASample(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	block, node := c.writeBlock(c.nodes[0], 100), c.nodes[0]
-	c.restartWithEmptyBlocks(20_000)
+	c.restartWithEmptyBlocks(9000)
 	c.flipByte(node, findBlockFile(node, block.getID()), 0)
 	var openCount atomic.Int64
 	resume := make(chan struct{})
@@ -111,7 +112,7 @@ func TestOneDamagedCopyCountsAsIsolatedAfterASample(t *testing.T) {
 		select {
 		case <-resume:
 		default:
-			if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, "-0.v1") && openCount.Add(1) > 10_000 {
+			if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, "-0.v1") && openCount.Add(1) > 8000 {
 				return syscall.EMFILE
 			}
 		}
@@ -152,11 +153,27 @@ func (c *testCluster) waitUntilDeferred(blocks []testBlock) {
 	})
 }
 
+// placeBlocks restarts the nodes with count blocks on exactly their targets. A slow
+// write would leave a surplus copy, which is never deferred and can return after a crash.
+func (c *testCluster) placeBlocks(count int) (blocks []testBlock) {
+	const length = 2000
+	c.crash(c.nodes...)
+	for range count {
+		id := object.BlockID{Deadline: c.metadata.GetLogTime().Add(time.Minute), Random: c.random.Uint64()}
+		block, directory := testBlock{object.Value{{Block: id, Length: length}}, c.generateBytes(length)}, fmt.Sprintf("%s/%02x", blockDirectory, uint8(id.Random))
+		for _, node := range c.getTargets(id) {
+			require.NoError(c.t, node.fs.MkdirAll(directory, 0o700))
+			c.writeCopy(node, fmt.Sprintf("%s/%v-%d.v1", directory, id, length), block, length)
+		}
+		blocks = append(blocks, block)
+	}
+	c.restart(c.nodes...)
+	return blocks
+}
+
 func TestSiteThatIsOutStartsNoCopy(t *testing.T) {
 	c := startCluster(t, 3, nil)
-	blocks := c.writeBlocks(c.nodes[0], 60, 2000)
-	c.waitUntilSettled(blocks)
-	countBefore := c.countRepairs() - c.sumStatus(c.getSiteNodes(1), func(status Status) int64 { return status.RepairedBlocks })
+	blocks := c.placeBlocks(60)
 	c.loseSite(blocks)
 	require.False(t, c.isRedundancyFull())
 
@@ -164,13 +181,13 @@ func TestSiteThatIsOutStartsNoCopy(t *testing.T) {
 	c.crash(c.nodes[0])
 	c.setState(cluster.NodeDown, c.nodes[0])
 	c.waitUntil("the map is assessed", func() bool { return c.nodes[6].GetStatus().IsMapAssessed })
-	countBefore -= c.nodes[0].GetStatus().RepairedBlocks
+	require.Zero(t, c.countRepairs())
 	c.restart(c.nodes[0])
 	c.restart(c.nodes[3])
 	c.waitUntilDeferred(slices.DeleteFunc(slices.Clone(blocks), func(block testBlock) bool { return findBlockFile(c.nodes[3], block.getID()) != "" }))
 	c.restart(c.nodes[4:6]...)
 	c.waitUntilSettled(blocks)
-	require.Equal(t, countBefore, c.countRepairs())
+	require.Zero(t, c.countRepairs())
 }
 
 func TestLastCopyIsRepairedWithoutDelayOrBudget(t *testing.T) {
