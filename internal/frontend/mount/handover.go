@@ -90,7 +90,12 @@ func (fs *fileSystem) handOver(successor, control supervisor.Channel) error {
 	}
 	_ = successor.SetDeadline(time.Now().Add(stateTransferTimeout))
 	contentSize := max(0, fs.volume.Store.DirtyMemory.Load()+fs.volume.ReadMemory.GetSize())
-	err = successor.SendLargeMessage(state, state.getProtocolVersion(), contentSize+expectedMetadataSize)
+	if !state.isExtended() {
+		err = fs.volume.Store.Locks.CheckPreviousFormat()
+	}
+	if err == nil {
+		err = successor.SendLargeMessage(state, state.getProtocolVersion(), contentSize+expectedMetadataSize)
+	}
 	if err == nil {
 		err = successor.ReceiveResult()
 	}

@@ -200,7 +200,7 @@ func TestFailedHandoverLeavesPreviousWorkerServing(t *testing.T) {
 		{"#!/bin/sh\nexit 1", "start the new worker"},
 		{newSuccessorScript(99), "format version 99"},
 		{newSuccessorScript(handoverFormatVersion), "pass the state"},
-		{newSuccessorScript(previousHandoverFormatVersion), "pass the state"},
+		{newSuccessorScript(previousHandoverFormatVersion), "pass the state to the new worker: inode"},
 	} {
 		require.ErrorContains(t, m.handOverToProgram(testCase.program), testCase.expectedError)
 		require.Equal(t, workerID, m.getStatistics().PID)

@@ -179,9 +179,16 @@ func (m *Manager) ReleaseOwner(r *request, fileID uint64, descriptor Descriptor,
 	_ = m.release(r, f, closeEvent{descriptor: descriptor, owner: owner})
 }
 
-// release applies event. After an error that happens in the background.
+// release applies event, an unlock or close by the caller of r. After an error that happens in the background.
 func (m *Manager) release(r *request, f *lockedFile, event closeEvent) error {
-	m.noteReleaser(r, f, event.descriptor)
+	m.mutex.Lock()
+	locks := f.locks
+	m.mutex.Unlock()
+	for _, held := range locks {
+		if held.holder.descriptor == event.descriptor {
+			held.holder.releaser.Store(m.processes.getProcess(r.Pid))
+		}
+	}
 	f.closes.addEvent(event)
 	err := m.finishCloses(r, f)
 	if err != nil {

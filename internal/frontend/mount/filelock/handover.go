@@ -2,10 +2,13 @@ package filelock
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 	"weak"
+
+	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/codec"
@@ -32,6 +35,20 @@ func (m *Manager) IsIdle() bool {
 		}
 	}
 	return true
+}
+
+// CheckPreviousFormat returns an error if the previous release cannot continue the locks. It does not know the
+// file tables, which would keep naming its session after an unlock. It has the requirements of IsIdle.
+func (m *Manager) CheckPreviousFormat() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, f := range m.files {
+		if f.isInTable && m.tables.hasFileTables.Load() {
+			return fmt.Errorf("inode %d is locked, and after a finalized upgrade the previous release can take over only a mount without locks: %w",
+				f.id, unix.EBUSY)
+		}
+	}
+	return nil
 }
 
 func codeSession(g *codec.Graph, pointer **session) {

@@ -100,15 +100,3 @@ func (m *Manager) commitOtherWrites(w waiter, f *lockedFile) error {
 		return fence.writer.CommitWrites(w, Release{FileID: f.id, Relation: OtherWriter})
 	})
 }
-
-// noteReleaser records that the caller of r unlocks or closes descriptor.
-func (m *Manager) noteReleaser(r *request, f *lockedFile, descriptor Descriptor) {
-	m.mutex.Lock()
-	locks := f.locks
-	m.mutex.Unlock()
-	for _, held := range locks {
-		if held.holder.descriptor == descriptor {
-			held.holder.releaser.Store(m.processes.getProcess(r.Pid))
-		}
-	}
-}
