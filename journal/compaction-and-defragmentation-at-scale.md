@@ -13,7 +13,10 @@ round, which is about 1% of the values written meanwhile.
 
 By extrapolation, a cycle at the target takes 6 hours and can move 8.7 TB, while 5.2 TB are written. `TestOneRoundCoversTheTargetAndMayMoveAllThatIsWrittenMeanwhile` has the arithmetic.
 
-SOAK
+`tierstore bench workloads/overwrites.yaml --memory-limit 1GiB --duration 24m` ran nine nodes' share of the peak, 1,200 overwrites a second of 586 MiB of destaged values, with data in tmpfs.
+All 1,728,000 writes succeeded, and the checker found no violation. From the fourth minute on, the block files of all nodes rose and fell between 4.2 and 5.9 GB about every 100 s,
+with no trend. Three copies of the live bytes are 1.84 GB, so at this rate of overwrites the garbage of two cycles outweighs them. The commit p99 was 187 ms, which misses the SLO,
+on four cores that other tests shared. An earlier run had the same range for 16 minutes. Neither lasted 30 minutes, and neither is large enough to reach the old limits.
 
 ## Random writes
 
