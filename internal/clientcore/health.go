@@ -126,7 +126,6 @@ func (p *pool) startProbe(e *endpoint) {
 		request.KnownNodes = &clientwire.NodeList{MapVersion: nodes.mapVersion, Hash: nodes.hash}
 	}
 	start, sequence, wasConnected := time.Now(), e.backlog.Add(), e.hasAnsweredProbe()
-	startTick := p.monitor.tickCount.Load()
 	e.requests.Go(transport.MethodClientHello, &request, probeTimeout, func(payload []byte, err error) {
 		defer e.endProbe()
 		var hello clientwire.HelloReply
@@ -143,9 +142,9 @@ func (p *pool) startProbe(e *endpoint) {
 			p.setHomes(e.Site, &hello, e.requests.HasSlowLink())
 			p.observeCluster(&hello)
 		}
-		if e.isHealthy() && wasConnected {
-			// A pause of this process adds one tick, and is no queue at the node.
-			p.adjustBacklog(e, min(time.Since(start), time.Duration(p.monitor.tickCount.Load()-startTick+1)*monitorInterval))
+		// A pause of this process is no queue at the node.
+		if e.isHealthy() && wasConnected && !p.monitor.isResuming() {
+			p.adjustBacklog(e, time.Since(start))
 		}
 		e.backlog.Remove(sequence)
 		// A late probe proves nothing while other replies arrive; the monitor judges silence.
@@ -174,11 +173,10 @@ func (p *pool) adjustBacklog(e *endpoint, roundTrip time.Duration) {
 // monitor probes nodes while the client is in use.
 type monitor struct {
 	isRunning, wasUsed atomic.Bool
-	tickCount          atomic.Int64
 	// tickMutex is held while a tick judges the nodes.
 	tickMutex sync.RWMutex
-	// tickedAt is the uptime of the last tick, and resumedAt that of the last tick after a pause of the process.
-	tickedAt, resumedAt atomic.Int64
+	// tickedAt is the uptime of the last tick, lateAt that of the last late one, and resumedAt that of the last after a pause.
+	tickedAt, lateAt, resumedAt atomic.Int64
 	// sheddingTicks counts down from the last call that a full window failed.
 	sheddingTicks atomic.Int64
 	// outageTicks counts the consecutive ticks at which no node was healthy.
@@ -187,17 +185,24 @@ type monitor struct {
 	suspectCount int
 }
 
-// A tick that follows the last after minPauseTime shows a pause of the process. The calls that fell due
-// during it start within resumptionTime.
-const minPauseTime, resumptionTime = 2 * monitorInterval, 500 * time.Millisecond
+// A tick is late if it follows the last after minPauseTime. That shows a pause of the process if none was late in the
+// minRunTime before. Otherwise the process is starved, and longer queues would only make its calls time out. The calls
+// that fell due during a pause start within resumptionTime.
+const minPauseTime, minRunTime, resumptionTime = 2 * monitorInterval, time.Second, 500 * time.Millisecond
 
-func (m *monitor) recordTick() {
-	now := int64(clock.GetUptime())
-	if time.Duration(now-m.tickedAt.Load()) >= minPauseTime {
-		m.resumedAt.Store(now)
+// isPaused reports whether a tick at now ends a pause.
+func (m *monitor) isPaused(now time.Duration) bool {
+	tickedAt, lateAt := time.Duration(m.tickedAt.Load()), time.Duration(m.lateAt.Load())
+	return now-tickedAt >= minPauseTime && (lateAt == 0 || tickedAt-lateAt >= minRunTime)
+}
+
+func (m *monitor) recordTick(now time.Duration) {
+	if m.isPaused(now) {
+		m.resumedAt.Store(int64(now))
 	}
-	m.tickedAt.Store(now)
-	m.tickCount.Add(1)
+	if now-time.Duration(m.tickedAt.Swap(int64(now))) >= minPauseTime {
+		m.lateAt.Store(int64(now))
+	}
 }
 
 // waitForTick returns once the current tick, if any, has ended. The nodes of a lost site are suspected in
@@ -208,9 +213,10 @@ func (m *monitor) waitForTick() {
 }
 
 // isResuming reports whether the process has just been paused. Its calls may run before the monitor does.
-func (m *monitor) isResuming() bool {
-	now := clock.GetUptime()
-	if now-time.Duration(m.tickedAt.Load()) >= minPauseTime {
+func (m *monitor) isResuming() bool { return m.isResumingAt(clock.GetUptime()) }
+
+func (m *monitor) isResumingAt(now time.Duration) bool {
+	if m.isPaused(now) {
 		return true
 	}
 	resumedAt := time.Duration(m.resumedAt.Load())
@@ -236,7 +242,7 @@ func (p *pool) ensureMonitor() {
 
 func (p *pool) runMonitor() {
 	for quietTicks := 0; clock.Sleep(p.ctx, monitorInterval) == nil; quietTicks++ {
-		p.monitor.recordTick()
+		p.monitor.recordTick(clock.GetUptime())
 		isBusy := p.checkEndpoints()
 		if isBusy {
 			quietTicks = 0

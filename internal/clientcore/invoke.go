@@ -27,9 +27,11 @@ const (
 	// it does when a superseded certificate is revoked.
 	maxPinnedRedials = 2
 	// maxWaitingCount bounds the calls of one client that wait out an outage.
-	maxWaitingCount = 1 << 15
-	minBackoff      = 4 * time.Millisecond
-	maxBackoff      = 250 * time.Millisecond
+	maxWaitingCount = 8192
+	// maxResumingCount replaces it after a pause of the process.
+	maxResumingCount = 1 << 15
+	minBackoff       = 4 * time.Millisecond
+	maxBackoff       = 250 * time.Millisecond
 )
 
 var (
@@ -292,7 +294,7 @@ func (v *invocation) getBackoff() (time.Duration, bool) {
 		// Waiting costs the nodes nothing, and a commit would otherwise end with an unknown outcome.
 	case v.isBudgetEmpty || v.target != nil || errors.Is(v.lastErr, ErrPermission) || errors.Is(v.lastErr, ErrInvalid):
 		return 0, false
-	case !v.isWaiting && v.pool.waitingCount.Load() >= maxWaitingCount:
+	case !v.isWaiting && v.pool.waitingCount.Load() >= v.getWaitingLimit(maxWaitingCount):
 		return 0, false
 	case v.mayAwaitWindow():
 	case errors.Is(v.lastErr, ErrOverloaded):
@@ -310,14 +312,13 @@ func (v *invocation) getBackoff() (time.Duration, bool) {
 // mayAwaitWindow lets a burst of calls wait about a second for a full window,
 // which costs the nodes nothing. Once one of them has had to give up, the
 // overload is sustained, waiting would only add latency, and calls fail at once.
-// The burst that follows a pause of this process may be as large as the pause was long.
 func (v *invocation) mayAwaitWindow() bool {
 	const maxWindowWaiters, maxWindowBackoffs, sheddingTicks = 1024, 10, 20
 	if !errors.Is(v.lastErr, errWindowFull) {
 		return false
 	}
 	ticks := v.pool.monitor.sheddingTicks.Load()
-	hasRoom := v.isWaiting || v.pool.waitingCount.Load() < maxWindowWaiters || v.pool.monitor.isResuming()
+	hasRoom := v.isWaiting || v.pool.waitingCount.Load() < v.getWaitingLimit(maxWindowWaiters)
 	if ticks == 0 && v.backoffCount < maxWindowBackoffs && hasRoom {
 		return true
 	}
@@ -325,6 +326,14 @@ func (v *invocation) mayAwaitWindow() bool {
 		v.pool.monitor.sheddingTicks.Store(sheddingTicks)
 	}
 	return false
+}
+
+// getWaitingLimit makes room for the burst that follows a pause of this process.
+func (v *invocation) getWaitingLimit(usualLimit int64) int64 {
+	if v.pool.monitor.isResuming() {
+		return maxResumingCount
+	}
+	return usualLimit
 }
 
 func getBackoffDelay(retryCount int) time.Duration {

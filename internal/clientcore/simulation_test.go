@@ -242,3 +242,22 @@ func TestSimulatedPauseOfABusyClientFailsNoCall(t *testing.T) {
 		require.Zero(t, len(result.Errors))
 	})
 }
+
+func TestStarvedClientIsNotTakenForAPausedOne(t *testing.T) {
+	var m monitor
+	now := time.Hour
+	m.tickedAt.Store(int64(now))
+	runTicks := func(interval, duration time.Duration) {
+		for end := now + duration; now < end; {
+			now += interval
+			m.recordTick(now)
+		}
+	}
+	runTicks(4*monitorInterval, 2*resumptionTime)
+	require.False(t, m.isResumingAt(now+4*monitorInterval), "while every tick is late")
+	runTicks(monitorInterval, minRunTime)
+	require.False(t, m.isResumingAt(now), "while the ticks are on time")
+	require.True(t, m.isResumingAt(now+time.Second), "before the first tick after a pause")
+	runTicks(time.Second, time.Second)
+	require.True(t, m.isResumingAt(now), "after that tick")
+}
