@@ -58,6 +58,8 @@ type Cache[R comparable] struct {
 type grantor struct {
 	id                     cluster.NodeID
 	isWatching, isRenewing atomic.Bool
+	// missedHitCount counts the lookups since missedHitsFrom that only confirmed a cached record.
+	missedHitsFrom, missedHitCount atomic.Int64
 	// roundTrip follows the median of the samples of recordRoundTrip.
 	roundTrip atomic.Int64
 }
@@ -92,6 +94,17 @@ func (g *grantor) recordRoundTrip(sample time.Duration) {
 	g.roundTrip.Store(int64(max(0, estimate-step, min(sample, estimate+step, maxRoundTrip))))
 }
 
+// recordMissedHit reports whether a lease of duration would have saved more lookups than its renewals cost.
+// Otherwise each late lookup of a node with few reads would be followed by a useless renewal.
+func (g *grantor) recordMissedHit(sentAt, duration time.Duration) bool {
+	const minMissedHitCount = 4
+	if (sentAt - time.Duration(g.missedHitsFrom.Load())).Abs() > duration {
+		g.missedHitsFrom.Store(int64(sentAt))
+		g.missedHitCount.Store(0)
+	}
+	return g.missedHitCount.Add(1) >= minMissedHitCount
+}
+
 // RecordRoundTrip takes a sample from reply, which has just arrived from call.Grantor and has a Wait.
 func (c *Cache[R]) RecordRoundTrip(call *Call, reply *Reply) {
 	c.getGrantor(call.Grantor).recordRoundTrip(c.environment.Now() - call.SentAt - reply.Wait)
@@ -117,7 +130,8 @@ func (c *Cache[R]) AcceptLookup(call *Call, reply *Reply, key string, cached, re
 	switch {
 	case elapsed > reply.Duration/2:
 		// Lookups that queue cannot keep the lease, and without it still more of them would queue.
-		if c.NewCall(c.environment.Now(), call.Grantor).NeedsRenewal {
+		isWorthRenewal := reply.IsPushed || record == cached && g.recordMissedHit(call.SentAt, reply.Duration)
+		if isWorthRenewal && c.NewCall(c.environment.Now(), call.Grantor).NeedsRenewal {
 			c.StartRenewal(call.Grantor)
 		}
 	case reply.IsPushed && elapsed < call.RoundTrip:

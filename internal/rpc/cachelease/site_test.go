@@ -313,6 +313,16 @@ func TestLookupsThatQueueForLongerThanALeaseKeepTheHits(t *testing.T) {
 	}
 }
 
+func TestLateLookupsOfNodesWithFewReadsAddNoRenewals(t *testing.T) {
+	m := newSiteModel(newModelConfig(), 200*time.Microsecond, 1)
+	m.isSpread, m.lookupQueueTime = true, 3*timeouts.MaxCacheLease
+	m.addHolders(2000)
+	m.runFor(500 * time.Millisecond)
+	if m.callCount > m.readCount*105/100 {
+		t.Errorf("%d reads made %d calls, expected about one each", m.readCount, m.callCount)
+	}
+}
+
 func TestLeaseOfAClientFollowsItsRoundTrip(t *testing.T) {
 	m := newSiteModel(newModelConfig(), 6*time.Millisecond, 1)
 	m.hasClients = true
