@@ -16,7 +16,8 @@ A client had a second switch: after 250 ms of late renewals it asked for no bind
 | A cut-off by the least round trip ever seen, which load cannot raise | Not built. It spares writes one lease when a client names a distant site as its own, which is a mistake of configuration |
 
 - A lease is three round trips, from 4 to 24 ms, for nodes and clients alike.
-- A late reply to a lookup starts a renewal if one is due. A node whose lookups take over 8 ms renews on its control connection.
+- A late reply to a lookup starts a renewal if one is due. A node also needs four lookups within one lease that only confirmed a cached record: at first every
+  late lookup renewed, which is work that rises with delay. A node whose lookups take over 8 ms renews on its control connection.
   A client always had a connection for that.
 - A client samples its round trip from renewals. Its replies do not say how long they waited for a write, so they only lower the estimate.
 - A renewal is due no sooner than a third into the lease. Otherwise a holder with queued lookups would renew back to back.

@@ -50,7 +50,7 @@ By reading: a router went on hedging a call whose first attempt had been answere
 ## A pause of the client
 
 The calls that fall due during a pause start together, and found room for only 1,024 waiters. A prototype let all calls wait for a second. Near saturation it
-failed up to 25 times more calls than before, so only the half second after a late tick of the monitor gets the larger queue. Sustained overload sheds as before.
+failed up to 25 times more calls than before, so only the half second after a late tick of the monitor gets the larger queue, and only if no tick was late in the second before. Sustained overload sheds as before.
 
 ## Limiters and loops that remain
 
@@ -62,6 +62,27 @@ decided outcome (a conflict, a stale layout, a refused deadline) or a lost forwa
 
 - A node whose credential is rejected, as a removed one's is, lengthens its redial interval by a quarter each time up to a minute. It was 100 ms.
 - A client dials at most one home in each tick of 25 ms. It was eight.
-- Packs make every node of a site read from every other, at the peak of the load. A node of a site of over 16 now dials one neighbor a second beforehand. Idle connections send
-  nothing, and cost about 130 KB at each end. node-count.md rejected this for that memory, which any cluster with blocks pays after its first minutes of load.
+- Packs make every node of a site read from every other, at the peak of the load. **That burst remains,** bounded by four dials at a time for each site. I let each node dial one
+  neighbor a second beforehand, and removed that again: it made a starved, new cluster slow before any load (run 4 below), and no run with packs showed its gain.
   A rate limit on dials was not built: reads would wait for it, and be hedged to other sites, which dials more.
+
+## On real processes
+
+A workload of half reads and half puts of 1 KiB, at 50 times its base rate for 20 s, on a cluster that had just started, with nine metadata nodes in a site. The machine had a
+load average of 120 to 320, and other work shared the cores, so only the counts mean much. One run each, alternating. No history had a violation, and nothing was copied.
+
+| Run | Binary | Succeeded; unknown | Routers' hedges | Evictions during it |
+| --- | --- | --- | --- | --- |
+| 1. 120 nodes and the generator on 4 cores, 204,000 operations | First version | 63,433; 38,568 | 38,671 | 0 |
+| | e1d72aa | 87,329; 59 | 83,344 | 0 |
+| 2. The same | Only an isolated pause gets the larger queue | 27,701; 35,573 | 31,747 | 0 |
+| | e1d72aa | 81,997; 8,143 | 105,902 | 0 |
+| 3. 90 nodes on 3 cores, the generator on another, 153,000 operations | As in 2 | 71,355; 2,004 | 27,267 | 2 |
+| | e1d72aa | 114,611; 0 | 89,551 | 9 |
+| 4. The same | And fewer renewals after late lookups | 108,877; 832 | 25,599 | 10 |
+| | **And no dialling beforehand: the present code** | 139,546; 5 | 26,348 | 3 |
+| | e1d72aa | 115,064; 0 | 61,958 | 0 |
+
+In runs 1 and 2 the generator itself was 5 to 10 s late, so they mostly show who reached its timeout first. Hedges fell to about a third in every run, but I was wrong to expect that
+alone to raise the throughput: my first versions added work of their own, which no simulation modeled. The present code has one run. In it the nodes got 1.34 requests for each
+successful operation, against 1.88, the preload and the audit included. Both binaries failed nothing from 3 s after the load fell, and e1d72aa's p99 was back sooner. Overload with evictions is therefore still a known issue.

@@ -88,11 +88,7 @@ func New(config Config) (*Network, error) {
 func (n *Network) GetSelf() cluster.NodeID { return n.self.Node }
 
 // SetMapSource lets the Network reach nodes that joined after Config.Initial.
-func (n *Network) SetMapSource(source cluster.Source) {
-	if n.mapSource.Swap(&source) == nil {
-		go n.dialNeighbors()
-	}
-}
+func (n *Network) SetMapSource(source cluster.Source) { n.mapSource.Store(&source) }
 
 // Handle sets the handler of method.
 func (n *Network) Handle(method Method, access Access, handler Handler) {
