@@ -91,3 +91,10 @@ Two sites rewrote one file about 15 times a second, with sizes from 100 to 320 k
 | `fstat`, then exactly that size | 2,880, and 57 `ESTALE` | 3,755, and 63 `ESTALE` |
 
 The runs did not alternate and the load varied, so the counts say nothing about speed.
+
+## Two late finds
+
+- A signal ends the kernel's write of a `sendfile` to a regular file after a whole page, and the next call steps back into the last read. Only
+  sockets counted as resuming, so `shutil.copyfile` beside a rewrite gave 124 mixed copies in 15 s. A step back to a page boundary now resumes for any
+  output, which gave none. Accepting every step back broke `TestTransfersOnOpenDescriptorAreFresh`. A copy from an unaligned offset is not covered.
+- A watch on another inode gets no event until the writer closes. A replay of each commit was written, 300 lines, but not checked, so it was left out.

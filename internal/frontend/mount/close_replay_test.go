@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 // watchWrites returns a function that waits for IN_MODIFY and IN_CLOSE_WRITE.
@@ -28,6 +30,28 @@ func watchWrites(t *testing.T, path string, flags uint32) (waitForWrite func()) 
 			return seen&mask == mask
 		})
 	}
+}
+
+func TestFileWatchSeesCommitOfOpenWriterOnAnotherNode(t *testing.T) {
+	a, _, _ := startMounts(t)
+	a.write("log", "old\n")
+	writer := a.open("log", unix.O_WRONLY|unix.O_APPEND)
+	// A truncation beside a reader gives the name to a new node.
+	a.open("log", unix.O_RDONLY)
+	a.runShell(": > log")
+	watcher := must(unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC))
+	defer unix.Close(watcher)
+	must(unix.InotifyAddWatch(watcher, a.getPath("log"), unix.IN_MODIFY))
+	// The events of the truncation may still arrive.
+	expectedfailure.Run(t, "An inotify watch misses a writer that stays open", func(checker require.TestingT) {
+		for range 5 {
+			_, _ = unix.Read(watcher, make([]byte, 4096))
+			must(writer.WriteString("line\n"))
+			must(0, writer.Sync())
+			readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(watcher), Events: unix.POLLIN}}, 500)
+			require.Equal(checker, 1, readyCount)
+		}
+	})
 }
 
 func TestDirectoryWatchSeesCloseOfRewriteBesideReader(t *testing.T) {

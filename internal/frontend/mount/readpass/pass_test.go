@@ -256,6 +256,14 @@ func TestTransferResumesAtFormerKernelSize(t *testing.T) {
 	}
 }
 
+func TestTransferToFileResumesAtPageThatSignalLeftUnwritten(t *testing.T) {
+	position := cursor{end: 64 * pageSize, kernelSize: 256 * pageSize}
+	for start, expected := range map[int64]bool{60 * pageSize: true, 60*pageSize + 1: false, 8 * pageSize: false} {
+		requested := Range{start, 256 * pageSize}
+		require.Equal(t, expected, position.isResumedBy(&transferRead{Range: requested, call: requested}), "start=%d", start)
+	}
+}
+
 func TestRepeatedPageReadKeepsVersionOnlyWithinOneCall(t *testing.T) {
 	for hasDirectFlag, expected := range map[bool]int{true: 1, false: 2} {
 		d := openDescriptor(9)

@@ -147,12 +147,13 @@ func (r *Read) GetTransfer() *Transfer {
 }
 
 // isResumedBy reports whether read continues c. The kernel discards what a full socket
-// does not take, and reads more pages than a pipe takes.
+// does not take and the pages that a signal keeps it from writing to a file. It also reads more pages than a pipe takes.
 func (c *cursor) isResumedBy(read *transferRead) bool {
 	if read.Start <= c.firstOffset || read.Start > c.end {
 		return false
 	}
-	isUnsent := read.Output.IsSocket && (c.isFromPages || c.end-read.Start <= maxUnsentLength)
+	isInLastRead := c.end-read.Start <= maxUnsentLength
+	isUnsent := read.Output.IsSocket && (c.isFromPages || isInLastRead) || isInLastRead && read.Start%pageSize == 0
 	isAtLimit := read.Start == c.kernelSize || c.isFromPages && (read.Start%pageSize == 0 || read.isAtFormerSize)
 	return read.Start == c.end || read.call.End >= c.end && (isUnsent || isAtLimit)
 }
