@@ -120,8 +120,12 @@ func TestMoveWhoseGuardDoesNotFitIsRefused(t *testing.T) {
 }
 
 func TestCommitSendsTheOperationsThatItWasGiven(t *testing.T) {
+	// The race detector does not see the order that the node's reply gives.
+	var mutex sync.Mutex
 	var sent []*object.Transaction
 	store := startWithSubmitHook(t, func(transaction *object.Transaction) error {
+		mutex.Lock()
+		defer mutex.Unlock()
 		sent = append(sent, transaction)
 		return nil
 	}).NewClient(t, 0)
@@ -131,6 +135,8 @@ func TestCommitSendsTheOperationsThatItWasGiven(t *testing.T) {
 	mutations := clientcore.Move("source/", "parent/target/", info)
 	mutations[0] = mutations[0].WithDirectoryCheck()
 	require.NoError(t, getError(store.Commit(t.Context(), clientcore.Transaction{Mutations: mutations})))
+	mutex.Lock()
+	defer mutex.Unlock()
 	require.Len(t, sent, 2)
 	require.Empty(t, sent[1].Conditions)
 	require.Len(t, sent[1].Mutations, len(mutations))
