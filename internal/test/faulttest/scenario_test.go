@@ -26,7 +26,7 @@ import (
 
 const (
 	// coresPerScenario leaves room for bursts. A scenario uses about five on average.
-	coresPerScenario = 8
+	coresPerScenario = 10
 	// rebuildTimeout bounds the return to full redundancy.
 	rebuildTimeout = time.Minute
 )
