@@ -90,8 +90,10 @@ func (c *Client) GetAccess(ctx context.Context) (Access, error) {
 // Usage is an amount of stored data.
 type Usage struct {
 	ObjectCount, ObjectBytes int64
-	// InlineBytes is the part of ObjectBytes that the metadata service holds.
+	// InlineBytes is the part of ObjectBytes and RetainedBytes that the metadata service holds.
 	InlineBytes int64
+	// RetainedCount and RetainedBytes are the replaced and deleted versions that snapshots keep.
+	RetainedCount, RetainedBytes int64
 }
 
 // GetUsage returns the recent size of the whole store. It needs a credential
@@ -104,5 +106,5 @@ func (c *Client) GetUsage(ctx context.Context) (Usage, error) {
 // GetNodes returns the nodes that the client currently knows, in the form of Config.Nodes.
 func (c *Client) GetNodes() []Node { return convert[[]Node](c.getCore().GetNodes()) }
 
-// IsFailedOver reports whether requests go to another site than Config.Site.
+// IsFailedOver reports whether requests go to another site than Config.Site, directly or through its nodes.
 func (c *Client) IsFailedOver() bool { return c.getCore().IsFailedOver() }

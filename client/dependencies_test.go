@@ -11,7 +11,8 @@ import (
 func TestImportsNoServerCode(t *testing.T) {
 	allowed := regexp.MustCompile(`^(` + strings.Join([]string{
 		`tierstore\.example/.*/(client|clientconfig|clientcore|clientwire|binding|cachelease|protocol|security|transport)`,
-		`tierstore\.example/.*/(admission|attempt|clock|cluster|codec|conflict|namespace|object|peerhealth|timeouts|timerfd|yamlfile)`,
+		`tierstore\.example/.*/(admission|attempt|changefeed|clock|cluster|codec|conflict|namespace|object|peerhealth|slowlog|timeouts|timerfd|yamlfile)`,
+		`tierstore\.example/.*/(s3record|snapshotrestore)`,
 		`github\.com/(dustin/go-humanize|google/renameio|klauspost/cpuid|maypok86/otter|zeebo/xxh3).*`,
 		`tierstore\.example/.*/(mountfs|directformat|sharedcache)`,
 		`go\.yaml\.in/yaml/v3`,

@@ -55,9 +55,8 @@ func (c *Client) GetDirectoryTimes(ctx context.Context, directories ...string) (
 
 // Scan visits every object under prefix as of one snapshot, which it returns, in
 // no particular order and for as long as that takes. NewReader gives an object's
-// content; none of it is collected meanwhile. Scan first fetches the records, into 16 MiB
-// of memory and, on Linux, an unlinked file in os.TempDir of up to 1 GiB and a quarter of the
-// free space. Only if they do not fit does it fail with the node that sends them.
+// content; none of it is collected meanwhile. It outlasts the loss of any node, unless the
+// cluster's upgrade is not finalized and the records exceed 1 GiB or a quarter of the free space in os.TempDir.
 func (c *Client) Scan(ctx context.Context, prefix string, visit func(Object) error) (Version, error) {
 	return c.getCore().Scan(ctx, prefix, func(object clientcore.Object) error {
 		return visit(convert[Object](object))

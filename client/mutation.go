@@ -73,7 +73,7 @@ func SetAttributes(key string, attributes Attributes, mask AttributeMask) Mutati
 }
 
 // Move returns the mutations that rename the version of source that info
-// describes, keeping its FileID, Generation and attributes. No bytes move. The
+// describes, keeping its FileID, Generation, TTL and attributes. No bytes move. The
 // transaction needs the condition IfVersion(source, info.Version). The descriptors of
 // mounts follow the file, for which Commit adds an internal record.
 func Move(source, destination string, info Info) []Mutation {

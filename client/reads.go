@@ -62,6 +62,14 @@ func (c *Client) Read(ctx context.Context, request ReadRequest) (Object, error) 
 	return convertResult[Object](c.getCore().Read(ctx, clientcore.ReadRequest(request)))
 }
 
+// Borrow is Read without a copy or an allocation of the content of a small object. It returns the error
+// of use, which must not change the Data or the attributes of the object, nor keep them after it has returned.
+func (c *Client) Borrow(ctx context.Context, request ReadRequest, use func(Object) error) error {
+	return c.getCore().Borrow(ctx, clientcore.ReadRequest(request), func(object clientcore.Object) error {
+		return use(convert[Object](object))
+	})
+}
+
 // ReadMany performs several reads in one round trip. An absent key is not an
 // error; see Object.Exists. Outside a snapshot the reads are independent.
 func (c *Client) ReadMany(ctx context.Context, requests ...ReadRequest) ([]Object, error) {

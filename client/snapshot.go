@@ -7,8 +7,8 @@ import (
 	"tierstore.example/tierstore/internal/clientcore"
 )
 
-// Snapshot reads one consistent state, for a few seconds; then it fails with
-// ErrExpired. It has the read methods of Client.
+// Snapshot reads one consistent state, and has the read methods of Client. That of View lasts for a
+// few seconds, and that of OpenSnapshot until it is deleted; then it fails with ErrExpired.
 type Snapshot clientcore.Snapshot
 
 func (s *Snapshot) getCore() *clientcore.Snapshot { return (*clientcore.Snapshot)(s) }

@@ -1,6 +1,8 @@
 # Input of `tierstore init`. docs/configuration.md lists every key.
 name: bookings
 data_directory: /var/lib/tierstore
+# With several disks (docs/disks.md):
+# block_directories: [/mnt/disks/0/tierstore, /mnt/disks/1/tierstore]
 settings:
   memory_limit: 16GiB
   disk_cache: 100GiB

@@ -49,6 +49,19 @@ With 10,000 and 20,000 writes of 1 KiB a second from three clients, offered from
 rejected none. Neither did the loss of a leader under 10,000/s from one client. The released code rejected none either; its
 p99 in the first second at 20,000/s was 181 ms, against 89-102.
 
+### A latency that the limit does not cause
+
+The law assumes that a commit takes under 150 ms while nothing queues. On [67 machines](staged-runs.md) whose hosts withheld processor time from the voters it took 160-200 ms
+at any load. Each completion then lowered the limit, down to its minimum of 256 KiB. Twelve coordinators with that much in flight for 170 ms make 18 MB/s, and writes
+did stop at 15,000-25,000 a second with every process under one core.
+
+| Option | Assessment |
+| --- | --- |
+| Aim for a multiple of the lowest latency | Failed before, in the table above. Under lasting congestion the lowest latency also rises without bound |
+| Add the voters' reported stalls and sync times | Covers only the causes that are reported. Not built |
+| A minimum of 250 ms of the coordinator's share of `max_log_rate` | That setting is also raised just to turn packs off. The simulated cluster on links of 75 MB/s does so, and then had no lease for 54% of a failover |
+| **A minimum from a setting of its own, `voter_bandwidth`** | 200 ms of 40% of it leave the links in about 160 ms, whatever else delays them. Without the setting nothing changes |
+
 ## Expensive transactions
 
 A queue that aims for 150 ms cannot keep others under 100 ms, so expensive transactions get their own. The queues go by cost

@@ -29,15 +29,18 @@ disks could tell the runs apart. `TestSiteOnOldDeviceSnapshotsLosesNoAcknowledge
 
 ## A copy written over the files
 
-A tester (a model) restored with `cp -a COPY/. DATA/`, which overwrites the newest segment in place and keeps its identity. Two signs now make such a log a copy.
-Neither changes the log's format, so the previous release still reads it.
+A tester (a model) restored with `cp -a COPY/. DATA/`, which overwrites the newest segment in place and keeps its identity. Three signs now make such a log a copy.
+None changes the log's format, so the previous release still reads it.
 
 | Sign | Finds | False alarms |
 | --- | --- | --- |
 | After each sync, an extended attribute of the log's directory is renamed to the write's number. The highest name exceeds the log | `cp -r`, `cp -a`, `cat`, `dd`, `rsync --inplace`, and a lost last frame | None: the mark follows the sync |
 | The last segment's ctime is over 10 ms after its mtime | Every tool that restores times, so also `rsync -aX --inplace`, which deletes the newer mark | `chown`, `chmod` or a hard link while the node is stopped. The voter then waits for five others |
+| After each sync, the mtime of the empty file `sequence` is set to the write's number, in nanoseconds. It exceeds the log | Every tool that restores no times. One that overwrites the file gives it today's time, and one that skips it leaves the newer number | `touch`. None after a crash: the time follows the sync, and the file is created under another name |
 
-Both miss `rsync -rX --inplace --delete`, which deletes the newer mark and restores no times. A tester showed the loss.
+The first two missed `rsync -rX --inplace --delete`, which deletes the newer attribute and restores no times. A tester showed the loss. A tool now either restores
+times, which the second sign finds, or does not, which the third finds. The attribute remains for a copy from before the upgrade, whose restoration with `--delete` removes `sequence`.
+With `-X` as well such a copy has neither, and equals the disk at the first start after the upgrade, which must serve.
 
 | Rejected | Why |
 | --- | --- |
@@ -49,8 +52,9 @@ Both miss `rsync -rX --inplace --delete`, which deletes the newer mark and resto
 The earlier worry, a power loss after a spare's rename, is real: the rename is synced with a new ctime, and the mtimes of later overwrites are not. The log now sets both times
 before that sync. **Cost:** 6 µs for each write, whose sync takes 400 µs on this ext4 disk (414 to 466 µs with marks, 397 to 404 µs without, three runs each). **Tests:** `TestCopyOverSegmentsIsReported`, `TestSiteRestoredWithCpLosesNoAcknowledgedWrite`.
 
-One combination is not noticed: a tool that overwrites in place without restoring times, where the marks are missing. That needs a file system without
-user attributes, or a power loss within the file system's commit interval of the copy.
+The marks are not synced. So a tool that restores no times and skips `sequence` is missed if a power loss has also dropped the marks of all writes since the copy, which
+needs a copy from within the file system's commit interval. The disk then equals that of a run that loses power during the first write after the copy: the segment has
+a later mtime and the same bytes. That is the case of the snapshot above.
 
 ## The outvoted site that did not know of the commit
 

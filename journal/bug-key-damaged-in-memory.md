@@ -28,5 +28,31 @@ Pebble verifies a block only when it reads it from the disk. A key that was dama
 After a mismatch every read of the store fails, the file system is fenced so that no compaction persists the block, and the replica restarts from its disk. A cached read takes 6.2 to 7.8 µs with the check and 6.8 to 7.0 µs without (four runs each).
 The test is `TestKeyDamagedInBlockCacheFailsReadsAndStaysOffTheDisk`.
 
-**What remains.** Pebble has no such call for a checkpoint between its write and its flush, for index blocks (one key of each 16 KiB block) and filters, or for the bounds of its files. Damage there still
-denies a key on one replica. That is not impossible to fix: it needs a change to Pebble, or reading each checkpoint back and doing without the cache. `TestKeyDamagedInWriteBufferIsNotReportedAbsent` is an expected failure.
+## The write buffer, indexes, filters and bounds
+
+Pebble has no such call for these. Damage in any of them denied a key, or showed its older version from a lower level. So did a cleared bit in the executor's own key filter.
+
+| Structure | Check | After damage |
+| --- | --- | --- |
+| Memtable | A write is flushed at once, and the keys of the new tables are read back and compared with a digest of the write. Reads use a snapshot from before the write until then | The write fails, and the store is marked as corrupt and copied from another replica |
+| Index blocks | Each read ends by hashing the cached index blocks of the range that it covered, against checksums that were taken from the disk. They are 2 KiB instead of 16 | As for a data block |
+| Bounds of tables | Each read, flush and compaction compares all of them with a copy | The same |
+| Filters, Pebble's and the executor's | Both are now a `keyfilter.Filter`, whose words have a parity bit | The word matches every key, so the answer is right |
+
+Tables of earlier releases have no filter until they are compacted, and those releases ignore the new one. The index check takes Pebble's cache handle by reflection; every test of the store fails if that field goes.
+
+| Rejected | Why |
+| --- | --- |
+| A checksum in each key, verified by the comparer | One mechanism for everything, but it rewrites every store, and hashes twice in each comparison |
+| A second store with the keys alone | Twice the reads, and two stores to keep atomic |
+| Confirm each seek by a step back and forward | It needs an iterator without bounds or filters, which reads every level and any number of tombstones (I10) |
+| Confirm only "absent" | An older version is no miss |
+| Ingest our own table | Its values would not be separated |
+
+**Cost.** `BenchmarkStoreLookup`, on a busy machine, three runs each: a lookup in 11 tables takes 9.6 to 10.9 µs instead of 10.6 to 11.0, and a written key 1.1 to 1.5 µs instead of 1.1 to 1.2.
+The comparison of bounds grows with the number of tables.
+
+**Wrong guess.** That a damaged memtable always yields a damaged table. If the keys are out of order the flush fails, and Pebble repeated it for ever. Now the store fails and is reopened.
+
+**Tests.** `TestKeyDamagedInWriteBufferIsNotReportedAbsent`, `TestKeyDamagedOutOfOrderInWriteBufferFailsWrite`, `TestDamagedIndexFilterOrBoundGivesNoWrongAnswer`, `TestDamagedBoundStaysOutOfCompaction` and `TestFlippedBitExcludesNoAddedKey`.
+A crash between a flush and its verification leaves that table unverified, which takes two faults at once. Pointers, lengths and counters have no checksum, in Pebble as in the rest of the program.

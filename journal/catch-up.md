@@ -58,3 +58,18 @@ the SLO for 0-100 ms. One took 400 ms, with a warm-read p99 of 7 ms while the no
 
 When a site and a node are lost, survivors copy that node's partitions from each other. With a million keys they are back in the
 SLO after 0.7 to 2.7 s, against 1.4 to 2.3 s before: the receiver's writes and compactions are not paced.
+
+## A wiped site under booking traffic
+
+A million keys, site 1 wiped for 6 s, and clients in the other two. One run each. No call failed.
+
+| Setup | Survivors outside the SLO after the restart | Slowest commit |
+| --- | --- | --- |
+| Mounts at 14,000 operations/s; 32 shared vCPUs, from which the host withheld 114 s; one disk | 5.9 s | 278 ms |
+| Go client at 8,000/s, values of 512 bytes; 10 shared vCPUs; one disk | 7.4 s | 857 |
+| The same on tmpfs | 7.3 s | 693 |
+| The same on tmpfs, with 15 vCPUs for the survivors and 5 for site 1 | 1.5 s | 403 |
+
+So most of the miss is the rebuilding nodes' use of shared processors, and the copies, which take 6 s, leave the survivors inside the SLO. **The first
+1.5 s still miss it,** with a write stall of 282 ms and a warm-read p99 of 114 ms. In that time the voters change, the new ones get the log, and six exports start.
+I did not find out which of those it is.

@@ -77,3 +77,29 @@ write of that inode, and shares no pending file while requests take over a secon
 
 With the walks its dispatcher fell 1 to 3 s behind at the start of an overload. I infer that its new threads waited for
 `mmap_lock`, which a starved mount thread holds while it reads a path. It now starts its threads before the run.
+
+## Several commits in one directory at once
+
+One directory takes one `unlink`, `rename` or exclusive create per WAN commit from a mount, however many threads try. The default mode cannot lift that safely. This is
+from reading `fs/namei.c` at commit 0000ff2523df and `fs/fuse/dir.c` at 006ff7498fe8 of Linux. Nothing below was built.
+
+`do_unlinkat` and `do_rmdir` call `inode_lock_nested(parent, I_MUTEX_PARENT)`, which is `down_write`, and `do_renameat2` calls `lock_rename`. They release the lock after the file
+system's method has returned, and `fuse_unlink` and `fuse_rename_common` return with the mount's reply. The lock is taken without asking the file system, so no FUSE flag changes it. The kernel therefore sends a
+directory's next change only after the reply to the previous one, and the mount never has two to commit together. That leaves four places for the wait:
+
+| The commit is awaited | Fault |
+| --- | --- |
+| After the reply | The call then acknowledges nothing. That is `--acknowledge fsync`, and cannot be the default |
+| Before the lock, in the lookup of the directory, for the call that the mount reads from the caller's memory | The kernel's checks come later: `mnt_want_write` for a read-only bind mount, `security_path_unlink`, `may_delete`, `is_local_mountpoint`. A call that they refuse would have applied. Another thread can also change the path after the kernel has copied it |
+| Between two passes: the mount starts the commit, replies `ESTALE` to release the lock, and delays the lookup of the repeated call (`retry_estale`) | The second pass resolves the path again and repeats every check. If it fails, the caller gets an error for a change that has applied. If the path leads elsewhere by then, a second file is removed. There is one repetition, which the mount may have used already, and a caller of `vfs_unlink` inside the kernel need not make it |
+| Under another lock: each caller gets its own inode for the directory | A name has one entry, so each new inode invalidates it, which detaches the mounts below and takes the path from `getcwd`. It does nothing for a path that starts at the directory |
+
+The third also cannot be made safe by only preparing the change in the first pass: the decision in the second would need the same round trip to be durable.
+
+So the limit stays for ordinary calls. [Direct calls](direct-names-and-counters.md) take no such lock.
+With 64 threads of one Python process on 10 cores and 20-40 ms between the sites (`scripts/large-trees.py MOUNT contention`, one run):
+
+| In one directory, each second | Ordinary calls | Direct calls |
+| --- | --- | --- |
+| Replacements by a new file and a rename | 12 | 698 |
+| Removals | 25 | 1,528 |

@@ -131,3 +131,22 @@ Stopping each node for a random time, with 10 to 90 ms of running in between, di
 - `TestDownAndUpLosesNothing` reported every key as lost: the load had read the empty directory under the unmounted volume.
 - We expected a partition to leave the empty S3 prefix. The endpoint retried the second commit until the link healed; a rejection was needed.
 - The first outage workload had clients in the failing site. Their remote reads made every return look like 1 to 3 s outside the SLO.
+
+## Margins instead of failures
+
+An intermittent failure is too rare to find by repetition, so each wait now logs the share of its timeout that it has used. In a full run on 32 CPUs:
+
+| Wait | Share of its limit | Verdict |
+| --- | --- | --- |
+| For the executors' checkpoint, the first compaction, or a cut-off watcher's error | 49 to 56% | Fixed timers, which vary little |
+| For writes in `TestStarvedClusterKeepsServing` | 55%, and up to 83% in other runs | [A fault of the product](starvation.md#writes-that-waited-for-the-list-of-revocations) |
+| Audits | Up to 30%, and 85% beside a second test run | They need processor time. Generating the expected values is 5% of the test process's |
+| The slowest file call in `TestDedicatedVotersRelayThroughFaults` | 10%, and over 100% beside a second test run | [The directory's lock](listings-under-the-directory-lock.md), once commits take 300 ms. The scenario now runs alone |
+
+Pauses of 20 to 300 ms of random processes, and reading the harness, found three faults of the tests:
+
+- `TestOneHotObjectSpreadsOverItsSite` failed 4 of 10 runs under pauses. Its client had gained a cache, so each node saw 0 to 7 of the 14,000 reads. Without that cache each sees about 2,000, and 10 of 10 runs passed.
+- By reading: `TestCutOffSiteRefusesExplicitly` took a request that its own application had skipped for a wrong answer.
+- By reading: a cluster that a test had opened, and not created, lost its ports between `dev down` and `dev up`.
+
+`TestBlocksOfAStorageNodeWithAHungDiskAreRebuilt`, which once failed, passed 15 runs under such pauses. Its failure remains unexplained.

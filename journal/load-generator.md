@@ -36,6 +36,21 @@ I had blamed the pacer, whose trigger was 4 MB below the goal. The likelier caus
 assists with at least 64 KiB of scanning, so a few thousand goroutines do all of the marking before any of them proceeds. An application
 with as many concurrent calls will see its own collections in its latency; the published figures leave them out.
 
+## New pages
+
+The ballast had a cost that I had taken for a noisy host. A run that never collects allocates only new pages, 3.8 KB for each operation. These virtual machines
+return free pages to their host, and provide new ones at 220-270 MB/s to a thread, against 1,400 for pages that were just in use. That is 16 µs for each operation, as much as all its other work. In
+episodes the generator fell to about 60,000 operations/s, at 100,000 to 300,000 offered. I infer that it had used up the recently freed pages. It then ran 10 s late and sent calls that could only time out.
+
+- `Client.Borrow` reads without a copy, and recycles the reply's buffer. Reading into a caller's buffer would have kept a copy, and a buffer for each waiting call.
+- The generator touches 1,300 bytes for each operation during the preload, and frees them just before the run.
+- A memory limit replaces the ballast. With a ballast the runtime's scavenger would return those free pages during the run.
+
+## A starved generator
+
+With `crowded.yaml` on 300 nodes and 8 cores, the generator fell 10 s behind. It then sent only operations that were about to time out, so almost none succeeded, and the overload lasted
+10 s longer than the schedule. No real load behaves so. Once it has been 1 s late for 2 s, later operations now fail without being sent. The run is void either way.
+
 ## A mount run needs its own process
 
 Undoing a fault starts nodes. A child process inherits every open descriptor until `exec`, and closing a FUSE descriptor sends FLUSH, which commits. A

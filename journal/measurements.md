@@ -614,7 +614,7 @@ Single runs of `e2d0bee` at higher rates carried the load but missed the SLO: `m
 
 ### After the corrections
 
-[Performance](../docs/performance.md#against-the-previous-release) has the commands and the latest runs on a quiet host. In earlier
+[Performance](../docs/performance.md#against-the-previous-release) has the commands and the latest runs. In earlier
 `sdk` runs there, `20b1a3a` and `2ecec51` each met the SLO in 1 of 3. 4,263, 2,598 and 0 operations failed, against 12,593, 0 and 0. The later `ef801d9` ran on a host that
 withheld CPU time. No run had a violation. The `mount` runs below have the workload's default duration.
 
@@ -641,3 +641,177 @@ The commands are those of docs/performance.md, "Against the previous release".
 | Operations per CPU second | 1,710-1,800 | 1,780-1,890 | 10,800-11,000 | 10,300-10,600 |
 
 The `sdk` runs of `5a47613` had a warm-read p99 of 6 to 36 ms in one site or more, against an objective of 5 ms.
+
+## Booking traffic and faults before the work on large sites
+
+Figures that name no commit are of `c5f78d6`, which was squashed into `2a500f0`. The machine and the method are those of docs/performance.md.
+
+### Booking traffic with a site down
+
+```sh
+scripts/figures.sh DIR 'run booking RATE --interface INTERFACE --warmup 6s --duration 22s --seed SEED'
+```
+
+Site 1 is killed after 10 s. Each run has a new seed, and is shorter than the workload's default. A range covers all runs.
+The highest rates were not searched for.
+
+| | `mount` | `mount-direct` | `sdk` |
+| --- | --- | --- | --- |
+| **Operations/s** | **36,000** | **90,000** | **180,000** |
+| Runs inside the SLO | 3 of 5 | 3 of 3 | **0 of 3** |
+| Target, all **missed** | 60,000 | 180,000 | |
+| Warm read p50, ms | 0.9-1.1 | 0.3 | 0.16 |
+| Warm read p99, ms | 2.6-6.0 | 3.7-4.5 | 2.5-2.6 |
+| Commit p50, ms | 45-47 | 47-48 | 51-53 |
+| Commit p99, ms | 57-74 | 60-66 | 103-149 |
+| Failed or unknown operations | 37-60 | 104-121 | 0 |
+| Operations per CPU second of nodes and mounts | 2,230-2,360 | 5,500 | 15,100-15,600 |
+
+- No operation through a mount was rejected for overload. Through the Go client, 13,000 to 22,000 were during the warmup.
+- The SLO applies to each site, so a run can miss it although the p99 over all sites is below the limit.
+- The benchmark has one Go client per site, which is the best case for its cache, and enough memory not to collect garbage.
+- `run applications 16000 --interface mount` adds `fstat`, `fsync`, renames, listings and deep paths. It met the SLO in 1 of 3 runs,
+  with a warm-read p99 of 3.5-5.8 ms.
+
+The rates need steady processors: a host that withholds a quarter of the CPU time misses the SLO widely. The machine's memory had
+been written once beforehand, because a hypervisor that backs pages lazily slows a first run.
+
+### Faults
+
+```sh
+tierstore bench workloads/booking-faults.yaml --interface sdk --rate 50000 --seed SEED
+tierstore bench workloads/booking-faults.yaml --interface mount --rate 22000 --seed SEED
+```
+
+Each range covers one run of `6de5d39` through each interface. No election or eviction happened without a fault.
+
+| Fault | Write stall, ms | Slowest commit, ms |
+| --- | --- | --- |
+| One voter is paused, killed or cut off | 85-106 | 235-316. The target of 200 is **missed** |
+| A site is killed, paused or cut off | 155-234 | 265-328 |
+
+A commit that was sent to the failed node waits about 150 ms before its client tries another. With site 1 down, commit p50 through the
+mount was 41 ms at 22,000 operations/s, and 38 ms with `metadata.batch_interval: 4ms`, in one run each.
+
+### Against the previous release
+
+```sh
+tierstore bench workloads/booking.yaml --interface mount --rate 28000 --warmup 6s --duration 22s --seed SEED
+tierstore bench workloads/booking.yaml --interface sdk --rate 100000 --warmup 6s --duration 22s --seed SEED
+```
+
+The commits ran alternately, three times each, with new seeds and a site killed. The host withheld 235, 64 and 8 CPU seconds from the
+runs of `e1d72aa`, and 38, 10 and 2 from those of `80a3195`. The worst figures are from the first run of each.
+
+| | `mount`, `e1d72aa` | `mount`, `80a3195` | `sdk`, `e1d72aa` | `sdk`, `80a3195` |
+| --- | --- | --- | --- | --- |
+| Runs inside the SLO | 1 | 3 | 1 | 0 |
+| Write stall, ms | 425-449 | 433-454 | 435-448 | 441-478 |
+| Warm read p99, ms | 3.0-54 | 3.4-4.4 | 3.1-106 | 3.5-101 |
+| Commit p50, ms | 46-55 | 46 | 45-46 | 46-47 |
+| Commit p99, ms | 58-308 | 58-61 | 58-117 | 58-113 |
+| Failed or unknown operations | 39-65 | 37-47 | 0-38,205 | 0-241,832 |
+| Operations per CPU second of nodes and mounts | 1,890-2,000 | 1,910-1,960 | 9,720-10,540 | 9,060-10,200 |
+
+## `9ef5b613` and `cbc82808`
+
+Figures that name no commit are of `9ef5b613`. The machine and the method are those of docs/performance.md. The injected round trips measured up to 1.3 ms more on a quiet host, and 4.5 ms on a busy one.
+
+### Booking traffic with a site down
+
+```sh
+scripts/figures.sh DIR 'run booking RATE --interface INTERFACE --warmup 6s --duration 22s --seed SEED'
+```
+
+Site 1 is killed after 10 s. Each run has a new seed, and is shorter than the workload's default. A cell lists three runs in order.
+
+| | `mount` | `mount-direct` | `sdk` |
+| --- | --- | --- | --- |
+| **Operations/s** | **32,000** | **90,000** | **150,000** |
+| Target, all **missed** | 60,000 | 180,000 | 300,000 |
+| CPU seconds that the host withheld | 191, 90, 1 | 184, 21, 2 | 20, 7, 1 |
+| Inside the SLO | Only the third | Only the third; the first is void | All three |
+| Warm read p50, ms | 7.2, 1.2, 0.8 | 1.2, 0.3, 0.25 | 0.17, 0.16, 0.16 |
+| Warm read p99, ms | 106, 22, 2.9 | 146, 5.4, 4.3 | 3.2, 2.9, 2.5 |
+| Commit p50, ms | 70, 50, 45 | 59, 50, 48 | 49, 50, 49 |
+| Commit p99, ms | 741, 151, 57 | 237, 108, 68 | 66, 81, 91 |
+| Write stall, ms | 307, 187, 183 | 339, 183, 183 | 191, 230, 185 |
+| Failed or unknown operations | 42, 42, 47 | 3,784, 120, 86 | 0 |
+| Operations per CPU second of nodes and mounts | 1,990-2,120 | 5,310-5,510 | 11,400-12,300 |
+
+The rates need steady processors, as the first runs show. The machine's memory had been written once beforehand, because a hypervisor that backs pages lazily slows a first run.
+The benchmark has one Go client per site, which is the best case for its cache, and enough memory not to collect garbage.
+
+The [baseline](baseline.md) `9b82981` ran alternately with these, at 5,000 operations/s through the mount. It missed the SLO three times, with a warm-read p99 of 6.5-22 ms, a write stall of 750-810 ms
+and 340-370 operations per CPU second.
+
+### Against the previous release
+
+`e1d72aa` and `cbc82808` ran alternately at higher rates, three times each. On one machine **the throughput has not improved,** and a site's loss stalls writes for less than half as long.
+The host withheld up to 89 CPU seconds from a run of `e1d72aa`, and up to 122 from one of `cbc82808`; those are the worst figures through the mounts.
+
+| `e1d72aa`, then `cbc82808` | `mount`, 36,000/s | `mount-direct`, 100,000/s | `sdk`, 180,000/s |
+| --- | --- | --- | --- |
+| Runs inside the SLO | 0, then 0 | 2, then 0 | 2, then 1 |
+| Warm read p99, ms | 5.6-71, then 4.5-248 | 4.3-42, then 4.9-8.7 | 2.7-5.6, then 2.6-4.6 |
+| Commit p99, ms | 66-806, then 63-585 | 61-465, then 62-81 | 64-551, then 69-172 |
+| Write stall, ms | 440-448, then 174-333 | 437-465, then 183-190 | 424-438, then 137-195 |
+| Operations per CPU second | 2,060-2,130, then 2,120-2,150 | 5,890-5,950, then 5,700-5,910 | 14,100-14,300, then 13,500-13,800 |
+
+The SLO applies to each site, so a run can miss it although the p99 over all sites is below the limit.
+
+### Against etcd
+
+```sh
+scripts/figures.sh DIR 'etcd peer-mix --rate 300000 --etcd-rate 40000 --rtt 30ms --warmup 7s --duration 8s'
+```
+
+Two paired runs through the Go clients, with 30 ms between all sites and no fault. tierstore did 5.8-6.1 times as many operations per CPU second.
+
+| | etcd 3.7 | tierstore |
+| --- | --- | --- |
+| Operations/s | 40,000, outside the SLO | 300,000, inside it |
+| Warm read p50 / p99, ms | 90-93 / 151-156 | 0.18 / 3.0-3.2 |
+| Commit p50, ms | 34-35 at the leader, 66-68 elsewhere | 46-48 in every site |
+
+### Faults
+
+```sh
+tierstore bench workloads/booking-faults.yaml --interface sdk --rate 50000 --seed SEED
+tierstore bench workloads/booking-faults.yaml --interface mount --rate 20000 --seed SEED
+```
+
+These are one to three runs each of development builds shortly before `9ef5b613`, with 150,000 keys. The journal has them for [a voter](silent-voter.md), [a returning site](returning-site.md) and [a rebuild](catch-up.md).
+
+| Fault | Result | Target |
+| --- | --- | --- |
+| A follower is paused or killed | Slowest commit 168-198 ms | 200 ms |
+| A leader is paused or cut off | Slowest commit 204-261 ms | 200 ms, **missed** |
+| A site is paused or cut off | Write stall 174-192 ms, and up to 321 on a busy host | 250 ms |
+| The link between two sites is cut | Inside the SLO after 1.6-1.9 s, and 2.9 on a busy host, with no failed call | 2 s |
+| A site returns | Its slowest commit takes 0.2 s through the Go client, and 1.2-2.0 s through mounts | 500 ms, **missed** by mounts |
+| A wiped site with a million keys is rebuilt | The others leave the SLO for 1.5 s, and for 6 s on a busy host | None, **missed** |
+
+## Incomplete runs of `240bd2f9`
+
+One benchmark ran the faults, the baseline and etcd in three rounds, with a total timeout of 21 minutes. Steal time slowed the last two rounds, so the
+third runs of `9b82981` and of etcd, and the one run of `crowded.yaml`, did not start. The third run of `240bd2f9` at 5,000 operations/s was stopped by that
+timeout after 54 s, without a report and with 797 s of steal time.
+
+## `240bd2f9` against `19384516`
+
+One booking run of `240bd2f9` through the Go client had a commit p99 of 625 ms without steal time. To look for a regression, the two commits ran alternately at 150,000 operations/s,
+with the seeds 74101 to 74103 and about half of the memory written beforehand. The third run of `240bd2f9` was stopped by the benchmark's total timeout after 55 s, without a report.
+
+| | `19384516` | `240bd2f9` |
+| --- | --- | --- |
+| Steal time, s | 62; 69; 25 | 64; 10 |
+| I/O wait, s | 134; 106; 161 | 138; 96 |
+| SLO | missed, missed, missed | missed, met |
+| Warm read p99, ms | 4.6; 4.3; 4.8 | 4.1; 3.5 |
+| Commit p99, ms | 340; 168; 146 | 220; 64 |
+| Write stall, ms | 126; 184; 187 | 188; 184 |
+| Operations per CPU second | 12,200; 12,100; 10,900 | 11,900; 12,000 |
+
+No operation failed, and there was no violation. Both commits have seconds with slow commits away from the fault, so these runs show no regression.
+They do not establish the cause either: packs were not counted, and the mount was not compared.

@@ -74,3 +74,37 @@ warm-read p99 was 3 to 8 ms. The best run on a quiet host is the profile's, of 1
 the last four include the profiler. I suspect collections for the spikes, and did not confirm that.
 
 Two of the void runs had about 2,000 `EHOSTUNREACH` errors each, which were not analysed.
+
+## The null server, and 60,000 operations/s
+
+The target of 60,000/s is **missed**, and no change below is shown to raise the highest rate.
+
+**The roofline.** `scripts/figures.sh DIR 'null 60000 90000 120000'` offers the benchmark's gets to two servers that have the mount's
+request loop and do nothing else. On 32 vCPUs they met the SLO at 60,000/s, with a p50 of 0.75 ms and a p99 of 2.6 ms, and saturated at
+86,000-88,000/s (one run each). A get cost the server 150 µs and the generator 152, so 60,000/s takes 18 cores before any work.
+
+**The mount,** with `booking.yaml` and a site down, in 3 s at nice -10 in which it carried 38,000/s. It had a backlog, because the host withheld 4 to 5 cores.
+
+| For one operation | User, µs | Kernel, µs | Counts |
+| --- | --- | --- | --- |
+| Mounts | 124 | 185 | 6.5 messages, 1.1 times scheduled, 0.6 reads from nodes; up to one page fault while the heap grows |
+| Generator | 32 | 147 | |
+| Nodes | 131 together | | |
+| The machine | | | 9.2 context switches |
+
+That is 620 µs, or 37 cores at 60,000/s. The nodes' 5 to 5.5 cores hardly depend on the rate. With those and the null server's 18, the
+handlers would have to fall from about 160 µs to well under 100. Their profile is flat: no function has 2% by itself.
+
+| Change | By itself | Decision |
+| --- | --- | --- |
+| A lookup reads the node table once, a read finds its descriptor without the lock, and a counting filter skips the volume's lock | By the counted call sites, from about 25 acquisitions of the table's lock for an operation to 13, and from 14 of the volume's to 11. CPU time for a message was 59-64 µs before and 61 after, at equal steal: no gain is shown | Kept |
+| A put confirms a cached process ID with `tgkill` instead of reading `/proc/TID/status` | Not timed | Kept |
+| Only the last reader sleeps (the commit "fusedevice: let only the last reader sleep") | The null server at 12,000/s on six busy vCPUs, six runs each: 109-117 µs against 116-131. But two of its runs fell 400 ms behind, and none of the others. The cause was not found | Reverted |
+
+I expected the sleeping reader's needless wakeups to be a large share. They are about 6%.
+
+**Void comparisons.** Four runs switched one setting every 4 s: the record cache's maintenance inline, no walks, a spinning reader, 11 readers,
+nice -10, timer slack, short time slices, a validity of 12 ms, huge pages, and 16 to 96 processors in the generator. The host withheld
+385 to 840 CPU seconds from each, and the carried rate followed the steal time rather than any setting. They remain to be tried.
+
+**Not changed.** A lookup that replaces a busy file's node may list every process's mount namespace. That was 6.5% of one overloaded mount's profile.

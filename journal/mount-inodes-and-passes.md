@@ -25,7 +25,8 @@ A new inode still costs two things, and each now has one remedy in one place.
   because it keeps a dead container's namespace. Counting `GETATTR` as the end of a lookup was rejected, because a runtime may call `fstat` on the `O_PATH` descriptor that it then mounts on. A covered file that is mapped refuses
   `O_TRUNC` with `ETXTBSY`: its own inode would give the mapper `SIGBUS`, and another would detach the mount. Covered nodes also enter the crash journal, since a new worker would otherwise give them new IDs.
 - **`inotify` watches stay on the old inode.** After the writer's last close the mount opens the other inodes itself and calls `fallocate`, and answers both without effect. `futimens` would also cause
-  `IN_MODIFY`, but its reply sets the cached size. Doing it at `FLUSH` would report the close of each duplicate. A writable descriptor makes `execve` fail, so a replay skips running programs, and an `execve` waits for a replay.
+  `IN_MODIFY`, but its reply sets the cached size. Doing it at `FLUSH` would report the close of each duplicate. Writes of a descriptor that stays open are replayed too. A descriptor for each replay would report a false
+  `IN_CLOSE_WRITE`, so the mount keeps its descriptors until the writer's close. A writable descriptor makes `execve` fail, so a replay skips running programs, and an `execve` waits for a replay.
 
 Where a reader and a rewrite must share an inode, the reader gets `O_DIRECT` before the truncation, no `stat` may change the cached size, and the rewrite owns that size from its first seek.
 Separating a single-threaded writer from its own readers was rejected: they see the rewrite, as on a local disk, and then need its size.
@@ -96,5 +97,5 @@ The runs did not alternate and the load varied, so the counts say nothing about 
 
 - A signal ends the kernel's write of a `sendfile` to a regular file after a whole page, and the next call steps back into the last read. Only
   sockets counted as resuming, so `shutil.copyfile` beside a rewrite gave 124 mixed copies in 15 s. A step back to a page boundary now resumes for any
-  output, which gave none. Accepting every step back broke `TestTransfersOnOpenDescriptorAreFresh`. A copy from an unaligned offset is not covered.
+  output, which gave none. Accepting every step back broke `TestTransfersOnOpenDescriptorAreFresh`. [resumed-transfers-and-reads.md](resumed-transfers-and-reads.md) has the rule that replaced this.
 - A watch on another inode gets no event until the writer closes. A replay of each commit was written, 300 lines, but not checked, so it was left out.

@@ -52,9 +52,9 @@ reader that may have pages. The offsets are then as in case 2.
 
 If the mount does not run between the `fstat` and the fault, both runs give it one `GETATTR` and one `READ`. `/proc/PID/maps` has the same line, in whole pages, and no time.
 
-This case is a choice between two promises, not a pure limit. The new content in both runs is what a local disk gives, but it tears every
-program that maps what it has just measured: 4,268 such copies beside 15 rewrites a second were all whole. `SIGBUS` in both runs would kill those programs. Run B needs a program that maps
-a length it did not get from its last `fstat`, or got long ago. The design keeps run A's result.
+So whatever the mount answers in run B, it answers in run A, and run A must keep its snapshot: a private mapping is one by design, and programs depend on it
+(4,268 such copies beside 15 rewrites a second were all whole). The new content would tear them. The only error of a page fault is `SIGBUS`, which would kill them. Neither
+a right answer nor an error is possible in run B, which needs a program that maps a length it did not get from its last `fstat`, or got long ago.
 
 What could be removed is the unbounded age. When a poll finds the rewrite and the opener has no mapping of the file, run A is excluded, and a later mapping gets the current
 content (`TestMappingIsFreshOnceAPollHasFoundTheRewrite`). The check starts one second after the `open`.
@@ -76,7 +76,8 @@ system call does not show the operation.
 ## A short read
 
 `fuse_direct_io` ends with `return res > 0 ? res : err`, so an error after the first request becomes a short count. The mount now gives no such error while waiting can help.
-Two causes remain. If the bytes are lost, a local disk returns a short count too. If the worker dies, the kernel fails its requests by itself.
+If the bytes are lost, a local disk returns a short count too. If the worker dies, the next one [continues the call](resumed-transfers-and-reads.md#a-read-across-a-crash). It cannot if the version or the
+uncommitted data is gone, or if the kernel has failed the request by itself: without `FUSE_NOTIFY_RESEND`, without a supervisor, or during the copy of a message. The same line then hides every error.
 
 ## A reader on the inode of a rewrite
 
@@ -86,5 +87,4 @@ the mount cannot choose another inode. The reader's answer is then that of a loc
 ## A mount that is attached during a lookup
 
 `fuse_dentry_revalidate` invalidates the name when a lookup returns another node, and that detaches its mounts. `mount` sends only a `LOOKUP`, and through an `O_PATH` descriptor nothing. So the mount reads the
-tables of all namespaces before it changes a node. A mount that is attached between that listing and the kernel's invalidation is lost. This window is not a pure limit: it
-is the milliseconds of one listing, but grows to one second while listings exceed 1% of the time, which takes many rewrites of open files that were also looked up without an `open`.
+tables of all namespaces before it changes a node. A mount that is attached between that listing and the kernel's invalidation is lost. What is left of that window is in [covered-files.md](covered-files.md).

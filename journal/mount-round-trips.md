@@ -55,3 +55,43 @@ These changes were not measured one by one.
 
 The cost: a write waits for up to 20 ms if another site has just read its key over a slow network, and so does a change of
 a directory in use. Later writes wait behind it. On one machine commit p50 and p99 did not change.
+
+## A lightly loaded mount
+
+At 162 operations/s no lease or validity of a directory outlasts the pause between its uses. So each name of a path took a round trip, and
+each use of a directory also started a refresh that nobody needed.
+
+1. **The lookup of a cached directory that misses reads the caller's whole path,** in one request. The results only enter the cache, so
+   unlike a walk this adds no rule about their age. A mount does it at most once a millisecond, so a stall does not make a busy one inspect every caller.
+2. **A directory is refreshed only after eight uses** at least 1 ms apart, unless its round trip takes 10 ms or more.
+
+One mount with 500 keys in each dataset, three intervals of 3 s from one run each. The two changes were measured together.
+
+| For one operation | Reads that a call waits for | All packets to nodes, with commits, refreshes, renewals and probes |
+| --- | --- | --- |
+| `booking.yaml` | 1.38-1.39 before, 1.01-1.02 after | 2.62-2.66 before, 1.90-1.96 after |
+| `applications.yaml` | 1.75-1.84 before, 1.01-1.07 after | 3.41-3.74 before, 2.09-2.30 after |
+
+The mount's CPU time and the latency did not change beyond the noise. The remaining packets were not broken down.
+
+## A slow site
+
+On [900 nodes](time-at-full-size.md) a mount made 8.6 reads of nodes for one operation, and fell behind at 460 operations/s. Its work rose with delay, for three reasons.
+
+1. **Refreshes multiplied.** Each reply brings a record that is refreshed in turn. A miss during a refresh thus began a second series, and no series ended. One mount refreshed its root 175 times a second. A key now has one refresh in flight.
+2. **A validity was sized by the last probe,** which omits the node's lookup, and most of 261 homes had hardly been probed. It now also covers the median latency of the mount's reads.
+3. **A late reply replaced a later validity** with its own, which had ended.
+
+One alternating run each on 10 CPUs: three mounts, `booking.yaml` at 1,500 operations/s with a tenth of the keys, seven nodes a site. The three changes were measured together.
+
+| Added round trip from mount to node, and between nodes, ms | Requests for one operation, before | After | Read p99 before and after, ms |
+| --- | --- | --- | --- |
+| 0 and 3 | 1.67 | 1.57 | 15, 11 |
+| 0 and 10 | 3.43 | 1.72 | 35, 23 |
+| About 5 and 3 | 1.97 | 1.68 | 54, 39 |
+| About 15 with a long tail, and 6 | 4.24 | 3.59 | 258, 247 |
+
+Above 20 ms a file's validity has ended when it arrives, so the lookup, the open and each read take a request. Longer validities would end that, and were not built: at the peak, one slow mount with 80 ms
+would hold about 250 keys, nine writes a second would meet one, and every commit of the cluster would wait behind them for a third of the time. I also expected to save the open's request by reusing the lookup of the same call, but that is one request of four.
+
+Both were built later: see [mount-slow-site.md](mount-slow-site.md).

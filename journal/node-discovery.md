@@ -13,7 +13,7 @@ certificate, and each learned address must present one too, so a wrong address r
 | A separate method | One more round trip, and a second retry path beside the probes |
 | Write the list back to the file | It is often a read-only secret that many processes share |
 
-- An idle client probes one node every 5 s, and all its candidates if that fails. The monitor stops after 2 s without
+- An idle client probes one node every 5 s, and [more of its candidates](many-clients.md) if that fails. The monitor stops after 2 s without
   a request, so an idle mount would otherwise miss a whole replacement.
 - A configured node keeps its configured address, which may be a proxy's. It is matched by ID, address or name.
 - A configured address that no list has matched stays as the last choice of its site, since it may be a DNS alias. It takes

@@ -49,6 +49,8 @@ By reading: a router went on hedging a call whose first attempt had been answere
 
 ## A pause of the client
 
+[The client's queue](client-queue.md) has replaced this.
+
 The calls that fall due during a pause start together, and found room for only 1,024 waiters. A prototype let all calls wait for a second. Near saturation it
 failed up to 25 times more calls than before, so only the half second after a late tick of the monitor gets the larger queue, and only if no tick was late in the second before. Sustained overload sheds as before.
 

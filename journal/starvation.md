@@ -73,3 +73,26 @@ one run each, of builds that also differ in execution and pacing, and the differ
 
 A change of the random schedule made a scenario fail: a copy's source dropped the parent of a split, and the copy waited 5 s
 for its timeout. It now starts again as soon as the source no longer reports that executor.
+
+## Writes that waited for the list of revocations
+
+`TestStarvedClusterKeepsServing` used 25 to 83% of its 20 s in twelve runs, and over half in nine of them. The simulator commits 96% of writes within 3 s under the same pauses, so the cause lay outside the log.
+A node admits clients only under a list of revocations that is less than 2 s old, and reading that needs a lease. A starved node's grants mostly arrive after their lease has ended, so it could read only
+every 4 to 7 s. In between it left its clients' connections unread, and they closed those as silent.
+
+The table has the puts and appends of the three failover clients that succeeded, of about 145 each, among those sent from 2 to 16 s after the pauses began. The machine was shared.
+
+| Option | All 14 s | The first 7 s |
+| --- | --- | --- |
+| Before, three runs | 32-74 | 9-31 |
+| No check of the list, two runs, as the upper bound | 84-127 | 53-68 |
+| A read starts every 500 ms, without waiting for the last one, three runs | 34-89 | 1-40 |
+| In addition, the age counts from the call's arrival in the socket, two runs | 38-60 | 10-20 |
+| **An executor's node confirms its list as of the end of its last lease,** two runs | 65-103 | 39-57 |
+
+A lease that has ended still shows that no write became stable without this node's receipt before that end. So its executor's record was current then, and if it has the version of the node's list,
+so was that list. The test then used 35 to 44% of its time in six runs. The bound of 2 s is unchanged. A node without an executor of that key still waits for a read, and its clients move to the others.
+
+**Wrong guesses.** Evictions at the start of the pauses happen in a fifth of the simulated runs, but cost only 4% of the writes. The nodes do not lack processors: they use half of one while they run.
+
+**Not built.** Any read that arrived before a lease was requested could be answered under that lease after its end. That would help all reads of a starved cluster, but changes I4.

@@ -12,7 +12,7 @@ end, the offset after an append), a directory's times, and a refused `mountfs` r
 | Observation | Fix | Options that lost, by reasoning |
 | --- | --- | --- |
 | Size without a request | `open` for reading is a condition on the size | Reporting a larger size makes every transfer send a read, but makes `FIONREAD` wrong. A condition only on descriptors without a read misses a queue's header followed by a transfer from its end |
-| Offset after an append | A condition on the size in a strict view, or with a readable descriptor | See below |
+| Offset after an append | A condition on the size | See below |
 | Times of a file | `stat` is a condition on the version | Failing `fstat` breaks `cat` and Java. Constant times break `make` and `cp -p` |
 | Times of a directory | The commit reads them again, and adds the new condition `IfEntriesUnchanged` for the time until it applies | `IfPrefixUnchanged` from the `stat` fails after 30 s. From the commit, it starves beside a busy subtree; it is the fallback before finalization |
 | Refused `mountfs` read | The record "if refused": the mount repeats the lookup and pins each name of the path | Failing the commit would stop a program that skips directories |
@@ -53,6 +53,20 @@ right, Python's `open` sends `SEEK_END`, whose answer is a condition today. Drop
 | Answering `SEEK_END` with the size after the mount's other open views | Correct, but each view then waits for the previous one's commit, which is the rate that conflicts give. By reasoning |
 | Taking that `SEEK_END` as a condition only on whether the file is empty | Covers headers and byte-order marks, but makes a stored `tell` silently wrong. By reasoning |
 
+## The default became strict
+
+Both exceptions above let a default view commit a value that no order of the calls gives, and `ECANCELED` is a legal answer to both programs of each pair. So the exceptions are gone, with
+the tracking of `isatty` and of partial reads. `relaxed` is the way to ask for the commuting behaviour.
+
+| Option | Verdict |
+| --- | --- |
+| Show the view's own time, as a private copy would | The `fstat` comes before the read that tells the pairs apart, so `cp -p` and `tar` would get that time too |
+| Give an appender the offset after the pending appends of the mount's other views, with a condition on that size | Right, and appends of one mount would commute, but only in the order of the writes. Other mounts still conflict. Not built |
+| **Every `fstat` and every append is a condition** | Chosen |
+
+The cost: default views that append to one log conflict, which the script `view_append_conflicts.py` reports, and so do those that patch one file through Python's `open`. The booking example now takes the size
+from `lseek`, and its seats stay independent. The load generator calls neither `fstat` nor an append in a view, so its conditions are unchanged.
+
 ## Views beside a local in-place writer
 
 Each view's lookup committed the writer's buffer, which failed the views that had read the previous version. Views now form cohorts: a commit waits up to 0.5 s for the views of the previous one, and all
@@ -67,5 +81,6 @@ one `capget`. Hits on public files, and those of unprivileged processes, take no
 ## Shells
 
 A tester (a model) found that `batch -- sh -c ...` now failed beside any create in its directory: a shell calls `stat` on `.` and on `$PWD`, and bash on each directory above. A shell's `stat` of those is
-therefore no condition, in any mode. Only `[ . -nt FILE ]` and its kind could use the result, and that was no condition before either. Dropping the condition whenever the view adds an entry to the directory
+therefore no condition, in any mode. At first that held for the shell's whole life, so `[ . -nt FILE ]` could commit an outdated time. Now it ends when the shell installs a signal handler: `strace` shows that bash installs
+that of `SIGCHLD`, and dash that of `SIGINT`, between the check and the first command. Other shells get the condition. Counting the calls was rejected, because bash makes two to four, depending on `$PWD` and its own path. Dropping the condition whenever the view adds an entry to the directory
 was rejected, because it would miss `stat -c %y d > d/report`.

@@ -19,8 +19,11 @@ import (
 )
 
 var (
-	// ErrConflict says that something that a transaction read has changed. Nothing was applied.
+	// ErrConflict says that something that a transaction read has changed. Nothing was applied. The
+	// *fs.PathError that wraps it has the name of that file or directory.
 	ErrConflict error = unix.ECANCELED
+	// ErrCounterTooLow says that a counter was below the minimum of Tx.RequireAtLeast. Nothing was applied.
+	ErrCounterTooLow error = unix.ERANGE
 	// ErrUnknownOutcome says that a commit has applied once or not at all. After any other
 	// error it has not applied.
 	ErrUnknownOutcome = errors.New("the outcome of the commit is unknown")
@@ -36,7 +39,7 @@ func (f *FS) Update(ctx context.Context, attempt func(*Tx) error) error {
 		tx := f.Begin()
 		attemptErr := attempt(tx)
 		if attemptErr != nil {
-			tx.changes, tx.err = nil, nil
+			tx.changes, tx.counters, tx.err = nil, nil, nil
 		}
 		err = tx.Commit()
 		if err == nil {
@@ -57,17 +60,67 @@ func (f *FS) WriteFile(name string, data []byte, permissions fs.FileMode) error 
 	return tx.Commit()
 }
 
-func (f *FS) commit(records []directformat.Record) error {
+// Rename is a transaction of one Tx.Rename.
+func (f *FS) Rename(oldName, newName string) error {
+	tx := f.Begin()
+	tx.Rename(oldName, newName)
+	return tx.Commit()
+}
+
+// Mkdir is a transaction of one Tx.Mkdir.
+func (f *FS) Mkdir(name string, permissions fs.FileMode) error {
+	tx := f.Begin()
+	tx.Mkdir(name, permissions)
+	return tx.Commit()
+}
+
+// Add is a transaction of one Tx.Add, and returns the new value.
+func (f *FS) Add(name string, delta int64, permissions fs.FileMode) (int64, error) {
+	tx := f.Begin()
+	counter := tx.Add(name, delta, permissions)
+	if err := tx.Commit(); err != nil {
+		return 0, err
+	}
+	return counter.GetValue()
+}
+
+// commit returns the report of the mount, or an empty one if there is none.
+func (f *FS) commit(records []directformat.Record, counterCount int) (directformat.Report, error) {
 	commit := directformat.Commit{Epoch: f.epoch.Load(), Records: records}
 	_, _ = cryptorand.Read(commit.ID[:])
+	err := f.sendInCurrentEpoch(&commit)
+	if err != nil || counterCount > 0 {
+		buffer := make([]byte, directformat.ReportHeaderSize+8*counterCount)
+		length, _ := f.useDescriptors(func() (int, error) { return unix.Pread(f.callFile, buffer, directformat.GetReportOffset(commit.ID)) })
+		if length >= directformat.ReportHeaderSize && [16]byte(buffer) == commit.ID {
+			return directformat.DecodeReport(buffer[:length]), err
+		}
+	}
+	return directformat.Report{FailedIndex: directformat.NoRecord}, err
+}
+
+// explainInvalid adds the cause to an EINVAL from a mount of the previous release, which also refuses the read of a report.
+func (f *FS) explainInvalid(err error) error {
+	if !errors.Is(err, unix.EINVAL) {
+		return err
+	}
+	var report [directformat.ReportHeaderSize]byte
+	_, reportErr := f.useDescriptors(func() (int, error) { return unix.Pread(f.callFile, report[:], directformat.FirstReportOffset) })
+	if !errors.Is(reportErr, unix.EINVAL) {
+		return err
+	}
+	return fmt.Errorf("the mount runs a release without this call, and needs tierstore upgrade-mount: %w", unix.EOPNOTSUPP)
+}
+
+func (f *FS) sendInCurrentEpoch(commit *directformat.Commit) error {
 	for {
-		err := f.sendCommit(&commit)
+		err := f.sendCommit(commit)
 		switch {
 		case errors.Is(err, unix.EIO), errors.Is(err, unix.ECONNABORTED), errors.Is(err, unix.ENOTCONN):
 			return fmt.Errorf("%w: %w", ErrUnknownOutcome, err)
 		case errors.Is(err, unix.E2BIG):
 			return fmt.Errorf("%d reads and writes exceed %d records or %d bytes: %w",
-				len(records), directformat.MaxRecordCount, directformat.MaxTransferSize, err)
+				len(commit.Records), directformat.MaxRecordCount, directformat.MaxTransferSize, err)
 		case !errors.Is(err, unix.ESTALE):
 			return err
 		}

@@ -1,11 +1,14 @@
 package mountfs
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math"
+	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -17,10 +20,12 @@ import (
 type Tx struct {
 	fs                  *FS
 	conditions, changes []directformat.Record
-	// err is the first invalid change, which Commit returns.
+	// counters has the result of each change of kind Add.
+	counters []*Counter
+	// err is the first invalid change or failed listing, which Commit returns.
 	err error
-	// hasConflict says that a file changed during a read, which therefore has no condition.
-	hasConflict bool
+	// conflictName, unless empty, is a file that changed during a read, which therefore has no condition.
+	conflictName string
 }
 
 // Begin starts an attempt, which holds no resource. Most callers need Update instead.
@@ -39,7 +44,7 @@ func (tx *Tx) ReadRange(name string, offset, length int64) ([]byte, error) {
 	if offset < 0 || length < 0 {
 		return nil, newRangeError(name, offset, length)
 	}
-	data, err := tx.readRange(name, offset, min(length, math.MaxInt64-offset))
+	data, _, err := tx.readChanged(tx.changes, name, offset, min(length, math.MaxInt64-offset))
 	return data, newPathError("read", name, err)
 }
 
@@ -59,52 +64,13 @@ func (tx *Tx) readCommitted(name string, offset, length int64) (data []byte, siz
 		condition.Kind, condition.Operand = directformat.IfRefused, uint64(errno)
 	default:
 		// No other error says anything about the file.
-		tx.hasConflict = tx.hasConflict || errors.Is(err, ErrConflict)
+		if errors.Is(err, ErrConflict) {
+			tx.conflictName = name
+		}
 		return nil, 0, err
 	}
 	tx.conditions = append(tx.conditions, condition)
 	return data, file.Size, err
-}
-
-// readRange returns a range of a file after the buffered changes.
-func (tx *Tx) readRange(name string, offset, length int64) (data []byte, err error) {
-	var changes []directformat.Record
-	isReplaced := false
-	for _, change := range tx.changes {
-		if change.Path == name {
-			changes = append(changes, change)
-			isReplaced = isReplaced || change.Kind == directformat.Put || change.Kind == directformat.Remove
-		}
-	}
-	var size int64
-	if !isReplaced {
-		data, size, err = tx.readCommitted(name, offset, length)
-		if err != nil && !errors.Is(err, unix.ENOENT) {
-			return nil, err
-		}
-	}
-	for _, change := range changes {
-		position := int64(change.Operand)
-		switch change.Kind {
-		case directformat.Remove:
-			data, size, err = nil, 0, unix.ENOENT
-			continue
-		case directformat.Put:
-			data, size, position, err = []byte{}, 0, 0, nil
-		case directformat.Append:
-			position, err = size, nil
-		}
-		if err != nil {
-			continue
-		}
-		end := position + int64(len(change.Data))
-		size = max(size, end)
-		data = append(data, make([]byte, max(0, min(length, size-offset)-int64(len(data))))...)
-		if start := max(position, offset); start < end && start-offset < int64(len(data)) {
-			copy(data[start-offset:], change.Data[start-position:])
-		}
-	}
-	return data, err
 }
 
 func (tx *Tx) addChange(kind directformat.RecordKind, name string, operand uint64, data []byte) {
@@ -136,23 +102,90 @@ func (tx *Tx) WriteAt(name string, data []byte, offset int64) {
 // Remove unlinks a file if it exists.
 func (tx *Tx) Remove(name string) { tx.addChange(directformat.Remove, name, 0, nil) }
 
+// SetTTL makes an existing file expire ttl after the commit. WriteFile clears the TTL, so call this after it.
+func (tx *Tx) SetTTL(name string, ttl time.Duration) {
+	if ttl <= 0 {
+		tx.err = newPathError("write", name, fmt.Errorf("ttl %v is not positive: %w", ttl, fs.ErrInvalid))
+		return
+	}
+	tx.addChange(directformat.SetTTL, name, uint64(ttl), nil)
+}
+
+// ClearTTL keeps an existing file from expiring.
+func (tx *Tx) ClearTTL(name string) { tx.addChange(directformat.SetTTL, name, 0, nil) }
+
+// Rename moves a file, and replaces any file at newName. A directory can be renamed only by a
+// transaction that does nothing else; otherwise Commit fails with EXDEV.
+func (tx *Tx) Rename(oldName, newName string) { tx.addRename(oldName, newName, 0) }
+
+// RenameNoReplace is Rename, except that Commit fails with fs.ErrExist if newName exists.
+func (tx *Tx) RenameNoReplace(oldName, newName string) {
+	tx.addRename(oldName, newName, directformat.NoReplace)
+}
+
+func (tx *Tx) addRename(oldName, newName string, flags uint64) {
+	if tx.err == nil {
+		tx.err = newPathError("rename", newName, validateName(newName))
+	}
+	tx.addChange(directformat.Rename, oldName, flags, []byte(newName))
+}
+
+// Mkdir creates a directory with permissions less the umask. Commit fails with fs.ErrExist if name exists.
+func (tx *Tx) Mkdir(name string, permissions fs.FileMode) {
+	tx.addChange(directformat.MakeDirectory, name, tx.getDirectoryMode(permissions), nil)
+}
+
+// MkdirAll creates those directories of name that do not exist.
+func (tx *Tx) MkdirAll(name string, permissions fs.FileMode) {
+	for end := range len(name) + 1 {
+		if name != "." && (end == len(name) || name[end] == '/') {
+			tx.addChange(directformat.MakeDirectory, name[:end], tx.getDirectoryMode(permissions)|directformat.MayExist, nil)
+		}
+	}
+}
+
+func (tx *Tx) getDirectoryMode(permissions fs.FileMode) uint64 {
+	mode := uint64(permissions.Perm() &^ tx.fs.umask)
+	if permissions&fs.ModeSticky != 0 {
+		mode |= unix.S_ISVTX
+	}
+	return mode
+}
+
+// RemoveDirectory removes a directory if it exists. Commit fails with ENOTEMPTY unless the earlier changes have left it empty.
+func (tx *Tx) RemoveDirectory(name string) { tx.addChange(directformat.RemoveDirectory, name, 0, nil) }
+
 // Commit applies all changes durably if nothing that was read has changed, and otherwise
 // returns ErrConflict. A second call returns fs.ErrClosed.
 func (tx *Tx) Commit() error {
 	err := tx.err
 	tx.err = fs.ErrClosed
-	if err == nil && tx.hasConflict {
-		return newPathError("commit", tx.fs.path, ErrConflict)
-	}
-	if err != nil || len(tx.changes) == 0 && len(tx.conditions) <= 1 {
-		return err
+	if err == nil && tx.conflictName != "" {
+		return newPathError("commit", tx.conflictName, ErrConflict)
 	}
 	records := slices.Concat(tx.conditions, tx.changes)
-	err = tx.fs.commit(records)
-	isRefusal := func(record directformat.Record) bool { return record.Kind == directformat.IfRefused }
-	if errors.Is(err, unix.EINVAL) && slices.ContainsFunc(records, isRefusal) {
-		// The mount runs the previous release, which lacks that condition.
-		err = tx.fs.commit(slices.DeleteFunc(records, isRefusal))
+	isListing := func(record directformat.Record) bool { return record.Kind == directformat.IfListed }
+	if err != nil || len(tx.changes) == 0 && len(records) <= 1 && !slices.ContainsFunc(records, isListing) {
+		// One read of a file is consistent by itself.
+		return err
 	}
-	return newPathError("commit", tx.fs.path, err)
+	report, err := tx.fs.commit(records, len(tx.counters))
+	isRefusal := func(record directformat.Record) bool { return record.Kind == directformat.IfRefused }
+	isLaterKind := func(record directformat.Record) bool { return record.Kind > directformat.IfRefused }
+	if errors.Is(err, unix.EINVAL) && slices.ContainsFunc(records, isRefusal) && !slices.ContainsFunc(records, isLaterKind) {
+		// The mount runs the previous release, which lacks that condition.
+		records = slices.DeleteFunc(records, isRefusal)
+		report, err = tx.fs.commit(records, 0)
+	}
+	for index, value := range report.Counters {
+		tx.counters[index].value, tx.counters[index].isKnown = value, true
+	}
+	if report.FailedIndex == directformat.NoRecord {
+		return newPathError("commit", tx.fs.path, tx.fs.explainInvalid(err))
+	}
+	failed := &records[report.FailedIndex]
+	if failed.Kind == directformat.Rename {
+		return &os.LinkError{Op: "commit", Old: failed.Path, New: string(failed.Data), Err: err}
+	}
+	return newPathError("commit", cmp.Or(failed.Path, "."), err)
 }

@@ -174,6 +174,29 @@ measure_fuse() {
 	stop_cluster
 }
 
+list_null_processes() { pgrep -f "fusebench -serve-null $cluster_directory/"; }
+
+# measure_null RATE... offers gets to a FUSE server that does no work, which is the roofline of a mount.
+measure_null() {
+	local site rate mounts=()
+	go build -o "$output_directory/fusebench" ./tools/fusebench
+	start_cluster "$all_cpus"
+	trap 'jobs -p | xargs -r kill; wait; stop_cluster' EXIT
+	for rate in "$@"; do
+		for site in 0 1 2; do
+			mounts[site]=$cluster_directory/null-$site
+			mkdir -p "${mounts[site]}"
+			"$output_directory/fusebench" -serve-null "$cluster_directory/site-$site.yaml" "${mounts[site]}" >/dev/null &
+		done
+		sleep 1
+		run_bench "null-$rate" null-gets --config "$cluster_directory/admin.yaml" --mounts "$(IFS=,; echo "${mounts[*]}")" --rate "$rate"
+		echo "the servers used $(($(sum_cpu_nanoseconds list_null_processes) / 1000000)) ms of CPU time, the warmup included"
+		list_null_processes | xargs kill
+		wait
+	done
+	stop_cluster
+}
+
 measure_idle() {
 	local seconds=10 before
 	start_cluster "$all_cpus"

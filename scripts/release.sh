@@ -18,7 +18,7 @@ tar -xzf "$output_directory/$source_name.tar.gz"
 mkdir "$binary_name"
 cd "$source_name"
 CGO_ENABLED=0 GOOS=linux go build -trimpath -ldflags "-X main.version=$version" -o "../$binary_name/tierstore" ./cmd/tierstore
-find . -maxdepth 1 \( -name '*.md' -o -name 'LICENSE*' -o -name docs -o -name deploy -o -name workloads \) \
+find . -maxdepth 1 \( -name '*.md' -o -name 'LICENSE*' -o -name docs -o -name deploy -o -name libraries -o -name workloads \) \
 	-exec cp -R {} "../$binary_name/" \;
 cd ..
 tar --owner=0 --group=0 -czf "$output_directory/$binary_name.tar.gz" "$binary_name"

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -12,17 +13,21 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
+	"tierstore.example/tierstore/internal/frontend/backup"
 )
 
-// hangupMetadata sends SIGHUP to the process, and blocks a scan until it is cancelled.
-type hangupMetadata struct{ object.Metadata }
+// hangupMetadata sends SIGHUP to the process, and blocks a listing until it is cancelled.
+type hangupMetadata struct {
+	object.Metadata
+	sendHangup func() error
+}
 
-func (hangupMetadata) Scan(ctx context.Context, _ string, _ func([]object.KeyedRecord) error) (object.Timestamp, error) {
-	if err := syscall.Kill(os.Getpid(), syscall.SIGHUP); err != nil {
-		return 0, err
+func (m hangupMetadata) List(ctx context.Context, _ object.ListRequest) (object.ListPage, error) {
+	if err := m.sendHangup(); err != nil {
+		return object.ListPage{}, err
 	}
 	<-ctx.Done()
-	return 0, ctx.Err()
+	return object.ListPage{}, ctx.Err()
 }
 
 func TestHangupLeavesNoPartialBackup(t *testing.T) {
@@ -30,11 +35,13 @@ func TestHangupLeavesNoPartialBackup(t *testing.T) {
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGHUP)
 	defer signal.Stop(signals)
+	// The signal of a hedged listing could follow signal.Stop, and end the process.
+	sendHangup := sync.OnceValue(func() error { return syscall.Kill(os.Getpid(), syscall.SIGHUP) })
 	cluster := clienttest.Start(t, clienttest.Options{WrapMetadata: func(_ int, metadata object.Metadata) object.Metadata {
-		return hangupMetadata{metadata}
+		return hangupMetadata{metadata, sendHangup}
 	}})
 	directory := t.TempDir()
-	_, err := writeBackupFile(t.Context(), cluster.NewClient(t, 0), "", filepath.Join(directory, "backup.tsb"))
+	_, err := writeBackupFile(t.Context(), cluster.NewClient(t, 0), backup.Source{}, filepath.Join(directory, "backup.tsb"))
 	require.ErrorIs(t, err, context.Canceled)
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)

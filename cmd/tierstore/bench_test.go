@@ -41,7 +41,7 @@ func TestBenchCommitsThroughASiteLoss(t *testing.T) {
 			}
 			var progress bytes.Buffer
 			command := exec.Command(localclustertest.GetBinary(t), "bench", path, "--interface", interfaceName, "--json")
-			command.Stderr = &progress
+			command.Env, command.Stderr = append(os.Environ(), "TMPDIR="+localclustertest.GetParentDirectory()), &progress
 			output, err := command.Output()
 			var result report.Report
 			if err != nil || json.Unmarshal(output, &result) != nil {

@@ -24,7 +24,7 @@ A copy within the store moves no bytes.`,
 	}
 	isRecursive := command.Flags().BoolP("recursive", "r", false, "copy a directory")
 	showsProgress := addProgressFlag(command)
-	return attachClient(command, func(command *cobra.Command, store *clientcore.Client, arguments []string) error {
+	return attachReader(command, func(command *cobra.Command, state *clientcore.Snapshot, arguments []string) error {
 		if key, isKey := strings.CutPrefix(arguments[1], treecopy.Scheme); isKey {
 			err := checkDestinationKey(key)
 			if err != nil {
@@ -33,9 +33,12 @@ A copy within the store moves no bytes.`,
 		}
 		bar := newByteProgressBar(command, *showsProgress)
 		job := treecopy.Job{
-			Client: store, Source: arguments[0], Destination: arguments[1], IsRecursive: *isRecursive,
+			Client: state.GetClient(), Source: arguments[0], Destination: arguments[1], IsRecursive: *isRecursive,
 			// A failure to draw the bar, or a file that grows, must not fail the copy.
 			AddCopied: func(size int64) { _ = bar.Add64(size) },
+		}
+		if state.GetVersion() != 0 {
+			job.Snapshot = state
 		}
 		if *showsProgress {
 			size, err := job.MeasureSource(command.Context())

@@ -234,19 +234,32 @@ func checkCertificatesDeployed(command *cobra.Command, deployment *topology.Depl
 func newCredentialRotateCommand() *cobra.Command {
 	var authorityStep string
 	var skipsSilentNodes bool
+	var secret secretRotation
 	command := &cobra.Command{
 		Use:   "rotate",
-		Short: "Give every node and client a new key and certificate",
+		Short: "Give every node and client a new key and certificate, or the nodes a new secret",
 		Long: `Rewrites the credential files and prints their paths. Copy each over the old one:
 nodes and clients pick it up without a restart, and the old certificate stays
 valid until it expires or is revoked.
 
 To replace the certificate authority as well, run this three times, with
---authority add, switch and retire, and distribute the files after each.`,
+--authority add, switch and retire, and distribute the files after each.
+
+--secret replaces the nodes' secret instead of any certificate, in the same three
+steps. retire first waits until every node has signed with the new secret for
+5 minutes. --secret check confirms that the nodes have the files of the last step.`,
 		Example: `  tierstore credential rotate --dir deployment
-  tierstore credential rotate --authority add`,
+  tierstore credential rotate --authority add
+  tierstore credential rotate --secret add`,
 		Args: cobra.NoArgs,
 		RunE: withDeployment(func(command *cobra.Command, deployment *topology.Deployment, _ []string) error {
+			if command.Flags().Changed("secret") {
+				secret.skipsSilentNodes = skipsSilentNodes
+				return secret.runStep(command, deployment)
+			}
+			if secret.skipsWait {
+				return fmt.Errorf("--no-wait needs --secret %s: %w", topology.SecretRetire, object.ErrInvalid)
+			}
 			if authorityStep == topology.AuthoritySwitch || authorityStep == topology.AuthorityRetire {
 				err := checkCertificatesDeployed(command, deployment, func(string) bool { return true }, skipsSilentNodes)
 				if skipsSilentNodes && errors.Is(err, errCertificatesUnknown) {
@@ -265,6 +278,10 @@ To replace the certificate authority as well, run this three times, with
 	}
 	command.Flags().StringVar(&authorityStep, "authority", "", "step in replacing the certificate authority: add, switch or retire")
 	addFlagChoices(command, "authority", topology.AuthorityAdd, topology.AuthoritySwitch, topology.AuthorityRetire)
-	command.Flags().BoolVar(&skipsSilentNodes, "offline", false, "with --authority, do not check nodes that do not answer")
+	command.Flags().BoolVar(&skipsSilentNodes, "offline", false, "with --authority or --secret, do not check nodes that do not answer")
+	command.Flags().StringVar(&secret.step, "secret", "", "step in replacing the nodes' secret: add, switch, retire or check")
+	addFlagChoices(command, "secret", topology.SecretAdd, topology.SecretSwitch, topology.SecretRetire, secretCheckStep)
+	command.Flags().BoolVar(&secret.skipsWait, "no-wait", false, "with --secret retire, do not wait; uploads and reads in progress may fail")
+	command.MarkFlagsMutuallyExclusive("authority", "secret")
 	return command
 }

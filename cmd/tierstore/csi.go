@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -26,6 +27,7 @@ func newProcessMounter(command *cobra.Command, stateDirectory string) (mounter c
 func newCSICommand() *cobra.Command {
 	var config csi.Config
 	var hasExternalMounter bool
+	var snapshotConfigPath string
 	command := attachClient(&cobra.Command{
 		Use:   "csi",
 		Short: "Run the Container Storage Interface driver",
@@ -43,6 +45,12 @@ Each published volume has its own mount process, which outlives the driver.`,
 		if hasExternalMounter {
 			config.Mounter = csi.RemoteMounter{StateDirectory: mounter.StateDirectory}
 		}
+		if snapshotConfigPath != "" {
+			if config.Administrator, err = clientcore.Open(snapshotConfigPath); err != nil {
+				return fmt.Errorf("--snapshot-config: %w", err)
+			}
+			defer config.Administrator.Close()
+		}
 		config.Version, config.Logger = getVersion(), slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 		return csi.Serve(command.Context(), config)
 	})
@@ -52,6 +60,7 @@ Each published volume has its own mount process, which outlives the driver.`,
 	flags.StringVar(&config.VolumePrefix, "volume-prefix", "volumes/", "directory of the store that holds dynamic volumes")
 	flags.StringVar(&config.MetricsAddress, "metrics-address", "",
 		"[HOST]:PORT that serves the mounts' Prometheus metrics without authentication; HOST defaults to 127.0.0.1")
+	flags.StringVar(&snapshotConfigPath, "snapshot-config", "", "client configuration of an administrator, with which the controller takes and deletes snapshots")
 	flags.BoolVar(&hasExternalMounter, "external-mounter", false, "have a running 'tierstore csi mounter' start the mount processes")
 	command.PersistentFlags().StringVar(&config.StateDirectory, "state-dir", "/var/lib/tierstore-csi", "directory for this host's mounts, their records and their logs")
 	command.PersistentFlags().Var(new(yamlfile.Size(mount.DefaultMemoryLimit)), "mount-memory-limit",

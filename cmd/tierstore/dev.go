@@ -62,6 +62,7 @@ func newDevCommand() *cobra.Command {
 type devUpFlags struct {
 	hasSupervisedMounts                               bool
 	nodesPerSite, metadataNodesPerSite                int
+	disksPerNode, racksPerSite                        int
 	roundTrips                                        []time.Duration
 	mount, detach                                     bool
 	settingsFile                                      string
@@ -72,6 +73,8 @@ type devUpFlags struct {
 func (f *devUpFlags) register(flags *pflag.FlagSet) {
 	flags.IntVar(&f.nodesPerSite, "nodes-per-site", 3, "nodes in each site; can grow on a later run")
 	flags.IntVar(&f.metadataNodesPerSite, "metadata-nodes-per-site", 3, "how many of them may run the metadata service")
+	flags.IntVar(&f.disksPerNode, "disks-per-node", 0, "block directories of each node; can grow on a later run (default: blocks in the data directory)")
+	flags.IntVar(&f.racksPerSite, "racks-per-site", 0, "racks over which each site's nodes are spread (default: none)")
 	flags.DurationSliceVar(&f.roundTrips, "rtt", localcluster.DefaultRoundTrips[:], "round trips between sites 0-1, 0-2 and 1-2")
 	flags.StringVar(&f.settingsFile, "settings", "", "YAML file of node settings, as under the key settings of a topology")
 	flags.Var(&f.memoryLimit, "memory-limit", "memory of each node and mount (default: a share of this machine)")
@@ -99,6 +102,10 @@ func (f *devUpFlags) apply(flags *pflag.FlagSet, options *localcluster.Options) 
 			options.NodesPerSite = f.nodesPerSite
 		case "metadata-nodes-per-site":
 			options.MetadataNodesPerSite = f.metadataNodesPerSite
+		case "disks-per-node":
+			options.DisksPerNode = f.disksPerNode
+		case "racks-per-site":
+			options.RacksPerSite = f.racksPerSite
 		case "rtt":
 			options.RoundTrips = [3]time.Duration(f.roundTrips)
 		case "mount":
@@ -216,7 +223,14 @@ func newDevFaultCommand(directory *string) *cobra.Command {
   corrupt            kill and change some bytes of every file
 
 Targets: site:I, node:NAME, node:any, node:any@I, link:I-J, link:NAME-NAME, all.
-Node J of site I is named sInJ.`,
+Node J of site I is named sInJ.
+
+The target disk:NODE/I is block directory I, from 0, of a cluster with --disks-per-node. The node keeps running:
+  kill               fail each operation with EIO
+  wipe               the same, and it is empty when it is healed
+  pause              block each operation
+  stop               unmount it
+  slow_disk, full_disk and corrupt are as above`,
 		Example: `  tierstore dev fault --dir /tmp/cluster wipe site:1
   tierstore dev fault --dir /tmp/cluster pause node:any@2
   tierstore dev fault --dir /tmp/cluster partition link:0-1`,
@@ -233,6 +247,9 @@ Node J of site I is named sInJ.`,
 				return err
 			}
 			fault, err := c.InjectFault(command.Context(), arguments[0], arguments[1])
+			if fault.Disk != nil {
+				fault.Nodes = []string{c.GetDiskDirectory(*fault.Disk)}
+			}
 			if err == nil {
 				fmt.Fprintf(command.OutOrStdout(), "%s %s: %s\n", fault.Action, fault.Target, strings.Join(fault.Nodes, " "))
 			}

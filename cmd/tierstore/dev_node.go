@@ -1,11 +1,14 @@
 package main
 
 import (
+	"slices"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/dev/diskfault"
+	"tierstore.example/tierstore/internal/dev/faulttable"
 	"tierstore.example/tierstore/internal/dev/localcluster"
 	"tierstore.example/tierstore/internal/server/config"
 	"tierstore.example/tierstore/internal/server/node"
@@ -27,9 +30,19 @@ func newDevNodeCommand(directory *string) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		diskFaults, err := localcluster.OpenDiskTable(*directory)
+		if err != nil {
+			return err
+		}
 		return runNode(command, configuration, node.Environment{
-			Links:  faults,
-			WrapFS: func(fs vfs.FS, id cluster.NodeID) vfs.FS { return diskfault.Wrap(fs, faults, id) },
+			Links: faults,
+			WrapFS: func(fs vfs.FS, id cluster.NodeID, directory string) vfs.FS {
+				index := slices.Index(configuration.BlockDirectories, directory)
+				if index < 0 || index >= faulttable.MaxDiskCount {
+					return diskfault.Wrap(fs, faults, id)
+				}
+				return diskfault.WrapDisk(fs, faults, id, func() faulttable.DiskFaults { return diskFaults.GetFaults(id, index) })
+			},
 		})
 	}
 	return command

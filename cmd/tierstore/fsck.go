@@ -70,8 +70,14 @@ func writeCheckResult(output io.Writer, result *storage.CheckResult) error {
 	if collection := result.Collection; collection != nil {
 		fmt.Fprintf(table, "Deleted blocks\t%d (%s)\n", collection.DeletedBlocks, admin.FormatBytes(collection.DeletedBytes))
 		fmt.Fprintf(table, "Compacted blocks\t%d (%s copied)\n", collection.CompactedBlocks, admin.FormatBytes(collection.CompactedBytes))
+		if collection.EncodedBytes > 0 {
+			fmt.Fprintf(table, "Newly encoded\t%s\n", admin.FormatBytes(collection.EncodedBytes))
+		}
 	}
 	fmt.Fprintf(table, "Referenced blocks\t%d (%s live)\n", result.ReferencedBlocks, admin.FormatBytes(result.LiveBytes))
+	if result.Stripes > 0 {
+		fmt.Fprintf(table, "Stripes among them\t%d (%s live)\n", result.Stripes, admin.FormatBytes(result.CodedBytes))
+	}
 	fmt.Fprintf(table, "Unreferenced blocks\t%d\n", result.UnreferencedBlocks)
 	fmt.Fprintf(table, "Size of all copies\t%s\n", admin.FormatBytes(result.DiskBytes))
 	fmt.Fprintf(table, "Damaged copies\t%d\n", result.DamagedCopies)

@@ -16,6 +16,7 @@ func newGetCommand() *cobra.Command {
 		Use:   "get KEY [FILE]",
 		Short: "Write one version of an object to a file or to standard output",
 		Example: `  tierstore get seatmaps/LH400 seats.bin
+  tierstore get seatmaps/LH400 --snapshot monday
   tierstore get videos/safety.mp4 --offset 1MiB --length 64KiB | sha256sum`,
 		Args:              cobra.RangeArgs(1, 2),
 		ValidArgsFunction: completeKey,
@@ -23,8 +24,8 @@ func newGetCommand() *cobra.Command {
 	var offset, length yamlfile.Size
 	command.Flags().Var(&offset, "offset", "first byte to write")
 	command.Flags().Var(&length, "length", "number of bytes to write (default: to the end)")
-	return attachClient(command, func(command *cobra.Command, store *clientcore.Client, arguments []string) error {
-		reader, err := store.OpenReader(command.Context(), arguments[0])
+	return attachReader(command, func(command *cobra.Command, state *clientcore.Snapshot, arguments []string) error {
+		reader, err := state.OpenReader(command.Context(), arguments[0])
 		if err != nil {
 			return err
 		}

@@ -24,14 +24,14 @@ func newListCommand() *cobra.Command {
 	}
 	isRecursive := command.Flags().BoolP("recursive", "r", false, "list the keys inside directories too")
 	isLong := command.Flags().BoolP("long", "l", false, "show size, modification time and version")
-	return attachClient(command, func(command *cobra.Command, store *clientcore.Client, arguments []string) error {
-		request := clientcore.ListRequest{Prefix: append(arguments, "")[0], Delimiter: "/", Limit: clientcore.MaxListLimit}
+	return attachReader(command, func(command *cobra.Command, state *clientcore.Snapshot, arguments []string) error {
+		request := clientcore.ListRequest{Prefix: append(arguments, state.GetInfo().Prefix)[0], Delimiter: "/", Limit: clientcore.MaxListLimit}
 		if *isRecursive {
 			request.Delimiter = ""
 		}
 		output := bufio.NewWriter(newCancelableWriter(command.Context(), command.OutOrStdout()))
 		showsReserved := strings.HasPrefix(request.Prefix, clientcore.ReservedPrefix)
-		for entry, err := range store.ListAll(command.Context(), request) {
+		for entry, err := range state.ListAll(command.Context(), request) {
 			if err != nil {
 				return cmp.Or(err, output.Flush())
 			}

@@ -24,9 +24,10 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "Run a cluster:", newDevCommand(), newInitCommand(), newNodeCommand())
 	addGroup(root, "Serve the volume:", newMountCommand(), newUpgradeMountCommand(),
 		newBatchCommand(), newS3Command(), newCSICommand())
-	addGroup(root, "Work with objects:", newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newRemoveCommand(), newCopyCommand(), newWarmupCommand())
+	addGroup(root, "Work with objects:", newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newRemoveCommand(), newCopyCommand(),
+		newWatchCommand(), newWarmupCommand())
 	addGroup(root, "Inspect:", newStatusCommand(), newTopCommand(), newFsckCommand(), newBenchCommand())
-	addGroup(root, "Administer:", newCredentialCommand(), newClusterCommand(), newBackupCommand(), newRestoreCommand())
+	addGroup(root, "Administer:", newCredentialCommand(), newClusterCommand(), newSnapshotCommand(), newBackupCommand(), newRestoreCommand())
 	addCompletionCommand(root)
 	return root
 }
@@ -65,6 +66,10 @@ func runUntilStopSignal(run func(context.Context)) {
 	defer stop()
 	run(ctx)
 }
+
+// surviveClosedLog keeps a server running when the reader of its standard error has exited. signal.Ignore would
+// also apply to the programs that it starts.
+func surviveClosedLog() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) }
 
 func main() {
 	var err error

@@ -28,8 +28,8 @@ func newNodeCommand() *cobra.Command {
 		Long: `Runs a node in the foreground and logs to standard error.
 
 SIGTERM is a planned stop: clients and leaderships move to other nodes first.
-SIGINT stops at once, and SIGHUP reloads the certificate. Killing a node at any
-moment loses nothing.`,
+SIGINT stops at once, and SIGHUP reloads the certificate and the secret. Killing a
+node at any moment loses nothing.`,
 		Example: "  tierstore node --config /etc/tierstore/node.yaml",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -47,6 +47,7 @@ moment loses nothing.`,
 func runNode(command *cobra.Command, configuration *config.Node, environment node.Environment) error {
 	signals := make(chan os.Signal, 4)
 	signal.Notify(signals, syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP)
+	surviveClosedLog()
 	configuration.Release = getVersion()
 	syscall.Umask(0o077)
 	runtimeconfig.LimitNodeHeap(configuration.GetMemoryLimit(), configuration.UsesHugePages)

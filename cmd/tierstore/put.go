@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/yamlfile"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/treecopy"
 )
@@ -19,14 +21,21 @@ func newPutCommand() *cobra.Command {
 		Use:   "put KEY [FILE]",
 		Short: "Store a file, or standard input, under a key, and print the new version",
 		Example: `  tierstore put seatmaps/LH400 seats.bin
-  echo open | tierstore put flights/LH400 --if-version 0`,
+  echo open | tierstore put flights/LH400 --if-version 0
+  echo anna | tierstore put holds/LH400/14C --if-version 0 --ttl 15m`,
 		Args:              cobra.RangeArgs(1, 2),
 		ValidArgsFunction: completeKey,
 	}
 	version := command.Flags().Uint64("if-version", 0, "store only if the key has this version; 0 means absent")
+	var ttl time.Duration
+	command.Flags().Var(yamlfile.NewDurationFlag(&ttl, 0), "ttl", "delete the object after this time, such as 90s, 15m or 30d; without it the object is permanent")
 	return attachClient(command, func(command *cobra.Command, store *clientcore.Client, arguments []string) error {
 		key, path := arguments[0], append(arguments, "-")[1]
 		err := checkDestinationKey(key)
+		hasTTL := command.Flags().Changed("ttl")
+		if err == nil && hasTTL {
+			err = object.ValidateTTL(key, ttl)
+		}
 		if err != nil {
 			return err
 		}
@@ -59,6 +68,9 @@ func newPutCommand() *cobra.Command {
 			return err
 		}
 		transaction := clientcore.Transaction{Mutations: []clientcore.Mutation{clientcore.Put(key, value)}}
+		if hasTTL {
+			transaction.Mutations[0] = transaction.Mutations[0].WithTTL(ttl)
+		}
 		if command.Flags().Changed("if-version") {
 			transaction.Conditions = []clientcore.Condition{clientcore.IfVersion(key, clientcore.Version(*version))}
 		}

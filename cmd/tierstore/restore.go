@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -17,25 +18,29 @@ import (
 
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore FILE",
+		Use:   "restore FILE...",
 		Short: "Write the objects of a backup into the store",
 		Long: `Write the objects of a backup into the store, with their attributes and new versions.
+Several files are a full backup and the incremental ones after it, in order.
 A restore is not atomic: start applications after it ends. Repeat an interrupted one with --overwrite,
 which first verifies the whole backup. A pipe then passes through a temporary file in $TMPDIR.
 
 With --to, an object that leaves a restricted directory loses the permissions that this directory denied.`,
 		Example: `  tierstore restore --verify-only /backups/monday.tsb
   tierstore restore /backups/monday.tsb
+  tierstore restore /backups/monday.tsb /backups/tuesday.tsb
   tierstore restore --list --prefix bookings/ /backups/monday.tsb
   tierstore restore --key bookings/B17 --to recovered/ /backups/monday.tsb
+  tierstore restore --identity backup-key.txt /backups/monday.tsb.age
   zstd -dc bookings.tsb.zst | tierstore restore --overwrite -`,
-		Args: cobra.ExactArgs(1),
+		Args: cobra.MinimumNArgs(1),
 	}
 	var options backup.Options
 	flags := command.Flags()
 	flags.StringVar(&options.Selection.Prefix, "prefix", "", "select only the keys that start with this")
 	flags.StringVar(&options.Selection.Prefix, "key", "", "select only this key")
 	flags.StringVar(&options.Destination, "to", "", "key or directory that receives the selection")
+	flags.StringArray("identity", nil, "decrypt with the age private keys in this file; may be repeated")
 	isList := flags.Bool("list", false, "print each object's size, modification time and key; needs no cluster")
 	flags.BoolVar(&options.MayOverwrite, "overwrite", false,
 		"restore into a prefix that has objects; those not in the backup stay")
@@ -44,7 +49,7 @@ With --to, an object that leaves a restricted directory loses the permissions th
 	command.MarkFlagsMutuallyExclusive("list", "verify-only", "to")
 	command.MarkFlagsMutuallyExclusive("list", "overwrite")
 	runRestore := attachClient(command, func(command *cobra.Command, store *clientcore.Client, arguments []string) error {
-		input, closeInput, err := openBackupInput(command, arguments[0])
+		input, closeInput, err := openBackupChain(command, arguments)
 		if err != nil {
 			return err
 		}
@@ -67,15 +72,43 @@ With --to, an object that leaves a restricted directory loses the permissions th
 		}
 		options.Selection.IsExact = flags.Changed("key")
 		if *isList {
-			return listBackup(command, arguments[0], options.Selection)
+			return listBackup(command, arguments, options.Selection)
 		}
 		if !*isVerifyOnly {
 			return runRestore(command, arguments)
 		}
-		summary, err := verifyBackup(command, arguments[0])
+		summary, err := verifyBackup(command, arguments)
 		return printBackupSummary(command, "verified", summary, err)
 	}
 	return command
+}
+
+// openBackupChain is openBackupInput for the plaintext of one backup, or for the full backup that several make together.
+func openBackupChain(command *cobra.Command, paths []string) (_ io.Reader, closeChain func(), _ error) {
+	identities, err := loadIdentities(command)
+	if err != nil {
+		return nil, nil, err
+	}
+	var inputs []io.Reader
+	closeChain = func() {}
+	for index, path := range paths {
+		if path == "-" && slices.Contains(paths[:index], path) {
+			closeChain()
+			return nil, nil, fmt.Errorf("only one backup can come from standard input: %w", clientcore.ErrInvalid)
+		}
+		input, closeInput, err := openBackupInput(command, path)
+		if err != nil {
+			closeChain()
+			return nil, nil, err
+		}
+		closeEarlier := closeChain
+		inputs, closeChain = append(inputs, backup.Decrypt(input, identities)), func() { closeInput(); closeEarlier() }
+	}
+	if len(inputs) == 1 {
+		return inputs[0], closeChain, nil
+	}
+	chain, closeInputs := backup.NewChainReader(inputs), closeChain
+	return chain, func() { chain.Close(); closeInputs() }, nil
 }
 
 // openBackupInput is openInputFile for a reader that fails when the command's context ends,
@@ -113,8 +146,8 @@ func restoreRevocations(command *cobra.Command) error {
 	return admin.SyncRevocations(command.Context(), configPath, identity)
 }
 
-func listBackup(command *cobra.Command, path string, selection backup.Selection) error {
-	input, closeInput, err := openBackupInput(command, path)
+func listBackup(command *cobra.Command, paths []string, selection backup.Selection) error {
+	input, closeInput, err := openBackupChain(command, paths)
 	if err != nil {
 		return err
 	}
@@ -128,8 +161,8 @@ func listBackup(command *cobra.Command, path string, selection backup.Selection)
 	return cmp.Or(err, output.Flush())
 }
 
-func verifyBackup(command *cobra.Command, path string) (backup.Summary, error) {
-	input, closeInput, err := openBackupInput(command, path)
+func verifyBackup(command *cobra.Command, paths []string) (backup.Summary, error) {
+	input, closeInput, err := openBackupChain(command, paths)
 	if err != nil {
 		return backup.Summary{}, err
 	}

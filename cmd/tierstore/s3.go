@@ -3,11 +3,13 @@ package main
 import (
 	"fmt"
 	"log/slog"
+	"os"
 	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"tierstore.example/tierstore/internal/base/audit"
 	"tierstore.example/tierstore/internal/base/yamlfile"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/s3"
@@ -15,6 +17,7 @@ import (
 
 func newS3Command() *cobra.Command {
 	var settings s3.Config
+	var auditConfig audit.Config
 	command := attachClient(&cobra.Command{
 		Use:   "s3",
 		Short: "Serve the S3 API, and manage its access keys",
@@ -27,7 +30,18 @@ Every s3 command needs an administrator's credential.`,
 		if _, err := s3.ListAccessKeys(command.Context(), store); err != nil {
 			return err
 		}
-		server, err := s3.Start(store, settings, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)), nil)
+		logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+		if auditConfig != (audit.Config{}) {
+			if _, err := os.Stat(auditConfig.Directory); err != nil {
+				return fmt.Errorf("--audit-directory must name a directory that exists: %w", err)
+			}
+			if err := auditConfig.Validate(); err != nil {
+				return err
+			}
+			settings.Audit = audit.Open(auditConfig, auditConfig.Directory, "s3@"+settings.Listen, logger)
+			defer settings.Audit.Close()
+		}
+		server, err := s3.Start(store, settings, logger, nil)
 		if err != nil {
 			return err
 		}
@@ -45,6 +59,9 @@ Every s3 command needs an administrator's credential.`,
 	flags.StringVar(&settings.TLSKeyFile, "tls-key-file", "", "PEM private key of the certificate")
 	flags.IntVar(&settings.MaxRequests, "max-requests", s3.DefaultMaxRequests, "requests in progress before 503 SlowDown")
 	flags.IntVar(&settings.MaxTransfers, "max-transfers", s3.DefaultMaxTransfers, "bodies over 1 MiB in progress before 503 SlowDown")
+	flags.StringVar(&auditConfig.Directory, "audit-directory", "", "absolute path of a directory for this endpoint's audit log")
+	flags.BoolVar(&auditConfig.RecordsChanges, "audit-changes", false, "also record each write in the audit log")
+	flags.Var(&auditConfig.MaxSize, "audit-max-size", "disk space for each category of the audit log (default 64MiB)")
 
 	keyCommand := &cobra.Command{Use: "key", Short: "Manage S3 access keys", Example: "  tierstore s3 key list --config admin.yaml"}
 	keyCommand.AddCommand(newS3KeyCreateCommand(), newS3KeyListCommand(), newS3KeyRevokeCommand())

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -21,8 +23,32 @@ type objectReport struct {
 	UID        uint32                `json:"uid"`
 	GID        uint32                `json:"gid"`
 	Modified   string                `json:"modified"`
+	Expiry     *expiryReport         `json:"expiry,omitempty"`
 	Attributes map[string]string     `json:"attributes,omitempty"`
 	Locations  *clientcore.Locations `json:"locations,omitempty"`
+}
+
+// expiryReport describes a TTL.
+type expiryReport struct {
+	TTLSeconds       float64 `json:"ttl_seconds"`
+	RemainingSeconds float64 `json:"remaining_seconds"`
+}
+
+// newExpiryReport returns nil for a permanent object. In a snapshot it has the time that remained then.
+func newExpiryReport(ctx context.Context, state *clientcore.Snapshot, info *clientcore.Info) (_ *expiryReport, err error) {
+	expiry, hasTTL := info.GetExpiry()
+	if !hasTTL {
+		return nil, nil
+	}
+	remaining := expiry.GetRemaining(state.GetVersion())
+	if state.GetVersion() == 0 {
+		remaining, _, err = state.GetClient().GetRemainingTTL(ctx, info)
+	}
+	return &expiryReport{expiry.TTL.Seconds(), remaining.Truncate(time.Millisecond).Seconds()}, err
+}
+
+func formatSeconds(seconds float64) string {
+	return time.Duration(seconds * float64(time.Second)).Round(time.Millisecond).String()
 }
 
 func newStatCommand() *cobra.Command {
@@ -36,8 +62,11 @@ func newStatCommand() *cobra.Command {
 	}
 	showsLocations := command.Flags().Bool("locations", false, "show the nodes that store and cache the object")
 	isJSON := command.Flags().Bool("json", false, "print one JSON object")
-	return attachClient(command, func(command *cobra.Command, store *clientcore.Client, arguments []string) error {
-		info, err := store.Stat(command.Context(), arguments[0])
+	return attachReader(command, func(command *cobra.Command, state *clientcore.Snapshot, arguments []string) error {
+		if *showsLocations && state.GetVersion() != 0 {
+			return fmt.Errorf("--locations describes only the current version: %w", clientcore.ErrInvalid)
+		}
+		info, err := state.Stat(command.Context(), arguments[0])
 		if err != nil {
 			return err
 		}
@@ -48,8 +77,12 @@ func newStatCommand() *cobra.Command {
 		for _, attribute := range info.Extended {
 			report.Attributes[attribute.Name] = attribute.Value
 		}
+		report.Expiry, err = newExpiryReport(command.Context(), state, &info)
+		if err != nil {
+			return err
+		}
 		if *showsLocations {
-			locations, err := store.Locate(command.Context(), report.Key)
+			locations, err := state.GetClient().Locate(command.Context(), report.Key)
 			if err != nil {
 				return err
 			}
@@ -66,6 +99,9 @@ func newStatCommand() *cobra.Command {
 func formatObjectReport(report *objectReport, attributes []clientcore.ExtendedAttribute) string {
 	text := fmt.Sprintf("key:       %s\nsize:      %d\nversion:   %d\nmodified:  %s\nmode:      %#o\nowner:     %d:%d\n",
 		formatKey(report.Key), report.Size, report.Version, report.Modified, report.Mode, report.UID, report.GID)
+	if expiry := report.Expiry; expiry != nil {
+		text += fmt.Sprintf("ttl:       %s left of %s\n", formatSeconds(expiry.RemainingSeconds), formatSeconds(expiry.TTLSeconds))
+	}
 	for _, attribute := range attributes {
 		text += fmt.Sprintf("attribute: %s=%q\n", formatKey(attribute.Name), attribute.Value)
 	}

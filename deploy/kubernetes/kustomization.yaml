@@ -6,6 +6,7 @@ resources:
   - controller.yaml
   - node.yaml
   - mounter.yaml
+# components: [snapshots]
 images:
   # The image built from deploy/Dockerfile, in a registry that the cluster can read.
   - name: tierstore

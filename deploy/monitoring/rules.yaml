@@ -53,12 +53,19 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has damaged blocks that are not being repaired."}
+      - alert: TierstoreDiskFailed
+        expr: tierstore_storage_failed_disks > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A disk of {{ $labels.instance }} has failed or is full."}
       - alert: TierstoreLogFailing
         expr: increase(tierstore_metadata_restarts_total[30m]) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} restarted its metadata replica after an error of its log."}
       - alert: TierstoreDiskFilling
-        expr: tierstore_node_disk_free_bytes < 2^30 or predict_linear(tierstore_node_disk_free_bytes[6h], 86400) < 0
+        expr: >-
+          tierstore_node_disk_free_bytes < 2^30 or predict_linear(tierstore_node_disk_free_bytes[6h], 86400) < 0
+          or predict_linear(tierstore_storage_free_bytes[6h], 86400) < 0
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "The disk of {{ $labels.node }} is nearly full, or will be within a day."}

@@ -89,6 +89,7 @@ tests:
       - {series: 'tierstore_client_commit_seconds_bucket{le="0.2048"}', values: 0+1000x60}
       - {series: 'tierstore_client_commit_seconds_bucket{le="+Inf"}', values: 0+1000x60}
       - {series: tierstore_storage_damaged_blocks, values: 2x60}
+      - {series: tierstore_storage_failed_disks, values: 1x60}
       - {series: tierstore_metadata_restarts_total, values: 0x50 1x10}
       - {series: tierstore_node_disk_free_bytes, values: 1e11-1e8x60}
       - {series: tierstore_node_certificate_expiry_timestamp_seconds, values: 1e6x60}
@@ -100,6 +101,7 @@ tests:
           - {labels: '{alertname="TierstoreRequestsFailing"}', value: 1}
           - {labels: '{alertname="TierstoreCommitsSlow"}', value: 1}
           - {labels: '{alertname="TierstoreDamagedBlocks"}', value: 1}
+          - {labels: '{alertname="TierstoreDiskFailed"}', value: 1}
           - {labels: '{alertname="TierstoreLogFailing"}', value: 1}
           - {labels: '{alertname="TierstoreDiskFilling"}', value: 1}
           - {labels: '{alertname="TierstoreCertificateExpiring"}', value: 1}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -43,7 +44,8 @@ func startProgram(t *testing.T, command *exec.Cmd) string {
 // startContainer runs the service as an unprivileged user in its own mount
 // namespace and root directory, with volume bound to /data. It returns its URL.
 func startContainer(t *testing.T, root, volume string) string {
-	command := exec.Command("sh", "-c", `mount --bind "$1" "$0/data" && exec chroot --userspec=1000:1000 "$0" /booking -listen 127.0.0.1:0`, root, volume)
+	command := exec.Command("sh", "-c", `mount --bind "$1" "$0/data" && mkdir -p "$0/proc" && mount --rbind /proc "$0/proc" &&
+		exec chroot --userspec=1000:1000 "$0" /booking -listen 127.0.0.1:0`, root, volume)
 	command.SysProcAttr = &unix.SysProcAttr{Unshareflags: unix.CLONE_NEWNS}
 	return "http://" + strings.TrimPrefix(startProgram(t, command), "listening on ")
 }
@@ -58,6 +60,17 @@ func sendRequest(t *testing.T, method, url string, result any) int {
 	defer response.Body.Close()
 	_ = json.NewDecoder(response.Body).Decode(result)
 	return response.StatusCode
+}
+
+func readFirstEvent(t *testing.T, url string) string {
+	request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	line, _ := bufio.NewReader(response.Body).ReadString('\n')
+	return line
 }
 
 func killMountWorker(t *testing.T, volume string) {
@@ -92,6 +105,12 @@ func TestContainersSellEachSeatOnceThroughMountCrashAndNodeRestarts(t *testing.T
 	if status := sendRequest(t, http.MethodPut, fmt.Sprintf("%s/flights/F1?seats=%d", urls[0], seatCount), new(int)); status != http.StatusOK {
 		t.Fatalf("creating a flight returned status %d", status)
 	}
+	if status := sendRequest(t, http.MethodPut, urls[0]+"/holds/B0-1?flight=F1&seat=0", new(any)); status != http.StatusOK {
+		t.Fatalf("holding a seat returned status %d", status)
+	}
+	if event := readFirstEvent(t, urls[2]+"/flights/F1/events"); !strings.HasPrefix(event, `data: ["(held)","",`) {
+		t.Fatalf("first event is %q, expected a seat map with the hold", event)
+	}
 	var winners [seatCount][]string
 	for seat := range seatCount {
 		switch seat {
@@ -122,6 +141,9 @@ func TestContainersSellEachSeatOnceThroughMountCrashAndNodeRestarts(t *testing.T
 			})
 		}
 		group.Wait()
+	}
+	if !slices.Equal(winners[0], []string{"B0-1"}) {
+		t.Errorf("the held seat was confirmed to %v, expected B0-1", winners[0])
 	}
 	for site, url := range urls {
 		var holders []string

@@ -3,6 +3,8 @@
 //
 //	booking -volume /mnt/store -listen 127.0.0.1:8080
 //	curl -X PUT 'localhost:8080/flights/LH400?seats=180'
+//	curl -N localhost:8080/flights/LH400/events &
+//	curl -X PUT 'localhost:8080/holds/B1?flight=LH400&seat=14'
 //	curl -X PUT 'localhost:8080/bookings/B1?flight=LH400&seat=14&customer=Ada'
 //	curl localhost:8080/flights/LH400
 package main
@@ -53,7 +55,37 @@ func replyWithJSON(handle func(context.Context, *http.Request) (any, error)) htt
 	}
 }
 
-func newHandler(volume sales.Volume) http.Handler {
+// pushSeatMaps sends server-sent events. A browser connects again after an error, and then gets the current map.
+func pushSeatMaps(volume sales.Volume) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		hasSent := false
+		err := volume.WatchSeats(request.Context(), request.PathValue("flight"), func(seats []string) error {
+			hasSent = true
+			writer.Header().Set("Content-Type", "text/event-stream")
+			encoded, err := json.Marshal(seats)
+			if err == nil {
+				_, err = fmt.Fprintf(writer, "data: %s\n\n", encoded)
+			}
+			return errors.Join(err, http.NewResponseController(writer).Flush())
+		})
+		if !hasSent {
+			http.Error(writer, err.Error(), getStatusCode(err))
+		}
+	}
+}
+
+func replyWithBooking(handle func(context.Context, sales.Booking) error) http.HandlerFunc {
+	return replyWithJSON(func(ctx context.Context, request *http.Request) (any, error) {
+		seat, err := strconv.Atoi(request.FormValue("seat"))
+		if err != nil {
+			return nil, fmt.Errorf("parameter seat: %w", err)
+		}
+		booking := sales.Booking{ID: request.PathValue("id"), Flight: request.FormValue("flight"), Seat: seat, Customer: request.FormValue("customer")}
+		return booking, handle(ctx, booking)
+	})
+}
+
+func newHandler(volume sales.Volume, holdTime time.Duration) http.Handler {
 	routes := http.NewServeMux()
 	routes.Handle("GET /flights/{flight}", replyWithJSON(func(ctx context.Context, request *http.Request) (any, error) {
 		return volume.GetSeats(ctx, request.PathValue("flight"))
@@ -65,26 +97,27 @@ func newHandler(volume sales.Volume) http.Handler {
 		}
 		return seatCount, volume.CreateFlight(ctx, request.PathValue("flight"), seatCount)
 	}))
-	routes.Handle("PUT /bookings/{id}", replyWithJSON(func(ctx context.Context, request *http.Request) (any, error) {
-		seat, err := strconv.Atoi(request.FormValue("seat"))
-		if err != nil {
-			return nil, fmt.Errorf("parameter seat: %w", err)
-		}
-		booking := sales.Booking{ID: request.PathValue("id"), Flight: request.FormValue("flight"), Seat: seat, Customer: request.FormValue("customer")}
-		return booking, volume.Book(ctx, booking)
+	routes.Handle("GET /flights/{flight}/events", pushSeatMaps(volume))
+	routes.Handle("PUT /holds/{id}", replyWithBooking(func(ctx context.Context, booking sales.Booking) error {
+		return volume.Hold(ctx, booking, holdTime)
 	}))
+	routes.Handle("PUT /bookings/{id}", replyWithBooking(volume.Book))
 	return routes
 }
 
 func main() {
 	volume := flag.String("volume", "/data", "mount point of the volume")
 	address := flag.String("listen", "127.0.0.1:8080", "address to serve on")
+	holdTime := flag.Duration("hold-time", 15*time.Minute, "time after which a hold without a booking ends")
 	flag.Parse()
+	if *holdTime <= 0 {
+		log.Fatalf("-hold-time is %v, expected a positive duration", *holdTime)
+	}
 	listener, err := net.Listen("tcp", *address)
 	if err != nil {
 		log.Fatal(err)
 	}
 	fmt.Println("listening on", listener.Addr())
-	server := http.Server{Handler: newHandler(sales.Volume(*volume)), ReadHeaderTimeout: requestTimeout}
+	server := http.Server{Handler: newHandler(sales.Volume(*volume), *holdTime), ReadHeaderTimeout: requestTimeout}
 	log.Fatal(server.Serve(listener))
 }

@@ -12,8 +12,21 @@ import (
 	"tierstore.example/tierstore/internal/rpc/transport"
 )
 
-// asyncReadTimeout is less than the time in which a silent node is suspected.
-const asyncReadTimeout = 100 * time.Millisecond
+const (
+	// asyncReadTimeout is less than the time in which a silent node is suspected.
+	asyncReadTimeout = 100 * time.Millisecond
+	// The caller repeats a read that times out, so in a slow site the timeout is asyncTimeoutFactor
+	// times the median latency, up to maxAsyncReadTimeout.
+	asyncTimeoutFactor, maxAsyncReadTimeout = 4, 500 * time.Millisecond
+)
+
+// getAsyncReadTimeout accepts a nil c.
+func (c *recordCache) getAsyncReadTimeout() time.Duration {
+	if c == nil {
+		return asyncReadTimeout
+	}
+	return min(max(asyncTimeoutFactor*c.readLatency.get(), asyncReadTimeout), maxAsyncReadTimeout)
+}
 
 // TryReadMany is one short attempt at ReadMany that never blocks, for an event
 // loop. Each request must be IsOptional or at most 1 MiB long. Unless it returns
@@ -44,7 +57,7 @@ func (c *Client) TryReadMany(requests []ReadRequest, done func([]Object, error))
 	r.firstChoice, r.target = e, e
 	r.setReads(requests, 0, clock.Now())
 	c.cache.prepareReads(r, requests)
-	e.requests.Go(transport.MethodClientRead, &r.request, asyncReadTimeout, func(payload []byte, err error) {
+	e.requests.Go(transport.MethodClientRead, &r.request, c.cache.getAsyncReadTimeout(), func(payload []byte, err error) {
 		e.finishAttempt(trafficRead, sequence, err)
 		if err != nil {
 			done(nil, err)

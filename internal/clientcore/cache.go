@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -40,6 +41,11 @@ type recordCache struct {
 	lastReadTime atomic.Int64
 	// An element of misses has the high half of a key's hash, and a time in microseconds.
 	misses [missCount]atomic.Uint64
+	// readLatency covers the reads with IsShared.
+	readLatency    medianLatency
+	commitLatency  expiringLatency
+	refreshingKeys sync.Map
+	refreshBatch   refreshBatch
 }
 
 // cachedObject is a record of the cache. Object does not change. It has no layout, whose
@@ -91,10 +97,27 @@ func (c *Client) GetCached(key string) (shared *Object, isFresh bool) {
 	if hit.Record == nil {
 		return nil, false
 	}
-	if hit.IsFresh && !hit.IsBound && hit.Record.refresh.recordHit(now) {
-		c.TryReadMany([]ReadRequest{hit.Record.refresh.request}, func([]Object, error) {})
+	refresh := hit.Record.refresh
+	if refresh != nil && refresh.isBatched && !hit.IsBound && c.cache.refreshBatch.recordUse(refresh, now) {
+		if requests := c.cache.refreshBatch.takeDueRequests(now); len(requests) > 0 {
+			// After a failure the next batch has the same keys.
+			c.TryReadMany(requests, func([]Object, error) { c.cache.refreshBatch.notifyWaiters() })
+		}
+	} else if hit.IsFresh && !hit.IsBound && refresh.recordHit(now) {
+		c.cache.startRefresh(refresh.request, c.TryReadMany)
 	}
 	return &hit.Record.Object, hit.IsFresh
+}
+
+// startRefresh sends request unless its key is being refreshed. Each reply brings a record that is refreshed
+// in turn, so every miss during a refresh would otherwise add another series of refreshes.
+func (c *recordCache) startRefresh(request ReadRequest, tryRead func([]ReadRequest, func([]Object, error)) bool) {
+	if _, isInFlight := c.refreshingKeys.LoadOrStore(request.Key, nil); isInFlight {
+		return
+	}
+	if !tryRead([]ReadRequest{request}, func([]Object, error) { c.refreshingKeys.Delete(request.Key) }) {
+		c.refreshingKeys.Delete(request.Key)
+	}
 }
 
 // ReserveValidity returns an Object.ValidUntil for version of key without a message, or zero.
@@ -120,7 +143,7 @@ func (c *Client) isCurrent(known *Object) bool {
 	return isFresh && cached.Version == known.Version || known.IsFresh()
 }
 
-// readFromMemory answers request with a copy of cached, unless the request is invalid, needs
+// readFromMemory answers request with the memory of cached, unless the request is invalid, needs
 // a layout, or needs content that is not kept.
 func readFromMemory(request *ReadRequest, cached *Object) (result Object, ok bool) {
 	isWhole := request.Offset == 0 && request.Length >= cached.Size
@@ -129,19 +152,25 @@ func readFromMemory(request *ReadRequest, cached *Object) (result Object, ok boo
 	}
 	result = Object{Key: request.Key, Info: cached.Info}
 	result.offset = request.Offset
-	result.Extended = slices.Clone(cached.Extended)
 	result.IsUnchanged = result.Exists() && cached.Version == request.KnownVersion
 	if length := min(request.Length, cached.Size-request.Offset); length > 0 && !result.IsUnchanged {
 		if !cached.isComplete() {
 			return Object{}, false
 		}
-		result.Data = slices.Clone(cached.Data[request.Offset:][:length])
+		result.Data = cached.Data[request.Offset:][:length:length]
 	}
 	return result, true
 }
 
-// tryRead answers a request that began by now. Otherwise it sets fill if the key is worth keeping.
+// tryRead is tryBorrow with a result that the caller owns.
 func (c *recordCache) tryRead(fill *cacheFill, request *ReadRequest, now time.Duration) (result Object, isHit bool) {
+	result, isHit = c.tryBorrow(fill, request, now)
+	result.Data, result.Extended = slices.Clone(result.Data), slices.Clone(result.Extended)
+	return result, isHit
+}
+
+// tryBorrow answers a request that began by now. Otherwise it sets fill if the key is worth keeping.
+func (c *recordCache) tryBorrow(fill *cacheFill, request *ReadRequest, now time.Duration) (result Object, isHit bool) {
 	if c == nil || c.pool.isPinned || request.NeedsValidity || request.IsShared {
 		return result, false
 	}
@@ -168,6 +197,8 @@ func (c *recordCache) tryRead(fill *cacheFill, request *ReadRequest, now time.Du
 	}
 	return result, false
 }
+
+func (c *recordCache) isFresh(key string) bool { return c.Get(clock.Now(), key, 0).IsFresh }
 
 // recordMiss returns the time since the previous miss of key, modulo 71 minutes, or firstMiss.
 func (c *recordCache) recordMiss(key string, now time.Duration) time.Duration {

@@ -19,8 +19,14 @@ const (
 	sharedValidity = 5 * time.Millisecond
 	// minRefreshHitCount exceeds the hits with which a mount reads one small file.
 	minRefreshHitCount = 8
+	// A key that NeedsValidity has several hits for each use, so only those minUseInterval apart count.
+	// Above maxFastRoundTrip a miss is so slow that one hit justifies a refresh.
+	minUseInterval, maxFastRoundTrip = time.Millisecond, 10 * time.Millisecond
 	// maxTransitMargin allows for a reply that takes longer than the last probe.
 	maxTransitMargin = 6 * time.Millisecond
+	// A write waits for a validity, so that of a file exceeds object.MaxValidity only up to this
+	// fraction of the time that commits take anyway. See journal/mount-slow-site.md.
+	commitLatencyDivisor = 4
 )
 
 // cacheFill is the part of one read that concerns the cache. The zero value keeps nothing.
@@ -38,15 +44,21 @@ type refreshState struct {
 	// dueAt is a clock time.
 	dueAt             time.Duration
 	remainingHitCount atomic.Int32
-	isStarted         atomic.Bool
+	// nextCountedAt is the clock time from which a hit counts.
+	nextCountedAt atomic.Int64
+	isStarted     atomic.Bool
+	// isBatched offers the key to the refreshBatch, and isInBatch says that this has accepted it.
+	isBatched bool
+	isInBatch atomic.Bool
 }
 
 // newRefreshState takes a result that has just arrived. The next is due to arrive halfway
 // through the rest of its validity.
 func newRefreshState(request *ReadRequest, sentAt, validUntil time.Duration) *refreshState {
-	state := &refreshState{request: *request, dueAt: sentAt + (validUntil-clock.Now())/2}
+	now := clock.Now()
+	state := &refreshState{request: *request, dueAt: sentAt + (validUntil-now)/2}
 	state.request.KnownVersion, state.request.Pin, state.request.IsOptional = 0, false, true
-	if !request.NeedsValidity {
+	if !request.NeedsValidity || now-sentAt < maxFastRoundTrip {
 		state.remainingHitCount.Store(minRefreshHitCount)
 	}
 	return state
@@ -58,6 +70,11 @@ func (s *refreshState) recordHit(now time.Duration) (shouldRefresh bool) {
 		return false
 	}
 	if s.remainingHitCount.Load() > 0 {
+		if int64(now) < s.nextCountedAt.Load() {
+			return false
+		} else if s.request.NeedsValidity {
+			s.nextCountedAt.Store(int64(now + minUseInterval))
+		}
 		s.remainingHitCount.Add(-1)
 		return false
 	}
@@ -65,26 +82,48 @@ func (s *refreshState) recordHit(now time.Duration) (shouldRefresh bool) {
 }
 
 // extendValidity adds to needed the part of a validity that passes before the reply of e arrives.
-func (p *pool) extendValidity(e *endpoint, needed time.Duration) time.Duration {
+// A probe omits the node's own lookup, and most homes of a large site are rarely probed.
+func (c *recordCache) extendValidity(e *endpoint, needed time.Duration) time.Duration {
 	if e == nil {
 		return needed
 	}
-	roundTrip := time.Duration(e.roundTrip.Load())
+	roundTrip, isRemote := time.Duration(e.roundTrip.Load()), e.Site != c.pool.site
+	if lookupTime := time.Duration(c.pool.remoteLookupTime.Load()); !isRemote && lookupTime > 0 {
+		roundTrip, isRemote = roundTrip+lookupTime, true
+	}
+	roundTrip = max(roundTrip, c.readLatency.get())
 	transitTime := roundTrip + min(roundTrip/2, maxTransitMargin)
 	if needed >= object.MaxValidity {
 		// A key in constant use must stay valid during its refresh too.
 		transitTime *= 2
 	}
-	if e.Site != p.site || needed >= object.MaxValidity {
+	if isRemote || needed >= object.MaxValidity {
 		return min(needed+transitTime, object.MaxRemoteValidity)
+	}
+	// A validity that has ended when it arrives makes the open and each read of a file ask again.
+	if longest := min(c.commitLatency.get(clock.Now())/commitLatencyDivisor, object.MaxRemoteValidity); longest > max(needed+transitTime, object.MaxValidity) {
+		return min(max(needed+transitTime, 3*roundTrip), longest)
 	}
 	return min(needed+transitTime, object.MaxValidity)
 }
 
-// IsFailedOver reports whether requests go to another site than Config.Site.
+// recordCommit follows a commit that was sent at the clock time startedAt. c may be nil.
+func (c *recordCache) recordCommit(startedAt time.Duration) {
+	if c != nil && c.isSiteSlow() {
+		now := clock.Now()
+		c.commitLatency.record(now-startedAt, now)
+	}
+}
+
+// IsSiteSlow reports whether most reads with IsShared take so long that the tail outlasts an ordinary validity.
+func (c *Client) IsSiteSlow() bool { return c.cache != nil && c.cache.isSiteSlow() }
+
+func (c *recordCache) isSiteSlow() bool { return c.readLatency.get() >= maxFastRoundTrip }
+
+// IsFailedOver reports whether requests go to another site than Config.Site, directly or through its nodes.
 func (c *Client) IsFailedOver() bool {
 	endpoints := c.pool.route.Load().endpoints
-	return len(endpoints) > 0 && endpoints[0].Site != c.pool.site
+	return len(endpoints) > 0 && (endpoints[0].Site != c.pool.site || c.pool.remoteLookupTime.Load() != 0)
 }
 
 // prepareReads makes r, which has the reads of requests, ask for the leases of the results that
@@ -122,7 +161,7 @@ func (c *recordCache) prepareRead(r *readCall, fill *cacheFill, read *clientwire
 	switch {
 	case fill.policy == clientwire.BindAlways:
 		// The lease may lapse before the caller has used the result.
-		read.RequestedValidity = c.pool.extendValidity(e, max(read.RequestedValidity, sharedValidity))
+		read.RequestedValidity = c.extendValidity(e, max(read.RequestedValidity, sharedValidity))
 	case isBindable:
 	case fill.isWorthValidity:
 		read.RequestedValidity = object.DefaultValidity
@@ -153,21 +192,37 @@ func (c *recordCache) acceptReply(r *readCall, requests []ReadRequest) {
 	if r.target == r.firstChoice {
 		leases.Grant = r.reply.Grant
 	}
+	if c != nil && requests[0].IsShared {
+		c.readLatency.record(clock.Now() - r.startTime)
+	}
 	for index := range r.fills {
 		fill, request, result := &r.fills[index], &requests[index], &r.reply.Results[index]
 		if fill.policy == clientwire.BindNever || result.IsDeferred {
 			continue
 		}
 		record := newCachedObject(request, result, fill.cached, r.startTime)
+		if record != fill.cached && record.refresh != nil {
+			record.refresh.isBatched = request.NeedsValidity && c.isSiteSlow()
+		}
 		if known := r.request.Reads[index].KnownVersion; known == record.Version && known != request.KnownVersion {
 			result.Data = record.Data
-			if !request.IsShared {
+			if !request.IsShared && !r.isBorrowed {
 				result.Data = slices.Clone(record.Data)
 			}
+		}
+		if request.NeedsValidity && leases.Epoch == 0 && c.outlasts(record) {
+			continue
 		}
 		leases.IsBound, leases.Validity = result.IsBound, result.Validity
 		c.AcceptLookup(&r.lease, &leases, record.Key, fill.cached, record)
 	}
+}
+
+// outlasts reports whether the kept record of late's key is valid for longer, because its reply overtook that of late.
+func (c *recordCache) outlasts(late *cachedObject) bool {
+	now := clock.Now()
+	kept := c.Get(now, late.Key, 0).Record
+	return kept != nil && kept.ValidUntil > max(now, late.ValidUntil)
 }
 
 // newCachedObject returns the record for result. It takes the content of previous, which may

@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/base/admission"
+	"tierstore.example/tierstore/internal/base/changefeed"
 	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/namespace"
 	"tierstore.example/tierstore/internal/rpc/clientconfig"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
@@ -86,6 +88,7 @@ type Client struct {
 	commitWindow *admission.Pacer
 	// The throttles are separate so that rejected commits cannot shed reads.
 	readThrottle, commitThrottle admission.Throttle
+	allowsBulk                   atomic.Bool
 	// storedAt is the clock.Now at which a block was last stored.
 	storedAt atomic.Int64
 	// fetchedAt is the clock.Now of the last fetch that succeeded.
@@ -93,6 +96,7 @@ type Client struct {
 	blockBuffers sync.Pool
 	openReaders  readerSet
 	namespace    *namespace.Namespace
+	feed         *changefeed.Feed
 }
 
 // New returns a client. It connects lazily.
@@ -112,6 +116,7 @@ func New(config Config) (*Client, error) {
 	c := &Client{pool: nodePool, identity: identity, updatedKeys: clientwire.NewRecentKeys(2 * time.Second)}
 	c.client, c.cache = c, newRecordCache(nodePool, cmp.Or(config.CacheBytes, DefaultCacheBytes))
 	c.namespace = namespace.New(namespaceStore{c})
+	c.feed = newEventFeed(nodePool)
 	c.initializeTransferLimits()
 	return c, nil
 }
@@ -156,6 +161,6 @@ func (c *Client) GetAccess(ctx context.Context) (Access, error) {
 // GetUsage returns the recent size of the whole store. It needs a credential
 // that is not limited to a prefix.
 func (c *Client) GetUsage(ctx context.Context) (usage Usage, err error) {
-	err = c.pool.invoke(ctx, &call{method: transport.MethodClientUsage, request: new(codec.Empty), reply: &usage})
+	err = c.pool.invoke(ctx, &call{method: transport.MethodClientUsage, request: new(codec.Empty), reply: (*object.UsageReply)(&usage)})
 	return usage, err
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/base/object/objecttest"
+	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
 	"tierstore.example/tierstore/internal/storage/maintenance"
@@ -191,7 +192,7 @@ func TestInvalidInputIsRefused(t *testing.T) {
 }
 
 func TestScanHoldsGarbageCollectionWhileItRuns(t *testing.T) {
-	c := clienttest.New(t)
+	c := clienttest.Start(t, clienttest.Options{ClusterVersion: protocol.First}).NewClient(t, 0)
 	putObject(t, c, "key", nil)
 	countHolds := func() int {
 		page, err := c.List(t.Context(), clientcore.ListRequest{Prefix: maintenance.HoldPrefix, After: maintenance.HoldPrefix})

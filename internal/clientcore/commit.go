@@ -39,7 +39,10 @@ func (c *Client) commitRequest(ctx context.Context, request clientwire.CommitReq
 	if request.WallTime == 0 {
 		request.WallTime = time.Now().UnixNano()
 	}
-	if err := checkCommitSize(&request); err != nil {
+	if err := checkCommitSize(&request, c.allowsBulk.Load()); err != nil {
+		return CommitResult{}, fmt.Errorf("commit: %w", err)
+	}
+	if err := c.checkExpiryChanges(ctx, request.Mutations); err != nil {
 		return CommitResult{}, fmt.Errorf("commit: %w", err)
 	}
 	if err := c.uploadLargeData(ctx, request.Mutations); err != nil {
@@ -58,10 +61,14 @@ func (c *Client) commitRequest(ctx context.Context, request clientwire.CommitReq
 	}
 }
 
+// AllowBulkTransactions raises the client's limit to object.MaxBulkOperationCount where that applies. It is for a mount,
+// which cannot split a rename or a view. Other callers keep one limit, whatever the mutations and the cluster's version.
+func (c *Client) AllowBulkTransactions() { c.allowsBulk.Store(true) }
+
 // checkCommitSize refuses early what no node would accept.
-func checkCommitSize(request *clientwire.CommitRequest) error {
-	if count := len(request.Conditions) + len(request.Mutations); count > MaxOperationCount {
-		return fmt.Errorf("transaction has %d operations, limit %d: %w", count, MaxOperationCount, ErrTooLarge)
+func checkCommitSize(request *clientwire.CommitRequest, allowsBulk bool) error {
+	if err := request.CheckOperationCount(0, allowsBulk); err != nil {
+		return err
 	}
 	size := 0
 	for index := range request.Conditions {
@@ -106,10 +113,12 @@ func (c *Client) submitTransaction(ctx context.Context, request *clientwire.Comm
 	if len(request.Mutations) > 0 {
 		commit.key = request.Mutations[0].Key
 	}
+	startedAt := clock.Now()
 	switch err := c.invokeCommit(ctx, &commit, getInlineSize(request)); {
 	case err != nil:
 		return object.Outcome{}, false, err
 	case !reply.IsDeadlineRefused:
+		c.cache.recordCommit(startedAt)
 		return reply.Outcome, reply.MayRetry, reply.GetError(request.ID)
 	case commit.mayBeSubmitted:
 		return object.Outcome{}, false, newUnknownOutcomeError(ctx, "the transaction's deadline passed before any node reported its outcome")

@@ -56,3 +56,10 @@ func SetScanKeepAliveInterval(interval time.Duration) (restore func()) {
 	scanKeepAliveInterval = interval
 	return func() { scanKeepAliveInterval = previous }
 }
+
+// SetPinRenewalInterval changes the interval for the scans that start until restore is called.
+func SetPinRenewalInterval(interval time.Duration) (restore func()) {
+	previous := pinRenewalInterval
+	pinRenewalInterval = interval
+	return func() { pinRenewalInterval = previous }
+}

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
@@ -240,18 +242,15 @@ func TestSuccessiveCallsShareOneTimeoutDuringAnOutage(t *testing.T) {
 	for node := range 3 {
 		cluster.Kill(node)
 	}
-	timeoutCount := 0
-	for range callCount {
+	failsAtOnce := func() bool {
 		err := put()
-		if !errors.Is(err, clientcore.ErrUnavailable) {
-			t.Fatalf("PutBytes during the outage = %v, expected ErrUnavailable", err)
-		}
-		if errors.Is(err, context.DeadlineExceeded) {
-			timeoutCount++
-		}
-		if timeoutCount > 3 {
-			t.Fatalf("%d calls each waited for the timeout of %v, expected later calls to fail at once", timeoutCount, callTimeout)
-		}
+		require.ErrorIs(t, err, clientcore.ErrUnavailable)
+		return !errors.Is(err, context.DeadlineExceeded)
+	}
+	// The client counts only the time in which it runs. TestSimulatedCallsOfALongOutageFailAtOnce bounds that time.
+	polltest.Poller{Timeout: time.Minute}.WaitUntil(t, "a call fails at once", failsAtOnce)
+	for index := range callCount {
+		require.True(t, failsAtOnce(), "call %d has waited for the timeout of %v", index, callTimeout)
 	}
 	for node := range 3 {
 		cluster.Restart(node)

@@ -26,6 +26,8 @@ import (
 const (
 	monitorInterval = 25 * time.Millisecond
 	probeTicks      = 4
+	// A candidate in use is probed for the routing hints and the round trip. The interval doubles from probeTicks to maxHintTicks.
+	maxHintTicks = 64
 	// A node is suspected after this many ticks without a reply to anything.
 	localSilenceTicks  = 6
 	remoteSilenceTicks = 16
@@ -60,11 +62,13 @@ type health struct {
 	longSilences [len(bulkSilenceTicks)]atomic.Pointer[chan struct{}]
 	// hasReplied and wasUsed are set by requests and cleared by the monitor.
 	hasReplied, wasUsed, isProbing atomic.Bool
+	// isVoter is that of the node's last HelloReply, and isOverdue is set by checkVoter.
+	isVoter, isOverdue atomic.Bool
 	// probeEnded is closed and replaced when a probe has ended.
 	probeEnded atomic.Pointer[chan struct{}]
 	// The monitor owns these.
-	silentTicks, ticksSinceProbe, probeAgeTicks int
-	sentCountAtTick, sentCountAtProbe           int64
+	silentTicks, ticksSinceProbe, probeAgeTicks, hintTicks int
+	sentCountAtTick, sentCountAtProbe                      int64
 }
 
 func (h *health) isHealthy() bool { return h.status.GetCause() == nil }
@@ -125,7 +129,8 @@ func (p *pool) startProbe(e *endpoint) {
 	if !p.hasStaticNodes {
 		request.KnownNodes = &clientwire.NodeList{MapVersion: nodes.mapVersion, Hash: nodes.hash}
 	}
-	start, sequence, wasConnected := time.Now(), e.backlog.Add(), e.hasAnsweredProbe()
+	start, sequence, wasConnected := time.Now(), e.backlog.Add(), e.isConnected()
+	startTick := p.monitor.tickCount.Load()
 	e.requests.Go(transport.MethodClientHello, &request, probeTimeout, func(payload []byte, err error) {
 		defer e.endProbe()
 		var hello clientwire.HelloReply
@@ -134,17 +139,24 @@ func (p *pool) startProbe(e *endpoint) {
 		}
 		if err == nil {
 			setFlag(&e.hasReplied)
+			e.weight.Store(uint32(hello.Weight))
 			e.nodeID.Store(uint32(hello.Node))
+			e.isDisconnected.Store(false)
 			p.applyNodeList(hello.Nodes)
 			e.localPartitions.Store(&hello.LocalPartitions)
 			e.roundTrip.Store(int64(time.Since(start)))
 			p.setReserved(e, hello.IsReserved)
 			p.setHomes(e.Site, &hello, e.requests.HasSlowLink())
 			p.observeCluster(&hello)
+			p.applyFaultHints(e, &hello)
 		}
-		// A pause of this process is no queue at the node.
-		if e.isHealthy() && wasConnected && !p.monitor.isResuming() {
-			p.adjustBacklog(e, time.Since(start))
+		// A pause of this process, in which no ticks pass, is no queue at the node.
+		roundTrip := min(time.Since(start), time.Duration(p.monitor.tickCount.Load()-startTick+1)*monitorInterval)
+		if e.isHealthy() && wasConnected {
+			p.adjustBacklog(e, roundTrip)
+		}
+		if wasConnected && (err == nil || errors.Is(err, transport.ErrNoReply)) {
+			p.recordProbeTime(e, roundTrip)
 		}
 		e.backlog.Remove(sequence)
 		// A late probe proves nothing while other replies arrive; the monitor judges silence.
@@ -152,6 +164,14 @@ func (p *pool) startProbe(e *endpoint) {
 			p.setHealth(e, err)
 		}
 	})
+}
+
+func (p *pool) applyFaultHints(e *endpoint, hello *clientwire.HelloReply) {
+	e.isVoter.Store(hello.IsVoter)
+	p.leaveSuspects(hello.Suspects)
+	if e.Site == p.site && int64(hello.RemoteLookupTime) != p.remoteLookupTime.Load() {
+		p.remoteLookupTime.Store(int64(hello.RemoteLookupTime))
+	}
 }
 
 func (h *health) endProbe() {
@@ -175,34 +195,15 @@ type monitor struct {
 	isRunning, wasUsed atomic.Bool
 	// tickMutex is held while a tick judges the nodes.
 	tickMutex sync.RWMutex
-	// tickedAt is the uptime of the last tick, lateAt that of the last late one, and resumedAt that of the last after a pause.
-	tickedAt, lateAt, resumedAt atomic.Int64
-	// sheddingTicks counts down from the last call that a full window failed.
-	sheddingTicks atomic.Int64
+	tickCount atomic.Int64
 	// outageTicks counts the consecutive ticks at which no node was healthy.
 	outageTicks atomic.Int64
 	// suspectCount is the number of nodes that have recently become silent in the client's site. The monitor owns it.
 	suspectCount int
-}
-
-// A tick is late if it follows the last after minPauseTime. That shows a pause of the process if none was late in the
-// minRunTime before. Otherwise the process is starved, and longer queues would only make its calls time out. The calls
-// that fell due during a pause start within resumptionTime.
-const minPauseTime, minRunTime, resumptionTime = 2 * monitorInterval, time.Second, 500 * time.Millisecond
-
-// isPaused reports whether a tick at now ends a pause.
-func (m *monitor) isPaused(now time.Duration) bool {
-	tickedAt, lateAt := time.Duration(m.tickedAt.Load()), time.Duration(m.lateAt.Load())
-	return now-tickedAt >= minPauseTime && (lateAt == 0 || tickedAt-lateAt >= minRunTime)
-}
-
-func (m *monitor) recordTick(now time.Duration) {
-	if m.isPaused(now) {
-		m.resumedAt.Store(int64(now))
-	}
-	if now-time.Duration(m.tickedAt.Swap(int64(now))) >= minPauseTime {
-		m.lateAt.Store(int64(now))
-	}
+	// dialCredit is the number of requests that have not paid for the dial of a home. The monitor owns it.
+	dialCredit int64
+	// probeTimes is the buffer of reviewSlowNodes.
+	probeTimes []int64
 }
 
 // waitForTick returns once the current tick, if any, has ended. The nodes of a lost site are suspected in
@@ -210,17 +211,6 @@ func (m *monitor) recordTick(now time.Duration) {
 func (m *monitor) waitForTick() {
 	m.tickMutex.RLock()
 	defer m.tickMutex.RUnlock()
-}
-
-// isResuming reports whether the process has just been paused. Its calls may run before the monitor does.
-func (m *monitor) isResuming() bool { return m.isResumingAt(clock.GetUptime()) }
-
-func (m *monitor) isResumingAt(now time.Duration) bool {
-	if m.isPaused(now) {
-		return true
-	}
-	resumedAt := time.Duration(m.resumedAt.Load())
-	return resumedAt != 0 && now-resumedAt < resumptionTime
 }
 
 // isOutageLongerThan reports whether no node has served for longer than timeout.
@@ -235,14 +225,13 @@ func (p *pool) isOutageLongerThan(timeout time.Duration) bool {
 func (p *pool) ensureMonitor() {
 	setFlag(&p.monitor.wasUsed)
 	if !p.monitor.isRunning.Load() && p.monitor.isRunning.CompareAndSwap(false, true) {
-		p.monitor.tickedAt.Store(int64(clock.GetUptime()))
 		go p.runMonitor()
 	}
 }
 
 func (p *pool) runMonitor() {
 	for quietTicks := 0; clock.Sleep(p.ctx, monitorInterval) == nil; quietTicks++ {
-		p.monitor.recordTick(clock.GetUptime())
+		p.monitor.tickCount.Add(1)
 		isBusy := p.checkEndpoints()
 		if isBusy {
 			quietTicks = 0
@@ -251,7 +240,6 @@ func (p *pool) runMonitor() {
 		if quietTicks >= idleTicks || slices.ContainsFunc(p.getNodes().endpoints, (*endpoint).isHealthy) {
 			p.monitor.outageTicks.Store(0)
 		}
-		p.monitor.sheddingTicks.Store(max(0, p.monitor.sheddingTicks.Load()-1))
 		if p.monitor.wasUsed.Swap(false) {
 			quietTicks = 0
 		}
@@ -287,19 +275,25 @@ func (h *health) countSilence(isEnded bool) {
 func (p *pool) checkEndpoints() (isBusy bool) {
 	p.monitor.tickMutex.Lock()
 	defer p.monitor.tickMutex.Unlock()
-	sentCount, suspectCount := int64(0), 0
+	sentCount, queuedCount, suspectCount := int64(0), int64(0), 0
 	for _, e := range p.getNodes().endpoints {
 		isBusy = p.checkEndpoint(e) || isBusy
 		if e.isHealthy() {
 			sentCount += e.backlog.GetSentCount() - e.sentCountAtTick
+		} else if !p.isPinned {
+			e.backlog.ReleaseWaiters()
 		}
+		queuedCount += e.backlog.GetWaiterCount()
 		e.sentCountAtTick = e.backlog.GetSentCount()
 		if e.Site == p.site && e.silentTicks >= homeSilenceTicks && e.silentTicks < idleTicks {
 			suspectCount++
 		}
 	}
 	p.monitor.suspectCount = suspectCount
+	p.queue.recordTick(sentCount, queuedCount)
+	p.chooseHomeCount(p.queue.requestRate / monitorInterval.Seconds())
 	p.dialHomes(sentCount)
+	p.reviewSlowNodes()
 	return isBusy
 }
 
@@ -308,7 +302,7 @@ func (p *pool) getSilenceLimit(e *endpoint) int {
 	switch {
 	case e.Site != p.site:
 		return remoteSilenceTicks
-	case e.isCandidate.Load() || !e.hasAnsweredProbe():
+	case e.isCandidate.Load() || !e.isConnected():
 	case e.windows[trafficCommit].GetCount() > 0 || e.windows[trafficAdvisoryLock].GetCount() > 0:
 	case p.monitor.suspectCount < maxEarlySuspectCount:
 		return homeSilenceTicks
@@ -316,16 +310,16 @@ func (p *pool) getSilenceLimit(e *endpoint) int {
 	return localSilenceTicks
 }
 
-// isProbeDue reports whether the periodic probe of e is due. A client may use hundreds of homes
-// with a few reads a second each, and probes them only as often as they could fill a backlog.
+// isProbeDue reports whether the periodic probe of e is due. Thousands of clients may send a node a few
+// requests a second each, so they probe it only as often as they could fill a backlog.
 func (e *endpoint) isProbeDue(isBusy bool) bool {
 	switch {
 	case e.ticksSinceProbe < probeTicks:
 		return false
-	case e.isCandidate.Load():
-		return e.wasUsed.Swap(false) || isBusy || !e.isHealthy()
+	case e.backlog.GetSentCount()-e.sentCountAtProbe >= minBacklog || !e.isHealthy() || e.isSlownessProbeDue():
+		return true
 	}
-	return e.backlog.GetSentCount()-e.sentCountAtProbe >= minBacklog || !e.isHealthy()
+	return e.isCandidate.Load() && e.ticksSinceProbe >= e.hintTicks && (e.wasUsed.Swap(false) || isBusy)
 }
 
 // checkEndpoint runs one tick for e and reports whether it has requests in flight.
@@ -337,6 +331,7 @@ func (p *pool) checkEndpoint(e *endpoint) (isBusy bool) {
 	if e.silentTicks >= p.getSilenceLimit(e) && e.isHealthy() {
 		p.setHealth(e, errSilent)
 	}
+	p.checkVoter(e)
 	if !e.isProbing.Load() {
 		e.probeAgeTicks = 0
 	} else {
@@ -350,6 +345,10 @@ func (p *pool) checkEndpoint(e *endpoint) (isBusy bool) {
 	isDue := e.isProbeDue(isBusy)
 	if (isDue || e.silentTicks == 2) && !e.isProbing.Load() {
 		e.ticksSinceProbe, e.probeAgeTicks, e.sentCountAtProbe = 0, 0, e.backlog.GetSentCount()
+		e.hintTicks = min(max(2*e.hintTicks, probeTicks), maxHintTicks)
+		if !e.isHealthy() || !e.isConnected() || p.remoteLookupTime.Load() != 0 {
+			e.hintTicks = 0
+		}
 		p.startProbe(e)
 	}
 	return isBusy

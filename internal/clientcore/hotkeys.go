@@ -48,9 +48,9 @@ func newGroupShares(groupCount int) *groupShares {
 	return s
 }
 
-// recordRequest reports whether a read exceeds the share that maxPartitionOverload allows group index.
-func (s *groupShares) recordRequest(index int) bool {
-	const maxCount = maxPartitionOverload * samplesPerGroup
+// recordRequest reports whether a read exceeds maxOverload times the fair share of group index.
+func (s *groupShares) recordRequest(index int, maxOverload int32) bool {
+	maxCount := maxOverload * samplesPerGroup
 	if rand.N(hotSampleInterval) == 0 {
 		s.counts[s.samples[rand.N(len(s.samples))].Swap(int32(index))].Add(-1)
 		s.counts[index].Add(1)

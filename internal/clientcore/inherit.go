@@ -12,12 +12,12 @@ import (
 
 // ReadAncestors describes the existing directories above key, outermost first. The root
 // has the key RootKey. Outside the credential's prefix, only Version, Mode, UID and GID are set.
-func (c *Client) ReadAncestors(ctx context.Context, key string) ([]Object, error) {
+func (v *readScope) ReadAncestors(ctx context.Context, key string) ([]Object, error) {
 	requests := []ReadRequest{{Key: RootKey}}
 	for parent := range object.IterateParents(key) {
 		requests = append(requests, ReadRequest{Key: parent})
 	}
-	ancestors, err := c.ReadMany(ctx, requests...)
+	ancestors, err := v.ReadMany(ctx, requests...)
 	if err != nil {
 		return nil, fmt.Errorf("read the directories above key %q: %w", key, err)
 	}
@@ -26,11 +26,11 @@ func (c *Client) ReadAncestors(ctx context.Context, key string) ([]Object, error
 
 // InheritAccess sets Mode, UID and GID in attributes, which are those of key, to what a
 // mount shows. It changes nothing if key has a mode or no directory above it has one.
-func (c *Client) InheritAccess(ctx context.Context, key string, attributes *Attributes) error {
+func (v *readScope) InheritAccess(ctx context.Context, key string, attributes *Attributes) error {
 	if attributes.Mode != 0 {
 		return nil
 	}
-	ancestors, err := c.ReadAncestors(ctx, key)
+	ancestors, err := v.ReadAncestors(ctx, key)
 	for _, ancestor := range slices.Backward(ancestors) {
 		attributes.InheritAccess(key, &ancestor.Attributes)
 	}

@@ -26,10 +26,6 @@ const (
 	// maxPinnedRedials bounds the retries of a pinned client's request whose connection has closed, as
 	// it does when a superseded certificate is revoked.
 	maxPinnedRedials = 2
-	// maxWaitingCount bounds the calls of one client that wait out an outage.
-	maxWaitingCount = 8192
-	// maxResumingCount replaces it after a pause of the process.
-	maxResumingCount = 1 << 15
 	minBackoff       = 4 * time.Millisecond
 	maxBackoff       = 250 * time.Millisecond
 )
@@ -53,6 +49,8 @@ type call struct {
 	request, reply codec.Message
 	// key, if set, selects the node.
 	key string
+	// cache, if set, ends the call with errCached if it has key after the call has waited for a window.
+	cache freshKeys
 	// firstChoice, if set, gets the first attempt instead.
 	firstChoice *endpoint
 	// target, if set, gets a single attempt. invoke sets it to the node that replied.
@@ -87,8 +85,14 @@ type invocation struct {
 	lastErr       error
 	backoffCount  int
 	rejectCount   int
-	// isWaiting says that the call counts in pool.waitingCount.
-	isWaiting bool
+	// fullNode is the node with the shortest queue among those whose backlog the last startAttempt found full, or nil.
+	fullNode *endpoint
+	// waiter is the call's entry in the queue of fullNode, or nil.
+	waiter *admission.BacklogWaiter
+	// queuedAt is when the call first found the windows of healthy nodes full, or zero.
+	queuedAt time.Time
+	// hasWaited says that pool.queue has admitted the call.
+	hasWaited bool
 }
 
 func newInvocation() any {
@@ -105,10 +109,7 @@ func (p *pool) invoke(ctx context.Context, c *call) error {
 	if c.mayBeSubmitted {
 		v.attempts.RecordUnknownOutcome()
 	}
-	err := v.run(ctx)
-	if v.isWaiting {
-		p.waitingCount.Add(-1)
-	}
+	err := v.runTraced(ctx)
 	c.target, c.payload, c.mayBeSubmitted = v.target, v.payload, v.isCommit && v.attempts.MayHaveExecuted()
 	if !v.attempts.HasPending() {
 		v.attempts.Reset()
@@ -131,29 +132,36 @@ func newUnknownOutcomeError(ctx context.Context, cause string) error {
 
 func (v *invocation) run(ctx context.Context) error {
 	for {
-		// The signal is the failure of the awaited node or, during a backoff, a new route.
+		// The signal is the failure of the awaited node or, during a wait, a reason to try again.
 		triggers := attempt.Triggers{Signal: v.awaitedFailed}
 		if v.awaited == nil {
 			if err := v.checkAlive(ctx); err != nil {
 				return err
 			}
 			routeReplaced := v.pool.route.Load().replaced
-			if v.startAttempt() {
+			switch {
+			case v.startAttempt():
 				triggers.Signal = v.awaitedFailed
-			} else if delay, shouldRetry := v.getBackoff(); shouldRetry {
-				triggers = attempt.Triggers{Timer: time.After(min(delay, time.Until(v.deadline))), Signal: routeReplaced}
-				if v.isBudgetEmpty {
-					triggers.Signal = v.unpaid.getDownSignal()
-				}
-				if !v.isWaiting {
-					v.isWaiting = true
-					v.pool.waitingCount.Add(1)
-				}
-			} else {
+			case v.mayWait():
+				triggers = v.startWaiting(routeReplaced)
+			default:
 				return v.lastErr
 			}
 		}
 		result, event := v.attempts.Wait(ctx, triggers)
+		// Only startWaiting sets a timer.
+		if triggers.Timer != nil {
+			v.pool.queue.waitingCount.Add(-1)
+		}
+		if v.waiter != nil {
+			isSent, err := v.leaveQueue(ctx, event)
+			if err != nil {
+				return err
+			}
+			if isSent {
+				continue
+			}
+		}
 		switch {
 		case event == attempt.Delivered:
 			isFinal, err := v.handleResult(ctx, result)
@@ -197,7 +205,7 @@ func (v *invocation) checkAlive(ctx context.Context) error {
 // startAttempt sends the request to a node not yet tried, if there is one and the budget allows it.
 func (v *invocation) startAttempt() bool {
 	v.pool.ensureMonitor()
-	v.isBudgetEmpty = false
+	v.isBudgetEmpty, v.fullNode = false, nil
 	if e := v.unpaid; e != nil && v.attempts.IsPending(e) && e.isHealthy() && !e.isKnownDown() {
 		// The node has answered others since its silence, so it will answer this request too.
 		v.awaitNode(e)
@@ -231,7 +239,7 @@ func (v *invocation) startAttempt() bool {
 			v.sendRequest(e, sequence)
 			return true
 		}
-		v.lastErr = errWindowFull
+		v.recordFullWindow(e)
 	}
 	return false
 }
@@ -283,57 +291,45 @@ func (v *invocation) sendRequest(e *endpoint, sequence int64) {
 	})
 }
 
-// getBackoff returns the delay before the nodes are tried again, or false if the
-// call ends with lastErr.
-func (v *invocation) getBackoff() (time.Duration, bool) {
+// mayWait reports whether the nodes are tried again later. Otherwise the call ends with lastErr.
+func (v *invocation) mayWait() bool {
 	if v.lastErr == nil {
 		v.lastErr = cmp.Or(v.pool.getNodes().candidates[0].status.GetCause(), errSilent)
 	}
 	switch {
 	case v.attempts.IsUndecided(v.isCommit) && v.target == nil:
 		// Waiting costs the nodes nothing, and a commit would otherwise end with an unknown outcome.
-	case v.isBudgetEmpty || v.target != nil || errors.Is(v.lastErr, ErrPermission) || errors.Is(v.lastErr, ErrInvalid):
-		return 0, false
-	case !v.isWaiting && v.pool.waitingCount.Load() >= v.getWaitingLimit(maxWaitingCount):
-		return 0, false
-	case v.mayAwaitWindow():
-	case errors.Is(v.lastErr, ErrOverloaded):
-		if !v.countRejection() {
-			return 0, false
-		}
-	case v.pool.isPinned && v.backoffCount < maxPinnedRedials && attempt.IsUnanswered(v.lastErr):
-	case v.pool.isPinned || v.backoffCount == 0 && v.pool.isOutageLongerThan(time.Until(v.deadline)):
-		return 0, false
-	}
-	v.backoffCount++
-	return getBackoffDelay(v.backoffCount), true
-}
-
-// mayAwaitWindow lets a burst of calls wait about a second for a full window,
-// which costs the nodes nothing. Once one of them has had to give up, the
-// overload is sustained, waiting would only add latency, and calls fail at once.
-func (v *invocation) mayAwaitWindow() bool {
-	const maxWindowWaiters, maxWindowBackoffs, sheddingTicks = 1024, 10, 20
-	if !errors.Is(v.lastErr, errWindowFull) {
-		return false
-	}
-	ticks := v.pool.monitor.sheddingTicks.Load()
-	hasRoom := v.isWaiting || v.pool.waitingCount.Load() < v.getWaitingLimit(maxWindowWaiters)
-	if ticks == 0 && v.backoffCount < maxWindowBackoffs && hasRoom {
 		return true
+	case v.isBudgetEmpty || v.target != nil || errors.Is(v.lastErr, ErrPermission) || errors.Is(v.lastErr, ErrInvalid):
+		return false
+	case errors.Is(v.lastErr, errWindowFull):
+		return v.mayAwaitWindow()
+	case !v.hasWaited && !v.pool.queue.hasRoomInOutage():
+		return false
+	case errors.Is(v.lastErr, ErrOverloaded):
+		return v.countRejection()
+	case v.pool.isPinned:
+		return v.backoffCount < maxPinnedRedials && attempt.IsUnanswered(v.lastErr)
 	}
-	if ticks != sheddingTicks {
-		v.pool.monitor.sheddingTicks.Store(sheddingTicks)
-	}
-	return false
+	return v.backoffCount > 0 || !v.pool.isOutageLongerThan(time.Until(v.deadline))
 }
 
-// getWaitingLimit makes room for the burst that follows a pause of this process.
-func (v *invocation) getWaitingLimit(usualLimit int64) int64 {
-	if v.pool.monitor.isResuming() {
-		return maxResumingCount
+// startWaiting returns what ends the wait of a call that has found no node.
+func (v *invocation) startWaiting(routeReplaced <-chan struct{}) attempt.Triggers {
+	v.hasWaited = true
+	v.pool.queue.waitingCount.Add(1)
+	delay, signal := maxQueueTime, routeReplaced
+	if v.fullNode != nil {
+		v.waiter = v.fullNode.backlog.Enqueue()
+		signal = v.waiter.Ready
+	} else {
+		v.backoffCount++
+		delay = getBackoffDelay(v.backoffCount)
 	}
-	return usualLimit
+	if v.isBudgetEmpty {
+		signal = v.unpaid.getDownSignal()
+	}
+	return attempt.Triggers{Timer: time.After(min(delay, time.Until(v.deadline))), Signal: signal}
 }
 
 func getBackoffDelay(retryCount int) time.Duration {

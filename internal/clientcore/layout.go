@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 	"tierstore.example/tierstore/internal/rpc/transport"
 )
@@ -108,4 +109,15 @@ func (r *Reader) getSegments(c *chunk, needsWholeLayout bool) (_ clientwire.Valu
 		layout, err = r.loadLayout(r.fetchCtx)
 	}
 	return layout.Slice(c.offset, c.length), err
+}
+
+// GetExtents returns the layout of an object that was read with Pin and without content. Equal ranges of a block hold equal bytes.
+func (o *Object) GetExtents() object.Value {
+	extents := o.layout.GetExtents()
+	for index := range o.layout {
+		if capability := o.layout[index].Capability; capability != nil {
+			extents[index].Block, extents[index].Offset = capability.Block, capability.Offset+o.layout[index].Offset
+		}
+	}
+	return extents
 }

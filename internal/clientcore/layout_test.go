@@ -18,6 +18,8 @@ import (
 func TestFragmentedObjectThroughEveryKindOfRead(t *testing.T) {
 	const size, patchCount = 3 << 20, 20000
 	cluster := clienttest.Start(t, clienttest.Options{})
+	// With the race detector, reading the replaced version can take longer than the default.
+	cluster.Metadata.Retention = time.Hour
 	c, ctx := cluster.NewClient(t, 0), t.Context()
 	expected := make([]byte, size)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
@@ -66,7 +68,7 @@ func TestFragmentedObjectThroughEveryKindOfRead(t *testing.T) {
 	held := c.NewReader(ctx, lazy)
 	require.NoError(t, held.HoldLayout(ctx))
 
-	cluster.Metadata.AdvanceLogTime(time.Minute)
+	cluster.Metadata.AdvanceLogTime(cluster.Metadata.Retention + time.Minute)
 	putObject(t, c, "key", []byte("ends the history"))
 	require.ErrorIs(t, c.NewReader(ctx, lazy).HoldLayout(ctx), clientcore.ErrExpired)
 	for _, reader := range []*clientcore.Reader{c.NewReader(ctx, pinned), opened, held} {

@@ -171,19 +171,22 @@ func (e *endpoint) matchesListing(listing clientwire.ListedNode) bool {
 	return listing.Address == e.Address || listing.Name == e.Name
 }
 
-// refreshNodes probes one node while the client is idle, and every candidate if that has failed.
+// refreshNodes probes one node while the client is idle, always the same so that it needs one connection. After
+// each failure it probes twice as many candidates. Thousands of clients that dialled all at once would keep slow nodes slow.
 func (p *pool) refreshNodes() {
 	// Each answered probe replaces p.clock.
-	previous := new(logClock)
+	previous, probeCount := new(logClock), 1
 	for clock.Sleep(p.ctx, nodeRefreshInterval) == nil {
 		latest, targets := p.clock.Load(), p.route.Load().endpoints
 		if latest == previous || len(targets) == 0 {
-			targets = p.getNodes().candidates
+			targets = slices.Clone(p.getNodes().candidates)
+			rand.Shuffle(len(targets), func(a, b int) { targets[a], targets[b] = targets[b], targets[a] })
+			probeCount = min(2*probeCount, len(targets))
 		} else {
-			targets = targets[rand.N(len(targets)):][:1]
+			probeCount = 1
 		}
 		previous = latest
-		for _, e := range targets {
+		for _, e := range targets[:probeCount] {
 			p.startProbe(e)
 		}
 	}

@@ -1,8 +1,6 @@
 package clientcore
 
 import (
-	"time"
-
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 )
@@ -109,19 +107,20 @@ func SetAttributes(key string, attributes Attributes, mask AttributeMask) Mutati
 }
 
 // Move returns the mutations that rename the version of source that info
-// describes, keeping its FileID, Generation and attributes. No bytes move. The
+// describes, keeping its FileID, Generation, TTL and attributes. No bytes move. The
 // transaction needs the condition IfVersion(source, info.Version). The descriptors of
 // mounts follow the file, for which CommitGuarded adds an internal record.
 func Move(source, destination string, info Info) []Mutation {
 	put := Put(destination, CopyOf(source, info)).WithAttributes(info.Attributes, info.GetCopyMask()).WithFileID(info.FileID).WithGeneration(info.Generation)
 	put.isMoveTarget = true
-	return []Mutation{Delete(source).WithFileID(info.FileID), put}
+	return []Mutation{Delete(source).WithFileID(info.FileID), put.WithExpiryOf(&info)}
 }
 
 // WithAttributes also sets the fields of attributes in mask, and sets or removes
 // attributes.Extended. An object that the mutation creates takes Mode, UID and
 // GID from attributes whatever the mask, and so does any Put for those that are not zero.
 func (m Mutation) WithAttributes(attributes Attributes, mask AttributeMask) Mutation {
+	attributes.KeepExpiryChange(&m.wire.Attributes)
 	m.wire.Attributes, m.wire.Mask = attributes, mask
 	return m
 }
@@ -135,9 +134,9 @@ func (m Mutation) WithFileID(fileID uint64) Mutation {
 }
 
 // WithoutDependency says that the bytes of a Put or Patch do not depend on those that they replace, and
-// that the last of them was written writeAge ago or earlier. It needs cluster version 5.
-func (m Mutation) WithoutDependency(writeAge time.Duration) Mutation {
-	m.wire.MarkUnconditional(writeAge)
+// when the last of them was written. It needs cluster version 5.
+func (m Mutation) WithoutDependency(written object.WriteTime) Mutation {
+	m.wire.MarkUnconditional(written)
 	return m
 }
 
@@ -151,6 +150,12 @@ func (m Mutation) WithGeneration(generation Version) Mutation {
 // including the extended ones, whatever its file type.
 func (m Mutation) WithSameIdentity() Mutation {
 	m.wire.Overwrite = object.KeepAttributes
+	return m
+}
+
+// WithKey returns the same change of another key.
+func (m Mutation) WithKey(key string) Mutation {
+	m.wire.Key = key
 	return m
 }
 

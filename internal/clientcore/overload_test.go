@@ -70,6 +70,21 @@ func TestNodeRunsOneTransferAtATimeWhileMessagesAreQueued(t *testing.T) {
 	waitUntil(t, "transfers overlap again", isConcurrent.Load)
 }
 
+// requireRejections makes callCount calls from several goroutines. Those of a single caller would be spaced by its backoffs,
+// and the share that the throttle lets through would depend on the speed of the machine.
+func requireRejections(t *testing.T, callCount int, call func() error) {
+	const callerCount = 20
+	var callers sync.WaitGroup
+	for range callerCount {
+		callers.Go(func() {
+			for range callCount / callerCount {
+				assert.ErrorIs(t, call(), clientcore.ErrOverloaded)
+			}
+		})
+	}
+	callers.Wait()
+}
+
 func TestRejectedReadsAreDroppedByTheClientAndUploadsAlike(t *testing.T) {
 	const readCount, uploadCount = 2000, 40
 	cluster := clienttest.Start(t, clienttest.Options{})
@@ -84,12 +99,12 @@ func TestRejectedReadsAreDroppedByTheClientAndUploadsAlike(t *testing.T) {
 		sentReadCount.Add(1)
 		return clientcore.ErrOverloaded
 	})
-	for index := range readCount {
-		require.ErrorIs(t, getError(c.Get(t.Context(), "key")), clientcore.ErrOverloaded)
-		if index >= readCount-uploadCount {
-			if _, err := c.PutBytes(t.Context(), "other", mebibyte); err != nil {
-				require.ErrorIs(t, err, clientcore.ErrOverloaded)
-			}
+	read := func() error { return getError(c.Get(t.Context(), "key")) }
+	requireRejections(t, readCount-uploadCount, read)
+	for range uploadCount {
+		require.ErrorIs(t, read(), clientcore.ErrOverloaded)
+		if _, err := c.PutBytes(t.Context(), "other", mebibyte); err != nil {
+			require.ErrorIs(t, err, clientcore.ErrOverloaded)
 		}
 	}
 	require.Less(t, sentReadCount.Load(), int64(readCount/2))
@@ -127,9 +142,7 @@ func TestRejectedCommitsAreDroppedByTheClientButReadsAreNot(t *testing.T) {
 			return object.Outcome{}, object.ErrOverloaded
 		})})
 	c := cluster.NewClient(t, 0)
-	for range commitCount {
-		require.ErrorIs(t, getError(c.PutBytes(t.Context(), "key", nil)), clientcore.ErrOverloaded)
-	}
+	requireRejections(t, commitCount, func() error { return getError(c.PutBytes(t.Context(), "key", nil)) })
 	require.Less(t, submittedCount.Load(), int64(commitCount/2))
 	for range 100 {
 		require.ErrorIs(t, getError(c.Get(t.Context(), "key")), clientcore.ErrNotFound)

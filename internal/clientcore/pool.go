@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tierstore.example/tierstore/internal/base/admission"
+	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
@@ -28,6 +29,8 @@ const (
 	minBacklog, initialBacklog = 64, 1024
 	// maxWindow bounds the requests in flight of one kind of traffic to one node.
 	maxWindow = 8192
+	// A connection without requests closes after one to two times idleConnectionTimeout.
+	idleConnectionTimeout = time.Minute
 )
 
 // traffic selects a node's connection and window.
@@ -47,6 +50,7 @@ type peer interface {
 	Call(ctx context.Context, method transport.Method, request, response codec.Message) error
 	Send(method transport.Method, message codec.Message) bool
 	HasSlowLink() bool
+	DisconnectIfIdle() bool
 	Close()
 }
 
@@ -70,8 +74,8 @@ type endpoint struct {
 	addressHash uint64
 	// localPartitions is that of the node's last HelloReply.
 	localPartitions atomic.Pointer[[]bool]
-	// nodeID is that of the node's HelloReply, or zero before the first.
-	nodeID atomic.Uint32
+	// nodeID and weight are those of the node's HelloReply, or zero before the first.
+	nodeID, weight atomic.Uint32
 	// isReserved is that of the node's last HelloReply.
 	isReserved atomic.Bool
 	// preference is random, and orders the nodes of a site.
@@ -84,7 +88,10 @@ type endpoint struct {
 	isCandidate atomic.Bool
 	// needsDial says that a read would have gone to the node if it were connected.
 	needsDial atomic.Bool
+	// isDisconnected says that requests was closed for lack of use, and has answered no probe since.
+	isDisconnected atomic.Bool
 	health
+	slowness
 }
 
 func newEndpoint(node Node, identity *security.Identity) *endpoint {
@@ -117,6 +124,19 @@ func (e *endpoint) runsExecutor(key string) bool {
 }
 
 func (e *endpoint) hasAnsweredProbe() bool { return e.nodeID.Load() != 0 }
+
+func (e *endpoint) isConnected() bool { return e.hasAnsweredProbe() && !e.isDisconnected.Load() }
+
+// disconnectIdlePeers closes the connections that have had no request since its last call.
+func (e *endpoint) disconnectIdlePeers() {
+	if e.requests.DisconnectIfIdle() {
+		e.isDisconnected.Store(true)
+	}
+	e.leases.DisconnectIfIdle()
+	for _, connection := range e.bulk {
+		connection.DisconnectIfIdle()
+	}
+}
 
 func (e *endpoint) getPeer(kind traffic) peer {
 	if kind == trafficBulk {
@@ -151,11 +171,16 @@ type pool struct {
 	nodes            atomic.Pointer[nodeSet]
 	// route is the healthy candidates of the most preferred site that has any.
 	route atomic.Pointer[route]
-	// waitingCount is the number of calls that wait for a node to try.
-	waitingCount atomic.Int64
+	queue queueLimiter
+	// usesAllHomes says that the client is too busy for choosePreferredHome.
+	usesAllHomes atomic.Bool
 	// budget pays for every hedge and retry of the client.
 	budget admission.RetryBudget
 	clock  atomic.Pointer[logClock]
+	// remoteLookupTime is that of the last HelloReply from the client's own site.
+	remoteLookupTime atomic.Int64
+	// medianProbeTime is that of slowness.probeTime in the client's own site.
+	medianProbeTime atomic.Int64
 	// clusterVersion is the highest HelloReply.ClusterVersion.
 	clusterVersion atomic.Uint32
 
@@ -203,6 +228,7 @@ func newPool(config *Config, identity *security.Identity) (*pool, error) {
 	if !p.hasStaticNodes {
 		go p.refreshNodes()
 	}
+	go p.closeIdleConnections()
 	return p, nil
 }
 
@@ -215,7 +241,7 @@ func (p *pool) updateRoute() {
 		}
 	}
 	others := slices.DeleteFunc(slices.Clone(next.endpoints), func(e *endpoint) bool {
-		return e.isReserved.Load() || e.isUnlisted.Load() && e != p.preferred
+		return e.isReserved.Load() || (e.isUnlisted.Load() || e.isSlow.Load()) && e != p.preferred
 	})
 	if len(others) > 0 && !p.isPinned {
 		next.endpoints = others
@@ -264,15 +290,15 @@ func (p *pool) chooseBlockEndpoint(block object.BlockID, part string) (best *end
 	if p.isPinned || len(endpoints) > 0 && endpoints[0] == p.preferred || p.getNodes().hotKeys.recordRequest(xxh3.HashString(part)) {
 		return nil
 	}
-	hash, bestScore := cluster.GetGroupHash(block.Random), uint64(0)
+	hash, bestRank := cluster.GetGroupHash(block.Random), cluster.Rank{}
 	for _, e := range endpoints {
 		id := cluster.NodeID(e.nodeID.Load())
 		if id == 0 {
 			// Only nodes that get requests are probed, so the reads must spread until all are known.
 			return nil
 		}
-		if score := cluster.ScoreNode(hash, id); score >= bestScore {
-			best, bestScore = e, score
+		if rank := cluster.RankNode(hash, id, cluster.Weight(e.weight.Load())); best == nil || rank.Compare(bestRank) > 0 {
+			best, bestRank = e, rank
 		}
 	}
 	return best
@@ -336,6 +362,15 @@ func getDeadline(ctx context.Context, timeout time.Duration) time.Time {
 		return callerDeadline
 	}
 	return deadline
+}
+
+// closeIdleConnections frees the memory that the client's connections take at nodes which it no longer uses.
+func (p *pool) closeIdleConnections() {
+	for clock.Sleep(p.ctx, idleConnectionTimeout) == nil {
+		for _, e := range p.getNodes().endpoints {
+			e.disconnectIdlePeers()
+		}
+	}
 }
 
 func (p *pool) close() {

@@ -112,6 +112,8 @@ func (o *Object) IsFresh() bool { return clock.Now() < o.ValidUntil }
 type readScope struct {
 	client *Client
 	at     Version
+	// prefixes, unless it is nil, holds those of the policies that keep the snapshot.
+	prefixes []string
 }
 
 // readCall backs a request with a single read without further allocations.
@@ -128,6 +130,12 @@ type readCall struct {
 	fills      []cacheFill
 	singleFill [1]cacheFill
 	lease      cachelease.Call
+	// isBorrowed says that the caller neither changes nor keeps the result.
+	isBorrowed bool
+	// cache is that of call.
+	cache freshKeys
+	// payload is the bytes that reply refers to.
+	payload []byte
 }
 
 // setReads starts the call at now.
@@ -154,12 +162,16 @@ func (r *readCall) release() {
 var readCallPool = sync.Pool{New: func() any { return new(readCall) }}
 
 func (v *readScope) sendReads(ctx context.Context, r *readCall) error {
+	if err := v.checkCovered(r.request.Reads); err != nil {
+		return err
+	}
 	lastKey := r.request.Reads[len(r.request.Reads)-1].Key
 	c := call{
 		method: transport.MethodClientRead, key: lastKey, request: &r.request, reply: &r.reply, firstChoice: r.firstChoice,
+		cache: r.cache,
 	}
 	err := v.client.pool.invokeThrottled(ctx, &v.client.readThrottle, &c)
-	r.target = c.target
+	r.target, r.payload = c.target, c.payload
 	if err == nil && len(r.reply.Results) != len(r.request.Reads) {
 		err = fmt.Errorf("reply has %d results for %d reads: %w", len(r.reply.Results), len(r.request.Reads), codec.ErrMalformed)
 	}
@@ -214,11 +226,31 @@ func (v *readScope) newObject(
 
 // readOne returns an absent key as an Object that does not exist.
 func (v *readScope) readOne(ctx context.Context, request *ReadRequest) (Object, error) {
+	return v.readWithLoan(ctx, request, nil)
+}
+
+// readWithLoan is readOne, but unless borrowed is nil the result may share memory with the client.
+func (v *readScope) readWithLoan(ctx context.Context, request *ReadRequest, borrowed *loan) (Object, error) {
+	object, err := v.readFromCacheOrNode(ctx, request, borrowed, true)
+	if err != nil && errors.Is(err, errCached) {
+		return v.readFromCacheOrNode(ctx, request, borrowed, false)
+	}
+	return object, err
+}
+
+// readFromCacheOrNode returns errCached only if mayRestart is set.
+func (v *readScope) readFromCacheOrNode(ctx context.Context, request *ReadRequest, borrowed *loan, mayRestart bool) (Object, error) {
 	const maxAttempts = 3
 	now := clock.Now()
 	var fill cacheFill
 	if v.at == 0 {
-		object, isHit := v.client.cache.tryRead(&fill, request, now)
+		var object Object
+		var isHit bool
+		if borrowed == nil {
+			object, isHit = v.client.cache.tryRead(&fill, request, now)
+		} else {
+			object, isHit = v.client.cache.tryBorrow(&fill, request, now)
+		}
 		if isHit {
 			return object, nil
 		}
@@ -227,8 +259,12 @@ func (v *readScope) readOne(ctx context.Context, request *ReadRequest) (Object, 
 	defer r.release()
 	requests := []ReadRequest{*request}
 	r.setReads(requests, v.at, now)
+	r.isBorrowed = borrowed != nil
 	if fill.policy != clientwire.BindNever {
 		*r.getFill(0) = fill
+		if mayRestart {
+			r.cache = v.client.cache
+		}
 	}
 	v.client.cache.prepareReads(r, requests)
 	for attempt := 1; ; attempt++ {
@@ -239,6 +275,7 @@ func (v *readScope) readOne(ctx context.Context, request *ReadRequest) (Object, 
 		v.client.cache.acceptReply(r, requests)
 		object, err := v.newObject(ctx, request, &r.reply.Results[0], r.startTime)
 		if err == nil {
+			borrowed.keepPayload(request, r.payload)
 			return object, nil
 		}
 		if !errors.Is(err, ErrExpired) || attempt == maxAttempts {
@@ -353,6 +390,9 @@ func (v *readScope) OpenReader(ctx context.Context, key string) (*Reader, error)
 
 // List returns one page of keys in byte order.
 func (v *readScope) List(ctx context.Context, request ListRequest) (page ListPage, err error) {
+	if err := v.checkPrefix(request.Prefix); err != nil {
+		return page, err
+	}
 	request.Limit, request.At = cmp.Or(request.Limit, DefaultListLimit), cmp.Or(v.at, request.At)
 	err = v.client.pool.invoke(ctx, &call{method: transport.MethodClientList, request: &request, reply: &page})
 	return page, err
@@ -385,9 +425,13 @@ func iteratePages(
 	}
 }
 
-// Snapshot reads one consistent state, for a few seconds; then it fails with
-// ErrExpired. It has the read methods of Client.
-type Snapshot struct{ readScope }
+// Snapshot reads one consistent state, and has the read methods of Client. That
+// of View lasts for a few seconds; then it fails with ErrExpired.
+type Snapshot struct {
+	readScope
+	// info is zero unless a policy keeps the state.
+	info SnapshotInfo
+}
 
 // GetVersion returns the position that the snapshot reads at.
 func (s *Snapshot) GetVersion() Version { return s.at }
@@ -399,5 +443,5 @@ func (c *Client) View(ctx context.Context, read func(*Snapshot) error) error {
 		&call{method: transport.MethodClientSnapshot, request: new(codec.Empty), reply: &reply}); err != nil {
 		return fmt.Errorf("take a snapshot: %w", err)
 	}
-	return read(&Snapshot{readScope{client: c, at: reply.At}})
+	return read(&Snapshot{readScope: readScope{client: c, at: reply.At}})
 }

@@ -8,151 +8,129 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/base/clock"
-	"tierstore.example/tierstore/internal/rpc/attempt"
+	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 	"tierstore.example/tierstore/internal/rpc/transport"
 )
 
-// minScanAttemptCount is the number of attempts that a scan makes however long each one takes.
-const minScanAttemptCount = 4
+// pinRenewalInterval is a variable for tests.
+var pinRenewalInterval = object.PinLifetime / 10
 
-// failedScanStopTimeout is how long a failed scan waits for the end of its session.
-const failedScanStopTimeout = time.Second
+// The layouts of one request of a scan are for up to scanChunkLength objects with about scanChunkSize inline bytes.
+const scanChunkLength, scanChunkSize = 2048, 16 << 20
 
-// scanKeepAliveInterval is a variable for tests.
-var scanKeepAliveInterval = clientwire.ScanIdleTimeout / 4
-
-// scanSession is one snapshot that a node sends.
-type scanSession struct {
-	client *Client
-	node   *endpoint
-	id     uint64
-	prefix string
-	// action is that of the next request for a page.
-	action clientwire.ScanAction
-	spool  scanSpool
-	// at is set with isComplete, once the last page has arrived.
-	at         Version
-	isComplete bool
-}
-
-// Scan visits every object under prefix as of one snapshot, which it returns, in
-// no particular order and for as long as that takes. NewReader gives an object's
-// content; none of it is collected meanwhile. Scan first fetches the records into a
-// scanSpool, and fails with the node that sends them only if they do not fit.
-func (c *Client) Scan(ctx context.Context, prefix string, visit func(Object) error) (Version, error) {
-	deadline := c.pool.getDeadline(ctx)
-	for attemptCount := 1; ; attemptCount++ {
-		// Hello chooses the node, because no request for a page may be retried on another.
-		hello := call{method: transport.MethodClientHello, request: &clientwire.HelloRequest{}, reply: new(clientwire.HelloReply)}
-		if err := c.pool.invoke(ctx, &hello); err != nil {
-			return 0, fmt.Errorf("scan prefix %q: %w", prefix, err)
-		}
-		session := scanSession{client: c, node: hello.target, id: rand.Uint64(), prefix: prefix, action: clientwire.ScanStart}
-		hasVisited, err := session.runScan(ctx, visit)
-		if err == nil {
-			return session.at, nil
-		}
-		// Until the first visit, another snapshot is as good.
-		isNodeFailure := attempt.IsUnanswered(err) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrExpired)
-		isExhausted := attemptCount >= minScanAttemptCount && time.Now().After(deadline)
-		if hasVisited || !isNodeFailure || c.pool.isPinned || isExhausted || clock.Sleep(ctx, getBackoffDelay(attemptCount)) != nil {
-			return 0, err
-		}
+// IsFinalized reports whether the cluster has snapshots.
+func (c *Client) IsFinalized(ctx context.Context) (bool, error) {
+	err := c.CheckFinalized(ctx)
+	if errors.Is(err, ErrInvalid) {
+		return false, nil
 	}
+	return err == nil, err
 }
 
-func (s *scanSession) newRequest(action clientwire.ScanAction) *clientwire.ScanRequest {
-	return &clientwire.ScanRequest{ID: s.id, Prefix: s.prefix, Action: action}
-}
-
-func (s *scanSession) runScan(ctx context.Context, visit func(Object) error) (hasVisited bool, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer s.spool.closeFile()
-	defer func() {
-		if err == nil || !hasVisited || s.stopFailedSession() != nil {
-			s.stopSession(ctx, hasVisited)
-		}
-	}()
-	go s.sendKeepAlives(ctx, scanKeepAliveInterval)
-	for !s.isComplete {
-		if err := s.fillSpool(ctx); err != nil {
-			return hasVisited, fmt.Errorf("scan prefix %q on node %s: %w", s.prefix, s.node.Name, err)
-		}
-		err := s.spool.drainEntries(func(entry *clientwire.ScanEntry) error {
-			hasVisited = true
-			if err := ctx.Err(); err != nil {
-				return fmt.Errorf("scan prefix %q: %w: %w", s.prefix, err, ErrUnavailable)
-			}
-			return visit(Object{Key: entry.Key, Info: entry.Info, ContentState: ContentState{layout: entry.Layout}})
-		})
-		if err != nil {
-			return hasVisited, err
-		}
+// PinSnapshot is View for the keys under prefix, with a snapshot that lasts as long as read, whichever nodes fail.
+// Any credential may call it. If the client dies, the nodes release the snapshot after five minutes.
+func (c *Client) PinSnapshot(ctx context.Context, prefix string, read func(*Snapshot) error) error {
+	pin := clientwire.PinRequest{ID: rand.Uint64(), Prefix: prefix}
+	sendAction := func(ctx context.Context, action clientwire.PinAction) (reply clientwire.SnapshotReply, err error) {
+		request := pin
+		request.Action = action
+		err = c.pool.invoke(ctx, &call{method: transport.MethodClientPin, request: &request, reply: &reply})
+		return reply, err
 	}
-	return hasVisited, nil
-}
-
-// stopSession first retains the blocks of open readers, which have no grace period left once the hold ends.
-// If that fails, the node ends the session after ScanIdleTimeout, which leaves time for their next renewals.
-func (s *scanSession) stopSession(ctx context.Context, hasVisited bool) {
-	tryStop := func(ctx context.Context) bool {
-		isRetained := !hasVisited || s.client.retainBlocks(ctx) == nil
-		if isRetained {
-			s.sendAction(s.node, clientwire.ScanStop)
-		}
-		return isRetained
-	}
-	if !tryStop(ctx) {
-		go tryStop(s.client.pool.ctx)
-	}
-}
-
-// stopFailedSession is stopSession that waits for the node and ignores the scan's context, since the process may exit next.
-func (s *scanSession) stopFailedSession() error {
-	ctx, cancel := context.WithTimeout(s.client.pool.ctx, failedScanStopTimeout)
-	defer cancel()
-	if err := s.client.retainBlocks(ctx); err != nil {
+	if err := c.CheckFinalized(ctx); err != nil {
 		return err
 	}
-	return s.node.getPeer(trafficBulk).Call(ctx, transport.MethodClientScan, s.newRequest(clientwire.ScanStop), new(clientwire.ScanReply))
+	defer func() {
+		// The process may exit next, so this waits, even if ctx has ended. Open readers
+		// have no grace period left after the release. If either call fails, the pin expires.
+		ctx, cancel := context.WithTimeout(c.pool.ctx, failedScanStopTimeout)
+		defer cancel()
+		if c.retainBlocks(ctx) == nil {
+			_, _ = sendAction(ctx, clientwire.PinRelease)
+		}
+	}()
+	reply, err := sendAction(ctx, clientwire.PinCreate)
+	if err != nil {
+		return fmt.Errorf("take a snapshot of prefix %q: %w", prefix, err)
+	}
+	renewalCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func(interval time.Duration) {
+		for clock.Sleep(renewalCtx, interval) == nil {
+			// The next renewal follows a failure. If the pin expires meanwhile, reads fail with ErrExpired.
+			_, _ = sendAction(renewalCtx, clientwire.PinRenew)
+		}
+	}(pinRenewalInterval)
+	return read(&Snapshot{readScope: readScope{client: c, at: reply.At, prefixes: []string{object.GetPinnedPrefix(prefix)}}})
 }
 
-// fillSpool fetches pages until the last one, or until the spool is full.
-func (s *scanSession) fillSpool(ctx context.Context) error {
-	for isFull := false; !isFull && !s.isComplete; s.action = clientwire.ScanNext {
-		var page clientwire.ScanReply
-		callCtx, cancel := context.WithTimeout(ctx, max(s.client.pool.timeout, DefaultTimeout))
-		err := s.node.getPeer(trafficBulk).Call(callCtx, transport.MethodClientScan, s.newRequest(s.action), &page)
-		cancel()
-		if err != nil {
+// Scan visits every object under prefix as of one snapshot, which it returns, in no particular order
+// and for as long as that takes. NewReader gives an object's content; none of it is collected meanwhile.
+func (c *Client) Scan(ctx context.Context, prefix string, visit func(Object) error) (at Version, _ error) {
+	isFinalized, err := c.IsFinalized(ctx)
+	if err != nil {
+		return 0, fmt.Errorf("scan prefix %q: %w", prefix, err)
+	} else if !isFinalized {
+		return c.scanThroughSession(ctx, prefix, visit)
+	}
+	err = c.PinSnapshot(ctx, prefix, func(snapshot *Snapshot) error {
+		at = snapshot.at
+		return snapshot.scanObjects(ctx, prefix, visit)
+	})
+	return at, err
+}
+
+func (s *Snapshot) scanObjects(ctx context.Context, prefix string, visit func(Object) error) error {
+	request := ListRequest{Prefix: prefix, Limit: MaxListLimit}
+	for page := (ListPage{HasMore: true}); page.HasMore; {
+		if err := retryThroughOutage(ctx, func() (err error) {
+			page, err = s.List(ctx, request)
 			return err
+		}); err != nil {
+			return fmt.Errorf("scan prefix %q: %w", prefix, err)
 		}
-		s.at, s.isComplete = page.At, page.IsComplete
-		isFull = len(page.Entries) > 0 && s.spool.pushPage(&page)
+		var reads []ReadRequest
+		var size int64
+		for index, entry := range page.Entries {
+			reads, size = append(reads, ReadRequest{Key: entry.Key, Pin: true, IsPinLazy: true}), size+min(entry.Size, object.MaxInlineSize)
+			if len(reads) == scanChunkLength || size >= scanChunkSize || index == len(page.Entries)-1 {
+				if err := s.visitObjects(ctx, reads, visit); err != nil {
+					return err
+				}
+				reads, size, request.After = nil, 0, entry.Key
+			}
+		}
 	}
 	return nil
 }
 
-func (s *scanSession) sendAction(node *endpoint, action clientwire.ScanAction) {
-	node.getPeer(trafficBulk).Send(transport.MethodClientScan, s.newRequest(action))
-}
-
-// sendKeepAlives keeps the session and the snapshot's blocks until ctx ends. Any node can do the latter.
-func (s *scanSession) sendKeepAlives(ctx context.Context, interval time.Duration) {
-	renewer := s.node
-	for clock.Sleep(ctx, interval) == nil {
-		// Unlike the call, this reaches a node whose window is full.
-		s.sendAction(s.node, clientwire.ScanKeepAlive)
-		renewal := call{
-			method: transport.MethodClientScan, request: s.newRequest(clientwire.ScanKeepAlive), reply: new(clientwire.ScanReply), firstChoice: s.node,
+// visitObjects fetches a long layout only for the visit, so that no more than one is in memory.
+func (s *Snapshot) visitObjects(ctx context.Context, reads []ReadRequest, visit func(Object) error) error {
+	var objects []Object
+	err := retryThroughOutage(ctx, func() (err error) {
+		objects, err = s.ReadMany(ctx, reads...)
+		return err
+	})
+	for index := 0; err == nil && index < len(objects); index++ {
+		next := objects[index]
+		if next.layout == nil {
+			err = retryThroughOutage(ctx, func() (err error) {
+				next.layout, err = s.client.fetchLayout(ctx, next.Key, next.Version, 0, next.Size)
+				return err
+			})
 		}
-		if s.client.pool.invoke(ctx, &renewal) == nil {
-			renewer = renewal.target
+		if ctx.Err() != nil {
+			err = fmt.Errorf("%w: %w", ctx.Err(), ErrUnavailable)
+		}
+		if err == nil {
+			if err := visit(next); err != nil {
+				return err
+			}
 		}
 	}
-	if renewer != s.node {
-		s.sendAction(renewer, clientwire.ScanStop)
+	if err != nil {
+		return fmt.Errorf("scan from key %q: %w", reads[0].Key, err)
 	}
+	return nil
 }

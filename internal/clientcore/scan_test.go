@@ -13,6 +13,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/object/objecttest"
+	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
@@ -33,7 +34,7 @@ func (m scanHookMetadata) Scan(ctx context.Context, prefix string, visit func([]
 }
 
 func startWithScanHook(t *testing.T, beforeScan func(nodeIndex int) error) *clienttest.Cluster {
-	return clienttest.Start(t, clienttest.Options{WrapMetadata: func(nodeIndex int, metadata object.Metadata) object.Metadata {
+	return clienttest.Start(t, clienttest.Options{ClusterVersion: protocol.First, WrapMetadata: func(nodeIndex int, metadata object.Metadata) object.Metadata {
 		return scanHookMetadata{metadata, func() error { return beforeScan(nodeIndex) }}
 	}})
 }
@@ -140,7 +141,7 @@ func TestReaderOfAScanRetainsItsBlocksBeforeTheHoldEnds(t *testing.T) {
 }
 
 func TestCanceledScanWithOpenReaderEndsItsSession(t *testing.T) {
-	store := clienttest.New(t)
+	store := clienttest.Start(t, clienttest.Options{ClusterVersion: protocol.First}).NewClient(t, 0)
 	putObject(t, store, "key", objecttest.GenerateBytes(1, 1<<20))
 	reader, err := store.OpenReader(t.Context(), "key")
 	require.NoError(t, err)

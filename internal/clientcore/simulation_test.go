@@ -1,8 +1,11 @@
 package clientcore
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +15,7 @@ import (
 	"tierstore.example/tierstore/internal/base/admission"
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 	"tierstore.example/tierstore/internal/rpc/transport"
 	"tierstore.example/tierstore/internal/test/loadsim"
@@ -31,6 +35,8 @@ type clientSimulation struct {
 	readThrottle, commitThrottle admission.Throttle
 	// resumed is closed unless the client's process is paused.
 	resumed atomic.Pointer[chan struct{}]
+	// hints, unless it is nil, has the fault hints of every HelloReply.
+	hints atomic.Pointer[clientwire.HelloReply]
 }
 
 // simulatedPeer implements the part of peer that reads, commits and probes use.
@@ -49,7 +55,9 @@ func (p simulatedPeer) Go(method transport.Method, _ codec.Message, timeout time
 	}}
 	switch method {
 	case transport.MethodClientHello:
-		request.IsProbe, request.Reply = true, codec.Append(nil, &clientwire.HelloReply{LogTime: 1, Node: p.id})
+		hello := *cmp.Or(p.simulation.hints.Load(), new(clientwire.HelloReply))
+		hello.LogTime, hello.Node = 1, p.id
+		request.IsProbe, request.Reply = true, codec.AppendVersion(nil, &hello, protocol.Newest)
 	case transport.MethodClientCommit:
 		request.Wait = 45 * time.Millisecond
 	default:
@@ -88,6 +96,14 @@ func (s *clientSimulation) pauseClient(duration time.Duration) {
 	resumed := make(chan struct{})
 	s.resumed.Store(&resumed)
 	time.AfterFunc(duration, func() { close(resumed) })
+}
+
+func (s *clientSimulation) pauseNodes(duration time.Duration) {
+	for _, site := range s.sites {
+		for _, server := range site {
+			server.Pause(duration)
+		}
+	}
 }
 
 func (s *clientSimulation) runCall(random uint64) error {
@@ -186,17 +202,31 @@ func TestSimulatedStallOfAllNodesFailsNoCallOfALightClient(t *testing.T) {
 			loadsim.RunSeeds(t, func(t *testing.T, seed uint64) {
 				s := newClientSimulation(t, seed)
 				s.requireNormalService(t, 200)
-				for _, site := range s.sites {
-					for _, server := range site {
-						server.Pause(stall)
-					}
-				}
+				s.pauseNodes(stall)
 				result := s.RunPhase(200, stall+time.Second)
 				t.Log(result)
 				require.Zero(t, len(result.Errors), result)
 			})
 		})
 	}
+}
+
+func TestSimulatedCallsOfALongOutageFailAtOnce(t *testing.T) {
+	loadsim.RunSeeds(t, func(t *testing.T, seed uint64) {
+		s := newClientSimulation(t, seed)
+		s.changeSites(func(b *loadsim.Behavior) { b.State = loadsim.Killed }, 0, 1, 2)
+		timeoutCount := 0
+		for range 200 {
+			c := call{method: transport.MethodClientCommit, request: &codec.Empty{}, reply: &codec.Empty{}, traffic: trafficCommit, isCommit: true}
+			c.deadline = time.Now().Add(DefaultTimeout / 2)
+			err := s.pool.invoke(t.Context(), &c)
+			require.ErrorIs(t, err, ErrUnavailable)
+			if errors.Is(err, context.DeadlineExceeded) {
+				timeoutCount++
+			}
+		}
+		require.LessOrEqual(t, timeoutCount, 3)
+	})
 }
 
 func TestSimulatedRejectionWithAnEmptyBudgetFailsAtOnce(t *testing.T) {
@@ -243,21 +273,107 @@ func TestSimulatedPauseOfABusyClientFailsNoCall(t *testing.T) {
 	})
 }
 
-func TestStarvedClientIsNotTakenForAPausedOne(t *testing.T) {
-	var m monitor
-	now := time.Hour
-	m.tickedAt.Store(int64(now))
-	runTicks := func(interval, duration time.Duration) {
-		for end := now + duration; now < end; {
-			now += interval
-			m.recordTick(now)
+// A noisy host stops the client, its nodes or both, several times a second.
+func TestSimulatedRepeatedPausesFailNoCall(t *testing.T) {
+	const rate, pauseTime, period = 8000, 300 * time.Millisecond, 600 * time.Millisecond
+	loadsim.RunSeeds(t, func(t *testing.T, seed uint64) {
+		s := newClientSimulation(t, seed)
+		// Two nodes have 2,048 requests in their windows.
+		for _, site := range s.sites {
+			for _, server := range site[2:] {
+				server.ChangeBehavior(func(b *loadsim.Behavior) { b.State = loadsim.Killed })
+			}
 		}
+		s.RunPhase(rate, 300*time.Millisecond)
+		for index := range 4 {
+			time.AfterFunc(time.Duration(index)*period, func() {
+				if index != 2 {
+					s.pauseClient(pauseTime * 3 / 2)
+				}
+				if index >= 2 {
+					s.pauseNodes(pauseTime)
+				}
+			})
+		}
+		result := s.RunPhase(rate, 4*period)
+		t.Log(result)
+		require.Zero(t, len(result.Errors), result)
+		require.Zero(t, s.pool.queue.waitingCount.Load())
+		s.requireNormalService(t, rate/8)
+	})
+}
+
+func TestSimulatedIdleClientProbesOneNodeAndFewMoreAfterAFailure(t *testing.T) {
+	loadsim.RunSeeds(t, func(t *testing.T, seed uint64) {
+		s := newClientSimulation(t, seed)
+		countProbes := func() (nodeCount, probeCount int64) {
+			for _, e := range s.pool.getNodes().endpoints {
+				nodeCount += min(e.backlog.GetSentCount(), 1)
+				probeCount += e.backlog.GetSentCount()
+			}
+			return nodeCount, probeCount
+		}
+		go s.pool.refreshNodes()
+		time.Sleep(10*nodeRefreshInterval + time.Second)
+		nodeCount, _ := countProbes()
+		require.EqualValues(t, 1, nodeCount)
+		s.changeSites(func(b *loadsim.Behavior) { b.State = loadsim.Silent }, 0, 1, 2)
+		time.Sleep(3 * nodeRefreshInterval)
+		_, probeCount := countProbes()
+		require.EqualValues(t, 10+1+2+4, probeCount)
+	})
+}
+
+// keyAfterReply has every key once a request has been answered.
+type keyAfterReply struct{ atomic.Bool }
+
+func (k *keyAfterReply) isFresh(string) bool { return k.Load() }
+
+func TestSimulatedQueuedReadsOfOneKeyAreNotSentOnceItIsCached(t *testing.T) {
+	const windowSize, queuedCount = simulatedNodesPerSite * initialBacklog, minQueueLength / 2
+	loadsim.RunSeeds(t, func(t *testing.T, seed uint64) {
+		s := newClientSimulation(t, seed)
+		var cache keyAfterReply
+		var cachedCount atomic.Int64
+		var calls sync.WaitGroup
+		for range windowSize + queuedCount {
+			calls.Go(func() {
+				c := call{method: transport.MethodClientRead, request: &codec.Empty{}, reply: &codec.Empty{}, key: "key", cache: &cache}
+				if errors.Is(s.pool.invoke(t.Context(), &c), errCached) {
+					cachedCount.Add(1)
+				}
+				cache.Store(true)
+			})
+		}
+		calls.Wait()
+		require.Greater(t, cachedCount.Load(), int64(queuedCount*9/10))
+		require.EqualValues(t, windowSize+queuedCount, cachedCount.Load()+s.AttemptCount.Load())
+	})
+}
+
+func TestStandingQueueStartsSheddingButAnOutageDoesNot(t *testing.T) {
+	for sentCount, expected := range map[int64]bool{50: false, 100: true, 0: true} {
+		var queue queueLimiter
+		queue.waitingCount.Store(minQueueLength / 2)
+		for range maxStandingTicks {
+			require.True(t, queue.hasRoom())
+			queue.recordTick(sentCount, minQueueLength/2)
+		}
+		require.Equal(t, expected, queue.hasRoom(), "room at %d requests a tick", sentCount)
 	}
-	runTicks(4*monitorInterval, 2*resumptionTime)
-	require.False(t, m.isResumingAt(now+4*monitorInterval), "while every tick is late")
-	runTicks(monitorInterval, minRunTime)
-	require.False(t, m.isResumingAt(now), "while the ticks are on time")
-	require.True(t, m.isResumingAt(now+time.Second), "before the first tick after a pause")
-	runTicks(time.Second, time.Second)
-	require.True(t, m.isResumingAt(now), "after that tick")
+}
+
+func TestSimulatedSustainedOverloadKeepsTheQueueShort(t *testing.T) {
+	const serviceTime = 8 * time.Millisecond
+	const capacity = float64(simulatedNodesPerSite * time.Second / serviceTime)
+	loadsim.RunSeeds(t, func(t *testing.T, seed uint64) {
+		s := newClientSimulation(t, seed)
+		s.changeSites(func(b *loadsim.Behavior) { b.ServiceTime = serviceTime }, 0, 1, 2)
+		var waitingCount atomic.Int64
+		time.AfterFunc(5900*time.Millisecond, func() { waitingCount.Store(s.pool.queue.waitingCount.Load()) })
+		result := s.RunPhase(3*capacity, 6*time.Second)
+		t.Log(result)
+		require.NotEmpty(t, result.Errors)
+		require.Less(t, float64(waitingCount.Load()), capacity/4)
+	})
 }

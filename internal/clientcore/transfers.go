@@ -113,7 +113,7 @@ func (p *pool) invokeThrottled(ctx context.Context, throttle *admission.Throttle
 	c.throttle, c.admittedAt = throttle, now
 	err := p.invoke(ctx, c)
 	switch {
-	case errors.Is(err, errWindowFull):
+	case errors.Is(err, errWindowFull) || errors.Is(err, errCached):
 		throttle.RecordUnsent(now)
 	case errors.Is(err, ErrOverloaded):
 		throttle.RecordResult(clock.Now(), true)

@@ -167,6 +167,14 @@ func (t *Tx) List(ctx context.Context, request ListRequest) (ListPage, error) {
 	return page, err
 }
 
+// GetConditionCount returns the index that the next condition will have.
+func (t *Tx) GetConditionCount() int { return len(t.transaction.Conditions) }
+
+// RenewListing moves the condition at index, that of a listing, to the timestamp of a later one with the same result.
+func (t *Tx) RenewListing(index int, timestamp Version) {
+	t.transaction.Conditions[index].Version = timestamp
+}
+
 // Require adds conditions.
 func (t *Tx) Require(conditions ...Condition) {
 	for _, condition := range conditions {

@@ -201,7 +201,7 @@ func evaluateMutation(state singleRecord, mutation object.Mutation) (*object.Rec
 	if before != nil && mutation.Kind != object.Add {
 		state.record = &object.Record{Info: before.Info, Value: object.Value(nil).Resize(before.Size)}
 	}
-	transaction := object.Transaction{WallTime: time.Now().UnixNano(), Mutations: []object.Mutation{mutation}}
+	transaction := object.Transaction{WallTime: time.Now().UnixNano(), Mutations: []object.Mutation{mutation}, IsProvisional: true}
 	if err := transaction.Validate(); err != nil {
 		return nil, err
 	}

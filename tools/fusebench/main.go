@@ -32,13 +32,14 @@ const (
 )
 
 var (
-	fileCount   = flag.Int("files", 1, "number of hot files")
-	depth       = flag.Int("depth", 1, "number of components in the path of a file below DIR")
-	duration    = flag.Duration("duration", time.Second, "length of one run of small reads")
-	repeatCount = flag.Int("repeats", 3, "runs of each measurement")
-	isLarge     = flag.Bool("large", true, "also measure a large file")
-	largeMiB    = flag.Uint64("large-mib", 256, "size of the large file in MiB")
-	isReference = flag.Bool("serve-reference", false, "serve the in-memory file system on the directory")
+	fileCount      = flag.Int("files", 1, "number of hot files")
+	depth          = flag.Int("depth", 1, "number of components in the path of a file below DIR")
+	duration       = flag.Duration("duration", time.Second, "length of one run of small reads")
+	repeatCount    = flag.Int("repeats", 3, "runs of each measurement")
+	isLarge        = flag.Bool("large", true, "also measure a large file")
+	largeMiB       = flag.Uint64("large-mib", 256, "size of the large file in MiB")
+	isReference    = flag.Bool("serve-reference", false, "serve the in-memory file system on the directory")
+	nullConfigPath = flag.String("serve-null", "", "serve the null server on the directory, with this client configuration")
 )
 
 func getLargeFileSize() uint64 { return *largeMiB << 20 }
@@ -51,6 +52,8 @@ func main() {
 	run := compare
 	if *isReference {
 		run = serveReference
+	} else if *nullConfigPath != "" {
+		run = serveNull
 	}
 	if err := run(flag.Arg(0)); err != nil {
 		log.Fatal(err)

@@ -1,7 +1,8 @@
 // Command testrunner runs the tests of every module, each process on CPUs of its own. Many tests
 // run clusters whose leases last milliseconds, so they fail if they share CPUs with other work.
 //
-// Run it through scripts/test.sh. It writes each test's time to bin/test/times.txt.
+// Run it through scripts/test.sh. It writes each test's time to bin/test/times.txt,
+// and the output of each job and the logs of each cluster to bin/test/logs.
 package main
 
 import (
@@ -9,8 +10,13 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/test/stealtime"
 )
 
 const outputDirectory = "bin/test"
@@ -45,13 +51,24 @@ func runTests(o *options) error {
 	if err != nil {
 		return err
 	}
+	// Writing back gigabytes of binaries would delay the syncs of the first tests.
+	unix.Sync()
 	fmt.Printf("built %d jobs in %.0f s for %d CPUs\n", len(jobs), time.Since(start).Seconds(), len(cpus))
+	logDirectory, err := filepath.Abs(outputDirectory + "/logs")
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(os.RemoveAll(logDirectory), os.MkdirAll(logDirectory, 0o755)); err != nil {
+		return err
+	}
+	run := func(j *job, cpus []int) *report { return runJob(j, cpus, logDirectory) }
 	var total report
-	scheduleJobs(jobs, cpus, runJob, func(finished *job, result *report) {
+	scheduleJobs(jobs, cpus, stealtime.IsHigh, run, func(finished *job, result *report) {
 		result.printJob(os.Stdout, finished.name, time.Since(start))
 		total.add(result)
 	})
 	err = total.writeTimes(outputDirectory + "/times.txt")
+	total.printExcerpts(os.Stdout)
 	fmt.Printf("%d passed, %d failed, %d skipped\n", total.passedCount, len(total.failures), total.skippedCount)
 	if len(total.failures) > 0 {
 		err = errors.Join(err, fmt.Errorf("failed: %s", strings.Join(total.failures, ", ")))

@@ -17,10 +17,14 @@ type report struct {
 	passedCount, skippedCount int
 	// failures names the failed tests, or the job if it failed outside any test.
 	failures []string
+	// excerpts are short extracts of the output of the failures.
+	excerpts []string
 	// output is what the job printed, without that of the tests that passed or were skipped.
 	output   string
 	times    []testTime
 	duration time.Duration
+	// cpuTime includes the child processes that the job has waited for.
+	cpuTime  time.Duration
 	cpuCount int
 }
 
@@ -65,6 +69,9 @@ func parseOutput(j *job, output []byte, exitError error) *report {
 			text.WriteString(e.Output)
 		}
 	}
+	if exitError != nil || len(r.failures) > 0 {
+		r.excerpts = extractExcerpts(j.name, events, r.failures)
+	}
 	if exitError != nil && len(r.failures) == 0 {
 		r.failures = []string{fmt.Sprintf("%s (%v)", j.name, exitError)}
 	}
@@ -76,6 +83,7 @@ func (r *report) add(other *report) {
 	r.passedCount += other.passedCount
 	r.skippedCount += other.skippedCount
 	r.failures = append(r.failures, other.failures...)
+	r.excerpts = append(r.excerpts, other.excerpts...)
 	r.times = append(r.times, other.times...)
 }
 
@@ -85,7 +93,8 @@ func (r *report) printJob(output io.Writer, name string, elapsed time.Duration) 
 		status = "FAIL"
 		fmt.Fprint(output, r.output)
 	}
-	fmt.Fprintf(output, "%s %-48s %5.0f s on %2d CPUs, until %4.0f s\n", status, name, r.duration.Seconds(), r.cpuCount, elapsed.Seconds())
+	fmt.Fprintf(output, "%s %-48s %5.0f s on %4.1f of %2d CPUs, until %4.0f s\n",
+		status, name, r.duration.Seconds(), r.cpuTime.Seconds()/r.duration.Seconds(), r.cpuCount, elapsed.Seconds())
 }
 
 // writeTimes lists the tests, slowest first. The time of a parallel test includes its wait for the others.

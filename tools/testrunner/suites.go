@@ -41,12 +41,14 @@ var suites = []suite{
 	{directory: "internal/frontend/mount", cpuCount: 4, shardCount: 16, isSlow: true},
 	{directory: "internal/dev/localcluster", cpuCount: 4, shardCount: 1},
 	{directory: "internal/metadata/executor", cpuCount: 4, shardCount: 1},
+	withRace("internal/base/hotspot"), withRace("internal/base/slowlog"),
 	withRace("internal/base/admission"), withRace("internal/frontend/mount/filelock"), withRace("internal/frontend/sharedcache"),
-	withRace("internal/metadata/packing"), withRace("internal/metadata/replica"), withRace("internal/metadata/wal"),
+	withRace("internal/metadata/expiry"), withRace("internal/metadata/packing"), withRace("internal/metadata/replica"), withRace("internal/metadata/wal"),
 	withRace("internal/metadata/watermark"), withRace("internal/rpc/attempt"),
 	withRace("internal/rpc/peerhealth"), withRace("internal/rpc/transport"), withRace("internal/server/objectserver"),
 	withRace("internal/storage/blockstore"), withRace("internal/storage/cache"), withRace("internal/storage/maintenance"),
 	withRace("internal/namespace"), withRace("internal/frontend/mount/kernelcache"), withRace("internal/frontend/mount/throttle"),
+	withRace("internal/frontend/mount/writebehind"), withRace("internal/test/virtualtime"),
 }
 
 func withRace(directory string) suite {

@@ -2,6 +2,7 @@
 //
 // flights/FLIGHT is a seat map with one fixed-size line per seat, which names
 // its booking. bookings/ID describes a booking. One transaction writes both.
+// holds/FLIGHT/SEAT names the booking that holds a seat, and has a TTL until that transaction clears it.
 package sales
 
 import (
@@ -11,6 +12,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -26,7 +28,7 @@ const (
 )
 
 var (
-	// ErrSeatTaken means that the seat belongs to another booking.
+	// ErrSeatTaken means that another booking has bought the seat, or holds it.
 	ErrSeatTaken = errors.New("seat is taken")
 	// ErrExists means that the name belongs to a different flight or booking.
 	ErrExists = errors.New("name is in use")
@@ -86,7 +88,7 @@ func (v Volume) CreateFlight(ctx context.Context, flight string, seatCount int) 
 		case !errors.Is(err, fs.ErrNotExist):
 			return err
 		}
-		for _, directory := range []string{"flights", "bookings"} {
+		for _, directory := range []string{"flights", "bookings", "holds", filepath.Join("holds", flight)} {
 			if err := os.Mkdir(filepath.Join(view, directory), 0o777); err != nil && !errors.Is(err, fs.ErrExist) {
 				return err
 			}
@@ -111,11 +113,16 @@ func (v Volume) GetSeats(_ context.Context, flight string) ([]string, error) {
 // Book sells a seat, or fails with ErrSeatTaken. It can be repeated with the same booking,
 // even concurrently and in another site, which is how a caller resolves ErrUnknownOutcome.
 func (v Volume) Book(ctx context.Context, booking Booking) error {
-	if err := errors.Join(checkName("flight", booking.Flight), checkName("booking ID", booking.ID)); err != nil {
-		return err
-	}
 	record, err := json.Marshal(booking)
 	if err != nil {
+		return err
+	}
+	return v.changeSeat(ctx, booking, func(view string, seats *os.File) error { return assignSeat(view, seats, booking, record) })
+}
+
+// changeSeat runs update in a transaction, with the seat map of a flight that has the seat of booking.
+func (v Volume) changeSeat(ctx context.Context, booking Booking, update func(view string, seats *os.File) error) error {
+	if err := errors.Join(checkName("flight", booking.Flight), checkName("booking ID", booking.ID)); err != nil {
 		return err
 	}
 	return v.runTransaction(ctx, func(view string) error {
@@ -125,18 +132,26 @@ func (v Volume) Book(ctx context.Context, booking Booking) error {
 		} else if err != nil {
 			return err
 		}
-		return errors.Join(assignSeat(view, seats, booking, record), seats.Close())
+		// Stat would also reveal the times, which change with every seat.
+		size, err := seats.Seek(0, io.SeekEnd)
+		if err == nil && (booking.Seat < 0 || int64(booking.Seat) >= size/SeatSize) {
+			err = fmt.Errorf("flight %s has no seat %d: %w", booking.Flight, booking.Seat, ErrInvalid)
+		}
+		if err == nil {
+			err = update(view, seats)
+		}
+		return errors.Join(err, seats.Close())
 	})
 }
 
+// readSeat returns the booking ID that has the seat of booking. The transaction depends on these bytes only, so other seats do not conflict.
+func readSeat(seats *os.File, booking Booking) (string, error) {
+	line := make([]byte, SeatSize)
+	_, err := seats.ReadAt(line, int64(booking.Seat)*SeatSize)
+	return DecodeSeats(line)[0], err
+}
+
 func assignSeat(view string, seats *os.File, booking Booking, record []byte) error {
-	info, err := seats.Stat()
-	if err != nil {
-		return err
-	}
-	if booking.Seat < 0 || int64(booking.Seat) >= info.Size()/SeatSize {
-		return fmt.Errorf("flight %s has no seat %d: %w", booking.Flight, booking.Seat, ErrInvalid)
-	}
 	recordPath := filepath.Join(view, "bookings", booking.ID)
 	switch existing, err := os.ReadFile(recordPath); {
 	case err == nil && !bytes.Equal(existing, record):
@@ -144,15 +159,18 @@ func assignSeat(view string, seats *os.File, booking Booking, record []byte) err
 	case !errors.Is(err, fs.ErrNotExist):
 		return err
 	}
-	// The transaction depends on these bytes only, so other seats do not conflict.
-	line, offset := make([]byte, SeatSize), int64(booking.Seat)*SeatSize
-	if _, err := seats.ReadAt(line, offset); err != nil {
+	owner, err := readSeat(seats, booking)
+	if err != nil {
 		return err
 	}
-	if DecodeSeats(line)[0] != "" {
-		return fmt.Errorf("seat %d of flight %s: %w", booking.Seat, booking.Flight, ErrSeatTaken)
+	isHeld, err := checkSeatIsFree(view, booking, owner)
+	if isHeld {
+		err = keepHold(view, booking)
 	}
-	if _, err := seats.WriteAt([]byte(EncodeSeat(booking.ID)), offset); err != nil {
+	if err != nil {
+		return err
+	}
+	if _, err := seats.WriteAt([]byte(EncodeSeat(booking.ID)), int64(booking.Seat)*SeatSize); err != nil {
 		return err
 	}
 	return createFile(recordPath, record)

@@ -1,10 +1,13 @@
 package sales
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -34,6 +37,8 @@ func TestRepeatedRequestsGetTheSameAnswer(t *testing.T) {
 	require.ErrorIs(t, first.Book(ctx, Booking{ID: "C", Flight: "F"}), ErrSeatTaken)
 	require.ErrorIs(t, first.Book(ctx, Booking{ID: "C", Flight: "G"}), ErrNoFlight)
 
+	checkHolds(t, first, second)
+
 	// The flight is created between the read that finds it absent and the answer.
 	require.NoError(t, first.runTransaction(ctx, func(view string) error {
 		_, err := os.Stat(filepath.Join(view, "flights", "G"))
@@ -53,6 +58,37 @@ func TestRepeatedRequestsGetTheSameAnswer(t *testing.T) {
 		require.NoError(t, syscall.Rmdir(view))
 		return ErrNoFlight
 	}))
+}
+
+func checkHolds(t *testing.T, first, second Volume) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	booked, abandoned := Booking{ID: "H0", Flight: "H"}, Booking{ID: "H1", Flight: "H", Seat: 1}
+	require.NoError(t, first.CreateFlight(ctx, "H", 2))
+	// Each step follows the arrival of its seat map in the other site.
+	steps := []struct {
+		expected []string
+		run      func() error
+	}{
+		{[]string{"", ""}, func() error {
+			return errors.Join(first.Hold(ctx, booked, time.Hour), first.Hold(ctx, abandoned, time.Hour))
+		}},
+		{[]string{HeldSeat, HeldSeat}, func() error {
+			require.ErrorIs(t, second.Hold(ctx, Booking{ID: "X", Flight: "H"}, time.Hour), ErrSeatTaken)
+			require.ErrorIs(t, second.Book(ctx, Booking{ID: "X", Flight: "H"}), ErrSeatTaken)
+			return errors.Join(first.Book(ctx, booked), first.Hold(ctx, booked, time.Millisecond), first.Hold(ctx, abandoned, time.Millisecond))
+		}},
+		{[]string{"H0", ""}, func() error { return first.Book(ctx, Booking{ID: "X", Flight: "H", Seat: 1}) }},
+		{[]string{"H0", "X"}, func() error { return io.EOF }},
+	}
+	require.ErrorIs(t, second.WatchSeats(ctx, "H", func(seats []string) (err error) {
+		if slices.Equal(seats, steps[0].expected) {
+			err, steps = steps[0].run(), steps[1:]
+		}
+		return err
+	}), io.EOF)
+	_, err := syscall.Getxattr(getHoldPath(string(second), booked), ttlAttribute, nil)
+	require.ErrorIs(t, err, syscall.ENODATA)
 }
 
 func TestUnknownOutcomeLastsUntilAnAnswer(t *testing.T) {

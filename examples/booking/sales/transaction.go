@@ -39,7 +39,7 @@ func (v Volume) runTransaction(ctx context.Context, update func(view string) err
 }
 
 // retryTransaction repeats attempt until it has an answer. That answer is final even after an
-// unknown outcome: nothing is ever deleted, so the earlier attempt has applied or will conflict.
+// unknown outcome: nothing is deleted while the earlier attempt may apply, so it has applied or will conflict.
 func retryTransaction(ctx context.Context, attempt func() error) error {
 	var unknownOutcome error
 	for {

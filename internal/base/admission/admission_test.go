@@ -3,10 +3,10 @@ package admission
 import (
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/test/virtualtime"
 )
 
 func TestLimiterBoundsCountAndBytes(t *testing.T) {
@@ -78,7 +78,7 @@ func TestRetryBudgetFollowsSuccesses(t *testing.T) {
 }
 
 func TestRetryBudgetSavesHalfASecondOfRequests(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
 		const rate = 2000
 		var budget RetryBudget
 		for range 30 * rate {
@@ -92,7 +92,7 @@ func TestRetryBudgetSavesHalfASecondOfRequests(t *testing.T) {
 }
 
 func TestOnlyTheOverdraftOfARetryBudgetRefillsWithTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
 		var budget RetryBudget
 		burst := countAttempts(budget.TrySpendWithOverdraft)
 		time.Sleep(time.Second)

@@ -24,6 +24,7 @@ type PacerConfig struct {
 type Pacer struct {
 	*Semaphore
 	finishedCost atomic.Int64
+	runningCount atomic.Int64
 	drainTime    time.Duration
 }
 
@@ -44,12 +45,14 @@ func NewPacer(config PacerConfig) *Pacer {
 
 // StartSample is called when a request of cost has been admitted.
 func (p *Pacer) StartSample(cost int64) Sample {
+	p.runningCount.Add(1)
 	return Sample{Cost: cost, finishedCost: p.finishedCost.Load(), StartedAt: p.getTime()}
 }
 
 // FinishSample releases the request of sample. One that failed is no measurement.
 func (p *Pacer) FinishSample(sample Sample, hasSucceeded bool) {
 	latency := max(p.getTime()-sample.StartedAt, time.Microsecond)
+	p.runningCount.Add(-1)
 	p.mutex.Lock()
 	if hasSucceeded {
 		finishedCost := p.finishedCost.Add(sample.Cost) - sample.finishedCost
@@ -62,4 +65,23 @@ func (p *Pacer) FinishSample(sample Sample, hasSucceeded bool) {
 	}
 	p.inUse -= sample.Cost
 	p.dispatchAndUnlock()
+}
+
+// AddUpcoming changes the number of requests that call Enter after work which a rejection would waste.
+// While there are any, the caller must call ShedEarly for every new request, upcoming or not.
+func (p *Pacer) AddUpcoming(count int) { p.upcomingCount.Add(int64(count)) }
+
+// ShedEarly rejects a new request in a sustained overload, if as many are queued or upcoming as
+// are running. Those replace the running ones, so the others wait for one round trip at most.
+func (p *Pacer) ShedEarly() error {
+	upcomingCount := p.upcomingCount.Load()
+	if upcomingCount == 0 {
+		return nil
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.inUse < p.limit || p.sheddableCount+upcomingCount < p.runningCount.Load() || p.getTime() >= p.sheddingEnd {
+		return nil
+	}
+	return p.recordRejection()
 }

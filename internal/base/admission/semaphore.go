@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tierstore.example/tierstore/internal/base/object"
@@ -30,9 +31,12 @@ const NoMaxWait time.Duration = -1
 // A request starts while the cost in use is below the limit, whatever its own
 // cost, so that shedding does not favor cheap requests.
 type Semaphore struct {
-	minimum, maximum int64
+	minimum atomic.Int64
+	maximum int64
 	// maxQueuedCost, if not zero, bounds the queue instead of maxWaiterCount.
 	maxQueuedCost int64
+	// upcomingCount is the number of requests that a Pacer has been told to expect.
+	upcomingCount atomic.Int64
 	getTime       func() time.Duration
 	rejection     error
 
@@ -57,11 +61,13 @@ type waiter struct {
 // NewSemaphore returns a semaphore whose rejections name kind.
 func NewSemaphore(kind string, minimum, initial, maximum int64) *Semaphore {
 	origin := time.Now()
-	return &Semaphore{
-		minimum: minimum, maximum: maximum, limit: initial,
+	s := &Semaphore{
+		maximum: maximum, limit: initial,
 		getTime:   func() time.Duration { return time.Since(origin) },
 		rejection: fmt.Errorf("%s in flight reached their limit, and none ended in time: %w", kind, object.ErrOverloaded),
 	}
+	s.SetMinimum(minimum)
+	return s
 }
 
 // Acquire returns object.ErrOverloaded after maxWait, and ctx.Err() if ctx ends
@@ -130,7 +136,8 @@ func (s *Semaphore) admitOrEnqueue(cost int64, maxWait time.Duration) (*waiter, 
 		if s.isFull(now) {
 			return nil, s.recordRejection()
 		}
-		if now < s.sheddingEnd {
+		// While requests are upcoming, Pacer.ShedEarly bounds the queue instead.
+		if now < s.sheddingEnd && s.upcomingCount.Load() == 0 {
 			maxWait = min(maxWait, sheddingMaxWait)
 		}
 		s.sheddableCount++
@@ -210,7 +217,14 @@ func (s *Semaphore) AdjustLimit(getLimit func(limit, inUse int64) int64) {
 	s.dispatchAndUnlock()
 }
 
-func (s *Semaphore) setLimit(limit int64) { s.limit = min(max(limit, s.minimum), s.maximum) }
+// SetMinimum changes the lower bound for the next adjustments of the limit. The upper bound takes precedence.
+func (s *Semaphore) SetMinimum(minimum int64) {
+	if s.minimum.Load() != minimum {
+		s.minimum.Store(minimum)
+	}
+}
+
+func (s *Semaphore) setLimit(limit int64) { s.limit = min(max(limit, s.minimum.Load()), s.maximum) }
 
 // GetUsage returns the limit and the cost in use.
 func (s *Semaphore) GetUsage() (limit, inUse int64) {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/test/virtualtime"
 )
 
 // startAcquire returns once the request has been answered or is waiting.
@@ -20,7 +21,7 @@ func startAcquire(ctx context.Context, semaphore *Semaphore, cost int64, maxWait
 }
 
 func TestSemaphoreAdmitsInOrderWhateverTheCost(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
 		semaphore := NewSemaphore("tests", 1, 2, 200)
 		require.NoError(t, semaphore.Acquire(t.Context(), 2, 0))
 		ctx, cancel := context.WithCancel(t.Context())
@@ -40,7 +41,7 @@ func TestSemaphoreAdmitsInOrderWhateverTheCost(t *testing.T) {
 }
 
 func TestSemaphoreShortensWaitsOnlyWhileItSheds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
 		semaphore := NewSemaphore("tests", 1, 1, 1)
 		require.NoError(t, semaphore.Acquire(t.Context(), 1, 0))
 		continuation := startAcquire(t.Context(), semaphore, 1, NoMaxWait)
@@ -176,5 +177,21 @@ func TestThrottleKeepsRejectionsNearOneThirdAndTheReceiverBusy(t *testing.T) {
 		}
 		require.Less(t, rejectedCount, (rejectedCount+acceptedCount)*38/100, "offered rate %d", offeredRate)
 		require.Greater(t, acceptedCount, capacity*secondCount*97/100, "offered rate %d", offeredRate)
+	}
+}
+
+func TestThrottleSendsLittleToAReceiverThatRejectsEverything(t *testing.T) {
+	// The expected count is 4,900, with a standard deviation of 70.
+	const duration, maxSentCount = 100 * time.Second, 6000
+	var throttle Throttle
+	sentCount := 0
+	for now := time.Duration(0); now < duration; now += time.Millisecond {
+		if throttle.Admit(now) {
+			sentCount++
+			throttle.RecordResult(now, true)
+		}
+	}
+	if sentCount > maxSentCount {
+		t.Errorf("%d requests were sent in %v, expected at most %d", sentCount, duration, maxSentCount)
 	}
 }

@@ -49,7 +49,7 @@ func (m *Map) IsReservedVoter(node *Node) bool {
 const GroupCount = 1 << 16
 
 // GetGroupHash returns the hash by which nodes are ranked for the block whose ID has
-// the random part blockRandom. The node with the highest ScoreNode holds the site's
+// the random part blockRandom. The node with the highest RankNode holds the site's
 // copy, and clients send their reads of the block to it.
 func GetGroupHash(blockRandom uint64) uint64 { return MixBits(blockRandom % GroupCount) }
 

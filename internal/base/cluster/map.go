@@ -45,6 +45,16 @@ type Node struct {
 	Draining bool `json:"draining,omitempty"`
 	// Incarnation changes each time the node's process starts.
 	Incarnation uint64 `json:"incarnation,omitempty"`
+	// The node sets the fields below from cluster version 5. Rack is empty if it is unknown.
+	Rack   string `json:"rack,omitempty"`
+	Weight Weight `json:"weight,omitempty"`
+	// StorageEpoch changes when the process loses a disk.
+	StorageEpoch uint64 `json:"storage_epoch,omitempty"`
+}
+
+// SharesRack reports whether n and other are different nodes that are known to be in one rack.
+func (n *Node) SharesRack(other *Node) bool {
+	return n.Rack != "" && n.Rack == other.Rack && n.Site == other.Site && n.ID != other.ID
 }
 
 // Map is an immutable version of the cluster's layout.
@@ -108,6 +118,14 @@ func (m *Map) GetMember(id NodeID) *Member {
 		}
 	}
 	return nil
+}
+
+// HasActiveMember reports whether IsActive holds for a node of site.
+func (m *Map) HasActiveMember(site int) bool {
+	return slices.ContainsFunc(m.Roster, func(member Member) bool {
+		node := m.GetNode(member.Node)
+		return member.RevokedAt == 0 && node != nil && node.Site == site
+	})
 }
 
 // IsActive reports whether node id is in the roster and not being removed.

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/base/object"
 )
 
 const (
@@ -67,9 +68,9 @@ func GetSlotGroupCount(partitionCount int) int {
 	return MaxSlotGroupCount - MaxSlotGroupCount%partitionCount
 }
 
-// getSlot maps a directory marker to the slot of the file of the same name.
+// getSlot maps a directory marker to the slot of the file of the same name, and a retained version to that of its key.
 func getSlot(key string) uint32 {
-	return uint32(xxh3.HashString(strings.TrimSuffix(key, "/")) % SlotCount)
+	return uint32(xxh3.HashString(strings.TrimSuffix(object.GetObjectKey(key), "/")) % SlotCount)
 }
 
 // GetPartition returns the index of key's partition among partitionCount.

@@ -67,6 +67,16 @@ func AppendVersion(destination []byte, message Message, version protocol.Version
 	return buffer
 }
 
+var sizeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// GetSize returns the length of the result of AppendVersion, without keeping memory for it.
+func GetSize(message Message, version protocol.Version) int {
+	buffer, _ := sizeBuffers.Get().(*[]byte)
+	defer sizeBuffers.Put(buffer)
+	*buffer = AppendVersion((*buffer)[:0], message, version)
+	return len(*buffer)
+}
+
 // Decode fills message from data. Byte slices in message alias data.
 func Decode(data []byte, message Message) error {
 	remainder, err := runCoder(Coder{buffer: data, decoding: true}, message)

@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/test/virtualtime"
 )
 
 func countAttempts(ctx context.Context, t *testing.T, result error) (attemptCount int) {
@@ -21,7 +21,7 @@ func countAttempts(ctx context.Context, t *testing.T, result error) (attemptCoun
 }
 
 func TestRetryIsBoundedAndBacksOff(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
 		start := time.Now()
 		require.Equal(t, MaxAttemptCount, countAttempts(t.Context(), t, &object.ConflictError{Key: "key"}))
 		require.WithinRange(t, time.Now(), start.Add(4*maxBackoff), start.Add(MaxAttemptCount*maxBackoff))

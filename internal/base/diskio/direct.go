@@ -24,15 +24,24 @@ func NewAlignedBuffer(size int) []byte {
 	return data[skip:][:size]
 }
 
+// IsAligned reports whether the address of data is a multiple of Alignment.
+func IsAligned(data []byte) bool {
+	return uintptr(unsafe.Pointer(unsafe.SliceData(data)))%Alignment == 0
+}
+
+// SetDirect sets O_DIRECT, and reports whether the file system has it.
+func SetDirect(file vfs.File) bool {
+	if file.Fd() == vfs.InvalidFd {
+		return false
+	}
+	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	return err == nil
+}
+
 // BypassPageCache sets O_DIRECT. On a file system without it, it drops the file's
 // clean pages instead, so that the next read still reaches the device.
 func BypassPageCache(file vfs.File) {
-	descriptor := file.Fd()
-	if descriptor == vfs.InvalidFd {
-		return
-	}
-	_, err := unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
-	if err != nil {
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd && !SetDirect(file) {
 		_ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED) // It cannot fail on a regular file.
 	}
 }

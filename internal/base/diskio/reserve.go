@@ -171,26 +171,35 @@ func (r *ReserveFS) openForWrite(open func() (vfs.File, error)) (vfs.File, error
 	return file, nil
 }
 
-// reserveFile is a file that is written in order from its start.
+// reserveFile is a file that is written in order from its start, with Write or with WriteAt.
 type reserveFile struct {
 	vfs.File
 	reserve *ReserveFS
-	offset  int64
+	// size is the end of the written bytes.
+	size int64
 	// isPreallocated says that the file may have space beyond its end.
 	isPreallocated bool
 }
 
-func (f *reserveFile) Write(data []byte) (writtenCount int, _ error) {
+func (f *reserveFile) Write(data []byte) (int, error) {
+	return f.writeWithSpace(data, f.size, func(data []byte, _ int64) (int, error) { return f.File.Write(data) })
+}
+
+func (f *reserveFile) WriteAt(data []byte, offset int64) (int, error) {
+	return f.writeWithSpace(data, offset, f.File.WriteAt)
+}
+
+func (f *reserveFile) writeWithSpace(data []byte, offset int64, write func([]byte, int64) (int, error)) (writtenCount int, _ error) {
 	for {
-		count, err := f.File.Write(data[writtenCount:])
+		count, err := write(data[writtenCount:], offset+int64(writtenCount))
 		writtenCount += count
-		f.offset += int64(count)
+		f.size = max(f.size, offset+int64(writtenCount))
 		if !errors.Is(err, syscall.ENOSPC) || !f.reserve.releaseChunk() {
 			return writtenCount, err
 		}
 		// A program that is still filling the file system would otherwise get the rest of
 		// the chunk, and each append to the log would cost another one.
-		_ = f.Preallocate(f.offset, f.reserve.chunkBytes/2) // The write reports a lack of space.
+		_ = f.Preallocate(f.size, f.reserve.chunkBytes/2) // The write reports a lack of space.
 		f.isPreallocated = true
 	}
 }
@@ -209,7 +218,7 @@ func (f *reserveFile) releaseAfterSync(err error) error {
 
 func (f *reserveFile) Close() error {
 	if f.isPreallocated {
-		_ = syscall.Ftruncate(int(f.Fd()), f.offset) // The space is otherwise freed with the file.
+		_ = syscall.Ftruncate(int(f.Fd()), f.size) // The space is otherwise freed with the file.
 	}
 	return f.File.Close()
 }

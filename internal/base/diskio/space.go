@@ -11,7 +11,7 @@ const (
 
 // Space describes a file system. The zero value is one that is not full.
 type Space struct {
-	FreeBytes int64
+	SizeBytes, FreeBytes int64
 	// ReserveBytes is the free space that new data must leave, so that the log,
 	// checkpoints and compactions can carry out deletes.
 	ReserveBytes int64
@@ -25,6 +25,7 @@ func GetSpace(fileSystem vfs.FS, directory string) Space {
 	}
 	totalBytes := int64(usage.TotalBytes)
 	return Space{
+		SizeBytes:    totalBytes,
 		FreeBytes:    int64(usage.AvailBytes),
 		ReserveBytes: min(max(totalBytes/reserveDivisor, minReserveBytes), totalBytes/2),
 	}

@@ -80,28 +80,52 @@ func (m *Mutation) DropContentHistory() {
 	}
 }
 
-// MarkUnconditional says that the writer would have made m whatever content its key has, and
-// that it wrote the last byte at least writeAge before it sent m. It needs protocol.V5.
-func (m *Mutation) MarkUnconditional(writeAge time.Duration) {
-	m.Fields = m.Fields.With(tagUnconditional, string(binary.AppendUvarint(nil, uint64(max(writeAge.Microseconds(), 0)))))
+// WriteTime says when the writer of a mutation wrote its last byte.
+type WriteTime struct {
+	// Age is a lower bound for the time from that write until the mutation was sent.
+	Age time.Duration
+	// ClockID, unless it is zero, names the monotonic clock that read ClockTime during that write.
+	ClockID   uint64
+	ClockTime time.Duration
+}
+
+// maxWriteTimeLength bounds an encoded WriteTime.
+const maxWriteTimeLength = 2*binary.MaxVarintLen64 + 8
+
+// MarkUnconditional says that the writer would have made m whatever content its key has. It needs protocol.V5.
+func (m *Mutation) MarkUnconditional(written WriteTime) {
+	encoded := binary.AppendUvarint(make([]byte, 0, maxWriteTimeLength), uint64(max(written.Age.Microseconds(), 0)))
+	if written.ClockID != 0 {
+		encoded = binary.AppendUvarint(binary.LittleEndian.AppendUint64(encoded, written.ClockID), uint64(written.ClockTime))
+	}
+	m.Fields = m.Fields.With(tagUnconditional, string(encoded))
 }
 
 // GetIndependentWrite returns the last version at which a mutation with MarkUnconditional set every byte of
-// the content, or zero, and the writeAge of that mutation.
-func (i *Info) GetIndependentWrite() (_ Timestamp, writeAge time.Duration) {
+// the content, or zero, and the WriteTime of that mutation.
+func (i *Info) GetIndependentWrite() (_ Timestamp, written WriteTime) {
 	encoded := []byte(i.Fields.Get(tagIndependentWrite))
-	version, length := binary.Uvarint(encoded)
-	microseconds, _ := binary.Uvarint(encoded[max(length, 0):])
-	return Timestamp(version), time.Duration(min(microseconds, math.MaxUint32)) * time.Microsecond
+	takeNumber := func() uint64 {
+		number, length := binary.Uvarint(encoded)
+		encoded = encoded[max(length, 0):]
+		return number
+	}
+	version := Timestamp(takeNumber())
+	written.Age = time.Duration(min(takeNumber(), math.MaxUint32)) * time.Microsecond
+	if len(encoded) > 8 {
+		written.ClockID, encoded = binary.LittleEndian.Uint64(encoded), encoded[8:]
+		written.ClockTime = time.Duration(takeNumber())
+	}
+	return version, written
 }
 
 // updateIndependentWrite follows a mutation of record. It must not use the transaction's conditions,
 // of which a replica may have only a part (I2).
 func (e *evaluation) updateIndependentWrite(record *Record, mutation *Mutation) {
-	writeAge := mutation.Fields.Get(tagUnconditional)
+	writeTime := mutation.Fields.Get(tagUnconditional)
 	setsEveryByte := mutation.Kind == Put || mutation.Kind == Patch && mutation.Number == 0 && mutation.Value.GetSize() == record.Size
-	if writeAge != "" && len(writeAge) <= binary.MaxVarintLen64 && setsEveryByte {
-		record.Fields = record.Fields.With(tagIndependentWrite, string(binary.AppendUvarint(nil, uint64(e.version)))+writeAge)
+	if writeTime != "" && len(writeTime) <= maxWriteTimeLength && setsEveryByte {
+		record.Fields = record.Fields.With(tagIndependentWrite, string(binary.AppendUvarint(nil, uint64(e.version)))+writeTime)
 	}
 }
 
@@ -135,3 +159,9 @@ func (e *evaluation) updateContentHistory(record, previous *Record, mutation *Mu
 		record.Fields = record.Fields.With(tagContentHistory, "")
 	}
 }
+
+// MarkProvisional says that the versions in i, apart from its Generation, are below those that its commit will give it.
+func (i *Info) MarkProvisional() { i.Fields = i.Fields.With(tagProvisional, "\x01") }
+
+// IsProvisional reports whether MarkProvisional has been called.
+func (i *Info) IsProvisional() bool { return i.Fields.Get(tagProvisional) != "" }

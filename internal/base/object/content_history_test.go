@@ -109,11 +109,30 @@ func TestIndependentVersionIsLastUnconditionalWriteOfEveryByte(t *testing.T) {
 		{object.Mutation{Kind: object.Put, Overwrite: object.KeepAttributes}, false, 3},
 	} {
 		if step.isMarked {
-			step.mutation.MarkUnconditional(time.Duration(index+1) * time.Millisecond)
+			step.mutation.MarkUnconditional(newWriteTime(object.Timestamp(index + 1)))
 		}
 		state.applyMutation(t, protocol.V5, step.mutation)
-		version, writeAge := state.record.GetIndependentWrite()
+		version, written := state.record.GetIndependentWrite()
 		require.Equal(t, step.expected, version, "step %d", index)
-		require.Equal(t, time.Duration(version)*time.Millisecond, writeAge, "step %d", index)
+		require.Equal(t, newWriteTime(version), written, "step %d", index)
 	}
+}
+
+// newWriteTime returns a value that is distinct for each version, and has no clock for an even one.
+func newWriteTime(version object.Timestamp) object.WriteTime {
+	written := object.WriteTime{Age: time.Duration(version) * time.Millisecond}
+	if version%2 == 1 {
+		written.ClockID, written.ClockTime = ^uint64(version), time.Duration(version)*time.Hour
+	}
+	return written
+}
+
+func FuzzIndependentWrite(f *testing.F) {
+	f.Add([]byte("\x01\x0212345678\x03"))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var info object.Info
+		info.Fields = info.Fields.With(2, string(encoded))
+		_, written := info.GetIndependentWrite()
+		require.GreaterOrEqual(t, written.Age, time.Duration(0))
+	})
 }

@@ -74,6 +74,9 @@ func (m *Mutation) GetCost() int64 {
 		cost += spliceCost + m.Value.GetSize()
 	default:
 	}
+	if m.ChangesPolicy() {
+		cost += policyCost
+	}
 	if count := len(m.Attributes.Extended); count > 0 {
 		cost += int64(attributeCost*count + m.Attributes.GetExtendedSize())
 		if !m.isReplacing() {

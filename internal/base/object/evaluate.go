@@ -90,15 +90,18 @@ func (e *evaluation) parseCounter(record *Record) (int64, Status) {
 	if !isAvailable {
 		return 0, StatusStale
 	}
-	data = bytes.TrimSpace(data)
-	if len(data) == 0 {
-		return 0, StatusApplied
+	count, isCounter := ParseCounter(data)
+	return count, requireTrue(isCounter, StatusNotCounter)
+}
+
+// ParseCounter returns the value of the counter with the content data.
+func ParseCounter(data []byte) (count int64, isCounter bool) {
+	text := bytes.TrimSpace(data)
+	count, err := strconv.ParseInt(string(text), 10, 64)
+	if len(data) > MaxCounterSize || err != nil && len(text) > 0 {
+		return 0, false
 	}
-	count, err := strconv.ParseInt(string(data), 10, 64)
-	if err != nil {
-		return 0, StatusNotCounter
-	}
-	return count, StatusApplied
+	return count, true
 }
 
 func requireTrue(holds bool, failure Status) Status {
@@ -231,6 +234,10 @@ func allocateRecord(source Record) *Record {
 
 func (e *evaluation) applyMutation(index int) Status {
 	mutation := &e.transaction.Mutations[index]
+	// Every partition has the whole set, so all of them give this verdict.
+	if mutation.ChangesPolicy() && !e.getPolicies().hasRoomFor(mutation) {
+		return StatusTooLarge
+	}
 	if !e.state.OwnsKey(mutation.Key) {
 		return StatusApplied
 	}
@@ -241,13 +248,21 @@ func (e *evaluation) applyMutation(index int) Status {
 		}
 	}
 	previous := e.getRecord(mutation.Key)
+	source, status, isDone := e.findRestoreSource(mutation, previous)
+	if isDone {
+		return status
+	}
 	var record Record
 	switch {
 	case mutation.Kind == Delete:
-		if previous != nil {
+		if previous == nil {
+			return StatusApplied
+		}
+		isDeleted, status := e.checkDeletion(mutation, previous)
+		if isDeleted {
 			e.setRecord(mutation.Key, nil)
 		}
-		return StatusApplied
+		return status
 	case mutation.Kind == Relayout:
 		if requested, isFound := findReadReservation(mutation.Fields); isFound {
 			return e.changeReadReservation(mutation.Key, requested, previous)
@@ -272,14 +287,18 @@ func (e *evaluation) applyMutation(index int) Status {
 		e.setHintedContent(&record, previous, mutation)
 		record.Version, record.ChangeTime = e.version, e.transaction.WallTime
 	}
-	status := e.changeContent(index, &record)
+	status = e.changeContent(index, &record)
 	if status != StatusApplied {
 		return status
+	}
+	if source != nil {
+		restoreRecord(&record, previous, source)
 	}
 	e.updateContentHistory(&record, previous, mutation)
 	e.updateCommitSecond(&record, previous)
 	e.keepReadReservation(&record, previous)
 	record.Merge(&mutation.Attributes, mutation.Mask)
+	e.updateExpiry(&record, mutation)
 	e.applyNextVersionRule(mutation.Key, &record)
 	if e.isTooLarge(&record, previous, mutation.Mask) {
 		return StatusTooLarge

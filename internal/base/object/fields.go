@@ -15,16 +15,35 @@ const (
 	tagIndependentWrite codec.Tag = 2
 	// tagUnconditional marks a mutation that does not depend on the content of its key.
 	tagUnconditional codec.Tag = 3
+	// tagProvisional marks an Info that a client has computed before the commit. It is never stored or sent.
+	tagProvisional codec.Tag = 4
 	// tagCommitDelay holds the seconds by which Info.GetCommitSecond exceeds the second of ChangeTime.
 	tagCommitDelay codec.Tag = 8
 	// tagReadReservation holds a ReadReservation, in an Info and in a Relayout that changes nothing else.
 	tagReadReservation codec.Tag = 9
+	// tagPolicy holds a Policy, in the Attributes of its record and of the mutations that change it.
+	tagPolicy codec.Tag = 16
+	// tagRetainedEnd holds the result of Info.GetRetainedEnd.
+	tagRetainedEnd codec.Tag = 17
+	// tagRestore holds the argument of Mutation.MarkRestore.
+	tagRestore codec.Tag = 18
+	// tagOriginalVersion holds the version of a restore and the result of Info.GetOriginalVersion for it.
+	tagOriginalVersion codec.Tag = 19
+	// tagExpiry holds an Expiry, in an Info.
+	tagExpiry codec.Tag = 24
+	// tagExpiryChange holds the new Expiry or clearedExpiry, in the Attributes of a mutation. No record has it.
+	tagExpiryChange codec.Tag = 25
+	// tagExpired holds the state that the key of a Delete must still have. See checkDeletion.
+	tagExpired codec.Tag = 26
 )
 
 // The cluster version from which a new transaction may have a tag.
 var (
-	mutationTagVersions  = map[codec.Tag]protocol.Version{tagContentHistory: protocol.V5, tagReadReservation: protocol.V5, tagUnconditional: protocol.V5}
-	attributeTagVersions = map[codec.Tag]protocol.Version{}
+	mutationTagVersions = map[codec.Tag]protocol.Version{
+		tagContentHistory: protocol.V5, tagReadReservation: protocol.V5, tagUnconditional: protocol.V5, tagRestore: protocol.V5,
+		tagExpired: protocol.V5,
+	}
+	attributeTagVersions = map[codec.Tag]protocol.Version{tagPolicy: protocol.V5, tagExpiryChange: protocol.V5}
 	extentTagVersions    = map[codec.Tag]protocol.Version{}
 )
 
@@ -32,6 +51,9 @@ var (
 // the transaction. It applies at admission, so executors need no version to use what passed it.
 func (t *Transaction) CheckClusterVersion(clusterVersion protocol.Version) error {
 	for index := range t.Conditions {
+		if clusterVersion < protocol.V5 && IsRetainedKey(t.Conditions[index].Key) {
+			return NewNotFinalizedError("a snapshot", protocol.V5, clusterVersion)
+		}
 		if n := &t.Conditions[index]; clusterVersion < protocol.V5 && n.Kind == IfPrefixUnchanged && n.Number == CoversOnlyEntries {
 			return NewNotFinalizedError(fmt.Sprintf("condition %d, on the entries of a directory,", index), protocol.V5, clusterVersion)
 		}
@@ -45,6 +67,13 @@ func (t *Transaction) CheckClusterVersion(clusterVersion protocol.Version) error
 }
 
 func (m *Mutation) checkClusterVersion(clusterVersion protocol.Version) error {
+	// An older node would send a retained key to another partition.
+	if clusterVersion < protocol.V5 && (m.ChangesPolicy() || IsRetainedKey(m.Key)) {
+		return NewNotFinalizedError("a snapshot", protocol.V5, clusterVersion)
+	}
+	if clusterVersion < protocol.V5 && m.Attributes.ChangesExpiry() {
+		return NewNotFinalizedError("a TTL", protocol.V5, clusterVersion)
+	}
 	err := checkTags("mutation", m.Fields, mutationTagVersions, clusterVersion)
 	if err == nil {
 		err = checkTags("attribute", m.Attributes.Fields, attributeTagVersions, clusterVersion)

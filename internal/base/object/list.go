@@ -1,6 +1,7 @@
 package object
 
 import (
+	"context"
 	"strings"
 
 	"tierstore.example/tierstore/internal/base/codec"
@@ -77,4 +78,19 @@ func (p *ListPage) Code(c *codec.Coder) {
 	codec.Messages(c, &p.Entries)
 	codec.Bool(c, &p.HasMore)
 	codec.Uint(c, &p.Timestamp)
+}
+
+// ListPrefix returns all entries under prefix at one timestamp. It is for prefixes with a bounded number of keys.
+func ListPrefix(ctx context.Context, metadata Metadata, prefix string) (entries []ListEntry, _ error) {
+	for request := (ListRequest{Prefix: prefix, Limit: MaxListLimit}); ; {
+		page, err := metadata.List(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, page.Entries...)
+		if !page.HasMore || len(page.Entries) == 0 {
+			return entries, nil
+		}
+		request.After, request.At = entries[len(entries)-1].Key, page.Timestamp
+	}
 }

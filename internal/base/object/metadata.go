@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/base/protocol"
 )
 
 // Tier is a source of bytes, ordered from nearest to farthest.
@@ -28,6 +29,30 @@ func (t Tier) String() string {
 // Usage is the amount of data in one partition.
 type Usage struct {
 	ObjectCount, ObjectBytes, InlineBytes int64
+	// RetainedCount and RetainedBytes are the share of the retained versions in ObjectCount
+	// and ObjectBytes. Only a UsageReply encodes them.
+	RetainedCount, RetainedBytes int64
+}
+
+// Add adds other to u.
+func (u *Usage) Add(other *Usage) {
+	u.ObjectCount += other.ObjectCount
+	u.ObjectBytes += other.ObjectBytes
+	u.InlineBytes += other.InlineBytes
+	u.RetainedCount += other.RetainedCount
+	u.RetainedBytes += other.RetainedBytes
+}
+
+// UsageReply is a Usage as a whole message.
+type UsageReply Usage
+
+// Code implements codec.Message.
+func (r *UsageReply) Code(c *codec.Coder) {
+	(*Usage)(r).Code(c)
+	if c.Includes(protocol.V5) {
+		codec.Int(c, &r.RetainedCount)
+		codec.Int(c, &r.RetainedBytes)
+	}
 }
 
 // Code implements codec.Message.
@@ -82,6 +107,9 @@ type Metadata interface {
 	// FindRemovals returns the latest removal of fileID through the snapshot at, from each
 	// partition that still has one in memory. Its record has no Tree.
 	FindRemovals(ctx context.Context, fileID uint64, at Timestamp) ([]*Removal, error)
+	// ReadEvents returns the next events of request, or fails with ErrExpired. The page may
+	// be empty before its Wait has passed. Its Through is at least the request's After.
+	ReadEvents(ctx context.Context, request EventRequest) (EventPage, error)
 	// Submit returns the stable outcome of transaction. After any error but
 	// ErrUnknownOutcome this call has not put the transaction into the log,
 	// which says nothing about other submissions of the same ID.

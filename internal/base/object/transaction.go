@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -192,6 +193,8 @@ type Transaction struct {
 	// IsLegacy marks an entry from before wire protocol 4, which replays under the rules
 	// that wrote it (H32). Its encoding ends before rulesVersion.
 	IsLegacy bool
+	// IsProvisional marks an evaluation by a client before the commit, which starts no TTL. It is not encoded.
+	IsProvisional bool
 	// ClusterVersion selects the rules of execution. It follows from the position in the log, and is not encoded.
 	ClusterVersion protocol.Version
 	// BatchTime is the wall time of the leader that ordered the transaction, or zero. It is part of the batch, and is not encoded.
@@ -225,23 +228,51 @@ func (t *Transaction) Validate() error {
 	if count == 0 {
 		return fmt.Errorf("transaction has no condition and no mutation: %w", ErrInvalid)
 	}
-	if count > MaxOperationCount {
-		return fmt.Errorf("transaction has %d operations, limit %d: %w", count, MaxOperationCount, ErrTooLarge)
+	if err := CheckOperationCount(count, true, len(t.Mutations), func(index int) *Mutation { return &t.Mutations[index] }); err != nil {
+		return err
 	}
 	for index := range t.Conditions {
 		if err := t.Conditions[index].validate(); err != nil {
 			return fmt.Errorf("condition %d: %w", index, err)
 		}
 	}
+	restoreCount := 0
 	for index := range t.Mutations {
-		if err := t.Mutations[index].validate(); err != nil {
+		m := &t.Mutations[index]
+		if err := cmp.Or(m.validate(), m.validatePolicy(len(t.Mutations)), m.validateRetention(), m.validateExpiry()); err != nil {
 			return fmt.Errorf("mutation %d: %w", index, err)
 		}
+		if m.GetRestoredVersion() != 0 {
+			restoreCount++
+		}
+	}
+	if restoreCount > MaxRestoreCount {
+		return fmt.Errorf("transaction restores %d objects, limit %d: %w", restoreCount, MaxRestoreCount, ErrTooLarge)
 	}
 	for _, hint := range t.Hints {
 		if err := validateOffset(hint.Offset); err != nil {
 			return fmt.Errorf("hint for key %q: %w", hint.Key, err)
 		}
+	}
+	return nil
+}
+
+// CheckOperationCount returns ErrTooLarge if count exceeds MaxOperationCount, unless allowsBulk and MaxBulkOperationCount
+// applies to the mutationCount results of getMutation.
+func CheckOperationCount(count int, allowsBulk bool, mutationCount int, getMutation func(index int) *Mutation) error {
+	if count <= MaxOperationCount {
+		return nil
+	}
+	for index := 0; allowsBulk && index < mutationCount; index++ {
+		kind := getMutation(index).Kind
+		allowsBulk = kind == Put || kind == Delete || kind == SetAttributes
+	}
+	limit := MaxOperationCount
+	if allowsBulk {
+		limit = MaxBulkOperationCount
+	}
+	if count > limit {
+		return fmt.Errorf("transaction has %d operations, limit %d: %w", count, limit, ErrTooLarge)
 	}
 	return nil
 }
@@ -267,7 +298,7 @@ func (n *Condition) validate() error {
 			return err
 		}
 	}
-	return ValidateKey(n.Key)
+	return ValidateKey(GetObjectKey(n.Key))
 }
 
 func (m *Mutation) validate() error {
@@ -288,5 +319,5 @@ func (m *Mutation) validate() error {
 			return err
 		}
 	}
-	return ValidateKey(m.Key)
+	return ValidateKey(GetObjectKey(m.Key))
 }

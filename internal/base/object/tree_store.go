@@ -1,8 +1,9 @@
 package object
 
 import (
-	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 
 	"tierstore.example/tierstore/internal/base/codec"
 )
@@ -44,60 +45,97 @@ type PageStore interface {
 	PageLoader
 	AddPage(page *Page) PageID
 	DeletePage(id PageID)
+	// GetShareCount returns the references to a page beyond the first, before the update.
+	GetShareCount(id PageID) (int64, error)
+	SetShareCount(id PageID, count int64)
 }
 
-// TreeWriter moves trees from memory to a store.
+// TreeWriter moves trees from memory to a store. A retained version shares pages with other versions of
+// its key, so a page is deleted with its last reference, which is a record or another page. Only a
+// page with several references has a stored count.
 type TreeWriter struct {
-	Store   PageStore
-	written []writtenNode
+	Store PageStore
+	// written holds the pages of this update, and addedCounts the references that it has added or removed.
+	written     map[*ExtentTree]PageID
+	addedCounts map[PageID]int64
+	replaced    []*ExtentTree
 	// err is set by a damaged page.
 	err error
 }
 
-type writtenNode struct {
-	node *ExtentTree
-	id   PageID
-}
-
-// ReplaceTree writes the new pages of next and deletes the pages of previous that next
-// does not share. previous is the stored tree from which next derives. Either may be nil.
-// The result refers to next in the store.
+// ReplaceTree writes the new pages of next, and lets Finish release previous, the tree that the store has for the
+// same record. Either may be nil. The result refers to next in the store.
 func (w *TreeWriter) ReplaceTree(previous, next *ExtentTree) (stored *ExtentTree, err error) {
-	shared := make(map[PageID]bool)
+	if w.written == nil {
+		w.written, w.addedCounts = make(map[*ExtentTree]PageID), make(map[PageID]int64)
+	}
 	if next != nil {
-		stored = w.writePages(next, shared)
+		stored = w.writePages(next)
 	}
 	if previous != nil && previous.page.Load() == nil {
-		err = w.deletePages(previous, shared)
+		w.replaced = append(w.replaced, previous)
 	}
-	return stored, cmp.Or(w.err, err)
+	return stored, w.err
 }
 
-func (w *TreeWriter) writePages(tree *ExtentTree, shared map[PageID]bool) *ExtentTree {
+func (w *TreeWriter) writePages(tree *ExtentTree) *ExtentTree {
 	page := tree.page.Load()
 	if page == nil {
-		shared[tree.id] = true
+		w.addedCounts[tree.id]++
 		return tree
 	}
-	id := w.Store.AddPage(page.mapChildren(func(child *ExtentTree) *ExtentTree { return w.writePages(child, shared) }))
+	id, isWritten := w.written[tree]
+	if isWritten {
+		w.addedCounts[id]++
+		return tree.newReference(id)
+	}
+	id = w.Store.AddPage(page.mapChildren(w.writePages))
 	if tree.isDamaged(page) {
 		w.err = fmt.Errorf("page of an extent tree: %w", ErrMemoryDamaged)
 	}
-	w.written = append(w.written, writtenNode{tree, id})
+	w.written[tree] = id
 	return tree.newReference(id)
 }
 
-func (w *TreeWriter) deletePages(tree *ExtentTree, shared map[PageID]bool) error {
-	if shared[tree.id] {
+// Finish follows the last ReplaceTree. It deletes the pages that nothing refers to, and stores the counts of the others.
+func (w *TreeWriter) Finish() error {
+	for _, tree := range w.replaced {
+		if err := w.releasePage(tree); err != nil {
+			return err
+		}
+	}
+	maps.DeleteFunc(w.addedCounts, func(_ PageID, count int64) bool { return count == 0 })
+	for _, id := range slices.SortedFunc(maps.Keys(w.addedCounts), func(a, b PageID) int { return slices.Compare(a[:], b[:]) }) {
+		shareCount, err := w.Store.GetShareCount(id)
+		if err != nil {
+			return err
+		}
+		w.Store.SetShareCount(id, shareCount+w.addedCounts[id])
+	}
+	return nil
+}
+
+func (w *TreeWriter) releasePage(tree *ExtentTree) error {
+	w.addedCounts[tree.id]--
+	addedCount := w.addedCounts[tree.id]
+	if addedCount >= 0 {
 		return nil
 	}
+	shareCount, err := w.Store.GetShareCount(tree.id)
+	if err != nil || shareCount+addedCount >= 0 {
+		return err
+	}
+	delete(w.addedCounts, tree.id)
 	w.Store.DeletePage(tree.id)
+	if shareCount > 0 {
+		w.Store.SetShareCount(tree.id, 0)
+	}
 	if tree.isLeaf {
 		return nil
 	}
 	page, err := w.Store.LoadPage(tree.id)
 	for index := 0; err == nil && index < len(page.children); index++ {
-		err = w.deletePages(page.children[index], shared)
+		err = w.releasePage(page.children[index])
 	}
 	return err
 }
@@ -105,9 +143,9 @@ func (w *TreeWriter) deletePages(tree *ExtentTree, shared map[PageID]bool) error
 // ReleasePages frees the written pages, also in later revisions that share them.
 // The store must hold them by now.
 func (w *TreeWriter) ReleasePages() {
-	for _, written := range w.written {
-		written.node.id = written.id
-		written.node.page.Store(nil)
+	for node, id := range w.written {
+		node.id = id
+		node.page.Store(nil)
 	}
 	w.written = nil
 }

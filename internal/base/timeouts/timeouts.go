@@ -39,6 +39,19 @@ const (
 	RouterValidity = 1500 * time.Millisecond
 )
 
+// Short leases of voters. Late answers and timers add slack to each. See journal/short-leases.md.
+const (
+	// SiblingRenewal and RemoteRenewal are the ages at which a voter asks for a new grant from its own site and from another.
+	SiblingRenewal = 20 * time.Millisecond
+	RemoteRenewal  = 60 * time.Millisecond
+	// ShortAnswer is the time beyond the round trip after which it also asks another voter.
+	ShortAnswer = 15 * time.Millisecond
+	// ShortSilence is the time beyond the round trip after which it suspects the one that has not answered.
+	ShortSilence = 35 * time.Millisecond
+	// ShortLeaseMargin is what remains of a grant when the other voter's has arrived.
+	ShortLeaseMargin = 30 * time.Millisecond
+)
+
 // Progress of disks, links and the log.
 const (
 	// DiskProbe is the longest time for which a metadata process does not sync its log.
@@ -51,6 +64,9 @@ const (
 	LinkProbe = time.Second
 	// SendStall is the time after which such a leader steps down, if those messages reach no quorum either.
 	SendStall = 3 * time.Second
+	// BlackHole is the time without a commit after which a stream's leader sends a small and a large probe,
+	// and the time after the answers to the small one at which it steps down unless the large one is answered too.
+	BlackHole = 90 * time.Millisecond
 	// SendBacklog is the age of the oldest entry without a quorum at which, after as long again, only one site's leader steps down.
 	SendBacklog = time.Second
 	// Finality is the log time after its timestamp by which a batch is visible to every read, or can never commit.

@@ -24,6 +24,9 @@ import (
 	"tierstore.example/tierstore/internal/server/objectserver"
 )
 
+// InitialSecret is the secret with which a node starts.
+const InitialSecret = "the secret of a test cluster"
+
 // Options configures a Cluster.
 type Options struct {
 	// ClusterVersion is protocol.Newest by default.
@@ -77,7 +80,7 @@ func (c *Cluster) startServer(index int) {
 	var err error
 	n.server, err = objectserver.New(objectserver.Config{
 		Self: id, Network: c.network.GetNetwork(id), Metadata: blockingSubmitter{metadata}, Cluster: &c.maps, IsServing: n.isServing,
-		Storage: c.Storage, Secret: []byte("the secret of a test cluster"), Limits: c.options.Limits,
+		Storage: c.Storage, Secrets: [][]byte{[]byte(InitialSecret)}, Limits: c.options.Limits,
 	})
 	if err != nil {
 		c.t.Fatal(err)
@@ -179,6 +182,17 @@ func (c *Cluster) SetPaused(nodeIndex int, isPaused bool) { c.nodes[nodeIndex].s
 // SetServing makes a node refuse requests, like one in a cut-off site, or accept them.
 func (c *Cluster) SetServing(nodeIndex int, isServing bool) {
 	c.nodes[nodeIndex].isCutOff.Store(!isServing)
+}
+
+// SetSecrets makes a node accept secrets, and sign with the first.
+func (c *Cluster) SetSecrets(nodeIndex int, secrets ...string) {
+	var keys [][]byte
+	for _, secret := range secrets {
+		keys = append(keys, []byte(secret))
+	}
+	if err := c.nodes[nodeIndex].server.SetSecrets(keys); err != nil {
+		c.t.Fatal(err)
+	}
 }
 
 // GetRequestCount returns the lookups and submissions that a node has made.

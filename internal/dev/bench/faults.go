@@ -86,6 +86,9 @@ func getLostSites(routing load.Routing) []int {
 func (r *run) validateFaults(context.Context) error {
 	for _, fault := range r.workload.Faults {
 		name, isNode := strings.CutPrefix(fault.Target, "node:")
+		if disk, isDisk := strings.CutPrefix(fault.Target, "disk:"); isDisk {
+			name, _, isNode = strings.Cut(disk, "/")
+		}
 		if nodes := r.target.GetNodes(); isNode && name != "any" && !strings.HasPrefix(name, "any@") &&
 			!slices.ContainsFunc(nodes, func(node cluster.Node) bool { return node.Name == name }) {
 			return fmt.Errorf("fault target %s names no node; the first node is %s: %w", fault.Target, nodes[0].Name, object.ErrInvalid)

@@ -87,10 +87,16 @@ func (r *run) logEverySecond(ctx context.Context) error {
 			return err
 		}
 		var total report.Progress
-		for _, part := range parts {
+		readTails := make([]time.Duration, len(parts))
+		for index, part := range parts {
 			total.Merge(part)
+			readTails[index] = part.GetReadP99()
 		}
-		r.LogProgress("%.0f s: %v", end.Seconds(), &total)
+		line := total.String()
+		if len(r.links) > 1 {
+			line += "; read p99 of " + formatSpread(r.links, readTails)
+		}
+		r.LogProgress("%.0f s: %s", end.Seconds(), line)
 	}
 	return nil
 }

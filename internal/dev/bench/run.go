@@ -117,12 +117,10 @@ func (r *run) callAll(ctx context.Context, use func(ctx context.Context, index i
 }
 
 func (r *run) preload(ctx context.Context) error {
-	start := time.Now()
 	r.LogProgress("preloading %.1f MiB", float64(r.workload.GetPreloadedBytes())/(1<<20))
-	if err := r.callAll(ctx, func(ctx context.Context, _ int, link *Link) error { return link.call(ctx, "Preload", true, nil) }); err != nil {
+	if err := r.runPhase(ctx, "preload", func(ctx context.Context, link *Link) error { return link.call(ctx, "Preload", true, nil) }); err != nil {
 		return err
 	}
-	r.LogProgress("preloaded in %.1f s", time.Since(start).Seconds())
 	notes, err := r.target.Settle(ctx)
 	r.report.Notes = append(r.report.Notes, notes...)
 	if r.workload.Interface == workload.InterfaceS3 && slices.ContainsFunc(r.workload.Operations, func(operation *workload.Operation) bool {

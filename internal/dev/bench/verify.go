@@ -65,7 +65,7 @@ func (r *run) audit(ctx context.Context) error {
 	keys = slices.Compact(keys)
 	r.report.Check.AuditedSites = sites
 	r.LogProgress("auditing %d keys from sites %v", len(keys), sites)
-	return r.callAll(ctx, func(ctx context.Context, _ int, link *Link) error {
+	return r.runPhase(ctx, "audit", func(ctx context.Context, link *Link) error {
 		peers := slices.DeleteFunc(slices.Clone(r.links), func(other *Link) bool { return other.role.Site != link.role.Site })
 		position := slices.Index(peers, link)
 		return link.call(ctx, "Audit", load.AuditRequest{Keys: keys[len(keys)*position/len(peers) : len(keys)*(position+1)/len(peers)], Sites: sites}, nil)

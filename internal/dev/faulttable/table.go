@@ -30,9 +30,10 @@ type Table struct {
 	cutLinkBits [MaxNodeID + 1][(MaxNodeID + 1) / 64]atomic.Uint64
 }
 
-// Open maps the table at path for the life of the process, creating it if absent.
-func Open(path string) (*Table, error) {
-	const size = int(unsafe.Sizeof(Table{}))
+// mapFile maps the T at path for the life of the process, creating it if absent.
+func mapFile[T any](path string) (*T, error) {
+	var mapped *T
+	size := int(unsafe.Sizeof(*mapped))
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, fmt.Errorf("open fault table: %w", err)
@@ -45,7 +46,15 @@ func Open(path string) (*Table, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map fault table %s: %w", path, err)
 	}
-	table := (*Table)(unsafe.Pointer(&memory[0]))
+	return (*T)(unsafe.Pointer(&memory[0])), nil
+}
+
+// Open maps the table at path for the life of the process, creating it if absent.
+func Open(path string) (*Table, error) {
+	table, err := mapFile[Table](path)
+	if err != nil {
+		return nil, err
+	}
 	table.version.CompareAndSwap(0, formatVersion)
 	if version := table.version.Load(); version != formatVersion {
 		return nil, fmt.Errorf("fault table %s has format version %d, expected %d: %w", path, version, formatVersion, object.ErrInvalid)

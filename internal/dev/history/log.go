@@ -30,7 +30,9 @@ type Keyed interface {
 // of a hot key wait for one mutex.
 type Log[T Keyed] struct {
 	stages [stageCount]logStage[T]
-	shards [shardCount]chunkList[T]
+	// recentStages holds pointers into stages, so that each processor keeps to one that is in its cache.
+	recentStages sync.Pool
+	shards       [shardCount]chunkList[T]
 }
 
 type logStage[T Keyed] struct {
@@ -53,7 +55,10 @@ func (c *chunkList[T]) add(record T) {
 
 // Append adds a record. It is safe for concurrent use with itself only.
 func (l *Log[T]) Append(record T) {
-	stage := &l.stages[rand.N(stageCount)]
+	stage, isRecent := l.recentStages.Get().(*logStage[T])
+	if !isRecent {
+		stage = &l.stages[rand.N(stageCount)]
+	}
 	for attempt := 0; !stage.mutex.TryLock(); attempt++ {
 		stage = &l.stages[rand.N(stageCount)]
 		if attempt == stageCount {
@@ -63,6 +68,7 @@ func (l *Log[T]) Append(record T) {
 	}
 	stage.chunks.add(record)
 	stage.mutex.Unlock()
+	l.recentStages.Put(stage)
 }
 
 func (l *Log[T]) flushStages() {

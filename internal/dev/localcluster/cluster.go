@@ -27,6 +27,7 @@ import (
 
 const (
 	loopbackHost       = "127.0.0.1"
+	dataDirectoryName  = "data"
 	optionsFileName    = "dev.yaml"
 	faultTableFileName = "faults"
 )
@@ -43,6 +44,10 @@ type Options struct {
 	NodesPerSite int `yaml:"nodes_per_site"`
 	// MetadataNodesPerSite defaults to 3. Further metadata nodes do not vote at first.
 	MetadataNodesPerSite int `yaml:"metadata_nodes_per_site"`
+	// DisksPerNode is the number of block directories. With zero, blocks are in the data directory.
+	DisksPerNode int `yaml:"disks_per_node,omitempty"`
+	// RacksPerSite, unless zero, puts node J into rack J modulo RacksPerSite.
+	RacksPerSite int `yaml:"racks_per_site,omitempty"`
 	// RoundTrips is the delay between sites 0-1, 0-2 and 1-2. Zero injects none.
 	RoundTrips [3]time.Duration `yaml:"round_trips,flow"`
 	// Mount mounts the volume once per site.
@@ -51,6 +56,8 @@ type Options struct {
 	HasSupervisedMounts bool `yaml:"supervised_mounts,omitempty"`
 	// MountMemoryLimit is the memory of each mount. Zero selects the mount's default.
 	MountMemoryLimit yamlfile.Size `yaml:"mount_memory_limit,omitempty"`
+	// HasWriteBehind gives the mounts the flag --acknowledge fsync.
+	HasWriteBehind bool `yaml:"write_behind,omitempty"`
 	// Settings apply to every node. The default memory limit is a share of the machine.
 	Settings config.Settings `yaml:"settings,omitempty"`
 }
@@ -77,9 +84,10 @@ type Cluster struct {
 	// Binary is the executable of the processes that start from now on.
 	Binary string
 
-	ports  [cluster.SiteCount][]int
-	faults *faulttable.Table
-	// portLocks holds the locks of assignPorts until this value is collected or the program exits.
+	ports      [cluster.SiteCount][]int
+	faults     *faulttable.Table
+	diskFaults *faulttable.DiskTable
+	// portLocks holds the locks of assignPorts and Open until this value is collected or the program exits.
 	portLocks []*os.File
 }
 
@@ -129,18 +137,33 @@ func Open(directory string) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.Nodes = c.GetNodes()
-	c.faults, err = OpenFaultTable(c.Directory)
-	return c, err
+	portLock, err := c.lockAssignedPorts()
+	if err != nil {
+		return nil, err
+	}
+	c.Nodes, c.portLocks = c.GetNodes(), []*os.File{portLock}
+	return c, c.openFaultTables()
 }
 
-func (o *Options) validate(previousNodesPerSite int) error {
+func (c *Cluster) openFaultTables() (err error) {
+	c.faults, err = OpenFaultTable(c.Directory)
+	if err == nil {
+		c.diskFaults, err = OpenDiskTable(c.Directory)
+	}
+	return err
+}
+
+func (o *Options) validate(previousNodesPerSite, previousDisksPerNode int) error {
 	const maxNodesPerSite = faulttable.MaxNodeID / cluster.SiteCount
 	switch {
 	case o.NodesPerSite < topology.VotersPerSite || o.NodesPerSite > maxNodesPerSite:
 		return fmt.Errorf("nodes per site is %d, expected %d to %d: %w", o.NodesPerSite, topology.VotersPerSite, maxNodesPerSite, object.ErrInvalid)
 	case o.NodesPerSite < previousNodesPerSite:
 		return fmt.Errorf("nodes per site is %d, but the cluster has %d and can only grow: %w", o.NodesPerSite, previousNodesPerSite, object.ErrInvalid)
+	case o.DisksPerNode < previousDisksPerNode || o.DisksPerNode > faulttable.MaxDiskCount:
+		return fmt.Errorf("disks per node is %d, expected %d to %d, since it can only grow: %w", o.DisksPerNode, previousDisksPerNode, faulttable.MaxDiskCount, object.ErrInvalid)
+	case o.RacksPerSite < 0:
+		return fmt.Errorf("racks per site is %d, expected at least 0: %w", o.RacksPerSite, object.ErrInvalid)
 	case o.MetadataNodesPerSite > o.NodesPerSite:
 		return fmt.Errorf("metadata nodes per site is %d, expected at most the %d nodes per site: %w", o.MetadataNodesPerSite, o.NodesPerSite, object.ErrInvalid)
 	case min(o.RoundTrips[0], o.RoundTrips[1], o.RoundTrips[2]) < 0:
@@ -154,7 +177,7 @@ func (o *Options) validate(previousNodesPerSite int) error {
 func (c *Cluster) Reconfigure(binary string, options Options) (err error) {
 	options.NodesPerSite = cmp.Or(options.NodesPerSite, topology.VotersPerSite)
 	options.MetadataNodesPerSite = cmp.Or(options.MetadataNodesPerSite, topology.VotersPerSite)
-	if err := options.validate(len(c.ports[0])); err != nil {
+	if err := options.validate(len(c.ports[0]), c.Options.DisksPerNode); err != nil {
 		return err
 	}
 	c.Binary, err = filepath.Abs(binary)
@@ -170,8 +193,7 @@ func (c *Cluster) Reconfigure(binary string, options Options) (err error) {
 		return err
 	}
 	c.Deployment, c.Nodes = deployment, deployment.GetNodes()
-	c.faults, err = OpenFaultTable(c.Directory)
-	if err != nil {
+	if err := c.openFaultTables(); err != nil {
 		return err
 	}
 	for index, pair := range sitePairs {
@@ -187,7 +209,7 @@ func (c *Cluster) Reconfigure(binary string, options Options) (err error) {
 
 func (c *Cluster) buildTopology() *topology.Topology {
 	result := &topology.Topology{
-		Name: "dev", DataDirectory: "data", AllowSharedHosts: true, IsDevelopment: true,
+		Name: "dev", DataDirectory: dataDirectoryName, AllowSharedHosts: true, IsDevelopment: true,
 		Sites: make([]topology.Site, cluster.SiteCount),
 	}
 	for site, ports := range c.ports {
@@ -196,8 +218,13 @@ func (c *Cluster) buildTopology() *topology.Topology {
 			if c.IsRemoved(name) {
 				continue
 			}
+			hardware := config.Hardware{BlockDirectories: c.listBlockDirectories()}
+			if c.Options.RacksPerSite > 0 {
+				hardware.Rack = fmt.Sprint("r", index%c.Options.RacksPerSite)
+			}
 			result.Sites[site].Nodes = append(result.Sites[site].Nodes, topology.Node{
-				Host: loopbackHost, Name: name, Port: port, Metadata: &isMetadata, Settings: c.buildSettings(isMetadata, port),
+				Hardware: hardware,
+				Host:     loopbackHost, Name: name, Port: port, Metadata: &isMetadata, Settings: c.buildSettings(isMetadata, port),
 			})
 		}
 	}
@@ -246,7 +273,7 @@ func (c *Cluster) GetMountPath(site int) string {
 
 // GetDataDirectory returns the directory that stands for a node's disk.
 func (c *Cluster) GetDataDirectory(name string) string {
-	return filepath.Join(c.GetNodeDirectory(name), "data")
+	return filepath.Join(c.GetNodeDirectory(name), dataDirectoryName)
 }
 
 // GetLogPath returns the log of a node, or of the mount "mount-I" of site I.

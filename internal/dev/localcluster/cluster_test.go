@@ -1,7 +1,6 @@
 package localcluster
 
 import (
-	"runtime"
 	"slices"
 	"testing"
 )
@@ -11,10 +10,12 @@ func TestStoppedClustersShareNoPorts(t *testing.T) {
 	owners := make(map[int]int)
 	for index := range clusters {
 		c := &clusters[index]
-		c.Options.NodesPerSite = 3
+		// Other processes need ports too, and a large cluster needs hundreds of consecutive ones.
+		c.Options.NodesPerSite = 1
 		if err := c.assignPorts(); err != nil {
 			t.Fatal(err)
 		}
+		t.Cleanup(func() { c.portLocks[0].Close() })
 		for _, firstPort := range slices.Concat(c.ports[:]...) {
 			for port := firstPort; port < firstPort+portsPerNode; port++ {
 				if owner, isAssigned := owners[port]; isAssigned {
@@ -24,5 +25,4 @@ func TestStoppedClustersShareNoPorts(t *testing.T) {
 			}
 		}
 	}
-	runtime.KeepAlive(clusters)
 }

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-	"time"
 
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/dev/diskfault"
 )
 
 // The fault actions.
@@ -41,7 +41,7 @@ const (
 )
 
 // SlowDiskDelay is the latency of a slow disk.
-const SlowDiskDelay = 50 * time.Millisecond
+const SlowDiskDelay = diskfault.SlowDelay
 
 // Actions lists the fault actions.
 var Actions = []string{
@@ -61,6 +61,8 @@ type Fault struct {
 	Nodes []string `json:"nodes"`
 	// Peers names the nodes on the other side of a partition.
 	Peers []string `json:"peers,omitempty"`
+	// Disk is set instead of Nodes for a fault of one block directory.
+	Disk *Disk `json:"disk,omitempty"`
 }
 
 func (s *state) hasFault(name string, actions ...string) bool {
@@ -70,12 +72,16 @@ func (s *state) hasFault(name string, actions ...string) bool {
 }
 
 // InjectFault returns once action is in force on target, which is site:I,
-// node:NAME, node:any, node:any@I, link:I-J (sites or node names) or all.
+// node:NAME, node:any, node:any@I, link:I-J (sites or node names), disk:NODE/I or all.
 func (c *Cluster) InjectFault(ctx context.Context, action, target string) (fault Fault, err error) {
 	if !slices.Contains(Actions, action) {
 		return fault, fmt.Errorf("action is %q, expected one of %s: %w", action, strings.Join(Actions, ", "), object.ErrInvalid)
 	}
 	err = c.updateState(func(s *state) error {
+		if strings.HasPrefix(target, "disk:") {
+			fault, err = c.injectDiskFault(s, action, target)
+			return err
+		}
 		nodes, peers, err := c.resolveTarget(s, target)
 		if err != nil {
 			return err
@@ -178,6 +184,9 @@ func (c *Cluster) removeFaults(s *state, isSelected func(Fault) bool) {
 	}
 	for _, fault := range previous {
 		c.writeFaultTable(fault, false, retained)
+		if fault.Disk != nil {
+			c.writeDiskTable(s, *fault.Disk)
+		}
 	}
 	for name, p := range s.Processes {
 		stat, _ := p.inspect()

@@ -113,6 +113,9 @@ func (c *Cluster) startNodes(s *state, nodes []cluster.Node) error {
 		if s.Processes[node.Name].isAlive() || s.hasFault(node.Name, stoppingActions...) {
 			continue
 		}
+		if err := c.createDisks(node.Name); err != nil {
+			return err
+		}
 		share := cpuShare{maxProcs: getMaxProcs(c.countSharers(node.Metadata))}
 		// Hundreds of processes that start together would starve the metadata nodes until their leases end.
 		if !node.Metadata && len(c.Nodes) > crowdedNodesPerCore*runtime.NumCPU() {
@@ -201,6 +204,9 @@ func (c *Cluster) startMounts(ctx context.Context, s *state) error {
 		}
 		superviseFlag := fmt.Sprint("--supervise=", c.Options.HasSupervisedMounts)
 		arguments := []string{"mount", superviseFlag, "--config", c.GetSiteOnlyConfigPath(site), path}
+		if c.Options.HasWriteBehind {
+			arguments = append(arguments, "--acknowledge=fsync")
+		}
 		if c.Options.MountMemoryLimit != 0 {
 			arguments = append(arguments, "--memory-limit", c.Options.MountMemoryLimit.String())
 		}

@@ -53,6 +53,11 @@ func lockPorts(file *os.File, command int, lockType int16, firstPort, portCount 
 
 // reservePorts reports whether the ports were neither reserved nor bound, and then keeps a shared lock on them.
 func (c *Cluster) reservePorts(firstPort, portCount int) bool {
+	// Nothing locks the ports of a cluster that is down.
+	isOverlapping := func(assigned int) bool { return assigned < firstPort+portCount && firstPort < assigned+portsPerNode }
+	if slices.ContainsFunc(slices.Concat(c.ports[:]...), isOverlapping) {
+		return false
+	}
 	file, err := os.OpenFile(os.DevNull, os.O_RDWR, 0)
 	if err != nil {
 		return false

@@ -76,7 +76,7 @@ func (c *Cluster) resolveTarget(s *state, target string) (nodes, peers []cluster
 			peers, err = c.resolveLinkEnd(s, to)
 		}
 	default:
-		err = fmt.Errorf("target is %q, expected site:I, node:NAME, node:any, node:any@I, link:I-J with I and J different, or all: %w", target, object.ErrInvalid)
+		err = fmt.Errorf("target is %q, expected site:I, node:NAME, node:any, node:any@I, link:I-J with I and J different, disk:NODE/I or all: %w", target, object.ErrInvalid)
 	}
 	return nodes, peers, err
 }

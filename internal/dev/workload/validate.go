@@ -29,7 +29,7 @@ const (
 	defaultRangeLength = 64 << 10
 )
 
-var faultTargetPattern = regexp.MustCompile(`^(site:[0-2]|link:[0-2]-[0-2]|node:any(@[0-2])?|node:[^@]+)$`)
+var faultTargetPattern = regexp.MustCompile(`^(site:[0-2]|link:[0-2]-[0-2]|node:any(@[0-2])?|node:[^@]+|disk:[^/]+/[0-9]+)$`)
 
 // normalizeChoice lowers the case of value and checks that it is one of choices.
 func normalizeChoice[T ~string](name string, value *T, choices ...T) error {
@@ -246,7 +246,10 @@ func (w *Workload) validateFaults() error {
 		}
 		fault.Target = normalizeWord(fault.Target)
 		if !faultTargetPattern.MatchString(fault.Target) {
-			return fmt.Errorf("faults[%d]: target is %q, expected site:I, node:NAME, node:any, node:any@I or link:I-J with sites 0 to 2", index, fault.Target)
+			return fmt.Errorf("faults[%d]: target is %q, expected site:I, node:NAME, node:any, node:any@I, disk:NODE/I or link:I-J with sites 0 to 2", index, fault.Target)
+		}
+		if strings.HasPrefix(fault.Target, "disk:") && fault.Action == "partition" {
+			return fmt.Errorf("faults[%d]: %s is a disk, which cannot be partitioned", index, fault.Target)
 		}
 		if strings.HasPrefix(fault.Target, "link:") && (fault.Action != "partition" || fault.Target[5] == fault.Target[7]) {
 			return fmt.Errorf("faults[%d]: %s of %s: a link joins two different sites and can only be partitioned", index, fault.Action, fault.Target)

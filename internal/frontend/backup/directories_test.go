@@ -69,7 +69,7 @@ func TestRestoreDoesNotWidenAccess(t *testing.T) {
 }
 
 func TestFirstFormatKeepsDirectoriesClosedUntilTheirEntry(t *testing.T) {
-	store, archive := clienttest.New(t), bytes.NewBufferString(magic+firstFormatVersion+"\n")
+	store, archive := clienttest.New(t), bytes.NewBufferString(magic+formatVersions[kindFirstHeader]+"\n")
 	require.NoError(t, writeRecord(archive, &record{kind: kindFirstHeader}))
 	writeEntry := func(key string, mode uint32, size int64) {
 		info := clientcore.Info{Size: size, Attributes: clientcore.Attributes{Mode: mode, UID: 7}}

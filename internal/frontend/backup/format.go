@@ -4,14 +4,20 @@
 // A stream is a magic line with the format version, a header record, an entry
 // record and its content for each object, and a trailer record. A record is its
 // length, its encoding and a checksum; content is followed by a checksum.
+//
+// Format 3 is in key order, omits holes, and may hold only the changes since another backup.
+// A cluster that is not finalized gets format 2, which the previous release can restore.
 package backup
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -22,10 +28,7 @@ import (
 
 const (
 	magic         = "tierstore backup "
-	formatVersion = "2"
-	// firstFormatVersion has a header of kindFirstHeader, without ancestors.
-	firstFormatVersion = "1"
-	maxRecordSize      = 2 << 20
+	maxRecordSize = 2 << 20
 	// maxBufferedSize is the largest object that is held in memory as a whole.
 	maxBufferedSize = 1 << 20
 )
@@ -37,7 +40,16 @@ const (
 	kindEntry
 	kindTrailer
 	kindHeader
+	kindOrderedHeader
+	// kindRunEntry has its content in runs, and kindDeletion has none.
+	kindRunEntry
+	kindDeletion
 )
+
+// formatVersions holds the format that has each kind of header. kindFirstHeader has no ancestors.
+var formatVersions = map[recordKind]string{kindFirstHeader: "1", kindHeader: "2", kindOrderedHeader: "3"}
+
+func (k recordKind) isEntry() bool { return k == kindEntry || k == kindRunEntry || k == kindDeletion }
 
 // Summary describes a backup.
 type Summary struct {
@@ -45,6 +57,8 @@ type Summary struct {
 	ObjectCount, ObjectBytes int64
 	// Snapshot is the version of the source cluster that the backup holds.
 	Snapshot object.Timestamp
+	// Base is the Snapshot of the backup that an incremental one continues, or zero. ObjectCount then includes the deletions.
+	Base object.Timestamp
 }
 
 // ancestor is a directory above a backup's prefix, with its mode and owner.
@@ -74,20 +88,34 @@ type record struct {
 // Code implements codec.Message.
 func (r *record) Code(c *codec.Coder) {
 	codec.Uint(c, &r.kind)
-	if r.kind == kindEntry {
+	if r.kind.isEntry() {
 		codec.String(c, &r.key)
 		r.info.Code(c)
+		r.codeExpiry(c)
 	} else {
 		codec.String(c, &r.summary.Prefix)
 		codec.Int(c, &r.summary.ObjectCount)
 		codec.Int(c, &r.summary.ObjectBytes)
 		codec.Uint(c, &r.summary.Snapshot)
 	}
-	if r.kind == kindHeader {
+	if r.kind == kindHeader || r.kind == kindOrderedHeader {
 		codec.Messages(c, &r.ancestors)
 	}
-	if c.IsDecoding() && (r.kind > kindHeader || r.info.Size < 0) {
+	if r.kind == kindOrderedHeader {
+		codec.Uint(c, &r.summary.Base)
+	}
+	if c.IsDecoding() && (r.kind > kindDeletion || r.info.Size < 0) {
 		c.Fail("unknown record kind or negative size")
+	}
+}
+
+// codeExpiry ends the entry of an object that has a TTL. Its deadline is in the log time of the source, so that an incremental backup need not repeat it.
+func (r *record) codeExpiry(c *codec.Coder) {
+	if expiry, hasTTL := r.info.GetExpiry(); hasTTL || c.IsDecoding() && !c.IsAtEnd() {
+		expiry.Code(c)
+		if c.IsDecoding() {
+			r.info.SetExpiry(expiry)
+		}
 	}
 }
 
@@ -144,54 +172,62 @@ func readRecord(input io.Reader) (r record, _ error) {
 	return r, codec.Decode(encoded, &r)
 }
 
-// readContent copies size bytes to output, and then verifies them.
-func readContent(input io.Reader, output io.Writer, size int64) error {
-	hash := xxh3.New()
-	if _, err := io.CopyN(output, io.TeeReader(input, hash), size); err != nil {
-		return describeReadError(err)
-	}
-	return verifyChecksum(input, hash.Sum64())
-}
-
 func readHeader(input *bufio.Reader) (record, error) {
 	line, err := input.ReadSlice('\n')
 	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, bufio.ErrBufferFull) {
 		return record{}, err
 	}
+	if bytes.HasPrefix(line, []byte(encryptionMagic)) {
+		return record{}, fmt.Errorf("the backup is encrypted; pass the file of its private key with --identity: %w", object.ErrPermission)
+	}
 	if len(line) <= len(magic) || string(line[:len(magic)]) != magic {
 		return record{}, fmt.Errorf("input starts with %.20q and is not a backup: %w", line, object.ErrInvalid)
 	}
 	version := string(line[len(magic) : len(line)-1])
-	headerKind, isKnown := map[string]recordKind{firstFormatVersion: kindFirstHeader, formatVersion: kindHeader}[version]
-	if !isKnown {
-		return record{}, fmt.Errorf("backup has format version %.20q; this program reads versions %s and %s: %w",
-			version, firstFormatVersion, formatVersion, object.ErrInvalid)
+	if !slices.Contains(slices.Collect(maps.Values(formatVersions)), version) {
+		return record{}, fmt.Errorf("backup has format version %.20q; this program reads versions 1 to %d: %w", version, len(formatVersions), object.ErrInvalid)
 	}
 	header, err := readRecord(input)
-	if err == nil && header.kind != headerKind {
+	if err == nil && formatVersions[header.kind] != version {
 		err = fmt.Errorf("backup starts with a record of kind %d: %w", header.kind, object.ErrCorrupt)
 	}
 	return header, err
 }
 
+// entryReader reads the records after a header.
+type entryReader struct {
+	input *bufio.Reader
+	// summary counts the entries so far, and is that of the trailer after the last.
+	summary Summary
+}
+
+// readEntry returns the next entry, whose content the caller must read, or nil after the last.
+func (r *entryReader) readEntry() (*record, error) {
+	count, size := r.summary.ObjectCount, r.summary.ObjectBytes
+	next, err := readRecord(r.input)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("record after object %d: %w", count, err)
+	case next.kind.isEntry():
+		r.summary.ObjectCount, r.summary.ObjectBytes = count+1, size+next.info.Size
+		return &next, nil
+	case next.kind != kindTrailer || next.summary.ObjectCount != count || next.summary.ObjectBytes != size:
+		return nil, fmt.Errorf("backup has %d objects of %d bytes, its trailer %+v: %w", count, size, next.summary, object.ErrCorrupt)
+	}
+	r.summary = next.summary
+	return nil, checkEnd(r.input)
+}
+
 // readEntries calls consume, which must read the content, for each entry.
 func readEntries(input *bufio.Reader, consume func(*record) error) (Summary, error) {
-	var count, size int64
-	for {
-		next, err := readRecord(input)
-		if err != nil {
-			return Summary{}, fmt.Errorf("record after object %d: %w", count, err)
+	for r := (entryReader{input: input}); ; {
+		next, err := r.readEntry()
+		if next == nil {
+			return r.summary, err
 		}
-		if next.kind != kindEntry {
-			if next.kind != kindTrailer || next.summary.ObjectCount != count || next.summary.ObjectBytes != size {
-				return Summary{}, fmt.Errorf("backup has %d objects of %d bytes, its trailer %+v: %w", count, size, next.summary, object.ErrCorrupt)
-			}
-			return next.summary, checkEnd(input)
-		}
-		if err := consume(&next); err != nil {
+		if err := consume(next); err != nil {
 			return Summary{}, fmt.Errorf("key %q: %w", next.key, err)
 		}
-		count, size = count+1, size+next.info.Size
 	}
 }
 
@@ -216,11 +252,16 @@ func Verify(input io.Reader) (Summary, error) { return List(input, func(string, 
 // List is Verify, and calls visit for each object in the order of the backup.
 func List(input io.Reader, visit func(key string, info *object.Info)) (Summary, error) {
 	buffered := bufio.NewReaderSize(input, maxBufferedSize)
-	if _, err := readHeader(buffered); err != nil {
+	header, err := readHeader(buffered)
+	if err != nil {
 		return Summary{}, err
 	}
-	return readEntries(buffered, func(entry *record) error {
-		visit(entry.key, &entry.info)
-		return readContent(buffered, io.Discard, entry.info.Size)
+	summary, err := readEntries(buffered, func(entry *record) error {
+		if entry.kind != kindDeletion {
+			visit(entry.key, &entry.info)
+		}
+		return readContent(buffered, entry, discardRuns)
 	})
+	summary.Base = header.summary.Base
+	return summary, err
 }

@@ -32,6 +32,16 @@ func newHoleFilter(output io.Writer, objectSize int64) *holeFilter {
 	return &holeFilter{output: output, minLength: max(minHoleLength, objectSize/maxHoleCount)}
 }
 
+// addRun implements runSink.
+func (f *holeFilter) addRun(kind runKind, length int64, data []byte) error {
+	if kind == runBase {
+		return errNoBase
+	}
+	f.zeroCount += length - int64(len(data))
+	_, err := f.Write(data)
+	return err
+}
+
 // Write implements io.Writer.
 func (f *holeFilter) Write(data []byte) (count int, _ error) {
 	for count < len(data) {

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -36,6 +35,8 @@ type restorer struct {
 	keyMapping
 	access       accessRules
 	mayOverwrite bool
+	// savedAt is the Snapshot of the backup.
+	savedAt object.Timestamp
 	// spool is an unlinked temporary file, or nil.
 	spool *os.File
 	// rewindInput points input at the first entry. It is nil unless the input has been verified.
@@ -89,7 +90,10 @@ func (r *restorer) restoreEntries(ctx context.Context) (Summary, error) {
 	restored := Summary{Prefix: r.destination}
 	summary, err := readEntries(r.input, func(entry *record) error {
 		if !r.Contains(entry.key) {
-			return readContent(r.input, io.Discard, entry.info.Size)
+			return readContent(r.input, entry, discardRuns)
+		}
+		if entry.kind == kindDeletion {
+			return fmt.Errorf("a full backup has a deletion: %w", object.ErrCorrupt)
 		}
 		restored.ObjectCount++
 		restored.ObjectBytes += entry.info.Size
@@ -109,9 +113,13 @@ func (r *restorer) restoreEntries(ctx context.Context) (Summary, error) {
 // prepareRestore reads the header, checks the destination and creates its ancestors.
 func (r *restorer) prepareRestore(ctx context.Context, input io.Reader, options *Options) error {
 	header, err := readHeader(r.input)
+	if err == nil && header.summary.Base != 0 {
+		err = newIncrementalError(&header)
+	}
 	if err == nil {
 		r.keyMapping, err = newKeyMapping(options, header.summary.Prefix)
 	}
+	r.savedAt = header.summary.Snapshot
 	collisions := newCollisionCheck(r.client)
 	if err == nil {
 		err = collisions.addDestination(ctx, r.destination)
@@ -175,7 +183,7 @@ func (r *restorer) restoreObject(ctx context.Context, entry *record) error {
 			return retryTransient(ctx, r.client, entry.key, upload)
 		})
 		filter := newHoleFilter(uploader, entry.info.Size)
-		err := readContent(r.input, filter, entry.info.Size)
+		err := readContent(r.input, entry, filter.addRun)
 		if err == nil {
 			err = filter.flushZeros()
 		}
@@ -190,12 +198,19 @@ func (r *restorer) restoreObject(ctx context.Context, entry *record) error {
 		r.commitBatch(ctx, uploader)
 		return ctx.Err()
 	}
-	content := bytes.NewBuffer(make([]byte, 0, entry.info.Size+bytes.MinRead))
-	if err := readContent(r.input, content, entry.info.Size); err != nil {
+	content := make([]byte, 0, entry.info.Size)
+	if err := readContent(r.input, entry, func(kind runKind, length int64, data []byte) error {
+		if kind == runBase {
+			return errNoBase
+		}
+		content = content[:len(content)+int(length)]
+		copy(content[len(content)-int(length):], data)
+		return nil
+	}); err != nil {
 		return err
 	}
-	r.batch = append(r.batch, pendingEntry{entry, clientcore.Bytes(content.Bytes())})
-	r.batchSize += content.Len() + len(entry.key)
+	r.batch = append(r.batch, pendingEntry{entry, clientcore.Bytes(content)})
+	r.batchSize += len(content) + len(entry.key)
 	for _, attribute := range entry.info.Extended {
 		r.batchSize += len(attribute.Name) + len(attribute.Value) + attributeOverhead
 	}
@@ -230,6 +245,7 @@ func (r *restorer) commitEntries(ctx context.Context, entries []pendingEntry) er
 	for index, entry := range entries {
 		attributes := entry.info.Attributes
 		attributes.Extended = s3record.GetRestoredAttributes(&entry.info, wallTime)
+		attributes.ResumeExpiry(&entry.info, r.savedAt)
 		mask := attributes.GetCopyMask()
 		if object.GetParent(entry.key) == r.getParent() {
 			r.access.applyRules(entry.key, &attributes)

@@ -138,7 +138,7 @@ func TestRestoreCreatesNoFileAndDirectoryOfOneName(t *testing.T) {
 
 // writeSyntheticArchive writes a backup of one object.
 func writeSyntheticArchive(output io.Writer, key string, info *object.Info, content io.Reader) error {
-	if _, err := io.WriteString(output, magic+firstFormatVersion+"\n"); err != nil {
+	if _, err := io.WriteString(output, magic+formatVersions[kindFirstHeader]+"\n"); err != nil {
 		return err
 	}
 	for _, next := range []record{{kind: kindFirstHeader}, {kind: kindEntry, key: key, info: *info}} {

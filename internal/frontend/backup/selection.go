@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"filippo.io/age"
+
 	"tierstore.example/tierstore/internal/base/diskio"
 	"tierstore.example/tierstore/internal/base/object"
 )
@@ -81,14 +83,14 @@ func scanSelection(input *bufio.Reader, header *record, selection Selection, out
 				access := object.Attributes{Mode: entry.info.Mode, UID: entry.info.UID, GID: entry.info.GID}
 				header.ancestors = append(header.ancestors, ancestor{entry.key, access})
 			}
-			return readContent(input, io.Discard, entry.info.Size)
+			return readContent(input, entry, discardRuns)
 		}
 		trailer.summary.ObjectCount++
 		trailer.summary.ObjectBytes += entry.info.Size
 		if err := cmp.Or(visit(entry.key), writeRecord(buffered, entry)); err != nil {
 			return err
 		}
-		return readContent(io.TeeReader(input, buffered), io.Discard, entry.info.Size)
+		return readContent(io.TeeReader(input, buffered), entry, discardRuns)
 	})
 	if err != nil {
 		return err
@@ -114,23 +116,36 @@ func (r *restorer) verifyInput(source io.Reader, header *record, visit func(key 
 		offset, err = file.Seek(0, io.SeekCurrent)
 		offset -= int64(r.input.Buffered())
 	}
-	output := io.Discard
-	if !canSeek || err != nil {
-		r.spool, err = diskio.CreateUnlinkedFile("")
-		if err != nil {
-			return fmt.Errorf("create a temporary file for the selected objects: %w", err)
-		}
-		file, output, offset = r.spool, r.spool, 0
+	scan := func(output io.Writer) error { return scanSelection(r.input, header, r.Selection, output, visit) }
+	if canSeek && err == nil {
+		err = scan(io.Discard)
+	} else {
+		offset = 0
+		file, err = r.writeSpool(scan)
+	}
+	if err != nil {
+		return fmt.Errorf("verify the backup before restoring: %w", err)
 	}
 	r.rewindInput = func() error {
 		r.input.Reset(file)
 		_, err := file.Seek(offset, io.SeekStart)
 		return err
 	}
-	if err := scanSelection(r.input, header, r.Selection, output, visit); err != nil {
-		return fmt.Errorf("verify the backup before restoring: %w", err)
-	}
 	return r.rewindInput()
+}
+
+// writeSpool fills r.spool by write, and returns a reader of it. The spool is encrypted to a
+// key that only this process has, so the objects of an encrypted backup reach no disk as plaintext.
+func (r *restorer) writeSpool(write func(io.Writer) error) (io.ReadSeeker, error) {
+	identity, err := age.GenerateHybridIdentity()
+	if err == nil {
+		r.spool, err = diskio.CreateUnlinkedFile("")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("create a temporary file for the selected objects: %w", err)
+	}
+	reader := &decryptingReader{source: sourceReader{Reader: r.spool}, identities: []age.Identity{identity}}
+	return reader, Encrypt(r.spool, []age.Recipient{identity.Recipient()}, write)
 }
 
 // visitKeys passes each restored key to visit, if verifyInput has run.
@@ -142,7 +157,7 @@ func (r *restorer) visitKeys(visit func(key string)) error {
 		if r.Contains(entry.key) {
 			visit(r.mapKey(entry.key))
 		}
-		return readContent(r.input, io.Discard, entry.info.Size)
+		return readContent(r.input, entry, discardRuns)
 	})
 	return cmp.Or(err, r.rewindInput())
 }

@@ -1,131 +1,223 @@
 package backup
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"io"
-	"strings"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
-	"tierstore.example/tierstore/internal/frontend/s3record"
 )
 
-// maxParallelReads hides the latency of the durable tier for small objects.
-const maxParallelReads = 64
+const (
+	// A chunk of small objects ends at maxChunkLength entries or maxChunkSize bytes. Reading
+	// maxParallelChunks at once hides the latency of the durable tier.
+	maxChunkLength, maxChunkSize, maxParallelChunks = 256, 8 << 20, 6
+)
 
-// directoryBatchCount is the number of directories whose times one request reads.
-const directoryBatchCount = 256
-
-type writer struct {
-	client  *clientcore.Client
-	mutex   sync.Mutex
-	output  *bufio.Writer
-	summary Summary
-	// directories holds the markers that await their times. Only the scan's visitor uses it.
-	directories []clientcore.Object
+// Source selects what a backup holds.
+type Source struct {
+	Prefix string
+	// Snapshot is the state to back up. If it is nil, that is the current one.
+	Snapshot *clientcore.Snapshot
+	// Base, unless it is nil, makes the backup incremental: it has what differs from that older snapshot.
+	Base *clientcore.Snapshot
 }
 
-// Write backs up the objects under prefix as of one snapshot, while writes
-// continue. Internal objects belong to their cluster and are left out. A prefix
-// that matches no object is an error.
+// Write is WriteSource for a full backup of the current objects under prefix.
 func Write(ctx context.Context, store *clientcore.Client, prefix string, output io.Writer) (Summary, error) {
-	w := writer{client: store, output: bufio.NewWriterSize(output, maxBufferedSize), summary: Summary{Prefix: prefix}}
-	directories, err := store.ReadAncestors(ctx, prefix)
-	if err != nil {
-		return Summary{}, err
-	}
-	header := record{kind: kindHeader, summary: w.summary}
-	for _, directory := range directories {
-		if directory.Mode != 0 {
-			header.ancestors = append(header.ancestors, ancestor{directory.Key, directory.Attributes})
-		}
-	}
-	_, err = w.output.WriteString(magic + formatVersion + "\n")
-	err = cmp.Or(err, writeRecord(w.output, &header))
-	if err != nil {
-		return Summary{}, err
-	}
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(maxParallelReads)
-	snapshot, err := store.Scan(groupCtx, prefix, func(entry clientcore.Object) error {
-		switch {
-		case strings.HasPrefix(entry.Key, clientcore.ReservedPrefix):
-		case object.IsDirectory(entry.Key):
-			// Blocks are certain to be retained only while the scan runs.
-			if w.directories = append(w.directories, entry); entry.Size > 0 || len(w.directories) == directoryBatchCount {
-				return w.flushDirectories(groupCtx)
-			}
-		case entry.Size > maxBufferedSize:
-			return w.writeObject(groupCtx, entry)
-		default:
-			group.Go(func() error { return w.writeObject(groupCtx, entry) })
-		}
-		return groupCtx.Err()
-	})
-	err = cmp.Or(group.Wait(), err)
-	if err == nil {
-		err = w.flushDirectories(ctx)
-	}
-	if err == nil && prefix != "" && w.summary.ObjectCount == 0 {
-		err = fmt.Errorf("no key starts with prefix %q: %w", prefix, clientcore.ErrNotFound)
-	}
-	if err != nil {
-		return Summary{}, err
-	}
-	w.summary.Snapshot = snapshot
-	return w.summary, cmp.Or(writeRecord(w.output, &record{kind: kindTrailer, summary: w.summary}), w.output.Flush())
+	return WriteSource(ctx, store, Source{Prefix: prefix}, output)
 }
 
-// flushDirectories writes w.directories with the times that a mount shows, which their markers
-// lack. The times have no history, so those of a directory that changes meanwhile are after the snapshot.
-func (w *writer) flushDirectories(ctx context.Context) error {
-	directories, keys := w.directories, make([]string, len(w.directories))
-	w.directories = nil
-	for index := range directories {
-		keys[index] = directories[index].Key
+// WriteSource backs up the objects of source as of one snapshot, while writes continue. Internal
+// objects belong to their cluster and are left out. A prefix that matches no object is an error.
+func WriteSource(ctx context.Context, store *clientcore.Client, source Source, output io.Writer) (summary Summary, _ error) {
+	if source.Snapshot != nil {
+		return writeSnapshot(ctx, source, output)
 	}
-	var times []clientcore.DirectoryTimes
-	err := retryTransient(ctx, w.client, "", func() (err error) {
-		times, err = w.client.GetDirectoryTimes(ctx, keys...)
+	isFinalized, err := store.IsFinalized(ctx)
+	if err != nil {
+		return Summary{}, err
+	} else if !isFinalized {
+		return writeUnordered(ctx, store, source.Prefix, output)
+	}
+	err = store.PinSnapshot(ctx, source.Prefix, func(snapshot *clientcore.Snapshot) (err error) {
+		source.Snapshot = snapshot
+		summary, err = writeSnapshot(ctx, source, output)
 		return err
 	})
-	for index := 0; err == nil && index < len(directories); index++ {
-		directory, stored := &directories[index], directories[index].Info
-		times[index].ApplyTo(&directory.Attributes)
-		if directory.ChangeTime != stored.ChangeTime || directory.ModifyTime != stored.ModifyTime {
-			directory.Extended = s3record.GetAttributesWithTimes(&stored, &directory.Attributes)
+	return summary, err
+}
+
+// difference is a key of a backup.
+type difference struct {
+	// Object does not exist if the key has been deleted. Its Data is set for up to maxBufferedSize bytes.
+	clientcore.Object
+	// base describes the key in Source.Base. Its Data is the range of Object.Data.
+	base clientcore.Object
+	// isOmitted marks a directory that is unchanged, even in its times.
+	isOmitted bool
+}
+
+// chunk is a run of differences, whose small contents are read while earlier chunks are written.
+type chunk struct {
+	differences []difference
+	size        int64
+	// isRead delivers the result of the read.
+	isRead chan error
+}
+
+type snapshotWriter struct {
+	Source
+	*streamWriter
+	client *clientcore.Client
+}
+
+func writeSnapshot(ctx context.Context, source Source, output io.Writer) (Summary, error) {
+	summary := Summary{Prefix: source.Prefix, Snapshot: source.Snapshot.GetVersion()}
+	if source.Base != nil {
+		summary.Base = source.Base.GetVersion()
+	}
+	if summary.Base >= summary.Snapshot {
+		return Summary{}, fmt.Errorf("the base, at version %d, is not older than the snapshot, at version %d: %w", summary.Base, summary.Snapshot, clientcore.ErrInvalid)
+	}
+	header, err := newHeader(ctx, source.Snapshot, kindOrderedHeader, summary)
+	if err != nil {
+		return Summary{}, err
+	}
+	w := snapshotWriter{source, newStreamWriter(output, summary), source.Snapshot.GetClient()}
+	group, ctx := errgroup.WithContext(ctx)
+	chunks := make(chan *chunk, maxParallelChunks-1)
+	group.Go(func() error {
+		defer close(chunks)
+		return w.findDifferences(ctx, chunks)
+	})
+	group.Go(func() error {
+		err := w.writeHeader(&header)
+		for next := range chunks {
+			if err = cmp.Or(err, <-next.isRead); err == nil {
+				err = w.writeChunk(ctx, next)
+			}
+			if err != nil {
+				break
+			}
 		}
-		err = w.writeObject(ctx, directories[index])
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return Summary{}, err
+	}
+	if w.Base == nil && w.Prefix != "" && w.summary.ObjectCount == 0 {
+		return Summary{}, newEmptyPrefixError(w.Prefix)
+	}
+	return w.summary, w.writeTrailer()
+}
+
+// findDifferences sends the chunks of all differences in key order, and starts their reads.
+func (w *snapshotWriter) findDifferences(ctx context.Context, chunks chan<- *chunk) error {
+	next := &chunk{isRead: make(chan error, 1)}
+	sendChunk := func() error {
+		sent := next
+		next = &chunk{isRead: make(chan error, 1)}
+		select {
+		case chunks <- sent:
+			go func() { sent.isRead <- w.readChunk(ctx, sent) }()
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	for pair, err := range clientcore.CompareListings(ctx, w.Snapshot, w.Base, w.Prefix) {
+		if err != nil {
+			return err
+		}
+		// A directory's times change without its version.
+		if pair.First.Version == pair.Second.Version && !object.IsDirectory(pair.Key) {
+			continue
+		}
+		next.differences = append(next.differences, difference{
+			Object: clientcore.Object{Key: pair.Key, Info: pair.First}, base: clientcore.Object{Key: pair.Key, Info: pair.Second},
+		})
+		next.size += min(pair.First.Size, maxBufferedSize) + int64(pair.First.GetExtendedSize())
+		if len(next.differences) == maxChunkLength || next.size >= maxChunkSize {
+			if err := sendChunk(); err != nil {
+				return err
+			}
+		}
+	}
+	return sendChunk()
+}
+
+func (w *snapshotWriter) readChunk(ctx context.Context, c *chunk) error {
+	var directories, small, smallBases []*clientcore.Object
+	var lengths []int64
+	for index := range c.differences {
+		d := &c.differences[index]
+		if d.Exists() && object.IsDirectory(d.Key) {
+			directories = append(directories, &d.Object)
+		}
+		if d.Size == 0 || d.Size > maxBufferedSize {
+			continue
+		}
+		small = append(small, &d.Object)
+		// A shorter object has only one page to compare.
+		if d.base.Size > 0 && d.Size > int64(len(zeroPage)) {
+			smallBases, lengths = append(smallBases, &d.base), append(lengths, d.Size)
+		}
+	}
+	changeVersions, err := applyDirectoryTimes(ctx, w.client, directories)
+	for index := range c.differences {
+		d := &c.differences[index]
+		d.isOmitted = d.Version == d.base.Version && changeVersions[d.Key] <= w.Base.GetVersion()
+	}
+	if err == nil {
+		err = readContents(ctx, w.Snapshot, small, func(int) int64 { return clientcore.ToEnd })
+	}
+	if err == nil {
+		err = readContents(ctx, w.Base, smallBases, func(index int) int64 { return lengths[index] })
 	}
 	return err
 }
 
-func (w *writer) writeObject(ctx context.Context, entry clientcore.Object) error {
-	reader := w.client.NewReader(ctx, entry)
-	defer reader.Close()
-	var content io.Reader = reader
-	if entry.Size <= maxBufferedSize {
-		data := make([]byte, entry.Size)
-		if _, err := reader.ReadAt(data, 0); err != nil {
-			return err
-		}
-		content = bytes.NewReader(data)
+// readContents sets the Data of each of objects to its first bytes in snapshot.
+func readContents(ctx context.Context, snapshot *clientcore.Snapshot, objects []*clientcore.Object, getLength func(index int) int64) error {
+	if len(objects) == 0 {
+		return nil
 	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.summary.ObjectCount++
-	w.summary.ObjectBytes += entry.Size
-	err := writeRecord(w.output, &record{kind: kindEntry, key: entry.Key, info: entry.Info})
-	err = cmp.Or(err, writeContent(w.output, content))
-	if err != nil {
-		return fmt.Errorf("back up key %q: %w", entry.Key, err)
+	reads := make([]clientcore.ReadRequest, len(objects))
+	for index := range objects {
+		reads[index] = clientcore.ReadRequest{Key: objects[index].Key, Length: getLength(index)}
+	}
+	return retryTransient(ctx, snapshot.GetClient(), "", func() error {
+		results, err := snapshot.ReadMany(ctx, reads...)
+		for index, result := range results {
+			if result.Version != objects[index].Version {
+				return fmt.Errorf("key %q has version %d in a read of the snapshot, and %d in its listing: %w",
+					result.Key, result.Version, objects[index].Version, object.ErrCorrupt)
+			}
+			objects[index].Data = result.Data
+		}
+		return err
+	})
+}
+
+func (w *snapshotWriter) writeChunk(ctx context.Context, c *chunk) (err error) {
+	for index := range c.differences {
+		switch d := &c.differences[index]; {
+		case d.isOmitted:
+		case !d.Exists():
+			err = w.writeEntry(kindDeletion, d.Key, &d.Info)
+		case d.Size > maxBufferedSize:
+			err = w.writeLargeObject(ctx, d)
+		default:
+			err = cmp.Or(w.writeEntry(kindRunEntry, d.Key, &d.Info), w.runs.addPages(d.Data, d.base.Data), w.runs.finishContent())
+		}
+		if err != nil {
+			return fmt.Errorf("back up key %q: %w", c.differences[index].Key, err)
+		}
 	}
 	return nil
 }

@@ -1,13 +1,16 @@
 package csi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 
 	"github.com/container-storage-interface/spec/lib/go/csi"
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -22,11 +25,15 @@ const (
 	recordPrefix        = clientcore.ReservedPrefix + "csi/"
 	recordFormatVersion = 1
 	deleteBatchSize     = 2000
+	// volumeMode lets containers run as any user.
+	volumeMode = syscall.S_IFDIR | 0o777
 )
 
 // volumeRecord is what CreateVolume needs to be idempotent.
 type volumeRecord struct {
 	capacityBytes int64
+	// source is the result of formatSource. Only a finalized cluster has a volume with one.
+	source string
 	// version is that of the commit that created the record and the directory. It is not encoded.
 	version clientcore.Version
 }
@@ -39,18 +46,33 @@ func (v *volumeRecord) isRecordOf(directory *clientcore.Object) bool {
 func (v *volumeRecord) Code(c *codec.Coder) {
 	codec.FormatVersion(c, "volume record", recordFormatVersion)
 	codec.Int(c, &v.capacityBytes)
+	if c.IsDecoding() && !c.IsAtEnd() || !c.IsDecoding() && v.source != "" {
+		codec.String(c, &v.source)
+	}
 }
 
 type controllerService struct {
 	csi.UnimplementedControllerServer
 	store           *clientcore.Client
 	volumeDirectory string
+	// administrator takes and deletes snapshots. It may be nil.
+	administrator *clientcore.Client
+	// fills has the running copy of each volume with a source.
+	fills singleflight.Group
 }
 
 func (s *controllerService) ControllerGetCapabilities(context.Context, *csi.ControllerGetCapabilitiesRequest) (*csi.ControllerGetCapabilitiesResponse, error) {
-	return &csi.ControllerGetCapabilitiesResponse{Capabilities: []*csi.ControllerServiceCapability{{Type: &csi.ControllerServiceCapability_Rpc{
-		Rpc: &csi.ControllerServiceCapability_RPC{Type: csi.ControllerServiceCapability_RPC_CREATE_DELETE_VOLUME},
-	}}}}, nil
+	types := []csi.ControllerServiceCapability_RPC_Type{csi.ControllerServiceCapability_RPC_CREATE_DELETE_VOLUME, csi.ControllerServiceCapability_RPC_CLONE_VOLUME}
+	if s.administrator != nil {
+		types = append(types, csi.ControllerServiceCapability_RPC_CREATE_DELETE_SNAPSHOT)
+	}
+	response := new(csi.ControllerGetCapabilitiesResponse)
+	for _, capability := range types {
+		response.Capabilities = append(response.Capabilities, &csi.ControllerServiceCapability{
+			Type: &csi.ControllerServiceCapability_Rpc{Rpc: &csi.ControllerServiceCapability_RPC{Type: capability}},
+		})
+	}
+	return response, nil
 }
 
 func validateCreateRequest(request *csi.CreateVolumeRequest) error {
@@ -60,17 +82,22 @@ func validateCreateRequest(request *csi.CreateVolumeRequest) error {
 		return newMissingFieldError("name")
 	case len(request.GetVolumeCapabilities()) == 0:
 		return newMissingFieldError("volume_capabilities")
-	case request.GetVolumeContentSource() != nil || len(request.GetMutableParameters()) > 0:
-		return status.Error(codes.InvalidArgument, "volume_content_source and mutable_parameters are not supported")
+	case len(request.GetMutableParameters()) > 0:
+		return status.Error(codes.InvalidArgument, "mutable_parameters are not supported")
 	case required < 0 || limit < 0 || limit > 0 && required > limit:
 		return status.Errorf(codes.InvalidArgument, "required_bytes=%d and limit_bytes=%d are not a range", required, limit)
 	}
-	for name := range request.GetParameters() {
-		if !strings.HasPrefix(name, "csi.storage.k8s.io/") {
+	_, err := hasWriteBehind(request.GetParameters())
+	return cmp.Or(err, validateParameters(request.GetParameters(), acknowledgeParameter), validateCapabilities(request.GetVolumeCapabilities()...))
+}
+
+func validateParameters(parameters map[string]string, knownNames ...string) error {
+	for name := range parameters {
+		if !slices.Contains(knownNames, name) && !strings.HasPrefix(name, "csi.storage.k8s.io/") {
 			return status.Errorf(codes.InvalidArgument, "parameter %q is unknown", name)
 		}
 	}
-	return validateCapabilities(request.GetVolumeCapabilities()...)
+	return nil
 }
 
 func (s *controllerService) CreateVolume(ctx context.Context, request *csi.CreateVolumeRequest) (*csi.CreateVolumeResponse, error) {
@@ -79,34 +106,54 @@ func (s *controllerService) CreateVolume(ctx context.Context, request *csi.Creat
 	}
 	volumeID := getVolumeID(s.volumeDirectory, request.GetName())
 	required, limit := request.GetCapacityRange().GetRequiredBytes(), request.GetCapacityRange().GetLimitBytes()
-	record, err := s.ensureVolume(ctx, volumeID, required)
+	source := request.GetVolumeContentSource()
+	record, err := s.ensureVolume(ctx, volumeID, required, source)
 	if err != nil {
 		return nil, fmt.Errorf("create volume %q: %w", volumeID, err)
 	}
 	if record.capacityBytes < required || limit > 0 && record.capacityBytes > limit {
 		return nil, status.Errorf(codes.AlreadyExists, "volume %q exists with a capacity of %d bytes", volumeID, record.capacityBytes)
 	}
-	return &csi.CreateVolumeResponse{Volume: &csi.Volume{VolumeId: volumeID, CapacityBytes: record.capacityBytes}}, nil
+	if record.source != formatSource(source) {
+		return nil, status.Errorf(codes.AlreadyExists, "volume %q exists with the source %q", volumeID, record.source)
+	}
+	if source != nil {
+		if err := s.awaitContent(ctx, volumeID, source); err != nil {
+			return nil, fmt.Errorf("fill volume %q from %s: %w", volumeID, record.source, err)
+		}
+	}
+	created := &csi.Volume{VolumeId: volumeID, CapacityBytes: record.capacityBytes, ContentSource: source}
+	if value, isSet := request.GetParameters()[acknowledgeParameter]; isSet {
+		created.VolumeContext = map[string]string{acknowledgeParameter: value}
+	}
+	return &csi.CreateVolumeResponse{Volume: created}, nil
 }
 
 // ensureVolume returns the record of the volume, which it creates if its directory is missing.
-func (s *controllerService) ensureVolume(ctx context.Context, volumeID string, capacityBytes int64) (record volumeRecord, err error) {
+func (s *controllerService) ensureVolume(ctx context.Context, volumeID string, capacityBytes int64, source *csi.VolumeContentSource) (record volumeRecord, err error) {
 	_, err = s.store.Update(ctx, func(tx *clientcore.Tx) error {
 		objects, err := tx.ReadMany(ctx, clientcore.ReadRequest{Key: recordPrefix + volumeID, Length: clientcore.ToEnd}, clientcore.ReadRequest{Key: volumeID + "/"})
 		if err != nil {
 			return err
 		}
 		stored, directory := &objects[0], &objects[1]
-		record = volumeRecord{capacityBytes, stored.Version}
+		record = volumeRecord{capacityBytes: capacityBytes, version: stored.Version}
 		switch {
 		case record.isRecordOf(directory):
 			return codec.Decode(stored.Data, &record)
 		case directory.Exists():
 			return status.Errorf(codes.AlreadyExists, "directory %q exists and is not a dynamic volume", volumeID)
 		}
+		if err := s.checkSource(ctx, source); err != nil {
+			return err
+		}
+		attributes := clientcore.Attributes{Mode: volumeMode}
+		if source != nil {
+			attributes = clientcore.Attributes{Mode: syscall.S_IFDIR | 0o700, Extended: []clientcore.ExtendedAttribute{{Name: fillingAttribute}}}
+		}
+		record.source = formatSource(source)
 		tx.Put(stored.Key, codec.Append(nil, &record))
-		// Containers run as any user.
-		tx.Apply(clientcore.Put(directory.Key, clientcore.Value{}).WithAttributes(clientcore.Attributes{Mode: syscall.S_IFDIR | 0o777}, clientcore.SetMode))
+		tx.Apply(clientcore.Put(directory.Key, clientcore.Value{}).WithAttributes(attributes, clientcore.SetMode))
 		return nil
 	})
 	return record, err

@@ -33,6 +33,8 @@ type Config struct {
 	Endpoint string
 	Version  string
 	Store    *clientcore.Client
+	// Administrator, unless it is nil, is the client that takes and deletes snapshots.
+	Administrator *clientcore.Client
 	// VolumePrefix is the directory that holds dynamic volumes.
 	VolumePrefix string
 	// NodeID enables the node service, which also needs StateDirectory and Mounter.
@@ -58,7 +60,7 @@ func Serve(ctx context.Context, config Config) error {
 		return response, convertError(err)
 	}))
 	csi.RegisterIdentityServer(server, &identityService{version: config.Version})
-	csi.RegisterControllerServer(server, &controllerService{store: config.Store, volumeDirectory: volumeDirectory})
+	csi.RegisterControllerServer(server, &controllerService{store: config.Store, volumeDirectory: volumeDirectory, administrator: config.Administrator})
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if config.NodeID != "" {
@@ -112,6 +114,8 @@ var storeErrorCodes = []struct {
 	{clientcore.ErrOverloaded, codes.Unavailable},
 	{clientcore.ErrNotFound, codes.NotFound},
 	{clientcore.ErrConflict, codes.Aborted},
+	{clientcore.ErrExpired, codes.Aborted},
+	{clientcore.ErrNoSpace, codes.ResourceExhausted},
 	{clientcore.ErrPermission, codes.PermissionDenied},
 	{clientcore.ErrInvalid, codes.InvalidArgument},
 	{context.DeadlineExceeded, codes.DeadlineExceeded},

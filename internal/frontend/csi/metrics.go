@@ -27,6 +27,8 @@ func (s *nodeService) collectMetrics(output chan<- prometheus.Metric) {
 			labels := prometheus.Labels{"volume_id": strings.ToValidUTF8(publication.VolumeID, "?")}
 			labels["mount"] = filepath.Base(mountPoint)
 			statistics.SendMetrics(output, labels)
+			latencies, _ := mount.ReadLatencies(mountPoint) // A mount of an earlier release has none.
+			latencies.SendMetrics(output, labels)
 		}
 	}
 }

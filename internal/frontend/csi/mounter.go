@@ -53,6 +53,10 @@ func (m ProcessMounter) StartMount(ctx context.Context, publication Publication)
 	command := exec.Command(m.Executable, "mount", "--config="+m.ConfigPath, "--prefix="+publication.VolumeID+"/",
 		fmt.Sprintf("--read-only=%t", publication.IsReadOnly), "--control-socket="+paths.socket, paths.mountPoint)
 	command.Args = append(command.Args, m.Flags...)
+	if publication.HasWriteBehind {
+		// Otherwise the flag is absent, so that the mount can go back to a release that lacks it.
+		command.Args = append(command.Args, "--acknowledge=fsync")
+	}
 	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, &syscall.SysProcAttr{Setsid: true}
 	if err := command.Start(); err != nil {
 		return err

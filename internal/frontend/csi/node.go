@@ -17,6 +17,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
@@ -75,9 +77,13 @@ func (s *nodeService) NodePublishVolume(ctx context.Context, request *csi.NodePu
 	if err := validateCapabilities(request.GetVolumeCapability()); err != nil {
 		return nil, err
 	}
+	isWriteBehind, err := hasWriteBehind(request.GetVolumeContext())
+	if err != nil {
+		return nil, err
+	}
 	publication := Publication{
 		FormatVersion: publicationFormatVersion, VolumeID: request.GetVolumeId(), TargetPath: filepath.Clean(request.GetTargetPath()),
-		IsReadOnly: request.GetReadonly() || isReadOnlyCapability(request.GetVolumeCapability()),
+		IsReadOnly: request.GetReadonly() || isReadOnlyCapability(request.GetVolumeCapability()), HasWriteBehind: isWriteBehind,
 	}
 	return &csi.NodePublishVolumeResponse{}, s.runExclusively(publication.TargetPath, func() error { return s.publish(ctx, publication) })
 }
@@ -179,6 +185,15 @@ func (s *nodeService) NodeUnpublishVolume(_ context.Context, request *csi.NodeUn
 // unpublish detaches both mounts, which ends the mount process.
 func (s *nodeService) unpublish(targetPath string) error {
 	paths := getStatePaths(s.StateDirectory, targetPath)
+	if publication, err := readPublication(paths.record); err == nil && publication.HasWriteBehind {
+		// The pod's successor on another node must find the changes.
+		isMounted, _ := fusedevice.IsMountPoint(paths.mountPoint)
+		if isMounted && !isDisconnected(paths.mountPoint) {
+			if err := mount.FlushChanges(paths.mountPoint); err != nil {
+				return fmt.Errorf("commit the pending changes of volume %q: %s: %w", publication.VolumeID, err.Error(), clientcore.ErrUnavailable)
+			}
+		}
+	}
 	s.restoredTargets.Delete(targetPath)
 	if err := errors.Join(removeMountPoint(targetPath), removeMountPoint(paths.mountPoint)); err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/container-storage-interface/spec/lib/go/csi"
 	"github.com/kubernetes-csi/csi-test/v5/pkg/sanity"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -16,6 +17,7 @@ import (
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/dev/localcluster"
 	"tierstore.example/tierstore/internal/dev/localcluster/localclustertest"
+	"tierstore.example/tierstore/internal/frontend/mount"
 )
 
 func startCluster(t *testing.T) *localcluster.Cluster {
@@ -24,7 +26,8 @@ func startCluster(t *testing.T) *localcluster.Cluster {
 }
 
 func TestSanity(t *testing.T) {
-	h := startHost(t, startCluster(t).GetSiteOnlyConfigPath(0))
+	c := startCluster(t)
+	h := startHost(t, c.GetSiteOnlyConfigPath(0), "--snapshot-config="+c.GetAdminConfigPath())
 	config := sanity.NewTestConfig()
 	config.Address, config.TargetPath, config.StagingPath = "unix://"+h.getPath("csi.sock"), h.getPath("target"), h.getPath("staging")
 	sanity.Test(t, config)
@@ -139,4 +142,28 @@ func TestRemountKeepsEachContainersMountFlags(t *testing.T) {
 		require.ErrorIs(t, os.Remove(reader+"/file"), syscall.EROFS)
 		waitUntil(t, "the target is writable", func() bool { return unix.Access(h.getPath("pod"), unix.W_OK) == nil })
 	}
+}
+
+func TestVolumeParameterSelectsWriteBehind(t *testing.T) {
+	cluster := startCluster(t)
+	first, second := startHost(t, cluster.GetSiteOnlyConfigPath(0)), startHost(t, cluster.GetSiteOnlyConfigPath(1))
+	request := newCreateRequest("scratch")
+	request.Parameters = map[string]string{"acknowledge": "never"}
+	_, err := first.CreateVolume(t.Context(), request)
+	requireCode(t, err, codes.InvalidArgument)
+	request.Parameters["acknowledge"] = "fsync"
+	response, err := first.CreateVolume(t.Context(), request)
+	require.NoError(t, err)
+	volume, target := response.GetVolume(), first.getPath("writer")
+	reader := second.startContainer(volume.GetVolumeId(), "reader", true)
+	_, err = first.NodePublishVolume(t.Context(), &csi.NodePublishVolumeRequest{
+		VolumeId: volume.GetVolumeId(), VolumeContext: volume.GetVolumeContext(), TargetPath: target, VolumeCapability: readWriteMany,
+	})
+	require.NoError(t, err)
+	statistics, err := mount.ReadStatistics(target)
+	require.NoError(t, err)
+	require.NotNil(t, statistics.WriteBehind)
+	require.NoError(t, errors.Join(os.Mkdir(target+"/d", 0o755), os.WriteFile(target+"/d/file", []byte("queued"), 0o644)))
+	first.unpublishVolume(volume.GetVolumeId(), "writer")
+	requireContent(t, reader+"/d/file", "queued")
 }

@@ -19,6 +19,8 @@ type Publication struct {
 	VolumeID      string `json:"volume_id"`
 	TargetPath    string `json:"target_path"`
 	IsReadOnly    bool   `json:"read_only"`
+	// HasWriteBehind selects mount.AcknowledgeFsync.
+	HasWriteBehind bool `json:"write_behind,omitempty"`
 }
 
 func decodePublication(data []byte) (publication Publication, err error) {

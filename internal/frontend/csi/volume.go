@@ -12,6 +12,7 @@ import (
 	"github.com/container-storage-interface/spec/lib/go/csi"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount"
 )
 
 // A volume ID has at most 128 bytes: the directory, a slash and a name.
@@ -19,13 +20,17 @@ const maxVolumeDirectoryLength = 63
 
 var plainNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
-// getVolumeID maps name, which may be any text, to one path segment. A plain
+// getPlainName maps name, which may be any text, to one path segment. A plain
 // name cannot collide with a digest, which is longer.
-func getVolumeID(volumeDirectory, name string) string {
+func getPlainName(name string) string {
 	if !plainNamePattern.MatchString(name) {
-		name = fmt.Sprintf("%x", sha256.Sum256([]byte(name)))
+		return fmt.Sprintf("%x", sha256.Sum256([]byte(name)))
 	}
-	return volumeDirectory + "/" + name
+	return name
+}
+
+func getVolumeID(volumeDirectory, name string) string {
+	return volumeDirectory + "/" + getPlainName(name)
 }
 
 func isValidVolumeID(volumeID string) bool {
@@ -34,10 +39,14 @@ func isValidVolumeID(volumeID string) bool {
 
 // checkVolumeExists also proves that the store is reachable.
 func checkVolumeExists(ctx context.Context, store *clientcore.Client, volumeID string) (err error) {
+	var marker clientcore.Info
 	if !isValidVolumeID(volumeID) {
 		err = clientcore.ErrNotFound
 	} else {
-		_, err = store.Stat(ctx, volumeID+"/")
+		marker, err = store.Stat(ctx, volumeID+"/")
+	}
+	if _, isFilling := marker.GetExtended(fillingAttribute); isFilling {
+		err = fmt.Errorf("it does not have the content of its source yet: %w", clientcore.ErrConflict)
 	}
 	if err != nil {
 		return fmt.Errorf("find volume %q: %w", volumeID, err)
@@ -68,4 +77,18 @@ func isReadOnlyCapability(capability *csi.VolumeCapability) bool {
 	mode := capability.GetAccessMode().GetMode()
 	return mode == csi.VolumeCapability_AccessMode_SINGLE_NODE_READER_ONLY || mode == csi.VolumeCapability_AccessMode_MULTI_NODE_READER_ONLY ||
 		slices.Contains(capability.GetMount().GetMountFlags(), "ro")
+}
+
+// acknowledgeParameter is the value of the mounts' flag --acknowledge, in a storage class or among the attributes of a volume.
+const acknowledgeParameter = "acknowledge"
+
+// hasWriteBehind takes the parameters or the context of a volume.
+func hasWriteBehind(parameters map[string]string) (bool, error) {
+	text, isSet := parameters[acknowledgeParameter]
+	if !isSet {
+		return false, nil
+	}
+	var acknowledgment mount.Acknowledgment
+	err := acknowledgment.Set(text)
+	return acknowledgment == mount.AcknowledgeFsync, err
 }

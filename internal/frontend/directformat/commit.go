@@ -29,10 +29,27 @@ const (
 	Append
 	Remove
 	IfRefused
+	IfCounterAtLeast
+	Add
+	MakeDirectory
+	RemoveDirectory
+	Rename
+	IfListed
+	SetTTL
+)
+
+// These bits are flags in the operand of a record.
+const (
+	// MayExist lets MakeDirectory succeed if the directory exists.
+	MayExist = 1 << 16
+	// NoReplace makes Rename fail if its target exists.
+	NoReplace = 1
 )
 
 // IsCondition reports whether a record of this kind changes nothing.
-func (k RecordKind) IsCondition() bool { return k == IfVersion || k == IfBytes || k == IfRefused }
+func (k RecordKind) IsCondition() bool {
+	return k == IfVersion || k == IfBytes || k == IfRefused || k == IfCounterAtLeast || k == IfListed
+}
 
 // IsRefusal reports whether a get that fails with errno has observed something of its path, which IfRefused can require.
 func IsRefusal(errno unix.Errno) bool {
@@ -43,15 +60,21 @@ func IsRefusal(errno unix.Errno) bool {
 type Record struct {
 	Kind RecordKind
 	Path string
-	// Operand is a version, an offset, an errno, or the permission bits of a new file.
+	// Operand depends on Kind: a version, an offset, the permission bits of a new file and so on.
 	Operand uint64
 	Data    []byte
 }
 
+// EncodeDelta returns the Data of an Add.
+func EncodeDelta(delta int64) []byte { return byteOrder.AppendUint64(nil, uint64(delta)) }
+
+// GetDelta requires a valid Add.
+func (r *Record) GetDelta() int64 { return int64(byteOrder.Uint64(r.Data)) }
+
 func (r *Record) validate() error {
 	var isValid bool
 	switch r.Kind {
-	case IfVersion:
+	case IfVersion, IfCounterAtLeast:
 		isValid = len(r.Data) == 0
 	case IfBytes, Patch:
 		isValid = r.Operand <= math.MaxInt64
@@ -59,8 +82,24 @@ func (r *Record) validate() error {
 		isValid = r.Operand <= 0o777
 	case IfRefused:
 		isValid = IsRefusal(unix.Errno(r.Operand)) && len(r.Data) == 0
-	case Remove:
+	case Remove, RemoveDirectory:
 		isValid = r.Operand == 0 && len(r.Data) == 0
+	case SetTTL:
+		isValid = r.Operand <= math.MaxInt64 && len(r.Data) == 0
+	case Add:
+		isValid = r.Operand <= 0o777 && len(r.Data) == 8
+	case MakeDirectory:
+		isValid = r.Operand&^MayExist <= 0o1777 && len(r.Data) == 0
+	case Rename:
+		if err := ValidatePath(string(r.Data)); err != nil {
+			return err
+		}
+		isValid = r.Operand <= NoReplace
+	case IfListed:
+		isValid = len(r.Data) == 0
+		if isValid && r.Path == "" {
+			return nil
+		}
 	}
 	if !isValid {
 		return unix.EINVAL

@@ -1,6 +1,7 @@
 package directformat
 
 import (
+	"cmp"
 	"encoding/hex"
 	"path/filepath"
 	"strings"
@@ -32,12 +33,13 @@ func TestTruncatedCommitIsRefused(t *testing.T) {
 }
 
 func FuzzRequest(f *testing.F) {
-	commit := Commit{Records: []Record{{IfBytes, "a/b", 7, []byte("x")}, {Append, "c", 0o600, []byte("y")}}}
+	commit := Commit{Records: []Record{{IfBytes, "a/b", 7, []byte("x")}, {Append, "c", 0o600, []byte("y")}, {Rename, "c", 0, []byte("d/e")}}}
 	request, err := commit.Encode()
 	require.NoError(f, err)
 	f.Add(request)
 	for _, path := range []string{"a/b", "../a", "/a", "a//b", "a/\x00"} {
 		f.Add((&Get{Path: path, Offset: -1, Length: 9}).Append(nil))
+		f.Add((&List{Path: path, Cursor: "c"}).Append(nil))
 		f.Add((&Reopen{Path: path, FileID: 3}).Append(nil))
 	}
 	f.Fuzz(func(t *testing.T, request []byte) {
@@ -57,6 +59,12 @@ func FuzzRequest(f *testing.F) {
 			require.Equal(t, request[:len(encoded)], encoded)
 			paths = append(paths, reopen.Path)
 		}
+		list, err := DecodeList(request)
+		if err == nil && kind == KindList {
+			encoded := list.Append(nil)
+			require.Equal(t, request[:len(encoded)], encoded)
+			paths = append(paths, cmp.Or(list.Path, "."))
+		}
 		commit, err := DecodeCommit(request)
 		if err == nil && kind == KindCommit {
 			encoded, err := commit.Encode()
@@ -64,7 +72,12 @@ func FuzzRequest(f *testing.F) {
 			require.Equal(t, request, encoded)
 		}
 		for _, record := range commit.Records {
-			paths = append(paths, record.Path)
+			if record.Kind != IfListed || record.Path != "" {
+				paths = append(paths, record.Path)
+			}
+			if record.Kind == Rename {
+				paths = append(paths, string(record.Data))
+			}
 		}
 		for _, path := range paths {
 			require.True(t, filepath.IsLocal(path) && filepath.Clean(path) == path, "accepted the path %q", path)

@@ -41,6 +41,8 @@ const (
 	KindCommit
 	KindAttach
 	KindReopen
+	KindWatch
+	KindList
 )
 
 // GetIoctlCommand returns the command for a buffer of size bytes.

@@ -160,6 +160,9 @@ func (fs *attributeServer) setAttributes(r *request) error {
 	fs.nodes.NoteResize(subject.node, found.Size)
 	if input.Valid&fuse.FATTR_SIZE != 0 && subject.node.Tree == fstree.Tree(fs.volume) {
 		fs.sizes.SyncFileNodes(r, subject.node, volume.GetOpenedFile(subject.open), &found.Info)
+		if input.Valid&fuse.FATTR_FH != 0 {
+			fs.nodes.NoteWrite(subject.open)
+		}
 	}
 	return nil
 }
@@ -241,7 +244,12 @@ func (fs *attributeServer) testAccess(r *request) error {
 	if err != nil {
 		return err
 	}
-	return permission.CheckAccess(&r.Caller, found.Key, &found.Info, fusedevice.GetInput[fuse.AccessIn](r).Mask)
+	mask := fusedevice.GetInput[fuse.AccessIn](r).Mask
+	if mask == unix.X_OK {
+		// This is the request of chdir and fchdir.
+		fs.nodes.NoteWorkingDirectory(r.NodeId)
+	}
+	return permission.CheckAccess(&r.Caller, found.Key, &found.Info, mask)
 }
 
 func (fs *attributeServer) getStatistics(r *request) error {

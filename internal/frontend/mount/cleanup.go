@@ -27,13 +27,10 @@ func (fs *fileSystem) cleanUp() {
 	v.ReadMemory.Reclaim(fs.nodes.ListPasses, callers.IsThreadRunning, v.Store.Limits.Read/8, readpass.MaxIdleTime)
 	v.Store.RunInBackground("hold unlinked files", v.Removed.HoldRemovedFiles)
 	v.Store.RunInBackground("delete unlinked files", v.Store.DeleteExpiredFiles)
-	if v.Store.MoveCount.Load() >= backend.FileMovesPerDeletion {
-		v.Store.RunInBackground("delete expired move records", v.Store.DeleteExpiredFileMoves)
-	}
 	if clock.Now() >= fs.cleanup.nextRenewalAt {
 		v.Store.RunInBackground("renew unlinked files", v.Removed.RenewUnlinkedFiles)
 		if !fs.isReadOnly {
-			v.Store.RunInBackground("delete abandoned objects", v.Store.DeleteAbandoned)
+			v.Store.RunInBackground("delete the move records of removed directories", v.Store.DeleteOrphanedDirectoryMoves)
 			v.Store.RunInBackground("delete the markers above lock tables", func(w waiter) error { return v.Store.Locks.DeleteMarkers(w) })
 		}
 		fs.cleanup.nextRenewalAt = clock.Now() + backend.RenewalInterval

@@ -2,13 +2,12 @@ package mount
 
 import (
 	"encoding/binary"
+	"fmt"
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 // watchWrites returns a function that waits for IN_MODIFY and IN_CLOSE_WRITE.
@@ -19,17 +18,23 @@ func watchWrites(t *testing.T, path string, flags uint32) (waitForWrite func()) 
 	must(unix.InotifyAddWatch(watcher, path, mask|flags))
 	return func() {
 		t.Helper()
-		var seen uint32
-		waitUntil(t, "the watch of "+path+" reports the write", func() bool {
-			events := make([]byte, 4096)
-			length, _ := unix.Read(watcher, events)
-			for events = events[:max(length, 0)]; len(events) > 0; {
-				seen |= binary.NativeEndian.Uint32(events[4:])
-				events = events[unix.SizeofInotifyEvent+binary.NativeEndian.Uint32(events[12:]):]
-			}
-			return seen&mask == mask
-		})
+		waitForEvents(t, watcher, mask)
 	}
+}
+
+// waitForEvents reads events until they include mask, and returns their union.
+func waitForEvents(t *testing.T, watcher int, mask uint32) (seen uint32) {
+	t.Helper()
+	waitUntil(t, fmt.Sprintf("the watch reports the events %#x", mask), func() bool {
+		events := make([]byte, 4096)
+		length, _ := unix.Read(watcher, events)
+		for events = events[:max(length, 0)]; len(events) > 0; {
+			seen |= binary.NativeEndian.Uint32(events[4:])
+			events = events[unix.SizeofInotifyEvent+binary.NativeEndian.Uint32(events[12:]):]
+		}
+		return seen&mask == mask
+	})
+	return seen
 }
 
 func TestFileWatchSeesCommitOfOpenWriterOnAnotherNode(t *testing.T) {
@@ -41,17 +46,16 @@ func TestFileWatchSeesCommitOfOpenWriterOnAnotherNode(t *testing.T) {
 	a.runShell(": > log")
 	watcher := must(unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC))
 	defer unix.Close(watcher)
-	must(unix.InotifyAddWatch(watcher, a.getPath("log"), unix.IN_MODIFY))
-	// The events of the truncation may still arrive.
-	expectedfailure.Run(t, "An inotify watch misses a writer that stays open", func(checker require.TestingT) {
-		for range 5 {
-			_, _ = unix.Read(watcher, make([]byte, 4096))
-			must(writer.WriteString("line\n"))
-			must(0, writer.Sync())
-			readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(watcher), Events: unix.POLLIN}}, 500)
-			require.Equal(checker, 1, readyCount)
-		}
-	})
+	must(unix.InotifyAddWatch(watcher, a.getPath("log"), unix.IN_MODIFY|unix.IN_CLOSE_WRITE))
+	// The events of the truncation may still arrive, in the first rounds.
+	for round := range 5 {
+		must(writer.WriteString("line\n"))
+		must(0, writer.Sync())
+		seen := waitForEvents(t, watcher, unix.IN_MODIFY)
+		require.True(t, round < 3 || seen&unix.IN_CLOSE_WRITE == 0, "round %d reports a close of the open writer", round)
+	}
+	check(t, writer.Close())
+	waitForEvents(t, watcher, unix.IN_CLOSE_WRITE)
 }
 
 func TestDirectoryWatchSeesCloseOfRewriteBesideReader(t *testing.T) {

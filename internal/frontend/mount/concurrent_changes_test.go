@@ -53,7 +53,8 @@ func startMountWithChange(t *testing.T, content string, change func(*testMount))
 	cluster, onLookup := startInterceptedCluster(t)
 	other := startMount(t, cluster.WriteConfig(0))
 	check(t, other.openDirect("").WriteFile("f", []byte(content), 0o644))
-	m := startMount(t, cluster.WriteConfig(0))
+	// A hedge would be counted, or would overtake the lookup that waits for change.
+	m := startMount(t, cluster.WriteConfig(0), "-pin")
 	var lookupCount atomic.Int32
 	onLookup.Store(new(func(key string) {
 		if key == "f" && lookupCount.Add(1) == 2 {

@@ -22,7 +22,6 @@ const handleIDCommand = 2<<30 | 8<<16 | 0xF5<<8 | 1
 func (fs *attributeServer) serveIoctl(r *request) error {
 	input := fusedevice.GetInput[fuse.IoctlIn](r)
 	if input.Cmd != handleIDCommand {
-		fs.observeIoctl(r)
 		return unix.ENOTTY
 	}
 	fusedevice.AddOutput[fuse.IoctlOut](r)

@@ -53,11 +53,11 @@ func (fs *fileServer) openFile(r *request) error {
 	if fs.isReadOnly && fstree.CanChangeFile(flags) {
 		return unix.EROFS
 	}
-	n, at, err := fs.nodes.Selector.GetOpenedNode(r.Pid, r.NodeId)
+	n, at, size, err := fs.nodes.Selector.GetOpenedNode(r.Pid, r.NodeId)
 	if err != nil {
 		return err
 	}
-	if fs.nodes.GetSize(n) >= throttle.MinLargeFileSize {
+	if size >= throttle.MinLargeFileSize {
 		err = fs.largeFiles.AdmitOpen(r, fs.volume.Store.Timeout/2)
 		if err != nil {
 			return err
@@ -69,6 +69,9 @@ func (fs *fileServer) openFile(r *request) error {
 			return err
 		}
 		defer fs.nodes.Selector.EndTruncation(n, flags)
+	}
+	if results := fs.names.getOpenResults(r, n, at, flags); results != nil {
+		r.CallState = results
 	}
 	opened, found, err := n.Tree.Open(r, at, flags)
 	if err != nil {
@@ -119,6 +122,17 @@ func (fs *fileServer) readFile(r *request) error {
 	return h.ReadWithoutPages(r, fs.cache, open.Node)
 }
 
+// canRepeatRead reports whether to serve r, a READ that a crashed worker had received. The kernel repeats a request for pages by itself.
+func (fs *fileServer) canRepeatRead(r *request) bool {
+	input := fusedevice.GetInput[fuse.ReadIn](r)
+	open, err := fs.nodes.GetFile(input.Fh)
+	if err != nil || open.Node.ID != r.NodeId || input.ReadFlags&fuse.READ_LOCKOWNER == 0 {
+		return false
+	}
+	h, isHandle := open.Descriptor.(*volume.Handle)
+	return isHandle && h.Pass.CanRepeatRead(r.Pid, int64(input.Offset))
+}
+
 func (fs *fileServer) writeFile(r *request) error {
 	input := fusedevice.GetInput[fuse.WriteIn](r)
 	open, err := fs.nodes.GetFile(input.Fh)
@@ -147,6 +161,7 @@ func (fs *fileServer) writeFile(r *request) error {
 	} else {
 		// A concurrent stat may have recorded the size from before the write.
 		fs.nodes.RaiseSize(open.Node, end)
+		fs.nodes.NoteWrite(open)
 	}
 	return err
 }

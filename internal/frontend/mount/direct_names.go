@@ -40,9 +40,41 @@ func (directNames) IsProtectedFromCreate(userID uint32, directory, child *fstree
 	return isProtectedFromCreate(userID, directory, child)
 }
 
+func (n directNames) GetListedNames(r *request, page *fstree.Listing, after string) ([]string, error) {
+	names, fileNames := make([]string, len(page.Entries)), make(map[string]bool)
+	for index := range page.Entries {
+		child := &page.Entries[index]
+		relativeKey := child.Key[len(page.Key):]
+		name, isDirectory := strings.CutSuffix(relativeKey, "/")
+		isHidden := isDirectory && fileNames[name]
+		if isDirectory && name != "" && name <= after {
+			// A file of this name belongs to an earlier page.
+			file, err := n.names.volume.Store.Fetch(r, page.Key+name)
+			if err != nil {
+				return nil, err
+			}
+			isHidden = file.Exists()
+		}
+		fileNames[name] = !isDirectory
+		if isHidden {
+			n.names.hiddenDirectories.Set(child.Key, child.FileID)
+		}
+		if isHidden || !n.names.isUsableName(n.names.volume, page.Key, name) {
+			name = formatAlias(relativeKey)
+		}
+		if child.Key != clientcore.ReservedPrefix {
+			names[index] = name
+		}
+	}
+	return names, nil
+}
+
 func (fs *fileSystem) serveDirect(r *request) error {
 	if r.Opcode == fusedevice.OpStatfs {
 		return fs.attributes.getStatistics(r)
+	}
+	if err := fs.drainBeforeDirectCall(r); err != nil {
+		return err
 	}
 	return fs.direct.Serve(r)
 }

@@ -38,9 +38,15 @@ func TestDirectCallFindsSubdirectoryWhileItsBaseIsRenamed(t *testing.T) {
 		other := startMount(t, cluster.WriteConfig(0))
 		other.runShell("mkdir -p old/sub; printf seats > old/sub/f")
 		files := startMount(t, cluster.WriteConfig(0)).openDirect("old")
-		beforeReply.Store(new(func() { other.runShell(script) }))
+		renamed := make(chan struct{})
+		beforeReply.Store(new(func() {
+			defer close(renamed)
+			other.runShell(script)
+		}))
 		call(files)
 		require.Nil(t, beforeReply.Load(), "the call has not read its base")
+		// Another attempt may have answered the lookup that waits for the script.
+		<-renamed
 		return other
 	}
 	for name, script := range map[string]string{"absent": "mv old new", "file": "mv old new; mkdir old; touch old/sub"} {

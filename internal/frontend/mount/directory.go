@@ -17,7 +17,8 @@ import (
 )
 
 // Pages grow, so that reading the first entries is cheap and reading a million is fast.
-const firstPageLimit, maxPageLimit = 256, 4096
+// Each page holds the directory's lock until the writes under it are stable, so those of a contended one start larger.
+const firstPageLimit, contendedPageLimit, maxPageLimit = 256, 1024, 4096
 
 // openDirectory reads a directory in key order and holds one page of it.
 type openDirectory struct {
@@ -53,6 +54,7 @@ func (fs *directoryServer) openDirectory(r *request) error {
 	if err != nil {
 		return err
 	}
+	fs.nodes.CountDirectoryDescriptors(r.NodeId, 1)
 	fs.directoryMutex.Lock()
 	defer fs.directoryMutex.Unlock()
 	id := fs.nodes.NewHandleID()
@@ -61,6 +63,7 @@ func (fs *directoryServer) openDirectory(r *request) error {
 }
 
 func (fs *directoryServer) releaseDirectory(r *request) error {
+	fs.nodes.CountDirectoryDescriptors(r.NodeId, -1)
 	fs.directoryMutex.Lock()
 	defer fs.directoryMutex.Unlock()
 	id := fusedevice.GetInput[fuse.ReleaseIn](r).Fh
@@ -137,6 +140,9 @@ func (fs *directoryServer) loadPage(r *request, d *openDirectory) error {
 	n, at, err := fs.nodes.GetNode(r.Pid, r.NodeId)
 	if err != nil {
 		return err
+	}
+	if n.IsVolumeDirectory() && n.Directory.Lock.IsContended() {
+		d.limit = max(d.limit, contendedPageLimit)
 	}
 	children, err := n.Tree.List(r, at, d.end.after, d.limit)
 	if err != nil {

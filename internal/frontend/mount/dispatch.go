@@ -62,7 +62,8 @@ func (fs *fileSystem) newOperations() [fusedevice.OpcodeCount]operation {
 		fusedevice.OpRmdir:       fs.newNameChange(fs.names.removeName),
 		fusedevice.OpRename:      fs.newNameChange(fs.names.rename),
 		fusedevice.OpRename2:     fs.newNameChange(fs.names.rename),
-		fusedevice.OpLink:        {run: func(*request) error { return unix.EPERM }},
+		fusedevice.OpLink:        fs.newNameChange(fs.files.linkTemporaryFile),
+		fusedevice.OpTmpFile:     {run: fs.files.createTemporaryFile, isMutation: true},
 		fusedevice.OpIoctl:       {run: fs.attributes.serveIoctl},
 		fusedevice.OpCreate:      fs.newNameChange(fs.files.createFile),
 		fusedevice.OpOpen:        {run: fs.files.openFile},
@@ -110,6 +111,10 @@ func (fs *fileSystem) handleRequest(r *request) unix.Errno {
 	if errno != 0 || r.Opcode != fusedevice.OpLookup {
 		fs.names.walks.endWalk(r.Pid)
 	}
+	if r.Opcode != fusedevice.OpLookup {
+		fs.nodes.NoteOtherRequest(r.Pid)
+		fs.names.upwardLinkReaders.noteReply(r)
+	}
 	noteRequestEnd(r, fs.volume)
 	switch errno {
 	case unix.EHOSTUNREACH:
@@ -127,12 +132,17 @@ func (fs *fileSystem) handleRequest(r *request) unix.Errno {
 
 func (fs *fileSystem) runOperation(r *request) error {
 	switch {
+	case r.IsResent() && r.Opcode == fusedevice.OpRead && !fs.files.canRepeatRead(r):
+		return unix.ECONNABORTED
 	case direct.IsRequest(r):
 		return fs.serveDirect(r)
 	case isPrivateLookup(r):
 		return fs.files.lookUpPrivateName(r)
 	case fs.nodes.IsReplayThread(r.Pid) && r.Opcode != fusedevice.OpLookup:
 		return fs.files.serveReplay(r)
+	}
+	if err := fs.names.checkParentSteps(r); err != nil {
+		return err
 	}
 	return fs.operations[r.Opcode].run(r)
 }

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/throttle"
 	"tierstore.example/tierstore/internal/frontend/mount/view"
 	"tierstore.example/tierstore/internal/frontend/mount/volume"
+	"tierstore.example/tierstore/internal/frontend/mount/writebehind"
 )
 
 // sharedState is what every part of a file system uses. It does not change once requests are served.
@@ -34,7 +36,9 @@ type sharedState struct {
 // nameServer answers the requests that look up or change the entries of directories.
 type nameServer struct {
 	*sharedState
-	walks walkTable
+	walks             walkTable
+	prefetches        prefetchLimiter
+	upwardLinkReaders upwardLinkReaders
 	// hiddenDirectories has, by key, the FileID of each directory that was recently shown under an alias.
 	hiddenDirectories *otter.Cache[string, uint64]
 	// contention is active while that of any DirectoryLock is.
@@ -79,7 +83,9 @@ type fileSystem struct {
 
 	version, controlSocket string
 	handover               handoverStatus
-	failureCounts          [len(countedErrnos)]atomic.Uint64
+	// lossMemory is nil without write-behind or a supervisor.
+	lossMemory    *writebehind.LossMemory
+	failureCounts [len(countedErrnos)]atomic.Uint64
 }
 
 // newFileSystem takes device.
@@ -97,8 +103,12 @@ func newFileSystem(config *Config, v *volume.Volume, device *os.File) (*fileSyst
 	}
 	fs.attributes = &attributeServer{sharedState: shared, names: names, encodeStatistics: fs.encodeStatistics}
 	fs.operations = fs.newOperations()
+	if config.Acknowledgment == AcknowledgeFsync {
+		fs.enableWriteBehind()
+	}
 	fs.files.largeFiles.MaxRequestCount = int32(v.Store.Limits.Read / readMemoryPerLargeRequest)
 	v.Store.Locks, fs.nodes = fs.files.newLockManager(), kernelcache.NewTable(fs.files.getTrees())
+	fs.nodes.LimitNodes(cmp.Or(config.maxNodeCount, int(v.Store.Limits.Nodes/kernelcache.NodeSize)))
 	var err error
 	fs.server, err = fusedevice.NewServer(device, v.Store.Timeout, fs.handleAndCountRequest)
 	if err != nil {

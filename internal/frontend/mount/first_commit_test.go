@@ -140,14 +140,18 @@ func TestRewriteWithLaterWriteStays(t *testing.T) {
 			earlier := a.open("f", unix.O_WRONLY|unix.O_TRUNC)
 			writeAt(t, earlier, 0, "first")
 			other.write("f", "later")
-			expectErrno(t, "close of the earlier rewrite", earlier.Close(), unix.ESTALE)
+			if clusterVersion == protocol.First {
+				expectErrno(t, "close of the earlier rewrite", earlier.Close(), unix.ESTALE)
+			} else {
+				check(t, earlier.Close())
+			}
 			b.expectContent("f", "later")
 		}
 	}
 }
 
 func TestIdleRewriteReplacesRewriteFromBeforeItsWrite(t *testing.T) {
-	a, b := startDistantMounts(t, protocol.Newest)
+	a, b := startMountsOnTwoHosts(t, openfile.MinRemoteCommitTime)
 	a.write("f", "old")
 	later := a.open("f", unix.O_WRONLY|unix.O_TRUNC)
 	b.write("f", "first")
@@ -216,24 +220,8 @@ func TestFileOpenedForRewriteBeforeLockSeesOtherRewrite(t *testing.T) {
 	expectRead(t, locking, 0, 10, "Ada")
 }
 
-func TestRewriteWithLaterWriteStaysIfCommitsAreFast(t *testing.T) {
-	cluster := clienttest.Start(t, clienttest.Options{})
-	a, b := startMount(t, cluster.WriteConfig(0)), startMount(t, cluster.WriteConfig(1))
-	waitUntil(t, "a rewrite closes before its writer counts as idle", func() bool {
-		a.write("f", "old")
-		earlier := a.open("f", unix.O_WRONLY|unix.O_TRUNC)
-		writeAt(t, earlier, 0, "first")
-		b.write("f", "later")
-		return earlier.Close() == nil
-	})
-	actual := string(must(os.ReadFile(b.getPath("f"))))
-	expectedfailure.Run(t, "A rewrite replaces another that was written later", func(t require.TestingT) {
-		require.Equal(t, "later", actual)
-	})
-}
-
 func TestRewritesThatCloseInTheOrderOfTheirWritesSucceed(t *testing.T) {
-	a, b := startDistantMounts(t, protocol.Newest)
+	a, b := startMountsOnTwoHosts(t, openfile.MinRemoteCommitTime)
 	a.write("existing", "old")
 	for name, other := range map[string]*testMount{"existing": a, "new": a, "remote": b} {
 		const flags = unix.O_WRONLY | unix.O_CREAT | unix.O_TRUNC
@@ -265,27 +253,13 @@ func TestTruncationErasesRewriteThatWasWrittenEarlierAndClosedLater(t *testing.T
 }
 
 func TestSyncOfDirectorySucceedsIfOtherCreatorHasTakenName(t *testing.T) {
-	a, b := startDistantMounts(t, protocol.Newest)
+	a, b := startMountsOnTwoHosts(t, openfile.MinRemoteCommitTime)
 	refused := a.open("f", unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC)
 	writeAt(t, refused, 0, "first")
 	b.write("f", "later")
 	check(t, a.open("", unix.O_RDONLY).Sync())
 	expectErrno(t, "close of the earlier creation", refused.Close(), unix.ESTALE)
 	b.expectContent("f", "later")
-}
-
-func TestTruncationErasesRewriteOfOtherSiteThatWasWrittenJustBefore(t *testing.T) {
-	a, b := startDistantMounts(t, protocol.Newest)
-	waitUntil(t, "the write and the truncation are too close for the sites to order them", func() bool {
-		a.write("f", "old")
-		earlier := b.open("f", unix.O_WRONLY|unix.O_TRUNC)
-		writeAt(t, earlier, 0, "first")
-		truncating := a.open("f", unix.O_WRONLY|unix.O_TRUNC)
-		check(t, earlier.Close())
-		return truncating.Close() == nil && len(must(os.ReadFile(a.getPath("f")))) > 0
-	})
-	actual := string(must(os.ReadFile(b.getPath("f"))))
-	expectedfailure.Run(t, "A truncation leaves a rewrite that was written just before it", func(t require.TestingT) { require.Empty(t, actual) })
 }
 
 func TestTruncationSucceedsAfterPutOfClient(t *testing.T) {

@@ -101,9 +101,17 @@ func TestPassFinishesOnReplacedFile(t *testing.T) {
 		time.Sleep(readpass.MaxIdleTime)
 		expectRead(t, finishing, 0, half, first[:half])
 		expectRead(t, seeking, 0, half, first[:half])
-		check(t, os.Chmod(b.getPath("f"), 0o600))
-		a.write("f", second)
-		expectRead(t, finishing, int64(half), size, first[half:])
+		// The changes may take longer than readpass.MaxIdleTime, so the pass goes on meanwhile.
+		offset, changed := half, make(chan error, 1)
+		go func() {
+			changed <- errors.Join(os.Chmod(b.getPath("f"), 0o600), os.WriteFile(a.getPath("f"), []byte(second), 0o644))
+		}()
+		for ; len(changed) == 0; offset++ {
+			expectRead(t, finishing, int64(offset), 1, first[offset:offset+1])
+			time.Sleep(readpass.MaxIdleTime / 20)
+		}
+		check(t, <-changed)
+		expectRead(t, finishing, int64(offset), size, first[offset:])
 		expectRead(t, finishing, int64(size), 10, "")
 		expectErrno(t, "read past the end of a replaced file", getError(readAt(finishing, int64(size), 10)), unix.ESTALE)
 		expectRead(t, finishing, 0, 10, second[:10])

@@ -84,6 +84,15 @@ func (fs *fileSystem) handOver(successor, control supervisor.Channel) error {
 	}
 	fs.handover.mutex.Lock()
 	defer fs.handover.mutex.Unlock()
+	resumeQueue, err := fs.suspendWriteBehind()
+	defer func() {
+		if !fs.handover.isReplaced {
+			resumeQueue()
+		}
+	}()
+	if err != nil {
+		return err
+	}
 	pausedAt, thaw, err := fs.freeze()
 	if err != nil {
 		return err
@@ -234,6 +243,7 @@ func (fs *fileSystem) takeOver(predecessor supervisor.Channel, announcedVersion 
 		return fmt.Errorf("take over from the previous worker: %w", err)
 	}
 	fs.handover.count, fs.handover.lastPause = end.handoverCount, clock.Now()-end.pausedAt
+	fs.startWriteBehind()
 	for _, start := range state.starters {
 		start()
 	}

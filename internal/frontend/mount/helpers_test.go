@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/test/polltest"
 )
@@ -51,17 +52,24 @@ func runMountCommand(arguments []string) error {
 	flags.StringVar(&config.Version, "version", "", "")
 	flags.StringVar(&config.ControlSocket, "control-socket", "", "")
 	flags.StringVar(&sysctlDirectory, "sysctl-directory", sysctlDirectory, "")
+	flags.StringVar(&clock.BootIDPath, "boot-id-path", clock.BootIDPath, "")
+	flags.Var(&config.Acknowledgment, "acknowledge", "")
 	flags.BoolVar(&config.IsReadOnly, "read-only", false, "")
 	flags.DurationVar(&config.Timeout, "timeout", clientcore.DefaultTimeout, "")
+	flags.IntVar(&config.maxNodeCount, "max-node-count", 0, "")
 	flags.Int64Var(&config.MemoryLimit, "memory-limit", 0, "")
 	configPath, isSupervised := flags.String("config", "", ""), flags.Bool("supervise", false, "")
 	cacheBytes := flags.Int64("cache-bytes", 0, "")
+	isPinned := flags.Bool("pin", false, "")
 	_ = flags.Parse(arguments)
 	clientConfig, err := clientcore.LoadConfig(*configPath)
 	if err != nil {
 		return err
 	}
 	clientConfig.Timeout, clientConfig.CacheBytes = config.Timeout, *cacheBytes
+	if *isPinned {
+		clientConfig.PinnedNodes = []string{clientConfig.Nodes[0].Name}
+	}
 	config.Client, err = clientcore.New(clientConfig)
 	if err != nil {
 		return err
@@ -87,23 +95,34 @@ type testMount struct {
 	t         testing.TB
 	directory string
 	process   *os.Process
+	// waitForExit returns the exit status of the process. After that call the cleanup accepts any status.
+	waitForExit func() int
 	// prefix is the key of the root, if startSiteMounts chose it.
 	prefix string
 }
 
 func startMount(t testing.TB, configPath string, flags ...string) *testMount {
+	return startMountProgram(t, "/proc/self/exe", append([]string{mountArgument, "-config", configPath}, flags...)...)
+}
+
+// startMountProgram appends the mount point to arguments.
+func startMountProgram(t testing.TB, program string, arguments ...string) *testMount {
 	skipWithoutFUSE(t)
 	// Unlike t.TempDir, this directory is searchable by other users.
 	directory := must(os.MkdirTemp("", "tierstore-mount-"))
-	command := exec.Command("/proc/self/exe", append(append([]string{mountArgument, "-config", configPath}, flags...), directory)...)
+	command := exec.Command(program, append(arguments, directory)...)
 	command.Stderr, command.SysProcAttr = os.Stderr, &unix.SysProcAttr{Pdeathsig: unix.SIGTERM}
 	output := must(command.StdoutPipe())
 	check(t, command.Start())
 	t.Cleanup(func() {
 		_ = command.Process.Signal(unix.SIGCONT)
 		_ = command.Process.Signal(unix.SIGTERM)
-		if err := command.Wait(); command.ProcessState.Exited() && err != nil {
+		if command.ProcessState != nil {
+			t.Logf("mount process: %v", command.ProcessState)
+		} else if err := command.Wait(); command.ProcessState.Exited() && err != nil {
 			t.Errorf("mount process: %v", err)
+		} else if err != nil {
+			t.Logf("mount process: %v", err)
 		}
 		_ = unix.Unmount(directory, unix.MNT_DETACH)
 		_ = os.Remove(directory)
@@ -111,7 +130,10 @@ func startMount(t testing.TB, configPath string, flags ...string) *testMount {
 	if _, err := bufio.NewReader(output).ReadString('\n'); err != nil {
 		t.Fatalf("mount did not start: %v", err)
 	}
-	return &testMount{t: t, directory: directory, process: command.Process}
+	return &testMount{t: t, directory: directory, process: command.Process, waitForExit: func() int {
+		_ = command.Wait()
+		return command.ProcessState.ExitCode()
+	}}
 }
 
 // must is for calls whose failure leaves nothing to test.

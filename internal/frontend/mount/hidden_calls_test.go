@@ -33,7 +33,7 @@ func TestCopyFindsRemoteGrowthWithoutStat(t *testing.T) {
 	inputDescriptor, outputDescriptor := int(input.Fd()), int(output.Fd())
 	b.stopUntilTimeout(t)
 	a.append("f", "new")
-	count := must(unix.CopyFileRange(inputDescriptor, new(int64(3)), outputDescriptor, nil, 3, 0))
+	count := must(copyFileRange(inputDescriptor, new(int64(3)), outputDescriptor, 3))
 	expectedfailure.Run(t, "calls that the kernel hides", func(t require.TestingT) { require.Equal(t, 3, count) })
 }
 

@@ -145,7 +145,9 @@ func (m blockingMetadata) Submit(ctx context.Context, transaction *object.Transa
 	return m.Metadata.Submit(ctx, transaction)
 }
 
-func TestFailedUnlockFreesLockLater(t *testing.T) {
+// expectInterruptedUnlockFreesLock runs script, which must lock lockName through the descriptor "lock" and write
+// "new" to the file "data". A signal then ends its unlock while the commit of that write is held.
+func expectInterruptedUnlockFreesLock(t *testing.T, lockName, script string) {
 	blocker := blockingMetadata{isEnabled: new(atomic.Bool), started: make(chan struct{}, 1), released: make(chan struct{})}
 	cluster := clienttest.Start(t, clienttest.Options{WrapMetadata: func(_ int, metadata object.Metadata) object.Metadata {
 		return blockingMetadata{metadata, blocker.isEnabled, blocker.started, blocker.released}
@@ -154,13 +156,11 @@ func TestFailedUnlockFreesLockLater(t *testing.T) {
 	defer release()
 	m := startMount(t, cluster.WriteConfig(0), "-timeout", "1m")
 	m.runShell("touch lock; printf old > data")
-	successor := m.open("lock", unix.O_RDONLY)
+	successor := m.open(lockName, unix.O_RDONLY)
 	blocker.isEnabled.Store(true)
-	// The signal ends the unlock, which waits for the write-back.
 	resume := m.startJob(`exec python3 -uc '
-import fcntl, os, signal
-fcntl.flock(lock := os.open("lock", os.O_RDONLY), fcntl.LOCK_EX)
-os.write(os.open("data", os.O_WRONLY), b"new")
+import fcntl, os, signal, threading, time
+` + script + `
 print(); input()
 signal.signal(signal.SIGALRM, lambda *_: 1 / 0)
 signal.siginterrupt(signal.SIGALRM, True)
@@ -173,4 +173,19 @@ os.read(0, 1)'`)
 	release()
 	waitUntil(t, "the lock is free", func() bool { return flock(successor, unix.LOCK_EX|unix.LOCK_NB) == nil })
 	m.expectContent("data", "new")
+}
+
+// The unlock waits for the write-back.
+func TestFailedUnlockFreesLockLater(t *testing.T) {
+	expectInterruptedUnlockFreesLock(t, "lock", `
+fcntl.flock(lock := os.open("lock", os.O_RDONLY), fcntl.LOCK_EX)
+os.write(os.open("data", os.O_WRONLY), b"new")`)
+}
+
+// The unlock waits for the mutex that the fsync holds.
+func TestUnlockThatFailsBehindCommitOfItsFileFreesLockLater(t *testing.T) {
+	expectInterruptedUnlockFreesLock(t, "data", `
+fcntl.flock(lock := os.open("data", os.O_RDWR), fcntl.LOCK_EX)
+os.write(lock, b"new")
+threading.Thread(target=os.fsync, args=[lock]).start(); time.sleep(0.2)`)
 }

@@ -14,7 +14,7 @@ import (
 func (fs *fileServer) newLockManager() *filelock.Manager {
 	v := fs.volume
 	return filelock.NewManager(&filelock.Volume{
-		Context: v.Store.Context, Client: v.Store.Client, Timeout: v.Store.Timeout,
+		Context: v.Store.Context, Client: v.Store.Client.Client, Timeout: v.Store.Timeout,
 		AccessPrefix: v.Store.AccessPrefix, Commit: v.Store.Commit, RunInBackground: v.Store.RunInBackground,
 		WaitForReleases: fs.waitForReleases, ReportLostLock: v.ReportLostLock,
 	})

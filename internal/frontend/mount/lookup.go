@@ -31,14 +31,17 @@ type lookupResult struct {
 
 func (fs *nameServer) lookup(r *request) error {
 	name, _ := fusedevice.CutName(fusedevice.GetPayload[fuse.InHeader](r))
-	parent, directory, err := fs.nodes.GetNode(r.Pid, r.NodeId)
+	known, err := fs.nodes.GetKnownName(r.Pid, r.NodeId, name)
 	if err != nil {
 		return err
 	}
+	// The results of a walk were accepted for the state of the directory that an earlier run knew.
+	r.CallState = nil
+	parent, directory := known.Parent, known.Directory.GetAddress()
 	if r.State == nil && r.CanSuspend() && parent.Tree != fstree.Tree(fs.transactions) {
-		err = fs.startLookup(r, parent, directory.Key, name)
+		err = fs.startLookup(r, &known)
 	} else {
-		err = fs.lookupWithRetries(r, parent, name)
+		err = fs.lookupWithRetries(r, &known)
 	}
 	miss, isMiss := errors.AsType[*backend.MissError](err)
 	if !isMiss {
@@ -56,47 +59,55 @@ func (fs *nameServer) lookup(r *request) error {
 }
 
 // startLookup is the first run of a lookup that can be suspended.
-func (fs *nameServer) startLookup(r *request, parent *kernelcache.Node, directoryKey, name string) error {
-	current, err := fs.followWalk(r, parent, directoryKey, name)
+func (fs *nameServer) startLookup(r *request, known *kernelcache.KnownName) error {
+	parent, directoryKey, name := known.Parent, known.Directory.Key, known.Name
+	current, err := fs.followWalk(r, known)
 	if err != nil {
 		return err
 	}
-	err = fs.lookupWithState(r, parent, name, backend.NotSuspended)
+	err = fs.lookupWithState(r, known, backend.NotSuspended)
 	miss, isMiss := errors.AsType[*backend.MissError](err)
 	if !isMiss || len(miss.Keys) == 0 {
 		return err
 	}
-	results := fs.getWalkResults(r, current, name)
-	if results == nil && fs.volume.Store.Client.IsFailedOver() {
+	results, client := fs.getWalkResults(r, current, known), fs.volume.Store.Client
+	switch isSlow := client.IsSiteSlow(); {
+	case results != nil:
+		r.CallState = results
+		return fs.lookupWithState(r, known, &backend.Suspension{StartedAt: clock.Now(), Results: results.Name})
+	case client.IsFailedOver(), isSlow && current == nil && known.Child != nil && known.Child.IsVolumeDirectory():
 		r.State = nil
-		err = fs.startWalk(r, parent, directoryKey, name)
+		err = fs.startWalk(r, known, nil)
 		if err != nil {
 			return err
 		}
-	} else if results == nil && r.CanSuspend() {
+	case !isSlow && fs.shouldPrefetchPath(known):
+		r.State = nil
+		fs.prefetchCallerPath(r, parent, directoryKey, name)
+	case r.CanSuspend():
 		return err
 	}
-	return fs.lookupWithState(r, parent, name, &backend.Suspension{StartedAt: clock.Now(), Results: results})
+	return fs.lookupWithState(r, known, &backend.Suspension{StartedAt: clock.Now()})
 }
 
 // lookupWithState ignores state if r has blocked.
-func (fs *nameServer) lookupWithState(r *request, parent *kernelcache.Node, name string, state *backend.Suspension) error {
+func (fs *nameServer) lookupWithState(r *request, known *kernelcache.KnownName, state *backend.Suspension) error {
 	r.State = nil
 	if r.CanSuspend() {
 		r.State = state
 	}
-	return fs.lookupWithRetries(r, parent, name)
+	return fs.lookupWithRetries(r, known)
 }
 
 // lookupWithRetries is lookupName. After a failed lookup the kernel drops every name below a
 // directory and detaches the mounts there, so that of a known directory is retried in an overload.
-func (fs *nameServer) lookupWithRetries(r *request, parent *kernelcache.Node, name string) error {
+func (fs *nameServer) lookupWithRetries(r *request, known *kernelcache.KnownName) error {
 	for {
-		err := fs.lookupName(r, name)
+		err := fs.lookupName(r, known)
 		if !errors.Is(err, clientcore.ErrOverloaded) {
 			return err
 		}
-		child := fs.nodes.GetChild(parent, name)
+		child := fs.nodes.GetChild(known.Parent, known.Name)
 		if child == nil || child.Directory == nil {
 			return err
 		}
@@ -107,8 +118,8 @@ func (fs *nameServer) lookupWithRetries(r *request, parent *kernelcache.Node, na
 	}
 }
 
-func (fs *nameServer) lookupName(r *request, name string) error {
-	result, err := fs.findValidated(r, name)
+func (fs *nameServer) lookupName(r *request, known *kernelcache.KnownName) error {
+	result, err := fs.findValidated(r, known)
 	if errors.Is(err, unix.ENOENT) {
 		// A removed directory keeps its permissions.
 		removed, removalErr := fs.getRemovedDirectory(r)
@@ -133,7 +144,7 @@ func (fs *nameServer) lookupName(r *request, name string) error {
 	}
 	at, found := &result.at, &result.found
 	if result.err != nil {
-		fs.nodes.RemoveName(at.Parent, name)
+		fs.nodes.RemoveName(at.Parent, known.Name)
 		fs.nodes.Selector.EndRedirection(r.Pid)
 		at.Parent.History.RecordMiss()
 		return result.err
@@ -156,9 +167,9 @@ func (fs *nameServer) lookupName(r *request, name string) error {
 
 // findValidated reads a name and then its directory. A directory that has the version that
 // was known before has stayed at its key, so the name is one of its own.
-func (fs *nameServer) findValidated(r *request, name string) (lookupResult, error) {
+func (fs *nameServer) findValidated(r *request, known *kernelcache.KnownName) (lookupResult, error) {
 	for {
-		result, err := fs.findUnderKnownKey(r, name)
+		result, err := fs.findUnderKnownKey(r, known)
 		if err != nil {
 			return result, err
 		}
@@ -172,21 +183,35 @@ func (fs *nameServer) findValidated(r *request, name string) (lookupResult, erro
 		}
 		if !isChanged {
 			return result, err
-		} else if r.State != nil {
+		}
+		// The name must be read after the new state of its directory.
+		r.CallState = nil
+		if r.State != nil {
 			return result, new(backend.MissError)
 		}
 	}
 }
 
-func (fs *nameServer) findUnderKnownKey(r *request, name string) (result lookupResult, err error) {
+func (fs *nameServer) findUnderKnownKey(r *request, known *kernelcache.KnownName) (result lookupResult, err error) {
 	if state, isSuspendable := r.State.(*backend.Suspension); isSuspendable && state.Lookup != nil {
 		return *state.Lookup.(*lookupResult), nil
 	}
-	result.at, err = fs.getKnownLocation(r, r.NodeId, name)
-	if err != nil || result.at.IsTooLong() {
-		return result, err
+	if r.State == nil {
+		// The request may have blocked since known was read, or have found a later state of the directory.
+		current, err := fs.nodes.GetKnownName(r.Pid, r.NodeId, known.Name)
+		if err != nil {
+			return result, err
+		}
+		if current.Directory.Version != known.Directory.Version || current.Path != known.Path {
+			r.CallState = nil
+		}
+		known = &current
 	}
-	result.found, result.err = fs.find(r, &result.at, fs.nodes.PredictFile(result.at.Parent, name))
+	result.at = known.Location
+	if result.at.IsTooLong() {
+		return result, nil
+	}
+	result.found, result.err = fs.find(r, &result.at, known.IsProbablyFile)
 	if errors.Is(result.err, unix.ENOENT) {
 		return result, nil
 	}

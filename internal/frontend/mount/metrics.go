@@ -75,6 +75,7 @@ func ServeMetrics(ctx context.Context, address string, collect prometheus.Collec
 
 func (fs *fileSystem) collectMetrics(output chan<- prometheus.Metric) {
 	fs.collectStatistics().SendMetrics(output, nil)
+	Latencies(fs.server.GetLatencies()).SendMetrics(output, nil)
 }
 
 // SendMetrics reveals no key or path, because the endpoint has no authentication.
@@ -97,6 +98,10 @@ func (s Statistics) SendMetrics(output chan<- prometheus.Metric, mountLabels pro
 	send("read_bytes", "Memory that descriptors keep for reading.", gauge, float64(s.ReadBytes), nil)
 	send("handovers_total", "Handovers to a new process.", counter, float64(s.Handovers), nil)
 	send("handover_pause_seconds", "How long the latest handover delayed calls.", gauge, s.HandoverPauseSeconds, nil)
+	if queue := s.WriteBehind; queue != nil {
+		send("pending_changes", "Changes that write-behind has yet to commit.", gauge, float64(queue.PendingChanges), nil)
+		send("dropped_changes_total", "Changes that write-behind has dropped.", counter, float64(queue.DroppedChanges), nil)
+	}
 	for errno, count := range s.Failures {
 		send("failures_total", "Requests that failed, by errno.", counter, float64(count),
 			prometheus.Labels{"errno": errno})

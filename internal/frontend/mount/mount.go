@@ -14,13 +14,10 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
-	"slices"
-	"strings"
 	"time"
 
-	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/runtimeconfig"
-	"tierstore.example/tierstore/internal/base/yamlfile"
+	"tierstore.example/tierstore/internal/base/slowlog"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
@@ -28,6 +25,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 	"tierstore.example/tierstore/internal/frontend/mount/supervisor"
 	"tierstore.example/tierstore/internal/frontend/mount/volume"
+	"tierstore.example/tierstore/internal/frontend/mount/writebehind"
 )
 
 // Config describes a mount.
@@ -35,14 +33,17 @@ type Config struct {
 	Client *clientcore.Client
 	// Prefix is the directory of the store that becomes the root. It defaults to
 	// the prefix that the credential is limited to.
-	Prefix     string
-	IsReadOnly bool
+	Prefix         string
+	IsReadOnly     bool
+	Acknowledgment Acknowledgment
 	// Timeout bounds one call, apart from waiting for a file lock.
 	Timeout time.Duration
 	// MemoryLimit is the memory that the serving process stays under, if Client has a cache of
 	// GetCacheBytes. Zero selects DefaultMemoryLimit.
 	MemoryLimit int64
 	Logger      *slog.Logger
+	// SlowThreshold is the duration from which a request is logged. Zero selects slowlog.DefaultThreshold.
+	SlowThreshold time.Duration
 	// Version is that of the executable.
 	Version string
 	// ControlSocket is the path at which a supervisor accepts HandOver. The default is under /run.
@@ -52,12 +53,14 @@ type Config struct {
 
 	scope      supervisor.Scope
 	mountPoint string
+	// maxNodeCount, unless zero, replaces the limit on inodes that follows from MemoryLimit.
+	maxNodeCount int
 }
 
 func (c *Config) getSupervision() supervisor.Config {
 	return supervisor.Config{
 		Client: c.Client, Logger: c.Logger, Version: c.Version, HandoverFormatVersion: handoverFormatVersion,
-		ControlSocket: c.ControlSocket, MountPoint: c.mountPoint, Scope: c.scope,
+		ControlSocket: c.ControlSocket, MountPoint: c.mountPoint, Scope: c.scope, HasWriteBehind: c.Acknowledgment == AcknowledgeFsync,
 	}
 }
 
@@ -70,16 +73,10 @@ func CheckAvailable() error { return cmp.Or(fusedevice.CheckAvailable(), callers
 // If newWorker is not nil, a child process serves, and is restarted after a
 // crash. The command that newWorker returns must call Run in the same way.
 func Run(ctx context.Context, config Config, directory string, newWorker func() *exec.Cmd, onMounted func()) error {
-	config.Timeout, config.Logger = cmp.Or(config.Timeout, clientcore.DefaultTimeout), cmp.Or(config.Logger, slog.Default())
+	if err := config.ApplyDefaults(); err != nil {
+		return err
+	}
 	config.mountPoint = directory
-	if config.Timeout < 0 {
-		return fmt.Errorf("timeout %v is negative: %w", config.Timeout, clientcore.ErrInvalid)
-	}
-	config.MemoryLimit = cmp.Or(config.MemoryLimit, DefaultMemoryLimit)
-	if config.MemoryLimit < MinMemoryLimit {
-		return fmt.Errorf("memory limit is %v, expected at least %v: %w",
-			yamlfile.Size(config.MemoryLimit), yamlfile.Size(MinMemoryLimit), clientcore.ErrInvalid)
-	}
 	if parameters, isWorker := os.LookupEnv(supervisor.WorkerVariable); isWorker {
 		return serveAsWorker(ctx, config, parameters)
 	}
@@ -91,6 +88,9 @@ func Run(ctx context.Context, config Config, directory string, newWorker func() 
 		return fmt.Errorf("mount %s: %w", directory, err)
 	}
 	config.scope, err = resolveScope(ctx, &config)
+	if err == nil {
+		err = checkWriteBehind(ctx, &config)
+	}
 	if err != nil {
 		return err
 	}
@@ -109,7 +109,10 @@ func Run(ctx context.Context, config Config, directory string, newWorker func() 
 		return errors.Join(err, fusedevice.Unmount(directory))
 	}
 	defer stopWatchdog()
-	m, err := serve(config, connection, func(*fileSystem) error { return nil })
+	m, err := serve(config, connection, func(fs *fileSystem) error {
+		fs.startWriteBehind()
+		return nil
+	})
 	if err != nil {
 		return errors.Join(err, fusedevice.Unmount(directory))
 	}
@@ -122,16 +125,9 @@ func resolveScope(ctx context.Context, config *Config) (supervisor.Scope, error)
 	if err != nil {
 		return supervisor.Scope{}, fmt.Errorf("reach the cluster: %w", err)
 	}
-	prefix := strings.Trim(cmp.Or(config.Prefix, access.Prefix), "/")
-	if prefix != "" {
-		hasInvalidName := slices.ContainsFunc(strings.Split(prefix, "/"), func(name string) bool { return !isValidName(name) })
-		prefix += "/"
-		if hasInvalidName || strings.HasPrefix(prefix, clientcore.ReservedPrefix) || object.ValidateKey(prefix) != nil {
-			return supervisor.Scope{}, fmt.Errorf("prefix %q is not the path of a directory: %w", config.Prefix, clientcore.ErrInvalid)
-		}
-	}
-	if !strings.HasPrefix(prefix, access.Prefix) {
-		return supervisor.Scope{}, fmt.Errorf("prefix %q is outside the credential's prefix %q: %w", prefix, access.Prefix, clientcore.ErrPermission)
+	prefix, err := ResolvePrefix(cmp.Or(config.Prefix, access.Prefix), access)
+	if err != nil {
+		return supervisor.Scope{}, err
 	}
 	var root clientcore.Info
 	if prefix != "" {
@@ -155,9 +151,10 @@ type mounted struct {
 // serve takes the files of connection. restore adds the state of the previous worker.
 func serve(config Config, connection *fusedevice.Connection, restore func(*fileSystem) error) (*mounted, error) {
 	runtimeconfig.LimitMountProcessors()
+	config.Client.AllowBulkTransactions()
 	ctx, cancel := context.WithCancel(context.Background())
 	v := volume.New(&backend.Store{
-		Context: ctx, Client: config.Client, Logger: config.Logger, HolderID: config.scope.MountID,
+		Context: ctx, Client: &writebehind.Client{Client: config.Client}, Logger: config.Logger, HolderID: config.scope.MountID,
 		Prefix: string(config.scope.Prefix), AccessPrefix: string(config.scope.AccessPrefix),
 		Timeout: config.Timeout, Limits: backend.DivideMemory(config.MemoryLimit),
 	})
@@ -178,20 +175,24 @@ func serve(config Config, connection *fusedevice.Connection, restore func(*fileS
 	if config.MetricsAddress != "" {
 		go ServeMetrics(ctx, config.MetricsAddress, fs.collectMetrics)
 	}
+	slowLog := slowlog.New(config.Logger, config.SlowThreshold)
+	fs.server.LogSlowRequests(slowLog, fs.describeSlowRequest)
+	go slowLog.Run(ctx)
 	m := &mounted{fs: fs, done: make(chan error, 1)}
 	go v.Store.RunInBackground("look up the root", v.Store.LookUpRoot)
 	go fs.runCleanup()
 	go fs.cache.RunMappedRetention()
 	go fs.cache.RunPolls()
-	go fs.cache.RunCoverageChecks()
-	go runtimeconfig.PaceCollections(ctx, fs.server.GetRequestCount)
+	go fs.cache.RunStartScans()
+	go fs.cache.RunPruning()
+	go runtimeconfig.PaceCollections(ctx, fs.server.GetRequestCount, fs.nodes.GetExcessMemory)
 	go func() {
 		defer cancel()
 		err := fs.server.Serve()
 		fs.handover.mutex.Lock()
 		defer fs.handover.mutex.Unlock()
 		if !fs.handover.isReplaced {
-			v.Store.RunInBackground("shut down", v.ShutDown)
+			err = errors.Join(err, fs.shutDown())
 		}
 		m.done <- err
 	}()

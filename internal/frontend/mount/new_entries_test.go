@@ -12,6 +12,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/volume"
+	"tierstore.example/tierstore/internal/frontend/mount/writebehind"
 	"tierstore.example/tierstore/mountfs"
 )
 
@@ -67,7 +68,7 @@ func TestCreateInDeletedRootFailsAfterWorkerCrash(t *testing.T) {
 }
 
 func TestNewWorkerLearnsOfRoot(t *testing.T) {
-	v := volume.New(&backend.Store{Context: t.Context(), Client: clienttest.New(t), Prefix: "volume/"})
+	v := volume.New(&backend.Store{Context: t.Context(), Client: &writebehind.Client{Client: clienttest.New(t)}, Prefix: "volume/"})
 	for _, isExpected := range []bool{false, true} {
 		check(t, v.Store.LookUpRoot(fstree.BackgroundTask{Ctx: v.Store.Context}))
 		require.Equal(t, isExpected, v.Store.HasSeenRoot.Load())

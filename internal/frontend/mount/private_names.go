@@ -57,7 +57,7 @@ func (fs *fileServer) findRefreshed(r *request, handleID uint64) (_ *kernelcache
 		err = found.ResolveAccess(r)
 	}
 	if err == nil {
-		err = fs.nodes.AddRefreshLookup(open, found.Size)
+		found.Size, err = fs.nodes.AddRefreshLookup(open, found.Size)
 	}
 	return open.Node, found, err
 }
@@ -82,7 +82,7 @@ func (fs *fileServer) findDisplaced(r *request, nodeID uint64) (_ *kernelcache.N
 func (fs *fileServer) serveReplay(r *request) error {
 	switch r.Opcode {
 	case fusedevice.OpOpen:
-		_, _, err := fs.nodes.Selector.GetOpenedNode(r.Pid, r.NodeId)
+		_, _, _, err := fs.nodes.Selector.GetOpenedNode(r.Pid, r.NodeId)
 		fusedevice.AddOutput[fuse.OpenOut](r).OpenFlags = fuse.FOPEN_DIRECT_IO | fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH
 		return err
 	case fusedevice.OpFallocate, fusedevice.OpFlush:

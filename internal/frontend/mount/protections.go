@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
@@ -53,6 +54,12 @@ func isProtectedFromCreate(userID uint32, directory, child *fstree.Entry) bool {
 	return level > 1 || level == 1 && directory.Mode&unix.S_IWOTH != 0
 }
 
+// isProtectedFromLink reports whether caller may not link file (may_linkat). The kernel leaves the test of the mode to the mount.
+func isProtectedFromLink(caller *fuse.Caller, file *fstree.Entry) bool {
+	return !permission.IsOwner(caller, &file.Info) && readProtectionLevel("protected_hardlinks") > 0 &&
+		permission.CheckAccess(caller, file.Key, &file.Info, unix.R_OK|unix.W_OK) != nil
+}
+
 func isOpenedByKernel(found *fstree.Entry) bool {
 	fileType := found.GetMode() & unix.S_IFMT
 	return fileType == unix.S_IFIFO || fileType == unix.S_IFSOCK
@@ -87,7 +94,12 @@ func checkLookupCall(r *request, directory, child *fstree.Entry) error {
 	case isProtected && flags&unix.O_CREAT != 0:
 		return unix.EACCES
 	case isRestricted:
-		return permission.CheckAccess(&r.Caller, child.Key, &child.Info, permission.GetOpenAccess(flags))
+		err = permission.CheckAccess(&r.Caller, child.Key, &child.Info, permission.GetOpenAccess(flags))
+		if err == nil && fileType == unix.S_IFIFO && child.UID != r.Uid {
+			// The caller could open the descriptor again through /proc with the right that it lacks, without a request.
+			return unix.EPERM
+		}
+		return err
 	}
 	return nil
 }

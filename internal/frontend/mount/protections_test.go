@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/mountfs"
@@ -79,7 +80,7 @@ func TestModesOfFIFOsAndSocketsAreEnforced(t *testing.T) {
 	for mode, isDenied := range map[string]bool{"644": true, "646": false} {
 		m.runShell("chmod " + mode + " fifo socket")
 		runAsUser(1000, func() {
-			expectDenial(t, "read of a FIFO with mode "+mode, m.tryOpen("fifo", unix.O_RDONLY), false)
+			require.ErrorIs(t, m.tryOpen("fifo", unix.O_RDONLY), map[bool]error{true: unix.EPERM}[isDenied], "read of a FIFO with mode %s", mode)
 			expectDenial(t, "write to a FIFO with mode "+mode, m.tryOpen("fifo", unix.O_RDWR), isDenied)
 			connection, err := net.Dial("unix", m.getPath("socket"))
 			expectDenial(t, "connect to a socket with mode "+mode, err, isDenied)

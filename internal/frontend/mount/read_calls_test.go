@@ -309,7 +309,7 @@ func TestLargeReadIsNotShortenedBySignalOrOutage(t *testing.T) {
 		}()
 		threadID := <-threadIDs
 		waitUntil(t, "a later request of the read has failed", hasFailed)
-		check(t, unix.Tgkill(os.Getpid(), threadID, unix.SIGURG))
+		check(t, unix.Tgkill(os.Getpid(), threadID, unix.SIGUSR1))
 		time.Sleep(fusedevice.InterruptDelay * 3 / 2)
 		repair()
 		require.Equal(t, size, <-counts)

@@ -110,7 +110,7 @@ func TestTransferOnSharedPagesIgnoresPagesOfLaterVersion(t *testing.T) {
 	for round := 0; round < 10 && oldCount == sharedFileSize; round++ {
 		oldCount = slices.Min(sendOnSharedPages(t, a, b, func(third *os.File) {
 			must(unix.FcntlInt(third.Fd(), unix.F_SETFL, 0))
-			must(unix.Sendfile(int(output.Fd()), int(third.Fd()), new(int64(sharedFileSize-1)), 1))
+			must(sendFile(int(output.Fd()), int(third.Fd()), new(int64(sharedFileSize-1)), 1))
 		}))
 	}
 	require.Equal(t, sharedFileSize, oldCount)

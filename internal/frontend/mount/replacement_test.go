@@ -106,7 +106,7 @@ func TestEmptyNewFileKeepsAppendOfOtherCreator(t *testing.T) {
 }
 
 func TestIdleRewriteDoesNotEraseLaterRewrite(t *testing.T) {
-	a, b, _ := startMounts(t)
+	a, b := startMountsOnTwoHosts(t, 0)
 	a.write("f", "old")
 	idle := a.open("f", unix.O_WRONLY|unix.O_TRUNC)
 	writeAt(t, idle, 0, "first")

@@ -69,7 +69,7 @@ func TestReaderKeepsItsSizeBesideLocalRewrite(t *testing.T) {
 	source, target := a.open("source", unix.O_RDONLY), must(os.CreateTemp(t.TempDir(), ""))
 	defer target.Close()
 	finish := a.startPausingScript(rewrite)
-	require.Equal(t, len("content"), must(unix.Sendfile(int(target.Fd()), int(source.Fd()), nil, 100)))
+	require.Equal(t, len("content"), must(sendFile(int(target.Fd()), int(source.Fd()), nil, 100)))
 	require.EqualValues(t, len("content"), must(source.Seek(0, io.SeekEnd)))
 	require.Empty(t, must(finish()))
 }

@@ -147,12 +147,13 @@ func TestFilesWithOneFileIDStayApart(t *testing.T) {
 
 func TestUnlinkedFileLivesUntilClose(t *testing.T) {
 	a, b, store := startMounts(t)
-	// Other tests of the shared cluster may have left temporary objects.
+	// Other tests of the shared cluster may have left temporary objects, which can be deleted at any time.
+	start := must(store.List(t.Context(), clientcore.ListRequest{Prefix: a.prefix})).Timestamp
 	countTemporaries := func() int {
 		prefix := clientcore.ReservedPrefix + backend.TemporaryArea + "/"
-		return len(must(store.List(t.Context(), clientcore.ListRequest{Prefix: prefix, After: prefix})).Entries)
+		entries := must(store.List(t.Context(), clientcore.ListRequest{Prefix: prefix, After: prefix})).Entries
+		return len(slices.DeleteFunc(entries, func(entry clientcore.ListEntry) bool { return entry.Version <= start }))
 	}
-	initialCount := countTemporaries()
 	for _, flags := range []int{unix.O_EXCL, unix.O_TRUNC} {
 		opened := a.open("f", unix.O_RDWR|unix.O_CREAT|flags)
 		writeAt(t, opened, 0, "before")
@@ -167,13 +168,13 @@ func TestUnlinkedFileLivesUntilClose(t *testing.T) {
 		for index := range int64(openfile.MaxRangeCount + 1) {
 			writeAt(t, opened, 100+2*index, "x")
 		}
-		if count := countTemporaries(); flags == unix.O_TRUNC && count != initialCount+1 {
-			t.Errorf("%d temporary objects exist, expected %d", count, initialCount+1)
+		if count := countTemporaries(); flags == unix.O_TRUNC && count != 1 {
+			t.Errorf("%d temporary objects exist, expected 1", count)
 		}
 		a.expectAbsent("f")
 		check(t, opened.Close())
 		b.expectNames("", "")
-		waitUntil(t, "the temporary object is deleted", func() bool { return countTemporaries() == initialCount })
+		waitUntil(t, "the temporary object is deleted", func() bool { return countTemporaries() == 0 })
 	}
 }
 
@@ -225,8 +226,9 @@ func TestDirectoryOperations(t *testing.T) {
 	check(t, unix.Rename(b.getPath("source"), b.getPath("empty")))
 	a.expectNames("empty", "f")
 
+	const fileCount = 8000
 	var mutations []clientcore.Mutation
-	for index := range backend.MaxRenameEntries {
+	for index := range fileCount {
 		mutations = append(mutations, clientcore.Put(a.prefix+fmt.Sprintf("big/%05d", index), clientcore.Value{}))
 	}
 	for _, key := range []string{"odd/a", "odd/a.b", "odd/a/hidden", "odd//empty", "odd/../up", "odd/z/visible"} {
@@ -234,12 +236,10 @@ func TestDirectoryOperations(t *testing.T) {
 	}
 	must(store.Apply(t.Context(), mutations...))
 	b.expectNames("odd", "%key=%2F %key=..%2F %key=a%2F a a.b z")
-	if count := len(must(os.ReadDir(b.getPath("big")))); count != backend.MaxRenameEntries {
-		t.Errorf("listed %d entries, expected %d", count, backend.MaxRenameEntries)
+	if count := len(must(os.ReadDir(b.getPath("big")))); count != fileCount {
+		t.Errorf("listed %d entries, expected %d", count, fileCount)
 	}
-	expectErrno(t, "rename above the limit", unix.Rename(b.getPath("big"), b.getPath("huge")), unix.EXDEV)
-	check(t, os.Remove(b.getPath("big/00000")))
-	b.expectCommits("rename at the limit", 1, func() { check(t, unix.Rename(b.getPath("big"), b.getPath("huge"))) })
+	b.expectCommits("rename of a large directory", 1, func() { check(t, unix.Rename(b.getPath("big"), b.getPath("huge"))) })
 	a.expectContent("huge/07999", "")
 }
 

@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/frontend/mount/writebehind"
 )
 
 // statisticsAttribute reads as Statistics in JSON, on any file.
@@ -17,6 +19,7 @@ type Statistics struct {
 	Reads      uint64 `json:"reads"`
 	Commits    uint64 `json:"commits"`
 	OpenFiles  int    `json:"open_files"`
+	Inodes     int    `json:"inodes"`
 	DirtyBytes int64  `json:"dirty_bytes"`
 	ReadBytes  int64  `json:"read_bytes"`
 	Version    string `json:"version"`
@@ -29,6 +32,8 @@ type Statistics struct {
 	LostLocks []LostLock `json:"lost_locks,omitempty"`
 	// Failures counts requests by the name of each of countedErrnos.
 	Failures map[string]uint64 `json:"failures"`
+	// WriteBehind is nil unless the mount has AcknowledgeFsync.
+	WriteBehind *writebehind.Statistics `json:"write_behind,omitempty"`
 }
 
 // LostLock names a locked file, and the processes that took the lock and opened its descriptor. An unknown ID is zero.
@@ -55,10 +60,11 @@ func (fs *fileSystem) collectStatistics() Statistics {
 	lostLocks := fs.listLostLocks()
 	return Statistics{
 		PID: unix.Getpid(), Requests: fs.server.GetRequestCount(),
-		Reads: v.Store.ReadCount.Load(), Commits: v.Store.CommitCount.Load(), OpenFiles: v.CountFiles(),
+		Reads: v.Store.ReadCount.Load(), Commits: v.Store.CommitCount.Load(), OpenFiles: v.CountFiles(), Inodes: fs.nodes.CountNodes(),
 		DirtyBytes: v.Store.DirtyMemory.Load(), ReadBytes: v.ReadMemory.GetSize() + v.ViewContentMemory.Load(),
 		Version: fs.version, ControlSocket: fs.controlSocket, Failures: failures, LostLocks: lostLocks,
-		Handovers: fs.handover.count, HandoverPauseSeconds: fs.handover.lastPause.Seconds(),
+		WriteBehind: collectQueueStatistics(v.Store),
+		Handovers:   fs.handover.count, HandoverPauseSeconds: fs.handover.lastPause.Seconds(),
 	}
 }
 
@@ -69,11 +75,15 @@ func (fs *fileSystem) encodeStatistics() []byte {
 
 // ReadStatistics asks the mount that contains path.
 func ReadStatistics(path string) (result Statistics, _ error) {
-	buffer := make([]byte, 4096)
-	length, err := unix.Getxattr(path, statisticsAttribute, buffer)
-	if err != nil {
-		return result, fmt.Errorf("%s is not in a running tierstore mount: read %s: %w", path, statisticsAttribute, err)
-	}
-	err = json.Unmarshal(buffer[:length], &result)
+	err := readJSONAttribute(path, statisticsAttribute, 4096, &result)
 	return result, err
+}
+
+func readJSONAttribute(path, name string, maxSize int, result any) error {
+	buffer := make([]byte, maxSize)
+	length, err := unix.Getxattr(path, name, buffer)
+	if err != nil {
+		return fmt.Errorf("%s is not in a running tierstore mount: read %s: %w", path, name, err)
+	}
+	return json.Unmarshal(buffer[:length], result)
 }

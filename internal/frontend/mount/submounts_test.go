@@ -1,8 +1,6 @@
 package mount
 
 import (
-	"bytes"
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -12,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
-	"tierstore.example/tierstore/internal/frontend/mount/supervisor"
 )
 
 // startContainer mounts a file on config in a new mount namespace. readConfig returns what is at that path there.
@@ -108,16 +105,47 @@ print(); input(); print(open("config").read(), end="")'`)
 
 func TestBindMountOnFileSurvivesWorkerCrash(t *testing.T) {
 	skipWithoutRoot(t)
-	m := startSiteMounts(t, 1, "-supervise")[0]
-	m.write("config", "covered\n")
-	readConfig := m.startContainer()
-	waitUntil(t, "the journal has the covered file", func() bool {
-		journal := must(os.ReadFile(fmt.Sprintf("/proc/%d/fd/%d", m.getStatistics().PID, supervisor.WorkerJournalDescriptor)))
-		return bytes.Contains(journal, []byte("config"))
-	})
-	for range 2 {
-		m.crashWorker()
-		m.expectContent("config", "covered\n")
-		require.Equal(t, "bound\n", readConfig())
+	for name, prepare := range map[string]func(m *testMount){
+		"first node":       func(*testMount) {},
+		"renamed file":     func(m *testMount) { m.runShell("echo covered > new; mv new config") },
+		"after a handover": func(m *testMount) { m.handOver() },
+		"later node": func(m *testMount) {
+			reader := m.open("config", unix.O_RDONLY)
+			m.write("config", "covered\n")
+			check(t, reader.Close())
+		},
+	} {
+		t.Log(name)
+		m := startSiteMounts(t, 1, "-supervise")[0]
+		m.write("config", "covered\n")
+		prepare(m)
+		readConfig := m.startContainer()
+		for range 2 {
+			m.crashWorker()
+			m.expectContent("config", "covered\n")
+			require.Equal(t, "bound\n", readConfig())
+		}
 	}
+}
+
+func TestBindMountOnOftenReplacedNodeIsKept(t *testing.T) {
+	skipWithoutRoot(t)
+	m := startSiteMounts(t, 1)[0]
+	m.runShell("echo asset > asset; echo covered > config")
+	m.open("config", unix.O_RDONLY)
+	transferCall(readBySendfile).expectContent(t, m.open("asset", unix.O_RDONLY), 0, "asset\n")
+	// Each open beside the previous reader needs a new node, and follows a lookup without an open.
+	replaceNodes := func(count int) {
+		previous := m.open("config", unix.O_RDONLY)
+		for range count {
+			must(os.Stat(m.getPath("config")))
+			next := m.open("config", unix.O_RDONLY)
+			check(t, previous.Close())
+			previous = next
+		}
+	}
+	replaceNodes(200)
+	readConfig := m.startContainer()
+	replaceNodes(2)
+	require.Equal(t, "bound\n", readConfig())
 }

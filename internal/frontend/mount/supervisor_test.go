@@ -16,16 +16,20 @@ func TestWorkerCrashEndsWaitingCalls(t *testing.T) {
 	m.write("lock", "x")
 	check(t, flock(m.open("lock", unix.O_RDONLY), unix.LOCK_EX))
 	results := make(chan error, waiterCount)
-	for range waiterCount {
-		waiter := m.open("lock", unix.O_RDONLY)
-		expected := m.getStatistics().Requests + 1
-		go func() { results <- flock(waiter, unix.LOCK_EX) }()
-		waitUntil(t, "the worker has the lock call", func() bool {
-			// Reading the statistics is a request too.
-			expected++
-			return m.getStatistics().Requests >= expected
-		})
-	}
+	// A signal would add a request to the count, or restart a lock call for the next worker.
+	check(t, callWithSignalsBlocked(func() error {
+		for range waiterCount {
+			waiter := m.open("lock", unix.O_RDONLY)
+			expected := m.getStatistics().Requests + 1
+			go func() { results <- callWithSignalsBlocked(func() error { return flock(waiter, unix.LOCK_EX) }) }()
+			waitUntil(t, "the worker has the lock call", func() bool {
+				// Reading the statistics is a request too.
+				expected++
+				return m.getStatistics().Requests >= expected
+			})
+		}
+		return nil
+	}))
 	m.crashWorker()
 	waitUntil(t, "every lock call has ended", func() bool { return len(results) == waiterCount })
 	for range waiterCount {

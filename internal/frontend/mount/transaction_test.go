@@ -66,7 +66,7 @@ func TestTransactionConflicts(t *testing.T) {
 	}
 	readRange := func(view *testMount) {
 		opened := view.open("f", unix.O_RDONLY)
-		must(opened.Stat())
+		must(unix.Seek(int(opened.Fd()), 0, unix.SEEK_END))
 		expectRead(t, opened, 2, 2, "23")
 	}
 	for _, testCase := range []struct {

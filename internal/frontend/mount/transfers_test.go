@@ -19,20 +19,39 @@ import (
 	"tierstore.example/tierstore/internal/base/object/objecttest"
 )
 
+// sendFile blocks the runtime's signals. After one, the kernel discards what a transfer has read, and
+// returns a short count or restarts the call, which the mount must take for a second call.
+func sendFile(output, input int, offset *int64, length int) (count int, _ error) {
+	err := callWithSignalsBlocked(func() (err error) {
+		count, err = unix.Sendfile(output, input, offset, length)
+		return err
+	})
+	return count, err
+}
+
+// copyFileRange blocks signals as sendFile does, and writes at the offset of output.
+func copyFileRange(input int, offset *int64, output, length int) (count int, _ error) {
+	err := callWithSignalsBlocked(func() (err error) {
+		count, err = unix.CopyFileRange(input, offset, output, nil, length, 0)
+		return err
+	})
+	return count, err
+}
+
 // transferCall makes one system call that moves up to length bytes at offset, and returns them.
 type transferCall func(input *os.File, offset int64, length int) (string, error)
 
 func readBySendfile(input *os.File, offset int64, length int) (string, error) {
 	output := os.NewFile(uintptr(must(unix.MemfdCreate("output", unix.MFD_CLOEXEC))), "output")
 	defer output.Close()
-	count, err := unix.Sendfile(int(output.Fd()), int(input.Fd()), &offset, length)
+	count, err := sendFile(int(output.Fd()), int(input.Fd()), &offset, length)
 	return must(readAt(output, 0, max(count, 0))), err
 }
 
 func readBySplice(input *os.File, offset int64, length int) (string, error) {
 	reader, writer, _ := os.Pipe()
 	defer reader.Close()
-	_, err := unix.Splice(int(input.Fd()), &offset, int(writer.Fd()), nil, length, 0)
+	err := callWithSignalsBlocked(func() error { return getError(unix.Splice(int(input.Fd()), &offset, int(writer.Fd()), nil, length, 0)) })
 	_ = writer.Close()
 	return string(must(io.ReadAll(reader))), err
 }
@@ -40,7 +59,7 @@ func readBySplice(input *os.File, offset int64, length int) (string, error) {
 func (m *testMount) readByCopyFileRange(input *os.File, offset int64, length int) (string, error) {
 	output := m.open("copy", unix.O_RDWR|unix.O_CREAT|unix.O_TRUNC)
 	defer output.Close()
-	count, err := unix.CopyFileRange(int(input.Fd()), &offset, int(output.Fd()), nil, length, 0)
+	count, err := copyFileRange(int(input.Fd()), &offset, int(output.Fd()), length)
 	return must(readAt(output, 0, max(count, 0))), err
 }
 
@@ -138,7 +157,7 @@ func (d *download) sendPart(input *os.File) bool {
 	if len(d.received) == d.size {
 		return false
 	}
-	part := make([]byte, must(unix.Sendfile(d.sockets[0], int(input.Fd()), &d.offset, d.size-len(d.received))))
+	part := make([]byte, must(sendFile(d.sockets[0], int(input.Fd()), &d.offset, d.size-len(d.received))))
 	d.received = append(d.received, part[:must(unix.Read(d.sockets[1], part))]...)
 	return true
 }
@@ -338,7 +357,7 @@ func TestShrinkingLeavesPagesInSocketAlone(t *testing.T) {
 	a.write("f", content)
 	opened, pending := b.open("f", unix.O_RDONLY), startDownload(t, len(content))
 	byPath := b.open("f", unix.O_PATH)
-	must(unix.Sendfile(pending.sockets[0], int(opened.Fd()), nil, len(content)))
+	must(sendFile(pending.sockets[0], int(opened.Fd()), nil, len(content)))
 	check(t, opened.Close())
 	a.write("f", "short")
 	must(byPath.Stat())

@@ -79,13 +79,26 @@ func TestOpensThatHideTheirFlagsBypassNoCheck(t *testing.T) {
 func TestReopenedFIFOHasNoWiderAccess(t *testing.T) {
 	skipWithoutRoot(t)
 	m := startSiteMounts(t, 1)[0]
-	m.runShell("mkfifo -m 644 fifo")
-	var reopenErr error
+	m.runShell("mkfifo -m 644 readable owned; mkfifo -m 622 writable; mkfifo -m 666 public; chown 1000 owned; chmod 444 owned")
+	m.open("writable", unix.O_RDWR)
 	runAsUser(1000, func() {
+		// The kernel checks no mode when a descriptor is reopened, so the user must get none.
+		expectErrno(t, "open of a FIFO that the user may only read", m.tryOpen("readable", unix.O_RDONLY), unix.EPERM)
+		expectErrno(t, "open of a FIFO that the user may only write", m.tryOpen("writable", unix.O_WRONLY), unix.EPERM)
+		check(t, m.tryOpen("owned", unix.O_RDONLY))
 		descriptors := testMount{directory: "/proc/thread-self/fd"}
-		reopenErr = descriptors.tryOpen(fmt.Sprint(m.open("fifo", unix.O_RDONLY|unix.O_NONBLOCK).Fd()), unix.O_WRONLY)
+		check(t, descriptors.tryOpen(fmt.Sprint(m.open("public", unix.O_RDONLY|unix.O_NONBLOCK).Fd()), unix.O_WRONLY))
 	})
-	expectedfailure.Run(t, "a FIFO is reopened with wider access", func(t require.TestingT) {
+}
+
+func TestInheritedFIFOHasNoWiderAccess(t *testing.T) {
+	skipWithoutRoot(t)
+	m := startSiteMounts(t, 1)[0]
+	m.runShell("mkfifo -m 644 fifo")
+	inherited, descriptors := m.open("fifo", unix.O_RDONLY|unix.O_NONBLOCK), testMount{directory: "/proc/thread-self/fd"}
+	var reopenErr error
+	runAsUser(1000, func() { reopenErr = descriptors.tryOpen(fmt.Sprint(inherited.Fd()), unix.O_WRONLY) })
+	expectedfailure.Run(t, "an inherited FIFO is reopened with wider access", func(t require.TestingT) {
 		require.ErrorIs(t, reopenErr, unix.EACCES)
 	})
 }

@@ -2,7 +2,6 @@ package mount
 
 import (
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
@@ -40,16 +39,4 @@ func (t *target) statInView(r *request, transaction *view.Transaction) (fstree.E
 		return fstree.Entry{}, err
 	}
 	return t.stat(r)
-}
-
-// observeIoctl precedes the reply to an IOCTL request.
-func (fs *attributeServer) observeIoctl(r *request) {
-	input := fusedevice.GetInput[fuse.IoctlIn](r)
-	if input.Cmd != unix.TCGETS && input.Cmd != unix.TCGETS2 {
-		return
-	}
-	if subject, err := fs.getTarget(r, true, input.Fh); err == nil {
-		// After a failure a view keeps a condition that it does not need.
-		_ = subject.observeInView(r, view.TestTerminal)
-	}
 }

@@ -24,7 +24,7 @@ func TestEndOfTransferInViewIsCondition(t *testing.T) {
 		b.write("queue", content)
 		view := a.begin("t")
 		source, target := view.open("queue", unix.O_RDONLY), view.open("archive", unix.O_WRONLY|unix.O_CREAT)
-		require.Len(t, content, must(unix.Sendfile(int(target.Fd()), int(source.Fd()), nil, 1<<20)))
+		require.Len(t, content, must(sendFile(int(target.Fd()), int(source.Fd()), nil, 1<<20)))
 		b.runShell("echo Grace >> queue")
 		expectErrno(t, "commit after an append to "+content, view.commit(), unix.ECANCELED)
 	}
@@ -195,7 +195,7 @@ func TestTransferInViewConflictsWithEarlierAppend(t *testing.T) {
 	target := view.open("archive", unix.O_WRONLY|unix.O_CREAT)
 	b.runShell("echo Grace >> queue")
 	must(unix.Pread(source, make([]byte, 1), 0))
-	_, err := unix.CopyFileRange(source, nil, int(target.Fd()), nil, 1<<20, 0)
+	_, err := copyFileRange(source, nil, int(target.Fd()), 1<<20)
 	expectErrno(t, "copy of an outdated size", err, unix.ECANCELED)
 }
 
@@ -255,7 +255,7 @@ func TestTransferFromEndOfFileInViewIsCondition(t *testing.T) {
 	source := must(unix.Open(view.getPath("queue"), unix.O_RDONLY|unix.O_CLOEXEC, 0))
 	defer unix.Close(source)
 	target, offset := view.open("archive", unix.O_WRONLY|unix.O_CREAT), int64(len("Ada;"))
-	require.Zero(t, must(unix.CopyFileRange(source, &offset, int(target.Fd()), nil, 1<<20, 0)))
+	require.Zero(t, must(copyFileRange(source, &offset, int(target.Fd()), 1<<20)))
 	b.runShell("echo Grace >> queue")
 	expectErrno(t, "commit", view.commit(), unix.ECANCELED)
 }

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
@@ -19,8 +21,8 @@ import (
 )
 
 // The kernel sends a path one name at a time, and locks a directory while it looks up an uncached
-// name there. Before a contended directory, and while a round trip goes to another site, a lookup
-// therefore takes the rest of the path from the caller's system call and reads it at once. The
+// name there. Before a contended directory, and while round trips are slow or go to another site, a
+// lookup therefore takes the rest of the path from the caller's system call and reads it at once. The
 // lookup of a cached directory holds no lock, so it can wait. See journal/directory-lock.md.
 
 // walkSlotCount bounds a walkTable. A collision costs one round trip.
@@ -34,9 +36,13 @@ type walk struct {
 	// path is the key of the last name, and walkedLength the length of the latest key that was looked up.
 	path         string
 	walkedLength int
-	// results has the state of the last name, or is empty. at has that of its directory from before.
-	results []*fstree.Record
+	// results.Name has the state of the last name, or is empty. at has that of its directory from before.
+	results backend.CallResults
 	at      kernelcache.Location
+	// argument is the path as the caller has given it.
+	argument string
+	// mayHavePendingFile says that the last name had uncommitted content when it was read.
+	mayHavePendingFile bool
 }
 
 // walkTable is indexed by thread ID.
@@ -81,20 +87,24 @@ func (t *walkTable) continueWalk(threadID uint32, directoryKey, name string) *wa
 }
 
 // followWalk precedes the lookup of name. It returns nil unless the path has been read ahead.
-func (fs *nameServer) followWalk(r *request, parent *kernelcache.Node, directoryKey, name string) (*walk, error) {
-	fs.noteLockedLookup(r, parent, name)
+func (fs *nameServer) followWalk(r *request, known *kernelcache.KnownName) (*walk, error) {
+	parent, child, directoryKey, name := known.Parent, known.Child, known.Directory.Key, known.Name
+	if parent.IsVolumeDirectory() {
+		// The lookup may hold the lock of parent.
+		parent.Directory.Lock.NoteLookup(r, &fs.contention, func() bool { return child != nil })
+	}
 	current := fs.walks.continueWalk(r.Pid, directoryKey, name)
-	isFailedOver := fs.volume.Store.Client.IsFailedOver()
-	if !isFailedOver && !fs.contention.IsActive() {
+	isFailedOver, isSlow := fs.volume.Store.Client.IsFailedOver(), fs.volume.Store.Client.IsSiteSlow()
+	if !isFailedOver && !isSlow && !fs.contention.IsActive() {
 		return current, nil
 	}
-	child := fs.nodes.GetChild(parent, name)
 	if child == nil || !child.IsVolumeDirectory() {
 		return current, nil
 	}
-	isContended := child.Directory.Lock.IsContended()
+	// In a slow site, the calls that enter the kernel's queue before the first wait has ended would hold the lock for a second.
+	isContended := child.Directory.Lock.IsContended() || isSlow && child.Directory.Lock.ExpectsChanges()
 	if isContended || isFailedOver && current == nil {
-		return nil, fs.startWalk(r, parent, directoryKey, name)
+		return nil, fs.startWalk(r, known, current)
 	}
 	return current, nil
 }
@@ -112,42 +122,88 @@ func findNames(path, name string) []string {
 	return names[index:]
 }
 
-// startWalk blocks r, the lookup of name, until the later lookups of its call need not wait.
-// It fails only with EINTR: after any other error the kernel would drop a cached directory.
-func (fs *nameServer) startWalk(r *request, parent *kernelcache.Node, directoryKey, name string) error {
+// startWalk blocks r, the lookup of known, until the later lookups of its call need not wait. current is the result
+// of continueWalk. It fails only with EINTR: after any other error the kernel would drop a cached directory.
+func (fs *nameServer) startWalk(r *request, known *kernelcache.KnownName, current *walk) error {
 	if r.GetContext().Err() != nil {
 		return nil //nolint:nilerr // The lookup may need no read.
 	}
 	// The zero call of a thread that cannot be inspected has no paths.
 	call, _ := callers.Inspect(r)
 	paths, use := call.GetPaths()
+	client := fs.volume.Store.Client
 	for _, path := range paths {
-		names := findNames(path, name)
-		key := directoryKey + strings.Join(names, "/")
+		names := findNames(path, known.Name)
+		key := known.Directory.Key + strings.Join(names, "/")
 		if len(names) == 0 || object.ValidateKey(key+"/") != nil {
 			continue
 		}
-		if len(names) == 2 {
-			fs.waitBeforeLock(r, fs.nodes.GetChild(parent, name), names[1], use)
+		waitBeforeLock := func() {
+			if len(names) == 2 {
+				fs.waitBeforeLock(r, fs.nodes.GetChild(known.Parent, known.Name), names[1], use)
+			}
 		}
-		if use == callers.NameChange && !fs.volume.Store.Client.IsFailedOver() {
+		// The permits of creating opens would allow only a few of them for each round trip of a slow site.
+		isReadFirst := use == callers.CreatingUse && client.IsSiteSlow()
+		if !isReadFirst {
+			waitBeforeLock()
+		}
+		if use == callers.NameChange && !client.IsFailedOver() {
 			continue
 		}
-		started := &walk{threadID: r.Pid, call: call, startedAt: clock.Now(), path: key}
-		started.walkedLength = len(directoryKey) + len(name)
-		fs.readAhead(r, started, parent, directoryKey, names)
-		// A repetition of the call must pass this lookup before it reaches the results.
-		usesFile := use == callers.FileUse || use == callers.CreatingUse
-		if !usesFile || len(names) == 1 || !strings.HasSuffix(path, "/"+names[len(names)-1]) {
-			started.results = nil
+		isRead := current != nil && len(current.results.Directories) > 0 && current.argument == path && call.HasSameArguments(&current.call)
+		if !isRead {
+			current = &walk{threadID: r.Pid, call: call, startedAt: clock.Now(), path: key, argument: path, walkedLength: len(known.Path)}
+			// A repetition of the call must pass this lookup before it reaches the results.
+			usesFile := use == callers.FileUse || use == callers.CreatingUse
+			fs.readPath(r, current, known, names, usesFile && len(names) > 1 && strings.HasSuffix(path, "/"+names[len(names)-1]))
+			fs.walks.addWalk(current)
 		}
-		fs.walks.addWalk(started)
+		if isReadFirst {
+			waitBeforeLock()
+		}
+		if results := fs.getDirectoryResults(current, known); results != nil {
+			r.CallState = results
+		}
 		break
 	}
 	if errors.Is(r.GetAbortCause(), unix.EINTR) {
 		return unix.EINTR
 	}
 	return nil
+}
+
+// readPath reads names, which start with known. With keepsResults it sets w.results, and otherwise only fills the cache.
+func (fs *nameServer) readPath(r *request, w *walk, known *kernelcache.KnownName, names []string, keepsResults bool) {
+	var locations []kernelcache.Location
+	for count := 1; count <= len(names) && fs.volume.Store.Client.IsSiteSlow(); count++ {
+		locations = append(locations, fs.nodes.FindLocation(known.Parent, names[:count]))
+	}
+	w.mayHavePendingFile = fs.volume.MayHavePendingFile(w.path)
+	fs.readAhead(r, w, known.Parent, known.Directory.Key, names)
+	if !keepsResults {
+		w.results.Name = nil
+	}
+	if len(w.results.Name) == 0 || len(locations) < len(names) {
+		return
+	}
+	// Directories that have the versions from before were all at their keys while the name was read.
+	// After a failure, the lookups' own reads report it.
+	directories, err := fs.volume.Store.FetchDirectories(r, w.at.Directory.Key)
+	isChanged := func(at kernelcache.Location) bool { return !hasKnownVersion(directories, &at) }
+	isHidingFile := func(result *fstree.Record) bool {
+		return result.Exists() && !fstree.IsDirectoryKey(result.Key) && result.Key != clientcore.RootKey
+	}
+	if err == nil && !slices.ContainsFunc(append(locations, w.at), isChanged) && !slices.ContainsFunc(directories, isHidingFile) {
+		w.results.Directories = directories
+	}
+}
+
+// hasKnownVersion reports whether directories has the state of the directory of at that at has. The root cannot move.
+func hasKnownVersion(directories []*fstree.Record, at *kernelcache.Location) bool {
+	return at.Parent != nil && (at.Parent.ID == kernelcache.RootNodeID || slices.ContainsFunc(directories, func(directory *fstree.Record) bool {
+		return directory.Key == at.Directory.Key && directory.Version == at.Directory.Version && directory.Exists()
+	}))
 }
 
 // readAhead reads names, which start in parent, in one round trip. After a failure, the
@@ -161,20 +217,25 @@ func (fs *nameServer) readAhead(r *request, w *walk, parent *kernelcache.Node, d
 	if isReusable && !v.Store.Client.IsFailedOver() && fs.nodes.PredictFile(w.at.Parent, w.at.Name) {
 		lastKeys = lastKeys[1:]
 	}
-	flags, isOpen := w.call.GetOpenFlags()
-	needsContent := isOpen && fstree.IsReadable(flags) && flags&unix.O_TRUNC == 0
-	results := getFreshPath(v, w.path)
+	// An unreadable file must leave time for the lookup of its directory.
+	ctx, cancel := context.WithTimeout(r.GetContext(), v.Store.Timeout/2)
+	defer cancel()
+	needsContent, results := readsContent(&w.call), getFreshPath(v, w.path)
 	if results == nil {
-		results = prefetchPath(r, v, getDirectoryKeys(v, directoryKey, names[:len(names)-1]), lastKeys, needsContent)
+		var directoryKeys []string
+		if v.Store.Client.IsFailedOver() || v.Store.Client.IsSiteSlow() && fs.prefetches.tryAcquire(slowPrefetchInterval) {
+			directoryKeys = listExpiringDirectories(v, directoryKey, names[:len(names)-1], object.MaxRemoteValidity/2)
+		}
+		results = prefetchPath(ctx, v, directoryKeys, lastKeys, needsContent)
 	}
 	if len(results) == 1 && !results[0].Exists() {
-		results = prefetchPath(r, v, nil, []string{w.path + "/", w.path}, needsContent)
+		results = prefetchPath(ctx, v, nil, []string{w.path + "/", w.path}, needsContent)
 	}
 	hasOtherType := slices.ContainsFunc(results, func(result *fstree.Record) bool {
 		return result.Exists() && fstree.GetMode(result.Key, &result.Info)&unix.S_IFMT != unix.S_IFREG
 	})
 	if isReusable && !hasOtherType {
-		w.results = results
+		w.results.Name = results
 	}
 }
 
@@ -187,22 +248,22 @@ func getFreshPath(v *volume.Volume, path string) []*fstree.Record {
 	return nil
 }
 
-// getDirectoryKeys returns the keys that a walk from directoryKey through the directories names
-// needs from another site. It includes the directories above whose validity will end soon.
-func getDirectoryKeys(v *volume.Volume, directoryKey string, names []string) (keys []string) {
-	if !v.Store.Client.IsFailedOver() {
-		return nil
-	}
+// readsContent reports whether call opens a file whose content it may read.
+func readsContent(call *callers.Call) bool {
+	flags, isOpen := call.GetOpenFlags()
+	return isOpen && fstree.IsReadable(flags) && flags&unix.O_TRUNC == 0
+}
+
+// listExpiringDirectories returns the keys that a path from directoryKey through the directories names needs,
+// including those above, unless their validity lasts for another margin.
+func listExpiringDirectories(v *volume.Volume, directoryKey string, names []string, margin time.Duration) (keys []string) {
 	for _, name := range names {
 		directoryKey += name + "/"
 	}
 	for key := directoryKey; ; key = object.GetParent(key) {
 		cached, _ := v.Store.GetCached(key)
-		if cached == nil || cached.ValidUntil < clock.Now()+object.MaxRemoteValidity/2 {
-			keys = append(keys, key)
-			if len(key) > len(v.Store.Prefix) {
-				keys = append(keys, fstree.GetOtherTypeKey(key))
-			}
+		if cached == nil || cached.ValidUntil < clock.Now()+margin {
+			keys = v.Store.AppendDirectoryKeys(keys, key)
 		}
 		if key == "" {
 			return keys
@@ -212,7 +273,7 @@ func getDirectoryKeys(v *volume.Volume, directoryKey string, names []string) (ke
 
 // prefetchPath returns the states of lastKeys, which end with that of a file, or nil after a failure.
 func prefetchPath(
-	r *request, v *volume.Volume, directoryKeys, lastKeys []string, needsContent bool,
+	ctx context.Context, v *volume.Volume, directoryKeys, lastKeys []string, needsContent bool,
 ) (results []*fstree.Record) {
 	reads := v.Store.NewPrefetches(slices.Concat(directoryKeys, lastKeys))
 	for index := range directoryKeys {
@@ -225,40 +286,11 @@ func prefetchPath(
 		last.Length = backend.GetOpenLength(recent)
 	}
 	v.Store.ReadCount.Add(1)
-	objects, _ := v.Store.Client.ReadMany(r.GetContext(), reads...)
+	objects, _ := v.Store.Client.ReadMany(ctx, reads...)
 	for index := len(directoryKeys); index < len(objects); index++ {
 		results = append(results, (*fstree.Record)(&objects[index]))
 	}
 	return results
-}
-
-// getWalkResults returns the states that answer r, the lookup of name, or nil. They may have any age,
-// because they were read inside the same system call: a wait for the lock outlasts a lease.
-func (fs *nameServer) getWalkResults(r *request, w *walk, name string) []*fstree.Record {
-	if w == nil || len(w.results) == 0 || w.at.Parent.ID != r.NodeId || w.at.Name != name {
-		return nil
-	}
-	results := w.results
-	file := results[len(results)-1]
-	latest, _ := fs.volume.Store.GetCached(w.path)
-	if file.Exists() && latest != nil && latest.FileID == file.FileID && latest.Version > file.Version {
-		file, results = latest, []*fstree.Record{latest}
-	}
-	if clock.Now()-w.startedAt > fs.volume.Store.Timeout || !fs.nodes.AcceptsEarlierState(&w.at, file) {
-		return nil
-	}
-	call, err := callers.Inspect(r)
-	if err != nil || !call.HasSameArguments(&w.call) {
-		return nil
-	}
-	return results
-}
-
-// noteLockedLookup takes the arrival of r, the lookup of name, which may hold the lock of parent.
-func (fs *nameServer) noteLockedLookup(r *request, parent *kernelcache.Node, name string) {
-	if parent.IsVolumeDirectory() {
-		parent.Directory.Lock.NoteLookup(r, &fs.contention, func() bool { return fs.nodes.GetChild(parent, name) != nil })
-	}
 }
 
 // trackChange is throttle.DirectoryLock.TrackChange for the directory nodeID.

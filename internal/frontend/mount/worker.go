@@ -45,7 +45,12 @@ func serveAsWorker(ctx context.Context, config Config, encodedParameters string)
 
 // restoreState continues the previous worker, which has crashed unless parameters.HasPredecessor.
 func (fs *fileSystem) restoreState(parameters *supervisor.WorkerParameters) error {
-	err := errors.Join(fs.nodes.RestoreNodes(os.NewFile(supervisor.WorkerJournalDescriptor, "directory journal")),
+	if err := fs.mapLossMemory(); err != nil {
+		return err
+	} else if !parameters.HasPredecessor {
+		fs.startWriteBehind()
+	}
+	err := errors.Join(fs.cache.RestoreNodes(os.NewFile(supervisor.WorkerJournalDescriptor, "directory journal")),
 		fs.transactions.RestoreViews(os.NewFile(supervisor.WorkerViewsDescriptor, "view records")),
 		fs.volume.RestoreDescriptors(os.NewFile(supervisor.WorkerRecordsDescriptor, "descriptor records"), fs.nodes))
 	if err != nil {

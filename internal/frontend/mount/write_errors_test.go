@@ -2,17 +2,21 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"os"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
 // commitFaults refuses commits, and lets reads through.
@@ -136,6 +140,34 @@ sys.stdin.read()'`)
 		expectOneFailedFsync(t, "another descriptor after "+call, other)
 		check(t, input.Close())
 		check(t, caller.Wait())
+	}
+}
+
+func TestPreemptionSignalDoesNotCancelCommit(t *testing.T) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	threadID := unix.Gettid()
+	for name, commit := range map[string]func(*testMount, *os.File) error{
+		"close": func(_ *testMount, writer *os.File) error { return writer.Close() },
+		"fsync": func(_ *testMount, writer *os.File) error { return writer.Sync() },
+		"mkdir": func(m *testMount, writer *os.File) error {
+			return errors.Join(unix.Mkdir(m.getPath("d"), 0o755), writer.Close())
+		},
+	} {
+		m, faults := startMountWithCommitFaults(t, "-timeout", "1m")
+		m.write(name, "old")
+		writer := m.open(name, unix.O_WRONLY|unix.O_TRUNC)
+		writeAt(t, writer, 0, "new")
+		faults.refuseCommits(object.ErrUnavailable)
+		stop := runUntilStopped(t, func() error {
+			time.Sleep(10 * time.Millisecond)
+			return unix.Tgkill(unix.Getpid(), threadID, unix.SIGURG)
+		})
+		time.AfterFunc(2*fusedevice.InterruptDelay, faults.acceptCommits)
+		err := commit(m, writer)
+		stop()
+		check(t, err)
+		m.expectContent(name, "new")
 	}
 }
 

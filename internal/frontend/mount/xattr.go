@@ -60,9 +60,12 @@ func (fs *attributeServer) readExtendedAttributes(r *request) (fstree.Entry, err
 
 func (fs *attributeServer) getExtendedAttribute(r *request) error {
 	name, _ := fusedevice.CutName(fusedevice.GetPayload[attributeInput](r))
-	if name == statisticsAttribute {
+	switch {
+	case name == statisticsAttribute:
 		return replyWithValue(r, fs.encodeStatistics())
-	} else if !isSupportedAttribute(name) {
+	case name == latenciesAttribute:
+		return replyWithValue(r, fs.encodeLatencies())
+	case !isSupportedAttribute(name):
 		return unix.EOPNOTSUPP
 	}
 	found, err := fs.readExtendedAttributes(r)
@@ -71,6 +74,9 @@ func (fs *attributeServer) getExtendedAttribute(r *request) error {
 	}
 	if err != nil {
 		return err
+	}
+	if name == ttlAttribute {
+		return fs.getTTL(r, &found)
 	}
 	if value, isPresent := found.GetExtended(name); isPresent {
 		return replyWithValue(r, []byte(value))
@@ -87,7 +93,7 @@ func (fs *attributeServer) listExtendedAttributes(r *request) error {
 	for _, attribute := range found.Extended {
 		isVisible := strings.HasPrefix(attribute.Name, "user.") ||
 			isSupportedAttribute(attribute.Name) && permission.HasCapability(&r.Caller, unix.CAP_SYS_ADMIN, nil)
-		if isVisible && isValidName(attribute.Name) {
+		if isVisible && isValidName(attribute.Name) && attribute.Name != ttlAttribute {
 			names = append(append(names, attribute.Name...), 0)
 		}
 	}
@@ -111,6 +117,9 @@ func (fs *attributeServer) changeExtendedAttribute(r *request, attribute clientc
 	subject, err := fs.getTarget(r, false, 0)
 	if err != nil {
 		return err
+	}
+	if attribute.Name == ttlAttribute {
+		return fs.changeTTL(r, &subject, attribute.Value, attribute.Remove, flags)
 	}
 	_, err = subject.update(r, func(current *fstree.Entry) (fstree.Change, error) {
 		result := fstree.Change{Attributes: clientcore.Attributes{Extended: []clientcore.ExtendedAttribute{attribute}}, IsConditional: flags != 0}

@@ -71,10 +71,11 @@ func removeChunkedEncoding(encodings string) string {
 	}), ","))
 }
 
-// selectMetadata returns those of attributes that parseMetadata can produce.
+// selectMetadata returns those of attributes that parseNewObject can produce.
 func selectMetadata(attributes []clientcore.ExtendedAttribute) []clientcore.ExtendedAttribute {
 	return slices.DeleteFunc(slices.Clone(attributes), func(attribute clientcore.ExtendedAttribute) bool {
-		return !strings.HasPrefix(attribute.Name, s3record.UserAttributePrefix) && !strings.HasPrefix(attribute.Name, s3record.HeaderAttributePrefix)
+		return !strings.HasPrefix(attribute.Name, s3record.UserAttributePrefix) && !strings.HasPrefix(attribute.Name, s3record.HeaderAttributePrefix) &&
+			!isTagsAttribute(attribute)
 	})
 }
 

@@ -53,6 +53,16 @@ func (r *request) authenticate(now time.Time) (err error) {
 			return err
 		}
 	}
+	return r.verifyAccessKey(func(accessKey *cachedAccessKey) error {
+		if isV2 {
+			return r.verifyPresignedV2(accessKey.Secret, now)
+		}
+		return r.signature.verify(r.Request, r.query, accessKey.getSigningKey(r.signature.scope))
+	})
+}
+
+// verifyAccessKey sets r.access if verify accepts the key that r.signature names.
+func (r *request) verifyAccessKey(verify func(*cachedAccessKey) error) error {
 	accessKey, isCached := r.accessKeys.GetIfPresent(r.signature.accessKeyID)
 	if !isCached {
 		stored, err := getAccessKey(r.Context(), r.store, r.signature.accessKeyID)
@@ -64,15 +74,10 @@ func (r *request) authenticate(now time.Time) (err error) {
 		accessKey = &cachedAccessKey{AccessKey: stored}
 		r.accessKeys.Set(strings.Clone(stored.ID), accessKey)
 	}
-	if isV2 {
-		err = r.verifyPresignedV2(accessKey.Secret, now)
-	} else {
-		err = r.signature.verify(r.Request, r.query, accessKey.getSigningKey(r.signature.scope))
-	}
-	if err != nil {
+	if err := verify(accessKey); err != nil {
 		return err
 	}
-	r.access = accessKey.Access
+	r.access, r.clientName, r.accessKeyID = accessKey.Access, accessKey.Name, accessKey.ID
 	if isCached {
 		r.unconfirmedKey = accessKey
 	}

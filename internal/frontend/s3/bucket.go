@@ -195,16 +195,3 @@ func (r *request) headBucket() error {
 	r.writeHeader(http.StatusOK)
 	return nil
 }
-
-func (r *request) writeEmptyBucketSetting(name string) error {
-	if err := r.checkBucketExists(r.bucket); err != nil {
-		return err
-	}
-	return r.writeResult(name, struct{}{})
-}
-
-func (r *request) getBucketLocation() error { return r.writeEmptyBucketSetting("LocationConstraint") }
-
-func (r *request) getBucketVersioning() error {
-	return r.writeEmptyBucketSetting("VersioningConfiguration")
-}

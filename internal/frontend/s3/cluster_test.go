@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -22,11 +24,13 @@ import (
 	"github.com/aws/smithy-go"
 	"github.com/stretchr/testify/require"
 
+	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/object/objecttest"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/dev/localcluster"
 	"tierstore.example/tierstore/internal/dev/localcluster/localclustertest"
 	"tierstore.example/tierstore/internal/frontend/s3"
+	"tierstore.example/tierstore/internal/test/polltest"
 )
 
 func startCluster(t testing.TB, options localcluster.Options) (*localcluster.Cluster, s3.AccessKey) {
@@ -79,6 +83,55 @@ func TestMountAndS3ShowTheSameObjects(t *testing.T) {
 	if entries, err := os.ReadDir(directory); err != nil || len(entries) != 1 || len(listed.Contents) != 1 || *listed.Contents[0].Key != "empty/" {
 		t.Fatalf("the mount lists %v, %v, and S3 lists %d keys, expected the directory empty in both", entries, err, len(listed.Contents))
 	}
+}
+
+// S3 counts ages in days, so the test gives the rules shorter ones itself.
+func TestLifecycleRulesDeleteOldObjectsOfTheirOwnBucket(t *testing.T) {
+	c, key := startCluster(t, localcluster.Options{})
+	sdk, ctx := connectSite(c, key, 0), t.Context()
+	store, err := clientcore.Open(c.GetAdminConfigPath())
+	require.NoError(t, err)
+	defer store.Close()
+	createBucket := func(name string, keys ...string) (fileID uint64) {
+		_, err := sdk.CreateBucket(ctx, &awss3.CreateBucketInput{Bucket: &name})
+		require.NoError(t, err)
+		for _, key := range keys {
+			_, err = sdk.PutObject(ctx, &awss3.PutObjectInput{Bucket: &name, Key: &key, Body: strings.NewReader(key)})
+			require.NoError(t, err)
+		}
+		info, err := store.Stat(ctx, name+"/")
+		require.NoError(t, err)
+		return info.FileID
+	}
+	const age = 2 * time.Second
+	rules := object.LifecycleRules{
+		{Prefix: "logs", Age: age, MaxSize: 10, IsEnabled: true}, {Prefix: "logs/a", Age: time.Hour, MaxSize: 100, IsEnabled: true}, {Age: age, MaxSize: 100},
+	}
+	removedID := createBucket("removed")
+	require.NoError(t, errors.Join(store.SetLifecycleRules(ctx, "removed/", removedID, rules), store.SetLifecycleRules(ctx, "removed/", removedID, nil)))
+	createBucket("removed", "logs/1")
+	require.NoError(t, store.SetLifecycleRules(ctx, "replaced/", createBucket("replaced"), rules))
+	_, err = sdk.DeleteBucket(ctx, &awss3.DeleteBucketInput{Bucket: aws.String("replaced")})
+	require.NoError(t, err)
+	createBucket("replaced", "logs/1")
+	require.NoError(t, store.SetLifecycleRules(ctx, "bucket/", createBucket("bucket", "data", "logs-1", "logs-too-large", "logs/a/b"), rules))
+	writtenAt := time.Now()
+	createBucket("bucket", "logs/later")
+
+	expected := []string{"bucket/", "bucket/data", "bucket/logs-too-large", "removed/", "removed/logs/", "removed/logs/1", "replaced/", "replaced/logs/", "replaced/logs/1"}
+	polltest.Poller{Timeout: time.Minute, Interval: 20 * time.Millisecond}.WaitUntilSuccess(t, "the old objects and the policy of the deleted bucket are gone", func() error {
+		page, err := store.List(ctx, clientcore.ListRequest{After: "b"})
+		policies, policyErr := store.GetPolicies(ctx, object.PolicyLifecycle, "")
+		var keys []string
+		for _, entry := range page.Entries {
+			keys = append(keys, entry.Key)
+		}
+		if !slices.Equal(keys, expected) || len(policies) != 1 {
+			return errors.Join(fmt.Errorf("the store has %d policies and the keys %q, expected 1 and %q", len(policies), keys, expected), err, policyErr)
+		}
+		return nil
+	})
+	require.GreaterOrEqual(t, time.Since(writtenAt), age)
 }
 
 func getStatus(err error) int {

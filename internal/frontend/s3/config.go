@@ -1,6 +1,10 @@
 package s3
 
-import "time"
+import (
+	"time"
+
+	"tierstore.example/tierstore/internal/base/audit"
+)
 
 // Config configures an S3 endpoint. Zero limits select the defaults.
 type Config struct {
@@ -17,4 +21,6 @@ type Config struct {
 	MaxTransfers int `yaml:"max_transfers,omitempty"`
 	// UploadLifetime is the time without a new part after which a multipart upload is aborted.
 	UploadLifetime time.Duration `yaml:"upload_lifetime,omitempty"`
+	// Audit is the log of the process, or nil.
+	Audit *audit.Log `yaml:"-"`
 }

@@ -120,8 +120,14 @@ func (r *request) deleteObjects() error {
 	for _, deleted := range deletions {
 		if deleted.err != nil {
 			converted := convertError(deleted.err)
+			if converted.code == codeAccessDenied {
+				r.auditRefusal(r.getBucketKey()+unescapeKey(deleted.Key), converted)
+			}
 			result.Error = append(result.Error, resultElement{deleted.Key, deleted.VersionID, converted.code.name, converted.message})
-		} else if !input.Quiet {
+			continue
+		}
+		r.auditDeletion(deleted.Key)
+		if !input.Quiet {
 			result.Deleted = append(result.Deleted, resultElement{Key: deleted.Key, VersionID: deleted.VersionID})
 		}
 	}

@@ -17,9 +17,11 @@ type errorCode struct {
 
 var (
 	codeAccessDenied          = errorCode{"AccessDenied", http.StatusForbidden}
+	codeAccessForbidden       = errorCode{"AccessForbidden", http.StatusForbidden}
 	codeAuthorizationHeader   = errorCode{"AuthorizationHeaderMalformed", http.StatusBadRequest}
 	codeAuthorizationQuery    = errorCode{"AuthorizationQueryParametersError", http.StatusBadRequest}
 	codeBadDigest             = errorCode{"BadDigest", http.StatusBadRequest}
+	codeBadRequest            = errorCode{"BadRequest", http.StatusBadRequest}
 	codeBucketNotEmpty        = errorCode{"BucketNotEmpty", http.StatusConflict}
 	codeContentSHA256Mismatch = errorCode{"XAmzContentSHA256Mismatch", http.StatusBadRequest}
 	codeEntityTooLarge        = errorCode{"EntityTooLarge", http.StatusBadRequest}
@@ -33,15 +35,21 @@ var (
 	codeInvalidDigest         = errorCode{"InvalidDigest", http.StatusBadRequest}
 	codeInvalidPart           = errorCode{"InvalidPart", http.StatusBadRequest}
 	codeInvalidPartOrder      = errorCode{"InvalidPartOrder", http.StatusBadRequest}
+	codeInvalidPolicy         = errorCode{"InvalidPolicyDocument", http.StatusBadRequest}
 	codeInvalidRange          = errorCode{"InvalidRange", http.StatusRequestedRangeNotSatisfiable}
 	codeInvalidRequest        = errorCode{"InvalidRequest", http.StatusBadRequest}
+	codeInvalidTag            = errorCode{"InvalidTag", http.StatusBadRequest}
 	codeInvalidURI            = errorCode{"InvalidURI", http.StatusBadRequest}
 	codeKeyTooLong            = errorCode{"KeyTooLongError", http.StatusBadRequest}
+	codeMalformedPOST         = errorCode{"MalformedPOSTRequest", http.StatusBadRequest}
 	codeMalformedXML          = errorCode{"MalformedXML", http.StatusBadRequest}
+	codeMaxPostPreData        = errorCode{"MaxPostPreDataLengthExceeded", http.StatusBadRequest}
 	codeMetadataTooLarge      = errorCode{"MetadataTooLarge", http.StatusBadRequest}
 	codeMissingContentLength  = errorCode{"MissingContentLength", http.StatusLengthRequired}
 	codeNoSuchBucket          = errorCode{"NoSuchBucket", http.StatusNotFound}
+	codeNoSuchCORS            = errorCode{"NoSuchCORSConfiguration", http.StatusNotFound}
 	codeNoSuchKey             = errorCode{"NoSuchKey", http.StatusNotFound}
+	codeNoSuchLifecycle       = errorCode{"NoSuchLifecycleConfiguration", http.StatusNotFound}
 	codeNoSuchUpload          = errorCode{"NoSuchUpload", http.StatusNotFound}
 	codeNotImplemented        = errorCode{"NotImplemented", http.StatusNotImplemented}
 	codeNotModified           = errorCode{"NotModified", http.StatusNotModified}

@@ -96,7 +96,7 @@ func (r *request) getObject() error {
 	if err != nil {
 		return err
 	}
-	response := &objectResponse{request: r, stored: &stored, record: &record, attributes: attributes, selection: selected}
+	response := &objectResponse{request: r, stored: &stored, record: &record, attributes: addContentType(attributes, &stored), selection: selected}
 	switch {
 	case r.Method == http.MethodHead || selected.length == 0:
 		response.writeHeaders()
@@ -161,6 +161,9 @@ type objectResponse struct {
 func (o *objectResponse) writeHeaders() {
 	header, status := o.writer.Header(), http.StatusOK
 	o.setObjectHeaders(header, o.attributes)
+	if tags := decodeTags(o.attributes); len(tags) > 0 {
+		header.Set("X-Amz-Tagging-Count", strconv.Itoa(len(tags)))
+	}
 	needsChecksum := o.Header.Get(checksumModeHeader) != ""
 	header.Set("Accept-Ranges", "bytes")
 	header.Set("Content-Length", strconv.FormatInt(o.length, 10))
@@ -224,12 +227,4 @@ func (r *request) streamRange(writer io.Writer, stored *clientcore.Object, offse
 		}
 	}
 	return nil
-}
-
-// getObjectTagging returns no tags. The AWS CLI calls it before a multipart copy.
-func (r *request) getObjectTagging() error {
-	if _, err := r.readObject(r.bucket, r.key, clientcore.ReadRequest{}); err != nil {
-		return err
-	}
-	return r.writeResult("Tagging", struct{ TagSet struct{} }{})
 }

@@ -15,7 +15,9 @@ const lastModifiedResolution = time.Second
 
 // getLastModified returns the time at which the key got this version. ModifyTime can be
 // older than that of the previous version, as after a rename or cp -p.
-func getLastModified(info *clientcore.Info) int64 { return info.GetCommitSecond() * int64(time.Second) }
+func getLastModified(info *clientcore.Info) int64 {
+	return s3record.GetLastModifiedSecond(info) * int64(time.Second)
+}
 
 // hasCommitSeconds reports whether the cluster records the time of a delayed commit. Until then, the endpoint approximates that.
 func (r *request) hasCommitSeconds() bool {

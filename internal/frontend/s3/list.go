@@ -120,12 +120,7 @@ func (r *request) readObjectPage(marker, elementName, constantElements string) (
 func (r *request) selectListedEntries(page *clientcore.ListPage) ([]clientcore.ListEntry, error) {
 	entries, err := r.selectObjectsAndPrefixes(page)
 	for index := range entries {
-		entry := &entries[index]
-		if content, hasContent := entry.GetExtended(s3record.AttributeName); !hasContent {
-			entry.Extended = nil
-		} else if len(entry.Extended) > 1 {
-			entry.Extended = []clientcore.ExtendedAttribute{{Name: s3record.AttributeName, Value: content}}
-		}
+		entries[index].Extended = s3record.SelectListedAttributes(entries[index].Extended)
 	}
 	return entries, err
 }

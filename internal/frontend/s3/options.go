@@ -32,7 +32,9 @@ var (
 	conditionalWrites = []string{"PutObject", "CopyObject", "CompleteMultipartUpload"}
 	copies            = []string{"CopyObject", "UploadPartCopy"}
 	// bodyWrites are the operations whose checksum describes the body of the request.
-	bodyWrites = []string{"PutObject", "UploadPart", "DeleteObjects", "CreateBucket"}
+	bodyWrites = []string{
+		"PutObject", "PostObject", "UploadPart", "DeleteObjects", "CreateBucket", "PutBucketLifecycleConfiguration", "PutBucketCors", "PutObjectTagging",
+	}
 )
 
 // optionHeaderPrefixes start the headers that need a rule. HTTP lets a server ignore all others.
@@ -43,7 +45,7 @@ var informationalHeaders = []string{
 	"X-Amz-Algorithm", "X-Amz-Content-Sha256", "X-Amz-Credential", "X-Amz-Date", "X-Amz-Decoded-Content-Length",
 	"X-Amz-Expires", "X-Amz-Security-Token", "X-Amz-Signature", "X-Amz-Signedheaders",
 	"X-Amz-Api-Version", "X-Amz-Cf-Id", "X-Amz-Te", "X-Amz-User-Agent",
-	"X-Amz-Id-2", "X-Amz-Missing-Meta", "X-Amz-Mp-Parts-Count", "X-Amz-Request-Id",
+	"X-Amz-Id-2", "X-Amz-Missing-Meta", "X-Amz-Mp-Parts-Count", "X-Amz-Request-Id", "X-Amz-Tagging-Count",
 }
 
 var headerRules = map[string]headerRule{
@@ -66,6 +68,9 @@ var headerRules = map[string]headerRule{
 	copySourceHeader + "-Range":               {operationNames: []string{"UploadPartCopy"}},
 	"X-Amz-Metadata-Directive":                {[]string{"CopyObject"}, acceptValues("COPY", "REPLACE")},
 
+	taggingHeader:          {operationNames: []string{"PutObject", "PostObject", "CopyObject", "CreateMultipartUpload"}},
+	taggingDirectiveHeader: {isNeutral: acceptValues("COPY", "REPLACE")},
+
 	checksumAlgorithmHeader: {
 		operationNames: slices.Concat(bodyWrites, copies, []string{"CreateMultipartUpload", "CompleteMultipartUpload"}),
 	},
@@ -82,13 +87,12 @@ var headerRules = map[string]headerRule{
 	"X-Amz-Max-Parts":          {operationNames: []string{"GetObjectAttributes"}},
 	"X-Amz-Part-Number-Marker": {operationNames: []string{"GetObjectAttributes"}},
 
-	// There is one owner, who pays, and one storage class. No object has tags, a lock or an archived state.
+	// There is one owner, who pays, and one storage class. No object has a lock or an archived state.
 	"X-Amz-Acl":                         {isNeutral: acceptValues("private", "bucket-owner-full-control")},
 	"X-Amz-Object-Ownership":            {isNeutral: acceptValues("BucketOwnerEnforced", "BucketOwnerPreferred", "ObjectWriter")},
 	"X-Amz-Request-Payer":               {isNeutral: acceptValues("requester")},
 	"X-Amz-Bucket-Namespace":            {isNeutral: acceptValues("global")},
 	storageClassHeader:                  {isNeutral: acceptValues(storageClass)},
-	"X-Amz-Tagging-Directive":           {isNeutral: acceptValues("COPY", "REPLACE")},
 	"X-Amz-Bypass-Governance-Retention": {isNeutral: acceptAnyValue},
 	"X-Amz-Optional-Object-Attributes":  {isNeutral: acceptValues("RestoreStatus")},
 }
@@ -107,6 +111,9 @@ var operationParameters = map[string][]string{
 	"GetObject":            objectReadParameters,
 	"HeadObject":           objectReadParameters,
 	"GetObjectAttributes":  {"versionId"},
+	"GetObjectAcl":         {"versionId"},
+	"PutObjectTagging":     {"versionId"},
+	"DeleteObjectTagging":  {"versionId"},
 	"GetObjectTagging":     {"versionId"},
 	"DeleteObject":         {"versionId"},
 	"UploadPart":           {"partNumber"},

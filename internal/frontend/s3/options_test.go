@@ -66,7 +66,7 @@ func TestIgnoredOptionsAreRefused(t *testing.T) {
 		{put, "/bucket/key", "", newCopy(storageClassHeader, "NO_SUCH_CLASS"), 501, ""},
 		{post, "/bucket/key?uploads", "", []string{storageClassHeader, "STANDARD_IA"}, 501, ""},
 		{put, "/bucket/key", "", []string{"X-Amz-Future-Feature", "on"}, 501, ""},
-		{put, "/bucket/key", "", []string{"X-Amz-Tagging", "false"}, 501, ""},
+		{put, "/bucket/key", "", []string{"X-Amz-Website-Redirect-Location", "false"}, 501, ""},
 		{put, "/bucket/key", "", []string{checksumTypeHeader, "COMPOSITE"}, 501, ""},
 		{put, "/bucket/key", "", newCopy("X-Amz-Tagging-Directive", "MERGE"), 501, ""},
 		{put, "/bucket/key", "", newCopy("X-Amz-Checksum-Crc32", contentCRC32), 501, ""},
@@ -110,12 +110,6 @@ func TestNeutralOptionsAreAccepted(t *testing.T) {
 	signedURL := e.presignV4(http.MethodPut, "/bucket/key?X-Amz-Expires=3600&x-amz-sdk-checksum-algorithm=CRC32&x-amz-checksum-crc32="+
 		url.QueryEscape("AAAAAA=="))
 	requireResponse(t, newHTTPRequest(t, http.MethodPut, signedURL, strings.NewReader("content")), http.StatusOK, "")
-}
-
-func TestFormUploadIsNotImplemented(t *testing.T) {
-	request := newHTTPRequest(t, http.MethodPost, startEndpoint(t).server.GetURL()+"/bucket", strings.NewReader("--b--\r\n"))
-	request.Header.Set("Content-Type", "multipart/form-data; boundary=b")
-	requireResponse(t, request, http.StatusNotImplemented, "form uploads")
 }
 
 func TestETagConditionsFollowRFC9110(t *testing.T) {

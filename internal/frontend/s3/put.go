@@ -23,7 +23,7 @@ const (
 	copySourceHeader = "X-Amz-Copy-Source"
 )
 
-// parseNewObject validates the key of a new object and returns its metadata.
+// parseNewObject validates the key of a new object and returns its metadata and tags.
 func (r *request) parseNewObject() ([]clientcore.ExtendedAttribute, error) {
 	switch {
 	case len(r.key) > maxKeyLength:
@@ -31,7 +31,9 @@ func (r *request) parseNewObject() ([]clientcore.ExtendedAttribute, error) {
 	case !strings.HasSuffix(r.URL.Path, escapeKey(r.key)):
 		return nil, newError(codeInvalidURI, "key %q is not UTF-8, or escapes bytes that are", r.key)
 	}
-	return parseMetadata(r.Header)
+	metadata, err := parseMetadata(r.Header)
+	tags, tagsErr := r.parseTaggingHeader()
+	return replaceTags(metadata, tags), cmp.Or(err, tagsErr)
 }
 
 func (r *request) putObject() error {
@@ -45,6 +47,15 @@ func (r *request) putObject() error {
 		}
 		return r.writeCopyResult("CopyObjectResult")
 	}
+	record, err := r.storeBody(metadata)
+	if err != nil {
+		return err
+	}
+	return r.writeStoredContentHeaders(&record)
+}
+
+// storeBody commits the body as the request's object.
+func (r *request) storeBody(metadata []clientcore.ExtendedAttribute) (s3record.Record, error) {
 	value, record, err := r.receiveContent("", func() error {
 		_, err := r.checkWritePreconditions()
 		if err == nil {
@@ -53,15 +64,11 @@ func (r *request) putObject() error {
 		return r.resolveRefusal(err)
 	})
 	if err != nil {
-		return err
+		return record, err
 	}
-	err = r.applyOnce(func() error {
+	return record, r.applyOnce(func() error {
 		return r.commitObject(newPutTransaction(r.getStoreKey(), value, clientcore.Attributes{Extended: metadata}, record), record)
 	})
-	if err != nil {
-		return err
-	}
-	return r.writeStoredContentHeaders(&record)
 }
 
 // writeStoredContentHeaders answers an upload of record, which this attempt or an earlier one has stored.
@@ -112,14 +119,18 @@ func (r *request) copyObject(metadata []clientcore.ExtendedAttribute) error {
 	case directive == "REPLACE":
 	case directive != "" && directive != "COPY":
 		return newError(codeInvalidArgument, "x-amz-metadata-directive is %q, expected COPY or REPLACE", directive)
-	case source.Key == r.getStoreKey() && algorithmName == "" && r.Header.Get(storageClassHeader) == "":
+	case source.Key == r.getStoreKey() && algorithmName == "" && r.Header.Get(storageClassHeader) == "" && r.Header.Get(taggingDirectiveHeader) != "REPLACE":
 		return newError(codeInvalidRequest, "copying an object onto itself needs x-amz-metadata-directive: REPLACE")
 	default:
 		current, err := r.readCurrentAttributes(&source)
 		if err != nil {
 			return err
 		}
-		metadata = selectMetadata(current)
+		metadata = selectMetadata(addContentType(current, &source))
+	}
+	metadata, err = r.selectCopyTags(metadata, &source.Info)
+	if err != nil {
+		return err
 	}
 	record := s3record.GetRecord(&source.Info)
 	record.UploadID = ""

@@ -2,32 +2,28 @@ package s3
 
 import (
 	"cmp"
-	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
 	"net/http"
 	"slices"
-	"time"
 
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/conflict"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/s3record"
+	"tierstore.example/tierstore/internal/rpc/clientwire"
 )
 
 // An SDK sends the same invocationHeader in every attempt of a call. The commit of such a write
 // also creates a receipt, so only one attempt applies, and the others answer from the receipt.
 const (
 	invocationHeader     = "Amz-Sdk-Invocation-Id"
-	receiptPrefix        = internalPrefix + "receipts/"
-	receiptExpiryKey     = internalPrefix + "receipt-expiry"
+	receiptPrefix        = clientwire.ReceiptPrefix
 	receiptFormatVersion = 1
 	// refusalFormatVersion starts a receipt that holds a refusalReceipt.
 	refusalFormatVersion = 2
-	// receiptLifetime covers ten attempts with the SDKs' timeout of a minute and their longest backoff.
-	receiptLifetime = 15 * time.Minute
 )
 
 var errHasReceipt = errors.New("another attempt of the request has applied")
@@ -196,37 +192,4 @@ func (r *request) loadReceipt() (found bool, err error) {
 	}
 	r.receipt.isLoaded = err == nil
 	return r.receipt.isLoaded, err
-}
-
-func (s *Server) runReceiptExpiry(ctx context.Context) {
-	s.runExpiry(ctx, receiptExpiryKey, receiptPrefix, receiptLifetime/2, func(now clientcore.Version) error { return s.removeReceipts(ctx, now) })
-}
-
-// removeReceipts deletes the receipts that have expired at now.
-func (s *Server) removeReceipts(ctx context.Context, now clientcore.Version) error {
-	listRequest := clientcore.ListRequest{Prefix: receiptPrefix, After: receiptPrefix, Limit: maxBatchKeyCount}
-	for hasMore := true; hasMore; {
-		err := clientcore.RetryOverloaded(ctx, func() error {
-			page, err := s.store.List(ctx, listRequest)
-			var deletions []clientcore.Mutation
-			lastKey := listRequest.After
-			for _, entry := range page.Entries {
-				lastKey = entry.Key
-				if entry.Version.Add(receiptLifetime) < now {
-					deletions = append(deletions, clientcore.Delete(entry.Key))
-				}
-			}
-			if len(deletions) > 0 {
-				_, err = s.store.Apply(ctx, deletions...)
-			}
-			if err == nil {
-				listRequest.After, hasMore = lastKey, page.HasMore
-			}
-			return err
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

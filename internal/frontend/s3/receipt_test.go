@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/base/codec/codectest"
+	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/s3record"
 )
 
@@ -93,17 +94,19 @@ func TestRepeatedRequestWithoutInvocationIDIsASecondWrite(t *testing.T) {
 	require.Equal(t, "first", string(stored.Data))
 }
 
-func TestReceiptsExpire(t *testing.T) {
+func TestRetryIsANewCallAfterItsReceiptHasExpired(t *testing.T) {
 	e := startEndpoint(t)
-	now, err := e.store.PutBytes(t.Context(), "clock", nil)
-	require.NoError(t, err)
 	deleteBucket := func(expectedStatus int) {
 		requireResponse(t, e.newSignedRequest(http.MethodDelete, "/bucket", emptySHA256, nil, invocationHeader, "id"), expectedStatus, "")
 	}
 	deleteBucket(http.StatusNoContent)
-	require.NoError(t, e.server.removeReceipts(t.Context(), now.Add(receiptLifetime)))
 	deleteBucket(http.StatusNoContent)
-	require.NoError(t, e.server.removeReceipts(t.Context(), now.Add(2*receiptLifetime)))
+	// The nodes delete what is under this prefix.
+	for entry, err := range e.store.ListAll(t.Context(), clientcore.ListRequest{Prefix: receiptPrefix, After: receiptPrefix}) {
+		require.NoError(t, err)
+		_, err = e.store.Delete(t.Context(), entry.Key)
+		require.NoError(t, err)
+	}
 	e.requireStoreKeys(receiptPrefix)
 	deleteBucket(http.StatusNotFound)
 }

@@ -26,10 +26,15 @@ type request struct {
 	operationName string
 	signature     *signature
 	access        clientcore.Access
+	// clientName and accessKeyID are those of the access key, once the signature is verified.
+	clientName, accessKeyID string
 	// unconfirmedKey is set while the access key may have been revoked.
 	unconfirmedKey *cachedAccessKey
 	// uploader, if set, must stay open until the commit.
 	uploader *clientcore.Uploader
+	// One of form and formErr is set in a PostObject.
+	form    *form
+	formErr error
 	// receipt is the result of a write.
 	receipt receipt
 	// bodyDigest identifies an XML body.

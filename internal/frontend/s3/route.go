@@ -31,21 +31,47 @@ type operation struct {
 var operations = map[route]operation{
 	{http.MethodGet, levelService, ""}: {"ListBuckets", (*request).listBuckets},
 
-	{http.MethodPut, levelBucket, ""}:           {"CreateBucket", (*request).createBucket},
-	{http.MethodHead, levelBucket, ""}:          {"HeadBucket", (*request).headBucket},
-	{http.MethodDelete, levelBucket, ""}:        {"DeleteBucket", (*request).deleteBucket},
-	{http.MethodGet, levelBucket, "location"}:   {"GetBucketLocation", (*request).getBucketLocation},
-	{http.MethodGet, levelBucket, "versioning"}: {"GetBucketVersioning", (*request).getBucketVersioning},
-	{http.MethodGet, levelBucket, ""}:           {"ListObjects", (*request).listObjects},
-	{http.MethodGet, levelBucket, "list-type"}:  {"ListObjectsV2", (*request).listObjectsV2},
-	{http.MethodGet, levelBucket, "versions"}:   {"ListObjectVersions", (*request).listObjectVersions},
-	{http.MethodGet, levelBucket, "uploads"}:    {"ListMultipartUploads", (*request).listMultipartUploads},
-	{http.MethodPost, levelBucket, "delete"}:    {"DeleteObjects", (*request).deleteObjects},
+	{http.MethodPut, levelBucket, ""}:          {"CreateBucket", (*request).createBucket},
+	{http.MethodHead, levelBucket, ""}:         {"HeadBucket", (*request).headBucket},
+	{http.MethodDelete, levelBucket, ""}:       {"DeleteBucket", (*request).deleteBucket},
+	{http.MethodGet, levelBucket, ""}:          {"ListObjects", (*request).listObjects},
+	{http.MethodGet, levelBucket, "list-type"}: {"ListObjectsV2", (*request).listObjectsV2},
+	{http.MethodGet, levelBucket, "versions"}:  {"ListObjectVersions", (*request).listObjectVersions},
+	{http.MethodGet, levelBucket, "uploads"}:   {"ListMultipartUploads", (*request).listMultipartUploads},
+	{http.MethodPost, levelBucket, "delete"}:   {"DeleteObjects", (*request).deleteObjects},
 
+	{http.MethodPut, levelBucket, "lifecycle"}:    {"PutBucketLifecycleConfiguration", (*request).putBucketLifecycle},
+	{http.MethodGet, levelBucket, "lifecycle"}:    {"GetBucketLifecycleConfiguration", (*request).getBucketLifecycle},
+	{http.MethodDelete, levelBucket, "lifecycle"}: {"DeleteBucketLifecycle", (*request).deleteBucketLifecycle},
+	{http.MethodPut, levelBucket, "cors"}:         {"PutBucketCors", (*request).putBucketCORS},
+	{http.MethodGet, levelBucket, "cors"}:         {"GetBucketCors", (*request).getBucketCORS},
+	{http.MethodDelete, levelBucket, "cors"}:      {"DeleteBucketCors", (*request).deleteBucketCORS},
+
+	{http.MethodGet, levelBucket, "location"}:          {"GetBucketLocation", newSettingHandler("LocationConstraint", struct{}{})},
+	{http.MethodGet, levelBucket, "versioning"}:        {"GetBucketVersioning", newSettingHandler("VersioningConfiguration", struct{}{})},
+	{http.MethodGet, levelBucket, "logging"}:           {"GetBucketLogging", newSettingHandler("BucketLoggingStatus", struct{}{})},
+	{http.MethodGet, levelBucket, "notification"}:      {"GetBucketNotificationConfiguration", newSettingHandler("NotificationConfiguration", struct{}{})},
+	{http.MethodGet, levelBucket, "accelerate"}:        {"GetBucketAccelerateConfiguration", newSettingHandler("AccelerateConfiguration", struct{}{})},
+	{http.MethodGet, levelBucket, "acl"}:               {"GetBucketAcl", newSettingHandler("AccessControlPolicy", privateACL)},
+	{http.MethodGet, levelBucket, "publicAccessBlock"}: {"GetPublicAccessBlock", newSettingHandler("PublicAccessBlockConfiguration", blockedPublicAccess)},
+	{http.MethodGet, levelBucket, "ownershipControls"}: {"GetBucketOwnershipControls", newSettingHandler("OwnershipControls", enforcedOwnership)},
+	{http.MethodGet, levelBucket, "requestPayment"}:    {"GetBucketRequestPayment", newSettingHandler("RequestPaymentConfiguration", paymentByOwner)},
+
+	{http.MethodGet, levelBucket, "policy"}:       {"GetBucketPolicy", newAbsentSettingHandler("NoSuchBucketPolicy", "policy")},
+	{http.MethodGet, levelBucket, "policyStatus"}: {"GetBucketPolicyStatus", newAbsentSettingHandler("NoSuchBucketPolicy", "policy")},
+	{http.MethodGet, levelBucket, "tagging"}:      {"GetBucketTagging", newAbsentSettingHandler("NoSuchTagSet", "tags")},
+	{http.MethodGet, levelBucket, "website"}:      {"GetBucketWebsite", newAbsentSettingHandler("NoSuchWebsiteConfiguration", "website")},
+	{http.MethodGet, levelBucket, "object-lock"}:  {"GetObjectLockConfiguration", newAbsentSettingHandler("ObjectLockConfigurationNotFoundError", "object lock")},
+	{http.MethodGet, levelBucket, "replication"}:  {"GetBucketReplication", newAbsentSettingHandler("ReplicationConfigurationNotFoundError", "replication rules")},
+	{http.MethodGet, levelBucket, "encryption"}:   {"GetBucketEncryption", newAbsentSettingHandler("ServerSideEncryptionConfigurationNotFoundError", "encryption")},
+
+	{http.MethodGet, levelObject, "acl"}:         {"GetObjectAcl", (*request).getObjectACL},
 	{http.MethodGet, levelObject, ""}:            {"GetObject", (*request).getObject},
 	{http.MethodHead, levelObject, ""}:           {"HeadObject", (*request).getObject},
 	{http.MethodGet, levelObject, "tagging"}:     {"GetObjectTagging", (*request).getObjectTagging},
 	{http.MethodGet, levelObject, "attributes"}:  {"GetObjectAttributes", (*request).getObjectAttributes},
+	{http.MethodPut, levelObject, "tagging"}:     {"PutObjectTagging", (*request).putObjectTagging},
+	{http.MethodDelete, levelObject, "tagging"}:  {"DeleteObjectTagging", (*request).deleteObjectTagging},
 	{http.MethodPut, levelObject, ""}:            {"PutObject", (*request).putObject},
 	{http.MethodDelete, levelObject, ""}:         {"DeleteObject", (*request).deleteObject},
 	{http.MethodPost, levelObject, "uploads"}:    {"CreateMultipartUpload", (*request).createMultipartUpload},
@@ -85,14 +111,18 @@ func (r *request) dispatch(now time.Time) error {
 		return err
 	}
 	joinRepeatedHeaders(r.Header)
+	if r.Method == http.MethodOptions {
+		return r.answerPreflight()
+	} else if _, err := r.applyCORS(r.Method, nil); err != nil {
+		return err
+	}
+	if r.isFormUpload() {
+		return r.postObject(now)
+	}
 	route := r.getRoute()
 	operation, isSupported := operations[route]
 	if isSupported {
 		r.operationName = operation.name
-	}
-	// The signature of a form is in its body.
-	if !isSupported && r.Method == http.MethodPost && strings.HasPrefix(strings.ToLower(r.Header.Get("Content-Type")), "multipart/form-data") {
-		return newError(codeNotImplemented, "form uploads are not supported; use a presigned PUT")
 	}
 	if err := r.authenticate(now); err != nil {
 		return err

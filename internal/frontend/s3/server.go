@@ -16,6 +16,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -24,6 +25,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"tierstore.example/tierstore/internal/base/admission"
+	"tierstore.example/tierstore/internal/base/hotspot"
 	"tierstore.example/tierstore/internal/clientcore"
 )
 
@@ -64,6 +66,7 @@ type Server struct {
 	// bufferMemory and transferMemory count the bytes of requests without and with a transfer slot.
 	bufferMemory, transferMemory *admission.Semaphore
 	requestSeconds               *prometheus.HistogramVec
+	hotspots                     atomic.Pointer[hotspot.Tracker]
 	httpServer                   *http.Server
 	url                          string
 	bodyTimeout                  time.Duration
@@ -109,7 +112,6 @@ func Start(store *clientcore.Client, settings Config, logger *slog.Logger, regis
 		}
 	}()
 	s.tasks.Go(func() { s.runUploadExpiry(s.tasksCtx) })
-	s.tasks.Go(func() { s.runReceiptExpiry(s.tasksCtx) })
 	s.tasks.Go(func() { s.requests.Run(s.tasksCtx, admission.MeasureSchedulingDelay) })
 	return s, nil
 }
@@ -163,17 +165,23 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, httpRequest *http.Request
 	r := &request{Server: s, writer: writer, operationName: "Unknown"}
 	r.Request = httpRequest.WithContext(clientcore.WithRequestAge(httpRequest.Context(), r.getAge))
 	body := httpRequest.Body
+	var err error
 	defer func() {
 		r.setBufferedSize(0)
 		if r.uploader != nil {
 			r.uploader.Close()
 		}
+		r.sampleUsage()
+		r.auditRequest(err)
 		s.requestSeconds.WithLabelValues(r.operationName, strconv.Itoa(r.status)).Observe(time.Since(startTime).Seconds())
 		if r.status >= http.StatusInternalServerError && httpRequest.ContentLength != 0 {
 			discardBody(writer, body)
 		}
 	}()
-	err := r.runAdmitted(startTime, func() error {
+	if r.isFormUpload() {
+		r.form, r.formErr = r.readForm()
+	}
+	err = r.runAdmitted(startTime, func() error {
 		// net/http omits 100 Continue for an empty body. Older versions of botocore then
 		// misread the next response on the connection, and wait for their timeout.
 		if httpRequest.ContentLength == 0 && strings.EqualFold(httpRequest.Header.Get("Expect"), "100-continue") {

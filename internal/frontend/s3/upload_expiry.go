@@ -26,9 +26,15 @@ const (
 func (s *Server) runUploadExpiry(ctx context.Context) {
 	lifetime := cmp.Or(s.settings.UploadLifetime, DefaultUploadLifetime)
 	interval := max(min(lifetime/4, maxExpiryInterval), time.Millisecond)
-	s.runExpiry(ctx, expiryKey, uploadPrefix, interval, func(now clientcore.Version) error {
-		return s.removeExpiredUploads(ctx, now, lifetime)
-	})
+	for clock.Sleep(ctx, interval/2+rand.N(interval)) == nil {
+		now, err := s.claimExpiry(ctx, interval)
+		if err == nil && now != 0 {
+			err = s.removeExpiredUploads(ctx, now, lifetime)
+		}
+		if err != nil && ctx.Err() == nil {
+			s.logger.Warn("aborting idle S3 multipart uploads failed and will be retried", "error", err)
+		}
+	}
 }
 
 func (s *Server) removeExpiredUploads(ctx context.Context, now clientcore.Version, lifetime time.Duration) error {
@@ -37,37 +43,24 @@ func (s *Server) removeExpiredUploads(ctx context.Context, now clientcore.Versio
 	})
 }
 
-// runExpiry calls removeExpired in the intervals that this endpoint claims.
-func (s *Server) runExpiry(ctx context.Context, claimKey, prefix string, interval time.Duration, removeExpired func(now clientcore.Version) error) {
-	for clock.Sleep(ctx, interval/2+rand.N(interval)) == nil {
-		now, err := s.claimExpiry(ctx, claimKey, prefix, interval)
-		if err == nil && now != 0 {
-			err = removeExpired(now)
-		}
-		if err != nil && ctx.Err() == nil {
-			s.logger.Warn("expiring internal S3 objects failed and will be retried", "prefix", prefix, "error", err)
-		}
-	}
-}
-
-// claimExpiry lets one endpoint of the cluster examine prefix in each interval.
+// claimExpiry lets one endpoint of the cluster examine the uploads in each interval.
 // It returns the current log time, which no clock step affects, or zero if there is
 // nothing for this endpoint to do.
-func (s *Server) claimExpiry(ctx context.Context, claimKey, prefix string, interval time.Duration) (clientcore.Version, error) {
-	claim, err := s.store.Stat(ctx, claimKey)
+func (s *Server) claimExpiry(ctx context.Context, interval time.Duration) (clientcore.Version, error) {
+	claim, err := s.store.Stat(ctx, expiryKey)
 	if err != nil && !errors.Is(err, clientcore.ErrNotFound) {
 		return 0, err
 	}
 	if time.Since(time.Unix(0, claim.ModifyTime)).Abs() < interval {
 		return 0, nil
 	}
-	page, err := s.store.List(ctx, clientcore.ListRequest{Prefix: prefix, After: prefix, Limit: 1})
+	page, err := s.store.List(ctx, clientcore.ListRequest{Prefix: uploadPrefix, After: uploadPrefix, Limit: 1})
 	if err != nil || len(page.Entries) == 0 {
 		return 0, err
 	}
 	result, err := s.store.Commit(ctx, clientcore.Transaction{
-		Conditions: []clientcore.Condition{clientcore.IfVersion(claimKey, claim.Version)},
-		Mutations:  []clientcore.Mutation{clientcore.Put(claimKey, clientcore.Value{})},
+		Conditions: []clientcore.Condition{clientcore.IfVersion(expiryKey, claim.Version)},
+		Mutations:  []clientcore.Mutation{clientcore.Put(expiryKey, clientcore.Value{})},
 	})
 	if errors.Is(err, clientcore.ErrConflict) {
 		return 0, nil

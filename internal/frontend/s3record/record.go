@@ -102,7 +102,20 @@ func GetRecord(info *object.Info) Record {
 	if record, found := DecodeRecord(info); found && record.AppliesTo(info) {
 		return record
 	}
+	if kept := findValidators(info); kept != nil {
+		return Record{ETag: kept.etag}
+	}
 	return Record{ETag: fmt.Sprintf("%016x%016x-1", uint64(info.Version), info.FileID)}
+}
+
+// SelectListedAttributes returns those of attributes that GetRecord and GetLastModifiedSecond read. The result keeps no other one in memory.
+func SelectListedAttributes(attributes []object.ExtendedAttribute) (selected []object.ExtendedAttribute) {
+	for _, attribute := range attributes {
+		if attribute.Name == AttributeName || attribute.Name == validatorsAttributeName {
+			selected = append(selected, attribute)
+		}
+	}
+	return selected
 }
 
 // DecodeRecord returns the record of the last S3 write, which may no longer apply.

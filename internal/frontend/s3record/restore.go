@@ -39,12 +39,18 @@ func replaceContentRecord(info *clientcore.Info, record Record) []clientcore.Ext
 func NewModifyTimeMutation(key string, attributes *clientcore.Attributes, modifyTime, wallTime int64) clientcore.Mutation {
 	changes := clientcore.Attributes{ModifyTime: modifyTime}
 	times := clientcore.Attributes{ModifyTime: modifyTime, ChangeTime: wallTime}
-	for _, attribute := range GetAttributesWithTimes(&clientcore.Info{Attributes: *attributes}, &times) {
-		if value, _ := attributes.GetExtended(attribute.Name); value != attribute.Value {
-			changes.Extended = append(changes.Extended, attribute)
+	changes.Extended = GetChangedAttributes(attributes, GetAttributesWithTimes(&clientcore.Info{Attributes: *attributes}, &times))
+	return clientcore.SetAttributes(key, changes, clientcore.SetModifyTime)
+}
+
+// GetChangedAttributes returns those of extended that attributes lack, or have with another value.
+func GetChangedAttributes(attributes *clientcore.Attributes, extended []clientcore.ExtendedAttribute) (changed []clientcore.ExtendedAttribute) {
+	for _, attribute := range extended {
+		if value, isSet := attributes.GetExtended(attribute.Name); value != attribute.Value || !isSet {
+			changed = append(changed, attribute)
 		}
 	}
-	return clientcore.SetAttributes(key, changes, clientcore.SetModifyTime)
+	return changed
 }
 
 // GetAttributesWithTimes returns the extended attributes with which the object that info describes

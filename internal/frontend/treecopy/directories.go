@@ -41,7 +41,8 @@ func (j *Job) recordDirectoryTime(directory copiedDirectory) {
 
 // readModifyTimes gives directories with a stored source the time that a mount shows, which the marker lacks.
 func (j *Job) readModifyTimes(ctx context.Context, directories []copiedDirectory) error {
-	if len(directories) == 0 || directories[0].sourceKey == "" {
+	// The times have no history, so a snapshot shows those of its markers.
+	if len(directories) == 0 || directories[0].sourceKey == "" || j.Snapshot != nil {
 		return nil
 	}
 	for chunk := range slices.Chunk(directories, maxParallelFiles) {

@@ -39,7 +39,7 @@ func (j *Job) download(ctx context.Context, source, destination string) error {
 		}
 		defer root.Close()
 		var inherited clientcore.Attributes
-		err = j.Client.InheritAccess(ctx, source, &inherited)
+		err = j.getSourceState().InheritAccess(ctx, source, &inherited)
 		if err != nil {
 			return err
 		}
@@ -159,9 +159,9 @@ func setFileMode(file *os.File, stored *clientcore.Attributes) error {
 
 // getDirectoryMode returns the stored or inherited mode of the directory key, or zero.
 func (j *Job) getDirectoryMode(ctx context.Context, key string) (uint32, error) {
-	info, err := j.Client.Stat(ctx, cmp.Or(key, clientcore.RootKey))
+	info, err := j.getSourceState().Stat(ctx, cmp.Or(key, clientcore.RootKey))
 	if err == nil || errors.Is(err, clientcore.ErrNotFound) {
-		err = j.Client.InheritAccess(ctx, key, &info.Attributes)
+		err = j.getSourceState().InheritAccess(ctx, key, &info.Attributes)
 	}
 	return info.Mode, err
 }
@@ -177,7 +177,7 @@ func (j *Job) downloadFile(ctx context.Context, root *os.Root, key, name string,
 	if err == nil && existing.Mode().Type()&^fs.ModeSymlink != 0 {
 		return fmt.Errorf("%q exists with mode %v and cannot be replaced by key %q: %w", name, existing.Mode(), key, clientcore.ErrInvalid)
 	}
-	reader, err := j.Client.OpenReader(ctx, key)
+	reader, err := j.getSourceState().OpenReader(ctx, key)
 	if err != nil {
 		return err
 	}

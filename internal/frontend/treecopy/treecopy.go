@@ -31,6 +31,8 @@ const maxStartedWrites = 16 * maxParallelFiles
 type Job struct {
 	Client              *clientcore.Client
 	Source, Destination string
+	// Snapshot, unless it is nil, is the state that a download reads.
+	Snapshot *clientcore.Snapshot
 	// IsRecursive copies the entries of the directory Source into the directory Destination.
 	IsRecursive bool
 	// AddCopied receives the bytes as they are copied, from several goroutines.
@@ -68,6 +70,8 @@ func (j *Job) copyEntries(ctx context.Context) error {
 	j.writeSlots = make(chan struct{}, maxParallelFiles)
 	var err error
 	switch {
+	case j.Snapshot != nil && (!isSourceKey || isDestinationKey):
+		err = fmt.Errorf("a snapshot can be copied only from %s to a local path; `snapshot restore` writes it into the store: %w", Scheme, clientcore.ErrInvalid)
 	case isSourceKey && !j.IsRecursive && source == object.GetDirectoryPrefix(source):
 		err = newDirectoryError(j.Source)
 	case isSourceKey && j.IsRecursive && strings.HasPrefix(object.GetDirectoryPrefix(source), clientcore.ReservedPrefix):
@@ -85,6 +89,10 @@ func (j *Job) copyEntries(ctx context.Context) error {
 	return cmp.Or(j.group.Wait(), err)
 }
 
+func (j *Job) getSourceState() *clientcore.Snapshot {
+	return cmp.Or(j.Snapshot, j.Client.GetCurrentState())
+}
+
 func newDirectoryError(source string) error {
 	return fmt.Errorf("%q is a directory; pass -r to copy it: %w", source, clientcore.ErrInvalid)
 }
@@ -99,7 +107,7 @@ func (j *Job) MeasureSource(ctx context.Context) (size int64, err error) {
 			return nil
 		})
 	case isKey:
-		info, err := j.Client.Stat(ctx, source)
+		info, err := j.getSourceState().Stat(ctx, source)
 		return info.Size, err
 	default:
 		err = j.visitFiles(ctx, source, "", func(_, _ string, info fs.FileInfo) {
@@ -161,7 +169,7 @@ func getFileKey(destination, sourceName string) string {
 // visitKeys calls visit for each object under prefix, with its relative name.
 func (j *Job) visitKeys(ctx context.Context, prefix string, visit func(name string, entry clientcore.ListEntry) error) error {
 	count := 0
-	for entry, err := range j.Client.ListAll(ctx, clientcore.ListRequest{Prefix: prefix}) {
+	for entry, err := range j.getSourceState().ListAll(ctx, clientcore.ListRequest{Prefix: prefix}) {
 		count++
 		if err == nil && !strings.HasPrefix(entry.Key, clientcore.ReservedPrefix) {
 			err = visit(entry.Key[len(prefix):], entry)

@@ -23,6 +23,8 @@ const (
 	RemoveNode
 	// RaiseClusterVersion finalizes the upgrade to ClusterVersion.
 	RaiseClusterVersion
+	// DescribeNode copies Node.Rack, Node.Weight and Node.StorageEpoch to the node with Node.ID.
+	DescribeNode
 )
 
 // Command is an operator's change to the cluster map. It is idempotent.
@@ -43,6 +45,11 @@ func (m *Command) Code(c *codec.Coder) {
 	codec.Bool(c, &m.Node.Draining)
 	if m.Kind == RaiseClusterVersion {
 		codec.Uint(c, &m.ClusterVersion)
+	}
+	if m.Kind == DescribeNode {
+		codec.String(c, &m.Node.Rack)
+		codec.Uint(c, &m.Node.Weight)
+		codec.Uint(c, &m.Node.StorageEpoch)
 	}
 }
 
@@ -74,6 +81,11 @@ func (m *Command) Check(state *State) (isDone bool, err error) {
 		return true, nil
 	case node == nil:
 		return false, fmt.Errorf("node %d: %w", m.Node.ID, object.ErrNotFound)
+	case m.Kind == DescribeNode && state.GetClusterVersion() < protocol.V5:
+		// A node of the previous release would place blocks without these fields, and drop them as the leader.
+		return false, fmt.Errorf("racks and weights need cluster version %d; run `tierstore cluster finalize`: %w", protocol.V5, object.ErrConflict)
+	case m.Kind == DescribeNode:
+		return node.Rack == m.Node.Rack && node.Weight == m.Node.Weight && node.StorageEpoch == m.Node.StorageEpoch, nil
 	case m.Kind == SetDraining:
 		if m.Node.Draining && !node.Draining && isEligible(node) && len(state.getCandidates(node.Site)) <= VotersPerSite {
 			return false, fmt.Errorf("draining %q would leave site %d with fewer than %d metadata nodes; add one first: %w",
@@ -102,6 +114,9 @@ func (m *Command) apply(state *State) {
 		slices.SortFunc(state.Nodes, func(a, b cluster.Node) int { return int(a.ID) - int(b.ID) })
 	case RaiseClusterVersion:
 		state.ClusterVersion = m.ClusterVersion
+	case DescribeNode:
+		node := state.GetNode(m.Node.ID)
+		node.Rack, node.Weight, node.StorageEpoch = m.Node.Rack, m.Node.Weight, m.Node.StorageEpoch
 	case SetDraining:
 		state.GetNode(m.Node.ID).Draining = m.Node.Draining
 	case RemoveNode:

@@ -15,11 +15,18 @@ const (
 	// below which a process may join.
 	EvictionLag = time.Second
 	joinLag     = 200 * time.Millisecond
-	// An evicted process must stay healthy for a probation before it joins
-	// again. The probation doubles with each eviction in a probationMemory.
+	// gatedEvictionLag applies to a gated member, whose lag delays no write. From EvictionLag it
+	// refuses requests itself, and it serves again as soon as it has caught up.
+	gatedEvictionLag = 10 * time.Second
+	// An evicted process must stay healthy for a probation before it joins again. The probation
+	// doubles with each eviction in a probationMemory, except a gated member's: its next pause stalls
+	// no write, and its absence overloads the other executors of its partition.
 	minProbation    = time.Second
 	maxProbation    = 8 * time.Second
 	probationMemory = time.Minute
+	// siteProbation replaces minProbation for a process whose whole site has been evicted, because all of that site's
+	// reads cross the WAN meanwhile. The reports of that time show whether the process lags by joinLag. See journal/returning-site.md.
+	siteProbation = joinLag + 2*timeouts.Heartbeat
 )
 
 // candidacy is the history that keeps one process from flapping.
@@ -27,6 +34,18 @@ type candidacy struct {
 	incarnation            uint64
 	unhealthyAt, evictedAt time.Duration
 	probation              time.Duration
+	// isSiteEvicted says that the process's site has been without a member at some time since evictedAt.
+	isSiteEvicted bool
+	// starvedAt is the last time at which the process was connected, but lagged or had stalled.
+	starvedAt time.Duration
+}
+
+// getProbation returns the time for which the process must be healthy before it joins.
+func (c *candidacy) getProbation() time.Duration {
+	if c.isSiteEvicted && c.probation == minProbation {
+		return siteProbation
+	}
+	return c.probation
 }
 
 func (p *Planner) getCandidacy(node cluster.NodeID) *candidacy {
@@ -92,10 +111,10 @@ func getActiveNodes(state *State) (nodes []cluster.NodeID) {
 func (p *Planner) evictMember(state *State, node cluster.NodeID, reason string) {
 	state.GetMember(node).RevokedAt = state.Version
 	history := p.getCandidacy(node)
-	if p.now-history.evictedAt > probationMemory {
+	if p.now-history.evictedAt > probationMemory || state.GetMember(node).IsGated {
 		history.probation = 0
 	}
-	history.evictedAt, history.unhealthyAt = p.now, p.now
+	history.evictedAt, history.unhealthyAt, history.isSiteEvicted = p.now, p.now, false
 	history.probation = min(max(2*history.probation, minProbation), maxProbation)
 	var details Health
 	report := p.Observe(node).Health
@@ -144,7 +163,7 @@ func (p *Planner) planRevocations(state *State) {
 		case !hearsQuorum(state, health, p.getEvictionTimeout()):
 			// Such members may all hear each other, and would then keep the rest from joining.
 			p.evictMember(state, node, "it hears no quorum of the voters")
-		case health.Lag >= maxLag:
+		case health.Lag >= maxLag && (!member.IsGated || health.Lag >= gatedEvictionLag):
 			p.evictMember(state, node, "it lags behind the log")
 		}
 	}
@@ -248,10 +267,15 @@ func (p *Planner) planJoins(state *State) {
 			continue
 		}
 		history := p.getCandidacy(node.ID)
+		history.isSiteEvicted = history.isSiteEvicted || !state.HasActiveMember(node.Site)
+		if health := p.getHealth(node.ID); health != nil && health.Stall < timeouts.Suspicion && p.isCutFromMember(state, node.ID, timeouts.Failover) {
+			// Its lag came from the cut, before the reports showed that.
+			history.starvedAt = 0
+		}
 		if !p.isFit(state, node.ID, maxLag) || p.isCutFromMember(state, node.ID, timeouts.Suspicion) {
 			history.unhealthyAt = p.now
 		} else if state.GetMember(node.ID) == nil &&
-			(p.now-history.unhealthyAt >= history.probation || hasUnservedPartition(state, node.ID)) {
+			(p.now-history.unhealthyAt >= history.getProbation() || hasUnservedPartition(state, node.ID)) {
 			state.Roster = append(state.Roster, cluster.Member{Node: node.ID, Incarnation: history.incarnation, JoinedAt: state.Version, IsGated: p.mustBeGated(state, node.ID)})
 		}
 	}

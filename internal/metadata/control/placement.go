@@ -37,10 +37,13 @@ func (s *State) GetReplicaCount(site int) int {
 	return chooseReplicaCount(s.countMetadataNodes(site), s.GetClusterVersion())
 }
 
+// dedicatedVoterLoad exceeds the load of any other node.
+const dedicatedVoterLoad = 2 * MaxPartitionCount
+
 // getVoterLoad returns the number of executors that being a voter counts as in site.
 func (s *State) getVoterLoad(site int) int {
 	if s.HasDedicatedVoters(site) {
-		return 2 * MaxPartitionCount
+		return dedicatedVoterLoad
 	}
 	return 1
 }
@@ -51,8 +54,8 @@ func (p *Planner) planExecutors(state *State, site int) {
 	p.planLayout(state, state.NextPartitions, site)
 }
 
-// planLayout keeps the executors of each partition of layout in site (H7) and evens
-// out the load. An executor moves by adding its successor first.
+// planLayout keeps the executors of each partition of layout in site (H7) in different racks
+// if possible, and evens out the load. An executor moves by adding its successor first.
 func (p *Planner) planLayout(state *State, layout [][]cluster.NodeID, site int) {
 	candidates := slices.DeleteFunc(state.getCandidates(site), func(node cluster.NodeID) bool { return p.getHealth(node) == nil })
 	replicaCount := state.GetReplicaCount(site)
@@ -63,16 +66,16 @@ func (p *Planner) planLayout(state *State, layout [][]cluster.NodeID, site int) 
 	for _, node := range slices.Concat(layout...) {
 		loads[node]++
 	}
-	compareLoads := func(a, b cluster.NodeID) int { return loads[a] - loads[b] }
-	// findTarget returns the least loaded node without an executor of partition.
-	findTarget := func(partition int) cluster.NodeID {
+	rankBeside := func(others []cluster.NodeID) executorRanking { return executorRanking{state, loads, others} }
+	// findTarget returns the best node without an executor of partition, given the executors that stay.
+	findTarget := func(partition int, others []cluster.NodeID) cluster.NodeID {
 		free := slices.DeleteFunc(slices.Clone(candidates), func(node cluster.NodeID) bool {
 			return slices.Contains(layout[partition], node)
 		})
 		if len(free) == 0 {
 			return 0
 		}
-		return slices.MinFunc(free, compareLoads)
+		return slices.MinFunc(free, rankBeside(others).compareNodes)
 	}
 	addExecutor := func(partition int, node cluster.NodeID) {
 		layout[partition] = append(layout[partition], node)
@@ -89,14 +92,14 @@ func (p *Planner) planLayout(state *State, layout [][]cluster.NodeID, site int) 
 		areReady := !slices.ContainsFunc(kept, func(node cluster.NodeID) bool {
 			return !p.isReady(state, node, cluster.Partition{Index: partition, Count: len(layout)})
 		})
-		switch target := findTarget(partition); {
+		switch target := findTarget(partition, kept); {
 		case target != 0 && (len(kept) < replicaCount || len(layout) == len(state.Partitions) && p.needsCopy(state, partition, site)):
 			addExecutor(partition, target)
 		case len(kept) < replicaCount || !areReady:
 		case len(leaving) > 0:
 			removeExecutor(partition, leaving[0])
 		case len(kept) > replicaCount:
-			removeExecutor(partition, slices.MaxFunc(kept, compareLoads))
+			removeExecutor(partition, slices.MaxFunc(kept, rankBeside(kept).compareNodes))
 		default:
 			continue
 		}
@@ -105,8 +108,9 @@ func (p *Planner) planLayout(state *State, layout [][]cluster.NodeID, site int) 
 	// Each node receives at most one moving executor at a time.
 	for partition := 0; isSettled && partition < len(layout); partition++ {
 		kept, _ := splitReplicas(state, layout[partition], site)
-		source := slices.MaxFunc(kept, compareLoads)
-		if target := findTarget(partition); target != 0 && state.IsActive(target) && loads[source]-loads[target] >= 2 {
+		source := slices.MaxFunc(kept, rankBeside(kept).compareNodes)
+		others := omitNode(kept, source)
+		if target := findTarget(partition, others); target != 0 && state.IsActive(target) && rankBeside(others).isWorthMoving(source, target) {
 			addExecutor(partition, target)
 			loads[source]--
 			candidates = slices.DeleteFunc(candidates, func(node cluster.NodeID) bool { return node == target })
@@ -117,6 +121,38 @@ func (p *Planner) planLayout(state *State, layout [][]cluster.NodeID, site int) 
 // copyDelay is how long after an eviction the log alone keeps a partition durable. A node that
 // was paused for a second has returned by then. The previous release has too short a log to wait.
 const copyDelay = time.Second
+
+// starvedCopyDelay replaces copyDelay for a node that is short of processor time. It falls silent again and
+// again, and each copy would add to its load and to that of the node that takes over.
+const starvedCopyDelay = 10 * time.Second
+
+// isConnected reports whether node is heard, and hears a quorum of the voters and every member.
+func (p *Planner) isConnected(state *State, node cluster.NodeID) bool {
+	health := p.getHealth(node)
+	return health != nil && hearsQuorum(state, health, timeouts.Eviction) && !p.isCutFromMember(state, node, timeouts.Eviction)
+}
+
+// trackStarvation notes the nodes that are slow for another reason than their links or their disks.
+func (p *Planner) trackStarvation(state *State) {
+	for index := range state.Nodes {
+		id := state.Nodes[index].ID
+		health := p.getHealth(id)
+		switch {
+		case health == nil:
+		case health.IsLeaving:
+			// The process has announced its coming silence, so an earlier lag does not explain that.
+			p.getCandidacy(id).starvedAt = 0
+		case (health.Lag >= joinLag || health.Stall >= timeouts.Suspicion) &&
+			hearsQuorum(state, health, timeouts.Suspicion) && !p.isCutFromMember(state, id, timeouts.Suspicion):
+			p.getCandidacy(id).starvedAt = p.now
+		}
+	}
+}
+
+func (p *Planner) isStarved(state *State, node cluster.NodeID) bool {
+	history := p.candidacies[node]
+	return history != nil && history.starvedAt != 0 && p.now-history.starvedAt < starvedCopyDelay && state.GetClusterVersion() >= protocol.V5
+}
 
 // needsCopy reports whether too few executors of a current partition work to truncate
 // the log, and site has fewer than its share. Waiting until the others are out
@@ -133,8 +169,7 @@ func (p *Planner) needsCopy(state *State, partition, site int) bool {
 			}
 		}
 		// Each member truncates its log by the executors that it hears itself.
-		if node := state.GetNode(id); node.State == cluster.NodeUp &&
-			(state.IsActive(id) || health != nil && hearsQuorum(state, health, timeouts.Eviction) && !p.isCutFromMember(state, id, timeouts.Eviction)) {
+		if node := state.GetNode(id); node.State == cluster.NodeUp && (state.IsActive(id) || p.isConnected(state, id)) || p.isStarved(state, id) {
 			counts[node.Site]++
 		} else if history := p.candidacies[id]; history != nil && history.evictedAt != 0 && p.now-history.evictedAt < copyDelay {
 			evictedSites = append(evictedSites, node.Site)

@@ -61,6 +61,7 @@ func (p *Planner) Plan(now time.Duration, current *State, commands []Command) *S
 		command.apply(next)
 	}
 	p.planNodeStates(next)
+	p.trackStarvation(next)
 	p.planRemovals(next)
 	p.planSiteLoss(next)
 	p.planRevocations(next)
@@ -151,15 +152,12 @@ func (p *Planner) planVoters(state *State) {
 	}
 	previous := slices.Clone(state.VoterIDs)
 	for index, id := range state.Voters {
-		if node := state.GetNode(id); !isEligible(node) {
-			for _, spare := range state.getCandidates(node.Site) {
-				if !slices.Contains(state.Voters, spare) && p.getHealth(spare) != nil {
-					if !slices.Contains(state.OutgoingVoters, id) {
-						state.OutgoingVoters = append(slices.Clip(state.OutgoingVoters), id)
-					}
-					id = spare
-					break
+		if !isEligible(state.GetNode(id)) || p.shouldLeaveRack(state, id) {
+			if spare := p.findSpare(state, id); spare != 0 {
+				if !slices.Contains(state.OutgoingVoters, id) {
+					state.OutgoingVoters = append(slices.Clip(state.OutgoingVoters), id)
 				}
+				id = spare
 			}
 		}
 		if p.getHealth(id) != nil {

@@ -12,6 +12,7 @@ import (
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/codec/codectest"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/base/timeouts"
 )
 
@@ -135,6 +136,20 @@ func TestH7ExecutorsThatHearNothingAreCopiedAtOnce(t *testing.T) {
 		}
 	}
 	f.advanceTime(100 * time.Millisecond)
+	f.requireEqual("executors by site", f.countBySite(f.state.Partitions[0]), [3]int{2, 3, 2})
+}
+
+func TestH7ExecutorsOfStalledDiskAreCopiedDespiteEarlierLag(t *testing.T) {
+	f := newFixture(t)
+	f.state.ClusterVersion = protocol.V5
+	stalled := f.state.Partitions[0][2]
+	f.stopped, f.isRebuilding = []cluster.NodeID{9, 10, 11, 12}, true
+	f.observations[stalled].Health.Lag = joinLag
+	f.advanceTime(timeouts.Heartbeat)
+	f.observations[stalled].Health.IsLeaving = true
+	f.advanceTime(time.Second)
+	f.stopped = append(f.stopped, stalled)
+	f.advanceTime(time.Second)
 	f.requireEqual("executors by site", f.countBySite(f.state.Partitions[0]), [3]int{2, 3, 2})
 }
 

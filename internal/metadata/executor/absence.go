@@ -1,10 +1,11 @@
 package executor
 
 import (
-	"math/bits"
 	"runtime"
 
 	"github.com/zeebo/xxh3"
+
+	"tierstore.example/tierstore/internal/base/keyfilter"
 )
 
 const (
@@ -19,39 +20,24 @@ const (
 	filterStepLength = 1 << 16
 )
 
-// keyFilter is a Bloom filter that tests one word for each key. Creating an object
-// begins with a read of its key, which takes the store as long as the rest of the write.
+// keyFilter answers for absent keys. Creating an object begins with a read
+// of its key, which takes the store as long as the rest of the write.
 type keyFilter struct {
-	words []uint64
+	words keyfilter.Filter
 	// keyCount counts the additions that set a new bit.
 	keyCount int
 }
 
-// locateKey returns the word and the bits of the key with hash. The low bits of
-// hash select the slot, and so are nearly constant in a partition.
-func (f *keyFilter) locateKey(hash uint64) (word *uint64, mask uint64) {
-	index, _ := bits.Mul64(hash, uint64(len(f.words)))
-	return &f.words[index], 1<<(hash>>14&63) | 1<<(hash>>20&63) | 1<<(hash>>26&63) | 1<<(hash>>32&63)
-}
-
 // addKey does nothing to a nil filter.
 func (f *keyFilter) addKey(hash uint64) {
-	if f == nil {
-		return
-	}
-	if word, mask := f.locateKey(hash); *word&mask != mask {
-		*word |= mask
+	if f != nil && f.words.AddKey(hash) {
 		f.keyCount++
 	}
 }
 
 // excludesKey reports whether key was never added. A nil filter excludes nothing.
 func (f *keyFilter) excludesKey(key string) bool {
-	if f == nil {
-		return false
-	}
-	word, mask := f.locateKey(xxh3.HashString(key))
-	return *word&mask != mask
+	return f != nil && f.words.ExcludesKey(xxh3.HashString(key))
 }
 
 // filterBuild is a scan of the store that fills filter. Checkpoints add their keys
@@ -69,13 +55,13 @@ func (e *Executor) maintainFilter() error {
 	if keyCount := m.header.Usage.ObjectCount; m.filterBuild.filter == nil {
 		e.mutex.Lock()
 		// The filter has room for twice the keys, memory permitting.
-		wordCount := max(min(2*keyCount/keysPerWord, t.cacheLimit/filterShareDivisor/8), minFilterWordCount)
-		isDue := t.absentReadCount*scannedKeysPerRead > keyCount && (t.filter == nil || t.filter.keyCount > len(t.filter.words)*keysPerWord)
+		wordCount := max(min(2*keyCount/keysPerWord, t.cacheLimit/filterShareDivisor/keyfilter.WordSize), minFilterWordCount)
+		isDue := t.absentReadCount*scannedKeysPerRead > keyCount && (t.filter == nil || t.filter.keyCount > len(t.filter.words)/keyfilter.WordSize*keysPerWord)
 		e.mutex.Unlock()
 		if !isDue || keyCount > wordCount*keysPerWord*3/4 {
 			return nil
 		}
-		m.filterBuild = filterBuild{filter: &keyFilter{words: make([]uint64, wordCount)}}
+		m.filterBuild = filterBuild{filter: &keyFilter{words: keyfilter.New(int(wordCount))}}
 	}
 	build, count := &m.filterBuild, 0
 	err := readSnapshot(e.config.Store, func(snapshot Snapshot) error {

@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"cmp"
 	"slices"
 
 	"tierstore.example/tierstore/internal/base/object"
@@ -66,7 +67,7 @@ func (e *Executor) WaitForSnapshot(at, reported object.Timestamp, done func(erro
 }
 
 // newStableRead returns the callback of a wait for the log. It runs read through spawn,
-// and calls done once the timestamp that read returns is stable (I3).
+// and calls done once the timestamp that read returns, even with an error, is stable (I3).
 func newStableRead[T any](
 	e *Executor, spawn func(func()), done func(T, error), read func() (T, object.Timestamp, error),
 ) func(error) {
@@ -78,11 +79,7 @@ func newStableRead[T any](
 		}
 		spawn(func() {
 			result, seen, err := read()
-			if err != nil {
-				done(zero, err)
-				return
-			}
-			e.config.Stable.Wait(seen, func(err error) { done(result, err) })
+			e.config.Stable.Wait(seen, func(waitErr error) { done(result, cmp.Or(waitErr, err)) })
 		})
 	}
 }

@@ -248,16 +248,20 @@ func (e *Executor) writeCheckpoint(logBase object.Timestamp) error {
 	header := m.header
 	header.Timestamp, header.VerdictsAfter = m.floor, max(header.VerdictsAfter, min(logBase, m.floor))
 	header.summary = m.groups.getTotal(e.slots)
+	eventHeader, eventPairs, err := e.getEventWrites(header.Timestamp)
+	if err != nil {
+		return err
+	}
 	// The store sorts a batch, which costs little if it is in order already.
 	journalPairs := e.appendJournalWrites(nil, &header)
 	split := sort.Search(len(journalPairs), func(index int) bool { return string(journalPairs[index].Key) > recordPrefix })
 	pairs := append(make([]Pair, 0, len(journalPairs)+2+len(records)*3/2), journalPairs[:split]...)
-	pairs = appendRecordWrites(m.appendHeaderWrites(pairs, &header), records)
+	pairs = appendRecordWrites(e.appendPolicyWrites(m.appendHeaderWrites(append(pairs, eventHeader), &header)), records)
 	pairs, err = e.directories.appendWrites(pairs, e.config.Store)
 	if err != nil {
 		return err
 	}
-	pairs = append(pairs, journalPairs[split:]...)
+	pairs = e.deadlines.appendWrites(append(append(pairs, journalPairs[split:]...), eventPairs...), header.Timestamp)
 	if err := e.writeAndForward(append(pairs, trees.batch.pairs...), header.Timestamp); err != nil {
 		return err
 	}
@@ -266,6 +270,9 @@ func (e *Executor) writeCheckpoint(logBase object.Timestamp) error {
 		return err
 	}
 	e.directories.finishCheckpoint()
+	e.events.finishCheckpoint()
+	e.deadlines.finishCheckpoint(header.Timestamp)
+	e.policies.dropBefore(header.Timestamp)
 	m.header, m.dirtySize = header, 0
 	e.mutex.Lock()
 	e.progress.Durable = header.Timestamp

@@ -92,7 +92,7 @@ func encodeDirtyRecords(modified []*entry, trees *treeCheckpoint) ([]dirtyRecord
 		}
 		records = append(records, dirty)
 	}
-	return records, nil
+	return records, trees.deleteUnusedPages()
 }
 
 var inlineMarker = []byte{1}

@@ -2,17 +2,13 @@ package executor
 
 import (
 	"cmp"
-	"fmt"
 	"math/bits"
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
-	"tierstore.example/tierstore/internal/base/protocol"
 )
 
 // execution is the state that only Run changes.
@@ -31,10 +27,12 @@ type execution struct {
 	markerWriters map[string]*task
 	keyHolders    map[string]*task
 	idHolders     map[object.TransactionID]*task
-	earlyTallies  map[object.Timestamp]tally
-	runnable      []*task
-	scheduler     sliceScheduler
-	checks        [object.MaxBatchLength]checkState
+	// policyWriter is the last unfinished task that may change a policy. Every later task waits for it.
+	policyWriter *task
+	earlyTallies map[object.Timestamp]tally
+	runnable     []*task
+	scheduler    sliceScheduler
+	checks       [object.MaxBatchLength]checkState
 	// freeTasks holds retired tasks for reuse.
 	freeTasks     []*task
 	decisions     decisionTable
@@ -44,7 +42,9 @@ type execution struct {
 	longKeys      longKeyBudget
 	// history lists the revisions of retired tasks that are above the floor, in order.
 	history history
-	summary summary
+	// historyLimit is a recent result of table.getHistoryLimit.
+	historyLimit int64
+	summary      summary
 	// decision and buffer are scratch space for encoding.
 	decision decision
 	buffer   []byte
@@ -74,6 +74,7 @@ func (e *Executor) admitTransaction(transaction *Ordered) {
 		x.freeTask(t)
 		return
 	}
+	t.waitFor(x.policyWriter)
 	t.awaitChecks()
 	x.window, x.windowOperationCount = append(x.window, t), x.windowOperationCount+t.countOperations()
 	e.runTasks(t)
@@ -148,7 +149,7 @@ func (e *Executor) runTasks(first *task) {
 
 func (e *Executor) evaluateTask(t *task) {
 	x := &e.execution
-	verdict := Verdict{Version: t.Version, DecidingSlots: t.DecidingSlots &^ e.slots}
+	verdict := Verdict{Version: t.Version, DecidingSlots: t.DecidingSlots &^ e.slots, HasWaited: t.isRegistered}
 	if bits.OnesCount64(uint64(t.Participants)) > 1 {
 		verdict.Recipients = t.Participants
 	}
@@ -208,6 +209,9 @@ func (e *Executor) finishTask(t *task) {
 			t.sealWrites(object.CreateParents(&t.Transaction, t.Creations, t.Version, t))
 			e.installWrites(t)
 		}
+		if t.GetPolicyChange() != nil {
+			e.policies.addSet(t.GetPolicies().ApplyChange(&t.Transaction, t.Version))
+		}
 	}
 	if t.isDeciding() {
 		x.decisions.addDecision(t.getDecision())
@@ -224,40 +228,6 @@ func (e *Executor) finishTask(t *task) {
 		if dependent.dependencyCount == 0 {
 			x.runnable = append(x.runnable, dependent)
 		}
-	}
-}
-
-func (e *Executor) installWrites(t *task) {
-	t.installed = slices.Grow(t.installed, len(t.writes))
-	filter := object.RemovalFilter{Transaction: &t.Transaction}
-	for index, write := range t.writes {
-		t.spendKeyCost(write.Key)
-		written := revision{t.Version, write.Record, seal{t.writeSeals[index].recordChecksum, t.ClusterVersion >= protocol.First}}
-		e.mutex.Lock()
-		found, err := e.loadEntry(write.Key)
-		if err == nil && found.keyChecksum != t.writeSeals[index].keyChecksum {
-			err = fmt.Errorf("key %q of a write: %w", write.Key, object.ErrMemoryDamaged)
-		}
-		if err != nil {
-			e.mutex.Unlock()
-			e.execution.err = err
-			return
-		}
-		replaced := found.findRevision(Latest)
-		before := replaced.record
-		e.table.addRevision(found, written)
-		historyLimit := e.table.getHistoryLimit()
-		e.mutex.Unlock()
-		removal := filter.GetRemoval(before, write, t.Version)
-		if removal != nil {
-			e.removals.addRemoval(removal, historyLimit/removalLimitDivisor)
-		}
-		item := historyItem{entry: found, timestamp: t.Version, group: e.getGroup(write.Key), isNewVersion: written.getVersion() == t.Version}
-		item.changesEntry = object.ChangesEntry(before, write.Record)
-		keyHash := xxh3.HashString(write.Key)
-		item.delta.addRecord(keyHash, replaced, -1)
-		item.delta.addRecord(keyHash, written, 1)
-		t.installed = append(t.installed, item)
 	}
 }
 
@@ -291,16 +261,8 @@ func (e *Executor) retireTasks() {
 // recordTask adds the oldest task to the journal, the history and the directory times.
 func (e *Executor) recordTask(t *task) {
 	x := &e.execution
-	for _, item := range t.installed {
-		t.spendKeyCost(item.entry.key)
-		x.history.addItem(item)
-		x.summary.add(&item.delta)
-		if item.isNewVersion {
-			// Both hold every key of the transaction, so they double at about the same key, and must do so in separate slices.
-			t.SpendCost(int64(appendItem(&x.journal[changeLog], t.Version, item.entry.key)))
-			t.SpendCost(int64(x.prefixes.changes.addKey(item.entry.key, t.Version)))
-			x.longKeys.addKey(item.entry.key, t.Version, t.isSliced)
-		}
+	for index := range t.installed {
+		t.recordChange(&t.installed[index])
 	}
 	e.directories.recordTask(t)
 	if t.verdict.Recipients != 0 {

@@ -37,6 +37,8 @@ type Config struct {
 	CacheSize int64
 	// PageSize is the approximate size in bytes of a page of Scan or Export.
 	PageSize int
+	// EventLogSize bounds the bytes of the events in the store. Zero selects 256 MiB.
+	EventLogSize int64
 	// SliceCost is the cost above which a transaction runs in time slices, and that of one slice.
 	// Zero selects half a millisecond.
 	SliceCost int64
@@ -73,6 +75,9 @@ type Executor struct {
 	earlyReads  *admission.Limiter
 	directories directoryTable
 	removals    removalLog
+	policies    policyLog
+	events      eventLog
+	deadlines   deadlineIndex
 	gaps        gapCache
 	index       keyIndex
 	exports     exportSet
@@ -108,6 +113,7 @@ var ErrIncomplete = errors.New("store holds an incomplete copy")
 // Open starts an executor from the checkpoint in config.Store.
 func Open(config Config) (*Executor, error) {
 	config.SliceCost = cmp.Or(config.SliceCost, defaultSliceCost)
+	config.EventLogSize = cmp.Or(config.EventLogSize, defaultEventLogSize)
 	e := &Executor{
 		config: config, slots: config.Partition.GetSlots(), pending: pendingSet{marks: make(map[string]pendingMark)},
 		table:    table{entries: make(map[string]*entry), modifiedByChecksum: make(map[uint32]*entry), cacheLimit: config.CacheSize},

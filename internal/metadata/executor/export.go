@@ -78,10 +78,13 @@ type export struct {
 // Directory times do too, since merging them twice changes nothing.
 func (x *export) isIncluded(storeKey []byte) bool {
 	prefix, key := string(storeKey[:1]), storeKey[1:]
-	if prefix == pagePrefix {
+	if prefix == pagePrefix || prefix == shareCountPrefix {
 		return getPageSlots(storeKey).Overlaps(x.partition.GetSlots())
 	}
-	isPartitioned := prefix == recordPrefix || prefix == inlinePrefix || prefix == removedPrefix
+	if prefix == deadlinePrefix {
+		key = key[deadlineLength:]
+	}
+	isPartitioned := prefix == recordPrefix || prefix == deadlinePrefix || prefix == inlinePrefix || prefix == removedPrefix
 	return !isPartitioned || cluster.GetPartition(string(key), x.partition.Count) == x.partition.Index
 }
 

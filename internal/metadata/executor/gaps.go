@@ -57,7 +57,8 @@ func (v *partitionSnapshot) walkListing(
 ) (object.Timestamp, error) {
 	e, end := v.executor, object.GetPrefixEnd(prefix)
 	var skipped gap
-	isFromStart := start <= prefix+"\x00" && end != ""
+	// The journal lacks the retained versions, so no gap among them could be kept up to date.
+	isFromStart := start <= prefix+"\x00" && end != "" && !object.IsRetainedKey(prefix)
 	if isFromStart {
 		skipped = e.findGap(prefix, v.timestamp)
 		if start <= prefix && e.OwnsKey(prefix) {

@@ -10,6 +10,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/metadata/executor"
 	"tierstore.example/tierstore/internal/metadata/executor/executortest"
 	"tierstore.example/tierstore/internal/metadata/stream"
@@ -35,6 +36,8 @@ type harness struct {
 	// runsOneSlice makes runExecutor leave expensive transactions suspended.
 	runsOneSlice bool
 	sliceCost    int64
+	// clusterVersion is that of the batches.
+	clusterVersion protocol.Version
 }
 
 func newHarness(t *testing.T, partitionCount int) *harness {
@@ -111,11 +114,13 @@ func (h *harness) appendBatch(transactions ...object.Transaction) object.Timesta
 	h.closed = h.closed.Add(time.Millisecond)
 	partitionCount := h.partitions[0].Count
 	entry := newBatchEntry(h.closed, partitionCount, transactions...)
+	entry.ClusterVersion = h.clusterVersion
 	decoded := mustDecodeBatch(entry, partitionCount)
 	first := decoded[len(decoded)-len(transactions)].Version
 	var batch []executor.Ordered
 	for index, transaction := range transactions {
 		require.NoError(h, transaction.Validate())
+		transaction.ClusterVersion, transaction.BatchTime = h.clusterVersion, batchWallTime
 		batch = append(batch, executor.Ordered{Transaction: transaction, Version: first + object.Timestamp(index)})
 		batch[index].SetRoute(partitionCount)
 	}
@@ -222,6 +227,6 @@ var errWaiting = errors.New("listing is waiting")
 
 func (h *harness) listPage(partition int, request object.ListRequest) (page executor.PartialPage, err error) {
 	err = errWaiting
-	h.executors[partition].List(request, h.closed, runAtOnce, func(result executor.PartialPage, cause error) { page, err = result, cause })
+	h.executors[partition].List(request, "", h.closed, runAtOnce, func(result executor.PartialPage, cause error) { page, err = result, cause })
 	return page, err
 }

@@ -1,6 +1,8 @@
 package executor
 
 import (
+	"cmp"
+	"errors"
 	"math"
 
 	"tierstore.example/tierstore/internal/base/object"
@@ -46,7 +48,7 @@ func (e *Executor) IsResident(key string, at object.Timestamp) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	_, _, isResident := e.findRecord(key, at)
-	return isResident
+	return isResident && at >= e.floor
 }
 
 // Lookup calls done with the record of key at snapshot at, or at Latest with a
@@ -78,6 +80,9 @@ func (e *Executor) lookupAfter(key string, at, barrier, parentBarrier object.Tim
 			record, version, err = e.readRecord(key, at)
 		}
 		switch {
+		case errors.Is(err, object.ErrExpired):
+			record, version, err = e.readPastRecord(key, at)
+			e.config.Stable.Wait(version, func(waitErr error) { done(record, cmp.Or(waitErr, err)) })
 		case err != nil:
 			done(nil, err)
 		case record == nil && mayBeCreated:

@@ -2,11 +2,13 @@ package executor
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 
 	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
 )
 
@@ -15,8 +17,8 @@ import (
 
 var errMissingPage = fmt.Errorf("a page of an extent tree is missing: %w", object.ErrCorrupt)
 
-func getPageKey(id object.PageID) []byte {
-	key := append(make([]byte, 0, len(pagePrefix)+binary.Size(id[:])), pagePrefix...)
+func getPageKey(prefix string, id object.PageID) []byte {
+	key := append(make([]byte, 0, len(prefix)+binary.Size(id[:])), prefix...)
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, id[0]), id[1])
 }
 
@@ -26,7 +28,7 @@ func getPageSlots(storeKey []byte) cluster.SlotSet { return 1 << storeKey[len(st
 type pageLoader func(key []byte) ([]byte, error)
 
 func (get pageLoader) LoadPage(id object.PageID) (*object.Page, error) {
-	data, err := get(getPageKey(id))
+	data, err := get(getPageKey(pagePrefix, id))
 	if err != nil {
 		return nil, err
 	}
@@ -68,17 +70,44 @@ type pageBatch struct {
 	pairs  []Pair
 	buffer []byte
 	values arena
+	// hasShareCounts is false if no page of the store has several references.
+	hasShareCounts bool
+}
+
+// shareCount is the value under shareCountPrefix.
+type shareCount int64
+
+func (s *shareCount) Code(c *codec.Coder) { codec.Int(c, s) }
+
+func (b *pageBatch) GetShareCount(id object.PageID) (int64, error) {
+	if !b.hasShareCounts {
+		return 0, nil
+	}
+	var count shareCount
+	data, err := b.pageLoader(getPageKey(shareCountPrefix, id))
+	if err == nil && data != nil {
+		_, err = decodeStoredValue(data, &count)
+	}
+	return int64(count), err
+}
+
+func (b *pageBatch) SetShareCount(id object.PageID, count int64) {
+	pair := Pair{Key: getPageKey(shareCountPrefix, id)}
+	if count > 0 {
+		pair.Value = encodeStoredValue(nil, new(shareCount(count)), false)
+	}
+	b.pairs = append(b.pairs, pair)
 }
 
 func (b *pageBatch) AddPage(page *object.Page) object.PageID {
 	id := object.PageID{uint64(b.timestamp), uint64(len(b.pairs))<<8 | uint64(b.group)}
 	b.buffer = encodeStoredValue(b.buffer, page, false)
-	b.pairs = append(b.pairs, Pair{getPageKey(id), copyBytes(&b.values, "", b.buffer)})
+	b.pairs = append(b.pairs, Pair{getPageKey(pagePrefix, id), copyBytes(&b.values, "", b.buffer)})
 	return id
 }
 
 func (b *pageBatch) DeletePage(id object.PageID) {
-	b.pairs = append(b.pairs, Pair{Key: getPageKey(id)})
+	b.pairs = append(b.pairs, Pair{Key: getPageKey(pagePrefix, id)})
 }
 
 // treeCheckpoint collects the changes to extent trees in one checkpoint.
@@ -108,6 +137,12 @@ func (c *treeCheckpoint) addEntry(n *entry) (*object.Record, error) {
 	record := *n.base
 	record.Tree = stored
 	return &record, err
+}
+
+// deleteUnusedPages follows the last addEntry. Pages are shared only by versions that a policy has retained.
+func (c *treeCheckpoint) deleteUnusedPages() error {
+	c.batch.hasShareCounts = c.executor.policies.getAt(Latest) != nil
+	return c.writer.Finish()
 }
 
 // releasePages frees the memory of the pages once the store holds the checkpoint.
@@ -166,8 +201,17 @@ func (e *Executor) findQueriedRecord(query *object.ExtentQuery) (*object.Record,
 		return nil, err
 	}
 	queried, err := e.readRevision(found, Latest)
-	if err == nil && query.Version != 0 && queried.record.GetVersion() != query.Version {
-		queried, err = e.readRevision(found, query.Revision)
+	if err != nil || query.Version == 0 || queried.record.GetVersion() == query.Version {
+		return queried.record, err
 	}
-	return queried.record, err
+	queried, err = e.readRevision(found, query.Revision)
+	if err != nil || !e.policies.getAt(Latest).RetainsAnything() {
+		return queried.record, err
+	}
+	found, err = e.loadEntry(object.GetRetainedKey(query.Key, query.Version))
+	if err != nil {
+		return nil, err
+	}
+	retained, err := e.readRevision(found, Latest)
+	return cmp.Or(retained.record, queried.record), err
 }

@@ -16,7 +16,11 @@ func (o *Ordered) iterateKeys() iter.Seq[string] {
 			}
 		}
 		for index := range o.Mutations {
-			if !yield(o.Mutations[index].Key) {
+			mutation := &o.Mutations[index]
+			if !yield(mutation.Key) {
+				return
+			}
+			if version := mutation.GetRestoredVersion(); version != 0 && !yield(object.GetRetainedKey(mutation.Key, version)) {
 				return
 			}
 		}

@@ -165,7 +165,7 @@ func TestReadsOfAFutureSnapshotDisplaceNoOtherRead(t *testing.T) {
 	for range 70_000 {
 		e.Lookup("key", future, h.closed, func(_ *object.Record, err error) { countRejection(err) })
 		request := object.ListRequest{Limit: 1, At: future}
-		e.List(request, h.closed, runAtOnce, func(_ executor.PartialPage, err error) { countRejection(err) })
+		e.List(request, "", h.closed, runAtOnce, func(_ executor.PartialPage, err error) { countRejection(err) })
 	}
 	require.Greater(t, rejectionCount, 100_000)
 	h.appendBatch(h.newTransaction(nil, newPut("key", "new")))

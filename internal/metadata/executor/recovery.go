@@ -44,6 +44,9 @@ func (e *Executor) loadCheckpoint() error {
 	} else if err == nil {
 		err = decodeStored(data, &e.maintenance.groups)
 	}
+	if err == nil {
+		err = errors.Join(e.loadPolicies(), e.loadEventLog())
+	}
 	if err != nil {
 		return err
 	}

@@ -20,15 +20,27 @@ type Route struct {
 func GetDecidingSlots(transaction *object.Transaction, partitionCount int) (decidingSlots cluster.SlotSet) {
 	for index := range transaction.Conditions {
 		if condition := &transaction.Conditions[index]; condition.Kind == object.IfPrefixUnchanged {
-			decidingSlots |= cluster.AllSlots >> (cluster.MaxSlotGroupCount - cluster.GetSlotGroupCount(partitionCount)) // H4
+			decidingSlots |= getAllSlots(partitionCount) // H4
 		} else if !isShareable(transaction, condition) {
 			decidingSlots |= cluster.GetKeySlots(condition.Key, partitionCount)
 		}
 	}
 	for index := range transaction.Mutations {
-		decidingSlots |= cluster.GetKeySlots(transaction.Mutations[index].Key, partitionCount)
+		decidingSlots |= getMutationSlots(&transaction.Mutations[index], partitionCount)
 	}
 	return decidingSlots
+}
+
+func getAllSlots(partitionCount int) cluster.SlotSet {
+	return cluster.AllSlots >> (cluster.MaxSlotGroupCount - cluster.GetSlotGroupCount(partitionCount))
+}
+
+// getMutationSlots returns the groups that must get mutation.
+func getMutationSlots(mutation *object.Mutation, partitionCount int) cluster.SlotSet {
+	if mutation.ChangesPolicy() {
+		return getAllSlots(partitionCount)
+	}
+	return cluster.GetKeySlots(mutation.Key, partitionCount)
 }
 
 func getMarkerSlots(creations []object.Creation, partitionCount int) (slots cluster.SlotSet) {

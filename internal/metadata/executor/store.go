@@ -53,12 +53,22 @@ const (
 	// journalPrefixes holds a prefix for each log of the journal. Followed by a
 	// big-endian timestamp, it holds the segment that ends there.
 	journalPrefixes = "cdv"
+	// deadlinePrefix, followed by a big-endian deadline and a key, holds the object.Expiry of that key.
+	deadlinePrefix = "y"
+	// storedEventsKey holds the storedEvents.
+	storedEventsKey = "e"
 	// groupsKey holds the groupSummaries.
 	groupsKey = "g"
 	// headerKey holds the storeHeader.
 	headerKey = "h"
 	// inlinePrefix, followed by a key, marks a record that has inline bytes.
 	inlinePrefix = "i"
+	// policiesKey holds the object.PolicySet, once there has been a policy.
+	policiesKey = "l"
+	// retainedUsageKey holds the retainedUsage, once there has been a policy.
+	retainedUsageKey = "o"
+	// shareCountPrefix, followed by an object.PageID, holds the references to that page beyond the first.
+	shareCountPrefix = "q"
 	// pagePrefix, followed by an object.PageID, holds an object.Page.
 	pagePrefix = "p"
 	// recordPrefix, followed by a key, holds an object.Record.
@@ -67,6 +77,8 @@ const (
 	timesPrefix = "t"
 	// removedPrefix, followed by a deleted marker, says that partitions may still hold its times.
 	removedPrefix = "u"
+	// eventPrefix, followed by a big-endian timestamp, holds the segment of the eventLog that ends there.
+	eventPrefix = "w"
 	// importKey exists while a copy from another replica is incomplete.
 	importKey = "x"
 

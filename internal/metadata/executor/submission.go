@@ -145,7 +145,7 @@ func appendOperations(
 	for index := range transaction.Mutations {
 		mutation := &transaction.Mutations[index]
 		content = taggedMessage{newRangeTag(rangeMutation, index), mutation}
-		buffer = stream.AppendRange(buffer, cluster.GetKeySlots(mutation.Key, partitionCount), &content)
+		buffer = stream.AppendRange(buffer, getMutationSlots(mutation, partitionCount), &content)
 	}
 	for index := range transaction.Hints {
 		hint := &transaction.Hints[index]

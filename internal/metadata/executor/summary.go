@@ -37,9 +37,7 @@ func (s *summary) addRecord(keyHash uint64, written revision, sign int64) {
 }
 
 func (s *summary) add(other *summary) {
-	s.Usage.ObjectCount += other.Usage.ObjectCount
-	s.Usage.ObjectBytes += other.Usage.ObjectBytes
-	s.Usage.InlineBytes += other.Usage.InlineBytes
+	s.Usage.Add(&other.Usage)
 	s.Hash += other.Hash
 }
 

@@ -68,8 +68,8 @@ type task struct {
 	// writes awaits installWrites, and writeSeals is parallel to it.
 	writes     []object.KeyedRecord
 	writeSeals []writeSeal
-	// installed lists the revisions that the finished task added.
-	installed []historyItem
+	// installed lists the changes that the finished task made.
+	installed []change
 	// checkUsers await a task that is a directory check. The other fields describe the task's own checks.
 	checkUsers                                 []checkUser
 	unfinishedCheckCount, failedConditionIndex int
@@ -106,7 +106,9 @@ func (t *task) waitFor(other *task) {
 	}
 }
 
+// holdKey holds the key of an object in place of its retained versions, which its writes create and its restores read.
 func (t *task) holdKey(key string) {
+	key = object.GetObjectKey(key)
 	t.waitFor(t.executor.execution.keyHolders[key])
 	t.heldKeys = append(t.heldKeys, key)
 }
@@ -117,6 +119,9 @@ func (t *task) registerHolds() {
 	t.isRegistered = true
 	if t.isVoter() {
 		x.idHolders[t.ID] = t
+	}
+	if t.GetPolicyChange() != nil {
+		x.policyWriter = t
 	}
 	for _, key := range t.heldKeys {
 		x.keyHolders[key] = t
@@ -137,6 +142,9 @@ func (t *task) releaseHolds() {
 		if x.markerWriters[key] == t {
 			delete(x.markerWriters, key)
 		}
+	}
+	if x.policyWriter == t {
+		x.policyWriter = nil
 	}
 	if x.idHolders[t.ID] == t {
 		delete(x.idHolders, t.ID)
@@ -166,7 +174,7 @@ func (t *task) findDependencies() {
 	if t.DecidingSlots.Overlaps(t.executor.slots) {
 		for index := range t.Conditions {
 			if condition := &t.Conditions[index]; condition.Kind != object.IfPrefixUnchanged {
-				t.waitFor(x.keyHolders[condition.Key])
+				t.waitFor(x.keyHolders[object.GetObjectKey(condition.Key)])
 			}
 		}
 		t.waitForPrefixes()

@@ -15,7 +15,9 @@ type Verdict struct {
 	// DecidingSlots are the deciding groups outside the partition, or the users of a directory check.
 	// Only Run sets them, and they are not encoded.
 	DecidingSlots cluster.SlotSet
-	Outcome       object.Outcome
+	// HasWaited says that the evaluation has waited for another task. It is not encoded either.
+	HasWaited bool
+	Outcome   object.Outcome
 }
 
 // Code implements codec.Message.

@@ -14,8 +14,9 @@ const (
 	// maxPendingSize bounds the values of the packs that are open or being written (I8). Their copies
 	// share a link with the node's lease renewals, and take about 110 ms of it at 75 MB/s.
 	maxPendingSize = 2 << 20
-	// failureBackoff is the time for which values stay inline after a pack has failed.
-	failureBackoff = time.Second
+	// Values stay inline for failureBackoff once maxFailureCount successive packs have failed.
+	// Fewer show only that some holder is slow, which in a large cluster one always is.
+	failureBackoff, maxFailureCount = time.Second, 3
 )
 
 // Environment is everything outside a Packer. No method may block or call back before it returns.
@@ -32,6 +33,15 @@ type Environment interface {
 // SubmitFunc orders transaction and calls done with its outcome.
 type SubmitFunc func(transaction *object.Transaction, done func(object.Outcome, error))
 
+// Coordinator takes the transactions of a Packer.
+type Coordinator struct {
+	Submit SubmitFunc
+	// Flush follows the transactions of each pack.
+	Flush func()
+	// AddUpcoming changes the number of transactions that are accepted and not yet submitted.
+	AddUpcoming func(count int)
+}
+
 // Status holds a Packer's counters.
 type Status struct {
 	PackCount       int64 `json:"packs"`
@@ -42,23 +52,27 @@ type Status struct {
 // Packer packs the transactions of one coordinator. It is safe for concurrent use.
 type Packer struct {
 	environment Environment
-	submit      SubmitFunc
-	flush       func()
+	coordinator Coordinator
 
-	mutex sync.Mutex
-	meter rateMeter
+	mutex     sync.Mutex
+	meter     rateMeter
+	burst     burstDetector
+	inline    inlineBudget
+	reduction rateReduction
 	// open is the pack that takes the next value, or nil.
 	open *pack
-	// nextWriteAt is the earliest time at which the next pack is written.
-	nextWriteAt time.Duration
-	resumeAt    time.Duration
-	pendingSize int64
-	status      Status
+	// The next pack is written no earlier than interval after writtenAt.
+	writtenAt, interval time.Duration
+	failureCount        int
+	resumeAt            time.Duration
+	pendingSize         int64
+	status              Status
 }
 
 type pack struct {
 	members []member
 	size    int64
+	limits  Limits
 }
 
 type member struct {
@@ -66,9 +80,9 @@ type member struct {
 	done        func(object.Outcome, error)
 }
 
-// NewPacker returns a Packer that passes the transactions that it accepts to submit, and calls flush after each pack.
-func NewPacker(environment Environment, submit SubmitFunc, flush func()) *Packer {
-	return &Packer{environment: environment, submit: submit, flush: flush}
+// NewPacker returns a Packer that passes the transactions that it accepts to coordinator.
+func NewPacker(environment Environment, coordinator Coordinator) *Packer {
+	return &Packer{environment: environment, coordinator: coordinator}
 }
 
 // TryAdd reports whether the Packer will submit transaction. Otherwise the caller does. isAdmitted
@@ -81,7 +95,7 @@ func (p *Packer) TryAdd(
 	}
 	now, logSize := p.environment.Now(), estimateLogSize(transaction)
 	p.mutex.Lock()
-	isActive := p.meter.addBytes(now, logSize, limits.MaxLogRate) && now >= p.resumeAt
+	isActive := p.isExcess(now, logSize, limits) && now >= p.resumeAt
 	p.mutex.Unlock()
 	if !isActive {
 		return false
@@ -97,20 +111,36 @@ func (p *Packer) TryAdd(
 		return false
 	}
 	if p.open == nil {
-		writeAt := max(now, p.nextWriteAt)
-		p.open, p.nextWriteAt = new(pack), writeAt+limits.Interval
+		writeAt := max(now, p.writtenAt+p.interval)
+		p.open, p.writtenAt = &pack{limits: limits}, writeAt
 		p.environment.RunAfter(writeAt-now, p.writeOpenPack)
 	}
 	p.open.members = append(p.open.members, member{transaction, done})
 	p.open.size += size
 	p.pendingSize += size
+	p.coordinator.AddUpcoming(1)
 	return true
+}
+
+// isExcess reports whether the log has no room for a transaction of logSize bytes. The caller holds mutex.
+func (p *Packer) isExcess(now time.Duration, logSize int64, limits Limits) bool {
+	// A log that is congested far below its guaranteed rate is not short of bandwidth, and packs would only add work.
+	const minCongestingDivisor = 4
+	isBurst := p.burst.addBytes(now, logSize, limits.MaxLogRate)
+	isExceeded := p.meter.addBytes(now, logSize, limits.MaxLogRate) || isBurst
+	if limits.GuaranteedLogRate == 0 {
+		return isExceeded
+	}
+	isBusy := p.meter.previousRate > float64(limits.GuaranteedLogRate/minCongestingDivisor)
+	remainder := p.reduction.update(now, limits.IsLogCongested && isBusy)
+	inlineRate := remainder * float64(min(limits.MaxLogRate, limits.GuaranteedLogRate)*resumePercent/100)
+	return (isExceeded || isBusy && remainder < 1) && !p.inline.trySpend(now, logSize, int64(inlineRate))
 }
 
 func (p *Packer) writeOpenPack() {
 	p.mutex.Lock()
 	closed := p.open
-	p.open = nil
+	p.open, p.interval = nil, closed.limits.getNextInterval(p.interval, closed.size)
 	p.mutex.Unlock()
 
 	data := make([]byte, 0, closed.size)
@@ -127,10 +157,14 @@ func (p *Packer) submitPack(written *pack, block object.BlockID, err error) {
 	p.mutex.Lock()
 	p.pendingSize -= written.size
 	if err == nil {
+		p.failureCount = 0
 		p.status.PackCount++
 		p.status.PackedBytes += written.size
 	} else {
 		p.status.FailedPackCount++
+		p.failureCount++
+	}
+	if p.failureCount >= maxFailureCount {
 		p.resumeAt = p.environment.Now() + failureBackoff
 	}
 	p.mutex.Unlock()
@@ -145,9 +179,10 @@ func (p *Packer) submitPack(written *pack, block object.BlockID, err error) {
 				continue
 			}
 		}
-		p.submit(m.transaction, m.done)
+		p.coordinator.Submit(m.transaction, m.done)
 	}
-	p.flush()
+	p.coordinator.AddUpcoming(-len(written.members))
+	p.coordinator.Flush()
 }
 
 // GetStatus returns the counters.

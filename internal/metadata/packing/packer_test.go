@@ -26,13 +26,18 @@ type fixture struct {
 	timer     func()
 	writes    []packWrite
 	submitted []*object.Transaction
+
+	upcomingCount int
 }
 
 func newFixture() *fixture {
 	f := &fixture{limits: Limits{MaxLogRate: 1, Interval: minInterval}, now: time.Hour}
 	var held []*object.Transaction
 	submit := func(transaction *object.Transaction, _ func(object.Outcome, error)) { held = append(held, transaction) }
-	f.packer = NewPacker(f, submit, func() { f.submitted, held = append(f.submitted, held...), nil })
+	f.packer = NewPacker(f, Coordinator{
+		Submit: submit, Flush: func() { f.submitted, held = append(f.submitted, held...), nil },
+		AddUpcoming: func(count int) { f.upcomingCount += count },
+	})
 	f.packer.meter = rateMeter{windowStart: f.now, isExceeded: true}
 	return f
 }
@@ -82,6 +87,7 @@ func TestTransactionsAreSubmittedOnceTheirPackIsDurable(t *testing.T) {
 	f.advanceTime(0)
 	require.Len(t, f.writes, 1)
 	require.Empty(t, f.submitted, "transactions before the pack is durable")
+	require.Equal(t, len(originals), f.upcomingCount)
 	write := f.writes[0]
 	require.EqualValues(t, 200, write.block.Deadline, "the pack must outlive each of its transactions")
 
@@ -118,15 +124,79 @@ func TestPacksAreOneIntervalApart(t *testing.T) {
 	require.Equal(t, []int{1000, 3000, 4000}, sizes)
 }
 
+func TestIntervalStretchesUntilPacksHaveTheTargetSize(t *testing.T) {
+	for valueSize, expected := range map[int]time.Duration{
+		1 << 10: maxStretchedInterval, 4 << 10: 16 * time.Millisecond, 32 << 10: minInterval,
+	} {
+		f := newFixture()
+		f.limits.MaxInterval = maxStretchedInterval
+		for range 64 {
+			require.True(t, f.tryAdd(newPuts(valueSize)))
+			f.advanceTime(time.Millisecond)
+		}
+		require.InEpsilon(t, expected, f.packer.interval, 0.1, "values of %d bytes each millisecond", valueSize)
+	}
+}
+
+func TestOnlyTheLargestValuesArePackedWhereTheLogHasRoom(t *testing.T) {
+	const smallSize, largeSize, stepCount, rate = 1000, 4000, 2000, 2_000_000
+	f := newFixture()
+	f.limits.MaxLogRate, f.limits.GuaranteedLogRate = rate, rate
+	inlineCounts := make(map[int]int)
+	for step := range 2 * stepCount {
+		for _, size := range []int{smallSize, largeSize} {
+			if !f.tryAdd(newPuts(size)) && step >= stepCount {
+				inlineCounts[size]++
+			}
+		}
+		f.advanceTime(time.Millisecond)
+		for _, write := range f.writes {
+			write.done(write.block, nil)
+		}
+		f.writes = nil
+	}
+	require.Equal(t, stepCount, inlineCounts[smallSize])
+	inlineSize := stepCount*estimateLogSize(newPuts(smallSize)) + int64(inlineCounts[largeSize])*estimateLogSize(newPuts(largeSize))
+	require.InEpsilon(t, rate*resumePercent/100, inlineSize*1000/stepCount, 0.02, "bytes per second in the log")
+}
+
+func TestCongestionPacksValuesBelowTheLimitUntilItEnds(t *testing.T) {
+	const size = 1000
+	f := newFixture()
+	f.packer.meter.isExceeded = false
+	countPacked := func(guaranteedRate int64, isCongested bool, duration time.Duration) (count int) {
+		f.limits.MaxLogRate, f.limits.GuaranteedLogRate, f.limits.IsLogCongested = guaranteedRate, guaranteedRate, isCongested
+		for range duration / time.Millisecond {
+			if f.tryAdd(newPuts(size)) {
+				count++
+			}
+			f.advanceTime(time.Millisecond)
+			for _, write := range f.writes {
+				write.done(write.block, nil)
+			}
+			f.writes = nil
+		}
+		return count
+	}
+	require.Zero(t, countPacked(10_000*size, true, 2*time.Second), "at a tenth of the guaranteed rate")
+	require.Zero(t, countPacked(2000*size, false, time.Second), "at half of it, without congestion")
+	countPacked(2000*size, true, time.Second)
+	require.Greater(t, countPacked(2000*size, true, time.Second), 900, "in the second second of congestion")
+	countPacked(2000*size, false, 16*time.Second)
+	require.Zero(t, countPacked(2000*size, false, time.Second), "after the recovery")
+}
+
 func TestFailedPackLeavesValuesInline(t *testing.T) {
 	f, transaction := newFixture(), newPuts(1000)
-	require.True(t, f.tryAdd(transaction))
-	f.advanceTime(0)
-	f.writes[0].done(f.writes[0].block, object.ErrUnavailable)
-	require.Equal(t, newValue(1000), f.submitted[0].Mutations[0].Value)
-	require.Equal(t, Status{FailedPackCount: 1}, f.packer.GetStatus())
+	for index := range maxFailureCount {
+		require.True(t, f.tryAdd(transaction), "TryAdd after %d failures", index)
+		f.advanceTime(minInterval)
+		f.writes[index].done(f.writes[index].block, object.ErrUnavailable)
+		require.Equal(t, newValue(1000), f.submitted[index].Mutations[0].Value)
+	}
+	require.Equal(t, Status{FailedPackCount: maxFailureCount}, f.packer.GetStatus())
 	for range 4 {
-		require.False(t, f.tryAdd(transaction), "TryAdd after a failure")
+		require.False(t, f.tryAdd(transaction), "TryAdd after successive failures")
 		f.advanceTime(failureBackoff / 4)
 	}
 	require.True(t, f.tryAdd(transaction), "TryAdd after failureBackoff")
@@ -192,8 +262,9 @@ func TestLimitsAreSharedAmongLiveCoordinators(t *testing.T) {
 	}
 	m.Nodes[4].State = cluster.NodeDown
 	require.Zero(t, Limits{}.GetShare(m, 1, false), "limits without dedicated voters")
-	require.Equal(t, Limits{defaultMaxLogRate / 4, 16 * time.Millisecond}, Limits{}.GetShare(m, 1, true))
-	require.Equal(t, Limits{100, time.Millisecond}, Limits{400, time.Millisecond}.GetShare(m, 1, false))
+	require.Equal(t, Limits{DefaultMaxLogRate / 4, 16 * time.Millisecond, 0, maxStretchedInterval, false}, Limits{}.GetShare(m, 1, true))
+	require.Equal(t, Limits{100, time.Millisecond, 0, 0, false}, Limits{400, time.Millisecond, 0, 0, false}.GetShare(m, 1, false))
+	require.Equal(t, Limits{100, 16 * time.Millisecond, 100, maxStretchedInterval, false}, Limits{GuaranteedLogRate: GetGuaranteedLogRate(1000)}.GetShare(m, 1, true))
 }
 
 func TestValueDamagedBeforeItsPackIsNotSubmitted(t *testing.T) {
@@ -208,6 +279,36 @@ func TestValueDamagedBeforeItsPackIsNotSubmitted(t *testing.T) {
 	f.writes[0].done(f.writes[0].block, nil)
 	require.ErrorIs(t, err, object.ErrDamagedTransaction)
 	require.Len(t, f.submitted, 1)
+	require.Zero(t, f.upcomingCount)
 	require.False(t, f.submitted[0].IsDamaged())
 	require.EqualValues(t, 300, f.submitted[0].Mutations[0].Value[0].Offset)
+}
+
+func TestValuesArePackedSoonAfterAStepOfTheRate(t *testing.T) {
+	const size, maxRate = 10_000, 1_000_000
+	f := newFixture()
+	f.packer.meter.isExceeded, f.limits.MaxLogRate = false, maxRate
+	countInline := func(count int, interval time.Duration) (inlineCount int) {
+		for range count {
+			if !f.tryAdd(newPuts(size)) {
+				inlineCount++
+			}
+			f.advanceTime(interval)
+		}
+		return inlineCount
+	}
+	require.Equal(t, 100, countInline(100, 11*time.Millisecond), "at nine tenths of the limit")
+	f.advanceTime(time.Second)
+	require.Equal(t, 12, countInline(30, time.Millisecond), "at ten times the limit")
+	f.advanceTime(100 * time.Millisecond)
+	require.Equal(t, 10, countInline(10, 20*time.Millisecond), "after a burst that the meter's window allows")
+}
+
+func TestThreeLargeTransactionsAreNoBurst(t *testing.T) {
+	const maxRate = 100_000
+	var detector burstDetector
+	for index, expected := range []bool{false, false, false, true} {
+		require.Equal(t, expected, detector.addBytes(time.Hour, maxRate, maxRate), "addBytes of transaction %d", index)
+	}
+	require.False(t, detector.addBytes(time.Hour+time.Second, maxRate, maxRate), "addBytes a second later")
 }

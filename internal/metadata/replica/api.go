@@ -84,6 +84,8 @@ type Config struct {
 	RecordCacheSize int64
 	// MaxDiskLookups bounds the lookups that read a store at once. Zero sets no bound.
 	MaxDiskLookups int
+	// ProcessorCount sizes the rate of lookups that is never shed. Zero stands for one.
+	ProcessorCount int
 	// Bindings configures the cache directory.
 	Bindings cachelease.Config
 	// PageSize is that of executor.Config.
@@ -92,6 +94,8 @@ type Config struct {
 	Pause func()
 	// GetDiskSpace, unless it is nil, returns a recent state of the disk without blocking.
 	GetDiskSpace func() diskio.Space
+	// ObserveStage, unless it is nil, receives samples of durations. It must not block.
+	ObserveStage func(Stage, time.Duration)
 	// InlineBudget is the inline bytes of all partitions that destaging aims for.
 	InlineBudget int64
 	// Packs, unless it is nil, stores the values that PackLimits, which are the cluster's, keep out of the log.

@@ -25,6 +25,9 @@ type consensus struct {
 	bootstrap   bootstrap
 	replaced    replacedEntries
 	stamps      [streamCount]stamp
+	pacers      [streamCount]streamPacer
+	// succeededAt holds the time of this voter's last campaign against a suspected leader of each stream, or zero.
+	succeededAt [streamCount]time.Duration
 	spiller     logSpiller
 	// committedState is the last control state that the control group has committed, until it is adopted.
 	committedState []byte
@@ -66,8 +69,8 @@ func (c *consensus) emitMessage(group int, m *raftpb.Message) {
 
 func (c *consensus) isVoter() bool { return c.groups[controlGroup].IsVoter() }
 
-// findRoute returns the stream with the nearest leader, and the term of each stream's leader.
-func (c *consensus) findRoute() (best route, terms [streamCount]uint64) {
+// findRoute returns the stream with the nearest leader, and what is known of each stream's leader.
+func (c *consensus) findRoute() (best route, leaders streamLeaders) {
 	var bestDistance time.Duration
 	site := c.getSite(c.config.Self)
 	for index := range streamCount {
@@ -75,21 +78,22 @@ func (c *consensus) findRoute() (best route, terms [streamCount]uint64) {
 		if leader == nil {
 			continue
 		}
-		terms[index] = term
+		leaders.terms[index] = term
 		// The distance is coarse, so that the choice does not follow jitter.
 		// The site's own stream comes first, since another one will return to its own site.
 		distance := time.Duration((index - site + streamCount) % streamCount)
 		if c.getSite(leader.id) != site {
 			distance += time.Second + leader.roundTrip.Round(10*time.Millisecond)
 		}
-		if c.log.isClosedAhead(index) {
+		if c.log.isClosedAhead(index) || leader.isSuspected {
 			distance += time.Hour
 		}
+		leaders.isSuspected[index] = leader.isSuspected
 		if best.leader == 0 || distance < bestDistance {
 			best, bestDistance = route{index, leader.id, term}, distance
 		}
 	}
-	return best, terms
+	return best, leaders
 }
 
 // truncateLogs drops the committed entries at or before through.

@@ -134,6 +134,9 @@ func (c *consensus) startWrite() {
 			return
 		}
 		c.detector.self.disk.Sequence, d.writeDuration = update.Self.Sequence, c.now-d.writeStartedAt
+		if c.config.ObserveStage != nil {
+			c.config.ObserveStage(StageSync, d.writeDuration)
+		}
 		for _, change := range update.Groups {
 			if count := len(change.Entries); count > 0 && change.Group < streamCount {
 				c.recordDurable(change.Group, wal.Position{Index: change.Entries[count-1].GetIndex(), Term: change.Entries[count-1].GetTerm()})

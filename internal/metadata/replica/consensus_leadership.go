@@ -30,10 +30,16 @@ func (c *consensus) getPenalty(group int, p *peer) int {
 		return penaltyInactive
 	case group == controlGroup || c.getSite(p.id) == group:
 		return 0
-	case p.report != nil && p.report.Groups[c.getSite(p.id)].IsLeader:
+	case c.leadsOwnStream(p):
 		return penaltyOtherSite
 	}
 	return penaltySecondRoot
+}
+
+// leadsOwnStream reports whether p, by its last report, leads the stream of its site.
+func (c *consensus) leadsOwnStream(p *peer) bool {
+	site := c.getSite(p.id)
+	return site >= 0 && p.report != nil && p.report.Groups[site].IsLeader
 }
 
 func (c *consensus) getVoterPeers(group int) (peers []stream.Peer) {
@@ -91,7 +97,7 @@ func (c *consensus) hasBetterClaim(group int, p *peer) bool {
 // voters, and hands each to a voter with a better claim.
 func (c *consensus) manageLeadership() {
 	for _, p := range c.detector.peers {
-		if !c.detector.isLive(p) || c.getPenalty(controlGroup, p) == penaltyInactive {
+		if !c.detector.isLive(p) || p.isSuspected || c.getPenalty(controlGroup, p) == penaltyInactive {
 			p.eligibleAt = c.now
 		}
 	}
@@ -115,7 +121,7 @@ func (c *consensus) manageLeadership() {
 			continue
 		}
 		// A transfer is an election, and restarted voters withhold their votes (H20).
-		if len(c.detector.findNearest(func(p *peer) bool { return p.report.Groups[index].IsVoter && p.report.Groups[index].IsCaughtUp })) < stream.Quorum {
+		if !c.canElect(index) {
 			continue
 		}
 		candidates := c.detector.findNearest(func(p *peer) bool { return p.report.Groups[index].IsCaughtUp && c.hasBetterClaim(index, p) })

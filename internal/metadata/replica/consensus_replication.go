@@ -23,6 +23,8 @@ type linkProbe struct {
 	Incarnation uint64
 	SentAt      time.Duration
 	Padding     []byte
+	// IsSmall marks the first probe of a blackHoleTest, and its answer. The message codes it.
+	IsSmall bool
 }
 
 func (p *linkProbe) Code(c *codec.Coder) {
@@ -45,6 +47,7 @@ type replicationProgress struct {
 	backloggedAt [streamCount]time.Duration
 	// probation is the length of the last probation.
 	probation, probationEndsAt time.Duration
+	blackHole                  blackHoleTest
 }
 
 // getQuorumIndex returns the last entry of a group that a quorum has received. hasQuorum is
@@ -129,6 +132,10 @@ func (c *consensus) sendLinkProbes() {
 		probe.Padding = binary.LittleEndian.AppendUint64(probe.Padding, c.config.Random.Uint64())
 	}
 	c.replication.probedAt = c.now
+	c.sendProbeToVoters(probe)
+}
+
+func (c *consensus) sendProbeToVoters(probe *linkProbe) {
 	for _, id := range c.state.Voters {
 		c.sendLater(id, ClassBulk, &message{Probe: probe})
 	}
@@ -137,10 +144,14 @@ func (c *consensus) sendLinkProbes() {
 // handleLinkProbe answers a probe of p, or records p's answer.
 func (c *consensus) handleLinkProbe(p *peer, probe *linkProbe) {
 	if len(probe.Padding) > 0 {
-		c.sendLater(p.id, ClassControl, &message{Probe: &linkProbe{Incarnation: probe.Incarnation, SentAt: probe.SentAt}})
+		c.sendLater(p.id, ClassControl, &message{Probe: &linkProbe{Incarnation: probe.Incarnation, SentAt: probe.SentAt, IsSmall: probe.IsSmall}})
 		return
 	}
 	if probe.Incarnation != c.detector.self.disk.Incarnation {
+		return
+	}
+	if probe.IsSmall {
+		c.replication.blackHole.recordSmallAnswer(c.now, probe.SentAt)
 		return
 	}
 	p.probedAt = max(p.probedAt, probe.SentAt)

@@ -62,10 +62,10 @@ func (c *consensus) newHeader(index int, timestamp object.Timestamp) stream.Head
 }
 
 // mustClose reports whether this process leads a stream that holds back the
-// merge or a member's join (H2).
+// merge, a member's join (H2) or a new epoch's short leases (H35).
 func (c *consensus) mustClose(index int) bool {
 	last := c.getLastHeader(index)
-	return c.groups[index].IsLeader() && !c.log.isClosedAhead(index) && (last.Timestamp < c.log.highest ||
+	return c.groups[index].IsLeader() && !c.log.isClosedAhead(index) && (last.Timestamp < c.log.highest || c.state.Epoch > last.MapVersion ||
 		slices.ContainsFunc(c.state.Roster, func(member cluster.Member) bool { return member.JoinedAt > last.MapVersion }))
 }
 
@@ -85,8 +85,12 @@ func (c *consensus) proposeBatches(index int, queue *stream.Queue, grid object.T
 	switch {
 	case c.log.isActive() && grid >= next:
 		next = max(next, grid.Add(-splitRange))
-		for next < grid && queue.IsOverfull() && cut(next) {
+		count := c.countDueBatches(index, queue)
+		for ; next < grid && count > 1 && cut(next); count-- {
 			next = next.Add(time.Microsecond)
+		}
+		if count == 0 {
+			queue = new(stream.Queue)
 		}
 		cut(grid)
 		return true

@@ -31,6 +31,18 @@ type route struct {
 	term   uint64
 }
 
+// streamLeaders describes the leader of each stream.
+type streamLeaders struct {
+	// terms holds the highest term in which each stream is known to have had a leader.
+	terms       [streamCount]uint64
+	isSuspected [streamCount]bool
+}
+
+// hasLost reports whether a transaction that was sent by earlier must be sent again, given that current is the best route.
+func (l *streamLeaders) hasLost(earlier, current route) bool {
+	return earlier.leader == 0 || earlier.term < l.terms[earlier.stream] || l.isSuspected[earlier.stream] && !l.isSuspected[current.stream]
+}
+
 // submission is a transaction whose outcome a caller awaits here.
 type submission struct {
 	id     object.TransactionID
@@ -46,6 +58,7 @@ type submission struct {
 	// queue, if not nil, has admitted the submission, and sample releases it.
 	queue  submitQueue
 	sample admission.Sample
+	timer  *stageTimer
 }
 
 // coordinator takes transactions into the log and reports their outcomes. It is safe for concurrent
@@ -59,14 +72,15 @@ type coordinator struct {
 	fullSlots atomic.Pointer[fullSlots]
 	hasDemand atomic.Bool
 	waiting   submitQueues
+	// submitCount selects the transactions whose stages are measured.
+	submitCount atomic.Uint32
 
 	// queues holds what this process, as a leader, has yet to propose.
 	queues [streamCount]stream.Queue
 
-	mutex sync.Mutex
-	route route
-	// terms holds the highest term in which each stream is known to have had a leader.
-	terms       [streamCount]uint64
+	mutex       sync.Mutex
+	route       route
+	leaders     streamLeaders
 	submissions map[object.TransactionID]*submission
 	lastNumber  uint64
 }
@@ -79,13 +93,13 @@ func newCoordinator(config *Config, reads *readService, waker *tickWaker) *coord
 }
 
 // setRoute records the result of findRoute, and reports whether the submissions must be reviewed.
-func (c *coordinator) setRoute(best route, terms [streamCount]uint64) (hasChanged bool) {
+func (c *coordinator) setRoute(best route, leaders streamLeaders) (hasChanged bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for index, term := range terms {
-		c.terms[index] = max(c.terms[index], term)
+	for index, term := range c.leaders.terms {
+		leaders.terms[index] = max(leaders.terms[index], term)
 	}
-	hasChanged, c.route = best != c.route, best
+	hasChanged, c.route, c.leaders = best != c.route, best, leaders
 	return hasChanged
 }
 
@@ -141,7 +155,8 @@ func (c *coordinator) admitTransaction(transaction *object.Transaction) (cluster
 	count := len(s.state.Partitions)
 	for index := 0; s.isInlineFull != 0 && index < len(transaction.Mutations); index++ {
 		mutation := &transaction.Mutations[index]
-		if target := cluster.GetPartition(mutation.Key, count); s.isInlineFull.Overlaps(cluster.GetKeySlots(mutation.Key, count)) && mutation.Value.GetInlineSize() > 0 && mutation.Kind != object.Relayout {
+		if target := cluster.GetPartition(mutation.Key, count); s.isInlineFull.Overlaps(cluster.GetKeySlots(mutation.Key, count)) &&
+			(mutation.Value.GetInlineSize() > 0 && mutation.Kind != object.Relayout || mutation.GetRestoredVersion() != 0) {
 			return 0, fmt.Errorf("partition %d exceeds its share of inline_budget=%d until destaging catches up: %w", target, c.config.InlineBudget, object.ErrOverloaded)
 		}
 	}
@@ -154,8 +169,8 @@ func (c *coordinator) submitTransaction(transaction *object.Transaction, encoded
 		done(object.Outcome{}, err)
 		return
 	}
-	s := &submission{id: transaction.ID, encoded: encoded, voters: voters, deadline: transaction.Deadline}
-	queue, cost := c.waiting.selectQueue(transaction, len(encoded))
+	s := &submission{id: transaction.ID, encoded: encoded, voters: voters, deadline: transaction.Deadline, timer: c.newStageTimer()}
+	queue, cost := c.waiting.selectQueue(transaction, len(encoded), c.reads.serving.Load().packLimits.GuaranteedLogRate > 0)
 	if queue == nil {
 		c.startSubmission(s, done)
 		return
@@ -166,6 +181,7 @@ func (c *coordinator) submitTransaction(transaction *object.Transaction, encoded
 			done(object.Outcome{}, err)
 			return
 		}
+		s.timer.finishStage(StageQueue)
 		s.queue, s.sample = queue, queue.StartSample(cost)
 		if c.reads.serving.Load() != admittedUnder {
 			s.voters, err = c.admitTransaction(transaction)
@@ -256,8 +272,12 @@ func (c *coordinator) completeSubmissions(completions []executor.Completion) {
 		s := c.removeSubmission(completion.ID)
 		c.mutex.Unlock()
 		if s != nil {
+			s.timer.finishStage(StageExecution)
 			c.reads.stable.Wait(completion.Version.Add(-maxStabilityLag), func(err error) { s.releaseCost(err == nil) })
-			c.reads.stable.Wait(completion.Version, func(err error) { s.finish(completion.Outcome, err) })
+			c.reads.stable.Wait(completion.Version, func(err error) {
+				s.timer.finishStage(StageStability)
+				s.finish(completion.Outcome, err)
+			})
 		}
 	}
 }
@@ -284,7 +304,7 @@ func (c *coordinator) reviewSubmissions() {
 			})
 			continue
 		}
-		isOrphaned := s.route.leader == 0 || s.route.term < c.terms[s.route.stream]
+		isOrphaned := c.leaders.hasLost(s.route, c.route)
 		isLost := isOrphaned || e.GetApplied() > s.sentAt.Add(timeouts.Resend<<s.resendCount)
 		if isLost && s.encoded != nil && c.route.leader != 0 {
 			to := c.route

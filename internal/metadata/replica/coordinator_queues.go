@@ -14,6 +14,12 @@ const (
 	// A transaction has drained once it is executed here, and the slowest member of the
 	// roster is at most maxStabilityLag behind it.
 	maxStabilityLag = 100 * time.Millisecond
+	// A coordinator may always have its guaranteed log rate in flight for guaranteedLatency. The links
+	// carry that in about drainTime, so a longer latency has another cause, which a smaller limit cannot remove.
+	guaranteedLatency = 200 * time.Millisecond
+	// That rate counts bytes. The cost of a small put is mostly that of parent directories which exist,
+	// and would leave it half of the rate, so it is divided by guaranteedExecutionDivisor.
+	guaranteedExecutionDivisor = 4
 	// The limits on the transactions in flight at one coordinator. An ordinary
 	// transaction waits at an executor for at most the expensive ones in flight.
 	initialOrdinaryCost = 2 * admission.MinCommitLimit
@@ -55,8 +61,14 @@ func newSubmitQueues(getTime func() time.Duration, watchLag func() func() time.D
 	}
 }
 
+// guaranteeLogRate takes the coordinator's share of packing.Limits.GuaranteedLogRate.
+func (q submitQueues) guaranteeLogRate(bytesPerSecond int64) {
+	guaranteedCost := min(float64(bytesPerSecond)*guaranteedLatency.Seconds()*admission.LogByteCost, maxOrdinaryCost)
+	q.ordinary.SetMinimum(max(admission.MinCommitLimit, int64(guaranteedCost)))
+}
+
 // selectQueue returns the queue of transaction, or nil, and its cost there.
-func (q submitQueues) selectQueue(transaction *object.Transaction, encodedSize int) (submitQueue, int64) {
+func (q submitQueues) selectQueue(transaction *object.Transaction, encodedSize int, isRateGuaranteed bool) (submitQueue, int64) {
 	if !admission.IsPaced(transaction) {
 		return nil, 0
 	}
@@ -68,7 +80,19 @@ func (q submitQueues) selectQueue(transaction *object.Transaction, encodedSize i
 	if executionCost > admission.MaxOrdinaryExecutionCost {
 		return q.expensive, cost
 	}
-	return q.ordinary, cost
+	if isRateGuaranteed {
+		executionCost /= guaranteedExecutionDivisor
+	}
+	return q.ordinary, admission.GetCommitCost(executionCost, int64(encodedSize))
+}
+
+// shedEarly rejects a transaction of the ordinary queue before its values are stored in a pack.
+func (q submitQueues) shedEarly(transaction *object.Transaction) error {
+	err := q.ordinary.ShedEarly()
+	if err == nil || !admission.IsPaced(transaction) || transaction.GetCost() > admission.MaxOrdinaryExecutionCost {
+		return nil
+	}
+	return err
 }
 
 func (q submitQueues) rejectExpired() {

@@ -25,7 +25,7 @@ func TestOrdinaryTransactionDoesNotWaitBehindExpensiveOnes(t *testing.T) {
 	queues := newSubmitQueues(func() time.Duration { return time.Hour }, newFixedLag(0))
 	countStarted := func(transaction *object.Transaction, count int) (startedCount int) {
 		for range count {
-			queue, cost := queues.selectQueue(transaction, 0)
+			queue, cost := queues.selectQueue(transaction, 0, false)
 			queue.Enter(cost, timeouts.SubmitQueue, func(err error) {
 				require.NoError(t, err)
 				startedCount++
@@ -38,13 +38,34 @@ func TestOrdinaryTransactionDoesNotWaitBehindExpensiveOnes(t *testing.T) {
 	require.Equal(t, 100, countStarted(newTransactionOfCost(0), 100))
 }
 
+// A voter on a slow host delays every commit, however few are in flight.
+func TestSlowCommitsLeaveTheConfiguredLogRate(t *testing.T) {
+	const logRate, size, latency, roundCount = 16 << 20, 2 << 10, drainTime * 4 / 3, 50
+	var now time.Duration
+	queues := newSubmitQueues(func() time.Duration { return now }, newFixedLag(0))
+	queues.guaranteeLogRate(logRate)
+	_, cost := queues.selectQueue(new(object.Transaction), size, false)
+	var samples []admission.Sample
+	for range roundCount {
+		for _, sample := range samples {
+			queues.ordinary.FinishSample(sample, true)
+		}
+		samples = nil
+		for !queues.isAnyFull() {
+			queues.ordinary.Enter(cost, timeouts.SubmitQueue, func(error) { samples = append(samples, queues.ordinary.StartSample(cost)) })
+		}
+		now += latency
+	}
+	require.GreaterOrEqual(t, float64(len(samples)*size)/latency.Seconds(), float64(logRate), "bytes a second")
+}
+
 func TestLongTransactionsStallOthersForUnderOnePercentOfTheTime(t *testing.T) {
 	const duration, latency = 10 * time.Minute, 250 * time.Millisecond
 	// sendContinuously returns the number of long transactions that were executed.
 	sendContinuously := func(othersPerHeartbeat int64, lag time.Duration) (count int) {
 		var now time.Duration
 		queues := newSubmitQueues(func() time.Duration { return now }, newFixedLag(lag))
-		queue, cost := queues.selectQueue(newTransactionOfCost(200<<20), 0)
+		queue, cost := queues.selectQueue(newTransactionOfCost(200<<20), 0, false)
 		isWaiting := false
 		for ; now < duration; now += timeouts.Heartbeat {
 			queues.exclusive.executedCount.Add(othersPerHeartbeat)
@@ -90,7 +111,7 @@ func TestLagWatchReportsTheLongestWaitForStability(t *testing.T) {
 func TestWaitingTransactionsAreBoundedInBytes(t *testing.T) {
 	const size, queuedCount = 1 << 20, 48
 	queues := newSubmitQueues(func() time.Duration { return 0 }, newFixedLag(0))
-	queue, cost := queues.selectQueue(newTransactionOfCost(0), size)
+	queue, cost := queues.selectQueue(newTransactionOfCost(0), size, false)
 	var errs []error
 	for range queuedCount + 2 {
 		queue.Enter(cost, timeouts.SubmitQueue, func(err error) { errs = append(errs, err) })

@@ -17,7 +17,7 @@ func TestCoordinatorSendsAgainInNewTermAndAnswersOnceStable(t *testing.T) {
 	s.joinRoster()
 	s.receiveGrants(1, 2, 3, 5, 6)
 	s.publishIfStale()
-	require.True(t, s.coordinator.setRoute(route{0, 1, 2}, [streamCount]uint64{2, 2, 2}))
+	require.True(t, s.coordinator.setRoute(route{0, 1, 2}, streamLeaders{terms: [streamCount]uint64{2, 2, 2}}))
 	var outcomes []object.Outcome
 	put := newPut("a")
 	s.Submit(put, func(outcome object.Outcome, err error) {
@@ -26,10 +26,10 @@ func TestCoordinatorSendsAgainInNewTermAndAnswersOnceStable(t *testing.T) {
 	})
 	require.Len(t, s.process.sent, 1)
 
-	s.coordinator.setRoute(route{1, 5, 2}, [streamCount]uint64{2, 2, 2})
+	s.coordinator.setRoute(route{1, 5, 2}, streamLeaders{terms: [streamCount]uint64{2, 2, 2}})
 	s.coordinator.reviewSubmissions()
 	require.Len(t, s.process.sent, 1, "the first leader is still in its term")
-	s.coordinator.setRoute(route{0, 2, 3}, [streamCount]uint64{3, 2, 2})
+	s.coordinator.setRoute(route{0, 2, 3}, streamLeaders{terms: [streamCount]uint64{3, 2, 2}})
 	s.coordinator.reviewSubmissions()
 	require.Equal(t, []outgoingMessage{{destination{2, ClassLog}, s.process.sent[0].message}}, s.process.sent[1:])
 
@@ -43,7 +43,7 @@ func TestCoordinatorSendsAgainInNewTermAndAnswersOnceStable(t *testing.T) {
 func TestHeldTransactionsPassOnlyThroughARoot(t *testing.T) {
 	const leader, relay = 1, 2
 	s := newScript(t, 4, 9)
-	s.coordinator.setRoute(route{leader: leader, term: 1}, [streamCount]uint64{})
+	s.coordinator.setRoute(route{leader: leader, term: 1}, streamLeaders{terms: [streamCount]uint64{}})
 	s.getPeer(relay).status.Parent = leader
 	expected := [][]byte{stream.AppendSubmissionChecksum([]byte("transaction"))}
 	releaseTo := func(parent *peer) (toParent packet) {

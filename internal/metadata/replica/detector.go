@@ -30,6 +30,8 @@ type failureDetector struct {
 	stalls     control.StallMeter
 	// tolerance is added to every timeout while the cluster is starved of CPU.
 	tolerance time.Duration
+	// hasDoubts says that some peer has isDoubted.
+	hasDoubts bool
 }
 
 func newFailureDetector(e *event) *failureDetector {
@@ -76,6 +78,14 @@ type peer struct {
 	outdatedCount int
 	// eligibleAt is the last heartbeat at which the peer could not take over a group.
 	eligibleAt time.Duration
+	absence    absence
+
+	shortGrants shortGrants
+	renewal     renewal
+	// isDoubted says that some voter suspects the peer, and isSuspected that this process does or believes its siblings.
+	isDoubted, isSuspected bool
+	// suspectedAt is the start of this process's own last suspicion.
+	suspectedAt time.Duration
 }
 
 func (d *failureDetector) findPeer(id cluster.NodeID) (int, bool) {
@@ -144,7 +154,14 @@ func (d *failureDetector) acceptSender(p *peer, received *packet) bool {
 		d.hasAcceptedOlderDisk = true
 	}
 	if p.disk.Incarnation != received.Disk.Incarnation {
-		*p = peer{id: p.id, previousIncarnation: p.disk.Incarnation, heardAt: p.heardAt, roundTrip: p.roundTrip, eligibleAt: d.now}
+		*p = peer{
+			id: p.id, previousIncarnation: p.disk.Incarnation, heardAt: p.heardAt, roundTrip: p.roundTrip, eligibleAt: d.now,
+			absence: p.absence, isDoubted: p.isDoubted, isSuspected: p.isSuspected,
+		}
+	}
+	if p.absence.incarnation == received.Disk.Incarnation {
+		// The process was only silent, and may acknowledge further entries.
+		p.absence = absence{}
 	}
 	p.disk = received.Disk
 	return true
@@ -196,7 +213,7 @@ func (d *failureDetector) isGated(p *peer) bool {
 
 // isNeighbor reports whether p is another process of this site that answers.
 func (d *failureDetector) isNeighbor(p *peer) bool {
-	return p != nil && p != d.self && d.isConnected(p) && d.getSite(p.id) == d.getSite(d.config.Self)
+	return p != nil && p != d.self && d.isConnected(p) && !p.isSuspected && d.getSite(p.id) == d.getSite(d.config.Self)
 }
 
 func (d *failureDetector) isChild(p *peer) bool {

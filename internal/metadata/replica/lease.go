@@ -23,6 +23,13 @@ type readLease struct {
 	gateHolder gateHolder
 	grantor    *roster.Grantor
 	gate       roster.Gate
+
+	shortHolder  shortHolder
+	shortGrantor roster.ShortGrantor
+	renewer      shortRenewer
+	// bypasses is the buffer of collectBypasses.
+	bypasses []roster.Bypass
+
 	// highestReceipts holds each stream's highest timestamp whose receipt was ever reported.
 	highestReceipts [streamCount]object.Timestamp
 }
@@ -40,13 +47,16 @@ type lease struct {
 	isGated    bool
 	gateExpiry time.Duration
 	gateFloor  object.Timestamp
+	// A voter also needs a short lease, which ends at shortExpiry, for the rest of its membership.
+	needsShortLease bool
+	shortExpiry     time.Duration
 	// finalityExpiry is the time from which a read could miss a batch that is older than timeouts.Finality.
 	finalityExpiry time.Duration
 }
 
 // getReadable returns the lease under which reads are answered.
 func (l lease) getReadable() lease {
-	l.expiry = min(l.expiry, l.finalityExpiry)
+	l.expiry = min(l.getReceiptExpiry(), l.finalityExpiry)
 	if l.isGated {
 		l.expiry = min(l.expiry, l.gateExpiry)
 		if l.joinedThrough != 0 {
@@ -54,6 +64,14 @@ func (l lease) getReadable() lease {
 		}
 	}
 	return l
+}
+
+// getReceiptExpiry returns the time until which no timestamp becomes stable without this process's receipts or its gate's.
+func (l *lease) getReceiptExpiry() time.Duration {
+	if l.needsShortLease {
+		return min(l.expiry, l.shortExpiry)
+	}
+	return l.expiry
 }
 
 func (l *lease) isLive(now time.Duration) bool { return now < l.expiry && l.joinedThrough != 0 }
@@ -68,7 +86,9 @@ func (l *readLease) trackMembership() {
 		l.config.Logger.Info("roster membership changed", "joined_at", joinedAt, "map_version", l.state.Version)
 		l.lease = lease{isGated: isGated}
 	}
+	previousEpoch := l.lease.request.Epoch
 	l.lease.request = roster.Grant{JoinedAt: joinedAt, Epoch: l.state.Epoch}
+	l.trackShortTenure(previousEpoch)
 }
 
 // findJoin looks for the batch that makes this process a member in the merged log.

@@ -67,7 +67,7 @@ func (l *readLease) handleGateRequest(p *peer, received *packet) {
 		return
 	}
 	request := roster.GateGrant{RequestedAt: received.SentAt, Duration: received.GateRequest.Duration, Floor: l.lease.joinedThrough}
-	grant := l.gate.Grant(l.now, l.lease.expiry, l.log.feeds, p.disk.Incarnation, received.getReceipts(), request)
+	grant := l.gate.Grant(l.now, l.lease.getReceiptExpiry(), l.log.feeds, p.disk.Incarnation, received.getReceipts(), request)
 	if grant.Duration > 0 {
 		p.outbox.isDue = p.outbox.isDue || received.GateRequest.IsUrgent
 		p.outbox.gateGrant = grant

@@ -37,7 +37,7 @@ func (l *readLease) updateReceipts(marked object.Timestamp) {
 	reported, limit := object.Timestamp(math.MaxUint64), min(marked, l.getReceiptLimit())
 	for index, feed := range l.log.feeds {
 		progress := &l.detector.self.status.Streams[index]
-		receipt := l.gate.LimitReceipt(l.now, index, feed, findReceipt(feed, feed.GetLast(), progress.Receipt, limit))
+		receipt := l.gate.LimitReceipt(l.now, index, feed, findReceipt(feed, l.tree.getReceiptCandidate(index), progress.Receipt, limit))
 		if receipt != nil {
 			l.highestReceipts[index], progress.Receipt = max(l.highestReceipts[index], receipt.Timestamp), receipt.Position
 		}
@@ -51,7 +51,8 @@ func (l *readLease) updateReceipts(marked object.Timestamp) {
 
 func (l *readLease) computeStable() {
 	if l.state.Version > 0 {
-		l.raiseStable(roster.GetStable(&l.state.Map, l.log.feeds, func(id cluster.NodeID) *roster.Receipts { return &l.detector.getPeer(id).receipts }))
+		getReceipts := func(id cluster.NodeID) *roster.Receipts { return &l.detector.getPeer(id).receipts }
+		l.raiseStable(roster.GetStable(&l.state.Map, l.log.feeds, getReceipts, l.state.Epoch, l.collectBypasses()))
 	}
 }
 

@@ -20,6 +20,12 @@ type mergedLog struct {
 	// demand is the last log time at which a transaction was seen, and highest
 	// the last timestamp of any batch.
 	demand, highest object.Timestamp
+	// density is the recent number of batches with transactions for each batch interval.
+	density float64
+	// carriesVerdicts says that the packets of the rounds carry the verdicts of this site.
+	carriesVerdicts bool
+	// pacedRate is the bytes per second to which the leaders limit all streams, or zero. peakRate is their recent maximum.
+	pacedRate, peakRate int64
 	// knownStable is the value that stable takes when the current event ends.
 	knownStable object.Timestamp
 	stable      *watermark.Watermark

@@ -43,6 +43,12 @@ func (m *message) Code(c *codec.Coder) {
 	// The presence of this field also says that the submissions have their checksums.
 	if c.Includes(protocol.V5) {
 		codec.Optional(c, &m.Damage)
+		if m.Packet != nil {
+			m.Packet.codeVersion5(c)
+		}
+		if m.Probe != nil {
+			codec.Bool(c, &m.Probe.IsSmall)
+		}
 	} else if c.IsDecoding() {
 		m.addSubmissionChecksums()
 	}
@@ -76,6 +82,15 @@ type status struct {
 	// received and synced every stream. It only times packets.
 	Round   object.Timestamp
 	Streams [streamCount]streamStatus
+
+	// Suspicions and Bypasses are replaced and never modified.
+	Suspicions []suspicion
+	Bypasses   []roster.Bypass
+}
+
+func (s *status) codeVersion5(c *codec.Coder) {
+	codec.Messages(c, &s.Suspicions)
+	codec.Messages(c, &s.Bypasses)
 }
 
 func (s *status) Code(c *codec.Coder) {
@@ -214,6 +229,28 @@ type packet struct {
 	Chunks                  []chunk
 	// Transactions are on their way up to a leader.
 	Transactions [][]byte
+
+	// AbsenceEnds is the sender's result of getAbsenceEnds for the receiver.
+	AbsenceEnds  []wal.Position
+	ShortRequest shortRequest
+	ShortGrant   roster.GateGrant
+	// IsUrgent says that a short lease or a suspicion depends on the packet.
+	IsUrgent bool
+	// Verdicts are for the receiver, or on their way through the tree.
+	Verdicts []addressedVerdicts
+}
+
+// codeVersion5 codes the fields that protocol.V5 has added, which follow the whole message of protocol.First.
+func (p *packet) codeVersion5(c *codec.Coder) {
+	codec.Messages(c, &p.AbsenceEnds)
+	p.ShortRequest.Code(c)
+	p.ShortGrant.Code(c)
+	codec.Bool(c, &p.IsUrgent)
+	codec.Messages(c, &p.Verdicts)
+	p.status.codeVersion5(c)
+	for index := range p.Descendants {
+		p.Descendants[index].codeVersion5(c)
+	}
 }
 
 func (p *packet) Code(c *codec.Coder) {

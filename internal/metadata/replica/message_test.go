@@ -7,6 +7,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/codec/codectest"
 	"tierstore.example/tierstore/internal/metadata/executor"
+	"tierstore.example/tierstore/internal/metadata/roster"
 	"tierstore.example/tierstore/internal/metadata/stream"
 )
 
@@ -16,6 +17,7 @@ func FuzzMessage(f *testing.F) {
 		message{Packet: &packet{
 			Report: &report{RelayedHeartbeats: []relayedHeartbeat{{Incarnation: 1}}},
 			Raft:   []stream.Message{{Group: 1, Raft: &raftpb.Message{Type: raftpb.MsgApp.Enum(), Entries: entries}}},
+			status: status{Suspicions: []suspicion{{Node: 2}}, Bypasses: []roster.Bypass{{Node: 2, Through: 7}}},
 			Chunks: []chunk{{Stream: 2, Entries: entries}},
 		}},
 		message{Forward: &forward{Stream: 1, Transactions: [][]byte{[]byte("transaction"), {1}}}},

@@ -59,6 +59,9 @@ func (s *partitionSet) pullVerdicts() {
 		progress, pull := h.executor.GetProgress(), &h.pull
 		if progress.BlockedAt != pull.blockedAt {
 			*pull = pullState{blockedAt: progress.BlockedAt, dueAt: s.now + pullDelay}
+			if s.log.carriesVerdicts {
+				pull.dueAt += 3 * s.interval
+			}
 		}
 		// A busy executor may not have read the verdicts that it has, and copies of
 		// them would make it busier.
@@ -76,7 +79,7 @@ func (s *partitionSet) pullVerdicts() {
 			if missing == 0 {
 				continue
 			}
-			if sources := s.detector.findNearest(func(p *peer) bool { return p.report.Health.GetExecutor(partition) != nil }); len(sources) > 0 {
+			if sources := s.detector.findNearest(func(p *peer) bool { return !p.isSuspected && p.report.Health.GetExecutor(partition) != nil }); len(sources) > 0 {
 				request := &verdictPull{Source: missing, Recipient: h.partition.GetSlots(), First: progress.BlockedAt}
 				s.sendLater(sources[pull.attemptCount%len(sources)].id, ClassLog, &message{Pull: request})
 			}

@@ -31,6 +31,10 @@ type readService struct {
 	resumption  resumption
 	// leaseGrace is the duration for which a lapsed lease cancels nothing.
 	leaseGrace atomic.Int64
+	// longValidityAt is the last time at which a lookup asked for more than maxShortValidity.
+	longValidityAt atomic.Int64
+	// isAlone is the last result of failureDetector.isAlone. The clients then do better at a sibling.
+	isAlone atomic.Bool
 	// isIsolated says that waiting requests cannot finish here.
 	isIsolated atomic.Bool
 }
@@ -38,6 +42,7 @@ type readService struct {
 func newReadService(config *Config, clock *logClock) *readService {
 	r := &readService{environment: config.Environment, logClock: clock}
 	r.diskLookups.spawn, r.diskLookups.maxWorkerCount = config.Environment.Spawn, config.MaxDiskLookups
+	r.lookupQuota.processorCount = config.ProcessorCount
 	r.leaseError = fmt.Errorf("node %d holds no lease to read: %w", config.Self, object.ErrUnavailable)
 	r.bindings.directory = cachelease.NewDirectory(config.Bindings, bindingSource{r}, config.Random.Uint64())
 	r.bindings.tracked = new(servingState)
@@ -79,12 +84,16 @@ type servingState struct {
 	// isInlineFull holds the slots of the partitions that are far above their inline budget.
 	isInlineFull cluster.SlotSet
 	isLogFull    bool
+	// isLagging says that the process is gated, and receives the log too late to report outcomes.
+	isLagging bool
 	// keyBudgetFullAt is the highest of any executor, because a key's markers reach all partitions.
 	keyBudgetFullAt object.Timestamp
 	// packLimits are those of this coordinator.
 	packLimits packing.Limits
 	// stall is the result of findStall.
 	stall string
+	// suspects is the result of listSuspects.
+	suspects []cluster.NodeID
 }
 
 func (s *servingState) hasLease(now time.Duration) bool { return s.lease.isLive(now) }
@@ -123,6 +132,11 @@ func (r *readService) findExecutor(isSuitable func(cluster.Partition) bool) (*ex
 	if !s.hasLease(r.environment.Now()) {
 		return nil, 0, r.leaseError
 	}
+	return r.findLeasedExecutor(s, isSuitable)
+}
+
+// findLeasedExecutor leaves the check of the lease of s to its caller.
+func (r *readService) findLeasedExecutor(s *servingState, isSuitable func(cluster.Partition) bool) (*executor.Executor, object.Timestamp, error) {
 	for _, e := range s.ready {
 		if isSuitable(e.GetPartition()) && e.GetApplied() >= s.lease.joinedThrough {
 			return e, r.reported.Get(), nil
@@ -148,15 +162,18 @@ func (r *readService) StartSnapshot(done func(object.Timestamp, error)) {
 	}
 }
 
+// GetStable returns the highest timestamp that this process knows to be stable.
+func (r *readService) GetStable() object.Timestamp { return r.stable.Get() }
+
 // WaitStable calls done once timestamp is stable or the lease is lost.
 func (r *readService) WaitStable(timestamp object.Timestamp, done func(error)) {
 	r.stable.Wait(timestamp, done)
 }
 
-// IsCutOff reports whether the lease has lapsed for longer than a pause or starvation explains.
+// IsCutOff reports whether the lease has lapsed for longer than a pause or starvation explains, or isAlone.
 // Until then waiting requests go on: only the start of a read needs the lease.
 func (r *readService) IsCutOff() bool {
-	return !r.serving.Load().membership.isLive(max(0, r.environment.Now()-timeouts.LeaseLapse-r.getLeaseGrace()))
+	return r.isAlone.Load() || !r.serving.Load().membership.isLive(max(0, r.environment.Now()-timeouts.LeaseLapse-r.getLeaseGrace()))
 }
 
 // IsIsolated reports whether the process has stopped, or was cut off and heard no quorum at its last heartbeat.
@@ -164,11 +181,16 @@ func (r *readService) IsIsolated() bool { return r.isIsolated.Load() }
 
 func (r *readService) getLeaseGrace() time.Duration { return time.Duration(r.leaseGrace.Load()) }
 
+var errLagging = fmt.Errorf("node is at least %v behind the log: %w", control.EvictionLag, object.ErrUnavailable)
+
 // getSubmissionExecutor returns an executor that will report the outcome of a
 // transaction on slots. Outcomes wait until they are stable, and so need no lease.
 func (r *readService) getSubmissionExecutor(slots cluster.SlotSet) (*executor.Executor, error) {
 	if r.IsCutOff() {
 		return nil, r.leaseError
+	}
+	if r.serving.Load().isLagging {
+		return nil, errLagging
 	}
 	return r.findReadyExecutor(slots)
 }

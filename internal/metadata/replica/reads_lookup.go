@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
@@ -64,6 +65,16 @@ type Lookup struct {
 
 func (l *Lookup) needsLease() bool { return l.At == 0 && (l.Holder != 0 || l.RequestedValidity > 0) }
 
+// maxShortValidity is the validity that the shortest lease of a voter always has the time for.
+const maxShortValidity = 50 * time.Millisecond
+
+func (r *readService) grantCacheLease(arrivedAt, now time.Duration, lookup *Lookup, record *object.Record) cachelease.Reply {
+	if lookup.RequestedValidity > maxShortValidity {
+		r.longValidityAt.Store(int64(now))
+	}
+	return r.bindings.directory.Grant(arrivedAt, now, lookup.From, lookup.Key, record, &lookup.Request)
+}
+
 // TryLookup answers a lookup of the latest record, or returns false instead of
 // waiting or failing.
 func (r *readService) TryLookup(lookup *Lookup) (record *object.Record, reply cachelease.Reply, ok bool) {
@@ -74,9 +85,26 @@ func (r *readService) TryLookup(lookup *Lookup) (record *object.Record, reply ca
 	record, ok = e.TryLookup(lookup.Key, reported)
 	if ok && lookup.needsLease() {
 		now := r.environment.Now()
-		reply = r.bindings.directory.Grant(now, now, lookup.From, lookup.Key, record, &lookup.Request)
+		reply = r.grantCacheLease(now, now, lookup, record)
 	}
 	return record, reply, ok
+}
+
+// TryLookupRecent is TryLookup for a caller that accepts a bounded age. The record has every write that was
+// acknowledged before currentAt, which is the time of the call or the end of the last lease, whichever is earlier.
+func (r *readService) TryLookupRecent(key string) (_ *object.Record, currentAt time.Duration, ok bool) {
+	s := r.serving.Load()
+	currentAt = min(r.environment.Now(), s.lease.expiry-1)
+	if currentAt <= 0 || !s.hasLease(currentAt) {
+		return nil, 0, false
+	}
+	slots := s.state.GetKeySlots(key)
+	e, reported, err := r.findLeasedExecutor(s, func(partition cluster.Partition) bool { return partition.GetSlots().Overlaps(slots) })
+	if err != nil {
+		return nil, 0, false
+	}
+	record, ok := e.TryLookup(key, reported)
+	return record, currentAt, ok
 }
 
 // StartLookup calls done once with the answer, unless it returns an error. It
@@ -105,7 +133,7 @@ func (r *readService) startLookup(lookup *Lookup, done func(*object.Record, cach
 	finish := func(record *object.Record, err error) {
 		var reply cachelease.Reply
 		if err == nil && lookup.needsLease() {
-			reply = r.bindings.directory.Grant(arrivedAt, r.environment.Now(), lookup.From, lookup.Key, record, &lookup.Request)
+			reply = r.grantCacheLease(arrivedAt, r.environment.Now(), lookup, record)
 		}
 		done(record, reply, err)
 	}

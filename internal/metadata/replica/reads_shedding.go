@@ -15,8 +15,9 @@ const (
 	// single pause does not cause.
 	sheddingLag            = 200 * time.Millisecond
 	sheddingHeartbeatCount = 3
-	// minLookupQuota is the lookups per heartbeat that are too few to be the cause of a lag.
-	minLookupQuota = 200
+	// minLookupQuota is the lookups per heartbeat and processor that are too few to be the cause of a lag. They take about
+	// a tenth of its time. An executor that waits for the log or for others' verdicts gains nothing by shedding.
+	minLookupQuota = 800
 )
 
 var errLookupShed = fmt.Errorf("the executor is more than %v behind the log and sheds lookups: %w",
@@ -28,11 +29,14 @@ type lookupQuota struct {
 	offeredCount, limit atomic.Int64
 	// laggingCount is the heartbeats in a row with sheddingLag. Only adjustLimit uses it.
 	laggingCount int
+	// processorCount is Config.ProcessorCount.
+	processorCount int
 }
 
 // adjustLimit runs at each heartbeat with the longer of the lags in receiving and in applying the log.
 func (q *lookupQuota) adjustLimit(lag time.Duration) {
 	offeredCount, limit := q.offeredCount.Swap(0), q.limit.Load()
+	minLimit := int64(minLookupQuota * max(q.processorCount, 1))
 	q.laggingCount++
 	switch {
 	case lag < sheddingLag && offeredCount <= limit/2:
@@ -41,9 +45,9 @@ func (q *lookupQuota) adjustLimit(lag time.Duration) {
 		q.laggingCount, limit = 0, limit+limit/8
 	case q.laggingCount < sheddingHeartbeatCount && limit == 0:
 	case limit == 0:
-		limit = max(minLookupQuota, offeredCount/2)
+		limit = max(minLimit, offeredCount/2)
 	default:
-		limit = max(minLookupQuota, min(limit, offeredCount)/2)
+		limit = max(minLimit, min(limit, offeredCount)/2)
 	}
 	q.limit.Store(limit)
 }

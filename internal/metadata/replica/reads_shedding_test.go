@@ -39,6 +39,16 @@ func TestOverloadedExecutorShedsLookupsInsteadOfBeingEvicted(t *testing.T) {
 	}
 }
 
+func TestLagThatLookupsCannotCauseShedsNone(t *testing.T) {
+	const processorCount = 5
+	var reads readService
+	reads.lookupQuota.processorCount = processorCount
+	for heartbeat := range 20 {
+		require.Equal(t, processorCount*minLookupQuota, countAdmittedLookups(&reads, processorCount*minLookupQuota), "heartbeat %d", heartbeat)
+		reads.lookupQuota.adjustLimit(4 * sheddingLag)
+	}
+}
+
 func TestOnlySustainedLagShedsLookups(t *testing.T) {
 	const offeredCount = 10 * minLookupQuota
 	s := newScript(t, 1, 3)

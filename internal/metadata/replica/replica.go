@@ -66,7 +66,9 @@ func New(config Config) (*Replica, error) {
 		schedule: schedule{factor: 1}, sendQueues: make(map[destination]*sendQueue),
 	}
 	r.coordinator = newCoordinator(&config, r.readService, r.waker)
-	r.packer = packing.NewPacker(config.Packs, r.encodeAndSubmit, r.coordinator.flushHeld)
+	r.packer = packing.NewPacker(config.Packs, packing.Coordinator{
+		Submit: r.encodeAndSubmit, Flush: r.coordinator.flushHeld, AddUpcoming: r.coordinator.waiting.ordinary.AddUpcoming,
+	})
 	r.log = newMergedLog(e, &r.stable)
 	r.consensus = newConsensus(e, r.detector, r.log)
 	r.partitions = newPartitionSet(e, r.detector, r.log, &r.consensus.spiller, r.readService)
@@ -74,6 +76,9 @@ func New(config Config) (*Replica, error) {
 	r.readLease = &readLease{
 		event: e, detector: r.detector, log: r.log, consensus: r.consensus, tree: r.tree, reads: r.readService,
 		grantor: roster.NewGrantor(e.now),
+	}
+	r.readLease.renewer = shortRenewer{
+		event: e, detector: r.detector, tree: r.tree, reads: r.readService, lease: &r.readLease.lease, holder: &r.readLease.shortHolder,
 	}
 	r.setInterval()
 	r.partitions.storeNumbers, err = config.Stores.List()
@@ -184,7 +189,7 @@ func (r *Replica) dispatch(from cluster.NodeID, m *message) {
 	}
 	defer r.unlock()
 	switch {
-	case !r.startEvent(m.Packet != nil && m.Packet.Report != nil):
+	case !r.startEvent(m.Packet != nil && (m.Packet.Report != nil || m.Packet.IsUrgent)):
 	case m.Packet != nil:
 		r.handlePacket(r.detector.getPeer(from), m.Packet)
 	case len(m.Verdicts) > 0:

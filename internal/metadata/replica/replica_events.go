@@ -9,6 +9,7 @@ import (
 
 // processEvent carries out Raft's work and advances feeds, execution and stability.
 func (r *Replica) processEvent() {
+	r.checkVoters()
 	for index := range groupCount {
 		r.consensus.processGroup(index)
 	}
@@ -24,7 +25,10 @@ func (r *Replica) processEvent() {
 	r.partitions.feedExecutors()
 	// H13, H18: a detached executor must neither answer nor keep its sessions once receipts pass it.
 	r.publishIfStale()
+	r.tree.planRound()
 	r.readLease.updateReceipts(r.partitions.getMarkedThrough())
+	r.readLease.extendShortLease()
+	r.readLease.updateBypasses()
 	r.readLease.computeStable()
 	if r.readLease.lease.finalityExpiry-r.now < timeouts.Finality/2 {
 		r.readLease.renewFinality()
@@ -40,6 +44,7 @@ func (r *Replica) processEvent() {
 	}
 	r.readLease.renewGateLease()
 	r.verdictRouter.parent.Store(uint32(r.detector.self.status.Parent))
+	r.verdictRouter.usesPackets.Store(r.tree.parent != nil && r.log.carriesVerdicts)
 	if r.waker.isIdle.Load() && (r.needsTicks() || containsStream(r.consensus.mustClose)) {
 		r.mustWake = true
 	}
@@ -123,14 +128,14 @@ func (r *Replica) sendPackets(heartbeat *report) {
 	for _, due := range r.tree.takePackets(heartbeat) {
 		request := r.readLease.getGateRequest(due.peer)
 		if due.log != nil {
-			due.log.GateRequest = request
+			due.log.GateRequest, due.log.ShortRequest = request, r.readLease.getShortRequest(due.peer, due.log)
 			if due.peer == r.tree.parent {
 				r.releaseHeldTransactions(due.log)
 			}
 			r.queuePacket(destination{due.peer.id, ClassLog}, due.log)
 		}
 		if due.control != nil {
-			due.control.GateRequest = request
+			due.control.GateRequest, due.control.ShortRequest = request, r.readLease.getShortRequest(due.peer, due.control)
 			r.queuePacket(destination{due.peer.id, ClassControl}, due.control)
 		}
 	}

@@ -25,17 +25,41 @@ func (r *Replica) spawnRun(run executorRun) {
 
 // finishRun passes on the result of run. The caller holds no lock.
 func (r *Replica) finishRun(run executorRun, output executor.Output, err error) {
+	var carried []addressedVerdicts
 	if err == nil {
-		routed := r.verdictRouter.routeVerdicts(r.GetState(), r.environment.Now(), run.hosted.partition, output.Verdicts)
+		var routed []outgoingMessage
+		routed, carried = r.verdictRouter.routeVerdicts(r.GetState(), r.environment.Now(), run.hosted.partition, output.Verdicts)
 		for _, next := range routed {
 			r.send(next.to, next.trafficClass, next.message)
 		}
 		r.coordinator.completeSubmissions(output.Completions)
 	}
 	defer r.unlock()
+	if !r.lock() {
+		return
+	}
 	// A further run gets its own thread, so that the caller's is not kept indefinitely.
-	if r.lock() && r.partitions.endRun(run, output.HasMore, err) {
+	if r.partitions.endRun(run, output.HasMore, err) {
 		r.spawnRun(run)
+	}
+	if r.tree.carryOwnVerdicts(carried) {
+		r.advance()
+	}
+}
+
+// acceptCarriedVerdicts delivers or passes on the verdicts in a packet from p.
+func (r *Replica) acceptCarriedVerdicts(p *peer, carried []addressedVerdicts) {
+	for _, addressed := range carried {
+		if addressed.To != r.config.Self {
+			r.tree.carryVerdicts(p, addressed)
+			continue
+		}
+		var batch verdictBatch
+		if err := codec.Decode(addressed.Batch, &batch); err != nil {
+			r.config.Logger.Error("dropping malformed verdicts", "error", err)
+			continue
+		}
+		r.partitions.deliverVerdicts(&batch)
 	}
 }
 

@@ -35,3 +35,36 @@ func (r *Replica) pollFailover() {
 		r.consensus.planState()
 	}
 }
+
+// checkVoters renews the short lease, and reacts to the voters that fall silent or return.
+func (r *Replica) checkVoters() {
+	renewer := &r.readLease.renewer
+	if !renewer.checkRenewals(r.log.isActive()) {
+		return
+	}
+	if r.detector.updateOwnSuspicions(renewer.isSilent, r.consensus.newSuspicion) {
+		r.tree.notifyOfSuspicions()
+	}
+	if isAlone := r.detector.isAlone(renewer.getRemoteAnswerHorizon()); r.isAlone.Load() != isAlone {
+		r.isAlone.Store(isAlone)
+		r.updateIsolation()
+		r.reviewRequests()
+	}
+	hadDoubts := r.detector.hasDoubts
+	if r.detector.updateSuspects() {
+		r.tree.avoidSuspects()
+		r.publishRoute()
+		r.isServingStale = true
+	}
+	if renewer.isFast && r.consensus.checkBlackHole(2*renewer.getSlack()) {
+		// The successor must not hand the stream back.
+		r.schedule.heartbeatAt = r.now
+		r.requestTickAt(r.now)
+	}
+	if renewer.isFast && r.detector.hasDoubts {
+		if !hadDoubts {
+			renewer.planRequests()
+		}
+		r.consensus.succeedSuspectedLeaders()
+	}
+}

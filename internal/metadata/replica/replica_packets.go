@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"tierstore.example/tierstore/internal/metadata/control"
 )
@@ -24,6 +25,9 @@ func (r *Replica) handleStatus(p *peer, received *status) {
 		if progress.Notice != previous.Streams[index].Notice && progress.Notice.Index > r.log.feeds[index].GetKnownCommit().Index {
 			r.consensus.countNotices(index)
 		}
+	}
+	if !slices.Equal(received.Suspicions, previous.Suspicions) {
+		r.readLease.renewer.mustCheck = true
 	}
 	if received.Parent != previous.Parent {
 		r.tree.followTreeChange()
@@ -55,6 +59,7 @@ func (r *Replica) handlePacket(p *peer, received *packet) {
 	if p.heardAt == 0 {
 		r.heardNodes.Store(p.id, nil)
 	}
+	r.readLease.renewer.recordPacket(p, received)
 	p.heardAt = r.now
 	if len(received.State) > 0 && received.MapVersion > r.state.Version {
 		r.adoptState(received.State)
@@ -75,6 +80,7 @@ func (r *Replica) handlePacket(p *peer, received *packet) {
 	if received.Report != nil && received.SentAt > p.reportSentAt {
 		p.reportSentAt, p.reportLogTime = received.SentAt, received.LogTime
 		r.handleReport(p, received.Report)
+		r.consensus.handleAbsenceEnds(received.AbsenceEnds)
 	}
 	for _, m := range received.Raft {
 		if m.Group >= 0 && m.Group < groupCount && m.Raft.GetFrom() == p.disk.ID {
@@ -89,15 +95,19 @@ func (r *Replica) handlePacket(p *peer, received *packet) {
 		r.tree.handleChunk(p, &received.Chunks[index])
 	}
 	r.passTransactions(received.Transactions, true)
+	r.acceptCarriedVerdicts(p, received.Verdicts)
 	r.readLease.handleGateGrant(received.GateGrant)
+	r.readLease.handleShortGrant(p, received.ShortGrant)
 	if isNewest {
 		r.readLease.handleGateRequest(p, received)
 	}
+	r.readLease.handleShortRequest(p, received)
 	r.advance()
 }
 
 func (r *Replica) handleReport(p *peer, received *report) {
 	p.report = received
+	r.consensus.recordAbsences(p)
 	r.readLease.grantLease(p, received.Request)
 	r.detector.recordHeartbeats(received.RelayedHeartbeats)
 	r.publishRoute()

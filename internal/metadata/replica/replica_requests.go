@@ -15,11 +15,26 @@ import (
 // Submit orders a valid transaction and calls done once with its stable outcome.
 // After an error other than object.ErrUnknownOutcome this call has sent nothing.
 func (r *Replica) Submit(transaction *object.Transaction, done func(object.Outcome, error)) {
+	rejection := r.coordinator.waiting.shedEarly(transaction)
 	isAdmitted := func() bool {
+		if rejection != nil {
+			return false
+		}
 		_, err := r.coordinator.checkTransaction(transaction)
 		return err == nil
 	}
-	if !r.packer.TryAdd(r.serving.Load().packLimits, transaction, isAdmitted, done) {
+	limits := r.serving.Load().packLimits
+	r.coordinator.waiting.guaranteeLogRate(limits.GuaranteedLogRate)
+	if limits.GuaranteedLogRate > 0 {
+		limit, inUse := r.coordinator.waiting.ordinary.GetUsage()
+		limits.IsLogCongested = inUse >= limit
+	}
+	// The packer also measures the rejected transactions, or an overload would look like a fall of the rate.
+	switch {
+	case r.packer.TryAdd(limits, transaction, isAdmitted, done):
+	case rejection != nil:
+		done(object.Outcome{}, rejection)
+	default:
 		r.encodeAndSubmit(transaction, done)
 	}
 }

@@ -66,9 +66,12 @@ func (r *Replica) publishIfStale() {
 }
 
 func (r *Replica) publishServing() {
-	next := &servingState{state: r.state, stall: r.findStall()}
+	next := &servingState{state: r.state, stall: r.findStall(), suspects: r.detector.listSuspects()}
 	if r.err == nil {
 		next.lease, next.membership, next.isLogFull = r.readLease.lease.getReadable(), r.readLease.lease, r.partitions.isLogFull()
+	}
+	if report := r.detector.self.report; report != nil {
+		next.isLagging = r.readLease.lease.isGated && report.Health.Lag >= control.EvictionLag
 	}
 	for _, h := range r.partitions.hosted {
 		if h.executor != nil {
@@ -137,13 +140,14 @@ type Status struct {
 	Packing   packing.Status           `json:"packing"`
 }
 
-// hasReadyExecutor reports whether an executor of partition answers reads, apart from a brief lapse of its gate's lease.
+// hasReadyExecutor reports whether an executor of partition answers reads, apart from a brief lapse of its gate's or its short lease.
 func (r *Replica) hasReadyExecutor(partition cluster.Partition) bool {
 	s := r.serving.Load()
 	tolerant := s.membership
 	if tolerant.gateExpiry != 0 {
 		tolerant.gateExpiry += timeouts.LeaseLapse
 	}
+	tolerant.shortExpiry += timeouts.LeaseLapse
 	tolerant = tolerant.getReadable()
 	return tolerant.isLive(r.now) && slices.ContainsFunc(s.ready, func(e *executor.Executor) bool {
 		return e.GetPartition() == partition && e.GetApplied() >= tolerant.joinedThrough

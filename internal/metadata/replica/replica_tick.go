@@ -154,6 +154,8 @@ func (r *Replica) runHeartbeat() *report {
 	r.consensus.controller.planner.Tolerance = sharedTolerance
 	r.leaseGrace.Store(int64(2 * sharedTolerance))
 	r.consensus.checkDiskProgress()
+	r.readLease.startShortGrantor()
+	r.readLease.renewer.mustCheck = true
 	r.handleReport(r.detector.self, r.buildReport())
 	r.lookupQuota.adjustLimit(max(r.detector.self.report.Health.Lag, r.partitions.getApplyLag()))
 	r.consensus.bootstrapCluster()
@@ -161,6 +163,10 @@ func (r *Replica) runHeartbeat() *report {
 	r.consensus.checkReplication()
 	r.consensus.tickGroups()
 	r.log.reachAheadTimestamps()
+	r.log.measureDensity()
+	r.observeLogStages()
+	r.log.planPacing()
+	r.tree.planVerdicts()
 	r.consensus.manageLeadership()
 	r.consensus.planState()
 	r.tree.moveCount = 0
@@ -177,7 +183,8 @@ func (r *Replica) runHeartbeat() *report {
 	r.consensus.requestIdleWrite()
 	r.consensus.deleteSurplusFile()
 	r.updateIsolation()
-	r.resumption.recordHeartbeat(r.now, r.detector.stalls.Last, r.IsServing())
+	// A pause during this heartbeat is the stall of the next one, so its lapse of the lease must count there too.
+	r.resumption.recordHeartbeat(r.now, r.detector.stalls.Last, r.serving.Load().membership.isLive(r.now))
 	// Rounds have stopped if these still wait.
 	if r.now >= time.Duration(r.coordinator.forwarder.holdUntil.Load()) || r.tree.parent == nil {
 		r.passTransactions(r.coordinator.forwarder.takeHeld(), false)
@@ -285,7 +292,7 @@ func (r *Replica) cutBatches(grid object.Timestamp) {
 // updateIsolation fails at a heartbeat the waiting requests that cannot finish.
 // An evicted process that hears a quorum goes on learning outcomes and stability.
 func (r *Replica) updateIsolation() {
-	isIsolated := r.IsCutOff() && r.detector.countConnectedVoters() < stream.Quorum
+	isIsolated := r.isAlone.Load() || r.IsCutOff() && r.detector.countConnectedVoters() < stream.Quorum
 	r.isIsolated.Store(isIsolated)
 	if isIsolated {
 		r.deferred = append(r.deferred, r.cancelReads)

@@ -38,3 +38,16 @@ func TestSecondPauseDoesNotEndResumption(t *testing.T) {
 	}
 	require.True(t, s.isActive(now))
 }
+
+func TestPauseDuringAHeartbeatExplainsLapsedLease(t *testing.T) {
+	s := newScript(t, 1, 3)
+	s.readLease.trackMembership()
+	s.readLease.lease.joinedThrough, s.readLease.lease.expiry = 1, s.now+timeouts.RosterLease
+	s.process.now += time.Second
+	s.runHeartbeat()
+	require.False(t, s.IsServing())
+	require.True(t, s.ExpectsLease(), "after the interrupted heartbeat")
+	s.advanceTime(time.Second)
+	s.runHeartbeat()
+	require.True(t, s.ExpectsLease(), "after the next heartbeat")
+}

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -19,10 +21,15 @@ const maxUnacknowledgedSize = 1 << 20
 type outbox struct {
 	// isDue says that a packet must be sent when the current event ends.
 	isDue bool
+	// isUrgent says that one must be sent on the control traffic class.
+	isUrgent bool
 	// urgent goes on the control traffic class at once, appends on the log traffic class, and
 	// responses with any packet.
 	urgent, appends, responses []stream.Message
 	gateGrant                  roster.GateGrant
+	// verdicts go with any packet, and make one due at verdictsDueAt.
+	verdicts      []addressedVerdicts
+	verdictsDueAt time.Duration
 }
 
 // addSuperseding appends m to messages. Of two empty appends, or two append
@@ -91,8 +98,12 @@ func (t *relayTree) takePackets(heartbeat *report) (packets []peerPackets) {
 		}
 		t.releaseAppends(p)
 		box, chunks := &p.outbox, t.cutChunks(p)
-		needsControl := heartbeat != nil || len(box.urgent) > 0
+		needsControl := heartbeat != nil || len(box.urgent) > 0 || box.isUrgent
+		box.isDue = box.isDue || len(box.verdicts) > 0 && t.now >= box.verdictsDueAt
 		if !needsControl && !box.isDue && len(chunks) == 0 && (!mustAnnounce || !t.detector.isChild(p)) {
+			if len(box.verdicts) > 0 {
+				t.requestTickAt(box.verdictsDueAt)
+			}
 			continue
 		}
 		out, due := t.newPacket(p), peerPackets{peer: p}
@@ -108,10 +119,12 @@ func (t *relayTree) takePackets(heartbeat *report) (packets []peerPackets) {
 		}
 		if needsControl {
 			due.control = new(out)
-			due.control.Raft = slices.Concat(box.responses, box.urgent)
+			due.control.Raft, due.control.IsUrgent = slices.Concat(box.responses, box.urgent), box.isUrgent
 		}
+		cmp.Or(due.log, due.control).Verdicts = box.verdicts
 		if heartbeat != nil {
 			due.control.Report, due.control.State = t.detector.addRelayedHeartbeats(p, heartbeat), t.getStateFor(p)
+			due.control.AbsenceEnds = p.getAbsenceEnds(t.now)
 		}
 		packets, *box = append(packets, due), outbox{}
 	}
@@ -145,7 +158,7 @@ func (t *relayTree) newPacket(p *peer) packet {
 	out := packet{
 		status: t.detector.self.status, BootSequence: t.consensus.disk.bootSequence, ToIncarnation: p.disk.Incarnation,
 		Echo: p.echo, EchoDelay: t.now - p.echoedAt, LogTime: t.getLogTime(), ClockLead: t.clock.getLead(t.now), MapVersion: t.state.Version,
-		Grant: p.granted, GateGrant: p.outbox.gateGrant,
+		Grant: p.granted, GateGrant: p.outbox.gateGrant, ShortGrant: p.shortGrants.issued,
 		Stable: t.log.knownStable, Demand: t.log.demand, Highest: t.log.highest,
 		HasCaughtUp: slices.ContainsFunc(t.consensus.groups[:], (*stream.Group).IsCaughtUp),
 	}

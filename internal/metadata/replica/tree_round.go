@@ -19,6 +19,8 @@ type round struct {
 	arrived, synced object.Timestamp
 	// isForced makes the current event end a round although a stream is behind.
 	isForced bool
+	// isDeferred makes the current event leave the round that has arrived to a later one.
+	isDeferred bool
 	// mustAnnounce says that the children await the stable timestamp.
 	mustAnnounce bool
 	// chunkSource is the peer whose entries the current event delivered, or nil.
@@ -29,7 +31,7 @@ type round struct {
 func (t *relayTree) startRound() bool {
 	current, d := &t.round, &t.consensus.disk
 	arrived := stream.GetArrived(t.log.feeds)
-	hasArrived := arrived > current.arrived
+	hasArrived := arrived > current.arrived && !current.isDeferred
 	// With a sibling a round comes in two packets, and only the second ends it.
 	if hasArrived || current.isForced || current.chunkSource != nil && t.sibling == nil {
 		for index, feed := range t.log.feeds {
@@ -59,7 +61,7 @@ func (t *relayTree) startRound() bool {
 func (t *relayTree) completeRound(reported object.Timestamp) bool {
 	complete := min(t.round.synced, reported)
 	for _, p := range t.detector.peers {
-		if complete > t.detector.self.status.Round && t.detector.isChild(p) && t.state.IsActive(p.id) && !t.detector.isGated(p) {
+		if complete > t.detector.self.status.Round && t.detector.isChild(p) && t.state.IsActive(p.id) && !t.detector.isGated(p) && !p.isSuspected {
 			complete = min(complete, p.status.Round)
 		}
 	}
@@ -84,8 +86,8 @@ func (t *relayTree) announceStable(previous, stable object.Timestamp) {
 
 // getNextPacketDeadline returns the time by which the next round will send the parent a packet, or zero.
 func (t *relayTree) getNextPacketDeadline() time.Duration {
-	// Rounds are certain to go on only well within the linger time.
-	if t.parent == nil || t.getLogTime() >= t.log.demand.GetLogTime()+lingerDuration/2 {
+	// Rounds are certain to go on only in a dense log, and well within the linger time.
+	if t.parent == nil || t.log.density < minHoldingDensity || t.getLogTime() >= t.log.demand.GetLogTime()+lingerDuration/2 {
 		return 0
 	}
 	return t.now + 3*t.interval

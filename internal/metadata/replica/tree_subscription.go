@@ -2,10 +2,12 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/metadata/stream"
 	"tierstore.example/tierstore/internal/metadata/wal"
 )
 
@@ -36,6 +38,9 @@ const (
 	// gatedWindow replaces it for a gated member, whose gate is in its site. The grants of its leases queue
 	// behind these bytes, and a member that changes its gate asks for its whole backlog.
 	gatedWindow = 1 << 20
+	// Both windows count the bytes before filtering, and a held receipt delays the acknowledgement. So that they do not limit
+	// a log that its leaders pace, up to maxWindowSize bytes of it may be unacknowledged while they span less than windowDuration.
+	windowDuration, maxWindowSize = 100 * time.Millisecond, 32 << 20
 	// maxChunkSize bounds the bytes of one subscription in a packet, and with it
 	// the time for which the receiver holds its lock.
 	maxChunkSize = 512 << 10
@@ -48,6 +53,13 @@ type subscriber struct {
 	subscription
 	// next is the index of the first entry that was not sent.
 	next uint64
+}
+
+// hasRoom reports whether the entry at next, which feed has, may be sent under a window of that many bytes.
+func (s *subscriber) hasRoom(feed *stream.Feed, window int64, isPaced bool) bool {
+	size, acknowledged := feed.GetSize(s.LastIndex, s.next-1), feed.GetEntry(s.LastIndex)
+	return size < window ||
+		isPaced && size < maxWindowSize && acknowledged != nil && feed.GetEntry(s.next).Timestamp < acknowledged.Timestamp.Add(windowDuration)
 }
 
 func (p *peer) updateSubscribers(subscriptions *[streamCount]subscription) {
@@ -189,7 +201,7 @@ func (t *relayTree) cutChunks(p *peer) (chunks []chunk) {
 			continue
 		}
 		var entries []*raftpb.Entry
-		for ; s.next <= feed.GetLast().Index && feed.GetSize(s.LastIndex, s.next-1) < window &&
+		for ; s.next <= feed.GetLast().Index && s.hasRoom(feed, window, t.log.pacedRate > 0) &&
 			feed.GetSize(previous.Index, s.next-1) < maxChunkSize; s.next++ {
 			entry := t.consensus.spiller.loadEntry(index, feed.GetEntry(s.next).Raft)
 			if entry == nil || !t.admitEntries(p, index, s.next-1, s.next) {

@@ -104,8 +104,62 @@ func TestVerdictsForManyRecipientsTakeOneMessage(t *testing.T) {
 	for recipientCount, expected := range map[int]int{1: 1, 5: 5, minRelayedTargetCount: 1, partitionCount - 1: 1} {
 		voters := cluster.SlotSet(1<<recipientCount-1) << 1
 		verdicts := []executor.Verdict{{DecidingSlots: voters, Recipients: voters}}
-		messages := s.verdictRouter.routeVerdicts(s.state, s.now, s.state.GetPartition(0), verdicts)
+		messages, _ := s.verdictRouter.routeVerdicts(s.state, s.now, s.state.GetPartition(0), verdicts)
 		require.Len(t, messages, expected, "%d recipients", recipientCount)
 		require.Len(t, messages[0].message.Verdicts, recipientCount/expected)
 	}
+}
+
+func TestWindowCoversTheRecentEntriesOfAFastLog(t *testing.T) {
+	const interval, roundCount = 10 * time.Millisecond, 30
+	s := newScript(t, 2, 5)
+	for round := range time.Duration(roundCount) {
+		s.appendRound(time.Second+round*interval, newPut("a"))
+	}
+	feed := s.log.feeds[0]
+	countAdmitted := func(window int64) (count int) {
+		child := subscriber{subscription: subscription{LastIndex: genesis.Index + 1}, next: genesis.Index + 2}
+		for ; child.next <= feed.GetLast().Index && child.hasRoom(feed, window, true); child.next++ {
+			count++
+		}
+		return count
+	}
+	require.Equal(t, int(windowDuration/interval)-1, countAdmitted(1), "entries beyond the window's bytes")
+	require.Equal(t, roundCount-1, countAdmitted(gatedWindow), "entries within the window's bytes")
+}
+
+func TestLeaderSpreadsABacklogOverTheRounds(t *testing.T) {
+	const interval, size, rate = 8 * time.Millisecond, 1000, 500_000
+	var pacer streamPacer
+	for round := range time.Duration(10) {
+		count := 0
+		for pacer.admitBatch(time.Second+round*interval, interval, size, rate) {
+			count++
+		}
+		require.Equal(t, 4, count, "batches of round %d", round)
+	}
+	require.True(t, pacer.admitBatch(2*time.Second, interval, 100*rate, rate), "a batch larger than a round's share")
+	require.True(t, pacer.admitBatch(2*time.Second, interval, size, 0), "a batch without a rate")
+}
+
+func TestVerdictsTakeTheNextPacketToAChildAndGoToTheParentOfAnotherNode(t *testing.T) {
+	s := newScript(t, 2, 9)
+	s.getPeer(4).status.Parent, s.getPeer(5).status.Parent, s.getPeer(6).status.Parent = 2, 2, 3
+	takeVerdicts := func() map[cluster.NodeID][]addressedVerdicts {
+		sent := make(map[cluster.NodeID][]addressedVerdicts)
+		for _, due := range s.tree.takePackets(nil) {
+			sent[due.peer.id] = due.log.Verdicts
+		}
+		return sent
+	}
+	s.acceptCarriedVerdicts(s.getPeer(4), []addressedVerdicts{{To: 5}, {To: 6}})
+	require.Empty(t, takeVerdicts())
+	s.advanceTime(maxVerdictHoldTime)
+	require.Equal(t, map[cluster.NodeID][]addressedVerdicts{3: {{To: 6}}}, takeVerdicts())
+	s.getPeer(5).outbox.isDue = true
+	require.Equal(t, map[cluster.NodeID][]addressedVerdicts{5: {{To: 5}}}, takeVerdicts())
+
+	s.acceptCarriedVerdicts(s.getPeer(3), []addressedVerdicts{{To: 5}, {To: 6}})
+	s.advanceTime(s.interval + maxVerdictHoldTime)
+	require.Equal(t, map[cluster.NodeID][]addressedVerdicts{5: {{To: 5}}, 6: {{To: 6}}}, takeVerdicts(), "from another parent")
 }

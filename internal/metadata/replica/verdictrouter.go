@@ -24,6 +24,8 @@ type verdictRouter struct {
 	self cluster.NodeID
 	// parent is the ID of the parent in the relay tree, or zero.
 	parent atomic.Uint32
+	// usesPackets says that the packets of the tree carry the verdicts.
+	usesPackets atomic.Bool
 
 	mutex sync.Mutex
 	// subscriptions has at most one entry for each executor in the cluster. It is replaced and never modified.
@@ -80,40 +82,59 @@ func (v *verdictRouter) getVerdictTargets(
 	return targets
 }
 
-// routeVerdicts returns the messages that take verdicts of source to the other voters. A partition that only
-// holds a parent directory needs them only while that directory is missing, so it gets them by subscription.
+// routeVerdicts returns the messages that take verdicts of source to the other voters, and the verdicts
+// that packets carry instead. A partition that only holds a parent directory needs them only while that
+// directory is missing, so it gets them by subscription.
 func (v *verdictRouter) routeVerdicts(
 	state *control.State, now time.Duration, source cluster.Partition, verdicts []executor.Verdict,
-) (messages []outgoingMessage) {
+) (messages []outgoingMessage, carried []addressedVerdicts) {
 	isSubscribed := slices.ContainsFunc(v.getSubscriptions(), func(s verdictSubscription) bool { return s.expiry > now })
 	if !slices.ContainsFunc(verdicts,
 		func(verdict executor.Verdict) bool { return isSubscribed || verdict.DecidingSlots != 0 }) {
-		return nil
+		return nil, nil
 	}
-	var relayable []addressedVerdicts
+	targets, parent := v.getVerdictTargets(state, now, source), cluster.NodeID(v.parent.Load())
+	isRelayable := func(node cluster.NodeID) bool { return parent != 0 && node != v.self && node != parent }
+	relayable, direct := encodeVerdicts(source, targets, verdicts, isRelayable)
+	switch {
+	case v.usesPackets.Load():
+		// A chain of dependent transactions must not take a round for each step, so a few such verdicts also go ahead.
+		waited := slices.DeleteFunc(slices.Clone(verdicts), func(verdict executor.Verdict) bool { return !verdict.HasWaited })
+		if ahead, _ := encodeVerdicts(source, targets, waited, isRelayable); len(ahead) <= maxAheadTargetCount {
+			direct = append(direct, ahead...)
+		}
+		carried = relayable
+	case len(relayable) >= minRelayedTargetCount:
+		messages = append(messages, newVerdictMessage(parent, relayable...))
+	default:
+		direct = append(direct, relayable...)
+	}
+	for _, addressed := range direct {
+		messages = append(messages, newVerdictMessage(addressed.To, addressed))
+	}
+	return messages, carried
+}
+
+// encodeVerdicts returns the verdicts of each target that needs some, divided by isRelayable.
+func encodeVerdicts(
+	source cluster.Partition, targets []verdictTarget, verdicts []executor.Verdict, isRelayable func(cluster.NodeID) bool,
+) (relayable, direct []addressedVerdicts) {
 	var buffer []byte
-	batch, parent := &verdictBatch{Source: source.GetSlots()}, cluster.NodeID(v.parent.Load())
-	for _, target := range v.getVerdictTargets(state, now, source) {
+	batch := &verdictBatch{Source: source.GetSlots()}
+	for _, target := range targets {
 		batch.Verdicts = target.appendSelected(batch.Verdicts[:0], verdicts)
 		if len(batch.Verdicts) == 0 {
 			continue
 		}
 		start := len(buffer)
 		buffer = codec.Append(buffer, batch)
-		addressed := addressedVerdicts{target.node, buffer[start:]}
-		if target.node == v.self || target.node == parent {
-			messages = append(messages, newVerdictMessage(target.node, addressed))
-		} else {
+		if addressed := (addressedVerdicts{target.node, buffer[start:]}); isRelayable(target.node) {
 			relayable = append(relayable, addressed)
+		} else {
+			direct = append(direct, addressed)
 		}
 	}
-	if parent != 0 && len(relayable) >= minRelayedTargetCount {
-		return append(messages, newVerdictMessage(parent, relayable...))
-	}
-	for _, addressed := range relayable {
-		messages = append(messages, newVerdictMessage(addressed.To, addressed))
-	}
-	return messages
+	return relayable, direct
 }
 
 func newVerdictMessage(to cluster.NodeID, verdicts ...addressedVerdicts) outgoingMessage {

@@ -3,7 +3,6 @@
 package roster
 
 import (
-	"slices"
 	"time"
 
 	"tierstore.example/tierstore/internal/base/clock"
@@ -92,6 +91,5 @@ func GetLeaseExpiry(grants []Grant, joinedAt, epoch uint64) time.Duration {
 	if len(requestTimes) < stream.Quorum {
 		return 0
 	}
-	slices.Sort(requestTimes)
-	return clock.GetHolderExpiry(requestTimes[len(requestTimes)-stream.Quorum], timeouts.RosterLease)
+	return clock.GetHolderExpiry(GetQuorumValue(requestTimes), timeouts.RosterLease)
 }

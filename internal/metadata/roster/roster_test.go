@@ -50,7 +50,7 @@ func newStabilityFixture(mapVersions ...uint64) *stabilityFixture {
 }
 
 func (f *stabilityFixture) getStable() time.Duration {
-	return GetStable(f.clusterMap, []*stream.Feed{&f.feed}, func(node cluster.NodeID) *Receipts { return &f.receipts[node] }).GetLogTime()
+	return GetStable(f.clusterMap, []*stream.Feed{&f.feed}, func(node cluster.NodeID) *Receipts { return &f.receipts[node] }, 0, nil).GetLogTime()
 }
 
 func TestH8ReceiptsBelongToOneIncarnation(t *testing.T) {

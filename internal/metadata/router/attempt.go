@@ -33,6 +33,8 @@ type firstAttempt struct {
 	node               cluster.NodeID
 	startedAt, hedgeAt time.Duration
 	owner              escalator
+	// isPostponed says that a hedgeCredit has denied the hedge. It belongs to hedgeAttempts.
+	isPostponed bool
 }
 
 type escalator interface {
@@ -85,6 +87,15 @@ type attemptList struct {
 	attempts []*firstAttempt
 	// wakeups is signalled when the list stops being empty.
 	wakeups chan struct{}
+	// sweepRequests ends the wait for the next sweep.
+	sweepRequests chan struct{}
+}
+
+func (l *attemptList) requestSweep() {
+	select {
+	case l.sweepRequests <- struct{}{}:
+	default:
+	}
 }
 
 func (l *attemptList) add(a *firstAttempt) {
@@ -110,10 +121,10 @@ func (r *Router) reviewAttempt(now time.Duration, a *firstAttempt, probes coordi
 	age := now - a.startedAt
 	s, isSubmit := a.owner.(*pendingSubmit)
 	switch {
-	case age >= timeouts.Request:
+	case age >= timeouts.Request || r.isSilentVoter(a.node):
 		return true
 	case !isSubmit:
-		return now >= a.hedgeAt && r.payForHedge(now, a.node, a.startedAt)
+		return now >= a.hedgeAt && r.payForLookupHedge(now, a)
 	case age < timeouts.SlowHedge-timeouts.CoordinatorProbe:
 		return false
 	}
@@ -158,22 +169,30 @@ func (r *Router) hedgeAttempts(ctx context.Context) {
 			case <-list.wakeups:
 			}
 		}
-		time.Sleep(sweepInterval)
+		// The sweep escalates every attempt once ctx has ended.
+		_ = clock.SleepUnlessWoken(context.WithoutCancel(ctx), sweepInterval, list.sweepRequests)
 		list.mutex.Lock()
 		watched = append(watched, list.attempts...)
 		clear(list.attempts)
 		list.attempts = list.attempts[:0]
 		list.mutex.Unlock()
 		now := clock.Now()
+		var silentNode cluster.NodeID
 		watched = slices.DeleteFunc(watched, func(a *firstAttempt) bool {
 			switch {
 			case a.state.Load() != attemptPending:
 			case ctx.Err() == nil && !r.reviewAttempt(now, a, probes):
+				if silentNode == 0 && r.needsInquiry(now, a) {
+					silentNode = a.node
+				}
 				return false
 			case a.startEscalation(escalation{mayHaveExecuted: true}):
 				r.hedgeCount.Inc()
 			}
 			return true
 		})
+		if silentNode != 0 {
+			r.askSibling(now, silentNode)
+		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/metadata/executor"
 	"tierstore.example/tierstore/internal/metadata/replica"
 	"tierstore.example/tierstore/internal/rpc/transport"
 )
@@ -77,16 +78,7 @@ func (r *Router) runTimesCollection(ctx context.Context) {
 // collectDirectoryTimes deletes the times of removed directories. Only the partition of a
 // marker learns of its deletion, so its first active executor tells the others through the log.
 func (r *Router) collectDirectoryTimes(ctx context.Context) error {
-	local, clusterMap := r.getReplica(), r.GetMap()
-	for index, nodes := range clusterMap.Partitions {
-		first := slices.IndexFunc(nodes, clusterMap.IsActive)
-		if local == nil || first < 0 || nodes[first] != r.config.Self {
-			continue
-		}
-		e, err := local.GetOpenExecutor(clusterMap.GetPartition(index))
-		if err != nil {
-			continue
-		}
+	for _, e := range r.getFirstExecutors() {
 		for after := ""; ; {
 			directories, err := e.ListRemovedDirectories(after, timesCollectionLength)
 			if err == nil {
@@ -128,4 +120,19 @@ func (r *Router) deleteDirectoryTimes(ctx context.Context, directories []string)
 		conditions = slices.Concat(conditions[:outcome.Index], conditions[outcome.Index+1:])
 	}
 	return nil
+}
+
+// getFirstExecutors returns the local executors that are the first active ones of their partitions.
+func (r *Router) getFirstExecutors() (executors []*executor.Executor) {
+	local, clusterMap := r.getReplica(), r.GetMap()
+	for index, nodes := range clusterMap.Partitions {
+		first := slices.IndexFunc(nodes, clusterMap.IsActive)
+		if local == nil || first < 0 || nodes[first] != r.config.Self {
+			continue
+		}
+		if e, err := local.GetOpenExecutor(clusterMap.GetPartition(index)); err == nil {
+			executors = append(executors, e)
+		}
+	}
+	return executors
 }

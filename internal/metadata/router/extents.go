@@ -29,7 +29,7 @@ func (r *Router) serveQueryExtents(
 	if err != nil {
 		return err
 	}
-	e.WaitForSnapshot(query.Revision, reported, func(err error) {
+	e.WaitForSnapshot(max(query.Revision, query.Version), reported, func(err error) {
 		if err != nil {
 			request.Fail(err)
 			return

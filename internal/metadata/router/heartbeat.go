@@ -201,7 +201,7 @@ func (r *Router) serveHeartbeat(local *replica.Replica, request *transport.Reque
 	if node != nil && !node.Metadata {
 		local.ObserveNode(request.From, message.Incarnation, message.IsDiskStalled)
 	}
-	response := &heartbeatResponse{IsServing: local.IsServing(), Stall: local.GetStall(), LogTime: local.GetLogTime()}
+	response := &heartbeatResponse{IsServing: local.IsServing(), Stall: local.GetStall(), LogTime: local.GetLogTime(), Suspects: local.GetSuspects()}
 	if !needsMapUpdate(&state.Map, node, message) {
 		request.Reply(response)
 		return nil

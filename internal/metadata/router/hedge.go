@@ -14,7 +14,7 @@ import (
 )
 
 // Router.budget pays for every attempt after a call's first, unless the previous one's node is known to
-// be down: it has refused, is unreachable, is evicted, or has been silent for timeouts.Failover. See journal/retry-budget.md.
+// be down: it has refused, is unreachable, is evicted, is a suspected voter, or has been silent for timeouts.Failover. See journal/retry-budget.md.
 
 // coordinatorProbe is the last heartbeat to a coordinator of slow commits.
 type coordinatorProbe struct {
@@ -35,7 +35,7 @@ func isFailoverFree(err error) bool { return isRefusal(err) || attempt.IsConnect
 
 // isKnownDown reports whether node, which has a pending attempt since startedAt, will not answer it.
 func (r *Router) isKnownDown(now time.Duration, node cluster.NodeID, startedAt time.Duration) bool {
-	if !r.GetMap().IsActive(node) {
+	if !r.GetMap().IsActive(node) || r.isSilentVoter(node) {
 		return true
 	}
 	return node != r.config.Self && r.getLookupTarget(node).measureSilence(now, startedAt) >= timeouts.Failover

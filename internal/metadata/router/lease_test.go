@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
@@ -34,6 +36,10 @@ func bindKey(t *testing.T, r *Router) {
 		_, isBound := r.TryLookup(object.LookupRequest{Key: "key"})
 		return isBound
 	})
+	// The attempts that lost to a hedge arrive before a later request on the same connection.
+	for _, node := range r.GetMap().Voters {
+		require.NoError(t, r.config.Network.Call(t.Context(), node, transport.ClassRequest, transport.MethodMetadataLookup, new(lookupRequest), nil))
+	}
 }
 
 func TestBoundKeyIsReadWithoutMessageOrAllocation(t *testing.T) {

@@ -38,13 +38,28 @@ func (r *Router) List(ctx context.Context, request object.ListRequest) (object.L
 	if err != nil || !page.HasMore || len(page.Entries) == request.Limit {
 		return page, err
 	}
-	// The first page is dropped, so that a queued listing holds neither memory nor an expiring snapshot.
+	// The first page is dropped, so that a queued listing holds no memory.
 	isSpread := !slices.ContainsFunc(page.Entries, func(entry object.ListEntry) bool { return entry.IsPrefix })
+	snapshot := page.Timestamp
 	if err := r.readLimits.longListings.Acquire(ctx, 1, maxReadWait); err != nil {
 		return object.ListPage{}, err
 	}
 	defer r.readLimits.longListings.Release(1)
-	return r.listLongPage(ctx, request, isSpread)
+	return r.repeatListing(ctx, request, snapshot, isSpread)
+}
+
+// repeatListing reads at snapshot, that of the first round, unless it has expired. It is valid for the
+// whole prefix, and a later one would wait until the writes since then are stable.
+func (r *Router) repeatListing(
+	ctx context.Context, request object.ListRequest, snapshot object.Timestamp, isSpread bool,
+) (object.ListPage, error) {
+	repeated := request
+	repeated.At = snapshot
+	page, err := r.listLongPage(ctx, repeated, isSpread)
+	if request.At == 0 && errors.Is(err, object.ErrExpired) {
+		return r.listLongPage(ctx, request, isSpread)
+	}
+	return page, err
 }
 
 func (r *Router) listLongPage(ctx context.Context, request object.ListRequest, isSpread bool) (object.ListPage, error) {
@@ -73,8 +88,9 @@ func (r *Router) listLongPage(ctx context.Context, request object.ListRequest, i
 // listRound returns a consistent page of at least one entry, if there is any. isSpread assumes that
 // each entry is in one partition, as objects are and common prefixes are not. It changes no result.
 func (r *Router) listRound(ctx context.Context, request object.ListRequest, isSpread bool) (object.ListPage, error) {
+	var resumeKey string
 	newCall := func(partition cluster.Partition, page *executor.PartialPage) *call {
-		message := &listRequest{partition, request}
+		message := &listRequest{partition, request, resumeKey}
 		if isSpread {
 			message.Limit = getPartitionLimit(request.Limit, partition.Count)
 		}
@@ -92,10 +108,23 @@ func (r *Router) listRound(ctx context.Context, request object.ListRequest, isSp
 			pages, err = callPartitions(ctx, r, newCall)
 		}
 	}
-	if err != nil {
-		return object.ListPage{}, err
+	for ; err == nil; pages, err = callPartitions(ctx, r, newCall) {
+		if page := MergePages(pages, request.Limit, request.At); len(page.Entries) > 0 || !page.HasMore {
+			return page, nil
+		}
+		resumeKey = GetResumeKey(pages)
 	}
-	return MergePages(pages, request.Limit, request.At), nil
+	return object.ListPage{}, err
+}
+
+// GetResumeKey returns the lowest ResumeKey of pages, or "" if none has one.
+func GetResumeKey(pages []executor.PartialPage) (lowest string) {
+	for index := range pages {
+		if key := pages[index].ResumeKey; key != "" && (lowest == "" || key < lowest) {
+			lowest = key
+		}
+	}
+	return lowest
 }
 
 // getPartitionLimit returns a partition's mean share of limit keys plus about four standard deviations.
@@ -120,7 +149,8 @@ func SelectSnapshot(pages []executor.PartialPage) (timestamp object.Timestamp, i
 }
 
 // MergePages returns up to limit first entries of pages, with each common prefix once.
-// It stops at the end of the first incomplete page, after which keys may be missing.
+// It stops at the end of the first incomplete page, after which keys may be missing. A result with
+// HasMore and no entry means that the pages must be read again from GetResumeKey.
 func MergePages(pages []executor.PartialPage, limit int, timestamp object.Timestamp) object.ListPage {
 	merged := object.ListPage{Timestamp: timestamp}
 	var entries []*object.ListEntry
@@ -134,6 +164,10 @@ func MergePages(pages []executor.PartialPage, limit int, timestamp object.Timest
 			merged.HasMore, end = true, page.Entries[count-1].Key
 		}
 	}
+	hasEnd := merged.HasMore
+	if resumeKey := GetResumeKey(pages); resumeKey != "" {
+		merged.HasMore, entries = true, slices.DeleteFunc(entries, func(entry *object.ListEntry) bool { return entry.Key >= resumeKey })
+	}
 	slices.SortFunc(entries, func(a, b *object.ListEntry) int { return strings.Compare(a.Key, b.Key) })
 	merged.Entries = slices.Grow(merged.Entries, min(limit, len(entries)))
 	for _, entry := range entries {
@@ -142,7 +176,7 @@ func MergePages(pages []executor.PartialPage, limit int, timestamp object.Timest
 			if entry.Version != 0 {
 				merged.Entries[count-1] = *entry
 			}
-		case count == limit || merged.HasMore && entry.Key > end:
+		case count == limit || hasEnd && entry.Key > end:
 			merged.HasMore = true
 			return merged
 		default:

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,7 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/metadata/executor"
 	metadata "tierstore.example/tierstore/internal/metadata/service"
 )
 
@@ -26,6 +29,33 @@ func applyToKeys(t *testing.T, r *Router, template object.Mutation, keys ...stri
 		return err == nil
 	})
 	require.Equal(t, object.StatusApplied, outcome.Status)
+	return outcome
+}
+
+// waitForExecutors waits until isDone holds for every open executor of services.
+func waitForExecutors(t *testing.T, services []*metadata.Service, description string, isDone func(*executor.Executor) bool) {
+	for _, service := range services {
+		for partition := range service.GetReplica().GetState().IteratePartitions() {
+			require.Eventually(t, func() bool {
+				e, err := service.GetReplica().GetOpenExecutor(partition)
+				return err != nil || isDone(e)
+			}, time.Minute, 5*time.Millisecond, description)
+		}
+	}
+}
+
+// applyEverywhere applies template to keys in short transactions, waits for all replicas after each, and returns the last outcome.
+// The replicas share this process. With the race detector, megabytes at once would starve their leases and the reads.
+func applyEverywhere(t *testing.T, services []*metadata.Service, r *Router, template object.Mutation, keys ...string) (outcome object.Outcome) {
+	const maxKeyCount, maxByteCount = 256, 256 << 10
+	mutationSize := len(codec.Append(nil, &object.Transaction{Mutations: []object.Mutation{template}}))
+	for chunk := range slices.Chunk(keys, min(maxKeyCount, 1+maxByteCount/mutationSize)) {
+		outcome = applyToKeys(t, r, template, chunk...)
+		waitForExecutors(t, services, "the transaction is applied", func(e *executor.Executor) bool { return e.GetApplied() >= outcome.Version })
+		for _, service := range services {
+			waitUntil(t, "the service is ready", service.IsReady)
+		}
+	}
 	return outcome
 }
 
@@ -52,12 +82,37 @@ func listPages(t *testing.T, r *Router, request object.ListRequest) (pages [][]s
 func TestReadsOfAllPartitions(t *testing.T) {
 	services, routers := startServices(t, metadata.Tuning{Partitions: 4})
 	r := routers[0]
+	t.Run("a long read has the times of each directory at its index", func(t *testing.T) {
+		directories := formatKeys("times%d/", 260)
+		lastIndex := len(directories) - 1
+		outcome := applyEverywhere(t, services, r, object.Mutation{}, directories[lastIndex]+"a")
+		times, err := r.GetDirectoryTimes(t.Context(), directories)
+		require.NoError(t, err)
+		require.Equal(t, make([]object.DirectoryTimes, lastIndex), times[:lastIndex])
+		require.Equal(t, outcome.Version, times[lastIndex].GetVersion())
+	})
+
+	t.Run("a listing in any site has the keys that were just acknowledged", func(t *testing.T) {
+		const keysPerWrite = 8
+		keys := formatKeys("fresh/%03d", keysPerWrite*len(routers))
+		for index, reader := range routers {
+			expectedCount := (index + 1) * keysPerWrite
+			applyToKeys(t, r, object.Mutation{}, keys[index*keysPerWrite:expectedCount]...)
+			var page object.ListPage
+			waitUntil(t, "the listing is not refused", func() bool {
+				var err error
+				page, err = reader.List(t.Context(), object.ListRequest{Prefix: "fresh/", After: "fresh/", Limit: len(keys)})
+				return err == nil
+			})
+			require.Len(t, page.Entries, expectedCount, "entries through router %d", index)
+		}
+	})
 
 	t.Run("pages are full and miss no key", func(t *testing.T) {
 		keys, directories := formatKeys("flat/%04d", 2500), formatKeys("nested/%04d/", 900)
-		applyToKeys(t, r, object.Mutation{}, keys...)
+		applyEverywhere(t, services, r, object.Mutation{}, keys...)
 		for _, name := range []string{"a", "b", "c", "d", "e", "f"} {
-			applyToKeys(t, r, object.Mutation{}, formatKeys("nested/%04d/"+name, len(directories))...)
+			applyEverywhere(t, services, r, object.Mutation{}, formatKeys("nested/%04d/"+name, len(directories))...)
 		}
 		for _, limit := range []int{100, 257, 1000} {
 			request := object.ListRequest{Prefix: "flat/", After: "flat/", Limit: limit}
@@ -72,9 +127,7 @@ func TestReadsOfAllPartitions(t *testing.T) {
 		var put object.Mutation
 		put.Attributes.Extended = []object.ExtendedAttribute{{Name: "a", Value: strings.Repeat("v", attributeSize)}}
 		keys := formatKeys("large/%04d", 400)
-		for chunk := range slices.Chunk(keys, 100) {
-			applyToKeys(t, r, put, chunk...)
-		}
+		applyEverywhere(t, services, r, put, keys...)
 		pages := listPages(t, r, object.ListRequest{Prefix: "large/", After: "large/", Limit: 1000})
 		require.Equal(t, keys, slices.Concat(pages...))
 		require.Less(t, len(pages[0])*attributeSize, 2*maxPageSize)
@@ -89,6 +142,29 @@ func TestReadsOfAllPartitions(t *testing.T) {
 		require.ErrorIs(t, err, object.ErrOverloaded)
 	})
 
+	t.Run("a long listing keeps the snapshot of its first round until that expires", func(t *testing.T) {
+		request := object.ListRequest{Prefix: "repeated/", After: "repeated/", Limit: object.MaxListLimit}
+		var snapshot object.Timestamp
+		keyCount := 0
+		waitUntil(t, "a listing lacks the key that was written after its snapshot", func() bool {
+			keys := formatKeys("repeated/%d", keyCount+2)[keyCount:]
+			snapshot, keyCount = applyToKeys(t, r, object.Mutation{}, keys[0]).Version, keyCount+2
+			applyToKeys(t, r, object.Mutation{}, keys[1])
+			page, err := r.repeatListing(t.Context(), request, snapshot, true)
+			return err == nil && len(page.Entries) == keyCount-1
+		})
+		expired := snapshot.Add(-time.Hour)
+		waitUntil(t, "a listing with an expired snapshot has every key", func() bool {
+			page, err := r.repeatListing(t.Context(), request, expired, true)
+			return err == nil && len(page.Entries) == keyCount
+		})
+		request.At = expired
+		waitUntil(t, "the caller's own snapshot is not replaced", func() bool {
+			_, err := r.repeatListing(t.Context(), request, expired, true)
+			return errors.Is(err, object.ErrExpired)
+		})
+	})
+
 	t.Run("a future snapshot is refused", func(t *testing.T) {
 		future := r.GetLogTime().Add(time.Minute)
 		_, err := r.List(t.Context(), object.ListRequest{Limit: 1, At: future})
@@ -100,24 +176,23 @@ func TestReadsOfAllPartitions(t *testing.T) {
 	t.Run("only the times of removed and empty directories are collected", func(t *testing.T) {
 		removed := formatKeys("removed%d/", timesCollectionLength*5)
 		entries := formatKeys("removed%d/a", len(removed))
-		applyToKeys(t, r, object.Mutation{}, slices.Concat(entries, []string{"emptied/a", "unmarked/a"})...)
-		deleted := slices.Concat(removed, entries, []string{"emptied/a", "unmarked/"})
-		outcome := applyToKeys(t, r, object.Mutation{Kind: object.Delete}, deleted...)
-		for _, service := range services {
-			for partition := range r.GetMap().IteratePartitions() {
-				require.Eventually(t, func() bool {
-					e, err := service.GetReplica().GetOpenExecutor(partition)
-					return err != nil || e.GetProgress().Durable >= outcome.Version
-				}, time.Minute, 20*time.Millisecond, "a checkpoint has the deletions")
-			}
-		}
+		applyEverywhere(t, services, r, object.Mutation{}, slices.Concat(entries, []string{"emptied/a", "unmarked/a"})...)
+		deletion := object.Mutation{Kind: object.Delete}
+		applyEverywhere(t, services, r, deletion, slices.Concat(entries, removed)...)
+		outcome := applyEverywhere(t, services, r, deletion, "emptied/a", "unmarked/")
+		waitForExecutors(t, services, "a checkpoint has the deletions", func(e *executor.Executor) bool { return e.GetProgress().Durable >= outcome.Version })
 		for _, collector := range routers {
 			require.NoError(t, collector.collectDirectoryTimes(t.Context()))
 		}
 		// A collection changes no key, so reads do not wait for it. They do for a later write in each partition.
-		applyToKeys(t, r, object.Mutation{}, formatKeys("later/%d", 100)...)
-		times, err := r.GetDirectoryTimes(t.Context(), append([]string{"emptied/", "unmarked/", "later/"}, removed...))
-		require.NoError(t, err)
+		applyEverywhere(t, services, r, object.Mutation{}, formatKeys("later/%d", 100)...)
+		// With the race detector, one read of all these directories can outlast timeouts.Request.
+		var times []object.DirectoryTimes
+		for chunk := range slices.Chunk(append([]string{"emptied/", "unmarked/", "later/"}, removed...), 32) {
+			chunkTimes, err := r.GetDirectoryTimes(t.Context(), chunk)
+			require.NoError(t, err)
+			times = append(times, chunkTimes...)
+		}
 		require.Equal(t, outcome.Version, min(times[0].GetVersion(), times[1].GetVersion()))
 		require.Equal(t, make([]object.DirectoryTimes, len(removed)), times[3:])
 	})

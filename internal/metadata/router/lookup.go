@@ -170,6 +170,8 @@ func (l *pendingLookup) acceptRemote(payload []byte, err error) {
 	}
 	if err == nil && l.lease.Holder != 0 {
 		l.router.holder.RecordRoundTrip(&l.lease, &l.response.Reply)
+	} else if err == nil {
+		l.router.recordRemoteLookup(l.node, clock.Now()-l.startedAt)
 	}
 	if err != nil {
 		l.fail(err)
@@ -195,13 +197,16 @@ func (l *pendingLookup) acceptResponse(node cluster.NodeID, response *lookupResp
 // escalate asks for no binding, because a lease belongs to one grantor.
 func (l *pendingLookup) escalate(cause escalation) {
 	var response lookupResponse
-	request := l.request
+	request, escalatedAt := l.request, clock.Now()
 	request.Request = cachelease.Request{RequestedValidity: request.RequestedValidity}
 	node, isFirst, err := l.router.routeAfter(&l.firstAttempt, cause,
 		newReadCall(transport.MethodMetadataLookup, l.router.GetMap().GetKeySlots(request.Key), &request, &response))
 	if isFirst && err != nil {
 		l.deliverResult(object.LookupResult{}, err)
 	} else if isFirst {
+		if l.node != 0 && !l.hasFailed.Load() {
+			l.router.getLookupTarget(l.node).hedges.recordWin(clock.Now() - escalatedAt)
+		}
 		response.Grant = cachelease.Grant{}
 		l.deliverResult(l.acceptResponse(node, &response), nil)
 	}

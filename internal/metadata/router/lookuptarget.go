@@ -23,6 +23,7 @@ const promptLookupTime = 20 * time.Millisecond
 // lookupTarget is the state of the lookups sent to one node.
 type lookupTarget struct {
 	throttle admission.Throttle
+	hedges   hedgeCredit
 	// promptUntil is a clock time shortly after its last answer within promptLookupTime.
 	promptUntil atomic.Int64
 	// repliedAt is the clock time of its last reply to any call.

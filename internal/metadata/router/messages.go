@@ -33,6 +33,8 @@ type heartbeatResponse struct {
 	State []byte
 	// IsDelta says that State lists only the nodes that differ from MapVersion.
 	IsDelta bool
+	// Suspects is the result of Router.GetSuspects.
+	Suspects []cluster.NodeID
 }
 
 func (m *heartbeatResponse) Code(c *codec.Coder) {
@@ -41,6 +43,9 @@ func (m *heartbeatResponse) Code(c *codec.Coder) {
 	codec.String(c, &m.Stall)
 	codec.Bytes(c, &m.State)
 	codec.Bool(c, &m.IsDelta)
+	if c.Includes(protocol.V5) {
+		codec.Slice(c, &m.Suspects, codec.Uint)
+	}
 }
 
 type lookupRequest struct {
@@ -92,11 +97,15 @@ func (m *snapshotResponse) Code(c *codec.Coder) { codec.Uint(c, &m.Timestamp) }
 type listRequest struct {
 	Partition cluster.Partition
 	object.ListRequest
+	ResumeKey string
 }
 
 func (m *listRequest) Code(c *codec.Coder) {
 	m.Partition.Code(c)
 	m.ListRequest.Code(c)
+	if c.Includes(protocol.V5) {
+		codec.String(c, &m.ResumeKey)
+	}
 }
 
 type submitRequest struct {
@@ -111,6 +120,12 @@ func (m *submitRequest) Code(c *codec.Coder) {
 	if c.Includes(protocol.V5) {
 		codec.Fixed64(c, &m.Checksum)
 	}
+}
+
+// isDamaged reports whether the encoded transaction has a Checksum that it no longer matches.
+func (m *submitRequest) isDamaged() bool {
+	transaction := object.Transaction{Checksum: m.Checksum}
+	return m.Checksum != 0 && (codec.Decode(m.Transaction, &transaction) != nil || transaction.IsDamaged())
 }
 
 // awaitRequest names a transaction that another node has been sent.

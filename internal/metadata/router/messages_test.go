@@ -33,7 +33,7 @@ func FuzzHoldersResponse(f *testing.F) {
 func FuzzSnapshotResponse(f *testing.F) { codectest.FuzzMessage(f, snapshotResponse{Timestamp: 1}) }
 
 func FuzzListRequest(f *testing.F) {
-	codectest.FuzzMessage(f, listRequest{cluster.Partition{Index: 1, Count: 3}, object.ListRequest{Prefix: "a/", After: "a/b", Delimiter: "/", Limit: 2, At: 3}})
+	codectest.FuzzMessage(f, listRequest{cluster.Partition{Index: 1, Count: 3}, object.ListRequest{Prefix: "a/", After: "a/b", Delimiter: "/", Limit: 2, At: 3}, "a/c"})
 }
 
 func FuzzSubmitRequest(f *testing.F) { codectest.FuzzMessage(f, submitRequest{Transaction: []byte{1}}) }

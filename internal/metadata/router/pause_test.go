@@ -13,9 +13,13 @@ import (
 )
 
 func TestReadsContinueAfterPauseOfAllNodes(t *testing.T) {
-	_, routers := startServices(t, metadata.Tuning{Partitions: 1})
+	services, routers := startServices(t, metadata.Tuning{Partitions: 1})
 	r := routers[0]
 	applyToKeys(t, r, object.Mutation{}, "key")
+	// A replica notes its first lease at its next heartbeat, and only then expects it back after a pause.
+	for _, service := range services {
+		waitUntil(t, "a heartbeat has seen the lease", service.GetReplica().ExpectsLease)
+	}
 	// The pause exceeds timeouts.RosterLease plus timeouts.LeaseLapse.
 	pause := exec.Command("sh", "-c", "kill -STOP $PPID; until grep -q stopped /proc/$PPID/status; do :; done; sleep 0.8; kill -CONT $PPID; sleep 0.3")
 	done, isServingAtResumption := make(chan error, 1), make(chan bool, 1)
@@ -35,5 +39,6 @@ func TestReadsContinueAfterPauseOfAllNodes(t *testing.T) {
 		require.ErrorIs(t, err, object.ErrInvalid)
 	}
 	require.NoError(t, <-done)
+	waitUntil(t, "the pause is noticed", func() bool { return len(isServingAtResumption) > 0 })
 	require.True(t, <-isServingAtResumption)
 }

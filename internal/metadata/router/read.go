@@ -42,7 +42,7 @@ func (r *Router) GetUsage(ctx context.Context, index int) (usage object.Usage, e
 	partition, err := r.getPartition(index)
 	if err == nil {
 		_, err = r.route(ctx, newReadCall(transport.MethodMetadataGetUsage, partition.GetSlots(),
-			&usageRequest{Partition: partition}, &usage))
+			&usageRequest{Partition: partition}, (*object.UsageReply)(&usage)))
 	}
 	return usage, err
 }

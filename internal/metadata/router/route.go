@@ -27,6 +27,9 @@ const (
 	// with a refusal. Its gate lease may have lapsed for a millisecond, and asking it
 	// again costs far less than reading from another site (journal/scale-runs.md).
 	refusalAvoidanceDuration = 20 * time.Millisecond
+	// minSubmitTimeout is the least time in which a transaction that all have refused is sent again. An
+	// attempt that is still in flight at the call's deadline turns those refusals into an unknown outcome.
+	minSubmitTimeout = 200 * time.Millisecond
 )
 
 var (
@@ -131,7 +134,7 @@ func (s *routing) startAttempt() (delay time.Duration, _ error) {
 	switch {
 	case s.first != nil && s.first.state.Load() == attemptFinished:
 		return 0, errAnswered
-	case remaining <= 0:
+	case remaining <= 0, remaining < minSubmitTimeout && s.method == transport.MethodMetadataSubmit && !s.attempts.MayHaveExecuted():
 		r.avoidSlowNodes(s.call, 0, s.attempts.GetPending()...)
 		return 0, fmt.Errorf("metadata request timed out after %v (%s): %w", s.timeout, s.lastError.Error(), object.ErrUnavailable)
 	case !canSend && !s.attempts.HasPending():
@@ -316,7 +319,7 @@ func (r *Router) getRank(clusterMap *cluster.Map, site int, node *cluster.Node) 
 	if node.Site != site {
 		rank++
 	}
-	if r.health.IsSuspected(node.ID) {
+	if r.health.IsSuspected(node.ID) || r.isSilentVoter(node.ID) {
 		rank += 2
 	}
 	if !clusterMap.IsActive(node.ID) {

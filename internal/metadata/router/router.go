@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/maypok86/otter/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -68,7 +67,7 @@ type Router struct {
 	config      Config
 	incarnation uint64
 	// cache is the table of holder. Both are nil if Config.CacheBytes is zero.
-	cache         *otter.Cache[string, cachelease.Entry[*object.Record]]
+	cache         *cachelease.MemoryTable[*object.Record]
 	holder        *cachelease.Cache[*object.Record]
 	firstAttempts attemptList
 	// budget pays for the hedges and retries of all calls.
@@ -92,6 +91,9 @@ type Router struct {
 	health peerhealth.Table
 	// lookupTargets maps a cluster.NodeID to its *lookupTarget.
 	lookupTargets sync.Map
+	// reportedSuspicion is nil unless a voter has just fallen silent.
+	reportedSuspicion atomic.Pointer[reportedSuspicion]
+	remoteLookupTimes remoteLookupTimes
 
 	hedgeCount, failoverCount, hitCount, lookupCount, renewalCount, watchCount prometheus.Counter
 
@@ -138,9 +140,14 @@ func New(config Config) *Router {
 		r.registerHandlers()
 		r.registerDirectoryMetrics()
 	}
-	r.firstAttempts.wakeups = make(chan struct{}, 1)
+	r.firstAttempts.wakeups, r.firstAttempts.sweepRequests = make(chan struct{}, 1), make(chan struct{}, 1)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.group.Go(func() { r.runTimesCollection(r.ctx) })
+	if config.GetReplica != nil {
+		r.group.Go(func() { r.runPruning(r.ctx) })
+		r.group.Go(func() { r.runPolicyUpkeep(r.ctx) })
+		r.startExpiry()
+	}
 	r.group.Go(func() { r.runHeartbeats(r.ctx) })
 	r.group.Go(func() { r.hedgeAttempts(r.ctx) })
 	config.Network.Handle(transport.MethodMetadataAnnounce, transport.AccessNode, r.handleAnnouncement)

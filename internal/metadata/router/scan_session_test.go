@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/metadata/replica"
 	metadata "tierstore.example/tierstore/internal/metadata/service"
 	"tierstore.example/tierstore/internal/rpc/transport"
 )
@@ -18,12 +18,12 @@ func TestScanContinuesOnStandbyAfterLossOfTwoSites(t *testing.T) {
 	services, routers := startServices(t, metadata.Tuning{Partitions: 1})
 	r, put := routers[0], object.Mutation{Value: object.NewInlineValue(make([]byte, object.MaxInlineSize))}
 	keys := formatKeys("key%d", keyCount)
-	applyToKeys(t, r, put, keys...)
+	applyEverywhere(t, services, r, put, keys...)
 	var visited []string
 	_, err := r.Scan(t.Context(), "key", func(records []object.KeyedRecord) error {
 		if len(visited) == 0 {
 			require.Less(t, len(records), keyCount)
-			applyToKeys(t, r, object.Mutation{Kind: object.Delete}, keys...)
+			applyEverywhere(t, services, r, object.Mutation{Kind: object.Delete}, keys...)
 			for _, service := range services[:6] {
 				service.Close()
 			}
@@ -43,13 +43,20 @@ func TestScanRenewsSessionWhileVisitorBlocks(t *testing.T) {
 	r.scanRenewalInterval = time.Millisecond
 	applyToKeys(t, r, object.Mutation{}, "key")
 	var renewalCount atomic.Int64
-	// A router prefers its own executor, which thus has the session.
-	r.config.Network.Handle(transport.MethodMetadataRetainScan, transport.AccessNode, func(request *transport.Request) {
-		var message scanRequest
-		if codec.Decode(request.Payload, &message) == nil && message.Cursor.After != "" {
-			renewalCount.Add(1)
-		}
-	})
+	// The session is on the router's own executor unless that one is slow or refuses.
+	for _, server := range routers {
+		var hasServedPage atomic.Bool
+		registerHandler(server, transport.MethodMetadataScan, func(local *replica.Replica, request *transport.Request, message *scanRequest) error {
+			hasServedPage.Store(true)
+			return server.serveScan(local, request, message)
+		})
+		registerHandler(server, transport.MethodMetadataRetainScan, func(local *replica.Replica, request *transport.Request, message *scanRequest) error {
+			if hasServedPage.Load() && message.Cursor.After != "" {
+				renewalCount.Add(1)
+			}
+			return serveRetainScan(local, request, message)
+		})
+	}
 	_, err := r.Scan(t.Context(), "key", func([]object.KeyedRecord) error {
 		waitUntil(t, "the session is renewed repeatedly", func() bool { return renewalCount.Load() >= 3 })
 		return nil

@@ -40,7 +40,7 @@ func TestScanOutlastsTheLease(t *testing.T) {
 	const keyCount = 100
 	services, routers := startServices(t, metadata.Tuning{Partitions: 1})
 	r, put := routers[0], object.Mutation{Value: object.NewInlineValue(make([]byte, object.MaxInlineSize))}
-	outcome := applyToKeys(t, r, put, formatKeys("%d", keyCount)...)
+	outcome := applyEverywhere(t, services, r, put, formatKeys("%d", keyCount)...)
 	pageCount, recordCount := 0, 0
 	err := r.ScanPartition(t.Context(), cluster.Partition{Count: 1}, outcome.Version.Add(0), func(records []object.KeyedRecord) error {
 		for _, service := range services[3:] {

@@ -29,6 +29,7 @@ func (r *Router) registerHandlers() {
 	registerHandler(r, transport.MethodMetadataPeek, servePeek)
 	registerHandler(r, transport.MethodMetadataQueryExtents, r.serveQueryExtents)
 	registerHandler(r, transport.MethodMetadataFindRemoval, r.serveFindRemoval)
+	registerHandler(r, transport.MethodMetadataReadEvents, r.serveReadEvents)
 	registerHandler(r, transport.MethodMetadataGetSnapshot, serveGetSnapshot)
 	registerHandler(r, transport.MethodMetadataList, r.serveList)
 	registerHandler(r, transport.MethodMetadataSubmit, r.serveSubmit)
@@ -139,7 +140,7 @@ func (r *Router) serveList(local *replica.Replica, request *transport.Request, m
 		return err
 	}
 	r.readLimits.startRead(request, message.Limit, func(spawn func(func())) {
-		e.List(message.ListRequest, reported, spawn, func(page executor.PartialPage, err error) {
+		e.List(message.ListRequest, message.ResumeKey, reported, spawn, func(page executor.PartialPage, err error) {
 			completeRequest(request, &page, err)
 		})
 	})
@@ -223,7 +224,7 @@ func serveGetUsage(local *replica.Replica, request *transport.Request, message *
 		return err
 	}
 	usage := e.GetProgress().Usage
-	request.Reply(&usage)
+	request.Reply((*object.UsageReply)(&usage))
 	return nil
 }
 

@@ -32,6 +32,10 @@ type routerSimulation struct {
 	// remoteCount counts the attempts that left the site.
 	remoteCount  atomic.Int64
 	renewalClass atomic.Int64
+	// suspect is the voter that the others suspect, or zero. inquiryCount counts the calls of askSibling.
+	suspect, inquiryCount atomic.Int64
+	// getLookupWait, unless it is nil, returns the time for which a lookup waits at an executor.
+	getLookupWait atomic.Pointer[func(executor cluster.NodeID, key string) time.Duration]
 }
 
 func (*routerSimulation) GetClusterVersion() protocol.Version { return protocol.Newest }
@@ -39,14 +43,16 @@ func (*routerSimulation) GetClusterVersion() protocol.Version { return protocol.
 func (*routerSimulation) Handle(transport.Method, transport.Access, transport.Handler) {}
 
 func (s *routerSimulation) Go(
-	to cluster.NodeID, class transport.TrafficClass, method transport.Method, _ codec.Message, timeout time.Duration, done func([]byte, error),
+	to cluster.NodeID, class transport.TrafficClass, method transport.Method, message codec.Message, timeout time.Duration, done func([]byte, error),
 ) {
 	request := &loadsim.Request{Timeout: timeout, Done: done, IsProbe: class == transport.ClassControl}
 	var reply codec.Message
 	switch method {
 	case transport.MethodMetadataHeartbeat:
-		reply = &heartbeatResponse{LogTime: 1, IsServing: true}
-		if timeout != timeouts.CoordinatorProbe {
+		reply = &heartbeatResponse{LogTime: 1, IsServing: true, Suspects: []cluster.NodeID{cluster.NodeID(s.suspect.Load())}}
+		if timeout == maxInquirySilence {
+			s.inquiryCount.Add(1)
+		} else if timeout != timeouts.CoordinatorProbe {
 			// A node without an executor answers, so the router serves whatever the executors do.
 			to = s.state.Voters[len(s.state.Voters)-1]
 		}
@@ -55,10 +61,13 @@ func (s *routerSimulation) Go(
 		reply = new(cachelease.Grant)
 	case transport.MethodMetadataLookup:
 		reply = new(lookupResponse)
+		if lookup, isLookup := message.(*lookupRequest); isLookup && s.getLookupWait.Load() != nil {
+			request.Wait = (*s.getLookupWait.Load())(to, lookup.Key)
+		}
 	default:
 		reply, request.Wait = &object.Outcome{Status: object.StatusApplied}, 45*time.Millisecond
 	}
-	request.Reply = codec.Append(nil, reply)
+	request.Reply = codec.AppendVersion(nil, reply, protocol.Newest)
 	if s.servers[to].Send(request) && !request.IsProbe {
 		s.AttemptCount.Add(1)
 		s.remoteCount.Add(int64(min(1, s.state.GetNode(to).Site)))
@@ -191,6 +200,38 @@ func TestSimulatedLossOfLocalExecutorsNeedsNoBudget(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSimulatedRouterLeavesSilentVoterThatItsSiblingSuspects(t *testing.T) {
+	loadsim.RunSeeds(t, func(t *testing.T, seed uint64) {
+		const suspicionDelay = 60 * time.Millisecond
+		s := newRouterSimulation(t, seed)
+		s.requireNormalService(t)
+		require.Zero(t, s.inquiryCount.Load())
+		s.emptyBudget()
+		silent := s.router.selectNode(cluster.AllSlots, nil)
+		s.servers[silent].Pause(400 * time.Millisecond)
+		time.AfterFunc(suspicionDelay, func() { s.suspect.Store(int64(silent)) })
+		result := s.RunPhase(2000, 300*time.Millisecond)
+		t.Log(result)
+		require.Zero(t, len(result.Errors), result)
+		require.Less(t, result.MaxLatency, 150*time.Millisecond)
+		time.Sleep(200 * time.Millisecond)
+		require.False(t, s.router.isSilentVoter(silent), "the voter has replied since")
+	})
+}
+
+func TestSimulatedRouterOfEvictedSiteReportsTheLookupTime(t *testing.T) {
+	loadsim.RunSeeds(t, func(t *testing.T, seed uint64) {
+		s := newRouterSimulation(t, seed)
+		require.Zero(t, s.router.GetRemoteLookupTime())
+		evicted := s.state.Map
+		evicted.Version, evicted.Roster = evicted.Version+1, evicted.Roster[control.VotersPerSite:]
+		s.router.adoptMap(&evicted)
+		require.Equal(t, initialRemoteLookupTime, s.router.GetRemoteLookupTime())
+		s.RunPhase(500, time.Second)
+		require.InDelta(t, 30*time.Millisecond, s.router.GetRemoteLookupTime(), float64(time.Millisecond))
+	})
 }
 
 func TestSimulatedEvictionEndsTheWaitForASilentExecutor(t *testing.T) {

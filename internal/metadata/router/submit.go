@@ -10,6 +10,7 @@ import (
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/base/timeouts"
 	"tierstore.example/tierstore/internal/metadata/executor"
 	"tierstore.example/tierstore/internal/metadata/replica"
@@ -38,9 +39,12 @@ func isRecorded(outcome *object.Outcome) bool {
 // which the executors deduplicate by transaction ID.
 type pendingSubmit struct {
 	firstAttempt
-	router  *Router
-	request submitRequest
-	// identity is what a hedge sends instead of request.
+	router      *Router
+	transaction *object.Transaction
+	// encodedSize is that of transaction under clusterVersion.
+	encodedSize    int
+	clusterVersion protocol.Version
+	// identity is what a hedge sends instead of the transaction.
 	identity awaitRequest
 	// preferredSlots is those of the key by which the client chose this node. The transaction then
 	// shares the packets of this node's lookups.
@@ -60,15 +64,15 @@ func (r *Router) newSubmit(transaction *object.Transaction) (*pendingSubmit, err
 	if err := transaction.CheckClusterVersion(clusterVersion); err != nil {
 		return nil, err
 	}
-	encoded := codec.AppendVersion(nil, transaction, clusterVersion)
-	if len(encoded) > object.MaxTransactionSize {
-		return nil, fmt.Errorf("transaction has %d bytes, limit %d: %w", len(encoded), object.MaxTransactionSize, object.ErrTooLarge)
+	encodedSize := codec.GetSize(transaction, clusterVersion)
+	if encodedSize > object.MaxTransactionSize {
+		return nil, fmt.Errorf("transaction has %d bytes, limit %d: %w", encodedSize, object.MaxTransactionSize, object.ErrTooLarge)
 	}
 	partitionCount, err := r.getPartitionCount()
 	if err != nil {
 		return nil, err
 	}
-	s := &pendingSubmit{router: r, request: submitRequest{encoded, transaction.Checksum}}
+	s := &pendingSubmit{router: r, transaction: transaction, encodedSize: encodedSize, clusterVersion: clusterVersion}
 	s.identity = awaitRequest{
 		transaction.ID, transaction.Deadline, executor.GetDecidingSlots(transaction, partitionCount),
 	}
@@ -80,6 +84,11 @@ func (r *Router) newSubmit(transaction *object.Transaction) (*pendingSubmit, err
 	s.isExclusive = admission.IsPaced(transaction) && transaction.GetCost() > admission.MaxConcurrentExecutionCost
 	s.hedgeAt = s.startedAt + timeouts.SlowHedge
 	return s, nil
+}
+
+// newRequest encodes the transaction, which a local coordinator does not need.
+func (s *pendingSubmit) newRequest() *submitRequest {
+	return &submitRequest{codec.AppendVersion(make([]byte, 0, s.encodedSize), s.transaction, s.clusterVersion), s.transaction.Checksum}
 }
 
 // StartSubmit implements object.Metadata.
@@ -102,13 +111,13 @@ func (r *Router) StartSubmit(transaction *object.Transaction, done func(object.O
 		return
 	}
 	// The destagers, which end a full inline budget, submit locally and never get here.
-	err = s.getBackoff().check(s.startedAt, len(s.request.Transaction))
+	err = s.getBackoff().check(s.startedAt, s.encodedSize)
 	if err != nil {
 		s.state.Store(attemptFinished)
 		done(object.Outcome{}, err)
 		return
 	}
-	r.config.Network.Go(s.node, transport.ClassRequest, transport.MethodMetadataSubmit, &s.request, timeouts.Request,
+	r.config.Network.Go(s.node, transport.ClassRequest, transport.MethodMetadataSubmit, s.newRequest(), timeouts.Request,
 		func(payload []byte, err error) {
 			r.recordReply(s.node, transport.MethodMetadataSubmit, s.preferredSlots, err)
 			var outcome object.Outcome
@@ -184,16 +193,24 @@ func (s *pendingSubmit) getBackoff() *submitBackoff {
 }
 
 func (s *pendingSubmit) recordRejectedBytes() {
-	s.getBackoff().recordRejectedBytes(clock.Now(), len(s.request.Transaction), len(s.router.GetMap().Nodes))
+	s.getBackoff().recordRejectedBytes(clock.Now(), s.encodedSize, len(s.router.GetMap().Nodes))
 }
 
 func (s *pendingSubmit) escalate(cause escalation) {
+	request := s.newRequest()
+	// Every coordinator would refuse these bytes, and be avoided for it. Only the writer has intact ones.
+	if !cause.mayHaveExecuted && request.isDamaged() {
+		if s.finish() {
+			s.done(object.Outcome{}, object.ErrDamagedTransaction)
+		}
+		return
+	}
 	s.recordRejectedBytes()
 	var outcome object.Outcome
 	submission := &call{
 		method: transport.MethodMetadataSubmit, class: transport.ClassRequest, slots: s.identity.DecidingSlots,
 		hedgeDelay: timeouts.SlowHedge, timeout: timeouts.Request,
-		request: &s.request, accept: decodeInto(&outcome),
+		request: request, accept: decodeInto(&outcome),
 	}
 	_, isFirst, err := s.router.routeAfter(&s.firstAttempt, cause, submission)
 	if err == nil && submission.mayHaveExecuted && !isRecorded(&outcome) {

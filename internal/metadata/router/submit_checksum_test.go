@@ -1,6 +1,7 @@
 package router
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	metadata "tierstore.example/tierstore/internal/metadata/service"
+	"tierstore.example/tierstore/internal/rpc/transport"
 )
 
 // A site has two executors of the partition, so the third node sends its transactions to another.
@@ -19,5 +21,23 @@ func TestNoCoordinatorSubmitsDamagedTransaction(t *testing.T) {
 		transaction.Mutations[0].Key = "seat1"
 		_, err := r.Submit(t.Context(), transaction)
 		require.ErrorIs(t, err, object.ErrUnavailable, "node %d", r.config.Self)
+	}
+}
+
+func TestRefusedTransactionIsSentAgainOnlyIfItIsIntact(t *testing.T) {
+	for sentKey, expected := range map[string]error{"seat0": nil, "seat1": object.ErrDamagedTransaction} {
+		var attemptCount atomic.Int32
+		r, _ := startRouter(t, transport.MethodMetadataSubmit, func(request *transport.Request) {
+			if attemptCount.Add(1) == 1 {
+				request.Fail(object.ErrDamagedTransaction)
+			} else {
+				request.Reply(&object.Outcome{Status: object.StatusApplied})
+			}
+		})
+		transaction := &object.Transaction{Mutations: []object.Mutation{{Key: "seat0"}}}
+		transaction.Checksum = transaction.ComputeChecksum(nil)
+		transaction.Mutations[0].Key = sentKey
+		_, err := r.Submit(t.Context(), transaction)
+		require.ErrorIs(t, err, expected, "key %s", sentKey)
 	}
 }

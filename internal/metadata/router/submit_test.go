@@ -12,6 +12,7 @@ import (
 	"tierstore.example/tierstore/internal/base/admission"
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/timeouts"
 	"tierstore.example/tierstore/internal/rpc/transport"
 )
 
@@ -56,6 +57,16 @@ func TestValueIsSentAgainOnlyIfItsCoordinatorIsSilentOrEvicted(t *testing.T) {
 			require.EqualValues(t, expectedSubmitCount, submitCount.Load())
 		})
 	}
+}
+
+func TestRefusedTransactionIsNotSentJustBeforeItsTimeout(t *testing.T) {
+	r, _ := startRouter(t, transport.MethodMetadataSubmit, func(*transport.Request) {})
+	submit, err := r.newSubmit(newPuts(1))
+	require.NoError(t, err)
+	submit.startedAt -= timeouts.Request - minSubmitTimeout/2
+	submit.done = func(_ object.Outcome, result error) { err = result }
+	submit.escalate(escalation{})
+	require.ErrorIs(t, err, object.ErrUnavailable)
 }
 
 func newPuts(count int) *object.Transaction {

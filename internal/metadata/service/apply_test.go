@@ -257,7 +257,7 @@ func BenchmarkList(b *testing.B) {
 					t.Mutations = append(t.Mutations, rig.newPut(rig.keys[rig.random.IntN(applyKeyCount)], 1024))
 				})
 				request := object.ListRequest{Prefix: "objects/", After: rig.keys[rig.random.IntN(applyKeyCount)], Limit: 100}
-				rig.executors[0].List(request, rig.stable.Get(), func(read func()) { read() }, func(_ executor.PartialPage, err error) { require.NoError(b, err) })
+				rig.executors[0].List(request, "", rig.stable.Get(), func(read func()) { read() }, func(_ executor.PartialPage, err error) { require.NoError(b, err) })
 			})
 		})
 	}

@@ -15,7 +15,7 @@ import (
 // Pebble verifies a block when it reads it from the disk, and then trusts its cache. A key that is damaged there would be
 // reported absent, and a compaction would write it back. A key schema is called at both moments, so it can verify each use (I9).
 
-var errDamagedBlock = fmt.Errorf("a block in the store's cache: %w", object.ErrMemoryDamaged)
+var errDamagedMemory = fmt.Errorf("a block in the store's cache, or the bounds of a table: %w", object.ErrMemoryDamaged)
 
 // blockSeal takes the end of a block's colblk.KeySeekerMetadata, which the default key schema leaves unused.
 type blockSeal struct {
@@ -52,18 +52,22 @@ func (s *pebbleStore) verifyCachedBlocks(options *pebble.Options) {
 	}
 	schema.KeySeeker = func(metadata *colblk.KeySeekerMetadata) colblk.KeySeeker {
 		if seal := getBlockSeal(metadata); seal.computeChecksum() != seal.checksum {
-			s.hasDamagedBlock.Store(true)
-			// The fence keeps a compaction's output from the disk.
-			_ = s.files.applyChange(func() error { return errDamagedBlock })
+			s.recordMemoryDamage()
 		}
 		return base.KeySeeker(metadata)
 	}
 	options.KeySchema, options.KeySchemas = schema.Name, sstable.MakeKeySchemas(&schema)
 }
 
-// reportDamagedBlock replaces the error of a read that has ended, if that may have used a damaged block.
-func (s *pebbleStore) reportDamagedBlock(err *error) {
-	if s.hasDamagedBlock.Load() {
-		*err = errDamagedBlock
+func (s *pebbleStore) recordMemoryDamage() {
+	s.isMemoryDamaged.Store(true)
+	// The fence keeps a compaction's output from the disk.
+	_ = s.files.applyChange(func() error { return errDamagedMemory })
+}
+
+// reportMemoryDamage replaces the error of a read that has ended, if that may have used damaged memory.
+func (s *pebbleStore) reportMemoryDamage(err *error) {
+	if s.isMemoryDamaged.Load() {
+		*err = errDamagedMemory
 	}
 }

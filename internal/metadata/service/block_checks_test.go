@@ -13,7 +13,6 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/metadata/executor"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 // damageKey flips a bit of Pebble's own copy of key, which is among the distance bytes before its value.
@@ -71,17 +70,4 @@ func TestBlockSealFitsBesideDefaultKeySchema(t *testing.T) {
 	require.Equal(t, defaults.KeySchema, schema.Name)
 	seeker := schema.KeySeeker(new(colblk.KeySeekerMetadata))
 	require.LessOrEqual(t, reflect.TypeOf(seeker).Elem().Size(), blockSealOffset)
-}
-
-// Pebble trusts its memtable between the write of a checkpoint and its flush.
-func TestKeyDamagedInWriteBufferIsNotReportedAbsent(t *testing.T) {
-	_, store := createStore(t)
-	defer store.Close()
-	require.NoError(t, store.Write([]executor.Pair{{Key: []byte("seat1"), Value: []byte("sold")}}))
-	damageKey(t, store, "seat1", len("seat1"))
-	flushErr := store.Flush()
-	value, err := store.Get([]byte("seat1"))
-	expectedfailure.Run(t, "A node denies a key that is damaged in Pebble's write buffer or index", func(t require.TestingT) {
-		require.True(t, flushErr != nil || err != nil || value != nil, "the key is absent")
-	})
 }

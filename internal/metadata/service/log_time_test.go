@@ -12,7 +12,6 @@ import (
 )
 
 func TestNewBootstrapRepeatsNoVersion(t *testing.T) {
-	t.Parallel()
 	c := startServices(t)
 	c.commitWrite("key")
 	version := c.services[1].GetStatus().Stable
@@ -36,7 +35,6 @@ func (c *serviceCluster) startRouters() {
 }
 
 func TestLogTimeSurvivesRestartOfAllReplicas(t *testing.T) {
-	t.Parallel()
 	c := startServices(t)
 	c.startRouters()
 	// The idle log records none of the time that follows, and neither do these copies of the disks.

@@ -12,6 +12,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/timeouts"
 	"tierstore.example/tierstore/internal/metadata/packing"
+	"tierstore.example/tierstore/internal/metadata/replica"
 )
 
 // PackWriter stores data as a new block with deadline, and returns once that satisfies I1.
@@ -22,7 +23,8 @@ func (s *Service) SetPackWriter(writer PackWriter) { s.packs.writer.Store(&write
 
 // packEnvironment implements packing.Environment.
 type packEnvironment struct {
-	writer atomic.Pointer[PackWriter]
+	writer       atomic.Pointer[PackWriter]
+	observeStage func(replica.Stage, time.Duration)
 }
 
 var errNoPackWriter = fmt.Errorf("the block store is not open yet: %w", object.ErrUnavailable)
@@ -40,7 +42,9 @@ func (e *packEnvironment) WritePack(data []byte, deadline object.Timestamp, done
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), timeouts.PackWrite)
 		defer cancel()
+		startedAt := e.Now()
 		extent, err := (*writer)(ctx, data, deadline)
+		e.observeStage(replica.StagePack, e.Now()-startedAt)
 		done(extent.Block, err)
 	}()
 }

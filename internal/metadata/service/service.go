@@ -105,8 +105,15 @@ func Start(config Config) (*Service, error) {
 			Name: "tierstore_metadata_restarts_total", Help: "Restarts of the metadata replica after a log error.",
 		}),
 	}
+	stageSeconds := prometheus.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "tierstore_metadata_commit_stage_seconds", Help: "Samples of the duration of each stage of a commit.",
+		Buckets: prometheus.ExponentialBuckets(0.001, 2, 12),
+	}, []string{"stage"})
+	s.packs.observeStage = func(stage replica.Stage, duration time.Duration) {
+		stageSeconds.WithLabelValues(string(stage)).Observe(duration.Seconds())
+	}
 	if config.Registerer != nil {
-		config.Registerer.MustRegister(s.restartCount, prometheus.NewCounterFunc(prometheus.CounterOpts{
+		config.Registerer.MustRegister(s.restartCount, stageSeconds, prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "tierstore_metadata_lock_seconds_total",
 			Help: "Time for which the metadata replica's lock was held. A rate near 1 limits commits.",
 		}, func() float64 { return s.GetStatus().LockTime.Seconds() }))
@@ -202,14 +209,15 @@ func (s *Service) openReplica() error {
 		BatchInterval: s.config.Tuning.BatchInterval, BootstrapLogTime: getBootstrapLogTime(time.Now()),
 		UsesGates: !s.config.Tuning.DisablesGates, ReplaceAfter: s.config.Tuning.ReplaceAfter, History: historyDuration, FlushInterval: flushInterval,
 		RecordCacheSize: s.config.MemoryLimit / recordCacheDivisor, InlineBudget: cmp.Or(s.config.InlineBudget, DefaultInlineBudget),
-		MaxDiskLookups: diskLookupsPerProcessor * runtime.GOMAXPROCS(0),
-		Bindings:       getBindingConfig(s.config.Tuning.CacheCoherence, s.config.MemoryLimit/64),
-		LogRetention:   min(max(s.config.MemoryLimit/16, minLogRetention), maxLogRetention), SegmentSize: segmentSize, PageSize: pageSize,
+		MaxDiskLookups: diskLookupsPerProcessor * runtime.GOMAXPROCS(0), ProcessorCount: runtime.GOMAXPROCS(0),
+		Bindings:     getBindingConfig(s.config.Tuning.CacheCoherence, s.config.MemoryLimit/64),
+		LogRetention: min(max(s.config.MemoryLimit/16, minLogRetention), maxLogRetention), SegmentSize: segmentSize, PageSize: pageSize,
 		MaxLogLength: int(s.config.MemoryLimit / memoryPerLogEntry),
 		Pause:        func() { time.Sleep(backgroundPause) }, GetDiskSpace: s.stores.getDiskSpace,
-		Packs: &s.packs,
+		Packs: &s.packs, ObserveStage: s.packs.observeStage,
 		PackLimits: packing.Limits{
 			MaxLogRate: int64(s.config.Tuning.MaxLogRate), Interval: s.config.Tuning.PackInterval,
+			GuaranteedLogRate: packing.GetGuaranteedLogRate(int64(s.config.Tuning.VoterBandwidth)),
 		},
 	}
 	opened, err := replica.New(config)

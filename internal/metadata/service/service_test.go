@@ -26,7 +26,8 @@ const (
 	subject = cluster.NodeID(5)
 )
 
-// serviceCluster is nine services in one process, on in-memory disks.
+// serviceCluster is nine services in one process, on in-memory disks. Its tests are not parallel: with the
+// race detector, six clusters starve each other, and take longer together than in turn.
 type serviceCluster struct {
 	*testing.T
 	networks *transporttest.Cluster
@@ -130,7 +131,6 @@ func (c *serviceCluster) requireRecovered(key string, oldVoterID uint64, isNewVo
 }
 
 func TestServiceRestartsAfterLogErrors(t *testing.T) {
-	t.Parallel()
 	c := startServices(t)
 	voterID := c.getSubjectVoterID()
 	// The first failure stops the replica, and the others are attempts to reopen it.
@@ -145,7 +145,6 @@ func TestServiceRestartsAfterLogErrors(t *testing.T) {
 }
 
 func TestH21ServiceDiscardsRolledBackLog(t *testing.T) {
-	t.Parallel()
 	c := startServices(t)
 	voterID, backup := c.getSubjectVoterID(), c.disks[subject].CrashClone(vfs.CrashCloneCfg{})
 	for _, key := range []string{"first", "second", "third"} {
@@ -166,7 +165,6 @@ func TestH21ServiceDiscardsRolledBackLog(t *testing.T) {
 }
 
 func TestServiceDiscardsCorruptLog(t *testing.T) {
-	t.Parallel()
 	c := startServices(t)
 	voterID, disk := c.getSubjectVoterID(), c.disks[subject]
 	c.commitWrite("before")
@@ -182,7 +180,6 @@ func TestServiceDiscardsCorruptLog(t *testing.T) {
 }
 
 func TestServiceDiscardsUnreadableLog(t *testing.T) {
-	t.Parallel()
 	c := startServices(t)
 	voterID := c.getSubjectVoterID()
 	c.commitWrite("before")

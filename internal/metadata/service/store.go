@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
@@ -30,7 +29,6 @@ const (
 	storeDirectoryPrefix = "partition-"
 	// discardedSuffix marks a directory that is no longer read.
 	discardedSuffix = ".discarded"
-	bloomBitsPerKey = 10
 	// memtableSize is small because executors buffer and sort their own writes. Pebble
 	// flushes a batch of more than half this size as it is, without a skiplist.
 	memtableSize = 256 << 10
@@ -77,7 +75,7 @@ func (s *pebbleStores) getPath(partition int) string {
 
 func (s *pebbleStores) Open(partition int) (executor.Store, error) {
 	logger := s.logger.With("partition", partition)
-	store := &pebbleStore{stores: s, logger: logger, snapshots: map[*pebbleSnapshot]struct{}{}}
+	store := &pebbleStore{stores: s, path: s.getPath(partition), logger: logger, snapshots: map[*pebbleSnapshot]struct{}{}}
 	store.errorLog.Interval = errorLogInterval
 	store.writable, store.failWrites = context.WithCancelCause(context.Background())
 	store.files = &fencedFS{FS: s.fs, reportFailure: func(err error) {
@@ -103,14 +101,20 @@ func (s *pebbleStores) Open(partition int) (executor.Store, error) {
 			BackgroundError: func(err error) { store.Errorf("%v", store.translateError(err)) },
 		},
 	}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	options.Levels[0].FilterPolicy = tableFilterPolicy{}
+	options.Levels[0].IndexBlockSize = indexBlockSize
 	options.Levels[0].BlockSize, options.TargetFileSizes[0] = blockSize, levelZeroFileSize
 	options.Experimental.ValueSeparationPolicy = s.getValueSeparation
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	store.verifyCachedBlocks(options)
-	err := checkBlobFiles(s.getPath(partition), options)
+	err := checkBlobFiles(store.path, options)
+	if _, statErr := s.fs.Stat(s.fs.PathJoin(store.path, damagedMarkerName)); statErr == nil {
+		err = errDamagedTable
+	}
 	if err == nil {
-		store.database, err = pebble.Open(s.getPath(partition), options)
+		store.watchTables(options)
+		store.watchFlushes(options)
+		store.database, err = pebble.Open(store.path, options)
 	}
 	if err == nil && store.files.isFenced.Load() {
 		err = errors.Join(context.Cause(store.writable), store.Close())
@@ -118,6 +122,7 @@ func (s *pebbleStores) Open(partition int) (executor.Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open store of partition %d: %w", partition, store.translateError(err))
 	}
+	store.startCatalog()
 	store.operations.Go(store.reclaimSpace)
 	return store, nil
 }
@@ -162,6 +167,7 @@ func discardDirectory(fileSystem vfs.FS, path string) error {
 // operations are counted and Close waits for them.
 type pebbleStore struct {
 	stores   *pebbleStores
+	path     string
 	database *pebble.DB
 	logger   *slog.Logger
 	errorLog rate.Sometimes
@@ -170,12 +176,18 @@ type pebbleStore struct {
 	failWrites context.CancelCauseFunc
 	files      *fencedFS
 	operations sync.WaitGroup
-	// hasDamagedBlock fails every read that ends after it is set.
-	hasDamagedBlock atomic.Bool
+	// isMemoryDamaged fails every read that ends after it is set.
+	isMemoryDamaged atomic.Bool
+	catalog         tableCatalog
+	flushed         flushedTables
+	// writeMutex lets a flush hold exactly one write.
+	writeMutex sync.Mutex
 
 	mutex     sync.Mutex
 	isClosed  bool
 	snapshots map[*pebbleSnapshot]struct{}
+	// beforeWrite is what reads see while a write is unverified.
+	beforeWrite *sharedSnapshot
 }
 
 // beginOperation reports whether the store is open. If so, the caller must call operations.Done.
@@ -193,22 +205,36 @@ func (s *pebbleStore) Get(key []byte) (value []byte, err error) {
 		return nil, errClosed
 	}
 	defer s.operations.Done()
-	defer s.reportDamagedBlock(&err)
-	value, closer, err := s.database.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
+	defer s.reportMemoryDamage(&err)
+	tables, err := s.listTables()
+	if err != nil {
+		return nil, err
+	}
+	var reader pebble.Reader = s.database
+	if shared := s.acquireBeforeWrite(); shared != nil {
+		defer shared.release()
+		reader = shared.Snapshot
+	}
+	value, closer, err := reader.Get(key)
+	if err == nil {
+		value = bytes.Clone(value)
+		err = closer.Close()
+	}
+	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
 		return nil, s.translateError(err)
 	}
-	value = bytes.Clone(value)
-	return value, s.translateError(closer.Close())
+	s.verifyBounds(tables)
+	return value, s.verifyIndexes(tables, key, key, nil)
 }
 
+// Write returns once pairs are durable.
 func (s *pebbleStore) Write(pairs []executor.Pair) error {
 	if !s.beginOperation() {
 		return errClosed
 	}
 	defer s.operations.Done()
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
 	err := s.waitForRoom()
 	if err != nil {
 		return err
@@ -230,15 +256,27 @@ func (s *pebbleStore) Write(pairs []executor.Pair) error {
 			return errors.Join(err, batch.Close())
 		}
 	}
-	return errors.Join(s.translateError(batch.Commit(pebble.NoSync)), batch.Close())
+	s.replaceBeforeWrite(newSharedSnapshot(s.database))
+	err = errors.Join(s.translateError(batch.Commit(pebble.NoSync)), batch.Close())
+	if err == nil {
+		err = s.flushMemtable()
+	}
+	if err == nil {
+		err = s.verifyFlush(computeKeyDigest(pairs))
+	}
+	if err != nil {
+		s.failWrites(err)
+		return err
+	}
+	s.replaceBeforeWrite(nil)
+	return nil
 }
 
-// Flush also returns on Close, because Pebble retries a failing flush indefinitely.
-func (s *pebbleStore) Flush() error {
-	if !s.beginOperation() {
-		return errClosed
-	}
-	defer s.operations.Done()
+// Flush only reports a failure, since each Write is durable.
+func (s *pebbleStore) Flush() error { return context.Cause(s.writable) }
+
+// flushMemtable also returns on Close, because Pebble retries a failing flush indefinitely.
+func (s *pebbleStore) flushMemtable() error {
 	flushed, err := s.database.AsyncFlush()
 	if err != nil {
 		return s.translateError(err)
@@ -260,7 +298,10 @@ func (s *pebbleStore) NewSnapshot() (executor.Snapshot, error) {
 	if s.files.isFenced.Load() {
 		return nil, context.Cause(s.writable)
 	}
-	snapshot := &pebbleSnapshot{store: s, snapshot: s.database.NewSnapshot()}
+	snapshot := &pebbleSnapshot{store: s, snapshot: s.acquireBeforeWrite()}
+	if snapshot.snapshot == nil {
+		snapshot.snapshot = newSharedSnapshot(s.database)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.snapshots[snapshot] = struct{}{}
@@ -283,74 +324,7 @@ func (s *pebbleStore) Close() error {
 	for _, snapshot := range snapshots {
 		snapshot.Close()
 	}
+	s.replaceBeforeWrite(nil)
+	defer s.flushed.discardFiles()
 	return s.database.Close()
-}
-
-type pebbleSnapshot struct {
-	store *pebbleStore
-	mutex sync.RWMutex
-	// snapshot is nil after Close. An open iterator does not depend on it.
-	snapshot *pebble.Snapshot
-}
-
-func (s *pebbleSnapshot) newIterator(lower, upper []byte) (*pebble.Iterator, error) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if s.snapshot == nil {
-		return nil, errClosed
-	}
-	return s.snapshot.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-}
-
-func (s *pebbleSnapshot) Read(lower, upper []byte, read func(executor.Iterator) error) (err error) {
-	if !s.store.beginOperation() {
-		return errClosed
-	}
-	defer s.store.operations.Done()
-	defer s.store.reportDamagedBlock(&err)
-	iterator, err := s.newIterator(lower, upper)
-	if err != nil {
-		return s.store.translateError(err)
-	}
-	checked := &checkedIterator{Iterator: iterator}
-	err = read(checked)
-	checked.recordError()
-	closeErr := iterator.Close()
-	if checked.err == nil {
-		checked.err = closeErr
-	}
-	if checked.err != nil {
-		return s.store.translateError(checked.err)
-	}
-	return err
-}
-
-func (s *pebbleSnapshot) Close() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.snapshot == nil {
-		return
-	}
-	_ = s.snapshot.Close() // It always returns nil.
-	s.snapshot = nil
-	s.store.mutex.Lock()
-	defer s.store.mutex.Unlock()
-	delete(s.store.snapshots, s)
-}
-
-// checkedIterator keeps the first read error, which Pebble clears on each seek.
-type checkedIterator struct {
-	*pebble.Iterator
-	err error
-}
-
-func (i *checkedIterator) recordError() {
-	if i.err == nil {
-		i.err = i.Error()
-	}
-}
-
-func (i *checkedIterator) SeekGE(key []byte) bool {
-	i.recordError()
-	return i.err == nil && i.Iterator.SeekGE(key)
 }

@@ -20,12 +20,15 @@ import (
 var largeValue = bytes.Repeat([]byte("0123456789"), tableBufferSize/4)
 
 // createStore returns partition 0 with the flushed pair key=value and one in a blob file.
+func createStores(t testing.TB, fileSystem vfs.FS, cacheSize int64) *pebbleStores {
+	stores := &pebbleStores{fs: fileSystem, directory: t.TempDir(), cache: pebble.NewCache(cacheSize), logger: slog.New(slog.DiscardHandler)}
+	t.Cleanup(stores.cache.Unref)
+	return stores
+}
+
 func createStore(t *testing.T) (*pebbleStores, executor.Store) {
 	t.Helper()
-	stores := &pebbleStores{
-		fs: vfs.Default, directory: t.TempDir(), cache: pebble.NewCache(1 << 20), logger: slog.New(slog.DiscardHandler),
-	}
-	t.Cleanup(stores.cache.Unref)
+	stores := createStores(t, vfs.Default, 1<<20)
 	store, err := stores.Open(0)
 	require.NoError(t, err)
 	require.NoError(t, store.Write([]executor.Pair{{Key: []byte("key"), Value: []byte("value")}, {Key: []byte("large"), Value: largeValue[:1024]}}))

@@ -165,9 +165,8 @@ func TestFlushThatDoesNotFitLeavesNoFiles(t *testing.T) {
 	for index := range 30 {
 		pairs = append(pairs, executor.Pair{Key: []byte{'k', byte(index)}, Value: largeValue})
 	}
-	require.NoError(t, store.Write(pairs))
 	result := make(chan error)
-	go func() { result <- writeDurably(store, "stalled", largeValue) }()
+	go func() { result <- store.Write(pairs) }()
 	require.Eventually(t, func() bool { return lineCount.Load() > 0 }, time.Minute, 10*time.Millisecond)
 	require.NoError(t, store.Close())
 	require.ErrorIs(t, <-result, errClosed)

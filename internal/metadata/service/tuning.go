@@ -23,6 +23,8 @@ type Tuning struct {
 	DisablesGates bool `yaml:"disable_gates,omitempty"`
 	// BatchInterval is the time between batches on an unloaded processor.
 	BatchInterval time.Duration `yaml:"batch_interval,omitempty"`
+	// VoterBandwidth is the bytes per second that each voter can send. Zero is unknown.
+	VoterBandwidth yamlfile.Size `yaml:"voter_bandwidth,omitempty"`
 	// MaxLogRate and PackInterval are the cluster's packing.Limits.
 	MaxLogRate   yamlfile.Size `yaml:"max_log_rate,omitempty"`
 	PackInterval time.Duration `yaml:"pack_interval,omitempty"`

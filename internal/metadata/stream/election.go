@@ -71,7 +71,9 @@ type election struct {
 	contactAt, campaignAt, startedAt time.Duration
 	// ledDuration is the time since startedAt for which the voter has heard a leader.
 	ledDuration time.Duration
-	adoption    adoption
+	// absenceEnd, unless it is zero, is the end of a leader's log after the previous process had fallen silent.
+	absenceEnd wal.Position
+	adoption   adoption
 	// hasVoted says that the voter has led, or supported another, since its start.
 	hasVoted bool
 	// isAsked says that a candidate has asked for this process's vote since contactAt.
@@ -119,6 +121,9 @@ func (g *Group) IsCaughtUp() bool {
 	return g.election.hasReadIndex && g.appliedIndex >= g.election.readIndex
 }
 
+// GetReadIndex returns an index that covers everything that was committed when the process started, once IsCaughtUp.
+func (g *Group) GetReadIndex() uint64 { return g.election.readIndex }
+
 // HasLeaderContact reports whether the voter leads or hears its leader.
 func (g *Group) HasLeaderContact(now time.Duration) bool {
 	return g.leader != 0 && now-g.election.contactAt < 2*timeouts.Heartbeat+g.election.Tolerance
@@ -149,7 +154,19 @@ func (g *Group) canSupport(now time.Duration, last wal.Position) bool {
 		return false
 	}
 	answerCount, waited := len(e.Peers)+1, now-e.startedAt-e.ledDuration
+	// Such a log has every entry that the lost acknowledgements can have committed.
+	if e.absenceEnd.Index != 0 && !last.IsBehind(e.absenceEnd) && answerCount > Quorum && now-e.startedAt >= timeouts.Suspicion {
+		return true
+	}
 	return answerCount >= VoterCount || answerCount > Quorum && waited >= shortGracePeriod || answerCount >= Quorum && waited >= longGracePeriod
+}
+
+// RecordAbsenceEnd notes that a leader's log ended at end after this voter's previous process had fallen silent.
+// The voter then supports a log that is not behind end without shortGracePeriod.
+func (g *Group) RecordAbsenceEnd(end wal.Position) {
+	if g.election.absenceEnd.IsBehind(end) {
+		g.election.absenceEnd = end
+	}
 }
 
 // HasLostEntries reports whether message proves that this voter acknowledged

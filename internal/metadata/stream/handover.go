@@ -93,3 +93,17 @@ func (g *Group) advanceHandover(now time.Duration, output *Output) bool {
 	g.Deliver(order)
 	return true
 }
+
+// CampaignWithoutPreVote starts an election as if the leader had ordered it, so voters that still follow the leader take part.
+func (g *Group) CampaignWithoutPreVote(now time.Duration) {
+	if g.IsCaughtUp() && g.IsVoter() && g.leader != 0 && !g.IsLeader() {
+		g.election.campaignAt = now
+		g.Deliver(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(g.leader), To: new(g.config.ID), Term: new(g.hardState.Term)})
+	}
+}
+
+// StepDownFor makes a leader a follower, and orders voter id to campaign with the log that it has.
+func (g *Group) StepDownFor(id uint64) {
+	g.election.handover.outgoing = &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(g.config.ID), To: &id, Term: new(g.hardState.Term)}
+	g.StepDown()
+}

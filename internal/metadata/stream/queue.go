@@ -118,8 +118,13 @@ func (q *Queue) IsEmpty() bool {
 	return len(q.sealed)+len(q.unsealed)+len(q.assembled) == 0
 }
 
-// IsOverfull reports whether more than one batch is sealed.
-func (q *Queue) IsOverfull() bool { return len(q.sealed) > 1 }
+// CountAdmitted returns the number of the oldest sealed batches for whose sizes admit returns true.
+func (q *Queue) CountAdmitted(admit func(size int) bool) (count int) {
+	for count < len(q.sealed) && admit(len(q.sealed[count].data)) {
+		count++
+	}
+	return count
+}
 
 // Cut passes the oldest sealed batch, or an empty one, to propose, and removes it if that returns true.
 func (q *Queue) Cut(header Header, propose func([]byte) bool) bool {

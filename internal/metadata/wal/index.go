@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/base/diskio"
 	"tierstore.example/tierstore/internal/base/object"
 )
 
@@ -118,10 +119,15 @@ func (x *Index) readExtent(source *extent) (updates []GroupUpdate, _ error) {
 		return nil, translateReadError(err)
 	}
 	defer file.Close()
-	data := make([]byte, source.end-source.start)
-	if readCount, err := file.ReadAt(data, int64(source.start)); readCount < len(data) {
+	// The page cache could keep a block from before one of the appender's direct writes.
+	diskio.SetDirect(file)
+	skippedSize := source.start % diskio.Alignment
+	size := skippedSize + source.end - source.start
+	data := diskio.NewAlignedBuffer(diskio.AlignUp(size))
+	if readCount, err := file.ReadAt(data, int64(source.start-skippedSize)); readCount < size {
 		return nil, translateReadError(err)
 	}
+	data = data[skippedSize:size]
 	for offset := source.start; offset < source.end; {
 		payload := parseFrame(data[offset-source.start:], offset, source.seed)
 		if payload == nil {

@@ -66,7 +66,7 @@ func TestI9IndexReportsADamagedFrame(t *testing.T) {
 	writeIndexedEntries(t, log, 1, 1, 1)
 	file, err := fs.OpenReadWrite(log.getPath(&log.segments[0]), vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
-	_, err = file.WriteAt([]byte{0xff}, int64(log.fileSize-50))
+	_, err = file.WriteAt([]byte{0xff}, int64(log.appender.size-50))
 	require.NoError(t, err)
 	_, err = log.GetIndex().ReadEntries(1, Position{1, 1})
 	require.ErrorIs(t, err, object.ErrCorrupt)

@@ -14,7 +14,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
@@ -79,12 +78,11 @@ type Log struct {
 	index       *Index
 	// spares holds the paths of dropped segments. Overwriting such a file changes
 	// no file system metadata, which halves the time of a sync.
-	spares   []string
-	file     vfs.File
-	fileSize int
+	spares []string
+	// appender has the last segment, once it is open.
+	appender appender
 	// summary is the durable state without entries.
 	summary Update
-	buffer  []byte
 	marks   sequenceMarks
 }
 
@@ -258,37 +256,20 @@ func (l *Log) replaySegment(current segment, state *Update) error {
 }
 
 func (l *Log) writeFrame(update *Update) error {
-	header := [frameHeaderSize + 1]byte{frameHeaderSize: formatVersion}
-	frame := codec.Append(append(l.buffer[:0], header[:]...), update)
-	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeaderSize))
-	binary.LittleEndian.PutUint32(frame[4:], uint32(l.fileSize))
-	binary.LittleEndian.PutUint64(frame[8:], xxh3.HashSeed(frame[frameHeaderSize:], l.segments[len(l.segments)-1].seed))
-	l.buffer = frame
-	_, err := l.file.Write(frame)
-	if err == nil {
-		err = l.file.SyncData()
-	}
-	if err != nil {
-		return errors.Join(err, l.discardUnsyncedBytes())
-	}
-	l.fileSize += len(frame)
-	return nil
-}
-
-// discardUnsyncedBytes truncates the open segment after its last synced frame. ext4
-// fails reads of a range whose write failed, which Open would take for damage. Thin
-// volumes that fill in every site would then make every voter discard an intact log.
-func (l *Log) discardUnsyncedBytes() error {
-	descriptor := l.file.Fd()
-	if descriptor == vfs.InvalidFd {
-		return nil
-	}
-	return syscall.Ftruncate(int(descriptor), int64(l.fileSize))
+	return l.appender.appendFrame(func(buffer []byte) []byte {
+		header, start := [frameHeaderSize + 1]byte{frameHeaderSize: formatVersion}, len(buffer)
+		buffer = codec.Append(append(buffer, header[:]...), update)
+		frame := buffer[start:]
+		binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeaderSize))
+		binary.LittleEndian.PutUint32(frame[4:], uint32(l.appender.size))
+		binary.LittleEndian.PutUint64(frame[8:], xxh3.HashSeed(frame[frameHeaderSize:], l.segments[len(l.segments)-1].seed))
+		return buffer
+	})
 }
 
 // startSegment starts the segment whose first update is by the process incarnation.
 func (l *Log) startSegment(incarnation uint64) (err error) {
-	if err := l.closeSegment(); err != nil {
+	if err := l.appender.close(); err != nil {
 		return err
 	}
 	if l.shouldRewriteLastSegment() {
@@ -311,7 +292,8 @@ func (l *Log) startSegment(incarnation uint64) (err error) {
 	if err != nil {
 		return err
 	}
-	l.file, l.fileSize, l.segments = file, 0, append(l.segments, next)
+	l.appender.open(file)
+	l.segments = append(l.segments, next)
 	// The rename has set only the change time, and a power loss may drop the times of later writes.
 	updateModifyTime(file)
 	// Under its old name a reused file would be taken for a spare.
@@ -337,17 +319,17 @@ func (l *Log) shouldRewriteLastSegment() bool {
 // rewriteLastSegment atomically replaces a segment without entries by the summary, and leaves
 // it open. A replaced voter has entries that never commit, and segments are dropped only
 // in order, so every later segment would stay.
-func (l *Log) rewriteLastSegment() (err error) {
+func (l *Log) rewriteLastSegment() error {
 	last := &l.segments[len(l.segments)-1]
 	path := l.getPath(last)
-	l.file, err = l.fs.Create(path+temporarySuffix, vfs.WriteCategoryUnspecified)
+	file, err := l.fs.Create(path+temporarySuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	l.fileSize = 0
+	l.appender.open(file)
 	first := l.summary
 	first.Self = last.firstDisk
-	first.fileIdentity, err = l.getFileIdentity(l.file)
+	first.fileIdentity, err = l.getFileIdentity(file)
 	if err != nil {
 		return err
 	}
@@ -359,7 +341,7 @@ func (l *Log) rewriteLastSegment() (err error) {
 	if err := l.fs.Rename(path+temporarySuffix, path); err != nil {
 		return err
 	}
-	updateModifyTime(l.file)
+	updateModifyTime(file)
 	return diskio.SyncDirectory(l.fs, l.directory)
 }
 
@@ -399,18 +381,20 @@ func (l *Log) reclaimSegment() error {
 
 // Write makes update durable. After an error the log must be reopened.
 func (l *Log) Write(update *Update) (err error) {
-	if l.file == nil || l.fileSize >= l.segmentSize {
+	if l.appender.file == nil || l.appender.size >= l.segmentSize {
 		err = l.startSegment(update.Self.Incarnation)
 	}
+	start := l.appender.size
 	if err == nil {
 		err = l.writeFrame(update)
 	}
 	if err == nil {
 		last := &l.segments[len(l.segments)-1]
 		last.recordEntries(update)
-		l.index.addFrame(l.getPath(last), last.seed, l.fileSize-len(l.buffer), l.fileSize, update)
+		l.index.addFrame(l.getPath(last), last.seed, start, l.appender.size, update)
 		l.summary.merge(update, false)
 		l.marks.replace(update.Self.Sequence)
+		l.marks.replaceFileSequence(l.fs, l.directory, update.Self.Sequence)
 		err = l.reclaimSegment()
 	}
 	if err != nil {
@@ -422,14 +406,5 @@ func (l *Log) Write(update *Update) (err error) {
 // Close releases the open files.
 func (l *Log) Close() error {
 	l.marks.close()
-	return l.closeSegment()
-}
-
-func (l *Log) closeSegment() error {
-	if l.file == nil {
-		return nil
-	}
-	file := l.file
-	l.file = nil
-	return file.Close()
+	return l.appender.close()
 }

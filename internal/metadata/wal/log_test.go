@@ -57,7 +57,7 @@ func newSegment(t testing.TB, lastData []byte) (data []byte, lastOffset int) {
 	log, _ := openLog(t, vfs.NewMem(), 1<<20)
 	writeEntry(t, log, 1, []byte("first"))
 	writeEntry(t, log, 2, []byte("second"))
-	lastOffset = log.fileSize
+	lastOffset = log.appender.size
 	writeEntry(t, log, 3, lastData)
 	return readSegment(t, log), lastOffset
 }
@@ -142,7 +142,7 @@ func TestReusedSegmentHidesItsOldFrames(t *testing.T) {
 		require.NoError(t, log.Write(&Update{Self: Disk{ID: 1, Sequence: index}, Groups: []GroupUpdate{{
 			Commit: index - 1, Base: &Base{Position: Position{Index: index - 1}}, Entries: []*raftpb.Entry{newEntry(index, 1, []byte("data"))},
 		}}}))
-		if info, err := log.file.Stat(); err == nil && info.Size() > int64(log.fileSize) {
+		if info, err := log.appender.file.Stat(); err == nil && info.Size() > int64(log.appender.size) {
 			reusedCount++
 		}
 		if _, state := openLog(t, fs.CrashClone(vfs.CrashCloneCfg{}), 400); state.Self.Sequence != index {

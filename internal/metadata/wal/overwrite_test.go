@@ -16,11 +16,16 @@ func TestCopyOverSegmentsIsReported(t *testing.T) {
 		name, copyFlag string
 		// mirrorsMarks stands for rsync --inplace --xattrs, and for a file system without extended attributes.
 		mirrorsMarks, expected bool
+		// skipsSequenceFile stands for rsync --checksum or --size-only.
+		skipsSequenceFile bool
 	}{
-		{"no restore", "", false, false},
-		{"cp -a", "-a", false, true},
-		{"cp -r", "-r", false, true},
-		{"restored times and marks", "-a", true, true},
+		{"no restore", "", false, false, false},
+		{"cp -a", "-a", false, true, false},
+		{"cp -r", "-r", false, true, false},
+		{"restored times and marks", "-a", true, true, false},
+		{"restored marks", "-r", true, true, false},
+		{"restored marks and only the changed files", "-r", true, true, true},
+		{"power loss that drops the last mark", "", true, false, false},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			directory, backup := filepath.Join(t.TempDir(), "log"), t.TempDir()
@@ -39,6 +44,9 @@ func TestCopyOverSegmentsIsReported(t *testing.T) {
 				time.Sleep(50 * time.Millisecond)
 			}
 			require.NoError(t, log.Close())
+			if testCase.skipsSequenceFile {
+				require.NoError(t, os.Remove(filepath.Join(backup, sequenceFileName)))
+			}
 			if testCase.copyFlag != "" {
 				runCopy(testCase.copyFlag, backup, directory)
 			}

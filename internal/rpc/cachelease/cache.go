@@ -5,24 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/maypok86/otter/v2"
-
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/codec"
 )
-
-// entryOverheadBytes is a table's memory for one key.
-const entryOverheadBytes = 128
-
-// NewTable returns a Table that holds about maxBytes.
-func NewTable[R comparable](maxBytes int64, getRecordSize func(R) int) *otter.Cache[string, Entry[R]] {
-	return otter.Must(&otter.Options[string, Entry[R]]{
-		MaximumWeight: uint64(maxBytes),
-		Weigher: func(key string, entry Entry[R]) uint32 {
-			return uint32(entryOverheadBytes + len(key) + getRecordSize(entry.Record))
-		},
-	})
-}
 
 // Environment is the clock and the network of a Cache. No method may block.
 type Environment interface {

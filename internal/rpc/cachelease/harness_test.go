@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/maypok86/otter/v2"
-
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
 )
@@ -100,7 +98,7 @@ type testNode struct {
 }
 
 func (h *harness) newNode(id cluster.NodeID) *testNode {
-	return &testNode{h, id, NewHolder(uint64(id), otter.Must(&otter.Options[string, Entry[*object.Record]]{}))}
+	return &testNode{h, id, NewHolder(uint64(id), NewTable(1<<30, (*object.Record).GetMemorySize))}
 }
 
 func (n *testNode) startLookup(key string) (deliver func()) {

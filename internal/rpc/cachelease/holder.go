@@ -36,8 +36,8 @@ func computeChecksum[R comparable](record R) uint64 {
 // be safe for concurrent use if the Holder is used so.
 type Table[R comparable] interface {
 	GetIfPresent(key string) (Entry[R], bool)
-	Set(key string, entry Entry[R]) (Entry[R], bool)
-	Invalidate(key string) (Entry[R], bool)
+	Set(key string, entry Entry[R])
+	Invalidate(key string)
 }
 
 // lease is the holder's side of one session. A new epoch gets a new lease, so

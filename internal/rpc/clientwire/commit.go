@@ -75,6 +75,12 @@ func (r *commitFields) Code(c *codec.Coder) {
 	codec.Messages(c, &r.Mutations)
 }
 
+// CheckOperationCount is object.CheckOperationCount for the request and addedCount further conditions.
+func (r *CommitRequest) CheckOperationCount(addedCount int, allowsBulk bool) error {
+	count := len(r.Conditions) + len(r.Mutations) + addedCount
+	return object.CheckOperationCount(count, allowsBulk, len(r.Mutations), func(index int) *object.Mutation { return &r.Mutations[index].Mutation })
+}
+
 // GetSources returns the distinct sources of the mutations, in order of use.
 func (r *CommitRequest) GetSources() (sources []Source) {
 	var seen map[Source]bool

@@ -35,6 +35,10 @@ func FuzzAdvisoryLockRequest(f *testing.F) {
 func FuzzAdvisoryLockReply(f *testing.F) { codectest.FuzzMessage(f, AdvisoryLockReply{CommitDelay: 1}) }
 func FuzzScanRequest(f *testing.F)       { codectest.FuzzMessage(f, ScanRequest{ID: 1, Prefix: "a/"}) }
 
+func FuzzRetentionReply(f *testing.F) {
+	codectest.FuzzMessage(f, RetentionReply{IsRotating: true, Renewals: []CapabilityRenewal{{1, []byte("signature")}}})
+}
+
 func FuzzScanReply(f *testing.F) {
 	codectest.FuzzMessage(f, ScanReply{Entries: []ScanEntry{{Key: "key", Layout: sampleValue}}})
 }

@@ -82,6 +82,14 @@ type HelloReply struct {
 	Nodes *NodeList
 	// ClusterVersion is zero in the reply of a node from before protocol.V5.
 	ClusterVersion protocol.Version
+	// Weight is that by which blocks are placed on the node.
+	Weight cluster.Weight
+	// IsVoter says that the site's other voters watch the node, and that it watches them.
+	IsVoter bool
+	// Suspects lists the voters that the node has just found silent.
+	Suspects []cluster.NodeID
+	// RemoteLookupTime is zero unless the node's site sends all lookups to other sites, and is then their round trip.
+	RemoteLookupTime time.Duration
 }
 
 // Code implements codec.Message.
@@ -97,6 +105,10 @@ func (r *HelloReply) Code(c *codec.Coder) {
 	codec.Optional(c, &r.Nodes)
 	if c.Includes(protocol.V5) {
 		codec.Uint(c, &r.ClusterVersion)
+		codec.Uint(c, &r.Weight)
+		codec.Bool(c, &r.IsVoter)
+		codec.Slice(c, &r.Suspects, codec.Uint)
+		codec.Int(c, &r.RemoteLookupTime)
 	}
 }
 

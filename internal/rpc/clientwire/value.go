@@ -1,7 +1,9 @@
 package clientwire
 
 import (
+	"cmp"
 	"math"
+	"sync/atomic"
 
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
@@ -13,14 +15,20 @@ type BlockCapability struct {
 	Block          object.BlockID
 	Offset, Length int64
 	Signature      []byte
+	// renewedSignature, if set, is encoded instead of Signature.
+	renewedSignature atomic.Pointer[[]byte]
 }
+
+// RenewSignature replaces the signature in every layout that shares t. It is safe for concurrent use, but
+// t must not be part of a CommitRequest, whose checksum is computed from a second encoding.
+func (t *BlockCapability) RenewSignature(signature []byte) { t.renewedSignature.Store(&signature) }
 
 // Code implements codec.Message.
 func (t *BlockCapability) Code(c *codec.Coder) {
 	t.Block.Code(c)
 	codec.Int(c, &t.Offset)
 	codec.Int(c, &t.Length)
-	codec.Bytes(c, &t.Signature)
+	codec.Bytes(c, cmp.Or(t.renewedSignature.Load(), &t.Signature))
 }
 
 // Source names a version of an object to copy from.

@@ -161,8 +161,20 @@ func (i *Identity) Verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) (*C
 	if err != nil {
 		return nil, err
 	}
-	return credential, i.Check(credential)
+	if err := i.Check(credential); err != nil {
+		return credential, &InvalidCredentialError{credential, err}
+	}
+	return credential, nil
 }
+
+// InvalidCredentialError is the error of Verify for a certificate of this cluster that fails Check.
+type InvalidCredentialError struct {
+	Credential *Credential
+	error
+}
+
+// Unwrap returns the error of Check.
+func (e *InvalidCredentialError) Unwrap() error { return e.error }
 
 // NewServerConfig returns a TLS configuration that accepts the cluster's nodes and clients.
 func (i *Identity) NewServerConfig() *tls.Config {

@@ -30,9 +30,10 @@ type callTable struct {
 	mutex sync.Mutex
 	calls map[uint32]pendingCall
 	// count is len(calls), for readers without the mutex.
-	count  atomic.Int64
-	lastID uint32
-	timer  *time.Timer
+	count atomic.Int64
+	// checkedID is lastID at the last call of checkIdle.
+	lastID, checkedID uint32
+	timer             *time.Timer
 	// timerDeadline is when timer fires, or zero if it is not running.
 	timerDeadline time.Duration
 	closeErr      error
@@ -63,6 +64,15 @@ func (t *callTable) add(timeout time.Duration, done func([]byte, error)) (uint32
 	t.count.Store(int64(len(t.calls)))
 	t.scheduleExpiry(call.deadline)
 	return t.lastID, nil
+}
+
+// checkIdle reports whether no call is pending, and none was added since the last checkIdle.
+func (t *callTable) checkIdle() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	isIdle := len(t.calls) == 0 && t.lastID == t.checkedID
+	t.checkedID = t.lastID
+	return isIdle
 }
 
 // scheduleExpiry makes the timer fire by deadline. The caller holds t.mutex.

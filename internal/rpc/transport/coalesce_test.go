@@ -5,6 +5,16 @@ import (
 	"time"
 )
 
+func TestLingerFollowsTheQueueDelay(t *testing.T) {
+	for delay, expected := range map[time.Duration]time.Duration{
+		0: 0, 60 * time.Microsecond: 0, time.Millisecond: 2 * time.Millisecond, 3 * time.Millisecond: 4 * time.Millisecond, time.Second: maxLingerInterval,
+	} {
+		if actual := getLingerInterval(delay); actual != expected {
+			t.Errorf("getLingerInterval(%v) = %v, expected %v", delay, actual, expected)
+		}
+	}
+}
+
 func TestWriteIntervalFollowsCallsAndRoundTrip(t *testing.T) {
 	const loopback = 10 * time.Microsecond
 	for _, testCase := range []struct {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/rpc/security"
@@ -51,11 +52,18 @@ type connection struct {
 	reservations *semaphore.Weighted
 	awaitedBytes atomic.Int64
 	closed       chan struct{}
+	// isBeingReplaced is set by applyRoute.
+	isBeingReplaced atomic.Bool
+	// carriesReads is set by noteMethod.
+	carriesReads atomic.Bool
+	queueDelay   *queueDelayEstimator
 
 	// attach sets these fields before the reader starts.
 	socket     *socket
 	tls        *tls.Conn
 	credential *security.Credential
+	// relay is nil on a direct connection.
+	relay *cluster.Node
 
 	mutex    sync.Mutex
 	closeErr error
@@ -71,7 +79,7 @@ func newConnection(network *Network, peer *Peer) *connection {
 	c := &connection{network: network, peer: peer, closed: make(chan struct{}), reservations: semaphore.NewWeighted(maxReservedBytes)}
 	// No flush can start before attach.
 	c.isFlushing = true
-	c.versions = protocol.GetSupported()
+	c.versions, c.queueDelay = protocol.GetSupported(), &processQueueDelay
 	return c
 }
 
@@ -86,6 +94,7 @@ func (c *connection) attach(established *session) bool {
 		return false
 	}
 	c.socket, c.tls, c.credential, c.isFlushing = socket, established.tls, established.credential, false
+	c.relay = established.relay
 	c.selectVersion(established.version)
 	c.startProbing()
 	c.flushAndUnlock(flushNow)
@@ -132,6 +141,7 @@ func (c *connection) startCall(method Method, request codec.Message, timeout tim
 	if err != nil {
 		return nil, 0, err
 	}
+	c.noteMethod(method)
 	header := frameHeader{kind: frameCall, method: method, callID: id, timeoutMicroseconds: toTimeoutMicroseconds(timeout)}
 	if err := c.enqueue(header, request, maxQueuedBytes); err != nil && c.calls.remove(id) != nil {
 		return nil, 0, fmt.Errorf("%w: connection to %s: %w", ErrNotSent, c.peer.name, err)
@@ -183,6 +193,7 @@ func (c *connection) readFrame(reader *bufio.Reader, transient *Request) error {
 		*request = (Request{Payload: payload, Credential: c.credential})
 		if header.kind == frameCall {
 			c.unansweredCount.Add(1)
+			c.noteMethod(header.method)
 		}
 		c.network.dispatch(registered, header, request, c)
 		c.socket.framesSinceWait++
@@ -191,7 +202,9 @@ func (c *connection) readFrame(reader *bufio.Reader, transient *Request) error {
 		}
 	case header.kind == framePing:
 		_ = c.enqueue(frameHeader{kind: framePong}, nil, 2*maxQueuedReplyBytes)
-	case header.kind > frameCall && header.kind != framePong:
+	case header.kind == framePong:
+		c.handlePong(clock.GetUptime())
+	case header.kind > frameCall:
 		c.calls.complete(header.kind, header.callID, payload)
 	}
 	return nil

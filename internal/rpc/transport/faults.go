@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -31,13 +32,47 @@ type faultyLink struct {
 	from, to *security.Credential
 }
 
-func (l *faultyLink) isCut() bool { return l.table.IsCut(l.from.Node, l.to.Node) }
+// isCut reports whether any hop is cut. relay is nil on a direct connection.
+func (l *faultyLink) isCut(relay *cluster.Node) bool {
+	if relay == nil {
+		return l.table.IsCut(l.from.Node, l.to.Node)
+	}
+	return l.table.IsCut(l.from.Node, relay.ID) || l.table.IsCut(relay.ID, l.to.Node)
+}
+
+// getDelay returns the sum over the hops.
+func (l *faultyLink) getDelay(relay *cluster.Node) time.Duration {
+	if relay == nil {
+		return l.table.GetLinkDelay(l.from.Site, l.to.Site)
+	}
+	return l.table.GetLinkDelay(l.from.Site, relay.Site) + l.table.GetLinkDelay(relay.Site, l.to.Site)
+}
+
+// injectRoundTrips waits for count round trips from this node along path. If a hop
+// is cut in either direction, it waits for the end of ctx and returns an error.
+func (n *Network) injectRoundTrips(ctx context.Context, count int, path ...*cluster.Node) error {
+	faults := n.config.Faults
+	if faults == nil {
+		return nil
+	}
+	var roundTrip time.Duration
+	from := &cluster.Node{ID: n.self.Node, Site: n.self.Site}
+	for _, to := range path {
+		if faults.IsCut(from.ID, to.ID) || faults.IsCut(to.ID, from.ID) {
+			<-ctx.Done()
+			return errLinkCut
+		}
+		roundTrip += faults.GetLinkDelay(from.Site, to.Site) + faults.GetLinkDelay(to.Site, from.Site)
+		from = to
+	}
+	return clock.Sleep(ctx, time.Duration(count)*roundTrip)
+}
 
 // getDelayedBuffer returns the buffer for a frame sent now, or nil if the frame
 // is not delayed. The caller holds c.mutex.
 func (c *connection) getDelayedBuffer() *frameBuffer {
-	delay := c.link.table.GetLinkDelay(c.link.from.Site, c.link.to.Site)
-	if delay == 0 && len(c.delayed) == 0 && !c.link.isCut() {
+	delay := c.link.getDelay(c.relay)
+	if delay == 0 && len(c.delayed) == 0 && !c.link.isCut(c.relay) {
 		return nil
 	}
 	releaseTime := (clock.GetUptime() + delay).Round(delayResolution)
@@ -55,7 +90,7 @@ func (c *connection) getDelayedBuffer() *frameBuffer {
 // releaseDelayed sends the frames whose delay has ended by now.
 func (c *connection) releaseDelayed(now time.Duration) {
 	c.mutex.Lock()
-	if len(c.delayed) > 0 && c.link.isCut() {
+	if len(c.delayed) > 0 && c.link.isCut(c.relay) {
 		scheduler.schedule(c, (now + cutPollInterval).Truncate(cutPollInterval), (*connection).releaseDelayed)
 		c.mutex.Unlock()
 		return

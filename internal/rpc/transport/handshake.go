@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/rpc/security"
@@ -21,6 +22,8 @@ const (
 	connectTimeout = time.Second
 	// handshakeTimeout allows for a peer that hundreds of nodes dial at once.
 	handshakeTimeout = 5 * time.Second
+	// handshakeRoundTrips is the length of runHandshake at the dialler.
+	handshakeRoundTrips = 2
 )
 
 // session is an authenticated connection before any frame has been exchanged.
@@ -30,6 +33,8 @@ type session struct {
 	credential *security.Credential
 	// version is the negotiated one, and clusterVersion the server's Network.GetClusterVersion.
 	version, clusterVersion protocol.Version
+	// relay is nil on a direct connection.
+	relay *cluster.Node
 }
 
 func dialSession(ctx context.Context, address string, config *tls.Config) (*session, error) {

@@ -27,6 +27,7 @@ const (
 	MethodMetadataFindRemoval       Method = 19
 	MethodMetadataAnnounce          Method = 20
 	MethodMetadataRetainScan        Method = 21
+	MethodMetadataReadEvents        Method = 31
 	MethodCompressedReplicaMessage  Method = 39
 )
 
@@ -61,14 +62,17 @@ const (
 	MethodClientReleaseAdvisoryLock Method = 78 // AdvisoryLockRequest, codec.Empty
 	MethodClientLocate              Method = 79 // Read, DataReply with Locations as JSON
 	MethodClientScan                Method = 80 // ScanRequest, ScanReply
-	MethodClientUsage               Method = 81 // codec.Empty, object.Usage
+	MethodClientUsage               Method = 81 // codec.Empty, object.UsageReply
 	MethodClientRenew               Method = 82 // binding.Renewal, binding.Grant
 	MethodClientPollInvalidations   Method = 83 // binding.Renewal, binding.Grant
 	MethodClientDirectoryTimes      Method = 84 // object.DirectoryTimesRequest, object.DirectoryTimesReply
 	MethodClientReadLayout          Method = 85 // LayoutRequest, Value
 	MethodClientFindFile            Method = 86 // FindFileRequest, FindFileReply
+	MethodClientReadEvents          Method = 91 // object.EventRequest, object.EventPage
+	MethodClientPolicies            Method = 92 // PoliciesRequest, PoliciesReply
+	MethodClientPin                 Method = 93 // PinRequest, SnapshotReply
 	MethodClientLoadHomes           Method = 94 // Read, LoadHomesReply
-	MethodClientRetainBlocks        Method = 95 // Value, codec.Empty
+	MethodClientRetainBlocks        Method = 95 // Value, RetentionReply
 )
 
 // Administration has 110-139. Package admin declares the procedures.
@@ -86,6 +90,9 @@ const (
 	MethodAdminConfirmRedundancy Method = 130
 	MethodAdminPing              Method = 139 // The reader goroutine answers it with an empty reply.
 )
+
+// methodProbeLink carries a linkProbe, and has an empty reply.
+const methodProbeLink Method = 254
 
 // methodPiece carries a piece of a striped message.
 const methodPiece Method = 255

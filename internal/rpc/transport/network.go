@@ -9,9 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/rpc/peerhealth"
 	"tierstore.example/tierstore/internal/rpc/security"
 )
 
@@ -30,6 +33,8 @@ type Config struct {
 	// AdmitClient, unless it is nil, precedes each call of a client, except to AccessObserver methods and MethodAdminBootstrap.
 	// It may block the client's connection. False means that the node cannot know who is revoked, and fails the call.
 	AdmitClient func() bool
+	// Audit, unless it is nil, receives each AuditEvent. It must not block.
+	Audit func(AuditEvent)
 }
 
 // Network is a node's endpoint. It is safe for concurrent use.
@@ -51,6 +56,11 @@ type Network struct {
 	clusterVersion atomic.Uint32
 	// stripedLinks maps a cluster.NodeID to its *stripedLink.
 	stripedLinks sync.Map
+	// routes is indexed by site.
+	routes         [cluster.SiteCount]atomic.Pointer[route]
+	failedRelays   peerhealth.Table
+	forwardedCount atomic.Int64
+	linkProbeSlots *semaphore.Weighted
 
 	mutex    sync.Mutex
 	dialled  []*Peer
@@ -80,6 +90,16 @@ func New(config Config) (*Network, error) {
 	n.local.network, n.dialSlots = n, newDialSlots()
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.Handle(methodPiece, AccessNode, n.handlePiece)
+	n.linkProbeSlots = semaphore.NewWeighted(maxRunningLinkProbes)
+	n.Handle(methodProbeLink, AccessNode, n.handleLinkProbe)
+	for site := range cluster.SiteCount {
+		n.setRoute(site, false)
+	}
+	for site := range cluster.SiteCount {
+		if site != n.self.Site {
+			go (&linkMonitor{network: n, site: site}).run()
+		}
+	}
 	go n.acceptConnections()
 	return n, nil
 }
@@ -129,6 +149,17 @@ func (n *Network) Call(
 	return callAndWait(ctx, n.getCallStarter(to, class), method, request, response)
 }
 
+// Connect starts to dial a node unless it has a connection of class, so that a later request need not wait for that.
+func (n *Network) Connect(to cluster.NodeID, class TrafficClass) {
+	if to == n.self.Node {
+		return
+	}
+	if peer := n.getPeer(to, class); peer != nil {
+		// A peer that is down is being dialled already.
+		_, _ = peer.getConnection()
+	}
+}
+
 // IsDown reports whether requests to a node currently fail without being sent.
 func (n *Network) IsDown(to cluster.NodeID, class TrafficClass) bool {
 	if to == n.self.Node {
@@ -171,11 +202,16 @@ func (id unknownNode) startCall(Method, codec.Message, time.Duration, func([]byt
 	return nil, 0, fmt.Errorf("%w: node %d is not in the cluster map, or the network is closed", ErrNotSent, id)
 }
 
-func (n *Network) findNode(id cluster.NodeID) *cluster.Node {
+func (n *Network) getMap() *cluster.Map {
 	if source := n.mapSource.Load(); source != nil {
-		if node := (*source).GetMap().GetNode(id); node != nil {
-			return node
-		}
+		return (*source).GetMap()
+	}
+	return n.config.Initial
+}
+
+func (n *Network) findNode(id cluster.NodeID) *cluster.Node {
+	if node := n.getMap().GetNode(id); node != nil {
+		return node
 	}
 	return n.config.Initial.GetNode(id)
 }

@@ -30,9 +30,13 @@ const (
 	redialIntervalPerNode = 2 * time.Millisecond
 	// redialIdleTimeout ends background dialling when nothing uses the peer.
 	redialIdleTimeout = 10 * time.Second
+	idleCloseDelay    = time.Second
 )
 
-var errLinkCut = errors.New("link is cut by fault injection")
+var (
+	errLinkCut = errors.New("link is cut by fault injection")
+	errIdle    = errors.New("closed for lack of requests")
+)
 
 // Peer is one connection to a node, dialled on first use and again after it
 // breaks. Requests queue during the first attempt. After a failed attempt they
@@ -118,6 +122,18 @@ func (p *Peer) Close() {
 	}
 }
 
+// DisconnectIfIdle closes the connection if it has no pending call, and no call has started since the last
+// DisconnectIfIdle. The next request dials again. It reports whether it has closed one.
+func (p *Peer) DisconnectIfIdle() bool {
+	c := p.current.Load()
+	if c == nil || !c.calls.checkIdle() || !p.current.CompareAndSwap(c, nil) {
+		return false
+	}
+	// A request may have chosen c just before.
+	time.AfterFunc(idleCloseDelay, func() { c.close(errIdle) })
+	return true
+}
+
 func (p *Peer) startCall(method Method, request codec.Message, timeout time.Duration, done func([]byte, error)) (*callTable, uint32, error) {
 	c, err := p.getConnection()
 	if err != nil {
@@ -155,7 +171,7 @@ func (p *Peer) createConnection() *connection {
 }
 
 func (p *Peer) dial(kind dialKind) (*session, error) {
-	if p.network != nil && p.network.isCut(p.id) {
+	if p.network != nil && p.network.isCut(p.id) && !p.network.isRelayed(p.site) {
 		return nil, errLinkCut
 	}
 	if p.network == nil {
@@ -165,7 +181,7 @@ func (p *Peer) dial(kind dialKind) (*session, error) {
 	defer p.acquireDialSlot(kind)()
 	ctx, cancel := context.WithTimeout(p.ctx, time.Duration(p.getTimeoutFactor())*handshakeTimeout)
 	defer cancel()
-	established, err := dialSession(ctx, p.getAddress(), addProtocol(p.identity.NewClientConfig(p.id)))
+	established, err := p.dialRoute(ctx)
 	if err != nil || p.network == nil {
 		return established, err
 	}

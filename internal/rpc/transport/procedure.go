@@ -51,7 +51,7 @@ func (p Procedure[Input, Output]) Handle(network *Network, handler func(context.
 		}
 		go func() {
 			defer func() { <-slots }()
-			response, err := p.serve(request, handler)
+			response, err := p.serve(network, request, handler)
 			if err != nil {
 				request.Fail(err)
 			} else {
@@ -61,7 +61,7 @@ func (p Procedure[Input, Output]) Handle(network *Network, handler func(context.
 	})
 }
 
-func (p Procedure[Input, Output]) serve(request *Request, handler func(context.Context, Input) (Output, error)) ([]byte, error) {
+func (p Procedure[Input, Output]) serve(network *Network, request *Request, handler func(context.Context, Input) (Output, error)) ([]byte, error) {
 	var encoded envelope
 	var decoded Input
 	err := codec.Decode(request.Payload, &encoded)
@@ -79,6 +79,9 @@ func (p Procedure[Input, Output]) serve(request *Request, handler func(context.C
 		defer cancel()
 	}
 	response, err := handler(ctx, decoded)
+	if p.access == AccessAdmin && network.config.Audit != nil {
+		network.config.Audit(AuditEvent{Credential: request.Credential, RemoteHost: request.GetRemoteHost(), Method: p.method, Input: encoded.data, Err: err})
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -94,6 +94,10 @@ type sendQueue struct {
 	minRoundTrip, roundTripExpiry time.Duration
 	// pacedUntil is the time before which the replyPacer allows no small write.
 	pacedUntil time.Duration
+	// pingedAt is when the unanswered ping of appendTimedPing was written, or zero.
+	pingedAt time.Duration
+	// hasPendingPong keeps pending from waiting, which the peer would take for a queue.
+	hasPendingPong bool
 }
 
 // enqueue encodes a frame unless limitBytes are queued. It never blocks.
@@ -123,6 +127,7 @@ func (c *connection) enqueue(header frameHeader, message codec.Message, limitByt
 		buffer.reservedBytes += header.reservedBytes
 	}
 	c.queuedBytes.Add(int64(len(buffer.data) - previousBytes))
+	c.hasPendingPong = c.hasPendingPong || header.kind == framePong
 	c.startProbing()
 	c.flushAndUnlock(flushFrame)
 	return err
@@ -208,7 +213,10 @@ func (c *connection) flushAndUnlock(reason flushReason) {
 // writePending releases c.mutex while it writes. On a failure it returns false
 // and leaves the socket to report the error again to the writer goroutine.
 func (c *connection) writePending(mayBlock bool) (isComplete bool) {
-	c.pending, c.flushing = c.flushing[:0], c.pending
+	if c.mayLinger() {
+		c.appendTimedPing(clock.GetUptime())
+	}
+	c.pending, c.flushing, c.hasPendingPong = c.flushing[:0], c.pending, false
 	c.mutex.Unlock()
 	isComplete = true
 	unflushedBytes := 0

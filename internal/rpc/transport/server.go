@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/rpc/security"
 )
@@ -43,6 +44,7 @@ func (n *Network) acceptConnections() {
 			if err == nil {
 				err = n.serveSession(established)
 			}
+			n.auditHandshake(tcp.RemoteAddr(), err)
 			// A peer that gives up during the handshake is not worth a log line.
 			if err != nil && n.ctx.Err() == nil && !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, syscall.EPIPE) {
 				logLimiter.Do(func() { n.config.Logger.Warn("connection refused", "remote", tcp.RemoteAddr(), "error", err) })
@@ -57,6 +59,11 @@ func (n *Network) serveSession(established *session) error {
 		established.socket.Close()
 		return err
 	}
+	serverName := established.tls.ConnectionState().ServerName
+	if target := parseServerName(serverName, relayTargetPrefix); target != 0 {
+		return n.forwardSession(established, target)
+	}
+	established.relay = n.findNode(parseServerName(serverName, relayViaPrefix))
 	c := newConnection(n, nil)
 	n.configureConnection(c, remote)
 	n.mutex.Lock()
@@ -68,14 +75,7 @@ func (n *Network) serveSession(established *session) error {
 	n.accepted[c] = struct{}{}
 	n.mutex.Unlock()
 	// A node that dials has returned, so there is no need to wait for a redial interval.
-	for class := range classCount {
-		if peer := n.findPeer(remote.Node, class); peer != nil && peer.current.Load() == nil {
-			select {
-			case peer.redialNow <- struct{}{}:
-			default:
-			}
-		}
-	}
+	n.redialPeers(remote.Node)
 	if c.attach(established) {
 		c.readFrames()
 	}
@@ -83,6 +83,18 @@ func (n *Network) serveSession(established *session) error {
 	delete(n.accepted, c)
 	n.mutex.Unlock()
 	return nil
+}
+
+// redialPeers ends the redial interval of each connection to node id that is down.
+func (n *Network) redialPeers(id cluster.NodeID) {
+	for class := range classCount {
+		if peer := n.findPeer(id, class); peer != nil && peer.current.Load() == nil {
+			select {
+			case peer.redialNow <- struct{}{}:
+			default:
+			}
+		}
+	}
 }
 
 // checkPeerName refuses a node to which an old copy of the deployment directory has given the ID of another.
@@ -129,7 +141,7 @@ func (n *Network) CloseUnauthorized() {
 // it to registered, which may be nil.
 func (n *Network) dispatch(registered *registeredHandler, header frameHeader, request *Request, replier replier) {
 	sender := request.Credential
-	request.From, request.callID = sender.Node, header.callID
+	request.From, request.callID, request.method = sender.Node, header.callID, header.method
 	if header.kind == frameCall {
 		request.replier = replier
 	}
@@ -145,6 +157,7 @@ func (n *Network) dispatch(registered *registeredHandler, header frameHeader, re
 		request.Fail(fmt.Errorf("node %s has not read the revocations from the metadata service lately; its site may be starting or cut off: %w", n.self.Name, object.ErrUnavailable))
 	case sender.Node == 0 && n.config.Identity.IsRevoked(sender):
 		// CloseUnauthorized may come too late. An error would fail a client that can redial with a rotated certificate.
+		n.auditRefusal(request, n.config.Identity.Check(sender))
 		if c, isConnection := replier.(*connection); isConnection {
 			c.close(object.ErrPermission)
 		}

@@ -52,12 +52,15 @@ func newSocket(connection net.Conn) (*socket, error) {
 }
 
 // Close is idempotent.
-func (s *socket) Close() error {
+func (s *socket) Close() error { return s.detach().Close() }
+
+// detach ends the use of s, and returns its connection.
+func (s *socket) detach() *net.TCPConn {
 	wasClosed := s.isClosed.Swap(true)
 	if !wasClosed {
 		scheduler.removeSocket()
 	}
-	return s.TCPConn.Close()
+	return s.TCPConn
 }
 
 func (s *socket) Read(destination []byte) (int, error) {

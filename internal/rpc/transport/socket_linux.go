@@ -52,6 +52,15 @@ func (s *socket) getMinRoundTrip() (roundTrip time.Duration) {
 	return roundTrip
 }
 
+// delayAcknowledgements lets the next write carry the acknowledgement of what arrives before it.
+func (s *socket) delayAcknowledgements() {
+	// It fails only on a closed socket.
+	_ = s.raw.Control(func(descriptor uintptr) {
+		var isQuick int32
+		_, _, _ = syscall.RawSyscall6(syscall.SYS_SETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0)
+	})
+}
+
 func (s *socket) readDescriptor(descriptor uintptr) bool {
 	count, _, errno := syscall.RawSyscall6(syscall.SYS_RECVFROM, descriptor, uintptr(unsafe.Pointer(&s.readBuffer[0])), uintptr(len(s.readBuffer)), 0, 0, 0)
 	s.readErrno = errno

@@ -15,6 +15,8 @@ func (*socket) initializeRawSocket() error { return nil }
 // getMinRoundTrip returns zero, which means unknown.
 func (*socket) getMinRoundTrip() time.Duration { return 0 }
 
+func (*socket) delayAcknowledgements() {}
+
 // fillReadBuffer waits for input and sets s.unread.
 func (s *socket) fillReadBuffer() error {
 	count, err := s.TCPConn.Read(s.readBuffer)

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +9,7 @@ import (
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/codec/codectest"
+	"tierstore.example/tierstore/internal/test/virtualtime"
 )
 
 // UseAllStripes fixes the measured rate to a node, and returns the number of messages striped so far.
@@ -20,7 +20,7 @@ func (n *Network) UseAllStripes(to cluster.NodeID) uint64 {
 }
 
 func TestLostPiecesCostOneTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
 		queue := &new(Network).getStripedLink(1).stripes[1]
 		for _, step := range []struct {
 			name     string

@@ -88,6 +88,7 @@ type Request struct {
 	// replier is nil for a one-way message.
 	replier       replier
 	callID        uint32
+	method        Method
 	reservedBytes int64
 }
 
@@ -113,6 +114,9 @@ func (r *Request) Yield() {
 
 // Fail completes the call with the text of err and the object.SentinelErrors that it matches.
 func (r *Request) Fail(err error) {
+	if c, isRemote := r.replier.(*connection); isRemote && c.network != nil {
+		c.network.auditRefusal(r, err)
+	}
 	if r.replier != nil {
 		r.replier.sendReply(frameHeader{kind: frameError, callID: r.callID, reservedBytes: r.reservedBytes}, newRemoteError(err))
 	}

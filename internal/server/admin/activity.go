@@ -16,7 +16,11 @@ import (
 )
 
 // ActivityRequest asks for the samples that WriteActivity and the status page use.
-var ActivityRequest = StatusRequest{SamplePrefixes: []string{"tierstore_client_", "process_cpu_seconds_total", "process_resident_memory_bytes"}}
+var ActivityRequest = StatusRequest{SamplePrefixes: []string{
+	"tierstore_client_", commitStageMetric, "process_cpu_seconds_total", "process_resident_memory_bytes",
+}}
+
+const commitStageMetric = "tierstore_metadata_commit_stage_seconds"
 
 // GetTierReads returns the reads that each tier has served on a node since it started.
 func (s *NodeStatus) GetTierReads() [object.TierCount]float64 {
@@ -92,6 +96,25 @@ func (s sampleSet) writeRow(table io.Writer, label string) {
 		s["process_cpu_seconds_total"], FormatBytes(int64(s["process_resident_memory_bytes"])))
 }
 
+// writeCommitStages writes the quantiles of each stage that has samples, in the order of a commit.
+func (s sampleSet) writeCommitStages(output io.Writer) {
+	var parts []string
+	for _, stage := range []string{"pack", "queue", "sync", "execution", "stability"} {
+		buckets := make(sampleSet)
+		for key, count := range s {
+			if name, hasStage := strings.CutSuffix(key, `, stage="`+stage+`"}`); hasStage {
+				buckets[name+"}"] = count
+			}
+		}
+		if median := buckets.formatQuantile(commitStageMetric, 0.5); median != "-" {
+			parts = append(parts, fmt.Sprintf("%s %s/%s", stage, median, buckets.formatQuantile(commitStageMetric, 0.99)))
+		}
+	}
+	if len(parts) > 0 {
+		fmt.Fprintf(output, "\nStages of the log, as p50/p99: %s\n", strings.Join(parts, ", "))
+	}
+}
+
 // WriteActivity writes the rates and latencies between two answers to ActivityRequest.
 func WriteActivity(output io.Writer, previous, current *ClusterStatus, listsNodes bool) error {
 	fmt.Fprintf(output, "%s  serving: %s  survives a site plus a node: %s\nRates are per second, and latencies in ms on the node.\n\n",
@@ -115,5 +138,6 @@ func WriteActivity(output io.Writer, previous, current *ClusterStatus, listsNode
 		siteRates.writeRow(table, fmt.Sprintf("site %d (%d/%d)", site, current.Sites[site].ServingNodeCount, current.Sites[site].NodeCount))
 	}
 	total.writeRow(table, "total")
+	total.writeCommitStages(table)
 	return table.Flush()
 }

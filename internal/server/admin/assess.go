@@ -42,6 +42,8 @@ func Assess(clusterMap *cluster.Map, reports []NodeReport, now time.Time) *Clust
 	}
 	status.assessPartitions(clusterMap, reportsByID)
 	status.assessEvidence()
+	status.assessLinks()
+	status.assessSecrets()
 	for index := range reports {
 		reports[index].Condition = reports[index].getCondition()
 	}
@@ -68,6 +70,9 @@ func (s *ClusterStatus) addNode(report *NodeReport) {
 	}
 	if stall := report.Status.Stall; stall != "" && !slices.Contains(s.Risks, stall) {
 		s.Risks = append(s.Risks, stall)
+	}
+	if warning := "erasure coding is paused: " + report.Status.EncodingProblem; report.Status.EncodingProblem != "" && !slices.Contains(s.Warnings, warning) {
+		s.Warnings = append(s.Warnings, warning)
 	}
 	if report.IsServing() {
 		s.IsServing = true

@@ -7,13 +7,14 @@ import (
 	"tierstore.example/tierstore/internal/base/cluster"
 )
 
-// LostDisk names a process whose blocks may be unavailable: it does not answer, or it
+// LostDisk names a process whose blocks may be unavailable: it does not answer, has lost a disk, or
 // started without blocks. Only holders count under-replicated blocks, so a block whose
 // copies were all on such disks shows only in a check of the metadata's references.
 type LostDisk struct {
-	Node        cluster.NodeID `json:"node"`
-	Incarnation uint64         `json:"incarnation"`
-	IsAbsent    bool           `json:"absent,omitempty"`
+	Node cluster.NodeID `json:"node"`
+	// Incarnation is that of the process, XOR its storage epoch, so that each loss of a disk needs its own check.
+	Incarnation uint64 `json:"incarnation"`
+	IsAbsent    bool   `json:"absent,omitempty"`
 }
 
 // ReferenceCheck is what checks of the metadata's references have shown.
@@ -28,7 +29,7 @@ func (r *NodeReport) getLostDisk() (disk LostDisk, isLost bool) {
 	if r.Status == nil {
 		return LostDisk{Node: r.ID, Incarnation: r.Incarnation, IsAbsent: true}, true
 	}
-	return LostDisk{Node: r.ID, Incarnation: r.Status.Incarnation}, r.Status.HasStartedEmpty
+	return LostDisk{Node: r.ID, Incarnation: r.Status.Incarnation ^ r.Status.StorageEpoch}, r.Status.HasStartedEmpty
 }
 
 // ListLostDisks returns the lost disks that a check of the references has covered, and the others.

@@ -24,7 +24,7 @@ func NewStatusPage(getStatus func(context.Context, StatusRequest) (*ClusterStatu
 			Status *ClusterStatus
 			Error  error
 		}
-		page.Status, page.Error = getStatus(request.Context(), StatusRequest{SamplePrefixes: []string{"tierstore_client_reads_total"}})
+		page.Status, page.Error = getStatus(request.Context(), StatusRequest{SamplePrefixes: []string{"tierstore_client_reads_total"}, NeedsDiagnosis: true})
 		header := writer.Header()
 		header.Set("Content-Type", "text/html; charset=utf-8")
 		header.Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; img-src data:; frame-ancestors 'none'")

@@ -16,6 +16,10 @@ type None struct{}
 type StatusRequest struct {
 	// SamplePrefixes selects the Prometheus samples to include, by name.
 	SamplePrefixes []string `json:"sample_prefixes,omitempty"`
+	// NeedsDiagnosis asks for the Diagnosis of a status.
+	NeedsDiagnosis bool `json:"needs_diagnosis,omitempty"`
+	// ReloadsSecrets makes a node read its secret file first, instead of within 2 s.
+	ReloadsSecrets bool `json:"reloads_secrets,omitempty"`
 }
 
 // DrainRequest starts or cancels moving all replicas off a node.
@@ -44,7 +48,7 @@ var (
 		transport.MethodAdminSetDraining, transport.AccessAdmin)
 	RemoveNode = transport.NewProcedure[cluster.NodeID, None](
 		transport.MethodAdminRemoveNode, transport.AccessAdmin)
-	// ConfirmRedundancy takes the incarnation of the node under which the cluster had no risk.
+	// ConfirmRedundancy takes the LostDisk.Incarnation of the node under which the cluster had no risk.
 	ConfirmRedundancy = transport.NewProcedure[uint64, None](transport.MethodAdminConfirmRedundancy, transport.AccessNode)
 	// Revoke takes certificate serials, and returns all that are revoked.
 	Revoke = transport.NewProcedure[[]string, []string](transport.MethodAdminRevoke, transport.AccessAdmin)

@@ -6,6 +6,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/protocol"
+	"tierstore.example/tierstore/internal/storage/blockstore"
 )
 
 // NodeStatus is what a node reports about itself.
@@ -26,6 +27,8 @@ type NodeStatus struct {
 	DiskCacheBytes    int64     `json:"disk_cache_bytes"`
 	BlockCount        int64     `json:"block_count"`
 	BlockBytes        int64     `json:"block_bytes"`
+	// Secrets has no secret itself.
+	Secrets SecretStatus `json:"secrets,omitzero"`
 	// IsRedundancyFull says that every block on the node has all its replicas.
 	IsRedundancyFull      bool  `json:"redundancy_full"`
 	UnderReplicatedBlocks int64 `json:"under_replicated_blocks"`
@@ -39,10 +42,19 @@ type NodeStatus struct {
 	IsDiskFull bool `json:"disk_full"`
 	// IsDiskStalled says that an operation on the node's blocks has not returned in time.
 	IsDiskStalled bool `json:"disk_stalled,omitempty"`
+	// Disks describes the block directories, if the node has any. StorageEpoch changes when it loses one.
+	Disks        []blockstore.DiskStatus `json:"disks,omitempty"`
+	StorageEpoch uint64                  `json:"storage_epoch,omitempty"`
+	// CacheProblem says why the disk cache in a directory of its own does not work.
+	CacheProblem string `json:"cache_problem,omitempty"`
+	// EncodingProblem says why erasure coding, which the node has on, writes no stripes.
+	EncodingProblem string `json:"encoding_problem,omitempty"`
 	// Failure says why the node's metadata replica or one of its executors has stopped.
 	Failure string `json:"failure,omitempty"`
 	// ReplacedEntriesPath is a file in which the node has saved writes that may have been acknowledged and then lost.
 	ReplacedEntriesPath string `json:"replaced_entries_path,omitempty"`
+	// RelayedSites lists the sites that the node reaches only through the third site.
+	RelayedSites []int `json:"relayed_sites,omitempty"`
 	// Incarnation is that of the process, which the cluster map may not have yet.
 	Incarnation uint64 `json:"incarnation"`
 	// MapVersion is the cluster map that IsRedundancyFull refers to. IsMapAssessed says that
@@ -51,7 +63,7 @@ type NodeStatus struct {
 	IsMapAssessed bool   `json:"map_assessed"`
 	// IsChangingVoters says that the node knows of an unfinished replacement of a voter.
 	IsChangingVoters bool `json:"changing_voters,omitempty"`
-	// HasStartedEmpty says that the node has started without blocks, or with known damage, since the cluster was last fully redundant.
+	// HasStartedEmpty says that the node has lost a disk, or has started without blocks or with known damage, since the cluster was last fully redundant.
 	HasStartedEmpty bool `json:"started_empty"`
 	// References is set on the nodes that assess the cluster in the background.
 	References ReferenceCheck `json:"references,omitzero"`
@@ -59,6 +71,8 @@ type NodeStatus struct {
 	Details map[string]any `json:"details,omitempty"`
 	// Samples holds the requested Prometheus samples, keyed as name{label="value"}.
 	Samples map[string]float64 `json:"samples,omitempty"`
+	// Diagnosis is nil in a ClusterStatus, which has the sum.
+	Diagnosis *Diagnosis `json:"diagnosis,omitempty"`
 }
 
 // NodeReport is a node's entry in the cluster map with its answer, if any.
@@ -166,6 +180,8 @@ type ClusterStatus struct {
 	Partitions            PartitionStatus               `json:"partitions"`
 	Sites                 [cluster.SiteCount]SiteStatus `json:"sites"`
 	Nodes                 []NodeReport                  `json:"nodes"`
+	// Diagnosis is nil unless it was requested from a node of this release.
+	Diagnosis *Diagnosis `json:"diagnosis,omitempty"`
 }
 
 // FindNode returns the report of the node called name, or nil.

@@ -70,12 +70,13 @@ func (s *ClusterStatus) WriteText(output io.Writer, listsAllNodes bool) error {
 		usage := "-\t-\t-\t-\t-"
 		if status := node.Status; status != nil {
 			usage = fmt.Sprintf("%s\t%s\t%s\t%v\t%s", formatSeconds(status.UptimeSeconds),
-				FormatBytes(status.BlockBytes), FormatBytes(status.DiskFreeBytes), status.Versions, status.Release)
+				FormatBytes(status.BlockBytes), FormatBytes(status.getFreeBytes()), status.Versions, status.Release)
 		}
 		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%d\t%s\n", node.Name, node.Site, node.Address, node.GetRole(), node.Condition, node.PartitionCount, usage)
 	}
 	if omittedCount > 0 {
 		fmt.Fprintf(table, "%d serving nodes are not listed; pass --all to list them.\n", omittedCount)
 	}
+	s.writeDiskTable(table, listsAllNodes)
 	return table.Flush()
 }

@@ -9,8 +9,11 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"time"
 
+	"tierstore.example/tierstore/internal/base/audit"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/slowlog"
 	"tierstore.example/tierstore/internal/base/yamlfile"
 	"tierstore.example/tierstore/internal/frontend/s3"
 	metadata "tierstore.example/tierstore/internal/metadata/service"
@@ -25,9 +28,10 @@ type Node struct {
 	// HTTPListen is the HTTPS address for metrics, health and the status page.
 	HTTPListen    string `yaml:"http_listen,omitempty"`
 	DataDirectory string `yaml:"data_directory"`
+	Hardware      `yaml:",inline"`
 	// CredentialFile holds the certificate, which determines the node's ID and site.
 	CredentialFile string `yaml:"credential_file"`
-	// SecretFile holds the key, equal on all nodes, that signs the extents given to clients.
+	// SecretFile holds the security.Secrets, equal on all nodes, that sign the extents given to clients.
 	SecretFile string `yaml:"secret_file"`
 	// MembersFile holds Members.
 	MembersFile string `yaml:"members_file"`
@@ -54,6 +58,9 @@ type Settings struct {
 	Metadata     metadata.Tuning     `yaml:"metadata,omitempty"`
 	Storage      storage.Tuning      `yaml:"storage,omitempty"`
 	Limits       objectserver.Limits `yaml:"limits,omitempty"`
+	// SlowRequestThreshold is the duration from which a client's request is logged.
+	SlowRequestThreshold time.Duration `yaml:"slow_request_threshold,omitempty"`
+	Audit                audit.Config  `yaml:"audit,omitempty"`
 	// S3, if set, starts an S3 endpoint.
 	S3 *s3.Config `yaml:"s3,omitempty"`
 }
@@ -109,7 +116,7 @@ func (s *Settings) Validate() error {
 	if min(s.Limits.MaxReads, s.Limits.MaxCommits, s.Limits.MaxBufferMiB) < 0 {
 		return fmt.Errorf("limits are %+v, expected none to be negative: %w", s.Limits, object.ErrInvalid)
 	}
-	return errors.Join(s.Metadata.Validate(), s.Storage.Validate())
+	return errors.Join(s.Metadata.Validate(), s.Storage.Validate(), s.Audit.Validate(), slowlog.CheckThreshold("slow_request_threshold", s.SlowRequestThreshold))
 }
 
 // CheckProduction rejects the switches that turn a mechanism off in order to measure it.
@@ -168,6 +175,7 @@ func loadNode(path string, file any, node *Node, checkSettings func() error) (*N
 		}
 		*field.path = yamlfile.ResolvePath(path, *field.path)
 	}
+	problems = append(problems, node.resolveHardware(path))
 	if s3 := node.S3; s3 != nil {
 		s3.TLSCertificateFile, s3.TLSKeyFile = yamlfile.ResolvePath(path, s3.TLSCertificateFile), yamlfile.ResolvePath(path, s3.TLSKeyFile)
 	}

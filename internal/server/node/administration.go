@@ -53,9 +53,14 @@ func (n *Node) startAdministration() error {
 	n.runInBackground(n.checkCredentials)
 	n.runInBackground(n.runAssessor)
 	n.runInBackground(n.watchClusterVersion)
+	n.runInBackground(n.publishDescription)
+	n.runInBackground(n.slowLog.Run)
+	n.runInBackground(n.rotateWindows)
+	n.runInBackground(n.measureUsage)
 	if n.self.Metadata {
 		admin.Bootstrap.Handle(n.network, n.handleBootstrap)
 		n.runInBackground(n.bootstrapWithToken)
+		n.runInBackground(n.confirmRevocations)
 	}
 	if n.self.Joined {
 		n.runInBackground(n.joinCluster)
@@ -74,7 +79,7 @@ func (n *Node) refreshRevocations(ctx context.Context) {
 			interval = retryInterval
 			continue
 		}
-		n.clientGate.recordReading(start, n.router.IsServing)
+		n.clientGate.recordLaterReading(start, n.router.IsServing)
 		if len(serials) > revokedCount {
 			revokedCount = len(serials)
 			n.network.CloseUnauthorized()
@@ -83,6 +88,26 @@ func (n *Node) refreshRevocations(ctx context.Context) {
 			n.logger.Warn("cannot add this node's revoked certificates to the cluster's list", "error", err)
 		}
 		interval = max(0, start+revocationRefreshInterval-clock.Now())
+	}
+}
+
+// confirmRevocations keeps the list valid while refreshRevocations waits for a lease. In a starved
+// cluster most leases have ended when their grants arrive. See journal/starvation.md.
+func (n *Node) confirmRevocations(ctx context.Context) {
+	const minAge = 2 * revocationRefreshInterval
+	for interval := minAge; clock.Sleep(ctx, interval) == nil; {
+		reading, local := n.clientGate.current.Load(), n.service.GetReplica()
+		if reading == nil || local == nil {
+			continue
+		}
+		age := clock.Now() - reading.startedAt
+		interval = max(minAge-age, startupPollInterval)
+		if age < minAge {
+			continue
+		}
+		if record, currentAt, ok := local.TryLookupRecent(revocationsKey); ok && n.revocations.hasVersion(record.GetVersion()) {
+			n.clientGate.recordLaterReading(currentAt, n.router.IsServing)
+		}
 	}
 }
 
@@ -118,6 +143,9 @@ func (n *Node) getNodeStatus(ctx context.Context, request admin.StatusRequest) (
 	ctx, cancel := context.WithTimeout(ctx, diskProbeTimeout)
 	defer cancel()
 	n.store.ProbeDisk(ctx)
+	if request.ReloadsSecrets {
+		n.reloadSecrets()
+	}
 	credential, stored := n.identity.GetCredential(), n.store.GetStatus()
 	status := &admin.NodeStatus{
 		Release: n.config.Release, Versions: protocol.GetSupported(),
@@ -127,11 +155,16 @@ func (n *Node) getNodeStatus(ctx context.Context, request admin.StatusRequest) (
 		BlockCount: stored.BlockCount, BlockBytes: stored.BlockBytes, IsRedundancyFull: stored.IsRedundancyFull,
 		UnderReplicatedBlocks: stored.UnderReplicatedBlocks, RepairedBlocks: stored.RepairedBlocks,
 		MisplacedBlocks: stored.MisplacedBlocks, DamagedBlocks: stored.DamagedBlocks,
-		Details: map[string]any{"storage": stored}, Stall: n.router.GetStall(),
+		Details: map[string]any{"storage": stored}, Stall: n.router.GetStall(), EncodingProblem: stored.EncodingProblem,
 	}
 	status.Incarnation, status.HasStartedEmpty = n.router.GetIncarnation(), stored.MayHaveLostBlocks
-	status.IsDiskStalled = stored.IsDiskStalled
+	status.IsDiskStalled, status.Disks, status.StorageEpoch = stored.IsDiskStalled, stored.Disks, stored.StorageEpoch
+	if n.config.CacheDirectory != "" {
+		status.CacheProblem = stored.DiskCacheProblem
+	}
 	status.MapVersion, status.IsMapAssessed = stored.MapVersion, stored.IsMapAssessed
+	status.Secrets = n.secrets.getStatus()
+	status.RelayedSites = n.network.GetRelayedSites()
 	if latest := n.safety.latest.Load(); latest != nil {
 		status.References = latest.references
 	}
@@ -151,6 +184,9 @@ func (n *Node) getNodeStatus(ctx context.Context, request admin.StatusRequest) (
 				status.LoadingPartitionCount++
 			}
 		}
+	}
+	if request.NeedsDiagnosis {
+		status.Diagnosis = n.getDiagnosis()
 	}
 	var err error
 	status.Samples, err = n.gatherSamples(request.SamplePrefixes)
@@ -181,6 +217,10 @@ func (n *Node) getClusterStatus(ctx context.Context, request admin.StatusRequest
 	group.Wait()
 	status := admin.Assess(clusterMap, reports, time.Now())
 	status.ReportedBy = n.self.Name
+	if request.NeedsDiagnosis {
+		status.MergeDiagnoses()
+		n.withholdKeysIfStale(status.Diagnosis)
+	}
 	return status, nil
 }
 

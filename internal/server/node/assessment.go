@@ -136,9 +136,8 @@ func (n *Node) announceRedundancy(ctx context.Context, disks []admin.LostDisk) {
 }
 
 func (n *Node) confirmRedundancy(_ context.Context, incarnation uint64) (admin.None, error) {
-	if incarnation == n.router.GetIncarnation() {
-		n.store.ConfirmRedundancy()
-	}
+	// The result is the current epoch only if incarnation, an admin.LostDisk.Incarnation, is of this process too.
+	n.store.ConfirmRedundancy(incarnation ^ n.router.GetIncarnation())
 	return admin.None{}, nil
 }
 

@@ -38,7 +38,7 @@ func startPlainNodes(t *testing.T, c *localcluster.Cluster, names ...string) (ki
 }
 
 func TestEmptyDisksCreateClusterOnlyOnRequest(t *testing.T) {
-	c, err := localcluster.Create(t.TempDir(), localclustertest.GetBinary(t), localcluster.Options{})
+	c, err := localcluster.Create(localclustertest.CreateDirectory(t), localclustertest.GetBinary(t), localcluster.Options{})
 	require.NoError(t, err)
 	var names []string
 	for _, node := range c.Nodes {
@@ -90,7 +90,7 @@ func TestEmptyDisksCreateClusterOnlyOnRequest(t *testing.T) {
 }
 
 func TestBootstrapIsRefusedWithOldMemberList(t *testing.T) {
-	c, err := localcluster.Create(t.TempDir(), localclustertest.GetBinary(t), localcluster.Options{})
+	c, err := localcluster.Create(localclustertest.CreateDirectory(t), localclustertest.GetBinary(t), localcluster.Options{})
 	require.NoError(t, err)
 	membersPath := filepath.Join(c.GetNodeDirectory("s0n0"), "members.yaml")
 	oldMembers := readFile(t, membersPath)

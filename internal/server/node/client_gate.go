@@ -1,6 +1,7 @@
 package node
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 // clientGate admits the calls of clients while the revocation list is valid. Its zero value admits none.
 type clientGate struct {
 	current atomic.Pointer[revocationReading]
+	// mutex orders the calls of recordLaterReading.
+	mutex sync.Mutex
 }
 
 // revocationReading is one successful read of the list.
@@ -37,6 +40,21 @@ func (g *clientGate) recordReading(startedAt time.Duration, canRefresh func() bo
 	if previous := g.current.Swap(&revocationReading{startedAt, canRefresh, make(chan struct{})}); previous != nil {
 		close(previous.replaced)
 	}
+}
+
+// recordLaterReading is recordReading unless the gate has a later one. It is safe for concurrent use.
+func (g *clientGate) recordLaterReading(startedAt time.Duration, canRefresh func() bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if previous := g.current.Load(); previous == nil || previous.startedAt < startedAt {
+		g.recordReading(startedAt, canRefresh)
+	}
+}
+
+// isValid reports whether the list admits clients without a wait.
+func (g *clientGate) isValid() bool {
+	reading := g.current.Load()
+	return reading != nil && clock.Now()-reading.startedAt < revocationValidity
 }
 
 // isClosed reports whether the list is too old for calls to wait.

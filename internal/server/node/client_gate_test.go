@@ -32,3 +32,11 @@ func TestClientGateAdmitsOnlyUnderValidList(t *testing.T) {
 		require.Equal(t, testCase.expected, gate.admitClient(), testCase.name)
 	}
 }
+
+func TestSlowReadDoesNotReplaceALaterOne(t *testing.T) {
+	var gate clientGate
+	for _, startedAt := range []time.Duration{2 * time.Second, 3 * time.Second, time.Second} {
+		gate.recordLaterReading(startedAt, nil)
+	}
+	require.Equal(t, 3*time.Second, gate.current.Load().startedAt)
+}

@@ -95,7 +95,12 @@ func callGenerator(address string, identity *security.Identity) error {
 	// The server's verdict on the certificate arrives with the first read.
 	client := rpc.NewClient(connection)
 	defer client.Close()
-	return client.Call("Generator.ReadClock", true, new(time.Duration))
+	if err = client.Call("Generator.ReadClock", true, new(time.Duration)); err != nil {
+		// A verdict that arrives before the call shuts the client down. The connection repeats it.
+		_, readErr := connection.Read(make([]byte, 1))
+		return fmt.Errorf("%w; reading again: %v", err, readErr) //nolint:errorlint // readErr may be nil.
+	}
+	return nil
 }
 
 // writeTopology writes the topology of c's initial members with one more node, which never listens.

@@ -37,7 +37,7 @@ func (n *Node) openDataDirectory() error {
 	if err != nil {
 		return err
 	}
-	expected := fmt.Sprintf("%s%s-node%d", currentIdentityPrefix, n.members.ClusterID, n.self.ID)
+	expected := currentIdentityPrefix + n.getOwner()
 	for _, name := range names {
 		switch {
 		case name == expected || name == upgradeMarkerName || !strings.HasPrefix(name, identityPrefix):
@@ -49,6 +49,9 @@ func (n *Node) openDataDirectory() error {
 	}
 	if err := n.loadClusterVersion(names); err != nil {
 		return fmt.Errorf("data_directory %s: %w", directory, err)
+	}
+	if err := n.checkDisksPermitted(n.recordedVersion); err != nil {
+		return err
 	}
 	for _, name := range []string{expected, upgradeMarkerName} {
 		if err := os.WriteFile(filepath.Join(directory, name), nil, 0o600); err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/net/netutil"
 
+	"tierstore.example/tierstore/internal/base/audit"
 	"tierstore.example/tierstore/internal/rpc/transport"
 	"tierstore.example/tierstore/internal/server/admin"
 )
@@ -63,10 +64,16 @@ func (n *Node) requireAccess(access transport.Access, handler http.Handler) http
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		switch credential, err := n.identity.Verify(request.TLS.PeerCertificates, x509.ExtKeyUsageClientAuth); {
 		case err != nil:
+			n.auditHTTP(audit.Refusals, request, credential, err)
 			http.Error(writer, err.Error(), http.StatusUnauthorized)
 		case !access.Admits(credential):
-			http.Error(writer, fmt.Sprintf("credential %q may not read this path", credential.Name), http.StatusForbidden)
+			err = fmt.Errorf("credential %q may not read this path", credential.Name)
+			n.auditHTTP(audit.Refusals, request, credential, err)
+			http.Error(writer, err.Error(), http.StatusForbidden)
 		default:
+			if access == transport.AccessAdmin {
+				n.auditHTTP(audit.Administration, request, credential, nil)
+			}
 			handler.ServeHTTP(writer, request)
 		}
 	})

@@ -20,7 +20,7 @@ import (
 const objectCount = 30
 
 func TestDevCommandsKeepDataAcrossDownAndKill(t *testing.T) {
-	directory := t.TempDir()
+	directory := localclustertest.CreateDirectory(t)
 	runDev := func(arguments ...string) { runCommand(t, append([]string{"dev", "--dir", directory}, arguments...)...) }
 	runDev("up", "--detach")
 	c, err := localcluster.Open(directory)
@@ -123,7 +123,7 @@ func TestJoinedNodesReplaceDrainedOnes(t *testing.T) {
 }
 
 func TestNodeRefusesADirectoryThatIsNotItsOwn(t *testing.T) {
-	c, err := localcluster.Create(t.TempDir(), localclustertest.GetBinary(t), localcluster.Options{})
+	c, err := localcluster.Create(localclustertest.CreateDirectory(t), localclustertest.GetBinary(t), localcluster.Options{})
 	require.NoError(t, err)
 	for name, expected := range map[string]string{
 		"identity-v1-" + c.Members.ClusterID + "-node2": "belongs to another node or cluster",

@@ -12,6 +12,8 @@ import (
 	"github.com/prometheus/common/expfmt"
 
 	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/diskio"
+	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/protocol"
 )
 
@@ -52,6 +54,16 @@ func (n *Node) registerMetrics() {
 		ConstLabels: prometheus.Labels{"release": n.config.Release},
 	}, func() float64 { return 1 }))
 	addGauge("disk_free_bytes", "Free space in the data directory.", func() float64 { return float64(n.getDiskFreeBytes()) })
+	addGauge("disk_size_bytes", "Size of the data directory's file system.", func() float64 {
+		return float64(diskio.GetSpace(n.fs, n.config.DataDirectory).SizeBytes)
+	})
+	n.registry.MustRegister(prometheus.CollectorFunc(n.diskLatencies.collectMetrics))
+	addGauge("cluster_objects", "Objects and directories in the whole store. NaN except on one voter of each site.", func() float64 {
+		return n.getUsageSample(func(usage *object.Usage) int64 { return usage.ObjectCount })
+	})
+	addGauge("cluster_object_bytes", "The sum of their sizes, without replicas. NaN except on one voter of each site.", func() float64 {
+		return n.getUsageSample(func(usage *object.Usage) int64 { return usage.ObjectBytes })
+	})
 	addGauge("memory_limit_bytes", "The configured memory_limit.", func() float64 { return float64(n.config.GetMemoryLimit()) })
 	addGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", func() float64 {
 		return float64(n.identity.GetCredential().NotAfter.Unix())

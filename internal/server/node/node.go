@@ -19,10 +19,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tierstore.example/tierstore/internal/base/audit"
+	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/diskio"
+	"tierstore.example/tierstore/internal/base/hotspot"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/protocol"
+	"tierstore.example/tierstore/internal/base/slowlog"
 	"tierstore.example/tierstore/internal/frontend/s3"
 	"tierstore.example/tierstore/internal/metadata/router"
 	metadata "tierstore.example/tierstore/internal/metadata/service"
@@ -40,6 +44,7 @@ type Node struct {
 	self        config.Member
 	identity    *security.Identity
 	logger      *slog.Logger
+	audit       *audit.Log
 	registry    *prometheus.Registry
 	fs          vfs.FS
 	reserve     *diskio.ReserveFS
@@ -54,8 +59,15 @@ type Node struct {
 	server      *objectserver.Server
 	revocations *revocationList
 	clientGate  clientGate
+	secrets     secretState
 	// s3Server is nil unless an S3 endpoint is configured.
 	s3Server *s3.Server
+
+	slowLog       *slowlog.Log
+	hotspots      *hotspot.Tracker
+	diskLatencies diskLatencies
+	// usage is that of the whole store, and is nil unless the node is an assessor.
+	usage atomic.Pointer[object.Usage]
 
 	// recordedVersion is the cluster version in the data directory, or zero.
 	recordedVersion protocol.Version
@@ -68,8 +80,8 @@ type Node struct {
 
 // Environment substitutes a node's disk and links. The zero value is that of production.
 type Environment struct {
-	// WrapFS, if set, returns the file system for the services of node id.
-	WrapFS func(fs vfs.FS, id cluster.NodeID) vfs.FS
+	// WrapFS, if set, returns the file system for the data directory of node id, or for another of its directories.
+	WrapFS func(fs vfs.FS, id cluster.NodeID, directory string) vfs.FS
 	Links  transport.LinkFaults
 }
 
@@ -82,7 +94,8 @@ func Start(configuration *config.Node, environment Environment, logOutput io.Wri
 		return nil, err
 	}
 	n.logger = slog.New(slog.NewTextHandler(logOutput, &slog.HandlerOptions{Level: configuration.LogLevel})).With("node", n.self.Name)
-	for _, start := range []func() error{n.openDataDirectory, n.startNetwork, n.startServices, n.startAdministration, n.startHTTP, n.startS3} {
+	n.slowLog, n.hotspots = slowlog.New(n.logger, configuration.SlowRequestThreshold), hotspot.NewTracker(clock.GetUptime())
+	for _, start := range []func() error{n.openDataDirectory, n.openAuditLog, n.startNetwork, n.startServices, n.startAdministration, n.startHTTP, n.startS3} {
 		if err := start(); err != nil {
 			return nil, errors.Join(fmt.Errorf("start node %s: %w", n.self.Name, err), n.Close())
 		}
@@ -132,8 +145,9 @@ func (n *Node) runInBackground(task func(context.Context)) {
 
 func (n *Node) startNetwork() (err error) {
 	if n.environment.WrapFS != nil {
-		n.fs = n.environment.WrapFS(n.fs, n.self.ID)
+		n.fs = n.environment.WrapFS(n.fs, n.self.ID, n.config.DataDirectory)
 	}
+	n.fs = n.diskLatencies.addDisk(n.config.DataDirectory, n.fs)
 	n.revocations, err = loadRevocationList(filepath.Join(n.config.DataDirectory, "revoked"), n.identity, n.logger)
 	if err != nil {
 		return err
@@ -145,7 +159,7 @@ func (n *Node) startNetwork() (err error) {
 	n.warnIfUnreachable(listener.Addr())
 	n.network, err = transport.New(transport.Config{
 		Identity: n.identity, Listener: listener, Faults: n.environment.Links, Logger: n.logger, AdmitClient: n.clientGate.admitClient,
-		Initial: n.members.BuildMap(func(*config.Member) bool { return true }),
+		Audit: n.auditCall, Initial: n.members.BuildMap(func(*config.Member) bool { return true }),
 	})
 	if err != nil {
 		return errors.Join(err, listener.Close())
@@ -215,13 +229,15 @@ func (n *Node) Leave(ctx context.Context) {
 	n.logger.Info("left the cluster", "duration", time.Since(start))
 }
 
-// Reload reads the credential file again.
+// Reload reads the credential file and the secret file again.
 func (n *Node) Reload() {
+	n.reloadSecrets()
 	previous := n.identity.GetCredential().Serial
 	if err := n.identity.Reload(); err != nil {
 		n.logger.Error("keeping the previous certificate", "error", err)
 	} else if credential := n.identity.GetCredential(); credential.Serial != previous {
 		n.logger.Info("certificate replaced", "serial", credential.Serial, "expiry", credential.NotAfter)
+		n.audit.Add(audit.Administration, audit.Record{Action: "replace certificate", Detail: "serial " + credential.Serial, Result: "ok"})
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tierstore.example/tierstore/internal/base/object"
@@ -40,7 +41,8 @@ type revocationList struct {
 	mutex sync.Mutex
 	// serials is true for those that the cluster's list is known to have.
 	serials map[string]bool
-	version object.Timestamp
+	// version is that of revocationsKey when the serials in force were listed. Reading it needs no mutex.
+	version atomic.Uint64
 }
 
 func loadRevocationList(directory string, identity *security.Identity, logger *slog.Logger) (*revocationList, error) {
@@ -67,7 +69,7 @@ func (l *revocationList) refresh(ctx context.Context, metadata object.Metadata) 
 		return nil, err
 	}
 	request := object.ListRequest{Prefix: revokedPrefix, Limit: object.MaxListLimit}
-	for hasMore := record.GetVersion() != l.version; hasMore; {
+	for hasMore := !l.hasVersion(record.GetVersion()); hasMore; {
 		page, err := metadata.List(ctx, request)
 		if err != nil {
 			return nil, err
@@ -79,8 +81,12 @@ func (l *revocationList) refresh(ctx context.Context, metadata object.Metadata) 
 		hasMore = page.HasMore
 		l.identity.SetRevokedSerials(slices.Collect(maps.Keys(l.serials)))
 	}
-	l.version = record.GetVersion()
+	l.version.Store(uint64(record.GetVersion()))
 	return slices.Sorted(maps.Keys(l.serials)), nil
+}
+
+func (l *revocationList) hasVersion(version object.Timestamp) bool {
+	return l.version.Load() == uint64(version)
 }
 
 // publishMissing adds to the cluster's list what only this node's directory or credential file has, as

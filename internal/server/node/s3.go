@@ -21,10 +21,13 @@ func (n *Node) startS3() error {
 		return err
 	}
 	n.closers = append(n.closers, store.Close)
-	n.s3Server, err = s3.Start(store, *n.config.S3, n.logger, n.registry)
+	settings := *n.config.S3
+	settings.Audit = n.audit
+	n.s3Server, err = s3.Start(store, settings, n.logger, n.registry)
 	if err != nil {
 		return err
 	}
+	n.s3Server.CountClients(n.hotspots)
 	n.closers = append(n.closers, n.s3Server.Close)
 	return nil
 }

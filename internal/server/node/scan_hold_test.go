@@ -12,13 +12,14 @@ import (
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/object/objecttest"
+	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
 	"tierstore.example/tierstore/internal/storage/maintenance"
 )
 
 func TestStalledScanNarrowsItsHoldToItsBlocks(t *testing.T) {
-	cluster := clienttest.Start(t, clienttest.Options{})
+	cluster := clienttest.Start(t, clienttest.Options{ClusterVersion: protocol.First})
 	store, ctx := cluster.NewClient(t, 0), t.Context()
 	for _, key := range []string{"scanned", "other"} {
 		_, err := store.PutBytes(ctx, key, objecttest.GenerateBytes(1, 1<<20))
@@ -54,7 +55,7 @@ func (m fullDiskMetadata) Submit(ctx context.Context, transaction *object.Transa
 
 func TestScanRenewsItsHoldOnFullDisks(t *testing.T) {
 	var isFull atomic.Bool
-	store := clienttest.Start(t, clienttest.Options{WrapMetadata: func(_ int, metadata object.Metadata) object.Metadata {
+	store := clienttest.Start(t, clienttest.Options{ClusterVersion: protocol.First, WrapMetadata: func(_ int, metadata object.Metadata) object.Metadata {
 		return fullDiskMetadata{metadata, &isFull}
 	}}).NewClient(t, 0)
 	_, err := store.PutBytes(t.Context(), "scanned", objecttest.GenerateBytes(1, 1<<20))

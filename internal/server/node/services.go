@@ -1,31 +1,24 @@
 package node
 
 import (
-	"fmt"
-	"os"
 	"path/filepath"
 	"sync/atomic"
 
-	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/metadata/replica"
 	"tierstore.example/tierstore/internal/metadata/router"
 	metadata "tierstore.example/tierstore/internal/metadata/service"
+	"tierstore.example/tierstore/internal/rpc/security"
 	"tierstore.example/tierstore/internal/server/config"
 	"tierstore.example/tierstore/internal/server/objectserver"
 	storage "tierstore.example/tierstore/internal/storage/service"
 )
 
-// minSecretBytes rejects a truncated secret file.
-const minSecretBytes = 32
-
 func (n *Node) startServices() error {
-	secret, err := os.ReadFile(n.config.SecretFile)
+	secrets, err := security.LoadSecrets(n.config.SecretFile)
 	if err != nil {
 		return err
 	}
-	if len(secret) < minSecretBytes {
-		return fmt.Errorf("secret_file %s has %d bytes, expected at least %d: %w", n.config.SecretFile, len(secret), minSecretBytes, object.ErrInvalid)
-	}
+	n.secrets.recordSecrets(secrets)
 	// Every node derives version zero of the cluster map from the same initial members.
 	initialMembers := n.members.BuildMap(func(member *config.Member) bool { return !member.Joined })
 	diskDamage := make(chan struct{}, 1)
@@ -58,7 +51,9 @@ func (n *Node) startServices() error {
 	})
 	n.addCloser(func() { n.router.Close() })
 	n.network.SetMapSource(n.router)
+	blockDisks, cacheDisk := n.openDisks()
 	n.store, err = storage.Open(storage.Config{
+		BlockDisks: blockDisks, CacheDisk: cacheDisk, Owner: n.getOwner(),
 		Self: n.self.ID, Directory: n.config.DataDirectory, FS: n.fs, Network: n.network, Cluster: n.router, Metadata: n.router,
 		Logger: n.logger, Registerer: n.registry, Tuning: n.config.Storage, DiskDamage: diskDamage,
 		MemoryCacheBytes: n.config.GetMemoryCache() - recordCacheBytes, DiskCacheBytes: n.config.GetDiskCache(),
@@ -74,8 +69,8 @@ func (n *Node) startServices() error {
 	}
 	n.server, err = objectserver.New(objectserver.Config{
 		Self: n.self.ID, Network: n.network, Metadata: n.router, Cluster: n.router, IsServing: n.router.IsServing,
-		GetDirectory: n.router.GetDirectory, Storage: n.store, Secret: secret, Logger: n.logger, Registerer: n.registry, Limits: n.config.GetLimits(),
-		SpoolDirectory: n.config.DataDirectory,
+		GetDirectory: n.router.GetDirectory, Storage: n.store, Secrets: secrets.Keys, Logger: n.logger, Registerer: n.registry, Limits: n.config.GetLimits(),
+		SpoolDirectory: n.config.DataDirectory, FaultHints: n.router, SlowLog: n.slowLog, Hotspots: n.hotspots, Audit: n.audit,
 	})
 	if err != nil {
 		return err

@@ -32,6 +32,12 @@ func registerTransportMetrics(registerer prometheus.Registerer, network *transpo
 		}))
 	}
 	registerer.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tierstore_transport_queue_delay_seconds", Help: "Time by which congestion lengthens the round trips of reads on slow links.",
+	}, func() float64 { return transport.GetQueueDelay().Seconds() }))
+	registerer.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tierstore_transport_accepted_connections", Help: "Open connections that nodes and clients have dialled.",
 	}, func() float64 { return float64(network.GetAcceptedCount()) }))
+	registerer.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tierstore_transport_relayed_connections", Help: "Connections that this node relays between the other two sites.",
+	}, func() float64 { return float64(network.GetForwardedCount()) }))
 }

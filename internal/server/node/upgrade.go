@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -55,7 +56,7 @@ func (n *Node) watchClusterVersion(ctx context.Context) {
 		if version <= n.recordedVersion {
 			continue
 		}
-		if err := protocol.GetSupported().CheckClusterVersion(version); err != nil {
+		if err := cmp.Or(protocol.GetSupported().CheckClusterVersion(version), n.checkDisksPermitted(version)); err != nil {
 			n.failures <- fmt.Errorf("node %s: %w", n.self.Name, err)
 			return
 		}

@@ -117,11 +117,13 @@ func checkCommit(request *transport.Request, commit *clientwire.CommitRequest, n
 			if segment.Source == nil {
 				continue
 			}
-			if err := checkKey(request, segment.Source.Key); err != nil {
+			// Whoever may read a key may copy its retained versions.
+			sourceKey := object.GetObjectKey(segment.Source.Key)
+			if err := checkKey(request, sourceKey); err != nil {
 				return err
 			}
 			// The collector looks for the blocks of a restored file only under object.RemovedPrefix.
-			if object.IsRemovedKey(segment.Source.Key) {
+			if object.IsRemovedKey(sourceKey) {
 				return fmt.Errorf("mutation %d: source %q is a removed file: %w", index, segment.Source.Key, object.ErrInvalid)
 			}
 		}

@@ -3,7 +3,6 @@ package objectserver
 import (
 	"context"
 	"math/rand/v2"
-	"strings"
 	"time"
 
 	"tierstore.example/tierstore/internal/base/clock"
@@ -15,19 +14,31 @@ import (
 // cleanupInterval is the mean time between two passes anywhere in the cluster.
 const cleanupInterval = 5 * time.Minute
 
-// getLifetime returns the log time after which an unchanged internal object is deleted.
-func getLifetime(entry *object.ListEntry) (_ time.Duration, isLimited bool) {
+// lifetimes holds, by prefix, the log time after which an unchanged internal object is deleted. These objects have no
+// TTL, because clients of the previous release write them too, and so does a cluster that is not finalized.
+var lifetimes = map[string]time.Duration{
+	clientwire.StagingPrefix:     clientwire.StagingLifetime,
+	maintenance.HoldPrefix:       clientwire.StagingLifetime,
+	object.RemovedPrefix:         clientwire.HoldLifetime,
+	object.UnlinkedPrefix:        clientwire.HoldLifetime,
+	clientwire.LockSessionPrefix: clientwire.HoldLifetime,
+	clientwire.FileMovePrefix:    clientwire.FileMoveLifetime,
+	clientwire.ReceiptPrefix:     clientwire.ReceiptLifetime,
+
+	clientwire.ReservedPrefix + clientwire.ChainArea + "/": clientwire.HoldLifetime,
+}
+
+// isAbandoned reports whether entry, which is under prefix, may be deleted at position now.
+func isAbandoned(prefix string, entry *object.ListEntry, now object.Timestamp) bool {
 	// A fileSearch needs the markers of the moves and the removed files.
-	isFile := !object.IsDirectory(entry.Key)
-	switch {
-	case strings.HasPrefix(entry.Key, clientwire.FileMovePrefix):
-		return clientwire.FileMoveLifetime, isFile
-	case !object.IsRemovedKey(entry.Key):
-		return clientwire.StagingLifetime, true
-	case clientwire.IsHeld(&entry.Info):
-		return clientwire.HoldLifetime, isFile
+	if object.IsDirectory(entry.Key) && prefix != clientwire.StagingPrefix && prefix != maintenance.HoldPrefix {
+		return false
 	}
-	return time.Minute, isFile
+	lifetime := lifetimes[prefix]
+	if prefix == object.RemovedPrefix && !clientwire.IsHeld(&entry.Info) {
+		lifetime = time.Minute
+	}
+	return entry.Version.Add(lifetime) < now
 }
 
 // runCleanup deletes the internal objects that have expired. Every node
@@ -38,15 +49,11 @@ func (s *Server) runCleanup() {
 		if clock.Sleep(s.ctx, rand.N(2*cleanupInterval*time.Duration(nodeCount))) != nil {
 			return
 		}
-		ctx, cancel := context.WithTimeout(s.ctx, cleanupInterval)
-		for _, prefix := range []string{
-			clientwire.StagingPrefix, maintenance.HoldPrefix, object.RemovedPrefix, clientwire.FileMovePrefix,
-		} {
-			if err := s.deleteAbandonedObjects(ctx, prefix); err != nil && s.ctx.Err() == nil {
+		for prefix := range lifetimes {
+			if err := s.deleteAbandonedObjects(s.ctx, prefix); err != nil && s.ctx.Err() == nil {
 				s.config.Logger.Warn("cannot delete abandoned internal objects", "prefix", prefix, "error", err)
 			}
 		}
-		cancel()
 	}
 }
 
@@ -57,19 +64,23 @@ func (s *Server) newTransaction() *object.Transaction {
 }
 
 func (s *Server) deleteAbandonedObjects(ctx context.Context, prefix string) error {
-	// A page becomes one transaction, which must be cheap even with the longest keys.
-	const pageLength = 128
+	// A pass must keep up with the receipts of all S3 endpoints. maxKeySize keeps a transaction cheap even with the longest keys.
+	const pageLength, maxKeySize = 2000, 512 << 10
 	request := object.ListRequest{Prefix: prefix, Limit: pageLength}
 	for {
 		page, err := s.config.Metadata.List(ctx, request)
 		if err != nil {
 			return err
 		}
-		transaction := s.newTransaction()
+		transaction, keySize := s.newTransaction(), 0
 		for _, entry := range page.Entries {
+			if keySize >= maxKeySize {
+				page.HasMore = true
+				break
+			}
 			request.After = entry.Key
-			lifetime, isLimited := getLifetime(&entry)
-			if isLimited && entry.Version.Add(lifetime) < page.Timestamp {
+			if isAbandoned(prefix, &entry, page.Timestamp) {
+				keySize += len(entry.Key)
 				transaction.Conditions = append(transaction.Conditions, object.Condition{Kind: object.IfVersion, Key: entry.Key, Version: entry.Version})
 				transaction.Mutations = append(transaction.Mutations, object.Mutation{Kind: object.Delete, Key: entry.Key})
 			}

@@ -8,6 +8,7 @@ import (
 	"tierstore.example/tierstore/internal/base/admission"
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/base/hotspot"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 	"tierstore.example/tierstore/internal/rpc/transport"
@@ -18,13 +19,12 @@ import (
 // and only the log knows (H1).
 type commitCall struct {
 	task
-	start   time.Duration
 	request clientwire.CommitRequest
 }
 
 // handleCommit submits without a worker unless the transaction is large or needs a read.
 func (s *Server) handleCommit(request *transport.Request) {
-	call := &commitCall{start: clock.GetUptime()}
+	call := &commitCall{task: task{trace: startTrace(s.slowCommits, stagePreparation)}}
 	if !call.admit(s, request, s.commits) {
 		return
 	}
@@ -65,6 +65,9 @@ func (c *commitCall) decode(request *transport.Request) (refusal codec.Message, 
 	if err := checkCommit(request, &c.request, c.server.config.Metadata.GetLogTime()); err != nil {
 		return nil, err
 	}
+	if len(c.request.Mutations) > 0 {
+		c.trace.key = c.request.Mutations[0].Key
+	}
 	if now, deadline := c.server.config.Metadata.GetLogTime(), c.request.Deadline; now == 0 {
 		return nil, errNotServing
 	} else if deadline <= now || deadline > now.Add(clientwire.TransactionLifetime+clientwire.MaxClockError) {
@@ -81,7 +84,8 @@ func (c *commitCall) startSubmit(transaction *object.Transaction, done func(obje
 		done(object.Outcome{}, object.ErrDamagedTransaction)
 		return
 	}
-	c.server.config.Metadata.StartSubmit(transaction, done)
+	c.trace.enterStage(stageLog)
+	c.server.config.Metadata.StartSubmit(transaction, c.withAudit(transaction, done))
 }
 
 var errClosedAfterSubmission = fmt.Errorf("node stopped after it had submitted the transaction: %w", object.ErrUnknownOutcome)
@@ -126,6 +130,7 @@ func (c *commitCall) submitOnce(ctx context.Context, staleCount int) (transactio
 	const maxStaleBackoff = 50 * time.Millisecond
 	s := c.server
 	if staleCount > 0 {
+		c.trace.enterStage(stageRetry)
 		s.metrics.resubmitted.Inc()
 		err = clock.Sleep(ctx, min(time.Duration(staleCount-1)*time.Millisecond, maxStaleBackoff))
 	}
@@ -165,7 +170,7 @@ func (c *commitCall) submit(ctx context.Context, transaction *object.Transaction
 // newReply does not block if the transaction was applied or had a conflict.
 func (c *commitCall) newReply(ctx context.Context, transaction *object.Transaction, outcome object.Outcome) codec.Message {
 	s := c.server
-	s.metrics.commitSeconds.Observe((clock.GetUptime() - c.start).Seconds())
+	s.metrics.commitSeconds.Observe((clock.GetUptime() - c.trace.startedAt).Seconds())
 	reply := &clientwire.CommitReply{Outcome: outcome}
 	if outcome.Status != object.StatusApplied {
 		s.metrics.conflicts.Inc()
@@ -175,6 +180,7 @@ func (c *commitCall) newReply(ctx context.Context, transaction *object.Transacti
 			reply.FailedKey = transaction.Mutations[index].Key
 			reply.Outcome.Status, reply.MayRetry = s.destageAfterRefusal(ctx, &transaction.Mutations[index], outcome.Status)
 		}
+		s.sampleUsage(&c.origin, reply.FailedKey, hotspot.Usage{Writes: 1, Failures: 1})
 		return reply
 	}
 	s.metrics.applied.Inc()
@@ -182,6 +188,7 @@ func (c *commitCall) newReply(ctx context.Context, transaction *object.Transacti
 		mutation := &transaction.Mutations[index]
 		size := mutation.Value.GetInlineSize()
 		s.metrics.writtenBytes.Add(float64(size))
+		s.sampleUsage(&c.origin, mutation.Key, hotspot.Usage{Writes: 1, Bytes: float64(size)})
 		s.noteGrowth(mutation, size)
 	}
 	return reply

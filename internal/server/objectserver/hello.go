@@ -3,10 +3,18 @@ package objectserver
 import (
 	"cmp"
 	"slices"
+	"time"
 
+	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 	"tierstore.example/tierstore/internal/rpc/transport"
 )
+
+// FaultHints supplies the fields of a clientwire.HelloReply by which a client adapts to a fault.
+type FaultHints interface {
+	GetSuspects() []cluster.NodeID
+	GetRemoteLookupTime() time.Duration
+}
 
 func (s *Server) handleHello(request *transport.Request) {
 	var hello clientwire.HelloRequest
@@ -52,7 +60,11 @@ func (s *Server) addRoutingHints(reply *clientwire.HelloReply, knownHomesHash ui
 	if self == nil {
 		return
 	}
-	reply.IsReserved = clusterMap.IsReservedVoter(self)
+	reply.IsReserved, reply.Weight = clusterMap.IsReservedVoter(self), self.Weight
+	if hints := s.config.FaultHints; hints != nil {
+		reply.IsVoter = slices.Contains(clusterMap.Voters, self.ID)
+		reply.Suspects, reply.RemoteLookupTime = hints.GetSuspects(), hints.GetRemoteLookupTime()
+	}
 	homes := s.homes.GetHomes(clusterMap, self.Site)
 	if homes.AreExecutors {
 		if clusterMap.IsActive(self.ID) {

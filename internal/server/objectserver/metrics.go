@@ -57,13 +57,15 @@ func newMetrics(s *Server) *metrics {
 	return m
 }
 
-func (m *metrics) countFailure(err error) {
-	index := 0
+// findSentinel returns the index of err in object.SentinelErrors, or their count.
+func findSentinel(err error) (index int) {
 	for index < len(object.SentinelErrors) && !errors.Is(err, object.SentinelErrors[index]) {
 		index++
 	}
-	m.failures[index].Inc()
+	return index
 }
+
+func (m *metrics) countFailure(err error) { m.failures[findSentinel(err)].Inc() }
 
 func (m *metrics) countRead(tier object.Tier, size int) {
 	m.tierReads[tier].Inc()

@@ -1,6 +1,7 @@
 package objectserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,8 +19,9 @@ func (s *Server) prepareTransaction(ctx context.Context, commit *clientwire.Comm
 		ID: commit.ID, Deadline: commit.Deadline, WallTime: commit.WallTime,
 		Conditions: slices.Clip(commit.Conditions), Mutations: make([]object.Mutation, len(commit.Mutations)),
 	}
-	if count := len(commit.Conditions) + len(commit.Mutations); count > object.MaxOperationCount {
-		return nil, fmt.Errorf("transaction has %d operations, limit %d: %w", count, object.MaxOperationCount, object.ErrTooLarge)
+	allowsBulk := s.config.Network.GetClusterVersion() >= protocol.V5
+	if err := commit.CheckOperationCount(0, allowsBulk); err != nil {
+		return nil, err
 	}
 	versions := commit.GetSources()
 	if len(versions) > object.MaxOperationCount {
@@ -50,7 +52,7 @@ func (s *Server) prepareTransaction(ctx context.Context, commit *clientwire.Comm
 		}
 	}
 	if sources != nil {
-		if err := transaction.Validate(); err != nil {
+		if err := cmp.Or(commit.CheckOperationCount(len(transaction.Conditions)-len(commit.Conditions), allowsBulk), transaction.Validate()); err != nil {
 			return nil, err
 		}
 		if err := s.spillInlineBytes(ctx, transaction); err != nil {

@@ -18,7 +18,7 @@ func (s *Server) listKeys(ctx context.Context, request *transport.Request, list 
 	if list.Limit < 1 || list.Limit > object.MaxListLimit {
 		return nil, fmt.Errorf("list limit %d is outside 1..%d: %w", list.Limit, object.MaxListLimit, object.ErrInvalid)
 	}
-	if length := max(len(list.Prefix), len(list.After), len(list.Delimiter)); length > object.MaxKeyLength {
+	if length := max(len(list.Prefix), len(object.GetObjectKey(list.After)), len(list.Delimiter)); length > object.MaxKeyLength {
 		return nil, fmt.Errorf("list prefix, start or delimiter has %d bytes, limit %d: %w", length, object.MaxKeyLength, object.ErrTooLarge)
 	}
 	if err := checkReadable(request, list.Prefix); err != nil {
@@ -81,17 +81,22 @@ func (s *Server) getSnapshot(ctx context.Context, _ *transport.Request, _ *codec
 
 // getUsage gives every credential the totals of the whole store, which are all that statfs can show.
 func (s *Server) getUsage(ctx context.Context, _ *transport.Request, _ *codec.Empty) (codec.Message, error) {
-	var total object.Usage
+	total, err := s.GetUsage(ctx)
+	return (*object.UsageReply)(&total), err
+}
+
+// GetUsage returns the usage of the whole store.
+func (s *Server) GetUsage(ctx context.Context) (total object.Usage, _ error) {
 	for partition := range s.config.Cluster.GetMap().Partitions {
 		usage, err := s.config.Metadata.GetUsage(ctx, partition)
 		if err != nil {
-			return nil, fmt.Errorf("get usage of partition %d: %w", partition, err)
+			return object.Usage{}, fmt.Errorf("get usage of partition %d: %w", partition, err)
 		}
-		total.ObjectCount += usage.ObjectCount
-		total.ObjectBytes += usage.ObjectBytes
-		total.InlineBytes += usage.InlineBytes
+		total.Add(&usage)
 	}
-	return &total, nil
+	// A client gets the retained versions apart from the objects.
+	total.ObjectCount, total.ObjectBytes = total.ObjectCount-total.RetainedCount, total.ObjectBytes-total.RetainedBytes
+	return total, nil
 }
 
 func (s *Server) locateObject(ctx context.Context, request *transport.Request, read *clientwire.Read) (codec.Message, error) {

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/base/hotspot"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/workerpool"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
@@ -29,7 +29,6 @@ const (
 // readCall is the state of one ReadRequest.
 type readCall struct {
 	task
-	start   time.Duration
 	request clientwire.ReadRequest
 	reply   clientwire.ReadReply
 	lookups []lookup
@@ -62,7 +61,7 @@ func newReadCall() *readCall {
 		call = new(readCall)
 		call.finishFirstLookup = func(result object.LookupResult, err error) { call.finishLookup(0, result, err) }
 	}
-	call.start, call.request.Reads = clock.GetUptime(), call.singleRead[:0]
+	call.request.Reads = call.singleRead[:0]
 	return call
 }
 
@@ -91,6 +90,7 @@ func checkReads(request *transport.Request, reads []clientwire.Read) error {
 // the last lookup to end answers, or hands the reads that need I/O to a worker.
 func (s *Server) handleRead(request *transport.Request) {
 	call := newReadCall()
+	call.trace = startTrace(s.slowReads, stageLookup)
 	if !s.decodeRequest(request, &call.request) {
 		return
 	}
@@ -104,6 +104,10 @@ func (s *Server) handleRead(request *transport.Request) {
 	if len(reads) != 1 {
 		call.reply.Results, call.lookups = make([]clientwire.Result, len(reads)), make([]lookup, len(reads))
 	}
+	if len(reads) > 0 {
+		// The directories of a path precede its file.
+		call.trace.key = reads[len(reads)-1].Key
+	}
 	knownCount := 0
 	if call.request.At == 0 && !s.isDraining.Load() {
 		for knownCount < len(reads) && call.tryLookup(knownCount) {
@@ -114,7 +118,7 @@ func (s *Server) handleRead(request *transport.Request) {
 		call.bindKeys(clientwire.BindIfIdle)
 		filledCount := call.fillFromMemory()
 		if filledCount == len(reads) {
-			request.Reply(call.finishReply())
+			request.Reply(call.finishReply(request))
 			call.release()
 		} else if call.admit(s, request, s.reads) {
 			call.fillRemaining(filledCount)
@@ -180,7 +184,7 @@ func (c *readCall) finishLookup(index int, result object.LookupResult, err error
 		c.fillRemaining(filledCount)
 		return
 	}
-	c.finish(c.finishReply(), nil)
+	c.finish(c.finishReply(&c.origin), nil)
 	c.release()
 }
 
@@ -202,6 +206,7 @@ func (c *readCall) getContentSize() (size int64) {
 
 // fillRemaining sets the results from index first, which need I/O, and finishes the call.
 func (c *readCall) fillRemaining(first int) {
+	c.trace.enterStage(stageContent)
 	read, found := &c.request.Reads[first], &c.lookups[first]
 	length, needsLayout := planRead(read, found.Record)
 	isSimple := len(c.lookups) == 1 && found.err == nil && !needsLayout && length > 0 && length <= maxImmediateReadSize
@@ -222,7 +227,7 @@ func (c *readCall) finishOnlyRead(data []byte, tier object.Tier, err error) {
 	default:
 		result := c.resetResult(0)
 		result.Data, result.Tier = data, max(result.Tier, tier)
-		c.finish(c.finishReply(), nil)
+		c.finish(c.finishReply(&c.origin), nil)
 	}
 	c.release()
 }
@@ -230,14 +235,16 @@ func (c *readCall) finishOnlyRead(data []byte, tier object.Tier, err error) {
 func (c *readCall) fillOnWorker(first int) {
 	c.finishOnWorker(errDraining, func(ctx context.Context) (codec.Message, error) {
 		size := c.getContentSize()
+		c.trace.enterStage(stageAdmission)
 		if err := c.server.admitReply(ctx, &c.origin, size); err != nil {
 			return nil, err
 		}
 		defer c.server.releaseReply(size)
+		c.trace.enterStage(stageContent)
 		if err := runParallel(len(c.lookups)-first, func(index int) error { return c.performRead(ctx, first+index) }); err != nil {
 			return nil, err
 		}
-		return c.finishReply(), nil
+		return c.finishReply(&c.origin), nil
 	})
 }
 
@@ -247,13 +254,14 @@ func runParallel(count int, task func(index int) error) error {
 	return workerpool.ForEach(context.Background(), count, maxParallelTasks, func(_ context.Context, index int) error { return task(index) })
 }
 
-func (c *readCall) finishReply() codec.Message {
+func (c *readCall) finishReply(request *transport.Request) codec.Message {
 	for index := range c.reply.Results {
 		if result := &c.reply.Results[index]; !result.IsDeferred {
 			c.server.metrics.countRead(result.Tier, len(result.Data))
+			c.server.sampleUsage(request, c.request.Reads[index].Key, hotspot.Usage{Reads: 1, Bytes: float64(len(result.Data))})
 		}
 	}
-	c.server.metrics.readSeconds.Observe((clock.GetUptime() - c.start).Seconds())
+	c.server.metrics.readSeconds.Observe(c.trace.finish(request, &c.reply, nil).Seconds())
 	return &c.reply
 }
 

@@ -5,9 +5,9 @@ import (
 	"fmt"
 
 	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/base/hotspot"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
-	"tierstore.example/tierstore/internal/rpc/transport"
 )
 
 // readRange reads a range that lies inside value and is at most MaxReadSize long.
@@ -25,7 +25,7 @@ func (s *Server) readRange(ctx context.Context, key string, value object.Value, 
 	return s.config.Storage.Read(ctx, key, value, offset, length)
 }
 
-func (s *Server) readValue(ctx context.Context, request *transport.Request, segments *clientwire.Value) (codec.Message, error) {
+func (s *Server) readValue(ctx context.Context, t *task, segments *clientwire.Value) (codec.Message, error) {
 	var size int64
 	value := make(object.Value, len(*segments))
 	for index := range value {
@@ -51,14 +51,17 @@ func (s *Server) readValue(ctx context.Context, request *transport.Request, segm
 			value[0].Offset, value[0].Length = value[0].Offset-offset, value[0].Length+offset
 		}
 	}
-	if err := s.admitReply(ctx, request, size); err != nil {
+	t.trace.enterStage(stageAdmission)
+	if err := s.admitReply(ctx, &t.origin, size); err != nil {
 		return nil, err
 	}
 	defer s.releaseReply(size)
+	t.trace.enterStage(stageContent)
 	data, tier, err := s.readRange(ctx, "", value, offset, size)
 	if err != nil {
 		return nil, err
 	}
 	s.metrics.countRead(tier, len(data))
+	s.sampleUsage(&t.origin, "", hotspot.Usage{Reads: 1, Bytes: float64(len(data))})
 	return &clientwire.DataReply{Tier: tier, Data: data}, nil
 }

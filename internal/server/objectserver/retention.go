@@ -10,20 +10,29 @@ import (
 	"tierstore.example/tierstore/internal/rpc/transport"
 )
 
-// retainBlocks keeps the blocks of segments for a reader whose version may have been replaced.
+// retainBlocks keeps the blocks of segments for a reader whose version may have been replaced, and renews their capabilities.
+// A refused capability does not fail the request, which also has those of the client's other readers.
 func (s *Server) retainBlocks(_ context.Context, _ *transport.Request, segments *clientwire.Value) (codec.Message, error) {
 	if len(*segments) > clientwire.MaxRetainedSegments {
 		return nil, fmt.Errorf("request retains %d segments, limit %d: %w", len(*segments), clientwire.MaxRetainedSegments, object.ErrTooLarge)
 	}
 	var ids []object.BlockID
-	for index := range *segments {
-		extent, err := s.signer.importSegment(&(*segments)[index])
-		if err != nil {
-			return nil, err
+	secrets := s.signer.getSecrets()
+	reply := &clientwire.RetentionReply{IsRotating: len(secrets) > 1}
+	for index, segment := range *segments {
+		if segment.Capability == nil {
+			continue
 		}
-		if extent.IsStored() {
-			ids = append(ids, extent.Block)
+		secretIndex, renewal := findSigningSecret(secrets, segment.Capability), clientwire.CapabilityRenewal{SegmentIndex: uint32(index)}
+		if secretIndex >= 0 {
+			ids = append(ids, segment.Capability.Block)
+		}
+		if secretIndex > 0 {
+			renewal.Signature = computeSignature(secrets[0], segment.Capability)
+		}
+		if secretIndex != 0 {
+			reply.Renewals = append(reply.Renewals, renewal)
 		}
 	}
-	return &codec.Empty{}, s.config.Storage.RetainBlocks(ids)
+	return reply, s.config.Storage.RetainBlocks(ids)
 }

@@ -106,7 +106,7 @@ func (s *Server) sendRecords(ctx context.Context, session *scanSession, records 
 	for len(records) > 0 {
 		page := new(clientwire.ScanReply)
 		for size := 0; len(records) > 0 && size < clientwire.MaxReadSize; records = records[1:] {
-			if key, record := records[0].Key, records[0].Record; record != nil {
+			if key, record := records[0].Key, records[0].Record; record != nil && !object.IsRetainedKey(key) {
 				size += len(key) + record.GetMemorySize()
 				page.Entries = append(page.Entries, clientwire.ScanEntry{Key: key, Info: record.Info, Layout: s.signer.exportValue(record.Value)})
 			}

@@ -16,10 +16,14 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tierstore.example/tierstore/internal/base/admission"
+	"tierstore.example/tierstore/internal/base/audit"
+	"tierstore.example/tierstore/internal/base/changefeed"
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/base/hotspot"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/slowlog"
 	"tierstore.example/tierstore/internal/base/workerpool"
 	"tierstore.example/tierstore/internal/rpc/cachelease"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
@@ -54,14 +58,21 @@ type Config struct {
 	GetDirectory func() *cachelease.Directory
 	// IsServing reports whether the node can reach a serving metadata service.
 	IsServing func() bool
-	Storage   Storage
-	// Secret signs capabilities. All nodes share it and no client knows it.
-	Secret     []byte
+	// FaultHints may be nil.
+	FaultHints FaultHints
+	Storage    Storage
+	// Secrets verify capabilities, and the first signs them. All nodes share them and no client knows them.
+	Secrets    [][]byte
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 	Limits     Limits
+	// Audit may be nil.
+	Audit *audit.Log
 	// SpoolDirectory holds the unlinked files of scans. It defaults to os.TempDir.
 	SpoolDirectory string
+	// SlowLog and Hotspots may be nil. Their owner flushes and rotates them.
+	SlowLog  *slowlog.Log
+	Hotspots *hotspot.Tracker
 }
 
 // Server answers the clients of one node.
@@ -71,6 +82,8 @@ type Server struct {
 	metrics  *metrics
 	homes    cluster.HomeCache
 	nodeList atomic.Pointer[clientwire.NodeList]
+
+	slowReads, slowCommits *slowlog.Operation
 
 	reads, commits, uploads, downloads *admission.Limiter
 	// transfers paces the uploads and the large reads.
@@ -93,13 +106,11 @@ type Server struct {
 	inlineKeys    *clientwire.RecentKeys
 	advisoryLocks advisoryLockTable
 	scans         scanTable
+	feed          *changefeed.Feed
 }
 
 // New starts serving on config.Network.
 func New(config Config) (*Server, error) {
-	if len(config.Secret) < minSecretSize {
-		return nil, fmt.Errorf("cluster secret has %d bytes, minimum %d: %w", len(config.Secret), minSecretSize, object.ErrInvalid)
-	}
 	limits := config.Limits
 	bufferSize := cmp.Or(limits.MaxBufferMiB, defaultMaxBufferMiB) << 20
 	if limits.MaxReads < 0 || limits.MaxCommits < 0 || bufferSize < clientwire.MaxReadSize {
@@ -107,9 +118,10 @@ func New(config Config) (*Server, error) {
 			limits, clientwire.MaxReadSize>>20, object.ErrInvalid)
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.SlowLog = cmp.Or(config.SlowLog, slowlog.New(config.Logger, 0))
+	config.Hotspots = cmp.Or(config.Hotspots, hotspot.NewTracker(0))
 	s := &Server{
 		config:        config,
-		signer:        config.Secret,
 		reads:         admission.NewLimiter("reads", cmp.Or(limits.MaxReads, defaultMaxReads), bufferSize),
 		commits:       admission.NewLimiter("commits", cmp.Or(limits.MaxCommits, defaultMaxCommits), bufferSize),
 		uploads:       admission.NewLimiter("uploads", maxTransferCount, bufferSize),
@@ -120,30 +132,38 @@ func New(config Config) (*Server, error) {
 		advisoryLocks: advisoryLockTable{queues: make(map[string]*advisoryLockQueue)},
 		scans:         scanTable{sessions: make(map[uint64]*scanSession)},
 	}
+	if err := s.SetSecrets(config.Secrets); err != nil {
+		return nil, err
+	}
 	s.transfers = newTransferLimiter(bufferSize)
 	s.measureSchedulingDelay = admission.MeasureSchedulingDelay
 	s.metrics = newMetrics(s)
+	s.slowReads, s.slowCommits = s.addOperation("read"), s.addOperation("commit")
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.feed = changefeed.New(s.ctx, config.Metadata.ReadEvents, eventBufferSize)
 	s.lookups = admission.NewSemaphore("reads of many keys", maxLookupCount, maxLookupCount, maxLookupCount)
 	s.deadlines = deadlineContexts{parent: s.ctx, origin: time.Now(), contexts: make(map[time.Duration]context.Context)}
 	for method, handler := range map[transport.Method]transport.Handler{
 		transport.MethodClientHello:               s.handleHello,
-		transport.MethodClientReadValue:           newHandler(s, s.downloads, s.readValue),
-		transport.MethodClientReadLayout:          newHandler(s, s.downloads, s.readLayout),
-		transport.MethodClientRetainBlocks:        newHandler(s, s.reads, s.retainBlocks),
-		transport.MethodClientList:                newHandler(s, s.reads, s.listKeys),
-		transport.MethodClientSnapshot:            newHandler(s, s.reads, s.getSnapshot),
+		transport.MethodClientReadValue:           newTaskHandler(s, s.addOperation("download"), s.downloads, s.readValue),
+		transport.MethodClientReadLayout:          newHandler(s, s.addOperation("layout"), s.downloads, s.readLayout),
+		transport.MethodClientRetainBlocks:        newHandler(s, s.addOperation("retain"), s.reads, s.retainBlocks),
+		transport.MethodClientList:                newHandler(s, s.addOperation("list"), s.reads, s.listKeys),
+		transport.MethodClientSnapshot:            newHandler(s, s.addOperation("snapshot"), s.reads, s.getSnapshot),
 		transport.MethodClientCommit:              s.handleCommit,
-		transport.MethodClientUpload:              newHandler(s, s.uploads, s.uploadBlock),
+		transport.MethodClientUpload:              newTaskHandler(s, s.addOperation("upload"), s.uploads, s.uploadBlock),
 		transport.MethodClientAcquireAdvisoryLock: s.handleAcquireAdvisoryLock,
 		transport.MethodClientReleaseAdvisoryLock: s.handleReleaseAdvisoryLock,
-		transport.MethodClientLocate:              newHandler(s, s.reads, s.locateObject),
-		transport.MethodClientLoadHomes:           newHandler(s, s.downloads, s.loadHomes),
-		transport.MethodClientScan:                newHandler(s, s.reads, s.continueScan),
-		transport.MethodClientUsage:               newHandler(s, s.reads, s.getUsage),
-		transport.MethodClientFindFile:            newHandler(s, s.reads, s.findFile),
+		transport.MethodClientLocate:              newHandler(s, s.addOperation("locate"), s.reads, s.locateObject),
+		transport.MethodClientLoadHomes:           newHandler(s, s.addOperation("warmup"), s.downloads, s.loadHomes),
+		transport.MethodClientScan:                newHandler(s, s.addOperation("scan"), s.reads, s.continueScan),
+		transport.MethodClientUsage:               newHandler(s, s.addOperation("usage"), s.reads, s.getUsage),
+		transport.MethodClientPolicies:            newHandler(s, s.addOperation("policies"), s.reads, s.getPolicies),
+		transport.MethodClientReadEvents:          newHandler(s, nil, admission.NewLimiter("polls for events", maxEventReadCount, bufferSize), s.readEvents),
+		transport.MethodClientPin:                 newHandler(s, s.addOperation("pin"), s.reads, s.changePin),
+		transport.MethodClientFindFile:            newHandler(s, s.addOperation("find_file"), s.reads, s.findFile),
 
-		transport.MethodClientDirectoryTimes: newHandler(s, s.reads, s.getDirectoryTimes),
+		transport.MethodClientDirectoryTimes: newHandler(s, s.addOperation("directory_times"), s.reads, s.getDirectoryTimes),
 	} {
 		config.Network.Handle(method, transport.AccessClient, s.withYield(handler))
 	}
@@ -202,6 +222,7 @@ func (s *Server) failRequest(request *transport.Request, err error) {
 		err = fmt.Errorf("%w: %w", err, object.ErrUnavailable)
 	}
 	s.metrics.countFailure(err)
+	s.sampleUsage(request, "", hotspot.Usage{Failures: 1})
 	request.Fail(err)
 }
 

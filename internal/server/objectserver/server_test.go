@@ -35,14 +35,18 @@ type serverFixture struct {
 	storage  idleStorage
 }
 
-func startServerFixture(t *testing.T) *serverFixture {
+func startServerFixture(t *testing.T, changes ...func(*Config)) *serverFixture {
 	f := &serverFixture{network: transporttest.Start(t, 1)}
 	f.network.Map.Version = 5
-	var err error
-	f.Server, err = New(Config{
+	config := Config{
 		Self: 1, Network: f.network.GetNetwork(1), Metadata: objecttest.NewMetadata(), Cluster: f.network,
-		IsServing: func() bool { return !f.isCutOff.Load() }, Storage: &f.storage, Secret: make([]byte, minSecretSize),
-	})
+		IsServing: func() bool { return !f.isCutOff.Load() }, Storage: &f.storage, Secrets: [][]byte{make([]byte, minSecretSize)},
+	}
+	for _, change := range changes {
+		change(&config)
+	}
+	var err error
+	f.Server, err = New(config)
 	require.NoError(t, err)
 	t.Cleanup(f.Close)
 	return f

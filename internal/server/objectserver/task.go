@@ -8,6 +8,7 @@ import (
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/slowlog"
 	"tierstore.example/tierstore/internal/rpc/transport"
 )
 
@@ -21,11 +22,12 @@ type task struct {
 	size    int64
 	// lookupCount is the task's share of Server.lookups.
 	lookupCount int64
+	trace       requestTrace
 }
 
 // admit reports whether the task may run until finish. Otherwise it has failed request.
 func (t *task) admit(s *Server, request *transport.Request, limiter *admission.Limiter) bool {
-	*t = task{server: s, origin: *request, limiter: limiter, size: int64(len(request.Payload))}
+	*t = task{server: s, origin: *request, limiter: limiter, size: int64(len(request.Payload)), trace: t.trace}
 	t.origin.Payload = nil
 	if err := limiter.Acquire(t.size); err != nil {
 		s.failRequest(request, err)
@@ -40,6 +42,7 @@ func (t *task) admit(s *Server, request *transport.Request, limiter *admission.L
 }
 
 func (t *task) finish(reply codec.Message, err error) {
+	t.trace.finish(&t.origin, reply, err)
 	if err != nil {
 		t.server.failRequest(&t.origin, err)
 	} else {
@@ -53,23 +56,41 @@ func (t *task) finish(reply codec.Message, err error) {
 
 // finishOnWorker finishes with the result of serve, or with closedErr if the server is closed.
 func (t *task) finishOnWorker(closedErr error, serve func(context.Context) (codec.Message, error)) {
-	if !t.server.workers.Run(func() { t.finish(serve(t.server.deadlines.getContext(t.origin.Deadline))) }) {
+	stage := t.trace.enterStage(stageQueue)
+	if !t.server.workers.Run(func() {
+		t.trace.enterStage(stage)
+		t.finish(serve(t.server.deadlines.getContext(t.origin.Deadline)))
+	}) {
 		t.finish(nil, closedErr)
 	}
 }
 
-// newHandler returns a handler that decodes a T and serves it on a worker.
+// newHandler returns a handler that decodes a T and serves it on a worker. operation is nil for a
+// request that waits as long as its caller asks.
 func newHandler[T any, P codec.MessagePointer[T]](
-	s *Server, limiter *admission.Limiter, serve func(context.Context, *transport.Request, P) (codec.Message, error),
+	s *Server, operation *slowlog.Operation, limiter *admission.Limiter, serve func(context.Context, *transport.Request, P) (codec.Message, error),
+) transport.Handler {
+	return newTaskHandler(s, operation, limiter, func(ctx context.Context, t *task, message P) (codec.Message, error) {
+		reply, err := serve(ctx, &t.origin, message)
+		if err == nil {
+			t.noteQuery(message)
+		}
+		return reply, err
+	})
+}
+
+// newTaskHandler is newHandler for a function that records its own stages and usage.
+func newTaskHandler[T any, P codec.MessagePointer[T]](
+	s *Server, operation *slowlog.Operation, limiter *admission.Limiter, serve func(context.Context, *task, P) (codec.Message, error),
 ) transport.Handler {
 	return func(request *transport.Request) {
-		if t := new(task); t.admit(s, request, limiter) {
+		if t := (&task{trace: startTrace(operation, stageQuery)}); t.admit(s, request, limiter) {
 			t.finishOnWorker(errDraining, func(ctx context.Context) (codec.Message, error) {
 				message := P(new(T))
 				if err := decodePayload(request, message); err != nil {
 					return nil, err
 				}
-				return serve(ctx, &t.origin, message)
+				return serve(ctx, t, message)
 			})
 		}
 	}

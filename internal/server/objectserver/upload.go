@@ -6,27 +6,30 @@ import (
 	"fmt"
 
 	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/base/hotspot"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
-	"tierstore.example/tierstore/internal/rpc/transport"
 )
 
-func (s *Server) uploadBlock(ctx context.Context, request *transport.Request, upload *clientwire.UploadRequest) (codec.Message, error) {
-	if err := checkWritable(request); err != nil {
+func (s *Server) uploadBlock(ctx context.Context, t *task, upload *clientwire.UploadRequest) (codec.Message, error) {
+	if err := checkWritable(&t.origin); err != nil {
 		return nil, err
 	}
 	if size := len(upload.Data); size == 0 || size > clientwire.BlockSize {
 		return nil, fmt.Errorf("block has %d bytes, expected 1..%d: %w", size, clientwire.BlockSize, object.ErrInvalid)
 	}
+	t.trace.enterStage(stageAdmission)
 	if err := s.admitUpload(ctx, int64(len(upload.Data))); err != nil {
 		return nil, err
 	}
 	defer s.transfers.Release(int64(len(upload.Data)))
+	t.trace.enterStage(stageReplication)
 	extent, err := s.writeBlock(ctx, upload.Data)
 	if err != nil {
 		return nil, err
 	}
 	s.metrics.writtenBytes.Add(float64(len(upload.Data)))
+	s.sampleUsage(&t.origin, "", hotspot.Usage{Writes: 1, Bytes: float64(len(upload.Data))})
 	return &s.signer.exportValue(object.Value{extent})[0], nil
 }
 

@@ -141,7 +141,7 @@ func openOrCreate(clusterName, directory string) (*Deployment, error) {
 	return d, errors.Join(
 		writePrivateFile(d.getPath(authorityFileName), d.authority.Bundle),
 		writePrivateFile(d.getPath(trustFileName), d.authority.GetCertificatePEM()),
-		writePrivateFile(d.getPath(secretFileName), []byte(rand.Text()+rand.Text())),
+		writePrivateFile(d.getPath(secretFileName), security.GenerateSecret()),
 	)
 }
 
@@ -160,6 +160,10 @@ func (d *Deployment) assignIDs(nodes []resolvedNode) error {
 	for index := range nodes {
 		node := &nodes[index]
 		member, isKnown := previous[node.Name]
+		if isKnown && node.hasDefaultRole && node.hardware.Rack != "" {
+			// Naming the racks of a running cluster must not change its roles.
+			node.Metadata = member.Metadata
+		}
 		switch {
 		case !isKnown && len(d.Members.Nodes) == math.MaxUint16:
 			return fmt.Errorf("node %s: all %d node IDs are used: %w", node.Name, math.MaxUint16, object.ErrTooLarge)
@@ -251,7 +255,7 @@ func (d *Deployment) writeNodeFiles(node resolvedNode) error {
 	return yamlfile.Save(d.GetNodeConfigPath(node.Name), &config.Node{
 		Listen: formatAddress(node.listenHost, node.port), HTTPListen: formatAddress(node.listenHost, node.port+httpPortOffset), DataDirectory: node.dataDirectory,
 		CredentialFile: nodeCredentialFileName, SecretFile: secretFileName, MembersFile: membersFileName,
-		Settings: node.settings,
+		Settings: node.settings, Hardware: node.hardware,
 	})
 }
 

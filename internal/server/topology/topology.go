@@ -34,10 +34,11 @@ const (
 type Topology struct {
 	// Name labels the cluster's certificate authority.
 	Name string `yaml:"name,omitempty"`
-	// DataDirectory, Port and ListenHost are defaults for the nodes.
-	DataDirectory string `yaml:"data_directory,omitempty"`
-	Port          int    `yaml:"port,omitempty"`
-	ListenHost    string `yaml:"listen_host,omitempty"`
+	// DataDirectory, Hardware, Port and ListenHost are defaults for the nodes.
+	config.Hardware `yaml:",inline"`
+	DataDirectory   string `yaml:"data_directory,omitempty"`
+	Port            int    `yaml:"port,omitempty"`
+	ListenHost      string `yaml:"listen_host,omitempty"`
 	// AllowSharedHosts accepts several nodes on one host. The loss of that host
 	// is then the loss of several nodes, so it is for tests only.
 	AllowSharedHosts bool            `yaml:"allow_shared_hosts,omitempty"`
@@ -64,9 +65,10 @@ type Node struct {
 	// Name defaults to the host, followed by the port if the node sets one.
 	Name string `yaml:"name,omitempty"`
 	// Port serves nodes and clients, and the next port serves HTTPS.
-	Port          int    `yaml:"port,omitempty"`
-	DataDirectory string `yaml:"data_directory,omitempty"`
-	// Metadata defaults to true for the first process on a site's first three hosts.
+	Port            int    `yaml:"port,omitempty"`
+	DataDirectory   string `yaml:"data_directory,omitempty"`
+	config.Hardware `yaml:",inline"`
+	// Metadata defaults to true for the first process on three hosts of a site: the first ones that are in different racks.
 	Metadata *bool `yaml:"metadata,omitempty"`
 	// Settings, if set, are all of the node's settings. Decoding merges a file's over the topology's.
 	Settings *config.Settings `yaml:"settings,omitempty"`
@@ -112,6 +114,9 @@ type resolvedNode struct {
 	port             int
 	dataDirectory    string
 	settings         config.Settings
+	hardware         config.Hardware
+	// hasDefaultRole says that the topology leaves Metadata to its default.
+	hasDefaultRole bool
 	// location names the node's entry in the file.
 	location string
 }
@@ -119,12 +124,13 @@ type resolvedNode struct {
 func formatAddress(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
 
 // resolveNode returns the node with processIndex on host, which is one of those of entry.
-func (t *Topology) resolveNode(entry *Node, host string, processIndex int, isDefaultVoter bool) resolvedNode {
+func (t *Topology) resolveNode(entry *Node, host string, processIndex int) resolvedNode {
 	resolved := resolvedNode{
 		host: host, listenHost: cmp.Or(entry.ListenHost, t.ListenHost, host),
 		port:          cmp.Or(entry.Port, t.Port, defaultPort) + portsPerProcess*processIndex,
 		dataDirectory: path.Clean(cmp.Or(entry.DataDirectory, t.DataDirectory, defaultDataDirectory)),
 		settings:      *cmp.Or(entry.Settings, &t.Settings),
+		hardware:      t.mergeHardware(entry), hasDefaultRole: entry.Metadata == nil,
 	}
 	defaultName := strings.ReplaceAll(host, ":", "_")
 	if entry.Port != 0 || entry.Processes != 0 {
@@ -132,16 +138,23 @@ func (t *Topology) resolveNode(entry *Node, host string, processIndex int, isDef
 	}
 	if entry.Processes != 0 {
 		resolved.dataDirectory = path.Join(resolved.dataDirectory, strconv.Itoa(resolved.port))
+		if resolved.hardware.CacheDirectory != "" {
+			resolved.hardware.CacheDirectory = path.Join(resolved.hardware.CacheDirectory, strconv.Itoa(resolved.port))
+		}
+		for index, directory := range resolved.hardware.BlockDirectories {
+			resolved.hardware.BlockDirectories[index] = path.Join(directory, strconv.Itoa(resolved.port))
+		}
 	}
 	resolved.Member = config.Member{
-		Name: cmp.Or(entry.Name, defaultName), Address: formatAddress(host, resolved.port), Metadata: *cmp.Or(entry.Metadata, &isDefaultVoter),
+		Name: cmp.Or(entry.Name, defaultName), Address: formatAddress(host, resolved.port), Metadata: entry.Metadata != nil && *entry.Metadata,
 	}
 	return resolved
 }
 
 // resolveSite returns the nodes of site in file order.
 func (t *Topology) resolveSite(site int) (nodes []resolvedNode, _ error) {
-	hostCount := 0
+	// firstProcesses holds the index in nodes of each host's first process.
+	var firstProcesses []int
 	for index := range t.Sites[site].Nodes {
 		entry, location := &t.Sites[site].Nodes[index], fmt.Sprintf("sites[%d].nodes[%d]", site, index)
 		hosts, err := expandHosts(entry.Host)
@@ -152,14 +165,15 @@ func (t *Topology) resolveSite(site int) (nodes []resolvedNode, _ error) {
 			return nil, fmt.Errorf("%s: processes is %d, expected 1 to %d", location, entry.Processes, maxProcesses)
 		}
 		for _, host := range hosts {
+			firstProcesses = append(firstProcesses, len(nodes))
 			for processIndex := range max(entry.Processes, 1) {
-				node := t.resolveNode(entry, host, processIndex, hostCount < VotersPerSite && processIndex == 0)
+				node := t.resolveNode(entry, host, processIndex)
 				node.Site, node.location = site, location
 				nodes = append(nodes, node)
 			}
-			hostCount++
 		}
 	}
+	assignDefaultRoles(nodes, firstProcesses)
 	return nodes, nil
 }
 
@@ -186,20 +200,7 @@ func (n *resolvedNode) validate() error {
 	if n.port < 1 || n.port > 65534 {
 		return fmt.Errorf("port is %d, expected 1 to 65534", n.port)
 	}
-	return errors.Join(ValidateName(n.Name), validateDataDirectory(n.dataDirectory), n.settings.Validate())
-}
-
-// pathListPattern matches a separator that suggests several paths in one value.
-var pathListPattern = regexp.MustCompile(`,|[;:\s]/`)
-
-func validateDataDirectory(directory string) error {
-	switch {
-	case strings.HasPrefix(directory, "~") || strings.Contains(directory, "$"):
-		return fmt.Errorf("data_directory is %q, but ~ and $VARIABLE are not expanded; write the absolute path", directory)
-	case pathListPattern.MatchString(directory):
-		return fmt.Errorf("data_directory is %q, but a node has one directory; combine the disks with RAID or LVM", directory)
-	}
-	return nil
+	return errors.Join(ValidateName(n.Name), n.validateDirectories(), n.hardware.ValidateHardware(), n.settings.Validate())
 }
 
 // findDisagreement compares the settings that all metadata nodes must share.
@@ -234,6 +235,11 @@ func (t *Topology) findCollisions(nodes []resolvedNode) (problems []error) {
 		claim("name "+node.Name, "")
 		claim("address "+node.Address, "")
 		claim("address "+formatAddress(node.host, node.port+1), " (a node uses two consecutive ports)")
+		for _, directory := range node.listOtherDirectories() {
+			if path.IsAbs(directory) {
+				claim(fmt.Sprintf("data_directory %s on %s", directory, node.host), " (or use it as a block or cache directory)")
+			}
+		}
 		if path.IsAbs(node.dataDirectory) {
 			claim(fmt.Sprintf("data_directory %s on %s", node.dataDirectory, node.host), "")
 		}

@@ -32,7 +32,7 @@ func FuzzCheckRequest(f *testing.F) {
 func FuzzCheckReply(f *testing.F) {
 	codectest.FuzzMessage(f, checkReply{mapVersion: 3, isHeld: []bool{true}, matches: []rangeMatch{matchAll}, isRefused: []bool{true}})
 }
-func FuzzSizeReply(f *testing.F)        { codectest.FuzzMessage(f, Size{1, 2, true}) }
+func FuzzSizeReply(f *testing.F)        { codectest.FuzzMessage(f, Size{1, 2, true, true}) }
 func FuzzReservationReply(f *testing.F) { codectest.FuzzMessage(f, reservationReply{1}) }
 func FuzzBlockList(f *testing.F)        { codectest.FuzzMessage(f, blockList{[]BlockInfo{testBlock}}) }
 

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,39 +21,55 @@ import (
 
 const maxOpenBlocks = 1024
 
-// Device is one directory of blocks, with its index and its health. It knows nothing of other
-// nodes or of placement, and no descriptor or path leaves it.
+// Device is one directory of blocks, with its health and its queues. It knows nothing of other
+// devices, other nodes or placement, and no descriptor or path of a block leaves it.
 type Device struct {
+	attachmentState
+	disk           Disk
 	fs             vfs.FS
 	directory      string
 	subdirectories subdirectoryState
 	// permitsSubdirectories reports whether the cluster version allows that layout.
 	permitsSubdirectories func() bool
-	index                 blockIndex
-	files                 *FileCache[BlockInfo]
+	index                 deviceIndex
+	// discardReplaced removes a file of another device.
+	discardReplaced func(localBlock)
+	files           *FileCache[BlockInfo]
 	// nameMutexes make a rename or an unlink atomic with its index update.
 	nameMutexes  [64]sync.Mutex
 	verification verificationState
-	pacer        *devicePacer
+	// startupSample is verified before the device is trusted.
+	startupSample []localBlock
+	pacer         *devicePacer
 	// isUnwritable holds from a failure to store a block until a success outside the reserve.
 	isUnwritable atomic.Bool
 	// mayHaveLostBlocks is Status.MayHaveLostBlocks.
 	mayHaveLostBlocks atomic.Bool
 	stalls            StallMonitor
+	// sampleStalls has a shorter timeout than stalls, and affects only the status.
+	sampleStalls StallMonitor
+	// The admissions bound the requests that use this device.
+	reads, writes     *Admission
+	pendingWriteCount atomic.Int32
+	// Each of the requests carries a channel that runProber closes.
+	listRequests, sampleRequests chan chan struct{}
+	// nextListedSubdirectory belongs to findDeletedFiles, and wraps at subdirectoryCount.
+	nextListedSubdirectory uint8
+	background             sync.WaitGroup
 }
 
-func openDevice(fileSystem vfs.FS, directory string, permitsSubdirectories func() bool) (*Device, error) {
-	d := &Device{fs: fileSystem, directory: directory, permitsSubdirectories: permitsSubdirectories, pacer: newDevicePacer()}
+// newDevice returns a detached device for directory, which is on disk.
+func newDevice(disk Disk, directory string, index deviceIndex, tuning Tuning, permitsSubdirectories func() bool) *Device {
+	d := &Device{
+		disk: disk, fs: disk.FS, directory: directory, index: index, permitsSubdirectories: permitsSubdirectories, pacer: newDevicePacer(),
+		reads: NewAdmission("read block", tuning.MaxRunningReads, tuning.MaxQueuedReads), writes: NewAdmission("write block", 16, 64),
+		listRequests: make(chan chan struct{}), sampleRequests: make(chan chan struct{}),
+	}
 	d.verification.requests = make(chan struct{}, 1)
-	d.files = NewFileCache(fileSystem, maxOpenBlocks, d.openFile)
-	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
-		return nil, err
-	}
-	if err := d.loadIndex(); err != nil {
-		return nil, err
-	}
-	d.loadVerificationState()
-	return d, diskio.SyncDirectory(d.fs, d.fs.PathDir(directory))
+	d.files = NewFileCache(disk.FS, maxOpenBlocks, d.openFile)
+	d.detachedAt = time.Now()
+	d.detachCause.Store(&errLoading)
+	return d
 }
 
 func (d *Device) usesSubdirectories() bool {
@@ -60,6 +77,10 @@ func (d *Device) usesSubdirectories() bool {
 }
 
 func (d *Device) isFull() bool {
+	if d.needsIdentity {
+		// The caller must not wait for one of several disks.
+		return d.usableBytes.Load() < 0
+	}
 	return diskio.GetSpace(d.fs, d.directory).GetFullness(0) != diskio.NotFull
 }
 
@@ -81,17 +102,21 @@ func (d *Device) storeBlock(info BlockInfo, frames []byte, origin Origin) error 
 	if d.index.hasWholeBlock(info) {
 		return nil
 	}
-	err := d.writeBlock(info, frames, origin)
+	d.pendingWriteCount.Add(1)
+	previous, err := d.writeBlock(info, frames, origin)
+	d.pendingWriteCount.Add(-1)
+	d.discardIfOnOtherDevice(previous)
 	if err != nil || origin.getMaxFullness() == diskio.NotFull {
 		d.isUnwritable.Store(err != nil)
 	}
 	return err
 }
 
-func (d *Device) writeBlock(info BlockInfo, frames []byte, origin Origin) error {
+// writeBlock returns the entry that the new one has replaced, or zero.
+func (d *Device) writeBlock(info BlockInfo, frames []byte, origin Origin) (previous localBlock, _ error) {
 	defer d.stalls.StartOperation(writeStallTimeout)()
 	if space := diskio.GetSpace(d.fs, d.directory); space.GetFullness(0) > origin.getMaxFullness() {
-		return fmt.Errorf("store block %v: the disk has %d bytes free and a reserve of %d: %w",
+		return previous, fmt.Errorf("store block %v: the disk has %d bytes free and a reserve of %d: %w",
 			info.ID, space.FreeBytes, space.ReserveBytes, object.ErrNoSpace)
 	}
 	block := localBlock{ID: info.ID, Length: info.Length, flags: flagLengthKnown}
@@ -100,7 +125,10 @@ func (d *Device) writeBlock(info BlockInfo, frames []byte, origin Origin) error 
 	}
 	temporaryPath := fmt.Sprintf("%s.%x%s", d.getPath(block), rand.Uint64(), temporarySuffix)
 	isDirect := info.isDirect() || origin == OriginUpload && info.Length >= minDirectWriteLength
-	err := d.createParent(block, false)
+	err := d.checkIdentity()
+	if err == nil {
+		err = d.createParent(block, false)
+	}
 	if err == nil {
 		err = d.writeFile(temporaryPath, frames, isDirect)
 	}
@@ -108,17 +136,17 @@ func (d *Device) writeBlock(info BlockInfo, frames []byte, origin Origin) error 
 		err = d.writeFile(temporaryPath, frames, isDirect)
 	}
 	if err == nil {
-		err = d.publishFile(temporaryPath, block)
+		previous, err = d.publishFile(temporaryPath, block)
 	}
 	if err != nil {
 		_ = d.fs.Remove(temporaryPath) // The next start removes it otherwise.
 		sentinel := object.ErrUnavailable
-		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		if isLackOfSpace(err) {
 			sentinel = object.ErrNoSpace
 		}
-		return fmt.Errorf("store block %v: %w: %w", info.ID, err, sentinel)
+		return previous, fmt.Errorf("store block %v: %w: %w", info.ID, err, sentinel)
 	}
-	return nil
+	return previous, nil
 }
 
 func (d *Device) writeFile(path string, frames []byte, isDirect bool) error {
@@ -148,7 +176,15 @@ func (d *Device) lockName(id object.BlockID) *sync.Mutex {
 	return mutex
 }
 
-func (d *Device) publishFile(temporaryPath string, block localBlock) error {
+// waitForNameChanges returns once the renames and unlinks that had started have ended.
+func (d *Device) waitForNameChanges() {
+	for index := range d.nameMutexes {
+		d.nameMutexes[index].Lock()
+		d.nameMutexes[index].Unlock() //nolint:staticcheck,gocritic // Only the wait matters.
+	}
+}
+
+func (d *Device) publishFile(temporaryPath string, block localBlock) (replaced localBlock, _ error) {
 	defer d.lockName(block.ID).Unlock()
 	previous, isReplacement := d.index.getBlock(block.ID)
 	block.generation = previous.generation
@@ -161,35 +197,54 @@ func (d *Device) publishFile(temporaryPath string, block localBlock) error {
 		err = diskio.SyncDirectory(d.fs, d.getParent(block))
 	}
 	if err != nil {
-		return err
+		return replaced, err
 	}
 	d.files.Forget(block.getInfo())
-	d.index.putBlock(block)
+	replaced, isPut := d.index.putBlock(block, true)
+	if !isPut {
+		return replaced, d.newUnavailableError()
+	}
 	if isReplacement && d.getPath(previous) != d.getPath(block) {
 		_ = d.fs.Remove(d.getPath(previous)) // A damaged inode cannot be unlinked.
 		d.files.Forget(previous.getInfo())
 	}
-	return nil
+	return replaced, nil
 }
 
-// deleteBlock removes a copy. The unlink is not synced: a copy that returns
-// after a power loss is surplus or garbage again, and is deleted again.
-func (d *Device) deleteBlock(id object.BlockID) error {
+// deleteUnconditionally is the argument of deleteBlockIf for a block that nothing refers to.
+func deleteUnconditionally(removeEntry func()) { removeEntry() }
+
+// deleteBlockIf removes a copy if commit calls removeEntry, which does no I/O. The unlink is not
+// synced: a copy that returns after a power loss is surplus or garbage again, and is deleted again.
+func (d *Device) deleteBlockIf(id object.BlockID, commit func(removeEntry func())) (isDeleted bool, _ error) {
 	defer d.stalls.StartOperation(writeStallTimeout)()
 	defer d.lockName(id).Unlock()
 	block, found := d.index.getBlock(id)
-	if !found {
-		return nil
+	if found {
+		commit(func() {
+			d.index.deleteBlock(id)
+			isDeleted = true
+		})
 	}
-	d.index.deleteBlock(id)
-	for older := block; older.generation > 0; {
-		older.generation--
-		_ = d.fs.Remove(d.getPath(older)) // A damaged inode cannot be unlinked.
+	if !isDeleted {
+		return false, nil
 	}
-	err := d.fs.Remove(d.getPath(block))
-	d.files.Forget(block.getInfo())
+	return true, d.removeFiles(block)
+}
+
+// removeFiles unlinks each generation of block. It needs the name's mutex.
+func (d *Device) removeFiles(block localBlock) error {
+	defer d.files.Forget(block.getInfo())
+	err := d.checkIdentity()
+	if err == nil {
+		for older := block; older.generation > 0; {
+			older.generation--
+			_ = d.fs.Remove(d.getPath(older)) // A damaged inode cannot be unlinked.
+		}
+		err = d.fs.Remove(d.getPath(block))
+	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("delete block %v: %w", id, err)
+		return fmt.Errorf("delete block %v: %w", block.ID, err)
 	}
 	return nil
 }
@@ -267,7 +322,7 @@ func (d *Device) readEntry(mode readMode, block localBlock, r Range, use func(fr
 	}
 	finish()
 	switch {
-	case isTransient(err):
+	case isTransient(err) || err != nil && d.checkIdentity() != nil:
 		return fmt.Errorf("read %v: %w: %w", r, err, object.ErrUnavailable)
 	case err != nil:
 		return fmt.Errorf("read %v: %w: %w", r, err, object.ErrCorrupt)
@@ -314,8 +369,8 @@ func (d *Device) verifyBlockWith(mode readMode, id object.BlockID) bool {
 // verifyForDrop is verifyBlock for a node that drops its own copy under mapVersion. After the
 // return of a site two nodes do, and the second one costs no read.
 func (d *Device) verifyForDrop(ctx context.Context, id object.BlockID, mapVersion uint64) (isIntact bool) {
-	block, found := d.index.startVerification(id, mapVersion)
-	if !found || block.hasFlag(flagVerified) {
+	block, found := d.index.shared.startVerification(id, mapVersion)
+	if found = found && block.device == d.index.number; !found || block.hasFlag(flagVerified) {
 		return found && !block.isDamaged()
 	}
 	// An error leaves isIntact false.

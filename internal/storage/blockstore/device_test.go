@@ -52,6 +52,19 @@ func TestBlocksLeaveTheReserveFree(t *testing.T) {
 
 func permitSubdirectories() bool { return true }
 
+// openDevice returns the device of a node that has only directory.
+func openDevice(fileSystem vfs.FS, directory string, permitsSubdirectories func() bool) (*Device, error) {
+	set := &DeviceSet{config: Config{FS: fileSystem, Directory: directory}}
+	d := set.addDevice(Disk{fileSystem.PathDir(directory), fileSystem}, directory)
+	d.permitsSubdirectories = permitsSubdirectories
+	return d, set.attachDevice(d)
+}
+
+func (d *Device) deleteBlock(id object.BlockID) error {
+	_, err := d.deleteBlockIf(id, deleteUnconditionally)
+	return err
+}
+
 func (d *Device) getIndexedPath(id object.BlockID) string {
 	block, _ := d.index.getBlock(id)
 	return d.getPath(block)

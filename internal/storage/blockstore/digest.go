@@ -4,6 +4,7 @@ import (
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/storage/stripe"
 )
 
 // blockRange stands for all of a node's intact blocks of one placement group from ID first through ID last.
@@ -24,9 +25,14 @@ func (r *blockRange) Code(c *codec.Coder) {
 }
 
 // computeDigest hashes the IDs and lengths of the intact entries of blocks. It is part of the protocol.
+// The shards of a stripe count alike, so their holders can compare the stripes that they have.
 func computeDigest(blocks []localBlock) (digest uint64) {
 	for _, block := range blocks {
 		if !block.isDamaged() {
+			if stripe.IsShard(block.ID) {
+				id, _ := stripe.SplitID(block.ID)
+				block.ID = id.GetShard(0)
+			}
 			digest += cluster.MixBits(block.ID.Random ^ cluster.MixBits(cluster.MixBits(uint64(block.ID.Deadline))+uint64(block.Length)))
 		}
 	}

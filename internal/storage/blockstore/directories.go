@@ -55,6 +55,9 @@ func (d *Device) createParent(block localBlock, isMissing bool) error {
 	if _, err := d.fs.Stat(d.fs.PathDir(d.directory)); err != nil {
 		return err
 	}
+	if err := d.checkIdentity(); err != nil {
+		return err
+	}
 	_, rootErr := d.fs.Stat(d.directory)
 	if rootErr != nil {
 		for index := range d.subdirectories.isSynced {
@@ -69,25 +72,31 @@ func (d *Device) createParent(block localBlock, isMissing bool) error {
 	return err
 }
 
-// loadIndex lists every directory. The previous process may have died between a rename and its sync, so it syncs them too.
-func (d *Device) loadIndex() error {
+// loadFiles returns the sorted blocks of each group. The previous process may have died between a rename and its sync, so it syncs them too.
+func (d *Device) loadFiles() ([][]localBlock, error) {
+	defer d.stalls.StartOperation(loadStallTimeout)()
+	if err := d.fs.MkdirAll(d.directory, 0o700); err != nil {
+		return nil, err
+	}
+	var groups [subdirectoryCount][][]localBlock
 	var flatBlocks [subdirectoryCount][]localBlock
 	otherNames, err := d.listBlockFiles(d.directory, func(block localBlock) {
 		block.flags = flagFlat
 		flatBlocks[getSubdirectory(block.ID)] = append(flatBlocks[getSubdirectory(block.ID)], block)
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	// MkdirAll may have created an entry in two ancestors.
 	parent := d.fs.PathDir(d.directory)
 	err = errors.Join(diskio.SyncDirectory(d.fs, d.directory), diskio.SyncDirectory(d.fs, parent), diskio.SyncDirectory(d.fs, d.fs.PathDir(parent)))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return workerpool.ForEach(context.Background(), subdirectoryCount, loadWorkerCount, func(_ context.Context, subdirectory int) error {
+	err = workerpool.ForEach(context.Background(), subdirectoryCount, loadWorkerCount, func(_ context.Context, subdirectory int) error {
 		blocks, path := flatBlocks[subdirectory], d.getSubdirectoryPath(subdirectory)
 		flatBlocks[subdirectory] = nil
+		d.subdirectories.isSynced[subdirectory].Store(false)
 		if slices.Contains(otherNames, formatSubdirectory(subdirectory)) {
 			_, err := d.listBlockFiles(path, func(block localBlock) {
 				if getSubdirectory(block.ID) == subdirectory {
@@ -100,9 +109,10 @@ func (d *Device) loadIndex() error {
 			d.subdirectories.isSynced[subdirectory].Store(true)
 			d.subdirectories.isEnabled.Store(true)
 		}
-		d.loadBlocks(blocks)
+		groups[subdirectory] = d.groupBlocks(blocks)
 		return nil
 	})
+	return slices.Concat(groups[:]...), err
 }
 
 // listBlockFiles visits the blocks in directory, removes its temporary files, and returns its other names.
@@ -126,8 +136,8 @@ func (d *Device) listBlockFiles(directory string, visit func(localBlock)) (other
 	return otherNames, nil
 }
 
-// loadBlocks indexes the files of one subdirectory, and the flat ones that belong in it.
-func (d *Device) loadBlocks(blocks []localBlock) {
+// groupBlocks sorts into groups the files of one subdirectory, and the flat ones that belong in it.
+func (d *Device) groupBlocks(blocks []localBlock) (sorted [][]localBlock) {
 	var groups [cluster.GroupCount / subdirectoryCount][]localBlock
 	for _, block := range blocks {
 		group := &groups[getGroup(block.ID)/subdirectoryCount]
@@ -135,9 +145,10 @@ func (d *Device) loadBlocks(blocks []localBlock) {
 	}
 	for _, group := range groups {
 		if len(group) > 0 {
-			d.index.loadGroup(d.selectFiles(group))
+			sorted = append(sorted, d.selectFiles(group))
 		}
 	}
+	return sorted
 }
 
 // selectFiles sorts blocks by ID. Of several files of a block it keeps the

@@ -132,6 +132,16 @@ func (c *FileCache[K]) Forget(key K) {
 	c.remove(key)
 }
 
+// ForgetAll is Forget of every file.
+func (c *FileCache[K]) ForgetAll() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.forgetCount++
+	for key := range c.files {
+		c.remove(key)
+	}
+}
+
 // Close closes every file once its reads end. Later reads fail with fs.ErrClosed.
 func (c *FileCache[K]) Close() {
 	c.mutex.Lock()

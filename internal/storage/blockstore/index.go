@@ -12,6 +12,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/storage/stripe"
 )
 
 // maxPageLength bounds the entries that are copied under one acquisition of the index's mutex.
@@ -41,7 +42,9 @@ type localBlock struct {
 	Length uint32
 	// generation counts the names of the block that could not be replaced. A file system
 	// refuses to rename over, or unlink, a name whose inode is damaged.
-	generation uint16
+	generation uint8
+	// device is the index in DeviceSet.devices.
+	device uint8
 	// revision changes when the file is replaced or renamed.
 	revision uint8
 	flags    blockFlags
@@ -53,7 +56,18 @@ func (b localBlock) hasFlag(flag blockFlags) bool { return b.flags&flag != 0 }
 
 func (b localBlock) isDamaged() bool { return b.hasFlag(flagDamaged) }
 
+// isWhole reports whether b is an intact copy of at least expected.Length bytes.
+func (b localBlock) isWhole(expected BlockInfo) bool {
+	return !b.isDamaged() && b.Length >= expected.Length
+}
+
+func (b localBlock) isLengthKnown() bool { return !b.isDamaged() && b.hasFlag(flagLengthKnown) }
+
+// compareIDs puts replicated blocks first, and then the shards of each kind. A range thus holds one kind.
 func compareIDs(a, b object.BlockID) int {
+	if kindOfA, kindOfB := stripe.GetKind(a), stripe.GetKind(b); kindOfA != kindOfB {
+		return cmp.Compare(kindOfA, kindOfB)
+	}
 	if a.Deadline != b.Deadline {
 		return cmp.Compare(a.Deadline, b.Deadline)
 	}
@@ -106,29 +120,49 @@ func (g *blockGroup) resize(length int) {
 // indexTotals summarizes an index.
 type indexTotals struct {
 	blockCount, byteCount, damagedCount, flatCount int64
+	// shardCount and shardBytes are the parts of blockCount and byteCount that are shards.
+	// shardDataBytes sums, for each shard, the data of its stripe divided by the width of a row.
+	shardCount, shardBytes, shardDataBytes int64
 	// changeCount rises whenever a block is stored or found damaged.
 	changeCount uint64
 }
 
-// blockIndex lists the blocks of a Device. No method copies or locks more than one group's entries at a time.
+// blockIndex lists the blocks of a DeviceSet. No method copies or locks more than one group's entries at a time.
 type blockIndex struct {
 	mutex  sync.RWMutex
 	groups [cluster.GroupCount]*blockGroup
 	totals indexTotals
+	// deviceTotals, which have no changeCount, and isAttached are indexed by localBlock.device.
+	deviceTotals [MaxDiskCount + 1]indexTotals
+	isAttached   [MaxDiskCount + 1]bool
 	// storedAt has the blocks that were stored since the latest cutoff of listRecentBlocks.
 	storedAt map[object.BlockID]time.Time
 }
 
-// countBlock adds sign, which is 1 or -1, times block to the counters. It needs x.mutex.
-func (x *blockIndex) countBlock(group *blockGroup, block localBlock, sign int64) {
-	x.totals.blockCount += sign
-	x.totals.byteCount += sign * int64(block.Length)
+func (t *indexTotals) countBlock(block localBlock, sign int64) {
+	t.blockCount += sign
+	t.byteCount += sign * int64(block.Length)
 	if block.isDamaged() {
-		x.totals.damagedCount += sign
+		t.damagedCount += sign
 	}
 	if block.hasFlag(flagFlat) {
-		x.totals.flatCount += sign
+		t.flatCount += sign
 	}
+	if stripe.IsShard(block.ID) {
+		id, _ := stripe.SplitID(block.ID)
+		t.shardCount += sign
+		t.shardBytes += sign * int64(block.Length)
+		t.shardDataBytes += sign * int64(id.GetMinDataLength()/id.GetCode().GetWidth())
+	}
+}
+
+// getReplicatedBytes returns the bytes that the node would hold if each site had one copy of the stripes' data.
+func (t indexTotals) getReplicatedBytes() int64 { return t.byteCount - t.shardBytes + t.shardDataBytes }
+
+// countBlock adds sign, which is 1 or -1, times block to the counters. It needs x.mutex.
+func (x *blockIndex) countBlock(group *blockGroup, block localBlock, sign int64) {
+	x.totals.countBlock(block, sign)
+	x.deviceTotals[block.device].countBlock(block, sign)
 	if !block.hasFlag(flagSettled) {
 		if group.unsettledCount == 0 || compareIDs(block.ID, group.firstUnsettled) < 0 {
 			group.firstUnsettled = block.ID
@@ -137,22 +171,41 @@ func (x *blockIndex) countBlock(group *blockGroup, block localBlock, sign int64)
 	}
 }
 
-// loadGroup installs the sorted entries of a group that has none.
-func (x *blockIndex) loadGroup(blocks []localBlock) {
-	group := &blockGroup{blocks: slices.Clone(blocks)}
+// loadGroup adds sorted entries of one group, and returns those whose blocks have an entry already.
+func (x *blockIndex) loadGroup(blocks []localBlock) (duplicates []localBlock) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.groups[getGroup(blocks[0].ID)] = group
+	number := getGroup(blocks[0].ID)
+	group := cmp.Or(x.groups[number], new(blockGroup))
+	merged, existing := make([]localBlock, 0, len(group.blocks)+len(blocks)), group.blocks
 	for _, block := range blocks {
-		x.countBlock(group, block, 1)
+		for len(existing) > 0 && compareIDs(existing[0].ID, block.ID) < 0 {
+			merged, existing = append(merged, existing[0]), existing[1:]
+		}
+		if len(existing) > 0 && existing[0].ID == block.ID {
+			duplicates = append(duplicates, block)
+		} else {
+			merged = append(merged, block)
+			x.countBlock(group, block, 1)
+		}
 	}
+	merged = append(merged, existing...)
+	group.blocks, x.groups[number] = merged, group
 	x.totals.changeCount++
+	return duplicates
 }
 
-// putBlock adds or replaces the entry of a file that has just got its name, and returns it.
-func (x *blockIndex) putBlock(block localBlock) localBlock {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
+// findEntry needs x.mutex.
+func (x *blockIndex) findEntry(id object.BlockID) (localBlock, bool) {
+	group := x.groups[getGroup(id)]
+	if position, found := group.findBlock(id); found {
+		return group.blocks[position], true
+	}
+	return localBlock{}, false
+}
+
+// putEntry adds or replaces the entry of a file that has just got its name. It needs x.mutex.
+func (x *blockIndex) putEntry(block localBlock) {
 	group := x.groups[getGroup(block.ID)]
 	if group == nil {
 		group = new(blockGroup)
@@ -173,22 +226,23 @@ func (x *blockIndex) putBlock(block localBlock) localBlock {
 		x.storedAt = make(map[object.BlockID]time.Time)
 	}
 	x.storedAt[block.ID] = time.Now()
-	return block
 }
 
-func (x *blockIndex) deleteBlock(id object.BlockID) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
+// deleteEntry removes the entry of block id, which must exist. It needs x.mutex.
+func (x *blockIndex) deleteEntry(id object.BlockID) {
 	group := x.groups[getGroup(id)]
-	position, found := group.findBlock(id)
-	if !found {
-		return
-	}
+	position, _ := group.findBlock(id)
 	x.countBlock(group, group.blocks[position], -1)
 	group.blocks = slices.Delete(group.blocks, position, position+1)
+	x.trimGroup(getGroup(id))
+}
+
+// trimGroup follows deletions from a group. It needs x.mutex.
+func (x *blockIndex) trimGroup(number uint64) {
+	group := x.groups[number]
 	group.resize(len(group.blocks))
 	if len(group.blocks) == 0 {
-		x.groups[getGroup(id)] = nil
+		x.groups[number] = nil
 	}
 }
 
@@ -212,34 +266,16 @@ func (x *blockIndex) updateEntry(group *blockGroup, block *localBlock, update fu
 	}
 }
 
-// setFlag sets flag on the entry of block, unless its file has been replaced.
-func (x *blockIndex) setFlag(block localBlock, flag blockFlags) {
-	x.updateBlock(block.ID, func(current *localBlock) {
-		if current.revision == block.revision {
-			current.flags |= flag
-		}
-	})
-}
-
 func (x *blockIndex) getBlock(id object.BlockID) (localBlock, bool) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	group := x.groups[getGroup(id)]
-	if position, found := group.findBlock(id); found {
-		return group.blocks[position], true
-	}
-	return localBlock{}, false
-}
-
-func (x *blockIndex) hasIntactBlock(id object.BlockID) bool {
-	block, found := x.getBlock(id)
-	return found && !block.isDamaged()
+	return x.findEntry(id)
 }
 
 // hasWholeBlock reports whether the index has an intact copy of at least expected.Length bytes.
 func (x *blockIndex) hasWholeBlock(expected BlockInfo) bool {
 	block, found := x.getBlock(expected.ID)
-	return found && !block.isDamaged() && block.Length >= expected.Length
+	return found && block.isWhole(expected)
 }
 
 func (x *blockIndex) getTotals() indexTotals {
@@ -248,7 +284,15 @@ func (x *blockIndex) getTotals() indexTotals {
 	return x.totals
 }
 
-// getFirstDeadline returns the lowest deadline of a block, or the maximum without a block.
+// hasShards reports whether the group with number has a shard.
+func (x *blockIndex) hasShards(number uint64) bool {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	group := x.groups[number]
+	return group != nil && stripe.IsShard(group.blocks[len(group.blocks)-1].ID)
+}
+
+// getFirstDeadline returns the lowest deadline of a group's first block, or the maximum without a block.
 func (x *blockIndex) getFirstDeadline() object.Timestamp {
 	first := object.Timestamp(math.MaxUint64)
 	x.listGroups(func(_ uint64, group *blockGroup) bool {

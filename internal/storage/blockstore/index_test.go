@@ -92,7 +92,7 @@ func TestDigestCoversLengthsAndDamage(t *testing.T) {
 	for name, change := range map[string]func(*blockIndex, localBlock){
 		"deleted": func(x *blockIndex, block localBlock) { x.deleteBlock(block.ID) },
 		"shorter": func(x *blockIndex, block localBlock) { x.putBlock(localBlock{ID: block.ID, Length: 1}) },
-		"damaged": func(x *blockIndex, block localBlock) { x.setFlag(block, flagDamaged) },
+		"damaged": func(x *blockIndex, block localBlock) { deviceIndex{shared: x}.setFlag(block, flagDamaged) },
 	} {
 		index := new(blockIndex)
 		var blocks []localBlock
@@ -108,3 +108,11 @@ func TestDigestCoversLengthsAndDamage(t *testing.T) {
 		require.False(t, slices.ContainsFunc(index.listRange(r), func(block localBlock) bool { return block.hasFlag(flagSettled) }), name)
 	}
 }
+
+func (x *blockIndex) putBlock(block localBlock) localBlock {
+	x.putEntry(block)
+	block, _ = x.findEntry(block.ID)
+	return block
+}
+
+func (x *blockIndex) deleteBlock(id object.BlockID) { deviceIndex{shared: x}.deleteBlock(id) }

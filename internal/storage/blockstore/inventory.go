@@ -33,23 +33,26 @@ func (s *Store) callNode(ctx context.Context, node cluster.NodeID, method transp
 }
 
 // FindDeletedCopies marks the copies of shard whose files are missing as damaged.
-func (s *Store) FindDeletedCopies(shard Shard) { s.device.markMissingFiles(s.listGroups(shard), false) }
+func (s *Store) FindDeletedCopies(shard Shard) {
+	numbers := s.listGroups(shard)
+	s.devices.runOnEachDevice(func(d *Device) { d.markMissingFiles(numbers, false) })
+}
 
 func (s *Store) listGroups(shard Shard) []uint64 {
-	return s.device.index.listGroups(func(number uint64, _ *blockGroup) bool { return shard.Contains(object.BlockID{Random: number}) })
+	return s.devices.index.listGroups(func(number uint64, _ *blockGroup) bool { return shard.Contains(object.BlockID{Random: number}) })
 }
 
 // IterateCopies yields this node's blocks of shard, each with whether its copy is
-// intact. With verify, it reads each copy first.
+// intact. With verify, it reads each copy first. It omits the copies on a stalled disk.
 func (s *Store) IterateCopies(shard Shard, verify bool) iter.Seq2[BlockInfo, bool] {
 	return func(yield func(BlockInfo, bool) bool) {
-		for block := range s.device.index.iterateBlocks(s.listGroups(shard)) {
+		for block := range s.devices.index.iterateBlocks(s.listGroups(shard)) {
 			isIntact, found := !block.isDamaged(), true
 			if verify {
-				isIntact = s.device.verifyBlock(block.ID)
-				block, found = s.device.index.getBlock(block.ID)
+				isIntact = s.devices.verifyBlock(block.ID)
+				block, found = s.devices.index.getBlock(block.ID)
 			}
-			if found && !yield(block.getInfo(), isIntact) {
+			if found && !s.devices.isAvoided(s.devices.devices[block.device]) && !yield(block.getInfo(), isIntact) {
 				return
 			}
 		}
@@ -76,6 +79,7 @@ func (s *Store) EstimateSize(ctx context.Context, m *cluster.Map) Size {
 				total.ByteCount += reply.ByteCount
 				total.FirstDeadline = min(total.FirstDeadline, reply.FirstDeadline)
 				total.HasFullDisk = total.HasFullDisk || reply.HasFullDisk
+				total.NeedsCollection = total.NeedsCollection || reply.NeedsCollection
 				replyCount++
 			}
 		})
@@ -116,10 +120,10 @@ func (s *Store) CheckBlocks(ctx context.Context, node cluster.NodeID, blocks []B
 func (s *Store) checkBatch(ctx context.Context, node cluster.NodeID, request checkRequest) (checkReply, error) {
 	var reply checkReply
 	s.listedCount.Add(int64(len(request.blocks)))
-	request.sender = senderState{s.processID, s.device.verification.isMarkerStale.Load()}
+	request.sender = senderState{s.processID, s.devices.hasUnrecordedDamage()}
 	err := s.callNode(ctx, node, transport.MethodBlockCheck, &request, &reply)
 	if reply.wasSenderDamaged {
-		s.device.markSuspect()
+		s.devices.runOnEachDevice((*Device).markSuspect)
 	}
 	if err == nil && len(reply.isHeld) != len(request.blocks) {
 		err = fmt.Errorf("the reply has %d entries: %w", len(reply.isHeld), object.ErrInvalid)

@@ -5,6 +5,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/storage/stripe"
 )
 
 // Layout decides, under one cluster map, where the copies of a block belong, whether the
@@ -17,6 +18,8 @@ type Layout struct {
 	groups map[uint64]*groupPlacement
 	// substitutions holds the results of getTargetsWithout, by a hash of its arguments.
 	substitutions map[uint64][]*cluster.Node
+	// rows caches the placement of stripes.
+	rows map[rowKey]*rowPlacement
 }
 
 // groupPlacement is where the blocks of one group belong.
@@ -53,7 +56,12 @@ func (l *Layout) getGroup(id object.BlockID) *groupPlacement {
 	return group
 }
 
-func (l *Layout) getTargets(id object.BlockID) []*cluster.Node { return l.getGroup(id).targets }
+func (l *Layout) getTargets(id object.BlockID) []*cluster.Node {
+	if stripe.IsShard(id) {
+		return l.getShardTargets(id)
+	}
+	return l.getGroup(id).targets
+}
 
 func (l *Layout) isTarget(id object.BlockID, node cluster.NodeID) bool {
 	return containsNode(l.getTargets(id), node)
@@ -102,7 +110,8 @@ func isFirstInSite(targets []*cluster.Node, node *cluster.Node) bool {
 // selectQueries updates answers.targets, and returns the nodes to ask next.
 func (l *Layout) selectQueries(answers *survey, includesAlternates bool) (nodes []*cluster.Node) {
 	answers.targets = l.getTargets(answers.ID)
-	if len(answers.refusers) > 0 {
+	isShard := stripe.IsShard(answers.ID)
+	if len(answers.refusers) > 0 && !isShard {
 		slices.SortFunc(answers.refusers, func(a, b *cluster.Node) int { return int(a.ID) - int(b.ID) })
 		answers.targets = l.getTargetsWithout(answers.ID, answers.refusers)
 	}
@@ -110,7 +119,9 @@ func (l *Layout) selectQueries(answers *survey, includesAlternates bool) (nodes 
 		return nil
 	}
 	candidates := slices.Clip(answers.targets)
-	if includesAlternates && !IsDurable(answers.holders) {
+	if isShard {
+		candidates = l.listShardCandidates(answers, includesAlternates)
+	} else if includesAlternates && !IsDurable(answers.holders) {
 		for _, lacker := range answers.lackers {
 			alternates := l.getAlternates(answers.ID, lacker)
 			candidates = append(candidates, alternates.helper, alternates.predecessor)

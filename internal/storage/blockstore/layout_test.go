@@ -51,7 +51,7 @@ func TestRepairPlans(t *testing.T) {
 			for _, node := range nodes {
 				answers.asked = append(answers.asked, node)
 				if !strings.Contains(testCase.silent, names[node]) {
-					recordAnswers([]*survey{answers}, node, checkReply{isHeld: []bool{strings.Contains(testCase.holders, names[node])}})
+					recordAnswers([]*survey{answers}, node, checkReply{isHeld: []bool{strings.Contains(testCase.holders, names[node])}}, 0)
 				}
 			}
 		}

@@ -28,7 +28,7 @@ func (d *Device) checkLength(id object.BlockID) (info BlockInfo, isWhole bool, _
 	if !found {
 		return info, false, object.ErrNotFound
 	}
-	if !block.isDamaged() && block.hasFlag(flagLengthKnown) {
+	if block.isLengthKnown() {
 		return block.getInfo(), true, nil
 	}
 	if !block.isDamaged() && block.Length > 0 {
@@ -77,7 +77,11 @@ func (d *Device) correctLength(hint BlockInfo) (localBlock, lengthRange, error) 
 		return block, lengths, err
 	}
 	d.files.Forget(block.getInfo())
-	block = d.index.putBlock(renamed)
+	d.index.putBlock(renamed, false)
+	block, found = d.index.getBlock(hint.ID)
+	if !found {
+		return block, lengths, object.ErrNotFound
+	}
 	d.verifyBlock(block.ID)
 	d.markSuspect()
 	return block, lengths, nil
@@ -92,7 +96,7 @@ func (d *Device) measureContent(indexed localBlock, firstFrame, frameCount int) 
 	defer buffer.release()
 	content := buffer.data[:size]
 	clear(content)
-	if err := d.readFileUncached(indexed, content, int64(firstFrame*frameSize-skip), size); isTransient(err) {
+	if err := d.readFileUncached(indexed, content, int64(firstFrame*frameSize-skip), size); isTransient(err) || errors.Is(err, fs.ErrNotExist) && d.checkIdentity() != nil {
 		return lengthRange{}, err
 	} else if errors.Is(err, fs.ErrNotExist) {
 		return lengthRange{}, nil

@@ -13,27 +13,45 @@ import (
 // without blocks, or with known damage, until the cluster has been fully redundant again.
 const completeSuffix = ".complete"
 
-// loadLossState precedes a sync of the parent directory. The index of a disk with known damage omits the files that were deleted.
+// loadLossState follows the loading of the index. The index of a disk with known damage omits the files that were deleted.
 func (d *Device) loadLossState(wasVerified bool) {
 	path := d.directory + completeSuffix
 	_, err := d.fs.Stat(path)
 	d.mayHaveLostBlocks.Store(err != nil || d.index.getTotals().blockCount == 0 || !wasVerified)
 	if d.mayHaveLostBlocks.Load() && !errors.Is(err, fs.ErrNotExist) {
 		// A disk that cannot unlink cannot gain blocks or its other marker either.
-		_ = d.fs.Remove(path)
+		_ = errors.Join(d.fs.Remove(path), diskio.SyncDirectory(d.fs, d.fs.PathDir(d.directory)))
 	}
 }
 
-// ConfirmRedundancy records that the cluster has been fully redundant since this process started.
-func (s *Store) ConfirmRedundancy() {
-	if d := s.device; d.mayHaveLostBlocks.Swap(false) {
-		// A marker that is lost only costs a check of the references.
-		d.createMarker(d.directory + completeSuffix)
+// ConfirmRedundancy records that the cluster has been fully redundant under this process's Status.StorageEpoch epoch.
+func (s *Store) ConfirmRedundancy(epoch uint64) {
+	set := s.devices
+	set.mutex.Lock()
+	isCurrent, identities := epoch == set.epoch, set.listIdentities()
+	if isCurrent {
+		set.hasLostDevice.Store(false)
 	}
+	set.mutex.Unlock()
+	if !isCurrent {
+		return
+	}
+	// A marker or a record that is lost only costs a check of the references.
+	if set.record != nil {
+		_ = set.record.setComplete(identities)
+	}
+	set.runOnEachDevice(func(d *Device) {
+		if d.mayHaveLostBlocks.Swap(false) {
+			d.createMarker(d.directory + completeSuffix)
+		}
+	})
 }
 
 // createMarker reports whether it created an empty file beside the block directory.
 func (d *Device) createMarker(path string) bool {
+	if d.checkIdentity() != nil {
+		return false
+	}
 	marker, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err == nil {
 		_ = errors.Join(marker.Close(), diskio.SyncDirectory(d.fs, d.fs.PathDir(d.directory)))

@@ -112,6 +112,8 @@ type Size struct {
 	// FirstDeadline is the lowest deadline of a block, or the maximum without a block.
 	FirstDeadline object.Timestamp
 	HasFullDisk   bool
+	// NeedsCollection says that a node has shards that only a collection can remove. Protocol version 4 omits it.
+	NeedsCollection bool
 }
 
 // Code implements codec.Message.
@@ -119,6 +121,9 @@ func (s *Size) Code(c *codec.Coder) {
 	codec.Int(c, &s.ByteCount)
 	codec.Uint(c, &s.FirstDeadline)
 	codec.Bool(c, &s.HasFullDisk)
+	if c.Includes(protocol.V5) {
+		codec.Bool(c, &s.NeedsCollection)
+	}
 }
 
 // blockList is the request of transport.MethodBlockDelete.

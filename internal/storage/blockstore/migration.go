@@ -17,15 +17,15 @@ import (
 const maxMigrationDelay = time.Hour
 
 // runMigration moves the flat files into subdirectories once the upgrade is finalized.
-func (s *Store) runMigration(ctx context.Context) {
+func (s *Store) runMigration(ctx context.Context, d *Device) {
 	for delay := time.Duration(0); clock.Sleep(ctx, delay+s.config.Tuning.ReconcileInterval) == nil; {
-		count := s.device.index.getTotals().flatCount
-		if count == 0 || !s.device.usesSubdirectories() {
+		count := d.index.getTotals().flatCount
+		if count == 0 || !d.usesSubdirectories() {
 			continue
 		}
 		s.config.Logger.Info("moving block files into subdirectories", "blocks", count)
-		err := s.device.moveFlatFiles(ctx)
-		if count := s.device.index.getTotals().flatCount; count > 0 && ctx.Err() == nil {
+		err := d.moveFlatFiles(ctx)
+		if count := d.index.getTotals().flatCount; count > 0 && ctx.Err() == nil {
 			delay = min(2*delay+s.config.Tuning.ReconcileInterval, maxMigrationDelay)
 			s.config.Logger.Warn("some block files are damaged or could not be moved, and will be tried again", "blocks", count, "error", err)
 		}
@@ -34,7 +34,7 @@ func (s *Store) runMigration(ctx context.Context) {
 
 // moveFlatFiles moves every flat file that it can, and returns the first error.
 func (d *Device) moveFlatFiles(ctx context.Context) (err error) {
-	numbers := d.index.listGroups(nil)
+	numbers := d.index.shared.listGroups(nil)
 	slices.SortStableFunc(numbers, func(a, b uint64) int { return cmp.Compare(a%subdirectoryCount, b%subdirectoryCount) })
 	var batch []localBlock
 	for block := range d.index.iterateBlocks(numbers) {

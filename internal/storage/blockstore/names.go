@@ -59,8 +59,8 @@ func parseFileName(name string) (block localBlock, version int, isBlock bool) {
 	version, _ = strconv.Atoi(versionText)
 	block = localBlock{ID: object.BlockID{Deadline: object.Timestamp(deadline), Random: random}, Length: uint32(length)}
 	if hasGeneration {
-		generation, _ := strconv.ParseUint(generationText, 10, 16)
-		block.generation = uint16(generation)
+		generation, _ := strconv.ParseUint(generationText, 10, 8)
+		block.generation = uint8(generation)
 	}
 	var buffer [64]byte
 	return block, version, length <= MaxBlockSize && name == string(appendFileName(buffer[:0], block, version))

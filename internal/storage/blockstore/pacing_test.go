@@ -5,15 +5,16 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"tierstore.example/tierstore/internal/test/virtualtime"
 )
 
 // The modeled device serves one operation at a time, in order.
 func TestBackgroundWorkYieldsToSlowClients(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
 		const serviceTime, workerCount = 5 * time.Millisecond, 32
 		d, queue := &Device{pacer: newDevicePacer()}, make(chan struct{}, 1)
 		useDevice := func() {

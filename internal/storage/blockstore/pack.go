@@ -1,10 +1,14 @@
 package blockstore
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
+	"sync"
 	"time"
 
+	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
@@ -19,24 +23,159 @@ const (
 	packGroupLifetime = 2 * time.Minute
 )
 
-// newPackID returns a random ID in one of the groups that node writer uses for deadline.
-func newPackID(writer cluster.NodeID, deadline object.Timestamp) object.BlockID {
-	random := rand.Uint64()
-	index := random % packGroupCount
+// maxPackGroupAttempts bounds the search for a group without metadata nodes. If half of the nodes
+// of each site have that role, it fails for 2% of the groups.
+const maxPackGroupAttempts = 256
+
+// A commit waits for the slowest holder of its pack, and in a large cluster some node is always slow. So a pack
+// takes the best of packChoiceCount random groups. A group's delay halves in delayHalfLife, so that it is tried again.
+const (
+	packChoiceCount = 4
+	delayHalfLife   = 4 * time.Second
+)
+
+// packGroups holds the placement groups of one node's packs. It is safe for concurrent use.
+type packGroups struct {
+	mutex  sync.Mutex
+	groups [packGroupCount]*packGroup
+	// minLatency follows the fastest writes, and meanLatency all.
+	minLatency, meanLatency time.Duration
+}
+
+// packGroup has the result of selectPackGroup for seed under the map of mapVersion.
+type packGroup struct {
+	seed, mapVersion, number uint64
+	// delay is the time by which the write that ended at finishedAt exceeded twice minLatency.
+	delay, finishedAt time.Duration
+	// runningCount writes are in progress, none of which has ended since busyAt.
+	runningCount int
+	busyAt       time.Duration
+}
+
+// getDelay estimates the time that the group's holders would add to a write.
+func (g *packGroup) getDelay(now, minLatency time.Duration) time.Duration {
+	delay := g.delay >> min((now-g.finishedAt)/delayHalfLife, 63)
+	if g.runningCount > 0 {
+		delay = max(delay, now-g.busyAt-2*minLatency)
+	}
+	return delay
+}
+
+// startWrite returns a random ID in one of the groups that node writer uses for deadline, and
+// that group, which the caller passes to finishWrite.
+func (g *packGroups) startWrite(now time.Duration, m *cluster.Map, writer cluster.NodeID, deadline object.Timestamp) (object.BlockID, *packGroup) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	var best *packGroup
+	for range packChoiceCount {
+		group := g.getGroup(rand.Uint64N(packGroupCount), m, writer, deadline)
+		if best == nil || group.getDelay(now, g.minLatency) < best.getDelay(now, g.minLatency) {
+			best = group
+		}
+	}
+	if best.runningCount == 0 {
+		best.busyAt = now
+	}
+	best.runningCount++
+	return object.BlockID{Deadline: deadline, Random: rand.Uint64()/cluster.GroupCount*cluster.GroupCount + best.number}, best
+}
+
+func (g *packGroups) getGroup(index uint64, m *cluster.Map, writer cluster.NodeID, deadline object.Timestamp) *packGroup {
 	phase := time.Duration(index) * packGroupLifetime / packGroupCount
 	epoch := uint64((deadline.GetLogTime() + phase) / packGroupLifetime)
-	group := cluster.ScoreNode(cluster.MixBits(epoch*packGroupCount+index), writer) % cluster.GroupCount
-	return object.BlockID{Deadline: deadline, Random: random - random%cluster.GroupCount + group}
+	seed, group := cluster.ScoreNode(cluster.MixBits(epoch*packGroupCount+index), writer), g.groups[index]
+	if group == nil || group.seed != seed || group.mapVersion != m.Version {
+		number := selectPackGroup(m, seed)
+		if group == nil || group.number != number {
+			group = &packGroup{number: number}
+		}
+		group.seed, group.mapVersion, g.groups[index] = seed, m.Version, group
+	}
+	return group
+}
+
+// finishWrite records a write that has taken latency. A failed one must count as a long one.
+func (g *packGroups) finishWrite(now time.Duration, group *packGroup, latency time.Duration) {
+	// minLatency rises slowly, so that it follows the loss of a near site.
+	const riseDivisor, meanDivisor = 256, 16
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.minLatency = min(latency, cmp.Or(g.minLatency+g.minLatency/riseDivisor, latency))
+	g.meanLatency += (latency - g.meanLatency) / meanDivisor
+	group.runningCount--
+	group.delay, group.finishedAt, group.busyAt = max(0, latency-2*g.minLatency), now, now
+}
+
+// getSuspectedTimeout returns the wait for a delegate that is late with a ping. On busy machines that is
+// common, and replacing the delegate costs the writer four copies and the handshakes with their holders.
+func (g *packGroups) getSuspectedTimeout() time.Duration {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return min(2*g.meanLatency, timeouts.PackWrite/2)
+}
+
+// selectPackGroup returns a group whose copies no spared node holds, even while a site is down. Every
+// commit waits for the executors' processors and links, and for the syncs of their disks.
+func selectPackGroup(m *cluster.Map, seed uint64) uint64 {
+	sparesSite, isTarget := findSparingSites(m), getTargetFilter(m)
+	hasSparedHolder := func(hash uint64) bool {
+		for site, isSparing := range sparesSite {
+			if !isSparing {
+				continue
+			}
+			first := SelectNode(m, site, hash, isTarget)
+			if first.Metadata || SelectNode(m, site, hash, func(node *cluster.Node) bool {
+				return node != first && isTarget(node)
+			}).Metadata {
+				return true
+			}
+		}
+		return false
+	}
+	for attempt := 1; attempt < maxPackGroupAttempts && hasSparedHolder(cluster.GetGroupHash(seed)); attempt++ {
+		seed = cluster.MixBits(seed + 1)
+	}
+	return seed % cluster.GroupCount
+}
+
+// findSparingSites reports for each site whether its other nodes can hold the packs of its metadata nodes.
+func findSparingSites(m *cluster.Map) (sparesSite [cluster.SiteCount]bool) {
+	const minOtherCount = 4
+	var metadataCounts, otherCounts [cluster.SiteCount]int
+	isTarget := getTargetFilter(m)
+	for index := range m.Nodes {
+		switch node := &m.Nodes[index]; {
+		case !isTarget(node):
+		case node.Metadata:
+			metadataCounts[node.Site]++
+		default:
+			otherCounts[node.Site]++
+		}
+	}
+	for site := range sparesSite {
+		sparesSite[site] = otherCounts[site] >= max(metadataCounts[site], minOtherCount)
+	}
+	return sparesSite
 }
 
 // WritePack is Write for the values of transactions that are about to be ordered. The writer is an
 // executor, whose link has no room for every copy, so the block's target in its site sends the others.
 // The caller bounds the bytes in flight.
 func (s *Store) WritePack(ctx context.Context, data []byte, deadline object.Timestamp) (object.Extent, error) {
-	return s.encodeAndWrite(ctx, newPackID(s.config.Self, deadline), data, OriginCommit, s.delegateReplication)
+	startedAt := clock.GetUptime()
+	id, group := s.packGroups.startWrite(startedAt, s.config.Cluster.GetMap(), s.config.Self, deadline)
+	extent, err := s.encodeAndWrite(ctx, id, data, OriginCommit, s.delegateReplication)
+	now := clock.GetUptime()
+	latency := now - startedAt
+	if err != nil {
+		latency = max(latency, timeouts.PackWrite)
+	}
+	s.packGroups.finishWrite(now, group, latency)
+	return extent, err
 }
 
-// delegateReplication replicates the block itself if the delegate fails or is silent.
+// delegateReplication replicates the block itself if the delegate fails or is silent. One that
+// is only slow replaces its late holders itself, and a second replication would wait for the same ones.
 func (s *Store) delegateReplication(ctx context.Context, request writeRequest) error {
 	m := s.config.Cluster.GetMap()
 	isTarget := getTargetFilter(m)
@@ -46,10 +185,10 @@ func (s *Store) delegateReplication(ctx context.Context, request writeRequest) e
 	if delegate != nil && delegate.ID != s.config.Self {
 		err := s.peers.Call(ctx, Call{
 			Node: delegate.ID, Class: transport.ClassBulk, Method: transport.MethodBlockReplicate, Request: &request,
-			Timeout: timeouts.PackWrite / 2,
+			Timeout: timeouts.PackWrite, SuspectedTimeout: s.packGroups.getSuspectedTimeout(),
 		}, &codec.Empty{})
-		if err == nil {
-			return nil
+		if err == nil || errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, transport.ErrNotSent) {
+			return err
 		}
 	}
 	return s.replicateBlock(ctx, request)

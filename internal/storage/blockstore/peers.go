@@ -18,6 +18,8 @@ import (
 const (
 	// probeDelay is how long a request waits before its peer is probed.
 	probeDelay = 10 * time.Millisecond
+	// On congested links it waits lateQueueDelayFactor times their delay, or most requests would add a ping to the congestion.
+	lateQueueDelayFactor = 8
 	// A peer is suspected once its ping has taken suspicionFactor times the average
 	// of its site, within these bounds. The average rises on a busy machine, where a
 	// fixed limit would have every node suspect every other.
@@ -49,8 +51,8 @@ type Peers struct {
 	self    cluster.NodeID
 	network *transport.Network
 	source  cluster.Source
-	// stalls describes this node's disk.
-	stalls *StallMonitor
+	// isStalled describes this node's disks.
+	isStalled func() bool
 	// minSuspicionDelay is Tuning.SuspectAfter.
 	minSuspicionDelay     time.Duration
 	states                sync.Map // cluster.NodeID to *peerState
@@ -80,7 +82,7 @@ type peerState struct {
 // IsLive reports whether node is up in the map and is not suspected, or is this node and has no stalled disk.
 func (p *Peers) IsLive(node *cluster.Node) bool {
 	if node.ID == p.self {
-		return !p.stalls.IsStalled()
+		return !p.isStalled()
 	}
 	return node.State == cluster.NodeUp && !p.IsSuspected(node.ID)
 }
@@ -117,9 +119,10 @@ func (p *Peers) probe(id cluster.NodeID) {
 }
 
 // probeLate probes node id for a request of class that has waited for elapsed, and returns true.
-// It returns false while the request waits for its connection, for up to MaxSuspicionDelay.
+// It returns false while the request waits for its connection, or has not waited longer than congestion
+// explains, for up to MaxSuspicionDelay.
 func (p *Peers) probeLate(id cluster.NodeID, class transport.TrafficClass, elapsed time.Duration) (isLate bool) {
-	if elapsed < MaxSuspicionDelay && p.network.IsDialing(id, class) {
+	if elapsed < MaxSuspicionDelay && (elapsed < lateQueueDelayFactor*transport.GetQueueDelay() || p.network.IsDialing(id, class)) {
 		return false
 	}
 	p.probe(id)

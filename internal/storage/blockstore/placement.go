@@ -1,11 +1,13 @@
 package blockstore
 
 import (
-	"cmp"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/storage/stripe"
 )
 
 // Shard is one of Count equal sets of placement groups. Work that holds a table of
@@ -22,14 +24,14 @@ func (s Shard) Contains(id object.BlockID) bool {
 // relative order of the others, so only that node's share moves.
 func SelectNode(m *cluster.Map, site int, hash uint64, isEligible func(*cluster.Node) bool) *cluster.Node {
 	var best *cluster.Node
-	var bestScore uint64
+	var bestRank cluster.Rank
 	for index := range m.Nodes {
 		node := &m.Nodes[index]
 		if node.Site != site {
 			continue
 		}
-		if score := cluster.ScoreNode(hash, node.ID); (best == nil || score > bestScore) && isEligible(node) {
-			best, bestScore = node, score
+		if rank := cluster.RankNode(hash, node.ID, node.Weight); (best == nil || rank.Compare(bestRank) > 0) && isEligible(node) {
+			best, bestRank = node, rank
 		}
 	}
 	return best
@@ -45,7 +47,7 @@ func RankNodes(m *cluster.Map, site int, hash uint64, isEligible func(*cluster.N
 		}
 	}
 	slices.SortFunc(nodes, func(a, b *cluster.Node) int {
-		return cmp.Compare(cluster.ScoreNode(hash, b.ID), cluster.ScoreNode(hash, a.ID))
+		return cluster.RankNode(hash, b.ID, b.Weight).Compare(cluster.RankNode(hash, a.ID, a.Weight))
 	})
 	return nodes
 }
@@ -63,8 +65,12 @@ func getTargetFilter(m *cluster.Map) func(*cluster.Node) bool {
 }
 
 // GetTargets returns the nodes that should hold block id under m: one in each
-// site, or two in each remaining site while a site has no node to offer.
+// site, or two in each remaining site while a site has no node to offer. Those two are in different racks if possible.
+// A shard of a stripe has one target.
 func GetTargets(m *cluster.Map, id object.BlockID) []*cluster.Node {
+	if stripe.IsShard(id) {
+		return newLayout(m).getShardTargets(id)
+	}
 	return selectTargets(m, id, getTargetFilter(m))
 }
 
@@ -81,7 +87,11 @@ func selectTargets(m *cluster.Map, id object.BlockID, isTarget func(*cluster.Nod
 	}
 	for _, first := range targets {
 		isSecond := func(node *cluster.Node) bool { return node != first && isTarget(node) }
-		if node := SelectNode(m, first.Site, hash, isSecond); node != nil {
+		node := SelectNode(m, first.Site, hash, func(node *cluster.Node) bool { return isSecond(node) && !node.SharesRack(first) })
+		if node == nil {
+			node = SelectNode(m, first.Site, hash, isSecond)
+		}
+		if node != nil {
 			targets = append(targets, node)
 		}
 	}
@@ -135,7 +145,7 @@ func mixNode(hash uint64, node *cluster.Node) uint64 {
 	if node.Draining {
 		fields |= 1
 	}
-	return cluster.MixBits(cluster.MixBits(hash^fields)^node.Incarnation) | 1
+	return cluster.MixBits(cluster.MixBits(hash^fields)^node.Incarnation^node.StorageEpoch) | 1
 }
 
 // computeLayoutHash changes whenever the targets of a block may have changed or
@@ -145,7 +155,8 @@ func computeLayoutHash(m *cluster.Map) (hash uint64) {
 		if m.IsReservedVoter(&m.Nodes[index]) {
 			hash++
 		}
-		hash = mixNode(hash, &m.Nodes[index])
+		node := &m.Nodes[index]
+		hash = mixNode(xxh3.HashStringSeed(node.Rack, hash+uint64(node.Weight)<<1), node)
 	}
 	return hash
 }

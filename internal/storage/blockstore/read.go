@@ -13,6 +13,7 @@ import (
 	"tierstore.example/tierstore/internal/base/timeouts"
 	"tierstore.example/tierstore/internal/rpc/attempt"
 	"tierstore.example/tierstore/internal/rpc/transport"
+	"tierstore.example/tierstore/internal/storage/stripe"
 )
 
 const (
@@ -38,8 +39,12 @@ type ReadOptions struct {
 // and whether they came from options.Alternate. If the block is not where the
 // map puts it, every node is asked. The error is ErrExpired if the block does
 // not exist, ErrCorrupt if every copy of the range is damaged, and otherwise
-// ErrOverloaded or ErrUnavailable.
+// ErrOverloaded or ErrUnavailable. A read of a shard uses only options.Priority.
 func (s *Store) Read(ctx context.Context, r Range, options ReadOptions) (data []byte, isAlternate bool, err error) {
+	if stripe.IsShard(r.Block) {
+		data, err = s.readShard(ctx, r, options.Priority)
+		return data, false, err
+	}
 	q := s.newSearch(r, options)
 	q.sendFirst()
 	return q.finish(ctx)
@@ -49,6 +54,10 @@ func (s *Store) Read(ctx context.Context, r Range, options ReadOptions) (data []
 // time. It never blocks. done runs once, possibly before StartRead returns or on a
 // connection's reader, and must not block.
 func (s *Store) StartRead(ctx context.Context, r Range, options ReadOptions, done func(data []byte, isAlternate bool, err error)) {
+	if stripe.IsShard(r.Block) {
+		s.startShardRead(ctx, r, options.Priority, done)
+		return
+	}
 	q := s.newSearch(r, options)
 	finish := func() { done(q.finish(ctx)) }
 	if q.first == nil {
@@ -56,7 +65,7 @@ func (s *Store) StartRead(ctx context.Context, r Range, options ReadOptions, don
 		go finish()
 		return
 	}
-	if q.first.ID == s.config.Self && s.device.tryReadFrames(r, func(frames []byte) {
+	if q.first.ID == s.config.Self && s.devices.tryReadFrames(r, func(frames []byte) {
 		s.servedReadCount.Add(1)
 		done(copyContent(r, frames), false, nil)
 	}) {

@@ -3,12 +3,14 @@ package blockstore
 import (
 	"context"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/storage/stripe"
 )
 
 const (
@@ -45,6 +47,8 @@ type passResult struct {
 	// isWaitingForLive says that some of those wait for a node that answers.
 	isWaitingForLive bool
 	isAwaited        [cluster.SiteCount]bool
+	// needsCollection is Size.NeedsCollection.
+	needsCollection bool
 }
 
 // runReconciler restores the placement of this node's blocks. Holders drive
@@ -62,7 +66,7 @@ func (s *Store) runReconciler(ctx context.Context) {
 		if m.Version == 0 {
 			continue
 		}
-		last, changeCount := s.lastPass.Load(), s.device.index.getTotals().changeCount
+		last, changeCount := s.lastPass.Load(), s.devices.index.getTotals().changeCount
 		isAwaited := outages.update(m, time.Now(), s.config.Tuning.SiteRestoreAfter)
 		isFull := time.Since(lastFullPass) > fullPassInterval
 		skippedCount++
@@ -99,20 +103,24 @@ type pass struct {
 	self   *cluster.Node
 	result passResult
 	// recent holds the blocks whose other copies may still be in flight.
-	recent       map[object.BlockID]time.Time
-	surveys      []*survey
-	offers       *offerQueue
-	droppable    []object.BlockID
-	damagedCount int
-	dropTime     time.Duration
-	offerTimes   [urgencyCount]time.Duration
+	recent map[object.BlockID]time.Time
+	// uploads holds the shards whose stripes may still be being written.
+	uploads       map[object.BlockID]time.Time
+	surveys       []*survey
+	stripeSurveys []*stripeSurvey
+	offers        *offerQueue
+	droppable     []object.BlockID
+	damagedCount  int
+	dropTime      time.Duration
+	offerTimes    [urgencyCount]time.Duration
 }
 
 func (s *Store) newPass(m *cluster.Map, isAwaited [cluster.SiteCount]bool) *pass {
 	p := &pass{
 		store: s, layout: newLayout(m), self: m.GetNode(s.config.Self), offers: newOfferQueue(s),
-		result: passResult{layout: computeLayoutHash(m), layoutSeenAt: time.Now(), isAwaited: isAwaited},
-		recent: s.device.index.listRecentBlocks(time.Now().Add(-s.config.Tuning.ReconcileInterval)),
+		result:  passResult{layout: computeLayoutHash(m), layoutSeenAt: time.Now(), isAwaited: isAwaited},
+		recent:  s.devices.index.listRecentBlocks(time.Now().Add(-s.config.Tuning.ReconcileInterval)),
+		uploads: s.uploads.listShards(time.Now().Add(-StripeWriteTimeout)),
 	}
 	p.layout.isAwaited = isAwaited
 	if last := s.lastPass.Load(); last.layout == p.result.layout {
@@ -122,21 +130,31 @@ func (s *Store) newPass(m *cluster.Map, isAwaited [cluster.SiteCount]bool) *pass
 }
 
 func (p *pass) run(ctx context.Context, isFull bool) {
-	index := &p.store.device.index
+	index := &p.store.devices.index
 	includesSettled := isFull || p.result.layout != p.store.lastPass.Load().layout
 	numbers := index.listGroups(func(_ uint64, group *blockGroup) bool { return includesSettled || group.unsettledCount > 0 })
 	for _, number := range rotateGroups(numbers, cluster.MixBits(uint64(time.Now().UnixNano()/int64(rotationPeriod)))%cluster.GroupCount) {
 		// Only the groups that share a target with a changed node are checked again.
-		first, hasUnsettled := index.setPlacement(number, p.layout.getGroup(object.BlockID{Random: number}).hash, isFull)
+		hash := p.layout.getGroup(object.BlockID{Random: number}).hash
+		if index.hasShards(number) {
+			// A stripe has so many targets that any change is likely to concern it.
+			hash = p.result.layout
+		}
+		first, hasUnsettled := index.setPlacement(number, hash, isFull)
 		if !hasUnsettled || ctx.Err() != nil {
 			continue
 		}
 		for page := range index.iteratePages(number, first) {
-			p.addPage(ctx, page)
+			blockCount := sort.Search(len(page), func(position int) bool { return stripe.IsShard(page[position].ID) })
+			p.addPage(ctx, page[:blockCount])
+			p.addShards(ctx, page[blockCount:])
 		}
 	}
 	for len(p.surveys) > 0 {
 		p.flushSurveys(ctx)
+	}
+	for len(p.stripeSurveys) > 0 {
+		p.flushStripeSurveys(ctx)
 	}
 	p.offers.flush(ctx)
 	p.flushDrops(ctx)
@@ -192,11 +210,15 @@ func (p *pass) addBlock(block localBlock) {
 		return
 	case !isTarget:
 		// The length in its name may be one that no target can have.
-		if checked, _, err := p.store.device.checkLength(block.ID); err == nil {
+		if checked, _, err := p.store.devices.checkLength(block.ID); err == nil {
 			info = checked
 		}
 	}
-	p.surveys = append(p.surveys, newSurvey(info))
+	if stripe.IsShard(block.ID) {
+		p.addStripeSurvey(newSurvey(info))
+	} else {
+		p.surveys = append(p.surveys, newSurvey(info))
+	}
 }
 
 // flushSurveys completes up to maxCheckLength surveys. One of a range that is mixed adds one for each of its blocks.
@@ -209,7 +231,7 @@ func (p *pass) flushSurveys(ctx context.Context) {
 			p.assessSurvey(ctx, answers)
 			continue
 		}
-		for _, block := range p.store.device.index.listRange(answers.blockRange) {
+		for _, block := range p.store.devices.index.listRange(answers.blockRange) {
 			p.addBlock(block)
 		}
 		for len(p.surveys) >= maxCheckLength {
@@ -221,9 +243,9 @@ func (p *pass) flushSurveys(ctx context.Context) {
 // listBlocks returns the entries that answers is about and that still exist.
 func (p *pass) listBlocks(answers *survey) []localBlock {
 	if answers.blockCount == 1 {
-		return p.store.device.index.listRange(blockRange{first: answers.ID, last: answers.ID})
+		return p.store.devices.index.listRange(blockRange{first: answers.ID, last: answers.ID})
 	}
-	return p.store.device.index.listRange(answers.blockRange)
+	return p.store.devices.index.listRange(answers.blockRange)
 }
 
 // assessSurvey settles the surveyed blocks, or counts them and starts their repairs or drops.
@@ -231,13 +253,10 @@ func (p *pass) assessSurvey(ctx context.Context, answers *survey) {
 	s, result, count := p.store, &p.result, int64(answers.blockCount)
 	isTarget := p.layout.isTarget(answers.ID, s.config.Self)
 	if isTarget && len(answers.refusers) == 0 && p.layout.isComplete(answers) {
-		if count == 1 {
-			answers.blockRange = newBlockRange([]localBlock{{ID: answers.ID, Length: answers.Length}})
-		}
-		s.device.index.settleRange(answers.blockRange)
+		p.settleSurvey(answers)
 		return
 	}
-	if _, found := s.device.index.getBlock(answers.ID); !found && count == 1 {
+	if _, found := s.devices.index.getBlock(answers.ID); !found && count == 1 {
 		return
 	}
 	plan := p.layout.planRepair(answers, p.self)
@@ -256,11 +275,21 @@ func (p *pass) assessSurvey(ctx context.Context, answers *survey) {
 		result.isWaitingForLive = result.isWaitingForLive || s.peers.IsLive(target) && answers.isMissingOn(target) && !isDeferred
 	}
 	p.offerBlocks(ctx, answers, plan)
-	if !p.layout.isSurplus(answers, s.config.Self) {
-		return
+	if p.layout.isSurplus(answers, s.config.Self) {
+		p.addDroppable(ctx, answers)
 	}
+}
+
+func (p *pass) settleSurvey(answers *survey) {
+	if answers.blockCount == 1 {
+		answers.blockRange = newBlockRange([]localBlock{{ID: answers.ID, Length: answers.Length}})
+	}
+	p.store.devices.index.settleRange(answers.blockRange)
+}
+
+func (p *pass) addDroppable(ctx context.Context, answers *survey) {
 	if p.dropTime >= maxPassWorkTime {
-		result.isWaitingForLive = true
+		p.result.isWaitingForLive = true
 		return
 	}
 	for _, block := range p.listBlocks(answers) {
@@ -280,7 +309,7 @@ func (p *pass) offerBlocks(ctx context.Context, answers *survey, plan repairPlan
 		if block.isDamaged() && plan.urgency == urgencyLastCopy {
 			p.store.repairs.addBlock(repair{block.getInfo(), true}, plan.urgency)
 		}
-		if checked, isWhole, _ := p.store.device.checkLength(block.ID); isWhole {
+		if checked, isWhole, _ := p.store.devices.checkLength(block.ID); isWhole {
 			p.offers.addBlock(checked, plan)
 		}
 	}
@@ -316,41 +345,43 @@ func (p *pass) flushDrops(ctx context.Context) {
 // dropSurplusCopies returns the number of the blocks ids that it has dropped.
 func (s *Store) dropSurplusCopies(ctx context.Context, layout *Layout, ids []object.BlockID) (droppedCount int) {
 	var surveys []*survey
+	var shards []object.BlockID
 	for _, id := range ids {
-		// The targets must hold every byte that the local copy could supply.
-		if checked, _, err := s.device.checkLength(id); err == nil {
+		if stripe.IsShard(id) {
+			shards = append(shards, id)
+		} else if checked, _, err := s.devices.checkLength(id); err == nil {
+			// The targets must hold every byte that the local copy could supply.
 			surveys = append(surveys, newSurvey(checked))
 		}
 	}
 	s.runSurveys(ctx, layout, surveys, true)
 	for _, answers := range surveys {
-		if s.dropSurplusCopy(layout, answers) {
+		if layout.isSurplus(answers, s.config.Self) && s.dropCopy(layout, answers.ID) {
 			droppedCount++
 		}
 	}
-	return droppedCount
+	return droppedCount + s.dropSurplusShards(ctx, layout, shards)
 }
 
-// dropSurplusCopy deletes the local copy of a block that this node is no target
-// of, if every target verified its own copy under the same map version (I1).
+// dropCopy deletes the local copy of a block that this node is no target
+// of, after every target has verified its own copy under the same map version (I1).
 //
 // Two nodes must not each drop a copy on the strength of the other's. A node
 // drops only while layout.m is its newest map, and confirms under a newer map only
-// after such a drop has ended (dropMutex). Take the highest version under which a copy
+// after such a drop has left the index (dropMutex). Take the highest version under which a copy
 // was dropped: its targets confirmed their copies and cannot have dropped them. A
 // substitute that confirmed can drop under that version only once all targets have.
-func (s *Store) dropSurplusCopy(layout *Layout, answers *survey) bool {
-	if !layout.isSurplus(answers, s.config.Self) {
-		return false
-	}
-	s.dropMutex.Lock()
-	defer s.dropMutex.Unlock()
-	if s.config.Cluster.GetMap().Version != layout.m.Version {
-		return false
-	}
-	if err := s.device.deleteBlock(answers.ID); err != nil {
+func (s *Store) dropCopy(layout *Layout, id object.BlockID) bool {
+	isDropped, err := s.devices.deleteBlockIf(id, func(removeEntry func()) {
+		s.dropMutex.Lock()
+		defer s.dropMutex.Unlock()
+		if s.config.Cluster.GetMap().Version == layout.m.Version {
+			removeEntry()
+			s.droppedCount.Add(1)
+		}
+	})
+	if err != nil {
 		s.config.Logger.Warn("dropping a surplus copy failed", "error", err)
 	}
-	s.droppedCount.Add(1)
-	return true
+	return isDropped
 }

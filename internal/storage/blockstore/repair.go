@@ -8,6 +8,7 @@ import (
 	"tierstore.example/tierstore/internal/base/admission"
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/storage/stripe"
 )
 
 const (
@@ -33,7 +34,7 @@ func (s *Store) runRepairWorker(ctx context.Context, repairUrgency urgency) {
 		if hasFailed {
 			s.config.Logger.Warn("repairing a block failed", "block", next.ID, "error", err)
 		}
-		if hasFailed && !s.device.isUnwritable.Load() {
+		if hasFailed && !s.devices.isUnwritable() {
 			_ = clock.Sleep(ctx, backoff*s.config.Tuning.ReconcileInterval)
 			backoff = min(2*backoff, maxReconcileBackoff)
 		} else {
@@ -45,21 +46,24 @@ func (s *Store) runRepairWorker(ctx context.Context, repairUrgency urgency) {
 
 // isNeeded reports whether the reason for a queued repair still holds.
 func (s *Store) isNeeded(next repair, repairUrgency urgency) bool {
-	return !s.device.index.hasWholeBlock(next.BlockInfo) && !s.repairs.isCanceled(next.ID, repairUrgency) &&
+	return !s.devices.index.hasWholeBlock(next.BlockInfo) && !s.repairs.isCanceled(next.ID, repairUrgency) &&
 		(next.ignoresPlacement || containsNode(GetTargets(s.config.Cluster.GetMap(), next.ID), s.config.Self))
 }
 
 func (s *Store) repairBlock(ctx context.Context, next repair, repairUrgency urgency) error {
 	// A full or broken disk would otherwise fetch blocks for ever at the full rate.
-	if !s.isNeeded(next, repairUrgency) || s.device.isUnwritable.Load() && !s.writeProbes.Allow() {
+	if !s.isNeeded(next, repairUrgency) || s.devices.isUnwritable() && !s.writeProbes.Allow() {
 		return nil
 	}
 	// The new copy replaces a local one, so it must not be shorter.
-	local, _, err := s.device.checkLength(next.ID)
+	local, _, err := s.devices.checkLength(next.ID)
 	if err != nil && !errors.Is(err, object.ErrNotFound) {
 		return err
 	}
 	next.Length = max(next.Length, local.Length)
+	if stripe.IsShard(next.ID) {
+		next.BlockInfo = getShardInfo(stripe.SplitID(next.ID))
+	}
 	if repairUrgency != urgencyLastCopy {
 		if err := s.spendSiteBudget(ctx, next.Length); err != nil {
 			return err
@@ -85,11 +89,10 @@ func (s *Store) repairBlock(ctx context.Context, next repair, repairUrgency urge
 
 // copyBlock fetches block from the nearest holders and stores it.
 func (s *Store) copyBlock(ctx context.Context, block BlockInfo) error {
-	content, frames := acquireBuffer(int(block.Length)), acquireBuffer(countFrames(int(block.Length))*frameSize)
+	content := acquireBuffer(int(block.Length))
 	defer content.release()
-	defer frames.release()
 	data, err := s.appendRange(ctx, content.data[:0], block.getRange())
-	if errors.Is(err, object.ErrCorrupt) && s.device.markUnrepairable(block.ID) {
+	if d := s.devices.findDevice(block.ID); d != nil && errors.Is(err, object.ErrCorrupt) && d.markUnrepairable(block.ID) {
 		signal(s.repairs.unrepairable)
 	}
 	if err != nil {
@@ -99,9 +102,7 @@ func (s *Store) copyBlock(ctx context.Context, block BlockInfo) error {
 		return err
 	}
 	defer s.repairs.writeSlots.Release(1)
-	err = s.device.runInBackground(ctx, block.Length, func() error {
-		return s.device.storeBlock(block, encodeFrames(frames.data, block.ID, data), OriginUpload)
-	})
+	err = s.devices.storeInBackground(ctx, s.devices.rankDevices(block), block, data)
 	if err == nil {
 		s.repairedCount.Add(1)
 		s.repairedBytes.Add(int64(block.Length))

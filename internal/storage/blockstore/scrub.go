@@ -28,16 +28,16 @@ const (
 	sampleWaitTimeout  = time.Second
 )
 
-// runScrubber verifies every local copy once per ScrubInterval, evenly paced. The wall
+// runScrubber verifies every copy on d once per ScrubInterval, evenly paced. The wall
 // clock selects the first group, so a node that restarts continues about where it was.
-func (s *Store) runScrubber(ctx context.Context) {
-	interval, index := s.config.Tuning.ScrubInterval, &s.device.index
+func (s *Store) runScrubber(ctx context.Context, d *Device) {
+	interval, index := s.config.Tuning.ScrubInterval, d.index
 	if clock.Sleep(ctx, min(interval, time.Minute)) != nil {
 		return
 	}
 	firstGroup := uint64(float64(time.Now().UnixNano()%int64(interval)) / float64(interval) * cluster.GroupCount)
 	for dueAt := time.Now(); ; {
-		numbers := index.listGroups(nil)
+		numbers := index.shared.listGroups(nil)
 		for block := range index.iterateBlocks(rotateGroups(numbers, firstGroup)) {
 			// The cap keeps a pass over few blocks from hiding those stored after it began.
 			dueAt = dueAt.Add(min(interval/time.Duration(max(1, index.getTotals().blockCount)), time.Minute))
@@ -45,12 +45,12 @@ func (s *Store) runScrubber(ctx context.Context) {
 				return
 			}
 			// Only the end of ctx fails it, which the next sleep reports.
-			_ = s.device.runInBackground(ctx, block.Length, func() error {
-				s.scrubBlock(readUncached, block.ID)
+			_ = d.runInBackground(ctx, block.Length, func() error {
+				s.scrubBlock(d, readUncached, block.ID)
 				return nil
 			})
 		}
-		if len(numbers) == 0 && clock.Sleep(ctx, min(interval, time.Minute)) != nil {
+		if index.getTotals().blockCount == 0 && clock.Sleep(ctx, min(interval, time.Minute)) != nil {
 			return
 		}
 		dueAt = time.Now()
@@ -58,12 +58,12 @@ func (s *Store) runScrubber(ctx context.Context) {
 }
 
 // scrubBlock reports whether the copy was read and is intact.
-func (s *Store) scrubBlock(mode readMode, id object.BlockID) bool {
-	if !s.device.index.hasIntactBlock(id) {
+func (s *Store) scrubBlock(d *Device, mode readMode, id object.BlockID) bool {
+	if !d.index.hasIntactBlock(id) {
 		return false
 	}
-	isVerified := s.device.verifyBlockWith(mode, id)
-	if current, _ := s.device.index.getBlock(id); !isVerified && current.isDamaged() {
+	isVerified := d.verifyBlockWith(mode, id)
+	if current, _ := d.index.getBlock(id); !isVerified && current.isDamaged() {
 		s.config.Logger.Warn("scrub found a damaged block", "block", id)
 	}
 	s.scrubCount.Add(1)
@@ -73,11 +73,20 @@ func (s *Store) scrubBlock(mode readMode, id object.BlockID) bool {
 // ProbeDisk finds deleted block files, a stalled disk and widespread damage, so that a
 // status does not rest on the index alone. The listing continues if ctx ends first.
 func (s *Store) ProbeDisk(ctx context.Context) {
+	s.devices.runOnEachDevice(func(d *Device) { d.requestProbes(ctx) })
+}
+
+func (d *Device) startProbers(ctx context.Context) {
+	d.background.Go(func() { runProber(ctx, d.listRequests, d.findDeletedFiles) })
+	d.background.Go(func() { runProber(ctx, d.sampleRequests, d.verifySample) })
+}
+
+func (d *Device) requestProbes(ctx context.Context) {
 	sampleCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sampleWaitTimeout)
 	defer cancel()
 	var sampling sync.WaitGroup
-	sampling.Go(func() { requestProbe(sampleCtx, s.sampleRequests) })
-	requestProbe(ctx, s.listRequests)
+	sampling.Go(func() { requestProbe(sampleCtx, d.sampleRequests) })
+	requestProbe(ctx, d.listRequests)
 	sampling.Wait()
 }
 
@@ -110,11 +119,11 @@ func runProber(ctx context.Context, requests <-chan chan struct{}, probe func() 
 }
 
 // verifySample reads random copies from the device, up to probeSampleCount or about MaxBlockSize bytes.
-func (s *Store) verifySample() (maxIdleTime time.Duration) {
+func (d *Device) verifySample() (maxIdleTime time.Duration) {
 	byteCount := 0
-	for _, block := range s.device.index.sampleBlocks(probeSampleCount) {
-		finish := s.sampleStalls.StartOperation(sampleStallTimeout)
-		s.device.verifyBlock(block.ID)
+	for _, block := range d.index.sampleBlocks(probeSampleCount) {
+		finish := d.sampleStalls.StartOperation(sampleStallTimeout)
+		d.verifyBlock(block.ID)
 		finish()
 		if byteCount += int(block.Length); byteCount >= MaxBlockSize {
 			break
@@ -124,8 +133,8 @@ func (s *Store) verifySample() (maxIdleTime time.Duration) {
 }
 
 // findDeletedFiles lists the next subdirectories in turn, until they cover maxListedBlocks or all have been listed.
-func (s *Store) findDeletedFiles() (maxIdleTime time.Duration) {
-	index := &s.device.index
+func (d *Device) findDeletedFiles() (maxIdleTime time.Duration) {
+	index := d.index.shared
 	var counts [subdirectoryCount]int
 	numbers := index.listGroups(func(number uint64, group *blockGroup) bool {
 		counts[number%subdirectoryCount] += len(group.blocks)
@@ -133,12 +142,12 @@ func (s *Store) findDeletedFiles() (maxIdleTime time.Duration) {
 	})
 	var isListed [subdirectoryCount]bool
 	listedCount := 0
-	for ; listedCount < maxListedBlocks && !isListed[s.nextListedSubdirectory]; s.nextListedSubdirectory++ {
-		isListed[s.nextListedSubdirectory] = true
-		listedCount += counts[s.nextListedSubdirectory]
+	for ; listedCount < maxListedBlocks && !isListed[d.nextListedSubdirectory]; d.nextListedSubdirectory++ {
+		isListed[d.nextListedSubdirectory] = true
+		listedCount += counts[d.nextListedSubdirectory]
 	}
 	numbers = slices.DeleteFunc(numbers, func(number uint64) bool { return !isListed[number%subdirectoryCount] })
-	s.device.markMissingFiles(numbers, index.getTotals().flatCount > maxListedBlocks)
+	d.markMissingFiles(numbers, d.index.getTotals().flatCount > maxListedBlocks)
 	return maxIdleTimePerListedBlock * time.Duration(listedCount)
 }
 

@@ -10,6 +10,7 @@ import (
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/rpc/transport"
+	"tierstore.example/tierstore/internal/storage/stripe"
 )
 
 // DecodeRequest fills message from request, or fails the request.
@@ -55,10 +56,17 @@ func (s *Store) handleWrite(request *transport.Request) {
 	if !DecodeRequest(request, &write) {
 		return
 	}
-	start := time.Now()
-	s.writes.Submit(PriorityClient, request, func() {
-		defer s.device.pacer.recordClient(start, write.Length)
-		Respond(request, &codec.Empty{}, s.device.storeBlock(write.BlockInfo, write.frames, write.origin))
+	start, devices := time.Now(), s.devices.rankDevices(write.BlockInfo)
+	if len(devices) == 0 {
+		request.Fail(errNoDisk)
+		return
+	}
+	if stripe.IsShard(write.ID) {
+		s.uploads.addShard(write.ID)
+	}
+	devices[0].writes.Submit(PriorityClient, request, func() {
+		defer devices[0].pacer.recordClient(start, write.Length)
+		Respond(request, &codec.Empty{}, storeOnFirst(devices, func(d *Device) error { return d.storeBlock(write.BlockInfo, write.frames, write.origin) }))
 	})
 }
 
@@ -74,21 +82,26 @@ func (s *Store) handleRead(request *transport.Request) {
 		request.Reply(&framesReply{frames})
 	}
 	// Handing a read to a worker costs more than copying it from the page cache.
-	if read.priority == PriorityClient && s.device.tryReadFrames(read.Range, sendFrames) {
+	if read.priority == PriorityClient && s.devices.tryReadFrames(read.Range, sendFrames) {
 		return
 	}
-	if _, found := s.device.index.getBlock(read.Block); !found {
-		request.Fail(object.ErrNotFound)
+	d := s.devices.findDevice(read.Block)
+	if d == nil {
+		request.Fail(s.devices.getMissError())
+		return
+	}
+	if s.devices.isAvoided(d) {
+		request.Fail(d.newUnavailableError())
 		return
 	}
 	start := time.Now()
-	s.reads.Submit(read.priority, request, func() {
+	d.reads.Submit(read.priority, request, func() {
 		var err error
 		if read.priority == PriorityBackground {
-			err = s.device.runInBackground(s.lifetime, read.Length, func() error { return s.device.readFrames(read.Range, sendFrames) })
+			err = d.runInBackground(s.lifetime, read.Length, func() error { return s.devices.readFrames(d, read.Range, sendFrames) })
 		} else {
-			err = s.device.readFrames(read.Range, sendFrames)
-			s.device.pacer.recordClient(start, read.Length)
+			err = s.devices.readFrames(d, read.Range, sendFrames)
+			d.pacer.recordClient(start, read.Length)
 		}
 		if errors.Is(err, context.Canceled) {
 			err = fmt.Errorf("read block: the node is stopping: %w", object.ErrUnavailable)
@@ -122,30 +135,33 @@ func (s *Store) checkCopies(sender cluster.NodeID, check *checkRequest) *checkRe
 	s.dropMutex.Lock()
 	m := s.config.Cluster.GetMap()
 	s.dropMutex.Unlock()
-	layout, index := newLayout(m), &s.device.index
+	layout, index := newLayout(m), &s.devices.index
 	reply := &checkReply{mapVersion: m.Version, wasSenderDamaged: s.witness.recordSender(sender, check.sender)}
 	for _, r := range check.ranges {
 		reply.matches = append(reply.matches, index.compareRange(r))
 	}
 	for _, block := range check.blocks {
 		if local, found := index.getBlock(block.ID); found && block.Length > 0 && local.Length != block.Length {
-			_, _, _ = s.device.correctLength(block) // A copy that stays too short does not count.
+			s.devices.correctLength(block)
 		}
-		isHeld := index.hasWholeBlock(block) && (!check.Verify || s.device.verifyForDrop(s.lifetime, block.ID, m.Version))
+		isHeld := index.hasWholeBlock(block) && (!check.Verify || s.devices.verifyForDrop(s.lifetime, block.ID, m.Version))
 		reply.isHeld = append(reply.isHeld, isHeld)
 		if check.Repair {
 			isNeeded := !isHeld && block.Length > 0 && (check.isForSubstitute || layout.isTarget(block.ID, s.config.Self))
 			reply.isRefused = append(reply.isRefused, isNeeded && !s.repairs.addBlock(repair{block, check.isForSubstitute}, check.urgency))
 		}
 	}
-	reply.isUnwritable = s.device.isUnwritable.Load()
+	reply.isUnwritable = s.devices.isUnwritable()
 	return reply
 }
 
 func (s *Store) handleGetSize(request *transport.Request) {
 	s.checks.Submit(PriorityBulk, request, func() {
-		index := &s.device.index
-		request.Reply(&Size{ByteCount: index.getTotals().byteCount, FirstDeadline: index.getFirstDeadline(), HasFullDisk: s.device.isFull()})
+		index := &s.devices.index
+		request.Reply(&Size{
+			ByteCount: index.getTotals().getReplicatedBytes(), FirstDeadline: index.getFirstDeadline(),
+			HasFullDisk: s.devices.isFull(), NeedsCollection: s.lastPass.Load().needsCollection,
+		})
 	})
 }
 
@@ -158,7 +174,8 @@ func (s *Store) handleDelete(request *transport.Request) {
 		var err error
 		for _, block := range list.blocks {
 			s.repairs.cancel(block.ID)
-			err = errors.Join(err, s.device.deleteBlock(block.ID))
+			_, deleteErr := s.devices.deleteBlockIf(block.ID, deleteUnconditionally)
+			err = errors.Join(err, deleteErr)
 		}
 		Respond(request, &codec.Empty{}, err)
 	})

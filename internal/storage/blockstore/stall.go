@@ -13,6 +13,8 @@ import (
 const (
 	readStallTimeout  = 2 * time.Second
 	writeStallTimeout = timeouts.DiskFailure
+	// loadStallTimeout is for listing a whole disk, which may be a spinning one.
+	loadStallTimeout = 30 * time.Minute
 	// A listing of the directory gets listTimeoutPerBlock more than a write.
 	listTimeoutPerBlock = time.Millisecond
 )
@@ -36,6 +38,6 @@ func (m *StallMonitor) StartOperation(timeout time.Duration) (finish func()) {
 // IsStalled reports whether an overdue operation is in progress.
 func (m *StallMonitor) IsStalled() bool { return m.overdueCount.Load() > 0 }
 
-// IsDiskStalled reports whether an operation on the block directory is overdue. The node then
+// IsDiskStalled reports whether each disk for blocks has an overdue operation. The node then
 // fails pings, so that reads and writes try it last. If all disks stall, they wait for one.
-func (s *Store) IsDiskStalled() bool { return s.device.stalls.IsStalled() }
+func (s *Store) IsDiskStalled() bool { return s.devices.isStalled() }

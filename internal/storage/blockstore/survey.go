@@ -17,6 +17,8 @@ type survey struct {
 	blockCount int
 	// isMixed says that a node may hold only some blocks of the range, so the other fields say nothing.
 	isMixed bool
+	// hasOtherMap says that a node has answered under another map version than that of the survey.
+	hasOtherMap bool
 
 	// targets are those of the map, with a substitute for each node in refusers.
 	targets []*cluster.Node
@@ -73,7 +75,7 @@ func (s *Store) runSurveys(ctx context.Context, layout *Layout, surveys []*surve
 				if err == nil && (!verifies || reply.mapVersion == layout.m.Version) {
 					mutex.Lock()
 					defer mutex.Unlock()
-					recordAnswers(surveys, node, reply)
+					recordAnswers(surveys, node, reply, layout.m.Version)
 				}
 			})
 		}
@@ -93,8 +95,9 @@ func newCheckRequest(surveys []*survey, verifies bool) checkRequest {
 	return request
 }
 
-func recordAnswers(surveys []*survey, node *cluster.Node, reply checkReply) {
+func recordAnswers(surveys []*survey, node *cluster.Node, reply checkReply, mapVersion uint64) {
 	for _, answers := range surveys {
+		answers.hasOtherMap = answers.hasOtherMap || reply.mapVersion != mapVersion
 		// A node of protocol version 4 answers no range.
 		match := matchUnknown
 		if answers.blockCount == 1 {

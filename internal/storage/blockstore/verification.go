@@ -50,13 +50,16 @@ type verificationState struct {
 func (d *Device) getMarkerPath() string { return d.directory + markerSuffix }
 
 func (d *Device) loadVerificationState() {
+	defer d.stalls.StartOperation(writeStallTimeout)()
 	_, err := d.fs.Stat(d.getMarkerPath())
+	d.verification.mutex.Lock()
 	d.verification.hasMarker = err == nil
+	d.verification.mutex.Unlock()
 	d.loadLossState(err == nil)
-	d.verification.isSuspect.Store(true)
+	d.startupSample = d.index.sampleBlocks(startupSampleCount)
 	if d.index.getTotals().blockCount == 0 {
 		d.finishVerification()
-	} else if err != nil {
+	} else if err != nil || d.verification.isMarkerStale.Load() {
 		signal(d.verification.requests)
 	}
 }
@@ -129,10 +132,10 @@ func (d *Device) finishVerification() {
 		return
 	}
 	// The index's mutex orders this with markDamaged.
-	d.index.mutex.RLock()
-	hasDamage := d.index.totals.damagedCount > 0
+	d.index.shared.mutex.RLock()
+	hasDamage := d.index.shared.deviceTotals[d.index.number].damagedCount > 0
 	state.isSuspect.Store(hasDamage)
-	d.index.mutex.RUnlock()
+	d.index.shared.mutex.RUnlock()
 	if state.hasMarker || hasDamage {
 		return
 	}
@@ -143,21 +146,25 @@ func (d *Device) finishVerification() {
 // runVerifier verifies every local copy as soon as any damage is found on the disk.
 // Damage is rarely confined to one file, and copies that merely have not been read
 // would count toward redundancy until the scrubber reached them.
-func (s *Store) runVerifier(ctx context.Context, sample []localBlock) {
-	for _, block := range sample {
-		s.scrubBlock(readUncached, block.ID)
+func (s *Store) runVerifier(ctx context.Context, d *Device) {
+	var diskDamage <-chan struct{}
+	if s.devices.isOnDataDisk(d) {
+		diskDamage = s.config.DiskDamage
+	}
+	for _, block := range d.startupSample {
+		s.scrubBlock(d, readUncached, block.ID)
 	}
 	ticker := time.NewTicker(verifierRetryInterval)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
-		if len(s.config.DiskDamage) == 0 {
-			s.device.finishVerification()
+		if len(diskDamage) == 0 {
+			d.finishVerification()
 		}
 		select {
-		case <-s.device.verification.requests:
-			s.verifyAllBlocks(ctx)
-		case <-s.config.DiskDamage:
-			s.device.markSuspect()
+		case <-d.verification.requests:
+			s.verifyAllBlocks(ctx, d)
+		case <-diskDamage:
+			d.markSuspect()
 		case <-ticker.C:
 		case <-ctx.Done():
 		}
@@ -166,10 +173,10 @@ func (s *Store) runVerifier(ctx context.Context, sample []localBlock) {
 
 // verifyAllBlocks returns when each copy is verified or marked as damaged, or ctx ends.
 // On a large device it starts with a sample, which soon shows whether the damage is isolated.
-func (s *Store) verifyAllBlocks(ctx context.Context) {
-	index := &s.device.index
+func (s *Store) verifyAllBlocks(ctx context.Context, d *Device) {
+	index := d.index
 	count := index.getTotals().blockCount
-	s.config.Logger.Warn("the disk may have damaged files; verifying every block", "blocks", count)
+	s.config.Logger.Warn("the disk may have damaged files; verifying every block", "directory", d.disk.Directory, "blocks", count)
 	limiter := rate.NewLimiter(s.repairs.limiter.Limit(), MaxBlockSize)
 	var group errgroup.Group
 	group.SetLimit(verifierWorkerCount)
@@ -178,7 +185,7 @@ func (s *Store) verifyAllBlocks(ctx context.Context) {
 			if err := limiter.WaitN(ctx, int(block.Length)); err != nil {
 				return err
 			}
-			return s.device.runInBackground(ctx, block.Length, func() error { return s.verifyUntilDecided(ctx, block.ID) })
+			return d.runInBackground(ctx, block.Length, func() error { return s.verifyUntilDecided(ctx, d, block.ID) })
 		})
 	}
 	if count > 2*cleanSampleCount {
@@ -186,7 +193,7 @@ func (s *Store) verifyAllBlocks(ctx context.Context) {
 			startVerification(block)
 		}
 	}
-	for block := range index.iterateBlocks(index.listGroups(nil)) {
+	for block := range index.iterateBlocks(index.shared.listGroups(nil)) {
 		if ctx.Err() != nil {
 			break
 		}
@@ -198,16 +205,16 @@ func (s *Store) verifyAllBlocks(ctx context.Context) {
 }
 
 // verifyUntilDecided repeats a read that fails with a transient error.
-func (s *Store) verifyUntilDecided(ctx context.Context, id object.BlockID) error {
-	for !s.scrubBlock(readForVerification, id) {
-		if !s.device.index.hasIntactBlock(id) {
+func (s *Store) verifyUntilDecided(ctx context.Context, d *Device, id object.BlockID) error {
+	for !s.scrubBlock(d, readForVerification, id) {
+		if !d.index.hasIntactBlock(id) {
 			return nil
 		}
 		if err := clock.Sleep(ctx, verifierRetryInterval); err != nil {
 			return err
 		}
 	}
-	s.device.verification.cleanCount.Add(1)
+	d.verification.cleanCount.Add(1)
 	return nil
 }
 

@@ -12,14 +12,15 @@ import (
 	"tierstore.example/tierstore/internal/base/diskio"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/rpc/transport"
+	"tierstore.example/tierstore/internal/storage/stripe"
 )
 
 const (
 	maxRunningWrites = 12
 	writeTimeout     = 30 * time.Second
-	// A copy is late after minLateCopyDelay, or lateCopyFactor times the average.
-	minLateCopyDelay = 200 * time.Millisecond
-	lateCopyFactor   = 4
+	// A copy is late after Tuning.MinLateCopyDelay, or lateCopyFactor times the average.
+	defaultLateCopyDelay = 200 * time.Millisecond
+	lateCopyFactor       = 4
 	// allLateDelay applies while no other site has stored a copy.
 	allLateDelay = 5 * time.Second
 	// A node with a slow disk answers pings, so after a late copy it is passed over
@@ -83,6 +84,10 @@ func (s *Store) encodeAndWrite(
 		return object.Extent{}, fmt.Errorf("write block of %d bytes with deadline %d: expected 1 to %d bytes and a deadline: %w",
 			len(data), id.Deadline, MaxBlockSize, object.ErrInvalid)
 	}
+	if stripe.IsShard(id) {
+		// A client chose the deadline of a pack, and the random bits happen to match too.
+		id.Random ^= 1 << 63
+	}
 	// The network copies a request before Go returns.
 	frames := acquireBuffer(countFrames(len(data)) * frameSize)
 	defer frames.release()
@@ -106,14 +111,19 @@ type replication struct {
 	// candidates holds the nodes of each site that were not tried, best first.
 	candidates [cluster.SiteCount][]*cluster.Node
 	// reserves holds the nodes that follow the first maxCopyAttempts.
-	reserves   [cluster.SiteCount][]*cluster.Node
-	pending    map[*cluster.Node]time.Time
-	copyCounts [cluster.SiteCount]int
-	sentCount  int
+	reserves [cluster.SiteCount][]*cluster.Node
+	pending  map[*cluster.Node]time.Time
+	// latestNodes holds the node of each site that was last sent a copy.
+	latestNodes [cluster.SiteCount]*cluster.Node
+	copyCounts  [cluster.SiteCount]int
+	sentCount   int
 	// site is this node's, and slowestLatency that of the copies that are stored.
 	site           int
 	slowestLatency time.Duration
 	replies        chan reply
+	// isSiteEvicted marks, for a pack, the sites without a member in the roster. The map
+	// marks their nodes as down only seconds later, and the commits would wait for each.
+	isSiteEvicted [cluster.SiteCount]bool
 	// fullCounts counts the nodes of each site that have refused with spaceErr.
 	// failureCounts counts those that failed otherwise, the last with lastErr.
 	fullCounts, failureCounts [cluster.SiteCount]int
@@ -182,8 +192,8 @@ func (w *replication) run(ctx context.Context) error {
 			}
 			delete(w.pending, reply.Peer)
 		case <-ticker.C:
-			for node := range w.pending {
-				w.store.peers.probe(node.ID)
+			for node, sentAt := range w.pending {
+				w.store.peers.probeLate(node.ID, transport.ClassBulk, time.Since(sentAt))
 			}
 		case <-ctx.Done():
 			return fmt.Errorf("copies per site are %v: %w", w.copyCounts, context.Cause(ctx))
@@ -191,6 +201,8 @@ func (w *replication) run(ctx context.Context) error {
 	}
 	if w.sentCount > cluster.SiteCount {
 		w.store.fallbackWriteCount.Add(1)
+	} else if w.request.origin == OriginCommit {
+		w.connectToSecondHolders()
 	}
 	now := time.Now()
 	for node, sentAt := range w.pending {
@@ -201,8 +213,21 @@ func (w *replication) run(ctx context.Context) error {
 	return nil
 }
 
+// connectToSecondHolders dials the nodes that get the group's next packs if a site is lost. All
+// groups would otherwise need their handshakes at the same instant, while commits wait.
+func (w *replication) connectToSecondHolders() {
+	for site, candidates := range w.candidates {
+		if len(candidates) == 0 {
+			continue
+		}
+		if node := candidates[w.selectCandidate(site)]; w.store.peers.IsLive(node) {
+			w.store.config.Network.Connect(node.ID, transport.ClassBulk)
+		}
+	}
+}
+
 func (w *replication) getLateDelay() time.Duration {
-	delay := max(minLateCopyDelay, lateCopyFactor*time.Duration(w.store.copyLatency.Load()))
+	delay := max(w.store.config.Tuning.MinLateCopyDelay, lateCopyFactor*time.Duration(w.store.copyLatency.Load()))
 	// A full link delays every copy, and more copies would add to its load. So a copy
 	// is judged against those of the same block, which one slow node does not delay.
 	if len(w.pending) == w.sentCount || len(w.pending) == w.sentCount-1 && w.copyCounts[w.site] == 1 {
@@ -217,6 +242,7 @@ func (w *replication) rankCandidates() (nodeCount int) {
 	m, hash := w.store.config.Cluster.GetMap(), GetGroupHash(w.request.ID)
 	w.site = w.store.peers.GetSite(m)
 	for site := range w.candidates {
+		w.isSiteEvicted[site] = w.request.origin == OriginCommit && len(m.Roster) > 0 && !m.HasActiveMember(site)
 		var prompt, late, full, silent []*cluster.Node
 		for rank, node := range RankNodes(m, site, hash, getTargetFilter(m)) {
 			state := w.store.peers.getState(node.ID)
@@ -244,8 +270,7 @@ func (w *replication) rankCandidates() (nodeCount int) {
 func (w *replication) sendCopies() {
 	peers, lateDelay := w.store.peers, w.getLateDelay()
 	// expectedCounts counts the stored copies and those that are not late.
-	expectedCounts := w.copyCounts
-	var isLate [cluster.SiteCount]bool
+	expectedCounts, isLate := w.copyCounts, w.isSiteEvicted
 	for node, sentAt := range w.pending {
 		if peers.IsLive(node) && time.Since(sentAt) < lateDelay {
 			expectedCounts[node.Site]++
@@ -283,9 +308,20 @@ func (w *replication) sendCopies() {
 	}
 }
 
+// selectCandidate returns the index of the best candidate of site. A second copy avoids the rack of the first.
+func (w *replication) selectCandidate(site int) int {
+	first := w.latestNodes[site]
+	if _, isPending := w.pending[first]; first == nil || first.Rack == "" || !isPending && w.copyCounts[site] == 0 {
+		return 0
+	}
+	return max(0, slices.IndexFunc(w.candidates[site], func(node *cluster.Node) bool { return !node.SharesRack(first) && w.store.peers.IsLive(node) }))
+}
+
 func (w *replication) sendCopy(site int) {
-	node, replies := w.candidates[site][0], w.replies
-	w.candidates[site] = w.candidates[site][1:]
+	index := w.selectCandidate(site)
+	node, replies := w.candidates[site][index], w.replies
+	w.candidates[site] = slices.Delete(w.candidates[site], index, index+1)
+	w.latestNodes[site] = node
 	w.pending[node] = time.Now()
 	w.sentCount++
 	w.store.config.Network.Go(node.ID, transport.ClassBulk, transport.MethodBlockWrite, &w.request, writeTimeout,

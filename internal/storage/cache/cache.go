@@ -107,6 +107,8 @@ func (c *Cache) Clear() error {
 type Status struct {
 	MemoryCacheBytes int64 `json:"memory_cache_bytes"`
 	DiskCacheBytes   int64 `json:"disk_cache_bytes"`
+	// DiskCacheProblem says why the disk tier does not work.
+	DiskCacheProblem string `json:"disk_cache_problem,omitempty"`
 	// SegmentReads counts, by object.Tier, the segments read by this node's clients.
 	SegmentReads [object.TierCount]int64 `json:"segment_reads"`
 	// DurableFetches counts the segments that this node read from the durable tier,
@@ -126,7 +128,7 @@ type Status struct {
 // GetStatus returns the current status.
 func (c *Cache) GetStatus() Status {
 	status := Status{
-		MemoryCacheBytes: c.memory.getSize(), DiskCacheBytes: c.disk.byteCount.Load(),
+		MemoryCacheBytes: c.memory.getSize(), DiskCacheBytes: c.disk.byteCount.Load(), DiskCacheProblem: c.disk.describeProblem(),
 		DurableFetches: c.durableFetchCount.Load(), RemoteFetches: c.remoteFetchCount.Load(),
 		ServedSegments: c.servedCount.Load(), HotRedirects: c.redirectCount.Load(),
 		PrefetchedSegments: c.prefetchedCount.Load(), CorruptCacheEntries: c.disk.corruptCount.Load(),

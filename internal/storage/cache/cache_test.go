@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,6 +13,7 @@ import (
 	"tierstore.example/tierstore/internal/base/codec/codectest"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/storage/blockstore"
+	"tierstore.example/tierstore/internal/test/virtualtime"
 )
 
 func buildSegment(index int) (blockstore.Range, segment) {
@@ -136,7 +136,7 @@ func TestSlowDiskIsBypassed(t *testing.T) {
 }
 
 func TestRepeatedWritePausesLeaveAPeriodForWrites(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
 		d := openTestDisk(t, vfs.NewMem(), 1<<20)
 		isCachedAfter := func(delay time.Duration, index int) bool {
 			time.Sleep(delay)

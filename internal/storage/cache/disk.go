@@ -93,6 +93,8 @@ type diskCache struct {
 	slowReadCount atomic.Int32
 	isProbing     atomic.Bool
 	stalls        blockstore.StallMonitor
+	// writeErr is the result of the latest write.
+	writeErr atomic.Pointer[error]
 
 	mutex       sync.RWMutex
 	index       map[blockstore.Range]location
@@ -122,6 +124,17 @@ func openDiskCache(fs vfs.FS, directory string, limit int64, logger *slog.Logger
 		d.runWriter(ctx)
 	})
 	return d
+}
+
+// describeProblem returns why the cache does not work, or "".
+func (d *diskCache) describeProblem() string {
+	if d.stalls.IsStalled() {
+		return d.directory + " is stalled"
+	}
+	if err := d.writeErr.Load(); err != nil && *err != nil {
+		return (*err).Error()
+	}
+	return ""
 }
 
 func (d *diskCache) close() {

@@ -15,6 +15,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/diskio"
+	"tierstore.example/tierstore/internal/base/timeouts"
 	"tierstore.example/tierstore/internal/storage/blockstore"
 )
 
@@ -64,7 +65,6 @@ type diskLog struct {
 	writers      [diskClassCount]vfs.File
 	lastSequence uint32
 	buffer       []byte
-	isFailing    bool
 }
 
 func (d *diskCache) getPath(id fileID) string {
@@ -163,11 +163,12 @@ func (d *diskCache) flush() {
 			for ; count < min(len(entries), maxBatchLength) && int64(size) <= min(d.getFileSize(), 2*flushSize); count++ {
 				size += len(contents[count])
 			}
+			finish := d.stalls.StartOperation(timeouts.DiskFailure)
 			err := d.writeBatch(class, batchHeader{entries[:count]}, contents[:count])
-			if err != nil && !d.log.isFailing {
+			finish()
+			if previous := d.writeErr.Swap(&err); err != nil && (previous == nil || *previous == nil) {
 				d.logger.Warn("writing to the disk cache failed; reads continue without it", "error", err)
 			}
-			d.log.isFailing = err != nil
 			d.mutex.Lock()
 			for _, entry := range entries[:count] {
 				delete(d.pending, entry.Range)
@@ -222,6 +223,10 @@ func (d *diskCache) writeBatch(class diskClass, header batchHeader, contents [][
 }
 
 func (d *diskCache) createFile(class diskClass) error {
+	// The cache must not fill the file system below a disk that is unmounted.
+	if _, err := d.fs.Stat(d.fs.PathDir(d.directory)); err != nil {
+		return err
+	}
 	if err := d.fs.MkdirAll(d.directory, 0o700); err != nil {
 		return err
 	}

@@ -32,8 +32,19 @@ func (c *Cache) hasSegment(key segmentKey) bool {
 	return c.memory.contains(key) || c.disk.contains(key.Range)
 }
 
+// isFetchingSpan reports whether the span that starts with first is in flight. Its segments are stored one at a time.
+func (c *Cache) isFetchingSpan(first blockstore.Range) bool {
+	first.Length = spanSize
+	for as := range roleCount {
+		if c.flights[as].contains(first) {
+			return true
+		}
+	}
+	return false
+}
+
 // mergeSpans replaces the pieces of each whole span by one piece, unless this node
-// has any of them. It reuses the array of pieces.
+// has any of them and is not fetching the span. It reuses the array of pieces.
 func (c *Cache) mergeSpans(pieces []piece) []piece {
 	const count = spanSize / SegmentSize
 	merged := pieces[:0]
@@ -43,7 +54,8 @@ func (c *Cache) mergeSpans(pieces []piece) []piece {
 		for index := 0; isMerged && index < count; index++ {
 			expected := segmentKey{Range: blockstore.Range{Block: next.key.Block, Offset: next.key.Offset + uint32(index*SegmentSize), Length: SegmentSize}, isBulk: true}
 			part := &pieces[index]
-			isMerged = part.key == expected && part.length == SegmentSize && part.position == next.position+index*SegmentSize && !c.hasSegment(expected)
+			isMerged = part.key == expected && part.length == SegmentSize && part.position == next.position+index*SegmentSize &&
+				(!c.hasSegment(expected) || c.isFetchingSpan(next.key.Range))
 		}
 		pieces = pieces[1:]
 		if isMerged {

@@ -28,6 +28,9 @@ type CheckReport struct {
 	// LiveBytes counts referenced bytes once, and DiskBytes every copy of every block.
 	LiveBytes int64 `json:"live_bytes"`
 	DiskBytes int64 `json:"disk_bytes"`
+	// Stripes and CodedBytes are the parts of ReferencedBlocks and LiveBytes that are erasure coded.
+	Stripes    int64 `json:"stripes"`
+	CodedBytes int64 `json:"coded_bytes"`
 	// UnreferencedBlocks counts uploads in progress and garbage awaiting collection.
 	UnreferencedBlocks int64 `json:"unreferenced_blocks"`
 	DamagedCopies      int64 `json:"damaged_copies"`
@@ -50,6 +53,8 @@ func (r *CheckReport) merge(reply *stepReply) {
 	r.ReferencedBlocks += other.ReferencedBlocks
 	r.LiveBytes += other.LiveBytes
 	r.DiskBytes += other.DiskBytes
+	r.Stripes += other.Stripes
+	r.CodedBytes += other.CodedBytes
 	r.UnreferencedBlocks += other.UnreferencedBlocks
 	r.DamagedCopies += other.DamagedCopies
 	r.UnderReplicatedBlocks += other.UnderReplicatedBlocks
@@ -126,13 +131,7 @@ func (s *Service) checkOwnedBlocks(r *round, options blockstore.CheckOptions) (r
 		report.ReferencedBlocks++
 		report.LiveBytes += block.getUsedBytes()
 		report.DamagedCopies += int64(damagedCount)
-		var holders []*cluster.Node
-		for _, holder := range holderIDs {
-			if node := m.GetNode(holder); node != nil {
-				holders = append(holders, node)
-			}
-		}
-		if !blockstore.IsDurable(holders) {
+		if holders := getNodes(m, holderIDs); !blockstore.IsDurable(holders) {
 			length := max(block.length, block.end)
 			degraded = append(degraded, &degradedBlock{blockstore.BlockInfo{ID: id, Length: length}, r.table.keys[id], holders})
 		}
@@ -150,7 +149,28 @@ func (s *Service) checkOwnedBlocks(r *round, options blockstore.CheckOptions) (r
 			}
 		}
 	}
+	s.checkOwnedStripes(r, m, options.Repair, &reply)
 	return reply, r.ctx.Err()
+}
+
+// getNodes returns those of the nodes ids that m lists.
+func getNodes(m *cluster.Map, ids []cluster.NodeID) (nodes []*cluster.Node) {
+	for _, id := range ids {
+		if node := m.GetNode(id); node != nil {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// mergeNodes appends those of others that nodes lacks.
+func mergeNodes(nodes, others []*cluster.Node) []*cluster.Node {
+	for _, node := range others {
+		if !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
 }
 
 // recheckTargets adds the targets that hold the blocks by now: a copy that moved
@@ -162,18 +182,14 @@ func (s *Service) recheckTargets(ctx context.Context, m *cluster.Map, blocks []*
 		infos[index] = block.BlockInfo
 	}
 	for index, holders := range s.config.Blocks.FindHolders(ctx, m, infos, blockstore.CheckOptions{Repair: options.Repair}) {
-		for _, node := range holders {
-			if block := blocks[index]; !slices.Contains(block.holders, node) {
-				block.holders = append(block.holders, node)
-			}
-		}
+		blocks[index].holders = mergeNodes(blocks[index].holders, holders)
 	}
 }
 
 // reportMissingBlocks reports the blocks in which checkOwnedBlocks found no copy, and that a later
 // snapshot still refers to. The others may have been compacted and collected during a long check.
 func (r *round) reportMissingBlocks() (report CheckReport) {
-	r.visitBlocks(func(id object.BlockID, block *ownedBlock) {
+	r.visitEntries(func(id object.BlockID, block *ownedBlock) {
 		if block.hasNoCopy && block.liveBytes > 0 {
 			report.MissingBlocks++
 			report.addProblem(Problem{Block: id.String(), Key: r.table.keys[id]})

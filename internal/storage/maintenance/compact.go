@@ -41,8 +41,11 @@ func getCompactionBytes(scanDuration time.Duration, mibPerSecond int) int64 {
 }
 
 // getOwnerCompactionBytes returns an owner's share of the live bytes that the round moves.
-func (p *roundPlan) getOwnerCompactionBytes() int64 {
-	return max(minCompactionBytes, p.CompactionBytes*int64(len(p.Markers))/int64(max(1, len(slices.Concat(p.Owners[:]...)))))
+func (p *roundPlan) getOwnerCompactionBytes() int64 { return p.getOwnerShare(p.CompactionBytes) }
+
+// getOwnerShare returns an owner's share of partitionBytes for each partition.
+func (p *roundPlan) getOwnerShare(partitionBytes int64) int64 {
+	return max(minCompactionBytes, partitionBytes*int64(len(p.Markers))/int64(max(1, len(slices.Concat(p.Owners[:]...)))))
 }
 
 // sparseBlock is a block of which only liveBytes are referenced, by partitions.
@@ -106,7 +109,7 @@ func (q *compactionQueue) selectBlocks(maxBytes int64) map[object.BlockID]struct
 // packs. One scan finds them all, and pauses whenever it has a batch to move.
 func (s *Service) compactPartition(r *round, request *stepRequest) (report CollectReport, err error) {
 	r.mutex.Lock()
-	sparse := r.getCompactionQueue(request.Partition.Index).selectBlocks(max(minCompactionBytes, request.CompactionBytes))
+	sparse := r.getQueue(stepPlan, request.Partition.Index).selectBlocks(max(minCompactionBytes, request.CompactionBytes))
 	r.mutex.Unlock()
 	if len(sparse) == 0 {
 		return report, nil
@@ -127,11 +130,11 @@ func (s *Service) compactPartition(r *round, request *stepRequest) (report Colle
 			cancel()
 		}
 	}
-	scanErr := s.scanExtents(ctx, r.id.Purpose, request.Partition, timestamp, func(key string, offset int64, extent *object.Extent) {
+	scanErr := s.scanExtents(ctx, r.id.Purpose, request.Partition, timestamp, func(entry *object.KeyedRecord, offset int64, extent *object.Extent) {
 		if _, isSparse := sparse[extent.Block]; !isSparse || ctx.Err() != nil {
 			return
 		}
-		batch[extent.Block] = append(batch[extent.Block], rewrite{key, offset, object.Value{*extent}})
+		batch[extent.Block] = append(batch[extent.Block], rewrite{entry.Key, offset, object.Value{*extent}})
 		if extentCount++; extentCount == s.config.Tuning.CompactionBatchLength {
 			moveBatch()
 		}
@@ -162,12 +165,17 @@ type compactionRead struct {
 // appendCompactionReads takes the rewrites of one block, and sorts them. A pack has the values of many
 // partitions, so if each read all of it, they would read several times the bytes that clients write.
 func appendCompactionReads(reads []compactionRead, rewrites []rewrite) []compactionRead {
+	return appendReads(reads, rewrites, maxCompactionGap)
+}
+
+// appendReads is appendCompactionReads with one read for extents that are at most maxGap bytes apart.
+func appendReads(reads []compactionRead, rewrites []rewrite, maxGap int64) []compactionRead {
 	slices.SortFunc(rewrites, func(a, b rewrite) int { return cmp.Compare(a.source[0].Offset, b.source[0].Offset) })
 	for len(rewrites) > 0 {
 		span, count := rewrites[0].source[0], 1
 		for _, next := range rewrites[1:] {
 			extent := &next.source[0]
-			if extent.Offset > span.Offset+span.Length+maxCompactionGap {
+			if extent.Offset > span.Offset+span.Length+maxGap {
 				break
 			}
 			span.Length = max(span.Length, extent.Offset+extent.Length-span.Offset)
@@ -226,7 +234,7 @@ func (s *Service) readFirstRanges(
 				*content, err = s.appendContent(ctx, nil, object.Value{*extent})
 			}
 			if err != nil {
-				return fmt.Errorf("compact: %w", err)
+				return fmt.Errorf("move extents: %w", err)
 			}
 			return nil
 		})

@@ -110,6 +110,7 @@ func (c *coordinator) markReferences(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	c.plan.Encoding = c.planEncoding()
 	return c.runOnMarkers(ctx, stepMark, func(*stepReply) {})
 }
 

@@ -8,6 +8,7 @@ import (
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/storage/blockstore"
+	"tierstore.example/tierstore/internal/storage/stripe"
 )
 
 // isFailedUpload reports whether a block is unreferenced, has no intact copy, and
@@ -15,6 +16,23 @@ import (
 // acknowledgement, the copies that count are on nodes that did not report.
 func (t *blockTable) isFailedUpload(id object.BlockID, block *ownedBlock) bool {
 	return block.liveBytes == 0 && block.holderCount == 0 && len(t.damagedHolders[id]) < cluster.SiteCount
+}
+
+// isFailedUpload is that of a block for the whole stripe, since nothing refers to a parity shard.
+// It also holds for the stripe that a shard's file seems to belong to if the ID in its name is damaged.
+func (o *ownedStripe) isFailedUpload() bool {
+	return o.referenced == 0 && o.intact == 0 && o.reported.Count() < cluster.SiteCount
+}
+
+// discardFailedUploads runs stepDiscard.
+func (s *Service) discardFailedUploads(r *round) (CollectReport, error) {
+	isFailedStripe := make(map[stripe.ID]bool)
+	for _, owned := range r.listStripes() {
+		if owned.isFailedUpload() {
+			isFailedStripe[owned.id] = true
+		}
+	}
+	return s.deleteBlocks(r, isFailedStripe, r.table.isFailedUpload)
 }
 
 // runDiscarder looks for references when a local copy cannot be repaired. The only

@@ -48,7 +48,7 @@ func getFilterBits(id object.BlockID) (indexes [filterHashCount]uint64) {
 
 // AddRecords adds the blocks that records refer to.
 func (f *BlockFilter) AddRecords(records []object.KeyedRecord) error {
-	return visitStoredExtents(records, func(_ string, _ int64, extent *object.Extent) {
+	return visitStoredExtents(records, func(_ *object.KeyedRecord, _ int64, extent *object.Extent) {
 		if len(f.Bits) == 0 {
 			f.Bits = make([]byte, filterSize)
 		}

@@ -1,6 +1,6 @@
 // Package maintenance moves bytes between the metadata service and the block
 // store and reclaims space: destaging, defragmentation, garbage collection,
-// compaction and consistency checks.
+// compaction, erasure coding and consistency checks.
 //
 // Bytes move by writing a new block under I1 and then submitting Relayout
 // mutations, each of which applies only if its range still has the same digest.
@@ -42,6 +42,14 @@ type Tuning struct {
 	CollectShardMiB int64 `yaml:"collect_shard_mib,omitempty"`
 	// CompactMiBPerSecond bounds the rate at which compaction reads sparse blocks.
 	CompactMiBPerSecond int `yaml:"compact_mib_per_second,omitempty"`
+	// ErasureCoding makes collections move cold bytes from three copies to stripes, which take 1.75 or 2.25
+	// times the bytes. It is off because the loss of two sites then destroys them, and their cold reads may cross
+	// the WAN. Turn it on where disks cost more than that risk; see journal/erasure-coding.md.
+	ErasureCoding bool `yaml:"erasure_coding,omitempty"`
+	// EncodeAge is the time without a change after which bytes are cold.
+	EncodeAge time.Duration `yaml:"encode_age,omitempty"`
+	// EncodeMiBPerSecond bounds the rate at which the cold bytes of one partition are encoded.
+	EncodeMiBPerSecond int `yaml:"encode_mib_per_second,omitempty"`
 	// CompactionBatchLength is the number of extents that compaction moves at a time. Only tests set it.
 	CompactionBatchLength int `yaml:"-"`
 	// DisableDestage stops all destaging by age and by pressure, so that writers are
@@ -56,6 +64,8 @@ func (t Tuning) applyDefaults() Tuning {
 	t.CollectGrace = cmp.Or(t.CollectGrace, time.Minute)
 	t.CompactionBatchLength = cmp.Or(t.CompactionBatchLength, defaultCompactionBatchLength)
 	t.CompactMiBPerSecond = cmp.Or(t.CompactMiBPerSecond, 32)
+	t.EncodeAge = cmp.Or(t.EncodeAge, 24*time.Hour)
+	t.EncodeMiBPerSecond = cmp.Or(t.EncodeMiBPerSecond, 64)
 	return t
 }
 
@@ -89,6 +99,8 @@ type Service struct {
 	// The flights coalesce the rewrites of one key, and keySlots bounds them.
 	destageFlights, defragmentFlights singleflight.Group
 	keySlots                          chan struct{}
+	// stripeSlot admits one stripe at a time, whose shards take up to 168 MiB.
+	stripeSlot chan struct{}
 	// collectMutex admits one collection at a time.
 	collectMutex sync.Mutex
 	rounds       roundTable
@@ -96,7 +108,7 @@ type Service struct {
 	// coordinatedRounds has a roundID key for each round that this node is running.
 	coordinatedRounds sync.Map
 
-	packCount, destagedBytes, compactedBytes, collectedCount atomic.Int64
+	packCount, destagedBytes, compactedBytes, encodedBytes, collectedCount atomic.Int64
 
 	lifetime   context.Context
 	stop       context.CancelFunc
@@ -107,7 +119,7 @@ type Service struct {
 // map assigns them to this node.
 func Start(config Config) *Service {
 	config.Tuning = config.Tuning.applyDefaults()
-	s := &Service{config: config, keySlots: make(chan struct{}, maxRunningKeyDestages)}
+	s := &Service{config: config, keySlots: make(chan struct{}, maxRunningKeyDestages), stripeSlot: make(chan struct{}, 1)}
 	s.growth.grownKeys = make(chan string, maxQueuedGrownKeys)
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.rounds.rounds = make(map[roundID]*round)
@@ -140,6 +152,9 @@ type Status struct {
 	DestagedBytes   int64 `json:"destaged_bytes"`
 	CompactedBytes  int64 `json:"compacted_bytes"`
 	CollectedBlocks int64 `json:"collected_blocks"`
+	EncodedBytes    int64 `json:"encoded_bytes"`
+	// EncodingProblem says why erasure coding, although it is on, writes no stripes.
+	EncodingProblem string `json:"encoding_problem,omitempty"`
 }
 
 // GetStatus returns the current status.
@@ -147,6 +162,7 @@ func (s *Service) GetStatus() Status {
 	return Status{
 		WrittenPacks: s.packCount.Load(), DestagedBytes: s.destagedBytes.Load(),
 		CompactedBytes: s.compactedBytes.Load(), CollectedBlocks: s.collectedCount.Load(),
+		EncodedBytes: s.encodedBytes.Load(), EncodingProblem: s.getEncodingProblem(),
 	}
 }
 

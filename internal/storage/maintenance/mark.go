@@ -86,6 +86,7 @@ func (s *Service) newShuffle(request *stepRequest) *shuffle {
 func (h *shuffle) add(ctx context.Context, entry blockEntry) {
 	previous := h.entries[entry.id]
 	entry.byteCount += previous.byteCount
+	entry.temperatures |= previous.temperatures
 	if previous.end > entry.end {
 		entry.end, entry.key = previous.end, previous.key
 	}
@@ -110,8 +111,12 @@ func (h *shuffle) flush(ctx context.Context) []cluster.NodeID {
 	return slices.Collect(maps.Keys(h.failures))
 }
 
-func visitStoredExtents(page []object.KeyedRecord, visit func(key string, offset int64, extent *object.Extent)) error {
-	for _, entry := range page {
+// extentVisitor takes a stored extent, which is at offset in the object of entry.
+type extentVisitor func(entry *object.KeyedRecord, offset int64, extent *object.Extent)
+
+func visitStoredExtents(page []object.KeyedRecord, visit extentVisitor) error {
+	for position := range page {
+		entry := &page[position]
 		if entry.Record == nil {
 			continue
 		}
@@ -123,7 +128,7 @@ func visitStoredExtents(page []object.KeyedRecord, visit func(key string, offset
 		for index := range entry.Record.Value {
 			extent := &entry.Record.Value[index]
 			if extent.IsStored() {
-				visit(entry.Key, offset, extent)
+				visit(entry, offset, extent)
 			}
 			offset += extent.Length
 		}
@@ -131,9 +136,8 @@ func visitStoredExtents(page []object.KeyedRecord, visit func(key string, offset
 	return nil
 }
 
-// scanExtents visits every stored extent of partition at timestamp. offset is the
-// extent's position in its object.
-func (s *Service) scanExtents(ctx context.Context, roundPurpose purpose, partition cluster.Partition, timestamp object.Timestamp, visit func(key string, offset int64, extent *object.Extent)) error {
+// scanExtents visits every stored extent of partition at timestamp.
+func (s *Service) scanExtents(ctx context.Context, roundPurpose purpose, partition cluster.Partition, timestamp object.Timestamp, visit extentVisitor) error {
 	resumedAt := time.Now()
 	err := s.config.Metadata.ScanPartition(ctx, partition, timestamp, func(page []object.KeyedRecord) error {
 		err := visitStoredExtents(page, visit)
@@ -155,13 +159,16 @@ func (s *Service) scanExtents(ctx context.Context, roundPurpose purpose, partiti
 
 func (s *Service) markPartition(ctx context.Context, request *stepRequest) (failedOwners []cluster.NodeID, err error) {
 	references := s.newShuffle(request)
-	err = s.scanExtents(ctx, request.Round.Purpose, request.Partition, request.Timestamp, func(key string, _ int64, extent *object.Extent) {
-		if !request.Round.Purpose.needsKeys() {
-			key = ""
+	err = s.scanExtents(ctx, request.Round.Purpose, request.Partition, request.Timestamp, func(entry *object.KeyedRecord, _ int64, extent *object.Extent) {
+		var key string
+		if request.Round.Purpose.needsKeys() {
+			key = entry.Key
 		}
 		if request.Shard.Contains(extent.Block) {
 			end := uint32(min(extent.Offset+extent.Length, blockstore.MaxBlockSize))
-			references.add(ctx, blockEntry{id: extent.Block, byteCount: extent.Length, key: key, end: end})
+			references.add(ctx, blockEntry{
+				id: extent.Block, byteCount: extent.Length, key: key, end: end, temperatures: request.Encoding.getTemperature(entry.Record, extent),
+			})
 		}
 	})
 	if err != nil {

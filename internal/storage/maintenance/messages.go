@@ -11,7 +11,7 @@ import (
 )
 
 // step is one stage of a round. The coordinator starts a step only when the one
-// before has ended on every node, except that stepCompact and stepSweep overlap.
+// before has ended on every node, except that stepCompact and stepEncode overlap stepSweep.
 type step uint8
 
 const (
@@ -39,6 +39,8 @@ const (
 	stepPoll
 	// stepRetain delivers the blocks that the node retains for readers to their owners, before stepSweep.
 	stepRetain
+	// stepEncode follows stepCompact, and moves one partition's cold extents to stripes. It needs protocol version 5.
+	stepEncode
 )
 
 // purpose says why a round runs.
@@ -80,7 +82,8 @@ type roundPlan struct {
 	// Timestamp is the snapshot that every partition is scanned at (H24).
 	Timestamp object.Timestamp
 	// CompactionBytes bounds the live bytes that the round moves in each partition, unless it is below minCompactionBytes.
-	CompactionBytes int64 `json:",omitempty"`
+	CompactionBytes int64        `json:",omitempty"`
+	Encoding        encodingPlan `json:",omitzero"`
 }
 
 type stepRequest struct {
@@ -98,6 +101,8 @@ type stepReply struct {
 	Collection   CollectReport    `json:",omitzero"`
 	// WastedBytes counts the unreferenced bytes in blocks not worth compacting.
 	WastedBytes int64 `json:",omitempty"`
+	// ColdBlocks counts the blocks that stepPlan has chosen for stepEncode.
+	ColdBlocks int64 `json:",omitempty"`
 	// NeedsRecheck says that stepCheck found a referenced block without a copy.
 	NeedsRecheck bool `json:",omitempty"`
 	// CopyCount is the result of stepBegin: the number of blocks on the node.
@@ -132,6 +137,8 @@ type blockEntry struct {
 	isDamaged bool
 	// end is the highest offset after a referenced byte in stepMark. Protocol version 4 omits it.
 	end uint32
+	// temperatures describes the references in stepMark. Protocol version 4 omits it.
+	temperatures temperatureSet
 }
 
 func (e *blockEntry) Code(c *codec.Coder) {
@@ -158,6 +165,7 @@ func (d *delivery) Code(c *codec.Coder) {
 	if d.step == stepMark && c.Includes(protocol.V5) {
 		for index := range d.entries {
 			codec.Uint(c, &d.entries[index].end)
+			codec.Uint(c, &d.entries[index].temperatures)
 		}
 	}
 }

@@ -171,12 +171,10 @@ func (p *packer) commitPack(rewrites []rewrite, contents [][]byte, size int64) e
 	var packOffset, inlineBytes int64
 	for index, next := range rewrites {
 		extent := object.Extent{Block: block.Block, Offset: packOffset, Length: next.source.GetSize()}
-		mutations[index] = object.Mutation{
-			Kind: object.Relayout, Key: next.key, Number: next.offset, Digest: next.source.GetDigest(), Value: object.Value{extent},
-		}
+		mutations[index] = next.getRelayout(object.Value{extent})
 		packOffset, inlineBytes = packOffset+extent.Length, inlineBytes+next.source.GetInlineSize()
 	}
-	if err := p.submitRelayouts(mutations); err != nil {
+	if err := s.submitRelayouts(ctx, mutations, p.transactionLength); err != nil {
 		return fmt.Errorf("commit pack %v with %d ranges: %w", block.Block, len(rewrites), err)
 	}
 	s.packCount.Add(1)
@@ -184,21 +182,21 @@ func (p *packer) commitPack(rewrites []rewrite, contents [][]byte, size int64) e
 	return nil
 }
 
-// submitRelayouts commits mutations, which are independent of each other.
-func (p *packer) submitRelayouts(mutations []object.Mutation) error {
-	metadata := p.service.config.Metadata
+// submitRelayouts commits mutations, which are independent of each other, at most transactionLength at a time.
+func (s *Service) submitRelayouts(ctx context.Context, mutations []object.Mutation, transactionLength int) error {
+	metadata := s.config.Metadata
 	var group errgroup.Group
 	var delay time.Duration
 	cost := (&object.Transaction{Mutations: mutations}).GetCost()
-	length := min(p.transactionLength, 1+int(int64(len(mutations))*maxRelayoutCost/cost))
+	length := min(transactionLength, 1+int(int64(len(mutations))*maxRelayoutCost/cost))
 	for part := range slices.Chunk(mutations, length) {
-		if err := clock.Sleep(p.ctx, delay); err != nil {
+		if err := clock.Sleep(ctx, delay); err != nil {
 			return errors.Join(err, group.Wait())
 		}
 		delay = pacedInterval
 		group.Go(func() error {
 			transaction := &object.Transaction{ID: object.NewTransactionID(), Deadline: metadata.GetLogTime().Add(relayoutLifetime), Mutations: part}
-			outcome, err := metadata.Submit(p.ctx, transaction)
+			outcome, err := metadata.Submit(ctx, transaction)
 			if err != nil {
 				return err
 			}

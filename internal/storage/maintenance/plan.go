@@ -37,6 +37,11 @@ type rewrite struct {
 	source object.Value
 }
 
+// getRelayout returns the mutation that replaces the range by value, unless it has changed.
+func (r *rewrite) getRelayout(value object.Value) object.Mutation {
+	return object.Mutation{Kind: object.Relayout, Key: r.key, Number: r.offset, Digest: r.source.GetDigest(), Value: value}
+}
+
 // findRuns returns the runs of adjacent extents that are inline or shorter than
 // maxExtentLength. Each fits one block.
 func findRuns(key string, span object.Span, maxExtentLength int64) (runs []rewrite) {

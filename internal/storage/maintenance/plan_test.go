@@ -89,7 +89,7 @@ func TestCompactionTakesTheSparsestBlocksUntilLittleIsWasted(t *testing.T) {
 }
 
 func FuzzDelivery(f *testing.F) {
-	codectest.FuzzMessage(f, delivery{roundID{1, purposeCheck, 2}, stepMark, 4, []blockEntry{{object.BlockID{Deadline: 1, Random: 2}, 3, "key", true, 0}}})
+	codectest.FuzzMessage(f, delivery{roundID{1, purposeCheck, 2}, stepMark, 4, []blockEntry{{object.BlockID{Deadline: 1, Random: 2}, 3, "key", true, 0, hasColdReference}}})
 }
 
 func TestCompactionReadsOnlyTheRangesOfItsPartition(t *testing.T) {

@@ -34,7 +34,7 @@ func (c *coordinator) markRestoredFiles(ctx context.Context) error {
 	}
 	references := c.service.newShuffle(&stepRequest{roundPlan: c.plan, Step: stepMark})
 	_, err = c.service.config.Metadata.Scan(ctx, object.RemovedPrefix, func(page []object.KeyedRecord) error {
-		return visitStoredExtents(page, func(_ string, _ int64, extent *object.Extent) {
+		return visitStoredExtents(page, func(_ *object.KeyedRecord, _ int64, extent *object.Extent) {
 			if c.plan.Shard.Contains(extent.Block) {
 				references.add(ctx, blockEntry{id: extent.Block, byteCount: extent.Length})
 			}

@@ -13,6 +13,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/rpc/transport"
 	"tierstore.example/tierstore/internal/storage/blockstore"
+	"tierstore.example/tierstore/internal/storage/stripe"
 )
 
 const (
@@ -32,8 +33,14 @@ type round struct {
 
 	mutex sync.Mutex
 	table blockTable
-	// sparse holds, by partition index, the blocks that this node is to compact.
-	sparse map[int]*compactionQueue
+	// queues holds the blocks that this node is to compact or encode.
+	queues map[queueKey]*compactionQueue
+}
+
+// queueKey names a queue by the step of its deliveries, which is stepPlan for compaction.
+type queueKey struct {
+	step           step
+	partitionIndex int
 }
 
 // roundTable holds the rounds that this node takes part in. A node that restarts
@@ -62,7 +69,7 @@ func (s *Service) beginRound(id roundID) error {
 	if len(s.rounds.rounds) >= maxRoundCount {
 		return fmt.Errorf("node %d takes part in %d collections and checks: %w", s.config.Self, maxRoundCount, object.ErrOverloaded)
 	}
-	r := &round{id: id, table: newBlockTable(), sparse: make(map[int]*compactionQueue)}
+	r := &round{id: id, table: newBlockTable(), queues: make(map[queueKey]*compactionQueue)}
 	r.ctx, r.cancel = context.WithCancel(s.lifetime)
 	s.rounds.rounds[id] = r
 	s.background.Go(func() { s.watchCoordinator(r) })
@@ -123,7 +130,10 @@ func (s *Service) handleStep(request *transport.Request) {
 		return
 	}
 	if next.Step == stepBegin {
-		blockstore.Respond(request, &jsonMessage{&stepReply{CopyCount: s.config.Blocks.GetStatus().BlockCount}}, s.beginRound(next.Round))
+		// A shard takes an entry of its owner's table, as all copies of a block do together.
+		status := s.config.Blocks.GetStatus()
+		copyCount := status.BlockCount + (cluster.SiteCount-1)*status.ShardCount
+		blockstore.Respond(request, &jsonMessage{&stepReply{CopyCount: copyCount}}, s.beginRound(next.Round))
 		return
 	}
 	if next.Step == stepPoll {
@@ -153,12 +163,14 @@ func (s *Service) runStep(r *round, next *stepRequest) (reply stepReply, err err
 		reply = s.planCollection(r, next)
 	case stepCompact:
 		reply.Collection, err = s.compactPartition(r, next)
+	case stepEncode:
+		reply.Collection, err = s.encodePartition(r, next)
 	case stepSweep:
-		reply.Collection, err = s.deleteBlocks(r, func(id object.BlockID, block *ownedBlock) bool {
+		reply.Collection, err = s.deleteBlocks(r, r.listGarbageStripes(next.Timestamp, &next.Holds), func(id object.BlockID, block *ownedBlock) bool {
 			return isGarbage(id, block, next.Timestamp) && !next.Holds.keepsBlock(id)
 		})
 	case stepDiscard:
-		reply.Collection, err = s.deleteBlocks(r, r.table.isFailedUpload)
+		reply.Collection, err = s.discardFailedUploads(r)
 	case stepEnd:
 		r.cancel()
 	default:
@@ -181,9 +193,10 @@ func (r *round) recordDelivery(from cluster.NodeID, message *delivery) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, entry := range message.entries {
+		r.table.hasShards = r.table.hasShards || stripe.IsShard(entry.id)
 		switch message.step {
-		case stepPlan:
-			r.getCompactionQueue(bits.TrailingZeros64(message.partitions)).add(entry.id, entry.byteCount)
+		case stepPlan, stepEncode:
+			r.getQueue(message.step, bits.TrailingZeros64(message.partitions)).add(entry.id, entry.byteCount)
 		case stepMark:
 			r.table.addReference(entry, message.partitions)
 		default:
@@ -192,16 +205,26 @@ func (r *round) recordDelivery(from cluster.NodeID, message *delivery) {
 	}
 }
 
-// getCompactionQueue needs r.mutex.
-func (r *round) getCompactionQueue(partitionIndex int) *compactionQueue {
-	if r.sparse[partitionIndex] == nil {
-		r.sparse[partitionIndex] = new(compactionQueue)
+// getQueue needs r.mutex.
+func (r *round) getQueue(deliveryStep step, partitionIndex int) *compactionQueue {
+	key := queueKey{deliveryStep, partitionIndex}
+	if r.queues[key] == nil {
+		r.queues[key] = new(compactionQueue)
 	}
-	return r.sparse[partitionIndex]
+	return r.queues[key]
 }
 
-// visitBlocks calls visit for each owned block, with r.mutex held.
+// visitBlocks is visitEntries for the replicated blocks.
 func (r *round) visitBlocks(visit func(object.BlockID, *ownedBlock)) {
+	r.visitEntries(func(id object.BlockID, block *ownedBlock) {
+		if !stripe.IsShard(id) {
+			visit(id, block)
+		}
+	})
+}
+
+// visitEntries calls visit for each owned block and shard, with r.mutex held.
+func (r *round) visitEntries(visit func(object.BlockID, *ownedBlock)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	var block ownedBlock

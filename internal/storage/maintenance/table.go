@@ -5,6 +5,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/storage/stripe"
 )
 
 // ownedBlock is what a round has learned of a block. It has 32 bytes and no pointer.
@@ -19,7 +20,8 @@ type ownedBlock struct {
 	holders     [cluster.SiteCount + 1]cluster.NodeID
 	holderCount uint8
 	// hasNoCopy is set by stepCheck.
-	hasNoCopy bool
+	hasNoCopy    bool
+	temperatures temperatureSet
 }
 
 // getUsedBytes counts bytes that several objects share once, unless others are unreferenced.
@@ -31,6 +33,8 @@ type blockTable struct {
 	furtherHolders, damagedHolders map[object.BlockID][]cluster.NodeID
 	// keys holds, in a check, an object that refers to the last referenced byte of each block.
 	keys map[object.BlockID]string
+	// hasShards spares a cluster without stripes the passes over blocks that look for them.
+	hasShards bool
 }
 
 func newBlockTable() blockTable {
@@ -46,7 +50,7 @@ func (t *blockTable) addReference(entry blockEntry, partitions uint64) {
 	if entry.end >= block.end && entry.key != "" {
 		t.keys[entry.id] = entry.key
 	}
-	block.end = max(block.end, entry.end)
+	block.end, block.temperatures = max(block.end, entry.end), block.temperatures|entry.temperatures
 	t.blocks[entry.id] = block
 }
 
@@ -54,6 +58,10 @@ func (t *blockTable) addReference(entry blockEntry, partitions uint64) {
 func (t *blockTable) addCopy(entry blockEntry, holder cluster.NodeID) {
 	block, length := t.blocks[entry.id], uint32(entry.byteCount)
 	isIntact := !entry.isDamaged && length >= block.end
+	if stripe.IsShard(entry.id) {
+		id, _ := stripe.SplitID(entry.id)
+		isIntact = isIntact && int(length) >= id.GetShardLength()
+	}
 	if block.holderCount == 0 || isIntact && length > block.length {
 		block.length = length
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/rpc/transport"
 	"tierstore.example/tierstore/internal/storage/blockstore"
@@ -59,4 +60,9 @@ func (s *Store) ProbeDisk(ctx context.Context) { s.blocks.ProbeDisk(ctx) }
 func (s *Store) IsDiskStalled() bool { return s.blocks.IsDiskStalled() }
 
 // ConfirmRedundancy is blockstore.Store.ConfirmRedundancy.
-func (s *Store) ConfirmRedundancy() { s.blocks.ConfirmRedundancy() }
+func (s *Store) ConfirmRedundancy(epoch uint64) { s.blocks.ConfirmRedundancy(epoch) }
+
+// DescribeNode is blockstore.Store.DescribeNode.
+func (s *Store) DescribeNode(current cluster.Node, fullWeight cluster.Weight) cluster.Node {
+	return s.blocks.DescribeNode(current, fullWeight)
+}

@@ -121,6 +121,12 @@ func startCluster(t testing.TB, nodesPerSite int, configure func(*Config)) *test
 		MemoryCacheBytes: 64 << 20, DiskCacheBytes: 64 << 20, PartitionInlineBudget: c.budget.Load,
 	}
 	c.config.Tuning.Blocks.ReconcileInterval = 20 * time.Millisecond
+	// With the default delays, a pause of the test process for 20 ms hedges a read, one for 50 ms makes a peer
+	// a suspect, and one for 200 ms replaces a copy. Each changes the nodes that hold or serve a block.
+	if _, isTest := t.(*testing.T); isTest {
+		blocks := &c.config.Tuning.Blocks
+		blocks.MinHedgeDelay, blocks.SuspectAfter, blocks.MinLateCopyDelay = time.Minute, blockstore.MaxSuspicionDelay, time.Minute
+	}
 	c.config.Tuning.Maintenance.CollectGrace = time.Millisecond
 	c.config.Tuning.Maintenance.CollectInterval = time.Hour
 	if configure != nil {
@@ -150,11 +156,16 @@ func startCluster(t testing.TB, nodesPerSite int, configure func(*Config)) *test
 // disableReconciliation keeps copies where writes and faults leave them.
 func disableReconciliation(config *Config) { config.Tuning.Blocks.ReconcileInterval = time.Hour }
 
-// keepReadsOnFirstSource is for tests that assert where a read came from. With the default
-// delays, a pause of the test process for 20 ms hedges the read or replaces its home.
-func keepReadsOnFirstSource(config *Config) {
+// useDefaultHedges is for tests of reads from slow disks.
+func useDefaultHedges(config *Config) {
 	disableReconciliation(config)
-	config.Tuning.Blocks.SuspectAfter, config.Tuning.Blocks.MinHedgeDelay = blockstore.MaxSuspicionDelay, time.Second
+	config.Tuning.Blocks.MinHedgeDelay = 0
+}
+
+// useDefaultDelays is for tests of silent nodes and late copies.
+func useDefaultDelays(config *Config) {
+	useDefaultHedges(config)
+	config.Tuning.Blocks.SuspectAfter, config.Tuning.Blocks.MinLateCopyDelay = 0, 0
 }
 
 func (c *testCluster) openStore(node *testNode) {
@@ -166,6 +177,14 @@ func (c *testCluster) openStore(node *testNode) {
 		}
 		return nil
 	}))
+	config.Owner, config.BlockDisks = fmt.Sprint("test-node", node.id), slices.Clone(config.BlockDisks)
+	for index := range config.BlockDisks {
+		config.BlockDisks[index].FS = config.FS
+		if node.Store == nil {
+			c.createDisk(node, config.Directory)
+			c.createDisk(node, config.BlockDisks[index].Directory)
+		}
+	}
 	store, err := Open(config)
 	if err != nil {
 		c.t.Fatalf("Open(node %d) = %v", node.id, err)

@@ -31,7 +31,7 @@ func TestQueueDelayFollowsOneLinkAndIgnoresALostSite(t *testing.T) {
 
 func TestWriteSendsNoExtraCopiesWhenAllAreLate(t *testing.T) {
 	c := startCluster(t, 3, func(config *Config) {
-		disableReconciliation(config)
+		useDefaultDelays(config)
 		// A write must send extra copies if it suspects a peer, as it does after a pause of this process during a ping.
 		config.Tuning.Blocks.SuspectAfter = blockstore.MaxSuspicionDelay
 	})

@@ -60,7 +60,7 @@ func TestWriteKeepsI1UnderFaults(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, 3, disableReconciliation)
+			c := startCluster(t, 3, useDefaultDelays)
 			injectFault(c)
 			blocks := c.writeBlocks(c.nodes[0], 12, 5000)
 			for range 12 {
@@ -245,8 +245,6 @@ func TestDamagedCopyIsAMissAndIsRepaired(t *testing.T) {
 		for _, finder := range []string{"read", "scrub"} {
 			t.Run(name+" found by "+finder, func(t *testing.T) {
 				c := startCluster(t, 3, func(config *Config) {
-					// A read bypasses a suspected holder, and would not find the damage.
-					config.Tuning.Blocks.SuspectAfter = blockstore.MaxSuspicionDelay
 					if finder == "scrub" {
 						config.Tuning.Blocks.ScrubInterval = 50 * time.Millisecond
 					}
@@ -403,9 +401,13 @@ func TestVerificationOfADamagedDiskContinuesAfterARestart(t *testing.T) {
 	node := c.nodes[0]
 	blocks := c.writeBlocks(node, 100, 100000)
 	c.waitUntilSettled(blocks)
+	// A copy of the setup that was late by ReconcileInterval has been repaired too.
+	repairedCount := node.GetStatus().RepairedBlocks
 	c.flipByte(node, findBlockFile(node, blocks[0].getID()), 0)
 	c.checkRead(node, blocks[0])
-	c.waitUntil("the copy is repaired", func() bool { return node.GetStatus().RepairedBlocks == 1 && node.GetStatus().ScrubbedBlocks > 0 })
+	c.waitUntil("the copy is repaired", func() bool {
+		return node.GetStatus().RepairedBlocks > repairedCount && node.GetStatus().ScrubbedBlocks > 0
+	})
 	c.crash(node)
 	c.restart(node)
 	c.waitUntil("redundancy is full", c.isRedundancyFull)

@@ -13,7 +13,7 @@ import (
 // The test has the default delays. It ignores each read that a pause of the process has made late.
 func TestReadIsNotHedgedBeforeItsDelay(t *testing.T) {
 	const hedgeDelay, diskDelay, readCount = 20 * time.Millisecond, 5 * time.Millisecond, 10
-	c := startCluster(t, 3, disableReconciliation)
+	c := startCluster(t, 3, useDefaultDelays)
 	block := c.writeBlock(c.nodes[0], 5000)
 	blockRange, err := blockstore.NewRange(&block.value[0])
 	require.NoError(t, err)

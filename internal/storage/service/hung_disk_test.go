@@ -68,7 +68,7 @@ func TestReadsAvoidAHungBlockDiskUntilItResumes(t *testing.T) {
 }
 
 func TestReadsWaitWhileAllDisksAreStalled(t *testing.T) {
-	c := startCluster(t, 1, disableReconciliation)
+	c := startCluster(t, 1, useDefaultHedges)
 	block := c.writeBlock(c.nodes[0], 5000)
 	var resumeFunctions []func()
 	for _, node := range c.nodes {

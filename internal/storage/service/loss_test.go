@@ -18,14 +18,14 @@ func TestLossOfBlocksIsRememberedUntilRedundancyIsConfirmed(t *testing.T) {
 		c.waitUntilSettled(blocks)
 	}
 	c.waitUntilSettled(blocks)
-	node.ConfirmRedundancy()
+	node.ConfirmRedundancy(0)
 	restartAndCheck(false)
 
 	require.NoError(t, node.fs.RemoveAll(blockDirectory))
 	c.restartKeepingUnsyncedFiles(node)
 	c.waitUntilSettled(blocks)
 	restartAndCheck(true)
-	node.ConfirmRedundancy()
+	node.ConfirmRedundancy(0)
 	restartAndCheck(false)
 
 	node.setDiskHook(failWrites)

@@ -53,29 +53,40 @@ func (s *stepTrigger) install(c *testCluster) {
 // At each step of destaging, compaction and collection the whole cluster loses
 // power, and a site plus a node come back with empty disks.
 func TestPowerLossAtEachStepOfMaintenance(t *testing.T) {
+	runEachPowerLoss(t, 1, disableReconciliation, func(c *testCluster) (map[string][]byte, func()) {
+		contents := c.putObjects("old", 30, 2000)
+		c.destageAll()
+		c.deleteObjects(contents, 5)
+		maps.Copy(contents, c.putObjects("new", 1, 2000))
+		return contents, func() { _ = c.nodes[0].DestageKey(c.t.Context(), "new00000") }
+	})
+}
+
+// powerLossSetup stores the contents that must survive. It also returns the work that precedes two collections.
+type powerLossSetup func(*testCluster) (contents map[string][]byte, runFirstSteps func())
+
+// runEachPowerLoss cuts the power at each step whose index is a multiple of stride.
+func runEachPowerLoss(t *testing.T, stride int, configure func(*Config), setUp powerLossSetup) {
 	const minStepCount = 30
-	stepCount := runMaintenanceUntilPowerLoss(t, math.MaxInt)
+	stepCount := runMaintenanceUntilPowerLoss(t, configure, setUp, math.MaxInt)
 	if stepCount < minStepCount {
 		t.Fatalf("maintenance has %d steps, expected at least %d", stepCount, minStepCount)
 	}
-	for stopStep := range stepCount {
+	for stopStep := 0; stopStep < stepCount; stopStep += stride {
 		t.Run(fmt.Sprint("step ", stopStep), func(t *testing.T) {
 			t.Parallel()
-			runMaintenanceUntilPowerLoss(t, stopStep)
+			runMaintenanceUntilPowerLoss(t, configure, setUp, stopStep)
 		})
 	}
 }
 
 // runMaintenanceUntilPowerLoss returns the number of steps that were attempted.
-func runMaintenanceUntilPowerLoss(t *testing.T, stopStep int) int {
-	c := startCluster(t, 3, disableReconciliation)
-	contents := c.putObjects("old", 30, 2000)
-	c.destageAll()
-	c.deleteObjects(contents, 5)
-	maps.Copy(contents, c.putObjects("new", 1, 2000))
+func runMaintenanceUntilPowerLoss(t *testing.T, configure func(*Config), setUp powerLossSetup, stopStep int) int {
+	c := startCluster(t, 3, configure)
+	contents, runFirstSteps := setUp(c)
 	trigger := &stepTrigger{stopStep: int64(stopStep)}
 	trigger.install(c)
-	_ = c.nodes[0].DestageKey(t.Context(), "new00000")
+	runFirstSteps()
 	for range 2 {
 		c.metadata.AdvanceLogTime(2 * time.Minute)
 		_, _ = c.nodes[0].maintenance.Collect(t.Context())

@@ -22,7 +22,7 @@ func TestReadOfNearbySmallExtentsSharesRequests(t *testing.T) {
 }
 
 func TestShortExtentsOfAnyOrderAndOverlapAreReadAndWarmedUp(t *testing.T) {
-	c := startCluster(t, 3, keepReadsOnFirstSource)
+	c := startCluster(t, 3, disableReconciliation)
 	blocks, random := c.writeBlocks(c.nodes[0], 3, 200_000), newRandom(8)
 	var mixed testBlock
 	for index := range 1500 {

@@ -42,6 +42,13 @@ func (c statusCollector) Describe(descriptions chan<- *prometheus.Desc) {
 func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	const prefix, gauge, counter = "tierstore_storage_", prometheus.GaugeValue, prometheus.CounterValue
 	status := c.store.GetStatus()
+	var failedDiskCount, freeBytes int64
+	for _, disk := range status.Disks {
+		freeBytes += disk.FreeBytes
+		if disk.State != blockstore.DiskOK && disk.State != blockstore.DiskVerifying && disk.State != blockstore.DiskRetiring {
+			failedDiskCount++
+		}
+	}
 	for _, metric := range []struct {
 		name  string
 		kind  prometheus.ValueType
@@ -50,12 +57,15 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	}{
 		{"blocks", gauge, status.BlockCount, "Blocks on this node."},
 		{"block_bytes", gauge, status.BlockBytes, "Content bytes of the blocks on this node."},
+		{"shard_bytes", gauge, status.ShardBytes, "The part of block_bytes that is erasure coded."},
 		{"under_replicated_blocks", gauge, status.UnderReplicatedBlocks, "Local blocks that would not survive a site plus a node."},
 		{"deferred_blocks", gauge, status.DeferredBlocks, "Under-replicated blocks that wait for the return of a site."},
 		{"flat_blocks", gauge, status.FlatBlocks, "Block files that are not yet in a subdirectory."},
 		{"misplaced_blocks", gauge, status.MisplacedBlocks, "Local blocks waiting to move to other nodes."},
 		{"damaged_blocks", gauge, status.DamagedBlocks, "Local blocks that failed a checksum and await repair."},
 		{"pending_repairs", gauge, status.PendingRepairs, "Blocks that this node is to fetch."},
+		{"failed_disks", gauge, failedDiskCount, "Block directories that are out, stalled, unwritable or full."},
+		{"free_bytes", gauge, freeBytes, "Free space of all block directories."},
 		{"memory_cache_bytes", gauge, status.MemoryCacheBytes, "Bytes in the memory tier."},
 		{"disk_cache_bytes", gauge, status.DiskCacheBytes, "Bytes in the disk tier."},
 		{"repaired_bytes_total", counter, status.RepairedBytes, "Bytes fetched by repair and rebalancing."},
@@ -71,9 +81,21 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"corrupt_cache_entries_total", counter, status.CorruptCacheEntries, "Unreadable disk cache entries."},
 		{"destaged_bytes_total", counter, status.DestagedBytes, "Inline bytes packed into blocks."},
 		{"compacted_bytes_total", counter, status.CompactedBytes, "Live bytes copied out of sparse blocks."},
+		{"encoded_bytes_total", counter, status.EncodedBytes, "Cold bytes moved from replicated blocks to stripes."},
+		{"decoded_bytes_total", counter, status.DecodedBytes, "Bytes computed from other shards, for reads and repairs."},
+		{"fetched_shard_bytes_total", counter, status.FetchedShardBytes, "Bytes of shards fetched for reads and repairs."},
+		{"remote_shard_bytes_total", counter, status.RemoteShardBytes, "Bytes of shards fetched from other sites."},
 		{"collected_blocks_total", counter, status.CollectedBlocks, "Unreferenced blocks deleted."},
 	} {
 		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(prefix+metric.name, metric.help, nil, nil), metric.kind, float64(metric.value))
+	}
+	diskState := prometheus.NewDesc(prefix+"disk_state", "1 for the state of each block directory.", []string{"directory", "state"}, nil)
+	diskFree := prometheus.NewDesc(prefix+"disk_free_bytes", "Free space of each block directory.", []string{"directory"}, nil)
+	diskSize := prometheus.NewDesc(prefix+"disk_size_bytes", "Size of the file system of each block directory.", []string{"directory"}, nil)
+	for _, disk := range status.Disks {
+		metrics <- prometheus.MustNewConstMetric(diskSize, gauge, float64(disk.SizeBytes), disk.Directory)
+		metrics <- prometheus.MustNewConstMetric(diskState, gauge, 1, disk.Directory, string(disk.State))
+		metrics <- prometheus.MustNewConstMetric(diskFree, gauge, float64(disk.FreeBytes), disk.Directory)
 	}
 	reads := prometheus.NewDesc(prefix+"segment_reads_total", "Segments read by this node's clients.", []string{"tier"}, nil)
 	for tier, count := range status.SegmentReads {

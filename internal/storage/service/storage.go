@@ -24,7 +24,8 @@ const (
 	// MaxBlockSize is the most bytes that WriteBlock accepts.
 	MaxBlockSize = blockstore.MaxBlockSize
 	// MaxReadLength is the most bytes that Read returns.
-	MaxReadLength = cache.MaxReadLength
+	MaxReadLength      = cache.MaxReadLength
+	cacheDirectoryName = "cache"
 )
 
 // Tuning holds the settings of the three parts in one flat YAML section. Zero
@@ -47,6 +48,8 @@ func (t *Tuning) Validate() error {
 		{"repair_mib_per_second", t.Blocks.RepairMiBPerSecond, t.Blocks.RepairMiBPerSecond < 0},
 		{"site_repair_mib_per_second", t.Blocks.SiteRepairMiBPerSecond, t.Blocks.SiteRepairMiBPerSecond < 0},
 		{"site_restore_after", t.Blocks.SiteRestoreAfter, t.Blocks.SiteRestoreAfter < 0},
+		{"disk_out_after", t.Blocks.DiskOutAfter, t.Blocks.DiskOutAfter < 0},
+		{"reweight_after", t.Blocks.ReweightAfter, t.Blocks.ReweightAfter < 0},
 		{"scrub_interval", t.Blocks.ScrubInterval, t.Blocks.ScrubInterval < 0},
 		{"reconcile_interval", t.Blocks.ReconcileInterval, t.Blocks.ReconcileInterval < 0},
 		{"destage_age", t.Maintenance.DestageAge, t.Maintenance.DestageAge < 0},
@@ -54,6 +57,8 @@ func (t *Tuning) Validate() error {
 		{"collect_grace", t.Maintenance.CollectGrace, t.Maintenance.CollectGrace < 0},
 		{"collect_shard_mib", t.Maintenance.CollectShardMiB, t.Maintenance.CollectShardMiB < 0},
 		{"compact_mib_per_second", t.Maintenance.CompactMiBPerSecond, t.Maintenance.CompactMiBPerSecond < 0},
+		{"encode_age", t.Maintenance.EncodeAge, t.Maintenance.EncodeAge < 0},
+		{"encode_mib_per_second", t.Maintenance.EncodeMiBPerSecond, t.Maintenance.EncodeMiBPerSecond < 0},
 	} {
 		if setting.isNegative {
 			return fmt.Errorf("storage setting %s is %v, expected a positive value: %w", setting.name, setting.value, object.ErrInvalid)
@@ -75,13 +80,17 @@ type Metadata interface {
 // Config holds what a Store needs from its node.
 type Config struct {
 	Self cluster.NodeID
-	// Directory gets the subdirectories blocks and cache.
-	Directory string
-	FS        vfs.FS
-	Network   *transport.Network
-	Cluster   cluster.Source
-	Metadata  Metadata
-	Logger    *slog.Logger
+	// Directory gets the subdirectories blocks and cache, unless BlockDisks and CacheDisk do.
+	Directory  string
+	FS         vfs.FS
+	BlockDisks []blockstore.Disk
+	CacheDisk  *blockstore.Disk
+	// Owner is blockstore.Config.Owner.
+	Owner    string
+	Network  *transport.Network
+	Cluster  cluster.Source
+	Metadata Metadata
+	Logger   *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 	// MemoryCacheBytes and DiskCacheBytes limit this node's tiers; zero disables one.
@@ -112,7 +121,7 @@ func Open(config Config) (*Store, error) {
 		return nil, err
 	}
 	blocks, err := blockstore.Open(blockstore.Config{
-		Self: config.Self, Directory: config.FS.PathJoin(config.Directory, "blocks"), FS: config.FS,
+		Self: config.Self, Directory: config.FS.PathJoin(config.Directory, blockstore.DirectoryName), FS: config.FS, Disks: config.BlockDisks, Owner: config.Owner,
 		Network: config.Network, Cluster: config.Cluster, Logger: config.Logger, Tuning: config.Tuning.Blocks, DiskDamage: config.DiskDamage,
 	})
 	if err != nil {
@@ -120,8 +129,15 @@ func Open(config Config) (*Store, error) {
 	}
 	s := &Store{config: config, blocks: blocks}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
+	cacheDisk := blockstore.Disk{Directory: config.Directory, FS: config.FS}
+	if config.CacheDisk != nil && config.CacheDisk.Directory != config.Directory {
+		cacheDisk = *config.CacheDisk
+		if err := config.FS.RemoveAll(config.FS.PathJoin(config.Directory, cacheDirectoryName)); err != nil {
+			config.Logger.Warn("removing the disk cache from the data directory failed", "error", err)
+		}
+	}
 	s.cache = cache.Open(cache.Config{
-		Self: config.Self, Directory: config.FS.PathJoin(config.Directory, "cache"), FS: config.FS,
+		Self: config.Self, Directory: cacheDisk.FS.PathJoin(cacheDisk.Directory, cacheDirectoryName), FS: cacheDisk.FS,
 		Network: config.Network, Cluster: config.Cluster, Blocks: blocks, Logger: config.Logger,
 		MemoryBytes: config.MemoryCacheBytes, DiskBytes: config.DiskCacheBytes, Tuning: config.Tuning.Cache,
 	})

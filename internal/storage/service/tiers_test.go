@@ -42,8 +42,21 @@ func (c *testCluster) waitUntilOnDisk(node *testNode, block testBlock) {
 	})
 }
 
+// waitForCacheIndex waits for a write of the disk cache, which follows the loading of its index. Until then every read misses it.
+func (c *testCluster) waitForCacheIndex(node *testNode) {
+	c.t.Helper()
+	var isWritten atomic.Bool
+	node.setDiskHook(func(op errorfs.Op) error {
+		isWritten.CompareAndSwap(false, op.Kind == errorfs.OpFileWrite && strings.HasPrefix(op.Path, cacheDirectory))
+		return nil
+	})
+	defer node.setDiskHook(nil)
+	c.checkRead(node, c.writeBlock(node, 100))
+	c.waitUntil("the disk cache is written", isWritten.Load)
+}
+
 func TestEachTierServes(t *testing.T) {
-	c := startCluster(t, 3, keepReadsOnFirstSource)
+	c := startCluster(t, 3, disableReconciliation)
 	small := c.writeBlock(c.nodes[0], 100000).split(2000)[7]
 	home := c.getHome(small)
 	others := slices.DeleteFunc(slices.Clone(c.getSiteNodes(0)), func(node *testNode) bool { return node == home })
@@ -149,6 +162,7 @@ func TestDamagedCacheFilesAreMisses(t *testing.T) {
 		}
 		node.fs = node.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100 - round/4*20, RNG: random})
 		c.restart(node)
+		c.waitForCacheIndex(node)
 	}
 	c.checkReads(node, objects)
 	if err := node.fs.RemoveAll(cacheDirectory); err != nil {
@@ -174,7 +188,7 @@ func TestStampedeFetchesEachSegmentAboutOnce(t *testing.T) {
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			c := startCluster(t, 10, func(config *Config) {
-				disableReconciliation(config)
+				useDefaultDelays(config)
 				config.Tuning.Cache.DisableStampedeControl = testCase.isDisabled
 			})
 			var objects []testBlock
@@ -222,7 +236,7 @@ func TestHotSegmentIsServedByRelays(t *testing.T) {
 
 func TestOverloadedDurableTierRejectsExplicitly(t *testing.T) {
 	c := startCluster(t, 1, func(config *Config) {
-		disableReconciliation(config)
+		useDefaultDelays(config)
 		config.Tuning.Blocks.MaxRunningReads, config.Tuning.Blocks.MaxQueuedReads = 2, 3
 	})
 	objects := c.writeBlock(c.nodes[0], 100000).split(1000)
@@ -256,7 +270,7 @@ func TestOverloadedDurableTierRejectsExplicitly(t *testing.T) {
 }
 
 func TestStuckReplicaIsHedged(t *testing.T) {
-	c := startCluster(t, 3, disableReconciliation)
+	c := startCluster(t, 3, useDefaultHedges)
 	block := c.writeBlock(c.nodes[0], 5000)
 	c.findHolders(block.getID())[0].setDiskHook(func(op errorfs.Op) error {
 		if isBlockRead(op) {
@@ -271,7 +285,7 @@ func TestStuckReplicaIsHedged(t *testing.T) {
 }
 
 func TestCancelledReaderDoesNotFailThoseSharingItsFetch(t *testing.T) {
-	c := startCluster(t, 1, disableReconciliation)
+	c := startCluster(t, 1, useDefaultDelays)
 	block := c.writeBlock(c.nodes[0], 5000)
 	started, release := make(chan struct{}, 100), make(chan struct{})
 	for _, node := range c.nodes {
@@ -389,7 +403,7 @@ func TestLocateNamesEveryHolder(t *testing.T) {
 }
 
 func TestLongReadsShareOneDurableReadPerSpanAndCacheItsSegments(t *testing.T) {
-	c := startCluster(t, 5, keepReadsOnFirstSource)
+	c := startCluster(t, 5, disableReconciliation)
 	large, site := c.writeLargeObject(1), c.getSiteNodes(0)
 	// The unaligned ends leave 6 whole spans.
 	c.readConcurrently(site[1:], []testBlock{{large.value.Slice(1000, MaxBlockSize-2000), large.data[1000 : MaxBlockSize-1000]}})

@@ -61,7 +61,7 @@ func createCluster(t *testing.T, options localcluster.Options) *localcluster.Clu
 		}
 		return err == nil
 	})
-	directory, binary := t.TempDir(), localclustertest.GetBinary(t)
+	directory, binary := localclustertest.CreateDirectory(t), localclustertest.GetBinary(t)
 	_, err := localcluster.Create(directory, binary, options)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "members.yaml"), []byte(formatMembersFile()), 0o600))

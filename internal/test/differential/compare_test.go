@@ -140,5 +140,12 @@ func (t target) findMismatch(expectations []expectation) (*mismatch, error) {
 			return &mismatch{expectations[:index+1], actual, e.call + ": " + difference}, nil
 		}
 	}
-	return nil, nil
+	if t.observerDirectory == "" {
+		return nil, nil
+	}
+	difference, err := execution.compareWithObserver()
+	if difference != "" {
+		return &mismatch{expectations, difference, "another tree in another site"}, nil
+	}
+	return nil, err
 }

@@ -2,8 +2,8 @@ package differential
 
 // This file has every permitted difference between the mount and a local disk.
 //
-// Unsupported, and so absent from callTypes: link, punching holes, O_TMPFILE,
-// RENAME_EXCHANGE and shared mappings.
+// Unsupported, and so absent from callTypes: link, punching holes,
+// RENAME_EXCHANGE and shared mappings. O_TMPFILE has tests in the mount's package.
 
 import (
 	"errors"

@@ -31,6 +31,8 @@ type fixture struct {
 	local, mounted target
 	// shrunkKinds has the kinds of mismatch that some seed has already shrunk.
 	shrunkKinds sync.Map
+	// twoMountPrograms names the fixed programs that do not apply, because the fixture has one mount.
+	twoMountPrograms []string
 }
 
 // allowAllUsers lets every user reach a directory from t.TempDir.
@@ -40,6 +42,10 @@ func allowAllUsers(t *testing.T, directory string) {
 }
 
 func startFixture(t *testing.T) *fixture {
+	return startFixtureWith(t, localcluster.Options{}, 2*time.Millisecond)
+}
+
+func startFixtureWith(t *testing.T, options localcluster.Options, roundTrip time.Duration) *fixture {
 	if os.Geteuid() != 0 {
 		t.Skip("changing the user ID requires root")
 	}
@@ -49,13 +55,12 @@ func startFixture(t *testing.T) *fixture {
 	compile := exec.Command("cc", "-O2", "-Wall", "-Wextra", "-Werror", "-o", interpreterPath, "testdata/interpreter.c")
 	output, err := compile.CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	const roundTrip = 2 * time.Millisecond
-	options := localcluster.Options{Mount: true, RoundTrips: [3]time.Duration{roundTrip, roundTrip, roundTrip}}
+	options.Mount, options.RoundTrips = true, [3]time.Duration{roundTrip, roundTrip, roundTrip}
 	c := localclustertest.Start(t, options)
 	allowAllUsers(t, filepath.Dir(c.GetMountPath(0)))
 	return &fixture{
-		local:   target{interpreterPath, [2]string{directory, directory}},
-		mounted: target{interpreterPath, [2]string{c.GetMountPath(0), c.GetMountPath(1)}},
+		local:   target{interpreterPath: interpreterPath, siteDirectories: [2]string{directory, directory}},
+		mounted: target{interpreterPath: interpreterPath, siteDirectories: [2]string{c.GetMountPath(0), c.GetMountPath(1)}},
 	}
 }
 
@@ -101,12 +106,12 @@ func (f *fixture) shrinkMismatch(t *testing.T, m *mismatch) *mismatch {
 	}
 }
 
-func TestRandomPrograms(t *testing.T) { startFixture(t).runRandomPrograms(t) }
+func TestRandomPrograms(t *testing.T) { startFixture(t).runRandomPrograms(t, *seedCount) }
 
 func TestFixedPrograms(t *testing.T) { startFixture(t).runFixedPrograms(t) }
 
-func (f *fixture) runRandomPrograms(t *testing.T) {
-	for index := range *seedCount {
+func (f *fixture) runRandomPrograms(t *testing.T, count uint64) {
+	for index := range count {
 		seed := *firstSeed + index
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -135,6 +140,9 @@ func (f *fixture) runFixedPrograms(t *testing.T) {
 		require.NoError(t, err)
 		for paragraph := range strings.SplitSeq(string(text), "\n\n") {
 			name, _, _ := strings.Cut(strings.TrimLeft(paragraph, "# "), "\n")
+			if slices.Contains(f.twoMountPrograms, name) {
+				continue
+			}
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
 				program, err := parseProgram(paragraph)

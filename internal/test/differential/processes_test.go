@@ -20,6 +20,8 @@ type target struct {
 	interpreterPath string
 	// siteDirectories are the paths of one directory in sites a and b.
 	siteDirectories [2]string
+	// observerDirectory, unless it is empty, is a mount in a site without processes.
+	observerDirectory string
 }
 
 // interpreter is a running process of testdata/interpreter.c.

@@ -26,12 +26,20 @@ func isRefusal(err error) bool {
 func (s *scenario) checkRefusals(target *session) {
 	operations := []operation{target.newFreshRead(probedKey), {kind: kindList}}
 	for range largeValuePeriod {
-		operations = append(operations, operation{kind: kindPut, writeKeys: []history.Key{s.allocateKey()}})
+		operations = append(operations, operation{kind: kindPut})
 	}
 	var requests sync.WaitGroup
 	for _, o := range operations {
 		requests.Go(func() {
-			if err := s.runOperation(s.t.Context(), target, o); !isRefusal(err) {
+			// A mount's application sends nothing while it has maxMountRequestCount calls, and no write of a key that the load is reading.
+			err := errSkipped
+			for ; errors.Is(err, errSkipped); time.Sleep(pollInterval) {
+				if o.kind == kindPut {
+					o.writeKeys = []history.Key{s.allocateKey()}
+				}
+				err = s.runOperation(s.t.Context(), target, o)
+			}
+			if !isRefusal(err) {
 				s.t.Errorf("request of kind %d through cut-off %s = %v, expected a refusal with ErrUnavailable", o.kind, target.name, err)
 			}
 		})
@@ -154,7 +162,8 @@ func TestFlappingKeepsMajorityServing(t *testing.T) {
 // the timeouts. Evicting each in turn would leave no time to commit.
 func TestStarvedClusterKeepsServing(t *testing.T) {
 	const maxPause, maxRun = 900 * time.Millisecond, 100 * time.Millisecond
-	s := startScenario(t, localcluster.Options{})
+	// A node does its work in a tenth of the time, so it needs free cores whenever it resumes.
+	s := startScenarioInSlots(t, 3, localcluster.Options{})
 	starvation := newLoad(t.Context(), s.recorder)
 	defer starvation.stop()
 	for index, node := range s.cluster.Nodes {

@@ -38,11 +38,9 @@ type smallCluster struct {
 }
 
 func startSmallCluster(t *testing.T) *smallCluster {
-	t.Parallel()
 	localclustertest.SkipWithoutFUSE(t)
-	scenarioSlots <- struct{}{}
-	t.Cleanup(func() { <-scenarioSlots })
-	c, err := localcluster.Create(t.TempDir(), localclustertest.GetBinary(t), localcluster.Options{Mount: true})
+	acquireSlots(t, 1)
+	c, err := localcluster.Create(localclustertest.CreateDirectory(t), localclustertest.GetBinary(t), localcluster.Options{Mount: true})
 	require.NoError(t, err)
 	for _, node := range c.Nodes {
 		require.NoError(t, os.MkdirAll(c.GetDataDirectory(node.Name), 0o700))

@@ -18,6 +18,7 @@ import (
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
 	"tierstore.example/tierstore/internal/dev/history"
 	"tierstore.example/tierstore/internal/frontend/s3"
+	"tierstore.example/tierstore/internal/test/polltest"
 )
 
 var seedFlag = flag.Uint64("seed", 1, "seed of the load and of random faults")
@@ -94,6 +95,7 @@ func newObserver(t *testing.T, e endpoints) *observer {
 		nodes := o.getSiteNodes(site)
 		o.busy = append(o.busy, &session{clientDriver{clienttest.Connect(t, o.getClientConfig(site, nodes))}, fmt.Sprint("busy-", site), site, nodes})
 	}
+	o.logEvent("the time is %s", time.Now().Format(time.StampMilli))
 	o.busyLoad = newLoad(o.ctx, o.recorder)
 	t.Cleanup(o.checkHistory)
 	for key := history.Key(sharedKeyCount); key < firstBulkKey; key++ {
@@ -180,12 +182,15 @@ func (o *observer) logEvent(format string, arguments ...any) {
 // waitUntil fails the test unless check returns nil before deadline.
 func (o *observer) waitUntil(deadline time.Time, check func() error) {
 	o.t.Helper()
+	start, description := time.Now(), "first attempt"
 	for err := check(); err != nil; err = check() {
 		if time.Now().After(deadline) {
 			o.t.Fatalf("%6.2fs timeout: %v", o.getTime().Seconds(), err)
 		}
+		description = err.Error()
 		time.Sleep(pollInterval)
 	}
+	polltest.LogMargin(o.t, description, time.Since(start), deadline.Sub(start))
 }
 
 // waitForProgress returns when each session has completed new reads and writes.
@@ -209,6 +214,7 @@ func (o *observer) waitForProgress(sessions ...*session) {
 				target.name, successCounts[false], successCounts[true], recoveryTimeout, progressCount, lastErr)
 		})
 	}
+	polltest.LogMargin(o.t, "progress of all sessions", o.getTime()-start, recoveryTimeout)
 	o.logEvent("%d sessions completed reads and writes", len(sessions))
 }
 
@@ -253,7 +259,8 @@ func (o *observer) auditSessions(sessions []*session) {
 	for index := range keys {
 		keys[index] = history.Key(index)
 	}
-	ctx, cancel := context.WithTimeout(o.t.Context(), recoveryTimeout*time.Duration(1+len(keys)/keysPerTimeout))
+	start, timeout := time.Now(), recoveryTimeout*time.Duration(1+len(keys)/keysPerTimeout)
+	ctx, cancel := context.WithTimeout(o.t.Context(), timeout)
 	defer cancel()
 	var audits errgroup.Group
 	audits.SetLimit(batchesPerSession * len(sessions))
@@ -267,6 +274,7 @@ func (o *observer) auditSessions(sessions []*session) {
 	if err := errors.Join(audits.Wait(), o.auditTrees(ctx, sessions)); err != nil {
 		o.t.Error(err)
 	}
+	polltest.LogMargin(o.t, "audit", time.Since(start), timeout)
 	o.auditJournal()
 	o.logEvent("audited %d keys and %d trees through %d sessions", len(keys), len(o.trees.fileSizes), len(sessions))
 }
@@ -281,7 +289,10 @@ func (o *observer) checkHistory() {
 	// This also shows that tracedContext counts no other read as a hit.
 	o.reportResponses("an answer from the memory of a pinned client", func(r response) bool { return r.isHit && slices.Contains(o.pinned, r.session) })
 	o.reportShortTransfers()
+	o.logResponses()
+	checkStart := time.Now()
 	result := o.history.Check(history.Options{FormatKey: formatKey, Timeout: time.Minute})
+	polltest.LogMargin(o.t, "history check", time.Since(checkStart), time.Minute)
 	if err := result.Err(); err != nil {
 		o.t.Errorf("history with seed %d: %v", *seedFlag, err)
 	}

@@ -48,7 +48,7 @@ func TestOverloadRejectsExplicitly(t *testing.T) {
 // depend on the speed of the machine.
 func TestSustainedOverloadAnswersEveryInterfaceCorrectly(t *testing.T) {
 	const rateMultiplier = 10
-	s := startScenario(t, localcluster.Options{Settings: config.Settings{Limits: objectserver.Limits{MaxCommits: 4, MaxReads: 8}}})
+	s := startScenarioInSlots(t, 2, localcluster.Options{Settings: config.Settings{Limits: objectserver.Limits{MaxCommits: 4, MaxReads: 8}}})
 	overload := newLoad(t.Context(), s.recorder)
 	defer overload.stop()
 	for index, target := range s.pinned {

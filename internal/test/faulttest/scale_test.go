@@ -44,7 +44,7 @@ func (s *scenario) findVoters(site int) (root string, siblings []string) {
 // relays it to its sibling. The other nodes get filtered batches from those two. The
 // trees make the batches compressible, and their transactions span partitions.
 func TestDedicatedVotersRelayThroughFaults(t *testing.T) {
-	s := startScenario(t, localcluster.Options{NodesPerSite: 9, MetadataNodesPerSite: 9})
+	s := startScenarioInSlots(t, 3, localcluster.Options{NodesPerSite: 9, MetadataNodesPerSite: 9})
 	s.offerTrees(probeInterval / 2)
 	waitForWrites := func() { s.waitForProgress(s.failover...) }
 	root, siblings := s.findVoters(0)

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"regexp"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -24,20 +23,13 @@ import (
 	"tierstore.example/tierstore/internal/server/admin"
 )
 
-const (
-	// coresPerScenario leaves room for bursts. A scenario uses about five on average.
-	coresPerScenario = 10
-	// rebuildTimeout bounds the return to full redundancy.
-	rebuildTimeout = time.Minute
-)
+// rebuildTimeout bounds the return to full redundancy.
+const rebuildTimeout = time.Minute
 
 var (
 	nodesPerSiteFlag = flag.Int("nodes-per-site", 3, "metadata nodes in each site of a scenario that does not set a number")
 	settingsFlag     = flag.String("settings", "", "YAML file of node settings that replace those of each scenario")
 )
-
-// scenarioSlots limits the clusters that run at the same time.
-var scenarioSlots = make(chan struct{}, max(1, runtime.NumCPU()/coresPerScenario))
 
 // fatalLogPattern matches what no fault may make a process log.
 var fatalLogPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: ).*|.*replicas have diverged.*`)
@@ -51,13 +43,18 @@ type scenario struct {
 // startScenario returns once every node has served reads and writes. Without
 // FUSE the load lacks the mounts.
 func startScenario(t *testing.T, options localcluster.Options, preparations ...func(*localcluster.Cluster)) *scenario {
+	return startScenarioInSlots(t, 1, options, preparations...)
+}
+
+// startScenarioInSlots is startScenario for one that needs the cores of slotCount ordinary ones.
+func startScenarioInSlots(t *testing.T, slotCount int, options localcluster.Options, preparations ...func(*localcluster.Cluster)) *scenario {
 	if device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0); err != nil {
 		t.Logf("running without mounts: %v", err)
 	} else {
 		options.Mount = true
 		device.Close()
 	}
-	s := startIdleScenario(t, options, preparations...)
+	s := startIdleScenarioInSlots(t, slotCount, options, preparations...)
 	s.startOpenLoop()
 	for _, reader := range s.busy {
 		if !strings.EqualFold(options.Settings.Metadata.CacheCoherence, "validate") {
@@ -69,9 +66,11 @@ func startScenario(t *testing.T, options localcluster.Options, preparations ...f
 
 // startIdleScenario is startScenario without load, and with mounts only if options.Mount is set.
 func startIdleScenario(t *testing.T, options localcluster.Options, preparations ...func(*localcluster.Cluster)) *scenario {
-	t.Parallel()
-	scenarioSlots <- struct{}{}
-	t.Cleanup(func() { <-scenarioSlots })
+	return startIdleScenarioInSlots(t, 1, options, preparations...)
+}
+
+func startIdleScenarioInSlots(t *testing.T, slotCount int, options localcluster.Options, preparations ...func(*localcluster.Cluster)) *scenario {
+	releaseSlots := acquireSlots(t, slotCount)
 	if options.NodesPerSite == 0 {
 		options.NodesPerSite, options.MetadataNodesPerSite = *nodesPerSiteFlag, *nodesPerSiteFlag
 	}
@@ -82,6 +81,8 @@ func startIdleScenario(t *testing.T, options localcluster.Options, preparations 
 	}
 	options.RoundTrips = cmp.Or(options.RoundTrips, localcluster.DefaultRoundTrips)
 	c := localclustertest.Start(t, options, preparations...)
+	// The cluster is idle while it stops, which takes 10 s if a mount has lost its site.
+	t.Cleanup(releaseSlots)
 	key, err := c.GetS3AccessKey(t.Context())
 	if err != nil {
 		t.Fatal(err)

@@ -6,8 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"tierstore.example/tierstore/internal/test/virtualtime"
 )
 
 // seedCount is the number of seeds of each scenario.
@@ -19,7 +20,7 @@ func RunSeeds(t *testing.T, scenario func(t *testing.T, seed uint64)) {
 	for seed := range uint64(seedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			start := time.Now()
-			synctest.Test(t, func(t *testing.T) {
+			virtualtime.Run(t, func(t *testing.T) {
 				// Virtual time begins in 2000, when the clock package would read negative times.
 				time.Sleep(time.Until(start.Add(time.Minute).Round(time.Minute)))
 				// The timers of the code under test must end before the test does.

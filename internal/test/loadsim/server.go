@@ -45,6 +45,8 @@ type Behavior struct {
 	MaxQueueTime time.Duration
 	// Delay is the wait of each reply but a probe's, as behind the requests of other senders.
 	Delay time.Duration
+	// LinkDelay is added to every round trip, as on a saturated interface.
+	LinkDelay time.Duration
 	// Err, if not nil, is the reply to each request but a probe.
 	Err error
 	// SchedulingPeriod, unless zero, is the time between the slices in which a starved process runs.
@@ -59,9 +61,9 @@ type Server struct {
 	random    *rand.Rand
 	behavior  Behavior
 	busyUntil time.Time
-	// phase is the offset of the server's slices.
-	phase   time.Duration
-	pending map[*Request]struct{}
+	// firstSliceAt is relative to the server's creation, because virtual time starts at the real one.
+	firstSliceAt time.Time
+	pending      map[*Request]struct{}
 }
 
 // NewServer returns a serving Server at the distance roundTrip.
@@ -69,7 +71,7 @@ func NewServer(seed uint64, roundTrip, serviceTime time.Duration) *Server {
 	random := rand.New(rand.NewPCG(seed, 0))
 	return &Server{
 		roundTrip: roundTrip, random: random, behavior: Behavior{ServiceTime: serviceTime},
-		phase: time.Duration(random.Int64N(int64(time.Hour))), pending: make(map[*Request]struct{}),
+		firstSliceAt: time.Now().Add(-time.Duration(random.Int64N(int64(time.Hour)))), pending: make(map[*Request]struct{}),
 	}
 }
 
@@ -137,9 +139,9 @@ func (s *Server) Send(request *Request) (isSent bool) {
 	s.busyUntil = time.Now().Add(queueTime + cost)
 	repliedAt := s.busyUntil.Add(wait)
 	if b.SchedulingPeriod > 0 {
-		repliedAt = repliedAt.Add(s.phase).Truncate(b.SchedulingPeriod).Add(b.SchedulingPeriod - s.phase)
+		repliedAt = repliedAt.Add(b.SchedulingPeriod - repliedAt.Sub(s.firstSliceAt)%b.SchedulingPeriod)
 	}
-	s.scheduleResult(request, time.Until(repliedAt)+s.roundTrip, err)
+	s.scheduleResult(request, time.Until(repliedAt)+s.roundTrip+b.LinkDelay, err)
 	return true
 }
 

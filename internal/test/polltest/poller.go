@@ -29,11 +29,20 @@ func (p Poller) WaitUntil(t testing.TB, description string, condition func() boo
 // WaitUntilSuccess returns once check returns nil. A timeout reports the last error.
 func (p Poller) WaitUntilSuccess(t testing.TB, description string, check func() error) {
 	t.Helper()
-	deadline := time.Now().Add(p.Timeout)
+	start := time.Now()
 	for err := check(); err != nil; err = check() {
-		if time.Now().After(deadline) {
+		if time.Since(start) > p.Timeout {
 			t.Fatalf("timeout of %v while waiting until %s: %v", p.Timeout, description, err)
 		}
 		time.Sleep(p.Interval)
+	}
+	LogMargin(t, description, time.Since(start), p.Timeout)
+}
+
+// LogMargin logs a duration that exceeds a tenth of its limit, so that passing runs show which tests are near a failure.
+func LogMargin(t testing.TB, description string, duration, limit time.Duration) {
+	t.Helper()
+	if limit > 0 && duration > limit/10 {
+		t.Logf("used %d%% of the limit of %v: %s", 100*duration/limit, limit.Round(time.Second), description)
 	}
 }

@@ -48,6 +48,30 @@ func (s *simulator) watchAgreement() {
 		s.checkLeases()
 	}
 	check()
+	var checkOften func()
+	checkOften = func() {
+		s.schedule(5*time.Millisecond, checkOften)
+		s.checkSnapshots()
+	}
+	checkOften()
+}
+
+// checkSnapshots requires that every process with a lease, paused or not, reads at or above all stable timestamps (I4).
+func (s *simulator) checkSnapshots() {
+	var stable object.Timestamp
+	for _, n := range s.nodes {
+		if n.process != nil && !n.isOutvoted {
+			stable = max(stable, n.process.replica.GetStable())
+		}
+	}
+	for _, n := range s.nodes {
+		if n.process == nil {
+			continue
+		}
+		if snapshot, err := n.process.replica.GetSnapshot(); err == nil && snapshot < stable {
+			s.fail("%s has a lease to read at log time %v, and %v is stable", n.Name, snapshot.GetLogTime(), stable.GetLogTime())
+		}
+	}
 }
 
 func (s *simulator) checkState(n *node) {

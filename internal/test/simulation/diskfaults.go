@@ -94,6 +94,10 @@ func (s *simulator) corruptLogs(targets []*node, duration time.Duration) {
 	s.crashNodes(targets, duration)
 	for _, n := range targets {
 		names, _ := n.disk.log.List(s.config.LogDirectory)
+		names = slices.DeleteFunc(names, func(name string) bool {
+			info, err := n.disk.log.Stat(n.disk.log.PathJoin(s.config.LogDirectory, name))
+			return err == nil && info.IsDir()
+		})
 		slices.Sort(names)
 		if len(names) == 0 {
 			continue

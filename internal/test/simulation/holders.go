@@ -42,15 +42,9 @@ func (t entryTable) GetIfPresent(key string) (recordEntry, bool) {
 	return entry, found
 }
 
-func (t entryTable) Set(key string, entry recordEntry) (recordEntry, bool) {
-	t[key] = entry
-	return entry, true
-}
+func (t entryTable) Set(key string, entry recordEntry) { t[key] = entry }
 
-func (t entryTable) Invalidate(key string) (recordEntry, bool) {
-	delete(t, key)
-	return recordEntry{}, true
-}
+func (t entryTable) Invalidate(key string) { delete(t, key) }
 
 // drawBindingConfig makes leases long compared with a commit, so that a write
 // which does not wait for one is seen.

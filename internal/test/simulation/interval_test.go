@@ -30,3 +30,24 @@ func TestBusyLogHasHalfAsManyBatches(t *testing.T) {
 		})
 	}
 }
+
+func TestSparseLogSyncsFewRoundsAndDelaysNoCommit(t *testing.T) {
+	const writesPerSecond, duration, interval = 20, 2 * time.Second, 4 * time.Millisecond
+	syncCount := 0
+	runScenario(t, 1, 3, func(config *replica.Config) {
+		config.BatchInterval = interval
+		config.ObserveStage = func(stage replica.Stage, _ time.Duration) {
+			if stage == replica.StageSync {
+				syncCount++
+			}
+		}
+	}, func(s scenario) {
+		load := s.startBookingLoad([]int{0, 1, 2}, writesPerSecond, 1)
+		s.runFor(time.Second)
+		syncCount = 0
+		report := load.measureInterval(duration)
+		load.isStopped = true
+		require.Less(s.t, syncCount/len(s.nodes), int(duration/interval)/3, "syncs of each voter")
+		require.Less(s.t, report.p99Latency, 60*time.Millisecond)
+	})
+}

@@ -67,7 +67,7 @@ func (s *simulator) listPartitions(p *process, request object.ListRequest, done 
 				s.checkError("list", err)
 				return
 			}
-			e.List(request, reported, reader.Spawn, func(page executor.PartialPage, err error) {
+			e.List(request, "", reported, reader.Spawn, func(page executor.PartialPage, err error) {
 				if err != nil {
 					s.checkError("list", err)
 				} else {

@@ -1,9 +1,13 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/metadata/replica"
 )
 
@@ -33,5 +37,47 @@ func TestValuesLeaveTheLogOnlyUnderLoad(t *testing.T) {
 			s.require(report.committedCount > phase.writesPerSecond*4/10 && report.p99Latency < 250*time.Millisecond,
 				"%+v: %+v, expected all writes, with a p99 under 250 ms", phase, report)
 		}
+	})
+}
+
+// Distant sites leave one coordinator at its least limit, which admits about a third of the load.
+func TestOverloadedCoordinatorPacksOnlyWhatItCommits(t *testing.T) {
+	const valueSize, inlineSize, writeInterval, latency = 300, 12 << 10, 4 * time.Millisecond, 80 * time.Millisecond
+	runScenario(t, 1, 3, func(config *replica.Config) { config.PartitionCount, config.PackLimits.MaxLogRate = 1, 1 }, func(s scenario) {
+		for _, sites := range [][2]int{{0, 1}, {0, 2}, {1, 2}} {
+			s.network.latencies[sites[0]][sites[1]], s.network.latencies[sites[1]][sites[0]] = latency, latency
+		}
+		s.runFor(time.Second)
+		coordinator, value := s.getExecutors(0, "")[0], object.NewInlineValue(make([]byte, valueSize))
+		// An append stays in the log, so that few transactions reach the limit.
+		appended := object.NewInlineValue(make([]byte, inlineSize))
+		var committedCount, rejectedCount int64
+		offerLoad := func(duration time.Duration) {
+			for range duration / writeInterval {
+				coordinator.Submit(&object.Transaction{
+					ID: object.TransactionID{s.random.Uint64(), s.random.Uint64()}, Deadline: coordinator.GetLogTime().Add(10 * time.Second),
+					Mutations: []object.Mutation{
+						{Kind: object.Put, Key: "load/packed", Value: value},
+						{Kind: object.Append, Key: fmt.Sprint("load/", s.now), Value: appended},
+					},
+				}, func(_ object.Outcome, err error) {
+					if err == nil {
+						committedCount++
+					} else {
+						rejectedCount++
+					}
+				})
+				s.runFor(writeInterval)
+			}
+		}
+		offerLoad(7 * time.Second)
+		packedBytes := coordinator.GetStatus().Packing.PackedBytes
+		committedCount, rejectedCount = 0, 0
+		offerLoad(2 * time.Second)
+		packedCount := (coordinator.GetStatus().Packing.PackedBytes - packedBytes) / valueSize
+		s.t.Logf("%d packed, %d committed, %d rejected", packedCount, committedCount, rejectedCount)
+		require.Greater(s.t, rejectedCount, committedCount)
+		require.Greater(s.t, committedCount, rejectedCount/10)
+		require.Less(s.t, packedCount, committedCount*3/2)
 	})
 }

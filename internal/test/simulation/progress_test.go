@@ -108,3 +108,28 @@ func TestSiteThatDropsLargeMessagesLeadsNoStream(t *testing.T) {
 		})
 	})
 }
+
+func TestImpairedLeaderDelaysCommitsBriefly(t *testing.T) {
+	for name, inject := range map[string]func(*simulator, []*node, time.Duration){
+		"hung disk": (*simulator).hangDisks, "large packets of the leader": (*simulator).dropLargeMessages,
+		"large packets of its site": func(s *simulator, leader []*node, duration time.Duration) {
+			s.dropLargeMessages(s.getSiteNodes(leader[0].Site), duration)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, 3, useBusyInterval, func(s scenario) {
+				leader := s.getLeader(int(s.seed % 3))
+				// Each round has a batch above the path's MTU.
+				siteLoad := s.startWriteLoad(s.getSiteNodes(leader.Site), time.Millisecond)
+				load := s.startWriteLoad(s.getOtherNodes(s.getSiteNodes(leader.Site)), 10*time.Millisecond)
+				s.runFor(600 * time.Millisecond)
+				start := s.now
+				inject(s.simulator, []*node{leader}, untilRemoved)
+				s.runFor(400 * time.Millisecond)
+				siteLoad.isStopped = true
+				s.runFor(timeouts.DiskFailure + timeouts.Failover)
+				s.requireStallAtMost(load, start, 500*time.Millisecond)
+			})
+		})
+	}
+}

@@ -31,6 +31,10 @@ const (
 	maxEventsPerMillisecond = 200_000
 	// firstBiasedSeed is the first seed whose faults are biased to partial partitions.
 	firstBiasedSeed = 1_000_000_000
+	// From firstSnapshotSeed to before firstBiasedSeed, clients also take, read and delete named snapshots.
+	firstSnapshotSeed = 500_000_000
+	// From firstLargeSeed to before firstSnapshotSeed, and as far above firstBiasedSeed, each site has largeSiteSize nodes.
+	firstLargeSeed, largeSiteSize = 250_000_000, 18
 )
 
 // Result summarizes a run.
@@ -86,6 +90,7 @@ type simulator struct {
 	faults           faultState
 	clients          clientState
 	holders          []*holder
+	snapshots        []*namedSnapshot
 	agreement        agreement
 	blocks           map[object.BlockID]*block
 	// drawHolderPause, unless it is nil, returns the time for which a holder of packs does not run.
@@ -114,11 +119,19 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	// The clients' rate is about that of the last choice, so coordinators start and stop packing.
 	s.config.PackLimits = packing.Limits{MaxLogRate: []int64{0, 1, 64 << 10}[seed%3]}
 	// Packets grow with the square of the node count, so large clusters are rare.
-	s.createCluster(chooseOne(s, 3, 3, 3, 3, 4, 4, 4, 5, 5, chooseOne(s, 6, 6, 6, 9)))
+	nodesPerSite := chooseOne(s, 3, 3, 3, 3, 4, 4, 4, 5, 5, chooseOne(s, 6, 6, 6, 9))
+	if offset := seed % firstBiasedSeed; offset >= firstLargeSeed && offset < firstSnapshotSeed {
+		// The leaders pace the log at about twice the rate of the clients in half of these runs.
+		nodesPerSite, s.config.PackLimits.GuaranteedLogRate = largeSiteSize, int64(seed%2)<<17
+	}
+	s.createCluster(nodesPerSite)
 	// A large cluster goes on to split its partitions during the first faults.
 	s.waitUntilSteady(s.getUnjoinedReason)
 	s.startClients()
 	s.startHolders()
+	if seed >= firstSnapshotSeed && seed < firstBiasedSeed {
+		s.startSnapshotClients()
+	}
 	for round := 0; round < roundCount && s.err == nil; round++ {
 		s.injectFaults(s.drawDuration(3*time.Second, 9*time.Second))
 		if s.isBiased || s.drawBool(0.4) {
@@ -175,6 +188,8 @@ func (s *simulator) createCluster(nodesPerSite int) {
 func (s *simulator) finishRun() {
 	s.stopClients()
 	s.auditKeys()
+	s.auditSnapshots()
+	s.auditEvents()
 	s.checkVersionOrder()
 	s.checkHistory()
 }

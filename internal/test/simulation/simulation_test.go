@@ -75,3 +75,21 @@ func TestRunIsDeterministic(t *testing.T) {
 		t.Errorf("seed %d gave different runs: %+v and %+v", seed, results[0], results[1])
 	}
 }
+
+func TestSnapshotSeeds(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(firstSnapshotSeed+seed), func(t *testing.T) {
+			t.Parallel()
+			result, err := Run(firstSnapshotSeed+seed, getTrace())
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, name := range []string{"named snapshot read", "named snapshot deletion", "pruning", "event"} {
+				if result.Counts[name] == 0 {
+					t.Errorf("the run had no %s", name)
+				}
+			}
+		})
+	}
+}

@@ -86,3 +86,46 @@ func TestPauseOfTwoVotersIsNoSiteLoss(t *testing.T) {
 		s.require(s.getNewestMap().Version == version, "the roster changed to %+v", s.getNewestMap().Roster)
 	})
 }
+
+// See journal/bug-stall-after-successive-site-losses.md.
+func TestSiteLossDuringRestartOfOtherSiteStallsWritesBriefly(t *testing.T) {
+	for _, delay := range []time.Duration{0, 150 * time.Millisecond, 300 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			seedCount, duration := 2, 2*time.Second
+			if delay == 0 {
+				seedCount, duration = 4, 6*time.Second
+			}
+			runScenario(t, seedCount, 3, useDefaultInterval, func(s scenario) {
+				load := s.startWriteLoad(s.getSiteNodes(2), 10*time.Millisecond)
+				s.runFor(time.Second)
+				s.crashNodes(s.getSiteNodes(0), untilRemoved)
+				s.runFor(3 * time.Second)
+				s.removeOutage()
+				s.runFor(delay)
+				start := s.now
+				s.crashNodes(s.getSiteNodes(1), untilRemoved)
+				s.runFor(duration)
+				s.requireStallAtMost(load, start, 750*time.Millisecond)
+			})
+		})
+	}
+}
+
+// Site 0 is silent, returns, commits writes with site 1 alone, and restarts. What the leaders
+// reported during its silence must not end the grace period, within which site 1 answers.
+func TestH21AbsenceOfProcessThatReturnedEndsNoGracePeriod(t *testing.T) {
+	runScenario(t, 2, 3, useOnePartition, func(s scenario) {
+		restarted, intact, lagging := s.getSiteNodes(0), s.getSiteNodes(1), s.getSiteNodes(2)
+		s.startWriteLoad(intact, 10*time.Millisecond)
+		s.isolateNodes(restarted, 700*time.Millisecond)
+		s.runFor(700 * time.Millisecond)
+		s.changeBothWays(intact, lagging, 1100*time.Millisecond, cutLink)
+		s.runFor(250 * time.Millisecond)
+		s.pauseNodes(intact, 850*time.Millisecond)
+		s.crashNodes(restarted, time.Millisecond)
+		electionCount := s.counts["log: "+electionMessage]
+		s.runFor(850 * time.Millisecond)
+		s.require(s.counts["log: "+electionMessage] == electionCount, "restarted voters elected a leader within the grace period")
+		s.clients.isStopped = true
+	})
+}

@@ -46,6 +46,8 @@ func (h *history) getRecord(at object.Timestamp) *object.Record {
 type Metadata struct {
 	// ClusterVersion selects the rules of execution. It is protocol.Newest by default, and is set before the first call.
 	ClusterVersion protocol.Version
+	// Retention is SnapshotRetention by default, and is set before the first call.
+	Retention time.Duration
 
 	mutex    sync.RWMutex
 	start    time.Time
@@ -55,6 +57,10 @@ type Metadata struct {
 	times    directoryTable
 	// removals holds the latest of each FileID.
 	removals map[uint64]object.Removal
+	policies *object.PolicySet
+	// events holds those after eventsAfter.
+	events      []object.Event
+	eventsAfter object.Timestamp
 }
 
 var _ object.Metadata = (*Metadata)(nil)
@@ -62,11 +68,12 @@ var _ object.Metadata = (*Metadata)(nil)
 // NewMetadata returns an empty store whose log time follows the monotonic clock.
 func NewMetadata() *Metadata {
 	return &Metadata{
-		start:    time.Now().Add(-time.Minute),
-		keys:     btree.NewG(32, func(a, b *history) bool { return a.key < b.key }),
-		outcomes: make(map[object.TransactionID]object.Outcome),
-		times:    make(directoryTable),
-		removals: make(map[uint64]object.Removal),
+		Retention: SnapshotRetention,
+		start:     time.Now().Add(-time.Minute),
+		keys:      btree.NewG(32, func(a, b *history) bool { return a.key < b.key }),
+		outcomes:  make(map[object.TransactionID]object.Outcome),
+		times:     make(directoryTable),
+		removals:  make(map[uint64]object.Removal),
 	}
 }
 
@@ -84,17 +91,25 @@ func (m *Metadata) advancePosition() object.Timestamp {
 	return m.last
 }
 
-func (m *Metadata) checkSnapshot(at object.Timestamp) error {
+func (m *Metadata) isPast(at object.Timestamp) bool {
+	return at != 0 && at < m.getNow().Add(-m.Retention)
+}
+
+// checkSnapshot accepts a past snapshot if isRetained.
+func (m *Metadata) checkSnapshot(at object.Timestamp, isRetained bool) error {
 	if at > m.last {
 		return fmt.Errorf("snapshot %d is in the future: %w", at, object.ErrInvalid)
 	}
-	if at != 0 && at < m.getNow().Add(-SnapshotRetention) {
-		return fmt.Errorf("snapshot %d is older than %v: %w", at, SnapshotRetention, object.ErrExpired)
+	if m.isPast(at) && !isRetained {
+		return fmt.Errorf("snapshot %d is older than %v: %w", at, m.Retention, object.ErrExpired)
 	}
 	return nil
 }
 
 func (m *Metadata) getRecord(key string, at object.Timestamp) *object.Record {
+	if m.isPast(at) {
+		return m.getPastRecord(key, at)
+	}
 	if found, exists := m.keys.Get(&history{key: key}); exists {
 		return found.getRecord(at)
 	}
@@ -129,18 +144,21 @@ func (s state) IsPrefixChanged(prefix string, since object.Timestamp) (isChanged
 }
 
 func (m *Metadata) install(transaction *object.Transaction, writes []object.KeyedRecord, at object.Timestamp) {
-	horizon, filter := at.Add(-SnapshotRetention), object.RemovalFilter{Transaction: transaction}
+	horizon, filter := at.Add(-m.Retention), object.RemovalFilter{Transaction: transaction}
 	for _, write := range writes {
 		h, exists := m.keys.Get(&history{key: write.Key})
 		if !exists {
 			h = &history{key: write.Key}
 			m.keys.ReplaceOrInsert(h)
 		}
+		m.scheduleExpiry(write.Key, h.getRecord(0), write.Record)
 		removal := filter.GetRemoval(h.getRecord(0), write, at)
 		if removal != nil {
 			m.removals[removal.Record.FileID] = *removal
 		}
-		if write.Record == nil || write.Record.Version == at {
+		if (write.Record == nil || write.Record.Version == at) && !object.IsRetainedKey(write.Key) {
+			m.recordEvent(write.Key, at, h.getRecord(0), write.Record)
+			m.retainVersion(write.Key, h.getRecord(0), at)
 			transaction.RecordWrite(m.times, at, write.Key, object.ChangesEntry(h.getRecord(0), write.Record))
 		}
 		for len(h.revisions) > 1 && h.revisions[1].at < horizon {
@@ -182,6 +200,9 @@ func (m *Metadata) Submit(_ context.Context, submitted *object.Transaction) (obj
 		m.install(transaction, writes, version)
 		m.install(transaction, object.CreateParents(transaction, transaction.AppendCreations(nil), version, state{m}), version)
 		transaction.RecordExplicitTimes(m.times, version, state{m})
+		if transaction.GetPolicyChange() != nil {
+			m.changePolicies(transaction, version)
+		}
 	}
 	return outcome, nil
 }
@@ -189,7 +210,7 @@ func (m *Metadata) Submit(_ context.Context, submitted *object.Transaction) (obj
 func (m *Metadata) lookUpRecord(request object.LookupRequest) (object.LookupResult, error) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	if err := m.checkSnapshot(request.At); err != nil {
+	if err := m.checkSnapshot(request.At, m.policies.RetainsKey(request.Key, request.At, m.last)); err != nil {
 		return object.LookupResult{}, err
 	}
 	return object.LookupResult{Record: m.getRecord(request.Key, request.At)}, nil
@@ -218,7 +239,7 @@ func (m *Metadata) QueryExtents(_ context.Context, query object.ExtentQuery) (ob
 	defer m.mutex.RUnlock()
 	record := m.getRecord(query.Key, 0)
 	if record.GetVersion() != query.Version {
-		record = m.getRecord(query.Key, query.Revision)
+		record = cmp.Or(m.getRecord(object.GetRetainedKey(query.Key, query.Version), 0), m.getRecord(query.Key, query.Revision))
 	}
 	return new(object.TreeReader).QueryExtents(record, &query)
 }
@@ -254,7 +275,7 @@ func (m *Metadata) List(_ context.Context, request object.ListRequest) (object.L
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	page := object.ListPage{Timestamp: request.At}
-	if err := m.checkSnapshot(request.At); err != nil {
+	if err := m.checkSnapshot(request.At, m.policies.RetainsPrefix(request.Prefix, request.At, m.last)); err != nil {
 		return page, err
 	}
 	if request.At == 0 {
@@ -262,7 +283,10 @@ func (m *Metadata) List(_ context.Context, request object.ListRequest) (object.L
 	}
 	previous := request.After
 	m.visitKeys(request.Prefix, request.After, func(h *history) bool {
-		record := h.getRecord(request.At)
+		if object.IsRetainedKey(h.key) && !object.IsRetainedKey(request.Prefix) {
+			return true
+		}
+		record := m.getRecord(h.key, request.At)
 		entry := object.ListEntry{Key: h.key}
 		if prefix, isFolded := request.GetCommonPrefix(h.key); isFolded {
 			entry = object.ListEntry{Key: prefix, IsPrefix: true}
@@ -332,6 +356,9 @@ func (m *Metadata) GetUsage(_ context.Context, partition int) (usage object.Usag
 		usage.ObjectCount++
 		usage.ObjectBytes += keyed.Record.Size
 		usage.InlineBytes += keyed.Record.GetInlineSize()
+		if object.IsRetainedKey(keyed.Key) {
+			usage.RetainedCount, usage.RetainedBytes = usage.RetainedCount+1, usage.RetainedBytes+keyed.Record.Size
+		}
 	}
 	return usage, nil
 }

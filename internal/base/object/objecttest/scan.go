@@ -16,7 +16,7 @@ func (m *Metadata) AdvanceSnapshot(ctx context.Context) (object.Timestamp, error
 func (m *Metadata) ScanPartition(_ context.Context, partition cluster.Partition, at object.Timestamp, visit func([]object.KeyedRecord) error) error {
 	var records []object.KeyedRecord
 	m.mutex.RLock()
-	err := m.checkSnapshot(at)
+	err := m.checkSnapshot(at, false)
 	m.visitKeys("", "", func(h *history) bool {
 		if record := h.getRecord(at); record != nil && cluster.GetPartition(h.key, partition.Count) == partition.Index {
 			records = append(records, object.KeyedRecord{Key: h.key, Record: new(object.TreeReader).FlattenRecord(record)})

@@ -80,11 +80,12 @@ func (s sdkStore) deliver(ctx context.Context, read *Read, result *clientcore.Ob
 }
 
 func (s sdkStore) Read(ctx context.Context, read *Read) error {
-	result, err := s.client.Read(ctx, newReadRequest(read))
-	if err != nil && !errors.Is(err, clientcore.ErrNotFound) {
-		return err
+	read.IsFound = false
+	err := s.client.Borrow(ctx, newReadRequest(read), func(result clientcore.Object) error { return s.deliver(ctx, read, &result) })
+	if !read.IsFound && errors.Is(err, clientcore.ErrNotFound) {
+		return nil
 	}
-	return s.deliver(ctx, read, &result)
+	return err
 }
 
 func (s sdkStore) newPut(ctx context.Context, write Write) (clientcore.Mutation, error) {

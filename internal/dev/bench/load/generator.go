@@ -76,7 +76,7 @@ type Generator struct {
 	routings     atomic.Pointer[[]Routing]
 	writerCount  atomic.Uint64
 	recording    *Recording
-	ballast      []byte
+	heap         heapReserve
 	errors       errorCounter
 	progress     progressCounter
 	// mutex guards recording.Summary.
@@ -168,10 +168,8 @@ func (g *Generator) Configure(config Config, _ *None) (err error) {
 	for _, operation := range g.workload.Operations {
 		g.weights = append(g.weights, *operation.Weight)
 	}
-	g.ballast = make([]byte, g.getBallastSize())
 	startThreads(g.getThreadCount())
-	// The runtime has cleared the part that an earlier run used. A failure only leaves it resident.
-	_ = unix.Madvise(g.ballast, unix.MADV_DONTNEED)
+	growDescriptorTable(2 * workload.SiteCount * driver.MaxMountCallCount)
 	g.routings.Store(&[]Routing{{From: -workload.MaxDuration, Sites: config.Routing.Sites}})
 	debug.SetMaxThreads(10_000 + workload.SiteCount*driver.MaxMountCallCount)
 	for site := range g.sites {
@@ -207,6 +205,7 @@ func GetRecording(generator *Generator) *Recording { return generator.recording 
 
 // Close releases the connections of generator.
 func Close(generator *Generator) {
+	generator.heap.release()
 	for _, site := range generator.sites {
 		if site.Close != nil {
 			site.Close()

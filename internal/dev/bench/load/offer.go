@@ -13,7 +13,6 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock/timerfd"
 	"tierstore.example/tierstore/internal/base/object"
@@ -34,17 +33,14 @@ const (
 	maxInFlightCount  = 1 << 17
 	minProcessorCount = 3
 	// A stall leaves a worker for each operation that it delayed, and their stacks
-	// would lengthen every later garbage collection.
-	maxIdleWorkerCount = 512
+	// would lengthen every later garbage collection. Commits end in batches, and with fewer
+	// idle workers each batch would end some and the next would have to start them again.
+	maxIdleWorkerCount = 8192
 	// The operations sent within contextInterval share contextCount contexts, which
 	// saves a timer per operation. They would contend for the lock of a single one.
 	contextInterval, contextCount = 20 * time.Millisecond, 16
 	// drainMargin is how long after its timeout an operation counts as stuck.
 	drainMargin = time.Minute
-	// The ballast is never touched, and lets a run allocate as much without a garbage
-	// collection. Each goroutine that allocates during one first helps to mark, and thousands
-	// do, so every operation would stall for about 100 ms. See journal/load-generator.md.
-	minBallastSize, ballastSizePerOperation = 512 << 20, 3500
 )
 
 // Routing says where operations go from time From, as faults come and go.
@@ -116,7 +112,7 @@ func (g *Generator) route(index uint64, sendTime time.Duration) (next job) {
 // Offer runs the warmup, which ends at measureStart on the generator's clock,
 // and the measured interval. It returns when every operation has ended.
 func (g *Generator) Offer(measureStart time.Duration, _ *None) error {
-	defer func() { g.ballast = nil }()
+	defer g.heap.release()
 	g.measureStart = g.origin.Add(measureStart)
 	schedule := g.workload.GetSchedule()
 	peakRate := schedule.GetPeakRate() * g.config.KeyShare.getFraction()
@@ -139,24 +135,13 @@ func (g *Generator) Offer(measureStart time.Duration, _ *None) error {
 	return err
 }
 
-// getBallastSize keeps all generators together within a third of the memory.
-func (g *Generator) getBallastSize() int64 {
-	// A longer run collects about once in maxDuration.
-	const maxDuration = time.Minute
-	duration := g.workload.Warmup.Duration + g.workload.Duration.Duration
-	operationCount := float64(g.workload.GetSchedule().GetCount()) * min(1, maxDuration.Seconds()/duration.Seconds())
-	var system unix.Sysinfo_t
-	_ = unix.Sysinfo(&system) // A failure leaves the minimum.
-	size := min(int64(operationCount*ballastSizePerOperation), int64(system.Totalram)*int64(system.Unit)/3)
-	return max(minBallastSize, size/int64(g.config.Count))
-}
-
 // getProcessorCount returns no more processors than rate needs. Idle ones wake
-// each other for every burst, which doubles the generator's CPU time.
+// each other for every burst, which doubles the generator's CPU time. The handshakes, probes and
+// unshared writes of separate clients do not follow from the rate.
 func (g *Generator) getProcessorCount(rate float64) int {
 	ratePerProcessor := g.sites[max(g.role.Site, 0)].RatePerProcessor
 	hasLargeObjects := slices.ContainsFunc(g.datasets, func(d *dataset) bool { return d.Size.Max > report.MaxSLOObjectSize })
-	if ratePerProcessor == 0 || hasLargeObjects || os.Getenv("GOMAXPROCS") != "" {
+	if ratePerProcessor == 0 || hasLargeObjects || g.config.ClientCount > 1 || os.Getenv("GOMAXPROCS") != "" {
 		return runtime.GOMAXPROCS(0)
 	}
 	return min(runtime.GOMAXPROCS(0), minProcessorCount+int(rate/ratePerProcessor))
@@ -193,6 +178,7 @@ func (l *lane) dispatch(schedule workload.Schedule, first, stride int64) error {
 	position, count, rejecter := first, schedule.GetCount(), newWorker(g)
 	errFull := fmt.Errorf("the generator is at its limit of operations in progress, %d in all or that of the site's interface: %w", l.maxJobCount, object.ErrOverloaded)
 	l.contextEnd = math.MinInt64
+	var lateness latenessTracker
 	return timer.Run(func() (isDone bool) {
 		for ; g.ctx.Err() == nil; position += stride {
 			index := uint64(g.config.SiteShare.getNumber(position))
@@ -216,7 +202,9 @@ func (l *lane) dispatch(schedule workload.Schedule, first, stride int64) error {
 				report.RecordDuration(l.lag, now-scheduled)
 			}
 			next.ctx = l.getContext(uint64(position/stride), scheduled)
-			if !l.start(next) {
+			if lateness.isStale(now, scheduled) {
+				rejecter.reject(next, errStale)
+			} else if !l.start(next) {
 				rejecter.reject(next, errFull)
 			}
 		}

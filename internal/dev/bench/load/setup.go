@@ -23,8 +23,8 @@ const (
 	maxPreloadBytesInFlight = 24 << 20
 	maxPreloadBatchCount    = 96
 	// Generators on several machines share a smaller window, which real links
-	// drain within the timeout of a heartbeat.
-	maxSharedPreloadBytesInFlight = 6 << 20
+	// drain within the timeout of a heartbeat. Many generators imply many links, so each gets a minimum.
+	maxSharedPreloadBytesInFlight, minPreloadBytesInFlight = 6 << 20, 256 << 10
 	// setupTimeout bounds the retries of one request of the preload or the audit.
 	setupTimeout = time.Minute
 	// A generator has minAuditConcurrency audit reads in flight per site, and its share of
@@ -50,9 +50,10 @@ func (g *Generator) retrySetup(ctx context.Context, request func(context.Context
 func (g *Generator) Preload(_ None, _ *None) error {
 	group, ctx := errgroup.WithContext(g.ctx)
 	group.SetLimit(maxPreloadBatchCount)
+	defer g.heap.prepare(g.ctx, g.getHeapSizes())()
 	window := int64(maxPreloadBytesInFlight / g.config.Count)
 	if g.role.Site != AllSites {
-		window = int64(maxSharedPreloadBytesInFlight / g.config.Count)
+		window = int64(max(minPreloadBytesInFlight, maxSharedPreloadBytesInFlight/g.config.Count))
 	}
 	bytesInFlight := semaphore.NewWeighted(window)
 	requestCount := 0

@@ -103,14 +103,25 @@ func (a *analysis) measureTransition(start time.Duration, lostSites []int) Trans
 			windowEnd = min(windowEnd, other-time.Second/2)
 		}
 	}
-	var stall time.Duration
+	var stall, slowest time.Duration
 	for site, writes := range a.writes {
 		if !slices.Contains(lostSites, site) {
 			stall = max(stall, findLongestStall(writes, start, windowEnd))
+			slowest = max(slowest, findSlowestCommit(writes, start, windowEnd))
 		}
 	}
 	recoveredAt, isRecovered := a.findRecovery(start, start+stall)
-	return Transition{ToMilliseconds(stall), ToMilliseconds(max(recoveredAt-start, 0)), isRecovered}
+	return Transition{ToMilliseconds(stall), ToMilliseconds(slowest), ToMilliseconds(max(recoveredAt-start, 0)), isRecovered}
+}
+
+// findSlowestCommit returns the longest latency of the successful writes that overlap [start, end).
+func findSlowestCommit(writes []Sample, start, end time.Duration) (slowest time.Duration) {
+	for _, write := range writes {
+		if write.Outcome == history.Succeeded && write.Start < end && write.End > start {
+			slowest = max(slowest, write.End-write.Start)
+		}
+	}
+	return slowest
 }
 
 // findLongestStall returns the longest time without an acknowledgement while a

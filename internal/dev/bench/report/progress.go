@@ -60,6 +60,11 @@ func (p *Progress) Merge(other Progress) {
 	}
 }
 
+// GetReadP99 returns the 99th percentile of the reads' latency.
+func (p *Progress) GetReadP99() time.Duration {
+	return time.Duration(p.Reads.getLatency().P99 * float64(time.Millisecond))
+}
+
 // String lists the outcomes and the latencies.
 func (p *Progress) String() string {
 	reads, commits := p.Reads.getLatency(), p.Commits.getLatency()

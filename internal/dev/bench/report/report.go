@@ -140,6 +140,8 @@ type Transition struct {
 	// WriteStallMs is the longest time for which some remaining site had a write
 	// waiting and acknowledged none.
 	WriteStallMs float64 `json:"write_stall_ms"`
+	// SlowestCommitMs is the longest latency of a commit in those sites that overlaps the transition.
+	SlowestCommitMs float64 `json:"slowest_commit_ms"`
 	// SLORecoveryMs is the time until a second's operations meet the SLO again.
 	// If IsSLORecovered is false, it is the time to the end of the run.
 	SLORecoveryMs  float64 `json:"slo_recovery_ms"`

@@ -57,6 +57,9 @@ func TestFaultWindowIsReportedApart(t *testing.T) {
 	if math.Abs(fault.WriteStallMs-1200) > 5 || fault.SLORecoveryMs != 2000 || !fault.IsSLORecovered {
 		t.Errorf("transition = %+v, expected a stall of 1200 ms and recovery after 2000 ms", fault.Transition)
 	}
+	if fault.SlowestCommitMs != 1249 {
+		t.Errorf("SlowestCommitMs = %v, expected 1249", fault.SlowestCommitMs)
+	}
 	if !report.SLOMet || report.HeadlineOpsPerSecond != 1000 || report.Counts != (Counts{20_001, 20_000, 1, 0}) || report.Isolated.Failed != 1 {
 		t.Errorf("misses = %q, headline = %v, counts = %v, expected the SLO met at 1000 ops/s with 1 isolated failure", report.SLOMisses, report.HeadlineOpsPerSecond, report.Counts)
 	}

@@ -72,7 +72,7 @@ func (d *Deployed) runFaultCommand(ctx context.Context, arguments ...string) err
 // InjectFault implements bench.Target.
 func (d *Deployed) InjectFault(ctx context.Context, action, target string) (bench.Fault, error) {
 	target, names := d.resolveTarget(target)
-	if len(names) == 0 && !strings.HasPrefix(target, "link:") {
+	if len(names) == 0 && !strings.HasPrefix(target, "link:") && !strings.HasPrefix(target, "disk:") {
 		return bench.Fault{}, fmt.Errorf("no node without a fault matches %s: %w", target, object.ErrNotFound)
 	}
 	return bench.Fault{

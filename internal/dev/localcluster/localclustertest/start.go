@@ -108,7 +108,7 @@ func Start(t testing.TB, options localcluster.Options, preparations ...func(*loc
 	if options.Mount {
 		SkipWithoutFUSE(t)
 	}
-	c, err := localcluster.Create(t.TempDir(), GetBinary(t), options)
+	c, err := localcluster.Create(CreateDirectory(t), GetBinary(t), options)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -127,11 +127,23 @@ func Start(t testing.TB, options localcluster.Options, preparations ...func(*loc
 		if err := c.Down(t.Context()); err != nil {
 			t.Error(err)
 		}
+		saveLogs(t, c)
 	})
 	if err := c.Up(t.Context()); err != nil {
 		t.Fatal(err)
 	}
 	return c
+}
+
+// saveLogs copies the logs of c's processes to a directory under TIERSTORE_TEST_LOGS, if that is set.
+func saveLogs(t testing.TB, c *localcluster.Cluster) {
+	parent := os.Getenv("TIERSTORE_TEST_LOGS")
+	if parent == "" {
+		return
+	}
+	directory := filepath.Join(parent, filepath.Base(c.Directory))
+	err := os.CopyFS(directory, os.DirFS(filepath.Dir(c.GetLogPath(""))))
+	t.Logf("copied the logs to %s with error %v", directory, err)
 }
 
 // InjectFault is Cluster.InjectFault that fails the test on an error.

@@ -87,6 +87,32 @@ func (a *AncestorReader) FetchAncestor(w waiter, key string) (*fstree.Record, er
 	return results[len(keys)], nil
 }
 
+// FetchDirectories returns the current states of the directory key and of those above it, and of the
+// files that would hide them. r must not be suspendable.
+func (s *Store) FetchDirectories(r *request, key string) (results []*fstree.Record, _ error) {
+	keys, areFresh := s.AppendDirectoryKeys(nil, key), true
+	for key != "" {
+		key = object.GetParent(key)
+		keys = s.AppendDirectoryKeys(keys, key)
+	}
+	for _, key := range keys {
+		cached, isFresh := s.GetCached(key)
+		results, areFresh = append(results, cached), areFresh && isFresh
+	}
+	if areFresh {
+		return results, nil
+	}
+	return s.PrefetchAll(r, keys...)
+}
+
+// AppendDirectoryKeys appends the keys that the lookup of the directory key needs.
+func (s *Store) AppendDirectoryKeys(keys []string, key string) []string {
+	if len(key) > len(s.Prefix) {
+		return append(keys, key, fstree.GetOtherTypeKey(key))
+	}
+	return append(keys, key)
+}
+
 // CheckEffectiveOpen is CheckOpen with inherited access.
 func (s *Store) CheckEffectiveOpen(w waiter, caller *fuse.Caller, at fstree.Address, info clientcore.Info, flags uint32) error {
 	err := s.InheritAccess(w, at, &info.Attributes)

@@ -5,31 +5,17 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/clientcore"
-	"tierstore.example/tierstore/internal/frontend/mount/filelock"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
-	"tierstore.example/tierstore/internal/rpc/clientwire"
 )
 
-// DeleteAbandoned deletes the internal objects that crashed mounts have left behind.
-func (s *Store) DeleteAbandoned(w waiter) (err error) {
-	isAbandoned := func(_ *clientcore.Info, age time.Duration) bool { return age >= abandonedAge }
-	for _, area := range []string{TemporaryArea, filelock.SessionArea} {
-		err = errors.Join(err, s.DeleteInternalObjects(w, clientcore.ReservedPrefix+area+"/", isAbandoned))
-	}
-	return errors.Join(err, s.deleteOrphanedDirectoryMoves(w))
-}
-
-// DeleteInternalObjects deletes the credential's objects under areaPrefix that isSelected accepts,
-// unless they change meanwhile. age is in log time.
-func (s *Store) DeleteInternalObjects(
-	w waiter, areaPrefix string, isSelected func(info *clientcore.Info, age time.Duration) bool,
-) error {
+// DeleteInternalObjects deletes the credential's objects under areaPrefix that isSelected accepts, unless they change meanwhile.
+func (s *Store) DeleteInternalObjects(w waiter, areaPrefix string, isSelected func(*clientcore.Info) bool) error {
 	request := clientcore.ListRequest{Prefix: areaPrefix + s.AccessPrefix, Delimiter: "/"}
 	for {
 		page, err := s.Client.List(w.GetContext(), request)
 		var transaction clientcore.Transaction
 		for _, candidate := range page.Entries {
-			if !fstree.IsDirectoryKey(candidate.Key) && isSelected(&candidate.Info, page.Timestamp.GetLogTime()-candidate.Version.GetLogTime()) {
+			if !fstree.IsDirectoryKey(candidate.Key) && isSelected(&candidate.Info) {
 				transaction.Conditions = append(transaction.Conditions, clientcore.IfVersion(candidate.Key, candidate.Version))
 				transaction.Mutations = append(transaction.Mutations, clientcore.Delete(candidate.Key))
 			}
@@ -50,11 +36,10 @@ func (s *Store) DeleteInternalObjects(
 }
 
 const (
-	// RenewalInterval is how often a mount renews its unlinked open files. Any mount
-	// deletes those, and lock sessions, that have not changed for abandonedAge
+	// RenewalInterval is how often a mount renews its unlinked open files. The nodes
+	// delete those, and lock sessions, that have not changed for clientwire.HoldLifetime
 	// of log time, which only the crash of their mount leaves behind.
 	RenewalInterval = time.Hour
-	abandonedAge    = clientwire.HoldLifetime
 	// FirstRenewalTime keeps a short-lived mount from listing anything.
 	FirstRenewalTime = time.Minute
 )

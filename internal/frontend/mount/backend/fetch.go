@@ -112,8 +112,7 @@ func (s *Store) PrefetchAll(r *request, keys ...string) ([]*fstree.Record, error
 	if r.State != nil {
 		return nil, &MissError{keys}
 	}
-	s.ReadCount.Add(1)
-	objects, err := s.Client.ReadMany(r.GetContext(), s.NewPrefetches(keys)...)
+	objects, err := s.readMany(r.GetContext(), s.NewPrefetches(keys))
 	results := make([]*fstree.Record, len(objects))
 	for index := range objects {
 		results[index] = (*fstree.Record)(&objects[index])

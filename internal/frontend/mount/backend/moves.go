@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"time"
 
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
@@ -13,9 +12,6 @@ import (
 	"tierstore.example/tierstore/internal/rpc/clientwire"
 )
 
-// FileMovesPerDeletion is the number of move records after which a mount deletes the expired ones.
-const FileMovesPerDeletion = 8192
-
 // GetMoveKey returns the key of the record that RecordMove writes for moved.
 func (s *Store) GetMoveKey(moved fstree.Address) string {
 	return clientwire.GetFileIDKey(clientwire.GetMovePrefix(moved.Key), s.AccessPrefix, moved.FileID)
@@ -23,7 +19,6 @@ func (s *Store) GetMoveKey(moved fstree.Address) string {
 
 // RecordMove returns the mutation that lets every mount find the object at target.
 func (s *Store) RecordMove(target fstree.Address) clientcore.Mutation {
-	s.MoveCount.Add(1)
 	return s.Client.RecordMove(target.Export())
 }
 
@@ -54,17 +49,9 @@ func (s *Store) Resolve(w waiter, at *fstree.Address, fetch fstree.FetchFunction
 	}
 }
 
-// DeleteExpiredFileMoves deletes the move records of files that no mount needs any longer.
-func (s *Store) DeleteExpiredFileMoves(w waiter) error {
-	s.MoveCount.Store(0)
-	return s.DeleteInternalObjects(w, clientwire.FileMovePrefix, func(_ *clientcore.Info, age time.Duration) bool {
-		return age >= clientwire.FileMoveLifetime
-	})
-}
-
-// deleteOrphanedDirectoryMoves deletes the records of directories that were removed through
+// DeleteOrphanedDirectoryMoves deletes the records of directories that were removed through
 // another interface. It checks one page from a random position, which bounds its cost.
-func (s *Store) deleteOrphanedDirectoryMoves(w waiter) error {
+func (s *Store) DeleteOrphanedDirectoryMoves(w waiter) error {
 	const pageLimit = 128
 	page, err := s.Client.List(w.GetContext(), clientcore.ListRequest{
 		Prefix:    clientwire.DirectoryMovePrefix + s.AccessPrefix,

@@ -99,7 +99,7 @@ func (s *Store) DeleteExpiredFiles(w waiter) error {
 }
 
 func (s *Store) deleteUnheldFiles(w waiter, lastVersion clientcore.Version) error {
-	return s.DeleteInternalObjects(w, object.RemovedPrefix, func(info *clientcore.Info, _ time.Duration) bool {
+	return s.DeleteInternalObjects(w, object.RemovedPrefix, func(info *clientcore.Info) bool {
 		return info.Version <= lastVersion && !clientwire.IsHeld(info)
 	})
 }
@@ -113,9 +113,10 @@ func (s *Store) NewTemporaryKey() string {
 }
 
 // IsUnlinkedKey reports whether key is that of a file without a name.
-func IsUnlinkedKey(key string) bool {
-	return strings.HasPrefix(key, clientcore.ReservedPrefix+TemporaryArea+"/") || object.IsRemovedKey(key)
-}
+func IsUnlinkedKey(key string) bool { return IsTemporaryKey(key) || object.IsRemovedKey(key) }
+
+// IsTemporaryKey reports whether key lies in the temporary area.
+func IsTemporaryKey(key string) bool { return strings.HasPrefix(key, object.UnlinkedPrefix) }
 
 // DeleteTemporary deletes a key of the temporary area, and logs a failure.
 func (s *Store) DeleteTemporary(key string) {

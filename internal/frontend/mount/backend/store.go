@@ -16,14 +16,17 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/openfile"
+	"tierstore.example/tierstore/internal/frontend/mount/writebehind"
 )
 
 // Store reads and commits the objects under a prefix.
 type Store struct {
 	// Context ends when the mount does.
 	Context context.Context
-	Client  *clientcore.Client
-	Logger  *slog.Logger
+	Client  *writebehind.Client
+	// IsAcknowledging selects the requests whose changes write-behind commits directly.
+	IsAcknowledging func(*request) bool
+	Logger          *slog.Logger
 	// Prefix confines the volume; AccessPrefix confines the credential.
 	Prefix, AccessPrefix string
 	// HasSeenRoot says that the directory of prefix has existed since the mount started, and last met IsLastingRoot.
@@ -40,10 +43,8 @@ type Store struct {
 	UnbufferedUploads fstree.WaitMutex
 	// ReadCount counts the round trips of lookups and small reads.
 	ReadCount, CommitCount atomic.Uint64
-	// MoveCount counts the move records since the last deletion of expired ones.
-	MoveCount     atomic.Int64
-	CommitHistory openfile.CommitHistory
-	Undecided     undecidedCommits
+	CommitHistory          openfile.CommitHistory
+	Undecided              undecidedCommits
 	// Background tasks hold BackgroundMutex for reading. A handover only tries to lock it, so they may nest.
 	BackgroundMutex sync.RWMutex
 	removalMutex    sync.Mutex
@@ -102,7 +103,7 @@ func (s *Store) CommitFenced(w waiter, transaction clientcore.Transaction, fence
 	}
 	transaction.Conditions = append(slices.Clip(transaction.Conditions), s.RequireRoot(transaction.Mutations)...)
 	result, err := s.Locks.CommitFenced(w, fence, transaction, func(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
-		return s.Commit(w, transaction)
+		return s.commitChange(w, transaction)
 	})
 	s.Undecided.RecordCommit(err, targets...)
 	return result, s.ExplainRootConflict(w, err)
@@ -156,6 +157,8 @@ type MemoryLimits struct {
 	Read int64
 	// Segments bounds the files in shared memory.
 	Segments int64
+	// Nodes bounds the records of the inodes that the kernel has cached and nobody uses.
+	Nodes int64
 }
 
 // DivideMemory returns the shares of the mount's memory limit.
@@ -165,5 +168,6 @@ func DivideMemory(limit int64) MemoryLimits {
 		Dirty: limit / 8 * 3, ViewDirty: limit / 4, LowDirty: min(limit/8, 192<<20),
 		Read:     min(limit/16, 128<<20),
 		Segments: min(limit/16, 256<<20),
+		Nodes:    limit / 8,
 	}
 }

@@ -8,12 +8,16 @@ import (
 )
 
 // MaxRenameEntries is the largest number of objects that the rename of a
-// directory moves. Above it the result is EXDEV, and mv copies.
-const MaxRenameEntries = 8000
+// directory moves. Above it the result is EXDEV, and mv copies. Each takes four operations.
+const MaxRenameEntries = 24_000
+
+// MaxBusyRenameEntries replaces it when the cluster rejects the transaction as overloaded, which it does for up
+// to a minute after another large one. A script that moves several such directories would otherwise fail.
+const MaxBusyRenameEntries = 8000
 
 // ListSubtree returns the objects at and under the directory key, and the timestamp of the first page.
 func (s *Store) ListSubtree(r *request, key string) (objects []clientcore.ListEntry, timestamp clientcore.Version, _ error) {
-	query := clientcore.ListRequest{Prefix: key, Limit: MaxRenameEntries + 1}
+	query := clientcore.ListRequest{Prefix: key, Limit: clientcore.MaxListLimit}
 	for {
 		page, err := s.Client.List(r.GetContext(), query)
 		if err == nil {

@@ -2,7 +2,6 @@ package backend
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"tierstore.example/tierstore/internal/base/clock"
@@ -32,10 +31,10 @@ type Suspension struct {
 	Lookup any
 }
 
-// AddResults applies H14: a read that was sent before the request began answers it only under a lease.
+// AddResults keeps those of results that can answer the request.
 func (s *Suspension) AddResults(results []clientcore.Object, sentAt time.Duration) {
 	for index := range results {
-		if s.StartedAt <= sentAt || s.StartedAt < results[index].ValidUntil {
+		if canAnswer(&results[index], sentAt, s.StartedAt) {
 			s.Results = slices.Insert(s.Results, 0, (*fstree.Record)(&results[index]))
 		}
 	}
@@ -51,10 +50,36 @@ func DropEarlierResults(r *request) {
 // NotSuspended is the State of a suspendable request before its first miss.
 var NotSuspended = new(Suspension)
 
+// CallResults is the CallState of a lookup or an open whose system call has already read its path.
+type CallResults struct {
+	// Name is empty, or has the state of the last name. Directories is empty, or has the result of
+	// a FetchDirectories that began after that was read.
+	Name, Directories []*fstree.Record
+}
+
+// GetCallFile returns the file with the identity at that the call of r has read with its content, or nil.
+func GetCallFile(r *request, at fstree.Address) *fstree.Record {
+	results, hasResults := r.CallState.(*CallResults)
+	if !hasResults || len(results.Name) == 0 {
+		return nil
+	}
+	if file := results.Name[len(results.Name)-1]; file.Key == at.Key && file.FileID == at.FileID && file.Exists() && file.IsComplete() {
+		return file
+	}
+	return nil
+}
+
 // GetFresh returns the latest result for key, which may be nil, and whether it may answer r.
 func (s *Store) GetFresh(r *request, key string) (*fstree.Record, bool) {
+	var sources [3][]*fstree.Record
+	if results, hasResults := r.CallState.(*CallResults); hasResults {
+		sources[0], sources[1] = results.Name, results.Directories
+	}
 	if state, isSuspendable := r.State.(*Suspension); isSuspendable {
-		for _, result := range state.Results {
+		sources[2] = state.Results
+	}
+	for _, results := range sources {
+		for _, result := range results {
 			if result.Key == s.GetStoredKey(key) {
 				return result, true
 			}
@@ -72,54 +97,14 @@ func (s *Store) startRead(suspended *request, needsContent bool, keys ...string)
 		read := &reads[len(keys)-1]
 		read.Length, read.IsOptional, read.Pin = GetOpenLength(recent), false, true
 	}
-	lastKey, sentAt := keys[len(keys)-1], clock.Now()
 	// Only the keys of directories are needed by many requests at a time.
 	isShared := reads[len(keys)-1].NeedsValidity && recent != nil && recent.ValidUntil != 0
-	if isShared && s.sharedReads.tryJoin(lastKey, suspended) {
-		return
+	done := func(results []clientcore.Object, sentAt time.Duration) { resumeRequest(suspended, results, sentAt) }
+	if isShared {
+		s.startSharedRead(reads, done)
+	} else {
+		s.tryRead(reads, done)
 	}
-	finish := func(results []clientcore.Object, _ error) {
-		if isShared {
-			for _, joined := range s.sharedReads.takeRequests(lastKey) {
-				resumeRequest(joined, results, sentAt)
-			}
-		}
-		resumeRequest(suspended, results, sentAt)
-	}
-	s.ReadCount.Add(1)
-	isSent := s.Client.TryReadMany(reads, finish)
-	if !isSent {
-		finish(nil, nil)
-	}
-}
-
-// sharedReadTable has the requests that wait for another's read, by its last key. Without it,
-// a late reply makes every request read every directory on its path.
-type sharedReadTable struct {
-	mutex    sync.Mutex
-	requests map[string][]*request
-}
-
-// tryJoin returns false if the caller must read key, and call takeRequests afterwards.
-func (t *sharedReadTable) tryJoin(key string, suspended *request) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.requests == nil {
-		t.requests = make(map[string][]*request)
-	}
-	joined, isInFlight := t.requests[key]
-	if isInFlight {
-		joined = append(joined, suspended)
-	}
-	t.requests[key] = joined
-	return isInFlight
-}
-
-func (t *sharedReadTable) takeRequests(key string) []*request {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	defer delete(t.requests, key)
-	return t.requests[key]
 }
 
 // resumeRequest runs suspended again, unless that is nil. Without results it blocks, and so

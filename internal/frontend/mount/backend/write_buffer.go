@@ -111,6 +111,9 @@ func (d *WriteBuffer) Discard() {
 // GetInfo returns base with the write buffer applied.
 func (d *WriteBuffer) GetInfo(base clientcore.Info) clientcore.Info {
 	base.Size = max(min(base.Size, d.KeptSize), d.Size) + int64(len(d.Appended))
+	if d.IsReplacement() {
+		base.DropExpiry()
+	}
 	base.Merge(&d.Attributes, d.Mask)
 	if d.Attributes.ChangeTime != 0 {
 		base.ChangeTime = d.Attributes.ChangeTime
@@ -167,6 +170,9 @@ func (d *WriteBuffer) Truncate(w waiter, size int64) error {
 	d.Lower = d.Lower.Slice(0, max(0, size-d.LowerOffset))
 	d.AddMemory(-d.Ranges.Truncate(size))
 	d.KeptSize, d.Size = min(d.KeptSize, size), size
+	if size == 0 {
+		d.Attributes.DropExpiryChange()
+	}
 	d.MarkModified()
 	return nil
 }

@@ -19,14 +19,23 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
-	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 const (
 	// keepAliveInterval is less than the idle time after which a mount aborts a view.
 	keepAliveInterval = time.Minute
+	// conflictState starts the content of the control file after a conflict.
+	conflictState = "failed: conflict"
 )
+
+// formatConflictPath returns the path that the control file with the content state names, in parentheses, or "".
+func formatConflictPath(state []byte) string {
+	if path, hasPath := strings.CutPrefix(string(state), conflictState+": "); hasPath {
+		return " (" + strings.TrimSpace(path) + ")"
+	}
+	return ""
+}
 
 // Run runs program in a view of directory, and commits its changes if it succeeds before
 // ctx ends. If the process may mount, program has the view in place of the volume. After a conflict the error matches unix.ECANCELED.
@@ -83,8 +92,8 @@ func Run(ctx context.Context, directory string, program *exec.Cmd, isRelaxed boo
 			strings.TrimSpace(strings.TrimPrefix(string(state), "failed: ")), program.Args[0], filepath.Join(root, relativePath))
 	}
 	if err != nil {
-		if strings.HasPrefix(string(state), "failed: "+clientcore.ErrConflict.Error()) {
-			err = fmt.Errorf("%w, after something that it used had changed: %w", err, unix.ECANCELED)
+		if strings.HasPrefix(string(state), conflictState) {
+			err = fmt.Errorf("%w, after something that it used had changed%s: %w", err, formatConflictPath(state), unix.ECANCELED)
 		}
 		return fmt.Errorf("nothing was committed: %s: %w", program.Args[0], err)
 	}
@@ -93,7 +102,8 @@ func Run(ctx context.Context, directory string, program *exec.Cmd, isRelaxed boo
 	case err == nil:
 		return nil
 	case errors.Is(err, unix.ECANCELED):
-		return fmt.Errorf("nothing was committed: something that %s used has changed: %w", program.Args[0], unix.ECANCELED)
+		state, _ = os.ReadFile(controlPath)
+		return fmt.Errorf("nothing was committed: something that %s used has changed%s: %w", program.Args[0], formatConflictPath(state), unix.ECANCELED)
 	case errors.Is(err, unix.EIO), errors.Is(err, unix.ENOTCONN), errors.Is(err, unix.ECONNABORTED):
 		return fmt.Errorf("the changes were committed once or not at all: %w", err)
 	}

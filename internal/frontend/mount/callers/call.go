@@ -31,6 +31,9 @@ const (
 	legacyReadlink, legacySymlink         = 89, 88
 )
 
+// runningLine is the syscall file of a thread that is not blocked.
+const runningLine = "running\n"
+
 // ringThreadAddresses is the stack pointer and the program counter of a thread of io_uring, which has no user mode.
 const ringThreadAddresses = "0x0 0x0\n"
 
@@ -60,7 +63,7 @@ func GetCall(threadID uint32, beforeWait func()) (Call, error) {
 		if err != nil {
 			return Call{}, fmt.Errorf("read the system call of thread %d: %w", threadID, err)
 		}
-		if line != "running\n" {
+		if line != runningLine {
 			return thread{threadID: threadID, beforeWait: beforeWait}.parseCall(line)
 		}
 		if count >= spinCount {

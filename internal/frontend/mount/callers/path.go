@@ -59,6 +59,16 @@ func (c *Call) MayOpenUnseen() bool {
 		slices.Contains([]int64{unix.SYS_MOUNT, unix.SYS_OPEN_TREE, unix.SYS_OPEN_TREE_ATTR}, c.number)
 }
 
+// MayLeadToMount reports whether the call may attach a mount to what it has looked up, or give a descriptor for that.
+func (c *Call) MayLeadToMount() bool { return c.MayOpenUnseen() || c.number == unix.SYS_MOVE_MOUNT }
+
+// MayBeMounting reports whether the thread is in a call that attaches a mount, or is running, which hides its call.
+func MayBeMounting(threadID uint32) bool {
+	line, _ := readCallLine(threadID)
+	call, err := thread{threadID: threadID}.parseCall(line)
+	return line == "running\n" || err == nil && (call.number == unix.SYS_MOUNT || call.number == unix.SYS_MOVE_MOUNT)
+}
+
 // UsesRing reports whether the thread runs an operation of io_uring, whose kind and arguments are unknown.
 func (c *Call) UsesRing() bool { return c.number == unix.SYS_IO_URING_ENTER }
 

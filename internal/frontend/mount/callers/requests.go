@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,6 +22,21 @@ func MayInheritFrom(threadID, openerThreadID uint32) bool {
 // IsSameProcess compares two thread IDs.
 func IsSameProcess(threadID, otherThreadID uint32) bool {
 	return threadID == otherThreadID || unix.Access(fmt.Sprintf("/proc/%d/task/%d", threadID, otherThreadID), unix.F_OK) == nil
+}
+
+// recentProcessIDs has results of GetProcessID, indexed by thread ID.
+var recentProcessIDs [1 << 12]atomic.Uint32
+
+// GetProcessID returns zero if the thread has exited.
+func GetProcessID(threadID uint32) uint32 {
+	// The status file takes far longer than the null signal that confirms a guess.
+	recent := &recentProcessIDs[int(threadID)%len(recentProcessIDs)]
+	if guess := recent.Load(); guess != 0 && unix.Tgkill(int(guess), int(threadID), 0) == nil {
+		return guess
+	}
+	processID := uint32(ReadStatus(threadID).GetNumber("Tgid", 10))
+	recent.Store(processID)
+	return processID
 }
 
 // IsThreadRunning reports whether /proc shows the thread.

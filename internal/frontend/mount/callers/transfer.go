@@ -20,9 +20,9 @@ type Transfer struct {
 
 	thread
 	input, output int32
-	// offsetAddress is zero if the call uses the position of input.
-	offsetAddress  uint64
-	hasShortOffset bool
+	// Each address is zero if the call uses the position of that descriptor.
+	offsetAddress, outputOffsetAddress uint64
+	hasShortOffset                     bool
 }
 
 // GetTransfer returns false for any other kind of call.
@@ -35,23 +35,38 @@ func (c *Call) GetTransfer() (Transfer, bool) {
 	case unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
 		transfer.input, transfer.output = int32(arguments[0]), int32(arguments[2])
 		transfer.offsetAddress, transfer.Length = arguments[1], int64(arguments[4])
-		transfer.IsLimitedBySize = c.number == unix.SYS_COPY_FILE_RANGE
+		transfer.outputOffsetAddress, transfer.IsLimitedBySize = arguments[3], c.number == unix.SYS_COPY_FILE_RANGE
 	default:
 		return Transfer{}, false
 	}
 	return transfer, true
 }
 
+// MayBeTransferring reports whether the thread is blocked in a transfer, or is running and so cannot be inspected.
+func MayBeTransferring(threadID uint32) bool {
+	line, _ := readCallLine(threadID)
+	call, _ := thread{threadID: threadID}.parseCall(line)
+	_, isTransfer := call.GetTransfer()
+	return isTransfer || line == runningLine
+}
+
 // GetOffset returns the offset in the input at which the call started.
-func (t *Transfer) GetOffset() (int64, error) {
-	if t.offsetAddress == 0 {
-		info, err := readDescriptorInfo(t.threadID, t.input)
+func (t *Transfer) GetOffset() (int64, error) { return t.readOffset(t.input, t.offsetAddress) }
+
+// GetOutputOffset returns the offset in the output at which the call started.
+func (t *Transfer) GetOutputOffset() (int64, error) {
+	return t.readOffset(t.output, t.outputOffsetAddress)
+}
+
+func (t *Transfer) readOffset(descriptor int32, address uint64) (int64, error) {
+	if address == 0 {
+		info, err := readDescriptorInfo(t.threadID, descriptor)
 		return int64(info.GetNumber("pos", 10)), err
 	}
 	if t.hasShortOffset {
-		return readInteger[int32](t.thread, t.offsetAddress)
+		return readInteger[int32](t.thread, address)
 	}
-	return readInteger[int64](t.thread, t.offsetAddress)
+	return readInteger[int64](t.thread, address)
 }
 
 func readInteger[Integer int32 | int64](t thread, address uint64) (int64, error) {
@@ -74,16 +89,18 @@ func (t *Transfer) GetInputSize() (int64, error) {
 	return int64(stat.Size), err
 }
 
-// Output identifies the destination of a transfer.
+// Output describes the destination of a transfer.
 type Output struct {
-	Inode    uint64
-	IsSocket bool
+	Inode                   uint64
+	Size                    int64
+	IsSocket, IsRegularFile bool
 }
 
 // GetOutput returns zero if another thread has closed the destination.
 func (t *Transfer) GetOutput() Output {
 	stat, _ := statDescriptor(t.threadID, t.output)
-	return Output{Inode: stat.Ino, IsSocket: stat.Mode&unix.S_IFMT == unix.S_IFSOCK}
+	kind := stat.Mode & unix.S_IFMT
+	return Output{Inode: stat.Ino, Size: int64(stat.Size), IsSocket: kind == unix.S_IFSOCK, IsRegularFile: kind == unix.S_IFREG}
 }
 
 // BypassPageCache sets O_DIRECT on the input, if that has the inode number. The

@@ -88,11 +88,14 @@ func (s *Server) serveReopen(r *request, payload []byte) error {
 	if err != nil {
 		return fstree.StaleIfAbsent(err)
 	}
-	replyToIoctl(r, []byte(s.addGrant(r, grant{at: at})))
+	setReply(r, []byte(s.addGrant(r, grant{at: at})))
 	return nil
 }
 
-func replyToIoctl(r *request, reply []byte) {
-	fusedevice.AddOutput[fuse.IoctlOut](r).Result = int32(len(reply))
+// setReply answers an ioctl or a read.
+func setReply(r *request, reply []byte) {
+	if r.Opcode == fusedevice.OpIoctl {
+		fusedevice.AddOutput[fuse.IoctlOut](r).Result = int32(len(reply))
+	}
 	r.Data = reply
 }

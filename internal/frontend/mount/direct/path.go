@@ -3,6 +3,7 @@ package direct
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -92,25 +93,52 @@ func (s *Server) walk(r *request, p *resolvedPath) error {
 		if err != nil || nameLength < 0 {
 			return err
 		}
-		path := p.key[:len(p.directory.Key)+nameLength]
-		found, err := s.config.Volume.Store.FetchPath(r, path, false)
-		switch {
-		case errors.Is(err, unix.ENOENT) && len(s.config.Volume.FindDirtyFiles(path, 0)) > 0:
-			// A lookup would find a new file that is not yet committed.
-			return unix.EXDEV
-		case errors.Is(err, unix.ENOENT):
-			return nil
-		case err != nil:
+		isFound, err := s.enterDirectory(r, p, p.key[:len(p.directory.Key)+nameLength])
+		if !isFound {
 			return err
-		case fstree.GetMode(found.Key, &found.Info)&unix.S_IFMT == unix.S_IFLNK:
-			return unix.EXDEV
-		case !fstree.IsDirectoryKey(found.Key):
-			return unix.ENOTDIR
 		}
-		child := s.config.Volume.NewEntry(p.getAddress(found.Key), found.Info)
-		child.InheritAccess(child.Key, &p.directory.Attributes)
-		p.directory, p.versions = child, append(p.versions, found.Version)
 	}
+}
+
+// enterDirectory moves p.directory to its child with the key path and a slash, if that exists.
+func (s *Server) enterDirectory(r *request, p *resolvedPath, path string) (isFound bool, _ error) {
+	found, err := s.config.Volume.Store.FetchPath(r, path, false)
+	switch {
+	case errors.Is(err, unix.ENOENT) && len(s.config.Volume.FindDirtyFiles(path, 0)) > 0:
+		// A lookup would find a new file that is not yet committed.
+		return false, unix.EXDEV
+	case errors.Is(err, unix.ENOENT):
+		return false, nil
+	case err != nil:
+		return false, err
+	case fstree.GetMode(found.Key, &found.Info)&unix.S_IFMT == unix.S_IFLNK:
+		return false, unix.EXDEV
+	case !fstree.IsDirectoryKey(found.Key):
+		return false, unix.ENOTDIR
+	}
+	child := s.config.Volume.NewEntry(p.getAddress(found.Key), found.Info)
+	child.InheritAccess(child.Key, &p.directory.Attributes)
+	p.directory, p.versions = child, append(p.versions, found.Version)
+	return true, nil
+}
+
+// resolveDirectory returns the directory that p, which has been walked, names. It returns clientcore.ErrConflict if the
+// directories of p have changed since, because the result may then lie in another one.
+func (s *Server) resolveDirectory(r *request, p *resolvedPath) (fstree.Entry, error) {
+	entered, repeated := *p, resolvedPath{base: p.base, key: p.key}
+	var isFound bool
+	var err error
+	if p.hasParent() {
+		isFound, err = s.enterDirectory(r, &entered, p.key)
+	}
+	if walkErr := s.walk(r, &repeated); walkErr != nil {
+		return fstree.Entry{}, walkErr
+	} else if !slices.Equal(repeated.versions, p.versions) {
+		return fstree.Entry{}, clientcore.ErrConflict
+	} else if !isFound {
+		return fstree.Entry{}, cmp.Or[error](err, unix.ENOENT)
+	}
+	return entered.directory, nil
 }
 
 // resolvePath returns the entry of file, a state of p.key that was read before this call. Its

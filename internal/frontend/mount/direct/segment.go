@@ -54,7 +54,7 @@ func (s *Server) serveAttach(r *request, d *callFile) error {
 	}
 	s.closeSegment(d.segment.Swap(segment))
 	status := directformat.Status{SegmentID: shared.ID, Clock: clock.Now()}
-	replyToIoctl(r, append(directformat.GetBytes(&status), path...))
+	setReply(r, append(directformat.GetBytes(&status), path...))
 	return nil
 }
 
@@ -100,6 +100,10 @@ func (s *Server) closeSegment(segment *sharedSegment) {
 
 // publish copies a file that the segment's owner has just been allowed to read through p.
 func (s *Server) publish(segment *sharedSegment, p *resolvedPath, file *directformat.File, data []byte, isHit bool) {
+	if s.config.Volume.Store.HasWriteBehind() {
+		// A queued change waits for no lease.
+		return
+	}
 	path := p.base.Name
 	if segment.mayDropPrivileges && (p.isRestricted || file.Mode&0o444 != 0o444) {
 		path = directformat.RestrictedPrefix + path

@@ -50,6 +50,9 @@ type Names interface {
 	IsSpecial(path, name string) bool
 	GetNewAttributes(r *request, directory *fstree.Entry, mode uint32) clientcore.Attributes
 	IsProtectedFromCreate(userID uint32, directory, child *fstree.Entry) bool
+	// GetListedNames returns the name that readdir shows for each entry of page, which follows the relative key after.
+	// That of an internal entry is empty.
+	GetListedNames(r *request, page *fstree.Listing, after string) ([]string, error)
 }
 
 // Config has the parts of the mount that a Server uses.
@@ -66,6 +69,7 @@ type Config struct {
 type Server struct {
 	config   Config
 	outcomes outcomeTable
+	reports  reportTable
 	// descriptors maps a file handle to its *callFile, if it needs one.
 	descriptors sync.Map
 	// segmentNodes maps a node to the *sharedSegment that it passes through.
@@ -82,7 +86,21 @@ type Server struct {
 type callFile struct {
 	// writtenGet waits for its pread.
 	writtenGet atomic.Pointer[directformat.Get]
-	segment    atomic.Pointer[sharedSegment]
+	// writtenQuery replaces it. A handover drops this one, and the caller then writes it again.
+	writtenQuery atomic.Pointer[query]
+	segment      atomic.Pointer[sharedSegment]
+}
+
+// query serves a watch or a list request with a reply of up to replySize bytes.
+type query func(r *request, replySize int) error
+
+func (s *Server) decodeQuery(kind directformat.Kind, payload []byte) (query, error) {
+	if kind == directformat.KindList {
+		list, err := directformat.DecodeList(payload)
+		return func(r *request, replySize int) error { return s.serveList(r, list, replySize) }, err
+	}
+	watch, err := directformat.DecodeWatch(payload)
+	return func(r *request, replySize int) error { return s.serveWatch(r, watch, replySize) }, err
 }
 
 // NewServer also sets config.Volume.Segments.
@@ -214,6 +232,12 @@ func (s *Server) serveIoctl(r *request) error {
 			return err
 		}
 		return s.serveGet(r, s.getDescriptor(input.Fh), get, len(payload))
+	case directformat.KindWatch, directformat.KindList:
+		serve, err := s.decodeQuery(kind, payload)
+		if err != nil {
+			return err
+		}
+		return serve(r, len(payload))
 	case directformat.KindAttach:
 		return s.serveAttach(r, s.getDescriptor(input.Fh))
 	case directformat.KindReopen:
@@ -241,6 +265,13 @@ func (s *Server) serveWrite(r *request) error {
 			s.getDescriptor(input.Fh).writtenGet.Store(&get)
 		}
 		return err
+	case kind == directformat.KindWatch || kind == directformat.KindList:
+		serve, err := s.decodeQuery(kind, payload)
+		if d := s.getDescriptor(input.Fh); err == nil {
+			d.writtenQuery.Store(&serve)
+			d.writtenGet.Store(nil)
+		}
+		return err
 	}
 	return unix.EINVAL
 }
@@ -251,12 +282,18 @@ func (s *Server) serveRead(r *request) error {
 	case input.Offset == 0 && input.Size >= 8:
 		*fusedevice.AddOutput[uint64](r) = s.outcomes.getEpoch()
 		return nil
+	case input.Offset >= directformat.FirstReportOffset:
+		var err error
+		r.Data, err = s.reports.takeReport(reportKey{input.Offset, r.Uid}, int(input.Size))
+		return err
 	case input.Offset != directformat.ReplyOffset:
 		return unix.EINVAL
 	}
 	d := s.getDescriptor(input.Fh)
 	get := d.writtenGet.Load()
-	if get == nil {
+	if serve := d.writtenQuery.Load(); get == nil && serve != nil {
+		return (*serve)(r, min(int(input.Size), directformat.MaxTransferSize))
+	} else if get == nil {
 		return unix.ESTALE
 	}
 	return s.serveGet(r, d, *get, min(int(input.Size), directformat.MaxTransferSize))

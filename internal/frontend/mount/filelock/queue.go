@@ -143,20 +143,35 @@ func (c *queuedCall) enqueue(w waiter, requested lockRange) {
 func (c *queuedCall) removeWaiter(ticket uint64) {
 	// The background task must not share c.waiters with the caller.
 	current := &queuedCall{volume: c.volume, key: c.key}
-	go c.volume.RunInBackground("leave a lock queue", func(w waiter) error {
-		results, err := current.volume.Client.ReadMany(w.GetContext(), clientcore.ReadRequest{Key: current.key, Length: queueSlotCount * queueSlotSize})
-		if err != nil {
+	go c.volume.RunInBackground("leave a lock queue", func(w waiter) error { return current.freeSlot(w, ticket) })
+}
+
+func (c *queuedCall) readWaiters(w waiter) error {
+	results, err := c.volume.Client.ReadMany(w.GetContext(), clientcore.ReadRequest{Key: c.key, Length: queueSlotCount * queueSlotSize})
+	if err == nil {
+		c.waiters = decodeLockQueue(results[0].Data)
+	}
+	return err
+}
+
+// freeSlot removes ticket from the queue, and deletes the queue if no waiter remains.
+func (c *queuedCall) freeSlot(w waiter, ticket uint64) error {
+	err := c.readWaiters(w)
+	index := c.findWaiter(ticket)
+	if err != nil || index < 0 {
+		return err
+	}
+	if len(c.waiters) > 1 {
+		if err := c.writeSlot(w, c.waiters[index].slotIndex, nil); err != nil {
 			return err
 		}
-		current.waiters = decodeLockQueue(results[0].Data)
-		index := current.findWaiter(ticket)
-		if index >= 0 && len(current.waiters) > 1 {
-			return current.writeSlot(w, current.waiters[index].slotIndex, nil)
-		} else if index >= 0 {
-			_, err = current.volume.Commit(w, clientcore.Transaction{Mutations: []clientcore.Mutation{clientcore.Delete(current.key)}})
+		// The other waiters may have been removed concurrently, each after a read that still found ticket.
+		if err := c.readWaiters(w); err != nil || len(c.waiters) > 0 {
+			return err
 		}
-		return err
-	})
+	}
+	_, err = c.volume.Commit(w, clientcore.Transaction{Mutations: []clientcore.Mutation{clientcore.Delete(c.key)}})
+	return err
 }
 
 func (c *queuedCall) finish() {

@@ -169,7 +169,7 @@ func newSessionDeletion(key string) []clientcore.Mutation {
 
 func (v *Volume) deleteSession(w waiter, s *session) error {
 	s.isLost.Store(true)
-	_, err := v.Client.Commit(w.GetContext(), clientcore.Transaction{Mutations: newSessionDeletion(s.key)})
+	_, err := v.Commit(w, clientcore.Transaction{Mutations: newSessionDeletion(s.key)})
 	return err
 }
 

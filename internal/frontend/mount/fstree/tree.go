@@ -30,11 +30,12 @@ type Entry struct {
 func (e *Entry) GetAddress() Address { return Address{e.Key, e.FileID, e.Ancestors} }
 
 // ResolveAccess completes an entry that its tree has returned.
-func (e *Entry) ResolveAccess(r *request) error {
+func (e *Entry) ResolveAccess(r *request) (err error) {
 	if e.Mode != 0 || e.Tree == nil {
 		return nil
 	}
-	return e.Tree.CompleteAccess(r, e)
+	e.Attributes, err = e.Tree.CompleteAccess(r, e.GetAddress(), e.Attributes)
+	return err
 }
 
 // Change is an update of attributes or size.
@@ -93,8 +94,9 @@ type Tree interface {
 	Add(r *request, at Address, attributes clientcore.Attributes, content []byte) (Entry, error)
 	ReadLink(r *request, at Address) ([]byte, error)
 	Update(r *request, at Address, edit Editor) (Entry, error)
-	// CompleteAccess gives found, which has no mode, the owner and permissions that it inherits.
-	CompleteAccess(r *request, found *Entry) error
+	// CompleteAccess returns attributes, which have no mode, with the owner and permissions that at inherits.
+	// A pointer would move the entry of every lookup to the heap.
+	CompleteAccess(r *request, at Address, attributes clientcore.Attributes) (clientcore.Attributes, error)
 	// Remove and rename return clientcore.ErrConflict if the entries are outdated.
 	Remove(r *request, target *Entry) error
 	// Rename moves source to target, whose Info is zero if it is absent.

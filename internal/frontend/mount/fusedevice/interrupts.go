@@ -1,6 +1,10 @@
 package fusedevice
 
 import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -14,10 +18,45 @@ const earlyInterruptCount = 4096
 // signal requires Server.mutex.
 func (c *waitingCall) signal() {
 	close(c.interrupted)
+	c.scheduleCancellation(c.deadline)
+}
+
+// scheduleCancellation ends the call with EINTR after InterruptDelay. It repeats the delay
+// while only ignorable signals are pending, because the kernel sends one interrupt per request.
+func (c *waitingCall) scheduleCancellation(deadline time.Duration) {
 	// Two timers that are due together may fire in either order, and the timeout must win.
-	if !c.hasUsedTimeout(clock.Now() + InterruptDelay) {
-		time.AfterFunc(InterruptDelay, func() { c.cancel(unix.EINTR) })
+	if clock.Now()+InterruptDelay > deadline-handoverTime {
+		return
 	}
+	time.AfterFunc(InterruptDelay, func() {
+		if c.ctx.Err() == nil && hasOnlyIgnorableSignals(c.threadID) {
+			c.scheduleCancellation(deadline)
+		} else {
+			c.cancel(unix.EINTR)
+		}
+	})
+}
+
+// hasOnlyIgnorableSignals reports whether each unblocked pending signal of the thread is one that
+// is ignored by default, such as the Go runtime's SIGURG. It returns false if /proc does not show the thread.
+func hasOnlyIgnorableSignals(threadID uint32) bool {
+	const ignorableMask = 1<<(unix.SIGCHLD-1) | 1<<(unix.SIGURG-1) | 1<<(unix.SIGWINCH-1)
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", threadID))
+	if err != nil {
+		return false
+	}
+	var pendingMask, blockedMask uint64
+	for line := range strings.Lines(string(status)) {
+		name, value, _ := strings.Cut(line, ":")
+		mask, _ := strconv.ParseUint(strings.TrimSpace(value), 16, 64)
+		switch name {
+		case "SigPnd", "ShdPnd":
+			pendingMask |= mask
+		case "SigBlk":
+			blockedMask = mask
+		}
+	}
+	return pendingMask&^blockedMask&^ignorableMask == 0
 }
 
 // getEarlyInterrupt requires Server.mutex. The kernel's request IDs are even.

@@ -78,9 +78,12 @@ func handleRetrieval(r *Request) bool {
 	return true
 }
 
-// AbortRequests makes the connection's next server fail the requests that a dead one has
-// read, even if its device is still open. It needs Linux 6.9.
-func AbortRequests(device *os.File) error {
+// IsResent reports whether a server that has died had read the request.
+func (r *Request) IsResent() bool { return r.Unique&resentFlag != 0 }
+
+// ResendRequests passes the requests that a dead server has read to the connection's next one, which fails all
+// but RELEASE and READ. The dead server's device must still be open. It needs Linux 6.9.
+func ResendRequests(device *os.File) error {
 	errno := writeNotification(int(device.Fd()), notifyResend, new(struct{}), 0)
 	if errno != 0 {
 		return fmt.Errorf("send FUSE_NOTIFY_RESEND: %w", errno)

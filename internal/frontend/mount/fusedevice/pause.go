@@ -66,6 +66,7 @@ func (p *pauseState) mustDefer(r *Request) bool {
 func (s *Server) beginRequest(request *Request) {
 	running := &s.pause.running[int(request.Pid)%len(s.pause.running)]
 	running.Add(1)
+	request.sampleArrival()
 	if !s.pause.mustDefer(request) || !s.deferRequest(request) {
 		s.answerRequest(request)
 	}

@@ -106,7 +106,7 @@ func getLockIDs(r *Request, buffer *[3]uint64) []uint64 {
 		return buffer[:]
 	}
 	switch r.Opcode {
-	case OpLookup, OpReadDir, OpMknod, OpMkdir, OpSymlink, OpCreate, OpUnlink, OpRmdir, OpRename, OpRename2,
+	case OpLookup, OpReadDir, OpMknod, OpMkdir, OpSymlink, OpLink, OpCreate, OpUnlink, OpRmdir, OpRename, OpRename2,
 		OpSetAttr, OpSetXattr, OpRemoveXattr, OpWrite, OpFsync, OpFsyncDir, OpFallocate:
 		return buffer[:1]
 	}
@@ -202,7 +202,7 @@ func (q *queueEstimator) setDeadline(r *Request, timeout time.Duration) {
 		// The earlier call may have ended with its lookup, as an open with O_PATH does.
 		startedAt = max(startedAt, busySince)
 	}
-	call.deadline = startedAt + timeout
+	call.deadline, call.kernelWait = startedAt+timeout, now-startedAt
 	switch {
 	case inherited != 0 && now < inherited-handoverTime:
 		call.deadline = inherited

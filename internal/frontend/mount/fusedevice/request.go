@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -50,6 +51,7 @@ const (
 	OpBatchForget = 42
 	OpFallocate   = 43
 	OpRename2     = 45
+	OpTmpFile     = 51
 	OpcodeCount   = 64
 )
 
@@ -76,6 +78,8 @@ type Request struct {
 
 	// State belongs to the handler, and lasts until the reply.
 	State any
+	// CallState also belongs to the handler. It lasts until the reply or Suspend.
+	CallState any
 
 	server          *Server
 	message, output []byte
@@ -86,6 +90,8 @@ type Request struct {
 	call *waitingCall
 	// reader is nil unless the handler's goroutine reads the device.
 	reader *reader
+	// sampledAt is the clock time of the arrival, or zero if the request is not sampled.
+	sampledAt time.Duration
 }
 
 func newRequest(s *Server) *Request {
@@ -188,6 +194,7 @@ func (r *Request) releaseBuffers() {
 		transferBuffers.Put(r.outputBuffer)
 	}
 	r.InHeader, r.message, r.Data, r.inputBuffer, r.outputBuffer, r.State = nil, nil, nil, nil, nil, nil
+	r.CallState = nil
 }
 
 // CutName splits a NUL-terminated name from payload.

@@ -20,9 +20,9 @@ import (
 )
 
 const (
-	// backlogLength is the number of requests in a row, read without waiting,
-	// that adds a reader. A close and the next open arrive together.
-	backlogLength, maxReaders = 3, 8
+	// More than backlogLength requests in a row, read without waiting, add a reader. So do two of different
+	// threads (journal/mount-latency.md). One thread's close and its next open arrive together.
+	backlogLength, maxReaders = 3, 12
 	// spinTime is how long the poller looks for a lone thread's next request before it
 	// sleeps. Waking a thread takes about as long, and a caller that has just been
 	// answered usually calls again (journal/mount-cpu.md).
@@ -55,6 +55,19 @@ type reader struct {
 	lockIndex int
 }
 
+// recordRequest takes the thread of a request that has just been read, and reports whether to add a reader.
+func (r *reader) recordRequest(threadID uint32) (hasBacklog bool) {
+	// A RELEASE has no thread.
+	threadID = cmp.Or(threadID, r.lastThreadID)
+	r.lastThreadID, r.isThreadRepeated, r.isStreaming = threadID, threadID == r.lastThreadID, false
+	r.backlogCount++
+	hasBacklog = r.backlogCount > backlogLength || r.backlogCount > 1 && !r.isThreadRepeated
+	if hasBacklog {
+		r.backlogCount = 0
+	}
+	return hasBacklog
+}
+
 // Server serves one device. It does not use the runtime's poller, which every
 // request would wake even while a reader is running.
 type Server struct {
@@ -81,6 +94,7 @@ type Server struct {
 	queues          queueEstimator
 	readLocks       [maxReaders + 1]readLock
 	pause           pauseState
+	latencies       latencyRecorder
 
 	// mutex also guards the closing of stopEvent.
 	mutex           unfair.Mutex
@@ -261,14 +275,9 @@ func (s *Server) receiveRequest(request *Request) bool {
 	length, errno := s.readMessage(current)
 	switch {
 	case errno == 0:
-		current.backlogCount++
-		if current.backlogCount > backlogLength {
-			current.backlogCount = 0
+		if current.recordRequest((*fuse.InHeader)(unsafe.Pointer(current.buffer)).Pid) {
 			s.addReader()
 		}
-		// A RELEASE has no thread.
-		threadID := cmp.Or((*fuse.InHeader)(unsafe.Pointer(current.buffer)).Pid, current.lastThreadID)
-		current.lastThreadID, current.isThreadRepeated, current.isStreaming = threadID, threadID == current.lastThreadID, false
 		request.takeMessage(length)
 		return true
 	case !current.isPoller:
@@ -318,8 +327,8 @@ func (s *Server) answerRequest(request *Request) bool {
 		s.finishCall(request)
 	default:
 		errno := unix.ECONNABORTED
-		// Nobody repeats a RELEASE, whose descriptor would keep its locks.
-		if request.Unique&resentFlag == 0 || request.Opcode == OpRelease {
+		// Nobody repeats a RELEASE, whose descriptor would keep its locks. The error of a READ may become a short count.
+		if !request.IsResent() || request.Opcode == OpRelease || request.Opcode == OpRead {
 			errno = s.handler(request)
 		}
 		for ; errno == Deferred; errno = s.handler(request) {
@@ -333,7 +342,9 @@ func (s *Server) answerRequest(request *Request) bool {
 		if len(request.Data) > maxSmallTransferSize && request.reader != nil {
 			s.prepareLargeReply(request)
 		}
-		s.queues.recordReply(request, errno, clock.Now())
+		now := clock.Now()
+		s.queues.recordReply(request, errno, now)
+		s.latencies.recordReply(request, errno, now)
 		s.finishCall(request)
 		request.sendReply(errno)
 	}

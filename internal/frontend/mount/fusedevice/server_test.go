@@ -51,6 +51,21 @@ func startServer(t *testing.T, timeout time.Duration, handler Handler) string {
 	return directory
 }
 
+func TestSecondThreadInBacklogAddsReader(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		threadIDs []uint32
+		expected  []bool
+	}{
+		"two threads":            {[]uint32{1, 2, 3, 4}, []bool{false, true, false, true}},
+		"one thread and a close": {[]uint32{1, 0, 1, 1}, []bool{false, false, false, true}},
+	} {
+		var current reader
+		for index, threadID := range testCase.threadIDs {
+			require.Equal(t, testCase.expected[index], current.recordRequest(threadID), "%s, request %d", name, index)
+		}
+	}
+}
+
 func TestRequestEndsAtTimeout(t *testing.T) {
 	directory := startServer(t, 50*time.Millisecond, func(r *Request) unix.Errno {
 		<-r.GetContext().Done()

@@ -9,14 +9,15 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/slowlog"
 )
 
 const (
 	// MaxBlockedRequests bounds the requests that are blocked or suspended at one time.
 	MaxBlockedRequests = 4096
 	// InterruptDelay is how long a request goes on after a signal to its caller.
-	// Programs do not expect EINTR from a disk, and most signals, such as SIGCHLD
-	// and the Go runtime's SIGURG, are not meant to end the call.
+	// Programs do not expect EINTR from a disk, and a signal such as a profiler's
+	// timer is not meant to end the call.
 	InterruptDelay = time.Second
 	// Suspended is the result of a handler that has called Request.Suspend.
 	Suspended = ^unix.Errno(0)
@@ -29,9 +30,15 @@ const (
 type waitingCall struct {
 	// These are clock times.
 	startedAt, deadline time.Duration
+	// kernelWait estimates how long the call had waited for an inode's lock at startedAt.
+	kernelWait time.Duration
+	// trace is nil until the request blocks, and is the parent of ctx.
+	trace *slowlog.Trace
 	// refusal, unless zero, ends the call as soon as it blocks.
 	refusal       unix.Errno
 	isInterrupted bool
+	// threadID is the caller, or zero if the kernel does not name one.
+	threadID uint32
 	// isShortened says that the call spent most of its timeout before this request.
 	isShortened bool
 	// These are nil until the request blocks. Server.mutex guards setting them.
@@ -48,7 +55,7 @@ func (s *Server) addCall(request *Request) {
 	if request.call != nil {
 		return
 	}
-	request.call = &waitingCall{startedAt: clock.Now()}
+	request.call = &waitingCall{startedAt: clock.Now(), threadID: request.Pid}
 	s.queues.setDeadline(request, s.timeout)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -96,9 +103,12 @@ func (r *Request) GetContext() context.Context {
 		return r.call.ctx
 	}
 	s := r.server
+	// A request is suspended only for reads.
+	trace := slowlog.NewTrace(r.GetWaitTime())
 	s.addCall(r)
 	call := r.call
-	ctx, cancel := context.WithCancelCause(context.Background())
+	call.trace = trace
+	ctx, cancel := context.WithCancelCause(trace)
 	call.timer = time.AfterFunc(call.deadline-clock.Now(), func() { cancel(cmp.Or(call.refusal, unix.ETIMEDOUT)) })
 	s.mutex.Lock()
 	call.ctx, call.cancel, call.interrupted = ctx, cancel, make(chan struct{})
@@ -152,6 +162,8 @@ func (r *Request) Sleep(duration time.Duration, wake <-chan struct{}) error {
 	}
 	timer := time.NewTimer(duration)
 	defer timer.Stop()
+	startedAt := r.call.trace.BeginWait(slowlog.WaitLock, clock.Now())
+	defer func() { r.call.trace.EndWait(slowlog.WaitLock, startedAt, clock.Now(), "", "") }()
 	select {
 	case <-r.call.interrupted:
 		return unix.EINTR
@@ -185,7 +197,7 @@ func (r *Request) Suspend() *Request {
 		suspended = suspendedRequests.Get().(*Request)
 		suspended.copyMessage(r.message)
 		suspended.server, suspended.call, suspended.State = s, r.call, r.State
-		r.call, r.State = nil, nil
+		r.call, r.State, r.CallState = nil, nil, nil
 		s.tasks.Add(1)
 	}
 	if call := suspended.call; call.refusal != 0 || clock.Now()-call.startedAt > maxSuspendedTime {

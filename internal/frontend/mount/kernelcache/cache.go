@@ -15,6 +15,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
+	"tierstore.example/tierstore/internal/frontend/mount/writebehind"
 )
 
 // Caller is the thread that waits for the reply to a request.
@@ -32,6 +33,7 @@ type Kernel interface {
 	InvalidatePages(nodeID uint64, offset, length int64)
 	GrowSize(nodeID uint64, size int64)
 	HasPage(ctx context.Context, nodeID uint64, offset int64) bool
+	PruneNodes(nodeIDs []uint64)
 	CallKernel(call func())
 	WaitForReleases(ctx context.Context, nodeIDs []uint64) error
 }
@@ -99,7 +101,7 @@ type Trees struct {
 type Config struct {
 	// Context ends when the mount does.
 	Context context.Context
-	Client  *clientcore.Client
+	Client  *writebehind.Client
 	Kernel  Kernel
 	// Background work holds BackgroundMutex for reading.
 	BackgroundMutex *sync.RWMutex

@@ -4,21 +4,23 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/codec/codectest"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
+	"tierstore.example/tierstore/internal/test/virtualtime"
 )
 
 func TestExcludeReads(t *testing.T) {
-	pages := pageCache{reads: []readpass.Range{{End: 20}, {Start: 40, End: 50}, {Start: 45, End: 60}, {Start: 200, End: 300}}}
+	var pages pageCache
+	for _, requested := range []readpass.Range{{End: 20}, {Start: 40, End: 50}, {Start: 45, End: 60}, {Start: 200, End: 300}} {
+		pages.addRead(&pageRead{Range: requested})
+	}
 	actual := fmt.Sprint(pages.excludeReads(readpass.Range{Start: 10, End: 100}))
 	if actual != "[{20 40} {60 100}]" {
 		t.Errorf("excludeReads({10 100}) = %s, expected [{20 40} {60 100}]", actual)
@@ -26,7 +28,7 @@ func TestExcludeReads(t *testing.T) {
 }
 
 func TestNotificationsAndShortReadsExcludeEachOther(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
 		var pages pageCache
 		var isSent atomic.Bool
 		require.NoError(t, pages.beginShrink())
@@ -58,16 +60,12 @@ func TestSeekCancelsOnlyAnEarlierPoll(t *testing.T) {
 	}
 }
 
-func TestMountPointListingsAreExactWithinTheirBudget(t *testing.T) {
+func TestEachMountPointListingIsNew(t *testing.T) {
 	var cache mountPointCache
-	var paths []string
-	list := func() []string { return paths }
-	require.False(t, cache.contains("f", false, list))
-	paths = []string{"f"}
-	require.True(t, cache.contains("f", false, list))
-	paths, cache.listedAt, cache.paidAt = []string{"f", "g"}, clock.Now(), clock.Now()+maxListingDebt*9/10
-	require.False(t, cache.contains("g", true, list), "a contended name has used the share of the others")
-	require.True(t, cache.contains("g", false, list))
+	require.Empty(t, cache.getPaths(func() []string { return nil }))
+	require.False(t, cache.containsRecently("f"))
+	require.Equal(t, []string{"f"}, cache.getPaths(func() []string { return []string{"f"} }))
+	require.True(t, cache.containsRecently("f"))
 }
 
 func TestContentIsAwaitedOnlyWhereLookupsLeadToReads(t *testing.T) {

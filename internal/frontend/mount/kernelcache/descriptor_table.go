@@ -16,6 +16,9 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/throttle"
 )
 
+// recentFileCount bounds Table.recentFiles. A collision costs one acquisition of the mutex.
+const recentFileCount = 4096
+
 // OpenFile is a file handle of the kernel.
 type OpenFile struct {
 	fstree.Descriptor
@@ -34,6 +37,8 @@ type OpenFile struct {
 	CountedUntil time.Duration
 	// refreshedSize is the size in the latest reply to refreshSize.
 	refreshedSize atomic.Int64
+	// forcedSize is nil unless lowerKernelSize is running.
+	forcedSize atomic.Pointer[int64]
 	// listStorage backs node.openFiles while that has one element.
 	listStorage [1]*OpenFile
 }
@@ -91,11 +96,15 @@ func (t *Table) AddFile(threadID uint32, n *Node, opened fstree.Descriptor, foun
 		pages.dropCount.Add(1)
 	}
 	t.files[open.ID], n.openFiles = open, fstree.AppendWithStorage(n.openFiles, open, &open.listStorage)
+	t.recentFiles[open.ID%recentFileCount].Store(open)
 	return open, nil
 }
 
 // GetFile returns an error for a handle that a crash of the worker has lost.
 func (t *Table) GetFile(id uint64) (*OpenFile, error) {
+	if open := t.recentFiles[id%recentFileCount].Load(); open != nil && open.ID == id {
+		return open, nil
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if open := t.files[id]; open != nil {
@@ -113,6 +122,7 @@ func (t *Table) RemoveFile(id uint64) *OpenFile {
 	open := t.files[id]
 	if open != nil {
 		delete(t.files, id)
+		t.recentFiles[id%recentFileCount].CompareAndSwap(open, nil)
 		index := slices.Index(open.Node.openFiles, open)
 		open.Node.openFiles = slices.Delete(open.Node.openFiles, index, index+1)
 		if len(open.Node.openFiles) == 0 {

@@ -1,6 +1,7 @@
 package kernelcache
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -21,7 +22,13 @@ const (
 	minJournalRewriteCount = 4096
 )
 
-// nodeJournal records the node IDs of directories and of covered files in a memory file that the
+// The IDs that deriveNodeID returns have these bits, and no other ID has both.
+const derivedIDBits = 3 << 61
+
+// deriveNodeID returns the ID of a file's first node. A successor can compute it, so it needs no record.
+func deriveNodeID(salt, fileID uint64) uint64 { return (salt+fileID)&(1<<61-1) | derivedIDBits }
+
+// nodeJournal records the node IDs that cannot be derived in a memory file that the
 // supervisor keeps. With it, working directories, bind mounts of subdirectories and
 // mounts on files outlive a crash of the worker.
 type nodeJournal struct {
@@ -31,7 +38,7 @@ type nodeJournal struct {
 	recordCount, rewriteCount int
 }
 
-// journalRecord follows its length, four bytes, in the file.
+// journalRecord follows its length, four bytes, in the file. If id is zero, parentID is Table.fileNodeSalt.
 type journalRecord struct {
 	id, parentID uint64
 	name         string
@@ -47,42 +54,64 @@ func (j *journalRecord) Code(c *codec.Coder) {
 	j.address.Code(c)
 }
 
-func isJournaled(n *Node) bool { return n.IsVolumeDirectory() && n.ID != RootNodeID || n.isCovered }
+// journalContent is what a journal says of the nodes of files.
+type journalContent struct {
+	fileNodeSalt uint64
+	// nodeIDs has, by FileID, the node that has last taken the file's name, if that has a record.
+	nodeIDs map[uint64]uint64
+}
 
-func (j *nodeJournal) appendRecord(buffer []byte, n *Node) []byte {
-	j.recordCount++
+func (c *journalContent) getFileNodeID(fileID uint64) uint64 {
+	return cmp.Or(c.nodeIDs[fileID], deriveNodeID(c.fileNodeSalt, fileID))
+}
+
+func (t *Table) isJournaled(n *Node) bool {
+	return n.isInVolume && n.ID != RootNodeID && n.ID != deriveNodeID(t.fileNodeSalt, n.FileID)
+}
+
+func (j *nodeJournal) appendNode(buffer []byte, n *Node) []byte {
 	fields := journalRecord{id: n.ID, address: n.Address}
-	if n.isCovered && n.parent != nil {
-		fields.parentID = n.parent.ID
-	} else if n.Directory != nil && n.Directory.lastParent != nil {
+	if n.Directory != nil && n.Directory.lastParent != nil {
 		fields.parentID = n.Directory.lastParent.ID
 	}
 	if n.parent != nil {
 		fields.name = n.name
 	}
-	record := codec.Append(nil, &fields)
+	return j.appendRecord(buffer, &fields)
+}
+
+func (j *nodeJournal) appendRecord(buffer []byte, fields *journalRecord) []byte {
+	j.recordCount++
+	record := codec.Append(nil, fields)
 	return append(binary.LittleEndian.AppendUint32(buffer, uint32(len(record))), record...)
 }
 
 // recordNode requires table.mutex. A failed write costs only ESTALE after a crash.
 func (j *nodeJournal) recordNode(table *Table, n *Node) {
-	if j == nil || !isJournaled(n) {
+	if table.isJournaled(n) {
+		j.recordChange(table, n)
+	}
+}
+
+// recordChange is recordNode for a node that needs a record even if its ID is derived.
+func (j *nodeJournal) recordChange(table *Table, n *Node) {
+	if j == nil || !n.isInVolume {
 		return
 	}
 	if j.recordCount >= j.rewriteCount {
 		j.rewrite(table)
 	} else {
-		j.writeRecords(j.appendRecord(nil, n))
+		j.writeRecords(j.appendNode(nil, n))
 	}
 }
 
 // rewrite replaces the file's content by the current nodes.
 func (j *nodeJournal) rewrite(table *Table) {
-	var records []byte
 	j.size, j.recordCount = 0, 0
+	records := j.appendRecord(nil, &journalRecord{parentID: table.fileNodeSalt})
 	for _, n := range table.nodes {
-		if isJournaled(n) {
-			records = j.appendRecord(records, n)
+		if table.isJournaled(n) {
+			records = j.appendNode(records, n)
 		}
 	}
 	j.rewriteCount = 2*j.recordCount + len(table.nodes)/16 + minJournalRewriteCount
@@ -102,18 +131,21 @@ func (t *Table) restoreNode(id uint64, fileType uint32, at fstree.Address) *Node
 	n.lookupCount = math.MaxInt64
 	t.addNode(n)
 	// Later IDs must exceed those of the previous worker, including the ones without a record.
-	t.lastID = max(t.lastID, id+1<<48)
+	if id&derivedIDBits != derivedIDBits {
+		t.lastID = max(t.lastID, id+1<<48)
+	}
 	return n
 }
 
-// RestoreNodes adds the directories of the previous worker, and continues file.
-func (t *Table) RestoreNodes(file *os.File) error {
+// RestoreNodes adds the directories and the covered files of the previous worker, and continues file.
+func (c *Cache) RestoreNodes(file *os.File) error {
+	t := c.nodes
 	data, err := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
 	if err != nil {
 		return fmt.Errorf("read the directory journal: %w", err)
 	}
 	t.journal = &nodeJournal{file: file}
-	records := make(map[uint64]journalRecord)
+	records, files := make(map[uint64]journalRecord), journalContent{nodeIDs: make(map[uint64]uint64)}
 	for len(data) >= 4 {
 		end := 4 + int(binary.LittleEndian.Uint32(data))
 		if end > len(data) {
@@ -123,17 +155,22 @@ func (t *Table) RestoreNodes(file *os.File) error {
 		if err := codec.Decode(data[4:end], &record); err != nil {
 			return fmt.Errorf("decode the directory journal: %w", err)
 		}
-		records[record.id], data = record, data[end:]
+		data = data[end:]
+		switch fileID := record.address.FileID; {
+		case record.id == 0:
+			files.fileNodeSalt = record.parentID
+		case fstree.IsDirectoryKey(record.address.Key):
+			records[record.id] = record
+		case record.name != "":
+			files.nodeIDs[fileID] = record.id
+		case files.nodeIDs[fileID] == record.id:
+			delete(files.nodeIDs, fileID)
+		}
 	}
 	// Of two nodes with one name or FileID, the kernel uses the newer one.
 	ids := slices.Sorted(maps.Keys(records))
 	for _, id := range ids {
-		if at := records[id].address; fstree.IsDirectoryKey(at.Key) {
-			t.restoreNode(id, unix.S_IFDIR, at)
-		} else {
-			n := t.restoreNode(id, unix.S_IFREG, at)
-			n.isCovered, n.unopenedLookupCount, n.size = true, 1, unknownSize
-		}
+		t.starts.addInherited(t.restoreNode(id, unix.S_IFDIR, records[id].address))
 	}
 	for _, id := range ids {
 		if parent := t.nodes[records[id].parentID]; parent != nil {
@@ -143,8 +180,12 @@ func (t *Table) RestoreNodes(file *os.File) error {
 			t.nodes[id].detach()
 		}
 	}
+	if files.fileNodeSalt != 0 {
+		c.restoreCoveredFiles(&files)
+	}
+	t.RewriteJournal()
 	return nil
 }
 
-// RewriteJournal fills the empty journal of a worker that has decoded its predecessor's state.
+// RewriteJournal records the nodes of a worker that has restored or decoded its predecessor's state.
 func (t *Table) RewriteJournal() { t.journal.rewrite(t) }

@@ -1,6 +1,8 @@
 package kernelcache
 
 import (
+	"golang.org/x/sys/unix"
+
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
@@ -17,6 +19,29 @@ type Location struct {
 	original *Node
 }
 
+// KnownName is what the table has for a lookup. One acquisition of its mutex, which all readers of the device share, reads it.
+type KnownName struct {
+	Location
+	// Child is the node that the kernel has for the name, or nil.
+	Child          *Node
+	IsProbablyFile bool
+}
+
+// GetKnownName returns name under the latest known state of the directory parentID, which the thread uses.
+func (t *Table) GetKnownName(threadID uint32, parentID uint64, name string) (known KnownName, _ error) {
+	t.mutex.Lock()
+	parent := t.useNode(threadID, parentID)
+	if parent == nil || parent.Directory == nil {
+		t.mutex.Unlock()
+		return known, unix.ESTALE
+	}
+	known.Directory, known.Child = parent.getKnownDirectory(), parent.children[name]
+	t.mutex.Unlock()
+	known.Parent, known.Name, known.Path = parent, name, known.Directory.Key+name
+	known.IsProbablyFile = parent.History.predictFile(known.Child)
+	return known, nil
+}
+
 // GetAddress returns the address of the name.
 func (at *Location) GetAddress() fstree.Address {
 	if at.Parent.ID == RootNodeID || !at.Parent.IsVolumeDirectory() {
@@ -27,7 +52,7 @@ func (at *Location) GetAddress() fstree.Address {
 
 // IsTooLong reports whether the name or its key exceeds a limit.
 func (at *Location) IsTooLong() bool {
-	return len(at.Name) > fstree.MaxNameLength || object.ValidateKey(at.Path+"/") != nil
+	return len(at.Name) > fstree.MaxNameLength || len(at.Path) >= object.MaxKeyDepth && object.ValidateKey(at.Path+"/") != nil
 }
 
 // AcceptsEarlierState reports whether the directory of at has kept its version, and a lookup

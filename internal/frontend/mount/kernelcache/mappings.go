@@ -17,8 +17,9 @@ import (
 const maxDuplicatedSize = 64 << 20
 
 // addMapper records a page fault. The pages of a mapping stay in the cache if every
-// descriptor of the node bypasses it.
-func (p *pageRead) addMapper(r Caller, fileID uint64) {
+// descriptor of the node bypasses it. The result has the node's readers, and says of each whether a transfer
+// may have begun before that, and so may use the pages without a request.
+func (p *pageRead) addMapper(r Caller, fileID uint64) map[*OpenFile]bool {
 	p.pages.addMapper(p.handle, r.GetThreadID())
 	p.cache.nodes.mutex.Lock()
 	if p.node.lastParent != nil {
@@ -31,10 +32,27 @@ func (p *pageRead) addMapper(r Caller, fileID uint64) {
 		// After a rewrite one descriptor's new mapping would move those of the others.
 		p.cache.nodes.Selector.requirePrivateNodes(p.node)
 	}
-	p.isPermanent = p.handle.bypassPageCache(r, r.GetThreadID(), fileID, true) &&
-		!slices.ContainsFunc(others, func(h *OpenFile) bool {
-			return !h.bypassPageCache(r, h.openerThreadID, fileID, false)
-		})
+	p.isPermanent = p.handle.bypassPageCache(r, r.GetThreadID(), fileID, true)
+	mayBeTransferring := map[*OpenFile]bool{p.handle: false}
+	for _, h := range others {
+		wasBypassing := h.pageState.isBypassing.Load()
+		isBypassing := h.bypassPageCache(r, h.openerThreadID, fileID, false)
+		p.isPermanent = p.isPermanent && isBypassing
+		mayBeTransferring[h] = !isBypassing || !wasBypassing && h.openerThreadID != r.GetThreadID() && callers.MayBeTransferring(h.openerThreadID)
+	}
+	return mayBeTransferring
+}
+
+// noteMappedPages takes the result of addMapper, and precedes the reply.
+func (p *pageRead) noteMappedPages(mayBeTransferring map[*OpenFile]bool) {
+	version := (*clientcore.Object)(p.version)
+	if p.handle.IsDirty() {
+		version = nil
+	}
+	p.notedVersion.Store(version)
+	for h, isPossible := range mayBeTransferring {
+		h.pass.NoteMappedPages(version, p.Start+int64(len(p.data)), isPossible)
+	}
 }
 
 // bypassPageCache switches the descriptors of the file that the thread, the opener of h or their

@@ -114,22 +114,30 @@ func (s *Selector) hasOtherAppendNode(n *Node, flags uint32) bool {
 	return shared != nil && shared != n
 }
 
-// GetOpenedNode is GetNode for an OPEN.
-func (s *Selector) GetOpenedNode(threadID uint32, id uint64) (*Node, fstree.Address, error) {
-	n, at, err := s.table.GetNode(threadID, id)
-	if err == nil {
-		s.NoteOpen(n, threadID)
+// GetOpenedNode is GetNode, NoteOpen and GetSize for an OPEN.
+func (s *Selector) GetOpenedNode(threadID uint32, id uint64) (_ *Node, _ fstree.Address, size int64, _ error) {
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
+	n := s.table.useNode(threadID, id)
+	if n == nil {
+		return nil, fstree.Address{}, 0, unix.ESTALE
 	}
-	return n, at, err
+	s.noteOpen(n, threadID)
+	return n, n.Address, n.size, nil
 }
 
 // NoteOpen records that the thread's latest lookup, if that has returned n, was for an open.
 func (s *Selector) NoteOpen(n *Node, threadID uint32) {
 	s.table.mutex.Lock()
 	defer s.table.mutex.Unlock()
+	s.noteOpen(n, threadID)
+}
+
+// noteOpen requires s.table.mutex.
+func (s *Selector) noteOpen(n *Node, threadID uint32) {
 	if latest := &s.table.latestLookups[threadID%latestLookupCount]; latest.threadID == threadID && latest.node == n && latest.isPending {
 		latest.isPending = false
-		s.countUnopenedLookup(n, -1)
+		n.unopenedLookupCount--
 	}
 }
 
@@ -248,8 +256,6 @@ func (s *Selector) indexNode(n *Node) {
 		s.table.replay.addDisplaced(n)
 	} else {
 		n.lastParent = n.parent.Directory
-		// The next listing finds the covered files for the new journal.
-		s.table.unopenedLookupCount++
 	}
 }
 
@@ -274,6 +280,8 @@ const (
 	factOpensReader
 	// factCovered says that a mount covers the name in some namespace.
 	factCovered
+	// factMayMount says that the call may attach a mount to the file, or give a descriptor for that.
+	factMayMount
 	factCount
 )
 
@@ -281,8 +289,6 @@ type lookupFacts struct {
 	isKnown, isTrue [factCount]bool
 	// missing is the fact that chooseNode has asked for.
 	missing lookupFact
-	// isContended says that the name has recently needed another node.
-	isContended bool
 }
 
 func (f *lookupFacts) test(fact lookupFact) bool {
@@ -294,9 +300,15 @@ func (f *lookupFacts) test(fact lookupFact) bool {
 
 func (c *Cache) findMissingFact(r Caller, at *Location) {
 	facts := &at.facts
-	if facts.missing == factCovered {
+	switch facts.missing {
+	case factCovered:
 		facts.isTrue[factCovered] = c.isMountPoint(r, at)
-	} else {
+	case factMayMount:
+		if !c.nodes.IsReplayThread(r.GetThreadID()) {
+			call, err := r.GetCall()
+			facts.isTrue[factMayMount] = err != nil || call.MayLeadToMount()
+		}
+	default:
 		// After an error the open finds the conflict.
 		call, _ := r.GetCall()
 		flags, isOpen := call.GetOpenFlags()
@@ -313,6 +325,8 @@ type nodeChoice struct {
 	isReserved bool
 	// isForced says that node is returned although it may have another content.
 	isForced bool
+	// excludesMounts is the new value of that field of the node.
+	excludesMounts bool
 }
 
 // chooseNode takes named, the node that the name has, or nil. The result is void if it sets facts.missing. It requires s.table.mutex.
@@ -325,7 +339,6 @@ func (s *Selector) chooseNode(threadID uint32, named *Node, found *fstree.Entry,
 	case named.FileType != unix.S_IFREG:
 		return nodeChoice{node: named}
 	}
-	facts.isContended = isWithin(contentionPeriod, named.displacedAt)
 	switch {
 	case repeated != nil:
 		if shared := s.findAppendNode(named, repeated.flags); shared != nil {
@@ -333,19 +346,24 @@ func (s *Selector) chooseNode(threadID uint32, named *Node, found *fstree.Entry,
 		} else if named.reservedThreadID == threadID && !named.hasOtherContent(found) {
 			choice.node = named
 		}
-	case named.reservedThreadID != 0 && named.reservedThreadID != threadID, named.hasOtherContent(found):
+	case named.isBeingReplaced, named.reservedThreadID != 0 && named.reservedThreadID != threadID, named.hasOtherContent(found):
 	case named.contendedAt != 0 && named.hasRewrite() && isWithin(contentionPeriod, named.contendedAt):
 	case named.conflictsWithReader(unix.O_RDONLY) && facts.test(factOpensReader):
 		choice.isReserved = true
 	default:
 		choice.node = named
 	}
-	if choice.node != named && named.unopenedLookupCount > 0 && facts.test(factCovered) {
+	mayBeCovered := named.unopenedLookupCount > 0 && !named.excludesMounts
+	if choice.node != named && mayBeCovered && facts.test(factCovered) {
 		if repeated != nil {
 			repeated.isCovered = true
 		}
 		return nodeChoice{node: named, isForced: true}
 	}
+	named.isBeingReplaced = named.isBeingReplaced || facts.missing == factCovered
+	// While the name would need more than one listing in MountPointLifetime, its lookups are inspected instead.
+	isInspected := choice.node == nil && mayBeCovered || (choice.node == nil || choice.node == named) && named.excludesMounts
+	choice.excludesMounts = isInspected && isWithin(MountPointLifetime, named.displacedAt) && !facts.test(factMayMount)
 	return choice
 }
 
@@ -353,9 +371,16 @@ func (s *Selector) chooseNode(threadID uint32, named *Node, found *fstree.Entry,
 func (s *Selector) recordChoice(threadID uint32, named, n *Node, found *fstree.Entry, choice *nodeChoice) {
 	latest := &s.table.latestLookups[threadID%latestLookupCount]
 	if latest.threadID != threadID || latest.node != n || !latest.isDisplacing || !latest.isPending {
-		s.countUnopenedLookup(n, 1)
+		n.unopenedLookupCount++
 	}
 	*latest = latestLookup{threadID: threadID, node: n, key: found.Key, isPending: true, isDisplacing: named != nil && named != n}
+	n.excludesMounts = choice.excludesMounts
+	if n.FileType == unix.S_IFREG {
+		s.table.silentLookups[threadID%latestLookupCount].add(threadID, n)
+	}
+	if named != nil {
+		named.isBeingReplaced = false
+	}
 	if !choice.isForced {
 		n.generation = found.Generation
 	}
@@ -369,12 +394,5 @@ func (s *Selector) recordChoice(threadID uint32, named, n *Node, found *fstree.E
 		n.contendedAt, n.displacedAt = named.contendedAt, clock.Now()
 		s.table.replay.removeDisplaced(n)
 		s.table.replay.addDisplaced(named)
-	}
-}
-
-func (s *Selector) countUnopenedLookup(n *Node, delta int64) {
-	n.unopenedLookupCount += uint64(delta)
-	if n.FileType == unix.S_IFREG {
-		s.table.unopenedLookupCount += uint64(delta)
 	}
 }

@@ -45,6 +45,8 @@ type fakeKernel struct {
 	named *Node
 	// requestCount counts the requests, and factCount the inspections of callers and mount tables.
 	requestCount, factCount int
+	// listingCount counts only those of mount tables.
+	listingCount int
 }
 
 func newFakeKernel() *fakeKernel {
@@ -66,6 +68,9 @@ func (k *fakeKernel) lookUp() *Node {
 		for facts := &at.facts; n == nil; n, _ = k.addLookup(k.threadID, &at, &k.file, false) {
 			k.factCount++
 			facts.isTrue[facts.missing] = facts.missing == factOpensReader || k.isCovered
+			if facts.missing == factCovered {
+				k.listingCount++
+			}
 			facts.isKnown[facts.missing], facts.missing = true, noFact
 		}
 		if isValid := n == k.named; isValid || !hasEntry {
@@ -158,6 +163,48 @@ func TestCoveredFileKeepsItsNode(t *testing.T) {
 		k.file.Generation++
 		require.Same(t, covered, k.open(t, flags).Node)
 	}
+}
+
+func TestOftenReplacedNodeNeedsListingOnlyAfterMountCall(t *testing.T) {
+	k := newFakeKernel()
+	replaceNode := func() *Node {
+		k.threadID++
+		k.lookUp()
+		k.file.Generation++
+		return k.open(t, unix.O_RDONLY).Node
+	}
+	for range 100 {
+		replaceNode()
+	}
+	require.Equal(t, 2, k.listingCount)
+	k.isCovered = true
+	covered := k.lookUp()
+	require.Same(t, covered, replaceNode())
+}
+
+func TestLookupDuringListingDoesNotReturnTheNodeThatIsBeingReplaced(t *testing.T) {
+	k := newFakeKernel()
+	named := k.open(t, unix.O_RDONLY).Node
+	k.lookUp()
+	rewritten := k.file
+	rewritten.Generation++
+	for _, found := range []*fstree.Entry{&rewritten, &k.file} {
+		at := Location{Parent: k.nodes[RootNodeID], Name: "f"}
+		n, _ := k.addLookup(k.threadID, &at, found, false)
+		require.NotSame(t, named, n)
+		require.Equal(t, factCovered, at.facts.missing)
+	}
+}
+
+func TestTargetOfMountStaysSilentAfterLookupOfItsSource(t *testing.T) {
+	k := newFakeKernel()
+	k.threadID = 7
+	k.lookUp()
+	target, source := Location{Parent: k.nodes[RootNodeID], Name: "f"}, Location{Parent: k.nodes[RootNodeID], Name: "source"}
+	k.addLookup(k.threadID, &source, &fstree.Entry{Tree: k.trees.Volume, Key: "source", Info: clientcore.Info{FileID: 2}}, false)
+	require.Equal(t, []uint32{k.threadID}, k.getSilentThreads(&target))
+	k.NoteOtherRequest(k.threadID)
+	require.Empty(t, k.getSilentThreads(&target))
 }
 
 func TestEachThreadIsRedirectedOnlyOnce(t *testing.T) {

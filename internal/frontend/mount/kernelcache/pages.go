@@ -1,6 +1,7 @@
 package kernelcache
 
 import (
+	"context"
 	"os"
 	"runtime"
 	"slices"
@@ -49,7 +50,7 @@ type pageCache struct {
 	mappedOffsets   []int64
 	mappedDropCount uint64
 	// reads are unanswered, so the kernel has locked their pages.
-	reads []readpass.Range
+	reads []*pageRead
 	// undropped has the answered reads whose pages have yet to be dropped.
 	undropped []*pageRead
 	// servedEnd is the end of the content that those reads, or ones of closed descriptors, have left.
@@ -93,6 +94,10 @@ type pageRead struct {
 	threadID uint32
 	// version is nil for uncommitted content.
 	version *fstree.Record
+	// notedVersion is set before the node's readers learn of it.
+	notedVersion atomic.Pointer[clientcore.Object]
+	// concurrentReads were unanswered at some time during this one. pages.mutex guards it, and the reply clears it.
+	concurrentReads []*pageRead
 	// validUntil is zero if the content has no lease.
 	validUntil, repliedAt time.Duration
 	// lastHandleID is at least the ID of each descriptor that was open at the reply.
@@ -115,9 +120,7 @@ func (c *Cache) ReadPages(r Caller, open *OpenFile, request *readpass.Read, sour
 		Range: request.Range, cache: c, node: open.Node, pages: open.Node.getPages(),
 		handle: open, read: *request, source: source, threadID: r.GetThreadID(), hasDirectFlag: request.HasDirectFlag,
 	}
-	read.pages.mutex.Lock()
-	read.pages.reads = append(read.pages.reads, read.Range)
-	read.pages.mutex.Unlock()
+	read.pages.addRead(read)
 	err = read.fillReply(r)
 	if err == nil {
 		err = read.waitForOtherContent(r)
@@ -135,6 +138,16 @@ func (c *Cache) ReadPages(r Caller, open *OpenFile, request *readpass.Read, sour
 		read.pages.addHolder(read.threadID)
 	}
 	return data, func() { read.finish(isServed, replyEnd) }, err
+}
+
+func (c *pageCache) addRead(read *pageRead) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, other := range c.reads {
+		other.concurrentReads = append(other.concurrentReads, read)
+	}
+	read.concurrentReads = slices.Clone(c.reads)
+	c.reads = append(c.reads, read)
 }
 
 // inspectCaller sets p.transfer if r belongs to a transfer.
@@ -166,8 +179,12 @@ func (p *pageRead) fillReply(r Caller) error {
 	}
 	_, fileID := p.handle.getContent().GetLocation()
 	if p.transfer == nil {
-		p.addMapper(r, fileID)
-		return p.readForMapping(r)
+		mayBeTransferring := p.addMapper(r, fileID)
+		err = p.readForMapping(r)
+		if err == nil && len(p.data) > 0 {
+			p.noteMappedPages(mayBeTransferring)
+		}
+		return err
 	}
 	mayUsePages := p.switchDescriptors(fileID)
 	transfer := DescribeTransfer(p.transfer)
@@ -186,12 +203,27 @@ func (p *pageRead) fillReply(r Caller) error {
 		return err
 	}
 	p.read.Finish(source, int64(len(p.data)))
-	for h, mayUse := range mayUsePages {
-		if source.Version != nil {
-			h.pass.NoteSharedPages(source.Version, p.Start+int64(len(p.data)), mayUse)
-		}
+	if source.Version != nil {
+		p.noteSharedPages(source.Version, mayUsePages)
 	}
 	return nil
+}
+
+// noteSharedPages takes the result of switchDescriptors, and precedes the reply.
+func (p *pageRead) noteSharedPages(version *clientcore.Object, mayUsePages map[*OpenFile]bool) {
+	p.notedVersion.Store(version)
+	for h, mayUse := range mayUsePages {
+		h.pass.NoteSharedPages(version, p.Start+int64(len(p.data)), mayUse)
+	}
+	p.pages.mutex.Lock()
+	concurrentReads := p.concurrentReads
+	p.pages.mutex.Unlock()
+	// No drop for this read has reached their pages, so the call may use both.
+	for _, other := range concurrentReads {
+		if otherVersion := other.notedVersion.Load(); otherVersion != nil {
+			p.handle.pass.NoteSharedPages(otherVersion, other.End, true)
+		}
+	}
 }
 
 // switchDescriptors precedes the read for a transfer, so that no call that begins after the read
@@ -234,13 +266,22 @@ func (p *pageRead) setVersion(version, current *fstree.Record) {
 // waitForOtherContent returns once the pages of a version other than that of the reply
 // have been dropped, so that the cache never holds two.
 func (p *pageRead) waitForOtherContent(r Caller) error {
-	for {
+	for deadline := clock.Now() + maxIdleWait; ; {
 		p.pages.mutex.Lock()
-		served, hasPages := p.pages.served, len(p.pages.undropped) > 0
+		served, undropped := p.pages.served, slices.Clone(p.pages.undropped)
 		p.pages.mutex.Unlock()
 		hasVersions := served != nil && served.version != nil && p.version != nil
-		if !hasPages || !hasVersions || served.version.Version == p.version.Version {
+		if len(undropped) == 0 || !hasVersions || served.version.Version == p.version.Version {
 			return nil
+		}
+		if clock.Now() > deadline {
+			// A drop that began before this request arrived may be waiting for its locked pages. A new one skips them.
+			return p.cache.CallKernel(r, func(context.Context) error {
+				for _, read := range undropped {
+					p.dropRange(read.Range)
+				}
+				return nil
+			})
 		}
 		err := clock.Sleep(r.GetContext(), minPageLifetime)
 		if err != nil {
@@ -277,6 +318,9 @@ func (p *pageRead) correctKernelSize(r Caller) error {
 		p.cache.nodes.SetSize(p.node, replyEnd)
 	}
 	p.isShrinking = !p.isPermanent && replyEnd < min(p.End, kernelSize)
+	if p.isShrinking && p.transfer != nil && p.lowerKernelSize(r, replyEnd) {
+		p.isShrinking = false
+	}
 	if !p.isShrinking {
 		return nil
 	}
@@ -360,8 +404,8 @@ func (p *pageRead) finish(isServed bool, replyEnd int64) {
 	p.repliedAt, p.lastHandleID = clock.Now(), p.cache.nodes.getLastID()
 	p.pages.mutex.Lock()
 	defer p.pages.mutex.Unlock()
-	index := slices.Index(p.pages.reads, p.Range)
-	p.pages.reads = slices.Delete(p.pages.reads, index, index+1)
+	index := slices.Index(p.pages.reads, p)
+	p.pages.reads, p.concurrentReads = slices.Delete(p.pages.reads, index, index+1), nil
 	if isServed && p.transfer == nil && replyEnd > p.Start {
 		offsets := slices.Concat(p.pages.mappedOffsets, []int64{p.Start})
 		p.pages.mappedOffsets, p.pages.mappedDropCount = offsets[max(len(offsets)-maxMappedOffsets, 0):], p.dropCount
@@ -504,7 +548,16 @@ func (t *Table) hasDescriptorUpTo(n *Node, lastID uint64) bool {
 
 // DescribeTransfer returns what a pass needs to know of transfer.
 func DescribeTransfer(transfer *callers.Transfer) *readpass.Transfer {
-	result := &readpass.Transfer{Output: readpass.Output(transfer.GetOutput()), Length: transfer.Length, IsLimitedBySize: transfer.IsLimitedBySize}
+	output := transfer.GetOutput()
+	result := &readpass.Transfer{
+		Output: readpass.Output{Inode: output.Inode, IsSocket: output.IsSocket}, Length: transfer.Length, IsLimitedBySize: transfer.IsLimitedBySize,
+	}
+	if output.IsRegularFile {
+		result.GetDestination = func() (readpass.Destination, error) {
+			offset, err := transfer.GetOutputOffset()
+			return readpass.Destination{Offset: offset, IsOverwrite: offset < output.Size}, err
+		}
+	}
 	if transfer.IsLimitedBySize {
 		result.KernelSize, _ = transfer.GetInputSize()
 	}

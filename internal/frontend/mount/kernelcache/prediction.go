@@ -30,7 +30,9 @@ func (h *lookupHistory) addReadScore(delta int32) {
 
 func (h *lookupHistory) recordLookup(child *Node) {
 	isFile := child.FileType != unix.S_IFDIR
-	h.didLookupFindFile.Store(isFile)
+	if h.didLookupFindFile.Load() != isFile {
+		h.didLookupFindFile.Store(isFile)
+	}
 	if isFile {
 		h.addReadScore(-1)
 	}
@@ -49,12 +51,15 @@ func (h *lookupHistory) PredictRead() bool { return h.readScore.Load() > 0 }
 
 // PredictFile guesses whether name is an existing file.
 func (t *Table) PredictFile(parent *Node, name string) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if child := parent.children[name]; child != nil {
+	return parent.History.predictFile(t.GetChild(parent, name))
+}
+
+// predictFile takes the node that the kernel has for the name, or nil.
+func (h *lookupHistory) predictFile(child *Node) bool {
+	if child != nil {
 		return child.FileType != unix.S_IFDIR
 	}
-	return parent.History.didLookupFindFile.Load()
+	return h.didLookupFindFile.Load()
 }
 
 // RecordMiss follows a lookup of an absent name.

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
@@ -47,12 +48,10 @@ func (c *Cache) CallKernel(w fstree.Waiter, call func(context.Context) error) er
 
 // refreshSize makes the kernel cache the size that open sees.
 func (c *Cache) refreshSize(w fstree.Waiter, open *OpenFile) error {
-	path := filepath.Join(c.config.MountPoint, c.nodes.trees.ViewsName, refreshPrefix+strconv.FormatUint(open.ID, 10))
 	return c.CallKernel(w, func(ctx context.Context) error {
 		for ctx.Err() == nil {
-			var cached unix.Statx_t
-			err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &cached)
-			if err == nil && int64(cached.Size) == open.refreshedSize.Load() {
+			cachedSize, err := c.lookUpPrivateName(open)
+			if err == nil && cachedSize == open.refreshedSize.Load() {
 				return nil
 			} else if err != nil && !errors.Is(err, unix.EINTR) {
 				return err
@@ -60,6 +59,40 @@ func (c *Cache) refreshSize(w fstree.Waiter, open *OpenFile) error {
 		}
 		return unix.EBUSY
 	})
+}
+
+func (c *Cache) lookUpPrivateName(open *OpenFile) (cachedSize int64, _ error) {
+	path := filepath.Join(c.config.MountPoint, c.nodes.trees.ViewsName, refreshPrefix+strconv.FormatUint(open.ID, 10))
+	var cached unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &cached)
+	return int64(cached.Size), err
+}
+
+// lowerKernelSize precedes a reply to a transfer that ends at size, below the cached size. A short read lowers that too, but
+// not if another reply reaches the inode first (fuse_read_update_size), and the kernel then sends the zeros that pad it.
+// It reports whether the kernel has the size. The lookup that sets it goes on waiting for the pages of p.
+func (p *pageRead) lowerKernelSize(r Caller, size int64) bool {
+	p.handle.forcedSize.Store(&size)
+	defer p.handle.forcedSize.Store(nil)
+	results := make(chan error, 1)
+	results <- nil
+	for p.getKernelSize() > size {
+		select {
+		case err := <-results:
+			if err != nil && !errors.Is(err, unix.EINTR) {
+				return false
+			}
+			go p.cache.config.Kernel.CallKernel(func() {
+				_, err := p.cache.lookUpPrivateName(p.handle)
+				results <- err
+			})
+		default:
+		}
+		if clock.Sleep(r.GetContext(), minPageLifetime) != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // isUnreachable reports whether refreshSize has failed because the mount point has been
@@ -86,15 +119,19 @@ func ParsePrivateName(name string) (id uint64, isPrivate bool) {
 	return id, isPrivate
 }
 
-// AddRefreshLookup counts the lookup of refreshSize, whose reply has size. It returns ENOENT if open has been released.
-func (t *Table) AddRefreshLookup(open *OpenFile, size int64) error {
+// AddRefreshLookup counts the lookup of refreshSize, and returns the size for its reply, given the one that open
+// sees. It returns ENOENT if open has been released.
+func (t *Table) AddRefreshLookup(open *OpenFile, size int64) (int64, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.files[open.ID] == nil {
-		return unix.ENOENT
+		return 0, unix.ENOENT
+	}
+	if forcedSize := open.forcedSize.Load(); forcedSize != nil {
+		size = *forcedSize
 	}
 	open.Node.lookupCount++
 	open.Node.setSize(size)
 	open.refreshedSize.Store(size)
-	return nil
+	return size, nil
 }

@@ -1,10 +1,12 @@
 package kernelcache
 
 import (
+	"context"
 	"path"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/moby/sys/mountinfo"
@@ -12,49 +14,43 @@ import (
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
 
-// Only the tables of all mount namespaces tell whether a mount covers a name, and reading them takes
-// milliseconds. A lookup gets a new listing while those take at most 1/listingCostFactor of the time,
-// after a burst. Beyond that it uses one that is up to MountPointLifetime old.
+// Only the tables of all mount namespaces tell whether a mount covers a name, and reading them takes milliseconds. So
+// a name that changes its node often has its callers inspected instead (Node.excludesMounts).
 const (
+	// MountPointLifetime is how long a listing shows that a name is covered. Only a new listing shows that it is not.
 	MountPointLifetime = time.Second
-	listingCostFactor  = 100
-	// maxListingDebt is the burst, times listingCostFactor. The names that change their node often get half of it.
-	maxListingDebt = 20 * time.Second
+	// maxMountCallTime bounds the wait for a thread that may be between the lookup of a mount point and the attachment.
+	maxMountCallTime      = time.Second
+	mountCallPollInterval = 100 * time.Microsecond
 )
-
-// coverageCheckInterval is the time between two listings for the journal, while files are looked up without an open.
-const coverageCheckInterval = 2 * time.Second
 
 // mountPointCache has the results of ListMountPoints for all mount namespaces.
 type mountPointCache struct {
 	// mutex is held during a listing.
 	mutex sync.Mutex
 	paths []string
-	// These are clock times. The listings so far are paid for at paidAt.
-	listedAt, paidAt time.Duration
+	// listedAt is the clock time at which the listing began.
+	listedAt time.Duration
 }
 
-// contains reports whether a mount covers coveredPath.
-func (c *mountPointCache) contains(coveredPath string, isContended bool, list func() []string) bool {
-	return slices.Contains(c.getPaths(coveredPath, isContended, list), coveredPath)
-}
-
-// getPaths calls list unless the latest listing has begun after this call, is recent and has
-// expectedPath, or another would cost too much.
-func (c *mountPointCache) getPaths(expectedPath string, isContended bool, list func() []string) []string {
-	calledAt, maxDebt := clock.Now(), maxListingDebt
-	if isContended {
-		maxDebt /= 2
-	}
+// containsRecently reports whether a listing within MountPointLifetime has had coveredPath.
+func (c *mountPointCache) containsRecently(coveredPath string) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	now := clock.Now()
-	isRecentEnough := isWithin(MountPointLifetime, c.listedAt) && (c.paidAt-now > maxDebt || slices.Contains(c.paths, expectedPath))
-	if c.listedAt <= calledAt && !isRecentEnough {
-		c.paths, c.listedAt = list(), now
-		c.paidAt = min(max(c.paidAt, now)+(clock.Now()-now)*listingCostFactor, now+2*maxListingDebt)
+	return isWithin(MountPointLifetime, c.listedAt) && slices.Contains(c.paths, coveredPath)
+}
+
+// getPaths returns the result of a call of list that begins after this call. Concurrent calls share one.
+func (c *mountPointCache) getPaths(list func() []string) []string {
+	calledAt := clock.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.listedAt <= calledAt {
+		c.listedAt = clock.Now()
+		c.paths = list()
 	}
 	return c.paths
 }
@@ -89,41 +85,82 @@ func (c *Cache) listAllMountPoints() (paths []string) {
 // isMountPoint reports whether a mount covers the file at. The kernel detaches it if a lookup returns another node.
 func (c *Cache) isMountPoint(r Caller, at *Location) bool {
 	r.GetContext()
-	return c.mountPoints.contains(at.Path, at.facts.isContended, c.listAllMountPoints)
+	if c.mountPoints.containsRecently(at.Path) {
+		return true
+	}
+	mayBeMounting := func(threadID uint32) bool { return threadID != r.GetThreadID() && callers.MayBeMounting(threadID) }
+	for startedAt := clock.Now(); isWithin(maxMountCallTime, startedAt) && slices.ContainsFunc(c.nodes.getSilentThreads(at), mayBeMounting); {
+		time.Sleep(mountCallPollInterval)
+	}
+	return slices.Contains(c.mountPoints.getPaths(c.listAllMountPoints), at.Path)
 }
 
-// RunCoverageChecks adds the covered files to the journal until the mount ends. After a crash their lookups
-// would otherwise return new nodes.
-func (c *Cache) RunCoverageChecks() {
-	t := c.nodes
-	// A mount is attached some time after its lookup, so two listings follow that.
-	var earlierCounts [2]uint64
-	for t.journal != nil && clock.Sleep(c.config.Context, coverageCheckInterval) == nil {
-		t.mutex.Lock()
-		count := t.unopenedLookupCount
-		t.mutex.Unlock()
-		isDue := earlierCounts != [2]uint64{count, count}
-		earlierCounts = [2]uint64{earlierCounts[1], count}
-		if isDue {
-			for _, coveredPath := range c.mountPoints.getPaths("", true, c.listAllMountPoints) {
-				c.recordCovered(coveredPath)
-			}
-		}
+// HasMountsAtOrUnder reports whether a mount covers the file or directory at path, or a name below it. It blocks.
+func (c *Cache) HasMountsAtOrUnder(path string) bool {
+	return slices.ContainsFunc(c.mountPoints.getPaths(c.listAllMountPoints), func(coveredPath string) bool {
+		return strings.HasPrefix(coveredPath+"/", path+"/")
+	})
+}
+
+// silentLookups has the latest files that a thread has looked up without any other request since. A call of mount
+// looks up its target and then its source.
+type silentLookups struct {
+	// threadID is zero once another request has followed. Table.mutex guards only nodes.
+	threadID atomic.Uint32
+	nodes    [2]*Node
+}
+
+func (s *silentLookups) add(threadID uint32, n *Node) {
+	if s.threadID.Swap(threadID) != threadID {
+		s.nodes = [2]*Node{n}
+	} else if s.nodes[0] != n {
+		s.nodes = [2]*Node{n, s.nodes[0]}
 	}
 }
 
-func (c *Cache) recordCovered(coveredPath string) {
-	t := c.nodes
+// NoteOtherRequest takes each request of the thread that is not a lookup.
+func (t *Table) NoteOtherRequest(threadID uint32) {
+	if silent := &t.silentLookups[threadID%latestLookupCount]; silent.threadID.Load() == threadID {
+		silent.threadID.CompareAndSwap(threadID, 0)
+	}
+}
+
+// getSilentThreads returns the threads that have sent only lookups since that of the node at.
+func (t *Table) getSilentThreads(at *Location) (threadIDs []uint32) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	n := t.nodes[RootNodeID]
-	for name := range strings.SplitSeq(strings.TrimPrefix(coveredPath, t.trees.Prefix), "/") {
-		if n = n.children[name]; n == nil {
-			return
+	named := at.Parent.children[at.Name]
+	for index := range t.silentLookups {
+		silent := &t.silentLookups[index]
+		if threadID := silent.threadID.Load(); threadID != 0 && named != nil && slices.Contains(silent.nodes[:], named) {
+			threadIDs = append(threadIDs, threadID)
 		}
 	}
-	if n.isInVolume && n.FileType == unix.S_IFREG && !n.isCovered {
-		n.isCovered = true
-		t.journal.recordNode(t, n)
+	return threadIDs
+}
+
+// restoreCoveredFiles gives each file that a mount covers the node that it had in the worker that has crashed. It runs before
+// the worker serves. A file that cannot be read gets a new node, and the kernel detaches its mount.
+func (c *Cache) restoreCoveredFiles(previous *journalContent) {
+	t := c.nodes
+	ctx, cancel := context.WithTimeout(c.config.Context, maxKernelWait)
+	defer cancel()
+	for _, coveredPath := range c.listAllMountPoints() {
+		at := t.FindLocation(t.nodes[RootNodeID], strings.Split(strings.TrimPrefix(coveredPath, t.trees.Prefix), "/"))
+		if at.Parent == nil || at.Parent.children[at.Name] != nil {
+			continue
+		}
+		info, err := c.config.Client.Stat(ctx, at.Path)
+		if err != nil {
+			continue
+		}
+		id, address := previous.getFileNodeID(info.FileID), at.GetAddress()
+		address.FileID = info.FileID
+		n := t.nodes[id]
+		if n == nil {
+			n = t.restoreNode(id, fstree.GetMode(at.Path, &info)&unix.S_IFMT, address)
+		}
+		n.unopenedLookupCount, n.size = 1, unknownSize
+		n.attach(at.Parent, at.Name)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/cpu"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
@@ -67,8 +68,10 @@ type Node struct {
 	contendedAt, displacedAt time.Duration
 	// lastParent is the state of parent, and stays when the name is lost.
 	lastParent *directoryState
-	// isCovered says that a mount has been found on the file.
-	isCovered bool
+	// excludesMounts says that every lookup of the node has been inspected, and none could lead to a mount on it.
+	excludesMounts bool
+	// isBeingReplaced says that a lookup is checking that no mount covers the node. Other lookups must not return it meanwhile.
+	isBeingReplaced bool
 	// isSizeClaimed says that the latest rewrite has sought the end.
 	isSizeClaimed bool
 	// readerResizeCount counts the running calls of resizeForReader. Lowering or reading it needs no mutex.
@@ -84,6 +87,12 @@ type directoryState struct {
 	times lastDirectoryTimes
 	// lastParent is node.parent, and stays when the name is lost.
 	lastParent *Node
+	// hasSubdirectories says that the kernel has had a directory in this one.
+	hasSubdirectories bool
+	// openCount counts the descriptors. remainingScanCount is positive while this may be a working directory.
+	openCount, remainingScanCount int
+	// isInherited says that openCount may lack descriptors that an earlier worker has opened.
+	isInherited bool
 	// isMoving says that a lookup has offered the node under another parent. It ends when one
 	// of movingThreadIDs, which made such lookups, uses the node.
 	isMoving        bool
@@ -131,15 +140,22 @@ func (t *Table) newEntryNode(e *fstree.Entry) *Node {
 // IsVolumeDirectory is false for a directory of a view.
 func (n *Node) IsVolumeDirectory() bool { return n.isInVolume && n.Directory != nil }
 
-// Table holds what the kernel refers to, and is bounded by the kernel's
-// caches and descriptor limits. IDs start at a random value, so that those of a
+func (n *Node) isVolumeFile() bool { return n.isInVolume && n.Directory == nil }
+
+// Table holds what the kernel refers to, and is bounded by pruning and the
+// kernel's descriptor limits. IDs start at a random value, so that those of a
 // previous process are unknown and yield ESTALE.
 type Table struct {
-	trees  Trees
+	trees Trees
+	// The threads that spin on mutex must not slow its holder down.
+	_      cpu.CacheLinePad
 	mutex  unfair.Mutex
+	_      cpu.CacheLinePad
 	lastID uint64
 	nodes  map[uint64]*Node
 	files  map[uint64]*OpenFile
+	// recentFiles has a part of files, indexed by ID. Reading it needs no mutex.
+	recentFiles [recentFileCount]atomic.Pointer[OpenFile]
 	// directoryNodes holds the latest node of each directory of the volume, by FileID.
 	directoryNodes map[uint64]*Node
 	// No node is offered under another parent before the clock time nextMoveAt, because
@@ -147,10 +163,13 @@ type Table struct {
 	nextMoveAt time.Duration
 	// latestLookups is indexed by the thread ID.
 	latestLookups [latestLookupCount]latestLookup
+	silentLookups [latestLookupCount]silentLookups
 	Selector      Selector
 	replay        closeReplay
-	// unopenedLookupCount is the sum of that field over all regular files so far.
-	unopenedLookupCount uint64
+	starts        startDirectories
+	limit         nodeLimit
+	// fileNodeSalt is the argument of deriveNodeID. It differs after a crash, so that the kernel's old nodes stay unknown.
+	fileNodeSalt uint64
 	// journal is nil unless a supervisor may start a successor.
 	journal *nodeJournal
 	// viewHistories is indexed by a hash of the key, because a view is too short-lived to learn.
@@ -160,7 +179,7 @@ type Table struct {
 // NewTable returns a table that has only the permanent nodes.
 func NewTable(trees Trees) *Table {
 	t := &Table{
-		trees: trees, lastID: rand.Uint64()>>2 | 1<<32,
+		trees: trees, lastID: rand.Uint64()>>2 | 1<<32, fileNodeSalt: rand.Uint64(),
 		files: make(map[uint64]*OpenFile), directoryNodes: make(map[uint64]*Node),
 	}
 	t.Selector = Selector{table: t, appendNodes: make(map[uint64]*Node)}
@@ -249,6 +268,7 @@ func (n *Node) attach(parent *Node, name string) {
 	n.parent, n.lastParent, n.name, parent.children[name] = parent, parent.Directory, name, n
 	if n.Directory != nil && !n.isAncestorOf(parent) {
 		n.Directory.lastParent = parent
+		parent.Directory.hasSubdirectories = parent.Directory.hasSubdirectories || n.isInVolume
 	}
 }
 
@@ -311,6 +331,9 @@ func (t *Table) OfferMovedDirectory(n *Node, at *Location) {
 	}
 	// The kernel would fail the lookup of an ancestor with ELOOP.
 	if t.nodes[n.ID] == n && !n.isAncestorOf(at.Parent) {
+		if n.Directory.lastParent != at.Parent {
+			t.starts.noteMove(n, at.Parent)
+		}
 		n.Directory.isMoving = n.Directory.isMoving || n.Directory.lastParent != at.Parent
 		n.Directory.isReplacingEntry = n.Directory.isMoving && named != nil && named.FileID == n.FileID
 		n.detach()
@@ -372,6 +395,7 @@ func (t *Table) addLookup(threadID uint32, at *Location, found *fstree.Entry, is
 	} else if n != named {
 		n.detach()
 		n.attach(parent, name)
+		t.journal.recordChange(t, n)
 	}
 	t.Selector.recordChoice(threadID, named, n, found, &choice)
 	n.lookupCount++
@@ -386,8 +410,11 @@ func (t *Table) addLookup(threadID uint32, at *Location, found *fstree.Entry, is
 
 // addNamedNode gives the new node n an ID and the name at. It requires t.mutex.
 func (t *Table) addNamedNode(n *Node, at *Location) {
-	t.lastID++
-	n.ID = t.lastID
+	n.ID = deriveNodeID(t.fileNodeSalt, n.FileID)
+	if named := at.Parent.children[at.Name]; !n.isVolumeFile() || t.nodes[n.ID] != nil || named != nil && named.FileID == n.FileID {
+		t.lastID++
+		n.ID = t.lastID
+	}
 	if isView := !n.isInVolume && n.Tree != t.trees.Views; isView && n.History != nil {
 		n.History = &t.viewHistories[xxh3.HashString(n.Key)%viewHistoryCount]
 	}
@@ -407,6 +434,7 @@ func (t *Table) addNamedNode(n *Node, at *Location) {
 // addNode requires t.mutex.
 func (t *Table) addNode(n *Node) {
 	t.nodes[n.ID] = n
+	t.limit.noteAddition(len(t.nodes))
 	if n.IsVolumeDirectory() {
 		t.directoryNodes[n.FileID] = n
 	}
@@ -421,6 +449,12 @@ func (t *Table) Forget(id, count uint64) {
 		if n.lookupCount == 0 {
 			n.detach()
 			delete(t.nodes, id)
+			if n.isVolumeFile() {
+				t.journal.recordNode(t, n)
+			} else if n.IsVolumeDirectory() {
+				n.Directory.openCount, n.Directory.remainingScanCount = 0, 0
+				t.starts.update(n)
+			}
 			t.replay.removeDisplaced(n)
 			if t.directoryNodes[n.FileID] == n {
 				delete(t.directoryNodes, n.FileID)

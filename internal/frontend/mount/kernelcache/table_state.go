@@ -49,6 +49,7 @@ func (t *Table) Code(stateCodec StateCodec) {
 	})
 	if s.IsExtended {
 		t.Selector.redirections.code(c)
+		codec.Fixed64(c, &t.fileNodeSalt)
 	}
 	if c.IsDecoding() && !c.HasFailed() {
 		s.finishTable(t)
@@ -191,5 +192,11 @@ func (s *tableCoder) finishTable(t *Table) {
 			}
 		}
 		t.Selector.indexNode(n)
+		if n.IsVolumeDirectory() {
+			t.starts.addInherited(n)
+			if parent := n.Directory.lastParent; parent != nil && parent.Directory != nil {
+				parent.Directory.hasSubdirectories = true
+			}
+		}
 	}
 }

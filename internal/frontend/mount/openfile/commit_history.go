@@ -10,13 +10,8 @@ import (
 const (
 	// MinRemoteCommitTime is the shortest round trip between distant sites.
 	MinRemoteCommitTime = 20 * time.Millisecond
-	// minLocalCommitTime is the shortest commit of any cluster.
-	minLocalCommitTime = time.Millisecond
-	// maxSchedulingDelay is how long a busy host may keep a writer between its last write and its close. If commits are
-	// fast, such delays often contain whole commits of others, and refusing them all would fail ordinary concurrent writers.
-	maxSchedulingDelay = 250 * time.Millisecond
-	// raceRetention is how long a file counts as one whose writers do not order their rewrites.
-	raceRetention = 10 * time.Second
+	// maxLocalBound limits getMinCommitTime in a cluster that is not known to be distant.
+	maxLocalBound = time.Millisecond
 	// minSampleCount is the number of commits from which the shortest one shows that the sites are distant, and not just busy.
 	minSampleCount = 16
 )
@@ -35,8 +30,6 @@ type fileHistory struct {
 	// version is that of the mount's latest rewrite, and changedAt the time of its last change.
 	version   object.Timestamp
 	changedAt time.Duration
-	// raceExpiresAt follows a replacement by another writer during the commit of a rewrite.
-	raceExpiresAt time.Duration
 }
 
 // RecordCommit takes the duration of a successful commit.
@@ -71,21 +64,16 @@ func (h *CommitHistory) isWrittenBefore(fileID uint64, version object.Timestamp,
 	return f.fileID == fileID && f.version == version && f.changedAt < changedAt
 }
 
-// overlapLimits has the values of Ordering.age and Ordering.idleTime below which the commits of others are concurrent.
-type overlapLimits struct{ age, idleTime time.Duration }
-
-// getLimits errs toward refusing while it has few samples.
-func (h *CommitHistory) getLimits(now time.Duration, fileID uint64) overlapLimits {
+// getMinCommitTime returns a lower bound for the duration of another writer's commit. A shorter
+// interval cannot contain one, so that commit overlaps the call at its start or at its end.
+func (h *CommitHistory) getMinCommitTime() time.Duration {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	limits, isFast := overlapLimits{minLocalCommitTime, MinRemoteCommitTime}, h.count > 0 && h.shortest < MinRemoteCommitTime
-	if !isFast && h.count >= minSampleCount {
-		limits.age = MinRemoteCommitTime
+	switch {
+	case h.count == 0:
+		return 0
+	case h.count >= minSampleCount && h.shortest >= MinRemoteCommitTime:
+		return MinRemoteCommitTime
 	}
-	if f := h.getEntry(fileID); f.fileID == fileID && now < f.raceExpiresAt {
-		limits.idleTime = MaxOverlapTime
-	} else if isFast {
-		limits.idleTime = maxSchedulingDelay
-	}
-	return limits
+	return min(maxLocalBound, h.shortest/2)
 }

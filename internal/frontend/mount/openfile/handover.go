@@ -9,7 +9,7 @@ import (
 // The encodings of this file are part of the mount's handover format. isExtended is false for format 1.
 
 // Code encodes r without its Base, and with it firstChangeAt. Format 1 has no time of the latest change, so a
-// decoded rewrite takes the truncation's. Its commit is then refused wherever the original's would be.
+// decoded rewrite takes the truncation's. If it has been written, it counts as paused, so that this time orders nothing.
 func (r *Rewrite) Code(c *codec.Coder, isExtended bool, firstChangeAt *time.Duration) {
 	// The previous release reads writtenSize as the wall time of the truncation, so it refuses to erase any change
 	// in place. Its wall time, read as writtenSize, delays a publication by one window.
@@ -21,7 +21,7 @@ func (r *Rewrite) Code(c *codec.Coder, isExtended bool, firstChangeAt *time.Dura
 		codec.Int(c, &r.changedAt)
 		codec.Bool(c, &r.IsOrderedFirst)
 	} else if c.IsDecoding() {
-		r.changedAt = r.truncatedAt
+		r.changedAt, r.hasPaused = r.truncatedAt, r.hasPaused || r.window.writeCount > 0
 	}
 }
 

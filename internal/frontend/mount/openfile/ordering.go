@@ -7,11 +7,11 @@ import (
 )
 
 // Others may have changed a file between the truncation and the commit of a rewrite. The fields of
-// the current record say what they did, and decide the content. Times only decide whether a
-// commit that would erase their changes is refused.
+// the current record say what they did. As on a local disk, the content that was written last stays.
 //
-// Content that was written is never acknowledged without being applied. Two sites cannot tell which of
-// two writes came last, so the content that was dropped might be the later one.
+// Writers that share a monotonic clock know that order. Others can only prove, in log time, that the
+// other write came first. If the order is unknown and a whole commit of the other writer may lie between
+// the rewrite's last change and its close, the rewrite is refused.
 
 // Action is the next step of the commit of a rewrite.
 type Action uint8
@@ -23,7 +23,7 @@ const (
 	// KeepAppends commits the rewrite's content, followed by the bytes that Rewrite.FindAppends has found.
 	// It is valid only on the version that was examined.
 	KeepAppends
-	// KeepContent commits only attributes. The rewrite is a mere truncation, and precedes the current content.
+	// KeepContent commits only attributes. The rewrite precedes the current content, which does not depend on it.
 	KeepContent
 	// AwaitBarrier commits a transaction without changes, calls Ordering.RecordBarrier, and reads the record again.
 	AwaitBarrier
@@ -33,14 +33,19 @@ const (
 
 // Ordering is the state of one commit of a rewrite, which may take several attempts.
 type Ordering struct {
-	rewrite   *Rewrite
-	commits   *CommitHistory
-	size      int64
-	startedAt time.Duration
+	rewrite *Rewrite
+	commits *CommitHistory
+	size    int64
+	// clockID names the clock of all times, or is zero.
+	clockID uint64
+	// minCommitTime is a lower bound for the duration of another writer's commit.
+	minCommitTime time.Duration
 	// age and idleTime run from the truncation and from the latest change to the start of the commit.
 	age, idleTime time.Duration
 	// firstVersion is the record's version at the first attempt. Later ones are concurrent with the commit.
 	firstVersion object.Timestamp
+	// firstWriteVersion is getWriteVersion of that record.
+	firstWriteVersion object.Timestamp
 	// hasLaterChange says that firstVersion has a change in place that may follow the truncation.
 	hasLaterChange bool
 	// changeVersion is zero until RecordBarrier. A transaction that was acknowledged before the rewrite's
@@ -48,13 +53,22 @@ type Ordering struct {
 	changeVersion object.Timestamp
 }
 
-// StartCommit begins the commit of a content of size bytes.
-func (r *Rewrite) StartCommit(now time.Duration, size int64, commits *CommitHistory) Ordering {
-	return Ordering{rewrite: r, commits: commits, size: size, startedAt: now, age: now - r.truncatedAt, idleTime: now - r.changedAt}
+// StartCommit begins the commit of a content of size bytes. clockID names the clock of now, or is zero.
+func (r *Rewrite) StartCommit(now time.Duration, clockID uint64, size int64, commits *CommitHistory) Ordering {
+	return Ordering{
+		rewrite: r, commits: commits, size: size, clockID: clockID, minCommitTime: commits.getMinCommitTime(),
+		age: now - r.truncatedAt, idleTime: now - r.changedAt,
+	}
 }
 
-// GetIdleTime returns the time from the rewrite's latest change to the start of its commit.
-func (o *Ordering) GetIdleTime() time.Duration { return o.idleTime }
+// GetWriteTime describes the latest change for a commit that starts now.
+func (r *Rewrite) GetWriteTime(now time.Duration, clockID uint64) object.WriteTime {
+	if r.hasSeek || r.hasPaused || clockID == 0 {
+		// No single time describes such a content, and an earlier writer's bytes would show in its holes.
+		return object.WriteTime{Age: now - r.changedAt}
+	}
+	return object.WriteTime{Age: now - r.changedAt, ClockID: clockID, ClockTime: r.changedAt}
+}
 
 // FinishCommit follows a commit that has given the file the rewrite's content, and no other bytes, at version.
 func (r *Rewrite) FinishCommit(commits *CommitHistory, fileID uint64, version object.Timestamp) {
@@ -68,7 +82,7 @@ func (r *Rewrite) FinishCommit(commits *CommitHistory, fileID uint64, version ob
 // RecordBarrier takes the version of a transaction that has just been acknowledged. The log time of every
 // site had passed that version at least half a round trip ago.
 func (o *Ordering) RecordBarrier(now time.Duration, version object.Timestamp) {
-	o.changeVersion = version.Add(o.rewrite.changedAt - now + MinRemoteCommitTime/2)
+	o.changeVersion = version.Add(o.rewrite.changedAt - now + o.minCommitTime/2)
 }
 
 // Decide returns the step for current, which is the latest version of the file.
@@ -76,9 +90,7 @@ func (o *Ordering) Decide(current *object.Info) Action {
 	r := o.rewrite
 	isFirst := o.firstVersion == 0
 	if isFirst {
-		o.firstVersion = current.Version
-	} else if current.Generation > o.firstVersion {
-		o.commits.updateFile(current.FileID, func(f *fileHistory) { f.raceExpiresAt = o.startedAt + raceRetention })
+		o.firstVersion, o.firstWriteVersion = current.Version, getWriteVersion(current)
 	}
 	_, hasOnlyAppends := r.FindAppends(current)
 	history, _ := current.GetContentHistory()
@@ -87,61 +99,97 @@ func (o *Ordering) Decide(current *object.Info) Action {
 	} else if action, isDecided := o.orderTruncation(current); isDecided {
 		return action
 	}
-	if r.IsOrderedFirst || r.hasPaused || o.idleTime > MaxOverlapTime {
+	version, order := o.compareWrites(current)
+	isWrittenFirst := order == otherFirst && version == history.ChangeVersion
+	switch {
+	case r.IsOrderedFirst || r.hasPaused:
+		return Refuse
+	case order == otherLast && version == current.Generation:
+		return KeepContent
+	case o.idleTime > MaxOverlapTime && !isWrittenFirst:
 		return Refuse
 	}
-	limits := o.commits.getLimits(o.startedAt, current.FileID)
 	if o.erasesRangeOf(current, &history) {
 		if o.age > MaxOverlapTime {
 			return Refuse
 		}
 		mayHaveAppends := !r.isReplacedBy(current) && history.UnknownThrough > r.Base.Version && current.Size > r.Base.Size
-		o.hasLaterChange = o.hasLaterChange || mayHaveAppends || isFirst && o.age >= limits.age
+		o.hasLaterChange = o.hasLaterChange || mayHaveAppends || isFirst && o.age >= o.minCommitTime
 	}
 	switch {
-	case !o.hasLaterChange && o.idleTime < limits.idleTime:
-		return Replace
-	case current.Generation > o.firstVersion:
-		// A replacement that is concurrent with this commit has already erased the earlier changes.
-		return Replace
-	case !o.hasLaterChange && o.commits.isWrittenBefore(current.FileID, history.ChangeVersion, r.changedAt):
+	case o.hasLaterChange:
+		return Refuse
+	case o.changeVersion == 0 && (isWrittenFirst || o.idleTime < o.minCommitTime):
 		return Replace
 	case o.changeVersion == 0:
 		return AwaitBarrier
-	case o.hasLaterChange || getWriteVersion(current) > o.changeVersion:
+	case o.firstWriteVersion > o.changeVersion:
+		return Refuse
+	case current.Generation <= o.firstVersion && getWriteVersion(current) > o.changeVersion:
+		// Only a replacement that is concurrent with this commit may be erased.
 		return Refuse
 	}
 	return Replace
 }
 
-// orderTruncation is Decide for a rewrite without content, if that is known to follow current or can precede it.
+// writeOrder relates the last write of another writer to the rewrite's latest change.
+type writeOrder uint8
+
+const (
+	unknownOrder writeOrder = iota
+	otherFirst
+	otherLast
+)
+
+// compareWrites returns the version of another writer that set every byte without reading any, and the
+// order of its last write as far as a shared clock or the mount's own history tells it.
+func (o *Ordering) compareWrites(current *object.Info) (object.Timestamp, writeOrder) {
+	r := o.rewrite
+	version, written := current.GetIndependentWrite()
+	if version > r.Base.Version && o.clockID != 0 && written.ClockID == o.clockID {
+		if written.ClockTime > r.changedAt {
+			return version, otherLast
+		}
+		return version, otherFirst
+	}
+	// Until an upgrade is finalized, no record has a WriteTime.
+	if history, _ := current.GetContentHistory(); o.commits.isWrittenBefore(current.FileID, history.ChangeVersion, r.changedAt) {
+		return history.ChangeVersion, otherFirst
+	}
+	return version, unknownOrder
+}
+
+// orderTruncation is Decide for a rewrite without content that meets an empty file or an independent write.
 func (o *Ordering) orderTruncation(current *object.Info) (_ Action, isDecided bool) {
 	r := o.rewrite
 	history, _ := current.GetContentHistory()
-	version, writeAge := current.GetIndependentWrite()
+	version, written := current.GetIndependentWrite()
 	if o.size > 0 {
 		return 0, false
 	} else if current.Size == 0 || version <= r.Base.Version {
 		return KeepContent, current.Size == 0 || r.Base.Size == 0
 	}
+	_, order := o.compareWrites(current)
+	if order == otherLast || order == unknownOrder && version > o.firstVersion {
+		// That version is the same if the truncation came just before it.
+		return KeepContent, true
+	}
 	// A version that the first attempt has seen was sent before the commit started.
-	isWrittenFirst := version <= o.firstVersion && writeAge > o.age || version.Add(-writeAge) <= o.changeVersion ||
-		o.commits.isWrittenBefore(current.FileID, version, r.truncatedAt)
+	isWrittenFirst := order == otherFirst || written.Age > o.age || version.Add(-written.Age) <= o.changeVersion
 	switch {
-	case isWrittenFirst && !r.IsOrderedFirst:
+	case isWrittenFirst || o.age < o.minCommitTime && !r.IsOrderedFirst:
 		return Replace, version == history.ChangeVersion
-	case writeAge > MinRemoteCommitTime && o.changeVersion == 0 && !r.IsOrderedFirst:
+	case o.changeVersion == 0:
 		return AwaitBarrier, true
 	}
-	// That version is the same if the truncation came just before it.
-	return KeepContent, true
+	return Refuse, true
 }
 
 // getWriteVersion returns an upper bound for the log time at which the last byte of current was written.
 func getWriteVersion(current *object.Info) object.Timestamp {
 	history, _ := current.GetContentHistory()
-	if version, writeAge := current.GetIndependentWrite(); version == history.ChangeVersion {
-		return version.Add(-writeAge)
+	if version, written := current.GetIndependentWrite(); version == history.ChangeVersion {
+		return version.Add(-written.Age)
 	}
 	return history.ChangeVersion
 }

@@ -27,7 +27,11 @@ type scenario struct {
 	// otherWriteAt, unless zero, is when the bytes of the next put were written.
 	otherWriteAt time.Duration
 	commits      CommitHistory
+	// otherClockID names the clock of the other writers. That of the rewrite is ownClockID.
+	otherClockID uint64
 }
+
+const ownClockID = 7
 
 func (*scenario) OwnsKey(string) bool                           { return true }
 func (s *scenario) GetRecord(string) *object.Record             { return s.record }
@@ -48,7 +52,7 @@ func (s *scenario) commitForOther(mutation object.Mutation) {
 
 // runStep takes "truncate", "write DATA", "seek DATA", "wait DURATION", "fast", "lock", "start" and "finish" for
 // the rewrite, and "put", "update", "append" and "patch" with their data, "chmod" and "move" for others. "local" is a
-// put on the same mount, and "buffer" the last write of a later put.
+// put on the same mount, "buffer" the last write of a later put, and "host" moves the others to the rewrite's host.
 func (s *scenario) runStep(step string) {
 	verb, argument, _ := strings.Cut(step, " ")
 	value, length := object.NewInlineValue([]byte(argument)), int64(len(argument))
@@ -71,23 +75,27 @@ func (s *scenario) runStep(step string) {
 		duration, _ := time.ParseDuration(argument)
 		s.now += duration
 	case "fast":
-		s.commits.RecordCommit(minLocalCommitTime)
+		s.commits.RecordCommit(time.Millisecond)
+	case "host":
+		s.otherClockID = ownClockID
 	case "finish":
 		s.finishCommit()
 	case "lock":
 		s.rewrite.IsOrderedFirst = true
 	case "start":
 		// The steps that follow are concurrent with the commit.
-		s.ordering = new(s.rewrite.StartCommit(s.now, s.size, &s.commits))
+		s.ordering = new(s.rewrite.StartCommit(s.now, ownClockID, s.size, &s.commits))
 		s.ordering.Decide(&s.record.Info)
 	case "put", "patch":
 		mutation := object.Mutation{Kind: map[string]object.MutationKind{"put": object.Put, "patch": object.Patch}[verb], Value: value}
-		mutation.MarkUnconditional(s.now - cmp.Or(s.otherWriteAt, s.now))
+		s.now += time.Microsecond
+		writtenAt := cmp.Or(s.otherWriteAt, s.now)
+		mutation.MarkUnconditional(object.WriteTime{Age: s.now - writtenAt, ClockID: s.otherClockID, ClockTime: writtenAt})
 		s.otherWriteAt = 0
 		s.commitForOther(mutation)
 	case "buffer":
-		s.otherWriteAt = s.now
-		s.now += time.Microsecond
+		s.otherWriteAt = s.now + time.Microsecond
+		s.now += 2 * time.Microsecond
 	case "local":
 		other := NewRewrite(cmp.Or(s.otherWriteAt, s.now), object.Info{})
 		s.runStep("put " + argument)
@@ -113,7 +121,7 @@ func (s *scenario) runStep(step string) {
 // finishCommit returns the final action.
 func (s *scenario) finishCommit() Action {
 	if s.ordering == nil {
-		s.ordering = new(s.rewrite.StartCommit(s.now, s.size, &s.commits))
+		s.ordering = new(s.rewrite.StartCommit(s.now, ownClockID, s.size, &s.commits))
 	}
 	action := s.ordering.Decide(&s.record.Info)
 	if action == AwaitBarrier {
@@ -126,7 +134,7 @@ func (s *scenario) finishCommit() Action {
 }
 
 func runScript(clusterVersion protocol.Version, script string) *scenario {
-	s := &scenario{clusterVersion: clusterVersion, now: time.Hour}
+	s := &scenario{clusterVersion: clusterVersion, now: time.Hour, otherClockID: ownClockID + 1}
 	for range minSampleCount {
 		s.commits.RecordCommit(commitTime)
 	}
@@ -155,16 +163,17 @@ func TestOrderingOfScriptedRewrites(t *testing.T) {
 		{"put old; truncate; wait 1001ms; write new; start; patch x", Refuse, Refuse},
 
 		{"put old; truncate; write first; put later", Refuse, Refuse},
-		{"fast; put old; truncate; write first; put later", Replace, Replace},
+		{"fast; put old; truncate; write first; put later", Refuse, Refuse},
 		{"fast; put old; truncate; write first; put later; wait 250ms", Refuse, Refuse},
-		{"put old; truncate; write a; start; put b; finish; truncate; write first; put later", Replace, Replace},
+		{"put old; truncate; write a; start; put b; finish; truncate; write first; put later", Refuse, Refuse},
 		{"put old; truncate; write a; start; put b; finish; wait 10s; truncate; write first; put later", Refuse, Refuse},
 		{"put old; buffer; truncate; write later; put first", Refuse, Refuse},
 		{"put old; buffer; wait 20ms; truncate; write later; put first", Replace, Refuse},
 		{"put old; buffer; truncate; write later; local first", Replace, Replace},
 		{"put old; truncate; write first; local later", Refuse, Refuse},
 		{"put old; truncate; write first; put", Refuse, Refuse},
-		{"put old; truncate; write first; put later; start; put latest", Replace, Replace},
+		{"put old; truncate; write first; put later; start; put latest", Refuse, Refuse},
+		{"put old; truncate; put first; write later; wait 20ms; start; put latest", Replace, Replace},
 		{"put old; truncate; write first; start; put concurrent", Replace, Replace},
 		{"put old; truncate; write first; wait 1001ms; start; put later", Refuse, Refuse},
 		{"put old; truncate; put first; write later", Replace, Replace},
@@ -178,23 +187,48 @@ func TestOrderingOfScriptedRewrites(t *testing.T) {
 		{"truncate; put other; write x", Replace, Replace},
 		{"truncate; put other; wait 1s; write x", Refuse, Refuse},
 
-		{"put old; truncate; put other; wait 1h", KeepContent, Refuse},
-		{"put old; truncate; put other; patch x; lock", KeepContent, Refuse},
+		{"put old; truncate; put other; wait 1h", Refuse, Refuse},
+		{"host; put old; truncate; put other; patch x; lock", KeepContent, Refuse},
+		{"put old; truncate; put other; patch x; lock", Refuse, Refuse},
+		{"host; put old; buffer; truncate; put first; lock", Replace, Refuse},
+		{"put old; buffer; wait 1s; truncate; put first; lock", Replace, Refuse},
+		{"put old; buffer; truncate; put first; lock", Refuse, Refuse},
 		{"put old; buffer; truncate; local first", Replace, Refuse},
-		{"put old; truncate; local later", KeepContent, Refuse},
+		{"host; put old; truncate; local later", KeepContent, Refuse},
+		{"put old; truncate; local later", Refuse, Refuse},
 		{"put old; buffer; wait 1s; truncate; put first", Replace, Refuse},
 		{"put old; buffer; wait 1s; truncate; put first; append +", Refuse, Refuse},
-		{"put old; truncate; buffer; wait 1s; put later", KeepContent, Refuse},
+		{"host; put old; truncate; buffer; wait 1s; put later", KeepContent, Refuse},
+		{"put old; truncate; buffer; wait 1s; put later", Refuse, Refuse},
 		{"put old; buffer; wait 1s; truncate; put first; wait 1h", Replace, Refuse},
 		{"put; buffer; wait 1s; truncate; put first", Replace, KeepContent},
 		{"put old; truncate; update other", Refuse, Refuse},
-		{"put old; truncate; update other; put blind", KeepContent, Refuse},
+		{"host; put old; truncate; update other; put blind", KeepContent, Refuse},
+		{"put old; truncate; update other; put blind", Refuse, Refuse},
 		{"put old; truncate; patch x", Refuse, Refuse},
-		{"put old; truncate; patch new", KeepContent, Refuse},
-		{"put old; truncate; put blind; update other", KeepContent, Refuse},
+		{"host; put old; truncate; patch new", KeepContent, Refuse},
+		{"put old; truncate; patch new", Refuse, Refuse},
+		{"host; put old; truncate; put blind; update other", KeepContent, Refuse},
+		{"put old; truncate; put blind; update other", Refuse, Refuse},
 		{"put old; truncate; update", KeepContent, KeepContent},
-		{"put; truncate; patch x", KeepContent, KeepContent},
+		{"host; put; truncate; patch x", KeepContent, KeepContent},
+		{"put; truncate; patch x", Refuse, KeepContent},
+		{"put old; buffer; truncate; put first", Refuse, Refuse},
+		{"put old; truncate; start; put concurrent", KeepContent, Replace},
 		{"truncate; update other", KeepContent, KeepContent},
+
+		{"host; put old; truncate; put other; wait 1h", KeepContent, Refuse},
+		{"host; put old; buffer; truncate; put first", Replace, Refuse},
+		{"host; put old; buffer; truncate; put first; append +", Refuse, Refuse},
+		{"host; put old; truncate; write first; put later; wait 1h", KeepContent, Refuse},
+		{"host; put old; truncate; write first; put later; append +", KeepContent, Refuse},
+		{"host; put old; truncate; write first; update later", Refuse, Refuse},
+		{"host; put old; truncate; write first; put later; update latest", Refuse, Refuse},
+		{"host; put old; truncate; write first; patch new", Refuse, Refuse},
+		{"host; put old; truncate; write first; put later; lock", Refuse, Refuse},
+		{"host; put old; buffer; truncate; write later; put first; wait 1h", Replace, Refuse},
+		{"host; put old; truncate; write a; wait 1s; put other; write b", Refuse, Refuse},
+		{"host; truncate; write first; put later", KeepContent, Refuse},
 	} {
 		require.Equal(t, testCase.expected, runScript(protocol.V5, testCase.script).finishCommit(), testCase.script)
 		require.Equal(t, testCase.expectedBefore, runScript(protocol.First, testCase.script).finishCommit(), "before finalization: "+testCase.script)
@@ -242,6 +276,10 @@ func TestRandomRewritesLoseNoLaterChange(t *testing.T) {
 			}
 			steps = append(steps, verb+" "+data)
 		}
+		isSameHost := seed%4 >= 2
+		if isSameHost {
+			steps = append([]string{"host"}, steps...)
+		}
 		script, clusterVersion := strings.Join(steps, "; "), []protocol.Version{protocol.First, protocol.V5}[seed%2]
 		s := runScript(clusterVersion, script)
 		action, isValid := s.finishCommit(), false
@@ -252,7 +290,7 @@ func TestRandomRewritesLoseNoLaterChange(t *testing.T) {
 			content, _ := s.record.Value.GetBytes()
 			isValid = !done.hasOverwrite && string(content[offset:]) == done.appended
 		case KeepContent:
-			isValid = s.size == 0 && (s.rewrite.Base.Size == 0 || done.hasBlindWrite)
+			isValid = s.size == 0 && s.rewrite.Base.Size == 0 || isSameHost && done.hasBlindWrite && done.hasChangeAfterOwnWrite
 		case Replace:
 			isValid = !done.hasChangeAfterOwnWrite && done.hasPut
 		case Refuse:

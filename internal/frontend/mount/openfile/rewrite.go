@@ -60,6 +60,9 @@ func (r *Rewrite) FindAppends(current *object.Info) (offset int64, isFound bool)
 		return 0, false
 	case history.OverwriteVersion <= r.Base.Version:
 		return r.Base.Size, true
+	case r.Base.IsProvisional() && r.Base.Size == current.Size && r.Base.ModifyTime == current.ModifyTime:
+		// The commit of the base has raised its versions.
+		return r.Base.Size, true
 	case r.Base.Size == 0 && history.SizeBeforeAppends == 0:
 		// The move of an empty file keeps no history.
 		return 0, true
@@ -73,6 +76,16 @@ func (r *Rewrite) FindAppends(current *object.Info) (offset int64, isFound bool)
 func (r *Rewrite) IsBaseCurrent(current *object.Info) bool {
 	offset, isFound := r.FindAppends(current)
 	return isFound && offset == current.Size
+}
+
+// FindLaterExpiry returns the TTL of current if that was set after the truncation, which therefore does not clear it.
+func (r *Rewrite) FindLaterExpiry(current *object.Info) (_ object.Expiry, isFound bool) {
+	expiry, hasTTL := current.GetExpiry()
+	// A TTL in the queue of write-behind has no Start until its commit.
+	if truncated, hadTTL := r.Base.GetExpiry(); hadTTL && truncated.Start == 0 && truncated.TTL == expiry.TTL {
+		return object.Expiry{}, false
+	}
+	return expiry, hasTTL && (expiry.Start == 0 || expiry.Start > r.Base.Version)
 }
 
 func (r *Rewrite) isReplacedBy(current *object.Info) bool {

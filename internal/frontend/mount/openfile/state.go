@@ -34,7 +34,7 @@ type Link uint8
 const (
 	// Linked also covers a committed file that the removed area keeps.
 	Linked Link = iota
-	// Temporary was unlinked before its first commit.
+	// Temporary was unlinked before its first commit, or opened with O_TMPFILE.
 	Temporary
 	// Gone was removed, and the removed area does not have it.
 	Gone
@@ -88,6 +88,8 @@ const (
 	CloseInherited
 	// WriteInherited is a write by another process than the opener.
 	WriteInherited
+	// GiveName follows a commit that has given a Temporary file a name, or may have.
+	GiveName
 	// EndWait says that a caller has waited long enough for the writer.
 	EndWait
 )
@@ -109,6 +111,8 @@ func (s State) GetNext(event Event) State {
 	case event == Unlink && s.Phase == Private:
 		// A commit that has started may create the name.
 		s.Phase, s.Link = Sealed, Temporary
+	case event == GiveName && s.Link == Temporary && !s.IsPending():
+		s.Link = Linked
 	case event == LoseFile && s.Link == Linked:
 		s.Link = Gone
 	case event == CloseInherited:

@@ -23,6 +23,7 @@ func TestScriptedStates(t *testing.T) {
 		"failed writes in place":           {[]Event{StartCommit, FinishCommit, DropChanges}, State{}},
 		"a temporary file":                 {[]Event{Unlink}, State{Phase: Sealed, Link: Temporary}},
 		"a large temporary file":           {[]Event{Unlink, StartCommit, FinishCommit, LoseFile}, State{Link: Temporary}},
+		"a linked temporary file":          {[]Event{Unlink, StartCommit, FinishCommit, GiveName}, State{}},
 		"an unlink during the commit":      {[]Event{StartCommit, Unlink}, State{Phase: Sealed}},
 		"a child that only exits":          {[]Event{CloseInherited}, State{Phase: Private, Audience: Descendants}},
 		"a redirected child":               {[]Event{CloseInherited, WriteInherited, CloseInherited}, State{Phase: Private, Audience: Everyone}},
@@ -52,7 +53,8 @@ func TestRandomEventsKeepInvariantsAndOutlastHandover(t *testing.T) {
 				"waiters are woken exactly once":    (next.Phase == Private) == (endCount == 0) && endCount <= 1,
 				"no file becomes pending again":     previous.IsPending() || !next.IsPending(),
 				"dropped changes never commit":      previous.Phase != Failed || next.Phase == Failed,
-				"a started commit keeps its name":   previous.Phase == Private || (previous.Link == Temporary) == (next.Link == Temporary),
+				"a started commit keeps its name":   previous.Phase == Private || (previous.Link == Temporary) == (next.Link == Temporary) || event == GiveName,
+				"only a committed file gets a name": previous.Link != Temporary || next.Link == Temporary || !next.IsPending(),
 				"who has seen a file still sees it": previous.Audience <= next.Audience,
 			} {
 				require.True(t, holds, "seed %d: %s, from %+v by event %d to %+v", seed, invariant, previous, event, next)

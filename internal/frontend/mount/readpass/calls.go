@@ -24,11 +24,6 @@ var (
 
 func isFullSize(length int64) bool { return length > MaxRequestSize-pageSize }
 
-// canContinue reports whether s.Version alone can serve the rest of the call.
-func (s Source) canContinue() bool {
-	return s.Version != nil && HasContent(s.Version) && s.Buffer == nil
-}
-
 // threadRead is a thread's latest request on a descriptor, whose system call may send another.
 type threadRead struct {
 	Source
@@ -36,13 +31,23 @@ type threadRead struct {
 	repliedAt time.Duration
 	// isFullSize says that the request had the largest size that the kernel sends.
 	isTransfer, isFullSize bool
+	// isFromPages says that the request has filled the page cache.
+	isFromPages bool
+	// isRestored says that a crashed worker has begun the call. It may not have sent its reply to the request at restoredStart.
+	isRestored    bool
+	restoredStart int64
+}
+
+// canContinue reports whether t.Version alone can serve the rest of the call.
+func (t *threadRead) canContinue() bool {
+	return t.Version != nil && (HasContent(t.Version) || t.isRestored) && t.Buffer == nil
 }
 
 // getPreviousRead returns the zero value unless a request at offset may belong to the same call.
 func (p *Pass) getPreviousRead(threadID uint32, offset int64) threadRead {
 	previous := p.threadReads[threadID]
 	// A transfer may use only a part of the pages that it has read.
-	if offset > 0 && (offset == previous.end || previous.isTransfer && offset < previous.end) {
+	if offset > 0 && (offset == previous.end || previous.isTransfer && offset < previous.end || previous.isRestored && offset == previous.restoredStart) {
 		return previous
 	}
 	return threadRead{}
@@ -51,6 +56,15 @@ func (p *Pass) getPreviousRead(threadID uint32, offset int64) threadRead {
 func (p *Pass) recordThreadRead(r *Read, source Source, length int64) {
 	threadID, isTransfer := r.Caller.GetThreadID(), r.transfer != nil
 	mayContinue := isTransfer && length > 0 || length == r.GetLength() && length >= minSplitLength
+	read := threadRead{
+		Source: source, end: r.Start + length, isTransfer: isTransfer, isFullSize: isFullSize(length),
+		isFromPages: r.IsPageRead, isRestored: r.isFromRestoredCall(source),
+	}
+	// The last request of a call is repeated too, if the worker crashes before its reply.
+	if mayContinue || r.previous.Version != nil {
+		read.repliedAt = clock.Now()
+		p.record.recordCall(threadID, Range{r.Start, read.end}, &read)
+	}
 	if source.Version == nil || !mayContinue {
 		delete(p.threadReads, threadID)
 		return
@@ -58,7 +72,7 @@ func (p *Pass) recordThreadRead(r *Read, source Source, length int64) {
 	if p.threadReads == nil {
 		p.threadReads = make(map[uint32]threadRead)
 	}
-	p.threadReads[threadID] = threadRead{source, r.Start + length, clock.Now(), isTransfer, isFullSize(length)}
+	p.threadReads[threadID] = read
 }
 
 // continuesCall reports whether the system call has started before the request.
@@ -123,7 +137,7 @@ func (r *Read) chooseInCall(current *clientcore.Object) (*clientcore.Object, err
 	switch {
 	case isContinued && previous.canContinue():
 		return previous.Version, nil
-	case isContinued, err != nil && previous.isFullSize && !IsReplacedBy(previous.Version, current):
+	case isContinued, err != nil && previous.isFullSize && r.Start == previous.end && !IsReplacedBy(previous.Version, current):
 		// Either version may be wrong: the former for a new call, and the current one for the same call.
 		return nil, unix.ESTALE
 	}

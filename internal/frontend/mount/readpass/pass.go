@@ -54,7 +54,9 @@ type cursor struct {
 	version *clientcore.Object
 	// firstOffset is that of the first read, and end the offset after the latest, or zero.
 	firstOffset, end int64
-	lastReadAt       time.Duration
+	// lastStart is the offset of the latest read.
+	lastStart  int64
+	lastReadAt time.Duration
 	// isActive is false once the pass has found the end of the file, or a lock call has ended it.
 	isActive bool
 	// isFromPages says that the latest read went to the page cache.
@@ -63,6 +65,8 @@ type cursor struct {
 	isFromBuffer bool
 	// kernelSize is that of the latest transferRead.
 	kernelSize int64
+	// callStart and displacement are those of the latest transferRead, or zero.
+	callStart, displacement int64
 	// outdatedSize is an offset at which no read of this pass may end, or zero.
 	outdatedSize int64
 }
@@ -100,7 +104,7 @@ func (c *cursor) advance(version *clientcore.Object, offset, length int64) {
 	}
 	c.end, c.isActive = offset+length, length > 0
 	if c.isActive {
-		c.lastReadAt = clock.Now()
+		c.lastStart, c.lastReadAt = offset, clock.Now()
 	}
 }
 

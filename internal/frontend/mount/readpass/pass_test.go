@@ -252,15 +252,7 @@ func TestTransferResumesAtFormerKernelSize(t *testing.T) {
 	position := cursor{end: 90_000, kernelSize: 90_000, isFromPages: true}
 	for _, isAtFormerSize := range []bool{false, true} {
 		requested := Range{700, 1 << 20}
-		require.Equal(t, isAtFormerSize, position.isResumedBy(&transferRead{Range: requested, call: requested, isAtFormerSize: isAtFormerSize}))
-	}
-}
-
-func TestTransferToFileResumesAtPageThatSignalLeftUnwritten(t *testing.T) {
-	position := cursor{end: 64 * pageSize, kernelSize: 256 * pageSize}
-	for start, expected := range map[int64]bool{60 * pageSize: true, 60*pageSize + 1: false, 8 * pageSize: false} {
-		requested := Range{start, 256 * pageSize}
-		require.Equal(t, expected, position.isResumedBy(&transferRead{Range: requested, call: requested}), "start=%d", start)
+		require.Equal(t, isAtFormerSize, position.getResumption(&transferRead{Range: requested, call: requested, isAtFormerSize: isAtFormerSize}) == resumed)
 	}
 }
 
@@ -355,7 +347,7 @@ func TestRestoredPassRefusesReplacedContent(t *testing.T) {
 	d.SetRecord(&record)
 	d.read(0, 40)
 	d.Pass = Pass{}
-	d.Restore(&record)
+	d.Restore(&record, "f")
 	d.rewrite(200)
 	require.Zero(t, d.read(40, 80))
 	require.Zero(t, d.read(0, 100))

@@ -69,7 +69,10 @@ func (r *Read) Begin(p *Pass) error {
 	mayTransfer := r.HasDirectFlag || p.transfers.hasCursors()
 	p.mutex.Unlock()
 	if mayTransfer {
-		r.detectTransfer()
+		// The kernel would turn the error of a later request of a read into a short count.
+		if err := r.detectTransfer(); err != nil && (r.previous.Version == nil || r.previous.isTransfer) {
+			return err
+		}
 	}
 	if isRefused && r.transfer == nil {
 		return unix.ESTALE
@@ -84,7 +87,9 @@ func (r *Read) Choose(current *clientcore.Object) (*clientcore.Object, error) {
 		return version, err
 	}
 	if r.transfer == nil && r.mayBeHiddenTransfer(current) {
-		r.detectTransfer()
+		if err := r.detectTransfer(); err != nil {
+			return nil, err
+		}
 	}
 	if r.transfer != nil {
 		return r.chooseForTransfer(current)
@@ -206,8 +211,11 @@ func (r *Read) Finish(source Source, length int64) {
 	p.mutex.Lock()
 	defer p.unlockAndRecord()
 	p.recordThreadRead(r, source, length)
+	if p.record != nil {
+		p.record.crashCount = 0
+	}
 	switch {
-	case source.Version == nil || r.IsPageRead:
+	case source.Version == nil || r.IsPageRead || r.isFromRestoredCall(source):
 	case r.transfer != nil:
 		p.finishTransfer(r.transfer, source, length)
 	default:

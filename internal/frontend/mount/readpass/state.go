@@ -19,6 +19,10 @@ type Record struct {
 	outdatedSize int64
 	// oldestCallVersion is the oldest version that a system call may still be reading, or zero.
 	oldestCallVersion clientcore.Version
+	calls             [maxRecordedCalls]recordedCall
+	callCount         int
+	// crashCount counts the crashes since the latest read.
+	crashCount int
 }
 
 // SetRecord makes p keep record, which may be nil, current.
@@ -26,6 +30,12 @@ func (p *Pass) SetRecord(record *Record) {
 	p.mutex.Lock()
 	defer p.unlockAndRecord()
 	p.record = record
+	if record != nil {
+		record.callCount, record.crashCount = 0, 0
+	}
+	for threadID, read := range p.threadReads {
+		record.recordCall(threadID, Range{read.end, read.end}, &read)
+	}
 }
 
 func (p *Pass) updateRecord() {
@@ -57,9 +67,11 @@ func (p *Pass) updateRecord() {
 	record.content, record.sizeCount, record.outdatedSize, record.oldestCallVersion = content, count, p.outdatedSize, oldest
 }
 
-// Restore continues the record of a worker that has crashed. p must be new.
-func (p *Pass) Restore(record *Record) {
+// Restore continues the record of a worker that has crashed, for the file at key. p must be new.
+func (p *Pass) Restore(record *Record, key string) {
 	p.record, p.hasStat, p.lostCallVersion = record, true, record.oldestCallVersion
+	record.crashCount++
+	p.restoreCalls(key)
 	for _, shown := range record.sizes[:record.sizeCount] {
 		p.sizes.add(shownSize{content: shown.content, size: shown.size})
 	}
@@ -82,7 +94,7 @@ func (p *Pass) Code(g *codec.Graph, isExtended bool) {
 		p.setOutdatedSize(&p.cursor)
 		t.visitCursors(p.setOutdatedSize)
 	}
-	p.codeCursor(g)
+	p.codeCursor(g, isExtended)
 	// The write buffer of a read may have been discarded.
 	maps.DeleteFunc(p.threadReads, func(_ uint32, read threadRead) bool { return read.Buffer != nil })
 	codec.Map(c, &p.threadReads, func(threadID *uint32, read *threadRead) {
@@ -97,7 +109,7 @@ func (p *Pass) Code(g *codec.Graph, isExtended bool) {
 		codec.Map(c, cursors, func(output *Output, position *cursor) {
 			codec.Uint(c, &output.Inode)
 			codec.Bool(c, &output.IsSocket)
-			position.codeCursor(g)
+			position.codeCursor(g, isExtended)
 		})
 	}
 	latest := &p.sizes.latest
@@ -135,26 +147,29 @@ func (p *Pass) codeExtension(g *codec.Graph) {
 	c, hidden := g.Coder, &p.transfers.hidden
 	codec.Uint(c, &p.lastThreadID)
 	codec.Bool(c, &p.hasFoundEnd)
-	codec.Int(c, &hidden.maxEnd)
+	codec.Each(c, codec.Int, &hidden.firstOffset, &hidden.maxEnd)
 	codec.Int(c, &hidden.passCount)
 	codec.Reference(g, &hidden.replaced, func(replaced *replacedReads) {
-		replaced.codeCursor(g)
+		replaced.codeCursor(g, true)
 		requireVersion(c, replaced.version)
 		codec.Int(c, &replaced.maxEnd)
 		codec.Bool(c, &replaced.hasSeveralPasses)
 	})
 	codec.Reference(g, &p.transfers.shared, func(shared *sharedPages) {
-		shared.codeCursor(g)
+		shared.codeCursor(g, true)
 		requireVersion(c, shared.version)
-		codec.Bool(c, &shared.isAmbiguous)
+		codec.Each(c, codec.Bool, &shared.isAmbiguous, &shared.isUnused)
 	})
 }
 
-func (c *cursor) codeCursor(g *codec.Graph) {
+func (c *cursor) codeCursor(g *codec.Graph, isExtended bool) {
 	CodeVersion(g, &c.version)
 	codec.Each(g.Coder, codec.Int, &c.firstOffset, &c.end, &c.kernelSize, &c.outdatedSize)
 	codec.Int(g.Coder, &c.lastReadAt)
 	codec.Each(g.Coder, codec.Bool, &c.isActive, &c.isFromPages, &c.isFromBuffer)
+	if isExtended {
+		codec.Each(g.Coder, codec.Int, &c.lastStart, &c.callStart, &c.displacement)
+	}
 }
 
 func requireVersion(c *codec.Coder, version *clientcore.Object) {

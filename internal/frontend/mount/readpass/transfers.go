@@ -1,6 +1,7 @@
 package readpass
 
 import (
+	"errors"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -13,9 +14,6 @@ import (
 // until maxCursorCount others have started.
 const maxCursorCount, cursorLifetime = 4096, time.Minute
 
-// maxUnsentLength is the most that the kernel reads for one write to a socket.
-var maxUnsentLength = 16 * pageSize
-
 // Output identifies the destination of a transfer.
 type Output struct {
 	Inode    uint64
@@ -25,6 +23,8 @@ type Output struct {
 // Transfer is a call of sendfile, splice or copy_file_range.
 type Transfer struct {
 	Output Output
+	// GetDestination inspects the caller. It is nil unless the output is a regular file.
+	GetDestination func() (Destination, error)
 	// Length is the most that the call may transfer.
 	Length int64
 	// KernelSize, unless zero, is the cached size at which the kernel will end the call.
@@ -38,7 +38,11 @@ type transferRead struct {
 	Range
 	Transfer
 	// call is the range of the whole system call.
-	call                       Range
+	call Range
+	// callStart is call.Start, but exact for a later request too.
+	callStart int64
+	// Destination is nil unless the output is a regular file.
+	Destination                *Destination
 	isPageRead, isAtFormerSize bool
 }
 
@@ -114,11 +118,16 @@ func (t *transferState) getUnattributedCursors() (cursors []*cursor) {
 	return cursors
 }
 
-// detectTransfer takes a caller that cannot be inspected for an ordinary reader.
-func (r *Read) detectTransfer() {
-	if transfer, err := r.Caller.GetTransfer(); err == nil && transfer != nil {
+// detectTransfer takes a caller that may not be traced for an ordinary reader. It returns EBUSY if the inspection has timed out.
+func (r *Read) detectTransfer() error {
+	transfer, err := r.Caller.GetTransfer()
+	if errors.Is(err, unix.EBUSY) {
+		return err
+	}
+	if err == nil && transfer != nil {
 		r.SetTransfer(transfer)
 	}
+	return nil
 }
 
 // SetTransfer records that the request belongs to transfer.
@@ -134,6 +143,7 @@ func (r *Read) SetTransfer(transfer *Transfer) {
 		}
 	}
 	read.call.End = read.call.Start + int64(min(uint64(transfer.Length), clientcore.MaxObjectSize))
+	read.callStart = read.call.Start
 	read.Start, read.End = max(r.Start, read.call.Start), min(r.End, read.call.End)
 	r.transfer = read
 }
@@ -146,31 +156,34 @@ func (r *Read) GetTransfer() *Transfer {
 	return &r.transfer.Transfer
 }
 
-// isResumedBy reports whether read continues c. The kernel discards what a full socket
-// does not take and the pages that a signal keeps it from writing to a file. It also reads more pages than a pipe takes.
-func (c *cursor) isResumedBy(read *transferRead) bool {
-	if read.Start <= c.firstOffset || read.Start > c.end {
-		return false
-	}
-	isInLastRead := c.end-read.Start <= maxUnsentLength
-	isUnsent := read.Output.IsSocket && (c.isFromPages || isInLastRead) || isInLastRead && read.Start%pageSize == 0
-	isAtLimit := read.Start == c.kernelSize || c.isFromPages && (read.Start%pageSize == 0 || read.isAtFormerSize)
-	return read.Start == c.end || read.call.End >= c.end && (isUnsent || isAtLimit)
-}
-
 // findPosition returns the pass that the request continues, or else that of the descriptor's latest read.
 func (r *Read) findPosition(current *clientcore.Object) cursor {
 	p, read := r.pass, r.transfer
 	position := p.transfers.getCursor(read.Output)
-	isResumed := position.isResumedBy(read)
+	relation := position.getResumption(read)
 	if position.version == nil {
-		position, isResumed = r.findUnattributedPosition(current)
+		position, relation = r.findUnattributedPosition(current)
 	}
-	if !isResumed {
+	if relation == notResumed {
 		return p.cursor
 	}
-	position.end = read.Start
+	position.end, position.isActive = read.Start, position.isActive && relation == resumed
 	return position
+}
+
+// locateCall sets r.transfer.callStart and r.transfer.Destination. Either inspection fails only if another thread has closed a descriptor.
+func (r *Read) locateCall() {
+	read := r.transfer
+	if !r.IsPageRead && r.Start > 0 {
+		if offset, err := r.Caller.GetReadOffset(); err == nil {
+			read.callStart = min(read.callStart, offset)
+		}
+	}
+	if read.GetDestination != nil {
+		if destination, err := read.GetDestination(); err == nil {
+			read.Destination = &destination
+		}
+	}
 }
 
 // chooseForTransfer also advances the pass, because a request for pages has no later step.
@@ -180,6 +193,7 @@ func (r *Read) chooseForTransfer(current *clientcore.Object) (*clientcore.Object
 	if err != nil {
 		return nil, err
 	}
+	r.locateCall()
 	p.mutex.Lock()
 	position := r.findPosition(current)
 	p.mutex.Unlock()
@@ -206,9 +220,15 @@ func (r *Read) chooseForTransfer(current *clientcore.Object) (*clientcore.Object
 	}
 	p.transfers.hasOutdatedSize = p.transfers.hasOutdatedSize || p.sizes.hasOtherContent(&version.Info, 1)
 	// A transfer reads the end of the file before its caller does, so that ends no pass.
-	if length := min(read.End, version.Size) - read.Start; length > 0 {
-		position.advance(version, read.Start, length)
-		position.isFromPages, position.kernelSize = read.isPageRead, read.KernelSize
+	// The call may have got its earlier bytes from pages, without a request.
+	start := min(read.Start, version.Size)
+	if length := min(read.End, version.Size) - start; length > 0 || read.callStart < start {
+		position.advance(version, start, length)
+		position.firstOffset, position.isActive, position.lastReadAt = min(position.firstOffset, read.callStart), true, clock.Now()
+		position.isFromPages, position.kernelSize, position.callStart = read.isPageRead, read.KernelSize, read.callStart
+		if read.Destination != nil {
+			position.displacement = read.getDisplacement()
+		}
 		p.transfers.setCursor(read.Output, position)
 		p.cursor, p.hasRead, p.hasFoundEnd = position, true, false
 	}

@@ -37,6 +37,8 @@ type Config struct {
 	ControlSocket string
 	MountPoint    string
 	Scope         Scope
+	// HasWriteBehind gives the workers a memory file in which they record losses.
+	HasWriteBehind bool
 }
 
 // Scope is what all workers of a mount serve, with the credential's restrictions applied.
@@ -61,6 +63,8 @@ type supervisor struct {
 	worker     *worker
 	// executable is nil if workers run the executable of this process.
 	executable *os.File
+	// losses is nil without Config.HasWriteBehind. All workers share it.
+	losses *os.File
 }
 
 // Run mounts config.mountPoint and returns when the mount has ended.
@@ -74,6 +78,9 @@ func Run(ctx context.Context, config Config, newWorker func() *exec.Cmd, onMount
 	config.Scope.ControlSocket = getControlSocketPath(&config)
 	s := &supervisor{config: config, newWorker: newWorker, connection: connection}
 	s.worker, err = newWorkerMemory()
+	if err == nil && config.HasWriteBehind {
+		s.losses, err = createMemoryFile("tierstore-losses")
+	}
 	if err != nil {
 		return errors.Join(err, fusedevice.Unmount(config.MountPoint))
 	}
@@ -94,15 +101,21 @@ func (s *supervisor) run(ctx context.Context, onReady func()) error {
 			failureCount = 1
 		}
 		hasSuccessor := ctx.Err() == nil && failureCount < MaxWorkerFailures
-		if errors.Is(err, errExitBlocked) && (!hasSuccessor || fusedevice.AbortRequests(device) != nil) {
+		isResent := hasSuccessor && fusedevice.ResendRequests(device) == nil
+		s.worker.closeConnections()
+		if errors.Is(err, errExitBlocked) && !isResent {
 			// Only the end of the whole connection releases the worker and its callers.
 			return fmt.Errorf("the worker for %s: %w", directory, errors.Join(err, s.connection.Abort()))
 		}
+		var lossErr error
+		if err != nil && s.losses != nil {
+			lossErr = fmt.Errorf("the worker for %s may not have committed every change: %w", directory, err)
+		}
 		switch {
 		case isDisconnected(device):
-			return nil
+			return lossErr
 		case ctx.Err() != nil:
-			return fusedevice.Unmount(directory)
+			return errors.Join(lossErr, fusedevice.Unmount(directory))
 		case failureCount == MaxWorkerFailures:
 			// The dead mount stays, so that nobody writes to the directory beneath it.
 			err = errors.Join(err, unix.ECHILD)
@@ -139,7 +152,6 @@ func (s *supervisor) waitForWorker(ctx context.Context, requests <-chan upgradeR
 	for done := ctx.Done(); ; {
 		select {
 		case err := <-s.worker.exited:
-			s.worker.closeConnections()
 			return err
 		case request := <-requests:
 			s.serveUpgrade(ctx, request)

@@ -88,10 +88,14 @@ func (s *supervisor) replaceExecutable(ctx context.Context, requester Channel) e
 			_, _ = unix.FcntlInt(uintptr(descriptor), unix.F_SETFD, flags)
 		}
 	}
-	for name, file := range map[string]syscall.Conn{
+	files := map[string]syscall.Conn{
 		"device": s.connection.Device, "views": s.worker.views,
 		"journal": s.worker.journal, "records": s.worker.records, "control": s.worker.control, "requester": requester,
-	} {
+	}
+	if s.losses != nil {
+		files["losses"] = s.losses
+	}
+	for name, file := range files {
 		raw, err := file.SyscallConn()
 		if err != nil {
 			return fmt.Errorf("pass descriptor %q to the new executable: %w", name, err)
@@ -132,7 +136,7 @@ func Resume(ctx context.Context, config Config, newWorker func() *exec.Cmd, enco
 		return fmt.Errorf("resume the supervisor of %s: %w", config.MountPoint, err)
 	}
 	config.Scope = state.Scope
-	s := &supervisor{config: config, newWorker: newWorker}
+	s := &supervisor{config: config, newWorker: newWorker, losses: files["losses"]}
 	s.connection = &fusedevice.Connection{Device: files["device"], DeviceNumber: state.Scope.DeviceNumber}
 	defer s.connection.Close()
 	s.worker = &worker{

@@ -16,7 +16,7 @@ import (
 // WorkerVariable marks a worker and holds its WorkerParameters.
 const WorkerVariable = "TIERSTORE_MOUNT_WORKER"
 
-// A worker inherits these descriptors. The last two are optional.
+// A worker inherits these descriptors. The last three are optional.
 const (
 	WorkerDeviceDescriptor = 3 + iota
 	WorkerJournalDescriptor
@@ -25,6 +25,7 @@ const (
 	WorkerControlDescriptor
 	WorkerPredecessorDescriptor
 	workerExecutableDescriptor
+	WorkerLossesDescriptor
 )
 
 // WorkerParameters is what a worker needs besides the configuration and its inherited descriptors.
@@ -123,7 +124,7 @@ func (s *supervisor) startWorker(w *worker, device int, executable, predecessor 
 	command := s.newWorker()
 	command.Env = append(command.Environ(), WorkerVariable+"="+string(parameters))
 	command.ExtraFiles = []*os.File{
-		deviceFile, w.journal, w.records, w.views, workerSocket, predecessor, executable,
+		deviceFile, w.journal, w.records, w.views, workerSocket, predecessor, executable, s.losses,
 	}
 	if executable != nil {
 		command.Path = getDescriptorPath(workerExecutableDescriptor)

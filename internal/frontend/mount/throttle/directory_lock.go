@@ -40,6 +40,8 @@ type DirectoryLock struct {
 	changedUntil atomic.Int64
 	// recentChange says that a call may have taken the lock exclusively.
 	recentChange, contention, congestion ExpiringFlag
+	// isObserved says that ExpectsChanges has been called.
+	isObserved atomic.Bool
 
 	mutex sync.Mutex
 	// waitedUntil is ahead of the clock by the excess of the waits over the elapsed time.
@@ -124,6 +126,16 @@ func (l *DirectoryLock) mayBeWaiting(threadID uint32) bool {
 
 // IsContended reports whether callers should wait before the lock.
 func (l *DirectoryLock) IsContended() bool { return l.contention.IsActive() }
+
+// ExpectsChanges reports whether a call may have taken the lock exclusively in the last changeMemoryTime.
+// Its own first call counts as one, because the mount learns of a change only after that has held the lock.
+func (l *DirectoryLock) ExpectsChanges() bool {
+	if !l.isObserved.Load() {
+		l.recentChange.Activate(changeMemoryTime)
+		l.isObserved.Store(true)
+	}
+	return l.recentChange.IsActive()
+}
 
 // markContended also activates mountContention, which stands for all directories.
 func (l *DirectoryLock) markContended(mountContention *ExpiringFlag, duration time.Duration) {

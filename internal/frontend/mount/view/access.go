@@ -55,7 +55,7 @@ func (t *Transaction) validatePath(r *request, observed *viewObject) error {
 func (t *Transaction) validateAccess(observed *viewObject, current *clientcore.Info) error {
 	base := &observed.base
 	if current.FileID != base.FileID || current.Mode != base.Mode || current.UID != base.UID || current.GID != base.GID {
-		return t.checkWrite(clientcore.ErrConflict)
+		return t.checkWrite(&clientcore.ConflictError{Key: observed.key})
 	}
 	observed.observedAt = clock.Now()
 	return nil
@@ -78,17 +78,20 @@ func (t *Transaction) InheritAccess(r *request, key string, attributes *clientco
 }
 
 // CompleteAccess implements fstree.Tree.
-func (t *Transaction) CompleteAccess(r *request, found *fstree.Entry) error {
+func (t *Transaction) CompleteAccess(r *request, at fstree.Address, attributes clientcore.Attributes) (clientcore.Attributes, error) {
 	err := t.lock(r)
 	if err != nil {
-		return err
+		return attributes, err
 	}
 	defer t.mutex.Unlock()
 	if t.isFinished {
-		return t.volume.CompleteAccess(r, found)
+		return t.volume.CompleteAccess(r, at, attributes)
 	}
-	return t.InheritAccess(r, found.Key, &found.Attributes)
+	err = t.InheritAccess(r, at.Key, &attributes)
+	return attributes, err
 }
 
 // CompleteAccess implements fstree.Tree.
-func (*Directory) CompleteAccess(*request, *fstree.Entry) error { return nil }
+func (*Directory) CompleteAccess(_ *request, _ fstree.Address, attributes clientcore.Attributes) (clientcore.Attributes, error) {
+	return attributes, nil
+}

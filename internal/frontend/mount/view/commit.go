@@ -1,6 +1,7 @@
 package view
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -19,6 +20,9 @@ func (t *Transaction) commit(r *request) error {
 	transaction, err := t.buildTransaction(r)
 	targets := backend.GetCommitTargets(transaction.Mutations)
 	if err == nil {
+		err = t.renewListings(r)
+	}
+	if err == nil {
 		err = t.volume.Store.CancelUndecidedCommits(r, targets...)
 	}
 	if err == nil {
@@ -33,11 +37,7 @@ func (t *Transaction) commit(r *request) error {
 				return clientcore.CommitResult{}, clientcore.ErrConflict
 			}
 			isSubmitted = true
-			t.tx.Require(transaction.Conditions...)
-			t.tx.Require(t.volume.Store.RequireRoot(transaction.Mutations)...)
-			t.tx.Apply(transaction.Mutations...)
-			t.volume.Store.CommitCount.Add(1)
-			return t.tx.Commit(r.GetContext())
+			return t.volume.Store.Client.CommitChange(r.GetContext(), transaction, t.submit)
 		})
 		t.volume.Store.Undecided.RecordCommit(err, targets...)
 		t.version, err = result.Version, t.volume.Store.ExplainRootConflict(r, err)
@@ -50,6 +50,15 @@ func (t *Transaction) commit(r *request) error {
 	}
 	t.finish(err)
 	return err
+}
+
+// submit adds transaction to the reads of t.tx, and commits them.
+func (t *Transaction) submit(ctx context.Context, transaction clientcore.Transaction) (clientcore.CommitResult, error) {
+	t.tx.Require(transaction.Conditions...)
+	t.tx.Require(t.volume.Store.RequireRoot(transaction.Mutations)...)
+	t.tx.Apply(transaction.Mutations...)
+	t.volume.Store.CommitCount.Add(1)
+	return t.tx.Commit(ctx)
 }
 
 func (t *Transaction) recordChangedFiles() {

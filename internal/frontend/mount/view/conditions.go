@@ -19,11 +19,8 @@ import (
 type viewMode uint32
 
 const (
-	// defaultMode conditions on all that a call reveals, but for the offset after an append, and for the
-	// times of the fstat that a runtime makes at an open.
-	defaultMode viewMode = iota
-	// strictMode has no exception.
-	strictMode
+	// strictMode, the default, conditions on all that a call reveals.
+	strictMode viewMode = iota
 	// relaxedMode omits times, and the sizes that the kernel reveals without a request.
 	relaxedMode
 )
@@ -34,17 +31,12 @@ type Call uint8
 const (
 	// openToRead lets the caller learn the size without a request, by FIONREAD or by a transfer that starts at the end.
 	openToRead Call = iota
-	openToWrite
 	// appendData lets the caller learn the size from the offset, without a request.
 	appendData
 	// UseSize is a seek from the end, or a change that depends on the size.
 	UseSize
 	// StatFile is stat or fstat.
 	StatFile
-	// TestTerminal is isatty.
-	TestTerminal
-	// readPart is a read of less than the file that lies inside it.
-	readPart
 	// UseVersion is a call that depends on the whole record.
 	UseVersion
 )
@@ -52,12 +44,8 @@ const (
 // observations is what a view has revealed of one committed object.
 type observations struct {
 	isSizeObserved, isVersionObserved bool
-	// statCount counts the calls that have shown the times of statVersion. A read may have advanced the object's base since.
-	statCount   int
+	// statVersion, unless zero, is the version whose times stat has shown. A read may have advanced the object's base since.
 	statVersion clientcore.Version
-	// isJustOpened says that the file has had no read or isatty since its latest open, but probeStatCount of those calls.
-	isJustOpened   bool
-	probeStatCount int
 	// directoryTimesVersion is that of the times that stat has shown, if hasDirectoryTimes.
 	hasDirectoryTimes     bool
 	directoryTimesVersion clientcore.Version
@@ -75,26 +63,18 @@ func (t *Transaction) observe(o *viewObject, call Call) {
 	hasOwnTimes := changes != nil && changes.Mask&clientcore.SetModifyTime != 0
 	showsSize := false
 	switch call {
-	case openToRead, openToWrite:
-		o.isJustOpened, o.probeStatCount = true, 0
+	case openToRead:
 		// The kernel ends every transfer from an empty file without a request.
-		showsSize = call == openToRead && (!isRelaxed || o.base.Size == 0)
+		showsSize = !isRelaxed || o.base.Size == 0
 	case appendData:
-		showsSize = t.getMode() == strictMode
+		showsSize = !isRelaxed
 	case UseSize:
 		showsSize = true
 	case StatFile:
 		showsSize = true
 		if !hasOwnTimes && !hasOwnSize {
-			o.statCount, o.probeStatCount, o.statVersion = o.statCount+1, o.probeStatCount+1, cmp.Or(o.statVersion, o.base.Version)
+			o.statVersion = cmp.Or(o.statVersion, o.base.Version)
 		}
-	case TestTerminal, readPart:
-		// Runtimes call fstat at each open, to choose a buffer or to check a range. If its times were a condition, their
-		// changes of different ranges would always conflict.
-		if o.isJustOpened && o.probeStatCount == 1 && t.getMode() == defaultMode {
-			o.statCount--
-		}
-		o.isJustOpened = false
 	case UseVersion:
 		o.isVersionObserved = true
 	}
@@ -138,7 +118,7 @@ func (o *viewObject) appendConditions(conditions []clientcore.Condition, mode vi
 	// The times that stat has shown may be the reason for which the content is discarded.
 	isDiscarded := o.isDeleted || o.writeBuffer != nil && o.writeBuffer.IsReplacement()
 	switch {
-	case o.statCount > 0 && mode != relaxedMode || o.statVersion != 0 && isDiscarded:
+	case o.statVersion != 0 && (mode != relaxedMode || isDiscarded):
 		return append(conditions, clientcore.IfVersion(o.key, o.statVersion))
 	case o.content != nil:
 		// The client's transaction has the version condition.
@@ -154,7 +134,7 @@ func (o *viewObject) appendConditions(conditions []clientcore.Condition, mode vi
 // buildConditions must immediately precede the commit. It returns clientcore.ErrConflict if it finds an outdated observation.
 func (t *Transaction) buildConditions(w waiter) (conditions []clientcore.Condition, _ error) {
 	// A new file has two absent keys. Beyond this count, a condition on each directory replaces theirs.
-	groupsAbsentKeys := len(t.objects) > MaxNameCount
+	groupsAbsentKeys := len(t.objects) > clientcore.MaxOperationCount/2
 	var absentKeys, statedDirectories []string
 	for _, key := range slices.Sorted(maps.Keys(t.objects)) {
 		o := t.objects[key]
@@ -181,7 +161,7 @@ func (t *Transaction) buildConditions(w waiter) (conditions []clientcore.Conditi
 // validateDirectories checks that absentKeys are still absent, and that statedDirectories still have the times that were
 // observed. It returns the conditions under which that holds until the commit.
 func (t *Transaction) validateDirectories(w waiter, absentKeys, statedDirectories []string) (conditions []clientcore.Condition, _ error) {
-	client, ctx := t.volume.Store.Client, w.GetContext()
+	client, ctx := t.volume.Store.Client.Client, w.GetContext()
 	snapshot, err := client.List(ctx, clientcore.ListRequest{Prefix: t.volume.Store.Prefix, Limit: 1})
 	if err != nil {
 		return nil, err
@@ -223,19 +203,4 @@ func requireSameEntries(
 		conditions = append(conditions, newCondition(directory, since))
 	}
 	return conditions, err
-}
-
-// listCommitted is a listing that becomes a condition.
-func (t *Transaction) listCommitted(w waiter, request clientcore.ListRequest) (clientcore.ListPage, error) {
-	if request.Prefix != "" {
-		return t.tx.List(w.GetContext(), request)
-	}
-	// The keys under the store's root include the internal ones, which change all the time.
-	page, err := t.volume.Store.Client.List(w.GetContext(), request)
-	if err != nil {
-		return page, err
-	}
-	conditions, err := requireSameEntries(w, t.volume.Store.Client, page.Timestamp, "")
-	t.tx.Require(conditions...)
-	return page, err
 }

@@ -2,6 +2,7 @@ package view
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -48,6 +49,16 @@ func (t *Transaction) getControlEntry() fstree.Entry {
 // isOutcomeUnknown reports whether the commit has failed and may have applied. It requires t.mutex.
 func (t *Transaction) isOutcomeUnknown() bool {
 	return errors.Is(t.outcome, clientcore.ErrUnknownOutcome)
+}
+
+// describeConflict returns outcome, or for a conflict on a key of the volume an error that has its path.
+func (t *Transaction) describeConflict(outcome error) error {
+	conflict, isConflict := errors.AsType[*clientcore.ConflictError](outcome)
+	if !isConflict || strings.HasPrefix(conflict.Key, clientcore.ReservedPrefix) {
+		return outcome
+	}
+	path := strings.TrimSuffix(strings.TrimPrefix(conflict.Key, t.volume.Store.Prefix), "/")
+	return fmt.Errorf("%w: %q", clientcore.ErrConflict, cmp.Or(path, "."))
 }
 
 // Stat implements fstree.Descriptor.

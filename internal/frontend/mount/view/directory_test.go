@@ -11,10 +11,11 @@ import (
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/volume"
+	"tierstore.example/tierstore/internal/frontend/mount/writebehind"
 )
 
 func TestIdleViewThatFailedEarlyKeepsItsName(t *testing.T) {
-	directory := NewDirectory(volume.New(&backend.Store{Client: clienttest.New(t)}))
+	directory := NewDirectory(volume.New(&backend.Store{Client: &writebehind.Client{Client: clienttest.New(t)}}))
 	view := newTransaction(directory.volume, "t", clientcore.Attributes{})
 	require.NoError(t, directory.addView(view))
 	require.Error(t, view.checkWrite(clientcore.ErrConflict))
@@ -24,7 +25,7 @@ func TestIdleViewThatFailedEarlyKeepsItsName(t *testing.T) {
 }
 
 func TestIdleViewKeepsItsNameAndStaysFailed(t *testing.T) {
-	directory := NewDirectory(volume.New(&backend.Store{Client: clienttest.New(t)}))
+	directory := NewDirectory(volume.New(&backend.Store{Client: &writebehind.Client{Client: clienttest.New(t)}}))
 	for _, name := range []string{"open", "committed", "recent"} {
 		view := newTransaction(directory.volume, name, clientcore.Attributes{})
 		require.NoError(t, directory.addView(view))

@@ -70,11 +70,9 @@ func (t *Transaction) Open(r *request, at fstree.Address, flags uint32) (fstree.
 			return nil, fstree.Entry{}, err
 		}
 	}
-	call := openToRead
-	if !fstree.IsReadable(flags) {
-		call = openToWrite
+	if fstree.IsReadable(flags) {
+		t.observe(observed, openToRead)
 	}
-	t.observe(observed, call)
 	return t.getFile(observed), current, nil
 }
 
@@ -138,9 +136,6 @@ func (t *Transaction) readBase(r *request, observed *viewObject, offset, length 
 	if isInside {
 		t.conditionBytes += length
 	}
-	if isInside && length < observed.base.Size {
-		t.observe(observed, readPart)
-	}
 	result, err := t.readCommitted(r, observed.key, offset, length, isInside)
 	isResized := observed.hasOtherSize || result.Size != observed.base.Size
 	// The kernel ends a transfer at the size from the lookup, without a request.
@@ -150,7 +145,7 @@ func (t *Transaction) readBase(r *request, observed *viewObject, offset, length 
 	}
 	isChanged := observed.isOutdatedBy(&result.Info) || isTransfer && isResized
 	if errors.Is(err, clientcore.ErrNotFound) || errors.Is(err, clientcore.ErrConflict) || err == nil && isChanged {
-		return nil, t.checkWrite(clientcore.ErrConflict)
+		return nil, t.checkWrite(&clientcore.ConflictError{Key: observed.key})
 	} else if err != nil {
 		return nil, err
 	}

@@ -55,16 +55,11 @@ func (s *StateCoder) CodeTransaction(c *codec.Coder, pointer **Transaction) {
 		codec.Each(c, codec.Bool, &t.isFinished, &t.isLost, &isStrict)
 		fstree.CodeError(c, &t.outcome)
 		codec.Uint(c, &t.version)
-		switch {
-		case s.isExtended:
-			codec.Atomic(c, codec.Uint[uint32], &t.mode)
-		case isStrict:
-			t.mode.Store(uint32(strictMode))
-		case c.IsDecoding():
-			// The view keeps the rules under which it began.
-			t.mode.Store(uint32(relaxedMode))
-		}
 		if c.IsDecoding() {
+			// A view of format 1 that is not strict keeps the rules under which it began.
+			if !isStrict {
+				t.mode.Store(uint32(relaxedMode))
+			}
 			t.nameCount = countNames(t.objects)
 		}
 	})
@@ -83,7 +78,7 @@ func (s *StateCoder) codeObject(c *codec.Coder, pointer **viewObject) {
 	codec.Reference(s.Graph, pointer, func(o *viewObject) {
 		hasContent, observed := o.content != nil, o.observations
 		if !s.isExtended {
-			observed.isVersionObserved = o.isVersionObserved || o.statCount > 0
+			observed.isVersionObserved = o.isVersionObserved || o.statVersion != 0
 		}
 		codec.Each(c, codec.Bool, &hasContent, &observed.isSizeObserved, &observed.isVersionObserved, &o.isDeleted, &o.hasOtherSize)
 		codec.String(c, &o.key)
@@ -101,11 +96,8 @@ func (s *StateCoder) codeObject(c *codec.Coder, pointer **viewObject) {
 		})
 		s.CodeFile(c, &o.file)
 		if s.isExtended {
-			codec.Each(c, codec.Int, &observed.statCount, &observed.probeStatCount)
-			codec.Each(c, codec.Bool, &observed.isJustOpened, &observed.hasDirectoryTimes)
+			codec.Bool(c, &observed.hasDirectoryTimes)
 			codec.Uint(c, &observed.directoryTimesVersion)
-		} else if observed.statVersion != 0 {
-			observed.statCount = 1
 		}
 		if c.IsDecoding() {
 			o.observations = observed

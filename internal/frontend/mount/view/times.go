@@ -59,10 +59,10 @@ func (t *Transaction) ApplyDirectoryTimes(r *request, directory *fstree.Entry) e
 	return nil
 }
 
-// isOnPathOfShell reports whether the thread is a shell that works in the directory key, or below it. Each shell calls stat
+// isOnPathOfShell reports whether the thread is a shell that starts in the directory key, or below it. Each shell calls stat
 // on those at its start, to check $PWD. If that were a condition, no script could commit beside other creates.
 func (t *Transaction) isOnPathOfShell(threadID uint32, key string) bool {
-	fileID := callers.GetShellDirectory(threadID)
+	fileID := callers.GetStartingShellDirectory(threadID)
 	if fileID == 0 {
 		return false
 	}

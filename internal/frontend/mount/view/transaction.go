@@ -26,7 +26,7 @@ type (
 
 const (
 	// MaxNameCount bounds the names that one transaction touches. A name has a key as a file and one as a directory.
-	MaxNameCount = clientcore.MaxOperationCount / 2
+	MaxNameCount = 24_000
 	// maxViewFileAge is the time for which a view opens a file by the mode that it has observed.
 	// The read or the commit that follows validates that mode.
 	maxViewFileAge = object.MaxValidity
@@ -94,6 +94,7 @@ type Transaction struct {
 	unlinked []*viewObject
 	// directoryTimes holds, by key, the times that the transaction has given to directories.
 	directoryTimes map[string]viewTimes
+	listedPages    []listedPage
 	// conditionBytes counts the bytes in byte-range conditions.
 	conditionBytes int64
 	// contentSize is the view's part of volume.ViewContentMemory.
@@ -146,7 +147,7 @@ func (t *Transaction) finish(outcome error) {
 	if t.isFinished {
 		return
 	}
-	t.isFinished, t.outcome = true, outcome
+	t.isFinished, t.outcome = true, t.describeConflict(outcome)
 	// After a failure the record has an outcome that is less precise.
 	_ = t.recordOutcome(outcome)
 	t.tx.Rollback()
@@ -159,7 +160,7 @@ func (t *Transaction) finish(outcome error) {
 	for _, joined := range t.cohorts {
 		t.cohortTable.leave(joined)
 	}
-	t.objects, t.unlinked, t.cohorts = nil, nil, nil
+	t.objects, t.unlinked, t.cohorts, t.listedPages = nil, nil, nil, nil
 	t.volume.ViewContentMemory.Add(-t.contentSize)
 }
 
@@ -502,6 +503,9 @@ func (t *Transaction) Rename(r *request, source, target *fstree.Entry, _ *fstree
 		}
 		changes = backend.NewWriteBuffer(t.volume.Store)
 		changes.KeptSize, changes.Size, changes.Lower = 0, info.Size, value
+		if expiry, hasTTL := info.GetExpiry(); hasTTL {
+			changes.Attributes.SetExpiry(expiry)
+		}
 	}
 	from.writeBuffer = nil
 	from.setState(nil, nil)

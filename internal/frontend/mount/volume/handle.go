@@ -111,7 +111,7 @@ func (v *Volume) openPending(r *request, at fstree.Address, current *fstree.Reco
 			f.WriteBuffer.RecordTruncation(nil)
 		} else {
 			f.WriteBuffer.RecordTruncation(current)
-			f.openerProcessID = uint32(callers.ReadStatus(r.Pid).GetNumber("Tgid", 10))
+			f.openerProcessID = callers.GetProcessID(r.Pid)
 			f.WriteBuffer.DropPrivileges(&r.Caller, info.Mode)
 		}
 	}
@@ -124,7 +124,7 @@ func (v *Volume) openPending(r *request, at fstree.Address, current *fstree.Reco
 		f.scheduleWriteBack()
 	}
 	v.mutex.Lock()
-	v.pendingFiles[at.Key] = append(v.pendingFiles[at.Key], f)
+	v.addPendingFile(at.Key, f)
 	v.files[at.FileID] = append(v.files[at.FileID], f)
 	v.noteRewrites(at.FileID)
 	h, opened := f.attachHandle(newHandle(r.Pid, flags)), v.NewEntry(at, f.lastInfo)
@@ -161,7 +161,14 @@ func (v *Volume) Open(r *request, at fstree.Address, flags uint32) (fstree.Descr
 	pending, err := v.findPendingFile(r, at)
 	if err != nil {
 		return nil, fstree.Entry{}, err
+	} else if backend.IsTemporaryKey(at.Key) || pending != nil && pending.IsUnlinked() {
+		return v.reopenTemporary(r, at, pending, flags)
 	}
+	return v.openExisting(r, at, pending, flags)
+}
+
+// openExisting takes the result of findPendingFile for at.
+func (v *Volume) openExisting(r *request, at fstree.Address, pending *File, flags uint32) (fstree.Descriptor, fstree.Entry, error) {
 	if pending != nil {
 		opened, found, err := v.reopenPending(r, pending, flags)
 		if opened != nil || err != nil {
@@ -187,7 +194,11 @@ func (v *Volume) Open(r *request, at fstree.Address, flags uint32) (fstree.Descr
 		}
 	}
 	key, openedAt := at.Key, clock.Now()
-	current, err := fstree.RequireExisting(v.Store.Resolve(r, &at, fetch))
+	var err error
+	current := backend.GetCallFile(r, at)
+	if current == nil || pending != nil {
+		current, err = fstree.RequireExisting(v.Store.Resolve(r, &at, fetch))
+	}
 	switch {
 	case err != nil:
 		return nil, fstree.Entry{}, err

@@ -34,7 +34,8 @@ func (h *Handle) PrepareLockCall(r *request, lockType uint32) (fileID uint64, er
 	if f.isDirty.Load() && (lockType != unix.F_WRLCK || f.sealed != nil) {
 		f, err = f.lock(r)
 		if err != nil {
-			return 0, err
+			// An unlock frees the lock even after an error.
+			return h.LockedFileID.Load(), err
 		}
 		if lockType == unix.F_UNLCK {
 			err = f.commitIfLinked(r)

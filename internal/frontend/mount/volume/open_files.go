@@ -2,6 +2,9 @@ package volume
 
 import (
 	"slices"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
 
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
@@ -9,10 +12,26 @@ import (
 
 // This file maintains Volume.files and Volume.pendingFiles.
 
+// getPendingCount returns the number of pending files whose keys share the hash of key.
+func (v *Volume) getPendingCount(key string) *atomic.Int32 {
+	return &v.pendingCounts[xxh3.HashString(key)%uint64(len(v.pendingCounts))]
+}
+
+// MayHavePendingFile is false if no file under key has been created or truncated at open without a commit since.
+func (v *Volume) MayHavePendingFile(key string) bool { return v.getPendingCount(key).Load() > 0 }
+
+// addPendingFile requires v.mutex.
+func (v *Volume) addPendingFile(key string, f *File) {
+	v.pendingFiles[key] = append(v.pendingFiles[key], f)
+	v.getPendingCount(key).Add(1)
+}
+
 // removePendingFile requires v.mutex.
 func (v *Volume) removePendingFile(f *File) {
 	v.noteWriteBufferEnd(f)
+	previousCount := len(v.pendingFiles[f.Key])
 	fstree.RemoveFromIndex(v.pendingFiles, f.Key, f)
+	v.getPendingCount(f.Key).Add(int32(len(v.pendingFiles[f.Key]) - previousCount))
 }
 
 // GetOpenFiles returns every file that has a descriptor.
@@ -96,6 +115,9 @@ func (v *Volume) matchOpenFiles(at fstree.Address) (pending *File, elsewhere []*
 
 // FindUncommittedFiles returns the new files that have the name at, or lie under the directory at.
 func (v *Volume) FindUncommittedFiles(at fstree.Address) (result []*File) {
+	if !fstree.IsDirectoryKey(at.Key) && v.getPendingCount(at.Key).Load() == 0 {
+		return nil
+	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if !fstree.IsDirectoryKey(at.Key) {
@@ -121,7 +143,7 @@ func (v *Volume) FindUncommittedFiles(at fstree.Address) (result []*File) {
 func (v *Volume) relocateFile(f *File, at fstree.Address) {
 	if at.Key != f.Key && slices.Contains(v.pendingFiles[f.Key], f) {
 		v.removePendingFile(f)
-		v.pendingFiles[at.Key] = append(v.pendingFiles[at.Key], f)
+		v.addPendingFile(at.Key, f)
 	}
 	if at.FileID != f.FileID && len(f.Handles) > 0 {
 		fstree.RemoveFromIndex(v.files, f.FileID, f)

@@ -22,7 +22,9 @@ func (v *Volume) removeFile(r *request, target *fstree.Entry, rest clientcore.Tr
 	v.mutex.Lock()
 	isOpen := len(v.files[target.FileID]) > 0
 	v.mutex.Unlock()
-	for attempt := 1; ; attempt++ {
+	// A queued move would be dropped after a concurrent write of the file, and the nodes keep a deleted file for the descriptors
+	// of other mounts too. But that is only its committed state.
+	for attempt := 1; isOpen || !v.Store.HasWriteBehind() || target.IsProvisional(); attempt++ {
 		result, err := v.Store.CommitForCaller(r, backend.JoinTransactions(v.Store.MoveToRemovedArea(target, isOpen), rest))
 		if err == nil {
 			v.Store.ScheduleDeletion(result.Version)
@@ -136,7 +138,7 @@ func (t *holdTable) releaseAllHolds(w waiter) error {
 	for _, held := range holds {
 		t.volume.Store.ReleaseHold(held.file)
 	}
-	err := t.volume.Store.DeleteInternalObjects(w, object.RemovedPrefix, func(info *clientcore.Info, _ time.Duration) bool {
+	err := t.volume.Store.DeleteInternalObjects(w, object.RemovedPrefix, func(info *clientcore.Info) bool {
 		held := holds[info.FileID]
 		return held != nil && !clientwire.IsHeld(info) && clock.Now()-held.addedAt > backend.OpenFileCheckInterval*3/2
 	})

@@ -119,7 +119,14 @@ func (v *Volume) renameDirectory(r *request, source, target *fstree.Entry, trans
 	for _, child := range objects {
 		move := backend.MoveObject(child.Key, target.Key+child.Key[len(source.Key):], child.Info)
 		transaction.Mutations = append(transaction.Mutations, move...)
+		if v.Store.HasWriteBehind() {
+			// The timestamp does not cover the queued changes of a listed key.
+			transaction.Conditions = append(transaction.Conditions, clientcore.IfVersion(child.Key, child.Version))
+		}
 	}
 	_, err = v.Store.CommitForCaller(r, transaction)
+	if len(objects) > backend.MaxBusyRenameEntries && fstree.ToErrno(err) == unix.EBUSY {
+		return unix.EXDEV
+	}
 	return err
 }

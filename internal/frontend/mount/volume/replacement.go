@@ -21,7 +21,7 @@ import (
 // submitReplacement is submitChanges for a write buffer that replaces the content.
 func (s *submission) submitReplacement() error {
 	v, d := s.volume, s.buffer
-	s.ordering = d.Rewrite.StartCommit(s.startedAt, d.Size, &v.Store.CommitHistory)
+	s.ordering = d.Rewrite.StartCommit(s.startedAt, clock.GetID(), d.Size, &v.Store.CommitHistory)
 	var reservedVersion clientcore.Version
 	for attemptCount := 1; ; attemptCount++ {
 		current, err := fstree.RequireExisting(s.file.resolve(s.waiter, v.Store.Fetch))
@@ -30,7 +30,9 @@ func (s *submission) submitReplacement() error {
 		}
 		s.known = s.file.getPublishedEntry()
 		s.known.Key, s.known.Info = current.Key, current.Info
-		if backend.IsFrozen(&s.known) {
+		// A success would tell the writer that its rewrite has replaced the old TTL in time.
+		_, hadTTL := d.Rewrite.Base.GetExpiry()
+		if backend.IsFrozen(&s.known) || hadTTL && s.file.isPending() && object.IsRemovedKey(s.known.Key) {
 			return unix.ESTALE
 		}
 		condition := fstree.RequireUnreserved(s.known.Key, s.known.FileID)
@@ -40,7 +42,7 @@ func (s *submission) submitReplacement() error {
 		action := s.ordering.Decide(&current.Info)
 		switch action {
 		case openfile.Replace:
-			err = s.submitContent(clientcore.Value{}, condition)
+			err = s.submitContent(clientcore.Value{}, nil, condition)
 		case openfile.KeepAppends:
 			err = s.submitWithAppends(condition)
 		case openfile.KeepContent:
@@ -70,6 +72,11 @@ func (s *submission) submitReplacement() error {
 
 // awaitBarrier serves openfile.AwaitBarrier.
 func (s *submission) awaitBarrier() error {
+	if s.volume.Store.HasWriteBehind() {
+		// A provisional version is below the log time of its write, so only the versions of the file can be compared with it.
+		s.ordering.RecordBarrier(clock.Now(), s.known.Version)
+		return nil
+	}
 	result, err := s.volume.Store.Commit(s.waiter, clientcore.Transaction{Conditions: []clientcore.Condition{clientcore.IfFileID(s.known.Key, s.known.FileID)}})
 	if errors.Is(err, clientcore.ErrUnknownOutcome) {
 		// Nothing can have been applied.
@@ -83,6 +90,13 @@ func (s *submission) awaitBarrier() error {
 // submitAttributes commits the write buffer without its content.
 func (s *submission) submitAttributes(condition clientcore.Condition) error {
 	d := s.buffer
+	// The rewrite is ordered before the other writer's change. A later rewrite has decided the TTL, and a change in place has not.
+	_, isTTLLater := d.Rewrite.FindLaterExpiry(&s.known.Info)
+	if s.known.Generation != d.Rewrite.Base.Generation {
+		d.Attributes.DropExpiryChange()
+	} else if _, hasTTL := s.known.GetExpiry(); hasTTL && !isTTLLater && !d.Attributes.ChangesExpiry() {
+		d.Attributes.ClearExpiry()
+	}
 	info := s.known.Info
 	info.Merge(&d.Attributes, d.Mask)
 	return s.submitMutations(info, clientcore.Transaction{
@@ -105,7 +119,12 @@ func (s *submission) submitWithAppends(condition clientcore.Condition) error {
 			}
 		}
 	}
-	return s.submitContent(appended, condition, clientcore.IfVersion(s.known.Key, s.known.Version))
+	// The condition on the version keeps a TTL that has been cleared meanwhile from returning.
+	var keptExpiry *object.Expiry
+	if expiry, isLater := s.buffer.Rewrite.FindLaterExpiry(&s.known.Info); isLater && !s.buffer.Attributes.ChangesExpiry() {
+		keptExpiry = &expiry
+	}
+	return s.submitContent(appended, keptExpiry, condition, clientcore.IfVersion(s.known.Key, s.known.Version))
 }
 
 // uploadSuffix stores a copy of the bytes of known from offset on. It returns clientcore.ErrConflict if known is outdated.
@@ -123,14 +142,19 @@ func uploadSuffix(w waiter, v *Volume, known *fstree.Entry, offset int64) (clien
 	return uploader.Flush()
 }
 
-// submitContent replaces the content of the file by that of the write buffer, followed by appended.
-func (s *submission) submitContent(appended clientcore.Value, conditions ...clientcore.Condition) error {
+// submitContent replaces the content of the file by that of the write buffer, followed by appended. keptExpiry may be nil.
+func (s *submission) submitContent(appended clientcore.Value, keptExpiry *object.Expiry, conditions ...clientcore.Condition) error {
 	d := s.buffer
 	err := d.FinishUpload(s.waiter)
 	if err != nil {
 		return err
 	}
 	content, attributes := clientcore.Concat(d.GetValue(clientcore.Value{}), appended), d.Attributes
+	info := d.GetInfo(s.known.Info)
+	if keptExpiry != nil {
+		attributes.SetExpiry(*keptExpiry)
+		info.SetExpiry(*keptExpiry)
+	}
 	var mutations []clientcore.Mutation
 	if s.known.IsReserved(s.known.Version) {
 		// A reservation would defer the Put, so an expired one replaces it first.
@@ -140,11 +164,10 @@ func (s *submission) submitContent(appended clientcore.Value, conditions ...clie
 			attributes.Extended...)
 	}
 	put := clientcore.Put(s.known.Key, content).WithAttributes(attributes, d.Mask).WithSameIdentity()
-	if appended.GetSize() == 0 && isHistoryRecorded(s.waiter, s.volume.Store.Client) {
-		put = put.WithoutDependency(s.ordering.GetIdleTime())
+	if appended.GetSize() == 0 && isHistoryRecorded(s.waiter, s.volume.Store.Client.Client) {
+		put = put.WithoutDependency(d.Rewrite.GetWriteTime(s.startedAt, clock.GetID()))
 	}
 	mutations = append(mutations, put)
-	info := d.GetInfo(s.known.Info)
 	info.Size, info.Generation = content.GetSize(), 0
 	return s.submitMutations(info, clientcore.Transaction{Conditions: conditions, Mutations: mutations})
 }

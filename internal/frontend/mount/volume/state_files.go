@@ -42,6 +42,12 @@ func (s *StateCoder) CodeVolume(c *codec.Coder) {
 		codec.String(c, key)
 		codec.Slice(c, files, s.codeFile)
 	})
+	if c.IsDecoding() {
+		for key, files := range v.pendingFiles {
+			v.getPendingCount(key).Add(int32(len(files)))
+		}
+	}
+
 	codec.Map(c, &v.Removed.holds, func(fileID *uint64, pointer **openFileReference) {
 		codec.Fixed64(c, fileID)
 		codec.Reference(s.Graph, pointer, func(held *openFileReference) {
@@ -56,7 +62,8 @@ func (s *StateCoder) CodeVolume(c *codec.Coder) {
 	for index := range v.Store.RemovalVersions {
 		codec.Uint(c, &v.Store.RemovalVersions[index])
 	}
-	codec.Atomic(c, codec.Int[int64], &v.Store.MoveCount)
+	// The previous release counts its move records here.
+	codec.Int(c, new(int64))
 }
 
 // CodeLostDescriptor encodes a descriptor that has lost its changes or locks in a crash.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
@@ -99,9 +100,13 @@ func (s *submission) submit(created *clientcore.Info, conditions ...clientcore.C
 	if err != nil {
 		return err
 	}
-	if created == nil && isHistoryRecorded(s.waiter, s.volume.Store.Client) {
-		mutations[0] = mutations[0].WithoutDependency(0)
-	} else if d := s.buffer; created != nil && d.Size == 0 && len(d.Appended) > 0 {
+	if d := s.buffer; (created == nil || d.IsReplacement()) && isHistoryRecorded(s.waiter, s.volume.Store.Client.Client) {
+		var written object.WriteTime
+		if len(mutations) == 1 {
+			written = d.Rewrite.GetWriteTime(s.startedAt, clock.GetID())
+		}
+		mutations[0] = mutations[0].WithoutDependency(written)
+	} else if created != nil && d.Size == 0 && len(d.Appended) > 0 {
 		// The record then tells a rewrite by another creator that it can keep these bytes.
 		empty := *d
 		empty.Appended = nil

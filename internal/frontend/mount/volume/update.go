@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
@@ -94,6 +95,9 @@ func (f *File) updateThrough(r *request, handles []*Handle, edit fstree.Editor) 
 	// Only a truncation to zero can keep later commits of others, and a log is expected to get them.
 	isSharedResize := update.IsResize && (!f.WriteBuffer.IsReplacement() ||
 		slices.ContainsFunc(handles, func(h *Handle) bool { return fstree.IsAppending(h.flags) }))
+	if update.Attributes.ChangesExpiry() && !f.isPending() && !f.WriteBuffer.IsReplacement() {
+		return current, f.commitExpiryChange(r)
+	}
 	if update.IsConditional || len(handles) == 0 ||
 		!f.isPending() && (changesAccess || isSharedResize || !callers.UsesWritableDescriptor(r)) {
 		f.WriteBuffer.IsImmediate = isTruncation
@@ -103,6 +107,16 @@ func (f *File) updateThrough(r *request, handles []*Handle, edit fstree.Editor) 
 		f.addWriter(writer{h, openerProcess})
 	}
 	return current, nil
+}
+
+// commitExpiryChange does not wait for a close, before which the old TTL could delete the file. It requires f.mutex.
+func (f *File) commitExpiryChange(r *request) error {
+	err := f.commit(r)
+	if key, _ := f.GetLocation(); err == nil && object.IsRemovedKey(key) {
+		// The commit has followed the file after its deletion.
+		return unix.ENOENT
+	}
+	return err
 }
 
 // prepareTruncation returns the version that a truncation to zero erases, or nil for an
@@ -155,13 +169,14 @@ func commitAccess(r *request, f *File, update *fstree.Change) (committedMask cli
 // UpdateConditionally commits the change of edit by itself, on the version that edit has seen. The
 // commit of a write buffer has no such condition.
 func UpdateConditionally(r *request, f *File, edit fstree.Editor) (fstree.Entry, error) {
+	var planned fstree.Change
 	current, err := f.Stat(r)
 	if err == nil {
 		// A call that fails commits nothing.
-		_, err = edit(&current)
+		planned, err = edit(&current)
 	}
 	if err == nil {
-		err = commitBeforeCondition(r, f)
+		err = commitBeforeCondition(r, f, planned.Attributes.ChangesExpiry())
 	}
 	if err != nil {
 		return fstree.Entry{}, err
@@ -181,14 +196,14 @@ func UpdateConditionally(r *request, f *File, edit fstree.Editor) (fstree.Entry,
 }
 
 // commitBeforeCondition commits the write buffer, unless that is a rewrite of an existing file which
-// changes no extended attribute. Its later commit keeps those of the committed version.
-func commitBeforeCondition(r *request, f *File) error {
+// changes no extended attribute. Its later commit keeps those of the committed version, but not its TTL.
+func commitBeforeCondition(r *request, f *File, changesExpiry bool) error {
 	f, err := f.lock(r)
 	if err != nil {
 		return err
 	}
 	defer f.mutex.Unlock()
-	if d := f.WriteBuffer; d != nil && d.IsReplacement() && d.Rewrite.Base.Version != 0 && len(d.Attributes.Extended) == 0 {
+	if d := f.WriteBuffer; d != nil && d.IsReplacement() && d.Rewrite.Base.Version != 0 && len(d.Attributes.Extended) == 0 && !changesExpiry {
 		return nil
 	}
 	return f.commitOrKeep(r)

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
@@ -36,16 +37,21 @@ type Volume struct {
 	// Segments takes mutex under its own.
 	Segments *sharedcache.Publisher
 
+	// The threads that spin on mutex must not slow its holder down.
+	_     cpu.CacheLinePad
 	mutex unfair.Mutex
+	_     cpu.CacheLinePad
 	// files holds the open files by FileID. Each pending file is separate, and so are the
 	// copies of a file that an earlier release restored from a backup.
 	files map[uint64][]*File
 	// pendingFiles holds, by key and in order of opening, the files that were
 	// created or truncated at open and have not been committed since.
 	pendingFiles map[string][]*File
-	records      descriptorRecords
-	Removed      holdTable
-	losses       lossTable
+	// pendingCounts lets most lookups skip mutex. See getPendingCount.
+	pendingCounts [1 << 12]atomic.Int32
+	records       descriptorRecords
+	Removed       holdTable
+	losses        lossTable
 }
 
 // New returns a volume without open files.
@@ -154,30 +160,42 @@ func (v *Volume) List(r *request, at fstree.Address, after string, limit int) (f
 	}
 }
 
+// listKeys holds the kernel's lock on the directory, so it waits only for the new files that belong in its page.
 func (v *Volume) listKeys(r *request, at fstree.Address, after string, limit int) (fstree.Listing, error) {
 	var uncommitted []clientcore.ListEntry
+	newFiles := v.FindUncommittedFiles(at)
 	// The writers of all new files share one wait.
 	waitDeadline := time.Now().Add(WriterWaitCount * WriterWaitInterval)
-	for _, pending := range v.FindUncommittedFiles(at) {
-		if pendingKey, _ := pending.GetLocation(); object.GetParent(pendingKey) == at.Key {
-			var err error
-			var isPending bool
-			if time.Now().Before(waitDeadline) {
-				isPending, err = pending.WaitForWriter(r, r.Pid, false)
-			} else {
-				isPending, err = pending.waitForCommit(r)
+	for {
+		page, err := v.Store.Client.List(r.GetContext(), clientcore.ListRequest{Prefix: at.Key, After: after, Delimiter: "/", Limit: limit})
+		if err != nil {
+			return fstree.Listing{}, err
+		}
+		var laterFiles []*File
+		isOutdated := false
+		for _, pending := range newFiles {
+			key, _ := pending.GetLocation()
+			if object.GetParent(key) != at.Key || key <= after {
+				continue
+			} else if page.HasMore && len(page.Entries) > 0 && key > page.Entries[len(page.Entries)-1].Key {
+				laterFiles = append(laterFiles, pending)
+				continue
 			}
+			isPending, err := pending.waitForListing(r, waitDeadline)
 			if err != nil {
 				return fstree.Listing{}, err
 			}
 			if isPending {
-				uncommitted = append(uncommitted, clientcore.ListEntry{Key: pendingKey, Info: pending.GetPublishedInfo()})
+				uncommitted = append(uncommitted, clientcore.ListEntry{Key: key, Info: pending.GetPublishedInfo()})
 			}
+			isOutdated = isOutdated || !isPending
 		}
+		if !isOutdated {
+			return fstree.NewListing(at.Key, after, page, uncommitted), nil
+		}
+		// The next page may end later.
+		newFiles = laterFiles
 	}
-	query := clientcore.ListRequest{Prefix: at.Key, After: after, Delimiter: "/", Limit: limit}
-	page, err := v.Store.Client.List(r.GetContext(), query)
-	return fstree.NewListing(at.Key, after, page, uncommitted), err
 }
 
 // ReadLink implements fstree.Tree.
@@ -323,6 +341,7 @@ func (v *Volume) ShutDown(w waiter) (err error) {
 }
 
 // CompleteAccess implements fstree.Tree.
-func (v *Volume) CompleteAccess(r *request, found *fstree.Entry) error {
-	return v.Store.InheritAccess(r, found.GetAddress(), &found.Attributes)
+func (v *Volume) CompleteAccess(r *request, at fstree.Address, attributes clientcore.Attributes) (clientcore.Attributes, error) {
+	err := v.Store.InheritAccess(r, at, &attributes)
+	return attributes, err
 }

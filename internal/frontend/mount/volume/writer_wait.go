@@ -80,6 +80,14 @@ func (f *File) WaitForWriter(r waiter, threadID uint32, isImmediate bool) (bool,
 	return false, nil
 }
 
+// waitForListing is WaitForWriter before deadline, and waitForCommit afterwards.
+func (f *File) waitForListing(r *request, deadline time.Time) (isPending bool, _ error) {
+	if time.Now().Before(deadline) {
+		return f.WaitForWriter(r, r.Pid, false)
+	}
+	return f.waitForCommit(r)
+}
+
 // waitForCommit waits for a commit in flight, and reports whether f is still pending under its name.
 func (f *File) waitForCommit(w waiter) (isPending bool, _ error) {
 	if err := f.mutex.Lock(w); err != nil {

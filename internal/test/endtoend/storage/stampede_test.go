@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/clientcore/clienttest"
 	"tierstore.example/tierstore/internal/dev/localcluster/localclustertest"
 )
 
@@ -65,7 +66,10 @@ func TestOneHotObjectSpreadsOverItsSite(t *testing.T) {
 	options := getSmallBudgetOptions()
 	options.NodesPerSite = 7
 	c, hot := startCluster(t, options), dataset{prefix: "hot/", count: 1, length: 32 << 10}
-	store := c.connect(0)
+	config := c.loadClientConfig(0)
+	// A client with a cache would answer all but a few reads itself.
+	config.CacheBytes = -1
+	store := clienttest.Connect(t, config)
 	hot.write(t, store)
 	c.waitUntilDestaged(store)
 	for range readCount {
@@ -73,7 +77,9 @@ func TestOneHotObjectSpreadsOverItsSite(t *testing.T) {
 	}
 	for _, node := range c.Nodes[:options.NodesPerSite] {
 		samples, err := c.GetCounters(t.Context(), node.Name)
-		if count := samples[`tierstore_storage_segment_reads_total{tier="memory"}`]; err != nil || count == 0 || count > readCount/3 {
+		count := samples[`tierstore_storage_segment_reads_total{tier="memory"}`]
+		t.Logf("node %s served %v reads", node.Name, count)
+		if err != nil || count == 0 || count > readCount/3 {
 			t.Errorf("node %s served %v of %d reads with error %v, expected about a seventh", node.Name, count, readCount, err)
 		}
 	}

@@ -38,13 +38,19 @@ func startCluster(t testing.TB, options localcluster.Options) testCluster {
 	return testCluster{localclustertest.Start(t, options), t}
 }
 
-// connect returns a client in site that uses only pinnedNodes, if any are given.
-func (c testCluster) connect(site int, pinnedNodes ...string) *clientcore.Client {
+func (c testCluster) loadClientConfig(site int) clientcore.Config {
 	config, err := clientcore.LoadConfig(c.GetClientConfigPath(site))
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	config.PinnedNodes, config.Timeout = pinnedNodes, time.Minute
+	config.Timeout = time.Minute
+	return config
+}
+
+// connect returns a client in site that uses only pinnedNodes, if any are given.
+func (c testCluster) connect(site int, pinnedNodes ...string) *clientcore.Client {
+	config := c.loadClientConfig(site)
+	config.PinnedNodes = pinnedNodes
 	return clienttest.Connect(c.t, config)
 }
 

@@ -1,0 +1,20 @@
+package load
+
+import (
+	"os"
+	"regexp"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestDescriptorTableGrowsAhead(t *testing.T) {
+	const count = 1000
+	growDescriptorTable(count)
+	status, err := os.ReadFile("/proc/self/status")
+	require.NoError(t, err)
+	size, err := strconv.Atoi(string(regexp.MustCompile(`FDSize:\s*(\d+)`).FindSubmatch(status)[1]))
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, size, count)
+}

@@ -1,0 +1,16 @@
+package router
+
+import "tierstore.example/tierstore/internal/metadata/expiry"
+
+// startExpiry starts the deletion of expired objects on a metadata node.
+func (r *Router) startExpiry() {
+	service := expiry.New(expiry.Config{
+		Metadata: r, GetFirstExecutors: r.getFirstExecutors, AdvanceLog: r.AdvanceSnapshot,
+		IsMember: func() bool {
+			local := r.getReplica()
+			return local != nil && local.IsServing()
+		},
+		Logger: r.config.Logger, Registerer: r.config.Registerer,
+	})
+	r.group.Go(func() { service.Run(r.ctx) })
+}

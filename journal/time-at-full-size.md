@@ -1,0 +1,177 @@
+# Where the time goes on 900 nodes
+
+## Method
+
+`booking.yaml` with five times its keys (4 GiB) on 3 x 300 nodes, with site 1 killed before the load and 30 ms between the others. Each surviving site had 124 VMs of 5 vCPUs: three voters, 36 executor nodes,
+and 261 homes on the other 85, with memory caches of half the data. Sixty VMs had a mount with one node's share of the load, and the Go client offered the rest. Roles and load followed a 12 s measurement of each VM,
+whose speeds differed ninefold. Each VM sampled `/proc` every second and the nodes' metrics every four, and `bench --progress` gave each generator's latencies. Every figure is from one run.
+
+**The limit** of these machines is packets. A VM's tunnel carries about 25,000 a second, so 248 VMs send 6.2 million. A read needs a request and a reply, which gives 3.1 million operations/s without any batching or
+client cache. At the loopback cost of 110 µs an operation, their processors would allow 9 million. The least latency is one round trip of 2-3 ms for a read, and about 40 ms for a commit.
+
+## At `189af7c`
+
+It offered 70.9 million operations in 96 s, which the limit allows in 23 s, and completed 54.1 million. There was no violation and no collapse, but **it was slow at every rate.** The generators fell behind, so the run is void.
+It cost 188 core-hours.
+
+| Offered a second | Completed | Commits | Warm read p50 / p99, ms | Commit p50 / p99, ms | Packets for each operation |
+| --- | --- | --- | --- | --- | --- |
+| 202,500 | 99% | 15,000 | 29 / 3,900 | 250 / 3,800 | 14.8 |
+| 405,000 | 95% | 27,000 | 71 / 4,200 | 370 / 3,600 | 9.9 |
+| 810,000 | 643,000 | 41,000 | 160 / 3,500 | 1,700 / 6,400 | 6.5 |
+| 1,620,000 | **966,000,** a third of the limit | 46,000 | 580 / 4,600 | 1,600 / 8,100 | 4.1 |
+| 405,000 again, while an executor and a voter are killed | 96% | 28,000 | 53 / 3,400 | 330 / 8,600 | 9.4 |
+
+The p99 and most failures at the lower rates are the mounts', which fell behind from the start.
+
+| Phase | Half of the generators | 90% | The last | Why the last were last |
+| --- | --- | --- | --- | --- |
+| Preload of 4 GiB | 25.6 s | 27.9 s | 29.5 s | The hosts of the last two withheld 2.5-3 of 5 vCPUs, against a median of 0.5 |
+| Audit of 3.6 million keys in each site | 33.1 s | 39.0 s | 47.8 s | The same: 2-2.4 vCPUs |
+| A read through the Go client at 405,000/s, p50 | 64 ms | 170 ms | 815 ms | The slowest tenth had 0.3 vCPUs idle and lost 1.4 to the host; the faster half had 1.1 and lost 0.4 |
+| Its slowest 1% | 790 ms | 1,200 ms | 2,460 ms | Every client reads from every home, so each waits for the starved ones |
+| A read through a mount, p50 | 2.7 s | 5.9 s | 9.1 s | A backlog: [8.6 requests for each operation](mount-round-trips.md#a-slow-site) |
+
+| Share of the 1,240 vCPUs | At 202,500/s | At 1,620,000/s |
+| --- | --- | --- |
+| Nodes and mounts computing, their system calls included | 22% | 25% |
+| Generators | 4% | 9% |
+| Sending: the tunnel, and the kernel outside any process | 20% | 22% |
+| Waiting for a disk | 0.7% | 0.3% |
+| Withheld by the hosts | 18% | 17% |
+| Idle, while requests wait in the queues of saturated tunnels or for slower machines | 36% | 27% |
+
+Eight times the load cost a fifth more processor time. So the machines were not busy with operations, but with the fixed cost of many sparse connections:
+
+1. **Nothing was batched.** A home had 600 connections with three messages a second on each, so each message was a packet and had its own acknowledgement. The tunnels were nearly full at an eighth of the peak.
+2. **The round trip then exceeded the leases.** Bindings answered 18% of the homes' reads, and the mounts asked again for every kernel message.
+3. **Packs were tiny:** 4,700 a second of 4.4 KB, each synced on four homes and waiting for the starved ones. The voters had 2.3 vCPUs idle, and sent at most a quarter of what they can.
+4. **Commits stopped at 46,000 a second** while the median executor node had 2.3 vCPUs idle. Three of the 72 were on starved hosts and stayed in the roster.
+
+I had expected the executors' processors to be the limit, as on the [smaller clusters](staged-runs.md). Those had 24 homes a site, and so a tenth of the connections.
+
+## At `08bfc246`
+
+The same layout and workload, after the changes to [reads](read-packets.md), [writes](large-site-writes.md) and [mounts](mount-round-trips.md#a-slow-site), and with `voter_bandwidth: 400MiB` instead of packs above 28 MiB/s.
+These hosts withheld 9-11% of the processor time instead of 17%, so not all of the gain is the program's. The run offered 87.9 million operations in 92 s, which the limit allows in 28 s, and completed 82.4 million
+without a violation. It is void too, because the mounts' generators fell behind. It cost 176 core-hours.
+
+| Offered a second | Completed | Commits | Warm read p50 / p99, ms | Commit p50 / p99, ms | Packets for each operation |
+| --- | --- | --- | --- | --- | --- |
+| 202,500 | All | 15,000 | 5 / 110 | 93 / 220 | 7.8 |
+| 405,000 | All but 4 a second | 29,000 | 6 / 150 | 140 / 450 | 5.6 |
+| 810,000 | 791,000 | 54,000 | 27 / 1,900 | 910 / 12,000 | 4.3 |
+| 1,215,000 | 1,122,000 | 70,000 | 52 / 2,000 | 870 / 10,000 | 3.1 |
+| 1,620,000 for 20 s | **1,439,000,** 46% of the limit | **93,000** | 65 / 2,300 | 780 / 11,000 | 2.4 |
+| 810,000 again, while an executor and a voter are killed | 788,000 | 52,000 | 22 / 1,700 | 590 / 13,000 | 4.2 |
+
+The slowest second after the executor's death had 49,000 commits, and after the voter's 23,000. Mounts had 79% of the failures, and the p99 from 810,000 on.
+
+| Phase | Half of the generators | 90% | The last | Why the last were last |
+| --- | --- | --- | --- | --- |
+| Preload | 25.9 s | 26.9 s | 27.1 s | No tail: all share the cluster's rate |
+| Audit of 4.2 million keys in each site | 22.9 s | 28.7 s | 31.0 s | The last host withheld 2.1 of 5 vCPUs |
+| A read through the Go client at the peak, p50 | 64 ms | 147 ms | 1,680 ms | Full VMs: the slowest tenth had 0.5 vCPUs idle, and the faster half 1.2 |
+| Its slowest 1% | 440 ms | 630 ms | 3,270 ms | |
+| A read through a mount at 405,000/s, p50 | 14 ms | 63 ms | 360 ms | Not analyzed |
+| The same at the peak | 1.8 s | 2.1 s | 3.2 s | A backlog |
+
+| Share of the 1,240 vCPUs | At 202,500/s | At 1,620,000/s |
+| --- | --- | --- |
+| Nodes and mounts computing | 13% | 25% |
+| Generators | 4% | 8% |
+| Sending | 15% | 25% |
+| Waiting for a disk | 0.1% | 0.4% |
+| Withheld by the hosts | 11% | 9% |
+| Idle | 57% | 32% |
+
+| Mean time of a commit at its coordinator, ms | 202,500/s | 405,000/s | The first 8 s at 810,000/s | 1,620,000/s |
+| --- | --- | --- | --- | --- |
+| Storing a pack, if it has one | | | 68-83 | 93-105 |
+| Waiting for admission to the log | 0 | 0 | 680-1,240 | 48-72 |
+| Until it is executed | 63 | 98-112 | 230-360 | 250-300 |
+| Until it is stable | 19 | 55-65 | 90-140 | 120-180 |
+
+### What stood in the way
+
+1. **A mount carries about 1,300 operations/s here, of its share of 3,100.** Its VM had under one vCPU idle. Once a read takes over 20 ms, each operation makes five requests instead of two, and writes get `EBUSY`.
+   I suspect the kernel's lock of their directory, which a create holds exclusively, but did not confirm it.
+2. **Commits wait, and no metadata node is busy.** At the peak the median voter had 2.5 vCPUs idle and the median executor node 2.8. The log carried 65-75 MB/s of the 168 that the setting allows. Why execution takes 250-300 ms is not known.
+   Packs took 330-390 MB/s, more than the values that committed.
+3. **Homes are full.** Three shared a VM with their generator, sent 18,000 packets a second and had 1.1 vCPUs idle. A quarter of their reads took a second hop, and they hedged a tenth of their lookups.
+
+## Three full sites, at `19384516`
+
+Each site had 82 VMs, with 21 metadata nodes and 279 homes, so two thirds of the machines that a site had before. Twenty mounts a site took half a node's share each. `voter_bandwidth` was 200 MiB, and the build
+had three more labels in the histogram of commit stages. The run offered 59.1 million operations in 72 s, which the limit allows in 19 s, and completed 57.2 million without a violation. It is void, because the mounts' generators fell behind.
+It cost 243 core-hours, a quarter of them for waiting on three broken VMs.
+
+**The site died 29 s later than planned,** because the same wait delayed my script, whose timer was broken too. Its clients moved to the other sites at second 32, and its nodes were killed at second 61.5, in an overload. So the run does not give the write stall.
+
+| State | Offered a second | Completed | Commits | Warm read p50 / p99, ms | Commit p50 / p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Three sites | 202,500 | All | 15,000 | 5 / 110 | 120 / 220 |
+| | 405,000 | All | 30,000 | 7 / 180 | 160 / 410 |
+| | 810,000 | 99.99% | 60,000 | 17 / 340 | 220 / 720 |
+| Clients in two sites | 810,000 | 99.7% | 59,000 | 33 / 940 | 200 / 1,200 |
+| | 1,215,000 | 1,093,000 | 79,000 | 85 / 3,200 | 290 / 8,200 |
+| The 10 s after the site's death | 1,215,000 | 1,029,000 | 49,000, and 26,000 in the worst second | 200 / 3,600 | 1,800 / 7,300 |
+
+| Phase | Half of the generators | 90% | The last |
+| --- | --- | --- | --- |
+| Preload | 17.2 s | 22.3 s | 25.0 s |
+| Audit of 3.7 million keys in two sites | 24.8 s | 32.4 s | 39.0 s, on a mount |
+| A read through the Go client at 810,000/s in three sites, p50 | 16 ms | 34 ms | 102 ms |
+| Its slowest 1% | 170 ms | 210 ms | 370 ms |
+| A read through a mount, p50 | 110 ms | 390 ms | 1,150 ms |
+
+At 810,000/s in three sites, nodes and mounts took 24% of the 1,230 vCPUs, generators 7%, sending 24%, disks 0.2% and the hosts 10%. The other 35% were idle.
+
+- **Full links had caused the wait for execution.** With the log at 40-50 MB/s, that stage took 65-78 ms up to 79,000 commits a second, instead of 230-360. A commit was 70 ms for its pack, 70 until executed and 45-80 until stable.
+- **The mounts' limit is latency, not their rate.** At 700 operations/s each, with node reads of 35 ms, they made seven requests an operation and fell behind.
+- **Packs waited for the dead site.** They took 385 ms, and 340 a second failed. Their values fell back to the log, where admission then took 900 ms. Commits needed 9 s to recover.
+
+## A minute of the peak, at `a3a1a475`
+
+Sites 0 and 2 had 103 VMs of 6 vCPUs each, with 27 metadata nodes, 273 homes and 30 mounts. Site 1 had all its nodes on 47 VMs of 4, and a ninth of the clients. The build had the changes to
+[packs](large-site-writes.md) and to [mounts](mount-slow-site.md). The surviving sites had as many vCPUs as at `08bfc246`, on hosts that withheld 6% instead of 9%. The run offered 124.7 million operations in 96 s, which the
+limit of 206 VMs allows in 48 s, and completed 119.6 million without a violation. It is void, because the mounts' generators fell behind. It cost 209 core-hours.
+
+**The timer of my script was still broken,** so site 1 died at second 3, not 19. Its VMs had been overloaded from the start. Its Go clients then used the other sites without a failure, until the load moved at second 19.
+
+| Offered a second | Completed | Commits | Warm read p50 / p99, ms | Commit p50 / p99, ms | Packets for each operation |
+| --- | --- | --- | --- | --- | --- |
+| 405,000 | All | 31,000 | 7 / 120 | 120 / 280 | 5.7 |
+| 810,000 | 99.7% | 60,000 | 18 / 480 | 140 / 630 | 3.6 |
+| 1,215,000 | 1,161,000 | 81,000 | 34 / 1,900 | 200 / 10,000 | 2.6 |
+| 1,620,000 for 60 s | **1,536,000,** 60% of the limit | **111,000** | 39 / 1,400 | 215 / 9,700 | 2.0 |
+
+The Go client had 1,438,000 of the peak's operations. It failed 0.8% of them in the first 15 s, and four a second afterwards. The mounts completed 101,000 a second of 182,000.
+
+| Phase | Half of the generators | 90% | The last | Why the last were last |
+| --- | --- | --- | --- | --- |
+| Preload | 17.2 s | 18.2 s | 18.8 s | No tail |
+| Audit of 5.1 million keys in two sites | 24.9 s | 28.1 s | 45.9 s | Not analyzed |
+| A read through the Go client at the peak, p50 | 35 ms | 65 ms | 140 ms | They shared a full VM with a mount |
+| Its slowest 1% | 190 ms | 270 ms | 450 ms | |
+| A commit through the Go client, p50 | 200 ms | 220 ms | 280 ms | |
+| Its slowest 1% | 370 ms | 430 ms | 580 ms | |
+| A read through a mount, p50 | 1,290 ms | 1,380 ms | 1,410 ms | A backlog on all of them |
+
+| Share of the 1,420 vCPUs, those of the dead site included | At 405,000/s | At 1,620,000/s |
+| --- | --- | --- |
+| Nodes and mounts computing | 16% | 23% |
+| Generators | 5% | 7% |
+| Sending | 18% | 21% |
+| Waiting for a disk | 0.2% | 0.2% |
+| Withheld by the hosts | 9% | 6% |
+| Idle | 51% | 42% |
+
+A commit at the peak took 70 ms for its pack, 65 until executed and 35 until stable, and did not wait for admission. Executors used 2 of 6 vCPUs. Homes hedged 3,000-20,000 lookups a second instead of 70,000-95,000.
+
+## What stands in the way
+
+1. **A mount needs idle processors.** Each shared its VM with three or four homes and two generators, which left one vCPU idle. It then carried 1,700 operations/s, against 1,300 before, and made 3.4 requests for each.
+   [On a VM of its own](staged-runs.md#a-sites-loss-with-packs-and-mounts-on-100-machines) it carried its share, unless the host withheld a third of the processors.
+2. **Homes' VMs are near their limit of packets,** with 18,000-26,000 a second. That is the probable cause of a read's 35 ms on a network of 2-3 ms.
+3. **Packs add 70 ms to a commit,** and these voters' links carry only a quarter of the peak's values without them. A p99 of 130 ms needs faster links.
