@@ -16,12 +16,14 @@ const (
 	First Version = 4
 	// V5 adds tagged fields to records, mutations, attributes and extents.
 	V5 Version = 5
+	// V6 adds snapshots, watches, expiry, erasure coding and short leases. journal/protocol-6.md lists all of it.
+	V6 Version = 6
 	// current increases by one in each release that changes a message, a format or a rule.
-	current = V5
+	current = V6
 
 	// Newest and Oldest bound the versions that this binary supports.
 	Newest = current + nextVersionOffset
-	Oldest = max(First, Newest-1) //nolint:revive // The comment above covers it.
+	Oldest = First + nextVersionOffset //nolint:revive // The comment above covers it.
 )
 
 // Range is an inclusive range of versions.
