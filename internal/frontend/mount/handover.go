@@ -14,6 +14,7 @@ import (
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/handoverformat"
 	"tierstore.example/tierstore/internal/frontend/mount/supervisor"
 	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
@@ -49,9 +50,9 @@ type handoverStatus struct {
 
 func (s *stateCoder) codeFormatVersion(c *codec.Coder) {
 	codec.Uint(c, &s.formatVersion)
-	if s.formatVersion != handoverFormatVersion && s.formatVersion != previousHandoverFormatVersion {
-		c.Fail(fmt.Sprintf("the new executable's handover has format version %d, expected %d or %d",
-			s.formatVersion, previousHandoverFormatVersion, handoverFormatVersion))
+	if s.formatVersion < handoverformat.V1 || s.formatVersion > handoverformat.Newest {
+		c.Fail(fmt.Sprintf("the new executable's handover has format version %d, expected %d to %d",
+			s.formatVersion, handoverformat.V1, handoverformat.Newest))
 	}
 }
 
@@ -99,7 +100,7 @@ func (fs *fileSystem) handOver(successor, control supervisor.Channel) error {
 	}
 	_ = successor.SetDeadline(time.Now().Add(stateTransferTimeout))
 	contentSize := max(0, fs.volume.Store.DirtyMemory.Load()+fs.volume.ReadMemory.GetSize())
-	if !state.isExtended() {
+	if state.formatVersion == handoverformat.V1 {
 		err = fs.volume.Store.Locks.CheckPreviousFormat()
 	}
 	if err == nil {
@@ -226,7 +227,7 @@ func (fs *fileSystem) takeOver(predecessor supervisor.Channel, announcedVersion 
 		return fmt.Errorf("the new credential (prefix %q, read-only %t) allows less than that of the mount (prefix %q): %w",
 			access.Prefix, access.IsReadOnly, fs.volume.Store.AccessPrefix, unix.EACCES)
 	}
-	state := &stateCoder{fs: fs, formatVersion: min(max(announcedVersion, previousHandoverFormatVersion), handoverFormatVersion)}
+	state := &stateCoder{fs: fs, formatVersion: min(max(handoverformat.Version(announcedVersion), handoverformat.V1), handoverformat.Newest)}
 	err = predecessor.SendMessage(codec.Func(state.codeFormatVersion))
 	if err == nil {
 		err = predecessor.ReceiveMessage(state)

@@ -21,6 +21,7 @@ import (
 
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
+	"tierstore.example/tierstore/internal/frontend/mount/handoverformat"
 	"tierstore.example/tierstore/internal/frontend/mount/supervisor"
 )
 
@@ -165,7 +166,7 @@ func TestHandoverKeepsDirectoriesMappingsAndCrashRecovery(t *testing.T) {
 }
 
 // newSuccessorScript returns a program that only sends a handover format version.
-func newSuccessorScript(version int) string {
+func newSuccessorScript(version handoverformat.Version) string {
 	return fmt.Sprintf("#!/bin/sh\n"+`printf '\1\0\0\0\0\0\0\0\%o' >&%d`, version, supervisor.WorkerPredecessorDescriptor)
 }
 
@@ -181,7 +182,7 @@ func TestWorkerKilledDuringHandoverIsRestarted(t *testing.T) {
 	reader, writer := m.open("f", unix.O_RDONLY), m.open("g", unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC)
 	// The worker is frozen once its state begins to arrive.
 	kill := fmt.Sprintf("; head -c1 <&%d; kill -9 %d", supervisor.WorkerPredecessorDescriptor, m.getStatistics().PID)
-	require.Error(t, m.handOverToProgram(newSuccessorScript(handoverFormatVersion)+kill))
+	require.Error(t, m.handOverToProgram(newSuccessorScript(handoverformat.Newest)+kill))
 	expectRead(t, reader, 0, 10, "content")
 	expectErrno(t, "close after the crash", writer.Close(), unix.ESTALE)
 	m.handOver()
@@ -199,8 +200,8 @@ func TestFailedHandoverLeavesPreviousWorkerServing(t *testing.T) {
 		{"not a program", "exec format error"},
 		{"#!/bin/sh\nexit 1", "start the new worker"},
 		{newSuccessorScript(99), "format version 99"},
-		{newSuccessorScript(handoverFormatVersion), "pass the state"},
-		{newSuccessorScript(previousHandoverFormatVersion), "pass the state to the new worker: inode"},
+		{newSuccessorScript(handoverformat.Newest), "pass the state"},
+		{newSuccessorScript(handoverformat.V1), "pass the state to the new worker: inode"},
 	} {
 		require.ErrorContains(t, m.handOverToProgram(testCase.program), testCase.expectedError)
 		require.Equal(t, workerID, m.getStatistics().PID)

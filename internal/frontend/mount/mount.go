@@ -23,6 +23,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/handoverformat"
 	"tierstore.example/tierstore/internal/frontend/mount/supervisor"
 	"tierstore.example/tierstore/internal/frontend/mount/volume"
 	"tierstore.example/tierstore/internal/frontend/mount/writebehind"
@@ -59,7 +60,7 @@ type Config struct {
 
 func (c *Config) getSupervision() supervisor.Config {
 	return supervisor.Config{
-		Client: c.Client, Logger: c.Logger, Version: c.Version, HandoverFormatVersion: handoverFormatVersion,
+		Client: c.Client, Logger: c.Logger, Version: c.Version, HandoverFormatVersion: uint8(handoverformat.Newest),
 		ControlSocket: c.ControlSocket, MountPoint: c.mountPoint, Scope: c.scope, HasWriteBehind: c.Acknowledgment == AcknowledgeFsync,
 	}
 }

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"tierstore.example/tierstore/internal/frontend/mount/handoverformat"
 	"tierstore.example/tierstore/internal/frontend/mount/view"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -13,14 +14,6 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
-// handoverFormatVersion covers all that passes between two executables: the encodings of the files
-// state*.go and of what they call, the messages of handover.go, the state and scope of package supervisor and
-// the inherited descriptors. A release that changes it must also read and write the previous one.
-const handoverFormatVersion = 2
-
-// previousHandoverFormatVersion lacks tagged fields, and all that stateCoder.isExtended guards.
-const previousHandoverFormatVersion = 1
-
 // stateCoder encodes a frozen file system, or decodes into a new one. It omits caches,
 // predictions and counters.
 type stateCoder struct {
@@ -31,14 +24,11 @@ type stateCoder struct {
 	// starters begin the background work of the decoded state.
 	starters []func()
 	// formatVersion is the newest that both workers support.
-	formatVersion uint8
+	formatVersion handoverformat.Version
 }
 
-// isExtended reports whether the encoding has the fields that handoverFormatVersion has added.
-func (s *stateCoder) isExtended() bool { return s.formatVersion >= handoverFormatVersion }
-
 func (s *stateCoder) getProtocolVersion() protocol.Version {
-	if s.isExtended() {
+	if s.formatVersion >= handoverformat.V2 {
 		return protocol.V5
 	}
 	return protocol.First
@@ -47,11 +37,11 @@ func (s *stateCoder) getProtocolVersion() protocol.Version {
 // Code implements codec.Message.
 func (s *stateCoder) Code(c *codec.Coder) {
 	s.Graph = codec.NewGraph(c)
-	s.files = volume.NewStateCoder(s.Graph, s.fs.volume, s.isExtended())
-	s.views = view.NewStateCoder(s.Graph, s.fs.transactions, s.isExtended())
+	s.files = volume.NewStateCoder(s.Graph, s.fs.volume, s.formatVersion)
+	s.views = view.NewStateCoder(s.Graph, s.fs.transactions, s.formatVersion)
 	s.views.CodeDirectory(c)
 	s.fs.nodes.Code(kernelcache.StateCodec{
-		Graph: s.Graph, IsExtended: s.isExtended(), CodeTree: s.codeTree, CodeDescriptor: s.codeDescriptor,
+		Graph: s.Graph, Format: s.formatVersion, CodeTree: s.codeTree, CodeDescriptor: s.codeDescriptor,
 		CodeHandle: func(c *codec.Coder, opened *fstree.Descriptor) { codeDescriptorAs(c, opened, s.files.CodeHandle) },
 	})
 	codec.Map(c, &s.fs.listings.directories, func(id *uint64, d **openDirectory) {

@@ -9,6 +9,7 @@ import (
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/handoverformat"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
@@ -228,7 +229,7 @@ func TestOpenAfterAnyStaleErrorIsServed(t *testing.T) {
 	require.NotSame(t, reader.Node, rewrite.Node)
 }
 
-func (k *fakeKernel) getState(isExtended bool) codec.Func {
+func (k *fakeKernel) getState(format handoverformat.Version) codec.Func {
 	return func(c *codec.Coder) {
 		g := codec.NewGraph(c)
 		codeHandle := func(_ *codec.Coder, opened *fstree.Descriptor) {
@@ -242,7 +243,7 @@ func (k *fakeKernel) getState(isExtended bool) codec.Func {
 			}
 		}
 		codeTree := func(_ *codec.Coder, tree *fstree.Tree) { *tree = k.trees.Volume }
-		k.Code(StateCodec{Graph: g, IsExtended: isExtended, CodeTree: codeTree, CodeDescriptor: codeHandle, CodeHandle: codeHandle})
+		k.Code(StateCodec{Graph: g, Format: format, CodeTree: codeTree, CodeDescriptor: codeHandle, CodeHandle: codeHandle})
 	}
 }
 
@@ -258,23 +259,23 @@ func newBusyKernel(t testing.TB) (_ *fakeKernel, displacedID uint64) {
 }
 
 func TestHandoverKeepsAppendersAndMappers(t *testing.T) {
-	for _, isExtended := range []bool{false, true} {
+	for format := handoverformat.V1; format <= handoverformat.Newest; format++ {
 		k, displacedID := newBusyKernel(t)
 		next := newFakeKernel()
 		next.file.Generation, next.threadID = k.file.Generation, k.threadID
-		require.NoError(t, codec.Decode(codec.Append(nil, k.getState(isExtended)), next.getState(isExtended)))
+		require.NoError(t, codec.Decode(codec.Append(nil, k.getState(format)), next.getState(format)))
 		require.True(t, next.nodes[displacedID].pages.Load().hasMappers())
 		require.Equal(t, displacedID, next.open(t, appendFlags).Node.ID)
 	}
 }
 
 func FuzzDecodeTable(f *testing.F) {
-	for _, isExtended := range []bool{false, true} {
+	for format := handoverformat.V1; format <= handoverformat.Newest; format++ {
 		k, _ := newBusyKernel(f)
-		f.Add(codec.Append(nil, k.getState(isExtended)), isExtended)
+		f.Add(codec.Append(nil, k.getState(format)), uint8(format))
 	}
-	f.Fuzz(func(_ *testing.T, encoded []byte, isExtended bool) {
+	f.Fuzz(func(_ *testing.T, encoded []byte, format uint8) {
 		// Only a panic is a failure.
-		_ = codec.Decode(encoded, newFakeKernel().getState(isExtended))
+		_ = codec.Decode(encoded, newFakeKernel().getState(handoverformat.Version(format)))
 	})
 }

@@ -7,14 +7,14 @@ import (
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/handoverformat"
 )
 
 // StateCodec is the handover's graph, and the coders of what the nodes refer to.
 type StateCodec struct {
 	*codec.Graph
-	// IsExtended is false for format 1, which the previous release uses.
-	IsExtended bool
-	CodeTree   func(*codec.Coder, *fstree.Tree)
+	Format   handoverformat.Version
+	CodeTree func(*codec.Coder, *fstree.Tree)
 	// CodeHandle is CodeDescriptor for a descriptor that is known to be of the volume.
 	CodeDescriptor, CodeHandle func(*codec.Coder, *fstree.Descriptor)
 }
@@ -47,8 +47,10 @@ func (t *Table) Code(stateCodec StateCodec) {
 		codec.Fixed64(c, id)
 		s.codeOpenFile(c, open)
 	})
-	if s.IsExtended {
+	if s.Format >= handoverformat.V2 {
 		t.Selector.redirections.code(c)
+	}
+	if s.Format >= handoverformat.V3 {
 		codec.Fixed64(c, &t.fileNodeSalt)
 	}
 	if c.IsDecoding() && !c.HasFailed() {
@@ -71,7 +73,7 @@ func (s *tableCoder) codeNode(c *codec.Coder, pointer **Node) {
 		codec.Slice(c, &n.openFiles, s.codeOpenFile)
 		codec.Atomic(c, s.codePages, &n.pages)
 		codec.Atomic(c, s.codeProtectedLink, &n.ProtectedLink)
-		if s.IsExtended {
+		if s.Format >= handoverformat.V2 {
 			codec.Uint(c, &n.unopenedLookupCount)
 			codec.Uint(c, &n.reservedThreadID)
 			codec.Bool(c, &n.isSizeClaimed)
@@ -127,7 +129,7 @@ func (s *tableCoder) codeProtectedLink(c *codec.Coder, pointer **ProtectedLink) 
 func (s *tableCoder) codePages(c *codec.Coder, pointer **pageCache) {
 	codec.Reference(s.Graph, pointer, func(p *pageCache) {
 		codec.Atomic(c, func(_ *codec.Coder, mapped **fstree.Record) { fstree.CodeRecord(s.Graph, mapped) }, &p.mapped)
-		if !s.IsExtended {
+		if s.Format == handoverformat.V1 {
 			// Format 1 has the node's latest opener.
 			codec.Int(c, new(int64))
 			codec.Uint(c, new(uint32))

@@ -13,6 +13,7 @@ import (
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/handoverformat"
 )
 
 // fakeCaller implements Caller and Locks.
@@ -268,8 +269,8 @@ func TestRepeatedPageReadKeepsVersionOnlyWithinOneCall(t *testing.T) {
 }
 
 // handOver replaces the pass of d by its decoded encoding.
-func (d *descriptor) handOver(t testing.TB, isExtended bool) []byte {
-	code := codec.Func(func(c *codec.Coder) { d.Code(codec.NewGraph(c), isExtended) })
+func (d *descriptor) handOver(t testing.TB, format handoverformat.Version) []byte {
+	code := codec.Func(func(c *codec.Coder) { d.Code(codec.NewGraph(c), format) })
 	encoded := codec.Append(nil, code)
 	d.Pass = Pass{}
 	require.NoError(t, codec.Decode(encoded, code))
@@ -322,7 +323,7 @@ func TestSeededReadersGetOneWholeContentOrAnError(t *testing.T) {
 			case 2:
 				d.stat([]Relation{Unrelated, ByPath}[random.IntN(2)])
 			case 3:
-				d.handOver(t, true)
+				d.handOver(t, handoverformat.Newest)
 			}
 		})
 		if content != nil {
@@ -337,7 +338,7 @@ func TestPreviousFormatHasTheOutdatedSizeOfAPass(t *testing.T) {
 	d := openDescriptor(100)
 	d.rewrite(200)
 	d.read(0, 40)
-	d.handOver(t, false)
+	d.handOver(t, handoverformat.V1)
 	require.EqualValues(t, 100, d.outdatedSize)
 }
 
@@ -360,11 +361,12 @@ func FuzzDecodePass(f *testing.F) {
 	d.NoteSharedPages(d.current, 100, true)
 	d.rewrite(200)
 	d.send(1, 20, 50, 100)
-	f.Add(d.handOver(f, true), true)
-	f.Add(d.handOver(f, false), false)
-	f.Fuzz(func(_ *testing.T, encoded []byte, isExtended bool) {
+	for format := handoverformat.Newest; format >= handoverformat.V1; format-- {
+		f.Add(d.handOver(f, format), uint8(format))
+	}
+	f.Fuzz(func(_ *testing.T, encoded []byte, format uint8) {
 		var p Pass
-		if codec.Decode(encoded, codec.Func(func(c *codec.Coder) { p.Code(codec.NewGraph(c), isExtended) })) == nil {
+		if codec.Decode(encoded, codec.Func(func(c *codec.Coder) { p.Code(codec.NewGraph(c), handoverformat.Version(format)) })) == nil {
 			p.SetRecord(new(Record))
 			new(Memory).Charge(&p)
 		}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/frontend/mount/handoverformat"
 )
 
 func (d *descriptor) beginCopy(call Range, destination Destination) {
@@ -152,7 +154,7 @@ func TestSeededCopiesWithSignalsGetOneWholeContentOrAnError(t *testing.T) {
 				d.rewrite(getSize())
 				contents[string(d.current.Data[start:])] = true
 			case 1:
-				d.handOver(t, true)
+				d.handOver(t, handoverformat.Newest)
 			}
 		})
 		if content != nil {

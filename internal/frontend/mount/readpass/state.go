@@ -6,6 +6,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/handoverformat"
 )
 
 // Record is the part of a Pass that survives a crash of the worker. It has no pointers, so it can lie in shared memory.
@@ -87,14 +88,14 @@ func CodeVersion(g *codec.Graph, pointer **clientcore.Object) {
 	codec.Reference(g, pointer, func(version *clientcore.Object) { version.CodeState(g.Coder) })
 }
 
-// Code codes p for a handover. isExtended is false for format 1, which the previous release uses.
-func (p *Pass) Code(g *codec.Graph, isExtended bool) {
+// Code codes p for a handover.
+func (p *Pass) Code(g *codec.Graph, format handoverformat.Version) {
 	c, t := g.Coder, &p.transfers
-	if !isExtended && !c.IsDecoding() {
+	if format == handoverformat.V1 && !c.IsDecoding() {
 		p.setOutdatedSize(&p.cursor)
 		t.visitCursors(p.setOutdatedSize)
 	}
-	p.codeCursor(g, isExtended)
+	p.codeCursor(g, format)
 	// The write buffer of a read may have been discarded.
 	maps.DeleteFunc(p.threadReads, func(_ uint32, read threadRead) bool { return read.Buffer != nil })
 	codec.Map(c, &p.threadReads, func(threadID *uint32, read *threadRead) {
@@ -109,7 +110,7 @@ func (p *Pass) Code(g *codec.Graph, isExtended bool) {
 		codec.Map(c, cursors, func(output *Output, position *cursor) {
 			codec.Uint(c, &output.Inode)
 			codec.Bool(c, &output.IsSocket)
-			position.codeCursor(g, isExtended)
+			position.codeCursor(g, format)
 		})
 	}
 	latest := &p.sizes.latest
@@ -129,12 +130,12 @@ func (p *Pass) Code(g *codec.Graph, isExtended bool) {
 		c.Fail("a descriptor has too many shown sizes")
 	}
 	codec.Each(c, codec.Bool, &p.hasRead, &p.hasStat, &p.hasWritten, &t.hasOutdatedSize)
-	if isExtended {
-		p.codeExtension(g)
+	if format >= handoverformat.V2 {
+		p.codeExtension(g, format)
 	}
 }
 
-// setOutdatedSize is for the previous release, which finds that size only at the start of a pass.
+// setOutdatedSize is for format 1, whose release finds that size only at the start of a pass.
 func (p *Pass) setOutdatedSize(position *cursor) {
 	for shown := range p.sizes.all {
 		if position.end > 0 && position.firstOffset == 0 && shown.size > position.end && shown.isOutdatedBy(position.version) {
@@ -143,31 +144,42 @@ func (p *Pass) setOutdatedSize(position *cursor) {
 	}
 }
 
-func (p *Pass) codeExtension(g *codec.Graph) {
+func (p *Pass) codeExtension(g *codec.Graph, format handoverformat.Version) {
 	c, hidden := g.Coder, &p.transfers.hidden
 	codec.Uint(c, &p.lastThreadID)
 	codec.Bool(c, &p.hasFoundEnd)
-	codec.Each(c, codec.Int, &hidden.firstOffset, &hidden.maxEnd)
+	if format >= handoverformat.V3 {
+		codec.Int(c, &hidden.firstOffset)
+	}
+	codec.Int(c, &hidden.maxEnd)
 	codec.Int(c, &hidden.passCount)
 	codec.Reference(g, &hidden.replaced, func(replaced *replacedReads) {
-		replaced.codeCursor(g, true)
+		replaced.codeCursor(g, format)
 		requireVersion(c, replaced.version)
 		codec.Int(c, &replaced.maxEnd)
 		codec.Bool(c, &replaced.hasSeveralPasses)
 	})
 	codec.Reference(g, &p.transfers.shared, func(shared *sharedPages) {
-		shared.codeCursor(g, true)
+		shared.codeCursor(g, format)
 		requireVersion(c, shared.version)
-		codec.Each(c, codec.Bool, &shared.isAmbiguous, &shared.isUnused)
+		switch {
+		case format >= handoverformat.V3:
+			codec.Each(c, codec.Bool, &shared.isAmbiguous, &shared.isUnused)
+		case c.IsDecoding():
+			codec.Bool(c, &shared.isAmbiguous)
+		default:
+			// The release of format 2 would let a new transfer resume the version of unused pages.
+			codec.Bool(c, new(shared.isAmbiguous || shared.isUnused))
+		}
 	})
 }
 
-func (c *cursor) codeCursor(g *codec.Graph, isExtended bool) {
+func (c *cursor) codeCursor(g *codec.Graph, format handoverformat.Version) {
 	CodeVersion(g, &c.version)
 	codec.Each(g.Coder, codec.Int, &c.firstOffset, &c.end, &c.kernelSize, &c.outdatedSize)
 	codec.Int(g.Coder, &c.lastReadAt)
 	codec.Each(g.Coder, codec.Bool, &c.isActive, &c.isFromPages, &c.isFromBuffer)
-	if isExtended {
+	if format >= handoverformat.V3 {
 		codec.Each(g.Coder, codec.Int, &c.lastStart, &c.callStart, &c.displacement)
 	}
 }

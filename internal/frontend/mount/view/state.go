@@ -3,19 +3,19 @@ package view
 import (
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/handoverformat"
 )
 
 // StateCoder encodes the views of a frozen mount for a handover, or decodes them.
 type StateCoder struct {
 	*codec.Graph
 	directory *Directory
-	// isExtended is false for format 1.
-	isExtended bool
+	format    handoverformat.Version
 }
 
 // NewStateCoder returns a coder that shares the references of g.
-func NewStateCoder(g *codec.Graph, directory *Directory, isExtended bool) *StateCoder {
-	return &StateCoder{Graph: g, directory: directory, isExtended: isExtended}
+func NewStateCoder(g *codec.Graph, directory *Directory, format handoverformat.Version) *StateCoder {
+	return &StateCoder{Graph: g, directory: directory, format: format}
 }
 
 // CodeDirectory covers every view that has a name.
@@ -55,6 +55,9 @@ func (s *StateCoder) CodeTransaction(c *codec.Coder, pointer **Transaction) {
 		codec.Each(c, codec.Bool, &t.isFinished, &t.isLost, &isStrict)
 		fstree.CodeError(c, &t.outcome)
 		codec.Uint(c, &t.version)
+		if s.format == handoverformat.V2 {
+			codeFormat2Mode(c, &isStrict)
+		}
 		if c.IsDecoding() {
 			// A view of format 1 that is not strict keeps the rules under which it began.
 			if !isStrict {
@@ -63,6 +66,17 @@ func (s *StateCoder) CodeTransaction(c *codec.Coder, pointer **Transaction) {
 			t.nameCount = countNames(t.objects)
 		}
 	})
+}
+
+// codeFormat2Mode codes the three modes of format 2. Its default mode has fewer conditions than strictMode, and continues as that.
+func codeFormat2Mode(c *codec.Coder, isStrict *bool) {
+	const strict, relaxed uint32 = 1, 2
+	mode := relaxed
+	if *isStrict {
+		mode = strict
+	}
+	codec.Uint(c, &mode)
+	*isStrict = mode != relaxed
 }
 
 func countNames(objects map[string]*viewObject) (count int) {
@@ -77,7 +91,7 @@ func countNames(objects map[string]*viewObject) (count int) {
 func (s *StateCoder) codeObject(c *codec.Coder, pointer **viewObject) {
 	codec.Reference(s.Graph, pointer, func(o *viewObject) {
 		hasContent, observed := o.content != nil, o.observations
-		if !s.isExtended {
+		if s.format == handoverformat.V1 {
 			observed.isVersionObserved = o.isVersionObserved || o.statVersion != 0
 		}
 		codec.Each(c, codec.Bool, &hasContent, &observed.isSizeObserved, &observed.isVersionObserved, &o.isDeleted, &o.hasOtherSize)
@@ -91,11 +105,16 @@ func (s *StateCoder) codeObject(c *codec.Coder, pointer **viewObject) {
 		}
 		codec.Optional(c, &o.created)
 		// The buffer of a view has no writers.
-		s.directory.volume.Store.CodeWriteBuffer(s.Graph, s.isExtended, &o.writeBuffer, func(c *codec.Coder) {
+		s.directory.volume.Store.CodeWriteBuffer(s.Graph, s.format >= handoverformat.V2, &o.writeBuffer, func(c *codec.Coder) {
 			codec.Slice(c, new([]uint8), codec.Uint)
 		})
 		s.CodeFile(c, &o.file)
-		if s.isExtended {
+		if s.format == handoverformat.V2 {
+			// Format 2 counts the calls of stat, of which one makes statVersion a condition, and has two fields for those at an open.
+			codec.Each(c, codec.Int, new(int(min(observed.statVersion, 1))), new(int))
+			codec.Bool(c, new(bool))
+		}
+		if s.format >= handoverformat.V2 {
 			codec.Bool(c, &observed.hasDirectoryTimes)
 			codec.Uint(c, &observed.directoryTimesVersion)
 		}

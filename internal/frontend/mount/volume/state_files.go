@@ -6,6 +6,7 @@ import (
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/frontend/mount/filelock"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/handoverformat"
 	"tierstore.example/tierstore/internal/frontend/mount/openfile"
 )
 
@@ -13,15 +14,14 @@ import (
 type StateCoder struct {
 	*codec.Graph
 	volume *Volume
-	// isExtended is false for format 1.
-	isExtended bool
+	format handoverformat.Version
 	// starters begin the background work of the decoded state.
 	starters []func()
 }
 
 // NewStateCoder returns a coder that shares the references of g.
-func NewStateCoder(g *codec.Graph, v *Volume, isExtended bool) *StateCoder {
-	return &StateCoder{Graph: g, volume: v, isExtended: isExtended}
+func NewStateCoder(g *codec.Graph, v *Volume, format handoverformat.Version) *StateCoder {
+	return &StateCoder{Graph: g, volume: v, format: format}
 }
 
 // StartDecodedFiles schedules the write-backs of the decoded files.
@@ -62,7 +62,7 @@ func (s *StateCoder) CodeVolume(c *codec.Coder) {
 	for index := range v.Store.RemovalVersions {
 		codec.Uint(c, &v.Store.RemovalVersions[index])
 	}
-	// The previous release counts its move records here.
+	// Earlier releases count their move records here.
 	codec.Int(c, new(int64))
 }
 
@@ -112,7 +112,7 @@ func (s *StateCoder) CodeHandle(c *codec.Coder, pointer **Handle) {
 		codec.Atomic(c, s.codeLoss, &h.loss, &h.foreignLoss)
 		codec.Atomic(c, s.codeFile, &h.File)
 		codec.Reference(s.Graph, &h.partial, s.codePartialAppend)
-		h.Pass.Code(s.Graph, s.isExtended)
+		h.Pass.Code(s.Graph, s.format)
 	})
 }
 
@@ -147,7 +147,7 @@ func (s *StateCoder) codeFile(c *codec.Coder, pointer **File) {
 		fstree.CodeError(c, &f.failure)
 		codec.Slice(c, &f.Handles, s.CodeHandle)
 		s.codeFile(c, &f.successor)
-		s.volume.Store.CodeWriteBuffer(s.Graph, s.isExtended, &f.WriteBuffer, func(*codec.Coder) {
+		s.volume.Store.CodeWriteBuffer(s.Graph, s.format >= handoverformat.V2, &f.WriteBuffer, func(*codec.Coder) {
 			codec.Slice(c, &f.writers, func(_ *codec.Coder, w *writer) {
 				s.CodeHandle(c, &w.handle)
 				codec.Uint(c, &w.lockOwner)
