@@ -87,7 +87,8 @@ var headerRules = map[string]headerRule{
 	"X-Amz-Max-Parts":          {operationNames: []string{"GetObjectAttributes"}},
 	"X-Amz-Part-Number-Marker": {operationNames: []string{"GetObjectAttributes"}},
 
-	// There is one owner, who pays, and one storage class. No object has a lock or an archived state.
+	// There is one owner, who pays, and one storage class. No object has a lock, an annotation or an archived state.
+	"X-Amz-Object-Annotation-Directive": {isNeutral: acceptValues("COPY", "EXCLUDE")},
 	"X-Amz-Acl":                         {isNeutral: acceptValues("private", "bucket-owner-full-control")},
 	"X-Amz-Object-Ownership":            {isNeutral: acceptValues("BucketOwnerEnforced", "BucketOwnerPreferred", "ObjectWriter")},
 	"X-Amz-Request-Payer":               {isNeutral: acceptValues("requester")},
