@@ -36,6 +36,9 @@ func (r *request) deleteBucket() error {
 	if err != nil {
 		return err
 	}
+	if r.receipt.isLoaded {
+		version = r.receipt.loadedVersion
+	}
 	removed := make(chan struct{})
 	go func() {
 		defer close(removed)
@@ -68,7 +71,7 @@ func (r *request) deleteLastDirectories() (version clientcore.Version, isDeleted
 		if isDeleted {
 			result, err = r.commitWithReceipt(transaction)
 		} else {
-			result, err = r.store.Commit(r.Context(), transaction)
+			result, err = r.commitUnlessApplied(transaction)
 			r.excludeFromAge(startTime)
 			startTime = time.Now()
 		}

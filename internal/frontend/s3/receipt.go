@@ -40,6 +40,8 @@ type receipt struct {
 	failures []deletionFailure
 	// isLoaded is set if the receipt is that of another attempt.
 	isLoaded bool
+	// loadedVersion is the version at which that attempt committed.
+	loadedVersion clientcore.Version
 }
 
 // deletionFailure is a key that DeleteObjects did not delete.
@@ -104,6 +106,19 @@ func (r *request) getReceiptKey() string {
 func (r *request) setReceiptContent(transaction *clientcore.Transaction, record s3record.Record) {
 	record.ChangeTime, record.PartRuns = transaction.WallTime, nil
 	r.receipt.Record = record
+}
+
+// commitUnlessApplied commits a step that precedes commitWithReceipt, unless another attempt has a receipt.
+func (r *request) commitUnlessApplied(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
+	key := r.getReceiptKey()
+	if key != "" {
+		transaction.Conditions = append([]clientcore.Condition{clientcore.IfAbsent(key)}, transaction.Conditions...)
+	}
+	result, err := r.store.Commit(r.Context(), transaction)
+	if key != "" && isConflictOnKey(err, key) {
+		err = errHasReceipt
+	}
+	return result, err
 }
 
 // commitWithReceipt commits transaction and r.receipt, unless another attempt has a receipt.
@@ -190,6 +205,6 @@ func (r *request) loadReceipt() (found bool, err error) {
 	case err == nil:
 		err = codec.Decode(stored.Data, &r.receipt)
 	}
-	r.receipt.isLoaded = err == nil
+	r.receipt.isLoaded, r.receipt.loadedVersion = err == nil, stored.Version
 	return r.receipt.isLoaded, err
 }
