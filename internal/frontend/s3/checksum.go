@@ -95,7 +95,7 @@ func newChecksumElement(c s3record.Checksum) *xmlElement {
 	if c.Value == "" {
 		return nil
 	}
-	return &xmlElement{XMLName: xml.Name{Local: "Checksum" + c.AlgorithmName}, Value: c.Value}
+	return &xmlElement{XMLName: xml.Name{Space: xmlNamespace, Local: "Checksum" + c.AlgorithmName}, Value: c.Value}
 }
 
 // combineChecksums derives an object's checksum from those of its parts, which must all be of algorithm.

@@ -34,6 +34,7 @@ var (
 	codeInvalidBucketName     = errorCode{"InvalidBucketName", http.StatusBadRequest}
 	codeInvalidDigest         = errorCode{"InvalidDigest", http.StatusBadRequest}
 	codeInvalidPart           = errorCode{"InvalidPart", http.StatusBadRequest}
+	codeInvalidPartNumber     = errorCode{"InvalidPartNumber", http.StatusRequestedRangeNotSatisfiable}
 	codeInvalidPartOrder      = errorCode{"InvalidPartOrder", http.StatusBadRequest}
 	codeInvalidPolicy         = errorCode{"InvalidPolicyDocument", http.StatusBadRequest}
 	codeInvalidRange          = errorCode{"InvalidRange", http.StatusRequestedRangeNotSatisfiable}

@@ -145,7 +145,7 @@ func (r *request) selectPart(size int64, record *s3record.Record) (selected sele
 	for part := range record.IterateParts(int64(partNumber) - 1) {
 		return selection{offset: part.Offset, length: part.Size, isPartial: part.Size > 0, partNumber: part.Number}, nil
 	}
-	return selected, newError(codeInvalidPart, "partNumber is %d, but the object has %d parts", partNumber, max(record.CountParts(), 1))
+	return selected, newError(codeInvalidPartNumber, "partNumber is %d, but the object has %d parts", partNumber, max(record.CountParts(), 1))
 }
 
 // objectResponse sends its headers with the first bytes, so that a failure to

@@ -101,6 +101,8 @@ func (r *request) getObjectAttributes() error {
 		case "Checksum":
 			if record.Checksum.Value != "" {
 				result.Checksum = &objectChecksumElement{newChecksumElement(record.Checksum), record.Checksum.GetType()}
+				// Only this operation omits the part count of a composite checksum.
+				result.Checksum.Checksum.Value, _, _ = strings.Cut(record.Checksum.Value, "-")
 			}
 		case "ObjectParts":
 			if len(record.PartRuns) > 0 {

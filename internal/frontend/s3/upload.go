@@ -214,6 +214,10 @@ func (r *request) uploadPart() error {
 	if err != nil {
 		return err
 	}
+	// The API specifies for UploadPart that a checksum's value overrides the name of an algorithm.
+	if declared, _ := parseChecksumHeader(r.Header); declared.Value != "" { // receiveContent reports the error.
+		r.Header.Del(sdkChecksumAlgorithmHeader)
+	}
 	value, record, err := r.receiveContent(u.checksumAlgorithmName, func() error { return nil })
 	if err != nil {
 		return err

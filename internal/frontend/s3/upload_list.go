@@ -32,20 +32,24 @@ func (r *request) listParts() error {
 		Checksum           *xmlElement
 	}
 	result := struct {
-		Bucket, Key, StorageClass                        string `xml:",omitempty"`
-		UploadID                                         string `xml:"UploadId"`
-		ChecksumAlgorithm, ChecksumType                  string `xml:",omitempty"`
-		Initiator, Owner                                 *owner
-		PartNumberMarker, NextPartNumberMarker, MaxParts int
-		IsTruncated                                      bool
-		Part                                             []partElement
+		Bucket, Key, StorageClass       string `xml:",omitempty"`
+		UploadID                        string `xml:"UploadId"`
+		ChecksumAlgorithm, ChecksumType string `xml:",omitempty"`
+		Initiator, Owner                *owner
+		PartNumberMarker, MaxParts      int
+		// The paginator of the SDK for JavaScript continues while a response has this element.
+		NextPartNumberMarker int `xml:",omitempty"`
+		IsTruncated          bool
+		Part                 []partElement
 	}{
 		echoKey(r.bucket), echoKey(r.key), storageClass, u.id, u.checksumAlgorithmName, u.checksumType,
-		clusterOwner, clusterOwner, marker, 0, limit, isTruncated, nil,
+		clusterOwner, clusterOwner, marker, limit, 0, isTruncated, nil,
 	}
 	for index := range entries {
 		part := newStoredPart(&entries[index])
-		result.NextPartNumberMarker = part.number
+		if isTruncated {
+			result.NextPartNumberMarker = part.number
+		}
 		result.Part = append(result.Part, partElement{part.number, formatXMLTime(part.entry.ModifyTime), quoteETag(part.ETag), part.size, newChecksumElement(part.Checksum)})
 	}
 	return r.writeResult("ListPartsResult", result)
