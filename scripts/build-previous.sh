@@ -3,7 +3,7 @@
 # The upgrade tests start from it.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-readonly previous_release=e1d72aa
+readonly previous_release=df01aae
 readonly binary=$PWD/bin/test/tierstore-$previous_release
 
 mkdir -p bin/test

@@ -61,7 +61,7 @@ func TestRestoresUseTheTimeThatRemained(t *testing.T) {
 }
 
 func TestTTLNeedsAFinalizedCluster(t *testing.T) {
-	s := objectShell{t, clienttest.Start(t, clienttest.Options{ClusterVersion: protocol.First}).WriteConfig(0)}
+	s := objectShell{t, clienttest.Start(t, clienttest.Options{ClusterVersion: protocol.V5}).WriteConfig(0)}
 	s.runCommand(clientcore.ErrInvalid, "", "put", "hold", "--ttl", "1h")
 	s.runCommand(clientcore.ErrNotFound, "", "stat", "hold")
 }

@@ -45,6 +45,7 @@ func (c *Client) commitRequest(ctx context.Context, request clientwire.CommitReq
 	if err := c.checkExpiryChanges(ctx, request.Mutations); err != nil {
 		return CommitResult{}, fmt.Errorf("commit: %w", err)
 	}
+	c.dropWriteClocks(request.Mutations)
 	if err := c.uploadLargeData(ctx, request.Mutations); err != nil {
 		return CommitResult{}, fmt.Errorf("commit: %w", err)
 	}

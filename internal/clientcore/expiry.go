@@ -11,7 +11,7 @@ import (
 // MaxTTL is the longest time to live.
 const MaxTTL = object.MaxTTL
 
-// WithTTL makes the cluster delete the mutation's object once ttl has passed since the commit. It needs cluster version 5.
+// WithTTL makes the cluster delete the mutation's object once ttl has passed since the commit. It needs cluster version 6.
 func (m Mutation) WithTTL(ttl time.Duration) Mutation {
 	m.wire.Attributes.SetExpiry(object.Expiry{TTL: ttl})
 	return m

@@ -39,12 +39,12 @@ func (c *Client) CheckFinalized(ctx context.Context) error {
 }
 
 func (c *Client) checkFinalized(ctx context.Context, feature string) error {
-	if protocol.Version(c.pool.clusterVersion.Load()) >= protocol.V5 {
+	if protocol.Version(c.pool.clusterVersion.Load()) >= protocol.V6 {
 		return nil
 	}
 	hello, err := c.pool.sendHello(ctx)
-	if err == nil && hello.ClusterVersion < protocol.V5 {
-		return object.NewNotFinalizedError(feature, protocol.V5, max(protocol.First, hello.ClusterVersion))
+	if err == nil && hello.ClusterVersion < protocol.V6 {
+		return object.NewNotFinalizedError(feature, protocol.V6, max(protocol.First, hello.ClusterVersion))
 	}
 	return err
 }

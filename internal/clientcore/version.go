@@ -25,3 +25,12 @@ func (c *Client) GetClusterVersion(ctx context.Context) (protocol.Version, error
 	}
 	return max(protocol.First, protocol.Version(c.pool.clusterVersion.Load())), nil
 }
+
+// dropWriteClocks gives mutations the form that the executors record before protocol.V6.
+func (c *Client) dropWriteClocks(mutations []clientwire.Mutation) {
+	if protocol.Version(c.pool.clusterVersion.Load()) < protocol.V6 {
+		for index := range mutations {
+			mutations[index].DropWriteClock()
+		}
+	}
+}

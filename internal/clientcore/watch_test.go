@@ -32,7 +32,7 @@ func TestWatchStaysInsideTheCredentialsPrefix(t *testing.T) {
 
 func TestWatchNeedsAFinalizedCluster(t *testing.T) {
 	t.Parallel()
-	store := clienttest.Start(t, clienttest.Options{ClusterVersion: protocol.First}).NewClient(t, 0)
+	store := clienttest.Start(t, clienttest.Options{ClusterVersion: protocol.V5}).NewClient(t, 0)
 	_, err := store.Watch(t.Context(), "", 0)
 	require.ErrorContains(t, err, "a watch")
 	require.ErrorContains(t, err, "finalize")

@@ -45,7 +45,7 @@ type Node struct {
 	Draining bool `json:"draining,omitempty"`
 	// Incarnation changes each time the node's process starts.
 	Incarnation uint64 `json:"incarnation,omitempty"`
-	// The node sets the fields below from cluster version 5. Rack is empty if it is unknown.
+	// The node sets the fields below from cluster version 6. Rack is empty if it is unknown.
 	Rack   string `json:"rack,omitempty"`
 	Weight Weight `json:"weight,omitempty"`
 	// StorageEpoch changes when the process loses a disk.

@@ -84,13 +84,13 @@ func (m *Mutation) DropContentHistory() {
 type WriteTime struct {
 	// Age is a lower bound for the time from that write until the mutation was sent.
 	Age time.Duration
-	// ClockID, unless it is zero, names the monotonic clock that read ClockTime during that write.
+	// ClockID, unless it is zero, names the monotonic clock that read ClockTime during that write. They need protocol.V6.
 	ClockID   uint64
 	ClockTime time.Duration
 }
 
-// maxWriteTimeLength bounds an encoded WriteTime.
-const maxWriteTimeLength = 2*binary.MaxVarintLen64 + 8
+// maxWriteTimeLength bounds an encoded WriteTime, and maxWriteAgeLength one from before protocol.V6.
+const maxWriteTimeLength, maxWriteAgeLength = 2*binary.MaxVarintLen64 + 8, binary.MaxVarintLen64
 
 // MarkUnconditional says that the writer would have made m whatever content its key has. It needs protocol.V5.
 func (m *Mutation) MarkUnconditional(written WriteTime) {
@@ -99,6 +99,14 @@ func (m *Mutation) MarkUnconditional(written WriteTime) {
 		encoded = binary.AppendUvarint(binary.LittleEndian.AppendUint64(encoded, written.ClockID), uint64(written.ClockTime))
 	}
 	m.Fields = m.Fields.With(tagUnconditional, string(encoded))
+}
+
+// DropWriteClock keeps only the Age of the WriteTime of m, if it has one. Before protocol.V6 executors ignore a longer one.
+func (m *Mutation) DropWriteClock() {
+	encoded := m.Fields.Get(tagUnconditional)
+	if _, length := binary.Uvarint([]byte(encoded)); length > 0 && length < len(encoded) {
+		m.Fields = m.Fields.With(tagUnconditional, encoded[:length])
+	}
 }
 
 // GetIndependentWrite returns the last version at which a mutation with MarkUnconditional set every byte of
@@ -122,9 +130,12 @@ func (i *Info) GetIndependentWrite() (_ Timestamp, written WriteTime) {
 // updateIndependentWrite follows a mutation of record. It must not use the transaction's conditions,
 // of which a replica may have only a part (I2).
 func (e *evaluation) updateIndependentWrite(record *Record, mutation *Mutation) {
-	writeTime := mutation.Fields.Get(tagUnconditional)
+	writeTime, maxLength := mutation.Fields.Get(tagUnconditional), maxWriteTimeLength
+	if e.transaction.ClusterVersion < protocol.V6 {
+		maxLength = maxWriteAgeLength
+	}
 	setsEveryByte := mutation.Kind == Put || mutation.Kind == Patch && mutation.Number == 0 && mutation.Value.GetSize() == record.Size
-	if writeTime != "" && len(writeTime) <= maxWriteTimeLength && setsEveryByte {
+	if writeTime != "" && len(writeTime) <= maxLength && setsEveryByte {
 		record.Fields = record.Fields.With(tagIndependentWrite, string(binary.AppendUvarint(nil, uint64(e.version)))+writeTime)
 	}
 }

@@ -111,11 +111,26 @@ func TestIndependentVersionIsLastUnconditionalWriteOfEveryByte(t *testing.T) {
 		if step.isMarked {
 			step.mutation.MarkUnconditional(newWriteTime(object.Timestamp(index + 1)))
 		}
-		state.applyMutation(t, protocol.V5, step.mutation)
+		state.applyMutation(t, protocol.V6, step.mutation)
 		version, written := state.record.GetIndependentWrite()
 		require.Equal(t, step.expected, version, "step %d", index)
 		require.Equal(t, newWriteTime(version), written, "step %d", index)
 	}
+}
+
+func TestVersion5RecordsOnlyWriteTimeWithoutClock(t *testing.T) {
+	var state historyState
+	put, sent := object.Mutation{Kind: object.Put}, newWriteTime(1)
+	put.MarkUnconditional(sent)
+	state.applyMutation(t, protocol.V5, put)
+	version, _ := state.record.GetIndependentWrite()
+	require.Zero(t, version, "an executor of version 5 ignores a WriteTime with a clock")
+
+	put.DropWriteClock()
+	state.applyMutation(t, protocol.V5, put)
+	version, written := state.record.GetIndependentWrite()
+	require.Equal(t, state.version, version)
+	require.Equal(t, object.WriteTime{Age: sent.Age}, written)
 }
 
 // newWriteTime returns a value that is distinct for each version, and has no clock for an even one.

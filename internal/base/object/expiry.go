@@ -65,7 +65,7 @@ func (i *Info) DropExpiry() {
 	}
 }
 
-// SetExpiry makes a mutation with these attributes give its object expiry. It needs protocol.V5.
+// SetExpiry makes a mutation with these attributes give its object expiry. It needs protocol.V6.
 func (a *Attributes) SetExpiry(expiry Expiry) {
 	a.Fields = a.Fields.With(tagExpiryChange, string(codec.Append(nil, &expiry)))
 }
@@ -77,7 +77,7 @@ func (a *Attributes) ResumeExpiry(saved *Info, at Timestamp) {
 	}
 }
 
-// ClearExpiry makes a mutation with these attributes remove its object's expiry. It needs protocol.V5.
+// ClearExpiry makes a mutation with these attributes remove its object's expiry. It needs protocol.V6.
 func (a *Attributes) ClearExpiry() { a.Fields = a.Fields.With(tagExpiryChange, clearedExpiry) }
 
 // ChangesExpiry reports whether SetExpiry or ClearExpiry has been called.
@@ -161,12 +161,12 @@ func (r *Record) GetEffectiveExpiry(key string) Expiry {
 const expiredByTTL, expiredByAge = "t", "a"
 
 // NewExpiryDeletion returns a Delete that does nothing unless key still has the expiry which started at start.
-// Its transaction gets StatusConflict before the deadline. It needs protocol.V5.
+// Its transaction gets StatusConflict before the deadline. It needs protocol.V6.
 func NewExpiryDeletion(key string, start Timestamp) Mutation {
 	return Mutation{Kind: Delete, Key: key, Fields: codec.Fields("").With(tagExpired, expiredByTTL+encodeTimestamp(start))}
 }
 
-// NewVersionDeletion returns a Delete that does nothing unless key still has version. It needs protocol.V5.
+// NewVersionDeletion returns a Delete that does nothing unless key still has version. It needs protocol.V6.
 func NewVersionDeletion(key string, version Timestamp) Mutation {
 	return Mutation{Kind: Delete, Key: key, Fields: codec.Fields("").With(tagExpired, expiredByAge+encodeTimestamp(version))}
 }

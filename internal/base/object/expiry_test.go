@@ -16,7 +16,7 @@ func withTTL(mutation object.Mutation, ttl time.Duration) object.Mutation {
 	return mutation
 }
 
-var finalizedTransaction = object.Transaction{ClusterVersion: protocol.V5}
+var finalizedTransaction = object.Transaction{ClusterVersion: protocol.V6}
 
 func TestMutationsKeepOrClearATTL(t *testing.T) {
 	value := object.NewInlineValue([]byte("1"))
@@ -111,8 +111,8 @@ func TestInvalidTTLIsRefused(t *testing.T) {
 	}
 	transaction := object.Transaction{Mutations: []object.Mutation{withTTL(object.Mutation{Key: "key"}, object.MaxTTL)}}
 	require.NoError(t, transaction.Validate())
-	require.NoError(t, transaction.CheckClusterVersion(protocol.V5))
-	require.ErrorContains(t, transaction.CheckClusterVersion(protocol.First), "a TTL needs cluster version 5")
+	require.NoError(t, transaction.CheckClusterVersion(protocol.V6))
+	require.ErrorContains(t, transaction.CheckClusterVersion(protocol.V5), "a TTL needs cluster version 6")
 }
 
 func TestLifecycleRulesGiveTheLeastAge(t *testing.T) {

@@ -40,10 +40,10 @@ const (
 // The cluster version from which a new transaction may have a tag.
 var (
 	mutationTagVersions = map[codec.Tag]protocol.Version{
-		tagContentHistory: protocol.V5, tagReadReservation: protocol.V5, tagUnconditional: protocol.V5, tagRestore: protocol.V5,
-		tagExpired: protocol.V5,
+		tagContentHistory: protocol.V5, tagReadReservation: protocol.V5, tagUnconditional: protocol.V5,
+		tagRestore: protocol.V6, tagExpired: protocol.V6,
 	}
-	attributeTagVersions = map[codec.Tag]protocol.Version{tagPolicy: protocol.V5, tagExpiryChange: protocol.V5}
+	attributeTagVersions = map[codec.Tag]protocol.Version{tagPolicy: protocol.V6, tagExpiryChange: protocol.V6}
 	extentTagVersions    = map[codec.Tag]protocol.Version{}
 )
 
@@ -51,8 +51,8 @@ var (
 // the transaction. It applies at admission, so executors need no version to use what passed it.
 func (t *Transaction) CheckClusterVersion(clusterVersion protocol.Version) error {
 	for index := range t.Conditions {
-		if clusterVersion < protocol.V5 && IsRetainedKey(t.Conditions[index].Key) {
-			return NewNotFinalizedError("a snapshot", protocol.V5, clusterVersion)
+		if clusterVersion < protocol.V6 && IsRetainedKey(t.Conditions[index].Key) {
+			return NewNotFinalizedError("a snapshot", protocol.V6, clusterVersion)
 		}
 		if n := &t.Conditions[index]; clusterVersion < protocol.V5 && n.Kind == IfPrefixUnchanged && n.Number == CoversOnlyEntries {
 			return NewNotFinalizedError(fmt.Sprintf("condition %d, on the entries of a directory,", index), protocol.V5, clusterVersion)
@@ -68,11 +68,11 @@ func (t *Transaction) CheckClusterVersion(clusterVersion protocol.Version) error
 
 func (m *Mutation) checkClusterVersion(clusterVersion protocol.Version) error {
 	// An older node would send a retained key to another partition.
-	if clusterVersion < protocol.V5 && (m.ChangesPolicy() || IsRetainedKey(m.Key)) {
-		return NewNotFinalizedError("a snapshot", protocol.V5, clusterVersion)
+	if clusterVersion < protocol.V6 && (m.ChangesPolicy() || IsRetainedKey(m.Key)) {
+		return NewNotFinalizedError("a snapshot", protocol.V6, clusterVersion)
 	}
-	if clusterVersion < protocol.V5 && m.Attributes.ChangesExpiry() {
-		return NewNotFinalizedError("a TTL", protocol.V5, clusterVersion)
+	if clusterVersion < protocol.V6 && m.Attributes.ChangesExpiry() {
+		return NewNotFinalizedError("a TTL", protocol.V6, clusterVersion)
 	}
 	err := checkTags("mutation", m.Fields, mutationTagVersions, clusterVersion)
 	if err == nil {

@@ -35,7 +35,7 @@ const (
 	MaxTransactionSize = 8 << 20
 	// MaxOperationCount bounds the conditions plus mutations of a transaction.
 	MaxOperationCount = 32768
-	// MaxBulkOperationCount replaces it, from protocol.V5 on, for a transaction that only puts, deletes and sets attributes, such as the rename
+	// MaxBulkOperationCount replaces it, from protocol.V6 on, for a transaction that only puts, deletes and sets attributes, such as the rename
 	// of a directory. Such a transaction adds no extent to an existing object, and MaxTransactionCost bounds its work.
 	MaxBulkOperationCount = 100_000
 	// MaxListLimit is the largest number of entries in one page.

@@ -49,7 +49,7 @@ type UsageReply Usage
 // Code implements codec.Message.
 func (r *UsageReply) Code(c *codec.Coder) {
 	(*Usage)(r).Code(c)
-	if c.Includes(protocol.V5) {
+	if c.Includes(protocol.V6) {
 		codec.Int(c, &r.RetainedCount)
 		codec.Int(c, &r.RetainedBytes)
 	}

@@ -71,8 +71,8 @@ func TestSnapshotsNeedFinalization(t *testing.T) {
 		object.Policy{}.NewMutation(object.Put, "name"), restore, {Kind: object.Delete, Key: object.GetRetainedKey("a", 1)},
 	} {
 		transaction := object.Transaction{Mutations: []object.Mutation{mutation}}
-		require.NoError(t, transaction.CheckClusterVersion(protocol.V5))
-		require.ErrorContains(t, transaction.CheckClusterVersion(protocol.First), "tierstore cluster finalize")
+		require.NoError(t, transaction.CheckClusterVersion(protocol.V6))
+		require.ErrorContains(t, transaction.CheckClusterVersion(protocol.V5), "tierstore cluster finalize")
 	}
 }
 

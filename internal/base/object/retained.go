@@ -80,7 +80,7 @@ func (r *Record) GetPastRecord() *Record {
 }
 
 // MarkRestore makes m, a Put without a value, give its key the content and the attributes of the
-// retained version. It then applies its own attributes. It needs protocol.V5.
+// retained version. It then applies its own attributes. It needs protocol.V6.
 func (m *Mutation) MarkRestore(version Timestamp) {
 	m.Fields = m.Fields.With(tagRestore, encodeTimestamp(version))
 }

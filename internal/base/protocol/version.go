@@ -21,7 +21,7 @@ const (
 	// current increases by one in each release that changes a message, a format or a rule.
 	current = V6
 
-	// Newest and Oldest bound the versions that this binary supports.
+	// Newest and Oldest bound the versions that this binary supports. It needs First to open the data of all earlier releases.
 	Newest = current + nextVersionOffset
 	Oldest = First + nextVersionOffset //nolint:revive // The comment above covers it.
 )

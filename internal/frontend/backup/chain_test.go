@@ -178,7 +178,7 @@ func TestBrokenChainIsRefused(t *testing.T) {
 }
 
 func TestClusterThatIsNotFinalizedWritesThePreviousFormat(t *testing.T) {
-	store := clienttest.Start(t, clienttest.Options{ClusterVersion: protocol.First}).NewClient(t, 0)
+	store := clienttest.Start(t, clienttest.Options{ClusterVersion: protocol.V5}).NewClient(t, 0)
 	_, err := store.PutBytes(t.Context(), "a/b", []byte("content"))
 	require.NoError(t, err)
 	var archive bytes.Buffer

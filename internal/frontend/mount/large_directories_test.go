@@ -57,7 +57,7 @@ func TestRenamesAndViewsExceedTheOrdinaryOperationLimit(t *testing.T) {
 }
 
 func TestRenameKeepsThePreviousLimitBeforeFinalization(t *testing.T) {
-	m, _ := startMountWithFiles(t, clienttest.Options{ClusterVersion: protocol.First}, object.MaxOperationCount/4)
+	m, _ := startMountWithFiles(t, clienttest.Options{ClusterVersion: protocol.V5}, object.MaxOperationCount/4)
 	expectErrno(t, "rename", unix.Rename(m.getPath("big"), m.getPath("moved")), unix.EXDEV)
 }
 

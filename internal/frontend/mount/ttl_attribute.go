@@ -45,7 +45,7 @@ func (fs *attributeServer) checkTTL(r *request, subject *target, ttl time.Durati
 	clusterVersion, err := fs.volume.Store.Client.GetClusterVersion(r.GetContext())
 	if err != nil {
 		return err
-	} else if clusterVersion < protocol.V5 {
+	} else if clusterVersion < protocol.V6 {
 		return unix.EOPNOTSUPP
 	}
 	found, err := subject.stat(r)

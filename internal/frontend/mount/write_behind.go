@@ -55,8 +55,8 @@ func checkWriteBehind(ctx context.Context, config *Config) error {
 	version, err := config.Client.GetClusterVersion(ctx)
 	if err != nil {
 		return fmt.Errorf("reach the cluster: %w", err)
-	} else if version < protocol.V5 {
-		return object.NewNotFinalizedError("--acknowledge fsync", protocol.V5, version)
+	} else if version < protocol.V6 {
+		return object.NewNotFinalizedError("--acknowledge fsync", protocol.V6, version)
 	}
 	return nil
 }

@@ -207,7 +207,7 @@ func TestProgramsWithWriteBehind(t *testing.T) {
 
 func TestWriteBehindNeedsFinalizedCluster(t *testing.T) {
 	skipWithoutFUSE(t)
-	store := clienttest.Start(t, clienttest.Options{ClusterVersion: protocol.First}).NewClient(t, 0)
+	store := clienttest.Start(t, clienttest.Options{ClusterVersion: protocol.V5}).NewClient(t, 0)
 	err := Run(t.Context(), Config{Client: store, Acknowledgment: AcknowledgeFsync}, t.TempDir(), nil, func() {})
 	require.ErrorContains(t, err, "cluster finalize")
 	require.ErrorContains(t, new(Acknowledgment).Set("never"), `"never"`)

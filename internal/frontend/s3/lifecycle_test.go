@@ -86,7 +86,7 @@ func TestLifecycleNeedsWriteAccessToTheWholeBucket(t *testing.T) {
 }
 
 func TestLifecycleNeedsAFinalizedCluster(t *testing.T) {
-	e := startEndpointWith(t, clienttest.Options{ClusterVersion: protocol.First}, Config{})
+	e := startEndpointWith(t, clienttest.Options{ClusterVersion: protocol.V5}, Config{})
 	require.ErrorContains(t, e.putLifecycle(e.Client, newLifecycleRule("all", &types.LifecycleRuleFilter{})), "cluster finalize")
 }
 

@@ -96,8 +96,8 @@ func replaceTags(metadata []clientcore.ExtendedAttribute, encoded string) []clie
 // checkTagsSupported refuses tags while the previous release may serve, which reports none and drops them from copies and uploads.
 func (r *request) checkTagsSupported() error {
 	version, err := r.store.GetClusterVersion(r.Context())
-	if err == nil && version < protocol.V5 {
-		return object.NewNotFinalizedError("tagging", protocol.V5, version)
+	if err == nil && version < protocol.V6 {
+		return object.NewNotFinalizedError("tagging", protocol.V6, version)
 	}
 	return err
 }

@@ -115,7 +115,7 @@ func TestInvalidOrUnauthorizedTagsChangeNothing(t *testing.T) {
 }
 
 func TestTagsAreRefusedUntilTheUpgradeIsFinalized(t *testing.T) {
-	e := startEndpointWith(t, clienttest.Options{ClusterVersion: protocol.First}, Config{})
+	e := startEndpointWith(t, clienttest.Options{ClusterVersion: protocol.V5}, Config{})
 	const put, refusal = http.MethodPut, "InvalidArgument"
 	e.checkRequests(
 		requestCase{put, "/bucket/key", "", nil, 200, ""},

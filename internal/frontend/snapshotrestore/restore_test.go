@@ -211,7 +211,7 @@ func TestCredentialSeesAndRestoresOnlyItsPrefix(t *testing.T) {
 func getError[T any](_ T, err error) error { return err }
 
 func TestSnapshotsAreRefusedBeforeFinalization(t *testing.T) {
-	store := clienttest.Start(t, clienttest.Options{ClusterVersion: protocol.First}).NewClient(t, 0)
+	store := clienttest.Start(t, clienttest.Options{ClusterVersion: protocol.V5}).NewClient(t, 0)
 	for _, err := range []error{
 		getError(store.CreateSnapshot(t.Context(), "s", "")), getError(store.ListSnapshots(t.Context())),
 		getError(store.OpenSnapshot(t.Context(), "s")), store.DeleteSnapshot(t.Context(), "s"),

@@ -81,9 +81,9 @@ func (m *Command) Check(state *State) (isDone bool, err error) {
 		return true, nil
 	case node == nil:
 		return false, fmt.Errorf("node %d: %w", m.Node.ID, object.ErrNotFound)
-	case m.Kind == DescribeNode && state.GetClusterVersion() < protocol.V5:
+	case m.Kind == DescribeNode && state.GetClusterVersion() < protocol.V6:
 		// A node of the previous release would place blocks without these fields, and drop them as the leader.
-		return false, fmt.Errorf("racks and weights need cluster version %d; run `tierstore cluster finalize`: %w", protocol.V5, object.ErrConflict)
+		return false, fmt.Errorf("racks and weights need cluster version %d; run `tierstore cluster finalize`: %w", protocol.V6, object.ErrConflict)
 	case m.Kind == DescribeNode:
 		return node.Rack == m.Node.Rack && node.Weight == m.Node.Weight && node.StorageEpoch == m.Node.StorageEpoch, nil
 	case m.Kind == SetDraining:

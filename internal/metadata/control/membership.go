@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/base/timeouts"
 	"tierstore.example/tierstore/internal/metadata/stream"
 )
@@ -15,7 +16,7 @@ const (
 	// below which a process may join.
 	EvictionLag = time.Second
 	joinLag     = 200 * time.Millisecond
-	// gatedEvictionLag applies to a gated member, whose lag delays no write. From EvictionLag it
+	// gatedEvictionLag applies to a gated member, whose lag delays no write. From EvictionLag, and protocol.V6, it
 	// refuses requests itself, and it serves again as soon as it has caught up.
 	gatedEvictionLag = 10 * time.Second
 	// An evicted process must stay healthy for a probation before it joins again. The probation
@@ -163,7 +164,7 @@ func (p *Planner) planRevocations(state *State) {
 		case !hearsQuorum(state, health, p.getEvictionTimeout()):
 			// Such members may all hear each other, and would then keep the rest from joining.
 			p.evictMember(state, node, "it hears no quorum of the voters")
-		case health.Lag >= maxLag && (!member.IsGated || health.Lag >= gatedEvictionLag):
+		case health.Lag >= maxLag && (!member.IsGated || health.Lag >= gatedEvictionLag || state.GetClusterVersion() < protocol.V6):
 			p.evictMember(state, node, "it lags behind the log")
 		}
 	}

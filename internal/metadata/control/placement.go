@@ -151,7 +151,7 @@ func (p *Planner) trackStarvation(state *State) {
 
 func (p *Planner) isStarved(state *State, node cluster.NodeID) bool {
 	history := p.candidacies[node]
-	return history != nil && history.starvedAt != 0 && p.now-history.starvedAt < starvedCopyDelay && state.GetClusterVersion() >= protocol.V5
+	return history != nil && history.starvedAt != 0 && p.now-history.starvedAt < starvedCopyDelay && state.GetClusterVersion() >= protocol.V6
 }
 
 // needsCopy reports whether too few executors of a current partition work to truncate

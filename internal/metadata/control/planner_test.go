@@ -141,7 +141,7 @@ func TestH7ExecutorsThatHearNothingAreCopiedAtOnce(t *testing.T) {
 
 func TestH7ExecutorsOfStalledDiskAreCopiedDespiteEarlierLag(t *testing.T) {
 	f := newFixture(t)
-	f.state.ClusterVersion = protocol.V5
+	f.state.ClusterVersion = protocol.V6
 	stalled := f.state.Partitions[0][2]
 	f.stopped, f.isRebuilding = []cluster.NodeID{9, 10, 11, 12}, true
 	f.observations[stalled].Health.Lag = joinLag

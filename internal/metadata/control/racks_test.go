@@ -15,7 +15,7 @@ import (
 
 // describeRacks gives the nodes from ID 1 on the racks that the letters name.
 func (f *fixture) describeRacks(letters string) {
-	f.state.ClusterVersion = protocol.V5
+	f.state.ClusterVersion = protocol.V6
 	var commands []Command
 	for index, letter := range letters {
 		var decoded Command

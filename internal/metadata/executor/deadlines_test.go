@@ -56,7 +56,7 @@ func TestIndexOfDeadlinesSurvivesCheckpointsRestartsAndSplits(t *testing.T) {
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			h, random := newHarness(t, 1), rand.New(rand.NewPCG(seed, 1))
-			h.clusterVersion = protocol.V5
+			h.clusterVersion = protocol.V6
 			// The snapshot retains versions that have a TTL, which the index must omit.
 			snapshot := object.Policy{Kind: object.PolicySnapshot}.NewMutation(object.Put, "snapshot")
 			for step := range 200 {

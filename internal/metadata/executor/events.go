@@ -83,7 +83,7 @@ func (t *task) recordEvent(c *change) (growth int) {
 	l := &t.executor.events
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if t.ClusterVersion < protocol.V5 {
+	if t.ClusterVersion < protocol.V6 {
 		l.unrecorded = t.Version
 		return 0
 	}

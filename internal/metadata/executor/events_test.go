@@ -64,7 +64,7 @@ func compareEvents(h *harness, random *rand.Rand, model *snapshotModel, indexes 
 
 func TestEventsWaitUntilStable(t *testing.T) {
 	h := newHarness(t, 1)
-	h.clusterVersion = protocol.V5
+	h.clusterVersion = protocol.V6
 	h.applyMutations(newPut("first", ""))
 	e, cursor := h.executors[0], h.closed
 	advance := e.GetAdvance(cursor)
@@ -87,7 +87,7 @@ func TestEventsWaitUntilStable(t *testing.T) {
 func TestOldEventsExpire(t *testing.T) {
 	const eventLogSize, roundCount, keyCount = 1 << 20, 40, 100
 	h := newHarness(t, 1)
-	h.clusterVersion = protocol.V5
+	h.clusterVersion = protocol.V6
 	var err error
 	h.executors[0], err = executor.Open(executor.Config{
 		Partition: h.partitions[0], Store: h.stores[0], Stable: &h.stable, FlushInterval: time.Minute, EventLogSize: eventLogSize,
@@ -123,7 +123,7 @@ func TestEventsStartAtFinalization(t *testing.T) {
 	h := newHarness(t, 1)
 	before := h.closed
 	h.applyMutations(newPut("unrecorded", ""))
-	h.clusterVersion = protocol.V5
+	h.clusterVersion = protocol.V6
 	finalized := h.closed
 	h.applyMutations(newPut("recorded", ""))
 	for range 2 {

@@ -27,7 +27,7 @@ type PartialPage struct {
 func (p *PartialPage) Code(c *codec.Coder) {
 	p.ListPage.Code(c)
 	codec.Uint(c, &p.UnchangedSince)
-	if c.Includes(protocol.V5) {
+	if c.Includes(protocol.V6) {
 		codec.String(c, &p.ResumeKey)
 	}
 }

@@ -226,7 +226,7 @@ func TestI2SnapshotsMatchMultiversionModel(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 1))
 			h, model := newHarness(t, 1+random.IntN(3)), &snapshotModel{serialModel: newSerialModel()}
 			partitionCount, expected := len(h.executors), make(map[object.Timestamp]object.Outcome)
-			h.clusterVersion = protocol.V5
+			h.clusterVersion = protocol.V6
 			var indexes []int
 			for index := range partitionCount {
 				h.sliceCost, h.runsOneSlice = int64(seed%2)*6<<10, seed%2 == 1

@@ -24,7 +24,7 @@ type absence struct {
 // recordAbsences notes the voters that neither this process nor sender hears, for each group that sender leads.
 func (c *consensus) recordAbsences(sender *peer) {
 	health := &sender.report.Health
-	if len(health.Silences) == 0 || c.state.GetClusterVersion() < protocol.V5 || c.detector.getIsolationTime(sender) > 0 {
+	if len(health.Silences) == 0 || c.state.GetClusterVersion() < protocol.V6 || c.detector.getIsolationTime(sender) > 0 {
 		return
 	}
 	for _, id := range c.state.Voters {

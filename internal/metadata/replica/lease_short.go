@@ -55,7 +55,7 @@ func (l *readLease) trackShortTenure(previousEpoch uint64) {
 	holder := &l.shortHolder
 	switch {
 	case !l.lease.needsShortLease:
-		if l.lease.request.JoinedAt == 0 || l.lease.isGated || l.state.GetClusterVersion() < protocol.V5 ||
+		if l.lease.request.JoinedAt == 0 || l.lease.isGated || l.state.GetClusterVersion() < protocol.V6 ||
 			!slices.Contains(l.state.VoterIDs, l.detector.self.disk.ID) {
 			return
 		}

@@ -38,10 +38,10 @@ func (s *script) hasShortLeaseFrom(ids ...cluster.NodeID) bool {
 }
 
 func TestShortLeaseStartsAtFinalization(t *testing.T) {
-	s := newVoterScript(t, protocol.First)
+	s := newVoterScript(t, protocol.V5)
 	require.Zero(t, s.readLease.getShortRequest(s.getPeer(2), new(packet)))
 	s.receiveGrants(1, 2, 3, 5, 6)
-	s.state.ClusterVersion = protocol.V5
+	s.state.ClusterVersion = protocol.V6
 	s.readLease.trackMembership()
 	require.NotZero(t, s.readLease.getShortRequest(s.getPeer(2), new(packet)))
 	require.Equal(t, s.readLease.lease.expiry, s.readLease.lease.getReceiptExpiry())
@@ -51,7 +51,7 @@ func TestShortLeaseStartsAtFinalization(t *testing.T) {
 
 // Five voters that have missed the change can still bypass this one, for the batches of their epoch.
 func TestH35NewVoterGrantsOnlyOnceReceiptsCoverItsEpoch(t *testing.T) {
-	s := newVoterScript(t, protocol.V5)
+	s := newVoterScript(t, protocol.V6)
 	s.state.Voters, s.state.VoterIDs = slices.Clone(s.state.Voters), slices.Clone(s.state.VoterIDs)
 	s.state.Version, s.state.Epoch, s.state.Voters[1], s.state.VoterIDs[1] = 2, 2, 4, s.getPeer(4).disk.ID
 	s.readLease.trackMembership()
@@ -68,7 +68,7 @@ func TestH35NewVoterGrantsOnlyOnceReceiptsCoverItsEpoch(t *testing.T) {
 }
 
 func TestH34VoterGrantsNoShortLeaseBeforeItHasCaughtUp(t *testing.T) {
-	s := newVoterScript(t, protocol.V5)
+	s := newVoterScript(t, protocol.V6)
 	s.readLease.startShortGrantor()
 	request := shortRequest{Tenure: roster.Tenure{JoinedAt: 1, Epoch: 1}, Duration: time.Second}
 	s.readLease.handleShortRequest(s.getPeer(2), &packet{ShortRequest: request})
@@ -76,7 +76,7 @@ func TestH34VoterGrantsNoShortLeaseBeforeItHasCaughtUp(t *testing.T) {
 }
 
 func TestH33GateGrantEndsBeforeShortLease(t *testing.T) {
-	s := newVoterScript(t, protocol.V5)
+	s := newVoterScript(t, protocol.V6)
 	require.True(t, s.hasShortLeaseFrom(2, 3, 5, 6))
 	s.receiveGrants(1, 2, 3, 5, 6)
 	gated := s.getPeer(4)

@@ -43,14 +43,16 @@ func (m *message) Code(c *codec.Coder) {
 	// The presence of this field also says that the submissions have their checksums.
 	if c.Includes(protocol.V5) {
 		codec.Optional(c, &m.Damage)
+	} else if c.IsDecoding() {
+		m.addSubmissionChecksums()
+	}
+	if c.Includes(protocol.V6) {
 		if m.Packet != nil {
-			m.Packet.codeVersion5(c)
+			m.Packet.codeVersion6(c)
 		}
 		if m.Probe != nil {
 			codec.Bool(c, &m.Probe.IsSmall)
 		}
-	} else if c.IsDecoding() {
-		m.addSubmissionChecksums()
 	}
 	codec.NextVersionField(c, m)
 }
@@ -88,7 +90,7 @@ type status struct {
 	Bypasses   []roster.Bypass
 }
 
-func (s *status) codeVersion5(c *codec.Coder) {
+func (s *status) codeVersion6(c *codec.Coder) {
 	codec.Messages(c, &s.Suspicions)
 	codec.Messages(c, &s.Bypasses)
 }
@@ -240,16 +242,16 @@ type packet struct {
 	Verdicts []addressedVerdicts
 }
 
-// codeVersion5 codes the fields that protocol.V5 has added, which follow the whole message of protocol.First.
-func (p *packet) codeVersion5(c *codec.Coder) {
+// codeVersion6 codes the fields that protocol.V6 has added, which follow the whole message of protocol.V5.
+func (p *packet) codeVersion6(c *codec.Coder) {
 	codec.Messages(c, &p.AbsenceEnds)
 	p.ShortRequest.Code(c)
 	p.ShortGrant.Code(c)
 	codec.Bool(c, &p.IsUrgent)
 	codec.Messages(c, &p.Verdicts)
-	p.status.codeVersion5(c)
+	p.status.codeVersion6(c)
 	for index := range p.Descendants {
-		p.Descendants[index].codeVersion5(c)
+		p.Descendants[index].codeVersion6(c)
 	}
 }
 

@@ -3,6 +3,8 @@ package replica
 import (
 	"slices"
 	"time"
+
+	"tierstore.example/tierstore/internal/base/protocol"
 )
 
 // In a large site even merged verdicts are most of a voter's packets. While its log is dense they therefore
@@ -12,9 +14,10 @@ import (
 // maxAheadTargetCount bounds the messages of one run with verdicts that have waited for others.
 const maxAheadTargetCount = 9
 
-// planVerdicts runs at each heartbeat. A site with three executors of a partition has no node of protocol.First.
+// planVerdicts runs at each heartbeat.
 func (t *relayTree) planVerdicts() {
-	t.log.carriesVerdicts = t.log.density >= minHoldingDensity && t.state.GetReplicaCount(t.getSite(t.config.Self)) > 2
+	t.log.carriesVerdicts = t.log.density >= minHoldingDensity && t.state.GetReplicaCount(t.getSite(t.config.Self)) > 2 &&
+		t.state.GetClusterVersion() >= protocol.V6
 }
 
 // addVerdicts makes a packet due at dueAt at the latest.

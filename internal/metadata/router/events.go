@@ -31,8 +31,8 @@ func (m *eventRequest) Code(c *codec.Coder) {
 // ReadEvents implements object.Metadata. It waits only until the log advances, because the
 // events of one partition can be returned once all the others have passed them.
 func (r *Router) ReadEvents(ctx context.Context, request object.EventRequest) (object.EventPage, error) {
-	if version := r.config.Network.GetClusterVersion(); version < protocol.V5 {
-		return object.EventPage{}, object.NewNotFinalizedError("a watch", protocol.V5, version)
+	if version := r.config.Network.GetClusterVersion(); version < protocol.V6 {
+		return object.EventPage{}, object.NewNotFinalizedError("a watch", protocol.V6, version)
 	}
 	if request.After == 0 {
 		at, err := r.GetSnapshot(ctx)

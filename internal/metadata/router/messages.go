@@ -43,7 +43,7 @@ func (m *heartbeatResponse) Code(c *codec.Coder) {
 	codec.String(c, &m.Stall)
 	codec.Bytes(c, &m.State)
 	codec.Bool(c, &m.IsDelta)
-	if c.Includes(protocol.V5) {
+	if c.Includes(protocol.V6) {
 		codec.Slice(c, &m.Suspects, codec.Uint)
 	}
 }
@@ -103,7 +103,7 @@ type listRequest struct {
 func (m *listRequest) Code(c *codec.Coder) {
 	m.Partition.Code(c)
 	m.ListRequest.Code(c)
-	if c.Includes(protocol.V5) {
+	if c.Includes(protocol.V6) {
 		codec.String(c, &m.ResumeKey)
 	}
 }

@@ -105,6 +105,8 @@ func (r *HelloReply) Code(c *codec.Coder) {
 	codec.Optional(c, &r.Nodes)
 	if c.Includes(protocol.V5) {
 		codec.Uint(c, &r.ClusterVersion)
+	}
+	if c.Includes(protocol.V6) {
 		codec.Uint(c, &r.Weight)
 		codec.Bool(c, &r.IsVoter)
 		codec.Slice(c, &r.Suspects, codec.Uint)

@@ -5,7 +5,7 @@ import (
 	"tierstore.example/tierstore/internal/base/protocol"
 )
 
-// RetentionReply answers transport.MethodClientRetainBlocks. It is empty before protocol.V5.
+// RetentionReply answers transport.MethodClientRetainBlocks. It is empty before protocol.V6.
 type RetentionReply struct {
 	// IsRotating says that the node accepts two secrets, so the client must present all capabilities, not one for each block.
 	IsRotating bool
@@ -15,7 +15,7 @@ type RetentionReply struct {
 
 // Code implements codec.Message.
 func (r *RetentionReply) Code(c *codec.Coder) {
-	if c.Includes(protocol.V5) {
+	if c.Includes(protocol.V6) {
 		codec.Bool(c, &r.IsRotating)
 		codec.Messages(c, &r.Renewals)
 	}

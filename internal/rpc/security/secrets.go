@@ -48,7 +48,7 @@ func (s *Secrets) GetFingerprints() (fingerprints []string) {
 	return fingerprints
 }
 
-// Encode returns the content of a secret file. Releases before protocol.V5 would take all of it for one secret.
+// Encode returns the content of a secret file. Releases before protocol.V6 would take all of it for one secret.
 func (s *Secrets) Encode() []byte {
 	var lines []byte
 	for _, key := range s.Keys {

@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// relayVersion is the cluster version from which every node relays.
-	relayVersion protocol.Version = 5
 	// probedNodeCount is the number of nodes that represent a site.
 	probedNodeCount = 3
 	// storagePingInterval replaces timeouts.Heartbeat without the metadata role, where no lease depends on the link.
@@ -126,7 +124,8 @@ func (m *linkMonitor) run() {
 		if clock.Sleep(n.ctx, (now+interval).Round(interval)-now) != nil {
 			return
 		}
-		if n.GetClusterVersion() < relayVersion {
+		// Nodes of earlier versions neither relay nor answer a linkProbe.
+		if n.GetClusterVersion() < protocol.V6 {
 			continue
 		}
 		if n.IsMetadataNode(n.self.Node) {

@@ -201,7 +201,7 @@ func TestOtherFaultsAreNotRelayed(t *testing.T) {
 		version     protocol.Version
 		injectFault func(*transporttest.Cluster)
 	}{
-		"cut link before finalization": {protocol.Oldest, func(c *transporttest.Cluster) { setLinkCut(c, true) }},
+		"cut link before finalization": {protocol.V5, func(c *transporttest.Cluster) { setLinkCut(c, true) }},
 		"cut-off site":                 {protocol.Newest, func(c *transporttest.Cluster) { c.SetSiteCut(1, true) }},
 		"cut pair of nodes":            {protocol.Newest, func(c *transporttest.Cluster) { c.Faults.SetCut(1, 4, true) }},
 		"stopped site": {protocol.Newest, func(c *transporttest.Cluster) {

@@ -14,7 +14,7 @@ import (
 // retired. A client cannot renew the capability of an upload, and renews those of its readers far sooner.
 const SecretRetirementDelay = clientwire.UploadLifetime
 
-// SecretStatus describes the secrets of a node. It is empty for a release before protocol.V5.
+// SecretStatus describes the secrets of a node. It is empty for a release before protocol.V6.
 type SecretStatus struct {
 	// Fingerprints identifies the secrets that the node accepts. It signs with the first.
 	Fingerprints []string `json:"fingerprints"`
@@ -50,8 +50,8 @@ func (s *ClusterStatus) assessSecrets() {
 // CheckSecrets returns an error unless the cluster can rotate its secret and every node, except the silent ones that
 // maySkip selects, has exactly the secrets of expectedFingerprints. signingTime is the least time that one has signed with the first.
 func (s *ClusterStatus) CheckSecrets(expectedFingerprints []string, maySkip func(name string) bool) (signingTime time.Duration, _ error) {
-	if s.Upgrade.ClusterVersion < protocol.V5 {
-		return 0, object.NewNotFinalizedError("rotation of the secret", protocol.V5, s.Upgrade.ClusterVersion)
+	if s.Upgrade.ClusterVersion < protocol.V6 {
+		return 0, object.NewNotFinalizedError("rotation of the secret", protocol.V6, s.Upgrade.ClusterVersion)
 	}
 	signingTime = SecretRetirementDelay
 	for index := range s.Nodes {

@@ -19,11 +19,11 @@ func newSecretReport(name string, signingSeconds float64, fingerprints ...string
 func TestSecretStepNeedsEveryNode(t *testing.T) {
 	expected, skipNone := []string{"new", "old"}, func(string) bool { return false }
 	status := ClusterStatus{Nodes: []NodeReport{newSecretReport("a", 900, expected...), newSecretReport("b", 20, expected...)}}
-	status.Upgrade.ClusterVersion = protocol.First
+	status.Upgrade.ClusterVersion = protocol.V5
 	_, err := status.CheckSecrets(expected, skipNone)
 	require.ErrorContains(t, err, "finalize")
 
-	status.Upgrade.ClusterVersion = protocol.V5
+	status.Upgrade.ClusterVersion = protocol.V6
 	signingTime, err := status.CheckSecrets(expected, skipNone)
 	require.NoError(t, err)
 	require.Equal(t, 20*time.Second, signingTime)

@@ -47,11 +47,11 @@ func (n *Node) openDisks() (blockDisks []blockstore.Disk, cacheDisk *blockstore.
 // checkDisksPermitted returns an error if the cluster, which has version or zero if that is unknown, could
 // go back to a release that would not find the blocks, and whose map cannot report a lost disk.
 func (n *Node) checkDisksPermitted(version protocol.Version) error {
-	if len(n.config.BlockDirectories) == 0 || version == 0 || version >= protocol.V5 {
+	if len(n.config.BlockDirectories) == 0 || version == 0 || version >= protocol.V6 {
 		return nil
 	}
 	return fmt.Errorf("block_directories needs cluster version %d, and the cluster has %d; start the node without it, run `tierstore cluster finalize`, and set it then: %w",
-		protocol.V5, version, object.ErrInvalid)
+		protocol.V6, version, object.ErrInvalid)
 }
 
 // publishDescription keeps the node's rack, weight and storage epoch current in the cluster map.
@@ -59,7 +59,7 @@ func (n *Node) publishDescription(ctx context.Context) {
 	for clock.Sleep(ctx, descriptionInterval) == nil {
 		m := n.router.GetMap()
 		current := m.GetNode(n.self.ID)
-		if current == nil || m.GetClusterVersion() < protocol.V5 || !n.router.IsServing() {
+		if current == nil || m.GetClusterVersion() < protocol.V6 || !n.router.IsServing() {
 			continue
 		}
 		expected := n.store.DescribeNode(*current, n.config.GetWeight())

@@ -32,7 +32,7 @@ func TestClusterFromPreviousReleaseGetsDisksRacksAndWeights(t *testing.T) {
 	})
 	writeObjects(t, openClient(t, c.GetClientConfigPath(0)), "old/", objectCount)
 	waitUntil(t, "the version is recorded", func() error {
-		_, err := os.Stat(filepath.Join(c.GetDataDirectory("s0n0"), "cluster-version-4"))
+		_, err := os.Stat(filepath.Join(c.GetDataDirectory("s0n0"), "cluster-version-5"))
 		return err
 	})
 	require.NoError(t, c.Down(t.Context()))

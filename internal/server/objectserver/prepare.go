@@ -19,7 +19,7 @@ func (s *Server) prepareTransaction(ctx context.Context, commit *clientwire.Comm
 		ID: commit.ID, Deadline: commit.Deadline, WallTime: commit.WallTime,
 		Conditions: slices.Clip(commit.Conditions), Mutations: make([]object.Mutation, len(commit.Mutations)),
 	}
-	allowsBulk := s.config.Network.GetClusterVersion() >= protocol.V5
+	allowsBulk := s.config.Network.GetClusterVersion() >= protocol.V6
 	if err := commit.CheckOperationCount(0, allowsBulk); err != nil {
 		return nil, err
 	}

@@ -112,7 +112,7 @@ type Size struct {
 	// FirstDeadline is the lowest deadline of a block, or the maximum without a block.
 	FirstDeadline object.Timestamp
 	HasFullDisk   bool
-	// NeedsCollection says that a node has shards that only a collection can remove. Protocol version 4 omits it.
+	// NeedsCollection says that a node has shards that only a collection can remove. It needs protocol.V6.
 	NeedsCollection bool
 }
 
@@ -121,7 +121,7 @@ func (s *Size) Code(c *codec.Coder) {
 	codec.Int(c, &s.ByteCount)
 	codec.Uint(c, &s.FirstDeadline)
 	codec.Bool(c, &s.HasFullDisk)
-	if c.Includes(protocol.V5) {
+	if c.Includes(protocol.V6) {
 		codec.Bool(c, &s.NeedsCollection)
 	}
 }

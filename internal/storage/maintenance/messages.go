@@ -39,7 +39,7 @@ const (
 	stepPoll
 	// stepRetain delivers the blocks that the node retains for readers to their owners, before stepSweep.
 	stepRetain
-	// stepEncode follows stepCompact, and moves one partition's cold extents to stripes. It needs protocol version 5.
+	// stepEncode follows stepCompact, and moves one partition's cold extents to stripes. It needs protocol version 6.
 	stepEncode
 )
 
@@ -137,7 +137,7 @@ type blockEntry struct {
 	isDamaged bool
 	// end is the highest offset after a referenced byte in stepMark. Protocol version 4 omits it.
 	end uint32
-	// temperatures describes the references in stepMark. Protocol version 4 omits it.
+	// temperatures describes the references in stepMark. It needs protocol.V6.
 	temperatures temperatureSet
 }
 
@@ -165,6 +165,10 @@ func (d *delivery) Code(c *codec.Coder) {
 	if d.step == stepMark && c.Includes(protocol.V5) {
 		for index := range d.entries {
 			codec.Uint(c, &d.entries[index].end)
+		}
+	}
+	if d.step == stepMark && c.Includes(protocol.V6) {
+		for index := range d.entries {
 			codec.Uint(c, &d.entries[index].temperatures)
 		}
 	}

@@ -132,7 +132,7 @@ func startCluster(t testing.TB, nodesPerSite int, configure func(*Config)) *test
 	if configure != nil {
 		configure(&c.config)
 	}
-	m := &cluster.Map{Version: 1, ClusterVersion: protocol.V5, Nodes: slices.Clone(c.network.Map.Nodes), Partitions: make([][]cluster.NodeID, 1)}
+	m := &cluster.Map{Version: 1, ClusterVersion: protocol.V6, Nodes: slices.Clone(c.network.Map.Nodes), Partitions: make([][]cluster.NodeID, 1)}
 	for _, node := range m.Nodes {
 		c.nodes = append(c.nodes, &testNode{id: node.ID, site: node.Site, fs: vfs.NewCrashableMem(), sharedMap: &c.sharedMap})
 		if node.Metadata {

@@ -142,7 +142,7 @@ func TestErasureCodingWaitsForTheUpgradeAndForEverySite(t *testing.T) {
 	c.putStoredObjects("large", 1, 100<<10)
 	current := c.sharedMap.Load()
 	for expected, edit := range map[string]func(*cluster.Map){
-		"run `tierstore cluster finalize`": func(m *cluster.Map) { m.ClusterVersion = protocol.First },
+		"run `tierstore cluster finalize`": func(m *cluster.Map) { m.ClusterVersion = protocol.V5 },
 		"site 2 has 2":                     func(m *cluster.Map) { m.Nodes[8].State = cluster.NodeDown },
 	} {
 		m := *current

@@ -29,8 +29,8 @@ func isPermanent(node *cluster.Node) bool { return !node.Draining }
 // SelectCode returns the code of new stripes under m, or the reason why none can be written.
 // Nodes that are absent do not narrow the code, since they are expected back.
 func SelectCode(m *cluster.Map) (Code, error) {
-	if version := m.GetClusterVersion(); version < protocol.V5 {
-		return 0, fmt.Errorf("erasure_coding needs cluster version %d, and the cluster has %d; run `tierstore cluster finalize`", protocol.V5, version)
+	if version := m.GetClusterVersion(); version < protocol.V6 {
+		return 0, fmt.Errorf("erasure_coding needs cluster version %d, and the cluster has %d; run `tierstore cluster finalize`", protocol.V6, version)
 	}
 	code := Narrow
 	if count, _ := countNodes(m, isPermanent); count >= minWideSiteSize {

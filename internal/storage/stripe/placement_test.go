@@ -11,7 +11,7 @@ import (
 )
 
 func newTestMap(nodesPerSite int) *cluster.Map {
-	m := &cluster.Map{Version: 1, ClusterVersion: protocol.V5}
+	m := &cluster.Map{Version: 1, ClusterVersion: protocol.V6}
 	for number := range cluster.SiteCount * nodesPerSite {
 		node := cluster.Node{ID: cluster.NodeID(number + 1), Site: number / nodesPerSite, Metadata: number%nodesPerSite < 3}
 		if m.Nodes = append(m.Nodes, node); node.Metadata {
@@ -41,7 +41,7 @@ func TestSelectCode(t *testing.T) {
 		{"one of 15 drains", 15, func(m *cluster.Map) { m.Nodes[20].Draining = true }, "2+1"},
 		{"one of 15 is out", 15, func(m *cluster.Map) { m.Nodes[20].State = cluster.NodeOut }, "12+2"},
 		{"one of 3 is down", 3, func(m *cluster.Map) { m.Nodes[4].State = cluster.NodeDown }, "site 1 has 2"},
-		{"upgrade not finalized", 3, func(m *cluster.Map) { m.ClusterVersion = protocol.First }, "cluster finalize"},
+		{"upgrade not finalized", 3, func(m *cluster.Map) { m.ClusterVersion = protocol.V5 }, "cluster finalize"},
 	} {
 		m := newTestMap(testCase.nodesPerSite)
 		testCase.edit(m)

@@ -3,6 +3,8 @@
 // To record a release, run its binary on the test's contents and keep the older archives:
 //
 //	TIERSTORE_TEST_BINARY=/path/to/tierstore go test ./internal/test/compatibility -run TestRecordRelease -record NAME
+//
+// With -bootstrap-binary, an earlier release creates the cluster. It then keeps that version unless -finalize is passed too.
 package compatibility
 
 import (

@@ -1,6 +1,7 @@
 package compatibility
 
 import (
+	"errors"
 	"flag"
 	"os/exec"
 	"path/filepath"
@@ -14,7 +15,11 @@ import (
 	"tierstore.example/tierstore/internal/dev/localcluster/localclustertest"
 )
 
-var recordedName = flag.String("record", "", "write testdata/NAME"+archiveSuffix+" and a backup with the binary under test")
+var (
+	recordedName    = flag.String("record", "", "write testdata/NAME"+archiveSuffix+" and a backup with the binary under test")
+	bootstrapBinary = flag.String("bootstrap-binary", "", "with -record: the earlier release that creates the cluster")
+	shouldFinalize  = flag.Bool("finalize", false, "with -bootstrap-binary: finalize the upgrade before the first write")
+)
 
 func connect(t *testing.T, c *localcluster.Cluster, site int) *clientcore.Client {
 	t.Helper()
@@ -54,12 +59,27 @@ func restartCluster(t *testing.T, c *localcluster.Cluster, options localcluster.
 	require.NoError(t, c.Up(t.Context()))
 }
 
+func finalizeUpgrade(t *testing.T, c *localcluster.Cluster) {
+	t.Helper()
+	waitUntil(t, "the upgrade is finalized", func() bool {
+		return exec.CommandContext(t.Context(), localclustertest.GetBinary(t), "cluster", "finalize", "--dir", c.Directory).Run() == nil
+	})
+}
+
 func TestRecordRelease(t *testing.T) {
 	if *recordedName == "" {
 		t.Skip("needs -record NAME")
 	}
 	c, backupPath := createCluster(t, getEagerDestageOptions()), filepath.Join(t.TempDir(), "backup")
+	if *bootstrapBinary != "" {
+		c.Binary = *bootstrapBinary
+		require.NoError(t, errors.Join(c.Up(t.Context()), c.Down(t.Context())))
+		c.Binary = localclustertest.GetBinary(t)
+	}
 	require.NoError(t, c.Up(t.Context()))
+	if *shouldFinalize {
+		finalizeUpgrade(t, c)
+	}
 	store := connect(t, c, 0)
 	writeContents(t, store, destagedPrefix)
 	waitUntilDestaged(t, store)
@@ -106,9 +126,7 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 		verifyStored("new/")
 
 		// Finalization starts the migrations of stored formats.
-		waitUntil(t, "the upgrade is finalized", func() bool {
-			return exec.CommandContext(t.Context(), localclustertest.GetBinary(t), "cluster", "finalize", "--dir", c.Directory).Run() == nil
-		})
+		finalizeUpgrade(t, c)
 		writeContents(t, stores[2], "finalized/")
 		waitUntilDestaged(t, stores[0])
 		restartCluster(t, c, localcluster.Options{})

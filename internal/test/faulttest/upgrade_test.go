@@ -36,18 +36,21 @@ type releases struct {
 	// current is the protocol versions of currentBinary.
 	current     protocol.Range
 	nextVersion protocol.Version
-	// hasNextRule reports whether an append under ruleProbePrefix created the object under the rules of nextVersion.
+	// hasNextRule reports whether newProbe created the object under the rules of nextVersion.
 	hasNextRule func(*clientcore.Info) bool
 	// mixedLogPattern, unless it is empty, matches a line that a node of the next release must log.
 	mixedLogPattern string
 }
 
-// getPreviousAndThisRelease returns the upgrade that users make. Its new rule records the history of the content.
+// getPreviousAndThisRelease returns the upgrade that users make. Its new rule records a WriteTime of over 10 bytes.
 func getPreviousAndThisRelease(t *testing.T) releases {
 	return releases{
 		currentBinary: localclustertest.GetPreviousBinary(t), nextBinary: localclustertest.GetBinary(t),
-		current: protocol.Range{Oldest: protocol.First, Newest: protocol.First}, nextVersion: protocol.Newest,
-		hasNextRule: func(info *clientcore.Info) bool { return info.Fields != "" },
+		current: protocol.Range{Oldest: protocol.First, Newest: protocol.V5}, nextVersion: protocol.Newest,
+		hasNextRule: func(info *clientcore.Info) bool {
+			version, _ := info.GetIndependentWrite()
+			return version != 0
+		},
 	}
 }
 
@@ -173,10 +176,19 @@ func (u *upgrade) checkMetrics(name string, expectedProtocol, expectedCluster pr
 	assert.EqualValues(u.t, expectedCluster, samples["tierstore_node_cluster_version"+labels])
 }
 
+// newProbe returns a put with a WriteTime of 11 bytes. They are no varint, so the client cannot shorten them before the finalization.
+func newProbe(key string) clientcore.Mutation {
+	const tagUnconditional = 3
+	put := clientcore.Put(key, clientcore.Bytes([]byte{0}))
+	wire := put.GetWireMutation()
+	wire.Fields = wire.Fields.With(tagUnconditional, strings.Repeat("\xff", 11))
+	return put.WithWireMutation(wire)
+}
+
 // writeProbe returns the key of a new object. It is recorded if the write is acknowledged.
 func (u *upgrade) writeProbe(writer *session) string {
 	key := fmt.Sprint(ruleProbePrefix, u.probeCount.Add(1))
-	result, err := writer.driver.(clientDriver).Apply(u.t.Context(), clientcore.Append(key, clientcore.Bytes([]byte{0})))
+	result, err := writer.driver.(clientDriver).Apply(u.t.Context(), newProbe(key))
 	if err == nil {
 		u.probeMutex.Lock()
 		defer u.probeMutex.Unlock()
