@@ -614,7 +614,7 @@ Single runs of `e2d0bee` at higher rates carried the load but missed the SLO: `m
 
 ### After the corrections
 
-[Performance](../docs/performance.md#against-the-previous-release) has the commands and the latest runs. In earlier
+[Performance](../docs/performance.md#against-e1d72aa) has the commands and the latest runs. In earlier
 `sdk` runs there, `20b1a3a` and `2ecec51` each met the SLO in 1 of 3. 4,263, 2,598 and 0 operations failed, against 12,593, 0 and 0. The later `ef801d9` ran on a host that
 withheld CPU time. No run had a violation. The `mount` runs below have the workload's default duration.
 
