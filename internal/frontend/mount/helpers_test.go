@@ -21,6 +21,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 	"tierstore.example/tierstore/internal/test/polltest"
 )
 
@@ -57,6 +58,7 @@ func runMountCommand(arguments []string) error {
 	flags.BoolVar(&config.IsReadOnly, "read-only", false, "")
 	flags.DurationVar(&config.Timeout, "timeout", clientcore.DefaultTimeout, "")
 	flags.IntVar(&config.maxNodeCount, "max-node-count", 0, "")
+	flags.IntVar(&volume.MaxDescriptorRecords, "max-descriptor-records", volume.MaxDescriptorRecords, "")
 	flags.Int64Var(&config.MemoryLimit, "memory-limit", 0, "")
 	configPath, isSupervised := flags.String("config", "", ""), flags.Bool("supervise", false, "")
 	cacheBytes := flags.Int64("cache-bytes", 0, "")

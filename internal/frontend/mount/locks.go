@@ -47,6 +47,12 @@ func (fs *fileServer) prepareLockCall(r *request, input *fuse.LkIn) (*volume.Han
 
 func (fs *fileServer) setLock(r *request) error {
 	input := fusedevice.GetInput[fuse.LkIn](r)
+	if open, err := fs.nodes.GetFile(input.Fh); err == nil && input.Lk.Typ == unix.F_UNLCK {
+		if lost, isLost := open.Descriptor.(*volume.LostDescriptor); isLost {
+			lost.Unlock(input)
+			return nil
+		}
+	}
 	h, fileID, err := fs.prepareLockCall(r, input)
 	switch {
 	case input.Lk.Typ == unix.F_UNLCK && h != nil:
@@ -54,6 +60,8 @@ func (fs *fileServer) setLock(r *request) error {
 		return cmp.Or(err, fs.volume.Store.Locks.Unlock(r, fileID, h))
 	case err != nil:
 		return err
+	case !h.CanRecordLocks():
+		return unix.ENOLCK
 	}
 	err = fs.volume.Store.Locks.Lock(r, fileID, h)
 	if err == nil {

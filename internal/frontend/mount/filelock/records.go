@@ -1,21 +1,88 @@
 package filelock
 
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"tierstore.example/tierstore/internal/base/codec"
+)
+
 // maxRecordedRanges bounds the locks of one descriptor that can be taken back after a crash.
 const maxRecordedRanges = 8
 
 // Record describes the locks of one descriptor. It has no pointers, so it can lie in memory that outlives the worker.
 type Record struct {
-	// Locker is that of the latest of the RangeCount locks.
+	// Locker is that of the latest lock. RangeCount is zero without locks.
 	Locker     Locker
 	RangeCount int
 	// sessionID is zero if the locks cannot be taken back.
 	sessionID uint64
+	// hasRanges says that the first RangeCount elements of ranges cover the locks. They are exact unless sessionID is zero.
+	hasRanges bool
 	ranges    [maxRecordedRanges]recordedRange
 }
 
 type recordedRange struct {
 	owner, start, end    uint64
 	isFlock, isExclusive bool
+}
+
+func (r recordedRange) toLockRange() lockRange {
+	return lockRange{owner: r.owner, start: r.start, end: r.end, isFlock: r.isFlock, isExclusive: r.isExclusive}
+}
+
+// addRange widens a range of the same owner if r is full.
+func (r *Record) addRange(held lockRange) {
+	if r.RangeCount < maxRecordedRanges {
+		r.ranges[r.RangeCount] = recordedRange{held.owner, held.start, held.end, held.isFlock, held.isExclusive}
+		r.hasRanges = r.hasRanges || r.RangeCount == 0
+		r.RangeCount++
+		return
+	}
+	r.sessionID = 0
+	for index := range r.ranges {
+		if recorded := &r.ranges[index]; recorded.owner == held.owner && recorded.isFlock == held.isFlock {
+			recorded.start, recorded.end = min(recorded.start, held.start), max(recorded.end, held.end)
+			return
+		}
+	}
+	r.hasRanges = false
+}
+
+// AsLost returns a copy whose locks cannot be taken back.
+func (r *Record) AsLost() Record {
+	lost := *r
+	lost.sessionID = 0
+	return lost
+}
+
+// RemoveRange applies an unlock to the result of AsLost. Locks with unknown ranges stay.
+func (r *Record) RemoveRange(input *fuse.LkIn) {
+	if !r.hasRanges {
+		return
+	}
+	var locks []lockRange
+	for _, recorded := range r.ranges[:r.RangeCount] {
+		locks = append(locks, recorded.toLockRange())
+	}
+	*r = Record{Locker: r.Locker}
+	for _, held := range removeRange(locks, new(getLockRange(input))) {
+		r.addRange(held)
+	}
+}
+
+// CodeRanges codes the ranges of the result of AsLost for a handover.
+func (r *Record) CodeRanges(c *codec.Coder) {
+	var ranges []recordedRange
+	if r.hasRanges {
+		ranges = r.ranges[:r.RangeCount]
+	}
+	codec.Slice(c, &ranges, func(c *codec.Coder, recorded *recordedRange) {
+		codec.Each(c, codec.Uint, &recorded.owner, &recorded.start, &recorded.end)
+		codec.Each(c, codec.Bool, &recorded.isFlock, &recorded.isExclusive)
+	})
+	if c.IsDecoding() && len(ranges) > 0 {
+		r.hasRanges, r.RangeCount = true, copy(r.ranges[:], ranges)
+	}
 }
 
 // recordLocks follows the replacement of previous by locks. It requires Manager.mutex.
@@ -30,13 +97,11 @@ func recordLocks(previous, locks []lockRange) {
 			record.sessionID = held.sessionID
 		}
 		// The next worker would not know the descriptors whose close frees a lock with isClosing.
-		if record.RangeCount >= maxRecordedRanges || held.isClosing || held.sessionID != record.sessionID ||
-			held.holder.session.end.Load() != nil {
+		if held.isClosing || held.sessionID != record.sessionID || held.holder.session.end.Load() != nil {
 			record.sessionID = 0
-		} else {
-			record.ranges[record.RangeCount] = recordedRange{held.owner, held.start, held.end, held.isFlock, held.isExclusive}
 		}
-		record.Locker, record.RangeCount = held.holder.Locker, record.RangeCount+1
+		record.addRange(held)
+		record.Locker = held.holder.Locker
 		records[held.holder.descriptor] = record
 	}
 	for descriptor, record := range records {
@@ -67,11 +132,9 @@ func (m *Manager) RestoreLocks(record Record, descriptor Descriptor, directory s
 	}
 	locks := f.locks
 	for _, recorded := range record.ranges[:record.RangeCount] {
-		locks = append(locks, lockRange{
-			sessionID: record.sessionID, owner: recorded.owner, start: recorded.start, end: recorded.end,
-			isFlock: recorded.isFlock, isExclusive: recorded.isExclusive,
-			holder: &lockHolder{Locker: record.Locker, descriptor: descriptor},
-		})
+		held := recorded.toLockRange()
+		held.sessionID, held.holder = record.sessionID, &lockHolder{Locker: record.Locker, descriptor: descriptor}
+		locks = append(locks, held)
 	}
 	m.setLocks(f, locks)
 }

@@ -44,10 +44,39 @@ func (h *Handle) PrepareLockCall(r *request, lockType uint32) (fileID uint64, er
 		}
 		f.mutex.Unlock()
 	}
-	if _, id := h.File.Load().GetLocation(); err == nil {
-		h.LockedFileID.CompareAndSwap(0, id)
+	if err == nil && lockType != unix.F_UNLCK && h.LockedFileID.Load() == 0 {
+		f = h.File.Load()
+		if err = checkCommittedIdentity(r, f); err == nil {
+			_, id := f.GetLocation()
+			h.LockedFileID.CompareAndSwap(0, id)
+		}
 	}
 	return h.LockedFileID.Load(), err
+}
+
+// checkCommittedIdentity follows the commit of f. It returns an error if the creation of f has been dropped. Other
+// mounts may then have another file at its path, so a lock on its FileID would exclude nobody.
+func checkCommittedIdentity(w waiter, f *File) error {
+	if f.isPending() {
+		locked, err := f.lock(w)
+		if err != nil {
+			return err
+		}
+		defer locked.mutex.Unlock()
+		return locked.failure
+	}
+	queue := f.volume.Store.Client.Queue
+	if queue == nil {
+		return nil
+	}
+	if err := queue.Drain(fstree.LazyContext{Waiter: w}); err != nil || queue.GetDropCount() == 0 {
+		return err
+	}
+	current, err := f.resolve(w, f.volume.Store.Fetch)
+	if err == nil && !current.Exists() {
+		return unix.ESTALE
+	}
+	return err
 }
 
 // commitOutdatedTruncation precedes a read or stat. If the caller has taken a lock since it truncated

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"sync"
 	"sync/atomic"
 	"unsafe"
 
@@ -19,9 +20,9 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
-// maxDescriptorRecords bounds the descriptors that can outlive a crash. A record
-// takes memory only once it has been used.
-const maxDescriptorRecords = 1 << 16
+// MaxDescriptorRecords bounds the descriptors that can outlive a crash, and so those that can take a lock. A record
+// takes memory only once it has been used. Only tests change the value.
+var MaxDescriptorRecords = 1 << 17
 
 // descriptorRecord lies in memory that the supervisor keeps, so that the next
 // worker can continue a descriptor. Both run one executable, so the layout needs
@@ -87,6 +88,14 @@ func (v *Volume) RecordHandle(h *Handle, handleID uint64, n *kernelcache.Node) {
 	}
 }
 
+// CanRecordLocks reports whether the next worker would find the locks of h after a crash. Without a supervisor there is no next worker.
+func (h *Handle) CanRecordLocks() bool {
+	v := h.File.Load().volume
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return h.record != nil || cap(v.records.used) == 0
+}
+
 func releaseRecord(v *Volume, h *Handle) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
@@ -139,8 +148,8 @@ func (h *Handle) RecordLocks(locks *filelock.Record) {
 
 // RestoreDescriptors adds the descriptors of the previous worker, and continues memory.
 func (v *Volume) RestoreDescriptors(memory *os.File, nodes *kernelcache.Table) error {
-	const tableOffset = maxDescriptorRecords * int(unsafe.Sizeof(descriptorRecord{}))
-	const size = tableOffset + int(unsafe.Sizeof(unsyncedFileTable{}))
+	tableOffset := MaxDescriptorRecords * int(unsafe.Sizeof(descriptorRecord{}))
+	size := tableOffset + int(unsafe.Sizeof(unsyncedFileTable{}))
 	if err := memory.Truncate(int64(size)); err != nil {
 		return fmt.Errorf("resize the descriptor records to %d bytes: %w", size, err)
 	}
@@ -150,7 +159,7 @@ func (v *Volume) RestoreDescriptors(memory *os.File, nodes *kernelcache.Table) e
 	}
 	v.losses.restoreLosses((*unsyncedFileTable)(unsafe.Pointer(&mapping[tableOffset])))
 	records := &v.records
-	records.used = unsafe.Slice((*descriptorRecord)(unsafe.Pointer(&mapping[0])), maxDescriptorRecords)[:0]
+	records.used = unsafe.Slice((*descriptorRecord)(unsafe.Pointer(&mapping[0])), MaxDescriptorRecords)[:0]
 	// A record that has ever been used has a node.
 	hasLostChanges := false
 	for count := 0; count < cap(records.used) && records.used[:count+1][count].nodeID != 0; count++ {
@@ -158,6 +167,8 @@ func (v *Volume) RestoreDescriptors(memory *os.File, nodes *kernelcache.Table) e
 		record := &records.used[count]
 		hasLostChanges = hasLostChanges || record.handleID.Load() != 0 && record.isDirty.Load()
 	}
+	// Once every record has been used, a descriptor without one may have had changes.
+	hasLostChanges = hasLostChanges || len(records.used) == cap(records.used)
 	for index := range records.used {
 		if record := &records.used[index]; record.handleID.Load() != 0 {
 			restoreDescriptor(v, nodes, record, hasLostChanges)
@@ -198,8 +209,9 @@ func restoreDescriptor(v *Volume, nodes *kernelcache.Table, record *descriptorRe
 
 // LostDescriptor had unacknowledged changes or locks when its worker crashed.
 type LostDescriptor struct {
-	volume         *Volume
-	record         *descriptorRecord
+	volume *Volume
+	record *descriptorRecord
+	// Volume.mutex guards locks.
 	locks          filelock.Record
 	fileID         uint64
 	openerThreadID uint32
@@ -212,8 +224,8 @@ type LostDescriptor struct {
 func newLostDescriptor(v *Volume, record *descriptorRecord, locks *filelock.Record, fileID uint64, openerThreadID uint32) *LostDescriptor {
 	d := &LostDescriptor{volume: v, record: record, fileID: fileID, openerThreadID: openerThreadID, removeFence: func() {}}
 	if locks.RangeCount > 0 {
-		d.locks = filelock.Record{Locker: locks.Locker, RangeCount: 1}
-		d.removeFence = v.Store.Locks.AddLostLock(locks.Locker)
+		d.locks = locks.AsLost()
+		d.removeFence = sync.OnceFunc(v.Store.Locks.AddLostLock(locks.Locker))
 	}
 	if record != nil {
 		// The next worker must not take the locks back.
@@ -271,6 +283,22 @@ func (d *LostDescriptor) Sync(*request) error {
 		return unix.EIO
 	}
 	return unix.ESTALE
+}
+
+// Unlock serves a lock request of type F_UNLCK. It ends the fence once none of the lost locks remains.
+func (d *LostDescriptor) Unlock(input *fuse.LkIn) {
+	d.volume.mutex.Lock()
+	d.locks.RemoveRange(input)
+	if d.record != nil {
+		d.record.locks = d.locks
+		// Without locks, the next worker would continue the descriptor.
+		d.record.isDirty.Store(true)
+	}
+	hasLocks := d.locks.RangeCount > 0
+	d.volume.mutex.Unlock()
+	if !hasLocks {
+		d.removeFence()
+	}
 }
 
 // Release implements fstree.Descriptor.
