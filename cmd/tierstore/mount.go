@@ -34,7 +34,7 @@ Nothing is mounted if the cluster is unreachable.`,
 		"close, or fsync for a local disk's durability: much faster for tar or git, but a crash undoes the changes since the last fsync")
 	isSupervised := command.Flags().Bool("supervise", true, "serve from a child process, and restart it after a crash without unmounting")
 	command.Flags().StringVar(&config.ControlSocket, "control-socket", "",
-		"Unix socket for upgrade-mount (default: in /run/tierstore-mounts, or under $XDG_RUNTIME_DIR)")
+		"Unix socket for upgrade-mount; its directory keeps lock holders and views across a restart (default: in /run/tierstore-mounts, or under $XDG_RUNTIME_DIR)")
 	command.Flags().StringVar(&config.MetricsAddress, "metrics-address", "",
 		"[HOST]:PORT that serves Prometheus metrics without authentication; HOST defaults to 127.0.0.1")
 	command.Flags().Var(yamlfile.NewDurationFlag(&config.SlowThreshold, slowlog.DefaultThreshold), "slow-request-threshold",

@@ -20,6 +20,7 @@ import (
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/restartrecords"
 )
 
 const monitorInterval = time.Second
@@ -198,7 +199,7 @@ func (s *nodeService) unpublish(targetPath string) error {
 	if err := errors.Join(removeMountPoint(targetPath), removeMountPoint(paths.mountPoint)); err != nil {
 		return err
 	}
-	return errors.Join(removeIfExists(paths.log), removeIfExists(paths.socket), removeIfExists(paths.record))
+	return errors.Join(removeIfExists(paths.log), removeIfExists(paths.socket), restartrecords.RemoveAll(paths.socket), removeIfExists(paths.record))
 }
 
 // monitorPublications repairs disconnected mounts until ctx ends. A probe that

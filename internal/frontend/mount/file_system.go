@@ -83,6 +83,7 @@ type fileSystem struct {
 
 	version, controlSocket string
 	handover               handoverStatus
+	restart                restartRecords
 	// lossMemory is nil without write-behind or a supervisor.
 	lossMemory    *writebehind.LossMemory
 	failureCounts [len(countedErrnos)]atomic.Uint64

@@ -83,6 +83,11 @@ func (fs *fileSystem) handOver(successor, control supervisor.Channel) error {
 	if err != nil {
 		return fmt.Errorf("start the new worker, whose errors are in the mount's log: %w", err)
 	}
+	if state.formatVersion == handoverformat.V1 {
+		if err := fs.volume.Store.Locks.PreparePreviousFormat(); err != nil {
+			return fmt.Errorf("reach the cluster: %w", err)
+		}
+	}
 	fs.handover.mutex.Lock()
 	defer fs.handover.mutex.Unlock()
 	resumeQueue, err := fs.suspendWriteBehind()
@@ -248,6 +253,7 @@ func (fs *fileSystem) takeOver(predecessor supervisor.Channel, announcedVersion 
 	for _, start := range state.starters {
 		start()
 	}
+	fs.publishRestartRecords()
 	fs.server.AdoptBacklog(&end.backlog)
 	return nil
 }

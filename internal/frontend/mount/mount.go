@@ -48,6 +48,7 @@ type Config struct {
 	// Version is that of the executable.
 	Version string
 	// ControlSocket is the path at which a supervisor accepts HandOver. The default is under /run.
+	// Its directory also keeps the lock holders and views for the next mount of the path.
 	ControlSocket string
 	// MetricsAddress, unless empty, is where the mount serves /metrics. Its host defaults to 127.0.0.1.
 	MetricsAddress string
@@ -112,6 +113,7 @@ func Run(ctx context.Context, config Config, directory string, newWorker func() 
 	defer stopWatchdog()
 	m, err := serve(config, connection, func(fs *fileSystem) error {
 		fs.startWriteBehind()
+		fs.transactions.InheritViews(fs.restart.formerViews)
 		return nil
 	})
 	if err != nil {
@@ -168,11 +170,15 @@ func serve(config Config, connection *fusedevice.Connection, restore func(*fileS
 	}
 	runtimeconfig.AddMountProcessors()
 	runtimeconfig.LimitMountHeap(v.Store.Limits.Heap)
-	err = restore(fs)
+	err = fs.openRestartRecords(config.ControlSocket)
+	if err == nil {
+		err = restore(fs)
+	}
 	if err != nil {
 		cancel()
 		return nil, err
 	}
+	fs.publishRestartRecords()
 	if config.MetricsAddress != "" {
 		go ServeMetrics(ctx, config.MetricsAddress, fs.collectMetrics)
 	}
@@ -193,7 +199,7 @@ func serve(config Config, connection *fusedevice.Connection, restore func(*fileS
 		fs.handover.mutex.Lock()
 		defer fs.handover.mutex.Unlock()
 		if !fs.handover.isReplaced {
-			err = errors.Join(err, fs.shutDown())
+			err = errors.Join(err, fs.shutDown(), fs.closeRestartRecords())
 		}
 		m.done <- err
 	}()

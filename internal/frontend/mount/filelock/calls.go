@@ -47,6 +47,7 @@ func (m *Manager) Lock(r *request, fileID uint64, descriptor Descriptor) (err er
 	input := fusedevice.GetInput[fuse.LkIn](r)
 	requested := getLockRange(input)
 	requested.holder = &lockHolder{descriptor: descriptor, Locker: m.NewLocker(fileID, r.Pid, descriptor.GetOpenerThreadID())}
+	requested.holder.OpenedInode = descriptor.GetOpenedInode()
 	isBlocking := r.Opcode == fusedevice.OpSetLockWait
 	// The kernel may not report the close of a read-only descriptor before it returns.
 	requested.isClosing = !requested.isFlock && descriptor.IsReadOnly()

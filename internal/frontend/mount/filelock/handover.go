@@ -37,6 +37,12 @@ func (m *Manager) IsIdle() bool {
 	return true
 }
 
+// PreparePreviousFormat precedes the pause for CheckPreviousFormat. A worker that has only continued locks does not know the cluster's version.
+func (m *Manager) PreparePreviousFormat() error {
+	_, err := m.tables.checkFileTables(contextWaiter{m.volume.Context})
+	return err
+}
+
 // CheckPreviousFormat returns an error if the previous release cannot continue the locks. It does not know the
 // file tables, which would keep naming its session after an unlock. It has the requirements of IsIdle.
 func (m *Manager) CheckPreviousFormat() error {
@@ -158,7 +164,7 @@ func (m *Manager) finishDecoding() {
 		for _, held := range f.locks {
 			holder := held.holder
 			found := m.NewLocker(f.id, holder.ProcessID, holder.descriptor.GetOpenerThreadID())
-			holder.FileID, holder.OpenerProcessID = f.id, found.OpenerProcessID
+			holder.FileID, holder.OpenedInode, holder.OpenerProcessID = f.id, holder.descriptor.GetOpenedInode(), found.OpenerProcessID
 			// A shell's lock is taken by a command that has exited.
 			holder.CgroupHash = cmp.Or(found.CgroupHash, callers.ReadCgroupHash(found.OpenerProcessID))
 			holder.session, holder.grantedAt = holder.encodedGroup.session, holder.encodedGroup.grantedAt
@@ -282,4 +288,5 @@ func (m *Manager) startMaintenance() {
 	go v.RunInBackground("renew lock session", func(w waiter) error { return s.renew(w, v, clientcore.IfExists(s.key)) })
 	go m.maintainSession(s)
 	go m.answerInquiries(s)
+	go m.maintainFileTables(s)
 }

@@ -28,6 +28,8 @@ type lockHolder struct {
 	releaser atomic.Pointer[process]
 	// isClosed says that the last close has happened. lockedFile.mutex guards it.
 	isClosed bool
+	// isOfFormerMount says that the descriptor is on another device, whose file of records names the lock.
+	isOfFormerMount bool
 	// encodedGroup belongs to the handover.
 	encodedGroup *encodedGroup
 }
@@ -38,6 +40,7 @@ type holderSet struct {
 	// A lost holder fences the mount until its lock is freed. The flags say that the maps are not empty.
 	live, lost                 map[*lockHolder]bool
 	hasLiveLocks, hasLostLocks atomic.Bool
+	records                    lockerRecords
 	// encodedGraph is the handover for which each lockHolder.encodedGroup has been set.
 	encodedGraph weak.Pointer[codec.Graph]
 }
@@ -68,6 +71,10 @@ func (h *holderSet) addHolders(locks []lockRange, s *session) {
 		if holder.session == nil {
 			holder.session, holder.grantedAt = s, clock.Now()
 		}
+		if !holder.isOfFormerMount {
+			// A grant has checked the write. The locks of a predecessor cannot be refused.
+			_ = h.records.addReference(holder.Locker)
+		}
 		h.live[holder] = true
 		h.followHolderSession(holder)
 	}
@@ -79,6 +86,9 @@ func (h *holderSet) removeHolderRange(holder *lockHolder) {
 	if holder.rangeCount == 0 {
 		delete(h.live, holder)
 		delete(h.lost, holder)
+		if !holder.isOfFormerMount {
+			h.records.removeReference(holder.Locker)
+		}
 		h.publishHolderCounts()
 	}
 }
@@ -98,9 +108,13 @@ func (h *holderSet) markLost(holder *lockHolder) {
 
 // AddLostLock fences the mount for a lock that a crash has lost, until remove is called.
 func (m *Manager) AddLostLock(locker Locker) (remove func()) {
+	return m.addLostHolder(&lockHolder{Locker: locker})
+}
+
+func (m *Manager) addLostHolder(holder *lockHolder) (remove func()) {
 	// Of all locks, this one conflicts with the fewest.
 	lost := getWholeFile(0)
-	lost.isFlock, lost.holder = true, &lockHolder{Locker: locker}
+	lost.isFlock, lost.holder = true, holder
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.holders.addHolders([]lockRange{lost}, newEndedSession())
@@ -130,7 +144,17 @@ func (m *Manager) isFenced(r *request) bool {
 	if !m.holders.hasLostLocks.Load() {
 		return false
 	}
-	r.GetContext()
+	// The mount gets no request for the close of a former mount's descriptor.
+	ctx, hasFormerLocks := r.GetContext(), m.former.hasLocks.Load()
+	isFenced := m.mayRelyOnLostLock(r)
+	if isFenced && hasFormerLocks {
+		m.former.waitForCloses(ctx)
+		return m.mayRelyOnLostLock(r)
+	}
+	return isFenced
+}
+
+func (m *Manager) mayRelyOnLostLock(r *request) bool {
 	caller := m.processes.getProcess(r.Pid)
 	var lockers []Locker
 	m.mutex.Lock()

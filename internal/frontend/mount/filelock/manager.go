@@ -48,6 +48,8 @@ type lockedFile struct {
 	session *session
 	// directory is the prefix of the second table at the latest write.
 	directory string
+	// isInFileTable says that the file table is known to be as recent as the others. It changes under both mutexes.
+	isInFileTable bool
 	// formerDirectories has the earlier values of directory since the latest write with a known outcome.
 	formerDirectories []string
 	locks             []lockRange
@@ -74,6 +76,7 @@ type Manager struct {
 	processes    processCache
 	tables       tableStore
 	calls        callTable
+	former       formerMounts
 	// fileCount is len(files).
 	fileCount atomic.Int32
 
@@ -90,7 +93,7 @@ type Manager struct {
 func NewManager(v *Volume) *Manager {
 	return &Manager{
 		volume: v, sessionMutex: semaphore.NewWeighted(1), files: make(map[uint64]*lockedFile),
-		holders: holderSet{volume: v, live: make(map[*lockHolder]bool), lost: make(map[*lockHolder]bool)},
+		holders: holderSet{volume: v, live: make(map[*lockHolder]bool), lost: make(map[*lockHolder]bool), records: newLockerRecords()},
 		tables:  tableStore{volume: v}, calls: callTable{volume: v},
 		fences: make(map[*Fence]bool), processes: newProcessCache(),
 		observations: make(map[string]observation),
@@ -358,7 +361,13 @@ func (f *lockedFile) getHeldSince(requested *lockRange) time.Duration {
 // grantLock gives f the locks that result from requested. tables is nil if f is delegated. After an error the tables
 // still cover f.locks, whatever the outcome of a commit: they learn of a downgrade only once it has been granted.
 func (m *Manager) grantLock(w waiter, f *lockedFile, tables *tableSet, requested *lockRange, locks []lockRange) error {
-	err := f.session.cancelUndecidedCommits(w, m.volume.Client)
+	releaseRecord, err := m.recordLocker(requested.holder.Locker)
+	defer releaseRecord()
+	if err != nil {
+		m.volume.ReportUnrecordedLock(err)
+		return unix.ENOLCK
+	}
+	err = f.session.cancelUndecidedCommits(w, m.volume.Client)
 	isDelegated, isWritten := tables == nil, false
 	switch {
 	case err != nil || isDelegated:

@@ -79,6 +79,8 @@ func getProcessGroup(threadID uint32) int {
 // Locker describes the origin of a lock. Each field is zero if it is unknown.
 type Locker struct {
 	FileID uint64
+	// OpenedInode is the inode number that the descriptor had at its open. It differs if a new file has joined that of another creator.
+	OpenedInode uint64
 	// ProcessID took the lock, through a descriptor that OpenerProcessID had opened.
 	ProcessID, OpenerProcessID uint32
 	// GroupID and CgroupHash are those of ProcessID.

@@ -129,6 +129,7 @@ func (m *Manager) createSession(w waiter) (*session, error) {
 	}
 	go m.maintainSession(s)
 	go m.answerInquiries(s)
+	go m.maintainFileTables(s)
 	return s, nil
 }
 

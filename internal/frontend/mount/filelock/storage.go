@@ -113,17 +113,26 @@ func (t *tableStore) locateCall(w waiter, f *lockedFile, call *queuedCall) error
 	return nil
 }
 
-// newTableSet returns the unread tables that must record this mount's locks on a file in directory.
-func (t *tableStore) newTableSet(w waiter, directory string) (*tableSet, error) {
+// checkFileTables reports whether the cluster's version has reached protocol.V5.
+func (t *tableStore) checkFileTables(w waiter) (hasFileTables bool, _ error) {
 	if !t.hasFileTables.Load() {
 		version, err := t.volume.Client.GetClusterVersion(w.GetContext())
 		if err != nil {
-			return nil, err
+			return false, err
 		}
 		t.hasFileTables.CompareAndSwap(false, version >= protocol.V5)
 	}
+	return t.hasFileTables.Load(), nil
+}
+
+// newTableSet returns the unread tables that must record this mount's locks on a file in directory.
+func (t *tableStore) newTableSet(w waiter, directory string) (*tableSet, error) {
+	hasFileTables, err := t.checkFileTables(w)
+	if err != nil {
+		return nil, err
+	}
 	set := new(tableSet)
-	if t.hasFileTables.Load() {
+	if hasFileTables {
 		set.current = append(set.current, &storedTable{lockTable: lockTable{isFileTable: true}})
 	}
 	set.current = append(set.current, &storedTable{prefix: t.volume.AccessPrefix})
@@ -223,7 +232,7 @@ func (m *Manager) writeTables(w waiter, f *lockedFile, set *tableSet) error {
 	defer m.mutex.Unlock()
 	switch {
 	case err == nil:
-		f.directory, f.formerDirectories = directory, nil
+		f.directory, f.formerDirectories, f.isInFileTable = directory, nil, set.current[0].isFileTable
 		f.hasUnpublishedRelease.Store(false)
 	case errors.Is(err, clientcore.ErrUnknownOutcome):
 		// The tables may name locks that nobody holds, until the next publication.

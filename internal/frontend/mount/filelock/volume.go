@@ -31,6 +31,8 @@ type Volume struct {
 	WaitForReleases func(waiter) error
 	// ReportLostLock must not block or call the Manager.
 	ReportLostLock func(Locker)
+	// ReportUnrecordedLock gets the cause for which a lock is refused that the next mount would not find.
+	ReportUnrecordedLock func(error)
 }
 
 // Release describes the freeing of a lock.
@@ -69,6 +71,8 @@ type Descriptor interface {
 	Writer
 	IsReadOnly() bool
 	GetOpenerThreadID() uint32
+	// GetOpenedInode returns Locker.OpenedInode.
+	GetOpenedInode() uint64
 	// GetDirectory returns the key of the directory that the file is in now, unless it has been removed.
 	GetDirectory(w waiter) (directory string, isLinked bool, _ error)
 	// FindReadOnlyDescriptors returns those whose close frees the lock that r takes.

@@ -40,12 +40,17 @@ func RequestUpgrade(ctx context.Context, socketPath, executablePath string) erro
 	return cmp.Or(control.ReceiveResult(), sendErr)
 }
 
-func getControlSocketPath(config *Config) string {
+// GetRuntimeDirectory returns the default directory of this user's control sockets.
+func GetRuntimeDirectory() string {
 	directory := "/run"
 	if os.Geteuid() != 0 {
 		directory = cmp.Or(os.Getenv("XDG_RUNTIME_DIR"), fmt.Sprint("/run/user/", os.Geteuid()))
 	}
-	defaultPath := fmt.Sprintf("%s/tierstore-mounts/%d.sock", directory, unix.Minor(config.Scope.DeviceNumber))
+	return directory + "/tierstore-mounts"
+}
+
+func getControlSocketPath(config *Config) string {
+	defaultPath := fmt.Sprintf("%s/%d.sock", GetRuntimeDirectory(), unix.Minor(config.Scope.DeviceNumber))
 	path, _ := filepath.Abs(cmp.Or(config.ControlSocket, defaultPath))
 	return path
 }

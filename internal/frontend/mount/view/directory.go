@@ -40,7 +40,7 @@ type Directory struct {
 func NewDirectory(v *volume.Volume) *Directory {
 	return &Directory{volume: v, info: fstree.NewInfo(clientcore.Attributes{
 		Mode: unix.S_IFDIR | 0o1777,
-	}), views: make(map[string]*Transaction)}
+	}), views: make(map[string]*Transaction), records: viewRecords{Size: viewSlotSize}}
 }
 
 // Lookup implements fstree.Tree.
@@ -113,7 +113,7 @@ func (d *Directory) Remove(r *request, target *fstree.Entry) error {
 func (d *Directory) deleteView(t *Transaction) {
 	if d.views[t.name] == t {
 		delete(d.views, t.name)
-		d.records.releaseSlot(t.slotIndex)
+		d.records.Release(t.slotIndex)
 	}
 }
 

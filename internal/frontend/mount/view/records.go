@@ -1,29 +1,26 @@
 package view
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"os"
-	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/restartrecords"
 )
 
 const (
 	viewRecordFormatVersion = 1
-	// A slot holds the length of a viewRecord in two bytes, which are zero if it is free, and then
-	// the record. It lies inside one page, so a crash cannot interrupt its write.
-	viewSlotSize = 512
+	viewSlotSize            = 512
 )
 
-// viewRecord is the state that a view has after a crash of the worker.
+// viewRecord is the state that a view has after a crash of the worker, or a restart of the mount.
 type viewRecord struct {
 	name     string
 	uid, gid uint32
@@ -40,56 +37,26 @@ func (r *viewRecord) Code(c *codec.Coder) {
 	codec.Uint(c, &r.version)
 }
 
-// viewRecords keeps the names of the views in a memory file of the supervisor. Without
-// them, a mkdir -p inside a lost view would begin a new one, and half a transaction would commit.
-type viewRecords struct {
-	// file is nil without a supervisor.
-	file *os.File
-	// Directory.mutex guards these.
-	slotCount   int
-	freeIndexes []int
-}
-
-func (r *viewRecords) allocateSlot() (index int) {
-	if last := len(r.freeIndexes) - 1; last >= 0 {
-		index, r.freeIndexes = r.freeIndexes[last], r.freeIndexes[:last]
-		return index
-	}
-	r.slotCount++
-	return r.slotCount - 1
-}
-
-func (r *viewRecords) releaseSlot(index int) {
-	// After a failure and a crash the name needs another rmdir.
-	_ = r.writeSlot(index, nil)
-	r.freeIndexes = append(r.freeIndexes, index)
-}
-
-func (r *viewRecords) writeSlot(index int, record []byte) error {
-	if r.file == nil {
-		return nil
-	}
-	slot := append(binary.LittleEndian.AppendUint16(nil, uint16(len(record))), record...)
-	_, err := r.file.WriteAt(slot, int64(index)*viewSlotSize)
-	return err
-}
+// viewRecords keeps the names of the views in a memory file of the supervisor, and in a file for the next mount. Without
+// them, a mkdir -p inside a lost view would begin a new one, and half a transaction would commit. Directory.mutex guards the allocation.
+type viewRecords = restartrecords.Slots
 
 // recordOutcome sets the outcome that the view has after a crash. It requires t.mutex.
 func (t *Transaction) recordOutcome(outcome error) error {
 	record := viewRecord{t.name, t.root.UID, t.root.GID, uint32(fstree.ToErrno(outcome)), t.version}
-	return t.records.writeSlot(t.slotIndex, codec.Append(nil, &record))
+	return t.records.Write(t.slotIndex, codec.Append(nil, &record))
 }
 
 // addView requires d.mutex, and that no request uses t.
 func (d *Directory) addView(t *Transaction) error {
-	t.records, t.slotIndex, t.cohortTable = &d.records, d.records.allocateSlot(), &d.cohorts
+	t.records, t.slotIndex, t.cohortTable = &d.records, d.records.Allocate(), &d.cohorts
 	outcome := t.outcome
 	if !t.isFinished {
 		outcome = unix.ECANCELED
 	}
 	err := t.recordOutcome(outcome)
 	if err != nil {
-		d.records.releaseSlot(t.slotIndex)
+		d.records.Release(t.slotIndex)
 		return fmt.Errorf("record view %q: %w", t.name, err)
 	}
 	d.views[t.name] = t
@@ -106,31 +73,58 @@ func (d *Directory) recordViews() (err error) {
 	return err
 }
 
+// AddRecordFile makes file, which is empty, record every view. It precedes the first one.
+func (d *Directory) AddRecordFile(file io.WriterAt) { d.records.Files = append(d.records.Files, file) }
+
+// HasRecords reports whether any view has a name.
+func (d *Directory) HasRecords() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return !d.records.IsEmpty()
+}
+
 // RestoreViews adds the views of the previous worker as finished ones, and continues file.
 func (d *Directory) RestoreViews(file *os.File) error {
 	data, err := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
 	if err != nil {
 		return fmt.Errorf("read the view records: %w", err)
 	}
-	d.records.file = file
-	for slot := range slices.Chunk(data, viewSlotSize) {
-		index, length := d.records.slotCount, binary.LittleEndian.Uint16(slot)
-		d.records.slotCount++
-		if length == 0 {
-			d.records.freeIndexes = append(d.records.freeIndexes, index)
+	d.AddRecordFile(file)
+	var freeIndexes []int
+	for encoded := range restartrecords.IterateRecords(data, viewSlotSize) {
+		index := d.records.Allocate()
+		if len(encoded) == 0 {
+			freeIndexes = append(freeIndexes, index)
 			continue
 		}
 		var record viewRecord
-		err = codec.Decode(slot[2:2+length], &record)
-		if err != nil {
+		if err := codec.Decode(encoded, &record); err != nil {
 			return fmt.Errorf("decode view record %d: %w", index, err)
 		}
-		t := newTransaction(d.volume, record.name, clientcore.Attributes{Mode: viewRootMode, UID: record.uid, GID: record.gid})
-		t.records, t.slotIndex, t.version, t.isLost = &d.records, index, record.version, record.errno != 0
-		t.finish(record.getOutcome())
-		d.views[t.name] = t
+		d.addFinishedView(&record, index)
+	}
+	for _, index := range freeIndexes {
+		d.records.Release(index)
 	}
 	return nil
+}
+
+// InheritViews adds the views that content, a file of AddRecordFile, has from the previous mount of the path.
+// It precedes the first request, and skips the records that a power failure has damaged.
+func (d *Directory) InheritViews(content []byte) {
+	for encoded := range restartrecords.IterateRecords(content, viewSlotSize) {
+		var record viewRecord
+		if codec.Decode(encoded, &record) == nil && d.views[record.name] == nil {
+			d.addFinishedView(&record, d.records.Allocate())
+		}
+	}
+}
+
+func (d *Directory) addFinishedView(record *viewRecord, slotIndex int) {
+	t := newTransaction(d.volume, record.name, clientcore.Attributes{Mode: viewRootMode, UID: record.uid, GID: record.gid})
+	t.records, t.slotIndex, t.version, t.isLost = &d.records, slotIndex, record.version, record.errno != 0
+	t.finish(record.getOutcome())
+	d.views[t.name] = t
 }
 
 func (r *viewRecord) getOutcome() error {

@@ -170,6 +170,14 @@ func (h *Handle) GetDirectory(w waiter) (directory string, isLinked bool, _ erro
 // GetOpenerThreadID implements filelock.Descriptor.
 func (h *Handle) GetOpenerThreadID() uint32 { return h.OpenerThreadID }
 
+// GetOpenedInode implements filelock.Descriptor.
+func (h *Handle) GetOpenedInode() uint64 {
+	if h.Node == nil {
+		return 0
+	}
+	return h.Node.FileID
+}
+
 // IsReadOnly implements filelock.Descriptor.
 func (h *Handle) IsReadOnly() bool { return !fstree.CanChangeFile(h.flags) }
 

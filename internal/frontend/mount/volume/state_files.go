@@ -86,6 +86,9 @@ func (s *StateCoder) CodeLostDescriptor(c *codec.Coder, pointer **LostDescriptor
 		*pointer = newLostDescriptor(s.volume, nil, &locks, fileID, openerThreadID)
 	}
 	codec.Bool(c, &(*pointer).mayHaveApplied)
+	if s.format >= handoverformat.V3 {
+		(*pointer).locks.CodeRanges(c)
+	}
 }
 
 // getEncodedLockGroup returns 1 + the process group that holds locks, or zero.
