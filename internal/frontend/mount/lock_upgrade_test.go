@@ -2,7 +2,6 @@ package mount
 
 import (
 	"fmt"
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,12 +15,11 @@ import (
 )
 
 // holdPublishedLock returns once the tables have an exclusive flock of m on name, and no delegation.
-func (m *testMount) holdPublishedLock(other *testMount, name string) *os.File {
+func (m *testMount) holdPublishedLock(other *testMount, name string) {
 	m.write(name, "")
 	holder := m.open(name, unix.O_RDWR)
 	check(m.t, flock(holder, unix.LOCK_EX))
 	expectErrno(m.t, "lock of another mount", flock(other.open(name, unix.O_RDWR), unix.LOCK_EX|unix.LOCK_NB), unix.EAGAIN)
-	return holder
 }
 
 func TestLockFromBeforeFinalizationEntersFileTable(t *testing.T) {

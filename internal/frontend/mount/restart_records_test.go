@@ -25,7 +25,7 @@ func forEachRestart(t *testing.T, run func(t *testing.T, m *restartableMount, re
 	for signal, flags := range map[unix.Signal][]string{unix.SIGTERM: {"-supervise"}, unix.SIGKILL: nil} {
 		t.Run(unix.SignalName(signal), func(t *testing.T) {
 			m := &restartableMount{configPath: clienttest.Start(t, clienttest.Options{}).WriteConfig(0), recordDirectory: t.TempDir()}
-			m.flags = append(flags, "-control-socket", filepath.Join(m.recordDirectory, "s"))
+			m.flags = append([]string{"-control-socket", filepath.Join(m.recordDirectory, "s")}, flags...)
 			m.testMount = startMount(t, m.configPath, m.flags...)
 			run(t, m, func() { m.restart(signal) })
 		})
