@@ -230,7 +230,7 @@ func TestOrderingOfScriptedRewrites(t *testing.T) {
 		{"host; put old; truncate; write a; wait 1s; put other; write b", Refuse, Refuse},
 		{"host; truncate; write first; put later", KeepContent, Refuse},
 	} {
-		require.Equal(t, testCase.expected, runScript(protocol.V5, testCase.script).finishCommit(), testCase.script)
+		require.Equal(t, testCase.expected, runScript(protocol.V6, testCase.script).finishCommit(), testCase.script)
 		require.Equal(t, testCase.expectedBefore, runScript(protocol.First, testCase.script).finishCommit(), "before finalization: "+testCase.script)
 	}
 }
@@ -271,7 +271,7 @@ func TestRandomRewritesLoseNoLaterChange(t *testing.T) {
 				data = []string{"1ms", "100ms", "2s"}[random.IntN(3)]
 			}
 			done.recordStep(verb, data)
-			if verb == "patch" && int64(len(data)) >= runScript(protocol.V5, strings.Join(steps, "; ")).record.Size {
+			if verb == "patch" && int64(len(data)) >= runScript(protocol.V6, strings.Join(steps, "; ")).record.Size {
 				done.hasBlindWrite = true
 			}
 			steps = append(steps, verb+" "+data)
@@ -280,7 +280,7 @@ func TestRandomRewritesLoseNoLaterChange(t *testing.T) {
 		if isSameHost {
 			steps = append([]string{"host"}, steps...)
 		}
-		script, clusterVersion := strings.Join(steps, "; "), []protocol.Version{protocol.First, protocol.V5}[seed%2]
+		script, clusterVersion := strings.Join(steps, "; "), []protocol.Version{protocol.First, protocol.V6}[seed%2]
 		s := runScript(clusterVersion, script)
 		action, isValid := s.finishCommit(), false
 		counts[action]++
@@ -335,7 +335,7 @@ func TestRewriteIsPublishedUnlessEmptyRandomOrBulk(t *testing.T) {
 
 func TestHandoverKeepsRewriteOrMakesItRefuse(t *testing.T) {
 	for isExtended, expected := range map[bool]Action{true: Replace, false: Refuse} {
-		s := runScript(protocol.V5, "put old; truncate; put first; write later")
+		s := runScript(protocol.V6, "put old; truncate; put first; write later")
 		decoded := Rewrite{Base: s.rewrite.Base}
 		newMessage := func(r *Rewrite) codec.Message {
 			return codec.Func(func(c *codec.Coder) { r.Code(c, isExtended, new(time.Duration)) })
