@@ -56,8 +56,15 @@ func formatExcerpt(title string, lines []string) string {
 }
 
 // printExcerpts repeats the failures for a reader who sees only the end of the output, so the first one comes last.
+// The first lines of the crash reports follow once more, because a report's own end does not name its cause.
 func (r *report) printExcerpts(output io.Writer) {
-	for _, excerpt := range slices.Backward(r.excerpts[:min(len(r.excerpts), maxExcerptCount)]) {
+	excerpts := r.excerpts[:min(len(r.excerpts), maxExcerptCount)]
+	for _, excerpt := range slices.Backward(excerpts) {
 		fmt.Fprint(output, excerpt)
+	}
+	for _, excerpt := range slices.Backward(excerpts) {
+		if lines := slices.Collect(strings.Lines(excerpt)); len(lines) > 1 && crashPattern.MatchString(lines[1]) {
+			fmt.Fprint(output, "crash: ", lines[1])
+		}
 	}
 }

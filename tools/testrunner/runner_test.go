@@ -93,6 +93,9 @@ func TestExcerptsShowTheStartOfACrashAndTheEndOfAFailure(t *testing.T) {
 		"---- job, start of the crash report\nSIGSEGV: segmentation violation\n" + strings.Repeat("filler\n", 2*excerptLineCount-1),
 		"---- job TestA/b\n" + strings.Repeat("filler\n", excerptLineCount-1) + cause[0].Output[:maxLineLength] + "\n",
 	}, excerpts)
+	var output strings.Builder
+	(&report{excerpts: excerpts}).printExcerpts(&output)
+	require.Equal(t, excerpts[1]+excerpts[0]+"crash: "+crash[0].Output, output.String())
 	require.Equal(t, []string{"---- script\ncause\n"}, parseOutput(&job{name: "script"}, []byte("cause\n"), errors.New("exit status 1")).excerpts)
 	require.Empty(t, parseOutput(&job{name: "script"}, []byte("panic: expected\n"), nil).excerpts)
 }
