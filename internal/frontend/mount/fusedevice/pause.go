@@ -192,7 +192,10 @@ func (s *Server) Release() *Backlog {
 	<-s.stopped
 	s.pause.mutex.Lock()
 	s.pause.phase.Store(phaseReleased)
-	s.tasks.Add(-len(s.pause.deferred))
+	// Add(0) panics if the last worker ends at the same time.
+	for range s.pause.deferred {
+		s.tasks.Done()
+	}
 	s.pause.mutex.Unlock()
 	s.tasks.Wait()
 	backlog := &Backlog{interruptedIDs: s.earlyInterrupts[:]}
