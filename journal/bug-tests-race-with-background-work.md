@@ -54,4 +54,4 @@ On a busy machine a transaction of 6.4 MB then took 5 s and the scan after it ti
 In two runs beside the old tests, one wait took over a tenth of its timeout instead of nine, but the tests took 44 s instead of 35 s. On two contended CPUs both versions fail.
 
 `TestReadsContinueAfterPauseOfAllNodes` still failed 7 of 667 runs after the fix of the heartbeat. Mostly it paused the cluster before any heartbeat had seen the first lease, so it now waits for one.
-**Open:** with injected delays on an overloaded machine, 2 of 318 runs still had a listing refused after the pause, because the replica counted as isolated. The cause is unknown.
+**Open:** with injected delays on an overloaded machine, 2 of 318 runs still had a listing refused after the pause, because the replica counted as isolated. [The cause](bug-resumed-node-counts-as-isolated.md) was found later.

@@ -7,7 +7,6 @@ import (
 
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
-	"tierstore.example/tierstore/internal/base/timeouts"
 	"tierstore.example/tierstore/internal/metadata/control"
 	"tierstore.example/tierstore/internal/metadata/executor"
 	"tierstore.example/tierstore/internal/metadata/packing"
@@ -173,7 +172,7 @@ func (r *readService) WaitStable(timestamp object.Timestamp, done func(error)) {
 // IsCutOff reports whether the lease has lapsed for longer than a pause or starvation explains, or isAlone.
 // Until then waiting requests go on: only the start of a read needs the lease.
 func (r *readService) IsCutOff() bool {
-	return r.isAlone.Load() || !r.serving.Load().membership.isLive(max(0, r.environment.Now()-timeouts.LeaseLapse-r.getLeaseGrace()))
+	return r.isAlone.Load() || r.getLeaseState(r.environment.Now()) == leaseLost
 }
 
 // IsIsolated reports whether the process has stopped, or was cut off and heard no quorum at its last heartbeat.

@@ -182,9 +182,9 @@ func (r *Replica) runHeartbeat() *report {
 	}
 	r.consensus.requestIdleWrite()
 	r.consensus.deleteSurplusFile()
-	r.updateIsolation()
 	// A pause during this heartbeat is the stall of the next one, so its lapse of the lease must count there too.
-	r.resumption.recordHeartbeat(r.now, r.detector.stalls.Last, r.serving.Load().membership.isLive(r.now))
+	r.resumption.recordHeartbeat(r.now, r.detector.stalls.Last, r.getLeaseState(r.now))
+	r.updateIsolation()
 	// Rounds have stopped if these still wait.
 	if r.now >= time.Duration(r.coordinator.forwarder.holdUntil.Load()) || r.tree.parent == nil {
 		r.passTransactions(r.coordinator.forwarder.takeHeld(), false)
@@ -292,7 +292,8 @@ func (r *Replica) cutBatches(grid object.Timestamp) {
 // updateIsolation fails at a heartbeat the waiting requests that cannot finish.
 // An evicted process that hears a quorum goes on learning outcomes and stability.
 func (r *Replica) updateIsolation() {
-	isIsolated := r.isAlone.Load() || r.IsCutOff() && r.detector.countConnectedVoters() < stream.Quorum
+	isIsolated := r.isAlone.Load() ||
+		r.getLeaseState(r.now) == leaseLost && r.detector.countConnectedVoters() < stream.Quorum && !r.resumption.awaitsPeers(r.now)
 	r.isIsolated.Store(isIsolated)
 	if isIsolated {
 		r.deferred = append(r.deferred, r.cancelReads)
