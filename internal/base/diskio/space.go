@@ -1,12 +1,18 @@
 package diskio
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
 
 // The reserve is 1/reserveDivisor of a file system, because compactions grow with the
-// stores. It is at least minReserveBytes, but at most half of the file system.
+// stores. It is at least minReserveBytes and minReserveInodes, but at most half of the file system.
 const (
-	minReserveBytes = 256 << 20
-	reserveDivisor  = 1000
+	minReserveBytes  = 256 << 20
+	minReserveInodes = 2048
+	reserveDivisor   = 1000
 )
 
 // Space describes a file system. The zero value is one that is not full.
@@ -15,7 +21,16 @@ type Space struct {
 	// ReserveBytes is the free space that new data must leave, so that the log,
 	// checkpoints and compactions can carry out deletes.
 	ReserveBytes int64
+	// FreeInodes and ReserveInodes are the same for files. They are zero if the file system has no such limit.
+	FreeInodes, ReserveInodes int64
 }
+
+// String describes the free space and the reserve.
+func (s Space) String() string {
+	return fmt.Sprintf("%d bytes and %d inodes free, with a reserve of %d and %d", s.FreeBytes, s.FreeInodes, s.ReserveBytes, s.ReserveInodes)
+}
+
+func getReserve(total, minimum int64) int64 { return min(max(total/reserveDivisor, minimum), total/2) }
 
 // GetSpace describes the file system of directory, or returns zero if that cannot tell.
 func GetSpace(fileSystem vfs.FS, directory string) Space {
@@ -24,11 +39,13 @@ func GetSpace(fileSystem vfs.FS, directory string) Space {
 		return Space{}
 	}
 	totalBytes := int64(usage.TotalBytes)
-	return Space{
-		SizeBytes:    totalBytes,
-		FreeBytes:    int64(usage.AvailBytes),
-		ReserveBytes: min(max(totalBytes/reserveDivisor, minReserveBytes), totalBytes/2),
+	space := Space{SizeBytes: totalBytes, FreeBytes: int64(usage.AvailBytes), ReserveBytes: getReserve(totalBytes, minReserveBytes)}
+	// vfs.DiskUsage has no inodes.
+	var status unix.Statfs_t
+	if vfs.Root(fileSystem) == vfs.Default && unix.Statfs(directory, &status) == nil {
+		space.FreeInodes, space.ReserveInodes = int64(status.Ffree), getReserve(int64(status.Files), minReserveInodes)
 	}
+	return space
 }
 
 // Fullness says how much of its reserve a file system has used.
@@ -49,9 +66,9 @@ const (
 // many bytes of the log.
 func (s Space) GetFullness(pendingBytes int64) Fullness {
 	switch {
-	case s.ReserveBytes > 0 && s.FreeBytes-pendingBytes < s.ReserveBytes/2:
+	case s.ReserveBytes > 0 && s.FreeBytes-pendingBytes < s.ReserveBytes/2, s.FreeInodes < s.ReserveInodes/2:
 		return Exhausted
-	case s.FreeBytes < s.ReserveBytes:
+	case s.FreeBytes < s.ReserveBytes, s.FreeInodes < s.ReserveInodes:
 		return Full
 	}
 	return NotFull

@@ -1,10 +1,16 @@
 package diskio_test
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/diskio"
 	"tierstore.example/tierstore/internal/base/diskio/disktest"
@@ -30,4 +36,19 @@ func TestFullnessFollowsTheReserve(t *testing.T) {
 		space := diskio.GetSpace(disktest.FixedUsageFS{Usage: usage}, "/")
 		assert.Equal(t, testCase.expected, space.GetFullness(int64(testCase.pendingMiB<<20)), "%+v", testCase)
 	}
+}
+
+func TestFullnessFollowsTheReserveOfInodes(t *testing.T) {
+	const inodeCount = 400
+	directory := t.TempDir()
+	disktest.MountTmpfs(t, directory, 64)
+	require.NoError(t, unix.Mount("", directory, "", unix.MS_REMOUNT, fmt.Sprint("nr_inodes=", inodeCount)))
+	fileSystem := diskio.OpenReserve(vfs.Default, filepath.Join(directory, "reserve"))
+	fileCounts := make(map[diskio.Fullness]int)
+	// The root has one inode.
+	for index := range inodeCount - 1 {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, strconv.Itoa(index)), nil, 0o600))
+		fileCounts[diskio.GetSpace(fileSystem, directory).GetFullness(0)]++
+	}
+	assert.Equal(t, map[diskio.Fullness]int{diskio.NotFull: inodeCount/2 - 1, diskio.Full: inodeCount / 4, diskio.Exhausted: inodeCount / 4}, fileCounts)
 }

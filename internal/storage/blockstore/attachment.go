@@ -230,7 +230,12 @@ func (d *Device) measureSpace() diskio.Space {
 	space := diskio.GetSpace(d.fs, d.directory)
 	d.sizeBytes.Store(space.SizeBytes)
 	d.freeBytes.Store(space.FreeBytes)
-	d.usableBytes.Store(space.FreeBytes - space.ReserveBytes)
+	usableBytes := space.FreeBytes - space.ReserveBytes
+	if space.GetFullness(0) != diskio.NotFull {
+		// The inodes may have run out first.
+		usableBytes = min(usableBytes, -1)
+	}
+	d.usableBytes.Store(usableBytes)
 	return space
 }
 

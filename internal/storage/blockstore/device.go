@@ -116,8 +116,7 @@ func (d *Device) storeBlock(info BlockInfo, frames []byte, origin Origin) error 
 func (d *Device) writeBlock(info BlockInfo, frames []byte, origin Origin) (previous localBlock, _ error) {
 	defer d.stalls.StartOperation(writeStallTimeout)()
 	if space := diskio.GetSpace(d.fs, d.directory); space.GetFullness(0) > origin.getMaxFullness() {
-		return previous, fmt.Errorf("store block %v: the disk has %d bytes free and a reserve of %d: %w",
-			info.ID, space.FreeBytes, space.ReserveBytes, object.ErrNoSpace)
+		return previous, fmt.Errorf("store block %v: the disk has %v: %w", info.ID, space, object.ErrNoSpace)
 	}
 	block := localBlock{ID: info.ID, Length: info.Length, flags: flagLengthKnown}
 	if !d.usesSubdirectories() {

@@ -193,7 +193,7 @@ func (d *diskCache) writeBatch(class diskClass, header batchHeader, contents [][
 		batch = append(batch, data...)
 	}
 	d.log.buffer = batch
-	if space := diskio.GetSpace(d.fs, d.directory); space.FreeBytes < 2*space.ReserveBytes {
+	if space := diskio.GetSpace(d.fs, d.directory); space.FreeBytes < 2*space.ReserveBytes || space.GetFullness(0) != diskio.NotFull {
 		// Cached bytes give way to blocks before the block store refuses writes.
 		d.evictFile()
 		return fmt.Errorf("the file system of %q is nearly full", d.directory)

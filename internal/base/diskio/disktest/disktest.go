@@ -24,6 +24,9 @@ type FixedUsageFS struct {
 // GetDiskUsage implements vfs.FS.
 func (f FixedUsageFS) GetDiskUsage(string) (vfs.DiskUsage, error) { return f.Usage, nil }
 
+// Unwrap implements vfs.FS. It hides the real file system, whose inodes would otherwise count.
+func (FixedUsageFS) Unwrap() vfs.FS { return nil }
+
 // MountTmpfs mounts a tmpfs of sizeMiB on directory until the test ends. It skips
 // the test if the process may not mount.
 func MountTmpfs(t testing.TB, directory string, sizeMiB int) {
