@@ -156,6 +156,7 @@ func (c *connection) sendReply(header frameHeader, message codec.Message) {
 		// An error such as ErrOverloaded would claim that the handler did nothing.
 		_ = c.enqueue(frameHeader{kind: frameReplyDropped, callID: header.callID}, nil, 2*maxQueuedReplyBytes)
 	}
+	c.network.unreadReplies.recordReply(c)
 }
 
 // readFrames dispatches frames until the connection fails, then closes it.

@@ -35,19 +35,22 @@ type Config struct {
 	AdmitClient func() bool
 	// Audit, unless it is nil, receives each AuditEvent. It must not block.
 	Audit func(AuditEvent)
+	// MaxUnreadBytes, unless it is zero, bounds the replies that wait for clients which have stopped reading.
+	MaxUnreadBytes int64
 }
 
 // Network is a node's endpoint. It is safe for concurrent use.
 type Network struct {
-	config     Config
-	self       *security.Credential
-	ctx        context.Context
-	cancel     context.CancelFunc
-	mapSource  atomic.Pointer[cluster.Source]
-	handlers   [256]atomic.Pointer[registeredHandler]
-	local      localPeer
-	dialSlots  dialSlots
-	replyPacer replyPacer
+	config        Config
+	self          *security.Credential
+	ctx           context.Context
+	cancel        context.CancelFunc
+	mapSource     atomic.Pointer[cluster.Source]
+	handlers      [256]atomic.Pointer[registeredHandler]
+	local         localPeer
+	dialSlots     dialSlots
+	replyPacer    replyPacer
+	unreadReplies unreadReplies
 	// peers is indexed by the high and the low byte of a node ID.
 	peers [256]atomic.Pointer[[256][classCount]atomic.Pointer[Peer]]
 	// sentCounters is indexed by site, and its last element counts clients.
@@ -87,7 +90,7 @@ func New(config Config) (*Network, error) {
 	if n.self.Node == 0 {
 		return nil, fmt.Errorf("credential %q belongs to a client, expected a node: %w", n.self.Name, object.ErrPermission)
 	}
-	n.local.network, n.dialSlots = n, newDialSlots()
+	n.local.network, n.unreadReplies.network, n.dialSlots = n, n, newDialSlots()
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.Handle(methodPiece, AccessNode, n.handlePiece)
 	n.linkProbeSlots = semaphore.NewWeighted(maxRunningLinkProbes)

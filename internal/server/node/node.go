@@ -160,6 +160,7 @@ func (n *Node) startNetwork() (err error) {
 	n.network, err = transport.New(transport.Config{
 		Identity: n.identity, Listener: listener, Faults: n.environment.Links, Logger: n.logger, AdmitClient: n.clientGate.admitClient,
 		Audit: n.auditCall, Initial: n.members.BuildMap(func(*config.Member) bool { return true }),
+		MaxUnreadBytes: n.config.GetMemoryLimit() / 16,
 	})
 	if err != nil {
 		return errors.Join(err, listener.Close())
