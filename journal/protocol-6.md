@@ -88,6 +88,7 @@ The handover state has format 3, and formats 1 and 2 are read and written as rel
 | --- | --- | --- |
 | Node table | Adds `fileNodeSalt` | The new worker keeps its own salt, and journals the inherited nodes |
 | View | Has two modes, and no counts of `stat` | The default mode continues as strict. A `statVersion` is written with a count of 1 |
+| Lost descriptor | Adds the ranges of its locks | It has none |
 | Read pass | Adds `lastStart`, `callStart`, `displacement`, `hidden.firstOffset` and `isUnused` | They are read as zero. Unused shared pages are written as ambiguous, which gives `ESTALE` instead of a replaced version |
 
 The supervisor passes one more descriptor, only with `--acknowledge fsync`.
@@ -95,4 +96,5 @@ The supervisor passes one more descriptor, only with `--acknowledge fsync`.
 ## Tests
 
 - `internal/test/compatibility` has two data sets and backups that df01aae wrote: one after `cluster finalize` and one at cluster version 4. Each was killed with entries that no checkpoint has.
+- `TestHandoverToAndFromPreviousReleaseKeepsState` passes views, a mapping, a transfer and an uncommitted file between df01aae's binary and this one.
 - The two `FromPreviousRelease` tests of `internal/test/faulttest` start from df01aae.
