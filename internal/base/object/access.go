@@ -91,3 +91,31 @@ func (a *Attributes) InheritAccess(key string, ancestor *Attributes) {
 func (a *Attributes) HasSameAccess(other *Attributes) bool {
 	return a.Mode == other.Mode && a.UID == other.UID && a.GID == other.GID
 }
+
+// GetAccess returns only the mode and the owner.
+func (a *Attributes) GetAccess() Attributes { return Attributes{Mode: a.Mode, UID: a.UID, GID: a.GID} }
+
+// GetCommonAccess returns a mode and an owner with which a directory grants nothing that a or other denies.
+func (a *Attributes) GetCommonAccess(other *Attributes) Attributes {
+	if a.Mode == 0 || other.Mode == 0 || a.UID != other.UID || a.GID != other.GID {
+		return Attributes{Mode: modeDirectory | 0o700}
+	}
+	return Attributes{Mode: a.Mode&other.Mode | (a.Mode|other.Mode)&modeSticky, UID: a.UID, GID: a.GID}
+}
+
+// LimitAccess removes from the mode of a directory what limit, unless it has no mode, denies to any of the same users.
+// Another owner than that of limit stays if limit lets everybody read and search, and is otherwise replaced by root.
+func (a *Attributes) LimitAccess(limit *Attributes) {
+	const readAndSearch = 0o5
+	if limit.Mode == 0 {
+		return
+	}
+	group, other := limit.Mode>>3&7, limit.Mode&7
+	if a.UID != limit.UID && group&other&readAndSearch != readAndSearch {
+		a.UID = 0
+	}
+	if a.GID != limit.GID {
+		group, other = group&other, group&other
+	}
+	a.Mode = a.Mode&^(0o77&^(group<<3|other)) | limit.Mode&modeSticky
+}

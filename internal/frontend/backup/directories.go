@@ -26,9 +26,18 @@ var placeholder = clientcore.Attributes{
 	Mode: syscall.S_IFDIR | 0o700, Extended: []clientcore.ExtendedAttribute{{Name: placeholderAttribute}},
 }
 
-// restoreAncestors creates the missing directories above the prefix.
+// directoryChunkLength of the longest keys with the largest attributes fit a read and its reply.
+const directoryChunkLength = 250
+
+// restoreAncestors creates the missing directories above the destination, so that none gets the owner of an entry.
 // An existing directory holds other objects, and is not changed.
 func (r *restorer) restoreAncestors(ctx context.Context, ancestors []ancestor) error {
+	if r.isMove() {
+		ancestors = nil
+	}
+	if parent := r.getParent(); parent != "" && (len(ancestors) == 0 || ancestors[len(ancestors)-1].key != parent) {
+		ancestors = append(slices.Clip(ancestors), ancestor{key: parent})
+	}
 	for _, directory := range ancestors {
 		err := retryTransient(ctx, r.client, directory.key, func() error { return r.restoreAncestor(ctx, &directory) })
 		if err != nil && !errors.Is(err, clientcore.ErrConflict) && !errors.Is(err, clientcore.ErrPermission) {
@@ -38,28 +47,19 @@ func (r *restorer) restoreAncestors(ctx context.Context, ancestors []ancestor) e
 	return nil
 }
 
-// restoreAncestor returns clientcore.ErrConflict if directory exists. The root counts as
-// missing in an empty store, and belongs to a backup of the whole store.
+// restoreAncestor counts the root as missing only in an empty store, and otherwise returns clientcore.ErrConflict for it.
 func (r *restorer) restoreAncestor(ctx context.Context, directory *ancestor) error {
-	put := clientcore.Put(directory.key, clientcore.Value{}).WithAttributes(directory.attributes, object.SetAccess)
-	transaction := clientcore.Transaction{Mutations: []clientcore.Mutation{put.WithSameIdentity()}}
-	if r.Prefix != "" {
-		transaction.Conditions = []clientcore.Condition{clientcore.IfAbsent(directory.key)}
-	}
-	if r.Prefix != "" && directory.key == clientcore.RootKey {
-		err := checkEmpty(ctx, r.client, "")
-		if err != nil {
+	if directory.key == clientcore.RootKey {
+		if err := checkEmpty(ctx, r.client, ""); err != nil {
 			return err
 		}
 	}
-	_, err := r.client.Commit(ctx, transaction)
-	return err
+	return r.client.CreateDirectory(ctx, directory.key, directory.attributes)
 }
 
-// createPlaceholders creates the missing directories that entries are or lie in. It returns
-// those that are placeholders, and those whose mode may protect objects that the backup lacks.
-func (r *restorer) createPlaceholders(ctx context.Context, entries []pendingEntry) (isPlaceholder, isRestricted map[string]bool, _ error) {
-	isPlaceholder, isRestricted = make(map[string]bool), make(map[string]bool)
+// createPlaceholders creates the missing directories that entries are or lie in, and returns those that are placeholders.
+func (r *restorer) createPlaceholders(ctx context.Context, entries []pendingEntry) (isPlaceholder map[string]bool, _ error) {
+	isPlaceholder = make(map[string]bool)
 	for _, entry := range entries {
 		for key := entry.key; key != r.getParent(); key = object.GetParent(key) {
 			if object.IsDirectory(key) {
@@ -67,16 +67,17 @@ func (r *restorer) createPlaceholders(ctx context.Context, entries []pendingEntr
 			}
 		}
 	}
-	// A chunk of the longest keys fits a transaction. Sorting puts parents first.
-	const chunkLength = 250
-	for keys := range slices.Chunk(slices.Sorted(maps.Keys(isPlaceholder)), chunkLength) {
-		err := conflict.Retry(ctx, func() error { return r.tryCreatePlaceholders(ctx, keys, isPlaceholder, isRestricted) })
+	// Sorting puts parents first.
+	for keys := range slices.Chunk(slices.Sorted(maps.Keys(isPlaceholder)), directoryChunkLength) {
+		err := clientcore.SplitOnTooLarge(keys, func(keys []string) error {
+			return conflict.Retry(ctx, func() error { return r.tryCreatePlaceholders(ctx, keys, isPlaceholder) })
+		})
 		if conflict.IsConflict(err) {
 			// The other batches create directories too, so retryTransient may continue later.
 			err = fmt.Errorf("create directory %q: %s: %w", keys[0], err.Error(), clientcore.ErrOverloaded)
 		}
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 	}
 	for key := range isPlaceholder {
@@ -84,7 +85,7 @@ func (r *restorer) createPlaceholders(ctx context.Context, entries []pendingEntr
 			r.placeholders.Store(key, nil)
 		}
 	}
-	return isPlaceholder, isRestricted, nil
+	return isPlaceholder, nil
 }
 
 // replacePlaceholders turns the placeholders that have no entry in the backup into directories without
@@ -100,27 +101,25 @@ func (r *restorer) replacePlaceholders(ctx context.Context) error {
 		entry.key, _ = key.(string)
 		entries = append(entries, pendingEntry{record: &entry})
 	}
-	for chunk := range slices.Chunk(entries, maxBatchCount) {
-		if err := retryTransient(ctx, r.client, chunk[0].key, func() error { return r.commitEntries(ctx, chunk) }); err != nil {
-			return err
-		}
-	}
-	return nil
+	return r.commitEntries(ctx, entries)
 }
 
-func (r *restorer) tryCreatePlaceholders(ctx context.Context, keys []string, isPlaceholder, isRestricted map[string]bool) error {
+func (r *restorer) readDirectories(ctx context.Context, keys []string) ([]clientcore.Object, error) {
 	reads := make([]clientcore.ReadRequest, len(keys))
 	for index, key := range keys {
 		reads[index].Key = key
 	}
-	directories, err := r.client.ReadMany(ctx, reads...)
+	return r.client.ReadMany(ctx, reads...)
+}
+
+func (r *restorer) tryCreatePlaceholders(ctx context.Context, keys []string, isPlaceholder map[string]bool) error {
+	directories, err := r.readDirectories(ctx, keys)
 	if err != nil {
 		return err
 	}
 	var transaction clientcore.Transaction
 	for _, directory := range directories {
 		_, isPlaceholder[directory.Key] = directory.GetExtended(placeholderAttribute)
-		isRestricted[directory.Key] = directory.Mode&0o7777 != 0o777 || directory.Key == r.destination
 		if !directory.Exists() {
 			isPlaceholder[directory.Key] = true
 			put := clientcore.Put(directory.Key, clientcore.Value{}).WithAttributes(placeholder, 0)
@@ -136,8 +135,8 @@ func (r *restorer) tryCreatePlaceholders(ctx context.Context, keys []string, isP
 
 // restoredDirectory is a directory with the attributes that the backup has for it.
 type restoredDirectory struct {
-	key        string
-	attributes object.Attributes
+	key  string
+	info object.Info
 }
 
 // restoreDirectoryTimes runs last, because each restored entry changes the time of its directory.
@@ -146,11 +145,12 @@ func (r *restorer) restoreDirectoryTimes(ctx context.Context) error {
 	group.SetLimit(maxParallelCommits)
 	for chunk := range slices.Chunk(r.directories, maxBatchCount) {
 		group.Go(func() error {
-			mutations, wallTime := make([]clientcore.Mutation, len(chunk)), time.Now().UnixNano()
-			for index, directory := range chunk {
-				mutations[index] = s3record.NewModifyTimeMutation(directory.key, &directory.attributes, directory.attributes.ModifyTime, wallTime)
-			}
-			return retryTransient(ctx, r.client, chunk[0].key, func() error {
+			getKey := func(directory *restoredDirectory) string { return directory.key }
+			return commitChunks(ctx, r.client, chunk, getKey, func(directories []restoredDirectory) error {
+				mutations, wallTime := make([]clientcore.Mutation, len(directories)), time.Now().UnixNano()
+				for index, directory := range directories {
+					mutations[index] = s3record.NewModifyTimeMutation(directory.key, &directory.info.Attributes, directory.info.ModifyTime, wallTime)
+				}
 				_, err := r.client.Commit(ctx, clientcore.Transaction{Mutations: mutations, WallTime: wallTime})
 				return err
 			})

@@ -34,7 +34,7 @@ func TestCreationOfPlaceholdersBoundsItsConflicts(t *testing.T) {
 	r := restorer{client: clienttest.Start(t, clienttest.Options{WrapMetadata: func(_ int, metadata object.Metadata) object.Metadata {
 		return conflictingMetadata{metadata, &submitCount}
 	}}).NewClient(t, 0)}
-	_, _, err := r.createPlaceholders(t.Context(), []pendingEntry{{record: &record{key: "directory/file"}}})
+	_, err := r.createPlaceholders(t.Context(), []pendingEntry{{record: &record{key: "directory/file"}}})
 	require.ErrorIs(t, err, clientcore.ErrOverloaded)
 	require.EqualValues(t, conflict.MaxAttemptCount, submitCount.Load())
 }

@@ -83,6 +83,8 @@ type record struct {
 	summary Summary
 	// ancestors belong to the header, outermost first.
 	ancestors []ancestor
+	// root belongs to an ordered header. It has one element if the backup is of a whole store whose root has attributes.
+	root []object.Attributes
 }
 
 // Code implements codec.Message.
@@ -103,6 +105,7 @@ func (r *record) Code(c *codec.Coder) {
 	}
 	if r.kind == kindOrderedHeader {
 		codec.Uint(c, &r.summary.Base)
+		codec.Messages(c, &r.root)
 	}
 	if c.IsDecoding() && (r.kind > kindDeletion || r.info.Size < 0) {
 		c.Fail("unknown record kind or negative size")

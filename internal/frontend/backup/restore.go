@@ -33,7 +33,7 @@ type restorer struct {
 	batch     []pendingEntry
 	batchSize int
 	keyMapping
-	access       accessRules
+	access       clientcore.RestoreRules
 	mayOverwrite bool
 	// savedAt is the Snapshot of the backup.
 	savedAt object.Timestamp
@@ -44,6 +44,11 @@ type restorer struct {
 	directories []restoredDirectory
 	// placeholders has a key for each placeholder that createPlaceholders has returned.
 	placeholders sync.Map
+	// existing does not change after prepareRestore. unclosedKeys is those of its keys that await closeDirectories.
+	existing     map[string]*existingDirectory
+	unclosedKeys []string
+	// root is nil unless the restore includes the root directory.
+	root *savedRoot
 }
 
 // Options configures Restore.
@@ -67,6 +72,7 @@ type pendingEntry struct {
 // or MayOverwrite it first verifies the whole backup.
 func Restore(ctx context.Context, store *clientcore.Client, input io.Reader, options Options) (Summary, error) {
 	r := restorer{client: store, input: bufio.NewReaderSize(input, maxBufferedSize), mayOverwrite: options.MayOverwrite}
+	r.existing = make(map[string]*existingDirectory)
 	err := r.prepareRestore(ctx, input, &options)
 	if r.spool != nil {
 		defer r.spool.Close()
@@ -78,10 +84,16 @@ func Restore(ctx context.Context, store *clientcore.Client, input io.Reader, opt
 	if err == nil {
 		err = r.replacePlaceholders(ctx)
 	}
-	if err != nil {
-		return restored, err
+	if err == nil {
+		err = r.openDirectories(ctx)
 	}
-	return restored, r.restoreDirectoryTimes(ctx)
+	if err == nil {
+		err = r.restoreDirectoryTimes(ctx)
+	}
+	if err == nil && r.root != nil {
+		err = r.restoreRoot(ctx)
+	}
+	return restored, err
 }
 
 func (r *restorer) restoreEntries(ctx context.Context) (Summary, error) {
@@ -99,7 +111,7 @@ func (r *restorer) restoreEntries(ctx context.Context) (Summary, error) {
 		restored.ObjectBytes += entry.info.Size
 		entry.key = r.mapKey(entry.key)
 		if object.IsDirectory(entry.key) {
-			r.directories = append(r.directories, restoredDirectory{entry.key, entry.info.Attributes})
+			r.directories = append(r.directories, restoredDirectory{entry.key, entry.info})
 		}
 		return r.restoreObject(ctx, entry)
 	})
@@ -124,13 +136,18 @@ func (r *restorer) prepareRestore(ctx context.Context, input io.Reader, options 
 	if err == nil {
 		err = collisions.addDestination(ctx, r.destination)
 	}
+	directories := make(map[string]clientcore.Attributes)
 	if err == nil && (options.MayOverwrite || r.Selection != Selection{Prefix: header.summary.Prefix}) {
-		err = r.verifyInput(input, &header, func(key string) error {
+		err = r.verifyInput(input, &header, func(entry *record) error {
 			// An empty destination has nothing to collide with.
 			if !options.MayOverwrite {
 				return nil
 			}
-			return collisions.addKey(ctx, r.mapKey(key))
+			key := r.mapKey(entry.key)
+			if object.IsDirectory(key) {
+				directories[key] = entry.info.GetAccess()
+			}
+			return collisions.addKey(ctx, key)
 		})
 	}
 	if err == nil && !options.MayOverwrite {
@@ -139,13 +156,36 @@ func (r *restorer) prepareRestore(ctx context.Context, input io.Reader, options 
 	if err == nil {
 		err = collisions.checkCollisions(ctx, r.visitKeys)
 	}
-	if err == nil && !r.isMove() {
+	if err != nil {
+		return err
+	}
+	return r.prepareDirectories(ctx, &header, directories)
+}
+
+// prepareDirectories protects the restored objects before the first exists. With MayOverwrite, saved is the argument of planOverwrite.
+func (r *restorer) prepareDirectories(ctx context.Context, header *record, saved map[string]clientcore.Attributes) (err error) {
+	if r.destination == "" {
+		r.root = getSavedRoot(header)
+	}
+	if r.root != nil {
+		err = r.closeRoot(ctx)
+	} else {
 		err = r.restoreAncestors(ctx, header.ancestors)
+	}
+	if err == nil {
+		err = r.loadAccessRules(ctx, header.ancestors)
 	}
 	if err != nil {
 		return err
 	}
-	return r.loadAccessRules(ctx, header.ancestors)
+	if r.mayOverwrite {
+		return r.planOverwrite(ctx, saved)
+	}
+	if r.existing[r.destination] != nil {
+		// Its entry may be the last of the backup.
+		r.planClosing(r.destination, placeholder)
+	}
+	return nil
 }
 
 func (r *restorer) checkDestination(ctx context.Context) error {
@@ -169,7 +209,7 @@ func checkEmpty(ctx context.Context, store *clientcore.Client, prefix string) er
 		if err != nil {
 			return err
 		}
-		if isOwnMarker := entry.Key == prefix && entry.Size == 0; !isOwnMarker && entry.Key != clientcore.ReservedPrefix {
+		if isOwnMarker := entry.Key == prefix && object.IsDirectory(prefix) && entry.Size == 0; !isOwnMarker && entry.Key != clientcore.ReservedPrefix {
 			return fmt.Errorf("prefix %q already holds %q; pass --overwrite to restore over existing objects: %w", prefix, entry.Key, clientcore.ErrConflict)
 		}
 	}
@@ -227,34 +267,45 @@ func (r *restorer) commitBatch(ctx context.Context, uploader *clientcore.Uploade
 	if len(batch) == 0 {
 		return
 	}
+	closeErr := r.closeDirectories(ctx)
 	r.group.Go(func() error {
 		if uploader != nil {
 			defer uploader.Close()
 		}
-		return retryTransient(ctx, r.client, batch[0].key, func() error { return r.commitEntries(ctx, batch) })
+		if closeErr != nil {
+			return closeErr
+		}
+		return r.commitEntries(ctx, batch)
 	})
 }
 
 func (r *restorer) commitEntries(ctx context.Context, entries []pendingEntry) error {
-	isPlaceholder, isRestricted, err := r.createPlaceholders(ctx, entries)
-	if err != nil {
+	return commitChunks(ctx, r.client, entries, func(entry *pendingEntry) string { return entry.key }, func(entries []pendingEntry) error {
+		isPlaceholder, err := r.createPlaceholders(ctx, entries)
+		if err != nil {
+			return err
+		}
+		transaction := clientcore.Transaction{Mutations: make([]clientcore.Mutation, len(entries)), WallTime: time.Now().UnixNano()}
+		for index, entry := range entries {
+			attributes, mask := r.getRestoredAttributes(entry.key, &entry.info, transaction.WallTime)
+			if closed := r.getClosedAttributes(entry.key); closed != nil {
+				attributes, mask = *closed, object.SetAccess
+			} else if attributes.Mode == 0 && !isPlaceholder[entry.key] && (object.IsDirectory(entry.key) || !r.mayOverwrite) {
+				// Another writer may have created the key with a mode meanwhile.
+				mask &^= object.SetAccess
+			}
+			transaction.Mutations[index] = clientcore.Put(entry.key, entry.value).WithAttributes(attributes, mask)
+		}
+		_, err = r.client.Commit(ctx, transaction)
 		return err
-	}
-	mutations := make([]clientcore.Mutation, len(entries))
-	wallTime := time.Now().UnixNano()
-	for index, entry := range entries {
-		attributes := entry.info.Attributes
-		attributes.Extended = s3record.GetRestoredAttributes(&entry.info, wallTime)
-		attributes.ResumeExpiry(&entry.info, r.savedAt)
-		mask := attributes.GetCopyMask()
-		if object.GetParent(entry.key) == r.getParent() {
-			r.access.applyRules(entry.key, &attributes)
-		}
-		if attributes.Mode == 0 && !isPlaceholder[entry.key] && (isRestricted[entry.key] || !r.mayOverwrite) {
-			mask &^= object.SetAccess
-		}
-		mutations[index] = clientcore.Put(entry.key, entry.value).WithAttributes(attributes, mask)
-	}
-	_, err = r.client.Commit(ctx, clientcore.Transaction{Mutations: mutations, WallTime: wallTime})
-	return err
+	})
+}
+
+// getRestoredAttributes returns what a mutation at wallTime gives key, whose entry has saved.
+func (r *restorer) getRestoredAttributes(key string, saved *object.Info, wallTime int64) (clientcore.Attributes, clientcore.AttributeMask) {
+	attributes, access := saved.Attributes, r.getRestoredAccess(key, &saved.Attributes)
+	attributes.Merge(&access, object.SetAccess)
+	attributes.Extended = s3record.GetRestoredAttributes(saved, wallTime)
+	attributes.ResumeExpiry(saved, r.savedAt)
+	return attributes, attributes.GetCopyMask()
 }

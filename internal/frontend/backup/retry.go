@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"tierstore.example/tierstore/internal/base/clock"
@@ -15,6 +16,18 @@ const retryTimeout = 90 * time.Second
 
 // settlementDelay is the time after an unknown outcome from which a read is final. Tests shorten it.
 var settlementDelay = timeouts.UnknownOutcome
+
+// commitChunks passes items to commit in order, in chunks that fit a transaction, and retries each with retryTransient.
+func commitChunks[Item any](ctx context.Context, store *clientcore.Client, items []Item, getKey func(*Item) string, commit func([]Item) error) error {
+	for chunk := range slices.Chunk(items, maxBatchCount) {
+		if err := clientcore.SplitOnTooLarge(chunk, func(part []Item) error {
+			return retryTransient(ctx, store, getKey(&part[0]), func() error { return commit(part) })
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // retryTransient repeats an idempotent operation through an overload or a short outage.
 // key is one that operation mutates. After an unknown outcome, a final read of key precedes the

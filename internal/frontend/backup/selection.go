@@ -74,20 +74,19 @@ func (m *keyMapping) getParent() string {
 // scanSelection verifies the rest of input, adds the directories above the selection to
 // header.ancestors, and copies the selected entries with a trailer to output. A backup has
 // no order, so those directories can follow the objects that they protect.
-func scanSelection(input *bufio.Reader, header *record, selection Selection, output io.Writer, visit func(key string) error) error {
+func scanSelection(input *bufio.Reader, header *record, selection Selection, output io.Writer, visit func(*record) error) error {
 	buffered := bufio.NewWriterSize(output, maxBufferedSize)
 	trailer := record{kind: kindTrailer}
 	summary, err := readEntries(input, func(entry *record) error {
 		if !selection.Contains(entry.key) {
-			if object.IsDirectory(entry.key) && strings.HasPrefix(selection.Prefix, entry.key) && entry.info.Mode != 0 {
-				access := object.Attributes{Mode: entry.info.Mode, UID: entry.info.UID, GID: entry.info.GID}
-				header.ancestors = append(header.ancestors, ancestor{entry.key, access})
+			if object.IsDirectory(entry.key) && strings.HasPrefix(selection.Prefix, entry.key) {
+				header.ancestors = append(header.ancestors, ancestor{entry.key, entry.info.GetAccess()})
 			}
 			return readContent(input, entry, discardRuns)
 		}
 		trailer.summary.ObjectCount++
 		trailer.summary.ObjectBytes += entry.info.Size
-		if err := cmp.Or(visit(entry.key), writeRecord(buffered, entry)); err != nil {
+		if err := cmp.Or(visit(entry), writeRecord(buffered, entry)); err != nil {
 			return err
 		}
 		return readContent(io.TeeReader(input, buffered), entry, discardRuns)
@@ -109,7 +108,7 @@ func scanSelection(input *bufio.Reader, header *record, selection Selection, out
 
 // verifyInput runs scanSelection, and then points r.input at the first entry again. If source,
 // which r.input reads, cannot seek, the selected entries pass through r.spool.
-func (r *restorer) verifyInput(source io.Reader, header *record, visit func(key string) error) (err error) {
+func (r *restorer) verifyInput(source io.Reader, header *record, visit func(*record) error) (err error) {
 	var offset int64
 	file, canSeek := source.(io.ReadSeeker)
 	if canSeek {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
@@ -30,9 +31,14 @@ func newHeader(ctx context.Context, state *clientcore.Snapshot, kind recordKind,
 	header := record{kind: kind, summary: summary}
 	directories, err := state.ReadAncestors(ctx, summary.Prefix)
 	for _, directory := range directories {
-		if directory.Mode != 0 {
+		// A reader of the older formats takes an ancestor without a mode for one that admits nobody.
+		if directory.Mode != 0 || kind == kindOrderedHeader && directory.Key != clientcore.RootKey {
 			header.ancestors = append(header.ancestors, ancestor{directory.Key, directory.Attributes})
 		}
+	}
+	if kind == kindOrderedHeader && summary.Prefix == "" && len(directories) > 0 {
+		_, err = applyDirectoryTimes(ctx, state.GetClient(), []*clientcore.Object{&directories[0]})
+		header.root = []object.Attributes{directories[0].Attributes}
 	}
 	return header, err
 }
@@ -62,7 +68,7 @@ func newEmptyPrefixError(prefix string) error {
 func applyDirectoryTimes(ctx context.Context, client *clientcore.Client, directories []*clientcore.Object) (map[string]clientcore.Version, error) {
 	keys, versions := make([]string, len(directories)), make(map[string]clientcore.Version)
 	for index := range directories {
-		keys[index] = directories[index].Key
+		keys[index] = strings.TrimPrefix(directories[index].Key, clientcore.RootKey)
 	}
 	var times []clientcore.DirectoryTimes
 	err := retryTransient(ctx, client, "", func() (err error) {

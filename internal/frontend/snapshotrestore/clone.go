@@ -3,7 +3,6 @@ package snapshotrestore
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
@@ -31,14 +30,8 @@ func Clone(ctx context.Context, snapshot *clientcore.Snapshot, source, destinati
 	newPut := func(entry *clientcore.ListEntry, content clientcore.Value) clientcore.Mutation {
 		return clientcore.Put(destination+entry.Key[len(source):], content).WithAttributes(entry.Attributes, entry.GetCopyMask())
 	}
-	var copyEntries func(context.Context, []clientcore.ListEntry) error
-	copyEntries = func(ctx context.Context, entries []clientcore.ListEntry) error {
-		err := snapshot.CommitCopies(ctx, guard, entries, newPut)
-		// Only the node knows how many extents the sources have.
-		if half := len(entries) / 2; errors.Is(err, clientcore.ErrTooLarge) && half > 0 {
-			return cmp.Or(copyEntries(ctx, entries[:half]), copyEntries(ctx, entries[half:]))
-		}
-		return err
+	copyEntries := func(ctx context.Context, entries []clientcore.ListEntry) error {
+		return clientcore.SplitOnTooLarge(entries, func(part []clientcore.ListEntry) error { return snapshot.CommitCopies(ctx, guard, part, newPut) })
 	}
 	if err == nil {
 		err = forEachBatch(ctx, snapshot, source, copyEntries)

@@ -47,9 +47,6 @@ type Summary struct {
 	RestoredCount, DeletedCount, UnchangedCount int64
 }
 
-// step restores the version that Info describes, or deletes Key if that is zero.
-type step = clientcore.ListEntry
-
 type restorer struct {
 	Options
 	snapshot *clientcore.Snapshot
@@ -64,6 +61,9 @@ type restorer struct {
 	ancestors []step
 	// newDirectories holds the directories to delete, in key order.
 	newDirectories []string
+	openingSteps   []step
+	// accessRules is nil if the directories above the selection protect it as they did in the snapshot.
+	accessRules *clientcore.RestoreRules
 }
 
 // Restore gives the selected keys the state that they have in snapshot. No bytes move. It is not
@@ -82,6 +82,9 @@ func Restore(ctx context.Context, snapshot *clientcore.Snapshot, options Options
 	}
 	if err = cmp.Or(r.commits.Wait(), err); err == nil {
 		err = r.deleteNewDirectories(ctx)
+	}
+	if err == nil {
+		err = r.openDirectories(ctx)
 	}
 	if err != nil {
 		return Summary{}, fmt.Errorf("restore %q: %w", cmp.Or(r.Key, r.Prefix), err)
@@ -124,7 +127,7 @@ func (r *restorer) compareSelection(ctx context.Context) error {
 		err = r.addAncestors(ctx, r.Key)
 	}
 	if err == nil {
-		r.compareObject(ctx, &step{Key: r.Key, Info: saved}, &current[0].Info)
+		r.compareObject(ctx, newStep(r.Key, &saved), &current[0].Info)
 	}
 	return err
 }
@@ -146,19 +149,22 @@ func (r *restorer) addAncestors(ctx context.Context, key string) error {
 	if key == "" {
 		// The root's attributes belong to the whole store.
 		if len(saved) > 0 {
-			r.compareObject(ctx, &step{Key: saved[0].Key, Info: saved[0].Info}, &append(current, clientcore.Object{})[0].Info)
+			r.compareObject(ctx, newStep(saved[0].Key, &saved[0].Info), &append(current, clientcore.Object{})[0].Info)
 		} else if len(current) > 0 {
-			r.addStep(ctx, &step{Key: clientcore.RootKey})
+			r.openingSteps = append(r.openingSteps, *newStep(clientcore.RootKey, new(clientcore.Info)))
 		}
 		return nil
 	}
 	access, err := r.client.GetAccess(ctx)
+	var restored []clientcore.Object
 	for _, directory := range saved {
 		isMissing := !slices.ContainsFunc(current, func(other clientcore.Object) bool { return other.Key == directory.Key })
 		if isMissing && directory.Key != clientcore.RootKey && strings.HasPrefix(directory.Key, access.Prefix) {
-			r.compareObject(ctx, &step{Key: directory.Key, Info: directory.Info}, new(clientcore.Info))
+			r.compareObject(ctx, newStep(directory.Key, &directory.Info), new(clientcore.Info))
+			restored = append(restored, directory)
 		}
 	}
+	r.loadAccessRules(saved, current, restored)
 	return err
 }
 
@@ -205,7 +211,7 @@ func (r *restorer) comparePrefix(ctx context.Context) error {
 		case err != nil:
 			return err
 		case pair.First.Version != 0:
-			r.compareObject(ctx, &step{Key: pair.Key, Info: pair.First}, &pair.Second)
+			r.compareObject(ctx, newStep(pair.Key, &pair.First), &pair.Second)
 		// A directory stays if the snapshot has keys in it, even without its marker.
 		case !object.IsDirectory(pair.Key) || !strings.HasPrefix(pair.NextFirstKey, pair.Key):
 			r.deleteObject(ctx, pair.Key)
@@ -237,12 +243,19 @@ func (r *restorer) checkKeptObjects(ctx context.Context) error {
 }
 
 func (r *restorer) compareObject(ctx context.Context, saved *step, current *clientcore.Info) {
-	if saved.GetOriginalVersion() == current.GetOriginalVersion() {
-		r.summary.UnchangedCount++
-		return
+	r.applyAccessRules(saved)
+	saved.setsOnlyAccess = saved.GetOriginalVersion() == current.GetOriginalVersion()
+	if saved.setsOnlyAccess {
+		// The access rules of an earlier run may have been other ones.
+		access := cmp.Or(saved.access, &saved.Attributes).GetAccess()
+		if access.HasSameAccess(&current.Attributes) {
+			r.summary.UnchangedCount++
+			return
+		}
+		saved.access = &access
 	}
 	r.summary.RestoredCount++
-	r.addStep(ctx, saved)
+	r.addChange(ctx, saved, current)
 }
 
 func (r *restorer) deleteObject(ctx context.Context, key string) {
@@ -253,16 +266,18 @@ func (r *restorer) deleteObject(ctx context.Context, key string) {
 	if object.IsDirectory(key) {
 		r.newDirectories = append(r.newDirectories, key)
 	} else {
-		r.addStep(ctx, &step{Key: key})
+		r.addStep(ctx, newStep(key, new(clientcore.Info)))
 	}
 }
 
 func (r *restorer) addStep(ctx context.Context, next *step) {
-	r.ancestors = slices.DeleteFunc(r.ancestors, func(ancestor step) bool { return !strings.HasPrefix(next.Key, ancestor.Key) })
+	r.ancestors = slices.DeleteFunc(r.ancestors, func(ancestor step) bool {
+		return ancestor.Key != clientcore.RootKey && !strings.HasPrefix(next.Key, ancestor.Key)
+	})
 	if len(r.batch) == 0 {
 		r.batch = append(make([]step, 0, object.MaxRestoreCount), r.ancestors...)
 	}
-	if object.IsDirectory(next.Key) {
+	if isDirectoryOrRoot(next.Key) {
 		r.ancestors = append(r.ancestors, *next)
 	}
 	r.batch = append(r.batch, *next)
@@ -279,20 +294,30 @@ func (r *restorer) commitBatch(ctx context.Context) {
 	if len(batch) == 0 || r.IsDryRun {
 		return
 	}
-	r.commits.Go(func() error {
-		err := clientcore.RetryOverloaded(ctx, func() error {
-			transaction := clientcore.Transaction{WallTime: time.Now().UnixNano(), Mutations: make([]clientcore.Mutation, len(batch))}
-			for index := range batch {
-				transaction.Mutations[index] = newMutation(&batch[index], r.snapshot.GetInfo().Version, transaction.WallTime)
+	r.commits.Go(func() error { return r.commitSteps(ctx, batch) })
+}
+
+func (r *restorer) commitSteps(ctx context.Context, steps []step) error {
+	err := clientcore.SplitOnTooLarge(steps, func(steps []step) error {
+		return clientcore.RetryOverloaded(ctx, func() error {
+			transaction := clientcore.Transaction{WallTime: time.Now().UnixNano(), Mutations: make([]clientcore.Mutation, 0, len(steps))}
+			for index := range steps {
+				next := &steps[index]
+				if !next.setsOnlyAccess {
+					transaction.Mutations = append(transaction.Mutations, newMutation(next, r.snapshot.GetInfo().Version, transaction.WallTime))
+				}
+				if next.access != nil {
+					transaction.Mutations = append(transaction.Mutations, clientcore.SetAttributes(next.Key, *next.access, object.SetAccess))
+				}
 			}
 			_, err := r.client.Commit(ctx, transaction)
 			return err
 		})
-		if errors.Is(err, clientcore.ErrNotFound) {
-			return fmt.Errorf("the snapshot has been deleted, or has left its window: %w", clientcore.ErrExpired)
-		}
-		return err
 	})
+	if errors.Is(err, clientcore.ErrNotFound) {
+		return fmt.Errorf("the snapshot has been deleted, or has left its window: %w", clientcore.ErrExpired)
+	}
+	return err
 }
 
 func newMutation(next *step, savedAt clientcore.Version, wallTime int64) clientcore.Mutation {
@@ -312,13 +337,15 @@ func (r *restorer) deleteNewDirectories(ctx context.Context) error {
 	}
 	slices.Reverse(r.newDirectories)
 	for keys := range slices.Chunk(r.newDirectories, directoryBatchLength) {
-		var transaction clientcore.Transaction
-		for _, key := range keys {
-			transaction.Mutations = append(transaction.Mutations, clientcore.Delete(key).WithDirectoryCheck())
-		}
-		if err := clientcore.RetryOverloaded(ctx, func() error {
-			_, err := r.client.CommitGuarded(ctx, transaction)
-			return err
+		if err := clientcore.SplitOnTooLarge(keys, func(keys []string) error {
+			var transaction clientcore.Transaction
+			for _, key := range keys {
+				transaction.Mutations = append(transaction.Mutations, clientcore.Delete(key).WithDirectoryCheck())
+			}
+			return clientcore.RetryOverloaded(ctx, func() error {
+				_, err := r.client.CommitGuarded(ctx, transaction)
+				return err
+			})
 		}); err != nil {
 			return err
 		}

@@ -127,6 +127,8 @@ func TestRestoreChangesOnlyItsSelection(t *testing.T) {
 	actual := f.describeStore()
 	require.Contains(t, actual, "a/b/old")
 	delete(actual, "a/b/old")
+	// a/ admits more users than it did, so the selected directory keeps the mode and owner that it inherited.
+	expected["a/b/"] = strings.Replace(expected["a/b/"], " 0 0 0 ", fmt.Sprintf(" %d %d 0 ", 0o40700, 0o700), 1)
 	require.Equal(t, expected, actual)
 }
 

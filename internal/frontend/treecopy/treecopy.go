@@ -147,6 +147,9 @@ func (j *Job) startWrite(ctx context.Context, key string, write func(exists bool
 		if errors.Is(err, clientcore.ErrInvalid) && j.isCollisionInSource(ctx, key) {
 			err = nil
 		}
+		if err == nil && !exists && parent.committed == nil {
+			err = j.createParents(ctx, key)
+		}
 		// A destination directory that exists only receives entries, and keeps its attributes.
 		if err == nil && (!exists || key != j.getDestinationPrefix()) {
 			err = write(exists)
@@ -156,6 +159,19 @@ func (j *Job) startWrite(ctx context.Context, key string, write func(exists bool
 		}
 		return err
 	})
+}
+
+// createParents keeps the missing directories above key from getting its owner.
+func (j *Job) createParents(ctx context.Context, key string) error {
+	parent := object.GetParent(key)
+	if parent == "" {
+		return nil
+	}
+	// CreateDirectory reports a failure of the store.
+	if exists, _ := hasKey(ctx, j.Client, parent); exists {
+		return nil
+	}
+	return clientcore.RetryOverloaded(ctx, func() error { return j.Client.CreateDirectory(ctx, parent, clientcore.Attributes{}) })
 }
 
 // getFileKey resolves a destination that names a directory.
@@ -191,6 +207,12 @@ func (j *Job) copyKeys(ctx context.Context, source, destination string) error {
 	if !j.IsRecursive {
 		key := getFileKey(destination, source)
 		_, err := CheckCollision(ctx, j.Client, key)
+		if err == nil {
+			_, err = j.Client.Stat(ctx, source)
+		}
+		if err == nil {
+			err = j.createParents(ctx, key)
+		}
 		if err == nil {
 			_, err = j.Client.Copy(ctx, source, key)
 		}

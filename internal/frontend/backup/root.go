@@ -1,0 +1,67 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
+)
+
+// savedRoot is the root directory in a backup of the whole store.
+type savedRoot struct {
+	attributes object.Attributes
+	// hasOnlyAccess is set for the formats that omit its times and extended attributes.
+	hasOnlyAccess bool
+}
+
+// getSavedRoot returns nil if the root of the header's store had no attributes.
+func getSavedRoot(header *record) *savedRoot {
+	switch {
+	case len(header.root) > 0:
+		return &savedRoot{attributes: header.root[0]}
+	case len(header.ancestors) > 0 && header.ancestors[0].key == clientcore.RootKey:
+		return &savedRoot{header.ancestors[0].attributes, true}
+	}
+	return nil
+}
+
+// closeRoot precedes the entries, and leaves the root only the access that it has both now and in the backup.
+func (r *restorer) closeRoot(ctx context.Context) error {
+	if r.root.attributes.Mode == 0 {
+		return nil
+	}
+	current, err := r.client.Stat(ctx, clientcore.RootKey)
+	if err != nil && !errors.Is(err, clientcore.ErrNotFound) {
+		return err
+	}
+	access := r.root.attributes.GetAccess()
+	if current.Mode != 0 && r.mayOverwrite {
+		access = access.GetCommonAccess(&current.Attributes)
+	}
+	return r.commitRoot(ctx, newRootPut(access, object.SetAccess).WithSameIdentity())
+}
+
+// restoreRoot follows the entries, each of which may change the time of the root.
+func (r *restorer) restoreRoot(ctx context.Context) error {
+	if r.root.hasOnlyAccess {
+		return r.commitRoot(ctx, newRootPut(r.root.attributes, object.SetAccess).WithSameIdentity())
+	}
+	mask := r.root.attributes.GetCopyMask()
+	if r.root.attributes.Mode == 0 {
+		mask &^= object.SetAccess
+	}
+	return r.commitRoot(ctx, newRootPut(r.root.attributes, mask))
+}
+
+func newRootPut(attributes clientcore.Attributes, mask clientcore.AttributeMask) clientcore.Mutation {
+	return clientcore.Put(clientcore.RootKey, clientcore.Value{}).WithAttributes(attributes, mask)
+}
+
+func (r *restorer) commitRoot(ctx context.Context, put clientcore.Mutation) error {
+	if err := r.commitMutations(ctx, []string{clientcore.RootKey}, func(string, int64) clientcore.Mutation { return put }); err != nil {
+		return fmt.Errorf("restore the root directory: %w", err)
+	}
+	return nil
+}
