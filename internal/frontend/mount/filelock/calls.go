@@ -18,7 +18,7 @@ func getLockRange(input *fuse.LkIn) lockRange {
 	}
 }
 
-// withLockedFile calls use with the lock state of a file.
+// withLockedFile calls use with the lock state of a file. It leaves the publication of closes to their callers.
 func (m *Manager) withLockedFile(w waiter, fileID uint64, use func(*lockedFile) error) error {
 	f, err := m.acquireFile(w, fileID)
 	if err != nil {
@@ -55,15 +55,25 @@ func (m *Manager) Lock(r *request, fileID uint64, descriptor Descriptor) (err er
 	call := m.calls.resumeCall(identity)
 	call.descriptor = descriptor
 	defer func() {
+		m.setRequest(fileID, call, nil)
 		m.calls.endCall(identity, call, errors.Is(err, unix.EINTR) || errors.Is(err, fusedevice.Deferred))
 	}()
 	for check := newReleaseCheck(m); ; {
 		var blocking *obstacle
+		m.setRequest(fileID, call, &requested)
 		err := m.withLockedFile(r, fileID, func(f *lockedFile) (err error) {
 			blocking, err = m.tryLock(r, f, call, &requested)
-			if blocking != nil && isBlocking && requested.isFlock {
+			if blocking == nil || !isBlocking {
+				// Other mounts must find the lock free once the call has failed, or the lock has been freed.
+				m.setRequest(fileID, call, nil)
+				return err
+			}
+			call.hasWaited = true
+			m.setRequest(fileID, call, &requested)
+			if requested.isFlock {
 				// As on a local disk, two conversions of shared locks do not deadlock.
-				return m.reduceLocks(r, f, unlockRange(f.locks, requested))
+				err = m.reduceLocks(r, f, unlockRange(f.locks, requested))
+				m.publishReleases(r, f)
 			}
 			return err
 		})
@@ -83,6 +93,7 @@ func (m *Manager) Lock(r *request, fileID uint64, descriptor Descriptor) (err er
 		if !isBlocking && clock.Now()-check.startedAt > m.volume.Timeout {
 			return unix.EAGAIN
 		}
+		call.hasWaited = true
 		if blocking.changed == nil {
 			call.enqueue(r, requested)
 		}

@@ -157,7 +157,10 @@ func (m *Manager) watchCloses(f *lockedFile) {
 }
 
 func (m *Manager) finishCloses(w waiter, f *lockedFile) error {
-	return m.withLockedFile(w, f.id, func(*lockedFile) error { return nil })
+	return m.withLockedFile(w, f.id, func(f *lockedFile) error {
+		m.publishReleases(w, f)
+		return nil
+	})
 }
 
 // PrepareOpen reports whether the kernel must report the close of a new descriptor of the file.

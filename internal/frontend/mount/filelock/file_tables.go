@@ -50,7 +50,7 @@ func (m *Manager) completeFileTable(w waiter, fileID uint64) error {
 			return nil
 		}
 		table := &storedTable{lockTable: lockTable{isFileTable: true}}
-		if _, err := m.tables.fetchTables(w, fileID, &tableSet{current: []*storedTable{table}}); err != nil {
+		if err := m.tables.fetchTables(w, fileID, &tableSet{current: []*storedTable{table}}); err != nil {
 			return err
 		}
 		if !table.hasSession(f.session.id) {

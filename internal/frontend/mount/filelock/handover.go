@@ -270,6 +270,10 @@ func (t *callTable) codeInterruptedCalls(c *codec.Coder) map[lockCallIdentity]*q
 		codec.Each(c, codec.String, &(*call).key, &(*call).directory)
 		codec.Fixed64(c, &(*call).ticket)
 		codec.Bool(c, &(*call).isEnqueued)
+		if c.IsDecoding() {
+			// Only a wait is interrupted or deferred.
+			(*call).hasWaited = true
+		}
 	})
 	return calls
 }

@@ -129,8 +129,8 @@ func (m *Manager) finishEarlierCloses(w waiter) error {
 	files := slices.Collect(maps.Values(m.files))
 	m.mutex.Unlock()
 	for _, f := range files {
-		// An event stays queued until its publication has succeeded or failed.
-		if err == nil && (len(f.closes.pollEvents()) > 0 || f.hasFailedPublication.Load()) {
+		// An event stays queued until isPublicationDue has been set.
+		if err == nil && (len(f.closes.pollEvents()) > 0 || f.isPublicationDue.Load() || f.hasFailedPublication.Load()) {
 			err = m.withLockedFile(w, f.id, func(f *lockedFile) error { return m.publishLocks(w, f) })
 		}
 	}

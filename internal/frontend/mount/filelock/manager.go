@@ -40,6 +40,8 @@ type lockedFile struct {
 	isWatched atomic.Bool
 	// hasFailedPublication says that the table may name locks that have been freed.
 	hasFailedPublication atomic.Bool
+	// isPublicationDue says that locks have been freed without a delegation, and that no publication has ended since.
+	isPublicationDue atomic.Bool
 	// hasUnpublishedRelease says that a lock has been freed, and that writes which were made under it may be uncommitted.
 	hasUnpublishedRelease atomic.Bool
 
@@ -61,9 +63,8 @@ type lockedFile struct {
 	// The times are clock times.
 	delegatedAt, changedAt, contendedAt time.Duration
 	isMaintained                        bool
-	// A free lock has been kept for the waiter with yieldedTicket since yieldedAt.
-	yieldedTicket uint64
-	yieldedAt     time.Duration
+	// yield belongs to the waiter for which a free lock is kept.
+	yield yieldTimer
 }
 
 // Manager holds the locks of one mount.
@@ -83,6 +84,8 @@ type Manager struct {
 	mutex   sync.Mutex
 	files   map[uint64]*lockedFile
 	holders holderSet
+	// requests has those of the running lock calls, by file ID.
+	requests map[uint64]map[*queuedCall]pendingRequest
 	// fences has those of buffered changes.
 	fences map[*Fence]bool
 	// observations is indexed by the key of a session.
@@ -96,7 +99,7 @@ func NewManager(v *Volume) *Manager {
 		holders: holderSet{volume: v, live: make(map[*lockHolder]bool), lost: make(map[*lockHolder]bool), records: newLockerRecords()},
 		tables:  tableStore{volume: v}, calls: callTable{volume: v},
 		fences: make(map[*Fence]bool), processes: newProcessCache(),
-		observations: make(map[string]observation),
+		observations: make(map[string]observation), requests: make(map[uint64]map[*queuedCall]pendingRequest),
 	}
 }
 
@@ -194,7 +197,12 @@ func (f *lockedFile) getLiveLocks(locks []lockRange) []lockRange {
 
 // publishLocks writes the local locks to the table and ends a delegation.
 func (m *Manager) publishLocks(w waiter, f *lockedFile) (err error) {
-	defer func() { f.hasFailedPublication.Store(err != nil) }()
+	turn := newTableTurn(m.volume)
+	defer func() {
+		turn.finish()
+		f.hasFailedPublication.Store(err != nil)
+		f.isPublicationDue.Store(false)
+	}()
 	f.isDelegated = false
 	for m.followSession(f); f.isInTable && !f.isPublished; m.followSession(f) {
 		if f.session.isLost.Load() {
@@ -211,14 +219,23 @@ func (m *Manager) publishLocks(w waiter, f *lockedFile) (err error) {
 			return err
 		}
 		live := f.getLiveLocks(f.locks)
-		tables.addLocks(live)
-		if err := m.writeTables(w, f, tables); err == nil {
-			f.isPublished, f.isInTable = true, len(live) > 0
-		} else if !errors.Is(err, clientcore.ErrConflict) {
+		isExact, err := m.writeLocks(w, f, tables, turn, live, false)
+		if err == nil {
+			// The maintainer removes the entries of requests that are not granted.
+			f.isPublished, f.isInTable = isExact, len(live) > 0 || !isExact
+		}
+		if !errors.Is(err, clientcore.ErrConflict) {
 			return err
 		}
 	}
 	return nil
+}
+
+// publishReleases follows reduceLocks. A publication that fails is repeated in the background.
+func (m *Manager) publishReleases(w waiter, f *lockedFile) {
+	if f.isPublicationDue.Load() && !f.isDelegated {
+		_ = m.publishLocks(w, f)
+	}
 }
 
 // obstacle is what keeps a lock from being granted.
@@ -281,6 +298,8 @@ func (m *Manager) findTableObstacle(w waiter, table *storedTable, requested *loc
 
 // tryLock grants requested or returns its obstacle.
 func (m *Manager) tryLock(r *request, f *lockedFile, call *queuedCall, requested *lockRange) (*obstacle, error) {
+	turn := newTableTurn(m.volume)
+	defer turn.finish()
 	for {
 		s, err := m.getSession(r)
 		if err != nil {
@@ -323,7 +342,7 @@ func (m *Manager) tryLock(r *request, f *lockedFile, call *queuedCall, requested
 		if err != nil {
 			return nil, err
 		}
-		if err := m.grantLock(r, f, tables, requested, locks); errors.Is(err, clientcore.ErrConflict) {
+		if err := m.grantLock(r, f, tables, turn, requested, locks); errors.Is(err, clientcore.ErrConflict) {
 			continue
 		} else if err != nil {
 			return nil, toLockError(err)
@@ -360,7 +379,7 @@ func (f *lockedFile) getHeldSince(requested *lockRange) time.Duration {
 
 // grantLock gives f the locks that result from requested. tables is nil if f is delegated. After an error the tables
 // still cover f.locks, whatever the outcome of a commit: they learn of a downgrade only once it has been granted.
-func (m *Manager) grantLock(w waiter, f *lockedFile, tables *tableSet, requested *lockRange, locks []lockRange) error {
+func (m *Manager) grantLock(w waiter, f *lockedFile, tables *tableSet, turn *tableTurn, requested *lockRange, locks []lockRange) error {
 	releaseRecord, err := m.recordLocker(requested.holder.Locker)
 	defer releaseRecord()
 	if err != nil {
@@ -368,15 +387,19 @@ func (m *Manager) grantLock(w waiter, f *lockedFile, tables *tableSet, requested
 		return unix.ENOLCK
 	}
 	err = f.session.cancelUndecidedCommits(w, m.volume.Client)
-	isDelegated, isWritten := tables == nil, false
+	isDelegated, isWritten, isExact := tables == nil, false, false
 	switch {
 	case err != nil || isDelegated:
-	case !isDowngrade(f.locks, requested):
-		isDelegated, isWritten = f.addLocksOrDelegate(tables, locks), true
-		err = m.writeTables(w, f, tables)
-	case !isCovered(f.locks, requested):
-		tables.addLocks(append(f.getLiveLocks(f.locks), *requested))
-		err = m.writeTables(w, f, tables)
+	case isDowngrade(f.locks, requested):
+		if !isCovered(f.locks, requested) {
+			_, err = m.writeLocks(w, f, tables, turn, append(f.getLiveLocks(f.locks), *requested), true)
+		}
+	case f.tryDelegation(tables):
+		isDelegated, isWritten = true, true
+		err = m.writeTables(w, f, tables, turn)
+	default:
+		isWritten = true
+		isExact, err = m.writeLocks(w, f, tables, turn, f.getLiveLocks(locks), true)
 	}
 	if err != nil {
 		return err
@@ -385,19 +408,18 @@ func (m *Manager) grantLock(w waiter, f *lockedFile, tables *tableSet, requested
 		f.isInTable, f.isDelegated, f.delegatedAt = true, isDelegated, clock.Now()
 	}
 	m.setLocks(f, locks)
-	if !isDelegated {
-		f.isPublished = isWritten
+	f.isPublished = isExact
+	if !isDelegated && !isWritten {
 		// A publication that fails is repeated in the background.
 		_ = m.publishLocks(w, f)
 	}
 	return nil
 }
 
-// addLocksOrDelegate adds locks to the other sessions' tables, or returns true after making them
-// a delegation. contendedAt may have expired since the read, during the takeover of a dead session.
-func (f *lockedFile) addLocksOrDelegate(tables *tableSet, locks []lockRange) bool {
+// tryDelegation makes the other sessions' tables a delegation, unless f is contended. contendedAt
+// may have expired since the read, during the takeover of a dead session.
+func (f *lockedFile) tryDelegation(tables *tableSet) (isDelegated bool) {
 	if len(tables.getLocks()) > 0 || clock.Now()-f.contendedAt < contentionTime {
-		tables.addLocks(f.getLiveLocks(locks))
 		return false
 	}
 	for _, table := range tables.current {
@@ -406,8 +428,7 @@ func (f *lockedFile) addLocksOrDelegate(tables *tableSet, locks []lockRange) boo
 	return true
 }
 
-// reduceLocks frees the local locks that remaining lacks, or none after an error. A publication
-// that fails is repeated in the background.
+// reduceLocks frees the local locks that remaining lacks, or none after an error. Other mounts see that after publishReleases.
 func (m *Manager) reduceLocks(w waiter, f *lockedFile, remaining []lockRange) error {
 	if slices.Equal(remaining, f.locks) {
 		return nil
@@ -418,7 +439,7 @@ func (m *Manager) reduceLocks(w waiter, f *lockedFile, remaining []lockRange) er
 	}
 	m.setLocks(f, remaining)
 	if !f.isDelegated {
-		_ = m.publishLocks(w, f)
+		f.isPublicationDue.Store(true)
 	}
 	return nil
 }

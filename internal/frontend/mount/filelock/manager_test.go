@@ -14,10 +14,11 @@ func TestSlowTakeoverKeepsLocksOfOtherSessions(t *testing.T) {
 	remote := lockRange{sessionID: 3, start: 1, end: 1, isExclusive: true}
 	table := storedTable{lockTable: lockTable{locks: []lockRange{remote}}}
 	tables := &tableSet{current: []*storedTable{&table}}
-	require.False(t, f.addLocksOrDelegate(tables, []lockRange{requested}))
+	require.False(t, f.tryDelegation(tables))
+	tables.addLocks([]lockRange{requested})
 	require.Equal(t, lockTable{locks: []lockRange{remote, requested}}, table.lockTable)
 
 	table.lockTable = lockTable{}
-	require.True(t, f.addLocksOrDelegate(tables, []lockRange{requested}))
+	require.True(t, f.tryDelegation(tables))
 	require.Equal(t, lockTable{delegateID: 1}, table.lockTable)
 }

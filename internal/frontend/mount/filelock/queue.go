@@ -41,6 +41,28 @@ func (w *lockWaiter) Code(c *codec.Coder) {
 	w.requested.Code(c)
 }
 
+// precedes reports whether the call with ticket must let w have its lock first. A call that has not waited yet follows every waiter.
+func (w *lockWaiter) precedes(requested *lockRange, ticket uint64, hasWaited bool) bool {
+	isConflicting := w.requested.overlaps(requested) && (w.requested.isExclusive || requested.isExclusive)
+	return isConflicting && (w.ticket < ticket || !hasWaited)
+}
+
+// yieldTimer measures how long the waiter with one ticket has been let go first.
+type yieldTimer struct {
+	ticket uint64
+	// startedAt is a clock time.
+	startedAt time.Duration
+}
+
+// hasExpired reports whether every call for maxYieldTime has had ticket.
+func (t *yieldTimer) hasExpired(ticket uint64) bool {
+	now := clock.Now()
+	if ticket != t.ticket {
+		*t = yieldTimer{ticket, now}
+	}
+	return now-t.startedAt > maxYieldTime
+}
+
 // decodeLockQueue skips the slots that hold no waiter of this format.
 func decodeLockQueue(data []byte) (waiters []lockWaiter) {
 	for index := range len(data) / queueSlotSize {
@@ -60,8 +82,9 @@ type queuedCall struct {
 	key, directory string
 	ticket         uint64
 	// waiters is the queue at the latest attempt.
-	waiters    []lockWaiter
-	isEnqueued bool
+	waiters []lockWaiter
+	// A call that has waited only for locks of its own mount is not enqueued.
+	hasWaited, isEnqueued bool
 	// expiry finishes an interrupted call that is not restarted.
 	expiry *time.Timer
 }
@@ -112,13 +135,21 @@ func (c *queuedCall) findWaiter(ticket uint64) int {
 	return slices.IndexFunc(c.waiters, func(waiter lockWaiter) bool { return waiter.ticket == ticket })
 }
 
-func (c *queuedCall) writeSlot(w waiter, slotIndex int, encoded []byte) error {
+func newSlotWrite(key string, slotIndex int, encoded []byte) []clientcore.Mutation {
 	slot := make([]byte, queueSlotSize)
 	slot[0] = byte(copy(slot[1:], encoded))
 	// The append creates the object.
-	_, err := c.volume.Commit(w, clientcore.Transaction{Mutations: []clientcore.Mutation{
-		clientcore.Append(c.key, clientcore.Value{}), clientcore.Patch(c.key, int64(slotIndex*queueSlotSize), clientcore.Bytes(slot)),
-	}})
+	return []clientcore.Mutation{
+		clientcore.Append(key, clientcore.Value{}), clientcore.Patch(key, int64(slotIndex*queueSlotSize), clientcore.Bytes(slot)),
+	}
+}
+
+func newQueueRead(key string) clientcore.ReadRequest {
+	return clientcore.ReadRequest{Key: key, Length: queueSlotCount * queueSlotSize}
+}
+
+func (c *queuedCall) writeSlot(w waiter, slotIndex int, encoded []byte) error {
+	_, err := c.volume.Commit(w, clientcore.Transaction{Mutations: newSlotWrite(c.key, slotIndex, encoded)})
 	return err
 }
 
@@ -147,7 +178,7 @@ func (c *queuedCall) removeWaiter(ticket uint64) {
 }
 
 func (c *queuedCall) readWaiters(w waiter) error {
-	results, err := c.volume.Client.ReadMany(w.GetContext(), clientcore.ReadRequest{Key: c.key, Length: queueSlotCount * queueSlotSize})
+	results, err := c.volume.Client.ReadMany(w.GetContext(), newQueueRead(c.key))
 	if err == nil {
 		c.waiters = decodeLockQueue(results[0].Data)
 	}
@@ -186,17 +217,14 @@ func (c *queuedCall) mustYield(f *lockedFile, locks []lockRange, requested *lock
 	var first *lockWaiter
 	for index := range c.waiters {
 		other := &c.waiters[index]
-		isConflicting := other.requested.overlaps(requested) && (other.requested.isExclusive || requested.isExclusive)
-		if isConflicting && (other.ticket < c.ticket || !c.isEnqueued) && (first == nil || other.ticket < first.ticket) && findConflict(locks, &other.requested) == nil {
+		if other.precedes(requested, c.ticket, c.hasWaited) && (first == nil || other.ticket < first.ticket) && findConflict(locks, &other.requested) == nil {
 			first = other
 		}
 	}
 	if first == nil {
 		return false
 	}
-	if now := clock.Now(); first.ticket != f.yieldedTicket {
-		f.yieldedTicket, f.yieldedAt = first.ticket, now
-	} else if now-f.yieldedAt > maxYieldTime {
+	if f.yield.hasExpired(first.ticket) {
 		c.removeWaiter(first.ticket)
 		return false
 	}

@@ -126,7 +126,7 @@ func (m *Manager) RestoreLocks(record Record, descriptor Descriptor, directory s
 	f := m.files[record.Locker.FileID]
 	if f == nil {
 		f = m.volume.newLockedFile(record.Locker.FileID)
-		f.session, f.directory, f.isInTable = m.session.Load(), directory, true
+		f.session, f.directory, f.isInTable = m.session.Load(), m.volume.getTableDirectory(directory), true
 		m.files[f.id] = f
 		m.fileCount.Add(1)
 	}

@@ -107,16 +107,19 @@ func newRecovery(m *Manager, s *session) *recovery {
 
 // takeBackFile records a verdict, unless it returns an error or r.successor is lost.
 func (t *tableStore) takeBackFile(w waiter, r *recovery, fileID uint64) error {
+	turn := newTableTurn(t.volume)
+	defer turn.finish()
 	for _, hasVerdict := r.verdicts.Load(fileID); !hasVerdict && !r.successor.isLost.Load(); {
 		tables, err := t.newTableSet(w, r.directories[fileID])
 		if err == nil {
-			_, err = t.fetchTables(w, fileID, tables)
+			tables.queueKey = getInternalKey(queueArea, r.directories[fileID], fileID)
+			err = t.fetchTables(w, fileID, tables)
 		}
 		isKept := err == nil && !slices.ContainsFunc(tables.current, func(table *storedTable) bool {
 			return !table.replaceSessions(r.sessionIDs, r.successor.id)
 		})
 		if isKept {
-			err = t.commitTables(w, fileID, r.successor, tables)
+			err = t.commitTables(w, fileID, r.successor, tables, turn)
 		}
 		if err == nil {
 			r.verdicts.Store(fileID, isKept)

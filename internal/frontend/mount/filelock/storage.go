@@ -41,6 +41,9 @@ type storedTable struct {
 	version clientcore.Version
 	// deadSessionIDs has the sessions that have been removed from this copy because they are dead.
 	deadSessionIDs []uint64
+	// ownEntries and isOwnDelegation describe what has been removed of this mount.
+	ownEntries      entrySet
+	isOwnDelegation bool
 }
 
 func (t *storedTable) getKey(fileID uint64) string {
@@ -75,6 +78,9 @@ type tableSet struct {
 	current []*storedTable
 	// previous has the tables of the file's former directories that may name this mount.
 	previous []*storedTable
+	// waiters is the content of the queue under queueKey.
+	queueKey string
+	waiters  []lockWaiter
 }
 
 func (s *tableSet) getTables() []*storedTable { return slices.Concat(s.current, s.previous) }
@@ -87,10 +93,25 @@ func (s *tableSet) getLocks() (locks []lockRange) {
 	return locks
 }
 
+// addLocks adds each distinct entry once.
 func (s *tableSet) addLocks(locks []lockRange) {
-	for _, table := range s.current {
-		table.locks = append(table.locks, locks...)
+	isAdded := make(entrySet, len(locks))
+	for _, held := range locks {
+		if entry := held.toEntry(); !isAdded[entry] {
+			isAdded[entry] = true
+			for _, table := range s.current {
+				table.locks = append(table.locks, entry)
+			}
+		}
 	}
+}
+
+// getTableDirectory returns directory, or its nearest ancestor under which the keys of a table and a queue are valid.
+func (v *Volume) getTableDirectory(directory string) string {
+	for len(directory) > len(v.AccessPrefix) && object.ValidateKey(getInternalKey(queueArea, directory, math.MaxUint64)) != nil {
+		directory = object.GetParent(directory)
+	}
+	return directory
 }
 
 // locateCall sets call.directory, and chooses the queue at the first attempt.
@@ -100,10 +121,7 @@ func (t *tableStore) locateCall(w waiter, f *lockedFile, call *queuedCall) error
 		return err
 	}
 	if isLinked {
-		for len(directory) > len(t.volume.AccessPrefix) && object.ValidateKey(getInternalKey(queueArea, directory, math.MaxUint64)) != nil {
-			directory = object.GetParent(directory)
-		}
-		call.directory = directory
+		call.directory = t.volume.getTableDirectory(directory)
 	} else if call.key == "" {
 		call.directory = f.directory
 	}
@@ -142,16 +160,22 @@ func (t *tableStore) newTableSet(w waiter, directory string) (*tableSet, error) 
 	return set, nil
 }
 
-// fetchTables fills set, and returns the results of otherReads.
-func (t *tableStore) fetchTables(w waiter, fileID uint64, set *tableSet, otherReads ...clientcore.ReadRequest) ([]clientcore.Object, error) {
+// fetchTables fills set, including its waiters if it has a queueKey.
+func (t *tableStore) fetchTables(w waiter, fileID uint64, set *tableSet) error {
 	tables := set.getTables()
 	var reads []clientcore.ReadRequest
 	for _, table := range tables {
 		reads = append(reads, clientcore.ReadRequest{Key: table.getKey(fileID), Length: clientcore.ToEnd})
 	}
-	results, err := t.volume.Client.ReadMany(w.GetContext(), append(reads, otherReads...)...)
+	if set.queueKey != "" {
+		reads = append(reads, newQueueRead(set.queueKey))
+	}
+	results, err := t.volume.Client.ReadMany(w.GetContext(), reads...)
 	if err != nil {
-		return nil, err
+		return err
+	}
+	if set.queueKey != "" {
+		set.waiters = decodeLockQueue(results[len(tables)].Data)
 	}
 	for index, table := range tables {
 		table.version = results[index].Version
@@ -160,22 +184,21 @@ func (t *tableStore) fetchTables(w waiter, fileID uint64, set *tableSet, otherRe
 		}
 		isFileTable := table.isFileTable
 		if err := codec.Decode(results[index].Data, &table.lockTable); err != nil {
-			return nil, fmt.Errorf("decode lock table %q: %w", reads[index].Key, err)
+			return fmt.Errorf("decode lock table %q: %w", reads[index].Key, err)
 		}
 		table.isFileTable = isFileTable
 	}
-	return results[len(tables):], nil
+	return nil
 }
 
-// readTables returns the locks of the other sessions. It also reads the queue of call, unless that is nil.
+// readTables returns the locks of the other sessions. It also reads the queue, which is that of call unless that is nil.
 func (t *tableStore) readTables(w waiter, f *lockedFile, call *queuedCall) (*tableSet, error) {
-	directory := f.directory
-	var queueReads []clientcore.ReadRequest
+	directory, queueKey := f.directory, getInternalKey(queueArea, f.directory, f.id)
 	if call != nil {
 		if err := t.locateCall(w, f, call); err != nil {
 			return nil, err
 		}
-		directory, queueReads = call.directory, []clientcore.ReadRequest{{Key: call.key, Length: queueSlotCount * queueSlotSize}}
+		directory, queueKey = call.directory, call.key
 	}
 	set, err := t.newTableSet(w, directory)
 	if err != nil {
@@ -186,16 +209,17 @@ func (t *tableStore) readTables(w waiter, f *lockedFile, call *queuedCall) (*tab
 			set.previous = append(set.previous, &storedTable{prefix: former})
 		}
 	}
-	queues, err := t.fetchTables(w, f.id, set, queueReads...)
-	if err != nil {
+	set.queueKey = queueKey
+	if err := t.fetchTables(w, f.id, set); err != nil {
 		return nil, err
 	}
 	if call != nil {
-		call.waiters = decodeLockQueue(queues[0].Data)
+		call.waiters = set.waiters
 	}
 	isContended := call != nil && len(call.waiters) > 0
 	for _, table := range set.getTables() {
 		if f.session != nil {
+			table.ownEntries, table.isOwnDelegation = newEntrySet(f.getLiveLocks(table.locks)), table.delegateID == f.session.id
 			table.removeSession(f.session.id)
 		}
 		isContended = isContended || !table.isEmpty()
@@ -206,8 +230,11 @@ func (t *tableStore) readTables(w waiter, f *lockedFile, call *queuedCall) (*tab
 	return set, nil
 }
 
-// commitTables returns clientcore.ErrConflict if one of them has changed since it was read, or s is lost.
-func (t *tableStore) commitTables(w waiter, fileID uint64, s *session, set *tableSet) error {
+// commitTables returns clientcore.ErrConflict if one of them has changed since it was read, s is lost, or another mount has an earlier turn.
+func (t *tableStore) commitTables(w waiter, fileID uint64, s *session, set *tableSet, turn *tableTurn) error {
+	if err := turn.waitForTurn(w, s.id, set); err != nil {
+		return err
+	}
 	if err := s.cancelUndecidedCommits(w, t.volume.Client); err != nil {
 		return err
 	}
@@ -219,14 +246,26 @@ func (t *tableStore) commitTables(w waiter, fileID uint64, s *session, set *tabl
 		}
 		table.addWrite(&transaction, fileID)
 	}
+	removal := turn.getRemoval()
+	transaction.Mutations = append(transaction.Mutations, removal...)
 	_, err := t.volume.Commit(w, transaction)
 	s.recordOutcome(err)
+	turn.hasConflict = errors.Is(err, clientcore.ErrConflict) && !s.isLost.Load()
+	if err == nil && removal != nil {
+		turn.call.isEnqueued = false
+	}
 	return err
 }
 
 // writeTables is commitTables for the session of f. It must follow commitOtherWrites.
-func (m *Manager) writeTables(w waiter, f *lockedFile, set *tableSet) error {
-	err := m.tables.commitTables(w, f.id, f.session, set)
+func (m *Manager) writeTables(w waiter, f *lockedFile, set *tableSet, turn *tableTurn) error {
+	err := m.tables.commitTables(w, f.id, f.session, set, turn)
+	m.recordTableWrite(f, set, err)
+	return err
+}
+
+// recordTableWrite follows a write of set that has returned err.
+func (m *Manager) recordTableWrite(f *lockedFile, set *tableSet, err error) {
 	directory := set.current[len(set.current)-1].prefix
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -244,7 +283,6 @@ func (m *Manager) writeTables(w waiter, f *lockedFile, set *tableSet) error {
 	case errors.Is(err, clientcore.ErrConflict):
 		f.contendedAt = clock.Now()
 	}
-	return err
 }
 
 // purgeDeadSessions stores the removal of the dead sessions from set, so that they cannot take their locks back. It reports
@@ -256,7 +294,7 @@ func (t *tableStore) purgeDeadSessions(w waiter, fileID uint64, set *tableSet) (
 		}
 		// The copy in set lacks the locks of this mount.
 		stored := &storedTable{lockTable: lockTable{isFileTable: table.isFileTable}, prefix: table.prefix}
-		if _, err := t.fetchTables(w, fileID, &tableSet{current: []*storedTable{stored}}); err != nil {
+		if err := t.fetchTables(w, fileID, &tableSet{current: []*storedTable{stored}}); err != nil {
 			return false, err
 		}
 		for _, sessionID := range table.deadSessionIDs {
