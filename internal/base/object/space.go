@@ -1,10 +1,25 @@
 package object
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
-// maxBookkeepingSize bounds the locks, sessions, holds and revocations under
+// maxBookkeepingSize bounds the lock queues, sessions, holds and revocations under
 // ReservedPrefix that full disks still accept. Reads and deletes need them.
 const maxBookkeepingSize = 4 << 10
+
+// lockTablePrefixes are those of a mount's lock tables, which have up to 1,024 ranges of each mount. Full
+// disks accept them for as long as they need no block.
+var lockTablePrefixes = []string{ReservedPrefix + "locks/", ReservedPrefix + "file-locks/"}
+
+// getBookkeepingLimit takes a key under ReservedPrefix.
+func getBookkeepingLimit(key string) int64 {
+	if slices.ContainsFunc(lockTablePrefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) }) {
+		return MaxInlineSize
+	}
+	return maxBookkeepingSize
+}
 
 // maxMarkLength bounds the name of the one attribute with which full disks let a directory be marked as deleted.
 const maxMarkLength = 16
@@ -58,7 +73,7 @@ func (t *Transaction) GetSpaceUse() SpaceUse {
 		case m.Kind == Delete:
 			deleteCount++
 		case m.Kind == Relayout:
-		case strings.HasPrefix(m.Key, ReservedPrefix) && m.Value.GetSize()+attributesSize <= maxBookkeepingSize:
+		case strings.HasPrefix(m.Key, ReservedPrefix) && m.Value.GetSize()+attributesSize <= getBookkeepingLimit(m.Key):
 		case len(m.Value) == 0 && attributesSize == 0 && (!m.Kind.IsCreating() || isPresent[m.Key]):
 		case m.isDirectoryMark() && isPresent[m.Key]:
 		case m.Kind == Put && (m.ReusesBlocks || len(m.Value) == 0):

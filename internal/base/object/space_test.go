@@ -23,7 +23,10 @@ func TestSpaceUseOfEachKindOfWrite(t *testing.T) {
 			"empty a file":     {{Key: "present"}},
 			"change the mode":  {{Kind: object.SetAttributes, Key: "a"}},
 			"relayout":         {{Kind: object.Relayout, Key: "a", Value: large}},
-			"lock":             {{Key: object.ReservedPrefix + "locks/a", Value: small}},
+			"large lock tables": {
+				{Key: object.ReservedPrefix + "locks/a", Value: large}, {Key: object.ReservedPrefix + "file-locks/a", Value: large},
+			},
+			"lock": {{Key: object.ReservedPrefix + "locks/a", Value: small}},
 		},
 		object.MovesData: {"rename": {copied, deleted}, "rename an empty file": {{Key: "b"}, deleted}},
 		object.AddsData: {

@@ -10,6 +10,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
 // Fence makes the commit of changes depend on the session under which the mount held locks when they were made,
@@ -23,6 +24,10 @@ type Fence struct {
 	isLost  bool
 	// changes has the latest change of each process, by its ID.
 	changes map[uint32]change
+	// isAwaited says that a lock may protect the changes. Otherwise all were made while the mount had no lock.
+	isAwaited bool
+	// unlockedThreadID has made the latest write while the mount had no lock. Until Add, changes lacks it.
+	unlockedThreadID uint32
 	// writer is nil unless the changes are buffered.
 	writer Writer
 	// encodedGroups belongs to the handover.
@@ -35,17 +40,21 @@ type change struct {
 	madeAt time.Duration
 }
 
-// GetFence returns the fence of a change that r is about to make, or nil if the mount has no locks.
+// GetFence returns the fence of a change that r is about to make. If the mount has no locks that is nil, or
+// for a write one without a condition, by which an unlock finds what its caller has written before the lock.
 func (m *Manager) GetFence(r *request) *Fence {
 	// In this order a lock that is being lost is seen by isFenced or by followSession.
 	var s *session
 	if m.holders.hasLiveLocks.Load() {
 		s = m.session.Load()
 	} else if !m.holders.hasLostLocks.Load() {
+		if r.Opcode == fusedevice.OpWrite {
+			return &Fence{manager: m, unlockedThreadID: r.Pid}
+		}
 		return nil
 	}
 	caller := m.processes.getProcess(r.Pid)
-	return &Fence{manager: m, session: s, isLost: m.isFenced(r), changes: map[uint32]change{caller.id: {caller, clock.Now()}}}
+	return &Fence{manager: m, session: s, isLost: m.isFenced(r), isAwaited: true, changes: map[uint32]change{caller.id: {caller, clock.Now()}}}
 }
 
 // followSession returns the session that the commit depends on now.
@@ -94,6 +103,10 @@ func (f *Fence) Add(added *Fence, writer Writer) *Fence {
 		f = &Fence{manager: added.manager, changes: make(map[uint32]change)}
 		f.SetWriter(writer)
 	}
+	if !added.isAwaited {
+		f.addUnlockedWrite(added.unlockedThreadID)
+		return f
+	}
 	s, isLost := added.followSession()
 	f.followSession()
 	f.mutex.Lock()
@@ -101,10 +114,24 @@ func (f *Fence) Add(added *Fence, writer Writer) *Fence {
 	if s != nil {
 		f.session = s
 	}
-	f.isLost = f.isLost || isLost
+	f.isLost, f.isAwaited = f.isLost || isLost, true
 	f.mutex.Unlock()
 	f.giveUpLocksIfLost()
 	return f
+}
+
+// addUnlockedWrite inspects a thread only at the first of its consecutive writes.
+func (f *Fence) addUnlockedWrite(threadID uint32) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.unlockedThreadID == threadID {
+		return
+	}
+	f.unlockedThreadID = threadID
+	caller := f.manager.processes.getProcess(threadID)
+	if _, isKnown := f.changes[caller.id]; !isKnown {
+		f.changes[caller.id] = change{caller, clock.Now()}
+	}
 }
 
 // SetWriter attaches a decoded fence, which may be nil, to its buffer.

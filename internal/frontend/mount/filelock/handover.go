@@ -129,7 +129,7 @@ func (m *Manager) CodeFence(g *codec.Graph, pointer **Fence) {
 		return
 	}
 	*pointer = &Fence{
-		manager: m, session: condition.session, encodedGroups: holderGroups,
+		manager: m, session: condition.session, encodedGroups: holderGroups, isAwaited: true,
 		isLost: condition.session.isLost.Load() && (condition.lockCount > 0 || condition.isBroken),
 		// The process without an ID may be anyone.
 		changes: map[uint32]change{0: {process: new(process)}},
@@ -150,7 +150,7 @@ func (f *Fence) encode(g *codec.Graph) (condition *encodedGroup, holderGroups []
 	holders := m.holders.listHolders()
 	m.mutex.Unlock()
 	for _, holder := range holders {
-		if f.getRelation(holder, nil) == HolderWriter && !slices.Contains(holderGroups, holder.encodedGroup) {
+		if relation, _ := f.getRelation(holder, nil); relation == HolderWriter && !slices.Contains(holderGroups, holder.encodedGroup) {
 			holderGroups = append(holderGroups, holder.encodedGroup)
 		}
 	}

@@ -44,6 +44,8 @@ type lockedFile struct {
 	isPublicationDue atomic.Bool
 	// hasUnpublishedRelease says that a lock has been freed, and that writes which were made under it may be uncommitted.
 	hasUnpublishedRelease atomic.Bool
+	// releasedLockers describes those locks, unless a predecessor has freed one. Manager.mutex guards it.
+	releasedLockers map[Locker]bool
 
 	mutex *semaphore.Weighted
 	// Changes of session, directory and locks also require Manager.mutex.

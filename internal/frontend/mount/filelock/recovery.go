@@ -141,7 +141,7 @@ func (m *Manager) endSession(lost *session, end *sessionEnd) {
 	}
 	for _, f := range m.files {
 		if f.getTableSession() == lost && f.hasUnpublishedRelease.Load() && !end.isKept[f.id] {
-			end.lostLockers = append(end.lostLockers, Locker{FileID: f.id})
+			end.lostLockers = append(end.lostLockers, f.listReleasedLockers()...)
 		}
 	}
 	lost.end.Store(end)

@@ -2,6 +2,7 @@ package filelock
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -29,23 +30,31 @@ func runConcurrently[T any](w waiter, items []T, task func(waiter, T) error) err
 }
 
 // getRelation returns how close the processes that have changed the buffer of f under holder's lock are to holder.
-// releaser frees the lock, and is nil if it is unknown.
-func (f *Fence) getRelation(holder *lockHolder, releaser *process) Relation {
+// releaser frees the lock, and is nil if it is unknown. hasEarlierChanges says that a HolderWriter has changed it before the lock.
+func (f *Fence) getRelation(holder *lockHolder, releaser *process) (relation Relation, hasEarlierChanges bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	relation := OtherWriter
 	for _, made := range f.changes {
 		p := made.process
-		if made.madeAt < holder.heldSince {
-			continue
-		}
-		if p.descendsFrom(&holder.Locker) || p.mayHaveInherited(holder, releaser) {
-			return HolderWriter
-		} else if p.groupID == holder.GroupID {
+		isHolder := p.descendsFrom(&holder.Locker) || p.mayHaveInherited(holder, releaser)
+		switch {
+		case made.madeAt < holder.heldSince:
+			hasEarlierChanges = hasEarlierChanges || isHolder
+		case isHolder:
+			return HolderWriter, false
+		case p.groupID == holder.GroupID:
 			relation = GroupWriter
 		}
 	}
-	return relation
+	return relation, hasEarlierChanges
+}
+
+// updateAwaited sets f.isAwaited if isProtected, and returns it.
+func (f *Fence) updateAwaited(isProtected bool) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.isAwaited = f.isAwaited || isProtected
+	return f.isAwaited
 }
 
 // mayHaveInherited reports whether p may have got the descriptor of holder, although it does not descend from its opener.
@@ -79,15 +88,46 @@ func (m *Manager) commitHolderWrites(w waiter, f *lockedFile, remaining []lockRa
 			return err
 		}
 		for _, fence := range m.listFences() {
-			release.Relation = fence.getRelation(held.holder, held.holder.releaser.Load())
-			if release.Relation == OtherWriter {
-				f.hasUnpublishedRelease.Store(true)
-			} else if err := fence.writer.CommitWrites(w, release); err != nil {
-				return err
+			relation, hasEarlierChanges := fence.getRelation(held.holder, held.holder.releaser.Load())
+			if hasEarlierChanges && fence.writer.IsCreating() {
+				// The next holder would not find the file, even on this mount.
+				relation = HolderWriter
+			}
+			if release.Relation = relation; relation != OtherWriter {
+				if err := fence.writer.CommitWrites(w, release); err != nil {
+					return err
+				}
+			} else if fence.updateAwaited(hasEarlierChanges) {
+				m.addUnpublishedRelease(f, held.holder)
 			}
 		}
 	}
 	return nil
+}
+
+// addUnpublishedRelease follows the release of holder's lock while buffered changes may have been made under it.
+func (m *Manager) addUnpublishedRelease(f *lockedFile, holder *lockHolder) {
+	locker := holder.Locker
+	if holder.isClosed && holder.releaser.Load() == nil {
+		// Any process may have had the descriptor, and no longer shows it.
+		locker.CgroupHash = 0
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !f.hasUnpublishedRelease.Swap(true) {
+		f.releasedLockers = make(map[Locker]bool)
+	}
+	if f.releasedLockers != nil {
+		f.releasedLockers[locker] = true
+	}
+}
+
+// listReleasedLockers requires Manager.mutex and f.hasUnpublishedRelease.
+func (f *lockedFile) listReleasedLockers() []Locker {
+	if f.releasedLockers == nil {
+		return []Locker{{FileID: f.id}}
+	}
+	return slices.Collect(maps.Keys(f.releasedLockers))
 }
 
 // commitOtherWrites must precede a change of the tables that lets another mount take a lock that has been freed.
@@ -96,7 +136,8 @@ func (m *Manager) commitOtherWrites(w waiter, f *lockedFile) error {
 	if !f.hasUnpublishedRelease.Load() {
 		return nil
 	}
-	return runConcurrently(w, m.listFences(), func(w waiter, fence *Fence) error {
+	awaited := slices.DeleteFunc(m.listFences(), func(fence *Fence) bool { return !fence.updateAwaited(false) })
+	return runConcurrently(w, awaited, func(w waiter, fence *Fence) error {
 		return fence.writer.CommitWrites(w, Release{FileID: f.id, Relation: OtherWriter})
 	})
 }

@@ -64,11 +64,14 @@ const (
 type Writer interface {
 	// CommitWrites returns an error only if the writes may still be committed later.
 	CommitWrites(w waiter, release Release) error
+	// IsCreating reports whether the writes are those of a new file that has had no commit.
+	IsCreating() bool
 }
 
 // Descriptor is an open file description through which locks are taken.
 type Descriptor interface {
-	Writer
+	// CommitWrites is that of the file's Writer.
+	CommitWrites(w waiter, release Release) error
 	IsReadOnly() bool
 	GetOpenerThreadID() uint32
 	// GetOpenedInode returns Locker.OpenedInode.

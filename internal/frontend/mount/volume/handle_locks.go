@@ -152,6 +152,9 @@ func (f *File) CommitWrites(w waiter, release filelock.Release) error {
 	return nil
 }
 
+// IsCreating implements filelock.Writer.
+func (f *File) IsCreating() bool { return f.IsNew && f.isPending() }
+
 // CommitWrites implements filelock.Descriptor.
 func (h *Handle) CommitWrites(w waiter, release filelock.Release) error {
 	return h.File.Load().CommitWrites(w, release)
