@@ -19,31 +19,32 @@ import (
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
 )
 
-// tableObservingMetadata calls onWrite before each write of a lock table.
-type tableObservingMetadata struct {
+// writeObservingMetadata calls onWrite before each write under prefix.
+type writeObservingMetadata struct {
 	object.Metadata
+	prefix  string
 	onWrite func()
 }
 
-func (m tableObservingMetadata) Submit(ctx context.Context, transaction *object.Transaction) (object.Outcome, error) {
-	if slices.ContainsFunc(transaction.Mutations, func(m object.Mutation) bool { return strings.HasPrefix(m.Key, lockTablePrefix) }) {
+func (m writeObservingMetadata) Submit(ctx context.Context, transaction *object.Transaction) (object.Outcome, error) {
+	if slices.ContainsFunc(transaction.Mutations, func(mutation object.Mutation) bool { return strings.HasPrefix(mutation.Key, m.prefix) }) {
 		m.onWrite()
 	}
 	return m.Metadata.Submit(ctx, transaction)
 }
 
-// startTableObservingMounts returns a mount in each of two sites, which have the file f.
-func startTableObservingMounts(t *testing.T, onWrite func(site int)) (first, second *testMount, store *clientcore.Client) {
+// startWriteObservingMounts returns a mount in each of two sites, which have the file f.
+func startWriteObservingMounts(t *testing.T, prefix string, onWrite func(site int)) (first, second *testMount, store *clientcore.Client) {
 	cluster := clienttest.Start(t, clienttest.Options{WrapMetadata: func(site int, metadata object.Metadata) object.Metadata {
-		return tableObservingMetadata{metadata, func() { onWrite(site) }}
+		return writeObservingMetadata{metadata, prefix, func() { onWrite(site) }}
 	}})
-	first, second = startMount(t, cluster.WriteConfig(0), "-pin"), startMount(t, cluster.WriteConfig(1), "-pin")
+	first, second = startMount(t, cluster.WriteConfig(0)), startMount(t, cluster.WriteConfig(1))
 	first.write("f", "")
 	return first, second, cluster.NewClient(t, 2)
 }
 
 func TestDistantMountGetsCompatibleLocksBesideBusyMount(t *testing.T) {
-	near, distant, _ := startTableObservingMounts(t, func(site int) { time.Sleep(time.Duration(site) * 100 * time.Millisecond) })
+	near, distant, _ := startWriteObservingMounts(t, lockTablePrefix, func(site int) { time.Sleep(time.Duration(site) * 100 * time.Millisecond) })
 	busy, slow := near.open("f", unix.O_RDWR), distant.open("f", unix.O_RDWR)
 	// This lock prevents delegations.
 	check(t, lockBytes(slow, unix.F_WRLCK, 10, 1))
@@ -71,7 +72,7 @@ func TestDistantMountGetsCompatibleLocksBesideBusyMount(t *testing.T) {
 
 func TestEqualSharedLocksNeedOneTableWrite(t *testing.T) {
 	var writeCount atomic.Int32
-	a, b, _ := startTableObservingMounts(t, func(site int) { writeCount.Add(int32(site)) })
+	a, b, _ := startWriteObservingMounts(t, lockTablePrefix, func(site int) { writeCount.Add(int32(site)) })
 	check(t, flock(a.open("f", unix.O_RDWR), unix.LOCK_SH))
 	first := b.open("f", unix.O_RDWR)
 	check(t, flock(first, unix.LOCK_SH))
@@ -106,7 +107,9 @@ func (m *testMount) startLockWaiter(group *sync.WaitGroup, name string, order ch
 }
 
 func TestWaiterOnHoldersMountKeepsItsPosition(t *testing.T) {
-	a, b, store := startTableObservingMounts(t, func(int) {})
+	const queuePrefix = clientcore.ReservedPrefix + "lock-queues/"
+	// The local waiter would be too late if it entered the queue only at the unlock.
+	a, b, store := startWriteObservingMounts(t, queuePrefix, func(site int) { time.Sleep(time.Duration(1-site) * 300 * time.Millisecond) })
 	holder := a.open("f", unix.O_RDWR)
 	check(t, flock(holder, unix.LOCK_EX))
 	order := make(chan string, 2)
@@ -116,7 +119,7 @@ func TestWaiterOnHoldersMountKeepsItsPosition(t *testing.T) {
 	// This call ends the delegation, long after the waiter has found the lock held.
 	expectErrno(t, "lock of another mount", flock(b.open("f", unix.O_RDWR), unix.LOCK_EX|unix.LOCK_NB), unix.EAGAIN)
 	hasQueue := func() bool {
-		page := must(store.List(t.Context(), clientcore.ListRequest{Prefix: clientcore.ReservedPrefix + "lock-queues/"}))
+		page := must(store.List(t.Context(), clientcore.ListRequest{Prefix: queuePrefix}))
 		return slices.ContainsFunc(page.Entries, func(entry clientcore.ListEntry) bool { return entry.Size > 0 })
 	}
 	waitUntil(t, "that call has left the queue", func() bool { return !hasQueue() })

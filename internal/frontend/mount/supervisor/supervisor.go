@@ -24,6 +24,8 @@ const (
 	MaxWorkerFailures = 20
 	stableWorkerTime  = time.Second
 	restartDelay      = 50 * time.Millisecond
+	// slowExitTimeout is how long the exit of the last worker may sleep in the kernel before it counts as a failure.
+	slowExitTimeout = 10 * time.Second
 )
 
 // Config describes a mount.
@@ -97,6 +99,10 @@ func (s *supervisor) run(ctx context.Context, onReady func()) error {
 	for failureCount := 1; ; failureCount++ {
 		start := time.Now()
 		err := s.waitForWorker(ctx, requests)
+		if errors.Is(err, errExitBlocked) && (ctx.Err() != nil || isDisconnected(device)) {
+			// On a busy host an orderly exit looks the same.
+			err = s.worker.waitForSlowExit()
+		}
 		if time.Since(start) > stableWorkerTime {
 			failureCount = 1
 		}

@@ -143,7 +143,7 @@ func Resume(ctx context.Context, config Config, newWorker func() *exec.Cmd, enco
 		process: process, exited: make(chan error, 1), device: state.WorkerDevice,
 		journal: files["journal"], records: files["records"], views: files["views"], control: control,
 	}
-	go s.worker.watchExit()
+	s.worker.watchExit()
 	return s.run(ctx, func() {
 		config.Logger.Info("the mount has been handed over", "directory", config.MountPoint, "version", config.Version)
 		_, _ = requester.SendResult(nil), requester.Close()

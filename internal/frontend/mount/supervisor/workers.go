@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -43,6 +44,8 @@ type WorkerParameters struct {
 type worker struct {
 	process *os.Process
 	exited  chan error
+	// status gets the result of the process, also after exited has got errExitBlocked.
+	status <-chan error
 	// device is the worker's clone, for a successor. As an os.File it would wake the
 	// runtime's poller at each request.
 	device int
@@ -82,13 +85,28 @@ func (w *worker) closeFiles() {
 }
 
 func (w *worker) watchExit() {
-	w.exited <- waitForExit(w.process.Pid, func() error {
-		state, err := w.process.Wait()
-		if err == nil && !state.Success() {
-			return errors.New(state.String())
-		}
+	status := make(chan error, 1)
+	w.status = status
+	go func() {
+		w.exited <- waitForExit(w.process.Pid, func() error {
+			state, err := w.process.Wait()
+			if err == nil && !state.Success() {
+				err = errors.New(state.String())
+			}
+			status <- err
+			return err
+		})
+	}()
+}
+
+// waitForSlowExit follows errExitBlocked. It returns that again unless the process ends within slowExitTimeout.
+func (w *worker) waitForSlowExit() error {
+	select {
+	case err := <-w.status:
 		return err
-	})
+	case <-time.After(slowExitTimeout):
+		return errExitBlocked
+	}
 }
 
 func getDescriptorPath(descriptor uintptr) string { return fmt.Sprint("/proc/self/fd/", descriptor) }
@@ -134,7 +152,7 @@ func (s *supervisor) startWorker(w *worker, device int, executable, predecessor 
 		return err
 	}
 	w.process = command.Process
-	go w.watchExit()
+	w.watchExit()
 	return nil
 }
 
