@@ -59,14 +59,15 @@ func (t *Table) FindDescriptor(n *Node, threadID uint32) *OpenFile {
 	return n.openFiles[len(n.openFiles)-1]
 }
 
-// AddFile returns ESTALE if the kernel must look the path up again first.
+// AddFile returns ESTALE if the kernel must look the path up again first. It admits every open with O_TRUNC,
+// which has already changed the file: BeginTruncation makes the refusals of those.
 func (t *Table) AddFile(threadID uint32, n *Node, opened fstree.Descriptor, found *fstree.Entry, flags uint32) (*OpenFile, error) {
 	open := &OpenFile{Descriptor: opened, Node: n, Flags: flags, openedAt: clock.Now()}
 	open.bind(t.trees.AdaptHandle)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	// The kernel maps a program by the size that it has cached.
-	if n.IsMappedTo(found) || flags&fstree.OpenForExecution != 0 && n.size > found.Size {
+	if flags&unix.O_TRUNC == 0 && n.IsMappedTo(found) || flags&fstree.OpenForExecution != 0 && n.size > found.Size {
 		t.Selector.redirectOpen(n, threadID, flags)
 		return nil, unix.ESTALE
 	}

@@ -83,7 +83,8 @@ func (n *Node) hasOtherContent(found *fstree.Entry) bool {
 // descriptor of n sees. Those that exemptThreadID has opened see the rewrite anyway.
 func (n *Node) conflictsWithTruncation(flags, exemptThreadID uint32) bool {
 	// The kernel truncates the pages of mappings.
-	if n.hasOpenFile(fstree.IsReadable) && n.lastParent != nil && (n.lastParent.hasMappings.Load() || n.expectsTransfers()) {
+	if n.GetMappedVersion() != nil ||
+		n.hasOpenFile(fstree.IsReadable) && n.lastParent != nil && (n.lastParent.hasMappings.Load() || n.expectsTransfers()) {
 		return true
 	}
 	return fstree.IsRewriting(flags) && slices.ContainsFunc(n.openFiles, func(open *OpenFile) bool {
