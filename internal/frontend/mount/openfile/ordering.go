@@ -106,7 +106,7 @@ func (o *Ordering) Decide(current *object.Info) Action {
 		return Refuse
 	case order == otherLast && version == current.Generation:
 		return KeepContent
-	case o.idleTime > MaxOverlapTime && !isWrittenFirst:
+	case o.idleTime > MaxOverlapTime && !isWrittenFirst, r.isReplacedBy(current) && mayHaveKeptAppends(current, &history):
 		return Refuse
 	}
 	if o.erasesRangeOf(current, &history) {
@@ -130,6 +130,13 @@ func (o *Ordering) Decide(current *object.Info) Action {
 		return Refuse
 	}
 	return Replace
+}
+
+// mayHaveKeptAppends reports whether current may end in appends that a commit with KeepAppends has carried over. The record
+// does not say which of them follow another rewrite's truncation, so that rewrite can neither keep nor erase them.
+func mayHaveKeptAppends(current *object.Info, history *object.ContentHistory) bool {
+	version, _ := current.GetIndependentWrite()
+	return history.OverwriteVersion == current.Generation && version != current.Generation && history.SizeBeforeAppends < current.Size
 }
 
 // writeOrder relates the last write of another writer to the rewrite's latest change.

@@ -131,7 +131,11 @@ func (r *Read) followsGrant(position *cursor, current *clientcore.Object, start 
 
 // followsLog reports whether a read at offset polls the end of a file that has been emptied and then appended to.
 func (p *Pass) followsLog(current *clientcore.Object, offset int64) bool {
-	return p.hasFoundEnd && !p.isActive && p.continuesReplaced(current, offset) && current.Exists() && current.Version != current.Generation
+	if !p.hasFoundEnd || p.isActive || !p.continuesReplaced(current, offset) || !current.Exists() {
+		return false
+	}
+	history, _ := current.GetContentHistory()
+	return history.ChangeVersion != current.Generation
 }
 
 // findCallEnd returns the end of the system call if a later request of it may be refused, and otherwise r.End.

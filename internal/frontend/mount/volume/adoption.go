@@ -16,7 +16,8 @@ import (
 )
 
 // adoptExisting gives an uncommitted file the identity of the file that another
-// creator has committed under its name, if there is one. It requires f.mutex.
+// creator has committed under its name, if there is one. It returns ESTALE if a rename has given
+// the name to another file. It requires f.mutex.
 func (f *File) adoptExisting(w waiter) error {
 	v := f.volume
 	known := f.getPublishedEntry()
@@ -41,18 +42,40 @@ func (f *File) adoptExisting(w waiter) error {
 		v.noteCreation(known.GetAddress(), &current.Info)
 		return nil
 	}
-	err = checkAdoption(w, f, known, current.Info)
+	adopted := fstree.Address{Key: known.Key, FileID: current.FileID, Ancestors: known.Ancestors}
+	err = checkAdoptedOrigin(w, v, adopted)
+	if err == nil {
+		err = checkAdoption(w, f, known, current.Info)
+	}
 	if err == nil {
 		err = checkAdoptedContent(w, f, known.Key)
+	}
+	if err == nil {
+		adopted, err = v.lockCommonAddress(w, adopted)
 	}
 	if err != nil {
 		return err
 	}
-	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	if f.IsUnlinked() {
+		// An unlink has taken the name since the fetch.
+		return nil
+	}
 	f.lastInfo = current.Info
-	v.relocateFile(f, fstree.Address{Key: f.Key, FileID: current.FileID, Ancestors: f.Ancestors})
+	v.relocateFile(f, adopted)
 	return nil
+}
+
+// checkAdoptedOrigin returns ESTALE if the file at was moved to its key. That rename has replaced the new file,
+// whose changes must not reach the next owner of its name.
+func checkAdoptedOrigin(w waiter, v *Volume, at fstree.Address) error {
+	// Only a move record, of whichever credential, leads from a name that the file never had to its key.
+	at.Key = object.GetParent(at.Key) + "."
+	found, err := v.Store.Resolve(w, &at, v.Store.Fetch)
+	if err == nil && found.Exists() && !object.IsRemovedKey(at.Key) {
+		return unix.ESTALE
+	}
+	return err
 }
 
 // joinExisting turns a file that was created without O_TRUNC into in-place writes

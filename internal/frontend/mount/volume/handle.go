@@ -72,7 +72,11 @@ func (v *Volume) openCommitted(
 	r *request, at fstree.Address, current *fstree.Record, flags uint32, openedAt time.Duration,
 ) (fstree.Descriptor, fstree.Entry, error) {
 	f, h := newCommittedFile(v, at, &current.Info), newHandle(r.Pid, flags)
-	v.mutex.Lock()
+	var err error
+	f.Address, err = v.lockCommonAddress(r, at)
+	if err != nil {
+		return nil, fstree.Entry{}, err
+	}
 	defer v.mutex.Unlock()
 	f = v.shareFile(f)
 	h.Pass.Start(current.GetObject(), f.applyWriteBufferSize(current.Info).Size, openedAt)
@@ -123,8 +127,14 @@ func (v *Volume) openPending(r *request, at fstree.Address, current *fstree.Reco
 	if f.WriteBuffer.IsReplacement() {
 		f.scheduleWriteBack()
 	}
-	v.mutex.Lock()
-	v.addPendingFile(at.Key, f)
+	common, err := v.lockCommonAddress(r, at)
+	if err != nil {
+		f.clearWriteBuffer()
+		f.mutex.Unlock()
+		return nil, fstree.Entry{}, err
+	}
+	f.Address = common
+	v.addPendingFile(f.Key, f)
 	v.files[at.FileID] = append(v.files[at.FileID], f)
 	v.noteRewrites(at.FileID)
 	h, opened := f.attachHandle(newHandle(r.Pid, flags)), v.NewEntry(at, f.lastInfo)
@@ -134,7 +144,7 @@ func (v *Volume) openPending(r *request, at fstree.Address, current *fstree.Reco
 		return h, opened, nil
 	}
 	// A log is shared, so a later truncation would drop the appends of other descriptors.
-	err := h.Sync(r)
+	err = h.Sync(r)
 	if err != nil {
 		h.Release()
 		return nil, fstree.Entry{}, err

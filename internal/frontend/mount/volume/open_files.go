@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -81,6 +82,65 @@ func (v *Volume) shareFile(created *File) *File {
 		f.lastInfo = created.lastInfo
 	}
 	return f
+}
+
+// lockCommonAddress precedes the addition of a File for the committed file at. It locks v.mutex unless it fails,
+// and returns the address of the file's other Files, or else at.
+//
+// Invariant: the Files of one committed file have one key, because MoveOpenFiles moves them together. Otherwise its
+// descriptors would get two write buffers. A rename between the fetch of at and this call makes the keys differ.
+func (v *Volume) lockCommonAddress(w waiter, at fstree.Address) (fstree.Address, error) {
+	var same *File
+	var copies []*File
+	for {
+		v.mutex.Lock()
+		var candidate *File
+		for _, f := range v.files[at.FileID] {
+			switch {
+			case f.isUncommitted() || slices.Contains(copies, f):
+			case f.Key == at.Key:
+				return at, nil
+			case f == same:
+				return f.Address, nil
+			default:
+				candidate = cmp.Or(candidate, f)
+			}
+		}
+		if candidate == nil {
+			return at, nil
+		}
+		v.mutex.Unlock()
+		isSame, err := candidate.isSameFile(w, at)
+		if err != nil {
+			return at, err
+		}
+		if isSame {
+			same = candidate
+		} else {
+			copies = append(copies, candidate)
+		}
+	}
+}
+
+// isSameFile reports whether at, which has the FileID of f, is its file and not a restored copy of it.
+func (f *File) isSameFile(w waiter, at fstree.Address) (bool, error) {
+	store := f.volume.Store
+	for previous := new(fstree.Record); ; {
+		current, err := store.Resolve(w, &at, store.Fetch)
+		if err != nil || !current.Exists() {
+			return false, err
+		} else if current.Key == previous.Key && current.Version == previous.Version {
+			// The file has stayed under its key while f was found under another.
+			return false, nil
+		}
+		own, err := f.resolve(w, store.Fetch)
+		if err != nil || !own.Exists() {
+			return false, err
+		} else if own.Key == current.Key {
+			return true, nil
+		}
+		previous = current
+	}
 }
 
 // findPendingFile returns the latest pending file with the identity at, or nil. It first

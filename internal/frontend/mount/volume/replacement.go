@@ -107,6 +107,7 @@ func (s *submission) submitAttributes(condition clientcore.Condition) error {
 
 // submitWithAppends serves openfile.KeepAppends.
 func (s *submission) submitWithAppends(condition clientcore.Condition) error {
+	s.dropOvertakenAccess()
 	var appended clientcore.Value
 	if offset, _ := s.buffer.Rewrite.FindAppends(&s.known.Info); offset < s.known.Size {
 		s.buffer.RaiseTimes(&s.known.Info)
@@ -125,6 +126,24 @@ func (s *submission) submitWithAppends(condition clientcore.Condition) error {
 		keptExpiry = &expiry
 	}
 	return s.submitContent(appended, keptExpiry, condition, clientcore.IfVersion(s.known.Key, s.known.Version))
+}
+
+// dropOvertakenAccess drops each buffered change of the mode or owner that another caller's has followed.
+// See recordReplacedAccess.
+func (s *submission) dropOvertakenAccess() {
+	d, current := s.buffer, &s.known
+	if base := &d.Rewrite.Base; base.Version != 0 {
+		// A write clears the set-ID bits, which is no chmod.
+		if current.Mode != base.Mode && current.Mode != object.DropPrivileges(base.Mode) {
+			d.Mask &^= clientcore.SetMode
+		}
+		if current.UID != base.UID {
+			d.Mask &^= clientcore.SetUID
+		}
+		if current.GID != base.GID {
+			d.Mask &^= clientcore.SetGID
+		}
+	}
 }
 
 // uploadSuffix stores a copy of the bytes of known from offset on. It returns clientcore.ErrConflict if known is outdated.
@@ -149,7 +168,7 @@ func (s *submission) submitContent(appended clientcore.Value, keptExpiry *object
 	if err != nil {
 		return err
 	}
-	content, attributes := clientcore.Concat(d.GetValue(clientcore.Value{}), appended), d.Attributes
+	content, attributes := d.GetValue(clientcore.Value{}), d.Attributes
 	info := d.GetInfo(s.known.Info)
 	if keptExpiry != nil {
 		attributes.SetExpiry(*keptExpiry)
@@ -168,6 +187,11 @@ func (s *submission) submitContent(appended clientcore.Value, keptExpiry *object
 		put = put.WithoutDependency(d.Rewrite.GetWriteTime(s.startedAt, clock.GetID()))
 	}
 	mutations = append(mutations, put)
-	info.Size, info.Generation = content.GetSize(), 0
+	if appended.GetSize() > 0 {
+		// The record then tells an overlapping rewrite that these bytes are the appends of others.
+		mutations = append(mutations, clientcore.Append(s.known.Key, appended).
+			WithAttributes(clientcore.Attributes{ModifyTime: info.ModifyTime}, clientcore.SetModifyTime))
+	}
+	info.Size, info.Generation = content.GetSize()+appended.GetSize(), 0
 	return s.submitMutations(info, clientcore.Transaction{Conditions: conditions, Mutations: mutations})
 }
